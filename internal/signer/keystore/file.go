@@ -1,0 +1,60 @@
+package keystore
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+)
+
+// createPrivateFile durably creates path with mode 0600. The file appears
+// complete or not at all, and never replaces another (ErrExists).
+func createPrivateFile(path string, content []byte) error {
+	temporary, err := os.CreateTemp(filepath.Dir(path), ".tmp-*")
+	if err != nil {
+		return fmt.Errorf("create %s: %w", path, err)
+	}
+	_, err = temporary.Write(content)
+	if err = errors.Join(err, temporary.Sync(), temporary.Close()); err == nil {
+		err = os.Link(temporary.Name(), path)
+	}
+	err = errors.Join(err, os.Remove(temporary.Name()))
+	if errors.Is(err, fs.ErrExist) {
+		return fmt.Errorf("%s %w", path, ErrExists)
+	}
+	if err != nil {
+		return fmt.Errorf("create %s: %w", path, err)
+	}
+	return syncDirectory(filepath.Dir(path))
+}
+
+func syncDirectory(path string) error {
+	directory, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(directory.Sync(), directory.Close())
+}
+
+// checkPrivateMode refuses a file or directory that other users can access.
+func checkPrivateMode(path string) error {
+	info, err := os.Stat(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("%s %w", path, ErrNotFound)
+	}
+	if err != nil {
+		return err
+	}
+	if mode := info.Mode().Perm(); mode&0o077 != 0 {
+		return fmt.Errorf("%s has mode %04o, which gives other users access: run chmod go= %s", path, mode, path)
+	}
+	return nil
+}
+
+func readPrivateFile(path string) ([]byte, error) {
+	if err := checkPrivateMode(path); err != nil {
+		return nil, err
+	}
+	return os.ReadFile(path)
+}

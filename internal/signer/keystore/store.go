@@ -1,0 +1,194 @@
+// Package keystore keeps consensus keys encrypted at rest.
+//
+// A store is a directory of age files. identity.age holds the store's X25519
+// identity, encrypted with the operator's Secret; each NAME.key.age holds one
+// key, encrypted to that identity. Opening a store therefore stretches the
+// passphrase once, however many keys it has.
+package keystore
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"crypto/subtle"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"regexp"
+	"runtime/debug"
+	"strings"
+
+	"filippo.io/age"
+)
+
+const (
+	identityFileName = "identity.age"
+	keyFileSuffix    = ".key.age"
+	// keyHeaderFormat precedes the seed. It carries the format version, and the
+	// key's name so that a renamed file cannot stand in for another key.
+	keyHeaderFormat = "haltsafe-key/v1 ed25519 %s\n"
+)
+
+var (
+	// ErrExists reports an attempt to overwrite a store, a key or a secret file.
+	ErrExists = errors.New("already exists")
+	// ErrNotFound reports a missing store or key.
+	ErrNotFound = errors.New("does not exist")
+	// ErrWrongSecret reports that the data was encrypted with another secret.
+	ErrWrongSecret = errors.New("wrong passphrase or identity")
+
+	namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,127}$`)
+)
+
+// PrivateKey is a 64-byte ed25519 private key that redacts itself when it is
+// formatted, logged or marshaled.
+type PrivateKey []byte
+
+// Format keeps the key out of formatted output.
+func (PrivateKey) Format(state fmt.State, _ rune) { _, _ = state.Write([]byte(redactedText)) }
+
+// LogValue keeps the key out of logs.
+func (PrivateKey) LogValue() slog.Value { return slog.StringValue(redactedText) }
+
+// MarshalText keeps the key out of JSON and TOML.
+func (PrivateKey) MarshalText() ([]byte, error) { return []byte(redactedText), nil }
+
+// Store is an unlocked key directory. It is safe for concurrent use.
+type Store struct {
+	directory string
+	identity  *age.X25519Identity
+}
+
+// Create makes an empty store in directory.
+func Create(directory string, secret Secret) (*Store, error) {
+	identity, err := age.GenerateX25519Identity()
+	if err != nil {
+		return nil, fmt.Errorf("generate key store identity: %w", err)
+	}
+	ciphertext, err := encryptBytes([]byte(identity.String()+"\n"), secret.recipient)
+	if err != nil {
+		return nil, err
+	}
+	if err := os.MkdirAll(directory, 0o700); err != nil {
+		return nil, fmt.Errorf("create key store: %w", err)
+	}
+	if err := errors.Join(os.Chmod(directory, 0o700), syncDirectory(filepath.Dir(directory))); err != nil {
+		return nil, fmt.Errorf("create key store: %w", err)
+	}
+	if err := createPrivateFile(filepath.Join(directory, identityFileName), ciphertext); err != nil {
+		return nil, fmt.Errorf("create key store: %w", err)
+	}
+	return &Store{directory, identity}, nil
+}
+
+// Open unlocks the store in directory.
+func Open(directory string, secret Secret) (*Store, error) {
+	if err := checkPrivateMode(directory); err != nil {
+		return nil, fmt.Errorf("open key store: %w", err)
+	}
+	path := filepath.Join(directory, identityFileName)
+	ciphertext, err := readPrivateFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("open key store: %w", err)
+	}
+	plaintext, err := decryptBytes(ciphertext, secret.identity)
+	if _, isPassphrase := secret.identity.(*age.ScryptIdentity); isPassphrase {
+		// scrypt used 256 MiB, which would otherwise set the next heap target.
+		debug.FreeOSMemory()
+	}
+	if err != nil {
+		return nil, fmt.Errorf("unlock %s: %w", path, err)
+	}
+	identity, err := age.ParseX25519Identity(strings.TrimSpace(string(plaintext)))
+	if err != nil {
+		return nil, fmt.Errorf("unlock %s: content is not an age identity", path)
+	}
+	return &Store{directory, identity}, nil
+}
+
+// PutKey durably stores key under name. Storing the same key again succeeds;
+// a different key under an existing name is ErrExists.
+func (store *Store) PutKey(name string, key PrivateKey) error {
+	path, err := store.getKeyPath(name)
+	if err != nil {
+		return err
+	}
+	if len(key) != ed25519.PrivateKeySize || subtle.ConstantTimeCompare(key, ed25519.NewKeyFromSeed(key[:ed25519.SeedSize])) != 1 {
+		return fmt.Errorf("key %q is not a 32-byte ed25519 seed followed by its public key", name)
+	}
+	plaintext := append(fmt.Appendf(nil, keyHeaderFormat, name), key[:ed25519.SeedSize]...)
+	defer clear(plaintext)
+	ciphertext, err := encryptBytes(plaintext, store.identity.Recipient())
+	if err != nil {
+		return err
+	}
+	err = createPrivateFile(path, ciphertext)
+	if errors.Is(err, ErrExists) {
+		if existing, readErr := store.GetKey(name); readErr == nil && subtle.ConstantTimeCompare(existing, key) == 1 {
+			// The earlier attempt may have crashed before its directory sync.
+			return syncDirectory(store.directory)
+		}
+	}
+	return err
+}
+
+// GetKey decrypts the key called name.
+func (store *Store) GetKey(name string) (PrivateKey, error) {
+	path, err := store.getKeyPath(name)
+	if err != nil {
+		return nil, err
+	}
+	ciphertext, err := readPrivateFile(path)
+	if err != nil {
+		return nil, err
+	}
+	plaintext, err := store.Decrypt(ciphertext)
+	if err != nil {
+		return nil, fmt.Errorf("decrypt %s: %w", path, err)
+	}
+	defer clear(plaintext)
+	seed, hasHeader := bytes.CutPrefix(plaintext, fmt.Appendf(nil, keyHeaderFormat, name))
+	if !hasHeader || len(seed) != ed25519.SeedSize {
+		return nil, fmt.Errorf("%s does not hold a version 1 key named %q", path, name)
+	}
+	return PrivateKey(ed25519.NewKeyFromSeed(seed)), nil
+}
+
+// LoadKeys decrypts every key, by name.
+func (store *Store) LoadKeys() (map[string]PrivateKey, error) {
+	entries, err := os.ReadDir(store.directory)
+	if err != nil {
+		return nil, fmt.Errorf("list keys: %w", err)
+	}
+	keys := make(map[string]PrivateKey, len(entries))
+	for _, entry := range entries {
+		name, isKey := strings.CutSuffix(entry.Name(), keyFileSuffix)
+		if !isKey || strings.HasPrefix(name, ".") {
+			continue
+		}
+		if keys[name], err = store.GetKey(name); err != nil {
+			return nil, err
+		}
+	}
+	return keys, nil
+}
+
+// DeleteKey durably removes the key called name, if it exists.
+func (store *Store) DeleteKey(name string) error {
+	path, err := store.getKeyPath(name)
+	if err != nil {
+		return err
+	}
+	if err := os.Remove(path); err != nil && !errors.Is(err, os.ErrNotExist) {
+		return fmt.Errorf("delete key %q: %w", name, err)
+	}
+	return syncDirectory(store.directory)
+}
+
+func (store *Store) getKeyPath(name string) (string, error) {
+	if !namePattern.MatchString(name) {
+		return "", fmt.Errorf("key name %q is invalid: expected 1 to 128 letters, digits, '.', '_' or '-', starting with a letter or digit", name)
+	}
+	return filepath.Join(store.directory, name+keyFileSuffix), nil
+}
