@@ -1,0 +1,66 @@
+version: "2"
+run:
+  build-tags: [integration]
+  allow-parallel-runners: true
+issues:
+  max-issues-per-linter: 0
+  max-same-issues: 0
+linters:
+  default: standard
+  enable: [bodyclose, copyloopvar, depguard, durationcheck, errorlint, misspell, nolintlint, revive, unconvert, usestdlibvars, wastedassign]
+  settings:
+    revive:
+      rules:
+        - {name: exported, arguments: [disableStutteringCheck, disableChecksOnMethods, disableChecksOnConstants]}
+        - name: context-as-argument
+          arguments: [{allowTypesBefore: "*testing.T,testing.TB"}]
+        - name: error-return
+        - name: error-strings
+        - name: package-comments
+        - name: receiver-naming
+        - name: unreachable-code
+        - name: var-naming
+          arguments: [[], [], [{skip-package-name-checks: true}]]
+    depguard:
+      rules:
+        chain-is-the-bottom-layer:
+          files: ["**/internal/chain/**", "!$test"]
+          list-mode: lax
+          allow: [github.com/haltsafe/haltsafe/internal/chain, github.com/haltsafe/haltsafe/internal/signature]
+          deny:
+            - {pkg: github.com/haltsafe/haltsafe, desc: chain imports nothing above it}
+        pure-packages-do-no-io:
+          files:
+            - "**/internal/chain/**"
+            - "**/internal/consensus/**"
+            - "**/internal/signer/protocol/**"
+            - "**/internal/signer/protection/**"
+            - "**/internal/signer/replication/**"
+            - "**/internal/signer/session/**"
+            - "!$test"
+          deny:
+            - {pkg: os, desc: pure packages do no I/O}
+            - {pkg: net, desc: pure packages do no I/O}
+            - {pkg: crypto/rand, desc: randomness is an input}
+            - {pkg: github.com/haltsafe/haltsafe/internal/platform, desc: pure packages do no I/O}
+        signer-imports-nothing-of-the-node:
+          files: ["**/internal/signer/**", "!$test"]
+          list-mode: lax
+          allow:
+            - github.com/haltsafe/haltsafe/internal/chain
+            - github.com/haltsafe/haltsafe/internal/configfile
+            - github.com/haltsafe/haltsafe/internal/platform
+            - github.com/haltsafe/haltsafe/internal/signature
+            - github.com/haltsafe/haltsafe/internal/signer
+            - github.com/haltsafe/haltsafe/internal/version
+          deny:
+            - {pkg: github.com/haltsafe/haltsafe, desc: the signer imports nothing of the node}
+        only-cli-and-tests-import-testnet:
+          files: ["**/internal/**", "**/client/**", "!**/internal/cli/**", "!**/internal/testnet/**", "!$test"]
+          deny:
+            - {pkg: github.com/haltsafe/haltsafe/internal/testnet, desc: emulation must not be reachable from production code}
+            - {pkg: github.com/haltsafe/haltsafe/internal/cli, desc: cli is the top layer}
+  exclusions:
+    presets: [std-error-handling]
+formatters:
+  enable: [gofmt]

@@ -1,0 +1,144 @@
+package chain
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/haltsafe/haltsafe/internal/chain/chainpb"
+)
+
+// ClaimDelay is the distance from the height that commits a claim to the first at which it is in force.
+const ClaimDelay = 2
+
+// ErrStaleClaim means that a claim does not succeed the validator's latest one.
+var ErrStaleClaim = errors.New("stale claim")
+
+// ClaimEntry is what the chain stores for one validator.
+type ClaimEntry struct {
+	Latest *Claim
+	// EffectiveHeight is the first height at which Latest is in force. Previous, which may be nil, is in force below it.
+	EffectiveHeight int64
+	Previous        *Claim
+}
+
+// GetInForce returns the claim in force at height, or nil.
+func (entry ClaimEntry) GetInForce(height int64) *Claim {
+	if height >= entry.EffectiveHeight {
+		return entry.Latest
+	}
+	return entry.Previous
+}
+
+// ClaimTable is the immutable claim state of all validators.
+type ClaimTable struct {
+	entries map[PublicKey]ClaimEntry
+	hash    Hash
+}
+
+// NewClaimTable returns the table in which the genesis claims are in force from height 1.
+func NewClaimTable(claims []*Claim) (*ClaimTable, error) {
+	entries := make(map[PublicKey]ClaimEntry, len(claims))
+	for _, claim := range claims {
+		if err := claim.Validate(); err != nil {
+			return nil, err
+		}
+		entries[claim.Validator] = ClaimEntry{Latest: claim.withoutSignatures(), EffectiveHeight: 1}
+	}
+	return sealClaimTable(entries), nil
+}
+
+func sealClaimTable(entries map[PublicKey]ClaimEntry) *ClaimTable {
+	table := &ClaimTable{entries: entries}
+	table.hash = sha256.Sum256(MustMarshal(table.ToProto()))
+	return table
+}
+
+// Get returns the entry of validator, which is zero if it has never claimed.
+func (table *ClaimTable) Get(validator PublicKey) ClaimEntry { return table.entries[validator] }
+
+// Hash commits to every entry.
+func (table *ClaimTable) Hash() Hash { return table.hash }
+
+// Apply returns the table after the block at height, whose claims State.CheckClaim has accepted.
+func (table *ClaimTable) Apply(height int64, claims []*Claim) (*ClaimTable, error) {
+	if len(claims) == 0 {
+		return table, nil
+	}
+	entries := maps.Clone(table.entries)
+	for _, claim := range claims {
+		entry := entries[claim.Validator]
+		if entry.EffectiveHeight == height+ClaimDelay {
+			return nil, fmt.Errorf("block %d has two claims for validator %v", height, claim.Validator.Address())
+		}
+		entries[claim.Validator] = ClaimEntry{Latest: claim.withoutSignatures(), EffectiveHeight: height + ClaimDelay, Previous: entry.Latest}
+	}
+	return sealClaimTable(entries), nil
+}
+
+// CheckClaim reports whether claim may be committed in the block after state.
+func (state *State) CheckClaim(claim *Claim) error {
+	address := claim.Validator.Address()
+	entry := state.Claims.Get(claim.Validator)
+	authorities, expectedSequence := []PublicKey{claim.Validator}, uint64(1)
+	if entry.Latest != nil {
+		authorities, expectedSequence = nil, entry.Latest.Sequence+1
+		for _, member := range entry.Latest.Members {
+			authorities = append(authorities, member.ReplicaKey)
+		}
+	} else if _, found := state.NextValidators.IndexOf(address); !found {
+		return fmt.Errorf("first claim names %v, which is not a validator at height %d", address, state.Height+2)
+	}
+	if claim.Sequence != expectedSequence {
+		return fmt.Errorf("%w: validator %v has sequence %d, expected %d", ErrStaleClaim, address, claim.Sequence, expectedSequence)
+	}
+	if entry.EffectiveHeight > state.Height+1 {
+		return fmt.Errorf("latest claim of validator %v is not in force before height %d", address, entry.EffectiveHeight)
+	}
+	signBytes := claim.SignBytes(state.ChainID, state.GenesisHash)
+	signers := map[PublicKey]bool{}
+	for _, signature := range claim.Signatures {
+		if !slices.Contains(authorities, signature.Signer) || !signature.Signer.Verify(signBytes, signature.Signature) {
+			return fmt.Errorf("claim of validator %v has an invalid or unauthorized signature by %v", address, signature.Signer)
+		}
+		signers[signature.Signer] = true
+	}
+	if 2*len(signers) <= len(authorities) {
+		return fmt.Errorf("claim of validator %v has %d signatures of %d registered keys, expected a majority", address, len(signers), len(authorities))
+	}
+	return nil
+}
+
+// ToProto converts the table to its wire form, ordered by validator key.
+func (table *ClaimTable) ToProto() *chainpb.ClaimTable {
+	wire := &chainpb.ClaimTable{}
+	for _, validator := range slices.SortedFunc(maps.Keys(table.entries), func(a, b PublicKey) int { return bytes.Compare(a[:], b[:]) }) {
+		entry := table.entries[validator]
+		wire.Entries = append(wire.Entries, &chainpb.ClaimEntry{
+			Latest: entry.Latest.ToProto(), EffectiveHeight: entry.EffectiveHeight, Previous: entry.Previous.ToProto(),
+		})
+	}
+	return wire
+}
+
+// ClaimTableFromProto checks the structure of a wire table and converts it.
+func ClaimTableFromProto(wire *chainpb.ClaimTable) (*ClaimTable, error) {
+	entries := make(map[PublicKey]ClaimEntry, len(wire.GetEntries()))
+	for _, wireEntry := range wire.GetEntries() {
+		latest, err := ClaimFromProto(wireEntry.GetLatest())
+		if err != nil {
+			return nil, err
+		}
+		entry := ClaimEntry{Latest: latest, EffectiveHeight: wireEntry.GetEffectiveHeight()}
+		if wireEntry.GetPrevious() != nil {
+			if entry.Previous, err = ClaimFromProto(wireEntry.GetPrevious()); err != nil {
+				return nil, err
+			}
+		}
+		entries[latest.Validator] = entry
+	}
+	return sealClaimTable(entries), nil
+}

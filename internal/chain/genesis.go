@@ -1,0 +1,102 @@
+package chain
+
+import (
+	"crypto/sha256"
+	"encoding/json"
+	"fmt"
+	"regexp"
+	"time"
+)
+
+// GenesisVersion is the format version of the genesis file.
+const GenesisVersion = 1
+
+var chainIDPattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,49}$`)
+
+// Genesis is the content of genesis.json. The first block has height 1.
+type Genesis struct {
+	Version    int                `json:"version"`
+	ChainID    string             `json:"chain_id"`
+	Time       time.Time          `json:"genesis_time"`
+	Params     Params             `json:"params"`
+	Validators []GenesisValidator `json:"validators"`
+	// AppState goes to the application's InitChain.
+	AppState json.RawMessage `json:"app_state,omitempty"`
+}
+
+// GenesisValidator is a member of the first validator set.
+type GenesisValidator struct {
+	Name      string    `json:"name,omitempty"`
+	PublicKey PublicKey `json:"public_key"`
+	Power     int64     `json:"power"`
+	// Claim, if present, is in force from height 1 and needs no signature.
+	Claim *Claim `json:"claim,omitempty"`
+}
+
+// ValidateChainID checks that chainID is safe in sign bytes, file names and log lines.
+func ValidateChainID(chainID string) error {
+	if !chainIDPattern.MatchString(chainID) {
+		return fmt.Errorf("chain ID %.100q must have 1 to 50 letters, digits, '.', '_' or '-', and start with a letter or digit", chainID)
+	}
+	return nil
+}
+
+// Hash identifies the chain together with its ID. White space, line endings and the time zone of
+// the file do not change it.
+func (genesis *Genesis) Hash() (Hash, error) {
+	normalized := *genesis
+	normalized.Time = genesis.Time.UTC()
+	digest := sha256.New()
+	if err := json.NewEncoder(digest).Encode(normalized); err != nil {
+		return Hash{}, fmt.Errorf("encode genesis: %w", err)
+	}
+	return Hash(digest.Sum(nil)), nil
+}
+
+// NewState validates the genesis and returns the state before InitChain, which has no AppHash yet.
+func (genesis *Genesis) NewState() (*State, error) {
+	if genesis.Version != GenesisVersion {
+		return nil, fmt.Errorf("genesis has version %d, expected %d", genesis.Version, GenesisVersion)
+	}
+	if err := ValidateChainID(genesis.ChainID); err != nil {
+		return nil, err
+	}
+	if year := genesis.Time.Year(); year < 1971 || year > 2200 {
+		return nil, fmt.Errorf("genesis_time is %v, expected a year from 1971 to 2200", genesis.Time)
+	}
+	if err := genesis.Params.Validate(); err != nil {
+		return nil, err
+	}
+	validators := make([]Validator, len(genesis.Validators))
+	var claims []*Claim
+	for index, entry := range genesis.Validators {
+		if entry.Power <= 0 || entry.PublicKey == (PublicKey{}) {
+			return nil, fmt.Errorf("genesis validator %d has power %d and public_key %v, expected a positive power and a key", index, entry.Power, entry.PublicKey)
+		}
+		validators[index] = Validator{PublicKey: entry.PublicKey, Power: entry.Power}
+		if entry.Claim != nil {
+			if entry.Claim.Validator != entry.PublicKey {
+				return nil, fmt.Errorf("genesis validator %d has a claim for key %v, expected %v", index, entry.Claim.Validator, entry.PublicKey)
+			}
+			claims = append(claims, entry.Claim)
+		}
+	}
+	state := &State{
+		ChainID: genesis.ChainID, Params: genesis.Params,
+		LastBlockID: BlockID{Time: genesis.Time.UnixNano()}, LastResultsHash: ComputeMerkleRoot(0, nil),
+	}
+	var err error
+	if state.Validators, err = NewValidatorSet(validators); err != nil {
+		return nil, fmt.Errorf("genesis validators: %w", err)
+	}
+	if state.NextValidators, err = state.Validators.Advance(nil); err != nil {
+		return nil, err
+	}
+	if state.Claims, err = NewClaimTable(claims); err != nil {
+		return nil, fmt.Errorf("genesis claims: %w", err)
+	}
+	if state.GenesisHash, err = genesis.Hash(); err != nil {
+		return nil, err
+	}
+	return state, nil
+}

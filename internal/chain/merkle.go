@@ -1,0 +1,38 @@
+package chain
+
+import "crypto/sha256"
+
+// HashTransactions returns the hash of each transaction and the header's DataHash.
+func HashTransactions(transactions [][]byte) ([]Hash, Hash) {
+	hashes := make([]Hash, len(transactions))
+	for index, transaction := range transactions {
+		hashes[index] = sha256.Sum256(transaction)
+	}
+	return hashes, ComputeMerkleRoot(len(hashes), func(index int) []byte { return hashes[index][:] })
+}
+
+// ComputeMerkleRoot returns the RFC 6962 root of leafCount leaves. It equals CometBFT's
+// merkle.HashFromByteSlices, which allocates for every node of the tree.
+func ComputeMerkleRoot(leafCount int, getLeaf func(index int) []byte) Hash {
+	if leafCount == 0 {
+		return sha256.Sum256(nil)
+	}
+	level := make([]Hash, leafCount)
+	buffer := make([]byte, 0, 128)
+	for index := range level {
+		buffer = append(append(buffer[:0], 0), getLeaf(index)...)
+		level[index] = sha256.Sum256(buffer)
+	}
+	for len(level) > 1 {
+		for index := 0; index < len(level); index += 2 {
+			if index+1 == len(level) {
+				level[index/2] = level[index]
+				break
+			}
+			buffer = append(append(append(buffer[:0], 1), level[index][:]...), level[index+1][:]...)
+			level[index/2] = sha256.Sum256(buffer)
+		}
+		level = level[:(len(level)+1)/2]
+	}
+	return level[0]
+}

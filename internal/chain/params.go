@@ -1,0 +1,62 @@
+package chain
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"time"
+
+	"github.com/haltsafe/haltsafe/internal/chain/chainpb"
+)
+
+// Bounds of Params.MaxBlockBytes. The lower one leaves room for the commit of MaxValidators.
+const (
+	MinBlockBytesLimit = 1 << 20
+	MaxBlockBytesLimit = 16 << 20
+)
+
+// Params are the engine's parameters. The genesis file fixes them.
+type Params struct {
+	// BlockIntervalMs is the target time from one block's proposal to the next.
+	BlockIntervalMs int64 `json:"block_interval_ms"`
+	// MaxBlockBytes bounds an encoded block.
+	MaxBlockBytes int64 `json:"max_block_bytes"`
+	// MaxEvidenceAgeBlocks is the number of blocks for which a double vote can be punished.
+	MaxEvidenceAgeBlocks int64 `json:"max_evidence_age_blocks"`
+}
+
+// DefaultParams returns a block a second of at most 2 MiB.
+func DefaultParams() Params {
+	return Params{BlockIntervalMs: 1000, MaxBlockBytes: 2 << 20, MaxEvidenceAgeBlocks: 100_000}
+}
+
+// BlockInterval returns BlockIntervalMs as a duration.
+func (params Params) BlockInterval() time.Duration {
+	return time.Duration(params.BlockIntervalMs) * time.Millisecond
+}
+
+// Validate checks the range of each parameter.
+func (params Params) Validate() error {
+	switch {
+	case params.BlockIntervalMs < 10 || params.BlockIntervalMs > 10_000:
+		return fmt.Errorf("block_interval_ms is %d, expected 10 to 10000", params.BlockIntervalMs)
+	case params.MaxBlockBytes < MinBlockBytesLimit || params.MaxBlockBytes > MaxBlockBytesLimit:
+		return fmt.Errorf("max_block_bytes is %d, expected %d to %d", params.MaxBlockBytes, MinBlockBytesLimit, MaxBlockBytesLimit)
+	case params.MaxEvidenceAgeBlocks < 1:
+		return fmt.Errorf("max_evidence_age_blocks is %d, expected at least 1", params.MaxEvidenceAgeBlocks)
+	}
+	return nil
+}
+
+// Hash commits to every parameter.
+func (params Params) Hash() Hash { return sha256.Sum256(MustMarshal(params.toProto())) }
+
+func (params Params) toProto() *chainpb.Params {
+	return &chainpb.Params{
+		BlockIntervalMs: params.BlockIntervalMs, MaxBlockBytes: params.MaxBlockBytes, MaxEvidenceAgeBlocks: params.MaxEvidenceAgeBlocks,
+	}
+}
+
+func paramsFromProto(wire *chainpb.Params) (Params, error) {
+	params := Params{wire.GetBlockIntervalMs(), wire.GetMaxBlockBytes(), wire.GetMaxEvidenceAgeBlocks()}
+	return params, params.Validate()
+}

@@ -1,0 +1,94 @@
+// Package cli is the haltsafe command line. Each file registers one command group.
+package cli
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"log/slog"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/spf13/cobra"
+)
+
+var commandConstructors []func() *cobra.Command
+
+// registerCommand adds a top-level command. It is called from init functions.
+func registerCommand(constructor func() *cobra.Command) {
+	commandConstructors = append(commandConstructors, constructor)
+}
+
+// Main runs the command line and returns the exit code. SIGINT, SIGTERM and SIGHUP cancel the
+// command's context; a second signal ends the process.
+func Main() int {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM, syscall.SIGHUP)
+	defer stop()
+	context.AfterFunc(ctx, stop)
+	if err := newRootCommand().ExecuteContext(ctx); err != nil {
+		fmt.Fprintln(os.Stderr, "error:", err)
+		return 1
+	}
+	return 0
+}
+
+func newRootCommand() *cobra.Command {
+	var level, format string
+	root := &cobra.Command{
+		Use:               "haltsafe",
+		Short:             "A proof-of-stake network whose remote signer never votes twice",
+		Example:           "  haltsafe localnet up",
+		SilenceUsage:      true,
+		SilenceErrors:     true,
+		PersistentPreRunE: func(*cobra.Command, []string) error { return configureLogging(level, format) },
+	}
+	root.PersistentFlags().StringVar(&level, "log-level", "info", "debug, info, warn or error")
+	root.PersistentFlags().StringVar(&format, "log-format", "text", "text or json")
+	for _, constructor := range commandConstructors {
+		root.AddCommand(constructor())
+	}
+	rejectUnknownSubcommands(root)
+	return root
+}
+
+// rejectUnknownSubcommands makes a misspelled subcommand fail. By default, cobra prints the help
+// of a nested command group and exits with 0.
+func rejectUnknownSubcommands(parent *cobra.Command) {
+	for _, command := range parent.Commands() {
+		if command.HasSubCommands() && !command.Runnable() {
+			command.Args = cobra.NoArgs
+			command.RunE = func(command *cobra.Command, _ []string) error { return command.Help() }
+		}
+		rejectUnknownSubcommands(command)
+	}
+}
+
+func configureLogging(levelName, format string) error {
+	var level slog.Level
+	if err := level.UnmarshalText([]byte(levelName)); err != nil {
+		return fmt.Errorf("--log-level is %q, expected debug, info, warn or error", levelName)
+	}
+	options := &slog.HandlerOptions{Level: level}
+	switch format {
+	case "text":
+		slog.SetDefault(slog.New(slog.NewTextHandler(os.Stderr, options)))
+	case "json":
+		slog.SetDefault(slog.New(slog.NewJSONHandler(os.Stderr, options)))
+	default:
+		return fmt.Errorf("--log-format is %q, expected text or json", format)
+	}
+	return nil
+}
+
+// addJSONFlag adds --json to command and returns its value.
+func addJSONFlag(command *cobra.Command) *bool {
+	return command.Flags().Bool("json", false, "print one JSON object instead of text")
+}
+
+// printJSON writes value to the command's standard output.
+func printJSON(command *cobra.Command, value any) error {
+	encoder := json.NewEncoder(command.OutOrStdout())
+	encoder.SetIndent("", "  ")
+	return encoder.Encode(value)
+}

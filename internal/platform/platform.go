@@ -1,0 +1,44 @@
+// Package platform is the boundary between a node or signer and its machine. Production code
+// reaches its data directory, sockets and wall clock only through an Environment, so that a test
+// network can emulate slow links, failing disks and clock steps around unmodified processes.
+package platform
+
+import (
+	"context"
+	"log/slog"
+	"net"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// Environment holds everything that a process takes from its machine.
+type Environment struct {
+	FS      vfs.FS
+	Network Network
+	// Now reads the wall clock. Timeouts and pacing use the monotonic clock of package time instead.
+	Now      func() time.Time
+	Observer Observer
+	Logger   *slog.Logger
+}
+
+// Network opens TCP streams. A stream need not be a *net.TCPConn.
+type Network interface {
+	Listen(address string) (net.Listener, error)
+	Dial(ctx context.Context, address string) (net.Conn, error)
+}
+
+// NewProduction returns the real file system, network and clock, with the default logger.
+func NewProduction() Environment {
+	return Environment{FS: vfs.Default, Network: tcpNetwork{}, Now: time.Now, Observer: NopObserver{}, Logger: slog.Default()}
+}
+
+type tcpNetwork struct{}
+
+func (tcpNetwork) Listen(address string) (net.Listener, error) {
+	return new(net.ListenConfig).Listen(context.Background(), "tcp", address)
+}
+
+func (tcpNetwork) Dial(ctx context.Context, address string) (net.Conn, error) {
+	return new(net.Dialer).DialContext(ctx, "tcp", address)
+}
