@@ -1,0 +1,55 @@
+package configfile_test
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/haltsafe/haltsafe/internal/configfile"
+)
+
+type settings struct {
+	Name  string `json:"name"  toml:"name"`
+	Count int    `json:"count" toml:"count"`
+}
+
+func writeFile(t *testing.T, content string) string {
+	path := filepath.Join(t.TempDir(), "nested", "file")
+	require.NoError(t, configfile.WriteFile(path, []byte(content), 0o600))
+	return path
+}
+
+func TestOrdinaryVariationsGiveTheSameResult(t *testing.T) {
+	for _, content := range []string{"name = 'a'", "\ufeff\r\nname = \"a\"\r\n\r\n", "\xff\xfen\x00a\x00m\x00e\x00=\x00'\x00a\x00'\x00"} {
+		value := settings{Count: 3}
+		require.NoError(t, configfile.ReadTOML(writeFile(t, content), &value))
+		require.Equal(t, settings{Name: "a", Count: 3}, value)
+	}
+	var value settings
+	require.NoError(t, configfile.ReadJSON(writeFile(t, "\ufeff{\r\n\"name\": \"a\"}\r\n"), &value))
+	require.Equal(t, "a", value.Name)
+}
+
+func TestErrorsNameTheCause(t *testing.T) {
+	require.ErrorContains(t, configfile.ReadTOML(writeFile(t, "name = 'a'\ncuont = 1"), &settings{}), `:2: unknown key "cuont"`)
+	require.ErrorContains(t, configfile.ReadTOML(writeFile(t, "\n\ncount = "), &settings{}), "file:3:")
+	require.ErrorContains(t, configfile.ReadJSON(writeFile(t, `{"cuont": 1}`), &settings{}), `unknown field "cuont"`)
+	require.ErrorContains(t, configfile.ReadJSON(writeFile(t, "{\n\"count\": ,}"), &settings{}), "line 2")
+	require.ErrorContains(t, configfile.ReadJSON(writeFile(t, "{} {}"), &settings{}), "after the JSON value")
+}
+
+func TestWriteFileReplacesContentAndMode(t *testing.T) {
+	path := writeFile(t, "old")
+	require.NoError(t, configfile.WriteJSON(path, settings{Count: 2}, 0o640))
+	var value settings
+	require.NoError(t, configfile.ReadJSON(path, &value))
+	require.Equal(t, 2, value.Count)
+	entries, err := os.ReadDir(filepath.Dir(path))
+	require.NoError(t, err)
+	require.Len(t, entries, 1)
+	info, err := entries[0].Info()
+	require.NoError(t, err)
+	require.Equal(t, os.FileMode(0o640), info.Mode())
+}
