@@ -1,0 +1,195 @@
+// Package conditions is the memory that a localnet's supervisor shares with its
+// children: the faults in force, and each child's progress. Children consult it
+// on every socket write and flush, so a fault reaches hundreds of processes at
+// the same instant without waking any of them.
+package conditions
+
+import (
+	"errors"
+	"fmt"
+	"math/bits"
+	"os"
+	"sync"
+	"sync/atomic"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// MaxLinkRules is the number of cuts and delays that can be in force at once.
+const MaxLinkRules = 64
+
+// Process is the shared state of one process.
+type Process struct {
+	// Written by the supervisor.
+
+	// PoweredOff silences all of the process's connections.
+	PoweredOff atomic.Bool
+	// ClockOffset is added to the wall clock, in nanoseconds.
+	ClockOffset atomic.Int64
+	// FlushTime replaces the disk's flush time if it is positive, in nanoseconds.
+	FlushTime atomic.Int64
+	// FlushFails makes every flush fail and lose its data.
+	FlushFails atomic.Bool
+	// CloneIndex is the index of the process's running clone. Index 0 is never a clone, so it means none.
+	CloneIndex atomic.Int32
+	// DialsClones makes the process connect to a clone instead of its original.
+	DialsClones atomic.Bool
+	// sideA and sideB have one bit for each link rule that has the process on that side.
+	sideA, sideB atomic.Uint64
+
+	// Written by the process.
+
+	// Height is the last height that a node applied.
+	Height atomic.Int64
+
+	// Written by signers, in the entry of the validator's first node.
+
+	// Prevote and Precommit are the highest PackRound values for which the key was handed that vote.
+	Prevote, Precommit atomic.Int64
+}
+
+const roundBits = 24
+
+// PackRound combines a height and a round into one ordered value.
+func PackRound(height int64, round int32) int64 { return height<<roundBits | int64(round) }
+
+// header holds one bit per link rule in each mask.
+type header struct {
+	active, cut, oneWay atomic.Uint64
+	extraDelays         [MaxLinkRules]atomic.Int64
+	recordedHeight      atomic.Int64
+	decidedHeight       atomic.Int64
+	releasedKeyCount    atomic.Int64
+}
+
+// Table is a mapping of the shared memory. It stays mapped until the process exits,
+// because connections that outlive their owner may still read it.
+type Table struct {
+	file      *os.File
+	header    *header
+	processes []Process
+	ruleMutex sync.Mutex
+}
+
+const (
+	headerSize  = int(unsafe.Sizeof(header{}))
+	processSize = int(unsafe.Sizeof(Process{}))
+)
+
+// Create allocates a table for processCount processes.
+func Create(processCount int) (*Table, error) {
+	descriptor, err := unix.MemfdCreate("haltsafe-conditions", unix.MFD_CLOEXEC)
+	if err != nil {
+		return nil, fmt.Errorf("create shared memory: %w", err)
+	}
+	file := os.NewFile(uintptr(descriptor), "conditions")
+	if err := file.Truncate(int64(headerSize + processCount*processSize)); err != nil {
+		return nil, errors.Join(fmt.Errorf("size shared memory for %d processes: %w", processCount, err), file.Close())
+	}
+	return Open(file)
+}
+
+// Open maps the table whose File the caller inherited.
+func Open(file *os.File) (*Table, error) {
+	info, err := file.Stat()
+	if err != nil {
+		return nil, fmt.Errorf("open shared memory: %w", err)
+	}
+	size := int(info.Size())
+	if size <= headerSize || (size-headerSize)%processSize != 0 {
+		return nil, fmt.Errorf("shared memory has %d bytes, expected %d plus a multiple of %d", size, headerSize, processSize)
+	}
+	memory, err := unix.Mmap(int(file.Fd()), 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	if err != nil {
+		return nil, fmt.Errorf("map %d bytes of shared memory: %w", size, err)
+	}
+	return &Table{
+		file:      file,
+		header:    (*header)(unsafe.Pointer(&memory[0])),
+		processes: unsafe.Slice((*Process)(unsafe.Pointer(&memory[headerSize])), (size-headerSize)/processSize),
+	}, nil
+}
+
+// File returns the descriptor that children inherit.
+func (table *Table) File() *os.File { return table.file }
+
+// GetProcess returns the shared state of the process with the given index.
+func (table *Table) GetProcess(index int) *Process { return &table.processes[index] }
+
+// RecordedHeight is the highest height whose block details some node has written to the history.
+func (table *Table) RecordedHeight() *atomic.Int64 { return &table.header.recordedHeight }
+
+// DecidedHeight is the highest height that any node has decided.
+func (table *Table) DecidedHeight() *atomic.Int64 { return &table.header.decidedHeight }
+
+// ReleasedKeyCount counts the times that a migration's source has given up a key.
+func (table *Table) ReleasedKeyCount() *atomic.Int64 { return &table.header.releasedKeyCount }
+
+// StoreMaximum sets target to value unless it is already higher.
+func StoreMaximum(target *atomic.Int64, value int64) {
+	for current := target.Load(); current < value && !target.CompareAndSwap(current, value); {
+		current = target.Load()
+	}
+}
+
+// LinkRule cuts or delays the traffic between two sets of process indexes.
+type LinkRule struct {
+	A, B []int
+	Cut  bool
+	// ExtraDelay is added to each affected direction.
+	ExtraDelay time.Duration
+	// OneWay restricts the rule to traffic from A to B.
+	OneWay bool
+}
+
+// AddLinkRule puts rule in force atomically, and returns the function that removes it.
+func (table *Table) AddLinkRule(rule LinkRule) (remove func(), err error) {
+	table.ruleMutex.Lock()
+	defer table.ruleMutex.Unlock()
+	slot := bits.TrailingZeros64(^table.header.active.Load())
+	if slot == MaxLinkRules {
+		return nil, fmt.Errorf("%d cuts and delays are already in force, which is the limit", MaxLinkRules)
+	}
+	mask := uint64(1) << slot
+	for index := range table.processes {
+		table.processes[index].sideA.And(^mask)
+		table.processes[index].sideB.And(^mask)
+	}
+	for _, index := range rule.A {
+		table.processes[index].sideA.Or(mask)
+	}
+	for _, index := range rule.B {
+		table.processes[index].sideB.Or(mask)
+	}
+	setBits(&table.header.cut, mask, rule.Cut)
+	setBits(&table.header.oneWay, mask, rule.OneWay)
+	table.header.extraDelays[slot].Store(int64(rule.ExtraDelay))
+	table.header.active.Or(mask)
+	return sync.OnceFunc(func() { table.header.active.And(^mask) }), nil
+}
+
+func setBits(word *atomic.Uint64, mask uint64, value bool) {
+	if value {
+		word.Or(mask)
+	} else {
+		word.And(^mask)
+	}
+}
+
+// GetLinkState returns whether traffic from one process to another is dropped, and its extra delay.
+func (table *Table) GetLinkState(from, to int) (isCut bool, extraDelay time.Duration) {
+	sender, receiver := &table.processes[from], &table.processes[to]
+	rules := table.header.active.Load()
+	if rules != 0 {
+		forward := sender.sideA.Load() & receiver.sideB.Load()
+		backward := sender.sideB.Load() & receiver.sideA.Load() &^ table.header.oneWay.Load()
+		rules &= forward | backward
+	}
+	isCut = rules&table.header.cut.Load() != 0 || sender.PoweredOff.Load() || receiver.PoweredOff.Load()
+	for ; rules != 0; rules &= rules - 1 {
+		extraDelay += time.Duration(table.header.extraDelays[bits.TrailingZeros64(rules)].Load())
+	}
+	return isCut, extraDelay
+}

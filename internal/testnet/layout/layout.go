@@ -1,0 +1,196 @@
+// Package layout turns a scenario into its list of processes, and resolves selectors against that list.
+package layout
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/haltsafe/haltsafe/internal/testnet/scenario"
+)
+
+// Role is the job of a process.
+type Role string
+
+// The roles of processes.
+const (
+	RolePrimary        Role = "primary"
+	RoleStandby        Role = "standby"
+	RoleOperatorSigner Role = "operator-signer"
+	RoleOutsiderNode   Role = "outsider-node"
+	RoleOutsiderSigner Role = "outsider-signer"
+)
+
+// WitnessName is the replica name of a cluster's keyless replica.
+const WitnessName = "w"
+
+// Process is one node or signer replica.
+type Process struct {
+	Index int    `json:"index"`
+	Name  string `json:"name"`
+	Role  Role   `json:"role"`
+	Site  string `json:"site"`
+	// Validator is the validator number, or zero for the operator's signers.
+	Validator int `json:"validator,omitempty"`
+	// Cluster is the signer cluster that a replica belongs to, or that a node uses at first.
+	Cluster string `json:"cluster"`
+	Replica string `json:"replica,omitempty"`
+	// Original is the index of the process that a clone copies, and nil for any other process.
+	Original *int `json:"original,omitempty"`
+
+	// The rest is set by AssignLoopback or AssignHosts.
+
+	// Host names the machine. It is empty in a localnet.
+	Host string `json:"host,omitempty"`
+	// Address is where the process's peers reach it.
+	Address string `json:"address"`
+	// HTTPAddress serves a node's RPC, or a signer's status and metrics.
+	HTTPAddress string `json:"http_address"`
+}
+
+// IsNode reports whether the process is a node rather than a signer replica.
+func (process *Process) IsNode() bool { return process.Replica == "" }
+
+// IsClone reports whether the process runs only during a clone event.
+func (process *Process) IsClone() bool { return process.Original != nil }
+
+// IsOperatorNode reports whether the process is a primary or a standby.
+func (process *Process) IsOperatorNode() bool {
+	return process.Role == RolePrimary || process.Role == RoleStandby
+}
+
+// Layout lists the processes of a network. Validator n's first node has index n-1; clones come last.
+type Layout struct {
+	Scenario  *scenario.Scenario `json:"scenario"`
+	Processes []*Process         `json:"processes"`
+}
+
+// New lays out a valid scenario, without addresses.
+func New(definition *scenario.Scenario) (*Layout, error) {
+	layout := &Layout{Scenario: definition}
+	for index := range definition.ListPowers() {
+		layout.addFirstNode(index + 1)
+	}
+	for _, node := range slices.Clone(layout.Processes) {
+		layout.addCompanion(node)
+	}
+	for _, cluster := range definition.Operator.Signers {
+		for index, site := range selectReplicaSites(cluster.Sites) {
+			replica := []string{"a", "b", WitnessName}[index]
+			layout.add(Process{Name: "signer-" + cluster.Name + "-" + replica, Role: RoleOperatorSigner, Site: site, Cluster: cluster.Name, Replica: replica})
+		}
+	}
+	return layout, layout.addClones()
+}
+
+func (layout *Layout) add(process Process) {
+	process.Index = len(layout.Processes)
+	layout.Processes = append(layout.Processes, &process)
+}
+
+func (layout *Layout) addFirstNode(number int) {
+	operator, sites := layout.Scenario.Operator, layout.Scenario.OutsiderSites
+	for site, primaries := range operator.Primaries {
+		if primaries.Contains(number) {
+			layout.add(Process{Name: fmt.Sprintf("primary-%d", number), Role: RolePrimary, Site: site, Validator: number, Cluster: operator.Signers[0].Name})
+			return
+		}
+	}
+	name := fmt.Sprintf("validator-%d", number)
+	layout.add(Process{Name: name, Role: RoleOutsiderNode, Site: sites[(number-1)%len(sites)], Validator: number, Cluster: name})
+}
+
+// addCompanion adds a primary's standby, or an outsider's signer.
+func (layout *Layout) addCompanion(node *Process) {
+	companion := *node
+	if node.Role == RolePrimary {
+		companion.Name, companion.Role = fmt.Sprintf("standby-%d", node.Validator), RoleStandby
+		companion.Site = map[string]string{scenario.SiteA: scenario.SiteB, scenario.SiteB: scenario.SiteA}[node.Site]
+	} else {
+		companion.Name, companion.Role, companion.Replica = node.Name+"-signer", RoleOutsiderSigner, "a"
+	}
+	layout.add(companion)
+}
+
+// selectReplicaSites returns the sites of replicas a, b and w, or the one site of a single replica.
+// Keys go to the operator's data centers if the cluster may use them.
+func selectReplicaSites(sites []string) []string {
+	switch len(sites) {
+	case 1:
+		return sites
+	case 2:
+		return []string{sites[0], sites[1], sites[0]}
+	}
+	var dataCenters, others []string
+	for _, site := range sites {
+		if (site == scenario.SiteA || site == scenario.SiteB) && !slices.Contains(dataCenters, site) {
+			dataCenters = append(dataCenters, site)
+		} else {
+			others = append(others, site)
+		}
+	}
+	return append(dataCenters, others...)[:3]
+}
+
+// addClones reserves a process for each copy that the timeline starts.
+func (layout *Layout) addClones() error {
+	for _, event := range layout.Scenario.Timeline {
+		if event.Do != scenario.Clone {
+			continue
+		}
+		originals, err := layout.Select(event.Who)
+		if err != nil {
+			return err
+		}
+		for _, original := range originals {
+			if !original.IsClone() && layout.FindClone(original, event.To) == nil {
+				clone := *original
+				clone.Name, clone.Site, clone.Original = original.Name+"-clone-"+event.To, event.To, &original.Index
+				layout.add(clone)
+			}
+		}
+	}
+	return nil
+}
+
+// FindClone returns the copy of original at site, or nil if the timeline has none.
+func (layout *Layout) FindClone(original *Process, site string) *Process {
+	for _, process := range layout.Processes {
+		if process.IsClone() && *process.Original == original.Index && process.Site == site {
+			return process
+		}
+	}
+	return nil
+}
+
+// Filter returns the processes for which isIncluded holds.
+func (layout *Layout) Filter(isIncluded func(*Process) bool) []*Process {
+	return slices.DeleteFunc(slices.Clone(layout.Processes), func(process *Process) bool { return !isIncluded(process) })
+}
+
+// Select returns the processes that match any of the selectors, clones included.
+func (layout *Layout) Select(texts []string) ([]*Process, error) {
+	selectors := make([]scenario.Selector, len(texts))
+	for index, text := range texts {
+		var err error
+		if selectors[index], err = layout.Scenario.ParseSelector(text); err != nil {
+			return nil, err
+		}
+	}
+	return layout.Filter(func(process *Process) bool { return slices.ContainsFunc(selectors, process.matchesSelector) }), nil
+}
+
+var rolesByKind = map[string][]Role{
+	scenario.SelectPrimary:   {RolePrimary},
+	scenario.SelectStandby:   {RoleStandby},
+	scenario.SelectSigner:    {RoleOperatorSigner},
+	scenario.SelectValidator: {RoleOutsiderNode, RoleOutsiderSigner},
+	scenario.SelectNode:      {RoleOutsiderNode},
+}
+
+func (process *Process) matchesSelector(selector scenario.Selector) bool {
+	roles, restrictsRole := rolesByKind[selector.Kind]
+	return (!restrictsRole || slices.Contains(roles, process.Role)) &&
+		(selector.Site == "" || selector.Site == process.Site) &&
+		(selector.Cluster == "" || selector.Cluster == process.Cluster) &&
+		(selector.Validators == nil || selector.Validators.Contains(process.Validator))
+}

@@ -1,0 +1,223 @@
+package scenario
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+)
+
+// Limits of the file format.
+const (
+	MaxValidators          = 10_000
+	MaxAccounts            = 10_000_000
+	MaxRepetitions         = 10_000
+	MaxDuration    Seconds = 7 * 24 * 3600
+
+	maxPower           = 1 << 40
+	maxRate            = 1_000_000
+	maxTransactionSize = 1 << 20
+	maxLatency         = 3_600_000
+	maxClockOffset     = 50 * 365 * 24 * 3600
+)
+
+// namePattern restricts site and cluster names, which become parts of selectors and file names.
+var namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9_.-]{0,39}$`)
+
+// Validate verifies every field, and the references between fields.
+func (scenario *Scenario) Validate() error {
+	for _, validate := range []func() error{
+		scenario.validateStake, scenario.validateOperator, scenario.validateSites, scenario.validateDisk,
+		scenario.Transactions.validate, scenario.validateTimeline, scenario.validateExpectations,
+	} {
+		if err := validate(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func checkRange[Number cmp.Ordered](name string, value, minimum, maximum Number) error {
+	if value >= minimum && value <= maximum {
+		return nil
+	}
+	return fmt.Errorf("%s is %v, expected %v to %v", name, value, minimum, maximum)
+}
+
+func checkOptionalRange[Number cmp.Ordered](name string, value *Number, minimum, maximum Number) error {
+	if value == nil {
+		return nil
+	}
+	return checkRange(name, *value, minimum, maximum)
+}
+
+func (scenario *Scenario) validateStake() error {
+	var total int64
+	for index, tier := range scenario.Stake {
+		if len(tier) != 2 {
+			return fmt.Errorf("stake[%d] is %v, expected [count, power]", index, tier)
+		}
+		if err := cmp.Or(checkRange("count", tier[0], 0, MaxValidators), checkRange("power", tier[1], 1, maxPower)); err != nil {
+			return fmt.Errorf("stake[%d]: %w", index, err)
+		}
+		total += tier[0]
+	}
+	return checkRange("the validator count in stake", total, 1, MaxValidators)
+}
+
+func (scenario *Scenario) validateOperator() error {
+	for site := range scenario.Operator.Primaries {
+		if site != SiteA && site != SiteB {
+			return fmt.Errorf("operator.primaries has site %q, expected %s or %s", site, SiteA, SiteB)
+		}
+	}
+	validatorCount, numbers := len(scenario.ListPowers()), scenario.Operator.ListValidators()
+	for index, number := range numbers {
+		if number > validatorCount {
+			return fmt.Errorf("operator.primaries names validator %d, but stake defines only %d", number, validatorCount)
+		}
+		if index > 0 && numbers[index-1] == number {
+			return fmt.Errorf("operator.primaries lists validator %d at both sites", number)
+		}
+	}
+	if len(numbers) > 0 && len(scenario.Operator.Signers) == 0 {
+		return errors.New("operator.signers is empty, expected at least one cluster")
+	}
+	for _, cluster := range scenario.Operator.Signers {
+		if !namePattern.MatchString(cluster.Name) {
+			return fmt.Errorf("cluster name %q does not match %s", cluster.Name, namePattern)
+		}
+		if len(cluster.Sites) == 0 {
+			return fmt.Errorf("operator.signers.%s is empty, expected at least one site", cluster.Name)
+		}
+	}
+	if len(numbers) < validatorCount && len(scenario.OutsiderSites) == 0 {
+		return fmt.Errorf("outsider_sites is empty, but %d validators are not the operator's", validatorCount-len(numbers))
+	}
+	return nil
+}
+
+func (scenario *Scenario) validateSites() error {
+	sites := scenario.ListSites()
+	for _, site := range sites {
+		if !namePattern.MatchString(site) {
+			return fmt.Errorf("site name %q does not match %s", site, namePattern)
+		}
+	}
+	if scenario.Network == nil {
+		return nil
+	}
+	if err := scenario.Network.validate(); err != nil {
+		return err
+	}
+	for index, first := range sites {
+		for _, second := range sites[index+1:] {
+			if _, found := scenario.Network.GetRoundTrip(first, second); !found {
+				return fmt.Errorf("network.rtt_ms has no entry %q", first+" "+second)
+			}
+		}
+	}
+	return nil
+}
+
+func (network *Network) validate() error {
+	for pair, roundTrip := range network.RoundTrips {
+		first, second, found := strings.Cut(pair, " ")
+		if !found || !namePattern.MatchString(first) || !namePattern.MatchString(second) {
+			return fmt.Errorf("network.rtt_ms has key %q, expected two site names with one space between", pair)
+		}
+		if reverse, found := network.RoundTrips[second+" "+first]; found && reverse != roundTrip {
+			return fmt.Errorf("network.rtt_ms gives both %v and %v for %q", roundTrip, reverse, pair)
+		}
+		if err := checkRange("network.rtt_ms."+pair, roundTrip, 0, maxLatency); err != nil {
+			return err
+		}
+	}
+	return cmp.Or(
+		checkRange("network.inside_site_ms", network.InsideSite, 0, maxLatency),
+		checkRange("network.jitter_pct", network.JitterPercent, 0, 100),
+		checkRange("network.loss_pct", network.LossPercent, 0, 100),
+	)
+}
+
+func (scenario *Scenario) validateDisk() error {
+	if scenario.Disk == nil {
+		return nil
+	}
+	return cmp.Or(
+		checkRange("disk.fsync_p50_ms", scenario.Disk.FlushP50, 0, maxLatency),
+		checkRange("disk.fsync_p99_ms", scenario.Disk.FlushP99, scenario.Disk.FlushP50, maxLatency),
+	)
+}
+
+func (transactions Transactions) validate() error {
+	peakRate := transactions.PerSecond
+	for index, burst := range transactions.Bursts {
+		if err := cmp.Or(checkRange("at_s", burst.At, 0, MaxDuration), checkRange("for_s", burst.For, 0, MaxDuration),
+			checkRange("per_s", burst.PerSecond, 0, maxRate)); err != nil {
+			return fmt.Errorf("tx.bursts[%d]: %w", index, err)
+		}
+		peakRate = max(peakRate, burst.PerSecond)
+	}
+	for index, pair := range transactions.Bytes {
+		if len(pair) != 2 {
+			return fmt.Errorf("tx.bytes[%d] is %v, expected [size, share]", index, pair)
+		}
+		if err := cmp.Or(checkRange("size", pair[0], 1, maxTransactionSize), checkRange("share", pair[1], 0, 1)); err != nil {
+			return fmt.Errorf("tx.bytes[%d]: %w", index, err)
+		}
+	}
+	minimumAccounts := 0
+	if peakRate > 0 {
+		minimumAccounts = 2
+	}
+	return cmp.Or(
+		checkRange("tx.per_s", transactions.PerSecond, 0, maxRate),
+		checkRange("tx.accounts", transactions.Accounts, minimumAccounts, MaxAccounts),
+		checkRange("tx.zipf", transactions.Zipf, 0, 10),
+		checkRange("tx.hot.accounts", transactions.Hot.Accounts, 0, transactions.Accounts),
+		checkRange("tx.hot.share", transactions.Hot.Share, 0, 1),
+		checkRange("tx.invalid", transactions.Invalid, 0, 100),
+		checkRange("tx.duplicate", transactions.Duplicate, 0, 100),
+	)
+}
+
+func (scenario *Scenario) validateTimeline() error {
+	if err := checkRange("duration_s", scenario.Duration, 1, MaxDuration); err != nil {
+		return err
+	}
+	for index, event := range scenario.Timeline {
+		if err := cmp.Or(scenario.ValidateEvent(event), checkRange("at_s", event.At, 0, scenario.Duration),
+			scenario.validateReference(event)); err != nil {
+			return fmt.Errorf("timeline[%d]: %w", index, err)
+		}
+	}
+	return nil
+}
+
+// validateReference verifies that the snapshot or migration that event names starts no later than event.
+func (scenario *Scenario) validateReference(event Event) error {
+	source, hasReference := map[Action]Action{Restore: Snapshot, Clone: Snapshot, RepeatImport: Migrate}[event.Do]
+	if !hasReference || slices.ContainsFunc(scenario.Timeline, func(other Event) bool {
+		return other.Do == source && other.ID == event.ID && other.At <= event.At
+	}) {
+		return nil
+	}
+	return fmt.Errorf("%s names id %q, but no earlier %s has that id", event.Do, event.ID, source)
+}
+
+func (scenario *Scenario) validateExpectations() error {
+	checks := []string{CheckHalted, CheckLive, CheckPace}
+	for index, expectation := range scenario.Expect {
+		if !slices.Contains(checks, expectation.Check) {
+			return fmt.Errorf("expect[%d]: unknown check %q, expected one of %v", index, expectation.Check, checks)
+		}
+		if expectation.From < 0 || expectation.To <= expectation.From || expectation.To > scenario.Duration {
+			return fmt.Errorf("expect[%d]: window is %v to %v s, expected 0 <= from_s < to_s <= duration_s (%v)",
+				index, expectation.From, expectation.To, scenario.Duration)
+		}
+	}
+	return nil
+}
