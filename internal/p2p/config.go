@@ -1,0 +1,94 @@
+package p2p
+
+import (
+	"cmp"
+	"fmt"
+	"net"
+	"slices"
+	"strconv"
+	"strings"
+)
+
+const (
+	maxAddressBytes = 255
+	// minPeerLimit leaves room for the largest relay set and its replacements.
+	minPeerLimit = 2 * maxRelayCount
+)
+
+// Config is the [p2p] table of node.toml.
+type Config struct {
+	// Listen is the host:port to bind.
+	Listen string `toml:"listen"`
+	// Advertise is the host:port that other nodes dial. It defaults to the listen address.
+	Advertise string `toml:"advertise"`
+	// Seeds are the first entries of the address book, as id@host:port.
+	Seeds []string `toml:"seeds"`
+	// PersistentPeers stay connected whether or not they are relays.
+	PersistentPeers []string `toml:"persistent_peers"`
+	// Private keeps the node's address out of peer exchange, so it never becomes a relay.
+	Private bool `toml:"private"`
+	// MaxPeers bounds the inbound connections.
+	MaxPeers int `toml:"max_peers"`
+}
+
+// DefaultConfig listens on loopback and knows no other node.
+func DefaultConfig() Config { return Config{Listen: "127.0.0.1:26656", MaxPeers: 4096} }
+
+// Validate checks the form of every address and the range of MaxPeers.
+func (config Config) Validate() error {
+	if _, _, err := net.SplitHostPort(config.Listen); err != nil {
+		return fmt.Errorf("p2p.listen %q is not host:port: %w", config.Listen, err)
+	}
+	if config.Advertise != "" {
+		if err := validateHostPort(config.Advertise); err != nil {
+			return fmt.Errorf("p2p.advertise: %w", err)
+		}
+	}
+	host, _, _ := net.SplitHostPort(cmp.Or(config.Advertise, config.Listen))
+	if !config.Private && (host == "" || net.ParseIP(host).IsUnspecified()) {
+		return fmt.Errorf("other nodes cannot dial %q: set p2p.advertise to this node's host:port, or p2p.private to true",
+			cmp.Or(config.Advertise, config.Listen))
+	}
+	for _, address := range slices.Concat(config.Seeds, config.PersistentPeers) {
+		if _, _, err := ParseAddress(address); err != nil {
+			return fmt.Errorf("p2p.seeds or p2p.persistent_peers: %w", err)
+		}
+	}
+	if config.MaxPeers < minPeerLimit {
+		return fmt.Errorf("p2p.max_peers is %d, expected at least %d", config.MaxPeers, minPeerLimit)
+	}
+	return nil
+}
+
+// FormatAddress returns id@hostPort.
+func FormatAddress(id ID, hostPort string) string { return id.String() + "@" + hostPort }
+
+// ParseAddress splits id@host:port.
+func ParseAddress(address string) (id ID, hostPort string, err error) {
+	idText, hostPort, found := strings.Cut(strings.TrimSpace(address), "@")
+	if !found {
+		return ID{}, "", fmt.Errorf("peer address %.100q is not id@host:port", address)
+	}
+	if id, err = ParseID(idText); err != nil {
+		return ID{}, "", err
+	}
+	return id, hostPort, validateHostPort(hostPort)
+}
+
+func validateHostPort(hostPort string) error {
+	host, portText, splitErr := net.SplitHostPort(hostPort)
+	port, portErr := strconv.ParseUint(portText, 10, 16)
+	if splitErr != nil || portErr != nil || host == "" || port == 0 || len(hostPort) > maxAddressBytes {
+		return fmt.Errorf("address %.100q is not host:port with a port from 1 to 65535", hostPort)
+	}
+	return nil
+}
+
+// SelectSeeds returns the addresses of the nodes that will be relays and of as many replacements.
+// A network whose nodes all start with these seeds opens no connection that it closes later.
+func SelectSeeds(addresses []string, validatorCount int) []string {
+	sorted := slices.SortedFunc(slices.Values(addresses), func(first, second string) int {
+		return strings.Compare(strings.ToLower(first), strings.ToLower(second))
+	})
+	return sorted[:min(len(sorted), 2*computeRelayCount(validatorCount))]
+}

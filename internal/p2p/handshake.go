@@ -1,0 +1,146 @@
+package p2p
+
+import (
+	"bytes"
+	"context"
+	"crypto/ed25519"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"math/big"
+	"net"
+	"time"
+
+	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/p2p/p2ppb"
+)
+
+const (
+	// protocolVersion covers the transport and the messages of every channel.
+	protocolVersion  = 1
+	handshakeTimeout = 5 * time.Second
+	maxHelloBytes    = 2 << 10
+	maxMonikerBytes  = 128
+)
+
+var (
+	errIncompatible = errors.New("incompatible peer")
+	errRefused      = errors.New("refused by the peer")
+	// helloChannels admits one small frame, since the peer is not yet known to be on this chain.
+	helloChannels = [channelCount]*registration{{Limits: Limits{Name: "hello", MaxMessageBytes: maxHelloBytes}}}
+)
+
+// newTLSConfig returns the configuration of both sides. A peer's identity is the key of its
+// self-signed certificate, whose possession TLS proves, so there is no chain to verify.
+func newTLSConfig(key Key) (*tls.Config, error) {
+	template := &x509.Certificate{SerialNumber: big.NewInt(1)}
+	certificate, err := x509.CreateCertificate(rand.Reader, template, template, key.private.Public(), key.private)
+	if err != nil {
+		return nil, fmt.Errorf("create node certificate: %w", err)
+	}
+	return &tls.Config{
+		Certificates:                []tls.Certificate{{Certificate: [][]byte{certificate}, PrivateKey: key.private}},
+		MinVersion:                  tls.VersionTLS13,
+		CurvePreferences:            []tls.CurveID{tls.X25519},
+		ClientAuth:                  tls.RequireAnyClientCert,
+		InsecureSkipVerify:          true, //nolint:gosec // performHandshake compares the key with the dialed ID.
+		SessionTicketsDisabled:      true,
+		DynamicRecordSizingDisabled: true,
+	}, nil
+}
+
+// performHandshake authenticates socket and exchanges hellos. expected is nil for an inbound socket.
+// It closes socket on failure.
+func (host *Host) performHandshake(ctx context.Context, socket net.Conn, expected *ID) (*connection, error) {
+	conn := &connection{host: host, socket: &batchingConn{Conn: socket}, queued: make(chan struct{}, 1), closed: make(chan struct{})}
+	conn.Outbound, conn.Address = expected != nil, socket.RemoteAddr().String()
+	if conn.Outbound {
+		conn.secure = tls.Client(conn.socket, host.tlsConfig)
+	} else {
+		conn.secure = tls.Server(conn.socket, host.tlsConfig)
+	}
+	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	defer cancel()
+	stopAbort := context.AfterFunc(ctx, func() { _ = socket.Close() })
+	err := conn.authenticate(expected)
+	if err == nil {
+		err = conn.exchangeHellos()
+	}
+	if !stopAbort() {
+		return nil, fmt.Errorf("handshake with %s: %w", conn.Address, ctx.Err())
+	}
+	if err != nil {
+		_ = socket.Close()
+		return nil, fmt.Errorf("handshake with %s: %w", conn.Address, err)
+	}
+	conn.ConnectedAt = host.now()
+	return conn, nil
+}
+
+func (conn *connection) authenticate(expected *ID) error {
+	if err := conn.secure.Handshake(); err != nil { //nolint:noctx // The caller closes the socket when its context ends.
+		return err
+	}
+	key, isEd25519 := conn.secure.ConnectionState().PeerCertificates[0].PublicKey.(ed25519.PublicKey)
+	if !isEd25519 {
+		return fmt.Errorf("%w: certificate key is not ed25519", errIncompatible)
+	}
+	conn.ID = ID(key)
+	switch {
+	case expected != nil && conn.ID != *expected:
+		return fmt.Errorf("%w: node ID is %v, expected %v", errIncompatible, conn.ID, *expected)
+	case conn.ID == conn.host.id:
+		return fmt.Errorf("%w: node ID %v is this node's own", errIncompatible, conn.ID)
+	}
+	return nil
+}
+
+// exchangeHellos sends this node's hello before judging the peer's, so both sides can name a mismatch.
+func (conn *connection) exchangeHellos() error {
+	var frame bytes.Buffer
+	_, _ = writeFrame(&frame, controlChannel, chain.MustMarshal(conn.host.hello)) // A bytes.Buffer does not fail.
+	if _, err := conn.secure.Write(frame.Bytes()); err != nil {
+		return err
+	}
+	frames := frameReader{reader: conn.secure, channels: &helloChannels, deliver: func(_ *registration, payload []byte) error {
+		return conn.acceptHello(payload)
+	}}
+	return frames.readFrame()
+}
+
+func (conn *connection) acceptHello(payload []byte) error {
+	var hello p2ppb.Hello
+	if err := hello.UnmarshalVT(payload); err != nil {
+		return err
+	}
+	own := conn.host.hello
+	switch {
+	case hello.Version != own.Version:
+		return fmt.Errorf("%w: protocol version is %d, expected %d", errIncompatible, hello.Version, own.Version)
+	case hello.ChainId != own.ChainId:
+		return fmt.Errorf("%w: chain ID is %.60q, expected %q", errIncompatible, hello.ChainId, own.ChainId)
+	case !bytes.Equal(hello.GenesisHash, own.GenesisHash):
+		return fmt.Errorf("%w: genesis hash is %.32X, expected %X", errIncompatible, hello.GenesisHash, own.GenesisHash)
+	case len(hello.Moniker) > maxMonikerBytes:
+		return fmt.Errorf("moniker has %d bytes, limit is %d", len(hello.Moniker), maxMonikerBytes)
+	}
+	if len(hello.Validator) > 0 {
+		if err := chain.CopyExact("validator address", conn.Validator[:], hello.Validator); err != nil {
+			return err
+		}
+	}
+	if hello.Record != nil {
+		if !bytes.Equal(hello.Record.Id, conn.ID[:]) {
+			return fmt.Errorf("address record names node %.32x, expected %v", hello.Record.Id, conn.ID)
+		}
+		// The record is passed on in peer exchange, where a bad one would be blamed on this node.
+		if err := verifyRecord(own.ChainId, hello.Record); err != nil {
+			return err
+		}
+		conn.record, conn.Address = hello.Record, hello.Record.Address
+	}
+	conn.Moniker, conn.incarnation = hello.Moniker, hello.Incarnation
+	return nil
+}

@@ -1,0 +1,225 @@
+// Package p2p connects nodes over mutually authenticated TLS 1.3 and multiplexes prioritized
+// channels on each connection.
+//
+// The topology is not a full mesh. The nodes with the lowest reachable IDs are the relays, and every
+// node keeps a connection to each relay. Any two nodes are then two hops apart, over as many
+// disjoint paths as there are relays.
+package p2p
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+	"golang.org/x/time/rate"
+
+	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/p2p/p2ppb"
+	"github.com/haltsafe/haltsafe/internal/platform"
+)
+
+const (
+	maxInboundHandshakes = 1024
+	// A peer that sent invalid data is refused for banDuration. Node keys are free, so a longer ban
+	// would stop no attacker, and would prolong the effect of a faulty but honest peer.
+	banDuration    = 5 * time.Second
+	maxBannedPeers = 1024
+)
+
+var (
+	errReplaced  = errors.New("replaced by a newer connection")
+	errDuplicate = errors.New("peer is already connected")
+
+	controlLimits = Limits{Name: "control", Priority: PriorityHigh, MaxMessageBytes: 64 << 10, MaxQueueBytes: 128 << 10, ReusePayload: true}
+)
+
+// Options configures a Host.
+type Options struct {
+	Config
+	Key         Key
+	ChainID     string
+	GenesisHash chain.Hash
+	// Validator is the consensus address that this node votes for, or zero.
+	Validator chain.Address
+	Moniker   string
+	// ValidatorCount sizes the relay set until SetValidatorCount is called.
+	ValidatorCount int
+	Environment    platform.Environment
+}
+
+// Host is one node's end of the peer network. Its methods are safe for concurrent use.
+type Host struct {
+	id              ID
+	hello           *p2ppb.Hello
+	tlsConfig       *tls.Config
+	network         platform.Network
+	listener        net.Listener
+	logger          *slog.Logger
+	now             func() time.Time
+	startedAt       time.Time
+	maxPeers        int
+	persistentPeers map[ID]bool
+	channels        [channelCount]*registration
+	peerObservers   []func(Peer, bool)
+	goroutines      sync.WaitGroup
+	warnings        rate.Sometimes
+
+	// admissionMutex orders the changes of connections with their notifications.
+	admissionMutex sync.Mutex
+	mutex          sync.RWMutex
+	connections    map[ID]*connection
+	bans           *simplelru.LRU[ID, time.Time]
+	view           atomic.Pointer[view]
+
+	book addressBook
+	// dialCount is guarded by book.mutex.
+	dialCount       int
+	changed         chan struct{}
+	exchangeDigest  atomic.Uint64
+	hasExchangeNews atomic.Bool
+
+	relayCount  atomic.Int32
+	relaysMutex sync.Mutex
+	relays      atomic.Pointer[[]ID]
+}
+
+// New validates the configuration and binds the listener.
+func New(options Options) (*Host, error) {
+	if err := options.Validate(); err != nil {
+		return nil, err
+	}
+	if len(options.Moniker) > maxMonikerBytes {
+		return nil, fmt.Errorf("moniker has %d bytes, limit is %d", len(options.Moniker), maxMonikerBytes)
+	}
+	environment := options.Environment
+	host := &Host{
+		id: options.Key.ID(), network: environment.Network, logger: environment.Logger, now: environment.Now,
+		startedAt: time.Now(), maxPeers: options.MaxPeers, persistentPeers: map[ID]bool{},
+		warnings: rate.Sometimes{First: 10, Interval: 5 * time.Second}, connections: map[ID]*connection{}, changed: make(chan struct{}, 1),
+		hello: &p2ppb.Hello{
+			Version: protocolVersion, ChainId: options.ChainID, GenesisHash: options.GenesisHash[:],
+			Validator: options.Validator[:], Moniker: options.Moniker, Incarnation: rand.Uint64(),
+		},
+	}
+	host.bans, _ = simplelru.NewLRU[ID, time.Time](maxBannedPeers, nil) // It fails only for a size below 1.
+	host.SetValidatorCount(options.ValidatorCount)
+	host.Register(controlChannel, controlLimits, nil)
+	host.addConfiguredPeers(options.Seeds, false)
+	host.addConfiguredPeers(options.PersistentPeers, true)
+	var err error
+	if host.tlsConfig, err = newTLSConfig(options.Key); err != nil {
+		return nil, err
+	}
+	if host.listener, err = host.network.Listen(options.Listen); err != nil {
+		return nil, fmt.Errorf("listen for peers on %s: %w", options.Listen, err)
+	}
+	if !options.Private {
+		host.hello.Record = signRecord(options.ChainID, options.Key, cmp.Or(options.Advertise, host.ListenAddress()), host.now().UnixNano())
+		host.book.addRecord(host.hello.Record)
+	}
+	host.updateRelays()
+	return host, nil
+}
+
+func (host *Host) addConfiguredPeers(addresses []string, isPersistent bool) {
+	for _, address := range addresses {
+		if id, hostPort, _ := ParseAddress(address); id != host.id { // Config.Validate has parsed it.
+			host.book.addConfigured(id, hostPort, isPersistent)
+			host.persistentPeers[id] = isPersistent
+		}
+	}
+}
+
+// ID returns this node's ID.
+func (host *Host) ID() ID { return host.id }
+
+// ListenAddress returns the bound host:port.
+func (host *Host) ListenAddress() string { return host.listener.Addr().String() }
+
+// OnPeerChange registers observer for connections and disconnections. It must precede Run, and
+// observer must not block.
+func (host *Host) OnPeerChange(observer func(peer Peer, connected bool)) {
+	host.peerObservers = append(host.peerObservers, observer)
+}
+
+// Send queues payload without copying it, and never blocks. It returns false if the peer is not
+// connected or the channel's queue is full.
+func (host *Host) Send(to ID, channel Channel, payload []byte) bool {
+	conn := host.getConnection(to)
+	return conn != nil && conn.send(host.channels[channel], payload)
+}
+
+// Disconnect refuses a peer whose data turned out to be invalid after its handler had returned.
+func (host *Host) Disconnect(id ID, reason error) {
+	if conn := host.getConnection(id); conn != nil {
+		host.refuseInvalidPeer(conn, reason)
+	}
+}
+
+func (host *Host) getConnection(id ID) *connection {
+	host.mutex.RLock()
+	defer host.mutex.RUnlock()
+	return host.connections[id]
+}
+
+func (host *Host) refuseInvalidPeer(conn *connection, reason error) {
+	host.mutex.Lock()
+	host.bans.Add(conn.ID, time.Now())
+	host.mutex.Unlock()
+	host.warnings.Do(func() {
+		host.logger.Warn("disconnecting peer", "peer", conn.ID, "address", conn.Address, "reason", reason)
+	})
+	conn.refuse(reason)
+}
+
+func (host *Host) logHandshakeFailure(err error) {
+	if errors.Is(err, errIncompatible) || errors.Is(err, errInvalidData) {
+		host.warnings.Do(func() { host.logger.Warn("refused peer", "reason", err) })
+		return
+	}
+	host.logger.Debug("connection attempt failed", "reason", err)
+}
+
+// Run accepts and dials peers until ctx ends, then closes every connection and the listener.
+func (host *Host) Run(ctx context.Context) error {
+	defer host.goroutines.Wait()
+	context.AfterFunc(ctx, func() { _ = host.listener.Close() })
+	host.goroutines.Go(func() { host.maintainTopology(ctx) })
+	handshakeSlots := make(chan struct{}, maxInboundHandshakes)
+	for ctx.Err() == nil {
+		socket, err := host.listener.Accept()
+		if err != nil {
+			if ctx.Err() == nil { // Typically the file descriptor limit, which passes.
+				host.warnings.Do(func() { host.logger.Warn("accepting a peer failed", "reason", err) })
+				time.Sleep(tickInterval)
+			}
+			continue
+		}
+		select {
+		case handshakeSlots <- struct{}{}:
+			host.goroutines.Go(func() { host.accept(ctx, socket, handshakeSlots) })
+		default:
+			_ = socket.Close()
+		}
+	}
+	return nil
+}
+
+func (host *Host) accept(ctx context.Context, socket net.Conn, handshakeSlots <-chan struct{}) {
+	conn, err := host.performHandshake(ctx, socket, nil)
+	<-handshakeSlots
+	if err != nil {
+		host.logHandshakeFailure(err)
+		return
+	}
+	host.serve(ctx, conn, host.admit(conn))
+}

@@ -1,0 +1,102 @@
+package p2p
+
+import (
+	"errors"
+	"fmt"
+	"math/bits"
+	"sync/atomic"
+	"time"
+
+	"github.com/haltsafe/haltsafe/internal/p2p/p2ppb"
+)
+
+// tickInterval drives all link maintenance from one timer. Silence is counted in ticks and not in
+// elapsed time, so a process that was paused does not blame its peers.
+const tickInterval = 500 * time.Millisecond
+
+// livenessLimits are tick counts.
+type livenessLimits struct {
+	// keepalive is how long this side may send nothing.
+	keepalive int32
+	// unresponsive is the silence after which the peer is no longer used as a relay.
+	unresponsive int32
+	// timeout is the silence after which the connection is closed.
+	timeout int32
+}
+
+// The dialer depends on the acceptor, which is its relay, so it notices silence sooner. While the
+// chain is live, shards and votes arrive more often than this and no keepalive is sent.
+var (
+	outboundLimits = livenessLimits{keepalive: 6, unresponsive: 5, timeout: 9}
+	inboundLimits  = livenessLimits{keepalive: 3, unresponsive: 8, timeout: 14}
+)
+
+// pingPeriodTicks spaces round-trip measurements, after a faster series on a new connection.
+const pingPeriodTicks = 128
+
+var errSilent = errors.New("peer is silent")
+
+type liveness struct {
+	idleTicks, silentTicks atomic.Int32
+	// ageTicks and surplusTicks belong to the maintenance goroutine.
+	ageTicks, surplusTicks uint
+}
+
+func (conn *connection) getLivenessLimits() livenessLimits {
+	if conn.Outbound {
+		return outboundLimits
+	}
+	return inboundLimits
+}
+
+func (conn *connection) isResponsive() bool {
+	return conn.silentTicks.Load() < conn.getLivenessLimits().unresponsive
+}
+
+// checkLiveness advances the connection by one tick.
+func (conn *connection) checkLiveness(isRelay bool) {
+	limits := conn.getLivenessLimits()
+	conn.ageTicks++
+	isIdle := conn.idleTicks.Add(1) >= limits.keepalive
+	isPingDue := conn.ageTicks%pingPeriodTicks == 0 || conn.ageTicks < 16 && bits.OnesCount(conn.ageTicks) == 1
+	switch {
+	case conn.silentTicks.Add(1) >= limits.timeout:
+		conn.close(fmt.Errorf("%w for %v", errSilent, time.Duration(limits.timeout)*tickInterval))
+	case isRelay && isPingDue:
+		conn.sendControl(&p2ppb.Control{Ping: int64(time.Since(conn.host.startedAt))})
+	case isIdle:
+		conn.sendControl(&p2ppb.Control{})
+	}
+}
+
+func (conn *connection) handleControl(payload []byte) error {
+	var control p2ppb.Control
+	if err := control.UnmarshalVT(payload); err != nil {
+		return err
+	}
+	switch {
+	case control.Refusal != "":
+		conn.host.logger.Warn("peer closed the connection", "peer", conn.ID, "reason", fmt.Sprintf("%.*s", maxRefusalBytes, control.Refusal))
+		conn.close(errRefused)
+	case control.Ping != 0:
+		conn.sendControl(&p2ppb.Control{Pong: control.Ping})
+	case control.Pong != 0:
+		elapsed := max(1, int64(time.Since(conn.host.startedAt))-control.Pong)
+		if lowest := conn.roundTrip.Load(); lowest == 0 || elapsed < lowest {
+			conn.roundTrip.Store(elapsed)
+		}
+	case control.ExchangeRequest != nil:
+		conn.host.answerExchange(conn, control.ExchangeRequest)
+	case control.ExchangeResponse != nil:
+		return conn.host.acceptExchange(conn, control.ExchangeResponse)
+	}
+	return nil
+}
+
+// GetRoundTrip returns the lowest round-trip time measured to a relay, or zero if there is none.
+func (host *Host) GetRoundTrip(id ID) time.Duration {
+	if conn := host.getConnection(id); conn != nil {
+		return time.Duration(conn.roundTrip.Load())
+	}
+	return 0
+}

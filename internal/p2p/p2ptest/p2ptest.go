@@ -1,0 +1,95 @@
+// Package p2ptest starts connected hosts on loopback for tests.
+package p2ptest
+
+import (
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"log/slog"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/haltsafe/haltsafe/internal/chain/chaintest"
+	"github.com/haltsafe/haltsafe/internal/p2p"
+	"github.com/haltsafe/haltsafe/internal/platform"
+)
+
+// Timeout is generous enough for any wait on a loaded two-core machine.
+const Timeout = 60 * time.Second
+
+// NewHosts returns count hosts in ascending ID that are not yet running. Each has the earlier ones
+// as seeds. Each function of edits may change the options of the host at index.
+func NewHosts(t testing.TB, count int, edits ...func(index int, options *p2p.Options)) []*p2p.Host {
+	t.Helper()
+	keys := make([]p2p.Key, count)
+	for index := range keys {
+		keys[index] = p2p.NewKeyFromSeed(sha256.Sum256(fmt.Append(nil, t.Name(), index)))
+	}
+	slices.SortFunc(keys, func(first, second p2p.Key) int { return first.ID().Compare(second.ID()) })
+	var hosts []*p2p.Host
+	var seeds []string
+	for index, key := range keys {
+		options := p2p.Options{Config: p2p.DefaultConfig(), Key: key, ChainID: chaintest.ChainID, Environment: platform.NewProduction()}
+		options.Listen, options.Seeds = "127.0.0.1:0", slices.Clone(seeds)
+		options.Environment.Logger = slog.New(slog.DiscardHandler)
+		for _, edit := range edits {
+			edit(index, &options)
+		}
+		host, err := p2p.New(options)
+		require.NoError(t, err)
+		hosts = append(hosts, host)
+		seeds = append(seeds, p2p.FormatAddress(host.ID(), host.ListenAddress()))
+	}
+	return hosts
+}
+
+// RunInBackground calls run on a goroutine until the test ends or the returned function is called.
+func RunInBackground(t testing.TB, run func(context.Context) error) (stop func()) {
+	t.Helper()
+	ctx, cancel := context.WithCancel(context.Background())
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		assert.NoError(t, run(ctx))
+	}()
+	stop = func() {
+		cancel()
+		<-done
+	}
+	t.Cleanup(stop)
+	return stop
+}
+
+// Start runs hosts until the test ends, and waits until they are connected. It returns a stop
+// function for each host.
+func Start(t testing.TB, hosts ...*p2p.Host) []func() {
+	t.Helper()
+	stops := make([]func(), len(hosts))
+	for index, host := range hosts {
+		stops[index] = RunInBackground(t, host.Run)
+	}
+	WaitForRelays(t, hosts...)
+	return stops
+}
+
+// WaitForRelays waits until every host has the lowest IDs of hosts as its relays, and each relay
+// has every other host as a peer. hosts must be in ascending ID.
+func WaitForRelays(t testing.TB, hosts ...*p2p.Host) {
+	t.Helper()
+	var expected []p2p.ID
+	for _, host := range hosts[:min(len(hosts), p2p.MinRelayCount)] {
+		expected = append(expected, host.ID())
+	}
+	require.EventuallyWithT(t, func(collect *assert.CollectT) {
+		for index, host := range hosts {
+			require.Equal(collect, expected, host.Relays())
+			if index < len(expected) {
+				require.GreaterOrEqual(collect, len(host.Peers()), len(hosts)-1)
+			}
+		}
+	}, Timeout, 10*time.Millisecond)
+}
