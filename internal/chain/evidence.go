@@ -1,6 +1,7 @@
 package chain
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"time"
@@ -30,35 +31,66 @@ func NewEvidence(set *ValidatorSet, index int, first, second SignedMessage, bloc
 	return evidence, evidence.ValidateBasic()
 }
 
-// VerifyEvidence checks evidence against the validator set of its height. The caller checks its
-// age and Timestamp.
-func VerifyEvidence(chainID string, set *ValidatorSet, evidence *Evidence) error {
+// ErrStaleEvidence means that an offence is too old or was already punished.
+var ErrStaleEvidence = errors.New("stale evidence")
+
+// VerifyEvidence checks that evidence proves a double vote that is still punishable. It ignores the
+// fields that StampEvidence sets, and accepts offences of the undecided height, which only a later
+// block may include. It needs no history, so a node restored from a snapshot agrees with all others.
+func (state *State) VerifyEvidence(evidence *Evidence) error {
 	if err := evidence.ValidateBasic(); err != nil {
 		return fmt.Errorf("malformed evidence: %w", err)
 	}
 	first, second := evidence.VoteA, evidence.VoteB
-	if first.Height != second.Height || first.Round != second.Round || first.Type != second.Type {
+	if first.Height != second.Height || first.Round != second.Round || first.Type != second.Type ||
+		!bytes.Equal(first.ValidatorAddress, second.ValidatorAddress) {
 		return errors.New("evidence votes are in different slots")
 	}
-	index, found := set.IndexOf(Address(first.ValidatorAddress))
-	if !found {
-		return fmt.Errorf("evidence names %v, which is not a validator at height %d", first.ValidatorAddress, first.Height)
-	}
-	validator := set.At(index)
-	if evidence.ValidatorPower != validator.Power || evidence.TotalVotingPower != set.TotalPower() {
-		return fmt.Errorf("evidence states power %d of %d, expected %d of %d",
-			evidence.ValidatorPower, evidence.TotalVotingPower, validator.Power, set.TotalPower())
+	subject, err := state.CheckEvidenceSubject(evidence)
+	if err != nil {
+		return err
 	}
 	for _, vote := range []*cmttypes.Vote{first, second} {
-		if int(vote.ValidatorIndex) != index || len(vote.Extension)+len(vote.ExtensionSignature) > 0 {
-			return fmt.Errorf("evidence vote has an extension or validator index %d, expected none and %d", vote.ValidatorIndex, index)
+		if len(vote.Extension)+len(vote.ExtensionSignature) > 0 || len(vote.Signature) != len(Signature{}) {
+			return fmt.Errorf("evidence vote of %v has an extension or a signature of %d bytes", subject.Address, len(vote.Signature))
 		}
-		if err := vote.Verify(chainID, set.comet.Validators[index].PubKey); err != nil {
-			return fmt.Errorf("verify evidence vote of %v: %w", validator.Address, err)
+		if !subject.PublicKey.Verify(cmttypes.VoteSignBytes(state.ChainID, vote.ToProto()), Signature(vote.Signature)) {
+			return fmt.Errorf("evidence vote of %v has an invalid signature on chain %q", subject.Address, state.ChainID)
 		}
 	}
 	return nil
 }
+
+// CheckEvidenceSubject returns the offender of well-formed evidence if the offence is punishable.
+// It is the part of VerifyEvidence that depends on the height, and verifies no signature.
+func (state *State) CheckEvidenceSubject(evidence *Evidence) (EvidenceSubject, error) {
+	address, height := GetOffender(evidence), evidence.Height()
+	subject, found := state.findEvidenceSubject(address)
+	switch {
+	case height > state.Height+1:
+		return subject, fmt.Errorf("evidence has height %d, expected at most %d", height, state.Height+1)
+	case state.isEvidenceExpired(height):
+		return subject, fmt.Errorf("%w: height %d is more than %d blocks old", ErrStaleEvidence, height, state.Params.MaxEvidenceAgeBlocks)
+	case !found:
+		return subject, fmt.Errorf("evidence names %v, which is not a current or recent validator", address)
+	case height <= subject.PunishedHeight:
+		return subject, fmt.Errorf("%w: %v was punished for offences up to height %d", ErrStaleEvidence, address, subject.PunishedHeight)
+	}
+	return subject, nil
+}
+
+// StampEvidence returns a copy of verified evidence with the powers and the time that the block
+// after state must state: the offender's latest power, the total power and the last block's time.
+func (state *State) StampEvidence(evidence *Evidence) *Evidence {
+	subject, _ := state.findEvidenceSubject(GetOffender(evidence))
+	stamped := *evidence
+	stamped.ValidatorPower, stamped.TotalVotingPower = subject.Power, state.Validators.TotalPower()
+	stamped.Timestamp = state.LastBlockID.Timestamp()
+	return &stamped
+}
+
+// GetOffender returns the address of the validator that well-formed evidence accuses.
+func GetOffender(evidence *Evidence) Address { return Address(evidence.VoteA.ValidatorAddress) }
 
 // DecodeEvidence parses the result of Evidence.Bytes and checks its structure.
 func DecodeEvidence(encoded []byte) (*Evidence, error) {

@@ -22,18 +22,27 @@ type State struct {
 	// LastValidators signed Height, and is nil at genesis. Validators sign Height+1, NextValidators Height+2.
 	LastValidators, Validators, NextValidators *ValidatorSet
 	// Claims includes those of the block at Height, which are in force from Height+2.
-	Claims          *ClaimTable
-	AppHash         []byte
-	LastResultsHash Hash
+	Claims *ClaimTable
+	// EvidenceSubjects lists recent offenders and former validators, ordered by address.
+	EvidenceSubjects []EvidenceSubject
+	AppHash          []byte
+	LastResultsHash  Hash
 }
 
 // ToProto converts the state to its wire form.
 func (state *State) ToProto() *chainpb.State {
+	wire := state.toProtoWithoutClaims()
+	wire.Claims = state.Claims.ToProto()
+	return wire
+}
+
+func (state *State) toProtoWithoutClaims() *chainpb.State {
 	return &chainpb.State{
 		Version: stateFormatVersion, ChainId: state.ChainID, GenesisHash: state.GenesisHash[:], Params: state.Params.toProto(),
 		Height: state.Height, LastBlockId: state.LastBlockID.ToProto(),
 		LastValidators: state.LastValidators.ToProto(), Validators: state.Validators.ToProto(), NextValidators: state.NextValidators.ToProto(),
-		Claims: state.Claims.ToProto(), AppHash: state.AppHash, LastResultsHash: state.LastResultsHash[:],
+		AppHash: state.AppHash, LastResultsHash: state.LastResultsHash[:],
+		EvidenceSubjects: evidenceSubjectsToProto(state.EvidenceSubjects),
 	}
 }
 
@@ -46,7 +55,7 @@ func StateFromProto(wire *chainpb.State) (*State, error) {
 		return nil, fmt.Errorf("state has height %d, expected at least 0", wire.GetHeight())
 	}
 	state := &State{ChainID: wire.GetChainId(), Height: wire.GetHeight(), AppHash: bytes.Clone(wire.GetAppHash())}
-	var errs [8]error
+	var errs [9]error
 	errs[0] = CopyExact("genesis hash", state.GenesisHash[:], wire.GetGenesisHash())
 	errs[1] = CopyExact("last results hash", state.LastResultsHash[:], wire.GetLastResultsHash())
 	state.Params, errs[2] = paramsFromProto(wire.GetParams())
@@ -54,6 +63,7 @@ func StateFromProto(wire *chainpb.State) (*State, error) {
 	state.Validators, errs[4] = ValidatorSetFromProto(wire.GetValidators())
 	state.NextValidators, errs[5] = ValidatorSetFromProto(wire.GetNextValidators())
 	state.Claims, errs[6] = ClaimTableFromProto(wire.GetClaims())
+	state.EvidenceSubjects, errs[8] = evidenceSubjectsFromProto(wire.GetEvidenceSubjects())
 	if state.Height > 0 {
 		state.LastValidators, errs[7] = ValidatorSetFromProto(wire.GetLastValidators())
 	}

@@ -644,21 +644,22 @@ func (x *Params) GetMaxEvidenceAgeBlocks() int64 {
 }
 
 type State struct {
-	state           protoimpl.MessageState `protogen:"open.v1"`
-	Version         uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
-	ChainId         string                 `protobuf:"bytes,2,opt,name=chain_id,json=chainId,proto3" json:"chain_id,omitempty"`
-	GenesisHash     []byte                 `protobuf:"bytes,3,opt,name=genesis_hash,json=genesisHash,proto3" json:"genesis_hash,omitempty"`
-	Params          *Params                `protobuf:"bytes,4,opt,name=params,proto3" json:"params,omitempty"`
-	Height          int64                  `protobuf:"varint,5,opt,name=height,proto3" json:"height,omitempty"`
-	LastBlockId     *BlockID               `protobuf:"bytes,6,opt,name=last_block_id,json=lastBlockId,proto3" json:"last_block_id,omitempty"`
-	LastValidators  *ValidatorSet          `protobuf:"bytes,7,opt,name=last_validators,json=lastValidators,proto3" json:"last_validators,omitempty"`
-	Validators      *ValidatorSet          `protobuf:"bytes,8,opt,name=validators,proto3" json:"validators,omitempty"`
-	NextValidators  *ValidatorSet          `protobuf:"bytes,9,opt,name=next_validators,json=nextValidators,proto3" json:"next_validators,omitempty"`
-	Claims          *ClaimTable            `protobuf:"bytes,10,opt,name=claims,proto3" json:"claims,omitempty"`
-	AppHash         []byte                 `protobuf:"bytes,11,opt,name=app_hash,json=appHash,proto3" json:"app_hash,omitempty"`
-	LastResultsHash []byte                 `protobuf:"bytes,12,opt,name=last_results_hash,json=lastResultsHash,proto3" json:"last_results_hash,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	Version          uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	ChainId          string                 `protobuf:"bytes,2,opt,name=chain_id,json=chainId,proto3" json:"chain_id,omitempty"`
+	GenesisHash      []byte                 `protobuf:"bytes,3,opt,name=genesis_hash,json=genesisHash,proto3" json:"genesis_hash,omitempty"`
+	Params           *Params                `protobuf:"bytes,4,opt,name=params,proto3" json:"params,omitempty"`
+	Height           int64                  `protobuf:"varint,5,opt,name=height,proto3" json:"height,omitempty"`
+	LastBlockId      *BlockID               `protobuf:"bytes,6,opt,name=last_block_id,json=lastBlockId,proto3" json:"last_block_id,omitempty"`
+	LastValidators   *ValidatorSet          `protobuf:"bytes,7,opt,name=last_validators,json=lastValidators,proto3" json:"last_validators,omitempty"`
+	Validators       *ValidatorSet          `protobuf:"bytes,8,opt,name=validators,proto3" json:"validators,omitempty"`
+	NextValidators   *ValidatorSet          `protobuf:"bytes,9,opt,name=next_validators,json=nextValidators,proto3" json:"next_validators,omitempty"`
+	Claims           *ClaimTable            `protobuf:"bytes,10,opt,name=claims,proto3" json:"claims,omitempty"`
+	AppHash          []byte                 `protobuf:"bytes,11,opt,name=app_hash,json=appHash,proto3" json:"app_hash,omitempty"`
+	LastResultsHash  []byte                 `protobuf:"bytes,12,opt,name=last_results_hash,json=lastResultsHash,proto3" json:"last_results_hash,omitempty"`
+	EvidenceSubjects []*EvidenceSubject     `protobuf:"bytes,13,rep,name=evidence_subjects,json=evidenceSubjects,proto3" json:"evidence_subjects,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *State) Reset() {
@@ -775,6 +776,81 @@ func (x *State) GetLastResultsHash() []byte {
 	return nil
 }
 
+func (x *State) GetEvidenceSubjects() []*EvidenceSubject {
+	if x != nil {
+		return x.EvidenceSubjects
+	}
+	return nil
+}
+
+type EvidenceSubject struct {
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	PublicKey        []byte                 `protobuf:"bytes,1,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"`
+	Power            int64                  `protobuf:"varint,2,opt,name=power,proto3" json:"power,omitempty"`
+	LastActiveHeight int64                  `protobuf:"varint,3,opt,name=last_active_height,json=lastActiveHeight,proto3" json:"last_active_height,omitempty"`
+	PunishedHeight   int64                  `protobuf:"varint,4,opt,name=punished_height,json=punishedHeight,proto3" json:"punished_height,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *EvidenceSubject) Reset() {
+	*x = EvidenceSubject{}
+	mi := &file_internal_chain_chainpb_chain_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EvidenceSubject) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EvidenceSubject) ProtoMessage() {}
+
+func (x *EvidenceSubject) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_chain_chainpb_chain_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EvidenceSubject.ProtoReflect.Descriptor instead.
+func (*EvidenceSubject) Descriptor() ([]byte, []int) {
+	return file_internal_chain_chainpb_chain_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *EvidenceSubject) GetPublicKey() []byte {
+	if x != nil {
+		return x.PublicKey
+	}
+	return nil
+}
+
+func (x *EvidenceSubject) GetPower() int64 {
+	if x != nil {
+		return x.Power
+	}
+	return 0
+}
+
+func (x *EvidenceSubject) GetLastActiveHeight() int64 {
+	if x != nil {
+		return x.LastActiveHeight
+	}
+	return 0
+}
+
+func (x *EvidenceSubject) GetPunishedHeight() int64 {
+	if x != nil {
+		return x.PunishedHeight
+	}
+	return 0
+}
+
 var File_internal_chain_chainpb_chain_proto protoreflect.FileDescriptor
 
 const file_internal_chain_chainpb_chain_proto_rawDesc = "" +
@@ -829,7 +905,7 @@ const file_internal_chain_chainpb_chain_proto_rawDesc = "" +
 	"\x06Params\x12*\n" +
 	"\x11block_interval_ms\x18\x01 \x01(\x03R\x0fblockIntervalMs\x12&\n" +
 	"\x0fmax_block_bytes\x18\x02 \x01(\x03R\rmaxBlockBytes\x125\n" +
-	"\x17max_evidence_age_blocks\x18\x03 \x01(\x03R\x14maxEvidenceAgeBlocks\"\xab\x04\n" +
+	"\x17max_evidence_age_blocks\x18\x03 \x01(\x03R\x14maxEvidenceAgeBlocks\"\xf9\x04\n" +
 	"\x05State\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x19\n" +
 	"\bchain_id\x18\x02 \x01(\tR\achainId\x12!\n" +
@@ -845,7 +921,14 @@ const file_internal_chain_chainpb_chain_proto_rawDesc = "" +
 	"\x06claims\x18\n" +
 	" \x01(\v2\x1a.haltsafe.chain.ClaimTableR\x06claims\x12\x19\n" +
 	"\bapp_hash\x18\v \x01(\fR\aappHash\x12*\n" +
-	"\x11last_results_hash\x18\f \x01(\fR\x0flastResultsHashB5Z3github.com/haltsafe/haltsafe/internal/chain/chainpbb\x06proto3"
+	"\x11last_results_hash\x18\f \x01(\fR\x0flastResultsHash\x12L\n" +
+	"\x11evidence_subjects\x18\r \x03(\v2\x1f.haltsafe.chain.EvidenceSubjectR\x10evidenceSubjects\"\x9d\x01\n" +
+	"\x0fEvidenceSubject\x12\x1d\n" +
+	"\n" +
+	"public_key\x18\x01 \x01(\fR\tpublicKey\x12\x14\n" +
+	"\x05power\x18\x02 \x01(\x03R\x05power\x12,\n" +
+	"\x12last_active_height\x18\x03 \x01(\x03R\x10lastActiveHeight\x12'\n" +
+	"\x0fpunished_height\x18\x04 \x01(\x03R\x0epunishedHeightB5Z3github.com/haltsafe/haltsafe/internal/chain/chainpbb\x06proto3"
 
 var (
 	file_internal_chain_chainpb_chain_proto_rawDescOnce sync.Once
@@ -859,21 +942,22 @@ func file_internal_chain_chainpb_chain_proto_rawDescGZIP() []byte {
 	return file_internal_chain_chainpb_chain_proto_rawDescData
 }
 
-var file_internal_chain_chainpb_chain_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_internal_chain_chainpb_chain_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_internal_chain_chainpb_chain_proto_goTypes = []any{
-	(*Position)(nil),      // 0: haltsafe.chain.Position
-	(*BlockID)(nil),       // 1: haltsafe.chain.BlockID
-	(*Message)(nil),       // 2: haltsafe.chain.Message
-	(*SignedMessage)(nil), // 3: haltsafe.chain.SignedMessage
-	(*VoteGroup)(nil),     // 4: haltsafe.chain.VoteGroup
-	(*Certificate)(nil),   // 5: haltsafe.chain.Certificate
-	(*Block)(nil),         // 6: haltsafe.chain.Block
-	(*Validator)(nil),     // 7: haltsafe.chain.Validator
-	(*ValidatorSet)(nil),  // 8: haltsafe.chain.ValidatorSet
-	(*Params)(nil),        // 9: haltsafe.chain.Params
-	(*State)(nil),         // 10: haltsafe.chain.State
-	(*Claim)(nil),         // 11: haltsafe.chain.Claim
-	(*ClaimTable)(nil),    // 12: haltsafe.chain.ClaimTable
+	(*Position)(nil),        // 0: haltsafe.chain.Position
+	(*BlockID)(nil),         // 1: haltsafe.chain.BlockID
+	(*Message)(nil),         // 2: haltsafe.chain.Message
+	(*SignedMessage)(nil),   // 3: haltsafe.chain.SignedMessage
+	(*VoteGroup)(nil),       // 4: haltsafe.chain.VoteGroup
+	(*Certificate)(nil),     // 5: haltsafe.chain.Certificate
+	(*Block)(nil),           // 6: haltsafe.chain.Block
+	(*Validator)(nil),       // 7: haltsafe.chain.Validator
+	(*ValidatorSet)(nil),    // 8: haltsafe.chain.ValidatorSet
+	(*Params)(nil),          // 9: haltsafe.chain.Params
+	(*State)(nil),           // 10: haltsafe.chain.State
+	(*EvidenceSubject)(nil), // 11: haltsafe.chain.EvidenceSubject
+	(*Claim)(nil),           // 12: haltsafe.chain.Claim
+	(*ClaimTable)(nil),      // 13: haltsafe.chain.ClaimTable
 }
 var file_internal_chain_chainpb_chain_proto_depIdxs = []int32{
 	1,  // 0: haltsafe.chain.Message.block:type_name -> haltsafe.chain.BlockID
@@ -881,19 +965,20 @@ var file_internal_chain_chainpb_chain_proto_depIdxs = []int32{
 	2,  // 2: haltsafe.chain.VoteGroup.message:type_name -> haltsafe.chain.Message
 	4,  // 3: haltsafe.chain.Certificate.groups:type_name -> haltsafe.chain.VoteGroup
 	4,  // 4: haltsafe.chain.Block.last_commit:type_name -> haltsafe.chain.VoteGroup
-	11, // 5: haltsafe.chain.Block.claims:type_name -> haltsafe.chain.Claim
+	12, // 5: haltsafe.chain.Block.claims:type_name -> haltsafe.chain.Claim
 	7,  // 6: haltsafe.chain.ValidatorSet.validators:type_name -> haltsafe.chain.Validator
 	9,  // 7: haltsafe.chain.State.params:type_name -> haltsafe.chain.Params
 	1,  // 8: haltsafe.chain.State.last_block_id:type_name -> haltsafe.chain.BlockID
 	8,  // 9: haltsafe.chain.State.last_validators:type_name -> haltsafe.chain.ValidatorSet
 	8,  // 10: haltsafe.chain.State.validators:type_name -> haltsafe.chain.ValidatorSet
 	8,  // 11: haltsafe.chain.State.next_validators:type_name -> haltsafe.chain.ValidatorSet
-	12, // 12: haltsafe.chain.State.claims:type_name -> haltsafe.chain.ClaimTable
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	13, // 12: haltsafe.chain.State.claims:type_name -> haltsafe.chain.ClaimTable
+	11, // 13: haltsafe.chain.State.evidence_subjects:type_name -> haltsafe.chain.EvidenceSubject
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_internal_chain_chainpb_chain_proto_init() }
@@ -908,7 +993,7 @@ func file_internal_chain_chainpb_chain_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_chain_chainpb_chain_proto_rawDesc), len(file_internal_chain_chainpb_chain_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,99 @@
+package chain
+
+import (
+	"bytes"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/haltsafe/haltsafe/internal/chain/chainpb"
+)
+
+// EvidenceSubject is a key that evidence may name. The state keeps one for each former validator and
+// each offender until all of its offences would have expired.
+type EvidenceSubject struct {
+	// Validator has the key's power in the last set that listed it.
+	Validator
+	// LastActiveHeight is the height at which the key left the set or was last punished.
+	LastActiveHeight int64
+	// PunishedHeight is the highest height whose offences a committed block has already covered.
+	PunishedHeight int64
+}
+
+func compareSubjectAddress(subject EvidenceSubject, address Address) int {
+	return bytes.Compare(subject.Address[:], address[:])
+}
+
+func (state *State) isEvidenceExpired(height int64) bool {
+	return state.Height+1-height > state.Params.MaxEvidenceAgeBlocks
+}
+
+func (state *State) findEvidenceSubject(address Address) (EvidenceSubject, bool) {
+	var subject EvidenceSubject
+	index, found := slices.BinarySearchFunc(state.EvidenceSubjects, address, compareSubjectAddress)
+	if found {
+		subject = state.EvidenceSubjects[index]
+	}
+	if index, isMember := state.Validators.IndexOf(address); isMember {
+		subject.Validator, found = state.Validators.At(index), true
+	}
+	return subject, found
+}
+
+// advanceEvidenceSubjects returns the subjects after the next block, which carries evidence.
+func (state *State) advanceEvidenceSubjects(evidence []*Evidence) []EvidenceSubject {
+	isExpired := func(subject EvidenceSubject) bool { return state.isEvidenceExpired(subject.LastActiveHeight) }
+	isSetChanging := state.Validators.Hash() != state.NextValidators.Hash()
+	if len(evidence) == 0 && !isSetChanging && !slices.ContainsFunc(state.EvidenceSubjects, isExpired) {
+		return state.EvidenceSubjects
+	}
+	subjects := map[Address]EvidenceSubject{}
+	for _, subject := range state.EvidenceSubjects {
+		if !isExpired(subject) {
+			subjects[subject.Address] = subject
+		}
+	}
+	refreshSubject := func(address Address) EvidenceSubject {
+		subject, _ := state.findEvidenceSubject(address)
+		subject.LastActiveHeight = state.Height + 1
+		return subject
+	}
+	for _, validator := range state.Validators.validators {
+		if _, remains := state.NextValidators.IndexOf(validator.Address); !remains {
+			subjects[validator.Address] = refreshSubject(validator.Address)
+		}
+	}
+	for _, item := range evidence {
+		subject := refreshSubject(GetOffender(item))
+		subject.PunishedHeight = state.Height
+		subjects[subject.Address] = subject
+	}
+	return slices.SortedFunc(maps.Values(subjects), func(a, b EvidenceSubject) int { return compareSubjectAddress(a, b.Address) })
+}
+
+func evidenceSubjectsToProto(subjects []EvidenceSubject) []*chainpb.EvidenceSubject {
+	var wire []*chainpb.EvidenceSubject
+	for _, subject := range subjects {
+		wire = append(wire, &chainpb.EvidenceSubject{
+			PublicKey: subject.PublicKey[:], Power: subject.Power,
+			LastActiveHeight: subject.LastActiveHeight, PunishedHeight: subject.PunishedHeight,
+		})
+	}
+	return wire
+}
+
+func evidenceSubjectsFromProto(wire []*chainpb.EvidenceSubject) ([]EvidenceSubject, error) {
+	var subjects []EvidenceSubject
+	for index, entry := range wire {
+		subject := EvidenceSubject{LastActiveHeight: entry.GetLastActiveHeight(), PunishedHeight: entry.GetPunishedHeight()}
+		if err := CopyExact("evidence subject key", subject.PublicKey[:], entry.GetPublicKey()); err != nil {
+			return nil, err
+		}
+		subject.Address, subject.Power = subject.PublicKey.Address(), entry.GetPower()
+		if index > 0 && compareSubjectAddress(subjects[index-1], subject.Address) >= 0 {
+			return nil, fmt.Errorf("evidence subject %d is not in ascending address order", index)
+		}
+		subjects = append(subjects, subject)
+	}
+	return subjects, nil
+}

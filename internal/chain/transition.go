@@ -1,0 +1,63 @@
+package chain
+
+import (
+	"crypto/sha256"
+	"fmt"
+
+	abci "github.com/cometbft/cometbft/abci/types"
+
+	"github.com/haltsafe/haltsafe/internal/chain/chainpb"
+)
+
+// Advance returns the state after the valid block with ID id, for which the application returned
+// response. It reads only the block's claims and evidence.
+func (state *State) Advance(block *Block, id BlockID, response *abci.ResponseFinalizeBlock, resultsHash Hash) (*State, error) {
+	next := *state
+	next.Height, next.LastBlockID = state.Height+1, id
+	next.LastValidators, next.Validators = state.Validators, state.NextValidators
+	next.AppHash, next.LastResultsHash = response.AppHash, resultsHash
+	next.EvidenceSubjects = state.advanceEvidenceSubjects(block.Evidence)
+	updates, err := ValidatorsFromABCI(response.ValidatorUpdates)
+	if err == nil {
+		next.NextValidators, err = state.NextValidators.Advance(updates)
+	}
+	if err == nil {
+		next.Claims, err = state.Claims.Apply(next.Height, block.Claims)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("advance state to height %d: %w", next.Height, err)
+	}
+	return &next, nil
+}
+
+// ValidatorsFromABCI converts an application's validator updates, which must have ed25519 keys.
+func ValidatorsFromABCI(updates []abci.ValidatorUpdate) ([]Validator, error) {
+	validators := make([]Validator, len(updates))
+	for index, update := range updates {
+		validator := &validators[index]
+		if err := CopyExact("ed25519 key of a validator update", validator.PublicKey[:], update.PubKey.GetEd25519()); err != nil {
+			return nil, err
+		}
+		validator.Address, validator.Power = validator.PublicKey.Address(), update.Power
+	}
+	return validators, nil
+}
+
+// ComputeConsensusHash returns the ConsensusHash of the block after state. It covers all that no
+// other header field does: the whole engine state with proposer priorities, the block's claims, and
+// the round and block ID of its last commit. One verified header therefore authenticates a snapshot.
+func (state *State) ComputeConsensusHash(lastCommit *VoteGroup, claims []*Claim) Hash {
+	block := &chainpb.Block{}
+	if lastCommit != nil {
+		block.LastCommit = &chainpb.VoteGroup{Message: lastCommit.Message.ToProto()}
+	}
+	for _, claim := range claims {
+		block.Claims = append(block.Claims, claim.ToProto())
+	}
+	claimsHash, blockHash := state.Claims.Hash(), sha256.Sum256(MustMarshal(block))
+	digest := sha256.New()
+	digest.Write(claimsHash[:])
+	digest.Write(blockHash[:])
+	digest.Write(MustMarshal(state.toProtoWithoutClaims()))
+	return Hash(digest.Sum(nil))
+}

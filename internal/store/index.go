@@ -1,0 +1,163 @@
+package store
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/store/storepb"
+)
+
+// An index entry is 64 bits: the first 48 of a block's or transaction's hash, then the offset of the
+// height in its segment. An index file groups the entries by their first byte, so that writing it
+// needs no sort and a lookup reads one bucket.
+const (
+	heightOffsetMask = 1<<16 - 1
+	bucketCount      = 256
+	entrySize        = 8
+)
+
+// segmentIndex locates a segment's commits and hashes. It is immutable, and can be rebuilt from the log.
+type segmentIndex struct {
+	commitOffsets []int64
+	// blockEntries has the entries of each block, until bucketOffsets locates them in the index file.
+	blockEntries  [][]uint64
+	bucketOffsets []int64
+}
+
+func getHashPrefix(hash chain.Hash) uint64 {
+	return binary.BigEndian.Uint64(hash[:]) &^ heightOffsetMask
+}
+
+func getBucket(entry uint64) int { return int(entry >> 56) }
+
+func (index *segmentIndex) withBlock(commitOffset int64, blockHash chain.Hash, transactionHashes []chain.Hash) *segmentIndex {
+	heightOffset := uint64(len(index.commitOffsets))
+	entries := append(make([]uint64, 0, 1+len(transactionHashes)), getHashPrefix(blockHash)|heightOffset)
+	for _, hash := range transactionHashes {
+		entries = append(entries, getHashPrefix(hash)|heightOffset)
+	}
+	return &segmentIndex{commitOffsets: append(index.commitOffsets, commitOffset), blockEntries: append(index.blockEntries, entries)}
+}
+
+// writeIndexFile moves the entries of index to the segment's index file. The file is not synced: a
+// damaged one fails its checksums and is rebuilt. After an error the result is index itself.
+func (store *Store) writeIndexFile(item *segment, index *segmentIndex) (*segmentIndex, error) {
+	var buckets [bucketCount][]byte
+	for _, entries := range index.blockEntries {
+		for _, entry := range entries {
+			buckets[getBucket(entry)] = binary.LittleEndian.AppendUint64(buckets[getBucket(entry)], entry)
+		}
+	}
+	wire := &storepb.IndexDirectory{CommitOffsets: index.commitOffsets}
+	var content []byte
+	for _, bucket := range buckets {
+		wire.BucketOffsets = append(wire.BucketOffsets, int64(len(content)))
+		content = append(append(content, encodeRecordPrefix(&storepb.Record{}, bucket)...), bucket...)
+	}
+	prefix := encodeRecordPrefix(&storepb.Record{IndexDirectory: wire}, nil)
+	file, err := store.directory.fs.Create(store.directory.getIndexPath(item), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return index, err
+	}
+	_, err = file.Write(slices.Concat(prefix, content))
+	if err = errors.Join(err, file.Close()); err != nil {
+		return index, err
+	}
+	return newFileIndex(wire, int64(len(prefix))), nil
+}
+
+func newFileIndex(wire *storepb.IndexDirectory, directorySize int64) *segmentIndex {
+	index := &segmentIndex{commitOffsets: wire.GetCommitOffsets()}
+	for _, offset := range wire.GetBucketOffsets() {
+		index.bucketOffsets = append(index.bucketOffsets, directorySize+offset)
+	}
+	return index
+}
+
+// loadIndex returns the segment's index. A caller that found the index file damaged passes that index as damaged.
+func (store *Store) loadIndex(item *segment, damaged *segmentIndex) (*segmentIndex, error) {
+	item.mutex.Lock()
+	defer item.mutex.Unlock()
+	if item.index == nil {
+		first, err := readRecordFromFile(store.directory.fs, store.directory.getIndexPath(item), 0)
+		if err == nil && len(first.GetIndexDirectory().GetBucketOffsets()) == bucketCount {
+			item.index = newFileIndex(first.GetIndexDirectory(), first.size)
+		}
+	}
+	if item.index != nil && item.index != damaged {
+		return item.index, nil
+	}
+	index, err := store.rebuildIndex(item)
+	if err != nil {
+		return nil, err
+	}
+	// If the file cannot be written, the entries stay in memory and the read still succeeds.
+	item.index, _ = store.writeIndexFile(item, index)
+	return item.index, nil
+}
+
+func (store *Store) rebuildIndex(item *segment) (*segmentIndex, error) {
+	index := &segmentIndex{}
+	err := withRecordReader(store.directory.fs, store.directory.getSegmentPath(item), func(reader recordReader) error {
+		_, err := reader.scanRecords(func(offset int64, found record) error {
+			if found.GetCommit() == nil {
+				return nil
+			}
+			block, id, err := store.readCommittedBlock(found.GetCommit())
+			if errors.Is(err, ErrPruned) {
+				block, err = &chain.Block{}, nil
+			}
+			if err == nil {
+				index = index.withBlock(offset, id.Hash, hashEach(block.Transactions))
+			}
+			return err
+		})
+		return err
+	})
+	return index, err
+}
+
+// listCandidateHeights returns, in ascending order, the heights of the segment that may hold hash.
+func (store *Store) listCandidateHeights(item *segment, hash chain.Hash) ([]int64, error) {
+	prefix := getHashPrefix(hash)
+	index, err := store.loadIndex(item, nil)
+	if err != nil {
+		return nil, err
+	}
+	entryLists, err := store.readEntries(item, index, prefix)
+	if err != nil {
+		if index, err = store.loadIndex(item, index); err == nil {
+			entryLists, err = store.readEntries(item, index, prefix)
+		}
+	}
+	var heights []int64
+	for _, entries := range entryLists {
+		for _, entry := range entries {
+			if entry&^heightOffsetMask == prefix {
+				heights = append(heights, item.firstHeight+int64(entry&heightOffsetMask))
+			}
+		}
+	}
+	return slices.Compact(heights), err
+}
+
+// readEntries returns a superset of the entries that have prefix.
+func (store *Store) readEntries(item *segment, index *segmentIndex, prefix uint64) ([][]uint64, error) {
+	if index.bucketOffsets == nil {
+		return index.blockEntries, nil
+	}
+	bucket, err := readRecordFromFile(store.directory.fs, store.directory.getIndexPath(item), index.bucketOffsets[getBucket(prefix)])
+	if err != nil {
+		return nil, fmt.Errorf("read index bucket: %w", err)
+	}
+	entries := make([]uint64, len(bucket.body)/entrySize)
+	for position := range entries {
+		entries[position] = binary.LittleEndian.Uint64(bucket.body[position*entrySize:])
+	}
+	return [][]uint64{entries}, nil
+}
