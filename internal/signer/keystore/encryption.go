@@ -18,7 +18,7 @@ func (store *Store) GetRecipient() string {
 func Encrypt(plaintext []byte, recipients ...string) ([]byte, error) {
 	parsed := make([]age.Recipient, len(recipients))
 	for index, text := range recipients {
-		recipient, err := age.ParseX25519Recipient(text)
+		recipient, err := age.ParseHybridRecipient(text)
 		if err != nil {
 			return nil, fmt.Errorf("parse recipient %d: %w", index, err)
 		}

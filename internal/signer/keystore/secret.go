@@ -17,11 +17,11 @@ const (
 	// PassphraseFileVariable is the environment variable that names the passphrase file.
 	PassphraseFileVariable = "HALTSAFE_PASSPHRASE_FILE"
 
-	identityPrefix = "AGE-SECRET-KEY-1"
+	identityPrefix = "AGE-SECRET-KEY-"
 	redactedText   = "[redacted]"
 )
 
-// Secret unlocks a Store. It is a passphrase, or an age X25519 identity, which
+// Secret unlocks a Store. It is a passphrase, or an age identity, which
 // needs no key stretching and so opens a store in microseconds.
 type Secret struct {
 	identity  age.Identity
@@ -76,7 +76,7 @@ func ReadSecretFile(path string) (Secret, error) {
 
 // GenerateSecretFile writes a new identity to path, which must not exist.
 func GenerateSecretFile(path string) (Secret, error) {
-	identity, err := age.GenerateX25519Identity()
+	identity, err := age.GenerateHybridIdentity()
 	if err != nil {
 		return Secret{}, fmt.Errorf("generate identity: %w", err)
 	}
@@ -105,12 +105,7 @@ func parseSecret(text string) (Secret, error) {
 	text = strings.TrimSpace(text)
 	for line := range strings.Lines(text) {
 		if strings.HasPrefix(line, identityPrefix) {
-			identity, err := age.ParseX25519Identity(strings.TrimSpace(line))
-			if err != nil {
-				// The library's error may quote part of the identity.
-				return Secret{}, errors.New("the age identity is malformed")
-			}
-			return Secret{identity, identity.Recipient()}, nil
+			return parseIdentity(strings.TrimSpace(line))
 		}
 	}
 	if text == "" {
@@ -128,4 +123,15 @@ func parseSecret(text string) (Secret, error) {
 		return Secret{}, fmt.Errorf("use passphrase: %w", err)
 	}
 	return Secret{identity, recipient}, nil
+}
+
+func parseIdentity(text string) (Secret, error) {
+	if identity, err := age.ParseHybridIdentity(text); err == nil {
+		return Secret{identity, identity.Recipient()}, nil
+	}
+	if identity, err := age.ParseX25519Identity(text); err == nil {
+		return Secret{identity, identity.Recipient()}, nil
+	}
+	// The library's errors may quote part of the identity.
+	return Secret{}, errors.New("the age identity is malformed")
 }

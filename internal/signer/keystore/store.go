@@ -1,6 +1,6 @@
 // Package keystore keeps consensus keys encrypted at rest.
 //
-// A store is a directory of age files. identity.age holds the store's X25519
+// A store is a directory of age files. identity.age holds the store's age
 // identity, encrypted with the operator's Secret; each NAME.key.age holds one
 // key, encrypted to that identity. Opening a store therefore stretches the
 // passphrase once, however many keys it has.
@@ -57,12 +57,12 @@ func (PrivateKey) MarshalText() ([]byte, error) { return []byte(redactedText), n
 // Store is an unlocked key directory. It is safe for concurrent use.
 type Store struct {
 	directory string
-	identity  *age.X25519Identity
+	identity  *age.HybridIdentity
 }
 
 // Create makes an empty store in directory.
 func Create(directory string, secret Secret) (*Store, error) {
-	identity, err := age.GenerateX25519Identity()
+	identity, err := age.GenerateHybridIdentity()
 	if err != nil {
 		return nil, fmt.Errorf("generate key store identity: %w", err)
 	}
@@ -100,7 +100,7 @@ func Open(directory string, secret Secret) (*Store, error) {
 	if err != nil {
 		return nil, fmt.Errorf("unlock %s: %w", path, err)
 	}
-	identity, err := age.ParseX25519Identity(strings.TrimSpace(string(plaintext)))
+	identity, err := age.ParseHybridIdentity(strings.TrimSpace(string(plaintext)))
 	if err != nil {
 		return nil, fmt.Errorf("unlock %s: content is not an age identity", path)
 	}
