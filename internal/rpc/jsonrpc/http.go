@@ -1,0 +1,178 @@
+package jsonrpc
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"net"
+	"net/http"
+	"net/url"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/gorilla/websocket"
+	"github.com/rs/cors"
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
+)
+
+const (
+	// maxHeaderBytes leaves room for a hex-encoded 64 KiB transaction in a URI.
+	maxHeaderBytes = 192 << 10
+	idleTimeout    = 2 * time.Minute
+)
+
+// uriRequestID is the ID in CometBFT's replies to URI requests.
+var uriRequestID = json.RawMessage("-1")
+
+// Server dispatches requests to methods.
+type Server struct {
+	methods  map[string]Method
+	limits   Limits
+	logger   *slog.Logger
+	origins  *cors.Cors
+	upgrader websocket.Upgrader
+
+	workers       *semaphore.Weighted
+	requestRate   *rate.Limiter
+	bufferedBytes atomic.Int64
+	// handlersMutex is held shared by every running handler, so that Serve can wait for them.
+	handlersMutex sync.RWMutex
+}
+
+// NewServer returns a server for methods. Web pages may call it from its own origin and from allowedOrigins.
+func NewServer(methods map[string]Method, limits Limits, allowedOrigins []string, logger *slog.Logger) *Server {
+	server := &Server{
+		methods: methods, limits: limits, logger: logger,
+		workers:     semaphore.NewWeighted(int64(limits.WorkerCount)),
+		requestRate: rate.NewLimiter(rate.Limit(limits.MaxRequestsPerSecond), max(1, limits.MaxRequestsPerSecond/10)),
+	}
+	if len(allowedOrigins) > 0 {
+		server.origins = cors.New(cors.Options{AllowedOrigins: allowedOrigins})
+	}
+	server.upgrader.CheckOrigin = func(request *http.Request) bool {
+		origin, err := url.Parse(request.Header.Get("Origin"))
+		isSameOrigin := err == nil && (origin.String() == "" || strings.EqualFold(origin.Host, request.Host))
+		return isSameOrigin || (server.origins != nil && server.origins.OriginAllowed(request))
+	}
+	return server
+}
+
+// Serve answers on listener until ctx ends, and returns once no handler is running. It adds its
+// routes to mux, whose other handlers share the connection and rate limits.
+func (server *Server) Serve(ctx context.Context, listener net.Listener, mux *http.ServeMux) error {
+	mux.HandleFunc("/", server.handleHTTP)
+	mux.HandleFunc("/websocket", server.handleWebSocket)
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var handler http.Handler = http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		server.handlersMutex.RLock()
+		defer server.handlersMutex.RUnlock()
+		writer.Header().Set("X-Content-Type-Options", "nosniff")
+		if err := server.waitForRateLimit(request.Context()); err != nil || ctx.Err() != nil {
+			writeError(writer, nullID, errors.Join(err, ctx.Err()))
+			return
+		}
+		mux.ServeHTTP(writer, request)
+	})
+	if server.origins != nil {
+		handler = server.origins.Handler(handler)
+	}
+	httpServer := &http.Server{
+		Handler: handler, MaxHeaderBytes: maxHeaderBytes,
+		ReadHeaderTimeout: transferTimeout, WriteTimeout: transferTimeout + maxQueueTime, IdleTimeout: idleTimeout,
+		BaseContext: func(net.Listener) context.Context { return ctx },
+		ErrorLog:    slog.NewLogLogger(server.logger.Handler(), slog.LevelWarn),
+	}
+	context.AfterFunc(ctx, func() { _ = httpServer.Close() })
+	err := httpServer.Serve(&limitedListener{Listener: listener, limit: server.limits.MaxConnections})
+	if ctx.Err() != nil {
+		err = nil
+	}
+	cancel()
+	server.handlersMutex.Lock()
+	defer server.handlersMutex.Unlock()
+	return err
+}
+
+func (server *Server) handleHTTP(writer http.ResponseWriter, request *http.Request) {
+	memory := &reservation{server: server}
+	defer memory.release()
+	controller := http.NewResponseController(writer)
+	_ = controller.SetReadDeadline(time.Now().Add(transferTimeout))
+	body, err := server.readMessage(request.Body, memory)
+	if err != nil {
+		writeError(writer, nullID, err)
+		return
+	}
+	// An expired read deadline would cancel a request that waits for a commit.
+	_ = controller.SetReadDeadline(time.Time{})
+	switch name := strings.Trim(request.URL.Path, "/"); {
+	case name != "":
+		server.handleURIRequest(writer, request, memory, name, body)
+	case len(body) == 0:
+		server.writeMethodList(writer)
+	default:
+		answer, err := server.handleMessage(request.Context(), nil, memory, body)
+		if err != nil {
+			writeError(writer, nullID, err)
+			return
+		}
+		writeParts(writer, http.StatusOK, answer.parts)
+	}
+}
+
+// handleURIRequest takes the parameters from the query string and from a form in the body.
+func (server *Server) handleURIRequest(writer http.ResponseWriter, request *http.Request, memory *reservation, name string, form []byte) {
+	call := &Call{Context: request.Context(), ID: uriRequestID, server: server}
+	result, err := server.execute(call, memory, name, func(target any) error {
+		if json.Valid(form) {
+			return errors.New("post a JSON-RPC request to the path /")
+		}
+		values, err := url.ParseQuery(request.URL.RawQuery + "&" + string(form))
+		if err != nil {
+			return err
+		}
+		return decodeURIParams(values, target)
+	})
+	if err != nil {
+		writeError(writer, uriRequestID, err)
+		return
+	}
+	writeParts(writer, http.StatusOK, encodeResponse(uriRequestID, nil, result))
+}
+
+func (server *Server) writeMethodList(writer http.ResponseWriter) {
+	writer.Header().Set("Content-Type", "text/plain; charset=utf-8")
+	fmt.Fprint(writer, "Haltsafe RPC. The dashboard is at /dashboard/.\n\nMethods:\n")
+	for _, name := range slices.Sorted(maps.Keys(server.methods)) {
+		fmt.Fprintf(writer, "  %s(%s)\n", name, strings.Join(server.methods[name].parameterNames, ", "))
+	}
+}
+
+func writeError(writer http.ResponseWriter, id json.RawMessage, err error) {
+	writeParts(writer, convertError(err).httpStatus, encodeResponse(id, err))
+}
+
+func writeParts(writer http.ResponseWriter, httpStatus int, parts [][]byte) {
+	size := 0
+	for _, part := range parts {
+		size += len(part)
+	}
+	_ = http.NewResponseController(writer).SetWriteDeadline(time.Now().Add(transferTimeout))
+	writer.Header().Set("Content-Type", "application/json")
+	writer.Header().Set("Content-Length", strconv.Itoa(size))
+	writer.WriteHeader(httpStatus)
+	for _, part := range parts {
+		if _, err := writer.Write(part); err != nil {
+			return
+		}
+	}
+}

@@ -1,0 +1,157 @@
+package jsonrpc
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// maxQueueTime is how long a request may wait for the rate limit or a worker before it is refused.
+	maxQueueTime = 3 * time.Second
+	// transferTimeout bounds reading one request and writing one reply or event.
+	transferTimeout = 10 * time.Second
+	// smallMessageBytes is the size up to which a message is parsed without a worker and is not
+	// charged to MaxBufferedBytes, so that large requests cannot crowd out status checks.
+	smallMessageBytes = 16 << 10
+)
+
+// Limits bounds what clients can take from the process.
+type Limits struct {
+	MaxConnections       int
+	MaxRequestBytes      int
+	MaxBatchRequests     int
+	MaxRequestsPerSecond int
+	// MaxBufferedBytes bounds the requests and replies in memory, over all connections.
+	MaxBufferedBytes int
+	// WorkerCount is the number of methods that may use a CPU at the same time.
+	WorkerCount int
+}
+
+func (server *Server) acquireWorker(ctx context.Context) error {
+	if server.workers.TryAcquire(1) {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, maxQueueTime)
+	defer cancel()
+	if server.workers.Acquire(ctx, 1) != nil {
+		return NewServerError("server is overloaded: no worker was free for %v", maxQueueTime)
+	}
+	return nil
+}
+
+// RunOnWorker runs work that no request triggered, such as encoding events, within the CPU limit.
+func (server *Server) RunOnWorker(ctx context.Context, work func() error) error {
+	if err := server.workers.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer server.workers.Release(1)
+	return work()
+}
+
+// waitForRateLimit delays before it refuses: a refusal costs as much CPU as a cheap answer, and a
+// flooding client would repeat it at once.
+func (server *Server) waitForRateLimit(ctx context.Context) error {
+	if server.requestRate.Allow() {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, maxQueueTime)
+	defer cancel()
+	if server.requestRate.Wait(ctx) != nil {
+		return NewServerError("max_requests_per_second %d reached", server.limits.MaxRequestsPerSecond)
+	}
+	return nil
+}
+
+// reservation is one message's share of MaxBufferedBytes.
+type reservation struct {
+	server *Server
+	size   int64
+}
+
+func (memory *reservation) grow(size int) error {
+	memory.size += int64(size)
+	limit := memory.server.limits.MaxBufferedBytes
+	if memory.server.bufferedBytes.Add(int64(size)) > int64(limit) && size > smallMessageBytes {
+		return NewServerError("server is overloaded: requests and replies in transit exceed %d bytes", limit)
+	}
+	return nil
+}
+
+func (memory *reservation) release() {
+	memory.server.bufferedBytes.Add(-memory.size)
+	memory.size = 0
+}
+
+// readMessage charges memory as the bytes arrive, so a declared length alone reserves nothing.
+func (server *Server) readMessage(reader io.Reader, memory *reservation) ([]byte, error) {
+	limit := server.limits.MaxRequestBytes
+	message := make([]byte, 0, 1024)
+	for {
+		if len(message) == cap(message) {
+			growth := min(cap(message), limit+1-cap(message))
+			if err := memory.grow(growth); err != nil {
+				return nil, err
+			}
+			message = append(make([]byte, 0, cap(message)+growth), message...)
+		}
+		count, err := reader.Read(message[len(message):cap(message)])
+		message = message[:len(message)+count]
+		switch {
+		case len(message) > limit:
+			return nil, newInvalidRequestError(http.StatusRequestEntityTooLarge, "request exceeds max_request_bytes %d", limit)
+		case errors.Is(err, io.EOF):
+			return message, nil
+		case err != nil:
+			return nil, newInvalidRequestError(http.StatusBadRequest, "read request: %v", err)
+		}
+	}
+}
+
+// limitedListener refuses connections beyond a limit instead of leaving them in the accept queue.
+type limitedListener struct {
+	net.Listener
+	limit     int
+	openCount atomic.Int64
+}
+
+func (listener *limitedListener) Accept() (net.Conn, error) {
+	for {
+		connection, err := listener.Listener.Accept()
+		if err != nil {
+			return nil, err
+		}
+		if listener.openCount.Load() < int64(listener.limit) {
+			listener.openCount.Add(1)
+			return &countedConnection{connection, sync.OnceFunc(func() { listener.openCount.Add(-1) })}, nil
+		}
+		// The reply fits in the socket buffer, so the write does not block.
+		body := fmt.Sprintf(`{"jsonrpc":"2.0","id":null,"error":{"code":-32000,"message":"Server error","data":"max_connections %d reached"}}`, listener.limit)
+		_, _ = fmt.Fprintf(connection, "HTTP/1.1 503 Service Unavailable\r\nConnection: close\r\nContent-Type: application/json\r\nContent-Length: %d\r\n\r\n%s", len(body), body)
+		_ = connection.Close()
+	}
+}
+
+type countedConnection struct {
+	net.Conn
+	release func()
+}
+
+func (connection *countedConnection) Close() error {
+	connection.release()
+	return connection.Conn.Close()
+}
+
+// CloseWrite lets net/http deliver a refusal to a client that is still sending its request.
+func (connection *countedConnection) CloseWrite() error {
+	if halfCloser, isSupported := connection.Conn.(interface{ CloseWrite() error }); isSupported {
+		return halfCloser.CloseWrite()
+	}
+	return nil
+}

@@ -1,0 +1,210 @@
+// Package jsonrpc is the transport of the node's RPC: JSON-RPC 2.0 over HTTP and WebSocket, and
+// CometBFT's URI form. It bounds the CPU and memory that clients can take from the node.
+package jsonrpc
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"runtime/debug"
+
+	cmtjson "github.com/cometbft/cometbft/libs/json"
+)
+
+// Error is a JSON-RPC error. Codes and messages are CometBFT's; Data has the cause.
+type Error struct {
+	Code    int    `json:"code"`
+	Message string `json:"message"`
+	Data    string `json:"data,omitempty"`
+	// httpStatus applies when the error is the answer to a whole HTTP request.
+	httpStatus int
+}
+
+func (rpcError *Error) Error() string {
+	return fmt.Sprintf("RPC error %d - %s: %s", rpcError.Code, rpcError.Message, rpcError.Data)
+}
+
+func newParseError(cause error) *Error {
+	return &Error{-32700, "Parse error. Invalid JSON", cause.Error(), http.StatusInternalServerError}
+}
+
+func newInvalidRequestError(httpStatus int, format string, arguments ...any) *Error {
+	return &Error{-32600, "Invalid Request", fmt.Sprintf(format, arguments...), httpStatus}
+}
+
+func newMethodNotFoundError(name string) *Error {
+	return &Error{-32601, "Method not found", fmt.Sprintf("%.100q", name), http.StatusNotFound}
+}
+
+func newInvalidParamsError(cause error) *Error {
+	return &Error{-32602, "Invalid params", cause.Error(), http.StatusInternalServerError}
+}
+
+// NewServerError reports a temporary refusal, such as a reached limit.
+func NewServerError(format string, arguments ...any) *Error {
+	return &Error{-32000, "Server error", fmt.Sprintf(format, arguments...), http.StatusServiceUnavailable}
+}
+
+func convertError(err error) *Error {
+	if rpcError, found := errors.AsType[*Error](err); found {
+		return rpcError
+	}
+	return &Error{-32603, "Internal error", err.Error(), http.StatusInternalServerError}
+}
+
+type request struct {
+	ID     json.RawMessage `json:"id"`
+	Method string          `json:"method"`
+	Params json.RawMessage `json:"params"`
+}
+
+var nullID = json.RawMessage("null")
+
+// Call is one invocation of a method.
+type Call struct {
+	context.Context
+	ID json.RawMessage
+	// Connection is nil over HTTP.
+	Connection *Connection
+	// AfterReply, if the handler sets it, runs once the reply is written to Connection.
+	AfterReply func()
+
+	server    *Server
+	hasWorker bool
+}
+
+// Wait runs the blocking function wait without occupying a worker.
+func (call *Call) Wait(wait func()) error {
+	call.releaseWorker()
+	wait()
+	// The request is already admitted and may have had effects, so no queue timeout applies.
+	err := call.server.workers.Acquire(call, 1)
+	call.hasWorker = err == nil
+	return err
+}
+
+func (call *Call) releaseWorker() {
+	if call.hasWorker {
+		call.hasWorker = false
+		call.server.workers.Release(1)
+	}
+}
+
+// parseMessage splits a message into its requests.
+func (server *Server) parseMessage(ctx context.Context, message []byte) (requests []request, isBatch bool, err error) {
+	if len(message) > smallMessageBytes {
+		if err := server.acquireWorker(ctx); err != nil {
+			return nil, false, err
+		}
+		defer server.workers.Release(1)
+	}
+	decoder := json.NewDecoder(bytes.NewReader(message))
+	if isBatch = bytes.HasPrefix(bytes.TrimSpace(message), []byte("[")); !isBatch {
+		requests = make([]request, 1)
+		err = json.Unmarshal(message, &requests[0])
+	} else if _, err = decoder.Token(); err == nil {
+		// Decoding one at a time stops an oversized batch before it is allocated.
+		for err == nil && decoder.More() {
+			if len(requests) == server.limits.MaxBatchRequests {
+				return nil, false, newInvalidRequestError(http.StatusBadRequest, "batch exceeds max_batch_requests %d", len(requests))
+			}
+			requests = append(requests, request{})
+			err = decoder.Decode(&requests[len(requests)-1])
+		}
+		if err == nil {
+			_, err = decoder.Token()
+		}
+	}
+	if err != nil {
+		return nil, false, newParseError(err)
+	}
+	if len(requests) == 0 {
+		return nil, false, newInvalidRequestError(http.StatusBadRequest, "batch is empty")
+	}
+	return requests, isBatch, nil
+}
+
+// reply is the answer to one message, in parts so that a cached result is not copied.
+type reply struct {
+	parts      [][]byte
+	afterReply []func()
+}
+
+// handleMessage executes a request or a batch. Like CometBFT, it ignores requests without an ID.
+func (server *Server) handleMessage(ctx context.Context, connection *Connection, memory *reservation, message []byte) (reply, error) {
+	var answer reply
+	requests, isBatch, err := server.parseMessage(ctx, message)
+	if err != nil {
+		return answer, err
+	}
+	separator := "["
+	for index, current := range requests {
+		if len(current.ID) == 0 || bytes.Equal(current.ID, nullID) {
+			continue
+		}
+		call := &Call{Context: ctx, ID: current.ID, Connection: connection, server: server}
+		var result []byte
+		var err error
+		if index > 0 { // The transport has counted the first request.
+			err = server.waitForRateLimit(ctx)
+		}
+		if err == nil {
+			result, err = server.execute(call, memory, current.Method, func(target any) error { return decodeJSONParams(current.Params, target) })
+		}
+		if isBatch {
+			answer.parts, separator = append(answer.parts, []byte(separator)), ","
+		}
+		answer.parts = append(answer.parts, encodeResponse(current.ID, err, result)...)
+		if call.AfterReply != nil {
+			answer.afterReply = append(answer.afterReply, call.AfterReply)
+		}
+	}
+	if isBatch && len(answer.parts) > 0 {
+		answer.parts = append(answer.parts, []byte("]"))
+	}
+	return answer, nil
+}
+
+// execute decodes the parameters, runs the method and encodes its result, all on one worker.
+func (server *Server) execute(call *Call, memory *reservation, name string, decodeParams func(target any) error) (result []byte, err error) {
+	method, found := server.methods[name]
+	if !found || (method.NeedsWebSocket && call.Connection == nil) {
+		return nil, newMethodNotFoundError(name)
+	}
+	if !method.IsCheap {
+		if err := server.acquireWorker(call); err != nil {
+			return nil, err
+		}
+		call.hasWorker = true
+	}
+	defer func() {
+		call.releaseWorker()
+		if cause := recover(); cause != nil {
+			server.logger.Error("RPC method panicked", "method", name, "cause", cause, "stack", string(debug.Stack()))
+			result, err = nil, fmt.Errorf("method %s failed; see the node's log", name)
+		}
+	}()
+	value, err := method.invoke(call, decodeParams)
+	if err != nil {
+		return nil, err
+	}
+	if encoded, isEncoded := value.(json.RawMessage); isEncoded {
+		result = encoded
+	} else if result, err = cmtjson.Marshal(value); err != nil {
+		return nil, fmt.Errorf("encode result of %s: %w", name, err)
+	}
+	return result, memory.grow(len(result))
+}
+
+func encodeResponse(id json.RawMessage, err error, result ...[]byte) [][]byte {
+	member := "result"
+	if err != nil {
+		encoded, _ := json.Marshal(convertError(err)) // Integers and strings always encode.
+		member, result = "error", [][]byte{encoded}
+	}
+	parts := [][]byte{fmt.Appendf(nil, `{"jsonrpc":"2.0","id":%s,%q:`, id, member)}
+	return append(append(parts, result...), []byte("}"))
+}

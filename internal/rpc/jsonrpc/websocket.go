@@ -1,0 +1,132 @@
+package jsonrpc
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"io"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/gorilla/websocket"
+)
+
+const (
+	pingInterval = 27 * time.Second
+	// silenceTimeout closes a connection that sends neither a request nor a pong.
+	silenceTimeout = 2*pingInterval + transferTimeout
+	// maxConcurrentCalls bounds the requests of one connection that are in progress. Further
+	// requests stay in the socket.
+	maxConcurrentCalls = 16
+)
+
+// Connection is a client's WebSocket. Writes go straight to the socket: there is no queue for a
+// slow client to fill, and a write that takes longer than transferTimeout closes the connection.
+type Connection struct {
+	ctx        context.Context
+	cancel     context.CancelFunc
+	socket     *websocket.Conn
+	writeMutex sync.Mutex
+	tasks      sync.WaitGroup
+}
+
+// Go runs task until the connection closes, which cancels its context and waits for it.
+func (connection *Connection) Go(task func(context.Context)) {
+	connection.tasks.Go(func() { task(connection.ctx) })
+}
+
+// SendResult sends the concatenation of result as a response to request id.
+func (connection *Connection) SendResult(id json.RawMessage, result ...[]byte) error {
+	return connection.sendMessage(encodeResponse(id, nil, result...))
+}
+
+// CloseWithError sends err as a response to request id and closes the connection.
+func (connection *Connection) CloseWithError(id json.RawMessage, err error) {
+	_ = connection.sendMessage(encodeResponse(id, err))
+	connection.cancel()
+}
+
+func (connection *Connection) sendMessage(parts [][]byte) error {
+	connection.writeMutex.Lock()
+	defer connection.writeMutex.Unlock()
+	_ = connection.socket.SetWriteDeadline(time.Now().Add(transferTimeout))
+	writer, err := connection.socket.NextWriter(websocket.TextMessage)
+	for index := 0; err == nil && index < len(parts); index++ {
+		_, err = writer.Write(parts[index])
+	}
+	if err == nil {
+		err = writer.Close()
+	}
+	if err != nil {
+		connection.cancel()
+	}
+	return err
+}
+
+func (connection *Connection) sendPings(ctx context.Context) {
+	defer connection.cancel()
+	ticker := time.NewTicker(pingInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+			if connection.socket.WriteControl(websocket.PingMessage, nil, time.Now().Add(transferTimeout)) != nil {
+				return
+			}
+		}
+	}
+}
+
+func (server *Server) handleWebSocket(writer http.ResponseWriter, request *http.Request) {
+	socket, err := server.upgrader.Upgrade(writer, request, nil)
+	if err != nil {
+		return // Upgrade has sent the error.
+	}
+	connection := &Connection{socket: socket}
+	connection.ctx, connection.cancel = context.WithCancel(request.Context())
+	context.AfterFunc(connection.ctx, func() { _ = socket.Close() })
+	defer connection.tasks.Wait()
+	defer connection.cancel()
+	connection.Go(connection.sendPings)
+	extendDeadline := func(string) error { return socket.SetReadDeadline(time.Now().Add(silenceTimeout)) }
+	socket.SetPongHandler(extendDeadline)
+
+	callSlots := make(chan struct{}, maxConcurrentCalls)
+	for extendDeadline("") == nil {
+		callSlots <- struct{}{}
+		_, reader, err := socket.NextReader()
+		if err != nil {
+			return
+		}
+		memory := &reservation{server: server}
+		message, err := server.readWebSocketMessage(connection, reader, memory)
+		if err != nil {
+			memory.release()
+			connection.CloseWithError(nullID, err)
+			return
+		}
+		connection.Go(func(ctx context.Context) {
+			defer func() { <-callSlots }()
+			defer memory.release()
+			answer, err := server.handleMessage(ctx, connection, memory, message)
+			if err != nil {
+				answer.parts = encodeResponse(nullID, err)
+			}
+			if len(answer.parts) > 0 {
+				_ = connection.sendMessage(answer.parts)
+			}
+			for _, action := range answer.afterReply {
+				action()
+			}
+		})
+	}
+}
+
+func (server *Server) readWebSocketMessage(connection *Connection, reader io.Reader, memory *reservation) ([]byte, error) {
+	_ = connection.socket.SetReadDeadline(time.Now().Add(transferTimeout))
+	message, err := server.readMessage(reader, memory)
+	return message, errors.Join(err, server.waitForRateLimit(connection.ctx))
+}

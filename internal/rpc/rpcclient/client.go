@@ -1,0 +1,108 @@
+package rpcclient
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+	"time"
+
+	cmtjson "github.com/cometbft/cometbft/libs/json"
+	rpctypes "github.com/cometbft/cometbft/rpc/jsonrpc/types"
+)
+
+const maxResponseBytes = 64 << 20
+
+// ErrNotCommitted reports that the node has not committed the requested height.
+var ErrNotCommitted = errors.New("height is not committed")
+
+// Client calls one node. It is safe for concurrent use.
+type Client struct {
+	url        string
+	httpClient *http.Client
+}
+
+// New returns a client for address, which is host:port or a URL.
+func New(address string) *Client {
+	address = strings.TrimPrefix(address, "tcp://")
+	if !strings.Contains(address, "://") {
+		address = "http://" + address
+	}
+	transport := &http.Transport{MaxIdleConnsPerHost: 8, IdleConnTimeout: time.Minute}
+	return &Client{url: address, httpClient: &http.Client{Transport: transport}}
+}
+
+// Close closes idle connections.
+func (client *Client) Close() { client.httpClient.CloseIdleConnections() }
+
+// GetStatus calls status.
+func (client *Client) GetStatus(ctx context.Context) (*Status, error) {
+	return callMethod[Status](ctx, client, "status", nil)
+}
+
+// BroadcastBatch submits transactions in order and returns BatchResult.Codes.
+func (client *Client) BroadcastBatch(ctx context.Context, transactions [][]byte) ([]uint32, error) {
+	result, err := callMethod[BatchResult](ctx, client, "broadcast_tx_batch", map[string]any{"txs": transactions})
+	if err != nil {
+		return nil, err
+	}
+	if len(result.Codes) != len(transactions) {
+		return nil, fmt.Errorf("broadcast_tx_batch returned %d codes, expected %d", len(result.Codes), len(transactions))
+	}
+	return result.Codes, nil
+}
+
+// GetCompactBlock returns the block at height, or ErrNotCommitted. With wait, the node first waits
+// up to five seconds for that height.
+func (client *Client) GetCompactBlock(ctx context.Context, height int64, wait bool) (*CompactBlock, error) {
+	block, err := callMethod[CompactBlock](ctx, client, "compact_block", map[string]any{"height": height, "wait": wait})
+	if err != nil && strings.Contains(err.Error(), ErrNotCommitted.Error()) {
+		return nil, fmt.Errorf("compact_block %d: %w", height, ErrNotCommitted)
+	}
+	return block, err
+}
+
+// GetSigningHistory returns the last blockCount recorded commits of the keys in the node's signer
+// cluster, or of all validators.
+func (client *Client) GetSigningHistory(ctx context.Context, blockCount int, allValidators bool) (*SigningHistory, error) {
+	return callMethod[SigningHistory](ctx, client, "signing_history", map[string]any{"blocks": blockCount, "all": allValidators})
+}
+
+func callMethod[Result any](ctx context.Context, client *Client, method string, params map[string]any) (*Result, error) {
+	body, err := json.Marshal(map[string]any{"jsonrpc": "2.0", "id": 1, "method": method, "params": params})
+	if err != nil {
+		return nil, fmt.Errorf("encode %s request: %w", method, err)
+	}
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, client.url, bytes.NewReader(body))
+	if err != nil {
+		return nil, fmt.Errorf("build %s request: %w", method, err)
+	}
+	request.Header.Set("Content-Type", "application/json")
+	response, err := client.httpClient.Do(request)
+	if err != nil {
+		return nil, fmt.Errorf("call %s: %w", method, err)
+	}
+	defer response.Body.Close()
+	var envelope struct {
+		Result json.RawMessage    `json:"result"`
+		Error  *rpctypes.RPCError `json:"error"`
+	}
+	if body, err = io.ReadAll(io.LimitReader(response.Body, maxResponseBytes)); err == nil {
+		err = json.Unmarshal(body, &envelope)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("read %s response with HTTP status %d from %s: %w", method, response.StatusCode, client.url, err)
+	}
+	if envelope.Error != nil {
+		return nil, fmt.Errorf("call %s: %w", method, envelope.Error)
+	}
+	result := new(Result)
+	if err := cmtjson.Unmarshal(envelope.Result, result); err != nil {
+		return nil, fmt.Errorf("decode %s result: %w", method, err)
+	}
+	return result, nil
+}

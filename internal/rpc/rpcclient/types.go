@@ -1,0 +1,108 @@
+// Package rpcclient defines Haltsafe's additions to CometBFT's RPC, and a client for them. For
+// the standard methods, use CometBFT's own client.
+package rpcclient
+
+import (
+	"time"
+
+	"github.com/cometbft/cometbft/p2p"
+	coretypes "github.com/cometbft/cometbft/rpc/core/types"
+)
+
+const (
+	// MaxBatchTransactions bounds one broadcast_tx_batch request.
+	MaxBatchTransactions = 4096
+	// CodeRetry is the broadcast_tx_batch code of a transaction that the mempool cannot take now.
+	CodeRetry = 100
+	// CodeTooLarge is the broadcast_tx_batch code of a transaction above the mempool's size limit.
+	CodeTooLarge = 99
+)
+
+// Status is the result of status: CometBFT's members, then liveness and signer.
+type Status struct {
+	NodeInfo      p2p.DefaultNodeInfo     `json:"node_info"`
+	SyncInfo      coretypes.SyncInfo      `json:"sync_info"`
+	ValidatorInfo coretypes.ValidatorInfo `json:"validator_info"`
+	Liveness      Liveness                `json:"liveness"`
+	// Signer is nil on a node without a validator key.
+	Signer *Signer `json:"signer,omitempty"`
+}
+
+// Liveness is one node's view of whether the chain can commit.
+type Liveness struct {
+	Halted bool `json:"halted"`
+	// Height is that of the last committed block; Round belongs to the next height.
+	Height             int64   `json:"height"`
+	Round              int32   `json:"round"`
+	SecondsSinceCommit float64 `json:"seconds_since_commit"`
+	ReachablePower     int64   `json:"reachable_power"`
+	TotalPower         int64   `json:"total_power"`
+	// QuorumPower is the least power that commits a block.
+	QuorumPower    int64 `json:"quorum_power"`
+	ValidatorCount int32 `json:"validator_count"`
+	// Missing lists the unreachable validators by descending power.
+	Missing []Validator `json:"missing"`
+}
+
+// Validator identifies a validator. Name comes from the genesis file and may be empty.
+type Validator struct {
+	Address     string `json:"address"`
+	Name        string `json:"name"`
+	VotingPower int64  `json:"voting_power"`
+}
+
+// Signer is a node's view of its signer cluster.
+type Signer struct {
+	Replicas []Replica `json:"replicas"`
+	// LatenciesMs holds recent times from request to signature.
+	LatenciesMs []float64 `json:"latencies_ms"`
+	Refused     uint64    `json:"refused"`
+	Unanswered  uint64    `json:"unanswered"`
+}
+
+// Replica is the state of one key-holding signer replica. Status is public, so it has no address.
+type Replica struct {
+	Name      string `json:"name"`
+	Connected bool   `json:"connected"`
+	State     string `json:"state"`
+}
+
+// BatchResult is the result of broadcast_tx_batch.
+type BatchResult struct {
+	// Codes has one entry per transaction: 0 if it is in the mempool, CodeRetry, CodeTooLarge, or
+	// the application's CheckTx code.
+	Codes []uint32 `json:"codes"`
+}
+
+// CompactBlock is the result of compact_block: which transactions a block holds and which failed.
+type CompactBlock struct {
+	Height int64  `json:"height"`
+	Hash   []byte `json:"hash"`
+	// AppHash is the application's hash after this block.
+	AppHash []byte    `json:"app_hash"`
+	Time    time.Time `json:"time"`
+	// TransactionHashes concatenates the 32-byte SHA-256 hashes in block order.
+	TransactionHashes []byte    `json:"tx_hashes"`
+	Failures          []Failure `json:"failures"`
+}
+
+// Failure is a committed transaction whose result code is not 0.
+type Failure struct {
+	Index int    `json:"index"`
+	Code  uint32 `json:"code"`
+}
+
+// SigningHistory is the result of signing_history.
+type SigningHistory struct {
+	// ClusterID is the signer cluster whose keys are listed, or empty if all validators are.
+	ClusterID   string       `json:"cluster_id"`
+	FirstHeight int64        `json:"first_height"`
+	Keys        []KeyHistory `json:"keys"`
+}
+
+// KeyHistory is one key's presence in the recorded commits from FirstHeight on.
+type KeyHistory struct {
+	Validator Validator `json:"validator"`
+	// Blocks has one character per height: '1' signed, '0' missed, '-' not in the validator set.
+	Blocks string `json:"blocks"`
+}
