@@ -56,3 +56,11 @@ type CertifiedExecutor interface {
 	// or match the LastResultsHash of a committed header.
 	FinalizeCertifiedBlock(ctx context.Context, request *abcitypes.RequestFinalizeBlock, codes []uint32) (*abcitypes.ResponseFinalizeBlock, error)
 }
+
+// Checkpointer lets the block store defer its syncs.
+type Checkpointer interface {
+	// SetCheckpointBarrier registers a function that makes every committed
+	// block durable. The application calls it, from any goroutine, before it
+	// writes a checkpoint, so a checkpoint is never ahead of the block store.
+	SetCheckpointBarrier(barrier func() error)
+}

@@ -1,0 +1,111 @@
+package app
+
+import (
+	abcitypes "github.com/cometbft/cometbft/abci/types"
+
+	"github.com/haltsafe/haltsafe/internal/app/fastpath"
+	"github.com/haltsafe/haltsafe/internal/app/transaction"
+)
+
+// sharedResults holds one immutable result per code, so that executing a
+// transaction allocates nothing.
+var sharedResults = func() (results [transaction.CodeCount]*abcitypes.ExecTxResult) {
+	for code := range transaction.CodeCount {
+		results[code] = &abcitypes.ExecTxResult{Code: code, Log: transaction.DescribeCode(code)}
+	}
+	return results
+}()
+
+// executeBlock applies a block. staticCodes holds the result of the checks
+// that need no state, for each transaction.
+func (state *state) executeBlock(request *abcitypes.RequestFinalizeBlock, staticCodes []uint32) *abcitypes.ResponseFinalizeBlock {
+	state.Height = request.Height
+	response := &abcitypes.ResponseFinalizeBlock{TxResults: make([]*abcitypes.ExecTxResult, len(request.Txs))}
+	// Slashing comes first, so that no stake leaves in the block that carries the evidence.
+	response.Events = append(state.slashOffenders(request.Misbehavior), state.trackDowntime(request.DecidedLastCommit.Votes)...)
+	state.distributeRewards(request.DecidedLastCommit.Votes)
+	for index, encoded := range request.Txs {
+		code := staticCodes[index]
+		if code == transaction.CodeOK {
+			code = state.executeTransaction(encoded)
+		}
+		response.TxResults[index] = sharedResults[code]
+	}
+	state.completeUnbondings()
+	response.ValidatorUpdates = state.updateValidatorSet()
+	response.AppHash = state.computeHash()
+	return response
+}
+
+// executeTransaction applies a transaction whose signature is valid. A failed
+// one moves no funds. It still uses up its nonce if that is the next one:
+// otherwise anybody could replay it once the cause of the failure is gone.
+func (state *state) executeTransaction(encoded []byte) uint32 {
+	decoded, err := transaction.Decode(encoded)
+	if err != nil {
+		return transaction.CodeMalformed
+	}
+	sender := transaction.DeriveAddress(decoded.SenderKey)
+	position, found := state.accounts.Find(sender[:])
+	if !found {
+		return transaction.CodeInsufficientFunds
+	}
+	account := accountValue(state.accounts.Modify(position))
+	switch {
+	case decoded.Nonce < account.nonce():
+		return transaction.CodeNonceUsed
+	case decoded.Nonce > account.nonce():
+		return transaction.CodeNonceGap
+	}
+	account.setNonce(decoded.Nonce + 1)
+	cost, code := state.checkOperation(sender, account.balance(), &decoded)
+	if code != transaction.CodeOK {
+		return code
+	}
+	account.setBalance(account.balance() - cost)
+	state.FeePool += decoded.Fee
+	if decoded.Kind == transaction.KindTransfer {
+		state.credit(decoded.Target, decoded.Amount)
+	} else {
+		state.applyStaking(sender, &decoded)
+	}
+	return transaction.CodeOK
+}
+
+// checkOperation returns what decoded takes from the sender's balance, or the
+// reason why it fails. It changes nothing, and after CodeOK nothing can fail.
+func (state *state) checkOperation(sender Address, balance uint64, decoded *transaction.Transaction) (cost uint64, code uint32) {
+	spent := decoded.Amount
+	if decoded.Kind == transaction.KindUndelegate {
+		spent = 0
+	}
+	switch {
+	case decoded.Fee < state.Params.MinimumFee:
+		return 0, transaction.CodeFeeTooLow
+	case decoded.Fee > balance || spent > balance-decoded.Fee:
+		return 0, transaction.CodeInsufficientFunds
+	case decoded.Kind != transaction.KindTransfer:
+		code = state.checkStaking(sender, decoded)
+	}
+	return decoded.Fee + spent, code
+}
+
+// admitTransaction decides whether a transaction whose signature is valid may
+// enter the mempool.
+func (state *state) admitTransaction(encoded []byte) fastpath.Admission {
+	decoded, err := transaction.Decode(encoded)
+	if err != nil {
+		return fastpath.Admission{Code: transaction.CodeMalformed}
+	}
+	sender := transaction.DeriveAddress(decoded.SenderKey)
+	position, found := state.accounts.Find(sender[:])
+	if !found {
+		return fastpath.Admission{Code: transaction.CodeInsufficientFunds}
+	}
+	account := accountValue(state.accounts.Value(position))
+	if decoded.Nonce < account.nonce() {
+		return fastpath.Admission{Code: transaction.CodeNonceUsed}
+	}
+	cost, code := state.checkOperation(sender, account.balance(), &decoded)
+	return fastpath.Admission{Code: code, Sender: sender, Nonce: decoded.Nonce, NextNonce: account.nonce(), Cost: cost, Balance: account.balance()}
+}

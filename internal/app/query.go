@@ -1,0 +1,143 @@
+package app
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"slices"
+
+	abcitypes "github.com/cometbft/cometbft/abci/types"
+
+	"github.com/haltsafe/haltsafe/internal/app/transaction"
+)
+
+// Query paths. The data is one address, as 20 bytes or as hexadecimal text,
+// where the path needs one. Values are JSON except for QueryAccounts.
+const (
+	QueryAccount     = "/account"
+	QueryValidator   = "/validator"
+	QueryValidators  = "/validators"
+	QueryDelegations = "/delegations"
+	QuerySupply      = "/supply"
+	QueryParams      = "/params"
+	// QueryAccounts takes up to MaxQueriedAccounts concatenated addresses, and
+	// returns for each a big-endian balance and nonce of 8 bytes each.
+	QueryAccounts = "/accounts"
+
+	MaxQueriedAccounts = 10_000
+)
+
+// Query reads the latest state. It returns no proofs.
+func (application *Application) Query(_ context.Context, request *abcitypes.RequestQuery) (*abcitypes.ResponseQuery, error) {
+	application.mutex.RLock()
+	defer application.mutex.RUnlock()
+	value, err := application.state.answerQuery(request)
+	response := &abcitypes.ResponseQuery{Height: application.state.Height, Value: value}
+	if err != nil {
+		response.Code, response.Log = transaction.CodeInvalidQuery, err.Error()
+	}
+	return response, nil
+}
+
+func (state *state) answerQuery(request *abcitypes.RequestQuery) ([]byte, error) {
+	if request.Height != 0 && request.Height != state.Height {
+		return nil, fmt.Errorf("height is %d, but only the latest height %d can be queried", request.Height, state.Height)
+	}
+	switch request.Path {
+	case QueryAccount, QueryValidator, QueryDelegations:
+		return state.answerAddressQuery(request.Path, request.Data)
+	case QueryAccounts:
+		return state.encodeAccounts(request.Data)
+	case QueryValidators:
+		views := []ValidatorView{}
+		for address, record := range state.validators.Select(nil) {
+			views = append(views, state.newValidatorView(address, record))
+		}
+		return json.Marshal(views)
+	case QuerySupply:
+		return json.Marshal(state.newSupplyView())
+	case QueryParams:
+		return json.Marshal(state.Params)
+	default:
+		return nil, fmt.Errorf("unknown query path %.80q, expected one of %v", request.Path,
+			[]string{QueryAccount, QueryAccounts, QueryValidator, QueryValidators, QueryDelegations, QuerySupply, QueryParams})
+	}
+}
+
+func (state *state) answerAddressQuery(path string, data []byte) ([]byte, error) {
+	var address Address
+	if len(data) == len(address) {
+		address = Address(data)
+	} else if err := address.UnmarshalText(data); err != nil {
+		return nil, err
+	}
+	switch path {
+	case QueryAccount:
+		account := state.getAccount(address)
+		return json.Marshal(AccountView{Address: address, Balance: account.balance(), Nonce: account.nonce()})
+	case QueryValidator:
+		record, found := state.validators.Get(address)
+		if !found {
+			return nil, fmt.Errorf("no validator has consensus address %v", address)
+		}
+		return json.Marshal(state.newValidatorView(address, record))
+	default:
+		return json.Marshal(state.newDelegationsView(address))
+	}
+}
+
+func (state *state) encodeAccounts(addresses []byte) ([]byte, error) {
+	count := len(addresses) / transaction.AddressSize
+	if len(addresses)%transaction.AddressSize != 0 || count > MaxQueriedAccounts {
+		return nil, fmt.Errorf("data has %d bytes, expected %d for each of at most %d addresses", len(addresses), transaction.AddressSize, MaxQueriedAccounts)
+	}
+	values := make([]byte, 0, count*accountValueSize)
+	for address := range slices.Chunk(addresses, transaction.AddressSize) {
+		values = append(values, state.getAccount(Address(address))...)
+	}
+	return values, nil
+}
+
+func (state *state) newValidatorView(address Address, record validator) ValidatorView {
+	return ValidatorView{
+		ConsensusAddress:      address,
+		ConsensusKey:          record.ConsensusKey[:],
+		Owner:                 record.Owner,
+		Name:                  record.Name.String(),
+		Stake:                 record.Stake,
+		Power:                 record.Power,
+		CommissionBasisPoints: record.CommissionBasisPoints,
+		UnclaimedCommission:   record.Commission,
+		Jailed:                record.Jailed,
+		JailedUntilHeight:     record.JailedUntilHeight,
+		Tombstoned:            record.Tombstoned,
+		MissedBlockCount:      state.getMissedCount(address),
+	}
+}
+
+func (state *state) newDelegationsView(delegator Address) DelegationsView {
+	view := DelegationsView{Delegations: []DelegationView{}, Unbondings: []UnbondingView{}}
+	for key, record := range state.delegations.Select(func(key, _ []byte) bool { return matchDelegator(key, delegator) }) {
+		target, _ := state.validators.Get(key.Validator)
+		view.Delegations = append(view.Delegations, DelegationView{key.Validator, record.Stake, target.RewardIndex.computeReward(record.RewardIndex, record.Stake)})
+	}
+	for _, entry := range state.unbondings.Select(func(_, value []byte) bool { return matchDelegator(value, delegator) }) {
+		view.Unbondings = append(view.Unbondings, UnbondingView{entry.Key.Validator, entry.Amount, state.getCompletionHeight(entry)})
+	}
+	return view
+}
+
+// newSupplyView adds up the tables, so that a client can check conservation.
+func (state *state) newSupplyView() SupplyView {
+	view := SupplyView{Total: state.TotalSupply, RewardReserve: state.RewardReserve, FeePool: state.FeePool, UnclaimedRewards: state.UnclaimedRewards, Burned: state.Burned}
+	for position := range state.accounts.Len() {
+		view.Balances += accountValue(state.accounts.Value(position)).balance()
+	}
+	for _, record := range state.validators.Select(nil) {
+		view.Staked += record.Stake
+	}
+	for _, entry := range state.unbondings.Select(nil) {
+		view.Unbonding += entry.Amount
+	}
+	return view
+}

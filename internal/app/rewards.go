@@ -1,0 +1,63 @@
+package app
+
+import (
+	"fmt"
+
+	abcitypes "github.com/cometbft/cometbft/abci/types"
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+
+	"github.com/haltsafe/haltsafe/internal/app/transaction"
+)
+
+// isPresent counts a nil precommit as present, as the Cosmos SDK does.
+func isPresent(vote *abcitypes.VoteInfo) bool {
+	return vote.BlockIdFlag == cmtproto.BlockIDFlagCommit || vote.BlockIdFlag == cmtproto.BlockIDFlagNil
+}
+
+// getValidator looks up an address from an ABCI request.
+func (state *state) getValidator(addressBytes []byte) (address Address, record validator, found bool) {
+	if len(addressBytes) == transaction.AddressSize {
+		address = Address(addressBytes)
+		record, found = state.validators.Get(address)
+	}
+	return address, record, found
+}
+
+// distributeRewards divides the previous block's fees and the block reward by
+// voting power. The share of an absent or jailed validator returns to the
+// reserve, so a proposer gains nothing by omitting precommits.
+func (state *state) distributeRewards(votes []abcitypes.VoteInfo) {
+	var totalPower uint64
+	for index := range votes {
+		totalPower += uint64(votes[index].Validator.Power)
+	}
+	if totalPower == 0 {
+		return
+	}
+	blockReward := min(state.Params.BlockReward, state.RewardReserve)
+	state.RewardReserve -= blockReward
+	state.FeePool += blockReward
+	pool := state.FeePool
+	for index := range votes {
+		share := takeFraction(pool, uint64(votes[index].Validator.Power), totalPower)
+		state.FeePool -= share
+		address, record, found := state.getValidator(votes[index].Validator.Address)
+		if !found || record.Jailed || record.Stake == 0 || !isPresent(&votes[index]) {
+			state.RewardReserve += share
+			continue
+		}
+		commission := takeFraction(share, uint64(record.CommissionBasisPoints), transaction.BasisPointsPerUnit)
+		record.Commission += commission
+		record.RewardIndex.addReward(share-commission, record.Stake)
+		state.UnclaimedRewards += share
+		state.validators.Put(address, record)
+	}
+}
+
+func (state *state) payReward(recipient Address, amount uint64) {
+	if amount > state.UnclaimedRewards {
+		panic(fmt.Sprintf("reward %d of %v exceeds the unclaimed rewards %d", amount, recipient, state.UnclaimedRewards))
+	}
+	state.UnclaimedRewards -= amount
+	state.credit(recipient, amount)
+}

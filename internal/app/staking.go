@@ -1,0 +1,223 @@
+package app
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+
+	abcitypes "github.com/cometbft/cometbft/abci/types"
+	"github.com/oasisprotocol/curve25519-voi/curve"
+
+	"github.com/haltsafe/haltsafe/internal/app/transaction"
+)
+
+// validatorUpdateDelay is the number of blocks until an update is in force.
+const validatorUpdateDelay = 2
+
+// validator is a record of the validator table, keyed by consensus address.
+type validator struct {
+	ConsensusKey          [32]byte
+	Owner                 Address
+	Name                  transaction.Name
+	CommissionBasisPoints uint16
+	// Stake is the sum of the validator's delegations.
+	Stake uint64
+	// Power is the voting power last reported to the engine.
+	Power             int64
+	Jailed            bool
+	Tombstoned        bool
+	JailedUntilHeight int64
+	RewardIndex       rewardIndex
+	// Commission is the owner's unclaimed part of the rewards.
+	Commission uint64
+}
+
+type delegationKey struct{ Delegator, Validator Address }
+
+// delegation holds an amount instead of shares: a validator is slashed at most
+// once, so its delegations are simply rewritten then.
+type delegation struct {
+	Stake uint64
+	// RewardIndex is the validator's index when rewards were last paid.
+	RewardIndex rewardIndex
+}
+
+// unbonding is undelegated stake that can still be slashed.
+type unbonding struct {
+	Key         delegationKey
+	Amount      uint64
+	StartHeight int64
+}
+
+// matchDelegator and matchValidator filter bytes that start with an encoded delegationKey.
+func matchDelegator(encoded []byte, delegator Address) bool {
+	return bytes.HasPrefix(encoded, delegator[:])
+}
+
+func matchValidator(encoded []byte, address Address) bool {
+	return bytes.HasPrefix(encoded[transaction.AddressSize:], address[:])
+}
+
+// checkStaking returns the result code of a staking transaction without applying it.
+func (state *state) checkStaking(sender Address, decoded *transaction.Transaction) uint32 {
+	if decoded.Kind == transaction.KindCreateValidator {
+		return state.checkCreateValidator(decoded)
+	}
+	target, found := state.validators.Get(decoded.Target)
+	if !found {
+		return transaction.CodeUnknownValidator
+	}
+	if decoded.Kind == transaction.KindUnjail {
+		return state.checkUnjail(sender, &target)
+	}
+	existing, isDelegator := state.delegations.Get(delegationKey{sender, decoded.Target})
+	switch {
+	case decoded.Kind == transaction.KindWithdrawRewards:
+		if !isDelegator && sender != target.Owner {
+			return transaction.CodeNoDelegation
+		}
+	case decoded.Amount == 0:
+		return transaction.CodeStakeTooLow
+	case decoded.Kind == transaction.KindDelegate && target.Tombstoned:
+		return transaction.CodeTombstoned
+	case decoded.Kind == transaction.KindUndelegate && decoded.Amount > existing.Stake:
+		return transaction.CodeInsufficientStake
+	}
+	return transaction.CodeOK
+}
+
+func (state *state) checkCreateValidator(decoded *transaction.Transaction) uint32 {
+	if _, exists := state.validators.Get(transaction.DeriveAddress(decoded.ConsensusKey)); exists {
+		return transaction.CodeValidatorExists
+	}
+	if decoded.Amount < state.Params.StakePerPower {
+		return transaction.CodeStakeTooLow
+	}
+	// Under ZIP-215 anybody can sign for a key of small order.
+	compressed := curve.CompressedEdwardsY(decoded.ConsensusKey)
+	if point, err := curve.NewEdwardsPoint().SetCompressedY(&compressed); err != nil || point.IsSmallOrder() {
+		return transaction.CodeInvalidConsensusKey
+	}
+	return transaction.CodeOK
+}
+
+func (state *state) checkUnjail(sender Address, target *validator) uint32 {
+	switch {
+	case sender != target.Owner:
+		return transaction.CodeNotOwner
+	case target.Tombstoned:
+		return transaction.CodeTombstoned
+	case !target.Jailed:
+		return transaction.CodeNotJailed
+	case state.Height < target.JailedUntilHeight:
+		return transaction.CodeStillJailed
+	}
+	return transaction.CodeOK
+}
+
+// applyStaking applies a transaction that passed checkStaking and is paid for.
+func (state *state) applyStaking(sender Address, decoded *transaction.Transaction) {
+	key := delegationKey{sender, decoded.Target}
+	target, _ := state.validators.Get(key.Validator)
+	if decoded.Kind == transaction.KindCreateValidator {
+		key.Validator = transaction.DeriveAddress(decoded.ConsensusKey)
+		target = validator{ConsensusKey: decoded.ConsensusKey, Owner: sender, Name: decoded.Name, CommissionBasisPoints: decoded.CommissionBasisPoints}
+	}
+	switch decoded.Kind {
+	case transaction.KindCreateValidator, transaction.KindDelegate:
+		state.changeDelegation(key, &target, decoded.Amount, 0)
+	case transaction.KindUndelegate:
+		state.changeDelegation(key, &target, 0, decoded.Amount)
+		state.unbondings.Put(state.NextUnbonding, unbonding{Key: key, Amount: decoded.Amount, StartHeight: state.Height})
+		state.NextUnbonding++
+	case transaction.KindWithdrawRewards:
+		state.changeDelegation(key, &target, 0, 0)
+		if sender == target.Owner {
+			state.payReward(sender, target.Commission)
+			target.Commission = 0
+		}
+	case transaction.KindUnjail:
+		target.Jailed, target.JailedUntilHeight, state.isPowerStale = false, 0, true
+	case transaction.KindTransfer:
+		panic("applyStaking called with a transfer")
+	}
+	state.validators.Put(key.Validator, target)
+}
+
+// changeDelegation pays a delegation's rewards, then adds and removes stake.
+// The caller stores target, the validator of key.
+func (state *state) changeDelegation(key delegationKey, target *validator, added, removed uint64) {
+	existing, _ := state.delegations.Get(key)
+	state.payReward(key.Delegator, target.RewardIndex.computeReward(existing.RewardIndex, existing.Stake))
+	if stake := existing.Stake + added - removed; stake > 0 {
+		state.delegations.Put(key, delegation{Stake: stake, RewardIndex: target.RewardIndex})
+	} else {
+		state.delegations.Remove(key)
+	}
+	target.Stake += added - removed
+	state.isPowerStale = state.isPowerStale || added != removed
+}
+
+// completeUnbondings returns the stake whose unbonding period has ended. The
+// period is constant, so the queue is ordered by completion height.
+func (state *state) completeUnbondings() {
+	for ; state.FirstUnbonding < state.NextUnbonding; state.FirstUnbonding++ {
+		entry, _ := state.unbondings.Get(state.FirstUnbonding)
+		if state.Height < state.getCompletionHeight(entry) {
+			return
+		}
+		state.credit(entry.Key.Delegator, entry.Amount)
+		state.unbondings.Remove(state.FirstUnbonding)
+	}
+}
+
+// getCompletionHeight counts the unbonding period from the last height at
+// which the stake still votes.
+func (state *state) getCompletionHeight(entry unbonding) int64 {
+	return entry.StartHeight + validatorUpdateDelay - 1 + state.Params.UnbondingBlocks
+}
+
+// updateValidatorSet gives power to the MaxValidators unjailed validators with
+// the most stake, and returns the changes.
+func (state *state) updateValidatorSet() []abcitypes.ValidatorUpdate {
+	if !state.isPowerStale {
+		return nil
+	}
+	state.isPowerStale = false
+	type candidate struct {
+		address Address
+		record  validator
+		power   int64
+	}
+	var candidates []candidate
+	for address, record := range state.validators.Select(nil) {
+		power := int64(record.Stake / state.Params.StakePerPower)
+		if record.Jailed {
+			power = 0
+		}
+		if power > 0 || record.Power > 0 {
+			candidates = append(candidates, candidate{address, record, power})
+		}
+	}
+	slices.SortStableFunc(candidates, func(a, b candidate) int { return cmp.Compare(b.power, a.power) })
+	// An empty set would stop the chain for good, so the last one stays in force.
+	if len(candidates) == 0 || candidates[0].power == 0 {
+		return nil
+	}
+	var updates []abcitypes.ValidatorUpdate
+	for rank, entry := range candidates {
+		if int64(rank) >= state.Params.MaxValidators {
+			entry.power = 0
+		}
+		if entry.power == entry.record.Power {
+			continue
+		}
+		if entry.record.Power == 0 {
+			state.missedBlocks.Delete(entry.address[:])
+		}
+		entry.record.Power = entry.power
+		state.validators.Put(entry.address, entry.record)
+		updates = append(updates, abcitypes.Ed25519ValidatorUpdate(entry.record.ConsensusKey[:], entry.power))
+	}
+	return updates
+}

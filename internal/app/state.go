@@ -1,0 +1,124 @@
+package app
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/haltsafe/haltsafe/internal/app/table"
+	"github.com/haltsafe/haltsafe/internal/app/transaction"
+)
+
+// stateFormat versions the state encoding, in checkpoints and in snapshots.
+const stateFormat = 1
+
+// Address identifies an account or a validator.
+type Address = transaction.Address
+
+// stateHeader is the part of the state that is not in a table.
+type stateHeader struct {
+	Format uint32
+	Height int64
+	Domain transaction.Domain
+	Params Params
+
+	TotalSupply   uint64
+	RewardReserve uint64
+	// FeePool holds fees and rounding remainders until the next distribution.
+	FeePool uint64
+	// UnclaimedRewards holds all distributed rewards and commissions.
+	UnclaimedRewards uint64
+	Burned           uint64
+
+	// The unbonding queue holds the sequence numbers from FirstUnbonding up to,
+	// but not including, NextUnbonding.
+	FirstUnbonding uint64
+	NextUnbonding  uint64
+}
+
+// state is the deterministic state machine. It has no lock, clock or I/O.
+type state struct {
+	stateHeader
+	accounts    *table.Table
+	validators  table.Typed[Address, validator]
+	delegations table.Typed[delegationKey, delegation]
+	unbondings  table.Typed[uint64, unbonding]
+	// missedBlocks holds, per validator, a count and a bitmap of absences.
+	missedBlocks *table.Table
+
+	// isPowerStale is set within a block that changed a stake or a jail status.
+	isPowerStale bool
+}
+
+func newState(header stateHeader) *state {
+	return &state{
+		stateHeader:  header,
+		accounts:     table.New(transaction.AddressSize, accountValueSize),
+		validators:   table.NewTyped[Address, validator](),
+		delegations:  table.NewTyped[delegationKey, delegation](),
+		unbondings:   table.NewTyped[uint64, unbonding](),
+		missedBlocks: table.New(transaction.AddressSize, missedCountSize+int(header.Params.DowntimeWindowBlocks+7)/8),
+	}
+}
+
+func (state *state) listTables() []*table.Table {
+	return []*table.Table{state.validators.Table, state.delegations.Table, state.unbondings.Table, state.missedBlocks, state.accounts}
+}
+
+// computeHash returns the application hash.
+func (state *state) computeHash() []byte {
+	hasher := sha256.New()
+	hasher.Write(table.Encode(&state.stateHeader))
+	for _, stateTable := range state.listTables() {
+		tableHash := stateTable.Hash()
+		hasher.Write(tableHash[:])
+	}
+	return hasher.Sum(nil)
+}
+
+// encode returns the header, then each table's length and records.
+func (state *state) encode() []byte {
+	parts := [][]byte{table.Encode(&state.stateHeader)}
+	for _, stateTable := range state.listTables() {
+		parts = append(parts, binary.BigEndian.AppendUint64(nil, uint64(len(stateTable.Records()))), stateTable.Records())
+	}
+	return slices.Concat(parts...)
+}
+
+// decodeState parses the output of encode and
+// verifies that the state has expectedHash.
+func decodeState(encoded, expectedHash []byte) (*state, error) {
+	var header stateHeader
+	headerSize, err := binary.Decode(encoded, binary.BigEndian, &header)
+	if err != nil {
+		return nil, fmt.Errorf("decode state header: %w", err)
+	}
+	if header.Format != stateFormat {
+		return nil, fmt.Errorf("state format is %d, expected %d", header.Format, stateFormat)
+	}
+	if err := header.Params.Validate(); err != nil {
+		return nil, err
+	}
+	decoded, rest := newState(header), encoded[headerSize:]
+	for tableIndex, stateTable := range decoded.listTables() {
+		if len(rest) < 8 || binary.BigEndian.Uint64(rest) > uint64(len(rest)-8) {
+			return nil, fmt.Errorf("table %d is truncated", tableIndex)
+		}
+		end := 8 + binary.BigEndian.Uint64(rest)
+		// A copy, so that a table that grows does not keep the whole input alive.
+		if err := stateTable.Load(bytes.Clone(rest[8:end])); err != nil {
+			return nil, fmt.Errorf("load table %d: %w", tableIndex, err)
+		}
+		rest = rest[end:]
+	}
+	if len(rest) != 0 {
+		return nil, errors.New("state has trailing bytes")
+	}
+	if hash := decoded.computeHash(); !bytes.Equal(hash, expectedHash) {
+		return nil, fmt.Errorf("state hash is %X, expected %X", hash, expectedHash)
+	}
+	return decoded, nil
+}

@@ -1,0 +1,62 @@
+package table
+
+import (
+	"encoding/binary"
+	"iter"
+)
+
+// Typed is a Table whose keys and values are fixed-size types in the
+// big-endian encoding of encoding/binary. That encoding uses reflection, so
+// tables on the path of every transaction use Table directly.
+type Typed[Key, Value any] struct{ *Table }
+
+// NewTyped returns an empty table.
+func NewTyped[Key, Value any]() Typed[Key, Value] {
+	return Typed[Key, Value]{New(binary.Size(new(Key)), binary.Size(new(Value)))}
+}
+
+// Get returns the value of key, or the zero value.
+func (table Typed[Key, Value]) Get(key Key) (value Value, found bool) {
+	position, found := table.Find(Encode(&key))
+	if found {
+		value = decode[Value](table.Value(position))
+	}
+	return value, found
+}
+
+// Put inserts or replaces the value of key.
+func (table Typed[Key, Value]) Put(key Key, value Value) {
+	copy(table.Modify(table.Insert(Encode(&key))), Encode(&value))
+}
+
+// Remove deletes key if it is present.
+func (table Typed[Key, Value]) Remove(key Key) { table.Delete(Encode(&key)) }
+
+// Select iterates in table order over the records that match accepts, or over
+// all records if match is nil. The loop may Put existing keys.
+func (table Typed[Key, Value]) Select(match func(encodedKey, encodedValue []byte) bool) iter.Seq2[Key, Value] {
+	return func(yield func(Key, Value) bool) {
+		for position := range table.Len() {
+			key, value := table.Key(position), table.Value(position)
+			if (match == nil || match(key, value)) && !yield(decode[Key](key), decode[Value](value)) {
+				return
+			}
+		}
+	}
+}
+
+// Encode returns the big-endian encoding of a fixed-size value.
+func Encode(value any) []byte {
+	encoded, err := binary.Append(nil, binary.BigEndian, value)
+	if err != nil {
+		panic(err)
+	}
+	return encoded
+}
+
+func decode[Value any](encoded []byte) (value Value) {
+	if _, err := binary.Decode(encoded, binary.BigEndian, &value); err != nil {
+		panic(err)
+	}
+	return value
+}

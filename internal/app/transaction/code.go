@@ -1,0 +1,57 @@
+package transaction
+
+import "fmt"
+
+// ABCI result codes. They are part of the results hash: never renumber them.
+const (
+	CodeOK uint32 = iota
+	CodeMalformed
+	CodeWrongChain
+	CodeBadSignature
+	CodeNonceUsed
+	CodeNonceGap
+	CodeInsufficientFunds
+	CodeFeeTooLow
+	CodeUnknownValidator
+	CodeValidatorExists
+	CodeInvalidConsensusKey
+	CodeStakeTooLow
+	CodeInsufficientStake
+	CodeTombstoned
+	CodeNotOwner
+	CodeNotJailed
+	CodeStillJailed
+	CodeNoDelegation
+	CodeInvalidQuery
+	// CodeCount is the number of result codes.
+	CodeCount
+)
+
+var codeDescriptions = [CodeCount]string{
+	CodeMalformed:           "transaction is malformed, truncated or of an unknown version",
+	CodeWrongChain:          "transaction is signed for another chain ID",
+	CodeBadSignature:        "signature is invalid",
+	CodeNonceUsed:           "nonce is below the sender's next nonce",
+	CodeNonceGap:            "nonce is above the sender's next nonce",
+	CodeInsufficientFunds:   "amount plus fee exceeds the sender's balance",
+	CodeFeeTooLow:           "fee is below the parameter minimum_fee",
+	CodeUnknownValidator:    "no validator has this consensus address",
+	CodeValidatorExists:     "a validator with this consensus key exists",
+	CodeInvalidConsensusKey: "consensus key is not a valid ed25519 public key",
+	CodeStakeTooLow:         "amount is zero, or the validator's stake is below the parameter stake_per_power",
+	CodeInsufficientStake:   "amount exceeds the delegated stake",
+	CodeTombstoned:          "validator is tombstoned",
+	CodeNotOwner:            "sender does not own the validator",
+	CodeNotJailed:           "validator is not jailed",
+	CodeStillJailed:         "validator's jailed_until_height has not been reached",
+	CodeNoDelegation:        "sender has no delegation to this validator",
+	CodeInvalidQuery:        "query is invalid",
+}
+
+// DescribeCode returns the log message of a result code, empty for CodeOK.
+func DescribeCode(code uint32) string {
+	if code >= CodeCount {
+		return fmt.Sprintf("result code %d", code)
+	}
+	return codeDescriptions[code]
+}

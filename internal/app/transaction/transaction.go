@@ -1,0 +1,211 @@
+// Package transaction defines the wire format of the built-in application's
+// transactions. The layout is fixed-width, so decoding allocates nothing and
+// each transaction has exactly one encoding:
+//
+//	version 1 | kind 1 | chain tag 4 | sender key 32 | nonce 8 | fee 8 |
+//	body | memo length 2 | memo | signature 64
+//
+// Integers are big-endian. The signature covers the chain's Domain followed
+// by every byte before the signature.
+package transaction
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+	"unicode"
+	"unicode/utf8"
+
+	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
+)
+
+// Sizes and limits of the format.
+const (
+	Version       = 1
+	SignatureSize = ed25519.SignatureSize
+	// TransferSize is the length of a transfer with an empty memo.
+	TransferSize = headerSize + AddressSize + 8 + memoLengthSize + SignatureSize
+	MaxMemoSize  = math.MaxUint16
+	MaxNameSize  = 32
+	// BasisPointsPerUnit is 100% in basis points.
+	BasisPointsPerUnit = 10_000
+
+	headerSize     = 54
+	memoLengthSize = 2
+)
+
+// ErrMalformed is the cause of every decoding and validation error.
+var ErrMalformed = errors.New("malformed transaction")
+
+// Kind selects the operation and the layout of the body.
+type Kind uint8
+
+// The operations, each with the fields of its body.
+const (
+	KindTransfer        Kind = iota + 1 // Target (recipient), Amount
+	KindCreateValidator                 // ConsensusKey, Amount, CommissionBasisPoints, Name
+	KindDelegate                        // Target (validator), Amount
+	KindUndelegate                      // Target (validator), Amount
+	KindWithdrawRewards                 // Target (validator)
+	KindUnjail                          // Target (validator)
+)
+
+var bodySizes = [...]int{
+	KindTransfer:        AddressSize + 8,
+	KindCreateValidator: 32 + 8 + 2 + MaxNameSize,
+	KindDelegate:        AddressSize + 8,
+	KindUndelegate:      AddressSize + 8,
+	KindWithdrawRewards: AddressSize,
+	KindUnjail:          AddressSize,
+}
+
+func (kind Kind) isKnown() bool { return kind >= KindTransfer && kind <= KindUnjail }
+
+// Domain binds a signature to one chain and to this format.
+type Domain [sha256.Size]byte
+
+// ChainTag is the start of a Domain. It is sent with the transaction only so
+// that a wrong chain ID gets its own error.
+type ChainTag [4]byte
+
+// NewDomain returns the signing domain of chainID.
+func NewDomain(chainID string) Domain {
+	return sha256.Sum256([]byte("haltsafe/transaction/v1/" + chainID))
+}
+
+// Tag returns the chain tag of the domain.
+func (domain Domain) Tag() ChainTag { return ChainTag(domain[:4]) }
+
+// Name is a validator's display name, padded with zero bytes.
+type Name [MaxNameSize]byte
+
+// ParseName accepts up to MaxNameSize bytes of printable UTF-8.
+func ParseName(text string) (Name, error) {
+	var name Name
+	isUnprintable := func(character rune) bool { return !unicode.IsPrint(character) }
+	if len(text) > MaxNameSize || !utf8.ValidString(text) || strings.ContainsFunc(text, isUnprintable) {
+		return name, fmt.Errorf("name %.80q is not printable UTF-8 of at most %d bytes", text, MaxNameSize)
+	}
+	copy(name[:], text)
+	return name, nil
+}
+
+// String returns the name without its padding.
+func (name Name) String() string { return string(bytes.TrimRight(name[:], "\x00")) }
+
+// Transaction is one operation of one account.
+type Transaction struct {
+	Kind Kind
+	// ChainTag and SenderKey are set by Decode and ignored by Sign.
+	ChainTag  ChainTag
+	SenderKey [32]byte
+	Nonce     uint64
+	Fee       uint64
+
+	Target                Address
+	Amount                uint64
+	ConsensusKey          [32]byte
+	CommissionBasisPoints uint16
+	Name                  Name
+
+	Memo []byte
+}
+
+// Validate checks the rules that need no state.
+func (transaction *Transaction) Validate() error {
+	switch {
+	case !transaction.Kind.isKnown():
+		return fmt.Errorf("%w: unknown kind %d", ErrMalformed, transaction.Kind)
+	case len(transaction.Memo) > MaxMemoSize:
+		return fmt.Errorf("%w: memo has %d bytes, limit %d", ErrMalformed, len(transaction.Memo), MaxMemoSize)
+	case transaction.Kind != KindCreateValidator:
+		return nil
+	case transaction.CommissionBasisPoints > BasisPointsPerUnit:
+		return fmt.Errorf("%w: commission is %d basis points, limit %d", ErrMalformed, transaction.CommissionBasisPoints, BasisPointsPerUnit)
+	}
+	if _, err := ParseName(transaction.Name.String()); err != nil {
+		return fmt.Errorf("%w: %w", ErrMalformed, err)
+	}
+	return nil
+}
+
+// Sign returns the signed encoding of a transaction that passes Validate.
+// privateKey is a 64-byte ed25519 key: the seed, then the public key.
+func (transaction *Transaction) Sign(domain Domain, privateKey []byte) []byte {
+	tag := domain.Tag()
+	message := make([]byte, 0, len(domain)+headerSize+bodySizes[transaction.Kind]+memoLengthSize+len(transaction.Memo)+SignatureSize)
+	message = append(message, domain[:]...)
+	message = append(message, Version, byte(transaction.Kind))
+	message = append(message, tag[:]...)
+	message = append(message, privateKey[ed25519.SeedSize:]...)
+	message = binary.BigEndian.AppendUint64(message, transaction.Nonce)
+	message = binary.BigEndian.AppendUint64(message, transaction.Fee)
+	message = transaction.appendBody(message)
+	message = binary.BigEndian.AppendUint16(message, uint16(len(transaction.Memo)))
+	message = append(message, transaction.Memo...)
+	return slices.Clip(append(message, ed25519.Sign(privateKey, message)...)[len(domain):])
+}
+
+func (transaction *Transaction) appendBody(buffer []byte) []byte {
+	switch transaction.Kind {
+	case KindCreateValidator:
+		buffer = append(buffer, transaction.ConsensusKey[:]...)
+		buffer = binary.BigEndian.AppendUint64(buffer, transaction.Amount)
+		buffer = binary.BigEndian.AppendUint16(buffer, transaction.CommissionBasisPoints)
+		return append(buffer, transaction.Name[:]...)
+	case KindWithdrawRewards, KindUnjail:
+		return append(buffer, transaction.Target[:]...)
+	default:
+		return binary.BigEndian.AppendUint64(append(buffer, transaction.Target[:]...), transaction.Amount)
+	}
+}
+
+// Decode parses encoded without verifying its signature. Memo aliases encoded.
+func Decode(encoded []byte) (transaction Transaction, err error) {
+	if len(encoded) < headerSize {
+		return transaction, fmt.Errorf("%w: %d bytes are less than the header's %d", ErrMalformed, len(encoded), headerSize)
+	}
+	transaction.Kind = Kind(encoded[1])
+	if encoded[0] != Version || !transaction.Kind.isKnown() {
+		return transaction, fmt.Errorf("%w: unknown version %d or kind %d", ErrMalformed, encoded[0], encoded[1])
+	}
+	memoOffset := headerSize + bodySizes[transaction.Kind] + memoLengthSize
+	memoSize := len(encoded) - memoOffset - SignatureSize
+	if memoSize < 0 || memoSize != int(binary.BigEndian.Uint16(encoded[memoOffset-memoLengthSize:])) {
+		return transaction, fmt.Errorf("%w: length %d does not match kind %d and the memo length", ErrMalformed, len(encoded), encoded[1])
+	}
+	transaction.ChainTag = ChainTag(encoded[2:])
+	transaction.SenderKey = [32]byte(encoded[6:])
+	transaction.Nonce = binary.BigEndian.Uint64(encoded[38:])
+	transaction.Fee = binary.BigEndian.Uint64(encoded[46:])
+	transaction.decodeBody(encoded[headerSize:])
+	transaction.Memo = encoded[memoOffset : memoOffset+memoSize]
+	return transaction, transaction.Validate()
+}
+
+func (transaction *Transaction) decodeBody(body []byte) {
+	switch transaction.Kind {
+	case KindCreateValidator:
+		transaction.ConsensusKey = [32]byte(body)
+		transaction.Amount = binary.BigEndian.Uint64(body[32:])
+		transaction.CommissionBasisPoints = binary.BigEndian.Uint16(body[40:])
+		transaction.Name = Name(body[42:])
+	case KindWithdrawRewards, KindUnjail:
+		transaction.Target = Address(body)
+	default:
+		transaction.Target = Address(body)
+		transaction.Amount = binary.BigEndian.Uint64(body[AddressSize:])
+	}
+}
+
+// SplitSignature separates a transaction that Decode accepts into the bytes
+// that are signed after the Domain, and the signature.
+func SplitSignature(encoded []byte) (signed []byte, signature *[SignatureSize]byte) {
+	offset := len(encoded) - SignatureSize
+	return encoded[:offset], (*[SignatureSize]byte)(encoded[offset:])
+}

@@ -1,0 +1,130 @@
+package app
+
+import (
+	"bytes"
+	"runtime"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/haltsafe/haltsafe/internal/app/transaction"
+	"github.com/haltsafe/haltsafe/internal/batchverify"
+)
+
+const (
+	// maxBatchSize bounds a batch's memory. Larger inputs are split evenly and
+	// verified in parallel.
+	maxBatchSize = 4096
+	// maxPreverifiedBlocks bounds the verdicts kept for undecided proposals.
+	// The oldest is dropped, and verified again if it is decided.
+	maxPreverifiedBlocks = 4
+)
+
+// checkEncoding runs the checks that come before the signature.
+func checkEncoding(domain *transaction.Domain, encoded []byte) (senderKey [32]byte, code uint32) {
+	decoded, err := transaction.Decode(encoded)
+	switch {
+	case err != nil:
+		code = transaction.CodeMalformed
+	case decoded.ChainTag != domain.Tag():
+		code = transaction.CodeWrongChain
+	}
+	return decoded.SenderKey, code
+}
+
+// computeStaticCodes returns, for each transaction, the result of every check
+// that needs no state: encoding, chain and signature.
+func computeStaticCodes(domain transaction.Domain, transactions [][]byte) []uint32 {
+	codes := make([]uint32, len(transactions))
+	if len(transactions) <= maxBatchSize {
+		verifyBatch(&domain, transactions, codes)
+		return codes
+	}
+	var group errgroup.Group
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	batchCount := (len(transactions) + maxBatchSize - 1) / maxBatchSize
+	for batchIndex := range batchCount {
+		start, end := batchIndex*len(codes)/batchCount, (batchIndex+1)*len(codes)/batchCount
+		group.Go(func() error {
+			verifyBatch(&domain, transactions[start:end], codes[start:end])
+			return nil
+		})
+	}
+	_ = group.Wait() // no task fails
+	return codes
+}
+
+func verifyBatch(domain *transaction.Domain, transactions [][]byte, codes []uint32) {
+	batch := batchverify.NewBatch()
+	for index, encoded := range transactions {
+		var senderKey [32]byte
+		if senderKey, codes[index] = checkEncoding(domain, encoded); codes[index] == transaction.CodeOK {
+			signed, signature := transaction.SplitSignature(encoded)
+			batch.Add(&senderKey, signature, domain[:], signed)
+		}
+	}
+	verdicts := batch.Verify()
+	for index, code := range codes {
+		if code != transaction.CodeOK {
+			continue
+		}
+		if !verdicts[0] {
+			codes[index] = transaction.CodeBadSignature
+		}
+		verdicts = verdicts[1:]
+	}
+}
+
+// recoverStaticCodes derives the static codes from a block's final codes.
+// Static checks run first and have codes of their own, so this is exact.
+func recoverStaticCodes(finalCodes []uint32) []uint32 {
+	codes := make([]uint32, len(finalCodes))
+	for index, code := range finalCodes {
+		if code == transaction.CodeMalformed || code == transaction.CodeWrongChain || code == transaction.CodeBadSignature {
+			codes[index] = code
+		}
+	}
+	return codes
+}
+
+// preverifier holds the static codes of blocks that are not yet decided.
+type preverifier struct {
+	mutex  sync.Mutex
+	blocks []preverifiedBlock
+}
+
+type preverifiedBlock struct {
+	hash []byte
+	// getCodes waits for the verification.
+	getCodes func() []uint32
+}
+
+func (preverifier *preverifier) findBlock(hash []byte) int {
+	return slices.IndexFunc(preverifier.blocks, func(block preverifiedBlock) bool { return bytes.Equal(block.hash, hash) })
+}
+
+func (preverifier *preverifier) startBlock(domain transaction.Domain, hash []byte, transactions [][]byte) {
+	preverifier.mutex.Lock()
+	defer preverifier.mutex.Unlock()
+	if len(hash) == 0 || len(transactions) == 0 || preverifier.findBlock(hash) >= 0 {
+		return
+	}
+	if len(preverifier.blocks) == maxPreverifiedBlocks {
+		preverifier.blocks = slices.Delete(preverifier.blocks, 0, 1)
+	}
+	getCodes := sync.OnceValue(func() []uint32 { return computeStaticCodes(domain, transactions) })
+	preverifier.blocks = append(preverifier.blocks, preverifiedBlock{bytes.Clone(hash), getCodes})
+	go getCodes()
+}
+
+// getCodes returns the static codes of a block, computed now unless startBlock did.
+func (preverifier *preverifier) getCodes(domain transaction.Domain, hash []byte, transactions [][]byte) []uint32 {
+	getCodes := func() []uint32 { return computeStaticCodes(domain, transactions) }
+	preverifier.mutex.Lock()
+	if index := preverifier.findBlock(hash); index >= 0 {
+		getCodes = preverifier.blocks[index].getCodes
+	}
+	preverifier.mutex.Unlock()
+	return getCodes()
+}
