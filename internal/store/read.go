@@ -13,11 +13,13 @@ import (
 	"github.com/haltsafe/haltsafe/internal/store/storepb"
 )
 
-// BlockMeta describes a committed block without its content.
+// BlockMeta describes a committed block without its transactions.
 type BlockMeta struct {
 	ID                     chain.BlockID
 	Header                 cmttypes.Header
 	Size, TransactionCount int
+	// LastCommit is the canonical commit of the previous height, and nil in the first block.
+	LastCommit *chain.VoteGroup
 }
 
 // LoadEncodedBlock returns the pending or committed block with id.
@@ -57,7 +59,10 @@ func (store *Store) LoadBlockMeta(height int64) (*BlockMeta, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &BlockMeta{ID: id, Header: summary.Header, Size: int(commit.GetBlockSize()), TransactionCount: len(commit.GetResults().GetResultIndexes())}, nil
+	return &BlockMeta{
+		ID: id, Header: summary.Header, LastCommit: summary.LastCommit,
+		Size: int(commit.GetBlockSize()), TransactionCount: len(commit.GetResults().GetResultIndexes()),
+	}, nil
 }
 
 // LoadCommit returns the commit on which this node applied height. The next block may record another one.
@@ -81,21 +86,21 @@ func (store *Store) LoadResults(height int64) (*abci.ResponseFinalizeBlock, erro
 	return resultsFromProto(commit.GetResults())
 }
 
-// findSegment returns the segment that holds or will hold the commit of height, from Base to Height+lookahead.
-func (store *Store) findSegment(height, lookahead int64) (*segment, error) {
+// findSegment returns the segment that holds the commit of height.
+func (store *Store) findSegment(height int64) (*segment, error) {
 	store.mutex.RLock()
 	defer store.mutex.RUnlock()
 	switch {
 	case height < store.base:
 		return nil, fmt.Errorf("height %d is below the lowest retained height %d: %w", height, store.base, ErrPruned)
-	case height-lookahead > store.head.getHeight() || len(store.segments) == 0:
+	case height > store.head.getHeight() || len(store.segments) == 0:
 		return nil, fmt.Errorf("height %d is above the committed height %d: %w", height, store.head.getHeight(), ErrNotFound)
 	}
 	return store.segments[sort.Search(len(store.segments), func(index int) bool { return store.segments[index].firstHeight > height })-1], nil
 }
 
 func (store *Store) readCommitRecord(height int64) (*storepb.Commit, error) {
-	item, err := store.findSegment(height, 0)
+	item, err := store.findSegment(height)
 	if err != nil {
 		return nil, err
 	}

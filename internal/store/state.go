@@ -2,21 +2,17 @@ package store
 
 import (
 	"fmt"
-	"sync/atomic"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/store/storepb"
 )
-
-// stateCache holds the last derived state, so that reading consecutive heights derives each once.
-type stateCache struct{ atomic.Pointer[chain.State] }
 
 // LoadState returns the engine state after height, from Base-1 to Height.
 func (store *Store) LoadState(height int64) (*chain.State, error) {
 	if head := store.Head().State; head != nil && head.Height == height {
 		return head, nil
 	}
-	item, err := store.findSegment(height+1, 0)
+	item, err := store.findSegment(height + 1)
 	if err != nil {
 		return nil, err
 	}
@@ -40,21 +36,24 @@ func (store *Store) LoadState(height int64) (*chain.State, error) {
 	return state, nil
 }
 
-// LoadValidators returns the set that signs height, from Base to Height+2.
+// LoadValidators returns the set that signs height, from Base-1 to Height+2.
 func (store *Store) LoadValidators(height int64) (*chain.ValidatorSet, error) {
+	if height < 1 {
+		return nil, fmt.Errorf("validators of height %d: %w", height, ErrNotFound)
+	}
 	if head := store.Head().State; head != nil {
-		switch {
-		case height == head.Height+2:
+		switch height - head.Height {
+		case 1:
+			return head.Validators, nil
+		case 2:
 			return head.NextValidators, nil
-		case height == head.Height && height > 0:
-			return head.LastValidators, nil
 		}
 	}
-	state, err := store.LoadState(height - 1)
+	state, err := store.LoadState(height)
 	if err != nil {
 		return nil, err
 	}
-	return state.Validators, nil
+	return state.LastValidators, nil
 }
 
 func (store *Store) readStoredState(item *segment, height int64) (*chain.State, error) {

@@ -10,6 +10,7 @@ import (
 	"io"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -54,7 +55,8 @@ type Store struct {
 	head     Checkpoint
 	base     int64
 
-	stateCache stateCache
+	// stateCache holds the last derived state, so that reading consecutive heights derives each once.
+	stateCache atomic.Pointer[chain.State]
 }
 
 // Open reads the store in path, or creates an empty one, which accepts blocks only after Reset.

@@ -38,9 +38,7 @@ func (store *Store) SaveBlock(height int64, id chain.BlockID, encoded []byte) er
 }
 
 // CommitBlock appends the block after Height, and makes it visible to readers once it is durable.
-func (store *Store) CommitBlock(entry Entry) error { return store.commitBlock(entry, true) }
-
-func (store *Store) commitBlock(entry Entry, durable bool) error {
+func (store *Store) CommitBlock(entry Entry) error {
 	height := entry.State.Height
 	return store.runWrite(fmt.Sprintf("commit block %d", height), func() error {
 		if height != store.head.getHeight()+1 {
@@ -55,7 +53,7 @@ func (store *Store) commitBlock(entry Entry, durable bool) error {
 			return err
 		}
 		offset, err := store.appendRecord(&storepb.Record{Commit: commit}, nil)
-		if err == nil && durable {
+		if err == nil {
 			err = store.syncLog()
 		}
 		if err != nil {
@@ -78,7 +76,9 @@ func (store *Store) commitBlock(entry Entry, durable bool) error {
 }
 
 func newCommitRecord(entry Entry, reference blockReference) (*storepb.Commit, error) {
-	summary, summaryErr := (&chain.Block{Header: entry.Block.Header, Evidence: entry.Block.Evidence, Claims: entry.Block.Claims}).Encode()
+	withoutTransactions := *entry.Block
+	withoutTransactions.Transactions = nil
+	summary, summaryErr := withoutTransactions.Encode()
 	results, resultsErr := resultsToProto(entry.Results)
 	commit := &storepb.Commit{
 		Block: reference.toProto(), Commit: entry.Commit.ToProto(), Summary: summary, BlockSize: int64(len(entry.Encoded)),

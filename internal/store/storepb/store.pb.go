@@ -225,7 +225,7 @@ type Commit struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Block  *BlockReference        `protobuf:"bytes,1,opt,name=block,proto3" json:"block,omitempty"`
 	Commit *chainpb.VoteGroup     `protobuf:"bytes,2,opt,name=commit,proto3" json:"commit,omitempty"`
-	// The encoded block without its transactions and last commit.
+	// The encoded block without its transactions.
 	Summary     []byte   `protobuf:"bytes,3,opt,name=summary,proto3" json:"summary,omitempty"`
 	BlockSize   int64    `protobuf:"varint,4,opt,name=block_size,json=blockSize,proto3" json:"block_size,omitempty"`
 	Results     *Results `protobuf:"bytes,5,opt,name=results,proto3" json:"results,omitempty"`

@@ -1,0 +1,116 @@
+package execution
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+
+	abci "github.com/cometbft/cometbft/abci/types"
+
+	"github.com/haltsafe/haltsafe/internal/app/fastpath"
+	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/store"
+)
+
+// Decision is a block with its commit, which the caller has verified.
+type Decision struct {
+	Block   *chain.Block
+	ID      chain.BlockID
+	Encoded []byte
+	Commit  *chain.VoteGroup
+	// CertifiedCodes, if set, are result codes that CheckResultCodes matched with the committed next
+	// header. An application that supports it then skips its signature checks.
+	CertifiedCodes []uint32
+	// CatchingUp is copied to Committed.
+	CatchingUp bool
+}
+
+// ApplyBlock executes a decided block, makes it durable and commits the application. It returns
+// ErrInvalidBlock, with no effect, if the block is not the one that the commit names.
+func (executor *Executor) ApplyBlock(ctx context.Context, decision Decision) error {
+	block := decision.Block
+	hashes, hashErr := executor.inspections.getTransactionHashes(block)
+	executor.mutex.Lock()
+	defer executor.mutex.Unlock()
+	state, err := executor.getStateBefore(block.Header.Height)
+	if err != nil {
+		return err
+	}
+	if hashErr != nil {
+		return hashErr
+	}
+	if decision.Commit.Height != block.Header.Height || decision.Commit.Block != decision.ID {
+		return fmt.Errorf("%w: commit is %v, expected height %d and block %v", ErrInvalidBlock, decision.Commit.Message, block.Header.Height, decision.ID)
+	}
+	// The quorum that signed the header has verified the signatures inside the block.
+	if err := checkHeader(state, block, decision.ID); err != nil {
+		if hasDiverged(state, block, decision.ID) {
+			executor.failure = fmt.Errorf("this node's state at height %d differs from the network's: %w", state.Height, err)
+			return executor.failure
+		}
+		return fmt.Errorf("%w: %w", ErrInvalidBlock, err)
+	}
+	// Cancellation between FinalizeBlock and Commit would leave the application in mid-block.
+	committed, err := executor.commitBlock(context.WithoutCancel(ctx), state, decision, hashes)
+	if err != nil {
+		executor.failure = fmt.Errorf("apply block %d: %w", block.Header.Height, err)
+		return executor.failure
+	}
+	executor.publishCommit(committed)
+	return nil
+}
+
+// hasDiverged reports whether the committed header itself contradicts the results of the last block.
+func hasDiverged(state *chain.State, block *chain.Block, id chain.BlockID) bool {
+	header, nextValidatorsHash := &block.Header, state.NextValidators.Hash()
+	return block.Hash() == id.Hash && (!bytes.Equal(header.AppHash, state.AppHash) ||
+		!bytes.Equal(header.LastResultsHash, state.LastResultsHash[:]) || !bytes.Equal(header.NextValidatorsHash, nextValidatorsHash[:]))
+}
+
+// commitBlock makes the block durable before the application's Commit, so that the application is
+// never ahead of the store and a restart can always replay.
+func (executor *Executor) commitBlock(ctx context.Context, state *chain.State, decision Decision, hashes []chain.Hash) (*Committed, error) {
+	response, err := executor.finalizeBlock(ctx, state, decision.Block, decision.ID, decision.CertifiedCodes)
+	if err != nil {
+		return nil, err
+	}
+	next, err := state.Advance(decision.Block, decision.ID, response, computeResultsHash(response.TxResults))
+	if err != nil {
+		return nil, err
+	}
+	err = executor.config.Store.CommitBlock(store.Entry{
+		Block: decision.Block, Encoded: decision.Encoded, Commit: decision.Commit, TransactionHashes: hashes, Results: response, State: next,
+	})
+	if err != nil {
+		return nil, err
+	}
+	commitResponse, err := executor.config.Application.Commit(ctx, &abci.RequestCommit{})
+	if err != nil {
+		return nil, fmt.Errorf("application's Commit: %w", err)
+	}
+	if window := executor.config.RetainBlocks; window > 0 {
+		err = executor.config.Store.Prune(min(commitResponse.RetainHeight, next.Height-window+1))
+	}
+	return &Committed{
+		State: next, Commit: decision.Commit, ID: decision.ID, Block: decision.Block, Results: response,
+		TransactionHashes: hashes, CatchingUp: decision.CatchingUp,
+	}, err
+}
+
+func (executor *Executor) finalizeBlock(
+	ctx context.Context, state *chain.State, block *chain.Block, id chain.BlockID, certifiedCodes []uint32,
+) (response *abci.ResponseFinalizeBlock, err error) {
+	request := newFinalizeRequest(state, block, id)
+	if application, supported := executor.config.Application.(fastpath.CertifiedExecutor); supported && len(certifiedCodes) == len(request.Txs) {
+		response, err = application.FinalizeCertifiedBlock(ctx, request, certifiedCodes)
+	} else {
+		response, err = executor.config.Application.FinalizeBlock(ctx, request)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("FinalizeBlock: %w", err)
+	}
+	if len(response.TxResults) != len(request.Txs) {
+		return nil, fmt.Errorf("FinalizeBlock returned %d results, expected %d", len(response.TxResults), len(request.Txs))
+	}
+	return response, nil
+}

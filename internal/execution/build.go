@@ -1,0 +1,79 @@
+package execution
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	abci "github.com/cometbft/cometbft/abci/types"
+
+	"github.com/haltsafe/haltsafe/internal/chain"
+)
+
+// Limits of one block. A claim takes under 1 KiB, so 1,000 validators can all claim in the same block.
+const (
+	MaxBlockClaims   = 1024
+	MaxBlockEvidence = 64
+)
+
+const (
+	// maxHeaderSize bounds an encoded header apart from its application hash.
+	maxHeaderSize = 1024
+	// itemOverhead bounds the tag and length that precede a transaction, a claim or evidence.
+	itemOverhead = 5
+)
+
+// BuildRequest is the proposer's input to a block.
+type BuildRequest struct {
+	Height   int64
+	Now      time.Time
+	Proposer chain.Address
+	// LastCommit holds verified precommits of Height-1.
+	LastCommit   *chain.VoteGroup
+	Transactions [][]byte
+}
+
+// BuildBlock returns a valid block. Claims take their space first, so that no load can delay them,
+// then evidence, then as many of the transactions that PrepareProposal returns as fit.
+func (executor *Executor) BuildBlock(ctx context.Context, request BuildRequest) (*chain.Block, error) {
+	executor.mutex.Lock()
+	defer executor.mutex.Unlock()
+	state, err := executor.getStateBefore(request.Height)
+	if err != nil {
+		return nil, err
+	}
+	if err := checkLastCommit(state, request.LastCommit); err != nil {
+		return nil, fmt.Errorf("build block %d: %w", request.Height, err)
+	}
+	block := &chain.Block{LastCommit: request.LastCommit}
+	freeBytes := int(state.Params.MaxBlockBytes) - maxHeaderSize - len(state.AppHash) - request.LastCommit.ToProto().SizeVT()
+	block.Claims = takeFitting(executor.pool.listValidClaims(state), &freeBytes, func(claim *chain.Claim) int { return claim.ToProto().SizeVT() })
+	block.Evidence = takeFitting(executor.pool.listValidEvidence(state), &freeBytes, func(evidence *chain.Evidence) int { return len(evidence.Bytes()) })
+
+	blockTime := time.Unix(0, max(request.Now.UnixNano(), state.LastBlockID.Time+1)).UTC()
+	nextValidatorsHash := state.NextValidators.Hash()
+	response, err := executor.config.Application.PrepareProposal(ctx, &abci.RequestPrepareProposal{
+		MaxTxBytes: int64(freeBytes), Txs: request.Transactions, Height: request.Height, Time: blockTime,
+		LocalLastCommit: newExtendedCommitInfo(state, block.LastCommit), Misbehavior: newMisbehavior(block),
+		NextValidatorsHash: nextValidatorsHash[:], ProposerAddress: request.Proposer[:],
+	})
+	if err != nil {
+		return nil, fmt.Errorf("PrepareProposal at height %d: %w", request.Height, err)
+	}
+	block.Transactions = takeFitting(response.Txs, &freeBytes, func(transaction []byte) int { return len(transaction) })
+	_, dataHash := chain.HashTransactions(block.Transactions)
+	block.Header = newHeader(state, block, dataHash, blockTime, request.Proposer[:])
+	return block, nil
+}
+
+// takeFitting returns the longest prefix of items that fits in freeBytes, and subtracts its size.
+func takeFitting[Item any](items []Item, freeBytes *int, getSize func(Item) int) []Item {
+	for index, item := range items {
+		size := getSize(item) + itemOverhead
+		if size > *freeBytes {
+			return items[:index]
+		}
+		*freeBytes -= size
+	}
+	return items
+}

@@ -1,0 +1,103 @@
+// Package execution builds, validates and applies blocks, with CometBFT's header semantics, on an
+// ABCI application. It also pools the custody claims and the evidence that wait for a block.
+package execution
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+
+	abci "github.com/cometbft/cometbft/abci/types"
+
+	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/store"
+)
+
+var (
+	// ErrInvalidBlock means that a block breaks a validity rule. The executor is unaffected.
+	ErrInvalidBlock = errors.New("invalid block")
+	// ErrStaleHeight means that the height of a request is already committed.
+	ErrStaleHeight = errors.New("height is already committed")
+)
+
+// Config holds what an Executor works on.
+type Config struct {
+	Genesis     *chain.Genesis
+	Store       *store.Store
+	Application abci.Application
+	Logger      *slog.Logger
+	// RetainBlocks is the number of recent blocks to keep; zero keeps all. Blocks at or above the
+	// application's RetainHeight are always kept, since a restart replays them.
+	RetainBlocks int64
+	// OnCommit, if set, is called once per applied block, in order, while the executor is locked.
+	// It may call only State, LastCommit and the Submit methods. Open does not call it.
+	OnCommit func(*Committed)
+}
+
+// Committed describes a block that is durable and executed, or a restored snapshot.
+type Committed struct {
+	State  *chain.State
+	Commit *chain.VoteGroup
+	ID     chain.BlockID
+	// Block, Results and TransactionHashes are nil for a snapshot.
+	Block             *chain.Block
+	Results           *abci.ResponseFinalizeBlock
+	TransactionHashes []chain.Hash
+	// CatchingUp is set if the next block is at hand, so that its OnCommit follows at once.
+	CatchingUp bool
+}
+
+// Executor is safe for concurrent use. An error other than ErrInvalidBlock, ErrStaleHeight and
+// ErrSnapshotRejected from a block or snapshot method is fatal to the node.
+type Executor struct {
+	config      Config
+	pool        *pool
+	inspections inspectionCache
+
+	// mutex serializes the application's consensus connection and every change of the state.
+	mutex sync.Mutex
+	// failure is set once the application and the store may disagree.
+	failure error
+}
+
+// Open initializes a new chain, or replays the blocks that the application has not made durable.
+func Open(ctx context.Context, config Config) (*Executor, error) {
+	if config.Logger == nil {
+		config.Logger = slog.New(slog.DiscardHandler)
+	}
+	executor := &Executor{config: config, pool: newPool()}
+	if err := executor.runHandshake(ctx); err != nil {
+		return nil, fmt.Errorf("handshake with the application: %w", err)
+	}
+	return executor, nil
+}
+
+// State returns the state after the last committed block. It does not wait for execution.
+func (executor *Executor) State() *chain.State { return executor.config.Store.Head().State }
+
+// LastCommit returns the commit of the last block, or nil at genesis.
+func (executor *Executor) LastCommit() *chain.VoteGroup { return executor.config.Store.Head().Commit }
+
+// getStateBefore returns the current state if height is the next one. The caller holds mutex.
+func (executor *Executor) getStateBefore(height int64) (*chain.State, error) {
+	state := executor.State()
+	switch {
+	case executor.failure != nil:
+		return nil, executor.failure
+	case height <= state.Height:
+		return nil, fmt.Errorf("%w: height %d, committed height %d", ErrStaleHeight, height, state.Height)
+	case height > state.Height+1:
+		return nil, fmt.Errorf("%w: height is %d, expected %d", ErrInvalidBlock, height, state.Height+1)
+	}
+	return state, nil
+}
+
+func (executor *Executor) publishCommit(committed *Committed) {
+	executor.inspections.dropThrough(committed.State.Height)
+	executor.pool.dropCommitted(committed.State)
+	if executor.config.OnCommit != nil {
+		executor.config.OnCommit(committed)
+	}
+}

@@ -1,0 +1,136 @@
+package execution
+
+import (
+	"bytes"
+	"errors"
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/haltsafe/haltsafe/internal/chain"
+)
+
+// pool holds at most one verified claim and one item of evidence per key, so the validator set bounds it.
+type pool struct {
+	mutex    sync.Mutex
+	claims   map[chain.PublicKey]poolEntry[*chain.Claim]
+	evidence map[chain.Address]poolEntry[*chain.Evidence]
+	// forwardSignal asks PoolGossip to send the local entries to the upcoming proposers.
+	forwardSignal chan struct{}
+}
+
+type poolEntry[Item any] struct {
+	item Item
+	// isLocal marks an item that entered the network at this node, which alone forwards it.
+	isLocal bool
+}
+
+func newPool() *pool {
+	return &pool{
+		claims: map[chain.PublicKey]poolEntry[*chain.Claim]{}, evidence: map[chain.Address]poolEntry[*chain.Evidence]{},
+		forwardSignal: make(chan struct{}, 1),
+	}
+}
+
+// SubmitClaim verifies claim, and offers it to proposers until it is committed or stale. It replaces
+// an earlier pooled claim for the same key.
+func (executor *Executor) SubmitClaim(claim *chain.Claim) error {
+	return executor.pool.addClaim(executor.State(), claim, true)
+}
+
+// SubmitEvidence verifies evidence, and offers it to proposers until it is committed or stale.
+// Evidence against a key that is already accused is dropped without an error.
+func (executor *Executor) SubmitEvidence(evidence *chain.Evidence) error {
+	return executor.pool.addEvidence(executor.State(), evidence, true)
+}
+
+func (pool *pool) addClaim(state *chain.State, claim *chain.Claim, isLocal bool) error {
+	pool.mutex.Lock()
+	known := pool.claims[claim.Validator]
+	pool.mutex.Unlock()
+	isDuplicate := known.item != nil && bytes.Equal(chain.MustMarshal(known.item.ToProto()), chain.MustMarshal(claim.ToProto()))
+	// A peer's claim must not evict the one that this node is responsible for forwarding.
+	if (known.isLocal && !isLocal) || (isDuplicate && known.isLocal == isLocal) {
+		return nil
+	}
+	if err := errors.Join(claim.Validate(), state.CheckClaim(claim)); err != nil {
+		return err
+	}
+	pool.mutex.Lock()
+	defer pool.mutex.Unlock()
+	pool.claims[claim.Validator] = poolEntry[*chain.Claim]{claim, isLocal}
+	if isLocal {
+		pool.signalForward()
+	}
+	return nil
+}
+
+func (pool *pool) addEvidence(state *chain.State, evidence *chain.Evidence, isLocal bool) error {
+	if err := state.VerifyEvidence(evidence); err != nil {
+		return err
+	}
+	pool.mutex.Lock()
+	defer pool.mutex.Unlock()
+	offender := chain.GetOffender(evidence)
+	if known, found := pool.evidence[offender]; !found || (isLocal && !known.isLocal) {
+		pool.evidence[offender] = poolEntry[*chain.Evidence]{evidence, isLocal}
+		if isLocal {
+			pool.signalForward()
+		}
+	}
+	return nil
+}
+
+func (pool *pool) signalForward() {
+	select {
+	case pool.forwardSignal <- struct{}{}:
+	default:
+	}
+}
+
+// dropCommitted removes what state has made stale, and has the remainder forwarded to the new proposers.
+func (pool *pool) dropCommitted(state *chain.State) {
+	pool.mutex.Lock()
+	defer pool.mutex.Unlock()
+	maps.DeleteFunc(pool.claims, func(validator chain.PublicKey, entry poolEntry[*chain.Claim]) bool {
+		if latest := state.Claims.Get(validator).Latest; latest != nil {
+			return latest.Sequence >= entry.item.Sequence
+		}
+		_, isValidator := state.NextValidators.IndexOf(validator.Address())
+		return !isValidator
+	})
+	maps.DeleteFunc(pool.evidence, func(_ chain.Address, entry poolEntry[*chain.Evidence]) bool {
+		_, err := state.CheckEvidenceSubject(entry.item)
+		return err != nil
+	})
+	if len(pool.claims)+len(pool.evidence) > 0 {
+		pool.signalForward()
+	}
+}
+
+// listItems returns up to limit items in random order, so that none is always left out.
+func listItems[Key comparable, Item any](pool *pool, entries map[Key]poolEntry[Item], onlyLocal bool, limit int) []Item {
+	pool.mutex.Lock()
+	defer pool.mutex.Unlock()
+	var items []Item
+	for _, entry := range entries {
+		if len(items) < limit && (entry.isLocal || !onlyLocal) {
+			items = append(items, entry.item)
+		}
+	}
+	return items
+}
+
+func (pool *pool) listValidClaims(state *chain.State) []*chain.Claim {
+	return slices.DeleteFunc(listItems(pool, pool.claims, false, MaxBlockClaims), func(claim *chain.Claim) bool { return state.CheckClaim(claim) != nil })
+}
+
+func (pool *pool) listValidEvidence(state *chain.State) []*chain.Evidence {
+	var valid []*chain.Evidence
+	for _, evidence := range listItems(pool, pool.evidence, false, MaxBlockEvidence) {
+		if _, err := state.CheckEvidenceSubject(evidence); err == nil && evidence.Height() <= state.Height {
+			valid = append(valid, state.StampEvidence(evidence))
+		}
+	}
+	return valid
+}

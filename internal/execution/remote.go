@@ -1,0 +1,172 @@
+package execution
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"strings"
+	"time"
+
+	abciclient "github.com/cometbft/cometbft/abci/client"
+	abci "github.com/cometbft/cometbft/abci/types"
+)
+
+const (
+	// applicationDialTimeout lets the node start before its application does.
+	applicationDialTimeout  = 60 * time.Second
+	applicationDialInterval = 200 * time.Millisecond
+)
+
+// RemoteApplication is an application in another process, reached through the ABCI socket protocol
+// with the four connections that the specification prescribes. A lost connection fails every later call.
+type RemoteApplication struct {
+	consensus, mempool, query, snapshot remoteConnection
+}
+
+var _ abci.Application = (*RemoteApplication)(nil)
+
+type remoteConnection struct {
+	abciclient.Client
+	address string
+}
+
+// DialApplication connects to address, which starts with tcp:// or unix://.
+func DialApplication(ctx context.Context, address string, logger *slog.Logger) (*RemoteApplication, error) {
+	if !strings.HasPrefix(address, "tcp://") && !strings.HasPrefix(address, "unix://") {
+		return nil, fmt.Errorf("proxy_app is %q, expected tcp://HOST:PORT or unix://PATH", address)
+	}
+	ctx, cancel := context.WithTimeout(ctx, applicationDialTimeout)
+	defer cancel()
+	application := &RemoteApplication{}
+	for _, connection := range application.listConnections() {
+		for attempt := 0; connection.Client == nil; attempt++ {
+			client := abciclient.NewSocketClient(address, true)
+			err := client.Start()
+			if err == nil {
+				*connection = remoteConnection{client, address}
+				continue
+			}
+			if attempt == 0 {
+				logger.Warn("waiting for the application", "proxy_app", address, "error", err)
+			}
+			select {
+			case <-ctx.Done():
+				_ = application.Close()
+				return nil, fmt.Errorf("connect to the application at %s within %v: %w", address, applicationDialTimeout, err)
+			case <-time.After(applicationDialInterval):
+			}
+		}
+	}
+	return application, nil
+}
+
+func (application *RemoteApplication) listConnections() []*remoteConnection {
+	return []*remoteConnection{&application.consensus, &application.mempool, &application.query, &application.snapshot}
+}
+
+// Close ends all connections.
+func (application *RemoteApplication) Close() error {
+	for _, connection := range application.listConnections() {
+		if connection.Client != nil {
+			// Stop fails only if the connection has already ended.
+			_ = connection.Stop()
+		}
+	}
+	return nil
+}
+
+// callRemote adds what CometBFT's client lacks: it waits forever on a stopped connection, and ignores ctx while it waits.
+func callRemote[Request, Response any](
+	ctx context.Context, connection remoteConnection, method func(abciclient.Client, context.Context, Request) (*Response, error), request Request,
+) (*Response, error) {
+	var response *Response
+	done := make(chan error, 1)
+	go func() {
+		var err error
+		response, err = method(connection.Client, ctx, request)
+		done <- err
+	}()
+	select {
+	case err := <-done:
+		if err == nil && response != nil {
+			return response, nil
+		}
+		if err != nil {
+			return nil, fmt.Errorf("application at %s: %w", connection.address, err)
+		}
+	case <-connection.Quit():
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+	return nil, fmt.Errorf("connection to the application at %s has ended (last error: %v)", connection.address, connection.Error()) //nolint:errorlint // It may be nil.
+}
+
+// Info uses the query connection.
+func (application *RemoteApplication) Info(ctx context.Context, request *abci.RequestInfo) (*abci.ResponseInfo, error) {
+	return callRemote(ctx, application.query, abciclient.Client.Info, request)
+}
+
+// Query uses the query connection.
+func (application *RemoteApplication) Query(ctx context.Context, request *abci.RequestQuery) (*abci.ResponseQuery, error) {
+	return callRemote(ctx, application.query, abciclient.Client.Query, request)
+}
+
+// CheckTx uses the mempool connection.
+func (application *RemoteApplication) CheckTx(ctx context.Context, request *abci.RequestCheckTx) (*abci.ResponseCheckTx, error) {
+	return callRemote(ctx, application.mempool, abciclient.Client.CheckTx, request)
+}
+
+// InitChain uses the consensus connection.
+func (application *RemoteApplication) InitChain(ctx context.Context, request *abci.RequestInitChain) (*abci.ResponseInitChain, error) {
+	return callRemote(ctx, application.consensus, abciclient.Client.InitChain, request)
+}
+
+// PrepareProposal uses the consensus connection.
+func (application *RemoteApplication) PrepareProposal(ctx context.Context, request *abci.RequestPrepareProposal) (*abci.ResponsePrepareProposal, error) {
+	return callRemote(ctx, application.consensus, abciclient.Client.PrepareProposal, request)
+}
+
+// ProcessProposal uses the consensus connection.
+func (application *RemoteApplication) ProcessProposal(ctx context.Context, request *abci.RequestProcessProposal) (*abci.ResponseProcessProposal, error) {
+	return callRemote(ctx, application.consensus, abciclient.Client.ProcessProposal, request)
+}
+
+// FinalizeBlock uses the consensus connection.
+func (application *RemoteApplication) FinalizeBlock(ctx context.Context, request *abci.RequestFinalizeBlock) (*abci.ResponseFinalizeBlock, error) {
+	return callRemote(ctx, application.consensus, abciclient.Client.FinalizeBlock, request)
+}
+
+// ExtendVote uses the consensus connection.
+func (application *RemoteApplication) ExtendVote(ctx context.Context, request *abci.RequestExtendVote) (*abci.ResponseExtendVote, error) {
+	return callRemote(ctx, application.consensus, abciclient.Client.ExtendVote, request)
+}
+
+// VerifyVoteExtension uses the consensus connection.
+func (application *RemoteApplication) VerifyVoteExtension(ctx context.Context, request *abci.RequestVerifyVoteExtension) (*abci.ResponseVerifyVoteExtension, error) {
+	return callRemote(ctx, application.consensus, abciclient.Client.VerifyVoteExtension, request)
+}
+
+// Commit uses the consensus connection.
+func (application *RemoteApplication) Commit(ctx context.Context, request *abci.RequestCommit) (*abci.ResponseCommit, error) {
+	return callRemote(ctx, application.consensus, abciclient.Client.Commit, request)
+}
+
+// ListSnapshots uses the snapshot connection.
+func (application *RemoteApplication) ListSnapshots(ctx context.Context, request *abci.RequestListSnapshots) (*abci.ResponseListSnapshots, error) {
+	return callRemote(ctx, application.snapshot, abciclient.Client.ListSnapshots, request)
+}
+
+// OfferSnapshot uses the snapshot connection.
+func (application *RemoteApplication) OfferSnapshot(ctx context.Context, request *abci.RequestOfferSnapshot) (*abci.ResponseOfferSnapshot, error) {
+	return callRemote(ctx, application.snapshot, abciclient.Client.OfferSnapshot, request)
+}
+
+// LoadSnapshotChunk uses the snapshot connection.
+func (application *RemoteApplication) LoadSnapshotChunk(ctx context.Context, request *abci.RequestLoadSnapshotChunk) (*abci.ResponseLoadSnapshotChunk, error) {
+	return callRemote(ctx, application.snapshot, abciclient.Client.LoadSnapshotChunk, request)
+}
+
+// ApplySnapshotChunk uses the snapshot connection.
+func (application *RemoteApplication) ApplySnapshotChunk(ctx context.Context, request *abci.RequestApplySnapshotChunk) (*abci.ResponseApplySnapshotChunk, error) {
+	return callRemote(ctx, application.snapshot, abciclient.Client.ApplySnapshotChunk, request)
+}

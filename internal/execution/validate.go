@@ -1,0 +1,124 @@
+package execution
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+
+	abci "github.com/cometbft/cometbft/abci/types"
+
+	"github.com/haltsafe/haltsafe/internal/app/fastpath"
+	"github.com/haltsafe/haltsafe/internal/chain"
+)
+
+// PrepareBlock starts the application's signature checks for block, and returns at once.
+func (executor *Executor) PrepareBlock(block *chain.Block) {
+	preverifier, supported := executor.config.Application.(fastpath.Preverifier)
+	if !supported {
+		return
+	}
+	go func() {
+		// The application files its verdicts under the header hash. Without this check a proposer
+		// could have them computed for transactions other than those that are later committed.
+		if _, err := executor.inspections.getTransactionHashes(block); err == nil {
+			preverifier.PreverifyBlock(block.Header.Hash(), block.Transactions)
+		}
+	}()
+}
+
+// ValidateBlock applies every validity rule but timeliness to a proposed block. verified, which may
+// be nil, holds precommits of the previous height whose signatures need no second check.
+func (executor *Executor) ValidateBlock(ctx context.Context, block *chain.Block, id chain.BlockID, verified *chain.VoteGroup) error {
+	_, hashErr := executor.inspections.getTransactionHashes(block)
+	executor.mutex.Lock()
+	defer executor.mutex.Unlock()
+	state, err := executor.getStateBefore(block.Header.Height)
+	if err != nil {
+		return err
+	}
+	if hashErr != nil {
+		return hashErr
+	}
+	if err := validateContent(state, block, id, verified); err != nil {
+		return fmt.Errorf("%w: %w", ErrInvalidBlock, err)
+	}
+	request := newFinalizeRequest(state, block, id)
+	response, err := executor.config.Application.ProcessProposal(ctx, &abci.RequestProcessProposal{
+		Txs: request.Txs, ProposedLastCommit: request.DecidedLastCommit, Misbehavior: request.Misbehavior, Hash: request.Hash,
+		Height: request.Height, Time: request.Time, NextValidatorsHash: request.NextValidatorsHash, ProposerAddress: request.ProposerAddress,
+	})
+	switch {
+	case err != nil:
+		return fmt.Errorf("ProcessProposal at height %d: %w", request.Height, err)
+	case response.IsStatusUnknown():
+		return fmt.Errorf("ProcessProposal at height %d returned status %v", request.Height, response.Status)
+	case !response.IsAccepted():
+		return fmt.Errorf("%w: the application rejected it in ProcessProposal", ErrInvalidBlock)
+	}
+	return nil
+}
+
+func validateContent(state *chain.State, block *chain.Block, id chain.BlockID, verified *chain.VoteGroup) error {
+	if len(block.Claims) > MaxBlockClaims || len(block.Evidence) > MaxBlockEvidence {
+		return fmt.Errorf("block has %d claims and %d items of evidence, limits are %d and %d",
+			len(block.Claims), len(block.Evidence), MaxBlockClaims, MaxBlockEvidence)
+	}
+	if err := checkHeader(state, block, id); err != nil {
+		return err
+	}
+	if block.LastCommit != nil {
+		if err := state.LastValidators.VerifyGroups(state.ChainID, selectUnverified(block.LastCommit, verified)); err != nil {
+			return fmt.Errorf("last commit: %w", err)
+		}
+	}
+	return errors.Join(validateClaims(state, block.Claims), validateEvidence(state, block.Evidence))
+}
+
+// selectUnverified returns the votes of commit that verified does not hold with the same signature.
+func selectUnverified(commit, verified *chain.VoteGroup) *chain.VoteGroup {
+	if verified == nil || verified.Message != commit.Message {
+		return commit
+	}
+	var signers chain.Bitmap
+	for index, signature := range commit.All() {
+		if known, found := verified.Get(index); !found || known.Signature != signature {
+			signers.Set(index)
+		}
+	}
+	return commit.Select(signers)
+}
+
+func validateClaims(state *chain.State, claims []*chain.Claim) error {
+	claimants := map[chain.PublicKey]bool{}
+	for _, claim := range claims {
+		if claimants[claim.Validator] {
+			return fmt.Errorf("block has two claims for validator %v", claim.Validator.Address())
+		}
+		claimants[claim.Validator] = true
+		if err := state.CheckClaim(claim); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func validateEvidence(state *chain.State, list []*chain.Evidence) error {
+	offenders := map[chain.Address]bool{}
+	for _, evidence := range list {
+		if err := state.VerifyEvidence(evidence); err != nil {
+			return err
+		}
+		offender := chain.GetOffender(evidence)
+		switch {
+		case offenders[offender]:
+			return fmt.Errorf("block has two items of evidence against %v", offender)
+		case evidence.Height() > state.Height:
+			return fmt.Errorf("evidence against %v has height %d, expected at most %d", offender, evidence.Height(), state.Height)
+		case !bytes.Equal(evidence.Bytes(), state.StampEvidence(evidence).Bytes()):
+			return fmt.Errorf("evidence against %v states powers or a time that differ from the state's", offender)
+		}
+		offenders[offender] = true
+	}
+	return nil
+}
