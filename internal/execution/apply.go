@@ -43,7 +43,7 @@ func (executor *Executor) ApplyBlock(ctx context.Context, decision Decision) err
 		return fmt.Errorf("%w: commit is %v, expected height %d and block %v", ErrInvalidBlock, decision.Commit.Message, block.Header.Height, decision.ID)
 	}
 	// The quorum that signed the header has verified the signatures inside the block.
-	if err := checkHeader(state, block, decision.ID); err != nil {
+	if err := CheckHeader(state, block, decision.ID); err != nil {
 		if hasDiverged(state, block, decision.ID) {
 			executor.failure = fmt.Errorf("this node's state at height %d differs from the network's: %w", state.Height, err)
 			return executor.failure

@@ -27,9 +27,9 @@ func newHeader(state *chain.State, block *chain.Block, dataHash chain.Hash, bloc
 	}
 }
 
-// checkHeader checks that id names block, and that its header follows from state and its content.
-// The caller has compared DataHash with the transactions. No signature is verified.
-func checkHeader(state *chain.State, block *chain.Block, id chain.BlockID) error {
+// CheckHeader checks that id names block, and that its header follows from state and its content.
+// It reads no transaction and verifies no signature.
+func CheckHeader(state *chain.State, block *chain.Block, id chain.BlockID) error {
 	header := &block.Header
 	if hash := block.Hash(); hash != id.Hash || !header.Time.Equal(id.Timestamp()) {
 		return fmt.Errorf("header has hash %v and time %v, expected %v and %v", hash, header.Time, id.Hash, id.Timestamp())
@@ -43,7 +43,11 @@ func checkHeader(state *chain.State, block *chain.Block, id chain.BlockID) error
 	if err := checkLastCommit(state, block.LastCommit); err != nil {
 		return err
 	}
-	expected := newHeader(state, block, chain.Hash(header.DataHash), header.Time, header.ProposerAddress)
+	var dataHash chain.Hash
+	if err := chain.CopyExact("data hash", dataHash[:], header.DataHash); err != nil {
+		return err
+	}
+	expected := newHeader(state, block, dataHash, header.Time, header.ProposerAddress)
 	if bytes.Equal(expected.Hash(), id.Hash[:]) {
 		return nil
 	}

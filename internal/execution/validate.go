@@ -64,7 +64,7 @@ func validateContent(state *chain.State, block *chain.Block, id chain.BlockID, v
 		return fmt.Errorf("block has %d claims and %d items of evidence, limits are %d and %d",
 			len(block.Claims), len(block.Evidence), MaxBlockClaims, MaxBlockEvidence)
 	}
-	if err := checkHeader(state, block, id); err != nil {
+	if err := CheckHeader(state, block, id); err != nil {
 		return err
 	}
 	if block.LastCommit != nil {

@@ -49,6 +49,15 @@ func (store *Store) LoadBlock(height int64) (*chain.Block, chain.BlockID, error)
 	return store.readCommittedBlock(commit)
 }
 
+// LoadBlockSummary returns the committed block of height without its transactions.
+func (store *Store) LoadBlockSummary(height int64) (*chain.Block, chain.BlockID, error) {
+	commit, err := store.readCommitRecord(height)
+	if err != nil {
+		return nil, chain.BlockID{}, err
+	}
+	return decodeSummary(commit)
+}
+
 // LoadBlockMeta describes the committed block of height. It does not read the transactions.
 func (store *Store) LoadBlockMeta(height int64) (*BlockMeta, error) {
 	commit, err := store.readCommitRecord(height)
