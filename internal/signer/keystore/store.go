@@ -192,3 +192,12 @@ func (store *Store) getKeyPath(name string) (string, error) {
 	}
 	return filepath.Join(store.directory, name+keyFileSuffix), nil
 }
+
+// HasKey reports whether the store in directory has a key called name, without unlocking it.
+func HasKey(directory, name string) bool {
+	path, err := (&Store{directory: directory}).getKeyPath(name)
+	if err == nil {
+		_, err = os.Stat(path)
+	}
+	return err == nil
+}

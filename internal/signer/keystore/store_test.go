@@ -44,6 +44,8 @@ func TestKeysSurviveReopen(t *testing.T) {
 	require.NoError(t, store.PutKey("second", makeKey(2)))
 	require.NoError(t, store.DeleteKey("second"))
 	require.NoError(t, store.DeleteKey("second"))
+	require.True(t, HasKey(store.directory, "first"))
+	require.False(t, HasKey(store.directory, "second"))
 	_, err := Create(store.directory, secret)
 	require.ErrorIs(t, err, ErrExists)
 
