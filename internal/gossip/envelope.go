@@ -1,0 +1,113 @@
+package gossip
+
+import (
+	"fmt"
+
+	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/gossip/gossippb"
+	"github.com/haltsafe/haltsafe/internal/p2p"
+)
+
+const (
+	// maxEnvelopeGroups bounds the vote groups, and the vote summaries, of one envelope.
+	maxEnvelopeGroups = 256
+	// maxEnvelopeVotes keeps an envelope within maxEnvelopeBytes.
+	maxEnvelopeVotes = 4 * chain.MaxValidators
+)
+
+// sendEnvelope encodes envelope once and queues it for each recipient other than this node.
+func (gossip *Gossip) sendEnvelope(envelope *gossippb.Envelope, recipients ...p2p.ID) {
+	if len(recipients) == 0 {
+		return
+	}
+	envelope.Height, envelope.IsVoting = gossip.current.height, gossip.isVoting
+	payload := chain.MustMarshal(envelope)
+	for _, recipient := range recipients {
+		gossip.host.Send(recipient, voteChannel, payload)
+	}
+}
+
+// appendVotes adds group to envelope, unless it is empty or the envelope is full.
+func appendVotes(envelope *gossippb.Envelope, group *chain.VoteGroup) {
+	voteCount := group.Len()
+	for _, included := range envelope.Votes {
+		voteCount += len(included.Signatures) / len(chain.Signature{})
+	}
+	if group.Len() > 0 && len(envelope.Votes) < maxEnvelopeGroups && voteCount <= maxEnvelopeVotes {
+		envelope.Votes = append(envelope.Votes, group.ToProto())
+	}
+}
+
+func (gossip *Gossip) handleEnvelope(peer *peerState, payload []byte) error {
+	// The fields alias payload. Every conversion below copies what it keeps.
+	var envelope gossippb.Envelope
+	if err := envelope.UnmarshalVTUnsafe(payload); err != nil {
+		return err
+	}
+	if groupCount := max(len(envelope.Votes), len(envelope.Inventory.GetVotes())); groupCount > maxEnvelopeGroups {
+		return fmt.Errorf("envelope has %d vote groups, limit is %d", groupCount, maxEnvelopeGroups)
+	}
+	if len(envelope.Proposals) > maxProposalsPerRound {
+		return fmt.Errorf("envelope has %d proposals, limit is %d", len(envelope.Proposals), maxProposalsPerRound)
+	}
+	peer.height, peer.lag, peer.heardAt = envelope.Height, gossip.current.height-envelope.Height, gossip.now()
+	if envelope.IsVoting {
+		gossip.markHeard(peer.Validator)
+	}
+	if err := gossip.acceptContent(peer, &envelope); err != nil {
+		return err
+	}
+	// A peer one ahead is the normal state while this node executes the block that both have decided.
+	if peer.height > gossip.next.height || peer.height == gossip.next.height && gossip.current.commit == nil {
+		id, committedHeight := peer.ID, peer.height-1
+		gossip.events.pushOptional(0, func() { gossip.Handler.OnPeerHeight(id, committedHeight) })
+	}
+	return gossip.answerRequests(peer, &envelope)
+}
+
+func (gossip *Gossip) acceptContent(peer *peerState, envelope *gossippb.Envelope) error {
+	groups := make([]*chain.VoteGroup, len(envelope.Votes))
+	for index, wire := range envelope.Votes {
+		var err error
+		if groups[index], err = chain.VoteGroupFromProto(wire); err != nil {
+			return err
+		}
+	}
+	if err := gossip.acceptVotes(peer, groups, envelope.Purpose); err != nil {
+		return err
+	}
+	for _, wire := range envelope.Proposals {
+		if _, _, err := gossip.acceptProposal(wire); err != nil {
+			return err
+		}
+	}
+	if envelope.Presence != nil {
+		peer.unansweredSince = 0
+		gossip.acceptPresence(envelope.Presence)
+	}
+	return nil
+}
+
+func (gossip *Gossip) answerRequests(peer *peerState, request *gossippb.Envelope) error {
+	reply := &gossippb.Envelope{}
+	if request.Heartbeat != nil {
+		gossip.answerHeartbeat(peer, request.Heartbeat, reply)
+	}
+	if request.Inventory != nil {
+		if err := gossip.answerInventory(peer, request.Inventory, reply); err != nil {
+			return err
+		}
+	}
+	if request.CommitRequest != nil {
+		if err := gossip.answerCommitRequest(request.CommitRequest, reply); err != nil {
+			return err
+		}
+	}
+	if reply.SizeVT() > 0 {
+		gossip.sendEnvelope(reply, peer.ID)
+	}
+	if request.BlockRequest != nil {
+		return gossip.answerBlockRequest(peer, request.BlockRequest)
+	}
+	return nil
+}

@@ -1,0 +1,174 @@
+package gossip
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/gossip/gossippb"
+	"github.com/haltsafe/haltsafe/internal/p2p"
+)
+
+const (
+	// maxBlocksPerHeight bounds the blocks in memory. The store keeps those that a lock refers to.
+	maxBlocksPerHeight = 8
+	// minShardCopies keeps a block with few shards from depending on few relays.
+	minShardCopies = 6
+	// With more relays than shards, several relays share one shard and each serves one lane of the
+	// nodes. That pays only for shards of at least minLaneShardBytes.
+	maxLaneCount      = 4
+	minLaneShardBytes = 8 << 10
+)
+
+// blockAssembly is a block that a proposal or consensus has named.
+type blockAssembly struct {
+	id chain.BlockID
+	// parts is nil until the first shard arrives.
+	parts *Parts
+	// isComplete is set when parts holds the block. isInvalid is set when it never will.
+	isComplete, isInvalid bool
+	// isRequested is set when consensus needs the block, whatever the round.
+	isRequested bool
+	// fetchAt is when to ask peers for the missing shards, or zero.
+	fetchAt      time.Duration
+	attemptCount int
+}
+
+func (state *heightState) findBlock(id chain.BlockID) *blockAssembly {
+	for _, block := range state.blocks {
+		if block.id == id {
+			return block
+		}
+	}
+	return nil
+}
+
+func (state *heightState) getOrCreateBlock(id chain.BlockID) *blockAssembly {
+	if block := state.findBlock(id); block != nil {
+		return block
+	}
+	if len(state.blocks) >= maxBlocksPerHeight {
+		oldest := max(0, slices.IndexFunc(state.blocks, func(block *blockAssembly) bool { return block.isComplete || !block.isRequested }))
+		state.blocks = slices.Delete(state.blocks, oldest, oldest+1)
+	}
+	block := &blockAssembly{id: id}
+	state.blocks = append(state.blocks, block)
+	return block
+}
+
+// distributeShards is the first hop: each shard goes to one relay per lane.
+func (gossip *Gossip) distributeShards(proposal chain.SignedMessage, parts *Parts) {
+	relays := gossip.host.Relays()
+	if len(relays) == 0 {
+		return
+	}
+	copyCount, laneCount := max(int(parts.Count), min(minShardCopies, len(relays))), 1
+	if len(parts.shards[0]) >= minLaneShardBytes {
+		laneCount = min(maxLaneCount, max(1, len(relays)/copyCount))
+	}
+	offset := int(uint64(proposal.Height) * minShardCopies % uint64(len(relays)))
+	for assignment := range copyCount * laneCount {
+		index := assignment / laneCount % int(parts.Count)
+		shard := &gossippb.Shard{
+			Proposal: proposal.ToProto(), Manifest: parts.manifest, Index: uint32(index), Data: parts.shards[index],
+			Lane: uint32(assignment % laneCount), LaneCount: uint32(laneCount),
+		}
+		if relay := relays[(offset+assignment)%len(relays)]; relay != gossip.host.ID() {
+			gossip.host.Send(relay, shardChannel, chain.MustMarshal(shard))
+		} else {
+			gossip.forwardShard(shard, relay)
+		}
+	}
+}
+
+// forwardShard is the second hop: to every peer in the shard's lane, except its source.
+func (gossip *Gossip) forwardShard(shard *gossippb.Shard, source p2p.ID) {
+	lane, laneCount := uint64(shard.Lane), uint64(shard.LaneCount)
+	shard.Lane, shard.LaneCount = 0, 0
+	payload := chain.MustMarshal(shard)
+	// Peers are in ascending ID, so the relays, which the votes depend on, are served first.
+	for _, peer := range gossip.host.Peers() {
+		if peer.ID != source && hashID(peer.ID)%laneCount == lane {
+			gossip.host.Send(peer.ID, shardChannel, payload)
+		}
+	}
+}
+
+func (gossip *Gossip) handleShard(peer *peerState, payload []byte) error {
+	var shard gossippb.Shard
+	if err := shard.UnmarshalVTUnsafe(payload); err != nil {
+		return err
+	}
+	if shard.Index >= maxShardCount || shard.LaneCount > maxLaneCount || shard.Lane >= max(1, shard.LaneCount) {
+		return fmt.Errorf("shard %d in lane %d of %d is out of range", shard.Index, shard.Lane, shard.LaneCount)
+	}
+	state, proposal, block, err := gossip.locateShard(&shard)
+	if block == nil || block.isInvalid {
+		return err
+	}
+	if block.parts == nil {
+		if block.parts, err = newEmptyParts(block.id, shard.Manifest); err != nil {
+			return err
+		}
+	}
+	isMissing := !block.isComplete && !block.parts.has(shard.Index)
+	mustForward := proposal != nil && shard.LaneCount > 0 && proposal.forwarded[shard.Lane]&(1<<shard.Index) == 0
+	if !isMissing && !mustForward {
+		return nil
+	}
+	if err := block.parts.checkShard(shard.Index, shard.Data); err != nil {
+		return err
+	}
+	if mustForward {
+		proposal.forwarded[shard.Lane] |= 1 << shard.Index
+		// Only verified fields are passed on, or the next node would blame this one for the rest.
+		gossip.forwardShard(&gossippb.Shard{
+			Proposal: proposal.ToProto(), Manifest: block.parts.manifest, Index: shard.Index, Data: shard.Data, Lane: shard.Lane, LaneCount: shard.LaneCount,
+		}, peer.ID)
+	}
+	if isMissing {
+		gossip.storeShard(state, block, &shard)
+	}
+	return nil
+}
+
+// locateShard returns the block that shard belongs to, or nil if this node has no use for it.
+func (gossip *Gossip) locateShard(shard *gossippb.Shard) (*heightState, *proposalState, *blockAssembly, error) {
+	if shard.Proposal != nil {
+		state, proposal, err := gossip.acceptProposal(shard.Proposal)
+		if proposal == nil {
+			return nil, nil, nil, err
+		}
+		return state, proposal, state.getOrCreateBlock(proposal.Block), nil
+	}
+	id, err := chain.BlockIDFromProto(shard.Id)
+	if state := gossip.getHeight(shard.Height); err == nil && state != nil {
+		return state, nil, state.findBlock(id), nil
+	}
+	return nil, nil, nil, err
+}
+
+func (gossip *Gossip) storeShard(state *heightState, block *blockAssembly, shard *gossippb.Shard) {
+	if !block.parts.addShard(shard.Index, shard.Data) {
+		// While shards keep arriving, a request would only compete with them for bandwidth.
+		block.fetchAt = gossip.now() + fetchDelay
+		return
+	}
+	block.fetchAt = 0
+	if err := block.parts.restore(); err != nil {
+		gossip.Logger.Warn("discarding proposed block", "height", state.height, "block", block.id, "reason", err)
+		block.parts, block.isInvalid = nil, true
+	} else {
+		block.isComplete = true
+		gossip.deliverBlock(state, block)
+	}
+	gossip.scheduleFetch()
+}
+
+func (gossip *Gossip) deliverBlock(state *heightState, block *blockAssembly) {
+	if state == gossip.current && block.isComplete {
+		encoded := block.parts.getEncoded()
+		gossip.events.push(func() { gossip.Handler.OnBlock(state.height, block.id, encoded) })
+	}
+}

@@ -1,0 +1,155 @@
+package gossip
+
+import (
+	"slices"
+
+	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/p2p"
+)
+
+type storedVote struct {
+	signature chain.Signature
+	// source is the peer to blame if the signature is invalid.
+	source *p2p.ID
+}
+
+// tally holds the votes for one message.
+type tally struct {
+	chain.Message
+	signBytes []byte
+	votes     map[int]storedVote
+	// Each stored vote is in exactly one of verified and pending.
+	verified, pending chain.Bitmap
+	// unforwarded marks the votes that this node collected as an aggregator and has not passed on.
+	unforwarded chain.Bitmap
+	// quorum is met when the verified votes hold more than two thirds of the power.
+	quorum *threshold
+}
+
+func (tally *tally) has(index int) bool { return tally.verified.Has(index) || tally.pending.Has(index) }
+
+// selectVerified returns the verified votes among signers.
+func (tally *tally) selectVerified(signers chain.Bitmap) *chain.VoteGroup {
+	group := &chain.VoteGroup{Message: tally.Message, Signatures: make([]chain.Signature, 0, signers.Count())}
+	for index := range signers.All() {
+		if tally.verified.Has(index) {
+			group.Signers.Set(index)
+			group.Signatures = append(group.Signatures, tally.votes[index].signature)
+		}
+	}
+	return group
+}
+
+func (tally *tally) getVote(index int) chain.SignedMessage {
+	return chain.SignedMessage{Message: tally.Message, Signature: tally.votes[index].signature}
+}
+
+// threshold is a condition on which consensus acts. Signatures stay unverified until the votes that
+// match one would meet it.
+type threshold struct {
+	matches func(chain.Message) bool
+	// needsQuorum selects more than two thirds of the power, as opposed to at least one third.
+	needsQuorum bool
+	// candidates are the validators with a matching vote, verified or not.
+	candidates     chain.Bitmap
+	candidatePower int64
+	isMet          bool
+}
+
+func (threshold *threshold) isSatisfiedBy(validators *chain.ValidatorSet, power int64) bool {
+	if threshold.needsQuorum {
+		return validators.HasQuorum(power)
+	}
+	return 3*power >= validators.TotalPower()
+}
+
+// roundState holds the proposals and votes of one round.
+type roundState struct {
+	number     int32
+	proposals  []*proposalState
+	tallies    []*tally
+	thresholds []*threshold
+	// ended is met by a quorum of precommits and skips, which justifies the next round.
+	ended *threshold
+	// conflicts marks, per step, the validators that were reported for voting twice.
+	conflicts [chain.StepSkip + 1]chain.Bitmap
+}
+
+func newRoundState(number int32) *roundState {
+	ended := &threshold{needsQuorum: true, matches: func(vote chain.Message) bool { return vote.Step >= chain.StepPrecommit }}
+	return &roundState{number: number, ended: ended, thresholds: []*threshold{
+		ended,
+		{needsQuorum: true, matches: func(chain.Message) bool { return true }},
+		{matches: func(vote chain.Message) bool { return vote.Block.IsNil() }},
+	}}
+}
+
+func (round *roundState) findTally(message chain.Message) *tally {
+	for _, tally := range round.tallies {
+		if tally.Message == message {
+			return tally
+		}
+	}
+	return nil
+}
+
+func (round *roundState) addTally(chainID string, message chain.Message, capacity int) *tally {
+	quorum := &threshold{needsQuorum: true, matches: func(vote chain.Message) bool { return vote == message }}
+	added := &tally{Message: message, signBytes: message.SignBytes(chainID), votes: make(map[int]storedVote, capacity), quorum: quorum}
+	round.tallies = append(round.tallies, added)
+	// The quorum of one message comes first: its votes then also meet the broader thresholds.
+	round.thresholds = slices.Insert(round.thresholds, 0, quorum)
+	return added
+}
+
+// findQuorum returns the tally of step that holds a verified quorum, or nil.
+func (round *roundState) findQuorum(step chain.Step) *tally {
+	for _, tally := range round.tallies {
+		if tally.Step == step && tally.quorum.isMet {
+			return tally
+		}
+	}
+	return nil
+}
+
+func (round *roundState) findPolka() *tally {
+	if polka := round.findQuorum(chain.StepPrevote); polka != nil && !polka.Block.IsNil() {
+		return polka
+	}
+	return nil
+}
+
+// listRivals returns the other tallies of the same step that hold a vote of validator index.
+func (round *roundState) listRivals(message chain.Message, index int) []*tally {
+	var rivals []*tally
+	for _, other := range round.tallies {
+		if other.Step == message.Step && other.has(index) && other.Message != message {
+			rivals = append(rivals, other)
+		}
+	}
+	return rivals
+}
+
+// addCandidate counts a newly stored vote toward each threshold that it matches.
+func (round *roundState) addCandidate(validators *chain.ValidatorSet, message chain.Message, index int) {
+	for _, threshold := range round.thresholds {
+		if !threshold.isMet && !threshold.candidates.Has(index) && threshold.matches(message) {
+			threshold.candidates.Set(index)
+			threshold.candidatePower += validators.At(index).Power
+		}
+	}
+}
+
+// recountCandidates is needed after a vote was removed.
+func (round *roundState) recountCandidates(validators *chain.ValidatorSet) {
+	for _, threshold := range round.thresholds {
+		threshold.candidates = nil
+		for _, tally := range round.tallies {
+			if threshold.matches(tally.Message) {
+				threshold.candidates.Merge(tally.verified)
+				threshold.candidates.Merge(tally.pending)
+			}
+		}
+		threshold.candidatePower = validators.SumPower(threshold.candidates)
+	}
+}
