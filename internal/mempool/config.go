@@ -1,0 +1,29 @@
+package mempool
+
+import "fmt"
+
+// Config is the [mempool] table of node.toml. The pool limits cover the transactions submitted to
+// this node; those that peers forward have their own.
+type Config struct {
+	MaxTransactions     int `toml:"max_transactions"`
+	MaxBytes            int `toml:"max_bytes"`
+	MaxTransactionBytes int `toml:"max_transaction_bytes"`
+}
+
+// DefaultConfig holds about 30 seconds of the full load.
+func DefaultConfig() Config {
+	return Config{MaxTransactions: 100_000, MaxBytes: 32 << 20, MaxTransactionBytes: 256 << 10}
+}
+
+// Validate checks the range of each limit.
+func (config Config) Validate() error {
+	switch {
+	case config.MaxTransactions < 1:
+		return fmt.Errorf("mempool.max_transactions is %d, expected at least 1", config.MaxTransactions)
+	case config.MaxTransactionBytes < 1 || config.MaxTransactionBytes > maxBatchBytes:
+		return fmt.Errorf("mempool.max_transaction_bytes is %d, expected 1 to %d", config.MaxTransactionBytes, maxBatchBytes)
+	case config.MaxBytes < config.MaxTransactionBytes:
+		return fmt.Errorf("mempool.max_bytes is %d, expected at least max_transaction_bytes (%d)", config.MaxBytes, config.MaxTransactionBytes)
+	}
+	return nil
+}
