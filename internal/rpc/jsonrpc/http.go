@@ -125,7 +125,7 @@ func (server *Server) handleHTTP(writer http.ResponseWriter, request *http.Reque
 			writeError(writer, nullID, err)
 			return
 		}
-		writeParts(writer, http.StatusOK, answer.parts)
+		WriteJSON(writer, http.StatusOK, answer.parts...)
 	}
 }
 
@@ -146,7 +146,7 @@ func (server *Server) handleURIRequest(writer http.ResponseWriter, request *http
 		writeError(writer, uriRequestID, err)
 		return
 	}
-	writeParts(writer, http.StatusOK, encodeResponse(uriRequestID, nil, result))
+	WriteJSON(writer, http.StatusOK, encodeResponse(uriRequestID, nil, result)...)
 }
 
 func (server *Server) writeMethodList(writer http.ResponseWriter) {
@@ -158,21 +158,26 @@ func (server *Server) writeMethodList(writer http.ResponseWriter) {
 }
 
 func writeError(writer http.ResponseWriter, id json.RawMessage, err error) {
-	writeParts(writer, convertError(err).httpStatus, encodeResponse(id, err))
+	WriteJSON(writer, convertError(err).httpStatus, encodeResponse(id, err)...)
 }
 
-func writeParts(writer http.ResponseWriter, httpStatus int, parts [][]byte) {
+// WriteJSON sends the concatenation of parts. The timeout applies to each megabyte, so a large
+// document reaches a slow client and a stalled client is dropped.
+func WriteJSON(writer http.ResponseWriter, httpStatus int, parts ...[]byte) {
 	size := 0
 	for _, part := range parts {
 		size += len(part)
 	}
-	_ = http.NewResponseController(writer).SetWriteDeadline(time.Now().Add(transferTimeout))
 	writer.Header().Set("Content-Type", "application/json")
 	writer.Header().Set("Content-Length", strconv.Itoa(size))
 	writer.WriteHeader(httpStatus)
+	controller := http.NewResponseController(writer)
 	for _, part := range parts {
-		if _, err := writer.Write(part); err != nil {
-			return
+		for chunk := range slices.Chunk(part, 1<<20) {
+			_ = controller.SetWriteDeadline(time.Now().Add(transferTimeout))
+			if _, err := writer.Write(chunk); err != nil {
+				return
+			}
 		}
 	}
 }

@@ -36,9 +36,14 @@ func (connection *Connection) Go(task func(context.Context)) {
 	connection.tasks.Go(func() { task(connection.ctx) })
 }
 
-// SendResult sends the concatenation of result as a response to request id.
-func (connection *Connection) SendResult(id json.RawMessage, result ...[]byte) error {
-	return connection.sendMessage(encodeResponse(id, nil, result...))
+// SendResults sends one response to request id per suffix, whose result is prefix and that suffix.
+func (connection *Connection) SendResults(ctx context.Context, id json.RawMessage, prefix []byte, suffixes [][]byte) error {
+	for _, suffix := range suffixes {
+		if err := errors.Join(ctx.Err(), connection.sendMessage(encodeResponse(id, nil, prefix, suffix))); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // CloseWithError sends err as a response to request id and closes the connection.

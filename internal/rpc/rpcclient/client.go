@@ -3,6 +3,7 @@ package rpcclient
 import (
 	"bytes"
 	"context"
+	"encoding/hex"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -11,7 +12,9 @@ import (
 	"strings"
 	"time"
 
+	abci "github.com/cometbft/cometbft/abci/types"
 	cmtjson "github.com/cometbft/cometbft/libs/json"
+	coretypes "github.com/cometbft/cometbft/rpc/core/types"
 	rpctypes "github.com/cometbft/cometbft/rpc/jsonrpc/types"
 )
 
@@ -64,6 +67,15 @@ func (client *Client) GetCompactBlock(ctx context.Context, height int64, wait bo
 		return nil, fmt.Errorf("compact_block %d: %w", height, ErrNotCommitted)
 	}
 	return block, err
+}
+
+// Query calls abci_query at the latest height.
+func (client *Client) Query(ctx context.Context, path string, data []byte) (*abci.ResponseQuery, error) {
+	result, err := callMethod[coretypes.ResultABCIQuery](ctx, client, "abci_query", map[string]any{"path": path, "data": hex.EncodeToString(data)})
+	if err != nil {
+		return nil, err
+	}
+	return &result.Response, nil
 }
 
 // GetSigningHistory returns the last blockCount recorded commits of the keys in the node's signer

@@ -18,12 +18,14 @@ const (
 	CodeTooLarge = 99
 )
 
-// Status is the result of status: CometBFT's members, then liveness and signer.
+// Status is the result of status: CometBFT's members, then Haltsafe's.
 type Status struct {
 	NodeInfo      p2p.DefaultNodeInfo     `json:"node_info"`
 	SyncInfo      coretypes.SyncInfo      `json:"sync_info"`
 	ValidatorInfo coretypes.ValidatorInfo `json:"validator_info"`
-	Liveness      Liveness                `json:"liveness"`
+	// HaltsafeVersion is the node's release. NodeInfo.Version names the CometBFT API that it implements.
+	HaltsafeVersion string   `json:"haltsafe_version"`
+	Liveness        Liveness `json:"liveness"`
 	// Signer is nil on a node without a validator key.
 	Signer *Signer `json:"signer,omitempty"`
 }
@@ -54,10 +56,18 @@ type Validator struct {
 // Signer is a node's view of its signer cluster.
 type Signer struct {
 	Replicas []Replica `json:"replicas"`
-	// LatenciesMs holds recent times from request to signature.
-	LatenciesMs []float64 `json:"latencies_ms"`
-	Refused     uint64    `json:"refused"`
-	Unanswered  uint64    `json:"unanswered"`
+	// LatencyMs is nil before the first signature.
+	LatencyMs  *Latency `json:"latency_ms"`
+	Refused    uint64   `json:"refused"`
+	Unanswered uint64   `json:"unanswered"`
+}
+
+// Latency summarizes recent times from request to signature.
+type Latency struct {
+	P50         float64 `json:"p50"`
+	P99         float64 `json:"p99"`
+	Max         float64 `json:"max"`
+	SampleCount int32   `json:"sample_count"`
 }
 
 // Replica is the state of one key-holding signer replica. Status is public, so it has no address.

@@ -34,6 +34,12 @@ func (Secret) Format(state fmt.State, _ rune) { _, _ = state.Write([]byte(redact
 // LogValue keeps the secret out of logs.
 func (Secret) LogValue() slog.Value { return slog.StringValue(redactedText) }
 
+// Identity decrypts what was encrypted to Recipient.
+func (secret Secret) Identity() age.Identity { return secret.identity }
+
+// Recipient encrypts a file outside any Store.
+func (secret Secret) Recipient() age.Recipient { return secret.recipient }
+
 // ReadSecret reads the file named by PassphraseFileVariable or, if that is
 // unset, prompts on the terminal: twice if confirm is set.
 func ReadSecret(confirm bool) (Secret, error) {

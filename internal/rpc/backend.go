@@ -1,0 +1,80 @@
+package rpc
+
+import (
+	"context"
+	"log/slog"
+	"time"
+
+	abci "github.com/cometbft/cometbft/abci/types"
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/mempool"
+	"github.com/haltsafe/haltsafe/internal/p2p"
+	"github.com/haltsafe/haltsafe/internal/rpc/rpcclient"
+	"github.com/haltsafe/haltsafe/internal/store"
+)
+
+// Backend is what the server reads from the node. Every member must be safe for concurrent use,
+// and none may wait for the consensus event loop.
+type Backend struct {
+	Node NodeInfo
+	// Genesis supplies validator names; its AppState may be dropped. ReadGenesis returns all of it.
+	Genesis     *chain.Genesis
+	ReadGenesis func() (*chain.Genesis, error)
+	GetStatus   func() Status
+	GetPeers    func() []p2p.Peer
+	AddEvidence func(*chain.Evidence) error
+	Store       *store.Store
+	Mempool     Mempool
+	Application Application
+	Metrics     prometheus.Gatherer
+	Logger      *slog.Logger
+}
+
+// Mempool is the part of mempool.Mempool that clients reach.
+type Mempool interface {
+	SubmitBatch(ctx context.Context, transactions [][]byte) []mempool.Result
+	Size() (count int, bytes int64)
+	List(limit int) [][]byte
+}
+
+// Application is the part of the ABCI application that clients reach.
+type Application interface {
+	Info(context.Context, *abci.RequestInfo) (*abci.ResponseInfo, error)
+	Query(context.Context, *abci.RequestQuery) (*abci.ResponseQuery, error)
+	CheckTx(context.Context, *abci.RequestCheckTx) (*abci.ResponseCheckTx, error)
+}
+
+// NodeInfo describes the node.
+type NodeInfo struct {
+	ID, Moniker, Version, PeerAddress string
+	// PublicKey is nil on a node without a validator key.
+	PublicKey *chain.PublicKey
+}
+
+// Status is an immutable snapshot of the node's progress.
+type Status struct {
+	// State is the state after the last commit.
+	State *chain.State
+	Round int32
+	// Step is "propose", "prevote", "precommit" or "commit"; anything else means a new height.
+	Step               string
+	CatchingUp, Halted bool
+	SinceCommit        time.Duration
+	// The bitmaps index State.Validators. Prevotes and Precommits belong to Round.
+	Reachable, Prevotes, Precommits chain.Bitmap
+	// Signer is nil on a node without a validator key.
+	Signer *SignerStatus
+}
+
+// SignerStatus is the node's view of its signer cluster.
+type SignerStatus struct {
+	Replicas []ReplicaStatus
+	// Latencies holds recent times from request to signature, oldest first.
+	Latencies           []time.Duration
+	Refused, Unanswered uint64
+}
+
+// ReplicaStatus is the state of one signer replica.
+type ReplicaStatus = rpcclient.Replica

@@ -1,0 +1,201 @@
+package rpc
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"time"
+
+	coretypes "github.com/cometbft/cometbft/rpc/core/types"
+	cmttypes "github.com/cometbft/cometbft/types"
+
+	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/rpc/jsonrpc"
+	"github.com/haltsafe/haltsafe/internal/rpc/rpcclient"
+	"github.com/haltsafe/haltsafe/internal/store"
+)
+
+const (
+	maxBlockMetas   = 20
+	longPollTimeout = 5 * time.Second
+)
+
+type (
+	// CometBFT encodes the two hash parameters differently.
+	blockHashParams struct {
+		Hash []byte `json:"hash"`
+	}
+	headerHashParams struct {
+		Hash jsonrpc.Hex `json:"hash"`
+	}
+	heightRangeParams struct {
+		MinHeight jsonrpc.Integer `json:"minHeight"`
+		MaxHeight jsonrpc.Integer `json:"maxHeight"`
+	}
+	compactBlockParams struct {
+		Height *jsonrpc.Integer `json:"height"`
+		Wait   bool             `json:"wait"`
+	}
+)
+
+func (server *Server) loadRequestedBlock(requested *jsonrpc.Integer) (*blockView, error) {
+	height, err := server.resolveHeight(requested, server.getLatestHeight())
+	if err != nil {
+		return nil, err
+	}
+	return server.blocks.loadBlock(height)
+}
+
+func (server *Server) loadRequestedMeta(requested *jsonrpc.Integer) (*store.BlockMeta, error) {
+	height, err := server.resolveHeight(requested, server.getLatestHeight())
+	if err != nil {
+		return nil, err
+	}
+	return server.blocks.loadMeta(height)
+}
+
+// findBlock returns nil for an unknown hash, which CometBFT answers with an empty result.
+func (server *Server) findBlock(hashBytes []byte) (*jsonrpc.Integer, error) {
+	var hash chain.Hash
+	if err := chain.CopyExact("hash", hash[:], hashBytes); err != nil {
+		return nil, err
+	}
+	height, err := server.backend.Store.FindBlock(hash)
+	if errors.Is(err, store.ErrNotFound) || height > server.getLatestHeight() {
+		return nil, nil
+	}
+	return new(jsonrpc.Integer(height)), err
+}
+
+func (server *Server) getBlock(_ *jsonrpc.Call, params heightParams) (json.RawMessage, error) {
+	view, err := server.loadRequestedBlock(params.Height)
+	if err != nil {
+		return nil, err
+	}
+	return view.encodeResponse()
+}
+
+func (server *Server) getBlockByHash(call *jsonrpc.Call, params blockHashParams) (any, error) {
+	height, err := server.findBlock(params.Hash)
+	if err != nil || height == nil {
+		return coretypes.ResultBlock{}, err
+	}
+	return server.getBlock(call, heightParams{height})
+}
+
+func (server *Server) getHeader(_ *jsonrpc.Call, params heightParams) (*coretypes.ResultHeader, error) {
+	meta, err := server.loadRequestedMeta(params.Height)
+	if err != nil {
+		return nil, err
+	}
+	return &coretypes.ResultHeader{Header: &meta.Header}, nil
+}
+
+func (server *Server) getHeaderByHash(call *jsonrpc.Call, params headerHashParams) (*coretypes.ResultHeader, error) {
+	height, err := server.findBlock(params.Hash)
+	if err != nil || height == nil {
+		return &coretypes.ResultHeader{}, err
+	}
+	return server.getHeader(call, heightParams{height})
+}
+
+func (server *Server) getBlockResults(_ *jsonrpc.Call, params heightParams) (json.RawMessage, error) {
+	height, err := server.resolveHeight(params.Height, server.getLatestHeight())
+	if err != nil {
+		return nil, err
+	}
+	results, err := server.backend.Store.LoadResults(height)
+	if err != nil {
+		return nil, err
+	}
+	transactionResults, err := encodeTransactionResults(results.TxResults)
+	if err != nil {
+		return nil, err
+	}
+	return encodeObject(
+		member{"height", height}, member{"txs_results", transactionResults}, member{"finalize_block_events", results.Events},
+		member{"validator_updates", results.ValidatorUpdates}, member{"consensus_param_updates", results.ConsensusParamUpdates},
+		member{"app_hash", results.AppHash})
+}
+
+// getCommit returns the commit that the next block records or, for the latest block, the one that this node saw.
+func (server *Server) getCommit(_ *jsonrpc.Call, params heightParams) (*coretypes.ResultCommit, error) {
+	meta, err := server.loadRequestedMeta(params.Height)
+	if err != nil {
+		return nil, err
+	}
+	height := meta.Header.Height
+	validators, err := server.backend.Store.LoadValidators(height)
+	if err != nil {
+		return nil, err
+	}
+	if height < server.getLatestHeight() {
+		next, err := server.blocks.loadMeta(height + 1)
+		if err != nil {
+			return nil, err
+		}
+		return coretypes.NewResultCommit(&meta.Header, validators.ToCometCommit(next.LastCommit), true), nil
+	}
+	commit, err := server.backend.Store.LoadCommit(height)
+	if err != nil {
+		return nil, err
+	}
+	return coretypes.NewResultCommit(&meta.Header, validators.ToCometCommit(commit), false), nil
+}
+
+func (server *Server) listBlockMetas(_ *jsonrpc.Call, params heightRangeParams) (*coretypes.ResultBlockchainInfo, error) {
+	if params.MinHeight < 0 || params.MaxHeight < 0 {
+		return nil, errors.New("heights must be non-negative")
+	}
+	result := &coretypes.ResultBlockchainInfo{LastHeight: server.getLatestHeight()}
+	maxHeight := min(cmp.Or(int64(params.MaxHeight), result.LastHeight), result.LastHeight)
+	minHeight := max(int64(params.MinHeight), 1, server.backend.Store.Base(), maxHeight-maxBlockMetas+1)
+	if minHeight > maxHeight {
+		return nil, fmt.Errorf("min height %d can't be greater than max height %d", minHeight, maxHeight)
+	}
+	for height := maxHeight; height >= minHeight; height-- {
+		meta, err := server.blocks.loadMeta(height)
+		if errors.Is(err, store.ErrPruned) && height < maxHeight {
+			break
+		}
+		if err != nil {
+			return nil, err
+		}
+		result.BlockMetas = append(result.BlockMetas,
+			&cmttypes.BlockMeta{BlockID: meta.ID.ToComet(), BlockSize: meta.Size, Header: meta.Header, NumTxs: meta.TransactionCount})
+	}
+	return result, nil
+}
+
+func (server *Server) getCompactBlock(call *jsonrpc.Call, params compactBlockParams) (*rpcclient.CompactBlock, error) {
+	if params.Height != nil {
+		height := int64(*params.Height)
+		if params.Wait && height > server.getLatestHeight() {
+			ctx, cancel := context.WithTimeout(call, longPollTimeout)
+			defer cancel()
+			if err := call.Wait(func() { _ = server.waitForHeight(ctx, height) }); err != nil {
+				return nil, err
+			}
+		}
+		if latest := server.getLatestHeight(); height > latest {
+			return nil, errors.Join(fmt.Errorf("%w: requested %d, latest is %d", rpcclient.ErrNotCommitted, height, latest), server.checkLiveness())
+		}
+	}
+	view, err := server.loadRequestedBlock(params.Height)
+	if err != nil {
+		return nil, err
+	}
+	result := &rpcclient.CompactBlock{
+		Height: view.Header.Height, Hash: view.id.Hash[:], AppHash: view.results.AppHash, Time: view.Header.Time,
+		TransactionHashes: make([]byte, 0, len(view.Transactions)*len(chain.Hash{})), Failures: []rpcclient.Failure{},
+	}
+	for index, hash := range view.getHashes() {
+		result.TransactionHashes = append(result.TransactionHashes, hash[:]...)
+		if code := view.results.TxResults[index].Code; code != 0 {
+			result.Failures = append(result.Failures, rpcclient.Failure{Index: index, Code: code})
+		}
+	}
+	return result, nil
+}

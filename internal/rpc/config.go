@@ -1,0 +1,63 @@
+package rpc
+
+import (
+	"fmt"
+	"runtime"
+
+	"github.com/haltsafe/haltsafe/internal/rpc/jsonrpc"
+)
+
+const maxBufferedBytes = 96 << 20
+
+// Config holds the limits in the [rpc] table of node.toml.
+type Config struct {
+	// MaxConnections counts HTTP and WebSocket connections together.
+	MaxConnections            int `toml:"max_connections"`
+	MaxRequestBytes           int `toml:"max_request_bytes"`
+	MaxBatchRequests          int `toml:"max_batch_requests"`
+	MaxRequestsPerSecond      int `toml:"max_requests_per_second"`
+	MaxSubscriptionClients    int `toml:"max_subscription_clients"`
+	MaxSubscriptionsPerClient int `toml:"max_subscriptions_per_client"`
+	// CommitTimeoutMs is how long broadcast_tx_commit waits on a live chain.
+	CommitTimeoutMs int `toml:"commit_timeout_ms"`
+	// AllowedOrigins lists the web origins, besides the server's own, whose pages may call it.
+	AllowedOrigins []string `toml:"allowed_origins"`
+}
+
+// DefaultConfig returns CometBFT's limits, except for larger requests and batches.
+func DefaultConfig() Config {
+	return Config{
+		MaxConnections: 900, MaxRequestBytes: 4 << 20, MaxBatchRequests: 100, MaxRequestsPerSecond: 5000,
+		MaxSubscriptionClients: 100, MaxSubscriptionsPerClient: 5, CommitTimeoutMs: 10_000,
+	}
+}
+
+// Validate checks the range of each limit.
+func (config Config) Validate() error {
+	for _, limit := range []struct {
+		name           string
+		value, maximum int
+	}{
+		{"max_connections", config.MaxConnections, 1 << 20},
+		{"max_request_bytes", config.MaxRequestBytes, maxBufferedBytes / 2},
+		{"max_batch_requests", config.MaxBatchRequests, 10_000},
+		{"max_requests_per_second", config.MaxRequestsPerSecond, 10_000_000},
+		{"max_subscription_clients", config.MaxSubscriptionClients, 1 << 20},
+		{"max_subscriptions_per_client", config.MaxSubscriptionsPerClient, 10_000},
+		{"commit_timeout_ms", config.CommitTimeoutMs, 3_600_000},
+	} {
+		if limit.value < 1 || limit.value > limit.maximum {
+			return fmt.Errorf("rpc.%s is %d, expected 1 to %d", limit.name, limit.value, limit.maximum)
+		}
+	}
+	return nil
+}
+
+func (config Config) getTransportLimits() jsonrpc.Limits {
+	return jsonrpc.Limits{
+		MaxConnections: config.MaxConnections, MaxRequestBytes: config.MaxRequestBytes, MaxBatchRequests: config.MaxBatchRequests,
+		MaxRequestsPerSecond: config.MaxRequestsPerSecond, MaxBufferedBytes: maxBufferedBytes,
+		// The other half of the processors stays free for consensus.
+		WorkerCount: max(1, runtime.GOMAXPROCS(0)/2),
+	}
+}

@@ -1,0 +1,120 @@
+package rpc
+
+import (
+	"encoding/json"
+	"fmt"
+	"strings"
+	"time"
+
+	cmtjson "github.com/cometbft/cometbft/libs/json"
+	coretypes "github.com/cometbft/cometbft/rpc/core/types"
+	cmttypes "github.com/cometbft/cometbft/types"
+
+	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/rpc/jsonrpc"
+)
+
+// cometStepNumbers maps Status.Step to CometBFT's RoundStepType.
+var cometStepNumbers = map[string]int{"propose": 3, "prevote": 4, "precommit": 6, "commit": 8}
+
+type (
+	validatorsParams struct {
+		Height  *jsonrpc.Integer `json:"height"`
+		Page    *jsonrpc.Integer `json:"page"`
+		PerPage jsonrpc.Integer  `json:"per_page"`
+	}
+	evidenceParams struct {
+		Evidence json.RawMessage `json:"evidence"`
+	}
+	roundVotes struct {
+		Round              int32    `json:"round"`
+		Prevotes           []string `json:"prevotes"`
+		PrevotesBitArray   string   `json:"prevotes_bit_array"`
+		Precommits         []string `json:"precommits"`
+		PrecommitsBitArray string   `json:"precommits_bit_array"`
+	}
+)
+
+func (server *Server) listValidators(_ *jsonrpc.Call, params validatorsParams) (*coretypes.ResultValidators, error) {
+	height, err := server.resolveHeight(params.Height, server.getLatestHeight()+1)
+	if err != nil {
+		return nil, err
+	}
+	validators, err := server.backend.Store.LoadValidators(height)
+	if err != nil {
+		return nil, err
+	}
+	page, err := selectPage(validators.ToComet().Validators, params.Page, params.PerPage)
+	return &coretypes.ResultValidators{BlockHeight: height, Validators: page, Count: len(page), Total: validators.Len()}, err
+}
+
+func (server *Server) getConsensusParams(_ *jsonrpc.Call, params heightParams) (*coretypes.ResultConsensusParams, error) {
+	state := server.backend.GetStatus().State
+	height, err := server.resolveHeight(params.Height, state.Height+1)
+	return &coretypes.ResultConsensusParams{BlockHeight: height, ConsensusParams: *convertParams(state.Params)}, err
+}
+
+func (server *Server) getConsensusState(*jsonrpc.Call, noParams) (json.RawMessage, error) {
+	status := server.backend.GetStatus()
+	validators, height := status.State.Validators, status.State.Height+1
+	votes := roundVotes{Round: status.Round}
+	votes.Prevotes, votes.PrevotesBitArray = describeVotes(status, status.Prevotes, "SIGNED_MSG_TYPE_PREVOTE(Prevote)")
+	votes.Precommits, votes.PrecommitsBitArray = describeVotes(status, status.Precommits, "SIGNED_MSG_TYPE_PRECOMMIT(Precommit)")
+	// Monitors index this list by round, so earlier rounds have empty entries.
+	rounds := make([]roundVotes, status.Round+1)
+	for round := range rounds {
+		rounds[round] = roundVotes{Round: int32(round), Prevotes: []string{}, Precommits: []string{}}
+	}
+	rounds[status.Round] = votes
+	proposerIndex := validators.ProposerAt(status.Round)
+	proposer := validators.At(proposerIndex).Address
+	return encodeObject(member{"round_state", []member{
+		{"height/round/step", fmt.Sprintf("%d/%d/%d", height, status.Round, max(1, cometStepNumbers[status.Step]))},
+		{"start_time", time.Now().Add(-status.SinceCommit)},
+		{"proposal_block_hash", ""}, {"locked_block_hash", ""}, {"valid_block_hash", ""},
+		{"height_vote_set", rounds},
+		{"proposer", cmttypes.ValidatorInfo{Address: proposer[:], Index: int32(proposerIndex)}},
+	}})
+}
+
+// describeVotes follows the text of CometBFT's VoteSet, without the block hash and signature of each vote.
+func describeVotes(status Status, voters chain.Bitmap, voteType string) (votes []string, summary string) {
+	validators := status.State.Validators
+	var bits strings.Builder
+	for index := range validators.Len() {
+		vote, bit := "nil-Vote", '_'
+		if voters.Has(index) {
+			address := validators.At(index).Address
+			vote, bit = fmt.Sprintf("Vote{%d:%X %d/%02d/%s}", index, address[:6], status.State.Height+1, status.Round, voteType), 'x'
+		}
+		votes = append(votes, vote)
+		bits.WriteRune(bit)
+	}
+	power, total := validators.SumPower(voters), validators.TotalPower()
+	return votes, fmt.Sprintf("BA{%d:%s} %d/%d = %.2f", validators.Len(), bits.String(), power, total, float64(power)/float64(total))
+}
+
+func (server *Server) broadcastEvidence(_ *jsonrpc.Call, params evidenceParams) (*coretypes.ResultBroadcastEvidence, error) {
+	var decoded cmttypes.Evidence
+	if err := cmtjson.Unmarshal(params.Evidence, &decoded); err != nil {
+		return nil, fmt.Errorf("decode evidence: %w", err)
+	}
+	evidence, isSupported := decoded.(*chain.Evidence)
+	if !isSupported {
+		return nil, fmt.Errorf("evidence has type %T, expected tendermint/DuplicateVoteEvidence", decoded)
+	}
+	if err := evidence.ValidateBasic(); err != nil {
+		return nil, fmt.Errorf("evidence.ValidateBasic failed: %w", err)
+	}
+	if err := server.backend.AddEvidence(evidence); err != nil {
+		return nil, fmt.Errorf("failed to add evidence: %w", err)
+	}
+	return &coretypes.ResultBroadcastEvidence{Hash: evidence.Hash()}, nil
+}
+
+func convertParams(params chain.Params) *cmttypes.ConsensusParams {
+	converted := cmttypes.DefaultConsensusParams()
+	converted.Block.MaxBytes = params.MaxBlockBytes
+	converted.Evidence.MaxAgeNumBlocks, converted.Evidence.MaxAgeDuration = params.MaxEvidenceAgeBlocks, params.GetEvidencePeriod()
+	return converted
+}

@@ -1,0 +1,56 @@
+package rpc
+
+import (
+	"fmt"
+
+	"github.com/haltsafe/haltsafe/internal/rpc/jsonrpc"
+)
+
+const (
+	defaultPageSize = 30
+	maxPageSize     = 100
+)
+
+type (
+	noParams     struct{}
+	heightParams struct {
+		Height *jsonrpc.Integer `json:"height"`
+	}
+)
+
+// resolveHeight applies CometBFT's rules. Its light client matches the text of these errors.
+func (server *Server) resolveHeight(requested *jsonrpc.Integer, latest int64) (int64, error) {
+	height := latest
+	if requested != nil {
+		height = int64(*requested)
+	}
+	switch base := server.backend.Store.Base(); {
+	case requested == nil && latest == 0:
+		return 0, fmt.Errorf("height 1 must be less than or equal to the current blockchain height %d", latest)
+	case height <= 0:
+		return 0, fmt.Errorf("height must be greater than 0, but got %d", height)
+	case height > latest:
+		return 0, fmt.Errorf("height %d must be less than or equal to the current blockchain height %d", height, latest)
+	case height < base:
+		return 0, fmt.Errorf("height %d is not available, lowest height is %d", height, base)
+	}
+	return height, nil
+}
+
+func resolvePageSize(requested jsonrpc.Integer) int {
+	if requested < 1 {
+		return defaultPageSize
+	}
+	return int(min(requested, maxPageSize))
+}
+
+func selectPage[Item any](items []Item, page *jsonrpc.Integer, perPage jsonrpc.Integer) ([]Item, error) {
+	pageSize, start := resolvePageSize(perPage), 0
+	if page != nil {
+		if pageCount := max(1, (len(items)+pageSize-1)/pageSize); *page < 1 || *page > jsonrpc.Integer(pageCount) {
+			return nil, fmt.Errorf("page should be within [1, %d] range, given %d", pageCount, *page)
+		}
+		start = int(*page-1) * pageSize
+	}
+	return items[start:min(start+pageSize, len(items))], nil
+}

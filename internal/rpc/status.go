@@ -1,0 +1,149 @@
+package rpc
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"slices"
+	"time"
+
+	cmted25519 "github.com/cometbft/cometbft/crypto/ed25519"
+	cmtp2p "github.com/cometbft/cometbft/p2p"
+	coretypes "github.com/cometbft/cometbft/rpc/core/types"
+	cmtversion "github.com/cometbft/cometbft/version"
+
+	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/rpc/jsonrpc"
+	"github.com/haltsafe/haltsafe/internal/rpc/rpcclient"
+	"github.com/haltsafe/haltsafe/internal/store"
+)
+
+// compatibleVersion is reported as the node's version, from which clients choose their dialect.
+const compatibleVersion = "0.38.27+haltsafe"
+
+func (server *Server) getHealth(*jsonrpc.Call, noParams) (coretypes.ResultHealth, error) {
+	return coretypes.ResultHealth{}, nil
+}
+
+func (server *Server) getStatus(*jsonrpc.Call, noParams) (*rpcclient.Status, error) {
+	node, status := server.backend.Node, server.backend.GetStatus()
+	state := status.State
+	result := &rpcclient.Status{
+		NodeInfo: describeNode(state.ChainID, node.ID, node.PeerAddress, node.Moniker),
+		SyncInfo: coretypes.SyncInfo{
+			LatestBlockHash: state.LastBlockID.ToComet().Hash, LatestBlockHeight: state.Height,
+			LatestBlockTime: state.LastBlockID.Timestamp(), EarliestBlockTime: state.LastBlockID.Timestamp(), CatchingUp: status.CatchingUp,
+		},
+		HaltsafeVersion: node.Version,
+		Liveness:        server.describeLiveness(status),
+		Signer:          describeSigner(status.Signer),
+	}
+	// A store without blocks, at genesis or after a snapshot restore, leaves these fields empty.
+	latest, latestErr := server.blocks.loadMeta(state.Height)
+	if latestErr == nil {
+		result.SyncInfo.LatestAppHash, result.NodeInfo.ProtocolVersion.App = latest.Header.AppHash, latest.Header.Version.App
+	}
+	earliest, earliestErr := server.blocks.loadMeta(server.backend.Store.Base())
+	if earliestErr == nil {
+		result.SyncInfo.EarliestBlockHash, result.SyncInfo.EarliestAppHash = earliest.ID.Hash[:], earliest.Header.AppHash
+		result.SyncInfo.EarliestBlockHeight, result.SyncInfo.EarliestBlockTime = earliest.Header.Height, earliest.Header.Time
+	}
+	for _, err := range []error{latestErr, earliestErr} {
+		if err != nil && !errors.Is(err, store.ErrNotFound) {
+			return nil, err
+		}
+	}
+	// Clients require a key, so a node without one reports the all-zero key.
+	publicKey := *cmp.Or(node.PublicKey, &chain.PublicKey{})
+	address := publicKey.Address()
+	result.ValidatorInfo = coretypes.ValidatorInfo{Address: address[:], PubKey: cmted25519.PubKey(publicKey[:])}
+	if index, found := state.Validators.IndexOf(address); found {
+		result.ValidatorInfo.VotingPower = state.Validators.At(index).Power
+	}
+	return result, nil
+}
+
+func describeNode(chainID, id, address, moniker string) cmtp2p.DefaultNodeInfo {
+	return cmtp2p.DefaultNodeInfo{
+		ProtocolVersion: cmtp2p.ProtocolVersion{P2P: cmtversion.P2PProtocol, Block: cmtversion.BlockProtocol},
+		DefaultNodeID:   cmtp2p.ID(id), ListenAddr: address, Network: chainID, Version: compatibleVersion, Moniker: moniker,
+		Other: cmtp2p.DefaultNodeInfoOther{TxIndex: "on"},
+	}
+}
+
+func (server *Server) describeLiveness(status Status) rpcclient.Liveness {
+	validators := status.State.Validators
+	liveness := rpcclient.Liveness{
+		Halted: status.Halted, Height: status.State.Height, Round: status.Round,
+		SecondsSinceCommit: float64(status.SinceCommit.Milliseconds()) / 1000,
+		ReachablePower:     validators.SumPower(status.Reachable), TotalPower: validators.TotalPower(), QuorumPower: 2*validators.TotalPower()/3 + 1,
+		ValidatorCount: int32(validators.Len()), Missing: []rpcclient.Validator{},
+	}
+	for index := range validators.Len() {
+		if !status.Reachable.Has(index) {
+			liveness.Missing = append(liveness.Missing, server.describeValidator(validators.At(index)))
+		}
+	}
+	return liveness
+}
+
+func (server *Server) describeValidator(validator chain.Validator) rpcclient.Validator {
+	return rpcclient.Validator{Address: validator.Address.String(), Name: server.validatorNames[validator.Address], VotingPower: validator.Power}
+}
+
+func describeSigner(status *SignerStatus) *rpcclient.Signer {
+	if status == nil {
+		return nil
+	}
+	signer := &rpcclient.Signer{Replicas: status.Replicas, Refused: status.Refused, Unanswered: status.Unanswered}
+	if sorted := slices.Sorted(slices.Values(status.Latencies)); len(sorted) > 0 {
+		getPercentileMs := func(percent int) float64 {
+			return float64(sorted[(len(sorted)*percent+99)/100-1].Microseconds()) / 1000
+		}
+		signer.LatencyMs = &rpcclient.Latency{P50: getPercentileMs(50), P99: getPercentileMs(99), Max: getPercentileMs(100), SampleCount: int32(len(sorted))}
+	}
+	return signer
+}
+
+// checkLiveness returns an error that explains a halt.
+func (server *Server) checkLiveness() error {
+	status := server.backend.GetStatus()
+	if !status.Halted {
+		return nil
+	}
+	liveness := server.describeLiveness(status)
+	return fmt.Errorf("chain is halted at height %d: no commit for %v, reachable voting power is %d of %d and a commit needs %d",
+		liveness.Height, status.SinceCommit.Round(time.Second), liveness.ReachablePower, liveness.TotalPower, liveness.QuorumPower)
+}
+
+// handleReadiness fails while the node's answers may be behind the chain. A halt counts, because a
+// node cannot tell it from being cut off.
+func (server *Server) handleReadiness(writer http.ResponseWriter, _ *http.Request) {
+	status, err := server.backend.GetStatus(), server.checkLiveness()
+	if status.CatchingUp {
+		err = fmt.Errorf("node is catching up at height %d", status.State.Height)
+	}
+	if err != nil {
+		http.Error(writer, err.Error(), http.StatusServiceUnavailable)
+		return
+	}
+	fmt.Fprintln(writer, "ready")
+}
+
+func (server *Server) getNetworkInfo(*jsonrpc.Call, noParams) (*coretypes.ResultNetInfo, error) {
+	peers, chainID := server.backend.GetPeers(), server.backend.Genesis.ChainID
+	result := &coretypes.ResultNetInfo{
+		Listening: true, Listeners: []string{fmt.Sprintf("Listener(@%s)", server.backend.Node.PeerAddress)},
+		NPeers: len(peers), Peers: make([]coretypes.Peer, len(peers)),
+	}
+	for index, peer := range peers {
+		host, _, _ := net.SplitHostPort(peer.Address)
+		result.Peers[index] = coretypes.Peer{
+			NodeInfo: describeNode(chainID, peer.ID.String(), peer.Address, peer.Moniker), IsOutbound: peer.Outbound, RemoteIP: host,
+			ConnectionStatus: cmtp2p.ConnectionStatus{Duration: time.Since(peer.ConnectedAt)},
+		}
+	}
+	return result, nil
+}

@@ -1,0 +1,148 @@
+package rpc
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	cmttypes "github.com/cometbft/cometbft/types"
+
+	"github.com/haltsafe/haltsafe/internal/rpc/jsonrpc"
+)
+
+// maxSubscriptionLag is how many blocks a subscription may fall behind before it is canceled.
+const maxSubscriptionLag = 50
+
+var errSubscriptionNotFound = errors.New("subscription not found")
+
+type subscriptionParams struct {
+	Query string `json:"query"`
+}
+
+// subscription is a cursor over the block store, so a slow client holds no queue and misses no event.
+type subscription struct {
+	connection *jsonrpc.Connection
+	requestID  json.RawMessage
+	queryText  string
+	filter     *eventFilter
+	cancel     context.CancelFunc
+}
+
+type subscriptionTable struct {
+	mutex   sync.Mutex
+	clients map[*jsonrpc.Connection][]*subscription
+}
+
+func (table *subscriptionTable) add(added *subscription, config Config) error {
+	table.mutex.Lock()
+	defer table.mutex.Unlock()
+	existing := table.clients[added.connection]
+	switch {
+	case len(existing) == 0 && len(table.clients) >= config.MaxSubscriptionClients:
+		return fmt.Errorf("max_subscription_clients %d reached", config.MaxSubscriptionClients)
+	case len(existing) >= config.MaxSubscriptionsPerClient:
+		return fmt.Errorf("max_subscriptions_per_client %d reached", config.MaxSubscriptionsPerClient)
+	case slices.ContainsFunc(existing, func(other *subscription) bool { return other.queryText == added.queryText }):
+		return errors.New("already subscribed")
+	}
+	if table.clients == nil {
+		table.clients = map[*jsonrpc.Connection][]*subscription{}
+	}
+	table.clients[added.connection] = append(existing, added)
+	return nil
+}
+
+// remove cancels the subscriptions of connection that isSelected accepts.
+func (table *subscriptionTable) remove(connection *jsonrpc.Connection, isSelected func(*subscription) bool) error {
+	table.mutex.Lock()
+	defer table.mutex.Unlock()
+	err := errSubscriptionNotFound
+	var remaining []*subscription
+	for _, current := range table.clients[connection] {
+		if isSelected(current) {
+			current.cancel()
+			err = nil
+		} else {
+			remaining = append(remaining, current)
+		}
+	}
+	if table.clients[connection] = remaining; len(remaining) == 0 {
+		delete(table.clients, connection)
+	}
+	return err
+}
+
+func (server *Server) addSubscription(call *jsonrpc.Call, params subscriptionParams) (struct{}, error) {
+	filter, err := parseFilter(params.Query)
+	if err != nil {
+		return struct{}{}, err
+	}
+	if eventType, found := filter.equalities[cmttypes.EventTypeKey]; found && !slices.Contains(publishedEventTypes, eventType) {
+		return struct{}{}, fmt.Errorf("tm.event %q is not published, expected one of %v", eventType, publishedEventTypes)
+	}
+	ctx, cancel := context.WithCancel(call.Context)
+	added := &subscription{connection: call.Connection, requestID: call.ID, queryText: params.Query, filter: filter, cancel: cancel}
+	if err := server.subscriptions.add(added, server.config); err != nil {
+		cancel()
+		return struct{}{}, err
+	}
+	firstHeight := server.getLatestHeight() + 1
+	call.AfterReply = func() {
+		added.connection.Go(func(context.Context) {
+			if err := server.streamEvents(ctx, added, firstHeight); ctx.Err() == nil {
+				added.connection.CloseWithError(added.requestID, jsonrpc.NewServerError("subscription was canceled (reason: %v)", err))
+			}
+			_ = server.subscriptions.remove(added.connection, func(other *subscription) bool { return other == added })
+		})
+	}
+	return struct{}{}, nil
+}
+
+func (server *Server) removeSubscription(call *jsonrpc.Call, params subscriptionParams) (struct{}, error) {
+	return struct{}{}, server.subscriptions.remove(call.Connection, func(other *subscription) bool { return other.queryText == params.Query })
+}
+
+func (server *Server) removeAllSubscriptions(call *jsonrpc.Call, _ noParams) (struct{}, error) {
+	return struct{}{}, server.subscriptions.remove(call.Connection, func(*subscription) bool { return true })
+}
+
+// streamEvents sends the matching events of every block from height on, until an error.
+func (server *Server) streamEvents(ctx context.Context, current *subscription, height int64) error {
+	queryText, err := json.Marshal(current.queryText)
+	if err != nil {
+		return err
+	}
+	prefix := fmt.Appendf(nil, `{"query":%s,`, queryText)
+	for ; ; height++ {
+		if err := server.waitForHeight(ctx, height); err != nil {
+			return err
+		}
+		if lag := server.getLatestHeight() - height; lag > maxSubscriptionLag {
+			return fmt.Errorf("slow client: next height %d is %d blocks behind, limit is %d", height, lag, maxSubscriptionLag)
+		}
+		var encodedEvents [][]byte
+		err := server.transport.RunOnWorker(ctx, func() error {
+			view, err := server.blocks.loadBlock(height)
+			if err != nil {
+				return err
+			}
+			for _, matching := range current.filter.selectEvents(view) {
+				encoded, err := matching.encode()
+				if err != nil {
+					return err
+				}
+				encodedEvents = append(encodedEvents, encoded)
+			}
+			return nil
+		})
+		if err == nil {
+			err = current.connection.SendResults(ctx, current.requestID, prefix, encodedEvents)
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
