@@ -1,0 +1,176 @@
+// Package home reads and writes the home directory of a signer replica or of an administrator:
+//
+//	config/signer.toml     local settings (replicas)
+//	config/credential.pem  TLS certificate and key
+//	config/replica.key     key that signs custody claims (replicas)
+//	config/authority.pem   certificate authority (administrator)
+//	config/registry.json   this home's copy of the cluster's registry
+//	keys/                  encrypted consensus keys (not on a witness)
+//	data/                  protection log (replicas)
+package home
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+
+	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/configfile"
+	"github.com/haltsafe/haltsafe/internal/signer/keystore"
+	"github.com/haltsafe/haltsafe/internal/signer/pki"
+	"github.com/haltsafe/haltsafe/internal/signer/registry"
+)
+
+// Paths inside a home directory.
+const (
+	ConfigFile     = "config/signer.toml"
+	CredentialFile = "config/credential.pem"
+	ReplicaKeyFile = "config/replica.key"
+	AuthorityFile  = "config/authority.pem"
+	RegistryFile   = "config/registry.json"
+	KeyDirectory   = "keys"
+	DataDirectory  = "data"
+)
+
+// SecretReader supplies the secret that unlocks a key store. It is called at most once per Home,
+// and only when a private key is needed.
+type SecretReader func() (keystore.Secret, error)
+
+// Home is an open home directory. It is safe for concurrent use.
+type Home struct {
+	Path string
+
+	credential   atomic.Pointer[pki.Credential]
+	registry     atomic.Pointer[registry.Registry]
+	openKeyStore func() (*keystore.Store, error)
+	// writeMutex serializes changes of the files.
+	writeMutex sync.Mutex
+}
+
+// Open reads the home directory at path.
+func Open(path string, readSecret SecretReader) (*Home, error) {
+	home := &Home{Path: path}
+	text, err := home.ReadPrivateFile(CredentialFile)
+	if errors.Is(err, os.ErrNotExist) {
+		return nil, fmt.Errorf("%s is not a signer home, which `haltsafe signer init` creates: %w", path, err)
+	}
+	if err != nil {
+		return nil, err
+	}
+	credential, err := pki.ParseCredential(text)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", home.Join(CredentialFile), err)
+	}
+	home.credential.Store(credential)
+	home.openKeyStore = sync.OnceValues(func() (*keystore.Store, error) {
+		secret, err := readSecret()
+		if err != nil {
+			return nil, err
+		}
+		return keystore.Open(home.Join(KeyDirectory), secret)
+	})
+	return home, home.ReloadRegistry()
+}
+
+// Create writes the files that every home has. It creates a key store if the home holds keys.
+func Create(path string, credential *pki.Credential, contents *registry.Registry, readSecret SecretReader) (*Home, error) {
+	if entries, _ := os.ReadDir(path); len(entries) > 0 {
+		return nil, fmt.Errorf("%s exists and is not empty", path)
+	}
+	home := &Home{Path: path}
+	home.credential.Store(credential)
+	home.registry.Store(contents)
+	if home.HoldsKeys() {
+		secret, err := readSecret()
+		if err != nil {
+			return nil, err
+		}
+		store, err := keystore.Create(home.Join(KeyDirectory), secret)
+		if err != nil {
+			return nil, err
+		}
+		home.openKeyStore = func() (*keystore.Store, error) { return store, nil }
+	}
+	if err := configfile.WriteJSON(home.Join(RegistryFile), contents, 0o600); err != nil {
+		return nil, err
+	}
+	return home, home.SetCredential(credential)
+}
+
+// Join returns the path of name inside the home.
+func (home *Home) Join(name string) string { return filepath.Join(home.Path, filepath.FromSlash(name)) }
+
+// ReadPrivateFile reads a text file of the home, and refuses one that other users can access.
+func (home *Home) ReadPrivateFile(name string) ([]byte, error) {
+	path := home.Join(name)
+	info, err := os.Stat(path)
+	if err != nil {
+		return nil, err
+	}
+	if mode := info.Mode().Perm(); mode&0o077 != 0 {
+		return nil, fmt.Errorf("%s has mode %04o, expected 0600: run `chmod 600 %s`", path, mode, path)
+	}
+	return configfile.ReadText(path)
+}
+
+// GetCredential returns the home's current TLS credential.
+func (home *Home) GetCredential() *pki.Credential { return home.credential.Load() }
+
+// SetCredential durably replaces the home's TLS credential.
+func (home *Home) SetCredential(credential *pki.Credential) error {
+	home.writeMutex.Lock()
+	defer home.writeMutex.Unlock()
+	if err := configfile.WriteFile(home.Join(CredentialFile), credential.EncodePEM(), 0o600); err != nil {
+		return err
+	}
+	home.credential.Store(credential)
+	return nil
+}
+
+// GetRegistry returns the current registry, which the caller must not modify.
+func (home *Home) GetRegistry() *registry.Registry { return home.registry.Load() }
+
+// ReloadRegistry reads the registry file again, for use after another process has changed it.
+func (home *Home) ReloadRegistry() error {
+	var contents registry.Registry
+	if err := configfile.ReadJSON(home.Join(RegistryFile), &contents); err != nil {
+		return err
+	}
+	if err := contents.Validate(); err != nil {
+		return fmt.Errorf("%s: %w", home.Join(RegistryFile), err)
+	}
+	home.registry.Store(&contents)
+	return nil
+}
+
+// HoldsKeys reports whether the home belongs to an administrator or to a key-holding replica.
+func (home *Home) HoldsKeys() bool { return MayHoldKeys(home.GetRegistry(), home.GetCredential().Subject) }
+
+// MayHoldKeys reports whether private keys may be sent to subject.
+func MayHoldKeys(contents *registry.Registry, subject pki.Subject) bool {
+	index, err := contents.Cluster.FindMember(subject.Name)
+	return subject.Role == pki.RoleAdmin || subject.Role == pki.RoleReplica && err == nil && !contents.Cluster.Members[index].Witness
+}
+
+// GetKeyStore unlocks the key store on first use.
+func (home *Home) GetKeyStore() (*keystore.Store, error) {
+	if !home.HoldsKeys() {
+		return nil, fmt.Errorf("%s is the home of a witness, which holds no keys", home.Path)
+	}
+	return home.openKeyStore()
+}
+
+// GetPrivateKey decrypts one consensus key.
+func (home *Home) GetPrivateKey(publicKey chain.PublicKey) (keystore.PrivateKey, error) {
+	store, err := home.GetKeyStore()
+	if err != nil {
+		return nil, err
+	}
+	return store.GetKey(getStoredName(publicKey))
+}
+
+// getStoredName names a key in the key store by its address, because a key's name can be reused.
+func getStoredName(publicKey chain.PublicKey) string { return publicKey.Address().String() }

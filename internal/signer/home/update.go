@@ -1,0 +1,116 @@
+package home
+
+import (
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+
+	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/configfile"
+	"github.com/haltsafe/haltsafe/internal/signer/keystore"
+	"github.com/haltsafe/haltsafe/internal/signer/registry"
+)
+
+// Update carries registry entries, and private keys, from one home to another.
+type Update struct {
+	Registry *registry.Registry `json:"registry"`
+	// Seeds are ed25519 private keys. They travel only inside TLS, between homes that hold keys.
+	Seeds [][]byte `json:"seeds,omitempty"`
+	// MissingKeys asks the receiver for private keys that the sender lacks.
+	MissingKeys []chain.PublicKey `json:"missing_keys,omitempty"`
+}
+
+// NewUpdate returns the home's registry, the list of keys that it lacks, and those of requestedKeys
+// that it has. The caller checks that the receiver may hold them.
+func (home *Home) NewUpdate(requestedKeys []chain.PublicKey) (Update, error) {
+	update := Update{Registry: home.GetRegistry(), MissingKeys: home.ListMissingKeys()}
+	if !home.HoldsKeys() {
+		return update, nil
+	}
+	for _, publicKey := range requestedKeys {
+		key, err := home.GetPrivateKey(publicKey)
+		if errors.Is(err, keystore.ErrNotFound) {
+			continue
+		}
+		if err != nil {
+			return Update{}, err
+		}
+		update.Seeds = append(update.Seeds, ed25519.PrivateKey(key).Seed())
+	}
+	return update, nil
+}
+
+// ListMissingKeys returns the registered keys that the home should hold and does not.
+func (home *Home) ListMissingKeys() []chain.PublicKey {
+	if !home.HoldsKeys() {
+		return nil
+	}
+	var missing []chain.PublicKey
+	for publicKey, key := range home.GetRegistry().Keys {
+		if !key.Removed && !keystore.HasKey(home.Join(KeyDirectory), getStoredName(publicKey)) {
+			missing = append(missing, publicKey)
+		}
+	}
+	return missing
+}
+
+// Merge durably applies update, and reports whether the registry or the set of private keys changed.
+func (home *Home) Merge(update Update) (bool, error) {
+	if update.Registry == nil {
+		return false, errors.New("update has no registry")
+	}
+	home.writeMutex.Lock()
+	defer home.writeMutex.Unlock()
+	merged, changed := home.GetRegistry().Merge(update.Registry)
+	if err := errors.Join(update.Registry.Validate(), merged.Validate()); err != nil {
+		return false, err
+	}
+	// Keys are stored before the entries that name them, and deleted after.
+	stored, err := home.storeSeeds(merged, update.Seeds)
+	if err != nil || !changed {
+		return stored, err
+	}
+	if err := configfile.WriteJSON(home.Join(RegistryFile), merged, 0o600); err != nil {
+		return stored, err
+	}
+	home.registry.Store(merged)
+	return true, home.deleteRemovedKeys(merged)
+}
+
+func (home *Home) storeSeeds(contents *registry.Registry, seeds [][]byte) (stored bool, err error) {
+	for _, seed := range seeds {
+		if len(seed) != ed25519.SeedSize {
+			return stored, fmt.Errorf("private key seed has %d bytes, expected %d", len(seed), ed25519.SeedSize)
+		}
+		privateKey := ed25519.NewKeyFromSeed(seed)
+		publicKey := chain.PublicKey(privateKey[ed25519.SeedSize:])
+		name := getStoredName(publicKey)
+		if key, found := contents.Keys[publicKey]; !found || key.Removed || keystore.HasKey(home.Join(KeyDirectory), name) {
+			continue
+		}
+		store, err := home.GetKeyStore()
+		if err != nil {
+			return stored, err
+		}
+		if err := store.PutKey(name, keystore.PrivateKey(privateKey)); err != nil {
+			return stored, err
+		}
+		stored = true
+	}
+	return stored, nil
+}
+
+func (home *Home) deleteRemovedKeys(contents *registry.Registry) error {
+	for publicKey, key := range contents.Keys {
+		if name := getStoredName(publicKey); key.Removed && keystore.HasKey(home.Join(KeyDirectory), name) {
+			store, err := home.GetKeyStore()
+			if err != nil {
+				return err
+			}
+			if err := store.DeleteKey(name); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,181 @@
+// Package registry describes what an operator has configured in a signer cluster: its members, keys,
+// credentials and stock nodes. Every replica and the admin home hold a copy. Copies merge in any
+// order to the same result, so a replica that was down or restored catches up from any other.
+//
+// No safety property depends on the registry. It says which keys exist, never what they may sign.
+package registry
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/signer/pki"
+	"github.com/haltsafe/haltsafe/internal/signer/transport"
+)
+
+// FormatVersion is the version of the registry's JSON form.
+const FormatVersion = 1
+
+// Registry is immutable once shared: Merge returns a new value.
+type Registry struct {
+	Version int                     `json:"version"`
+	Cluster Cluster                 `json:"cluster"`
+	Keys    map[chain.PublicKey]Key `json:"keys,omitempty"`
+	// Credentials are indexed by serial.
+	Credentials map[string]Credential `json:"credentials,omitempty"`
+	// Attachments are indexed by Attachment.GetID.
+	Attachments map[string]Attachment `json:"attachments,omitempty"`
+}
+
+// Cluster lists the replicas. Their order is their index in the replication protocol.
+type Cluster struct {
+	Revision uint64     `json:"revision"`
+	Name     string     `json:"name"`
+	ID       chain.Hash `json:"id"`
+	Members  []Member   `json:"members"`
+}
+
+// Member is one replica.
+type Member struct {
+	transport.Endpoint
+	Witness bool `json:"witness,omitempty"`
+	// ReplicaKey verifies the replica's signatures of custody claims.
+	ReplicaKey chain.PublicKey `json:"replica_key"`
+}
+
+// Key is a consensus key. A removed key keeps its entry, so that a stale copy cannot bring it back.
+type Key struct {
+	Revision  uint64          `json:"revision"`
+	Name      string          `json:"name"`
+	PublicKey chain.PublicKey `json:"public_key"`
+	ChainID   string          `json:"chain_id"`
+	// Stock marks a key of a chain that runs unmodified CometBFT.
+	Stock   bool `json:"stock,omitempty"`
+	Removed bool `json:"removed,omitempty"`
+}
+
+// Credential is an issued certificate. A revocation is permanent.
+type Credential struct {
+	pki.Subject
+	Revoked bool `json:"revoked,omitempty"`
+}
+
+// Attachment tells one replica to serve a key to a stock CometBFT node.
+type Attachment struct {
+	Revision uint64          `json:"revision"`
+	Key      chain.PublicKey `json:"key"`
+	Replica  string          `json:"replica"`
+	// Address is the node's priv_validator_laddr, and RPCAddress its optional JSON-RPC URL.
+	Address    string `json:"address"`
+	RPCAddress string `json:"rpc_address,omitempty"`
+	Removed    bool   `json:"removed,omitempty"`
+}
+
+// GetID names the connection. The privval protocol has no key selector, so an address has one key.
+func (attachment Attachment) GetID() string { return attachment.Replica + " " + attachment.Address }
+
+// FindMember returns the index of the named replica.
+func (cluster Cluster) FindMember(name string) (int, error) {
+	var names []string
+	for index, member := range cluster.Members {
+		if member.Name == name {
+			return index, nil
+		}
+		names = append(names, member.Name)
+	}
+	return 0, fmt.Errorf("cluster %q has no replica %q, only %q", cluster.Name, name, names)
+}
+
+// ListKeyHolders returns the endpoints of the replicas that hold keys.
+func (cluster Cluster) ListKeyHolders() []transport.Endpoint {
+	var endpoints []transport.Endpoint
+	for _, member := range cluster.Members {
+		if !member.Witness {
+			endpoints = append(endpoints, member.Endpoint)
+		}
+	}
+	return endpoints
+}
+
+// ListKeys returns the keys that are not removed, ordered by name.
+func (registry *Registry) ListKeys() []Key {
+	keys := slices.DeleteFunc(slices.Collect(maps.Values(registry.Keys)), func(key Key) bool { return key.Removed })
+	slices.SortFunc(keys, func(a, b Key) int {
+		// Shorter names first, so that key-2 precedes key-10.
+		return cmp.Or(cmp.Compare(len(a.Name), len(b.Name)), cmp.Compare(a.Name, b.Name), bytes.Compare(a.PublicKey[:], b.PublicKey[:]))
+	})
+	return keys
+}
+
+// FindKey returns the key called name, unless it is removed.
+func (registry *Registry) FindKey(name string) (Key, error) {
+	var matches []Key
+	for _, key := range registry.Keys {
+		if !key.Removed && (key.Name == name || key.PublicKey.String() == name) {
+			matches = append(matches, key)
+		}
+	}
+	switch len(matches) {
+	case 0:
+		return Key{}, fmt.Errorf("cluster %q has no key %q", registry.Cluster.Name, name)
+	case 1:
+		return matches[0], nil
+	default:
+		// Two copies of the admin home created them without seeing each other.
+		return Key{}, fmt.Errorf("cluster %q has %d keys called %q; give the public key instead", registry.Cluster.Name, len(matches), name)
+	}
+}
+
+// NewChange returns a registry with no entries, to be filled and then merged into this one.
+func (registry *Registry) NewChange() *Registry {
+	return &Registry{
+		Version: FormatVersion, Cluster: registry.Cluster,
+		Keys: map[chain.PublicKey]Key{}, Credentials: map[string]Credential{}, Attachments: map[string]Attachment{},
+	}
+}
+
+// Merge returns the later version of every entry of both registries, and whether that differs from
+// the receiver.
+func (registry *Registry) Merge(other *Registry) (merged *Registry, changed bool) {
+	merged = registry.NewChange()
+	if compareVersions(other.Cluster, registry.Cluster, func(cluster Cluster) uint64 { return cluster.Revision }) > 0 {
+		merged.Cluster, changed = other.Cluster, true
+	}
+	changes := []bool{
+		changed,
+		mergeEntries(merged.Keys, registry.Keys, other.Keys, func(key Key) uint64 { return key.Revision }),
+		mergeEntries(merged.Attachments, registry.Attachments, other.Attachments, func(attachment Attachment) uint64 { return attachment.Revision }),
+		mergeEntries(merged.Credentials, registry.Credentials, other.Credentials, func(credential Credential) uint64 {
+			if credential.Revoked {
+				return 1
+			}
+			return 0
+		}),
+	}
+	return merged, slices.Contains(changes, true)
+}
+
+func mergeEntries[Index comparable, Entry any](merged, own, other map[Index]Entry, getRevision func(Entry) uint64) (changed bool) {
+	maps.Copy(merged, own)
+	for index, entry := range other {
+		if existing, found := own[index]; !found || compareVersions(entry, existing, getRevision) > 0 {
+			merged[index], changed = entry, true
+		}
+	}
+	return changed
+}
+
+// compareVersions orders by revision, and breaks a tie by content so that every copy decides alike.
+func compareVersions[Entry any](a, b Entry, getRevision func(Entry) uint64) int {
+	if order := cmp.Compare(getRevision(a), getRevision(b)); order != 0 {
+		return order
+	}
+	encodedA, _ := json.Marshal(a) // Entries hold only strings, numbers and keys, which always encode.
+	encodedB, _ := json.Marshal(b)
+	return bytes.Compare(encodedA, encodedB)
+}

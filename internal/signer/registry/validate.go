@@ -1,0 +1,83 @@
+package registry
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"regexp"
+	"strconv"
+
+	cmttypes "github.com/cometbft/cometbft/types"
+)
+
+// Limits of one cluster. Removed and revoked entries count.
+const (
+	MaxKeyCount        = 10_000
+	MaxCredentialCount = 100_000
+	MaxAttachmentCount = 40_000
+)
+
+var namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,62}$`)
+
+// ValidateName checks the name of a cluster, replica, key or node. Names become file names.
+func ValidateName(kind, name string) error {
+	if !namePattern.MatchString(name) {
+		return fmt.Errorf("%s name is %q, expected 1 to 63 letters, digits, '.', '_' or '-', starting with a letter or digit", kind, name)
+	}
+	return nil
+}
+
+// ValidateAddress checks that address is HOST:PORT.
+func ValidateAddress(address string) error {
+	host, port, err := net.SplitHostPort(address)
+	number, portErr := strconv.ParseUint(port, 10, 16)
+	if err != nil || portErr != nil || host == "" || number == 0 {
+		return fmt.Errorf("address is %q, expected HOST:PORT with a port from 1 to 65535", address)
+	}
+	return nil
+}
+
+// Validate checks a registry that was read from a file or a connection.
+func (registry *Registry) Validate() error {
+	if registry.Version != FormatVersion {
+		return fmt.Errorf("registry has format version %d, expected %d", registry.Version, FormatVersion)
+	}
+	if len(registry.Keys) > MaxKeyCount || len(registry.Credentials) > MaxCredentialCount || len(registry.Attachments) > MaxAttachmentCount {
+		return fmt.Errorf("registry has %d keys, %d credentials and %d attachments, limits are %d, %d and %d",
+			len(registry.Keys), len(registry.Credentials), len(registry.Attachments), MaxKeyCount, MaxCredentialCount, MaxAttachmentCount)
+	}
+	for publicKey, key := range registry.Keys {
+		if err := ValidateName("key", key.Name); err != nil {
+			return err
+		}
+		if key.PublicKey != publicKey {
+			return fmt.Errorf("key %q has public key %v, but is indexed by %v", key.Name, key.PublicKey, publicKey)
+		}
+		if key.ChainID == "" || len(key.ChainID) > cmttypes.MaxChainIDLen {
+			return fmt.Errorf("key %q has chain ID %q, expected 1 to %d bytes", key.Name, key.ChainID, cmttypes.MaxChainIDLen)
+		}
+	}
+	return registry.Cluster.Validate()
+}
+
+// Validate checks the names, addresses and roles of the replicas.
+func (cluster Cluster) Validate() error {
+	memberCount, holderCount := len(cluster.Members), len(cluster.ListKeyHolders())
+	if memberCount != 1 && memberCount != 3 || memberCount-holderCount > memberCount/2 {
+		return fmt.Errorf("cluster has %d key-holding replicas and %d witnesses, expected 1 and 0, 2 and 1, or 3 and 0",
+			holderCount, memberCount-holderCount)
+	}
+	errs := []error{ValidateName("cluster", cluster.Name)}
+	for index, member := range cluster.Members {
+		errs = append(errs, ValidateName("replica", member.Name))
+		if err := ValidateAddress(member.Address); err != nil {
+			errs = append(errs, fmt.Errorf("replica %q: %w", member.Name, err))
+		}
+		for _, earlier := range cluster.Members[:index] {
+			if earlier.Name == member.Name || earlier.Address == member.Address {
+				errs = append(errs, fmt.Errorf("replicas %s=%s and %s=%s share a name or an address", earlier.Name, earlier.Address, member.Name, member.Address))
+			}
+		}
+	}
+	return errors.Join(errs...)
+}

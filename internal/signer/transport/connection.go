@@ -1,0 +1,243 @@
+package transport
+
+import (
+	"bufio"
+	"context"
+	"crypto/tls"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/haltsafe/haltsafe/internal/signer/pki"
+)
+
+const (
+	// MaxNodeFrameSize limits a payload to or from a node. A view of 1,000 validators is under 1 MiB.
+	MaxNodeFrameSize = 8 << 20
+	// MaxControlFrameSize limits a payload between replicas, or to or from an administrator.
+	MaxControlFrameSize = 64 << 20
+
+	pingInterval = time.Second
+	// silenceTimeout closes a connection that has delivered no byte, not even a heartbeat.
+	silenceTimeout = 3500 * time.Millisecond
+	// refusalTimeout is how long the remote end has to read a refusal.
+	refusalTimeout = time.Second
+	// pingSize holds the sender's clock and its last round trip, both in nanoseconds.
+	pingSize = 16
+	// maxRetainedBufferSize keeps one large frame from pinning memory.
+	maxRetainedBufferSize = 256 << 10
+	// maxBatchFrameCount bounds how long one connection occupies its handler.
+	maxBatchFrameCount = 1024
+)
+
+// RefusalError is the reason that the remote end gave for closing the connection.
+type RefusalError struct{ Reason string }
+
+func (err *RefusalError) Error() string {
+	return fmt.Sprintf("refused by the remote end: %q", err.Reason)
+}
+
+// Connection is an authenticated stream of frames. One goroutine calls Serve; every other method
+// is safe for concurrent use.
+type Connection struct {
+	// Remote is the subject of the remote end's certificate.
+	Remote pki.Subject
+
+	socket       net.Conn
+	stream       *tls.Conn
+	maxFrameSize int
+	opened       time.Time
+	roundTrip    atomic.Int64
+	flushSignal  chan struct{}
+	// lifetime ends when the connection closes, and its cause is the reason.
+	lifetime context.Context
+	cancel   context.CancelCauseFunc
+
+	mutex   sync.Mutex
+	queue   []byte
+	refusal error
+}
+
+func newConnection(socket net.Conn, stream *tls.Conn, local pki.Role, sendsPings bool) (*Connection, error) {
+	remote, err := pki.ParseSubject(stream.ConnectionState().PeerCertificates[0])
+	if err != nil {
+		return nil, err
+	}
+	connection := &Connection{
+		Remote: remote, socket: socket, stream: stream, maxFrameSize: MaxControlFrameSize,
+		opened: time.Now(), flushSignal: make(chan struct{}, 1),
+	}
+	if local == pki.RoleNode || remote.Role == pki.RoleNode {
+		connection.maxFrameSize = MaxNodeFrameSize
+	}
+	connection.lifetime, connection.cancel = context.WithCancelCause(context.Background())
+	go connection.writeFrames(sendsPings)
+	return connection, nil
+}
+
+// RemoteAddress returns the remote end of the socket.
+func (connection *Connection) RemoteAddress() string { return connection.socket.RemoteAddr().String() }
+
+// RoundTrip returns the latest heartbeat's round trip, or zero before the first.
+func (connection *Connection) RoundTrip() time.Duration {
+	return time.Duration(connection.roundTrip.Load())
+}
+
+// Send queues a copy of payload. Frames that are queued together share one write. If the remote end
+// falls behind by two frames of the maximum size, the connection closes.
+func (connection *Connection) Send(kind Kind, payload []byte) {
+	connection.mutex.Lock()
+	queuedSize, limit := len(connection.queue)+len(payload), 2*connection.maxFrameSize
+	if connection.refusal == nil && queuedSize <= limit {
+		connection.queue = appendFrame(connection.queue, kind, payload)
+	}
+	connection.mutex.Unlock()
+	if queuedSize > limit {
+		connection.Close(fmt.Errorf("send queue has %d bytes, limit is %d", queuedSize, limit))
+	}
+	connection.signalFlush()
+}
+
+func (connection *Connection) signalFlush() {
+	select {
+	case connection.flushSignal <- struct{}{}:
+	default:
+	}
+}
+
+// Refuse tells the remote end the reason, delivers no further frame and closes the connection.
+func (connection *Connection) Refuse(reason error) {
+	connection.mutex.Lock()
+	defer connection.mutex.Unlock()
+	if connection.refusal != nil {
+		return
+	}
+	connection.refusal = reason
+	connection.queue = appendFrame(connection.queue, kindRefusal, []byte(reason.Error()))
+	connection.signalFlush()
+	time.AfterFunc(refusalTimeout, func() { connection.Close(reason) })
+}
+
+func (connection *Connection) getRefusal() error {
+	connection.mutex.Lock()
+	defer connection.mutex.Unlock()
+	return connection.refusal
+}
+
+// Close ends the connection at once. Serve returns the first reason given.
+func (connection *Connection) Close(reason error) {
+	connection.cancel(reason)
+	// Closing the TLS stream could block on its closing alert, and frames delimit themselves.
+	_ = connection.socket.Close()
+}
+
+func (connection *Connection) writeFrames(sendsPings bool) {
+	var pings <-chan time.Time
+	if sendsPings {
+		ticker := time.NewTicker(pingInterval)
+		defer ticker.Stop()
+		pings = ticker.C
+		connection.sendPing()
+	}
+	var batch []byte
+	for {
+		select {
+		case <-connection.lifetime.Done():
+			return
+		case <-pings:
+			connection.sendPing()
+			continue
+		case <-connection.flushSignal:
+		}
+		connection.mutex.Lock()
+		batch, connection.queue = connection.queue, batch[:0]
+		connection.mutex.Unlock()
+		if _, err := connection.stream.Write(batch); err != nil {
+			// The reader reports the failure, after any refusal that has already arrived.
+			time.AfterFunc(refusalTimeout, func() { connection.Close(err) })
+			return
+		}
+		if cap(batch) > maxRetainedBufferSize {
+			batch = nil
+		}
+	}
+}
+
+func (connection *Connection) sendPing() {
+	payload := binary.BigEndian.AppendUint64(make([]byte, 0, pingSize), uint64(time.Since(connection.opened)))
+	connection.Send(kindPing, binary.BigEndian.AppendUint64(payload, uint64(connection.RoundTrip())))
+}
+
+// Serve passes frames to handle, in order and in batches of those that arrived together, until the
+// connection or ctx ends. An error from handle is sent to the remote end as a refusal. Serve closes
+// the connection and returns the reason, which is never nil. handle must not keep the slice.
+func (connection *Connection) Serve(ctx context.Context, handle func([]Frame) error) error {
+	defer context.AfterFunc(ctx, func() { connection.Close(ctx.Err()) })()
+	reader := bufio.NewReaderSize(deadlineReader{connection.stream}, 16<<10)
+	var frames []Frame
+	var err error
+	for err == nil && connection.getRefusal() == nil {
+		frames, err = connection.readBatch(reader, frames[:0])
+		if len(frames) > 0 && connection.getRefusal() == nil {
+			if refusal := handle(frames); refusal != nil {
+				connection.Refuse(refusal)
+			}
+			clear(frames)
+		}
+	}
+	if errors.Is(err, ErrFrameSize) {
+		connection.Refuse(err)
+	}
+	if refusal := connection.getRefusal(); refusal != nil {
+		// Closing a socket with unread input resets it, which could discard the refusal.
+		_, _ = io.Copy(io.Discard, reader)
+		err = refusal
+	}
+	if errors.Is(err, os.ErrDeadlineExceeded) {
+		err = fmt.Errorf("no data received for %v", silenceTimeout)
+	}
+	connection.Close(err)
+	return context.Cause(connection.lifetime)
+}
+
+// readBatch blocks for one frame, and then takes those that are already buffered in full.
+func (connection *Connection) readBatch(reader *bufio.Reader, frames []Frame) ([]Frame, error) {
+	for len(frames) == 0 || len(frames) < maxBatchFrameCount && hasBufferedFrame(reader) {
+		frame, err := readFrame(reader, connection.maxFrameSize)
+		switch {
+		case err != nil:
+			return frames, err
+		case frame.Kind == kindRefusal:
+			return frames, &RefusalError{Reason: string(frame.Payload)}
+		case frame.Kind == kindPing && len(frame.Payload) == pingSize:
+			connection.roundTrip.Store(int64(binary.BigEndian.Uint64(frame.Payload[8:])))
+			connection.Send(kindPong, frame.Payload)
+		case frame.Kind == kindPong && len(frame.Payload) == pingSize:
+			connection.roundTrip.Store(int64(time.Since(connection.opened)) - int64(binary.BigEndian.Uint64(frame.Payload)))
+		default:
+			frames = append(frames, frame)
+		}
+	}
+	return frames, nil
+}
+
+func hasBufferedFrame(reader *bufio.Reader) bool {
+	buffered, _ := reader.Peek(reader.Buffered())
+	return len(buffered) >= headerSize && int64(len(buffered)-headerSize) >= int64(binary.BigEndian.Uint32(buffered))
+}
+
+// deadlineReader fails a read that has waited for silenceTimeout.
+type deadlineReader struct{ stream net.Conn }
+
+func (reader deadlineReader) Read(buffer []byte) (int, error) {
+	if err := reader.stream.SetReadDeadline(time.Now().Add(silenceTimeout)); err != nil {
+		return 0, err
+	}
+	return reader.stream.Read(buffer)
+}

@@ -1,0 +1,101 @@
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"time"
+
+	"github.com/haltsafe/haltsafe/internal/platform"
+	"github.com/haltsafe/haltsafe/internal/signer/pki"
+)
+
+const (
+	// ProtocolName is negotiated by ALPN, and carries the version of the framing and of every payload.
+	ProtocolName = "haltsafe-signer/1"
+
+	// connectTimeout is short so that a fresh attempt, not the kernel's backoff, finds a healed link.
+	connectTimeout   = time.Second
+	handshakeTimeout = 5 * time.Second
+
+	minRedialDelay = 10 * time.Millisecond
+	maxRedialDelay = 200 * time.Millisecond
+	// refusedRedialDelay follows a refusal, which an immediate retry would only repeat.
+	refusedRedialDelay = time.Second
+)
+
+// Endpoint is a replica's name and the address at which others reach it.
+type Endpoint struct {
+	Name    string `toml:"name" json:"name"`
+	Address string `toml:"address" json:"address"`
+}
+
+func newTLSConfig(credential *pki.Credential) *tls.Config {
+	config := credential.NewTLSConfig()
+	config.NextProtos = []string{ProtocolName}
+	return config
+}
+
+// Dial connects to a replica and checks that its certificate has the endpoint's name.
+func Dial(ctx context.Context, network platform.Network, credential *pki.Credential, endpoint Endpoint) (*Connection, error) {
+	connectContext, cancel := context.WithTimeout(ctx, connectTimeout)
+	defer cancel()
+	socket, err := network.Dial(connectContext, endpoint.Address)
+	if err != nil {
+		return nil, err
+	}
+	connection, err := completeHandshake(ctx, socket, tls.Client(socket, newTLSConfig(credential)), credential, true)
+	if err != nil {
+		return nil, err
+	}
+	if connection.Remote.Role != pki.RoleReplica || connection.Remote.Name != endpoint.Name {
+		err := fmt.Errorf("%s has the certificate of %v, expected replica %q", endpoint.Address, connection.Remote, endpoint.Name)
+		connection.Close(err)
+		return nil, err
+	}
+	return connection, nil
+}
+
+// Accept authenticates an incoming socket, and closes it on failure.
+func Accept(ctx context.Context, socket net.Conn, credential *pki.Credential) (*Connection, error) {
+	return completeHandshake(ctx, socket, tls.Server(socket, newTLSConfig(credential)), credential, false)
+}
+
+func completeHandshake(ctx context.Context, socket net.Conn, stream *tls.Conn, credential *pki.Credential, isDialer bool) (*Connection, error) {
+	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	defer cancel()
+	var connection *Connection
+	err := stream.HandshakeContext(ctx)
+	if protocol := stream.ConnectionState().NegotiatedProtocol; err == nil && protocol != ProtocolName {
+		err = fmt.Errorf("application protocol is %q, expected %q", protocol, ProtocolName)
+	}
+	if err == nil {
+		connection, err = newConnection(socket, stream, credential.Subject.Role, isDialer)
+	}
+	if err != nil {
+		_ = socket.Close()
+		return nil, fmt.Errorf("TLS handshake with %v: %w", socket.RemoteAddr(), err)
+	}
+	return connection, nil
+}
+
+// Redial calls connect, which blocks while its connection lasts, again and again until ctx ends.
+func Redial(ctx context.Context, connect func() error) {
+	delay := minRedialDelay
+	for ctx.Err() == nil {
+		started := time.Now()
+		err := connect()
+		delay = min(2*delay, maxRedialDelay)
+		if _, refused := errors.AsType[*RefusalError](err); refused {
+			delay = refusedRedialDelay
+		} else if time.Since(started) >= connectTimeout {
+			delay = minRedialDelay
+		}
+		select {
+		case <-ctx.Done():
+		case <-time.After(delay):
+		}
+	}
+}
