@@ -9,7 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/haltsafe/haltsafe/internal/app/transaction"
-	"github.com/haltsafe/haltsafe/internal/batchverify"
+	"github.com/haltsafe/haltsafe/internal/signature"
 )
 
 const (
@@ -56,12 +56,12 @@ func computeStaticCodes(domain transaction.Domain, transactions [][]byte) []uint
 }
 
 func verifyBatch(domain *transaction.Domain, transactions [][]byte, codes []uint32) {
-	batch := batchverify.NewBatch()
+	batch := signature.NewBatch()
 	for index, encoded := range transactions {
 		var senderKey [32]byte
 		if senderKey, codes[index] = checkEncoding(domain, encoded); codes[index] == transaction.CodeOK {
-			signed, signature := transaction.SplitSignature(encoded)
-			batch.Add(&senderKey, signature, domain[:], signed)
+			signed, signatureBytes := transaction.SplitSignature(encoded)
+			batch.Add(&senderKey, signatureBytes, domain[:], signed)
 		}
 	}
 	verdicts := batch.Verify()

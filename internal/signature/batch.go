@@ -1,8 +1,8 @@
-// Package batchverify verifies many ed25519 signatures under the ZIP-215
+// Package signature verifies many ed25519 signatures under the ZIP-215
 // rules, with the same verdict for each as curve25519-voi's single
 // verification. Unlike that library's BatchVerifier, it merges the terms of
 // equal public keys and finds invalid signatures by bisection.
-package batchverify
+package signature
 
 import (
 	cryptorand "crypto/rand"
