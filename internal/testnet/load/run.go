@@ -1,0 +1,198 @@
+// Package load generates a scenario's transaction traffic, records what was
+// sent and what nodes reported, and checks that record: no invalid transfer
+// moved funds, none applied twice, and none reported as committed was lost.
+package load
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/haltsafe/haltsafe/internal/rpc/rpcclient"
+	"github.com/haltsafe/haltsafe/internal/testnet/scenario"
+)
+
+const (
+	requestTimeout = 3 * time.Second
+	probeInterval  = time.Second
+	// overdueScanInterval spaces the scans of all senders for overdue transfers.
+	overdueScanInterval = 100 * time.Millisecond
+)
+
+// Traffic is the "tx" object of a scenario file.
+type Traffic = scenario.Transactions
+
+// Config describes one load generator.
+type Config struct {
+	ChainID string
+	Seed    int64
+	Traffic Traffic
+	// Accounts must be funded by the genesis file, and not have sent anything.
+	Accounts *Accounts
+	// Endpoints are the RPC addresses of the nodes.
+	Endpoints []string
+	// ShardCount generators with the same Seed divide the senders among them.
+	// Zero means one. The generator with ShardIndex 0 reads the final balances.
+	ShardIndex, ShardCount int
+	// Record receives the history, one call at a time. It may be nil.
+	Record func(Record)
+	// Logger may be nil.
+	Logger *slog.Logger
+}
+
+// runner connects the generator and the dispatcher to the clock and the nodes.
+type runner struct {
+	config      Config
+	clients     []*rpcclient.Client
+	recordMutex sync.Mutex
+	tasks       sync.WaitGroup
+
+	responses chan *request
+	recovered chan int
+	committed chan []TransactionID
+}
+
+// Run sends the traffic, with time 0 at the call, until ctx ends. It then
+// records the final balances, for which the nodes must still be running.
+func Run(ctx context.Context, config Config) error {
+	start := time.Now()
+	if len(config.Endpoints) == 0 {
+		return errors.New("load has no RPC endpoints")
+	}
+	if count := len(config.Accounts.addresses); count < config.Traffic.Accounts {
+		return fmt.Errorf("load has %d accounts, expected tx.accounts = %d", count, config.Traffic.Accounts)
+	}
+	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	runner := &runner{
+		config:    config,
+		responses: make(chan *request, len(config.Endpoints)),
+		recovered: make(chan int, len(config.Endpoints)),
+		committed: make(chan []TransactionID),
+	}
+	for _, endpoint := range config.Endpoints {
+		client := rpcclient.New(endpoint)
+		defer client.Close()
+		runner.clients = append(runner.clients, client)
+	}
+	runner.record(Record{Type: RecordStart, AccountCount: config.Traffic.Accounts, InitialBalance: initialBalance})
+
+	follower := &follower{runner: runner}
+	if !follower.findStartHeight(ctx) {
+		return nil
+	}
+	runner.tasks.Go(func() { follower.followBlocks(ctx) })
+	counts := runner.sendTraffic(ctx, start)
+	runner.tasks.Wait()
+	runner.record(Record{Type: RecordSummary, Counts: &counts})
+	if config.Record != nil {
+		follower.auditBalances(context.WithoutCancel(ctx))
+	}
+	return nil
+}
+
+func (runner *runner) record(record Record) {
+	if runner.config.Record != nil {
+		runner.recordMutex.Lock()
+		defer runner.recordMutex.Unlock()
+		runner.config.Record(record)
+	}
+}
+
+func (runner *runner) sendTraffic(ctx context.Context, start time.Time) Counts {
+	generator := newGenerator(&runner.config)
+	dispatcher := newDispatcher(runner.config.Seed, runner.config.Traffic.Accounts, len(runner.clients), start)
+	ticker := time.NewTicker(tickInterval)
+	defer ticker.Stop()
+	lastScanAt := start
+	for {
+		select {
+		case <-ctx.Done():
+			return dispatcher.counts
+		case ids := <-runner.committed:
+			for _, id := range ids {
+				dispatcher.markCommitted(id)
+			}
+		case endpoint := <-runner.recovered:
+			dispatcher.markUp(endpoint)
+		case finished := <-runner.responses:
+			if ctx.Err() == nil {
+				dispatcher.handleResponse(time.Now(), finished)
+			}
+		case <-ticker.C:
+			now := time.Now()
+			runner.generateArrivals(generator, dispatcher, start, now)
+			if now.Sub(lastScanAt) >= overdueScanInterval {
+				dispatcher.resubmitOverdue(now)
+				lastScanAt = now
+			}
+			for _, due := range dispatcher.takeRequests(now) {
+				runner.tasks.Go(func() { runner.sendRequest(ctx, due) })
+			}
+		}
+	}
+}
+
+// generateArrivals catches up with the schedule, by at most a second a call so that sending continues.
+func (runner *runner) generateArrivals(generator *generator, dispatcher *dispatcher, start, now time.Time) {
+	var transfers []Transfer
+	for end := min(now.Sub(start), generator.getNextOffset()+time.Second); generator.getNextOffset() <= end; {
+		arrivals, duplicates := generator.generateTick(start)
+		for _, added := range arrivals {
+			transfers = append(transfers, added.Transfer)
+			dispatcher.addArrival(now, added)
+		}
+		for _, original := range duplicates {
+			dispatcher.addDuplicate(original)
+		}
+	}
+	if len(transfers) > 0 {
+		runner.record(Record{Type: RecordTransfers, Transfers: transfers})
+	}
+}
+
+// sendRequest performs one request. If that fails, it reports when the node is running again.
+func (runner *runner) sendRequest(ctx context.Context, due *request) {
+	transactions := make([][]byte, len(due.submissions))
+	for index, queued := range due.submissions {
+		transactions[index] = queued.encoded
+	}
+	requestCtx, cancel := context.WithTimeout(ctx, requestTimeout)
+	due.codes, due.err = runner.clients[due.endpoint].BroadcastBatch(requestCtx, transactions)
+	cancel()
+	runner.responses <- due
+	if due.err == nil {
+		return
+	}
+	runner.config.Logger.Debug("load request failed", "endpoint", runner.config.Endpoints[due.endpoint], "error", due.err)
+	for sleep(ctx, probeInterval) {
+		if _, isRunning := runner.probeEndpoint(ctx, due.endpoint); isRunning {
+			runner.recovered <- due.endpoint
+			return
+		}
+	}
+}
+
+// probeEndpoint returns a node's height, and whether it answers and has caught up.
+func (runner *runner) probeEndpoint(ctx context.Context, endpoint int) (height int64, isRunning bool) {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	status, err := runner.clients[endpoint].GetStatus(ctx)
+	if err != nil {
+		return 0, false
+	}
+	return status.SyncInfo.LatestBlockHeight, !status.SyncInfo.CatchingUp
+}
+
+// sleep returns false if ctx ends first.
+func sleep(ctx context.Context, duration time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(duration):
+		return true
+	}
+}
