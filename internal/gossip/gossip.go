@@ -93,12 +93,7 @@ type peerState struct {
 
 // New registers the gossip channels with host, which must not be running yet.
 func New(host *p2p.Host, options Options) *Gossip {
-	gossip := &Gossip{
-		Options: options, host: host, startedAt: time.Now(), isVoting: true, peers: map[p2p.ID]*peerState{},
-		events: eventQueue{queued: make(chan struct{}, 1)}, loads: make(chan blockLoad, maxQueuedLoads),
-		heartbeatTimer: time.NewTimer(0), resendTimer: newStoppedTimer(), forwardTimer: newStoppedTimer(), fetchTimer: newStoppedTimer(),
-		routing: newRouting(options.Handler), heartbeats: heartbeats{subscribers: map[p2p.ID]time.Duration{}},
-	}
+	gossip := newGossip(host, options)
 	register := func(channel p2p.Channel, limits p2p.Limits, handle func(*peerState, []byte) error) {
 		limits.ReusePayload = true
 		host.Register(channel, limits, func(from p2p.ID, payload []byte) error {
@@ -121,6 +116,15 @@ func New(host *p2p.Host, options Options) *Gossip {
 	}, gossip.handleRouted)
 	host.OnPeerChange(gossip.handlePeerChange)
 	return gossip
+}
+
+func newGossip(host *p2p.Host, options Options) *Gossip {
+	return &Gossip{
+		Options: options, host: host, startedAt: time.Now(), isVoting: true, peers: map[p2p.ID]*peerState{},
+		events: eventQueue{queued: make(chan struct{}, 1)}, loads: make(chan blockLoad, maxQueuedLoads),
+		heartbeatTimer: time.NewTimer(0), resendTimer: newStoppedTimer(), forwardTimer: newStoppedTimer(), fetchTimer: newStoppedTimer(),
+		routing: newRouting(options.Handler), heartbeats: heartbeats{subscribers: map[p2p.ID]time.Duration{}},
+	}
 }
 
 func newStoppedTimer() *time.Timer {

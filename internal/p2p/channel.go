@@ -8,10 +8,9 @@ import (
 // Channel identifies the protocol of a message. Channel 0 is the transport's own.
 type Channel uint8
 
-const (
-	controlChannel Channel = 0
-	channelCount           = 32
-)
+const controlChannel Channel = 0
+
+const channelCount = 32
 
 // Priority orders the channels of one connection. A message waits for at most one frame of a
 // lower priority, in addition to what the socket has already buffered.

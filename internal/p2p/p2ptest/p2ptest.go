@@ -21,18 +21,23 @@ import (
 // Timeout is generous enough for any wait on a loaded two-core machine.
 const Timeout = 60 * time.Second
 
-// NewHosts returns count hosts in ascending ID that are not yet running. Each has the earlier ones
-// as seeds. Each function of edits may change the options of the host at index.
-func NewHosts(t testing.TB, count int, edits ...func(index int, options *p2p.Options)) []*p2p.Host {
-	t.Helper()
+// DeriveKeys returns the keys of NewHosts.
+func DeriveKeys(t testing.TB, count int) []p2p.Key {
 	keys := make([]p2p.Key, count)
 	for index := range keys {
 		keys[index] = p2p.NewKeyFromSeed(sha256.Sum256(fmt.Append(nil, t.Name(), index)))
 	}
 	slices.SortFunc(keys, func(first, second p2p.Key) int { return first.ID().Compare(second.ID()) })
+	return keys
+}
+
+// NewHosts returns count hosts in ascending ID that are not yet running. Each has the earlier ones
+// as seeds. Each function of edits may change the options of the host at index.
+func NewHosts(t testing.TB, count int, edits ...func(index int, options *p2p.Options)) []*p2p.Host {
+	t.Helper()
 	var hosts []*p2p.Host
 	var seeds []string
-	for index, key := range keys {
+	for index, key := range DeriveKeys(t, count) {
 		options := p2p.Options{Config: p2p.DefaultConfig(), Key: key, ChainID: chaintest.ChainID, Environment: platform.NewProduction()}
 		options.Listen, options.Seeds = "127.0.0.1:0", slices.Clone(seeds)
 		options.Environment.Logger = slog.New(slog.DiscardHandler)

@@ -1,0 +1,139 @@
+package gossip
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/chain/chaintest"
+)
+
+var testBlockID = chaintest.NewBlockID("block")
+
+func (network *testNetwork) waitForBlock(id chain.BlockID, encoded []byte, indexes []int) {
+	network.t.Helper()
+	network.waitUntil(indexes, "block", func(_ int, node testNode) bool { return bytes.Equal(node.blocks[id], encoded) })
+}
+
+func TestSpreadBlockAndVotesWhileRelaysAreSilent(t *testing.T) {
+	network := startNetwork(t, 24)
+	// Relays 4 to 10 include every aggregator of the precommits, and are 29% of the nodes.
+	isSilent := func(index int) bool { return 4 <= index && index <= 10 }
+	network.partition.Cut(func(first, _ int) bool { return isSilent(first) })
+	live := slices.DeleteFunc(listRange(0, 24), isSilent)
+
+	encoded, parts, id := newTestBlock(600_000)
+	proposal := signProposal(network.Chain, network.State, id)
+	network.nodes[23].PublishProposal(proposal, parts)
+	network.waitForBlock(id, encoded, live[:len(live)-1])
+	network.waitUntil(live[:len(live)-1], "proposal", func(_ int, node testNode) bool {
+		return slices.Equal(node.proposals, []chain.SignedMessage{proposal})
+	})
+	for _, step := range []chain.Step{chain.StepPrevote, chain.StepPrecommit} {
+		network.publishVotes(newVote(1, 0, step, id), live...)
+		network.waitForQuorum(newVote(1, 0, step, id), live, live)
+	}
+}
+
+func TestDeliverExactQuorumOverLineOfLinks(t *testing.T) {
+	network := startNetwork(t, 7)
+	network.partition.Cut(func(first, second int) bool { return first > second+1 })
+	vote, voters := newVote(1, 0, chain.StepPrevote, testBlockID), []int{0, 1, 3, 5, 6}
+	network.publishVotes(vote, voters...)
+	network.waitForQuorum(vote, listRange(0, 7), voters)
+
+	encoded, parts, id := newTestBlock(100_000)
+	network.nodes[0].PublishProposal(signProposal(network.Chain, network.State, id), parts)
+	network.waitForBlock(id, encoded, listRange(1, 7))
+}
+
+func TestRecordLatePrecommitsAtNextProposer(t *testing.T) {
+	network := startNetwork(t, 24)
+	next, vote := advanceState(t, network.State), newVote(1, 0, chain.StepPrecommit, testBlockID)
+	proposer := next.Validators.ProposerAt(0)
+	early := slices.DeleteFunc(listRange(0, 24), func(index int) bool { return index >= 19 && index != proposer })
+	network.publishVotes(vote, early...)
+	network.waitForQuorum(vote, listRange(0, 24), early)
+	for _, node := range network.nodes {
+		node.SetState(next, node.GetCommit(1))
+	}
+
+	// The proposer is cut off while the late precommits travel, so it has to ask for them.
+	network.partition.Cut(func(first, _ int) bool { return first == proposer })
+	network.publishVotes(vote, listRange(19, 24)...)
+	network.waitUntil([]int{next.Validators.ProposerAt(1)}, "complete commit", func(_ int, node testNode) bool { return node.GetCommit(1).Len() == 24 })
+	network.partition.Cut(nil)
+	network.waitUntil([]int{proposer}, "late precommits", func(_ int, node testNode) bool { return node.signers[vote].Count() == 24 })
+	require.NoError(t, network.State.Validators.VerifyCommit(chaintest.ChainID, 1, network.nodes[proposer].GetCommit(1)))
+}
+
+func TestRepairNodeInDistantRound(t *testing.T) {
+	network := startNetwork(t, 4)
+	polka, skip := newVote(1, 40, chain.StepPrevote, testBlockID), newVote(1, 999, chain.StepSkip, chain.BlockID{})
+	network.nodes[0].SetRound(40)
+	network.nodes[0].PublishVotes(network.SignGroup(network.State.Validators, polka, 0, 1, 2))
+	network.nodes[0].PublishVotes(network.SignGroup(network.State.Validators, skip, 0, 1, 2))
+	network.nodes[0].SetRound(1000)
+	network.waitForQuorum(skip, listRange(1, 4), nil)
+	network.waitForQuorum(polka, listRange(1, 4), nil)
+}
+
+func TestRepairNodeOneHeightBehindFromStore(t *testing.T) {
+	network := startNetwork(t, 20)
+	encoded, _, id := newTestBlock(300_000)
+	commit := network.SignGroup(network.State.Validators, newVote(1, 7, chain.StepPrecommit, id))
+	// Neither node is a relay, so they have no link, and only one node holds the block.
+	holder, laggard := network.nodes[18], network.nodes[19]
+	holder.recorder.runLocked(func() { holder.stored[id] = encoded })
+	holder.SetState(advanceState(t, network.State), commit)
+	network.waitForQuorum(commit.Message, []int{19}, nil)
+	laggard.FetchBlock(1, id)
+	network.waitForBlock(id, encoded, []int{19})
+}
+
+func TestReportPeerThatIsFarAhead(t *testing.T) {
+	network := startNetwork(t, 2)
+	network.nodes[0].SetState(advanceState(t, advanceState(t, advanceState(t, network.State))), nil)
+	network.waitUntil([]int{1}, "peer height", func(_ int, node testNode) bool { return node.peerHeight == 3 })
+}
+
+func TestDetectEquivocationTowardDifferentPeers(t *testing.T) {
+	network := startNetwork(t, 20)
+	vote, rival := newVote(1, 0, chain.StepPrevote, testBlockID), newVote(1, 0, chain.StepPrevote, chain.BlockID{})
+	network.publishVotes(vote, listRange(6, 20)...)
+	network.nodes[5].PublishVotes(network.SignGroup(network.State.Validators, rival, 19))
+	network.waitUntil([]int{0}, "conflict", func(_ int, node testNode) bool { return slices.Equal(node.conflicts, []int{19}) })
+	// The quorum needs the equivocator's first vote, also at the node that saw the second one first.
+	network.waitForQuorum(vote, listRange(0, 20), listRange(6, 20))
+}
+
+func TestTrackReachabilityThroughRelays(t *testing.T) {
+	network := startNetwork(t, 20)
+	waitForMissing := func(expected ...int) {
+		t.Helper()
+		network.waitUntil([]int{0, 17}, "reachability", func(_ int, node testNode) bool {
+			return slices.Equal(expected, slices.DeleteFunc(listRange(0, 20), node.GetReachable().Has))
+		})
+	}
+	network.nodes[3].SetVoting(false)
+	network.partition.Cut(func(first, _ int) bool { return first == 19 })
+	waitForMissing(3, 19)
+	network.partition.Cut(nil)
+	waitForMissing(3)
+}
+
+func TestRouteRecoveryPayloads(t *testing.T) {
+	network := startNetwork(t, 20)
+	network.waitUntil(listRange(0, 20), "broadcast", func(_ int, node testNode) bool {
+		network.nodes[18].SendRecovery(chain.Address{}, []byte("everyone"))
+		return slices.Contains(node.recoveries, "everyone")
+	})
+	network.waitUntil([]int{19}, "directed payload", func(_ int, node testNode) bool {
+		network.nodes[18].SendRecovery(node.Validator, []byte("one"))
+		return slices.Contains(node.recoveries, "one")
+	})
+	network.waitUntil(listRange(0, 19), "no directed payload", func(_ int, node testNode) bool { return !slices.Contains(node.recoveries, "one") })
+}

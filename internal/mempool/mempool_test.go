@@ -1,0 +1,195 @@
+package mempool
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	abcitypes "github.com/cometbft/cometbft/abci/types"
+	"github.com/stretchr/testify/require"
+
+	"github.com/haltsafe/haltsafe/internal/app/fastpath"
+	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/mempool/mempoolpb"
+	"github.com/haltsafe/haltsafe/internal/p2p"
+	"github.com/haltsafe/haltsafe/internal/p2p/p2ptest"
+)
+
+const testBalance = 100
+
+// plainApplication refuses the transactions that start with its current prefix.
+type plainApplication struct{ refusedPrefix atomic.Value }
+
+func (application *plainApplication) CheckTx(_ context.Context, request *abcitypes.RequestCheckTx) (*abcitypes.ResponseCheckTx, error) {
+	if prefix, isSet := application.refusedPrefix.Load().(string); isSet && strings.HasPrefix(string(request.Tx), prefix) {
+		return &abcitypes.ResponseCheckTx{Code: 1}, nil
+	}
+	return &abcitypes.ResponseCheckTx{}, nil
+}
+
+// nonceApplication reads transactions of the form "SENDER NONCE COST".
+type nonceApplication struct {
+	plainApplication
+	nextNonces sync.Map
+}
+
+func (application *nonceApplication) CheckTransactions(transactions [][]byte) []fastpath.Admission {
+	admissions := make([]fastpath.Admission, len(transactions))
+	for index, transaction := range transactions {
+		admission := &admissions[index]
+		_, err := fmt.Sscan(string(transaction), &admission.Sender[0], &admission.Nonce, &admission.Cost)
+		admission.NextNonce, admission.Balance = application.GetNextNonces([]fastpath.Sender{admission.Sender})[0], testBalance
+		if err != nil || admission.Nonce < admission.NextNonce {
+			*admission = fastpath.Admission{Code: 1, Log: "invalid"}
+		}
+	}
+	return admissions
+}
+
+func (application *nonceApplication) GetNextNonces(senders []fastpath.Sender) []uint64 {
+	nonces := make([]uint64, len(senders))
+	for index, sender := range senders {
+		if nonce, found := application.nextNonces.Load(int(sender[0])); found {
+			nonces[index] = uint64(nonce.(int))
+		}
+	}
+	return nonces
+}
+
+func newState(height int64) *chain.State {
+	return &chain.State{Height: height, Params: chain.DefaultParams()}
+}
+
+func newOptions(application Application) Options {
+	return Options{
+		Config: DefaultConfig(), Application: application, Logger: slog.New(slog.DiscardHandler),
+		GetUpcomingProposers: func(int) []chain.Address { return nil },
+	}
+}
+
+func startMempool(t testing.TB, options Options) *Mempool {
+	host := p2ptest.NewHosts(t, 1)[0]
+	mempool := New(host, options)
+	p2ptest.RunInBackground(t, mempool.Run)
+	p2ptest.Start(t, host)
+	return mempool
+}
+
+func toBytes(texts ...string) (transactions [][]byte) {
+	for _, text := range texts {
+		transactions = append(transactions, []byte(text))
+	}
+	return transactions
+}
+
+func submitAll(t *testing.T, mempool *Mempool, texts ...string) {
+	t.Helper()
+	for index, result := range mempool.SubmitBatch(t.Context(), toBytes(texts...)) {
+		require.NoError(t, result.Err, texts[index])
+		require.Zero(t, result.Response.Code, texts[index])
+	}
+}
+
+func waitForReap(t *testing.T, mempool *Mempool, expected ...string) {
+	t.Helper()
+	require.Eventually(t, func() bool { return slices.EqualFunc(mempool.Reap(1<<20), toBytes(expected...), slices.Equal) }, p2ptest.Timeout, 2*time.Millisecond)
+}
+
+func TestReapInNonceOrderUpToGap(t *testing.T) {
+	application := &nonceApplication{}
+	mempool := startMempool(t, newOptions(application))
+	submitAll(t, mempool, "1 1 0", "2 0 0", "1 0 0", "1 3 0", "3 1 0")
+	require.Equal(t, toBytes("1 0 0", "2 0 0", "1 1 0"), mempool.Reap(1000))
+	require.Equal(t, toBytes("1 0 0", "2 0 0"), mempool.Reap(2*(5+4)))
+
+	// The block holds other transactions with nonces 1 and 2, and a failed one of sender 2.
+	application.nextNonces.Store(1, 3)
+	mempool.Update(newState(1), toBytes("1 0 0", "1 1 9", "1 2 9", "2 0 0"))
+	require.Equal(t, toBytes("1 3 0"), mempool.Reap(1000))
+	require.Equal(t, toBytes("1 3 0", "3 1 0"), mempool.List(10))
+
+	mempool.Update(newState(localLifetimeBlocks+1), nil)
+	count, size := mempool.Size()
+	require.Equal(t, [3]int{}, [3]int{count, int(size), len(mempool.accounts)})
+}
+
+func TestRefuseWithSpecificError(t *testing.T) {
+	options := newOptions(&nonceApplication{})
+	options.MaxTransactions, options.MaxTransactionBytes = 2, 10
+	mempool := startMempool(t, options)
+	results := mempool.SubmitBatch(t.Context(), toBytes("1 0 60", "1 0 60", "1 0 1", "1 1 41", "1 1 00000000", "junk", "1 1 40", "2 0 0"))
+	for index, expected := range []error{nil, ErrDuplicate, ErrNonceTaken, ErrBalanceCommitted, ErrTooLarge, nil, nil, ErrFull} {
+		require.ErrorIs(t, results[index].Err, expected, "transaction %d", index)
+	}
+	require.Equal(t, &abcitypes.ResponseCheckTx{Code: 1, Log: "invalid"}, results[5].Response)
+
+	mempool.waitingCount.Store(maxWaitingTransactions)
+	_, err := mempool.Submit(t.Context(), []byte("3 0 0"))
+	require.ErrorIs(t, err, ErrBusy)
+}
+
+func TestRecheckAndFilterReplaysOfPlainApplication(t *testing.T) {
+	application := &plainApplication{}
+	mempool := startMempool(t, newOptions(application))
+	submitAll(t, mempool, "a", "b", "c")
+	application.refusedPrefix.Store("b")
+	mempool.Update(newState(1), toBytes("a", "z"))
+	waitForReap(t, mempool, "c")
+	_, err := mempool.Submit(t.Context(), []byte("z"))
+	require.ErrorIs(t, err, ErrDuplicate)
+}
+
+func TestForwardThroughRelayToProposersUntilCommitted(t *testing.T) {
+	// Nodes 16 to 19 are no relays, so no two of them have a link. 17 and 18 share a validator.
+	getValidator := func(index int) chain.Address { return chain.Address{byte(index + 1 - index/18)} }
+	hosts := p2ptest.NewHosts(t, 20, func(index int, options *p2p.Options) { options.Validator = getValidator(index) })
+	var proposerIndex atomic.Int64
+	var mempools []*Mempool
+	for index, host := range hosts {
+		options := newOptions(&nonceApplication{})
+		options.Validator = getValidator(index)
+		options.GetUpcomingProposers = func(int) []chain.Address { return []chain.Address{getValidator(int(proposerIndex.Load()))} }
+		mempools = append(mempools, New(host, options))
+		p2ptest.RunInBackground(t, mempools[index].Run)
+	}
+	p2ptest.Start(t, hosts...)
+
+	proposerIndex.Store(17)
+	submitAll(t, mempools[16], "1 1 0")
+	submitAll(t, mempools[3], "1 0 0")
+	waitForReap(t, mempools[17], "1 0 0", "1 1 0")
+	waitForReap(t, mempools[18], "1 0 0", "1 1 0")
+	require.Empty(t, mempools[19].List(10))
+
+	// A client resubmits through node 17, which takes over from the origins.
+	results := mempools[17].SubmitBatch(t.Context(), toBytes("1 0 0", "1 1 0"))
+	require.ErrorIs(t, results[1].Err, ErrDuplicate)
+	proposerIndex.Store(19)
+	for _, mempool := range mempools[17:19] {
+		mempool.Update(newState(remoteLifetimeBlocks+1), nil)
+	}
+	waitForReap(t, mempools[19], "1 0 0", "1 1 0")
+	require.Empty(t, mempools[18].List(10))
+}
+
+func FuzzHandleBatch(f *testing.F) {
+	f.Add(chain.MustMarshal(&mempoolpb.Batch{Destinations: [][]byte{make([]byte, 20)}, Transactions: toBytes("1 0 5", "", "1 1 200")}))
+	host := p2ptest.NewHosts(f, 1)[0]
+	mempool := New(host, newOptions(&nonceApplication{}))
+	p2ptest.Start(f, host)
+	f.Fuzz(func(t *testing.T, payload []byte) {
+		mempool.pool = newPool()
+		_ = mempool.handleBatch(p2p.ID{}, payload)
+		mempool.admit(t.Context(), mempool.takeReceived(), false)
+		for _, admission := range mempool.checker.CheckTransactions(mempool.Reap(1 << 20)) {
+			require.Zero(t, admission.Code)
+			require.LessOrEqual(t, admission.Cost, uint64(testBalance))
+		}
+	})
+}
