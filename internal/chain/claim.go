@@ -23,7 +23,8 @@ func (incarnation Incarnation) Compare(other Incarnation) int {
 	return cmp.Or(cmp.Compare(incarnation.Counter, other.Counter), cmp.Compare(incarnation.Random, other.Random))
 }
 
-// ClaimMember is one replica of the cluster that a claim names.
+// ClaimMember is one replica of the cluster that a claim names. A replica that took no part in the
+// claim has no incarnation, and one that no claim has ever listed has no key or identity either.
 type ClaimMember struct {
 	ReplicaKey PublicKey `json:"replica_key"`
 	// Identity hashes the replica's machine, data directory and listen address.
@@ -52,6 +53,80 @@ func (claim *Claim) Validate() error {
 	if claim.Sequence == 0 || len(claim.Members) == 0 || len(claim.Members) > MaxClaimMembers || len(claim.Signatures) > MaxClaimMembers+1 {
 		return fmt.Errorf("claim has sequence %d, %d members and %d signatures, expected at least 1, 1 to %d and at most %d",
 			claim.Sequence, len(claim.Members), len(claim.Signatures), MaxClaimMembers, MaxClaimMembers+1)
+	}
+	return nil
+}
+
+// GetSequence returns the sequence number, which is zero for a nil claim.
+func (claim *Claim) GetSequence() uint64 {
+	if claim == nil {
+		return 0
+	}
+	return claim.Sequence
+}
+
+// GetMember returns the member at index, or the zero member if there is none.
+func (claim *Claim) GetMember(index int) ClaimMember {
+	if claim == nil || index < 0 || index >= len(claim.Members) {
+		return ClaimMember{}
+	}
+	return claim.Members[index]
+}
+
+// IsBound reports whether the claim names any machine. A nil claim does not, and one in the genesis file need not.
+func (claim *Claim) IsBound() bool {
+	return claim != nil && slices.ContainsFunc(claim.Members, func(member ClaimMember) bool { return !member.Identity.IsZero() })
+}
+
+// HasSameContent reports whether the claims differ at most in their signatures. Nil equals no claim.
+func (claim *Claim) HasSameContent(other *Claim) bool {
+	return claim != nil && other != nil && claim.Validator == other.Validator && claim.Sequence == other.Sequence &&
+		claim.ClusterID == other.ClusterID && slices.Equal(claim.Members, other.Members)
+}
+
+// IsAuthority reports whether a signature by key counts for the successor of predecessor.
+func (claim *Claim) IsAuthority(key PublicKey, predecessor *Claim) bool {
+	// The zero key has small order, so under ZIP-215 anyone can sign for it.
+	return key == claim.Validator || key != PublicKey{} && predecessor != nil &&
+		slices.ContainsFunc(predecessor.Members, func(member ClaimMember) bool { return member.ReplicaKey == key })
+}
+
+// WithSignatures returns a copy of the claim with those of signatures that count and that it lacks.
+func (claim *Claim) WithSignatures(signatures []ClaimSignature, predecessor *Claim) *Claim {
+	merged := *claim
+	merged.Signatures = slices.Clone(claim.Signatures)
+	for _, signature := range signatures {
+		isPresent := slices.ContainsFunc(merged.Signatures, func(other ClaimSignature) bool { return other.Signer == signature.Signer })
+		if !isPresent && claim.IsAuthority(signature.Signer, predecessor) {
+			merged.Signatures = append(merged.Signatures, signature)
+		}
+	}
+	return &merged
+}
+
+// IsFullySigned reports whether the claim carries a signature by the consensus key, or by a majority
+// of the replica keys in predecessor. It verifies none of them.
+func (claim *Claim) IsFullySigned(predecessor *Claim) bool {
+	signers := map[PublicKey]bool{}
+	for _, signature := range claim.Signatures {
+		if claim.IsAuthority(signature.Signer, predecessor) {
+			signers[signature.Signer] = true
+		}
+	}
+	return signers[claim.Validator] || predecessor != nil && 2*len(signers) > len(predecessor.Members)
+}
+
+// VerifySignatures checks that the claim is fully signed, and that every signature is valid and counts.
+func (claim *Claim) VerifySignatures(chainID string, genesisHash Hash, predecessor *Claim) error {
+	if !claim.IsFullySigned(predecessor) {
+		return fmt.Errorf("claim %d of validator %v is signed neither by its consensus key nor by a majority of its registered replica keys",
+			claim.Sequence, claim.Validator.Address())
+	}
+	signBytes := claim.SignBytes(chainID, genesisHash)
+	for _, signature := range claim.Signatures {
+		if !claim.IsAuthority(signature.Signer, predecessor) || !signature.Signer.Verify(signBytes, signature.Signature) {
+			return fmt.Errorf("claim %d of validator %v has an invalid or unauthorized signature by %v", claim.Sequence, claim.Validator.Address(), signature.Signer)
+		}
 	}
 	return nil
 }

@@ -19,10 +19,10 @@ var ErrStaleClaim = errors.New("stale claim")
 
 // ClaimEntry is what the chain stores for one validator.
 type ClaimEntry struct {
-	Latest *Claim
+	Latest *Claim `json:"latest,omitempty"`
 	// EffectiveHeight is the first height at which Latest is in force. Previous, which may be nil, is in force below it.
-	EffectiveHeight int64
-	Previous        *Claim
+	EffectiveHeight int64  `json:"effective_height,omitempty"`
+	Previous        *Claim `json:"previous,omitempty"`
 }
 
 // GetInForce returns the claim in force at height, or nil.
@@ -83,33 +83,16 @@ func (table *ClaimTable) Apply(height int64, claims []*Claim) (*ClaimTable, erro
 func (state *State) CheckClaim(claim *Claim) error {
 	address := claim.Validator.Address()
 	entry := state.Claims.Get(claim.Validator)
-	authorities, expectedSequence := []PublicKey{claim.Validator}, uint64(1)
-	if entry.Latest != nil {
-		authorities, expectedSequence = nil, entry.Latest.Sequence+1
-		for _, member := range entry.Latest.Members {
-			authorities = append(authorities, member.ReplicaKey)
-		}
-	} else if _, found := state.NextValidators.IndexOf(address); !found {
+	if _, found := state.NextValidators.IndexOf(address); !found && entry.Latest == nil {
 		return fmt.Errorf("first claim names %v, which is not a validator at height %d", address, state.Height+2)
 	}
-	if claim.Sequence != expectedSequence {
-		return fmt.Errorf("%w: validator %v has sequence %d, expected %d", ErrStaleClaim, address, claim.Sequence, expectedSequence)
+	if expected := entry.Latest.GetSequence() + 1; claim.Sequence != expected {
+		return fmt.Errorf("%w: validator %v has sequence %d, expected %d", ErrStaleClaim, address, claim.Sequence, expected)
 	}
 	if entry.EffectiveHeight > state.Height+1 {
 		return fmt.Errorf("latest claim of validator %v is not in force before height %d", address, entry.EffectiveHeight)
 	}
-	signBytes := claim.SignBytes(state.ChainID, state.GenesisHash)
-	signers := map[PublicKey]bool{}
-	for _, signature := range claim.Signatures {
-		if !slices.Contains(authorities, signature.Signer) || !signature.Signer.Verify(signBytes, signature.Signature) {
-			return fmt.Errorf("claim of validator %v has an invalid or unauthorized signature by %v", address, signature.Signer)
-		}
-		signers[signature.Signer] = true
-	}
-	if 2*len(signers) <= len(authorities) {
-		return fmt.Errorf("claim of validator %v has %d signatures of %d registered keys, expected a majority", address, len(signers), len(authorities))
-	}
-	return nil
+	return claim.VerifySignatures(state.ChainID, state.GenesisHash, entry.Latest)
 }
 
 // ToProto converts the table to its wire form, ordered by validator key.

@@ -1,0 +1,101 @@
+package protocol
+
+import (
+	"slices"
+
+	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/signer/protocol/signerpb"
+)
+
+// PendingClaim is an attester's memory of an uncommitted claim that moves a key to another cluster.
+type PendingClaim struct {
+	Validator chain.Address `json:"validator"`
+	Sequence  uint64        `json:"sequence"`
+	ClusterID chain.Hash    `json:"cluster_id"`
+	// AskedHeight is the last height at which the attester saw the key ask for a halt proof before it stored the claim.
+	AskedHeight int64 `json:"asked_height,omitempty"`
+}
+
+// Asked lists the validators that asked for a halt proof at Height.
+type Asked struct {
+	Height int64 `json:"height"`
+	// Validators has 20 bytes per address.
+	Validators []byte `json:"validators"`
+}
+
+// Memory is what a cluster remembers, as an attester, about the other validators of one chain.
+type Memory struct {
+	Asked   []Asked        `json:"asked,omitempty"`
+	Pending []PendingClaim `json:"pending,omitempty"`
+}
+
+// Attestation is a validator's statement about a majority read of its replicas, made after it saw a challenge.
+type Attestation struct {
+	// Challenge is the digest of the challenge, which covers the height and the nonces.
+	Challenge chain.Hash `json:"challenge"`
+	// HighMark is the highest mark in the majority: the key has signed nothing above it. LowMark is
+	// the lowest: the key will accept nothing new at or below it.
+	HighMark chain.Position `json:"high_mark"`
+	LowMark  chain.Position `json:"low_mark"`
+	// LockRound is the round of the highest lock at the challenge's height, or -1.
+	LockRound int32 `json:"lock_round"`
+	// States are those under the claims in force at the challenge's height and at the next.
+	States    [2]KeyState     `json:"states"`
+	Pending   []PendingClaim  `json:"pending,omitempty"`
+	Signature chain.Signature `json:"signature"`
+}
+
+// SignBytes covers every field but the signature.
+func (attestation *Attestation) SignBytes(chainID string, genesisHash chain.Hash) []byte {
+	wire := attestation.ToProto()
+	wire.Signature = nil
+	return slices.Concat(chain.NewSigningDomain("attestation/1", chainID), genesisHash[:], attestation.Challenge[:],
+		chain.MustMarshal(wire), chain.MustMarshal(PendingToProto(attestation.Pending)))
+}
+
+// ToProto converts all but Challenge and Pending, which a bundle holds once for many attestations.
+func (attestation *Attestation) ToProto() *signerpb.Attestation {
+	return &signerpb.Attestation{
+		HighMark: attestation.HighMark.ToProto(), LowMark: attestation.LowMark.ToProto(), LockRound: attestation.LockRound,
+		State: uint32(attestation.States[0]), NextState: uint32(attestation.States[1]), Signature: attestation.Signature[:],
+	}
+}
+
+// AttestationFromProto checks the structure of a wire attestation and converts it.
+func AttestationFromProto(wire *signerpb.Attestation, challenge chain.Hash, pending []PendingClaim) (*Attestation, error) {
+	var decoder decoder
+	attestation := &Attestation{
+		Challenge: challenge, Pending: pending, LockRound: wire.GetLockRound(),
+		HighMark: decoder.decodePosition(wire.GetHighMark()), LowMark: decoder.decodePosition(wire.GetLowMark()),
+	}
+	for index, state := range []uint32{wire.GetState(), wire.GetNextState()} {
+		attestation.States[index] = KeyState(decoder.decodeEnum("key state", state, uint32(StateContinuous)))
+	}
+	decoder.copyExact("attestation signature", attestation.Signature[:], wire.GetSignature())
+	return attestation, decoder.err
+}
+
+// PendingToProto converts a list of pending claims to its wire form.
+func PendingToProto(pending []PendingClaim) *signerpb.PendingList {
+	wire := &signerpb.PendingList{}
+	for index := range pending {
+		claim := &pending[index]
+		wire.Claims = append(wire.Claims, &signerpb.PendingClaim{
+			Validator: claim.Validator[:], Sequence: claim.Sequence, ClusterId: claim.ClusterID[:], AskedHeight: claim.AskedHeight,
+		})
+	}
+	return wire
+}
+
+// PendingFromProto checks the structure of a wire list and converts it.
+func PendingFromProto(wire *signerpb.PendingList) ([]PendingClaim, error) {
+	var decoder decoder
+	var pending []PendingClaim
+	for _, entry := range wire.GetClaims() {
+		claim := PendingClaim{Sequence: entry.GetSequence(), AskedHeight: entry.GetAskedHeight()}
+		decoder.copyExact("validator address", claim.Validator[:], entry.GetValidator())
+		decoder.copyExact("cluster ID", claim.ClusterID[:], entry.GetClusterId())
+		pending = append(pending, claim)
+	}
+	return pending, decoder.err
+}

@@ -1,0 +1,95 @@
+package protocol
+
+import "github.com/haltsafe/haltsafe/internal/chain"
+
+// Command changes the custody of one key on one replica. Exactly one operation is set. Every
+// operation can be repeated, and none lowers a mark.
+type Command struct {
+	Key        KeyID       `json:"key,string"`
+	Initialize *Initialize `json:"initialize,omitempty"`
+	// SignClaim asks the source of a migration to sign the claim that names the target.
+	SignClaim *chain.Claim `json:"sign_claim,omitempty"`
+	// SubmitClaim stores a fully signed migration claim, which the key's nodes then submit.
+	SubmitClaim *chain.Claim `json:"submit_claim,omitempty"`
+	Retire      *Retire      `json:"retire,omitempty"`
+	Handover    *Handover    `json:"handover,omitempty"`
+	// TakeOver recovers from the loss of a majority: the cluster claims the key with the consensus key.
+	// For a stock key it asserts that replicas which have moved no longer run at their old location.
+	TakeOver bool `json:"take_over,omitempty"`
+}
+
+// Initialize states where a key comes from. Without it, a key that is not in the log is restored.
+type Initialize struct {
+	// Generated asserts that the key was created just now. Otherwise it is imported.
+	Generated bool `json:"generated,omitempty"`
+	// Members lists the running replicas by index. Only those processes treat the key as new.
+	Members []chain.ClaimMember `json:"members"`
+	// History is that of an imported key. A stock key with a history signs above it at once, so its
+	// previous signer must have stopped. Nil means unknown, which leaves the key fenced.
+	History *History `json:"history,omitempty"`
+	// LastIssued is the signed message at History.Mark, if known. It may be requested again.
+	LastIssued *Vote `json:"last_issued,omitempty"`
+}
+
+// Retire stops a replica from signing under the claim in force, for good. A stock key needs no claim.
+type Retire struct {
+	// Claim is the fully signed migration claim.
+	Claim *chain.Claim `json:"claim,omitempty"`
+	// AfterStored asserts that more than two thirds of the validators have already stored Claim.
+	AfterStored bool `json:"after_stored,omitempty"`
+}
+
+// Retirement is a source replica's final state of a key that migrates during a halt.
+type Retirement struct {
+	Index int `json:"index"`
+	History
+	State KeyState `json:"state"`
+	// Member reports whether the replica was unfenced, so that its history is complete.
+	Member bool `json:"member,omitempty"`
+	// Height is the halted height as the replica knew it.
+	Height      int64 `json:"height"`
+	AfterStored bool  `json:"after_stored,omitempty"`
+}
+
+// Handover is the bundle that gives the target of a migration the heights before its claim is in force.
+type Handover struct {
+	Claims chain.ClaimEntry `json:"claims"`
+	Claim  *chain.Claim     `json:"claim"`
+	// Retirements come from a majority of the source.
+	Retirements []Retirement `json:"retirements"`
+	// Uncontested asserts that more than two thirds of the validators have stored Claim without
+	// having attested to a halt proof of the source.
+	Uncontested bool `json:"uncontested,omitempty"`
+}
+
+// IsActive reports whether no incarnation of the source can sign any more.
+func (handover *Handover) IsActive() bool {
+	if handover == nil {
+		return false
+	}
+	afterStored := true
+	for _, retirement := range handover.Retirements {
+		afterStored = afterStored && retirement.AfterStored
+	}
+	return handover.Uncontested || afterStored
+}
+
+// Migration is a replica's durable progress in moving one key.
+type Migration struct {
+	// Claim names the target. Until Signed is set it has only this replica's signature.
+	Claim      *chain.Claim `json:"claim,omitempty"`
+	Signed     bool         `json:"signed,omitempty"`
+	Retirement *Retirement  `json:"retirement,omitempty"`
+	Handover   *Handover    `json:"handover,omitempty"`
+}
+
+// StockProof unfences a stock key after a cold start. It rests on what the key's node shows over RPC.
+type StockProof struct {
+	// Nonces are KeyStatus.Nonce and PeerNonces, read before the observation began.
+	Nonces []uint64 `json:"nonces"`
+	// CommitHeight is the height of a verified commit that was formed after Nonces were read. It is
+	// zero if the chain is halted.
+	CommitHeight int64 `json:"commit_height,omitempty"`
+	// Observed is, on a halted chain, the highest position at which the node shows the key's signature.
+	Observed chain.Position `json:"observed,omitzero"`
+}

@@ -1,0 +1,280 @@
+package protocol
+
+import (
+	"encoding/json"
+	"fmt"
+
+	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/chain/chainpb"
+	"github.com/haltsafe/haltsafe/internal/signer/protocol/signerpb"
+)
+
+// Version is the format version of frames, recovery payloads and log records.
+const Version = 1
+
+// Limits of encoded frames. A node frame may hold a vote extension of 1 MiB, or the certificates and
+// the validator sets of chain.MaxValidators.
+const (
+	MaxNodeFrameBytes = 8 << 20
+	MaxPeerFrameBytes = 32 << 20
+	// MaxFrameRequests bounds NodeFrame.Requests.
+	MaxFrameRequests = 64
+)
+
+// Encode returns the frame's wire form.
+func (frame *NodeFrame) Encode() []byte {
+	wire := &signerpb.NodeFrame{
+		Version: Version, Key: uint64(frame.Key), Control: encodeControl(frame.Control), Certificates: certificatesToProto(frame.Certificates),
+	}
+	for _, proof := range frame.Progress {
+		wire.Progress = append(wire.Progress, &signerpb.ProgressProof{Validators: proof.Validators.ToProto(), Votes: proof.Votes.ToProto()})
+	}
+	for index := range frame.Requests {
+		request := &frame.Requests[index]
+		wire.Requests = append(wire.Requests, &signerpb.VoteRequest{
+			Id: request.ID, Proposition: request.toProto(), ExtensionSignBytes: request.ExtensionSignBytes,
+		})
+	}
+	return chain.MustMarshal(wire)
+}
+
+// DecodeNodeFrame checks the structure of a frame. The result does not alias encoded.
+func DecodeNodeFrame(encoded []byte) (*NodeFrame, error) {
+	var wire signerpb.NodeFrame
+	if err := unmarshalVersioned("node frame", encoded, MaxNodeFrameBytes, &wire); err != nil {
+		return nil, err
+	}
+	if len(wire.Requests) > MaxFrameRequests || len(wire.Progress) > 2 {
+		return nil, fmt.Errorf("node frame has %d requests and %d progress proofs, limits are %d and 2", len(wire.Requests), len(wire.Progress), MaxFrameRequests)
+	}
+	var decoder decoder
+	frame := &NodeFrame{
+		Key: KeyID(wire.Key), Control: decodeControl[NodeControl](&decoder, wire.Control), Certificates: decoder.decodeCertificates(wire.Certificates),
+	}
+	for _, proof := range wire.Progress {
+		validators, err := chain.ValidatorSetFromProto(proof.GetValidators())
+		decoder.keep(err)
+		votes, err := chain.CertificateFromProto(proof.GetVotes())
+		decoder.keep(err)
+		frame.Progress = append(frame.Progress, ProgressProof{Validators: validators, Votes: votes})
+	}
+	for _, request := range wire.Requests {
+		frame.Requests = append(frame.Requests, VoteRequest{
+			ID: request.GetId(), Proposition: decoder.decodeProposition(request.GetProposition()), ExtensionSignBytes: request.GetExtensionSignBytes(),
+		})
+	}
+	return finishDecoding(&decoder, "node frame", frame)
+}
+
+// Encode returns the frame's wire form.
+func (frame *ReplicaFrame) Encode() []byte {
+	wire := &signerpb.ReplicaFrame{
+		Version: Version, Key: uint64(frame.Key), Control: encodeControl(frame.Control), Certificates: certificatesToProto(frame.Certificates),
+	}
+	if vote := frame.Vote; vote != nil {
+		wire.Vote = &signerpb.VoteReply{
+			Id: vote.ID, Outcome: uint32(vote.Outcome), Cause: uint32(vote.Cause), Lock: vote.Lock.ToProto(),
+			Reason: vote.Reason, PrimarySilent: vote.PrimarySilent,
+		}
+		if vote.Outcome == OutcomeSigned {
+			wire.Vote.Signed = vote.Signed.ToProto()
+		}
+		if vote.ExtensionSignature != nil {
+			wire.Vote.ExtensionSignature = vote.ExtensionSignature[:]
+		}
+	}
+	return chain.MustMarshal(wire)
+}
+
+// DecodeReplicaFrame checks the structure of a frame. The result does not alias encoded.
+func DecodeReplicaFrame(encoded []byte) (*ReplicaFrame, error) {
+	var wire signerpb.ReplicaFrame
+	if err := unmarshalVersioned("replica frame", encoded, MaxNodeFrameBytes, &wire); err != nil {
+		return nil, err
+	}
+	var decoder decoder
+	frame := &ReplicaFrame{
+		Key: KeyID(wire.Key), Control: decodeControl[ReplicaControl](&decoder, wire.Control), Certificates: decoder.decodeCertificates(wire.Certificates),
+	}
+	if vote := wire.Vote; vote != nil {
+		frame.Vote = &VoteReply{
+			ID: vote.Id, Outcome: decoder.decodeOutcome(vote.Outcome), Cause: decoder.decodeOutcome(vote.Cause), Lock: decoder.decodeLock(vote.Lock),
+			Reason: vote.Reason, PrimarySilent: vote.PrimarySilent,
+		}
+		if frame.Vote.Outcome == OutcomeSigned {
+			signed, err := chain.SignedMessageFromProto(vote.Signed)
+			decoder.keep(err)
+			frame.Vote.Signed = signed
+		}
+		if len(vote.ExtensionSignature) > 0 {
+			frame.Vote.ExtensionSignature = new(chain.Signature)
+			decoder.copyExact("extension signature", frame.Vote.ExtensionSignature[:], vote.ExtensionSignature)
+		}
+	}
+	return finishDecoding(&decoder, "replica frame", frame)
+}
+
+// Encode returns the frame's wire form.
+func (frame *PeerFrame) Encode() []byte {
+	wire := &signerpb.PeerFrame{
+		Version: Version, Process: frame.Process, Control: encodeControl(frame.Control), Votes: make([]*signerpb.PeerVote, len(frame.Votes)),
+	}
+	for _, certificate := range frame.Certificates {
+		wire.Certificates = append(wire.Certificates, certificate.ToProto())
+	}
+	votes := make([]signerpb.PeerVote, len(frame.Votes))
+	for index := range frame.Votes {
+		vote := &frame.Votes[index]
+		votes[index] = signerpb.PeerVote{
+			Key: uint64(vote.Key), Proposition: vote.toProto(), Counter: vote.Counter, ToCounter: vote.To.Counter, ToRandom: vote.To.Random,
+			Durable: vote.Durable, Refusal: uint32(vote.Refusal), Lock: vote.Lock.ToProto(),
+		}
+		wire.Votes[index] = &votes[index]
+	}
+	return chain.MustMarshal(wire)
+}
+
+// DecodePeerFrame checks the structure of a frame. The result does not alias encoded.
+func DecodePeerFrame(encoded []byte) (*PeerFrame, error) {
+	var wire signerpb.PeerFrame
+	if err := unmarshalVersioned("peer frame", encoded, MaxPeerFrameBytes, &wire); err != nil {
+		return nil, err
+	}
+	var decoder decoder
+	frame := &PeerFrame{Process: wire.Process, Control: decodeControl[PeerControl](&decoder, wire.Control)}
+	for _, entry := range wire.Certificates {
+		certificate, err := CertificateFromProto(entry)
+		decoder.keep(err)
+		frame.Certificates = append(frame.Certificates, certificate)
+	}
+	if len(wire.Votes) > 0 {
+		frame.Votes = make([]PeerVote, len(wire.Votes))
+	}
+	for index, vote := range wire.Votes {
+		frame.Votes[index] = PeerVote{
+			Key: KeyID(vote.GetKey()), Proposition: decoder.decodeProposition(vote.GetProposition()), Counter: vote.GetCounter(),
+			To:      chain.Incarnation{Counter: vote.GetToCounter(), Random: vote.GetToRandom()},
+			Durable: vote.GetDurable(), Refusal: decoder.decodeOutcome(vote.GetRefusal()), Lock: decoder.decodeLock(vote.GetLock()),
+		}
+	}
+	return finishDecoding(&decoder, "peer frame", frame)
+}
+
+// DecodeRecovery checks the size and version of a recovery payload.
+func DecodeRecovery(encoded []byte) (*signerpb.Recovery, error) {
+	wire := &signerpb.Recovery{}
+	return wire, unmarshalVersioned("recovery payload", encoded, MaxRecoveryBytes, wire)
+}
+
+// DecodeLogBatch checks the version of a log record.
+func DecodeLogBatch(encoded []byte) (*signerpb.LogBatch, error) {
+	wire := &signerpb.LogBatch{}
+	return wire, unmarshalVersioned("log record", encoded, len(encoded), wire)
+}
+
+// MaxRecoveryBytes bounds a recovery payload.
+const MaxRecoveryBytes = 256 << 10
+
+type versionedMessage interface {
+	UnmarshalVT([]byte) error
+	GetVersion() uint32
+}
+
+func unmarshalVersioned(name string, encoded []byte, limit int, wire versionedMessage) error {
+	if len(encoded) > limit {
+		return fmt.Errorf("%s has %d bytes, limit is %d", name, len(encoded), limit)
+	}
+	if err := wire.UnmarshalVT(encoded); err != nil {
+		return fmt.Errorf("decode %s: %w", name, err)
+	}
+	if wire.GetVersion() != Version {
+		return fmt.Errorf("%s has format version %d, expected %d", name, wire.GetVersion(), Version)
+	}
+	return nil
+}
+
+// EncodeJSON encodes a value of this package, which fails only on a programming error.
+func EncodeJSON(value any) []byte {
+	encoded, err := json.Marshal(value)
+	if err != nil {
+		panic(fmt.Sprintf("encode %T: %v", value, err))
+	}
+	return encoded
+}
+
+func encodeControl[Control any](control *Control) []byte {
+	if control == nil {
+		return nil
+	}
+	return EncodeJSON(control)
+}
+
+func decodeControl[Control any](decoder *decoder, encoded []byte) *Control {
+	if len(encoded) == 0 {
+		return nil
+	}
+	control := new(Control)
+	decoder.keep(json.Unmarshal(encoded, control))
+	return control
+}
+
+func (proposition *Proposition) toProto() *signerpb.Proposition {
+	needs := &proposition.Needs
+	wire := &signerpb.Proposition{
+		Message: proposition.Message.ToProto(), Sequence: proposition.Sequence, ProofOfLockRound: proposition.ProofOfLockRound,
+		StockNode: proposition.StockNode, CommitHeight: needs[KindCommit].Height,
+		RoundCertificateHeight: needs[KindRound].Height, RoundCertificateRound: needs[KindRound].Round,
+		PolkaHeight: needs[KindPolka].Height, PolkaRound: needs[KindPolka].Round,
+	}
+	if !proposition.ExtensionHash.IsZero() {
+		wire.ExtensionHash = proposition.ExtensionHash[:]
+	}
+	return wire
+}
+
+// VoteFromProto checks and converts the two wire fields of a vote.
+func VoteFromProto(message *chainpb.Message, extensionHash []byte) (vote Vote, err error) {
+	if vote.Message, err = chain.MessageFromProto(message); err == nil && len(extensionHash) > 0 {
+		err = chain.CopyExact("extension hash", vote.ExtensionHash[:], extensionHash)
+	}
+	return vote, err
+}
+
+// ToProto converts the lock to its wire form, which is nil for no lock.
+func (lock Lock) ToProto() *signerpb.Lock {
+	if lock == (Lock{}) {
+		return nil
+	}
+	return &signerpb.Lock{Height: lock.Height, Round: lock.Round, Block: lock.Block.ToProto()}
+}
+
+// LockFromProto checks and converts a wire lock. Nil gives no lock.
+func LockFromProto(wire *signerpb.Lock) (Lock, error) {
+	if wire == nil {
+		return Lock{}, nil
+	}
+	block, err := chain.BlockIDFromProto(wire.Block)
+	return Lock{Height: wire.Height, Round: wire.Round, Block: block}, err
+}
+
+// ToProto converts the certificate to its wire form.
+func (certificate ChainCertificate) ToProto() *signerpb.Certificate {
+	return &signerpb.Certificate{
+		Kind: uint32(certificate.Kind), Height: certificate.Height, Round: certificate.Round, Encoded: certificate.Encoded, ChainId: certificate.ChainID,
+	}
+}
+
+// CertificateFromProto checks the kind of a wire certificate and converts it.
+func CertificateFromProto(wire *signerpb.Certificate) (ChainCertificate, error) {
+	var decoder decoder
+	kind := CertificateKind(decoder.decodeEnum("certificate kind", wire.GetKind(), uint32(CertificateKindCount-1)))
+	return ChainCertificate{wire.GetChainId(), Certificate{kind, Rank{wire.GetHeight(), wire.GetRound()}, wire.GetEncoded()}}, decoder.err
+}
+
+func certificatesToProto(certificates []Certificate) []*signerpb.Certificate {
+	var wire []*signerpb.Certificate
+	for _, certificate := range certificates {
+		wire = append(wire, ChainCertificate{Certificate: certificate}.ToProto())
+	}
+	return wire
+}

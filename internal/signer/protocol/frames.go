@@ -1,0 +1,244 @@
+package protocol
+
+import "github.com/haltsafe/haltsafe/internal/chain"
+
+// Frames are immutable once sent. Any of them may be lost, delayed, repeated or reordered.
+
+// CertificateKind names one of the three certificates that a cluster keeps per chain.
+type CertificateKind uint8
+
+// The kinds of certificate, and their number.
+const (
+	KindCommit CertificateKind = iota
+	KindRound
+	KindPolka
+	CertificateKindCount
+)
+
+// Rank orders the certificates of one kind. A higher one makes a lower one unnecessary. A commit has round 0.
+type Rank struct {
+	Height int64
+	Round  int32
+}
+
+// IsAbove reports whether rank is later than other.
+func (rank Rank) IsAbove(other Rank) bool {
+	return CompareRounds(rank.Height, rank.Round, other.Height, other.Round) > 0
+}
+
+// Ranks holds one rank per CertificateKind. A zero rank is no certificate.
+type Ranks [CertificateKindCount]Rank
+
+// Certificate is an encoded chain.Certificate, which replicas store without reading it.
+type Certificate struct {
+	Kind CertificateKind
+	Rank
+	Encoded []byte
+}
+
+// ProgressProof shows that the chain has reached a round: verified votes of over a third of Validators.
+type ProgressProof struct {
+	Validators *chain.ValidatorSet
+	Votes      chain.Certificate
+}
+
+// Proposition is a vote with everything that a replica checks before accepting it.
+type Proposition struct {
+	Vote
+	// Sequence names the claim in force at the vote's height.
+	Sequence         uint64
+	ProofOfLockRound int32
+	// Needs names the certificates that must be durable together with the vote.
+	Needs Ranks
+	// StockNode identifies the stock node that asked.
+	StockNode uint64
+}
+
+// VoteRequest asks a key-holding replica for a signature.
+type VoteRequest struct {
+	// ID is repeated in each reply. It must not be zero.
+	ID uint64
+	Proposition
+	// ExtensionSignBytes are signed together with a stock precommit. The replica derives ExtensionHash from them.
+	ExtensionSignBytes []byte
+}
+
+// VoteReply answers a VoteRequest. With ID zero it returns an issued signature for a Read.
+type VoteReply struct {
+	ID      uint64
+	Outcome Outcome
+	Signed  chain.SignedMessage
+	// ExtensionSignature is set if the request had an extension, and the record holds the same one.
+	ExtensionSignature *chain.Signature
+	// Cause is the refusal behind OutcomeContested.
+	Cause         Outcome
+	Lock          Lock
+	Reason        string
+	PrimarySilent bool
+}
+
+// NodeFrame goes from a node to a replica, which handles its fields in order.
+type NodeFrame struct {
+	Key          KeyID
+	Control      *NodeControl
+	Progress     []ProgressProof
+	Certificates []Certificate
+	Requests     []VoteRequest
+}
+
+// NodeControl holds a node's rare messages.
+type NodeControl struct {
+	Hello     *Hello        `json:"hello,omitempty"`
+	Report    *Report       `json:"report,omitempty"`
+	Missed    *MissedBlocks `json:"missed,omitempty"`
+	HaltProof *HaltProof    `json:"halt_proof,omitempty"`
+	LockProof *LockProof    `json:"lock_proof,omitempty"`
+	// RestoreSeen reports a signature of the key above a majority's marks, to the process with this nonce.
+	RestoreSeen uint64       `json:"restore_seen,omitempty"`
+	Read        *Read        `json:"read,omitempty"`
+	Attest      *Attestation `json:"attest,omitempty"`
+	SignClaim   *chain.Claim `json:"sign_claim,omitempty"`
+	// Command relays a Retire or Handover between the two clusters of a migration.
+	Command *Command `json:"command,omitempty"`
+}
+
+// Hello attaches a connection to a key. The replica answers with its status, now and on each change.
+type Hello struct {
+	// GenesisHash is zero for a stock key. A probe that leaves it zero is not counted as a node.
+	GenesisHash chain.Hash `json:"genesis_hash"`
+	Standby     bool       `json:"standby,omitempty"`
+}
+
+// Report is the part of a node's view that replicas need.
+type Report struct {
+	Height int64            `json:"height"`
+	Halted bool             `json:"halted,omitempty"`
+	Claims chain.ClaimEntry `json:"claims,omitzero"`
+	// Progress describes an incomplete halt proof.
+	Progress string `json:"progress,omitempty"`
+}
+
+// HaltProof reports that attestations which cover Nonce meet the thresholds at (Height, Round).
+type HaltProof struct {
+	Nonce  uint64 `json:"nonce"`
+	Height int64  `json:"height"`
+	Round  int32  `json:"round"`
+	// Sequences name the claims in force at Height and Height+1.
+	Sequences [2]uint64 `json:"sequences"`
+}
+
+// LockProof reports that attesters past the precommit of (Height, Round) hold no lock above Lock.
+type LockProof struct {
+	Height int64 `json:"height"`
+	Round  int32 `json:"round"`
+	Lock   Lock  `json:"lock,omitzero"`
+}
+
+// Read asks for the status once everything that it shows is durable.
+type Read struct {
+	ID uint64 `json:"id"`
+	// Votes also asks for the issued signatures and the certificates.
+	Votes bool `json:"votes,omitempty"`
+	// Memory is stored first. The reply has the pending claims of the validators that it names.
+	Memory Memory `json:"memory,omitzero"`
+}
+
+// ReplicaFrame goes from a replica to a node.
+type ReplicaFrame struct {
+	Key          KeyID
+	Vote         *VoteReply
+	Certificates []Certificate
+	Control      *ReplicaControl
+}
+
+// ReplicaControl holds a replica's rare messages.
+type ReplicaControl struct {
+	// Error refuses a frame or a control message.
+	Error  string     `json:"error,omitempty"`
+	Status *KeyStatus `json:"status,omitempty"`
+	// StatusVersion orders the statuses of one process.
+	StatusVersion uint64 `json:"status_version,omitempty"`
+	// Upload says when this node should send certificates.
+	Upload  UploadPolicy   `json:"upload,omitempty"`
+	ReadID  uint64         `json:"read_id,omitempty"`
+	Pending []PendingClaim `json:"pending,omitempty"`
+	// Attestation and Claim return the request with this replica's signatures.
+	Attestation *Attestation `json:"attestation,omitempty"`
+	Claim       *chain.Claim `json:"claim,omitempty"`
+}
+
+// UploadPolicy spreads the upload of certificates, so that a cluster gets a few copies and not one per key.
+type UploadPolicy uint8
+
+// The upload policies.
+const (
+	UploadWithRequest UploadPolicy = iota
+	UploadAhead
+	UploadOnDemand
+)
+
+// PeerFrame goes from one replica to another. An empty one is a heartbeat.
+type PeerFrame struct {
+	// Process is the random part of the sender's incarnations.
+	Process      uint64
+	Certificates []ChainCertificate
+	Control      *PeerControl
+	Votes        []PeerVote
+}
+
+// ChainCertificate is a certificate with its chain.
+type ChainCertificate struct {
+	ChainID string
+	Certificate
+}
+
+// PeerVote says that the sender has accepted a vote, or with Refusal that it has not.
+type PeerVote struct {
+	Key KeyID
+	Proposition
+	// Counter completes the sender's incarnation, and To is the receiver's.
+	Counter uint64
+	To      chain.Incarnation
+	// Durable makes the message an acknowledgement.
+	Durable bool
+	Refusal Outcome
+	Lock    Lock
+}
+
+// PeerControl holds the rare messages between replicas.
+type PeerControl struct {
+	Identity chain.Hash `json:"identity"`
+	// Memories accompany a reply to a fenced replica, by chain ID.
+	Memories    map[string]Memory `json:"memories,omitempty"`
+	Joins       []Join            `json:"joins,omitempty"`
+	StockProofs []KeyStockProof   `json:"stock_proofs,omitempty"`
+}
+
+// KeyStockProof is a stock proof with its key.
+type KeyStockProof struct {
+	Key KeyID `json:"key"`
+	StockProof
+}
+
+// Join registers the sender's incarnation in a group. With ReplyTo set, it answers such a request.
+type Join struct {
+	Key      KeyID            `json:"key"`
+	Claims   chain.ClaimEntry `json:"claims,omitzero"`
+	Sequence uint64           `json:"sequence"`
+	// Table includes the sender's own incarnation.
+	Table      Table             `json:"table"`
+	Member     bool              `json:"member,omitempty"`
+	Continuous bool              `json:"continuous,omitempty"`
+	ReplyTo    chain.Incarnation `json:"reply_to,omitzero"`
+	// HolderAlive reports that the process which Table names at the receiver's index is sending frames.
+	HolderAlive bool `json:"holder_alive,omitempty"`
+	// The remaining fields are the sender's record, in a reply.
+	History  History  `json:"history,omitzero"`
+	Restored bool     `json:"restored,omitempty"`
+	Imported bool     `json:"imported,omitempty"`
+	Retired  bool     `json:"retired,omitempty"`
+	Machines Machines `json:"machines,omitzero"`
+	Nonce    uint64   `json:"nonce,omitempty"`
+	// Last is the vote that a stock key has accepted at its mark.
+	Last *Vote `json:"last,omitempty"`
+}

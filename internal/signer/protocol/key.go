@@ -1,0 +1,132 @@
+// Package protocol defines what nodes, signer replicas and administrators exchange: the Go types
+// and their encodings. docs/signer-protocol.md describes the rules that they implement.
+package protocol
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"github.com/haltsafe/haltsafe/internal/chain"
+)
+
+// MaxReplicas is the size of the largest cluster.
+const MaxReplicas = chain.MaxClaimMembers
+
+// IsMajority reports whether count replicas are more than half of replicaCount.
+func IsMajority(count, replicaCount int) bool { return 2*count > replicaCount }
+
+// KeyID names one key on one chain in frames and in the log.
+type KeyID uint64
+
+// NewKeyID derives the ID from the two values that determine a key's sign bytes and signatures.
+func NewKeyID(chainID string, publicKey chain.PublicKey) KeyID {
+	digest := sha256.Sum256(slices.Concat(publicKey[:], []byte(chainID)))
+	return KeyID(binary.BigEndian.Uint64(digest[:]))
+}
+
+func (id KeyID) String() string { return fmt.Sprintf("%016x", uint64(id)) }
+
+// Key is the public description of a consensus key.
+type Key struct {
+	ChainID   string          `json:"chain_id"`
+	PublicKey chain.PublicKey `json:"public_key"`
+	// Stock marks a key of an unmodified CometBFT chain.
+	Stock bool `json:"stock,omitempty"`
+}
+
+// ID returns the key's ID.
+func (key Key) ID() KeyID { return NewKeyID(key.ChainID, key.PublicKey) }
+
+// KeyState says how far a replica's record of a key can be trusted. A lower value is worse.
+type KeyState uint8
+
+const (
+	// StateRestored means that the record may lack signatures.
+	StateRestored KeyState = iota
+	// StateIntact means that the replica has restarted, with no sign of a restore.
+	StateIntact
+	// StateContinuous means that the record has been in memory since it was known to be complete.
+	StateContinuous
+)
+
+var keyStateNames = []string{"restored", "intact", "continuous"}
+
+func (state KeyState) String() string { return keyStateNames[min(state, StateContinuous)] }
+
+// MarshalText implements encoding.TextMarshaler.
+func (state KeyState) MarshalText() ([]byte, error) { return []byte(state.String()), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (state *KeyState) UnmarshalText(text []byte) error {
+	index := slices.Index(keyStateNames, string(text))
+	if index < 0 {
+		return fmt.Errorf("key state is %.40q, expected one of %v", text, keyStateNames)
+	}
+	*state = KeyState(index)
+	return nil
+}
+
+// Lock is the last non-nil precommit of a key. The zero value is no lock.
+type Lock struct {
+	Height int64         `json:"height"`
+	Round  int32         `json:"round"`
+	Block  chain.BlockID `json:"block"`
+}
+
+// IsAbove reports whether lock was taken in a later round than other.
+func (lock Lock) IsAbove(other Lock) bool {
+	return CompareRounds(lock.Height, lock.Round, other.Height, other.Round) > 0
+}
+
+// Burn is the result of a halt proof: the rounds in which an earlier incarnation may have signed.
+// They are every round up to (Height, Round), and round 0 of Height+1. The zero value burns nothing.
+type Burn struct {
+	Height int64 `json:"height"`
+	Round  int32 `json:"round"`
+	// LockUnknown restricts the key to nil prevotes at Height.
+	LockUnknown bool `json:"lock_unknown,omitempty"`
+}
+
+// Covers reports whether the key may sign only a skip in the round.
+func (burn Burn) Covers(height int64, round int32) bool {
+	return burn.Height > 0 && (CompareRounds(height, round, burn.Height, burn.Round) <= 0 || height == burn.Height+1 && round == 0)
+}
+
+// CompareRounds orders two (height, round) pairs.
+func CompareRounds(height int64, round int32, otherHeight int64, otherRound int32) int {
+	return chain.Position{Height: height, Round: round}.Compare(chain.Position{Height: otherHeight, Round: otherRound})
+}
+
+// History is the part of a key's record that can be merged: it closes slots and accepts no message.
+type History struct {
+	Mark chain.Position `json:"mark"`
+	Lock Lock           `json:"lock,omitzero"`
+	Burn Burn           `json:"burn,omitzero"`
+}
+
+// Merge returns the history that is as strict as both.
+func (history History) Merge(other History) History {
+	if other.Mark.Compare(history.Mark) > 0 {
+		history.Mark = other.Mark
+	}
+	if other.Lock.IsAbove(history.Lock) {
+		history.Lock = other.Lock
+	}
+	switch {
+	case other.Burn.Height > history.Burn.Height:
+		history.Burn = other.Burn
+	case other.Burn.Height == history.Burn.Height:
+		history.Burn.Round = max(history.Burn.Round, other.Burn.Round)
+		history.Burn.LockUnknown = history.Burn.LockUnknown || other.Burn.LockUnknown
+	}
+	return history
+}
+
+// Vote is a message as the record holds it. Despite the name it may be a proposal.
+type Vote struct {
+	chain.Message
+	// ExtensionHash is the SHA-256 digest of the extension sign bytes of a stock precommit, or zero.
+	ExtensionHash chain.Hash `json:"extension_hash,omitzero"`
+}

@@ -1,0 +1,106 @@
+package protocol
+
+import (
+	"fmt"
+
+	"github.com/haltsafe/haltsafe/internal/chain"
+)
+
+// View is what a node knows about the height that it is deciding, State.Height+1. All of it is verified.
+type View struct {
+	State *chain.State
+	Round int32
+	// LastCommit is the commit of State.Height, and nil at genesis.
+	LastCommit *chain.VoteGroup
+	// RecordedCommit is the LastCommit field of the block at State.Height. It may be nil.
+	RecordedCommit *chain.VoteGroup
+	// Polka is the highest polka of the current height, or nil.
+	Polka *chain.VoteGroup
+	// Reachable is a hint about State.Validators. Nil means unknown.
+	Reachable chain.Bitmap
+	// CaughtUp is false while the node knows that it is behind.
+	CaughtUp bool
+}
+
+// SignRequest asks for one signature, with the certificates that justify it.
+type SignRequest struct {
+	Message chain.Message
+	// ProofOfLockRound is, for a prevote, the round of a polka for its block, or -1.
+	ProofOfLockRound int32
+	// LastCommit is the commit of the previous height.
+	LastCommit *chain.VoteGroup
+	// RoundCertificate opened the message's round. It is empty in round 0.
+	RoundCertificate chain.Certificate
+	// Polka is the polka of a non-nil precommit, the commit for a late one, or a prevote's proof of lock.
+	Polka *chain.VoteGroup
+}
+
+// Outcome is the answer to a request.
+type Outcome uint8
+
+// A session reports the outcomes up to OutcomeExpired. It handles the others itself.
+const (
+	// OutcomeSigned carries the slot's signature. The message differs from the request if another node won the slot.
+	OutcomeSigned Outcome = iota + 1
+	// OutcomeLocked refuses a prevote under the lock rule, and carries the lock.
+	OutcomeLocked
+	// OutcomeNilOnly refuses a non-nil prevote of a key that may have lost its lock.
+	OutcomeNilOnly
+	// OutcomeBurned refuses everything but a skip in this round.
+	OutcomeBurned
+	// OutcomeClosed means that the slot is at or below the mark, or that replicas hold different messages for it.
+	OutcomeClosed
+	// OutcomeRefused means that the request is invalid or too far ahead.
+	OutcomeRefused
+	// OutcomeExpired means that no replica answered before the chain moved on.
+	OutcomeExpired
+	// OutcomeFenced means that the replica cannot accept under the named claim yet.
+	OutcomeFenced
+	// OutcomeContested means that a replica did not accept the message. A signature may still follow.
+	OutcomeContested
+	// OutcomeNeedsCertificates asks for the certificates that the request names.
+	OutcomeNeedsCertificates
+	// OutcomeNeedsProgressProof asks for a ProgressProof, because the request is far above the mark.
+	OutcomeNeedsProgressProof
+)
+
+var outcomeNames = []string{
+	"none", "signed", "locked", "nil_only", "burned", "closed", "refused", "expired",
+	"fenced", "contested", "needs_certificates", "needs_progress_proof",
+}
+
+func (outcome Outcome) String() string {
+	if int(outcome) >= len(outcomeNames) {
+		return fmt.Sprintf("outcome %d", uint8(outcome))
+	}
+	return outcomeNames[outcome]
+}
+
+// SignResult answers a SignRequest. An OutcomeSigned can follow an earlier refusal of the same request.
+type SignResult struct {
+	Requested chain.Message
+	Outcome   Outcome
+	// Signed is set with OutcomeSigned.
+	Signed chain.SignedMessage
+	// Lock is set with OutcomeLocked.
+	Lock Lock
+	// Reason describes a refusal.
+	Reason string
+	// PrimarySilent is set with OutcomeSigned if no primary has asked for this or the previous height.
+	PrimarySilent bool
+}
+
+// Record is what a node reads back from its signer. The certificates are the highest of the whole
+// cluster, so they can belong to any height; each has been verified if its height is the view's
+// (or the previous one, for a commit), and is left out otherwise.
+type Record struct {
+	History
+	// Issued holds the key's latest signatures, in ascending position.
+	Issued []chain.SignedMessage
+	// Commit is the commit of the view's height or of the previous one.
+	Commit *chain.VoteGroup
+	// RoundCertificate opened the highest round that the cluster has signed in.
+	RoundCertificate chain.Certificate
+	// Polka is at or above the round of the lock.
+	Polka *chain.VoteGroup
+}

@@ -1,0 +1,113 @@
+package protocol
+
+import "github.com/haltsafe/haltsafe/internal/chain"
+
+// Table holds, by replica index, the only incarnations whose acknowledgements count.
+type Table [MaxReplicas]chain.Incarnation
+
+// Machines holds, by replica index, the identities that may resume a stock key after a cold start.
+// A zero entry is unknown.
+type Machines [MaxReplicas]chain.Hash
+
+// ReplicaIdentity describes one running replica.
+type ReplicaIdentity struct {
+	ClusterID chain.Hash `json:"cluster_id"`
+	Index     int        `json:"index"`
+	Count     int        `json:"count"`
+	// Member is the entry that a claim needs in order to list this process.
+	Member chain.ClaimMember `json:"member"`
+}
+
+// GroupStatus describes a replica's part in the signing group of one claim.
+type GroupStatus struct {
+	// Sequence is that of the claim, and zero where there is none.
+	Sequence uint64   `json:"sequence"`
+	State    KeyState `json:"state"`
+	// Member is false while the replica is fenced under this claim.
+	Member bool `json:"member"`
+	// Listed reports whether the claim lists this machine, so that a peer proof or a halt proof applies.
+	Listed bool  `json:"listed"`
+	Table  Table `json:"table"`
+}
+
+// Fence explains why a key cannot sign on a replica.
+type Fence struct {
+	// Missing names the proof or condition that is missing, and Remedy what would supply it.
+	Missing string `json:"missing"`
+	Remedy  string `json:"remedy"`
+}
+
+// MissedBlocks is a run of heights whose recorded commit lacks the key's precommit, for one reason.
+type MissedBlocks struct {
+	FirstHeight int64  `json:"first_height"`
+	LastHeight  int64  `json:"last_height"`
+	Reason      string `json:"reason"`
+}
+
+// KeyStatus is one replica's state of one key.
+type KeyStatus struct {
+	Key     Key             `json:"key"`
+	Replica ReplicaIdentity `json:"replica"`
+	// HoldsKey is false on a witness.
+	HoldsKey bool `json:"holds_key"`
+	History
+	// LastIssued is the message at the mark, if it is known to have been signed.
+	LastIssued *Vote    `json:"last_issued,omitempty"`
+	State      KeyState `json:"state"`
+	// Fence is nil if the replica is part of a reachable majority that can sign at Height.
+	Fence *Fence `json:"fence,omitempty"`
+	// LiveMembers counts this replica and the peers that it can sign with now.
+	LiveMembers int `json:"live_members"`
+	// Claims is the latest entry that a node or peer has reported. Groups has its previous and latest claim.
+	Claims chain.ClaimEntry `json:"claims,omitzero"`
+	Groups []GroupStatus    `json:"groups"`
+	// Nonce is what a halt proof or a stock proof must cover. PeerNonces are those of fenced peers of a stock key.
+	Nonce      uint64   `json:"nonce,string"`
+	PeerNonces []uint64 `json:"peer_nonces,omitempty"`
+	NodeCount  int      `json:"node_count"`
+	// Height is the highest that a node has reported or requested. Halted means that every node reports a halt.
+	Height int64 `json:"height"`
+	Halted bool  `json:"halted,omitempty"`
+	// Retired means that the key has been given up under the claim in force.
+	Retired bool `json:"retired,omitempty"`
+	// TakeOver means that an administrator has ordered a claim by the consensus key.
+	TakeOver  bool           `json:"take_over,omitempty"`
+	Migration Migration      `json:"migration,omitzero"`
+	Missed    []MissedBlocks `json:"missed,omitempty"`
+}
+
+// GetGroup returns the group of the claim with sequence. An unknown claim gives a fenced, restored group.
+func (status *KeyStatus) GetGroup(sequence uint64) GroupStatus {
+	for _, group := range status.Groups {
+		if group.Sequence == sequence {
+			return group
+		}
+	}
+	return GroupStatus{Sequence: sequence}
+}
+
+// Status is one replica's state.
+type Status struct {
+	Replica ReplicaIdentity `json:"replica"`
+	// PeersAlive reports, by replica index, whether a frame has arrived within the last second.
+	PeersAlive [MaxReplicas]bool `json:"peers_alive"`
+	Keys       []*KeyStatus      `json:"keys"`
+}
+
+// ListMembers returns the member list of a claim for the replicas of one cluster that reported
+// statuses. An absent replica keeps its key and identity from predecessor, if that names the same cluster.
+func ListMembers(statuses []*KeyStatus, predecessor *chain.Claim) []chain.ClaimMember {
+	replica := statuses[0].Replica
+	members := make([]chain.ClaimMember, replica.Count)
+	if predecessor != nil && predecessor.ClusterID == replica.ClusterID && len(predecessor.Members) == len(members) {
+		for index, member := range predecessor.Members {
+			members[index] = chain.ClaimMember{ReplicaKey: member.ReplicaKey, Identity: member.Identity}
+		}
+	}
+	for _, status := range statuses {
+		if status.Replica.Index < len(members) {
+			members[status.Replica.Index] = status.Replica.Member
+		}
+	}
+	return members
+}
