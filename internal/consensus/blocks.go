@@ -1,0 +1,95 @@
+package consensus
+
+import (
+	"slices"
+
+	"github.com/haltsafe/haltsafe/internal/chain"
+)
+
+// maxTrackedBlocks bounds the blocks of one height that the machine remembers. A forgotten block
+// is fetched again if it is needed.
+const maxTrackedBlocks = 32
+
+// trackedBlock is what the machine knows about one block of the current height.
+type trackedBlock struct {
+	id chain.BlockID
+	// isComplete means that the node has the content; isValid and isTimely are then known.
+	isComplete, isValid, isTimely bool
+	isStored, isRequested         bool
+	// polka is the highest one for this block, or nil.
+	polka *chain.VoteGroup
+	// proposedAt is when its latest proposal was first seen.
+	proposedAt instant
+}
+
+func (block *trackedBlock) getPolkaRound() int32 {
+	if block.polka == nil {
+		return noRound
+	}
+	return block.polka.Round
+}
+
+// blockTable lists blocks from the least to the most recently used.
+type blockTable []*trackedBlock
+
+// get returns the entry of id, and creates it if there is none.
+func (table *blockTable) get(id chain.BlockID) *trackedBlock {
+	blocks := *table
+	var block *trackedBlock
+	if offset := slices.IndexFunc(blocks, func(block *trackedBlock) bool { return block.id == id }); offset >= 0 {
+		block = blocks[offset]
+		blocks = slices.Delete(blocks, offset, offset+1)
+	} else {
+		block = &trackedBlock{id: id}
+	}
+	if len(blocks) == maxTrackedBlocks {
+		victim := blocks.chooseVictim()
+		blocks = slices.Delete(blocks, victim, victim+1)
+	}
+	*table = append(blocks, block)
+	return block
+}
+
+// chooseVictim returns the offset of the block with the lowest polka, or none, in the less recently
+// used half. The highest polka therefore stays.
+func (table blockTable) chooseVictim() int {
+	victim := 0
+	for offset, block := range table[:len(table)/2] {
+		if block.getPolkaRound() < table[victim].getPolkaRound() {
+			victim = offset
+		}
+	}
+	return victim
+}
+
+// findProposable returns the block with the highest polka below round that the node holds, or nil.
+func (table blockTable) findProposable(round int32) *trackedBlock {
+	var best *trackedBlock
+	for _, block := range table {
+		if block.isValid && block.polka != nil && block.polka.Round < round && (best == nil || block.polka.Round > best.polka.Round) {
+			best = block
+		}
+	}
+	return best
+}
+
+// fetchBlock asks the node for a block that it has not reported, once.
+func (machine *Machine) fetchBlock(id chain.BlockID) {
+	if block := machine.height.blocks.get(id); !block.isComplete && !block.isRequested {
+		block.isRequested = true
+		machine.emit(FetchBlock{Height: machine.height.number, Block: id})
+	}
+}
+
+func (machine *Machine) markBlockValidated(event BlockValidated) {
+	if event.Height == machine.height.number {
+		block := machine.height.blocks.get(event.Block)
+		block.isComplete, block.isValid, block.isTimely = true, event.Valid, event.Timely
+	}
+}
+
+func (machine *Machine) markBlockStored(event BlockStored) {
+	if event.Height == machine.height.number {
+		machine.height.blocks.get(event.Block).isStored = true
+	}
+}

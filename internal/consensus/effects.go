@@ -1,0 +1,66 @@
+package consensus
+
+import (
+	"time"
+
+	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/signer/protocol"
+)
+
+// Effect is an action that the caller performs. Effects must start in the order given.
+type Effect interface{ isEffect() }
+
+// EnterRound announces the machine's new position with the votes that justify it.
+type EnterRound struct {
+	Height     int64
+	Round      int32
+	IsProposer bool
+	LastCommit *chain.VoteGroup
+	// Certificate is nil in round 0. Otherwise it holds precommits and skips of more than 2/3 in
+	// Round-1, or votes of more than 1/3 in Round.
+	Certificate chain.Certificate
+}
+
+// UpdatePolka announces the highest polka for a block at the current height.
+type UpdatePolka struct{ Polka *chain.VoteGroup }
+
+// BuildBlock asks for a new block, with every precommit of the previous height known by now. The
+// caller answers with BlockBuilt and then BlockStored.
+type BuildBlock struct {
+	Height int64
+	Round  int32
+}
+
+// Sign asks the signer for a signature. The caller retries until there is a SignResult.
+type Sign struct{ Request protocol.SignRequest }
+
+// PublishProposal spreads a proposal of this node's key with its block, which the node holds.
+type PublishProposal struct{ Proposal chain.SignedMessage }
+
+// PublishVotes spreads votes that came from the signer, of the current or the previous height.
+// The machine has already counted them.
+type PublishVotes struct{ Group *chain.VoteGroup }
+
+// FetchBlock asks for a block from the store or the network. The caller answers with
+// BlockValidated and BlockStored, even if it has sent them for this block before.
+type FetchBlock struct {
+	Height int64
+	Block  chain.BlockID
+}
+
+// ScheduleTimer asks for a Timer event at the monotonic time At. It replaces the previous request.
+type ScheduleTimer struct{ At time.Duration }
+
+// Decide reports the commit of the current height, once. The block may not have arrived yet. The
+// caller applies it and sends StartHeight.
+type Decide struct{ Commit *chain.VoteGroup }
+
+func (EnterRound) isEffect()      {}
+func (UpdatePolka) isEffect()     {}
+func (BuildBlock) isEffect()      {}
+func (Sign) isEffect()            {}
+func (PublishProposal) isEffect() {}
+func (PublishVotes) isEffect()    {}
+func (FetchBlock) isEffect()      {}
+func (ScheduleTimer) isEffect()   {}
+func (Decide) isEffect()          {}

@@ -1,0 +1,75 @@
+package consensus
+
+import (
+	"time"
+
+	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/signer/protocol"
+)
+
+// Event is an input of the machine. Duplicate and stale events are harmless. Events of another
+// height than the current one are ignored, except for precommits of the previous height.
+type Event interface{ isEvent() }
+
+// StartHeight begins a height, after the node has applied the block below it.
+type StartHeight struct {
+	Height     int64
+	Validators *chain.ValidatorSet
+	// LastValidators and LastCommit belong to Height-1, and are nil at the first height.
+	LastValidators *chain.ValidatorSet
+	LastCommit     *chain.VoteGroup
+	// RecordedCommit is the LastCommit field of block Height-1, or nil if unknown. Every node has
+	// the same one, so they agree on which validators have been absent.
+	RecordedCommit *chain.VoteGroup
+	BlockInterval  time.Duration
+}
+
+// Proposal carries a proposal that the caller has verified against the proposer of its round.
+type Proposal struct{ Proposal chain.SignedMessage }
+
+// Votes carries verified votes. The machine retains Group, which must not change afterwards.
+type Votes struct{ Group *chain.VoteGroup }
+
+// BlockBuilt answers BuildBlock. The block is valid, but not yet durable.
+type BlockBuilt struct {
+	Height int64
+	Round  int32
+	Block  chain.BlockID
+}
+
+// BlockValidated reports that the node holds a complete block. Timely is false if the block's time
+// is too far ahead of the node's clock.
+type BlockValidated struct {
+	Height        int64
+	Block         chain.BlockID
+	Valid, Timely bool
+}
+
+// BlockStored reports that a valid block is durable.
+type BlockStored struct {
+	Height int64
+	Block  chain.BlockID
+}
+
+// Timer answers ScheduleTimer.
+type Timer struct{}
+
+// SignResult answers Sign.
+type SignResult struct{ Result protocol.SignResult }
+
+// SignerRecord carries the key's record, read back from the signer. Nothing is signed before the first one.
+type SignerRecord struct{ Record protocol.Record }
+
+// Reachability lists the validators that the network layer can reach. It only shortens timeouts.
+type Reachability struct{ Reachable chain.Bitmap }
+
+func (StartHeight) isEvent()    {}
+func (Proposal) isEvent()       {}
+func (Votes) isEvent()          {}
+func (BlockBuilt) isEvent()     {}
+func (BlockValidated) isEvent() {}
+func (BlockStored) isEvent()    {}
+func (Timer) isEvent()          {}
+func (SignResult) isEvent()     {}
+func (SignerRecord) isEvent()   {}
+func (Reachability) isEvent()   {}

@@ -1,0 +1,74 @@
+package consensus
+
+import (
+	"slices"
+
+	"github.com/haltsafe/haltsafe/internal/chain"
+)
+
+// maxFutureMessages bounds the messages retained per validator for rounds above the current one.
+// It covers two complete rounds; the lowest position is dropped first.
+const maxFutureMessages = 8
+
+// futureMessages holds proposals and votes of later rounds. The bound is per validator, so a
+// Byzantine one can displace only its own messages.
+type futureMessages struct {
+	byValidator [][]chain.SignedMessage
+}
+
+func (future *futureMessages) add(validators *chain.ValidatorSet, index int, message chain.SignedMessage) {
+	if index >= validators.Len() {
+		return
+	}
+	if future.byValidator == nil {
+		future.byValidator = make([][]chain.SignedMessage, validators.Len())
+	}
+	messages := future.byValidator[index]
+	offset := 0
+	for ; offset < len(messages) && messages[offset].Compare(message.Position) <= 0; offset++ {
+		if messages[offset].Message == message.Message {
+			return
+		}
+	}
+	messages = slices.Insert(messages, offset, message)
+	if len(messages) > maxFutureMessages {
+		messages = slices.Delete(messages, 0, 1)
+	}
+	future.byValidator[index] = messages
+}
+
+// sumVotePower returns the power of the validators that have voted in round.
+func (future *futureMessages) sumVotePower(validators *chain.ValidatorSet, round int32) int64 {
+	var power int64
+	for index, messages := range future.byValidator {
+		for offset := range messages {
+			if messages[offset].Round == round && messages[offset].Step != chain.StepProposal {
+				power += validators.At(index).Power
+				break
+			}
+		}
+	}
+	return power
+}
+
+// takeThrough removes the messages of rounds up to lastRound. It returns those from firstRound on,
+// with the votes in one group per message.
+func (future *futureMessages) takeThrough(firstRound, lastRound int32) (proposals []chain.SignedMessage, groups []*chain.VoteGroup) {
+	for index, messages := range future.byValidator {
+		for ; len(messages) > 0 && messages[0].Round <= lastRound; messages = messages[1:] {
+			message := messages[0]
+			if message.Round < firstRound {
+				continue
+			}
+			if message.Step == chain.StepProposal {
+				proposals = append(proposals, message)
+			} else if offset := slices.IndexFunc(groups, func(group *chain.VoteGroup) bool { return group.Message == message.Message }); offset >= 0 {
+				groups[offset].Add(index, message.Signature)
+			} else {
+				groups = append(groups, chain.NewVoteGroup(index, message))
+			}
+		}
+		future.byValidator[index] = messages
+	}
+	return proposals, groups
+}

@@ -1,0 +1,190 @@
+// Package consensus is the Tendermint state machine: events in, effects out, with no goroutine,
+// clock or I/O. It trusts its inputs, so the caller verifies signatures and blocks.
+//
+// Line numbers in comments cite Algorithm 1 of "The latest gossip on BFT consensus" (Buchman, Kwon
+// and Milosevic, 2018). An event only records facts. The rules are then evaluated on the whole
+// state until none applies, so the order of arrival does not matter.
+//
+// The machine persists nothing. Its write-ahead log is the signer, which stores the lock and the
+// certificates of every request and returns them after a restart.
+package consensus
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/haltsafe/haltsafe/internal/chain"
+)
+
+const (
+	noRound     int32 = -1
+	noValidator int   = -1
+)
+
+// Role orders two nodes that share a key.
+type Role uint8
+
+// A key with a single node uses RolePrimary. A standby delays its proposals and nil votes.
+const (
+	RolePrimary Role = iota
+	RoleStandby
+)
+
+// Config is the fixed configuration of a machine.
+type Config struct {
+	// PublicKey is nil for a node that only follows the chain.
+	PublicKey *chain.PublicKey
+	Role      Role
+	Timeouts  Timeouts
+}
+
+// Machine runs consensus for one node. It is not safe for concurrent use.
+type Machine struct {
+	config     Config
+	ownAddress chain.Address
+	signer     signerState
+	// previous is the decision of the height below the current one, or nil.
+	previous *decision
+	height   heightState
+	round    roundState
+
+	now                    time.Duration
+	effects                []Effect
+	nextDeadline, timerSet instant
+}
+
+// heightState is reset by StartHeight.
+type heightState struct {
+	number     int64
+	validators *chain.ValidatorSet
+	// ownIndex is the index of the node's key in validators, or noValidator.
+	ownIndex int
+	// votes holds the current round and the retainedRounds below it.
+	votes  map[int32]*roundVotes
+	future futureMessages
+	blocks blockTable
+	// lock is the paper's lockedValue and lockedRound. validPolka proves validValue and validRound.
+	lock         lock
+	validPolka   *chain.VoteGroup
+	decision     *decision
+	timeoutSteps int
+	schedule     schedule
+	presence     presence
+}
+
+type lock struct {
+	round int32
+	block chain.BlockID
+}
+
+// roundState is reset when a round begins.
+type roundState struct {
+	number      int32
+	votes       *roundVotes
+	certificate chain.Certificate
+	startedAt   time.Duration
+	// step is that of the node's last vote in this round, and StepProposal before its prevote.
+	step          chain.Step
+	stepStartedAt time.Duration
+	// refusedAt is when the signer refused the vote of step.
+	refusedAt instant
+	proposal  *chain.SignedMessage
+	proposer  proposerState
+	// anyQuorumAt and closingQuorumAt start the timeouts of lines 34 and 47.
+	anyQuorumAt, closingQuorumAt instant
+	hasExpiredTimeout, isBurned  bool
+}
+
+// NewMachine returns a machine that waits for StartHeight.
+func NewMachine(config Config) *Machine {
+	machine := &Machine{config: config, height: heightState{ownIndex: noValidator, lock: lock{round: noRound}}}
+	if config.PublicKey != nil {
+		machine.ownAddress = config.PublicKey.Address()
+	}
+	return machine
+}
+
+// Handle processes event at the monotonic time now, and returns the effects in a new slice.
+func (machine *Machine) Handle(now time.Duration, event Event) []Effect {
+	machine.now, machine.effects = now, nil
+	if machine.height.number > 0 {
+		machine.recordEvent(event)
+	} else {
+		machine.recordEventBeforeStart(event)
+	}
+	if machine.height.number > 0 {
+		machine.applyRules()
+		if machine.nextDeadline.isSet && machine.nextDeadline != machine.timerSet {
+			machine.timerSet = machine.nextDeadline
+			machine.emit(ScheduleTimer{At: machine.timerSet.at})
+		}
+	}
+	return machine.effects
+}
+
+func (machine *Machine) recordEventBeforeStart(event Event) {
+	switch event.(type) {
+	case StartHeight, SignerRecord:
+		machine.recordEvent(event)
+	}
+}
+
+func (machine *Machine) recordEvent(event Event) {
+	switch event := event.(type) {
+	case StartHeight:
+		machine.startHeight(event)
+	case Proposal:
+		machine.addProposal(event.Proposal)
+	case Votes:
+		machine.addVotes(event.Group)
+	case BlockBuilt:
+		machine.proposeBuiltBlock(event)
+	case BlockValidated:
+		machine.markBlockValidated(event)
+	case BlockStored:
+		machine.markBlockStored(event)
+	case Timer:
+		machine.timerSet = instant{}
+	case SignResult:
+		machine.handleSignResult(event.Result)
+	case SignerRecord:
+		machine.handleRecord(event.Record)
+	case Reachability:
+		machine.height.presence.setReachable(machine.height.validators, event.Reachable)
+	default:
+		panic(fmt.Sprintf("consensus: event has type %T, expected one of the package's event values", event))
+	}
+}
+
+func (machine *Machine) emit(effect Effect) { machine.effects = append(machine.effects, effect) }
+
+// Status is a snapshot of the machine for reports. Rounds are -1 and IDs nil where there is none.
+type Status struct {
+	Height int64
+	Round  int32
+	// Step is that of the node's last vote in Round, and StepProposal before its prevote.
+	Step                              chain.Step
+	Decided                           bool
+	LockedRound, ValidRound           int32
+	LockedBlock, ValidBlock, Proposal chain.BlockID
+	// Prevotes and Precommits list the validators whose votes in Round have been counted.
+	Prevotes, Precommits chain.Bitmap
+}
+
+// Status returns the machine's current state.
+func (machine *Machine) Status() Status {
+	status := Status{
+		Height: machine.height.number, Round: machine.round.number, Step: machine.round.step, Decided: machine.height.decision != nil,
+		LockedRound: machine.height.lock.round, LockedBlock: machine.height.lock.block, ValidRound: noRound,
+	}
+	if polka := machine.height.validPolka; polka != nil {
+		status.ValidRound, status.ValidBlock = polka.Round, polka.Block
+	}
+	if machine.round.proposal != nil {
+		status.Proposal = machine.round.proposal.Block
+	}
+	if votes := machine.round.votes; votes != nil {
+		status.Prevotes, status.Precommits = votes.prevotes.voters.Clone(), votes.precommits.voters.Clone()
+	}
+	return status
+}

@@ -1,0 +1,37 @@
+package consensus
+
+import "time"
+
+// maxLagPercent is how late a proposal may be, in percent of the block interval, before the
+// schedule moves. Below that the next interval makes up for it.
+const maxLagPercent = 40
+
+// schedule says when the block of a height is due, on this node's monotonic clock.
+type schedule struct {
+	interval time.Duration
+	dueAt    time.Duration
+}
+
+// follow puts the block one interval after the previous one was due. Counting from the arrival of
+// its proposal would add the network delay to every interval, so that time only corrects the phase.
+// A node that did not see the proposal is behind, and does not wait.
+func (next *schedule) follow(previous schedule, proposedAt instant) {
+	if proposedAt.isSet {
+		earliest := proposedAt.at - next.interval*maxLagPercent/100
+		next.dueAt = min(max(previous.dueAt, earliest), proposedAt.at) + next.interval
+	}
+}
+
+// getLatePrecommitDeadline returns the time until which a proposer waits for the rest of the previous
+// commit. The long window applies once per outage, because the next recorded commit lacks the validator too.
+func (machine *Machine) getLatePrecommitDeadline() time.Duration {
+	previous, presence := machine.previous, &machine.height.presence
+	switch {
+	case previous == nil || previous.finished.power == previous.validators.TotalPower():
+		return machine.round.startedAt
+	case presence.hasRecorded && presence.recorded.Without(previous.finished.members).Count() == 0:
+		return previous.decidedAt + min(machine.config.Timeouts.LatePrecommit, machine.height.schedule.interval)
+	default:
+		return previous.decidedAt + machine.config.Timeouts.ExpectedPrecommit
+	}
+}

@@ -1,0 +1,105 @@
+package consensus
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/signer/protocol"
+)
+
+func TestNetworkDelayDoesNotLengthenInterval(t *testing.T) {
+	const delay = 150 * time.Millisecond
+	node := newTestNode(t, noValidator)
+	for range 20 {
+		node.advanceClock(node.machine.height.schedule.dueAt + delay - node.now)
+		node.commitHeight(0, 1, 2, 3)
+	}
+	require.Equal(t, 20*time.Second, node.machine.height.schedule.dueAt)
+
+	// After a halt the schedule moves, and no burst of blocks follows.
+	node.advanceClock(time.Minute)
+	node.commitHeight(0, 1, 2, 3)
+	require.Equal(t, node.now+600*time.Millisecond, node.machine.height.schedule.dueAt)
+}
+
+// startLateHeight brings a node to height 3, where it proposes, long after the block was due.
+func startLateHeight(t *testing.T, firstSigners []int) *testNode {
+	node := newTestNode(t, 2)
+	node.commitHeight(firstSigners...)
+	node.receiveProposal(0, blockX, noRound)
+	node.advanceClock(1500 * time.Millisecond)
+	node.commitHeight(0, 1, 2)
+	requireNoEffect[BuildBlock](node)
+	return node
+}
+
+func TestProposerWaitsForLatePrecommits(t *testing.T) {
+	for name, test := range map[string]struct {
+		firstSigners []int
+		window       time.Duration
+	}{
+		"missing validator signed the block before": {[]int{0, 1, 2, 3}, timeouts.ExpectedPrecommit},
+		"missing validator was already absent":      {[]int{0, 1, 2}, timeouts.LatePrecommit},
+	} {
+		t.Run(name, func(t *testing.T) {
+			node := startLateHeight(t, test.firstSigners)
+			node.advanceClock(test.window - 1)
+			requireNoEffect[BuildBlock](node)
+			node.advanceClock(1)
+			takeEffect[BuildBlock](node)
+		})
+	}
+}
+
+func TestLastPrecommitEndsWindow(t *testing.T) {
+	node := startLateHeight(t, []int{0, 1, 2, 3})
+	node.handle(Votes{Group: node.chain.SignGroup(node.validators, node.lastCommit.Message, 3)})
+	takeEffect[BuildBlock](node)
+}
+
+func TestAbsentProposerIsVotedPastBeforeBlockIsDue(t *testing.T) {
+	node := newTestNode(t, noValidator)
+	node.commitHeight(0, 1, 2)
+	node.commitHeight(0, 1, 2)
+	require.False(t, node.machine.isProposerAbsent())
+	node.commitHeight(0, 1, 2)
+	require.True(t, node.machine.isProposerAbsent())
+	node.receiveVotes(0, chain.StepPrevote, nilBlock, 3)
+	require.False(t, node.machine.isProposerAbsent())
+}
+
+func TestReachabilityIsIgnoredWithoutQuorum(t *testing.T) {
+	node := newTestNode(t, nonProposer)
+	node.handle(Reachability{Reachable: chain.Bitmap{0b1100}})
+	node.requireNoRequest()
+	node.handle(Reachability{Reachable: chain.Bitmap{0b1110}})
+	node.signRequest(0, chain.StepPrevote, nilBlock)
+}
+
+func TestStandbyHedges(t *testing.T) {
+	t.Run("proposal", func(t *testing.T) {
+		node := newTestNodeWithConfig(t, 0, RoleStandby, 1, 1, 1, 1)
+		node.advanceClock(timeouts.Hedge - 1)
+		requireNoEffect[BuildBlock](node)
+		node.advanceClock(1)
+		takeEffect[BuildBlock](node)
+	})
+	t.Run("not when the primary is silent", func(t *testing.T) {
+		node := newTestNodeWithConfig(t, 0, RoleStandby, 1, 1, 1, 1)
+		node.handle(SignResult{Result: protocol.SignResult{Outcome: protocol.OutcomeSigned, PrimarySilent: true}})
+		takeEffect[BuildBlock](node)
+	})
+	t.Run("nil prevote", func(t *testing.T) {
+		node := newTestNodeWithConfig(t, nonProposer, RoleStandby, 1, 1, 1, 1)
+		node.advanceClock(timeouts.Propose)
+		node.requireNoRequest()
+		node.advanceClock(timeouts.Hedge)
+		node.signRequest(0, chain.StepPrevote, nilBlock)
+	})
+	t.Run("not a vote for a block", func(t *testing.T) {
+		newTestNodeWithConfig(t, nonProposer, RoleStandby, 1, 1, 1, 1).lockOnBlock(blockX)
+	})
+}

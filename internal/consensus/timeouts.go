@@ -1,0 +1,85 @@
+package consensus
+
+import "time"
+
+// maxTimeoutSteps bounds the growth of timeouts: each step adds half of the base value.
+const maxTimeoutSteps = 4
+
+// Timeouts are the machine's delays. None of them affects safety.
+type Timeouts struct {
+	// Propose is the wait for a proposal after the block is due, and again for its block.
+	Propose time.Duration
+	// Vote is the wait, after a quorum of mixed votes, for those that could still complete a polka or a commit.
+	Vote time.Duration
+	// FailedRound is the wait in a round that cannot commit, for a polka that another node may have locked on.
+	FailedRound time.Duration
+	// Hedge is the standby's extra delay before a proposal or a nil vote.
+	Hedge time.Duration
+	// ClosedSlot is the wait for progress, after the signer has refused a vote, before a skip.
+	ClosedSlot time.Duration
+	// Unanswered is the same wait for a request that has no answer.
+	Unanswered time.Duration
+	// LatePrecommit is how long after a decision the next proposer waits for missing precommits.
+	LatePrecommit time.Duration
+	// ExpectedPrecommit replaces LatePrecommit while a validator that signed the block before is missing.
+	ExpectedPrecommit time.Duration
+}
+
+// DefaultTimeouts suit a worldwide network. They can be generous, because a round whose outcome
+// is known, or whose proposer is absent, waits for none of them.
+func DefaultTimeouts() Timeouts {
+	return Timeouts{
+		Propose:           2 * time.Second,
+		Vote:              time.Second,
+		FailedRound:       200 * time.Millisecond,
+		Hedge:             250 * time.Millisecond,
+		ClosedSlot:        time.Second,
+		Unanswered:        5 * time.Second,
+		LatePrecommit:     300 * time.Millisecond,
+		ExpectedPrecommit: time.Second,
+	}
+}
+
+// instant is a monotonic time that may be unset.
+type instant struct {
+	at    time.Duration
+	isSet bool
+}
+
+func (value *instant) setOnce(now time.Duration) {
+	if !value.isSet {
+		*value = instant{at: now, isSet: true}
+	}
+}
+
+// hasReached reports whether deadline has passed. If not, it arranges a Timer event for it.
+func (machine *Machine) hasReached(deadline time.Duration) bool {
+	if machine.now >= deadline {
+		return true
+	}
+	if !machine.nextDeadline.isSet || deadline < machine.nextDeadline.at {
+		machine.nextDeadline = instant{at: deadline, isSet: true}
+	}
+	return false
+}
+
+// hasExpired is hasReached for a timeout that makes the following rounds of this height wait longer.
+func (machine *Machine) hasExpired(deadline time.Duration) bool {
+	expired := machine.hasReached(deadline)
+	machine.round.hasExpiredTimeout = machine.round.hasExpiredTimeout || expired
+	return expired
+}
+
+// scaleTimeout lengthens base for each earlier round of this height in which a timeout expired. A
+// halted chain completes no round, so its timeouts do not grow.
+func (machine *Machine) scaleTimeout(base time.Duration) time.Duration {
+	return base + base*time.Duration(machine.height.timeoutSteps)/2
+}
+
+// getHedge returns the delay that lets the primary's proposal or vote reach the signer first.
+func (machine *Machine) getHedge() time.Duration {
+	if machine.config.Role != RoleStandby || machine.signer.isPrimarySilent {
+		return 0
+	}
+	return machine.config.Timeouts.Hedge
+}
