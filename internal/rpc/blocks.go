@@ -64,7 +64,7 @@ func (server *Server) findBlock(hashBytes []byte) (*jsonrpc.Integer, error) {
 	}
 	height, err := server.backend.Store.FindBlock(hash)
 	if errors.Is(err, store.ErrNotFound) || height > server.getLatestHeight() {
-		return nil, nil
+		return nil, server.checkCaughtUp()
 	}
 	return new(jsonrpc.Integer(height)), err
 }

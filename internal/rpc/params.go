@@ -23,6 +23,8 @@ func (server *Server) resolveHeight(requested *jsonrpc.Integer, latest int64) (i
 	height := latest
 	if requested != nil {
 		height = int64(*requested)
+	} else if err := server.checkCaughtUp(); err != nil {
+		return 0, err
 	}
 	switch base := server.backend.Store.Base(); {
 	case requested == nil && latest == 0:

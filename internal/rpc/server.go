@@ -76,20 +76,20 @@ func (server *Server) listMethods() map[string]jsonrpc.Method {
 		"consensus_state":     jsonrpc.NewMethod(server.getConsensusState),
 		"tx":                  jsonrpc.NewMethod(server.getTransaction),
 		"tx_search":           jsonrpc.NewMethod(server.searchTransactions),
-		"check_tx":            jsonrpc.NewMethod(server.checkTransaction),
+		"check_tx":            requireCaughtUp(server, server.checkTransaction),
 		"unconfirmed_txs":     jsonrpc.NewMethod(server.listUnconfirmed),
 		"num_unconfirmed_txs": jsonrpc.NewMethod(server.countUnconfirmed),
-		"broadcast_tx_async":  jsonrpc.NewMethod(server.broadcastTransaction),
-		"broadcast_tx_sync":   jsonrpc.NewMethod(server.broadcastTransaction),
-		"broadcast_tx_commit": jsonrpc.NewMethod(server.broadcastAndWait),
+		"broadcast_tx_async":  requireCaughtUp(server, server.broadcastTransaction),
+		"broadcast_tx_sync":   requireCaughtUp(server, server.broadcastTransaction),
+		"broadcast_tx_commit": requireCaughtUp(server, server.broadcastAndWait),
 		"broadcast_evidence":  jsonrpc.NewMethod(server.broadcastEvidence),
 		"abci_info":           jsonrpc.NewMethod(server.getApplicationInfo),
-		"abci_query":          jsonrpc.NewMethod(server.queryApplication),
+		"abci_query":          requireCaughtUp(server, server.queryApplication),
 		"subscribe":           requireWebSocket(jsonrpc.NewMethod(server.addSubscription)),
 		"unsubscribe":         requireWebSocket(jsonrpc.NewMethod(server.removeSubscription)),
 		"unsubscribe_all":     requireWebSocket(jsonrpc.NewMethod(server.removeAllSubscriptions)),
 
-		"broadcast_tx_batch": jsonrpc.NewMethod(server.broadcastBatch),
+		"broadcast_tx_batch": requireCaughtUp(server, server.broadcastBatch),
 		"compact_block":      jsonrpc.NewMethod(server.getCompactBlock),
 		"signing_history":    jsonrpc.NewMethod(server.getSigningHistory),
 	}
@@ -114,6 +114,24 @@ func (server *Server) NotifyCommit(int64) {
 
 func (server *Server) getLatestHeight() int64 {
 	return server.backend.GetStatus().State.Height
+}
+
+// checkCaughtUp refuses an answer that depends on the latest state while the node is known to be behind.
+func (server *Server) checkCaughtUp() error {
+	if status := server.backend.GetStatus(); status.CatchingUp {
+		return jsonrpc.NewServerError("node is catching up at height %d; retry later or ask another node", status.State.Height)
+	}
+	return nil
+}
+
+// requireCaughtUp applies checkCaughtUp before handle.
+func requireCaughtUp[Params, Result any](server *Server, handle func(*jsonrpc.Call, Params) (Result, error)) jsonrpc.Method {
+	return jsonrpc.NewMethod(func(call *jsonrpc.Call, params Params) (result Result, err error) {
+		if err := server.checkCaughtUp(); err != nil {
+			return result, err
+		}
+		return handle(call, params)
+	})
 }
 
 // waitForHeight returns once height is committed, or with the error of ctx.

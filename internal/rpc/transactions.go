@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -32,12 +33,12 @@ type (
 
 func (server *Server) findTransaction(hash chain.Hash) (view *blockView, index int, err error) {
 	height, index, err := server.backend.Store.FindTransaction(hash)
+	// The store has a block before the application's queries reflect it.
+	if errors.Is(err, store.ErrNotFound) || height > server.getLatestHeight() {
+		err = cmp.Or(server.checkCaughtUp(), store.ErrNotFound)
+	}
 	if err != nil {
 		return nil, 0, err
-	}
-	// The store has a block before the application's queries reflect it.
-	if height > server.getLatestHeight() {
-		return nil, 0, store.ErrNotFound
 	}
 	view, err = server.blocks.loadBlock(height)
 	return view, index, err
@@ -92,7 +93,7 @@ func (server *Server) listCandidates(filter *eventFilter) (*blockView, []int, er
 		return nil, nil, errors.New("tx_search needs the condition tx.hash = 'HASH' or tx.height = HEIGHT: events are not indexed")
 	}
 	if height > server.getLatestHeight() {
-		return nil, nil, store.ErrNotFound
+		return nil, nil, cmp.Or(server.checkCaughtUp(), store.ErrNotFound)
 	}
 	view, err := server.loadRequestedBlock(new(jsonrpc.Integer(height)))
 	if err != nil {

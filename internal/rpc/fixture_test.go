@@ -1,0 +1,190 @@
+package rpc
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/json"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	cmthttp "github.com/cometbft/cometbft/rpc/client/http"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/stretchr/testify/require"
+
+	"github.com/haltsafe/haltsafe/internal/app"
+	"github.com/haltsafe/haltsafe/internal/app/transaction"
+	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/chain/chaintest"
+	"github.com/haltsafe/haltsafe/internal/execution"
+	"github.com/haltsafe/haltsafe/internal/mempool"
+	"github.com/haltsafe/haltsafe/internal/p2p/p2ptest"
+	"github.com/haltsafe/haltsafe/internal/rpc/rpcclient"
+	"github.com/haltsafe/haltsafe/internal/store"
+)
+
+var senderPublicKey, senderPrivateKey = chaintest.NewKey("sender")
+
+// testNode runs the server on the production store, executor, application and mempool. The test
+// takes the place of consensus. Validators 1 and 2 share a signer cluster; the node has key 1.
+type testNode struct {
+	*chaintest.Chain
+	t        testing.TB
+	server   *Server
+	store    *store.Store
+	mempool  *mempool.Mempool
+	executor *execution.Executor
+	url      string
+	comet    *cmthttp.HTTP
+	client   *rpcclient.Client
+	nonce    uint64
+
+	statusMutex sync.Mutex
+	status      Status
+}
+
+func newTestChain(t testing.TB, validatorCount int) *chaintest.Chain {
+	powers := make([]int64, validatorCount)
+	for index := range powers {
+		powers[index] = int64(1000 - index)
+	}
+	testChain := chaintest.NewChain(powers...)
+	for index := range testChain.Genesis.Validators {
+		validator := &testChain.Genesis.Validators[index]
+		replicaKey, _ := chaintest.NewKey("replica")
+		validator.Claim = &chain.Claim{
+			Validator: validator.PublicKey, Sequence: 1, ClusterID: sha256.Sum256(fmt.Append(nil, index/2)), Members: []chain.ClaimMember{{ReplicaKey: replicaKey}},
+		}
+	}
+	appState := app.NewGenesisState()
+	appState.Accounts = []app.GenesisAccount{{Address: transaction.DeriveAddress(senderPublicKey), Balance: 1e15}}
+	var err error
+	testChain.Genesis.AppState, err = json.Marshal(appState)
+	require.NoError(t, err)
+	return testChain
+}
+
+func startTestNode(t testing.TB, validatorCount int, edits ...func(*Config)) *testNode {
+	t.Helper()
+	logger, fileSystem := slog.New(slog.DiscardHandler), vfs.NewMem()
+	node := &testNode{t: t, Chain: newTestChain(t, validatorCount)}
+	application, err := app.Open(app.Options{FS: fileSystem, Directory: "app", Logger: logger})
+	require.NoError(t, err)
+	node.store, err = store.Open(fileSystem, "blocks")
+	require.NoError(t, err)
+	host := p2ptest.NewHosts(t, 1)[0]
+	node.mempool = mempool.New(host, mempool.Options{
+		Config: mempool.DefaultConfig(), Application: application, Logger: logger, GetUpcomingProposers: func(int) []chain.Address { return nil },
+	})
+	p2ptest.RunInBackground(t, host.Run)
+	node.executor, err = execution.Open(t.Context(), execution.Config{
+		Genesis: node.Genesis, Store: node.store, Application: application, Logger: logger,
+		OnCommit: func(committed *execution.Committed) {
+			node.mempool.Update(committed.State, committed.Block.Transactions)
+			node.editStatus(func(status *Status) { status.State = committed.State })
+			node.server.NotifyCommit(committed.State.Height)
+		},
+	})
+	require.NoError(t, err)
+	node.status.State = node.executor.State()
+	node.mempool.Update(node.status.State, nil)
+	for index := range validatorCount {
+		node.status.Reachable.Set(index)
+	}
+
+	config, registry := DefaultConfig(), prometheus.NewRegistry()
+	for _, edit := range edits {
+		edit(&config)
+	}
+	require.NoError(t, config.Validate())
+	registry.MustRegister(collectors.NewGoCollector())
+	node.server = NewServer(config, Backend{
+		Node:    NodeInfo{ID: host.ID().String(), Moniker: "test", Version: "v1", PublicKey: &node.Genesis.Validators[0].PublicKey},
+		Genesis: node.Genesis, ReadGenesis: func() (*chain.Genesis, error) { return node.Genesis, nil },
+		GetStatus: func() Status {
+			node.statusMutex.Lock()
+			defer node.statusMutex.Unlock()
+			return node.status
+		},
+		GetPeers: host.Peers, AddEvidence: node.executor.SubmitEvidence,
+		Store: node.store, Mempool: node.mempool, Application: application, Metrics: registry, Logger: logger,
+	})
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	p2ptest.RunInBackground(t, func(ctx context.Context) error { return node.server.Serve(ctx, listener) })
+	node.url = "http://" + listener.Addr().String()
+	node.comet, err = cmthttp.New(node.url, "/websocket")
+	require.NoError(t, err)
+	node.client = rpcclient.New(node.url)
+	return node
+}
+
+func (node *testNode) editStatus(edit func(*Status)) {
+	node.statusMutex.Lock()
+	defer node.statusMutex.Unlock()
+	edit(&node.status)
+}
+
+// signTransfers returns count valid 200-byte transfers with the next nonces.
+func (node *testNode) signTransfers(count int) [][]byte {
+	transfers := make([][]byte, count)
+	for index := range transfers {
+		transfer := transaction.Transaction{
+			Kind: transaction.KindTransfer, Nonce: node.nonce, Fee: 1000, Target: transaction.Address{1}, Amount: 5, Memo: make([]byte, 200-transaction.TransferSize),
+		}
+		transfers[index] = transfer.Sign(transaction.NewDomain(chaintest.ChainID), senderPrivateKey)
+		node.nonce++
+	}
+	return transfers
+}
+
+// commitBlock commits transactions with the precommits of signerIndexes, or of all validators.
+func (node *testNode) commitBlock(transactions [][]byte, signerIndexes ...int) *chain.Block {
+	node.t.Helper()
+	state := node.executor.State()
+	block, err := node.executor.BuildBlock(node.t.Context(), execution.BuildRequest{
+		Height: state.Height + 1, Now: time.Now(), Proposer: state.Validators.At(state.Validators.ProposerAt(0)).Address,
+		LastCommit: node.executor.LastCommit(), Transactions: transactions,
+	})
+	require.NoError(node.t, err)
+	encoded, err := block.Encode()
+	require.NoError(node.t, err)
+	id := chain.BlockID{Hash: block.Hash(), PartsHash: sha256.Sum256(encoded), PartCount: 1, Time: block.Header.Time.UnixNano()}
+	precommit := chain.Message{Position: chain.Position{Height: state.Height + 1, Step: chain.StepPrecommit}, Block: id}
+	require.NoError(node.t, node.executor.ApplyBlock(node.t.Context(), execution.Decision{
+		Block: block, ID: id, Encoded: encoded, Commit: node.SignGroup(state.Validators, precommit, signerIndexes...),
+	}))
+	return block
+}
+
+func (node *testNode) commitEmptyBlocks(count int) {
+	for range count {
+		node.commitBlock(nil)
+	}
+}
+
+// sendRequest posts body to path, or gets path if body is empty.
+func (node *testNode) sendRequest(path, body string) (httpStatus int, responseBody string) {
+	node.t.Helper()
+	method := http.MethodPost
+	if body == "" {
+		method = http.MethodGet
+	}
+	request, err := http.NewRequestWithContext(node.t.Context(), method, node.url+path, strings.NewReader(body))
+	require.NoError(node.t, err)
+	response, err := http.DefaultClient.Do(request)
+	require.NoError(node.t, err)
+	defer response.Body.Close()
+	var content strings.Builder
+	_, err = io.Copy(&content, response.Body)
+	require.NoError(node.t, err)
+	return response.StatusCode, content.String()
+}
