@@ -89,3 +89,12 @@ func findLeastLoadedHost(hosts []Host, processCounts []int, process *Process) in
 	}
 	return best
 }
+
+// FindHost returns the host with the given name.
+func FindHost(hosts []Host, name string) (Host, error) {
+	index := slices.IndexFunc(hosts, func(host Host) bool { return host.Name == name })
+	if index < 0 {
+		return Host{}, fmt.Errorf("host %q is not among the network's %d hosts", name, len(hosts))
+	}
+	return hosts[index], nil
+}

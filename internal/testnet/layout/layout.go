@@ -50,6 +50,9 @@ type Process struct {
 // IsNode reports whether the process is a node rather than a signer replica.
 func (process *Process) IsNode() bool { return process.Replica == "" }
 
+// GetURL returns the URL of HTTPAddress.
+func (process *Process) GetURL() string { return "http://" + process.HTTPAddress }
+
 // IsClone reports whether the process runs only during a clone event.
 func (process *Process) IsClone() bool { return process.Original != nil }
 
