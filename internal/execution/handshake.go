@@ -62,11 +62,7 @@ func (executor *Executor) runHandshake(ctx context.Context) error {
 // initializeChain runs InitChain on state, stores the result in an empty store, and returns the application hash.
 func (executor *Executor) initializeChain(ctx context.Context, state *chain.State) ([]byte, error) {
 	genesis := executor.config.Genesis
-	params := cmttypes.DefaultConsensusParams()
-	params.Block.MaxBytes = state.Params.MaxBlockBytes
-	params.Evidence.MaxAgeNumBlocks = state.Params.MaxEvidenceAgeBlocks
-	params.Evidence.MaxAgeDuration = state.Params.GetEvidencePeriod()
-	wireParams := params.ToProto()
+	wireParams := state.Params.ToComet().ToProto()
 	response, err := executor.config.Application.InitChain(ctx, &abci.RequestInitChain{
 		Time: genesis.Time, ChainId: genesis.ChainID, InitialHeight: 1, ConsensusParams: &wireParams,
 		Validators: cmttypes.TM2PB.ValidatorUpdates(state.Validators.ToComet()), AppStateBytes: genesis.AppState,

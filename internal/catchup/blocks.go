@@ -1,0 +1,175 @@
+package catchup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"time"
+
+	"github.com/haltsafe/haltsafe/internal/catchup/catchuppb"
+	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/execution"
+	"github.com/haltsafe/haltsafe/internal/gossip"
+	"github.com/haltsafe/haltsafe/internal/p2p"
+)
+
+const (
+	// The pipeline holds at most maxPipelineDepth blocks, and fewer if they could exceed maxPipelineBytes.
+	maxPipelineDepth = 16
+	maxPipelineBytes = 64 << 20
+	// lookaheadTimeout bounds the wait for the next header, which only saves signature checks.
+	lookaheadTimeout = time.Second
+)
+
+var errNoPeer = errors.New("no usable peer has the block")
+
+// fetchedBlock is a block whose bytes and header match the ID in its commit.
+type fetchedBlock struct {
+	peer        p2p.ID
+	block       *chain.Block
+	encoded     []byte
+	commit      *chain.VoteGroup
+	resultCodes []uint32
+	// isVerified is set once commit holds a verified quorum.
+	isVerified bool
+}
+
+// blockPipeline fetches the blocks after the node's height in parallel, each from the least loaded peer.
+type blockPipeline struct {
+	*Syncer
+	fetches map[int64]*future[*fetchedBlock]
+}
+
+// syncBlocks applies blocks until no peer supplies the next one.
+func (syncer *Syncer) syncBlocks(ctx context.Context) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	pipeline := &blockPipeline{Syncer: syncer, fetches: map[int64]*future[*fetchedBlock]{}}
+	startHeight, startTime := syncer.getHeight(), time.Now()
+	for {
+		err := pipeline.applyNextBlock(ctx)
+		if errors.Is(err, errNoPeer) {
+			if height := syncer.getHeight(); height > startHeight {
+				syncer.config.Logger.Info("caught up from blocks", "from_height", startHeight, "height", height, "duration", time.Since(startTime))
+			}
+			return nil
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+// applyNextBlock returns nil if the caller should continue, whether or not a block was applied.
+func (pipeline *blockPipeline) applyNextBlock(ctx context.Context) error {
+	state := pipeline.config.Executor.State()
+	height := state.Height + 1
+	pipeline.fillPipeline(ctx, state)
+	current, err := pipeline.waitForBlock(ctx, state.ChainID, state.Validators, height)
+	if current == nil {
+		return err
+	}
+	if trusted := pipeline.config.TrustedHash; height == pipeline.config.TrustedHeight && current.commit.Block.Hash != trusted {
+		return fmt.Errorf("peers committed block %v at trusted_height %d, but trusted_hash is %v", current.commit.Block.Hash, height, trusted)
+	}
+	decision := execution.Decision{Block: current.block, ID: current.commit.Block, Encoded: current.encoded, Commit: current.commit}
+	lookaheadContext, cancel := context.WithTimeout(ctx, lookaheadTimeout)
+	defer cancel()
+	if next, _ := pipeline.waitForBlock(lookaheadContext, state.ChainID, state.NextValidators, height+1); next != nil {
+		decision.CatchingUp = true
+		if execution.CheckResultCodes(current.resultCodes, &next.block.Header) {
+			decision.CertifiedCodes = current.resultCodes
+		}
+	}
+	pipeline.isCatchingUp.Store(decision.CatchingUp)
+	delete(pipeline.fetches, height)
+	switch err := pipeline.config.Executor.ApplyBlock(ctx, decision); {
+	case errors.Is(err, execution.ErrInvalidBlock):
+		pipeline.rejectPeer(current.peer, err)
+	case !errors.Is(err, execution.ErrStaleHeight):
+		return err
+	}
+	return nil
+}
+
+func (pipeline *blockPipeline) fillPipeline(ctx context.Context, state *chain.State) {
+	maps.DeleteFunc(pipeline.fetches, func(height int64, _ *future[*fetchedBlock]) bool { return height <= state.Height })
+	_, peerCount := pipeline.peers.selectPeer(hasBlock(state.Height + 1))
+	depth := min(int64(peerCount*requestsPerPeer), maxPipelineDepth, maxPipelineBytes/state.Params.MaxBlockBytes)
+	for height := state.Height + 1; height <= state.Height+depth; height++ {
+		if pipeline.fetches[height] != nil {
+			continue
+		}
+		if _, holderCount := pipeline.peers.selectPeer(hasBlock(height)); holderCount > 0 {
+			pipeline.fetches[height] = startFuture(func() (*fetchedBlock, error) { return pipeline.fetchBlock(ctx, height) })
+		}
+	}
+}
+
+// waitForBlock returns the block of height with a commit that validators signed. It returns neither
+// a block nor an error if the fetch must be repeated.
+func (pipeline *blockPipeline) waitForBlock(ctx context.Context, chainID string, validators *chain.ValidatorSet, height int64) (*fetchedBlock, error) {
+	fetch := pipeline.fetches[height]
+	if fetch == nil {
+		return nil, errNoPeer
+	}
+	fetched, err := fetch.waitForValue(ctx)
+	if ctx.Err() != nil {
+		return nil, ctx.Err()
+	}
+	if err == nil && !fetched.isVerified {
+		fetched.commit = validators.TrimToQuorum(fetched.commit)
+		if err = validators.VerifyCommit(chainID, height, fetched.commit); err != nil {
+			pipeline.rejectPeer(fetched.peer, fmt.Errorf("commit of height %d: %w", height, err))
+		}
+		fetched.isVerified = err == nil
+	}
+	if err != nil {
+		delete(pipeline.fetches, height)
+		return nil, nil //nolint:nilnil // See above.
+	}
+	return fetched, nil
+}
+
+// fetchBlock makes one attempt. Every failure leaves its peer suspended, removed or known to lack the block.
+func (syncer *Syncer) fetchBlock(ctx context.Context, height int64) (*fetchedBlock, error) {
+	peer, holderCount := syncer.peers.selectPeer(hasBlock(height))
+	if holderCount == 0 {
+		return nil, errNoPeer
+	}
+	response, err := syncer.client.sendRequest(ctx, peer, &catchuppb.Request{Kind: catchuppb.Request_BLOCK, Height: height})
+	if err != nil {
+		syncer.config.Logger.Debug("block request failed", "peer", peer, "height", height, "error", err)
+		return nil, err
+	}
+	fetched, err := decodeCommittedBlock(response, height)
+	if err == nil {
+		// Other encodings of the same block exist, but only this one can be passed on as its parts.
+		if parts := gossip.SplitBlock(fetched.encoded); parts.Hash != fetched.commit.Block.PartsHash {
+			err = fmt.Errorf("block %d has parts hash %v, expected %v", height, parts.Hash, fetched.commit.Block.PartsHash)
+		}
+	}
+	if err != nil {
+		syncer.rejectPeer(peer, err)
+		return nil, err
+	}
+	fetched.peer = peer
+	return fetched, nil
+}
+
+// decodeCommittedBlock checks that the response's commit names its header. It verifies no signature.
+func decodeCommittedBlock(response *catchuppb.Response, height int64) (*fetchedBlock, error) {
+	if len(response.Block) > chain.MaxBlockBytesLimit {
+		return nil, fmt.Errorf("block has %d bytes, limit is %d", len(response.Block), chain.MaxBlockBytesLimit)
+	}
+	block, blockErr := chain.DecodeBlock(response.Block)
+	commit, commitErr := chain.VoteGroupFromProto(response.Commit)
+	if err := errors.Join(blockErr, commitErr); err != nil {
+		return nil, err
+	}
+	if block.Header.Height != height || block.Hash() != commit.Block.Hash {
+		return nil, fmt.Errorf("block has height %d and hash %v, expected %d and %v", block.Header.Height, block.Hash(), height, commit.Block.Hash)
+	}
+	return &fetchedBlock{block: block, encoded: response.Block, commit: commit, resultCodes: response.ResultCodes}, nil
+}

@@ -1,0 +1,199 @@
+// Package executiontest runs executors on the built-in application and signs their blocks, without consensus.
+package executiontest
+
+import (
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	abci "github.com/cometbft/cometbft/abci/types"
+	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
+	"github.com/stretchr/testify/require"
+
+	"github.com/haltsafe/haltsafe/internal/app"
+	"github.com/haltsafe/haltsafe/internal/app/transaction"
+	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/chain/chaintest"
+	"github.com/haltsafe/haltsafe/internal/execution"
+	"github.com/haltsafe/haltsafe/internal/gossip"
+	"github.com/haltsafe/haltsafe/internal/store"
+)
+
+// Network is a genesis with known validator keys and one funded account.
+type Network struct {
+	*chaintest.Chain
+	AppGenesis app.GenesisState
+	senderKey  ed25519.PrivateKey
+	nextNonce  uint64
+}
+
+// NewNetwork returns a network with one validator per entry of powers, and idleAccountCount more accounts.
+func NewNetwork(t testing.TB, idleAccountCount int, powers ...int64) *Network {
+	sender, senderKey := chaintest.NewKey("sender")
+	network := &Network{Chain: chaintest.NewChain(powers...), AppGenesis: app.NewGenesisState(), senderKey: senderKey}
+	network.AppGenesis.Accounts = []app.GenesisAccount{{Address: transaction.DeriveAddress(sender), Balance: 1e15}}
+	if idleAccountCount > 0 {
+		group := app.AccountGroup{Balance: 1}
+		for index := range idleAccountCount {
+			address := newAddress(uint64(index))
+			group.Addresses = append(group.Addresses, address[:]...)
+		}
+		network.AppGenesis.AccountGroups = []app.AccountGroup{group}
+	}
+	var err error
+	network.Genesis.AppState, err = json.Marshal(network.AppGenesis)
+	require.NoError(t, err)
+	return network
+}
+
+func newAddress(index uint64) transaction.Address {
+	return transaction.DeriveAddress(sha256.Sum256(fmt.Append(nil, index)))
+}
+
+// SignTransaction signs unsigned as the funded account, with its next nonce.
+func (network *Network) SignTransaction(unsigned transaction.Transaction) []byte {
+	unsigned.Nonce, unsigned.Fee = network.nextNonce, 1000
+	network.nextNonce++
+	return unsigned.Sign(transaction.NewDomain(network.Genesis.ChainID), network.senderKey)
+}
+
+// NewTransfers returns count valid transfers of 200 bytes.
+func (network *Network) NewTransfers(count int) [][]byte {
+	transfers := make([][]byte, count)
+	for index := range transfers {
+		transfers[index] = network.SignTransaction(transaction.Transaction{
+			Kind: transaction.KindTransfer, Target: newAddress(network.nextNonce % 100_000), Amount: 1, Memo: make([]byte, 200-transaction.TransferSize),
+		})
+	}
+	return transfers
+}
+
+// NewValidatorCreation returns a transaction that adds a validator whose key the network knows.
+func (network *Network) NewValidatorCreation(name string, power uint64) []byte {
+	publicKey, privateKey := chaintest.NewKey(name)
+	network.Keys[publicKey] = privateKey
+	return network.SignTransaction(transaction.Transaction{
+		Kind: transaction.KindCreateValidator, ConsensusKey: publicKey, Amount: power * network.AppGenesis.Params.StakePerPower,
+	})
+}
+
+// Options configure a Node. The zero value keeps every block, in memory.
+type Options struct {
+	FS                 vfs.FS
+	Directory          string
+	RetainBlocks       int64
+	CheckpointInterval int64
+	OnCommit           func(*execution.Committed)
+	// WrapApplication, if set, replaces the built-in application.
+	WrapApplication func(*app.Application) abci.Application
+}
+
+// Node is an executor with its store and application.
+type Node struct {
+	*execution.Executor
+	Store       *store.Store
+	Application abci.Application
+	network     *Network
+	builtIn     *app.Application
+}
+
+// OpenNode opens a node until the test ends or Close is called. After an error nothing stays open.
+func (network *Network) OpenNode(t testing.TB, options Options) (*Node, error) {
+	if options.FS == nil {
+		options.FS = vfs.NewMem()
+	}
+	node := &Node{network: network}
+	var err error
+	if node.Store, err = store.Open(options.FS, options.FS.PathJoin(options.Directory, "data", "blocks")); err != nil {
+		return nil, err
+	}
+	node.builtIn, err = app.Open(app.Options{
+		FS: options.FS, Directory: options.FS.PathJoin(options.Directory, "data", "app"), CheckpointInterval: options.CheckpointInterval,
+	})
+	if err != nil {
+		return nil, errors.Join(err, node.Store.Close())
+	}
+	node.Application = node.builtIn
+	if options.WrapApplication != nil {
+		node.Application = options.WrapApplication(node.builtIn)
+	}
+	node.Executor, err = execution.Open(t.Context(), execution.Config{
+		Genesis: network.Genesis, Store: node.Store, Application: node.Application, RetainBlocks: options.RetainBlocks, OnCommit: options.OnCommit,
+	})
+	if err != nil {
+		return nil, errors.Join(err, node.Close())
+	}
+	t.Cleanup(func() { _ = node.Close() })
+	return node, nil
+}
+
+// StartNode is OpenNode for a node that must open.
+func (network *Network) StartNode(t testing.TB, options Options) *Node {
+	t.Helper()
+	node, err := network.OpenNode(t, options)
+	require.NoError(t, err)
+	return node
+}
+
+// Close closes the application and the store.
+func (node *Node) Close() error { return errors.Join(node.builtIn.Close(), node.Store.Close()) }
+
+// WaitForCheckpoint returns once the application is writing no checkpoint.
+func (node *Node) WaitForCheckpoint(t testing.TB) { require.NoError(t, node.builtIn.Close()) }
+
+// ProposeBlock builds the next block, one second after the last.
+func (node *Node) ProposeBlock(t testing.TB, transactions ...[]byte) *chain.Block {
+	t.Helper()
+	state := node.State()
+	block, err := node.BuildBlock(t.Context(), execution.BuildRequest{
+		Height: state.Height + 1, Now: state.LastBlockID.Timestamp().Add(time.Second), Transactions: transactions,
+		Proposer: state.Validators.At(state.Validators.ProposerAt(0)).Address, LastCommit: node.LastCommit(),
+	})
+	require.NoError(t, err)
+	return block
+}
+
+// DecideBlock returns a decoded copy of block, with the precommits of all the node's current validators.
+func (node *Node) DecideBlock(t testing.TB, block *chain.Block) execution.Decision {
+	t.Helper()
+	encoded, err := block.Encode()
+	require.NoError(t, err)
+	decoded, err := chain.DecodeBlock(encoded)
+	require.NoError(t, err)
+	parts := gossip.SplitBlock(encoded)
+	id := chain.BlockID{Hash: block.Hash(), PartsHash: parts.Hash, PartCount: parts.Count, Time: block.Header.Time.UnixNano()}
+	precommit := chain.Message{Position: chain.Position{Height: block.Header.Height, Step: chain.StepPrecommit}, Block: id}
+	return execution.Decision{Block: decoded, ID: id, Encoded: encoded, Commit: node.network.SignGroup(node.State().Validators, precommit)}
+}
+
+// CommitBlock builds, validates and applies the next block.
+func (node *Node) CommitBlock(t testing.TB, transactions ...[]byte) execution.Decision {
+	t.Helper()
+	decision := node.DecideBlock(t, node.ProposeBlock(t, transactions...))
+	node.PrepareBlock(decision.Block)
+	require.NoError(t, node.ValidateBlock(t.Context(), decision.Block, decision.ID, node.LastCommit()))
+	require.NoError(t, node.ApplyBlock(t.Context(), decision))
+	node.WaitForCheckpoint(t)
+	return decision
+}
+
+// CommitTransferBlocks commits blockCount blocks of transferCount transfers each.
+func (node *Node) CommitTransferBlocks(t testing.TB, blockCount, transferCount int) []execution.Decision {
+	t.Helper()
+	decisions := make([]execution.Decision, blockCount)
+	for index := range decisions {
+		decisions[index] = node.CommitBlock(t, node.network.NewTransfers(transferCount)...)
+	}
+	return decisions
+}
+
+// RequireSameState fails the test unless both states encode to the same bytes.
+func RequireSameState(t testing.TB, expected, actual *chain.State) {
+	t.Helper()
+	require.Equal(t, expected.Height, actual.Height)
+	require.Equal(t, chain.MustMarshal(expected.ToProto()), chain.MustMarshal(actual.ToProto()), "state at height %d", expected.Height)
+}

@@ -1,0 +1,24 @@
+package store
+
+import (
+	"bytes"
+	"encoding/binary"
+	"hash/crc32"
+)
+
+// SetSegmentSize makes a short test cross many segments.
+func (store *Store) SetSegmentSize(size int64) { store.segmentSize = size }
+
+// RepairChecksums returns a copy of content in which every complete record has a valid checksum.
+func RepairChecksums(content []byte) []byte {
+	content = bytes.Clone(content)
+	for rest := content; len(rest) >= recordHeaderSize; {
+		size := recordHeaderSize + int(binary.LittleEndian.Uint32(rest[8:])) + int(binary.LittleEndian.Uint32(rest[12:]))
+		if size > len(rest) {
+			break
+		}
+		binary.LittleEndian.PutUint32(rest, crc32.Checksum(rest[4:size], castagnoliTable))
+		rest = rest[size:]
+	}
+	return content
+}
