@@ -3,6 +3,7 @@ package rpc
 import (
 	"encoding/json"
 	"sync"
+	"sync/atomic"
 
 	abci "github.com/cometbft/cometbft/abci/types"
 	cmttypes "github.com/cometbft/cometbft/types"
@@ -31,11 +32,13 @@ type blockView struct {
 	id      chain.BlockID
 	results *abci.ResponseFinalizeBlock
 
-	getHashes            func() []chain.Hash
-	encodeBlock          func() (json.RawMessage, error)
-	encodeResponse       func() (json.RawMessage, error)
-	getBlockEvents       func() []*event
-	getTransactionEvents func() []*event
+	getHashes      func() []chain.Hash
+	encodeBlock    func() (json.RawMessage, error)
+	encodeResponse func() (json.RawMessage, error)
+	getBlockEvents func() []*event
+
+	transactionEvents []atomic.Pointer[event]
+	encodedResults    sync.Map // *abci.ExecTxResult to []byte
 }
 
 func newBlockCache(blockStore *store.Store) *blockCache {
@@ -73,7 +76,7 @@ func (cache *blockCache) readBlock(height int64) (*blockView, error) {
 	if err != nil {
 		return nil, err
 	}
-	view := &blockView{Block: block, id: id}
+	view := &blockView{Block: block, id: id, transactionEvents: make([]atomic.Pointer[event], len(block.Transactions))}
 	if view.results, err = cache.store.LoadResults(height); err != nil {
 		return nil, err
 	}
@@ -100,6 +103,5 @@ func (cache *blockCache) readBlock(height int64) (*blockView, error) {
 		return encodeObject(member{"block_id", id.ToComet()}, member{"block", encoded})
 	})
 	view.getBlockEvents = sync.OnceValue(view.listBlockEvents)
-	view.getTransactionEvents = sync.OnceValue(view.listTransactionEvents)
 	return view, nil
 }

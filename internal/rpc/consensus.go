@@ -51,7 +51,7 @@ func (server *Server) listValidators(_ *jsonrpc.Call, params validatorsParams) (
 func (server *Server) getConsensusParams(_ *jsonrpc.Call, params heightParams) (*coretypes.ResultConsensusParams, error) {
 	state := server.backend.GetStatus().State
 	height, err := server.resolveHeight(params.Height, state.Height+1)
-	return &coretypes.ResultConsensusParams{BlockHeight: height, ConsensusParams: *convertParams(state.Params)}, err
+	return &coretypes.ResultConsensusParams{BlockHeight: height, ConsensusParams: *state.Params.ToComet()}, err
 }
 
 func (server *Server) getConsensusState(*jsonrpc.Call, noParams) (json.RawMessage, error) {
@@ -110,11 +110,4 @@ func (server *Server) broadcastEvidence(_ *jsonrpc.Call, params evidenceParams) 
 		return nil, fmt.Errorf("failed to add evidence: %w", err)
 	}
 	return &coretypes.ResultBroadcastEvidence{Hash: evidence.Hash()}, nil
-}
-
-func convertParams(params chain.Params) *cmttypes.ConsensusParams {
-	converted := cmttypes.DefaultConsensusParams()
-	converted.Block.MaxBytes = params.MaxBlockBytes
-	converted.Evidence.MaxAgeNumBlocks, converted.Evidence.MaxAgeDuration = params.MaxEvidenceAgeBlocks, params.GetEvidencePeriod()
-	return converted
 }

@@ -82,3 +82,13 @@ func encodeTransactionResults(results []*abci.ExecTxResult) (json.RawMessage, er
 	}
 	return append(buffer, ']'), nil
 }
+
+func encodeTransactionEventData(height int64, index int, transaction, encodedResult []byte) []byte {
+	buffer := make([]byte, 0, 128+base64.StdEncoding.EncodedLen(len(transaction))+len(encodedResult))
+	buffer = fmt.Appendf(buffer, `{"type":"tendermint/event/Tx","value":{"TxResult":{"height":"%d",`, height)
+	if index > 0 {
+		buffer = fmt.Appendf(buffer, `"index":%d,`, index)
+	}
+	buffer = base64.StdEncoding.AppendEncode(append(buffer, `"tx":"`...), transaction)
+	return fmt.Appendf(buffer, `","result":%s}}}`, encodedResult)
+}

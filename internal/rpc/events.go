@@ -26,78 +26,96 @@ var publishedEventTypes = []string{
 
 // event is one notification, shared by every subscription that it matches.
 type event struct {
+	eventType  string
 	attributes map[string][]string
 	// encode returns the data and events members of CometBFT's ResultEvent, and its closing brace.
 	encode func() ([]byte, error)
 }
 
-// eventFilter is a parsed query.
+// eventFilter is a parsed query. Conditions that select by position are taken out of it, because
+// CometBFT's matcher costs microseconds per event.
 type eventFilter struct {
-	query *query.Query
-	// equalities maps the tag of each "tag = value" condition to its value.
-	equalities      map[string]string
-	transactionHash *chain.Hash
+	eventType         string
+	transactionHash   *chain.Hash
+	transactionHeight *int64
+	// remaining holds the other conditions, and is nil if there are none.
+	remaining *query.Query
 }
 
 func parseFilter(text string) (*eventFilter, error) {
 	if len(text) > maxQueryLength {
 		return nil, fmt.Errorf("maximum query length exceeded: query has %d bytes, limit is %d", len(text), maxQueryLength)
 	}
+	filter := &eventFilter{}
 	conditions, err := syntax.Parse(text)
+	if conditions = slices.DeleteFunc(conditions, filter.extractCondition); err == nil && len(conditions) > 0 {
+		filter.remaining, err = query.Compile(conditions)
+	}
 	if err != nil {
-		return nil, fmt.Errorf("failed to parse query: %w", err)
-	}
-	filter := &eventFilter{equalities: map[string]string{}}
-	var remaining syntax.Query
-	for _, condition := range conditions {
-		if condition.Op == syntax.TEq {
-			filter.equalities[condition.Tag] = condition.Arg.Value()
-			// Comparing the decoded hash accepts either letter case.
-			if condition.Tag == cmttypes.TxHashKey && filter.transactionHash == nil {
-				filter.transactionHash = new(chain.Hash)
-				if err := filter.transactionHash.UnmarshalText([]byte(condition.Arg.Value())); err != nil {
-					return nil, fmt.Errorf("failed to parse query: %w", err)
-				}
-				continue
-			}
-		}
-		remaining = append(remaining, condition)
-	}
-	if filter.query, err = query.Compile(remaining); err != nil {
 		return nil, fmt.Errorf("failed to parse query: %w", err)
 	}
 	return filter, nil
 }
 
-// matches evaluates every condition but the one in transactionHash.
-func (filter *eventFilter) matches(candidate *event) bool {
-	isMatch, err := filter.query.Matches(candidate.attributes)
+// extractCondition reports whether condition is now represented by a field of the filter.
+func (filter *eventFilter) extractCondition(condition syntax.Condition) bool {
+	if condition.Op != syntax.TEq {
+		return false
+	}
+	var hash chain.Hash
+	value := condition.Arg.Value()
+	height, heightErr := strconv.ParseInt(value, 10, 64)
+	switch {
+	case condition.Tag == cmttypes.EventTypeKey && filter.eventType == "" && value != "":
+		filter.eventType = value
+	case condition.Tag == cmttypes.TxHashKey && filter.transactionHash == nil && hash.UnmarshalText([]byte(value)) == nil:
+		filter.transactionHash = &hash
+	case condition.Tag == cmttypes.TxHeightKey && filter.transactionHeight == nil && heightErr == nil:
+		filter.transactionHeight = &height
+	default:
+		return false
+	}
+	return true
+}
+
+func (filter *eventFilter) matchesRemaining(candidate *event) bool {
+	isMatch, err := filter.remaining.Matches(candidate.attributes)
 	return isMatch && err == nil
 }
 
-// selectEvents returns the block's events that match, in CometBFT's order. It builds the
-// per-transaction events only if the query can match them.
+// selectTransactions returns the indexes of the block's transactions that match.
+func (filter *eventFilter) selectTransactions(view *blockView) []int {
+	if filter.eventType != "" && filter.eventType != cmttypes.EventTx || filter.transactionHeight != nil && *filter.transactionHeight != view.Header.Height {
+		return nil
+	}
+	var indexes []int
+	for index := range view.Transactions {
+		if (filter.transactionHash == nil || *filter.transactionHash == view.getHashes()[index]) &&
+			(filter.remaining == nil || filter.matchesRemaining(view.getTransactionEvent(index))) {
+			indexes = append(indexes, index)
+		}
+	}
+	return indexes
+}
+
+// selectEvents returns the block's events that match, block events first.
 func (filter *eventFilter) selectEvents(view *blockView) []*event {
-	var candidates []*event
-	switch eventType := filter.equalities[cmttypes.EventTypeKey]; {
-	case filter.transactionHash != nil:
-		for index, hash := range view.getHashes() {
-			if hash == *filter.transactionHash {
-				candidates = append(candidates, view.newTransactionEvent(index))
+	var selected []*event
+	if filter.transactionHash == nil && filter.transactionHeight == nil {
+		for _, candidate := range view.getBlockEvents() {
+			if (filter.eventType == "" || filter.eventType == candidate.eventType) && filter.matchesRemaining(candidate) {
+				selected = append(selected, candidate)
 			}
 		}
-	case eventType == "":
-		candidates = slices.Concat(view.getBlockEvents(), view.getTransactionEvents())
-	case eventType == cmttypes.EventTx:
-		candidates = slices.Clone(view.getTransactionEvents())
-	default:
-		candidates = slices.Clone(view.getBlockEvents())
 	}
-	return slices.DeleteFunc(candidates, func(candidate *event) bool { return !filter.matches(candidate) })
+	for _, index := range filter.selectTransactions(view) {
+		selected = append(selected, view.getTransactionEvent(index))
+	}
+	return selected
 }
 
 func newEvent(eventType string, applicationEvents []abci.Event, encodeData func() ([]byte, error)) *event {
-	created := &event{attributes: map[string][]string{}}
+	created := &event{eventType: eventType, attributes: map[string][]string{}}
 	for _, applicationEvent := range applicationEvents {
 		for _, attribute := range applicationEvent.Attributes {
 			if applicationEvent.Type != "" && attribute.Key != "" {
@@ -166,22 +184,35 @@ func (view *blockView) encodeNewBlockData() ([]byte, error) {
 	}})
 }
 
-func (view *blockView) listTransactionEvents() []*event {
-	events := make([]*event, len(view.Transactions))
-	for index := range events {
-		events[index] = view.newTransactionEvent(index)
+// getTransactionEvent builds the event on first use. Of concurrent callers, one's result is kept.
+func (view *blockView) getTransactionEvent(index int) *event {
+	slot := &view.transactionEvents[index]
+	if slot.Load() == nil {
+		slot.CompareAndSwap(nil, view.newTransactionEvent(index))
 	}
-	return events
+	return slot.Load()
 }
 
 func (view *blockView) newTransactionEvent(index int) *event {
 	result := view.results.TxResults[index]
 	created := newEvent(cmttypes.EventTx, result.Events, func() ([]byte, error) {
-		return cmtjson.Marshal(cmttypes.EventDataTx{TxResult: abci.TxResult{
-			Height: view.Header.Height, Index: uint32(index), Tx: view.Transactions[index], Result: *result,
-		}})
+		encodedResult, err := view.encodeEventResult(result)
+		return encodeTransactionEventData(view.Header.Height, index, view.Transactions[index], encodedResult), err
 	})
 	created.addAttribute(cmttypes.TxHashKey, view.getHashes()[index].String())
 	created.addAttribute(cmttypes.TxHeightKey, strconv.FormatInt(view.Header.Height, 10))
 	return created
+}
+
+// encodeEventResult encodes each distinct result of the block once.
+func (view *blockView) encodeEventResult(result *abci.ExecTxResult) ([]byte, error) {
+	if encoded, found := view.encodedResults.Load(result); found {
+		return encoded.([]byte), nil
+	}
+	// In events, CometBFT encodes the value, which omits empty fields, and not the pointer.
+	encoded, err := cmtjson.Marshal(*result)
+	if err == nil {
+		view.encodedResults.Store(result, encoded)
+	}
+	return encoded, err
 }

@@ -48,7 +48,7 @@ func (documents *genesisDocuments) loadEncoding(cached *[]byte, encode func(*cha
 
 func encodeCometGenesis(genesis *chain.Genesis) ([]byte, error) {
 	document := cmttypes.GenesisDoc{
-		GenesisTime: genesis.Time, ChainID: genesis.ChainID, InitialHeight: 1, ConsensusParams: convertParams(genesis.Params), AppState: genesis.AppState,
+		GenesisTime: genesis.Time, ChainID: genesis.ChainID, InitialHeight: 1, ConsensusParams: genesis.Params.ToComet(), AppState: genesis.AppState,
 	}
 	for _, validator := range genesis.Validators {
 		key := cmted25519.PubKey(validator.PublicKey[:])

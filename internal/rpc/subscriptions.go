@@ -8,8 +8,6 @@ import (
 	"slices"
 	"sync"
 
-	cmttypes "github.com/cometbft/cometbft/types"
-
 	"github.com/haltsafe/haltsafe/internal/rpc/jsonrpc"
 )
 
@@ -80,8 +78,8 @@ func (server *Server) addSubscription(call *jsonrpc.Call, params subscriptionPar
 	if err != nil {
 		return struct{}{}, err
 	}
-	if eventType, found := filter.equalities[cmttypes.EventTypeKey]; found && !slices.Contains(publishedEventTypes, eventType) {
-		return struct{}{}, fmt.Errorf("tm.event %q is not published, expected one of %v", eventType, publishedEventTypes)
+	if filter.eventType != "" && !slices.Contains(publishedEventTypes, filter.eventType) {
+		return struct{}{}, fmt.Errorf("tm.event %q is not published, expected one of %v", filter.eventType, publishedEventTypes)
 	}
 	ctx, cancel := context.WithCancel(call.Context)
 	added := &subscription{connection: call.Connection, requestID: call.ID, queryText: params.Query, filter: filter, cancel: cancel}

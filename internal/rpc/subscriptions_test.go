@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	abci "github.com/cometbft/cometbft/abci/types"
 	cmtjson "github.com/cometbft/cometbft/libs/json"
 	coretypes "github.com/cometbft/cometbft/rpc/core/types"
 	rpctypes "github.com/cometbft/cometbft/rpc/jsonrpc/types"
@@ -84,6 +85,23 @@ func TestSubscriptionsDeliverMatchingEventsInOrder(t *testing.T) {
 		require.Equal(t, []string{fmt.Sprintf("%X", cmttypes.Tx(transfer).Hash())}, event.Events[cmttypes.TxHashKey])
 	}
 	require.Equal(t, transfers[150], single.readEvent().Data.(cmttypes.EventDataTx).Tx)
+}
+
+func TestTransactionEventEqualsCometBFTEncoding(t *testing.T) {
+	node := startTestNode(t, 1)
+	socket := node.subscribe("tx.height = 1")
+	block := node.commitBlock(append(node.signTransfers(1), []byte("invalid")))
+	results, err := node.store.LoadResults(1)
+	require.NoError(t, err)
+	for index, transaction := range block.Transactions {
+		expected, err := cmtjson.Marshal(&coretypes.ResultEvent{
+			Query:  "tx.height = 1",
+			Data:   cmttypes.EventDataTx{TxResult: abci.TxResult{Height: 1, Index: uint32(index), Tx: transaction, Result: *results.TxResults[index]}},
+			Events: map[string][]string{"tm.event": {"Tx"}, "tx.height": {"1"}, "tx.hash": {fmt.Sprintf("%X", cmttypes.Tx(transaction).Hash())}},
+		})
+		require.NoError(t, err)
+		require.JSONEq(t, string(expected), string(socket.readResponse().Result))
+	}
 }
 
 func TestSubscriptionLimitsAndRemoval(t *testing.T) {

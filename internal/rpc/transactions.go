@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strconv"
 	"sync"
 
 	"github.com/cometbft/cometbft/crypto/merkle"
@@ -68,11 +67,13 @@ func (server *Server) searchTransactions(_ *jsonrpc.Call, params searchParams) (
 	if !slices.Contains([]string{"", "asc", "desc"}, params.OrderBy) {
 		return nil, errors.New("expected order_by to be either `asc` or `desc` or empty")
 	}
-	view, indexes, err := server.listCandidates(filter)
-	if err != nil && !errors.Is(err, store.ErrNotFound) {
+	var indexes []int
+	view, err := server.loadSearchedBlock(filter)
+	if err == nil {
+		indexes = filter.selectTransactions(view)
+	} else if !errors.Is(err, store.ErrNotFound) {
 		return nil, err
 	}
-	indexes = slices.DeleteFunc(indexes, func(index int) bool { return !filter.matches(view.newTransactionEvent(index)) })
 	if params.OrderBy == "desc" {
 		slices.Reverse(indexes)
 	}
@@ -80,30 +81,17 @@ func (server *Server) searchTransactions(_ *jsonrpc.Call, params searchParams) (
 	return &coretypes.ResultTxSearch{Txs: view.describeTransactions(page, params.Prove), TotalCount: len(indexes)}, err
 }
 
-func (server *Server) listCandidates(filter *eventFilter) (*blockView, []int, error) {
-	if filter.transactionHash != nil {
-		view, index, err := server.findTransaction(*filter.transactionHash)
-		if err != nil {
-			return nil, nil, err
-		}
-		return view, []int{index}, nil
+func (server *Server) loadSearchedBlock(filter *eventFilter) (*blockView, error) {
+	switch {
+	case filter.transactionHeight != nil && *filter.transactionHeight > server.getLatestHeight():
+		return nil, cmp.Or(server.checkCaughtUp(), store.ErrNotFound)
+	case filter.transactionHeight != nil:
+		return server.loadRequestedBlock((*jsonrpc.Integer)(filter.transactionHeight))
+	case filter.transactionHash != nil:
+		view, _, err := server.findTransaction(*filter.transactionHash)
+		return view, err
 	}
-	height, err := strconv.ParseInt(filter.equalities[cmttypes.TxHeightKey], 10, 64)
-	if err != nil {
-		return nil, nil, errors.New("tx_search needs the condition tx.hash = 'HASH' or tx.height = HEIGHT: events are not indexed")
-	}
-	if height > server.getLatestHeight() {
-		return nil, nil, cmp.Or(server.checkCaughtUp(), store.ErrNotFound)
-	}
-	view, err := server.loadRequestedBlock(new(jsonrpc.Integer(height)))
-	if err != nil {
-		return nil, nil, err
-	}
-	indexes := make([]int, len(view.Transactions))
-	for index := range indexes {
-		indexes[index] = index
-	}
-	return view, indexes, nil
+	return nil, errors.New("tx_search needs the condition tx.hash = 'HASH' or tx.height = HEIGHT: events are not indexed")
 }
 
 func (view *blockView) describeTransactions(indexes []int, prove bool) []*coretypes.ResultTx {

@@ -21,12 +21,13 @@ const (
 	maxConcurrentCalls = 16
 )
 
-// Connection is a client's WebSocket. Writes go straight to the socket: there is no queue for a
+// Connection is a client's WebSocket. Writes wait for the socket: there is no queue for a
 // slow client to fill, and a write that takes longer than transferTimeout closes the connection.
 type Connection struct {
 	ctx        context.Context
 	cancel     context.CancelFunc
 	socket     *websocket.Conn
+	batcher    *batchingSocket
 	writeMutex sync.Mutex
 	tasks      sync.WaitGroup
 }
@@ -38,12 +39,25 @@ func (connection *Connection) Go(task func(context.Context)) {
 
 // SendResults sends one response to request id per suffix, whose result is prefix and that suffix.
 func (connection *Connection) SendResults(ctx context.Context, id json.RawMessage, prefix []byte, suffixes [][]byte) error {
-	for _, suffix := range suffixes {
-		if err := errors.Join(ctx.Err(), connection.sendMessage(encodeResponse(id, nil, prefix, suffix))); err != nil {
-			return err
-		}
+	if len(suffixes) == 0 {
+		return nil
 	}
-	return nil
+	parts := encodeResponse(id, nil, prefix, nil)
+	connection.writeMutex.Lock()
+	defer connection.writeMutex.Unlock()
+	// Checked under the lock, so that no event follows the reply to an unsubscribe.
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	// One deadline for all, so that a client cannot keep them in memory by reading slowly.
+	_ = connection.socket.SetWriteDeadline(time.Now().Add(transferTimeout))
+	return connection.closeOnError(connection.batcher.writeBatch(func() (err error) {
+		for index := 0; err == nil && index < len(suffixes); index++ {
+			parts[len(parts)-2] = suffixes[index]
+			err = connection.writeMessage(parts)
+		}
+		return err
+	}))
 }
 
 // CloseWithError sends err as a response to request id and closes the connection.
@@ -56,6 +70,10 @@ func (connection *Connection) sendMessage(parts [][]byte) error {
 	connection.writeMutex.Lock()
 	defer connection.writeMutex.Unlock()
 	_ = connection.socket.SetWriteDeadline(time.Now().Add(transferTimeout))
+	return connection.closeOnError(connection.writeMessage(parts))
+}
+
+func (connection *Connection) writeMessage(parts [][]byte) error {
 	writer, err := connection.socket.NextWriter(websocket.TextMessage)
 	for index := 0; err == nil && index < len(parts); index++ {
 		_, err = writer.Write(parts[index])
@@ -63,6 +81,10 @@ func (connection *Connection) sendMessage(parts [][]byte) error {
 	if err == nil {
 		err = writer.Close()
 	}
+	return err
+}
+
+func (connection *Connection) closeOnError(err error) error {
 	if err != nil {
 		connection.cancel()
 	}
@@ -86,11 +108,12 @@ func (connection *Connection) sendPings(ctx context.Context) {
 }
 
 func (server *Server) handleWebSocket(writer http.ResponseWriter, request *http.Request) {
-	socket, err := server.upgrader.Upgrade(writer, request, nil)
+	batcher := &batchingSocket{}
+	socket, err := server.upgrader.Upgrade(batchingHijacker{writer, batcher}, request, nil)
 	if err != nil {
 		return // Upgrade has sent the error.
 	}
-	connection := &Connection{socket: socket}
+	connection := &Connection{socket: socket, batcher: batcher}
 	connection.ctx, connection.cancel = context.WithCancel(request.Context())
 	context.AfterFunc(connection.ctx, func() { _ = socket.Close() })
 	defer connection.tasks.Wait()
