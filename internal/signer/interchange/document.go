@@ -1,0 +1,202 @@
+package interchange
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math"
+	"strconv"
+
+	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/configfile"
+	"github.com/haltsafe/haltsafe/internal/signer/protocol"
+)
+
+const documentVersion = 1
+
+// integer is written as a string, as in EIP-3076, and read from either form.
+type integer struct{ json.Number }
+
+func newInteger[Value int32 | int64 | uint32](value Value) integer {
+	return integer{json.Number(strconv.FormatInt(int64(value), 10))}
+}
+
+func (value integer) MarshalJSON() ([]byte, error) { return json.Marshal(value.String()) }
+
+func (value *integer) UnmarshalJSON(text []byte) error { return json.Unmarshal(text, &value.Number) }
+
+// document is the file of FormatHaltsafe. schema.json describes it.
+type document struct {
+	Metadata documentMetadata `json:"metadata"`
+	Data     []documentKey    `json:"data"`
+}
+
+type documentMetadata struct {
+	Version     integer    `json:"interchange_format_version"`
+	ChainID     string     `json:"chain_id"`
+	GenesisHash chain.Hash `json:"genesis_hash,omitzero"`
+}
+
+type documentKey struct {
+	PublicKey      chain.PublicKey   `json:"public_key"`
+	SignedMessages []documentMessage `json:"signed_messages"`
+	Lock           *documentLock     `json:"lock,omitempty"`
+	Burn           *documentBurn     `json:"burn,omitempty"`
+}
+
+type documentRound struct {
+	Height integer `json:"height"`
+	Round  integer `json:"round"`
+}
+
+// documentMessage without SignBytes is a floor: it closes its slot too.
+type documentMessage struct {
+	documentRound
+	Step          string     `json:"step"`
+	SignBytes     []byte     `json:"sign_bytes,omitempty"`
+	Signature     []byte     `json:"signature,omitempty"`
+	ExtensionHash chain.Hash `json:"extension_hash,omitzero"`
+}
+
+type documentLock struct {
+	documentRound
+	BlockHash chain.Hash `json:"block_hash"`
+	PartsHash chain.Hash `json:"parts_hash"`
+	PartCount integer    `json:"part_count"`
+	TimeNs    integer    `json:"time_ns"`
+}
+
+type documentBurn struct {
+	documentRound
+	LockUnknown bool `json:"lock_unknown"`
+}
+
+func (round documentRound) parsePosition(step chain.Step) (chain.Position, error) {
+	return roundFields{round.Height.Number, round.Round.Number}.parsePosition(step)
+}
+
+func newDocumentRound(height int64, round int32) documentRound {
+	return documentRound{newInteger(height), newInteger(round)}
+}
+
+func newDocument(source Chain, records []Record) document {
+	created := document{documentMetadata{newInteger(int32(documentVersion)), source.ID, source.GenesisHash}, []documentKey{}}
+	for _, record := range records {
+		entry := documentKey{PublicKey: record.PublicKey, SignedMessages: []documentMessage{}}
+		if record.Mark.Height > 0 {
+			entry.SignedMessages = append(entry.SignedMessages, newDocumentMessage(source.ID, record))
+		}
+		if lock := record.Lock; lock.Height > 0 {
+			entry.Lock = &documentLock{newDocumentRound(lock.Height, lock.Round), lock.Block.Hash, lock.Block.PartsHash, newInteger(lock.Block.PartCount), newInteger(lock.Block.Time)}
+		}
+		if burn := record.Burn; burn.Height > 0 {
+			entry.Burn = &documentBurn{newDocumentRound(burn.Height, burn.Round), burn.LockUnknown}
+		}
+		created.Data = append(created.Data, entry)
+	}
+	return created
+}
+
+func newDocumentMessage(chainID string, record Record) documentMessage {
+	message := documentMessage{documentRound: newDocumentRound(record.Mark.Height, record.Mark.Round), Step: record.Mark.Step.String()}
+	if last := record.LastIssued; last != nil && last.Position == record.Mark && last.Step != chain.StepSkip {
+		message.SignBytes, message.ExtensionHash = last.SignBytes(chainID), last.ExtensionHash
+		if record.Signature != nil {
+			message.Signature = record.Signature[:]
+		}
+	}
+	return message
+}
+
+// decodeDocument validates every key's entry, and merges those of publicKey.
+func decodeDocument(text []byte, expected Chain, publicKey chain.PublicKey) (Record, error) {
+	// The version is checked first: a later one may have fields that this one refuses.
+	var versioned struct {
+		Metadata struct {
+			Version json.Number `json:"interchange_format_version"`
+		} `json:"metadata"`
+	}
+	if json.Unmarshal(text, &versioned) == nil && versioned.Metadata.Version.String() != strconv.Itoa(documentVersion) {
+		return Record{}, fmt.Errorf("metadata.interchange_format_version is %.40q, expected \"%d\"", versioned.Metadata.Version, documentVersion)
+	}
+	var decoded document
+	if err := configfile.DecodeJSON(text, &decoded); err != nil {
+		return Record{}, err
+	}
+	switch metadata := decoded.Metadata; {
+	case metadata.ChainID != expected.ID:
+		return Record{}, fmt.Errorf("metadata.chain_id is %.80q, expected %q", metadata.ChainID, expected.ID)
+	case !metadata.GenesisHash.IsZero() && !expected.GenesisHash.IsZero() && metadata.GenesisHash != expected.GenesisHash:
+		return Record{}, fmt.Errorf("metadata.genesis_hash is %v, expected %v", metadata.GenesisHash, expected.GenesisHash)
+	}
+	var merged Record
+	for index, entry := range decoded.Data {
+		record, err := entry.toRecord(expected.ID)
+		if err != nil {
+			return Record{}, fmt.Errorf("data[%d]: %w", index, err)
+		}
+		if entry.PublicKey == publicKey {
+			merged = merged.Merge(record)
+		}
+	}
+	return merged, nil
+}
+
+func (entry documentKey) toRecord(chainID string) (merged Record, err error) {
+	if entry.PublicKey == (chain.PublicKey{}) || entry.SignedMessages == nil {
+		return merged, errors.New(`field "public_key" or "signed_messages" is missing`)
+	}
+	for index, message := range entry.SignedMessages {
+		record, err := message.toRecord(chainID, entry.PublicKey)
+		if err != nil {
+			return merged, fmt.Errorf("signed_messages[%d]: %w", index, err)
+		}
+		merged = merged.Merge(record)
+	}
+	var history protocol.History
+	if entry.Lock != nil {
+		if history, err = entry.Lock.toHistory(); err != nil {
+			return merged, fmt.Errorf("lock: %w", err)
+		}
+	}
+	if entry.Burn != nil {
+		position, err := entry.Burn.parsePosition(chain.StepNone)
+		if err != nil {
+			return merged, fmt.Errorf("burn: %w", err)
+		}
+		history.Burn = protocol.Burn{Height: position.Height, Round: position.Round, LockUnknown: entry.Burn.LockUnknown}
+	}
+	merged.History = merged.History.Merge(history)
+	return merged, nil
+}
+
+func (message documentMessage) toRecord(chainID string, publicKey chain.PublicKey) (Record, error) {
+	step := chain.StepNone
+	for step <= chain.StepSkip && step.String() != message.Step {
+		step++
+	}
+	if step > chain.StepSkip {
+		return Record{}, fmt.Errorf("step is %.40q, expected none, proposal, prevote, precommit or skip", message.Step)
+	}
+	position, err := message.parsePosition(step)
+	if err != nil {
+		return Record{}, err
+	}
+	record, err := newSignedRecord(position, message.SignBytes, message.Signature, chainID, publicKey)
+	if record.LastIssued != nil {
+		record.LastIssued.ExtensionHash = message.ExtensionHash
+	}
+	return record, err
+}
+
+func (lock documentLock) toHistory() (protocol.History, error) {
+	position, positionErr := lock.parsePosition(chain.StepPrecommit)
+	partCount, countErr := parseInteger("part_count", lock.PartCount.Number, math.MaxUint32)
+	timeNs, timeErr := parseInteger("time_ns", lock.TimeNs.Number, math.MaxInt64)
+	block := chain.BlockID{Hash: lock.BlockHash, PartsHash: lock.PartsHash, PartCount: uint32(partCount), Time: timeNs}
+	err := errors.Join(positionErr, countErr, timeErr, block.Validate())
+	if block.IsNil() {
+		err = errors.Join(err, errors.New(`field "block_hash" is missing or zero`))
+	}
+	return protocol.History{Lock: protocol.Lock{Height: position.Height, Round: position.Round, Block: block}}, err
+}

@@ -1,0 +1,95 @@
+package interchange
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"encoding/base64"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+
+	cmted25519 "github.com/cometbft/cometbft/crypto/ed25519"
+
+	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/configfile"
+)
+
+// cometKeyFile is priv_validator_key.json.
+type cometKeyFile struct {
+	Address    chain.Address `json:"address"`
+	PublicKey  typedKey      `json:"pub_key"`
+	PrivateKey typedKey      `json:"priv_key"`
+}
+
+type typedKey struct {
+	Type  string `json:"type"`
+	Value []byte `json:"value"`
+}
+
+// ReadKey returns the 64-byte private key in a tmkms softsign file or, for
+// every other format, in priv_validator_key.json. Errors never quote the file.
+func ReadKey(format Format, path string) ([]byte, error) {
+	text, err := configfile.ReadText(path)
+	if err != nil {
+		return nil, err
+	}
+	privateKey, err := decodeKey(format, text)
+	if err != nil {
+		return nil, fmt.Errorf("read %s as a %s key: %w", path, format, err)
+	}
+	return privateKey, nil
+}
+
+func decodeKey(format Format, text []byte) ([]byte, error) {
+	if format == FormatTmkms {
+		secret, err := base64.StdEncoding.DecodeString(string(bytes.TrimSpace(text)))
+		if err != nil {
+			return nil, errors.New("the content is not one line of base64")
+		}
+		return expandSecret(secret)
+	}
+	var file cometKeyFile
+	if json.Unmarshal(text, &file) != nil || len(file.PrivateKey.Value) == 0 {
+		return nil, errors.New("the content is not a priv_validator_key.json with priv_key.value; a Horcrux shard cannot be imported, use the original key file")
+	}
+	if file.PrivateKey.Type != cmted25519.PrivKeyName {
+		return nil, fmt.Errorf("priv_key.type is not %s", cmted25519.PrivKeyName)
+	}
+	privateKey, err := expandSecret(file.PrivateKey.Value)
+	if err != nil {
+		return nil, err
+	}
+	publicKey := chain.PublicKey(privateKey[ed25519.SeedSize:])
+	if len(file.PublicKey.Value) > 0 && !bytes.Equal(file.PublicKey.Value, publicKey[:]) || file.Address != (chain.Address{}) && file.Address != publicKey.Address() {
+		return nil, fmt.Errorf("pub_key or address does not match priv_key, whose public key is %v", publicKey)
+	}
+	return privateKey, nil
+}
+
+// expandSecret accepts a seed, or a seed followed by its public key.
+func expandSecret(secret []byte) ([]byte, error) {
+	if len(secret) == ed25519.SeedSize || len(secret) == ed25519.PrivateKeySize {
+		if privateKey := ed25519.NewKeyFromSeed(secret[:ed25519.SeedSize]); bytes.HasPrefix(privateKey, secret) {
+			return privateKey, nil
+		}
+	}
+	return nil, fmt.Errorf("the %d secret bytes are not an ed25519 seed, alone or with its public key; an expanded key has no seed and cannot be imported", len(secret))
+}
+
+// WriteKey writes a 64-byte private key, unencrypted, with mode 0600, as
+// ReadKey reads it. An existing file must already hold the same key.
+func WriteKey(format Format, path string, privateKey []byte) error {
+	switch existing, err := ReadKey(format, path); {
+	case err == nil && bytes.Equal(existing, privateKey):
+		return nil
+	case !errors.Is(err, fs.ErrNotExist):
+		return fmt.Errorf("write key to %s: %w and does not hold this key", path, fs.ErrExist)
+	}
+	if format == FormatTmkms {
+		// tmkms reads 64 bytes as an expanded key, so it gets the seed alone.
+		return configfile.WriteFile(path, base64.StdEncoding.AppendEncode(nil, privateKey[:ed25519.SeedSize]), 0o600)
+	}
+	publicKey := chain.PublicKey(privateKey[ed25519.SeedSize:])
+	return configfile.WriteJSON(path, cometKeyFile{publicKey.Address(), typedKey{cmted25519.PubKeyName, publicKey[:]}, typedKey{cmted25519.PrivKeyName, privateKey}}, 0o600)
+}

@@ -1,0 +1,63 @@
+package interchange
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math"
+	"strconv"
+
+	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/signer/protocol"
+)
+
+// parseInteger reads a required field, which may be a JSON number or a string.
+func parseInteger(field string, number json.Number, maximum int64) (int64, error) {
+	value, err := strconv.ParseInt(string(number), 10, 64)
+	switch {
+	case number == "":
+		return 0, fmt.Errorf("field %q is missing", field)
+	case err != nil || value < 0 || value > maximum:
+		return 0, fmt.Errorf("field %q is %.40s, expected an integer from 0 to %d", field, number, maximum)
+	}
+	return value, nil
+}
+
+// roundFields are the height and round that every format has. The limits leave
+// room for the position after them.
+type roundFields struct {
+	Height json.Number `json:"height"`
+	Round  json.Number `json:"round"`
+}
+
+func (fields roundFields) parsePosition(step chain.Step) (chain.Position, error) {
+	height, heightErr := parseInteger("height", fields.Height, math.MaxInt64-1)
+	round, roundErr := parseInteger("round", fields.Round, math.MaxInt32-1)
+	return chain.Position{Height: height, Round: int32(round), Step: step}, errors.Join(heightErr, roundErr)
+}
+
+// parseNumberedPosition reads a position whose step is numbered as in FilePV.
+func (fields roundFields) parseNumberedPosition(step json.Number) (chain.Position, error) {
+	stepNumber, stepErr := parseInteger("step", step, int64(chain.StepPrecommit))
+	position, err := fields.parsePosition(chain.Step(stepNumber))
+	return position, errors.Join(err, stepErr)
+}
+
+// getClosedPosition returns the highest slot that history closes, for formats
+// that have neither skips nor burns.
+func getClosedPosition(history protocol.History) chain.Position {
+	position := history.Mark
+	position.Step = min(position.Step, chain.StepPrecommit)
+	if burned := (chain.Position{Height: history.Burn.Height + 1, Step: chain.StepPrecommit}); history.Burn.Height > 0 && burned.Compare(position) > 0 {
+		return burned
+	}
+	return position
+}
+
+func getNextPosition(position chain.Position) chain.Position {
+	if position.Step == chain.StepPrecommit {
+		return chain.Position{Height: position.Height, Round: position.Round + 1, Step: chain.StepProposal}
+	}
+	position.Step++
+	return position
+}

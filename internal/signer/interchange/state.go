@@ -1,0 +1,125 @@
+package interchange
+
+import (
+	"encoding/base64"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math"
+	"path/filepath"
+	"strings"
+
+	cmtbytes "github.com/cometbft/cometbft/libs/bytes"
+
+	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/configfile"
+	"github.com/haltsafe/haltsafe/internal/signer/protocol"
+)
+
+// Unknown fields are errors in these three decoders, so a file given under
+// another signer's format is refused instead of being misread.
+
+// decodeCometState reads priv_validator_state.json.
+func decodeCometState(text []byte, chainID string, publicKey chain.PublicKey) (Record, error) {
+	var state struct {
+		roundFields
+		Step      json.Number       `json:"step"`
+		Signature []byte            `json:"signature"`
+		SignBytes cmtbytes.HexBytes `json:"signbytes"`
+	}
+	if err := configfile.DecodeJSON(text, &state); err != nil {
+		return Record{}, err
+	}
+	position, err := state.parseNumberedPosition(state.Step)
+	if err != nil {
+		return Record{}, err
+	}
+	return newSignedRecord(position, state.SignBytes, state.Signature, chainID, publicKey)
+}
+
+// newCometState omits the sign bytes unless it has their signature, without
+// which FilePV panics. FilePV then refuses every message at the mark.
+func newCometState(chainID string, record Record) any {
+	position := getClosedPosition(record.History)
+	state := struct {
+		Height    int64             `json:"height,string"`
+		Round     int32             `json:"round"`
+		Step      chain.Step        `json:"step"`
+		Signature *chain.Signature  `json:"signature,omitempty"`
+		SignBytes cmtbytes.HexBytes `json:"signbytes,omitempty"`
+	}{Height: position.Height, Round: position.Round, Step: position.Step}
+	if record.Signature != nil && record.LastIssued != nil && record.LastIssued.Position == position {
+		state.Signature, state.SignBytes = record.Signature, record.LastIssued.SignBytes(chainID)
+	}
+	return state
+}
+
+// decodeTmkmsState reads a tmkms state file. It has no timestamp, so nothing is repeatable.
+func decodeTmkmsState(text []byte) (Record, error) {
+	var state struct {
+		roundFields
+		Step    json.Number     `json:"step"`
+		BlockID json.RawMessage `json:"block_id"`
+	}
+	if err := configfile.DecodeJSON(text, &state); err != nil {
+		return Record{}, err
+	}
+	step, stepErr := parseInteger("step", state.Step, math.MaxInt8)
+	// tmkms counts from 0. Releases 0.5 and 0.6 wrote larger numbers, which close the round.
+	position, err := state.parsePosition(min(chain.Step(step)+1, chain.StepPrecommit))
+	return Record{History: protocol.History{Mark: position}}, errors.Join(err, stepErr)
+}
+
+// newTmkmsState writes the slot after the mark, because tmkms signs its stored
+// position again with a new timestamp.
+func newTmkmsState(record Record) any {
+	position := getNextPosition(getClosedPosition(record.History))
+	return struct {
+		Height  int64      `json:"height,string"`
+		Round   int32      `json:"round,string"`
+		Step    chain.Step `json:"step"`
+		BlockID *struct{}  `json:"block_id"`
+	}{Height: position.Height, Round: position.Round, Step: position.Step - 1}
+}
+
+// decodeHorcruxState reads either state file of a cosigner, or that of
+// single-signer mode. Cosigners can hold shares of several messages for one
+// slot, so nothing is repeatable.
+func decodeHorcruxState(text []byte, chainID string) (Record, error) {
+	var state struct {
+		roundFields
+		Step               json.Number     `json:"step"`
+		SignBytes          string          `json:"signbytes"`
+		Signature          json.RawMessage `json:"signature"`
+		ExtensionSignature json.RawMessage `json:"vote_ext_signature"`
+		NoncePublic        json.RawMessage `json:"nonce_public"`
+		EphemeralPublic    json.RawMessage `json:"ephemeral_public"`
+	}
+	if err := configfile.DecodeJSON(text, &state); err != nil {
+		return Record{}, err
+	}
+	position, err := state.parseNumberedPosition(state.Step)
+	if err != nil {
+		return Record{}, err
+	}
+	signBytes, err := hex.DecodeString(state.SignBytes)
+	if err != nil {
+		if signBytes, err = base64.StdEncoding.DecodeString(state.SignBytes); err != nil {
+			return Record{}, errors.New(`field "signbytes" is neither hexadecimal nor base64`)
+		}
+	}
+	record, err := newSignedRecord(position, signBytes, nil, chainID, chain.PublicKey{})
+	return Record{History: record.History}, err
+}
+
+// checkFileName compares the chain ID that tmkms and Horcrux put in a file's
+// name. For tmkms, that is the only record of it.
+func checkFileName(format Format, path, chainID string) error {
+	for _, suffix := range []string{"_priv_validator_state.json", "_share_sign_state.json"} {
+		if prefix, hasSuffix := strings.CutSuffix(filepath.Base(path), suffix); hasSuffix && format != FormatCometBFT && !strings.HasSuffix(prefix, chainID) {
+			return fmt.Errorf("the file name is that of chain %q, expected %q; rename the file if it does belong to %[2]q", prefix, chainID)
+		}
+	}
+	return nil
+}

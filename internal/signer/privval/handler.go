@@ -1,0 +1,174 @@
+package privval
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"github.com/cometbft/cometbft/libs/protoio"
+	cryptoproto "github.com/cometbft/cometbft/proto/tendermint/crypto"
+	privvalproto "github.com/cometbft/cometbft/proto/tendermint/privval"
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+	cmttypes "github.com/cometbft/cometbft/types"
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/signer/protocol"
+)
+
+const (
+	// The field of CometBFT v1's SignBytesResponse in Message, and that of its error.
+	rawResponseField = 10
+	rawErrorField    = 2
+	refusalCode      = 1
+)
+
+// handleRequest returns the length-prefixed response. A node does not retry
+// after an error response, so only permanent refusals get one.
+func handleRequest(ctx context.Context, requester *requester, logger *slog.Logger, request *privvalproto.Message) []byte {
+	newRefusal := func(err error) *privvalproto.RemoteSignerError {
+		if err == nil {
+			return nil
+		}
+		// Closed slots are routine: a passive node's proposals, and every replay after a restart.
+		if errors.Is(err, errSlotClosed) || ctx.Err() != nil {
+			logger.Debug("refused a stock node's request", "error", err)
+		} else {
+			logger.Warn("refused a stock node's request", "error", err)
+		}
+		return &privvalproto.RemoteSignerError{Code: refusalCode, Description: err.Error()}
+	}
+	var response privvalproto.Message
+	switch body := request.Sum.(type) {
+	case *privvalproto.Message_PingRequest:
+		response.Sum = &privvalproto.Message_PingResponse{PingResponse: &privvalproto.PingResponse{}}
+	case *privvalproto.Message_PubKeyRequest:
+		publicKey, err := getPublicKey(requester.key, body.PubKeyRequest.GetChainId())
+		response.Sum = &privvalproto.Message_PubKeyResponse{PubKeyResponse: &privvalproto.PubKeyResponse{PubKey: publicKey, Error: newRefusal(err)}}
+	case *privvalproto.Message_SignVoteRequest:
+		vote, err := signVote(ctx, requester, body.SignVoteRequest)
+		response.Sum = &privvalproto.Message_SignedVoteResponse{SignedVoteResponse: &privvalproto.SignedVoteResponse{Vote: vote, Error: newRefusal(err)}}
+	case *privvalproto.Message_SignProposalRequest:
+		proposal, err := signProposal(ctx, requester, body.SignProposalRequest)
+		response.Sum = &privvalproto.Message_SignedProposalResponse{SignedProposalResponse: &privvalproto.SignedProposalResponse{Proposal: proposal, Error: newRefusal(err)}}
+	default:
+		return encodeRawRefusal(newRefusal(errors.New("only votes and proposals are signed: raw bytes could be a vote that bypasses the protection record")))
+	}
+	encoded, err := protoio.MarshalDelimited(&response)
+	if err != nil {
+		panic(fmt.Sprintf("encode privval response %T: %v", response.Sum, err))
+	}
+	return encoded
+}
+
+// encodeRawRefusal builds a SignBytesResponse, for which v0.38 has no type.
+func encodeRawRefusal(refusal *privvalproto.RemoteSignerError) []byte {
+	encoded, _ := refusal.Marshal() // has no field that can fail
+	for _, field := range []protowire.Number{rawErrorField, rawResponseField} {
+		encoded = protowire.AppendBytes(protowire.AppendTag(nil, field, protowire.BytesType), encoded)
+	}
+	return protowire.AppendBytes(nil, encoded)
+}
+
+func checkChainID(key protocol.Key, chainID string) error {
+	if chainID != key.ChainID {
+		return fmt.Errorf("request is for chain %.80q, but the key belongs to chain %q", chainID, key.ChainID)
+	}
+	return nil
+}
+
+func getPublicKey(key protocol.Key, chainID string) (cryptoproto.PublicKey, error) {
+	if err := checkChainID(key, chainID); err != nil {
+		return cryptoproto.PublicKey{}, err
+	}
+	return cryptoproto.PublicKey{Sum: &cryptoproto.PublicKey_Ed25519{Ed25519: key.PublicKey[:]}}, nil
+}
+
+// completeMessage adds the block ID and timestamp, and validates the result.
+func completeMessage(message *chain.Message, wireID *cmtproto.BlockID, timestamp time.Time) error {
+	blockID, err := cmttypes.BlockIDFromProto(wireID)
+	if err != nil {
+		return err
+	}
+	if message.Block, err = chain.BlockIDFromComet(*blockID, timestamp); err != nil {
+		return err
+	}
+	return message.Validate()
+}
+
+func convertVote(key protocol.Key, request *privvalproto.SignVoteRequest) (message chain.Message, extensionSignBytes []byte, err error) {
+	vote, address := request.GetVote(), key.PublicKey.Address()
+	message.Height, message.Round = vote.GetHeight(), vote.GetRound()
+	switch vote.GetType() {
+	case cmtproto.PrevoteType:
+		message.Step = chain.StepPrevote
+	case cmtproto.PrecommitType:
+		message.Step = chain.StepPrecommit
+	default:
+		return message, nil, fmt.Errorf("vote type is %v, expected a prevote or precommit", vote.GetType())
+	}
+	if err := errors.Join(checkChainID(key, request.ChainId), completeMessage(&message, &vote.BlockID, vote.Timestamp)); err != nil {
+		return message, nil, err
+	}
+	switch {
+	case len(vote.ValidatorAddress) > 0 && !bytes.Equal(vote.ValidatorAddress, address[:]):
+		return message, nil, fmt.Errorf("vote is for validator %.20X, but this connection serves %v", vote.ValidatorAddress, address)
+	case message.Step == chain.StepPrecommit && !message.Block.IsNil():
+		// Also when it is empty: the request does not say whether extensions are enabled.
+		return message, cmttypes.VoteExtensionSignBytes(key.ChainID, vote), nil
+	case len(vote.Extension) > 0:
+		return message, nil, fmt.Errorf("vote %v has an extension, but is not a precommit for a block", message)
+	}
+	return message, nil, nil
+}
+
+// signVote returns the slot's one signature. If the slot holds the same vote
+// with another timestamp, the node gets that timestamp.
+func signVote(ctx context.Context, requester *requester, request *privvalproto.SignVoteRequest) (cmtproto.Vote, error) {
+	message, extensionSignBytes, err := convertVote(requester.key, request)
+	if err != nil {
+		return cmtproto.Vote{}, err
+	}
+	reply, err := requester.requestSignature(ctx, message, extensionSignBytes)
+	if err != nil {
+		return cmtproto.Vote{}, err
+	}
+	message.Block.Time = reply.Signed.Block.Time
+	switch {
+	case message != reply.Signed.Message:
+		return cmtproto.Vote{}, fmt.Errorf("%w: %v is signed for block %v", errSlotClosed, message.Position, reply.Signed.Block)
+	case extensionSignBytes != nil && reply.ExtensionSignature == nil:
+		return cmtproto.Vote{}, fmt.Errorf("%w: %v is signed with another vote extension", errSlotClosed, message.Position)
+	}
+	// The node keeps its own copy of the extension, and reads at most 10 KiB.
+	signed := *request.Vote
+	signed.Timestamp, signed.Signature, signed.Extension, signed.ExtensionSignature = message.Block.Timestamp(), reply.Signed.Signature[:], nil, nil
+	if extensionSignBytes != nil {
+		signed.ExtensionSignature = reply.ExtensionSignature[:]
+	}
+	return signed, nil
+}
+
+// signProposal needs an exact match: a node takes only the signature from the response.
+func signProposal(ctx context.Context, requester *requester, request *privvalproto.SignProposalRequest) (cmtproto.Proposal, error) {
+	if request.GetProposal().GetType() != cmtproto.ProposalType {
+		return cmtproto.Proposal{}, fmt.Errorf("proposal type is %v, expected %v", request.GetProposal().GetType(), cmtproto.ProposalType)
+	}
+	proposal := *request.Proposal
+	message := chain.Message{Position: chain.Position{Height: proposal.Height, Round: proposal.Round, Step: chain.StepProposal}, POLRound: proposal.PolRound}
+	if err := errors.Join(checkChainID(requester.key, request.ChainId), completeMessage(&message, &proposal.BlockID, proposal.Timestamp)); err != nil {
+		return cmtproto.Proposal{}, err
+	}
+	reply, err := requester.requestSignature(ctx, message, nil)
+	if err != nil {
+		return cmtproto.Proposal{}, err
+	}
+	if message != reply.Signed.Message {
+		return cmtproto.Proposal{}, fmt.Errorf("%w: %v is signed for block %v at %v", errSlotClosed, message.Position, reply.Signed.Block, reply.Signed.Block.Timestamp())
+	}
+	proposal.Signature = reply.Signed.Signature[:]
+	return proposal, nil
+}
