@@ -1,0 +1,153 @@
+package catchup
+
+import (
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/haltsafe/haltsafe/internal/catchup/catchuppb"
+	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/execution"
+	"github.com/haltsafe/haltsafe/internal/execution/executiontest"
+	"github.com/haltsafe/haltsafe/internal/p2p"
+	"github.com/haltsafe/haltsafe/internal/p2p/p2ptest"
+)
+
+// newSource returns a node with 30 blocks that hold an invalid signature and a change of validators.
+func newSource(t testing.TB, options executiontest.Options) (*executiontest.Network, *executiontest.Node) {
+	network := executiontest.NewNetwork(t, 0, 40, 30, 20, 10)
+	source := network.StartNode(t, options)
+	valid := network.NewTransfers(1)[0]
+	forged := slices.Clone(valid)
+	forged[len(forged)-40] ^= 1
+	source.CommitBlock(t, forged)
+	source.CommitBlock(t, valid, network.NewValidatorCreation("newcomer", 25))
+	source.CommitTransferBlocks(t, 28, 3)
+	return network, source
+}
+
+func TestSyncBlocksFromSeveralPeersWithoutSignatureChecks(t *testing.T) {
+	network, source := newSource(t, executiontest.Options{})
+	hosts, application := p2ptest.NewHosts(t, 4), &countingApplication{}
+	var last atomic.Pointer[execution.Committed]
+	node := network.StartNode(t, executiontest.Options{WrapApplication: application.wrap, OnCommit: last.Store})
+	syncer := startSyncer(t, newConfig(hosts[0], node))
+	for _, host := range hosts[1:] {
+		startSyncer(t, newConfig(host, source))
+	}
+	p2ptest.Start(t, hosts...)
+	waitForState(t, syncer, source, hosts[1:]...)
+	require.Eventually(t, func() bool { return !last.Load().CatchingUp }, p2ptest.Timeout, time.Millisecond)
+	// No header certifies the last block. A stall of lookaheadTimeout would add one more.
+	require.Less(t, application.verifiedCount.Load(), int64(10))
+	for _, host := range hosts[1:] {
+		require.NotZero(t, host.Counters()[responseChannel].MessagesSent)
+	}
+
+	source.CommitTransferBlocks(t, 1, 3)
+	waitForState(t, syncer, source, hosts[1])
+}
+
+func TestSyncBlocksDespiteFaultyPeer(t *testing.T) {
+	network, source := newSource(t, executiontest.Options{})
+	for name, edit := range map[string]func(*catchuppb.Response) bool{
+		"transaction": func(response *catchuppb.Response) bool { response.Block[len(response.Block)-1] ^= 1; return true },
+		"encoding":    func(response *catchuppb.Response) bool { response.Block = append(response.Block, 8, 1); return true },
+		"signature":   func(response *catchuppb.Response) bool { response.Commit.Signatures[0] ^= 1; return true },
+		"no commit":   func(response *catchuppb.Response) bool { response.Commit = nil; return true },
+		"codes":       func(response *catchuppb.Response) bool { clear(response.ResultCodes); return true },
+		"refusal":     func(response *catchuppb.Response) bool { response.Refusal = "busy"; return true },
+		"no response": func(*catchuppb.Response) bool { return false },
+		"no quorum": func(response *catchuppb.Response) bool {
+			response.Commit.Signers, response.Commit.Signatures = []byte{1}, response.Commit.Signatures[:len(chain.Signature{})]
+			return true
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			hosts, node := p2ptest.NewHosts(t, 3), network.StartNode(t, executiontest.Options{})
+			syncer := startSyncer(t, newConfig(hosts[0], node))
+			var wasAsked atomic.Bool
+			startEditingServer(t, hosts[1], source, func(request *catchuppb.Request, response *catchuppb.Response) bool {
+				if request.Height == 1 {
+					wasAsked.Store(true)
+				}
+				return response.Refusal != "" || edit(response)
+			})
+			startSyncer(t, newConfig(hosts[2], source))
+			p2ptest.Start(t, hosts...)
+			require.Eventually(t, func() bool {
+				syncer.SetPeerHeight(hosts[1].ID(), 1<<60)
+				return wasAsked.Load()
+			}, p2ptest.Timeout, time.Millisecond)
+			waitForState(t, syncer, source, hosts[2])
+			for height := int64(1); height <= source.State().Height; height++ {
+				expected, err := source.Store.LoadBlockMeta(height)
+				require.NoError(t, err)
+				actual, err := node.Store.LoadBlockMeta(height)
+				require.NoError(t, err)
+				require.Equal(t, expected, actual)
+			}
+		})
+	}
+}
+
+func TestSyncManyNodesFromOnePeer(t *testing.T) {
+	network, source := newSource(t, executiontest.Options{})
+	hosts := p2ptest.NewHosts(t, 13)
+	startSyncer(t, newConfig(hosts[0], source))
+	var syncers []*Syncer
+	for _, host := range hosts[1:] {
+		syncers = append(syncers, startSyncer(t, newConfig(host, network.StartNode(t, executiontest.Options{}))))
+	}
+	p2ptest.Start(t, hosts...)
+	for _, syncer := range syncers {
+		syncer.SetPeerHeight(hosts[0].ID(), source.State().Height)
+	}
+	for _, syncer := range syncers {
+		waitForState(t, syncer, source, hosts[0])
+	}
+}
+
+func TestStopOnChainThatContradictsTrustedHash(t *testing.T) {
+	network, source := newSource(t, executiontest.Options{})
+	hosts := p2ptest.NewHosts(t, 2)
+	config := newConfig(hosts[0], network.StartNode(t, executiontest.Options{}))
+	config.TrustedHeight, config.TrustedHash = 5, chain.Hash{1}
+	syncer := New(config)
+	startSyncer(t, newConfig(hosts[1], source))
+	p2ptest.Start(t, hosts...)
+	syncer.SetPeerHeight(hosts[1].ID(), 30)
+	require.ErrorContains(t, syncer.Run(t.Context()), "but trusted_hash is")
+	require.EqualValues(t, 4, syncer.getHeight())
+}
+
+func TestLimitQueuedRequestsPerPeer(t *testing.T) {
+	_, source := newSource(t, executiontest.Options{})
+	server := newServer(newConfig(p2ptest.NewHosts(t, 1)[0], source))
+	request := chain.MustMarshal(&catchuppb.Request{Version: protocolVersion, Kind: catchuppb.Request_BLOCK, Height: 1})
+	for range 1000 {
+		require.NoError(t, server.handleRequest(p2p.ID{1}, request))
+	}
+	require.NoError(t, server.handleRequest(p2p.ID{2}, request))
+	require.Len(t, server.queue, maxQueuedRequestsPerPeer+1)
+	require.ErrorContains(t, server.handleRequest(p2p.ID{2}, nil), "version 0")
+}
+
+func FuzzAnswerRequest(f *testing.F) {
+	_, source := newSource(f, executiontest.Options{CheckpointInterval: 4, RetainBlocks: 1})
+	server := newServer(newConfig(nil, source))
+	for kind := range catchuppb.Request_Kind(6) {
+		for _, height := range []int64{-1 << 63, 24, 1<<63 - 1} {
+			f.Add(chain.MustMarshal(&catchuppb.Request{Kind: kind, Height: height, SnapshotFormat: 1}))
+		}
+	}
+	f.Fuzz(func(t *testing.T, payload []byte) {
+		if request := (&catchuppb.Request{}); request.UnmarshalVT(payload) == nil {
+			require.NotEqual(t, "internal error", server.answerRequest(t.Context(), request).Refusal)
+		}
+	})
+}
