@@ -1,0 +1,62 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
+
+	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/chain/chaintest"
+	"github.com/haltsafe/haltsafe/internal/signature"
+)
+
+// A transaction is a public key, padding and a signature.
+const (
+	transactionBytes = 200
+	signedBytes      = transactionBytes - ed25519.SignatureSize
+	submitInterval   = 250 * time.Millisecond
+)
+
+// verifyTransactions panics on an invalid signature, since the load has none.
+func verifyTransactions(transactions [][]byte) {
+	batch := signature.NewBatch()
+	for _, transaction := range transactions {
+		batch.Add((*[32]byte)(transaction), (*[64]byte)(transaction[signedBytes:]), transaction[:signedBytes])
+	}
+	if slices.Contains(batch.Verify(), false) {
+		panic("a transaction was corrupted in transit")
+	}
+}
+
+// generateLoad submits this node's share of the transactions, each from a sender of its own.
+func (node *node) generateLoad(ctx context.Context, submit func([][]byte)) {
+	ticksPerSecond := int(time.Second / submitInterval)
+	tickCount := (warmupHeights + node.HeightCount + 2) * ticksPerSecond
+	transactions := make([][]byte, tickCount*node.TransactionsPerSecond/ticksPerSecond/len(node.Addresses))
+	for sequence := range transactions {
+		publicKey, privateKey := chaintest.NewKey(fmt.Sprint(node.Index, "/", sequence))
+		transactions[sequence] = make([]byte, signedBytes, transactionBytes)
+		copy(transactions[sequence], publicKey[:])
+		transactions[sequence] = append(transactions[sequence], ed25519.Sign(privateKey, transactions[sequence])...)
+	}
+	start := node.StartTime.Add(rand.N(submitInterval))
+	for tick := 0; tick < tickCount && ctx.Err() == nil; tick++ {
+		time.Sleep(time.Until(start.Add(time.Duration(tick) * submitInterval)))
+		submit(transactions[len(transactions)*tick/tickCount : len(transactions)*(tick+1)/tickCount])
+	}
+}
+
+// completeBlock records that this node holds every transaction of height, and returns the state after it.
+func (node *node) completeBlock(height int64, transactionCount int) *chain.State {
+	node.mutex.Lock()
+	defer node.mutex.Unlock()
+	node.recordCompletion(height)
+	if height > warmupHeights {
+		node.result.TransactionCount += int64(transactionCount)
+	}
+	return &chain.State{Height: height, Params: node.state.Params}
+}
