@@ -36,6 +36,8 @@ type Process struct {
 	CloneIndex atomic.Int32
 	// DialsClones makes the process connect to a clone instead of its original.
 	DialsClones atomic.Bool
+	// EquivocationCount is the number of equivocate events in force for an outsider's node.
+	EquivocationCount atomic.Int32
 	// sideA and sideB have one bit for each link rule that has the process on that side.
 	sideA, sideB atomic.Uint64
 

@@ -8,6 +8,7 @@ import (
 
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/configfile"
+	"github.com/haltsafe/haltsafe/internal/signer/keystore"
 )
 
 // ManifestVersion is the format version of a Manifest.
@@ -108,6 +109,11 @@ func (directory Directory) GetFaucetKeyPath() string { return directory.Join("fa
 
 // GetPassphrasePath returns the file that unlocks the keys of every signer.
 func (directory Directory) GetPassphrasePath() string { return directory.Join("passphrase") }
+
+// ReadSecret reads the file at GetPassphrasePath.
+func (directory Directory) ReadSecret() (keystore.Secret, error) {
+	return keystore.ReadSecretFile(directory.GetPassphrasePath())
+}
 
 // GetGenesisPath returns the genesis file, to which each node's home has a hard link.
 func (directory Directory) GetGenesisPath() string { return directory.Join("genesis.json") }

@@ -64,7 +64,7 @@ func TestReadToleratesOrdinaryVariations(t *testing.T) {
 
 func TestParseNamesTheCause(t *testing.T) {
 	for _, testCase := range []struct{ original, replacement, expected string }{
-		{`"name"`, `"nmae"`, `unknown field "nmae"`},
+		{`"name"`, `"title"`, `unknown field "title"`},
 		{`"primaries"`, `"primary"`, `unknown field "primary"`},
 		{`"for_s"`, `"for"`, `unknown field "for"`},
 		{`"kill"`, `"crash"`, `timeline[0]: unknown event "crash"`},

@@ -54,7 +54,7 @@ func TestOwnExitIsReportedAndFollowedByRestart(t *testing.T) {
 
 	process.SuspendRestarts()
 	process.Signal(syscall.SIGTERM)
-	<-exits
+	require.Error(t, <-exits)
 	time.Sleep(restartDelay + 200*time.Millisecond)
 	require.Equal(t, StateStopped, process.GetStatus().State)
 	require.NoError(t, process.ResumeRestarts())
