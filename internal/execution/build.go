@@ -62,7 +62,7 @@ func (executor *Executor) BuildBlock(ctx context.Context, request BuildRequest) 
 	}
 	block.Transactions = takeFitting(response.Txs, &freeBytes, func(transaction []byte) int { return len(transaction) })
 	_, dataHash := chain.HashTransactions(block.Transactions)
-	block.Header = newHeader(state, block, dataHash, blockTime, request.Proposer[:])
+	block.Header = NewHeader(state, block, dataHash, blockTime, request.Proposer[:])
 	return block, nil
 }
 

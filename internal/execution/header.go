@@ -12,9 +12,9 @@ import (
 	"github.com/haltsafe/haltsafe/internal/chain"
 )
 
-// newHeader returns the only header that the content of block may have after state. Building and
+// NewHeader returns the only header that the content of block may have after state. Building and
 // validation both use it, so they cannot disagree.
-func newHeader(state *chain.State, block *chain.Block, dataHash chain.Hash, blockTime time.Time, proposer []byte) cmttypes.Header {
+func NewHeader(state *chain.State, block *chain.Block, dataHash chain.Hash, blockTime time.Time, proposer []byte) cmttypes.Header {
 	validatorsHash, nextValidatorsHash := state.Validators.Hash(), state.NextValidators.Hash()
 	consensusHash := state.ComputeConsensusHash(block.LastCommit, block.Claims)
 	return cmttypes.Header{
@@ -47,7 +47,7 @@ func CheckHeader(state *chain.State, block *chain.Block, id chain.BlockID) error
 	if err := chain.CopyExact("data hash", dataHash[:], header.DataHash); err != nil {
 		return err
 	}
-	expected := newHeader(state, block, dataHash, header.Time, header.ProposerAddress)
+	expected := NewHeader(state, block, dataHash, header.Time, header.ProposerAddress)
 	if bytes.Equal(expected.Hash(), id.Hash[:]) {
 		return nil
 	}
