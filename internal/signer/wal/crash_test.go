@@ -2,6 +2,7 @@ package wal
 
 import (
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"reflect"
 	"slices"
@@ -193,5 +194,21 @@ func TestFailedWriteOrSyncIsPermanent(t *testing.T) {
 		require.ErrorIs(t, log.Append(makeRecords("b", 10)), errorfs.ErrInjected)
 		require.ErrorIs(t, log.Compact(nil), ErrFailed)
 		require.NoError(t, log.Close())
+	}
+}
+
+// The first restart persists only the second sector of its snapshot, the next only the first.
+func TestTwoTornSnapshotsDoNotCombine(t *testing.T) {
+	fileSystem, history := newSampleDisk(t)
+	for attempt, lostSector := range []int{0, 1} {
+		before := readFile(t, fileSystem, "log.1")
+		log, _, err := Open(fileSystem, testDirectory)
+		require.NoError(t, err)
+		require.NoError(t, log.Compact(makeRecords(fmt.Sprint("attempt ", attempt), 700)))
+		require.NoError(t, log.Close())
+		editFile(t, fileSystem, "log.1", func(content []byte) {
+			copy(content[lostSector*sectorSize:][:sectorSize], before[lostSector*sectorSize:])
+		})
+		require.Equal(t, Recovery{Records: history.acknowledged, TornTail: true}, readRecovery(t, fileSystem, testDirectory))
 	}
 }
