@@ -17,6 +17,8 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/configfile"
 	"github.com/haltsafe/haltsafe/internal/signer/keystore"
@@ -46,8 +48,6 @@ type Home struct {
 	credential   atomic.Pointer[pki.Credential]
 	registry     atomic.Pointer[registry.Registry]
 	openKeyStore func() (*keystore.Store, error)
-	// writeMutex serializes changes of the files.
-	writeMutex sync.Mutex
 }
 
 // Open reads the home directory at path.
@@ -77,8 +77,8 @@ func Open(path string, readSecret SecretReader) (*Home, error) {
 
 // Create writes the files that every home has. It creates a key store if the home holds keys.
 func Create(path string, credential *pki.Credential, contents *registry.Registry, readSecret SecretReader) (*Home, error) {
-	if entries, _ := os.ReadDir(path); len(entries) > 0 {
-		return nil, fmt.Errorf("%s exists and is not empty", path)
+	if err := checkEmpty(path); err != nil {
+		return nil, err
 	}
 	home := &Home{Path: path}
 	home.credential.Store(credential)
@@ -100,6 +100,13 @@ func Create(path string, credential *pki.Credential, contents *registry.Registry
 	return home, home.SetCredential(credential)
 }
 
+func checkEmpty(path string) error {
+	if entries, _ := os.ReadDir(path); len(entries) > 0 {
+		return fmt.Errorf("%s exists and is not empty", path)
+	}
+	return nil
+}
+
 // Join returns the path of name inside the home.
 func (home *Home) Join(name string) string { return filepath.Join(home.Path, filepath.FromSlash(name)) }
 
@@ -116,13 +123,23 @@ func (home *Home) ReadPrivateFile(name string) ([]byte, error) {
 	return configfile.ReadText(path)
 }
 
+// lockConfiguration serializes changes of the registry between goroutines and between processes.
+func (home *Home) lockConfiguration() (unlock func(), err error) {
+	directory, err := os.Open(filepath.Dir(home.Join(RegistryFile)))
+	if err != nil {
+		return nil, err
+	}
+	if err := unix.Flock(int(directory.Fd()), unix.LOCK_EX); err != nil {
+		return nil, errors.Join(fmt.Errorf("lock %s: %w", directory.Name(), err), directory.Close())
+	}
+	return func() { _ = directory.Close() }, nil
+}
+
 // GetCredential returns the home's current TLS credential.
 func (home *Home) GetCredential() *pki.Credential { return home.credential.Load() }
 
 // SetCredential durably replaces the home's TLS credential.
 func (home *Home) SetCredential(credential *pki.Credential) error {
-	home.writeMutex.Lock()
-	defer home.writeMutex.Unlock()
 	if err := configfile.WriteFile(home.Join(CredentialFile), credential.EncodePEM(), 0o600); err != nil {
 		return err
 	}
@@ -147,7 +164,9 @@ func (home *Home) ReloadRegistry() error {
 }
 
 // HoldsKeys reports whether the home belongs to an administrator or to a key-holding replica.
-func (home *Home) HoldsKeys() bool { return MayHoldKeys(home.GetRegistry(), home.GetCredential().Subject) }
+func (home *Home) HoldsKeys() bool {
+	return MayHoldKeys(home.GetRegistry(), home.GetCredential().Subject)
+}
 
 // MayHoldKeys reports whether private keys may be sent to subject.
 func MayHoldKeys(contents *registry.Registry, subject pki.Subject) bool {

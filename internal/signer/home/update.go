@@ -59,8 +59,15 @@ func (home *Home) Merge(update Update) (bool, error) {
 	if update.Registry == nil {
 		return false, errors.New("update has no registry")
 	}
-	home.writeMutex.Lock()
-	defer home.writeMutex.Unlock()
+	unlock, err := home.lockConfiguration()
+	if err != nil {
+		return false, err
+	}
+	defer unlock()
+	// Another command may have changed the file since this process read it.
+	if err := home.ReloadRegistry(); err != nil {
+		return false, err
+	}
 	merged, changed := home.GetRegistry().Merge(update.Registry)
 	if err := errors.Join(update.Registry.Validate(), merged.Validate()); err != nil {
 		return false, err

@@ -2,7 +2,7 @@
 // credentials and stock nodes. Every replica and the admin home hold a copy. Copies merge in any
 // order to the same result, so a replica that was down or restored catches up from any other.
 //
-// No safety property depends on the registry. It says which keys exist, never what they may sign.
+// The registry says which keys exist, never what they may sign.
 package registry
 
 import (
@@ -15,6 +15,7 @@ import (
 
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/signer/pki"
+	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 	"github.com/haltsafe/haltsafe/internal/signer/transport"
 )
 
@@ -44,8 +45,6 @@ type Cluster struct {
 type Member struct {
 	transport.Endpoint
 	Witness bool `json:"witness,omitempty"`
-	// ReplicaKey verifies the replica's signatures of custody claims.
-	ReplicaKey chain.PublicKey `json:"replica_key"`
 }
 
 // Key is a consensus key. A removed key keeps its entry, so that a stale copy cannot bring it back.
@@ -55,8 +54,11 @@ type Key struct {
 	PublicKey chain.PublicKey `json:"public_key"`
 	ChainID   string          `json:"chain_id"`
 	// Stock marks a key of a chain that runs unmodified CometBFT.
-	Stock   bool `json:"stock,omitempty"`
-	Removed bool `json:"removed,omitempty"`
+	Stock bool `json:"stock,omitempty"`
+	// Activated means that the key was generated here, or that its history has been imported. From
+	// then on an import only raises the mark: an old state file must not unfence a restored cluster.
+	Activated bool `json:"activated,omitempty"`
+	Removed   bool `json:"removed,omitempty"`
 }
 
 // Credential is an issued certificate. A revocation is permanent.
@@ -91,16 +93,22 @@ func (cluster Cluster) FindMember(name string) (int, error) {
 	return 0, fmt.Errorf("cluster %q has no replica %q, only %q", cluster.Name, name, names)
 }
 
-// ListKeyHolders returns the endpoints of the replicas that hold keys.
-func (cluster Cluster) ListKeyHolders() []transport.Endpoint {
-	var endpoints []transport.Endpoint
-	for _, member := range cluster.Members {
-		if !member.Witness {
-			endpoints = append(endpoints, member.Endpoint)
-		}
+// ListEndpoints returns the endpoints of all replicas, by index.
+func (cluster Cluster) ListEndpoints() []transport.Endpoint {
+	endpoints := make([]transport.Endpoint, len(cluster.Members))
+	for index, member := range cluster.Members {
+		endpoints[index] = member.Endpoint
 	}
 	return endpoints
 }
+
+// ToProtocol returns the key as the signing protocol describes it.
+func (key Key) ToProtocol() protocol.Key {
+	return protocol.Key{ChainID: key.ChainID, PublicKey: key.PublicKey, Stock: key.Stock}
+}
+
+// ID returns the key's ID in the signing protocol.
+func (key Key) ID() protocol.KeyID { return key.ToProtocol().ID() }
 
 // ListKeys returns the keys that are not removed, ordered by name.
 func (registry *Registry) ListKeys() []Key {

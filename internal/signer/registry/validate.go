@@ -62,7 +62,12 @@ func (registry *Registry) Validate() error {
 
 // Validate checks the names, addresses and roles of the replicas.
 func (cluster Cluster) Validate() error {
-	memberCount, holderCount := len(cluster.Members), len(cluster.ListKeyHolders())
+	memberCount, holderCount := len(cluster.Members), 0
+	for _, member := range cluster.Members {
+		if !member.Witness {
+			holderCount++
+		}
+	}
 	if memberCount != 1 && memberCount != 3 || memberCount-holderCount > memberCount/2 {
 		return fmt.Errorf("cluster has %d key-holding replicas and %d witnesses, expected 1 and 0, 2 and 1, or 3 and 0",
 			holderCount, memberCount-holderCount)

@@ -32,6 +32,8 @@ const (
 	pingSize = 16
 	// maxRetainedBufferSize keeps one large frame from pinning memory.
 	maxRetainedBufferSize = 256 << 10
+	// readBufferSize is small because a replica of 600 keys has 1,200 connections.
+	readBufferSize = 4 << 10
 	// maxBatchFrameCount bounds how long one connection occupies its handler.
 	maxBatchFrameCount = 1024
 )
@@ -124,7 +126,8 @@ func (connection *Connection) Refuse(reason error) {
 	time.AfterFunc(refusalTimeout, func() { connection.Close(reason) })
 }
 
-func (connection *Connection) getRefusal() error {
+// GetRefusal returns the reason that this end has given to Refuse, or nil.
+func (connection *Connection) GetRefusal() error {
 	connection.mutex.Lock()
 	defer connection.mutex.Unlock()
 	return connection.refusal
@@ -179,12 +182,12 @@ func (connection *Connection) sendPing() {
 // the connection and returns the reason, which is never nil. handle must not keep the slice.
 func (connection *Connection) Serve(ctx context.Context, handle func([]Frame) error) error {
 	defer context.AfterFunc(ctx, func() { connection.Close(ctx.Err()) })()
-	reader := bufio.NewReaderSize(deadlineReader{connection.stream}, 16<<10)
+	reader := bufio.NewReaderSize(deadlineReader{connection.stream}, readBufferSize)
 	var frames []Frame
 	var err error
-	for err == nil && connection.getRefusal() == nil {
+	for err == nil && connection.GetRefusal() == nil {
 		frames, err = connection.readBatch(reader, frames[:0])
-		if len(frames) > 0 && connection.getRefusal() == nil {
+		if len(frames) > 0 && connection.GetRefusal() == nil {
 			if refusal := handle(frames); refusal != nil {
 				connection.Refuse(refusal)
 			}
@@ -194,7 +197,7 @@ func (connection *Connection) Serve(ctx context.Context, handle func([]Frame) er
 	if errors.Is(err, ErrFrameSize) {
 		connection.Refuse(err)
 	}
-	if refusal := connection.getRefusal(); refusal != nil {
+	if refusal := connection.GetRefusal(); refusal != nil {
 		// Closing a socket with unread input resets it, which could discard the refusal.
 		_, _ = io.Copy(io.Discard, reader)
 		err = refusal

@@ -25,8 +25,6 @@ const (
 	KindRegistry
 	// KindAdmin carries an administrative request or its response.
 	KindAdmin
-	// KindStock carries a message between the privval front ends of replicas.
-	KindStock
 
 	headerSize = 5
 )

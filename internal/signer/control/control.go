@@ -1,0 +1,64 @@
+// Package control defines the JSON requests that an administrator sends to a replica.
+package control
+
+import (
+	"time"
+
+	"github.com/haltsafe/haltsafe/internal/signer/home"
+	"github.com/haltsafe/haltsafe/internal/signer/pki"
+	"github.com/haltsafe/haltsafe/internal/signer/privval"
+	"github.com/haltsafe/haltsafe/internal/signer/protocol"
+)
+
+// StalledWriteThreshold is the age at which a log write counts as a disk fault.
+const StalledWriteThreshold = time.Second
+
+// Request holds any number of operations. The replica performs them in the order of the fields.
+type Request struct {
+	// Update is merged into the replica's home. The response has the replica's own.
+	Update *home.Update `json:"update,omitempty"`
+	// Credential is a new TLS credential for the replica, in PEM.
+	Credential string `json:"credential,omitempty"`
+	// Commands are answered once they are durable.
+	Commands []protocol.Command `json:"commands,omitempty"`
+	Status   bool               `json:"status,omitempty"`
+}
+
+// Response answers a Request. Error is set if any operation failed.
+type Response struct {
+	Error  string         `json:"error,omitempty"`
+	Update *home.Update   `json:"update,omitempty"`
+	Status *ReplicaStatus `json:"status,omitempty"`
+}
+
+// ReplicaStatus is what one replica knows about itself.
+type ReplicaStatus struct {
+	protocol.Status
+	Version string        `json:"version"`
+	Uptime  time.Duration `json:"uptime_ns"`
+	// Serial is that of the replica's certificate.
+	Serial string `json:"serial"`
+	// RestoreSign says why the log did not look intact when the process started.
+	RestoreSign string `json:"restore_sign,omitempty"`
+	// SyncLatency and SignLatency describe recent log writes, and recent requests from arrival to signature.
+	SyncLatency Latency `json:"sync_latency"`
+	SignLatency Latency `json:"sign_latency"`
+	// PendingWrite is the age of the log write in progress.
+	PendingWrite time.Duration              `json:"pending_write_ns,omitempty"`
+	Peers        []Link                     `json:"peers,omitempty"`
+	Nodes        []Link                     `json:"nodes,omitempty"`
+	Attachments  []privval.AttachmentStatus `json:"attachments,omitempty"`
+}
+
+// Latency summarizes recent durations. It is zero if there are none.
+type Latency struct {
+	Median time.Duration `json:"p50_ns"`
+	P99    time.Duration `json:"p99_ns"`
+}
+
+// Link is an open connection to a replica or from a node.
+type Link struct {
+	pki.Subject
+	Address   string        `json:"address"`
+	RoundTrip time.Duration `json:"round_trip_ns"`
+}
