@@ -1,0 +1,140 @@
+package app
+
+import (
+	"math/rand/v2"
+	"sync/atomic"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	abcitypes "github.com/cometbft/cometbft/abci/types"
+	"github.com/stretchr/testify/require"
+
+	"github.com/haltsafe/haltsafe/internal/app/transaction"
+)
+
+// commitBlocks returns the application hash of each height, and the last retain height.
+func commitBlocks(t *testing.T, chain *testChain, count int) (hashes map[int64][]byte, retainHeight int64) {
+	hashes = map[int64][]byte{}
+	for range count {
+		require.Zero(t, chain.execute(3, transaction.KindDelegate, 0, 10))
+		hashes[chain.height] = chain.appHash
+		response, err := chain.Commit(t.Context(), nil)
+		require.NoError(t, err)
+		require.NoError(t, chain.Close())
+		retainHeight = response.RetainHeight
+	}
+	return hashes, retainHeight
+}
+
+func TestRestartAfterPowerLossAtEveryOperation(t *testing.T) {
+	memory := vfs.NewCrashableMem()
+	require.NoError(t, memory.MkdirAll("/data", 0o700))
+	require.NoError(t, syncDirectory(memory, "/"))
+	type crash struct {
+		fs vfs.FS
+		// minHeight is the newest checkpoint that was reported as durable.
+		minHeight int64
+	}
+	var crashes []crash
+	var durableHeight atomic.Int64
+	fs := errorfs.Wrap(memory, errorfs.InjectorFunc(func(errorfs.Op) error {
+		for _, percent := range []int{0, 50} {
+			crashes = append(crashes, crash{memory.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: percent, RNG: rand.New(rand.NewPCG(uint64(len(crashes)), 0))}), durableHeight.Load()})
+		}
+		return nil
+	}))
+	chain, hashes := startChain(t, fs, newTestGenesis()), map[int64][]byte{}
+	for range 19 {
+		added, _ := commitBlocks(t, chain, 1)
+		hashes[chain.height] = added[chain.height]
+		for _, entry := range chain.checkpoints.listCheckpoints() {
+			durableHeight.Store(entry.height)
+		}
+	}
+	require.EqualValues(t, 16, durableHeight.Load())
+	for _, crash := range crashes {
+		info, err := openApplication(t, crash.fs).Info(t.Context(), nil)
+		require.NoError(t, err)
+		require.GreaterOrEqual(t, info.LastBlockHeight, crash.minHeight)
+		require.Equal(t, hashes[info.LastBlockHeight], info.LastBlockAppHash)
+	}
+}
+
+func TestFallBackFromDamagedCheckpoint(t *testing.T) {
+	fs := vfs.NewMem()
+	chain := startChain(t, fs, newTestGenesis())
+	hashes, retainHeight := commitBlocks(t, chain, 15)
+	require.EqualValues(t, 8, retainHeight)
+	file, err := fs.OpenReadWrite(chain.checkpoints.getPath(12), vfs.WriteCategoryUnspecified)
+	require.NoError(t, err)
+	_, err = file.WriteAt([]byte("damage"), 500)
+	require.NoError(t, err)
+	require.NoError(t, file.Close())
+	require.Equal(t, hashes[8], openApplication(t, fs).appHash)
+}
+
+func TestFailedBarrierWritesNoCheckpoint(t *testing.T) {
+	fs := vfs.NewMem()
+	chain := startChain(t, fs, newTestGenesis())
+	chain.SetCheckpointBarrier(func() error { return errorfs.ErrInjected })
+	for range 6 {
+		chain.finalizeBlock()
+		_, _ = chain.Commit(t.Context(), nil)
+	}
+	require.ErrorIs(t, chain.Close(), errorfs.ErrInjected)
+	_, err := chain.Commit(t.Context(), nil)
+	require.ErrorIs(t, err, errorfs.ErrInjected)
+	require.Zero(t, openApplication(t, fs).state.Height)
+}
+
+func TestRestoreOnlyAnAuthenticSnapshot(t *testing.T) {
+	genesis := newTestGenesis()
+	addresses := make([]byte, 40_000*transaction.AddressSize)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(addresses)
+	genesis.AccountGroups = []AccountGroup{{1, addresses}}
+	source, targetFS := startChain(t, vfs.NewMem(), genesis), vfs.NewMem()
+	hashes, _ := commitBlocks(t, source, 11)
+	target := startChain(t, targetFS, genesis)
+	commitBlocks(t, target, 7)
+	listed, err := source.ListSnapshots(t.Context(), nil)
+	require.NoError(t, err)
+	snapshot := listed.Snapshots[1]
+	require.EqualValues(t, 2, snapshot.Chunks)
+
+	restore := func(flippedBit byte) (result abcitypes.ResponseApplySnapshotChunk_Result) {
+		offered, err := target.OfferSnapshot(t.Context(), &abcitypes.RequestOfferSnapshot{Snapshot: snapshot, AppHash: hashes[8]})
+		require.NoError(t, err)
+		require.Equal(t, abcitypes.ResponseOfferSnapshot_ACCEPT, offered.Result)
+		for index := range snapshot.Chunks {
+			loaded, err := source.LoadSnapshotChunk(t.Context(), &abcitypes.RequestLoadSnapshotChunk{Height: snapshot.Height, Format: snapshot.Format, Chunk: index})
+			require.NoError(t, err)
+			loaded.Chunk[len(loaded.Chunk)-1] ^= flippedBit
+			applied, err := target.ApplySnapshotChunk(t.Context(), &abcitypes.RequestApplySnapshotChunk{Index: index, Chunk: loaded.Chunk})
+			require.NoError(t, err)
+			result = applied.Result
+		}
+		return result
+	}
+	require.Equal(t, abcitypes.ResponseApplySnapshotChunk_REJECT_SNAPSHOT, restore(1))
+	require.Equal(t, hashes[7], target.appHash)
+	require.Equal(t, abcitypes.ResponseApplySnapshotChunk_ACCEPT, restore(0))
+	require.Equal(t, hashes[8], target.appHash)
+	restarted := openApplication(t, targetFS)
+	require.Equal(t, hashes[8], restarted.appHash)
+	require.Len(t, restarted.checkpoints.durable, 1)
+}
+
+func FuzzDecodeState(f *testing.F) {
+	chain := startChain(f, vfs.NewMem(), newTestGenesis())
+	chain.absent[getAddress(0)] = true
+	chain.execute(0, transaction.KindUndelegate, 0, 10)
+	chain.finalizeBlock()
+	authentic := chain.state.encode()
+	f.Add(authentic)
+	f.Fuzz(func(t *testing.T, encoded []byte) {
+		if _, err := decodeState(encoded, chain.appHash); err == nil {
+			require.Equal(t, authentic, encoded)
+		}
+	})
+}

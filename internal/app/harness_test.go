@@ -1,0 +1,172 @@
+package app
+
+import (
+	"context"
+	"crypto/ed25519"
+	"crypto/sha256"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	abcitypes "github.com/cometbft/cometbft/abci/types"
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+	"github.com/stretchr/testify/require"
+
+	"github.com/haltsafe/haltsafe/internal/app/transaction"
+)
+
+const (
+	testChainID      = "test-1"
+	testBalance      = 1_000_000
+	testAccountCount = 6
+	// Key i is both account i and the consensus key of validator i, which that account owns.
+	testValidatorCount = 3
+)
+
+var testDomain = transaction.NewDomain(testChainID)
+
+func getKey(index int) ed25519.PrivateKey {
+	seed := sha256.Sum256(fmt.Append(nil, index))
+	return ed25519.NewKeyFromSeed(seed[:])
+}
+
+func getPublicKey(index int) [32]byte { return [32]byte(getKey(index)[32:]) }
+func getAddress(index int) Address    { return transaction.DeriveAddress(getPublicKey(index)) }
+
+func newTestGenesis() GenesisState {
+	genesis := GenesisState{Params: Params{
+		MinimumFee: 1, StakePerPower: 100, MaxValidators: 4, UnbondingBlocks: 5, SlashBasisPoints: 500,
+		DowntimeWindowBlocks: 10, MaxMissedBlocks: 4, JailBlocks: 3,
+	}}
+	for index := range testAccountCount {
+		genesis.Accounts = append(genesis.Accounts, GenesisAccount{getAddress(index), testBalance})
+	}
+	for index := range testValidatorCount {
+		genesis.Validators = append(genesis.Validators, GenesisValidator{ConsensusAddress: getAddress(index), Owner: getAddress(index), CommissionBasisPoints: 1000})
+	}
+	return genesis
+}
+
+// testChain plays the engine: it applies validator updates with a delay of two blocks.
+type testChain struct {
+	t require.TestingT
+	*Application
+	height int64
+	// powers holds the validator set of each height.
+	powers   map[int64]map[Address]int64
+	absent   map[Address]bool
+	evidence []abcitypes.Misbehavior
+	last     *abcitypes.RequestFinalizeBlock
+}
+
+func newInitChainRequest(t require.TestingT, genesis GenesisState) *abcitypes.RequestInitChain {
+	encoded, err := json.Marshal(genesis)
+	require.NoError(t, err)
+	request := &abcitypes.RequestInitChain{ChainId: testChainID, InitialHeight: 1, AppStateBytes: encoded}
+	for index := range genesis.Validators {
+		request.Validators = append(request.Validators, abcitypes.Ed25519ValidatorUpdate(getKey(index)[32:], 10))
+	}
+	return request
+}
+
+func openApplication(t require.TestingT, fs vfs.FS) *Application {
+	application, err := Open(Options{FS: fs, Directory: "/data/app", CheckpointInterval: 4})
+	require.NoError(t, err)
+	return application
+}
+
+func startChain(t require.TestingT, fs vfs.FS, genesis GenesisState) *testChain {
+	powers := map[Address]int64{}
+	for _, entry := range genesis.Validators {
+		powers[entry.ConsensusAddress] = 10
+	}
+	chain := &testChain{t: t, Application: openApplication(t, fs), powers: map[int64]map[Address]int64{1: powers, 2: powers}, absent: map[Address]bool{}}
+	_, err := chain.InitChain(context.Background(), newInitChainRequest(t, genesis))
+	require.NoError(t, err)
+	return chain
+}
+
+// sign uses the sender's next nonce and, unless one is set, a fee of 1.
+func (chain *testChain) sign(sender int, unsigned transaction.Transaction) []byte {
+	unsigned.Nonce += chain.state.getAccount(getAddress(sender)).nonce()
+	unsigned.Fee = max(unsigned.Fee, 1)
+	return unsigned.Sign(testDomain, getKey(sender))
+}
+
+func (chain *testChain) newRequest(transactions [][]byte) *abcitypes.RequestFinalizeBlock {
+	request := &abcitypes.RequestFinalizeBlock{Height: chain.height + 1, Hash: fmt.Append(nil, chain.height+1), Txs: transactions, Misbehavior: chain.evidence}
+	powers := chain.powers[chain.height]
+	for _, address := range slices.SortedFunc(maps.Keys(powers), func(a, b Address) int { return slices.Compare(a[:], b[:]) }) {
+		vote := abcitypes.VoteInfo{Validator: abcitypes.Validator{Address: address[:], Power: powers[address]}, BlockIdFlag: cmtproto.BlockIDFlagCommit}
+		if chain.absent[address] {
+			vote.BlockIdFlag = cmtproto.BlockIDFlagAbsent
+		}
+		request.DecidedLastCommit.Votes = append(request.DecidedLastCommit.Votes, vote)
+	}
+	return request
+}
+
+// finalizeBlock returns the result codes.
+func (chain *testChain) finalizeBlock(transactions ...[]byte) (codes []uint32) {
+	chain.last = chain.newRequest(transactions)
+	response, err := chain.FinalizeBlock(context.Background(), chain.last)
+	require.NoError(chain.t, err)
+	chain.height, chain.evidence = chain.height+1, nil
+	powers := maps.Clone(chain.powers[chain.height+1])
+	for _, update := range response.ValidatorUpdates {
+		address := transaction.DeriveAddress([32]byte(update.PubKey.GetEd25519()))
+		require.NotEqual(chain.t, powers[address], update.Power, "redundant update, or removal of a non-member")
+		if powers[address] = update.Power; update.Power == 0 {
+			delete(powers, address)
+		}
+	}
+	require.NotEmpty(chain.t, powers)
+	chain.powers[chain.height+2] = powers
+	for _, result := range response.TxResults {
+		codes = append(codes, result.Code)
+	}
+	return codes
+}
+
+func (chain *testChain) finalizeBlocks(count int) {
+	for range count {
+		chain.finalizeBlock()
+	}
+}
+
+// execute runs a block with one transaction and returns its code.
+func (chain *testChain) execute(sender int, kind transaction.Kind, target int, amount uint64) uint32 {
+	return chain.finalizeBlock(chain.sign(sender, newOperation(kind, target, amount)))[0]
+}
+
+func newOperation(kind transaction.Kind, target int, amount uint64) transaction.Transaction {
+	return transaction.Transaction{Kind: kind, Target: getAddress(target), ConsensusKey: getPublicKey(target), Amount: amount}
+}
+
+func (chain *testChain) addEvidence(offender int, height int64) {
+	address := getAddress(offender)
+	chain.evidence = append(chain.evidence, abcitypes.Misbehavior{Type: abcitypes.MisbehaviorType_DUPLICATE_VOTE, Validator: abcitypes.Validator{Address: address[:]}, Height: height})
+}
+
+func queryView[View any](chain *testChain, path string, index int) (view View) {
+	response, err := chain.Query(context.Background(), &abcitypes.RequestQuery{Path: path, Data: []byte(getAddress(index).String())})
+	require.NoError(chain.t, err)
+	require.Zero(chain.t, response.Code, response.Log)
+	require.NoError(chain.t, json.Unmarshal(response.Value, &view))
+	return view
+}
+
+func (chain *testChain) getBalance(index int) uint64 {
+	return queryView[AccountView](chain, QueryAccount, index).Balance
+}
+
+func (chain *testChain) getValidator(index int) ValidatorView {
+	return queryView[ValidatorView](chain, QueryValidator, index)
+}
+
+// getNextPower returns a validator's power once the last block's updates are in force.
+func (chain *testChain) getNextPower(index int) int64 {
+	return chain.powers[chain.height+2][getAddress(index)]
+}
