@@ -147,7 +147,8 @@ func FuzzQuery(f *testing.F) {
 }
 
 // BenchmarkBlock measures blocks of 3,000 transfers of 200 bytes between
-// accounts drawn by Zipf's law, with 200 validators.
+// accounts drawn by Zipf's law, with 200 validators. Run it with -benchtime 60x:
+// after 60 blocks they repeat, and the key cache would hit too often.
 func BenchmarkBlock(b *testing.B) {
 	for _, accountCount := range []int{100_000, 1_000_000} {
 		random := rand.New(rand.NewPCG(1, 1))
@@ -160,7 +161,7 @@ func BenchmarkBlock(b *testing.B) {
 		for index := range accountCount {
 			binary.BigEndian.PutUint64(addresses[20*index:], random.Uint64())
 		}
-		nonces, blocks := map[int]uint64{}, make([][][]byte, 10)
+		nonces, blocks := map[int]uint64{}, make([][][]byte, 60)
 		for index := range blocks {
 			for range 3000 {
 				sender, recipient := drawAccount(), drawAccount()

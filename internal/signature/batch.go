@@ -110,8 +110,7 @@ func (batch *Batch) decompressPoints() {
 	batch.keyPoints = resize(batch.keyPoints, len(batch.keys))
 	batch.keyValid = resize(batch.keyValid, len(batch.keys))
 	for index := range batch.keys {
-		_, err := batch.keyPoints[index].SetCompressedY(&batch.keys[index])
-		batch.keyValid[index] = err == nil
+		batch.keyValid[index] = sharedKeyCache.decompressKey(&batch.keyPoints[index], &batch.keys[index])
 	}
 	batch.commitmentPoints = resize(batch.commitmentPoints, len(batch.entries))
 	batch.candidates = batch.candidates[:0]

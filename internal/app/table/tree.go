@@ -7,7 +7,7 @@ import (
 )
 
 // A leaf or an inner node of at most 247 bytes fills four SHA-256 blocks with
-// its padding. See journal/application-state.md for other sizes.
+// its padding.
 const (
 	maxLeafSize = 247
 	arity       = 7
