@@ -98,3 +98,12 @@ func FindHost(hosts []Host, name string) (Host, error) {
 	}
 	return hosts[index], nil
 }
+
+// FormatListenAddress returns address with its host replaced by listenIP, unless that is empty.
+func FormatListenAddress(address, listenIP string) string {
+	_, port, err := net.SplitHostPort(address)
+	if err != nil || listenIP == "" {
+		return address
+	}
+	return net.JoinHostPort(listenIP, port)
+}

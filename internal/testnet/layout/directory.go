@@ -23,6 +23,8 @@ type Manifest struct {
 	Keys []chain.PublicKey `json:"keys"`
 	// Hosts is empty in a localnet.
 	Hosts []Host `json:"hosts,omitempty"`
+	// ListenIP, if set, is the address that processes bind instead of their own.
+	ListenIP string `json:"listen_ip,omitempty"`
 }
 
 // detailHostCount is the number of hosts at each site whose nodes record the details of blocks.
@@ -99,10 +101,18 @@ func (directory Directory) GetUndoPath(process *Process) string {
 	return directory.Join("undo", process.Name)
 }
 
-// GetSnapshotPath returns the directory of a process's snapshot. The ID is user text, so it is encoded.
+// GetSnapshotPath returns the directory of a process's snapshot.
 func (directory Directory) GetSnapshotPath(id string, process *Process) string {
-	return directory.Join("snapshots", "id-"+hex.EncodeToString([]byte(id)), process.Name)
+	return directory.Join("snapshots", encodeID(id), process.Name)
 }
+
+// GetBundlePath returns the directory of a migration's bundles.
+func (directory Directory) GetBundlePath(id string) string {
+	return directory.Join("bundles", encodeID(id))
+}
+
+// encodeID turns a user's text into a file name.
+func encodeID(id string) string { return "id-" + hex.EncodeToString([]byte(id)) }
 
 // GetFaucetKeyPath returns the key file of a funded account that the load does not use.
 func (directory Directory) GetFaucetKeyPath() string { return directory.Join("faucet.key") }

@@ -20,8 +20,12 @@ const (
 	RoleOutsiderSigner Role = "outsider-signer"
 )
 
-// WitnessName is the replica name of a cluster's keyless replica.
-const WitnessName = "w"
+const (
+	// WitnessName is the replica name of a cluster's keyless replica.
+	WitnessName = "w"
+	// OperatorSignerPrefix starts the name of each of the operator's replicas, and of no other process.
+	OperatorSignerPrefix = "signer-"
+)
 
 // Process is one node or signer replica.
 type Process struct {
@@ -79,7 +83,7 @@ func New(definition *scenario.Scenario) (*Layout, error) {
 	for _, cluster := range definition.Operator.Signers {
 		for index, site := range selectReplicaSites(cluster.Sites) {
 			replica := []string{"a", "b", WitnessName}[index]
-			layout.add(Process{Name: "signer-" + cluster.Name + "-" + replica, Role: RoleOperatorSigner, Site: site, Cluster: cluster.Name, Replica: replica})
+			layout.add(Process{Name: OperatorSignerPrefix + cluster.Name + "-" + replica, Role: RoleOperatorSigner, Site: site, Cluster: cluster.Name, Replica: replica})
 		}
 	}
 	return layout, layout.addClones()

@@ -10,7 +10,7 @@ import (
 	"syscall"
 	"time"
 
-	"golang.org/x/sys/unix"
+	"github.com/haltsafe/haltsafe/internal/platform/rawsocket"
 )
 
 const (
@@ -143,16 +143,20 @@ func (connection *connection) flush() {
 }
 
 func (connection *connection) writeWithoutBlocking(data []byte) (size int, err error) {
-	// Control, unlike Write, ignores the write deadline, which applied when the data was queued.
-	if controlErr := connection.raw.Control(func(descriptor uintptr) {
-		size, err = unix.SendmsgN(int(descriptor), data, nil, nil, unix.MSG_NOSIGNAL)
-	}); controlErr != nil {
-		return 0, controlErr
-	}
-	if errors.Is(err, unix.EAGAIN) || errors.Is(err, unix.EINTR) {
+	if len(data) == 0 {
 		return 0, nil
 	}
-	return size, os.NewSyscallError("sendmsg", err)
+	var errno syscall.Errno
+	// Control, unlike Write, ignores the write deadline, which applied when the data was queued.
+	err = connection.raw.Control(func(descriptor uintptr) { size, errno = rawsocket.Send(descriptor, data) })
+	switch errno {
+	case 0:
+		return size, err
+	case syscall.EAGAIN, syscall.EINTR:
+		return 0, nil
+	default:
+		return 0, os.NewSyscallError("send", errno)
+	}
 }
 
 // Read hides the end of the stream while the link is cut: the kernel reports a killed peer at once,

@@ -14,6 +14,8 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/haltsafe/haltsafe/internal/platform"
+	"github.com/haltsafe/haltsafe/internal/platform/rawsocket"
 	"github.com/haltsafe/haltsafe/internal/testnet/conditions"
 )
 
@@ -81,7 +83,7 @@ func (network *Network) Listen(address string) (net.Listener, error) {
 func (network *Network) Dial(ctx context.Context, address string) (net.Conn, error) {
 	dialedIndex, port, isEndpoint := network.findEndpoint(address)
 	if !isEndpoint {
-		return new(net.Dialer).DialContext(ctx, "tcp", address)
+		return platform.NewProduction().Network.Dial(ctx, address)
 	}
 	peer := network.resolveClone(dialedIndex)
 	if err := network.waitForHandshake(ctx, peer); err != nil {
@@ -157,7 +159,7 @@ func (network *Network) wrapConnection(inner net.Conn, peer, dialedIndex int) (n
 	if err != nil {
 		return nil, errors.Join(err, inner.Close())
 	}
-	return &connection{Conn: inner, raw: raw, network: network, peer: peer, dialedIndex: dialedIndex}, nil
+	return &connection{Conn: rawsocket.Wrap(inner), raw: raw, network: network, peer: peer, dialedIndex: dialedIndex}, nil
 }
 
 type listener struct {
@@ -173,7 +175,7 @@ func (listener *listener) Accept() (net.Conn, error) {
 	}
 	peer, _, isEndpoint := listener.network.findEndpoint(inner.RemoteAddr().String())
 	if !isEndpoint {
-		return inner, nil
+		return rawsocket.Wrap(inner), nil
 	}
 	return listener.network.wrapConnection(inner, peer, -1)
 }

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"syscall"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -60,8 +61,9 @@ func (scheduler *scheduler) armTimer(due time.Duration) {
 	setting := unix.ItimerSpec{Value: unix.NsecToTimespec(int64(max(due-scheduler.getTime(), 1)))}
 	// Control fails only after the timer is closed, when nothing is delivered any more.
 	_ = scheduler.raw.Control(func(descriptor uintptr) {
-		if err := unix.TimerfdSettime(int(descriptor), 0, &setting, nil); err != nil {
-			panic(fmt.Sprintf("arm timerfd with %+v: %v", setting, err))
+		// A raw call does not wake the runtime's monitor thread; see package rawsocket.
+		if _, _, errno := unix.RawSyscall6(unix.SYS_TIMERFD_SETTIME, descriptor, 0, uintptr(unsafe.Pointer(&setting)), 0, 0, 0); errno != 0 {
+			panic(fmt.Sprintf("arm timerfd for %v: %v", due, errno))
 		}
 	})
 }
