@@ -1,6 +1,7 @@
 package gossip
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -34,12 +35,15 @@ type ownVotes struct {
 	resendAt     time.Duration
 }
 
-// selectAggregators returns the relays that collect position's votes. Every voter computes the same
-// ones, and moves on to the same next ones in the next attempt.
+// selectAggregators returns the relays that collect position's votes in the given attempt. It ranks
+// them by a hash of the position, so voters whose relay sets differ in part still mostly agree.
 func selectAggregators(relays []p2p.ID, position chain.Position, attempt int) []p2p.ID {
 	// Skips count together with precommits, so they share aggregators.
-	stepIndex := 2*(uint64(position.Height)+uint64(position.Round)) + uint64(min(position.Step, chain.StepPrecommit))
-	return selectConsecutive(relays, (stepIndex+uint64(attempt))*aggregatorCount, aggregatorCount)
+	seed := mixBits(uint64(position.Height)<<24 ^ uint64(position.Round)<<2 ^ uint64(min(position.Step, chain.StepPrecommit)))
+	ranked := slices.SortedFunc(slices.Values(relays), func(first, second p2p.ID) int {
+		return cmp.Compare(mixBits(seed^hashID(first)), mixBits(seed^hashID(second)))
+	})
+	return selectConsecutive(ranked, uint64(attempt)*aggregatorCount, aggregatorCount)
 }
 
 // selectConsecutive returns up to count items, starting at offset and wrapping around.

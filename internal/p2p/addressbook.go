@@ -18,7 +18,7 @@ type addressEntry struct {
 	// isConfigured entries are never evicted.
 	isConfigured, isPersistent bool
 
-	isDialing    bool
+	phase        dialPhase
 	failureCount int
 	// attemptedAt is when the last dial began, and failingSince when the current run of failures did.
 	attemptedAt, failingSince time.Time
@@ -29,6 +29,8 @@ type addressBook struct {
 	mutex           sync.Mutex
 	entries         []*addressEntry
 	configuredCount int
+	// nextReplacementAt paces the dials beyond the lowest IDs.
+	nextReplacementAt time.Time
 }
 
 func (book *addressBook) search(id ID) (int, bool) {

@@ -7,6 +7,10 @@ import (
 	"time"
 )
 
+// simultaneousDialWindow is how far apart two connections to one peer may be established and still
+// count as dialed at once.
+const simultaneousDialWindow = 3 * time.Second
+
 // admit makes conn the connection to its peer, or closes it and returns false.
 func (host *Host) admit(conn *connection) bool {
 	host.admissionMutex.Lock()
@@ -15,8 +19,11 @@ func (host *Host) admit(conn *connection) bool {
 	existing := host.connections[conn.ID]
 	refusal := host.checkAdmission(conn, existing)
 	if refusal == nil {
-		host.connections[conn.ID] = conn
-		host.view.Store(nil)
+		if existing != nil {
+			host.removeConnection(existing)
+		}
+		host.insertConnection(conn)
+		host.cachedPeers.Store(nil)
 	}
 	host.mutex.Unlock()
 	switch {
@@ -51,7 +58,7 @@ func (host *Host) checkAdmission(conn, existing *connection) error {
 	// When two nodes dial each other at once, both keep the connection that the higher ID dialed.
 	// In every other case the peer has lost the existing connection, or it would not have dialed.
 	isSimultaneous := existing.Outbound != conn.Outbound && existing.incarnation == conn.incarnation &&
-		conn.ConnectedAt.Sub(existing.ConnectedAt).Abs() < handshakeTimeout && !existing.isClosed()
+		conn.ConnectedAt.Sub(existing.ConnectedAt).Abs() < simultaneousDialWindow && !existing.isClosed()
 	if isSimultaneous && existing.Outbound == (host.id.Compare(conn.ID) > 0) {
 		return errDuplicate
 	}
@@ -72,8 +79,8 @@ func (host *Host) serve(ctx context.Context, conn *connection, isAdmitted bool) 
 		return
 	}
 	host.mutex.Lock()
-	delete(host.connections, conn.ID)
-	host.view.Store(nil)
+	host.removeConnection(conn)
+	host.cachedPeers.Store(nil)
 	host.mutex.Unlock()
 	host.logger.Debug("peer disconnected", "peer", conn.ID, "reason", conn.reason)
 	if errors.Is(conn.reason, errSilent) {

@@ -51,7 +51,7 @@ func (host *Host) requestExchange(connections []*connection) {
 // listed, so the address of a dead node stops spreading at once.
 func (host *Host) answerExchange(conn *connection, request *p2ppb.ExchangeRequest) {
 	var records []*p2ppb.AddressRecord
-	for _, peer := range host.getView().connections {
+	for _, peer := range host.listConnections() {
 		if peer.record != nil && len(records) < maxExchangeRecords {
 			records = append(records, peer.record)
 		}

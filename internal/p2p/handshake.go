@@ -20,7 +20,7 @@ import (
 const (
 	// protocolVersion covers the transport and the messages of every channel.
 	protocolVersion  = 1
-	handshakeTimeout = 5 * time.Second
+	handshakeTimeout = 10 * time.Second
 	maxHelloBytes    = 2 << 10
 	maxMonikerBytes  = 128
 )
@@ -51,10 +51,24 @@ func newTLSConfig(key Key) (*tls.Config, error) {
 	}, nil
 }
 
+// turnTakingConn gives up the turn while it waits for the network. With one handshake computing at a
+// time, a relay that a thousand nodes dial at once still serves its established connections.
+type turnTakingConn struct {
+	net.Conn
+	turn chan struct{}
+}
+
+func (conn *turnTakingConn) Read(data []byte) (int, error) {
+	<-conn.turn
+	defer func() { conn.turn <- struct{}{} }()
+	return conn.Conn.Read(data)
+}
+
 // performHandshake authenticates socket and exchanges hellos. expected is nil for an inbound socket.
 // It closes socket on failure.
 func (host *Host) performHandshake(ctx context.Context, socket net.Conn, expected *ID) (*connection, error) {
-	conn := &connection{host: host, socket: &batchingConn{Conn: socket}, queued: make(chan struct{}, 1), closed: make(chan struct{})}
+	turn := &turnTakingConn{Conn: socket, turn: host.handshakeTurn}
+	conn := &connection{host: host, socket: &batchingConn{Conn: turn}, queued: make(chan struct{}, 1), closed: make(chan struct{})}
 	conn.Outbound, conn.Address = expected != nil, socket.RemoteAddr().String()
 	if conn.Outbound {
 		conn.secure = tls.Client(conn.socket, host.tlsConfig)
@@ -64,10 +78,13 @@ func (host *Host) performHandshake(ctx context.Context, socket net.Conn, expecte
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
 	stopAbort := context.AfterFunc(ctx, func() { _ = socket.Close() })
+	host.handshakeTurn <- struct{}{}
 	err := conn.authenticate(expected)
 	if err == nil {
 		err = conn.exchangeHellos()
 	}
+	<-host.handshakeTurn
+	conn.socket.Conn = socket
 	if !stopAbort() {
 		return nil, fmt.Errorf("handshake with %s: %w", conn.Address, ctx.Err())
 	}

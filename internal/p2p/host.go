@@ -28,7 +28,7 @@ import (
 )
 
 const (
-	maxInboundHandshakes = 1024
+	maxInboundHandshakes = 2048
 	// A peer that sent invalid data is refused for banDuration. Node keys are free, so a longer ban
 	// would stop no attacker, and would prolong the effect of a faulty but honest peer.
 	banDuration    = 5 * time.Second
@@ -76,13 +76,13 @@ type Host struct {
 	// admissionMutex orders the changes of connections with their notifications.
 	admissionMutex sync.Mutex
 	mutex          sync.RWMutex
-	connections    map[ID]*connection
-	bans           *simplelru.LRU[ID, time.Time]
-	view           atomic.Pointer[view]
+	peerTable
+	bans        *simplelru.LRU[ID, time.Time]
+	cachedPeers atomic.Pointer[[]Peer]
+	// handshakeTurn is held by the one handshake that may compute.
+	handshakeTurn chan struct{}
 
-	book addressBook
-	// dialCount is guarded by book.mutex.
-	dialCount       int
+	book            addressBook
 	changed         chan struct{}
 	exchangeDigest  atomic.Uint64
 	hasExchangeNews atomic.Bool
@@ -104,7 +104,8 @@ func New(options Options) (*Host, error) {
 	host := &Host{
 		id: options.Key.ID(), network: environment.Network, logger: environment.Logger, now: environment.Now,
 		startedAt: time.Now(), maxPeers: options.MaxPeers, persistentPeers: map[ID]bool{},
-		warnings: rate.Sometimes{First: 10, Interval: 5 * time.Second}, connections: map[ID]*connection{}, changed: make(chan struct{}, 1),
+		warnings: rate.Sometimes{First: 10, Interval: 5 * time.Second}, changed: make(chan struct{}, 1), handshakeTurn: make(chan struct{}, 1),
+		peerTable: peerTable{connections: map[ID]*connection{}, byValidator: map[chain.Address][]ID{}},
 		hello: &p2ppb.Hello{
 			Version: protocolVersion, ChainId: options.ChainID, GenesisHash: options.GenesisHash[:],
 			Validator: options.Validator[:], Moniker: options.Moniker, Incarnation: rand.Uint64(),
@@ -163,12 +164,6 @@ func (host *Host) Disconnect(id ID, reason error) {
 	if conn := host.getConnection(id); conn != nil {
 		host.refuseInvalidPeer(conn, reason)
 	}
-}
-
-func (host *Host) getConnection(id ID) *connection {
-	host.mutex.RLock()
-	defer host.mutex.RUnlock()
-	return host.connections[id]
 }
 
 func (host *Host) refuseInvalidPeer(conn *connection, reason error) {

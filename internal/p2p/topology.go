@@ -13,15 +13,6 @@ const (
 	validatorsPerRelayGroup = 400
 	maxRelayCount           = 3 * MinRelayCount
 
-	dialTimeout        = 2 * time.Second
-	maxConcurrentDials = 64
-	// slowDialThreshold is when a dial stops counting toward the relay set, and the next ID is tried too.
-	slowDialThreshold = time.Second
-	// An unreachable node that would be a relay is dialed at relayRedialInterval, others less often.
-	relayRedialInterval = 400 * time.Millisecond
-	otherRedialInterval = 4 * time.Second
-	// addressExpiry is how long a learned address may fail while enough relays are connected.
-	addressExpiry = 10 * time.Minute
 	// surplusTimeoutTicks is how long a replacement relay stays connected after it is no longer needed.
 	surplusTimeoutTicks = 20
 )
@@ -52,7 +43,7 @@ func (host *Host) updateRelays() {
 	defer host.relaysMutex.Unlock()
 	relayCount := int(host.relayCount.Load())
 	relays := make([]ID, 0, relayCount+1)
-	for _, conn := range host.getView().connections {
+	for _, conn := range host.listConnections() {
 		if len(relays) < relayCount && conn.record != nil && conn.isResponsive() {
 			relays = append(relays, conn.ID)
 		}
@@ -78,23 +69,27 @@ func (host *Host) maintainTopology(ctx context.Context) {
 	defer ticker.Stop()
 	for tickCount := 0; ; {
 		host.updateRelays()
-		host.dialRelays(ctx)
+		isDialing := host.dialRelays(ctx)
 		select {
 		case <-ctx.Done():
 			return
 		case <-host.changed:
-			if host.hasExchangeNews.Swap(false) {
-				host.requestExchange(host.getView().connections)
+			if !isDialing && host.hasExchangeNews.Swap(false) {
+				host.requestExchange(host.listConnections())
 			}
 		case <-ticker.C:
 			tickCount++
-			host.checkConnections(tickCount)
+			host.checkConnections()
+			isSearching := tickCount < exchangePeriodTicks || len(host.Relays()) < int(host.relayCount.Load())
+			if isSearching && !isDialing || tickCount%exchangePeriodTicks == 0 {
+				host.requestExchange(host.listConnections())
+			}
 		}
 	}
 }
 
-func (host *Host) checkConnections(tickCount int) {
-	relays, connections := host.Relays(), host.getView().connections
+func (host *Host) checkConnections() {
+	relays, connections := host.Relays(), host.listConnections()
 	isFull := len(relays) >= int(host.relayCount.Load())
 	for _, conn := range connections {
 		_, isRelay := slices.BinarySearchFunc(relays, conn.ID, ID.Compare)
@@ -105,73 +100,5 @@ func (host *Host) checkConnections(tickCount int) {
 		} else if conn.surplusTicks >= surplusTimeoutTicks {
 			conn.close(errSurplus)
 		}
-	}
-	if !isFull || tickCount < exchangePeriodTicks || tickCount%exchangePeriodTicks == 0 {
-		host.requestExchange(connections)
-	}
-}
-
-// dialRelays walks the address book in ascending ID and dials until enough entries are connected
-// or about to be. Unreachable entries on the way are retried, so a relay that returns is used again.
-func (host *Host) dialRelays(ctx context.Context) {
-	book := &host.book
-	book.mutex.Lock()
-	defer book.mutex.Unlock()
-	now, relayCount, usableCount := time.Now(), int(host.relayCount.Load()), 0
-	for rank, entry := range book.entries {
-		if usableCount >= relayCount && !entry.isPersistent {
-			continue
-		}
-		if entry.id == host.id {
-			usableCount++
-			continue
-		}
-		if conn := host.getConnection(entry.id); conn != nil {
-			if conn.record != nil && conn.isResponsive() {
-				usableCount++
-			}
-			continue
-		}
-		interval := relayRedialInterval
-		if rank >= 2*relayCount && !entry.isPersistent {
-			interval = otherRedialInterval
-		}
-		if !entry.isDialing && host.dialCount < maxConcurrentDials && now.Sub(entry.attemptedAt) >= interval {
-			entry.isDialing, entry.attemptedAt = true, now
-			host.dialCount++
-			address := entry.address
-			host.goroutines.Go(func() { host.dial(ctx, entry, address) })
-		}
-		if entry.isDialing && entry.failureCount == 0 && now.Sub(entry.attemptedAt) < slowDialThreshold {
-			usableCount++
-		}
-	}
-	if len(host.Relays()) >= relayCount {
-		book.entries = slices.DeleteFunc(book.entries, func(entry *addressEntry) bool {
-			return !entry.isConfigured && entry.failureCount > 0 && now.Sub(entry.failingSince) > addressExpiry
-		})
-	}
-}
-
-func (host *Host) dial(ctx context.Context, entry *addressEntry, address string) {
-	dialContext, cancel := context.WithTimeout(ctx, dialTimeout)
-	socket, err := host.network.Dial(dialContext, address)
-	cancel()
-	var conn *connection
-	if err == nil {
-		conn, err = host.performHandshake(ctx, socket, &entry.id)
-	}
-	if err != nil {
-		host.logHandshakeFailure(err)
-		host.book.recordResult(entry.id, false)
-	}
-	isAdmitted := err == nil && host.admit(conn)
-	host.book.mutex.Lock()
-	entry.isDialing = false
-	host.dialCount--
-	host.book.mutex.Unlock()
-	host.wakeMaintenance()
-	if err == nil {
-		host.serve(ctx, conn, isAdmitted)
 	}
 }

@@ -1,0 +1,130 @@
+package p2p
+
+import (
+	"context"
+	"slices"
+	"time"
+)
+
+// A node that gets no answer cannot tell a dead relay from an overloaded one, and every extra
+// handshake adds to the overload. So dials are few at a time, and replacements are paced. See
+// journal/topology.md.
+const (
+	dialTimeout = 2 * time.Second
+	// maxActiveDials bounds the dials that are likely to succeed, and maxDials all of them.
+	maxActiveDials = 8
+	maxDials       = 64
+	// slowDialThreshold is when a dial without an answer stops counting as a future relay.
+	slowDialThreshold = 400 * time.Millisecond
+	// replacementInterval spaces the connections to nodes beyond the lowest IDs, unless the node has
+	// fewer than minUnhurriedRelays.
+	replacementInterval = 250 * time.Millisecond
+	minUnhurriedRelays  = 4
+	// An unreachable node that would be a relay is dialed at relayRedialInterval, others less often.
+	relayRedialInterval = 400 * time.Millisecond
+	otherRedialInterval = 4 * time.Second
+	// addressExpiry is how long a learned address may fail while enough relays are connected.
+	addressExpiry = 10 * time.Minute
+)
+
+type dialPhase uint8
+
+const (
+	dialIdle dialPhase = iota
+	dialConnecting
+	dialHandshaking
+)
+
+// isPromising is false for an entry whose last attempt failed: a paused process accepts connections too.
+func (entry *addressEntry) isPromising(now time.Time) bool {
+	return entry.failureCount == 0 &&
+		(entry.phase == dialHandshaking || entry.phase == dialConnecting && now.Sub(entry.attemptedAt) < slowDialThreshold)
+}
+
+// countDials returns the dials in progress, and those of them that are likely to succeed.
+func (book *addressBook) countDials(now time.Time) (dialCount, activeCount int) {
+	for _, entry := range book.entries {
+		if entry.phase != dialIdle {
+			dialCount++
+		}
+		if entry.isPromising(now) {
+			activeCount++
+		}
+	}
+	return dialCount, activeCount
+}
+
+// dialRelays walks the address book in ascending ID and dials until enough entries are connected
+// or about to be. Unreachable entries on the way are retried, so a relay that returns is used again.
+// It reports whether any dial is likely to succeed.
+func (host *Host) dialRelays(ctx context.Context) bool {
+	book := &host.book
+	book.mutex.Lock()
+	defer book.mutex.Unlock()
+	now, relayCount, usableCount := time.Now(), int(host.relayCount.Load()), 0
+	dialCount, activeCount := book.countDials(now)
+	mayReplace := len(host.Relays()) < minUnhurriedRelays || !now.Before(book.nextReplacementAt)
+	for rank, entry := range book.entries {
+		if usableCount >= relayCount && !entry.isPersistent {
+			continue
+		}
+		if conn := host.getConnection(entry.id); conn != nil || entry.id == host.id {
+			if conn == nil || conn.record != nil {
+				usableCount++
+			}
+			continue
+		}
+		isReplacement, interval := rank >= relayCount && !entry.isPersistent, relayRedialInterval
+		if isReplacement && rank >= 2*relayCount {
+			interval = otherRedialInterval
+		}
+		isDue := entry.phase == dialIdle && now.Sub(entry.attemptedAt) >= interval && (mayReplace || !isReplacement)
+		if isDue && dialCount < maxDials && activeCount < maxActiveDials {
+			entry.phase, entry.attemptedAt = dialConnecting, now
+			if dialCount++; entry.failureCount == 0 {
+				activeCount++
+			}
+			address := entry.address
+			host.goroutines.Go(func() { host.dial(ctx, entry, address, isReplacement) })
+		}
+		if entry.isPromising(now) || entry.phase == dialIdle && entry.failureCount == 0 {
+			usableCount++
+		}
+	}
+	if len(host.Relays()) >= relayCount {
+		book.entries = slices.DeleteFunc(book.entries, func(entry *addressEntry) bool {
+			return !entry.isConfigured && entry.failureCount > 0 && now.Sub(entry.failingSince) > addressExpiry
+		})
+	}
+	return activeCount > 0
+}
+
+func (book *addressBook) setDialPhase(entry *addressEntry, phase dialPhase, isReplacement bool) {
+	book.mutex.Lock()
+	defer book.mutex.Unlock()
+	entry.phase = phase
+	if isReplacement && phase == dialHandshaking {
+		book.nextReplacementAt = time.Now().Add(max(0, time.Until(book.nextReplacementAt)) + replacementInterval)
+	}
+}
+
+func (host *Host) dial(ctx context.Context, entry *addressEntry, address string, isReplacement bool) {
+	dialContext, cancel := context.WithTimeout(ctx, dialTimeout)
+	socket, err := host.network.Dial(dialContext, address)
+	cancel()
+	var conn *connection
+	if err == nil {
+		host.book.setDialPhase(entry, dialHandshaking, isReplacement)
+		conn, err = host.performHandshake(ctx, socket, &entry.id)
+	}
+	if err != nil {
+		host.logHandshakeFailure(err)
+		host.book.recordResult(entry.id, false)
+	}
+	isAdmitted := err == nil && host.admit(conn)
+	host.book.setDialPhase(entry, dialIdle, isReplacement)
+	host.wakeMaintenance()
+	if err == nil {
+		host.serve(ctx, conn, isAdmitted)
+	}
+}
