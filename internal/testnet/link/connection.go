@@ -143,20 +143,13 @@ func (connection *connection) flush() {
 }
 
 func (connection *connection) writeWithoutBlocking(data []byte) (size int, err error) {
-	if len(data) == 0 {
-		return 0, nil
-	}
 	var errno syscall.Errno
 	// Control, unlike Write, ignores the write deadline, which applied when the data was queued.
 	err = connection.raw.Control(func(descriptor uintptr) { size, errno = rawsocket.Send(descriptor, data) })
-	switch errno {
-	case 0:
-		return size, err
-	case syscall.EAGAIN, syscall.EINTR:
-		return 0, nil
-	default:
-		return 0, os.NewSyscallError("send", errno)
+	if errno != 0 && errno != syscall.EAGAIN {
+		return size, os.NewSyscallError("send", errno)
 	}
+	return size, err
 }
 
 // Read hides the end of the stream while the link is cut: the kernel reports a killed peer at once,
