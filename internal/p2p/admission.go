@@ -83,7 +83,7 @@ func (host *Host) serve(ctx context.Context, conn *connection, isAdmitted bool) 
 	host.cachedPeers.Store(nil)
 	host.mutex.Unlock()
 	host.logger.Debug("peer disconnected", "peer", conn.ID, "reason", conn.reason)
-	if errors.Is(conn.reason, errSilent) {
+	if errors.Is(conn.reason, errSilent) || errors.Is(conn.reason, errRefused) {
 		host.book.recordResult(conn.ID, false)
 	}
 	host.notifyObservers(conn, false)
