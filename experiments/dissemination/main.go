@@ -2,7 +2,7 @@
 // over: votes sent directly over a full mesh, and compact blocks over a gossiped mempool.
 //
 // It starts one process per node, with real TLS sockets and real signatures but no consensus, signer
-// or disk. Each second is one height. The block designs leave out the verification of a block's
+// or disk. Heights follow the clock. The block designs leave out the verification of a block's
 // transactions, which costs the same in both. See journal/vote-aggregation.md and journal/block-dissemination.md.
 //
 //	go run ./dissemination -design aggregated -nodes 260 -wan
@@ -34,6 +34,7 @@ type parameters struct {
 	TransactionsPerSecond int
 	HeightCount           int
 	IsWideArea            bool
+	Interval              time.Duration
 	StartTime             time.Time
 }
 
@@ -52,6 +53,7 @@ func main() {
 	flag.IntVar(&input.TransactionsPerSecond, "tx", 3000, "transactions of 200 bytes a second, in the block designs")
 	flag.IntVar(&input.HeightCount, "heights", 15, "measured heights")
 	flag.BoolVar(&input.IsWideArea, "wan", false, "put a third of the nodes 88 ms away from the rest")
+	flag.DurationVar(&input.Interval, "interval", time.Second, "time per height")
 	nodeCount := flag.Int("nodes", 260, "node processes")
 	startupTime := flag.Duration("startup", 8*time.Second, "time for the nodes to connect")
 	nodeInput := flag.String("node", "", "internal: run one node with these JSON parameters")

@@ -24,7 +24,7 @@ import (
 const (
 	warmupHeights = 6
 	peerPort      = 26656
-	// A node moves to a height this long before the height's second begins.
+	// A node moves to a height this long before it begins.
 	heightLead = 100 * time.Millisecond
 	// The channels of the designs that the product does not use.
 	directVoteChannel, transactionGossipChannel p2p.Channel = 10, 11
@@ -34,7 +34,7 @@ var experimentLimits = p2p.Limits{MaxMessageBytes: 4 << 20, MaxQueueBytes: 16 <<
 
 // design is one side of a comparison. Its methods run under the mutex of node.
 type design interface {
-	// beginHeight is called at the start of the height's second.
+	// beginHeight is called at the start of the height.
 	beginHeight()
 }
 
@@ -111,7 +111,7 @@ func (node *node) startGossip(ctx context.Context, handler gossip.Handler) {
 func (node *node) getHeight() int64 { return node.state.Height + 1 }
 
 func (node *node) getStartTime(height int64) time.Time {
-	return node.StartTime.Add(time.Duration(height) * time.Second)
+	return node.StartTime.Add(time.Duration(height) * node.Interval)
 }
 
 // recordCompletion notes that this node has decided height, or holds its block.
@@ -152,6 +152,7 @@ func runNode(input parameters) error {
 		node.validatorIndex = input.Index * 3 % input.ValidatorCount
 	}
 	node.state = node.State
+	node.state.Params.BlockIntervalMs = input.Interval.Milliseconds()
 	if err := node.createHost(); err != nil {
 		return err
 	}

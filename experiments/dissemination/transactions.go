@@ -35,7 +35,7 @@ func verifyTransactions(transactions [][]byte) {
 // generateLoad submits this node's share of the transactions, each from a sender of its own.
 func (node *node) generateLoad(ctx context.Context, submit func([][]byte)) {
 	ticksPerSecond := int(time.Second / submitInterval)
-	tickCount := (warmupHeights + node.HeightCount + 2) * ticksPerSecond
+	tickCount := (warmupHeights + node.HeightCount + 2) * int(node.Interval/submitInterval)
 	transactions := make([][]byte, tickCount*node.TransactionsPerSecond/ticksPerSecond/len(node.Addresses))
 	for sequence := range transactions {
 		publicKey, privateKey := chaintest.NewKey(fmt.Sprint(node.Index, "/", sequence))

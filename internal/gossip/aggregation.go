@@ -14,8 +14,8 @@ const (
 	// aggregatorCount relays collect each step's votes. If 30% of the nodes fall silent at once,
 	// under 1% of the steps lose them all before the silence is detected.
 	aggregatorCount = 4
-	// resendDelay is how long a voter waits for a quorum before it tries the next aggregators.
-	resendDelay = 300 * time.Millisecond
+	// maxResendCount attempts with further aggregators follow the first. Inventories do the rest.
+	maxResendCount = 3
 	// forwardDelay batches the votes that an aggregator passes on outside bundles.
 	forwardDelay = 20 * time.Millisecond
 	// maxUnconfirmedGroups bounds the own votes and certificates that are being resent.
@@ -30,9 +30,9 @@ type aggregation struct {
 
 // ownVotes are votes that this node published and whose step has no quorum yet.
 type ownVotes struct {
-	group        *chain.VoteGroup
-	attemptCount int
-	resendAt     time.Duration
+	group                 *chain.VoteGroup
+	attemptCount          int
+	publishedAt, resendAt time.Duration
 }
 
 // selectAggregators returns the relays that collect position's votes in the given attempt. It ranks
@@ -91,8 +91,12 @@ func (gossip *Gossip) PublishVotes(group *chain.VoteGroup) {
 			recipients = mergeRecipients(recipients, gossip.feeders[:1], gossip.listProposerPeers(state))
 		}
 		gossip.sendOwnVotes(group, recipients)
+		if state.commit != nil {
+			gossip.evaluateRound(state, round, gossippb.Purpose_PURPOSE_AGGREGATE)
+			return
+		}
 		gossip.unconfirmed = append(gossip.unconfirmed[max(0, len(gossip.unconfirmed)+1-maxUnconfirmedGroups):],
-			&ownVotes{group: group, resendAt: gossip.now() + resendDelay})
+			&ownVotes{group: group, publishedAt: gossip.now(), resendAt: gossip.now() + gossip.getRepairDelay()})
 		gossip.evaluateRound(state, round, gossippb.Purpose_PURPOSE_AGGREGATE)
 		gossip.confirmOwnVotes()
 	})
@@ -108,11 +112,15 @@ func (gossip *Gossip) sendOwnVotes(group *chain.VoteGroup, recipients []p2p.ID) 
 func (gossip *Gossip) confirmOwnVotes() {
 	gossip.unconfirmed = slices.DeleteFunc(gossip.unconfirmed, func(own *ownVotes) bool {
 		state := gossip.getHeight(own.group.Height)
-		if state == nil || state.commit != nil || state.rounds[own.group.Round] == nil || own.group.Round < state.enteredRound {
+		if state == nil || state.rounds[own.group.Round] == nil || own.group.Round < state.enteredRound {
 			return true
 		}
-		hasTriedAll := (own.attemptCount+1)*aggregatorCount >= len(gossip.host.Relays()) && own.attemptCount > 0
-		return hasTriedAll || state.rounds[own.group.Round].findQuorum(own.group.Step) != nil
+		isConfirmed := state.commit != nil || state.rounds[own.group.Round].findQuorum(own.group.Step) != nil
+		if isConfirmed || own.attemptCount == maxResendCount {
+			gossip.recordStep(gossip.now() - own.publishedAt)
+			return true
+		}
+		return false
 	})
 	if len(gossip.unconfirmed) == 0 {
 		gossip.resendTimer.Stop()
@@ -134,7 +142,7 @@ func (gossip *Gossip) resendOwnVotes() {
 	for _, own := range gossip.unconfirmed {
 		if own.resendAt <= now {
 			own.attemptCount++
-			own.resendAt = now + resendDelay
+			own.resendAt = now + gossip.getRepairDelay()
 			aggregators = selectAggregators(gossip.host.Relays(), own.group.Position, own.attemptCount)
 			gossip.sendOwnVotes(own.group, aggregators)
 		}

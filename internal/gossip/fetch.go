@@ -12,8 +12,6 @@ import (
 )
 
 const (
-	// fetchDelay is how long an incomplete block may go without a new shard before it is requested.
-	fetchDelay = 200 * time.Millisecond
 	// maxFetchFanout bounds the peers of one request. The first asks one, and each retry one more.
 	maxFetchFanout = 4
 	// maxQueuedLoads bounds the requests that wait for the block store. Further ones are dropped.
@@ -72,7 +70,7 @@ func (gossip *Gossip) requestMissingBlocks() {
 			continue
 		}
 		block.attemptCount++
-		block.fetchAt = now + fetchDelay
+		block.fetchAt = now + gossip.getRepairDelay()
 		recipients := selectRandom(gossip.host.Relays(), 1)
 		if block.attemptCount > 1 {
 			recipients = gossip.selectRandomPeers(min(block.attemptCount, maxFetchFanout))

@@ -78,6 +78,7 @@ type Gossip struct {
 	peers                   map[p2p.ID]*peerState
 	aggregation
 	heartbeats
+	pace
 	presence
 	routing
 }

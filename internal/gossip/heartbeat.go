@@ -12,15 +12,14 @@ import (
 )
 
 const (
-	// heartbeatInterval applies to an ordinary node on a live chain, whose wake-ups add up over
-	// hundreds of nodes. Relays and stalled nodes use fastHeartbeatInterval.
-	heartbeatInterval     = 500 * time.Millisecond
-	fastHeartbeatInterval = 250 * time.Millisecond
+	// heartbeatInterval applies to ordinary nodes, whose wake-ups add up over hundreds of them.
+	heartbeatInterval      = 500 * time.Millisecond
+	relayHeartbeatInterval = 250 * time.Millisecond
 	// relayFanout other relays receive each heartbeat of a relay.
 	relayFanout = 3
 	// feederCount relays send their bundles to each node.
 	feederCount          = 2
-	subscriptionDuration = 2500 * time.Millisecond
+	subscriptionDuration = 4 * time.Second
 	// A feeder that leaves a heartbeat unanswered for answerTimeout is avoided for suspicionDuration.
 	answerTimeout     = 900 * time.Millisecond
 	suspicionDuration = 5 * time.Second
@@ -72,8 +71,8 @@ func (gossip *Gossip) sendHeartbeats() {
 	gossip.sendHeartbeat(others, false, inventory)
 	gossip.requestLastCommit()
 	gossip.updateReachability(false)
-	if isRelay || isStalled {
-		gossip.heartbeatTimer.Reset(fastHeartbeatInterval)
+	if isRelay {
+		gossip.heartbeatTimer.Reset(relayHeartbeatInterval)
 	} else {
 		gossip.heartbeatTimer.Reset(heartbeatInterval)
 	}
@@ -164,7 +163,7 @@ func (gossip *Gossip) updateFeeders() (added []p2p.ID) {
 func (gossip *Gossip) getFeederPenalty(peer *peerState) int {
 	silence := gossip.now() - peer.unansweredSince
 	switch {
-	case peer.unansweredSince > 0 && silence > answerTimeout && silence <= suspicionDuration:
+	case peer.unansweredSince > 0 && silence > max(answerTimeout, gossip.getRepairDelay()) && silence <= suspicionDuration:
 		return 2
 	case peer.lag > 1 && gossip.now()-peer.heardAt <= suspicionDuration:
 		return 1

@@ -93,9 +93,10 @@ func (gossip *Gossip) updateReachability(isNewHeight bool) {
 	if gossip.isVoting {
 		gossip.markHeard(gossip.Validator)
 	}
+	timeout := presenceTimeout + gossip.getRepairDelay() - minRepairDelay
 	now, reachable := gossip.now(), make(chain.Bitmap, (len(gossip.lastHeard)+7)/8)
 	for index, heardAt := range gossip.lastHeard {
-		if now-heardAt <= presenceTimeout || now < gossip.presumedUntil {
+		if now-heardAt <= timeout || now < gossip.presumedUntil {
 			reachable.Set(index)
 		}
 	}

@@ -83,7 +83,7 @@ func (gossip *Gossip) acceptProposal(wire *chainpb.SignedMessage) (*heightState,
 	round.proposals = append(round.proposals, stored)
 	gossip.deliverProposal(state, proposal)
 	if block := state.getOrCreateBlock(proposal.Block); !block.isComplete && block.fetchAt == 0 {
-		block.fetchAt = gossip.now() + fetchDelay
+		block.fetchAt = gossip.now() + gossip.getRepairDelay()
 		gossip.scheduleFetch()
 	}
 	return state, stored, nil

@@ -2,21 +2,17 @@ package gossip
 
 import (
 	"slices"
-	"time"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/gossip/gossippb"
 )
-
-// stallMargin is how long a decision may be overdue before the node starts to exchange inventories.
-const stallMargin = 300 * time.Millisecond
 
 // scheduleRepair sets when the new current height counts as stalled. A node that has just started
 // or caught up has missed whatever was sent before, so it repairs at once.
 func (gossip *Gossip) scheduleRepair() {
 	gossip.stalledAt = gossip.now()
 	if gossip.previous != nil && gossip.previous.committedAt > 0 {
-		gossip.stalledAt = max(gossip.stalledAt, gossip.previous.committedAt+gossip.blockInterval) + stallMargin
+		gossip.stalledAt = max(gossip.stalledAt, gossip.previous.committedAt+gossip.blockInterval) + gossip.getRepairDelay()
 	}
 }
 

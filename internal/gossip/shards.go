@@ -152,7 +152,7 @@ func (gossip *Gossip) locateShard(shard *gossippb.Shard) (*heightState, *proposa
 func (gossip *Gossip) storeShard(state *heightState, block *blockAssembly, shard *gossippb.Shard) {
 	if !block.parts.addShard(shard.Index, shard.Data) {
 		// While shards keep arriving, a request would only compete with them for bandwidth.
-		block.fetchAt = gossip.now() + fetchDelay
+		block.fetchAt = gossip.now() + gossip.getRepairDelay()
 		return
 	}
 	block.fetchAt = 0

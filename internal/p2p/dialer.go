@@ -74,7 +74,7 @@ func (host *Host) dialRelays(ctx context.Context) bool {
 			}
 			continue
 		}
-		isReplacement, interval := rank >= relayCount && !entry.isPersistent, relayRedialInterval
+		isReplacement, interval := rank >= relayCount && !entry.isPersistent, relayRedialInterval*time.Duration(relayCount/MinRelayCount)
 		if isReplacement && rank >= 2*relayCount {
 			interval = otherRedialInterval
 		}
@@ -84,8 +84,8 @@ func (host *Host) dialRelays(ctx context.Context) bool {
 			if dialCount++; entry.failureCount == 0 {
 				activeCount++
 			}
-			address := entry.address
-			host.goroutines.Go(func() { host.dial(ctx, entry, address, isReplacement) })
+			address, isRetry := entry.address, entry.failureCount > 0
+			host.goroutines.Go(func() { host.dial(ctx, entry, address, isReplacement, isRetry) })
 		}
 		if entry.isPromising(now) || entry.phase == dialIdle && entry.failureCount == 0 {
 			usableCount++
@@ -108,7 +108,7 @@ func (book *addressBook) setDialPhase(entry *addressEntry, phase dialPhase, isRe
 	}
 }
 
-func (host *Host) dial(ctx context.Context, entry *addressEntry, address string, isReplacement bool) {
+func (host *Host) dial(ctx context.Context, entry *addressEntry, address string, isReplacement, isRetry bool) {
 	dialContext, cancel := context.WithTimeout(ctx, dialTimeout)
 	socket, err := host.network.Dial(dialContext, address)
 	cancel()
@@ -123,7 +123,9 @@ func (host *Host) dial(ctx context.Context, entry *addressEntry, address string,
 	}
 	isAdmitted := err == nil && host.admit(conn)
 	host.book.setDialPhase(entry, dialIdle, isReplacement)
-	host.wakeMaintenance()
+	if err == nil || !isRetry {
+		host.wakeMaintenance()
+	}
 	if err == nil {
 		host.serve(ctx, conn, isAdmitted)
 	}

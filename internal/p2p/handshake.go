@@ -117,7 +117,11 @@ func (conn *connection) authenticate(expected *ID) error {
 // exchangeHellos sends this node's hello before judging the peer's, so both sides can name a mismatch.
 func (conn *connection) exchangeHellos() error {
 	var frame bytes.Buffer
-	_, _ = writeFrame(&frame, controlChannel, chain.MustMarshal(conn.host.hello)) // A bytes.Buffer does not fail.
+	relayCount := conn.host.relayCount.Load()
+	conn.intervalScale = relayCount / MinRelayCount
+	// Concatenating protobuf messages merges them.
+	hello := append(chain.MustMarshal(conn.host.hello), chain.MustMarshal(&p2ppb.Hello{RelayCount: uint32(relayCount)})...)
+	_, _ = writeFrame(&frame, controlChannel, hello) // A bytes.Buffer does not fail.
 	if _, err := conn.secure.Write(frame.Bytes()); err != nil {
 		return err
 	}
@@ -158,6 +162,7 @@ func (conn *connection) acceptHello(payload []byte) error {
 		}
 		conn.record, conn.Address = hello.Record, hello.Record.Address
 	}
+	conn.intervalScale = max(conn.intervalScale, int32(min(hello.RelayCount, maxRelayCount))/MinRelayCount)
 	conn.Moniker, conn.incarnation = hello.Moniker, hello.Incarnation
 	return nil
 }

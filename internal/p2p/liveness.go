@@ -3,7 +3,6 @@ package p2p
 import (
 	"errors"
 	"fmt"
-	"math/bits"
 	"sync/atomic"
 	"time"
 
@@ -27,26 +26,33 @@ type livenessLimits struct {
 // The dialer depends on the acceptor, which is its relay, so it notices silence sooner. While the
 // chain is live, shards and votes arrive more often than this and no keepalive is sent.
 var (
-	outboundLimits = livenessLimits{keepalive: 6, unresponsive: 5, timeout: 9}
-	inboundLimits  = livenessLimits{keepalive: 3, unresponsive: 8, timeout: 14}
+	outboundLimits = livenessLimits{keepalive: 8, unresponsive: 5, timeout: 9}
+	inboundLimits  = livenessLimits{keepalive: 3, unresponsive: 10, timeout: 16}
 )
 
-// pingPeriodTicks spaces round-trip measurements, after a faster series on a new connection.
-const pingPeriodTicks = 128
+// The first measurement of a round-trip time competes with other handshakes, so a second follows soon.
+const (
+	firstPingTick   = 2
+	secondPingTick  = 16
+	pingPeriodTicks = 128
+)
 
 var errSilent = errors.New("peer is silent")
 
 type liveness struct {
+	// intervalScale grows with the relay set, so that a node's keepalive rate does not.
+	intervalScale          int32
 	idleTicks, silentTicks atomic.Int32
 	// ageTicks and surplusTicks belong to the maintenance goroutine.
 	ageTicks, surplusTicks uint
 }
 
 func (conn *connection) getLivenessLimits() livenessLimits {
+	limits := inboundLimits
 	if conn.Outbound {
-		return outboundLimits
+		limits = outboundLimits
 	}
-	return inboundLimits
+	return livenessLimits{limits.keepalive * conn.intervalScale, limits.unresponsive * conn.intervalScale, limits.timeout * conn.intervalScale}
 }
 
 func (conn *connection) isResponsive() bool {
@@ -58,7 +64,7 @@ func (conn *connection) checkLiveness(isRelay bool) {
 	limits := conn.getLivenessLimits()
 	conn.ageTicks++
 	isIdle := conn.idleTicks.Add(1) >= limits.keepalive
-	isPingDue := conn.ageTicks%pingPeriodTicks == 0 || conn.ageTicks < 16 && bits.OnesCount(conn.ageTicks) == 1
+	isPingDue := conn.ageTicks%(pingPeriodTicks*uint(conn.intervalScale)) == firstPingTick || conn.ageTicks == secondPingTick
 	switch {
 	case conn.silentTicks.Add(1) >= limits.timeout:
 		conn.close(fmt.Errorf("%w for %v", errSilent, time.Duration(limits.timeout)*tickInterval))

@@ -33,7 +33,9 @@ type Hello struct {
 	// Random per process start.
 	Incarnation uint64 `protobuf:"fixed64,6,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	// Absent for a private node.
-	Record        *AddressRecord `protobuf:"bytes,7,opt,name=record,proto3" json:"record,omitempty"`
+	Record *AddressRecord `protobuf:"bytes,7,opt,name=record,proto3" json:"record,omitempty"`
+	// The size of the sender's relay set. The larger of the two scales the connection's keepalives.
+	RelayCount    uint32 `protobuf:"varint,8,opt,name=relay_count,json=relayCount,proto3" json:"relay_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -115,6 +117,13 @@ func (x *Hello) GetRecord() *AddressRecord {
 		return x.Record
 	}
 	return nil
+}
+
+func (x *Hello) GetRelayCount() uint32 {
+	if x != nil {
+		return x.RelayCount
+	}
+	return 0
 }
 
 // AddressRecord is a node's signed statement of where it listens.
@@ -367,7 +376,7 @@ var File_internal_p2p_p2ppb_p2p_proto protoreflect.FileDescriptor
 
 const file_internal_p2p_p2ppb_p2p_proto_rawDesc = "" +
 	"\n" +
-	"\x1cinternal/p2p/p2ppb/p2p.proto\x12\fhaltsafe.p2p\"\xee\x01\n" +
+	"\x1cinternal/p2p/p2ppb/p2p.proto\x12\fhaltsafe.p2p\"\x8f\x02\n" +
 	"\x05Hello\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x19\n" +
 	"\bchain_id\x18\x02 \x01(\tR\achainId\x12!\n" +
@@ -375,7 +384,9 @@ const file_internal_p2p_p2ppb_p2p_proto_rawDesc = "" +
 	"\tvalidator\x18\x04 \x01(\fR\tvalidator\x12\x18\n" +
 	"\amoniker\x18\x05 \x01(\tR\amoniker\x12 \n" +
 	"\vincarnation\x18\x06 \x01(\x06R\vincarnation\x123\n" +
-	"\x06record\x18\a \x01(\v2\x1b.haltsafe.p2p.AddressRecordR\x06record\"s\n" +
+	"\x06record\x18\a \x01(\v2\x1b.haltsafe.p2p.AddressRecordR\x06record\x12\x1f\n" +
+	"\vrelay_count\x18\b \x01(\rR\n" +
+	"relayCount\"s\n" +
 	"\rAddressRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x1a\n" +

@@ -1,0 +1,23 @@
+package gossip
+
+import "time"
+
+const (
+	minRepairDelay = 300 * time.Millisecond
+	// maxStepSample keeps a halt from counting as a slow step.
+	maxStepSample = 1200 * time.Millisecond
+)
+
+// pace estimates how long this network takes to gather a quorum. Repair that starts before then
+// finds nothing lost, and only adds to the load that made the step slow.
+type pace struct {
+	// stepTime is a moving average of the time from this node's vote to its step's quorum.
+	stepTime time.Duration
+}
+
+func (pace *pace) recordStep(elapsed time.Duration) {
+	pace.stepTime += (min(elapsed, maxStepSample) - pace.stepTime) / 4
+}
+
+// getRepairDelay returns how long a quorum, a decision or the next shard may be overdue.
+func (pace *pace) getRepairDelay() time.Duration { return max(minRepairDelay, 2*pace.stepTime) }
