@@ -1,0 +1,36 @@
+package client
+
+import (
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"filippo.io/age"
+	"github.com/stretchr/testify/require"
+)
+
+func TestSaveAndLoadKey(t *testing.T) {
+	identity, err := age.GenerateX25519Identity()
+	require.NoError(t, err)
+	otherIdentity, err := age.GenerateX25519Identity()
+	require.NoError(t, err)
+	for _, recipient := range []age.Recipient{nil, identity.Recipient()} {
+		key, path := GenerateKey(), filepath.Join(t.TempDir(), "account.json")
+		require.NoError(t, key.Save(path, recipient))
+		require.ErrorIs(t, GenerateKey().Save(path, recipient), fs.ErrExist)
+		info, err := os.Stat(path)
+		require.NoError(t, err)
+		require.EqualValues(t, 0o600, info.Mode().Perm())
+
+		loaded, err := LoadKey(path, func() (age.Identity, error) { return identity, nil })
+		require.NoError(t, err)
+		require.Equal(t, key, loaded)
+		_, err = LoadKey(path, func() (age.Identity, error) { return otherIdentity, nil })
+		require.Equal(t, recipient != nil, err != nil)
+		address, err := ReadKeyAddress(path)
+		require.NoError(t, err)
+		require.Equal(t, address.String(), fmt.Sprintf("%#v", key), "formatting shows only the address")
+	}
+}
