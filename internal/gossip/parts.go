@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"math/bits"
+	"slices"
 	"sync"
 
 	"github.com/klauspost/reedsolomon"
@@ -27,6 +28,8 @@ const (
 )
 
 var errInconsistentShards = errors.New("shards are not the encoding of one block")
+
+var parityPool = sync.Pool{New: func() any { return new([]byte) }}
 
 // getCoders returns the Reed-Solomon coder for each number of data shards.
 var getCoders = sync.OnceValue(func() (coders [maxDataShards + 1]reedsolomon.Encoder) {
@@ -65,6 +68,8 @@ type Parts struct {
 	// shards are empty until received. The data shards are slices of data, so assembly copies once.
 	shards [][]byte
 	data   []byte
+	// parity backs the other shards during assembly, and then returns to parityPool.
+	parity *[]byte
 	// held has bit i set if shards[i] is present.
 	held uint32
 }
@@ -104,12 +109,16 @@ func newEmptyParts(id chain.BlockID, encodedManifest []byte) (*Parts, error) {
 		return nil, fmt.Errorf("manifest does not match the parts hash of block %v", id)
 	}
 	blockBytes := manifest(encodedManifest).getBlockBytes()
-	dataCount, _ := computeLayout(blockBytes)
+	dataCount, shardBytes := computeLayout(blockBytes)
 	if blockBytes > chain.MaxBlockBytesLimit || id.PartCount != uint32(2*dataCount) || len(encodedManifest) != manifestSizeBytes+2*dataCount*sha256.Size {
 		return nil, fmt.Errorf("manifest of block %v with %d bytes and %d parts is invalid", id, blockBytes, id.PartCount)
 	}
 	parts := allocateParts(blockBytes)
-	parts.Hash, parts.manifest = id.PartsHash, bytes.Clone(encodedManifest)
+	parts.Hash, parts.manifest, parts.parity = id.PartsHash, bytes.Clone(encodedManifest), parityPool.Get().(*[]byte)
+	*parts.parity = slices.Grow(*parts.parity, len(parts.data))
+	for index := range dataCount {
+		parts.shards[dataCount+index] = (*parts.parity)[index*shardBytes : index*shardBytes : (index+1)*shardBytes]
+	}
 	return parts, nil
 }
 
@@ -151,6 +160,7 @@ func (parts *Parts) restore() error {
 	}
 	// The data shards alone can answer any request.
 	clear(parts.shards[parts.getDataCount():])
-	parts.held = 1<<parts.getDataCount() - 1
+	parityPool.Put(parts.parity)
+	parts.held, parts.parity = 1<<parts.getDataCount()-1, nil
 	return nil
 }
