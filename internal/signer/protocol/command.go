@@ -57,8 +57,9 @@ type Handover struct {
 	Claim  *chain.Claim     `json:"claim"`
 	// Retirements come from a majority of the source.
 	Retirements []Retirement `json:"retirements"`
-	// Uncontested asserts that more than two thirds of the validators have stored Claim without
-	// having attested to a halt proof of the source.
+	// Stored asserts that more than two thirds of the validators have stored Claim. Uncontested adds
+	// that they did so without having attested to a halt proof of the source.
+	Stored      bool `json:"stored,omitempty"`
 	Uncontested bool `json:"uncontested,omitempty"`
 }
 

@@ -226,9 +226,11 @@ type Join struct {
 	Claims   chain.ClaimEntry `json:"claims,omitzero"`
 	Sequence uint64           `json:"sequence"`
 	// Table includes the sender's own incarnation.
-	Table      Table             `json:"table"`
-	Member     bool              `json:"member,omitempty"`
-	Continuous bool              `json:"continuous,omitempty"`
+	Table      Table `json:"table"`
+	Member     bool  `json:"member,omitempty"`
+	Continuous bool  `json:"continuous,omitempty"`
+	// PeerProven reports that the sender became a member by a peer proof.
+	PeerProven bool              `json:"peer_proven,omitempty"`
 	ReplyTo    chain.Incarnation `json:"reply_to,omitzero"`
 	// HolderAlive reports that the process which Table names at the receiver's index is sending frames.
 	HolderAlive bool `json:"holder_alive,omitempty"`

@@ -1,0 +1,205 @@
+// Package migration decides the next step in moving a key between two signer clusters. It keeps no
+// state: all progress is in the replicas' statuses, so a migration can be repeated after any crash.
+//
+// On a live chain the source signs a claim that names the target, and signs on until that claim is in
+// force. During a halt the source also retires the key, and hands its record over.
+package migration
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/signer/protocol"
+)
+
+// Order is a command for the replica at Index.
+type Order struct {
+	Index   int
+	Command protocol.Command
+}
+
+// Step is what to do next. Unless Done or Err is set, send the orders, read the statuses and plan again.
+type Step struct {
+	Source, Target []Order
+	// Done means that the target signs, and that the source may be stopped.
+	Done bool
+	// Waiting says what the migration is waiting for.
+	Waiting string
+	Err     error
+}
+
+// Plan returns the next step for one key, given the statuses of the reachable replicas of each cluster.
+func Plan(source, target []*protocol.KeyStatus) Step {
+	if !hasMajority(target) {
+		return Step{Waiting: "a majority of the target's replicas, with the key imported"}
+	}
+	all := slices.Concat(source, target)
+	claims, height := chain.ClaimEntry{}, int64(0)
+	for _, status := range all {
+		if status.Claims.Latest.GetSequence() > claims.Latest.GetSequence() {
+			claims = status.Claims
+		}
+		height = max(height, status.Height)
+	}
+	targetID := target[0].Replica.ClusterID
+	switch latest := claims.Latest; {
+	case target[0].Key.Stock:
+		return Step{Err: fmt.Errorf("key %v is a stock key, which moves by export and import", target[0].Key.ID())}
+	case !latest.IsBound():
+		return Step{Waiting: "the key's first claim, which needs a connected node and a live chain"}
+	case latest.ClusterID == targetID && (height >= claims.EffectiveHeight || claims.Previous == nil || claims.Previous.ClusterID == targetID || hasActiveHandover(target)):
+		return Step{Done: true}
+	case latest.ClusterID == targetID:
+		return Step{Waiting: fmt.Sprintf("height %d, at which the claim takes effect", claims.EffectiveHeight)}
+	case len(source) > 0 && latest.ClusterID != source[0].Replica.ClusterID:
+		return Step{Err: fmt.Errorf("claim %d names cluster %v, which is neither the source nor the target", latest.Sequence, latest.ClusterID)}
+	}
+	claim := findSignedClaim(all, claims.Latest)
+	switch {
+	case claim == nil:
+		return planSigning(source, target, claims.Latest)
+	case claim.ClusterID != targetID:
+		return Step{Err: fmt.Errorf("a migration to cluster %v has already begun", claim.ClusterID)}
+	}
+	step := PlanHandover(source, target, claims, claim)
+	// The target gets the claim first, so that a source that has given up the key is never its only holder.
+	isLacking := func(status *protocol.KeyStatus) bool {
+		return !status.Migration.Signed || !status.Migration.Claim.HasSameContent(claim)
+	}
+	step.Target = append(buildOrders(target, isLacking, protocol.Command{SubmitClaim: claim}), step.Target...)
+	step.Source = append(buildOrders(source, isLacking, protocol.Command{SubmitClaim: claim}), step.Source...)
+	return step
+}
+
+func hasMajority(statuses []*protocol.KeyStatus) bool {
+	return len(statuses) > 0 && protocol.IsMajority(len(statuses), statuses[0].Replica.Count)
+}
+
+func hasActiveHandover(target []*protocol.KeyStatus) bool {
+	return hasMajority(slices.DeleteFunc(slices.Clone(target), func(status *protocol.KeyStatus) bool { return !status.Migration.Handover.IsActive() }))
+}
+
+func isHalted(statuses []*protocol.KeyStatus) bool {
+	return hasMajority(slices.DeleteFunc(slices.Clone(statuses), func(status *protocol.KeyStatus) bool { return !status.Halted }))
+}
+
+func buildOrders(statuses []*protocol.KeyStatus, needsCommand func(*protocol.KeyStatus) bool, command protocol.Command) []Order {
+	var orders []Order
+	for _, status := range statuses {
+		if needsCommand(status) {
+			command.Key = status.Key.ID()
+			orders = append(orders, Order{Index: status.Replica.Index, Command: command})
+		}
+	}
+	return orders
+}
+
+// findSignedClaim returns the fully signed successor of predecessor, from one replica or from the
+// signatures of several, or nil.
+func findSignedClaim(statuses []*protocol.KeyStatus, predecessor *chain.Claim) *chain.Claim {
+	var assembled *chain.Claim
+	for _, status := range statuses {
+		claim := status.Migration.Claim
+		if claim.GetSequence() != predecessor.Sequence+1 {
+			continue
+		}
+		if status.Migration.Signed {
+			return claim
+		}
+		merged := &chain.Claim{Validator: claim.Validator, Sequence: claim.Sequence, ClusterID: claim.ClusterID, Members: claim.Members}
+		for _, other := range statuses {
+			if other.Migration.Claim.HasSameContent(claim) {
+				merged = merged.WithSignatures(other.Migration.Claim.Signatures, predecessor)
+			}
+		}
+		if merged.IsFullySigned(predecessor) {
+			assembled = merged
+		}
+	}
+	return assembled
+}
+
+func planSigning(source, target []*protocol.KeyStatus, predecessor *chain.Claim) Step {
+	source = slices.DeleteFunc(slices.Clone(source), func(status *protocol.KeyStatus) bool { return !status.Claims.Latest.HasSameContent(predecessor) })
+	if !hasMajority(source) {
+		return Step{Waiting: "a majority of the source's replicas, each connected to a node of the key"}
+	}
+	hasNode := slices.ContainsFunc(target, func(status *protocol.KeyStatus) bool { return status.HoldsKey && status.NodeCount > 0 })
+	if !hasNode && !isHalted(source) {
+		return Step{Waiting: "a node of the key to connect to the target; install its credential there"}
+	}
+	claim := &chain.Claim{
+		Validator: predecessor.Validator, Sequence: predecessor.Sequence + 1,
+		ClusterID: target[0].Replica.ClusterID, Members: protocol.ListMembers(target, nil),
+	}
+	isLacking := func(status *protocol.KeyStatus) bool { return !status.Migration.Claim.HasSameContent(claim) }
+	return Step{Source: buildOrders(source, isLacking, protocol.Command{SignClaim: claim}), Waiting: "the source to sign the claim"}
+}
+
+// PlanHandover returns the next step of the part that only a halt needs. claim is the fully signed
+// successor of claims.Latest. A node that reaches both clusters runs it too, so that a migration in
+// which the source has retired does not depend on the administrator.
+func PlanHandover(source, target []*protocol.KeyStatus, claims chain.ClaimEntry, claim *chain.Claim) Step {
+	var best protocol.Handover
+	for _, status := range target {
+		if handover := status.Migration.Handover; handover != nil && handover.Claim.HasSameContent(claim) && rankHandover(handover) > rankHandover(&best) {
+			best = *handover
+		}
+	}
+	step := Step{Done: hasActiveHandover(target), Waiting: "the claim to commit"}
+	if !best.IsActive() {
+		step.Source = buildOrders(source, func(status *protocol.KeyStatus) bool {
+			if retirement := status.Migration.Retirement; retirement != nil {
+				return best.Stored && !retirement.AfterStored
+			}
+			return status.Halted && isHalted(source) && status.Claims.Latest.HasSameContent(claims.Latest)
+		}, protocol.Command{Retire: &protocol.Retire{Claim: claim, AfterStored: best.Stored}})
+		if retirements := collectRetirements(source, claim, best.Stored); retirements != nil && (best.Claim == nil || best.Stored) {
+			best = protocol.Handover{Claims: claims, Claim: claim, Retirements: retirements, Stored: best.Stored}
+		}
+	}
+	if best.Claim == nil {
+		return step
+	}
+	step.Waiting = "more than two thirds of the voting power to store the claim"
+	if best.Stored {
+		step.Waiting = "a majority of the source to confirm its retirement, because the key has asked for a halt proof during this halt"
+	}
+	isBehind := func(status *protocol.KeyStatus) bool {
+		return rankHandover(status.Migration.Handover) < rankHandover(&best)
+	}
+	step.Target = buildOrders(target, isBehind, protocol.Command{Handover: &best})
+	return step
+}
+
+func rankHandover(handover *protocol.Handover) int {
+	switch {
+	case handover == nil || handover.Claim == nil:
+		return 0
+	case handover.IsActive():
+		return 3
+	case handover.Stored:
+		return 2
+	}
+	return 1
+}
+
+// collectRetirements returns those of a majority of the source, or nil.
+func collectRetirements(source []*protocol.KeyStatus, claim *chain.Claim, afterStored bool) []protocol.Retirement {
+	var retirements []protocol.Retirement
+	for _, status := range source {
+		if retirement := status.Migration.Retirement; retirement != nil && status.Migration.Claim.HasSameContent(claim) && (retirement.AfterStored || !afterStored) {
+			retirements = append(retirements, *retirement)
+		}
+	}
+	if len(source) == 0 || !protocol.IsMajority(len(retirements), source[0].Replica.Count) {
+		return nil
+	}
+	// A fenced replica would cost the target a halt proof, so it is left out if the others suffice.
+	members := slices.DeleteFunc(slices.Clone(retirements), func(retirement protocol.Retirement) bool { return !retirement.Member })
+	if protocol.IsMajority(len(members), source[0].Replica.Count) {
+		return members
+	}
+	return retirements
+}

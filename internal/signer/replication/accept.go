@@ -1,0 +1,321 @@
+package replication
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/signer/protocol"
+)
+
+const (
+	// maxParkedRequests bounds, per chain, the requests that wait for a certificate. The oldest is
+	// dropped, and its node repeats it.
+	maxParkedRequests = 4096
+	// maxCertificateAsks is the number of parked requests whose nodes are asked to upload.
+	maxCertificateAsks = 3
+	// maxWaiters bounds the requests that wait for one slot. The oldest is dropped.
+	maxWaiters = 2 * MaxNodesPerKey
+)
+
+// request is a node's VoteRequest with its origin.
+type request struct {
+	protocol.VoteRequest
+	key        *keyState
+	connection ConnectionID
+	arrival    time.Duration
+}
+
+// slot is the volatile state of an accepted vote.
+type slot struct {
+	// group is nil in an issued entry that comes from the log or from an import.
+	group       *group
+	proposition protocol.Proposition
+	// held marks the replicas, this one included, whose incarnation in the group's table holds the
+	// vote durably. refused marks the peers that will not accept it.
+	held, refused [protocol.MaxReplicas]bool
+	isForwarded   bool
+	waiters       []*request
+	task          *SignatureTask
+}
+
+func countSet(flags [protocol.MaxReplicas]bool) int {
+	count := 0
+	for _, flag := range flags {
+		if flag {
+			count++
+		}
+	}
+	return count
+}
+
+func (replica *Replica) handleRequest(node *attachment, voteRequest *protocol.VoteRequest) {
+	key := node.key
+	request := &request{VoteRequest: *voteRequest, key: key, connection: node.connection, arrival: replica.now}
+	if err := validateRequest(request); err != nil {
+		replica.refuse(request, protocol.VoteReply{Outcome: protocol.OutcomeRefused, Reason: err.Error()})
+		return
+	}
+	if node.isNode && !node.isStandby {
+		key.primaryHeight = request.Height
+	}
+	replica.processRequest(request)
+}
+
+func validateRequest(request *request) error {
+	if request.ID == 0 {
+		return errors.New("request has ID 0")
+	}
+	if err := request.Validate(); err != nil {
+		return err
+	}
+	if request.key.Stock {
+		return validateStockRequest(request)
+	}
+	switch {
+	case len(request.ExtensionSignBytes) > 0 || !request.ExtensionHash.IsZero():
+		return fmt.Errorf("request %v has a vote extension, which only a stock key signs", request.Position)
+	case request.Block.IsNil() && request.Block.Time != 0:
+		return fmt.Errorf("nil vote %v has timestamp %d, expected 0", request.Position, request.Block.Time)
+	case request.Step == chain.StepPrevote && request.ProofOfLockRound > request.Round:
+		return fmt.Errorf("prevote %v has proof-of-lock round %d, expected at most %d", request.Position, request.ProofOfLockRound, request.Round)
+	}
+	return nil
+}
+
+// processRequest answers a valid request, accepts it, or parks it. It runs again for a parked one.
+func (replica *Replica) processRequest(request *request) {
+	key := request.key
+	if key.signer == nil {
+		replica.refuse(request, protocol.VoteReply{Outcome: protocol.OutcomeFenced, Reason: "this replica does not hold the key"})
+		return
+	}
+	if entry := key.Find(request.Position); entry != nil {
+		replica.awaitRelease(entry, request)
+		return
+	}
+	group := key.getGroupAt(request.Height)
+	if group.getSequence() != request.Sequence || !group.isMember {
+		replica.refuse(request, protocol.VoteReply{Outcome: protocol.OutcomeFenced, Reason: replica.describeFencedRequest(key, group, request)})
+		return
+	}
+	if outcome := key.Check(request.Message, request.ProofOfLockRound, key.Stock); outcome != 0 {
+		reason := fmt.Sprintf("request %v is %v: the mark is %v", request.Message, outcome, key.Mark)
+		replica.refuse(request, protocol.VoteReply{Outcome: outcome, Lock: key.Lock, Reason: reason})
+		return
+	}
+	if outcome := checkJump(key, request.Position); outcome != 0 {
+		reason := fmt.Sprintf("request %v is too far above height %d, round %d, which is the highest that the signer has seen proven",
+			request.Position, key.chain.top.Height, key.chain.top.Round)
+		replica.refuse(request, protocol.VoteReply{Outcome: outcome, Reason: reason})
+		return
+	}
+	switch {
+	case !key.chain.hasCertificates(&request.Needs):
+		replica.park(request)
+	case key.Stock && replica.now < request.getTakeoverTime():
+		replica.deferRequest(request)
+	default:
+		replica.awaitRelease(replica.accept(key, group, &request.Proposition), request)
+		replica.retryDeferred()
+	}
+}
+
+func checkJump(key *keyState, position chain.Position) protocol.Outcome {
+	switch top := key.chain.top; {
+	case key.Stock && top.Height > 0 && position.Height-MaxStockHeightJump > top.Height:
+		return protocol.OutcomeRefused
+	case !key.Stock && key.chain.isFarFuture(position.Height, position.Round):
+		return protocol.OutcomeNeedsProgressProof
+	}
+	return 0
+}
+
+func (replica *Replica) park(request *request) {
+	state := request.key.chain
+	if len(state.parked) == maxParkedRequests {
+		state.parked = state.parked[1:]
+	}
+	state.parked = append(state.parked, request)
+	if state.askCount < maxCertificateAsks {
+		state.askCount++
+		replica.refuse(request, protocol.VoteReply{Outcome: protocol.OutcomeNeedsCertificates})
+	}
+}
+
+// accept records a vote that has passed the key's checks, and queues it for the log.
+func (replica *Replica) accept(key *keyState, group *group, proposition *protocol.Proposition) *entry {
+	entry := key.Accept(proposition.Vote)
+	entry.State = slot{group: group, proposition: *proposition}
+	key.chain.raiseTop(entry.Height, entry.Round)
+	key.stockOwner, key.stockOwnerTime = proposition.StockNode, replica.now
+	replica.pending.addVote(key, entry)
+	// The mark has now reached heights of which the record is complete.
+	if group.isContinuous && (key.restored || key.imported) {
+		key.restored, key.imported = false, false
+		replica.save(key)
+	}
+	return entry
+}
+
+// awaitRelease gives request the signature of entry, which may hold another node's vote, once a
+// majority holds it.
+func (replica *Replica) awaitRelease(entry *entry, request *request) {
+	key, slot := request.key, &entry.State
+	if !entry.Issued && replica.isLost(key, entry) {
+		replica.refuseLost(entry, request)
+		return
+	}
+	waiterCount := len(slot.waiters)
+	slot.waiters = slices.DeleteFunc(slot.waiters, request.isSameAs)
+	isRepeat := len(slot.waiters) < waiterCount
+	if len(slot.waiters) == maxWaiters {
+		slot.waiters = slot.waiters[1:]
+	}
+	slot.waiters = append(slot.waiters, request)
+	if replica.release(key, entry) {
+		return
+	}
+	if slot.task == nil {
+		replica.output.Precompute = append(replica.output.Precompute, getSignatureTask(key, entry))
+	}
+	if !key.Stock && entry.Message != request.Message || countSet(slot.refused) > 0 {
+		replica.refuse(request, protocol.VoteReply{Outcome: protocol.OutcomeContested, Cause: protocol.OutcomeClosed})
+	}
+	if isRepeat || !slot.isForwarded {
+		slot.isForwarded = true
+		for _, peer := range replica.peers {
+			replica.forward(peer, key, entry)
+		}
+	}
+}
+
+func (request *request) isSameAs(other *request) bool {
+	return request.connection == other.connection && request.ID == other.ID
+}
+
+// isLost reports whether waiting for a majority to hold entry is pointless.
+func (replica *Replica) isLost(key *keyState, entry *entry) bool {
+	refusalCount := countSet(entry.State.refused)
+	// A stock node sends no skip, and blocks until it has an answer.
+	return protocol.IsMajority(refusalCount, replica.config.Count) || key.Stock && refusalCount > 0 && key.Mark.Compare(entry.Position) > 0
+}
+
+func (replica *Replica) refuseLost(entry *entry, request *request) {
+	reason := fmt.Sprintf("other replicas have not accepted %v", entry.Message)
+	replica.refuse(request, protocol.VoteReply{Outcome: protocol.OutcomeClosed, Reason: reason})
+}
+
+func (replica *Replica) refuse(request *request, reply protocol.VoteReply) {
+	reply.ID = request.ID
+	replica.send(request.connection, &protocol.ReplicaFrame{Key: request.key.id, Vote: &reply})
+}
+
+// forward asks a peer to accept and acknowledge entry, unless it has.
+func (replica *Replica) forward(peer *peer, key *keyState, entry *entry) {
+	if !entry.State.held[peer.index] {
+		replica.sendVote(peer, key, entry.State.group, protocol.PeerVote{Proposition: entry.State.proposition})
+	}
+}
+
+// acknowledge tells a key-holding peer that this replica holds entry durably.
+func (replica *Replica) acknowledge(peer *peer, key *keyState, entry *entry) {
+	if (entry.Issued || entry.State.held[replica.config.Index]) && !replica.config.Witnesses[peer.index] {
+		replica.sendVote(peer, key, entry.State.group, protocol.PeerVote{Proposition: entry.State.proposition, Durable: true})
+	}
+}
+
+// handleVoteDurable runs when the batch that holds entry is on disk.
+func (replica *Replica) handleVoteDurable(key *keyState, entry *entry) {
+	// Leaving a group removes its entries, and the acknowledgement would name the next incarnation.
+	if !key.isActive() || key.Find(entry.Position) != entry {
+		return
+	}
+	entry.State.held[replica.config.Index] = true
+	for _, peer := range replica.peers {
+		replica.acknowledge(peer, key, entry)
+	}
+	replica.release(key, entry)
+}
+
+func (replica *Replica) handlePeerVote(peer *peer, process uint64, vote *protocol.PeerVote) {
+	key := replica.findKey(vote.Key)
+	if key == nil {
+		return
+	}
+	group, sender := key.getGroupAt(vote.Height), chain.Incarnation{Counter: vote.Counter, Random: process}
+	if group.getSequence() != vote.Sequence || !group.isMember {
+		return
+	}
+	// An acknowledgement counts only between the incarnations in the table. That shuts out a clone,
+	// and whatever a dead process still has in flight.
+	if group.table[peer.index] != sender || group.table[replica.config.Index] != vote.To {
+		if group.table[peer.index].Compare(sender) > 0 {
+			replica.sendJoin(peer, key, group, sender)
+		}
+		return
+	}
+	entry := key.Find(vote.Position)
+	if vote.Refusal != 0 {
+		if entry != nil && entry.Vote == vote.Vote {
+			replica.handleRefusal(peer, key, entry, vote.Refusal, vote.Lock)
+		}
+		return
+	}
+	refusal := protocol.Outcome(0)
+	if entry == nil {
+		if refusal = key.Check(vote.Message, vote.ProofOfLockRound, key.Stock); refusal == 0 && !key.chain.hasCertificates(&vote.Needs) {
+			refusal = protocol.OutcomeNeedsCertificates
+		}
+	} else if entry.Vote != vote.Vote {
+		refusal = protocol.OutcomeClosed
+		// Both sides of a race between stock nodes must choose the same active node.
+		key.stockOwner = min(entry.State.proposition.StockNode, vote.StockNode)
+		replica.handleRefusal(peer, key, entry, refusal, protocol.Lock{})
+	}
+	if refusal != 0 {
+		if !vote.Durable {
+			replica.sendVote(peer, key, group, protocol.PeerVote{Proposition: vote.Proposition, Refusal: refusal, Lock: key.Lock})
+		}
+		return
+	}
+	if entry == nil {
+		entry = replica.accept(key, group, &vote.Proposition)
+		replica.retryDeferred()
+	}
+	if entry.State.group == nil {
+		entry.State.group, entry.State.proposition = group, vote.Proposition
+	}
+	if vote.Durable {
+		entry.State.held[peer.index] = true
+		replica.release(key, entry)
+	} else {
+		replica.acknowledge(peer, key, entry)
+	}
+}
+
+// handleRefusal passes a peer's refusal of entry on to the waiting nodes.
+func (replica *Replica) handleRefusal(peer *peer, key *keyState, entry *entry, cause protocol.Outcome, lock protocol.Lock) {
+	slot := &entry.State
+	if entry.Issued || slot.refused[peer.index] {
+		return
+	}
+	if cause == protocol.OutcomeNeedsCertificates {
+		delete(peer.certificates, key.chain)
+		replica.forward(peer, key, entry)
+		return
+	}
+	slot.refused[peer.index] = true
+	isLost := replica.isLost(key, entry)
+	for _, waiter := range slot.waiters {
+		replica.refuse(waiter, protocol.VoteReply{Outcome: protocol.OutcomeContested, Cause: cause, Lock: lock})
+		if isLost {
+			replica.refuseLost(entry, waiter)
+		}
+	}
+	if isLost {
+		slot.waiters = nil
+	}
+}

@@ -1,0 +1,123 @@
+package replication
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/signer/protocol"
+)
+
+// CommandResult answers HandleCommand. With a nil Err, the command's effect is durable.
+type CommandResult struct {
+	ID  uint64
+	Err error
+}
+
+// HandleCommand runs an administrator's command.
+func (replica *Replica) HandleCommand(now time.Duration, id uint64, command protocol.Command) {
+	replica.now = now
+	err := replica.runCommand(command)
+	replica.runWhenDurable(func() {
+		replica.output.CommandResults = append(replica.output.CommandResults, CommandResult{ID: id, Err: err})
+	})
+}
+
+func (replica *Replica) runCommand(command protocol.Command) error {
+	key := replica.findKey(command.Key)
+	switch {
+	case key == nil:
+		return fmt.Errorf("unknown key %v", command.Key)
+	case command.Initialize != nil:
+		return replica.initialize(key, command.Initialize)
+	case command.SignClaim != nil:
+		return replica.signMigrationClaim(key, command.SignClaim)
+	case command.SubmitClaim != nil:
+		return replica.storeMigrationClaim(key, command.SubmitClaim)
+	case command.Retire != nil && key.Stock:
+		replica.retire(key)
+		return nil
+	case command.Retire != nil:
+		return replica.retireForMigration(key, command.Retire)
+	case command.Handover != nil:
+		return replica.receiveHandover(key, command.Handover)
+	case command.TakeOver:
+		key.takeOver, key.machines = !key.Stock, protocol.Machines{}
+		replica.save(key)
+		return nil
+	}
+	return errors.New("command has no operation")
+}
+
+// initialize records the origin of a key. For a key with a known past it only merges the history.
+func (replica *Replica) initialize(key *keyState, command *protocol.Initialize) error {
+	if len(command.Members) != replica.config.Count {
+		return fmt.Errorf("command lists %d members, expected %d", len(command.Members), replica.config.Count)
+	}
+	if err := validateImport(command); err != nil {
+		return err
+	}
+	if history := command.History; history != nil {
+		if command.LastIssued != nil && history.Mark.Compare(key.Mark) > 0 {
+			key.Accept(*command.LastIssued).Issued = true
+		}
+		key.Merge(*history)
+		key.chain.raiseTop(key.Mark.Height, key.Mark.Round)
+	}
+	replica.save(key)
+	isReturning := key.Stock && key.retiredBelow > 0
+	// A replayed command names processes that no longer run.
+	if key.initialized && !isReturning || !replica.isListedProcess(command.Members) {
+		return nil
+	}
+	key.initialized, key.retiredBelow = true, 0
+	key.restored, key.imported = key.Stock && !command.Generated && command.History == nil, !key.Stock && !command.Generated
+	if key.Stock {
+		for index, member := range command.Members {
+			key.machines[index] = member.Identity
+		}
+	}
+	if !key.restored && !key.imported && key.latest.claim == nil {
+		// Peers may have left the group a different number of times, so the table fills as they join.
+		members := command.Members
+		if isReturning {
+			members = make([]chain.ClaimMember, len(members))
+		}
+		replica.enterListedGroup(key, key.latest, members, true, "generated or imported with its history")
+		replica.sendJoins(key)
+	}
+	return nil
+}
+
+func validateImport(command *protocol.Initialize) error {
+	history, last := command.History, command.LastIssued
+	if history != nil {
+		if _, err := chain.PositionFromProto(history.Mark.ToProto()); err != nil {
+			return fmt.Errorf("imported mark: %w", err)
+		}
+		if err := history.Lock.Block.Validate(); err != nil {
+			return fmt.Errorf("imported lock: %w", err)
+		}
+	}
+	if last == nil {
+		return nil
+	}
+	if history == nil || last.Position != history.Mark {
+		return fmt.Errorf("last issued message %v is not at the imported mark", last.Message)
+	}
+	return last.Validate()
+}
+
+// retire stops signing under every known claim.
+func (replica *Replica) retire(key *keyState) {
+	if key.isRetired(key.latest) {
+		return
+	}
+	key.retiredBelow = key.latest.getSequence() + 1
+	for _, group := range key.getGroups() {
+		replica.leaveGroup(key, group, "the key was retired")
+	}
+	replica.save(key)
+	replica.emit(key, EventKeyReleased, "retired")
+}

@@ -1,0 +1,155 @@
+package replication
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/signer/protocol"
+)
+
+// signMigrationClaim signs, at the source, the claim that names the target.
+func (replica *Replica) signMigrationClaim(key *keyState, claim *chain.Claim) error {
+	if err := checkSuccessor(key, claim); err != nil {
+		return err
+	}
+	if key.claims.Latest == nil || key.claims.Latest.ClusterID != replica.config.ClusterID {
+		return errors.New("the latest claim does not name this cluster")
+	}
+	if stored := key.migration.Claim; key.migration.Signed && stored.Sequence == claim.Sequence {
+		return checkSameMigration(stored, claim)
+	}
+	key.migration = protocol.Migration{Claim: replica.signClaim(key, claim, false)}
+	replica.save(key)
+	return nil
+}
+
+func checkSameMigration(stored, claim *chain.Claim) error {
+	if !stored.HasSameContent(claim) {
+		return fmt.Errorf("another claim %d, for cluster %v, is already signed", stored.Sequence, stored.ClusterID)
+	}
+	return nil
+}
+
+// storeMigrationClaim keeps a fully signed claim, at the source or the target. Nodes submit it from there.
+func (replica *Replica) storeMigrationClaim(key *keyState, claim *chain.Claim) error {
+	if key.Stock {
+		return errors.New("a stock key has no claims")
+	}
+	if err := checkClaimOfKey(key, claim); err != nil {
+		return err
+	}
+	if latest := key.latest.getSequence(); claim.Sequence <= latest && !claim.HasSameContent(key.claims.Latest) {
+		return fmt.Errorf("claim %d is obsolete: the chain has claim %d", claim.Sequence, latest)
+	}
+	if stored := key.migration.Claim; key.migration.Signed && stored.Sequence >= claim.Sequence {
+		return checkSameMigration(stored, claim)
+	}
+	key.migration = protocol.Migration{Claim: claim, Signed: true}
+	replica.save(key)
+	if claim.ClusterID != replica.config.ClusterID {
+		replica.emit(key, EventKeyReleased, fmt.Sprintf("claim %d names cluster %v", claim.Sequence, claim.ClusterID))
+	}
+	return nil
+}
+
+// retireForMigration gives up, during a halt, the heights that remain before the target's claim is in force.
+func (replica *Replica) retireForMigration(key *keyState, command *protocol.Retire) error {
+	claim, group := command.Claim, key.latest
+	if claim == nil || claim.ClusterID == replica.config.ClusterID {
+		return errors.New("a key of a Haltsafe chain retires only with a claim that names another cluster")
+	}
+	if err := checkSuccessor(key, claim); err != nil {
+		return err
+	}
+	if err := claim.VerifySignatures(key.ChainID, key.genesisHash, group.claim); err != nil {
+		return err
+	}
+	// The word of a clone says nothing about the original.
+	if !group.claim.IsBound() || !replica.isListedMachine(key, group, replica.config.Index, replica.config.Identity) {
+		return fmt.Errorf("claim %d does not list this machine", group.getSequence())
+	}
+	retirement := protocol.Retirement{
+		Index: replica.config.Index, History: key.History, State: replica.getState(key, group), Member: group.isMember, Height: key.getHeight(),
+	}
+	if key.migration.Retirement != nil {
+		retirement = *key.migration.Retirement
+	} else if _, isHalted := key.getReport(); !isHalted || retirement.Height < key.claims.EffectiveHeight {
+		return fmt.Errorf("the key's nodes report no halt under claim %d", group.getSequence())
+	}
+	if err := replica.storeMigrationClaim(key, claim); err != nil {
+		return err
+	}
+	key.hasRetired = key.hasRetired || key.migration.Retirement == nil
+	if command.AfterStored && !retirement.AfterStored {
+		retirement.AfterStored = true
+		// Since an earlier process retired, one from an older backup may have signed.
+		if !key.hasRetired {
+			retirement.Member, retirement.State = false, min(retirement.State, protocol.StateIntact)
+		}
+	}
+	key.migration.Retirement = &retirement
+	replica.retire(key)
+	replica.save(key)
+	return nil
+}
+
+// receiveHandover merges the source's final record at the target. The target signs only once the
+// handover is active, that is, once no restored source can complete a halt proof.
+func (replica *Replica) receiveHandover(key *keyState, handover *protocol.Handover) error {
+	if err := replica.checkHandover(handover); err != nil {
+		return err
+	}
+	if err := replica.observeClaims(key, handover.Claims); err != nil {
+		return err
+	}
+	if err := replica.storeMigrationClaim(key, handover.Claim); err != nil {
+		return err
+	}
+	group := key.findGroup(handover.Claim.Sequence - 1)
+	if group == nil || key.migration.Handover.IsActive() {
+		return nil
+	}
+	state, isComplete := protocol.StateContinuous, true
+	for _, retirement := range handover.Retirements {
+		key.Merge(retirement.History)
+		state, isComplete = min(state, retirement.State), isComplete && retirement.Member
+	}
+	key.migration.Handover = handover
+	replica.save(key)
+	if !handover.IsActive() {
+		return nil
+	}
+	key.restored, key.imported = key.restored || state == protocol.StateRestored, false
+	// The source may have signed until now, so attestations to an earlier nonce prove nothing.
+	replica.renewNonce(key)
+	if isComplete && replica.isListedProcess(handover.Claim.Members) && !group.wasMember {
+		replica.enterListedGroup(key, group, handover.Claim.Members, state == protocol.StateContinuous, "handover")
+	}
+	replica.sendJoins(key)
+	return nil
+}
+
+func (replica *Replica) checkHandover(handover *protocol.Handover) error {
+	predecessor, claim := handover.Claims.Latest, handover.Claim
+	if predecessor == nil || claim == nil || claim.Sequence != predecessor.Sequence+1 {
+		return errors.New("handover needs a claim and its predecessor")
+	}
+	if claim.ClusterID != replica.config.ClusterID {
+		return fmt.Errorf("handover is for cluster %v, and this is %v", claim.ClusterID, replica.config.ClusterID)
+	}
+	var retired [protocol.MaxReplicas]bool
+	for _, retirement := range handover.Retirements {
+		if retirement.Index < 0 || retirement.Index >= min(len(predecessor.Members), len(retired)) {
+			return fmt.Errorf("retirement has replica index %d in a cluster of %d", retirement.Index, len(predecessor.Members))
+		}
+		if err := validateImport(&protocol.Initialize{History: &retirement.History}); err != nil {
+			return err
+		}
+		retired[retirement.Index] = true
+	}
+	if !protocol.IsMajority(countSet(retired), len(predecessor.Members)) {
+		return fmt.Errorf("handover has retirements of %d replicas of %d, expected a majority", countSet(retired), len(predecessor.Members))
+	}
+	return nil
+}
