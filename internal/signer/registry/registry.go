@@ -58,7 +58,20 @@ type Key struct {
 	// Activated means that the key was generated here, or that its history has been imported. From
 	// then on an import only raises the mark: an old state file must not unfence a restored cluster.
 	Activated bool `json:"activated,omitempty"`
-	Removed   bool `json:"removed,omitempty"`
+	// Export is set once a stock key has been retired and its final record read.
+	Export  *Export `json:"export,omitempty"`
+	Removed bool    `json:"removed,omitempty"`
+}
+
+// Export remembers where a stock key went. No chain records that, and the same history handed to a
+// second destination would give two signers.
+type Export struct {
+	// Destination is a cluster ID, or zero for a file.
+	Destination chain.Hash `json:"destination"`
+	// Delivered means that the destination cluster has imported the history.
+	Delivered  bool             `json:"delivered,omitempty"`
+	History    protocol.History `json:"history"`
+	LastIssued *protocol.Vote   `json:"last_issued,omitempty"`
 }
 
 // Credential is an issued certificate. A revocation is permanent.

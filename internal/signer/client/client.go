@@ -1,0 +1,206 @@
+// Package client connects a node to the signer clusters that hold its key. It runs a
+// session.Session over one connection per replica, and follows the node's credential files.
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/platform"
+	"github.com/haltsafe/haltsafe/internal/signer/protocol"
+	"github.com/haltsafe/haltsafe/internal/signer/session"
+	"github.com/haltsafe/haltsafe/internal/signer/transport"
+)
+
+// ErrNoCredential means that the node has no signer, and so is not a validator.
+var ErrNoCredential = errors.New("no signer credential")
+
+// Options configure a Client.
+type Options struct {
+	Standby bool
+	// Deliver receives results, records, claims and recovery messages, in order and one call at a
+	// time. It never runs on the stack of a Client method, and may call any of them.
+	Deliver func(session.Output)
+}
+
+// Client is safe for concurrent use. No method but Run waits for the network.
+type Client struct {
+	environment platform.Environment
+	options     Options
+	directory   string
+	publicKey   chain.PublicKey
+	chainID     string
+	started     time.Time
+	goroutines  sync.WaitGroup
+	// files is used only by the goroutine of Run.
+	files map[string]fileVersion
+
+	mutex   sync.Mutex
+	session *session.Session
+	// links are indexed by the session's endpoint number, which is never reused.
+	links        map[int]*link
+	nextEndpoint int
+	timer        *time.Timer
+	deadline     time.Duration
+	undelivered  []session.Output
+	stopped      bool
+
+	// deliveryMutex keeps the calls of Deliver in order.
+	deliveryMutex sync.Mutex
+}
+
+// New reads the credentials in home. They must all be for the same key and chain.
+func New(home string, environment platform.Environment, options Options) (*Client, error) {
+	client := &Client{
+		environment: environment, options: options, directory: filepath.Join(home, credentialDirectory),
+		started: time.Now(), links: map[int]*link{},
+	}
+	files, err := listCredentialFiles(client.directory)
+	if err != nil {
+		return nil, err
+	}
+	if len(files) == 0 {
+		return nil, fmt.Errorf("%w in %s", ErrNoCredential, client.directory)
+	}
+	for path := range files {
+		credential, err := ReadCredential(path)
+		if err != nil {
+			return nil, err
+		}
+		if client.chainID == "" {
+			client.publicKey, client.chainID = credential.PublicKey, credential.ChainID
+		}
+		if err := client.checkKey(path, credential); err != nil {
+			return nil, err
+		}
+	}
+	client.session = session.New(session.Config{
+		PublicKey: client.publicKey, ChainID: client.chainID, Standby: options.Standby,
+		Random: rand.Uint64() | 1, WallOrigin: environment.Now(),
+	})
+	client.timer = time.AfterFunc(time.Hour, client.handleTimer)
+	return client, nil
+}
+
+func (client *Client) checkKey(path string, credential Credential) error {
+	if credential.PublicKey != client.publicKey || credential.ChainID != client.chainID {
+		return fmt.Errorf("%s is for key %v on chain %q, but this node uses key %v on chain %q",
+			path, credential.PublicKey, credential.ChainID, client.publicKey, client.chainID)
+	}
+	return nil
+}
+
+// Run keeps the connections open until ctx ends, and then returns nil.
+func (client *Client) Run(ctx context.Context) error {
+	ticker := time.NewTicker(reloadInterval)
+	defer ticker.Stop()
+	for ctx.Err() == nil {
+		client.reloadCredentials(ctx)
+		select {
+		case <-ctx.Done():
+		case <-ticker.C:
+		}
+	}
+	client.mutex.Lock()
+	client.stopped = true
+	client.timer.Stop()
+	client.mutex.Unlock()
+	client.goroutines.Wait()
+	return nil
+}
+
+// PublicKey returns the node's consensus key.
+func (client *Client) PublicKey() chain.PublicKey { return client.publicKey }
+
+// ChainID returns the chain that the credentials name.
+func (client *Client) ChainID() string { return client.chainID }
+
+// SetView tells the session what the node knows. Nothing is signed before the first call.
+func (client *Client) SetView(view protocol.View) {
+	client.applyFromNode(func(now time.Duration) { client.session.SetView(now, view) })
+}
+
+// Sign asks for a signature. The session repeats the request until it has a result.
+func (client *Client) Sign(request protocol.SignRequest) {
+	client.applyFromNode(func(now time.Duration) { client.session.Sign(now, request) })
+}
+
+// HandleRecovery passes on a recovery message from another validator.
+func (client *Client) HandleRecovery(payload []byte) {
+	client.applyFromNode(func(now time.Duration) { client.session.HandleRecovery(now, payload) })
+}
+
+// ObserveSignature reports a signature of the node's own key that arrived from the network.
+func (client *Client) ObserveSignature(signed chain.SignedMessage) {
+	client.applyFromNode(func(now time.Duration) { client.session.ObserveSignature(now, signed) })
+}
+
+func (client *Client) handleTimer() {
+	client.applyAndDeliver(func(now time.Duration) {
+		client.deadline = 0
+		client.session.HandleTick(now)
+	})
+}
+
+// applyFromNode delivers on another goroutine, because the caller may be the one that Deliver waits for.
+func (client *Client) applyFromNode(change func(now time.Duration)) {
+	if client.apply(change) {
+		go client.deliverOutputs()
+	}
+}
+
+func (client *Client) applyAndDeliver(change func(now time.Duration)) {
+	if client.apply(change) {
+		client.deliverOutputs()
+	}
+}
+
+// apply runs change under the lock, sends the session's frames, and reports whether it queued an output.
+func (client *Client) apply(change func(now time.Duration)) bool {
+	client.mutex.Lock()
+	defer client.mutex.Unlock()
+	if client.stopped {
+		return false
+	}
+	now := time.Since(client.started)
+	change(now)
+	output := client.session.Flush()
+	for _, frame := range output.Frames {
+		if link := client.links[frame.Endpoint]; link != nil && link.connection != nil {
+			link.connection.Send(transport.KindMessage, frame.Frame.Encode())
+		}
+	}
+	for _, err := range output.Errors {
+		client.environment.Logger.Warn("signer session error", "error", err)
+	}
+	if output.Deadline != client.deadline {
+		if client.deadline = output.Deadline; output.Deadline == 0 {
+			client.timer.Stop()
+		} else {
+			client.timer.Reset(output.Deadline - now)
+		}
+	}
+	if len(output.Results)+len(output.Claims)+len(output.Recovery) == 0 && output.Record == nil {
+		return false
+	}
+	client.undelivered = append(client.undelivered, output)
+	return true
+}
+
+func (client *Client) deliverOutputs() {
+	client.deliveryMutex.Lock()
+	defer client.deliveryMutex.Unlock()
+	client.mutex.Lock()
+	outputs := client.undelivered
+	client.undelivered = nil
+	client.mutex.Unlock()
+	for _, output := range outputs {
+		client.options.Deliver(output)
+	}
+}

@@ -1,0 +1,163 @@
+package client
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/haltsafe/haltsafe/internal/signer/protocol"
+	"github.com/haltsafe/haltsafe/internal/signer/registry"
+	"github.com/haltsafe/haltsafe/internal/signer/transport"
+)
+
+// link is the node's relation to one replica of one credential file. Client.mutex guards it.
+type link struct {
+	endpoint int
+	path     string
+	name     string
+	// current dials with the latest credential. previous keeps its connection until current has
+	// one, so that a rotation never leaves the node disconnected.
+	current, previous *dialer
+	connection        *transport.Connection
+	lastError         string
+}
+
+// dialer connects to one address with one credential.
+type dialer struct {
+	credential Credential
+	replica    transport.Endpoint
+	cancel     context.CancelFunc
+	connected  bool
+}
+
+// replaceLinks makes the links of the file at path match credential.
+func (client *Client) replaceLinks(ctx context.Context, now time.Duration, path string, credential Credential) {
+	existing := map[string]*link{}
+	for _, link := range client.links {
+		if link.path == path {
+			existing[link.name] = link
+		}
+	}
+	for _, replica := range credential.Replicas {
+		target := existing[replica.Name]
+		delete(existing, replica.Name)
+		if target == nil {
+			target = &link{endpoint: client.nextEndpoint, path: path, name: replica.Name}
+			client.links[target.endpoint] = target
+			client.nextEndpoint++
+		} else if target.current.connected {
+			target.previous = target.current
+		} else {
+			target.current.cancel()
+		}
+		dialContext, cancel := context.WithCancel(ctx)
+		next := &dialer{credential: credential, replica: replica, cancel: cancel}
+		target.current = next
+		client.goroutines.Go(func() {
+			transport.Redial(dialContext, func() error { return client.connect(ctx, dialContext, target, next) })
+		})
+	}
+	for _, removed := range existing {
+		removed.current.cancel()
+		removed.cancelPrevious()
+		client.detachConnection(now, removed)
+		delete(client.links, removed.endpoint)
+	}
+}
+
+func (link *link) cancelPrevious() {
+	if link.previous != nil {
+		link.previous.cancel()
+		link.previous = nil
+	}
+}
+
+func (client *Client) detachConnection(now time.Duration, link *link) {
+	if link.connection != nil {
+		link.connection = nil
+		client.session.HandleDisconnected(now, link.endpoint)
+	}
+}
+
+// connect serves one connection until it ends. runContext is that of Run.
+func (client *Client) connect(runContext, ctx context.Context, link *link, dialer *dialer) error {
+	connection, err := Dial(ctx, client.environment.Network, dialer.credential, dialer.replica)
+	if err == nil {
+		err = connection.Serve(ctx, func(frames []transport.Frame) error {
+			clusters, messages, err := decodeFrames(frames)
+			client.applyAndDeliver(func(now time.Duration) {
+				for _, cluster := range clusters {
+					if ctx.Err() == nil && link.current == dialer {
+						client.handleHello(runContext, now, link, connection, cluster)
+					}
+				}
+				for _, message := range messages {
+					if link.connection == connection {
+						client.session.HandleFrame(now, link.endpoint, message)
+					}
+				}
+			})
+			return err
+		})
+	}
+	client.applyAndDeliver(func(now time.Duration) {
+		dialer.connected = false
+		if link.connection == connection {
+			client.detachConnection(now, link)
+		}
+		if link.previous == dialer {
+			link.cancelPrevious()
+		}
+		if ctx.Err() == nil && link.lastError == "" {
+			client.environment.Logger.Warn("signer replica is unreachable", "cluster", dialer.credential.Cluster, "replica", link.name, "error", err)
+		}
+		if ctx.Err() == nil {
+			link.lastError = err.Error()
+		}
+	})
+	return err
+}
+
+// handleHello adopts a connection once the replica has accepted its certificate, and follows a
+// change of the cluster's addresses.
+func (client *Client) handleHello(ctx context.Context, now time.Duration, link *link, connection *transport.Connection, cluster registry.Cluster) {
+	if link.connection != connection {
+		link.cancelPrevious()
+		client.detachConnection(now, link)
+		link.connection, link.current.connected, link.lastError = connection, true, ""
+		client.session.HandleConnected(now, link.endpoint)
+		client.environment.Logger.Info("connected to signer replica", "cluster", cluster.Name, "replica", link.name)
+	}
+	credential := link.current.credential
+	if endpoints := cluster.ListEndpoints(); cluster.Revision > credential.Revision && !slices.Equal(endpoints, credential.Replicas) {
+		credential.Revision, credential.Replicas = cluster.Revision, endpoints
+		client.replaceLinks(ctx, now, link.path, credential)
+	}
+}
+
+func decodeFrames(frames []transport.Frame) (clusters []registry.Cluster, messages []*protocol.ReplicaFrame, err error) {
+	for _, frame := range frames {
+		switch frame.Kind {
+		case transport.KindHello:
+			var cluster registry.Cluster
+			if err := json.Unmarshal(frame.Payload, &cluster); err != nil {
+				return nil, nil, fmt.Errorf("decode hello: %w", err)
+			}
+			if err := cluster.Validate(); err != nil {
+				return nil, nil, err
+			}
+			clusters = append(clusters, cluster)
+		case transport.KindMessage:
+			message, err := protocol.DecodeReplicaFrame(frame.Payload)
+			if err != nil {
+				return nil, nil, err
+			}
+			messages = append(messages, message)
+		default:
+			return nil, nil, fmt.Errorf("frame has kind %d, which a node does not accept", frame.Kind)
+		}
+	}
+	return clusters, messages, nil
+}

@@ -1,0 +1,53 @@
+package client
+
+import (
+	"maps"
+	"slices"
+	"time"
+)
+
+// Status is the node's view of its signers.
+type Status struct {
+	// Ready means that a majority of one cluster can sign at the node's height.
+	Ready    bool
+	Replicas []ReplicaStatus
+}
+
+// ReplicaStatus is the node's view of one replica.
+type ReplicaStatus struct {
+	Cluster, Name, Address string
+	Connected              bool
+	RoundTrip              time.Duration
+	// State is "ready", "unreachable", "connecting" or "fenced: " and the missing proof.
+	State string
+	// Error says why the last connection failed. It may contain addresses.
+	Error string
+}
+
+// GetStatus returns the state of every link.
+func (client *Client) GetStatus() Status {
+	client.mutex.Lock()
+	defer client.mutex.Unlock()
+	sessionStatus := client.session.GetStatus()
+	status := Status{Ready: sessionStatus.Ready}
+	for _, endpoint := range slices.Sorted(maps.Keys(client.links)) {
+		link := client.links[endpoint]
+		replica := ReplicaStatus{
+			Cluster: link.current.credential.Cluster, Name: link.name, Address: link.current.replica.Address,
+			State: "unreachable", Error: link.lastError,
+		}
+		if link.connection != nil {
+			replica.Connected, replica.RoundTrip = true, link.connection.RoundTrip()
+			switch key := sessionStatus.Endpoints[endpoint]; {
+			case key == nil:
+				replica.State = "connecting"
+			case key.Fence != nil:
+				replica.State = "fenced: " + key.Fence.Missing
+			default:
+				replica.State = "ready"
+			}
+		}
+		status.Replicas = append(status.Replicas, replica)
+	}
+	return status
+}
