@@ -1,0 +1,129 @@
+package server
+
+import (
+	"runtime"
+	"slices"
+	"time"
+
+	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
+
+	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/platform"
+	"github.com/haltsafe/haltsafe/internal/signer/protocol"
+	"github.com/haltsafe/haltsafe/internal/signer/replication"
+)
+
+// minParallelCount is the number of signatures, at 15 µs each, that repays waking another thread.
+const minParallelCount = 4
+
+// routedReply is a reply with the connection that it goes to.
+type routedReply struct {
+	replication.Reply
+	node *nodeLink
+}
+
+func newSigner(privateKey []byte) replication.Signer {
+	return func(signBytes []byte) chain.Signature { return chain.Signature(ed25519.Sign(privateKey, signBytes)) }
+}
+
+func getWorkerLimit() int { return 4 * runtime.GOMAXPROCS(0) }
+
+// apply runs change under the mutex, and then carries out everything that the Replica asks for.
+func (server *server) apply(change func(now time.Duration)) {
+	output, replies := server.applyLocked(change)
+	for _, event := range output.Events {
+		server.reportEvent(event)
+	}
+	runInChunks(server, replies, server.sendReplies)
+	runInChunks(server, output.Precompute, func(tasks []*replication.SignatureTask) {
+		for _, task := range tasks {
+			task.Compute()
+		}
+	})
+}
+
+func (server *server) applyLocked(change func(now time.Duration)) (replication.Output, []routedReply) {
+	server.mutex.Lock()
+	defer server.mutex.Unlock()
+	if server.stopped {
+		return replication.Output{}, nil
+	}
+	now := time.Since(server.started)
+	change(now)
+	output := server.replica.Flush()
+	if server.replica.HasBatch() {
+		server.log.signalBatch()
+	}
+	for index, frame := range output.Peers {
+		if frame != nil {
+			server.sendToPeer(index, frame)
+		}
+	}
+	for _, result := range output.CommandResults {
+		if results, found := server.commands[result.ID]; found {
+			delete(server.commands, result.ID)
+			results <- result.Err
+		}
+	}
+	// A timer that fires early is harmless, so it is moved only when the deadline comes closer.
+	if output.Deadline != 0 && (server.deadline == 0 || output.Deadline < server.deadline) {
+		server.deadline = output.Deadline
+		server.timer.Reset(output.Deadline - now)
+	}
+	replies := make([]routedReply, 0, len(output.Replies))
+	for _, reply := range output.Replies {
+		if node := server.nodes[reply.Connection]; node != nil {
+			replies = append(replies, routedReply{reply, node})
+		}
+	}
+	return output, replies
+}
+
+func (server *server) handleTimer() {
+	server.apply(func(now time.Duration) {
+		server.deadline = 0
+		server.replica.HandleTick(now)
+	})
+}
+
+// runInChunks spreads items over the workers. The caller does the work itself if there is little,
+// or if every worker is busy, which slows down the connection that brought it.
+func runInChunks[Item any](server *server, items []Item, run func([]Item)) {
+	if len(items) < minParallelCount {
+		run(items)
+		return
+	}
+	for chunk := range slices.Chunk(items, max(minParallelCount, len(items)/runtime.GOMAXPROCS(0))) {
+		if !server.workers.TryGo(func() error { run(chunk); return nil }) {
+			run(chunk)
+		}
+	}
+}
+
+// sendReplies is the only function through which a vote signature leaves the process.
+func (server *server) sendReplies(replies []routedReply) {
+	var issued []platform.IssuedSignature
+	collect := func(key chain.PublicKey, signed chain.SignedMessage, signBytes []byte) {
+		issued = append(issued, platform.IssuedSignature{PublicKey: key, Message: signed, SignBytes: signBytes})
+	}
+	frames := make([]*protocol.ReplicaFrame, len(replies))
+	for index, reply := range replies {
+		frames[index] = reply.Complete(collect)
+	}
+	if len(issued) > 0 {
+		server.Observer.ObserveSignatures(issued)
+	}
+	for index, reply := range replies {
+		reply.node.send(frames[index])
+		server.recordReply(reply.node, frames[index])
+	}
+}
+
+func (server *server) reportEvent(event replication.Event) {
+	key := (*server.keys.Load())[event.Key]
+	if event.Kind == replication.EventKeyReleased {
+		server.Observer.ObserveKeyRelease(key.PublicKey)
+	}
+	server.metrics.events.WithLabelValues(string(event.Kind)).Inc()
+	server.Logger.Info("key state changed", "key", key.Name, "event", event.Kind, "detail", event.Detail)
+}

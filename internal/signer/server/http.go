@@ -1,0 +1,63 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+	"golang.org/x/net/netutil"
+
+	"github.com/haltsafe/haltsafe/internal/signer/control"
+)
+
+const (
+	maxHTTPConnectionCount = 64
+	httpTimeout            = 10 * time.Second
+)
+
+// serveHTTP serves metrics and health checks. They need no credential, and change nothing.
+func (server *server) serveHTTP(ctx context.Context, address string) error {
+	listener, err := server.Network.Listen(address)
+	if err != nil {
+		return fmt.Errorf("metrics server: %w", err)
+	}
+	routes := http.NewServeMux()
+	routes.Handle("GET /metrics", promhttp.HandlerFor(server.metrics.registry, promhttp.HandlerOpts{}))
+	routes.Handle("GET /healthz", newCheckHandler(server.checkHealth))
+	routes.Handle("GET /readyz", newCheckHandler(server.checkReadiness))
+	httpServer := &http.Server{Handler: routes, ReadTimeout: httpTimeout, WriteTimeout: httpTimeout, IdleTimeout: time.Minute}
+	defer context.AfterFunc(ctx, func() { _ = httpServer.Close() })()
+	if err := httpServer.Serve(netutil.LimitListener(listener, maxHTTPConnectionCount)); !errors.Is(err, http.ErrServerClosed) {
+		return fmt.Errorf("metrics server: %w", err)
+	}
+	return nil
+}
+
+func newCheckHandler(check func() error) http.HandlerFunc {
+	return func(writer http.ResponseWriter, _ *http.Request) {
+		if err := check(); err != nil {
+			http.Error(writer, err.Error(), http.StatusServiceUnavailable)
+			return
+		}
+		fmt.Fprintln(writer, "ok")
+	}
+}
+
+func (server *server) checkHealth() error {
+	if pending := server.log.getPendingWrite(); pending > control.StalledWriteThreshold {
+		return fmt.Errorf("a log write has been in progress for %v", pending.Round(time.Millisecond))
+	}
+	return nil
+}
+
+func (server *server) checkReadiness() error {
+	for _, key := range server.getStatus().Keys {
+		if key.Fence != nil {
+			return fmt.Errorf("key %v is fenced: %s", key.Key.PublicKey.Address(), key.Fence.Missing)
+		}
+	}
+	return server.checkHealth()
+}

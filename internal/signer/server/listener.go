@@ -1,0 +1,121 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/haltsafe/haltsafe/internal/signer/pki"
+	"github.com/haltsafe/haltsafe/internal/signer/transport"
+)
+
+const (
+	// maxHandshakeCount limits sockets that have not authenticated yet. One more is closed at once.
+	maxHandshakeCount = 2048
+	// maxNodeConnectionCount is the number of open connections at which nodes are refused. Peers and
+	// administrators are refused later, so that nodes cannot lock them out.
+	maxNodeConnectionCount = 8192
+	maxConnectionCount     = maxNodeConnectionCount + 256
+	acceptRetryInterval    = 50 * time.Millisecond
+)
+
+func (server *server) acceptConnections(ctx context.Context, listener net.Listener) error {
+	defer context.AfterFunc(ctx, func() { _ = listener.Close() })()
+	var connections sync.WaitGroup
+	defer connections.Wait()
+	handshakes := make(chan struct{}, maxHandshakeCount)
+	warnings := rate.NewLimiter(1, 20)
+	warn := func(err error) {
+		server.metrics.refusedConnections.Inc()
+		if ctx.Err() == nil && warnings.Allow() {
+			server.Logger.Warn("refused a connection", "error", err)
+		}
+	}
+	for {
+		socket, err := listener.Accept()
+		if ctx.Err() != nil || errors.Is(err, net.ErrClosed) {
+			return nil
+		}
+		if err != nil {
+			// Running out of file descriptors must not end the connections that exist.
+			warn(err)
+			time.Sleep(acceptRetryInterval)
+			continue
+		}
+		select {
+		case handshakes <- struct{}{}:
+		default:
+			warn(fmt.Errorf("%v exceeds the limit of %d concurrent handshakes", socket.RemoteAddr(), maxHandshakeCount))
+			_ = socket.Close()
+			continue
+		}
+		connections.Go(func() {
+			connection, err := transport.Accept(ctx, socket, server.home.GetCredential())
+			<-handshakes
+			if err != nil {
+				warn(err)
+			} else if _ = server.serveConnection(ctx, connection); connection.GetRefusal() != nil {
+				warn(fmt.Errorf("%v at %s: %w", connection.Remote, connection.RemoteAddress(), connection.GetRefusal()))
+			}
+		})
+	}
+}
+
+// serveConnection serves an authenticated connection according to its role, until it ends.
+func (server *server) serveConnection(ctx context.Context, connection *transport.Connection) error {
+	if err := server.admitConnection(connection); err != nil {
+		return refuseConnection(ctx, connection, err)
+	}
+	defer func() {
+		server.mutex.Lock()
+		defer server.mutex.Unlock()
+		delete(server.connections, connection)
+	}()
+	switch connection.Remote.Role {
+	case pki.RoleNode:
+		return server.serveNode(ctx, connection)
+	case pki.RoleReplica:
+		return server.servePeer(ctx, connection)
+	default:
+		return server.serveAdmin(ctx, connection)
+	}
+}
+
+func refuseConnection(ctx context.Context, connection *transport.Connection, reason error) error {
+	connection.Refuse(reason)
+	return connection.Serve(ctx, func([]transport.Frame) error { return reason })
+}
+
+// admitConnection checks and registers in one step, so that no revocation can fall between the two.
+func (server *server) admitConnection(connection *transport.Connection) error {
+	server.mutex.Lock()
+	defer server.mutex.Unlock()
+	count, limit := len(server.connections), maxConnectionCount
+	if connection.Remote.Role == pki.RoleNode {
+		limit = maxNodeConnectionCount
+	}
+	if count >= limit {
+		return fmt.Errorf("replica has %d connections, limit for role %s is %d", count, connection.Remote.Role, limit)
+	}
+	if err := server.checkRevocation(connection.Remote); err != nil {
+		return err
+	}
+	server.connections[connection] = struct{}{}
+	return nil
+}
+
+func (server *server) checkRevocation(subject pki.Subject) error {
+	if server.home.GetRegistry().Credentials[subject.Serial].Revoked {
+		return fmt.Errorf("the certificate of %v is revoked", subject)
+	}
+	return nil
+}
+
+func newKindError(frame transport.Frame, role pki.Role) error {
+	return fmt.Errorf("frame has kind %d, which role %s may not send", frame.Kind, role)
+}

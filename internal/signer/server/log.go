@@ -1,0 +1,95 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"github.com/haltsafe/haltsafe/internal/platform"
+	"github.com/haltsafe/haltsafe/internal/signer/home"
+	"github.com/haltsafe/haltsafe/internal/signer/wal"
+)
+
+const (
+	// lockTimeout covers a predecessor that is exiting, or a command that is writing to this home.
+	lockTimeout       = 10 * time.Second
+	lockRetryInterval = 20 * time.Millisecond
+)
+
+func openLog(ctx context.Context, environment platform.Environment, replicaHome *home.Home) (*wal.Log, wal.Recovery, error) {
+	deadline := time.Now().Add(lockTimeout)
+	for {
+		log, recovery, err := wal.Open(environment.FS, replicaHome.Join(home.DataDirectory))
+		if !errors.Is(err, wal.ErrLocked) || time.Now().After(deadline) || ctx.Err() != nil {
+			return log, recovery, err
+		}
+		time.Sleep(lockRetryInterval)
+	}
+}
+
+// logWriter does the group commit: whatever the Replica accepts during one write forms the next.
+type logWriter struct {
+	server *server
+	log    *wal.Log
+	signal chan struct{}
+	// writeStarted is the start of the write in progress, in nanoseconds since server.started, or zero.
+	writeStarted atomic.Int64
+}
+
+func newLogWriter(server *server, log *wal.Log) *logWriter {
+	return &logWriter{server: server, log: log, signal: make(chan struct{}, 1)}
+}
+
+func (writer *logWriter) signalBatch() {
+	select {
+	case writer.signal <- struct{}{}:
+	default:
+	}
+}
+
+func (writer *logWriter) getPendingWrite() time.Duration {
+	if started := writer.writeStarted.Load(); started != 0 {
+		return time.Since(writer.server.started) - time.Duration(started)
+	}
+	return 0
+}
+
+func (writer *logWriter) run(ctx context.Context) error {
+	// The first write is a snapshot, which also makes a detected restore durable.
+	for compact := true; ; compact = writer.log.ShouldCompact() {
+		if err := writer.commitBatch(compact); err != nil {
+			return fmt.Errorf("write protection log: %w", err)
+		}
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-writer.signal:
+		}
+	}
+}
+
+// commitBatch tells the Replica that a batch is durable only after the sync has succeeded.
+func (writer *logWriter) commitBatch(compact bool) error {
+	server := writer.server
+	take, write := server.replica.TakeBatch, writer.log.Append
+	if compact {
+		take, write = server.replica.TakeSnapshot, writer.log.Compact
+	}
+	server.mutex.Lock()
+	record := take()
+	server.mutex.Unlock()
+	if record == nil {
+		return nil
+	}
+	writer.writeStarted.Store(int64(time.Since(server.started)))
+	if err := write([][]byte{record}); err != nil {
+		return err
+	}
+	elapsed := writer.getPendingWrite()
+	writer.writeStarted.Store(0)
+	server.apply(server.replica.HandleDurable)
+	server.metrics.syncLatency.observe(elapsed)
+	return nil
+}

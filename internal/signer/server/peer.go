@@ -1,0 +1,125 @@
+package server
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/signer/pki"
+	"github.com/haltsafe/haltsafe/internal/signer/protocol"
+	"github.com/haltsafe/haltsafe/internal/signer/transport"
+)
+
+// peerLink is a connection to one process of another replica. Both ends dial, so that a restarted
+// replica need not wait for a redial, and one reachable address of the two is enough. There can be
+// several processes per replica: one that has died silently, or a clone.
+type peerLink struct {
+	connection *transport.Connection
+	process    uint64
+}
+
+type peerHello struct {
+	ClusterID chain.Hash `json:"cluster_id"`
+	Process   uint64     `json:"process,string"`
+}
+
+func (server *server) dialPeer(ctx context.Context, index int) {
+	reported := false
+	transport.Redial(ctx, func() error {
+		endpoint := server.home.GetRegistry().Cluster.Members[index].Endpoint
+		connection, err := transport.Dial(ctx, server.Network, server.home.GetCredential(), endpoint)
+		if err == nil {
+			err = server.serveConnection(ctx, connection)
+			reported = false
+		}
+		if !reported && ctx.Err() == nil {
+			reported = true
+			server.Logger.Warn("no connection to peer", "peer", endpoint.Name, "address", endpoint.Address, "error", err)
+		}
+		return err
+	})
+}
+
+// sendToPeer sends frame once to each process of a replica, on its newest connection.
+func (server *server) sendToPeer(index int, frame *protocol.PeerFrame) {
+	links := server.peers[index]
+	if len(links) == 0 {
+		return
+	}
+	encoded := frame.Encode()
+	for position, link := range links {
+		if !slices.ContainsFunc(links[position+1:], func(newer peerLink) bool { return newer.process == link.process }) {
+			link.connection.Send(transport.KindMessage, encoded)
+		}
+	}
+}
+
+func (server *server) servePeer(ctx context.Context, connection *transport.Connection) error {
+	cluster := server.home.GetRegistry().Cluster
+	index, err := cluster.FindMember(connection.Remote.Name)
+	if err == nil && index == server.index {
+		err = fmt.Errorf("both ends are replica %q", connection.Remote.Name)
+	}
+	if err != nil {
+		return refuseConnection(ctx, connection, err)
+	}
+	connection.Send(transport.KindHello, protocol.EncodeJSON(peerHello{cluster.ID, server.process}))
+	defer server.apply(func(now time.Duration) {
+		server.peers[index] = slices.DeleteFunc(server.peers[index], func(link peerLink) bool { return link.connection == connection })
+		if len(server.peers[index]) > 0 {
+			// Frames may have been lost with this connection, and another can carry them again.
+			server.replica.HandlePeerConnected(now, index)
+		}
+	})
+	updates := newUpdateQueue(ctx, server, connection)
+	defer updates.close()
+	greeted := false
+	return connection.Serve(ctx, func(frames []transport.Frame) error {
+		messages := make([]*protocol.PeerFrame, 0, len(frames))
+		for _, frame := range frames {
+			var err error
+			switch {
+			case frame.Kind == transport.KindHello && !greeted:
+				greeted, err = true, server.handlePeerHello(connection, index, frame.Payload)
+			case frame.Kind == transport.KindRegistry && greeted:
+				err = updates.add(frame.Payload)
+			case frame.Kind == transport.KindMessage && greeted:
+				var message *protocol.PeerFrame
+				message, err = protocol.DecodePeerFrame(frame.Payload)
+				messages = append(messages, message)
+			default:
+				err = newKindError(frame, pki.RoleReplica)
+			}
+			if err != nil {
+				return err
+			}
+		}
+		server.apply(func(now time.Duration) {
+			for _, message := range messages {
+				server.replica.HandlePeerFrame(now, index, message)
+			}
+		})
+		return nil
+	})
+}
+
+func (server *server) handlePeerHello(connection *transport.Connection, index int, payload []byte) error {
+	var hello peerHello
+	if err := json.Unmarshal(payload, &hello); err != nil {
+		return fmt.Errorf("decode hello: %w", err)
+	}
+	if expected := server.home.GetRegistry().Cluster.ID; hello.ClusterID != expected {
+		return fmt.Errorf("peer has cluster ID %v, expected %v", hello.ClusterID, expected)
+	}
+	server.Logger.Info("connected to peer", "peer", connection.Remote.Name, "address", connection.RemoteAddress())
+	server.apply(func(now time.Duration) {
+		server.peers[index] = append(server.peers[index], peerLink{connection, hello.Process})
+		server.replica.HandlePeerConnected(now, index)
+	})
+	// Sent after the link is registered, so that any later change reaches the peer as well.
+	connection.Send(transport.KindRegistry, server.encodeRegistry())
+	return nil
+}

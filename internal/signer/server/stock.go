@@ -1,0 +1,43 @@
+package server
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/haltsafe/haltsafe/internal/signer/privval"
+	"github.com/haltsafe/haltsafe/internal/signer/protocol"
+	"github.com/haltsafe/haltsafe/internal/signer/registry"
+)
+
+// stockBackend lets the privval front end use the replica as a node would.
+type stockBackend struct{ server *server }
+
+func (backend stockBackend) Connect(deliver func(*protocol.ReplicaFrame)) (send func(*protocol.NodeFrame), disconnect func()) {
+	node := backend.server.openNodeLink(deliver)
+	return func(frame *protocol.NodeFrame) { backend.server.handleNodeFrames(node, frame) }, func() { backend.server.closeNodeLink(node) }
+}
+
+func (backend stockBackend) GetKeyStatus(key protocol.KeyID) (status *protocol.KeyStatus) {
+	backend.server.apply(func(now time.Duration) { status = backend.server.replica.GetKeyStatus(now, key) })
+	return status
+}
+
+func (backend stockBackend) HandleStockProof(key protocol.KeyID, proof protocol.StockProof) {
+	backend.server.apply(func(now time.Duration) { backend.server.replica.HandleStockProof(now, key, proof) })
+}
+
+func (backend stockBackend) HandleStockCommit(key protocol.KeyID, height int64) {
+	backend.server.apply(func(time.Duration) { backend.server.replica.HandleStockCommit(key, height) })
+}
+
+func listAttachments(contents *registry.Registry, replica string) []privval.Attachment {
+	var attachments []privval.Attachment
+	for _, id := range slices.Sorted(maps.Keys(contents.Attachments)) {
+		entry := contents.Attachments[id]
+		if key, found := contents.Keys[entry.Key]; found && !key.Removed && !entry.Removed && entry.Replica == replica {
+			attachments = append(attachments, privval.Attachment{Key: key.ToProtocol(), Address: entry.Address, RPCAddress: entry.RPCAddress})
+		}
+	}
+	return attachments
+}
