@@ -1,0 +1,128 @@
+package cli
+
+import (
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/signer/admin"
+	"github.com/haltsafe/haltsafe/internal/signer/interchange"
+)
+
+// keyNamePlaceholder in a path stands for the name of each key.
+const keyNamePlaceholder = "{name}"
+
+// keyFiles are the files in which another signer keeps a key.
+type keyFiles struct {
+	format  string
+	keyPath string
+	// statePaths has several entries for Horcrux.
+	statePaths []string
+}
+
+func newKeyImportCommand() *cobra.Command {
+	var spec admin.KeySpec
+	var files keyFiles
+	var withoutHistory bool
+	command := &cobra.Command{
+		Use:   "import NAME...",
+		Short: "Import keys, with their signing history, from another signer",
+		Long: "Stop the other signer for good first. An import never lowers a mark, and can be repeated. A key without a\n" +
+			"history stays fenced until the chain proves that it is safe. In a path, " + keyNamePlaceholder + " stands for each NAME.",
+		Example: "  haltsafe key import hub --home cluster/admin --chain-id cosmoshub-4 --stock --format cometbft \\\n" +
+			"    --key-file config/priv_validator_key.json --state-file data/priv_validator_state.json",
+		Args: cobra.MinimumNArgs(1),
+	}
+	asJSON := addJSONFlag(command)
+	setAdminAction(command, func(cluster *admin.Admin, names []string) error {
+		var imports []admin.KeyImport
+		for _, spec.Name = range names {
+			imported, err := files.readImport(spec)
+			if errors.Is(err, interchange.ErrNoHistory) {
+				return fmt.Errorf("%w; use --no-history instead of --state-file", err)
+			}
+			if err != nil {
+				return err
+			}
+			imports = append(imports, imported)
+		}
+		keys, err := cluster.ImportKeys(command.Context(), imports)
+		if err != nil {
+			return err
+		}
+		return printConsensusKeys(command, keys, *asJSON)
+	})
+	addKeySpecFlags(command, &spec)
+	addMandatoryFlag(command, &files.format, "format", "cometbft, tmkms, horcrux or haltsafe")
+	addMandatoryFlag(command, &files.keyPath, "key-file", "priv_validator_key.json, or a tmkms softsign key")
+	command.Flags().StringArrayVar(&files.statePaths, "state-file", nil, "state file; for Horcrux, repeat it for both files of every cosigner")
+	command.Flags().BoolVar(&withoutHistory, "no-history", false, "the history is unknown")
+	command.MarkFlagsOneRequired("state-file", "no-history")
+	command.MarkFlagsMutuallyExclusive("state-file", "no-history")
+	return command
+}
+
+func (files keyFiles) readImport(spec admin.KeySpec) (admin.KeyImport, error) {
+	imported := admin.KeyImport{KeySpec: spec}
+	format, err := interchange.ParseFormat(files.format)
+	if err != nil {
+		return imported, err
+	}
+	imported.PrivateKey, err = interchange.ReadKey(format, strings.ReplaceAll(files.keyPath, keyNamePlaceholder, spec.Name))
+	if err != nil || len(files.statePaths) == 0 {
+		return imported, err
+	}
+	var paths []string
+	for _, path := range files.statePaths {
+		paths = append(paths, strings.ReplaceAll(path, keyNamePlaceholder, spec.Name))
+	}
+	record, err := interchange.ReadRecord(format, paths, interchange.Chain{ID: spec.ChainID}, chain.PublicKey(imported.PrivateKey[ed25519.SeedSize:]))
+	imported.Record = &record
+	return imported, err
+}
+
+func newKeyExportCommand() *cobra.Command {
+	var formatName, keyPath, statePath string
+	command := &cobra.Command{
+		Use:   "export NAME",
+		Short: "Retire a stock key, and write it with its history for another signer",
+		Long: "Every replica durably stops signing with the key before any file is written. Repeating the export gives the\n" +
+			"same history. A key of a Haltsafe chain moves by `key migrate`: it keeps signing, and only its record is written.",
+		Example: "  haltsafe key export hub --home cluster/admin --format cometbft \\\n" +
+			"    --key-file config/priv_validator_key.json --state-file data/priv_validator_state.json",
+		Args: cobra.ExactArgs(1),
+	}
+	setAdminAction(command, func(cluster *admin.Admin, names []string) error {
+		format, formatErr := interchange.ParseFormat(formatName)
+		key, keyErr := cluster.GetRegistry().FindKey(names[0])
+		switch err := errors.Join(formatErr, keyErr); {
+		case err != nil:
+			return err
+		case format == interchange.FormatHorcrux:
+			return errors.New("for Horcrux, export with --format cometbft, then run `horcrux state import`")
+		case !key.Stock && (keyPath != "" || format != interchange.FormatHaltsafe):
+			return fmt.Errorf("key %q is for a Haltsafe chain: move it with `haltsafe key migrate`, or export only its record with --format haltsafe", key.Name)
+		}
+		exported, err := cluster.ExportKey(command.Context(), names[0])
+		if err != nil {
+			return err
+		}
+		// The state comes first, so that the key never lies beside an older one.
+		err = interchange.WriteRecords(format, statePath, interchange.Chain{ID: key.ChainID}, *exported.Record)
+		if err == nil && keyPath != "" {
+			err = interchange.WriteKey(format, keyPath, exported.PrivateKey)
+		}
+		if key.Stock {
+			fmt.Fprintf(command.OutOrStdout(), "Key %s is retired at mark %v: this cluster no longer signs with it.\n", key.Name, exported.Record.Mark)
+		}
+		return err
+	})
+	addMandatoryFlag(command, &formatName, "format", "cometbft, tmkms or haltsafe")
+	addMandatoryFlag(command, &statePath, "state-file", "file that receives the history")
+	command.Flags().StringVar(&keyPath, "key-file", "", "file that receives the private key, unencrypted")
+	return command
+}

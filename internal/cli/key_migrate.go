@@ -1,0 +1,75 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"path/filepath"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/haltsafe/haltsafe/internal/signer/admin"
+	"github.com/haltsafe/haltsafe/internal/signer/keystore"
+	"github.com/haltsafe/haltsafe/internal/signer/registry"
+)
+
+func newKeyMigrateCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "migrate [NAME...]",
+		Short: "Move keys to another cluster",
+		Long: "Moves the named keys, or all, with no missed block. First run it with --prepare and --credentials, and give each\n" +
+			"node its new credential file beside the old one. It can be repeated after a failure at any step.",
+		Example: "  haltsafe key migrate --home old/admin --to new/admin --prepare --credentials nodes\n" +
+			"  haltsafe key migrate --home old/admin --to new/admin",
+	}
+	setKeyMoveAction(command, admin.PrepareMigration, admin.MigrateKeys)
+	return command
+}
+
+// setKeyMoveAction gives command the flags and the steps that a migration and a recovery share.
+func setKeyMoveAction(
+	command *cobra.Command,
+	prepare func(ctx context.Context, source, target *admin.Admin, options admin.MigrateOptions) ([]registry.Key, error),
+	move func(ctx context.Context, source, target *admin.Admin, options admin.MigrateOptions) error,
+) {
+	var sourceHome, targetHome, targetPassphraseFile, credentialDirectory string
+	var prepareOnly bool
+	var timeout time.Duration
+	command.RunE = func(_ *cobra.Command, names []string) error {
+		homeOptions := newSignerOptions(false)
+		source, err := admin.Open(sourceHome, homeOptions)
+		if err != nil {
+			return err
+		}
+		if targetPassphraseFile != "" {
+			homeOptions.ReadSecret = func() (keystore.Secret, error) { return keystore.ReadSecretFile(targetPassphraseFile) }
+		}
+		target, err := admin.Open(targetHome, homeOptions)
+		if err != nil {
+			return err
+		}
+		ctx, cancel := context.WithTimeout(command.Context(), timeout)
+		defer cancel()
+		options := admin.MigrateOptions{Keys: names, ReportProgress: func(waiting map[string]string) {
+			fmt.Fprintln(command.ErrOrStderr(), "Waiting:", admin.DescribeWaiting(waiting))
+		}}
+		keys, err := prepare(ctx, source, target, options)
+		if err == nil && credentialDirectory != "" {
+			err = installNodeCredentials(command, target, source.ListNodes(keys), func(node string) string { return filepath.Join(credentialDirectory, node) })
+		}
+		outcome := "holds"
+		if err == nil && !prepareOnly {
+			outcome, err = "signs for", move(ctx, source, target, options)
+		}
+		if err == nil {
+			fmt.Fprintf(command.OutOrStdout(), "Cluster %s %s %d keys of cluster %s.\n", target.GetRegistry().Cluster.Name, outcome, len(keys), source.GetRegistry().Cluster.Name)
+		}
+		return err
+	}
+	addMandatoryFlag(command, &sourceHome, "home", "admin home of the cluster that the keys leave")
+	addMandatoryFlag(command, &targetHome, "to", "admin home of the cluster that receives them")
+	command.Flags().StringVar(&targetPassphraseFile, "to-passphrase-file", "", "passphrase of the receiving cluster, if it differs")
+	command.Flags().StringVar(&credentialDirectory, "credentials", "", "write DIR/NODE/config/signers/CLUSTER.toml for every node of the keys")
+	command.Flags().BoolVar(&prepareOnly, "prepare", false, "only copy the keys, fenced, to the receiving cluster")
+	command.Flags().DurationVar(&timeout, "timeout", 10*time.Minute, "give up after this long")
+}

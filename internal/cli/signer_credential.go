@@ -1,0 +1,139 @@
+package cli
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"text/tabwriter"
+
+	"github.com/spf13/cobra"
+
+	"github.com/haltsafe/haltsafe/internal/signer/admin"
+	"github.com/haltsafe/haltsafe/internal/signer/client"
+	"github.com/haltsafe/haltsafe/internal/signer/control"
+	"github.com/haltsafe/haltsafe/internal/signer/registry"
+)
+
+func newSignerCredentialCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:     "credential",
+		Short:   "Issue, list, revoke and rotate certificates",
+		Example: "  haltsafe signer credential list --home cluster/admin",
+	}
+	command.AddCommand(newCredentialIssueCommand(), newCredentialListCommand(), newCredentialRevokeCommand(), newCredentialRotateCommand())
+	return command
+}
+
+func newCredentialIssueCommand() *cobra.Command {
+	var key, nodeHome string
+	command := &cobra.Command{
+		Use:   "issue NODE",
+		Short: "Let a Haltsafe node use one key",
+		Long: "Writes NODE_HOME/config/signers/CLUSTER.toml. For a node on another machine, give any directory and copy the\n" +
+			"file to the same place in the node's home. A running node picks up a new or replaced file within a second.",
+		Example: "  haltsafe signer credential issue primary-1 --home cluster/admin --key validator-1 --node-home nodes/primary-1",
+		Args:    cobra.ExactArgs(1),
+	}
+	setAdminAction(command, func(cluster *admin.Admin, arguments []string) error {
+		return installNodeCredentials(command, cluster, []admin.NodeSpec{{Name: arguments[0], Key: key}}, func(string) string { return nodeHome })
+	})
+	addMandatoryFlag(command, &key, "key", "name of the key")
+	addMandatoryFlag(command, &nodeHome, "node-home", "home directory of the node")
+	return command
+}
+
+func installNodeCredentials(command *cobra.Command, cluster *admin.Admin, nodes []admin.NodeSpec, getNodeHome func(node string) string) error {
+	credentials, err := cluster.IssueNodeCredentials(nodes)
+	if err != nil {
+		return err
+	}
+	for index, credential := range credentials {
+		nodeHome := getNodeHome(nodes[index].Name)
+		certificate, err := credential.ParseCertificate()
+		if err == nil {
+			err = credential.Install(nodeHome)
+		}
+		if err != nil {
+			return err
+		}
+		fmt.Fprintf(command.OutOrStdout(), "Wrote %s for %v.\n", client.CredentialPath(nodeHome, credential.Cluster), certificate.Subject)
+	}
+	return nil
+}
+
+func newCredentialListCommand() *cobra.Command {
+	type row struct {
+		registry.Credential
+		Connected bool `json:"connected"`
+	}
+	command := &cobra.Command{
+		Use:     "list",
+		Short:   "List the issued certificates, and which are in use",
+		Example: "  haltsafe signer credential list --home cluster/admin",
+		Args:    cobra.NoArgs,
+	}
+	asJSON := addJSONFlag(command)
+	setAdminAction(command, func(cluster *admin.Admin, _ []string) error {
+		var links []control.Link
+		for _, replica := range cluster.GetStatus(command.Context()).Replicas {
+			if replica.Reachable {
+				links = slices.Concat(links, replica.Nodes, replica.Peers)
+			}
+		}
+		var rows []row
+		for _, credential := range cluster.ListCredentials() {
+			rows = append(rows, row{credential, slices.ContainsFunc(links, func(link control.Link) bool { return link.Serial == credential.Serial })})
+		}
+		if *asJSON {
+			return printJSON(command, map[string]any{"credentials": rows})
+		}
+		table := tabwriter.NewWriter(command.OutOrStdout(), 0, 0, 2, ' ', 0)
+		fmt.Fprintln(table, "SERIAL\tROLE\tNAME\tSTATE\tKEY")
+		for _, row := range rows {
+			state := "valid"
+			if row.Revoked {
+				state = "revoked"
+			} else if row.Connected {
+				state = "connected"
+			}
+			var keys []string
+			for _, key := range row.Keys {
+				keys = append(keys, cluster.GetRegistry().Keys[key].Name)
+			}
+			fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\n", row.Serial, row.Role, row.Name, state, strings.Join(keys, ","))
+		}
+		return table.Flush()
+	})
+	return command
+}
+
+func newCredentialRevokeCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:     "revoke SERIAL|NODE...",
+		Short:   "Revoke one certificate, or all certificates of a node",
+		Example: "  haltsafe signer credential revoke 5D1C0A9E44B7F203 --home cluster/admin",
+		Args:    cobra.MinimumNArgs(1),
+	}
+	setAdminAction(command, func(cluster *admin.Admin, arguments []string) error {
+		return cluster.RevokeCredentials(command.Context(), arguments)
+	})
+	return command
+}
+
+func newCredentialRotateCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:     "rotate REPLICA|admin",
+		Short:   "Replace the certificate of a running replica or of the admin home",
+		Long:    "Installs a new certificate and revokes the earlier ones. For a node, use `issue` and then `revoke`.",
+		Example: "  haltsafe signer credential rotate a --home cluster/admin",
+		Args:    cobra.ExactArgs(1),
+	}
+	setAdminAction(command, func(cluster *admin.Admin, arguments []string) error {
+		subject, err := cluster.RotateCredential(command.Context(), arguments[0])
+		if err == nil {
+			fmt.Fprintf(command.OutOrStdout(), "Installed the certificate of %v, and revoked the earlier ones.\n", subject)
+		}
+		return err
+	})
+	return command
+}

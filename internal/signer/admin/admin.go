@@ -1,0 +1,59 @@
+// Package admin creates and manages a signer cluster from its admin home. That home holds the
+// certificate authority, and a copy of the registry and of the encrypted keys.
+package admin
+
+import (
+	"crypto/rand"
+	"fmt"
+	"io"
+
+	"github.com/haltsafe/haltsafe/internal/platform"
+	"github.com/haltsafe/haltsafe/internal/signer/home"
+	"github.com/haltsafe/haltsafe/internal/signer/pki"
+	"github.com/haltsafe/haltsafe/internal/signer/registry"
+)
+
+// Options are what an Admin takes from its caller.
+type Options struct {
+	Environment platform.Environment
+	// ReadSecret supplies the key passphrase. It is called only by operations that touch a private key.
+	ReadSecret home.SecretReader
+}
+
+// Admin manages one cluster. Its methods are safe for concurrent use, unless ClusterSpec.Entropy is not.
+type Admin struct {
+	options Options
+	home    *home.Home
+	entropy io.Reader
+}
+
+// Open reads the admin home at path.
+func Open(path string, options Options) (*Admin, error) {
+	adminHome, err := home.Open(path, options.ReadSecret)
+	if err != nil {
+		return nil, err
+	}
+	if subject := adminHome.GetCredential().Subject; subject.Role != pki.RoleAdmin {
+		return nil, fmt.Errorf("%s is the home of %v, expected the %q directory that `signer init` wrote beside it", path, subject, DirectoryName)
+	}
+	return &Admin{options: options, home: adminHome, entropy: rand.Reader}, nil
+}
+
+// GetRegistry returns the admin home's copy of the registry, which the caller must not modify.
+func (admin *Admin) GetRegistry() *registry.Registry { return admin.home.GetRegistry() }
+
+// findKeys returns the named keys, or all keys if names is empty.
+func (admin *Admin) findKeys(names []string) ([]registry.Key, error) {
+	contents := admin.GetRegistry()
+	if len(names) == 0 {
+		return contents.ListKeys(), nil
+	}
+	keys := make([]registry.Key, len(names))
+	for index, name := range names {
+		var err error
+		if keys[index], err = contents.FindKey(name); err != nil {
+			return nil, err
+		}
+	}
+	return keys, nil
+}

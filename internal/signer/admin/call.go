@@ -1,0 +1,192 @@
+package admin
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/signer/control"
+	"github.com/haltsafe/haltsafe/internal/signer/home"
+	"github.com/haltsafe/haltsafe/internal/signer/protocol"
+	"github.com/haltsafe/haltsafe/internal/signer/transport"
+)
+
+const (
+	// callTimeout covers storing thousands of keys, with a sync for each.
+	callTimeout = 2 * time.Minute
+	// majorityTimeout is how long a change waits for a majority, and stragglerTimeout for the remaining replica.
+	majorityTimeout  = 15 * time.Second
+	stragglerTimeout = time.Second
+	pollInterval     = 100 * time.Millisecond
+)
+
+var errAnswered = errors.New("the replica has answered")
+
+// reply is one replica's answer. status is set if the replica was reached and asked for it.
+type reply struct {
+	status *control.ReplicaStatus
+	err    error
+}
+
+// replies are indexed by replica.
+type replies []reply
+
+func (all replies) countReachable() (count int) {
+	for _, reply := range all {
+		if reply.err == nil {
+			count++
+		}
+	}
+	return count
+}
+
+func (all replies) joinErrors() error {
+	errs := make([]error, len(all))
+	for index, reply := range all {
+		errs[index] = reply.err
+	}
+	return errors.Join(errs...)
+}
+
+func (all replies) checkMajority() error {
+	if count := all.countReachable(); !protocol.IsMajority(count, len(all)) {
+		return fmt.Errorf("%d of %d replicas succeeded, expected a majority:\n%w", count, len(all), all.joinErrors())
+	}
+	return nil
+}
+
+// listMembers identifies the processes that answered.
+func (all replies) listMembers() []chain.ClaimMember {
+	members := make([]chain.ClaimMember, len(all))
+	for index, reply := range all {
+		if reply.status != nil {
+			members[index] = reply.status.Replica.Member
+		}
+	}
+	return members
+}
+
+// groupByKey returns, for each key, its status on the replicas that answered.
+func (all replies) groupByKey() map[protocol.KeyID][]*protocol.KeyStatus {
+	statuses := map[protocol.KeyID][]*protocol.KeyStatus{}
+	for _, reply := range all {
+		if reply.status != nil {
+			for _, key := range reply.status.Keys {
+				statuses[key.Key.ID()] = append(statuses[key.Key.ID()], key)
+			}
+		}
+	}
+	return statuses
+}
+
+// callReplica sends one request on a new connection.
+func (admin *Admin) callReplica(ctx context.Context, index int, request control.Request) (response control.Response, err error) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	connection, err := transport.Dial(ctx, admin.options.Environment.Network, admin.home.GetCredential(), admin.GetRegistry().Cluster.Members[index].Endpoint)
+	if err != nil {
+		return response, err
+	}
+	connection.Send(transport.KindAdmin, protocol.EncodeJSON(request))
+	err = connection.Serve(ctx, func(frames []transport.Frame) error {
+		if err := json.Unmarshal(frames[0].Payload, &response); err != nil {
+			return fmt.Errorf("decode response: %w", err)
+		}
+		connection.Close(errAnswered)
+		return nil
+	})
+	switch {
+	case !errors.Is(err, errAnswered):
+		return response, err
+	case response.Error != "":
+		return response, errors.New(response.Error)
+	default:
+		return response, nil
+	}
+}
+
+// callEach runs call for every replica at once.
+func (admin *Admin) callEach(call func(index int) (control.Response, error)) replies {
+	members := admin.GetRegistry().Cluster.Members
+	all := make(replies, len(members))
+	var calls sync.WaitGroup
+	for index, member := range members {
+		calls.Go(func() {
+			response, err := call(index)
+			if all[index].status = response.Status; err != nil {
+				all[index].err = fmt.Errorf("replica %s: %w", member.Name, err)
+			}
+		})
+	}
+	calls.Wait()
+	return all
+}
+
+// sendCommands sends the same commands to every replica, and returns the statuses after them.
+func (admin *Admin) sendCommands(ctx context.Context, commands []protocol.Command) replies {
+	return admin.callEach(func(index int) (control.Response, error) {
+		return admin.callReplica(ctx, index, control.Request{Commands: commands, Status: true})
+	})
+}
+
+// synchronize exchanges the registry and missing private keys with every replica, and reads their statuses.
+func (admin *Admin) synchronize(ctx context.Context) replies {
+	return admin.callEach(func(index int) (response control.Response, err error) {
+		err = admin.exchangeUpdates(func(update home.Update) (home.Update, error) {
+			if response, err = admin.callReplica(ctx, index, control.Request{Update: &update, Status: true}); err != nil {
+				return home.Update{}, err
+			}
+			if response.Update == nil || response.Status == nil {
+				return home.Update{}, errors.New("response lacks the registry or the status")
+			}
+			return *response.Update, nil
+		})
+		return response, err
+	})
+}
+
+// exchangeUpdates makes the admin home and one replica equal. The first exchange carries the
+// registries, and a second the private keys that either side then finds missing.
+func (admin *Admin) exchangeUpdates(exchange func(home.Update) (home.Update, error)) error {
+	var requestedKeys []chain.PublicKey
+	for range 2 {
+		sent, err := admin.home.NewUpdate(requestedKeys)
+		if err != nil {
+			return err
+		}
+		received, err := exchange(sent)
+		if err != nil {
+			return err
+		}
+		changed, err := admin.home.Merge(received)
+		if requestedKeys = received.MissingKeys; err != nil || !changed && len(requestedKeys) == 0 {
+			return err
+		}
+	}
+	return nil
+}
+
+// waitForMajority synchronizes until a majority answers. It then gives a replica that is just starting a moment more.
+func (admin *Admin) waitForMajority(ctx context.Context) (replies, error) {
+	for started := time.Now(); ; {
+		all := admin.synchronize(ctx)
+		err, elapsed := all.checkMajority(), time.Since(started)
+		if all.joinErrors() == nil || err == nil && elapsed > stragglerTimeout || elapsed > majorityTimeout || !waitForNextPoll(ctx) {
+			return all, err
+		}
+	}
+}
+
+// waitForNextPoll returns false if ctx ends first.
+func waitForNextPoll(ctx context.Context) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(pollInterval):
+		return true
+	}
+}

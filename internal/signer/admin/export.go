@@ -1,0 +1,119 @@
+package admin
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/signer/interchange"
+	"github.com/haltsafe/haltsafe/internal/signer/protocol"
+	"github.com/haltsafe/haltsafe/internal/signer/registry"
+)
+
+// ExportKey retires a stock key on every replica, and only then returns it with its final record.
+// Repeating it returns the same record. A key of a Haltsafe chain moves only by migration: it keeps
+// signing, and the result has its current record but no private key.
+func (admin *Admin) ExportKey(ctx context.Context, name string) (KeyImport, error) {
+	all, err := admin.waitForMajority(ctx)
+	if err != nil {
+		return KeyImport{}, err
+	}
+	key, err := admin.GetRegistry().FindKey(name)
+	if err != nil {
+		return KeyImport{}, err
+	}
+	if !key.Stock {
+		record, err := mergeRecords(key, all.groupByKey()[key.ID()])
+		return KeyImport{KeySpec: KeySpec{Name: key.Name, ChainID: key.ChainID}, Record: &record}, err
+	}
+	exports, err := admin.exportKeys(ctx, []registry.Key{key}, chain.Hash{})
+	if err != nil {
+		return KeyImport{}, err
+	}
+	return exports[0], nil
+}
+
+// exportKeys hands stock keys to destination, which is a cluster ID, or zero for a file.
+func (admin *Admin) exportKeys(ctx context.Context, keys []registry.Key, destination chain.Hash) ([]KeyImport, error) {
+	exports, err := admin.readKeys(keys)
+	if err != nil {
+		return nil, err
+	}
+	var unretired []registry.Key
+	for _, key := range keys {
+		switch key = admin.GetRegistry().Keys[key.PublicKey]; {
+		case key.Export == nil:
+			unretired = append(unretired, key)
+		case key.Export.Destination.IsZero() && !destination.IsZero():
+			return nil, fmt.Errorf("key %q was exported to a file: import it from the signer that now has it", key.Name)
+		case key.Export.Destination != destination:
+			return nil, fmt.Errorf("key %q has moved to cluster %v: take it from there", key.Name, key.Export.Destination)
+		}
+	}
+	if len(unretired) > 0 {
+		if err := admin.retireKeys(ctx, unretired, destination); err != nil {
+			return nil, err
+		}
+	}
+	for index, key := range keys {
+		export := admin.GetRegistry().Keys[key.PublicKey].Export
+		exports[index].Record = &interchange.Record{PublicKey: key.PublicKey, History: export.History, LastIssued: export.LastIssued}
+	}
+	return exports, nil
+}
+
+// retireKeys stops the keys on every replica, and then stores their final records in the registry.
+func (admin *Admin) retireKeys(ctx context.Context, keys []registry.Key, destination chain.Hash) error {
+	exports := map[chain.PublicKey]*registry.Export{}
+	readRecords := func(commands []protocol.Command) error {
+		all := admin.sendCommands(ctx, commands)
+		if err := all.joinErrors(); err != nil {
+			return fmt.Errorf("retiring a stock key needs every replica: %w", err)
+		}
+		statuses := all.groupByKey()
+		for _, key := range keys {
+			record, err := mergeRecords(admin.GetRegistry().Keys[key.PublicKey], statuses[key.ID()])
+			if err != nil {
+				return err
+			}
+			exports[key.PublicKey] = &registry.Export{Destination: destination, History: record.History, LastIssued: record.LastIssued}
+		}
+		return nil
+	}
+	// Whatever can refuse the export is checked while the keys still sign.
+	if err := readRecords(nil); err != nil {
+		return err
+	}
+	if err := admin.editKeys(ctx, keys, activateKey); err != nil {
+		return err
+	}
+	commands := make([]protocol.Command, len(keys))
+	for index, key := range keys {
+		commands[index] = protocol.Command{Key: key.ID(), Retire: &protocol.Retire{}}
+	}
+	if err := readRecords(commands); err != nil {
+		return fmt.Errorf("the keys may have stopped signing; repeat the command: %w", err)
+	}
+	return admin.editKeys(ctx, keys, func(key *registry.Key) { key.Activated, key.Export = false, exports[key.PublicKey] })
+}
+
+// mergeRecords fails unless a majority has proved its record complete: a fenced one may be a restore.
+// An activated key is retired only after this check, so its retirement stands for the proof.
+func mergeRecords(key registry.Key, statuses []*protocol.KeyStatus) (interchange.Record, error) {
+	record, completeCount := interchange.Record{PublicKey: key.PublicKey}, 0
+	for _, status := range statuses {
+		if status.Fence == nil || key.Stock && key.Activated && status.Retired {
+			completeCount++
+		}
+		record.History = record.History.Merge(status.History)
+	}
+	if len(statuses) == 0 || !protocol.IsMajority(completeCount, statuses[0].Replica.Count) {
+		return record, fmt.Errorf("key %q is unfenced on %d replicas, so its record may be incomplete: see `haltsafe signer status`", key.Name, completeCount)
+	}
+	for _, status := range statuses {
+		if status.LastIssued != nil && status.LastIssued.Position == record.Mark {
+			record.LastIssued = status.LastIssued
+		}
+	}
+	return record, nil
+}

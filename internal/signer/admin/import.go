@@ -1,0 +1,102 @@
+package admin
+
+import (
+	"context"
+	"crypto/ed25519"
+	"fmt"
+
+	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/signer/interchange"
+	"github.com/haltsafe/haltsafe/internal/signer/keystore"
+	"github.com/haltsafe/haltsafe/internal/signer/protocol"
+	"github.com/haltsafe/haltsafe/internal/signer/registry"
+)
+
+// KeyImport is a key that another signer has held.
+type KeyImport struct {
+	KeySpec
+	PrivateKey keystore.PrivateKey
+	// Record is nil if the key's history is unknown. The key then stays fenced until a proof completes.
+	Record *interchange.Record
+}
+
+// ImportKeys adds keys to a running cluster. It can be repeated, and never lowers a mark.
+func (admin *Admin) ImportKeys(ctx context.Context, imports []KeyImport) ([]registry.Key, error) {
+	return admin.importKeys(ctx, imports, false)
+}
+
+// importKeys with awaitsHistory keeps stock keys retired until their history arrives. Their previous
+// signer is still running, so no proof from the chain may unfence them.
+func (admin *Admin) importKeys(ctx context.Context, imports []KeyImport, awaitsHistory bool) ([]registry.Key, error) {
+	if _, err := admin.waitForMajority(ctx); err != nil {
+		return nil, fmt.Errorf("an import needs running replicas: %w", err)
+	}
+	keys, next, err := planImport(admin.GetRegistry(), imports)
+	if err != nil {
+		return nil, err
+	}
+	if err := admin.publishChange(ctx, next); err != nil {
+		return nil, err
+	}
+	members := admin.sendCommands(ctx, nil).listMembers()
+	commands := make([]protocol.Command, len(keys))
+	var activated []registry.Key
+	for index, key := range keys {
+		initialize := &protocol.Initialize{Members: make([]chain.ClaimMember, len(members))}
+		if !key.Activated {
+			initialize.Members = members
+		}
+		if record := imports[index].Record; record != nil {
+			initialize.History, initialize.LastIssued = &record.History, record.LastIssued
+			activated = append(activated, key)
+		}
+		commands[index] = protocol.Command{Key: key.ID(), Initialize: initialize}
+		if awaitsHistory && key.Stock && !key.Activated {
+			commands[index] = protocol.Command{Key: key.ID(), Retire: &protocol.Retire{}}
+		}
+	}
+	if err := admin.sendCommands(ctx, commands).checkMajority(); err != nil {
+		return nil, err
+	}
+	return keys, admin.editKeys(ctx, activated, activateKey)
+}
+
+// planImport returns the registry entry of each import, and a change with those that are new.
+func planImport(current *registry.Registry, imports []KeyImport) ([]registry.Key, *change, error) {
+	owners := map[string]chain.PublicKey{}
+	for _, key := range current.ListKeys() {
+		owners[key.Name] = key.PublicKey
+	}
+	keys, next := make([]registry.Key, len(imports)), &change{Registry: current.NewChange()}
+	for index, imported := range imports {
+		seed := ed25519.PrivateKey(imported.PrivateKey).Seed()
+		key := imported.newKey(seed)
+		existing, found := current.Keys[key.PublicKey]
+		switch owner, taken := owners[key.Name]; {
+		case taken && owner != key.PublicKey:
+			return nil, nil, fmt.Errorf("cluster %q already has another key called %q", current.Cluster.Name, key.Name)
+		case !found || existing.Removed:
+			key.Export = existing.Export
+			next.setKey(current, key)
+		case existing.Name != key.Name || existing.ToProtocol() != key.ToProtocol():
+			return nil, nil, fmt.Errorf("cluster %q already has this key as %q, for chain %q with stock=%t", current.Cluster.Name, existing.Name, existing.ChainID, existing.Stock)
+		default:
+			key = existing
+		}
+		keys[index], owners[key.Name], next.seeds = key, key.PublicKey, append(next.seeds, seed)
+	}
+	return keys, next, nil
+}
+
+// readKeys decrypts keys from the admin home, without their records.
+func (admin *Admin) readKeys(keys []registry.Key) ([]KeyImport, error) {
+	imports := make([]KeyImport, len(keys))
+	for index, key := range keys {
+		privateKey, err := admin.home.GetPrivateKey(key.PublicKey)
+		if err != nil {
+			return nil, err
+		}
+		imports[index] = KeyImport{KeySpec: KeySpec{key.Name, key.ChainID, key.Stock}, PrivateKey: privateKey}
+	}
+	return imports, nil
+}

@@ -1,0 +1,192 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"path/filepath"
+	"slices"
+	"sync"
+
+	"github.com/haltsafe/haltsafe/internal/configfile"
+	"github.com/haltsafe/haltsafe/internal/signer/control"
+	"github.com/haltsafe/haltsafe/internal/signer/migration"
+	"github.com/haltsafe/haltsafe/internal/signer/protocol"
+	"github.com/haltsafe/haltsafe/internal/signer/registry"
+)
+
+const bundleFormatVersion = 1
+
+// MigrateOptions select the keys of a migration or a recovery.
+type MigrateOptions struct {
+	// Keys are names. Empty means every key of the source.
+	Keys []string
+	// BundleDirectory, if set, receives NAME.json for each key that is handed over during a halt.
+	BundleDirectory string
+	// ReportProgress, if set, is called on each change, with what each unfinished key is waiting for.
+	ReportProgress func(waiting map[string]string)
+}
+
+// bundle is the record that a migration carries during a halt. It holds no secret.
+type bundle struct {
+	Version int              `json:"version"`
+	Command protocol.Command `json:"command"`
+}
+
+// PrepareMigration copies keys to the target, where they stay fenced, so that their nodes can be
+// given credentials for it. The source keeps signing.
+func PrepareMigration(ctx context.Context, source, target *Admin, options MigrateOptions) ([]registry.Key, error) {
+	source.synchronize(ctx)
+	return copyKeys(ctx, source, target, options, true)
+}
+
+func copyKeys(ctx context.Context, source, target *Admin, options MigrateOptions, isSourceRunning bool) ([]registry.Key, error) {
+	// A node names its credential files by cluster, and needs both at once.
+	if name := source.GetRegistry().Cluster.Name; name == target.GetRegistry().Cluster.Name {
+		return nil, fmt.Errorf("source and target are both called %q, expected two clusters with different names", name)
+	}
+	keys, err := source.findKeys(options.Keys)
+	if err != nil {
+		return nil, err
+	}
+	imports, err := source.readKeys(keys)
+	if err != nil {
+		return nil, err
+	}
+	return target.importKeys(ctx, imports, isSourceRunning)
+}
+
+// MigrateKeys moves keys to the target and returns when it signs for all of them. It keeps no state
+// of its own, so it can be repeated after a failure at any step.
+func MigrateKeys(ctx context.Context, source, target *Admin, options MigrateOptions) error {
+	keys, err := PrepareMigration(ctx, source, target, options)
+	if err != nil {
+		return err
+	}
+	var nativeKeys, stockKeys []registry.Key
+	for _, key := range keys {
+		if key.Stock {
+			stockKeys = append(stockKeys, key)
+		} else {
+			nativeKeys = append(nativeKeys, key)
+		}
+	}
+	if err := migrateStockKeys(ctx, source, target, stockKeys); err != nil {
+		return err
+	}
+	return pollUntilDone(ctx, options, func() (map[string]string, error) {
+		return advanceMigration(ctx, source, target, nativeKeys, options.BundleDirectory)
+	})
+}
+
+// migrateStockKeys carries the record, because a stock chain has no claims.
+func migrateStockKeys(ctx context.Context, source, target *Admin, keys []registry.Key) error {
+	destination := target.GetRegistry().Cluster.ID
+	keys = slices.DeleteFunc(keys, func(key registry.Key) bool {
+		export := source.GetRegistry().Keys[key.PublicKey].Export
+		return export != nil && export.Destination == destination && export.Delivered
+	})
+	if len(keys) == 0 {
+		return nil
+	}
+	exports, err := source.exportKeys(ctx, keys, destination)
+	if err != nil {
+		return err
+	}
+	if _, err := target.ImportKeys(ctx, exports); err != nil {
+		return err
+	}
+	if err := target.copyAttachments(ctx, source.GetRegistry(), keys); err != nil {
+		return err
+	}
+	// A node accepts one signer connection, so the source must close its own.
+	current := source.GetRegistry()
+	next := &change{Registry: current.NewChange()}
+	for _, key := range keys {
+		key = current.Keys[key.PublicKey]
+		key.Export = new(*key.Export)
+		key.Export.Delivered = true
+		next.setKey(current, key)
+	}
+	next.removeAttachments(current, func(attachment registry.Attachment) bool { return next.Keys[attachment.Key].Export != nil })
+	return source.publishChange(ctx, next)
+}
+
+// advanceMigration plans and sends one step for every key, and returns what each unfinished one waits for.
+func advanceMigration(ctx context.Context, source, target *Admin, keys []registry.Key, bundleDirectory string) (map[string]string, error) {
+	var sourceStatuses map[protocol.KeyID][]*protocol.KeyStatus
+	var reads sync.WaitGroup
+	reads.Go(func() { sourceStatuses = source.sendCommands(ctx, nil).groupByKey() })
+	targetStatuses := target.sendCommands(ctx, nil).groupByKey()
+	reads.Wait()
+	waiting := map[string]string{}
+	var sourceOrders, targetOrders []migration.Order
+	for _, key := range keys {
+		step := migration.Plan(sourceStatuses[key.ID()], targetStatuses[key.ID()])
+		if step.Err != nil {
+			return nil, fmt.Errorf("migrate key %q: %w", key.Name, step.Err)
+		}
+		if !step.Done {
+			waiting[key.Name] = step.Waiting
+		}
+		sourceOrders, targetOrders = append(sourceOrders, step.Source...), append(targetOrders, step.Target...)
+		if index := slices.IndexFunc(step.Target, func(order migration.Order) bool { return order.Command.Handover != nil }); index >= 0 && bundleDirectory != "" {
+			if err := configfile.WriteJSON(filepath.Join(bundleDirectory, key.Name+".json"), bundle{bundleFormatVersion, step.Target[index].Command}, 0o600); err != nil {
+				return nil, err
+			}
+		}
+	}
+	// The next plan repeats an order that failed.
+	if err := errors.Join(source.sendOrders(ctx, sourceOrders), target.sendOrders(ctx, targetOrders)); err != nil {
+		source.options.Environment.Logger.Warn("migration step failed and will be repeated", "error", err)
+	}
+	return waiting, nil
+}
+
+func (admin *Admin) sendOrders(ctx context.Context, orders []migration.Order) error {
+	return admin.callEach(func(index int) (control.Response, error) {
+		var request control.Request
+		for _, order := range orders {
+			if order.Index == index {
+				request.Commands = append(request.Commands, order.Command)
+			}
+		}
+		if len(request.Commands) == 0 {
+			return control.Response{}, nil
+		}
+		return admin.callReplica(ctx, index, request)
+	}).joinErrors()
+}
+
+// pollUntilDone repeats advance until no key is waiting.
+func pollUntilDone(ctx context.Context, options MigrateOptions, advance func() (waiting map[string]string, err error)) error {
+	var previous map[string]string
+	for {
+		waiting, err := advance()
+		if ctx.Err() == nil {
+			if err != nil || len(waiting) == 0 {
+				return err
+			}
+			if options.ReportProgress != nil && !maps.Equal(waiting, previous) {
+				options.ReportProgress(waiting)
+			}
+			previous = waiting
+		}
+		if !waitForNextPoll(ctx) {
+			return fmt.Errorf("%w with keys unfinished (%s); repeat the command to continue", ctx.Err(), DescribeWaiting(previous))
+		}
+	}
+}
+
+// ImportBundle sends a saved bundle to this cluster again. Replicas refuse one that names another cluster.
+func (admin *Admin) ImportBundle(ctx context.Context, path string) error {
+	var saved bundle
+	if err := configfile.ReadJSON(path, &saved); err != nil {
+		return err
+	}
+	if saved.Version != bundleFormatVersion || saved.Command.Handover == nil {
+		return fmt.Errorf("%s is not a migration bundle of version %d", path, bundleFormatVersion)
+	}
+	return admin.sendCommands(ctx, []protocol.Command{{Key: saved.Command.Key, Handover: saved.Command.Handover}}).checkMajority()
+}

@@ -1,0 +1,55 @@
+package admin
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/haltsafe/haltsafe/internal/signer/protocol"
+	"github.com/haltsafe/haltsafe/internal/signer/registry"
+)
+
+// PrepareRecovery copies the keys of a cluster that has lost its majority to the target, from the
+// lost cluster's admin home. If both are the same cluster, whose replicas have all moved, it copies nothing.
+func PrepareRecovery(ctx context.Context, lost, target *Admin, options MigrateOptions) ([]registry.Key, error) {
+	cluster := lost.GetRegistry().Cluster
+	if cluster.ID == target.GetRegistry().Cluster.ID {
+		return lost.findKeys(options.Keys)
+	}
+	if lost.synchronize(ctx).checkMajority() == nil {
+		return nil, fmt.Errorf("a majority of cluster %q is running: use `haltsafe key migrate`", cluster.Name)
+	}
+	keys, err := lost.findKeys(options.Keys)
+	if err != nil {
+		return nil, err
+	}
+	if index := slices.IndexFunc(keys, func(key registry.Key) bool { return key.Export != nil }); index >= 0 {
+		return nil, fmt.Errorf("key %q had already left cluster %q: name the keys to recover", keys[index].Name, cluster.Name)
+	}
+	return copyKeys(ctx, lost, target, options, false)
+}
+
+// RecoverKeys makes the target take the keys over, and returns once it signs for all of them. It can be repeated.
+func RecoverKeys(ctx context.Context, lost, target *Admin, options MigrateOptions) error {
+	keys, err := PrepareRecovery(ctx, lost, target, options)
+	if err != nil {
+		return err
+	}
+	if err := target.copyAttachments(ctx, lost.GetRegistry(), keys); err != nil {
+		return err
+	}
+	return pollUntilDone(ctx, options, func() (map[string]string, error) {
+		waiting, statuses := map[string]string{}, target.sendCommands(ctx, nil).groupByKey()
+		var commands []protocol.Command
+		for _, key := range keys {
+			if report := newKeyReport(key, target.GetRegistry().Cluster, statuses[key.ID()]); !report.Signing {
+				waiting[key.Name] = report.describeFence()
+				commands = append(commands, protocol.Command{Key: key.ID(), TakeOver: true})
+			}
+		}
+		if len(commands) > 0 {
+			return waiting, target.sendCommands(ctx, commands).checkMajority()
+		}
+		return nil, target.editKeys(ctx, keys, activateKey)
+	})
+}

@@ -1,0 +1,173 @@
+package admin
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+	"text/tabwriter"
+	"time"
+	"unicode"
+
+	"github.com/haltsafe/haltsafe/internal/signer/control"
+	"github.com/haltsafe/haltsafe/internal/signer/protocol"
+)
+
+// The row limits that keep the report on one screen.
+const (
+	maxKeyRowCount    = 10
+	maxMissedRowCount = 5
+)
+
+// WriteText prints the status for a person: the verdict first, and the remedies last, where the
+// cursor is. Unless listAll is set, long tables are cut, with the keys that need attention on top.
+func (status Status) WriteText(output io.Writer, listAll bool) {
+	keyLimit, missedLimit := maxKeyRowCount, maxMissedRowCount
+	if listAll {
+		keyLimit, missedLimit = -1, -1
+	}
+	fmt.Fprintf(output, "Cluster %s: %s\n", status.Cluster, status.describeVerdict())
+	writeTable(output, []string{"REPLICA", "ADDRESS", "STATE", "PEER ROUND TRIP", "SYNC p50/p99", "SIGN p50/p99", "NODES", "VERSION"}, status.listReplicaRows(), -1)
+	writeTable(output, []string{"KEY", "CHAIN", "SIGNING", "RECORD", "MARK", "LOCK", "NODES", "FENCED ON"}, status.listKeyRows(), keyLimit)
+	writeTable(output, []string{"MISSED BLOCKS", "BY", "REASON"}, status.listMissedRows(), missedLimit)
+	for _, problem := range status.Problems {
+		fmt.Fprintf(output, "\n%s: %s\n  %s\n", strings.ToUpper(string(problem.Severity)), removeControlCharacters(problem.Summary), removeControlCharacters(problem.Remedy))
+	}
+}
+
+func (status Status) describeVerdict() string {
+	signingCount, keyCount := 0, 0
+	for _, key := range status.Keys {
+		if key.Signing {
+			signingCount++
+		}
+		if !key.Moved {
+			keyCount++
+		}
+	}
+	verdict := fmt.Sprintf("%d of %d keys can sign.", signingCount, keyCount)
+	switch {
+	case len(status.Problems) > 0 && status.Problems[0].Severity == SeverityCritical:
+		return "NOT SIGNING. " + verdict
+	case !status.Ready && !status.SurvivesFailure:
+		return "DEGRADED. " + verdict + " One more failure would stop signing."
+	case !status.Ready:
+		return "DEGRADED. " + verdict
+	case !status.SurvivesFailure:
+		return "ready. " + verdict + " One failure would stop signing."
+	default:
+		return "ready. " + verdict + " Signing survives the loss of any one replica."
+	}
+}
+
+func (status Status) listReplicaRows() (rows [][]string) {
+	for _, replica := range status.Replicas {
+		name := replica.Name
+		if replica.Witness {
+			name += " (witness)"
+		}
+		if !replica.Reachable {
+			rows = append(rows, []string{name, replica.Address, "UNREACHABLE", "", "", "", "", ""})
+			continue
+		}
+		roundTrips := map[string]string{}
+		for _, peer := range replica.Peers {
+			roundTrips[peer.Name] = peer.Name + " " + formatMilliseconds(peer.RoundTrip) + " ms"
+		}
+		rows = append(rows, []string{
+			name, replica.Address, "up " + replica.Uptime.Round(time.Second).String(), strings.Join(slices.Sorted(maps.Values(roundTrips)), ", "),
+			formatLatency(replica.SyncLatency), formatLatency(replica.SignLatency), fmt.Sprint(len(replica.Nodes) + len(replica.Attachments)), replica.Version,
+		})
+	}
+	return rows
+}
+
+func (status Status) listKeyRows() (rows [][]string) {
+	rank := func(key KeyReport) int {
+		return slices.Index([]bool{!key.Signing && !key.Moved, len(key.Fences) > 0 && !key.Moved, key.NodeCount == 0 && !key.Moved, true}, true)
+	}
+	for _, key := range slices.SortedStableFunc(slices.Values(status.Keys), func(a, b KeyReport) int { return rank(a) - rank(b) }) {
+		signing, mark, lock := "NO", "", ""
+		if key.Signing {
+			signing = "yes"
+		} else if key.Moved {
+			signing = "elsewhere"
+		}
+		if key.Mark.Height > 0 {
+			mark = key.Mark.String()
+		}
+		if key.Lock.Height > 0 {
+			lock = fmt.Sprintf("%d/%d %v", key.Lock.Height, key.Lock.Round, key.Lock.Block)
+		}
+		rows = append(rows, []string{
+			key.Name, key.ChainID, signing, key.State.String(), mark, lock, fmt.Sprint(key.NodeCount), strings.Join(slices.Sorted(maps.Keys(key.Fences)), ", "),
+		})
+	}
+	return rows
+}
+
+func (status Status) listMissedRows() (rows [][]string) {
+	affectedKeys := map[protocol.MissedBlocks][]string{}
+	for _, key := range status.Keys {
+		for _, missed := range key.Missed {
+			affectedKeys[missed] = append(affectedKeys[missed], key.Name)
+		}
+	}
+	for _, missed := range slices.SortedFunc(maps.Keys(affectedKeys), func(a, b protocol.MissedBlocks) int {
+		return cmp.Or(cmp.Compare(b.LastHeight, a.LastHeight), cmp.Compare(b.FirstHeight, a.FirstHeight), cmp.Compare(a.Reason, b.Reason))
+	}) {
+		heights := fmt.Sprint(missed.FirstHeight)
+		if missed.LastHeight > missed.FirstHeight {
+			heights += fmt.Sprint("-", missed.LastHeight)
+		}
+		rows = append(rows, []string{heights, describeKeys(affectedKeys[missed]), missed.Reason})
+	}
+	return rows
+}
+
+// writeTable prints nothing without rows. A negative rowLimit prints all of them.
+func writeTable(output io.Writer, header []string, rows [][]string, rowLimit int) {
+	if len(rows) == 0 {
+		return
+	}
+	omittedCount := 0
+	if rowLimit >= 0 && len(rows) > rowLimit {
+		rows, omittedCount = rows[:rowLimit], len(rows)-rowLimit
+	}
+	fmt.Fprintln(output)
+	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, strings.Join(header, "\t"))
+	for _, row := range rows {
+		for index, cell := range row {
+			row[index] = cmp.Or(removeControlCharacters(cell), "-")
+		}
+		fmt.Fprintln(table, strings.Join(row, "\t"))
+	}
+	_ = table.Flush() // Like the other writes to the terminal, a failure has nowhere to be reported.
+	if omittedCount > 0 {
+		fmt.Fprintf(output, "... and %d more (--all lists them)\n", omittedCount)
+	}
+}
+
+// removeControlCharacters keeps text that came from a node from acting on the terminal.
+func removeControlCharacters(text string) string {
+	return strings.Map(func(character rune) rune {
+		if unicode.IsControl(character) {
+			return ' '
+		}
+		return character
+	}, text)
+}
+
+func formatMilliseconds(duration time.Duration) string {
+	return fmt.Sprintf("%.1f", duration.Seconds()*1000)
+}
+
+func formatLatency(latency control.Latency) string {
+	if latency == (control.Latency{}) {
+		return ""
+	}
+	return formatMilliseconds(latency.Median) + "/" + formatMilliseconds(latency.P99) + " ms"
+}

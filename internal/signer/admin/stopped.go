@@ -1,0 +1,89 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path/filepath"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/haltsafe/haltsafe/internal/signer/home"
+	"github.com/haltsafe/haltsafe/internal/signer/protocol"
+	"github.com/haltsafe/haltsafe/internal/signer/replication"
+	"github.com/haltsafe/haltsafe/internal/signer/wal"
+)
+
+// stoppedReplica is a replica's home whose log this process has locked, so that it cannot start.
+type stoppedReplica struct {
+	home    *home.Home
+	log     *wal.Log
+	records [][]byte
+}
+
+type stoppedReplicas []stoppedReplica
+
+// lockStoppedReplicas returns nil unless every replica's home lies beside the admin home, stopped
+// and with an intact log. That is the state after `signer init`, and lets keys exist before genesis.
+func (admin *Admin) lockStoppedReplicas(ctx context.Context) (stoppedReplicas, error) {
+	cluster := admin.GetRegistry().Cluster
+	adminPath, err := filepath.Abs(admin.home.Path)
+	if err != nil {
+		return nil, err
+	}
+	var stopped stoppedReplicas
+	for _, member := range cluster.Members {
+		replicaHome, err := home.Open(filepath.Join(filepath.Dir(adminPath), member.Name), admin.options.ReadSecret)
+		if err != nil || replicaHome.GetRegistry().Cluster.ID != cluster.ID {
+			break
+		}
+		log, recovery, err := wal.Open(admin.options.Environment.FS, replicaHome.Join(home.DataDirectory))
+		if err != nil {
+			break
+		}
+		// Writing to a log that shows a restore would erase the sign before a replica has recorded it.
+		if recovery.Sign != wal.SignNone {
+			_ = log.Close()
+			break
+		}
+		stopped = append(stopped, stoppedReplica{replicaHome, log, recovery.Records})
+	}
+	// The homes may be leftovers of copies that run elsewhere.
+	if len(stopped) < len(cluster.Members) || admin.sendCommands(ctx, nil).countReachable() > 0 {
+		stopped.unlock()
+		return nil, nil
+	}
+	return stopped, nil
+}
+
+func (stopped stoppedReplicas) unlock() {
+	for _, replica := range stopped {
+		_ = replica.log.Close() // Every write has been synced already.
+	}
+}
+
+func (admin *Admin) synchronizeStopped(stopped stoppedReplicas) error {
+	var group errgroup.Group // Each home may have to stretch the passphrase.
+	for _, replica := range stopped {
+		group.Go(func() error {
+			return admin.exchangeUpdates(func(update home.Update) (home.Update, error) {
+				if _, err := replica.home.Merge(update); err != nil {
+					return home.Update{}, fmt.Errorf("write to %s: %w", replica.home.Path, err)
+				}
+				return replica.home.NewUpdate(update.MissingKeys)
+			})
+		})
+	}
+	return group.Wait()
+}
+
+func (stopped stoppedReplicas) recordGeneratedKeys(keys []protocol.Key) error {
+	if len(keys) == 0 {
+		return nil
+	}
+	var errs []error
+	for _, replica := range stopped {
+		errs = append(errs, replica.log.Compact(append(replica.records, replication.EncodeNewKeys(keys))))
+	}
+	return errors.Join(errs...)
+}
