@@ -11,6 +11,7 @@ import (
 	"golang.org/x/term"
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
+	"golang.org/x/text/unicode/norm"
 )
 
 const (
@@ -106,9 +107,10 @@ func promptPassphrase(prompt string) (string, error) {
 	return string(passphrase), nil
 }
 
-// parseSecret trims surrounding white space, which editors add invisibly.
+// parseSecret removes the differences that editors and keyboards introduce invisibly: surrounding
+// white space and the Unicode normalization form.
 func parseSecret(text string) (Secret, error) {
-	text = strings.TrimSpace(text)
+	text = strings.TrimSpace(norm.NFKC.String(text))
 	for line := range strings.Lines(text) {
 		if strings.HasPrefix(line, identityPrefix) {
 			return parseIdentity(strings.TrimSpace(line))
