@@ -1,0 +1,89 @@
+package cli
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/haltsafe/haltsafe/internal/app"
+	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/node"
+)
+
+func init() { registerCommand(newGenesisCommand) }
+
+func newGenesisCommand() *cobra.Command {
+	const example = "  haltsafe genesis create genesis.json --chain-id demo-1 \\\n" +
+		"      --validator alice:PUBLIC_KEY:100:OWNER_ADDRESS --account OWNER_ADDRESS=1000000000"
+	create := &cobra.Command{Use: "create FILE", Short: "Write the genesis file of a new chain", Example: example, Args: cobra.ExactArgs(1)}
+	chainID := create.Flags().String("chain-id", "", "the ID of the new chain")
+	validators := create.Flags().StringArray("validator", nil, "NAME:PUBLIC_KEY:POWER[:OWNER_ADDRESS], with the key from 'haltsafe key list' (repeatable)")
+	accounts := create.Flags().StringArray("account", nil, "ADDRESS=BALANCE (repeatable)")
+	isExternal := create.Flags().Bool("external-app", false, "leave app_state empty, for an external ABCI application")
+	create.MarkFlagsMutuallyExclusive("account", "external-app")
+	cobra.CheckErr(create.MarkFlagRequired("chain-id"))
+	cobra.CheckErr(create.MarkFlagRequired("validator"))
+	create.RunE = func(_ *cobra.Command, arguments []string) (err error) {
+		if _, err := os.Stat(arguments[0]); err == nil {
+			return fmt.Errorf("%s already exists", arguments[0])
+		}
+		genesis := &chain.Genesis{Version: chain.GenesisVersion, ChainID: *chainID, Time: time.Now().UTC().Truncate(time.Second), Params: chain.DefaultParams()}
+		appState := app.NewGenesisState()
+		for _, text := range *validators {
+			validator, description, err := parseGenesisValidator(text)
+			if err != nil {
+				return fmt.Errorf("--validator %q: %w", text, err)
+			}
+			genesis.Validators, appState.Validators = append(genesis.Validators, validator), append(appState.Validators, description)
+		}
+		for _, text := range *accounts {
+			account, err := parseGenesisAccount(text)
+			if err != nil {
+				return fmt.Errorf("--account %q: %w", text, err)
+			}
+			appState.Accounts = append(appState.Accounts, account)
+		}
+		if !*isExternal {
+			if genesis.AppState, err = json.Marshal(appState); err != nil {
+				return err
+			}
+		}
+		return node.WriteGenesis(arguments[0], genesis)
+	}
+	command := &cobra.Command{Use: "genesis", Short: "Create the genesis file of a new chain", Example: example}
+	command.AddCommand(create)
+	return command
+}
+
+func parseGenesisValidator(text string) (validator chain.GenesisValidator, description app.GenesisValidator, err error) {
+	fields := strings.Split(text, ":")
+	if len(fields) != 3 && len(fields) != 4 {
+		return validator, description, fmt.Errorf("found %d fields, expected NAME:PUBLIC_KEY:POWER[:OWNER_ADDRESS]", len(fields))
+	}
+	validator.Name = fields[0]
+	if err := validator.PublicKey.UnmarshalText([]byte(fields[1])); err != nil {
+		return validator, description, err
+	}
+	if validator.Power, err = strconv.ParseInt(fields[2], 10, 64); err != nil {
+		return validator, description, fmt.Errorf("power is %q, expected an integer", fields[2])
+	}
+	description = app.GenesisValidator{Name: validator.Name, ConsensusAddress: app.Address(validator.PublicKey.Address())}
+	if len(fields) == 4 {
+		err = description.Owner.UnmarshalText([]byte(fields[3]))
+	}
+	return validator, description, err
+}
+
+func parseGenesisAccount(text string) (account app.GenesisAccount, err error) {
+	address, balance, _ := strings.Cut(text, "=")
+	if account.Balance, err = strconv.ParseUint(balance, 10, 64); err != nil {
+		return account, fmt.Errorf("balance is %q, expected ADDRESS=BALANCE with a non-negative integer", balance)
+	}
+	err = account.Address.UnmarshalText([]byte(address))
+	return account, err
+}

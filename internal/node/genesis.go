@@ -1,0 +1,59 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+
+	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/configfile"
+)
+
+const maxGenesisDownloadBytes = 1 << 30
+
+// ReadGenesis parses a genesis file. Genesis.NewState validates the content.
+func ReadGenesis(path string) (*chain.Genesis, error) {
+	genesis := &chain.Genesis{}
+	if err := configfile.ReadJSON(path, genesis); err != nil {
+		return nil, err
+	}
+	return genesis, nil
+}
+
+// WriteGenesis validates genesis and writes it to path.
+func WriteGenesis(path string, genesis *chain.Genesis) error {
+	if _, err := genesis.NewState(); err != nil {
+		return err
+	}
+	return configfile.WriteJSON(path, genesis, 0o644)
+}
+
+// FetchGenesis is ReadGenesis for a path or an HTTP URL.
+func FetchGenesis(ctx context.Context, source string) (*chain.Genesis, error) {
+	if !strings.HasPrefix(source, "http://") && !strings.HasPrefix(source, "https://") {
+		return ReadGenesis(source)
+	}
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, source, nil)
+	if err != nil {
+		return nil, err
+	}
+	response, err := http.DefaultClient.Do(request)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		return nil, fmt.Errorf("%s answered %s", source, response.Status)
+	}
+	content, err := io.ReadAll(http.MaxBytesReader(nil, response.Body, maxGenesisDownloadBytes))
+	if err != nil {
+		return nil, fmt.Errorf("download %s, of at most %d bytes: %w", source, maxGenesisDownloadBytes, err)
+	}
+	genesis := &chain.Genesis{}
+	if err := configfile.DecodeJSON(content, genesis); err != nil {
+		return nil, fmt.Errorf("%s is not a genesis file (a node serves its own at /genesis.json): %w", source, err)
+	}
+	return genesis, nil
+}
