@@ -1,6 +1,9 @@
 package chain
 
-import "crypto/sha256"
+import (
+	"bytes"
+	"crypto/sha256"
+)
 
 // HashTransactions returns the hash of each transaction and the header's DataHash.
 func HashTransactions(transactions [][]byte) ([]Hash, Hash) {
@@ -12,16 +15,25 @@ func HashTransactions(transactions [][]byte) ([]Hash, Hash) {
 }
 
 // ComputeMerkleRoot returns the RFC 6962 root of leafCount leaves. It equals CometBFT's
-// merkle.HashFromByteSlices, which allocates for every node of the tree.
+// merkle.HashFromByteSlices, which allocates for every node of the tree. A run of equal leaves, as in a
+// block's results, is hashed once per level.
 func ComputeMerkleRoot(leafCount int, getLeaf func(index int) []byte) Hash {
 	if leafCount == 0 {
 		return sha256.Sum256(nil)
 	}
 	level := make([]Hash, leafCount)
-	buffer := make([]byte, 0, 128)
+	buffer, previousInput := make([]byte, 0, 128), make([]byte, 0, 128)
+	var previousHash Hash
+	hashBuffer := func() Hash {
+		if !bytes.Equal(buffer, previousInput) {
+			previousHash = sha256.Sum256(buffer)
+			buffer, previousInput = previousInput, buffer
+		}
+		return previousHash
+	}
 	for index := range level {
 		buffer = append(append(buffer[:0], 0), getLeaf(index)...)
-		level[index] = sha256.Sum256(buffer)
+		level[index] = hashBuffer()
 	}
 	for len(level) > 1 {
 		for index := 0; index < len(level); index += 2 {
@@ -30,7 +42,7 @@ func ComputeMerkleRoot(leafCount int, getLeaf func(index int) []byte) Hash {
 				break
 			}
 			buffer = append(append(append(buffer[:0], 1), level[index][:]...), level[index+1][:]...)
-			level[index/2] = sha256.Sum256(buffer)
+			level[index/2] = hashBuffer()
 		}
 		level = level[:(len(level)+1)/2]
 	}

@@ -186,7 +186,7 @@ func (node *node) openNetwork() error {
 		Config: node.config.Mempool, Application: node.application, Validator: node.address, GetUpcomingProposers: node.gossip.GetUpcomingProposers, Logger: node.env.Logger,
 	})
 	node.syncer = catchup.New(catchup.Config{
-		Network: node.host, Executor: node.executor, Store: node.store, Application: node.application, Logger: node.env.Logger,
+		Host: node.host, Executor: node.executor, Store: node.store, Application: node.application, Logger: node.env.Logger,
 		Now: node.env.Now, TrustedHeight: node.config.Catchup.TrustedHeight, TrustedHash: trustedHash,
 	})
 	return nil
