@@ -2,6 +2,7 @@ package node
 
 import (
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
@@ -29,6 +30,9 @@ func (node *node) openSigner() error {
 	}
 	if err != nil {
 		return err
+	}
+	if signer.ChainID() != node.genesis.ChainID {
+		return fmt.Errorf("the signer credential is for chain %q, but genesis.json is for chain %q", signer.ChainID(), node.genesis.ChainID)
 	}
 	node.signer, node.publicKey, node.address = signer, new(signer.PublicKey()), signer.PublicKey().Address()
 	node.signing.requestTimes = map[chain.Message]time.Duration{}

@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/haltsafe/haltsafe/internal/platform/rawsocket"
 )
 
 // Environment holds everything that a process takes from its machine.
@@ -36,9 +38,17 @@ func NewProduction() Environment {
 type tcpNetwork struct{}
 
 func (tcpNetwork) Listen(address string) (net.Listener, error) {
-	return new(net.ListenConfig).Listen(context.Background(), "tcp", address)
+	listener, err := new(net.ListenConfig).Listen(context.Background(), "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	return rawsocket.WrapListener(listener), nil
 }
 
 func (tcpNetwork) Dial(ctx context.Context, address string) (net.Conn, error) {
-	return new(net.Dialer).DialContext(ctx, "tcp", address)
+	connection, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	return rawsocket.Wrap(connection), nil
 }
