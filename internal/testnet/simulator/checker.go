@@ -1,0 +1,211 @@
+package simulator
+
+import (
+	"fmt"
+	"hash/crc64"
+
+	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/signer/protocol"
+)
+
+// FailureKind names the property that a run violated.
+type FailureKind string
+
+const (
+	failureDoubleSignature FailureKind = "double signature"
+	failureFork            FailureKind = "fork"
+	failureBrokenLock      FailureKind = "broken lock"
+	failureNotDurable      FailureKind = "release before durability"
+	failureInvariant       FailureKind = "invariant"
+	failureStall           FailureKind = "stall"
+	failureMissedBlock     FailureKind = "missed block"
+	failurePanic           FailureKind = "panic"
+)
+
+// durabilityCheckPercent is the share of releases for which the checker recovers the cluster's disks.
+const durabilityCheckPercent = 1
+
+var digestTable = crc64.MakeTable(crc64.ECMA)
+
+// Failure is the first violation of a run.
+type Failure struct {
+	Kind    FailureKind `json:"kind"`
+	Message string      `json:"message"`
+}
+
+func (failure *Failure) Error() string { return fmt.Sprintf("%s: %s", failure.Kind, failure.Message) }
+
+// failf ends the run. runWorld recovers the panic.
+func (world *world) failf(kind FailureKind, format string, arguments ...any) {
+	panic(&Failure{Kind: kind, Message: fmt.Sprintf("at %v: ", world.now) + fmt.Sprintf(format, arguments...)})
+}
+
+func (world *world) requireNoError(action string, err error) {
+	if err != nil {
+		world.failf(failureInvariant, "%s: %v", action, err)
+	}
+}
+
+// issuedMessages is everything that any replica or clone has released for one key.
+type issuedMessages struct {
+	bySlot map[chain.Position]chain.Message
+	// recent lists them in the order of release.
+	recent []chain.Message
+	// blockVotes has the non-nil prevotes and precommits of each height.
+	blockVotes map[int64][]chain.Message
+}
+
+// checker judges from released signatures and decisions alone, which no fault can erase.
+type checker struct {
+	// voters and closers index the validator set of their height. closers has the authors of a round's
+	// precommits and skips, under a position without a step.
+	voters  map[chain.Message]chain.Bitmap
+	closers map[chain.Position]chain.Bitmap
+	// digest covers every release and its time, to compare two runs.
+	digest uint64
+}
+
+// hasQuorum reports whether signers, with every Byzantine validator, hold more than 2/3 at height.
+func (world *world) hasQuorum(height int64, signers chain.Bitmap) bool {
+	validators := world.ledger.states[height-1].Validators
+	power := validators.SumPower(signers)
+	for _, adversary := range world.adversaries {
+		if index, isValidator := validators.IndexOf(adversary.validator.address); isValidator {
+			power += validators.At(index).Power
+		}
+	}
+	return validators.HasQuorum(power)
+}
+
+func (world *world) hasPolka(height int64, round int32, block chain.BlockID) bool {
+	prevote := chain.Message{Position: chain.Position{Height: height, Round: round, Step: chain.StepPrevote}, Block: block}
+	return world.hasQuorum(height, world.checker.voters[prevote])
+}
+
+// checkRelease sees every signature at the moment when it leaves a replica.
+func (world *world) checkRelease(process *replicaProcess, validator *validator, message chain.Message) {
+	issued, checker := &validator.issued, &world.checker
+	if earlier, found := issued.bySlot[message.Position]; found {
+		if earlier != message {
+			world.failf(failureDoubleSignature, "%s released %v for %s, after %v", process.name, message, validator.name, earlier)
+		}
+		return
+	}
+	if issued.bySlot == nil {
+		issued.bySlot, issued.blockVotes = map[chain.Position]chain.Message{}, map[int64][]chain.Message{}
+	}
+	issued.bySlot[message.Position], issued.recent = message, append(issued.recent, message)
+	world.count(counterSignatures)
+	if message.Step == chain.StepSkip {
+		world.count(counterSkips)
+	}
+	checker.digest = crc64.Update(checker.digest^uint64(world.now), digestTable, message.Block.Hash[:])
+	if world.trace != nil {
+		world.tracef(process.name, "releases %v for %s", message, validator.name)
+	}
+
+	world.checkJustification(validator, message)
+	if process.cluster.exposure < exposureVisibleRollback {
+		world.checkLock(validator, message)
+	}
+	if isRolledBackNever := process.cluster.exposure == exposureNone || process.cluster.exposure == exposureCrash; isRolledBackNever && world.drawPercent(durabilityCheckPercent) {
+		world.checkDurability(process.cluster, validator, message)
+	}
+	world.recordVote(validator, message)
+	if world.onRelease != nil {
+		world.onRelease(validator, message)
+	}
+}
+
+// checkJustification checks the round invariant, on which the halt proof rests, and that a lock has its polka.
+func (world *world) checkJustification(validator *validator, message chain.Message) {
+	switch {
+	case message.Height > world.ledger.getHeight()+1:
+		world.failf(failureInvariant, "%s signed %v before height %d was committed", validator.name, message, message.Height-1)
+	case message.Round > 0 && !world.hasQuorum(message.Height, world.checker.closers[chain.Position{Height: message.Height, Round: message.Round - 1}]):
+		world.failf(failureInvariant, "%s signed %v without a quorum of precommits and skips in the round before", validator.name, message)
+	case message.Step == chain.StepPrecommit && !message.Block.IsNil() && !world.hasPolka(message.Height, message.Round, message.Block):
+		world.failf(failureInvariant, "%s signed %v without a polka", validator.name, message)
+	}
+}
+
+// checkLock applies Tendermint's lock rule to every pair of the key's votes, in either order of release.
+func (world *world) checkLock(validator *validator, message chain.Message) {
+	if message.Block.IsNil() || message.Step == chain.StepProposal {
+		return
+	}
+	votes := validator.issued.blockVotes
+	for _, other := range votes[message.Height] {
+		precommit, prevote := other, message
+		if message.Step == chain.StepPrecommit {
+			precommit, prevote = message, other
+		}
+		isAllowed := other.Step == message.Step || prevote.Round <= precommit.Round || prevote.Block == precommit.Block
+		for round := precommit.Round; round < prevote.Round && !isAllowed; round++ {
+			isAllowed = world.hasPolka(message.Height, round, prevote.Block)
+		}
+		if !isAllowed {
+			world.failf(failureBrokenLock, "%s signed %v and %v with no polka in between", validator.name, precommit, prevote)
+		}
+	}
+	votes[message.Height] = append(votes[message.Height], message)
+}
+
+// checkDurability recovers what a power loss at this instant would leave. A skip cannot conflict, so it needs no record.
+func (world *world) checkDurability(cluster *cluster, validator *validator, message chain.Message) {
+	if message.Step == chain.StepSkip {
+		return
+	}
+	world.count(counterDurabilityChecks)
+	durableCount := 0
+	for _, process := range cluster.replicas {
+		if process.openReplica(process.disk, 1).GetKeyStatus(0, validator.keyID).Mark.Compare(message.Position) >= 0 {
+			durableCount++
+		}
+	}
+	if !protocol.IsMajority(durableCount, len(cluster.replicas)) {
+		world.failf(failureNotDurable, "%v of %s is durable on %d of %d replicas", message, validator.name, durableCount, len(cluster.replicas))
+	}
+}
+
+func (world *world) recordVote(validator *validator, message chain.Message) {
+	index, isValidator := world.ledger.states[message.Height-1].Validators.IndexOf(validator.address)
+	if !isValidator {
+		world.failf(failureInvariant, "%s signed %v, and is no validator at that height", validator.name, message)
+	}
+	addToBitmap(world.checker.voters, message, index)
+	if message.Step >= chain.StepPrecommit {
+		addToBitmap(world.checker.closers, chain.Position{Height: message.Height, Round: message.Round}, index)
+	}
+	for _, adversary := range world.adversaries {
+		adversary.echoVote(validator, message)
+	}
+}
+
+func addToBitmap[Key comparable](bitmaps map[Key]chain.Bitmap, key Key, index int) {
+	bitmap := bitmaps[key]
+	bitmap.Set(index)
+	bitmaps[key] = bitmap
+}
+
+// checkDecision sees every decision, including those that a restore erases later.
+func (world *world) checkDecision(node *nodeProcess, commit *chain.VoteGroup) {
+	ledger, validators := &world.ledger, node.view.State.Validators
+	decided := ledger.built[commit.Block]
+	switch {
+	case commit.Height != node.getHeight() || commit.Step != chain.StepPrecommit || !validators.HasQuorum(validators.SumPower(commit.Signers)) ||
+		!world.hasQuorum(commit.Height, world.checker.voters[commit.Message]):
+		world.failf(failureInvariant, "%s decided %v without a quorum of precommits", node.name, commit.Message)
+	case decided == nil || !decided.isValid || decided.height != commit.Height:
+		world.failf(failureInvariant, "%s decided %v, which is no valid block", node.name, commit.Message)
+	case commit.Height > ledger.getHeight():
+		world.tracef(node.name, "is the first to decide %v", commit.Message)
+		world.count(counterCommits)
+		if commit.Round > 0 {
+			world.count(counterLaterRoundCommits)
+		}
+		world.appendBlock(decided)
+	case ledger.blocks[commit.Height] != decided:
+		world.failf(failureFork, "%s decided %v, and another node %v", node.name, commit.Message, ledger.blocks[commit.Height].id)
+	}
+}

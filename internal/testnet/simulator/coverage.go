@@ -1,0 +1,111 @@
+package simulator
+
+import (
+	"strings"
+
+	"github.com/haltsafe/haltsafe/internal/signer/protocol"
+	"github.com/haltsafe/haltsafe/internal/signer/replication"
+)
+
+// counter counts a fault or a protocol path. A sweep in which one stays zero has tested less than it claims.
+type counter int
+
+const (
+	counterTasks counter = iota
+	counterSignatures
+	counterCommits
+	counterDurabilityChecks
+
+	counterCrashes
+	counterPowerLosses
+	counterPauses
+	counterPartitions
+	counterNodeRestores
+	counterVisibleRollbacks
+	counterSilentRollbacks
+	counterClones
+	counterFailovers
+	counterProbes
+	counterByzantineMessages
+	counterValidatorSetChanges
+
+	counterLaterRoundCommits
+	counterRoundSkips
+	counterSkips
+	counterLatePrecommits
+	counterLocksAdopted
+	counterLockRefusals
+	counterNilOnlyRefusals
+	counterClosedRefusals
+	counterLostRaces
+	counterPeerProofs
+	counterHaltProofs
+	counterClaims
+	counterSupersededReplicas
+	counterRecoveryMessages
+	counterMigrations
+	counterHandovers
+	counterCount
+)
+
+var counterNames = [counterCount]string{
+	counterTasks: "tasks", counterSignatures: "signatures", counterCommits: "commits", counterDurabilityChecks: "durability_checks",
+	counterCrashes: "crashes", counterPowerLosses: "power_losses", counterPauses: "pauses", counterPartitions: "partitions",
+	counterNodeRestores: "node_restores", counterVisibleRollbacks: "visible_rollbacks", counterSilentRollbacks: "silent_rollbacks",
+	counterClones: "clones", counterFailovers: "failovers", counterProbes: "probes", counterByzantineMessages: "byzantine_messages",
+	counterValidatorSetChanges: "validator_set_changes", counterLaterRoundCommits: "later_round_commits", counterRoundSkips: "round_skips",
+	counterSkips: "skips", counterLatePrecommits: "late_precommits", counterLocksAdopted: "locks_adopted", counterLockRefusals: "lock_refusals",
+	counterNilOnlyRefusals: "nil_only_refusals", counterClosedRefusals: "closed_refusals", counterLostRaces: "lost_races",
+	counterPeerProofs: "peer_proofs", counterHaltProofs: "halt_proofs", counterClaims: "claims", counterSupersededReplicas: "superseded_replicas",
+	counterRecoveryMessages: "recovery_messages", counterMigrations: "migrations", counterHandovers: "halt_handovers",
+}
+
+// proofCounters maps the start of an unfenced event's detail to its counter.
+var proofCounters = []struct {
+	prefix  string
+	counter counter
+}{{"peer proof", counterPeerProofs}, {"halt proof", counterHaltProofs}, {"handover", counterHandovers}}
+
+var refusalCounters = map[protocol.Outcome]counter{
+	protocol.OutcomeLocked: counterLockRefusals, protocol.OutcomeNilOnly: counterNilOnlyRefusals, protocol.OutcomeClosed: counterClosedRefusals,
+}
+
+func (world *world) count(counter counter) { world.counters[counter]++ }
+
+func (world *world) observeSignerEvent(process *replicaProcess, event replication.Event) {
+	if world.trace != nil {
+		for _, validator := range process.cluster.validators {
+			if validator.keyID == event.Key {
+				world.tracef(process.name, "%s is %s: %s", validator.name, event.Kind, event.Detail)
+			}
+		}
+	}
+	if event.Kind == replication.EventFenced && strings.Contains(event.Detail, "incarnation") {
+		world.count(counterSupersededReplicas)
+	}
+	for _, proof := range proofCounters {
+		if event.Kind == replication.EventUnfenced && strings.HasPrefix(event.Detail, proof.prefix) {
+			world.count(proof.counter)
+		}
+	}
+}
+
+func (world *world) observeSignResult(node *nodeProcess, result protocol.SignResult) {
+	if result.Outcome == protocol.OutcomeSigned {
+		if result.Signed.Message != result.Requested {
+			world.count(counterLostRaces)
+		}
+		return
+	}
+	world.tracef(node.name, "is refused %v: %v %s", result.Requested, result.Outcome, result.Reason)
+	if counter, isCounted := refusalCounters[result.Outcome]; isCounted {
+		world.count(counter)
+	}
+}
+
+func (world *world) observeRecord(node *nodeProcess, record *protocol.Record) {
+	world.tracef(node.name, "reads back %v with %d votes", record.History, len(record.Issued))
+	if status := node.machine.Status(); record.Lock.Height == status.Height && record.Lock.Round > status.LockedRound {
+		world.count(counterLocksAdopted)
+	}
+}

@@ -1,0 +1,93 @@
+package simulator
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"slices"
+	"time"
+
+	abci "github.com/cometbft/cometbft/abci/types"
+
+	"github.com/haltsafe/haltsafe/internal/chain"
+)
+
+const chainID = "simulation"
+
+var genesisTime = time.Unix(1_800_000_000, 0).UTC()
+
+// block stands for a block without transactions.
+type block struct {
+	id         chain.BlockID
+	height     int64
+	claims     []*chain.Claim
+	lastCommit *chain.VoteGroup
+	isValid    bool
+}
+
+// ledger is the chain as an outside observer knows it. A node reads from it only what it has
+// decided or has been sent, so that all nodes share one copy of each state.
+type ledger struct {
+	// states[h] is the state after blocks[h]. blocks[0] is nil.
+	states []*chain.State
+	blocks []*block
+	built  map[chain.BlockID]*block
+	// submittedClaims has every claim that any node has submitted, for replays.
+	submittedClaims []*chain.Claim
+}
+
+func (ledger *ledger) getHeight() int64 { return int64(len(ledger.states) - 1) }
+
+func (ledger *ledger) getLatestState() *chain.State { return ledger.states[ledger.getHeight()] }
+
+func (world *world) createGenesis() {
+	genesis := &chain.Genesis{Version: chain.GenesisVersion, ChainID: chainID, Time: genesisTime, Params: chain.DefaultParams()}
+	for index, power := range world.plan.epochs[0].powers {
+		if power > 0 {
+			genesis.Validators = append(genesis.Validators, chain.GenesisValidator{PublicKey: world.validators[index].publicKey, Power: power})
+		}
+	}
+	state, err := genesis.NewState()
+	world.requireNoError("create genesis", err)
+	world.ledger = ledger{states: []*chain.State{state}, blocks: []*block{nil}, built: map[chain.BlockID]*block{}}
+}
+
+// buildBlock returns a new block after state, with those candidate claims that the chain admits.
+func (world *world) buildBlock(state *chain.State, lastCommit *chain.VoteGroup, candidates []*chain.Claim, clock time.Time) *block {
+	hash := chain.Hash(sha256.Sum256(binary.BigEndian.AppendUint64(nil, uint64(len(world.ledger.built)))))
+	built := &block{
+		id:     chain.BlockID{Hash: hash, PartsHash: hash, PartCount: 1, Time: max(clock.UnixNano(), state.LastBlockID.Time+1)},
+		height: state.Height + 1, lastCommit: lastCommit, isValid: true,
+	}
+	for _, claim := range candidates {
+		isDuplicate := slices.ContainsFunc(built.claims, func(other *chain.Claim) bool { return other.Validator == claim.Validator })
+		if !isDuplicate && state.CheckClaim(claim) == nil {
+			built.claims = append(built.claims, claim)
+		}
+	}
+	world.ledger.built[built.id] = built
+	return built
+}
+
+// appendBlock extends the ledger by the first decision of a height.
+func (world *world) appendBlock(decided *block) {
+	previous := world.ledger.getLatestState()
+	response := &abci.ResponseFinalizeBlock{}
+	for index, epoch := range world.plan.epochs {
+		if index == 0 || epoch.updateHeight != decided.height {
+			continue
+		}
+		world.count(counterValidatorSetChanges)
+		for validatorIndex, power := range epoch.powers {
+			if power != world.plan.epochs[index-1].powers[validatorIndex] {
+				response.ValidatorUpdates = append(response.ValidatorUpdates, abci.Ed25519ValidatorUpdate(world.validators[validatorIndex].publicKey[:], power))
+			}
+		}
+	}
+	state, err := previous.Advance(&chain.Block{Claims: decided.claims}, decided.id, response, chain.Hash{})
+	world.requireNoError("apply block", err)
+	world.ledger.states, world.ledger.blocks = append(world.ledger.states, state), append(world.ledger.blocks, decided)
+	for _, claim := range decided.claims {
+		world.count(counterClaims)
+		world.tracef("ledger", "height %d has claim %d of %s", decided.height, claim.Sequence, world.validatorsByKey[claim.Validator].name)
+	}
+}

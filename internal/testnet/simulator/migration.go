@@ -1,0 +1,98 @@
+package simulator
+
+import (
+	"time"
+
+	"github.com/haltsafe/haltsafe/internal/signer/migration"
+	"github.com/haltsafe/haltsafe/internal/signer/protocol"
+	"github.com/haltsafe/haltsafe/internal/signer/wal"
+)
+
+const migrationPollInterval = 250 * time.Millisecond
+
+// migrationDriver is the administrator's command that moves one key. It keeps no state between
+// polls, so a poll that is skipped or partly lost stands for a crash and a retry.
+type migrationDriver struct {
+	world          *world
+	validator      *validator
+	source, target *cluster
+	isDone         bool
+	waitingFor     string
+	// bundles are the handovers sent so far, for repeated imports.
+	bundles []protocol.Command
+}
+
+// migrateCluster moves every key of source to a new cluster. Only the nodes for which isTold holds
+// get the new addresses now.
+func (world *world) migrateCluster(source *cluster, replicaCount int, isTold func(*nodeProcess) bool) *cluster {
+	target := world.addCluster(source.name+"+", replicaCount, source.exposure, source.replicas[0].site, replicaDisk{sign: wal.SignEmpty})
+	target.validators = source.validators
+	for _, process := range target.replicas {
+		process.start()
+	}
+	for _, validator := range source.validators {
+		validator.cluster = target
+		target.initializeKey(validator, false)
+		for _, node := range validator.nodes {
+			if isTold(node) {
+				node.addRoutes(target.replicas)
+			}
+		}
+		driver := &migrationDriver{world: world, validator: validator, source: source, target: target}
+		world.migrations = append(world.migrations, driver)
+		world.schedule(migrationPollInterval, driver.poll)
+	}
+	return target
+}
+
+func (driver *migrationDriver) poll() {
+	world := driver.world
+	step := migration.Plan(driver.readStatuses(driver.source), driver.readStatuses(driver.target))
+	if step.Done {
+		driver.isDone = true
+		world.count(counterMigrations)
+		world.tracef(driver.validator.name, "has migrated to %s", driver.target.name)
+		return
+	}
+	if step.Err != nil {
+		step.Waiting = step.Err.Error()
+	}
+	if step.Waiting != driver.waitingFor {
+		driver.waitingFor = step.Waiting
+		world.tracef(driver.validator.name, "migration waits: %s", step.Waiting)
+	}
+	driver.sendOrders(driver.source, step.Source)
+	driver.sendOrders(driver.target, step.Target)
+	world.schedule(migrationPollInterval, driver.poll)
+}
+
+func (driver *migrationDriver) readStatuses(cluster *cluster) []*protocol.KeyStatus {
+	var statuses []*protocol.KeyStatus
+	for _, process := range cluster.replicas {
+		if world := driver.world; process.isUp && process.pausedUntil <= world.now && !world.drawPercent(world.lossPercent) {
+			statuses = append(statuses, process.getKeyStatus(driver.validator))
+		}
+	}
+	return statuses
+}
+
+func (driver *migrationDriver) sendOrders(cluster *cluster, orders []migration.Order) {
+	world := driver.world
+	for _, order := range orders {
+		if order.Command.Handover != nil {
+			driver.bundles = append(driver.bundles, order.Command)
+		}
+		if process := cluster.replicas[order.Index]; !world.drawPercent(world.lossPercent) {
+			world.scheduleOn(&process.host, world.drawDuration(time.Millisecond, 50*time.Millisecond), func() { process.handleCommand(order.Command) })
+		}
+	}
+}
+
+// importBundle feeds a saved bundle to every running replica of cluster.
+func (cluster *cluster) importBundle(bundle protocol.Command) {
+	for _, process := range cluster.replicas {
+		if process.isUp {
+			process.handleCommand(bundle)
+		}
+	}
+}

@@ -1,0 +1,172 @@
+package simulator
+
+import (
+	"slices"
+	"time"
+)
+
+// exposure is the worst that may happen to a cluster's replicas. Pauses, slow disks and network
+// faults may happen to all.
+type exposure uint8
+
+const (
+	// exposureNone keeps every replica running, and so continuous.
+	exposureNone exposure = iota
+	// exposureOneReplica allows anything for one replica of three, and keeps the others running.
+	exposureOneReplica
+	// exposureCrash allows crashes and power losses.
+	exposureCrash
+	// exposureVisibleRollback also allows restores that leave a sign, wipes and damaged logs.
+	exposureVisibleRollback
+	// exposureSilentRollback also allows restores that leave none, and clones.
+	exposureSilentRollback
+)
+
+var exposureNames = []string{"none", "one-replica", "crash", "visible-rollback", "silent-rollback"}
+
+// operatorPlan describes validators that share a signer cluster.
+type operatorPlan struct {
+	validatorIndexes []int
+	replicaCount     int
+	hasStandby       bool
+	exposure         exposure
+	// A Byzantine operator has no signer. One that stays down is not restarted when the faults end.
+	isByzantine, staysDown bool
+}
+
+// epoch is a validator set. The block at updateHeight announces it; a power of zero is no member.
+type epoch struct {
+	updateHeight int64
+	powers       []int64
+}
+
+// plan is everything about a run that is fixed before it starts.
+type plan struct {
+	epochs    []epoch
+	operators []operatorPlan
+	// generatesKeysOnline skips the halt proof that a cold start needs at genesis.
+	generatesKeysOnline bool
+	encodesFrames       bool
+	batchesInput        bool
+	replaysClaims       bool
+	// maxWorkTime bounds each step of handling a block, and maxSyncTime a replica's flush.
+	maxWorkTime, maxSyncTime time.Duration
+}
+
+// newPlan returns the plan of a quiet network with the given powers, and no operators yet.
+func newPlan(powers ...int64) *plan {
+	return &plan{epochs: []epoch{{powers: powers}}, maxWorkTime: 20 * time.Millisecond, maxSyncTime: time.Millisecond}
+}
+
+// addSingleOperators gives each validator that has no operator its own node and one-replica signer.
+func (plan *plan) addSingleOperators() *plan {
+	for index := range plan.epochs[0].powers {
+		if !slices.ContainsFunc(plan.operators, func(operator operatorPlan) bool { return slices.Contains(operator.validatorIndexes, index) }) {
+			plan.operators = append(plan.operators, operatorPlan{validatorIndexes: []int{index}, replicaCount: 1})
+		}
+	}
+	return plan
+}
+
+// sumPower returns the power of the selected operators in epoch, and the total.
+func (plan *plan) sumPower(epoch epoch, isSelected func(operatorPlan) bool) (power, total int64) {
+	for _, operator := range plan.operators {
+		for _, index := range operator.validatorIndexes {
+			total += epoch.powers[index]
+			if isSelected(operator) {
+				power += epoch.powers[index]
+			}
+		}
+	}
+	return power, total
+}
+
+func (plan *plan) isAlwaysBelowOneThird(isSelected func(operatorPlan) bool) bool {
+	return !slices.ContainsFunc(plan.epochs, func(epoch epoch) bool {
+		power, total := plan.sumPower(epoch, isSelected)
+		return 3*power >= total
+	})
+}
+
+func (plan *plan) isAlwaysAboveOneThird(isSelected func(operatorPlan) bool) bool {
+	return !slices.ContainsFunc(plan.epochs, func(epoch epoch) bool {
+		power, total := plan.sumPower(epoch, isSelected)
+		return 3*power <= total
+	})
+}
+
+// isMostStateKept reports whether more than 2/3 are honest, return, and keep their signers' state.
+// Safety and liveness then hold for any schedule (rows 1 to 3 of the fault model).
+func (plan *plan) isMostStateKept() bool {
+	return plan.isAlwaysBelowOneThird(func(operator operatorPlan) bool {
+		return operator.isByzantine || operator.staysDown || operator.exposure >= exposureVisibleRollback
+	})
+}
+
+// isMassRestoreSurvivable is the other case of row 3: nobody is Byzantine, more than 1/3 stay
+// continuous, and silent rollbacks stay below 1/3.
+func (plan *plan) isMassRestoreSurvivable() bool {
+	return plan.isAlwaysAboveOneThird(func(operator operatorPlan) bool { return operator.exposure == exposureNone }) &&
+		plan.isAlwaysBelowOneThird(func(operator operatorPlan) bool { return operator.exposure == exposureSilentRollback })
+}
+
+// drawPlan returns a random network in which no operator is exposed to anything yet.
+func (scheduler *scheduler) drawPlan(validatorCount int, changesValidators bool) *plan {
+	if validatorCount == 0 {
+		validatorCount = drawElement(scheduler, []int{1, 2, 3, 4, 4, 4, 4, 4, 4, 4, 5, 5, 5, 5, 6, 6, 7, 7})
+	}
+	maxPower := drawElement(scheduler, []int64{1, 1, 3, 10})
+	powers := make([]int64, validatorCount)
+	for index := range powers {
+		powers[index] = 1 + scheduler.random.Int64N(maxPower)
+	}
+	plan := newPlan(powers...)
+	plan.generatesKeysOnline, plan.batchesInput, plan.replaysClaims = scheduler.drawPercent(60), scheduler.drawPercent(30), scheduler.drawPercent(30)
+	plan.encodesFrames = scheduler.drawPercent(5)
+	plan.maxWorkTime = drawElement(scheduler, []time.Duration{5, 20, 20, 300}) * time.Millisecond
+	plan.maxSyncTime = drawElement(scheduler, []time.Duration{1, 1, 10, 60}) * time.Millisecond
+	for updateHeight := int64(0); changesValidators && validatorCount > 1 && len(plan.epochs) < 4; {
+		updateHeight += 1 + scheduler.random.Int64N(6)
+		powers = slices.Clone(powers)
+		// Validator 0 never leaves, so that the set is never empty.
+		powers[1+scheduler.random.IntN(validatorCount-1)] = scheduler.random.Int64N(maxPower + 2)
+		plan.epochs = append(plan.epochs, epoch{updateHeight: updateHeight, powers: powers})
+	}
+	if len(plan.epochs) > 1 && scheduler.drawPercent(50) {
+		// In reverse, a validator that would have left joins.
+		for first, last := 0, len(plan.epochs)-1; first < last; first, last = first+1, last-1 {
+			plan.epochs[first].powers, plan.epochs[last].powers = plan.epochs[last].powers, plan.epochs[first].powers
+		}
+	}
+	for index := 0; index < validatorCount; index++ {
+		operator := operatorPlan{validatorIndexes: []int{index}, replicaCount: 1, hasStandby: scheduler.drawPercent(10)}
+		if index == 0 || scheduler.drawPercent(15) {
+			operator.replicaCount, operator.hasStandby = 3, scheduler.drawPercent(75)
+		}
+		if index+1 < validatorCount && scheduler.drawPercent(15) {
+			index++
+			operator.validatorIndexes = append(operator.validatorIndexes, index)
+		}
+		plan.operators = append(plan.operators, operator)
+	}
+	return plan
+}
+
+// exposeOperators tries one random change per operator, and keeps those that stay in the fault model.
+func (scheduler *scheduler) exposeOperators(plan *plan, isInFaultModel func() bool, changes []func(*operatorPlan)) {
+	for _, index := range scheduler.random.Perm(len(plan.operators)) {
+		operator := &plan.operators[index]
+		unchanged := *operator
+		for range 3 {
+			drawElement(scheduler, changes)(operator)
+			if isInFaultModel() && (operator.exposure != exposureOneReplica || operator.replicaCount > 1) {
+				break
+			}
+			*operator = unchanged
+		}
+	}
+}
+
+func exposeTo(exposure exposure) func(*operatorPlan) {
+	return func(operator *operatorPlan) { operator.exposure = exposure }
+}

@@ -1,0 +1,122 @@
+package simulator
+
+import (
+	"slices"
+	"time"
+
+	"github.com/haltsafe/haltsafe/internal/signer/protocol"
+	"github.com/haltsafe/haltsafe/internal/signer/wal"
+)
+
+// keyCreationTime is enough for the commands that create keys to become durable.
+const keyCreationTime = 200 * time.Millisecond
+
+// profile is a family of schedules. Each stays inside the fault model, so any violation is a defect.
+type profile struct {
+	name string
+	run  func(world *world, validatorCount int)
+}
+
+// profileMix is indexed by the seed, so that any range of 20 seeds has the same shares.
+var profileMix = slices.Concat(
+	slices.Repeat([]profile{{"mixed", runMixed}}, 9),
+	slices.Repeat([]profile{{"replication", runReplication}}, 4),
+	slices.Repeat([]profile{{"mass-restore", runMassRestore}}, 3),
+	slices.Repeat([]profile{{"mass-return", runMassReturn}}, 2),
+	slices.Repeat([]profile{{"failover", runFailover}}, 2),
+)
+
+// runMixed allows every fault, with Byzantine, lost and rolled-back validators below 1/3 together.
+func runMixed(world *world, validatorCount int) {
+	plan := world.drawPlan(validatorCount, world.drawPercent(25))
+	world.exposeOperators(plan, plan.isMostStateKept, []func(*operatorPlan){
+		exposeTo(exposureOneReplica), exposeTo(exposureCrash), exposeTo(exposureCrash), exposeTo(exposureCrash), exposeTo(exposureCrash),
+		exposeTo(exposureVisibleRollback), exposeTo(exposureSilentRollback), exposeTo(exposureSilentRollback),
+		func(operator *operatorPlan) { operator.isByzantine = true },
+		func(operator *operatorPlan) { operator.exposure, operator.staysDown = exposureCrash, true },
+	})
+	world.build(plan)
+	world.runFor(world.drawDuration(keyCreationTime, 6*time.Second))
+	world.injectFaults(world.drawDuration(5*time.Second, 30*time.Second), world.drawFaultKinds())
+	world.requireRecovery()
+}
+
+// runReplication aims many short faults at one cluster of three, in a network too small to go on without it.
+func runReplication(world *world, _ int) {
+	plan := world.drawPlan(1+world.random.IntN(2), false)
+	plan.operators[0].hasStandby = true
+	plan.operators[0].exposure = drawElement(world.scheduler, []exposure{exposureOneReplica, exposureOneReplica, exposureCrash})
+	world.build(plan)
+	world.runFor(world.drawDuration(keyCreationTime, 3*time.Second))
+	world.injectFaults(world.drawDuration(5*time.Second, 20*time.Second), append(world.drawFaultKinds(),
+		(*faultInjector).stopOneReplica, (*faultInjector).stopOneReplica, (*faultInjector).cutInsideCluster, (*faultInjector).cutInsideCluster))
+	world.requireRecovery()
+}
+
+// runMassRestore rolls back up to two thirds of the power, while more than a third stays continuous.
+func runMassRestore(world *world, validatorCount int) {
+	plan := world.drawPlan(validatorCount, world.drawPercent(15))
+	world.exposeOperators(plan, plan.isMassRestoreSurvivable, []func(*operatorPlan){
+		exposeTo(exposureVisibleRollback), exposeTo(exposureVisibleRollback), exposeTo(exposureSilentRollback),
+	})
+	world.build(plan)
+	world.waitUntilContinuous()
+	world.injectFaults(world.drawDuration(5*time.Second, 30*time.Second), append(world.drawFaultKinds(), (*faultInjector).stopOperators))
+	world.requireRecovery()
+}
+
+// runMassReturn is scenarios/seventy-return.json: enough validators to halt the chain lose power
+// and return restored, even silently. No other fault hides those who could tell.
+func runMassReturn(world *world, validatorCount int) {
+	plan := world.drawPlan(validatorCount, false)
+	world.exposeOperators(plan, func() bool {
+		return plan.isAlwaysAboveOneThird(func(operator operatorPlan) bool { return operator.exposure == exposureNone })
+	}, []func(*operatorPlan){exposeTo(exposureSilentRollback)})
+	world.build(plan)
+	for range 1 + world.random.IntN(2) {
+		world.waitUntilContinuous()
+		world.runFor(world.drawDuration(0, 2*time.Second))
+		moment, sign := world.drawDuration(keyCreationTime, world.now), drawElement(world.scheduler, []wal.RestoreSign{wal.SignNone, wal.SignCopied})
+		stopped, _ := world.selectProcesses(func(process process) bool { return getOperator(process).exposure != exposureNone })
+		restoresSigners := world.drawPercent(75)
+		for _, process := range stopped {
+			process.stop(stopPowerLoss)
+			if node, isNode := process.(*nodeProcess); isNode {
+				node.rollBack(moment)
+			} else if restoresSigners {
+				process.(*replicaProcess).rollBack(moment, sign)
+			}
+		}
+		world.runFor(world.drawDuration(0, 15*time.Second))
+		world.heal()
+		world.requireRecovery()
+	}
+}
+
+// waitUntilContinuous runs the chain past its last validator-set change, until every replica of
+// every validator is continuous.
+func (world *world) waitUntilContinuous() {
+	deadline := world.now + recoveryTimeout
+	for !world.isEveryKeyContinuous() {
+		if world.now > deadline {
+			world.failf(failureStall, "some key did not become continuous within %v\n%s", recoveryTimeout, world.describe())
+		}
+		world.requireProgress()
+	}
+}
+
+func (world *world) isEveryKeyContinuous() bool {
+	state := world.ledger.getLatestState()
+	if state.Height < world.plan.epochs[len(world.plan.epochs)-1].updateHeight+2 {
+		return false
+	}
+	for _, validator := range world.validators {
+		if _, isValidator := state.Validators.IndexOf(validator.address); isValidator && slices.ContainsFunc(validator.cluster.replicas, func(process *replicaProcess) bool {
+			status := process.getKeyStatus(validator)
+			return status.State != protocol.StateContinuous || status.Fence != nil || status.Claims.Latest == nil || status.Claims.EffectiveHeight > state.Height
+		}) {
+			return false
+		}
+	}
+	return true
+}
