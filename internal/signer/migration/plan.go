@@ -149,13 +149,9 @@ func PlanHandover(source, target []*protocol.KeyStatus, claims chain.ClaimEntry,
 	}
 	step := Step{Done: hasActiveHandover(target), Waiting: "the claim to commit"}
 	if !best.IsActive() {
-		step.Source = buildOrders(source, func(status *protocol.KeyStatus) bool {
-			if retirement := status.Migration.Retirement; retirement != nil {
-				return best.Stored && !retirement.AfterStored
-			}
-			return status.Halted && isHalted(source) && status.Claims.Latest.HasSameContent(claims.Latest)
-		}, protocol.Command{Retire: &protocol.Retire{Claim: claim, AfterStored: best.Stored}})
-		if retirements := collectRetirements(source, claim, best.Stored); retirements != nil && (best.Claim == nil || best.Stored) {
+		if retirements := collectRetirements(source, claim, best.Stored); retirements == nil {
+			step.Source = planRetirement(source, claims.Latest, &protocol.Retire{Claim: claim, AfterStored: best.Stored})
+		} else if best.Claim == nil || best.Stored {
 			best = protocol.Handover{Claims: claims, Claim: claim, Retirements: retirements, Stored: best.Stored}
 		}
 	}
@@ -185,21 +181,36 @@ func rankHandover(handover *protocol.Handover) int {
 	return 1
 }
 
-// collectRetirements returns those of a majority of the source, or nil.
+// planRetirement takes two passes: each replica retires, and then confirms that it has outlived the others' retirements.
+func planRetirement(source []*protocol.KeyStatus, predecessor *chain.Claim, command *protocol.Retire) []Order {
+	for _, status := range source {
+		if retirement := status.Migration.Retirement; retirement != nil {
+			command.Seen = append(command.Seen, retirement.Process)
+		}
+	}
+	hasBegun := len(command.Seen) > 0 || isHalted(source)
+	return buildOrders(source, func(status *protocol.KeyStatus) bool {
+		return status.Claims.Latest.HasSameContent(predecessor) && (status.Migration.Retirement != nil || status.Halted && hasBegun)
+	}, protocol.Command{Retire: command})
+}
+
+// collectRetirements returns those of a majority of the source that confirm each other, or nil. It
+// prefers unfenced replicas, since a fenced one costs the target a halt proof.
 func collectRetirements(source []*protocol.KeyStatus, claim *chain.Claim, afterStored bool) []protocol.Retirement {
-	var retirements []protocol.Retirement
+	var retirements, chosen []protocol.Retirement
 	for _, status := range source {
 		if retirement := status.Migration.Retirement; retirement != nil && status.Migration.Claim.HasSameContent(claim) && (retirement.AfterStored || !afterStored) {
 			retirements = append(retirements, *retirement)
 		}
 	}
-	if len(source) == 0 || !protocol.IsMajority(len(retirements), source[0].Replica.Count) {
+	if len(retirements) == 0 {
 		return nil
 	}
-	// A fenced replica would cost the target a halt proof, so it is left out if the others suffice.
-	members := slices.DeleteFunc(slices.Clone(retirements), func(retirement protocol.Retirement) bool { return !retirement.Member })
-	if protocol.IsMajority(len(members), source[0].Replica.Count) {
-		return members
+	for _, majority := range protocol.ListMajorities(retirements, source[0].Replica.Count) {
+		isComplete := !slices.ContainsFunc(majority, func(retirement protocol.Retirement) bool { return !retirement.Member })
+		if protocol.AreSimultaneous(majority) && (chosen == nil || isComplete) {
+			chosen = majority
+		}
 	}
-	return retirements
+	return chosen
 }

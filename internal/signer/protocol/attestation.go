@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"crypto/sha256"
 	"slices"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
@@ -11,9 +12,19 @@ import (
 type PendingClaim struct {
 	Validator chain.Address `json:"validator"`
 	Sequence  uint64        `json:"sequence"`
-	ClusterID chain.Hash    `json:"cluster_id"`
+	// Target is the result of HashTarget.
+	Target chain.Hash `json:"target"`
 	// AskedHeight is the last height at which the attester saw the key ask for a halt proof before it stored the claim.
 	AskedHeight int64 `json:"asked_height,omitempty"`
+}
+
+// HashTarget identifies the machines that claim names. A clone of the target has its cluster ID, but not its identities.
+func HashTarget(claim *chain.Claim) chain.Hash {
+	content := slices.Clone(claim.ClusterID[:])
+	for _, member := range claim.Members {
+		content = append(content, member.Identity[:]...)
+	}
+	return sha256.Sum256(content)
 }
 
 // Asked lists the validators that asked for a halt proof at Height.
@@ -81,7 +92,7 @@ func PendingToProto(pending []PendingClaim) *signerpb.PendingList {
 	for index := range pending {
 		claim := &pending[index]
 		wire.Claims = append(wire.Claims, &signerpb.PendingClaim{
-			Validator: claim.Validator[:], Sequence: claim.Sequence, ClusterId: claim.ClusterID[:], AskedHeight: claim.AskedHeight,
+			Validator: claim.Validator[:], Sequence: claim.Sequence, Target: claim.Target[:], AskedHeight: claim.AskedHeight,
 		})
 	}
 	return wire
@@ -94,7 +105,7 @@ func PendingFromProto(wire *signerpb.PendingList) ([]PendingClaim, error) {
 	for _, entry := range wire.GetClaims() {
 		claim := PendingClaim{Sequence: entry.GetSequence(), AskedHeight: entry.GetAskedHeight()}
 		decoder.copyExact("validator address", claim.Validator[:], entry.GetValidator())
-		decoder.copyExact("cluster ID", claim.ClusterID[:], entry.GetClusterId())
+		decoder.copyExact("claim target", claim.Target[:], entry.GetTarget())
 		pending = append(pending, claim)
 	}
 	return pending, decoder.err

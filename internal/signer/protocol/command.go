@@ -1,6 +1,10 @@
 package protocol
 
-import "github.com/haltsafe/haltsafe/internal/chain"
+import (
+	"slices"
+
+	"github.com/haltsafe/haltsafe/internal/chain"
+)
 
 // Command changes the custody of one key on one replica. Exactly one operation is set. Every
 // operation can be repeated, and none lowers a mark.
@@ -35,6 +39,8 @@ type Initialize struct {
 type Retire struct {
 	// Claim is the fully signed migration claim.
 	Claim *chain.Claim `json:"claim,omitempty"`
+	// Seen lists the processes that have already retired.
+	Seen []uint64 `json:"seen,omitempty"`
 	// AfterStored asserts that more than two thirds of the validators have already stored Claim.
 	AfterStored bool `json:"after_stored,omitempty"`
 }
@@ -42,6 +48,9 @@ type Retire struct {
 // Retirement is a source replica's final state of a key that migrates during a halt.
 type Retirement struct {
 	Index int `json:"index"`
+	// Process made the statement, and was still running after those in Seen had retired.
+	Process uint64   `json:"process"`
+	Seen    []uint64 `json:"seen,omitempty"`
 	History
 	State KeyState `json:"state"`
 	// Member reports whether the replica was unfenced, so that its history is complete.
@@ -49,6 +58,19 @@ type Retirement struct {
 	// Height is the halted height as the replica knew it.
 	Height      int64 `json:"height"`
 	AfterStored bool  `json:"after_stored,omitempty"`
+}
+
+// AreSimultaneous reports whether the replicas were all retired at one instant. Otherwise the first
+// could have been restored, and have rejoined through the second before that retired.
+func AreSimultaneous(retirements []Retirement) bool {
+	for _, first := range retirements {
+		for _, second := range retirements {
+			if first.Index != second.Index && !slices.Contains(first.Seen, second.Process) {
+				return false
+			}
+		}
+	}
+	return true
 }
 
 // Handover is the bundle that gives the target of a migration the heights before its claim is in force.

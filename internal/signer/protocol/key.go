@@ -17,6 +17,20 @@ const MaxReplicas = chain.MaxClaimMembers
 // IsMajority reports whether count replicas are more than half of replicaCount.
 func IsMajority(count, replicaCount int) bool { return 2*count > replicaCount }
 
+// ListMajorities returns every smallest majority of a cluster of 1 or 3, given one element per replica.
+func ListMajorities[Element any](elements []Element, replicaCount int) [][]Element {
+	var majorities [][]Element
+	for index, last := range elements {
+		if replicaCount == 1 {
+			majorities = append(majorities, []Element{last})
+		}
+		for _, first := range elements[:index] {
+			majorities = append(majorities, []Element{first, last})
+		}
+	}
+	return majorities
+}
+
 // KeyID names one key on one chain in frames and in the log.
 type KeyID uint64
 

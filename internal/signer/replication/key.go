@@ -26,8 +26,6 @@ type keyState struct {
 	// nonce is drawn after every process that a proof must account for has stopped signing.
 	nonce    uint64
 	takeOver bool
-	// hasRetired means that migration.Retirement was made by this process.
-	hasRetired bool
 
 	nodes []*attachment
 	// primaryHeight is the last height that a primary node has requested.

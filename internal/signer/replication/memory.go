@@ -14,8 +14,8 @@ const (
 	addressSize = len(chain.Address{})
 	// maxRememberedValidators bounds each map of a memory.
 	maxRememberedValidators = 4 * chain.MaxValidators
-	// maxPendingClusters is enough to show any third cluster that it is not the only claimant.
-	maxPendingClusters = 2
+	// maxPendingTargets is enough to show any third target that it is not the only claimant.
+	maxPendingTargets = 2
 )
 
 // memory is what the cluster remembers as an attester. It orders, for each validator, the halt proofs
@@ -66,11 +66,11 @@ func (memory memory) mergeClaim(claim protocol.PendingClaim) (stored protocol.Pe
 		}
 		claims = nil
 	}
-	index := slices.IndexFunc(claims, func(other protocol.PendingClaim) bool { return other.ClusterID == claim.ClusterID })
+	index := slices.IndexFunc(claims, func(other protocol.PendingClaim) bool { return other.Target == claim.Target })
 	switch {
 	case index >= 0 && claim.AskedHeight > claims[index].AskedHeight:
 		claims[index] = claim
-	case index < 0 && len(claims) < maxPendingClusters:
+	case index < 0 && len(claims) < maxPendingTargets:
 		claim.AskedHeight = max(claim.AskedHeight, memory.askedHeights[claim.Validator])
 		memory.pending[claim.Validator] = append(claims, claim)
 	default:

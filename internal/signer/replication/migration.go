@@ -70,23 +70,29 @@ func (replica *Replica) retireForMigration(key *keyState, command *protocol.Reti
 		return fmt.Errorf("claim %d does not list this machine", group.getSequence())
 	}
 	retirement := protocol.Retirement{
-		Index: replica.config.Index, History: key.History, State: replica.getState(key, group), Member: group.isMember, Height: key.getHeight(),
+		Index: replica.config.Index, Process: replica.config.Random, History: key.History,
+		State: replica.getState(key, group), Member: group.isMember, Height: key.getHeight(),
 	}
-	if key.migration.Retirement != nil {
-		retirement = *key.migration.Retirement
-	} else if _, isHalted := key.getReport(); !isHalted || retirement.Height < key.claims.EffectiveHeight {
-		return fmt.Errorf("the key's nodes report no halt under claim %d", group.getSequence())
+	switch earlier := key.migration.Retirement; {
+	case earlier == nil:
+		if _, isHalted := key.getReport(); !isHalted || retirement.Height < key.claims.EffectiveHeight {
+			return fmt.Errorf("the key's nodes report no halt under claim %d", group.getSequence())
+		}
+	case earlier.Process == retirement.Process:
+		retirement = *earlier
+	default:
+		// Since an earlier process retired, one from an older backup may have signed.
+		retirement.Height, retirement.State = earlier.Height, protocol.StateRestored
+		if !key.restored {
+			retirement.State = min(earlier.State, protocol.StateIntact)
+		}
 	}
 	if err := replica.storeMigrationClaim(key, claim); err != nil {
 		return err
 	}
-	key.hasRetired = key.hasRetired || key.migration.Retirement == nil
-	if command.AfterStored && !retirement.AfterStored {
-		retirement.AfterStored = true
-		// Since an earlier process retired, one from an older backup may have signed.
-		if !key.hasRetired {
-			retirement.Member, retirement.State = false, min(retirement.State, protocol.StateIntact)
-		}
+	retirement.AfterStored = retirement.AfterStored || command.AfterStored
+	if len(command.Seen) > 0 {
+		retirement.Seen = command.Seen[:min(len(command.Seen), protocol.MaxReplicas)]
 	}
 	key.migration.Retirement = &retirement
 	replica.retire(key)
@@ -148,8 +154,8 @@ func (replica *Replica) checkHandover(handover *protocol.Handover) error {
 		}
 		retired[retirement.Index] = true
 	}
-	if !protocol.IsMajority(countSet(retired), len(predecessor.Members)) {
-		return fmt.Errorf("handover has retirements of %d replicas of %d, expected a majority", countSet(retired), len(predecessor.Members))
+	if !protocol.IsMajority(countSet(retired), len(predecessor.Members)) || !protocol.AreSimultaneous(handover.Retirements) {
+		return fmt.Errorf("handover has retirements of %d replicas of %d, expected a majority that confirm each other", countSet(retired), len(predecessor.Members))
 	}
 	return nil
 }

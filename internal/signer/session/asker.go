@@ -251,11 +251,11 @@ func (session *Session) proveHalt(need need, bundle *bundle) bool {
 		return false
 	}
 	height, round := session.getHeight(), int32(0)
-	clusterID, pendingSequence := need.cluster.getIdentity().ClusterID, session.getClaims().Latest.GetSequence()+1
+	pendingSequence := session.getClaims().Latest.GetSequence() + 1
 	tally := countAttestations(session.view.State, bundle.attestations, func(attestation *protocol.Attestation) bool {
 		// An attester that has stored another cluster's claim has promised not to help this one.
 		isPromised := slices.ContainsFunc(findPending(attestation, session.address, pendingSequence), func(claim protocol.PendingClaim) bool {
-			return claim.ClusterID != clusterID
+			return need.handover == nil || claim.Target != protocol.HashTarget(need.handover.Claim)
 		})
 		if isPromised || !session.isAtOrBelowView(attestation) {
 			return false
@@ -324,7 +324,7 @@ func (session *Session) proveStorage(need need, bundle *bundle) bool {
 	isStoredByQuorum := func(askedBelow int64) bool {
 		return countAttestations(session.view.State, bundle.attestations, func(attestation *protocol.Attestation) bool {
 			pending := findPending(attestation, session.address, handover.Claim.Sequence)
-			return len(pending) == 1 && pending[0].ClusterID == handover.Claim.ClusterID && pending[0].AskedHeight < askedBelow
+			return len(pending) == 1 && pending[0].Target == protocol.HashTarget(handover.Claim) && pending[0].AskedHeight < askedBelow
 		}).hasQuorum()
 	}
 	// A source that starts after its retirement can complete a halt proof one height below it at the earliest.

@@ -90,7 +90,7 @@ func (session *Session) buildMemory(challenge *signerpb.Challenge) protocol.Memo
 			asked.Validators = append(asked.Validators, ask.Validator...)
 		}
 		if claim, isValid := session.checkPendingClaim(ask); isValid {
-			memory.Pending = append(memory.Pending, protocol.PendingClaim{Validator: claim.Validator.Address(), Sequence: claim.Sequence, ClusterID: claim.ClusterID})
+			memory.Pending = append(memory.Pending, protocol.PendingClaim{Validator: claim.Validator.Address(), Sequence: claim.Sequence, Target: protocol.HashTarget(claim)})
 		}
 	}
 	if len(asked.Validators) > 0 {
@@ -165,16 +165,7 @@ func (session *Session) advanceAttester() {
 
 // chooseMajority returns the unsigned attestation of the majority with the best state, or nil if there is none yet.
 func (session *Session) chooseMajority(read *majorityRead) (best *protocol.Attestation, bestMajority []readReply) {
-	var majorities [][]readReply
-	for index, first := range read.replies {
-		if first.Replica.Count == 1 {
-			majorities = append(majorities, []readReply{first})
-		}
-		for _, second := range read.replies[:index] {
-			majorities = append(majorities, []readReply{second, first})
-		}
-	}
-	for _, majority := range majorities {
+	for _, majority := range protocol.ListMajorities(read.replies, read.replicas.getIdentity().Count) {
 		candidate := session.combineReplies(read.digest, majority)
 		if best == nil || cmp.Or(slices.Compare(candidate.States[:], best.States[:]), candidate.LowMark.Compare(best.LowMark)) > 0 {
 			best, bestMajority = candidate, majority
@@ -225,7 +216,7 @@ func combineStates(majority []readReply, sequence uint64) protocol.KeyState {
 // mergePending sorts the claims, and keeps the highest AskedHeight of each.
 func mergePending(pending []protocol.PendingClaim) []protocol.PendingClaim {
 	compare := func(a, b protocol.PendingClaim) int {
-		return cmp.Or(bytes.Compare(a.Validator[:], b.Validator[:]), cmp.Compare(a.Sequence, b.Sequence), bytes.Compare(a.ClusterID[:], b.ClusterID[:]))
+		return cmp.Or(bytes.Compare(a.Validator[:], b.Validator[:]), cmp.Compare(a.Sequence, b.Sequence), bytes.Compare(a.Target[:], b.Target[:]))
 	}
 	slices.SortFunc(pending, func(a, b protocol.PendingClaim) int {
 		return cmp.Or(compare(a, b), cmp.Compare(b.AskedHeight, a.AskedHeight))

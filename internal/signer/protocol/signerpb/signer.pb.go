@@ -1244,7 +1244,7 @@ type PendingClaim struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Validator     []byte                 `protobuf:"bytes,1,opt,name=validator,proto3" json:"validator,omitempty"`
 	Sequence      uint64                 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	ClusterId     []byte                 `protobuf:"bytes,3,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	Target        []byte                 `protobuf:"bytes,3,opt,name=target,proto3" json:"target,omitempty"`
 	AskedHeight   int64                  `protobuf:"varint,4,opt,name=asked_height,json=askedHeight,proto3" json:"asked_height,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1294,9 +1294,9 @@ func (x *PendingClaim) GetSequence() uint64 {
 	return 0
 }
 
-func (x *PendingClaim) GetClusterId() []byte {
+func (x *PendingClaim) GetTarget() []byte {
 	if x != nil {
-		return x.ClusterId
+		return x.Target
 	}
 	return nil
 }
@@ -2024,12 +2024,11 @@ const file_internal_signer_protocol_signerpb_signer_proto_rawDesc = "" +
 	"\x06issued\x18\x04 \x03(\v2\x1a.haltsafe.signer.LogIssuedR\x06issued\x12+\n" +
 	"\x04keys\x18\x05 \x03(\v2\x17.haltsafe.signer.LogKeyR\x04keys\x12@\n" +
 	"\fcertificates\x18\x06 \x03(\v2\x1c.haltsafe.signer.CertificateR\fcertificates\x126\n" +
-	"\bmemories\x18\a \x03(\v2\x1a.haltsafe.signer.LogMemoryR\bmemories\"\x8a\x01\n" +
+	"\bmemories\x18\a \x03(\v2\x1a.haltsafe.signer.LogMemoryR\bmemories\"\x83\x01\n" +
 	"\fPendingClaim\x12\x1c\n" +
 	"\tvalidator\x18\x01 \x01(\fR\tvalidator\x12\x1a\n" +
-	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x1d\n" +
-	"\n" +
-	"cluster_id\x18\x03 \x01(\fR\tclusterId\x12!\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x16\n" +
+	"\x06target\x18\x03 \x01(\fR\x06target\x12!\n" +
 	"\fasked_height\x18\x04 \x01(\x03R\vaskedHeight\"D\n" +
 	"\vPendingList\x125\n" +
 	"\x06claims\x18\x01 \x03(\v2\x1d.haltsafe.signer.PendingClaimR\x06claims\"\xeb\x01\n" +
