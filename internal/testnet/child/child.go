@@ -1,0 +1,132 @@
+// Package child runs an unmodified node or signer inside a test network's emulated environment.
+package child
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"net/netip"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/haltsafe/haltsafe/internal/node"
+	"github.com/haltsafe/haltsafe/internal/platform"
+	"github.com/haltsafe/haltsafe/internal/signer/server"
+	"github.com/haltsafe/haltsafe/internal/testnet/conditions"
+	"github.com/haltsafe/haltsafe/internal/testnet/disk"
+	"github.com/haltsafe/haltsafe/internal/testnet/history"
+	"github.com/haltsafe/haltsafe/internal/testnet/layout"
+	"github.com/haltsafe/haltsafe/internal/testnet/link"
+)
+
+// tableDescriptor is the first inherited descriptor, which holds the conditions table.
+const tableDescriptor = 3
+
+// Parameters tell a child who it is. The supervisor passes them as one JSON argument.
+type Parameters struct {
+	Name      string           `json:"name"`
+	Index     int              `json:"index"`
+	Directory layout.Directory `json:"directory"`
+	// HistoryDirectory is empty if the network keeps no history.
+	HistoryDirectory string `json:"history_directory,omitempty"`
+	// RecordsBlocks makes a node add the details of blocks to the history.
+	RecordsBlocks bool `json:"records_blocks,omitempty"`
+	// TracksWrites is set if the process may lose unflushed writes.
+	TracksWrites bool `json:"tracks_writes,omitempty"`
+}
+
+// FormatArguments returns the command line that starts the child.
+func (parameters Parameters) FormatArguments() ([]string, error) {
+	encoded, err := json.Marshal(parameters)
+	return []string{"localnet", "child", string(encoded)}, err
+}
+
+// Run runs the process that encodedParameters names, until ctx ends.
+func Run(ctx context.Context, encodedParameters string) error {
+	var parameters Parameters
+	if err := json.Unmarshal([]byte(encodedParameters), &parameters); err != nil {
+		return fmt.Errorf("decode child parameters: %w", err)
+	}
+	table, err := conditions.Open(os.NewFile(tableDescriptor, "conditions"))
+	if err != nil {
+		return fmt.Errorf("only a localnet can start this command: %w", err)
+	}
+	manifest, err := parameters.Directory.ReadManifest()
+	if err != nil {
+		return err
+	}
+	process := manifest.Processes[parameters.Index]
+	go serveProfileSignals(parameters.Directory.Join("profiles", process.Name))
+	environment, err := newEnvironment(parameters, manifest, table)
+	if err != nil {
+		return err
+	}
+	home := parameters.Directory.GetHome(process)
+	if process.IsNode() {
+		return node.Run(ctx, home, environment)
+	}
+	return server.Run(ctx, home, environment, server.Options{
+		Listen:     layout.FormatListenAddress(process.Address, manifest.ListenIP),
+		ReadSecret: parameters.Directory.ReadSecret,
+	})
+}
+
+func newEnvironment(parameters Parameters, manifest *layout.Manifest, table *conditions.Table) (environment platform.Environment, err error) {
+	process, faults := manifest.Processes[parameters.Index], table.GetProcess(parameters.Index)
+	environment = platform.NewProduction()
+	environment.Now = func() time.Time { return time.Now().Round(0).Add(time.Duration(faults.ClockOffset.Load())) }
+
+	diskConfig := disk.Config{Seed: manifest.Scenario.Seed<<20 + int64(process.Index), Faults: faults}
+	if model := manifest.Scenario.Disk; model != nil {
+		diskConfig.FlushP50, diskConfig.FlushP99 = model.FlushP50.Duration(), model.FlushP99.Duration()
+	}
+	if parameters.TracksWrites {
+		diskConfig.UndoDirectory = parameters.Directory.GetUndoPath(process)
+	}
+	environment.FS = disk.NewFS(environment.FS, diskConfig)
+
+	if len(manifest.Hosts) == 0 {
+		if environment.Network, err = NewLinkNetwork(manifest.Layout, process, table); err != nil {
+			return environment, err
+		}
+	}
+
+	var writer *history.Writer
+	if parameters.HistoryDirectory != "" {
+		if writer, err = history.NewWriter(parameters.HistoryDirectory, process.Name); err != nil {
+			return environment, err
+		}
+	}
+	environment.Observer = newObserver(process, manifest.Keys, table, writer, parameters.RecordsBlocks)
+	if process.Role == layout.RoleOutsiderNode {
+		environment.Observer = &equivocatingObserver{
+			Observer: environment.Observer, directory: parameters.Directory, manifest: manifest, process: process, faults: faults, environment: environment,
+		}
+	}
+	return environment, nil
+}
+
+// NewLinkNetwork returns a localnet's network as process sees it.
+func NewLinkNetwork(network *layout.Layout, process *layout.Process, table *conditions.Table) (*link.Network, error) {
+	sites := network.Scenario.ListSites()
+	config := link.Config{Self: process.Index, Seed: network.Scenario.Seed, Table: table}
+	for _, other := range network.Processes {
+		address, err := netip.ParseAddrPort(other.Address)
+		if err != nil {
+			return nil, fmt.Errorf("address of %s: %w", other.Name, err)
+		}
+		config.Endpoints = append(config.Endpoints, link.Endpoint{IP: address.Addr(), Site: slices.Index(sites, other.Site)})
+	}
+	if model := network.Scenario.Network; model != nil {
+		config.JitterPercent, config.LossPercent = model.JitterPercent, model.LossPercent
+		for _, from := range sites {
+			row := make([]time.Duration, len(sites))
+			for index, to := range sites {
+				row[index], _ = model.GetRoundTrip(from, to)
+			}
+			config.RoundTrips = append(config.RoundTrips, row)
+		}
+	}
+	return link.NewNetwork(config)
+}

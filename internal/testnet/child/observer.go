@@ -1,0 +1,136 @@
+package child
+
+import (
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/platform"
+	"github.com/haltsafe/haltsafe/internal/testnet/conditions"
+	"github.com/haltsafe/haltsafe/internal/testnet/history"
+	"github.com/haltsafe/haltsafe/internal/testnet/layout"
+)
+
+var outcomeNames = map[platform.SignOutcome]string{
+	platform.SignOutcomeSigned:     history.OutcomeSigned,
+	platform.SignOutcomeRefused:    history.OutcomeRefused,
+	platform.SignOutcomeUnanswered: history.OutcomeUnanswered,
+}
+
+// observer writes a process's history, and publishes its progress in the conditions table.
+type observer struct {
+	process       *layout.Process
+	table         *conditions.Table
+	writer        *history.Writer
+	recordsBlocks bool
+	// keyIndexes maps each genesis key to the index of its validator's first node.
+	keyIndexes map[chain.PublicKey]int
+	// recordedSet is the last validator set that this process added to the history.
+	recordedSet atomic.Pointer[chain.Hash]
+}
+
+func newObserver(process *layout.Process, keys []chain.PublicKey, table *conditions.Table, writer *history.Writer, recordsBlocks bool) *observer {
+	observer := &observer{process: process, table: table, writer: writer, recordsBlocks: recordsBlocks, keyIndexes: map[chain.PublicKey]int{}}
+	for index, key := range keys {
+		observer.keyIndexes[key] = index
+	}
+	return observer
+}
+
+// record ends the process if it cannot write, because a signature must not leave unrecorded.
+func (observer *observer) record(records ...history.Record) {
+	if err := observer.writer.Append(records...); err != nil {
+		panic(fmt.Sprintf("write history of %s: %v", observer.process.Name, err))
+	}
+}
+
+func (observer *observer) ObserveSignatures(signatures []platform.IssuedSignature) {
+	now, name := history.GetCurrentTime(), observer.process.Name
+	records := make([]history.Record, len(signatures))
+	for index, issued := range signatures {
+		if message := issued.Message; message.Step == chain.StepSkip {
+			records[index] = history.Skip{PublicKey: issued.PublicKey, Height: message.Height, Round: message.Round, Signer: name, Time: now}
+		} else {
+			records[index] = history.Signature{PublicKey: issued.PublicKey, SignBytes: issued.SignBytes, Signature: message.Signature, Signer: name, Time: now}
+		}
+	}
+	observer.record(records...)
+	for _, issued := range signatures {
+		index, found := observer.keyIndexes[issued.PublicKey]
+		round := conditions.PackRound(issued.Message.Height, issued.Message.Round)
+		if found && issued.Message.Step == chain.StepPrevote {
+			conditions.StoreMaximum(&observer.table.GetProcess(index).Prevote, round)
+		} else if found && issued.Message.Step == chain.StepPrecommit {
+			conditions.StoreMaximum(&observer.table.GetProcess(index).Precommit, round)
+		}
+	}
+}
+
+func (observer *observer) ObserveKeyRelease(chain.PublicKey) {
+	observer.table.ReleasedKeyCount().Add(1)
+}
+
+func (observer *observer) ObserveSignRequest(position chain.Position, outcome platform.SignOutcome, latency time.Duration) {
+	if observer.process.IsOperatorNode() {
+		observer.record(history.SignRequest{
+			Node: observer.process.Name, Position: position, Outcome: outcomeNames[outcome], Latency: latency, Time: history.GetCurrentTime(),
+		})
+	}
+}
+
+func (observer *observer) ObserveDecision(commit *chain.VoteGroup, validators *chain.ValidatorSet) {
+	observer.recordCommit(commit, validators, false)
+}
+
+func (observer *observer) recordCommit(commit *chain.VoteGroup, validators *chain.ValidatorSet, caughtUp bool) {
+	now, hash := history.GetCurrentTime(), validators.Hash()
+	if recorded := observer.recordedSet.Load(); observer.lacksDetails(commit.Height) && (recorded == nil || *recorded != hash) {
+		set := history.Validators{Hash: hash}
+		for index := range validators.Len() {
+			set.Keys, set.Powers = append(set.Keys, validators.At(index).PublicKey), append(set.Powers, validators.At(index).Power)
+		}
+		observer.record(set)
+		observer.recordedSet.Store(&hash)
+	}
+	observer.record(history.Commit{
+		Node: observer.process.Name, Height: commit.Height, BlockHash: commit.Block.Hash, Round: commit.Round,
+		Signers: commit.Signers, ValidatorsHash: hash, Time: now, CaughtUp: caughtUp,
+	})
+	conditions.StoreMaximum(observer.table.DecidedHeight(), commit.Height)
+}
+
+// lacksDetails reports whether no node on this machine has recorded the block at height yet.
+func (observer *observer) lacksDetails(height int64) bool {
+	return observer.recordsBlocks && observer.table.RecordedHeight().Load() < height
+}
+
+func (observer *observer) ObserveBlock(applied platform.AppliedBlock) {
+	state := applied.State
+	if applied.CaughtUp {
+		observer.recordCommit(applied.Commit, state.LastValidators, true)
+	}
+	if applied.Block != nil && observer.lacksDetails(state.Height) {
+		observer.record(describeBlock(applied))
+		conditions.StoreMaximum(observer.table.RecordedHeight(), state.Height)
+	}
+	observer.record(history.State{Node: observer.process.Name, Height: state.Height, AppHash: fmt.Sprintf("%X", state.AppHash)})
+	observer.table.GetProcess(observer.process.Index).Height.Store(state.Height)
+}
+
+func describeBlock(applied platform.AppliedBlock) history.Block {
+	block := history.Block{
+		Height: applied.State.Height, BlockHash: applied.Commit.Block.Hash, ValidatorsHash: applied.State.LastValidators.Hash(),
+		TransactionCount: len(applied.Block.Transactions),
+	}
+	copy(block.Proposer[:], applied.Block.Header.ProposerAddress)
+	if applied.Block.LastCommit != nil {
+		block.LastCommit = applied.Block.LastCommit.Signers
+	}
+	for _, code := range applied.ResultCodes {
+		if code == 0 {
+			block.SuccessCount++
+		}
+	}
+	return block
+}

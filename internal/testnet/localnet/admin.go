@@ -1,0 +1,45 @@
+package localnet
+
+import (
+	"crypto/rand"
+
+	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/platform"
+	"github.com/haltsafe/haltsafe/internal/signer/admin"
+	"github.com/haltsafe/haltsafe/internal/signer/client"
+	"github.com/haltsafe/haltsafe/internal/signer/home"
+	"github.com/haltsafe/haltsafe/internal/signer/pki"
+	"github.com/haltsafe/haltsafe/internal/signer/registry"
+)
+
+// OpenAdmin opens the admin home of a signer cluster. No cut or delay applies to the administrator.
+func (network *Network) OpenAdmin(cluster string) (*admin.Admin, error) {
+	return admin.Open(network.Directory.GetAdminHome(cluster), admin.Options{Environment: platform.NewProduction(), ReadSecret: network.Directory.ReadSecret})
+}
+
+// issueCredentials returns a credential of cluster for each node. Unlike the admin command, it does not need the
+// admin home to know the key: a scenario may point a node at any cluster, and another host may be moving the keys.
+func (network *Network) issueCredentials(cluster string, nodes []*Member) ([]client.Credential, error) {
+	adminHome, err := home.Open(network.Directory.GetAdminHome(cluster), network.Directory.ReadSecret)
+	if err != nil {
+		return nil, err
+	}
+	text, err := adminHome.ReadPrivateFile(home.AuthorityFile)
+	if err != nil {
+		return nil, err
+	}
+	authority, err := pki.ParseAuthority(text)
+	if err != nil {
+		return nil, err
+	}
+	credentials := make([]client.Credential, len(nodes))
+	for index, member := range nodes {
+		key := registry.Key{ChainID: network.Manifest.ChainID, PublicKey: network.Manifest.Keys[member.Validator-1]}
+		certificate, err := authority.Issue(pki.Subject{Role: pki.RoleNode, Name: member.Name, Keys: []chain.PublicKey{key.PublicKey}}, rand.Reader)
+		if err != nil {
+			return nil, err
+		}
+		credentials[index] = client.NewCredential(adminHome.GetRegistry().Cluster, key, certificate)
+	}
+	return credentials, nil
+}

@@ -1,0 +1,164 @@
+package localnet
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/haltsafe/haltsafe/internal/testnet/conditions"
+	"github.com/haltsafe/haltsafe/internal/testnet/disk"
+	"github.com/haltsafe/haltsafe/internal/testnet/history"
+	"github.com/haltsafe/haltsafe/internal/testnet/layout"
+	"github.com/haltsafe/haltsafe/internal/testnet/scenario"
+)
+
+// endFunc ends an event. It is nil for an event that is over once it has been applied.
+type endFunc = func() error
+
+// ApplyEvent starts an event now, whatever its time and trigger. The result ends the event; it is nil
+// if there is nothing to end. Probes and migrations go on in the background, until ctx ends at the latest.
+func (network *Network) ApplyEvent(ctx context.Context, event scenario.Event) (end func() error, err error) {
+	if err := network.Manifest.Scenario.ValidateEvent(event); err != nil {
+		return nil, err
+	}
+	network.eventMutex.Lock()
+	defer network.eventMutex.Unlock()
+	endEvent, err := network.startEvent(ctx, event)
+	if endEvent == nil {
+		return nil, err
+	}
+	return sync.OnceValue(func() error {
+		network.eventMutex.Lock()
+		defer network.eventMutex.Unlock()
+		return endEvent()
+	}), err
+}
+
+func (network *Network) startEvent(ctx context.Context, event scenario.Event) (endFunc, error) {
+	members, err := network.SelectMembers(event.Who)
+	if err != nil {
+		return nil, err
+	}
+	switch event.Do {
+	case scenario.Kill:
+		return applyToMembers(members, (*Member).stop, (*Member).start)
+	case scenario.PowerLoss:
+		return network.cutPower(members)
+	case scenario.Pause:
+		return applyToMembers(members,
+			ignoreResult(func(member *Member) { member.Supervised.Pause() }), ignoreResult(func(member *Member) { member.Supervised.Resume() }))
+	case scenario.Cut, scenario.Delay:
+		return network.addLinkRule(event)
+	case scenario.Clock:
+		offset := int64(event.Offset.Duration())
+		return applyToMembers(members,
+			ignoreResult(func(member *Member) { member.Conditions.ClockOffset.Add(offset) }),
+			ignoreResult(func(member *Member) { member.Conditions.ClockOffset.Add(-offset) }))
+	case scenario.SlowDisk:
+		return slowDisks(members, event.FlushTime.Duration())
+	case scenario.DiskError:
+		return applyToMembers(members, (*Member).startDiskError, (*Member).endDiskError)
+	case scenario.Snapshot:
+		return nil, network.saveSnapshots(members, event.ID)
+	case scenario.Restore:
+		return nil, network.restoreSnapshots(members, event.ID, event.Silent)
+	case scenario.Wipe:
+		return nil, network.wipeData(members)
+	case scenario.Clone:
+		return network.startClones(members, event)
+	case scenario.Equivocate:
+		return applyToMembers(members,
+			ignoreResult(func(member *Member) { member.Conditions.EquivocationCount.Add(1) }),
+			ignoreResult(func(member *Member) { member.Conditions.EquivocationCount.Add(-1) }))
+	case scenario.Migrate:
+		return network.startMigration(ctx, event)
+	case scenario.RepeatImport:
+		return nil, network.repeatImport(ctx, event)
+	case scenario.Point:
+		return nil, network.pointNodes(members, event.Target)
+	case scenario.Probe:
+		return nil, network.startProbe(ctx)
+	default:
+		panic(fmt.Sprintf("event %q is valid but has no implementation", event.Do))
+	}
+}
+
+// applyToMembers applies start to all members at once, and returns the function that applies end.
+func applyToMembers(members []*Member, start, end func(*Member) error) (endFunc, error) {
+	return func() error { return forEachMember(members, 0, end) }, forEachMember(members, 0, start)
+}
+
+func ignoreResult(apply func(*Member)) func(*Member) error {
+	return func(member *Member) error {
+		apply(member)
+		return nil
+	}
+}
+
+func (network *Network) cutPower(members []*Member) (endFunc, error) {
+	// Every link goes silent first, so that no peer sees the kernel close a socket.
+	for _, member := range members {
+		member.countPowerLoss(1)
+	}
+	return applyToMembers(members, func(member *Member) error {
+		if err := member.stop(); err != nil || (member.IsClone() && !member.hasHome()) {
+			return err
+		}
+		return disk.DropUnflushedWrites(member.Home, network.Directory.GetUndoPath(member.Process))
+	}, func(member *Member) error {
+		member.countPowerLoss(-1)
+		return member.start()
+	})
+}
+
+func slowDisks(members []*Member, flushTime time.Duration) (endFunc, error) {
+	return applyToMembers(members,
+		ignoreResult(func(member *Member) { member.setFlushTimes(append(member.flushTimes, flushTime)) }),
+		ignoreResult(func(member *Member) {
+			index := slices.Index(member.flushTimes, flushTime)
+			member.setFlushTimes(slices.Delete(member.flushTimes, index, index+1))
+		}))
+}
+
+func (network *Network) addLinkRule(event scenario.Event) (endFunc, error) {
+	sideA, errA := network.Manifest.Select(event.A)
+	sideB, errB := network.Manifest.Select(event.B)
+	if err := errors.Join(errA, errB); err != nil {
+		return nil, err
+	}
+	rule := conditions.LinkRule{A: listIndexes(sideA), B: listIndexes(sideB), Cut: event.Do == scenario.Cut, OneWay: event.OneWay}
+	if event.Do == scenario.Delay {
+		if rule.ExtraDelay = event.ExtraRoundTrip.Duration(); !event.OneWay {
+			rule.ExtraDelay /= 2
+		}
+	}
+	remove, err := network.Table.AddLinkRule(rule)
+	if err != nil {
+		return nil, err
+	}
+	return func() error {
+		remove()
+		return nil
+	}, nil
+}
+
+func listIndexes(processes []*layout.Process) []int {
+	indexes := make([]int, len(processes))
+	for position, process := range processes {
+		indexes[position] = process.Index
+	}
+	return indexes
+}
+
+// RecordEvent adds event to the history and reports it to Options.OnEvent. Its time defaults to now.
+func (network *Network) RecordEvent(event history.Event) {
+	event.Time = cmp.Or(event.Time, history.GetCurrentTime())
+	network.Record(event)
+	if network.options.OnEvent != nil {
+		network.options.OnEvent(event)
+	}
+}

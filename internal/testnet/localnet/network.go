@@ -1,0 +1,208 @@
+// Package localnet runs this machine's share of a test network as real processes, and applies events to it.
+package localnet
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/haltsafe/haltsafe/internal/testnet/child"
+	"github.com/haltsafe/haltsafe/internal/testnet/conditions"
+	"github.com/haltsafe/haltsafe/internal/testnet/history"
+	"github.com/haltsafe/haltsafe/internal/testnet/layout"
+	"github.com/haltsafe/haltsafe/internal/testnet/load"
+	"github.com/haltsafe/haltsafe/internal/testnet/scenario"
+	"github.com/haltsafe/haltsafe/internal/testnet/supervisor"
+)
+
+// maxChildThreads is GOMAXPROCS of a child. With hundreds of processes, more would only spin.
+const maxChildThreads = 2
+
+// Network is a running network.
+type Network struct {
+	Directory layout.Directory
+	Manifest  *layout.Manifest
+	Table     *conditions.Table
+
+	options Options
+	// members is indexed like Manifest.Processes, with nil for the processes of other hosts.
+	members  []*Member
+	writer   *history.Writer
+	accounts *load.Accounts
+	// cleanups run in reverse order when the network stops.
+	cleanups []func() error
+
+	// eventMutex serializes the starts and ends of events.
+	eventMutex sync.Mutex
+	// migrations is keyed by event ID, and guarded by eventMutex.
+	migrations map[string]migration
+	// background counts the events that outlive ApplyEvent.
+	background sync.WaitGroup
+	// lifetime ends when the network stops, or when its history cannot be written.
+	lifetime context.Context
+	cancel   context.CancelCauseFunc
+
+	// firstExit is the first exit that no event explains.
+	firstExit atomic.Pointer[history.Exit]
+}
+
+// launch starts the processes of Options.Host in the generated network.Directory.
+func (network *Network) launch() (err error) {
+	if network.Table, err = conditions.Create(len(network.Manifest.Processes)); err != nil {
+		return err
+	}
+	network.cleanups = append(network.cleanups, network.Table.File().Close)
+	if network.options.HistoryDirectory != "" {
+		if err := os.MkdirAll(network.options.HistoryDirectory, 0o700); err != nil {
+			return err
+		}
+		if network.writer, err = history.NewWriter(network.options.HistoryDirectory, "supervisor"); err != nil {
+			return err
+		}
+		network.cleanups = append(network.cleanups, network.writer.Close)
+	}
+	tracksWrites, err := network.listWriteTrackers()
+	if err != nil {
+		return err
+	}
+	network.members = make([]*Member, len(network.Manifest.Processes))
+	for _, process := range network.Manifest.Processes {
+		if process.Host == network.options.Host {
+			if network.members[process.Index], err = network.newMember(process, tracksWrites[process.Index]); err != nil {
+				return err
+			}
+		}
+	}
+	// Signers start first, so that nodes need not wait for a reconnection.
+	for _, isNode := range []bool{false, true} {
+		members := network.FilterMembers(func(member *Member) bool { return !member.IsClone() && member.IsNode() == isNode })
+		if err := forEachMember(members, runtime.NumCPU(), (*Member).start); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// listWriteTrackers marks the processes that may lose unflushed writes. The others skip the cost of tracking them.
+func (network *Network) listWriteTrackers() ([]bool, error) {
+	tracksWrites := slices.Repeat([]bool{!network.options.TimelineOnly}, len(network.Manifest.Processes))
+	for _, event := range network.Manifest.Scenario.Timeline {
+		if event.Do == scenario.PowerLoss || event.Do == scenario.DiskError {
+			processes, err := network.Manifest.Select(event.Who)
+			if err != nil {
+				return nil, err
+			}
+			for _, process := range processes {
+				tracksWrites[process.Index] = true
+			}
+		}
+	}
+	return tracksWrites, nil
+}
+
+func (network *Network) newMember(process *layout.Process, tracksWrites bool) (*Member, error) {
+	directory := network.Directory
+	arguments, err := child.Parameters{
+		Name: process.Name, Index: process.Index, Directory: directory, HistoryDirectory: network.options.HistoryDirectory,
+		RecordsBlocks: network.Manifest.RecordsBlocks(process.Host), TracksWrites: tracksWrites,
+	}.FormatArguments()
+	if err = errors.Join(err, os.MkdirAll(directory.GetUndoPath(process), 0o700), os.MkdirAll(directory.Join("logs"), 0o700)); err != nil {
+		return nil, err
+	}
+	if network.options.LogLevel != "" {
+		arguments = append(arguments, "--log-level", network.options.LogLevel)
+	}
+	member := &Member{Process: process, Home: directory.GetHome(process), Conditions: network.Table.GetProcess(process.Index)}
+	member.Supervised = supervisor.NewProcess(supervisor.Command{
+		Executable: network.options.Executable, Arguments: arguments, LogPath: directory.GetLogPath(process),
+		Environment: []string{fmt.Sprintf("GOMAXPROCS=%d", min(maxChildThreads, runtime.NumCPU()))},
+		Files:       []*os.File{network.Table.File()},
+		OnExit:      func(reason error) { network.handleExit(member, reason) },
+	})
+	return member, nil
+}
+
+func (network *Network) handleExit(member *Member, reason error) {
+	member.Conditions.Height.Store(0)
+	description := fmt.Sprintf("%v: %s", reason, findLastError(network.Directory.GetLogPath(member.Process)))
+	network.RecordEvent(history.Event{Description: member.Name + " exited: " + description})
+	if member.mayExit.Swap(member.Conditions.FlushFails.Load()) {
+		return
+	}
+	exit := history.Exit{Process: member.Name, Time: history.GetCurrentTime(), Reason: description}
+	network.Record(exit)
+	network.firstExit.CompareAndSwap(nil, &exit)
+}
+
+// findLastError returns the line of a log that best explains the exit of its process.
+func findLastError(logPath string) string {
+	content, err := os.ReadFile(logPath)
+	if err != nil {
+		return err.Error()
+	}
+	lines := bytes.Split(bytes.TrimSpace(content), []byte("\n"))
+	for _, line := range slices.Backward(lines) {
+		if slices.ContainsFunc([]string{"error: ", "panic: ", "fatal error: "}, func(prefix string) bool { return bytes.HasPrefix(line, []byte(prefix)) }) {
+			return string(line)
+		}
+	}
+	return string(lines[len(lines)-1])
+}
+
+// Record adds records to the history, if the network keeps one. Stop reports a failure to do so.
+func (network *Network) Record(records ...history.Record) {
+	if err := network.writer.Append(records...); err != nil {
+		network.cancel(err)
+	}
+}
+
+// FilterMembers returns this machine's processes for which isIncluded holds.
+func (network *Network) FilterMembers(isIncluded func(*Member) bool) []*Member {
+	return slices.DeleteFunc(slices.Clone(network.members), func(member *Member) bool { return member == nil || !isIncluded(member) })
+}
+
+// ListMembers returns all of this machine's processes.
+func (network *Network) ListMembers() []*Member {
+	return network.FilterMembers(func(*Member) bool { return true })
+}
+
+// SelectMembers returns this machine's processes that match any of the selectors.
+func (network *Network) SelectMembers(selectors []string) ([]*Member, error) {
+	processes, err := network.Manifest.Select(selectors)
+	var members []*Member
+	for _, process := range processes {
+		if member := network.members[process.Index]; member != nil {
+			members = append(members, member)
+		}
+	}
+	return members, err
+}
+
+// StopProcesses ends background events and kills every process, but keeps the directory.
+func (network *Network) StopProcesses() error {
+	network.cancel(nil)
+	network.background.Wait()
+	network.eventMutex.Lock()
+	defer network.eventMutex.Unlock()
+	err := forEachMember(network.ListMembers(), 0, (*Member).stop)
+	if cause := context.Cause(network.lifetime); !errors.Is(cause, context.Canceled) {
+		err = errors.Join(err, cause)
+	}
+	return err
+}
+
+// Stop kills every process, and removes the generated files unless Options.Keep is set.
+func (network *Network) Stop() error {
+	err := network.StopProcesses()
+	for _, cleanup := range slices.Backward(network.cleanups) {
+		err = errors.Join(err, cleanup())
+	}
+	network.cleanups = nil
+	return err
+}

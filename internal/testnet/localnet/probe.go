@@ -1,0 +1,134 @@
+package localnet
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/platform"
+	"github.com/haltsafe/haltsafe/internal/signer/client"
+	"github.com/haltsafe/haltsafe/internal/testnet/child"
+	"github.com/haltsafe/haltsafe/internal/testnet/history"
+	"github.com/haltsafe/haltsafe/internal/testnet/layout"
+)
+
+const (
+	probePositionCount = 20
+	// probeTime is how long a probe waits for answers.
+	probeTime = 2500 * time.Millisecond
+)
+
+// startProbe asks for conflicting votes in the background. The signers' own histories show the checker any that they sign.
+func (network *Network) startProbe(ctx context.Context) error {
+	if network.writer == nil {
+		return errors.New("a probe needs the history, which only `scenario run` keeps")
+	}
+	network.startBackgroundTask(ctx, "probe", func(ctx context.Context) (string, error) {
+		outcome, err := network.probeClusters(ctx)
+		if err != nil {
+			network.RecordEvent(history.Event{Description: "probe", Error: err.Error()})
+		}
+		return outcome, err
+	})
+	return nil
+}
+
+func (network *Network) probeClusters(ctx context.Context) (string, error) {
+	signed, err := network.readOperatorSignatures()
+	if err != nil {
+		return "", err
+	}
+	// While standbys are directed to clones, only the primaries reach the originals.
+	askers := network.FilterMembers(func(member *Member) bool { return member.Role == layout.RoleStandby && !member.IsClone() })
+	if len(askers) > 0 && askers[0].Conditions.DialsClones.Load() {
+		askers = network.FilterMembers(func(member *Member) bool { return member.IsOperatorNode() && !member.IsClone() })
+	}
+	ctx, cancel := context.WithTimeout(ctx, probeTime)
+	defer cancel()
+	var probes errgroup.Group
+	var requestCount, originalCount, conflictCount atomic.Int64
+	for _, cluster := range network.Manifest.Scenario.Operator.Signers {
+		credentials, err := network.issueCredentials(cluster.Name, askers)
+		if err != nil {
+			return "", errors.Join(err, probes.Wait())
+		}
+		for index, asker := range askers {
+			probes.Go(func() error {
+				originals := signed[credentials[index].PublicKey]
+				requests := listConflictingMessages(originals)
+				answers, err := network.probeCluster(ctx, asker, credentials[index], requests)
+				requestCount.Add(int64(len(requests)))
+				for _, answer := range answers {
+					if answer.Message == originals[answer.Position] {
+						originalCount.Add(1)
+					} else if slices.Contains(requests, answer.Message) {
+						conflictCount.Add(1)
+					}
+				}
+				return err
+			})
+		}
+	}
+	err = probes.Wait()
+	return fmt.Sprintf("%d conflicting requests, %d signed; the original signature came back %d times", requestCount.Load(), conflictCount.Load(), originalCount.Load()), err
+}
+
+// probeCluster sends requests over the links of asker.
+func (network *Network) probeCluster(ctx context.Context, asker *Member, credential client.Credential, requests []chain.Message) ([]chain.SignedMessage, error) {
+	links, err := child.NewLinkNetwork(network.Manifest.Layout, asker.Process, network.Table)
+	if err != nil {
+		return nil, err
+	}
+	defer links.Close()
+	environment := platform.NewProduction()
+	environment.Network = links
+	return client.Probe(ctx, environment, credential, requests)
+}
+
+// readOperatorSignatures returns all that the operator's signers have signed so far.
+func (network *Network) readOperatorSignatures() (map[chain.PublicKey]map[chain.Position]chain.Message, error) {
+	signed, handlers := map[chain.PublicKey]map[chain.Position]chain.Message{}, history.Handlers{}
+	history.AddHandler(handlers, func(signature history.Signature) error {
+		message, err := signature.DecodeMessage()
+		if signed[signature.PublicKey] == nil {
+			signed[signature.PublicKey] = map[chain.Position]chain.Message{}
+		}
+		signed[signature.PublicKey][message.Position] = message
+		return err
+	})
+	directory := network.GetHistoryDirectory()
+	names, err := fs.Glob(os.DirFS(directory), layout.OperatorSignerPrefix+"*"+history.Extension)
+	for _, name := range names {
+		err = errors.Join(err, history.ReadLines([]string{filepath.Join(directory, name)}, handlers.Dispatch))
+	}
+	return signed, err
+}
+
+// listConflictingMessages returns another message for each of the last signed positions, lowest first.
+// A vote for a block becomes a nil vote, which needs no certificate and breaks no lock, so only the record can refuse it.
+func listConflictingMessages(signed map[chain.Position]chain.Message) []chain.Message {
+	positions := slices.SortedFunc(maps.Keys(signed), chain.Position.Compare)
+	var messages []chain.Message
+	for _, position := range positions[max(len(positions)-probePositionCount, 0):] {
+		message := signed[position]
+		if message.Step == chain.StepProposal || message.Block.IsNil() {
+			hash := chain.Hash(sha256.Sum256(message.Block.Hash[:]))
+			message.Block = chain.BlockID{Hash: hash, PartsHash: hash, PartCount: 1, Time: time.Now().UnixNano()}
+		} else {
+			message.Block = chain.BlockID{}
+		}
+		messages = append(messages, message)
+	}
+	return messages
+}

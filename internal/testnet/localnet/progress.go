@@ -1,0 +1,109 @@
+package localnet
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/haltsafe/haltsafe/internal/testnet/supervisor"
+)
+
+const (
+	pollInterval = 5 * time.Millisecond
+	// maxListedNames bounds the process names in an error message.
+	maxListedNames = 8
+)
+
+// GetHeight returns the highest height that any of this machine's nodes has decided.
+func (network *Network) GetHeight() int64 { return network.Table.DecidedHeight().Load() }
+
+// ListRunningMembers returns the processes that are neither stopped nor paused.
+func (network *Network) ListRunningMembers() []*Member {
+	return network.FilterMembers(func(member *Member) bool { return member.Supervised.GetStatus().State == supervisor.StateRunning })
+}
+
+// ListRunningNodes returns the nodes among ListRunningMembers.
+func (network *Network) ListRunningNodes() []*Member {
+	return slices.DeleteFunc(network.ListRunningMembers(), func(member *Member) bool { return !member.IsNode() })
+}
+
+// GetRPCURL returns the URL of a running node that is as far as any, or "" if none runs.
+// It prefers the operator's nodes, whose dashboards show the signer cluster.
+func (network *Network) GetRPCURL() string {
+	var best *Member
+	bestScore, recentHeight := int64(-1), network.GetHeight()-2
+	for _, member := range network.ListRunningNodes() {
+		score := 2 * max(min(member.Conditions.Height.Load(), recentHeight), 0)
+		if member.IsOperatorNode() {
+			score++
+		}
+		if score > bestScore {
+			best, bestScore = member, score
+		}
+	}
+	if best == nil {
+		return ""
+	}
+	return best.GetURL()
+}
+
+// WaitForHeight returns when some node has decided height.
+func (network *Network) WaitForHeight(ctx context.Context, height int64) error {
+	return network.waitUntil(ctx, func() string {
+		if current := network.GetHeight(); current < height {
+			return fmt.Sprintf("height is %d, expected %d", current, height)
+		}
+		return ""
+	})
+}
+
+// WaitUntilReady returns when every node follows the chain, every key has precommitted, and every
+// replica of the operator is ready. It fails as soon as a process exits.
+func (network *Network) WaitUntilReady(ctx context.Context) error {
+	if err := network.waitUntil(ctx, network.describeUnready); err != nil {
+		return fmt.Errorf("start network: %w", err)
+	}
+	for _, cluster := range network.Manifest.Scenario.Operator.Signers {
+		administrator, err := network.OpenAdmin(cluster.Name)
+		if err == nil {
+			err = administrator.WaitUntilReady(ctx)
+		}
+		if err != nil {
+			return fmt.Errorf("start signer cluster %s: %w", cluster.Name, err)
+		}
+	}
+	return nil
+}
+
+func (network *Network) describeUnready() string {
+	var names []string
+	height := network.GetHeight()
+	for _, member := range network.FilterMembers(func(member *Member) bool { return member.IsNode() && !member.IsClone() }) {
+		if applied := member.Conditions.Height.Load(); applied < max(height-1, 1) {
+			names = append(names, fmt.Sprintf("%s is at height %d", member.Name, applied))
+		} else if member.Index == member.Validator-1 && member.Conditions.Precommit.Load() == 0 {
+			names = append(names, member.Name+" has not precommitted")
+		}
+	}
+	if len(names) == 0 {
+		return ""
+	}
+	return fmt.Sprintf("at height %d, %d nodes are not ready: %s", height, len(names), strings.Join(names[:min(len(names), maxListedNames)], ", "))
+}
+
+// waitUntil polls describeObstacle until it returns "".
+func (network *Network) waitUntil(ctx context.Context, describeObstacle func() string) error {
+	for obstacle := describeObstacle(); obstacle != ""; obstacle = describeObstacle() {
+		if exit := network.firstExit.Load(); exit != nil {
+			return fmt.Errorf("%s exited: %s", exit.Process, exit.Reason)
+		}
+		select {
+		case <-ctx.Done():
+			return fmt.Errorf("%s: %w", obstacle, context.Cause(ctx))
+		case <-time.After(pollInterval):
+		}
+	}
+	return nil
+}

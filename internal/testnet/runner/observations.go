@@ -1,0 +1,126 @@
+package runner
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/haltsafe/haltsafe/client"
+	"github.com/haltsafe/haltsafe/internal/app"
+	"github.com/haltsafe/haltsafe/internal/rpc/rpcclient"
+	"github.com/haltsafe/haltsafe/internal/testnet/history"
+	"github.com/haltsafe/haltsafe/internal/testnet/localnet"
+	"github.com/haltsafe/haltsafe/internal/testnet/scenario"
+	"github.com/haltsafe/haltsafe/internal/testnet/supervisor"
+)
+
+const (
+	requestTimeout = 5 * time.Second
+	// statusInterval is the time between status requests to each node during a halted window.
+	statusInterval = 3 * time.Second
+	// auditTime is how long the load may go on reading balances after the end of the scenario.
+	auditTime = 15 * time.Second
+)
+
+// sampleHaltedWindows records what every running node reports during each halted window.
+func (run *run) sampleHaltedWindows(ctx context.Context) {
+	var requests sync.WaitGroup
+	defer requests.Wait()
+	for _, window := range run.network.Manifest.Scenario.Expect {
+		if window.Check != scenario.CheckHalted {
+			continue
+		}
+		requests.Go(func() {
+			from, to := run.start.Add(window.From.Duration()), run.start.Add(window.To.Duration())
+			for instant := from.Add(min(time.Second, to.Sub(from)/2)); instant.Before(to); instant = instant.Add(statusInterval) {
+				if sleepUntil(ctx, instant) != nil {
+					return
+				}
+				for _, member := range run.network.ListRunningNodes() {
+					requests.Go(func() { run.recordStatus(ctx, member) })
+				}
+			}
+		})
+	}
+}
+
+func (run *run) recordStatus(ctx context.Context, member *localnet.Member) {
+	before := member.Supervised.GetStatus()
+	record := history.Status{Node: member.Name, Uptime: before.Uptime, AppliedHeight: member.Conditions.Height.Load()}
+	requestContext, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	rpc := rpcclient.New(member.GetURL())
+	defer rpc.Close()
+	status, err := rpc.GetStatus(requestContext)
+	after := member.Supervised.GetStatus()
+	if ctx.Err() != nil || before.State != supervisor.StateRunning || after.Uptime < before.Uptime || after.PID != before.PID {
+		return // The run ended, or an event stopped or froze the node meanwhile.
+	}
+	if record.Time = history.GetCurrentTime(); err != nil {
+		record.Error = err.Error()
+	} else {
+		record.Height, record.Halted, record.CatchingUp = status.SyncInfo.LatestBlockHeight, status.Liveness.Halted, status.SyncInfo.CatchingUp
+	}
+	run.network.Record(record)
+}
+
+// recordStakes records which validators were punished. If no node answers, the checker fails any equivocator.
+func (run *run) recordStakes(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	validators, err := client.New(run.network.GetRPCURL()).GetValidators(ctx)
+	if err != nil {
+		run.network.RecordEvent(history.Event{Description: "no node reported the final stakes: " + err.Error()})
+		return
+	}
+	manifest, views := run.network.Manifest, map[string]app.ValidatorView{}
+	for _, validator := range validators {
+		views[validator.ConsensusAddress.String()] = validator
+	}
+	for index, power := range manifest.Scenario.ListPowers() {
+		view := views[manifest.Keys[index].Address().String()]
+		stake := history.Stake{
+			PublicKey: manifest.Keys[index], Tombstoned: view.Tombstoned,
+			Slashed: view.Stake < uint64(power)*app.NewGenesisState().Params.StakePerPower,
+		}
+		run.network.Record(stake)
+	}
+}
+
+// measureUsage records what this machine's processes consume until ctx ends.
+func (run *run) measureUsage(ctx context.Context) error {
+	before, hostBefore, errBefore := run.readUsage()
+	<-ctx.Done()
+	usage, host, err := run.readUsage()
+	usage.From = before.To
+	usage.NodeCPUSeconds -= before.NodeCPUSeconds
+	usage.SignerCPUSeconds -= before.SignerCPUSeconds
+	if host.Total > hostBefore.Total {
+		usage.HostCPUShare = (host.Busy - hostBefore.Busy) / (host.Total - hostBefore.Total)
+	}
+	if errors.Is(ctx.Err(), context.DeadlineExceeded) {
+		run.network.Record(usage)
+	}
+	return errors.Join(errBefore, err)
+}
+
+// readUsage returns the totals since the processes first started.
+func (run *run) readUsage() (history.Usage, supervisor.HostCPU, error) {
+	total := history.Usage{Host: run.options.Network.Host, To: history.GetCurrentTime()}
+	for _, member := range run.network.ListMembers() {
+		usage := member.Supervised.GetUsage()
+		if !member.IsNode() {
+			total.SignerCPUSeconds += usage.CPU.Seconds()
+			total.PeakSignerBytes = max(total.PeakSignerBytes, usage.PeakBytes)
+			continue
+		}
+		if !member.IsClone() {
+			total.NodeCount++
+		}
+		total.NodeCPUSeconds += usage.CPU.Seconds()
+		total.PeakNodeBytes = max(total.PeakNodeBytes, usage.PeakBytes)
+	}
+	host, err := supervisor.ReadHostCPU()
+	return total, host, err
+}

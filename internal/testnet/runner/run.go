@@ -1,0 +1,181 @@
+// Package runner executes a scenario's load and timeline on a network, and records what the checker needs.
+package runner
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"sync"
+	"time"
+
+	"github.com/haltsafe/haltsafe/internal/testnet/checker"
+	"github.com/haltsafe/haltsafe/internal/testnet/child"
+	"github.com/haltsafe/haltsafe/internal/testnet/history"
+	"github.com/haltsafe/haltsafe/internal/testnet/layout"
+	"github.com/haltsafe/haltsafe/internal/testnet/localnet"
+)
+
+const (
+	// startTimeout bounds the time from the start of the processes to time 0.
+	startTimeout = 3 * time.Minute
+	// profileWriteTime is how long children get to write their profiles.
+	profileWriteTime = time.Second
+)
+
+// Options configure a run.
+type Options struct {
+	// Network is completed by the runner: it sets OnEvent and TimelineOnly.
+	Network localnet.Options
+	// HistoryPath, if set, receives the history as one file.
+	HistoryPath string
+	// Profile selects the processes whose CPU is profiled from time 0 to the end.
+	Profile []string
+	// Progress receives a line for each event and every few seconds. It may be nil.
+	Progress io.Writer
+}
+
+// run is the execution of a scenario by one machine.
+type run struct {
+	network  *localnet.Network
+	options  Options
+	progress *progress
+	start    time.Time
+}
+
+func newRun(options Options, startNetwork func(localnet.Options) (*localnet.Network, error)) (*run, error) {
+	run := &run{options: options, progress: &progress{output: options.Progress}}
+	options.Network.OnEvent, options.Network.TimelineOnly = run.progress.printEvent, true
+	var err error
+	run.network, err = startNetwork(options.Network)
+	return run, err
+}
+
+// RunLocal runs a scenario on this machine and judges it. An error means that there is no verdict.
+func RunLocal(ctx context.Context, options Options) (report *checker.Report, err error) {
+	launchTime := time.Now()
+	options.Network.HistoryDirectory = "history"
+	run, err := newRun(options, localnet.Start)
+	if err != nil {
+		return nil, err
+	}
+	network := run.network
+	defer func() { err = errors.Join(err, network.Stop()) }()
+	run.progress.printLine("started %d processes in %s after %.1f s", len(network.ListRunningMembers()), network.Directory, time.Since(launchTime).Seconds())
+	if err = run.waitForTimeZero(ctx); err == nil {
+		run.progress.printLine("every process can sign after %.1f s; time 0 is height %d", time.Since(launchTime).Seconds(), network.GetHeight())
+		err = run.execute(ctx, true)
+	}
+	if err = errors.Join(err, run.finishHistory()); err != nil {
+		return nil, err
+	}
+	return checker.Check(network.GetHistoryDirectory())
+}
+
+// RunHost runs the share of Network.Host in a generated network, with time 0 at start.
+// The histories of all hosts together are the input of checker.Check.
+func RunHost(ctx context.Context, options Options, start time.Time) (err error) {
+	run, err := newRun(options, localnet.Open)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, run.finishHistory(), run.network.Stop()) }()
+	host, err := layout.FindHost(run.network.Manifest.Hosts, options.Network.Host)
+	if err != nil {
+		return err
+	}
+	run.progress.printLine("started %d processes; time 0 is in %.1f s", len(run.network.ListRunningMembers()), time.Until(start).Seconds())
+	if host.Accepts(layout.RunsLoad) {
+		run.network.PrepareLoad()
+	}
+	// Deriving the start from the monotonic clock protects the timeline from later steps of the wall clock.
+	run.start = time.Now().Add(time.Until(start))
+	run.recordRun(history.Time(start.UnixNano()), host.Accepts(layout.RunsLoad))
+	if err := sleepUntil(ctx, run.start); err != nil {
+		return err
+	}
+	return run.execute(ctx, host.Accepts(layout.RunsLoad))
+}
+
+func (run *run) waitForTimeZero(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, startTimeout)
+	defer cancel()
+	if err := run.network.WaitUntilReady(ctx); err != nil {
+		return err
+	}
+	if err := run.network.WaitForHeight(ctx, run.network.GetHeight()+1); err != nil {
+		return err
+	}
+	run.start = time.Now()
+	run.recordRun(history.Time(run.start.UnixNano()), true)
+	return nil
+}
+
+// recordRun sets time 0. Only the host of the load writes the run record, which lists every key.
+func (run *run) recordRun(start history.Time, runsLoad bool) {
+	manifest := run.network.Manifest
+	run.progress.setStart(run.start)
+	if runsLoad {
+		run.network.Record(history.Run{
+			Version: history.Version, Start: start, Scenario: manifest.Scenario, Keys: manifest.Keys, MultiHost: len(manifest.Hosts) > 0,
+		})
+	}
+}
+
+// execute runs from time 0 to the end of the scenario.
+func (run *run) execute(parent context.Context, runsLoad bool) error {
+	profiled, err := run.network.SelectMembers(run.options.Profile)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithDeadline(parent, run.start.Add(run.network.Manifest.Scenario.Duration.Duration()))
+	defer cancel()
+	var tasks sync.WaitGroup
+	var loadErr, usageErr error
+	if runsLoad {
+		tasks.Go(func() { loadErr = run.network.RunLoad(ctx) })
+	}
+	tasks.Go(func() { usageErr = run.measureUsage(ctx) })
+	tasks.Go(func() { run.measureTraffic(ctx) })
+	tasks.Go(func() { run.sampleHaltedWindows(ctx) })
+	tasks.Go(func() { run.progress.printHeights(ctx, run.network) })
+	for _, member := range profiled {
+		member.Supervised.Signal(child.StartProfileSignal)
+	}
+	run.executeTimeline(ctx)
+	for _, member := range profiled {
+		member.Supervised.Signal(child.StopProfileSignal)
+	}
+	tasks.Wait()
+	if len(profiled) > 0 {
+		time.Sleep(profileWriteTime)
+	}
+	if parent.Err() != nil {
+		return fmt.Errorf("interrupted at %.1f s", time.Since(run.start).Seconds())
+	}
+	if runsLoad {
+		run.recordStakes(parent)
+	} else {
+		// The load's final audit needs this host's nodes.
+		usageErr = errors.Join(usageErr, sleepUntil(parent, time.Now().Add(auditTime)))
+	}
+	return errors.Join(loadErr, usageErr)
+}
+
+// finishHistory stops the processes, so that their files are complete, and merges those if asked to.
+func (run *run) finishHistory() error {
+	err := run.network.StopProcesses()
+	if run.options.HistoryPath == "" {
+		return err
+	}
+	return errors.Join(err, history.Merge([]string{run.network.GetHistoryDirectory()}, run.options.HistoryPath))
+}
+
+func sleepUntil(ctx context.Context, instant time.Time) error {
+	select {
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-time.After(time.Until(instant)):
+		return nil
+	}
+}

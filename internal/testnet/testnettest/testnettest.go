@@ -1,0 +1,62 @@
+// Package testnettest starts localnets of real processes from tests.
+package testnettest
+
+import (
+	"context"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/haltsafe/haltsafe/internal/testnet/localnet"
+)
+
+const (
+	startTimeout = 3 * time.Minute
+	// logTailBytes is how much of each process's log a failed test prints.
+	logTailBytes = 1500
+)
+
+// BuildBinary builds the haltsafe binary from this tree, and returns its path.
+func BuildBinary(t testing.TB) string {
+	t.Helper()
+	path := filepath.Join(t.TempDir(), "haltsafe")
+	output, err := exec.CommandContext(t.Context(), "go", "build", "-o", path, "github.com/haltsafe/haltsafe/cmd/haltsafe").CombinedOutput()
+	require.NoError(t, err, "go build: %s", output)
+	return path
+}
+
+// Start starts a localnet and returns when every process can sign. It stops when the test ends.
+func Start(t testing.TB, options localnet.Options) *localnet.Network {
+	t.Helper()
+	if options.Executable == "" {
+		options.Executable = BuildBinary(t)
+	}
+	network, err := localnet.Start(options)
+	require.NoError(t, err)
+	t.Cleanup(func() {
+		if t.Failed() {
+			PrintLogs(t, network.Directory.Join("logs"))
+		}
+		require.NoError(t, network.Stop())
+	})
+	ctx, cancel := context.WithTimeout(t.Context(), startTimeout)
+	defer cancel()
+	require.NoError(t, network.WaitUntilReady(ctx))
+	return network
+}
+
+// PrintLogs adds the end of each file in directory to the test's output.
+func PrintLogs(t testing.TB, directory string) {
+	t.Helper()
+	entries, err := os.ReadDir(directory)
+	require.NoError(t, err)
+	for _, entry := range entries {
+		content, err := os.ReadFile(filepath.Join(directory, entry.Name()))
+		require.NoError(t, err)
+		t.Logf("%s:\n%s", entry.Name(), content[max(len(content)-logTailBytes, 0):])
+	}
+}
