@@ -122,7 +122,7 @@ func (server *Server) streamEvents(ctx context.Context, current *subscription, h
 			return fmt.Errorf("slow client: next height %d is %d blocks behind, limit is %d", height, lag, maxSubscriptionLag)
 		}
 		var encodedEvents [][]byte
-		err := server.transport.RunOnWorker(ctx, func() error {
+		err := server.transport.RunOnWorker(ctx, "subscribe", func() error {
 			view, err := server.blocks.loadBlock(height)
 			if err != nil {
 				return err

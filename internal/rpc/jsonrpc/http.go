@@ -120,7 +120,7 @@ func (server *Server) handleHTTP(writer http.ResponseWriter, request *http.Reque
 	case len(body) == 0:
 		server.writeMethodList(writer)
 	default:
-		answer, err := server.handleMessage(request.Context(), nil, memory, body)
+		answer, err := server.handleMessage(Call{Context: request.Context(), server: server}, memory, body)
 		if err != nil {
 			writeError(writer, nullID, err)
 			return

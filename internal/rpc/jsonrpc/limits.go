@@ -47,11 +47,12 @@ func (server *Server) acquireWorker(ctx context.Context) error {
 }
 
 // RunOnWorker runs work that no request triggered, such as encoding events, within the CPU limit.
-func (server *Server) RunOnWorker(ctx context.Context, work func() error) error {
+func (server *Server) RunOnWorker(ctx context.Context, name string, work func() error) (err error) {
 	if err := server.workers.Acquire(ctx, 1); err != nil {
 		return err
 	}
 	defer server.workers.Release(1)
+	defer server.recoverPanic(name, &err)
 	return work()
 }
 

@@ -74,11 +74,17 @@ type Call struct {
 
 	server    *Server
 	hasWorker bool
+	// startNextMessage, if set, lets the connection's next message run.
+	startNextMessage func()
 }
 
-// Wait runs the blocking function wait without occupying a worker.
+// Wait runs the blocking function wait without occupying a worker or delaying the connection's
+// later messages.
 func (call *Call) Wait(wait func()) error {
 	call.releaseWorker()
+	if call.startNextMessage != nil {
+		call.startNextMessage()
+	}
 	wait()
 	// The request is already admitted and may have had effects, so no queue timeout applies.
 	err := call.server.workers.Acquire(call, 1)
@@ -134,9 +140,10 @@ type reply struct {
 }
 
 // handleMessage executes a request or a batch. Like CometBFT, it ignores requests without an ID.
-func (server *Server) handleMessage(ctx context.Context, connection *Connection, memory *reservation, message []byte) (reply, error) {
+// Each request's Call is a copy of template.
+func (server *Server) handleMessage(template Call, memory *reservation, message []byte) (reply, error) {
 	var answer reply
-	requests, isBatch, err := server.parseMessage(ctx, message)
+	requests, isBatch, err := server.parseMessage(template.Context, message)
 	if err != nil {
 		return answer, err
 	}
@@ -145,11 +152,12 @@ func (server *Server) handleMessage(ctx context.Context, connection *Connection,
 		if len(current.ID) == 0 || bytes.Equal(current.ID, nullID) {
 			continue
 		}
-		call := &Call{Context: ctx, ID: current.ID, Connection: connection, server: server}
+		call := new(template)
+		call.ID = current.ID
 		var result []byte
 		var err error
 		if index > 0 { // The transport has counted the first request.
-			err = server.waitForRateLimit(ctx)
+			err = server.waitForRateLimit(call)
 		}
 		if err == nil {
 			result, err = server.execute(call, memory, current.Method, func(target any) error { return decodeJSONParams(current.Params, target) })
@@ -180,13 +188,8 @@ func (server *Server) execute(call *Call, memory *reservation, name string, deco
 		}
 		call.hasWorker = true
 	}
-	defer func() {
-		call.releaseWorker()
-		if cause := recover(); cause != nil {
-			server.logger.Error("RPC method panicked", "method", name, "cause", cause, "stack", string(debug.Stack()))
-			result, err = nil, fmt.Errorf("method %s failed; see the node's log", name)
-		}
-	}()
+	defer call.releaseWorker()
+	defer server.recoverPanic(name, &err)
 	value, err := method.invoke(call, decodeParams)
 	if err != nil {
 		return nil, err
@@ -197,6 +200,14 @@ func (server *Server) execute(call *Call, memory *reservation, name string, deco
 		return nil, fmt.Errorf("encode result of %s: %w", name, err)
 	}
 	return result, memory.grow(len(result))
+}
+
+// recoverPanic turns a panic into *err: a fault in serving one client must not stop a validator.
+func (server *Server) recoverPanic(name string, err *error) {
+	if cause := recover(); cause != nil {
+		server.logger.Error("RPC method panicked", "method", name, "cause", cause, "stack", string(debug.Stack()))
+		*err = fmt.Errorf("method %s failed; see the node's log", name)
+	}
 }
 
 func encodeResponse(id json.RawMessage, err error, result ...[]byte) [][]byte {

@@ -213,6 +213,22 @@ func TestWebSocketChecksOriginAndSurvivesMalformedRequest(t *testing.T) {
 	}
 }
 
+func TestWebSocketRunsMessagesInOrderExceptThoseThatWait(t *testing.T) {
+	server := newTestServer(testLimits)
+	server.methods["poll"] = NewMethod(func(call *Call, _ struct{}) (bool, error) { return true, call.Wait(func() { <-call.Done() }) })
+	socket, err := dialSocket(t, startListening(t, server), "")
+	require.NoError(t, err)
+	require.NoError(t, socket.WriteJSON(map[string]any{"id": -1, "method": "poll"}))
+	for id := range 200 {
+		require.NoError(t, socket.WriteJSON(map[string]any{"id": id, "method": "echo"}))
+	}
+	for id := range 200 {
+		var response struct{ ID int }
+		require.NoError(t, socket.ReadJSON(&response))
+		require.Equal(t, id, response.ID)
+	}
+}
+
 func FuzzRequest(f *testing.F) {
 	f.Add(`[{"id":"a","method":"echo","params":[1,"aGk=","00","x"]},{"id":2,"method":"echo","params":{"count":"1"}}]`, `count=1&data=0x00&text="a"`)
 	server := newTestServer(testLimits)

@@ -16,7 +16,7 @@ const (
 	pingInterval = 27 * time.Second
 	// silenceTimeout closes a connection that sends neither a request nor a pong.
 	silenceTimeout = 2*pingInterval + transferTimeout
-	// maxConcurrentCalls bounds the requests of one connection that are in progress. Further
+	// maxConcurrentCalls bounds the requests of one connection that wait for a commit. Further
 	// requests stay in the socket.
 	maxConcurrentCalls = 16
 )
@@ -136,10 +136,14 @@ func (server *Server) handleWebSocket(writer http.ResponseWriter, request *http.
 			connection.CloseWithError(nullID, err)
 			return
 		}
+		// Messages run in order, because clients send unsubscribe and subscribe without waiting for the reply.
+		mayContinue := make(chan struct{})
+		startNextMessage := sync.OnceFunc(func() { close(mayContinue) })
 		connection.Go(func(ctx context.Context) {
+			defer startNextMessage()
 			defer func() { <-callSlots }()
 			defer memory.release()
-			answer, err := server.handleMessage(ctx, connection, memory, message)
+			answer, err := server.handleMessage(Call{Context: ctx, Connection: connection, server: server, startNextMessage: startNextMessage}, memory, message)
 			if err != nil {
 				answer.parts = encodeResponse(nullID, err)
 			}
@@ -150,6 +154,7 @@ func (server *Server) handleWebSocket(writer http.ResponseWriter, request *http.
 				action()
 			}
 		})
+		<-mayContinue
 	}
 }
 
