@@ -77,7 +77,7 @@ func runFailover(world *world, _ int) {
 	plan := newPlan(2, 1, 3, 2, 2)
 	plan.operators = []operatorPlan{{validatorIndexes: []int{0, 1}, replicaCount: 3, hasStandby: true, exposure: exposureOneReplica}}
 	plan.generatesKeysOnline, plan.batchesInput = world.drawPercent(80), world.drawPercent(30)
-	plan.maxWorkTime = drawElement(world.scheduler, []time.Duration{5, 50, 200}) * time.Millisecond
+	plan.maxWorkTime = world.drawMilliseconds(5, 50, 200)
 	world.build(plan.addSingleOperators())
 	world.waitUntilContinuous()
 	cluster, firstHeight := world.clusters[0], world.ledger.getHeight()+1

@@ -46,7 +46,7 @@ var faultKinds = []func(*faultInjector){
 func (world *world) injectFaults(duration time.Duration, kinds []func(*faultInjector)) {
 	injector := &faultInjector{
 		world: world, kinds: kinds, earliestRollback: keyCreationTime,
-		meanGap: drawElement(world.scheduler, []time.Duration{150, 500, 1000, 2500}) * time.Millisecond,
+		meanGap: world.drawMilliseconds(150, 500, 1000, 2500),
 	}
 	injector.scheduleFault()
 	if world.drawPercent(70) {
@@ -109,7 +109,7 @@ func (injector *faultInjector) scheduleProbe() {
 
 // drawOutage mixes outages shorter than a round trip with ones that halt the chain.
 func (injector *faultInjector) drawOutage() time.Duration {
-	return injector.drawDuration(0, drawElement(injector.scheduler, []time.Duration{10, 200, 3000, 12000})*time.Millisecond)
+	return injector.drawDuration(0, injector.drawMilliseconds(10, 200, 3000, 12000))
 }
 
 func (injector *faultInjector) drawPastMoment() time.Duration {

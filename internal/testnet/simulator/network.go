@@ -19,7 +19,7 @@ const (
 	siteCount
 )
 
-var roundTripMs = [siteCount][siteCount]time.Duration{
+var roundTripMs = [siteCount][siteCount]int{
 	{1, 10, 14, 8, 85},
 	{10, 1, 14, 12, 90},
 	{14, 14, 1, 15, 95},
@@ -65,7 +65,7 @@ func (network *network) send(from, to *host, deliver func()) {
 }
 
 func (network *network) drawDelay(from, to *host) time.Duration {
-	delay := roundTripMs[from.site][to.site] * time.Millisecond / 2
+	delay := time.Duration(roundTripMs[from.site][to.site]) * time.Millisecond / 2
 	delay += network.drawDuration(0, delay/10)
 	if network.drawPercent(network.delayPercent) {
 		delay += network.drawDuration(0, network.maxDelay)

@@ -123,8 +123,8 @@ func (scheduler *scheduler) drawPlan(validatorCount int, changesValidators bool)
 	plan := newPlan(powers...)
 	plan.generatesKeysOnline, plan.batchesInput, plan.replaysClaims = scheduler.drawPercent(60), scheduler.drawPercent(30), scheduler.drawPercent(30)
 	plan.encodesFrames = scheduler.drawPercent(5)
-	plan.maxWorkTime = drawElement(scheduler, []time.Duration{5, 20, 20, 300}) * time.Millisecond
-	plan.maxSyncTime = drawElement(scheduler, []time.Duration{1, 1, 10, 60}) * time.Millisecond
+	plan.maxWorkTime = scheduler.drawMilliseconds(5, 20, 20, 300)
+	plan.maxSyncTime = scheduler.drawMilliseconds(1, 1, 10, 60)
 	for updateHeight := int64(0); changesValidators && validatorCount > 1 && len(plan.epochs) < 4; {
 		updateHeight += 1 + scheduler.random.Int64N(6)
 		powers = slices.Clone(powers)

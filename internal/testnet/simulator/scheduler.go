@@ -120,6 +120,10 @@ func (scheduler *scheduler) drawDuration(low, high time.Duration) time.Duration 
 	return low + time.Duration(scheduler.random.Int64N(int64(high-low)+1))
 }
 
+func (scheduler *scheduler) drawMilliseconds(choices ...int) time.Duration {
+	return time.Duration(drawElement(scheduler, choices)) * time.Millisecond
+}
+
 func drawElement[T any](scheduler *scheduler, elements []T) T {
 	return elements[scheduler.random.IntN(len(elements))]
 }
