@@ -115,7 +115,7 @@ func newKeyReport(key registry.Key, cluster registry.Cluster, statuses []*protoc
 	holderCount, liveCount := 0, 0
 	for position, status := range statuses {
 		member := cluster.Members[status.Replica.Index]
-		report.History = report.History.Merge(status.History)
+		report.History = report.Merge(status.History)
 		if position == 0 || status.State < report.State {
 			report.State = status.State
 		}

@@ -52,6 +52,8 @@ type ReplicaStatus struct {
 
 // Latency summarizes recent durations. It is zero if there are none.
 type Latency struct {
+	// Count includes the durations that are no longer recent.
+	Count  int           `json:"count"`
 	Median time.Duration `json:"p50_ns"`
 	P99    time.Duration `json:"p99_ns"`
 }

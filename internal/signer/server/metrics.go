@@ -79,11 +79,11 @@ func (recorder *latencyRecorder) observe(latency time.Duration) {
 
 func (recorder *latencyRecorder) summarize() control.Latency {
 	recorder.mutex.Lock()
-	samples := slices.Clone(recorder.samples[:min(recorder.count, recentSampleCount)])
+	count, samples := recorder.count, slices.Clone(recorder.samples[:min(recorder.count, recentSampleCount)])
 	recorder.mutex.Unlock()
 	if len(samples) == 0 {
 		return control.Latency{}
 	}
 	slices.Sort(samples)
-	return control.Latency{Median: samples[len(samples)/2], P99: samples[len(samples)*99/100]}
+	return control.Latency{Count: count, Median: samples[len(samples)/2], P99: samples[len(samples)*99/100]}
 }

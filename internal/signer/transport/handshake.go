@@ -22,8 +22,9 @@ const (
 
 	minRedialDelay = 10 * time.Millisecond
 	maxRedialDelay = 200 * time.Millisecond
-	// refusedRedialDelay follows a refusal, which an immediate retry would only repeat.
-	refusedRedialDelay = time.Second
+	// maxRefusedRedialDelay is reached only by repeated refusals. The first may just mean that a
+	// certificate was rotated, and that the next attempt will succeed.
+	maxRefusedRedialDelay = time.Second
 )
 
 // Endpoint is a replica's name and the address at which others reach it.
@@ -87,10 +88,11 @@ func Redial(ctx context.Context, connect func() error) {
 	for ctx.Err() == nil {
 		started := time.Now()
 		err := connect()
-		delay = min(2*delay, maxRedialDelay)
+		limit := maxRedialDelay
 		if _, refused := errors.AsType[*RefusalError](err); refused {
-			delay = refusedRedialDelay
-		} else if time.Since(started) >= connectTimeout {
+			limit = maxRefusedRedialDelay
+		}
+		if delay = min(2*delay, limit); time.Since(started) >= connectTimeout {
 			delay = minRedialDelay
 		}
 		select {

@@ -1,0 +1,168 @@
+// Package signerbench measures the signer, and other remote signers, on the same votes. Every signer
+// runs in its own processes over real sockets and files, and every signature is verified.
+package signerbench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"time"
+)
+
+// Signer names what is measured.
+type Signer string
+
+// The signers. The first two are a Haltsafe cluster, reached by its own protocol or by CometBFT's.
+const (
+	SignerNative  Signer = "haltsafe"
+	SignerPrivval Signer = "haltsafe-privval"
+	SignerMockPV  Signer = "mockpv"
+	SignerFilePV  Signer = "filepv"
+	SignerHorcrux Signer = "horcrux"
+)
+
+// Fault is what happens to one replica during a measurement.
+type Fault string
+
+// The faults.
+const (
+	FaultKill      Fault = "kill"
+	FaultFreeze    Fault = "freeze"
+	FaultStallDisk Fault = "stall-disk"
+)
+
+// Options apply to every measurement.
+type Options struct {
+	// Directory is on the disk to measure. Empty means the system's temporary directory.
+	Directory string
+	Duration  time.Duration
+	// ChildArguments make this executable call RunChild with one further argument.
+	ChildArguments []string
+	// HorcruxPath may be set only inside a private network namespace, because Horcrux listens on all interfaces.
+	HorcruxPath string
+	// IsExperiment says that the replicas answer no administrator, so keys are written to their homes beforehand.
+	IsExperiment bool
+}
+
+// Setup describes one measurement.
+type Setup struct {
+	Name   string `json:"name"`
+	Signer Signer `json:"signer"`
+	// NodeCount is 1, or 2 for a primary and a standby.
+	KeyCount  int           `json:"key_count"`
+	NodeCount int           `json:"node_count"`
+	RoundTrip time.Duration `json:"round_trip_ns,omitempty"`
+	// SyncTime replaces the real disk's flush, if it is set.
+	SyncTime   time.Duration `json:"sync_time_ns,omitempty"`
+	Fault      Fault         `json:"fault,omitempty"`
+	FaultIndex int           `json:"fault_index,omitempty"`
+	// Saturates lets each key ask as fast as it is answered, instead of all at the same instant.
+	Saturates bool `json:"saturates,omitempty"`
+}
+
+// Result is one run of a Setup. Latencies are in milliseconds, over the signed requests.
+type Result struct {
+	Setup
+	SignedCount         int     `json:"signed"`
+	RefusedCount        int     `json:"refused"`
+	UnansweredCount     int     `json:"unanswered"`
+	Median              float64 `json:"p50_ms"`
+	P99                 float64 `json:"p99_ms"`
+	Maximum             float64 `json:"max_ms"`
+	SignaturesPerSecond float64 `json:"signatures_per_s"`
+	// SyncsPerBurst is that of the busiest replica, and zero where it is unknown.
+	SyncsPerBurst float64 `json:"syncs_per_burst,omitempty"`
+	// CPUPerSignature adds up the signer's processes. PeakMiB is the largest of them.
+	CPUPerSignature float64 `json:"cpu_us_per_signature"`
+	PeakMiB         float64 `json:"peak_rss_mib"`
+}
+
+// Measure starts the signer of setup, measures it, and removes it.
+func Measure(ctx context.Context, options Options, setup Setup) (Result, error) {
+	deployment, err := newDeployment(options)
+	if err != nil {
+		return Result{}, err
+	}
+	defer deployment.stop()
+	result, err := deployment.measure(ctx, setup)
+	if err != nil {
+		log, _ := os.ReadFile(deployment.getLogPath())
+		return result, fmt.Errorf("%s with %s: %w\n%s", setup.Name, setup.Signer, err, log[max(0, len(log)-2000):])
+	}
+	return result, ctx.Err()
+}
+
+func (deployment *deployment) start(ctx context.Context, setup Setup) error {
+	ctx, cancel := context.WithTimeout(ctx, setupTimeout)
+	defer cancel()
+	switch setup.Signer {
+	case SignerMockPV, SignerFilePV:
+		return deployment.startCometSigner(ctx, setup)
+	case SignerHorcrux:
+		return deployment.startHorcrux(ctx, setup)
+	default:
+		return deployment.startCluster(ctx, setup)
+	}
+}
+
+func (deployment *deployment) measure(ctx context.Context, setup Setup) (Result, error) {
+	if err := deployment.start(ctx, setup); err != nil {
+		return Result{}, err
+	}
+	queues := deployment.startNodes()
+	number, err := deployment.warmUp(ctx, queues)
+	if err != nil {
+		return Result{}, err
+	}
+	countsSyncs := deployment.countSyncs != nil && setup.Fault == "" && !setup.Saturates
+	var answers []answer
+	var burstCount, earlierSyncCount int
+	if countsSyncs {
+		earlierSyncCount = deployment.countSyncs(ctx)
+	}
+	earlierCPU, _ := deployment.readUsage()
+	started := time.Now()
+	if setup.Saturates {
+		answers = deployment.measureSaturation(ctx, number)
+	} else {
+		answers, burstCount = deployment.measureBursts(ctx, setup, queues, number)
+	}
+	elapsed := time.Since(started)
+	cpu, peakBytes := deployment.readUsage()
+	result := summarizeAnswers(answers)
+	result.Setup, result.SignaturesPerSecond, result.PeakMiB = setup, float64(result.SignedCount)/elapsed.Seconds(), float64(peakBytes)/(1<<20)
+	result.CPUPerSignature = float64((cpu - earlierCPU).Microseconds()) / float64(max(1, result.SignedCount))
+	if countsSyncs {
+		result.SyncsPerBurst = float64(deployment.countSyncs(ctx)-earlierSyncCount) / float64(max(1, burstCount))
+	}
+	return result, verifyAnswers(answers)
+}
+
+func (deployment *deployment) readUsage() (cpu time.Duration, peakBytes int64) {
+	for _, process := range deployment.processes {
+		usage := process.GetUsage()
+		cpu, peakBytes = cpu+usage.CPU, max(peakBytes, usage.PeakBytes)
+	}
+	return cpu, peakBytes
+}
+
+func summarizeAnswers(answers []answer) (result Result) {
+	var latencies []float64
+	for _, answer := range answers {
+		switch {
+		case answer.err == nil:
+			latencies = append(latencies, answer.latency.Seconds()*1000)
+		case errors.Is(answer.err, errUnanswered):
+			result.UnansweredCount++
+		default:
+			result.RefusedCount++
+		}
+	}
+	if result.SignedCount = len(latencies); result.SignedCount > 0 {
+		slices.Sort(latencies)
+		result.Median, result.P99, result.Maximum = latencies[len(latencies)/2], latencies[len(latencies)*99/100], slices.Max(latencies)
+	}
+	return result
+}

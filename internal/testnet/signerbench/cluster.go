@@ -1,0 +1,179 @@
+package signerbench
+
+import (
+	"context"
+	"fmt"
+	"net/netip"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/haltsafe/haltsafe/internal/platform"
+	"github.com/haltsafe/haltsafe/internal/signer/admin"
+	"github.com/haltsafe/haltsafe/internal/signer/keystore"
+	"github.com/haltsafe/haltsafe/internal/signer/registry"
+	"github.com/haltsafe/haltsafe/internal/testnet/link"
+)
+
+const (
+	replicaCount = 3
+	// holderCount replicas hold keys, and the last is the witness.
+	holderCount = 2
+	// setupParallelism bounds the handshakes that are in progress at once.
+	setupParallelism = 32
+)
+
+var replicaNames = [replicaCount]string{"a", "b", "w"}
+
+// startCluster starts two key holders and a witness, each at its own site. Primaries are beside
+// replica a, and standbys beside replica b.
+func (deployment *deployment) startCluster(ctx context.Context, setup Setup) error {
+	sites, networks, err := deployment.createSites(setup.RoundTrip)
+	if err != nil {
+		return err
+	}
+	cluster, err := deployment.initCluster(sites)
+	if err != nil {
+		return err
+	}
+	specs := make([]admin.KeySpec, setup.KeyCount)
+	for index := range specs {
+		specs[index] = admin.KeySpec{Name: fmt.Sprint("key-", index), ChainID: chainID, Stock: setup.Signer == SignerPrivval}
+	}
+	var keys []registry.Key
+	if deployment.options.IsExperiment {
+		if keys, err = cluster.GenerateKeys(ctx, specs); err != nil {
+			return err
+		}
+	}
+	for index := range replicaCount {
+		parameters := childParameters{Index: index, EmulatesDisk: setup.SyncTime > 0 || setup.Fault == FaultStallDisk}
+		if setup.RoundTrip > 0 {
+			parameters.Topology = sites
+		}
+		deployment.table.GetProcess(index).FlushTime.Store(int64(setup.SyncTime))
+		if err := deployment.startChild(parameters); err != nil {
+			return err
+		}
+	}
+	if !deployment.options.IsExperiment {
+		if keys, err = deployment.generateKeysOnline(ctx, cluster, specs); err != nil {
+			return err
+		}
+	}
+	if setup.Signer == SignerPrivval {
+		return deployment.attachStockNodes(ctx, cluster, keys, setup.NodeCount)
+	}
+	return deployment.connectNativeNodes(ctx, cluster, keys, networks[:setup.NodeCount], setup.Saturates)
+}
+
+// createSites returns the addresses, and the network of the nodes at each key holder's site.
+func (deployment *deployment) createSites(roundTrip time.Duration) (*topology, []platform.Network, error) {
+	subnet, err := link.ReserveSubnet()
+	if err != nil {
+		return nil, nil, err
+	}
+	deployment.addCleanup(func() { _ = subnet.Close() })
+	sites := &topology{RoundTrip: roundTrip, Addresses: make([]netip.Addr, replicaCount+holderCount)}
+	for index := range sites.Addresses {
+		sites.Addresses[index] = subnet.GetAddress(index)
+	}
+	networks := make([]platform.Network, holderCount)
+	for site := range networks {
+		if networks[site] = platform.NewProduction().Network; roundTrip == 0 {
+			continue
+		}
+		network, err := sites.newNetwork(replicaCount + site)
+		if err != nil {
+			return nil, nil, err
+		}
+		networks[site] = network
+		deployment.addCleanup(func() { _ = network.Close() })
+	}
+	return sites, networks, nil
+}
+
+func (deployment *deployment) initCluster(sites *topology) (*admin.Admin, error) {
+	secret, err := keystore.GenerateSecretFile(getSecretPath(deployment.directory))
+	if err != nil {
+		return nil, err
+	}
+	var spec admin.ClusterSpec
+	for index, name := range replicaNames {
+		address, err := findFreeAddress(sites.Addresses[index].String())
+		if err != nil {
+			return nil, err
+		}
+		spec.Replicas = append(spec.Replicas, admin.ReplicaSpec{Name: name, Address: address, Witness: index >= holderCount})
+	}
+	return admin.InitCluster(deployment.directory, spec, admin.Options{
+		Environment: platform.NewProduction(), ReadSecret: func() (keystore.Secret, error) { return secret, nil },
+	})
+}
+
+// generateKeysOnline waits for the replicas first. A key that they find in their logs at start would need a chain to unfence it.
+func (deployment *deployment) generateKeysOnline(ctx context.Context, cluster *admin.Admin, specs []admin.KeySpec) ([]registry.Key, error) {
+	if err := cluster.WaitUntilReady(ctx); err != nil {
+		return nil, err
+	}
+	keys, err := cluster.GenerateKeys(ctx, specs)
+	if err != nil {
+		return nil, err
+	}
+	deployment.countSyncs = func(ctx context.Context) (count int) {
+		for _, replica := range cluster.GetStatus(ctx).Replicas {
+			if replica.Reachable {
+				count = max(count, replica.SyncLatency.Count)
+			}
+		}
+		return count
+	}
+	return keys, cluster.WaitUntilReady(ctx)
+}
+
+func (deployment *deployment) connectNativeNodes(ctx context.Context, cluster *admin.Admin, keys []registry.Key, networks []platform.Network, saturates bool) error {
+	specs := make([]admin.NodeSpec, len(keys))
+	for index, key := range keys {
+		specs[index] = admin.NodeSpec{Name: key.Name, Key: key.Name}
+	}
+	credentials, err := cluster.IssueNodeCredentials(specs)
+	if err != nil {
+		return err
+	}
+	lifetime, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	deployment.addCleanup(cancel)
+	var group errgroup.Group
+	group.SetLimit(setupParallelism)
+	for index, credential := range credentials {
+		nodes := make([]node, len(networks))
+		deployment.validators = append(deployment.validators, validator{credential.PublicKey, chainID, nodes})
+		for site, network := range networks {
+			// Saturating keys run at different heights, so they cannot share certificates.
+			native := newNativeNode(credential, !saturates, index < uploaderCount/len(networks))
+			nodes[site] = native
+			for _, replica := range credential.Replicas[:holderCount] {
+				group.Go(func() error { return native.connect(ctx, lifetime, network, replica) })
+			}
+		}
+	}
+	return group.Wait()
+}
+
+func (deployment *deployment) attachStockNodes(ctx context.Context, cluster *admin.Admin, keys []registry.Key, nodeCount int) error {
+	deployment.isActivePassive = true
+	for _, key := range keys {
+		stock := validator{chainID: chainID}
+		for _, replica := range replicaNames[:nodeCount] {
+			listener, err := deployment.listenAsStockNode(chainID)
+			if err != nil {
+				return err
+			}
+			stock.nodes = append(stock.nodes, listener)
+			if err := cluster.Attach(ctx, admin.AttachmentSpec{Key: key.Name, Replica: replica, Address: "tcp://" + listener.address}); err != nil {
+				return err
+			}
+		}
+		deployment.validators = append(deployment.validators, stock)
+	}
+	return deployment.readStockKeys(ctx)
+}

@@ -1,0 +1,109 @@
+package signerbench
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/testnet/conditions"
+	"github.com/haltsafe/haltsafe/internal/testnet/supervisor"
+)
+
+const (
+	chainID      = "bench"
+	setupTimeout = time.Minute
+	// requestTimeout is CometBFT's read timeout for a remote signer. A later answer counts as none.
+	requestTimeout = 5 * time.Second
+)
+
+// node asks one signer for the votes of one key, one at a time.
+type node interface {
+	signVote(message chain.Message) (chain.SignedMessage, error)
+}
+
+// validator is one key with its primary and, if it has one, its standby.
+type validator struct {
+	publicKey chain.PublicKey
+	chainID   string
+	nodes     []node
+}
+
+// deployment is a running signer with its connected nodes.
+type deployment struct {
+	options    Options
+	directory  string
+	validators []validator
+	processes  []*supervisor.Process
+	table      *conditions.Table
+	// isActivePassive means that a key is served as soon as one of its nodes is.
+	isActivePassive bool
+	// countSyncs, if set, returns the most log writes that one replica has made.
+	countSyncs func(context.Context) int
+	cleanups   []func()
+}
+
+func newDeployment(options Options) (*deployment, error) {
+	table, err := conditions.Create(replicaCount)
+	if err != nil {
+		return nil, err
+	}
+	directory, err := os.MkdirTemp(options.Directory, "haltsafe-bench-")
+	if err != nil {
+		return nil, err
+	}
+	return &deployment{options: options, directory: directory, table: table}, nil
+}
+
+func (deployment *deployment) addCleanup(cleanup func()) {
+	deployment.cleanups = append(deployment.cleanups, cleanup)
+}
+
+func (deployment *deployment) stop() {
+	for _, process := range deployment.processes {
+		process.Stop()
+	}
+	for _, cleanup := range slices.Backward(deployment.cleanups) {
+		cleanup()
+	}
+	_ = deployment.table.File().Close()
+	_ = os.RemoveAll(deployment.directory)
+}
+
+func (deployment *deployment) getLogPath() string { return filepath.Join(deployment.directory, "log") }
+
+func (deployment *deployment) startProcess(executable string, arguments ...string) error {
+	process := supervisor.NewProcess(supervisor.Command{
+		Executable: executable, Arguments: arguments, Files: []*os.File{deployment.table.File()}, LogPath: deployment.getLogPath(),
+	})
+	deployment.processes = append(deployment.processes, process)
+	return process.Start()
+}
+
+func (deployment *deployment) startChild(parameters childParameters) error {
+	parameters.Directory = deployment.directory
+	encoded, err := json.Marshal(parameters)
+	if err != nil {
+		return err
+	}
+	executable, err := os.Executable()
+	if err != nil {
+		return err
+	}
+	return deployment.startProcess(executable, append(slices.Clone(deployment.options.ChildArguments), string(encoded))...)
+}
+
+// findFreeAddress returns a port of host on which nothing listens at the moment.
+func findFreeAddress(host string) (string, error) {
+	listener, err := net.Listen("tcp", net.JoinHostPort(host, "0"))
+	if err != nil {
+		return "", fmt.Errorf("find a free port: %w", err)
+	}
+	defer listener.Close()
+	return listener.Addr().String(), nil
+}

@@ -1,0 +1,99 @@
+package signerbench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"time"
+
+	"github.com/cometbft/cometbft/crypto/ed25519"
+	cmtlog "github.com/cometbft/cometbft/libs/log"
+	"github.com/cometbft/cometbft/privval"
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/haltsafe/haltsafe/internal/chain"
+)
+
+// stockNode is CometBFT's own remote-signer client.
+type stockNode struct {
+	address          string
+	chainID          string
+	client           *privval.SignerClient
+	validatorAddress []byte
+}
+
+func (deployment *deployment) listenAsStockNode(chainID string) (*stockNode, error) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		return nil, err
+	}
+	endpoint := privval.NewSignerListenerEndpoint(cmtlog.NewNopLogger(), privval.NewTCPListener(listener, ed25519.GenPrivKey()))
+	client, err := privval.NewSignerClient(endpoint, chainID)
+	if err != nil {
+		return nil, errors.Join(err, listener.Close())
+	}
+	// Stopping waits for a request that is still blocked, so it must not delay the next measurement.
+	deployment.addCleanup(func() { go func() { _ = endpoint.Stop() }() })
+	return &stockNode{address: listener.Addr().String(), chainID: chainID, client: client}, nil
+}
+
+// readStockKeys waits until every node has a signer, and takes each public key from it.
+func (deployment *deployment) readStockKeys(ctx context.Context) error {
+	var group errgroup.Group
+	for index := range deployment.validators {
+		validator := &deployment.validators[index]
+		group.Go(func() error {
+			for _, listener := range validator.nodes {
+				key, err := listener.(*stockNode).client.GetPubKey()
+				for ; err != nil && ctx.Err() == nil; time.Sleep(100 * time.Millisecond) {
+					key, err = listener.(*stockNode).client.GetPubKey()
+				}
+				if err != nil {
+					return fmt.Errorf("read public key: %w", err)
+				}
+				validator.publicKey, listener.(*stockNode).validatorAddress = chain.PublicKey(key.Bytes()), key.Address()
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
+func (node *stockNode) signVote(message chain.Message) (chain.SignedMessage, error) {
+	blockID := message.Block.ToComet()
+	vote := &cmtproto.Vote{
+		Type: cmtproto.PrevoteType, Height: message.Height, BlockID: blockID.ToProto(), Timestamp: time.Now(),
+		ValidatorAddress: node.validatorAddress,
+	}
+	if message.Step == chain.StepPrecommit {
+		vote.Type = cmtproto.PrecommitType
+	}
+	if err := node.client.SignVote(node.chainID, vote); err != nil {
+		if _, isRefusal := errors.AsType[*privval.RemoteSignerError](err); !isRefusal {
+			err = errors.Join(errUnanswered, err)
+		}
+		return chain.SignedMessage{}, err
+	}
+	signed := chain.SignedMessage{Message: message}
+	signed.Block.Time = vote.Timestamp.UnixNano()
+	return signed, chain.CopyExact("signature", signed.Signature[:], vote.Signature)
+}
+
+// startCometSigner starts one process that serves every key with FilePV or MockPV.
+func (deployment *deployment) startCometSigner(ctx context.Context, setup Setup) error {
+	parameters := childParameters{WritesState: setup.Signer == SignerFilePV}
+	for range setup.KeyCount {
+		listener, err := deployment.listenAsStockNode(chainID)
+		if err != nil {
+			return err
+		}
+		parameters.NodeAddresses = append(parameters.NodeAddresses, listener.address)
+		deployment.validators = append(deployment.validators, validator{chainID: chainID, nodes: []node{listener}})
+	}
+	if err := deployment.startChild(parameters); err != nil {
+		return err
+	}
+	return deployment.readStockKeys(ctx)
+}

@@ -1,0 +1,174 @@
+package signer_test
+
+import (
+	"io"
+	"net"
+	"net/http"
+	"os"
+	"regexp"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/haltsafe/haltsafe/internal/platform"
+	"github.com/haltsafe/haltsafe/internal/signer/client"
+	"github.com/haltsafe/haltsafe/internal/signer/protocol"
+)
+
+func TestRollingRestartKeepsSigningAndMarks(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, "main")
+	credential := c.generateKey("one")
+	for index, replica := range replicaNames {
+		height, survivor := int64(index+1), replicaA
+		if replica == "a" {
+			survivor = replicaB
+		}
+		c.stopReplicas(replica)
+		requireSignature(t, credential, survivor, newPrevote(height, 1))
+		screen := c.runAdmin("signer", "status")
+		require.Contains(t, screen, "One more failure would stop signing")
+		require.Contains(t, screen, "haltsafe signer replace "+replica)
+		c.startReplica(replica, c.join(replica))
+		c.waitUntilReady()
+		requireRefusal(t, credential, newPrevote(height, 2), "closed|the slot holds")
+	}
+	require.Contains(t, c.runAdmin("signer", "status"), "survives the loss of any one replica")
+}
+
+func TestColdStartWithoutChainStaysFenced(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, "main")
+	credential := c.generateKey("one")
+	requireSignature(t, credential, replicaA, newPrevote(1, 1))
+	c.stopReplicas(replicaNames...)
+	c.requireAdminFailure("no replica of cluster", "signer", "status")
+	for _, replica := range replicaNames {
+		c.startReplica(replica, c.join(replica))
+		c.waitForHTTP(replica, "/healthz", http.StatusOK)
+	}
+	requireRefusal(t, credential, newPrevote(2, 1), "fenced")
+	c.requireAdminFailure("NOT SIGNING", "signer", "status", "--wait", "100ms")
+	require.Contains(t, c.waitForHTTP("a", "/readyz", http.StatusServiceUnavailable), "is fenced")
+}
+
+func TestAbsentReplicaLearnsChangesFromPeers(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, "main")
+	removed := c.generateKey("removed")
+	c.stopReplicas("b")
+	added, revoked := c.generateKey("added"), c.issueCredential("retired-node", "added")
+	c.runAdmin("signer", "credential", "revoke", "retired-node")
+	c.requireAdminFailure("repeat with --yes", "key", "remove", "removed")
+	c.runAdmin("key", "remove", "removed", "--yes")
+
+	// No admin command runs from here on.
+	c.startReplica("b", c.join("b"))
+	requireSignature(t, added, replicaB, newPrevote(1, 1))
+	requireRefusal(t, revoked, newPrevote(2, 1), "is revoked")
+	requireRefusal(t, removed, newPrevote(2, 1), "has no key")
+	require.NoFileExists(t, c.join("b", "keys", removed.PublicKey.Address().String()+".key.age"))
+}
+
+func TestRevocationClosesOpenConnection(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, "main")
+	old, renewed := c.generateKey("one"), c.issueCredential("node-one", "one")
+	connection, err := client.Dial(t.Context(), platform.NewProduction().Network, old, old.Replicas[replicaA])
+	require.NoError(t, err)
+	closed := make(chan error, 1)
+	go func() { closed <- client.ServeFrames(t.Context(), connection, func(*protocol.ReplicaFrame) {}) }()
+	certificate, err := old.ParseCertificate()
+	require.NoError(t, err)
+	c.runAdmin("signer", "credential", "revoke", certificate.Subject.Serial)
+	require.ErrorContains(t, <-closed, "is revoked")
+	require.Regexp(t, certificate.Subject.Serial+` +node +node-one +revoked +one`, c.runAdmin("signer", "credential", "list"))
+	requireSignature(t, renewed, replicaA, newPrevote(1, 1))
+}
+
+func TestRotationShutsOutEarlierCertificates(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, "main")
+	credential := c.generateKey("one")
+	c.runAdmin("signer", "backup", "--output", c.join("admin.zip"))
+	for index, name := range append([]string{"admin"}, replicaNames...) {
+		c.runAdmin("signer", "credential", "rotate", name)
+		requireSignature(t, credential, replicaA, newPrevote(int64(index+1), 1))
+		c.waitUntilReady()
+	}
+	c.run("signer", "restore", c.join("admin.zip"), "--home", c.join("old-admin"))
+	_, err := c.execute("signer", "status", "--home", c.join("old-admin"))
+	require.ErrorContains(t, err, "is revoked")
+}
+
+func TestRestoredReplicaRejoinsWithCurrentMark(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, "main")
+	credential := c.generateKey("one")
+	c.run("signer", "backup", "--home", c.join("a"), "--output", c.join("a.zip"))
+	requireSignature(t, credential, replicaA, newPrevote(1, 1))
+	c.stopReplicas("a")
+	_, err := c.execute("signer", "restore", c.join("a.zip"), "--home", c.join("a"))
+	require.ErrorContains(t, err, "is not empty")
+	require.NoError(t, os.RemoveAll(c.join("a")))
+	c.run("signer", "restore", c.join("a.zip"), "--home", c.join("a"))
+	c.startReplica("a", c.join("a"))
+	c.waitUntilReady()
+	c.stopReplicas("b")
+	require.ErrorContains(t, requestVote(t.Context(), credential, replicaA, newPrevote(1, 2)), "closed")
+	requireSignature(t, credential, replicaA, newPrevote(2, 1))
+}
+
+func TestReplacementJoinsAtNewAddress(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, "main")
+	requireSignature(t, c.generateKey("hub", "--stock"), replicaB, newPrevote(1, 1))
+	c.stopReplicas("b")
+	c.hosts["b"] = c.subnet.GetAddress(len(replicaNames)).String()
+	c.runAdmin("signer", "replace", "b", "--output", c.join("new-b"), "--address", c.getAddress("b"))
+	c.startReplica("b", c.join("new-b"))
+	c.waitUntilReady()
+	c.stopReplicas("a")
+	credential := c.issueCredential("node", "hub")
+	require.Regexp(t, "closed|the slot holds", requestVote(t.Context(), credential, replicaB, newPrevote(1, 2)))
+	requireSignature(t, credential, replicaB, newPrevote(2, 1))
+}
+
+// waitForHTTP returns the body once the replica answers path with expectedStatus.
+func (c *cluster) waitForHTTP(replica, path string, expectedStatus int) (body string) {
+	c.t.Helper()
+	require.Eventually(c.t, func() bool {
+		response, err := http.Get("http://" + net.JoinHostPort(c.hosts[replica], metricsPort) + path)
+		if err != nil {
+			return false
+		}
+		defer response.Body.Close()
+		content, err := io.ReadAll(response.Body)
+		body = string(content)
+		return err == nil && response.StatusCode == expectedStatus
+	}, waitTimeout, 20*time.Millisecond)
+	return body
+}
+
+func TestAlertRulesAndManualMatchExportedMetrics(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, "main")
+	requireSignature(t, c.generateKey("hub", "--stock"), replicaA, newPrevote(42, 1))
+	c.runAdmin("signer", "attach", "--key", "hub", "--replica", "a", "--privval", "unix://"+c.join("absent.sock"))
+	c.waitForHTTP("a", "/readyz", http.StatusOK)
+	metrics := c.waitForHTTP("a", "/metrics", http.StatusOK)
+	require.Regexp(t, `haltsafe_signer_key_mark_height\{.*key="hub"\} 42\n`, metrics)
+
+	namePattern := regexp.MustCompile(`haltsafe_signer_[a-z_]+`)
+	rules, err := os.ReadFile("../../deploy/prometheus/signer-alerts.yml")
+	require.NoError(t, err)
+	for _, name := range namePattern.FindAllString(string(rules), -1) {
+		require.Regexp(t, "(?m)^"+name+"[ {]", metrics)
+	}
+	manual, err := os.ReadFile("../../docs/signer-metrics.md")
+	require.NoError(t, err)
+	for _, match := range regexp.MustCompile(`# TYPE haltsafe_signer_(\w+)`).FindAllStringSubmatch(metrics, -1) {
+		require.Contains(t, string(manual), "`"+match[1]+"`")
+	}
+}

@@ -1,0 +1,83 @@
+package signer_test
+
+import (
+	"net/http"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/haltsafe/haltsafe/internal/signer/client"
+)
+
+func (c *cluster) getTransferFlags() []string {
+	return []string{"hub", "--format", "cometbft", "--key-file", c.join("priv_validator_key.json"), "--state-file", c.join("priv_validator_state.json")}
+}
+
+func (c *cluster) getMigrationArguments(target *cluster) []string {
+	return []string{"key", "migrate", "--to", target.join("admin"), "--to-passphrase-file", target.passphraseFile}
+}
+
+func TestExportRetiresKeyAndImportKeepsMark(t *testing.T) {
+	t.Parallel()
+	source, target := startCluster(t, "source"), startCluster(t, "target")
+	original := source.generateKey("hub", "--stock")
+	requireSignature(t, original, replicaA, newPrevote(7, 1))
+	export := append([]string{"key", "export"}, source.getTransferFlags()...)
+	for range 2 {
+		require.Contains(t, source.runAdmin(export...), "retired at mark 7/0/prevote")
+		requireRefusal(t, original, newPrevote(8, 1), "retired")
+	}
+	source.requireAdminFailure("was exported to a file", source.getMigrationArguments(target)...)
+
+	importKey := append([]string{"key", "import", "--chain-id", chainID, "--stock"}, source.getTransferFlags()...)
+	target.runAdmin(importKey...)
+	imported := target.issueCredential("node", "hub")
+	requireSignature(t, imported, replicaB, newPrevote(8, 1))
+	target.runAdmin(importKey...)
+	requireRefusal(t, imported, newPrevote(7, 2), "closed|the slot holds")
+	requireRefusal(t, imported, newPrevote(8, 2), "closed|the slot holds")
+
+	// The old state file must not unfence a cluster that has since lost its logs.
+	target.stopReplicas(replicaNames...)
+	for _, replica := range replicaNames {
+		target.run("signer", "backup", "--home", target.join(replica), "--output", target.join("backup.zip"))
+		target.run("signer", "restore", target.join("backup.zip"), "--home", target.join("restored", replica))
+		target.startReplica(replica, target.join("restored", replica))
+		target.waitForHTTP(replica, "/healthz", http.StatusOK)
+	}
+	target.runAdmin(importKey...)
+	requireRefusal(t, imported, newPrevote(8, 2), "fenced")
+}
+
+func TestStockMigrationNeverGivesTwoSigners(t *testing.T) {
+	t.Parallel()
+	first, second, third := startCluster(t, "first"), startCluster(t, "second"), startCluster(t, "third")
+	credentials := map[*cluster]client.Credential{first: first.generateKey("hub", "--stock")}
+	height := int64(0)
+	requireOnlySigner := func(expected *cluster) {
+		t.Helper()
+		height++
+		requireSignature(t, credentials[expected], replicaA, newPrevote(height, 1))
+		for other, credential := range credentials {
+			if other != expected {
+				requireRefusal(t, credential, newPrevote(height, 2), "fenced")
+			} else if height > 1 {
+				requireRefusal(t, credential, newPrevote(height-1, 2), "closed|the slot holds")
+			}
+		}
+	}
+	for _, target := range []*cluster{second, third} {
+		first.runAdmin(append(first.getMigrationArguments(target), "--prepare")...)
+		credentials[target] = target.issueCredential("node", "hub")
+		requireOnlySigner(first)
+	}
+	first.runAdmin(first.getMigrationArguments(second)...)
+	requireOnlySigner(second)
+	first.requireAdminFailure("has moved to cluster", first.getMigrationArguments(third)...)
+	requireOnlySigner(second)
+	second.runAdmin(second.getMigrationArguments(third)...)
+	first.runAdmin(first.getMigrationArguments(second)...)
+	requireOnlySigner(third)
+	third.runAdmin(third.getMigrationArguments(first)...)
+	requireOnlySigner(first)
+}
