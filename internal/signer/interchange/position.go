@@ -23,8 +23,8 @@ func parseInteger(field string, number json.Number, maximum int64) (int64, error
 	return value, nil
 }
 
-// roundFields are the height and round that every format has. The limits leave
-// room for the position after them.
+// roundFields are the height and round that every format has. The limit of the
+// height leaves room for the position after it.
 type roundFields struct {
 	Height json.Number `json:"height"`
 	Round  json.Number `json:"round"`
@@ -32,7 +32,7 @@ type roundFields struct {
 
 func (fields roundFields) parsePosition(step chain.Step) (chain.Position, error) {
 	height, heightErr := parseInteger("height", fields.Height, math.MaxInt64-1)
-	round, roundErr := parseInteger("round", fields.Round, math.MaxInt32-1)
+	round, roundErr := parseInteger("round", fields.Round, math.MaxInt32)
 	return chain.Position{Height: height, Round: int32(round), Step: step}, errors.Join(heightErr, roundErr)
 }
 
@@ -55,9 +55,13 @@ func getClosedPosition(history protocol.History) chain.Position {
 }
 
 func getNextPosition(position chain.Position) chain.Position {
-	if position.Step == chain.StepPrecommit {
+	switch {
+	case position.Step < chain.StepPrecommit:
+		position.Step++
+		return position
+	case position.Round == math.MaxInt32:
+		return chain.Position{Height: position.Height + 1, Step: chain.StepProposal}
+	default:
 		return chain.Position{Height: position.Height, Round: position.Round + 1, Step: chain.StepProposal}
 	}
-	position.Step++
-	return position
 }

@@ -134,7 +134,7 @@ func (observer *observer) isChainBlocked(validators *cmttypes.ValidatorSet) bool
 // proveHeight shows the replica that the chain has reached a height far above the mark.
 func (observer *observer) proveHeight(ctx context.Context, height int64) error {
 	if _, err := observer.node.getVerifiedCommit(ctx, height-1); err != nil {
-		return fmt.Errorf("height %d is far above the key's mark, and the commit before it cannot be verified: %w", height, err)
+		return fmt.Errorf("the commit of height %d cannot be verified: %w", height-1, err)
 	}
 	observer.config.Backend.HandleStockCommit(observer.key.ID(), height-1)
 	return nil

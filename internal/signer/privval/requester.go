@@ -81,6 +81,7 @@ func (requester *requester) requestSignature(ctx context.Context, message chain.
 	requester.send(frame)
 	resend := time.NewTicker(resendInterval)
 	defer resend.Stop()
+	isHeightProven := false
 	for {
 		select {
 		case <-ctx.Done():
@@ -91,18 +92,26 @@ func (requester *requester) requestSignature(ctx context.Context, message chain.
 			if reply.ID != requester.lastRequestID {
 				continue
 			}
-			if reply.Outcome == protocol.OutcomeSigned {
+			switch {
+			case reply.Outcome == protocol.OutcomeSigned:
 				return reply, nil
-			}
-			if err := requester.checkRefusal(ctx, message.Position, reply); err != nil {
-				return nil, err
+			case reply.Outcome == protocol.OutcomeRefused && !isHeightProven:
+				// The request is valid, so it is too far ahead. After long downtime, the node can prove its height.
+				if err := requester.observer.proveHeight(ctx, message.Height); err != nil {
+					return nil, fmt.Errorf("%s; %w", reply.Reason, err)
+				}
+				isHeightProven = true
+			default:
+				if err := requester.checkRefusal(message.Position, reply); err != nil {
+					return nil, err
+				}
 			}
 		}
 	}
 }
 
 // checkRefusal returns nil if the request should be repeated.
-func (requester *requester) checkRefusal(ctx context.Context, position chain.Position, reply *protocol.VoteReply) error {
+func (requester *requester) checkRefusal(position chain.Position, reply *protocol.VoteReply) error {
 	switch reply.Outcome {
 	case protocol.OutcomeContested:
 		return nil
@@ -112,8 +121,6 @@ func (requester *requester) checkRefusal(ctx context.Context, position chain.Pos
 			return fmt.Errorf("%v is not signed: the key is fenced until this node shows a new commit", position)
 		}
 		return nil
-	case protocol.OutcomeNeedsProgressProof:
-		return requester.observer.proveHeight(ctx, position.Height)
 	case protocol.OutcomeClosed:
 		return fmt.Errorf("%w: %v: %s", errSlotClosed, position, reply.Reason)
 	default:
