@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -143,16 +144,23 @@ func newKeyReport(key registry.Key, cluster registry.Cluster, statuses []*protoc
 	return report
 }
 
-// mergeMissedBlocks keeps one run per first height: each replica hears the same nodes, if it was up.
-func mergeMissedBlocks(merged, more []protocol.MissedBlocks) []protocol.MissedBlocks {
-	merged = append(merged, more...)
-	slices.SortStableFunc(merged, func(a, b protocol.MissedBlocks) int {
-		if a.FirstHeight != b.FirstHeight {
-			return int(a.FirstHeight - b.FirstHeight)
+// mergeMissedBlocks gives each height one reason. A replica that was down has heard only some of them.
+func mergeMissedBlocks(known, more []protocol.MissedBlocks) (merged []protocol.MissedBlocks) {
+	runs := slices.Concat(known, more)
+	slices.SortStableFunc(runs, func(a, b protocol.MissedBlocks) int { return cmp.Compare(a.FirstHeight, b.FirstHeight) })
+	for _, run := range runs {
+		if len(merged) > 0 {
+			last := &merged[len(merged)-1]
+			if run.Reason == last.Reason && run.FirstHeight <= last.LastHeight+1 {
+				last.LastHeight = max(last.LastHeight, run.LastHeight)
+			}
+			run.FirstHeight = max(run.FirstHeight, last.LastHeight+1)
 		}
-		return int(b.LastHeight - a.LastHeight)
-	})
-	return slices.CompactFunc(merged, func(a, b protocol.MissedBlocks) bool { return a.FirstHeight == b.FirstHeight })
+		if run.FirstHeight <= run.LastHeight {
+			merged = append(merged, run)
+		}
+	}
+	return merged
 }
 
 func (report KeyReport) describeFence() string {
