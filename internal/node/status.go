@@ -42,8 +42,10 @@ func (node *node) isHalted() bool {
 }
 
 func (node *node) getStatus() rpc.Status {
+	// Until its first commit or its verdict of a halt, a node cannot know whether its disk is old.
+	isHalted := node.isHalted()
 	status := rpc.Status{
-		State: node.executor.State(), CatchingUp: node.syncer.IsCatchingUp(), Halted: node.isHalted(),
+		State: node.executor.State(), CatchingUp: node.syncer.IsCatchingUp() || node.commitTime.Load() == 0 && !isHalted, Halted: isHalted,
 		SinceCommit: node.getTimeSinceCommit(), Reachable: node.gossip.GetReachable(),
 	}
 	if node.signer != nil {
