@@ -13,8 +13,12 @@ import (
 	"github.com/haltsafe/haltsafe/internal/signer/replication"
 )
 
-// minParallelCount is the number of signatures, at 15 µs each, that repays waking another thread.
-const minParallelCount = 4
+const (
+	// minParallelCount is the number of signatures, at 15 µs each, that repays waking another thread.
+	minParallelCount = 4
+	// maxUnflushedCount bounds the inputs that share one flush, and so how long the first of them waits.
+	maxUnflushedCount = 32
+)
 
 // routedReply is a reply with the connection that it goes to.
 type routedReply struct {
@@ -43,13 +47,20 @@ func (server *server) apply(change func(now time.Duration)) {
 }
 
 func (server *server) applyLocked(change func(now time.Duration)) (replication.Output, []routedReply) {
+	server.waitingCount.Add(1)
 	server.mutex.Lock()
 	defer server.mutex.Unlock()
+	isLast := server.waitingCount.Add(-1) == 0
 	if server.stopped {
 		return replication.Output{}, nil
 	}
 	now := time.Since(server.started)
 	change(now)
+	// A goroutine that is waiting will flush for this one, so a burst shares one frame per peer.
+	if server.unflushedCount++; !isLast && server.unflushedCount < maxUnflushedCount {
+		return replication.Output{}, nil
+	}
+	server.unflushedCount = 0
 	output := server.replica.Flush()
 	if server.replica.HasBatch() {
 		server.log.signalBatch()

@@ -56,12 +56,16 @@ type server struct {
 	registryMutex sync.Mutex
 	keys          atomic.Pointer[map[protocol.KeyID]loadedKey]
 
-	mutex       sync.Mutex
-	replica     *replication.Replica
-	connections map[*transport.Connection]struct{}
-	nodes       map[replication.ConnectionID]*nodeLink
-	peers       [protocol.MaxReplicas][]peerLink
-	commands    map[uint64]chan<- error
+	// waitingCount is the number of goroutines that wait for mutex in order to apply an input.
+	waitingCount atomic.Int32
+
+	mutex          sync.Mutex
+	unflushedCount int
+	replica        *replication.Replica
+	connections    map[*transport.Connection]struct{}
+	nodes          map[replication.ConnectionID]*nodeLink
+	peers          [protocol.MaxReplicas][]peerLink
+	commands       map[uint64]chan<- error
 	// lastID numbers node connections and commands.
 	lastID   uint64
 	timer    *time.Timer
