@@ -89,7 +89,9 @@ func (machine *Machine) precommitDecidedBlock() {
 		return
 	}
 	commit := decided.commit
-	if machine.signer.highestRequest.Compare(commit.Position) >= 0 || record.Mark.Compare(commit.Position) >= 0 || record.Burn.Covers(commit.Height, commit.Round) {
+	// A mark at or just above the slot is no reason to stay silent: the key's other node may have had
+	// the precommit signed and died before spreading it.
+	if machine.signer.highestRequest.Compare(commit.Position) >= 0 || record.Mark.Height > commit.Height+1 || record.Burn.Covers(commit.Height, commit.Round) {
 		return
 	}
 	request := protocol.SignRequest{Message: commit.Message, ProofOfLockRound: noRound, LastCommit: decided.lastCommit, Polka: commit}

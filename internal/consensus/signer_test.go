@@ -54,7 +54,6 @@ func TestCommitInRecordDecides(t *testing.T) {
 	commit := node.newVotes(3, chain.StepPrecommit, blockX, 0, 1, 2)
 	node.handle(SignerRecord{Record: protocol.Record{History: protocol.History{Mark: chain.Position{Height: 2}}, Commit: commit}})
 	require.Equal(t, commit, takeEffect[Decide](node).Commit)
-	node.requireNoRequest()
 }
 
 func TestLockRefusalIsAdopted(t *testing.T) {
@@ -153,4 +152,13 @@ func TestLatePrecommitPrecedesNextHeight(t *testing.T) {
 	signed := node.chain.Sign(firstValidators, node.index, request.Message)
 	node.handle(SignResult{Result: protocol.SignResult{Requested: request.Message, Outcome: protocol.OutcomeSigned, Signed: signed}})
 	require.Equal(t, chain.NewVoteGroup(node.index, signed), takeEffect[PublishVotes](node).Group)
+}
+
+func TestLatePrecommitRecoversSignatureOfDeadTwin(t *testing.T) {
+	node := newTestNode(t, nonProposer)
+	commit := node.newVotes(0, chain.StepPrecommit, blockX, 0, 1, 2)
+	node.handle(SignerRecord{Record: protocol.Record{History: protocol.History{Mark: commit.Position}}})
+	node.handle(Votes{Group: commit})
+	node.signRequest(0, chain.StepPrecommit, blockX)
+	require.Equal(t, commit.Message, takeEffect[PublishVotes](node).Group.Message)
 }

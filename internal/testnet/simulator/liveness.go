@@ -33,8 +33,10 @@ func (world *world) heal() {
 	}
 	for _, node := range world.nodes {
 		node.clockOffset = 0
-		if replicas := node.validator.cluster.replicas; !slices.Contains(node.routes, replicas[0]) {
-			node.addRoutes(replicas)
+		for _, driver := range world.migrations {
+			if replicas := driver.target.replicas; driver.validator == node.validator && !slices.Contains(node.routes, replicas[0]) {
+				node.addRoutes(replicas)
+			}
 		}
 		world.healProcess(node)
 	}

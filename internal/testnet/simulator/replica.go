@@ -97,6 +97,8 @@ func (process *replicaProcess) start() {
 	}
 	world := process.world
 	world.markStarted(&process.host)
+	// Recovery flushes what it reads.
+	process.disk = process.pageCache
 	process.replicaMemory = replicaMemory{
 		replica: process.openReplica(process.pageCache, world.random.Uint64()|1), startedAt: world.now - time.Millisecond, timer: &timer{},
 	}
