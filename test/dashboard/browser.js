@@ -1,0 +1,32 @@
+// Usage: node browser.js URL. Opens URL in headless Chromium, then runs one JSON command per input
+// line and answers each with a line: "ok", or the error.
+import { execFileSync } from "node:child_process";
+import { createInterface } from "node:readline";
+import { chromium } from "playwright-core";
+
+const browser = await chromium.launch({
+  executablePath: execFileSync("which", ["chromium"], { encoding: "utf8" }).trim(),
+  args: ["--disable-gpu", "--disable-quic"],
+});
+const page = await browser.newPage({ viewport: { width: 1360, height: 600 }, deviceScaleFactor: 1.5, colorScheme: "dark" });
+page.setDefaultTimeout(120_000);
+const pageErrors = [];
+page.on("pageerror", (error) => pageErrors.push(error.message));
+page.on("console", (message) => {
+  // A stopped node causes network errors; anything else, such as a policy violation, is a fault.
+  if (message.type() === "error" && !message.text().includes("net::ERR_")) pageErrors.push(message.text());
+});
+await page.goto(process.argv[2]);
+
+const commands = {
+  waitForText: (selector, text) => page.locator(selector, { hasText: text }).first().waitFor(),
+  waitForCount: (selector, count) => page.locator(`${selector}:nth-child(${count}):last-child`).waitFor(),
+  click: (selector) => page.click(selector),
+  saveScreenshot: (path) => page.screenshot({ path, fullPage: true }),
+};
+for await (const line of createInterface({ input: process.stdin })) {
+  const [name, ...parameters] = JSON.parse(line);
+  await commands[name](...parameters).catch(async (error) => pageErrors.push(error.message, await page.innerText("body")));
+  console.log(pageErrors.length > 0 ? JSON.stringify(pageErrors) : "ok");
+}
+await browser.close();
