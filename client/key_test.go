@@ -12,9 +12,9 @@ import (
 )
 
 func TestSaveAndLoadKey(t *testing.T) {
-	identity, err := age.GenerateX25519Identity()
+	identity, err := age.GenerateHybridIdentity()
 	require.NoError(t, err)
-	otherIdentity, err := age.GenerateX25519Identity()
+	otherIdentity, err := age.GenerateHybridIdentity()
 	require.NoError(t, err)
 	for _, recipient := range []age.Recipient{nil, identity.Recipient()} {
 		key, path := GenerateKey(), filepath.Join(t.TempDir(), "account.json")

@@ -156,7 +156,7 @@ func (application *Application) PreverifyBlock(blockHash []byte, transactions []
 
 // FinalizeBlock executes a block. Its TxResults are shared and must not be modified.
 func (application *Application) FinalizeBlock(_ context.Context, request *abcitypes.RequestFinalizeBlock) (*abcitypes.ResponseFinalizeBlock, error) {
-	return application.executeBlock(request, application.preverifier.getCodes(application.getDomain(), request.Hash, request.Txs))
+	return application.executeBlock(request, application.preverifier.takeCodes(application.getDomain(), request.Hash, request.Txs))
 }
 
 // FinalizeCertifiedBlock implements fastpath.CertifiedExecutor.

@@ -90,7 +90,7 @@ func TestFastPathsGiveTheSameState(t *testing.T) {
 	require.Equal(t, []uint32{transaction.CodeOK, transaction.CodeBadSignature, transaction.CodeNonceGap}, codes[maxBatchSize+9:][:3])
 
 	preverified := startChain(t, vfs.NewMem(), newTestGenesis())
-	preverified.PreverifyBlock([]byte("undecided proposal"), transactions[:1])
+	preverified.PreverifyBlock(plain.last.Hash, make([][]byte, len(transactions)))
 	preverified.PreverifyBlock(plain.last.Hash, transactions)
 	require.Equal(t, codes, preverified.finalizeBlock(transactions...))
 	require.Equal(t, plain.appHash, preverified.appHash)

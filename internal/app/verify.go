@@ -95,35 +95,41 @@ type preverifier struct {
 }
 
 type preverifiedBlock struct {
-	hash []byte
+	hash         []byte
+	transactions [][]byte
 	// getCodes waits for the verification.
 	getCodes func() []uint32
 }
 
-func (preverifier *preverifier) findBlock(hash []byte) int {
-	return slices.IndexFunc(preverifier.blocks, func(block preverifiedBlock) bool { return bytes.Equal(block.hash, hash) })
+// findBlock compares the transactions too. Verification starts before a block is
+// validated, so a proposer could pair the same hash with other transactions.
+func (preverifier *preverifier) findBlock(hash []byte, transactions [][]byte) int {
+	return slices.IndexFunc(preverifier.blocks, func(block preverifiedBlock) bool {
+		return bytes.Equal(block.hash, hash) && slices.EqualFunc(block.transactions, transactions, bytes.Equal)
+	})
 }
 
 func (preverifier *preverifier) startBlock(domain transaction.Domain, hash []byte, transactions [][]byte) {
 	preverifier.mutex.Lock()
 	defer preverifier.mutex.Unlock()
-	if len(hash) == 0 || len(transactions) == 0 || preverifier.findBlock(hash) >= 0 {
+	if len(transactions) == 0 || preverifier.findBlock(hash, transactions) >= 0 {
 		return
 	}
 	if len(preverifier.blocks) == maxPreverifiedBlocks {
 		preverifier.blocks = slices.Delete(preverifier.blocks, 0, 1)
 	}
 	getCodes := sync.OnceValue(func() []uint32 { return computeStaticCodes(domain, transactions) })
-	preverifier.blocks = append(preverifier.blocks, preverifiedBlock{bytes.Clone(hash), getCodes})
+	preverifier.blocks = append(preverifier.blocks, preverifiedBlock{bytes.Clone(hash), transactions, getCodes})
 	go getCodes()
 }
 
-// getCodes returns the static codes of a block, computed now unless startBlock did.
-func (preverifier *preverifier) getCodes(domain transaction.Domain, hash []byte, transactions [][]byte) []uint32 {
+// takeCodes returns the static codes of a decided block, computed now unless startBlock did.
+func (preverifier *preverifier) takeCodes(domain transaction.Domain, hash []byte, transactions [][]byte) []uint32 {
 	getCodes := func() []uint32 { return computeStaticCodes(domain, transactions) }
 	preverifier.mutex.Lock()
-	if index := preverifier.findBlock(hash); index >= 0 {
+	if index := preverifier.findBlock(hash, transactions); index >= 0 {
 		getCodes = preverifier.blocks[index].getCodes
+		preverifier.blocks = slices.Delete(preverifier.blocks, index, index+1)
 	}
 	preverifier.mutex.Unlock()
 	return getCodes()

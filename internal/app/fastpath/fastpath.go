@@ -44,8 +44,8 @@ type BatchChecker interface {
 type Preverifier interface {
 	// PreverifyBlock starts verifying transactions and returns at once.
 	// FinalizeBlock uses the verdicts if its request carries the same
-	// blockHash, which must commit to transactions. The caller must not modify
-	// transactions afterwards. Repeated calls for one blockHash are ignored.
+	// blockHash and transactions. The caller must not modify transactions
+	// afterwards. Repeated calls for one block are ignored.
 	PreverifyBlock(blockHash []byte, transactions [][]byte)
 }
 

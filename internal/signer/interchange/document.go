@@ -5,7 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/configfile"
@@ -172,7 +174,7 @@ func (entry documentKey) toRecord(chainID string) (merged Record, err error) {
 
 func (message documentMessage) toRecord(chainID string, publicKey chain.PublicKey) (Record, error) {
 	step := chain.StepNone
-	for step <= chain.StepSkip && step.String() != message.Step {
+	for step <= chain.StepSkip && !strings.EqualFold(step.String(), message.Step) {
 		step++
 	}
 	if step > chain.StepSkip {
@@ -199,4 +201,18 @@ func (lock documentLock) toHistory() (protocol.History, error) {
 		err = errors.Join(err, errors.New(`field "block_hash" is missing or zero`))
 	}
 	return protocol.History{Lock: protocol.Lock{Height: position.Height, Round: position.Round, Block: block}}, err
+}
+
+// checkDocumentKeys fails if path exists and lists a key that is not in records.
+func checkDocumentKeys(path string, records []Record) error {
+	var existing document
+	if err := configfile.ReadJSON(path, &existing); err != nil {
+		return err
+	}
+	for _, entry := range existing.Data {
+		if !slices.ContainsFunc(records, func(record Record) bool { return record.PublicKey == entry.PublicKey }) {
+			return fmt.Errorf("it holds the record of key %v", entry.PublicKey)
+		}
+	}
+	return nil
 }

@@ -120,6 +120,9 @@ func WriteRecords(format Format, path string, source Chain, records ...Record) e
 	var content any
 	switch {
 	case format == FormatHaltsafe:
+		if err := checkDocumentKeys(path, records); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return fmt.Errorf("refusing to replace %s: %w", path, err)
+		}
 		content = newDocument(source, records)
 	case len(records) != 1:
 		return fmt.Errorf("a %s state file holds one key, not %d", format, len(records))
@@ -140,7 +143,7 @@ func WriteRecords(format Format, path string, source Chain, records ...Record) e
 
 func checkReplacement(format Format, path string, source Chain, record Record) error {
 	existing, err := ReadRecord(format, []string{path}, source, record.PublicKey)
-	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, ErrNoHistory) && format != FormatHaltsafe {
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, ErrNoHistory) {
 		return nil
 	}
 	if err != nil {

@@ -50,10 +50,14 @@ func decodeKey(format Format, text []byte) ([]byte, error) {
 		return expandSecret(secret)
 	}
 	var file cometKeyFile
-	if json.Unmarshal(text, &file) != nil || len(file.PrivateKey.Value) == 0 {
-		return nil, errors.New("the content is not a priv_validator_key.json with priv_key.value; a Horcrux shard cannot be imported, use the original key file")
-	}
-	if file.PrivateKey.Type != cmted25519.PrivKeyName {
+	switch {
+	case !json.Valid(text):
+		return nil, errors.New("the content is not valid JSON")
+	case json.Unmarshal(text, &file) != nil:
+		return nil, errors.New("address is not 40 hexadecimal digits, or pub_key or priv_key is not an object with a base64 value")
+	case len(file.PrivateKey.Value) == 0:
+		return nil, errors.New("priv_key.value is missing; a Horcrux shard cannot be imported, use the original priv_validator_key.json")
+	case file.PrivateKey.Type != cmted25519.PrivKeyName:
 		return nil, fmt.Errorf("priv_key.type is not %s", cmted25519.PrivKeyName)
 	}
 	privateKey, err := expandSecret(file.PrivateKey.Value)

@@ -105,4 +105,6 @@ func requireRoundTrip(t *testing.T, source Chain, record Record) {
 	imported, err := ReadRecord(FormatHaltsafe, []string{path}, source, record.PublicKey)
 	require.NoError(t, err)
 	require.Equal(t, record, imported)
+	require.ErrorContains(t, WriteRecords(FormatHaltsafe, path, source, Record{PublicKey: record.PublicKey}), "is above")
+	require.ErrorContains(t, WriteRecords(FormatHaltsafe, path, source, Record{PublicKey: chain.PublicKey{1}}), "holds the record of key")
 }
