@@ -1,0 +1,141 @@
+// Package shell runs commands as a user would, including the code blocks of the
+// manual, so that a test fails when a documented procedure stops working.
+package shell
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/haltsafe/haltsafe/internal/signer/keystore"
+	"github.com/haltsafe/haltsafe/internal/testnet/link"
+	"github.com/haltsafe/haltsafe/internal/testnet/testnettest"
+)
+
+const (
+	waitTimeout  = 2 * time.Minute
+	pollInterval = 100 * time.Millisecond
+)
+
+var codeBlockPattern = regexp.MustCompile("(?s)```sh\n(.*?)```")
+
+// Shell is a working directory with haltsafe on the path and a passphrase file.
+type Shell struct {
+	Directory string
+	// GetHost returns a loopback address that no other test uses.
+	GetHost func(index int) string
+
+	t            *testing.T
+	environment  []string
+	processCount int
+}
+
+// New returns a shell. If the test fails, it prints the logs of its background processes.
+func New(t *testing.T, executable string) *Shell {
+	subnet, err := link.ReserveSubnet()
+	require.NoError(t, err)
+	// Not t.TempDir, whose path can be too long for a Unix socket.
+	directory, err := os.MkdirTemp("", "haltsafe-")
+	require.NoError(t, err)
+	shell := &Shell{Directory: directory, GetHost: func(index int) string { return subnet.GetAddress(index).String() }, t: t, environment: os.Environ()}
+	require.NoError(t, os.Mkdir(shell.Join("logs"), 0o700))
+	t.Cleanup(func() {
+		if t.Failed() {
+			testnettest.PrintLogs(t, shell.Join("logs"))
+		}
+		require.NoError(t, os.RemoveAll(directory))
+		require.NoError(t, subnet.Close())
+	})
+	_, err = keystore.GenerateSecretFile(shell.Join("passphrase"))
+	require.NoError(t, err)
+	shell.Export(keystore.PassphraseFileVariable, shell.Join("passphrase"))
+	shell.Export("PATH", filepath.Dir(executable)+":"+os.Getenv("PATH"))
+	return shell
+}
+
+// Join returns a path below the working directory.
+func (shell *Shell) Join(elements ...string) string {
+	return filepath.Join(shell.Directory, filepath.Join(elements...))
+}
+
+// Export sets an environment variable for later commands.
+func (shell *Shell) Export(name, value string) {
+	shell.environment = append(shell.environment, name+"="+value)
+}
+
+func (shell *Shell) newCommand(script string) *exec.Cmd {
+	command := exec.Command("bash", "-euc", script)
+	command.Dir, command.Env = shell.Directory, shell.environment
+	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	return command
+}
+
+// Try runs script and returns its trimmed standard output. An error includes its standard error.
+func (shell *Shell) Try(script string) (string, error) {
+	var standardError strings.Builder
+	command := shell.newCommand(script)
+	command.Stderr = &standardError
+	output, err := command.Output()
+	if err != nil {
+		err = fmt.Errorf("%s: %w: %s%s", script, err, output, &standardError)
+	}
+	return strings.TrimSpace(string(output)), err
+}
+
+// Run is Try for a script that must succeed.
+func (shell *Shell) Run(script string) string {
+	shell.t.Helper()
+	output, err := shell.Try(script)
+	require.NoError(shell.t, err)
+	return output
+}
+
+// Start runs one command in the background, until the end of the test or a call of kill, which sends SIGKILL.
+func (shell *Shell) Start(name, commandLine string) (kill func()) {
+	shell.processCount++
+	log, err := os.Create(shell.Join("logs", fmt.Sprintf("%02d-%s", shell.processCount, name)))
+	require.NoError(shell.t, err)
+	defer log.Close()
+	command := shell.newCommand("exec " + commandLine)
+	command.Stdout, command.Stderr = log, log
+	require.NoError(shell.t, command.Start())
+	kill = sync.OnceFunc(func() {
+		_ = command.Process.Kill()
+		_ = command.Wait()
+	})
+	shell.t.Cleanup(kill)
+	return kill
+}
+
+// ReadCodeBlocks returns the shell code blocks under a second-level heading of a page in docs/.
+func ReadCodeBlocks(t *testing.T, page, heading string) (blocks []string) {
+	content, err := os.ReadFile(filepath.Join("..", "..", "docs", page))
+	require.NoError(t, err)
+	_, section, found := strings.Cut(string(content), "\n## "+heading+"\n")
+	require.True(t, found, "%s has no heading %q", page, heading)
+	section, _, _ = strings.Cut(section, "\n## ")
+	for _, match := range codeBlockPattern.FindAllStringSubmatch(section, -1) {
+		blocks = append(blocks, match[1])
+	}
+	return blocks
+}
+
+// WaitUntil polls condition, and fails the test after a generous timeout.
+func WaitUntil(t *testing.T, description string, condition func() bool) {
+	t.Helper()
+	start := time.Now()
+	for !condition() {
+		require.Less(t, time.Since(start), waitTimeout, "timeout waiting until %s", description)
+		time.Sleep(pollInterval)
+	}
+	t.Logf("%s after %v", description, time.Since(start).Round(pollInterval))
+}

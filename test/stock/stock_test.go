@@ -1,0 +1,111 @@
+//go:build integration
+
+package stock
+
+import (
+	"fmt"
+	"path/filepath"
+	"regexp"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/testnet/testnettest"
+	"github.com/haltsafe/haltsafe/test/shell"
+)
+
+var publicKeyPattern = regexp.MustCompile(`[A-Za-z0-9+/]{43}=`)
+
+func TestFailover(t *testing.T) {
+	executable := testnettest.BuildBinary(t)
+	for _, version := range []string{"v0.37.18", "v0.38.27", "v0.40.1"} {
+		t.Run(version, func(t *testing.T) { runFailover(newNetwork(t, executable, version, 5)) })
+	}
+}
+
+// runFailover uses three keys, all needed for a quorum. Two have a primary and a
+// standby, and one has a single node that both replicas dial on a Unix socket.
+func runFailover(network *network) {
+	keys := make([]chain.PublicKey, 3)
+	for index := range keys {
+		output := network.Run(fmt.Sprintf("haltsafe key generate key%d --home cluster/admin --chain-id $CHAIN_ID --stock --json", index))
+		require.NoError(network.t, keys[index].UnmarshalText([]byte(publicKeyPattern.FindString(output))))
+	}
+	network.writeGenesis(keys, 1, 1, 1)
+	for index, node := range network.nodes {
+		replicas := []string{"a", "b"}
+		node.privvalAddress = "unix://" + filepath.Join(node.home, "privval.sock")
+		if index < 4 {
+			replicas, node.privvalAddress = replicas[index%2:][:1], "tcp://"+node.host+":26659"
+		}
+		for _, replica := range replicas {
+			network.Run(fmt.Sprintf("haltsafe signer attach --home cluster/admin --key key%d --replica %s --privval %s --rpc %s", index/2, replica, node.privvalAddress, node.getRPCURL()))
+		}
+	}
+	for _, node := range network.nodes {
+		network.startNode(node)
+	}
+	network.waitForSignatures("all keys sign", keys...)
+
+	network.nodes[0].kill()
+	network.waitForSignatures("all keys sign without a primary", keys...)
+	network.killReplicas("a")
+	network.waitForSignatures("all keys sign without replica a", keys...)
+
+	network.startReplicas("a")
+	network.startNode(network.nodes[0])
+	network.Run("haltsafe signer status --home cluster/admin --wait 60s")
+	network.waitForSignatures("all keys sign after the restarts", keys...)
+	network.killReplicas("b")
+	network.waitForSignatures("all keys sign without replica b", keys...)
+
+	// Longer than two of a node's request timeouts: it must ask again, not give the vote up.
+	network.killReplicas("w")
+	time.Sleep(2 * time.Second)
+	haltedHeight := network.getHeight()
+	time.Sleep(10 * time.Second)
+	require.LessOrEqual(network.t, network.getHeight(), haltedHeight+1, "one replica of three signed alone")
+	network.startReplicas("b", "w")
+	network.waitForSignatures("the chain resumes when a majority is back", keys...)
+
+	network.killReplicas("a", "b", "w")
+	network.startReplicas("a", "b", "w")
+	network.waitForSignatures("the halted chain resumes after a cold start", keys...)
+	require.Positive(network.t, network.requireOneSignaturePerSlot(), "no standby got its primary's signature")
+}
+
+func TestMoveValidatorByTheManual(t *testing.T) {
+	network := newNetwork(t, testnettest.BuildBinary(t), "v0.38.27", 2)
+	moved, keys := network.nodes[0], []chain.PublicKey{network.getFileKey(network.nodes[0]), network.getFileKey(network.nodes[1])}
+	network.writeGenesis(keys, 1, 3)
+	network.startNode(moved)
+	network.startNode(network.nodes[1])
+	network.waitForSignatures("the key file signs", keys...)
+	network.Export("NODE", moved.home)
+	network.Export("PRIVVAL", "tcp://"+moved.host+":26659")
+	network.Export("RPC", moved.getRPCURL())
+
+	moved.kill()
+	network.Run(shell.ReadCodeBlocks(t, "stock-cometbft.md", "Moving from a key file")[0])
+	network.startNode(moved)
+	network.waitForSignatures("the signer signs", keys...)
+	require.NotEqual(t, keys[0], network.getFileKey(moved))
+
+	// Copies have new inodes, so every replica counts as restored, and only a new commit can unfence the key.
+	network.Run("cp -a cluster backup")
+	network.waitForSignatures("the backup is stale", keys...)
+	network.killReplicas("a", "b", "w")
+	network.Run("for replica in a b w; do rm -r cluster/$replica/data && cp -a backup/$replica/data cluster/$replica/; done")
+	network.startReplicas("a", "b", "w")
+	network.waitForSignatures("the restored cluster signs on the live chain", keys...)
+	network.Run("haltsafe signer status --home cluster/admin --wait 60s")
+
+	moved.kill()
+	network.Run(shell.ReadCodeBlocks(t, "stock-cometbft.md", "Moving back to a key file")[0])
+	network.killReplicas("a", "b", "w")
+	network.startNode(moved)
+	network.waitForSignatures("the key file signs again", keys...)
+	network.requireOneSignaturePerSlot()
+}
