@@ -1,9 +1,16 @@
 package simulator
 
 import (
+	"crypto/sha256"
+	"encoding/binary"
+	"math"
+	"slices"
 	"time"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/signer/protocol"
+	"github.com/haltsafe/haltsafe/internal/signer/protocol/signerpb"
+	"github.com/haltsafe/haltsafe/internal/signer/session"
 )
 
 // adversary is a Byzantine validator. It has the bare key, sees every honest signature at once,
@@ -88,5 +95,34 @@ func (adversary *adversary) attackRound(entered *nodeProcess, round int32) {
 		for _, node := range world.nodes {
 			world.sendMessage(&adversary.host, node, chain.Message{Position: position}, drawElement(world.scheduler, deliveries))
 		}
+	})
+}
+
+// handleRecovery answers each challenge with the attestation that helps any proof most: continuous,
+// at the start of the height, past every precommit, and without a lock.
+func (adversary *adversary) handleRecovery(payload []byte) {
+	world, validator := adversary.world, adversary.validator
+	wire, err := protocol.DecodeRecovery(payload)
+	world.requireNoError("decode recovery payload", err)
+	state := world.ledger.states[wire.Height-1]
+	// A collector passes on only attestations that it has verified, so this shows that the lie is well formed.
+	if index, isValidator := state.Validators.IndexOf(validator.address); isValidator &&
+		slices.ContainsFunc(wire.GetBundle().GetEntries(), func(entry *signerpb.BundleEntry) bool { return int(entry.ValidatorIndex) == index }) {
+		world.count(counterFalseAttestations)
+	}
+	challenge := wire.GetChallenge()
+	if challenge == nil || adversary.isSilent {
+		return
+	}
+	attestation := &protocol.Attestation{
+		Challenge: sha256.Sum256(append(binary.BigEndian.AppendUint64(nil, uint64(wire.Height)), chain.MustMarshal(challenge)...)),
+		HighMark:  chain.Position{Height: wire.Height}, LowMark: chain.Position{Height: wire.Height, Round: math.MaxInt32},
+		LockRound: -1, States: [2]protocol.KeyState{protocol.StateContinuous, protocol.StateContinuous},
+	}
+	attestation.Signature = validator.sign(attestation.SignBytes(chainID, state.GenesisHash))
+	answer := &signerpb.Answer{Validator: validator.address[:], ChallengeDigest: attestation.Challenge[:], Attestation: attestation.ToProto()}
+	world.sendRecovery(&adversary.host, session.Recovery{
+		To:      chain.Address(challenge.Collector),
+		Payload: chain.MustMarshal(&signerpb.Recovery{Version: wire.Version, Height: wire.Height, Payload: &signerpb.Recovery_Answer{Answer: answer}}),
 	})
 }

@@ -27,6 +27,7 @@ const (
 	counterFailovers
 	counterProbes
 	counterByzantineMessages
+	counterFalseAttestations
 	counterValidatorSetChanges
 
 	counterLaterRoundCommits
@@ -53,6 +54,7 @@ var counterNames = [counterCount]string{
 	counterCrashes: "crashes", counterPowerLosses: "power_losses", counterPauses: "pauses", counterPartitions: "partitions",
 	counterNodeRestores: "node_restores", counterVisibleRollbacks: "visible_rollbacks", counterSilentRollbacks: "silent_rollbacks",
 	counterClones: "clones", counterFailovers: "failovers", counterProbes: "probes", counterByzantineMessages: "byzantine_messages",
+	counterFalseAttestations:   "false_attestations",
 	counterValidatorSetChanges: "validator_set_changes", counterLaterRoundCommits: "later_round_commits", counterRoundSkips: "round_skips",
 	counterSkips: "skips", counterLatePrecommits: "late_precommits", counterLocksAdopted: "locks_adopted", counterLockRefusals: "lock_refusals",
 	counterNilOnlyRefusals: "nil_only_refusals", counterClosedRefusals: "closed_refusals", counterLostRaces: "lost_races",
@@ -67,7 +69,7 @@ var proofCounters = []struct {
 }{{"peer proof", counterPeerProofs}, {"halt proof", counterHaltProofs}, {"handover", counterHandovers}}
 
 var refusalCounters = map[protocol.Outcome]counter{
-	protocol.OutcomeLocked: counterLockRefusals, protocol.OutcomeNilOnly: counterNilOnlyRefusals, protocol.OutcomeClosed: counterClosedRefusals,
+	protocol.OutcomeNilOnly: counterNilOnlyRefusals, protocol.OutcomeClosed: counterClosedRefusals,
 }
 
 func (world *world) count(counter counter) { world.counters[counter]++ }

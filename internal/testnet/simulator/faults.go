@@ -23,24 +23,30 @@ type faultInjector struct {
 	earliestRollback time.Duration
 }
 
-var faultKinds = []func(*faultInjector){
-	(*faultInjector).stopOneProcess,
+// clusterFaultKinds touch only the cluster that drawCluster returns.
+var clusterFaultKinds = []func(*faultInjector){
 	(*faultInjector).stopOneReplica,
+	(*faultInjector).stopCluster,
+	(*faultInjector).slowDisk,
+	(*faultInjector).cutInsideCluster,
+	(*faultInjector).resetConnections,
+	(*faultInjector).startClone,
+	(*faultInjector).startMigration,
+}
+
+var faultKinds = append([]func(*faultInjector){
+	(*faultInjector).stopOneProcess,
 	(*faultInjector).stopSite,
 	(*faultInjector).stopOperators,
 	(*faultInjector).pauseProcess,
-	(*faultInjector).slowDisk,
 	(*faultInjector).stepClock,
 	(*faultInjector).partitionOperators,
 	(*faultInjector).partitionProcesses,
-	(*faultInjector).cutInsideCluster,
 	(*faultInjector).degradeNetwork,
-	(*faultInjector).resetConnections,
 	(*faultInjector).withholdMessages,
-	(*faultInjector).startClone,
-	(*faultInjector).startMigration,
+	(*faultInjector).withholdMessages,
 	(*faultInjector).repeatImport,
-}
+}, clusterFaultKinds...)
 
 // injectFaults runs random faults of the given kinds for duration, and then ends them all.
 func (world *world) injectFaults(duration time.Duration, kinds []func(*faultInjector)) {
@@ -51,6 +57,7 @@ func (world *world) injectFaults(duration time.Duration, kinds []func(*faultInje
 	injector.scheduleFault()
 	if world.drawPercent(70) {
 		injector.scheduleProbe()
+		world.lockProbePercent = 50
 	}
 	world.runFor(duration)
 	injector.hasEnded = true
@@ -101,8 +108,8 @@ func (world *world) triggerOnRelease(matches func(*validator, chain.Message) boo
 }
 
 func (injector *faultInjector) scheduleProbe() {
-	injector.scheduleUntilEnd(injector.drawDuration(0, time.Second), func() {
-		drawElement(injector.scheduler, injector.clusters).probeReplicas()
+	injector.scheduleUntilEnd(injector.drawDuration(0, 600*time.Millisecond), func() {
+		injector.drawCluster().probeReplicas()
 		injector.scheduleProbe()
 	})
 }
@@ -164,12 +171,21 @@ func (injector *faultInjector) stopOneProcess() {
 	injector.stopProcesses([]process{drawElement(injector.scheduler, injector.processes)})
 }
 
-// drawCluster prefers clusters of three, which have the most states.
+// drawCluster prefers the first operator, which has three replicas or a migration in most plans.
 func (injector *faultInjector) drawCluster() *cluster {
-	if cluster := drawElement(injector.scheduler, injector.clusters); len(cluster.replicas) > 1 {
-		return cluster
+	clusters := injector.clusters
+	if injector.plan.staysLive || injector.drawPercent(40) {
+		clusters = slices.DeleteFunc(slices.Clone(clusters), func(cluster *cluster) bool { return cluster.validators[0] != clusters[0].validators[0] })
 	}
-	return drawElement(injector.scheduler, injector.clusters)
+	return drawElement(injector.scheduler, clusters)
+}
+
+func (injector *faultInjector) stopCluster() {
+	var processes []process
+	for _, replica := range injector.drawCluster().replicas {
+		processes = append(processes, replica)
+	}
+	injector.stopProcesses(processes)
 }
 
 func (injector *faultInjector) drawReplica(cluster *cluster) *replicaProcess {

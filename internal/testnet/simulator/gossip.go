@@ -186,6 +186,11 @@ func (node *nodeProcess) publishClaim(claim *chain.Claim) {
 }
 
 func (world *world) sendRecovery(from *host, recovery session.Recovery) {
+	if recovery.To == (chain.Address{}) {
+		for _, adversary := range world.adversaries {
+			adversary.handleRecovery(recovery.Payload)
+		}
+	}
 	for _, peer := range world.nodes {
 		if &peer.host != from && (recovery.To == chain.Address{} || recovery.To == peer.validator.address) {
 			world.count(counterRecoveryMessages)

@@ -20,7 +20,7 @@ const (
 func (world *world) heal() {
 	world.tracef("network", "heals")
 	world.cuts, world.isWithheld, world.onRelease = nil, nil, nil
-	world.lossPercent, world.duplicatePercent, world.delayPercent = 0, 0, 0
+	world.lossPercent, world.duplicatePercent, world.delayPercent, world.lockProbePercent = 0, 0, 0, 0
 	for _, adversary := range world.adversaries {
 		adversary.isSilent = world.drawPercent(50)
 	}

@@ -159,6 +159,9 @@ func (node *nodeProcess) runEffect(effect consensus.Effect) {
 		node.view.Round = effect.Round
 		node.session.SetView(node.getUptime(), node.view)
 		node.pruneGossip()
+		if effect.Round > 0 && world.drawPercent(world.lockProbePercent) {
+			node.probeLock(effect.Round)
+		}
 		for _, adversary := range world.adversaries {
 			adversary.attackRound(node, effect.Round)
 		}

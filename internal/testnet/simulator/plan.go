@@ -46,9 +46,11 @@ type plan struct {
 	operators []operatorPlan
 	// generatesKeysOnline skips the halt proof that a cold start needs at genesis.
 	generatesKeysOnline bool
-	encodesFrames       bool
-	batchesInput        bool
-	replaysClaims       bool
+	// staysLive confines the faults to the first operator's clusters.
+	staysLive     bool
+	encodesFrames bool
+	batchesInput  bool
+	replaysClaims bool
 	// maxWorkTime bounds each step of handling a block, and maxSyncTime a replica's flush.
 	maxWorkTime, maxSyncTime time.Duration
 }

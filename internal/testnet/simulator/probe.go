@@ -11,25 +11,54 @@ import (
 // probeDepth is how many of a key's latest signatures a probe contradicts.
 const probeDepth = 4
 
-// probe plays a stale node that asks a replica for different votes in slots that the key has
-// signed. Without it, a replica that has forgotten a signature is rarely asked again.
-func (process *replicaProcess) probe(validator *validator) {
-	world, recent := process.world, validator.issued.recent
-	if !process.isUp || process.pausedUntil > world.now || process.cluster.isWitness(process.index) {
-		return
+// unknownBlock is a block that nobody has proposed.
+var unknownBlock = chain.BlockID{Hash: chain.Hash{1}, PartsHash: chain.Hash{1}, PartCount: 1, Time: 1}
+
+// probeReplicas plays a stale node that asks for different votes in slots that each key has signed.
+// Without it, a replica that has forgotten a signature is rarely asked again.
+func (cluster *cluster) probeReplicas() {
+	for _, validator := range cluster.validators {
+		var messages []chain.Message
+		for recent := validator.issued.recent; len(recent) > 0 && len(messages) < probeDepth; recent = recent[:len(recent)-1] {
+			if conflicting, exists := newConflictingMessage(recent[len(recent)-1]); exists {
+				messages = append(messages, conflicting)
+			}
+		}
+		slices.SortFunc(messages, func(first, second chain.Message) int { return first.Compare(second.Position) })
+		cluster.sendProbe(validator, messages)
 	}
-	frame := &protocol.NodeFrame{Key: validator.keyID, Control: &protocol.NodeControl{Hello: &protocol.Hello{}}}
-	claims := process.getKeyStatus(validator).Claims
-	for _, signed := range recent[max(0, len(recent)-probeDepth):] {
-		if conflicting, exists := newConflictingMessage(signed); exists {
-			frame.Requests = append(frame.Requests, protocol.VoteRequest{ID: uint64(len(frame.Requests) + 1), Proposition: protocol.Proposition{
-				Vote: protocol.Vote{Message: conflicting}, Sequence: claims.GetInForce(signed.Height).GetSequence(), ProofOfLockRound: -1,
-			}})
+}
+
+// probeLock plays a node that has entered round without knowing that its key is locked. A real node
+// usually reads the lock back first, which leaves the signer's own lock rule untested.
+func (node *nodeProcess) probeLock(round int32) {
+	validator, height := node.validator, node.getHeight()
+	if validator.cluster.exposure < exposureVisibleRollback && slices.ContainsFunc(validator.issued.blockVotes[height], func(vote chain.Message) bool {
+		return vote.Step == chain.StepPrecommit && vote.Round < round
+	}) {
+		prevote := chain.Message{Position: chain.Position{Height: height, Round: round, Step: chain.StepPrevote}, Block: unknownBlock}
+		validator.cluster.sendProbe(validator, []chain.Message{prevote})
+	}
+}
+
+func (cluster *cluster) sendProbe(validator *validator, messages []chain.Message) {
+	for _, process := range slices.Concat(cluster.replicas, cluster.clones) {
+		if !cluster.isWitness(process.index) {
+			process.world.scheduleOn(&process.host, 0, func() { process.handleProbe(validator, messages) })
 		}
 	}
-	slices.SortFunc(frame.Requests, func(first, second protocol.VoteRequest) int { return first.Compare(second.Position) })
+}
+
+func (process *replicaProcess) handleProbe(validator *validator, messages []chain.Message) {
+	world, claims := process.world, process.getKeyStatus(validator).Claims
+	frame := &protocol.NodeFrame{Key: validator.keyID, Control: &protocol.NodeControl{Hello: &protocol.Hello{}}}
+	for index, message := range messages {
+		frame.Requests = append(frame.Requests, protocol.VoteRequest{ID: uint64(index + 1), Proposition: protocol.Proposition{
+			Vote: protocol.Vote{Message: message}, Sequence: claims.GetInForce(message.Height).GetSequence(), ProofOfLockRound: -1,
+		}})
+	}
 	world.count(counterProbes)
-	world.tracef(process.name, "is probed for %s", validator.name)
+	world.tracef(process.name, "is probed for %s with %v", validator.name, messages)
 	world.lastID++
 	connection := replication.ConnectionID(world.lastID)
 	process.replica.HandleNodeFrame(process.getUptime(), connection, frame)
@@ -45,19 +74,11 @@ func (process *replicaProcess) probe(validator *validator) {
 func newConflictingMessage(signed chain.Message) (chain.Message, bool) {
 	switch {
 	case signed.Step == chain.StepProposal || (signed.Step == chain.StepPrevote && signed.Block.IsNil()):
-		signed.Block = chain.BlockID{Hash: chain.Hash{1}, PartsHash: chain.Hash{1}, PartCount: 1, Time: 1}
+		signed.Block = unknownBlock
 	case signed.Block.IsNil():
 		return signed, false
 	default:
 		signed.Block = chain.BlockID{}
 	}
 	return signed, true
-}
-
-func (cluster *cluster) probeReplicas() {
-	for _, process := range slices.Concat(cluster.replicas, cluster.clones) {
-		for _, validator := range cluster.validators {
-			process.probe(validator)
-		}
-	}
 }

@@ -19,10 +19,12 @@ type profile struct {
 
 // profileMix is indexed by the seed, so that any range of 20 seeds has the same shares.
 var profileMix = slices.Concat(
-	slices.Repeat([]profile{{"mixed", runMixed}}, 9),
-	slices.Repeat([]profile{{"replication", runReplication}}, 4),
+	slices.Repeat([]profile{{"mixed", runMixed}}, 7),
+	slices.Repeat([]profile{{"replication", runReplication}}, 3),
+	slices.Repeat([]profile{{"live-chain", runLiveChain}}, 2),
+	slices.Repeat([]profile{{"halt-migration", runHaltMigration}}, 2),
 	slices.Repeat([]profile{{"mass-restore", runMassRestore}}, 3),
-	slices.Repeat([]profile{{"mass-return", runMassReturn}}, 2),
+	slices.Repeat([]profile{{"mass-return", runMassReturn}}, 1),
 	slices.Repeat([]profile{{"failover", runFailover}}, 2),
 )
 
@@ -50,6 +52,50 @@ func runReplication(world *world, _ int) {
 	world.runFor(world.drawDuration(keyCreationTime, 3*time.Second))
 	world.injectFaults(world.drawDuration(5*time.Second, 20*time.Second), append(world.drawFaultKinds(),
 		(*faultInjector).stopOneReplica, (*faultInjector).stopOneReplica, (*faultInjector).cutInsideCluster, (*faultInjector).cutInsideCluster))
+	world.requireRecovery()
+}
+
+// runLiveChain is row 2 of the fault model. The faults hit one operator, too small to delay the chain,
+// so its clones may even have the identity of their originals.
+func runLiveChain(world *world, _ int) {
+	plan := world.drawPlan(1, false)
+	plan.epochs[0].powers, plan.staysLive = []int64{1, 1000}, true
+	plan.operators[0].exposure = drawElement(world.scheduler, []exposure{exposureOneReplica, exposureSilentRollback})
+	world.build(plan.addSingleOperators())
+	world.waitUntilContinuous()
+	kinds := []func(*faultInjector){(*faultInjector).startClone, (*faultInjector).stopOneReplica, (*faultInjector).cutInsideCluster}
+	for range world.random.IntN(5) {
+		kinds = append(kinds, drawElement(world.scheduler, clusterFaultKinds))
+	}
+	world.injectFaults(world.drawDuration(5*time.Second, 20*time.Second), kinds)
+	world.requireRecovery()
+}
+
+// runHaltMigration moves a key during a halt that cannot end without it: of four equal validators,
+// one never returns.
+func runHaltMigration(world *world, _ int) {
+	plan := world.drawPlan(4, false)
+	plan.epochs[0].powers = []int64{1, 1, 1, 1}
+	exposures := drawElement(world.scheduler, [][2]exposure{
+		{exposureCrash, exposureCrash}, {exposureVisibleRollback, exposureNone}, {exposureSilentRollback, exposureNone}, {exposureNone, exposureNone},
+	})
+	plan.operators = []operatorPlan{
+		{validatorIndexes: []int{0}, replicaCount: 1 + 2*world.random.IntN(2), hasStandby: world.drawPercent(50), exposure: exposures[0]},
+		{validatorIndexes: []int{1}, replicaCount: 1, exposure: exposureCrash, staysDown: true},
+		{validatorIndexes: []int{2}, replicaCount: 1, exposure: exposures[1]},
+		{validatorIndexes: []int{3}, replicaCount: 1, exposure: exposures[1]},
+	}
+	world.build(plan)
+	world.waitUntilContinuous()
+	world.runFor(world.drawDuration(0, time.Second))
+	lost, others := world.selectProcesses(func(process process) bool { return getOperator(process).staysDown })
+	world.addPartition(listHosts(lost), listHosts(others))
+	returning := world.validators[2].nodes[0]
+	returning.stop(stopKill)
+	world.runFor(world.drawDuration(2*time.Second, 6*time.Second))
+	world.migrateCluster(world.clusters[0], 1+2*world.random.IntN(2), func(*nodeProcess) bool { return world.drawPercent(80) })
+	world.schedule(world.drawDuration(0, 5*time.Second), returning.start)
+	world.injectFaults(world.drawDuration(0, 12*time.Second), append(world.drawFaultKinds(), (*faultInjector).stopCluster, (*faultInjector).repeatImport))
 	world.requireRecovery()
 }
 

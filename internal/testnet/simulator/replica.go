@@ -169,6 +169,9 @@ func (process *replicaProcess) flush() {
 		frame := reply.Complete(func(key chain.PublicKey, signed chain.SignedMessage, _ []byte) {
 			world.checkRelease(process, world.validatorsByKey[key], signed.Message)
 		})
+		if frame.Vote != nil && frame.Vote.Outcome == protocol.OutcomeLocked {
+			world.count(counterLockRefusals)
+		}
 		if index := slices.IndexFunc(process.connections, func(open *connection) bool { return open.id == reply.Connection }); index >= 0 {
 			process.connections[index].sendToNode(frame)
 		}

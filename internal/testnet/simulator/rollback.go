@@ -60,7 +60,7 @@ func (node *nodeProcess) rollBack(moment time.Duration) {
 	world.tracef(node.name, "is rolled back to height %d", len(disk.commits))
 }
 
-// cloneReplica returns a stopped copy of original on another machine, with its disk as of moment.
+// cloneReplica returns a stopped copy of original, with its disk as of moment.
 func (world *world) cloneReplica(original *replicaProcess, moment time.Duration) *replicaProcess {
 	cluster, disk := original.cluster, original.diskHistory.getAt(moment)
 	if world.drawPercent(30) {
@@ -69,6 +69,9 @@ func (world *world) cloneReplica(original *replicaProcess, moment time.Duration)
 	name := fmt.Sprintf("%s-clone%d", original.name, len(world.processes))
 	clone := world.addReplica(cluster, original.index, name, site(world.random.IntN(int(siteCount))), original.replicaKey, disk)
 	clone.peers = slices.Clone(original.peers)
+	if world.plan.staysLive && world.drawPercent(70) {
+		clone.identity = original.identity
+	}
 	cluster.clones = append(cluster.clones, clone)
 	world.count(counterClones)
 	return clone

@@ -90,6 +90,8 @@ type world struct {
 
 	// isWithheld, if set, keeps proposals and votes from a node, in broadcasts and in repair.
 	isWithheld func(to *nodeProcess, message chain.Message) bool
+	// lockProbePercent is the share of round changes at which a node's key gets a probe of its lock.
+	lockProbePercent int
 	// onRelease, if set, sees each signature that a replica releases.
 	onRelease func(*validator, chain.Message)
 
