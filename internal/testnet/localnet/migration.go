@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/haltsafe/haltsafe/internal/signer/admin"
@@ -34,7 +35,7 @@ func (network *Network) startBackgroundTask(ctx context.Context, name string, ta
 		defer context.AfterFunc(network.lifetime, cancel)()
 		outcome, err := task(ctx)
 		if err != nil {
-			outcome = fmt.Sprintf("%.300s", err)
+			outcome = fmt.Sprintf("%.300s", strings.ReplaceAll(err.Error(), "\n", "; "))
 		}
 		network.RecordEvent(history.Event{Description: fmt.Sprintf("%s ended after %.1f s: %s", name, time.Since(start).Seconds(), outcome)})
 	})
