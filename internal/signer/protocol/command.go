@@ -90,7 +90,7 @@ func (handover *Handover) IsActive() bool {
 	if handover == nil {
 		return false
 	}
-	afterStored := true
+	afterStored := len(handover.Retirements) > 0
 	for _, retirement := range handover.Retirements {
 		afterStored = afterStored && retirement.AfterStored
 	}

@@ -18,6 +18,8 @@ const (
 	maxCertificateAsks = 3
 	// maxWaiters bounds the requests that wait for one slot. The oldest is dropped.
 	maxWaiters = 2 * MaxNodesPerKey
+	// forwardInterval is the least time between two forwards of one vote. Nodes repeat unanswered requests.
+	forwardInterval = 100 * time.Millisecond
 )
 
 // request is a node's VoteRequest with its origin.
@@ -36,9 +38,10 @@ type slot struct {
 	// held marks the replicas, this one included, whose incarnation in the group's table holds the
 	// vote durably. refused marks the peers that will not accept it.
 	held, refused [protocol.MaxReplicas]bool
-	isForwarded   bool
-	waiters       []*request
-	task          *SignatureTask
+	// nextForward is the time from which another request forwards the vote again.
+	nextForward time.Duration
+	waiters     []*request
+	task        *SignatureTask
 }
 
 func countSet(flags [protocol.MaxReplicas]bool) int {
@@ -97,7 +100,7 @@ func (replica *Replica) processRequest(request *request) {
 		return
 	}
 	group := key.getGroupAt(request.Height)
-	if group.getSequence() != request.Sequence || !group.isMember {
+	if !group.canAccept(request.Sequence, request.Height) {
 		replica.refuse(request, protocol.VoteReply{Outcome: protocol.OutcomeFenced, Reason: replica.describeFencedRequest(key, group, request)})
 		return
 	}
@@ -168,9 +171,7 @@ func (replica *Replica) awaitRelease(entry *entry, request *request) {
 		replica.refuseLost(entry, request)
 		return
 	}
-	waiterCount := len(slot.waiters)
 	slot.waiters = slices.DeleteFunc(slot.waiters, request.isSameAs)
-	isRepeat := len(slot.waiters) < waiterCount
 	if len(slot.waiters) == maxWaiters {
 		slot.waiters = slot.waiters[1:]
 	}
@@ -184,8 +185,8 @@ func (replica *Replica) awaitRelease(entry *entry, request *request) {
 	if !key.Stock && entry.Message != request.Message || countSet(slot.refused) > 0 {
 		replica.refuse(request, protocol.VoteReply{Outcome: protocol.OutcomeContested, Cause: protocol.OutcomeClosed})
 	}
-	if isRepeat || !slot.isForwarded {
-		slot.isForwarded = true
+	if replica.now >= slot.nextForward {
+		slot.nextForward = replica.now + forwardInterval
 		for _, peer := range replica.peers {
 			replica.forward(peer, key, entry)
 		}
@@ -220,6 +221,15 @@ func (replica *Replica) forward(peer *peer, key *keyState, entry *entry) {
 	}
 }
 
+// forwardOpenVotes repeats, after a link or a membership has changed, the votes that requests wait for.
+func (replica *Replica) forwardOpenVotes(peer *peer, key *keyState) {
+	for _, entry := range key.Entries {
+		if len(entry.State.waiters) > 0 {
+			replica.forward(peer, key, entry)
+		}
+	}
+}
+
 // acknowledge tells a key-holding peer that this replica holds entry durably.
 func (replica *Replica) acknowledge(peer *peer, key *keyState, entry *entry) {
 	if (entry.Issued || entry.State.held[replica.config.Index]) && !replica.config.Witnesses[peer.index] {
@@ -246,7 +256,7 @@ func (replica *Replica) handlePeerVote(peer *peer, process uint64, vote *protoco
 		return
 	}
 	group, sender := key.getGroupAt(vote.Height), chain.Incarnation{Counter: vote.Counter, Random: process}
-	if group.getSequence() != vote.Sequence || !group.isMember {
+	if !group.canAccept(vote.Sequence, vote.Height) {
 		return
 	}
 	// An acknowledgement counts only between the incarnations in the table. That shuts out a clone,

@@ -3,6 +3,7 @@ package replication
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
@@ -30,10 +31,13 @@ func (replica *Replica) observeClaims(key *keyState, claims chain.ClaimEntry) er
 	}
 	if key.previous = key.latest; key.previous.getSequence() != claims.Previous.GetSequence() {
 		key.previous = replica.newGroup(key, claims.Previous)
+		// A claim commits only while its predecessor is in force.
+		key.previous.firstHeight = claims.EffectiveHeight - chain.ClaimDelay
 	}
 	key.claims, key.latest = claims, replica.newGroup(key, claims.Latest)
+	key.latest.firstHeight = claims.EffectiveHeight
 	key.takeOver = key.takeOver && !key.latest.isMember
-	if claim := key.migration.Claim; claim != nil && claim.Sequence <= claims.Latest.Sequence && !claim.HasSameContent(claims.Latest) {
+	if claim := key.migration.Claim; claim != nil && claim.Sequence < claims.Latest.Sequence {
 		key.migration = protocol.Migration{}
 		replica.save(key)
 	}
@@ -124,10 +128,11 @@ func (replica *Replica) applyHaltProof(key *keyState, proof *protocol.HaltProof)
 
 // getState returns how far the record covers the heights of the group's claim.
 func (replica *Replica) getState(key *keyState, group *group) protocol.KeyState {
+	isClaimedAfterImport := group.claim != nil && slices.Contains(key.importProcesses, group.claim.GetMember(replica.config.Index).Incarnation.Random)
 	switch {
 	case group.isMember && group.isContinuous:
 		return protocol.StateContinuous
-	case key.restored || key.imported || !replica.isListed(key, group):
+	case key.restored || key.imported && !isClaimedAfterImport || !replica.isListed(key, group):
 		return protocol.StateRestored
 	}
 	return protocol.StateIntact

@@ -3,6 +3,7 @@ package replication
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"slices"
 	"time"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
@@ -50,12 +51,19 @@ type durableState struct {
 	restored    bool
 	// imported means that the log is undamaged, but that another signer may have signed more.
 	imported bool
+	// importProcesses has the random numbers of the latest processes that ran on this log after the
+	// import. The log covers every height of a claim that lists one of them.
+	importProcesses []uint64
 	// retiredBelow disables the groups of lower sequence numbers.
 	retiredBelow uint64
 	genesisHash  chain.Hash
 	machines     protocol.Machines
 	migration    protocol.Migration
 }
+
+// maxImportProcesses bounds the restarts between a migration's claim and the target's first vote that
+// leave the target intact.
+const maxImportProcesses = 64
 
 type entry = protection.Entry[slot]
 
@@ -127,6 +135,13 @@ func (replica *Replica) renewNonce(key *keyState) {
 	}
 	digest := sha256.Sum256(seed)
 	key.nonce = binary.BigEndian.Uint64(digest[:]) | 1
+}
+
+func (replica *Replica) noteImportProcess(key *keyState) {
+	if processes := key.importProcesses; key.imported && !slices.Contains(processes, replica.config.Random) {
+		key.importProcesses = append(processes[max(0, len(processes)+1-maxImportProcesses):], replica.config.Random)
+		replica.save(key)
+	}
 }
 
 func (replica *Replica) markRestored(key *keyState, detail string) {

@@ -12,6 +12,8 @@ import (
 type group struct {
 	// claim is nil for a stock key, and before a validator's first claim.
 	claim *chain.Claim
+	// firstHeight is the lowest height at which the claim is known to be in force.
+	firstHeight int64
 	// isMember is false while fenced. wasMember is set once the process has been unfenced.
 	isMember, wasMember bool
 	// isContinuous means that the members' records hold every vote of the claim's heights.
@@ -26,6 +28,11 @@ type group struct {
 }
 
 func (group *group) getSequence() uint64 { return group.claim.GetSequence() }
+
+// canAccept refuses the heights of older claims: a process that a claim lists has no record of them.
+func (group *group) canAccept(sequence uint64, height int64) bool {
+	return group.isMember && group.getSequence() == sequence && height >= group.firstHeight
+}
 
 // newGroup returns the group of claim. The process is a member if the claim lists it: no other
 // process, clone or backup can have signed the claim's heights. It must run once per claim.
@@ -70,7 +77,7 @@ func (replica *Replica) leaveGroup(key *keyState, left *group, reason string) {
 	}
 	incarnation := left.table[replica.config.Index]
 	incarnation.Counter++
-	*left = group{claim: left.claim, wasMember: true}
+	*left = group{claim: left.claim, firstHeight: left.firstHeight, wasMember: true}
 	left.table[replica.config.Index] = incarnation
 	key.RemoveEntries(func(entry *entry) bool { return entry.State.group == left && !entry.Issued })
 	replica.renewNonce(key)
@@ -91,7 +98,10 @@ func (replica *Replica) isListedMachine(key *keyState, group *group, index int, 
 	if claim != nil && claim.ClusterID != replica.config.ClusterID {
 		return false
 	}
-	return !claim.IsBound() || claim.GetMember(index).Identity == identity
+	if !claim.IsBound() {
+		return key.machines[index].IsZero() || key.machines[index] == identity
+	}
+	return claim.GetMember(index).Identity == identity
 }
 
 func (replica *Replica) isListed(key *keyState, group *group) bool {
@@ -126,9 +136,9 @@ func (replica *Replica) sendJoin(peer *peer, key *keyState, group *group, replyT
 	join := protocol.Join{
 		Key: key.id, Claims: key.claims, Sequence: group.getSequence(), Table: group.table, ReplyTo: replyTo,
 		Member: group.isMember, Continuous: group.isContinuous, PeerProven: group.isPeerProven,
+		HolderAlive: peer.isAlive(group.table[peer.index].Random, replica.now),
 	}
 	if replyTo != (chain.Incarnation{}) {
-		join.HolderAlive = peer.isAlive(group.table[peer.index].Random, replica.now)
 		join.History, join.Restored, join.Imported, join.Retired = key.History, key.restored, key.imported, key.isRetired(group)
 		if key.Stock {
 			join.Machines, join.Nonce, join.Last = key.machines, key.nonce, key.getLastVote()
@@ -153,14 +163,14 @@ func (replica *Replica) handleJoin(peer *peer, identity chain.Hash, join *protoc
 		if isRequest {
 			replica.sendJoin(peer, key, key.latest, chain.Incarnation{})
 		}
+	case join.Member && join.Table[replica.config.Index].Compare(group.table[replica.config.Index]) > 0:
+		replica.handleSuperseded(key, group, join)
 	case isRequest:
 		if group.isMember {
 			replica.register(peer, identity, key, group, join)
 		}
 		replica.replyToJoin(peer, key, group, sender)
 	case join.ReplyTo != group.table[replica.config.Index]:
-	case join.Member && join.Table[replica.config.Index].Compare(join.ReplyTo) > 0:
-		replica.handleSuperseded(key, group, join)
 	case group.isMember:
 		if join.Member {
 			replica.register(peer, identity, key, group, join)
@@ -211,11 +221,7 @@ func (replica *Replica) register(peer *peer, identity chain.Hash, key *keyState,
 	if join.ReplyTo != (chain.Incarnation{}) {
 		replica.sendJoin(peer, key, group, chain.Incarnation{})
 	}
-	for _, entry := range key.Entries {
-		if entry.State.group == group && !entry.Issued && len(entry.State.waiters) > 0 {
-			replica.forward(peer, key, entry)
-		}
-	}
+	replica.forwardOpenVotes(peer, key)
 }
 
 // handleSuperseded reacts to a peer that holds a higher incarnation at this replica's index. A process

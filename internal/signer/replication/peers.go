@@ -61,6 +61,7 @@ func (replica *Replica) resynchronize(peer *peer) {
 	replica.getFrame(peer)
 	for _, key := range replica.activeKeys {
 		replica.sendJoinsTo(peer, key)
+		replica.forwardOpenVotes(peer, key)
 	}
 }
 

@@ -155,6 +155,12 @@ func (replica *Replica) AddKey(now time.Duration, description protocol.Key, sign
 		replica.renewNonce(key)
 		key.latest = replica.newGroup(key, nil)
 	}
+	replica.noteImportProcess(key)
+	// Until a claim lists machines, the log does, so that a copy of it cannot use a halt proof.
+	if own := &key.machines[replica.config.Index]; !key.Stock && own.IsZero() {
+		*own = replica.config.Identity
+		replica.save(key)
+	}
 	replica.sendJoins(key)
 	return nil
 }

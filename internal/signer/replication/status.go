@@ -129,6 +129,9 @@ func (replica *Replica) describeFencedRequest(key *keyState, group *group, reque
 	if group.getSequence() != request.Sequence {
 		return fmt.Sprintf("request %v names claim %d, but the replica knows claim %d at that height", request.Position, request.Sequence, group.getSequence())
 	}
+	if request.Height < group.firstHeight {
+		return fmt.Sprintf("request %v names claim %d, which is in force only from height %d", request.Position, request.Sequence, group.firstHeight)
+	}
 	return "the key is fenced: missing " + replica.describeFence(key, group).Missing
 }
 

@@ -42,10 +42,10 @@ type asker struct {
 // bundle holds the verified attestations to one challenge.
 type bundle struct {
 	// ownAsks are the challenge's asks for this key.
-	ownAsks      []*signerpb.Ask
-	attestations []attested
-	polka        *chain.VoteGroup
-	digest       chain.Hash
+	ownAsks             []*signerpb.Ask
+	attestations        []attested
+	polka               *chain.VoteGroup
+	digest, contentHash chain.Hash
 }
 
 // need is what one cluster lacks at this height.
@@ -172,10 +172,12 @@ func (session *Session) handleBundle(wire *signerpb.Bundle) {
 			received.ownAsks = append(received.ownAsks, ask)
 		}
 	}
-	isKnown := slices.ContainsFunc(asker.bundles, func(known *bundle) bool {
-		return known.digest == received.digest && len(known.attestations) >= len(wire.Entries)
-	})
-	if len(received.ownAsks) == 0 || isKnown {
+	if len(received.ownAsks) == 0 {
+		return
+	}
+	// A later bundle of one challenge can differ only in a better attestation of the same validator.
+	received.contentHash = sha256.Sum256(chain.MustMarshal(wire))
+	if slices.ContainsFunc(asker.bundles, func(known *bundle) bool { return known.contentHash == received.contentHash }) {
 		return
 	}
 	received.attestations, received.polka = session.verifyEntries(wire, received.digest), session.decodePolka(wire.Polka, nil)
@@ -251,7 +253,8 @@ func (session *Session) proveHalt(need need, bundle *bundle) bool {
 		return false
 	}
 	height, round := session.getHeight(), int32(0)
-	pendingSequence := session.getClaims().Latest.GetSequence() + 1
+	// The promise still binds once the claim has committed, for the height before it is in force.
+	pendingSequence := session.getSequence(height) + 1
 	tally := countAttestations(session.view.State, bundle.attestations, func(attestation *protocol.Attestation) bool {
 		// An attester that has stored another cluster's claim has promised not to help this one.
 		isPromised := slices.ContainsFunc(findPending(attestation, session.address, pendingSequence), func(claim protocol.PendingClaim) bool {
@@ -298,9 +301,11 @@ func (session *Session) proveLock(need need, bundle *bundle) bool {
 		polka = bundle.polka
 	}
 	precommit := chain.Position{Height: proof.Height, Round: proof.Round, Step: chain.StepPrecommit}
-	if !session.meetsThresholds(countAttestations(session.view.State, bundle.attestations, func(attestation *protocol.Attestation) bool {
+	counted := countAttestations(session.view.State, bundle.attestations, func(attestation *protocol.Attestation) bool {
 		return attestation.LowMark.Compare(precommit) >= 0 && attestation.HighMark.Height == proof.Height && attestation.LockRound <= getPolkaRound(polka)
-	})) {
+	})
+	// Only this height's validators can have locked. A signer that starts at the next has no mark here.
+	if !session.meetsThresholds(tally{counted[0], counted[0]}) {
 		return false
 	}
 	frame := protocol.NodeFrame{Control: &protocol.NodeControl{LockProof: proof}}

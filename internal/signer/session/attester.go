@@ -144,7 +144,7 @@ func (session *Session) advanceAttester() {
 		if len(read.replies) < len(read.replicas) && !isBest && !session.hasReached(read.deadline) {
 			continue
 		}
-		if read.highestSeen.Compare(attestation.HighMark) > 0 && attestation.States[0] == protocol.StateIntact {
+		if read.highestSeen.Compare(attestation.HighMark) > 0 && attestation.States[0] == protocol.StateIntact && session.wasHolder(read.replicas, read.highestSeen.Height) {
 			attestation.States = [2]protocol.KeyState{}
 			for _, reply := range majority {
 				session.sendControl(reply.endpoint, protocol.NodeControl{RestoreSeen: reply.Nonce})
@@ -161,6 +161,14 @@ func (session *Session) advanceAttester() {
 			}
 		}
 	}
+}
+
+// wasHolder reports whether the key is known to have belonged to cluster at height. The target of a
+// migration has no record of its source's signatures, and has not been restored for that.
+func (session *Session) wasHolder(cluster cluster, height int64) bool {
+	claims := session.getClaims()
+	claim := claims.GetInForce(height)
+	return height >= claims.EffectiveHeight-chain.ClaimDelay && (claim == nil || claim.ClusterID == cluster.getIdentity().ClusterID)
 }
 
 // chooseMajority returns the unsigned attestation of the majority with the best state, or nil if there is none yet.

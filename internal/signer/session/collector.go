@@ -140,7 +140,7 @@ func (session *Session) handleAnswer(answer *signerpb.Answer) {
 	}
 	best := wave.answers[index]
 	for offset := range best {
-		if best[offset] == nil || attestation.States[offset] > best[offset].States[offset] {
+		if best[offset] == nil || cmp.Or(cmp.Compare(attestation.States[offset], best[offset].States[offset]), attestation.LowMark.Compare(best[offset].LowMark)) > 0 {
 			best[offset] = attestation
 		}
 	}
@@ -173,7 +173,7 @@ func (session *Session) advanceWave(wave *wave) {
 	}
 	level := levelAny
 	switch tally := countAttestations(session.view.State, session.listAnswers(wave), session.isAtOrBelowView); {
-	case tally.hasContinuousThird() || tally.isUnanimous():
+	case tally.hasContinuousThird() || tally.isUnanimous() && tally.hasIntactQuorum():
 		level = levelComplete
 	case tally.hasIntactQuorum():
 		level = levelIntactQuorum

@@ -961,9 +961,10 @@ type LogKey struct {
 	GenesisHash  []byte                 `protobuf:"bytes,12,opt,name=genesis_hash,json=genesisHash,proto3" json:"genesis_hash,omitempty"`
 	Machines     [][]byte               `protobuf:"bytes,13,rep,name=machines,proto3" json:"machines,omitempty"`
 	// JSON of protocol.Migration
-	Migration     []byte `protobuf:"bytes,14,opt,name=migration,proto3" json:"migration,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Migration       []byte   `protobuf:"bytes,14,opt,name=migration,proto3" json:"migration,omitempty"`
+	ImportProcesses []uint64 `protobuf:"fixed64,15,rep,packed,name=import_processes,json=importProcesses,proto3" json:"import_processes,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *LogKey) Reset() {
@@ -1090,6 +1091,13 @@ func (x *LogKey) GetMachines() [][]byte {
 func (x *LogKey) GetMigration() []byte {
 	if x != nil {
 		return x.Migration
+	}
+	return nil
+}
+
+func (x *LogKey) GetImportProcesses() []uint64 {
+	if x != nil {
+		return x.ImportProcesses
 	}
 	return nil
 }
@@ -1994,7 +2002,7 @@ const file_internal_signer_protocol_signerpb_signer_proto_rawDesc = "" +
 	"\x06issued\x18\x04 \x01(\bR\x06issued\"S\n" +
 	"\tLogIssued\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x124\n" +
-	"\bposition\x18\x02 \x01(\v2\x18.haltsafe.chain.PositionR\bposition\"\xe2\x03\n" +
+	"\bposition\x18\x02 \x01(\v2\x18.haltsafe.chain.PositionR\bposition\"\x8d\x04\n" +
 	"\x06LogKey\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12,\n" +
 	"\x04mark\x18\x02 \x01(\v2\x18.haltsafe.chain.PositionR\x04mark\x12)\n" +
@@ -2012,7 +2020,8 @@ const file_internal_signer_protocol_signerpb_signer_proto_rawDesc = "" +
 	"\rretired_below\x18\v \x01(\x04R\fretiredBelow\x12!\n" +
 	"\fgenesis_hash\x18\f \x01(\fR\vgenesisHash\x12\x1a\n" +
 	"\bmachines\x18\r \x03(\fR\bmachines\x12\x1c\n" +
-	"\tmigration\x18\x0e \x01(\fR\tmigration\">\n" +
+	"\tmigration\x18\x0e \x01(\fR\tmigration\x12)\n" +
+	"\x10import_processes\x18\x0f \x03(\x06R\x0fimportProcesses\">\n" +
 	"\tLogMemory\x12\x19\n" +
 	"\bchain_id\x18\x01 \x01(\tR\achainId\x12\x16\n" +
 	"\x06memory\x18\x02 \x01(\fR\x06memory\"\xd0\x02\n" +

@@ -1,0 +1,90 @@
+package protocol_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/chain/chaintest"
+	"github.com/haltsafe/haltsafe/internal/signer/protocol"
+)
+
+var (
+	lock        = protocol.Lock{Height: 7, Round: 1, Block: chaintest.NewBlockID("X")}
+	message     = chain.Message{Position: chain.Position{Height: 7, Round: 2, Step: chain.StepPrecommit}, Block: lock.Block}
+	certificate = protocol.Certificate{Kind: protocol.KindPolka, Rank: protocol.Rank{Height: 7, Round: 2}, Encoded: []byte("polka")}
+	proposition = protocol.Proposition{
+		Vote: protocol.Vote{Message: message, ExtensionHash: chain.Hash{1}}, Sequence: 3, ProofOfLockRound: -1, StockNode: 4,
+		Needs: protocol.Ranks{{Height: 6}, {Height: 7, Round: 2}, {Height: 7, Round: 1}},
+	}
+)
+
+type frame interface{ Encode() []byte }
+
+// fuzzDecoder checks that sample survives a round trip, and that so does whatever else decodes.
+func fuzzDecoder[Frame frame](f *testing.F, decode func([]byte) (Frame, error), sample Frame) {
+	decoded, err := decode(sample.Encode())
+	require.NoError(f, err)
+	require.Equal(f, sample, decoded)
+	_, err = decode([]byte{8, protocol.Version + 1})
+	require.ErrorContains(f, err, "format version 2")
+	f.Add(sample.Encode())
+	f.Fuzz(func(t *testing.T, encoded []byte) {
+		if decoded, err := decode(encoded); err == nil {
+			_, err = decode(decoded.Encode())
+			require.NoError(t, err)
+		}
+	})
+}
+
+func FuzzDecodeNodeFrame(f *testing.F) {
+	fuzzDecoder(f, protocol.DecodeNodeFrame, &protocol.NodeFrame{
+		Key: 1, Control: &protocol.NodeControl{LockProof: &protocol.LockProof{Height: 7, Lock: lock}}, Certificates: []protocol.Certificate{certificate},
+		Requests: []protocol.VoteRequest{{ID: 2, Proposition: proposition, ExtensionSignBytes: []byte("extension")}},
+	})
+}
+
+func FuzzDecodeReplicaFrame(f *testing.F) {
+	fuzzDecoder(f, protocol.DecodeReplicaFrame, &protocol.ReplicaFrame{
+		Key: 1, Certificates: []protocol.Certificate{certificate},
+		Control: &protocol.ReplicaControl{Status: &protocol.KeyStatus{State: protocol.StateIntact, LastIssued: &proposition.Vote, Nonce: 1 << 63}},
+		Vote: &protocol.VoteReply{
+			ID: 2, Outcome: protocol.OutcomeSigned, Signed: chain.SignedMessage{Message: message, Signature: chain.Signature{1}},
+			ExtensionSignature: &chain.Signature{2}, Cause: protocol.OutcomeLocked, Lock: lock, Reason: "reason", PrimarySilent: true,
+		},
+	})
+}
+
+func FuzzDecodePeerFrame(f *testing.F) {
+	fuzzDecoder(f, protocol.DecodePeerFrame, &protocol.PeerFrame{
+		Process: 1, Certificates: []protocol.ChainCertificate{{ChainID: "chain", Certificate: certificate}},
+		Control: &protocol.PeerControl{Joins: []protocol.Join{{Key: 1 << 63, History: protocol.History{Lock: lock}}}},
+		Votes: []protocol.PeerVote{
+			{Key: 1, Proposition: proposition, Counter: 2, To: chain.Incarnation{Counter: 3, Random: 4}, Durable: true, Refusal: protocol.OutcomeBurned, Lock: lock},
+		},
+	})
+}
+
+func TestMergeIsCommutativeAndLosesNoRestriction(t *testing.T) {
+	height, round := rapid.Int64Range(0, 3), rapid.Int32Range(0, 2)
+	history := rapid.Custom(func(t *rapid.T) protocol.History {
+		return protocol.History{
+			Mark: chain.Position{Height: height.Draw(t, "mark height"), Round: round.Draw(t, "mark round")},
+			Lock: protocol.Lock{Height: height.Draw(t, "lock height"), Round: round.Draw(t, "lock round")},
+			Burn: protocol.Burn{Height: height.Draw(t, "burn height"), Round: round.Draw(t, "burn round"), LockUnknown: rapid.Bool().Draw(t, "lock unknown")},
+		}
+	})
+	rapid.Check(t, func(t *rapid.T) {
+		first, second := history.Draw(t, "first"), history.Draw(t, "second")
+		merged := first.Merge(second)
+		require.Equal(t, merged, second.Merge(first))
+		require.Equal(t, merged, merged.Merge(first))
+		require.GreaterOrEqual(t, merged.Mark.Compare(first.Mark), 0)
+		require.False(t, first.Lock.IsAbove(merged.Lock))
+		if height, round := height.Draw(t, "height"), round.Draw(t, "round"); first.Burn.Covers(height, round) {
+			require.True(t, merged.Burn.Covers(height, round))
+		}
+	})
+}

@@ -1,0 +1,217 @@
+package replication_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/chain/chaintest"
+	"github.com/haltsafe/haltsafe/internal/signer/protocol"
+	"github.com/haltsafe/haltsafe/internal/signer/replication"
+	"github.com/haltsafe/haltsafe/internal/signer/signertest"
+)
+
+func TestLoserGetsWinnersSignature(t *testing.T) {
+	_, _, a, b, _ := startTrio(t, testKey)
+	requireSigned(t, a, newPrevote(1, 0, blockX))
+	reply := ask(b, newPrevote(1, 0, chain.BlockID{})).getReply()
+	require.Equal(t, protocol.OutcomeSigned, reply.Outcome)
+	require.Equal(t, blockX, reply.Signed.Block)
+}
+
+func TestSplitSlotIsContestedAndPrecommitFollows(t *testing.T) {
+	world, _, a, b, w := startTrio(t, testKey)
+	w.Stop()
+	world.Connect()
+	first, second := ask(a, newPrevote(1, 0, blockX)), ask(b, newPrevote(1, 0, chain.BlockID{}))
+	heal(world)
+	requireOutcome(t, protocol.OutcomeContested, first)
+	requireOutcome(t, protocol.OutcomeContested, second)
+	requireSigned(t, b, newPrecommit(1, 0, blockX))
+}
+
+func TestBurstNeedsTwoFlushesAndOneCopyOfEachCertificate(t *testing.T) {
+	var keys []signertest.Key
+	for index := range 60 {
+		keys = append(keys, signertest.NewKey(fmt.Sprint(index), false))
+	}
+	world, cluster := startCluster(t, 3, keys...)
+	a := cluster.Replicas[indexA]
+	a.IsDiskStalled = true
+	writeCount := a.WriteCount
+	commit := protocol.Certificate{Kind: protocol.KindCommit, Rank: protocol.Rank{Height: 1}, Encoded: []byte("commit")}
+	request := newPrevote(2, 0, blockX)
+	request.Needs[protocol.KindCommit] = commit.Rank
+	var results []*exchange
+	for index, key := range keys {
+		frame := protocol.NodeFrame{Requests: []protocol.VoteRequest{request}}
+		if index == 10 {
+			requireOutcome(t, protocol.OutcomeNeedsCertificates, results[0])
+			require.Empty(t, world.InFlight, "nothing is accepted without its certificate")
+			frame.Certificates = []protocol.Certificate{commit}
+		}
+		results = append(results, sendFrame(a, key, frame))
+	}
+	certificateCount := 0
+	for _, envelope := range world.InFlight {
+		certificateCount += len(envelope.Frame.Certificates)
+	}
+	require.Equal(t, 2, certificateCount, "one for each peer")
+
+	a.IsDiskStalled = false
+	a.Step()
+	world.Settle()
+	require.Equal(t, 2, a.WriteCount-writeCount)
+	for _, result := range results {
+		requireOutcome(t, protocol.OutcomeSigned, result)
+	}
+	read := &protocol.NodeControl{Hello: &protocol.Hello{}, Read: &protocol.Read{ID: 1, Votes: true}}
+	witness := cluster.Restart(indexW, nil, "")
+	require.Equal(t, []protocol.Certificate{commit}, findRead(t, sendFrame(witness, keys[0], protocol.NodeFrame{Control: read})).Certificates)
+}
+
+func findRead(t *testing.T, result *exchange) *protocol.ReplicaFrame {
+	t.Helper()
+	for _, frame := range result.frames {
+		if frame.Control != nil && frame.Control.ReadID != 0 {
+			return frame
+		}
+	}
+	require.Fail(t, "no reply to the read")
+	return nil
+}
+
+func TestLostCertificateIsSentAgain(t *testing.T) {
+	world, _, a, _, _ := startTrio(t, testKey)
+	commit := protocol.Certificate{Kind: protocol.KindCommit, Rank: protocol.Rank{Height: 1}, Encoded: []byte("commit")}
+	prevote, precommit := newPrevote(2, 0, blockX), newPrecommit(2, 0, blockX)
+	prevote.Needs[protocol.KindCommit], precommit.Needs[protocol.KindCommit] = commit.Rank, commit.Rank
+	sendFrame(a, testKey, protocol.NodeFrame{Certificates: []protocol.Certificate{commit}, Requests: []protocol.VoteRequest{prevote}})
+	world.InFlight = nil
+	requireSigned(t, a, precommit)
+}
+
+func TestFencedReplicaReturnsOnlyIssuedVotes(t *testing.T) {
+	for _, compacts := range []bool{false, true} {
+		world, cluster, a, _, _ := startTrio(t, testKey)
+		requireSigned(t, a, newPrevote(1, 0, blockX))
+		world.Connect()
+		a.MustCompact = compacts
+		ask(a, newPrecommit(1, 0, blockX))
+
+		a = cluster.Restart(indexA, nil, "")
+		require.Equal(t, protocol.History{Mark: newPrecommit(1, 0, blockX).Position, Lock: protocol.Lock{Height: 1, Block: blockX}}, getStatus(a).History)
+		result := sendFrame(a, testKey, protocol.NodeFrame{Control: &protocol.NodeControl{Hello: &protocol.Hello{}, Read: &protocol.Read{ID: 1, Votes: true}}})
+		require.Equal(t, newPrevote(1, 0, blockX).Message, result.getReply().Signed.Message)
+		requireOutcome(t, protocol.OutcomeFenced, ask(a, newPrecommit(1, 0, blockX)))
+	}
+}
+
+func TestFarFutureNeedsVerifiedProof(t *testing.T) {
+	_, cluster := startCluster(t, 1, testKey)
+	replica, testChain := cluster.Replicas[0], chaintest.NewChain(1, 1, 1, 1)
+	validators := testChain.State.Validators
+	request := newPrevote(1_000_000_000, 0, blockX)
+	requireOutcome(t, protocol.OutcomeNeedsProgressProof, ask(replica, request))
+	requireOutcome(t, protocol.OutcomeNeedsProgressProof, ask(replica, newPrevote(1, replication.MaxRoundJump+1, blockX)))
+	requireSigned(t, replica, newPrevote(1, 0, blockX))
+
+	commit := testChain.SignGroup(validators, newPrecommit(request.Height-1, 0, blockX).Message)
+	forged := commit.Clone()
+	forged.Signatures[1][0] ^= 1
+	sendWithProof := func(votes *chain.VoteGroup) *exchange {
+		proof := protocol.ProgressProof{Validators: validators, Votes: chain.Certificate{votes}}
+		return sendFrame(replica, testKey, protocol.NodeFrame{Progress: []protocol.ProgressProof{proof}, Requests: []protocol.VoteRequest{request}})
+	}
+	for expected, votes := range map[string]*chain.VoteGroup{"is invalid": forged, "more than a third": commit.Select(chain.Bitmap{1})} {
+		result := sendWithProof(votes)
+		requireOutcome(t, protocol.OutcomeNeedsProgressProof, result)
+		require.Contains(t, result.getError(), expected)
+	}
+	requireOutcome(t, protocol.OutcomeSigned, sendWithProof(commit))
+}
+
+func TestInvalidRequestsAreRefused(t *testing.T) {
+	_, cluster := startCluster(t, 1, testKey)
+	replica := cluster.Replicas[0]
+	withExtension, withFutureProof, withOtherClaim := newPrecommit(1, 0, blockX), newPrevote(1, 0, blockX), newPrevote(1, 0, blockX)
+	withExtension.ExtensionSignBytes, withFutureProof.ProofOfLockRound, withOtherClaim.Sequence = []byte("raw"), 1, 1
+	for _, request := range []protocol.VoteRequest{withExtension, withFutureProof, newPrevote(1, 0, chain.BlockID{Time: 1})} {
+		requireOutcome(t, protocol.OutcomeRefused, ask(replica, request))
+	}
+	requireOutcome(t, protocol.OutcomeFenced, ask(replica, withOtherClaim))
+	require.Contains(t, sendFrame(replica, stockKey, protocol.NodeFrame{}).getError(), "unknown key")
+	require.Contains(t, sendFrame(replica, testKey, protocol.NodeFrame{Control: &protocol.NodeControl{}}).getError(), "no hello")
+
+	greet := func(genesisHash chain.Hash) string {
+		return sendFrame(replica, testKey, protocol.NodeFrame{Control: &protocol.NodeControl{Hello: &protocol.Hello{GenesisHash: genesisHash}}}).getError()
+	}
+	require.Empty(t, greet(chain.Hash{1}))
+	require.Empty(t, greet(chain.Hash{2}), "a key that has not signed may change its genesis")
+	requireSigned(t, replica, newPrevote(1, 0, blockX))
+	require.Contains(t, greet(chain.Hash{1}), "genesis hash")
+}
+
+func TestRemovedKeyKeepsItsMark(t *testing.T) {
+	world, cluster, a, _, _ := startTrio(t, testKey)
+	requireSigned(t, a, newPrevote(5, 0, blockX))
+	a.RemoveKey(testKey.ID())
+	require.Contains(t, ask(a, newPrevote(6, 0, blockX)).getError(), "unknown key")
+	a.MustCompact = true
+	require.NoError(t, a.AddKey(world.Now, stockKey.Key, nil))
+	require.NoError(t, a.RunCommand(protocol.Command{Key: stockKey.ID(), TakeOver: true}))
+	require.Len(t, a.Disk, 1)
+	require.EqualValues(t, 5, getStatus(cluster.Restart(indexA, nil, "")).Mark.Height)
+}
+
+func TestKeyWithoutHistoryIsNeverNew(t *testing.T) {
+	for _, key := range []signertest.Key{testKey, stockKey} {
+		world := signertest.NewWorld(t)
+		cluster := world.NewCluster("main", 1, false, key)
+		require.Equal(t, protocol.StateRestored, getStatus(cluster.Replicas[0]).State)
+		replayed := &protocol.Initialize{Generated: true, Members: protocol.ListMembers(cluster.GetStatuses(key), nil)}
+
+		wiped := cluster.Restart(0, [][]byte{}, "empty")
+		require.NoError(t, wiped.RunCommand(protocol.Command{Key: key.ID(), Initialize: replayed}))
+		cluster.Initialize(protocol.Initialize{})
+		cluster.Initialize(protocol.Initialize{Generated: true})
+		require.Equal(t, protocol.StateRestored, getStatus(wiped).State)
+		requireOutcome(t, protocol.OutcomeFenced, ask(wiped, newPrevote(1, 0, blockX)))
+	}
+}
+
+func TestWipedReplicaRejoinsWithBurnsAndState(t *testing.T) {
+	world, cluster, a, b, _ := startTrio(t, testKey)
+	history := protocol.History{Burn: protocol.Burn{Height: 3, Round: 1, LockUnknown: true}}
+	members := protocol.ListMembers(cluster.GetStatuses(testKey), nil)
+	require.NoError(t, b.RunCommand(protocol.Command{Key: testKey.ID(), Initialize: &protocol.Initialize{Members: members, History: &history}}))
+	a = cluster.Restart(a.Index, [][]byte{}, "empty")
+	require.NotNil(t, getStatus(a).Fence)
+	world.Advance(50 * time.Millisecond)
+	status := getStatus(a)
+	require.Nil(t, status.Fence)
+	require.Equal(t, history, status.History)
+	require.Equal(t, protocol.StateContinuous, status.State)
+	require.Equal(t, 3, status.LiveMembers)
+}
+
+func FuzzReplayLog(f *testing.F) {
+	_, cluster := startCluster(f, 3, testKey)
+	ask(cluster.Replicas[indexA], newPrecommit(1, 0, blockX))
+	ask(cluster.Replicas[indexA], newPrevote(2, 0, blockX))
+	for _, record := range cluster.Replicas[indexA].Disk {
+		f.Add(record)
+	}
+	config := replication.Config{Count: 1, Random: 1, Identity: chain.Hash{1}, SignAsReplica: func([]byte) chain.Signature { return chain.Signature{} }}
+	f.Fuzz(func(t *testing.T, record []byte) {
+		replica, err := replication.NewReplica(config, [][]byte{record}, "")
+		if err != nil {
+			return
+		}
+		_, err = replication.NewReplica(config, [][]byte{replica.TakeSnapshot()}, "")
+		require.NoError(t, err, "a snapshot of a loaded log must load")
+	})
+}

@@ -1,0 +1,212 @@
+package session_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/chain/chaintest"
+	"github.com/haltsafe/haltsafe/internal/signer/protocol"
+	"github.com/haltsafe/haltsafe/internal/signer/signertest"
+)
+
+var (
+	blockX  = chaintest.NewBlockID("X")
+	blockY  = chaintest.NewBlockID("Y")
+	noBlock chain.BlockID
+)
+
+func requireOutcome(t *testing.T, expected protocol.Outcome, result protocol.SignResult) {
+	t.Helper()
+	require.Equal(t, expected.String(), result.Outcome.String(), result.Reason)
+}
+
+func requireStaysFenced(t *testing.T, node *node) {
+	t.Helper()
+	node.network.run(20 * time.Second)
+	require.False(t, node.GetStatus().Ready)
+}
+
+func TestGenesisBurnsThenRecoversLock(t *testing.T) {
+	network := newNetwork(t, 4, 3)
+	first := network.nodes[0]
+	first.vote(0, chain.StepPrevote, blockX)
+	require.Less(t, network.runUntilReady(network.nodes...), 4*time.Second)
+	requireOutcome(t, protocol.OutcomeBurned, first.findResult(network.newMessage(0, chain.StepPrevote, blockX)))
+	require.Equal(t, protocol.Burn{Height: 1, Round: 1, LockUnknown: true}, first.record.Burn)
+
+	first.vote(2, chain.StepPrevote, blockX)
+	for _, node := range network.nodes {
+		requireOutcome(t, protocol.OutcomeSigned, node.vote(0, chain.StepSkip, noBlock))
+	}
+	require.Zero(t, first.findResult(network.newMessage(2, chain.StepPrevote, blockX)).Outcome, "the prevote waits for the lock proof")
+	network.run(time.Second)
+	requireOutcome(t, protocol.OutcomeSigned, first.findResult(network.newMessage(2, chain.StepPrevote, blockX)))
+	require.False(t, first.record.Burn.LockUnknown)
+
+	network.commitBlocks(1)
+	requireOutcome(t, protocol.OutcomeBurned, first.vote(0, chain.StepPrevote, blockX))
+}
+
+func TestRecoveryTrafficIsLinear(t *testing.T) {
+	const validatorCount = 150
+	network := newNetwork(t, validatorCount, 1)
+	elapsed := network.runUntilReady(network.nodes...)
+	t.Logf("%d validators: %v, %d unicasts, %d broadcasts", validatorCount, elapsed, network.unicastCount, network.broadcastCount)
+	require.Less(t, elapsed, 5*time.Second)
+	require.Less(t, network.unicastCount, 30*validatorCount)
+	require.Less(t, network.broadcastCount, 30)
+}
+
+func TestRestoredSignerAdoptsLockOfOthers(t *testing.T) {
+	network, first := startLiveNetwork(t, 3)
+	backup := first.backUpSigner()
+	polka := network.chain.SignGroup(network.view.State.Validators, network.newMessage(0, chain.StepPrevote, blockX))
+	for _, node := range network.nodes {
+		requireOutcome(t, protocol.OutcomeSigned, node.sign(protocol.SignRequest{Message: network.newMessage(0, chain.StepPrecommit, blockX), Polka: polka}))
+	}
+	first.restartWithSigner("", backup...)
+	network.runUntil(func() bool {
+		return first.record != nil && first.record.Burn.Height == network.getHeight() && !first.record.Burn.LockUnknown
+	})
+
+	require.Equal(t, polka.Message, first.record.Polka.Message)
+	requireOutcome(t, protocol.OutcomeBurned, first.vote(0, chain.StepPrecommit, noBlock))
+	result := first.vote(2, chain.StepPrevote, blockY)
+	requireOutcome(t, protocol.OutcomeLocked, result)
+	require.Equal(t, protocol.Lock{Height: network.getHeight(), Block: blockX}, result.Lock)
+}
+
+// One replica's skip does not stop the other two from signing a precommit in that round later.
+func TestLockProofNeedsMajorityPastPrecommit(t *testing.T) {
+	network, first := startLiveNetwork(t, 3)
+	second := network.nodes[1]
+	network.nodes[3].isDown = true
+	first.cluster.Replicas[2].Stop()
+	first.restart(first.cluster.Replicas[0])
+	network.Isolate(first.cluster.Replicas[0])
+	first.vote(0, chain.StepSkip, noBlock)
+	network.InFlight = nil
+	first.restart(first.cluster.Replicas[:2]...)
+
+	second.restartWithSigner("")
+	network.runUntilReady(second)
+	second.vote(0, chain.StepSkip, noBlock)
+	network.nodes[2].vote(0, chain.StepSkip, noBlock)
+	network.run(10 * time.Second)
+	require.True(t, second.record.Burn.LockUnknown)
+
+	network.IsHeld = nil
+	first.vote(0, chain.StepSkip, noBlock)
+	network.runUntil(func() bool { return !second.record.Burn.LockUnknown })
+}
+
+func TestHaltProofThresholds(t *testing.T) {
+	const continuous, intact, restored, down = "continuous", "", "copied", "down"
+	cases := []struct {
+		name    string
+		states  []string
+		resumes bool
+	}{
+		{"half continuous", []string{restored, restored, continuous, continuous}, true},
+		{"power loss everywhere, one stays down", []string{intact, intact, intact, down}, true},
+		{"one restored beside an intact quorum", []string{restored, intact, intact, continuous}, true},
+		{"no quorum", []string{intact, continuous, down, down}, false},
+		{"half intact", []string{intact, restored, restored, continuous}, false},
+	}
+	for _, testCase := range cases {
+		t.Run(testCase.name, func(t *testing.T) {
+			network, first := startLiveNetwork(t, 1)
+			for index, state := range testCase.states {
+				if node := network.nodes[index]; state == down {
+					node.isDown = true
+				} else if state != continuous {
+					node.restartWithSigner(state)
+				}
+			}
+			if testCase.resumes {
+				network.runUntilReady(slices.DeleteFunc(slices.Clone(network.nodes), func(node *node) bool { return node.isDown })...)
+				return
+			}
+			requireStaysFenced(t, first)
+			require.Contains(t, first.getStatus().Fence.Missing, "halt proof at height 5: attestations hold")
+		})
+	}
+}
+
+func TestHaltProofWaitsUntilNodeReachesAttestedRound(t *testing.T) {
+	network, first := startLiveNetwork(t, 1)
+	for _, node := range network.nodes[1:] {
+		node.vote(3, chain.StepPrevote, noBlock)
+	}
+	first.restartWithSigner("")
+	requireStaysFenced(t, first)
+	network.enterRound(3)
+	network.runUntilReady(first)
+	require.EqualValues(t, 4, first.record.Burn.Round)
+}
+
+func TestOwnSignatureRevealsSilentRestore(t *testing.T) {
+	network, first := startLiveNetwork(t, 1)
+	backup := first.backUpSigner()
+	network.commitBlocks(1)
+	first.restartWithSigner("", backup...)
+	require.Equal(t, protocol.StateIntact, first.getStatus().State)
+	network.runUntilReady(first)
+	require.Equal(t, protocol.StateRestored, first.getStatus().State)
+}
+
+func TestCloneOnOtherMachineGetsNoHaltProof(t *testing.T) {
+	network, first := startLiveNetwork(t, 1)
+	clone := network.addNode(first.cluster, first.cluster.Start(0, "elsewhere", first.cluster.Replicas[0].Disk, ""))
+	requireStaysFenced(t, clone)
+	require.Equal(t, 10, network.commitBlocks(10))
+	require.False(t, clone.GetStatus().Ready, "the original keeps the key while it signs")
+
+	first.isDown = true
+	network.commitBlocks(10)
+	require.True(t, clone.GetStatus().Ready)
+}
+
+// If a peer proof admitted another machine, the original could later pair with a replica that has a halt
+// proof, while the clone signs with the third.
+func TestMovedReplicaNeedsClaim(t *testing.T) {
+	network, first := startLiveNetwork(t, 3)
+	cluster := first.cluster
+	original := cluster.Replicas[0]
+	moved := cluster.Start(0, "elsewhere", original.Disk, "")
+	first.restart(moved, cluster.Replicas[1], cluster.Replicas[2])
+	getMovedStatus := func() *protocol.KeyStatus { return moved.GetKeyStatus(network.Now, first.key.ID()) }
+	require.Equal(t, 5, network.commitBlocks(5))
+	require.Contains(t, getMovedStatus().Fence.Missing, "lists this machine")
+
+	original.Stop()
+	require.Equal(t, 6, network.commitBlocks(6))
+	require.Nil(t, getMovedStatus().Fence)
+}
+
+func TestRestartedReplicaPairsWithContinuousOneDuringHalt(t *testing.T) {
+	network, first := startLiveNetwork(t, 3)
+	cluster := first.cluster
+	cluster.Replicas[2].Stop()
+	first.restart([]*signertest.Process{cluster.Restart(0, nil, ""), cluster.Replicas[1]}...)
+	network.runUntilReady(first)
+	requireOutcome(t, protocol.OutcomeSigned, first.vote(0, chain.StepSkip, noBlock))
+
+	first.connect(cluster.Restart(2, nil, ""))
+	network.run(time.Second)
+	require.Equal(t, first.record.Burn, cluster.GetStatuses(first.key)[2].Burn)
+	require.Nil(t, cluster.GetStatuses(first.key)[2].Fence)
+}
+
+func TestSilentCollectorIsReplaced(t *testing.T) {
+	for silentIndex := 1; silentIndex < 4; silentIndex++ {
+		network, first := startLiveNetwork(t, 1)
+		network.isRecoveryDropped = func(from, _ *node) bool { return from == network.nodes[silentIndex] }
+		first.restartWithSigner("")
+		network.runUntilReady(first)
+	}
+}

@@ -1,0 +1,209 @@
+// Package signertest runs replicas in memory for tests, with control over every frame and write.
+// All frames and log records pass through their encodings.
+package signertest
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
+	"github.com/stretchr/testify/require"
+
+	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/chain/chaintest"
+	"github.com/haltsafe/haltsafe/internal/signer/protocol"
+	"github.com/haltsafe/haltsafe/internal/signer/replication"
+)
+
+type slot struct {
+	key      chain.PublicKey
+	position chain.Position
+}
+
+// World is the clock, the frames in flight and the signatures of any number of clusters. It fails
+// the test as soon as a key signs two messages for one slot.
+type World struct {
+	T   require.TestingT
+	Now time.Duration
+	// InFlight holds the peer frames that have not been delivered.
+	InFlight []Envelope
+	// IsHeld, if set, keeps matching frames in flight.
+	IsHeld    func(from, to *Process) bool
+	Processes []*Process
+
+	signed      map[slot]chain.Message
+	startCount  uint64
+	connections replication.ConnectionID
+}
+
+// Envelope is a peer frame with the processes at its ends.
+type Envelope struct {
+	From, To *Process
+	Frame    *protocol.PeerFrame
+}
+
+// NewWorld returns an empty world.
+func NewWorld(t require.TestingT) *World {
+	return &World{T: t, Now: time.Second, signed: map[slot]chain.Message{}}
+}
+
+// GetSigned returns the message that key has signed at position.
+func (world *World) GetSigned(key chain.PublicKey, position chain.Position) (chain.Message, bool) {
+	message, found := world.signed[slot{key, position}]
+	return message, found
+}
+
+// Key is a consensus key with its private part.
+type Key struct {
+	protocol.Key
+	PrivateKey ed25519.PrivateKey
+}
+
+// NewKey derives a key of the test chain from name.
+func NewKey(name string, stock bool) Key {
+	publicKey, privateKey := chaintest.NewKey(name)
+	return Key{protocol.Key{ChainID: chaintest.ChainID, PublicKey: publicKey, Stock: stock}, privateKey}
+}
+
+func newSigner(privateKey ed25519.PrivateKey) replication.Signer {
+	return func(signBytes []byte) chain.Signature { return chain.Signature(ed25519.Sign(privateKey, signBytes)) }
+}
+
+// Cluster is one signer cluster. In a cluster of three, index 2 is the witness.
+type Cluster struct {
+	World *World
+	Name  string
+	Keys  []Key
+	// Replicas has the latest process started at each index, clones excluded.
+	Replicas []*Process
+}
+
+// NewCluster starts count replicas. With isGenerated their logs mark the keys as intact.
+func (world *World) NewCluster(name string, count int, isGenerated bool, keys ...Key) *Cluster {
+	cluster := &Cluster{World: world, Name: name, Keys: keys, Replicas: make([]*Process, count)}
+	var generated []protocol.Key
+	for _, key := range keys {
+		if isGenerated {
+			generated = append(generated, key.Key)
+		}
+	}
+	for index := range count {
+		cluster.Replicas[index] = cluster.Start(index, "home", [][]byte{replication.EncodeNewKeys(generated)}, "")
+	}
+	return cluster
+}
+
+// Start runs a process on machine, from a copy of disk.
+func (cluster *Cluster) Start(index int, machine string, disk [][]byte, restoreSign string) *Process {
+	world := cluster.World
+	world.startCount++
+	replicaKey, privateKey := chaintest.NewKey(fmt.Sprint(cluster.Name, index))
+	replica, err := replication.NewReplica(replication.Config{
+		ClusterID: sha256.Sum256([]byte(cluster.Name)), Index: index, Count: len(cluster.Replicas), Witnesses: [3]bool{2: true},
+		ReplicaKey: replicaKey, SignAsReplica: newSigner(privateKey), Identity: sha256.Sum256(fmt.Append(nil, cluster.Name, index, machine)),
+		// The multiplier keeps the order of the random parts unrelated to the order of the starts.
+		Random: world.startCount * 0x9E3779B97F4A7C15,
+	}, disk, restoreSign)
+	require.NoError(world.T, err)
+	for _, key := range cluster.Keys {
+		var signer replication.Signer
+		if index < 2 {
+			signer = newSigner(key.PrivateKey)
+		}
+		require.NoError(world.T, replica.AddKey(world.Now, key.Key, signer))
+	}
+	process := &Process{
+		Replica: replica, Cluster: cluster, Index: index, Machine: machine, Disk: slices.Clone(disk), MustCompact: true,
+		receivers: map[replication.ConnectionID]func(*protocol.ReplicaFrame){}, deadline: world.Now,
+	}
+	world.Processes = append(world.Processes, process)
+	return process
+}
+
+// Restart replaces the replica at index with a process that has disk, or with nil its own.
+func (cluster *Cluster) Restart(index int, disk [][]byte, restoreSign string) *Process {
+	old := cluster.Replicas[index]
+	old.Stop()
+	if disk == nil {
+		disk = old.Disk
+	}
+	cluster.Replicas[index] = cluster.Start(index, old.Machine, disk, restoreSign)
+	return cluster.Replicas[index]
+}
+
+// Initialize sends command, with the running members, to every replica for every key.
+func (cluster *Cluster) Initialize(command protocol.Initialize) {
+	command.Members = protocol.ListMembers(cluster.GetStatuses(cluster.Keys[0]), nil)
+	for _, process := range cluster.Replicas {
+		for _, key := range cluster.Keys {
+			if !process.IsStopped {
+				require.NoError(cluster.World.T, process.RunCommand(protocol.Command{Key: key.ID(), Initialize: &command}))
+			}
+		}
+	}
+	cluster.World.Settle()
+}
+
+// GetStatuses returns the status of key on each running replica.
+func (cluster *Cluster) GetStatuses(key Key) []*protocol.KeyStatus {
+	var statuses []*protocol.KeyStatus
+	for _, process := range cluster.Replicas {
+		if !process.IsStopped {
+			statuses = append(statuses, process.GetKeyStatus(cluster.World.Now, key.ID()))
+		}
+	}
+	return statuses
+}
+
+// Deliver removes the frame at index from InFlight, and hands it to its receiver.
+func (world *World) Deliver(index int) {
+	envelope := world.InFlight[index]
+	world.InFlight = slices.Delete(world.InFlight, index, index+1)
+	if !envelope.To.IsStopped {
+		envelope.To.HandlePeerFrame(world.Now, envelope.From.Index, envelope.Frame)
+		envelope.To.Step()
+	}
+}
+
+// Settle runs, without advancing the clock, until only held frames and stalled writes remain.
+func (world *World) Settle() {
+	for _, process := range world.Processes {
+		if process.deadline != 0 && process.deadline <= world.Now && !process.IsStopped {
+			process.HandleTick(world.Now)
+			process.Step()
+		}
+	}
+	for {
+		index := slices.IndexFunc(world.InFlight, func(envelope Envelope) bool {
+			return world.IsHeld == nil || !world.IsHeld(envelope.From, envelope.To)
+		})
+		if index < 0 {
+			return
+		}
+		world.Deliver(index)
+	}
+}
+
+// Advance moves the clock forward in small steps, and settles after each.
+func (world *World) Advance(duration time.Duration) {
+	for end := world.Now + duration; world.Now < end; {
+		world.Now += 50 * time.Millisecond
+		world.Settle()
+	}
+}
+
+// Isolate holds every frame from or to processes.
+func (world *World) Isolate(processes ...*Process) {
+	world.IsHeld = func(from, to *Process) bool {
+		return slices.Contains(processes, from) || slices.Contains(processes, to)
+	}
+}
+
+// Connect holds every frame except those between the two processes of a pair.
+func (world *World) Connect(pairs ...[2]*Process) {
+	world.IsHeld = func(from, to *Process) bool {
+		return !slices.Contains(pairs, [2]*Process{from, to}) && !slices.Contains(pairs, [2]*Process{to, from})
+	}
+}
