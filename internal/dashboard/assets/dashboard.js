@@ -92,6 +92,7 @@ function renderPower({ reachable_power: reachable, total_power: total, quorum_po
     "missing-count": `${missing.length} of ${count}`,
   });
   getElement("nobody-missing").hidden = missing.length > 0;
+  missing.sort((first, second) => second.voting_power - first.voting_power || compareNames(getName(first), getName(second)));
   getElement("missing").replaceChildren(...missing.map((validator) => createElement("tr", {},
     createElement("td", {}, validator.name || "–"),
     createElement("td", { title: validator.address }, validator.address.slice(0, 12)),
