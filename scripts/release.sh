@@ -13,7 +13,7 @@ mkdir -p "$output_directory"
 for architecture in "${architectures[@]}"; do
   name="haltsafe-$version-linux-$architecture"
   mkdir "$staging_directory/$name"
-  CGO_ENABLED=0 GOOS=linux GOARCH=$architecture go build -trimpath -ldflags=-s -o "$staging_directory/$name/haltsafe" ./cmd/haltsafe
+  CGO_ENABLED=0 GOOS=linux GOARCH=$architecture go build -buildvcs=true -trimpath -ldflags=-s -o "$staging_directory/$name/haltsafe" ./cmd/haltsafe
   cp -r LICENSE README.md CHANGELOG.md docs deploy scenarios "$staging_directory/$name"
   tar -czf "$output_directory/$name.tar.gz" --owner=0 --group=0 -C "$staging_directory" "$name"
 done

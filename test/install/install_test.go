@@ -47,7 +47,7 @@ func TestReleaseArchiveRunsLocalnet(t *testing.T) {
 func TestInstallFromGitURLRunsLocalnet(t *testing.T) {
 	checkout, binaries := filepath.Join(t.TempDir(), "checkout"), t.TempDir()
 	runCommand(t, binaries, nil, "git", "clone", "file://"+findRepository(t), checkout)
-	runCommand(t, checkout, []string{"GOBIN=" + binaries}, "go", "install", "./cmd/haltsafe")
+	runCommand(t, checkout, []string{"GOBIN=" + binaries}, "go", "install", "-buildvcs=true", "./cmd/haltsafe")
 	require.NoError(t, os.RemoveAll(checkout))
 	checkInstalledBinary(t, filepath.Join(binaries, "haltsafe"))
 }
