@@ -68,7 +68,8 @@ func (node *node) addCandidate(added *candidate) {
 // reportCandidate tells the machine all that is known about a block so far.
 func (node *node) reportCandidate(held *candidate) {
 	if held.validated {
-		isTimely := !held.id.Timestamp().After(node.env.Now().Add(maxClockLead))
+		// The earliest valid time is always timely, or a last block ahead of the clocks would halt the chain.
+		isTimely := held.id.Time == node.height.state.LastBlockID.Time+1 || !held.id.Timestamp().After(node.env.Now().Add(maxClockLead))
 		node.enqueueEvent(consensus.BlockValidated{Height: node.height.getNumber(), Block: held.id, Valid: held.valid, Timely: isTimely})
 	}
 	if held.stored {
@@ -139,7 +140,7 @@ func (node *node) fetchBlock(id chain.BlockID) {
 }
 
 func (node *node) buildBlock(round int32) {
-	height, state, decidedCommit := node.height.getNumber(), node.height.state, node.height.lastCommit
+	height, sizeLimit, decidedCommit := node.height.getNumber(), node.height.blockSizeLimit, node.height.lastCommit
 	node.startTask(func() error {
 		lastCommit := node.gossip.GetCommit(height - 1)
 		if lastCommit == nil {
@@ -147,7 +148,7 @@ func (node *node) buildBlock(round int32) {
 		}
 		block, err := node.executor.BuildBlock(node.ctx, execution.BuildRequest{
 			Height: height, Now: node.env.Now(), Proposer: node.address, LastCommit: lastCommit,
-			Transactions: node.mempool.Reap(state.Params.MaxBlockBytes),
+			Transactions: node.mempool.Reap(sizeLimit),
 		})
 		if err != nil {
 			return err

@@ -17,6 +17,7 @@ type heightState struct {
 	// recordedCommit the one inside its block.
 	state                      *chain.State
 	lastCommit, recordedCommit *chain.VoteGroup
+	blockSizeLimit             int64
 
 	round     int32
 	reachable chain.Bitmap
@@ -130,7 +131,11 @@ func (node *node) handleCommit(committed *execution.Committed) {
 }
 
 func (node *node) startHeight(state *chain.State, lastCommit, recordedCommit *chain.VoteGroup) {
-	node.height = heightState{state: state, lastCommit: lastCommit, recordedCommit: recordedCommit, blocks: map[chain.BlockID]*candidate{}}
+	lastSize, lastDuration := node.measureBlock(state.LastBlockID)
+	node.height = heightState{
+		state: state, lastCommit: lastCommit, recordedCommit: recordedCommit,
+		blockSizeLimit: computeBlockSizeLimit(state.Params, lastSize, lastDuration), blocks: map[chain.BlockID]*candidate{},
+	}
 	node.gossip.SetState(state, lastCommit)
 	node.checkProgress()
 	node.enqueueEvent(consensus.StartHeight{
