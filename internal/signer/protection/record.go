@@ -47,7 +47,7 @@ func (record *Record[State]) Check(message chain.Message, proofOfLockRound int32
 		return 0
 	case record.Burn.Covers(message.Height, message.Round):
 		return protocol.OutcomeBurned
-	case message.Position.Compare(record.Mark) <= 0:
+	case message.Compare(record.Mark) <= 0:
 		return protocol.OutcomeClosed
 	case stock || message.Step != chain.StepPrevote || message.Block.IsNil():
 		return 0

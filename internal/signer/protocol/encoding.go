@@ -221,7 +221,7 @@ func decodeControl[Control any](decoder *decoder, encoded []byte) *Control {
 func (proposition *Proposition) toProto() *signerpb.Proposition {
 	needs := &proposition.Needs
 	wire := &signerpb.Proposition{
-		Message: proposition.Message.ToProto(), Sequence: proposition.Sequence, ProofOfLockRound: proposition.ProofOfLockRound,
+		Message: proposition.ToProto(), Sequence: proposition.Sequence, ProofOfLockRound: proposition.ProofOfLockRound,
 		StockNode: proposition.StockNode, CommitHeight: needs[KindCommit].Height,
 		RoundCertificateHeight: needs[KindRound].Height, RoundCertificateRound: needs[KindRound].Round,
 		PolkaHeight: needs[KindPolka].Height, PolkaRound: needs[KindPolka].Round,

@@ -48,7 +48,7 @@ func (replica *Replica) encodeBatch(batch *batch) []byte {
 }
 
 func encodeVote(id protocol.KeyID, vote *protocol.Vote, isIssued bool) *signerpb.LogVote {
-	wire := &signerpb.LogVote{Key: uint64(id), Message: vote.Message.ToProto(), Issued: isIssued}
+	wire := &signerpb.LogVote{Key: uint64(id), Message: vote.ToProto(), Issued: isIssued}
 	if !vote.ExtensionHash.IsZero() {
 		wire.ExtensionHash = vote.ExtensionHash[:]
 	}

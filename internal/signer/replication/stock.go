@@ -73,7 +73,7 @@ func (replica *Replica) deferRequest(request *request) {
 func (replica *Replica) retryDeferred() {
 	var due []*request
 	replica.deferred = slices.DeleteFunc(replica.deferred, func(request *request) bool {
-		isDue := request.Position.Compare(request.key.Mark) <= 0 || replica.now >= request.getTakeoverTime()
+		isDue := request.Compare(request.key.Mark) <= 0 || replica.now >= request.getTakeoverTime()
 		if isDue {
 			due = append(due, request)
 		}

@@ -35,7 +35,7 @@ func (readBack *readBack) addCertificates(certificates []protocol.Certificate) {
 
 func (readBack *readBack) addIssued(signed chain.SignedMessage) {
 	index, found := slices.BinarySearchFunc(readBack.issued, signed.Position, func(issued chain.SignedMessage, position chain.Position) int {
-		return issued.Position.Compare(position)
+		return issued.Compare(position)
 	})
 	if !found {
 		readBack.issued = slices.Insert(slices.Clone(readBack.issued), index, signed)

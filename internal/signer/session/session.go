@@ -120,7 +120,7 @@ func (session *Session) SetView(now time.Duration, view protocol.View) {
 // ObserveSignature reports a verified signature of the key that the network has shown.
 func (session *Session) ObserveSignature(now time.Duration, signed chain.SignedMessage) {
 	session.now = now
-	if signed.Position.Compare(session.highestSeen) > 0 {
+	if signed.Compare(session.highestSeen) > 0 {
 		session.highestSeen = signed.Position
 	}
 }
