@@ -73,8 +73,8 @@ func Open(options Options) (*Application, error) {
 	return application, nil
 }
 
-// Close waits for a checkpoint that is being written.
-func (application *Application) Close() error { return application.checkpoints.waitForWrite() }
+// Close waits for a checkpoint that is being synced.
+func (application *Application) Close() error { return application.checkpoints.discardPending() }
 
 func (application *Application) replaceState(replacement *state) (appHash []byte) {
 	application.mutex.Lock()

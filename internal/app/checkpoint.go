@@ -19,6 +19,7 @@ const (
 	// retainedCheckpointCount is two, so that a snapshot stays available while
 	// a peer fetches it, and a damaged file has a fallback.
 	retainedCheckpointCount = 2
+	writeBufferSize         = 256 << 10
 	checkpointPrefix        = "checkpoint-"
 	temporaryCheckpointName = "checkpoint.tmp"
 )
@@ -31,16 +32,17 @@ type checkpoint struct {
 	stateSize int64
 }
 
-// pendingCheckpoint is a copy of the state that is written after block dueHeight.
+// pendingCheckpoint is a temporary file that is synced after block dueHeight.
 type pendingCheckpoint struct {
 	checkpoint
-	encodedState []byte
-	dueHeight    int64
+	file      vfs.File
+	dueHeight int64
 }
 
-// checkpointStore copies the state at the same heights on every node, so that
-// all serve the same snapshots, but writes it a random number of blocks later,
-// so that no quorum of nodes has a busy disk at once.
+// checkpointStore writes the state at the same heights on every node, so that
+// all serve the same snapshots, but syncs it a random number of blocks later,
+// so that no quorum of nodes has a busy disk at once. Until then the page cache
+// holds the copy, not the heap.
 type checkpointStore struct {
 	fs        vfs.FS
 	directory string
@@ -52,12 +54,12 @@ type checkpointStore struct {
 	barrier   func() error
 	durable   []checkpoint // in ascending order of height
 	pending   *pendingCheckpoint
-	isWriting bool
+	isSyncing bool
 	writeErr  error
 }
 
 func openCheckpointStore(fs vfs.FS, directory string, interval int64, logger *slog.Logger) (*checkpointStore, error) {
-	store := &checkpointStore{fs: fs, directory: directory, interval: interval, logger: logger, barrier: func() error { return nil }}
+	store := &checkpointStore{fs: fs, directory: directory, interval: interval, logger: logger, barrier: skipBarrier}
 	if err := fs.MkdirAll(directory, 0o700); err != nil {
 		return nil, err
 	}
@@ -136,28 +138,23 @@ func (store *checkpointStore) listCheckpoints() []checkpoint {
 }
 
 // handleCommit advances the schedule, and returns the lowest block height that
-// a checkpoint needs. A checkpoint is skipped while the previous one is written.
+// a checkpoint needs. A checkpoint is skipped while the previous one is pending.
 func (store *checkpointStore) handleCommit(committed *state, appHash []byte) (retainHeight int64, err error) {
 	store.mutex.Lock()
 	defer store.mutex.Unlock()
-	if committed.Height%store.interval == 0 && !store.isWriting {
-		encoded := committed.encode()
-		store.pending = &pendingCheckpoint{
-			checkpoint:   checkpoint{committed.Height, appHash, int64(len(encoded))},
-			encodedState: encoded,
-			dueHeight:    committed.Height + rand.Int64N(store.interval/2+1),
+	if committed.Height%store.interval == 0 && store.pending == nil && !store.isSyncing {
+		if store.pending, err = store.writeTemporary(committed, appHash); err != nil {
+			return 0, err
 		}
+		store.pending.dueHeight = committed.Height + rand.Int64N(store.interval/2+1)
 	}
 	if pending, barrier := store.pending, store.barrier; pending != nil && committed.Height >= pending.dueHeight {
-		store.pending, store.isWriting = nil, true
+		store.pending, store.isSyncing = nil, true
 		store.writer.Go(func() {
-			err := barrier()
-			if err == nil {
-				err = store.writeCheckpoint(pending.checkpoint, pending.encodedState)
-			}
+			err := store.makeDurable(pending, barrier)
 			store.mutex.Lock()
 			defer store.mutex.Unlock()
-			store.isWriting, store.writeErr = false, errors.Join(store.writeErr, err)
+			store.isSyncing, store.writeErr = false, errors.Join(store.writeErr, err)
 		})
 	}
 	if len(store.durable) == 0 {
@@ -173,32 +170,62 @@ func (store *checkpointStore) waitForWrite() error {
 	return store.writeErr
 }
 
-// replaceCheckpoints makes a state restored from a snapshot the only
-// checkpoint: the blocks after the others are not in the block store.
-func (store *checkpointStore) replaceCheckpoints(restored checkpoint, encodedState []byte) error {
-	if err := store.waitForWrite(); err != nil {
-		return err
-	}
-	if err := store.writeCheckpoint(restored, encodedState); err != nil {
-		return err
-	}
+// discardPending waits for a running sync, and abandons a checkpoint that is not due yet.
+func (store *checkpointStore) discardPending() error {
+	err := store.waitForWrite()
 	store.mutex.Lock()
-	store.pending = nil
-	store.mutex.Unlock()
-	return store.pruneCheckpoints(1)
+	defer store.mutex.Unlock()
+	if store.pending != nil {
+		err, store.pending = errors.Join(err, store.pending.file.Close()), nil
+	}
+	return err
 }
 
-func (store *checkpointStore) writeCheckpoint(written checkpoint, encodedState []byte) error {
-	temporaryPath := store.fs.PathJoin(store.directory, temporaryCheckpointName)
-	file, err := store.fs.Create(temporaryPath, vfs.WriteCategoryUnspecified)
+// replaceCheckpoints makes a state restored from a snapshot the only
+// checkpoint: the blocks after the others are not in the block store.
+func (store *checkpointStore) replaceCheckpoints(restored *state, appHash []byte) error {
+	if err := store.discardPending(); err != nil {
+		return err
+	}
+	pending, err := store.writeTemporary(restored, appHash)
 	if err != nil {
 		return err
 	}
-	// vfs.File.Write may modify its argument, and the hash is shared.
-	_, hashErr := file.Write(slices.Clone(written.appHash))
-	_, stateErr := file.Write(encodedState)
-	if err := errors.Join(hashErr, stateErr, file.Sync(), file.Close()); err != nil {
-		return fmt.Errorf("write %s: %w", temporaryPath, err)
+	if err := store.makeDurable(pending, skipBarrier); err != nil {
+		return err
+	}
+	return store.pruneCheckpoints(1)
+}
+
+func skipBarrier() error { return nil }
+
+func (store *checkpointStore) getTemporaryPath() string {
+	return store.fs.PathJoin(store.directory, temporaryCheckpointName)
+}
+
+func (store *checkpointStore) writeTemporary(written *state, appHash []byte) (*pendingCheckpoint, error) {
+	file, err := store.fs.Create(store.getTemporaryPath(), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return nil, err
+	}
+	pending := &pendingCheckpoint{checkpoint: checkpoint{height: written.Height, appHash: appHash, stateSize: -sha256.Size}, file: file}
+	// vfs.File.Write may modify its argument, so it never gets the state itself.
+	buffer := make([]byte, writeBufferSize)
+	for _, part := range append([][]byte{appHash}, written.listEncodedParts()...) {
+		for chunk := range slices.Chunk(part, len(buffer)) {
+			if _, err := file.Write(buffer[:copy(buffer, chunk)]); err != nil {
+				return nil, errors.Join(err, file.Close())
+			}
+		}
+		pending.stateSize += int64(len(part))
+	}
+	return pending, nil
+}
+
+func (store *checkpointStore) makeDurable(pending *pendingCheckpoint, barrier func() error) error {
+	written, temporaryPath := pending.checkpoint, store.getTemporaryPath()
+	if err := errors.Join(barrier(), pending.file.Sync(), pending.file.Close()); err != nil {
+		return fmt.Errorf("sync %s: %w", temporaryPath, err)
 	}
 	if err := store.fs.Rename(temporaryPath, store.getPath(written.height)); err != nil {
 		return err

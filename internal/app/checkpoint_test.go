@@ -2,6 +2,7 @@ package app
 
 import (
 	"math/rand/v2"
+	"slices"
 	"sync/atomic"
 	"testing"
 
@@ -21,7 +22,7 @@ func commitBlocks(t *testing.T, chain *testChain, count int) (hashes map[int64][
 		hashes[chain.height] = chain.appHash
 		response, err := chain.Commit(t.Context(), nil)
 		require.NoError(t, err)
-		require.NoError(t, chain.Close())
+		require.NoError(t, chain.checkpoints.waitForWrite())
 		retainHeight = response.RetainHeight
 	}
 	return hashes, retainHeight
@@ -133,7 +134,7 @@ func FuzzDecodeState(f *testing.F) {
 	authentic := chain.state.encode()
 	f.Add(authentic)
 	f.Fuzz(func(t *testing.T, encoded []byte) {
-		if _, err := decodeState(encoded, chain.appHash); err == nil {
+		if _, err := decodeState(slices.Clone(encoded), chain.appHash); err == nil {
 			require.Equal(t, authentic, encoded)
 		}
 	})

@@ -170,3 +170,5 @@ func (chain *testChain) getValidator(index int) ValidatorView {
 func (chain *testChain) getNextPower(index int) int64 {
 	return chain.powers[chain.height+2][getAddress(index)]
 }
+
+func (state *state) encode() []byte { return slices.Concat(state.listEncodedParts()...) }

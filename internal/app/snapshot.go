@@ -19,7 +19,8 @@ const (
 
 // snapshotRestore is a snapshot whose chunks are arriving in order.
 type snapshotRestore struct {
-	checkpoint
+	height       int64
+	appHash      []byte
 	chunkCount   uint32
 	nextChunk    uint32
 	encodedState []byte
@@ -67,7 +68,7 @@ func (application *Application) OfferSnapshot(_ context.Context, request *abcity
 	case snapshot.Chunks == 0 || snapshot.Chunks > maxSnapshotChunks:
 		return &abcitypes.ResponseOfferSnapshot{Result: abcitypes.ResponseOfferSnapshot_REJECT}, nil
 	}
-	application.restore = &snapshotRestore{checkpoint: checkpoint{height: int64(snapshot.Height), appHash: request.AppHash}, chunkCount: snapshot.Chunks}
+	application.restore = &snapshotRestore{height: int64(snapshot.Height), appHash: request.AppHash, chunkCount: snapshot.Chunks}
 	return &abcitypes.ResponseOfferSnapshot{Result: abcitypes.ResponseOfferSnapshot_ACCEPT}, nil
 }
 
@@ -93,8 +94,7 @@ func (application *Application) ApplySnapshotChunk(_ context.Context, request *a
 		application.checkpoints.logger.Warn("rejecting snapshot", "height", restore.height, "error", err)
 		return rejected, nil
 	}
-	restore.stateSize = int64(len(restore.encodedState))
-	if err := application.checkpoints.replaceCheckpoints(restore.checkpoint, restore.encodedState); err != nil {
+	if err := application.checkpoints.replaceCheckpoints(restored, restore.appHash); err != nil {
 		return nil, fmt.Errorf("store snapshot of height %d: %w", restore.height, err)
 	}
 	application.replaceState(restored)

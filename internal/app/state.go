@@ -6,7 +6,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/haltsafe/haltsafe/internal/app/table"
 	"github.com/haltsafe/haltsafe/internal/app/transaction"
@@ -79,17 +78,18 @@ func (state *state) computeHash() []byte {
 	return hasher.Sum(nil)
 }
 
-// encode returns the header, then each table's length and records.
-func (state *state) encode() []byte {
+// listEncodedParts returns the state's encoding without copying it: the
+// header, then each table's length and records.
+func (state *state) listEncodedParts() [][]byte {
 	parts := [][]byte{table.Encode(&state.stateHeader)}
 	for _, stateTable := range state.listTables() {
 		parts = append(parts, binary.BigEndian.AppendUint64(nil, uint64(len(stateTable.Records()))), stateTable.Records())
 	}
-	return slices.Concat(parts...)
+	return parts
 }
 
-// decodeState parses the output of encode and
-// verifies that the state has expectedHash.
+// decodeState parses an encoded state, takes ownership of it, and verifies
+// that it has expectedHash.
 func decodeState(encoded, expectedHash []byte) (*state, error) {
 	var header stateHeader
 	headerSize, err := binary.Decode(encoded, binary.BigEndian, &header)
@@ -108,8 +108,12 @@ func decodeState(encoded, expectedHash []byte) (*state, error) {
 			return nil, fmt.Errorf("table %d is truncated", tableIndex)
 		}
 		end := 8 + binary.BigEndian.Uint64(rest)
-		// A copy, so that a table that grows does not keep the whole input alive.
-		if err := stateTable.Load(bytes.Clone(rest[8:end])); err != nil {
+		// Only the largest table aliases the input, so the input is freed when that one grows.
+		records := rest[8:end]
+		if stateTable != decoded.accounts {
+			records = bytes.Clone(records)
+		}
+		if err := stateTable.Load(records); err != nil {
 			return nil, fmt.Errorf("load table %d: %w", tableIndex, err)
 		}
 		rest = rest[end:]
