@@ -42,6 +42,40 @@ func BenchmarkReturn(b *testing.B) {
 	}
 }
 
+// BenchmarkMassReturn times 64 nodes with empty disks that fetch 100 blocks from 8 peers at once.
+func BenchmarkMassReturn(b *testing.B) {
+	const serverCount, clientCount = 8, 64
+	var powers []int64
+	for _, tier := range [][2]int64{{2, 2200}, {5, 1100}, {13, 520}, {30, 210}, {50, 80}, {100, 25}} {
+		powers = append(powers, slices.Repeat([]int64{tier[1]}, int(tier[0]))...)
+	}
+	network := executiontest.NewNetwork(b, 100_000, powers...)
+	source := network.StartNode(b, newDiskOptions(b, 0))
+	source.CommitTransferBlocks(b, 100, 2000)
+	for b.Loop() {
+		b.StopTimer()
+		hosts := p2ptest.NewHosts(b, serverCount+clientCount)
+		var clients []*Syncer
+		for index, host := range hosts {
+			if index < serverCount {
+				startSyncer(b, newConfig(host, source))
+			} else {
+				clients = append(clients, startSyncer(b, newConfig(host, network.StartNode(b, newDiskOptions(b, 150)))))
+			}
+		}
+		p2ptest.Start(b, hosts...)
+		b.StartTimer()
+		for _, client := range clients {
+			for _, server := range hosts[:serverCount] {
+				client.SetPeerHeight(server.ID(), source.State().Height)
+			}
+		}
+		for _, client := range clients {
+			waitForState(b, client, source)
+		}
+	}
+}
+
 func measureCatchup(b *testing.B, network *executiontest.Network, source *executiontest.Node) {
 	for b.Loop() {
 		b.StopTimer()

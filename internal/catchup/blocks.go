@@ -1,6 +1,7 @@
 package catchup
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -31,7 +32,9 @@ type fetchedBlock struct {
 	encoded     []byte
 	commit      *chain.VoteGroup
 	resultCodes []uint32
-	// isVerified is set once commit holds a verified quorum.
+	// transactionHashes is computed while earlier blocks execute.
+	transactionHashes []chain.Hash
+	// isVerified is set once commit is known to be valid.
 	isVerified bool
 }
 
@@ -73,7 +76,9 @@ func (pipeline *blockPipeline) applyNextBlock(ctx context.Context) error {
 	if trusted := pipeline.config.TrustedHash; height == pipeline.config.TrustedHeight && current.commit.Block.Hash != trusted {
 		return fmt.Errorf("peers committed block %v at trusted_height %d, but trusted_hash is %v", current.commit.Block.Hash, height, trusted)
 	}
-	decision := execution.Decision{Block: current.block, ID: current.commit.Block, Encoded: current.encoded, Commit: current.commit}
+	decision := execution.Decision{
+		Block: current.block, ID: current.commit.Block, Encoded: current.encoded, Commit: current.commit, TransactionHashes: current.transactionHashes,
+	}
 	lookaheadContext, cancel := context.WithTimeout(ctx, lookaheadTimeout)
 	defer cancel()
 	if next, _ := pipeline.waitForBlock(lookaheadContext, state.ChainID, state.NextValidators, height+1); next != nil {
@@ -118,18 +123,48 @@ func (pipeline *blockPipeline) waitForBlock(ctx context.Context, chainID string,
 	if ctx.Err() != nil {
 		return nil, ctx.Err()
 	}
-	if err == nil && !fetched.isVerified {
-		fetched.commit = validators.TrimToQuorum(fetched.commit)
-		if err = validators.VerifyCommit(chainID, height, fetched.commit); err != nil {
+	if err == nil && !fetched.isVerified && !pipeline.verifyByDescendant(chainID, validators, fetched) {
+		if err = fetched.verifyCommit(chainID, validators); err != nil {
 			pipeline.rejectPeer(fetched.peer, fmt.Errorf("commit of height %d: %w", height, err))
 		}
-		fetched.isVerified = err == nil
 	}
 	if err != nil {
 		delete(pipeline.fetches, height)
 		return nil, nil //nolint:nilnil // See above.
 	}
 	return fetched, nil
+}
+
+func (fetched *fetchedBlock) verifyCommit(chainID string, validators *chain.ValidatorSet) error {
+	commit := validators.TrimToQuorum(fetched.commit)
+	if err := validators.VerifyCommit(chainID, fetched.block.Header.Height, commit); err != nil {
+		return err
+	}
+	fetched.commit, fetched.isVerified = commit, true
+	return nil
+}
+
+// verifyByDescendant verifies one commit for a whole run of blocks that have already arrived: that of
+// the last one, which validators must have signed too. Each committed block holds the commit of its
+// parent, which its own quorum has verified.
+func (pipeline *blockPipeline) verifyByDescendant(chainID string, validators *chain.ValidatorSet, first *fetchedBlock) bool {
+	run, validatorsHash := []*fetchedBlock{first}, validators.Hash()
+	for {
+		parent := run[len(run)-1]
+		child := pipeline.fetches[parent.block.Header.Height+1].getValueIfReady()
+		if child == nil || child.block.LastCommit == nil || child.block.LastCommit.Block != parent.commit.Block ||
+			!bytes.Equal(child.block.Header.ValidatorsHash, validatorsHash[:]) {
+			break
+		}
+		run = append(run, child)
+	}
+	if len(run) == 1 || run[len(run)-1].verifyCommit(chainID, validators) != nil {
+		return false
+	}
+	for index, parent := range run[:len(run)-1] {
+		parent.commit, parent.isVerified = run[index+1].block.LastCommit, true
+	}
+	return true
 }
 
 // fetchBlock makes one attempt. Every failure leaves its peer suspended, removed or known to lack the block.
@@ -145,7 +180,7 @@ func (syncer *Syncer) fetchBlock(ctx context.Context, height int64) (*fetchedBlo
 	}
 	fetched, err := decodeCommittedBlock(response, height)
 	if err == nil {
-		// Other encodings of the same block exist, but only this one can be passed on as its parts.
+		// The parts hash covers every byte, and other encodings of the block could not be passed on as its parts.
 		if parts := gossip.SplitBlock(fetched.encoded); parts.Hash != fetched.commit.Block.PartsHash {
 			err = fmt.Errorf("block %d has parts hash %v, expected %v", height, parts.Hash, fetched.commit.Block.PartsHash)
 		}
@@ -154,7 +189,7 @@ func (syncer *Syncer) fetchBlock(ctx context.Context, height int64) (*fetchedBlo
 		syncer.rejectPeer(peer, err)
 		return nil, err
 	}
-	fetched.peer = peer
+	fetched.peer, fetched.transactionHashes = peer, chain.HashEachTransaction(fetched.block.Transactions)
 	return fetched, nil
 }
 

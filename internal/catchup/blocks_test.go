@@ -151,3 +151,42 @@ func FuzzAnswerRequest(f *testing.F) {
 		}
 	})
 }
+
+func TestVerifyRunOfBlocksByItsLastCommit(t *testing.T) {
+	network := executiontest.NewNetwork(t, 0, 40, 30, 20, 10)
+	source, fork := network.StartNode(t, executiontest.Options{}), network.StartNode(t, executiontest.Options{})
+	validators, decisions := source.State().Validators, source.CommitTransferBlocks(t, 4, 1)
+	forkedFirst := fork.CommitBlock(t)
+	for name, test := range map[string]struct {
+		edit     func([]execution.Decision)
+		expected []bool
+	}{
+		"valid":               {func([]execution.Decision) {}, []bool{true, true, true, true}},
+		"forged first commit": {func(run []execution.Decision) { run[0].Commit.Signatures[0][0] ^= 1 }, []bool{true, true, true, true}},
+		"forged last commit":  {func(run []execution.Decision) { run[3].Commit.Signatures[0][0] ^= 1 }, make([]bool, 4)},
+		"other first block":   {func(run []execution.Decision) { run[0] = forkedFirst }, make([]bool, 4)},
+		"other parts hash":    {func(run []execution.Decision) { run[2].Commit.Block.PartsHash[0] ^= 1 }, make([]bool, 4)},
+	} {
+		run := slices.Clone(decisions)
+		for index := range run {
+			run[index].Commit = run[index].Commit.Clone()
+		}
+		test.edit(run)
+		pipeline := &blockPipeline{fetches: map[int64]*future[*fetchedBlock]{}}
+		for _, decision := range run {
+			fetch := startFuture(func() (*fetchedBlock, error) {
+				return &fetchedBlock{block: decision.Block, commit: decision.Commit}, nil
+			})
+			<-fetch.done
+			pipeline.fetches[decision.Commit.Height] = fetch
+		}
+		chainID := network.Genesis.ChainID
+		pipeline.verifyByDescendant(chainID, validators, pipeline.fetches[1].value)
+		for height, fetch := range pipeline.fetches {
+			require.Equal(t, test.expected[height-1], fetch.value.isVerified, "%s: height %d", name, height)
+			if fetch.value.isVerified {
+				require.NoError(t, validators.VerifyCommit(chainID, height, fetch.value.commit))
+			}
+		}
+	}
+}

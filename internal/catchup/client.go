@@ -147,3 +147,15 @@ func (result *future[Value]) waitForValue(ctx context.Context) (value Value, err
 		return value, ctx.Err()
 	}
 }
+
+// getValueIfReady returns the zero value unless result has succeeded. result may be nil.
+func (result *future[Value]) getValueIfReady() (value Value) {
+	if result != nil {
+		select {
+		case <-result.done:
+			return result.value
+		default:
+		}
+	}
+	return value
+}

@@ -7,11 +7,17 @@ import (
 
 // HashTransactions returns the hash of each transaction and the header's DataHash.
 func HashTransactions(transactions [][]byte) ([]Hash, Hash) {
+	hashes := HashEachTransaction(transactions)
+	return hashes, ComputeMerkleRoot(len(hashes), func(index int) []byte { return hashes[index][:] })
+}
+
+// HashEachTransaction is HashTransactions without the root.
+func HashEachTransaction(transactions [][]byte) []Hash {
 	hashes := make([]Hash, len(transactions))
 	for index, transaction := range transactions {
 		hashes[index] = sha256.Sum256(transaction)
 	}
-	return hashes, ComputeMerkleRoot(len(hashes), func(index int) []byte { return hashes[index][:] })
+	return hashes
 }
 
 // ComputeMerkleRoot returns the RFC 6962 root of leafCount leaves. It equals CometBFT's

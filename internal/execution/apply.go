@@ -21,6 +21,9 @@ type Decision struct {
 	// CertifiedCodes, if set, are result codes that CheckResultCodes matched with the committed next
 	// header. An application that supports it then skips its signature checks.
 	CertifiedCodes []uint32
+	// TransactionHashes may be set if Encoded matches the parts hash of ID. The quorum has then
+	// compared exactly these transactions with the header, and their Merkle tree is not built again.
+	TransactionHashes []chain.Hash
 	// CatchingUp is copied to Committed.
 	CatchingUp bool
 }
@@ -29,7 +32,10 @@ type Decision struct {
 // ErrInvalidBlock, with no effect, if the block is not the one that the commit names.
 func (executor *Executor) ApplyBlock(ctx context.Context, decision Decision) error {
 	block := decision.Block
-	hashes, hashErr := executor.inspections.getTransactionHashes(block)
+	hashes, hashErr := decision.TransactionHashes, error(nil)
+	if hashes == nil {
+		hashes, hashErr = executor.inspections.getTransactionHashes(block)
+	}
 	executor.mutex.Lock()
 	defer executor.mutex.Unlock()
 	state, err := executor.getStateBefore(block.Header.Height)
@@ -67,7 +73,7 @@ func hasDiverged(state *chain.State, block *chain.Block, id chain.BlockID) bool 
 		!bytes.Equal(header.LastResultsHash, state.LastResultsHash[:]) || !bytes.Equal(header.NextValidatorsHash, nextValidatorsHash[:]))
 }
 
-// commitBlock makes the block durable before the application's Commit, so that the application is
+// commitBlock makes the block durable before the application's state is, so that the application is
 // never ahead of the store and a restart can always replay.
 func (executor *Executor) commitBlock(ctx context.Context, state *chain.State, decision Decision, hashes []chain.Hash) (*Committed, error) {
 	response, err := executor.finalizeBlock(ctx, state, decision.Block, decision.ID, decision.CertifiedCodes)
@@ -80,6 +86,7 @@ func (executor *Executor) commitBlock(ctx context.Context, state *chain.State, d
 	}
 	err = executor.config.Store.CommitBlock(store.Entry{
 		Block: decision.Block, Encoded: decision.Encoded, Commit: decision.Commit, TransactionHashes: hashes, Results: response, State: next,
+		DeferSync: decision.CatchingUp && executor.hasCheckpointBarrier,
 	})
 	if err != nil {
 		return nil, err

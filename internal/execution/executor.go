@@ -11,6 +11,7 @@ import (
 
 	abci "github.com/cometbft/cometbft/abci/types"
 
+	"github.com/haltsafe/haltsafe/internal/app/fastpath"
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/store"
 )
@@ -36,7 +37,7 @@ type Config struct {
 	OnCommit func(*Committed)
 }
 
-// Committed describes a block that is durable and executed, or a restored snapshot.
+// Committed describes a block that is stored and executed, or a restored snapshot.
 type Committed struct {
 	State  *chain.State
 	Commit *chain.VoteGroup
@@ -45,7 +46,8 @@ type Committed struct {
 	Block             *chain.Block
 	Results           *abci.ResponseFinalizeBlock
 	TransactionHashes []chain.Hash
-	// CatchingUp is set if the next block is at hand, so that its OnCommit follows at once.
+	// CatchingUp is set if the next block is at hand, so that its OnCommit follows at once. Such a
+	// block is durable on a quorum of the network, but not necessarily on this node.
 	CatchingUp bool
 }
 
@@ -55,6 +57,8 @@ type Executor struct {
 	config      Config
 	pool        *pool
 	inspections inspectionCache
+	// hasCheckpointBarrier is set if the application syncs the store before it makes its own state durable.
+	hasCheckpointBarrier bool
 
 	// mutex serializes the application's consensus connection and every change of the state.
 	mutex sync.Mutex
@@ -68,6 +72,10 @@ func Open(ctx context.Context, config Config) (*Executor, error) {
 		config.Logger = slog.New(slog.DiscardHandler)
 	}
 	executor := &Executor{config: config, pool: newPool()}
+	if application, supported := config.Application.(fastpath.Checkpointer); supported {
+		application.SetCheckpointBarrier(config.Store.Sync)
+		executor.hasCheckpointBarrier = true
+	}
 	if err := executor.runHandshake(ctx); err != nil {
 		return nil, fmt.Errorf("handshake with the application: %w", err)
 	}

@@ -38,7 +38,7 @@ func loadNewestSnapshot(t *testing.T, source *executiontest.Node) execution.Snap
 	}
 }
 
-// The run covers genesis, blocks, application checkpoints, pruning and a snapshot restore.
+// The run covers genesis, blocks with and without a sync, application checkpoints, pruning and a snapshot restore.
 func TestKeepReportedBlocksAfterPowerLossAtEveryOperation(t *testing.T) {
 	network := executiontest.NewNetwork(t, 0, 40, 30, 20, 10)
 	source := network.StartNode(t, executiontest.Options{CheckpointInterval: 12})
@@ -56,10 +56,15 @@ func TestKeepReportedBlocksAfterPowerLossAtEveryOperation(t *testing.T) {
 		}
 	})
 	node := network.StartNode(t, executiontest.Options{
-		FS: fs, CheckpointInterval: 2, RetainBlocks: 1, OnCommit: func(committed *execution.Committed) { reportedHeight.Store(committed.State.Height) },
+		FS: fs, CheckpointInterval: 2, RetainBlocks: 1, OnCommit: func(committed *execution.Committed) {
+			if !committed.CatchingUp {
+				reportedHeight.Store(committed.State.Height)
+			}
+		},
 	})
 	applyBlocks := func(decisions []execution.Decision) {
 		for _, decision := range decisions {
+			decision.CatchingUp = decision.Commit.Height >= 4 && decision.Commit.Height <= 7
 			require.NoError(t, node.ApplyBlock(t.Context(), decision))
 			node.WaitForCheckpoint(t)
 		}

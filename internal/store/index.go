@@ -113,7 +113,7 @@ func (store *Store) rebuildIndex(item *segment) (*segmentIndex, error) {
 				block, err = &chain.Block{}, nil
 			}
 			if err == nil {
-				index = index.withBlock(offset, id.Hash, hashEach(block.Transactions))
+				index = index.withBlock(offset, id.Hash, chain.HashEachTransaction(block.Transactions))
 			}
 			return err
 		})

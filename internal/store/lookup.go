@@ -1,7 +1,6 @@
 package store
 
 import (
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"slices"
@@ -34,7 +33,7 @@ func (store *Store) FindTransaction(hash chain.Hash) (foundHeight int64, foundIn
 		if err := errors.Join(blockErr, resultsErr); err != nil {
 			return false, err
 		}
-		for index, candidate := range hashEach(block.Transactions) {
+		for index, candidate := range chain.HashEachTransaction(block.Transactions) {
 			if candidate != hash {
 				continue
 			}
@@ -71,12 +70,4 @@ func (store *Store) visitCandidateHeights(hash chain.Hash, visit func(height int
 		}
 	}
 	return nil
-}
-
-func hashEach(transactions [][]byte) []chain.Hash {
-	hashes := make([]chain.Hash, len(transactions))
-	for index, transaction := range transactions {
-		hashes[index] = sha256.Sum256(transaction)
-	}
-	return hashes
 }

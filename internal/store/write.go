@@ -22,6 +22,8 @@ type Entry struct {
 	Results           *abci.ResponseFinalizeBlock
 	// State is the state after the block.
 	State *chain.State
+	// DeferSync leaves the block volatile until the next Sync or durable write.
+	DeferSync bool
 }
 
 // SaveBlock returns once the block is durable under id. It does nothing for a committed height.
@@ -37,7 +39,10 @@ func (store *Store) SaveBlock(height int64, id chain.BlockID, encoded []byte) er
 	})
 }
 
-// CommitBlock appends the block after Height, and makes it visible to readers once it is durable.
+// Sync makes every committed block durable.
+func (store *Store) Sync() error { return store.runWrite("sync", store.syncLog) }
+
+// CommitBlock appends the block after Height. Unless entry.DeferSync is set, readers see it only once it is durable.
 func (store *Store) CommitBlock(entry Entry) error {
 	height := entry.State.Height
 	return store.runWrite(fmt.Sprintf("commit block %d", height), func() error {
@@ -53,7 +58,7 @@ func (store *Store) CommitBlock(entry Entry) error {
 			return err
 		}
 		offset, err := store.appendRecord(&storepb.Record{Commit: commit}, nil)
-		if err == nil {
+		if err == nil && !entry.DeferSync {
 			err = store.syncLog()
 		}
 		if err != nil {
