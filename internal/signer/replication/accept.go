@@ -122,7 +122,7 @@ func (replica *Replica) processRequest(request *request) {
 		replica.deferRequest(request)
 	default:
 		replica.awaitRelease(replica.accept(key, group, &request.Proposition), request)
-		replica.retryDeferred()
+		replica.retryDeferred(key)
 	}
 }
 
@@ -293,7 +293,7 @@ func (replica *Replica) handlePeerVote(peer *peer, process uint64, vote *protoco
 	}
 	if entry == nil {
 		entry = replica.accept(key, group, &vote.Proposition)
-		replica.retryDeferred()
+		replica.retryDeferred(key)
 	}
 	if entry.State.group == nil {
 		entry.State.group, entry.State.proposition = group, vote.Proposition

@@ -35,6 +35,8 @@ type keyState struct {
 	// stockOwner is the active stock node, whose last vote was accepted at stockOwnerTime.
 	stockOwner     uint64
 	stockOwnerTime time.Duration
+	// deferred holds the requests of the other stock nodes.
+	deferred []*request
 
 	// isDirty and isChanged say that the key is listed in the pending batch and in changedKeys.
 	isDirty, isChanged bool

@@ -59,8 +59,8 @@ type Replica struct {
 
 	pending, inFlight *batch
 	nextHeartbeat     time.Duration
-	// deferred holds the requests of passive stock nodes.
-	deferred []*request
+	// nextTakeover is the earliest time at which a passive stock node's request may be due, or zero.
+	nextTakeover time.Duration
 
 	output        Output
 	changedKeys   []*keyState
@@ -185,7 +185,12 @@ func (replica *Replica) RemoveKey(id protocol.KeyID) {
 // HandleTick runs the timers that are due.
 func (replica *Replica) HandleTick(now time.Duration) {
 	replica.now = now
-	replica.retryDeferred()
+	if replica.nextTakeover != 0 && now >= replica.nextTakeover {
+		replica.nextTakeover = 0
+		for _, key := range replica.activeKeys {
+			replica.retryDeferred(key)
+		}
+	}
 	if len(replica.peers) == 0 || now < replica.nextHeartbeat {
 		return
 	}
@@ -204,13 +209,9 @@ func (replica *Replica) Flush() Output {
 	replica.pushStatuses()
 	output := replica.output
 	replica.output = Output{}
-	if len(replica.peers) > 0 {
+	output.Deadline = replica.nextTakeover
+	if len(replica.peers) > 0 && (output.Deadline == 0 || replica.nextHeartbeat < output.Deadline) {
 		output.Deadline = max(replica.nextHeartbeat, 1)
-	}
-	for _, request := range replica.deferred {
-		if deadline := request.getTakeoverTime(); output.Deadline == 0 || deadline < output.Deadline {
-			output.Deadline = deadline
-		}
 	}
 	return output
 }

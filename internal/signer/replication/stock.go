@@ -16,13 +16,9 @@ import (
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 )
 
-const (
-	// StockTakeoverDelay is how long the active stock node must be silent before another replaces it.
-	// Their votes differ in timestamp, so two active nodes would split slots.
-	StockTakeoverDelay = 150 * time.Millisecond
-	// maxDeferredRequests bounds the waiting requests of passive stock nodes. The oldest is dropped.
-	maxDeferredRequests = 2 * MaxKeys
-)
+// StockTakeoverDelay is how long the active stock node must be silent before another replaces it.
+// Their votes differ in timestamp, so two active nodes would split slots.
+const StockTakeoverDelay = 150 * time.Millisecond
 
 // contestedMachine matches no identity. It marks a place that another machine has asked to take.
 var contestedMachine = chain.Hash{0: 1}
@@ -60,26 +56,22 @@ func (request *request) getTakeoverTime() time.Duration {
 }
 
 func (replica *Replica) deferRequest(request *request) {
-	if slices.ContainsFunc(replica.deferred, request.isSameAs) {
+	key := request.key
+	if slices.ContainsFunc(key.deferred, request.isSameAs) {
 		return
 	}
-	if len(replica.deferred) == maxDeferredRequests {
-		replica.deferred = replica.deferred[1:]
+	key.deferred = append(key.deferred[max(0, len(key.deferred)-maxWaiters+1):], request)
+	if takeoverTime := request.getTakeoverTime(); replica.nextTakeover == 0 || takeoverTime < replica.nextTakeover {
+		replica.nextTakeover = takeoverTime
 	}
-	replica.deferred = append(replica.deferred, request)
 }
 
-// retryDeferred processes the passive requests whose slot the active node has reached, or whose time has come.
-func (replica *Replica) retryDeferred() {
-	var due []*request
-	replica.deferred = slices.DeleteFunc(replica.deferred, func(request *request) bool {
-		isDue := request.Compare(request.key.Mark) <= 0 || replica.now >= request.getTakeoverTime()
-		if isDue {
-			due = append(due, request)
-		}
-		return isDue
-	})
-	for _, request := range due {
+// retryDeferred answers the passive requests whose slot the active node has reached, accepts one whose
+// time has come, and defers the rest again.
+func (replica *Replica) retryDeferred(key *keyState) {
+	deferred := key.deferred
+	key.deferred = nil
+	for _, request := range deferred {
 		replica.processRequest(request)
 	}
 }

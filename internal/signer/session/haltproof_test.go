@@ -210,3 +210,14 @@ func TestSilentCollectorIsReplaced(t *testing.T) {
 		network.runUntilReady(first)
 	}
 }
+
+// BenchmarkGenesis runs 1,000 nodes and signers from their start until all are unfenced.
+func BenchmarkGenesis(b *testing.B) {
+	const validatorCount = 1000
+	for b.Loop() {
+		network := newNetwork(b, validatorCount, 1)
+		b.ReportMetric(network.runUntilReady(network.nodes...).Seconds(), "simulated-s")
+		b.ReportMetric(float64(network.unicastCount)/validatorCount, "unicasts/validator")
+		b.ReportMetric(float64(network.broadcastCount), "broadcasts")
+	}
+}

@@ -24,7 +24,7 @@ const tickInterval = 50 * time.Millisecond
 // network runs sessions and signers with no consensus engine: the test decides when blocks commit.
 type network struct {
 	*signertest.World
-	t     *testing.T
+	t     testing.TB
 	chain *chaintest.Chain
 	view  protocol.View
 	// nodes begins with one node per validator, by validator index.
@@ -55,7 +55,7 @@ type link struct {
 }
 
 // newNetwork starts validators of equal power at genesis. The first has replicaCount replicas, the others one.
-func newNetwork(t *testing.T, validatorCount, replicaCount int) *network {
+func newNetwork(t testing.TB, validatorCount, replicaCount int) *network {
 	testChain := chaintest.NewChain(slices.Repeat([]int64{1}, validatorCount)...)
 	network := &network{
 		World: signertest.NewWorld(t), t: t, chain: testChain, view: protocol.View{State: testChain.State, CaughtUp: true},
@@ -199,7 +199,7 @@ func (network *network) runUntil(condition func() bool) time.Duration {
 	network.t.Helper()
 	start := network.Now
 	for !condition() {
-		require.Less(network.t, network.Now-start, 30*time.Second, "condition still false: %s", protocol.EncodeJSON(network.nodes[0].GetStatus()))
+		require.Less(network.t, network.Now-start, 30*time.Second, "the condition is still false")
 		network.run(tickInterval)
 	}
 	return network.Now - start

@@ -1,0 +1,70 @@
+package replication_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/signer/protocol"
+	"github.com/haltsafe/haltsafe/internal/signer/replication"
+	"github.com/haltsafe/haltsafe/internal/signer/signertest"
+)
+
+// BenchmarkReplicatedVote measures the state machines and the peer and log encodings of all three
+// replicas, per vote that both key holders release. It leaves out ed25519, sockets and disks.
+func BenchmarkReplicatedVote(b *testing.B) {
+	keys := make([]signertest.Key, 600)
+	ids := make([]protocol.KeyID, len(keys))
+	for index := range keys {
+		keys[index] = signertest.NewKey(fmt.Sprint(index), false)
+		ids[index] = keys[index].ID()
+	}
+	world, cluster := startCluster(b, 3, keys...)
+	holders := cluster.Replicas[:indexW]
+	for _, process := range holders {
+		for index, id := range ids {
+			process.Send(replication.ConnectionID(index), &protocol.NodeFrame{Key: id, Control: &protocol.NodeControl{Hello: &protocol.Hello{}}})
+		}
+	}
+	b.ReportAllocs()
+	b.ResetTimer()
+	for burst := range (b.N + len(keys) - 1) / len(keys) {
+		requests := []protocol.VoteRequest{newVote(int64(burst/2+1), 0, chain.StepPrevote+chain.Step(burst%2), blockX)}
+		for _, process := range holders {
+			for index, id := range ids {
+				process.HandleNodeFrame(world.Now, replication.ConnectionID(index), &protocol.NodeFrame{Key: id, Requests: requests})
+			}
+		}
+		require.Equal(b, len(holders)*len(keys), exchangeFrames(b, cluster))
+	}
+}
+
+// exchangeFrames runs the replicas until they are idle, and returns the number of replies.
+func exchangeFrames(b *testing.B, cluster *signertest.Cluster) (replyCount int) {
+	now := cluster.World.Now
+	for isBusy := true; isBusy; {
+		isBusy = false
+		var outputs [3]replication.Output
+		for index, process := range cluster.Replicas {
+			outputs[index] = process.Flush()
+			replyCount += len(outputs[index].Replies)
+			if process.TakeBatch() != nil {
+				isBusy = true
+				process.HandleDurable(now)
+			}
+		}
+		for from, output := range outputs {
+			for to, frame := range output.Peers {
+				if frame != nil {
+					decoded, err := protocol.DecodePeerFrame(frame.Encode())
+					require.NoError(b, err)
+					cluster.Replicas[to].HandlePeerFrame(now, from, decoded)
+					isBusy = true
+				}
+			}
+		}
+	}
+	return replyCount
+}
