@@ -14,8 +14,10 @@ import (
 )
 
 const (
-	// minParallelCount is the number of signatures, at 15 µs each, that repays waking another thread.
-	minParallelCount = 4
+	// A chunk is about 60 µs of work, which repays waking another thread. A signature takes 15 µs,
+	// and a reply whose signature has been computed 2 µs.
+	signatureChunkSize = 4
+	replyChunkSize     = 32
 	// maxUnflushedCount bounds the inputs that share one flush, and so how long the first of them waits.
 	maxUnflushedCount = 32
 )
@@ -38,8 +40,8 @@ func (server *server) apply(change func(now time.Duration)) {
 	for _, event := range output.Events {
 		server.reportEvent(event)
 	}
-	runInChunks(server, replies, server.sendReplies)
-	runInChunks(server, output.Precompute, func(tasks []*replication.SignatureTask) {
+	runInChunks(server, replies, replyChunkSize, server.sendReplies)
+	runInChunks(server, output.Precompute, signatureChunkSize, func(tasks []*replication.SignatureTask) {
 		for _, task := range tasks {
 			task.Compute()
 		}
@@ -99,12 +101,12 @@ func (server *server) handleTimer() {
 
 // runInChunks spreads items over the workers. The caller does the work itself if there is little,
 // or if every worker is busy, which slows down the connection that brought it.
-func runInChunks[Item any](server *server, items []Item, run func([]Item)) {
-	if len(items) < minParallelCount {
+func runInChunks[Item any](server *server, items []Item, chunkSize int, run func([]Item)) {
+	if len(items) <= chunkSize {
 		run(items)
 		return
 	}
-	for chunk := range slices.Chunk(items, max(minParallelCount, len(items)/runtime.GOMAXPROCS(0))) {
+	for chunk := range slices.Chunk(items, max(chunkSize, len(items)/runtime.GOMAXPROCS(0))) {
 		if !server.workers.TryGo(func() error { run(chunk); return nil }) {
 			run(chunk)
 		}
@@ -113,7 +115,10 @@ func runInChunks[Item any](server *server, items []Item, run func([]Item)) {
 
 // sendReplies is the only function through which a vote signature leaves the process.
 func (server *server) sendReplies(replies []routedReply) {
-	var issued []platform.IssuedSignature
+	if len(replies) == 0 {
+		return
+	}
+	issued := make([]platform.IssuedSignature, 0, len(replies))
 	collect := func(key chain.PublicKey, signed chain.SignedMessage, signBytes []byte) {
 		issued = append(issued, platform.IssuedSignature{PublicKey: key, Message: signed, SignBytes: signBytes})
 	}

@@ -7,9 +7,14 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"runtime"
+	"runtime/debug"
 	"slices"
 	"time"
 )
+
+// driverGCPercent makes garbage collections rare in the measuring process.
+const driverGCPercent = 800
 
 // Signer names what is measured.
 type Signer string
@@ -72,8 +77,9 @@ type Result struct {
 	P99                 float64 `json:"p99_ms"`
 	Maximum             float64 `json:"max_ms"`
 	SignaturesPerSecond float64 `json:"signatures_per_s"`
-	// SyncsPerBurst is that of the busiest replica, and zero where it is unknown.
+	// SyncsPerBurst and SyncP99 are those of the busiest replica, and zero where they are unknown.
 	SyncsPerBurst float64 `json:"syncs_per_burst,omitempty"`
+	SyncP99       float64 `json:"sync_p99_ms,omitempty"`
 	// CPUPerSignature adds up the signer's processes. PeakMiB is the largest of them.
 	CPUPerSignature float64 `json:"cpu_us_per_signature"`
 	PeakMiB         float64 `json:"peak_rss_mib"`
@@ -116,12 +122,15 @@ func (deployment *deployment) measure(ctx context.Context, setup Setup) (Result,
 	if err != nil {
 		return Result{}, err
 	}
-	countsSyncs := deployment.countSyncs != nil && setup.Fault == "" && !setup.Saturates
+	countsSyncs := deployment.readSyncLatency != nil && setup.Fault == "" && !setup.Saturates
 	var answers []answer
 	var burstCount, earlierSyncCount int
 	if countsSyncs {
-		earlierSyncCount = deployment.countSyncs(ctx)
+		earlierSyncCount = deployment.readSyncLatency(ctx).Count
 	}
+	// This process stands for many nodes on their own machines, whose collectors would not pause together.
+	runtime.GC()
+	defer debug.SetGCPercent(debug.SetGCPercent(driverGCPercent))
 	earlierCPU, _ := deployment.readUsage()
 	started := time.Now()
 	if setup.Saturates {
@@ -135,7 +144,8 @@ func (deployment *deployment) measure(ctx context.Context, setup Setup) (Result,
 	result.Setup, result.SignaturesPerSecond, result.PeakMiB = setup, float64(result.SignedCount)/elapsed.Seconds(), float64(peakBytes)/(1<<20)
 	result.CPUPerSignature = float64((cpu - earlierCPU).Microseconds()) / float64(max(1, result.SignedCount))
 	if countsSyncs {
-		result.SyncsPerBurst = float64(deployment.countSyncs(ctx)-earlierSyncCount) / float64(max(1, burstCount))
+		syncs := deployment.readSyncLatency(ctx)
+		result.SyncsPerBurst, result.SyncP99 = float64(syncs.Count-earlierSyncCount)/float64(max(1, burstCount)), syncs.P99.Seconds()*1000
 	}
 	return result, verifyAnswers(answers)
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/haltsafe/haltsafe/internal/platform"
 	"github.com/haltsafe/haltsafe/internal/signer/admin"
+	"github.com/haltsafe/haltsafe/internal/signer/control"
 	"github.com/haltsafe/haltsafe/internal/signer/keystore"
 	"github.com/haltsafe/haltsafe/internal/signer/registry"
 	"github.com/haltsafe/haltsafe/internal/testnet/link"
@@ -120,13 +121,13 @@ func (deployment *deployment) generateKeysOnline(ctx context.Context, cluster *a
 	if err != nil {
 		return nil, err
 	}
-	deployment.countSyncs = func(ctx context.Context) (count int) {
+	deployment.readSyncLatency = func(ctx context.Context) (busiest control.Latency) {
 		for _, replica := range cluster.GetStatus(ctx).Replicas {
-			if replica.Reachable {
-				count = max(count, replica.SyncLatency.Count)
+			if replica.Reachable && replica.SyncLatency.Count > busiest.Count {
+				busiest = replica.SyncLatency
 			}
 		}
-		return count
+		return busiest
 	}
 	return keys, cluster.WaitUntilReady(ctx)
 }

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/signer/control"
 	"github.com/haltsafe/haltsafe/internal/testnet/conditions"
 	"github.com/haltsafe/haltsafe/internal/testnet/supervisor"
 )
@@ -43,9 +44,9 @@ type deployment struct {
 	table      *conditions.Table
 	// isActivePassive means that a key is served as soon as one of its nodes is.
 	isActivePassive bool
-	// countSyncs, if set, returns the most log writes that one replica has made.
-	countSyncs func(context.Context) int
-	cleanups   []func()
+	// readSyncLatency, if set, describes the log writes of the replica that has made the most.
+	readSyncLatency func(context.Context) control.Latency
+	cleanups        []func()
 }
 
 func newDeployment(options Options) (*deployment, error) {
