@@ -112,6 +112,11 @@ func (observer *observer) ObserveBlock(applied platform.AppliedBlock) {
 	}
 	if applied.Block != nil && observer.lacksDetails(state.Height) {
 		observer.record(describeBlock(applied))
+		for _, claim := range applied.Block.Claims {
+			if index, found := observer.keyIndexes[claim.Validator]; found {
+				observer.table.GetProcess(index).RecordClaim(claim.Sequence, state.Height+chain.ClaimDelay)
+			}
+		}
 		conditions.StoreMaximum(observer.table.RecordedHeight(), state.Height)
 	}
 	observer.record(history.State{Node: observer.process.Name, Height: state.Height, AppHash: fmt.Sprintf("%X", state.AppHash)})

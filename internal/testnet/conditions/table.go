@@ -50,6 +50,30 @@ type Process struct {
 
 	// Prevote and Precommit are the highest PackRound values for which the key was handed that vote.
 	Prevote, Precommit atomic.Int64
+
+	// Written by nodes, in the entry of the validator's first node.
+
+	// claimSequence is that of the latest custody claim. claimHeights has the first
+	// height in force of the last few, indexed by sequence modulo its length.
+	claimSequence atomic.Int64
+	claimHeights  [16]atomic.Int64
+}
+
+// RecordClaim notes that the validator's claim with the given sequence is in force from height on.
+func (process *Process) RecordClaim(sequence uint64, height int64) {
+	if int64(sequence) > process.claimSequence.Load() {
+		process.claimHeights[sequence%uint64(len(process.claimHeights))].Store(height)
+		StoreMaximum(&process.claimSequence, int64(sequence))
+	}
+}
+
+// GetClaimInForce returns the sequence of the validator's claim at a recent height, or 0 before its first.
+func (process *Process) GetClaimInForce(height int64) uint64 {
+	sequence := uint64(process.claimSequence.Load())
+	for sequence > 0 && process.claimHeights[sequence%uint64(len(process.claimHeights))].Load() > height {
+		sequence--
+	}
+	return sequence
 }
 
 const roundBits = 24

@@ -5,6 +5,7 @@ package homes
 
 import (
 	"context"
+	"crypto/ed25519"
 	"crypto/sha256"
 	"encoding/json"
 	"fmt"
@@ -66,7 +67,10 @@ func Generate(ctx context.Context, options Options) (*layout.Manifest, *load.Acc
 	definition := options.Layout.Scenario
 	generator := &generator{Options: options}
 	for index, power := range definition.ListPowers() {
-		generator.validators = append(generator.validators, chain.GenesisValidator{Name: FormatKeyName(index + 1), Power: power})
+		name := FormatKeyName(index + 1)
+		seed := generator.deriveSeed("consensus", name)
+		publicKey := chain.PublicKey(ed25519.NewKeyFromSeed(seed[:])[ed25519.SeedSize:])
+		generator.validators = append(generator.validators, chain.GenesisValidator{Name: name, PublicKey: publicKey, Power: power})
 	}
 	var err error
 	if generator.secret, err = keystore.GenerateSecretFile(options.Directory.GetPassphrasePath()); err != nil {

@@ -1,19 +1,40 @@
 package homes
 
 import (
+	"bytes"
 	"context"
 	"fmt"
+	"io"
 	"math/rand/v2"
+	"net"
 	"os"
-	"slices"
+	"syscall"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/platform"
 	"github.com/haltsafe/haltsafe/internal/signer/admin"
 	"github.com/haltsafe/haltsafe/internal/signer/keystore"
 	"github.com/haltsafe/haltsafe/internal/testnet/layout"
 )
+
+// entropySource yields the bytes in next, and otherwise those of stream.
+type entropySource struct {
+	next   bytes.Buffer
+	stream io.Reader
+}
+
+func (source *entropySource) Read(data []byte) (int, error) {
+	return io.MultiReader(&source.next, source.stream).Read(data)
+}
+
+// offlineNetwork keeps generation from reaching a replica that another host has already started from the same seed.
+type offlineNetwork struct{ platform.Network }
+
+func (offlineNetwork) Dial(context.Context, string) (net.Conn, error) {
+	return nil, syscall.ECONNREFUSED
+}
 
 func (generator *generator) writeClusters(ctx context.Context) error {
 	replicas, nodes := map[string][]*layout.Process{}, map[string][]*layout.Process{}
@@ -26,9 +47,12 @@ func (generator *generator) writeClusters(ctx context.Context) error {
 	}
 	var group errgroup.Group
 	group.SetLimit(writeConcurrency)
-	for name := range replicas {
+	for name, members := range replicas {
+		if members[0].Role == layout.RoleOutsiderSigner && !generator.isLocal(members[0]) {
+			continue
+		}
 		group.Go(func() error {
-			if err := generator.writeCluster(ctx, name, replicas[name], nodes[name]); err != nil {
+			if err := generator.writeCluster(ctx, name, members, nodes[name]); err != nil {
 				return fmt.Errorf("write signer cluster %s: %w", name, err)
 			}
 			return nil
@@ -38,22 +62,24 @@ func (generator *generator) writeClusters(ctx context.Context) error {
 }
 
 // writeCluster does what `signer init` and `key generate` do, and installs the nodes' credentials.
-// It also creates the clusters of other hosts, since the genesis file needs their keys, and removes them again.
 func (generator *generator) writeCluster(ctx context.Context, name string, replicas, nodes []*layout.Process) error {
-	spec := admin.ClusterSpec{Name: name, Entropy: rand.NewChaCha8(generator.deriveSeed("cluster", name))}
+	entropy := &entropySource{stream: rand.NewChaCha8(generator.deriveSeed("cluster", name))}
+	spec := admin.ClusterSpec{Name: name, Entropy: entropy}
 	for _, replica := range replicas {
 		spec.Replicas = append(spec.Replicas, admin.ReplicaSpec{
 			Name: replica.Replica, Address: replica.Address, Witness: replica.Replica == layout.WitnessName,
 			MetricsListen: layout.FormatListenAddress(replica.HTTPAddress, generator.ListenIP),
 		})
 	}
+	environment := platform.NewProduction()
+	environment.Network = offlineNetwork{environment.Network}
 	administrator, err := admin.InitCluster(generator.Directory.GetClusterPath(name), spec, admin.Options{
-		Environment: platform.NewProduction(), ReadSecret: func() (keystore.Secret, error) { return generator.secret, nil },
+		Environment: environment, ReadSecret: func() (keystore.Secret, error) { return generator.secret, nil },
 	})
 	if err != nil {
 		return err
 	}
-	if err := generator.generateKeys(ctx, administrator, nodes); err != nil {
+	if err := generator.generateKeys(ctx, administrator, entropy, nodes); err != nil {
 		return err
 	}
 	if err := generator.installCredentials(administrator, nodes); err != nil {
@@ -62,23 +88,25 @@ func (generator *generator) writeCluster(ctx context.Context, name string, repli
 	return generator.removeForeignHomes(replicas)
 }
 
-func (generator *generator) generateKeys(ctx context.Context, administrator *admin.Admin, nodes []*layout.Process) error {
-	firstNodes := slices.DeleteFunc(slices.Clone(nodes), func(process *layout.Process) bool { return process.Role == layout.RoleStandby })
-	if len(firstNodes) == 0 {
-		return nil
-	}
+// generateKeys supplies each key's seed as the next entropy, so that a host knows every public key without creating its cluster.
+func (generator *generator) generateKeys(ctx context.Context, administrator *admin.Admin, entropy *entropySource, nodes []*layout.Process) error {
 	var specs []admin.KeySpec
-	for _, process := range firstNodes {
-		specs = append(specs, admin.KeySpec{Name: FormatKeyName(process.Validator), ChainID: ChainID})
+	var expected []chain.PublicKey
+	for _, process := range nodes {
+		if process.Role != layout.RoleStandby {
+			validator := generator.validators[process.Validator-1]
+			seed := generator.deriveSeed("consensus", validator.Name)
+			entropy.next.Write(seed[:])
+			specs, expected = append(specs, admin.KeySpec{Name: validator.Name, ChainID: ChainID}), append(expected, validator.PublicKey)
+		}
 	}
 	keys, err := administrator.GenerateKeys(ctx, specs)
-	if err != nil {
-		return err
+	for index, key := range keys {
+		if key.PublicKey != expected[index] {
+			return fmt.Errorf("generated key %s is %v, expected %v", key.Name, key.PublicKey, expected[index])
+		}
 	}
-	for index, process := range firstNodes {
-		generator.validators[process.Validator-1].PublicKey = keys[index].PublicKey
-	}
-	return nil
+	return err
 }
 
 // installCredentials issues those of all nodes, so that every host draws the same serial numbers.
@@ -101,15 +129,11 @@ func (generator *generator) installCredentials(administrator *admin.Admin, nodes
 	return nil
 }
 
-// removeForeignHomes keeps the operator's admin homes on every host, because any of them may apply events.
+// removeForeignHomes keeps the admin home, because every host applies events to its own nodes.
 func (generator *generator) removeForeignHomes(replicas []*layout.Process) error {
 	for _, replica := range replicas {
-		path := generator.Directory.GetHome(replica)
-		if replica.Role == layout.RoleOutsiderSigner {
-			path = generator.Directory.GetClusterPath(replica.Cluster)
-		}
 		if !generator.isLocal(replica) {
-			if err := os.RemoveAll(path); err != nil {
+			if err := os.RemoveAll(generator.Directory.GetHome(replica)); err != nil {
 				return err
 			}
 		}

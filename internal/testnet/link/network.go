@@ -64,8 +64,8 @@ func NewNetwork(config Config) (*Network, error) {
 	return network, nil
 }
 
-// Close stops delivery. Data that is still queued is lost.
-func (network *Network) Close() error { return network.scheduler.timer.Close() }
+// Close stops delivery, and closes the connections that still have data queued.
+func (network *Network) Close() error { return network.scheduler.close() }
 
 // Listen binds the process's own IP in place of any endpoint's, so that a clone runs with its original's configuration.
 func (network *Network) Listen(address string) (net.Listener, error) {

@@ -68,6 +68,17 @@ func (scheduler *scheduler) armTimer(due time.Duration) {
 	})
 }
 
+func (scheduler *scheduler) close() error {
+	// Closing the timer waits for run to return.
+	err := scheduler.timer.Close()
+	scheduler.mutex.Lock()
+	defer scheduler.mutex.Unlock()
+	for _, pending := range scheduler.queue {
+		_ = pending.connection.Conn.Close() // Its owner may have closed it already.
+	}
+	return err
+}
+
 // run returns when the timer is closed.
 func (scheduler *scheduler) run() {
 	// Read calls the function whenever the timer expires. Arming resets the expiry count, so it is never read.

@@ -10,14 +10,16 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
-	"github.com/haltsafe/haltsafe/internal/platform"
 	"github.com/haltsafe/haltsafe/internal/signer/client"
+	"github.com/haltsafe/haltsafe/internal/signer/protocol"
+	"github.com/haltsafe/haltsafe/internal/signer/transport"
 	"github.com/haltsafe/haltsafe/internal/testnet/child"
 	"github.com/haltsafe/haltsafe/internal/testnet/history"
 	"github.com/haltsafe/haltsafe/internal/testnet/layout"
@@ -84,16 +86,42 @@ func (network *Network) probeClusters(ctx context.Context) (string, error) {
 	return fmt.Sprintf("%d conflicting requests, %d signed; the original signature came back %d times", requestCount.Load(), conflictCount.Load(), originalCount.Load()), err
 }
 
-// probeCluster sends requests over the links of asker.
+// probeCluster sends requests to every replica over the links of asker, and returns the signatures that arrive until ctx ends.
 func (network *Network) probeCluster(ctx context.Context, asker *Member, credential client.Credential, requests []chain.Message) ([]chain.SignedMessage, error) {
 	links, err := child.NewLinkNetwork(network.Manifest.Layout, asker.Process, network.Table)
 	if err != nil {
 		return nil, err
 	}
 	defer links.Close()
-	environment := platform.NewProduction()
-	environment.Network = links
-	return client.Probe(ctx, environment, credential, requests)
+	frames := []protocol.NodeFrame{{Control: &protocol.NodeControl{Hello: &protocol.Hello{Standby: true}}}}
+	for index, message := range requests {
+		// Like any node that has reached the height, the probe names the claim that the chain has in force there.
+		sequence := network.Table.GetProcess(asker.Validator - 1).GetClaimInForce(message.Height)
+		proposition := protocol.Proposition{Vote: protocol.Vote{Message: message}, Sequence: sequence, ProofOfLockRound: -1}
+		frames = append(frames, protocol.NodeFrame{Requests: []protocol.VoteRequest{{ID: uint64(index + 1), Proposition: proposition}}})
+	}
+	var replicas sync.WaitGroup
+	answers := make([][]chain.SignedMessage, len(credential.Replicas))
+	for index, replica := range credential.Replicas {
+		replicas.Go(func() {
+			// A replica that is unreachable or hangs up has refused.
+			connection, err := client.Dial(ctx, links, credential, replica)
+			if err != nil {
+				return
+			}
+			for _, frame := range frames {
+				frame.Key = credential.GetKeyID()
+				connection.Send(transport.KindMessage, frame.Encode())
+			}
+			_ = client.ServeFrames(ctx, connection, func(frame *protocol.ReplicaFrame) {
+				if frame.Vote != nil && frame.Vote.Outcome == protocol.OutcomeSigned {
+					answers[index] = append(answers[index], frame.Vote.Signed)
+				}
+			})
+		})
+	}
+	replicas.Wait()
+	return slices.Concat(answers...), nil
 }
 
 // readOperatorSignatures returns all that the operator's signers have signed so far.
