@@ -35,7 +35,7 @@ func rehashBlock(state *chain.State, block *chain.Block) {
 
 func validateBlock(t testing.TB, node *executiontest.Node, block *chain.Block) error {
 	decision := node.DecideBlock(t, block)
-	return node.ValidateBlock(t.Context(), decision.Block, decision.ID, node.LastCommit())
+	return node.ValidateBlock(t.Context(), decision.Block, decision.ID, len(decision.Encoded), node.LastCommit())
 }
 
 // scriptedApplication hides the built-in application's fast paths, and lets a test replace responses.
@@ -124,12 +124,16 @@ func TestRejectInvalidBlocks(t *testing.T) {
 		"data hash":            func(block *chain.Block) { block.Transactions = block.Transactions[:1] },
 		"consensus hash":       func(block *chain.Block) { block.Claims = append(block.Claims, newClaim(network, state, 0)) },
 		"last commit hash":     func(block *chain.Block) { block.LastCommit = state.LastValidators.TrimToQuorum(block.LastCommit) },
-		"must have a last":     func(block *chain.Block) { block.LastCommit = nil },
-		"no quorum":            editCommit(func(commit *chain.VoteGroup) { *commit = *commit.Select(chain.Bitmap{0b1110}) }),
-		"outside the set":      editCommit(func(commit *chain.VoteGroup) { commit.Add(9, chain.Signature{}) }),
-		"expected precommits":  editCommit(func(commit *chain.VoteGroup) { commit.Step = chain.StepPrevote }),
-		"signature of":         editCommit(func(commit *chain.VoteGroup) { commit.Signatures[3][0] ^= 1 }),
-		"is invalid on chain":  editCommit(func(commit *chain.VoteGroup) { commit.Round++ }),
+		"bytes, limit is": func(block *chain.Block) {
+			block.Transactions = [][]byte{make([]byte, state.Params.MaxBlockBytes)}
+			rehashBlock(state, block)
+		},
+		"must have a last":    func(block *chain.Block) { block.LastCommit = nil },
+		"no quorum":           editCommit(func(commit *chain.VoteGroup) { *commit = *commit.Select(chain.Bitmap{0b1110}) }),
+		"outside the set":     editCommit(func(commit *chain.VoteGroup) { commit.Add(9, chain.Signature{}) }),
+		"expected precommits": editCommit(func(commit *chain.VoteGroup) { commit.Step = chain.StepPrevote }),
+		"signature of":        editCommit(func(commit *chain.VoteGroup) { commit.Signatures[3][0] ^= 1 }),
+		"is invalid on chain": editCommit(func(commit *chain.VoteGroup) { commit.Round++ }),
 	} {
 		t.Run(expectedError, func(t *testing.T) {
 			block := node.ProposeBlock(t, transfers...)
@@ -142,7 +146,7 @@ func TestRejectInvalidBlocks(t *testing.T) {
 	}
 	decision := node.DecideBlock(t, node.ProposeBlock(t))
 	decision.ID.Time++
-	require.ErrorIs(t, node.ValidateBlock(t.Context(), decision.Block, decision.ID, nil), execution.ErrInvalidBlock)
+	require.ErrorIs(t, node.ValidateBlock(t.Context(), decision.Block, decision.ID, len(decision.Encoded), nil), execution.ErrInvalidBlock)
 }
 
 // A header's LastCommitHash omits the round, and catch-up verifies no signature inside a block.
@@ -157,7 +161,7 @@ func TestRejectCommittedBlockWithAlteredLastCommitRound(t *testing.T) {
 	decision := node.DecideBlock(t, block)
 	require.NoError(t, node.ApplyBlock(t.Context(), decision))
 	require.ErrorIs(t, node.ApplyBlock(t.Context(), decision), execution.ErrStaleHeight)
-	require.ErrorIs(t, node.ValidateBlock(t.Context(), decision.Block, decision.ID, nil), execution.ErrStaleHeight)
+	require.ErrorIs(t, node.ValidateBlock(t.Context(), decision.Block, decision.ID, len(decision.Encoded), nil), execution.ErrStaleHeight)
 }
 
 func TestIgnorePreparedTransactionsThatDoNotMatchHeader(t *testing.T) {
@@ -168,7 +172,7 @@ func TestIgnorePreparedTransactionsThatDoNotMatchHeader(t *testing.T) {
 	decision := node.DecideBlock(t, node.ProposeBlock(t, forged))
 	substitute := &chain.Block{Header: decision.Block.Header, Transactions: [][]byte{valid}}
 	node.PrepareBlock(substitute)
-	require.ErrorIs(t, node.ValidateBlock(t.Context(), substitute, decision.ID, nil), execution.ErrInvalidBlock)
+	require.ErrorIs(t, node.ValidateBlock(t.Context(), substitute, decision.ID, len(decision.Encoded), nil), execution.ErrInvalidBlock)
 	require.NoError(t, node.ApplyBlock(t.Context(), decision))
 	results, err := node.Store.LoadResults(1)
 	require.NoError(t, err)
@@ -259,7 +263,7 @@ func FuzzValidateBlock(f *testing.F) {
 			return
 		}
 		rehashBlock(node.State(), block)
-		err = node.ValidateBlock(t.Context(), block, chain.BlockID{Hash: block.Hash(), Time: block.Header.Time.UnixNano()}, node.LastCommit())
+		err = node.ValidateBlock(t.Context(), block, chain.BlockID{Hash: block.Hash(), Time: block.Header.Time.UnixNano()}, len(encoded), node.LastCommit())
 		require.True(t, err == nil || errors.Is(err, execution.ErrInvalidBlock) || errors.Is(err, execution.ErrStaleHeight), "error is %v", err)
 	})
 }

@@ -81,6 +81,13 @@ func (pool *pool) addEvidence(state *chain.State, evidence *chain.Evidence, isLo
 	return nil
 }
 
+func (pool *pool) hasEvidence(offender chain.Address) bool {
+	pool.mutex.Lock()
+	defer pool.mutex.Unlock()
+	_, found := pool.evidence[offender]
+	return found
+}
+
 func (pool *pool) signalForward() {
 	select {
 	case pool.forwardSignal <- struct{}{}:

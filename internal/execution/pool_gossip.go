@@ -55,7 +55,10 @@ func (gossip *PoolGossip) HandleMessage(payload []byte) error {
 		if err != nil {
 			return err
 		}
-		gossip.enqueueItem(func(state *chain.State) error { return pool.addEvidence(state, evidence, false) })
+		// Every node that saw the two votes reports them.
+		if !pool.hasEvidence(chain.GetOffender(evidence)) {
+			gossip.enqueueItem(func(state *chain.State) error { return pool.addEvidence(state, evidence, false) })
+		}
 	}
 	return nil
 }

@@ -29,7 +29,7 @@ func (executor *Executor) PrepareBlock(block *chain.Block) {
 
 // ValidateBlock applies every validity rule but timeliness to a proposed block. verified, which may
 // be nil, holds precommits of the previous height whose signatures need no second check.
-func (executor *Executor) ValidateBlock(ctx context.Context, block *chain.Block, id chain.BlockID, verified *chain.VoteGroup) error {
+func (executor *Executor) ValidateBlock(ctx context.Context, block *chain.Block, id chain.BlockID, encodedSize int, verified *chain.VoteGroup) error {
 	_, hashErr := executor.inspections.getTransactionHashes(block)
 	executor.mutex.Lock()
 	defer executor.mutex.Unlock()
@@ -39,6 +39,9 @@ func (executor *Executor) ValidateBlock(ctx context.Context, block *chain.Block,
 	}
 	if hashErr != nil {
 		return hashErr
+	}
+	if limit := state.Params.MaxBlockBytes; int64(encodedSize) > limit {
+		return fmt.Errorf("%w: it has %d bytes, limit is %d", ErrInvalidBlock, encodedSize, limit)
 	}
 	if err := validateContent(state, block, id, verified); err != nil {
 		return fmt.Errorf("%w: %w", ErrInvalidBlock, err)

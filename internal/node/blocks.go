@@ -87,7 +87,7 @@ func (node *node) receiveBlock(id chain.BlockID, encoded []byte) {
 	node.startTask(func() error {
 		block, err := chain.DecodeBlock(encoded)
 		if err == nil {
-			err = node.executor.ValidateBlock(node.ctx, block, id, node.gossip.GetCommit(height-1))
+			err = node.executor.ValidateBlock(node.ctx, block, id, len(encoded), node.gossip.GetCommit(height-1))
 			if err != nil && !errors.Is(err, execution.ErrInvalidBlock) {
 				return err
 			}

@@ -175,7 +175,7 @@ func (node *Node) CommitBlock(t testing.TB, transactions ...[]byte) execution.De
 	t.Helper()
 	decision := node.DecideBlock(t, node.ProposeBlock(t, transactions...))
 	node.PrepareBlock(decision.Block)
-	require.NoError(t, node.ValidateBlock(t.Context(), decision.Block, decision.ID, node.LastCommit()))
+	require.NoError(t, node.ValidateBlock(t.Context(), decision.Block, decision.ID, len(decision.Encoded), node.LastCommit()))
 	require.NoError(t, node.ApplyBlock(t.Context(), decision))
 	node.WaitForCheckpoint(t)
 	return decision
