@@ -17,7 +17,7 @@ const (
 	// collectorTerm is the wall-clock period in which all askers prefer the same collectors. A faulty
 	// collector delays a proof by at most one term.
 	collectorTerm = 8 * time.Second
-	// maxBundles is the number of verified bundles that an asker keeps.
+	// maxBundles is the number of bundles that an asker keeps.
 	maxBundles = 4
 	// progressMargin is the jump above a replica's mark from which a halt proof carries a progress proof.
 	progressMargin = 32
@@ -39,11 +39,11 @@ type asker struct {
 	graceEnd time.Duration
 }
 
-// bundle holds the verified attestations to one challenge.
+// bundle holds the attestations to one challenge.
 type bundle struct {
 	// ownAsks are the challenge's asks for this key.
 	ownAsks             []*signerpb.Ask
-	attestations        []attested
+	attestations        []*attested
 	polka               *chain.VoteGroup
 	digest, contentHash chain.Hash
 }
@@ -180,37 +180,51 @@ func (session *Session) handleBundle(wire *signerpb.Bundle) {
 	if slices.ContainsFunc(asker.bundles, func(known *bundle) bool { return known.contentHash == received.contentHash }) {
 		return
 	}
-	received.attestations, received.polka = session.verifyEntries(wire, received.digest), session.decodePolka(wire.Polka, nil)
+	received.attestations, received.polka = session.decodeEntries(wire, received.digest), session.decodePolka(wire.Polka, nil)
 	asker.bundles, asker.isEvaluated = append(asker.bundles[max(0, len(asker.bundles)-maxBundles+1):], received), false
 }
 
-// verifyEntries returns the bundle's attestations that are well formed and correctly signed.
-func (session *Session) verifyEntries(wire *signerpb.Bundle, digest chain.Hash) []attested {
+// decodeEntries returns the bundle's well-formed attestations, unverified.
+func (session *Session) decodeEntries(wire *signerpb.Bundle, digest chain.Hash) []*attested {
 	pendingLists := make([][]protocol.PendingClaim, len(wire.Pending))
 	for index, list := range wire.Pending {
 		// A malformed list fails the signature check of every attestation that names it.
 		pendingLists[index], _ = protocol.PendingFromProto(list)
 	}
-	var attestations []attested
-	var checks []chain.SignatureCheck
+	var attestations []*attested
 	for _, entry := range wire.Entries {
-		validator, found := session.getAttester(int(entry.GetValidatorIndex()))
-		if !found || int(entry.GetPendingIndex()) >= len(pendingLists) {
+		index := int(entry.GetValidatorIndex())
+		if _, found := session.getAttester(index); !found || int(entry.GetPendingIndex()) >= len(pendingLists) {
 			continue
 		}
 		if attestation, err := protocol.AttestationFromProto(entry.GetAttestation(), digest, pendingLists[entry.GetPendingIndex()]); err == nil {
-			attestations = append(attestations, attested{attestation, validator.Address})
-			checks = append(checks, chain.SignatureCheck{Key: validator.PublicKey, SignBytes: session.getAttestationSignBytes(attestation), Signature: attestation.Signature})
+			attestations = append(attestations, session.newAttested(attestation, index))
+		}
+	}
+	return attestations
+}
+
+// countBundle returns a tally for which isSufficient holds only on verified signatures. It verifies
+// nothing otherwise, since most bundles of a recovery complete no proof.
+func (session *Session) countBundle(bundle *bundle, counts func(*protocol.Attestation) bool, isSufficient func(tally) bool) tally {
+	if claimed := countAttestations(session.view.State, bundle.attestations, counts); !isSufficient(claimed) {
+		return claimed
+	}
+	var unverified []*attested
+	var checks []chain.SignatureCheck
+	for _, attestation := range bundle.attestations {
+		if !attestation.isVerified && counts(attestation.Attestation) {
+			unverified, checks = append(unverified, attestation), append(checks, session.getSignatureCheck(attestation))
 		}
 	}
 	allValid, verdicts := chain.VerifyBatch(checks)
-	var verified []attested
-	for index, attestation := range attestations {
-		if allValid || verdicts[index] {
-			verified = append(verified, attestation)
-		}
+	for index, attestation := range unverified {
+		attestation.isVerified = allValid || verdicts[index]
 	}
-	return verified
+	bundle.attestations = slices.DeleteFunc(bundle.attestations, func(attestation *attested) bool {
+		return !attestation.isVerified && counts(attestation.Attestation)
+	})
+	return countAttestations(session.view.State, bundle.attestations, counts)
 }
 
 // evaluateBundles sends the replicas every proof that a bundle completes, and reports whether it sent one.
@@ -255,7 +269,7 @@ func (session *Session) proveHalt(need need, bundle *bundle) bool {
 	height, round := session.getHeight(), int32(0)
 	// The promise still binds once the claim has committed, for the height before it is in force.
 	pendingSequence := session.getSequence(height) + 1
-	tally := countAttestations(session.view.State, bundle.attestations, func(attestation *protocol.Attestation) bool {
+	counted := session.countBundle(bundle, func(attestation *protocol.Attestation) bool {
 		// An attester that has stored another cluster's claim has promised not to help this one.
 		isPromised := slices.ContainsFunc(findPending(attestation, session.address, pendingSequence), func(claim protocol.PendingClaim) bool {
 			return need.handover == nil || claim.Target != protocol.HashTarget(need.handover.Claim)
@@ -267,10 +281,10 @@ func (session *Session) proveHalt(need need, bundle *bundle) bool {
 			round = max(round, attestation.HighMark.Round)
 		}
 		return true
-	})
-	if !session.meetsThresholds(tally) {
+	}, tally.meetsEitherThreshold)
+	if !session.meetsThresholds(counted) {
 		if bundle == session.recovery.asker.bundles[len(session.recovery.asker.bundles)-1] {
-			session.recovery.progress = tally.String()
+			session.recovery.progress = counted.String()
 		}
 		return false
 	}
@@ -301,11 +315,12 @@ func (session *Session) proveLock(need need, bundle *bundle) bool {
 		polka = bundle.polka
 	}
 	precommit := chain.Position{Height: proof.Height, Round: proof.Round, Step: chain.StepPrecommit}
-	counted := countAttestations(session.view.State, bundle.attestations, func(attestation *protocol.Attestation) bool {
-		return attestation.LowMark.Compare(precommit) >= 0 && attestation.HighMark.Height == proof.Height && attestation.LockRound <= getPolkaRound(polka)
-	})
 	// Only this height's validators can have locked. A signer that starts at the next has no mark here.
-	if !session.meetsThresholds(tally{counted[0], counted[0]}) {
+	restrict := func(counted tally) tally { return tally{counted[0], counted[0]} }
+	counted := session.countBundle(bundle, func(attestation *protocol.Attestation) bool {
+		return attestation.LowMark.Compare(precommit) >= 0 && attestation.HighMark.Height == proof.Height && attestation.LockRound <= getPolkaRound(polka)
+	}, func(counted tally) bool { return restrict(counted).meetsEitherThreshold() })
+	if !session.meetsThresholds(restrict(counted)) {
 		return false
 	}
 	frame := protocol.NodeFrame{Control: &protocol.NodeControl{LockProof: proof}}
@@ -327,10 +342,10 @@ func (session *Session) proveStorage(need need, bundle *bundle) bool {
 	}
 	handover := *need.handover
 	isStoredByQuorum := func(askedBelow int64) bool {
-		return countAttestations(session.view.State, bundle.attestations, func(attestation *protocol.Attestation) bool {
+		return session.countBundle(bundle, func(attestation *protocol.Attestation) bool {
 			pending := findPending(attestation, session.address, handover.Claim.Sequence)
 			return len(pending) == 1 && pending[0].Target == protocol.HashTarget(handover.Claim) && pending[0].AskedHeight < askedBelow
-		}).hasQuorum()
+		}, tally.hasQuorum).hasQuorum()
 	}
 	// A source that starts after its retirement can complete a halt proof one height below it at the earliest.
 	retiredHeight := session.getHeight()

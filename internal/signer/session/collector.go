@@ -15,6 +15,8 @@ import (
 const (
 	// gatherDelay lets the asks of validators that start together share a challenge.
 	gatherDelay = 50 * time.Millisecond
+	// tallyInterval separates two counts of one wave, each of which is linear in its answers.
+	tallyInterval = 20 * time.Millisecond
 	// maxOpenWaves is the number of challenges for which late answers still count.
 	maxOpenWaves = 4
 	// maxAskNonces bounds the nonces of one validator in a challenge. The oldest is dropped.
@@ -36,12 +38,12 @@ type collector struct {
 
 // wave is one challenge with its answers.
 type wave struct {
-	challenge *signerpb.Challenge
-	digest    chain.Hash
-	deadline  time.Duration
+	challenge           *signerpb.Challenge
+	digest              chain.Hash
+	deadline, nextTally time.Duration
 	// answers has, by attester index, the attestation with the best state for each of the two heights.
 	// They differ only for a key whose claims at those heights name different clusters.
-	answers map[int][2]*protocol.Attestation
+	answers map[int][2]*attested
 	polka   *chain.VoteGroup
 	// hasNews says that an answer has come since the last bundle, whose strength was publishedLevel.
 	hasNews, isExpired bool
@@ -102,7 +104,7 @@ func (session *Session) startWave() {
 	}
 	started := &wave{
 		challenge: challenge, digest: session.computeChallengeDigest(challenge), deadline: collector.nextWave,
-		answers: map[int][2]*protocol.Attestation{}, polka: polka,
+		answers: map[int][2]*attested{}, polka: polka,
 	}
 	collector.waves = append(collector.waves[max(0, len(collector.waves)-maxOpenWaves+1):], started)
 	session.sendRecovery(chain.Address{}, &signerpb.Recovery{Payload: &signerpb.Recovery_Challenge{Challenge: challenge}})
@@ -138,21 +140,19 @@ func (session *Session) handleAnswer(answer *signerpb.Answer) {
 	if pendingErr != nil || err != nil || len(pending) > 2*len(wave.challenge.Asks) {
 		return
 	}
-	best := wave.answers[index]
+	best, received := wave.answers[index], session.newAttested(attestation, index)
 	for offset := range best {
 		if best[offset] == nil || cmp.Or(cmp.Compare(attestation.States[offset], best[offset].States[offset]), attestation.LowMark.Compare(best[offset].LowMark)) > 0 {
-			best[offset] = attestation
+			best[offset] = received
 		}
 	}
-	validator, _ := session.getAttester(index)
-	if best == wave.answers[index] || !validator.PublicKey.Verify(session.getAttestationSignBytes(attestation), attestation.Signature) {
+	if best == wave.answers[index] {
+		return
+	}
+	if check := session.getSignatureCheck(received); !check.Key.Verify(check.SignBytes, check.Signature) {
 		return
 	}
 	wave.answers[index], wave.hasNews, wave.polka = best, true, session.decodePolka(answer.Polka, wave.polka)
-}
-
-func (session *Session) getAttestationSignBytes(attestation *protocol.Attestation) []byte {
-	return attestation.SignBytes(session.config.ChainID, session.view.State.GenesisHash)
 }
 
 // The strengths of a wave's answers.
@@ -168,7 +168,7 @@ const (
 func (session *Session) advanceWave(wave *wave) {
 	wasExpired := wave.isExpired
 	wave.isExpired = session.hasReached(wave.deadline)
-	if !wave.hasNews {
+	if !wave.hasNews || wasExpired == wave.isExpired && !session.isDue(&wave.nextTally, tallyInterval) {
 		return
 	}
 	level := levelAny
@@ -188,14 +188,11 @@ func (session *Session) advanceWave(wave *wave) {
 }
 
 // listAnswers returns the attestations of a wave, heaviest author first.
-func (session *Session) listAnswers(wave *wave) []attested {
-	attestations := make([]attested, 0, len(wave.answers))
+func (session *Session) listAnswers(wave *wave) []*attested {
+	attestations := make([]*attested, 0, len(wave.answers))
 	for index := range session.view.State.Validators.Len() + session.view.State.NextValidators.Len() {
 		if best, found := wave.answers[index]; found {
-			validator, _ := session.getAttester(index)
-			for _, attestation := range slices.Compact(best[:]) {
-				attestations = append(attestations, attested{attestation, validator.Address})
-			}
+			attestations = append(attestations, slices.Compact(best[:])...)
 		}
 	}
 	return attestations
@@ -211,13 +208,12 @@ func (session *Session) buildBundle(wave *wave) *signerpb.Bundle {
 	size := bundle.SizeVT() + 4*framingBytes
 	var pendingLists [][]protocol.PendingClaim
 	for _, attestation := range session.listAnswers(wave) {
-		index, _ := session.findAttester(attestation.author[:])
 		pendingIndex := slices.IndexFunc(pendingLists, func(list []protocol.PendingClaim) bool { return slices.Equal(list, attestation.Pending) })
 		var newList *signerpb.PendingList
 		if pendingIndex < 0 {
 			pendingIndex, newList = len(pendingLists), protocol.PendingToProto(attestation.Pending)
 		}
-		entry := &signerpb.BundleEntry{ValidatorIndex: uint32(index), Attestation: attestation.ToProto(), PendingIndex: uint32(pendingIndex)}
+		entry := &signerpb.BundleEntry{ValidatorIndex: uint32(attestation.attesterIndex), Attestation: attestation.ToProto(), PendingIndex: uint32(pendingIndex)}
 		addedSize := entry.SizeVT() + newList.SizeVT() + framingBytes
 		if size+addedSize > protocol.MaxRecoveryBytes {
 			continue

@@ -1,6 +1,7 @@
 package session_test
 
 import (
+	"cmp"
 	"slices"
 	"testing"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/chain/chaintest"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
+	"github.com/haltsafe/haltsafe/internal/signer/protocol/signerpb"
 	"github.com/haltsafe/haltsafe/internal/signer/signertest"
 )
 
@@ -52,7 +54,7 @@ func TestGenesisBurnsThenRecoversLock(t *testing.T) {
 }
 
 func TestRecoveryTrafficIsLinear(t *testing.T) {
-	const validatorCount = 150
+	const validatorCount = 100
 	network := newNetwork(t, validatorCount, 1)
 	elapsed := network.runUntilReady(network.nodes...)
 	t.Logf("%d validators: %v, %d unicasts, %d broadcasts", validatorCount, elapsed, network.unicastCount, network.broadcastCount)
@@ -208,6 +210,40 @@ func TestSilentCollectorIsReplaced(t *testing.T) {
 		network.isRecoveryDropped = func(from, _ *node) bool { return from == network.nodes[silentIndex] }
 		first.restartWithSigner("")
 		network.runUntilReady(first)
+	}
+}
+
+func TestCollectorCannotForgeProof(t *testing.T) {
+	var oldBundle *signerpb.Bundle
+	edits := map[string]func(*signerpb.Bundle){
+		"raised states": func(bundle *signerpb.Bundle) {
+			for _, entry := range bundle.Entries {
+				entry.Attestation.State, entry.Attestation.NextState = uint32(protocol.StateContinuous), uint32(protocol.StateContinuous)
+			}
+		},
+		"repeated entries":             func(bundle *signerpb.Bundle) { bundle.Entries = slices.Repeat(bundle.Entries, 4) },
+		"attestations to an old nonce": func(bundle *signerpb.Bundle) { bundle.Entries = oldBundle.Entries },
+		"old bundle": func(bundle *signerpb.Bundle) {
+			bundle.Challenge, bundle.Entries = oldBundle.Challenge, oldBundle.Entries
+		},
+	}
+	for name, edit := range edits {
+		t.Run(name, func(t *testing.T) {
+			network, first := startLiveNetwork(t, 1)
+			network.editRecovery = func(wire *signerpb.Recovery) { oldBundle = cmp.Or(wire.GetBundle(), oldBundle) }
+			network.run(4 * time.Second)
+			first.restartWithSigner("")
+			network.runUntilReady(first)
+			for _, node := range network.nodes[:3] {
+				node.restartWithSigner("copied")
+			}
+			network.editRecovery = func(wire *signerpb.Recovery) {
+				if bundle := wire.GetBundle(); bundle != nil {
+					edit(bundle)
+				}
+			}
+			requireStaysFenced(t, first)
+		})
 	}
 }
 

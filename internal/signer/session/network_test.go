@@ -14,6 +14,7 @@ import (
 	"github.com/haltsafe/haltsafe/internal/chain/chaintest"
 	"github.com/haltsafe/haltsafe/internal/signer/migration"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
+	"github.com/haltsafe/haltsafe/internal/signer/protocol/signerpb"
 	"github.com/haltsafe/haltsafe/internal/signer/replication"
 	"github.com/haltsafe/haltsafe/internal/signer/session"
 	"github.com/haltsafe/haltsafe/internal/signer/signertest"
@@ -31,7 +32,8 @@ type network struct {
 	nodes  []*node
 	claims map[chain.PublicKey]*chain.Claim
 	queue  []func()
-	// isRecoveryDropped, if set, filters recovery payloads.
+	// isRecoveryDropped and editRecovery, if set, filter and change recovery payloads.
+	editRecovery                 func(*signerpb.Recovery)
 	isRecoveryDropped            func(from, to *node) bool
 	unicastCount, broadcastCount int
 }
@@ -158,6 +160,12 @@ func (node *node) flush() {
 		}
 	}
 	for _, recovery := range output.Recovery {
+		if network.editRecovery != nil {
+			wire, err := protocol.DecodeRecovery(recovery.Payload)
+			require.NoError(network.t, err)
+			network.editRecovery(wire)
+			recovery.Payload = chain.MustMarshal(wire)
+		}
 		isBroadcast := recovery.To == chain.Address{}
 		if isBroadcast {
 			network.broadcastCount++

@@ -8,10 +8,31 @@ import (
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 )
 
-// attested is a verified attestation with its author.
+// attested is an attestation with its author.
 type attested struct {
 	*protocol.Attestation
-	author chain.Address
+	// attesterIndex is the result of findAttester. indexes are the author's in the two sets, or -1.
+	attesterIndex int
+	indexes       [2]int
+	isVerified    bool
+}
+
+func (session *Session) newAttested(attestation *protocol.Attestation, attesterIndex int) *attested {
+	state, result := session.view.State, &attested{Attestation: attestation, attesterIndex: attesterIndex}
+	author, _ := session.getAttester(attesterIndex)
+	for offset, validators := range []*chain.ValidatorSet{state.Validators, state.NextValidators} {
+		index, found := validators.IndexOf(author.Address)
+		if result.indexes[offset] = index; !found {
+			result.indexes[offset] = -1
+		}
+	}
+	return result
+}
+
+func (session *Session) getSignatureCheck(attestation *attested) chain.SignatureCheck {
+	author, _ := session.getAttester(attestation.attesterIndex)
+	signBytes := attestation.SignBytes(session.config.ChainID, session.view.State.GenesisHash)
+	return chain.SignatureCheck{Key: author.PublicKey, SignBytes: signBytes, Signature: attestation.Signature}
 }
 
 // powers is the voting power of the counted attestations in one validator set, by least state.
@@ -25,12 +46,12 @@ type powers struct {
 type tally [2]powers
 
 // countAttestations sums the attestations for which counts is true, each author once per set.
-func countAttestations(state *chain.State, attestations []attested, counts func(*protocol.Attestation) bool) tally {
+func countAttestations(state *chain.State, attestations []*attested, counts func(*protocol.Attestation) bool) tally {
 	var result tally
 	for offset, validators := range []*chain.ValidatorSet{state.Validators, state.NextValidators} {
 		var signers [protocol.StateContinuous + 1]chain.Bitmap
 		for _, attestation := range attestations {
-			if index, found := validators.IndexOf(attestation.author); found && counts(attestation.Attestation) {
+			if index := attestation.indexes[offset]; index >= 0 && counts(attestation.Attestation) {
 				for least := range attestation.States[offset] + 1 {
 					signers[least].Set(index)
 				}
@@ -61,6 +82,10 @@ func (tally tally) hasContinuousThird() bool {
 // have been rolled back unnoticed, so a third would not do.
 func (tally tally) hasIntactQuorum() bool {
 	return tally.holdsInBothSets(func(set powers) bool { return set.validators.HasQuorum(set.intact) })
+}
+
+func (tally tally) meetsEitherThreshold() bool {
+	return tally.hasContinuousThird() || tally.hasIntactQuorum()
 }
 
 // isUnanimous means that nobody is left who could report a higher mark.
