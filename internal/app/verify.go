@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/haltsafe/haltsafe/internal/app/transaction"
+	"github.com/haltsafe/haltsafe/internal/platform/lowpriority"
 	"github.com/haltsafe/haltsafe/internal/signature"
 )
 
@@ -16,6 +17,9 @@ const (
 	// maxBatchSize bounds a batch's memory. Larger inputs are split evenly and
 	// verified in parallel.
 	maxBatchSize = 4096
+	// maxInlineBatchSize covers the batches of the mempool, which a client
+	// waits for. Larger ones are verified at a low priority.
+	maxInlineBatchSize = 512
 	// maxPreverifiedBlocks bounds the verdicts kept for undecided proposals.
 	// The oldest is dropped, and verified again if it is decided.
 	maxPreverifiedBlocks = 4
@@ -37,17 +41,18 @@ func checkEncoding(domain *transaction.Domain, encoded []byte) (senderKey [32]by
 // that needs no state: encoding, chain and signature.
 func computeStaticCodes(domain transaction.Domain, transactions [][]byte) []uint32 {
 	codes := make([]uint32, len(transactions))
-	if len(transactions) <= maxBatchSize {
+	if len(transactions) <= maxInlineBatchSize {
 		verifyBatch(&domain, transactions, codes)
 		return codes
 	}
 	var group errgroup.Group
-	group.SetLimit(runtime.GOMAXPROCS(0))
+	// A thread that waits for the CPU keeps its processor, so one processor stays free for votes.
+	group.SetLimit(max(1, runtime.GOMAXPROCS(0)-1))
 	batchCount := (len(transactions) + maxBatchSize - 1) / maxBatchSize
 	for batchIndex := range batchCount {
 		start, end := batchIndex*len(codes)/batchCount, (batchIndex+1)*len(codes)/batchCount
 		group.Go(func() error {
-			verifyBatch(&domain, transactions[start:end], codes[start:end])
+			lowpriority.Run(func() { verifyBatch(&domain, transactions[start:end], codes[start:end]) })
 			return nil
 		})
 	}

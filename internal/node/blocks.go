@@ -28,7 +28,7 @@ type candidate struct {
 	parts       *gossip.Parts
 	arrivalTime time.Duration
 
-	validated, valid, stored, prepared bool
+	validated, valid, stored bool
 }
 
 // startTask runs work outside the mutex. An error ends the node, unless the height has moved on.
@@ -107,8 +107,10 @@ func (node *node) receiveBlock(id chain.BlockID, encoded []byte) {
 	})
 }
 
-// storeCandidate runs outside the mutex.
+// storeCandidate stores a valid block and starts its transaction signature checks, which overlap
+// the voting at a low priority. It runs outside the mutex.
 func (node *node) storeCandidate(height int64, held *candidate) error {
+	node.executor.PrepareBlock(held.block)
 	if err := node.store.SaveBlock(height, held.id, held.encoded); err != nil {
 		return err
 	}
@@ -181,15 +183,6 @@ func (node *node) publishProposal(proposal chain.SignedMessage) {
 			node.gossip.PublishProposal(proposal, gossip.SplitBlock(held.encoded))
 			return nil
 		})
-	}
-}
-
-// prepareBlock starts a block's transaction signature checks once this node has precommitted it.
-// Until then they would compete with the validation and the votes that the decision waits for.
-func (node *node) prepareBlock(vote chain.Message) {
-	if held := node.height.blocks[vote.Block]; vote.Step == chain.StepPrecommit && held != nil && held.valid && !held.prepared && !node.height.applying {
-		held.prepared = true
-		node.executor.PrepareBlock(held.block)
 	}
 }
 
