@@ -1,0 +1,40 @@
+# How much a proposer puts in a block
+
+## Problem
+
+Transactions arrive whether or not the chain keeps up. The first proposers took everything in the mempool, up to
+`max_block_bytes` (2 MiB, about 10,000 transfers). On a saturated host that is unstable: a block that takes 2 s leaves
+6,000 transactions for the next, which takes longer again.
+
+We saw it twice. The baseline run of `jisoo.json` settled at 10,161 transactions and 3 to 5 s a block, and lost
+precommits because they reached the next proposer too late. And in `seventy-return.json` the backlog of a 20 s halt
+made blocks of 2.5 s, so the fourth commit came 6.4 to 7.3 s after the first.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| Lower `max_block_bytes` to 1 MiB | Not built. It caps the chain just above 5,000 tx/s for good, on any hardware, and leaves no room to drain a backlog at that rate. |
+| Limit growth only (1.25 times the last block) | Not built. It delays the collapse by a few blocks, but never shrinks a block. |
+| Scale by the last block's duration, with a floor | Chosen. |
+
+The limit is the last block's size times `interval / duration`, at most 1.25 times that size, and never below a third
+of `max_block_bytes`. The duration is this node's own, from the block's arrival to the end of its execution, so it
+needs no clock agreement and no state in the header. A halt, a restart or catch-up gives the floor.
+
+The floor matters: a chain whose latency alone exceeds the interval would otherwise shrink its blocks to nothing. The
+price is that such a chain stays at a third of the maximum until its operators lengthen `block_interval_ms`.
+
+## A wrong guess
+
+We first argued that the limit was useless. With a fixed cost of 9 core-seconds a block and 15.5 per second of
+transactions, the interval at full utilization is 9 / (cores - 15.5) whatever the block size, and large blocks are the
+cheaper way to drain a backlog. That is right for throughput, but the figure that counts is the worst key's share of
+blocks, and that depends on votes not queueing behind 150 ms of signature checks on every node.
+
+## Result
+
+`jisoo.json` went from 0.35 blocks/s and 95.16% (baseline) to 0.95 blocks/s and 100%, and the largest node from 471 to
+290 MiB, one run each. That is not the gain of this change alone: the second run also had scheduler priority over the
+other work on the machine (see baseline.md). In that run, the five slowest blocks held 2,971 to 4,143 transactions, and
+the chain was back at a block a second ten seconds after the 60 restored standbys had started.
