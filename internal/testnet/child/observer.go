@@ -28,6 +28,8 @@ type observer struct {
 	keyIndexes map[chain.PublicKey]int
 	// recordedSet is the last validator set that this process added to the history.
 	recordedSet atomic.Pointer[chain.Hash]
+	// decided is the last block that this node decided. Any other block that it applies came from catch-up.
+	decided atomic.Pointer[chain.BlockID]
 }
 
 func newObserver(process *layout.Process, keys []chain.PublicKey, table *conditions.Table, writer *history.Writer, recordsBlocks bool) *observer {
@@ -81,6 +83,7 @@ func (observer *observer) ObserveSignRequest(position chain.Position, outcome pl
 
 func (observer *observer) ObserveDecision(commit *chain.VoteGroup, validators *chain.ValidatorSet) {
 	observer.recordCommit(commit, validators, false)
+	observer.decided.Store(&commit.Block)
 }
 
 func (observer *observer) recordCommit(commit *chain.VoteGroup, validators *chain.ValidatorSet, caughtUp bool) {
@@ -107,7 +110,7 @@ func (observer *observer) lacksDetails(height int64) bool {
 
 func (observer *observer) ObserveBlock(applied platform.AppliedBlock) {
 	state := applied.State
-	if applied.CaughtUp {
+	if decided := observer.decided.Load(); decided == nil || *decided != applied.Commit.Block {
 		observer.recordCommit(applied.Commit, state.LastValidators, true)
 	}
 	if applied.Block != nil && observer.lacksDetails(state.Height) {
