@@ -19,6 +19,11 @@ const (
 	MaxPeerFrameBytes = 32 << 20
 	// MaxFrameRequests bounds NodeFrame.Requests.
 	MaxFrameRequests = 64
+	// MaxPeerFrameVotes bounds PeerFrame.Votes: 32 unissued votes for each of 10,000 keys.
+	MaxPeerFrameVotes = 320_000
+
+	// bodySearchCount keeps encoding linear when all votes differ, as those of stock nodes do.
+	bodySearchCount = 32
 )
 
 // Encode returns the frame's wire form.
@@ -117,19 +122,20 @@ func DecodeReplicaFrame(encoded []byte) (*ReplicaFrame, error) {
 // Encode returns the frame's wire form.
 func (frame *PeerFrame) Encode() []byte {
 	wire := &signerpb.PeerFrame{
-		Version: Version, Process: frame.Process, Control: encodeControl(frame.Control), Votes: make([]*signerpb.PeerVote, len(frame.Votes)),
+		Version: Version, Process: frame.Process, Control: encodeControl(frame.Control),
+		Keys: make([]uint64, len(frame.Votes)), BodyIndexes: make([]uint32, len(frame.Votes)),
 	}
 	for _, certificate := range frame.Certificates {
 		wire.Certificates = append(wire.Certificates, certificate.ToProto())
 	}
-	votes := make([]signerpb.PeerVote, len(frame.Votes))
+	bodies := make([]*PeerVote, 0, bodySearchCount)
 	for index := range frame.Votes {
 		vote := &frame.Votes[index]
-		votes[index] = signerpb.PeerVote{
-			Key: uint64(vote.Key), Proposition: vote.toProto(), Counter: vote.Counter, ToCounter: vote.To.Counter, ToRandom: vote.To.Random,
-			Durable: vote.Durable, Refusal: uint32(vote.Refusal), Lock: vote.Lock.ToProto(),
+		bodyIndex := findVoteBody(bodies, vote)
+		if bodyIndex == len(bodies) {
+			bodies, wire.Bodies = append(bodies, vote), append(wire.Bodies, vote.bodyToProto())
 		}
-		wire.Votes[index] = &votes[index]
+		wire.Keys[index], wire.BodyIndexes[index] = uint64(vote.Key), uint32(bodyIndex)
 	}
 	return chain.MustMarshal(wire)
 }
@@ -147,15 +153,23 @@ func DecodePeerFrame(encoded []byte) (*PeerFrame, error) {
 		decoder.keep(err)
 		frame.Certificates = append(frame.Certificates, certificate)
 	}
-	if len(wire.Votes) > 0 {
-		frame.Votes = make([]PeerVote, len(wire.Votes))
+	if count := len(wire.Keys); count > MaxPeerFrameVotes || count != len(wire.BodyIndexes) {
+		return nil, fmt.Errorf("peer frame has %d keys and %d body indexes, expected equal numbers up to %d", count, len(wire.BodyIndexes), MaxPeerFrameVotes)
+	} else if count > 0 {
+		frame.Votes = make([]PeerVote, count)
 	}
-	for index, vote := range wire.Votes {
-		frame.Votes[index] = PeerVote{
-			Key: KeyID(vote.GetKey()), Proposition: decoder.decodeProposition(vote.GetProposition()), Counter: vote.GetCounter(),
-			To:      chain.Incarnation{Counter: vote.GetToCounter(), Random: vote.GetToRandom()},
-			Durable: vote.GetDurable(), Refusal: decoder.decodeOutcome(vote.GetRefusal()), Lock: decoder.decodeLock(vote.GetLock()),
+	// Bodies are in the order of their first use. firstUses has that vote's index for each.
+	firstUses := make([]int, 0, len(wire.Bodies))
+	for index, bodyIndex := range wire.BodyIndexes {
+		switch {
+		case int64(bodyIndex) < int64(len(firstUses)):
+			frame.Votes[index] = frame.Votes[firstUses[bodyIndex]]
+		case int64(bodyIndex) == int64(len(firstUses)) && len(firstUses) < len(wire.Bodies):
+			frame.Votes[index], firstUses = decoder.decodeVoteBody(wire.Bodies[bodyIndex]), append(firstUses, index)
+		default:
+			return nil, fmt.Errorf("peer vote %d has body index %d, after %d of %d bodies", index, bodyIndex, len(firstUses), len(wire.Bodies))
 		}
+		frame.Votes[index].Key = KeyID(wire.Keys[index])
 	}
 	return finishDecoding(&decoder, "peer frame", frame)
 }
@@ -216,6 +230,34 @@ func decodeControl[Control any](decoder *decoder, encoded []byte) *Control {
 	control := new(Control)
 	decoder.keep(json.Unmarshal(encoded, control))
 	return control
+}
+
+// findVoteBody returns the index of a recent body that differs from vote at most in its key, or len(bodies).
+func findVoteBody(bodies []*PeerVote, vote *PeerVote) int {
+	for index := len(bodies) - 1; index >= max(0, len(bodies)-bodySearchCount); index-- {
+		if bodies[index].Position == vote.Position {
+			candidate := *bodies[index]
+			if candidate.Key = vote.Key; candidate == *vote {
+				return index
+			}
+		}
+	}
+	return len(bodies)
+}
+
+func (vote *PeerVote) bodyToProto() *signerpb.PeerVoteBody {
+	return &signerpb.PeerVoteBody{
+		Proposition: vote.toProto(), Counter: vote.Counter, ToCounter: vote.To.Counter, ToRandom: vote.To.Random,
+		Durable: vote.Durable, Refusal: uint32(vote.Refusal), Lock: vote.Lock.ToProto(),
+	}
+}
+
+func (decoder *decoder) decodeVoteBody(wire *signerpb.PeerVoteBody) PeerVote {
+	return PeerVote{
+		Proposition: decoder.decodeProposition(wire.GetProposition()), Counter: wire.GetCounter(),
+		To:      chain.Incarnation{Counter: wire.GetToCounter(), Random: wire.GetToRandom()},
+		Durable: wire.GetDurable(), Refusal: decoder.decodeOutcome(wire.GetRefusal()), Lock: decoder.decodeLock(wire.GetLock()),
+	}
 }
 
 func (proposition *Proposition) toProto() *signerpb.Proposition {

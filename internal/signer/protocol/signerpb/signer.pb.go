@@ -647,34 +647,34 @@ func (x *ReplicaFrame) GetVote() *VoteReply {
 	return nil
 }
 
-type PeerVote struct {
+// All of a peer vote but its key. The keys of a cluster mostly vote alike, so a frame holds few of these.
+type PeerVoteBody struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Key           uint64                 `protobuf:"fixed64,1,opt,name=key,proto3" json:"key,omitempty"`
-	Proposition   *Proposition           `protobuf:"bytes,2,opt,name=proposition,proto3" json:"proposition,omitempty"`
-	Counter       uint64                 `protobuf:"varint,3,opt,name=counter,proto3" json:"counter,omitempty"`
-	ToCounter     uint64                 `protobuf:"varint,4,opt,name=to_counter,json=toCounter,proto3" json:"to_counter,omitempty"`
-	ToRandom      uint64                 `protobuf:"fixed64,5,opt,name=to_random,json=toRandom,proto3" json:"to_random,omitempty"`
-	Durable       bool                   `protobuf:"varint,6,opt,name=durable,proto3" json:"durable,omitempty"`
-	Refusal       uint32                 `protobuf:"varint,7,opt,name=refusal,proto3" json:"refusal,omitempty"`
-	Lock          *Lock                  `protobuf:"bytes,8,opt,name=lock,proto3" json:"lock,omitempty"`
+	Proposition   *Proposition           `protobuf:"bytes,1,opt,name=proposition,proto3" json:"proposition,omitempty"`
+	Counter       uint64                 `protobuf:"varint,2,opt,name=counter,proto3" json:"counter,omitempty"`
+	ToCounter     uint64                 `protobuf:"varint,3,opt,name=to_counter,json=toCounter,proto3" json:"to_counter,omitempty"`
+	ToRandom      uint64                 `protobuf:"fixed64,4,opt,name=to_random,json=toRandom,proto3" json:"to_random,omitempty"`
+	Durable       bool                   `protobuf:"varint,5,opt,name=durable,proto3" json:"durable,omitempty"`
+	Refusal       uint32                 `protobuf:"varint,6,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	Lock          *Lock                  `protobuf:"bytes,7,opt,name=lock,proto3" json:"lock,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *PeerVote) Reset() {
-	*x = PeerVote{}
+func (x *PeerVoteBody) Reset() {
+	*x = PeerVoteBody{}
 	mi := &file_internal_signer_protocol_signerpb_signer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *PeerVote) String() string {
+func (x *PeerVoteBody) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*PeerVote) ProtoMessage() {}
+func (*PeerVoteBody) ProtoMessage() {}
 
-func (x *PeerVote) ProtoReflect() protoreflect.Message {
+func (x *PeerVoteBody) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_signer_protocol_signerpb_signer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -686,61 +686,54 @@ func (x *PeerVote) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use PeerVote.ProtoReflect.Descriptor instead.
-func (*PeerVote) Descriptor() ([]byte, []int) {
+// Deprecated: Use PeerVoteBody.ProtoReflect.Descriptor instead.
+func (*PeerVoteBody) Descriptor() ([]byte, []int) {
 	return file_internal_signer_protocol_signerpb_signer_proto_rawDescGZIP(), []int{8}
 }
 
-func (x *PeerVote) GetKey() uint64 {
-	if x != nil {
-		return x.Key
-	}
-	return 0
-}
-
-func (x *PeerVote) GetProposition() *Proposition {
+func (x *PeerVoteBody) GetProposition() *Proposition {
 	if x != nil {
 		return x.Proposition
 	}
 	return nil
 }
 
-func (x *PeerVote) GetCounter() uint64 {
+func (x *PeerVoteBody) GetCounter() uint64 {
 	if x != nil {
 		return x.Counter
 	}
 	return 0
 }
 
-func (x *PeerVote) GetToCounter() uint64 {
+func (x *PeerVoteBody) GetToCounter() uint64 {
 	if x != nil {
 		return x.ToCounter
 	}
 	return 0
 }
 
-func (x *PeerVote) GetToRandom() uint64 {
+func (x *PeerVoteBody) GetToRandom() uint64 {
 	if x != nil {
 		return x.ToRandom
 	}
 	return 0
 }
 
-func (x *PeerVote) GetDurable() bool {
+func (x *PeerVoteBody) GetDurable() bool {
 	if x != nil {
 		return x.Durable
 	}
 	return false
 }
 
-func (x *PeerVote) GetRefusal() uint32 {
+func (x *PeerVoteBody) GetRefusal() uint32 {
 	if x != nil {
 		return x.Refusal
 	}
 	return 0
 }
 
-func (x *PeerVote) GetLock() *Lock {
+func (x *PeerVoteBody) GetLock() *Lock {
 	if x != nil {
 		return x.Lock
 	}
@@ -748,12 +741,15 @@ func (x *PeerVote) GetLock() *Lock {
 }
 
 type PeerFrame struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Version       uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
-	Process       uint64                 `protobuf:"fixed64,2,opt,name=process,proto3" json:"process,omitempty"`
-	Control       []byte                 `protobuf:"bytes,3,opt,name=control,proto3" json:"control,omitempty"`
-	Certificates  []*Certificate         `protobuf:"bytes,4,rep,name=certificates,proto3" json:"certificates,omitempty"`
-	Votes         []*PeerVote            `protobuf:"bytes,5,rep,name=votes,proto3" json:"votes,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Version      uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	Process      uint64                 `protobuf:"fixed64,2,opt,name=process,proto3" json:"process,omitempty"`
+	Control      []byte                 `protobuf:"bytes,3,opt,name=control,proto3" json:"control,omitempty"`
+	Certificates []*Certificate         `protobuf:"bytes,4,rep,name=certificates,proto3" json:"certificates,omitempty"`
+	Bodies       []*PeerVoteBody        `protobuf:"bytes,5,rep,name=bodies,proto3" json:"bodies,omitempty"`
+	// One entry per vote in both: its key, and its index in bodies.
+	Keys          []uint64 `protobuf:"fixed64,6,rep,packed,name=keys,proto3" json:"keys,omitempty"`
+	BodyIndexes   []uint32 `protobuf:"varint,7,rep,packed,name=body_indexes,json=bodyIndexes,proto3" json:"body_indexes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -816,9 +812,23 @@ func (x *PeerFrame) GetCertificates() []*Certificate {
 	return nil
 }
 
-func (x *PeerFrame) GetVotes() []*PeerVote {
+func (x *PeerFrame) GetBodies() []*PeerVoteBody {
 	if x != nil {
-		return x.Votes
+		return x.Bodies
+	}
+	return nil
+}
+
+func (x *PeerFrame) GetKeys() []uint64 {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
+func (x *PeerFrame) GetBodyIndexes() []uint32 {
+	if x != nil {
+		return x.BodyIndexes
 	}
 	return nil
 }
@@ -1978,23 +1988,24 @@ const file_internal_signer_protocol_signerpb_signer_proto_rawDesc = "" +
 	"\x03key\x18\x02 \x01(\x06R\x03key\x12\x18\n" +
 	"\acontrol\x18\x03 \x01(\fR\acontrol\x12@\n" +
 	"\fcertificates\x18\x04 \x03(\v2\x1c.haltsafe.signer.CertificateR\fcertificates\x12.\n" +
-	"\x04vote\x18\x05 \x01(\v2\x1a.haltsafe.signer.VoteReplyR\x04vote\"\x91\x02\n" +
-	"\bPeerVote\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\x06R\x03key\x12>\n" +
-	"\vproposition\x18\x02 \x01(\v2\x1c.haltsafe.signer.PropositionR\vproposition\x12\x18\n" +
-	"\acounter\x18\x03 \x01(\x04R\acounter\x12\x1d\n" +
+	"\x04vote\x18\x05 \x01(\v2\x1a.haltsafe.signer.VoteReplyR\x04vote\"\x83\x02\n" +
+	"\fPeerVoteBody\x12>\n" +
+	"\vproposition\x18\x01 \x01(\v2\x1c.haltsafe.signer.PropositionR\vproposition\x12\x18\n" +
+	"\acounter\x18\x02 \x01(\x04R\acounter\x12\x1d\n" +
 	"\n" +
-	"to_counter\x18\x04 \x01(\x04R\ttoCounter\x12\x1b\n" +
-	"\tto_random\x18\x05 \x01(\x06R\btoRandom\x12\x18\n" +
-	"\adurable\x18\x06 \x01(\bR\adurable\x12\x18\n" +
-	"\arefusal\x18\a \x01(\rR\arefusal\x12)\n" +
-	"\x04lock\x18\b \x01(\v2\x15.haltsafe.signer.LockR\x04lock\"\xcc\x01\n" +
+	"to_counter\x18\x03 \x01(\x04R\ttoCounter\x12\x1b\n" +
+	"\tto_random\x18\x04 \x01(\x06R\btoRandom\x12\x18\n" +
+	"\adurable\x18\x05 \x01(\bR\adurable\x12\x18\n" +
+	"\arefusal\x18\x06 \x01(\rR\arefusal\x12)\n" +
+	"\x04lock\x18\a \x01(\v2\x15.haltsafe.signer.LockR\x04lock\"\x89\x02\n" +
 	"\tPeerFrame\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x18\n" +
 	"\aprocess\x18\x02 \x01(\x06R\aprocess\x12\x18\n" +
 	"\acontrol\x18\x03 \x01(\fR\acontrol\x12@\n" +
-	"\fcertificates\x18\x04 \x03(\v2\x1c.haltsafe.signer.CertificateR\fcertificates\x12/\n" +
-	"\x05votes\x18\x05 \x03(\v2\x19.haltsafe.signer.PeerVoteR\x05votes\"\x8d\x01\n" +
+	"\fcertificates\x18\x04 \x03(\v2\x1c.haltsafe.signer.CertificateR\fcertificates\x125\n" +
+	"\x06bodies\x18\x05 \x03(\v2\x1d.haltsafe.signer.PeerVoteBodyR\x06bodies\x12\x12\n" +
+	"\x04keys\x18\x06 \x03(\x06R\x04keys\x12!\n" +
+	"\fbody_indexes\x18\a \x03(\rR\vbodyIndexes\"\x8d\x01\n" +
 	"\aLogVote\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x121\n" +
 	"\amessage\x18\x02 \x01(\v2\x17.haltsafe.chain.MessageR\amessage\x12%\n" +
@@ -2107,7 +2118,7 @@ var file_internal_signer_protocol_signerpb_signer_proto_goTypes = []any{
 	(*NodeFrame)(nil),             // 5: haltsafe.signer.NodeFrame
 	(*VoteReply)(nil),             // 6: haltsafe.signer.VoteReply
 	(*ReplicaFrame)(nil),          // 7: haltsafe.signer.ReplicaFrame
-	(*PeerVote)(nil),              // 8: haltsafe.signer.PeerVote
+	(*PeerVoteBody)(nil),          // 8: haltsafe.signer.PeerVoteBody
 	(*PeerFrame)(nil),             // 9: haltsafe.signer.PeerFrame
 	(*LogVote)(nil),               // 10: haltsafe.signer.LogVote
 	(*LogIssued)(nil),             // 11: haltsafe.signer.LogIssued
@@ -2145,10 +2156,10 @@ var file_internal_signer_protocol_signerpb_signer_proto_depIdxs = []int32{
 	0,  // 9: haltsafe.signer.VoteReply.lock:type_name -> haltsafe.signer.Lock
 	1,  // 10: haltsafe.signer.ReplicaFrame.certificates:type_name -> haltsafe.signer.Certificate
 	6,  // 11: haltsafe.signer.ReplicaFrame.vote:type_name -> haltsafe.signer.VoteReply
-	2,  // 12: haltsafe.signer.PeerVote.proposition:type_name -> haltsafe.signer.Proposition
-	0,  // 13: haltsafe.signer.PeerVote.lock:type_name -> haltsafe.signer.Lock
+	2,  // 12: haltsafe.signer.PeerVoteBody.proposition:type_name -> haltsafe.signer.Proposition
+	0,  // 13: haltsafe.signer.PeerVoteBody.lock:type_name -> haltsafe.signer.Lock
 	1,  // 14: haltsafe.signer.PeerFrame.certificates:type_name -> haltsafe.signer.Certificate
-	8,  // 15: haltsafe.signer.PeerFrame.votes:type_name -> haltsafe.signer.PeerVote
+	8,  // 15: haltsafe.signer.PeerFrame.bodies:type_name -> haltsafe.signer.PeerVoteBody
 	25, // 16: haltsafe.signer.LogVote.message:type_name -> haltsafe.chain.Message
 	29, // 17: haltsafe.signer.LogIssued.position:type_name -> haltsafe.chain.Position
 	29, // 18: haltsafe.signer.LogKey.mark:type_name -> haltsafe.chain.Position
