@@ -21,6 +21,8 @@ type peer struct {
 	process    uint64
 	// certificates has the ranks that the peer has probably received.
 	certificates map[*chainState]*protocol.Ranks
+	// spareVotes is an empty buffer for the next frame.
+	spareVotes []protocol.PeerVote
 }
 
 func newPeer(index int) *peer {
@@ -113,9 +115,16 @@ func (replica *Replica) handlePeerControl(peer *peer, process uint64, control *p
 // getFrame returns the frame that the next Flush sends to peer.
 func (replica *Replica) getFrame(peer *peer) *protocol.PeerFrame {
 	if replica.output.Peers[peer.index] == nil {
-		replica.output.Peers[peer.index] = &protocol.PeerFrame{Process: replica.config.Random}
+		replica.output.Peers[peer.index] = &protocol.PeerFrame{Process: replica.config.Random, Votes: peer.spareVotes}
+		peer.spareVotes = nil
 	}
 	return replica.output.Peers[peer.index]
+}
+
+// RecycleFrame lets the next frame for the replica at index reuse the memory of one that Flush has
+// returned. It is optional. The caller must not use frame afterwards.
+func (replica *Replica) RecycleFrame(index int, frame *protocol.PeerFrame) {
+	replica.findPeer(index).spareVotes = frame.Votes[:0]
 }
 
 func (replica *Replica) getControl(peer *peer) *protocol.PeerControl {

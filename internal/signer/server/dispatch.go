@@ -70,6 +70,7 @@ func (server *server) applyLocked(change func(now time.Duration)) (replication.O
 	for index, frame := range output.Peers {
 		if frame != nil {
 			server.sendToPeer(index, frame)
+			server.replica.RecycleFrame(index, frame)
 		}
 	}
 	for _, result := range output.CommandResults {
