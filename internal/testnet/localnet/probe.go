@@ -1,8 +1,10 @@
 package localnet
 
 import (
+	"bytes"
 	"context"
 	"crypto/sha256"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -47,7 +49,7 @@ func (network *Network) startProbe(ctx context.Context) error {
 }
 
 func (network *Network) probeClusters(ctx context.Context) (string, error) {
-	signed, err := network.readOperatorSignatures()
+	signed, err := network.readRecentSignatures()
 	if err != nil {
 		return "", err
 	}
@@ -56,10 +58,11 @@ func (network *Network) probeClusters(ctx context.Context) (string, error) {
 	if len(askers) > 0 && askers[0].Conditions.DialsClones.Load() {
 		askers = network.FilterMembers(func(member *Member) bool { return member.IsOperatorNode() && !member.IsClone() })
 	}
-	ctx, cancel := context.WithTimeout(ctx, probeTime)
+	// The end of the run does not cut a probe short.
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), probeTime)
 	defer cancel()
 	var probes errgroup.Group
-	var requestCount, originalCount, conflictCount atomic.Int64
+	var requestCount, refusalCount, originalCount, conflictCount atomic.Int64
 	for _, cluster := range network.Manifest.Scenario.Operator.Signers {
 		credentials, err := network.issueCredentials(cluster.Name, askers)
 		if err != nil {
@@ -72,9 +75,12 @@ func (network *Network) probeClusters(ctx context.Context) (string, error) {
 				answers, err := network.probeCluster(ctx, asker, credentials[index], requests)
 				requestCount.Add(int64(len(requests)))
 				for _, answer := range answers {
-					if answer.Message == originals[answer.Position] {
+					switch message := answer.Signed.Message; {
+					case answer.Outcome != protocol.OutcomeSigned:
+						refusalCount.Add(1)
+					case message == originals[message.Position]:
 						originalCount.Add(1)
-					} else if slices.Contains(requests, answer.Message) {
+					default:
 						conflictCount.Add(1)
 					}
 				}
@@ -83,11 +89,12 @@ func (network *Network) probeClusters(ctx context.Context) (string, error) {
 		}
 	}
 	err = probes.Wait()
-	return fmt.Sprintf("%d conflicting requests, %d signed; the original signature came back %d times", requestCount.Load(), conflictCount.Load(), originalCount.Load()), err
+	return fmt.Sprintf("%d conflicting requests; replicas gave %d refusals, %d original signatures and %d others",
+		requestCount.Load(), refusalCount.Load(), originalCount.Load(), conflictCount.Load()), err
 }
 
-// probeCluster sends requests to every replica over the links of asker, and returns the signatures that arrive until ctx ends.
-func (network *Network) probeCluster(ctx context.Context, asker *Member, credential client.Credential, requests []chain.Message) ([]chain.SignedMessage, error) {
+// probeCluster sends requests to every replica over the links of asker, and returns the replies that arrive until ctx ends.
+func (network *Network) probeCluster(ctx context.Context, asker *Member, credential client.Credential, requests []chain.Message) ([]*protocol.VoteReply, error) {
 	links, err := child.NewLinkNetwork(network.Manifest.Layout, asker.Process, network.Table)
 	if err != nil {
 		return nil, err
@@ -101,7 +108,7 @@ func (network *Network) probeCluster(ctx context.Context, asker *Member, credent
 		frames = append(frames, protocol.NodeFrame{Requests: []protocol.VoteRequest{{ID: uint64(index + 1), Proposition: proposition}}})
 	}
 	var replicas sync.WaitGroup
-	answers := make([][]chain.SignedMessage, len(credential.Replicas))
+	answers := make([][]*protocol.VoteReply, len(credential.Replicas))
 	for index, replica := range credential.Replicas {
 		replicas.Go(func() {
 			// A replica that is unreachable or hangs up has refused.
@@ -114,8 +121,8 @@ func (network *Network) probeCluster(ctx context.Context, asker *Member, credent
 				connection.Send(transport.KindMessage, frame.Encode())
 			}
 			_ = client.ServeFrames(ctx, connection, func(frame *protocol.ReplicaFrame) {
-				if frame.Vote != nil && frame.Vote.Outcome == protocol.OutcomeSigned {
-					answers[index] = append(answers[index], frame.Vote.Signed)
+				if frame.Vote != nil {
+					answers[index] = append(answers[index], frame.Vote)
 				}
 			})
 		})
@@ -124,23 +131,55 @@ func (network *Network) probeCluster(ctx context.Context, asker *Member, credent
 	return slices.Concat(answers...), nil
 }
 
-// readOperatorSignatures returns all that the operator's signers have signed so far.
-func (network *Network) readOperatorSignatures() (map[chain.PublicKey]map[chain.Position]chain.Message, error) {
-	signed, handlers := map[chain.PublicKey]map[chain.Position]chain.Message{}, history.Handlers{}
-	history.AddHandler(handlers, func(signature history.Signature) error {
-		message, err := signature.DecodeMessage()
-		if signed[signature.PublicKey] == nil {
-			signed[signature.PublicKey] = map[chain.Position]chain.Message{}
-		}
-		signed[signature.PublicKey][message.Position] = message
-		return err
-	})
-	directory := network.GetHistoryDirectory()
+// signedMessages holds what each key signed, by position.
+type signedMessages map[chain.PublicKey]map[chain.Position]chain.Message
+
+// readRecentSignatures returns at least the last probePositionCount messages of each of the operator's keys.
+func (network *Network) readRecentSignatures() (signedMessages, error) {
+	signed, directory := signedMessages{}, network.GetHistoryDirectory()
+	for _, number := range network.Manifest.Scenario.Operator.ListValidators() {
+		signed[network.Manifest.Keys[number-1]] = map[chain.Position]chain.Message{}
+	}
 	names, err := fs.Glob(os.DirFS(directory), layout.OperatorSignerPrefix+"*"+history.Extension)
 	for _, name := range names {
-		err = errors.Join(err, history.ReadLines([]string{filepath.Join(directory, name)}, handlers.Dispatch))
+		err = errors.Join(err, signed.addFileTail(filepath.Join(directory, name)))
 	}
 	return signed, err
+}
+
+// addFileTail decodes a signer's history backwards. Decoding all of it takes seconds on a busy machine, and would delay the probe.
+func (signed signedMessages) addFileTail(path string) error {
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	type slot struct {
+		key      chain.PublicKey
+		position chain.Position
+	}
+	seen, counts, completeCount := map[slot]bool{}, map[chain.PublicKey]int{}, 0
+	// The text after the last line break is empty, or a record that is being written.
+	lines := bytes.Split(content, []byte("\n"))
+	for index := len(lines) - 2; index >= 0 && completeCount < len(signed); index-- {
+		var signature history.Signature
+		if err := json.Unmarshal(lines[index], &signature); err != nil {
+			return fmt.Errorf("%s: line %d: %w", path, index+1, err)
+		}
+		if signature.SignBytes == nil {
+			continue // a skip
+		}
+		message, err := signature.DecodeMessage()
+		if err != nil {
+			return fmt.Errorf("%s: line %d: %w", path, index+1, err)
+		}
+		if key := signature.PublicKey; !seen[slot{key, message.Position}] {
+			seen[slot{key, message.Position}], signed[key][message.Position] = true, message
+			if counts[key]++; counts[key] == probePositionCount {
+				completeCount++
+			}
+		}
+	}
+	return nil
 }
 
 // listConflictingMessages returns another message for each of the last signed positions, lowest first.
