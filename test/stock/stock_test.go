@@ -109,3 +109,21 @@ func TestMoveValidatorByTheManual(t *testing.T) {
 	network.waitForSignatures("the key file signs again", keys...)
 	network.requireOneSignaturePerSlot()
 }
+
+func TestImportTmkmsAndHorcruxByTheManual(t *testing.T) {
+	executable, blocks := testnettest.BuildBinary(t), shell.ReadCodeBlocks(t, "stock-cometbft.md", "Moving from tmkms or Horcrux")
+	for index, files := range []string{
+		`mkdir secrets state
+		echo AQEBAQEBAQEBAQEBAQEBAQEBAQEBAQEBAQEBAQEBAQE= > secrets/consensus.key
+		echo '{"height": "42", "round": "1", "step": 1, "block_id": null}' > state/stock-1_priv_validator_state.json`,
+		`mkdir -p cosigner-{1,2}/state
+		cp node0/config/priv_validator_key.json .
+		echo '{"height": "41", "round": "5", "step": 3}' | tee cosigner-{1,2}/state/stock-1_{priv_validator,share_sign}_state.json
+		echo '{"height": "42", "round": "1", "step": 2}' > cosigner-2/state/stock-1_share_sign_state.json`,
+	} {
+		network := newNetwork(t, executable, "v0.38.27", 1)
+		network.Run(files + "\n" + blocks[index] + blocks[index])
+		network.Run("haltsafe key export validator --home cluster/admin --format cometbft --state-file exported.json")
+		require.JSONEq(t, `{"height": "42", "round": 1, "step": 2}`, network.Run("cat exported.json"))
+	}
+}
