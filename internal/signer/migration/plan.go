@@ -6,6 +6,7 @@
 package migration
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -48,14 +49,20 @@ func Plan(source, target []*protocol.KeyStatus) Step {
 		return Step{Err: fmt.Errorf("key %v is a stock key, which moves by export and import", target[0].Key.ID())}
 	case !latest.IsBound():
 		return Step{Waiting: "the key's first claim, which needs a connected node and a live chain"}
-	case latest.ClusterID == targetID && (height >= claims.EffectiveHeight || claims.Previous == nil || claims.Previous.ClusterID == targetID || hasActiveHandover(target)):
+	case latest.ClusterID == targetID && (height >= claims.EffectiveHeight || claims.Previous == nil || claims.Previous.ClusterID == targetID || hasActiveHandover(target, latest)):
 		return Step{Done: true}
-	case latest.ClusterID == targetID:
-		return Step{Waiting: fmt.Sprintf("height %d, at which the claim takes effect", claims.EffectiveHeight)}
+	case height < claims.EffectiveHeight:
+		var step Step
+		inForce := GetEntryInForce(claims, height)
+		if claim := FindHandoverClaim(all, inForce.Latest); claim != nil && claim.ClusterID == targetID {
+			step = PlanHandover(source, target, inForce, claim)
+		}
+		step.Done, step.Waiting = false, fmt.Sprintf("height %d, at which claim %d takes effect", claims.EffectiveHeight, latest.Sequence)
+		return step
 	case len(source) > 0 && latest.ClusterID != source[0].Replica.ClusterID:
 		return Step{Err: fmt.Errorf("claim %d names cluster %v, which is neither the source nor the target", latest.Sequence, latest.ClusterID)}
 	}
-	claim := findSignedClaim(all, claims.Latest)
+	claim := cmp.Or(FindHandoverClaim(all, claims.Latest), findSignedClaim(all, claims.Latest))
 	switch {
 	case claim == nil:
 		return planSigning(source, target, claims.Latest)
@@ -76,8 +83,36 @@ func hasMajority(statuses []*protocol.KeyStatus) bool {
 	return len(statuses) > 0 && protocol.IsMajority(len(statuses), statuses[0].Replica.Count)
 }
 
-func hasActiveHandover(target []*protocol.KeyStatus) bool {
-	return hasMajority(slices.DeleteFunc(slices.Clone(target), func(status *protocol.KeyStatus) bool { return !status.Migration.Handover.IsActive() }))
+func hasActiveHandover(target []*protocol.KeyStatus, claim *chain.Claim) bool {
+	return hasMajority(slices.DeleteFunc(slices.Clone(target), func(status *protocol.KeyStatus) bool {
+		return !status.Migration.Handover.IsActive() || !status.Migration.Claim.HasSameContent(claim)
+	}))
+}
+
+// GetEntryInForce returns claims without a latest claim that is not in force at height yet.
+func GetEntryInForce(claims chain.ClaimEntry, height int64) chain.ClaimEntry {
+	if height >= claims.EffectiveHeight {
+		return claims
+	}
+	return chain.ClaimEntry{Latest: claims.Previous, EffectiveHeight: claims.EffectiveHeight - chain.ClaimDelay}
+}
+
+// FindHandoverClaim returns the successor of predecessor for which most replicas have begun a handover, or nil.
+func FindHandoverClaim(statuses []*protocol.KeyStatus, predecessor *chain.Claim) *chain.Claim {
+	var best *chain.Claim
+	bestCount := 0
+	for _, status := range statuses {
+		claim, count := status.Migration.Claim, 0
+		for _, other := range statuses {
+			if other.Migration.HasBegunHandover() && other.Migration.Claim.HasSameContent(claim) {
+				count++
+			}
+		}
+		if count > bestCount && predecessor != nil && status.Migration.Signed && claim.Sequence == predecessor.Sequence+1 {
+			best, bestCount = claim, count
+		}
+	}
+	return best
 }
 
 func isHalted(statuses []*protocol.KeyStatus) bool {
@@ -147,7 +182,14 @@ func PlanHandover(source, target []*protocol.KeyStatus, claims chain.ClaimEntry,
 			best = *handover
 		}
 	}
-	step := Step{Done: hasActiveHandover(target), Waiting: "the claim to commit"}
+	step := Step{Waiting: "the claim to commit"}
+	if hasActiveHandover(target, claim) {
+		// If the source's own claim commits first, the source is needed again.
+		step.Done = !slices.ContainsFunc(best.Retirements, func(retirement protocol.Retirement) bool { return retirement.HasOwnClaim })
+		step.Waiting = "the claim to commit; the target signs already, and the source must keep running until then"
+		step.Target = planDelivery(target, &best)
+		return step
+	}
 	if !best.IsActive() {
 		if retirements := collectRetirements(source, claim, best.Stored); retirements == nil {
 			step.Source = planRetirement(source, claims.Latest, &protocol.Retire{Claim: claim, AfterStored: best.Stored})
@@ -162,11 +204,14 @@ func PlanHandover(source, target []*protocol.KeyStatus, claims chain.ClaimEntry,
 	if best.Stored {
 		step.Waiting = "a majority of the source to confirm its retirement, because the key has asked for a halt proof during this halt"
 	}
-	isBehind := func(status *protocol.KeyStatus) bool {
-		return rankHandover(status.Migration.Handover) < rankHandover(&best)
-	}
-	step.Target = buildOrders(target, isBehind, protocol.Command{Handover: &best})
+	step.Target = planDelivery(target, &best)
 	return step
+}
+
+func planDelivery(target []*protocol.KeyStatus, handover *protocol.Handover) []Order {
+	return buildOrders(target, func(status *protocol.KeyStatus) bool {
+		return !status.Migration.Claim.HasSameContent(handover.Claim) || rankHandover(status.Migration.Handover) < rankHandover(handover)
+	}, protocol.Command{Handover: handover})
 }
 
 func rankHandover(handover *protocol.Handover) int {
@@ -181,16 +226,21 @@ func rankHandover(handover *protocol.Handover) int {
 	return 1
 }
 
+func hasRetiredFor(status *protocol.KeyStatus, claim *chain.Claim) bool {
+	return status.Migration.Retirement != nil && status.Migration.Claim.HasSameContent(claim)
+}
+
 // planRetirement takes two passes: each replica retires, and then confirms that it has outlived the others' retirements.
 func planRetirement(source []*protocol.KeyStatus, predecessor *chain.Claim, command *protocol.Retire) []Order {
 	for _, status := range source {
-		if retirement := status.Migration.Retirement; retirement != nil {
-			command.Seen = append(command.Seen, retirement.Process)
+		if hasRetiredFor(status, command.Claim) {
+			command.Seen = append(command.Seen, status.Migration.Retirement.Process)
 		}
 	}
 	hasBegun := len(command.Seen) > 0 || isHalted(source)
 	return buildOrders(source, func(status *protocol.KeyStatus) bool {
-		return status.Claims.Latest.HasSameContent(predecessor) && (status.Migration.Retirement != nil || status.Halted && hasBegun)
+		isInformed := status.Claims.Latest.HasSameContent(predecessor) || status.Claims.Previous.HasSameContent(predecessor)
+		return isInformed && (hasRetiredFor(status, command.Claim) || status.Halted && hasBegun)
 	}, protocol.Command{Retire: command})
 }
 
@@ -199,7 +249,7 @@ func planRetirement(source []*protocol.KeyStatus, predecessor *chain.Claim, comm
 func collectRetirements(source []*protocol.KeyStatus, claim *chain.Claim, afterStored bool) []protocol.Retirement {
 	var retirements, chosen []protocol.Retirement
 	for _, status := range source {
-		if retirement := status.Migration.Retirement; retirement != nil && status.Migration.Claim.HasSameContent(claim) && (retirement.AfterStored || !afterStored) {
+		if retirement := status.Migration.Retirement; hasRetiredFor(status, claim) && (retirement.AfterStored || !afterStored) {
 			retirements = append(retirements, *retirement)
 		}
 	}

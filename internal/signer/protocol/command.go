@@ -55,6 +55,8 @@ type Retirement struct {
 	State KeyState `json:"state"`
 	// Member reports whether the replica was unfenced, so that its history is complete.
 	Member bool `json:"member,omitempty"`
+	// HasOwnClaim reports that the replica has signed a claim for its own cluster, which may commit instead.
+	HasOwnClaim bool `json:"has_own_claim,omitempty"`
 	// Height is the halted height as the replica knew it.
 	Height      int64 `json:"height"`
 	AfterStored bool  `json:"after_stored,omitempty"`
@@ -104,6 +106,11 @@ type Migration struct {
 	Signed     bool         `json:"signed,omitempty"`
 	Retirement *Retirement  `json:"retirement,omitempty"`
 	Handover   *Handover    `json:"handover,omitempty"`
+}
+
+// HasBegunHandover reports whether the replica has retired for Claim, or has received its handover.
+func (migration Migration) HasBegunHandover() bool {
+	return migration.Retirement != nil || migration.Handover != nil
 }
 
 // StockProof unfences a stock key after a cold start. It rests on what the key's node shows over RPC.

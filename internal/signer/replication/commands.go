@@ -36,7 +36,7 @@ func (replica *Replica) runCommand(command protocol.Command) error {
 	case command.SubmitClaim != nil:
 		return replica.storeMigrationClaim(key, command.SubmitClaim)
 	case command.Retire != nil && key.Stock:
-		replica.retire(key)
+		replica.retire(key, key.latest)
 		return nil
 	case command.Retire != nil:
 		return replica.retireForMigration(key, command.Retire)
@@ -110,14 +110,16 @@ func validateImport(command *protocol.Initialize) error {
 	return last.Validate()
 }
 
-// retire stops signing under every known claim.
-func (replica *Replica) retire(key *keyState) {
-	if key.isRetired(key.latest) {
+// retire stops signing under the claim of last, and every earlier one.
+func (replica *Replica) retire(key *keyState, last *group) {
+	if key.isRetired(last) {
 		return
 	}
-	key.retiredBelow = key.latest.getSequence() + 1
+	key.retiredBelow = last.getSequence() + 1
 	for _, group := range key.getGroups() {
-		replica.leaveGroup(key, group, "the key was retired")
+		if key.isRetired(group) {
+			replica.leaveGroup(key, group, "the key was retired")
+		}
 	}
 	replica.save(key)
 	replica.emit(key, EventKeyReleased, "retired")

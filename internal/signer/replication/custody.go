@@ -85,6 +85,10 @@ func (replica *Replica) signOwnClaim(key *keyState, claim *chain.Claim) (*chain.
 			return nil, fmt.Errorf("claim replaces replica %d, which is still signing", peer.index)
 		}
 	}
+	if key.ownClaimSequence != claim.Sequence {
+		key.ownClaimSequence = claim.Sequence
+		replica.save(key)
+	}
 	return replica.signClaim(key, claim, predecessor == nil || key.takeOver), nil
 }
 

@@ -60,7 +60,7 @@ func encodeKey(key *keyState) *signerpb.LogKey {
 		Key: uint64(key.id), Mark: key.Mark.ToProto(), Lock: key.Lock.ToProto(),
 		BurnHeight: key.Burn.Height, BurnRound: key.Burn.Round, LockUnknown: key.Burn.LockUnknown,
 		Initialized: key.initialized, Restored: key.restored, Imported: key.imported, RetiredBelow: key.retiredBelow, GenesisHash: key.genesisHash[:],
-		ImportProcesses: key.importProcesses,
+		ImportProcesses: key.importProcesses, OwnClaimSequence: key.ownClaimSequence,
 	}
 	for _, entry := range key.Entries {
 		if entry.Height == key.Mark.Height {
@@ -159,7 +159,7 @@ func (replica *Replica) replayKey(wire *signerpb.LogKey) error {
 	earlier := key.History
 	key.durableState = durableState{
 		initialized: wire.GetInitialized(), restored: wire.GetRestored(), imported: wire.GetImported(), retiredBelow: wire.GetRetiredBelow(),
-		importProcesses: wire.GetImportProcesses(),
+		importProcesses: wire.GetImportProcesses(), ownClaimSequence: wire.GetOwnClaimSequence(),
 	}
 	mark, markErr := chain.PositionFromProto(wire.GetMark())
 	lock, lockErr := protocol.LockFromProto(wire.GetLock())

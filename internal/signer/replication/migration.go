@@ -16,6 +16,10 @@ func (replica *Replica) signMigrationClaim(key *keyState, claim *chain.Claim) er
 	if key.claims.Latest == nil || key.claims.Latest.ClusterID != replica.config.ClusterID {
 		return errors.New("the latest claim does not name this cluster")
 	}
+	// Until then this cluster may sign under a handover, which the next migration would replace.
+	if key.getHeight() < key.claims.EffectiveHeight {
+		return fmt.Errorf("claim %d is not in force before height %d", key.claims.Latest.Sequence, key.claims.EffectiveHeight)
+	}
 	if stored := key.migration.Claim; key.migration.Signed && stored.Sequence == claim.Sequence {
 		return checkSameMigration(stored, claim)
 	}
@@ -39,11 +43,15 @@ func (replica *Replica) storeMigrationClaim(key *keyState, claim *chain.Claim) e
 	if err := checkClaimOfKey(key, claim); err != nil {
 		return err
 	}
-	if latest := key.latest.getSequence(); claim.Sequence <= latest && !claim.HasSameContent(key.claims.Latest) {
+	if latest := key.latest.getSequence(); claim.Sequence < latest {
 		return fmt.Errorf("claim %d is obsolete: the chain has claim %d", claim.Sequence, latest)
 	}
 	if stored := key.migration.Claim; key.migration.Signed && stored.Sequence >= claim.Sequence {
-		return checkSameMigration(stored, claim)
+		// An interrupted command can leave two claims for one target, which list different processes of it.
+		isAlternative := stored.Sequence == claim.Sequence && stored.ClusterID == claim.ClusterID && !stored.HasSameContent(claim)
+		if !isAlternative || key.migration.HasBegunHandover() {
+			return checkSameMigration(stored, claim)
+		}
 	}
 	key.migration = protocol.Migration{Claim: claim, Signed: true}
 	replica.save(key)
@@ -55,11 +63,16 @@ func (replica *Replica) storeMigrationClaim(key *keyState, claim *chain.Claim) e
 
 // retireForMigration gives up, during a halt, the heights that remain before the target's claim is in force.
 func (replica *Replica) retireForMigration(key *keyState, command *protocol.Retire) error {
-	claim, group := command.Claim, key.latest
+	claim := command.Claim
 	if claim == nil || claim.ClusterID == replica.config.ClusterID {
 		return errors.New("a key of a Haltsafe chain retires only with a claim that names another cluster")
 	}
-	if err := checkSuccessor(key, claim); err != nil {
+	// The group is the previous one if the chain has committed one more block since the handover began.
+	group := key.findGroup(claim.Sequence - 1)
+	if group == nil {
+		return fmt.Errorf("claim has sequence %d, expected %d", claim.Sequence, key.latest.getSequence()+1)
+	}
+	if err := checkClaimOfKey(key, claim); err != nil {
 		return err
 	}
 	if err := claim.VerifySignatures(key.ChainID, key.genesisHash, group.claim); err != nil {
@@ -71,11 +84,11 @@ func (replica *Replica) retireForMigration(key *keyState, command *protocol.Reti
 	}
 	retirement := protocol.Retirement{
 		Index: replica.config.Index, Process: replica.config.Random, History: key.History,
-		State: replica.getState(key, group), Member: group.isMember, Height: key.getHeight(),
+		State: replica.getState(key, group), Member: group.isMember, Height: key.getHeight(), HasOwnClaim: key.ownClaimSequence == claim.Sequence,
 	}
 	switch earlier := key.migration.Retirement; {
-	case earlier == nil:
-		if _, isHalted := key.getReport(); !isHalted || retirement.Height < key.claims.EffectiveHeight {
+	case earlier == nil || key.migration.Claim.Sequence != claim.Sequence:
+		if _, isHalted := key.getReport(); !isHalted || retirement.Height < group.firstHeight {
 			return fmt.Errorf("the key's nodes report no halt under claim %d", group.getSequence())
 		}
 	case earlier.Process == retirement.Process:
@@ -95,7 +108,7 @@ func (replica *Replica) retireForMigration(key *keyState, command *protocol.Reti
 		retirement.Seen = command.Seen[:min(len(command.Seen), protocol.MaxReplicas)]
 	}
 	key.migration.Retirement = &retirement
-	replica.retire(key)
+	replica.retire(key, group)
 	replica.save(key)
 	return nil
 }

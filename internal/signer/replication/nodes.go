@@ -191,8 +191,11 @@ func (replica *Replica) handleSigningControl(node *attachment, control *protocol
 	if control.SignClaim != nil {
 		reply.Claim, claimErr = replica.signOwnClaim(node.key, control.SignClaim)
 	}
-	if reply.Attestation != nil || reply.Claim != nil {
-		replica.send(node.connection, &protocol.ReplicaFrame{Key: node.key.id, Control: &reply})
+	frame := &protocol.ReplicaFrame{Key: node.key.id, Control: &reply}
+	if reply.Claim != nil {
+		replica.runWhenDurable(func() { replica.send(node.connection, frame) })
+	} else if reply.Attestation != nil {
+		replica.send(node.connection, frame)
 	}
 	return errors.Join(attestErr, claimErr)
 }

@@ -317,14 +317,18 @@ func (session *Session) proveLock(need need, bundle *bundle) bool {
 	precommit := chain.Position{Height: proof.Height, Round: proof.Round, Step: chain.StepPrecommit}
 	// Only this height's validators can have locked. A signer that starts at the next has no mark here.
 	restrict := func(counted tally) tally { return tally{counted[0], counted[0]} }
+	isLocked := false
 	counted := session.countBundle(bundle, func(attestation *protocol.Attestation) bool {
-		return attestation.LowMark.Compare(precommit) >= 0 && attestation.HighMark.Height == proof.Height && attestation.LockRound <= getPolkaRound(polka)
+		counts := attestation.LowMark.Compare(precommit) >= 0 && attestation.HighMark.Height == proof.Height && attestation.LockRound <= getPolkaRound(polka)
+		isLocked = isLocked || counts && attestation.LockRound >= 0
+		return counts
 	}, func(counted tally) bool { return restrict(counted).meetsEitherThreshold() })
 	if !session.meetsThresholds(restrict(counted)) {
 		return false
 	}
 	frame := protocol.NodeFrame{Control: &protocol.NodeControl{LockProof: proof}}
-	if polka != nil {
+	// A polka that nobody has locked on commits nothing, and its block may be durable nowhere.
+	if isLocked {
 		proof.Lock = protocol.Lock{Height: polka.Height, Round: polka.Round, Block: polka.Block}
 		frame.Certificates = []protocol.Certificate{session.encodeQuorum(protocol.KindPolka, polka)}
 		session.readBack.addCertificates(frame.Certificates)

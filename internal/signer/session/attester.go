@@ -99,7 +99,7 @@ func (session *Session) buildMemory(challenge *signerpb.Challenge) protocol.Memo
 	return memory
 }
 
-// checkPendingClaim returns the claim of ask if it could commit now, and moves the key to another cluster.
+// checkPendingClaim returns the claim of ask if it succeeds the one in force, and moves the key to another cluster.
 func (session *Session) checkPendingClaim(ask *signerpb.Ask) (*chain.Claim, bool) {
 	if ask.GetClaim() == nil {
 		return nil, false
@@ -112,7 +112,9 @@ func (session *Session) checkPendingClaim(ask *signerpb.Ask) (*chain.Claim, bool
 	if valid := attester.validClaims[address]; valid.HasSameContent(claim) && slices.Equal(valid.Signatures, claim.Signatures) {
 		return valid, true
 	}
-	if latest := state.Claims.Get(claim.Validator).Latest; latest == nil || latest.ClusterID == claim.ClusterID || state.CheckClaim(claim) != nil {
+	inForce := state.Claims.Get(claim.Validator).GetInForce(session.getHeight())
+	if inForce == nil || inForce.ClusterID == claim.ClusterID || claim.Sequence != inForce.Sequence+1 ||
+		claim.VerifySignatures(state.ChainID, state.GenesisHash, inForce) != nil {
 		return nil, false
 	}
 	if attester.validClaims == nil {
@@ -167,8 +169,7 @@ func (session *Session) advanceAttester() {
 // migration has no record of its source's signatures, and has not been restored for that.
 func (session *Session) wasHolder(cluster cluster, height int64) bool {
 	claims := session.getClaims()
-	claim := claims.GetInForce(height)
-	return height >= claims.EffectiveHeight-chain.ClaimDelay && (claim == nil || claim.ClusterID == cluster.getIdentity().ClusterID)
+	return height >= claims.EffectiveHeight-chain.ClaimDelay && cluster.hasMajority(isListedIn(claims.GetInForce(height).GetSequence()))
 }
 
 // chooseMajority returns the unsigned attestation of the majority with the best state, or nil if there is none yet.

@@ -38,6 +38,11 @@ func (session *Session) advanceClaims() {
 		session.submitClaim(claim)
 		return
 	}
+	// A claim signed during a halt could not commit yet, and would compete with that of a migration.
+	if claims.Latest != nil && (!session.hasAdvanced || session.isHalted()) {
+		*driver = claimDriver{}
+		return
+	}
 	cluster, delay := session.findClaimant(claims.Latest)
 	if cluster == nil {
 		*driver = claimDriver{}

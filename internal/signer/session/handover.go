@@ -8,12 +8,16 @@ import (
 // relayHandover finishes a migration in which the source has retired during a halt. From then on the
 // key cannot sign until the target does, so the rest must not wait for the administrator.
 func (session *Session) relayHandover() {
-	claim, claims := session.findMigrationClaim(), session.getClaims()
-	if claim == nil || claims.Latest == nil {
+	var statuses []*protocol.KeyStatus
+	for _, cluster := range session.clusters {
+		statuses = append(statuses, cluster.getStatuses()...)
+	}
+	claims := migration.GetEntryInForce(session.getClaims(), session.getHeight())
+	claim := migration.FindHandoverClaim(statuses, claims.Latest)
+	if claim == nil || !session.isDue(&session.recovery.nextRelay, retryInterval) {
 		return
 	}
 	var source, target cluster
-	hasBegun := false
 	for _, cluster := range session.clusters {
 		switch cluster.getIdentity().ClusterID {
 		case claims.Latest.ClusterID:
@@ -21,12 +25,6 @@ func (session *Session) relayHandover() {
 		case claim.ClusterID:
 			target = cluster
 		}
-		hasBegun = hasBegun || cluster.count(func(status *protocol.KeyStatus) bool {
-			return status.Migration.Claim.HasSameContent(claim) && (status.Migration.Retirement != nil || status.Migration.Handover != nil)
-		}) > 0
-	}
-	if !hasBegun || !session.isDue(&session.recovery.nextRelay, retryInterval) {
-		return
 	}
 	step := migration.PlanHandover(source.getStatuses(), target.getStatuses(), claims, claim)
 	session.sendOrders(source, step.Source)

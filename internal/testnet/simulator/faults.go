@@ -157,7 +157,9 @@ func (injector *faultInjector) stopReplica(process *replicaProcess, mode stopMod
 		if exposure == exposureSilentRollback && injector.drawPercent(75) {
 			sign = wal.SignNone
 		}
-		process.rollBack(moment, sign)
+		if sign != wal.SignEmpty || process.cluster.canLoseLog() {
+			process.rollBack(moment, sign)
+		}
 	}
 	return true
 }
@@ -298,7 +300,7 @@ func (injector *faultInjector) withholdMessages() {
 
 func (injector *faultInjector) startClone() {
 	exposed := slices.DeleteFunc(slices.Clone(injector.clusters), func(cluster *cluster) bool {
-		return len(cluster.clones) >= maxClones || (cluster.exposure != exposureOneReplica && cluster.exposure != exposureSilentRollback)
+		return len(cluster.clones) >= maxClones || (cluster.hasLostLog && !cluster.isClaimed()) || (cluster.exposure != exposureOneReplica && cluster.exposure != exposureSilentRollback)
 	})
 	if len(exposed) == 0 {
 		return
@@ -315,7 +317,7 @@ func (injector *faultInjector) startClone() {
 func (injector *faultInjector) startMigration() {
 	source := injector.drawCluster()
 	if source.validators[0].cluster != source || len(injector.migrations) >= 3 || slices.ContainsFunc(injector.migrations, func(driver *migrationDriver) bool {
-		return driver.target == source && !driver.isDone
+		return driver.target == source && !driver.isCommitted
 	}) {
 		return
 	}

@@ -104,7 +104,7 @@ func (world *world) findUnrecovered(firstHeight int64) string {
 		}
 	}
 	for _, driver := range world.migrations {
-		if !driver.isDone && isActive(driver.validator) {
+		if !driver.isCommitted && isActive(driver.validator) {
 			return fmt.Sprintf("the migration of %s (%s) did not end", driver.validator.name, driver.waitingFor)
 		}
 	}

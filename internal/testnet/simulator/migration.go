@@ -3,6 +3,7 @@ package simulator
 import (
 	"time"
 
+	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/signer/migration"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 	"github.com/haltsafe/haltsafe/internal/signer/wal"
@@ -16,8 +17,9 @@ type migrationDriver struct {
 	world          *world
 	validator      *validator
 	source, target *cluster
-	isDone         bool
-	waitingFor     string
+	// isCommitted means that the command has reported success, and that the chain names the target.
+	isCommitted bool
+	waitingFor  string
 	// bundles are the handovers sent so far, for repeated imports.
 	bundles []protocol.Command
 }
@@ -49,9 +51,9 @@ func (driver *migrationDriver) poll() {
 	world := driver.world
 	step := migration.Plan(driver.readStatuses(driver.source), driver.readStatuses(driver.target))
 	if step.Done {
-		driver.isDone = true
 		world.count(counterMigrations)
 		world.tracef(driver.validator.name, "has migrated to %s", driver.target.name)
+		driver.awaitCommit(world.ledger.getLatestState().Claims.Get(driver.validator.publicKey).Latest)
 		return
 	}
 	if step.Err != nil {
@@ -64,6 +66,22 @@ func (driver *migrationDriver) poll() {
 	driver.sendOrders(driver.source, step.Source)
 	driver.sendOrders(driver.target, step.Target)
 	world.schedule(migrationPollInterval, driver.poll)
+}
+
+// awaitCommit follows a success that was reported during a halt. If a claim that a clone or a lost
+// run of the source had signed commits instead, the administrator repeats the command.
+func (driver *migrationDriver) awaitCommit(predecessor *chain.Claim) {
+	world := driver.world
+	switch latest := world.ledger.getLatestState().Claims.Get(driver.validator.publicKey).Latest; {
+	case latest.ClusterID == driver.target.id:
+		driver.isCommitted = true
+	case latest.Sequence == predecessor.Sequence:
+		world.schedule(migrationPollInterval, func() { driver.awaitCommit(predecessor) })
+	case driver.source.exposure == exposureNone || driver.source.exposure == exposureCrash:
+		world.failf(failureInvariant, "claim %d undid the migration of %s after it was reported as done", latest.Sequence, driver.validator.name)
+	default:
+		driver.poll()
+	}
 }
 
 func (driver *migrationDriver) readStatuses(cluster *cluster) []*protocol.KeyStatus {

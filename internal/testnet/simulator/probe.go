@@ -50,7 +50,10 @@ func (cluster *cluster) sendProbe(validator *validator, messages []chain.Message
 }
 
 func (process *replicaProcess) handleProbe(validator *validator, messages []chain.Message) {
-	world, claims := process.world, process.getKeyStatus(validator).Claims
+	// A node that has reached a height knows the claims up to it. Like the probe of a scenario, this
+	// one names the oldest claim that the chain still lists for any earlier height.
+	world := process.world
+	claims := world.ledger.getLatestState().Claims.Get(validator.publicKey)
 	frame := &protocol.NodeFrame{Key: validator.keyID, Control: &protocol.NodeControl{Hello: &protocol.Hello{}}}
 	for index, message := range messages {
 		frame.Requests = append(frame.Requests, protocol.VoteRequest{ID: uint64(index + 1), Proposition: protocol.Proposition{

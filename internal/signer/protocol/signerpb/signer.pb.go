@@ -971,10 +971,11 @@ type LogKey struct {
 	GenesisHash  []byte                 `protobuf:"bytes,12,opt,name=genesis_hash,json=genesisHash,proto3" json:"genesis_hash,omitempty"`
 	Machines     [][]byte               `protobuf:"bytes,13,rep,name=machines,proto3" json:"machines,omitempty"`
 	// JSON of protocol.Migration
-	Migration       []byte   `protobuf:"bytes,14,opt,name=migration,proto3" json:"migration,omitempty"`
-	ImportProcesses []uint64 `protobuf:"fixed64,15,rep,packed,name=import_processes,json=importProcesses,proto3" json:"import_processes,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	Migration        []byte   `protobuf:"bytes,14,opt,name=migration,proto3" json:"migration,omitempty"`
+	ImportProcesses  []uint64 `protobuf:"fixed64,15,rep,packed,name=import_processes,json=importProcesses,proto3" json:"import_processes,omitempty"`
+	OwnClaimSequence uint64   `protobuf:"varint,16,opt,name=own_claim_sequence,json=ownClaimSequence,proto3" json:"own_claim_sequence,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *LogKey) Reset() {
@@ -1110,6 +1111,13 @@ func (x *LogKey) GetImportProcesses() []uint64 {
 		return x.ImportProcesses
 	}
 	return nil
+}
+
+func (x *LogKey) GetOwnClaimSequence() uint64 {
+	if x != nil {
+		return x.OwnClaimSequence
+	}
+	return 0
 }
 
 type LogMemory struct {
@@ -2013,7 +2021,7 @@ const file_internal_signer_protocol_signerpb_signer_proto_rawDesc = "" +
 	"\x06issued\x18\x04 \x01(\bR\x06issued\"S\n" +
 	"\tLogIssued\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x124\n" +
-	"\bposition\x18\x02 \x01(\v2\x18.haltsafe.chain.PositionR\bposition\"\x8d\x04\n" +
+	"\bposition\x18\x02 \x01(\v2\x18.haltsafe.chain.PositionR\bposition\"\xbb\x04\n" +
 	"\x06LogKey\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12,\n" +
 	"\x04mark\x18\x02 \x01(\v2\x18.haltsafe.chain.PositionR\x04mark\x12)\n" +
@@ -2032,7 +2040,8 @@ const file_internal_signer_protocol_signerpb_signer_proto_rawDesc = "" +
 	"\fgenesis_hash\x18\f \x01(\fR\vgenesisHash\x12\x1a\n" +
 	"\bmachines\x18\r \x03(\fR\bmachines\x12\x1c\n" +
 	"\tmigration\x18\x0e \x01(\fR\tmigration\x12)\n" +
-	"\x10import_processes\x18\x0f \x03(\x06R\x0fimportProcesses\">\n" +
+	"\x10import_processes\x18\x0f \x03(\x06R\x0fimportProcesses\x12,\n" +
+	"\x12own_claim_sequence\x18\x10 \x01(\x04R\x10ownClaimSequence\">\n" +
 	"\tLogMemory\x12\x19\n" +
 	"\bchain_id\x18\x01 \x01(\tR\achainId\x12\x16\n" +
 	"\x06memory\x18\x02 \x01(\fR\x06memory\"\xd0\x02\n" +

@@ -1005,6 +1005,13 @@ func (m *LogKey) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.OwnClaimSequence != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OwnClaimSequence))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x80
+	}
 	if len(m.ImportProcesses) > 0 {
 		for iNdEx := len(m.ImportProcesses) - 1; iNdEx >= 0; iNdEx-- {
 			i -= 8
@@ -2473,6 +2480,9 @@ func (m *LogKey) SizeVT() (n int) {
 	}
 	if len(m.ImportProcesses) > 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.ImportProcesses)*8)) + len(m.ImportProcesses)*8
+	}
+	if m.OwnClaimSequence != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.OwnClaimSequence))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5607,6 +5617,25 @@ func (m *LogKey) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field ImportProcesses", wireType)
+			}
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OwnClaimSequence", wireType)
+			}
+			m.OwnClaimSequence = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OwnClaimSequence |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex
@@ -10379,6 +10408,25 @@ func (m *LogKey) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field ImportProcesses", wireType)
+			}
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OwnClaimSequence", wireType)
+			}
+			m.OwnClaimSequence = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OwnClaimSequence |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex
