@@ -82,7 +82,8 @@ func (state *KeyState) UnmarshalText(text []byte) error {
 	return nil
 }
 
-// Lock is the last non-nil precommit of a key. The zero value is no lock.
+// Lock is the last non-nil precommit of a key. The zero value is no lock. A lock on no block comes from
+// merging two for one round, of which only one can have been signed: then every block needs a polka.
 type Lock struct {
 	Height int64         `json:"height"`
 	Round  int32         `json:"round"`
@@ -127,6 +128,8 @@ func (history History) Merge(other History) History {
 	}
 	if other.Lock.IsAbove(history.Lock) {
 		history.Lock = other.Lock
+	} else if !history.Lock.IsAbove(other.Lock) && other.Lock.Block != history.Lock.Block {
+		history.Lock.Block = chain.BlockID{}
 	}
 	switch {
 	case other.Burn.Height > history.Burn.Height:

@@ -43,7 +43,7 @@ func (replica *Replica) runCommand(command protocol.Command) error {
 	case command.Handover != nil:
 		return replica.receiveHandover(key, command.Handover)
 	case command.TakeOver:
-		key.takeOver, key.machines = !key.Stock, protocol.Machines{}
+		key.takeOver, key.machines = !key.Stock && !key.latest.isMember, protocol.Machines{}
 		replica.save(key)
 		return nil
 	}

@@ -213,6 +213,22 @@ func TestRestoredVoteIsNotAcknowledgedAgain(t *testing.T) {
 	requireOutcome(t, protocol.OutcomeClosed, ask(a, newPrevote(1, 0, blockX)))
 }
 
+func TestClonesDoNotAlternate(t *testing.T) {
+	// Each further start gives the clone another random part, above or below the original's.
+	for skippedStarts := range 4 {
+		world, cluster, a, _, _ := startTrio(t, testKey)
+		for range skippedStarts {
+			cluster.Start(indexA, a.Machine, a.Disk, "").Stop()
+		}
+		clone := cluster.Start(indexA, a.Machine, a.Disk, "")
+		world.Advance(2 * time.Second)
+		eventCount := len(a.Events) + len(clone.Events)
+		world.Advance(3 * time.Second)
+		require.Equal(t, eventCount, len(a.Events)+len(clone.Events))
+		require.True(t, isMember(clone) && !isMember(a))
+	}
+}
+
 // A superseded process goes on accepting until it learns of its clone.
 func TestSupersededProcessDropsOpenVotes(t *testing.T) {
 	world, cluster, a, b, w := startTrio(t, testKey)

@@ -63,7 +63,7 @@ func (replica *Replica) enterGroup(key *keyState, group *group, isContinuous boo
 	}
 	group.isMember, group.wasMember, group.isContinuous = true, true, isContinuous
 	group.replies = [protocol.MaxReplicas]*protocol.Join{}
-	key.initialized = true
+	key.initialized, key.takeOver = true, key.takeOver && group != key.latest
 	key.chain.raiseTop(key.Mark.Height, key.Mark.Round)
 	replica.save(key)
 	replica.emit(key, EventUnfenced, proof)
@@ -227,13 +227,14 @@ func (replica *Replica) register(peer *peer, identity chain.Hash, key *keyState,
 // handleSuperseded reacts to a peer that holds a higher incarnation at this replica's index. A process
 // that has been replaced waits until its replacement is silent, so that two clones do not alternate.
 func (replica *Replica) handleSuperseded(key *keyState, group *group, reply *protocol.Join) {
-	holder := reply.Table[replica.config.Index]
+	own := &group.table[replica.config.Index]
+	superseded := *own
 	replica.leaveGroup(key, group, "a peer has registered a later incarnation of this replica")
 	if group.wasMember && reply.HolderAlive {
+		*own = superseded
 		return
 	}
-	own := &group.table[replica.config.Index]
-	own.Counter = max(own.Counter, holder.Counter+1)
+	own.Counter = reply.Table[replica.config.Index].Counter + 1
 	group.replies = [protocol.MaxReplicas]*protocol.Join{}
 	replica.sendJoins(key)
 }

@@ -119,6 +119,12 @@ func (replica *Replica) receiveHandover(key *keyState, handover *protocol.Handov
 	if err := replica.checkHandover(handover); err != nil {
 		return err
 	}
+	// A target that no node has reached yet lacks the genesis hash, and only an administrator can reach it.
+	if !key.genesisHash.IsZero() {
+		if err := handover.Claim.VerifySignatures(key.ChainID, key.genesisHash, handover.Claims.Latest); err != nil {
+			return err
+		}
+	}
 	if err := replica.observeClaims(key, handover.Claims); err != nil {
 		return err
 	}

@@ -173,7 +173,7 @@ func (replica *Replica) handleNodeControl(node *attachment, control *protocol.No
 		replica.save(key)
 	}
 	if command := control.Command; command != nil {
-		errs = append(errs, replica.runCommand(protocol.Command{Key: key.id, SubmitClaim: command.SubmitClaim, Retire: command.Retire, Handover: command.Handover}))
+		errs = append(errs, replica.runCommand(protocol.Command{Key: key.id, Retire: command.Retire, Handover: command.Handover}))
 	}
 	if control.Read != nil {
 		errs = append(errs, replica.handleRead(node, control.Read))

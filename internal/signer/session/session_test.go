@@ -97,6 +97,18 @@ func TestTakeOverAfterLossOfMajority(t *testing.T) {
 	require.False(t, first.getStatus().TakeOver)
 }
 
+func TestNeedlessTakeOverDoesNotUndoLaterMigration(t *testing.T) {
+	network, first := startLiveNetwork(t, 1)
+	source, target := first.cluster, network.addTarget("target", 1, first)
+	require.NoError(t, source.Replicas[0].RunCommand(protocol.Command{Key: first.key.ID(), TakeOver: true}))
+	first.connect(target.Replicas...)
+	for range 10 {
+		network.runMigrationStep(source, target, allOrders)
+		network.commitBlocks(1)
+	}
+	require.Contains(t, first.getStatus().Fence.Missing, "names cluster")
+}
+
 func FuzzHandleRecovery(f *testing.F) {
 	f.Add([]byte{8, 1, 16, 1, 26, 0})
 	f.Add([]byte{8, 1, 16, 1, 50, 4, 10, 0, 18, 0})
