@@ -76,6 +76,11 @@ func Open(options Options) (*Application, error) {
 // Close waits for a checkpoint that is being synced.
 func (application *Application) Close() error { return application.checkpoints.discardPending() }
 
+// WaitForCheckpoint returns once no checkpoint is being made durable.
+func (application *Application) WaitForCheckpoint() error {
+	return application.checkpoints.waitForWrite()
+}
+
 func (application *Application) replaceState(replacement *state) (appHash []byte) {
 	application.mutex.Lock()
 	defer application.mutex.Unlock()

@@ -143,7 +143,9 @@ func (network *Network) StartNode(t testing.TB, options Options) *Node {
 func (node *Node) Close() error { return errors.Join(node.builtIn.Close(), node.Store.Close()) }
 
 // WaitForCheckpoint returns once the application is writing no checkpoint.
-func (node *Node) WaitForCheckpoint(t testing.TB) { require.NoError(t, node.builtIn.Close()) }
+func (node *Node) WaitForCheckpoint(t testing.TB) {
+	require.NoError(t, node.builtIn.WaitForCheckpoint())
+}
 
 // ProposeBlock builds the next block, one second after the last.
 func (node *Node) ProposeBlock(t testing.TB, transactions ...[]byte) *chain.Block {
