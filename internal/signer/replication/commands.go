@@ -44,6 +44,7 @@ func (replica *Replica) runCommand(command protocol.Command) error {
 		return replica.receiveHandover(key, command.Handover)
 	case command.TakeOver:
 		key.takeOver, key.machines = !key.Stock && !key.latest.isMember, protocol.Machines{}
+		replica.bindMachine(key)
 		replica.save(key)
 		return nil
 	}

@@ -106,10 +106,19 @@ func (replica *Replica) signClaim(key *keyState, claim *chain.Claim, withConsens
 	return &signed
 }
 
-// isEligible reports whether a halt proof can unfence the group. Before the first claim nothing on the
-// chain says who holds the key, so only the cluster that generated it may assume that it is alone.
+// isEligible reports whether a halt proof can unfence the group. Until a claim lists machines, nothing on
+// the chain tells a replica from its clone, so the log must show that the key was generated on this machine.
 func (replica *Replica) isEligible(key *keyState, group *group) bool {
-	return replica.isListed(key, group) && (group.claim != nil || !key.imported || key.takeOver)
+	isOrigin := !key.imported && key.machines[replica.config.Index] == replica.config.Identity
+	return replica.isListed(key, group) && (group.claim.IsBound() || isOrigin || key.takeOver)
+}
+
+// bindMachine notes this machine in the log, unless that may be a copy.
+func (replica *Replica) bindMachine(key *keyState) {
+	if own := &key.machines[replica.config.Index]; !key.Stock && own.IsZero() && (!key.restored || key.latest.isMember) {
+		*own = replica.config.Identity
+		replica.save(key)
+	}
 }
 
 // applyHaltProof burns the rounds that an earlier process at this place may have signed, and unfences the key.

@@ -65,6 +65,7 @@ func (replica *Replica) enterGroup(key *keyState, group *group, isContinuous boo
 	group.replies = [protocol.MaxReplicas]*protocol.Join{}
 	key.initialized, key.takeOver = true, key.takeOver && group != key.latest
 	key.chain.raiseTop(key.Mark.Height, key.Mark.Round)
+	replica.bindMachine(key)
 	replica.save(key)
 	replica.emit(key, EventUnfenced, proof)
 }

@@ -156,11 +156,7 @@ func (replica *Replica) AddKey(now time.Duration, description protocol.Key, sign
 		key.latest = replica.newGroup(key, nil)
 	}
 	replica.noteImportProcess(key)
-	// Until a claim lists machines, the log does, so that a copy of it cannot use a halt proof.
-	if own := &key.machines[replica.config.Index]; !key.Stock && own.IsZero() {
-		*own = replica.config.Identity
-		replica.save(key)
-	}
+	replica.bindMachine(key)
 	replica.sendJoins(key)
 	return nil
 }

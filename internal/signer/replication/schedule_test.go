@@ -11,16 +11,18 @@ import (
 
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
+	"github.com/haltsafe/haltsafe/internal/signer/replication"
 	"github.com/haltsafe/haltsafe/internal/signer/signertest"
 )
 
 // schedule drives one cluster with conflicting requests, arbitrary frame order and loss, stalled disks,
 // restarts, silent restores and clones.
 type schedule struct {
-	random  *rand.Rand
-	world   *signertest.World
-	cluster *signertest.Cluster
-	backups [3][][][]byte
+	random      *rand.Rand
+	world       *signertest.World
+	cluster     *signertest.Cluster
+	backups     [3][][][]byte
+	connections map[*signertest.Process]replication.ConnectionID
 	// position is the slot that requests compete for.
 	position chain.Position
 }
@@ -38,7 +40,11 @@ func (schedule *schedule) runStep() {
 		}
 	case draw < 850:
 		request := newVote(schedule.position.Height, schedule.position.Round, schedule.position.Step, []chain.BlockID{blockX, blockY}[random.IntN(2)])
-		sendFrame(process, testKey, protocol.NodeFrame{Requests: []protocol.VoteRequest{request}})
+		frame := &protocol.NodeFrame{Key: testKey.ID(), Requests: []protocol.VoteRequest{request}}
+		if schedule.connections[process] == 0 {
+			schedule.connections[process], frame.Control = process.Open(nil), &protocol.NodeControl{Hello: &protocol.Hello{}}
+		}
+		process.Send(schedule.connections[process], frame)
 	case draw < 865:
 		schedule.advancePosition()
 	case draw < 910:
@@ -89,7 +95,7 @@ func TestRandomSchedulesKeepOneMessagePerSlotAndTheLock(t *testing.T) {
 		world, cluster := startCluster(t, 3, testKey)
 		schedule := &schedule{
 			random: rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0)), world: world, cluster: cluster,
-			position: chain.Position{Height: 1, Step: chain.StepPrevote},
+			position: chain.Position{Height: 1, Step: chain.StepPrevote}, connections: map[*signertest.Process]replication.ConnectionID{},
 		}
 		for range 1500 {
 			schedule.runStep()

@@ -174,6 +174,11 @@ func (replica *Replica) describeNativeFence(key *keyState, group *group) *protoc
 			Missing: fmt.Sprintf("custody: claim %d names cluster %v", group.getSequence(), group.claim.ClusterID),
 			Remedy:  "migrate the key to this cluster, or take it over if the other cluster has lost its majority",
 		}
+	case !replica.isEligible(key, group) && !group.claim.IsBound():
+		return &protocol.Fence{
+			Missing: "a first custody claim, because the log does not show that the key was generated on this machine",
+			Remedy:  "a live chain with the key as a validator; if the chain needs this key, take it over once no other copy of it runs",
+		}
 	case !replica.isEligible(key, group):
 		return &protocol.Fence{
 			Missing: "a custody claim that lists this machine, data directory and listen address",

@@ -12,6 +12,7 @@ import (
 	"github.com/haltsafe/haltsafe/internal/chain/chaintest"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol/signerpb"
+	"github.com/haltsafe/haltsafe/internal/signer/replication"
 	"github.com/haltsafe/haltsafe/internal/signer/signertest"
 )
 
@@ -171,6 +172,26 @@ func TestCloneOnOtherMachineGetsNoHaltProof(t *testing.T) {
 	first.isDown = true
 	network.commitBlocks(10)
 	require.True(t, clone.GetStatus().Ready)
+}
+
+func TestOnlyOriginalLogProvesHaltBeforeFirstClaim(t *testing.T) {
+	network := newNetwork(t, 4, 1)
+	first := network.nodes[0]
+	neverStarted := [][]byte{replication.EncodeNewKeys([]protocol.Key{first.key.Key})}
+	network.settle()
+	var clones []*node
+	for _, process := range []*signertest.Process{
+		first.cluster.Start(0, "image", first.cluster.Replicas[0].Disk, ""),
+		first.cluster.Start(0, "copy", neverStarted, "copied"),
+		first.cluster.Start(0, "empty", nil, "empty"),
+	} {
+		clones = append(clones, network.addNode(first.cluster, process))
+	}
+	first.restartWithSigner("copied")
+	network.runUntilReady(network.nodes[:4]...)
+	for _, clone := range clones {
+		requireStaysFenced(t, clone)
+	}
 }
 
 // If a peer proof admitted another machine, the original could later pair with a replica that has a halt
