@@ -19,6 +19,8 @@ const (
 	// The pipeline holds at most maxPipelineDepth blocks, and fewer if they could exceed maxPipelineBytes.
 	maxPipelineDepth = 16
 	maxPipelineBytes = 64 << 20
+	// minSampledBlocks is the number of blocks from which the size of the backlog is estimated.
+	minSampledBlocks = 8
 	// lookaheadTimeout bounds the wait for the next header, which only saves signature checks.
 	lookaheadTimeout = time.Second
 )
@@ -42,6 +44,8 @@ type fetchedBlock struct {
 type blockPipeline struct {
 	*Syncer
 	fetches map[int64]*future[*fetchedBlock]
+
+	appliedCount, appliedBytes int64
 }
 
 // syncBlocks applies blocks until no peer supplies the next one.
@@ -92,6 +96,12 @@ func (pipeline *blockPipeline) applyNextBlock(ctx context.Context) error {
 	switch err := pipeline.config.Executor.ApplyBlock(ctx, decision); {
 	case errors.Is(err, execution.ErrInvalidBlock):
 		pipeline.rejectPeer(current.peer, err)
+	case err == nil:
+		pipeline.appliedCount++
+		pipeline.appliedBytes += int64(len(current.encoded))
+		if pipeline.appliedCount >= minSampledBlocks {
+			return pipeline.skipBacklog(ctx, pipeline.appliedBytes/pipeline.appliedCount)
+		}
 	case !errors.Is(err, execution.ErrStaleHeight):
 		return err
 	}

@@ -15,15 +15,52 @@ import (
 	"github.com/haltsafe/haltsafe/internal/store"
 )
 
-// syncSnapshot tries the snapshots of one random peer. All chunks come from that peer, so a bad one
-// has a known source, and many nodes that restore at once still spread over all servers.
-func (syncer *Syncer) syncSnapshot(ctx context.Context) error {
-	startTime := time.Now()
-	peer, candidateCount := syncer.peers.selectPeer(hasPruned(syncer.getHeight() + 1))
+// errNoSnapshot means that a peer supplied no snapshot that could be restored.
+var errNoSnapshot = errors.New("no usable snapshot")
+
+// replacePrunedBlocks restores a snapshot of a random peer that has pruned the next block.
+func (syncer *Syncer) replacePrunedBlocks(ctx context.Context) error {
+	height := syncer.getHeight()
+	peer, candidateCount := syncer.peers.selectPeer(hasPruned(height + 1))
 	if candidateCount == 0 {
 		return nil
 	}
-	snapshots, err := syncer.fetchSnapshotList(ctx, peer)
+	err := syncer.syncSnapshot(ctx, peer, height+1)
+	if !errors.Is(err, errNoSnapshot) {
+		return err
+	}
+	if ctx.Err() == nil {
+		syncer.config.Logger.Warn("peer has pruned the next block", "peer", peer, "height", height, "error", err)
+	}
+	syncer.peers.suspend(peer, longSuspension)
+	return nil
+}
+
+// skipBacklog restores a snapshot if the blocks before it, at blockBytes each, exceed MaxBacklogBytes.
+// Otherwise the time to return from an old backup would grow with the peers' retained window.
+func (syncer *Syncer) skipBacklog(ctx context.Context, blockBytes int64) error {
+	if syncer.config.MaxBacklogBytes == 0 || time.Now().Before(syncer.nextSkipTime) {
+		return nil
+	}
+	minHeight := syncer.getHeight() + 1 + syncer.config.MaxBacklogBytes/blockBytes
+	peer, candidateCount := syncer.peers.selectPeer(hasBlock(minHeight + 1))
+	if candidateCount == 0 {
+		return nil
+	}
+	err := syncer.syncSnapshot(ctx, peer, minHeight)
+	syncer.nextSkipTime = time.Now().Add(longSuspension)
+	if !errors.Is(err, errNoSnapshot) {
+		return err
+	}
+	syncer.config.Logger.Debug("continuing with blocks", "peer", peer, "error", err)
+	return nil
+}
+
+// syncSnapshot tries the peer's snapshots at or above minHeight. All chunks come from that peer, so a
+// bad one has a known source, and many nodes that restore at once still spread over all servers.
+func (syncer *Syncer) syncSnapshot(ctx context.Context, peer p2p.ID, minHeight int64) error {
+	startTime := time.Now()
+	snapshots, err := syncer.fetchSnapshotList(ctx, peer, minHeight)
 	for _, description := range snapshots {
 		var checkpoint store.Checkpoint
 		if checkpoint, err = syncer.fetchCheckpoint(ctx, peer, int64(description.Height)); err != nil {
@@ -40,15 +77,11 @@ func (syncer *Syncer) syncSnapshot(ctx context.Context) error {
 			return err
 		}
 	}
-	if ctx.Err() == nil {
-		syncer.config.Logger.Warn("peer has pruned the next block and supplied no usable snapshot", "peer", peer, "height", syncer.getHeight(), "error", err)
-	}
-	syncer.peers.suspend(peer, longSuspension)
-	return nil
+	return fmt.Errorf("%w: %w", errNoSnapshot, err)
 }
 
-// fetchSnapshotList returns the peer's snapshots above the node's height, and an error if there are none.
-func (syncer *Syncer) fetchSnapshotList(ctx context.Context, peer p2p.ID) ([]*abci.Snapshot, error) {
+// fetchSnapshotList returns the peer's snapshots at or above minHeight, and an error if there are none.
+func (syncer *Syncer) fetchSnapshotList(ctx context.Context, peer p2p.ID, minHeight int64) ([]*abci.Snapshot, error) {
 	response, err := syncer.client.sendRequest(ctx, peer, &catchuppb.Request{Kind: catchuppb.Request_SNAPSHOT_LIST})
 	if err != nil {
 		return nil, err
@@ -59,12 +92,12 @@ func (syncer *Syncer) fetchSnapshotList(ctx context.Context, peer p2p.ID) ([]*ab
 		if err := snapshot.Unmarshal(encoded); err != nil {
 			return nil, fmt.Errorf("decode snapshot description: %w", err)
 		}
-		if int64(snapshot.Height) > syncer.getHeight() {
+		if int64(snapshot.Height) >= minHeight {
 			snapshots = append(snapshots, snapshot)
 		}
 	}
 	if len(snapshots) == 0 {
-		return nil, errors.New("the peer's application offers no snapshot above this height")
+		return nil, fmt.Errorf("the peer's application offers no snapshot at or above height %d", minHeight)
 	}
 	return snapshots, nil
 }

@@ -42,6 +42,20 @@ func TestRestoreSnapshotOnOldDiskAndRestart(t *testing.T) {
 	executiontest.RequireSameState(t, source.State(), restarted.State())
 }
 
+func TestSkipOnlyLargeBacklog(t *testing.T) {
+	network, source := newSource(t, executiontest.Options{CheckpointInterval: 6})
+	for maxBacklogBytes, expectedBase := range map[int64]int64{0: 1, 1 << 20: 1, 8 << 10: 25} {
+		hosts, node := p2ptest.NewHosts(t, 2), network.StartNode(t, executiontest.Options{})
+		config := newConfig(hosts[0], node)
+		config.MaxBacklogBytes = maxBacklogBytes
+		syncer := startSyncer(t, config)
+		startSyncer(t, newConfig(hosts[1], source))
+		p2ptest.Start(t, hosts...)
+		waitForState(t, syncer, source, hosts[1])
+		require.Equal(t, expectedBase, node.Store.Base(), "MaxBacklogBytes=%d", maxBacklogBytes)
+	}
+}
+
 func TestRestoreSnapshotDespiteFaultyPeer(t *testing.T) {
 	network, source := newSource(t, pruningOptions)
 	for faultyKind, edit := range map[catchuppb.Request_Kind]func(*catchuppb.Response){

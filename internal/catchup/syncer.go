@@ -33,6 +33,9 @@ const (
 	retryInterval = 250 * time.Millisecond
 )
 
+// DefaultMaxBacklogBytes takes about two seconds to execute, and ten to download at 100 Mbit/s.
+const DefaultMaxBacklogBytes = 128 << 20
+
 // Config holds what a Syncer works on.
 type Config struct {
 	Host        *p2p.Host
@@ -45,6 +48,9 @@ type Config struct {
 	// validators replace the node's own last ones as the root of trust for a snapshot.
 	TrustedHeight int64
 	TrustedHash   chain.Hash
+	// MaxBacklogBytes, if not zero, lets the node restore a snapshot although peers still hold the next
+	// block, when that saves more than this many bytes of blocks. The node then lacks those blocks.
+	MaxBacklogBytes int64
 }
 
 // Syncer fetches and serves blocks and snapshots.
@@ -54,6 +60,8 @@ type Syncer struct {
 	client       *client
 	server       *server
 	isCatchingUp atomic.Bool
+	// nextSkipTime is the earliest time of the next attempt to skip a backlog.
+	nextSkipTime time.Time
 }
 
 // New registers the catch-up channels, so it must precede the host's Run.
@@ -102,7 +110,7 @@ func (syncer *Syncer) followPeers(ctx context.Context) error {
 		startHeight := syncer.getHeight()
 		err := syncer.syncBlocks(ctx)
 		if err == nil && syncer.peers.needsSnapshot(syncer.getHeight()+1) {
-			err = syncer.syncSnapshot(ctx)
+			err = syncer.replacePrunedBlocks(ctx)
 		}
 		syncer.isCatchingUp.Store(false)
 		if err != nil {

@@ -185,10 +185,15 @@ func (node *node) openNetwork() error {
 	node.mempool = mempool.New(node.host, mempool.Options{
 		Config: node.config.Mempool, Application: node.application, Validator: node.address, GetUpcomingProposers: node.gossip.GetUpcomingProposers, Logger: node.env.Logger,
 	})
-	node.syncer = catchup.New(catchup.Config{
+	catchupConfig := catchup.Config{
 		Host: node.host, Executor: node.executor, Store: node.store, Application: node.application, Logger: node.env.Logger,
 		Now: node.env.Now, TrustedHeight: node.config.Catchup.TrustedHeight, TrustedHash: trustedHash,
-	})
+	}
+	// An archive needs every block, and an external application's snapshot may be larger than the backlog.
+	if node.config.ProxyApp == "" && node.config.Storage.RetainBlocks != 0 {
+		catchupConfig.MaxBacklogBytes = catchup.DefaultMaxBacklogBytes
+	}
+	node.syncer = catchup.New(catchupConfig)
 	return nil
 }
 
