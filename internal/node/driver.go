@@ -116,7 +116,7 @@ func (node *node) handleCommit(committed *execution.Committed) {
 			codes[index] = result.Code
 		}
 		node.env.Observer.ObserveBlock(platform.AppliedBlock{
-			Block: block, Commit: committed.Commit, ResultCodes: codes, State: committed.State, CaughtUp: node.syncer.IsCatchingUp(),
+			Block: block, Commit: committed.Commit, ResultCodes: codes, State: committed.State,
 		})
 		node.metrics.transactions.Add(float64(len(transactions)))
 	}

@@ -47,8 +47,6 @@ type AppliedBlock struct {
 	ResultCodes []uint32
 	// State is the state after the block.
 	State *chain.State
-	// CaughtUp is set if the block came from catch-up, so that ObserveDecision may not have seen it.
-	CaughtUp bool
 }
 
 // NopObserver ignores every event.
