@@ -33,6 +33,9 @@ func (store *Store) FindTransaction(hash chain.Hash) (foundHeight int64, foundIn
 		if err := errors.Join(blockErr, resultsErr); err != nil {
 			return false, err
 		}
+		if len(results.TxResults) != len(block.Transactions) {
+			return false, fmt.Errorf("height %d has %d transactions and %d results", height, len(block.Transactions), len(results.TxResults))
+		}
 		for index, candidate := range chain.HashEachTransaction(block.Transactions) {
 			if candidate != hash {
 				continue
