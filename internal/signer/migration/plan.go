@@ -160,6 +160,10 @@ func planSigning(source, target []*protocol.KeyStatus, predecessor *chain.Claim)
 	if !hasMajority(source) {
 		return Step{Waiting: "a majority of the source's replicas, each connected to a node of the key"}
 	}
+	// A replica that the claim does not list cannot take part in a halt proof.
+	if len(target) < target[0].Replica.Count {
+		return Step{Waiting: "every replica of the target, with the key imported"}
+	}
 	hasNode := slices.ContainsFunc(target, func(status *protocol.KeyStatus) bool { return status.HoldsKey && status.NodeCount > 0 })
 	if !hasNode && !isHalted(source) {
 		return Step{Waiting: "a node of the key to connect to the target; install its credential there"}
@@ -237,7 +241,8 @@ func planRetirement(source []*protocol.KeyStatus, predecessor *chain.Claim, comm
 			command.Seen = append(command.Seen, status.Migration.Retirement.Process)
 		}
 	}
-	hasBegun := len(command.Seen) > 0 || isHalted(source)
+	undamaged := slices.DeleteFunc(slices.Clone(source), func(status *protocol.KeyStatus) bool { return status.State == protocol.StateRestored })
+	hasBegun := len(command.Seen) > 0 || isHalted(source) && (hasMajority(undamaged) || len(source) == source[0].Replica.Count)
 	return buildOrders(source, func(status *protocol.KeyStatus) bool {
 		isInformed := status.Claims.Latest.HasSameContent(predecessor) || status.Claims.Previous.HasSameContent(predecessor)
 		return isInformed && (hasRetiredFor(status, command.Claim) || status.Halted && hasBegun)
@@ -256,11 +261,29 @@ func collectRetirements(source []*protocol.KeyStatus, claim *chain.Claim, afterS
 	if len(retirements) == 0 {
 		return nil
 	}
+	bestRank := -1
 	for _, majority := range protocol.ListMajorities(retirements, source[0].Replica.Count) {
-		isComplete := !slices.ContainsFunc(majority, func(retirement protocol.Retirement) bool { return !retirement.Member })
-		if protocol.AreSimultaneous(majority) && (chosen == nil || isComplete) {
-			chosen = majority
+		if rank := rankRetirements(majority); protocol.AreSimultaneous(majority) && rank > bestRank {
+			chosen, bestRank = majority, rank
 		}
 	}
+	// The target inherits the worst state for good, so a restored replica is used only once all have retired.
+	if bestRank == 0 && (len(retirements) < source[0].Replica.Count || !protocol.AreSimultaneous(retirements)) {
+		return nil
+	}
 	return chosen
+}
+
+// rankRetirements returns 0 if a replica is restored, 1 if one is fenced, and 2 otherwise.
+func rankRetirements(majority []protocol.Retirement) int {
+	rank := 2
+	for _, retirement := range majority {
+		if retirement.State == protocol.StateRestored {
+			return 0
+		}
+		if !retirement.Member {
+			rank = 1
+		}
+	}
+	return rank
 }

@@ -152,7 +152,7 @@ func (injector *faultInjector) stopReplica(process *replicaProcess, mode stopMod
 		return false
 	}
 	process.stop(mode)
-	if rollsBack && exposure >= exposureVisibleRollback {
+	if rollsBack && exposure >= exposureVisibleRollback && injector.admitRollback(process.cluster) {
 		sign := drawElement(injector.scheduler, []wal.RestoreSign{wal.SignCopied, wal.SignDamaged, wal.SignEmpty})
 		if exposure == exposureSilentRollback && injector.drawPercent(75) {
 			sign = wal.SignNone

@@ -1,6 +1,7 @@
 package simulator
 
 import (
+	"slices"
 	"time"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
@@ -17,6 +18,8 @@ type migrationDriver struct {
 	world          *world
 	validator      *validator
 	source, target *cluster
+	// rolledBack is the one of the two that has been rolled back during the migration, or nil.
+	rolledBack *cluster
 	// isCommitted means that the command has reported success, and that the chain names the target.
 	isCommitted bool
 	waitingFor  string
@@ -104,6 +107,27 @@ func (driver *migrationDriver) sendOrders(cluster *cluster, orders []migration.O
 			world.scheduleOn(&process.host, world.drawDuration(time.Millisecond, 50*time.Millisecond), func() { process.handleCommand(order.Command) })
 		}
 	}
+}
+
+// admitRollback reports whether cluster may be rolled back, and notes that it has been. Until its
+// claim commits, a migration lives in the two clusters alone, so one of them must keep its state.
+func (world *world) admitRollback(cluster *cluster) bool {
+	isPending := func(driver *migrationDriver) bool {
+		entry := world.ledger.getLatestState().Claims.Get(driver.validator.publicKey)
+		isInForce := driver.isCommitted && (entry.EffectiveHeight < world.ledger.getHeight() || entry.Previous != nil && entry.Previous.ClusterID == driver.target.id)
+		return !isInForce && cluster.exposure != exposureOneReplica && (cluster == driver.source || cluster == driver.target)
+	}
+	if slices.ContainsFunc(world.migrations, func(driver *migrationDriver) bool {
+		return isPending(driver) && driver.rolledBack != nil && driver.rolledBack != cluster
+	}) {
+		return false
+	}
+	for _, driver := range world.migrations {
+		if isPending(driver) {
+			driver.rolledBack = cluster
+		}
+	}
+	return true
 }
 
 // importBundle feeds a saved bundle to every running replica of cluster.
