@@ -116,7 +116,7 @@ func (checker *checker) measureHeights(heights []int64) {
 	var details []Height
 	for _, height := range heights {
 		var heightLatencies []time.Duration
-		for _, commit := range checker.commits[height] {
+		for _, commit := range listFirstCommitsByNode(checker.commits[height]) {
 			if proposed, found := proposalTimes[chain.Position{Height: height, Round: commit.Round, Step: chain.StepProposal}]; found && !commit.CaughtUp {
 				heightLatencies = append(heightLatencies, commit.Time.Sub(proposed))
 			}
@@ -135,6 +135,17 @@ func (checker *checker) measureHeights(heights []int64) {
 	for index, detail := range checker.report.SlowestHeights {
 		checker.report.SlowestHeights[index].Proposer = checker.findProposer(detail.Height)
 	}
+}
+
+// listFirstCommitsByNode leaves out the commits that a node repeats after a restore.
+func listFirstCommitsByNode(commits []history.Commit) map[string]history.Commit {
+	firstCommits := make(map[string]history.Commit, len(commits))
+	for _, commit := range commits {
+		if earlier, found := firstCommits[commit.Node]; !found || commit.Time < earlier.Time {
+			firstCommits[commit.Node] = commit
+		}
+	}
+	return firstCommits
 }
 
 func (checker *checker) measureUsage() {

@@ -1,8 +1,10 @@
 package runner
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"math/rand/v2"
 	"sync"
 	"time"
 
@@ -10,6 +12,7 @@ import (
 	"github.com/haltsafe/haltsafe/internal/app"
 	"github.com/haltsafe/haltsafe/internal/rpc/rpcclient"
 	"github.com/haltsafe/haltsafe/internal/testnet/history"
+	"github.com/haltsafe/haltsafe/internal/testnet/layout"
 	"github.com/haltsafe/haltsafe/internal/testnet/localnet"
 	"github.com/haltsafe/haltsafe/internal/testnet/scenario"
 	"github.com/haltsafe/haltsafe/internal/testnet/supervisor"
@@ -20,7 +23,8 @@ const (
 	// statusInterval is the time between status requests to each node during a halted window.
 	statusInterval = 3 * time.Second
 	// auditTime is how long the load may go on reading balances after the end of the scenario.
-	auditTime = 15 * time.Second
+	auditTime          = 15 * time.Second
+	stakeQueryAttempts = 3
 )
 
 // sampleHaltedWindows records what every running node reports during each halted window.
@@ -67,9 +71,7 @@ func (run *run) recordStatus(ctx context.Context, member *localnet.Member) {
 
 // recordStakes records which validators were punished. If no node answers, the checker fails any equivocator.
 func (run *run) recordStakes(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
-	defer cancel()
-	validators, err := client.New(run.network.GetRPCURL()).GetValidators(ctx)
+	validators, err := run.queryValidators(ctx)
 	if err != nil {
 		run.network.RecordEvent(history.Event{Description: "no node reported the final stakes: " + err.Error()})
 		return
@@ -86,6 +88,21 @@ func (run *run) recordStakes(ctx context.Context) {
 		}
 		run.network.Record(stake)
 	}
+}
+
+// queryValidators asks a node of this machine, and then a few others: the load's host may have none.
+func (run *run) queryValidators(ctx context.Context) (validators []app.ValidatorView, err error) {
+	nodes := run.network.Manifest.Filter((*layout.Process).IsNode)
+	url := cmp.Or(run.network.GetRPCURL(), nodes[0].GetURL())
+	for range stakeQueryAttempts {
+		requestContext, cancel := context.WithTimeout(ctx, requestTimeout)
+		validators, err = client.New(url).GetValidators(requestContext)
+		if cancel(); err == nil {
+			break
+		}
+		url = nodes[rand.IntN(len(nodes))].GetURL()
+	}
+	return validators, err
 }
 
 // measureUsage records what this machine's processes consume until ctx ends.
