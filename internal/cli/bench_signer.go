@@ -51,6 +51,7 @@ func newBenchSignerCommand() *cobra.Command {
 	command.Flags().StringVar(&rows, "rows", "", "regular expression that selects rows by NAME/SIGNER (default: all)")
 	command.Flags().IntVar(&runCount, "runs", 1, "number of times to measure all selected rows in turn")
 	command.Flags().DurationVar(&options.Duration, "duration", 5*time.Second, "length of each measurement")
+	command.Flags().IntVar(&options.SignerCoreCount, "signer-cores", 0, "confine the signer to this many cores, and the simulated nodes to the others")
 	command.Flags().StringVar(&options.Directory, "dir", "", "directory on the disk to measure (default: the temporary directory)")
 	command.Flags().StringVar(&options.HorcruxPath, "horcrux", "", "path of a Horcrux 3 binary")
 	command.AddCommand(&cobra.Command{

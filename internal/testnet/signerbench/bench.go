@@ -43,6 +43,8 @@ type Options struct {
 	// Directory is on the disk to measure. Empty means the system's temporary directory.
 	Directory string
 	Duration  time.Duration
+	// SignerCoreCount, if set, confines the signer's processes to that many cores, and this process to the others.
+	SignerCoreCount int
 	// ChildArguments make this executable call RunChild with one further argument.
 	ChildArguments []string
 	// HorcruxPath may be set only inside a private network namespace, because Horcrux listens on all interfaces.
@@ -65,6 +67,9 @@ type Setup struct {
 	FaultIndex int           `json:"fault_index,omitempty"`
 	// Saturates lets each key ask as fast as it is answered, instead of all at the same instant.
 	Saturates bool `json:"saturates,omitempty"`
+	// AsksNearest sends each request only to the replica at the node's site. No node does that: it
+	// shows what asking both key holders costs.
+	AsksNearest bool `json:"asks_nearest,omitempty"`
 }
 
 // Result is one run of a Setup. Latencies are in milliseconds, over the signed requests.
@@ -115,6 +120,9 @@ func (deployment *deployment) start(ctx context.Context, setup Setup) error {
 
 func (deployment *deployment) measure(ctx context.Context, setup Setup) (Result, error) {
 	if err := deployment.start(ctx, setup); err != nil {
+		return Result{}, err
+	}
+	if err := deployment.divideCores(); err != nil {
 		return Result{}, err
 	}
 	queues := deployment.startNodes()

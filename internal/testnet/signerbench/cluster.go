@@ -65,7 +65,7 @@ func (deployment *deployment) startCluster(ctx context.Context, setup Setup) err
 	if setup.Signer == SignerPrivval {
 		return deployment.attachStockNodes(ctx, cluster, keys, setup.NodeCount)
 	}
-	return deployment.connectNativeNodes(ctx, cluster, keys, networks[:setup.NodeCount], setup.Saturates)
+	return deployment.connectNativeNodes(ctx, cluster, keys, networks[:setup.NodeCount], setup)
 }
 
 // createSites returns the addresses, and the network of the nodes at each key holder's site.
@@ -132,7 +132,7 @@ func (deployment *deployment) generateKeysOnline(ctx context.Context, cluster *a
 	return keys, cluster.WaitUntilReady(ctx)
 }
 
-func (deployment *deployment) connectNativeNodes(ctx context.Context, cluster *admin.Admin, keys []registry.Key, networks []platform.Network, saturates bool) error {
+func (deployment *deployment) connectNativeNodes(ctx context.Context, cluster *admin.Admin, keys []registry.Key, networks []platform.Network, setup Setup) error {
 	specs := make([]admin.NodeSpec, len(keys))
 	for index, key := range keys {
 		specs[index] = admin.NodeSpec{Name: key.Name, Key: key.Name}
@@ -150,9 +150,13 @@ func (deployment *deployment) connectNativeNodes(ctx context.Context, cluster *a
 		deployment.validators = append(deployment.validators, validator{credential.PublicKey, chainID, nodes})
 		for site, network := range networks {
 			// Saturating keys run at different heights, so they cannot share certificates.
-			native := newNativeNode(credential, !saturates, index < uploaderCount/len(networks))
+			native := newNativeNode(credential, !setup.Saturates, index < uploaderCount/len(networks))
 			nodes[site] = native
-			for _, replica := range credential.Replicas[:holderCount] {
+			replicas := credential.Replicas[:holderCount]
+			if setup.AsksNearest {
+				replicas = replicas[site : site+1]
+			}
+			for _, replica := range replicas {
 				group.Go(func() error { return native.connect(ctx, lifetime, network, replica) })
 			}
 		}
