@@ -1,0 +1,67 @@
+# Custody claims and migration
+
+## Problem
+
+A cluster that is restored as a whole cannot learn from itself what it has signed. The chain can tell it: a claim names the processes
+that may sign from two heights on. This part of the starting design had been checked only by reasoning, and most holes were here.
+[model-checking.md](model-checking.md) lists five more.
+
+| # | Simpler design | Schedule | Rule |
+|---|---|---|---|
+| 13 | Claims without a sequence number | An old claim is replayed and undoes a migration | A claim commits only as the successor of the one in force |
+| 14 | Migration only copies the record | The source is restored, or one bundle is imported twice | The chain decides who signs, and a handover is bound to one claim |
+
+## Holes in the starting design
+
+Both were found by reasoning, before the code was written.
+
+**A peer proof for a moved replica.** A clone of A on another machine joins by peer proof, while A runs on behind a partition. The chain
+halts and B restarts. The claim still lists A's identity, so A and B complete a halt proof, while the clone signs with W. That takes
+one clone and one restart. A peer proof now admits only the machine that the claim lists. A moved replica waits for a new claim,
+which costs a few blocks of redundancy and no vote. Test: `TestMovedReplicaNeedsClaim`.
+
+**A restored source that is faster than the pending claim.** In the design, the target signs once more than 2/3 have stored its claim,
+and a stored claim aborts the source's halt proof. But the source can be restored and complete its proof *before* anybody has stored the
+claim. Then both sign.
+
+| Option | Cost |
+|---|---|
+| The source retires only after the claim is stored | Nothing can be handed over until the quorum is back, and the source must survive until then |
+| Attesters remember every nonce | Unbounded state |
+| Attesters remember the last height at which each key asked | One number per validator |
+
+The third is the normal path, and the first is the fallback when the key did ask. Test: `TestTargetWaitsForSourceThatProvedHaltAfterExport`.
+
+The design also lets any valid pending claim abort a halt proof, which puts whole claims into every attestation. Not counting an
+attester that lists one has the same effect, since the two sets intersect, and needs no claim to be verified.
+
+## Holes in the first implementation
+
+| Found by | Fault | Fix |
+|---|---|---|
+| Reading | A replica that no claim had listed yet had the all-zero key. Under ZIP-215 anybody can sign for that key | It never counts |
+| Simulator | A group accepted heights below its own claim. A migration target has no record of those | A group knows its first height |
+| Simulator | Before the first claim, a clone completed a halt proof beside its original | The log names its machine |
+| Simulator | The same with a wiped clone, whose log names nothing | Only a log that names this machine may use a halt proof then |
+| Reading | A take-over that was not needed stayed armed, and would have undone a later migration | It ends once the replica is a member |
+| Scripted test | An empty handover counted as active, so a source never retired | |
+
+The simulator also found stalls. The source's own claim, signed during a halt, competed with the migration's, so nodes now claim only
+while the chain is live. The design claims at once after a halt proof; this costs a block more without the continuous state.
+
+## Who may displace a claim
+
+The design forbids displacing a claim that other machines made after one's own start. That needs a reliable "after", which a stale node
+cannot give. It also lets a new clone take the key from a working original, and never gives it back when the clone stops. The rule is
+now that other machines are displaced only after five commits without the key's precommit. Claims are safe in any order, so the rule affects only
+availability.
+
+## Who signs a claim
+
+A majority of the registered replica keys cannot sign once it is lost, so the chain also takes the consensus key. Whoever has that key
+could sign twice anyway. Because the first claim is signed that way, a genesis file needs no claims, and no knowledge of machines.
+
+## Not done
+
+If the target restarts after the claim is signed, the claim lists dead processes, and the key misses blocks until the next one. A
+target with a halt proof could adopt that claim, but that stretches the assumption of one process per identity into a live chain.
