@@ -61,6 +61,8 @@ type checker struct {
 	// precommits and skips, under a position without a step.
 	voters  map[chain.Message]chain.Bitmap
 	closers map[chain.Position]chain.Bitmap
+	// committable has, by height, the block that a quorum has precommitted.
+	committable map[int64]chain.BlockID
 	// digest covers every release and its time, to compare two runs.
 	digest uint64
 }
@@ -176,6 +178,13 @@ func (world *world) recordVote(validator *validator, message chain.Message) {
 	addToBitmap(world.checker.voters, message, index)
 	if message.Step >= chain.StepPrecommit {
 		addToBitmap(world.checker.closers, chain.Position{Height: message.Height, Round: message.Round}, index)
+	}
+	if message.Step == chain.StepPrecommit && !message.Block.IsNil() && world.hasQuorum(message.Height, world.checker.voters[message]) {
+		// Whoever collects these signatures has a commit, even if no node ever does.
+		if earlier, found := world.checker.committable[message.Height]; found && earlier != message.Block {
+			world.failf(failureFork, "a quorum has signed %v, after another signed %v", message, earlier)
+		}
+		world.checker.committable[message.Height] = message.Block
 	}
 	for _, adversary := range world.adversaries {
 		adversary.echoVote(validator, message)

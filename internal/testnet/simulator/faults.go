@@ -157,9 +157,7 @@ func (injector *faultInjector) stopReplica(process *replicaProcess, mode stopMod
 		if exposure == exposureSilentRollback && injector.drawPercent(75) {
 			sign = wal.SignNone
 		}
-		if sign != wal.SignEmpty || process.cluster.canLoseLog() {
-			process.rollBack(moment, sign)
-		}
+		process.rollBack(moment, sign)
 	}
 	return true
 }
@@ -300,7 +298,7 @@ func (injector *faultInjector) withholdMessages() {
 
 func (injector *faultInjector) startClone() {
 	exposed := slices.DeleteFunc(slices.Clone(injector.clusters), func(cluster *cluster) bool {
-		return len(cluster.clones) >= maxClones || (cluster.hasLostLog && !cluster.isClaimed()) || (cluster.exposure != exposureOneReplica && cluster.exposure != exposureSilentRollback)
+		return len(cluster.clones) >= maxClones || (cluster.exposure != exposureOneReplica && cluster.exposure != exposureSilentRollback)
 	})
 	if len(exposed) == 0 {
 		return

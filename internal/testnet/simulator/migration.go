@@ -23,8 +23,8 @@ type migrationDriver struct {
 	// isCommitted means that the command has reported success, and that the chain names the target.
 	isCommitted bool
 	waitingFor  string
-	// bundles are the handovers sent so far, for repeated imports.
-	bundles []protocol.Command
+	// bundles are the handovers that the target has held, for repeated imports.
+	bundles []*protocol.Handover
 }
 
 // migrateCluster moves every key of source to a new cluster. Only the nodes for which isTold holds
@@ -91,7 +91,11 @@ func (driver *migrationDriver) readStatuses(cluster *cluster) []*protocol.KeySta
 	var statuses []*protocol.KeyStatus
 	for _, process := range cluster.replicas {
 		if world := driver.world; process.isUp && process.pausedUntil <= world.now && !world.drawPercent(world.lossPercent) {
-			statuses = append(statuses, process.getKeyStatus(driver.validator))
+			status := process.getKeyStatus(driver.validator)
+			statuses = append(statuses, status)
+			if handover := status.Migration.Handover; handover != nil && cluster == driver.target && !slices.Contains(driver.bundles, handover) {
+				driver.bundles = append(driver.bundles, handover)
+			}
 		}
 	}
 	return statuses
@@ -100,9 +104,6 @@ func (driver *migrationDriver) readStatuses(cluster *cluster) []*protocol.KeySta
 func (driver *migrationDriver) sendOrders(cluster *cluster, orders []migration.Order) {
 	world := driver.world
 	for _, order := range orders {
-		if order.Command.Handover != nil {
-			driver.bundles = append(driver.bundles, order.Command)
-		}
 		if process := cluster.replicas[order.Index]; !world.drawPercent(world.lossPercent) {
 			world.scheduleOn(&process.host, world.drawDuration(time.Millisecond, 50*time.Millisecond), func() { process.handleCommand(order.Command) })
 		}
@@ -131,10 +132,10 @@ func (world *world) admitRollback(cluster *cluster) bool {
 }
 
 // importBundle feeds a saved bundle to every running replica of cluster.
-func (cluster *cluster) importBundle(bundle protocol.Command) {
+func (cluster *cluster) importBundle(bundle *protocol.Handover) {
 	for _, process := range cluster.replicas {
 		if process.isUp {
-			process.handleCommand(bundle)
+			process.handleCommand(protocol.Command{Key: protocol.NewKeyID(chainID, bundle.Claim.Validator), Handover: bundle})
 		}
 	}
 }

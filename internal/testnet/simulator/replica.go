@@ -30,8 +30,8 @@ type cluster struct {
 	validators   []*validator
 	replicas     []*replicaProcess
 	// clones run beside replicas.
-	clones                     []*replicaProcess
-	wasClonedWhole, hasLostLog bool
+	clones         []*replicaProcess
+	wasClonedWhole bool
 }
 
 func (cluster *cluster) isWitness(index int) bool { return index == int(siteWitness) }

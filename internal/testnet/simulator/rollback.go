@@ -20,17 +20,6 @@ func (process *replicaProcess) getExposure() exposure {
 	}
 }
 
-// isClaimed reports whether a claim is in force for each key. Until then only the log says which
-// machine holds a key, so a clone together with a lost log is outside the fault model.
-func (cluster *cluster) isClaimed() bool {
-	state := cluster.replicas[0].world.ledger.getLatestState()
-	return !slices.ContainsFunc(cluster.validators, func(validator *validator) bool {
-		return state.Claims.Get(validator.publicKey).GetInForce(state.Height) == nil
-	})
-}
-
-func (cluster *cluster) canLoseLog() bool { return len(cluster.clones) == 0 || cluster.isClaimed() }
-
 // rollBack replaces the disk of a stopped replica by its state at moment. A sign is what the log
 // notices when it is opened; wal.SignNone makes the rollback silent.
 func (process *replicaProcess) rollBack(moment time.Duration, sign wal.RestoreSign) {
@@ -39,7 +28,7 @@ func (process *replicaProcess) rollBack(moment time.Duration, sign wal.RestoreSi
 	case wal.SignNone:
 		world.count(counterSilentRollbacks)
 	case wal.SignEmpty:
-		disk.records, process.cluster.hasLostLog = nil, true
+		disk.records = nil
 		fallthrough
 	default:
 		disk.sign = sign

@@ -104,7 +104,7 @@ type world struct {
 // build creates and starts everything in plan.
 func (world *world) build(plan *plan) {
 	world.plan, world.validatorsByKey = plan, map[chain.PublicKey]*validator{}
-	world.checker = checker{voters: map[chain.Message]chain.Bitmap{}, closers: map[chain.Position]chain.Bitmap{}}
+	world.checker = checker{voters: map[chain.Message]chain.Bitmap{}, closers: map[chain.Position]chain.Bitmap{}, committable: map[int64]chain.BlockID{}}
 	for index := range plan.epochs[0].powers {
 		created := &validator{name: fmt.Sprintf("v%d", index)}
 		created.keyPair = newKeyPair(created.name)
