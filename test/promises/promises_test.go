@@ -1,0 +1,85 @@
+//go:build integration
+
+package promises_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/haltsafe/haltsafe/internal/testnet/scenario"
+)
+
+func TestPromisesHoldThroughFailovers(t *testing.T) {
+	t.Parallel()
+	run := startRun(t)
+	run.saveSnapshot()
+	for _, startFault := range []func() (end func()){
+		func() func() { return run.applyFault(scenario.Kill, "primary signer@dc-b") },
+		func() func() { return run.applyFault(scenario.Pause, "site:dc-a") },
+		func() func() { return run.cutLinks("site:dc-a", "site:dc-b") },
+		func() func() { return run.applyFault(scenario.PowerLoss, "site:dc-b validator:3") },
+		func() func() { return run.applyFault(scenario.DiskError, "signer@dc-a node:4") },
+		func() func() {
+			defer run.restoreSnapshot("site:dc-a node:5", true)
+			return run.applyFault(scenario.PowerLoss, "site:dc-a node:5")
+		},
+		func() func() {
+			defer run.applyFault(scenario.Wipe, "site:dc-b validator:6")
+			return run.applyFault(scenario.Kill, "site:dc-b validator:6")
+		},
+	} {
+		endFault := startFault()
+		run.expectCommits()
+		endFault()
+		run.expectCommits()
+	}
+	run.finish()
+}
+
+func TestPromisesHoldThroughHalts(t *testing.T) {
+	t.Parallel()
+	run := startRun(t)
+	run.saveSnapshot()
+
+	heal := run.cutLinks("primary standby signer validator:3", "validator:4-6")
+	run.expectHalt()
+	heal()
+	run.expectCommits()
+
+	restart := run.applyFault(scenario.PowerLoss, "all")
+	restart()
+	run.expectCommits()
+
+	restart = run.applyFault(scenario.PowerLoss, "primary standby signer validator:3")
+	run.restoreSnapshot("primary standby signer validator:3", false)
+	run.expectHalt()
+	restart()
+	run.expectCommits()
+
+	restart = run.applyFault(scenario.Kill, "signer")
+	run.restoreSnapshot("signer", true)
+	run.expectHalt()
+	restart()
+	run.expectCommits()
+
+	requireChecksCanFail(t, run.finish())
+}
+
+// A node with an old or empty disk must not answer from it, even when it cannot reach a current peer.
+func TestRolledBackNodesGiveNoStaleAnswers(t *testing.T) {
+	t.Parallel()
+	run := startRun(t)
+	run.saveSnapshot()
+	run.expectCommits()
+	restart := run.applyFault(scenario.Kill, "standby node:3")
+	run.restoreSnapshot("standby", true)
+	run.applyFault(scenario.Wipe, "node:3")
+	// The standbys reach only each other, and node 3 reaches nobody.
+	healStandbys, healOutsider := run.cutLinks("standby", "primary validator signer"), run.cutLinks("node:3", "all")
+	restart()
+	time.Sleep(25 * time.Second)
+	healStandbys()
+	healOutsider()
+	run.expectCommits()
+	run.finish()
+}

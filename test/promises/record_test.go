@@ -1,0 +1,128 @@
+//go:build integration
+
+// Package promises_test checks the documented promises from the outside. It records what clients send and
+// receive while real processes fail, and judges that record with CometBFT's types. It shares no code with
+// internal/testnet/checker, and uses the localnet only to start processes and apply faults.
+package promises_test
+
+import (
+	"bufio"
+	"encoding/json"
+	"io"
+	"sync"
+	"time"
+
+	cmttypes "github.com/cometbft/cometbft/types"
+
+	"github.com/haltsafe/haltsafe/client"
+)
+
+const (
+	initialBalance = 1_000_000_000
+	transferFee    = 1
+)
+
+// record holds every request and answer of one run.
+type record struct {
+	mutex sync.Mutex
+
+	chainID    string
+	validators *cmttypes.ValidatorSet
+	signatures []signatureAnswer
+	// refusalCounts counts a signer's answers without a signature, by outcome.
+	refusalCounts map[string]int
+	commits       []commitAnswer
+	blocks        []blockAnswer
+	statuses      []statusAnswer
+	balances      []balanceAnswer
+	// transfers is keyed by the signed bytes.
+	transfers map[string]transfer
+	receipts  []receiptAnswer
+	// halts are the intervals in which no quorum was running. liveWindows are those in which one was connected.
+	halts, liveWindows []interval
+}
+
+type interval struct{ start, end time.Time }
+
+// signatureAnswer is also a signature record of a --history file.
+type signatureAnswer struct {
+	Source    string `json:"signer"`
+	PublicKey []byte `json:"pub_key"`
+	SignBytes []byte `json:"sign_bytes"`
+	Signature []byte `json:"signature"`
+}
+
+// commitAnswer is also a commit record of a --history file.
+type commitAnswer struct {
+	Node      string `json:"node"`
+	Height    int64  `json:"height"`
+	BlockHash string `json:"block_hash"`
+}
+
+type blockAnswer struct {
+	node   string
+	block  *cmttypes.Block
+	commit *cmttypes.Commit
+	codes  []uint32
+}
+
+type statusAnswer struct {
+	interval
+	node                   string
+	height                 int64
+	blockTime              time.Time
+	isHalted, isCatchingUp bool
+}
+
+type balanceAnswer struct {
+	interval
+	node    string
+	height  int64
+	account client.Account
+}
+
+type transfer struct {
+	sender, recipient client.Address
+	amount            uint64
+	isInvalid         bool
+}
+
+// receiptAnswer says that a transaction succeeded at height.
+type receiptAnswer struct {
+	node, transaction string
+	height            int64
+}
+
+func (record *record) update(apply func()) {
+	record.mutex.Lock()
+	defer record.mutex.Unlock()
+	apply()
+}
+
+// addHistory adds the two record types that docs/scenarios.md guarantees in a --history file.
+func (record *record) addHistory(reader io.Reader) error {
+	lines := bufio.NewReader(reader)
+	for {
+		line, err := lines.ReadBytes('\n')
+		if err == io.EOF {
+			return nil // A kill can leave an incomplete last line, whose signature never left the process.
+		} else if err != nil {
+			return err
+		}
+		var tag struct{ Type string }
+		if err := json.Unmarshal(line, &tag); err != nil {
+			return err
+		}
+		switch tag.Type {
+		case "signature":
+			record.signatures = append(record.signatures, signatureAnswer{})
+			err = json.Unmarshal(line, &record.signatures[len(record.signatures)-1])
+		case "commit":
+			record.commits = append(record.commits, commitAnswer{})
+			err = json.Unmarshal(line, &record.commits[len(record.commits)-1])
+		}
+		if err != nil {
+			return err
+		}
+	}
+}

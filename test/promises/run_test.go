@@ -1,0 +1,162 @@
+//go:build integration
+
+package promises_test
+
+import (
+	"context"
+	"encoding/json"
+	"strings"
+	"testing"
+	"time"
+
+	cmthttp "github.com/cometbft/cometbft/rpc/client/http"
+	cmttypes "github.com/cometbft/cometbft/types"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/haltsafe/haltsafe/client"
+	"github.com/haltsafe/haltsafe/internal/app"
+	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/rpc/rpcclient"
+	signerclient "github.com/haltsafe/haltsafe/internal/signer/client"
+	"github.com/haltsafe/haltsafe/internal/testnet/homes"
+	"github.com/haltsafe/haltsafe/internal/testnet/layout"
+	"github.com/haltsafe/haltsafe/internal/testnet/localnet"
+	"github.com/haltsafe/haltsafe/internal/testnet/scenario"
+	"github.com/haltsafe/haltsafe/internal/testnet/testnettest"
+)
+
+const (
+	accountCount = 16
+	// haltLength leaves time after haltReportTime for nodes to report the halt.
+	haltLength = haltReportTime + 4*time.Second
+)
+
+// run is a localnet under recorded load. It has six equal validators, of which 1 and 2 are the operator's,
+// so no block commits without an operator key.
+type run struct {
+	t       *testing.T
+	network *localnet.Network
+	record  *record
+	// stopWriters and stopReaders end the recorders.
+	stopWriters, stopReaders func() error
+}
+
+func startRun(t *testing.T) *run {
+	accounts := make([]*client.Key, accountCount)
+	network := testnettest.Start(t, localnet.Options{Scenario: scenario.NewUniform(6, 2), Edits: homes.Edits{EditGenesis: func(genesis *chain.Genesis) {
+		state, err := app.ParseGenesisState(genesis.AppState)
+		require.NoError(t, err)
+		for index := range accounts {
+			accounts[index] = client.GenerateKey()
+			state.Accounts = append(state.Accounts, app.GenesisAccount{Address: accounts[index].Address(), Balance: initialBalance})
+		}
+		genesis.AppState, err = json.Marshal(state)
+		require.NoError(t, err)
+	}}})
+	record := &record{chainID: network.Manifest.ChainID, transfers: map[string]transfer{}, refusalCounts: map[string]int{}}
+	var nodes []endpoint
+	for _, member := range network.FilterMembers(func(member *localnet.Member) bool { return member.IsNode() }) {
+		comet, err := cmthttp.New(member.GetURL(), "/websocket")
+		require.NoError(t, err)
+		nodes = append(nodes, endpoint{member.Name, comet, client.New(member.GetURL()), rpcclient.New(member.GetURL())})
+	}
+	validators, err := nodes[0].comet.Validators(t.Context(), nil, nil, nil)
+	require.NoError(t, err)
+	record.validators = cmttypes.NewValidatorSet(validators.Validators)
+
+	run := &run{t: t, network: network, record: record}
+	var startReader, startWriter func(func(context.Context) error)
+	startReader, run.stopReaders = newTaskGroup(t)
+	startWriter, run.stopWriters = newTaskGroup(t)
+	startWriter(network.RunLoad)
+	for _, node := range nodes {
+		startReader(func(ctx context.Context) error { record.recordQueries(ctx, node, accounts); return nil })
+	}
+	for _, sender := range accounts {
+		startWriter(func(ctx context.Context) error { return record.recordTransfers(ctx, nodes, sender, accounts) })
+	}
+	for _, member := range network.FilterMembers(func(member *localnet.Member) bool {
+		return member.Role == layout.RoleStandby || member.Role == layout.RoleOutsiderNode
+	}) {
+		credential, err := signerclient.ReadCredential(signerclient.CredentialPath(member.Home, member.Cluster))
+		require.NoError(t, err)
+		recorder := &signerRecorder{record: record, credential: credential, votes: map[chain.Position]chain.Message{}}
+		for _, replica := range credential.Replicas {
+			startWriter(func(ctx context.Context) error { recorder.recordReplica(ctx, replica); return nil })
+		}
+	}
+	run.expectCommits()
+	return run
+}
+
+// newTaskGroup returns a function that starts a task, and one that ends all tasks. The end of the test also does.
+func newTaskGroup(t *testing.T) (start func(func(context.Context) error), stop func() error) {
+	ctx, cancel := context.WithCancel(t.Context())
+	var group errgroup.Group
+	stop = func() error {
+		cancel()
+		return group.Wait()
+	}
+	t.Cleanup(func() { _ = stop() })
+	return func(task func(context.Context) error) { group.Go(func() error { return task(ctx) }) }, stop
+}
+
+// applyEvent starts event, and returns the function that ends it.
+func (run *run) applyEvent(event scenario.Event) (end func()) {
+	endEvent, err := run.network.ApplyEvent(run.t.Context(), event)
+	require.NoError(run.t, err)
+	return func() { require.NoError(run.t, endEvent()) }
+}
+
+// applyFault takes selectors that are separated by spaces.
+func (run *run) applyFault(action scenario.Action, who string) (end func()) {
+	return run.applyEvent(scenario.Event{Do: action, Who: strings.Fields(who)})
+}
+
+func (run *run) cutLinks(sideA, sideB string) (end func()) {
+	return run.applyEvent(scenario.Event{Do: scenario.Cut, A: strings.Fields(sideA), B: strings.Fields(sideB)})
+}
+
+func (run *run) saveSnapshot() {
+	run.applyEvent(scenario.Event{Do: scenario.Snapshot, Who: []string{"all"}, ID: "backup"})
+}
+
+func (run *run) restoreSnapshot(who string, isSilent bool) {
+	run.applyEvent(scenario.Event{Do: scenario.Restore, Who: strings.Fields(who), ID: "backup", Silent: isSilent})
+}
+
+// expectHalt records an interval without a quorum.
+func (run *run) expectHalt() {
+	start := time.Now()
+	time.Sleep(haltLength)
+	run.record.halts = append(run.record.halts, interval{start, time.Now()})
+}
+
+// expectCommits records an interval with a quorum. It lasts for four blocks, or until the chain has stalled for too long.
+func (run *run) expectCommits() {
+	start, height := time.Now(), run.record.getHeight()
+	for targetHeight, lastCommit := height+4, start; height < targetHeight && time.Since(lastCommit) <= maxCommitGap; time.Sleep(pollInterval) {
+		if current := run.record.getHeight(); current > height {
+			height, lastCommit = current, time.Now()
+		}
+	}
+	run.record.liveWindows = append(run.record.liveWindows, interval{start, time.Now()})
+}
+
+// finish stops the recorders and requires that the record is substantial and breaks no promise.
+func (run *run) finish() *record {
+	t, record := run.t, run.record
+	require.NoError(t, run.stopWriters())
+	// The readers fetch the blocks of the last receipts.
+	run.expectCommits()
+	require.NoError(t, run.stopReaders())
+	t.Logf("%d signatures, refusals %v, %d blocks, %d statuses, %d balances, %d receipts, height %d", len(record.signatures), record.refusalCounts,
+		len(record.blocks), len(record.statuses), len(record.balances), len(record.receipts), record.getHeight())
+	found := checkPromises(record)
+	require.Empty(t, found[:min(len(found), 20)])
+	require.NotEmpty(t, record.signatures)
+	require.Positive(t, record.refusalCounts["closed"])
+	require.Greater(t, len(record.receipts), accountCount)
+	return record
+}
