@@ -198,6 +198,10 @@ func checkTransfers(record *record) (found violations) {
 		}
 	}
 	for _, answer := range record.balances {
+		if answer.height > lastHeight {
+			found.addf("%s answered at height %d, but no node served block %d", answer.node, answer.height, lastHeight+1)
+			continue
+		}
 		expected := client.Account{Address: answer.account.Address, Balance: initialBalance}
 		for signed, height := range appliedHeights {
 			transfer := record.transfers[signed]

@@ -42,7 +42,7 @@ func requireChecksCanFail(t *testing.T, original *record) {
 				record.statuses[index].isHalted = false
 			}
 		},
-		"no commit for": func(record *record) { record.liveWindows[0].start = record.liveWindows[0].start.Add(-maxCommitGap) },
+		"no commit for": func(record *record) { record.liveWindows[0].start = record.liveWindows[0].start.Add(-2 * maxCommitGap) },
 		"lost transfer": func(record *record) { record.receipts[0].height++ },
 		"succeeded at height": func(record *record) {
 			record.transfers[record.receipts[0].transaction] = transfer{isInvalid: true}

@@ -5,6 +5,7 @@ package promises_test
 import (
 	"context"
 	"encoding/json"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -38,6 +39,7 @@ type run struct {
 	t       *testing.T
 	network *localnet.Network
 	record  *record
+	nodes   []endpoint
 	// stopWriters and stopReaders end the recorders.
 	stopWriters, stopReaders func() error
 }
@@ -65,7 +67,7 @@ func startRun(t *testing.T) *run {
 	require.NoError(t, err)
 	record.validators = cmttypes.NewValidatorSet(validators.Validators)
 
-	run := &run{t: t, network: network, record: record}
+	run := &run{t: t, network: network, record: record, nodes: nodes}
 	var startReader, startWriter func(func(context.Context) error)
 	startReader, run.stopReaders = newTaskGroup(t)
 	startWriter, run.stopWriters = newTaskGroup(t)
@@ -144,17 +146,28 @@ func (run *run) expectCommits() {
 	run.record.liveWindows = append(run.record.liveWindows, interval{start, time.Now()})
 }
 
+// recordRemainingBlocks fetches the blocks that the readers have not, up to the last one that an answer can depend on.
+func (run *run) recordRemainingBlocks() {
+	lastHeight := run.network.GetHeight()
+	for height := int64(1); height <= lastHeight; height++ {
+		if !slices.ContainsFunc(run.record.blocks, func(answer blockAnswer) bool { return answer.block.Height == height }) {
+			require.Eventually(run.t, func() bool { return run.record.recordBlock(run.t.Context(), drawElement(run.nodes), height) },
+				maxCommitGap, pollInterval, "no node serves block %d", height)
+		}
+	}
+}
+
 // finish stops the recorders and requires that the record is substantial and breaks no promise.
 func (run *run) finish() *record {
 	t, record := run.t, run.record
 	require.NoError(t, run.stopWriters())
-	// The readers fetch the blocks of the last receipts.
-	run.expectCommits()
 	require.NoError(t, run.stopReaders())
+	run.recordRemainingBlocks()
 	t.Logf("%d signatures, refusals %v, %d blocks, %d statuses, %d balances, %d receipts, height %d", len(record.signatures), record.refusalCounts,
 		len(record.blocks), len(record.statuses), len(record.balances), len(record.receipts), record.getHeight())
-	found := checkPromises(record)
-	require.Empty(t, found[:min(len(found), 20)])
+	if found := checkPromises(record); len(found) > 0 {
+		t.Fatalf("%d violations:\n%s", len(found), strings.Join(found[:min(len(found), 20)], "\n"))
+	}
 	require.NotEmpty(t, record.signatures)
 	require.Positive(t, record.refusalCounts["closed"])
 	require.Greater(t, len(record.receipts), accountCount)
