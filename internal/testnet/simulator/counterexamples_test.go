@@ -100,7 +100,9 @@ func TestCounterexample07HaltProofOnLiveChain(t *testing.T) {
 			node.clockOffset = 0
 		}
 		clone.start()
-		for range 200 {
+		world.runFor(2500 * time.Millisecond)
+		world.nodes[len(world.nodes)-1].stop(stopKill)
+		for range 100 {
 			world.runFor(100 * time.Millisecond)
 			cluster.probeReplicas()
 		}

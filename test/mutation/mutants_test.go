@@ -1,0 +1,91 @@
+//go:build integration
+
+package mutation_test
+
+const (
+	simulator   = "testnet/simulator"
+	replication = "signer/replication"
+
+	doubleSignature = ": double signature: "
+	fork            = ": fork: "
+	stall           = ": stall: "
+	// assertion is any failed assertion of a test that drives replicas directly.
+	assertion = "Error:"
+)
+
+var (
+	noSignerLockRule = edit{"signer/protection/record.go", "case violatesLock(", "case false && violatesLock("}
+	noLockAdoption   = []edit{
+		{"consensus/signer.go", "if lock.Height == machine.height.number {", "if false {"},
+		{"consensus/signer.go", "if signed.Height == height.number && signed.Step == chain.StepPrecommit {", "if false {"},
+	}
+)
+
+func withoutReadBack(field string) edit {
+	return edit{"consensus/signer.go", "machine.signer.record = &record", "record." + field + " = nil; machine.signer.record = &record"}
+}
+
+// The numbers are those of the TestCounterexample tests. Three have no edit here: 04 needs a merge that
+// does not exist, and is a define of spec/replication.pml; 15, a leader, and 17, concurrent loading,
+// are other designs. A mutant without round certificates survives: see journal/simulator.md.
+var mutants = []mutant{
+	{"01 a mark without a lock", append([]edit{noSignerLockRule}, noLockAdoption...), simulator, "Counterexample01", ": broken lock: "},
+	{"02 trust the disk at start", []edit{{
+		"signer/replication/membership.go", "claim.ClusterID == replica.config.ClusterID && replica.isListedProcess(claim.Members) {",
+		"claim.ClusterID == replica.config.ClusterID && claim.GetMember(replica.config.Index).Identity == replica.config.Identity {",
+	}}, simulator, "QuickSeeds", doubleSignature},
+	{"03 merge nothing that is in flight", []edit{
+		{"signer/replication/membership.go", "entry.State.held[peer.index], entry.State.refused[peer.index] = false, false", "_ = entry"},
+		{"signer/replication/membership.go", "		if key.Stock {\n			join.Machines", `
+		if entry := key.Find(key.Mark); entry != nil && !entry.State.held[replica.config.Index] {
+			join.History.Mark.Step--
+		}
+		if key.Stock {
+			join.Machines`},
+	}, replication, "Counterexample03", assertion},
+	{"05 unordered incarnations", []edit{
+		{"signer/replication/membership.go", "if order < 0 || !replica.admitMachine", "if !replica.admitMachine"},
+		{"signer/replication/membership.go", "if order > 0 {", "if order != 0 {"},
+	}, replication, "Counterexample05", assertion},
+	{"06 no cross-check of incarnation tables", []edit{{
+		"signer/replication/membership.go", "if first.Table[secondIndex] != second.Table[secondIndex] || second.Table[firstIndex] != first.Table[firstIndex] {", "if false {",
+	}}, replication, "Counterexample06", assertion},
+	{"07 halt proof on a live chain", []edit{
+		{"signer/session/attester.go", "if !session.isHalted() {", "if false {"},
+	}, simulator, "Counterexample07", doubleSignature},
+	{"08 no commit in the record", []edit{withoutReadBack("Commit")}, simulator, "Counterexample08/commit", stall},
+	{"08 no polka in the record", []edit{withoutReadBack("Polka")}, simulator, "Counterexample08/polka", stall},
+	{"09 an intact key trusts its lock", []edit{{
+		"signer/replication/custody.go", "key.ApplyHaltProof(proof.Height, proof.Round)", "key.ApplyHaltProof(proof.Height, proof.Round); key.Burn.LockUnknown = key.restored",
+	}}, simulator, "Counterexample09", fork},
+	{"10 grace path at a third", []edit{{
+		"signer/session/tally.go", "set.validators.HasQuorum(set.intact)", "set.validators.HasQuorum(set.total) && set.validators.ExceedsOneThird(set.intact)",
+	}}, simulator, "Counterexample10", fork},
+	{"11 restored is not durable", []edit{{"signer/replication/log.go", "Restored: key.restored,", ""}}, simulator, "Counterexample11", fork},
+	{"12 fenced keys cannot attest", []edit{{
+		"signer/replication/custody.go", "if key.Stock || key.signer == nil {", "if key.Stock || key.signer == nil || !key.latest.isMember {",
+	}}, simulator, "Counterexample12/at_genesis", stall},
+	{"12 burns are attested", []edit{{
+		"signer/session/attester.go", "	if history.Lock.Height == height {", `
+	if history.Burn.Height == height {
+		attestation.HighMark = chain.Position{Height: height + 1, Step: chain.StepSkip}
+	}
+	if history.Lock.Height == height {`,
+	}}, simulator, "Counterexample12/one_after_another", stall},
+	{"13 claims without a sequence number", []edit{{"chain/claimtable.go", "claim.Sequence != expected {", "false {"}}, simulator, "Counterexample13", stall},
+	{"14 migration only copies the record", []edit{{
+		"signer/replication/membership.go", "	claim := group.claim\n", "	if true {\nreturn true\n}\n	claim := group.claim\n",
+	}}, simulator, "Counterexample14/after_a_live_migration", doubleSignature},
+	{"14 attesters forget a pending claim", []edit{{"signer/session/asker.go", "if isPromised ||", "if false && isPromised ||"}},
+		simulator, "Counterexample14/during_the_halt", doubleSignature},
+	{"16 sign from memory", []edit{{
+		"signer/replication/accept.go", "entry.State = slot{group: group, proposition: *proposition}",
+		"entry.State = slot{group: group, proposition: *proposition}; entry.State.held[replica.config.Index] = true",
+	}}, simulator, "QuickSeeds", ": release before durability: "},
+	{"no lock rule in the signer", []edit{noSignerLockRule}, simulator, "QuickSeeds", ": broken lock: "},
+	{"no burned rounds", []edit{{"signer/protection/record.go", "case record.Burn.Covers(message.Height, message.Round):", "case false:"}},
+		simulator, "QuickSeeds", doubleSignature},
+	{"skips end no round", []edit{{"consensus/tally.go", "if group.Step != chain.StepPrevote {", "if group.Step == chain.StepPrecommit {"}},
+		simulator, "Counterexample12/at_genesis", stall},
+	{"no late precommit", []edit{{"consensus/rules.go", "machine.precommitDecidedBlock()", ""}}, simulator, "QuickSeeds", ": missed block: "},
+}

@@ -1,0 +1,65 @@
+//go:build integration
+
+// Package mutation_test shows that the safety and liveness tests can fail. It removes one rule at a
+// time from the production source, through a build overlay, and requires the expected violation.
+package mutation_test
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// edit replaces the only occurrence of original in a file under internal/.
+type edit struct{ file, original, replacement string }
+
+// mutant must make the tests that match run, in packagePath under internal/, fail with violation in their output.
+type mutant struct {
+	name             string
+	edits            []edit
+	packagePath, run string
+	violation        string
+}
+
+func TestRemovedRuleIsDetected(t *testing.T) {
+	root, err := filepath.Abs("../../internal")
+	require.NoError(t, err)
+	for _, mutant := range mutants {
+		t.Run(mutant.name, func(t *testing.T) {
+			command := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-count=1", "-failfast",
+				"-overlay", writeOverlay(t, root, mutant.edits), "-run", mutant.run, "./"+mutant.packagePath)
+			command.Dir = root
+			output, err := command.CombinedOutput()
+			require.Error(t, err, "the mutant survived")
+			require.Contains(t, string(output), "--- FAIL", "the mutant does not build")
+			require.Contains(t, string(output), mutant.violation)
+		})
+	}
+}
+
+// writeOverlay returns the path of a file for go build's -overlay flag.
+func writeOverlay(t *testing.T, root string, edits []edit) string {
+	directory, replacements := t.TempDir(), map[string]string{}
+	for index, edit := range edits {
+		path := filepath.Join(root, edit.file)
+		sourcePath, isEdited := replacements[path]
+		if !isEdited {
+			sourcePath, replacements[path] = path, filepath.Join(directory, fmt.Sprintf("%d.go", index))
+		}
+		source, err := os.ReadFile(sourcePath)
+		require.NoError(t, err)
+		require.Equal(t, 1, strings.Count(string(source), edit.original), "occurrences of %q in %s; if the rule has moved, update the mutant", edit.original, edit.file)
+		require.NoError(t, os.WriteFile(replacements[path], []byte(strings.Replace(string(source), edit.original, edit.replacement, 1)), 0o600))
+	}
+	overlay, err := json.Marshal(map[string]any{"Replace": replacements})
+	require.NoError(t, err)
+	overlayPath := filepath.Join(directory, "overlay.json")
+	require.NoError(t, os.WriteFile(overlayPath, overlay, 0o600))
+	return overlayPath
+}
