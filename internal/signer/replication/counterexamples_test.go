@@ -99,11 +99,19 @@ func TestCounterexample05UnorderedIncarnations(t *testing.T) {
 	a.Stop()
 	first, second := cluster.Start(indexA, a.Machine, a.Disk, ""), cluster.Start(indexA, a.Machine, a.Disk, "")
 
+	isClone := func(process *signertest.Process) bool { return process.Index == indexA }
+	// The peers hear both clones' heartbeats, and the clones then send their registrations.
+	world.IsHeld = func(_, to *signertest.Process) bool { return isClone(to) }
+	world.Settle()
+	world.IsHeld = func(from, _ *signertest.Process) bool { return isClone(from) }
+	world.Settle()
+
 	// B hears the first clone first, and W the second.
 	world.Connect([2]*signertest.Process{first, b}, [2]*signertest.Process{second, w})
-	world.Advance(250 * time.Millisecond)
+	world.Settle()
+	world.InFlight = slices.DeleteFunc(world.InFlight, func(envelope signertest.Envelope) bool { return isClone(envelope.To) })
 	world.Connect([2]*signertest.Process{second, b}, [2]*signertest.Process{first, w})
-	world.Advance(250 * time.Millisecond)
+	world.Settle()
 	world.InFlight = nil
 	requireOnePerSlot(t, world, [2]*signertest.Process{first, w}, [2]*signertest.Process{second, b})
 
@@ -211,6 +219,21 @@ func TestRestoredVoteIsNotAcknowledgedAgain(t *testing.T) {
 	heal(world)
 	world.Isolate(b)
 	requireOutcome(t, protocol.OutcomeClosed, ask(a, newPrevote(1, 0, blockX)))
+}
+
+func TestAcknowledgementOfDeadProcessDoesNotCount(t *testing.T) {
+	world, cluster, dead, b, w := startTrio(t, testKey)
+	backup := dead.Disk
+	world.Isolate(dead)
+	ask(dead, newPrevote(1, 0, blockX))
+	a := cluster.Restart(indexA, backup, "")
+	world.Advance(time.Second)
+	world.Connect([2]*signertest.Process{a, w})
+	requireSigned(t, a, newPrevote(1, 0, blockY))
+
+	world.Connect([2]*signertest.Process{dead, b})
+	world.Settle()
+	requireUnsigned(t, ask(b, newPrevote(1, 0, blockX)))
 }
 
 func TestClonesDoNotAlternate(t *testing.T) {

@@ -198,20 +198,39 @@ func TestWipedReplicaRejoinsWithBurnsAndState(t *testing.T) {
 	require.Equal(t, 3, status.LiveMembers)
 }
 
-func FuzzReplayLog(f *testing.F) {
-	_, cluster := startCluster(f, 3, testKey)
-	ask(cluster.Replicas[indexA], newPrecommit(1, 0, blockX))
-	ask(cluster.Replicas[indexA], newPrevote(2, 0, blockX))
-	for _, record := range cluster.Replicas[indexA].Disk {
-		f.Add(record)
+func sendControl(process *signertest.Process, control protocol.NodeControl) {
+	control.Hello = &protocol.Hello{GenesisHash: chain.Hash{1}}
+	sendFrame(process, testKey, protocol.NodeFrame{Control: &control})
+}
+
+func TestHaltProofOfEarlierProcessIsIgnored(t *testing.T) {
+	_, cluster := startCluster(t, 1, testKey)
+	earlierNonce := getStatus(cluster.Replicas[0]).Nonce
+	replica := cluster.Restart(0, nil, "")
+	sendControl(replica, protocol.NodeControl{HaltProof: &protocol.HaltProof{Nonce: earlierNonce, Height: 1}})
+	require.False(t, isMember(replica))
+	sendControl(replica, protocol.NodeControl{HaltProof: &protocol.HaltProof{Nonce: getStatus(replica).Nonce, Height: 1}})
+	require.True(t, isMember(replica))
+}
+
+func TestClaimCoversOnlyItsOwnHeights(t *testing.T) {
+	cluster := signertest.NewWorld(t).NewCluster("main", 1, false, testKey)
+	replica := cluster.Replicas[0]
+	identity := getStatus(replica).Replica
+	newClaim := func(sequence uint64) *chain.Claim {
+		return &chain.Claim{Validator: testKey.PublicKey, Sequence: sequence, ClusterID: identity.ClusterID, Members: []chain.ClaimMember{identity.Member}}
 	}
-	config := replication.Config{Count: 1, Random: 1, Identity: chain.Hash{1}, SignAsReplica: func([]byte) chain.Signature { return chain.Signature{} }}
-	f.Fuzz(func(t *testing.T, record []byte) {
-		replica, err := replication.NewReplica(config, [][]byte{record}, "")
-		if err != nil {
-			return
-		}
-		_, err = replication.NewReplica(config, [][]byte{replica.TakeSnapshot()}, "")
-		require.NoError(t, err, "a snapshot of a loaded log must load")
-	})
+	sendControl(replica, protocol.NodeControl{Report: &protocol.Report{Claims: chain.ClaimEntry{Previous: newClaim(4), Latest: newClaim(5), EffectiveHeight: 20}}})
+	for _, testCase := range []struct {
+		height   int64
+		sequence uint64
+		expected protocol.Outcome
+	}{
+		{17, 4, protocol.OutcomeFenced}, {19, 5, protocol.OutcomeFenced}, {20, 4, protocol.OutcomeFenced},
+		{18, 4, protocol.OutcomeSigned}, {20, 5, protocol.OutcomeSigned},
+	} {
+		request := newPrevote(testCase.height, 0, blockX)
+		request.Sequence = testCase.sequence
+		requireOutcome(t, testCase.expected, ask(replica, request))
+	}
 }

@@ -152,6 +152,16 @@ func TestHaltProofWaitsUntilNodeReachesAttestedRound(t *testing.T) {
 	require.EqualValues(t, 4, first.record.Burn.Round)
 }
 
+// Nodes that have just started cannot know that the chain is halted, so their attestations complete no proof.
+func TestAttestersWaitForQuietPeriod(t *testing.T) {
+	network, first := startLiveNetwork(t, 1)
+	for _, node := range network.nodes[1:] {
+		node.restart(node.cluster.Replicas...)
+	}
+	first.restartWithSigner("")
+	require.GreaterOrEqual(t, network.runUntilReady(first), 3*network.view.State.Params.BlockInterval())
+}
+
 func TestOwnSignatureRevealsSilentRestore(t *testing.T) {
 	network, first := startLiveNetwork(t, 1)
 	backup := first.backUpSigner()

@@ -8,6 +8,7 @@ import (
 
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
+	"github.com/haltsafe/haltsafe/internal/signer/protocol/signerpb"
 	"github.com/haltsafe/haltsafe/internal/signer/replication"
 )
 
@@ -110,8 +111,10 @@ func TestNeedlessTakeOverDoesNotUndoLaterMigration(t *testing.T) {
 }
 
 func FuzzHandleRecovery(f *testing.F) {
-	f.Add([]byte{8, 1, 16, 1, 26, 0})
-	f.Add([]byte{8, 1, 16, 1, 50, 4, 10, 0, 18, 0})
+	seeds := newNetwork(f, 2, 1)
+	seeds.nodes[1].isDown = true
+	seeds.editRecovery = func(wire *signerpb.Recovery) { f.Add(chain.MustMarshal(wire)) }
+	seeds.run(3 * time.Second)
 	f.Fuzz(func(t *testing.T, payload []byte) {
 		network := newNetwork(t, 2, 1)
 		network.nodes[1].isDown = true
