@@ -16,6 +16,9 @@ const (
 	maxFrameBytes    = 128 << 10
 	// maxPreallocationBytes bounds the memory that a peer can reserve by announcing a message.
 	maxPreallocationBytes = 1 << 20
+	// smallMessageBytes covers votes and heartbeats. A relay handles hundreds of them at once, and
+	// would hold a pooled frame for each.
+	smallMessageBytes = 1 << 10
 )
 
 // errInvalidData marks an error that the peer caused, as opposed to a failure of the network.
@@ -40,6 +43,7 @@ type frameReader struct {
 	deliver  func(*registration, []byte) error
 
 	header  [frameHeaderBytes]byte
+	small   [smallMessageBytes]byte
 	partial [channelCount][]byte
 }
 
@@ -58,7 +62,11 @@ func (frames *frameReader) readFrame() error {
 	}
 	frameBytes := int(min(remaining, maxFrameBytes))
 	isLast := remaining <= maxFrameBytes
-	if message == nil && isLast && entry.ReusePayload {
+	switch {
+	case message != nil || !isLast || !entry.ReusePayload:
+	case frameBytes <= smallMessageBytes:
+		message = frames.small[:0]
+	default:
 		buffer := framePool.Get().(*[maxFrameBytes]byte)
 		defer framePool.Put(buffer)
 		message = buffer[:0]
