@@ -49,6 +49,9 @@ attester that lists one has the same effect, since the two sets intersect, and n
 The simulator also found stalls. The source's own claim, signed during a halt, competed with the migration's, so nodes now claim only
 while the chain is live. The design claims at once after a halt proof; this costs a block more without the continuous state.
 
+A scenario found one more. Every node was pointed at the target while one height of the source's claim remained, and the chain needed
+the key. The source had no node to tell it of the halt, so it never retired. The administrator now relays the target's report.
+
 ## Who may displace a claim
 
 The design forbids displacing a claim that other machines made after one's own start. That needs a reliable "after", which a stale node

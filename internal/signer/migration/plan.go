@@ -32,17 +32,44 @@ type Step struct {
 
 // Plan returns the next step for one key, given the statuses of the reachable replicas of each cluster.
 func Plan(source, target []*protocol.KeyStatus) Step {
-	if !hasMajority(target) {
-		return Step{Waiting: "a majority of the target's replicas, with the key imported"}
+	step := planStep(source, target)
+	if !step.Done && step.Err == nil && hasNode(target) {
+		step.Source = append(planReports(source, target), step.Source...)
 	}
-	all := slices.Concat(source, target)
-	claims, height := chain.ClaimEntry{}, int64(0)
-	for _, status := range all {
+	return step
+}
+
+func hasNode(statuses []*protocol.KeyStatus) bool {
+	return slices.ContainsFunc(statuses, func(status *protocol.KeyStatus) bool { return status.HoldsKey && status.NodeCount > 0 })
+}
+
+// planReports tells the source's replicas that have no node what the target knows of the chain.
+func planReports(source, target []*protocol.KeyStatus) []Order {
+	report := &protocol.Report{Halted: isHalted(target)}
+	report.Claims, report.Height = findLatest(target)
+	return buildOrders(source, func(status *protocol.KeyStatus) bool {
+		return status.NodeCount == 0 &&
+			(status.Halted != report.Halted || status.Height < report.Height || status.Claims.Latest.GetSequence() < report.Claims.Latest.GetSequence())
+	}, protocol.Command{Report: report})
+}
+
+// findLatest returns the latest claims and the greatest height that any replica knows.
+func findLatest(statuses []*protocol.KeyStatus) (claims chain.ClaimEntry, height int64) {
+	for _, status := range statuses {
 		if status.Claims.Latest.GetSequence() > claims.Latest.GetSequence() {
 			claims = status.Claims
 		}
 		height = max(height, status.Height)
 	}
+	return claims, height
+}
+
+func planStep(source, target []*protocol.KeyStatus) Step {
+	if !hasMajority(target) {
+		return Step{Waiting: "a majority of the target's replicas, with the key imported"}
+	}
+	all := slices.Concat(source, target)
+	claims, height := findLatest(all)
 	targetID := target[0].Replica.ClusterID
 	switch latest := claims.Latest; {
 	case target[0].Key.Stock:
@@ -54,7 +81,12 @@ func Plan(source, target []*protocol.KeyStatus) Step {
 	case height < claims.EffectiveHeight:
 		var step Step
 		inForce := GetEntryInForce(claims, height)
-		if claim := FindHandoverClaim(all, inForce.Latest); claim != nil && claim.ClusterID == targetID {
+		claim := FindHandoverClaim(all, inForce.Latest)
+		// A source without nodes cannot sign the last height of its claim, even if the chain needs it.
+		if claim == nil && inForce.Latest != nil && isHalted(source) && !hasNode(source) {
+			claim = findSignedClaim(all, inForce.Latest)
+		}
+		if claim != nil && claim.ClusterID == targetID {
 			step = PlanHandover(source, target, inForce, claim)
 		}
 		step.Done, step.Waiting = false, fmt.Sprintf("height %d, at which claim %d takes effect", claims.EffectiveHeight, latest.Sequence)
@@ -158,14 +190,13 @@ func findSignedClaim(statuses []*protocol.KeyStatus, predecessor *chain.Claim) *
 func planSigning(source, target []*protocol.KeyStatus, predecessor *chain.Claim) Step {
 	source = slices.DeleteFunc(slices.Clone(source), func(status *protocol.KeyStatus) bool { return !status.Claims.Latest.HasSameContent(predecessor) })
 	if !hasMajority(source) {
-		return Step{Waiting: "a majority of the source's replicas, each connected to a node of the key"}
+		return Step{Waiting: "a majority of the source's replicas, and a node of the key connected to either cluster"}
 	}
 	// A replica that the claim does not list cannot take part in a halt proof.
 	if len(target) < target[0].Replica.Count {
 		return Step{Waiting: "every replica of the target, with the key imported"}
 	}
-	hasNode := slices.ContainsFunc(target, func(status *protocol.KeyStatus) bool { return status.HoldsKey && status.NodeCount > 0 })
-	if !hasNode && !isHalted(source) {
+	if !hasNode(target) && !isHalted(source) {
 		return Step{Waiting: "a node of the key to connect to the target; install its credential there"}
 	}
 	claim := &chain.Claim{

@@ -11,6 +11,8 @@ import (
 type Command struct {
 	Key        KeyID       `json:"key,string"`
 	Initialize *Initialize `json:"initialize,omitempty"`
+	// Report passes on what the target's nodes say, to a source that has no node left.
+	Report *Report `json:"report,omitempty"`
 	// SignClaim asks the source of a migration to sign the claim that names the target.
 	SignClaim *chain.Claim `json:"sign_claim,omitempty"`
 	// SubmitClaim stores a fully signed migration claim, which the key's nodes then submit.

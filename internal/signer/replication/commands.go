@@ -31,6 +31,9 @@ func (replica *Replica) runCommand(command protocol.Command) error {
 		return fmt.Errorf("unknown key %v", command.Key)
 	case command.Initialize != nil:
 		return replica.initialize(key, command.Initialize)
+	case command.Report != nil:
+		key.relayedReport = command.Report
+		return replica.observeClaims(key, command.Report.Claims)
 	case command.SignClaim != nil:
 		return replica.signMigrationClaim(key, command.SignClaim)
 	case command.SubmitClaim != nil:

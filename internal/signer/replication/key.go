@@ -29,6 +29,8 @@ type keyState struct {
 	takeOver bool
 
 	nodes []*attachment
+	// relayedReport stands in for the nodes' reports until one of them sends its own.
+	relayedReport *protocol.Report
 	// primaryHeight is the last height that a primary node has requested.
 	primaryHeight int64
 	missed        []protocol.MissedBlocks

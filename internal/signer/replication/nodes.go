@@ -156,7 +156,7 @@ func (replica *Replica) handleNodeControl(node *attachment, control *protocol.No
 	key := node.key
 	var errs []error
 	if control.Report != nil {
-		node.report = control.Report
+		node.report, key.relayedReport = control.Report, nil
 		errs = append(errs, replica.observeClaims(key, control.Report.Claims))
 		replica.announce(key)
 	}

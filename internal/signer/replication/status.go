@@ -99,7 +99,10 @@ func (key *keyState) getReport() (highest *protocol.Report, isHalted bool) {
 			highest = node.report
 		}
 	}
-	return highest, isHalted && highest != nil
+	if highest == nil {
+		return key.relayedReport, key.relayedReport != nil && key.relayedReport.Halted
+	}
+	return highest, isHalted
 }
 
 func (key *keyState) getHeight() int64 {

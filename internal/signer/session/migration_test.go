@@ -134,6 +134,23 @@ func TestHaltedMigrationCarriesRecordAndOutlivesSource(t *testing.T) {
 	requireStaysFenced(t, first)
 }
 
+// The nodes leave the source before the migration begins, or while one height of its claim remains.
+func TestHaltedMigrationFromSourceWithoutNodes(t *testing.T) {
+	for _, isClaimCommitted := range []bool{false, true} {
+		network, first := startLiveNetwork(t, 3)
+		source, target := first.cluster, network.addTarget("target", 1, first)
+		if isClaimCommitted {
+			first.connect(target.Replicas...)
+			network.runUntil(func() bool { network.runMigrationStep(source, target, allOrders); return len(network.claims) > 0 })
+			network.commitBlocks(1)
+		}
+		first.restart(target.Replicas...)
+		network.runUntil(func() bool { return network.runMigrationStep(source, target, allOrders).Done })
+		network.runUntilReady(first)
+		require.Equal(t, 4, network.commitBlocks(4))
+	}
+}
+
 // The source is restored and proves a halt before any attester has heard of the migration.
 func TestTargetWaitsForSourceThatProvedHaltAfterExport(t *testing.T) {
 	network, first := startLiveNetwork(t, 1)

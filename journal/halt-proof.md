@@ -1,0 +1,69 @@
+# The halt proof
+
+## Problem
+
+A signer that has restarted may have been restored, and on a halted chain no claim can commit. It must learn from the other validators
+how far it can have signed, without stalling a chain that needs it. Genesis is the extreme case: every validator asks at once.
+
+| # | Simpler design | Schedule | Rule |
+|---|---|---|---|
+| 7 | A halt proof on a live chain | A disk-image clone collects attestations and signs beside the original | Attesters wait for a quiet period, and the claim must list the machine |
+| 9 | Only a visibly restored key doubts its lock | Two keys roll back silently, and help to commit another block | Every halt proof restricts the key to nil prevotes |
+| 10 | The grace path at more than 1/3 intact | One silent rollback completes a proof at a stale position | More than 2/3 |
+| 11 | *Restored* is not durable | One more restart makes the signer look intact | It is in the first write |
+| 12 | Fenced keys cannot attest, or attest their burns | Genesis; or recoveries one after another | They attest, and burns are apart from the mark |
+
+## Dissemination
+
+| Option | Messages for n askers | |
+|---|---|---|
+| Broadcast each nonce, answer each | n broadcasts, n² answers | Not built |
+| Each validator attests the nonces that it has heard, and broadcasts that | 2n broadcasts, each with its own list | Not built |
+| A collector batches nonces and attestations | 2n unicasts and 2 broadcasts a wave | Chosen |
+
+`BenchmarkGenesis` starts 1,000 sessions and signers in one process, with no network delay. All are unfenced after 4.05 simulated
+seconds, three of which are the quiet period, with 8 broadcasts in all and 21 unicasts per validator.
+
+The first version verified every bundle on arrival. That was 74% of the profile, and three of the four bundles could complete
+nothing, because they were attested before the quiet period ended. An asker now counts first, and verifies only a bundle that would
+complete a proof. CPU seconds for the whole benchmark, alternated on a busy 32-core machine:
+
+| Version | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| Verify on arrival | 81.0 | 94.8 | 95.5 |
+| Verify on demand | 32.1 | 36.4 | 33.4 |
+
+The second version also resolves each author's index once, and limits how often a collector counts. Counting had been 7% of the first profile.
+What remains is mostly the one batch of 1,000 signatures that each asker must verify.
+
+A collector that publishes as soon as it has 2/3 could always miss the distant validators whose continuous state is needed. So it
+publishes when the thresholds are met, and otherwise at the end of the wave.
+
+## The node verifies, not the replica
+
+A replica has no validator set but the one that its node gives it, so verifying there would stop no lying node. It would put 60 to 600
+copies of the bundle through the loop that signs. The session verifies, and sends the replica the position and the nonce.
+
+## Holes in the starting design
+
+**One mark is not enough.** The design attests the highest mark of a majority read, for both sets of attestations. For the first set that
+is right: the key has signed nothing above it. The second set needs the opposite, that the key *will* sign no more precommits in the round.
+If only A has accepted a skip, B and W can still sign a precommit, and lock, after the attestation. An attestation therefore also has the
+lowest mark of the majority. Test: `TestLockProofNeedsMajorityPastPrecommit`.
+
+**Continuous is not a property of a key.** The source of a migration is continuous under its claim, and knows nothing of the next. An
+attestation has one state for the claim in force at each of the two heights, and is made only at the asker's height.
+
+## Smaller decisions
+
+- The burn starts from the highest attested round, not from the asker's own. Any round that the attestations support is a valid bound.
+- The session holds a prevote that is refused as nil-only for up to three waves. Passing the refusal on would waste the first round that can commit.
+- If every validator has answered, the grace period is skipped: nobody is left to wait for. That halves the wait at genesis.
+- The simulator showed two stalls in the lock proof. It required marks at H from validators that only start at H+1. And it adopted the
+  highest polka although nobody was locked, so that a key could lock on a block that no node had stored.
+
+## Checking the tests
+
+I removed fifteen rules one at a time. The scripted tests noticed ten. Four had no test of their own: the quiet period, the replica's
+nonce check, the first height of a claim, and the table check on acknowledgements. They have one now. The fifth survivor was a wrong
+mutation, which changed nothing.
