@@ -16,13 +16,19 @@ import (
 const (
 	// maxQueuedBytes is Linux's default limit of a socket's send buffer. Write blocks above it.
 	maxQueuedBytes = 4 << 20
-	// maxIdleBufferSize is the largest buffer that a connection keeps while it has nothing to send.
-	maxIdleBufferSize = 128 << 10
+	// maxCutQueuedBytes replaces it during a cut. Linux grows a send buffer only on acknowledgements,
+	// and here the buffers of a relay's hundreds of connections count toward its process's memory.
+	maxCutQueuedBytes = 64 << 10
+	// maxPooledBufferSize is the largest buffer that is reused.
+	maxPooledBufferSize = 512 << 10
 	// retryInterval is how often traffic that a cut holds is retried, like a TCP retransmission.
 	retryInterval = 100 * time.Millisecond
 	// minBackoff is the first wait for space in a full socket buffer.
 	minBackoff = 500 * time.Microsecond
 )
+
+// bufferPool holds the buffers of idle connections, of which a relay has hundreds.
+var bufferPool = sync.Pool{New: func() any { return new([]byte) }}
 
 var errRedirected = errors.New("address now belongs to another process")
 
@@ -42,8 +48,8 @@ type connection struct {
 	writeMutex sync.Mutex
 
 	mutex    sync.Mutex
-	buffer   bytes.Buffer
-	segments []segment // partitions buffer; the connection is scheduled exactly when this is not empty
+	buffer   bytes.Buffer // borrowed from bufferPool while segments is not empty
+	segments []segment    // partitions buffer; the connection is scheduled exactly when this is not empty
 	backoff  time.Duration
 	writeErr error
 }
@@ -75,6 +81,9 @@ func (connection *connection) Write(data []byte) (int, error) {
 func (connection *connection) hasBufferSpace() bool {
 	connection.mutex.Lock()
 	defer connection.mutex.Unlock()
+	if connection.network.isCut(connection.network.self, connection.peer) {
+		return connection.buffer.Len() < maxCutQueuedBytes
+	}
 	return connection.buffer.Len() < maxQueuedBytes
 }
 
@@ -95,6 +104,9 @@ func (connection *connection) enqueue(data []byte) (isQueued bool, err error) {
 		connection.segments[last].size += len(data)
 	default:
 		connection.segments = append(connection.segments, segment{due, len(data)})
+	}
+	if last < 0 {
+		connection.buffer = *bytes.NewBuffer(*bufferPool.Get().(*[]byte))
 	}
 	connection.buffer.Write(data)
 	if last < 0 {
@@ -137,7 +149,10 @@ func (connection *connection) flush() {
 		network.scheduler.schedule(connection.segments[0].due, connection)
 	case connection.isClosed.Load():
 		_ = connection.Conn.Close() // Close has already returned, so there is no caller to report to.
-	case connection.buffer.Cap() > maxIdleBufferSize:
+	default:
+		if connection.buffer.Reset(); connection.buffer.Cap() <= maxPooledBufferSize {
+			bufferPool.Put(new(connection.buffer.AvailableBuffer()))
+		}
 		connection.buffer = bytes.Buffer{}
 	}
 }
