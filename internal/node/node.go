@@ -60,7 +60,8 @@ type node struct {
 	publicKey *chain.PublicKey
 	address   chain.Address
 
-	startTime time.Time
+	startTime, wallStartTime time.Time
+	isStateConfirmed         atomic.Bool
 	// commitTime is the uptime at the last commit.
 	commitTime atomic.Int64
 

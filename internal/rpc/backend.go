@@ -61,7 +61,9 @@ type Status struct {
 	// Step is "propose", "prevote", "precommit" or "commit"; anything else means a new height.
 	Step               string
 	CatchingUp, Halted bool
-	SinceCommit        time.Duration
+	// MayBeStale is set until the node knows that it did not start from an old disk, also during a halt.
+	MayBeStale  bool
+	SinceCommit time.Duration
 	// The bitmaps index State.Validators. Prevotes and Precommits belong to Round.
 	Reachable, Prevotes, Precommits chain.Bitmap
 	// Signer is nil on a node without a validator key.

@@ -116,10 +116,13 @@ func (server *Server) getLatestHeight() int64 {
 	return server.backend.GetStatus().State.Height
 }
 
-// checkCaughtUp refuses an answer that depends on the latest state while the node is known to be behind.
+// checkCaughtUp refuses an answer that depends on the latest state while the node is, or may be, behind.
 func (server *Server) checkCaughtUp() error {
-	if status := server.backend.GetStatus(); status.CatchingUp {
+	switch status := server.backend.GetStatus(); {
+	case status.CatchingUp:
 		return jsonrpc.NewServerError("node is catching up at height %d; retry later or ask another node", status.State.Height)
+	case status.MayBeStale:
+		return jsonrpc.NewServerError("node has reached too few validators since its start to know that height %d is the latest; retry later or ask another node", status.State.Height)
 	}
 	return nil
 }
