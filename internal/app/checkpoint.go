@@ -13,6 +13,8 @@ import (
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/haltsafe/haltsafe/internal/platform/durable"
 )
 
 const (
@@ -60,10 +62,7 @@ type checkpointStore struct {
 
 func openCheckpointStore(fs vfs.FS, directory string, interval int64, logger *slog.Logger) (*checkpointStore, error) {
 	store := &checkpointStore{fs: fs, directory: directory, interval: interval, logger: logger, barrier: skipBarrier}
-	if err := fs.MkdirAll(directory, 0o700); err != nil {
-		return nil, err
-	}
-	if err := syncDirectory(fs, fs.PathDir(directory)); err != nil {
+	if err := durable.CreateDirectory(fs, directory); err != nil {
 		return nil, err
 	}
 	names, err := fs.List(directory)
@@ -230,7 +229,7 @@ func (store *checkpointStore) makeDurable(pending *pendingCheckpoint, barrier fu
 	if err := store.fs.Rename(temporaryPath, store.getPath(written.height)); err != nil {
 		return err
 	}
-	if err := syncDirectory(store.fs, store.directory); err != nil {
+	if err := durable.SyncDirectory(store.fs, store.directory); err != nil {
 		return err
 	}
 	store.mutex.Lock()
@@ -250,12 +249,4 @@ func (store *checkpointStore) pruneCheckpoints(retainedCount int) (err error) {
 		err = errors.Join(err, store.fs.Remove(store.getPath(entry.height)))
 	}
 	return err
-}
-
-func syncDirectory(fs vfs.FS, path string) error {
-	directory, err := fs.OpenDir(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/haltsafe/haltsafe/internal/app/transaction"
+	"github.com/haltsafe/haltsafe/internal/platform/durable"
 )
 
 // commitBlocks returns the application hash of each height, and the last retain height.
@@ -31,7 +32,7 @@ func commitBlocks(t *testing.T, chain *testChain, count int) (hashes map[int64][
 func TestRestartAfterPowerLossAtEveryOperation(t *testing.T) {
 	memory := vfs.NewCrashableMem()
 	require.NoError(t, memory.MkdirAll("/data", 0o700))
-	require.NoError(t, syncDirectory(memory, "/"))
+	require.NoError(t, durable.SyncDirectory(memory, "/"))
 	type crash struct {
 		fs vfs.FS
 		// minHeight is the newest checkpoint that was reported as durable.

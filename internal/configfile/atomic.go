@@ -5,13 +5,17 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/haltsafe/haltsafe/internal/platform/durable"
 )
 
 // WriteFile atomically and durably replaces path, and creates its parent directories with mode 0700.
 // A reader, or a restart after a power loss, sees either the old or the new content.
 func WriteFile(path string, content []byte, mode os.FileMode) error {
 	directory := filepath.Dir(path)
-	if err := os.MkdirAll(directory, 0o700); err != nil {
+	if err := durable.CreateDirectory(vfs.Default, directory); err != nil {
 		return err
 	}
 	temporary, err := os.CreateTemp(directory, ".writing-*")
@@ -25,9 +29,5 @@ func WriteFile(path string, content []byte, mode os.FileMode) error {
 	if err != nil {
 		return fmt.Errorf("write %s: %w", path, errors.Join(err, os.Remove(temporary.Name())))
 	}
-	parent, err := os.Open(directory)
-	if err != nil {
-		return err
-	}
-	return errors.Join(parent.Sync(), parent.Close())
+	return durable.SyncDirectory(vfs.Default, directory)
 }

@@ -9,6 +9,8 @@ import (
 	"encoding/pem"
 	"fmt"
 	"os"
+
+	"github.com/haltsafe/haltsafe/internal/configfile"
 )
 
 const keyBlockType = "PRIVATE KEY"
@@ -55,7 +57,7 @@ func (key Key) Save(path string) error {
 	if err != nil {
 		return fmt.Errorf("encode node key: %w", err)
 	}
-	return os.WriteFile(path, pem.EncodeToMemory(&pem.Block{Type: keyBlockType, Bytes: encoded}), 0o600)
+	return configfile.WriteFile(path, pem.EncodeToMemory(&pem.Block{Type: keyBlockType, Bytes: encoded}), 0o600)
 }
 
 // LoadKey reads a file that Save wrote.

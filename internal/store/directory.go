@@ -9,6 +9,8 @@ import (
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/haltsafe/haltsafe/internal/platform/durable"
 )
 
 const (
@@ -46,31 +48,6 @@ func (dir directory) getSegmentPath(item *segment) string {
 
 func (dir directory) getIndexPath(item *segment) string {
 	return dir.getPath(fmt.Sprintf(indexNameFormat, item.sequence))
-}
-
-// create makes the directory and its missing ancestors durable.
-func (dir directory) create() error {
-	if _, err := dir.fs.Stat(dir.path); !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	parent := directory{dir.fs, dir.fs.PathDir(dir.path)}
-	if parent.path != dir.path {
-		if err := parent.create(); err != nil {
-			return err
-		}
-	}
-	if err := dir.fs.MkdirAll(dir.path, 0o700); err != nil {
-		return err
-	}
-	return parent.sync()
-}
-
-func (dir directory) sync() error {
-	file, err := dir.fs.OpenDir(dir.path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(file.Sync(), file.Close())
 }
 
 // listSegments returns the newest run of consecutive segments. It removes the others, which an
@@ -127,5 +104,5 @@ func (dir directory) writeFileDurably(path string, content []byte) error {
 	if err := dir.fs.Rename(dir.getPath(temporaryName), path); err != nil {
 		return err
 	}
-	return dir.sync()
+	return durable.SyncDirectory(dir.fs, dir.path)
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/platform/durable"
 )
 
 const (
@@ -62,7 +63,7 @@ type Store struct {
 // Open reads the store in path, or creates an empty one, which accepts blocks only after Reset.
 func Open(fs vfs.FS, path string) (*Store, error) {
 	store := &Store{directory: directory{fs, path}, segmentSize: defaultSegmentSize, base: 1}
-	err := store.directory.create()
+	err := durable.CreateDirectory(store.directory.fs, store.directory.path)
 	if err == nil {
 		store.lock, err = fs.Lock(store.directory.getPath(lockName))
 	}

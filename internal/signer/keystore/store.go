@@ -20,6 +20,9 @@ import (
 	"strings"
 
 	"filippo.io/age"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/haltsafe/haltsafe/internal/platform/durable"
 )
 
 const (
@@ -70,10 +73,10 @@ func Create(directory string, secret Secret) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := os.MkdirAll(directory, 0o700); err != nil {
+	if err := durable.CreateDirectory(vfs.Default, directory); err != nil {
 		return nil, fmt.Errorf("create key store: %w", err)
 	}
-	if err := errors.Join(os.Chmod(directory, 0o700), syncDirectory(filepath.Dir(directory))); err != nil {
+	if err := os.Chmod(directory, 0o700); err != nil {
 		return nil, fmt.Errorf("create key store: %w", err)
 	}
 	if err := createPrivateFile(filepath.Join(directory, identityFileName), ciphertext); err != nil {
@@ -127,7 +130,7 @@ func (store *Store) PutKey(name string, key PrivateKey) error {
 	if errors.Is(err, ErrExists) {
 		if existing, readErr := store.GetKey(name); readErr == nil && subtle.ConstantTimeCompare(existing, key) == 1 {
 			// The earlier attempt may have crashed before its directory sync.
-			return syncDirectory(store.directory)
+			return durable.SyncDirectory(vfs.Default, store.directory)
 		}
 	}
 	return err
@@ -183,7 +186,7 @@ func (store *Store) DeleteKey(name string) error {
 	if err := os.Remove(path); err != nil && !errors.Is(err, os.ErrNotExist) {
 		return fmt.Errorf("delete key %q: %w", name, err)
 	}
-	return syncDirectory(store.directory)
+	return durable.SyncDirectory(vfs.Default, store.directory)
 }
 
 func (store *Store) getKeyPath(name string) (string, error) {

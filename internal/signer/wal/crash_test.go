@@ -11,6 +11,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
+
+	"github.com/haltsafe/haltsafe/internal/platform/durable"
 )
 
 // dataSyncFileSystem maps SyncData to Sync, because errorfs injects no errors into SyncData.
@@ -156,7 +158,7 @@ func TestRestoreSignSurvivesPowerLossDuringRepair(t *testing.T) {
 		},
 		"empty": func(fileSystem *vfs.MemFS) {
 			require.NoError(t, fileSystem.RemoveAll(testDirectory))
-			require.NoError(t, (&Log{fileSystem: fileSystem}).syncDirectory("/"))
+			require.NoError(t, durable.SyncDirectory(fileSystem, "/"))
 		},
 	}
 	snapshot := makeRecords("restored", 2000)

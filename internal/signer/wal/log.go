@@ -13,6 +13,8 @@ import (
 	"os"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/haltsafe/haltsafe/internal/platform/durable"
 )
 
 const (
@@ -77,7 +79,7 @@ func Create(fileSystem vfs.FS, directory string, records [][]byte) error {
 // call Compact before Append, with a snapshot that records recovery.Sign.
 // Until that snapshot is durable, every Open reports a sign again.
 func Open(fileSystem vfs.FS, directory string) (*Log, Recovery, error) {
-	if err := fileSystem.MkdirAll(directory, 0o700); err != nil {
+	if err := durable.CreateDirectory(fileSystem, directory); err != nil {
 		return nil, Recovery{}, fmt.Errorf("create signer log directory: %w", err)
 	}
 	lock, err := fileSystem.Lock(fileSystem.PathJoin(directory, lockFileName))

@@ -5,6 +5,8 @@ import (
 	"fmt"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/haltsafe/haltsafe/internal/platform/durable"
 )
 
 // repairFiles replaces a missing, damaged or copied log with snapshot. A crash
@@ -19,10 +21,10 @@ func (log *Log) repairFiles(snapshot [][]byte) error {
 		return fmt.Errorf("sync repair marker: %w", err)
 	}
 	// Open may have created the directory itself.
-	if err := log.syncDirectory(log.fileSystem.PathDir(log.directory)); err != nil {
+	if err := durable.SyncDirectory(log.fileSystem, log.fileSystem.PathDir(log.directory)); err != nil {
 		return err
 	}
-	if err := log.syncDirectory(log.directory); err != nil {
+	if err := durable.SyncDirectory(log.fileSystem, log.directory); err != nil {
 		return err
 	}
 	for index := range log.files {
@@ -35,7 +37,7 @@ func (log *Log) repairFiles(snapshot [][]byte) error {
 	if err := log.clearInactiveFile(); err != nil {
 		return err
 	}
-	if err := log.syncDirectory(log.directory); err != nil {
+	if err := durable.SyncDirectory(log.fileSystem, log.directory); err != nil {
 		return err
 	}
 	if err := log.writeSnapshot(snapshot); err != nil {
@@ -48,7 +50,7 @@ func (log *Log) repairFiles(snapshot [][]byte) error {
 		return fmt.Errorf("remove repair marker: %w", err)
 	}
 	log.needsRepair = false
-	return log.syncDirectory(log.directory)
+	return durable.SyncDirectory(log.fileSystem, log.directory)
 }
 
 func (log *Log) clearInactiveFile() error {
@@ -63,16 +65,5 @@ func (log *Log) openFile(index int) error {
 		return fmt.Errorf("open %s: %w", fileNames[index], err)
 	}
 	log.files[index] = file
-	return nil
-}
-
-func (log *Log) syncDirectory(path string) error {
-	directory, err := log.fileSystem.OpenDir(path)
-	if err == nil {
-		err = errors.Join(directory.Sync(), directory.Close())
-	}
-	if err != nil {
-		return fmt.Errorf("sync directory %s: %w", path, err)
-	}
 	return nil
 }
