@@ -24,7 +24,7 @@ func TestPromisesHoldThroughFailovers(t *testing.T) {
 			return run.applyFault(scenario.PowerLoss, "site:dc-a node:5")
 		},
 		func() func() {
-			defer run.applyFault(scenario.Wipe, "site:dc-b validator:6")
+			defer run.wipeData("site:dc-b validator:6")
 			return run.applyFault(scenario.Kill, "site:dc-b validator:6")
 		},
 	} {
@@ -73,7 +73,7 @@ func TestRolledBackNodesGiveNoStaleAnswers(t *testing.T) {
 	run.expectCommits()
 	restart := run.applyFault(scenario.Kill, "standby node:3")
 	run.restoreSnapshot("standby", true)
-	run.applyFault(scenario.Wipe, "node:3")
+	run.wipeData("node:3")
 	// The standbys reach only each other, and node 3 reaches nobody.
 	healStandbys, healOutsider := run.cutLinks("standby", "primary validator signer"), run.cutLinks("node:3", "all")
 	restart()

@@ -8,6 +8,7 @@ package promises_test
 import (
 	"bufio"
 	"encoding/json"
+	"errors"
 	"io"
 	"sync"
 	"time"
@@ -104,7 +105,7 @@ func (record *record) addHistory(reader io.Reader) error {
 	lines := bufio.NewReader(reader)
 	for {
 		line, err := lines.ReadBytes('\n')
-		if err == io.EOF {
+		if errors.Is(err, io.EOF) {
 			return nil // A kill can leave an incomplete last line, whose signature never left the process.
 		} else if err != nil {
 			return err

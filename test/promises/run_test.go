@@ -128,6 +128,8 @@ func (run *run) restoreSnapshot(who string, isSilent bool) {
 	run.applyEvent(scenario.Event{Do: scenario.Restore, Who: strings.Fields(who), ID: "backup", Silent: isSilent})
 }
 
+func (run *run) wipeData(who string) { run.applyFault(scenario.Wipe, who) }
+
 // expectHalt records an interval without a quorum.
 func (run *run) expectHalt() {
 	start := time.Now()
