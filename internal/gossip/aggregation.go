@@ -17,8 +17,8 @@ const (
 	// maxResendCount attempts with further aggregators follow the first. Inventories do the rest.
 	maxResendCount = 3
 	// forwardDelay batches the votes that an aggregator passes on outside bundles.
-	forwardDelay = 20 * time.Millisecond
-	// maxUnconfirmedGroups bounds the own votes and certificates that are being resent.
+	forwardDelay = 30 * time.Millisecond
+	// maxUnconfirmedGroups bounds the own votes that are being resent.
 	maxUnconfirmedGroups = 8
 )
 
@@ -65,7 +65,7 @@ func mergeRecipients(lists ...[]p2p.ID) []p2p.ID {
 func (gossip *Gossip) isRelay() bool { return slices.Contains(gossip.host.Relays(), gossip.host.ID()) }
 
 // PublishVotes spreads this node's own votes, or a certificate read back from its signer. The votes
-// are trusted and are not delivered to the Handler.
+// are trusted and are not delivered to the Handler. Repeating a call has no effect.
 func (gossip *Gossip) PublishVotes(group *chain.VoteGroup) {
 	gossip.runLocked(func() {
 		state := gossip.getHeight(group.Height)
@@ -73,25 +73,32 @@ func (gossip *Gossip) PublishVotes(group *chain.VoteGroup) {
 			return
 		}
 		state.advanceWindow(group.Round)
-		round := state.getOrCreateRound(group.Round)
-		tally, _ := gossip.storeVotes(state, round, group, nil) // Trusted votes cause no error.
-		if tally == nil {
+		if !state.admitsRound(group.Round) && (group.Block.IsNil() || !state.validators.HasQuorum(state.validators.SumPower(group.Signers))) {
 			return
 		}
+		round := state.getOrCreateRound(group.Round)
+		tally, _ := gossip.storeVotes(state, round, group, nil) // Trusted votes cause no error.
+		if tally == nil || len(group.Signers.Without(tally.published)) == 0 {
+			return
+		}
+		tally.published.Merge(group.Signers)
 		// A prevote adds nothing to a quorum that is already spreading. A precommit is always recorded.
 		if group.Step == chain.StepPrevote && tally.quorum.isMet {
 			return
 		}
 		recipients := selectAggregators(gossip.host.Relays(), group.Position, 0)
 		if slices.Contains(recipients, gossip.host.ID()) {
-			tally.unforwarded.Merge(group.Signers)
+			tally.markCollected(group.Signers)
 		}
 		if tally == state.commit {
 			// No missing quorum will reveal that a late precommit was lost, so it takes more paths.
 			recipients = mergeRecipients(recipients, gossip.feeders[:1], gossip.listProposerPeers(state))
 		}
-		gossip.sendOwnVotes(group, recipients)
-		if state.commit != nil {
+		// A certificate that hundreds of restarted nodes read back is left to repair.
+		if group.Len() == 1 {
+			gossip.sendOwnVotes(group, recipients)
+		}
+		if state.commit != nil || group.Len() > 1 {
 			gossip.evaluateRound(state, round, gossippb.Purpose_PURPOSE_AGGREGATE)
 			return
 		}
@@ -147,9 +154,7 @@ func (gossip *Gossip) resendOwnVotes() {
 			gossip.sendOwnVotes(own.group, aggregators)
 		}
 	}
-	if len(aggregators) > 0 {
-		gossip.sendEnvelope(&gossippb.Envelope{Inventory: gossip.buildInventory()}, selectRandom(aggregators, 1)...)
-	}
+	gossip.sendInventory(aggregators, 1)
 	gossip.confirmOwnVotes()
 }
 
@@ -192,7 +197,7 @@ func (gossip *Gossip) scheduleForwarding(state *heightState, round *roundState) 
 
 // forwardCollectedVotes passes on the collected votes that no bundle is sure to carry. Precommits of
 // the decided block go to the next proposers, who record them. Minority votes go to the other
-// relays, so that the two halves of an equivocation meet.
+// aggregators, so that the two halves of an equivocation meet.
 func (gossip *Gossip) forwardCollectedVotes() {
 	gossip.isForwardingScheduled = false
 	for _, state := range [...]*heightState{gossip.previous, gossip.current, gossip.next} {
@@ -217,6 +222,6 @@ func (gossip *Gossip) forwardTally(state *heightState, round *roundState, tally 
 	if tally == state.commit {
 		gossip.sendEnvelope(envelope, gossip.listProposerPeers(state)...)
 	} else {
-		gossip.sendEnvelope(envelope, gossip.host.Relays()...)
+		gossip.sendEnvelope(envelope, selectAggregators(gossip.host.Relays(), tally.Position, 0)...)
 	}
 }

@@ -81,6 +81,9 @@ func (gossip *Gossip) acceptContent(peer *peerState, envelope *gossippb.Envelope
 			return err
 		}
 	}
+	if envelope.AnswersInventory {
+		peer.inventorySentAt = 0
+	}
 	if envelope.Presence != nil {
 		peer.unansweredSince = 0
 		gossip.acceptPresence(envelope.Presence)

@@ -16,6 +16,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/p2p"
 )
@@ -79,6 +81,7 @@ type Gossip struct {
 	aggregation
 	heartbeats
 	pace
+	repair
 	presence
 	routing
 }
@@ -124,6 +127,7 @@ func newGossip(host *p2p.Host, options Options) *Gossip {
 		Options: options, host: host, startedAt: time.Now(), isVoting: true, peers: map[p2p.ID]*peerState{},
 		events: eventQueue{queued: make(chan struct{}, 1)}, loads: make(chan blockLoad, maxQueuedLoads),
 		heartbeatTimer: time.NewTimer(0), resendTimer: newStoppedTimer(), forwardTimer: newStoppedTimer(), fetchTimer: newStoppedTimer(),
+		repair:  repair{answerLimiter: rate.NewLimiter(repairBytesPerSecond, repairBurstBytes)},
 		routing: newRouting(options.Handler), heartbeats: heartbeats{subscribers: map[p2p.ID]time.Duration{}},
 	}
 }

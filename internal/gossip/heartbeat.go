@@ -34,13 +34,13 @@ type heartbeats struct {
 	subscribers     map[p2p.ID]time.Duration
 	heartbeatCount  uint64
 	lastHeartbeatAt time.Duration
-	// stalledAt is when the current height starts to need repair.
-	stalledAt time.Duration
 }
 
 type peerHeartbeats struct {
 	// unansweredSince is the time of the oldest heartbeat without an answer, or zero.
 	unansweredSince time.Duration
+	// inventorySentAt is the time of an inventory without an answer, or zero.
+	inventorySentAt time.Duration
 	// lag is how many heights the peer was behind this node when it was last heard, at heardAt.
 	lag     int64
 	heardAt time.Duration
@@ -62,13 +62,17 @@ func (gossip *Gossip) sendHeartbeats() {
 	if isRelay {
 		others = selectConsecutive(gossip.host.Relays(), hashID(gossip.host.ID())+gossip.heartbeatCount*relayFanout, relayFanout)
 	}
-	var inventory *gossippb.Inventory
 	if isStalled {
 		// A random peer makes every link carry repair in the end, whatever the topology has become.
-		inventory, others = gossip.buildInventory(), append(others, gossip.selectRandomPeers(1)...)
+		candidates := slices.Concat(feeders, gossip.selectRandomPeers(2))
+		if isRelay {
+			gossip.sendInventory(slices.Concat(others, candidates), relayFanout)
+		} else {
+			gossip.sendInventory(candidates, 1)
+		}
 	}
-	gossip.sendHeartbeat(feeders, true, inventory)
-	gossip.sendHeartbeat(others, false, inventory)
+	gossip.sendHeartbeat(feeders, true)
+	gossip.sendHeartbeat(others, false)
 	gossip.requestLastCommit()
 	gossip.updateReachability(false)
 	if isRelay {
@@ -78,27 +82,31 @@ func (gossip *Gossip) sendHeartbeats() {
 	}
 }
 
-func (gossip *Gossip) sendHeartbeat(recipients []p2p.ID, subscribe bool, inventory *gossippb.Inventory) {
+func (gossip *Gossip) sendHeartbeat(recipients []p2p.ID, subscribe bool) {
 	now := gossip.now()
 	for _, recipient := range recipients {
 		if peer := gossip.peers[recipient]; peer != nil && (peer.unansweredSince == 0 || now-peer.unansweredSince > suspicionDuration) {
 			peer.unansweredSince = now
 		}
 	}
-	gossip.sendEnvelope(&gossippb.Envelope{Heartbeat: &gossippb.Heartbeat{Clock: int64(now), Subscribe: subscribe}, Inventory: inventory}, recipients...)
+	gossip.sendEnvelope(&gossippb.Envelope{Heartbeat: &gossippb.Heartbeat{Clock: int64(now), Subscribe: subscribe}}, recipients...)
 }
 
 // greetRelay exchanges heights with a new relay, so that catch-up and repair need not wait for a timer.
 func (gossip *Gossip) greetRelay(peer *peerState) {
 	if !slices.Contains(gossip.feeders[:], p2p.ID{}) {
-		gossip.sendHeartbeat([]p2p.ID{peer.ID}, false, nil)
+		gossip.sendHeartbeat([]p2p.ID{peer.ID}, false)
 		return
 	}
-	var inventory *gossippb.Inventory
+	feeders := gossip.updateFeeders()
 	if gossip.isStalled() {
-		inventory = gossip.buildInventory()
+		gossip.sendInventory(feeders, 1)
 	}
-	gossip.sendHeartbeat(gossip.updateFeeders(), true, inventory)
+	// A late precommit is sent only once, and this node may have had no relay then.
+	if state := gossip.previous; state != nil && state.commit != nil && len(state.commit.published) > 0 {
+		gossip.sendOwnVotes(state.commit.selectVerified(state.commit.published), feeders)
+	}
+	gossip.sendHeartbeat(feeders, true)
 }
 
 func (gossip *Gossip) answerHeartbeat(peer *peerState, heartbeat *gossippb.Heartbeat, reply *gossippb.Envelope) {
@@ -122,7 +130,7 @@ func (gossip *Gossip) listSubscribers() []p2p.ID {
 
 func (gossip *Gossip) replaceFeeder(disconnected p2p.ID) {
 	if gossip.current != nil && slices.Contains(gossip.feeders[:], disconnected) {
-		gossip.sendHeartbeat(gossip.updateFeeders(), true, nil)
+		gossip.sendHeartbeat(gossip.updateFeeders(), true)
 	}
 }
 

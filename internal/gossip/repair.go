@@ -2,10 +2,48 @@ package gossip
 
 import (
 	"slices"
+	"time"
+
+	"golang.org/x/time/rate"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/gossip/gossippb"
+	"github.com/haltsafe/haltsafe/internal/p2p"
 )
+
+const (
+	// A peer gets no second inventory before it has answered, or inventoryTimeout has passed. An
+	// overloaded relay would otherwise answer a queue of stale inventories, each in full.
+	inventoryTimeout = 5 * time.Second
+	// These bound the votes in one node's answers. An inventory beyond them gets an empty answer.
+	repairBytesPerSecond = 4 << 20
+	repairBurstBytes     = 2 * maxEnvelopeBytes
+)
+
+type repair struct {
+	// stalledAt is when the current height starts to need repair.
+	stalledAt     time.Duration
+	answerLimiter *rate.Limiter
+}
+
+// sendInventory sends this node's inventory to up to count of candidates that owe no answer.
+func (gossip *Gossip) sendInventory(candidates []p2p.ID, count int) {
+	var recipients []p2p.ID
+	now := gossip.now()
+	for _, id := range selectRandom(candidates, len(candidates)) {
+		if peer := gossip.peers[id]; len(recipients) < count && peer != nil && (peer.inventorySentAt == 0 || now-peer.inventorySentAt > inventoryTimeout) {
+			peer.inventorySentAt, recipients = now, append(recipients, id)
+		}
+	}
+	if len(recipients) > 0 {
+		gossip.sendEnvelope(&gossippb.Envelope{Inventory: gossip.buildInventory()}, recipients...)
+	}
+}
+
+// postponeRepair is called when a bundle completes a threshold, which shows that the usual path works.
+func (gossip *Gossip) postponeRepair() {
+	gossip.stalledAt = max(gossip.stalledAt, gossip.now()+gossip.getRepairDelay())
+}
 
 // scheduleRepair sets when the new current height counts as stalled. A node that has just started
 // or caught up has missed whatever was sent before, so it repairs at once.
@@ -50,8 +88,10 @@ func (gossip *Gossip) answerInventory(peer *peerState, inventory *gossippb.Inven
 		}
 		held[message] = summary.Signers
 	}
-	if state := gossip.getHeight(peer.height); state != nil {
+	reply.AnswersInventory = !inventory.IsReply
+	if state := gossip.getHeight(peer.height); state != nil && gossip.answerLimiter.Tokens() > 0 {
 		gossip.appendMissing(state, inventory, held, reply)
+		gossip.answerLimiter.ReserveN(time.Now(), reply.SizeVT())
 	}
 	if !inventory.IsReply && gossip.current.commit == nil && gossip.isPeerAhead(peer, inventory, held) {
 		reply.Inventory = gossip.buildInventory()
@@ -68,9 +108,17 @@ func (gossip *Gossip) appendMissing(state *heightState, inventory *gossippb.Inve
 		}
 		return
 	}
+	// The precommits and skips of the last ended round take the peer past every round before it.
+	lastEnded := int32(-1)
+	for _, round := range state.rounds {
+		if round.ended.isMet {
+			lastEnded = max(lastEnded, round.number)
+		}
+	}
 	for _, round := range state.listRounds() {
 		for _, tally := range round.tallies {
-			if round.number >= inventory.Round-1 || tally == round.findPolka() {
+			endsRound := round.number == lastEnded && round.number >= inventory.Round && round.ended.matches(tally.Message)
+			if endsRound || isUseful(tally.Message, tally.quorum.isMet, max(inventory.Round, lastEnded+1)) {
 				gossip.appendMissingVotes(state, tally, held[tally.Message], reply)
 			}
 		}
@@ -80,6 +128,11 @@ func (gossip *Gossip) appendMissing(state *heightState, inventory *gossippb.Inve
 			reply.Proposals = append(reply.Proposals, proposal.ToProto())
 		}
 	}
+}
+
+// isUseful reports whether votes for message can affect a node that has reached round.
+func isUseful(message chain.Message, hasQuorum bool, round int32) bool {
+	return message.Round >= round || !message.Block.IsNil() && (hasQuorum || message.Round == round-1)
 }
 
 func (gossip *Gossip) appendMissingVotes(state *heightState, tally *tally, held chain.Bitmap, reply *gossippb.Envelope) {
@@ -100,7 +153,7 @@ func (gossip *Gossip) isPeerAhead(peer *peerState, inventory *gossippb.Inventory
 		if tally := state.findTally(message); tally != nil {
 			signers = signers.Without(tally.verified).Without(tally.pending)
 		}
-		if signers.Count() > 0 && (message.Round >= state.enteredRound-1 || state.validators.HasQuorum(state.validators.SumPower(held[message])) && !message.Block.IsNil()) {
+		if signers.Count() > 0 && isUseful(message, state.validators.HasQuorum(state.validators.SumPower(held[message])), state.enteredRound) {
 			return true
 		}
 	}

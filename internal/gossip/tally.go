@@ -20,13 +20,19 @@ type tally struct {
 	votes     map[int]storedVote
 	// Each stored vote is in exactly one of verified and pending.
 	verified, pending chain.Bitmap
-	// unforwarded marks the votes that this node collected as an aggregator and has not passed on.
-	unforwarded chain.Bitmap
+	// collected marks the votes that this node received as an aggregator, and unforwarded those of
+	// them that it has not passed on. published marks the votes of PublishVotes.
+	collected, unforwarded, published chain.Bitmap
 	// quorum is met when the verified votes hold more than two thirds of the power.
 	quorum *threshold
 }
 
 func (tally *tally) has(index int) bool { return tally.verified.Has(index) || tally.pending.Has(index) }
+
+func (tally *tally) markCollected(signers chain.Bitmap) {
+	tally.unforwarded.Merge(signers.Without(tally.collected))
+	tally.collected.Merge(signers)
+}
 
 // selectVerified returns the verified votes among signers.
 func (tally *tally) selectVerified(signers chain.Bitmap) *chain.VoteGroup {

@@ -28,6 +28,9 @@ func (gossip *Gossip) evaluateRound(state *heightState, round *roundState, purpo
 		}
 		gossip.publishBundle(round, completed, purpose)
 		gossip.confirmOwnVotes()
+		if purpose == gossippb.Purpose_PURPOSE_BUNDLE && state == gossip.current {
+			gossip.postponeRepair()
+		}
 	}
 	if state.commit != nil && state.commit.pending.Count() > 0 && gossip.isProposerAfter(state) {
 		gossip.verifyCommit(state)

@@ -63,7 +63,7 @@ func (gossip *Gossip) acceptRoundVotes(peer *peerState, state *heightState, grou
 			gossip.deliverVotes(state, tally, group.Signers)
 		}
 		if purpose == gossippb.Purpose_PURPOSE_AGGREGATE {
-			tally.unforwarded.Merge(group.Signers)
+			tally.markCollected(group.Signers)
 		}
 	}
 	gossip.evaluateRound(state, round, purpose)

@@ -91,8 +91,10 @@ type Envelope struct {
 	BlockRequest *BlockRequest            `protobuf:"bytes,9,opt,name=block_request,json=blockRequest,proto3" json:"block_request,omitempty"`
 	// Asks for the precommits that are missing from this commit.
 	CommitRequest *VoteSummary `protobuf:"bytes,10,opt,name=commit_request,json=commitRequest,proto3" json:"commit_request,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// This envelope answers an inventory, even if it holds nothing.
+	AnswersInventory bool `protobuf:"varint,11,opt,name=answers_inventory,json=answersInventory,proto3" json:"answers_inventory,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Envelope) Reset() {
@@ -193,6 +195,13 @@ func (x *Envelope) GetCommitRequest() *VoteSummary {
 		return x.CommitRequest
 	}
 	return nil
+}
+
+func (x *Envelope) GetAnswersInventory() bool {
+	if x != nil {
+		return x.AnswersInventory
+	}
+	return false
 }
 
 // Heartbeat is answered with Presence.
@@ -685,7 +694,7 @@ var File_internal_gossip_gossippb_gossip_proto protoreflect.FileDescriptor
 
 const file_internal_gossip_gossippb_gossip_proto_rawDesc = "" +
 	"\n" +
-	"%internal/gossip/gossippb/gossip.proto\x12\x0fhaltsafe.gossip\x1a\"internal/chain/chainpb/chain.proto\"\x95\x04\n" +
+	"%internal/gossip/gossippb/gossip.proto\x12\x0fhaltsafe.gossip\x1a\"internal/chain/chainpb/chain.proto\"\xc2\x04\n" +
 	"\bEnvelope\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x03R\x06height\x12\x1b\n" +
 	"\tis_voting\x18\x02 \x01(\bR\bisVoting\x122\n" +
@@ -697,7 +706,8 @@ const file_internal_gossip_gossippb_gossip_proto_rawDesc = "" +
 	"\tinventory\x18\b \x01(\v2\x1a.haltsafe.gossip.InventoryR\tinventory\x12B\n" +
 	"\rblock_request\x18\t \x01(\v2\x1d.haltsafe.gossip.BlockRequestR\fblockRequest\x12C\n" +
 	"\x0ecommit_request\x18\n" +
-	" \x01(\v2\x1c.haltsafe.gossip.VoteSummaryR\rcommitRequest\"?\n" +
+	" \x01(\v2\x1c.haltsafe.gossip.VoteSummaryR\rcommitRequest\x12+\n" +
+	"\x11answers_inventory\x18\v \x01(\bR\x10answersInventory\"?\n" +
 	"\tHeartbeat\x12\x14\n" +
 	"\x05clock\x18\x01 \x01(\x03R\x05clock\x12\x1c\n" +
 	"\tsubscribe\x18\x02 \x01(\bR\tsubscribe\"]\n" +
