@@ -17,8 +17,8 @@ const (
 
 // Rank orders the certificates of one kind. A higher one makes a lower one unnecessary. A commit has round 0.
 type Rank struct {
-	Height int64
-	Round  int32
+	Height int64 `json:"height"`
+	Round  int32 `json:"round"`
 }
 
 // IsAbove reports whether rank is later than other.
@@ -139,6 +139,9 @@ type Read struct {
 	ID uint64 `json:"id"`
 	// Votes also asks for the issued signatures and the certificates.
 	Votes bool `json:"votes,omitempty"`
+	// KnownVotes and KnownRanks name those that the node already has.
+	KnownVotes []chain.Position `json:"known_votes,omitempty"`
+	KnownRanks Ranks            `json:"known_ranks,omitzero"`
 	// Memory is stored first. The reply has the pending claims of the validators that it names.
 	Memory Memory `json:"memory,omitzero"`
 }

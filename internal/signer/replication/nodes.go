@@ -209,8 +209,10 @@ func (replica *Replica) handleRead(node *attachment, read *protocol.Read) error 
 	frame := replica.newStatusFrame(node, replica.buildKeyStatus(key))
 	frame.Control.ReadID, frame.Control.Pending = read.ID, key.chain.memory.findPending(read.Memory)
 	if read.Votes {
-		frame.Certificates = key.chain.listCertificates()
-		replica.returnIssued(node)
+		frame.Certificates = slices.DeleteFunc(key.chain.listCertificates(), func(certificate protocol.Certificate) bool {
+			return !certificate.IsAbove(read.KnownRanks[certificate.Kind])
+		})
+		replica.returnIssued(node, read.KnownVotes)
 	}
 	replica.runWhenDurable(func() { replica.send(node.connection, frame) })
 	return nil

@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"slices"
 	"sync"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
@@ -89,12 +90,12 @@ func (replica *Replica) release(key *keyState, entry *entry) bool {
 	return true
 }
 
-// returnIssued sends a node the signatures at the mark's height. A fenced replica may do so too,
+// returnIssued sends a node the signatures at the mark's height that it lacks. A fenced replica may do so too,
 // because a vote that a majority once held is the only one that its slot will ever have.
-func (replica *Replica) returnIssued(node *attachment) {
+func (replica *Replica) returnIssued(node *attachment, known []chain.Position) {
 	key := node.key
 	for _, entry := range key.Entries {
-		if entry.Issued && entry.Height == key.Mark.Height && key.signer != nil {
+		if entry.Issued && entry.Height == key.Mark.Height && key.signer != nil && !slices.Contains(known, entry.Position) {
 			entry.State.waiters = append(entry.State.waiters, &request{key: key, connection: node.connection})
 			replica.release(key, entry)
 		}

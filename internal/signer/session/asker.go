@@ -3,7 +3,6 @@ package session
 import (
 	"bytes"
 	"crypto/sha256"
-	"encoding/binary"
 	"math"
 	"slices"
 	"time"
@@ -14,24 +13,20 @@ import (
 )
 
 const (
-	// collectorTerm is the wall-clock period in which all askers prefer the same collectors. A faulty
-	// collector delays a proof by at most one term.
-	collectorTerm = 8 * time.Second
-	// maxBundles is the number of bundles that an asker keeps.
-	maxBundles = 4
+	// maxBundles is the number of bundles that an asker keeps, and maxMergedWaves the waves in each.
+	maxBundles     = 4
+	maxMergedWaves = 4
 	// progressMargin is the jump above a replica's mark from which a halt proof carries a progress proof.
 	progressMargin = 32
 )
 
 type asker struct {
-	isAsking bool
-	nextAsk  time.Duration
-	// collector is number attempt in the order of term. It is replaced if silent until collectorDeadline.
-	term, attempt     uint64
-	collector         chain.Address
-	collectorDeadline time.Duration
+	isAsking                bool
+	nextAsk, nextEvaluation time.Duration
 
 	bundles []*bundle
+	// lastBundle is the hash of the last one received.
+	lastBundle chain.Hash
 	// isEvaluated is false if a bundle or the round has changed since the last evaluation.
 	isEvaluated    bool
 	evaluatedRound int32
@@ -39,13 +34,13 @@ type asker struct {
 	graceEnd time.Duration
 }
 
-// bundle holds the attestations to one challenge.
+// bundle holds the attestations to challenges with the same asks for this key. Each stands by itself, so
+// waves that have lost answers add up.
 type bundle struct {
-	// ownAsks are the challenge's asks for this key.
-	ownAsks             []*signerpb.Ask
-	attestations        []*attested
-	polka               *chain.VoteGroup
-	digest, contentHash chain.Hash
+	ownAsks []*signerpb.Ask
+	// attestations are in the order of arrival.
+	attestations []*attested
+	polka        *chain.VoteGroup
 }
 
 // need is what one cluster lacks at this height.
@@ -94,18 +89,16 @@ func (session *Session) findNeeds() []need {
 func (session *Session) advanceAsker() {
 	asker, needs := &session.recovery.asker, session.findNeeds()
 	if asker.isAsking = len(needs) > 0; !asker.isAsking {
-		asker.collectorDeadline = 0
 		return
 	}
-	isAskDue := session.isDue(&asker.nextAsk, retryInterval)
-	if isAskDue || !asker.isEvaluated || asker.evaluatedRound != session.view.Round {
+	if session.isDue(&asker.nextEvaluation, retryInterval) || !asker.isEvaluated || asker.evaluatedRound != session.view.Round {
 		asker.isEvaluated, asker.evaluatedRound = true, session.view.Round
 		needs = slices.DeleteFunc(needs, session.evaluateBundles)
 	}
-	if !isAskDue || len(needs) == 0 {
+	if len(needs) == 0 || !session.isDue(&asker.nextAsk, max(retryInterval, session.getWavePeriod()/2)) {
 		return
 	}
-	session.chooseCollector()
+	collector := session.chooseCollector()
 	for _, need := range needs {
 		ask := &signerpb.Ask{Validator: session.address[:], Target: need.handover != nil}
 		for _, endpoint := range need.fenced {
@@ -114,50 +107,7 @@ func (session *Session) advanceAsker() {
 		if need.isAwaitingStorage() {
 			ask.Claim = need.handover.Claim.ToProto()
 		}
-		session.sendRecovery(asker.collector, &signerpb.Recovery{Payload: &signerpb.Recovery_Ask{Ask: ask}})
-	}
-}
-
-// chooseCollector walks a pseudo-random order of the validators, weighted by power, that depends only on
-// the height and the term. It passes over those that are known or found to be silent.
-func (session *Session) chooseCollector() {
-	asker, validators := &session.recovery.asker, session.view.State.Validators
-	term := uint64(session.config.WallOrigin.Add(session.now).UnixNano() / int64(collectorTerm))
-	switch {
-	case asker.collectorDeadline == 0 || term != asker.term:
-		asker.term, asker.attempt = term, 0
-	case session.now >= asker.collectorDeadline:
-		asker.attempt++
-	default:
-		return
-	}
-	const maxSkippedCollectors = 16
-	index := session.drawCollector(term, asker.attempt)
-	for skipped := 0; skipped < maxSkippedCollectors && session.view.Reachable != nil && !session.view.Reachable.Has(index); skipped++ {
-		asker.attempt++
-		index = session.drawCollector(term, asker.attempt)
-	}
-	asker.collector, asker.collectorDeadline = validators.At(index).Address, session.now+2*session.getWavePeriod()
-}
-
-func (session *Session) drawCollector(term, attempt uint64) int {
-	var seed []byte
-	for _, value := range []uint64{uint64(session.getHeight()), term, attempt} {
-		seed = binary.BigEndian.AppendUint64(seed, value)
-	}
-	digest, validators := sha256.Sum256(seed), session.view.State.Validators
-	remaining := int64(binary.BigEndian.Uint64(digest[:]) % uint64(validators.TotalPower()))
-	index := 0
-	for ; remaining >= validators.At(index).Power; index++ {
-		remaining -= validators.At(index).Power
-	}
-	return index
-}
-
-// noteCollector keeps the current collector while it sends challenges.
-func (session *Session) noteCollector(challenge *signerpb.Challenge) {
-	if asker := &session.recovery.asker; asker.collectorDeadline != 0 && bytes.Equal(challenge.Collector, asker.collector[:]) {
-		asker.collectorDeadline = session.now + 3*session.getWavePeriod()
+		session.sendRecovery(collector, &signerpb.Recovery{Payload: &signerpb.Recovery_Ask{Ask: ask}})
 	}
 }
 
@@ -166,22 +116,32 @@ func (session *Session) handleBundle(wire *signerpb.Bundle) {
 	if !asker.isAsking || wire.GetChallenge() == nil {
 		return
 	}
-	received := &bundle{digest: session.computeChallengeDigest(wire.Challenge)}
+	hash := chain.Hash(sha256.Sum256(chain.MustMarshal(wire)))
+	if hash == asker.lastBundle {
+		return
+	}
+	merged := &bundle{}
 	for _, ask := range wire.Challenge.Asks {
-		if bytes.Equal(ask.GetValidator(), session.address[:]) {
-			received.ownAsks = append(received.ownAsks, ask)
+		// Only a halt proof depends on the ask, so any other bundle serves for the lock and the pending claim.
+		if bytes.Equal(ask.GetValidator(), session.address[:]) && len(ask.Nonces) > 0 {
+			merged.ownAsks = append(merged.ownAsks, &signerpb.Ask{Target: ask.Target, Nonces: slices.Sorted(slices.Values(ask.Nonces))})
 		}
 	}
-	if len(received.ownAsks) == 0 {
-		return
+	if index := slices.IndexFunc(asker.bundles, merged.hasSameAsks); index >= 0 {
+		merged = asker.bundles[index]
+		asker.bundles = slices.Delete(asker.bundles, index, index+1)
 	}
-	// A later bundle of one challenge can differ only in a better attestation of the same validator.
-	received.contentHash = sha256.Sum256(chain.MustMarshal(wire))
-	if slices.ContainsFunc(asker.bundles, func(known *bundle) bool { return known.contentHash == received.contentHash }) {
-		return
-	}
-	received.attestations, received.polka = session.decodeEntries(wire, received.digest), session.decodePolka(wire.Polka, nil)
-	asker.bundles, asker.isEvaluated = append(asker.bundles[max(0, len(asker.bundles)-maxBundles+1):], received), false
+	attestations := slices.Concat(merged.attestations, session.decodeEntries(wire, session.computeChallengeDigest(wire.Challenge)))
+	merged.attestations = attestations[max(0, len(attestations)-maxMergedWaves*2*session.view.State.Validators.Len()):]
+	merged.polka = session.decodePolka(wire.Polka, merged.polka)
+	asker.bundles = append(asker.bundles[max(0, len(asker.bundles)-maxBundles+1):], merged)
+	asker.lastBundle, asker.isEvaluated = hash, false
+}
+
+func (bundle *bundle) hasSameAsks(other *bundle) bool {
+	return slices.EqualFunc(bundle.ownAsks, other.ownAsks, func(first, second *signerpb.Ask) bool {
+		return first.Target == second.Target && slices.Equal(first.Nonces, second.Nonces)
+	})
 }
 
 // decodeEntries returns the bundle's well-formed attestations, unverified.
@@ -207,13 +167,36 @@ func (session *Session) decodeEntries(wire *signerpb.Bundle, digest chain.Hash) 
 // countBundle returns a tally for which isSufficient holds only on verified signatures. It verifies
 // nothing otherwise, since most bundles of a recovery complete no proof.
 func (session *Session) countBundle(bundle *bundle, counts func(*protocol.Attestation) bool, isSufficient func(tally) bool) tally {
-	if claimed := countAttestations(session.view.State, bundle.attestations, counts); !isSufficient(claimed) {
+	selected := selectBest(bundle.attestations, counts)
+	if claimed := countAttestations(session.view.State, selected, counts); !isSufficient(claimed) || session.verifyAttestations(selected) {
 		return claimed
 	}
+	session.verifyAttestations(bundle.attestations)
+	bundle.attestations = slices.DeleteFunc(bundle.attestations, func(attestation *attested) bool { return !attestation.isVerified })
+	return countAttestations(session.view.State, bundle.attestations, counts)
+}
+
+// selectBest returns, of the attestations for which counts is true, the latest of each author, and any
+// earlier one with a better state.
+func selectBest(attestations []*attested, counts func(*protocol.Attestation) bool) []*attested {
+	var selected []*attested
+	bestStates := map[int][2]protocol.KeyState{}
+	for _, attestation := range slices.Backward(attestations) {
+		best, found := bestStates[attestation.attesterIndex]
+		improved := [2]protocol.KeyState{max(best[0], attestation.States[0]), max(best[1], attestation.States[1])}
+		if (!found || improved != best) && counts(attestation.Attestation) {
+			selected, bestStates[attestation.attesterIndex] = append(selected, attestation), improved
+		}
+	}
+	return selected
+}
+
+// verifyAttestations sets isVerified, and reports whether all are valid.
+func (session *Session) verifyAttestations(attestations []*attested) bool {
 	var unverified []*attested
 	var checks []chain.SignatureCheck
-	for _, attestation := range bundle.attestations {
-		if !attestation.isVerified && counts(attestation.Attestation) {
+	for _, attestation := range attestations {
+		if !attestation.isVerified {
 			unverified, checks = append(unverified, attestation), append(checks, session.getSignatureCheck(attestation))
 		}
 	}
@@ -221,10 +204,7 @@ func (session *Session) countBundle(bundle *bundle, counts func(*protocol.Attest
 	for index, attestation := range unverified {
 		attestation.isVerified = allValid || verdicts[index]
 	}
-	bundle.attestations = slices.DeleteFunc(bundle.attestations, func(attestation *attested) bool {
-		return !attestation.isVerified && counts(attestation.Attestation)
-	})
-	return countAttestations(session.view.State, bundle.attestations, counts)
+	return allValid
 }
 
 // evaluateBundles sends the replicas every proof that a bundle completes, and reports whether it sent one.

@@ -61,7 +61,7 @@ func (session *Session) handleChallenge(challenge *signerpb.Challenge) {
 	}
 	attester.challengeCount++
 	attester.digests = append(attester.digests[max(0, len(attester.digests)-maxChallenges+1):], digest)
-	session.noteCollector(challenge)
+	session.noteCollector(challenge.Collector)
 	if collector := &session.recovery.collector; session.config.Standby && bytes.Equal(challenge.Collector, session.address[:]) && collector.findWave(digest[:]) == nil {
 		clear(collector.asks)
 	}

@@ -38,13 +38,14 @@ type collector struct {
 
 // wave is one challenge with its answers.
 type wave struct {
-	challenge           *signerpb.Challenge
-	digest              chain.Hash
-	deadline, nextTally time.Duration
+	challenge                  *signerpb.Challenge
+	digest                     chain.Hash
+	start, deadline, nextTally time.Duration
 	// answers has, by attester index, the attestation with the best state for each of the two heights.
 	// They differ only for a key whose claims at those heights name different clusters.
-	answers map[int][2]*attested
-	polka   *chain.VoteGroup
+	answers       map[int][2]*attested
+	answeredPower int64
+	polka         *chain.VoteGroup
 	// hasNews says that an answer has come since the last bundle, whose strength was publishedLevel.
 	hasNews, isExpired bool
 	publishedLevel     int
@@ -58,7 +59,8 @@ func (session *Session) handleAsk(ask *signerpb.Ask) {
 	collector := &session.recovery.collector
 	if len(collector.asks) == 0 {
 		collector.asks = map[askKey]*signerpb.Ask{}
-		delay := gatherDelay
+		// A worse candidate waits longer, so that it can hear a better one first.
+		delay := gatherDelay + time.Duration(min(session.getRank(session.address[:]), 8))*session.getWavePeriod()/8
 		// Both nodes of the key receive the ask. The standby collects only if the primary does not.
 		if session.config.Standby {
 			delay += session.getWavePeriod()
@@ -86,9 +88,18 @@ func (session *Session) advanceCollector() {
 	for _, wave := range collector.waves {
 		session.advanceWave(wave)
 	}
-	if len(collector.asks) > 0 && session.isDue(&collector.nextWave, session.getWavePeriod()) {
-		session.startWave()
+	if len(collector.asks) == 0 || !session.isDue(&collector.nextWave, session.getWavePeriod()) {
+		return
 	}
+	better, found := session.findBetterCollector()
+	if !found {
+		session.startWave()
+		return
+	}
+	for _, key := range slices.SortedFunc(maps.Keys(collector.asks), compareAskKeys) {
+		session.sendRecovery(better, &signerpb.Recovery{Payload: &signerpb.Recovery_Ask{Ask: collector.asks[key]}})
+	}
+	clear(collector.asks)
 }
 
 func (session *Session) startWave() {
@@ -103,7 +114,7 @@ func (session *Session) startWave() {
 		delete(collector.asks, key)
 	}
 	started := &wave{
-		challenge: challenge, digest: session.computeChallengeDigest(challenge), deadline: collector.nextWave,
+		challenge: challenge, digest: session.computeChallengeDigest(challenge), deadline: collector.nextWave, start: session.now,
 		answers: map[int][2]*attested{}, polka: polka,
 	}
 	collector.waves = append(collector.waves[max(0, len(collector.waves)-maxOpenWaves+1):], started)
@@ -152,7 +163,25 @@ func (session *Session) handleAnswer(answer *signerpb.Answer) {
 	if check := session.getSignatureCheck(received); !check.Key.Verify(check.SignBytes, check.Signature) {
 		return
 	}
+	if validator, _ := session.getAttester(index); wave.answers[index][0] == nil {
+		wave.answeredPower += validator.Power
+	}
 	wave.answers[index], wave.hasNews, wave.polka = best, true, session.decodePolka(answer.Polka, wave.polka)
+	session.extendWave(wave)
+}
+
+// extendWave postpones the end of an incomplete wave, and the start of the next. Its answers are slow,
+// and another wave would slow them further.
+func (session *Session) extendWave(wave *wave) {
+	if wave.publishedLevel == levelComplete {
+		return
+	}
+	collector, period := &session.recovery.collector, session.getWavePeriod()
+	extended := min(max(wave.deadline, session.now+period/2), wave.start+maxWaveExtension*period)
+	collector.nextWave = max(collector.nextWave, extended)
+	if !wave.isExpired {
+		wave.deadline = extended
+	}
 }
 
 // The strengths of a wave's answers.
@@ -167,6 +196,9 @@ const (
 // there is, and then again only when late answers cross a threshold.
 func (session *Session) advanceWave(wave *wave) {
 	wasExpired := wave.isExpired
+	if !wasExpired && !session.view.State.Validators.ExceedsOneThird(wave.answeredPower) {
+		session.extendWave(wave)
+	}
 	wave.isExpired = session.hasReached(wave.deadline)
 	if !wave.hasNews || wasExpired == wave.isExpired && !session.isDue(&wave.nextTally, tallyInterval) {
 		return

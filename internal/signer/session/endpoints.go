@@ -155,7 +155,7 @@ func (session *Session) synchronizeEndpoints() {
 		}
 		if endpoint.readID != 0 && (control.Hello != nil || session.isDue(&endpoint.nextRead, 4*retryInterval)) {
 			endpoint.nextRead = session.now + 4*retryInterval
-			control.Read = &protocol.Read{ID: endpoint.readID, Votes: true}
+			control.Read = session.readBack.newRead(endpoint.readID)
 		}
 		if control != (protocol.NodeControl{}) {
 			session.sendControl(endpoint, control)

@@ -2,6 +2,8 @@ package session_test
 
 import (
 	"cmp"
+	"encoding/binary"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -62,6 +64,27 @@ func TestRecoveryTrafficIsLinear(t *testing.T) {
 	require.Less(t, elapsed, 5*time.Second)
 	require.Less(t, network.unicastCount, 30*validatorCount)
 	require.Less(t, network.broadcastCount, 30)
+}
+
+// Askers that disagree on who is reachable, on a slow and lossy network, must not multiply the waves.
+func TestRecoveryConvergesOnCongestedNetwork(t *testing.T) {
+	network, random := newNetwork(t, 40, 1), rand.New(rand.NewPCG(1, 2))
+	network.getRecoveryDelay = func() time.Duration { return time.Duration(random.Int64N(int64(time.Second))) }
+	network.isRecoveryDropped = func(_, _ *node) bool { return random.IntN(4) == 0 }
+	for _, node := range network.nodes {
+		view := network.view
+		view.Reachable = binary.BigEndian.AppendUint64(nil, random.Uint64())
+		node.SetView(network.Now, view)
+	}
+	elapsed := network.runUntilReady(network.nodes...)
+	for _, node := range network.nodes {
+		node.vote(0, chain.StepSkip, noBlock)
+	}
+	elapsed += network.runUntil(func() bool {
+		return !slices.ContainsFunc(network.nodes, func(node *node) bool { return node.record.Burn.LockUnknown })
+	})
+	t.Logf("%v, %d unicasts, %d broadcasts", elapsed, network.unicastCount, network.broadcastCount)
+	require.Less(t, float64(network.broadcastCount)/elapsed.Seconds(), 2/(300*time.Millisecond).Seconds(), "no more than one collector's rate")
 }
 
 func TestRestoredSignerAdoptsLockOfOthers(t *testing.T) {

@@ -33,8 +33,11 @@ type network struct {
 	claims map[chain.PublicKey]*chain.Claim
 	queue  []func()
 	// isRecoveryDropped and editRecovery, if set, filter and change recovery payloads.
-	editRecovery                 func(*signerpb.Recovery)
-	isRecoveryDropped            func(from, to *node) bool
+	editRecovery      func(*signerpb.Recovery)
+	isRecoveryDropped func(from, to *node) bool
+	// getRecoveryDelay, if set, delays each payload.
+	getRecoveryDelay             func() time.Duration
+	delayed                      map[time.Duration][]func()
 	unicastCount, broadcastCount int
 }
 
@@ -61,7 +64,7 @@ func newNetwork(t testing.TB, validatorCount, replicaCount int) *network {
 	testChain := chaintest.NewChain(slices.Repeat([]int64{1}, validatorCount)...)
 	network := &network{
 		World: signertest.NewWorld(t), t: t, chain: testChain, view: protocol.View{State: testChain.State, CaughtUp: true},
-		claims: map[chain.PublicKey]*chain.Claim{},
+		claims: map[chain.PublicKey]*chain.Claim{}, delayed: map[time.Duration][]func(){},
 	}
 	for index := range validatorCount {
 		publicKey := testChain.State.Validators.At(index).PublicKey
@@ -174,10 +177,20 @@ func (node *node) flush() {
 		}
 		for _, receiver := range network.nodes {
 			if (isBroadcast || receiver.address == recovery.To) && (network.isRecoveryDropped == nil || !network.isRecoveryDropped(node, receiver)) {
-				receiver.enqueue(func() { receiver.HandleRecovery(network.Now, recovery.Payload) })
+				network.deliverRecovery(receiver, recovery.Payload)
 			}
 		}
 	}
+}
+
+func (network *network) deliverRecovery(receiver *node, payload []byte) {
+	deliver := func() { receiver.enqueue(func() { receiver.HandleRecovery(network.Now, payload) }) }
+	if network.getRecoveryDelay == nil {
+		deliver()
+		return
+	}
+	arrival := network.Now + network.getRecoveryDelay().Truncate(tickInterval) + tickInterval
+	network.delayed[arrival] = append(network.delayed[arrival], deliver)
 }
 
 func (network *network) settle() {
@@ -193,6 +206,9 @@ func (network *network) settle() {
 func (network *network) run(duration time.Duration) {
 	for end := network.Now + duration; network.Now < end; {
 		network.Now += tickInterval
+		for _, deliver := range network.delayed[network.Now] {
+			deliver()
+		}
 		for _, node := range network.nodes {
 			if node.deadline != 0 && node.deadline <= network.Now {
 				node.enqueue(func() { node.HandleTick(network.Now) })

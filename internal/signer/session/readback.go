@@ -17,12 +17,29 @@ type readBack struct {
 	// isForced reports the next record even if it equals the last.
 	isForced bool
 	issued   []chain.SignedMessage
+	signed   []chain.Position
 	// stored has the highest certificates read. verified has those that have been checked, with their ranks.
 	stored        [protocol.CertificateKindCount]protocol.Certificate
 	verified      [protocol.CertificateKindCount]chain.Certificate
 	verifiedRanks protocol.Ranks
 	last          *protocol.Record
 	nextPoll      time.Duration
+}
+
+func (readBack *readBack) newRead(id uint64) *protocol.Read {
+	read := &protocol.Read{ID: id, Votes: true, KnownVotes: slices.Clone(readBack.signed)}
+	for _, issued := range readBack.issued {
+		read.KnownVotes = append(read.KnownVotes, issued.Position)
+	}
+	for kind, certificate := range readBack.stored {
+		read.KnownRanks[kind] = certificate.Rank
+	}
+	return read
+}
+
+// noteSigned keeps a signature that the node has received as a result out of later reads.
+func (readBack *readBack) noteSigned(position chain.Position) {
+	readBack.signed = append(readBack.signed[max(0, len(readBack.signed)-protection.MaxEntries+1):], position)
 }
 
 func (readBack *readBack) addCertificates(certificates []protocol.Certificate) {

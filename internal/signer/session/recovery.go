@@ -25,6 +25,7 @@ import (
 
 // recovery is the state of the three roles at one height.
 type recovery struct {
+	election  election
 	asker     asker
 	collector collector
 	attester  attester

@@ -121,6 +121,7 @@ func (session *Session) handleVoteReply(endpoint *endpoint, reply *protocol.Vote
 	switch reply.Outcome {
 	case protocol.OutcomeSigned:
 		session.signing.requests = slices.Delete(session.signing.requests, index, index+1)
+		session.readBack.noteSigned(request.Position)
 		session.reportResult(protocol.SignResult{Requested: request.Message, Outcome: reply.Outcome, Signed: reply.Signed, PrimarySilent: reply.PrimarySilent})
 	case protocol.OutcomeFenced:
 	case protocol.OutcomeNeedsCertificates:
