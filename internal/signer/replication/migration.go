@@ -140,6 +140,7 @@ func (replica *Replica) receiveHandover(key *keyState, handover *protocol.Handov
 		key.Merge(retirement.History)
 		state, isComplete = min(state, retirement.State), isComplete && retirement.Member
 	}
+	key.chain.raiseTop(key.Mark.Height, key.Mark.Round)
 	key.migration.Handover = handover
 	replica.save(key)
 	if !handover.IsActive() {

@@ -11,6 +11,7 @@ import (
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/signer/migration"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
+	"github.com/haltsafe/haltsafe/internal/signer/replication"
 	"github.com/haltsafe/haltsafe/internal/signer/signertest"
 )
 
@@ -132,6 +133,18 @@ func TestHaltedMigrationCarriesRecordAndOutlivesSource(t *testing.T) {
 	network.enterRound(1)
 	first.restartWithSigner("", backup...)
 	requireStaysFenced(t, first)
+}
+
+func TestTargetProvesHaltFarAboveItsImportedMark(t *testing.T) {
+	network, first := startLiveNetwork(t, 1)
+	source, target := first.cluster, network.addTarget("target", 1, first)
+	network.commitBlocks(replication.MaxHeightJump + 2)
+	network.halt()
+	first.restartWithSigner("")
+	first.connect(target.Replicas...)
+	network.runMigrationUntilHandover(source, target)
+	network.resume()
+	network.runUntil(func() bool { return target.GetStatuses(first.key)[0].Fence == nil })
 }
 
 // The nodes leave the source before the migration begins, or while one height of its claim remains.
