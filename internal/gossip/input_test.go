@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/time/rate"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/chain/chainpb"
@@ -222,4 +223,52 @@ func FuzzPeerMessages(f *testing.F) {
 			require.Equal(t, encoded, delivered)
 		}
 	})
+}
+
+func (node isolatedNode) getAnswer(t *testing.T, inventory *gossippb.Inventory) (messages []chain.Message) {
+	reply := &gossippb.Envelope{}
+	require.NoError(t, node.answerInventory(&peerState{height: 1}, inventory, reply))
+	for _, wire := range reply.Votes {
+		group, err := chain.VoteGroupFromProto(wire)
+		require.NoError(t, err)
+		messages = append(messages, group.Message)
+	}
+	return messages
+}
+
+func TestAnswerInventoryWithOnlyUsefulVotes(t *testing.T) {
+	node := newIsolatedNode(t, chaintest.NewChain(1, 1, 1, 1))
+	polka, ending := newVote(1, 0, chain.StepPrevote, testBlockID), newVote(1, 2, chain.StepPrecommit, chain.BlockID{})
+	open := newVote(1, 3, chain.StepPrevote, chain.BlockID{})
+	require.NoError(t, node.receiveVotes(node.signVotes(polka), node.signVotes(newVote(1, 1, chain.StepPrecommit, chain.BlockID{})),
+		node.signVotes(newVote(1, 2, chain.StepPrevote, chain.BlockID{})), node.signVotes(ending), node.signVotes(open, 0)))
+	require.Equal(t, []chain.Message{polka, ending, open}, node.getAnswer(t, &gossippb.Inventory{}))
+	require.Equal(t, []chain.Message{polka, open}, node.getAnswer(t, &gossippb.Inventory{Round: 3}))
+	require.Empty(t, node.getAnswer(t, node.buildInventory()))
+
+	node.answerLimiter = rate.NewLimiter(0, 0)
+	require.Empty(t, node.getAnswer(t, &gossippb.Inventory{}))
+}
+
+func TestIgnoreRepublishedVote(t *testing.T) {
+	node := newIsolatedNode(t, chaintest.NewChain(1, 1, 1, 1))
+	vote := node.signVotes(newVote(1, 0, chain.StepPrevote, testBlockID), 0)
+	node.PublishVotes(vote)
+	node.PublishVotes(vote)
+	require.Len(t, node.unconfirmed, 1)
+	node.SetRound(100)
+	node.PublishVotes(vote)
+	require.Empty(t, node.current.rounds)
+}
+
+func TestAgreeOnAggregatorsWhenOneRelayDiffers(t *testing.T) {
+	var relays []p2p.ID
+	for _, key := range p2ptest.DeriveKeys(t, p2p.MinRelayCount) {
+		relays = append(relays, key.ID())
+	}
+	for height := range int64(100) {
+		position := chain.Position{Height: height, Step: chain.StepPrevote}
+		union := mergeRecipients(selectAggregators(relays, position, 0), selectAggregators(relays[1:], position, 0))
+		require.LessOrEqual(t, len(union), aggregatorCount+1)
+	}
 }

@@ -1,0 +1,66 @@
+# Topology: the lowest node IDs are relays
+
+## Problem
+
+A full mesh has 33,670 connections at 260 nodes and 499,500 at 1,000. Each needs a handshake, buffers and keepalives, because
+a cut link or a machine without power sends nothing. The data path also needs any two nodes to be few hops apart: with 8 nodes
+per core, every hop waits for the scheduler.
+
+## Options
+
+| Option | Connections at 260; 1,000 | Why not |
+|---|---|---|
+| Full mesh | 33,670; 499,500 | Built for the direct-vote experiment ([vote-aggregation.md](vote-aggregation.md)). Not run at 1,000 |
+| Grid, each node linked to its row and column | about 4,000; 31,000 | Not built. A shard takes three hops, and two of them pass through a single node each, so with 30% dark only half the shards arrive |
+| Random graph with flooding | about 1,000; 4,000 | Not built. Four or more hops, and every message arrives several times |
+| The heaviest validators as hubs | as chosen | Not built. With equal stake the first 16 can all be down while the chain is live, and a node cannot prove which validator it serves |
+| **The lowest reachable node IDs as relays** | 4,024; 46,824 | Chosen |
+
+"Lowest reachable IDs" needs no agreement: a node does not have to know that it is a relay, it just serves whoever connects.
+Dead relays are replaced by the next IDs, each side of a partition converges on its own set, and a small network is a full
+mesh with the same code. Peer exchange only has to spread the lowest 128 addresses.
+
+The price: a relay uploads 19 MiB per block at 260 nodes and uses about four times the network CPU of another node. And node
+keys are free, so an attacker can grind the lowest IDs and censor. Ranking relays by validator would need each consensus key to
+sign its nodes' keys, which is a new signer message. It is not built, and docs/networking.md states the limit.
+
+## What failed
+
+All runs are `experiments/dissemination -design aggregated -nodes 1000 -validators 1000` on the shared 32-core machine, once each.
+
+1. **The first start of 1,000 nodes collapsed.** A dial counted as failed after one second, and the node tried the next ID. The
+   relays were merely busy with 1,000 handshakes each, so every node dialed more of them. After 30 s there were 125,000
+   connections instead of 47,000, still rising, and no height completed. Now a node has at most 8 promising dials, a TCP
+   connection counts as alive until its handshake times out, replacements are paced at four a second, and a process computes one
+   handshake at a time, so that it keeps serving its other links. The count then settled near 48,000.
+2. **Then the idle network used about 26 cores.** Keepalives on 48 links, round-trip probes and repair at 4 Hz cost 200 to
+   300 µs a message with 1,000 processes evicting each other's caches. The intervals now grow with the relay set, so a node's
+   idle rate is constant. With that and a 3 s block interval, every node completed every height, at 45 ms of CPU per node and
+   height, 62% of it vote signatures. These two changes were not measured apart.
+3. **Aggregators were chosen by index into the relay list.** Two nodes whose lists differed in length then chose unrelated
+   aggregators, exactly when a fault made the lists differ. Found by reading, and replaced by rendezvous hashing.
+4. **On 256 one-core machines, relays drowned in repair.** Each had a quarter of a core, sent 15,000 messages a second and grew
+   to 1 GiB. Nodes republished all their votes every 2 s during the first halt proof, and an aggregator forwarded each minority
+   vote again to 48 relays. Stalled nodes also kept sending inventories to a relay that was seconds behind, and each stale one got
+   a full answer. Now a vote is published and forwarded once, a peer has one inventory in flight, an answer holds only the last
+   ended round and what follows, and answers have a byte budget.
+
+The common cause of 1, 2 and 4: a timeout that reads "slow" as "lost" and reacts with more work. The repair delay now follows
+the measured time to a quorum for the same reason.
+
+## Memory of a relay
+
+In `jisoo.json` the largest node reached 290 MiB against a limit of 300, while the median was about 75. The 16 largest were the
+16 relays. The first guess was the send queues toward silent peers, but they share one copy of each shard. Heap profiles taken at
+the peak (90 to 106 MB live, which the garbage collector doubles) showed:
+
+- 31 to 45 MB of send buffers in the link emulation, one shard copy per peer. A real network keeps those in the kernel.
+- Up to 16 MB of pooled 128 KiB frames, each holding a 200-byte vote that waited for the gossip mutex. Small messages now use a
+  1 KiB buffer of their connection.
+
+Limiting the emulation's buffers during a cut and pooling them gained little: 230 MiB before, 194 to 225 after, on a 22 s cut scenario.
+
+## At 10,000 validators
+
+Relays stop at 48, so each would hold 10,000 connections and upload 250 MB per block. That needs a second tier of relays. Before
+that, vote signatures become the limit: 17,000 a block, about 0.3 s on every node, which needs aggregate signatures.
