@@ -25,7 +25,7 @@ func TestSmallScenariosPass(t *testing.T) {
 			require.Equal(t, scenario.List{1, 5, 9}, report.Tombstoned)
 		},
 		"quorum-boundary": nil, "power-loss": nil, "two-sites": nil, "clone": nil, "damaged-state": nil,
-		"migration": nil, "migration-interrupted": nil, "migration-halted": nil,
+		"migration": nil, "migration-interrupted": nil, "migration-halted": nil, "migration-source-crash": nil,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -163,6 +163,10 @@ func TestPlantedViolationFails(t *testing.T) {
 		{"failed event", "restore failed", addRecord(history.Event{Description: "restore", Error: "no space", Time: computeTime(3)})},
 		{"innocent tombstoned", "validator 1 was tombstoned", addRecord(history.Stake{PublicKey: chain.PublicKey{1}, Tombstoned: true})},
 		{"halt not reported", "does not report the halt", addRecord(history.Status{Node: "validator-2", Time: computeTime(25), Uptime: time.Minute, Height: 10})},
+		{"catching up at the halted height", "does not report the halt", addRecord(history.Status{Time: computeTime(25), Uptime: time.Minute, Height: 10, CatchingUp: true})},
+		{"all nodes catching up", "none reports the halt", func(sample *sample) {
+			editRecords(sample, func(status *history.Status) { status.Height, status.Halted, status.CatchingUp = 3, false, true })
+		}},
 		{"status without answer", "did not answer", addRecord(history.Status{Node: "validator-2", Time: computeTime(25), Uptime: time.Minute, Error: "timeout"})},
 		{"uncommitted height reported", "reports height 11", addRecord(history.Status{Time: computeTime(25), Height: 11, Halted: true})},
 		{"commit during halt", "height 10 committed at 10.0 s", func(sample *sample) { sample.scenario.Expect[1].From = 9.5 }},

@@ -19,6 +19,8 @@ const (
 	haltDetectionTime = 6 * time.Second
 	// maxStartTime is how long a node may take to answer status requests after its start.
 	maxStartTime = 15 * time.Second
+	// minReportedHalt is the length of a halted window in which some running node must report it, whatever the allowances above.
+	minReportedHalt = 10 * time.Second
 )
 
 // listHeights returns the heights that were first committed after from and no later than to.
@@ -93,16 +95,20 @@ func (checker *checker) checkHalted(window scenario.Expectation) (summary string
 		return fmt.Sprintf("%d commits", len(failures)), failures
 	}
 	haltedHeight := slices.Max(append(checker.listHeights(math.MinInt64, to), 0))
-	nodeHeights := map[string]int64{}
+	nodeHeights, hasStartedNode := map[string]int64{}, false
 	for _, status := range checker.statuses {
 		if status.Time < from || status.Time > to {
 			continue
 		}
+		hasStartedNode = hasStartedNode || status.Uptime > maxStartTime
 		if problem := checker.checkStatus(status, haltedHeight); problem != "" {
 			failures = append(failures, fmt.Sprintf("at %.1f s, %s %s", checker.toSeconds(status.Time), status.Node, problem))
 		} else if status.Halted {
 			nodeHeights[status.Node] = max(nodeHeights[status.Node], status.Height)
 		}
+	}
+	if hasStartedNode && len(nodeHeights) == 0 && to.Sub(from) >= minReportedHalt {
+		failures = append(failures, "nodes are running, but none reports the halt")
 	}
 	reportedHeights := slices.Compact(slices.Sorted(maps.Values(nodeHeights)))
 	return fmt.Sprintf("halted at height %d; %d nodes report the halt, at heights %v", haltedHeight, len(nodeHeights), reportedHeights), failures
@@ -113,7 +119,7 @@ func (checker *checker) checkStatus(status history.Status, haltedHeight int64) s
 	switch {
 	case status.Error != "" && status.Uptime > maxStartTime:
 		return "did not answer a status request: " + status.Error
-	case status.Error != "" || status.CatchingUp:
+	case status.Error != "" || (status.CatchingUp && (status.Height < haltedHeight || status.Uptime < maxStartTime)):
 		return ""
 	case status.Height > haltedHeight || status.Height < status.AppliedHeight:
 		return fmt.Sprintf("reports height %d, expected %d to %d", status.Height, status.AppliedHeight, haltedHeight)

@@ -26,6 +26,7 @@ var episodes = []episode{
 	{"cluster rollback", (*builder).addClusterRollback},
 	{"cluster clone", (*builder).addClusterClone},
 	{"migration", (*builder).addMigration},
+	{"equivocation", (*builder).addEquivocation},
 }
 
 func (builder *builder) addEpisode() {
@@ -68,10 +69,7 @@ func (builder *builder) addFault(actions ...scenario.Action) {
 	case scenario.SlowDisk:
 		event.FlushTime = new(drawElement[scenario.Milliseconds](builder, 50, 400, 2000))
 	case scenario.Clock:
-		// Block times never decrease, so a quorum whose clocks are far ahead would stop the chain until that time.
-		if event.Offset = new(drawElement[scenario.Seconds](builder, -3600, -20, 10)); builder.drawBool() {
-			event.Offset, event.Who = new(scenario.Seconds(3600)), []string{"primary", "standby", "signer"}
-		}
+		event.Offset = new(drawElement[scenario.Seconds](builder, -3600, -20, 10, 50, 3600))
 	default:
 	}
 	offset := builder.drawSeconds(0, episodeLength-scenario.Seconds(scenario.TriggerTimeout.Seconds())-1)
@@ -124,8 +122,11 @@ func (builder *builder) addRollback(who []string, actions ...scenario.Action) {
 	if rollback.Do == scenario.Restore {
 		rollback.ID, rollback.Silent = builder.addSnapshot(who), builder.drawBool()
 	}
-	builder.addEvent(stopTime, scenario.Event{Do: builder.drawStop(), Who: who, On: builder.drawTrigger(), For: new(builder.drawSeconds(5, episodeLength-stopTime))})
+	downtime := builder.drawSeconds(5, episodeLength-stopTime)
+	builder.addEvent(stopTime, scenario.Event{Do: builder.drawStop(), Who: who, On: builder.drawTrigger(), For: &downtime})
 	builder.addEvent(stopTime+4, rollback)
+	// The first probe meets the processes while they are fenced, and the second as they start to sign.
+	builder.addEvent(stopTime+downtime+0.25, scenario.Event{Do: scenario.Probe, Times: 2, Every: builder.drawSeconds(2, 6)})
 }
 
 // addNodeRollback spares more than a third of the power, so that some node still has each committed or locked block.
@@ -157,14 +158,14 @@ func (builder *builder) addClone(who []string) {
 	builder.addEvent(offset+builder.drawSeconds(2, 8), scenario.Event{Do: scenario.Probe})
 }
 
-// addClusterRollback restores whole clusters in place, which may halt the chain. More than a third of the power stays continuous.
+// addClusterRollback restores or wipes whole clusters in place, which may halt the chain. More than a third of the power stays continuous.
 func (builder *builder) addClusterRollback() bool {
 	sparePower := builder.sumPower(builder.outsiders) - builder.totalPower/3 - 1
 	if sparePower < 0 {
 		return false
 	}
 	outsiders := selectValidators(scenario.SelectValidator, builder.drawSubset(builder.outsiders, drawElement(builder, 0, sparePower)))
-	builder.addRollback(slices.Concat(outsiders, drawElement(builder, []string{"signer"}, []string{"signer", "primary", "standby"})), scenario.Restore)
+	builder.addRollback(slices.Concat(outsiders, drawElement(builder, []string{"signer"}, []string{"signer", "primary", "standby"})), scenario.Restore, scenario.Restore, scenario.Wipe)
 	return true
 }
 
@@ -177,13 +178,17 @@ func (builder *builder) addClusterClone() bool {
 	return true
 }
 
-// addMigration interrupts a migration, and repeats the command when the faults have ended.
+// addMigration interrupts a migration on a live or a halted chain, and repeats the command when the faults have ended.
 func (builder *builder) addMigration() bool {
 	if builder.spareCluster == "" {
 		return false
 	}
 	migrate := scenario.Event{Do: scenario.Migrate, ID: "move", Source: builder.cluster, Target: builder.spareCluster, Tell: []string{"primary", "standby"}}
-	offset := builder.drawSeconds(0, 8)
+	source, offset := []string{"signer:" + migrate.Source}, builder.drawSeconds(0, 8)
+	backup := builder.addSnapshot(source)
+	if builder.drawBool() {
+		builder.addEvent(0, scenario.Event{Do: builder.drawStop(), Who: selectValidators(scenario.SelectValidator, builder.outsiders), For: new(episodeLength)})
+	}
 	builder.addEvent(offset, migrate)
 	builder.addEvent(offset, scenario.Event{
 		Do: builder.drawStop(), Who: []string{"signer:" + drawElement(builder, migrate.Source, migrate.Target)},
@@ -191,7 +196,28 @@ func (builder *builder) addMigration() bool {
 	})
 	builder.addFault(scenario.Kill, scenario.Cut, scenario.Pause)
 	builder.addEvent(episodeLength, migrate)
-	builder.addEvent(episodeLength+recoveryLength-5, scenario.Event{Do: scenario.RepeatImport, ID: migrate.ID})
+	builder.addEvent(episodeLength+recoveryLength-10, scenario.Event{Do: scenario.RepeatImport, ID: migrate.ID})
+	// The source returns from before the move, and for a while it is the standbys' only cluster.
+	builder.addEvent(episodeLength+recoveryLength-9, scenario.Event{Do: scenario.Restore, Who: source, ID: backup, Silent: builder.drawBool()})
+	builder.addEvent(episodeLength+recoveryLength-9, scenario.Event{Do: scenario.Point, Who: []string{"standby"}, Target: migrate.Source})
+	builder.addEvent(episodeLength+recoveryLength-6, scenario.Event{Do: scenario.Probe})
+	builder.addEvent(episodeLength+recoveryLength-3, scenario.Event{Do: scenario.Point, Who: []string{"standby"}, Target: migrate.Target})
 	builder.cluster, builder.spareCluster = builder.spareCluster, ""
+	return true
+}
+
+// addEquivocation makes one of the outsiders Byzantine that would be absent at the end. It is tombstoned, and leaves the set.
+func (builder *builder) addEquivocation() bool {
+	if len(builder.absent) == 0 || !builder.outsiders.Contains(builder.absent[0]) {
+		return false
+	}
+	offender := scenario.List{drawElement(builder, builder.absent...)}
+	remainingPower := builder.totalPower - builder.sumPower(offender)
+	if 3*builder.sumPower(subtractLists(builder.outsiders, builder.absent)) > 2*remainingPower {
+		return false
+	}
+	builder.addEvent(0, scenario.Event{Do: scenario.Equivocate, Who: selectValidators(scenario.SelectValidator, offender), For: new(episodeLength)})
+	builder.outsiders, builder.absent = subtractLists(builder.outsiders, offender), subtractLists(builder.absent, offender)
+	builder.totalPower = remainingPower
 	return true
 }

@@ -14,17 +14,23 @@ import (
 func sumRunningPower(t *testing.T, definition *scenario.Scenario, instant scenario.Seconds) (operator, outsiders, total int64) {
 	processes, err := layout.New(definition)
 	require.NoError(t, err)
-	isStopped := map[int]bool{}
+	isStopped, isTombstoned := map[int]bool{}, map[int]bool{}
 	for _, event := range definition.ExpandTimeline() {
+		selected, err := processes.Select(event.Who)
+		require.NoError(t, err)
+		if event.Do == scenario.Equivocate && event.At < instant {
+			isTombstoned[selected[0].Validator] = true
+		}
 		if (event.Do == scenario.Kill || event.Do == scenario.PowerLoss) && event.At <= instant && (event.For == nil || instant < event.At+*event.For) {
-			selected, err := processes.Select(event.Who)
-			require.NoError(t, err)
 			for _, process := range selected {
 				isStopped[process.Validator] = true
 			}
 		}
 	}
 	for index, power := range definition.ListPowers() {
+		if isTombstoned[index+1] {
+			continue
+		}
 		if total += power; processes.Processes[index].IsOperatorNode() {
 			operator += power
 		} else if !isStopped[index+1] {
@@ -60,7 +66,7 @@ func TestWindowsFollowFromTheRunningPower(t *testing.T) {
 			}
 		}
 	}
-	require.Len(t, actions, 15, "every event but equivocate and point: %v", actions)
+	require.Len(t, actions, 17, "every event: %v", actions)
 }
 
 func TestSeedDeterminesTheScenario(t *testing.T) {

@@ -58,9 +58,6 @@ func (network *Network) probeClusters(ctx context.Context) (string, error) {
 	if len(askers) > 0 && askers[0].Conditions.DialsClones.Load() {
 		askers = network.FilterMembers(func(member *Member) bool { return member.IsOperatorNode() && !member.IsClone() })
 	}
-	// The end of the run does not cut a probe short.
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), probeTime)
-	defer cancel()
 	var probes errgroup.Group
 	var requestCount, refusalCount, originalCount, conflictCount atomic.Int64
 	for _, cluster := range network.Manifest.Scenario.Operator.Signers {
@@ -88,18 +85,23 @@ func (network *Network) probeClusters(ctx context.Context) (string, error) {
 			})
 		}
 	}
-	err = probes.Wait()
+	if err = probes.Wait(); err == nil && len(askers) > 0 && requestCount.Load() == 0 {
+		err = errors.New("the history has no signature of the operator's keys, so there was nothing to ask for")
+	}
 	return fmt.Sprintf("%d conflicting requests; replicas gave %d refusals, %d original signatures and %d others",
 		requestCount.Load(), refusalCount.Load(), originalCount.Load(), conflictCount.Load()), err
 }
 
-// probeCluster sends requests to every replica over the links of asker, and returns the replies that arrive until ctx ends.
+// probeCluster sends requests to every replica over the links of asker, and returns the replies that arrive within probeTime.
 func (network *Network) probeCluster(ctx context.Context, asker *Member, credential client.Credential, requests []chain.Message) ([]*protocol.VoteReply, error) {
 	links, err := child.NewLinkNetwork(network.Manifest.Layout, asker.Process, network.Table)
 	if err != nil {
 		return nil, err
 	}
 	defer links.Close()
+	// The end of the run does not cut a probe short.
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), probeTime)
+	defer cancel()
 	frames := []protocol.NodeFrame{{Control: &protocol.NodeControl{Hello: &protocol.Hello{Standby: true}}}}
 	for index, message := range requests {
 		// Like any node that has reached the height, the probe names the claim that the chain has in force there.
