@@ -47,7 +47,12 @@ scenario peaked at 237 MiB (one run).
 - **Rewards do not compound.** That would change every validator's power, and so the validator set, in every block.
 - **A failed transaction uses up its nonce** if it is authentic, though it moves no funds. Leaving the state untouched
   looked cleaner, but then anybody could replay a failed transfer after the account is funded again.
-  The open cost: a sender can queue transactions that pass the mempool and then fail, such as the same undelegation
-  many times, and pays no fee for them.
+- **A failure under a staking rule pays its fee.** At first every failure was free, so a sender could fill blocks with
+  transactions that pass the mempool and then fail, such as the same undelegation many times. The alternative was to admit
+  a staking transaction only at the sender's next nonce. That forbids queueing a transfer and a delegation, and many
+  accounts that register the same key would still fail for free. Invalid transactions still move nothing.
+- **No proof of possession for a consensus key.** Votes are not aggregated, so registering a foreign key forges nothing.
+  It costs the registrant locked stake, and the key's holder a new key. A proof would be a signature by a consensus key
+  outside the protection record, which the signer refuses everywhere else. The manual says how to notice and respond.
 - **An absent validator's share returns to the reserve.** Dividing it among those present would pay a proposer for
   leaving precommits out.

@@ -38,8 +38,8 @@ func (state *state) executeBlock(request *abcitypes.RequestFinalizeBlock, static
 }
 
 // executeTransaction applies a transaction whose signature is valid. A failed
-// one moves no funds. It still uses up its nonce if that is the next one:
-// otherwise anybody could replay it once the cause of the failure is gone.
+// one still uses up its nonce if that is the next one: otherwise anybody could
+// replay it once the cause of the failure is gone.
 func (state *state) executeTransaction(encoded []byte) uint32 {
 	decoded, err := transaction.Decode(encoded)
 	if err != nil {
@@ -59,21 +59,25 @@ func (state *state) executeTransaction(encoded []byte) uint32 {
 	}
 	account.setNonce(decoded.Nonce + 1)
 	cost, code := state.checkOperation(sender, account.balance(), &decoded)
-	if code != transaction.CodeOK {
-		return code
+	if cost > 0 {
+		account.setBalance(account.balance() - cost)
+		state.FeePool += decoded.Fee
 	}
-	account.setBalance(account.balance() - cost)
-	state.FeePool += decoded.Fee
-	if decoded.Kind == transaction.KindTransfer {
+	switch {
+	case code != transaction.CodeOK:
+	case decoded.Kind == transaction.KindTransfer:
 		state.credit(decoded.Target, decoded.Amount)
-	} else {
+	default:
 		state.applyStaking(sender, &decoded)
 	}
-	return transaction.CodeOK
+	return code
 }
 
-// checkOperation returns what decoded takes from the sender's balance, or the
-// reason why it fails. It changes nothing, and after CodeOK nothing can fail.
+// checkOperation returns what decoded takes from the sender's balance, and its
+// result code. It changes nothing, and after CodeOK nothing can fail.
+//
+// A failure under a staking rule costs the fee. The mempool cannot foresee it for
+// queued transactions, so without the fee one account could fill blocks for free.
 func (state *state) checkOperation(sender Address, balance uint64, decoded *transaction.Transaction) (cost uint64, code uint32) {
 	spent := decoded.Amount
 	if decoded.Kind == transaction.KindUndelegate {
@@ -85,7 +89,9 @@ func (state *state) checkOperation(sender Address, balance uint64, decoded *tran
 	case decoded.Fee > balance || spent > balance-decoded.Fee:
 		return 0, transaction.CodeInsufficientFunds
 	case decoded.Kind != transaction.KindTransfer:
-		code = state.checkStaking(sender, decoded)
+		if code = state.checkStaking(sender, decoded); code != transaction.CodeOK {
+			spent = 0
+		}
 	}
 	return decoded.Fee + spent, code
 }

@@ -36,9 +36,25 @@ func TestUndelegateReturnsStakeAfterThePeriod(t *testing.T) {
 	require.EqualValues(t, 10, chain.getNextPower(0))
 	require.Equal(t, DelegationsView{[]DelegationView{}, []UnbondingView{{getAddress(0), 1000, chain.height + 6}}}, queryView[DelegationsView](chain, QueryDelegations, 3))
 	chain.finalizeBlocks(5)
-	require.EqualValues(t, testBalance-1002, chain.getBalance(3))
+	require.EqualValues(t, testBalance-1003, chain.getBalance(3))
 	chain.finalizeBlock()
-	require.EqualValues(t, testBalance-2, chain.getBalance(3))
+	require.EqualValues(t, testBalance-3, chain.getBalance(3))
+}
+
+func TestFailedStakingCostsOnlyTheFee(t *testing.T) {
+	chain := startChain(t, vfs.NewMem(), newTestGenesis())
+	var queued [][]byte
+	for nonce := range uint64(3) {
+		create := newOperation(transaction.KindCreateValidator, 3, 500)
+		create.Nonce, create.Fee = nonce, 7
+		queued = append(queued, chain.sign(3, create))
+	}
+	for _, admission := range chain.CheckTransactions(queued) {
+		require.Zero(t, admission.Code)
+	}
+	require.Equal(t, []uint32{transaction.CodeOK, transaction.CodeValidatorExists, transaction.CodeValidatorExists}, chain.finalizeBlock(queued...))
+	require.EqualValues(t, testBalance-500-3*7, chain.getBalance(3))
+	requireInvariants(t, chain.state)
 }
 
 func TestRewardsFollowStakeAndCommission(t *testing.T) {

@@ -36,7 +36,7 @@ var codeDescriptions = [CodeCount]string{
 	CodeInsufficientFunds:   "amount plus fee exceeds the sender's balance",
 	CodeFeeTooLow:           "fee is below the parameter minimum_fee",
 	CodeUnknownValidator:    "no validator has this consensus address",
-	CodeValidatorExists:     "a validator with this consensus key exists",
+	CodeValidatorExists:     "a validator with this consensus key exists; check its owner before delegating to it",
 	CodeInvalidConsensusKey: "consensus key is not a valid ed25519 public key",
 	CodeStakeTooLow:         "amount is zero, or the validator's stake is below the parameter stake_per_power",
 	CodeInsufficientStake:   "amount exceeds the delegated stake",
