@@ -38,6 +38,13 @@ sits between node and signer.
 | The extension can be left out of the reply | Yes, with 20 KiB extensions on v0.38 and v0.40, above v0.38's 10 KiB limit |
 | One public key reply can also satisfy v1.0 | Not built or tested; v1 is not supported |
 
+## The first request of a new key
+
+The far-future bound is relative to the highest height that the cluster has signed on that chain, so the first key had
+none, and one bad request could disable it. Demanding a verified commit, as after long downtime, would stop a chain
+whose `initial_height` is large at its first block, and every node attached without RPC. So the front end refuses only
+when the node's own RPC shows a block more than 10,000 heights lower.
+
 ## Imports
 
 A state file at height 0 looks like proof that a key is new, but `unsafe-reset-all` writes the same file, and tmkms and

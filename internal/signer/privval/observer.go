@@ -12,6 +12,7 @@ import (
 
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
+	"github.com/haltsafe/haltsafe/internal/signer/replication"
 )
 
 const (
@@ -129,6 +130,18 @@ func (observer *observer) isChainBlocked(validators *cmttypes.ValidatorSet) bool
 		}
 	}
 	return 3*fencedPower >= validators.TotalVotingPower()
+}
+
+// checkFirstHeight bounds the request of a key that has never signed, which the replica has no mark to
+// compare with. It refuses only on evidence: a new chain may start at any height, and has no block to show.
+func (observer *observer) checkFirstHeight(ctx context.Context, height int64) error {
+	if status := observer.config.Backend.GetKeyStatus(observer.key.ID()); status == nil || status.Mark.Height > 0 {
+		return nil
+	}
+	if latest, err := observer.node.getHeight(ctx); err == nil && latest > 0 && height-replication.MaxStockHeightJump > latest {
+		return fmt.Errorf("height %d is too far above height %d, which the node's RPC shows", height, latest)
+	}
+	return nil
 }
 
 // proveHeight shows the replica that the chain has reached a height far above the mark.

@@ -3,8 +3,12 @@ package privval
 import (
 	"bytes"
 	"context"
+	"encoding/json"
+	"fmt"
 	"log/slog"
 	"net"
+	"net/http"
+	"net/http/httptest"
 	"sync"
 	"testing"
 	"time"
@@ -95,7 +99,7 @@ func (backend *testBackend) HandleStockCommit(key protocol.KeyID, height int64) 
 }
 
 // startNodes returns the privval clients of CometBFT nodes that share the key.
-func startNodes(t *testing.T, count int) (nodes []*privval.SignerClient) {
+func startNodes(t *testing.T, count int, rpcAddress string) (nodes []*privval.SignerClient) {
 	frontend := New(Config{Replica: "a", Backend: newTestBackend(t), Network: platform.NewProduction().Network, Now: time.Now})
 	var attachments []Attachment
 	for range count {
@@ -105,7 +109,7 @@ func startNodes(t *testing.T, count int) (nodes []*privval.SignerClient) {
 		node, err := privval.NewSignerClient(endpoint, testKey.ChainID)
 		require.NoError(t, err)
 		t.Cleanup(func() { _ = endpoint.Stop() })
-		nodes, attachments = append(nodes, node), append(attachments, Attachment{Key: testKey, Address: "tcp://" + listener.Addr().String()})
+		nodes, attachments = append(nodes, node), append(attachments, Attachment{Key: testKey, Address: "tcp://" + listener.Addr().String(), RPCAddress: rpcAddress})
 	}
 	frontend.SetAttachments(attachments)
 	var running sync.WaitGroup
@@ -131,7 +135,7 @@ func newPrecommit(height int64) *cmtproto.Vote {
 }
 
 func TestSecondNodeGetsTheSameSignatureAndTimestamp(t *testing.T) {
-	nodes := startNodes(t, 2)
+	nodes := startNodes(t, 2, "")
 	first, second := newPrecommit(5), newPrecommit(5)
 	second.Timestamp = testTime.Add(time.Second)
 	require.NoError(t, nodes[0].SignVote(testKey.ChainID, first))
@@ -146,7 +150,7 @@ func TestSecondNodeGetsTheSameSignatureAndTimestamp(t *testing.T) {
 }
 
 func TestRefuseAndKeepSigning(t *testing.T) {
-	node := startNodes(t, 1)[0]
+	node := startNodes(t, 1, "")[0]
 	require.NoError(t, node.SignVote(testKey.ChainID, newPrecommit(5)))
 	for expected, edit := range map[string]func(*cmtproto.Vote){
 		"is signed for block":    func(vote *cmtproto.Vote) { vote.BlockID = newBlockID(2) },
@@ -171,6 +175,26 @@ func TestRefuseAndKeepSigning(t *testing.T) {
 	}
 	proposal.Timestamp = testTime.Add(time.Second)
 	require.ErrorContains(t, node.SignProposal(testKey.ChainID, &proposal), "slot is closed")
+}
+
+// startStatusServer returns the URL of a node's RPC that reports height.
+func startStatusServer(t *testing.T, height int64) string {
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, httpRequest *http.Request) {
+		var request struct{ ID int }
+		_ = json.NewDecoder(httpRequest.Body).Decode(&request)
+		fmt.Fprintf(writer, `{"jsonrpc":"2.0","id":%d,"result":{"node_info":{"network":%q},"sync_info":{"latest_block_height":"%d"}}}`, request.ID, testKey.ChainID, height)
+	}))
+	t.Cleanup(server.Close)
+	return server.URL
+}
+
+func TestBoundFirstRequestByTheNodesHeight(t *testing.T) {
+	node := startNodes(t, 1, startStatusServer(t, 20_000_000))[0]
+	require.ErrorContains(t, node.SignVote(testKey.ChainID, newPrecommit(1_000_000_000)), "too far above height 20000000")
+	require.NoError(t, node.SignVote(testKey.ChainID, newPrecommit(20_000_001)))
+
+	newChainNode := startNodes(t, 1, startStatusServer(t, 0))[0]
+	require.NoError(t, newChainNode.SignVote(testKey.ChainID, newPrecommit(5_000_000)), "a chain's initial height is arbitrary")
 }
 
 // answerRequest returns nil if encoded is not a privval message.

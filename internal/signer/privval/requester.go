@@ -9,6 +9,7 @@ import (
 
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
+	"github.com/haltsafe/haltsafe/internal/signer/replication"
 )
 
 const (
@@ -31,6 +32,7 @@ type requester struct {
 	nodeID        uint64
 	replies       chan *protocol.VoteReply
 	lastRequestID uint64
+	hasSignature  bool
 
 	// These two are nil while no node is connected.
 	send            func(*protocol.NodeFrame)
@@ -69,6 +71,11 @@ func (requester *requester) disconnect() {
 // message, or for a permanent refusal. It waits out temporary conditions: the
 // node repeats a request that times out, but not one that is refused.
 func (requester *requester) requestSignature(ctx context.Context, message chain.Message, extensionSignBytes []byte) (*protocol.VoteReply, error) {
+	if !requester.hasSignature && message.Height > replication.MaxStockHeightJump {
+		if err := requester.observer.checkFirstHeight(ctx, message.Height); err != nil {
+			return nil, err
+		}
+	}
 	if requester.send == nil {
 		requester.connect()
 	}
@@ -94,6 +101,7 @@ func (requester *requester) requestSignature(ctx context.Context, message chain.
 			}
 			switch {
 			case reply.Outcome == protocol.OutcomeSigned:
+				requester.hasSignature = true
 				return reply, nil
 			case reply.Outcome == protocol.OutcomeRefused && !isHeightProven:
 				// The request is valid, so it is too far ahead. After long downtime, the node can prove its height.
