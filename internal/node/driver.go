@@ -35,7 +35,7 @@ func (node *node) startConsensus() {
 	if node.config.Standby {
 		config.Role = consensus.RoleStandby
 	}
-	node.startTime, node.wallStartTime, node.machine = time.Now(), node.env.Now(), consensus.NewMachine(config)
+	node.startTime, node.freshness.wallStartTime, node.machine = time.Now(), node.env.Now(), consensus.NewMachine(config)
 	node.timer = time.AfterFunc(math.MaxInt64, func() { node.dispatchEvent(consensus.Timer{}) })
 	node.progressTimer = time.AfterFunc(math.MaxInt64, func() { node.runLocked(node.checkProgress) })
 	state := node.executor.State()

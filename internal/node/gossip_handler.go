@@ -54,6 +54,9 @@ func (node gossipHandler) OnRecovery(payload []byte) {
 
 func (node gossipHandler) OnPeerHeight(peer p2p.ID, height int64) {
 	node.syncer.SetPeerHeight(peer, height)
+	if !node.freshness.isConfirmed.Load() {
+		node.runLocked(func() { node.freshness.lastDoubt = node.getUptime() })
+	}
 }
 
 func (node gossipHandler) OnReachability(height int64, reachable chain.Bitmap) {

@@ -60,8 +60,8 @@ type node struct {
 	publicKey *chain.PublicKey
 	address   chain.Address
 
-	startTime, wallStartTime time.Time
-	isStateConfirmed         atomic.Bool
+	startTime time.Time
+	freshness freshness
 	// commitTime is the uptime at the last commit.
 	commitTime atomic.Int64
 

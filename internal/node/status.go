@@ -37,39 +37,12 @@ func (node *node) getTimeSinceCommit() time.Duration {
 	return node.getUptime() - time.Duration(node.commitTime.Load())
 }
 
-func (node *node) getHaltTimeout() time.Duration {
-	return haltIntervalCount*node.genesis.Params.BlockInterval() + haltMargin
-}
-
 func (node *node) isHalted() bool {
-	return !node.syncer.IsCatchingUp() && node.getTimeSinceCommit() > node.getHaltTimeout()
-}
-
-// confirmCurrentState reports whether the node has, at some time since its start, had evidence that
-// its disk was not old: a block proposed after the start, or more than a third of the power in reach
-// and none of it ahead. Every commit has a signer in that third.
-func (node *node) confirmCurrentState() bool {
-	if node.isStateConfirmed.Load() {
-		return true
-	}
-	state := node.executor.State()
-	isConfirmed := node.commitTime.Load() != 0 && state.LastBlockID.Timestamp().After(node.wallStartTime)
-	if !isConfirmed && node.getUptime() > node.getHaltTimeout() && !node.syncer.IsCatchingUp() {
-		reachable := node.gossip.GetReachable()
-		power := state.Validators.SumPower(reachable)
-		if index, found := state.Validators.IndexOf(node.address); found && reachable.Has(index) && node.commitTime.Load() == 0 {
-			power -= state.Validators.At(index).Power
-		}
-		isConfirmed = state.Validators.ExceedsOneThird(power)
-	}
-	if isConfirmed {
-		node.isStateConfirmed.Store(true)
-	}
-	return isConfirmed
+	return !node.syncer.IsCatchingUp() && node.getTimeSinceCommit() > haltIntervalCount*node.genesis.Params.BlockInterval()+haltMargin
 }
 
 func (node *node) getStatus() rpc.Status {
-	isHalted, mayBeStale := node.isHalted(), !node.confirmCurrentState()
+	isHalted, mayBeStale := node.isHalted(), !node.freshness.isConfirmed.Load()
 	status := rpc.Status{
 		State: node.executor.State(), CatchingUp: node.syncer.IsCatchingUp() || mayBeStale && !isHalted, Halted: isHalted, MayBeStale: mayBeStale,
 		SinceCommit: node.getTimeSinceCommit(), Reachable: node.gossip.GetReachable(),
@@ -99,11 +72,11 @@ func (node *node) getStatus() rpc.Status {
 // behind. It runs at each height and on a timer between heights, and requires the mutex.
 func (node *node) checkProgress() {
 	node.progressTimer.Reset(progressCheckInterval)
-	node.confirmCurrentState()
 	if isCatchingUp := node.syncer.IsCatchingUp(); isCatchingUp != node.isCatchingUp {
 		node.isCatchingUp = isCatchingUp
 		node.publishView()
 	}
+	node.checkFreshness()
 	isHalted := node.isHalted()
 	if isHalted && !node.hasLoggedHalt {
 		validators := node.height.state.Validators
