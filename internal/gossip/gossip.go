@@ -75,7 +75,7 @@ type Gossip struct {
 	// The heights are nil before the first SetState, and previous also at genesis. The next height
 	// is tracked because a relay must serve it while still executing the current block.
 	previous, current, next *heightState
-	blockInterval           time.Duration
+	params                  chain.Params
 	isVoting                bool
 	peers                   map[p2p.ID]*peerState
 	aggregation
@@ -198,7 +198,7 @@ func (gossip *Gossip) SetState(state *chain.State, lastCommit *chain.VoteGroup) 
 		return
 	}
 	gossip.host.SetValidatorCount(state.Validators.Len())
-	gossip.blockInterval = state.Params.BlockInterval()
+	gossip.params = state.Params
 	gossip.previous, gossip.current, gossip.next = gossip.getOrCreateHeight(state.Height, state.LastValidators),
 		gossip.getOrCreateHeight(state.Height+1, state.Validators), newHeightState(state.Height+2, state.NextValidators)
 	gossip.trackValidators(state.Validators)

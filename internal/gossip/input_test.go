@@ -184,6 +184,8 @@ func TestRefuseInvalidMessages(t *testing.T) {
 	node, vote := newIsolatedNode(t, testChain), newVote(1, 0, chain.StepPrevote, id)
 	require.ErrorContains(t, node.receiveVotes(chain.NewVoteGroup(4, chain.SignedMessage{Message: vote})), "outside the set of 4")
 	require.ErrorContains(t, node.receiveVotes(slices.Repeat([]*chain.VoteGroup{node.signVotes(vote, 0)}, 257)...), "limit is 256")
+	_, largeParts, largeID := newTestBlock(int(testChain.State.Params.MaxBlockBytes) + 1)
+	require.ErrorContains(t, node.receiveShard(newShard(signProposal(testChain, testChain.State, largeID), largeParts, 0)), "has 2097153 bytes")
 	otherChain := chaintest.NewChain(1, 1, 1, 1)
 	otherChain.Genesis.ChainID = "other"
 	require.ErrorContains(t, node.receiveVotes(otherChain.SignGroup(otherChain.State.Validators, vote)), "is invalid")

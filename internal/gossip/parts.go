@@ -104,13 +104,16 @@ func SplitBlock(encoded []byte) *Parts {
 }
 
 // newEmptyParts starts the assembly of the block id from its manifest.
-func newEmptyParts(id chain.BlockID, encodedManifest []byte) (*Parts, error) {
+func newEmptyParts(id chain.BlockID, encodedManifest []byte, maxBlockBytes int64) (*Parts, error) {
 	if sha256.Sum256(encodedManifest) != id.PartsHash || len(encodedManifest) < manifestSizeBytes {
 		return nil, fmt.Errorf("manifest does not match the parts hash of block %v", id)
 	}
 	blockBytes := manifest(encodedManifest).getBlockBytes()
 	dataCount, shardBytes := computeLayout(blockBytes)
-	if blockBytes > chain.MaxBlockBytesLimit || id.PartCount != uint32(2*dataCount) || len(encodedManifest) != manifestSizeBytes+2*dataCount*sha256.Size {
+	if int64(blockBytes) > maxBlockBytes {
+		return nil, fmt.Errorf("block %v has %d bytes, limit is %d", id, blockBytes, maxBlockBytes)
+	}
+	if id.PartCount != uint32(2*dataCount) || len(encodedManifest) != manifestSizeBytes+2*dataCount*sha256.Size {
 		return nil, fmt.Errorf("manifest of block %v with %d bytes and %d parts is invalid", id, blockBytes, id.PartCount)
 	}
 	parts := allocateParts(blockBytes)

@@ -14,8 +14,8 @@ const maxProposalsPerRound = 2
 
 type proposalState struct {
 	chain.SignedMessage
-	// forwarded has, per lane, bit i set once shard i has been forwarded.
-	forwarded [maxLaneCount]uint32
+	// forwarded has, per lane count and lane, bit i set once shard i has been forwarded.
+	forwarded [maxLaneCount][maxLaneCount]uint32
 }
 
 // PublishProposal spreads this node's proposal and its block. parts is nil if it lacks the block.

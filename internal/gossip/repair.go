@@ -50,7 +50,7 @@ func (gossip *Gossip) postponeRepair() {
 func (gossip *Gossip) scheduleRepair() {
 	gossip.stalledAt = gossip.now()
 	if gossip.previous != nil && gossip.previous.committedAt > 0 {
-		gossip.stalledAt = max(gossip.stalledAt, gossip.previous.committedAt+gossip.blockInterval) + gossip.getRepairDelay()
+		gossip.stalledAt = max(gossip.stalledAt, gossip.previous.committedAt+gossip.params.BlockInterval()) + gossip.getRepairDelay()
 	}
 }
 

@@ -108,12 +108,12 @@ func (gossip *Gossip) handleShard(peer *peerState, payload []byte) error {
 		return err
 	}
 	if block.parts == nil {
-		if block.parts, err = newEmptyParts(block.id, shard.Manifest); err != nil {
+		if block.parts, err = newEmptyParts(block.id, shard.Manifest, gossip.params.MaxBlockBytes); err != nil {
 			return err
 		}
 	}
 	isMissing := !block.isComplete && !block.parts.has(shard.Index)
-	mustForward := proposal != nil && shard.LaneCount > 0 && proposal.forwarded[shard.Lane]&(1<<shard.Index) == 0
+	mustForward := proposal != nil && shard.LaneCount > 0 && proposal.forwarded[shard.LaneCount-1][shard.Lane]&(1<<shard.Index) == 0
 	if !isMissing && !mustForward {
 		return nil
 	}
@@ -121,7 +121,7 @@ func (gossip *Gossip) handleShard(peer *peerState, payload []byte) error {
 		return err
 	}
 	if mustForward {
-		proposal.forwarded[shard.Lane] |= 1 << shard.Index
+		proposal.forwarded[shard.LaneCount-1][shard.Lane] |= 1 << shard.Index
 		// Only verified fields are passed on, or the next node would blame this one for the rest.
 		gossip.forwardShard(&gossippb.Shard{
 			Proposal: proposal.ToProto(), Manifest: block.parts.manifest, Index: shard.Index, Data: shard.Data, Lane: shard.Lane, LaneCount: shard.LaneCount,
