@@ -2,6 +2,7 @@ package homes
 
 import (
 	"fmt"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -15,9 +16,8 @@ const retainedBlockCount = 150
 
 func (generator *generator) writeNodes() error {
 	nodes := generator.Layout.Filter(func(process *layout.Process) bool { return process.IsNode() && !process.IsClone() })
-	keys, addresses := make([]p2p.Key, len(nodes)), make([]string, len(nodes))
+	keys, addresses := generator.assignNodeKeys(nodes), make([]string, len(nodes))
 	for index, process := range nodes {
-		keys[index] = p2p.NewKeyFromSeed(generator.deriveSeed("node", process.Name))
 		addresses[index] = p2p.FormatAddress(keys[index].ID(), process.Address)
 	}
 	seeds := p2p.SelectSeeds(addresses, len(generator.validators))
@@ -29,6 +29,23 @@ func (generator *generator) writeNodes() error {
 		}
 	}
 	return group.Wait()
+}
+
+// assignNodeKeys reorders nodes, and returns their keys. The lowest IDs become relays, which send to
+// every node, so they go to different hosts. Otherwise the assignment is random.
+func (generator *generator) assignNodeKeys(nodes []*layout.Process) []p2p.Key {
+	drawn := map[*layout.Process]p2p.Key{}
+	for _, process := range nodes {
+		drawn[process] = p2p.NewKeyFromSeed(generator.deriveSeed("node", process.Name))
+	}
+	slices.SortFunc(nodes, func(first, second *layout.Process) int { return drawn[first].ID().Compare(drawn[second].ID()) })
+	keys, ranks, countsByHost := make([]p2p.Key, len(nodes)), map[*layout.Process]int{}, map[string]int{}
+	for index, process := range nodes {
+		keys[index], ranks[process] = drawn[process], countsByHost[process.Host]
+		countsByHost[process.Host]++
+	}
+	slices.SortStableFunc(nodes, func(first, second *layout.Process) int { return ranks[first] - ranks[second] })
+	return keys
 }
 
 func (generator *generator) writeNode(process *layout.Process, key p2p.Key, seeds []string) error {
