@@ -20,6 +20,10 @@ const (
 	localFlushInterval = 250 * time.Millisecond
 	relayFlushInterval = 100 * time.Millisecond
 
+	// largeBlockPercent of the block limit is just below the least that a proposer under load allows itself.
+	largeBlockPercent  = 30
+	resendGrowthFactor = 3
+
 	maxBatchBytes   = 1 << 20
 	maxDestinations = 40
 	// maxRemoteTransactions bounds the forwarded transactions in the pool.
@@ -61,10 +65,21 @@ func (forwarding *forwarding) queueForForwarding(local *entry) {
 	}
 }
 
+// computeResendBytes returns how much a node may forward again after a block of blockBytes, of which
+// ownBytes were submitted to it. After a small block the proposers may lack transactions. After a
+// large one there may be a backlog, which every node would otherwise send to each new proposer in
+// full, so the network as a whole sends only a few blocks' worth.
+func computeResendBytes(state *chain.State, blockBytes, ownBytes int) int {
+	maxBlockBytes := int(state.Params.MaxBlockBytes)
+	if 100*blockBytes < largeBlockPercent*maxBlockBytes {
+		return maxBlockBytes
+	}
+	return min(maxBlockBytes, resendGrowthFactor*ownBytes+maxBlockBytes/state.Validators.Len())
+}
+
 // requeueForwardedUpTo queues the oldest local entries that were last forwarded at height or before,
-// up to one block's worth.
-func (mempool *Mempool) requeueForwardedUpTo(height int64) {
-	remainingBytes := mempool.maxBlockBytes
+// until they reach remainingBytes.
+func (mempool *Mempool) requeueForwardedUpTo(height int64, remainingBytes int) {
 	for _, entry := range mempool.entries {
 		if remainingBytes > 0 && entry.isLocal && !entry.isRemoved && entry.forwardedHeight <= height {
 			remainingBytes -= len(entry.transaction)

@@ -127,12 +127,15 @@ func (mempool *Mempool) Update(state *chain.State, committed [][]byte) {
 	mempool.mutex.Lock()
 	defer mempool.mutex.Unlock()
 	mempool.height, mempool.maxBlockBytes = state.Height, int(state.Params.MaxBlockBytes)
+	blockBytes, localBytes := 0, mempool.local.bytes
 	for _, transaction := range committed {
+		blockBytes += len(transaction)
 		mempool.remove(mempool.find(transaction))
 		if mempool.committed != nil {
 			mempool.committed.Add(maphash.Bytes(mempool.seed, transaction), struct{}{})
 		}
 	}
+	resendBytes := computeResendBytes(state, blockBytes, localBytes-mempool.local.bytes)
 	mempool.refreshNonces()
 	for _, entry := range mempool.entries {
 		if age := mempool.height - entry.addedHeight; age > localLifetimeBlocks || !entry.isLocal && age > remoteLifetimeBlocks {
@@ -140,7 +143,7 @@ func (mempool *Mempool) Update(state *chain.State, committed [][]byte) {
 		}
 	}
 	mempool.compact()
-	mempool.requeueForwardedUpTo(mempool.height - targetProposerCount)
+	mempool.requeueForwardedUpTo(mempool.height-targetProposerCount, resendBytes)
 	if mempool.checker == nil && len(mempool.entries) > 0 {
 		signal(mempool.recheckSignal)
 	}
@@ -151,7 +154,7 @@ func (mempool *Mempool) SetRound(round int32) {
 	if round >= targetProposerCount {
 		mempool.mutex.Lock()
 		defer mempool.mutex.Unlock()
-		mempool.requeueForwardedUpTo(mempool.height)
+		mempool.requeueForwardedUpTo(mempool.height, mempool.maxBlockBytes)
 	}
 }
 

@@ -16,6 +16,7 @@ import (
 
 	"github.com/haltsafe/haltsafe/internal/app/fastpath"
 	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/chain/chaintest"
 	"github.com/haltsafe/haltsafe/internal/mempool/mempoolpb"
 	"github.com/haltsafe/haltsafe/internal/p2p"
 	"github.com/haltsafe/haltsafe/internal/p2p/p2ptest"
@@ -143,6 +144,14 @@ func TestRecheckAndFilterReplaysOfPlainApplication(t *testing.T) {
 	waitForReap(t, mempool, "c")
 	_, err := mempool.Submit(t.Context(), []byte("z"))
 	require.ErrorIs(t, err, ErrDuplicate)
+}
+
+func TestResendLessAfterLargeBlock(t *testing.T) {
+	state := chaintest.NewChain(slices.Repeat([]int64{1}, 64)...).State
+	require.Equal(t, 2<<20, computeResendBytes(state, 100_000, 0))
+	require.Equal(t, 32<<10, computeResendBytes(state, 700_000, 0))
+	require.Equal(t, 32<<10+30_000, computeResendBytes(state, 700_000, 10_000))
+	require.Equal(t, 2<<20, computeResendBytes(state, 700_000, 700_000))
 }
 
 func TestForwardThroughRelayToProposersUntilCommitted(t *testing.T) {
