@@ -43,6 +43,7 @@ attester that lists one has the same effect, since the two sets intersect, and n
 | Simulator | A group accepted heights below its own claim. A migration target has no record of those | A group knows its first height |
 | Simulator | Before the first claim, a clone completed a halt proof beside its original | The log names its machine |
 | Simulator | The same with a wiped clone, whose log names nothing | Only a log that names this machine may use a halt proof then |
+| Simulator, one seed in a million | Attesters that had stored a pending claim moved their own keys in the same halt. Their targets were continuous but had promised nothing, so the first key's wiped source completed a halt proof. I had known of this and listed it as outside the model | A handover carries the attester's memory, and a retired cluster promises nothing |
 | Reading | A take-over that was not needed stayed armed, and would have undone a later migration | It ends once the replica is a member |
 | Scripted test | An empty handover counted as active, so a source never retired | |
 

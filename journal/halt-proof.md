@@ -39,6 +39,25 @@ What remains is mostly the one batch of 1,000 signatures that each asker must ve
 A collector that publishes as soon as it has 2/3 could always miss the distant validators whose continuous state is needed. So it
 publishes when the thresholds are met, and otherwise at the end of the wave.
 
+## Congestion collapse at 1,000 validators
+
+On 256 one-core machines, 1,000 validators never committed block 1. The halt proofs completed, but the lock proofs did not. Each asker gave
+up on a collector by its own timeout and its own view of who was reachable. Slow relays therefore meant more collectors, each with its own
+broadcasts, and every node received 0.8 MB/s. Vote gossip was overloading the relays at the same time. The benchmark above has no delay, and
+could not show it.
+
+`TestRecoveryConvergesOnCongestedNetwork` does: 40 validators, delays up to a second, a quarter of the payloads lost, and random views of
+reachability. The runs are deterministic.
+
+| Version | Both proofs everywhere | Broadcasts |
+|---|---|---|
+| Each asker walks the candidates alone; each bundle stands alone | no halt proof everywhere after 30 s | |
+| Candidates pass asks to a better one; attestations add up; an answer extends its wave | 16.8 s | 155 |
+| An ended wave no longer reopens | 25.5 s | 128 |
+| A wave also lasts until a third has answered | 16.6 s | 81 |
+
+The middle versions ended most waves with one or two answers, because a wave was shorter than the round trip, and only an answer could extend it.
+
 ## The node verifies, not the replica
 
 A replica has no validator set but the one that its node gives it, so verifying there would stop no lying node. It would put 60 to 600

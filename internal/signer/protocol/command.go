@@ -57,6 +57,8 @@ type Retirement struct {
 	State KeyState `json:"state"`
 	// Member reports whether the replica was unfenced, so that its history is complete.
 	Member bool `json:"member,omitempty"`
+	// Memory holds what the key has seen and promised as an attester, which binds the target too.
+	Memory Memory `json:"memory,omitzero"`
 	// HasOwnClaim reports that the replica has signed a claim for its own cluster, which may commit instead.
 	HasOwnClaim bool `json:"has_own_claim,omitempty"`
 	// Height is the halted height as the replica knew it.

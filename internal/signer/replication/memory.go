@@ -16,6 +16,10 @@ const (
 	maxRememberedValidators = 4 * chain.MaxValidators
 	// maxPendingTargets is enough to show any third target that it is not the only claimant.
 	maxPendingTargets = 2
+	// maxCarriedClaims bounds the pending claims in a retirement. With more, the key arrives as restored.
+	maxCarriedClaims = 1024
+	// carriedAskHeights is the age of the asks in a retirement. An ask matters until the asker's next claim is in force.
+	carriedAskHeights = 16
 )
 
 // memory is what the cluster remembers as an attester. It orders, for each validator, the halt proofs
@@ -108,6 +112,16 @@ func (memory memory) export() protocol.Memory {
 		exported.Asked = append(exported.Asked, protocol.Asked{Height: height, Validators: byHeight[height]})
 	}
 	return exported
+}
+
+// exportRecent returns what a retirement at height carries, or false if that is too much.
+func (memory memory) exportRecent(height int64) (recent protocol.Memory, isComplete bool) {
+	recent = memory.export()
+	if len(recent.Pending) > maxCarriedClaims {
+		return protocol.Memory{}, false
+	}
+	recent.Asked = slices.DeleteFunc(recent.Asked, func(asked protocol.Asked) bool { return asked.Height < height-carriedAskHeights })
+	return recent, true
 }
 
 func splitAddresses(packed []byte) []chain.Address {

@@ -103,6 +103,12 @@ func (replica *Replica) retireForMigration(key *keyState, command *protocol.Reti
 	if err := replica.storeMigrationClaim(key, claim); err != nil {
 		return err
 	}
+	if !key.isRetired(group) || key.migration.Retirement == nil || key.migration.Retirement.Process != retirement.Process {
+		var isComplete bool
+		if retirement.Memory, isComplete = key.chain.memory.exportRecent(retirement.Height); !isComplete {
+			retirement.State = protocol.StateRestored
+		}
+	}
 	retirement.AfterStored = retirement.AfterStored || command.AfterStored
 	if len(command.Seen) > 0 {
 		retirement.Seen = command.Seen[:min(len(command.Seen), protocol.MaxReplicas)]
@@ -137,6 +143,9 @@ func (replica *Replica) receiveHandover(key *keyState, handover *protocol.Handov
 	}
 	state, isComplete := protocol.StateContinuous, true
 	for _, retirement := range handover.Retirements {
+		if err := replica.storeMemory(key.chain, retirement.Memory); err != nil {
+			return err
+		}
 		key.Merge(retirement.History)
 		state, isComplete = min(state, retirement.State), isComplete && retirement.Member
 	}

@@ -202,7 +202,17 @@ func (session *Session) combineReplies(digest chain.Hash, majority []readReply) 
 	for offset := range attestation.States {
 		attestation.States[offset] = combineStates(majority, session.getSequence(height+int64(offset)))
 	}
+	if slices.ContainsFunc(majority, func(reply readReply) bool { return !isCustodian(reply.KeyStatus, session.getSequence(height)) }) {
+		attestation.Pending = nil
+	}
 	return attestation
+}
+
+// isCustodian reports whether a replica's memory will reach whichever cluster attests for the key next.
+// Only such a replica can promise to remember a pending claim. Any other attests as restored.
+func isCustodian(status *protocol.KeyStatus, sequence uint64) bool {
+	group, handover := status.GetGroup(sequence), status.Migration.Handover
+	return group.Member || group.Listed || group.State > protocol.StateRestored || handover != nil && handover.Claim.GetSequence() == sequence+1
 }
 
 // combineStates returns the worst state of a majority. Two members that do not name each other include

@@ -153,7 +153,8 @@ func (session *Session) handleAnswer(answer *signerpb.Answer) {
 	}
 	best, received := wave.answers[index], session.newAttested(attestation, index)
 	for offset := range best {
-		if best[offset] == nil || cmp.Or(cmp.Compare(attestation.States[offset], best[offset].States[offset]), attestation.LowMark.Compare(best[offset].LowMark)) > 0 {
+		if other := best[offset]; other == nil || cmp.Or(cmp.Compare(attestation.States[offset], other.States[offset]),
+			cmp.Compare(len(attestation.Pending), len(other.Pending)), attestation.LowMark.Compare(other.LowMark)) > 0 {
 			best[offset] = received
 		}
 	}

@@ -3,6 +3,7 @@ package session_test
 import (
 	"fmt"
 	"math"
+	"slices"
 	"testing"
 	"time"
 
@@ -200,6 +201,22 @@ func TestRestoredSourceStaysFencedUntilClaimIsInForce(t *testing.T) {
 	network.run(time.Second)
 	require.Equal(t, 1, network.commitBlocks(1))
 	first.restartWithSigner("", backup...)
+	requireStaysFenced(t, first)
+}
+
+// The attesters that stored the first key's claim move their own keys, to clusters that never saw it.
+func TestPromiseSurvivesMigrationOfAttester(t *testing.T) {
+	network, first := startLiveNetwork(t, 1)
+	network.run(4 * time.Second)
+	for index, node := range slices.Clone(network.nodes) {
+		source, target := node.cluster, network.addTarget(fmt.Sprint("target", index), 1, node)
+		moved := network.addNode(target, target.Replicas...)
+		network.runUntil(func() bool { return network.runMigrationStep(source, target, allOrders).Done })
+		network.runUntilReady(moved)
+		node.isDown = true
+		network.run(4 * time.Second)
+	}
+	first.restartWithSigner("empty", [][]byte{})
 	requireStaysFenced(t, first)
 }
 
