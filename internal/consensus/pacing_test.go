@@ -103,3 +103,15 @@ func TestStandbyHedges(t *testing.T) {
 		newTestNodeWithConfig(t, nonProposer, RoleStandby, 1, 1, 1, 1).lockOnBlock(blockX)
 	})
 }
+
+func TestProposerCutOffFromSignerDefersToStandby(t *testing.T) {
+	node := newTestNode(t, 1)
+	commit, validators := node.newVotes(0, chain.StepPrecommit, blockX, 0, 2, 3), node.validators
+	node.startNextHeight(commit)
+	node.advanceClock(timeouts.ExpectedPrecommit + timeouts.Hedge)
+	requireNoEffect[BuildBlock](node)
+	node.handle(SignResult{Result: protocol.SignResult{
+		Requested: commit.Message, Outcome: protocol.OutcomeSigned, Signed: node.chain.Sign(validators, node.index, commit.Message),
+	}})
+	takeEffect[BuildBlock](node)
+}

@@ -10,7 +10,9 @@ type signerState struct {
 	// record is nil until the first read-back.
 	record *protocol.Record
 	// highestRequest is the last slot that this node has asked for.
-	highestRequest  chain.Position
+	highestRequest chain.Position
+	// openPrecommit is the slot of the last precommit request, until that has an answer.
+	openPrecommit   chain.Position
 	isPrimarySilent bool
 }
 
@@ -32,14 +34,22 @@ func (machine *Machine) isMarkInLaterRound() bool {
 
 // newRequest returns a request for the current round, with the certificates that led to it.
 func (machine *Machine) newRequest(step chain.Step, block chain.BlockID) protocol.SignRequest {
-	return protocol.SignRequest{
+	request := protocol.SignRequest{
 		Message:          chain.Message{Position: chain.Position{Height: machine.height.number, Round: machine.round.number, Step: step}, Block: block},
 		ProofOfLockRound: noRound, LastCommit: machine.getLastCommit(), RoundCertificate: machine.round.certificate,
 	}
+	// A signer that has taken the lock over from another cluster lacks its polka.
+	if lock := machine.height.lock; lock.round != noRound && block.IsNil() {
+		request.Polka = machine.height.blocks.get(lock.block).polka
+	}
+	return request
 }
 
 func (machine *Machine) sendRequest(request protocol.SignRequest) {
 	machine.signer.highestRequest = request.Message.Position
+	if request.Message.Step == chain.StepPrecommit {
+		machine.signer.openPrecommit = request.Message.Position
+	}
 	machine.emit(Sign{Request: request})
 }
 
@@ -102,6 +112,10 @@ func (machine *Machine) precommitDecidedBlock() {
 }
 
 func (machine *Machine) handleSignResult(result protocol.SignResult) {
+	if result.Requested.Position == machine.signer.openPrecommit {
+		machine.signer.openPrecommit = chain.Position{}
+		machine.restartLatePrecommitWindow(result.Requested.Position)
+	}
 	if result.Outcome == protocol.OutcomeSigned {
 		machine.signer.isPrimarySilent = result.PrimarySilent
 		machine.addOwnMessage(result.Signed)

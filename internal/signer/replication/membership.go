@@ -257,7 +257,10 @@ func (replica *Replica) tryPeerProof(key *keyState, group *group) {
 	}
 	group.table[firstIndex], group.table[secondIndex] = first.Table[firstIndex], second.Table[secondIndex]
 	key.Merge(first.History.Merge(second.History))
-	key.restored, key.imported = first.Restored || second.Restored, first.Imported || second.Imported
+	// The merge only adds to this replica's own record, so a peer cannot make that worse.
+	isPeerRestored, isPeerImported := first.Restored || second.Restored, first.Imported || second.Imported
+	key.imported = key.imported && isPeerRestored || (key.imported || key.restored) && isPeerImported
+	key.restored = key.restored && isPeerRestored
 	if key.Stock {
 		key.machines[firstIndex], key.machines[secondIndex] = second.Machines[firstIndex], first.Machines[secondIndex]
 		key.machines[replica.config.Index] = replica.config.Identity

@@ -147,7 +147,7 @@ func (session *Session) synchronizeEndpoints() {
 			if !session.isDue(&endpoint.nextHello, 2*retryInterval) {
 				continue
 			}
-			control.Hello = &protocol.Hello{GenesisHash: session.view.State.GenesisHash, Standby: session.config.Standby}
+			control.Hello = session.newHello()
 		}
 		if control.Hello != nil || session.needsReport(endpoint, &report) {
 			endpoint.report = report
@@ -161,6 +161,22 @@ func (session *Session) synchronizeEndpoints() {
 			session.sendControl(endpoint, control)
 		}
 	}
+}
+
+// refreshStatuses asks for the statuses at every statusRefreshBlockCount-th height. A replica pushes
+// its status only on a change, and that frame can be lost.
+func (session *Session) refreshStatuses() {
+	const statusRefreshBlockCount = 32
+	if (session.config.Random+uint64(session.getHeight()))%statusRefreshBlockCount != 0 || !session.view.CaughtUp {
+		return
+	}
+	for _, endpoint := range session.endpoints {
+		session.sendControl(endpoint, protocol.NodeControl{Hello: session.newHello()})
+	}
+}
+
+func (session *Session) newHello() *protocol.Hello {
+	return &protocol.Hello{GenesisHash: session.view.State.GenesisHash, Standby: session.config.Standby}
 }
 
 func (session *Session) needsReport(endpoint *endpoint, report *protocol.Report) bool {

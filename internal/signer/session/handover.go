@@ -27,6 +27,12 @@ func (session *Session) relayHandover() {
 		}
 	}
 	step := migration.PlanHandover(source.getStatuses(), target.getStatuses(), claims, claim)
+	// A handover has the lock but not its polka, without which no attestation of the target would count.
+	if polka := session.getHighestPolka(); polka != nil {
+		for _, endpoint := range target {
+			session.send(endpoint, &protocol.NodeFrame{Certificates: []protocol.Certificate{session.encodeQuorum(protocol.KindPolka, polka)}})
+		}
+	}
 	session.sendOrders(source, step.Source)
 	session.sendOrders(target, step.Target)
 }

@@ -111,6 +111,7 @@ func (session *Session) SetView(now time.Duration, view protocol.View) {
 		session.recovery = recovery{}
 		session.readBack.handleNewHeight(session)
 		session.trackPresence(previous.State)
+		session.refreshStatuses()
 	}
 	session.observeGroup(view.State.LastValidators, view.LastCommit)
 	session.observeGroup(view.State.Validators, view.Polka)

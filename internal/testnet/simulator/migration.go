@@ -33,6 +33,9 @@ func (world *world) migrateCluster(source *cluster, replicaCount int, isTold fun
 	target := world.addCluster(source.name+"+", replicaCount, source.exposure, source.replicas[0].site, replicaDisk{sign: wal.SignEmpty})
 	target.validators = source.validators
 	for _, process := range target.replicas {
+		// The administrator goes on only once the import is durable.
+		process.flushesInstantly = true
+		defer func() { process.flushesInstantly = false }()
 		process.start()
 	}
 	for _, validator := range source.validators {

@@ -45,9 +45,10 @@ type replicaProcess struct {
 	replicaKey *keyPair
 	identity   chain.Hash
 	// disk is what a power loss leaves, and pageCache what a restart reads.
-	disk, pageCache replicaDisk
-	diskHistory     history[replicaDisk]
-	syncDelay       time.Duration
+	disk, pageCache  replicaDisk
+	diskHistory      history[replicaDisk]
+	syncDelay        time.Duration
+	flushesInstantly bool
 	// peers[i] is the process that answers at the address of replica i.
 	peers []*replicaProcess
 	replicaMemory
@@ -141,7 +142,7 @@ func (process *replicaProcess) stop(mode stopMode) {
 // requestFlush flushes now, or after a moment in which further input joins the batch.
 func (process *replicaProcess) requestFlush() {
 	switch world := process.world; {
-	case !world.plan.batchesInput:
+	case !world.plan.batchesInput || process.flushesInstantly:
 		process.flush()
 	case !process.isFlushQueued:
 		process.isFlushQueued = true
@@ -215,14 +216,22 @@ func (process *replicaProcess) startWrite() {
 	default:
 		return
 	}
+	if process.flushesInstantly {
+		process.finishWrite()
+		return
+	}
 	process.isWriting = true
 	world := process.world
 	world.scheduleOn(&process.host, process.syncDelay+world.drawDuration(100*time.Microsecond, world.plan.maxSyncTime), func() {
-		process.isWriting, process.disk = false, process.pageCache
-		process.diskHistory.add(world.now, process.disk)
-		process.replica.HandleDurable(process.getUptime())
+		process.finishWrite()
 		process.requestFlush()
 	})
+}
+
+func (process *replicaProcess) finishWrite() {
+	process.isWriting, process.disk = false, process.pageCache
+	process.diskHistory.add(process.world.now, process.disk)
+	process.replica.HandleDurable(process.getUptime())
 }
 
 func (process *replicaProcess) getKeyStatus(validator *validator) *protocol.KeyStatus {

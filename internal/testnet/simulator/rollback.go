@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 	"github.com/haltsafe/haltsafe/internal/signer/wal"
 )
 
@@ -13,11 +14,22 @@ func (process *replicaProcess) getExposure() exposure {
 	switch cluster := process.cluster; {
 	case cluster.exposure != exposureOneReplica:
 		return cluster.exposure
-	case process.index == cluster.exposedIndex:
+	case process.index != cluster.exposedIndex:
+		return exposureNone
+	case process.hasContinuousPeers():
 		return exposureSilentRollback
 	default:
-		return exposureNone
+		// The peers could not repair a rollback yet, so it would count as one of the whole cluster.
+		return exposureCrash
 	}
+}
+
+func (process *replicaProcess) hasContinuousPeers() bool {
+	return !slices.ContainsFunc(process.cluster.replicas, func(peer *replicaProcess) bool {
+		return peer.index != process.index && slices.ContainsFunc(process.cluster.validators, func(validator *validator) bool {
+			return !peer.isUp || peer.getKeyStatus(validator).State != protocol.StateContinuous
+		})
+	})
 }
 
 // rollBack replaces the disk of a stopped replica by its state at moment. A sign is what the log
