@@ -263,6 +263,29 @@ func TestIgnoreRepublishedVote(t *testing.T) {
 	require.Empty(t, node.current.rounds)
 }
 
+func TestSendEachNodeThreeQuartersOfShardsAcrossLanes(t *testing.T) {
+	var peers []p2p.Peer
+	for _, key := range p2ptest.DeriveKeys(t, 300) {
+		peers = append(peers, p2p.Peer{ID: key.ID()})
+	}
+	for laneCount, expectedCount := range map[uint32]int{1: 16, 4: 12} {
+		counts := map[p2p.ID]int{}
+		for assignment := range laneCount * maxShardCount {
+			shard := &gossippb.Shard{Index: assignment / laneCount, Lane: assignment % laneCount, LaneCount: laneCount}
+			for _, id := range orderRecipients(peers, 64, shard, maxShardCount) {
+				counts[id]++
+			}
+		}
+		for rank, peer := range peers {
+			if rank < 64 {
+				require.Equal(t, maxShardCount, counts[peer.ID])
+			} else {
+				require.Equal(t, expectedCount, counts[peer.ID])
+			}
+		}
+	}
+}
+
 func TestAgreeOnAggregatorsWhenOneRelayDiffers(t *testing.T) {
 	var relays []p2p.ID
 	for _, key := range p2ptest.DeriveKeys(t, p2p.MinRelayCount) {

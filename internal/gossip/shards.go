@@ -77,22 +77,44 @@ func (gossip *Gossip) distributeShards(proposal chain.SignedMessage, parts *Part
 		if relay := relays[(offset+assignment)%len(relays)]; relay != gossip.host.ID() {
 			gossip.host.Send(relay, shardChannel, chain.MustMarshal(shard))
 		} else {
-			gossip.forwardShard(shard, relay)
+			gossip.forwardShard(shard, parts.Count, relay)
 		}
 	}
 }
 
-// forwardShard is the second hop: to every peer in the shard's lane, except its source.
-func (gossip *Gossip) forwardShard(shard *gossippb.Shard, source p2p.ID) {
-	lane, laneCount := uint64(shard.Lane), uint64(shard.LaneCount)
+// forwardShard is the second hop: to the peers in the shard's lane, except its source.
+func (gossip *Gossip) forwardShard(shard *gossippb.Shard, shardCount uint32, source p2p.ID) {
+	recipients := orderRecipients(gossip.host.Peers(), len(gossip.host.Relays()), shard, shardCount)
 	shard.Lane, shard.LaneCount = 0, 0
 	payload := chain.MustMarshal(shard)
-	// Peers are in ascending ID, so the relays, which the votes depend on, are served first.
-	for _, peer := range gossip.host.Peers() {
-		if peer.ID != source && hashID(peer.ID)%laneCount == lane {
-			gossip.host.Send(peer.ID, shardChannel, payload)
+	for _, recipient := range recipients {
+		if recipient != source {
+			gossip.host.Send(recipient, shardChannel, payload)
 		}
 	}
+}
+
+// orderRecipients returns the peers that get shard, in the order of sending. The first relayCount
+// peers, which the votes depend on, come first. The others take turns that are shifted by the
+// shard's index, so each of them has half of the shards when the relays are halfway through. Where
+// there are lanes, the relays' uplinks are the bottleneck, and the last quarter of the turns is left out.
+func orderRecipients(peers []p2p.Peer, relayCount int, shard *gossippb.Shard, shardCount uint32) []p2p.ID {
+	turns := make([][]p2p.ID, shardCount)
+	for rank := range peers {
+		id := peers[rank].ID
+		if hashID(id)%uint64(shard.LaneCount) != uint64(shard.Lane) {
+			continue
+		}
+		turn := (mixBits(hashID(id)) + uint64(shard.Index)) % uint64(shardCount)
+		if rank < relayCount {
+			turn = 0
+		}
+		turns[turn] = append(turns[turn], id)
+	}
+	if shard.LaneCount > 1 && shardCount == maxShardCount {
+		turns = turns[:shardCount*3/4]
+	}
+	return slices.Concat(turns...)
 }
 
 func (gossip *Gossip) handleShard(peer *peerState, payload []byte) error {
@@ -125,7 +147,7 @@ func (gossip *Gossip) handleShard(peer *peerState, payload []byte) error {
 		// Only verified fields are passed on, or the next node would blame this one for the rest.
 		gossip.forwardShard(&gossippb.Shard{
 			Proposal: proposal.ToProto(), Manifest: block.parts.manifest, Index: shard.Index, Data: shard.Data, Lane: shard.Lane, LaneCount: shard.LaneCount,
-		}, peer.ID)
+		}, block.parts.Count, peer.ID)
 	}
 	if isMissing {
 		gossip.storeShard(state, block, &shard)

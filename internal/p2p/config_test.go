@@ -54,7 +54,7 @@ func TestSelectLowestIDsAsSeeds(t *testing.T) {
 	for index := 199; index >= 0; index-- {
 		addresses = append(addresses, FormatAddress(ID{byte(index)}, "example.org:1"))
 	}
-	for validatorCount, expectedCount := range map[int]int{4: 32, 400: 32, 401: 64, 1000: 96, 10_000: 96} {
+	for validatorCount, expectedCount := range map[int]int{4: 32, 240: 32, 241: 64, 500: 96, 1000: 128, 10_000: 128} {
 		seeds := SelectSeeds(addresses, validatorCount)
 		require.Len(t, seeds, expectedCount)
 		require.Equal(t, FormatAddress(ID{byte(expectedCount - 1)}, "example.org:1"), seeds[expectedCount-1])

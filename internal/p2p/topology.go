@@ -10,8 +10,8 @@ import (
 const (
 	// MinRelayCount is the number of relays for each validatorsPerRelayGroup validators.
 	MinRelayCount           = 16
-	validatorsPerRelayGroup = 400
-	maxRelayCount           = 3 * MinRelayCount
+	validatorsPerRelayGroup = 240
+	maxRelayCount           = 4 * MinRelayCount
 
 	// surplusTimeoutTicks is how long a replacement relay stays connected after it is no longer needed.
 	surplusTimeoutTicks = 20
