@@ -18,11 +18,21 @@ import (
 
 var publicKeyPattern = regexp.MustCompile(`[A-Za-z0-9+/]{43}=`)
 
-func TestFailover(t *testing.T) {
+// TestStockNodes runs its networks in parallel: they spend most of their time waiting for timeouts.
+func TestStockNodes(t *testing.T) {
 	executable := testnettest.BuildBinary(t)
-	for _, version := range []string{"v0.37.18", "v0.38.27", "v0.40.1"} {
-		t.Run(version, func(t *testing.T) { runFailover(newNetwork(t, executable, version, 5)) })
+	runNetwork := func(name, version string, nodeCount int, run func(*network)) {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			run(newNetwork(t, executable, version, nodeCount))
+		})
 	}
+	for _, version := range []string{"v0.37.18", "v0.38.27", "v0.40.1"} {
+		runNetwork("Failover/"+version, version, 5, runFailover)
+	}
+	runNetwork("MoveValidatorByTheManual", "v0.38.27", 2, moveValidatorByTheManual)
+	runNetwork("ImportTmkmsByTheManual", "v0.38.27", 1, func(network *network) { importByTheManual(network, 0, writeTmkmsFiles) })
+	runNetwork("ImportHorcruxByTheManual", "v0.38.27", 1, func(network *network) { importByTheManual(network, 1, writeHorcruxFiles) })
 }
 
 // runFailover uses three keys, all needed for a quorum. Two have a primary and a
@@ -76,8 +86,8 @@ func runFailover(network *network) {
 	require.Positive(network.t, network.requireOneSignaturePerSlot(), "no standby got its primary's signature")
 }
 
-func TestMoveValidatorByTheManual(t *testing.T) {
-	network := newNetwork(t, testnettest.BuildBinary(t), "v0.38.27", 2)
+func moveValidatorByTheManual(network *network) {
+	t := network.t
 	moved, keys := network.nodes[0], []chain.PublicKey{network.getFileKey(network.nodes[0]), network.getFileKey(network.nodes[1])}
 	network.writeGenesis(keys, 1, 3)
 	network.startNode(moved)
@@ -110,20 +120,21 @@ func TestMoveValidatorByTheManual(t *testing.T) {
 	network.requireOneSignaturePerSlot()
 }
 
-func TestImportTmkmsAndHorcruxByTheManual(t *testing.T) {
-	executable, blocks := testnettest.BuildBinary(t), shell.ReadCodeBlocks(t, "stock-cometbft.md", "Moving from tmkms or Horcrux")
-	for index, files := range []string{
-		`mkdir secrets state
+// Scripts that write another signer's files, each with the mark 42/1/prevote.
+const (
+	writeTmkmsFiles = `mkdir secrets state
 		echo AQEBAQEBAQEBAQEBAQEBAQEBAQEBAQEBAQEBAQEBAQE= > secrets/consensus.key
-		echo '{"height": "42", "round": "1", "step": 1, "block_id": null}' > state/stock-1_priv_validator_state.json`,
-		`mkdir -p cosigner-{1,2}/state
+		echo '{"height": "42", "round": "1", "step": 1, "block_id": null}' > state/stock-1_priv_validator_state.json`
+	writeHorcruxFiles = `mkdir -p cosigner-{1,2}/state
 		cp node0/config/priv_validator_key.json .
 		echo '{"height": "41", "round": "5", "step": 3}' | tee cosigner-{1,2}/state/stock-1_{priv_validator,share_sign}_state.json
-		echo '{"height": "42", "round": "1", "step": 2}' > cosigner-2/state/stock-1_share_sign_state.json`,
-	} {
-		network := newNetwork(t, executable, "v0.38.27", 1)
-		network.Run(files + "\n" + blocks[index] + blocks[index])
-		network.Run("haltsafe key export validator --home cluster/admin --format cometbft --state-file exported.json")
-		require.JSONEq(t, `{"height": "42", "round": 1, "step": 2}`, network.Run("cat exported.json"))
-	}
+		echo '{"height": "42", "round": "1", "step": 2}' > cosigner-2/state/stock-1_share_sign_state.json`
+)
+
+// importByTheManual runs the manual's code block twice, since an import must be repeatable.
+func importByTheManual(network *network, blockIndex int, writeFiles string) {
+	block := shell.ReadCodeBlocks(network.t, "stock-cometbft.md", "Moving from tmkms or Horcrux")[blockIndex]
+	network.Run(writeFiles + "\n" + block + block)
+	network.Run("haltsafe key export validator --home cluster/admin --format cometbft --state-file exported.json")
+	require.JSONEq(network.t, `{"height": "42", "round": 1, "step": 2}`, network.Run("cat exported.json"))
 }
