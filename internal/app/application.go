@@ -21,8 +21,8 @@ import (
 // Name is reported as the data of the ABCI Info response.
 const Name = "haltsafe"
 
-// defaultCheckpointInterval keeps both checkpoints within the last 100 blocks.
-const defaultCheckpointInterval = 40
+// DefaultCheckpointInterval keeps the newest durable checkpoint within the last 100 blocks.
+const DefaultCheckpointInterval = 50
 
 // Options configure Open.
 type Options struct {
@@ -62,7 +62,7 @@ var _ interface {
 // and the engine must call InitChain.
 func Open(options Options) (*Application, error) {
 	checkpoints, err := openCheckpointStore(options.FS, options.Directory,
-		cmp.Or(options.CheckpointInterval, defaultCheckpointInterval), cmp.Or(options.Logger, slog.New(slog.DiscardHandler)))
+		cmp.Or(options.CheckpointInterval, DefaultCheckpointInterval), cmp.Or(options.Logger, slog.New(slog.DiscardHandler)))
 	if err != nil {
 		return nil, fmt.Errorf("open application checkpoints in %s: %w", options.Directory, err)
 	}

@@ -2,7 +2,6 @@ package app
 
 import (
 	"bytes"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
@@ -11,6 +10,7 @@ import (
 	cmttypes "github.com/cometbft/cometbft/types"
 
 	"github.com/haltsafe/haltsafe/internal/app/transaction"
+	"github.com/haltsafe/haltsafe/internal/configfile"
 )
 
 // GenesisState is the app_state of the genesis file.
@@ -56,9 +56,7 @@ func ParseGenesisState(encoded []byte) (GenesisState, error) {
 	if len(bytes.TrimSpace(encoded)) == 0 {
 		return genesis, nil
 	}
-	decoder := json.NewDecoder(bytes.NewReader(encoded))
-	decoder.DisallowUnknownFields()
-	if err := decoder.Decode(&genesis); err != nil {
+	if err := configfile.DecodeJSON(encoded, &genesis); err != nil {
 		return genesis, err
 	}
 	return genesis, genesis.Params.Validate()
@@ -74,7 +72,7 @@ func newGenesisState(request *abcitypes.RequestInitChain) (*state, error) {
 			genesis.Params.UnbondingBlocks, maxAge)
 	}
 	created := newState(stateHeader{Format: stateFormat, Domain: transaction.NewDomain(request.ChainId), Params: genesis.Params, RewardReserve: genesis.RewardReserve})
-	if err := errors.Join(created.mint(genesis.RewardReserve, 1), created.addGenesisAccounts(&genesis), created.addGenesisValidators(request.Validators, genesis.Validators)); err != nil {
+	if err := errors.Join(created.addSupply(genesis.RewardReserve, 1), created.addGenesisAccounts(&genesis), created.addGenesisValidators(request.Validators, genesis.Validators)); err != nil {
 		return nil, err
 	}
 	if maxPower := created.TotalSupply / genesis.Params.StakePerPower; maxPower > uint64(cmttypes.MaxTotalVotingPower) {
@@ -83,8 +81,8 @@ func newGenesisState(request *abcitypes.RequestInitChain) (*state, error) {
 	return created, nil
 }
 
-// mint adds amount*count to the total supply.
-func (state *state) mint(amount, count uint64) error {
+// addSupply adds amount*count to the total supply.
+func (state *state) addSupply(amount, count uint64) error {
 	if count > 0 && amount > (MaxSupply-state.TotalSupply)/count {
 		return fmt.Errorf("total supply exceeds %d after adding %d x %d", uint64(MaxSupply), count, amount)
 	}
@@ -103,7 +101,7 @@ func (state *state) addGenesisAccounts(genesis *GenesisState) error {
 			return fmt.Errorf("account_groups[%d].addresses has %d bytes, expected a multiple of %d", groupIndex, len(group.Addresses), transaction.AddressSize)
 		}
 		count := len(group.Addresses) / transaction.AddressSize
-		if err := state.mint(group.Balance, uint64(count)); err != nil {
+		if err := state.addSupply(group.Balance, uint64(count)); err != nil {
 			return err
 		}
 		value := make(accountValue, accountValueSize)
@@ -152,7 +150,7 @@ func (state *state) addGenesisValidator(key [32]byte, power int64, description G
 	name, nameErr := transaction.ParseName(description.Name)
 	if err := errors.Join(nameErr,
 		checkRange("commission_basis_points", uint64(description.CommissionBasisPoints), 0, transaction.BasisPointsPerUnit),
-		state.mint(state.Params.StakePerPower, uint64(power)),
+		state.addSupply(state.Params.StakePerPower, uint64(power)),
 	); err != nil {
 		return err
 	}
