@@ -6,10 +6,12 @@ package client
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"strings"
 
 	rpchttp "github.com/cometbft/cometbft/rpc/client/http"
+	rpctypes "github.com/cometbft/cometbft/rpc/jsonrpc/types"
 
 	"github.com/haltsafe/haltsafe/internal/app"
 	"github.com/haltsafe/haltsafe/internal/app/transaction"
@@ -62,7 +64,7 @@ func (client *Client) GetChainID(ctx context.Context) (string, error) {
 	}
 	status, err := client.rpc.Status(ctx)
 	if err != nil {
-		return "", fmt.Errorf("get node status: %w", err)
+		return "", fmt.Errorf("get node status: %w", extractRPCError(err))
 	}
 	return status.NodeInfo.Network, nil
 }
@@ -103,7 +105,7 @@ func queryValue[Value any](ctx context.Context, client *Client, path string, dat
 	}
 	result, err := client.rpc.ABCIQuery(ctx, path, data)
 	if err != nil {
-		return value, fmt.Errorf("query %s: %w", path, err)
+		return value, fmt.Errorf("query %s: %w", path, extractRPCError(err))
 	}
 	if result.Response.IsErr() {
 		return value, fmt.Errorf("query %s: %s", path, result.Response.Log)
@@ -112,4 +114,12 @@ func queryValue[Value any](ctx context.Context, client *Client, path string, dat
 		return value, fmt.Errorf("decode the value of %s: %w", path, err)
 	}
 	return value, nil
+}
+
+// extractRPCError returns the node's own error, if any, without the HTTP details that the library puts before it.
+func extractRPCError(err error) error {
+	if rpcErr, ok := errors.AsType[*rpctypes.RPCError](err); ok {
+		return rpcErr
+	}
+	return err
 }

@@ -12,7 +12,8 @@ type Receipt struct {
 	Height int64  `json:"height,omitempty"`
 }
 
-// RejectionError is a transaction's non-zero result code. No funds moved.
+// RejectionError is a transaction's non-zero result code. No funds moved, except the fee of one that a
+// staking rule rejected in a block.
 type RejectionError struct {
 	Code uint32
 	Log  string
@@ -74,7 +75,7 @@ func (client *Client) Broadcast(ctx context.Context, signed []byte) (Receipt, er
 	}
 	result, err := client.rpc.BroadcastTxSync(ctx, signed)
 	if err != nil {
-		return receipt, fmt.Errorf("broadcast transaction %s: %w", receipt.Hash, err)
+		return receipt, fmt.Errorf("broadcast transaction %s: %w", receipt.Hash, extractRPCError(err))
 	}
 	if result.Code != 0 {
 		return receipt, &RejectionError{Code: result.Code, Log: result.Log}
@@ -93,7 +94,7 @@ func (client *Client) Commit(ctx context.Context, signed []byte) (Receipt, error
 	result, err := client.rpc.BroadcastTxCommit(ctx, signed)
 	switch {
 	case err != nil:
-		return receipt, fmt.Errorf("transaction %s is not confirmed, and may still commit: %w", receipt.Hash, err)
+		return receipt, fmt.Errorf("transaction %s is not confirmed, and may still commit: %w", receipt.Hash, extractRPCError(err))
 	case result.CheckTx.IsErr():
 		return receipt, &RejectionError{Code: result.CheckTx.Code, Log: result.CheckTx.Log}
 	}
@@ -113,7 +114,7 @@ func (client *Client) GetReceipt(ctx context.Context, hash []byte) (Receipt, err
 	}
 	result, err := client.rpc.Tx(ctx, hash, false)
 	if err != nil {
-		return receipt, fmt.Errorf("look up transaction %s: %w", receipt.Hash, err)
+		return receipt, fmt.Errorf("look up transaction %s: %w", receipt.Hash, extractRPCError(err))
 	}
 	receipt.Height = result.Height
 	if result.TxResult.IsErr() {

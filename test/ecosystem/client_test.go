@@ -84,6 +84,8 @@ func TestGoClientFollowsChainThroughHalt(t *testing.T) {
 	transfer := network.signTransfer(t)
 	_, err = comet.BroadcastTxCommit(ctx, transfer)
 	require.ErrorContains(t, err, "chain is halted at height")
+	_, err = network.wallet.Commit(ctx, transfer)
+	require.ErrorContains(t, err, "may still commit: RPC error")
 	latest, err := comet.Block(ctx, nil)
 	require.NoError(t, err)
 	require.Equal(t, liveness.Height, latest.Block.Height)
