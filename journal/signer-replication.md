@@ -58,8 +58,8 @@ alternate for ever. A superseded process now keeps its counter until its success
 The design unfences a stock key after a cold start by a new commit. That is unsafe with one clone, which is inside the fault model. A
 clone of A and a restarted B both see the commit and pair, while A and W sign on. Requiring all three replicas would close that, but
 then one restart with one replica down would stop the key. Instead the logs list the machines. A request from another machine
-marks the place as contested before it is answered, and only a completed peer proof settles it. My first version updated the list on
-any request, which let the original take its place back at one peer.
+marks the replica index as contested before it is answered, and only a completed peer proof settles it. My first idea was to update the list on
+any request, which would let the original regain the index at one peer.
 
 A stock node cannot skip. Closing the last slot after a power loss would stall a chain that needs it, so the slot stays open when every
 replica that reached it holds the same vote.

@@ -44,14 +44,14 @@ func BenchmarkReplicatedVote(b *testing.B) {
 // exchangeFrames runs the replicas until they are idle, and returns the number of replies.
 func exchangeFrames(b *testing.B, cluster *signertest.Cluster) (replyCount int) {
 	now := cluster.World.Now
-	for isBusy := true; isBusy; {
-		isBusy = false
+	for hasWork := true; hasWork; {
+		hasWork = false
 		var outputs [3]replication.Output
 		for index, process := range cluster.Replicas {
 			outputs[index] = process.Flush()
 			replyCount += len(outputs[index].Replies)
 			if process.TakeBatch() != nil {
-				isBusy = true
+				hasWork = true
 				process.HandleDurable(now)
 			}
 		}
@@ -61,7 +61,7 @@ func exchangeFrames(b *testing.B, cluster *signertest.Cluster) (replyCount int) 
 					decoded, err := protocol.DecodePeerFrame(frame.Encode())
 					require.NoError(b, err)
 					cluster.Replicas[to].HandlePeerFrame(now, from, decoded)
-					isBusy = true
+					hasWork = true
 				}
 			}
 		}

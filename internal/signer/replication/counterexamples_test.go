@@ -116,7 +116,7 @@ func TestCounterexample05UnorderedIncarnations(t *testing.T) {
 	requireOnePerSlot(t, world, [2]*signertest.Process{first, w}, [2]*signertest.Process{second, b})
 
 	heal(world)
-	require.NotEqual(t, isMember(first), isMember(second), "exactly one clone keeps the place")
+	require.NotEqual(t, isMember(first), isMember(second), "exactly one clone keeps the index")
 }
 
 // requireOnePerSlot lets each of two disjoint pairs try to sign its own message.

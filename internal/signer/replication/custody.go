@@ -121,7 +121,7 @@ func (replica *Replica) bindMachine(key *keyState) {
 	}
 }
 
-// applyHaltProof burns the rounds that an earlier process at this place may have signed, and unfences the key.
+// applyHaltProof burns the rounds that an earlier process at this index may have signed, and unfences the key.
 func (replica *Replica) applyHaltProof(key *keyState, proof *protocol.HaltProof) error {
 	if key.Stock || proof.Nonce != key.nonce {
 		return nil

@@ -70,7 +70,7 @@ func (replica *Replica) enterGroup(key *keyState, group *group, isContinuous boo
 	replica.emit(key, EventUnfenced, proof)
 }
 
-// leaveGroup fences the key under the group's claim. Another process may take this one's place and
+// leaveGroup fences the key under the group's claim. Another process may replace this one and
 // decide the open slots differently, so their votes are dropped, and the next incarnation is a new one.
 func (replica *Replica) leaveGroup(key *keyState, left *group, reason string) {
 	if !left.isMember {
@@ -86,8 +86,8 @@ func (replica *Replica) leaveGroup(key *keyState, left *group, reason string) {
 	replica.emit(key, EventFenced, reason)
 }
 
-// isListedMachine reports whether the machine may hold a place in the group. A halt proof relies on
-// one process per place, so every other machine needs a new claim, even with both peers present.
+// isListedMachine reports whether the machine may hold the replica index in the group. A halt proof relies on
+// one process per index, so every other machine needs a new claim, even with both peers present.
 func (replica *Replica) isListedMachine(key *keyState, group *group, index int, identity chain.Hash) bool {
 	if key.Stock {
 		return key.machines[index].IsZero() || key.machines[index] == identity

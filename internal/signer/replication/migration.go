@@ -78,7 +78,7 @@ func (replica *Replica) retireForMigration(key *keyState, command *protocol.Reti
 	if err := claim.VerifySignatures(key.ChainID, key.genesisHash, group.claim); err != nil {
 		return err
 	}
-	// The word of a clone says nothing about the original.
+	// A clone's retirement says nothing about the original.
 	if !group.claim.IsBound() || !replica.isListedMachine(key, group, replica.config.Index, replica.config.Identity) {
 		return fmt.Errorf("claim %d does not list this machine", group.getSequence())
 	}

@@ -20,7 +20,7 @@ import (
 // Their votes differ in timestamp, so two active nodes would split slots.
 const StockTakeoverDelay = 150 * time.Millisecond
 
-// contestedMachine matches no identity. It marks a place that another machine has asked to take.
+// contestedMachine matches no identity. It marks a replica index that another machine has asked to take.
 var contestedMachine = chain.Hash{0: 1}
 
 // validateStockRequest sets the request's ExtensionHash. Extension bytes are signed as they are, so
@@ -76,7 +76,7 @@ func (replica *Replica) retryDeferred(key *keyState) {
 	}
 }
 
-// admitMachine decides whether the sender of join may hold its place in the table. A stock key has no
+// admitMachine decides whether the sender of join may hold its index in the table. A stock key has no
 // claim that lists machines, so the replicas keep the list, and only a completed peer proof changes it.
 func (replica *Replica) admitMachine(key *keyState, group *group, peer *peer, identity chain.Hash, join *protocol.Join, isRegistered bool) bool {
 	isListed := replica.isListedMachine(key, group, peer.index, identity)

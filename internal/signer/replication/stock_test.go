@@ -150,7 +150,7 @@ func TestHaltedColdStartSurvivesSilentRestoreAndKeepsLastSlot(t *testing.T) {
 	require.Equal(t, vote.Message, ask(b, newStockVote(1, chain.StepPrevote, 2)).getReply().Signed.Message)
 }
 
-// The clone and the original each find a partner, unless the replicas remember which machine holds the place.
+// The clone and the original each find a partner, unless the replicas remember which machine holds the index.
 func TestStockCloneCannotPairAfterColdStartOfPeer(t *testing.T) {
 	for _, cloneJoins := range []bool{false, true} {
 		world, cluster, a, _, w := startTrio(t, stockKey)

@@ -46,8 +46,8 @@ type bundle struct {
 // need is what one cluster lacks at this height.
 type need struct {
 	cluster cluster
-	// fenced are the replicas that a halt proof would unfence, and lockless those that prevote only nil.
-	fenced, lockless []*endpoint
+	// fenced are the replicas that a halt proof would unfence, and nilOnly those that prevote only nil.
+	fenced, nilOnly []*endpoint
 	// handover is set at the target of a migration that has begun during this halt.
 	handover *protocol.Handover
 }
@@ -73,13 +73,13 @@ func (session *Session) findNeeds() []need {
 				need.fenced = append(need.fenced, endpoint)
 			}
 			if status.Burn.LockUnknown && status.Burn.Height == height {
-				need.lockless = append(need.lockless, endpoint)
+				need.nilOnly = append(need.nilOnly, endpoint)
 			}
 			if handover := status.Migration.Handover; handover != nil && handover.Claim.GetSequence() == session.getSequence(height)+1 {
 				need.handover = handover
 			}
 		}
-		if len(need.fenced) > 0 || len(need.lockless) > 0 || need.isAwaitingStorage() {
+		if len(need.fenced) > 0 || len(need.nilOnly) > 0 || need.isAwaitingStorage() {
 			needs = append(needs, need)
 		}
 	}
@@ -283,11 +283,11 @@ func (session *Session) proveHalt(need need, bundle *bundle) bool {
 // proveLock finds a lock that is at least the one which the key may have lost. A block that was committed
 // in a burned round is locked by some attester that is past that round, and every later polka is for it.
 func (session *Session) proveLock(need need, bundle *bundle) bool {
-	if len(need.lockless) == 0 {
+	if len(need.nilOnly) == 0 {
 		return false
 	}
 	proof := &protocol.LockProof{Height: session.getHeight()}
-	for _, endpoint := range need.lockless {
+	for _, endpoint := range need.nilOnly {
 		proof.Round = max(proof.Round, endpoint.status.Burn.Round-1)
 	}
 	polka := session.getHighestPolka()
@@ -313,7 +313,7 @@ func (session *Session) proveLock(need need, bundle *bundle) bool {
 		frame.Certificates = []protocol.Certificate{session.encodeQuorum(protocol.KindPolka, polka)}
 		session.readBack.addCertificates(frame.Certificates)
 	}
-	for _, endpoint := range need.lockless {
+	for _, endpoint := range need.nilOnly {
 		session.send(endpoint, new(frame))
 	}
 	return true

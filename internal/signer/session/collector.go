@@ -46,9 +46,9 @@ type wave struct {
 	answers       map[int][2]*attested
 	answeredPower int64
 	polka         *chain.VoteGroup
-	// hasNews says that an answer has come since the last bundle, whose strength was publishedLevel.
-	hasNews, isExpired bool
-	publishedLevel     int
+	// hasNewAnswers says that an answer has come since the last bundle, whose strength was publishedLevel.
+	hasNewAnswers, isExpired bool
+	publishedLevel           int
 }
 
 func (session *Session) handleAsk(ask *signerpb.Ask) {
@@ -167,7 +167,7 @@ func (session *Session) handleAnswer(answer *signerpb.Answer) {
 	if validator, _ := session.getAttester(index); wave.answers[index][0] == nil {
 		wave.answeredPower += validator.Power
 	}
-	wave.answers[index], wave.hasNews, wave.polka = best, true, session.decodePolka(answer.Polka, wave.polka)
+	wave.answers[index], wave.hasNewAnswers, wave.polka = best, true, session.decodePolka(answer.Polka, wave.polka)
 	session.extendWave(wave)
 }
 
@@ -201,7 +201,7 @@ func (session *Session) advanceWave(wave *wave) {
 		session.extendWave(wave)
 	}
 	wave.isExpired = session.hasReached(wave.deadline)
-	if !wave.hasNews || wasExpired == wave.isExpired && !session.isDue(&wave.nextTally, tallyInterval) {
+	if !wave.hasNewAnswers || wasExpired == wave.isExpired && !session.isDue(&wave.nextTally, tallyInterval) {
 		return
 	}
 	level := levelAny
@@ -215,7 +215,7 @@ func (session *Session) advanceWave(wave *wave) {
 	}
 	isStillAsked := wave.isExpired && !wasExpired && len(session.recovery.collector.asks) > 0
 	if isStillAsked || level > wave.publishedLevel && (level == levelComplete || wave.isExpired) {
-		wave.hasNews, wave.publishedLevel = false, max(level, wave.publishedLevel)
+		wave.hasNewAnswers, wave.publishedLevel = false, max(level, wave.publishedLevel)
 		session.sendRecovery(chain.Address{}, &signerpb.Recovery{Payload: &signerpb.Recovery_Bundle{Bundle: session.buildBundle(wave)}})
 	}
 }

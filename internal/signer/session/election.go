@@ -64,7 +64,7 @@ func (session *Session) drawCandidate(term, draw uint64) int {
 	return index
 }
 
-// getRank returns a validator's place among the candidates, or their number if it is none.
+// getRank returns a validator's index among the candidates, or their number if it is none.
 func (session *Session) getRank(address []byte) int {
 	candidates := session.getElection().candidates
 	index, found := session.findAttester(address)

@@ -60,6 +60,20 @@ func TestSteadyStateSendsOneFramePerVoteAndKeyHolder(t *testing.T) {
 	require.Len(t, first.Flush().Frames, 2)
 }
 
+func TestOnlyFourNodesUploadUnasked(t *testing.T) {
+	network, first := startLiveNetwork(t, 1)
+	var last *node
+	for range 4 {
+		last = network.addNode(first.cluster, first.cluster.Replicas...)
+	}
+	network.settle()
+	polka := network.chain.SignGroup(network.view.State.Validators, network.newMessage(0, chain.StepPrevote, blockX))
+	request := protocol.SignRequest{Message: network.newMessage(0, chain.StepPrecommit, blockX), LastCommit: network.view.LastCommit, Polka: polka}
+	last.Sign(network.Now, request)
+	require.Empty(t, last.Flush().Frames[0].Frame.Certificates)
+	requireOutcome(t, protocol.OutcomeSigned, last.sign(request))
+}
+
 func TestFarFutureRequestIsRefusedAndSigningContinues(t *testing.T) {
 	_, first := startLiveNetwork(t, 1)
 	request := protocol.SignRequest{Message: chain.Message{Position: chain.Position{Height: 1e9, Step: chain.StepPrevote}}}
