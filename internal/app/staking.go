@@ -2,17 +2,11 @@ package app
 
 import (
 	"bytes"
-	"cmp"
-	"slices"
 
-	abcitypes "github.com/cometbft/cometbft/abci/types"
 	"github.com/oasisprotocol/curve25519-voi/curve"
 
 	"github.com/haltsafe/haltsafe/internal/app/transaction"
 )
-
-// validatorUpdateDelay is the number of blocks until an update is in force.
-const validatorUpdateDelay = 2
 
 // validator is a record of the validator table, keyed by consensus address.
 type validator struct {
@@ -175,49 +169,4 @@ func (state *state) completeUnbondings() {
 // which the stake still votes.
 func (state *state) getCompletionHeight(entry unbonding) int64 {
 	return entry.StartHeight + validatorUpdateDelay - 1 + state.Params.UnbondingBlocks
-}
-
-// updateValidatorSet gives power to the MaxValidators unjailed validators with
-// the most stake, and returns the changes.
-func (state *state) updateValidatorSet() []abcitypes.ValidatorUpdate {
-	if !state.isPowerStale {
-		return nil
-	}
-	state.isPowerStale = false
-	type candidate struct {
-		address Address
-		record  validator
-		power   int64
-	}
-	var candidates []candidate
-	for address, record := range state.validators.Select(nil) {
-		power := int64(record.Stake / state.Params.StakePerPower)
-		if record.Jailed {
-			power = 0
-		}
-		if power > 0 || record.Power > 0 {
-			candidates = append(candidates, candidate{address, record, power})
-		}
-	}
-	slices.SortStableFunc(candidates, func(a, b candidate) int { return cmp.Compare(b.power, a.power) })
-	// An empty set would stop the chain for good, so the last one stays in force.
-	if len(candidates) == 0 || candidates[0].power == 0 {
-		return nil
-	}
-	var updates []abcitypes.ValidatorUpdate
-	for rank, entry := range candidates {
-		if int64(rank) >= state.Params.MaxValidators {
-			entry.power = 0
-		}
-		if entry.power == entry.record.Power {
-			continue
-		}
-		if entry.record.Power == 0 {
-			state.missedBlocks.Delete(entry.address[:])
-		}
-		entry.record.Power = entry.power
-		state.validators.Put(entry.address, entry.record)
-		updates = append(updates, abcitypes.Ed25519ValidatorUpdate(entry.record.ConsensusKey[:], entry.power))
-	}
-	return updates
 }

@@ -89,7 +89,7 @@ func (follower *follower) readNextBlock(ctx context.Context) (succeeded []Transa
 				record.Succeeded = append(record.Succeeded, TransactionID(hash))
 			}
 		}
-		follower.runner.record(record)
+		follower.runner.emitRecord(record)
 		return record.Succeeded, true
 	}
 }
@@ -116,7 +116,7 @@ func (follower *follower) auditBalances(ctx context.Context) {
 		}
 		auditedCount++
 		for _, record := range records {
-			follower.runner.record(record)
+			follower.runner.emitRecord(record)
 			if record.Height > lastHeight {
 				lastHeight, follower.endpoint = record.Height, endpoint
 			}

@@ -78,7 +78,7 @@ func Run(ctx context.Context, config Config) error {
 		defer client.Close()
 		runner.clients = append(runner.clients, client)
 	}
-	runner.record(Record{Type: RecordStart, AccountCount: config.Traffic.Accounts, InitialBalance: initialBalance})
+	runner.emitRecord(Record{Type: RecordStart, AccountCount: config.Traffic.Accounts, InitialBalance: initialBalance})
 
 	follower := &follower{runner: runner}
 	if !follower.findStartHeight(ctx) {
@@ -87,14 +87,14 @@ func Run(ctx context.Context, config Config) error {
 	runner.tasks.Go(func() { follower.followBlocks(ctx) })
 	counts := runner.sendTraffic(ctx, start)
 	runner.tasks.Wait()
-	runner.record(Record{Type: RecordSummary, Counts: &counts})
+	runner.emitRecord(Record{Type: RecordSummary, Counts: &counts})
 	if config.Record != nil {
 		follower.auditBalances(context.WithoutCancel(ctx))
 	}
 	return nil
 }
 
-func (runner *runner) record(record Record) {
+func (runner *runner) emitRecord(record Record) {
 	if runner.config.Record != nil {
 		runner.recordMutex.Lock()
 		defer runner.recordMutex.Unlock()
@@ -150,7 +150,7 @@ func (runner *runner) generateArrivals(generator *generator, dispatcher *dispatc
 		}
 	}
 	if len(transfers) > 0 {
-		runner.record(Record{Type: RecordTransfers, Transfers: transfers})
+		runner.emitRecord(Record{Type: RecordTransfers, Transfers: transfers})
 	}
 }
 
