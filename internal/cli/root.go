@@ -11,6 +11,8 @@ import (
 	"syscall"
 
 	"github.com/spf13/cobra"
+
+	"github.com/haltsafe/haltsafe/internal/version"
 )
 
 var commandConstructors []func() *cobra.Command
@@ -39,6 +41,7 @@ func newRootCommand() *cobra.Command {
 		Use:               "haltsafe",
 		Short:             "A proof-of-stake network whose remote signer never votes twice",
 		Example:           "  haltsafe localnet up",
+		Version:           version.Get(),
 		SilenceUsage:      true,
 		SilenceErrors:     true,
 		PersistentPreRunE: func(*cobra.Command, []string) error { return configureLogging(level, format) },

@@ -1,5 +1,5 @@
 // Package configfile reads and writes the TOML and JSON files that users edit. Reading tolerates
-// byte-order marks, UTF-16 and any line ending, and names each unknown key.
+// byte-order marks, UTF-16 and CRLF line endings, and names each unknown key.
 package configfile
 
 import (
@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"reflect"
 	"strings"
 
 	"github.com/pelletier/go-toml/v2"
@@ -63,11 +64,22 @@ func ReadJSON(path string, value any) error {
 	return nil
 }
 
-// DecodeJSON decodes exactly one JSON value, and refuses unknown fields.
+// DecodeJSON decodes exactly one JSON value, and refuses unknown fields. A number may be quoted.
 func DecodeJSON(text []byte, value any) error {
+	err := decodeStrictJSON(text, value)
+	if mismatch, ok := errors.AsType[*json.UnmarshalTypeError](err); ok && mismatch.Value == "string" {
+		return decodeStrictJSON(unquoteNumbers(text, reflect.TypeOf(value)), value)
+	}
+	return err
+}
+
+func decodeStrictJSON(text []byte, value any) error {
 	decoder := json.NewDecoder(bytes.NewReader(text))
 	decoder.DisallowUnknownFields()
 	err := decoder.Decode(value)
+	if errors.Is(err, io.EOF) {
+		return errors.New("decode JSON: the content is empty")
+	}
 	if invalid, ok := errors.AsType[*json.SyntaxError](err); ok {
 		return fmt.Errorf("line %d: %w", 1+bytes.Count(text[:min(invalid.Offset, int64(len(text)))], []byte("\n")), err)
 	}

@@ -1,6 +1,8 @@
 package configfile_test
 
 import (
+	"encoding/json"
+	"math"
 	"os"
 	"path/filepath"
 	"testing"
@@ -52,4 +54,19 @@ func TestWriteFileReplacesContentAndMode(t *testing.T) {
 	info, err := entries[0].Info()
 	require.NoError(t, err)
 	require.Equal(t, os.FileMode(0o640), info.Mode())
+}
+
+func TestDecodeQuotedNumbers(t *testing.T) {
+	var value struct {
+		Name     string          `json:"name"`
+		Balances []uint64        `json:"balances"`
+		Opaque   json.RawMessage `json:"opaque"`
+	}
+	require.NoError(t, configfile.DecodeJSON([]byte(`{"name": "7", "balances": ["18446744073709551615", 2], "opaque": {"b":"1","a":2}}`), &value))
+	require.Equal(t, "7", value.Name)
+	require.Equal(t, []uint64{math.MaxUint64, 2}, value.Balances)
+	require.Equal(t, `{"b":"1","a":2}`, string(value.Opaque))
+	for _, invalid := range []string{`{"balances": ["n/a"]}`, `{"balances": [""]}`, `{"balances": ["-1"]}`, `{"balances": ["1"], "other": 1}`, `{"balances": ["1"]} {}`} {
+		require.Error(t, configfile.DecodeJSON([]byte(invalid), &value), invalid)
+	}
 }

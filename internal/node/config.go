@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net"
 
+	"github.com/haltsafe/haltsafe/internal/app"
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/configfile"
 	"github.com/haltsafe/haltsafe/internal/mempool"
@@ -54,7 +55,7 @@ func DefaultConfig() Config {
 	return Config{
 		Version: configVersion, Moniker: "node",
 		P2P: p2p.DefaultConfig(), RPC: RPCConfig{Listen: "127.0.0.1:26657", Config: rpc.DefaultConfig()}, Mempool: mempool.DefaultConfig(),
-		Storage: StorageConfig{RetainBlocks: 3600, CheckpointInterval: 50},
+		Storage: StorageConfig{RetainBlocks: 3600, CheckpointInterval: app.DefaultCheckpointInterval},
 	}
 }
 

@@ -63,12 +63,12 @@ type Store struct {
 // Open reads the store in path, or creates an empty one, which accepts blocks only after Reset.
 func Open(fs vfs.FS, path string) (*Store, error) {
 	store := &Store{directory: directory{fs, path}, segmentSize: defaultSegmentSize, base: 1}
-	err := durable.CreateDirectory(store.directory.fs, store.directory.path)
-	if err == nil {
-		store.lock, err = fs.Lock(store.directory.getPath(lockName))
-	}
+	err := durable.CreateDirectory(fs, path)
 	if err != nil {
-		return nil, fmt.Errorf("create or lock block store %s: %w", path, err)
+		return nil, fmt.Errorf("create block store %s: %w", path, err)
+	}
+	if store.lock, err = fs.Lock(store.directory.getPath(lockName)); err != nil {
+		return nil, fmt.Errorf("lock block store %s, which another node may be using: %w", path, err)
 	}
 	if err := store.recoverLog(); err != nil {
 		return nil, errors.Join(fmt.Errorf("open block store %s: %w", path, err), store.Close())

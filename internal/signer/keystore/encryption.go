@@ -9,29 +9,6 @@ import (
 	"filippo.io/age"
 )
 
-// GetRecipient returns the store's public age recipient, for use with Encrypt.
-func (store *Store) GetRecipient() string {
-	return store.identity.Recipient().String()
-}
-
-// Encrypt encrypts plaintext so that each store named in recipients can decrypt it.
-func Encrypt(plaintext []byte, recipients ...string) ([]byte, error) {
-	parsed := make([]age.Recipient, len(recipients))
-	for index, text := range recipients {
-		recipient, err := age.ParseHybridRecipient(text)
-		if err != nil {
-			return nil, fmt.Errorf("parse recipient %d: %w", index, err)
-		}
-		parsed[index] = recipient
-	}
-	return encryptBytes(plaintext, parsed...)
-}
-
-// Decrypt reverses Encrypt. It returns ErrWrongSecret if the store is not a recipient.
-func (store *Store) Decrypt(ciphertext []byte) ([]byte, error) {
-	return decryptBytes(ciphertext, store.identity)
-}
-
 func encryptBytes(plaintext []byte, recipients ...age.Recipient) ([]byte, error) {
 	var ciphertext bytes.Buffer
 	writer, err := age.Encrypt(&ciphertext, recipients...)

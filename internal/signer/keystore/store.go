@@ -146,7 +146,7 @@ func (store *Store) GetKey(name string) (PrivateKey, error) {
 	if err != nil {
 		return nil, err
 	}
-	plaintext, err := store.Decrypt(ciphertext)
+	plaintext, err := decryptBytes(ciphertext, store.identity)
 	if err != nil {
 		return nil, fmt.Errorf("decrypt %s: %w", path, err)
 	}

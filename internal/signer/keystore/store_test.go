@@ -140,17 +140,17 @@ func TestSecretsAreRedacted(t *testing.T) {
 	require.Contains(t, output.String(), `"key":"[redacted]","secret":"[redacted]"`)
 }
 
-func TestEncryptToRecipients(t *testing.T) {
+func TestDecryptNeedsTheIdentityAndIntactContent(t *testing.T) {
 	recipient, _ := createStore(t)
 	other, _ := createStore(t)
-	ciphertext, err := Encrypt([]byte("bundle"), recipient.GetRecipient())
+	ciphertext, err := encryptBytes([]byte("bundle"), recipient.identity.Recipient())
 	require.NoError(t, err)
-	plaintext, err := recipient.Decrypt(ciphertext)
+	plaintext, err := decryptBytes(ciphertext, recipient.identity)
 	require.NoError(t, err)
 	require.Equal(t, "bundle", string(plaintext))
-	_, err = other.Decrypt(ciphertext)
+	_, err = decryptBytes(ciphertext, other.identity)
 	require.ErrorIs(t, err, ErrWrongSecret)
-	_, err = recipient.Decrypt(ciphertext[:len(ciphertext)-1])
+	_, err = decryptBytes(ciphertext[:len(ciphertext)-1], recipient.identity)
 	require.ErrorContains(t, err, "damaged")
 }
 
