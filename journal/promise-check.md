@@ -23,6 +23,9 @@ check here was written by a model that wrote none of the product, from the promi
 | A migration stalled for good once the nodes used only the target, if the chain needed the keys | `single-replica`, `pointed-before-migration`: no commit in 35 and 50 s | A source learned of a halt only from its own nodes, so it never retired |
 | New directories were not synced to their parents, and the node key was not synced at all | Reading the code against the semantics of `fsync` | `MkdirAll` followed by a sync of only the last level |
 
+The first fix for the stale answers failed the same test: when the cut healed, reachability arrived before the peers'
+heights, and a wiped node answered once from height 0.
+
 Reading found no fault in the batch verifier against ZIP-215, in the privval handler, in the ABCI requests and the order
 of `FinalizeBlock` and `Commit`, or in the rename and sync order of the signer log's repair and the block store.
 
