@@ -22,7 +22,7 @@ how far it can have signed, without stalling a chain that needs it. Genesis is t
 | A collector batches nonces and attestations | 2n unicasts and 2 broadcasts a wave | Chosen |
 
 `BenchmarkGenesis` starts 1,000 sessions and signers in one process, with no network delay. All are unfenced after 4.05 simulated
-seconds, three of which are the quiet period, with 8 broadcasts in all and 21 unicasts per validator.
+seconds, three of which are the quiet period, with 8 broadcasts in all and 21 unicasts per validator (11 since asks are half a wave apart).
 
 The first version verified every bundle on arrival. That was 74% of the profile, and three of the four bundles could complete
 nothing, because they were attested before the quiet period ended. An asker now counts first, and verifies only a bundle that would

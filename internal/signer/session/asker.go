@@ -167,7 +167,7 @@ func (session *Session) decodeEntries(wire *signerpb.Bundle, digest chain.Hash) 
 // countBundle returns a tally for which isSufficient holds only on verified signatures. It verifies
 // nothing otherwise, since most bundles of a recovery complete no proof.
 func (session *Session) countBundle(bundle *bundle, counts func(*protocol.Attestation) bool, isSufficient func(tally) bool) tally {
-	selected := selectBest(bundle.attestations, counts)
+	selected := session.selectBest(bundle.attestations, counts)
 	if claimed := countAttestations(session.view.State, selected, counts); !isSufficient(claimed) || session.verifyAttestations(selected) {
 		return claimed
 	}
@@ -178,14 +178,18 @@ func (session *Session) countBundle(bundle *bundle, counts func(*protocol.Attest
 
 // selectBest returns, of the attestations for which counts is true, the latest of each author, and any
 // earlier one with a better state.
-func selectBest(attestations []*attested, counts func(*protocol.Attestation) bool) []*attested {
-	var selected []*attested
-	bestStates := map[int][2]protocol.KeyState{}
+func (session *Session) selectBest(attestations []*attested, counts func(*protocol.Attestation) bool) []*attested {
+	type author struct {
+		isSelected bool
+		bestStates [2]protocol.KeyState
+	}
+	state := session.view.State
+	selected, authors := make([]*attested, 0, state.Validators.Len()), make([]author, state.Validators.Len()+state.NextValidators.Len())
 	for _, attestation := range slices.Backward(attestations) {
-		best, found := bestStates[attestation.attesterIndex]
-		improved := [2]protocol.KeyState{max(best[0], attestation.States[0]), max(best[1], attestation.States[1])}
-		if (!found || improved != best) && counts(attestation.Attestation) {
-			selected, bestStates[attestation.attesterIndex] = append(selected, attestation), improved
+		known := &authors[attestation.attesterIndex]
+		improved := author{true, [2]protocol.KeyState{max(known.bestStates[0], attestation.States[0]), max(known.bestStates[1], attestation.States[1])}}
+		if improved != *known && counts(attestation.Attestation) {
+			selected, *known = append(selected, attestation), improved
 		}
 	}
 	return selected
