@@ -59,3 +59,18 @@ of `FinalizeBlock` and `Commit`, or in the rename and sync order of the signer l
   It now fetches the rest, and reports a missing block as such.
 - Two resumptions took 19 and 20 s with a load average near 400 on 32 cores. On a quieter machine both took about 2 s.
   The slowest that remains is `waves`, 13 to 17 s: a third of the power stays absent, and every vote is needed.
+
+## Unexplained failures
+
+In one run of all 18 adverse scenarios, three failed their windows, with no double signature or fork. All three ran in the
+same two minutes, while other work held the host at 93 to 99% CPU and a start took 26 to 43 s instead of 8.
+
+| Scenario | Failure | First commit in two other runs |
+|---|---|---|
+| `migration-then-halt` | First commit after 39.6 s; two status requests timed out | 1.9 and 2.6 s |
+| `clones-in-halt` | First commit after 41.2 s | 1.6 and 7.4 s |
+| `source-restored-in-halt` | Two nodes did not report the halt 8 s after the last commit | Passed both times |
+
+CPU starvation is the likely cause, but is not proven. One untested guess: batches of more than 512 transactions are verified
+on a low-priority thread, which other programs can starve. The first blocks after a halt are that large, and their commit
+latency was 3 to 7 s.
