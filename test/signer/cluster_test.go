@@ -2,7 +2,6 @@
 package signer_test
 
 import (
-	"encoding/json"
 	"fmt"
 	"net"
 	"os"
@@ -14,7 +13,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/haltsafe/haltsafe/internal/signer/admin"
 	"github.com/haltsafe/haltsafe/internal/signer/client"
 	"github.com/haltsafe/haltsafe/internal/signer/keystore"
 	"github.com/haltsafe/haltsafe/internal/testnet/link"
@@ -155,12 +153,6 @@ func (c *cluster) requireAdminFailure(expected string, arguments ...string) {
 func (c *cluster) waitUntilReady() {
 	c.t.Helper()
 	c.runAdmin("signer", "status", "--wait", waitTimeout.String())
-}
-
-func (c *cluster) getStatus() (status admin.Status) {
-	c.t.Helper()
-	require.NoError(c.t, json.Unmarshal([]byte(c.runAdmin("signer", "status", "--json")), &status))
-	return status
 }
 
 func (c *cluster) generateKey(name string, flags ...string) client.Credential {
