@@ -54,16 +54,20 @@ func newSignerBackupCommand() *cobra.Command {
 			"always starts fenced. It holds TLS private keys: store it as carefully as the home itself.",
 		Example: "  haltsafe signer backup --home cluster/admin --output admin.zip",
 		Args:    cobra.NoArgs,
-		RunE: func(*cobra.Command, []string) error {
+		RunE: func(command *cobra.Command, _ []string) error {
 			source, err := home.Open(homePath, nil)
 			if err != nil {
 				return err
 			}
-			return source.WriteBackup(output)
+			if err := source.WriteBackup(output); err != nil {
+				return err
+			}
+			fmt.Fprintf(command.OutOrStdout(), "Wrote %s. Restoring its keys needs the passphrase, which it does not contain.\n", output)
+			return nil
 		},
 	}
 	addMandatoryFlag(command, &homePath, "home", "home of a replica, or the admin home")
-	addMandatoryFlag(command, &output, "output", "archive to write")
+	addMandatoryFlag(command, &output, "output", "archive to write; an existing file is replaced")
 	return command
 }
 

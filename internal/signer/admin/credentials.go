@@ -65,15 +65,6 @@ func (admin *Admin) IssueNodeCredentials(nodes []NodeSpec) ([]client.Credential,
 	return credentials, nil
 }
 
-// IssueNodeCredential is IssueNodeCredentials for one node.
-func (admin *Admin) IssueNodeCredential(nodeName, keyName string) (client.Credential, error) {
-	credentials, err := admin.IssueNodeCredentials([]NodeSpec{{nodeName, keyName}})
-	if err != nil {
-		return client.Credential{}, err
-	}
-	return credentials[0], nil
-}
-
 // ListCredentials returns every issued certificate, ordered by role and name.
 func (admin *Admin) ListCredentials() []registry.Credential {
 	return slices.SortedFunc(maps.Values(admin.GetRegistry().Credentials), func(a, b registry.Credential) int {

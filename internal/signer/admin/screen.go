@@ -101,8 +101,12 @@ func (status Status) listKeyRows() (rows [][]string) {
 		if key.Lock.Height > 0 {
 			lock = fmt.Sprintf("%d/%d %v", key.Lock.Height, key.Lock.Round, key.Lock.Block)
 		}
+		record := ""
+		if slices.ContainsFunc(status.Replicas, func(replica ReplicaReport) bool { return replica.Reachable }) {
+			record = key.State.String()
+		}
 		rows = append(rows, []string{
-			key.Name, key.ChainID, signing, key.State.String(), mark, lock, fmt.Sprint(key.NodeCount), strings.Join(slices.Sorted(maps.Keys(key.Fences)), ", "),
+			key.Name, key.ChainID, signing, record, mark, lock, fmt.Sprint(key.NodeCount), strings.Join(slices.Sorted(maps.Keys(key.Fences)), ", "),
 		})
 	}
 	return rows

@@ -114,6 +114,7 @@ func newStatus(contents *registry.Registry, all replies) Status {
 func newKeyReport(key registry.Key, cluster registry.Cluster, statuses []*protocol.KeyStatus) KeyReport {
 	report := KeyReport{Key: key, Address: key.PublicKey.Address(), Fences: map[string]protocol.Fence{}}
 	holderCount, liveCount := 0, 0
+	highestSequence, isClaimedElsewhere := uint64(0), false
 	for position, status := range statuses {
 		member := cluster.Members[status.Replica.Index]
 		report.History = report.Merge(status.History)
@@ -122,6 +123,9 @@ func newKeyReport(key registry.Key, cluster registry.Cluster, statuses []*protoc
 		}
 		claim := status.Claims.GetInForce(status.Height)
 		report.Moved = report.Moved || status.Fence != nil && (status.Retired || claim != nil && claim.ClusterID != cluster.ID && !status.TakeOver)
+		if latest := status.Claims.Latest; latest != nil && latest.Sequence > highestSequence {
+			highestSequence, isClaimedElsewhere = latest.Sequence, latest.ClusterID != cluster.ID && !status.TakeOver
+		}
 		report.Halted = report.Halted || status.Halted
 		report.Missed = mergeMissedBlocks(report.Missed, status.Missed)
 		switch {
@@ -137,6 +141,10 @@ func newKeyReport(key registry.Key, cluster registry.Cluster, statuses []*protoc
 		if !member.Witness {
 			report.NodeCount = max(report.NodeCount, status.NodeCount)
 		}
+	}
+	if isClaimedElsewhere && report.NodeCount == 0 {
+		// Without a node the replicas know only the mark, which stays below the height at which that claim takes effect.
+		report.Moved, holderCount = true, 0
 	}
 	report.Signing = holderCount > 0
 	report.Moved = report.Moved && !report.Signing

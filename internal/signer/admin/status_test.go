@@ -74,3 +74,16 @@ func TestEachMissedBlockHasOneReason(t *testing.T) {
 	)
 	require.Equal(t, []protocol.MissedBlocks{newRun(17, 20, "no majority"), newRun(21, 23, "fenced"), newRun(30, 30, "late")}, merged)
 }
+
+func TestReportMigratedKeyAfterItsNodesLeave(t *testing.T) {
+	cluster := registry.Cluster{ID: chain.Hash{1}, Members: make([]registry.Member, 1)}
+	source := &protocol.KeyStatus{HoldsKey: true, LiveMembers: 1, Height: 58, NodeCount: 1, Claims: chain.ClaimEntry{
+		Previous: &chain.Claim{Sequence: 1, ClusterID: cluster.ID}, Latest: &chain.Claim{Sequence: 2, ClusterID: chain.Hash{2}}, EffectiveHeight: 59,
+	}}
+	report := newKeyReport(registry.Key{}, cluster, []*protocol.KeyStatus{source})
+	require.True(t, report.Signing && !report.Moved, "the source signs until the claim takes effect")
+
+	source.NodeCount = 0
+	report = newKeyReport(registry.Key{}, cluster, []*protocol.KeyStatus{source})
+	require.True(t, report.Moved && !report.Signing)
+}

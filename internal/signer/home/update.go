@@ -5,11 +5,16 @@ import (
 	"errors"
 	"fmt"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/configfile"
 	"github.com/haltsafe/haltsafe/internal/signer/keystore"
 	"github.com/haltsafe/haltsafe/internal/signer/registry"
 )
+
+// maxConcurrentKeyWrites lets the two syncs of each key file share journal commits with those of other keys.
+const maxConcurrentKeyWrites = 32
 
 // Update carries registry entries, and private keys, from one home to another.
 type Update struct {
@@ -85,6 +90,9 @@ func (home *Home) Merge(update Update) (bool, error) {
 }
 
 func (home *Home) storeSeeds(contents *registry.Registry, seeds [][]byte) (stored bool, err error) {
+	var writers errgroup.Group
+	writers.SetLimit(maxConcurrentKeyWrites)
+	defer func() { err = errors.Join(err, writers.Wait()) }()
 	for _, seed := range seeds {
 		if len(seed) != ed25519.SeedSize {
 			return stored, fmt.Errorf("private key seed has %d bytes, expected %d", len(seed), ed25519.SeedSize)
@@ -99,9 +107,7 @@ func (home *Home) storeSeeds(contents *registry.Registry, seeds [][]byte) (store
 		if err != nil {
 			return stored, err
 		}
-		if err := store.PutKey(name, keystore.PrivateKey(privateKey)); err != nil {
-			return stored, err
-		}
+		writers.Go(func() error { return store.PutKey(name, keystore.PrivateKey(privateKey)) })
 		stored = true
 	}
 	return stored, nil

@@ -58,6 +58,7 @@ func TestValidateClusterNamesTheFault(t *testing.T) {
 		"1 key-holding replicas and 2 witnesses": {a, w, newMember("x", "h:4", true)},
 		"share a name or an address":             {a, b, newMember("w", "h:1", true)},
 		"expected HOST:PORT":                     {newMember("a", "host", false)},
+		"other machines can dial":                {newMember("a", "0.0.0.0:1", false)},
 		`replica name is "../a"`:                 {newMember("../a", "h:1", false)},
 	} {
 		require.ErrorContains(t, Cluster{Name: "main", Members: members}.Validate(), expectedError)

@@ -34,6 +34,9 @@ func ValidateAddress(address string) error {
 	if err != nil || portErr != nil || host == "" || number == 0 {
 		return fmt.Errorf("address is %q, expected HOST:PORT with a port from 1 to 65535", address)
 	}
+	if net.ParseIP(host).IsUnspecified() {
+		return fmt.Errorf("address is %q, expected one that other machines can dial; bind all interfaces with `signer start --listen`", address)
+	}
 	return nil
 }
 
