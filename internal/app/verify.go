@@ -9,7 +9,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/haltsafe/haltsafe/internal/app/transaction"
-	"github.com/haltsafe/haltsafe/internal/platform/lowpriority"
 	"github.com/haltsafe/haltsafe/internal/signature"
 )
 
@@ -17,9 +16,6 @@ const (
 	// maxBatchSize bounds a batch's memory. Larger inputs are split evenly and
 	// verified in parallel.
 	maxBatchSize = 4096
-	// maxInlineBatchSize covers the batches of the mempool, which a client
-	// waits for. Larger ones are verified at a low priority.
-	maxInlineBatchSize = 512
 	// maxPreverifiedBlocks bounds the verdicts kept for undecided proposals.
 	// The oldest is dropped, and verified again if it is decided.
 	maxPreverifiedBlocks = 4
@@ -41,18 +37,18 @@ func checkEncoding(domain *transaction.Domain, encoded []byte) (senderKey [32]by
 // that needs no state: encoding, chain and signature.
 func computeStaticCodes(domain transaction.Domain, transactions [][]byte) []uint32 {
 	codes := make([]uint32, len(transactions))
-	if len(transactions) <= maxInlineBatchSize {
+	if len(transactions) <= maxBatchSize {
 		verifyBatch(&domain, transactions, codes)
 		return codes
 	}
 	var group errgroup.Group
-	// A thread that waits for the CPU keeps its processor, so one processor stays free for votes.
+	// One processor stays free for votes.
 	group.SetLimit(max(1, runtime.GOMAXPROCS(0)-1))
 	batchCount := (len(transactions) + maxBatchSize - 1) / maxBatchSize
 	for batchIndex := range batchCount {
 		start, end := batchIndex*len(codes)/batchCount, (batchIndex+1)*len(codes)/batchCount
 		group.Go(func() error {
-			lowpriority.Run(func() { verifyBatch(&domain, transactions[start:end], codes[start:end]) })
+			verifyBatch(&domain, transactions[start:end], codes[start:end])
 			return nil
 		})
 	}

@@ -17,6 +17,9 @@ const (
 	maxClockLead = time.Minute
 	// maxCandidates bounds the blocks of one height in memory. Valid ones can be reloaded from the store.
 	maxCandidates = 8
+	// prepareDelay keeps signature checks from competing with votes that are about to decide, on
+	// cores that nodes share, and still overlaps them with a slow network (journal/decision-latency.md).
+	prepareDelay = 100 * time.Millisecond
 )
 
 // candidate is a complete block of the current height. Its methods on node require the mutex.
@@ -107,10 +110,8 @@ func (node *node) receiveBlock(id chain.BlockID, encoded []byte) {
 	})
 }
 
-// storeCandidate stores a valid block and starts its transaction signature checks, which overlap
-// the voting at a low priority. It runs outside the mutex.
+// storeCandidate runs outside the mutex.
 func (node *node) storeCandidate(height int64, held *candidate) error {
-	node.executor.PrepareBlock(held.block)
 	if err := node.store.SaveBlock(height, held.id, held.encoded); err != nil {
 		return err
 	}
@@ -184,6 +185,21 @@ func (node *node) publishProposal(proposal chain.SignedMessage) {
 			return nil
 		})
 	}
+}
+
+// prepareBlock starts the transaction signature checks of a block that this node has precommitted,
+// if the decision has not followed within prepareDelay.
+func (node *node) prepareBlock(vote chain.Message) {
+	if vote.Step != chain.StepPrecommit || vote.Block.IsNil() {
+		return
+	}
+	time.AfterFunc(prepareDelay, func() {
+		node.runAtHeight(vote.Height, func() {
+			if held := node.height.blocks[vote.Block]; held != nil && held.valid && !node.height.applying {
+				node.executor.PrepareBlock(held.block)
+			}
+		})
+	})
 }
 
 // applyDecision executes the decided block as soon as both the commit and the block are here.

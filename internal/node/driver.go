@@ -88,6 +88,7 @@ func (node *node) runEffect(effect consensus.Effect) {
 		node.requestSignature(effect.Request)
 	case consensus.PublishVotes:
 		node.gossip.PublishVotes(effect.Group)
+		node.prepareBlock(effect.Group.Message)
 	case consensus.BuildBlock:
 		node.buildBlock(effect.Round)
 	case consensus.PublishProposal:
