@@ -58,5 +58,6 @@ simulator. Three of those seconds are the quiet period that a halt proof needs.
 - **A mark at the slot was taken as "already precommitted".** A standby had its precommit signed and died before spreading it. The
   primary saw the mark and stayed silent. It now asks anyway, and gets the same signature. One of the first 300 failover seeds found it.
 - **A primary that was cut off for about a second still won the proposal.** It built its block when the window expired, without its own
-  precommit, and the request went through when the cut ended, just before the standby's. It now waits longer while its own precommit
-  has no answer. Four of 100,000 failover seeds missed a block; this was the cause in the one that we traced.
+  precommit, and the request went through when the cut ended, just before the standby's. Four of 100,000 failover seeds missed a block
+  this way. The first fix waited while the node's own precommit had no answer, which leaves out the operator's other keys. Now any
+  proposer with an incomplete commit waits past the standby's turn.

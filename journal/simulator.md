@@ -31,7 +31,7 @@ handovers, and 15 new failures.
 | 3,000, with handovers working | 15 | 8 to 12 |
 | 3,000 | 4 | 13, 14 |
 | 24,000 | 0 | |
-| 1,000,188 | 124 | 15 to 19 |
+| 1,000,188 | 124 | 15 to 22, and the next two sections |
 
 | # | Result | Schedule | Fix |
 |---|---|---|---|
@@ -54,6 +54,9 @@ handovers, and 15 new failures.
 | 17 | Stall | A handover carries a lock without its polka, so the target's attestations never count | The node uploads the polka |
 | 18 | Stall | The one status frame that announces a migration claim is lost | Statuses are refreshed every 32 blocks |
 | 19 | Missed block | A primary proposes at the end of a short cut | See [consensus.md](consensus.md) |
+| 20 | Stall | A status shows a retirement that a crash then erases, and the target is wiped | A retirement is shown once it is durable |
+| 21 | Stall | A restored node reports an old claim, and the source overwrites its newer migration | A stored claim yields to no lower sequence |
+| 22 | Stall | A rolled-back, fenced source replica retires with a lagging one | A handover starts from unfenced replicas, or from all three |
 
 Defect 15 appeared in one seed of a million, after 24,000 had passed. Most defects are in migration, which the starting design had
 checked only by reasoning. None was in the accept and release path, which it had modelled.
@@ -63,6 +66,7 @@ checked only by reasoning. None was in the accept and release path, which it had
 - It reported a release before durability, because its log returned unflushed records at a restart. The real log flushes what it reads.
 - Its probe named the claim that the probed replica knew. A source that had not heard of its successor then signed a new height. No node
   can be at that height and name that claim.
+- Its probe of the lock carried no round certificate, and so left a mark in a round that no node could reach after a power loss.
 - It killed a target before the import was durable, and never repeated the import.
 
 ## Where the promise was narrowed

@@ -1,10 +1,6 @@
 package consensus
 
-import (
-	"time"
-
-	"github.com/haltsafe/haltsafe/internal/chain"
-)
+import "time"
 
 // maxLagPercent is how late a proposal may be, in percent of the block interval, before the
 // schedule moves. Below that the next interval makes up for it.
@@ -33,20 +29,11 @@ func (machine *Machine) getLatePrecommitDeadline() time.Duration {
 	switch {
 	case previous == nil || previous.finished.power == previous.validators.TotalPower():
 		return machine.round.startedAt
-	case machine.signer.openPrecommit == previous.commit.Position:
-		// This node may be cut off from its signer. The key's other node goes first, with a complete commit.
-		return previous.windowStart + machine.config.Timeouts.ExpectedPrecommit + 2*machine.config.Timeouts.Hedge
 	case presence.hasRecorded && presence.recorded.Without(previous.finished.members).Count() == 0:
-		return previous.windowStart + min(machine.config.Timeouts.LatePrecommit, machine.height.schedule.interval)
+		return previous.decidedAt + min(machine.config.Timeouts.LatePrecommit, machine.height.schedule.interval)
 	default:
-		return previous.windowStart + machine.config.Timeouts.ExpectedPrecommit
-	}
-}
-
-// restartLatePrecommitWindow follows the answer to the node's own precommit. If that was delayed, so
-// were the precommits of others.
-func (machine *Machine) restartLatePrecommitWindow(answered chain.Position) {
-	if previous := machine.previous; previous != nil && previous.commit.Position == answered {
-		previous.windowStart = machine.now
+		// This node may be the one that is cut off. A standby that has the whole commit must propose first.
+		timeouts := machine.config.Timeouts
+		return max(previous.decidedAt+timeouts.ExpectedPrecommit, machine.height.schedule.dueAt+2*timeouts.Hedge)
 	}
 }

@@ -104,14 +104,11 @@ func TestStandbyHedges(t *testing.T) {
 	})
 }
 
-func TestProposerCutOffFromSignerDefersToStandby(t *testing.T) {
+func TestPrimaryWithIncompleteCommitProposesAfterStandby(t *testing.T) {
 	node := newTestNode(t, 1)
-	commit, validators := node.newVotes(0, chain.StepPrecommit, blockX, 0, 2, 3), node.validators
-	node.startNextHeight(commit)
-	node.advanceClock(timeouts.ExpectedPrecommit + timeouts.Hedge)
+	node.commitHeight(0, 1, 2)
+	node.advanceClock(time.Second + timeouts.Hedge)
 	requireNoEffect[BuildBlock](node)
-	node.handle(SignResult{Result: protocol.SignResult{
-		Requested: commit.Message, Outcome: protocol.OutcomeSigned, Signed: node.chain.Sign(validators, node.index, commit.Message),
-	}})
+	node.advanceClock(timeouts.Hedge)
 	takeEffect[BuildBlock](node)
 }

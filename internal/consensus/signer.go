@@ -10,9 +10,7 @@ type signerState struct {
 	// record is nil until the first read-back.
 	record *protocol.Record
 	// highestRequest is the last slot that this node has asked for.
-	highestRequest chain.Position
-	// openPrecommit is the slot of the last precommit request, until that has an answer.
-	openPrecommit   chain.Position
+	highestRequest  chain.Position
 	isPrimarySilent bool
 }
 
@@ -47,9 +45,6 @@ func (machine *Machine) newRequest(step chain.Step, block chain.BlockID) protoco
 
 func (machine *Machine) sendRequest(request protocol.SignRequest) {
 	machine.signer.highestRequest = request.Message.Position
-	if request.Message.Step == chain.StepPrecommit {
-		machine.signer.openPrecommit = request.Message.Position
-	}
 	machine.emit(Sign{Request: request})
 }
 
@@ -112,10 +107,6 @@ func (machine *Machine) precommitDecidedBlock() {
 }
 
 func (machine *Machine) handleSignResult(result protocol.SignResult) {
-	if result.Requested.Position == machine.signer.openPrecommit {
-		machine.signer.openPrecommit = chain.Position{}
-		machine.restartLatePrecommitWindow(result.Requested.Position)
-	}
 	if result.Outcome == protocol.OutcomeSigned {
 		machine.signer.isPrimarySilent = result.PrimarySilent
 		machine.addOwnMessage(result.Signed)

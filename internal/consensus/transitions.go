@@ -11,8 +11,7 @@ import (
 type decision struct {
 	commit     *chain.VoteGroup
 	validators *chain.ValidatorSet
-	// windowStart is when the wait for late precommits began.
-	windowStart time.Duration
+	decidedAt  time.Duration
 	// finished lists the validators that can add no precommit to the commit.
 	finished voterSet
 	// ownIndex is noValidator if the node's key has no late precommit to sign.
@@ -22,7 +21,7 @@ type decision struct {
 }
 
 func (machine *Machine) newDecision(commit *chain.VoteGroup, validators *chain.ValidatorSet) *decision {
-	decided := &decision{commit: commit, validators: validators, windowStart: machine.now, ownIndex: noValidator}
+	decided := &decision{commit: commit, validators: validators, decidedAt: machine.now, ownIndex: noValidator}
 	decided.addLateVotes(commit)
 	return decided
 }

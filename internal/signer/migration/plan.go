@@ -272,8 +272,12 @@ func planRetirement(source []*protocol.KeyStatus, predecessor *chain.Claim, comm
 			command.Seen = append(command.Seen, status.Migration.Retirement.Process)
 		}
 	}
-	undamaged := slices.DeleteFunc(slices.Clone(source), func(status *protocol.KeyStatus) bool { return status.State == protocol.StateRestored })
-	hasBegun := len(command.Seen) > 0 || isHalted(source) && (hasMajority(undamaged) || len(source) == source[0].Replica.Count)
+	// A fenced replica may have been rolled back, so it retires only if the whole cluster can.
+	unfenced := slices.DeleteFunc(slices.Clone(source), func(status *protocol.KeyStatus) bool {
+		group := status.GetGroup(predecessor.GetSequence())
+		return !group.Member || group.State == protocol.StateRestored
+	})
+	hasBegun := len(command.Seen) > 0 || isHalted(source) && (hasMajority(unfenced) || len(source) == source[0].Replica.Count)
 	return buildOrders(source, func(status *protocol.KeyStatus) bool {
 		isInformed := status.Claims.Latest.HasSameContent(predecessor) || status.Claims.Previous.HasSameContent(predecessor)
 		return isInformed && (hasRetiredFor(status, command.Claim) || status.Halted && hasBegun)

@@ -27,6 +27,8 @@ type keyState struct {
 	// nonce is drawn after every process that a proof must account for has stopped signing.
 	nonce    uint64
 	takeOver bool
+	// isRetirementUnwritten hides a new retirement until it is durable: a handover must not outlive it.
+	isRetirementUnwritten bool
 
 	nodes []*attachment
 	// relayedReport stands in for the nodes' reports until one of them sends its own.

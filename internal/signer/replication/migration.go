@@ -20,7 +20,7 @@ func (replica *Replica) signMigrationClaim(key *keyState, claim *chain.Claim) er
 	if key.getHeight() < key.claims.EffectiveHeight {
 		return fmt.Errorf("claim %d is not in force before height %d", key.claims.Latest.Sequence, key.claims.EffectiveHeight)
 	}
-	if stored := key.migration.Claim; key.migration.Signed && stored.Sequence == claim.Sequence {
+	if stored := key.migration.Claim; key.migration.Signed && stored.Sequence >= claim.Sequence {
 		return checkSameMigration(stored, claim)
 	}
 	key.migration = protocol.Migration{Claim: replica.signClaim(key, claim, false)}
@@ -113,9 +113,17 @@ func (replica *Replica) retireForMigration(key *keyState, command *protocol.Reti
 	if len(command.Seen) > 0 {
 		retirement.Seen = command.Seen[:min(len(command.Seen), protocol.MaxReplicas)]
 	}
+	isNew := key.migration.Retirement == nil
 	key.migration.Retirement = &retirement
 	replica.retire(key, group)
 	replica.save(key)
+	if isNew {
+		key.isRetirementUnwritten = true
+		replica.runWhenDurable(func() {
+			key.isRetirementUnwritten = false
+			replica.announce(key)
+		})
+	}
 	return nil
 }
 

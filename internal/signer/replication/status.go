@@ -53,6 +53,9 @@ func (replica *Replica) buildKeyStatus(key *keyState) *protocol.KeyStatus {
 		Claims: key.claims, Nonce: key.nonce, Height: height, Halted: isHalted,
 		Retired: key.isRetired(current), TakeOver: key.takeOver, Migration: key.migration,
 	}
+	if key.isRetirementUnwritten {
+		status.Migration.Retirement = nil
+	}
 	if entry := key.Find(key.Mark); entry != nil && entry.Issued {
 		status.LastIssued = key.getLastVote()
 	}

@@ -160,7 +160,7 @@ func (node *nodeProcess) runEffect(effect consensus.Effect) {
 		node.session.SetView(node.getUptime(), node.view)
 		node.pruneGossip()
 		if effect.Round > 0 && world.drawPercent(world.lockProbePercent) {
-			node.probeLock(effect.Round)
+			node.probeLock(effect.Round, effect.Certificate)
 		}
 		for _, adversary := range world.adversaries {
 			adversary.attackRound(node, effect.Round)

@@ -31,30 +31,32 @@ func (cluster *cluster) probeReplicas() {
 
 // probeLock plays a node that has entered round without knowing that its key is locked. A real node
 // usually reads the lock back first, which leaves the signer's own lock rule untested.
-func (node *nodeProcess) probeLock(round int32) {
+func (node *nodeProcess) probeLock(round int32, certificate chain.Certificate) {
 	validator, height := node.validator, node.getHeight()
 	if validator.cluster.exposure < exposureVisibleRollback && slices.ContainsFunc(validator.issued.blockVotes[height], func(vote chain.Message) bool {
 		return vote.Step == chain.StepPrecommit && vote.Round < round
 	}) {
 		prevote := chain.Message{Position: chain.Position{Height: height, Round: round, Step: chain.StepPrevote}, Block: unknownBlock}
-		validator.cluster.sendProbe(validator, []chain.Message{prevote})
+		validator.cluster.sendProbe(validator, []chain.Message{prevote}, protocol.Certificate{
+			Kind: protocol.KindRound, Rank: protocol.Rank{Height: height, Round: round}, Encoded: chain.MustMarshal(certificate.ToProto()),
+		})
 	}
 }
 
-func (cluster *cluster) sendProbe(validator *validator, messages []chain.Message) {
+func (cluster *cluster) sendProbe(validator *validator, messages []chain.Message, certificates ...protocol.Certificate) {
 	for _, process := range slices.Concat(cluster.replicas, cluster.clones) {
 		if !cluster.isWitness(process.index) {
-			process.world.scheduleOn(&process.host, 0, func() { process.handleProbe(validator, messages) })
+			process.world.scheduleOn(&process.host, 0, func() { process.handleProbe(validator, messages, certificates) })
 		}
 	}
 }
 
-func (process *replicaProcess) handleProbe(validator *validator, messages []chain.Message) {
+func (process *replicaProcess) handleProbe(validator *validator, messages []chain.Message, certificates []protocol.Certificate) {
 	// A node that has reached a height knows the claims up to it. Like the probe of a scenario, this
 	// one names the oldest claim that the chain still lists for any earlier height.
 	world := process.world
 	claims := world.ledger.getLatestState().Claims.Get(validator.publicKey)
-	frame := &protocol.NodeFrame{Key: validator.keyID, Control: &protocol.NodeControl{Hello: &protocol.Hello{}}}
+	frame := &protocol.NodeFrame{Key: validator.keyID, Control: &protocol.NodeControl{Hello: &protocol.Hello{}}, Certificates: certificates}
 	for index, message := range messages {
 		frame.Requests = append(frame.Requests, protocol.VoteRequest{ID: uint64(index + 1), Proposition: protocol.Proposition{
 			Vote: protocol.Vote{Message: message}, Sequence: claims.GetInForce(message.Height).GetSequence(), ProofOfLockRound: -1,
