@@ -1,4 +1,4 @@
-# Decision latency: verify transactions at a low priority
+# Decision latency: when to verify transactions
 
 ## Problem
 
@@ -23,7 +23,29 @@ Starting after the decision is the simplest, but leaves the cores idle during li
 idle class was expected to win and had twice the p99. The likely cause, not confirmed, is that a fully starved thread holds up its
 process's garbage collector.
 
+## The first decision, and why it was wrong
+
+We chose a thread with nice +15, started as soon as the block was valid (commit cfee777). It won on the benchmark, where every
+competitor of that thread is another node's vote.
+
+Then the promise check saw two halts take 40 s to resume on a saturated host, and named the thread as a suspect. We ran four
+validators at 3,000 tx/s on two cores, beside six busy loops. One run each, all four at the same time on different cores:
+
+| Nice increment | Blocks a second | Transfers a second | Decision p99, ms |
+|---|---|---|---|
+| 0 | 0.96 | 2,856 | 378 |
+| 4 | 0.64 | 2,139 | 692 |
+| 7 | 0.40 | 1,335 | 1,413 |
+| 15 | 0.08 | 215 | 3,359 |
+
+It is a priority inversion: once the block is decided, the whole node waits for its least important thread. A backup job on a
+validator's machine would have done the same.
+
+Repeating the work at the normal priority after 2 s did not cure it (0.12 blocks/s, against 0.08). The starved thread keeps one of
+the runtime's processors, and probably holds up the garbage collector too. Raising the thread's priority again needs a privilege.
+
 ## Decision
 
-The checks run on a thread with nice +15 (`internal/platform/lowpriority`), and start as soon as the block is valid. The mempool's
-small batches stay on the calling goroutine, since a client waits for them.
+No thread has a lowered priority. The checks start at the decision, or 100 ms after the node's own precommit if the decision has
+not come by then. On a fast network that is "after the decision", which had the best latency above. On a slow one the checks
+overlap the wait for the precommits.
