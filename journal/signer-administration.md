@@ -38,6 +38,12 @@ Each of these came up while writing the commands, by asking what a repeated or m
 
 These rules live in the registry, so they hold as long as one copy of it is current, the admin home's included.
 
+## Six hundred keys
+
+Each key file takes two syncs in each home, and they were done one after another. Writing 32 at a time took an import of
+600 keys from 20.8 to 21.9 s down to 8.2 to 9.6 s, and a migration from 24.7 to 27.8 s down to 12.9 to 15.8 s (alternated
+three times, on a heavily loaded machine).
+
 ## Rotation found two faults
 
 A test that rotated the certificates of all three replicas in a row hung for its whole minute.

@@ -2,6 +2,7 @@ package signer_test
 
 import (
 	"io"
+	"log/slog"
 	"net"
 	"net/http"
 	"os"
@@ -14,6 +15,7 @@ import (
 	"github.com/haltsafe/haltsafe/internal/platform"
 	"github.com/haltsafe/haltsafe/internal/signer/client"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
+	"github.com/haltsafe/haltsafe/internal/signer/session"
 )
 
 func TestRollingRestartKeepsSigningAndMarks(t *testing.T) {
@@ -123,16 +125,35 @@ func TestRestoredReplicaRejoinsWithCurrentMark(t *testing.T) {
 func TestReplacementJoinsAtNewAddress(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, "main")
-	requireSignature(t, c.generateKey("hub", "--stock"), replicaB, newPrevote(1, 1))
+	original := c.generateKey("hub", "--stock")
+	node := startClient(t, original)
+	requireSignature(t, original, replicaB, newPrevote(1, 1))
 	c.stopReplicas("b")
 	c.hosts["b"] = c.subnet.GetAddress(len(replicaNames)).String()
 	c.runAdmin("signer", "replace", "b", "--output", c.join("new-b"), "--address", c.getAddress("b"))
 	c.startReplica("b", c.join("new-b"))
 	c.waitUntilReady()
+	require.Eventually(t, func() bool {
+		replica := node.GetStatus().Replicas[replicaB]
+		return replica.Connected && replica.Address == c.getAddress("b")
+	}, waitTimeout, 20*time.Millisecond, "a running node follows the new address")
 	c.stopReplicas("a")
 	credential := c.issueCredential("node", "hub")
 	require.Regexp(t, "closed|the slot holds", requestVote(t.Context(), credential, replicaB, newPrevote(1, 2)))
 	requireSignature(t, credential, replicaB, newPrevote(2, 1))
+}
+
+// startClient runs a node's signer client until the test ends.
+func startClient(t *testing.T, credential client.Credential) *client.Client {
+	nodeHome, environment := t.TempDir(), platform.NewProduction()
+	environment.Logger = slog.New(slog.DiscardHandler)
+	require.NoError(t, credential.Install(nodeHome))
+	node, err := client.New(nodeHome, environment, client.Options{Deliver: func(session.Output) {}})
+	require.NoError(t, err)
+	result := make(chan error, 1)
+	go func() { result <- node.Run(t.Context()) }()
+	t.Cleanup(func() { require.NoError(t, <-result) })
+	return node
 }
 
 // waitForHTTP returns the body once the replica answers path with expectedStatus.

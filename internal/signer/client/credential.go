@@ -1,6 +1,7 @@
 package client
 
 import (
+	"errors"
 	"fmt"
 	"path/filepath"
 	"slices"
@@ -60,6 +61,9 @@ func ReadCredential(path string) (Credential, error) {
 func (credential Credential) ParseCertificate() (*pki.Credential, error) {
 	if credential.Version != credentialFormatVersion {
 		return nil, fmt.Errorf("credential has version %d, expected %d", credential.Version, credentialFormatVersion)
+	}
+	if err := errors.Join(registry.ValidateName("cluster", credential.Cluster), chain.ValidateChainID(credential.ChainID)); err != nil {
+		return nil, err
 	}
 	if count := len(credential.Replicas); count == 0 || count > protocol.MaxReplicas {
 		return nil, fmt.Errorf("credential lists %d replicas, expected 1 to %d", count, protocol.MaxReplicas)
