@@ -14,7 +14,7 @@ per core, every hop waits for the scheduler.
 | Grid, each node linked to its row and column | about 4,000; 31,000 | Not built. A shard takes three hops, and two of them pass through a single node each, so with 30% dark only half the shards arrive |
 | Random graph with flooding | about 1,000; 4,000 | Not built. Four or more hops, and every message arrives several times |
 | The heaviest validators as hubs | as chosen | Not built. With equal stake the first 16 can all be down while the chain is live, and a node cannot prove which validator it serves |
-| **The lowest reachable node IDs as relays** | 4,024; 46,824 | Chosen |
+| **The lowest reachable node IDs as relays** | 4,024; 61,920 | Chosen |
 
 "Lowest reachable IDs" needs no agreement: a node does not have to know that it is a relay, it just serves whoever connects.
 Dead relays are replaced by the next IDs, each side of a partition converges on its own set, and a small network is a full
@@ -26,7 +26,8 @@ sign its nodes' keys, which is a new signer message. It is not built, and docs/n
 
 ## What failed
 
-All runs are `experiments/dissemination -design aggregated -nodes 1000 -validators 1000` on the shared 32-core machine, once each.
+The runs are `experiments/dissemination -design aggregated -nodes 1000 -validators 1000` on the shared 32-core machine, once each,
+except where stated. There were 48 relays at that size then ([block-dissemination.md](block-dissemination.md) says why there are 64).
 
 1. **The first start of 1,000 nodes collapsed.** A dial counted as failed after one second, and the node tried the next ID. The
    relays were merely busy with 1,000 handshakes each, so every node dialed more of them. After 30 s there were 125,000
@@ -62,5 +63,5 @@ Limiting the emulation's buffers during a cut and pooling them gained little: 23
 
 ## At 10,000 validators
 
-Relays stop at 48, so each would hold 10,000 connections and upload 250 MB per block. That needs a second tier of relays. Before
+Relays stop at 64, so each would hold 10,000 connections and upload 140 MB per block. That needs a second tier of relays. Before
 that, vote signatures become the limit: 17,000 a block, about 0.3 s on every node, which needs aggregate signatures.

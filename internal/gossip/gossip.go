@@ -186,7 +186,7 @@ func (gossip *Gossip) handlePeerChange(peer p2p.Peer, connected bool) {
 	state := &peerState{Peer: peer}
 	gossip.peers[peer.ID] = state
 	if gossip.current != nil && peer.Outbound {
-		gossip.greetRelay(state)
+		gossip.exchangeHeights(state)
 	}
 }
 

@@ -92,8 +92,8 @@ func (gossip *Gossip) sendHeartbeat(recipients []p2p.ID, subscribe bool) {
 	gossip.sendEnvelope(&gossippb.Envelope{Heartbeat: &gossippb.Heartbeat{Clock: int64(now), Subscribe: subscribe}}, recipients...)
 }
 
-// greetRelay exchanges heights with a new relay, so that catch-up and repair need not wait for a timer.
-func (gossip *Gossip) greetRelay(peer *peerState) {
+// exchangeHeights runs for a new relay, so that catch-up and repair need not wait for a timer.
+func (gossip *Gossip) exchangeHeights(peer *peerState) {
 	if !slices.Contains(gossip.feeders[:], p2p.ID{}) {
 		gossip.sendHeartbeat([]p2p.ID{peer.ID}, false)
 		return

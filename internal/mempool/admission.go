@@ -61,7 +61,7 @@ func (mempool *Mempool) admit(ctx context.Context, transactions [][]byte, isLoca
 	unchecked := make([][]byte, 0, len(transactions))
 	mempool.mutex.Lock()
 	for index, transaction := range transactions {
-		if results[index].Err = mempool.screen(transaction, isLocal); results[index].Err == nil {
+		if results[index].Err = mempool.precheckTransaction(transaction, isLocal); results[index].Err == nil {
 			unchecked = append(unchecked, transaction)
 		}
 	}
@@ -90,8 +90,8 @@ func (mempool *Mempool) admit(ctx context.Context, transactions [][]byte, isLoca
 	return results
 }
 
-// screen applies the checks that need no application.
-func (mempool *Mempool) screen(transaction []byte, isLocal bool) error {
+// precheckTransaction applies the checks that need no application.
+func (mempool *Mempool) precheckTransaction(transaction []byte, isLocal bool) error {
 	limits := mempool.options.Config
 	// A transaction that fits in no block would stop selectForBlock for everything behind it.
 	if limit := min(limits.MaxTransactionBytes, mempool.maxBlockBytes/2); len(transaction) > limit {
@@ -147,7 +147,7 @@ func (mempool *Mempool) callCheckTx(ctx context.Context, transaction []byte, kin
 
 func (mempool *Mempool) insert(transaction []byte, admission *fastpath.Admission, isLocal bool) error {
 	// The pool may have changed during the check, also through an earlier entry of the same batch.
-	if err := mempool.screen(transaction, isLocal); err != nil {
+	if err := mempool.precheckTransaction(transaction, isLocal); err != nil {
 		return err
 	}
 	added := &entry{transaction: bytes.Clone(transaction), isLocal: isLocal, addedHeight: mempool.height}

@@ -124,7 +124,7 @@ func TestRefuseWithSpecificError(t *testing.T) {
 	options := newOptions(&nonceApplication{})
 	options.MaxTransactions, options.MaxTransactionBytes = 2, 10
 	mempool := startMempool(t, options)
-	results := mempool.SubmitBatch(t.Context(), toBytes("1 0 60", "1 0 60", "1 0 1", "1 1 41", "1 1 00000000", "junk", "1 1 40", "2 0 0"))
+	results := mempool.SubmitBatch(t.Context(), toBytes("1 0 60", "1 0 60", "1 0 1", "1 1 41", "1 1 00000000", "malformed", "1 1 40", "2 0 0"))
 	for index, expected := range []error{nil, ErrDuplicate, ErrNonceTaken, ErrBalanceCommitted, ErrTooLarge, nil, nil, ErrFull} {
 		require.ErrorIs(t, results[index].Err, expected, "transaction %d", index)
 	}

@@ -17,9 +17,9 @@ const (
 	// slowDialThreshold is when a dial without an answer stops counting as a future relay.
 	slowDialThreshold = 400 * time.Millisecond
 	// replacementInterval spaces the connections to nodes beyond the lowest IDs, unless the node has
-	// fewer than minUnhurriedRelays.
-	replacementInterval = 250 * time.Millisecond
-	minUnhurriedRelays  = 4
+	// fewer than minRelaysForRateLimit.
+	replacementInterval   = 250 * time.Millisecond
+	minRelaysForRateLimit = 4
 	// An unreachable node that would be a relay is dialed at relayRedialInterval, others less often.
 	relayRedialInterval = 400 * time.Millisecond
 	otherRedialInterval = 4 * time.Second
@@ -63,7 +63,7 @@ func (host *Host) dialRelays(ctx context.Context) bool {
 	defer book.mutex.Unlock()
 	now, relayCount, usableCount := time.Now(), int(host.relayCount.Load()), 0
 	dialCount, activeCount := book.countDials(now)
-	mayReplace := len(host.Relays()) < minUnhurriedRelays || !now.Before(book.nextReplacementAt)
+	mayReplace := len(host.Relays()) < minRelaysForRateLimit || !now.Before(book.nextReplacementAt)
 	for rank, entry := range book.entries {
 		if usableCount >= relayCount && !entry.isPersistent {
 			continue
