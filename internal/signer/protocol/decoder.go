@@ -11,7 +11,7 @@ import (
 // decoder converts wire fields and keeps the first error.
 type decoder struct{ err error }
 
-func (decoder *decoder) keep(err error) {
+func (decoder *decoder) recordError(err error) {
 	if decoder.err == nil {
 		decoder.err = err
 	}
@@ -25,12 +25,12 @@ func finishDecoding[Frame any](decoder *decoder, name string, frame *Frame) (*Fr
 }
 
 func (decoder *decoder) copyExact(field string, destination, source []byte) {
-	decoder.keep(chain.CopyExact(field, destination, source))
+	decoder.recordError(chain.CopyExact(field, destination, source))
 }
 
 func (decoder *decoder) decodeEnum(field string, value, maximum uint32) uint32 {
 	if value > maximum {
-		decoder.keep(fmt.Errorf("%s is %d, expected at most %d", field, value, maximum))
+		decoder.recordError(fmt.Errorf("%s is %d, expected at most %d", field, value, maximum))
 		return 0
 	}
 	return value
@@ -42,19 +42,19 @@ func (decoder *decoder) decodeOutcome(value uint32) Outcome {
 
 func (decoder *decoder) decodePosition(wire *chainpb.Position) chain.Position {
 	position, err := chain.PositionFromProto(wire)
-	decoder.keep(err)
+	decoder.recordError(err)
 	return position
 }
 
 func (decoder *decoder) decodeLock(wire *signerpb.Lock) Lock {
 	lock, err := LockFromProto(wire)
-	decoder.keep(err)
+	decoder.recordError(err)
 	return lock
 }
 
 func (decoder *decoder) decodeProposition(wire *signerpb.Proposition) Proposition {
 	vote, err := VoteFromProto(wire.GetMessage(), wire.GetExtensionHash())
-	decoder.keep(err)
+	decoder.recordError(err)
 	return Proposition{
 		Vote: vote, Sequence: wire.GetSequence(), ProofOfLockRound: wire.GetProofOfLockRound(), StockNode: wire.GetStockNode(),
 		Needs: Ranks{
@@ -69,7 +69,7 @@ func (decoder *decoder) decodeCertificates(wire []*signerpb.Certificate) []Certi
 	var certificates []Certificate
 	for _, entry := range wire {
 		certificate, err := CertificateFromProto(entry)
-		decoder.keep(err)
+		decoder.recordError(err)
 		certificates = append(certificates, certificate.Certificate)
 	}
 	return certificates

@@ -58,9 +58,9 @@ func DecodeNodeFrame(encoded []byte) (*NodeFrame, error) {
 	}
 	for _, proof := range wire.Progress {
 		validators, err := chain.ValidatorSetFromProto(proof.GetValidators())
-		decoder.keep(err)
+		decoder.recordError(err)
 		votes, err := chain.CertificateFromProto(proof.GetVotes())
-		decoder.keep(err)
+		decoder.recordError(err)
 		frame.Progress = append(frame.Progress, ProgressProof{Validators: validators, Votes: votes})
 	}
 	for _, request := range wire.Requests {
@@ -108,7 +108,7 @@ func DecodeReplicaFrame(encoded []byte) (*ReplicaFrame, error) {
 		}
 		if frame.Vote.Outcome == OutcomeSigned {
 			signed, err := chain.SignedMessageFromProto(vote.Signed)
-			decoder.keep(err)
+			decoder.recordError(err)
 			frame.Vote.Signed = signed
 		}
 		if len(vote.ExtensionSignature) > 0 {
@@ -150,7 +150,7 @@ func DecodePeerFrame(encoded []byte) (*PeerFrame, error) {
 	frame := &PeerFrame{Process: wire.Process, Control: decodeControl[PeerControl](&decoder, wire.Control)}
 	for _, entry := range wire.Certificates {
 		certificate, err := CertificateFromProto(entry)
-		decoder.keep(err)
+		decoder.recordError(err)
 		frame.Certificates = append(frame.Certificates, certificate)
 	}
 	if count := len(wire.Keys); count > MaxPeerFrameVotes || count != len(wire.BodyIndexes) {
@@ -228,7 +228,7 @@ func decodeControl[Control any](decoder *decoder, encoded []byte) *Control {
 		return nil
 	}
 	control := new(Control)
-	decoder.keep(json.Unmarshal(encoded, control))
+	decoder.recordError(json.Unmarshal(encoded, control))
 	return control
 }
 

@@ -187,7 +187,7 @@ func (session *Session) advanceRequests() {
 		switch {
 		case request.isConcluded:
 		case request.refusal.Outcome != 0 && (session.isRefusedByAll(request) || session.hasReached(request.refusalDeadline)):
-			session.conclude(request)
+			session.reportRefusal(request)
 		default:
 			session.repeatRequest(request)
 		}
@@ -207,7 +207,7 @@ func (session *Session) repeatRequest(request *pendingRequest) {
 	}
 }
 
-func (session *Session) conclude(request *pendingRequest) {
+func (session *Session) reportRefusal(request *pendingRequest) {
 	request.isConcluded = true
 	result := protocol.SignResult{Requested: request.Message, Outcome: request.refusal.Outcome, Reason: request.refusal.Reason}
 	if result.Outcome == protocol.OutcomeLocked {
