@@ -41,7 +41,7 @@ each shard. The busiest relay then sent 20 MB per block, and the chain made 0.97
 
 ## Resending a backlog
 
-The mempool first resent up to one block's worth of pending transactions per node, every two blocks. In a run of `jisoo.json` on a host
-that was losing a third of its CPU time to other tenants, the chain fell to 0.45 blocks a second, clients resubmitted 3.6 million
+The mempool first resent up to one block's worth of pending transactions per node, every two blocks. In a run of `jisoo.json` on a busy
+host (32% steal time, read just after the run), the chain fell to 0.45 blocks a second, clients resubmitted 3.6 million
 transactions, and the bytes per node and block rose from 1.4 to 2.4 MB. A node now resends about three times what it last got
 committed while blocks are large. The gain under that overload has not been measured.

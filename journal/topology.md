@@ -60,6 +60,8 @@ the peak (90 to 106 MB live, which the garbage collector doubles) showed:
   1 KiB buffer of their connection.
 
 Limiting the emulation's buffers during a cut and pooling them gained little: 230 MiB before, 194 to 225 after, on a 22 s cut scenario.
+Mapping them outside the Go heap gave 201 MiB against 253 on a 40 s scenario with a cut and a power loss. That was one run each,
+on a host with 22% steal time, where neither kept its pace.
 
 ## At 10,000 validators
 
