@@ -19,16 +19,11 @@ const (
 	// maxCutQueuedBytes replaces it during a cut. Linux grows a send buffer only on acknowledgements,
 	// and here the buffers of a relay's hundreds of connections count toward its process's memory.
 	maxCutQueuedBytes = 64 << 10
-	// maxPooledBufferSize is the largest buffer that is reused.
-	maxPooledBufferSize = 512 << 10
 	// retryInterval is how often traffic that a cut holds is retried, like a TCP retransmission.
 	retryInterval = 100 * time.Millisecond
 	// minBackoff is the first wait for space in a full socket buffer.
 	minBackoff = 500 * time.Microsecond
 )
-
-// bufferPool holds the buffers of idle connections, of which a relay has hundreds.
-var bufferPool = sync.Pool{New: func() any { return new([]byte) }}
 
 var errRedirected = errors.New("address now belongs to another process")
 
@@ -48,8 +43,9 @@ type connection struct {
 	writeMutex sync.Mutex
 
 	mutex    sync.Mutex
-	buffer   bytes.Buffer // borrowed from bufferPool while segments is not empty
-	segments []segment    // partitions buffer; the connection is scheduled exactly when this is not empty
+	buffer   bytes.Buffer
+	storage  []byte    // backs buffer, and is borrowed while segments is not empty
+	segments []segment // partitions buffer; the connection is scheduled exactly when this is not empty
 	backoff  time.Duration
 	writeErr error
 }
@@ -106,7 +102,8 @@ func (connection *connection) enqueue(data []byte) (isQueued bool, err error) {
 		connection.segments = append(connection.segments, segment{due, len(data)})
 	}
 	if last < 0 {
-		connection.buffer = *bytes.NewBuffer(*bufferPool.Get().(*[]byte))
+		connection.storage = sharedStorage.acquire()
+		connection.buffer = *bytes.NewBuffer(connection.storage)
 	}
 	connection.buffer.Write(data)
 	if last < 0 {
@@ -144,16 +141,14 @@ func (connection *connection) flush() {
 		connection.segments[dueCount] = segment{now + connection.backoff, dueSize - writtenSize}
 	}
 	connection.segments = append(connection.segments[:0], connection.segments[dueCount:]...)
-	switch {
-	case len(connection.segments) > 0:
+	if len(connection.segments) > 0 {
 		network.scheduler.schedule(connection.segments[0].due, connection)
-	case connection.isClosed.Load():
+		return
+	}
+	sharedStorage.release(connection.storage)
+	connection.buffer, connection.storage = bytes.Buffer{}, nil
+	if connection.isClosed.Load() {
 		_ = connection.Conn.Close() // Close has already returned, so there is no caller to report to.
-	default:
-		if connection.buffer.Reset(); connection.buffer.Cap() <= maxPooledBufferSize {
-			bufferPool.Put(new(connection.buffer.AvailableBuffer()))
-		}
-		connection.buffer = bytes.Buffer{}
 	}
 }
 
