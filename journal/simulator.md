@@ -32,6 +32,7 @@ handovers, and 15 new failures.
 | 3,000 | 4 | 13, 14 |
 | 24,000 | 0 | |
 | 1,000,188 | 124 | 15 to 22, and the next two sections |
+| The same million, with 15 to 19 fixed | 14 | 23 to 26; the others match 19 to 22 and the probe of the lock |
 
 | # | Result | Schedule | Fix |
 |---|---|---|---|
@@ -57,6 +58,10 @@ handovers, and 15 new failures.
 | 20 | Stall | A status shows a retirement that a crash then erases, and the target is wiped | A retirement is shown once it is durable |
 | 21 | Stall | A restored node reports an old claim, and the source overwrites its newer migration | A stored claim yields to no lower sequence |
 | 22 | Stall | A rolled-back, fenced source replica retires with a lagging one | A handover starts from unfenced replicas, or from all three |
+| 23 | Stall | The source is wiped and the node restarted before any upload of the lock's polka | A retirement carries the polka, up to 16 KiB |
+| 24 | Stall | A target replica that a later claim lists as absent still counts as imported | An earlier claim that listed it suffices |
+| 25 | Stall | A claim lists a target process that loses power before its first flush | The migration waits for that flush |
+| 26 | Stall | A rolled-back source outranks its target's attestation, whose marks the lock proof needs | The collector also keeps the highest low mark |
 
 Defect 15 appeared in one seed of a million, after 24,000 had passed. Most defects are in migration, which the starting design had
 checked only by reasoning. None was in the accept and release path, which it had modelled.

@@ -193,7 +193,7 @@ func planSigning(source, target []*protocol.KeyStatus, predecessor *chain.Claim)
 		return Step{Waiting: "a majority of the source's replicas, and a node of the key connected to either cluster"}
 	}
 	// A replica that the claim does not list cannot take part in a halt proof.
-	if len(target) < target[0].Replica.Count {
+	if len(target) < target[0].Replica.Count || slices.ContainsFunc(target, func(status *protocol.KeyStatus) bool { return status.Starting }) {
 		return Step{Waiting: "every replica of the target, with the key imported"}
 	}
 	if !hasNode(target) && !isHalted(source) {

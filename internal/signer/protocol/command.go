@@ -59,6 +59,8 @@ type Retirement struct {
 	Member bool `json:"member,omitempty"`
 	// Memory holds what the key has seen and promised as an attester, which binds the target too.
 	Memory Memory `json:"memory,omitzero"`
+	// Polka proves the lock, if that is recent and the certificate is small enough.
+	Polka *Certificate `json:"polka,omitempty"`
 	// HasOwnClaim reports that the replica has signed a claim for its own cluster, which may commit instead.
 	HasOwnClaim bool `json:"has_own_claim,omitempty"`
 	// Height is the halted height as the replica knew it.

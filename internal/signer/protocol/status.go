@@ -68,6 +68,8 @@ type KeyStatus struct {
 	// Height is the highest that a node has reported or requested. Halted means that every node reports a halt.
 	Height int64 `json:"height"`
 	Halted bool  `json:"halted,omitempty"`
+	// Starting means that the log does not hold this process yet.
+	Starting bool `json:"starting,omitempty"`
 	// Retired means that the key has been given up under the claim in force.
 	Retired bool `json:"retired,omitempty"`
 	// TakeOver means that an administrator has ordered a claim by the consensus key.

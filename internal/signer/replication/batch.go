@@ -117,7 +117,7 @@ func (replica *Replica) HandleDurable(now time.Duration) {
 	if written == nil {
 		panic("HandleDurable without a write in flight")
 	}
-	replica.inFlight = nil
+	replica.inFlight, replica.hasWritten = nil, true
 	for _, vote := range written.votes {
 		replica.handleVoteDurable(vote.key, vote.entry)
 	}

@@ -37,6 +37,11 @@ func (replica *Replica) observeClaims(key *keyState, claims chain.ClaimEntry) er
 	key.claims, key.latest = claims, replica.newGroup(key, claims.Latest)
 	key.latest.firstHeight = claims.EffectiveHeight
 	key.takeOver = key.takeOver && !key.latest.isMember
+	// The log then covers the heights of both claims, even if the latest omits this replica's process.
+	if key.imported && replica.isClaimedAfterImport(key, claims.Previous) {
+		key.imported = false
+		replica.save(key)
+	}
 	if claim := key.migration.Claim; claim != nil && claim.Sequence < claims.Latest.Sequence {
 		key.migration = protocol.Migration{}
 		replica.save(key)
@@ -139,13 +144,16 @@ func (replica *Replica) applyHaltProof(key *keyState, proof *protocol.HaltProof)
 	return nil
 }
 
+func (replica *Replica) isClaimedAfterImport(key *keyState, claim *chain.Claim) bool {
+	return claim != nil && slices.Contains(key.importProcesses, claim.GetMember(replica.config.Index).Incarnation.Random)
+}
+
 // getState returns how far the record covers the heights of the group's claim.
 func (replica *Replica) getState(key *keyState, group *group) protocol.KeyState {
-	isClaimedAfterImport := group.claim != nil && slices.Contains(key.importProcesses, group.claim.GetMember(replica.config.Index).Incarnation.Random)
 	switch {
 	case group.isMember && group.isContinuous:
 		return protocol.StateContinuous
-	case key.restored || key.imported && !isClaimedAfterImport || !replica.isListed(key, group):
+	case key.restored || key.imported && !replica.isClaimedAfterImport(key, group.claim) || !replica.isListed(key, group):
 		return protocol.StateRestored
 	}
 	return protocol.StateIntact

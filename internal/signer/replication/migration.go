@@ -8,6 +8,10 @@ import (
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 )
 
+// maxHandoverPolkaBytes admits a polka of about 250 signers. Every status of the key repeats it, so a
+// larger one is left to the node to upload.
+const maxHandoverPolkaBytes = 16 << 10
+
 // signMigrationClaim signs, at the source, the claim that names the target.
 func (replica *Replica) signMigrationClaim(key *keyState, claim *chain.Claim) error {
 	if err := checkSuccessor(key, claim); err != nil {
@@ -104,6 +108,9 @@ func (replica *Replica) retireForMigration(key *keyState, command *protocol.Reti
 		return err
 	}
 	if !key.isRetired(group) || key.migration.Retirement == nil || key.migration.Retirement.Process != retirement.Process {
+		if polka := key.chain.certificates[protocol.KindPolka]; polka.Height > 0 && key.Lock.Height >= retirement.Height && len(polka.Encoded) <= maxHandoverPolkaBytes {
+			retirement.Polka = &polka
+		}
 		var isComplete bool
 		if retirement.Memory, isComplete = key.chain.memory.exportRecent(retirement.Height); !isComplete {
 			retirement.State = protocol.StateRestored
@@ -153,6 +160,9 @@ func (replica *Replica) receiveHandover(key *keyState, handover *protocol.Handov
 	for _, retirement := range handover.Retirements {
 		if err := replica.storeMemory(key.chain, retirement.Memory); err != nil {
 			return err
+		}
+		if polka := retirement.Polka; polka != nil && polka.Kind == protocol.KindPolka && polka.Height <= max(retirement.Height, retirement.Mark.Height)+1 {
+			replica.storeCertificate(key.chain, *polka)
 		}
 		key.Merge(retirement.History)
 		state, isComplete = min(state, retirement.State), isComplete && retirement.Member

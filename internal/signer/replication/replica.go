@@ -58,6 +58,7 @@ type Replica struct {
 	peers       []*peer
 
 	pending, inFlight *batch
+	hasWritten        bool
 	nextHeartbeat     time.Duration
 	// nextTakeover is the earliest time at which a passive stock node's request may be due, or zero.
 	nextTakeover time.Duration

@@ -51,7 +51,7 @@ func (replica *Replica) buildKeyStatus(key *keyState) *protocol.KeyStatus {
 		Key: key.Key, Replica: replica.getIdentity(), HoldsKey: key.signer != nil, History: key.History,
 		State: replica.getState(key, current), Fence: replica.describeFence(key, current), LiveMembers: replica.countLiveMembers(current),
 		Claims: key.claims, Nonce: key.nonce, Height: height, Halted: isHalted,
-		Retired: key.isRetired(current), TakeOver: key.takeOver, Migration: key.migration,
+		Retired: key.isRetired(current), TakeOver: key.takeOver, Migration: key.migration, Starting: !replica.hasWritten,
 	}
 	if key.isRetirementUnwritten {
 		status.Migration.Retirement = nil

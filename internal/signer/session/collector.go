@@ -43,7 +43,8 @@ type wave struct {
 	start, deadline, nextTally time.Duration
 	// answers has, by attester index, the attestation with the best state for each of the two heights.
 	// They differ only for a key whose claims at those heights name different clusters.
-	answers       map[int][2]*attested
+	// The third is the one with the highest low mark, which a lock proof needs.
+	answers       map[int][3]*attested
 	answeredPower int64
 	polka         *chain.VoteGroup
 	// hasNewAnswers says that an answer has come since the last bundle, whose strength was publishedLevel.
@@ -115,7 +116,7 @@ func (session *Session) startWave() {
 	}
 	started := &wave{
 		challenge: challenge, digest: session.computeChallengeDigest(challenge), deadline: collector.nextWave, start: session.now,
-		answers: map[int][2]*attested{}, polka: polka,
+		answers: map[int][3]*attested{}, polka: polka,
 	}
 	collector.waves = append(collector.waves[max(0, len(collector.waves)-maxOpenWaves+1):], started)
 	session.sendRecovery(chain.Address{}, &signerpb.Recovery{Payload: &signerpb.Recovery_Challenge{Challenge: challenge}})
@@ -152,7 +153,10 @@ func (session *Session) handleAnswer(answer *signerpb.Answer) {
 		return
 	}
 	best, received := wave.answers[index], session.newAttested(attestation, index)
-	for offset := range best {
+	if other := best[2]; other == nil || attestation.LowMark.Compare(other.LowMark) > 0 {
+		best[2] = received
+	}
+	for offset := range attestation.States {
 		if other := best[offset]; other == nil || cmp.Or(cmp.Compare(attestation.States[offset], other.States[offset]),
 			cmp.Compare(len(attestation.Pending), len(other.Pending)), attestation.LowMark.Compare(other.LowMark)) > 0 {
 			best[offset] = received
@@ -225,7 +229,11 @@ func (session *Session) listAnswers(wave *wave) []*attested {
 	attestations := make([]*attested, 0, len(wave.answers))
 	for index := range session.view.State.Validators.Len() + session.view.State.NextValidators.Len() {
 		if best, found := wave.answers[index]; found {
-			attestations = append(attestations, slices.Compact(best[:])...)
+			for offset, attestation := range best {
+				if !slices.Contains(best[:offset], attestation) {
+					attestations = append(attestations, attestation)
+				}
+			}
 		}
 	}
 	return attestations
