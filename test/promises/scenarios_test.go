@@ -35,6 +35,7 @@ func TestAdverseScenariosPass(t *testing.T) {
 			historyPath := filepath.Join(t.TempDir(), "history.jsonl")
 			output, err := exec.CommandContext(t.Context(), binary, "scenario", "run", path, "--history", historyPath).CombinedOutput()
 			require.NoError(t, err, "%s", output)
+			t.Logf("%s", output)
 			file, err := os.Open(historyPath)
 			require.NoError(t, err)
 			defer file.Close()
