@@ -64,7 +64,7 @@ works even after a wipe.
 
 ## Does the harness see anything?
 
-Eleven new scenarios passed on their first run, which is also what a blind harness would report. Reading the runs
+Eleven scenarios passed on their first run, which is also what a blind harness would report. Reading the runs
 instead of their verdicts found three that tested less than they claimed:
 
 - `migration-halted` passed with 0 bundles. The source was still alive when the chain resumed, so the ordinary claim did

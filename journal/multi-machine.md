@@ -13,7 +13,7 @@ up to 1,000 hosts that we can start commands on, but cannot copy homes between.
 | How do homes get there? | Generate once and copy; or derive everything from the seed on each host | Derive. A copied signer log has new inodes and counts as restored, and a network of only restored signers rightly never starts. |
 | Who records blocks and validator sets? | Every host; or two per site | Two per site. A set of 1,000 validators is 50 KB, and the history of an ordinary host stays near 100 KB. |
 
-The first attempt failed on 8 of 48 hosts with "cluster already has a key". Generating a key first looks for running
+The first attempt failed on 7 of 48 hosts with "cluster already has a key". Generating a key first looks for running
 replicas, and a slow host found the ones that a fast host had already started from the same seed, with the same
 certificate authority. Generation now has no network. It also stopped creating the other hosts' signers just to learn
 their public keys, which derive from the seed directly; a host of the 1,000 generates its share in 2 to 3 s.
