@@ -84,3 +84,13 @@ The recorder had a gap too. It relied on the node's "caught up" flag to record c
 and that flag can already be false when the last fetched block is applied. The recorder now compares each applied block
 with the last decision itself. For signatures the checker closes the same kind of gap: every precommit in a commit must
 have its signature in the history.
+
+## A partition test that asked for the impossible
+
+The test of `partition.json` required both sides to report the same halted height. It passed until a busy CI run, where
+the sides reported 6 and 7. The cut is triggered by the first node's commit, so the precommits of that block can still be
+on their way to the other side, which then has no quorum and no way to learn of it. No protocol can close that gap.
+
+The scenario is unchanged, and its test now allows the last commit, and only that one, to be missing on a node.
+`partition-settled.json` has the same cut and windows, but stops 45% of the power from signing for three seconds before
+the cut, so that no commit is in flight. Its test requires one height on all 16 nodes.

@@ -3,6 +3,7 @@
 package scenario_test
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -17,6 +18,13 @@ func TestSmallScenariosPass(t *testing.T) {
 	// What each report must show, beyond the scenario's own checks.
 	for name, checkReport := range map[string]func(*testing.T, *checker.Report){
 		"partition": func(t *testing.T, report *checker.Report) {
+			// The cut can stop the commit that triggers it from reaching the other side.
+			var height int
+			_, err := fmt.Sscanf(report.Windows[0].Summary, "halted at height %d", &height)
+			require.NoError(t, err)
+			require.Regexp(t, fmt.Sprintf(`16 nodes report the halt, at heights \[(%d )?%d\]`, height-1, height), report.Windows[0].Summary)
+		},
+		"partition-settled": func(t *testing.T, report *checker.Report) {
 			require.Regexp(t, `16 nodes report the halt, at heights \[\d+\]`, report.Windows[0].Summary)
 		},
 		"split-votes": func(t *testing.T, report *checker.Report) { require.Positive(t, report.SignRefused) },
