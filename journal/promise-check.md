@@ -71,6 +71,53 @@ same two minutes, while other work held the host at 93 to 99% CPU and a start to
 | `clones-in-halt` | First commit after 41.2 s | 1.6 and 7.4 s |
 | `source-restored-in-halt` | Two nodes did not report the halt 8 s after the last commit | Passed both times |
 
-CPU starvation is the likely cause, but is not proven. One untested guess: batches of more than 512 transactions are verified
+CPU starvation is the likely cause, but is not proven. One guess: batches of more than 512 transactions were verified
 on a low-priority thread, which other programs can starve. The first blocks after a halt are that large, and their commit
-latency was 3 to 7 s.
+latency was 3 to 7 s. That starvation was then reproduced, and the thread removed: see [decision-latency.md](decision-latency.md).
+
+## The repeat after the last fixes
+
+Another model, which also wrote none of the product, repeated the check on commit 9b30428. Both commands ran once, at the same
+time, on 32 cores. `vmstat` showed 24% steal time on average and 36% at most; a simulator sweep ran beside them on four cores.
+
+| Command | Result |
+|---|---|
+| `go test -tags integration ./test/promises -count 1 -v` | All four tests pass, in 112 s |
+| The same with `-run Adverse -scenarios '*' -parallel 6 -timeout 20m` | All 18 scenarios pass, in 367 s |
+
+| Scenario | First commit after the halt | Fourth |
+|---|---|---|
+| `migration-then-halt` | 2.0 s | 4.8 s |
+| `clones-in-halt` | 1.7 s | 5.0 s |
+| `source-restored-in-halt` | 2.3 s | 5.0 s |
+| `waves`, the slowest | 8.4 s | 11.6 s |
+
+The host was 62 to 80% busy in those four, not 93 to 99%, so this run does not show that the three earlier failures are cured.
+
+### Changes to fault tests since 12be296
+
+No file of `scenarios/adverse` or check of `test/promises` changed, and the runner's check of a halt became stricter.
+Two tests ask for less than before.
+
+- **`partition`** no longer requires one halted height (790955e). The old assertion was wrong: the cut follows the first node's commit,
+  and half of the power cannot learn of it. `partition-settled` keeps the assertion, with the same cut, seed and windows. Neither now
+  requires that a commit in flight reaches every node on its own side of the cut. This was read, not run.
+- **The simulator** restores one replica of three only while its peers are continuous (5443b25). That removes a stall from the
+  search instead of fixing it, and removes those schedules from the safety checks too.
+
+The simulator never exempts a release from the checks for a double signature or a fork. It skips the lock check for clusters that
+may be restored as a whole, and checks durability at 1% of the releases, as its manual says. Before it requires every key to sign
+again, it restarts a cluster that was cloned as a whole, which neither the fault model nor a runbook asks of an operator.
+
+Seeds 0 to 15,999 ran through a build overlay with neither that restart nor the condition on the peers. There was no safety
+failure, and no seed needed the restart. Seed 11667 stalled: the only validator's first claim had committed without its cut-off
+witness, and one of the two listed replicas was then restored. The fenced replicas named a halt proof as missing while they
+reported 100% of the power as intact, so the status did not explain the stall. The cause was not traced further.
+
+### Open deviations
+
+| Promise | Deviation | Evidence |
+|---|---|---|
+| 3, as first worded: nothing commits while more than a third is unreachable | A block whose precommits were issued before the outage can commit during it, once returning signers hand them back. The promise was reworded; the behavior is unchanged | Generated scenario 207, one of 149 in a sweep on f2b5623: height 52 commits in round 0 with 40% down. Not repeated in this check |
+| 4 | The restore of one replica whose peers are not continuous can stall a chain that needs the key | Seed 11667 above |
+| 4 | Simulator seed 753208 stalls | One of a million on f2b5623; it also stalls on 9b30428 |
