@@ -103,7 +103,8 @@ Two tests ask for less than before.
   and half of the power cannot learn of it. `partition-settled` keeps the assertion, with the same cut, seed and windows. Neither now
   requires that a commit in flight reaches every node on its own side of the cut. This was read, not run.
 - **The simulator** restores one replica of three only while its peers are continuous (5443b25). That removes a stall from the
-  search instead of fixing it, and removes those schedules from the safety checks too.
+  search instead of fixing it, and removes those schedules from the safety checks too. The same commit makes a migration's import
+  durable before any fault, which stands for an administrator who repeats an interrupted import.
 
 The simulator never exempts a release from the checks for a double signature or a fork. It skips the lock check for clusters that
 may be restored as a whole, and checks durability at 1% of the releases, as its manual says. Before it requires every key to sign
