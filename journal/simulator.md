@@ -33,6 +33,7 @@ handovers, and 15 new failures.
 | 24,000 | 0 | |
 | 1,000,188 | 124 | 15 to 22, and the next two sections |
 | The same million, with 15 to 19 fixed | 14 | 23 to 26; the others match 19 to 22 and the probe of the lock |
+| The same million, with 1 to 26 fixed | 1 | 27 |
 
 | # | Result | Schedule | Fix |
 |---|---|---|---|
@@ -62,6 +63,7 @@ handovers, and 15 new failures.
 | 24 | Stall | A target replica that a later claim lists as absent still counts as imported | An earlier claim that listed it suffices |
 | 25 | Stall | A claim lists a target process that loses power before its first flush | The migration waits for that flush |
 | 26 | Stall | A rolled-back source outranks its target's attestation, whose marks the lock proof needs | The collector also keeps the highest low mark |
+| 27 | Stall | All three source replicas retire, but the rolled-back one and the lagging one confirm each other first | A majority that mixes a fenced replica with a member waits for the third |
 
 Defect 15 appeared in one seed of a million, after 24,000 had passed. Most defects are in migration, which the starting design had
 checked only by reasoning. None was in the accept and release path, which it had modelled.
