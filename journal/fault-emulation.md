@@ -80,6 +80,11 @@ Then the opposite experiment. With the high-water mark comparison deleted from t
 reports 64 conflicting signatures. The unmodified binary, run at the same time, answers the same 80 requests to three
 replicas with 208 refusals and 32 original signatures.
 
+The first equivocator was one extra peer that voted for a block of its own, and relied on the validator's node for the
+other half of the conflict. In 2 of 17 runs nobody was slashed, because there was no conflict: in the run that we
+examined, the validator's signer stopped signing as soon as the peer began, as it should when it sees its key vote
+without it. The test signer now casts both votes itself, through two peers. The scenarios and the check are unchanged.
+
 The recorder had a gap too. It relied on the node's "caught up" flag to record commits that consensus had not decided,
 and that flag can already be false when the last fetched block is applied. The recorder now compares each applied block
 with the last decision itself. For signatures the checker closes the same kind of gap: every precommit in a commit must

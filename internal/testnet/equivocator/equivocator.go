@@ -1,6 +1,5 @@
-// Package equivocator makes a validator Byzantine without changing its node or its signer. It is a
-// second peer that holds the raw key, reaches only half of the other nodes, and tells them of other
-// proposals and votes than the validator's node sends.
+// Package equivocator makes a validator Byzantine without changing its node or its signer. Two extra
+// peers hold the raw key, each reaches half of the other nodes, and they send conflicting proposals and votes.
 package equivocator
 
 import (
@@ -10,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -40,15 +40,36 @@ type Config struct {
 type Equivocator struct {
 	config    Config
 	publicKey chain.PublicKey
-	host      *p2p.Host
-	gossip    *gossip.Gossip
+	state     atomic.Pointer[chain.State]
+	// dissenter votes for a block of its own. follower votes for the real proposal: the validator's
+	// node may not, since a signer that sees its key vote without it concludes that it was restored.
+	dissenter, follower *peer
 }
 
-// New creates the peer. Run connects it.
-func New(config Config) (*Equivocator, error) {
+// peer is a private node that reaches half of the relays.
+type peer struct {
+	host   *p2p.Host
+	gossip *gossip.Gossip
+}
+
+// New creates the two peers. Run connects them.
+func New(config Config) (equivocator *Equivocator, err error) {
+	equivocator = &Equivocator{config: config, publicKey: chain.PublicKey(config.PrivateKey[ed25519.SeedSize:])}
+	equivocator.state.Store(config.State)
+	if equivocator.dissenter, err = newPeer(config, 0, func(chain.SignedMessage) {}); err != nil {
+		return nil, err
+	}
+	equivocator.follower, err = newPeer(config, 1, func(proposal chain.SignedMessage) {
+		equivocator.publishVotes(equivocator.follower, proposal.Position, proposal.Block)
+	})
+	return equivocator, err
+}
+
+// newPeer returns a peer that reaches every second seed, from firstSeedIndex on.
+func newPeer(config Config, firstSeedIndex int, onProposal func(chain.SignedMessage)) (*peer, error) {
 	peerConfig, environment := config.P2P, config.Environment
 	network := &partialNetwork{Network: environment.Network, reachable: map[string]bool{}}
-	for index := 0; index < len(peerConfig.Seeds); index += 2 {
+	for index := firstSeedIndex; index < len(peerConfig.Seeds); index += 2 {
 		if _, address, err := p2p.ParseAddress(peerConfig.Seeds[index]); err == nil {
 			network.reachable[address] = true
 		}
@@ -62,59 +83,56 @@ func New(config Config) (*Equivocator, error) {
 	if err != nil {
 		return nil, fmt.Errorf("create the equivocator's peer: %w", err)
 	}
-	return &Equivocator{
-		config: config, publicKey: chain.PublicKey(config.PrivateKey[ed25519.SeedSize:]), host: host,
-		gossip: gossip.New(host, gossip.Options{ChainID: config.State.ChainID, Handler: idleHandler{}, Logger: environment.Logger}),
-	}, nil
+	return &peer{host, gossip.New(host, gossip.Options{ChainID: config.State.ChainID, Handler: proposalHandler(onProposal), Logger: environment.Logger})}, nil
 }
 
-// Run keeps the peer connected until ctx ends.
+// Run keeps the peers connected until ctx ends.
 func (equivocator *Equivocator) Run(ctx context.Context) error {
 	tasks, ctx := errgroup.WithContext(ctx)
-	tasks.Go(func() error { return equivocator.host.Run(ctx) })
-	tasks.Go(func() error { return equivocator.gossip.Run(ctx) })
+	for _, peer := range []*peer{equivocator.dissenter, equivocator.follower} {
+		tasks.Go(func() error { return peer.host.Run(ctx) })
+		tasks.Go(func() error { return peer.gossip.Run(ctx) })
+	}
 	return tasks.Wait()
 }
 
 // HandleBlock schedules the conflicting messages of the height after state. It does not block.
 func (equivocator *Equivocator) HandleBlock(state *chain.State, commit *chain.VoteGroup) {
-	equivocator.gossip.SetState(state, commit)
-	index, isValidator := state.Validators.IndexOf(equivocator.publicKey.Address())
-	if !isValidator {
-		return
-	}
+	equivocator.state.Store(state)
+	equivocator.dissenter.gossip.SetState(state, commit)
+	equivocator.follower.gossip.SetState(state, commit)
 	// The node proposes one interval after the last block's time, so the two proposals race.
 	proposalTime := state.LastBlockID.Timestamp().Add(state.Params.BlockInterval())
 	id, parts := buildEmptyBlock(state, commit, proposalTime, equivocator.publicKey.Address())
-	position := chain.Position{Height: state.Height + 1}
-	if state.Validators.ProposerAt(0) == index {
-		equivocator.schedule(time.Until(proposalTime), position, chain.StepProposal, id, func(proposal chain.SignedMessage) {
-			equivocator.gossip.PublishProposal(proposal, parts)
+	position := chain.Position{Height: state.Height + 1, Step: chain.StepProposal}
+	if state.Validators.At(state.Validators.ProposerAt(0)).PublicKey == equivocator.publicKey {
+		time.AfterFunc(time.Until(proposalTime), func() {
+			if equivocator.config.IsActive() {
+				equivocator.dissenter.gossip.PublishProposal(equivocator.signMessage(chain.Message{Position: position, Block: id, POLRound: -1}), parts)
+			}
 		})
 	}
-	for _, step := range []chain.Step{chain.StepPrevote, chain.StepPrecommit} {
-		equivocator.schedule(voteDelay, position, step, id, func(vote chain.SignedMessage) {
-			equivocator.gossip.PublishVotes(chain.NewVoteGroup(index, vote))
-		})
+	time.AfterFunc(voteDelay, func() { equivocator.publishVotes(equivocator.dissenter, position, id) })
+}
+
+// publishVotes sends a prevote and a precommit for id in the round of position.
+func (equivocator *Equivocator) publishVotes(sender *peer, position chain.Position, id chain.BlockID) {
+	state := equivocator.state.Load()
+	index, isValidator := state.Validators.IndexOf(equivocator.publicKey.Address())
+	if !isValidator || position.Height != state.Height+1 || !equivocator.config.IsActive() {
+		return
+	}
+	for _, position.Step = range []chain.Step{chain.StepPrevote, chain.StepPrecommit} {
+		sender.gossip.PublishVotes(chain.NewVoteGroup(index, equivocator.signMessage(chain.Message{Position: position, Block: id})))
 	}
 }
 
-// schedule is the test signer: after delay it signs without any protection, and records the signature.
-func (equivocator *Equivocator) schedule(delay time.Duration, position chain.Position, step chain.Step, id chain.BlockID, publish func(chain.SignedMessage)) {
-	position.Step = step
-	message := chain.Message{Position: position, Block: id}
-	if step == chain.StepProposal {
-		message.POLRound = -1
-	}
-	time.AfterFunc(delay, func() {
-		if !equivocator.config.IsActive() {
-			return
-		}
-		signBytes := message.SignBytes(equivocator.config.State.ChainID)
-		signed := chain.SignedMessage{Message: message, Signature: chain.Signature(ed25519.Sign(equivocator.config.PrivateKey, signBytes))}
-		equivocator.config.Environment.Observer.ObserveSignatures([]platform.IssuedSignature{{PublicKey: equivocator.publicKey, Message: signed, SignBytes: signBytes}})
-		publish(signed)
-	})
+// signMessage is the test signer: it signs without any protection, and records the signature.
+func (equivocator *Equivocator) signMessage(message chain.Message) chain.SignedMessage {
+	signBytes := message.SignBytes(equivocator.config.State.ChainID)
+	signed := chain.SignedMessage{Message: message, Signature: chain.Signature(ed25519.Sign(equivocator.config.PrivateKey, signBytes))}
+	equivocator.config.Environment.Observer.ObserveSignatures([]platform.IssuedSignature{{PublicKey: equivocator.publicKey, Message: signed, SignBytes: signBytes}})
+	return signed
 }
 
 // buildEmptyBlock returns a valid successor of state.
@@ -142,14 +160,15 @@ func (network *partialNetwork) Dial(ctx context.Context, address string) (net.Co
 	return network.Network.Dial(ctx, address)
 }
 
-// idleHandler ignores what the network delivers.
-type idleHandler struct{}
+// proposalHandler ignores all that the network delivers, except for proposals.
+type proposalHandler func(chain.SignedMessage)
 
-func (idleHandler) OnProposal(chain.SignedMessage)                           {}
-func (idleHandler) OnBlock(int64, chain.BlockID, []byte)                     {}
-func (idleHandler) OnVotes(*chain.VoteGroup)                                 {}
-func (idleHandler) OnConflict(int, chain.SignedMessage, chain.SignedMessage) {}
-func (idleHandler) OnRecovery([]byte)                                        {}
-func (idleHandler) OnPeerHeight(p2p.ID, int64)                               {}
-func (idleHandler) OnReachability(int64, chain.Bitmap)                       {}
-func (idleHandler) LoadBlock(int64, chain.BlockID) []byte                    { return nil }
+func (handler proposalHandler) OnProposal(proposal chain.SignedMessage) { handler(proposal) }
+
+func (proposalHandler) OnBlock(int64, chain.BlockID, []byte)                     {}
+func (proposalHandler) OnVotes(*chain.VoteGroup)                                 {}
+func (proposalHandler) OnConflict(int, chain.SignedMessage, chain.SignedMessage) {}
+func (proposalHandler) OnRecovery([]byte)                                        {}
+func (proposalHandler) OnPeerHeight(p2p.ID, int64)                               {}
+func (proposalHandler) OnReachability(int64, chain.Bitmap)                       {}
+func (proposalHandler) LoadBlock(int64, chain.BlockID) []byte                    { return nil }
