@@ -99,3 +99,19 @@ on their way to the other side, which then has no quorum and no way to learn of 
 The scenario is unchanged, and its test now allows the last commit, and only that one, to be missing on a node.
 `partition-settled.json` has the same cut and windows, but stops 45% of the power from signing for three seconds before
 the cut, so that no commit is in flight. Its test requires one height on all 16 nodes.
+
+## Random scenarios
+
+Each generated scenario runs 161 s. The sweeps used machines with two cores, one scenario at a time on each.
+
+| Sweep | Scenarios | Failures |
+|---|---|---|
+| First | 56 (2.5 hours) | 2. When a migration's source crashed as it gave up the keys, the chain stalled for good: the handover raised the target's mark but not its far-future bound. The earlier migration scenarios all ran below that bound. Now `migration-source-crash.json`. |
+| Second, with more kinds of episode | 149 (6.7 hours) | 4. Three were the equivocator above; all 32 runs with an equivocation passed after its rewrite. The fourth is below. |
+
+None had a double signature, a fork or a lost transfer.
+
+Seed 207 kills 70% of the power on `precommit` and returns 30%. With 40% still down, a block commits in round 0: its
+precommits were issued before the kill, and the returning nodes read them back from their signers. That is safe, and it
+is what the read-back is for, but the `halted` check counts it. The generator and the check are unchanged, so about one
+seed in 150 fails this way.
