@@ -277,8 +277,7 @@ func planRetirement(source []*protocol.KeyStatus, predecessor *chain.Claim, comm
 		group := status.GetGroup(predecessor.GetSequence())
 		return !group.Member || group.State == protocol.StateRestored
 	})
-	hasUnlisted := slices.ContainsFunc(source, func(status *protocol.KeyStatus) bool { return !status.GetGroup(predecessor.GetSequence()).Listed })
-	hasBegun := len(command.Seen) > 0 || isHalted(source) && (hasMajority(unfenced) || len(source) == source[0].Replica.Count && !hasUnlisted)
+	hasBegun := len(command.Seen) > 0 || isHalted(source) && (hasMajority(unfenced) || len(source) == source[0].Replica.Count)
 	return buildOrders(source, func(status *protocol.KeyStatus) bool {
 		isInformed := status.Claims.Latest.HasSameContent(predecessor) || status.Claims.Previous.HasSameContent(predecessor)
 		return isInformed && (hasRetiredFor(status, command.Claim) || status.Halted && hasBegun)
@@ -304,9 +303,7 @@ func collectRetirements(source []*protocol.KeyStatus, claim *chain.Claim, afterS
 		}
 	}
 	// The target inherits the worst state for good, so a restored replica is used only once all have retired.
-	// The same holds for a fenced one beside a member: their votes may be on the third replica alone.
-	isMixed := bestRank == 1 && slices.ContainsFunc(chosen, func(retirement protocol.Retirement) bool { return retirement.Member })
-	if (bestRank == 0 || isMixed) && (len(retirements) < source[0].Replica.Count || !protocol.AreSimultaneous(retirements)) {
+	if bestRank == 0 && (len(retirements) < source[0].Replica.Count || !protocol.AreSimultaneous(retirements)) {
 		return nil
 	}
 	return chosen
