@@ -12,7 +12,8 @@ the whole seed costs 40 to 60 ms, so the production code needed no such hook.
 
 **Faults are drawn inside the fault model.** Unrestricted rollbacks make a fork legitimate, and then every failure needs a judgement. Each
 seed first assigns each cluster the worst that may happen to it, keeps an assignment only if the power thresholds hold in every
-validator set of the run, and then draws faults within it.
+validator set of the run, and then draws faults within it. It also restarts a cluster that was cloned whole before it expects the key back, so it does not show
+that such a key returns unaided.
 
 **A probe.** Both nodes of a key nearly always ask for the same bytes, so a signer that has forgotten a signature is not caught by
 normal traffic. The first seed to show each of the three double signatures below showed it through a probe.
@@ -33,8 +34,7 @@ handovers, and 15 new failures.
 | 24,000 | 0 | |
 | 1,000,188 | 124 | 15 to 22, and the next two sections |
 | The same million, with 15 to 19 fixed | 14 | 23 to 26; the others match 19 to 22 and the probe of the lock |
-| The same million, with 1 to 26 fixed | 1 | 27 |
-
+| The same million, with 1 to 26 fixed | 1 
 | # | Result | Schedule | Fix |
 |---|---|---|---|
 | 1 | Double signature | A migration's target, with an empty record, is asked for a height from before its claim | A claim's group has a first height |
@@ -63,10 +63,33 @@ handovers, and 15 new failures.
 | 24 | Stall | A target replica that a later claim lists as absent still counts as imported | An earlier claim that listed it suffices |
 | 25 | Stall | A claim lists a target process that loses power before its first flush | The migration waits for that flush |
 | 26 | Stall | A rolled-back source outranks its target's attestation, whose marks the lock proof needs | The collector also keeps the highest low mark |
-| 27 | Stall | All three source replicas retire, but the rolled-back one and the lagging one confirm each other first | A majority that mixes a fenced replica with a member waits for the third |
 
 Defect 15 appeared in one seed of a million, after 24,000 had passed. Most defects are in migration, which the starting design had
 checked only by reasoning. None was in the accept and release path, which it had modelled.
+
+## Open defects
+
+No million has passed completely. The best is 999,999, on f2b5623, whose consensus and signer rules are the current ones. The last three
+millions had no double signature and no fork.
+
+**27, a stall (seed 753208 on f2b5623).** All three source replicas retire during a halt. One has been rolled back silently and one lags, and
+those two confirm each other first. The target gets a record without the key's last votes, sees them on the network, and becomes restored.
+That key was the whole network, so no halt proof was possible. The target refused to sign, but only because a node still held those votes.
+
+We made such a majority wait for the third replica. That passed the seed and 1,200 others, and then 16 of a million stalled. In the ones that we
+read, the third replica never retired, for instance because the claim does not list it, while the other two had already given up the key. The
+change is reverted. A fix must choose the better majority when it exists, without waiting for one that never will.
+
+**28, a migration undone (seed 780121 on a8cc63e).** The source signs its own claim 2. A restored node then has it sign claim 1 again, and
+`signOwnClaim` overwrites `ownClaimSequence` with the lower number. The retirement therefore reports no own claim, the migration reports
+success during the halt, and the source's claim commits. Nothing is signed twice, but the key is back at a source that the operator may have
+stopped. The attempted fix did not touch that line, so the current code has this defect too. The number must only rise.
+
+**29, a stall in an excluded case (seed 11667, with rollbacks of one replica allowed at any time).** The key's first claim lists two replicas,
+because the third was not connected. One of the two is then restored, and the chain halts on the height before the claim is in force. A
+halt proof needs both that height and the next, and for the next only one replica is trustworthy. Refusing is right under that claim. The defect is
+that a first claim can omit a replica, as a migration's could (14). The status misleads too: it prints the tally of the first height alone,
+so it shows 100% intact beside a missing proof.
 
 ## Where the simulator was wrong
 

@@ -68,7 +68,8 @@ func (world *world) requireRecovery() {
 		world.requireProgress()
 	}
 	for _, cluster := range world.clusters {
-		// A replica never displaces a claim that a clone made after its own start. The runbook restarts it.
+		// A clone may hold the key's claim. The originals are restarted, so these runs do not show whether
+		// they would claim it back without that.
 		if cluster.wasClonedWhole {
 			for _, process := range cluster.replicas {
 				process.stop(stopKill)
