@@ -69,7 +69,7 @@ checked only by reasoning. None was in the accept and release path, which it had
 
 ## Open defects
 
-No million has passed completely. The best is 999,999, on f2b5623, whose consensus and signer rules are the current ones. The last three
+No million has passed completely. The best is 999,999, on f2b5623, which differs from the current rules only by the fix of 28. The last three
 millions had no double signature and no fork.
 
 **27, a stall (seed 753208 on f2b5623).** All three source replicas retire during a halt. One has been rolled back silently and one lags, and
@@ -80,10 +80,11 @@ We made such a majority wait for the third replica. That passed the seed and 1,2
 read, the third replica never retired, for instance because the claim does not list it, while the other two had already given up the key. The
 change is reverted. A fix must choose the better majority when it exists, without waiting for one that never will.
 
-**28, a migration undone (seed 780121 on a8cc63e).** The source signs its own claim 2. A restored node then has it sign claim 1 again, and
+**28, a migration undone (seed 780121 on a8cc63e), since fixed.** The source signs its own claim 2. A restored node then has it sign claim 1 again, and
 `signOwnClaim` overwrites `ownClaimSequence` with the lower number. The retirement therefore reports no own claim, the migration reports
 success during the halt, and the source's claim commits. Nothing is signed twice, but the key is back at a source that the operator may have
-stopped. The attempted fix did not touch that line, so the current code has this defect too. The number must only rise.
+stopped. The number now only rises. With the handover rule of a8cc63e put back, the seed fails without that change and passes with it;
+no scripted test has this schedule yet.
 
 **29, a stall in an excluded case (seed 11667, with rollbacks of one replica allowed at any time).** The key's first claim lists two replicas,
 because the third was not connected. One of the two is then restored, and the chain halts on the height before the claim is in force. A

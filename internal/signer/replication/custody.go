@@ -90,7 +90,7 @@ func (replica *Replica) signOwnClaim(key *keyState, claim *chain.Claim) (*chain.
 			return nil, fmt.Errorf("claim replaces replica %d, which is still signing", peer.index)
 		}
 	}
-	if key.ownClaimSequence != claim.Sequence {
+	if key.ownClaimSequence < claim.Sequence {
 		key.ownClaimSequence = claim.Sequence
 		replica.save(key)
 	}

@@ -60,7 +60,7 @@ type durableState struct {
 	// importProcesses has the random numbers of the latest processes that ran on this log after the
 	// import. The log covers every height of a claim that lists one of them.
 	importProcesses []uint64
-	// ownClaimSequence is that of the last claim for its own cluster that this replica has signed.
+	// ownClaimSequence is that of the highest claim for its own cluster that this replica has signed.
 	ownClaimSequence uint64
 	// retiredBelow disables the groups of lower sequence numbers.
 	retiredBelow uint64
