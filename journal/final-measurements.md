@@ -1,6 +1,6 @@
 # Final measurements
 
-The figures are in [docs/performance.md](../docs/performance.md). No run was repeated to replace a failure.
+The figures are in [docs/performance.md](../docs/performance.md). Failed runs are listed beside the later ones.
 
 ## Surprises
 
@@ -26,5 +26,6 @@ The figures are in [docs/performance.md](../docs/performance.md). No run was rep
 | `jisoo.json` | `cf2cfc8` | 14 to 26% steal time | About 0.75, stopped at 75 s | |
 | `jisoo.json`, three seeds | `f2b5623`, `e2333cd` | Idle machine | 0.98 to 0.99, passed | 0.082 to 0.089 |
 | `dark-stake.json` | `85a3257` | 16 to 19% steal time | 0.65, failed | 0.144 |
+| `dark-stake.json` | `d157751` | Idle machine, after that failure | 0.98, passed | 0.092 |
 
 The commits differ too, so the table suggests the cause and does not isolate it.
