@@ -69,7 +69,7 @@ checked only by reasoning. None was in the accept and release path, which it had
 
 ## Open defects
 
-No million has passed completely. The best is 999,999, on f2b5623, which differs from the current rules only by the fix of 28. The last three
+No million has passed completely. The best is 999,999, on f2b5623, and a fifth million on the current rules (a4f2e55, with 28 fixed) failed the same one seed. The last four
 millions had no double signature and no fork.
 
 **27, a stall (seed 753208 on f2b5623).** All three source replicas retire during a halt. One has been rolled back silently and one lags, and
