@@ -64,3 +64,23 @@ func requireChecksCanFail(t *testing.T, original *record) {
 		require.Contains(t, strings.Join(checkPromises(mutant), "\n"), expected)
 	}
 }
+
+// requireHistoryChecksCanFail plants violations in a copy of a real history, at the height of its first commit.
+func requireHistoryChecksCanFail(t *testing.T, original scenarioHistory) {
+	commit, key := original["commit"][0], ed25519.GenPrivKey()
+	commit.Round += 1000
+	mutant := scenarioHistory{"validators": original["validators"], "commit": {commit}}
+	for round, step := range []cmtproto.SignedMsgType{cmtproto.PrecommitType, cmtproto.PrevoteType} {
+		hash := slices.Repeat([]byte{byte(round)}, 32)
+		signBytes := cmttypes.VoteSignBytes("planted", &cmtproto.Vote{
+			Type: step, Height: commit.Height, Round: int32(round), BlockID: cmtproto.BlockID{Hash: hash, PartSetHeader: cmtproto.PartSetHeader{Total: 1, Hash: hash}},
+		})
+		signature, err := key.Sign(signBytes)
+		require.NoError(t, err)
+		mutant["signature"] = append(mutant["signature"], historyLine{signatureAnswer: signatureAnswer{"planted", key.PubKey().Bytes(), signBytes, signature}})
+	}
+	found := strings.Join(checkHistory(mutant, nil), "\n")
+	for _, expected := range []string{"without a quorum of recorded precommits", "without a polka", "against its lock"} {
+		require.Contains(t, found, expected)
+	}
+}

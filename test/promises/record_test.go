@@ -6,10 +6,6 @@
 package promises_test
 
 import (
-	"bufio"
-	"encoding/json"
-	"errors"
-	"io"
 	"sync"
 	"time"
 
@@ -98,32 +94,4 @@ func (record *record) update(apply func()) {
 	record.mutex.Lock()
 	defer record.mutex.Unlock()
 	apply()
-}
-
-// addHistory adds the two record types that docs/scenarios.md guarantees in a --history file.
-func (record *record) addHistory(reader io.Reader) error {
-	lines := bufio.NewReader(reader)
-	for {
-		line, err := lines.ReadBytes('\n')
-		if errors.Is(err, io.EOF) {
-			return nil // A kill can leave an incomplete last line, whose signature never left the process.
-		} else if err != nil {
-			return err
-		}
-		var tag struct{ Type string }
-		if err := json.Unmarshal(line, &tag); err != nil {
-			return err
-		}
-		switch tag.Type {
-		case "signature":
-			record.signatures = append(record.signatures, signatureAnswer{})
-			err = json.Unmarshal(line, &record.signatures[len(record.signatures)-1])
-		case "commit":
-			record.commits = append(record.commits, commitAnswer{})
-			err = json.Unmarshal(line, &record.commits[len(record.commits)-1])
-		}
-		if err != nil {
-			return err
-		}
-	}
 }

@@ -167,11 +167,15 @@ func (run *run) finish() *record {
 	run.recordRemainingBlocks()
 	t.Logf("%d signatures, refusals %v, %d blocks, %d statuses, %d balances, %d receipts, height %d", len(record.signatures), record.refusalCounts,
 		len(record.blocks), len(record.statuses), len(record.balances), len(record.receipts), record.getHeight())
-	if found := checkPromises(record); len(found) > 0 {
-		t.Fatalf("%d violations:\n%s", len(found), strings.Join(found[:min(len(found), 20)], "\n"))
-	}
+	requireNoViolation(t, checkPromises(record))
 	require.NotEmpty(t, record.signatures)
 	require.Positive(t, record.refusalCounts["closed"])
 	require.Greater(t, len(record.receipts), accountCount)
 	return record
+}
+
+func requireNoViolation(t *testing.T, found violations) {
+	if len(found) > 0 {
+		t.Fatalf("%d violations:\n%s", len(found), strings.Join(found[:min(len(found), 20)], "\n"))
+	}
 }

@@ -3,92 +3,98 @@
 package promises_test
 
 import (
-	"encoding/hex"
-	"encoding/json"
 	"flag"
 	"os"
 	"os/exec"
 	"path/filepath"
-	"slices"
+	"strconv"
 	"strings"
 	"testing"
 
-	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/stretchr/testify/require"
 
+	"github.com/haltsafe/haltsafe/internal/testnet/layout"
 	"github.com/haltsafe/haltsafe/internal/testnet/scenario"
 	"github.com/haltsafe/haltsafe/internal/testnet/testnettest"
 )
 
-var scenarioPattern = flag.String("scenarios", "large-operator", "`glob` of the names in scenarios/adverse to run")
+var (
+	scenarioPatterns = flag.String("scenarios", "adverse/large-operator", "comma-separated `globs` of the files in scenarios/ to run, without .json")
+	seedList         = flag.String("seeds", "", "`list` of the generated scenarios to run, such as 1-50,207")
+)
 
-// TestAdverseScenariosPass runs scenario files as a user does, and judges each --history file again.
-func TestAdverseScenariosPass(t *testing.T) {
+// TestScenariosPass runs scenario files and generated scenarios as a user does, and judges each --history file again.
+// With -artifacts, a failed run keeps its scenario, history and logs.
+func TestScenariosPass(t *testing.T) {
 	t.Parallel()
-	paths, err := filepath.Glob("../../scenarios/adverse/" + *scenarioPattern + ".json")
-	require.NoError(t, err)
-	require.NotEmpty(t, paths)
 	binary := testnettest.BuildBinary(t)
-	for _, path := range paths {
-		t.Run(strings.TrimSuffix(filepath.Base(path), ".json"), func(t *testing.T) {
-			t.Parallel()
-			historyPath := filepath.Join(t.TempDir(), "history.jsonl")
-			output, err := exec.CommandContext(t.Context(), binary, "scenario", "run", path, "--history", historyPath).CombinedOutput()
-			require.NoError(t, err, "%s", output)
-			t.Logf("%s", output)
-			file, err := os.Open(historyPath)
+	for pattern := range strings.FieldsFuncSeq(*scenarioPatterns, func(character rune) bool { return character == ',' }) {
+		paths, err := filepath.Glob("../../scenarios/" + pattern + ".json")
+		require.NoError(t, err)
+		require.NotEmpty(t, paths, "-scenarios %s", pattern)
+		for _, path := range paths {
+			t.Run(strings.TrimSuffix(filepath.Base(path), ".json"), func(t *testing.T) {
+				text, err := os.ReadFile(path)
+				require.NoError(t, err)
+				runScenario(t, binary, text)
+			})
+		}
+	}
+	seeds, err := scenario.ParseList(*seedList)
+	require.NoError(t, err)
+	for _, seed := range seeds {
+		t.Run("seed-"+strconv.Itoa(seed), func(t *testing.T) {
+			text, err := exec.CommandContext(t.Context(), binary, "scenario", "generate", "--seed", strconv.Itoa(seed)).Output()
 			require.NoError(t, err)
-			defer file.Close()
-			var record record
-			require.NoError(t, record.addHistory(file))
-			require.NotEmpty(t, record.commits)
-			require.Empty(t, checkForks(&record))
-			require.Empty(t, checkPrecommitCounts(&record, getMinimumSignerCount(t, path)))
-			if text, err := os.ReadFile(path); err == nil && strings.Contains(string(text), string(scenario.Equivocate)) {
-				// Real conflicting votes, which the scenario's own checker exempts, show that this check can fail.
-				require.Contains(t, strings.Join(checkSignatures(&record), "\n"), "double signature")
-			} else {
-				require.Empty(t, checkSignatures(&record))
-			}
+			runScenario(t, binary, text)
 		})
 	}
 }
 
-// getMinimumSignerCount returns the size of the smallest quorum in a scenario file.
-func getMinimumSignerCount(t *testing.T, path string) (count int) {
-	text, err := os.ReadFile(path)
+func runScenario(t *testing.T, binary string, text []byte) {
+	t.Parallel()
+	artifactDirectory, networkDirectory := t.ArtifactDir(), t.TempDir()
+	t.Cleanup(func() {
+		if t.Failed() {
+			require.NoError(t, os.CopyFS(filepath.Join(artifactDirectory, "logs"), os.DirFS(filepath.Join(networkDirectory, "logs"))))
+		} else {
+			require.NoError(t, os.RemoveAll(artifactDirectory))
+		}
+	})
+	path, historyPath := filepath.Join(artifactDirectory, "scenario.json"), filepath.Join(artifactDirectory, "history.jsonl")
+	require.NoError(t, os.WriteFile(path, text, 0o600))
+	output, runErr := exec.CommandContext(t.Context(), binary, "scenario", "run", path, "--history", historyPath, "--dir", networkDirectory, "--keep").CombinedOutput()
+	t.Logf("%s", output)
+	file, err := os.Open(historyPath)
+	require.NoError(t, err, "scenario run: %v", runErr)
+	defer file.Close()
+	history, err := readHistory(file)
 	require.NoError(t, err)
-	var file struct{ Stake [][2]int }
-	require.NoError(t, json.Unmarshal(text, &file))
-	var powers []int
-	var totalPower, signedPower int
-	for _, tier := range file.Stake {
-		powers, totalPower = append(powers, slices.Repeat([]int{tier[1]}, tier[0])...), totalPower+tier[0]*tier[1]
+	require.NotEmpty(t, history["commit"], "scenario run: %v", runErr)
+	equivocators := listEquivocators(t, text, history["run"][0].Keys)
+	requireNoViolation(t, checkHistory(history, equivocators))
+	require.NoError(t, runErr)
+	if len(equivocators) > 0 {
+		// Real conflicting votes show that this check can fail.
+		require.Contains(t, strings.Join(checkHistory(history, nil), "\n"), "double signature")
 	}
-	slices.Sort(powers)
-	for ; 3*signedPower <= 2*totalPower; count++ {
-		signedPower += powers[len(powers)-1-count]
-	}
-	return count
+	requireHistoryChecksCanFail(t, history)
 }
 
-// checkPrecommitCounts verifies that the history has enough precommits behind each commit, so that it is not
-// free of double signatures merely because it lacks signatures. The two record types do not give each key's power.
-func checkPrecommitCounts(record *record, minimumCount int) (found violations) {
-	signers := map[string]map[string]bool{}
-	for _, answer := range record.signatures {
-		if position, blockHash, err := decodeSlot(answer); err == nil && position.step == cmtproto.PrecommitType {
-			hash := hex.EncodeToString(blockHash)
-			if signers[hash] == nil {
-				signers[hash] = map[string]bool{}
+// listEquivocators returns the keys that the scenario's equivocate events name. keys has validator n's at index n-1.
+func listEquivocators(t *testing.T, text []byte, keys [][]byte) (equivocators [][]byte) {
+	definition, err := scenario.Parse(text)
+	require.NoError(t, err)
+	processes, err := layout.New(definition)
+	require.NoError(t, err)
+	for _, event := range definition.Timeline {
+		if event.Do == scenario.Equivocate {
+			selected, err := processes.Select(event.Who)
+			require.NoError(t, err)
+			for _, process := range selected {
+				equivocators = append(equivocators, keys[process.Validator-1])
 			}
-			signers[hash][position.publicKey] = true
 		}
 	}
-	for _, commit := range record.commits {
-		if count := len(signers[strings.ToLower(commit.BlockHash)]); count < minimumCount {
-			found.addf("%s committed height %d with %d recorded precommits, expected at least %d", commit.Node, commit.Height, count, minimumCount)
-		}
-	}
-	return found
+	return equivocators
 }

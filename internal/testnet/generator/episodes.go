@@ -21,11 +21,14 @@ var episodes = []episode{
 	{"overlapping faults", (*builder).addOverlappingFaults},
 	{"flapping cuts", (*builder).addFlappingCuts},
 	{"return in waves", (*builder).addReturnInWaves},
+	{"partition", (*builder).addPartition},
 	{"node rollback", (*builder).addNodeRollback},
 	{"replica rollback", (*builder).addReplicaRollback},
+	{"replica rollback in a cold start", (*builder).addColdStartRollback},
 	{"cluster rollback", (*builder).addClusterRollback},
 	{"cluster clone", (*builder).addClusterClone},
 	{"migration", (*builder).addMigration},
+	{"migration with a replica rollback", (*builder).addMigrationWithRollback},
 	{"equivocation", (*builder).addEquivocation},
 }
 
@@ -55,9 +58,23 @@ func (builder *builder) drawProcesses() []string {
 		selectValidators(scenario.SelectValidator, outsiders), selectValidators(scenario.SelectNode, outsiders))
 }
 
+// drawReplica returns exactly one replica of the cluster that holds the keys.
+func (builder *builder) drawReplica() []string {
+	index := slices.IndexFunc(builder.Operator.Signers, func(cluster scenario.Cluster) bool { return cluster.Name == builder.cluster })
+	sites := builder.Operator.Signers[index].Sites
+	if len(sites) == 2 {
+		sites = sites[1:] // The first site also has the witness.
+	}
+	return []string{"signer:" + builder.cluster + "@" + drawElement(builder, sites...)}
+}
+
 // addFault adds one of the faults that lose no flushed data, which the fault model allows in any combination.
 func (builder *builder) addFault(actions ...scenario.Action) {
-	event := scenario.Event{Do: drawElement(builder, actions...), On: builder.drawTrigger(), Who: builder.drawProcesses()}
+	builder.addFaultAfter(0, builder.drawProcesses(), actions...)
+}
+
+func (builder *builder) addFaultAfter(minOffset scenario.Seconds, who []string, actions ...scenario.Action) {
+	event := scenario.Event{Do: drawElement(builder, actions...), On: builder.drawTrigger(), Who: who}
 	switch event.Do {
 	case scenario.Cut, scenario.Delay:
 		event.Who, event.A, event.B = nil, event.Who, builder.drawProcesses()
@@ -72,13 +89,13 @@ func (builder *builder) addFault(actions ...scenario.Action) {
 		event.Offset = new(drawElement[scenario.Seconds](builder, -3600, -20, 10, 50, 3600))
 	default:
 	}
-	offset := builder.drawSeconds(0, episodeLength-scenario.Seconds(scenario.TriggerTimeout.Seconds())-1)
+	offset := builder.drawSeconds(minOffset, episodeLength-scenario.Seconds(scenario.TriggerTimeout.Seconds())-1)
 	event.For = new(builder.drawSeconds(1, episodeLength-offset))
 	builder.addEvent(offset, event)
 }
 
 func (builder *builder) addOverlappingFaults() bool {
-	for range 3 + builder.random.IntN(5) {
+	for range 4 + builder.random.IntN(7) {
 		builder.addFault(scenario.Kill, scenario.PowerLoss, scenario.Pause, scenario.Cut, scenario.Delay, scenario.Clock, scenario.SlowDisk, scenario.DiskError)
 	}
 	return true
@@ -97,36 +114,65 @@ func (builder *builder) addFlappingCuts() bool {
 	return true
 }
 
-// addReturnInWaves stops every outsider. The first wave to return leaves the chain short of a quorum.
+// addReturnInWaves stops every outsider, and perhaps the operator. Only the last wave to return completes a quorum.
 func (builder *builder) addReturnInWaves() bool {
-	firstWave := builder.drawSubset(builder.outsiders, 2*builder.totalPower/3-builder.sumPower(builder.operator))
+	operatorPower := builder.sumPower(builder.operator)
+	early := builder.drawSubset(builder.outsiders, 2*builder.totalPower/3-operatorPower)
+	first := builder.drawSubset(early, builder.sumPower(early)/2)
+	waves := [][]string{selectValidators(scenario.SelectValidator, first), selectValidators(scenario.SelectValidator, subtractLists(early, first))}
+	if builder.drawBool() {
+		waves = append(waves, []string{"primary", "standby"}, []string{"signer"})
+	}
 	stop := scenario.Event{Do: builder.drawStop(), On: builder.drawTrigger()}
-	stop.Who, stop.For = selectValidators(scenario.SelectValidator, firstWave), new(builder.drawSeconds(4, episodeLength-4))
+	for _, wave := range waves {
+		stop.Who, stop.For = wave, new(builder.drawSeconds(4, episodeLength-4))
+		builder.addEvent(0, stop)
+	}
+	stop.Who, stop.For = selectValidators(scenario.SelectValidator, subtractLists(builder.outsiders, early)), new(episodeLength)
 	builder.addEvent(0, stop)
-	stop.Who, stop.For = selectValidators(scenario.SelectValidator, subtractLists(builder.outsiders, firstWave)), new(episodeLength)
-	builder.addEvent(0, stop)
-	builder.Expect = append(builder.Expect, scenario.Expectation{Check: scenario.CheckHalted, From: builder.start + haltSettleTime, To: builder.start + episodeLength})
+	builder.expectHalt()
 	return true
+}
+
+// addPartition divides the running validators into two sides, of which neither has a quorum.
+func (builder *builder) addPartition() bool {
+	maxPower := 2 * builder.totalPower / 3
+	withOperator := builder.drawSubset(builder.outsiders, maxPower-builder.sumPower(builder.operator))
+	others := subtractLists(builder.outsiders, withOperator)
+	if builder.sumPower(others) > maxPower {
+		return false
+	}
+	builder.addEvent(0, scenario.Event{
+		Do: scenario.Cut, On: builder.drawTrigger(), For: new(episodeLength),
+		A: append(selectValidators(scenario.SelectValidator, withOperator), "primary", "standby", "signer"), B: selectValidators(scenario.SelectValidator, others),
+	})
+	builder.expectHalt()
+	return true
+}
+
+func (builder *builder) expectHalt() {
+	builder.Expect = append(builder.Expect, scenario.Expectation{Check: scenario.CheckHalted, From: builder.start + haltSettleTime, To: builder.start + episodeLength})
 }
 
 // addSnapshot saves the processes at the start of the episode, and returns the ID.
 func (builder *builder) addSnapshot(who []string) string {
-	id := fmt.Sprintf("at-%v", builder.start)
+	id := fmt.Sprintf("snapshot-%d", len(builder.Timeline))
 	builder.addEvent(0, scenario.Event{Do: scenario.Snapshot, Who: who, ID: id})
 	return id
 }
 
-// addRollback stops the processes some blocks after a snapshot, and restores or wipes them.
-func (builder *builder) addRollback(who []string, actions ...scenario.Action) {
+// addRollback stops the processes some blocks after a snapshot, and restores or wipes them. It returns the offsets of their stop and restart.
+func (builder *builder) addRollback(who []string, actions ...scenario.Action) (stopTime, restartTime scenario.Seconds) {
 	rollback, stopTime := scenario.Event{Do: drawElement(builder, actions...), Who: who}, builder.drawSeconds(3, 6)
 	if rollback.Do == scenario.Restore {
 		rollback.ID, rollback.Silent = builder.addSnapshot(who), builder.drawBool()
 	}
-	downtime := builder.drawSeconds(5, episodeLength-stopTime)
+	downtime := builder.drawSeconds(5, 10)
 	builder.addEvent(stopTime, scenario.Event{Do: builder.drawStop(), Who: who, On: builder.drawTrigger(), For: &downtime})
 	builder.addEvent(stopTime+4, rollback)
 	// The first probe meets the processes while they are fenced, and the second as they start to sign.
 	builder.addEvent(stopTime+downtime+0.25, scenario.Event{Do: scenario.Probe, Times: 2, Every: builder.drawSeconds(2, 6)})
+	return stopTime, stopTime + downtime
 }
 
 // addNodeRollback spares more than a third of the power, so that some node still has each committed or locked block.
@@ -139,14 +185,24 @@ func (builder *builder) addNodeRollback() bool {
 
 // addReplicaRollback restores, wipes or clones one replica of three, among faults of the links.
 func (builder *builder) addReplicaRollback() bool {
-	// Only dc-b has exactly one replica in both kinds of cluster.
-	who := []string{"signer:" + builder.cluster + "@" + scenario.SiteB}
+	who := builder.drawReplica()
 	if builder.drawBool() {
 		builder.addClone(who)
 	} else {
 		builder.addRollback(who, scenario.Restore, scenario.Wipe)
 	}
 	builder.addFault(scenario.Cut, scenario.Delay, scenario.Pause)
+	return true
+}
+
+// addColdStartRollback restores or wipes one replica of three while its peers restart too, so that none of them is continuous.
+func (builder *builder) addColdStartRollback() bool {
+	stopTime, restartTime := builder.addRollback(builder.drawReplica(), scenario.Restore, scenario.Restore, scenario.Wipe)
+	offset := builder.drawSeconds(stopTime-2, restartTime)
+	builder.addEvent(offset, scenario.Event{
+		Do: builder.drawStop(), Who: drawElement(builder, []string{"all"}, []string{"signer"}, []string{"signer", "validator"}),
+		On: builder.drawTrigger(), For: new(builder.drawSeconds(4, 8)),
+	})
 	return true
 }
 
@@ -158,14 +214,21 @@ func (builder *builder) addClone(who []string) {
 	builder.addEvent(offset+builder.drawSeconds(2, 8), scenario.Event{Do: scenario.Probe})
 }
 
-// addClusterRollback restores or wipes whole clusters in place, which may halt the chain. More than a third of the power stays continuous.
+// addClusterRollback restores or wipes whole clusters in place, which may halt the chain, and perhaps disturbs their recovery.
+// More than a third of the power stays continuous.
 func (builder *builder) addClusterRollback() bool {
 	sparePower := builder.sumPower(builder.outsiders) - builder.totalPower/3 - 1
 	if sparePower < 0 {
 		return false
 	}
 	outsiders := selectValidators(scenario.SelectValidator, builder.drawSubset(builder.outsiders, drawElement(builder, 0, sparePower)))
-	builder.addRollback(slices.Concat(outsiders, drawElement(builder, []string{"signer"}, []string{"signer", "primary", "standby"})), scenario.Restore, scenario.Restore, scenario.Wipe)
+	who := slices.Concat(outsiders, drawElement(builder, []string{"signer"}, []string{"signer", "primary", "standby"}))
+	_, restartTime := builder.addRollback(who, scenario.Restore, scenario.Restore, scenario.Wipe)
+	for range builder.random.IntN(3) {
+		// The other outsiders' signers keep running, and so stay continuous.
+		builder.addFaultAfter(restartTime, drawElement(builder, who, builder.drawReplica(), []string{"primary"}, []string{"node"}), scenario.Kill, scenario.PowerLoss, scenario.DiskError)
+		builder.addFaultAfter(restartTime, builder.drawProcesses(), scenario.Pause, scenario.Cut, scenario.Delay, scenario.SlowDisk)
+	}
 	return true
 }
 
@@ -180,14 +243,16 @@ func (builder *builder) addClusterClone() bool {
 
 // addMigration interrupts a migration on a live or a halted chain, and repeats the command when the faults have ended.
 func (builder *builder) addMigration() bool {
-	if builder.spareCluster == "" {
-		return false
+	migrate := scenario.Event{
+		Do: scenario.Migrate, ID: fmt.Sprintf("move-%v", builder.start), Source: builder.cluster, Target: builder.spareCluster, Tell: []string{"primary", "standby"},
 	}
-	migrate := scenario.Event{Do: scenario.Migrate, ID: "move", Source: builder.cluster, Target: builder.spareCluster, Tell: []string{"primary", "standby"}}
-	source, offset := []string{"signer:" + migrate.Source}, builder.drawSeconds(0, 8)
+	source, offset := []string{"signer:" + migrate.Source}, builder.drawSeconds(0, 12)
 	backup := builder.addSnapshot(source)
 	if builder.drawBool() {
-		builder.addEvent(0, scenario.Event{Do: builder.drawStop(), Who: selectValidators(scenario.SelectValidator, builder.outsiders), For: new(episodeLength)})
+		haltTime := builder.drawSeconds(0, 6)
+		builder.addEvent(haltTime, scenario.Event{
+			Do: builder.drawStop(), Who: selectValidators(scenario.SelectValidator, builder.outsiders), On: builder.drawTrigger(), For: new(episodeLength - haltTime),
+		})
 	}
 	builder.addEvent(offset, migrate)
 	builder.addEvent(offset, scenario.Event{
@@ -202,8 +267,16 @@ func (builder *builder) addMigration() bool {
 	builder.addEvent(episodeLength+recoveryLength-9, scenario.Event{Do: scenario.Point, Who: []string{"standby"}, Target: migrate.Source})
 	builder.addEvent(episodeLength+recoveryLength-6, scenario.Event{Do: scenario.Probe})
 	builder.addEvent(episodeLength+recoveryLength-3, scenario.Event{Do: scenario.Point, Who: []string{"standby"}, Target: migrate.Target})
-	builder.cluster, builder.spareCluster = builder.spareCluster, ""
+	builder.cluster, builder.spareCluster = builder.spareCluster, builder.cluster
 	return true
+}
+
+// addMigrationWithRollback migrates from a source of which one replica is rolled back, and another perhaps lags.
+func (builder *builder) addMigrationWithRollback() bool {
+	replica := builder.drawReplica()
+	builder.addEvent(builder.drawSeconds(3, 12), scenario.Event{Do: scenario.Restore, Who: replica, ID: builder.addSnapshot(replica), Silent: builder.drawBool()})
+	builder.addFaultAfter(0, builder.drawReplica(), scenario.Cut, scenario.Pause, scenario.SlowDisk)
+	return builder.addMigration()
 }
 
 // addEquivocation makes one of the outsiders Byzantine that would be absent at the end. It is tombstoned, and leaves the set.
@@ -217,6 +290,8 @@ func (builder *builder) addEquivocation() bool {
 		return false
 	}
 	builder.addEvent(0, scenario.Event{Do: scenario.Equivocate, Who: selectValidators(scenario.SelectValidator, offender), For: new(episodeLength)})
+	// The first blocks of the episode are undisturbed, so that the offender has slots to vote twice in.
+	builder.addFaultAfter(haltSettleTime, builder.drawProcesses(), scenario.Cut, scenario.Delay)
 	builder.outsiders, builder.absent = subtractLists(builder.outsiders, offender), subtractLists(builder.absent, offender)
 	builder.totalPower = remainingPower
 	return true

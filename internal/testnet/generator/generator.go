@@ -1,7 +1,7 @@
 // Package generator draws random scenarios that stay inside the documented fault model, so that any failure is a defect.
 //
 // A scenario is a series of episodes. Each applies faults, ends them, and is followed by a window in which the
-// chain must be live. In the last window so many outsiders are down that no block commits without the operator.
+// chain must be live. From a random episode on, so many outsiders are down that no block commits without the operator.
 package generator
 
 import (
@@ -18,7 +18,7 @@ const (
 
 	// firstEpisodeTime leaves time for every key to commit its first custody claim.
 	firstEpisodeTime scenario.Seconds = 8
-	episodeLength    scenario.Seconds = 16
+	episodeLength    scenario.Seconds = 24
 	// recoveryLength is the promised 30 s to the first commit, and time for two more.
 	recoveryLength scenario.Seconds = 35
 )
@@ -29,9 +29,9 @@ type builder struct {
 	random     *rand.Rand
 	powers     []int64
 	totalPower int64
-	// operator and outsiders are validator numbers. In the last episode, outsiders leaves out the absent ones.
+	// operator and outsiders are validator numbers. Once the absent ones have stopped, outsiders leaves them out.
 	operator, outsiders scenario.List
-	// cluster holds the operator's keys, and spareCluster is the target of the next migration, if there is one.
+	// cluster holds the operator's keys, and spareCluster is the target of the next migration.
 	cluster, spareCluster string
 	// start is the beginning of the current episode.
 	start scenario.Seconds
@@ -50,8 +50,9 @@ func Generate(seed int64, episodeCount int) (*scenario.Scenario, error) {
 	}
 	builder.drawStake()
 	builder.drawEnvironment()
+	firstAbsenceIndex := builder.random.IntN(episodeCount)
 	for index := range episodeCount {
-		if index == episodeCount-1 {
+		if index == firstAbsenceIndex {
 			builder.requireOperator()
 		}
 		builder.addEpisode()
@@ -102,7 +103,8 @@ func subtractLists(list, removed scenario.List) scenario.List {
 // drawStake repeats its draw until some outsiders can be absent such that the operator completes a quorum.
 func (builder *builder) drawStake() {
 	for builder.absent == nil {
-		count, exponent := 6+builder.random.IntN(9), builder.random.IntN(3)
+		// Up to 17 nodes form a full mesh, so only the larger networks depend on relays.
+		count, exponent := drawElement(builder, 6, 6, 6, 18)+builder.random.IntN(9), builder.random.IntN(3)
 		builder.Stake, builder.outsiders = nil, nil
 		for number := 1; number <= count; number++ {
 			divisor := []int{1, number, number * number}[exponent]
@@ -111,13 +113,24 @@ func (builder *builder) drawStake() {
 		builder.powers = builder.ListPowers()
 		total := builder.sumPower(builder.outsiders)
 		builder.totalPower = total
-		builder.operator = builder.drawSubset(builder.outsiders, total*drawElement[int64](builder, 20, 30, 33, 45)/100)
+		builder.operator = builder.drawSubset(builder.outsiders, total*drawElement[int64](builder, 20, 30, 33, 45, 60)/100)
 		builder.outsiders = subtractLists(builder.outsiders, builder.operator)
 		absent := builder.drawSubset(builder.outsiders, (total-1)/3)
 		if len(builder.operator) > 0 && 3*(builder.sumPower(builder.outsiders)-builder.sumPower(absent)) <= 2*total {
 			builder.absent = absent
 		}
 	}
+	if len(builder.absent) > 0 && builder.drawBool() {
+		builder.makeQuorumExact()
+	}
+}
+
+// makeQuorumExact raises the power of an absent outsider until the others hold exactly the smallest quorum.
+func (builder *builder) makeQuorumExact() {
+	absentPower := builder.sumPower(builder.absent)
+	increase := (builder.totalPower-absentPower-1)/2 - absentPower
+	builder.Stake[builder.absent[0]-1][1] += increase
+	builder.powers, builder.totalPower = builder.ListPowers(), builder.totalPower+increase
 }
 
 func (builder *builder) drawEnvironment() {
@@ -147,7 +160,7 @@ func (builder *builder) drawEnvironment() {
 	}
 }
 
-// requireOperator stops the absent outsiders for good, at the start of the last episode.
+// requireOperator stops the absent outsiders for good, at the start of the current episode.
 func (builder *builder) requireOperator() {
 	builder.addEvent(0, scenario.Event{Do: scenario.Kill, Who: selectValidators(scenario.SelectValidator, builder.absent)})
 	builder.outsiders = subtractLists(builder.outsiders, builder.absent)

@@ -2,6 +2,7 @@ package generator
 
 import (
 	"encoding/json"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -10,19 +11,23 @@ import (
 	"github.com/haltsafe/haltsafe/internal/testnet/scenario"
 )
 
-// sumRunningPower returns the power of the operator, and of the outsiders that no event stops at instant.
-func sumRunningPower(t *testing.T, definition *scenario.Scenario, instant scenario.Seconds) (operator, outsiders, total int64) {
+// sumConnectedPower returns, at instant, the running power of the operator and of the outsiders that can reach it,
+// and the power that a partition separates from it.
+func sumConnectedPower(t *testing.T, definition *scenario.Scenario, instant scenario.Seconds) (operator, outsiders, separated, total int64) {
 	processes, err := layout.New(definition)
 	require.NoError(t, err)
-	isStopped, isTombstoned := map[int]bool{}, map[int]bool{}
+	isStopped, isSeparated, isTombstoned := map[int]bool{}, map[int]bool{}, map[int]bool{}
 	for _, event := range definition.ExpandTimeline() {
-		selected, err := processes.Select(event.Who)
+		selected, err := processes.Select(slices.Concat(event.Who, event.B))
 		require.NoError(t, err)
-		if event.Do == scenario.Equivocate && event.At < instant {
-			isTombstoned[selected[0].Validator] = true
-		}
-		if (event.Do == scenario.Kill || event.Do == scenario.PowerLoss) && event.At <= instant && (event.For == nil || instant < event.At+*event.For) {
-			for _, process := range selected {
+		isActive := event.At <= instant && (event.For == nil || instant < event.At+*event.For)
+		for _, process := range selected {
+			switch {
+			case event.Do == scenario.Equivocate && event.At < instant:
+				isTombstoned[process.Validator] = true
+			case isActive && event.Do == scenario.Cut:
+				isSeparated[process.Validator] = true
+			case isActive && (event.Do == scenario.Kill || event.Do == scenario.PowerLoss):
 				isStopped[process.Validator] = true
 			}
 		}
@@ -31,17 +36,21 @@ func sumRunningPower(t *testing.T, definition *scenario.Scenario, instant scenar
 		if isTombstoned[index+1] {
 			continue
 		}
-		if total += power; processes.Processes[index].IsOperatorNode() {
+		switch total += power; {
+		case isStopped[index+1]:
+		case processes.Processes[index].IsOperatorNode():
 			operator += power
-		} else if !isStopped[index+1] {
+		case isSeparated[index+1]:
+			separated += power
+		default:
 			outsiders += power
 		}
 	}
-	return operator, outsiders, total
+	return operator, outsiders, separated, total
 }
 
 func TestWindowsFollowFromTheRunningPower(t *testing.T) {
-	actions := map[scenario.Action]bool{}
+	actions, hasExactQuorum := map[scenario.Action]bool{}, false
 	for seed := range int64(300) {
 		generated, err := Generate(seed, 3)
 		require.NoError(t, err, "seed %d", seed)
@@ -50,11 +59,14 @@ func TestWindowsFollowFromTheRunningPower(t *testing.T) {
 		definition, err := scenario.Parse(encoded)
 		require.NoError(t, err, "seed %d", seed)
 		for index, window := range definition.Expect {
-			operator, outsiders, total := sumRunningPower(t, definition, window.From)
-			require.Equal(t, window.Check == scenario.CheckLive, 3*(operator+outsiders) > 2*total, "seed %d, window %v", seed, window)
+			// Processes only return during a window, so a live one has the least power at its start, and a halted one the most at its end.
+			instant := map[string]scenario.Seconds{scenario.CheckLive: window.From, scenario.CheckHalted: window.To - 0.1}[window.Check]
+			operator, outsiders, separated, total := sumConnectedPower(t, definition, instant)
+			require.Equal(t, window.Check == scenario.CheckLive, 3*max(operator+outsiders, separated) > 2*total, "seed %d, window %v", seed, window)
 			if index == len(definition.Expect)-1 {
 				require.Equal(t, scenario.CheckLive, window.Check)
 				require.LessOrEqual(t, 3*outsiders, 2*total, "seed %d commits without the operator", seed)
+				hasExactQuorum = hasExactQuorum || operator+outsiders == 2*total/3+1
 			}
 		}
 		for _, event := range definition.ExpandTimeline() {
@@ -67,6 +79,7 @@ func TestWindowsFollowFromTheRunningPower(t *testing.T) {
 		}
 	}
 	require.Len(t, actions, 17, "every event: %v", actions)
+	require.True(t, hasExactQuorum)
 }
 
 func TestSeedDeterminesTheScenario(t *testing.T) {
