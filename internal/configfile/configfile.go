@@ -32,24 +32,30 @@ func ReadText(path string) ([]byte, error) {
 }
 
 // ReadTOML decodes path over value, so that keys missing from the file keep their defaults.
+// An integer or a Boolean may be quoted.
 func ReadTOML(path string, value any) error {
 	text, err := ReadText(path)
 	if err != nil {
 		return err
 	}
-	err = toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(value)
-	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
-		line, _ := unknown.Errors[0].Position()
-		return fmt.Errorf("%s:%d: unknown key %q", path, line, strings.Join(unknown.Errors[0].Key(), "."))
+	for {
+		err := toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(value)
+		if err == nil {
+			return nil
+		}
+		if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
+			line, _ := unknown.Errors[0].Position()
+			return fmt.Errorf("%s:%d: unknown key %q", path, line, strings.Join(unknown.Errors[0].Key(), "."))
+		}
+		invalid, ok := errors.AsType[*toml.DecodeError](err)
+		if !ok {
+			return fmt.Errorf("%s: %w", path, err)
+		}
+		line, column := invalid.Position()
+		if text, ok = unquoteTOMLScalar(text, line, column); !ok {
+			return fmt.Errorf("%s:%d: %w", path, line, err)
+		}
 	}
-	if invalid, ok := errors.AsType[*toml.DecodeError](err); ok {
-		line, _ := invalid.Position()
-		return fmt.Errorf("%s:%d: %w", path, line, err)
-	}
-	if err != nil {
-		return fmt.Errorf("%s: %w", path, err)
-	}
-	return nil
 }
 
 // ReadJSON decodes path over value.
@@ -64,11 +70,12 @@ func ReadJSON(path string, value any) error {
 	return nil
 }
 
-// DecodeJSON decodes exactly one JSON value, and refuses unknown fields. A number may be quoted.
+// DecodeJSON decodes exactly one JSON value, and refuses unknown fields. A number may be quoted,
+// and an integer may be written as 3.0 or 3e3.
 func DecodeJSON(text []byte, value any) error {
 	err := decodeStrictJSON(text, value)
-	if mismatch, ok := errors.AsType[*json.UnmarshalTypeError](err); ok && mismatch.Value == "string" {
-		return decodeStrictJSON(unquoteNumbers(text, reflect.TypeOf(value)), value)
+	if _, isMismatch := errors.AsType[*json.UnmarshalTypeError](err); isMismatch {
+		return decodeStrictJSON(convertJSONScalars(text, reflect.TypeOf(value)), value)
 	}
 	return err
 }

@@ -56,6 +56,35 @@ func TestWriteFileReplacesContentAndMode(t *testing.T) {
 	require.Equal(t, os.FileMode(0o640), info.Mode())
 }
 
+func TestReadQuotedTOMLScalars(t *testing.T) {
+	var value struct {
+		settings
+		Table struct {
+			Enabled bool `toml:"enabled"`
+			Limit   int  `toml:"limit"`
+		} `toml:"table"`
+	}
+	content := "name = \"7\" # é\r\ncount = \"-12\"\r\n[table]\r\n  enabled = 'true'\r\n  limit = ' 5 '\r\n"
+	require.NoError(t, configfile.ReadTOML(writeFile(t, content), &value))
+	require.Equal(t, settings{Name: "7", Count: -12}, value.settings)
+	require.True(t, value.Table.Enabled)
+	require.Equal(t, 5, value.Table.Limit)
+	require.ErrorContains(t, configfile.ReadTOML(writeFile(t, "count = '1'\ncuont = 1"), &value), `:2: unknown key "cuont"`)
+	for _, invalid := range []string{"\ncount = 'many'", "\ncount = 'true'", "\ncount = '010'", "\ncount = '1,000'"} {
+		require.ErrorContains(t, configfile.ReadTOML(writeFile(t, invalid), &value), "file:2:", invalid)
+	}
+}
+
+func TestDecodeIntegersInOtherNotations(t *testing.T) {
+	var value map[string]settings
+	content := `{"a": {"name": 1.10, "Count": " 9007199254740993.0"}, "b": {"name": null, "count": 1e3}, "c": {"count": null}}`
+	require.NoError(t, configfile.DecodeJSON([]byte(content), &value))
+	require.Equal(t, map[string]settings{"a": {"1.10", 9007199254740993}, "b": {"", 1000}, "c": {}}, value)
+	for _, invalid := range []string{`1.5`, `1e999`, `1e-999`, `"0x10"`, `"1/1"`, `"null"`, `true`} {
+		require.ErrorContains(t, configfile.DecodeJSON([]byte(`{"count": `+invalid+`}`), &settings{}), "count", invalid)
+	}
+}
+
 func TestDecodeQuotedNumbers(t *testing.T) {
 	var value struct {
 		Name     string          `json:"name"`
