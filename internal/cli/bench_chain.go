@@ -3,7 +3,6 @@ package cli
 import (
 	"fmt"
 	"strings"
-	"text/tabwriter"
 
 	"github.com/spf13/cobra"
 
@@ -11,10 +10,7 @@ import (
 	"github.com/haltsafe/haltsafe/internal/testnet/cometbench"
 	"github.com/haltsafe/haltsafe/internal/testnet/localnet"
 	"github.com/haltsafe/haltsafe/internal/testnet/runner"
-	"github.com/haltsafe/haltsafe/internal/testnet/scenario"
 )
-
-func init() { benchCommandConstructors = append(benchCommandConstructors, newBenchChainCommand) }
 
 type chainBenchResults struct {
 	Haltsafe []*checker.Report   `json:"haltsafe"`
@@ -32,13 +28,10 @@ func newBenchChainCommand() *cobra.Command {
 	}
 	runCount := command.Flags().Int("runs", 3, "the number of runs of each engine")
 	cometPath := command.Flags().String("cometbft", "", "path of a CometBFT binary, v0.38 or later")
-	applyOverrides, asJSON := addScenarioOverrideFlags(command), addJSONFlag(command)
+	overrides, asJSON := addScenarioOverrideFlags(command), addJSONFlag(command)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		definition, err := scenario.Read(arguments[0])
+		definition, err := overrides.readScenario(arguments[0])
 		if err != nil {
-			return err
-		}
-		if err := applyOverrides(definition); err != nil {
 			return err
 		}
 		var results chainBenchResults
@@ -83,7 +76,7 @@ func printChainBenchTable(command *cobra.Command, results chainBenchResults) err
 		fmt.Fprintf(&text, "cometbft\t%.2f\t%.0f\t%d\t%.3f\t%.0f\t-\t-\n", result.BlocksPerSecond, result.TransactionsPerSecond,
 			result.RefusedCount, result.CPUPerNodeBlock, result.PeakNodeMiB)
 	}
-	table := tabwriter.NewWriter(command.OutOrStdout(), 0, 0, 2, ' ', 0)
+	table := newTable(command)
 	if _, err := table.Write([]byte(text.String())); err != nil {
 		return err
 	}

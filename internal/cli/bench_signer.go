@@ -12,8 +12,6 @@ import (
 	"github.com/haltsafe/haltsafe/internal/testnet/signerbench"
 )
 
-func init() { benchCommandConstructors = append(benchCommandConstructors, newBenchSignerCommand) }
-
 func newBenchSignerCommand() *cobra.Command {
 	options := signerbench.Options{ChildArguments: []string{"bench", "signer", "child"}}
 	var rows string

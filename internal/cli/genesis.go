@@ -1,21 +1,24 @@
 package cli
 
 import (
+	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"strconv"
 	"strings"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+	abci "github.com/cometbft/cometbft/abci/types"
+	cmttypes "github.com/cometbft/cometbft/types"
 	"github.com/spf13/cobra"
 
 	"github.com/haltsafe/haltsafe/internal/app"
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/node"
 )
-
-func init() { registerCommand(newGenesisCommand) }
 
 func newGenesisCommand() *cobra.Command {
 	const example = "  haltsafe genesis create genesis.json --chain-id demo-1 \\\n" +
@@ -28,7 +31,7 @@ func newGenesisCommand() *cobra.Command {
 	create.MarkFlagsMutuallyExclusive("account", "external-app")
 	cobra.CheckErr(create.MarkFlagRequired("chain-id"))
 	cobra.CheckErr(create.MarkFlagRequired("validator"))
-	create.RunE = func(_ *cobra.Command, arguments []string) (err error) {
+	create.RunE = func(command *cobra.Command, arguments []string) (err error) {
 		if _, err := os.Stat(arguments[0]); err == nil {
 			return fmt.Errorf("%s already exists", arguments[0])
 		}
@@ -52,12 +55,31 @@ func newGenesisCommand() *cobra.Command {
 			if genesis.AppState, err = json.Marshal(appState); err != nil {
 				return err
 			}
+			if err := checkAppState(command.Context(), genesis); err != nil {
+				return err
+			}
 		}
 		return node.WriteGenesis(arguments[0], genesis)
 	}
 	command := &cobra.Command{Use: "genesis", Short: "Create the genesis file of a new chain", Example: example}
 	command.AddCommand(create)
 	return command
+}
+
+// checkAppState initializes the built-in application in memory, so that a genesis file which no node could start from is never written.
+func checkAppState(ctx context.Context, genesis *chain.Genesis) error {
+	state, err := genesis.NewState()
+	if err != nil {
+		return err
+	}
+	application, err := app.Open(app.Options{FS: vfs.NewMem(), Directory: "app"})
+	if err != nil {
+		return err
+	}
+	_, err = application.InitChain(ctx, &abci.RequestInitChain{
+		ChainId: genesis.ChainID, Validators: cmttypes.TM2PB.ValidatorUpdates(state.Validators.ToComet()), AppStateBytes: genesis.AppState,
+	})
+	return errors.Join(err, application.Close())
 }
 
 func parseGenesisValidator(text string) (validator chain.GenesisValidator, description app.GenesisValidator, err error) {

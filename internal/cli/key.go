@@ -3,7 +3,6 @@ package cli
 import (
 	"errors"
 	"fmt"
-	"text/tabwriter"
 
 	"github.com/spf13/cobra"
 
@@ -11,8 +10,6 @@ import (
 	"github.com/haltsafe/haltsafe/internal/signer/admin"
 	"github.com/haltsafe/haltsafe/internal/signer/registry"
 )
-
-func init() { registerCommand(newKeyCommand) }
 
 func newKeyCommand() *cobra.Command {
 	command := &cobra.Command{
@@ -25,7 +22,7 @@ func newKeyCommand() *cobra.Command {
 }
 
 func addKeySpecFlags(command *cobra.Command, spec *admin.KeySpec) {
-	addMandatoryFlag(command, &spec.ChainID, "chain-id", "the only chain for which the key will sign")
+	addRequiredFlag(command, &spec.ChainID, "chain-id", "the only chain for which the key will sign")
 	command.Flags().BoolVar(&spec.Stock, "stock", false, "the chain runs unmodified CometBFT")
 }
 
@@ -101,7 +98,7 @@ func printConsensusKeys(command *cobra.Command, keys []registry.Key, asJSON bool
 	if asJSON {
 		return printJSON(command, map[string]any{"keys": rows})
 	}
-	table := tabwriter.NewWriter(command.OutOrStdout(), 0, 0, 2, ' ', 0)
+	table := newTable(command)
 	fmt.Fprintln(table, "NAME\tCHAIN\tSTOCK\tADDRESS\tPUBLIC KEY")
 	for _, row := range rows {
 		fmt.Fprintf(table, "%s\t%s\t%t\t%v\t%v\n", row.Name, row.ChainID, row.Stock, row.Address, row.PublicKey)

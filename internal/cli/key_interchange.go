@@ -57,8 +57,8 @@ func newKeyImportCommand() *cobra.Command {
 		return printConsensusKeys(command, keys, *asJSON)
 	})
 	addKeySpecFlags(command, &spec)
-	addMandatoryFlag(command, &files.format, "format", "cometbft, tmkms, horcrux or haltsafe")
-	addMandatoryFlag(command, &files.keyPath, "key-file", "priv_validator_key.json, or a tmkms softsign key")
+	addRequiredFlag(command, &files.format, "format", "cometbft, tmkms, horcrux or haltsafe")
+	addRequiredFlag(command, &files.keyPath, "key-file", "priv_validator_key.json, or a tmkms softsign key")
 	command.Flags().StringArrayVar(&files.statePaths, "state-file", nil, "state file; for Horcrux, repeat it for both files of every cosigner")
 	command.Flags().BoolVar(&withoutHistory, "no-history", false, "the history is unknown")
 	command.MarkFlagsOneRequired("state-file", "no-history")
@@ -121,8 +121,8 @@ func newKeyExportCommand() *cobra.Command {
 		}
 		return err
 	})
-	addMandatoryFlag(command, &formatName, "format", "cometbft, tmkms or haltsafe")
-	addMandatoryFlag(command, &statePath, "state-file", "file that receives the history")
+	addRequiredFlag(command, &formatName, "format", "cometbft, tmkms or haltsafe")
+	addRequiredFlag(command, &statePath, "state-file", "file that receives the history")
 	command.Flags().StringVar(&keyPath, "key-file", "", "file that receives the private key, unencrypted")
 	return command
 }

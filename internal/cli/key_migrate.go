@@ -66,8 +66,8 @@ func setKeyMoveAction(
 		}
 		return err
 	}
-	addMandatoryFlag(command, &sourceHome, "home", "admin home of the cluster that the keys leave")
-	addMandatoryFlag(command, &targetHome, "to", "admin home of the cluster that receives them")
+	addRequiredFlag(command, &sourceHome, "home", "admin home of the cluster that the keys leave")
+	addRequiredFlag(command, &targetHome, "to", "admin home of the cluster that receives them")
 	command.Flags().StringVar(&targetPassphraseFile, "to-passphrase-file", "", "passphrase of the receiving cluster, if it differs")
 	command.Flags().StringVar(&credentialDirectory, "credentials", "", "write DIR/NODE/config/signers/CLUSTER.toml for every node of the keys")
 	command.Flags().BoolVar(&prepareOnly, "prepare", false, "only copy the keys, fenced, to the receiving cluster")

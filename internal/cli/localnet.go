@@ -3,7 +3,6 @@ package cli
 import (
 	"fmt"
 	"runtime"
-	"text/tabwriter"
 
 	"github.com/spf13/cobra"
 
@@ -11,8 +10,6 @@ import (
 	"github.com/haltsafe/haltsafe/internal/testnet/control"
 	"github.com/haltsafe/haltsafe/internal/testnet/scenario"
 )
-
-func init() { registerCommand(newLocalnetCommand) }
 
 func newLocalnetCommand() *cobra.Command {
 	command := &cobra.Command{Use: "localnet", Short: "Run a whole network on this machine", Example: "  haltsafe localnet up"}
@@ -47,7 +44,7 @@ func newLocalnetUpCommand(client *control.Client) *cobra.Command {
 	flags.StringVar(&options.RPCAddress, "rpc", "127.0.0.1:26657", "address of the RPC and the dashboard")
 	flags.DurationVar(&options.Duration, "duration", 0, "stop after this time (default: run until interrupted)")
 	flags.BoolVar(&options.Network.Keep, "keep", false, "keep the directory on exit")
-	applyOverrides := addScenarioOverrideFlags(command)
+	overrides := addScenarioOverrideFlags(command)
 	command.MarkFlagsMutuallyExclusive("validators", "preset", "scenario")
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
 		var definition *scenario.Scenario
@@ -62,7 +59,7 @@ func newLocalnetUpCommand(client *control.Client) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if err := applyOverrides(definition); err != nil {
+		if err := overrides.applyTo(definition); err != nil {
 			return err
 		}
 		options.Network.Scenario, options.Network.Directory, options.Output = definition, client.Directory, command.OutOrStdout()
@@ -71,9 +68,6 @@ func newLocalnetUpCommand(client *control.Client) *cobra.Command {
 	}
 	return command
 }
-
-// getLogLevel returns the value of --log-level, which child processes inherit.
-func getLogLevel(command *cobra.Command) string { return command.Flag("log-level").Value.String() }
 
 func newLocalnetStatusCommand(client *control.Client) *cobra.Command {
 	command := &cobra.Command{
@@ -89,7 +83,7 @@ func newLocalnetStatusCommand(client *control.Client) *cobra.Command {
 		if *asJSON {
 			return printJSON(command, status)
 		}
-		table := tabwriter.NewWriter(command.OutOrStdout(), 0, 0, 2, ' ', 0)
+		table := newTable(command)
 		fmt.Fprintln(table, "PROCESS\tSITE\tSTATE\tHEIGHT\tHTTP")
 		for _, process := range status.Processes {
 			height := "-"

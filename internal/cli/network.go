@@ -11,10 +11,7 @@ import (
 	"github.com/haltsafe/haltsafe/internal/testnet/homes"
 	"github.com/haltsafe/haltsafe/internal/testnet/layout"
 	"github.com/haltsafe/haltsafe/internal/testnet/runner"
-	"github.com/haltsafe/haltsafe/internal/testnet/scenario"
 )
-
-func init() { registerCommand(newNetworkCommand) }
 
 func newNetworkCommand() *cobra.Command {
 	command := &cobra.Command{
@@ -37,17 +34,13 @@ func newNetworkGenerateCommand() *cobra.Command {
 		Args:    cobra.ExactArgs(2),
 	}
 	flags := command.Flags()
-	flags.StringVar((*string)(&options.Directory), "dir", "", "new or empty output directory")
+	addRequiredFlag(command, (*string)(&options.Directory), "dir", "new or empty output directory")
 	flags.StringVar(&options.Host, "host", "", "write only the homes of this host (default: of all hosts)")
 	flags.StringVar(&options.ListenIP, "listen-ip", "", "bind this address instead of the host's own")
-	cobra.CheckErr(command.MarkFlagRequired("dir"))
-	applyOverrides, asJSON := addScenarioOverrideFlags(command), addJSONFlag(command)
+	overrides, asJSON := addScenarioOverrideFlags(command), addJSONFlag(command)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		definition, err := scenario.Read(arguments[0])
+		definition, err := overrides.readScenario(arguments[0])
 		if err != nil {
-			return err
-		}
-		if err := applyOverrides(definition); err != nil {
 			return err
 		}
 		if options.Hosts, err = homes.ReadHosts(arguments[1]); err != nil {
@@ -82,15 +75,12 @@ func newNetworkRunCommand() *cobra.Command {
 		Args:    cobra.NoArgs,
 	}
 	flags := command.Flags()
-	flags.StringVar(&options.Network.Directory, "dir", "", "output directory of network generate")
-	flags.StringVar(&options.Network.Host, "host", "", "name of this host in the hosts file")
-	flags.StringVar(&startText, "start-at", "", "time 0, in RFC 3339 format or in Unix seconds")
-	flags.StringVar(&options.Network.HistoryDirectory, "history-dir", "", "where processes record their history; choose a disk that the faults spare")
+	addRequiredFlag(command, &options.Network.Directory, "dir", "output directory of network generate")
+	addRequiredFlag(command, &options.Network.Host, "host", "name of this host in the hosts file")
+	addRequiredFlag(command, &startText, "start-at", "time 0, in RFC 3339 format or in Unix seconds")
+	addRequiredFlag(command, &options.Network.HistoryDirectory, "history-dir", "where processes record their history; choose a disk that the faults spare")
 	flags.StringVar(&options.HistoryPath, "history", "", "at the end, also write the history to this file (compressed if it ends in .gz)")
 	flags.StringArrayVar(&options.Profile, "profile", nil, "profile the selected processes into DIR/profiles (repeatable)")
-	for _, name := range []string{"dir", "host", "start-at", "history-dir"} {
-		cobra.CheckErr(command.MarkFlagRequired(name))
-	}
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		start, err := parseStartTime(startText)
 		if err != nil {

@@ -10,8 +10,6 @@ import (
 	"github.com/haltsafe/haltsafe/internal/platform"
 )
 
-func init() { registerCommand(newNodeCommand) }
-
 func newNodeCommand() *cobra.Command {
 	command := &cobra.Command{Use: "node", Short: "Create, run and inspect a node", Example: "  haltsafe node start --home node1"}
 	command.AddCommand(newNodeInitCommand(), newNodeStartCommand(), newNodeAddressCommand(), newNodeStatusCommand())
@@ -19,8 +17,8 @@ func newNodeCommand() *cobra.Command {
 }
 
 func addNodeHomeFlag(command *cobra.Command) *string {
-	home := command.Flags().String("home", "", "the node's home directory")
-	cobra.CheckErr(command.MarkFlagRequired("home"))
+	home := new(string)
+	addRequiredFlag(command, home, "home", "the node's home directory")
 	return home
 }
 

@@ -4,9 +4,7 @@ import (
 	"context"
 	"encoding/hex"
 	"fmt"
-	"io"
 	"strings"
-	"text/tabwriter"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -14,8 +12,6 @@ import (
 
 	"github.com/haltsafe/haltsafe/client"
 )
-
-func init() { registerCommand(newQueryCommand) }
 
 // nodeFlags are the flags of a command that calls a node through package client.
 type nodeFlags struct {
@@ -40,22 +36,10 @@ func addNodeFlags(command *cobra.Command) nodeFlags {
 	}
 }
 
-func (flags nodeFlags) call(command *cobra.Command, run func(context.Context, *client.Client) error) error {
+func (flags nodeFlags) callNode(command *cobra.Command, run func(context.Context, *client.Client) error) error {
 	ctx, cancel := context.WithTimeout(command.Context(), *flags.timeout)
 	defer cancel()
 	return run(ctx, client.New(*flags.url))
-}
-
-// print writes value as JSON, or else text with its tab-separated columns aligned.
-func (flags nodeFlags) print(command *cobra.Command, value any, text string) error {
-	if *flags.asJSON {
-		return printJSON(command, value)
-	}
-	writer := tabwriter.NewWriter(command.OutOrStdout(), 0, 0, 2, ' ', 0)
-	if _, err := io.WriteString(writer, text); err != nil {
-		return err
-	}
-	return writer.Flush()
 }
 
 func newQueryCommand() *cobra.Command {
@@ -79,12 +63,12 @@ func newValueQuery[Value any](use, short, exampleArgument string, get func(*clie
 	command := &cobra.Command{Use: use, Short: short, Example: "  haltsafe query " + words[0] + " " + exampleArgument, Args: cobra.ExactArgs(len(words) - 1)}
 	flags := addNodeFlags(command)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		return flags.call(command, func(ctx context.Context, node *client.Client) error {
+		return flags.callNode(command, func(ctx context.Context, node *client.Client) error {
 			value, err := get(node, ctx, arguments)
 			if err != nil {
 				return err
 			}
-			return flags.print(command, value, format(value))
+			return printResult(command, *flags.asJSON, value, format(value))
 		})
 	}
 	return command

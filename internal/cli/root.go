@@ -1,9 +1,8 @@
-// Package cli is the haltsafe command line. Each file registers one command group.
+// Package cli is the haltsafe command line. It parses flags, calls the other packages and prints.
 package cli
 
 import (
 	"context"
-	"encoding/json"
 	"fmt"
 	"log/slog"
 	"os"
@@ -14,13 +13,6 @@ import (
 
 	"github.com/haltsafe/haltsafe/internal/version"
 )
-
-var commandConstructors []func() *cobra.Command
-
-// registerCommand adds a top-level command. It is called from init functions.
-func registerCommand(constructor func() *cobra.Command) {
-	commandConstructors = append(commandConstructors, constructor)
-}
 
 // Main runs the command line and returns the exit code. SIGINT, SIGTERM and SIGHUP cancel the
 // command's context; a second signal ends the process.
@@ -48,9 +40,10 @@ func newRootCommand() *cobra.Command {
 	}
 	root.PersistentFlags().StringVar(&level, "log-level", "info", "debug, info, warn or error")
 	root.PersistentFlags().StringVar(&format, "log-format", "text", "text or json")
-	for _, constructor := range commandConstructors {
-		root.AddCommand(constructor())
-	}
+	root.AddCommand(
+		newLocalnetCommand(), newScenarioCommand(), newNetworkCommand(), newSimulateCommand(), newBenchCommand(),
+		newGenesisCommand(), newNodeCommand(), newSignerCommand(), newKeyCommand(), newTxCommand(), newQueryCommand(), newVersionCommand(),
+	)
 	rejectUnknownSubcommands(root)
 	return root
 }
@@ -82,16 +75,4 @@ func configureLogging(levelName, format string) error {
 		return fmt.Errorf("--log-format is %q, expected text or json", format)
 	}
 	return nil
-}
-
-// addJSONFlag adds --json to command and returns its value.
-func addJSONFlag(command *cobra.Command) *bool {
-	return command.Flags().Bool("json", false, "print one JSON object instead of text")
-}
-
-// printJSON writes value to the command's standard output.
-func printJSON(command *cobra.Command, value any) error {
-	encoder := json.NewEncoder(command.OutOrStdout())
-	encoder.SetIndent("", "  ")
-	return encoder.Encode(value)
 }

@@ -10,8 +10,6 @@ import (
 	"github.com/haltsafe/haltsafe/internal/testnet/scenario"
 )
 
-func init() { registerCommand(newScenarioCommand) }
-
 func newScenarioCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "scenario", Short: "Rehearse failures on a network of real processes",
@@ -19,21 +17,6 @@ func newScenarioCommand() *cobra.Command {
 	}
 	command.AddCommand(newScenarioRunCommand(), newScenarioCheckCommand(), newScenarioValidateCommand(), newScenarioGenerateCommand())
 	return command
-}
-
-// addScenarioOverrideFlags adds the flags that replace fields of a scenario, and returns the function that applies them.
-func addScenarioOverrideFlags(command *cobra.Command) func(*scenario.Scenario) error {
-	seed := command.Flags().Int64("seed", 0, "replace the scenario's seed")
-	rate := command.Flags().Float64("tx-per-s", 0, "replace the scenario's base transaction rate")
-	return func(definition *scenario.Scenario) error {
-		if command.Flags().Changed("seed") {
-			definition.Seed = *seed
-		}
-		if command.Flags().Changed("tx-per-s") {
-			definition.Transactions.PerSecond = *rate
-		}
-		return definition.Validate()
-	}
 }
 
 func newScenarioRunCommand() *cobra.Command {
@@ -51,13 +34,10 @@ func newScenarioRunCommand() *cobra.Command {
 	flags.StringVar(&options.Network.Directory, "dir", "", "directory of the network's files (default: a temporary one)")
 	flags.BoolVar(&options.Network.Keep, "keep", false, "keep the directory, with its logs and profiles")
 	flags.StringArrayVar(&options.Profile, "profile", nil, "profile the selected processes into DIR/profiles; implies --keep (repeatable)")
-	applyOverrides, asJSON := addScenarioOverrideFlags(command), addJSONFlag(command)
+	overrides, asJSON := addScenarioOverrideFlags(command), addJSONFlag(command)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		definition, err := scenario.Read(arguments[0])
+		definition, err := overrides.readScenario(arguments[0])
 		if err != nil {
-			return err
-		}
-		if err := applyOverrides(definition); err != nil {
 			return err
 		}
 		options.Network.Scenario, options.Network.LogLevel, options.Progress = definition, getLogLevel(command), command.ErrOrStderr()

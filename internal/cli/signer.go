@@ -14,8 +14,6 @@ import (
 	"github.com/haltsafe/haltsafe/internal/signer/server"
 )
 
-func init() { registerCommand(newSignerCommand) }
-
 func newSignerCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:     "signer",
@@ -37,16 +35,10 @@ func newSignerOptions(confirm bool) admin.Options {
 	}
 }
 
-// addMandatoryFlag adds a string flag without which the command fails.
-func addMandatoryFlag(command *cobra.Command, value *string, name, usage string) {
-	command.Flags().StringVar(value, name, "", usage)
-	cobra.CheckErr(command.MarkFlagRequired(name))
-}
-
 // setAdminAction adds --home to command, and makes it run action on that admin home.
 func setAdminAction(command *cobra.Command, action func(cluster *admin.Admin, arguments []string) error) {
 	var adminHome string
-	addMandatoryFlag(command, &adminHome, "home", "admin home of the cluster, DIR/admin")
+	addRequiredFlag(command, &adminHome, "home", "admin home of the cluster, DIR/admin")
 	command.RunE = func(_ *cobra.Command, arguments []string) error {
 		cluster, err := admin.Open(adminHome, newSignerOptions(false))
 		if err != nil {
@@ -88,7 +80,7 @@ func newSignerInitCommand() *cobra.Command {
 			return nil
 		},
 	}
-	addMandatoryFlag(command, &directory, "dir", "directory that receives the homes")
+	addRequiredFlag(command, &directory, "dir", "directory that receives the homes")
 	command.Flags().StringVar(&spec.Name, "name", "", "name of the cluster (default: derived from its ID)")
 	command.Flags().StringArrayVar(&replicas, "replica", nil, "key-holding replica, as NAME=HOST:PORT; repeatable")
 	command.Flags().StringArrayVar(&witnesses, "witness", nil, "keyless replica, as NAME=HOST:PORT")
@@ -109,7 +101,7 @@ func newSignerStartCommand() *cobra.Command {
 			return server.Run(command.Context(), replicaHome, platform.NewProduction(), options)
 		},
 	}
-	addMandatoryFlag(command, &replicaHome, "home", "home of the replica, DIR/NAME")
+	addRequiredFlag(command, &replicaHome, "home", "home of the replica, DIR/NAME")
 	command.Flags().StringVar(&options.Listen, "listen", "", "address to bind, if others reach the replica through another address")
 	command.Flags().StringVar(&options.MetricsListen, "metrics-listen", "", "address of the HTTP server for /metrics, /healthz and /readyz")
 	return command

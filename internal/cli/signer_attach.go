@@ -25,9 +25,9 @@ func newSignerAttachCommand() *cobra.Command {
 		fmt.Fprintf(command.OutOrStdout(), "Replica %s serves key %s to %s.\n", spec.Replica, spec.Key, spec.Address)
 		return nil
 	})
-	addMandatoryFlag(command, &spec.Key, "key", "name of the key")
-	addMandatoryFlag(command, &spec.Replica, "replica", "key-holding replica that dials the node")
-	addMandatoryFlag(command, &spec.Address, "privval", "the node's priv_validator_laddr: tcp://HOST:PORT or unix://PATH")
+	addRequiredFlag(command, &spec.Key, "key", "name of the key")
+	addRequiredFlag(command, &spec.Replica, "replica", "key-holding replica that dials the node")
+	addRequiredFlag(command, &spec.Address, "privval", "the node's priv_validator_laddr: tcp://HOST:PORT or unix://PATH")
 	command.Flags().StringVar(&spec.RPCAddress, "rpc", "", "URL of the node's JSON-RPC server")
 	return command
 }
@@ -41,7 +41,7 @@ func newSignerDetachCommand() *cobra.Command {
 		Args:    cobra.NoArgs,
 	}
 	setAdminAction(command, func(cluster *admin.Admin, _ []string) error { return cluster.Detach(command.Context(), spec) })
-	addMandatoryFlag(command, &spec.Key, "key", "name of the key")
+	addRequiredFlag(command, &spec.Key, "key", "name of the key")
 	command.Flags().StringVar(&spec.Replica, "replica", "", "only the nodes that this replica dials")
 	command.Flags().StringVar(&spec.Address, "privval", "", "only the node at this address")
 	return command

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"text/tabwriter"
 
 	"github.com/spf13/cobra"
 
@@ -37,8 +36,8 @@ func newCredentialIssueCommand() *cobra.Command {
 	setAdminAction(command, func(cluster *admin.Admin, arguments []string) error {
 		return installNodeCredentials(command, cluster, []admin.NodeSpec{{Name: arguments[0], Key: key}}, func(string) string { return nodeHome })
 	})
-	addMandatoryFlag(command, &key, "key", "name of the key")
-	addMandatoryFlag(command, &nodeHome, "node-home", "home directory of the node")
+	addRequiredFlag(command, &key, "key", "name of the key")
+	addRequiredFlag(command, &nodeHome, "node-home", "home directory of the node")
 	return command
 }
 
@@ -87,7 +86,7 @@ func newCredentialListCommand() *cobra.Command {
 		if *asJSON {
 			return printJSON(command, map[string]any{"credentials": rows})
 		}
-		table := tabwriter.NewWriter(command.OutOrStdout(), 0, 0, 2, ' ', 0)
+		table := newTable(command)
 		fmt.Fprintln(table, "SERIAL\tROLE\tNAME\tSTATE\tKEY")
 		for _, row := range rows {
 			state := "valid"

@@ -28,7 +28,7 @@ func newSignerReplaceCommand() *cobra.Command {
 		fmt.Fprintf(command.OutOrStdout(), "Move %s to the new machine, and run there:\n  haltsafe signer start --home %[1]s\n", output)
 		return nil
 	})
-	addMandatoryFlag(command, &output, "output", "directory for the new home")
+	addRequiredFlag(command, &output, "output", "directory for the new home")
 	command.Flags().StringVar(&spec.Address, "address", "", "HOST:PORT of the successor (default: unchanged)")
 	return command
 }
@@ -66,8 +66,8 @@ func newSignerBackupCommand() *cobra.Command {
 			return nil
 		},
 	}
-	addMandatoryFlag(command, &homePath, "home", "home of a replica, or the admin home")
-	addMandatoryFlag(command, &output, "output", "archive to write; an existing file is replaced")
+	addRequiredFlag(command, &homePath, "home", "home of a replica, or the admin home")
+	addRequiredFlag(command, &output, "output", "archive to write; an existing file is replaced")
 	return command
 }
 
@@ -80,6 +80,6 @@ func newSignerRestoreCommand() *cobra.Command {
 		Args:    cobra.ExactArgs(1),
 		RunE:    func(_ *cobra.Command, arguments []string) error { return home.RestoreBackup(arguments[0], homePath) },
 	}
-	addMandatoryFlag(command, &homePath, "home", "directory to create; it must be missing or empty")
+	addRequiredFlag(command, &homePath, "home", "directory to create; it must be missing or empty")
 	return command
 }

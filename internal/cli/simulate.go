@@ -24,8 +24,6 @@ const (
 	simulationGCPercent = 800
 )
 
-func init() { registerCommand(newSimulateCommand) }
-
 func newSimulateCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "simulate",

@@ -12,8 +12,6 @@ import (
 	"github.com/haltsafe/haltsafe/client"
 )
 
-func init() { registerCommand(newTxCommand) }
-
 func newTxCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:     "tx",
@@ -51,7 +49,7 @@ func newOperationCommand(use, short, exampleArguments string, build func(argumen
 			return err
 		}
 		unsigned.Memo = []byte(*memo)
-		err = submit.node.call(command, func(ctx context.Context, node *client.Client) (err error) {
+		err = submit.node.callNode(command, func(ctx context.Context, node *client.Client) (err error) {
 			if *chainID == "" {
 				*chainID, err = node.GetChainID(ctx)
 			}
@@ -74,9 +72,9 @@ func newOperationCommand(use, short, exampleArguments string, build func(argumen
 			return err
 		}
 		if *signOnly {
-			return submit.node.print(command, map[string][]byte{"transaction": signed}, base64.StdEncoding.EncodeToString(signed)+"\n")
+			return printResult(command, *submit.node.asJSON, map[string][]byte{"transaction": signed}, base64.StdEncoding.EncodeToString(signed)+"\n")
 		}
-		return submit.send(command, signed)
+		return submit.sendTransaction(command, signed)
 	}
 	return command
 }
@@ -94,7 +92,7 @@ func newBroadcastCommand() *cobra.Command {
 		if err != nil {
 			return errors.Join(errors.New("the transaction is not base64"), err)
 		}
-		return submit.send(command, signed)
+		return submit.sendTransaction(command, signed)
 	}
 	return command
 }
@@ -108,8 +106,8 @@ func addSubmitFlags(command *cobra.Command) submitFlags {
 	return submitFlags{addNodeFlags(command), command.Flags().Bool("no-wait", false, "return once the node has accepted the transaction, before it is committed")}
 }
 
-func (flags submitFlags) send(command *cobra.Command, signed []byte) error {
-	return flags.node.call(command, func(ctx context.Context, node *client.Client) error {
+func (flags submitFlags) sendTransaction(command *cobra.Command, signed []byte) error {
+	return flags.node.callNode(command, func(ctx context.Context, node *client.Client) error {
 		send := node.Commit
 		if *flags.noWait {
 			send = node.Broadcast
@@ -118,7 +116,7 @@ func (flags submitFlags) send(command *cobra.Command, signed []byte) error {
 		if err != nil {
 			return err
 		}
-		return flags.node.print(command, receipt, formatReceipt(receipt))
+		return printResult(command, *flags.node.asJSON, receipt, formatReceipt(receipt))
 	})
 }
 

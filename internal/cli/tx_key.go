@@ -49,7 +49,7 @@ func newKeyFileCommand(name, short string, run func(path string) (client.Address
 		if err != nil {
 			return err
 		}
-		return nodeFlags{asJSON: asJSON}.print(command, map[string]client.Address{"address": address}, address.String()+"\n")
+		return printResult(command, *asJSON, map[string]client.Address{"address": address}, address.String()+"\n")
 	}
 	return command
 }

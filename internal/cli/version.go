@@ -9,8 +9,6 @@ import (
 	"github.com/haltsafe/haltsafe/internal/version"
 )
 
-func init() { registerCommand(newVersionCommand) }
-
 func newVersionCommand() *cobra.Command {
 	command := &cobra.Command{Use: "version", Short: "Print the version", Example: "  haltsafe version --json", Args: cobra.NoArgs}
 	asJSON := addJSONFlag(command)

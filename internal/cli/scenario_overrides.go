@@ -1,0 +1,43 @@
+package cli
+
+import (
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"github.com/haltsafe/haltsafe/internal/testnet/scenario"
+)
+
+// scenarioOverrides are the flags that replace fields of a scenario.
+type scenarioOverrides struct {
+	flags *pflag.FlagSet
+	seed  *int64
+	rate  *float64
+}
+
+func addScenarioOverrideFlags(command *cobra.Command) scenarioOverrides {
+	flags := command.Flags()
+	return scenarioOverrides{
+		flags: flags,
+		seed:  flags.Int64("seed", 0, "replace the scenario's seed"),
+		rate:  flags.Float64("tx-per-s", 0, "replace the scenario's base transaction rate"),
+	}
+}
+
+// readScenario returns the scenario in the file at path, with the overrides applied.
+func (overrides scenarioOverrides) readScenario(path string) (*scenario.Scenario, error) {
+	definition, err := scenario.Read(path)
+	if err != nil {
+		return nil, err
+	}
+	return definition, overrides.applyTo(definition)
+}
+
+func (overrides scenarioOverrides) applyTo(definition *scenario.Scenario) error {
+	if overrides.flags.Changed("seed") {
+		definition.Seed = *overrides.seed
+	}
+	if overrides.flags.Changed("tx-per-s") {
+		definition.Transactions.PerSecond = *overrides.rate
+	}
+	return definition.Validate()
+}
