@@ -159,7 +159,7 @@ func (checker *checker) checkTransfers() []string {
 	return failures
 }
 
-// checkStakes verifies that exactly the equivocators were slashed and tombstoned.
+// checkStakes verifies that each equivocator was slashed and tombstoned, and that no other validator was tombstoned.
 func (checker *checker) checkStakes() (failures []string) {
 	equivocators, stakes := checker.listEquivocators(), map[chain.PublicKey]history.Stake{}
 	for _, stake := range checker.stakes {

@@ -6,8 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"path/filepath"
 	"sync"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/haltsafe/haltsafe/internal/testnet/checker"
 	"github.com/haltsafe/haltsafe/internal/testnet/child"
@@ -47,8 +50,16 @@ func newRun(options Options, startNetwork func(localnet.Options) (*localnet.Netw
 	run := &run{options: options, progress: &progress{output: options.Progress}}
 	options.Network.OnEvent, options.Network.TimelineOnly = run.progress.printEvent, true
 	var err error
-	run.network, err = startNetwork(options.Network)
-	return run, err
+	if run.network, err = startNetwork(options.Network); err != nil {
+		return nil, err
+	}
+	// The history is written at the end, when an unusable path would cost the whole run.
+	if options.HistoryPath != "" {
+		if err := unix.Access(filepath.Dir(options.HistoryPath), unix.W_OK); err != nil {
+			return nil, errors.Join(fmt.Errorf("write to the directory of --history %s: %w", options.HistoryPath, err), run.network.Stop())
+		}
+	}
+	return run, nil
 }
 
 // RunLocal runs a scenario on this machine and judges it. An error means that there is no verdict.
