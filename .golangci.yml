@@ -37,12 +37,20 @@ linters:
             - "**/internal/signer/protection/**"
             - "**/internal/signer/replication/**"
             - "**/internal/signer/session/**"
+            - "**/internal/signer/migration/**"
             - "!$test"
+          list-mode: lax
+          allow:
+            - github.com/haltsafe/haltsafe/internal/chain
+            - github.com/haltsafe/haltsafe/internal/signature
+            - github.com/haltsafe/haltsafe/internal/signer/migration
+            - github.com/haltsafe/haltsafe/internal/signer/protection
+            - github.com/haltsafe/haltsafe/internal/signer/protocol
           deny:
             - {pkg: os, desc: pure packages do no I/O}
             - {pkg: net, desc: pure packages do no I/O}
             - {pkg: crypto/rand, desc: randomness is an input}
-            - {pkg: github.com/haltsafe/haltsafe/internal/platform, desc: pure packages do no I/O}
+            - {pkg: github.com/haltsafe/haltsafe, desc: pure packages import only pure packages}
         signer-imports-nothing-of-the-node:
           files: ["**/internal/signer/**", "!$test"]
           list-mode: lax
@@ -55,6 +63,12 @@ linters:
             - github.com/haltsafe/haltsafe/internal/version
           deny:
             - {pkg: github.com/haltsafe/haltsafe, desc: the signer imports nothing of the node}
+        processes-are-imported-only-from-above:
+          files: ["**/internal/**", "**/client/**", "!**/internal/cli/**", "!**/internal/testnet/**", "!$test"]
+          deny:
+            - {pkg: github.com/haltsafe/haltsafe/internal/node, desc: only cli and testnet wire processes}
+            - {pkg: github.com/haltsafe/haltsafe/internal/signer/admin, desc: only cli and testnet wire processes}
+            - {pkg: github.com/haltsafe/haltsafe/internal/signer/server, desc: only cli and testnet wire processes}
         only-cli-and-tests-import-testnet:
           files: ["**/internal/**", "**/client/**", "!**/internal/cli/**", "!**/internal/testnet/**", "!$test"]
           deny:
