@@ -147,6 +147,22 @@ func TestCounterexample08SignerStoresOnlyOwnVotes(t *testing.T) {
 			losePower(world, lost)
 		})
 	})
+	t.Run("round with a lagging validator", func(t *testing.T) {
+		runScript(t, func(world *world) {
+			world.startNetwork(newExposedPlan(exposureCrash, false, 1, 1, 1, 1))
+			height, proposers := world.startNextHeight(t)
+			// lagging never precommits in round 0, and cannot skip it while fenced. Its halt proof needs the
+			// attestation of ahead, which counts only at a node that has reached round 1.
+			lagging, ahead, lost := proposers[1], proposers[2], proposers[3]
+			world.isolate(lagging)
+			world.isWithheld = func(to *nodeProcess, message chain.Message) bool {
+				return message.Step == chain.StepProposal || (message.Step == chain.StepPrecommit && to.validator != ahead) || message.Round > 0
+			}
+			world.waitUntil(t, "a vote in the next round", hasSigned(ahead, height, 1, chain.StepPrevote))
+			require.False(t, hasSigned(lagging, height, 0, chain.StepPrecommit)())
+			losePower(world, lost)
+		})
+	})
 	t.Run("polka", func(t *testing.T) {
 		runScript(t, func(world *world) {
 			world.startNetwork(newExposedPlan(exposureCrash, false, 1, 1, 1, 1))
