@@ -4,6 +4,7 @@ go 1.26.8
 
 require (
 	filippo.io/age v1.4.0
+	filippo.io/edwards25519 v1.2.0
 	github.com/cockroachdb/pebble/v2 v2.1.7
 	github.com/cometbft/cometbft v0.38.27
 	github.com/cometbft/cometbft-db v0.14.1

@@ -17,5 +17,5 @@ func ExampleKey_Sign() {
 		log.Fatal(err)
 	}
 	fmt.Println(len(signed), "bytes")
-	// Output: 152 bytes
+	// Output: 184 bytes
 }

@@ -25,7 +25,7 @@ const (
 func verifyTransactions(transactions [][]byte) {
 	batch := signature.NewBatch()
 	for _, transaction := range transactions {
-		batch.Add((*[32]byte)(transaction), (*[64]byte)(transaction[signedBytes:]), transaction[:signedBytes])
+		batch.Add((*[32]byte)(transaction), (*[64]byte)(transaction[signedBytes:]), nil, transaction[:signedBytes])
 	}
 	if slices.Contains(batch.Verify(), false) {
 		panic("a transaction was corrupted in transit")

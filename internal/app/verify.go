@@ -61,8 +61,8 @@ func verifyBatch(domain *transaction.Domain, transactions [][]byte, codes []uint
 	for index, encoded := range transactions {
 		var senderKey [32]byte
 		if senderKey, codes[index] = checkEncoding(domain, encoded); codes[index] == transaction.CodeOK {
-			signed, signatureBytes := transaction.SplitSignature(encoded)
-			batch.Add(&senderKey, signatureBytes, domain[:], signed)
+			signed, hint, signatureBytes := transaction.SplitSignature(encoded)
+			batch.Add(&senderKey, signatureBytes, hint, domain[:], signed)
 		}
 	}
 	verdicts := batch.Verify()

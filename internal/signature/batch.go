@@ -1,7 +1,8 @@
 // Package signature verifies many ed25519 signatures under the ZIP-215
 // rules, with the same verdict for each as curve25519-voi's single
 // verification. Unlike that library's BatchVerifier, it merges the terms of
-// equal public keys and finds invalid signatures by bisection.
+// equal public keys, finds invalid signatures by bisection, and takes a Hint
+// in place of a square root.
 package signature
 
 import (
@@ -28,6 +29,7 @@ const (
 type entry struct {
 	keyIndex   int
 	commitment curve.CompressedEdwardsY
+	hint       *Hint
 	response   scalar.Scalar
 	challenge  scalar.Scalar
 	// weight is the secret random 128-bit coefficient z of the batch equation.
@@ -63,8 +65,8 @@ var batchPool = sync.Pool{New: func() any {
 // NewBatch returns an empty batch.
 func NewBatch() *Batch { return batchPool.Get().(*Batch) }
 
-// Add appends a signature over the concatenation of messageParts.
-func (batch *Batch) Add(publicKey *[32]byte, signature *[64]byte, messageParts ...[]byte) {
+// Add appends a signature over the concatenation of messageParts. hint may be nil. A wrong one makes the signature invalid.
+func (batch *Batch) Add(publicKey *[32]byte, signature *[64]byte, hint *Hint, messageParts ...[]byte) {
 	keyIndex, found := batch.keyIndexes[*publicKey]
 	if !found {
 		keyIndex = len(batch.keys)
@@ -79,7 +81,7 @@ func (batch *Batch) Add(publicKey *[32]byte, signature *[64]byte, messageParts .
 	var weight [32]byte
 	_, _ = batch.random.Read(weight[:16]) // never fails
 
-	batch.entries = append(batch.entries, entry{keyIndex: keyIndex, commitment: [32]byte(signature[:32])})
+	batch.entries = append(batch.entries, entry{keyIndex: keyIndex, commitment: [32]byte(signature[:32]), hint: hint})
 	added := &batch.entries[len(batch.entries)-1]
 	// These three calls fail only for an input of the wrong length.
 	_, _ = added.challenge.SetBytesModOrderWide(digest[:])
@@ -99,6 +101,7 @@ func (batch *Batch) Verify() []bool {
 		batch.bisect(batch.candidates, batch.sumResiduals(batch.candidates))
 	}
 	valid := batch.valid
+	clear(batch.entries) // Their hints point into the caller's memory.
 	batch.entries, batch.keys, batch.valid = batch.entries[:0], batch.keys[:0], nil
 	clear(batch.keyIndexes)
 	batchPool.Put(batch)
@@ -115,8 +118,8 @@ func (batch *Batch) decompressPoints() {
 	batch.commitmentPoints = resize(batch.commitmentPoints, len(batch.entries))
 	batch.candidates = batch.candidates[:0]
 	for index := range batch.entries {
-		_, err := batch.commitmentPoints[index].SetCompressedY(&batch.entries[index].commitment)
-		batch.valid[index] = batch.valid[index] && err == nil && batch.keyValid[batch.entries[index].keyIndex]
+		entry := &batch.entries[index]
+		batch.valid[index] = batch.valid[index] && batch.keyValid[entry.keyIndex] && decompressPoint(&batch.commitmentPoints[index], &entry.commitment, entry.hint)
 		if batch.valid[index] {
 			batch.candidates = append(batch.candidates, index)
 		}

@@ -21,6 +21,16 @@ type signedMessage struct {
 	publicKey [32]byte
 	signature [64]byte
 	message   []byte
+	hint      *Hint
+}
+
+// addHints gives each message the hint of its signature.
+func addHints(messages []signedMessage) []signedMessage {
+	hinted := slices.Clone(messages)
+	for index := range hinted {
+		hinted[index].hint = new(ComputeHint(&hinted[index].signature))
+	}
+	return hinted
 }
 
 // signMessages draws senders from keyCount keys, approximately by Zipf's law.
@@ -31,7 +41,7 @@ func signMessages(random *rand.Rand, count, keyCount int) []signedMessage {
 		binary.BigEndian.PutUint64(seed[:], uint64(0.56*math.Pow(float64(keyCount)/0.56, random.Float64())+0.5))
 		privateKey := ed25519.NewKeyFromSeed(seed[:])
 		message := binary.BigEndian.AppendUint64(make([]byte, 160), random.Uint64())
-		messages[index] = signedMessage{[32]byte(privateKey[32:]), [64]byte(ed25519.Sign(privateKey, message)), message}
+		messages[index] = signedMessage{[32]byte(privateKey[32:]), [64]byte(ed25519.Sign(privateKey, message)), message, nil}
 	}
 	return messages
 }
@@ -39,7 +49,7 @@ func signMessages(random *rand.Rand, count, keyCount int) []signedMessage {
 func verifyMessages(messages []signedMessage) []bool {
 	batch := NewBatch()
 	for index := range messages {
-		batch.Add(&messages[index].publicKey, &messages[index].signature, messages[index].message)
+		batch.Add(&messages[index].publicKey, &messages[index].signature, messages[index].hint, messages[index].message)
 	}
 	return batch.Verify()
 }
@@ -49,6 +59,7 @@ func requireSingleVerdicts(t *testing.T, messages []signedMessage) (validCount i
 	t.Helper()
 	verdicts := verifyMessages(messages)
 	require.Len(t, verdicts, len(messages))
+	require.Equal(t, verdicts, verifyMessages(addHints(messages)), "verdicts with hints")
 	for index, signed := range messages {
 		expected := ed25519.VerifyWithOptions(signed.publicKey[:], signed.message, signed.signature[:], zip215)
 		require.Equal(t, expected, verdicts[index], "index %d: key %x, signature %x", index, signed.publicKey, signed.signature)
@@ -95,7 +106,7 @@ func TestAcceptZIP215Vectors(t *testing.T) {
 	messages := signMessages(rand.New(rand.NewPCG(3, 4)), 20, 5)
 	for _, publicKey := range listSmallOrderEncodings(t) {
 		for _, commitment := range listSmallOrderEncodings(t) {
-			messages = append(messages, signedMessage{publicKey, [64]byte(slices.Concat(commitment[:], make([]byte, 32))), []byte("Zcash")})
+			messages = append(messages, signedMessage{publicKey, [64]byte(slices.Concat(commitment[:], make([]byte, 32))), []byte("Zcash"), nil})
 		}
 	}
 	require.Equal(t, 20+14*14, requireSingleVerdicts(t, messages))
@@ -154,6 +165,8 @@ func BenchmarkVerify(b *testing.B) {
 		}
 		run("library", verifyWithLibrary)
 		run("valid", func() { verifyMessages(messages) })
+		hinted := addHints(messages)
+		run("hinted", func() { verifyMessages(hinted) })
 		messages[count/3].signature[32] ^= 1
 		run("library-one-invalid", verifyWithLibrary)
 		run("one-invalid", func() { verifyMessages(messages) })

@@ -43,7 +43,7 @@ func (cache *keyCache) decompressKey(point *curve.EdwardsPoint, compressed *curv
 	if isCached {
 		return true
 	}
-	if _, err := point.SetCompressedY(compressed); err != nil {
+	if !decompressPoint(point, compressed, nil) {
 		return false
 	}
 	cache.mutex.Lock()

@@ -3,10 +3,11 @@
 // each transaction has exactly one encoding:
 //
 //	version 1 | kind 1 | chain tag 4 | sender key 32 | nonce 8 | fee 8 |
-//	body | memo length 2 | memo | signature 64
+//	body | memo length 2 | memo | hint 32 | signature 64
 //
 // Integers are big-endian. The signature covers the chain's Domain followed
-// by every byte before the signature.
+// by every byte before the hint, which is a function of the signature (see
+// signature.Hint).
 package transaction
 
 import (
@@ -22,12 +23,15 @@ import (
 	"unicode/utf8"
 
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
+
+	"github.com/haltsafe/haltsafe/internal/signature"
 )
 
 // Sizes and limits of the format.
 const (
-	Version       = 1
-	SignatureSize = ed25519.SignatureSize
+	Version = 1
+	// SignatureSize is the length of the hint and the signature.
+	SignatureSize = signature.HintSize + ed25519.SignatureSize
 	// TransferSize is the length of a transfer with an empty memo.
 	TransferSize = headerSize + AddressSize + 8 + memoLengthSize + SignatureSize
 	MaxMemoSize  = math.MaxUint16
@@ -148,7 +152,9 @@ func (transaction *Transaction) Sign(domain Domain, privateKey []byte) []byte {
 	message = transaction.appendBody(message)
 	message = binary.BigEndian.AppendUint16(message, uint16(len(transaction.Memo)))
 	message = append(message, transaction.Memo...)
-	return slices.Clip(append(message, ed25519.Sign(privateKey, message)...)[len(domain):])
+	signatureBytes := ed25519.Sign(privateKey, message)
+	hint := signature.ComputeHint((*[ed25519.SignatureSize]byte)(signatureBytes))
+	return slices.Clip(append(append(message, hint[:]...), signatureBytes...)[len(domain):])
 }
 
 func (transaction *Transaction) appendBody(buffer []byte) []byte {
@@ -204,8 +210,8 @@ func (transaction *Transaction) decodeBody(body []byte) {
 }
 
 // SplitSignature separates a transaction that Decode accepts into the bytes
-// that are signed after the Domain, and the signature.
-func SplitSignature(encoded []byte) (signed []byte, signature *[SignatureSize]byte) {
+// that are signed after the Domain, the hint and the signature.
+func SplitSignature(encoded []byte) (signed []byte, hint *signature.Hint, signatureBytes *[ed25519.SignatureSize]byte) {
 	offset := len(encoded) - SignatureSize
-	return encoded[:offset], (*[SignatureSize]byte)(encoded[offset:])
+	return encoded[:offset], (*signature.Hint)(encoded[offset:]), (*[ed25519.SignatureSize]byte)(encoded[offset+signature.HintSize:])
 }

@@ -3,9 +3,12 @@ package transaction
 import (
 	"crypto/ed25519"
 	"encoding/hex"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/haltsafe/haltsafe/internal/signature"
 )
 
 var (
@@ -15,11 +18,13 @@ var (
 
 func TestTransferLayout(t *testing.T) {
 	encoded := (&Transaction{Kind: KindTransfer, Nonce: 2, Fee: 3, Target: Address{0xAA}, Amount: 4, Memo: []byte("hi")}).Sign(testDomain, testKey)
-	signed, signature := SplitSignature(encoded)
+	signed, hint, signatureBytes := SplitSignature(encoded)
 	require.Equal(t, "0101"+hex.EncodeToString(testDomain[:4])+hex.EncodeToString(testKey[32:])+"0000000000000002"+"0000000000000003"+
 		"aa00000000000000000000000000000000000000"+"0000000000000004"+"0002"+"6869", hex.EncodeToString(signed))
 	require.Len(t, encoded, TransferSize+2)
-	require.True(t, ed25519.Verify(ed25519.PublicKey(testKey[32:]), append(testDomain[:], signed...), signature[:]))
+	require.True(t, ed25519.Verify(ed25519.PublicKey(testKey[32:]), append(testDomain[:], signed...), signatureBytes[:]))
+	require.Equal(t, signature.ComputeHint(signatureBytes), *hint)
+	require.Equal(t, slices.Concat(signed, hint[:], signatureBytes[:]), encoded)
 	for size := range encoded {
 		_, err := Decode(encoded[:size])
 		require.ErrorIs(t, err, ErrMalformed, "size %d", size)
@@ -52,8 +57,8 @@ func FuzzDecode(f *testing.F) {
 			require.ErrorIs(t, err, ErrMalformed)
 			return
 		}
-		expected, _ := SplitSignature(encoded)
-		actual, _ := SplitSignature(decoded.Sign(testDomain, testKey))
+		expected, _, _ := SplitSignature(encoded)
+		actual, _, _ := SplitSignature(decoded.Sign(testDomain, testKey))
 		copy(actual[2:], decoded.ChainTag[:])
 		copy(actual[6:], decoded.SenderKey[:])
 		require.Equal(t, expected, actual)
