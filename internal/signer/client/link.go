@@ -93,10 +93,12 @@ func (client *Client) connect(runContext, ctx context.Context, link *link, diale
 						client.handleHello(runContext, now, link, connection, cluster)
 					}
 				}
+				if link.connection != connection {
+					return
+				}
+				client.session.HandleRoundTrip(link.endpoint, connection.RoundTrip())
 				for _, message := range messages {
-					if link.connection == connection {
-						client.session.HandleFrame(now, link.endpoint, message)
-					}
+					client.session.HandleFrame(now, link.endpoint, message)
 				}
 			})
 			return err

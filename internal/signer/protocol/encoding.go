@@ -128,6 +128,9 @@ func (frame *PeerFrame) Encode() []byte {
 	for _, certificate := range frame.Certificates {
 		wire.Certificates = append(wire.Certificates, certificate.ToProto())
 	}
+	for _, report := range frame.PrimaryHeights {
+		wire.PrimaryHeights = append(wire.PrimaryHeights, &signerpb.PrimaryHeight{Key: uint64(report.Key), Height: report.Height})
+	}
 	bodies := make([]*PeerVote, 0, bodySearchCount)
 	for index := range frame.Votes {
 		vote := &frame.Votes[index]
@@ -152,6 +155,9 @@ func DecodePeerFrame(encoded []byte) (*PeerFrame, error) {
 		certificate, err := CertificateFromProto(entry)
 		decoder.recordError(err)
 		frame.Certificates = append(frame.Certificates, certificate)
+	}
+	for _, report := range wire.PrimaryHeights {
+		frame.PrimaryHeights = append(frame.PrimaryHeights, PrimaryHeight{KeyID(report.GetKey()), report.GetHeight()})
 	}
 	if count := len(wire.Keys); count > MaxPeerFrameVotes || count != len(wire.BodyIndexes) {
 		return nil, fmt.Errorf("peer frame has %d keys and %d body indexes, expected equal numbers up to %d", count, len(wire.BodyIndexes), MaxPeerFrameVotes)

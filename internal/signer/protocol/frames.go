@@ -183,10 +183,17 @@ const (
 // PeerFrame goes from one replica to another. An empty one is a heartbeat.
 type PeerFrame struct {
 	// Process is the random part of the sender's incarnations.
-	Process      uint64
-	Certificates []ChainCertificate
-	Control      *PeerControl
-	Votes        []PeerVote
+	Process        uint64
+	Certificates   []ChainCertificate
+	Control        *PeerControl
+	Votes          []PeerVote
+	PrimaryHeights []PrimaryHeight
+}
+
+// PrimaryHeight says that a primary node has asked the sender for a vote of Key at Height.
+type PrimaryHeight struct {
+	Key    KeyID
+	Height int64
 }
 
 // ChainCertificate is a certificate with its chain.

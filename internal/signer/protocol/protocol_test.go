@@ -64,6 +64,7 @@ func FuzzDecodePeerFrame(f *testing.F) {
 		Votes: []protocol.PeerVote{
 			{Key: 1, Proposition: proposition, Counter: 2, To: chain.Incarnation{Counter: 3, Random: 4}, Durable: true, Refusal: protocol.OutcomeBurned, Lock: lock},
 		},
+		PrimaryHeights: []protocol.PrimaryHeight{{Key: 1, Height: 7}},
 	})
 }
 

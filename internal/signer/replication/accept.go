@@ -62,7 +62,7 @@ func (replica *Replica) handleRequest(node *attachment, voteRequest *protocol.Vo
 		return
 	}
 	if node.isNode && !node.isStandby {
-		key.primaryHeight = request.Height
+		replica.notePrimaryRequest(key, request.Height)
 	}
 	replica.processRequest(request)
 }

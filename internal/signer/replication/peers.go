@@ -90,8 +90,27 @@ func (replica *Replica) HandlePeerFrame(now time.Duration, index int, frame *pro
 	if frame.Control != nil {
 		replica.handlePeerControl(peer, frame.Process, frame.Control)
 	}
+	for _, report := range frame.PrimaryHeights {
+		if key := replica.findKey(report.Key); key != nil && !key.chain.isFarFuture(report.Height, 0) {
+			key.primaryHeight = max(key.primaryHeight, report.Height)
+		}
+	}
 	for index := range frame.Votes {
 		replica.handlePeerVote(peer, frame.Process, &frame.Votes[index])
+	}
+}
+
+// notePrimaryRequest also tells the other key holders, which a primary asks only when this one is late.
+func (replica *Replica) notePrimaryRequest(key *keyState, height int64) {
+	if key.primaryHeight == height {
+		return
+	}
+	key.primaryHeight = height
+	for _, peer := range replica.peers {
+		if !replica.config.Witnesses[peer.index] {
+			frame := replica.getFrame(peer)
+			frame.PrimaryHeights = append(frame.PrimaryHeights, protocol.PrimaryHeight{Key: key.id, Height: height})
+		}
 	}
 }
 

@@ -17,6 +17,8 @@ type endpoint struct {
 	upload        protocol.UploadPolicy
 	uploaded      protocol.Ranks
 	lastError     string
+	// isLocal means that a round trip has been at most MaxLocalRoundTrip.
+	isLocal bool
 
 	// report is the last one sent.
 	report                protocol.Report

@@ -1,5 +1,5 @@
 // Package session is the node's side of the signer protocol, for one key: a state machine with no
-// goroutine, clock or I/O. It sends each request to every key-holding replica and takes the first
+// goroutine, clock or I/O. It sends each request to the key-holding replicas and takes the first
 // signature, reads the record back, and drives the proofs that need the chain: custody claims and
 // the halt proof. Replicas trust it to verify chain data, but not to be up to date.
 package session

@@ -22,6 +22,8 @@ type signing struct {
 	certificates [protocol.CertificateKindCount]protocol.Certificate
 	// roundCertificate is the last one that a request has carried.
 	roundCertificate chain.Certificate
+	// lastSigner returned the latest signature, and may have disconnected since.
+	lastSigner *endpoint
 }
 
 // pendingRequest lives until it has a signature or its height has passed.
@@ -29,6 +31,9 @@ type pendingRequest struct {
 	protocol.VoteRequest
 	certificates []protocol.Certificate
 	nextSend     time.Duration
+	// onlyAsked is the one key holder that has the request until hedgeTime, and nil once all have it.
+	onlyAsked *endpoint
+	hedgeTime time.Duration
 	// refusal is the most informative so far. It becomes the result at refusalDeadline.
 	refusal         protocol.VoteReply
 	refusalDeadline time.Duration
@@ -62,11 +67,7 @@ func (session *Session) Sign(now time.Duration, request protocol.SignRequest) {
 		session.signing.roundCertificate = request.RoundCertificate
 	}
 	session.signing.requests = append(session.signing.requests, pending)
-	for _, endpoint := range session.endpoints {
-		if endpoint.status != nil && endpoint.status.HoldsKey {
-			session.sendRequest(endpoint, pending, false)
-		}
-	}
+	session.sendNewRequest(pending)
 }
 
 // checkRequest refuses heights for which the view does not determine the claim in force.
@@ -118,8 +119,12 @@ func (session *Session) handleVoteReply(endpoint *endpoint, reply *protocol.Vote
 		return
 	}
 	request := session.signing.requests[index]
+	if reply.Outcome != protocol.OutcomeNeedsCertificates {
+		request.hedgeTime = session.now
+	}
 	switch reply.Outcome {
 	case protocol.OutcomeSigned:
+		session.signing.lastSigner = endpoint
 		session.signing.requests = slices.Delete(session.signing.requests, index, index+1)
 		session.readBack.noteSigned(request.Position)
 		session.reportResult(protocol.SignResult{Requested: request.Message, Outcome: reply.Outcome, Signed: reply.Signed, PrimarySilent: reply.PrimarySilent})
@@ -184,6 +189,7 @@ func (session *Session) advanceRequests() {
 		return isPast
 	})
 	for _, request := range session.signing.requests {
+		session.hedgeRequest(request)
 		switch {
 		case request.isConcluded:
 		case request.refusal.Outcome != 0 && (session.isRefusedByAll(request) || session.hasReached(request.refusalDeadline)):

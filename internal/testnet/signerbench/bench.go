@@ -49,7 +49,8 @@ type Options struct {
 	ChildArguments []string
 	// HorcruxPath may be set only inside a private network namespace, because Horcrux listens on all interfaces.
 	HorcruxPath string
-	// IsExperiment says that the replicas answer no administrator, so keys are written to their homes beforehand.
+	// IsExperiment says that the replicas answer no administrator, so keys are written to their homes
+	// beforehand, and that nodes must ask both key holders.
 	IsExperiment bool
 }
 
@@ -67,9 +68,6 @@ type Setup struct {
 	FaultIndex int           `json:"fault_index,omitempty"`
 	// Saturates lets each key ask as fast as it is answered, instead of all at the same instant.
 	Saturates bool `json:"saturates,omitempty"`
-	// AsksNearest sends each request only to the replica at the node's site. No node does that: it
-	// shows what asking both key holders costs.
-	AsksNearest bool `json:"asks_nearest,omitempty"`
 }
 
 // Result is one run of a Setup. Latencies are in milliseconds, over the signed requests.

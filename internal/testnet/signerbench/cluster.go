@@ -151,13 +151,9 @@ func (deployment *deployment) connectNativeNodes(ctx context.Context, cluster *a
 		for site, network := range networks {
 			// Saturating keys run at different heights, so they cannot share certificates.
 			native := newNativeNode(credential, !setup.Saturates, index < uploaderCount/len(networks))
-			nodes[site] = native
-			replicas := credential.Replicas[:holderCount]
-			if setup.AsksNearest {
-				replicas = replicas[site : site+1]
-			}
-			for _, replica := range replicas {
-				group.Go(func() error { return native.connect(ctx, lifetime, network, replica) })
+			nodes[site], native.asksAll = native, deployment.options.IsExperiment
+			for holderIndex := range holderCount {
+				group.Go(func() error { return native.connect(ctx, lifetime, network, holderIndex) })
 			}
 		}
 	}

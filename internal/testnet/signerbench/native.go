@@ -4,13 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"sync"
 	"time"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/platform"
 	"github.com/haltsafe/haltsafe/internal/signer/client"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
+	"github.com/haltsafe/haltsafe/internal/signer/session"
 	"github.com/haltsafe/haltsafe/internal/signer/transport"
 )
 
@@ -27,51 +27,67 @@ var (
 	certificateContent = make([]byte, certificateSize)
 )
 
-// nativeNode sends each request to both key holders and takes the first signature, as a Haltsafe node does.
+// nativeNode chooses among the key holders by the rules of package session, but follows no chain.
 type nativeNode struct {
 	credential                             client.Credential
 	key                                    protocol.KeyID
 	needsCertificates, uploadsCertificates bool
-	replies                                chan *protocol.VoteReply
-	timeout                                *time.Timer
+	replies                                chan holderReply
+	timer                                  *time.Timer
 	lastID                                 uint64
+	holders                                [holderCount]holder
+	// asksAll makes every request go to both holders at once.
+	asksAll bool
+	// lastSigner returned the latest signature, and is nil before the first.
+	lastSigner *holder
+}
 
-	// mutex guards connections while they are being opened.
-	mutex       sync.Mutex
-	connections []*transport.Connection
+type holder struct {
+	connection *transport.Connection
+	isLocal    bool
+}
+
+// holderReply has a nil vote if the connection has ended.
+type holderReply struct {
+	holder *holder
+	vote   *protocol.VoteReply
 }
 
 func newNativeNode(credential client.Credential, needsCertificates, uploadsCertificates bool) *nativeNode {
 	return &nativeNode{
 		credential: credential, key: credential.GetKeyID(), needsCertificates: needsCertificates, uploadsCertificates: uploadsCertificates,
-		replies: make(chan *protocol.VoteReply, 16), timeout: time.NewTimer(requestTimeout),
+		replies: make(chan holderReply, 16), timer: time.NewTimer(requestTimeout),
 	}
 }
 
-// connect dials until ctx ends. The connection lasts until lifetime does.
-func (node *nativeNode) connect(ctx, lifetime context.Context, network platform.Network, replica transport.Endpoint) error {
-	connection, err := client.Dial(ctx, network, node.credential, replica)
+// connect dials the key holder at index until ctx ends. The connection lasts until lifetime does.
+func (node *nativeNode) connect(ctx, lifetime context.Context, network platform.Network, index int) error {
+	connection, err := client.Dial(ctx, network, node.credential, node.credential.Replicas[index])
 	for err != nil && ctx.Err() == nil {
 		time.Sleep(100 * time.Millisecond)
-		connection, err = client.Dial(ctx, network, node.credential, replica)
+		connection, err = client.Dial(ctx, network, node.credential, node.credential.Replicas[index])
 	}
 	if err != nil {
 		return err
 	}
-	node.mutex.Lock()
-	node.connections = append(node.connections, connection)
-	node.mutex.Unlock()
+	node.holders[index].connection = connection
 	connection.Send(transport.KindMessage, (&protocol.NodeFrame{Key: node.key, Control: &protocol.NodeControl{Hello: &protocol.Hello{}}}).Encode())
+	// A context of its own keeps the nodes from contending for the lock of one channel.
+	lifetime, cancel := context.WithCancel(lifetime)
+	deliver := func(vote *protocol.VoteReply) {
+		select {
+		case node.replies <- holderReply{&node.holders[index], vote}:
+		case <-lifetime.Done():
+		}
+	}
 	go func() {
-		// A lost connection shows as unanswered requests.
+		defer cancel()
 		_ = client.ServeFrames(lifetime, connection, func(frame *protocol.ReplicaFrame) {
 			if frame.Vote != nil {
-				select {
-				case node.replies <- frame.Vote:
-				case <-lifetime.Done():
-				}
+				deliver(frame.Vote)
 			}
 		})
+		deliver(nil)
 	}()
 	return nil
 }
@@ -95,24 +111,48 @@ func (node *nativeNode) newFrame(message chain.Message) *protocol.NodeFrame {
 func (node *nativeNode) signVote(message chain.Message) (chain.SignedMessage, error) {
 	node.lastID++
 	encoded := node.newFrame(message).Encode()
-	for _, connection := range node.connections {
-		connection.Send(transport.KindMessage, encoded)
+	var onlyAsked *holder
+	askOtherHolders := func() {
+		for index := range node.holders {
+			if other := &node.holders[index]; other != onlyAsked {
+				other.connection.Send(transport.KindMessage, encoded)
+			}
+		}
+		onlyAsked = nil
+		node.timer.Reset(requestTimeout)
 	}
-	node.timeout.Reset(requestTimeout)
+	if !node.asksAll && node.lastSigner != nil && node.lastSigner.isLocal {
+		onlyAsked = node.lastSigner
+		onlyAsked.connection.Send(transport.KindMessage, encoded)
+		node.timer.Reset(session.HedgeDelay)
+	} else {
+		askOtherHolders()
+	}
+	defer node.timer.Stop()
 	for refusalCount := 0; ; {
 		select {
-		case <-node.timeout.C:
-			return chain.SignedMessage{}, errUnanswered
+		case <-node.timer.C:
+			if onlyAsked == nil {
+				return chain.SignedMessage{}, errUnanswered
+			}
 		case reply := <-node.replies:
-			switch {
-			case reply.ID != node.lastID || reply.Outcome == protocol.OutcomeNeedsCertificates || reply.Outcome == protocol.OutcomeContested:
-			case reply.Outcome == protocol.OutcomeSigned:
-				return reply.Signed, nil
-			default:
-				if refusalCount++; refusalCount == len(node.connections) {
-					return chain.SignedMessage{}, fmt.Errorf("%v: %s", reply.Outcome, reply.Reason)
+			switch vote := reply.vote; {
+			case vote == nil:
+				reply.holder.isLocal = false
+			case vote.ID != node.lastID || vote.Outcome == protocol.OutcomeNeedsCertificates:
+				continue
+			case vote.Outcome == protocol.OutcomeSigned:
+				node.lastSigner = reply.holder
+				reply.holder.isLocal = reply.holder.isLocal || session.IsLocalRoundTrip(reply.holder.connection.RoundTrip())
+				return vote.Signed, nil
+			case vote.Outcome != protocol.OutcomeContested:
+				if refusalCount++; refusalCount == holderCount {
+					return chain.SignedMessage{}, fmt.Errorf("%v: %s", vote.Outcome, vote.Reason)
 				}
 			}
+		}
+		if onlyAsked != nil {
+			askOtherHolders()
 		}
 	}
 }

@@ -40,8 +40,6 @@ func ListSetups() []Setup {
 	}
 	add(Setup{Name: "saturation", KeyCount: saturationKeyCount, NodeCount: 1, Saturates: true}, SignerNative, SignerMockPV, SignerFilePV)
 	add(Setup{Name: "saturation", KeyCount: burstKeyCount, NodeCount: 1, Saturates: true}, SignerHorcrux)
-	add(Setup{Name: "nearest-two-nodes", KeyCount: burstKeyCount, NodeCount: 2, RoundTrip: siteRoundTrip, AsksNearest: true}, SignerNative)
-	add(Setup{Name: "nearest-saturation", KeyCount: saturationKeyCount, NodeCount: 1, Saturates: true, AsksNearest: true}, SignerNative)
 	return setups
 }
 

@@ -35,6 +35,7 @@ func (node *nodeProcess) connectLater(endpoint int, delay time.Duration) {
 		opened := &connection{id: replication.ConnectionID(world.lastID), node: node, endpoint: endpoint, process: process}
 		node.connections[endpoint], process.connections = opened, append(process.connections, opened)
 		node.session.HandleConnected(node.getUptime(), endpoint)
+		node.session.HandleRoundTrip(endpoint, time.Duration(roundTripMs[node.site][process.site])*time.Millisecond)
 		node.flush()
 	})
 }

@@ -748,10 +748,11 @@ type PeerFrame struct {
 	Certificates []*Certificate         `protobuf:"bytes,4,rep,name=certificates,proto3" json:"certificates,omitempty"`
 	Bodies       []*PeerVoteBody        `protobuf:"bytes,5,rep,name=bodies,proto3" json:"bodies,omitempty"`
 	// One entry per vote in both: its key, and its index in bodies.
-	Keys          []uint64 `protobuf:"fixed64,6,rep,packed,name=keys,proto3" json:"keys,omitempty"`
-	BodyIndexes   []uint32 `protobuf:"varint,7,rep,packed,name=body_indexes,json=bodyIndexes,proto3" json:"body_indexes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Keys           []uint64         `protobuf:"fixed64,6,rep,packed,name=keys,proto3" json:"keys,omitempty"`
+	BodyIndexes    []uint32         `protobuf:"varint,7,rep,packed,name=body_indexes,json=bodyIndexes,proto3" json:"body_indexes,omitempty"`
+	PrimaryHeights []*PrimaryHeight `protobuf:"bytes,8,rep,name=primary_heights,json=primaryHeights,proto3" json:"primary_heights,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *PeerFrame) Reset() {
@@ -833,6 +834,65 @@ func (x *PeerFrame) GetBodyIndexes() []uint32 {
 	return nil
 }
 
+func (x *PeerFrame) GetPrimaryHeights() []*PrimaryHeight {
+	if x != nil {
+		return x.PrimaryHeights
+	}
+	return nil
+}
+
+type PrimaryHeight struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Key           uint64                 `protobuf:"fixed64,1,opt,name=key,proto3" json:"key,omitempty"`
+	Height        int64                  `protobuf:"varint,2,opt,name=height,proto3" json:"height,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PrimaryHeight) Reset() {
+	*x = PrimaryHeight{}
+	mi := &file_internal_signer_protocol_signerpb_signer_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PrimaryHeight) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PrimaryHeight) ProtoMessage() {}
+
+func (x *PrimaryHeight) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_signer_protocol_signerpb_signer_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PrimaryHeight.ProtoReflect.Descriptor instead.
+func (*PrimaryHeight) Descriptor() ([]byte, []int) {
+	return file_internal_signer_protocol_signerpb_signer_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *PrimaryHeight) GetKey() uint64 {
+	if x != nil {
+		return x.Key
+	}
+	return 0
+}
+
+func (x *PrimaryHeight) GetHeight() int64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
 type LogVote struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Key           uint64                 `protobuf:"fixed64,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -845,7 +905,7 @@ type LogVote struct {
 
 func (x *LogVote) Reset() {
 	*x = LogVote{}
-	mi := &file_internal_signer_protocol_signerpb_signer_proto_msgTypes[10]
+	mi := &file_internal_signer_protocol_signerpb_signer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -857,7 +917,7 @@ func (x *LogVote) String() string {
 func (*LogVote) ProtoMessage() {}
 
 func (x *LogVote) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_signer_protocol_signerpb_signer_proto_msgTypes[10]
+	mi := &file_internal_signer_protocol_signerpb_signer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -870,7 +930,7 @@ func (x *LogVote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogVote.ProtoReflect.Descriptor instead.
 func (*LogVote) Descriptor() ([]byte, []int) {
-	return file_internal_signer_protocol_signerpb_signer_proto_rawDescGZIP(), []int{10}
+	return file_internal_signer_protocol_signerpb_signer_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *LogVote) GetKey() uint64 {
@@ -912,7 +972,7 @@ type LogIssued struct {
 
 func (x *LogIssued) Reset() {
 	*x = LogIssued{}
-	mi := &file_internal_signer_protocol_signerpb_signer_proto_msgTypes[11]
+	mi := &file_internal_signer_protocol_signerpb_signer_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -924,7 +984,7 @@ func (x *LogIssued) String() string {
 func (*LogIssued) ProtoMessage() {}
 
 func (x *LogIssued) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_signer_protocol_signerpb_signer_proto_msgTypes[11]
+	mi := &file_internal_signer_protocol_signerpb_signer_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -937,7 +997,7 @@ func (x *LogIssued) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogIssued.ProtoReflect.Descriptor instead.
 func (*LogIssued) Descriptor() ([]byte, []int) {
-	return file_internal_signer_protocol_signerpb_signer_proto_rawDescGZIP(), []int{11}
+	return file_internal_signer_protocol_signerpb_signer_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *LogIssued) GetKey() uint64 {
@@ -980,7 +1040,7 @@ type LogKey struct {
 
 func (x *LogKey) Reset() {
 	*x = LogKey{}
-	mi := &file_internal_signer_protocol_signerpb_signer_proto_msgTypes[12]
+	mi := &file_internal_signer_protocol_signerpb_signer_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -992,7 +1052,7 @@ func (x *LogKey) String() string {
 func (*LogKey) ProtoMessage() {}
 
 func (x *LogKey) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_signer_protocol_signerpb_signer_proto_msgTypes[12]
+	mi := &file_internal_signer_protocol_signerpb_signer_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1005,7 +1065,7 @@ func (x *LogKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogKey.ProtoReflect.Descriptor instead.
 func (*LogKey) Descriptor() ([]byte, []int) {
-	return file_internal_signer_protocol_signerpb_signer_proto_rawDescGZIP(), []int{12}
+	return file_internal_signer_protocol_signerpb_signer_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *LogKey) GetKey() uint64 {
@@ -1131,7 +1191,7 @@ type LogMemory struct {
 
 func (x *LogMemory) Reset() {
 	*x = LogMemory{}
-	mi := &file_internal_signer_protocol_signerpb_signer_proto_msgTypes[13]
+	mi := &file_internal_signer_protocol_signerpb_signer_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1143,7 +1203,7 @@ func (x *LogMemory) String() string {
 func (*LogMemory) ProtoMessage() {}
 
 func (x *LogMemory) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_signer_protocol_signerpb_signer_proto_msgTypes[13]
+	mi := &file_internal_signer_protocol_signerpb_signer_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1156,7 +1216,7 @@ func (x *LogMemory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogMemory.ProtoReflect.Descriptor instead.
 func (*LogMemory) Descriptor() ([]byte, []int) {
-	return file_internal_signer_protocol_signerpb_signer_proto_rawDescGZIP(), []int{13}
+	return file_internal_signer_protocol_signerpb_signer_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *LogMemory) GetChainId() string {
@@ -1189,7 +1249,7 @@ type LogBatch struct {
 
 func (x *LogBatch) Reset() {
 	*x = LogBatch{}
-	mi := &file_internal_signer_protocol_signerpb_signer_proto_msgTypes[14]
+	mi := &file_internal_signer_protocol_signerpb_signer_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1201,7 +1261,7 @@ func (x *LogBatch) String() string {
 func (*LogBatch) ProtoMessage() {}
 
 func (x *LogBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_signer_protocol_signerpb_signer_proto_msgTypes[14]
+	mi := &file_internal_signer_protocol_signerpb_signer_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1214,7 +1274,7 @@ func (x *LogBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogBatch.ProtoReflect.Descriptor instead.
 func (*LogBatch) Descriptor() ([]byte, []int) {
-	return file_internal_signer_protocol_signerpb_signer_proto_rawDescGZIP(), []int{14}
+	return file_internal_signer_protocol_signerpb_signer_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *LogBatch) GetVersion() uint32 {
@@ -1278,7 +1338,7 @@ type PendingClaim struct {
 
 func (x *PendingClaim) Reset() {
 	*x = PendingClaim{}
-	mi := &file_internal_signer_protocol_signerpb_signer_proto_msgTypes[15]
+	mi := &file_internal_signer_protocol_signerpb_signer_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1290,7 +1350,7 @@ func (x *PendingClaim) String() string {
 func (*PendingClaim) ProtoMessage() {}
 
 func (x *PendingClaim) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_signer_protocol_signerpb_signer_proto_msgTypes[15]
+	mi := &file_internal_signer_protocol_signerpb_signer_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1303,7 +1363,7 @@ func (x *PendingClaim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingClaim.ProtoReflect.Descriptor instead.
 func (*PendingClaim) Descriptor() ([]byte, []int) {
-	return file_internal_signer_protocol_signerpb_signer_proto_rawDescGZIP(), []int{15}
+	return file_internal_signer_protocol_signerpb_signer_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *PendingClaim) GetValidator() []byte {
@@ -1343,7 +1403,7 @@ type PendingList struct {
 
 func (x *PendingList) Reset() {
 	*x = PendingList{}
-	mi := &file_internal_signer_protocol_signerpb_signer_proto_msgTypes[16]
+	mi := &file_internal_signer_protocol_signerpb_signer_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1355,7 +1415,7 @@ func (x *PendingList) String() string {
 func (*PendingList) ProtoMessage() {}
 
 func (x *PendingList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_signer_protocol_signerpb_signer_proto_msgTypes[16]
+	mi := &file_internal_signer_protocol_signerpb_signer_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1368,7 +1428,7 @@ func (x *PendingList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingList.ProtoReflect.Descriptor instead.
 func (*PendingList) Descriptor() ([]byte, []int) {
-	return file_internal_signer_protocol_signerpb_signer_proto_rawDescGZIP(), []int{16}
+	return file_internal_signer_protocol_signerpb_signer_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *PendingList) GetClaims() []*PendingClaim {
@@ -1392,7 +1452,7 @@ type Attestation struct {
 
 func (x *Attestation) Reset() {
 	*x = Attestation{}
-	mi := &file_internal_signer_protocol_signerpb_signer_proto_msgTypes[17]
+	mi := &file_internal_signer_protocol_signerpb_signer_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1404,7 +1464,7 @@ func (x *Attestation) String() string {
 func (*Attestation) ProtoMessage() {}
 
 func (x *Attestation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_signer_protocol_signerpb_signer_proto_msgTypes[17]
+	mi := &file_internal_signer_protocol_signerpb_signer_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1417,7 +1477,7 @@ func (x *Attestation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Attestation.ProtoReflect.Descriptor instead.
 func (*Attestation) Descriptor() ([]byte, []int) {
-	return file_internal_signer_protocol_signerpb_signer_proto_rawDescGZIP(), []int{17}
+	return file_internal_signer_protocol_signerpb_signer_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Attestation) GetHighMark() *chainpb.Position {
@@ -1476,7 +1536,7 @@ type Ask struct {
 
 func (x *Ask) Reset() {
 	*x = Ask{}
-	mi := &file_internal_signer_protocol_signerpb_signer_proto_msgTypes[18]
+	mi := &file_internal_signer_protocol_signerpb_signer_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1488,7 +1548,7 @@ func (x *Ask) String() string {
 func (*Ask) ProtoMessage() {}
 
 func (x *Ask) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_signer_protocol_signerpb_signer_proto_msgTypes[18]
+	mi := &file_internal_signer_protocol_signerpb_signer_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1501,7 +1561,7 @@ func (x *Ask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ask.ProtoReflect.Descriptor instead.
 func (*Ask) Descriptor() ([]byte, []int) {
-	return file_internal_signer_protocol_signerpb_signer_proto_rawDescGZIP(), []int{18}
+	return file_internal_signer_protocol_signerpb_signer_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Ask) GetValidator() []byte {
@@ -1546,7 +1606,7 @@ type Challenge struct {
 
 func (x *Challenge) Reset() {
 	*x = Challenge{}
-	mi := &file_internal_signer_protocol_signerpb_signer_proto_msgTypes[19]
+	mi := &file_internal_signer_protocol_signerpb_signer_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1558,7 +1618,7 @@ func (x *Challenge) String() string {
 func (*Challenge) ProtoMessage() {}
 
 func (x *Challenge) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_signer_protocol_signerpb_signer_proto_msgTypes[19]
+	mi := &file_internal_signer_protocol_signerpb_signer_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1571,7 +1631,7 @@ func (x *Challenge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Challenge.ProtoReflect.Descriptor instead.
 func (*Challenge) Descriptor() ([]byte, []int) {
-	return file_internal_signer_protocol_signerpb_signer_proto_rawDescGZIP(), []int{19}
+	return file_internal_signer_protocol_signerpb_signer_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Challenge) GetCollector() []byte {
@@ -1615,7 +1675,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_internal_signer_protocol_signerpb_signer_proto_msgTypes[20]
+	mi := &file_internal_signer_protocol_signerpb_signer_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1627,7 +1687,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_signer_protocol_signerpb_signer_proto_msgTypes[20]
+	mi := &file_internal_signer_protocol_signerpb_signer_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1640,7 +1700,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_internal_signer_protocol_signerpb_signer_proto_rawDescGZIP(), []int{20}
+	return file_internal_signer_protocol_signerpb_signer_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Answer) GetValidator() []byte {
@@ -1690,7 +1750,7 @@ type BundleEntry struct {
 
 func (x *BundleEntry) Reset() {
 	*x = BundleEntry{}
-	mi := &file_internal_signer_protocol_signerpb_signer_proto_msgTypes[21]
+	mi := &file_internal_signer_protocol_signerpb_signer_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1702,7 +1762,7 @@ func (x *BundleEntry) String() string {
 func (*BundleEntry) ProtoMessage() {}
 
 func (x *BundleEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_signer_protocol_signerpb_signer_proto_msgTypes[21]
+	mi := &file_internal_signer_protocol_signerpb_signer_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1715,7 +1775,7 @@ func (x *BundleEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BundleEntry.ProtoReflect.Descriptor instead.
 func (*BundleEntry) Descriptor() ([]byte, []int) {
-	return file_internal_signer_protocol_signerpb_signer_proto_rawDescGZIP(), []int{21}
+	return file_internal_signer_protocol_signerpb_signer_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *BundleEntry) GetValidatorIndex() uint32 {
@@ -1751,7 +1811,7 @@ type Bundle struct {
 
 func (x *Bundle) Reset() {
 	*x = Bundle{}
-	mi := &file_internal_signer_protocol_signerpb_signer_proto_msgTypes[22]
+	mi := &file_internal_signer_protocol_signerpb_signer_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1763,7 +1823,7 @@ func (x *Bundle) String() string {
 func (*Bundle) ProtoMessage() {}
 
 func (x *Bundle) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_signer_protocol_signerpb_signer_proto_msgTypes[22]
+	mi := &file_internal_signer_protocol_signerpb_signer_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1776,7 +1836,7 @@ func (x *Bundle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bundle.ProtoReflect.Descriptor instead.
 func (*Bundle) Descriptor() ([]byte, []int) {
-	return file_internal_signer_protocol_signerpb_signer_proto_rawDescGZIP(), []int{22}
+	return file_internal_signer_protocol_signerpb_signer_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Bundle) GetChallenge() *Challenge {
@@ -1824,7 +1884,7 @@ type Recovery struct {
 
 func (x *Recovery) Reset() {
 	*x = Recovery{}
-	mi := &file_internal_signer_protocol_signerpb_signer_proto_msgTypes[23]
+	mi := &file_internal_signer_protocol_signerpb_signer_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1836,7 +1896,7 @@ func (x *Recovery) String() string {
 func (*Recovery) ProtoMessage() {}
 
 func (x *Recovery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_signer_protocol_signerpb_signer_proto_msgTypes[23]
+	mi := &file_internal_signer_protocol_signerpb_signer_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1849,7 +1909,7 @@ func (x *Recovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recovery.ProtoReflect.Descriptor instead.
 func (*Recovery) Descriptor() ([]byte, []int) {
-	return file_internal_signer_protocol_signerpb_signer_proto_rawDescGZIP(), []int{23}
+	return file_internal_signer_protocol_signerpb_signer_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Recovery) GetVersion() uint32 {
@@ -2005,7 +2065,7 @@ const file_internal_signer_protocol_signerpb_signer_proto_rawDesc = "" +
 	"\tto_random\x18\x04 \x01(\x06R\btoRandom\x12\x18\n" +
 	"\adurable\x18\x05 \x01(\bR\adurable\x12\x18\n" +
 	"\arefusal\x18\x06 \x01(\rR\arefusal\x12)\n" +
-	"\x04lock\x18\a \x01(\v2\x15.haltsafe.signer.LockR\x04lock\"\x89\x02\n" +
+	"\x04lock\x18\a \x01(\v2\x15.haltsafe.signer.LockR\x04lock\"\xd2\x02\n" +
 	"\tPeerFrame\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x18\n" +
 	"\aprocess\x18\x02 \x01(\x06R\aprocess\x12\x18\n" +
@@ -2013,7 +2073,11 @@ const file_internal_signer_protocol_signerpb_signer_proto_rawDesc = "" +
 	"\fcertificates\x18\x04 \x03(\v2\x1c.haltsafe.signer.CertificateR\fcertificates\x125\n" +
 	"\x06bodies\x18\x05 \x03(\v2\x1d.haltsafe.signer.PeerVoteBodyR\x06bodies\x12\x12\n" +
 	"\x04keys\x18\x06 \x03(\x06R\x04keys\x12!\n" +
-	"\fbody_indexes\x18\a \x03(\rR\vbodyIndexes\"\x8d\x01\n" +
+	"\fbody_indexes\x18\a \x03(\rR\vbodyIndexes\x12G\n" +
+	"\x0fprimary_heights\x18\b \x03(\v2\x1e.haltsafe.signer.PrimaryHeightR\x0eprimaryHeights\"9\n" +
+	"\rPrimaryHeight\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x16\n" +
+	"\x06height\x18\x02 \x01(\x03R\x06height\"\x8d\x01\n" +
 	"\aLogVote\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x121\n" +
 	"\amessage\x18\x02 \x01(\v2\x17.haltsafe.chain.MessageR\amessage\x12%\n" +
@@ -2117,7 +2181,7 @@ func file_internal_signer_protocol_signerpb_signer_proto_rawDescGZIP() []byte {
 	return file_internal_signer_protocol_signerpb_signer_proto_rawDescData
 }
 
-var file_internal_signer_protocol_signerpb_signer_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_internal_signer_protocol_signerpb_signer_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_internal_signer_protocol_signerpb_signer_proto_goTypes = []any{
 	(*Lock)(nil),                  // 0: haltsafe.signer.Lock
 	(*Certificate)(nil),           // 1: haltsafe.signer.Certificate
@@ -2129,39 +2193,40 @@ var file_internal_signer_protocol_signerpb_signer_proto_goTypes = []any{
 	(*ReplicaFrame)(nil),          // 7: haltsafe.signer.ReplicaFrame
 	(*PeerVoteBody)(nil),          // 8: haltsafe.signer.PeerVoteBody
 	(*PeerFrame)(nil),             // 9: haltsafe.signer.PeerFrame
-	(*LogVote)(nil),               // 10: haltsafe.signer.LogVote
-	(*LogIssued)(nil),             // 11: haltsafe.signer.LogIssued
-	(*LogKey)(nil),                // 12: haltsafe.signer.LogKey
-	(*LogMemory)(nil),             // 13: haltsafe.signer.LogMemory
-	(*LogBatch)(nil),              // 14: haltsafe.signer.LogBatch
-	(*PendingClaim)(nil),          // 15: haltsafe.signer.PendingClaim
-	(*PendingList)(nil),           // 16: haltsafe.signer.PendingList
-	(*Attestation)(nil),           // 17: haltsafe.signer.Attestation
-	(*Ask)(nil),                   // 18: haltsafe.signer.Ask
-	(*Challenge)(nil),             // 19: haltsafe.signer.Challenge
-	(*Answer)(nil),                // 20: haltsafe.signer.Answer
-	(*BundleEntry)(nil),           // 21: haltsafe.signer.BundleEntry
-	(*Bundle)(nil),                // 22: haltsafe.signer.Bundle
-	(*Recovery)(nil),              // 23: haltsafe.signer.Recovery
-	(*chainpb.BlockID)(nil),       // 24: haltsafe.chain.BlockID
-	(*chainpb.Message)(nil),       // 25: haltsafe.chain.Message
-	(*chainpb.ValidatorSet)(nil),  // 26: haltsafe.chain.ValidatorSet
-	(*chainpb.Certificate)(nil),   // 27: haltsafe.chain.Certificate
-	(*chainpb.SignedMessage)(nil), // 28: haltsafe.chain.SignedMessage
-	(*chainpb.Position)(nil),      // 29: haltsafe.chain.Position
-	(*chainpb.Claim)(nil),         // 30: haltsafe.chain.Claim
-	(*chainpb.VoteGroup)(nil),     // 31: haltsafe.chain.VoteGroup
+	(*PrimaryHeight)(nil),         // 10: haltsafe.signer.PrimaryHeight
+	(*LogVote)(nil),               // 11: haltsafe.signer.LogVote
+	(*LogIssued)(nil),             // 12: haltsafe.signer.LogIssued
+	(*LogKey)(nil),                // 13: haltsafe.signer.LogKey
+	(*LogMemory)(nil),             // 14: haltsafe.signer.LogMemory
+	(*LogBatch)(nil),              // 15: haltsafe.signer.LogBatch
+	(*PendingClaim)(nil),          // 16: haltsafe.signer.PendingClaim
+	(*PendingList)(nil),           // 17: haltsafe.signer.PendingList
+	(*Attestation)(nil),           // 18: haltsafe.signer.Attestation
+	(*Ask)(nil),                   // 19: haltsafe.signer.Ask
+	(*Challenge)(nil),             // 20: haltsafe.signer.Challenge
+	(*Answer)(nil),                // 21: haltsafe.signer.Answer
+	(*BundleEntry)(nil),           // 22: haltsafe.signer.BundleEntry
+	(*Bundle)(nil),                // 23: haltsafe.signer.Bundle
+	(*Recovery)(nil),              // 24: haltsafe.signer.Recovery
+	(*chainpb.BlockID)(nil),       // 25: haltsafe.chain.BlockID
+	(*chainpb.Message)(nil),       // 26: haltsafe.chain.Message
+	(*chainpb.ValidatorSet)(nil),  // 27: haltsafe.chain.ValidatorSet
+	(*chainpb.Certificate)(nil),   // 28: haltsafe.chain.Certificate
+	(*chainpb.SignedMessage)(nil), // 29: haltsafe.chain.SignedMessage
+	(*chainpb.Position)(nil),      // 30: haltsafe.chain.Position
+	(*chainpb.Claim)(nil),         // 31: haltsafe.chain.Claim
+	(*chainpb.VoteGroup)(nil),     // 32: haltsafe.chain.VoteGroup
 }
 var file_internal_signer_protocol_signerpb_signer_proto_depIdxs = []int32{
-	24, // 0: haltsafe.signer.Lock.block:type_name -> haltsafe.chain.BlockID
-	25, // 1: haltsafe.signer.Proposition.message:type_name -> haltsafe.chain.Message
+	25, // 0: haltsafe.signer.Lock.block:type_name -> haltsafe.chain.BlockID
+	26, // 1: haltsafe.signer.Proposition.message:type_name -> haltsafe.chain.Message
 	2,  // 2: haltsafe.signer.VoteRequest.proposition:type_name -> haltsafe.signer.Proposition
-	26, // 3: haltsafe.signer.ProgressProof.validators:type_name -> haltsafe.chain.ValidatorSet
-	27, // 4: haltsafe.signer.ProgressProof.votes:type_name -> haltsafe.chain.Certificate
+	27, // 3: haltsafe.signer.ProgressProof.validators:type_name -> haltsafe.chain.ValidatorSet
+	28, // 4: haltsafe.signer.ProgressProof.votes:type_name -> haltsafe.chain.Certificate
 	4,  // 5: haltsafe.signer.NodeFrame.progress:type_name -> haltsafe.signer.ProgressProof
 	1,  // 6: haltsafe.signer.NodeFrame.certificates:type_name -> haltsafe.signer.Certificate
 	3,  // 7: haltsafe.signer.NodeFrame.requests:type_name -> haltsafe.signer.VoteRequest
-	28, // 8: haltsafe.signer.VoteReply.signed:type_name -> haltsafe.chain.SignedMessage
+	29, // 8: haltsafe.signer.VoteReply.signed:type_name -> haltsafe.chain.SignedMessage
 	0,  // 9: haltsafe.signer.VoteReply.lock:type_name -> haltsafe.signer.Lock
 	1,  // 10: haltsafe.signer.ReplicaFrame.certificates:type_name -> haltsafe.signer.Certificate
 	6,  // 11: haltsafe.signer.ReplicaFrame.vote:type_name -> haltsafe.signer.VoteReply
@@ -2169,38 +2234,39 @@ var file_internal_signer_protocol_signerpb_signer_proto_depIdxs = []int32{
 	0,  // 13: haltsafe.signer.PeerVoteBody.lock:type_name -> haltsafe.signer.Lock
 	1,  // 14: haltsafe.signer.PeerFrame.certificates:type_name -> haltsafe.signer.Certificate
 	8,  // 15: haltsafe.signer.PeerFrame.bodies:type_name -> haltsafe.signer.PeerVoteBody
-	25, // 16: haltsafe.signer.LogVote.message:type_name -> haltsafe.chain.Message
-	29, // 17: haltsafe.signer.LogIssued.position:type_name -> haltsafe.chain.Position
-	29, // 18: haltsafe.signer.LogKey.mark:type_name -> haltsafe.chain.Position
-	0,  // 19: haltsafe.signer.LogKey.lock:type_name -> haltsafe.signer.Lock
-	10, // 20: haltsafe.signer.LogKey.votes:type_name -> haltsafe.signer.LogVote
-	10, // 21: haltsafe.signer.LogBatch.votes:type_name -> haltsafe.signer.LogVote
-	11, // 22: haltsafe.signer.LogBatch.issued:type_name -> haltsafe.signer.LogIssued
-	12, // 23: haltsafe.signer.LogBatch.keys:type_name -> haltsafe.signer.LogKey
-	1,  // 24: haltsafe.signer.LogBatch.certificates:type_name -> haltsafe.signer.Certificate
-	13, // 25: haltsafe.signer.LogBatch.memories:type_name -> haltsafe.signer.LogMemory
-	15, // 26: haltsafe.signer.PendingList.claims:type_name -> haltsafe.signer.PendingClaim
-	29, // 27: haltsafe.signer.Attestation.high_mark:type_name -> haltsafe.chain.Position
-	29, // 28: haltsafe.signer.Attestation.low_mark:type_name -> haltsafe.chain.Position
-	30, // 29: haltsafe.signer.Ask.claim:type_name -> haltsafe.chain.Claim
-	18, // 30: haltsafe.signer.Challenge.asks:type_name -> haltsafe.signer.Ask
-	17, // 31: haltsafe.signer.Answer.attestation:type_name -> haltsafe.signer.Attestation
-	16, // 32: haltsafe.signer.Answer.pending:type_name -> haltsafe.signer.PendingList
-	31, // 33: haltsafe.signer.Answer.polka:type_name -> haltsafe.chain.VoteGroup
-	17, // 34: haltsafe.signer.BundleEntry.attestation:type_name -> haltsafe.signer.Attestation
-	19, // 35: haltsafe.signer.Bundle.challenge:type_name -> haltsafe.signer.Challenge
-	21, // 36: haltsafe.signer.Bundle.entries:type_name -> haltsafe.signer.BundleEntry
-	16, // 37: haltsafe.signer.Bundle.pending:type_name -> haltsafe.signer.PendingList
-	31, // 38: haltsafe.signer.Bundle.polka:type_name -> haltsafe.chain.VoteGroup
-	18, // 39: haltsafe.signer.Recovery.ask:type_name -> haltsafe.signer.Ask
-	19, // 40: haltsafe.signer.Recovery.challenge:type_name -> haltsafe.signer.Challenge
-	20, // 41: haltsafe.signer.Recovery.answer:type_name -> haltsafe.signer.Answer
-	22, // 42: haltsafe.signer.Recovery.bundle:type_name -> haltsafe.signer.Bundle
-	43, // [43:43] is the sub-list for method output_type
-	43, // [43:43] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	10, // 16: haltsafe.signer.PeerFrame.primary_heights:type_name -> haltsafe.signer.PrimaryHeight
+	26, // 17: haltsafe.signer.LogVote.message:type_name -> haltsafe.chain.Message
+	30, // 18: haltsafe.signer.LogIssued.position:type_name -> haltsafe.chain.Position
+	30, // 19: haltsafe.signer.LogKey.mark:type_name -> haltsafe.chain.Position
+	0,  // 20: haltsafe.signer.LogKey.lock:type_name -> haltsafe.signer.Lock
+	11, // 21: haltsafe.signer.LogKey.votes:type_name -> haltsafe.signer.LogVote
+	11, // 22: haltsafe.signer.LogBatch.votes:type_name -> haltsafe.signer.LogVote
+	12, // 23: haltsafe.signer.LogBatch.issued:type_name -> haltsafe.signer.LogIssued
+	13, // 24: haltsafe.signer.LogBatch.keys:type_name -> haltsafe.signer.LogKey
+	1,  // 25: haltsafe.signer.LogBatch.certificates:type_name -> haltsafe.signer.Certificate
+	14, // 26: haltsafe.signer.LogBatch.memories:type_name -> haltsafe.signer.LogMemory
+	16, // 27: haltsafe.signer.PendingList.claims:type_name -> haltsafe.signer.PendingClaim
+	30, // 28: haltsafe.signer.Attestation.high_mark:type_name -> haltsafe.chain.Position
+	30, // 29: haltsafe.signer.Attestation.low_mark:type_name -> haltsafe.chain.Position
+	31, // 30: haltsafe.signer.Ask.claim:type_name -> haltsafe.chain.Claim
+	19, // 31: haltsafe.signer.Challenge.asks:type_name -> haltsafe.signer.Ask
+	18, // 32: haltsafe.signer.Answer.attestation:type_name -> haltsafe.signer.Attestation
+	17, // 33: haltsafe.signer.Answer.pending:type_name -> haltsafe.signer.PendingList
+	32, // 34: haltsafe.signer.Answer.polka:type_name -> haltsafe.chain.VoteGroup
+	18, // 35: haltsafe.signer.BundleEntry.attestation:type_name -> haltsafe.signer.Attestation
+	20, // 36: haltsafe.signer.Bundle.challenge:type_name -> haltsafe.signer.Challenge
+	22, // 37: haltsafe.signer.Bundle.entries:type_name -> haltsafe.signer.BundleEntry
+	17, // 38: haltsafe.signer.Bundle.pending:type_name -> haltsafe.signer.PendingList
+	32, // 39: haltsafe.signer.Bundle.polka:type_name -> haltsafe.chain.VoteGroup
+	19, // 40: haltsafe.signer.Recovery.ask:type_name -> haltsafe.signer.Ask
+	20, // 41: haltsafe.signer.Recovery.challenge:type_name -> haltsafe.signer.Challenge
+	21, // 42: haltsafe.signer.Recovery.answer:type_name -> haltsafe.signer.Answer
+	23, // 43: haltsafe.signer.Recovery.bundle:type_name -> haltsafe.signer.Bundle
+	44, // [44:44] is the sub-list for method output_type
+	44, // [44:44] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_internal_signer_protocol_signerpb_signer_proto_init() }
@@ -2208,7 +2274,7 @@ func file_internal_signer_protocol_signerpb_signer_proto_init() {
 	if File_internal_signer_protocol_signerpb_signer_proto != nil {
 		return
 	}
-	file_internal_signer_protocol_signerpb_signer_proto_msgTypes[23].OneofWrappers = []any{
+	file_internal_signer_protocol_signerpb_signer_proto_msgTypes[24].OneofWrappers = []any{
 		(*Recovery_Ask)(nil),
 		(*Recovery_Challenge)(nil),
 		(*Recovery_Answer)(nil),
@@ -2220,7 +2286,7 @@ func file_internal_signer_protocol_signerpb_signer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_signer_protocol_signerpb_signer_proto_rawDesc), len(file_internal_signer_protocol_signerpb_signer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   24,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,111 @@
+package session_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/signer/protocol"
+	"github.com/haltsafe/haltsafe/internal/signer/session"
+)
+
+// startLocalNode returns a node whose last signature came from endpoint 0, at roundTrip.
+func startLocalNode(t *testing.T, roundTrip time.Duration) (*network, *node) {
+	network, first := startLiveNetwork(t, 3)
+	first.HandleRoundTrip(0, roundTrip)
+	first.HandleRoundTrip(1, 10*time.Millisecond)
+	holder := first.cluster.Replicas[1]
+	holder.IsDiskStalled = true
+	requireOutcome(t, protocol.OutcomeSigned, first.vote(0, chain.StepPrevote, blockX))
+	holder.IsDiskStalled = false
+	holder.Step()
+	network.settle()
+	return network, first
+}
+
+// flushRequests returns the endpoints to which the session sends a request, and drops its frames.
+func (node *node) flushRequests() (endpoints []int) {
+	for _, frame := range node.Flush().Frames {
+		if len(frame.Frame.Requests) > 0 {
+			endpoints = append(endpoints, frame.Endpoint)
+		}
+	}
+	return endpoints
+}
+
+func (node *node) requestPrecommit(round int32) (endpoints []int) {
+	node.Sign(node.network.Now, protocol.SignRequest{Message: node.network.newMessage(round, chain.StepPrecommit, noBlock)})
+	return node.flushRequests()
+}
+
+func TestOnlyLocalHolderIsAskedUntilHedgeDelay(t *testing.T) {
+	network, first := startLocalNode(t, session.MaxLocalRoundTrip)
+	require.Equal(t, []int{0}, first.requestPrecommit(0))
+	first.HandleTick(network.Now + session.HedgeDelay - 1)
+	require.Empty(t, first.flushRequests())
+	first.HandleTick(network.Now + session.HedgeDelay)
+	require.Equal(t, []int{1}, first.flushRequests())
+	require.Empty(t, first.flushRequests())
+}
+
+func TestAllHoldersAreAskedIfNoneIsLocal(t *testing.T) {
+	for _, roundTrip := range []time.Duration{0, session.MaxLocalRoundTrip + 1} {
+		_, first := startLocalNode(t, roundTrip)
+		require.Equal(t, []int{0, 1}, first.requestPrecommit(0), "round trip %v", roundTrip)
+	}
+}
+
+func TestDisconnectionEndsHedgeDelay(t *testing.T) {
+	network, first := startLocalNode(t, time.Millisecond)
+	require.Equal(t, []int{0}, first.requestPrecommit(0))
+	first.HandleDisconnected(network.Now, 0)
+	require.Equal(t, []int{1}, first.flushRequests())
+	require.Equal(t, []int{1}, first.requestPrecommit(1))
+}
+
+func TestRefusalEndsHedgeDelay(t *testing.T) {
+	network, first := startLocalNode(t, time.Millisecond)
+	first.Sign(network.Now, protocol.SignRequest{Message: network.newMessage(0, chain.StepPrecommit, noBlock)})
+	request := first.Flush().Frames[0].Frame
+	first.HandleFrame(network.Now, 0, &protocol.ReplicaFrame{
+		Key: request.Key, Vote: &protocol.VoteReply{ID: request.Requests[0].ID, Outcome: protocol.OutcomeFenced},
+	})
+	require.Equal(t, []int{1}, first.flushRequests())
+}
+
+func TestStalledHolderDelaysOnlyOneRequest(t *testing.T) {
+	network, first := startLocalNode(t, time.Millisecond)
+	first.cluster.Replicas[0].IsDiskStalled = true
+	require.Zero(t, first.vote(0, chain.StepPrecommit, noBlock).Outcome)
+	network.run(tickInterval)
+	requireOutcome(t, protocol.OutcomeSigned, first.findResult(network.newMessage(0, chain.StepPrecommit, noBlock)))
+	requireOutcome(t, protocol.OutcomeSigned, first.vote(1, chain.StepPrevote, noBlock))
+}
+
+func TestOtherHolderLearnsWhetherPrimaryIsSilent(t *testing.T) {
+	network, primary := startLocalNode(t, time.Millisecond)
+	network.commitBlocks(3)
+	// The node's own request would count as a primary's, so a connection that is no node asks.
+	holder, key := primary.cluster.Replicas[1], primary.key.ID()
+	isPrimarySilentAt := func(height int64) bool {
+		var reply *protocol.VoteReply
+		connection := holder.Open(func(frame *protocol.ReplicaFrame) {
+			if frame.Vote != nil {
+				reply = frame.Vote
+			}
+		})
+		holder.Send(connection, &protocol.NodeFrame{Key: key, Control: &protocol.NodeControl{Hello: &protocol.Hello{}}, Requests: []protocol.VoteRequest{{
+			ID: 1, Proposition: protocol.Proposition{
+				Vote:     protocol.Vote{Message: chain.Message{Position: chain.Position{Height: height, Step: chain.StepPrevote}}},
+				Sequence: network.view.State.Claims.Get(primary.key.PublicKey).Latest.GetSequence(),
+			},
+		}}})
+		network.settle()
+		require.Equal(t, protocol.OutcomeSigned, reply.Outcome)
+		return reply.PrimarySilent
+	}
+	require.False(t, isPrimarySilentAt(network.getHeight()))
+	require.True(t, isPrimarySilentAt(network.getHeight()+1))
+}
