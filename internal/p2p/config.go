@@ -27,7 +27,7 @@ type Config struct {
 	PersistentPeers []string `toml:"persistent_peers"`
 	// Private keeps the node's address out of peer exchange, so it never becomes a relay.
 	Private bool `toml:"private"`
-	// MaxPeers bounds the inbound connections.
+	// MaxPeers is the number of connections above which inbound ones are refused.
 	MaxPeers int `toml:"max_peers"`
 }
 

@@ -10,6 +10,7 @@ import (
 
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/p2p/p2ppb"
+	"github.com/haltsafe/haltsafe/internal/platform/batchconn"
 )
 
 const (
@@ -36,7 +37,7 @@ type Peer struct {
 type connection struct {
 	Peer
 	host        *Host
-	socket      *batchingConn
+	socket      *batchconn.Conn
 	secure      *tls.Conn
 	incarnation uint64
 	// record is nil for a private node.
@@ -147,12 +148,12 @@ func (conn *connection) flushQueue() error {
 	defer plaintextPool.Put(plaintext)
 	plaintext.Reset(conn.secure)
 	defer plaintext.Reset(nil)
-	conn.socket.beginBatch()
+	conn.socket.BeginBatch()
 	for message, found := conn.queue.popFrame(); found; message, found = conn.queue.popFrame() {
 		conn.idleTicks.Store(0)
 		if _, err := writeFrame(plaintext, message.entry.channel, message.remainder); err != nil {
 			break // Flush returns the same error.
 		}
 	}
-	return errors.Join(plaintext.Flush(), conn.socket.endBatch())
+	return errors.Join(plaintext.Flush(), conn.socket.EndBatch())
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/p2p/p2ppb"
 	"github.com/haltsafe/haltsafe/internal/platform"
+	"github.com/haltsafe/haltsafe/internal/platform/batchconn"
 )
 
 func newTestChannels() *[channelCount]*registration {
@@ -89,7 +90,7 @@ func FuzzHelloAndControl(f *testing.F) {
 	f.Add(chain.MustMarshal(&p2ppb.Control{ExchangeResponse: &p2ppb.ExchangeResponse{Records: []*p2ppb.AddressRecord{record}}}))
 	f.Fuzz(func(t *testing.T, payload []byte) {
 		socket, _ := net.Pipe()
-		conn := &connection{Peer: Peer{ID: host.id}, host: host, socket: &batchingConn{Conn: socket}, closed: make(chan struct{})}
+		conn := &connection{Peer: Peer{ID: host.id}, host: host, socket: &batchconn.Conn{Conn: socket}, closed: make(chan struct{})}
 		conn.exchangeRequested.Store(true)
 		if conn.acceptHello(payload) == nil {
 			require.LessOrEqual(t, len(conn.Moniker), maxMonikerBytes)

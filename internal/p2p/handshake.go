@@ -15,6 +15,7 @@ import (
 
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/p2p/p2ppb"
+	"github.com/haltsafe/haltsafe/internal/platform/batchconn"
 )
 
 const (
@@ -68,7 +69,7 @@ func (conn *turnTakingConn) Read(data []byte) (int, error) {
 // It closes socket on failure.
 func (host *Host) performHandshake(ctx context.Context, socket net.Conn, expected *ID) (*connection, error) {
 	turn := &turnTakingConn{Conn: socket, turn: host.handshakeTurn}
-	conn := &connection{host: host, socket: &batchingConn{Conn: turn}, queued: make(chan struct{}, 1), closed: make(chan struct{})}
+	conn := &connection{host: host, socket: &batchconn.Conn{Conn: turn}, queued: make(chan struct{}, 1), closed: make(chan struct{})}
 	conn.Outbound, conn.Address = expected != nil, socket.RemoteAddr().String()
 	if conn.Outbound {
 		conn.secure = tls.Client(conn.socket, host.tlsConfig)

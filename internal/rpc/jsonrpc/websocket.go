@@ -1,15 +1,19 @@
 package jsonrpc
 
 import (
+	"bufio"
 	"context"
 	"encoding/json"
 	"errors"
 	"io"
+	"net"
 	"net/http"
 	"sync"
 	"time"
 
 	"github.com/gorilla/websocket"
+
+	"github.com/haltsafe/haltsafe/internal/platform/batchconn"
 )
 
 const (
@@ -27,7 +31,7 @@ type Connection struct {
 	ctx        context.Context
 	cancel     context.CancelFunc
 	socket     *websocket.Conn
-	batcher    *batchingSocket
+	batcher    *batchconn.Conn
 	writeMutex sync.Mutex
 	tasks      sync.WaitGroup
 }
@@ -51,13 +55,13 @@ func (connection *Connection) SendResults(ctx context.Context, id json.RawMessag
 	}
 	// One deadline for all, so that a client cannot keep them in memory by reading slowly.
 	_ = connection.socket.SetWriteDeadline(time.Now().Add(transferTimeout))
-	return connection.closeOnError(connection.batcher.writeBatch(func() (err error) {
-		for index := 0; err == nil && index < len(suffixes); index++ {
-			parts[len(parts)-2] = suffixes[index]
-			err = connection.writeMessage(parts)
-		}
-		return err
-	}))
+	connection.batcher.BeginBatch()
+	var err error
+	for index := 0; err == nil && index < len(suffixes); index++ {
+		parts[len(parts)-2] = suffixes[index]
+		err = connection.writeMessage(parts)
+	}
+	return connection.closeOnError(errors.Join(err, connection.batcher.EndBatch()))
 }
 
 // CloseWithError sends err as a response to request id and closes the connection.
@@ -107,8 +111,19 @@ func (connection *Connection) sendPings(ctx context.Context) {
 	}
 }
 
+// batchingHijacker makes the WebSocket upgrade write through batcher.
+type batchingHijacker struct {
+	http.ResponseWriter
+	batcher *batchconn.Conn
+}
+
+func (hijacker batchingHijacker) Hijack() (_ net.Conn, buffers *bufio.ReadWriter, err error) {
+	hijacker.batcher.Conn, buffers, err = http.NewResponseController(hijacker.ResponseWriter).Hijack()
+	return hijacker.batcher, buffers, err
+}
+
 func (server *Server) handleWebSocket(writer http.ResponseWriter, request *http.Request) {
-	batcher := &batchingSocket{}
+	batcher := &batchconn.Conn{}
 	socket, err := server.upgrader.Upgrade(batchingHijacker{writer, batcher}, request, nil)
 	if err != nil {
 		return // Upgrade has sent the error.
