@@ -18,8 +18,6 @@ const (
 	// The timeout doubles with each request that a peer leaves unanswered, so that a slow link still makes progress.
 	initialRequestTimeout = 4 * time.Second
 	maxTimeoutDoublings   = 4
-	// timeoutPenalty is added to a peer's load for a timeout, which makes it the last choice.
-	timeoutPenalty = 1000
 )
 
 var errDisconnected = errors.New("peer is not connected")
@@ -52,10 +50,10 @@ func (client *client) sendRequest(ctx context.Context, peer p2p.ID, request *cat
 	request.Version, request.Id = protocolVersion, client.lastID
 	client.calls[request.Id] = pending
 	client.mutex.Unlock()
-	timeout := initialRequestTimeout
+	timeout, startTime := initialRequestTimeout, time.Now()
 	client.peers.updatePeer(peer, func(status *peerStatus) {
 		status.load++
-		timeout <<= min(maxTimeoutDoublings, status.load/timeoutPenalty)
+		timeout <<= min(maxTimeoutDoublings, status.timeoutCount)
 	})
 	defer func() {
 		client.peers.updatePeer(peer, func(status *peerStatus) { status.load = max(0, status.load-1) })
@@ -72,16 +70,14 @@ func (client *client) sendRequest(ctx context.Context, peer p2p.ID, request *cat
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	case <-time.After(timeout):
-		client.peers.updatePeer(peer, func(status *peerStatus) { status.load += timeoutPenalty })
+		client.peers.updatePeer(peer, func(status *peerStatus) { status.timeoutCount++ })
 		client.peers.suspend(peer, timeout)
 		return nil, fmt.Errorf("no response to %v request within %v", request.Kind, timeout)
 	case response := <-pending.result:
 		if response == nil {
 			return nil, errDisconnected
 		}
-		client.peers.updatePeer(peer, func(status *peerStatus) {
-			status.base, status.height = response.Base, max(status.height, response.Height)
-		})
+		client.peers.updatePeer(peer, func(status *peerStatus) { status.recordResponse(response, time.Since(startTime)) })
 		if response.Refusal == "" {
 			return response, nil
 		}
@@ -120,42 +116,4 @@ func (client *client) handleDisconnection(peer p2p.ID) {
 			pending.result <- nil
 		}
 	}
-}
-
-// future is the result of a request that runs ahead of its use.
-type future[Value any] struct {
-	done  chan struct{}
-	value Value
-	err   error
-}
-
-// startFuture runs produce, which must return when its context ends.
-func startFuture[Value any](produce func() (Value, error)) *future[Value] {
-	result := &future[Value]{done: make(chan struct{})}
-	go func() {
-		defer close(result.done)
-		result.value, result.err = produce()
-	}()
-	return result
-}
-
-func (result *future[Value]) waitForValue(ctx context.Context) (value Value, err error) {
-	select {
-	case <-result.done:
-		return result.value, result.err
-	case <-ctx.Done():
-		return value, ctx.Err()
-	}
-}
-
-// getValueIfReady returns the zero value unless result has succeeded. result may be nil.
-func (result *future[Value]) getValueIfReady() (value Value) {
-	if result != nil {
-		select {
-		case <-result.done:
-			return result.value
-		default:
-		}
-	}
-	return value
 }

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/haltsafe/haltsafe/internal/catchup/catchuppb"
 	"github.com/haltsafe/haltsafe/internal/p2p"
 )
 
@@ -12,14 +13,24 @@ const (
 	// shortSuspension follows a refusal or a timeout, longSuspension data that cannot be used.
 	shortSuspension = time.Second
 	longSuspension  = 10 * time.Second
+	// timeoutPenalty is the load that a timeout counts as, which makes its peer the last choice.
+	timeoutPenalty = 1000
 )
 
 type peerStatus struct {
 	// base is zero until the peer has answered.
 	base, height   int64
 	suspendedUntil time.Time
-	// load counts outstanding requests, plus a penalty for each that went unanswered.
-	load int
+	// load counts outstanding requests, and timeoutCount the unanswered ones since the last prompt delivery.
+	load, timeoutCount int
+}
+
+// recordResponse keeps the timeouts of a slow link, whose next request would otherwise expire again.
+func (status *peerStatus) recordResponse(response *catchuppb.Response, latency time.Duration) {
+	status.base, status.height = response.Base, max(status.height, response.Height)
+	if len(response.Block)+len(response.Chunk) > 0 && latency < initialRequestTimeout/2 {
+		status.timeoutCount = 0
+	}
 }
 
 // peerTable holds what connected peers claim to have.
@@ -101,7 +112,7 @@ func (table *peerTable) selectPeer(filter peerFilter) (selected p2p.ID, candidat
 		if !filter(status) || now.Before(status.suspendedUntil) {
 			continue
 		}
-		if rank := float64(status.load) + rand.Float64(); candidateCount == 0 || rank < lowestRank {
+		if rank := float64(status.load+timeoutPenalty*status.timeoutCount) + rand.Float64(); candidateCount == 0 || rank < lowestRank {
 			selected, lowestRank = peer, rank
 		}
 		candidateCount++

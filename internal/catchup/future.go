@@ -1,0 +1,41 @@
+package catchup
+
+import "context"
+
+// future is the result of a request that runs ahead of its use.
+type future[Value any] struct {
+	done  chan struct{}
+	value Value
+	err   error
+}
+
+// startFuture runs produce, which must return when its context ends.
+func startFuture[Value any](produce func() (Value, error)) *future[Value] {
+	result := &future[Value]{done: make(chan struct{})}
+	go func() {
+		defer close(result.done)
+		result.value, result.err = produce()
+	}()
+	return result
+}
+
+func (result *future[Value]) waitForValue(ctx context.Context) (value Value, err error) {
+	select {
+	case <-result.done:
+		return result.value, result.err
+	case <-ctx.Done():
+		return value, ctx.Err()
+	}
+}
+
+// getValueIfReady returns the zero value unless result has succeeded. result may be nil.
+func (result *future[Value]) getValueIfReady() (value Value) {
+	if result != nil {
+		select {
+		case <-result.done:
+			return result.value
+		default:
+		}
+	}
+	return value
+}
