@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"math"
 	"time"
 
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
@@ -100,9 +99,4 @@ func DecodeEvidence(encoded []byte) (*Evidence, error) {
 		return nil, fmt.Errorf("decode evidence: %w", err)
 	}
 	return cmttypes.DuplicateVoteEvidenceFromProto(&wire)
-}
-
-// GetEvidencePeriod returns the shortest time for which a double vote stays punishable.
-func (params Params) GetEvidencePeriod() time.Duration {
-	return time.Duration(min(params.MaxEvidenceAgeBlocks, int64(math.MaxInt64/params.BlockInterval()))) * params.BlockInterval()
 }

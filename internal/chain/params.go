@@ -3,7 +3,10 @@ package chain
 import (
 	"crypto/sha256"
 	"fmt"
+	"math"
 	"time"
+
+	cmttypes "github.com/cometbft/cometbft/types"
 
 	"github.com/haltsafe/haltsafe/internal/chain/chainpb"
 )
@@ -59,4 +62,18 @@ func (params Params) toProto() *chainpb.Params {
 func paramsFromProto(wire *chainpb.Params) (Params, error) {
 	params := Params{wire.GetBlockIntervalMs(), wire.GetMaxBlockBytes(), wire.GetMaxEvidenceAgeBlocks()}
 	return params, params.Validate()
+}
+
+// GetEvidencePeriod returns the shortest time for which a double vote stays punishable.
+func (params Params) GetEvidencePeriod() time.Duration {
+	return time.Duration(min(params.MaxEvidenceAgeBlocks, int64(math.MaxInt64/params.BlockInterval()))) * params.BlockInterval()
+}
+
+// ToComet returns the parameters that ABCI applications and RPC clients see.
+func (params Params) ToComet() *cmttypes.ConsensusParams {
+	converted := cmttypes.DefaultConsensusParams()
+	converted.Block.MaxBytes = params.MaxBlockBytes
+	converted.Evidence.MaxAgeNumBlocks = params.MaxEvidenceAgeBlocks
+	converted.Evidence.MaxAgeDuration = params.GetEvidencePeriod()
+	return converted
 }

@@ -5,7 +5,6 @@ import (
 	"fmt"
 
 	abci "github.com/cometbft/cometbft/abci/types"
-	cmttypes "github.com/cometbft/cometbft/types"
 
 	"github.com/haltsafe/haltsafe/internal/chain/chainpb"
 )
@@ -61,13 +60,4 @@ func (state *State) ComputeConsensusHash(lastCommit *VoteGroup, claims []*Claim)
 	digest.Write(blockHash[:])
 	digest.Write(MustMarshal(state.toProtoWithoutClaims()))
 	return Hash(digest.Sum(nil))
-}
-
-// ToComet returns the parameters that ABCI applications and RPC clients see.
-func (params Params) ToComet() *cmttypes.ConsensusParams {
-	converted := cmttypes.DefaultConsensusParams()
-	converted.Block.MaxBytes = params.MaxBlockBytes
-	converted.Evidence.MaxAgeNumBlocks = params.MaxEvidenceAgeBlocks
-	converted.Evidence.MaxAgeDuration = params.GetEvidencePeriod()
-	return converted
 }

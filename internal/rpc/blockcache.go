@@ -6,7 +6,6 @@ import (
 	"sync/atomic"
 
 	abci "github.com/cometbft/cometbft/abci/types"
-	cmttypes "github.com/cometbft/cometbft/types"
 	lru "github.com/hashicorp/golang-lru/v2"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
@@ -80,13 +79,7 @@ func (cache *blockCache) readBlock(height int64) (*blockView, error) {
 	if view.results, err = cache.store.LoadResults(height); err != nil {
 		return nil, err
 	}
-	view.getHashes = sync.OnceValue(func() []chain.Hash {
-		hashes := make([]chain.Hash, len(block.Transactions))
-		for index, transaction := range block.Transactions {
-			hashes[index] = chain.Hash(cmttypes.Tx(transaction).Key())
-		}
-		return hashes
-	})
+	view.getHashes = sync.OnceValue(func() []chain.Hash { return chain.HashEachTransaction(block.Transactions) })
 	view.encodeBlock = sync.OnceValues(func() (json.RawMessage, error) {
 		// The previous state exists for the lowest retained block too; its validators do not.
 		previous, err := cache.store.LoadState(height - 1)

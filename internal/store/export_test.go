@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"encoding/binary"
 	"hash/crc32"
+
+	"github.com/haltsafe/haltsafe/internal/chain"
 )
 
 // SetSegmentSize makes a short test cross many segments.
@@ -21,4 +23,14 @@ func RepairChecksums(content []byte) []byte {
 		rest = rest[size:]
 	}
 	return content
+}
+
+// ListPendingBlocks returns the IDs of the uncommitted blocks saved for height.
+func (store *Store) ListPendingBlocks(height int64) (ids []chain.BlockID) {
+	for _, reference := range store.pending {
+		if reference.height == height {
+			ids = append(ids, reference.id)
+		}
+	}
+	return ids
 }

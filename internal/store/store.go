@@ -108,19 +108,6 @@ func (store *Store) Base() int64 {
 	return store.base
 }
 
-// ListPendingBlocks returns the IDs of the uncommitted blocks saved for height.
-func (store *Store) ListPendingBlocks(height int64) []chain.BlockID {
-	store.mutex.RLock()
-	defer store.mutex.RUnlock()
-	var ids []chain.BlockID
-	for _, reference := range store.pending {
-		if reference.height == height {
-			ids = append(ids, reference.id)
-		}
-	}
-	return ids
-}
-
 func (store *Store) findPendingBlock(height int64, id chain.BlockID) (blockReference, bool) {
 	store.mutex.RLock()
 	defer store.mutex.RUnlock()
