@@ -15,8 +15,8 @@ func newLocalnetFaultCommand(client *control.Client) *cobra.Command {
 		Use:   "fault EVENT [SELECTOR...]",
 		Short: "Apply a scenario event to the running localnet, or end all faults",
 		Long: "Apply one event of the scenario format now. It lasts for --for, or until `localnet fault heal`.\n\n" +
-			"Events: kill, power_loss, pause, cut, delay, clock, slow_disk, disk_error, snapshot, restore, wipe, heal;\n" +
-			"and, if the network has a second signer cluster, migrate, repeat_import and point.\n" +
+			"Events: kill, power_loss, pause, cut, delay, clock, slow_disk, disk_error, snapshot, restore, wipe, equivocate, heal;\n" +
+			"with a second signer cluster, migrate, repeat_import and point; and clone, for a copy that the scenario's timeline names.\n" +
 			"Selectors: all, site:NAME, primary[:LIST], standby[:LIST], signer[:CLUSTER][@SITE], validator[:LIST], node[:LIST].",
 		Example: "  haltsafe localnet fault kill primary --for 10s\n  haltsafe localnet fault cut --a site:dc-a --b site:dc-b\n" +
 			"  haltsafe localnet fault slow_disk signer@dc-a --fsync 400ms\n  haltsafe localnet fault heal",

@@ -23,7 +23,7 @@ func newNodeStatusCommand() *cobra.Command {
 		Use: "status", Short: "Show whether the chain is live or halted, and who is missing",
 		Example: "  haltsafe node status --node 127.0.0.1:26657\n  haltsafe node status --home node1 --json", Args: cobra.NoArgs,
 	}
-	address := command.Flags().String("node", node.DefaultConfig().RPC.Listen, "the node's RPC address")
+	address := addNodeAddressFlag(command)
 	home := command.Flags().String("home", "", "take the RPC address from this node's configuration")
 	command.MarkFlagsMutuallyExclusive("node", "home")
 	asJSON := addJSONFlag(command)

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
-	"github.com/spf13/pflag"
 
 	"github.com/haltsafe/haltsafe/client"
 )
@@ -22,15 +21,8 @@ type nodeFlags struct {
 
 func addNodeFlags(command *cobra.Command) nodeFlags {
 	flags := command.Flags()
-	// `localnet up` and `node init` name this address --rpc.
-	flags.SetNormalizeFunc(func(_ *pflag.FlagSet, name string) pflag.NormalizedName {
-		if name == "rpc" {
-			return "node"
-		}
-		return pflag.NormalizedName(name)
-	})
 	return nodeFlags{
-		url:     flags.String("node", client.DefaultURL, "the node's RPC address (also --rpc)"),
+		url:     addNodeAddressFlag(command),
 		timeout: flags.Duration("timeout", time.Minute, "the longest wait for the node"),
 		asJSON:  addJSONFlag(command),
 	}

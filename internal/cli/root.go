@@ -44,20 +44,33 @@ func newRootCommand() *cobra.Command {
 		newLocalnetCommand(), newScenarioCommand(), newNetworkCommand(), newSimulateCommand(), newBenchCommand(),
 		newGenesisCommand(), newNodeCommand(), newSignerCommand(), newKeyCommand(), newTxCommand(), newQueryCommand(), newVersionCommand(),
 	)
-	rejectUnknownSubcommands(root)
+	root.SetFlagErrorFunc(addUsageHint)
+	configureArgumentChecks(root)
 	return root
 }
 
-// rejectUnknownSubcommands makes a misspelled subcommand fail. By default, cobra prints the help
-// of a nested command group and exits with 0.
-func rejectUnknownSubcommands(parent *cobra.Command) {
+// configureArgumentChecks makes a misspelled subcommand fail, where cobra would print the help of its group and
+// exit with 0, and adds the usage to every error about arguments.
+func configureArgumentChecks(parent *cobra.Command) {
 	for _, command := range parent.Commands() {
 		if command.HasSubCommands() && !command.Runnable() {
 			command.Args = cobra.NoArgs
 			command.RunE = func(command *cobra.Command, _ []string) error { return command.Help() }
 		}
-		rejectUnknownSubcommands(command)
+		if checkArguments := command.Args; checkArguments != nil {
+			command.Args = func(command *cobra.Command, arguments []string) error {
+				return addUsageHint(command, checkArguments(command, arguments))
+			}
+		}
+		configureArgumentChecks(command)
 	}
+}
+
+func addUsageHint(command *cobra.Command, err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("%w\nusage: %s; see `%s --help`", err, command.UseLine(), command.CommandPath())
 }
 
 func configureLogging(levelName, format string) error {

@@ -26,9 +26,11 @@ func TestEveryCommandHasHelpWithAnExample(t *testing.T) {
 
 func TestMisspelledCommandsAndValuesFail(t *testing.T) {
 	for expected, arguments := range map[string][]string{
-		`unknown command "launch"`: {"node", "launch"},
-		"--log-level":              {"version", "--log-level", "loud"},
-		"found 2 fields":           {"genesis", "create", t.TempDir() + "/genesis.json", "--chain-id", "demo", "--validator", "alice:10"},
+		`unknown command "launch"`:                     {"node", "launch"},
+		"usage: haltsafe tx transfer RECIPIENT AMOUNT": {"tx", "transfer", exampleAddress},
+		"see `haltsafe version --help`":                {"version", "--jsno"},
+		"--log-level":                                  {"version", "--log-level", "loud"},
+		"found 2 fields":                               {"genesis", "create", t.TempDir() + "/genesis.json", "--chain-id", "demo", "--validator", "alice:10"},
 	} {
 		root := newRootCommand()
 		root.SetOut(io.Discard)
