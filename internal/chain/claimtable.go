@@ -33,6 +33,15 @@ func (entry ClaimEntry) GetInForce(height int64) *Claim {
 	return entry.Previous
 }
 
+// VerifySuccessor checks that claim may follow predecessor: it has the signatures, or it has been committed.
+// The chain does not keep the signatures of a committed claim.
+func (entry ClaimEntry) VerifySuccessor(chainID string, genesisHash Hash, predecessor, claim *Claim) error {
+	if entry.Latest.HasSameContent(claim) {
+		return nil
+	}
+	return claim.VerifySignatures(chainID, genesisHash, predecessor)
+}
+
 // ClaimTable is the immutable claim state of all validators.
 type ClaimTable struct {
 	entries map[PublicKey]ClaimEntry

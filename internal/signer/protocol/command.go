@@ -55,12 +55,14 @@ type Retirement struct {
 	Seen    []uint64 `json:"seen,omitempty"`
 	History
 	State KeyState `json:"state"`
+	// Missing is the position of a signature that History lacks. State disregards it.
+	Missing chain.Position `json:"missing,omitzero"`
 	// Member reports whether the replica was unfenced, so that its history is complete.
 	Member bool `json:"member,omitempty"`
 	// Memory holds what the key has seen and promised as an attester, which binds the target too.
 	Memory Memory `json:"memory,omitzero"`
-	// Polka proves the lock, if that is recent and the certificate is small enough.
-	Polka *Certificate `json:"polka,omitempty"`
+	// Certificates prove the round of the mark and the lock, if those are recent and the certificates small enough.
+	Certificates []Certificate `json:"certificates,omitempty"`
 	// HasOwnClaim reports that the replica has signed a claim for its own cluster, which may commit instead.
 	HasOwnClaim bool `json:"has_own_claim,omitempty"`
 	// Height is the halted height as the replica knew it.
@@ -87,10 +89,21 @@ type Handover struct {
 	Claim  *chain.Claim     `json:"claim"`
 	// Retirements come from a majority of the source.
 	Retirements []Retirement `json:"retirements"`
+	// Supplement is the retirement of the third replica, which may follow later. It has the votes that
+	// Retirements lack if one of their replicas was rolled back silently.
+	Supplement *Retirement `json:"supplement,omitempty"`
 	// Stored asserts that more than two thirds of the validators have stored Claim. Uncontested adds
 	// that they did so without having attested to a halt proof of the source.
 	Stored      bool `json:"stored,omitempty"`
 	Uncontested bool `json:"uncontested,omitempty"`
+}
+
+// ListRecords returns Retirements and Supplement.
+func (handover *Handover) ListRecords() []Retirement {
+	if handover.Supplement == nil {
+		return handover.Retirements
+	}
+	return append(slices.Clone(handover.Retirements), *handover.Supplement)
 }
 
 // IsActive reports whether no incarnation of the source can sign any more.

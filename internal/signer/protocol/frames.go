@@ -93,11 +93,11 @@ type NodeControl struct {
 	Missed    *MissedBlocks `json:"missed,omitempty"`
 	HaltProof *HaltProof    `json:"halt_proof,omitempty"`
 	LockProof *LockProof    `json:"lock_proof,omitempty"`
-	// RestoreSeen reports a signature of the key above a majority's marks, to the process with this nonce.
-	RestoreSeen uint64       `json:"restore_seen,omitempty"`
-	Read        *Read        `json:"read,omitempty"`
-	Attest      *Attestation `json:"attest,omitempty"`
-	SignClaim   *chain.Claim `json:"sign_claim,omitempty"`
+	// Missing is the position of a signature of the key above the marks of a majority.
+	Missing   chain.Position `json:"missing,omitzero"`
+	Read      *Read          `json:"read,omitempty"`
+	Attest    *Attestation   `json:"attest,omitempty"`
+	SignClaim *chain.Claim   `json:"sign_claim,omitempty"`
 	// Command relays a Retire or Handover between the two clusters of a migration.
 	Command *Command `json:"command,omitempty"`
 }
@@ -244,7 +244,10 @@ type Join struct {
 	ReplyTo    chain.Incarnation `json:"reply_to,omitzero"`
 	// HolderAlive reports that the process which Table names at the receiver's index is sending frames.
 	HolderAlive bool `json:"holder_alive,omitempty"`
+	// Missing is the position of a signature that the sender's record lacks.
+	Missing chain.Position `json:"missing,omitzero"`
 	// The remaining fields are the sender's record, in a reply.
+	State    KeyState `json:"state,omitempty"`
 	History  History  `json:"history,omitzero"`
 	Restored bool     `json:"restored,omitempty"`
 	Imported bool     `json:"imported,omitempty"`

@@ -57,15 +57,17 @@ func (key Key) ID() KeyID { return NewKeyID(key.ChainID, key.PublicKey) }
 type KeyState uint8
 
 const (
+	// StateNone is attested by a cluster that does not hold the key at a height. Its record says nothing about that height.
+	StateNone KeyState = iota
 	// StateRestored means that the record may lack signatures.
-	StateRestored KeyState = iota
+	StateRestored
 	// StateIntact means that the replica has restarted, with no sign of a restore.
 	StateIntact
 	// StateContinuous means that the record has been in memory since it was known to be complete.
 	StateContinuous
 )
 
-var keyStateNames = []string{"restored", "intact", "continuous"}
+var keyStateNames = []string{"none", "restored", "intact", "continuous"}
 
 func (state KeyState) String() string { return keyStateNames[min(state, StateContinuous)] }
 

@@ -26,8 +26,10 @@ type GroupStatus struct {
 	// Member is false while the replica is fenced under this claim.
 	Member bool `json:"member"`
 	// Listed reports whether the claim lists this machine, so that a peer proof or a halt proof applies.
-	Listed bool  `json:"listed"`
-	Table  Table `json:"table"`
+	Listed bool `json:"listed"`
+	// Omitted means that the claim lists no machine at this replica's index, which therefore accepts no vote under it.
+	Omitted bool  `json:"omitted,omitempty"`
+	Table   Table `json:"table"`
 }
 
 // Fence explains why a key cannot sign on a replica.
@@ -78,7 +80,7 @@ type KeyStatus struct {
 	Missed    []MissedBlocks `json:"missed,omitempty"`
 }
 
-// GetGroup returns the group of the claim with sequence. An unknown claim gives a fenced, restored group.
+// GetGroup returns the group of the claim with sequence. An unknown claim gives a fenced group with StateNone.
 func (status *KeyStatus) GetGroup(sequence uint64) GroupStatus {
 	for _, group := range status.Groups {
 		if group.Sequence == sequence {

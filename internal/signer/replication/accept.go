@@ -156,8 +156,8 @@ func (replica *Replica) accept(key *keyState, group *group, proposition *protoco
 	key.stockOwner, key.stockOwnerTime = proposition.StockNode, replica.now
 	replica.pending.addVote(key, entry)
 	// The mark has now reached heights of which the record is complete.
-	if group.isContinuous && (key.restored || key.imported) {
-		key.restored, key.imported = false, false
+	if group.isContinuous && (key.restored || key.imported || key.isMissingSignature()) {
+		key.restored, key.imported, key.missing = false, false, chain.Position{}
 		replica.save(key)
 	}
 	return entry

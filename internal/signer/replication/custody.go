@@ -114,8 +114,18 @@ func (replica *Replica) signClaim(key *keyState, claim *chain.Claim, withConsens
 // isEligible reports whether a halt proof can unfence the group. Until a claim lists machines, nothing on
 // the chain tells a replica from its clone, so the log must show that the key was generated on this machine.
 func (replica *Replica) isEligible(key *keyState, group *group) bool {
-	isOrigin := !key.imported && key.machines[replica.config.Index] == replica.config.Identity
-	return replica.isListed(key, group) && (group.claim.IsBound() || isOrigin || key.takeOver)
+	return replica.isListed(key, group) && (group.claim.IsBound() || replica.isOrigin(key) || key.takeOver)
+}
+
+func (replica *Replica) isOrigin(key *keyState) bool {
+	return !key.imported && key.machines[replica.config.Index] == replica.config.Identity
+}
+
+// isOmitted reports whether the group's claim lists no machine at this index, because this replica was unreachable
+// when the cluster first claimed the key. It cannot sign under that claim, so its record lacks none of its votes.
+func (replica *Replica) isOmitted(key *keyState, group *group) bool {
+	claim := key.getListingClaim(group)
+	return claim.IsBound() && claim.ClusterID == replica.config.ClusterID && claim.GetMember(replica.config.Index).Identity.IsZero() && replica.isOrigin(key)
 }
 
 // bindMachine notes this machine in the log, unless that may be a copy.
@@ -150,10 +160,19 @@ func (replica *Replica) isClaimedAfterImport(key *keyState, claim *chain.Claim) 
 
 // getState returns how far the record covers the heights of the group's claim.
 func (replica *Replica) getState(key *keyState, group *group) protocol.KeyState {
+	if state := replica.getLogState(key, group); state != protocol.StateIntact || !key.isMissingSignature() {
+		return state
+	}
+	return protocol.StateRestored
+}
+
+// getLogState is getState without regard to a missing signature, which another record may supply.
+func (replica *Replica) getLogState(key *keyState, group *group) protocol.KeyState {
+	isCustodian := replica.isListed(key, group) || replica.isOmitted(key, group) && !key.isRetired(group)
 	switch {
 	case group.isMember && group.isContinuous:
 		return protocol.StateContinuous
-	case key.restored || key.imported && !replica.isClaimedAfterImport(key, group.claim) || !replica.isListed(key, group):
+	case key.restored || key.imported && !replica.isClaimedAfterImport(key, group.claim) || !isCustodian:
 		return protocol.StateRestored
 	}
 	return protocol.StateIntact

@@ -38,7 +38,7 @@ func FuzzHandleNodeFrame(f *testing.F) {
 	memory := protocol.Memory{Asked: []protocol.Asked{{Height: 1, Validators: make([]byte, 20)}}, Pending: []protocol.PendingClaim{{Sequence: 1}}}
 	for _, control := range []protocol.NodeControl{
 		{Report: &protocol.Report{Height: 1, Halted: true, Claims: claims}, Missed: &protocol.MissedBlocks{LastHeight: 1}},
-		{HaltProof: &protocol.HaltProof{Nonce: status.Nonce, Height: 1}, LockProof: &protocol.LockProof{Height: 1}, RestoreSeen: status.Nonce},
+		{HaltProof: &protocol.HaltProof{Nonce: status.Nonce, Height: 1}, LockProof: &protocol.LockProof{Height: 1}, Missing: chain.Position{Height: 1, Step: chain.StepPrevote}},
 		{Read: &protocol.Read{ID: 1, Votes: true, Memory: memory}},
 		{Attest: &protocol.Attestation{}, SignClaim: claim},
 		{Command: &protocol.Command{Retire: &protocol.Retire{Claim: claim}}},

@@ -55,6 +55,8 @@ type durableState struct {
 	// initialized is false while nothing is known about the key's past.
 	initialized bool
 	restored    bool
+	// missing is the position of a signature that a majority with this replica lacked, or zero (repair.go).
+	missing chain.Position
 	// imported means that the log is undamaged, but that another signer may have signed more.
 	imported bool
 	// importProcesses has the random numbers of the latest processes that ran on this log after the

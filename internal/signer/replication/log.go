@@ -62,6 +62,9 @@ func encodeKey(key *keyState) *signerpb.LogKey {
 		Initialized: key.initialized, Restored: key.restored, Imported: key.imported, RetiredBelow: key.retiredBelow, GenesisHash: key.genesisHash[:],
 		ImportProcesses: key.importProcesses, OwnClaimSequence: key.ownClaimSequence,
 	}
+	if key.isMissingSignature() {
+		wire.Missing = key.missing.ToProto()
+	}
 	for _, entry := range key.Entries {
 		if entry.Height == key.Mark.Height {
 			wire.Votes = append(wire.Votes, encodeVote(0, &entry.Vote, entry.Issued))
@@ -163,7 +166,9 @@ func (replica *Replica) replayKey(wire *signerpb.LogKey) error {
 	}
 	mark, markErr := chain.PositionFromProto(wire.GetMark())
 	lock, lockErr := protocol.LockFromProto(wire.GetLock())
-	errs := []error{markErr, lockErr}
+	missing, missingErr := chain.PositionFromProto(wire.GetMissing())
+	key.missing = missing
+	errs := []error{markErr, lockErr, missingErr}
 	if mark.Compare(earlier.Mark) < 0 {
 		errs = append(errs, fmt.Errorf("key %v has mark %v after mark %v", key.id, mark, earlier.Mark))
 	}

@@ -86,16 +86,21 @@ func (replica *Replica) leaveGroup(key *keyState, left *group, reason string) {
 	replica.emit(key, EventFenced, reason)
 }
 
+// getListingClaim returns the claim that lists the group's machines: its own, or after a handover the next.
+func (key *keyState) getListingClaim(group *group) *chain.Claim {
+	if handover := key.migration.Handover; handover.IsActive() && handover.Claim.Sequence == group.getSequence()+1 {
+		return handover.Claim
+	}
+	return group.claim
+}
+
 // isListedMachine reports whether the machine may hold the replica index in the group. A halt proof relies on
 // one process per index, so every other machine needs a new claim, even with both peers present.
 func (replica *Replica) isListedMachine(key *keyState, group *group, index int, identity chain.Hash) bool {
 	if key.Stock {
 		return key.machines[index].IsZero() || key.machines[index] == identity
 	}
-	claim := group.claim
-	if handover := key.migration.Handover; handover.IsActive() && handover.Claim.Sequence == group.getSequence()+1 {
-		claim = handover.Claim
-	}
+	claim := key.getListingClaim(group)
 	if claim != nil && claim.ClusterID != replica.config.ClusterID {
 		return false
 	}
@@ -125,7 +130,9 @@ func (replica *Replica) sendJoinsTo(peer *peer, key *keyState) {
 		isSettled := group.confirmed[peer.index] && group.table[peer.index].Random == peer.process
 		isPast := group == key.previous && key.Mark.Height >= key.claims.EffectiveHeight
 		mayJoin := group.isMember || replica.isListed(key, group) || key.Stock && !key.isRetired(group)
-		if mayJoin && !isSettled && !isPast {
+		// The reply carries the peer's record, which may hold the missing signature.
+		needsRepair := key.isMissingSignature() && (mayJoin || replica.isOmitted(key, group))
+		if mayJoin && !isSettled && !isPast || needsRepair {
 			replica.sendJoin(peer, key, group, chain.Incarnation{})
 		}
 	}
@@ -137,9 +144,10 @@ func (replica *Replica) sendJoin(peer *peer, key *keyState, group *group, replyT
 	join := protocol.Join{
 		Key: key.id, Claims: key.claims, Sequence: group.getSequence(), Table: group.table, ReplyTo: replyTo,
 		Member: group.isMember, Continuous: group.isContinuous, PeerProven: group.isPeerProven,
-		HolderAlive: peer.isAlive(group.table[peer.index].Random, replica.now),
+		HolderAlive: peer.isAlive(group.table[peer.index].Random, replica.now), Missing: key.missing,
 	}
 	if replyTo != (chain.Incarnation{}) {
+		join.State = replica.getState(key, group)
 		join.History, join.Restored, join.Imported, join.Retired = key.History, key.restored, key.imported, key.isRetired(group)
 		if key.Stock {
 			join.Machines, join.Nonce, join.Last = key.machines, key.nonce, key.getLastVote()
@@ -159,6 +167,8 @@ func (replica *Replica) handleJoin(peer *peer, identity chain.Hash, join *protoc
 	}
 	group, sender := key.findGroup(join.Sequence), join.Table[peer.index]
 	isRequest := join.ReplyTo == chain.Incarnation{}
+	replica.noteMissing(key, join.Missing)
+	replica.repairRecord(key, join.History, join.State)
 	switch {
 	case group == nil:
 		if isRequest {
@@ -169,6 +179,9 @@ func (replica *Replica) handleJoin(peer *peer, identity chain.Hash, join *protoc
 	case isRequest:
 		if group.isMember {
 			replica.register(peer, identity, key, group, join)
+		}
+		if join.Missing != (chain.Position{}) && join.Missing.Compare(key.Mark) <= 0 {
+			replica.sendChainState(peer, key.chain)
 		}
 		replica.replyToJoin(peer, key, group, sender)
 	case join.ReplyTo != group.table[replica.config.Index]:

@@ -3,14 +3,15 @@ package replication
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 )
 
-// maxHandoverPolkaBytes admits a polka of about 250 signers. Every status of the key repeats it, so a
+// maxHandoverCertificateBytes admits a certificate of about 250 signers. Every status of the key repeats it, so a
 // larger one is left to the node to upload.
-const maxHandoverPolkaBytes = 16 << 10
+const maxHandoverCertificateBytes = 16 << 10
 
 // signMigrationClaim signs, at the source, the claim that names the target.
 func (replica *Replica) signMigrationClaim(key *keyState, claim *chain.Claim) error {
@@ -79,16 +80,16 @@ func (replica *Replica) retireForMigration(key *keyState, command *protocol.Reti
 	if err := checkClaimOfKey(key, claim); err != nil {
 		return err
 	}
-	if err := claim.VerifySignatures(key.ChainID, key.genesisHash, group.claim); err != nil {
+	if err := key.claims.VerifySuccessor(key.ChainID, key.genesisHash, group.claim, claim); err != nil {
 		return err
 	}
 	// A clone's retirement says nothing about the original.
-	if !group.claim.IsBound() || !replica.isListedMachine(key, group, replica.config.Index, replica.config.Identity) {
+	if !group.claim.IsBound() || !replica.isListedMachine(key, group, replica.config.Index, replica.config.Identity) && !replica.isOmitted(key, group) {
 		return fmt.Errorf("claim %d does not list this machine", group.getSequence())
 	}
 	retirement := protocol.Retirement{
-		Index: replica.config.Index, Process: replica.config.Random, History: key.History,
-		State: replica.getState(key, group), Member: group.isMember, Height: key.getHeight(), HasOwnClaim: key.ownClaimSequence == claim.Sequence,
+		Index: replica.config.Index, Process: replica.config.Random, History: key.History, Missing: key.missing,
+		State: replica.getLogState(key, group), Member: group.isMember, Height: key.getHeight(), HasOwnClaim: key.ownClaimSequence == claim.Sequence,
 	}
 	switch earlier := key.migration.Retirement; {
 	case earlier == nil || key.migration.Claim.Sequence != claim.Sequence:
@@ -108,9 +109,7 @@ func (replica *Replica) retireForMigration(key *keyState, command *protocol.Reti
 		return err
 	}
 	if !key.isRetired(group) || key.migration.Retirement == nil || key.migration.Retirement.Process != retirement.Process {
-		if polka := key.chain.certificates[protocol.KindPolka]; polka.Height > 0 && key.Lock.Height >= retirement.Height && len(polka.Encoded) <= maxHandoverPolkaBytes {
-			retirement.Polka = &polka
-		}
+		retirement.Certificates = key.listHandoverCertificates(retirement.Height)
 		var isComplete bool
 		if retirement.Memory, isComplete = key.chain.memory.exportRecent(retirement.Height); !isComplete {
 			retirement.State = protocol.StateRestored
@@ -134,6 +133,15 @@ func (replica *Replica) retireForMigration(key *keyState, command *protocol.Reti
 	return nil
 }
 
+// listHandoverCertificates returns those that justify the key's round and lock at height.
+func (key *keyState) listHandoverCertificates(height int64) []protocol.Certificate {
+	return slices.DeleteFunc(key.chain.listCertificates(), func(certificate protocol.Certificate) bool {
+		isNeeded := certificate.Kind == protocol.KindPolka && key.Lock.Height >= height ||
+			certificate.Kind == protocol.KindRound && key.Mark.Height >= height && key.Mark.Round > 0
+		return !isNeeded || len(certificate.Encoded) > maxHandoverCertificateBytes
+	})
+}
+
 // receiveHandover merges the source's final record at the target. The target signs only once the
 // handover is active, that is, once no restored source can complete a halt proof.
 func (replica *Replica) receiveHandover(key *keyState, handover *protocol.Handover) error {
@@ -142,7 +150,7 @@ func (replica *Replica) receiveHandover(key *keyState, handover *protocol.Handov
 	}
 	// A target that no node has reached yet lacks the genesis hash, and only an administrator can reach it.
 	if !key.genesisHash.IsZero() {
-		if err := handover.Claim.VerifySignatures(key.ChainID, key.genesisHash, handover.Claims.Latest); err != nil {
+		if err := key.claims.VerifySuccessor(key.ChainID, key.genesisHash, handover.Claims.Latest, handover.Claim); err != nil {
 			return err
 		}
 	}
@@ -153,33 +161,58 @@ func (replica *Replica) receiveHandover(key *keyState, handover *protocol.Handov
 		return err
 	}
 	group := key.findGroup(handover.Claim.Sequence - 1)
-	if group == nil || key.migration.Handover.IsActive() {
+	if group == nil {
 		return nil
+	}
+	if stored := key.migration.Handover; stored.IsActive() {
+		if stored.Supplement != nil || handover.Supplement == nil {
+			return nil
+		}
+		supplemented := *stored
+		supplemented.Supplement, key.migration.Handover = handover.Supplement, &supplemented
+		return replica.mergeRetirements(key, handover.ListRecords())
+	}
+	if err := replica.mergeRetirements(key, handover.ListRecords()); err != nil {
+		return err
 	}
 	state, isComplete := protocol.StateContinuous, true
 	for _, retirement := range handover.Retirements {
-		if err := replica.storeMemory(key.chain, retirement.Memory); err != nil {
-			return err
-		}
-		if polka := retirement.Polka; polka != nil && polka.Kind == protocol.KindPolka && polka.Height <= max(retirement.Height, retirement.Mark.Height)+1 {
-			replica.storeCertificate(key.chain, *polka)
-		}
-		key.Merge(retirement.History)
 		state, isComplete = min(state, retirement.State), isComplete && retirement.Member
 	}
-	key.chain.raiseTop(key.Mark.Height, key.Mark.Round)
 	key.migration.Handover = handover
-	replica.save(key)
 	if !handover.IsActive() {
 		return nil
 	}
-	key.restored, key.imported = key.restored || state == protocol.StateRestored, false
+	key.restored, key.imported = key.restored || state <= protocol.StateRestored, false
 	// The source may have signed until now, so attestations to an earlier nonce prove nothing.
 	replica.renewNonce(key)
 	if isComplete && replica.isListedProcess(handover.Claim.Members) && !group.wasMember {
 		replica.enterListedGroup(key, group, handover.Claim.Members, state == protocol.StateContinuous, "handover")
 	}
 	replica.sendJoins(key)
+	return nil
+}
+
+func (replica *Replica) mergeRetirements(key *keyState, retirements []protocol.Retirement) error {
+	replica.save(key)
+	for _, retirement := range retirements {
+		if err := replica.storeMemory(key.chain, retirement.Memory); err != nil {
+			return err
+		}
+		for _, certificate := range retirement.Certificates {
+			if certificate.Kind < protocol.CertificateKindCount && certificate.Height <= max(retirement.Height, retirement.Mark.Height)+1 {
+				replica.storeCertificate(key.chain, certificate)
+			}
+		}
+		key.Merge(retirement.History)
+		replica.raiseMissing(key, retirement.Missing)
+	}
+	key.chain.raiseTop(key.Mark.Height, key.Mark.Round)
+	for _, retirement := range retirements {
+		if retirement.Missing == (chain.Position{}) {
+			replica.repairRecord(key, retirement.History, retirement.State)
+		}
+	}
 	return nil
 }
 
@@ -192,14 +225,17 @@ func (replica *Replica) checkHandover(handover *protocol.Handover) error {
 		return fmt.Errorf("handover is for cluster %v, and this is %v", claim.ClusterID, replica.config.ClusterID)
 	}
 	var retired [protocol.MaxReplicas]bool
-	for _, retirement := range handover.Retirements {
+	for index, retirement := range handover.ListRecords() {
 		if retirement.Index < 0 || retirement.Index >= min(len(predecessor.Members), len(retired)) {
 			return fmt.Errorf("retirement has replica index %d in a cluster of %d", retirement.Index, len(predecessor.Members))
 		}
 		if err := validateImport(&protocol.Initialize{History: &retirement.History}); err != nil {
 			return err
 		}
-		retired[retirement.Index] = true
+		if _, err := chain.PositionFromProto(retirement.Missing.ToProto()); err != nil {
+			return fmt.Errorf("missing signature of retirement %d: %w", index, err)
+		}
+		retired[retirement.Index] = retired[retirement.Index] || index < len(handover.Retirements)
 	}
 	if !protocol.IsMajority(countSet(retired), len(predecessor.Members)) || !protocol.AreSimultaneous(handover.Retirements) {
 		return fmt.Errorf("handover has retirements of %d replicas of %d, expected a majority that confirm each other", countSet(retired), len(predecessor.Members))

@@ -163,8 +163,11 @@ func (replica *Replica) handleNodeControl(node *attachment, control *protocol.No
 	if control.Missed != nil {
 		key.addMissed(*control.Missed)
 	}
-	if control.RestoreSeen == key.nonce {
-		replica.markRestored(key, "a node has seen a signature above the marks of a majority")
+	if control.Missing != (chain.Position{}) {
+		_, err := chain.PositionFromProto(control.Missing.ToProto())
+		if errs = append(errs, err); err == nil {
+			replica.noteMissing(key, control.Missing)
+		}
 	}
 	if control.HaltProof != nil {
 		errs = append(errs, replica.applyHaltProof(key, control.HaltProof))

@@ -89,6 +89,7 @@ const (
 	EventUnfenced    EventKind = "unfenced"
 	EventFenced      EventKind = "fenced"
 	EventRestored    EventKind = "restored"
+	EventRepaired    EventKind = "repaired"
 	EventKeyReleased EventKind = "key_released"
 )
 

@@ -76,11 +76,11 @@ func (replica *Replica) retryDeferred(key *keyState) {
 	}
 }
 
-// admitMachine decides whether the sender of join may hold its index in the table. A stock key has no
-// claim that lists machines, so the replicas keep the list, and only a completed peer proof changes it.
+// admitMachine decides whether the sender of join may hold its index in the table. Where no claim lists
+// machines the replicas keep the list. A completed peer proof changes it for a stock key, and nothing for a native one.
 func (replica *Replica) admitMachine(key *keyState, group *group, peer *peer, identity chain.Hash, join *protocol.Join, isRegistered bool) bool {
 	isListed := replica.isListedMachine(key, group, peer.index, identity)
-	if !key.Stock {
+	if !key.Stock && (!isListed || group.claim.IsBound()) {
 		return isListed
 	}
 	machine := identity

@@ -112,9 +112,10 @@ func (session *Session) checkPendingClaim(ask *signerpb.Ask) (*chain.Claim, bool
 	if valid := attester.validClaims[address]; valid.HasSameContent(claim) && slices.Equal(valid.Signatures, claim.Signatures) {
 		return valid, true
 	}
-	inForce := state.Claims.Get(claim.Validator).GetInForce(session.getHeight())
+	entry := state.Claims.Get(claim.Validator)
+	inForce := entry.GetInForce(session.getHeight())
 	if inForce == nil || inForce.ClusterID == claim.ClusterID || claim.Sequence != inForce.Sequence+1 ||
-		claim.VerifySignatures(state.ChainID, state.GenesisHash, inForce) != nil {
+		entry.VerifySuccessor(state.ChainID, state.GenesisHash, inForce, claim) != nil {
 		return nil, false
 	}
 	if attester.validClaims == nil {
@@ -147,14 +148,14 @@ func (session *Session) advanceAttester() {
 			continue
 		}
 		if read.highestSeen.Compare(attestation.HighMark) > 0 && attestation.States[0] == protocol.StateIntact && session.wasHolder(read.replicas, read.highestSeen.Height) {
-			attestation.States = [2]protocol.KeyState{}
+			lowerToRestored(attestation)
 			for _, reply := range majority {
-				session.sendControl(reply.endpoint, protocol.NodeControl{RestoreSeen: reply.Nonce})
+				session.sendControl(reply.endpoint, protocol.NodeControl{Missing: read.highestSeen})
 			}
 		}
 		// Otherwise a clone could prove a halt between two blocks, and sign beside its original.
 		if !session.isHalted() {
-			attestation.States = [2]protocol.KeyState{}
+			lowerToRestored(attestation)
 		}
 		read.attestation = attestation
 		for _, reply := range majority {
@@ -162,6 +163,12 @@ func (session *Session) advanceAttester() {
 				session.sendControl(reply.endpoint, protocol.NodeControl{Attest: attestation})
 			}
 		}
+	}
+}
+
+func lowerToRestored(attestation *protocol.Attestation) {
+	for offset, state := range attestation.States {
+		attestation.States[offset] = min(state, protocol.StateRestored)
 	}
 }
 
@@ -175,7 +182,7 @@ func (session *Session) wasHolder(cluster cluster, height int64) bool {
 // chooseMajority returns the unsigned attestation of the majority with the best state, or nil if there is none yet.
 func (session *Session) chooseMajority(read *majorityRead) (best *protocol.Attestation, bestMajority []readReply) {
 	for _, majority := range protocol.ListMajorities(read.replies, read.replicas.getIdentity().Count) {
-		candidate := session.combineReplies(read.digest, majority)
+		candidate := session.combineReplies(read, majority)
 		if best == nil || cmp.Or(slices.Compare(candidate.States[:], best.States[:]), candidate.LowMark.Compare(best.LowMark)) > 0 {
 			best, bestMajority = candidate, majority
 		}
@@ -183,17 +190,21 @@ func (session *Session) chooseMajority(read *majorityRead) (best *protocol.Attes
 	return best, bestMajority
 }
 
-func (session *Session) combineReplies(digest chain.Hash, majority []readReply) *protocol.Attestation {
+func (session *Session) combineReplies(read *majorityRead, majority []readReply) *protocol.Attestation {
 	height := session.getHeight()
-	attestation := &protocol.Attestation{Challenge: digest, LowMark: majority[0].Mark, LockRound: -1}
+	attestation := &protocol.Attestation{Challenge: read.digest, LockRound: -1}
+	// The third replica holds what a silent rollback has taken from one of the other two.
 	var history protocol.History
-	for _, reply := range majority {
+	for _, reply := range read.replies {
 		history = history.Merge(reply.History)
+		attestation.Pending = append(attestation.Pending, reply.pending...)
+	}
+	attestation.LowMark = history.Mark
+	for _, reply := range majority {
 		// A vote that only one replica has accepted does not stop the other two from accepting a lower one.
-		if reply.Mark.Compare(attestation.LowMark) < 0 {
+		if reply.Mark.Compare(attestation.LowMark) < 0 && !reply.GetGroup(session.getSequence(height)).Omitted {
 			attestation.LowMark = reply.Mark
 		}
-		attestation.Pending = append(attestation.Pending, reply.pending...)
 	}
 	attestation.HighMark, attestation.Pending = history.Mark, mergePending(attestation.Pending)
 	if history.Lock.Height == height {
@@ -202,30 +213,30 @@ func (session *Session) combineReplies(digest chain.Hash, majority []readReply) 
 	for offset := range attestation.States {
 		attestation.States[offset] = combineStates(majority, session.getSequence(height+int64(offset)))
 	}
-	if slices.ContainsFunc(majority, func(reply readReply) bool { return !isCustodian(reply.KeyStatus, session.getSequence(height)) }) {
-		attestation.Pending = nil
-	}
 	return attestation
 }
 
-// isCustodian reports whether a replica's memory will reach whichever cluster attests for the key next.
-// Only such a replica can promise to remember a pending claim. Any other attests as restored.
+// isCustodian reports whether a replica keeps the key's record under a claim. Any other, such as a target that has
+// only imported the key, a retired source or a clone, knows neither how far the key has signed nor what it has promised.
 func isCustodian(status *protocol.KeyStatus, sequence uint64) bool {
 	group, handover := status.GetGroup(sequence), status.Migration.Handover
-	return group.Member || group.Listed || group.State > protocol.StateRestored || handover != nil && handover.Claim.GetSequence() == sequence+1
+	return group.Member || group.Listed || group.Omitted || handover != nil && handover.Claim.GetSequence() == sequence+1
 }
 
 // combineStates returns the worst state of a majority. Two members that do not name each other include
 // a superseded clone, whose record says nothing.
 func combineStates(majority []readReply, sequence uint64) protocol.KeyState {
+	if slices.ContainsFunc(majority, func(reply readReply) bool { return !isCustodian(reply.KeyStatus, sequence) }) {
+		return protocol.StateNone
+	}
 	state := protocol.StateContinuous
 	for _, reply := range majority {
 		group := reply.GetGroup(sequence)
-		state = min(state, group.State)
+		state = min(state, max(group.State, protocol.StateRestored))
 		for _, other := range majority {
 			index, otherGroup := other.Replica.Index, other.GetGroup(sequence)
 			if group.State == protocol.StateContinuous && otherGroup.State == protocol.StateContinuous && group.Table[index] != otherGroup.Table[index] {
-				return protocol.StateRestored
+				return protocol.StateNone
 			}
 		}
 	}

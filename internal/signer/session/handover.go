@@ -27,14 +27,27 @@ func (session *Session) relayHandover() {
 		}
 	}
 	step := migration.PlanHandover(source.getStatuses(), target.getStatuses(), claims, claim)
-	// A handover has the lock but not its polka, without which no attestation of the target would count.
-	if polka := session.getHighestPolka(); polka != nil {
-		for _, endpoint := range target {
-			session.send(endpoint, &protocol.NodeFrame{Certificates: []protocol.Certificate{session.encodeQuorum(protocol.KindPolka, polka)}})
-		}
-	}
+	session.uploadPosition(target)
 	session.sendOrders(source, step.Source)
 	session.sendOrders(target, step.Target)
+}
+
+// uploadPosition gives the target the certificates behind the mark and the lock that it inherits. After a power
+// loss its attestations count only if the nodes can reach that round again, and know that polka.
+func (session *Session) uploadPosition(target cluster) {
+	position := protocol.SignRequest{LastCommit: session.view.LastCommit, Polka: session.getHighestPolka()}
+	if votes := session.signing.roundCertificate; len(votes) > 0 && votes[0].Height == session.getHeight() {
+		position.Message.Round, position.RoundCertificate = session.view.Round, votes
+	}
+	isRepeatDue := session.isDue(&session.recovery.nextUpload, haltedPollInterval)
+	for _, certificate := range session.encodeCertificates(position) {
+		for _, endpoint := range target {
+			if uploaded := &endpoint.uploaded[certificate.Kind]; isRepeatDue || certificate.IsAbove(*uploaded) {
+				*uploaded = certificate.Rank
+				session.send(endpoint, &protocol.NodeFrame{Certificates: []protocol.Certificate{certificate}})
+			}
+		}
+	}
 }
 
 func (session *Session) sendOrders(cluster cluster, orders []migration.Order) {

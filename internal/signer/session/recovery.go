@@ -30,8 +30,8 @@ type recovery struct {
 	collector collector
 	attester  attester
 	// progress describes an incomplete halt proof.
-	progress  string
-	nextRelay time.Duration
+	progress              string
+	nextRelay, nextUpload time.Duration
 }
 
 // getWavePeriod is the time between two challenges of one collector.

@@ -94,10 +94,16 @@ func (tally tally) isUnanimous() bool {
 }
 
 func (tally tally) String() string {
-	set := tally[0]
+	current, next := tally[0].String(), tally[1].String()
+	if current == next {
+		return "attestations hold " + current
+	}
+	return fmt.Sprintf("attestations hold %s; at the next height %s", current, next)
+}
+
+func (set powers) String() string {
 	percent := func(power int64) float64 { return 100 * float64(power) / float64(set.validators.TotalPower()) }
-	return fmt.Sprintf("attestations hold %.1f%% of the power, %.1f%% intact or continuous and %.1f%% continuous",
-		percent(set.total), percent(set.intact), percent(set.continuous))
+	return fmt.Sprintf("%.1f%% of the power, %.1f%% intact or continuous and %.1f%% continuous", percent(set.total), percent(set.intact), percent(set.continuous))
 }
 
 // findPending returns the attester's uncommitted claims with sequence for validator.

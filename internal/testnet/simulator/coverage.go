@@ -43,6 +43,7 @@ const (
 	counterHaltProofs
 	counterClaims
 	counterSupersededReplicas
+	counterRepairedRecords
 	counterRecoveryMessages
 	counterMigrations
 	counterHandovers
@@ -59,7 +60,7 @@ var counterNames = [counterCount]string{
 	counterSkips: "skips", counterLatePrecommits: "late_precommits", counterLocksAdopted: "locks_adopted", counterLockRefusals: "lock_refusals",
 	counterNilOnlyRefusals: "nil_only_refusals", counterClosedRefusals: "closed_refusals", counterLostRaces: "lost_races",
 	counterPeerProofs: "peer_proofs", counterHaltProofs: "halt_proofs", counterClaims: "claims", counterSupersededReplicas: "superseded_replicas",
-	counterRecoveryMessages: "recovery_messages", counterMigrations: "migrations", counterHandovers: "halt_handovers",
+	counterRepairedRecords: "repaired_records", counterRecoveryMessages: "recovery_messages", counterMigrations: "migrations", counterHandovers: "halt_handovers",
 }
 
 // proofCounters maps the start of an unfenced event's detail to its counter.
@@ -84,6 +85,9 @@ func (world *world) observeSignerEvent(process *replicaProcess, event replicatio
 	}
 	if event.Kind == replication.EventFenced && strings.Contains(event.Detail, "incarnation") {
 		world.count(counterSupersededReplicas)
+	}
+	if event.Kind == replication.EventRepaired {
+		world.count(counterRepairedRecords)
 	}
 	for _, proof := range proofCounters {
 		if event.Kind == replication.EventUnfenced && strings.HasPrefix(event.Detail, proof.prefix) {

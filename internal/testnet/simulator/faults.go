@@ -152,7 +152,7 @@ func (injector *faultInjector) stopReplica(process *replicaProcess, mode stopMod
 		return false
 	}
 	process.stop(mode)
-	if rollsBack && exposure >= exposureVisibleRollback && injector.admitRollback(process.cluster) {
+	if rollsBack && exposure >= exposureVisibleRollback {
 		sign := drawElement(injector.scheduler, []wal.RestoreSign{wal.SignCopied, wal.SignDamaged, wal.SignEmpty})
 		if exposure == exposureSilentRollback && injector.drawPercent(75) {
 			sign = wal.SignNone
@@ -189,7 +189,7 @@ func (injector *faultInjector) stopCluster() {
 }
 
 func (injector *faultInjector) drawReplica(cluster *cluster) *replicaProcess {
-	if cluster.exposure == exposureOneReplica {
+	if cluster.exposure == exposureOneReplica || cluster.exposure == exposureCrashAndOneReplica && injector.drawPercent(50) {
 		return cluster.replicas[cluster.exposedIndex]
 	}
 	return drawElement(injector.scheduler, cluster.replicas)
@@ -298,15 +298,18 @@ func (injector *faultInjector) withholdMessages() {
 
 func (injector *faultInjector) startClone() {
 	exposed := slices.DeleteFunc(slices.Clone(injector.clusters), func(cluster *cluster) bool {
-		return len(cluster.clones) >= maxClones || (cluster.exposure != exposureOneReplica && cluster.exposure != exposureSilentRollback)
+		return len(cluster.clones) >= maxClones || (!cluster.exposure.isOfOneReplica() && cluster.exposure != exposureSilentRollback)
 	})
 	if len(exposed) == 0 {
 		return
 	}
 	cluster := drawElement(injector.scheduler, exposed)
-	if cluster.exposure == exposureOneReplica || (len(cluster.replicas) > 1 && injector.drawPercent(40)) {
+	switch {
+	case cluster.exposure.isOfOneReplica():
+		injector.startReplicaClone(cluster.replicas[cluster.exposedIndex], injector.drawPastMoment())
+	case len(cluster.replicas) > 1 && injector.drawPercent(40):
 		injector.startReplicaClone(injector.drawReplica(cluster), injector.drawPastMoment())
-	} else {
+	default:
 		injector.startClusterClone(cluster, injector.drawPastMoment())
 	}
 }
@@ -320,7 +323,7 @@ func (injector *faultInjector) startMigration() {
 		return
 	}
 	replicaCount := drawElement(injector.scheduler, []int{1, 3})
-	if source.exposure == exposureOneReplica {
+	if source.exposure.isOfOneReplica() {
 		replicaCount = 3
 	}
 	injector.migrateCluster(source, replicaCount, func(*nodeProcess) bool { return injector.drawPercent(80) })

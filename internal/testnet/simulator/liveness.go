@@ -67,16 +67,6 @@ func (world *world) requireRecovery() {
 	for range 2 {
 		world.requireProgress()
 	}
-	for _, cluster := range world.clusters {
-		// A clone may hold the key's claim. The originals are restarted, so these runs do not show whether
-		// they would claim it back without that.
-		if cluster.wasClonedWhole {
-			for _, process := range cluster.replicas {
-				process.stop(stopKill)
-				world.healProcess(process)
-			}
-		}
-	}
 	firstHeight, deadline := world.ledger.getHeight()+1, world.now+recoveryTimeout
 	for missing := world.findUnrecovered(firstHeight); missing != ""; missing = world.findUnrecovered(firstHeight) {
 		if world.now > deadline {

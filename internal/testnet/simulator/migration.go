@@ -18,8 +18,8 @@ type migrationDriver struct {
 	world          *world
 	validator      *validator
 	source, target *cluster
-	// rolledBack is the one of the two that has been rolled back during the migration, or nil.
-	rolledBack *cluster
+	// isRolledBack says which of the two have been rolled back as a whole.
+	isRolledBack struct{ source, target bool }
 	// isCommitted means that the command has reported success, and that the chain names the target.
 	isCommitted bool
 	waitingFor  string
@@ -74,17 +74,22 @@ func (driver *migrationDriver) poll() {
 	world.schedule(migrationPollInterval, driver.poll)
 }
 
-// awaitCommit follows a success that was reported during a halt. If a claim that a clone or a lost
-// run of the source had signed commits instead, the administrator repeats the command.
+// awaitCommit follows a success that was reported during a halt, until the claim is in force. The administrator
+// repeats the command if a claim that a clone or a lost run of the source had signed commits instead, or if both
+// clusters have been rolled back, since nothing else holds the handover.
 func (driver *migrationDriver) awaitCommit(predecessor *chain.Claim) {
 	world := driver.world
-	switch latest := world.ledger.getLatestState().Claims.Get(driver.validator.publicKey).Latest; {
-	case latest.ClusterID == driver.target.id:
-		driver.isCommitted = true
-	case latest.Sequence == predecessor.Sequence:
+	entry := world.ledger.getLatestState().Claims.Get(driver.validator.publicKey)
+	driver.isCommitted = driver.isCommitted || entry.Latest.ClusterID == driver.target.id
+	switch {
+	case driver.isCommitted && (entry.EffectiveHeight < world.ledger.getHeight() || entry.Previous != nil && entry.Previous.ClusterID == driver.target.id):
+	case driver.isRolledBack.source && driver.isRolledBack.target:
+		driver.isRolledBack.target = false
+		driver.poll()
+	case driver.isCommitted || entry.Latest.Sequence == predecessor.Sequence:
 		world.schedule(migrationPollInterval, func() { driver.awaitCommit(predecessor) })
 	case driver.source.exposure == exposureNone || driver.source.exposure == exposureCrash:
-		world.failf(failureInvariant, "claim %d undid the migration of %s after it was reported as done", latest.Sequence, driver.validator.name)
+		world.failf(failureInvariant, "claim %d undid the migration of %s after it was reported as done", entry.Latest.Sequence, driver.validator.name)
 	default:
 		driver.poll()
 	}
@@ -113,25 +118,13 @@ func (driver *migrationDriver) sendOrders(cluster *cluster, orders []migration.O
 	}
 }
 
-// admitRollback reports whether cluster may be rolled back, and notes that it has been. Until its
-// claim commits, a migration lives in the two clusters alone, so one of them must keep its state.
-func (world *world) admitRollback(cluster *cluster) bool {
-	isPending := func(driver *migrationDriver) bool {
-		entry := world.ledger.getLatestState().Claims.Get(driver.validator.publicKey)
-		isInForce := driver.isCommitted && (entry.EffectiveHeight < world.ledger.getHeight() || entry.Previous != nil && entry.Previous.ClusterID == driver.target.id)
-		return !isInForce && cluster.exposure != exposureOneReplica && (cluster == driver.source || cluster == driver.target)
-	}
-	if slices.ContainsFunc(world.migrations, func(driver *migrationDriver) bool {
-		return isPending(driver) && driver.rolledBack != nil && driver.rolledBack != cluster
-	}) {
-		return false
-	}
+func (world *world) noteRollback(cluster *cluster) {
 	for _, driver := range world.migrations {
-		if isPending(driver) {
-			driver.rolledBack = cluster
+		if !cluster.exposure.isOfOneReplica() {
+			driver.isRolledBack.source = driver.isRolledBack.source || cluster == driver.source
+			driver.isRolledBack.target = driver.isRolledBack.target || cluster == driver.target
 		}
 	}
-	return true
 }
 
 // importBundle feeds a saved bundle to every running replica of cluster.

@@ -16,13 +16,19 @@ const (
 	exposureOneReplica
 	// exposureCrash allows crashes and power losses.
 	exposureCrash
+	// exposureCrashAndOneReplica also allows anything for one replica of three: all of row 1 of the fault model.
+	exposureCrashAndOneReplica
 	// exposureVisibleRollback also allows restores that leave a sign, wipes and damaged logs.
 	exposureVisibleRollback
 	// exposureSilentRollback also allows restores that leave none, and clones.
 	exposureSilentRollback
 )
 
-var exposureNames = []string{"none", "one-replica", "crash", "visible-rollback", "silent-rollback"}
+var exposureNames = []string{"none", "one-replica", "crash", "crash-and-one-replica", "visible-rollback", "silent-rollback"}
+
+func (exposure exposure) isOfOneReplica() bool {
+	return exposure == exposureOneReplica || exposure == exposureCrashAndOneReplica
+}
 
 // operatorPlan describes validators that share a signer cluster.
 type operatorPlan struct {
@@ -161,7 +167,7 @@ func (scheduler *scheduler) exposeOperators(plan *plan, isInFaultModel func() bo
 		unchanged := *operator
 		for range 3 {
 			drawElement(scheduler, changes)(operator)
-			if isInFaultModel() && (operator.exposure != exposureOneReplica || operator.replicaCount > 1) {
+			if isInFaultModel() && (!operator.exposure.isOfOneReplica() || operator.replicaCount > 1) {
 				break
 			}
 			*operator = unchanged

@@ -32,7 +32,7 @@ var profileMix = slices.Concat(
 func runMixed(world *world, validatorCount int) {
 	plan := world.drawPlan(validatorCount, world.drawPercent(25))
 	world.exposeOperators(plan, plan.isMostStateKept, []func(*operatorPlan){
-		exposeTo(exposureOneReplica), exposeTo(exposureCrash), exposeTo(exposureCrash), exposeTo(exposureCrash), exposeTo(exposureCrash),
+		exposeTo(exposureOneReplica), exposeTo(exposureCrashAndOneReplica), exposeTo(exposureCrash), exposeTo(exposureCrash), exposeTo(exposureCrash), exposeTo(exposureCrash),
 		exposeTo(exposureVisibleRollback), exposeTo(exposureSilentRollback), exposeTo(exposureSilentRollback),
 		func(operator *operatorPlan) { operator.isByzantine = true },
 		func(operator *operatorPlan) { operator.exposure, operator.staysDown = exposureCrash, true },
@@ -47,7 +47,7 @@ func runMixed(world *world, validatorCount int) {
 func runReplication(world *world, _ int) {
 	plan := world.drawPlan(1+world.random.IntN(2), false)
 	plan.operators[0].hasStandby = true
-	plan.operators[0].exposure = drawElement(world.scheduler, []exposure{exposureOneReplica, exposureOneReplica, exposureCrash})
+	plan.operators[0].exposure = drawElement(world.scheduler, []exposure{exposureOneReplica, exposureOneReplica, exposureCrash, exposureCrashAndOneReplica})
 	world.build(plan)
 	world.runFor(world.drawDuration(keyCreationTime, 3*time.Second))
 	world.injectFaults(world.drawDuration(5*time.Second, 20*time.Second), append(world.drawFaultKinds(),
@@ -78,9 +78,16 @@ func runHaltMigration(world *world, _ int) {
 	plan.epochs[0].powers = []int64{1, 1, 1, 1}
 	exposures := drawElement(world.scheduler, [][2]exposure{
 		{exposureCrash, exposureCrash}, {exposureVisibleRollback, exposureNone}, {exposureSilentRollback, exposureNone}, {exposureNone, exposureNone},
+		{exposureCrashAndOneReplica, exposureCrash},
 	})
+	drawReplicaCount := func() int {
+		if exposures[0].isOfOneReplica() {
+			return 3
+		}
+		return 1 + 2*world.random.IntN(2)
+	}
 	plan.operators = []operatorPlan{
-		{validatorIndexes: []int{0}, replicaCount: 1 + 2*world.random.IntN(2), hasStandby: world.drawPercent(50), exposure: exposures[0]},
+		{validatorIndexes: []int{0}, replicaCount: drawReplicaCount(), hasStandby: world.drawPercent(50), exposure: exposures[0]},
 		{validatorIndexes: []int{1}, replicaCount: 1, exposure: exposureCrash, staysDown: true},
 		{validatorIndexes: []int{2}, replicaCount: 1, exposure: exposures[1]},
 		{validatorIndexes: []int{3}, replicaCount: 1, exposure: exposures[1]},
@@ -93,7 +100,7 @@ func runHaltMigration(world *world, _ int) {
 	returning := world.validators[2].nodes[0]
 	returning.stop(stopKill)
 	world.runFor(world.drawDuration(2*time.Second, 6*time.Second))
-	world.migrateCluster(world.clusters[0], 1+2*world.random.IntN(2), func(*nodeProcess) bool { return world.drawPercent(80) })
+	world.migrateCluster(world.clusters[0], drawReplicaCount(), func(*nodeProcess) bool { return world.drawPercent(80) })
 	world.schedule(world.drawDuration(0, 5*time.Second), returning.start)
 	world.injectFaults(world.drawDuration(0, 12*time.Second), append(world.drawFaultKinds(), (*faultInjector).stopCluster, (*faultInjector).repeatImport))
 	world.requireRecovery()

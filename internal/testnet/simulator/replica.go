@@ -25,13 +25,12 @@ type cluster struct {
 	name     string
 	id       chain.Hash
 	exposure exposure
-	// exposedIndex is the replica that exposureOneReplica applies to.
+	// exposedIndex is the replica that may be rolled back or cloned, if only one may.
 	exposedIndex int
 	validators   []*validator
 	replicas     []*replicaProcess
 	// clones run beside replicas.
-	clones         []*replicaProcess
-	wasClonedWhole bool
+	clones []*replicaProcess
 }
 
 func (cluster *cluster) isWitness(index int) bool { return index == int(siteWitness) }

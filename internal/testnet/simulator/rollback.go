@@ -5,31 +5,21 @@ import (
 	"slices"
 	"time"
 
-	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 	"github.com/haltsafe/haltsafe/internal/signer/wal"
 )
 
 // getExposure returns the worst that may happen to this replica.
 func (process *replicaProcess) getExposure() exposure {
 	switch cluster := process.cluster; {
-	case cluster.exposure != exposureOneReplica:
+	case !cluster.exposure.isOfOneReplica():
 		return cluster.exposure
-	case process.index != cluster.exposedIndex:
-		return exposureNone
-	case process.hasContinuousPeers():
+	case process.index == cluster.exposedIndex:
 		return exposureSilentRollback
+	case cluster.exposure == exposureOneReplica:
+		return exposureNone
 	default:
-		// The peers could not repair a rollback yet, so it would count as one of the whole cluster.
 		return exposureCrash
 	}
-}
-
-func (process *replicaProcess) hasContinuousPeers() bool {
-	return !slices.ContainsFunc(process.cluster.replicas, func(peer *replicaProcess) bool {
-		return peer.index != process.index && slices.ContainsFunc(process.cluster.validators, func(validator *validator) bool {
-			return !peer.isUp || peer.getKeyStatus(validator).State != protocol.StateContinuous
-		})
-	})
 }
 
 // rollBack replaces the disk of a stopped replica by its state at moment. A sign is what the log
@@ -46,6 +36,7 @@ func (process *replicaProcess) rollBack(moment time.Duration, sign wal.RestoreSi
 		disk.sign = sign
 		world.count(counterVisibleRollbacks)
 	}
+	world.noteRollback(process.cluster)
 	process.disk, process.pageCache = disk, disk
 	process.diskHistory.add(world.now, disk)
 	world.tracef(process.name, "is rolled back to %v, sign %q", moment, sign)
@@ -122,7 +113,6 @@ func (world *world) startClusterClone(cluster *cluster, moment time.Duration) []
 		node.isClone, node.isStandby, node.disk = true, world.drawPercent(50), validator.nodes[0].diskHistory.getAt(moment)
 		node.start()
 	}
-	cluster.wasClonedWhole = true
 	return clones
 }
 

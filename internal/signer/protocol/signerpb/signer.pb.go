@@ -1031,9 +1031,10 @@ type LogKey struct {
 	GenesisHash  []byte                 `protobuf:"bytes,12,opt,name=genesis_hash,json=genesisHash,proto3" json:"genesis_hash,omitempty"`
 	Machines     [][]byte               `protobuf:"bytes,13,rep,name=machines,proto3" json:"machines,omitempty"`
 	// JSON of protocol.Migration
-	Migration        []byte   `protobuf:"bytes,14,opt,name=migration,proto3" json:"migration,omitempty"`
-	ImportProcesses  []uint64 `protobuf:"fixed64,15,rep,packed,name=import_processes,json=importProcesses,proto3" json:"import_processes,omitempty"`
-	OwnClaimSequence uint64   `protobuf:"varint,16,opt,name=own_claim_sequence,json=ownClaimSequence,proto3" json:"own_claim_sequence,omitempty"`
+	Migration        []byte            `protobuf:"bytes,14,opt,name=migration,proto3" json:"migration,omitempty"`
+	ImportProcesses  []uint64          `protobuf:"fixed64,15,rep,packed,name=import_processes,json=importProcesses,proto3" json:"import_processes,omitempty"`
+	OwnClaimSequence uint64            `protobuf:"varint,16,opt,name=own_claim_sequence,json=ownClaimSequence,proto3" json:"own_claim_sequence,omitempty"`
+	Missing          *chainpb.Position `protobuf:"bytes,17,opt,name=missing,proto3" json:"missing,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -1178,6 +1179,13 @@ func (x *LogKey) GetOwnClaimSequence() uint64 {
 		return x.OwnClaimSequence
 	}
 	return 0
+}
+
+func (x *LogKey) GetMissing() *chainpb.Position {
+	if x != nil {
+		return x.Missing
+	}
+	return nil
 }
 
 type LogMemory struct {
@@ -2085,7 +2093,7 @@ const file_internal_signer_protocol_signerpb_signer_proto_rawDesc = "" +
 	"\x06issued\x18\x04 \x01(\bR\x06issued\"S\n" +
 	"\tLogIssued\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x124\n" +
-	"\bposition\x18\x02 \x01(\v2\x18.haltsafe.chain.PositionR\bposition\"\xbb\x04\n" +
+	"\bposition\x18\x02 \x01(\v2\x18.haltsafe.chain.PositionR\bposition\"\xef\x04\n" +
 	"\x06LogKey\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12,\n" +
 	"\x04mark\x18\x02 \x01(\v2\x18.haltsafe.chain.PositionR\x04mark\x12)\n" +
@@ -2105,7 +2113,8 @@ const file_internal_signer_protocol_signerpb_signer_proto_rawDesc = "" +
 	"\bmachines\x18\r \x03(\fR\bmachines\x12\x1c\n" +
 	"\tmigration\x18\x0e \x01(\fR\tmigration\x12)\n" +
 	"\x10import_processes\x18\x0f \x03(\x06R\x0fimportProcesses\x12,\n" +
-	"\x12own_claim_sequence\x18\x10 \x01(\x04R\x10ownClaimSequence\">\n" +
+	"\x12own_claim_sequence\x18\x10 \x01(\x04R\x10ownClaimSequence\x122\n" +
+	"\amissing\x18\x11 \x01(\v2\x18.haltsafe.chain.PositionR\amissing\">\n" +
 	"\tLogMemory\x12\x19\n" +
 	"\bchain_id\x18\x01 \x01(\tR\achainId\x12\x16\n" +
 	"\x06memory\x18\x02 \x01(\fR\x06memory\"\xd0\x02\n" +
@@ -2240,33 +2249,34 @@ var file_internal_signer_protocol_signerpb_signer_proto_depIdxs = []int32{
 	30, // 19: haltsafe.signer.LogKey.mark:type_name -> haltsafe.chain.Position
 	0,  // 20: haltsafe.signer.LogKey.lock:type_name -> haltsafe.signer.Lock
 	11, // 21: haltsafe.signer.LogKey.votes:type_name -> haltsafe.signer.LogVote
-	11, // 22: haltsafe.signer.LogBatch.votes:type_name -> haltsafe.signer.LogVote
-	12, // 23: haltsafe.signer.LogBatch.issued:type_name -> haltsafe.signer.LogIssued
-	13, // 24: haltsafe.signer.LogBatch.keys:type_name -> haltsafe.signer.LogKey
-	1,  // 25: haltsafe.signer.LogBatch.certificates:type_name -> haltsafe.signer.Certificate
-	14, // 26: haltsafe.signer.LogBatch.memories:type_name -> haltsafe.signer.LogMemory
-	16, // 27: haltsafe.signer.PendingList.claims:type_name -> haltsafe.signer.PendingClaim
-	30, // 28: haltsafe.signer.Attestation.high_mark:type_name -> haltsafe.chain.Position
-	30, // 29: haltsafe.signer.Attestation.low_mark:type_name -> haltsafe.chain.Position
-	31, // 30: haltsafe.signer.Ask.claim:type_name -> haltsafe.chain.Claim
-	19, // 31: haltsafe.signer.Challenge.asks:type_name -> haltsafe.signer.Ask
-	18, // 32: haltsafe.signer.Answer.attestation:type_name -> haltsafe.signer.Attestation
-	17, // 33: haltsafe.signer.Answer.pending:type_name -> haltsafe.signer.PendingList
-	32, // 34: haltsafe.signer.Answer.polka:type_name -> haltsafe.chain.VoteGroup
-	18, // 35: haltsafe.signer.BundleEntry.attestation:type_name -> haltsafe.signer.Attestation
-	20, // 36: haltsafe.signer.Bundle.challenge:type_name -> haltsafe.signer.Challenge
-	22, // 37: haltsafe.signer.Bundle.entries:type_name -> haltsafe.signer.BundleEntry
-	17, // 38: haltsafe.signer.Bundle.pending:type_name -> haltsafe.signer.PendingList
-	32, // 39: haltsafe.signer.Bundle.polka:type_name -> haltsafe.chain.VoteGroup
-	19, // 40: haltsafe.signer.Recovery.ask:type_name -> haltsafe.signer.Ask
-	20, // 41: haltsafe.signer.Recovery.challenge:type_name -> haltsafe.signer.Challenge
-	21, // 42: haltsafe.signer.Recovery.answer:type_name -> haltsafe.signer.Answer
-	23, // 43: haltsafe.signer.Recovery.bundle:type_name -> haltsafe.signer.Bundle
-	44, // [44:44] is the sub-list for method output_type
-	44, // [44:44] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	30, // 22: haltsafe.signer.LogKey.missing:type_name -> haltsafe.chain.Position
+	11, // 23: haltsafe.signer.LogBatch.votes:type_name -> haltsafe.signer.LogVote
+	12, // 24: haltsafe.signer.LogBatch.issued:type_name -> haltsafe.signer.LogIssued
+	13, // 25: haltsafe.signer.LogBatch.keys:type_name -> haltsafe.signer.LogKey
+	1,  // 26: haltsafe.signer.LogBatch.certificates:type_name -> haltsafe.signer.Certificate
+	14, // 27: haltsafe.signer.LogBatch.memories:type_name -> haltsafe.signer.LogMemory
+	16, // 28: haltsafe.signer.PendingList.claims:type_name -> haltsafe.signer.PendingClaim
+	30, // 29: haltsafe.signer.Attestation.high_mark:type_name -> haltsafe.chain.Position
+	30, // 30: haltsafe.signer.Attestation.low_mark:type_name -> haltsafe.chain.Position
+	31, // 31: haltsafe.signer.Ask.claim:type_name -> haltsafe.chain.Claim
+	19, // 32: haltsafe.signer.Challenge.asks:type_name -> haltsafe.signer.Ask
+	18, // 33: haltsafe.signer.Answer.attestation:type_name -> haltsafe.signer.Attestation
+	17, // 34: haltsafe.signer.Answer.pending:type_name -> haltsafe.signer.PendingList
+	32, // 35: haltsafe.signer.Answer.polka:type_name -> haltsafe.chain.VoteGroup
+	18, // 36: haltsafe.signer.BundleEntry.attestation:type_name -> haltsafe.signer.Attestation
+	20, // 37: haltsafe.signer.Bundle.challenge:type_name -> haltsafe.signer.Challenge
+	22, // 38: haltsafe.signer.Bundle.entries:type_name -> haltsafe.signer.BundleEntry
+	17, // 39: haltsafe.signer.Bundle.pending:type_name -> haltsafe.signer.PendingList
+	32, // 40: haltsafe.signer.Bundle.polka:type_name -> haltsafe.chain.VoteGroup
+	19, // 41: haltsafe.signer.Recovery.ask:type_name -> haltsafe.signer.Ask
+	20, // 42: haltsafe.signer.Recovery.challenge:type_name -> haltsafe.signer.Challenge
+	21, // 43: haltsafe.signer.Recovery.answer:type_name -> haltsafe.signer.Answer
+	23, // 44: haltsafe.signer.Recovery.bundle:type_name -> haltsafe.signer.Bundle
+	45, // [45:45] is the sub-list for method output_type
+	45, // [45:45] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_internal_signer_protocol_signerpb_signer_proto_init() }

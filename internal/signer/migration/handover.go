@@ -1,0 +1,180 @@
+package migration
+
+import (
+	"slices"
+
+	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/signer/protocol"
+)
+
+// FindHandoverClaim returns the successor of predecessor for which most replicas have begun a handover, or nil.
+func FindHandoverClaim(statuses []*protocol.KeyStatus, predecessor *chain.Claim) *chain.Claim {
+	var best *chain.Claim
+	bestCount := 0
+	for _, status := range statuses {
+		claim, count := status.Migration.Claim, 0
+		for _, other := range statuses {
+			if other.Migration.HasBegunHandover() && other.Migration.Claim.HasSameContent(claim) {
+				count++
+			}
+		}
+		if count > bestCount && predecessor != nil && status.Migration.Signed && claim.Sequence == predecessor.Sequence+1 {
+			best, bestCount = claim, count
+		}
+	}
+	return best
+}
+
+// isHandoverComplete reports whether a majority of the target has an active handover, and needs no further
+// record: it is unfenced, or has those of all the source's replicas.
+func isHandoverComplete(target []*protocol.KeyStatus, claim *chain.Claim) bool {
+	return hasMajority(slices.DeleteFunc(slices.Clone(target), func(status *protocol.KeyStatus) bool {
+		handover := status.Migration.Handover
+		if !handover.IsActive() || !status.Migration.Claim.HasSameContent(claim) {
+			return true
+		}
+		return !status.GetGroup(claim.Sequence-1).Member && len(handover.ListRecords()) < len(handover.Claims.Latest.Members)
+	}))
+}
+
+// findSupplement returns the retirement of the source replica that handover lacks, or nil.
+func findSupplement(source []*protocol.KeyStatus, handover *protocol.Handover) *protocol.Retirement {
+	for _, status := range source {
+		isIncluded := slices.ContainsFunc(handover.Retirements, func(retirement protocol.Retirement) bool { return retirement.Index == status.Replica.Index })
+		if !isIncluded && hasRetiredFor(status, handover.Claim) {
+			return status.Migration.Retirement
+		}
+	}
+	return nil
+}
+
+// PlanHandover returns the next step of the part that only a halt needs. claim is the fully signed
+// successor of claims.Latest. A node that reaches both clusters runs it too, so that a migration in
+// which the source has retired does not depend on the administrator.
+func PlanHandover(source, target []*protocol.KeyStatus, claims chain.ClaimEntry, claim *chain.Claim) Step {
+	var best protocol.Handover
+	for _, status := range target {
+		if handover := status.Migration.Handover; handover != nil && handover.Claim.HasSameContent(claim) && rankHandover(handover) > rankHandover(&best) {
+			best = *handover
+		}
+	}
+	step := Step{Waiting: "the claim to commit"}
+	if best.IsActive() && best.Supplement == nil {
+		if best.Supplement = findSupplement(source, &best); best.Supplement == nil {
+			step.Source = planRetirement(source, claims.Latest, &protocol.Retire{Claim: claim, AfterStored: best.Stored})
+		}
+	}
+	if isHandoverComplete(target, claim) {
+		// If the source's own claim commits first, the source is needed again.
+		step.Done = !slices.ContainsFunc(best.Retirements, func(retirement protocol.Retirement) bool { return retirement.HasOwnClaim })
+		step.Waiting = "the claim to commit; the target signs already, and the source must keep running until then"
+		step.Target = planDelivery(target, &best)
+		return step
+	}
+	if !best.IsActive() {
+		if retirements := collectRetirements(source, claim, best.Stored); retirements == nil {
+			step.Source = planRetirement(source, claims.Latest, &protocol.Retire{Claim: claim, AfterStored: best.Stored})
+		} else if best.Claim == nil || best.Stored {
+			best = protocol.Handover{Claims: claims, Claim: claim, Retirements: retirements, Stored: best.Stored}
+			best.Supplement = findSupplement(source, &best)
+		}
+	}
+	if best.Claim == nil {
+		return step
+	}
+	switch {
+	case best.IsActive():
+		step.Waiting = "the target to sign, or the source's third replica to retire"
+	case best.Stored:
+		step.Waiting = "a majority of the source to confirm its retirement, because the key has asked for a halt proof during this halt"
+	default:
+		step.Waiting = "more than two thirds of the voting power to store the claim"
+	}
+	step.Target = planDelivery(target, &best)
+	return step
+}
+
+func planDelivery(target []*protocol.KeyStatus, handover *protocol.Handover) []Order {
+	return buildOrders(target, func(status *protocol.KeyStatus) bool {
+		return !status.Migration.Claim.HasSameContent(handover.Claim) || rankHandover(status.Migration.Handover) < rankHandover(handover)
+	}, protocol.Command{Handover: handover})
+}
+
+func rankHandover(handover *protocol.Handover) int {
+	switch {
+	case handover == nil || handover.Claim == nil:
+		return 0
+	case handover.IsActive() && handover.Supplement != nil:
+		return 4
+	case handover.IsActive():
+		return 3
+	case handover.Stored:
+		return 2
+	}
+	return 1
+}
+
+func hasRetiredFor(status *protocol.KeyStatus, claim *chain.Claim) bool {
+	return status.Migration.Retirement != nil && status.Migration.Claim.HasSameContent(claim)
+}
+
+func listUnfenced(statuses []*protocol.KeyStatus, claim *chain.Claim) []*protocol.KeyStatus {
+	return slices.DeleteFunc(slices.Clone(statuses), func(status *protocol.KeyStatus) bool { return !status.GetGroup(claim.GetSequence()).Member })
+}
+
+// planRetirement takes two passes: each replica retires, and then confirms that it has outlived the others' retirements.
+func planRetirement(source []*protocol.KeyStatus, predecessor *chain.Claim, command *protocol.Retire) []Order {
+	for _, status := range source {
+		if hasRetiredFor(status, command.Claim) {
+			command.Seen = append(command.Seen, status.Migration.Retirement.Process)
+		}
+	}
+	// A fenced replica may have been rolled back, so it retires only if the whole cluster can.
+	unfenced := slices.DeleteFunc(listUnfenced(source, predecessor), func(status *protocol.KeyStatus) bool {
+		return status.GetGroup(predecessor.GetSequence()).State == protocol.StateRestored
+	})
+	hasBegun := len(command.Seen) > 0 || isHalted(source) && (hasMajority(unfenced) || len(source) == source[0].Replica.Count)
+	return buildOrders(source, func(status *protocol.KeyStatus) bool {
+		isInformed := status.Claims.Latest.HasSameContent(predecessor) || status.Claims.Previous.HasSameContent(predecessor)
+		return isInformed && (hasRetiredFor(status, command.Claim) || status.Halted && hasBegun)
+	}, protocol.Command{Retire: command})
+}
+
+// collectRetirements returns those of a majority of the source that confirm each other, or nil. It
+// prefers unfenced replicas, since a fenced one costs the target a halt proof.
+func collectRetirements(source []*protocol.KeyStatus, claim *chain.Claim, afterStored bool) []protocol.Retirement {
+	var retirements, chosen []protocol.Retirement
+	for _, status := range source {
+		if retirement := status.Migration.Retirement; hasRetiredFor(status, claim) && (retirement.AfterStored || !afterStored) {
+			retirements = append(retirements, *retirement)
+		}
+	}
+	if len(retirements) == 0 {
+		return nil
+	}
+	bestRank := -1
+	for _, majority := range protocol.ListMajorities(retirements, source[0].Replica.Count) {
+		if rank := rankRetirements(majority); protocol.AreSimultaneous(majority) && rank > bestRank {
+			chosen, bestRank = majority, rank
+		}
+	}
+	// The target inherits the worst state for good, so a restored replica is used only once all have retired.
+	if bestRank == 0 && (len(retirements) < source[0].Replica.Count || !protocol.AreSimultaneous(retirements)) {
+		return nil
+	}
+	return chosen
+}
+
+// rankRetirements returns 0 if a replica is restored, 1 if one is fenced, and 2 otherwise.
+func rankRetirements(majority []protocol.Retirement) int {
+	rank := 2
+	for _, retirement := range majority {
+		if retirement.State == protocol.StateRestored {
+			return 0
+		}
+		if !retirement.Member {
+			rank = 1
+		}
+	}
+	return rank
+}
