@@ -115,6 +115,9 @@ func readKeyFile(path string) (file keyFile, err error) {
 	if file.Version != keyFileVersion {
 		return file, fmt.Errorf("key file %s has version %d, expected %d", path, file.Version, keyFileVersion)
 	}
+	if file.Address == (Address{}) {
+		return file, fmt.Errorf("key file %s has no address", path)
+	}
 	return file, nil
 }
 

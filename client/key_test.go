@@ -34,3 +34,10 @@ func TestSaveAndLoadKey(t *testing.T) {
 		require.Equal(t, address.String(), fmt.Sprintf("%#v", key), "formatting shows only the address")
 	}
 }
+
+func TestKeyFileWithoutAddressIsRefused(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "account.json")
+	require.NoError(t, os.WriteFile(path, []byte(`{"version": 1}`), 0o600))
+	_, err := ReadKeyAddress(path)
+	require.ErrorContains(t, err, "has no address")
+}
