@@ -4,11 +4,14 @@ package scenario_test
 
 import (
 	"fmt"
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/haltsafe/haltsafe/internal/testnet/checker"
+	"github.com/haltsafe/haltsafe/internal/testnet/history"
+	"github.com/haltsafe/haltsafe/internal/testnet/layout"
 	"github.com/haltsafe/haltsafe/internal/testnet/scenario"
 	"github.com/haltsafe/haltsafe/internal/testnet/testnettest"
 )
@@ -37,9 +40,45 @@ func TestSmallScenariosPass(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			if report := runScenario(t, binary, name); checkReport != nil {
+			historyPath := filepath.Join(t.TempDir(), "history.jsonl")
+			if report := runScenario(t, binary, name, "--history", historyPath); checkReport != nil {
 				checkReport(t, report)
 			}
+			if name == "partition" {
+				requireEqualHeightsOnEachSide(t, historyPath)
+			}
 		})
+	}
+}
+
+// requireEqualHeightsOnEachSide requires that a commit that was in flight at the scenario's first event, a cut,
+// reaches every node on a side where one node has it.
+func requireEqualHeightsOnEachSide(t *testing.T, historyPath string) {
+	var run history.Run
+	latestStatuses := map[string]history.Status{}
+	handlers := history.Handlers{}
+	history.AddHandler(handlers, func(record history.Run) error { run = record; return nil })
+	history.AddHandler(handlers, func(record history.Status) error {
+		if record.Halted && record.Time > latestStatuses[record.Node].Time {
+			latestStatuses[record.Node] = record
+		}
+		return nil
+	})
+	require.NoError(t, history.ReadLines([]string{historyPath}, handlers.Dispatch))
+	processes, err := layout.New(run.Scenario)
+	require.NoError(t, err)
+	cut := run.Scenario.Timeline[0]
+	for _, side := range [][]string{cut.A, cut.B} {
+		selected, err := processes.Select(side)
+		require.NoError(t, err)
+		nodesByHeight := map[int64][]string{}
+		for _, process := range selected {
+			if process.IsNode() {
+				require.Contains(t, latestStatuses, process.Name)
+				height := latestStatuses[process.Name].Height
+				nodesByHeight[height] = append(nodesByHeight[height], process.Name)
+			}
+		}
+		require.Len(t, nodesByHeight, 1, "halted heights on side %v", side)
 	}
 }
