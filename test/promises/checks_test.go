@@ -5,6 +5,7 @@ package promises_test
 import (
 	"bytes"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -15,6 +16,7 @@ import (
 	cmttypes "github.com/cometbft/cometbft/types"
 
 	"github.com/haltsafe/haltsafe/client"
+	"github.com/haltsafe/haltsafe/internal/chain"
 )
 
 const (
@@ -50,8 +52,8 @@ func decodeSlot(answer signatureAnswer) (slot, []byte, error) {
 	return slot{string(answer.PublicKey), proposal.ChainID, proposal.Height, proposal.Round, proposal.Type}, proposal.BlockID.GetHash(), nil
 }
 
-// checkSignatures is promises 1 and 5. It covers the signers' answers and the precommits that nodes serve.
-func checkSignatures(record *record) (found violations) {
+// listSignatures returns the signers' answers and the precommits that nodes serve.
+func (record *record) listSignatures() []signatureAnswer {
 	answers := slices.Clone(record.signatures)
 	for _, answer := range record.blocks {
 		for index, precommit := range answer.commit.Signatures {
@@ -63,8 +65,13 @@ func checkSignatures(record *record) (found violations) {
 			}
 		}
 	}
+	return answers
+}
+
+// checkSignatures is promises 1 and 5.
+func checkSignatures(record *record) (found violations) {
 	firstAnswers := map[slot]signatureAnswer{}
-	for _, answer := range answers {
+	for _, answer := range record.listSignatures() {
 		position, _, err := decodeSlot(answer)
 		first, exists := firstAnswers[position]
 		switch {
@@ -78,6 +85,26 @@ func checkSignatures(record *record) (found violations) {
 				answer.PublicKey[:4], position.height, position.round, position.step, first.Source, answer.Source)
 		default:
 			firstAnswers[position] = answer
+		}
+	}
+	return found
+}
+
+// checkDurability verifies that a majority of each key's replicas reports a mark at or above every signature of that key.
+// It applies while nothing can sign.
+func checkDurability(record *record) (found violations) {
+	steps := map[cmtproto.SignedMsgType]chain.Step{cmtproto.ProposalType: chain.StepProposal, cmtproto.PrevoteType: chain.StepPrevote, cmtproto.PrecommitType: chain.StepPrecommit}
+	highest := map[string]chain.Position{}
+	for _, answer := range record.listSignatures() {
+		signed, _, _ := decodeSlot(answer) // checkSignatures reports the error.
+		if position := (chain.Position{Height: signed.height, Round: int32(signed.round), Step: steps[signed.step]}); position.Compare(highest[signed.publicKey]) > 0 {
+			highest[signed.publicKey] = position
+		}
+	}
+	for publicKey, position := range highest {
+		marks := slices.SortedFunc(maps.Values(record.marks[publicKey]), chain.Position.Compare)
+		if len(marks) == 0 || marks[len(marks)/2].Compare(position) < 0 {
+			found.addf("key %X signed at %v, but its replicas' marks are %v", publicKey[:4], position, marks)
 		}
 	}
 	return found

@@ -65,6 +65,25 @@ func TestPromisesHoldThroughHalts(t *testing.T) {
 	requireChecksCanFail(t, run.finish())
 }
 
+// The slow flushes leave a signature that is released too early unrecorded for longer than the power loss takes.
+func TestIssuedVotesSurvivePowerLoss(t *testing.T) {
+	t.Parallel()
+	run := startRun(t)
+	endSlowDisk := run.applyEvent(scenario.Event{Do: scenario.SlowDisk, Who: []string{"signer"}, FlushTime: new(scenario.Milliseconds(800))})
+	run.expectCommits()
+	restartNodes := run.applyFault(scenario.Kill, "primary standby node")
+	restartSigners := run.applyFault(scenario.PowerLoss, "signer validator")
+	endSlowDisk()
+	restartSigners()
+	run.waitForNewMarks()
+	var found violations
+	run.record.update(func() { found = checkDurability(run.record) })
+	requireNoViolation(t, found)
+	restartNodes()
+	run.expectCommits()
+	run.finish()
+}
+
 // A node with an old or empty disk must not answer from it, even when it cannot reach a current peer.
 func TestRolledBackNodesGiveNoStaleAnswers(t *testing.T) {
 	t.Parallel()

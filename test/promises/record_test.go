@@ -12,6 +12,7 @@ import (
 	cmttypes "github.com/cometbft/cometbft/types"
 
 	"github.com/haltsafe/haltsafe/client"
+	"github.com/haltsafe/haltsafe/internal/chain"
 )
 
 const (
@@ -28,10 +29,12 @@ type record struct {
 	signatures []signatureAnswer
 	// refusalCounts counts a signer's answers without a signature, by outcome.
 	refusalCounts map[string]int
-	commits       []commitAnswer
-	blocks        []blockAnswer
-	statuses      []statusAnswer
-	balances      []balanceAnswer
+	// marks holds the latest high-water mark by public key and replica name.
+	marks    map[string]map[string]chain.Position
+	commits  []commitAnswer
+	blocks   []blockAnswer
+	statuses []statusAnswer
+	balances []balanceAnswer
 	// transfers is keyed by the signed bytes.
 	transfers map[string]transfer
 	receipts  []receiptAnswer

@@ -29,6 +29,8 @@ import (
 
 const (
 	accountCount = 16
+	// markCount is for two keys on three replicas, and four on one.
+	markCount = 2*3 + 4
 	// haltLength leaves time after haltReportTime for nodes to report the halt.
 	haltLength = haltReportTime + 4*time.Second
 )
@@ -56,7 +58,12 @@ func startRun(t *testing.T) *run {
 		genesis.AppState, err = json.Marshal(state)
 		require.NoError(t, err)
 	}}})
-	record := &record{chainID: network.Manifest.ChainID, transfers: map[string]transfer{}, refusalCounts: map[string]int{}}
+	record := &record{
+		chainID: network.Manifest.ChainID, transfers: map[string]transfer{}, refusalCounts: map[string]int{}, marks: map[string]map[string]chain.Position{},
+	}
+	for _, key := range network.Manifest.Keys {
+		record.marks[string(key[:])] = map[string]chain.Position{}
+	}
 	var nodes []endpoint
 	for _, member := range network.FilterMembers(func(member *localnet.Member) bool { return member.IsNode() }) {
 		comet, err := cmthttp.New(member.GetURL(), "/websocket")
@@ -129,6 +136,24 @@ func (run *run) restoreSnapshot(who string, isSilent bool) {
 }
 
 func (run *run) wipeData(who string) { run.applyFault(scenario.Wipe, who) }
+
+// waitForNewMarks discards the recorded marks, and waits until every replica has reported its own again.
+func (run *run) waitForNewMarks() {
+	run.record.update(func() {
+		for _, marks := range run.record.marks {
+			clear(marks)
+		}
+	})
+	require.Eventually(run.t, func() bool {
+		count := 0
+		run.record.update(func() {
+			for _, marks := range run.record.marks {
+				count += len(marks)
+			}
+		})
+		return count == markCount
+	}, maxCommitGap, pollInterval)
+}
 
 // expectHalt records an interval without a quorum.
 func (run *run) expectHalt() {

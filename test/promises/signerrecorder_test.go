@@ -85,6 +85,7 @@ func (recorder *signerRecorder) listFrames() []protocol.NodeFrame {
 func (recorder *signerRecorder) addAnswer(replicaName string, frame *protocol.ReplicaFrame) {
 	if frame.Control != nil && frame.Control.Status != nil {
 		recorder.lastSequence = max(recorder.lastSequence, frame.Control.Status.Claims.Latest.GetSequence())
+		recorder.record.marks[string(recorder.credential.PublicKey[:])][replicaName] = frame.Control.Status.Mark
 	}
 	record, reply := recorder.record, frame.Vote
 	switch {
