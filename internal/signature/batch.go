@@ -12,6 +12,7 @@ import (
 	"slices"
 	"sync"
 
+	"filippo.io/edwards25519"
 	"github.com/oasisprotocol/curve25519-voi/curve"
 	"github.com/oasisprotocol/curve25519-voi/curve/scalar"
 )
@@ -30,10 +31,18 @@ type entry struct {
 	keyIndex   int
 	commitment curve.CompressedEdwardsY
 	hint       *Hint
-	response   scalar.Scalar
-	challenge  scalar.Scalar
-	// weight is the secret random 128-bit coefficient z of the batch equation.
-	weight scalar.Scalar
+	response   edwards25519.Scalar
+	challenge  edwards25519.Scalar
+	// weight is the secret random coefficient z of the batch equation, and termWeight its other form.
+	weight     edwards25519.Scalar
+	termWeight scalar.Scalar
+}
+
+// keyTerm is the coefficient of one public key in a sum.
+type keyTerm struct {
+	isUsed      bool
+	sum         edwards25519.Scalar
+	coefficient scalar.Scalar
 }
 
 // Batch collects signatures. It is not safe for concurrent use.
@@ -48,8 +57,7 @@ type Batch struct {
 	keyPoints        []curve.EdwardsPoint
 	keyValid         []bool
 	commitmentPoints []curve.EdwardsPoint
-	keyCoefficients  []scalar.Scalar
-	keyUsed          []bool
+	keyTerms         []keyTerm
 	candidates       []int
 	termScalars      []*scalar.Scalar
 	termPoints       []*curve.EdwardsPoint
@@ -80,14 +88,16 @@ func (batch *Batch) Add(publicKey *[32]byte, signature *[64]byte, hint *Hint, me
 	digest := sha512.Sum512(batch.hashInput)
 	var weight [32]byte
 	_, _ = batch.random.Read(weight[:16]) // never fails
+	weight[15] >>= 1                      // The top bit would carry into a 17th signed digit, and cost one more addition.
 
 	batch.entries = append(batch.entries, entry{keyIndex: keyIndex, commitment: [32]byte(signature[:32]), hint: hint})
 	added := &batch.entries[len(batch.entries)-1]
-	// These three calls fail only for an input of the wrong length.
-	_, _ = added.challenge.SetBytesModOrderWide(digest[:])
-	_, _ = added.weight.SetBits(weight[:])
-	_, _ = added.response.SetBits(signature[32:])
-	batch.valid = append(batch.valid, scalar.ScMinimalVartime(signature[32:]))
+	// These three calls cannot fail for inputs of this length and range.
+	_, _ = added.challenge.SetUniformBytes(digest[:])
+	_, _ = added.weight.SetCanonicalBytes(weight[:])
+	_, _ = added.termWeight.SetBits(weight[:])
+	_, err := added.response.SetCanonicalBytes(signature[32:])
+	batch.valid = append(batch.valid, err == nil)
 }
 
 // Verify returns one verdict for each added signature, in order, and recycles
@@ -145,37 +155,46 @@ func (batch *Batch) bisect(indexes []int, sum *curve.EdwardsPoint) {
 
 // sumResiduals returns the sum of z(R + kA - sB) over indexes, up to a point of small order.
 func (batch *Batch) sumResiduals(indexes []int) *curve.EdwardsPoint {
-	batch.keyCoefficients = resize(batch.keyCoefficients, len(batch.keys))
-	batch.keyUsed = resize(batch.keyUsed, len(batch.keys))
-	clear(batch.keyUsed)
-	var baseCoefficient, product scalar.Scalar
-	batch.termScalars = append(batch.termScalars[:0], &baseCoefficient)
-	batch.termPoints = append(batch.termPoints[:0], curve.ED25519_BASEPOINT_POINT)
+	batch.keyTerms = resize(batch.keyTerms, len(batch.keys))
+	clear(batch.keyTerms)
+	batch.termScalars, batch.termPoints = batch.termScalars[:0], batch.termPoints[:0]
+	addTerm := func(coefficient *scalar.Scalar, point *curve.EdwardsPoint) {
+		batch.termScalars, batch.termPoints = append(batch.termScalars, coefficient), append(batch.termPoints, point)
+	}
+	var responseSum edwards25519.Scalar
 	for _, index := range indexes {
 		entry := &batch.entries[index]
-		baseCoefficient.Sub(&baseCoefficient, product.Mul(&entry.weight, &entry.response))
-		batch.termScalars = append(batch.termScalars, &entry.weight)
-		batch.termPoints = append(batch.termPoints, &batch.commitmentPoints[index])
-		coefficient := &batch.keyCoefficients[entry.keyIndex]
-		if !batch.keyUsed[entry.keyIndex] {
-			batch.keyUsed[entry.keyIndex] = true
-			batch.termScalars = append(batch.termScalars, coefficient.Zero())
-			batch.termPoints = append(batch.termPoints, &batch.keyPoints[entry.keyIndex])
-		}
-		coefficient.Add(coefficient, product.Mul(&entry.weight, &entry.challenge))
+		addTerm(&entry.termWeight, &batch.commitmentPoints[index])
+		responseSum.MultiplyAdd(&entry.weight, &entry.response, &responseSum)
+		term := &batch.keyTerms[entry.keyIndex]
+		term.isUsed = true
+		term.sum.MultiplyAdd(&entry.weight, &entry.challenge, &term.sum)
 	}
+	for keyIndex := range batch.keyTerms {
+		if term := &batch.keyTerms[keyIndex]; term.isUsed {
+			addTerm(convertScalar(&term.coefficient, &term.sum), &batch.keyPoints[keyIndex])
+		}
+	}
+	addTerm(convertScalar(new(scalar.Scalar), responseSum.Negate(&responseSum)), curve.ED25519_BASEPOINT_POINT)
 	return new(curve.EdwardsPoint).MultiscalarMulVartime(batch.termScalars, batch.termPoints)
 }
 
 // verifySingly checks that sB - kA - R has small order for each of indexes.
 func (batch *Batch) verifySingly(indexes []int) {
 	var negatedKey, residual curve.EdwardsPoint
+	var challenge, response scalar.Scalar
 	for _, index := range indexes {
 		entry := &batch.entries[index]
 		negatedKey.Neg(&batch.keyPoints[entry.keyIndex])
-		residual.TripleScalarMulBasepointVartime(&entry.challenge, &negatedKey, &entry.response, &batch.commitmentPoints[index])
+		residual.TripleScalarMulBasepointVartime(convertScalar(&challenge, &entry.challenge), &negatedKey, convertScalar(&response, &entry.response), &batch.commitmentPoints[index])
 		batch.valid[index] = residual.IsSmallOrder()
 	}
+}
+
+// convertScalar returns target, set to source. Scalar arithmetic is several times faster in edwards25519.
+func convertScalar(target *scalar.Scalar, source *edwards25519.Scalar) *scalar.Scalar {
+	_, _ = target.SetBits(source.Bytes()) // fails only for an input of the wrong length
+	return target
 }
 
 // resize returns a slice of the given length with unspecified contents.
