@@ -23,7 +23,7 @@ const (
 
 // verifyTransactions panics on an invalid signature, since the load has none.
 func verifyTransactions(transactions [][]byte) {
-	batch := signature.NewBatch()
+	batch := signature.NewBatch(len(transactions))
 	for _, transaction := range transactions {
 		batch.Add((*[32]byte)(transaction), (*[64]byte)(transaction[signedBytes:]), nil, transaction[:signedBytes])
 	}

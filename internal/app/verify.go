@@ -57,7 +57,7 @@ func computeStaticCodes(domain transaction.Domain, transactions [][]byte) []uint
 }
 
 func verifyBatch(domain *transaction.Domain, transactions [][]byte, codes []uint32) {
-	batch := signature.NewBatch()
+	batch := signature.NewBatch(len(transactions))
 	for index, encoded := range transactions {
 		var senderKey [32]byte
 		if senderKey, codes[index] = checkEncoding(domain, encoded); codes[index] == transaction.CodeOK {

@@ -2,7 +2,7 @@
 // rules, with the same verdict for each as curve25519-voi's single
 // verification. Unlike that library's BatchVerifier, it merges the terms of
 // equal public keys, finds invalid signatures by bisection, and takes a Hint
-// in place of a square root.
+// in place of a square root (journal/transaction-signatures.md).
 package signature
 
 import (
@@ -24,44 +24,49 @@ const (
 	// multiple of the batch size. One invalid signature needs a factor of 1.
 	// Past the budget, single verification is cheaper.
 	bisectionBudgetFactor = 3
+	// weightBits bounds the chance that a sum hides an invalid signature by 2^-125, the curve's own
+	// security level. With its sign bit, a weight is a whole number of digits of 6, 7 or 9 bits.
+	weightBits = 125
 )
+
+var basePoint = func() (point affinePoint) {
+	point.decode((*[32]byte)(curve.ED25519_BASEPOINT_COMPRESSED), nil)
+	return point
+}()
 
 // entry is one signature (R, s) with its challenge k = H(R, A, message).
 type entry struct {
-	keyIndex   int
-	commitment curve.CompressedEdwardsY
-	hint       *Hint
-	response   edwards25519.Scalar
-	challenge  edwards25519.Scalar
-	// weight is the secret random coefficient z of the batch equation, and termWeight its other form.
-	weight     edwards25519.Scalar
-	termWeight scalar.Scalar
+	verdictIndex, keyIndex int
+	encodedCommitment      [32]byte
+	commitment             affinePoint
+	response, challenge    edwards25519.Scalar
+	// weight is the secret random coefficient z of the batch equation.
+	weight        edwards25519.Scalar
+	encodedWeight [16]byte
 }
 
-// keyTerm is the coefficient of one public key in a sum.
-type keyTerm struct {
-	isUsed      bool
-	sum         edwards25519.Scalar
-	coefficient scalar.Scalar
+// publicKey is a distinct key A of a batch.
+type publicKey struct {
+	encoded [32]byte
+	point   affinePoint
+	// coefficient is that of the current sum, if isInSum is set.
+	coefficient      edwards25519.Scalar
+	isValid, isInSum bool
 }
 
 // Batch collects signatures. It is not safe for concurrent use.
 type Batch struct {
+	// entries holds the signatures that pass decoding, and valid a verdict for every signature.
 	entries    []entry
 	valid      []bool
-	keys       []curve.CompressedEdwardsY
+	keys       []publicKey
 	keyIndexes map[[32]byte]int
 	hashInput  []byte
 	random     *rand.ChaCha8
 
-	keyPoints        []curve.EdwardsPoint
-	keyValid         []bool
-	commitmentPoints []curve.EdwardsPoint
-	keyTerms         []keyTerm
-	candidates       []int
-	termScalars      []*scalar.Scalar
-	termPoints       []*curve.EdwardsPoint
-	bisectionBudget  int
+	terms           []term
+	multiplier      multiplier
+	bisectionBudget int
 }
 
 var batchPool = sync.Pool{New: func() any {
@@ -70,16 +75,21 @@ var batchPool = sync.Pool{New: func() any {
 	return &Batch{keyIndexes: map[[32]byte]int{}, random: rand.NewChaCha8(seed)}
 }}
 
-// NewBatch returns an empty batch.
-func NewBatch() *Batch { return batchPool.Get().(*Batch) }
+// NewBatch returns an empty batch with room for capacity signatures.
+func NewBatch(capacity int) *Batch {
+	batch := batchPool.Get().(*Batch)
+	batch.entries, batch.valid = slices.Grow(batch.entries, capacity), make([]bool, 0, capacity)
+	return batch
+}
 
-// Add appends a signature over the concatenation of messageParts. hint may be nil. A wrong one makes the signature invalid.
+// Add appends a signature over the concatenation of messageParts. hint may be nil. A wrong one makes
+// the signature invalid.
 func (batch *Batch) Add(publicKey *[32]byte, signature *[64]byte, hint *Hint, messageParts ...[]byte) {
-	keyIndex, found := batch.keyIndexes[*publicKey]
-	if !found {
-		keyIndex = len(batch.keys)
-		batch.keyIndexes[*publicKey] = keyIndex
-		batch.keys = append(batch.keys, *publicKey)
+	added := entry{verdictIndex: len(batch.valid), keyIndex: batch.addKey(publicKey), encodedCommitment: [32]byte(signature[:32])}
+	_, err := added.response.SetCanonicalBytes(signature[32:])
+	isDecoded := err == nil && batch.keys[added.keyIndex].isValid && added.commitment.decode(&added.encodedCommitment, hint)
+	if batch.valid = append(batch.valid, isDecoded); !isDecoded {
+		return
 	}
 	batch.hashInput = append(append(batch.hashInput[:0], signature[:32]...), publicKey[:]...)
 	for _, part := range messageParts {
@@ -88,116 +98,93 @@ func (batch *Batch) Add(publicKey *[32]byte, signature *[64]byte, hint *Hint, me
 	digest := sha512.Sum512(batch.hashInput)
 	var weight [32]byte
 	_, _ = batch.random.Read(weight[:16]) // never fails
-	weight[15] >>= 1                      // The top bit would carry into a 17th signed digit, and cost one more addition.
-
-	batch.entries = append(batch.entries, entry{keyIndex: keyIndex, commitment: [32]byte(signature[:32]), hint: hint})
-	added := &batch.entries[len(batch.entries)-1]
-	// These three calls cannot fail for inputs of this length and range.
+	weight[15] >>= 128 - weightBits
+	added.encodedWeight = [16]byte(weight[:])
+	// These two calls cannot fail for inputs of this length and range.
 	_, _ = added.challenge.SetUniformBytes(digest[:])
 	_, _ = added.weight.SetCanonicalBytes(weight[:])
-	_, _ = added.termWeight.SetBits(weight[:])
-	_, err := added.response.SetCanonicalBytes(signature[32:])
-	batch.valid = append(batch.valid, err == nil)
+	batch.entries = append(batch.entries, added)
+}
+
+// addKey returns the index of encoded in batch.keys.
+func (batch *Batch) addKey(encoded *[32]byte) int {
+	index, found := batch.keyIndexes[*encoded]
+	if !found {
+		index = len(batch.keys)
+		batch.keyIndexes[*encoded], batch.keys = index, append(batch.keys, publicKey{encoded: *encoded})
+		batch.keys[index].isValid = sharedKeyCache.decompressKey(&batch.keys[index].point, encoded)
+	}
+	return index
 }
 
 // Verify returns one verdict for each added signature, in order, and recycles
 // the batch, which must not be used again.
 func (batch *Batch) Verify() []bool {
-	batch.decompressPoints()
-	batch.bisectionBudget = bisectionBudgetFactor * len(batch.candidates)
-	if len(batch.candidates) <= maxSingleCount {
-		batch.verifySingly(batch.candidates)
+	batch.bisectionBudget = bisectionBudgetFactor * len(batch.entries)
+	if len(batch.entries) <= maxSingleCount {
+		batch.verifySingly(batch.entries)
 	} else {
-		batch.bisect(batch.candidates, batch.sumResiduals(batch.candidates))
+		batch.bisect(batch.entries, batch.sumResiduals(batch.entries))
 	}
 	valid := batch.valid
-	clear(batch.entries) // Their hints point into the caller's memory.
 	batch.entries, batch.keys, batch.valid = batch.entries[:0], batch.keys[:0], nil
 	clear(batch.keyIndexes)
 	batchPool.Put(batch)
 	return valid
 }
 
-// decompressPoints decodes every A and R, and lists the entries that remain possibly valid.
-func (batch *Batch) decompressPoints() {
-	batch.keyPoints = resize(batch.keyPoints, len(batch.keys))
-	batch.keyValid = resize(batch.keyValid, len(batch.keys))
-	for index := range batch.keys {
-		batch.keyValid[index] = sharedKeyCache.decompressKey(&batch.keyPoints[index], &batch.keys[index])
-	}
-	batch.commitmentPoints = resize(batch.commitmentPoints, len(batch.entries))
-	batch.candidates = batch.candidates[:0]
-	for index := range batch.entries {
-		entry := &batch.entries[index]
-		batch.valid[index] = batch.valid[index] && batch.keyValid[entry.keyIndex] && decompressPoint(&batch.commitmentPoints[index], &entry.commitment, entry.hint)
-		if batch.valid[index] {
-			batch.candidates = append(batch.candidates, index)
-		}
-	}
-}
-
-// bisect marks the invalid entries among indexes, whose residuals add up to
+// bisect marks the invalid ones among entries, whose residuals add up to
 // sum. The sum is linear, so the second half's costs one subtraction.
-func (batch *Batch) bisect(indexes []int, sum *curve.EdwardsPoint) {
-	if sum.IsSmallOrder() {
+func (batch *Batch) bisect(entries []entry, sum extendedPoint) {
+	if sum.isSmallOrder() {
 		return
 	}
-	half := len(indexes) / 2
-	if len(indexes) <= maxSingleCount || batch.bisectionBudget < half {
-		batch.verifySingly(indexes)
+	half := len(entries) / 2
+	if len(entries) <= maxSingleCount || batch.bisectionBudget < half {
+		batch.verifySingly(entries)
 		return
 	}
 	batch.bisectionBudget -= half
-	firstSum := batch.sumResiduals(indexes[:half])
-	batch.bisect(indexes[:half], firstSum)
-	batch.bisect(indexes[half:], new(curve.EdwardsPoint).Sub(sum, firstSum))
+	firstSum := batch.sumResiduals(entries[:half])
+	batch.bisect(entries[:half], firstSum)
+	firstSum.negate()
+	sum.add(&firstSum)
+	batch.bisect(entries[half:], sum)
 }
 
-// sumResiduals returns the sum of z(R + kA - sB) over indexes, up to a point of small order.
-func (batch *Batch) sumResiduals(indexes []int) *curve.EdwardsPoint {
-	batch.keyTerms = resize(batch.keyTerms, len(batch.keys))
-	clear(batch.keyTerms)
-	batch.termScalars, batch.termPoints = batch.termScalars[:0], batch.termPoints[:0]
-	addTerm := func(coefficient *scalar.Scalar, point *curve.EdwardsPoint) {
-		batch.termScalars, batch.termPoints = append(batch.termScalars, coefficient), append(batch.termPoints, point)
-	}
+// sumResiduals returns the sum of z(R + kA - sB) over entries, up to a point of small order.
+func (batch *Batch) sumResiduals(entries []entry) extendedPoint {
+	terms := slices.Grow(batch.terms[:0], len(entries)+len(batch.keys)+1)
 	var responseSum edwards25519.Scalar
-	for _, index := range indexes {
-		entry := &batch.entries[index]
-		addTerm(&entry.termWeight, &batch.commitmentPoints[index])
+	for index := range entries {
+		entry, key := &entries[index], &batch.keys[entries[index].keyIndex]
+		terms = append(terms, newTerm(entry.encodedWeight[:], &entry.commitment))
 		responseSum.MultiplyAdd(&entry.weight, &entry.response, &responseSum)
-		term := &batch.keyTerms[entry.keyIndex]
-		term.isUsed = true
-		term.sum.MultiplyAdd(&entry.weight, &entry.challenge, &term.sum)
+		key.coefficient.MultiplyAdd(&entry.weight, &entry.challenge, &key.coefficient)
+		key.isInSum = true
 	}
-	for keyIndex := range batch.keyTerms {
-		if term := &batch.keyTerms[keyIndex]; term.isUsed {
-			addTerm(convertScalar(&term.coefficient, &term.sum), &batch.keyPoints[keyIndex])
+	for index := range entries {
+		if key := &batch.keys[entries[index].keyIndex]; key.isInSum {
+			terms = append(terms, newTerm(key.coefficient.Bytes(), &key.point))
+			key.coefficient, key.isInSum = edwards25519.Scalar{}, false
 		}
 	}
-	addTerm(convertScalar(new(scalar.Scalar), responseSum.Negate(&responseSum)), curve.ED25519_BASEPOINT_POINT)
-	return new(curve.EdwardsPoint).MultiscalarMulVartime(batch.termScalars, batch.termPoints)
+	batch.terms = append(terms, newTerm(responseSum.Negate(&responseSum).Bytes(), &basePoint))
+	return batch.multiplier.sumTerms(batch.terms)
 }
 
-// verifySingly checks that sB - kA - R has small order for each of indexes.
-func (batch *Batch) verifySingly(indexes []int) {
-	var negatedKey, residual curve.EdwardsPoint
+// verifySingly checks with curve25519-voi that sB - kA - R has small order for each of entries.
+func (batch *Batch) verifySingly(entries []entry) {
+	var key, commitment, residual curve.EdwardsPoint
 	var challenge, response scalar.Scalar
-	for _, index := range indexes {
-		entry := &batch.entries[index]
-		negatedKey.Neg(&batch.keyPoints[entry.keyIndex])
-		residual.TripleScalarMulBasepointVartime(convertScalar(&challenge, &entry.challenge), &negatedKey, convertScalar(&response, &entry.response), &batch.commitmentPoints[index])
-		batch.valid[index] = residual.IsSmallOrder()
+	for index := range entries {
+		entry := &entries[index]
+		// Both points are known to be on the curve, and both scalars have the right length.
+		_, _ = key.SetCompressedY((*curve.CompressedEdwardsY)(&batch.keys[entry.keyIndex].encoded))
+		_, _ = commitment.SetCompressedY((*curve.CompressedEdwardsY)(&entry.encodedCommitment))
+		_, _ = challenge.SetBits(entry.challenge.Bytes())
+		_, _ = response.SetBits(entry.response.Bytes())
+		residual.TripleScalarMulBasepointVartime(&challenge, key.Neg(&key), &response, &commitment)
+		batch.valid[entry.verdictIndex] = residual.IsSmallOrder()
 	}
-}
-
-// convertScalar returns target, set to source. Scalar arithmetic is several times faster in edwards25519.
-func convertScalar(target *scalar.Scalar, source *edwards25519.Scalar) *scalar.Scalar {
-	_, _ = target.SetBits(source.Bytes()) // fails only for an input of the wrong length
-	return target
-}
-
-// resize returns a slice of the given length with unspecified contents.
-func resize[Element any](buffer []Element, length int) []Element {
-	return slices.Grow(buffer[:0], length)[:length]
 }

@@ -46,12 +46,14 @@ func signMessages(random *rand.Rand, count, keyCount int) []signedMessage {
 	return messages
 }
 
-func verifyMessages(messages []signedMessage) []bool {
-	batch := NewBatch()
+func verifyMessages(messages []signedMessage) []bool { return newMessageBatch(messages).Verify() }
+
+func newMessageBatch(messages []signedMessage) *Batch {
+	batch := NewBatch(len(messages))
 	for index := range messages {
 		batch.Add(&messages[index].publicKey, &messages[index].signature, messages[index].hint, messages[index].message)
 	}
-	return batch.Verify()
+	return batch
 }
 
 // requireSingleVerdicts returns the number of valid signatures.

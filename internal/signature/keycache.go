@@ -3,11 +3,9 @@ package signature
 import (
 	"hash/maphash"
 	"sync"
-
-	"github.com/oasisprotocol/curve25519-voi/curve"
 )
 
-// keyCacheSize is the number of decompressed public keys kept: 6 MiB when full.
+// keyCacheSize is the number of decompressed public keys kept: 4 MiB when full.
 const keyCacheSize = 1 << 15
 
 // keyCache is a direct-mapped cache of valid public keys. Decompressing one
@@ -23,8 +21,8 @@ type keyCache struct {
 }
 
 type cachedKey struct {
-	compressed curve.CompressedEdwardsY
-	point      curve.EdwardsPoint
+	compressed [32]byte
+	point      affinePoint
 }
 
 var sharedKeyCache keyCache
@@ -32,18 +30,18 @@ var sharedKeyCache keyCache
 func init() { sharedKeyCache.seed = maphash.MakeSeed() }
 
 // decompressKey sets point and reports whether compressed is on the curve.
-func (cache *keyCache) decompressKey(point *curve.EdwardsPoint, compressed *curve.CompressedEdwardsY) bool {
+func (cache *keyCache) decompressKey(point *affinePoint, compressed *[32]byte) bool {
 	slot := &cache.slots[maphash.Bytes(cache.seed, compressed[:])%keyCacheSize]
 	cache.mutex.Lock()
 	isCached := *slot != 0 && cache.entries[*slot-1].compressed == *compressed
 	if isCached {
-		point.Set(&cache.entries[*slot-1].point)
+		*point = cache.entries[*slot-1].point
 	}
 	cache.mutex.Unlock()
 	if isCached {
 		return true
 	}
-	if !decompressPoint(point, compressed, nil) {
+	if !point.decode(compressed, nil) {
 		return false
 	}
 	cache.mutex.Lock()

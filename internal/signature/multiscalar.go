@@ -1,0 +1,82 @@
+package signature
+
+import (
+	"encoding/binary"
+	"math/bits"
+	"slices"
+)
+
+// scalarBits covers a reduced scalar, and the zero bit above it that signed digits need.
+const scalarBits = 254
+
+// term is a point with its coefficient.
+type term struct {
+	point *affinePoint
+	// padded is the little-endian coefficient after one zero byte, so that every digit is one load.
+	padded [1 + 32 + 3]byte
+}
+
+func newTerm(coefficient []byte, point *affinePoint) term {
+	created := term{point: point}
+	copy(created.padded[1:], coefficient)
+	return created
+}
+
+// getDigit returns the signed digit of width bits that starts at bit offset (Booth's recoding). Its
+// magnitude is at most 2^(width-1), and sign is 1 if it is negative.
+func (term *term) getDigit(offset, width uint) (magnitude, sign uint) {
+	offset += 7 // The digit also reads the bit below it.
+	value := uint(binary.LittleEndian.Uint32(term.padded[offset/8:])) >> (offset % 8)
+	sign = value >> width & 1
+	return ((value^-sign)&(1<<width-1) + 1) >> 1, sign
+}
+
+// bucket is a sum of points. Its first point costs one multiplication instead of seven.
+type bucket struct {
+	sum    extendedPoint
+	isUsed bool
+}
+
+// multiplier keeps the memory of a multiscalar multiplication for the next one.
+type multiplier struct{ buckets []bucket }
+
+// sumTerms returns the sum of each coefficient times its point, by Pippenger's method.
+func (multiplier *multiplier) sumTerms(terms []term) extendedPoint {
+	// This width minimizes the multiplications when two thirds of the coefficients have half length.
+	width := uint(max(2, min(12, bits.Len(uint(len(terms)))*7/10)))
+	multiplier.buckets = slices.Grow(multiplier.buckets[:0], 1<<(width-1))[:1<<(width-1)]
+	total := identity
+	for window := (scalarBits + width - 1) / width; window > 0; window-- {
+		for range width {
+			total.add(&total)
+		}
+		multiplier.fillBuckets(terms, (window-1)*width, width)
+		// Bucket i is part of i+1 of the running sums.
+		running := identity
+		for index := len(multiplier.buckets) - 1; index >= 0; index-- {
+			if bucket := &multiplier.buckets[index]; bucket.isUsed {
+				running.add(&bucket.sum)
+			}
+			total.add(&running)
+		}
+	}
+	return total
+}
+
+// fillBuckets sets bucket i to the sum of the points whose digit is i+1, minus those whose digit is -(i+1).
+func (multiplier *multiplier) fillBuckets(terms []term, offset, width uint) {
+	clear(multiplier.buckets)
+	for index := range terms {
+		term := &terms[index]
+		magnitude, sign := term.getDigit(offset, width)
+		if magnitude == 0 {
+			continue
+		}
+		if bucket := &multiplier.buckets[magnitude-1]; bucket.isUsed {
+			bucket.sum.addAffine(term.point, sign)
+		} else {
+			bucket.sum.setAffine(term.point, sign)
+			bucket.isUsed = true
+		}
+	}
+}
