@@ -20,7 +20,7 @@ func (gossip *Gossip) sendEnvelope(envelope *gossippb.Envelope, recipients ...p2
 	if len(recipients) == 0 {
 		return
 	}
-	envelope.Height, envelope.IsVoting = gossip.current.height, gossip.isVoting
+	envelope.Height, envelope.IsVoting, envelope.IsWitness = gossip.current.height, gossip.isVoting, gossip.isWitness
 	payload := chain.MustMarshal(envelope)
 	for _, recipient := range recipients {
 		gossip.host.Send(recipient, voteChannel, payload)
@@ -51,12 +51,11 @@ func (gossip *Gossip) handleEnvelope(peer *peerState, payload []byte) error {
 		return fmt.Errorf("envelope has %d proposals, limit is %d", len(envelope.Proposals), maxProposalsPerRound)
 	}
 	peer.height, peer.lag, peer.heardAt = envelope.Height, gossip.current.height-envelope.Height, gossip.now()
-	if envelope.IsVoting {
-		gossip.markHeard(peer.Validator)
-	}
+	gossip.markSender(peer, &envelope)
 	if err := gossip.acceptContent(peer, &envelope); err != nil {
 		return err
 	}
+	gossip.checkConfirmation(peer)
 	// A peer one ahead is the normal state while this node executes the block that both have decided.
 	if peer.height > gossip.next.height || peer.height == gossip.next.height && gossip.current.commit == nil {
 		id, committedHeight := peer.ID, peer.height-1
@@ -86,7 +85,7 @@ func (gossip *Gossip) acceptContent(peer *peerState, envelope *gossippb.Envelope
 	}
 	if envelope.Presence != nil {
 		peer.unansweredSince = 0
-		gossip.acceptPresence(envelope.Presence)
+		gossip.acceptPresence(peer, envelope.Presence)
 	}
 	return nil
 }

@@ -76,9 +76,9 @@ type Gossip struct {
 	// is tracked because a relay must serve it while still executing the current block.
 	previous, current, next *heightState
 	params                  chain.Params
-	isVoting                bool
 	peers                   map[p2p.ID]*peerState
 	aggregation
+	confirmation
 	heartbeats
 	pace
 	repair
@@ -124,7 +124,7 @@ func New(host *p2p.Host, options Options) *Gossip {
 
 func newGossip(host *p2p.Host, options Options) *Gossip {
 	return &Gossip{
-		Options: options, host: host, startedAt: time.Now(), isVoting: true, peers: map[p2p.ID]*peerState{},
+		Options: options, host: host, startedAt: time.Now(), presence: presence{isVoting: true}, peers: map[p2p.ID]*peerState{},
 		events: eventQueue{queued: make(chan struct{}, 1)}, loads: make(chan blockLoad, maxQueuedLoads),
 		heartbeatTimer: time.NewTimer(0), resendTimer: newStoppedTimer(), forwardTimer: newStoppedTimer(), fetchTimer: newStoppedTimer(),
 		repair:  repair{answerLimiter: rate.NewLimiter(repairBytesPerSecond, repairBurstBytes)},
@@ -201,7 +201,8 @@ func (gossip *Gossip) SetState(state *chain.State, lastCommit *chain.VoteGroup) 
 	gossip.params = state.Params
 	gossip.previous, gossip.current, gossip.next = gossip.getOrCreateHeight(state.Height, state.LastValidators),
 		gossip.getOrCreateHeight(state.Height+1, state.Validators), newHeightState(state.Height+2, state.NextValidators)
-	gossip.trackValidators(state.Validators)
+	gossip.trackValidators(state.Validators, state.NextValidators)
+	gossip.confirmation = confirmation{}
 	gossip.scheduleRepair()
 	if lastCommit != nil && gossip.previous != nil {
 		gossip.adoptCommit(gossip.previous, lastCommit)
@@ -222,13 +223,6 @@ func (gossip *Gossip) SetRound(round int32) {
 			gossip.completeLastCommit()
 		}
 	})
-}
-
-// SetVoting sets whether this node tells others that its validator is present. The default is true.
-func (gossip *Gossip) SetVoting(isVoting bool) {
-	gossip.mutex.Lock()
-	defer gossip.mutex.Unlock()
-	gossip.isVoting = isVoting
 }
 
 // getHeight returns the tracked state of height, or nil.

@@ -48,9 +48,7 @@ type peerHeartbeats struct {
 
 func (gossip *Gossip) sendHeartbeats() {
 	now := gossip.now()
-	if now-gossip.lastHeartbeatAt > presenceTimeout/2 {
-		gossip.presumeAllReachable() // This node was paused, so its knowledge is stale, not the others.
-	}
+	gossip.detectPause()
 	gossip.heartbeatCount++
 	gossip.lastHeartbeatAt = now
 	isRelay, isStalled := gossip.isRelay(), gossip.isStalled()
@@ -73,6 +71,7 @@ func (gossip *Gossip) sendHeartbeats() {
 	}
 	gossip.sendHeartbeat(feeders, true)
 	gossip.sendHeartbeat(others, false)
+	gossip.exchangeSightings()
 	gossip.requestLastCommit()
 	gossip.updateReachability(false)
 	if isRelay {
@@ -112,6 +111,9 @@ func (gossip *Gossip) exchangeHeights(peer *peerState) {
 func (gossip *Gossip) answerHeartbeat(peer *peerState, heartbeat *gossippb.Heartbeat, reply *gossippb.Envelope) {
 	if heartbeat.Subscribe {
 		gossip.subscribers[peer.ID] = gossip.now() + subscriptionDuration
+	}
+	if heartbeat.IsMutual {
+		reply.Heartbeat = &gossippb.Heartbeat{Clock: int64(gossip.now())}
 	}
 	reply.Presence = gossip.buildPresence(heartbeat.Clock)
 }

@@ -2,7 +2,7 @@ package gossip
 
 import (
 	"bytes"
-	"math"
+	"slices"
 	"time"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
@@ -12,91 +12,152 @@ import (
 const (
 	// presenceTimeout covers one heartbeat to a relay, two between relays and one back, with slack.
 	presenceTimeout = 2500 * time.Millisecond
-	ageUnit         = 20 * time.Millisecond
-	unknownAge      = math.MaxUint8
-	neverHeard      = -time.Hour
+	// A gap of pauseThreshold between two heartbeats means that this process was paused. For
+	// backlogDuration after that it reads messages whose senders may have stopped long ago.
+	pauseThreshold  = presenceTimeout / 2
+	backlogDuration = 300 * time.Millisecond
 	hashPrefixBytes = 8
 )
 
-// presence tracks when each validator of the current set was last heard of, by anyone. It is a hint:
-// nodes hold no consensus key, so nothing proves which validator a peer speaks for.
+// presence tracks when each validator was last heard of, by anyone. Reports are not signed, so no
+// safety property may depend on them.
 type presence struct {
-	tracked   *chain.ValidatorSet
-	lastHeard []time.Duration
+	// The tables index the members of tracked, and then joining: those that only the next set has.
+	tracked     *chain.ValidatorSet
+	joining     []chain.Address
+	trackedHash []byte
+	// voters has the times at which a validator was able to vote, and witnesses those at which it had
+	// precommitted no block at this node's height or above.
+	voters, witnesses   sightings
+	isVoting, isWitness bool
 	// Everyone counts as reachable until presumedUntil, while this node has had no time to hear.
-	presumedUntil time.Duration
-	reachable     chain.Bitmap
+	presumedUntil, backlogUntil time.Duration
+	reachable                   chain.Bitmap
 }
 
-func (gossip *Gossip) presumeAllReachable() { gossip.presumedUntil = gossip.now() + presenceTimeout }
+// SetVoting sets whether this node tells others that its validator is present. The default is true.
+func (gossip *Gossip) SetVoting(isVoting bool) {
+	gossip.mutex.Lock()
+	defer gossip.mutex.Unlock()
+	gossip.isVoting = isVoting
+}
 
-// trackValidators carries the times over to the indexes of validators.
-func (gossip *Gossip) trackValidators(validators *chain.ValidatorSet) {
+// SetWitness sets whether this node tells others that its validator has precommitted no block at the
+// current height or above. The default is false.
+func (gossip *Gossip) SetWitness(isWitness bool) {
+	gossip.mutex.Lock()
+	defer gossip.mutex.Unlock()
+	gossip.isWitness = isWitness
+}
+
+// detectPause discounts what this node knew before a pause, and what was sent to it meanwhile.
+func (gossip *Gossip) detectPause() {
+	if now := gossip.now(); now-gossip.lastHeartbeatAt > pauseThreshold {
+		gossip.presumedUntil, gossip.backlogUntil = now+presenceTimeout, now+backlogDuration
+	}
+}
+
+// trackValidators carries the sightings over to the indexes of new validator sets.
+func (gossip *Gossip) trackValidators(validators, next *chain.ValidatorSet) {
+	hash, nextHash := validators.Hash(), next.Hash()
+	trackedHash, joining := hash[:hashPrefixBytes], []chain.Address(nil)
+	if nextHash != hash {
+		joining = slices.DeleteFunc(listAddresses(next), func(address chain.Address) bool {
+			_, isMember := validators.IndexOf(address)
+			return isMember
+		})
+	}
+	if len(joining) > 0 {
+		trackedHash = slices.Concat(trackedHash, nextHash[:hashPrefixBytes])
+	}
 	if gossip.tracked == nil {
-		gossip.presumeAllReachable()
-	} else if gossip.tracked.Hash() == validators.Hash() {
+		gossip.presumedUntil = gossip.now() + presenceTimeout
+	} else if bytes.Equal(trackedHash, gossip.trackedHash) {
 		return
 	}
-	lastHeard := make([]time.Duration, validators.Len())
-	for index := range lastHeard {
-		lastHeard[index] = neverHeard
-		if gossip.tracked == nil {
-			continue
-		}
-		// A new validator gets one timeout in which to be heard.
-		lastHeard[index] = gossip.now()
-		if oldIndex, found := gossip.tracked.IndexOf(validators.At(index).Address); found {
-			lastHeard[index] = gossip.lastHeard[oldIndex]
-		}
+	var oldIndexes []int
+	for _, address := range slices.Concat(listAddresses(validators), joining) {
+		oldIndexes = append(oldIndexes, gossip.findTracked(address))
 	}
-	gossip.tracked, gossip.lastHeard = validators, lastHeard
+	gossip.tracked, gossip.joining, gossip.trackedHash = validators, joining, trackedHash
+	gossip.voters, gossip.witnesses = gossip.voters.reorder(oldIndexes), gossip.witnesses.reorder(oldIndexes)
 }
 
-func (gossip *Gossip) markHeard(validator chain.Address) {
-	if index, found := gossip.tracked.IndexOf(validator); found {
-		gossip.lastHeard[index] = gossip.now()
+func listAddresses(validators *chain.ValidatorSet) []chain.Address {
+	addresses := make([]chain.Address, validators.Len())
+	for index := range addresses {
+		addresses[index] = validators.At(index).Address
+	}
+	return addresses
+}
+
+// findTracked returns the index of validator in the tables, or -1.
+func (presence *presence) findTracked(validator chain.Address) int {
+	if presence.tracked == nil {
+		return -1
+	}
+	if index, isMember := presence.tracked.IndexOf(validator); isMember {
+		return index
+	}
+	if offset := slices.Index(presence.joining, validator); offset >= 0 {
+		return presence.tracked.Len() + offset
+	}
+	return -1
+}
+
+func (gossip *Gossip) markHeard(validator chain.Address, isVoting, isWitness bool) {
+	index, now := gossip.findTracked(validator), gossip.now()
+	if index >= 0 && isVoting {
+		gossip.voters.record(index, now, now)
+	}
+	if index >= 0 && isWitness {
+		gossip.witnesses.record(index, now, now)
 	}
 }
 
-func (gossip *Gossip) getTrackedHashPrefix() []byte {
-	hash := gossip.tracked.Hash()
-	return hash[:hashPrefixBytes]
+func (gossip *Gossip) markOwnValidator() {
+	gossip.markHeard(gossip.Validator, gossip.isVoting, gossip.isWitness)
+}
+
+func (gossip *Gossip) markSender(peer *peerState, envelope *gossippb.Envelope) {
+	if gossip.detectPause(); gossip.now() >= gossip.backlogUntil {
+		gossip.markHeard(peer.Validator, envelope.IsVoting, envelope.IsWitness && peer.height <= gossip.current.height)
+	}
 }
 
 func (gossip *Gossip) buildPresence(clock int64) *gossippb.Presence {
-	if gossip.isVoting {
-		gossip.markHeard(gossip.Validator)
+	gossip.markOwnValidator()
+	report := &gossippb.Presence{Clock: clock, ValidatorsHash: gossip.trackedHash, Ages: gossip.voters.encodeAges(gossip.now())}
+	if gossip.isStalled() {
+		report.WitnessAges = gossip.witnesses.encodeAges(gossip.now())
 	}
-	now, ages := gossip.now(), make([]byte, len(gossip.lastHeard))
-	for index, heardAt := range gossip.lastHeard {
-		ages[index] = byte(min(unknownAge, (now-heardAt+ageUnit-1)/ageUnit))
-	}
-	return &gossippb.Presence{Clock: clock, ValidatorsHash: gossip.getTrackedHashPrefix(), Ages: ages}
+	return report
 }
 
-// acceptPresence counts the ages from when this node asked, not from when the answer arrived.
-// Otherwise each hop would hide its transit time, and a loop could keep a dead validator fresh.
-func (gossip *Gossip) acceptPresence(report *gossippb.Presence) {
-	if len(report.Ages) != len(gossip.lastHeard) || !bytes.Equal(report.ValidatorsHash, gossip.getTrackedHashPrefix()) {
+func (gossip *Gossip) acceptPresence(peer *peerState, report *gossippb.Presence) {
+	if !bytes.Equal(report.ValidatorsHash, gossip.trackedHash) {
 		return
 	}
-	askedAt := min(max(0, time.Duration(report.Clock)), gossip.now())
-	for index, age := range report.Ages {
-		if age != unknownAge {
-			gossip.lastHeard[index] = max(gossip.lastHeard[index], askedAt-time.Duration(age)*ageUnit)
-		}
+	now := gossip.now()
+	askedAt := min(max(0, time.Duration(report.Clock)), now)
+	gossip.voters.mergeAges(report.Ages, askedAt, now)
+	if peer.height <= gossip.current.height {
+		gossip.witnesses.mergeAges(report.WitnessAges, askedAt, now)
 	}
 	gossip.updateReachability(false)
 }
 
+// getPresenceHorizon returns the earliest time at which a sighting still counts as recent.
+func (gossip *Gossip) getPresenceHorizon() time.Duration {
+	return gossip.now() - presenceTimeout - (gossip.getRepairDelay() - minRepairDelay)
+}
+
 func (gossip *Gossip) updateReachability(isNewHeight bool) {
-	if gossip.isVoting {
-		gossip.markHeard(gossip.Validator)
-	}
-	timeout := presenceTimeout + gossip.getRepairDelay() - minRepairDelay
-	now, reachable := gossip.now(), make(chain.Bitmap, (len(gossip.lastHeard)+7)/8)
-	for index, heardAt := range gossip.lastHeard {
-		if now-heardAt <= timeout || now < gossip.presumedUntil {
+	gossip.markOwnValidator()
+	horizon, isPresumed := gossip.getPresenceHorizon(), gossip.now() < gossip.presumedUntil
+	reachable := make(chain.Bitmap, (gossip.tracked.Len()+7)/8)
+	for index, entry := range gossip.voters[:gossip.tracked.Len()] {
+		if entry.heardAt >= horizon || isPresumed {
 			reachable.Set(index)
 		}
 	}
@@ -118,4 +179,18 @@ func (gossip *Gossip) GetReachable() chain.Bitmap {
 	gossip.mutex.Lock()
 	defer gossip.mutex.Unlock()
 	return gossip.reachable
+}
+
+// GetWitnesses returns the current validators that, at some time after New, had precommitted no block
+// at the current height or above.
+func (gossip *Gossip) GetWitnesses() (witnesses chain.Bitmap) {
+	gossip.runLocked(func() {
+		gossip.markOwnValidator()
+		for index, entry := range gossip.witnesses[:gossip.tracked.Len()] {
+			if entry.heardAt >= 0 {
+				witnesses.Set(index)
+			}
+		}
+	})
+	return witnesses
 }

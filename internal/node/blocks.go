@@ -89,6 +89,10 @@ func (node *node) receiveBlock(id chain.BlockID, encoded []byte) {
 	node.addCandidate(received)
 	node.startTask(func() error {
 		block, err := chain.DecodeBlock(encoded)
+		if err == nil && block.Header.Height != height {
+			// The executor would take an earlier height for a sign that this task is obsolete.
+			err = fmt.Errorf("header has height %d, expected %d", block.Header.Height, height)
+		}
 		if err == nil {
 			err = node.executor.ValidateBlock(node.ctx, block, id, len(encoded), node.gossip.GetCommit(height-1))
 			if err != nil && !errors.Is(err, execution.ErrInvalidBlock) {
@@ -199,28 +203,5 @@ func (node *node) prepareBlock(vote chain.Message) {
 				node.executor.PrepareBlock(held.block)
 			}
 		})
-	})
-}
-
-// applyDecision executes the decided block as soon as both the commit and the block are here.
-func (node *node) applyDecision() {
-	commit := node.height.decision
-	if commit == nil || node.height.applying {
-		return
-	}
-	held := node.height.blocks[commit.Block]
-	if held == nil {
-		node.fetchBlock(commit.Block)
-		return
-	}
-	if !held.validated {
-		return
-	}
-	node.height.applying = true
-	node.startTask(func() error {
-		if held.block == nil {
-			return fmt.Errorf("the network committed block %v at height %d, which this version cannot decode", held.id, commit.Height)
-		}
-		return node.executor.ApplyBlock(node.ctx, execution.Decision{Block: held.block, ID: held.id, Encoded: held.encoded, Commit: commit})
 	})
 }

@@ -23,7 +23,7 @@ type heightState struct {
 	reachable chain.Bitmap
 	polka     *chain.VoteGroup
 	blocks    map[chain.BlockID]*candidate
-	// decision is set once the commit is seen; applying, once its block has gone to the executor.
+	// decision is set once the commit is seen and confirmed; applying, once its block has gone to the executor.
 	decision *chain.VoteGroup
 	applying bool
 }
@@ -96,10 +96,7 @@ func (node *node) runEffect(effect consensus.Effect) {
 	case consensus.FetchBlock:
 		node.fetchBlock(effect.Block)
 	case consensus.Decide:
-		node.env.Observer.ObserveDecision(effect.Commit, node.height.state.Validators)
-		node.env.Logger.Debug("decided", "commit", effect.Commit.Message)
-		node.height.decision = effect.Commit
-		node.applyDecision()
+		node.confirmDecision(effect.Commit)
 	default:
 		panic(fmt.Sprintf("consensus effect %T has no handler", effect))
 	}

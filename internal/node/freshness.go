@@ -5,34 +5,30 @@ import (
 	"time"
 )
 
-// freshnessDelay is longer than the time for which gossip presumes that everyone is reachable, and
-// than a peer that is ahead takes to say so.
-const freshnessDelay = 3 * time.Second
-
-// freshness tracks whether the node knows that it did not start from an old disk.
+// freshness tracks whether the node knows that it holds every block that was committed before its start.
 type freshness struct {
 	wallStartTime time.Time
 	// isConfirmed never falls again: from then on the node is at worst a lagging one.
 	isConfirmed atomic.Bool
-	// lastDoubt is the uptime of the last sign that the node is behind or isolated. It requires the mutex.
-	lastDoubt time.Duration
 }
 
-// checkFreshness confirms the state given a block that was proposed after the start, or else given more
-// than a third of the power in reach, which includes a signer of every commit, with no peer ahead.
+// checkFreshness confirms the state given a block that was proposed after the start, or else given
+// witnesses with more than a third of the power, without which the next height had no commit.
 // It requires the mutex.
 func (node *node) checkFreshness() {
-	if node.freshness.isConfirmed.Load() {
+	state := node.height.state
+	if node.freshness.isConfirmed.Load() || node.signing.history.Mark.Height > node.height.getNumber() {
 		return
 	}
-	state, reachable, hasCommitted := node.height.state, node.gossip.GetReachable(), node.commitTime.Load() != 0
-	power := state.Validators.SumPower(reachable)
-	if index, found := state.Validators.IndexOf(node.address); found && reachable.Has(index) {
-		power -= state.Validators.At(index).Power
-	}
-	if !state.Validators.ExceedsOneThird(power) || node.isCatchingUp {
-		node.freshness.lastDoubt = node.getUptime()
-	}
-	isNewBlock := hasCommitted && state.LastBlockID.Timestamp().After(node.freshness.wallStartTime)
-	node.freshness.isConfirmed.Store(isNewBlock || node.getUptime()-node.freshness.lastDoubt > freshnessDelay)
+	isNewBlock := node.commitTime.Load() != 0 && state.LastBlockID.Timestamp().After(node.freshness.wallStartTime)
+	node.freshness.isConfirmed.Store(isNewBlock || state.Validators.ExceedsOneThird(state.Validators.SumPower(node.gossip.GetWitnesses())))
+}
+
+// isWitness reports whether the key has precommitted no block at the current height or above. The
+// node's own disk cannot show that, since it may be old. The signer can, while it is unfenced, and
+// during a halt the session keeps reading its record back. It requires the mutex.
+func (node *node) isWitness(isSignerReady bool) bool {
+	height, history := node.height.getNumber(), node.signing.history
+	mayBeLocked := history.Lock.Height >= height || history.Burn.Height >= height && history.Burn.LockUnknown
+	return isSignerReady && node.signing.hasRecord && node.isHalted() && history.Mark.Height <= height && !mayBeLocked
 }

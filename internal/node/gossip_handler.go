@@ -1,11 +1,13 @@
 package node
 
 import (
+	"errors"
 	"time"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/consensus"
 	"github.com/haltsafe/haltsafe/internal/p2p"
+	"github.com/haltsafe/haltsafe/internal/store"
 )
 
 // gossipHandler routes what the network delivers. It implements gossip.Handler.
@@ -54,9 +56,6 @@ func (node gossipHandler) OnRecovery(payload []byte) {
 
 func (node gossipHandler) OnPeerHeight(peer p2p.ID, height int64) {
 	node.syncer.SetPeerHeight(peer, height)
-	if !node.freshness.isConfirmed.Load() {
-		node.runLocked(func() { node.freshness.lastDoubt = node.getUptime() })
-	}
 }
 
 func (node gossipHandler) OnReachability(height int64, reachable chain.Bitmap) {
@@ -69,8 +68,8 @@ func (node gossipHandler) OnReachability(height int64, reachable chain.Bitmap) {
 
 func (node gossipHandler) LoadBlock(height int64, id chain.BlockID) []byte {
 	encoded, err := node.store.LoadEncodedBlock(height, id)
-	if err != nil {
-		return nil
+	if err != nil && !errors.Is(err, store.ErrNotFound) {
+		node.env.Logger.Warn("cannot load a block that a peer requests", "height", height, "block", id, "error", err)
 	}
 	return encoded
 }

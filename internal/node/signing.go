@@ -15,12 +15,15 @@ import (
 
 const maxRecentLatencies = 256
 
-// signingState tracks this node's requests, for status and metrics.
+// signingState tracks this node's requests and the key's record.
 type signingState struct {
 	// requestTimes has an entry per open request. The session ends each one, if only by expiry.
 	requestTimes        map[chain.Message]time.Duration
 	recentLatencies     []time.Duration
 	refused, unanswered uint64
+	// history merges the records that the signer has returned with this node's own precommit requests.
+	history   protocol.History
+	hasRecord bool
 }
 
 func (node *node) openSigner() error {
@@ -41,6 +44,10 @@ func (node *node) openSigner() error {
 
 func (node *node) requestSignature(request protocol.SignRequest) {
 	node.signing.requestTimes[request.Message] = node.getUptime()
+	if vote := request.Message; vote.Step == chain.StepPrecommit && !vote.Block.IsNil() {
+		node.signing.history = node.signing.history.Merge(protocol.History{Lock: protocol.Lock{Height: vote.Height, Round: vote.Round, Block: vote.Block}})
+		node.gossip.SetWitness(false)
+	}
 	node.signer.Sign(request)
 }
 
@@ -84,6 +91,8 @@ func (node *node) handleSignerOutput(output session.Output) {
 			node.enqueueEvent(consensus.SignResult{Result: result})
 		}
 		if output.Record != nil {
+			node.signing.history, node.signing.hasRecord = node.signing.history.Merge(output.Record.History), true
+			node.checkProgress()
 			node.enqueueEvent(consensus.SignerRecord{Record: *output.Record})
 		}
 	})

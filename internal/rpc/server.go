@@ -122,7 +122,7 @@ func (server *Server) checkCaughtUp() error {
 	case status.CatchingUp:
 		return jsonrpc.NewServerError("node is catching up at height %d; retry later or ask another node", status.State.Height)
 	case status.MayBeStale:
-		return jsonrpc.NewServerError("node has reached too few validators since its start to know that height %d is the latest; retry later or ask another node", status.State.Height)
+		return jsonrpc.NewServerError("since its start, too few validators have confirmed to this node that height %d is the latest; retry later or ask another node", status.State.Height)
 	}
 	return nil
 }

@@ -93,8 +93,10 @@ type Envelope struct {
 	CommitRequest *VoteSummary `protobuf:"bytes,10,opt,name=commit_request,json=commitRequest,proto3" json:"commit_request,omitempty"`
 	// This envelope answers an inventory, even if it holds nothing.
 	AnswersInventory bool `protobuf:"varint,11,opt,name=answers_inventory,json=answersInventory,proto3" json:"answers_inventory,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The sender's signer shows that its key has precommitted no block at this height or above.
+	IsWitness     bool `protobuf:"varint,12,opt,name=is_witness,json=isWitness,proto3" json:"is_witness,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Envelope) Reset() {
@@ -204,13 +206,22 @@ func (x *Envelope) GetAnswersInventory() bool {
 	return false
 }
 
+func (x *Envelope) GetIsWitness() bool {
+	if x != nil {
+		return x.IsWitness
+	}
+	return false
+}
+
 // Heartbeat is answered with Presence.
 type Heartbeat struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The sender's monotonic clock in nanoseconds.
 	Clock int64 `protobuf:"varint,1,opt,name=clock,proto3" json:"clock,omitempty"`
 	// Asks for the receiver's bundles and broadcasts for the next few seconds.
-	Subscribe     bool `protobuf:"varint,2,opt,name=subscribe,proto3" json:"subscribe,omitempty"`
+	Subscribe bool `protobuf:"varint,2,opt,name=subscribe,proto3" json:"subscribe,omitempty"`
+	// Asks for a heartbeat in return, so that both sides learn what the other has heard.
+	IsMutual      bool `protobuf:"varint,3,opt,name=is_mutual,json=isMutual,proto3" json:"is_mutual,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -259,14 +270,24 @@ func (x *Heartbeat) GetSubscribe() bool {
 	return false
 }
 
+func (x *Heartbeat) GetIsMutual() bool {
+	if x != nil {
+		return x.IsMutual
+	}
+	return false
+}
+
 type Presence struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The clock of the heartbeat that this answers.
 	Clock int64 `protobuf:"varint,1,opt,name=clock,proto3" json:"clock,omitempty"`
-	// The first 8 bytes of the hash of the validator set that ages indexes.
+	// The first 8 bytes of the hash of the validator set that the ages index. Validators that join at
+	// the next height follow its members, and then 8 bytes of the next set's hash follow here.
 	ValidatorsHash []byte `protobuf:"bytes,2,opt,name=validators_hash,json=validatorsHash,proto3" json:"validators_hash,omitempty"`
-	// Per validator, the time since it was last heard of, in units of 20 ms. 255 is unknown.
-	Ages          []byte `protobuf:"bytes,3,opt,name=ages,proto3" json:"ages,omitempty"`
+	// Per validator, the time since it was last heard of. A value of n means n*n/4 ms, and 255 unknown.
+	Ages []byte `protobuf:"bytes,3,opt,name=ages,proto3" json:"ages,omitempty"`
+	// The same for the time since it was last a witness. Only a stalled node sends it.
+	WitnessAges   []byte `protobuf:"bytes,4,opt,name=witness_ages,json=witnessAges,proto3" json:"witness_ages,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -318,6 +339,13 @@ func (x *Presence) GetValidatorsHash() []byte {
 func (x *Presence) GetAges() []byte {
 	if x != nil {
 		return x.Ages
+	}
+	return nil
+}
+
+func (x *Presence) GetWitnessAges() []byte {
+	if x != nil {
+		return x.WitnessAges
 	}
 	return nil
 }
@@ -694,7 +722,7 @@ var File_internal_gossip_gossippb_gossip_proto protoreflect.FileDescriptor
 
 const file_internal_gossip_gossippb_gossip_proto_rawDesc = "" +
 	"\n" +
-	"%internal/gossip/gossippb/gossip.proto\x12\x0fhaltsafe.gossip\x1a\"internal/chain/chainpb/chain.proto\"\xc2\x04\n" +
+	"%internal/gossip/gossippb/gossip.proto\x12\x0fhaltsafe.gossip\x1a\"internal/chain/chainpb/chain.proto\"\xe1\x04\n" +
 	"\bEnvelope\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x03R\x06height\x12\x1b\n" +
 	"\tis_voting\x18\x02 \x01(\bR\bisVoting\x122\n" +
@@ -707,14 +735,18 @@ const file_internal_gossip_gossippb_gossip_proto_rawDesc = "" +
 	"\rblock_request\x18\t \x01(\v2\x1d.haltsafe.gossip.BlockRequestR\fblockRequest\x12C\n" +
 	"\x0ecommit_request\x18\n" +
 	" \x01(\v2\x1c.haltsafe.gossip.VoteSummaryR\rcommitRequest\x12+\n" +
-	"\x11answers_inventory\x18\v \x01(\bR\x10answersInventory\"?\n" +
+	"\x11answers_inventory\x18\v \x01(\bR\x10answersInventory\x12\x1d\n" +
+	"\n" +
+	"is_witness\x18\f \x01(\bR\tisWitness\"\\\n" +
 	"\tHeartbeat\x12\x14\n" +
 	"\x05clock\x18\x01 \x01(\x03R\x05clock\x12\x1c\n" +
-	"\tsubscribe\x18\x02 \x01(\bR\tsubscribe\"]\n" +
+	"\tsubscribe\x18\x02 \x01(\bR\tsubscribe\x12\x1b\n" +
+	"\tis_mutual\x18\x03 \x01(\bR\bisMutual\"\x80\x01\n" +
 	"\bPresence\x12\x14\n" +
 	"\x05clock\x18\x01 \x01(\x03R\x05clock\x12'\n" +
 	"\x0fvalidators_hash\x18\x02 \x01(\fR\x0evalidatorsHash\x12\x12\n" +
-	"\x04ages\x18\x03 \x01(\fR\x04ages\"\x93\x01\n" +
+	"\x04ages\x18\x03 \x01(\fR\x04ages\x12!\n" +
+	"\fwitness_ages\x18\x04 \x01(\fR\vwitnessAges\"\x93\x01\n" +
 	"\tInventory\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x05R\x05round\x12!\n" +
 	"\fhas_proposal\x18\x02 \x01(\bR\vhasProposal\x122\n" +
