@@ -158,25 +158,6 @@ func (store *Store) GetKey(name string) (PrivateKey, error) {
 	return PrivateKey(ed25519.NewKeyFromSeed(seed)), nil
 }
 
-// LoadKeys decrypts every key, by name.
-func (store *Store) LoadKeys() (map[string]PrivateKey, error) {
-	entries, err := os.ReadDir(store.directory)
-	if err != nil {
-		return nil, fmt.Errorf("list keys: %w", err)
-	}
-	keys := make(map[string]PrivateKey, len(entries))
-	for _, entry := range entries {
-		name, isKey := strings.CutSuffix(entry.Name(), keyFileSuffix)
-		if !isKey || strings.HasPrefix(name, ".") {
-			continue
-		}
-		if keys[name], err = store.GetKey(name); err != nil {
-			return nil, err
-		}
-	}
-	return keys, nil
-}
-
 // DeleteKey durably removes the key called name, if it exists.
 func (store *Store) DeleteKey(name string) error {
 	path, err := store.getKeyPath(name)

@@ -51,9 +51,9 @@ func TestKeysSurviveReopen(t *testing.T) {
 
 	reopened, err := Open(store.directory, secret)
 	require.NoError(t, err)
-	keys, err := reopened.LoadKeys()
+	key, err := reopened.GetKey("first")
 	require.NoError(t, err)
-	require.Equal(t, map[string]PrivateKey{"first": makeKey(1)}, keys)
+	require.Equal(t, makeKey(1), key)
 	_, err = reopened.GetKey("second")
 	require.ErrorIs(t, err, ErrNotFound)
 
@@ -169,8 +169,9 @@ func BenchmarkLoad600Keys(b *testing.B) {
 		require.NoError(b, store.PutKey(fmt.Sprint("key-", index), makeKey(byte(index))))
 	}
 	for b.Loop() {
-		keys, err := store.LoadKeys()
-		require.NoError(b, err)
-		require.Len(b, keys, 600)
+		for index := range 600 {
+			_, err := store.GetKey(fmt.Sprint("key-", index))
+			require.NoError(b, err)
+		}
 	}
 }
