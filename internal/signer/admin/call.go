@@ -11,6 +11,7 @@ import (
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/signer/control"
 	"github.com/haltsafe/haltsafe/internal/signer/home"
+	"github.com/haltsafe/haltsafe/internal/signer/pki"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 	"github.com/haltsafe/haltsafe/internal/signer/transport"
 )
@@ -91,6 +92,11 @@ func (admin *Admin) callReplica(ctx context.Context, index int, request control.
 	if err != nil {
 		return response, err
 	}
+	if admin.GetRegistry().Credentials[connection.Remote.Serial].Revoked {
+		err := fmt.Errorf("the certificate of %v is revoked", connection.Remote)
+		connection.Close(err)
+		return response, err
+	}
 	connection.Send(transport.KindAdmin, protocol.EncodeJSON(request))
 	err = connection.Serve(ctx, func(frames []transport.Frame) error {
 		if err := json.Unmarshal(frames[0].Payload, &response); err != nil {
@@ -136,7 +142,7 @@ func (admin *Admin) sendCommands(ctx context.Context, commands []protocol.Comman
 // synchronize exchanges the registry and missing private keys with every replica, and reads their statuses.
 func (admin *Admin) synchronize(ctx context.Context) replies {
 	return admin.callEach(func(index int) (response control.Response, err error) {
-		err = admin.exchangeUpdates(func(update home.Update) (home.Update, error) {
+		err = admin.exchangeUpdates(index, func(update home.Update) (home.Update, error) {
 			if response, err = admin.callReplica(ctx, index, control.Request{Update: &update, Status: true}); err != nil {
 				return home.Update{}, err
 			}
@@ -149,9 +155,10 @@ func (admin *Admin) synchronize(ctx context.Context) replies {
 	})
 }
 
-// exchangeUpdates makes the admin home and one replica equal. The first exchange carries the
+// exchangeUpdates makes the admin home and the replica at index equal. The first exchange carries the
 // registries, and a second the private keys that either side then finds missing.
-func (admin *Admin) exchangeUpdates(exchange func(home.Update) (home.Update, error)) error {
+func (admin *Admin) exchangeUpdates(index int, exchange func(home.Update) (home.Update, error)) error {
+	replica := pki.Subject{Role: pki.RoleReplica, Name: admin.GetRegistry().Cluster.Members[index].Name}
 	var requestedKeys []chain.PublicKey
 	for range 2 {
 		sent, err := admin.home.NewUpdate(requestedKeys)
@@ -162,6 +169,7 @@ func (admin *Admin) exchangeUpdates(exchange func(home.Update) (home.Update, err
 		if err != nil {
 			return err
 		}
+		received = admin.home.RestrictUpdate(received, replica)
 		changed, err := admin.home.Merge(received)
 		if requestedKeys = received.MissingKeys; err != nil || !changed && len(requestedKeys) == 0 {
 			return err

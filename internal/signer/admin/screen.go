@@ -74,7 +74,9 @@ func (status Status) listReplicaRows() (rows [][]string) {
 		}
 		roundTrips := map[string]string{}
 		for _, peer := range replica.Peers {
-			roundTrips[peer.Name] = peer.Name + " " + formatMilliseconds(peer.RoundTrip) + " ms"
+			if peer.RoundTrip > 0 { // A new connection has no measurement yet.
+				roundTrips[peer.Name] = peer.Name + " " + formatMilliseconds(peer.RoundTrip) + " ms"
+			}
 		}
 		rows = append(rows, []string{
 			name, replica.Address, "up " + replica.Uptime.Round(time.Second).String(), strings.Join(slices.Sorted(maps.Values(roundTrips)), ", "),

@@ -64,7 +64,7 @@ func (admin *Admin) GetStatus(ctx context.Context) Status {
 	defer cancel()
 	all := admin.synchronize(ctx)
 	if all.joinErrors() != nil && ctx.Err() == nil {
-		// The exchange also fails for want of a passphrase, which says nothing about the replica.
+		// The exchange also fails without a passphrase, which says nothing about the replica.
 		all = admin.sendCommands(ctx, nil)
 	}
 	return newStatus(admin.GetRegistry(), all)

@@ -64,9 +64,9 @@ func (stopped stoppedReplicas) unlock() {
 
 func (admin *Admin) synchronizeStopped(stopped stoppedReplicas) error {
 	var group errgroup.Group // Each home may have to stretch the passphrase.
-	for _, replica := range stopped {
+	for index, replica := range stopped {
 		group.Go(func() error {
-			return admin.exchangeUpdates(func(update home.Update) (home.Update, error) {
+			return admin.exchangeUpdates(index, func(update home.Update) (home.Update, error) {
 				if _, err := replica.home.Merge(update); err != nil {
 					return home.Update{}, fmt.Errorf("write to %s: %w", replica.home.Path, err)
 				}

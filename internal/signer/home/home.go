@@ -165,11 +165,11 @@ func (home *Home) ReloadRegistry() error {
 
 // HoldsKeys reports whether the home belongs to an administrator or to a key-holding replica.
 func (home *Home) HoldsKeys() bool {
-	return MayHoldKeys(home.GetRegistry(), home.GetCredential().Subject)
+	return mayHoldKeys(home.GetRegistry(), home.GetCredential().Subject)
 }
 
-// MayHoldKeys reports whether private keys may be sent to subject.
-func MayHoldKeys(contents *registry.Registry, subject pki.Subject) bool {
+// mayHoldKeys reports whether private keys may be sent to subject.
+func mayHoldKeys(contents *registry.Registry, subject pki.Subject) bool {
 	index, err := contents.Cluster.FindMember(subject.Name)
 	return subject.Role == pki.RoleAdmin || subject.Role == pki.RoleReplica && err == nil && !contents.Cluster.Members[index].Witness
 }

@@ -4,12 +4,14 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"fmt"
+	"maps"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/configfile"
 	"github.com/haltsafe/haltsafe/internal/signer/keystore"
+	"github.com/haltsafe/haltsafe/internal/signer/pki"
 	"github.com/haltsafe/haltsafe/internal/signer/registry"
 )
 
@@ -26,7 +28,7 @@ type Update struct {
 }
 
 // NewUpdate returns the home's registry, the list of keys that it lacks, and those of requestedKeys
-// that it has. The caller checks that the receiver may hold them.
+// that it has. They must come from an administrator, or from an update that RestrictUpdate has returned.
 func (home *Home) NewUpdate(requestedKeys []chain.PublicKey) (Update, error) {
 	update := Update{Registry: home.GetRegistry(), MissingKeys: home.ListMissingKeys()}
 	if !home.HoldsKeys() {
@@ -43,6 +45,21 @@ func (home *Home) NewUpdate(requestedKeys []chain.PublicKey) (Update, error) {
 		update.Seeds = append(update.Seeds, ed25519.PrivateKey(key).Seed())
 	}
 	return update, nil
+}
+
+// RestrictUpdate returns what may be believed of an update from sender. A witness runs at a less trusted site, so
+// it can neither request a private key nor have one deleted. It still passes on new keys and revocations.
+func (home *Home) RestrictUpdate(update Update, sender pki.Subject) Update {
+	if mayHoldKeys(home.GetRegistry(), sender) {
+		return update
+	}
+	if update.Registry == nil {
+		return Update{}
+	}
+	restricted := *update.Registry
+	restricted.Keys = maps.Clone(restricted.Keys)
+	maps.DeleteFunc(restricted.Keys, func(_ chain.PublicKey, key registry.Key) bool { return key.Removed })
+	return Update{Registry: &restricted}
 }
 
 // ListMissingKeys returns the registered keys that the home should hold and does not.
@@ -74,7 +91,7 @@ func (home *Home) Merge(update Update) (bool, error) {
 		return false, err
 	}
 	merged, changed := home.GetRegistry().Merge(update.Registry)
-	if err := errors.Join(update.Registry.Validate(), merged.Validate()); err != nil {
+	if err := errors.Join(home.GetRegistry().Cluster.CheckSameRoles(update.Registry.Cluster), update.Registry.Validate(), merged.Validate()); err != nil {
 		return false, err
 	}
 	// Keys are stored before the entries that name them, and deleted after.

@@ -5,9 +5,10 @@ import (
 	"fmt"
 	"net"
 	"regexp"
+	"slices"
 	"strconv"
 
-	cmttypes "github.com/cometbft/cometbft/types"
+	"github.com/haltsafe/haltsafe/internal/chain"
 )
 
 // Limits of one cluster. Removed and revoked entries count.
@@ -56,8 +57,8 @@ func (registry *Registry) Validate() error {
 		if key.PublicKey != publicKey {
 			return fmt.Errorf("key %q has public key %v, but is indexed by %v", key.Name, key.PublicKey, publicKey)
 		}
-		if key.ChainID == "" || len(key.ChainID) > cmttypes.MaxChainIDLen {
-			return fmt.Errorf("key %q has chain ID %q, expected 1 to %d bytes", key.Name, key.ChainID, cmttypes.MaxChainIDLen)
+		if err := chain.ValidateChainID(key.ChainID); err != nil {
+			return fmt.Errorf("key %q: %w", key.Name, err)
 		}
 	}
 	return registry.Cluster.Validate()
@@ -88,4 +89,15 @@ func (cluster Cluster) Validate() error {
 		}
 	}
 	return errors.Join(errs...)
+}
+
+// CheckSameRoles fails unless other differs from cluster at most in its revision and addresses. A replica that
+// could publish other roles could turn itself from a witness into a key holder.
+func (cluster Cluster) CheckSameRoles(other Cluster) error {
+	hasSameRole := func(first, second Member) bool { return first.Name == second.Name && first.Witness == second.Witness }
+	if other.ID != cluster.ID || other.Name != cluster.Name || !slices.EqualFunc(other.Members, cluster.Members, hasSameRole) {
+		return fmt.Errorf("update is for cluster %.80q with ID %v, expected %q with ID %v and the same replicas and witnesses",
+			other.Name, other.ID, cluster.Name, cluster.ID)
+	}
+	return nil
 }

@@ -36,7 +36,7 @@ func (server *server) serveAdmin(ctx context.Context, connection *transport.Conn
 		}
 		work.Go(func() {
 			var response control.Response
-			if err := server.handleRequest(ctx, connection.Remote, request, &response); err != nil {
+			if err := server.handleRequest(ctx, request, &response); err != nil {
 				response.Error = err.Error()
 			}
 			connection.Send(transport.KindAdmin, protocol.EncodeJSON(response))
@@ -45,12 +45,12 @@ func (server *server) serveAdmin(ctx context.Context, connection *transport.Conn
 	})
 }
 
-func (server *server) handleRequest(ctx context.Context, sender pki.Subject, request control.Request, response *control.Response) error {
+func (server *server) handleRequest(ctx context.Context, request control.Request, response *control.Response) error {
 	if request.Update != nil {
 		if err := server.mergeUpdate(*request.Update); err != nil {
 			return err
 		}
-		update, err := server.newUpdateFor(sender, request.Update.MissingKeys)
+		update, err := server.home.NewUpdate(request.Update.MissingKeys)
 		if err != nil {
 			return err
 		}

@@ -8,7 +8,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/signer/home"
 	"github.com/haltsafe/haltsafe/internal/signer/keystore"
 	"github.com/haltsafe/haltsafe/internal/signer/pki"
@@ -73,9 +72,6 @@ func (server *server) mergeUpdate(update home.Update) error {
 	server.registryMutex.Lock()
 	defer server.registryMutex.Unlock()
 	previous := server.home.GetRegistry().Cluster
-	if update.Registry != nil && (update.Registry.Cluster.ID != previous.ID || len(update.Registry.Cluster.Members) != len(previous.Members)) {
-		return fmt.Errorf("update is for cluster ID %v, expected %v with %d replicas", update.Registry.Cluster.ID, previous.ID, len(previous.Members))
-	}
 	changed, err := server.home.Merge(update)
 	if !changed {
 		return err
@@ -105,14 +101,6 @@ func (server *server) encodeRegistry() []byte {
 		}
 	}
 	return protocol.EncodeJSON(update)
-}
-
-// newUpdateFor returns this home's update for subject, with the requested keys only if it may hold them.
-func (server *server) newUpdateFor(subject pki.Subject, requestedKeys []chain.PublicKey) (home.Update, error) {
-	if !home.MayHoldKeys(server.home.GetRegistry(), subject) {
-		requestedKeys = nil
-	}
-	return server.home.NewUpdate(requestedKeys)
 }
 
 // updateQueue merges a peer's updates off the goroutine that reads its votes, because a merge waits for the disk.
@@ -157,10 +145,11 @@ func (server *server) handlePeerUpdate(connection *transport.Connection, payload
 	if err := json.Unmarshal(payload, &update); err != nil {
 		return fmt.Errorf("decode registry update: %w", err)
 	}
+	update = server.home.RestrictUpdate(update, connection.Remote)
 	if err := server.mergeUpdate(update); err != nil || len(update.MissingKeys) == 0 {
 		return err
 	}
-	reply, err := server.newUpdateFor(connection.Remote, update.MissingKeys)
+	reply, err := server.home.NewUpdate(update.MissingKeys)
 	if len(reply.Seeds) > 0 {
 		connection.Send(transport.KindRegistry, protocol.EncodeJSON(reply))
 	}

@@ -1,0 +1,87 @@
+package admin
+
+import (
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/platform"
+	"github.com/haltsafe/haltsafe/internal/signer/home"
+	"github.com/haltsafe/haltsafe/internal/signer/keystore"
+	"github.com/haltsafe/haltsafe/internal/signer/registry"
+)
+
+const holderIndex, witnessIndex = 0, 2
+
+// newAdminWithKey returns the admin home of a cluster that never runs.
+func newAdminWithKey(t *testing.T) (*Admin, registry.Key) {
+	secret, err := keystore.GenerateSecretFile(filepath.Join(t.TempDir(), "secret"))
+	require.NoError(t, err)
+	admin, err := InitCluster(t.TempDir(), ClusterSpec{Replicas: []ReplicaSpec{
+		{Name: "a", Address: "a.invalid:1"}, {Name: "b", Address: "b.invalid:1"}, {Name: "w", Address: "w.invalid:1", Witness: true},
+	}}, Options{Environment: platform.NewProduction(), ReadSecret: func() (keystore.Secret, error) { return secret, nil }})
+	require.NoError(t, err)
+	key, err := addKey(admin, "demo-1", 1)
+	require.NoError(t, err)
+	return admin, key
+}
+
+func addKey(admin *Admin, chainID string, seedByte byte) (registry.Key, error) {
+	seed := slices.Repeat([]byte{seedByte}, 32)
+	key := KeySpec{Name: "key", ChainID: chainID}.newKey(seed)
+	next := &change{Registry: admin.GetRegistry().NewChange(), seeds: [][]byte{seed}}
+	next.setKey(admin.GetRegistry(), key)
+	return key, admin.mergeChange(next)
+}
+
+// countSentSeeds answers each exchange with answer, as the replica at index.
+func countSentSeeds(admin *Admin, index int, answer home.Update) (seedCount int, err error) {
+	err = admin.exchangeUpdates(index, func(sent home.Update) (home.Update, error) {
+		seedCount += len(sent.Seeds)
+		return answer, nil
+	})
+	return seedCount, err
+}
+
+func TestOnlyKeyHoldersReceivePrivateKeys(t *testing.T) {
+	admin, key := newAdminWithKey(t)
+	request := home.Update{Registry: admin.GetRegistry().NewChange(), MissingKeys: []chain.PublicKey{key.PublicKey}}
+	for index, expected := range map[int]int{holderIndex: 1, witnessIndex: 0} {
+		seedCount, err := countSentSeeds(admin, index, request)
+		require.NoError(t, err)
+		require.Equal(t, expected, seedCount, "replica index %d", index)
+	}
+
+	cluster := &request.Registry.Cluster
+	cluster.Revision, cluster.Members = cluster.Revision+1, slices.Clone(cluster.Members)
+	cluster.Members[witnessIndex].Witness = false
+	seedCount, err := countSentSeeds(admin, witnessIndex, request)
+	require.ErrorContains(t, err, "same replicas and witnesses")
+	require.Zero(t, seedCount)
+	require.True(t, admin.GetRegistry().Cluster.Members[witnessIndex].Witness)
+}
+
+func TestOnlyKeyHoldersPassOnRemovals(t *testing.T) {
+	admin, key := newAdminWithKey(t)
+	removal := &change{Registry: admin.GetRegistry().NewChange()}
+	key.Removed = true
+	removal.setKey(admin.GetRegistry(), key)
+	for _, index := range []int{witnessIndex, holderIndex} {
+		_, err := countSentSeeds(admin, index, home.Update{Registry: removal.Registry})
+		require.NoError(t, err)
+		_, err = admin.home.GetPrivateKey(key.PublicKey)
+		require.Equal(t, index == witnessIndex, err == nil, "replica index %d: %v", index, err)
+	}
+}
+
+// No replica can start with such a key in its registry.
+func TestInvalidChainIDNeverEntersTheRegistry(t *testing.T) {
+	admin, _ := newAdminWithKey(t)
+	key, err := addKey(admin, "my chain", 2)
+	require.ErrorContains(t, err, `chain ID "my chain"`)
+	require.NoError(t, admin.home.ReloadRegistry())
+	require.NotContains(t, admin.GetRegistry().Keys, key.PublicKey)
+}
