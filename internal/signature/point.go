@@ -1,11 +1,11 @@
 package signature
 
 import (
-	"filippo.io/edwards25519/field"
+	fp "github.com/cloudflare/circl/math/fp25519"
 )
 
 // HintSize is the length of a Hint.
-const HintSize = 32
+const HintSize = fp.Size
 
 // Hint is the x coordinate of a signature's point R, reduced and little-endian. A signature holds only
 // y and the sign of x, and the square root that recovers x is a third of its cost in a large batch.
@@ -14,29 +14,26 @@ type Hint [HintSize]byte
 
 // The curve is -x² + y² = 1 + dx²y². All inputs are public, so no function runs in constant time.
 var (
-	one       = *new(field.Element).One()
+	one       = fp.Elt{1}
 	oneHalf   = divideIntegers(1, 2)
 	curveD    = divideIntegers(-121665, 121666)
 	curveTwoD = divideIntegers(-2*121665, 121666)
 	identity  = extendedPoint{y: one, z: one}
 )
 
-func divideIntegers(numerator, denominator int) (quotient field.Element) {
-	quotient.Invert(quotient.Mult32(&one, uint32(denominator))).Mult32(&quotient, uint32(max(numerator, -numerator)))
-	if numerator < 0 {
-		quotient.Negate(&quotient)
+func divideIntegers(numerator, denominator int) (quotient fp.Elt) {
+	convert := func(value int) *fp.Elt {
+		magnitude := max(value, -value)
+		element := &fp.Elt{byte(magnitude), byte(magnitude >> 8), byte(magnitude >> 16)}
+		if value < 0 {
+			fp.Neg(element, element)
+		}
+		return element
 	}
+	fp.Inv(&quotient, convert(denominator))
+	fp.Mul(&quotient, &quotient, convert(numerator))
 	return quotient
 }
-
-// addAndSubtract sets first to the sum and second to the difference.
-func addAndSubtract(first, second *field.Element) {
-	previous := *first
-	first.Add(&previous, second)
-	second.Subtract(&previous, second)
-}
-
-func isZero(element *field.Element) bool { return element.Equal(new(field.Element)) == 1 }
 
 // ComputeHint returns the hint of signature, or zeros if its R is not on the curve.
 func ComputeHint(signature *[64]byte) Hint { return recoverX((*[32]byte)(signature[:])) }
@@ -44,30 +41,32 @@ func ComputeHint(signature *[64]byte) Hint { return recoverX((*[32]byte)(signatu
 // recoverX takes the square root of x² = (y² - 1) / (dy² + 1), and returns zeros if there is none.
 func recoverX(encoded *[32]byte) Hint {
 	y, sign := splitEncoding(encoded)
-	var x, numerator, denominator field.Element
-	y.Square(&y)
-	numerator.Subtract(&y, &one)
-	denominator.Multiply(&y, &curveD)
-	denominator.Add(&denominator, &one)
-	if _, isSquare := x.SqrtRatio(&numerator, &denominator); isSquare == 0 {
+	var x, numerator, denominator fp.Elt
+	fp.Sqr(&y, &y)
+	fp.Sub(&numerator, &y, &one)
+	fp.Mul(&denominator, &y, &curveD)
+	fp.Add(&denominator, &denominator, &one)
+	if !fp.InvSqrt(&x, &numerator, &denominator) {
 		return Hint{}
 	}
-	if sign == 1 {
-		x.Negate(&x)
+	if fp.Modp(&x); x[0]&1 != sign {
+		fp.Neg(&x, &x)
+		fp.Modp(&x)
 	}
-	return Hint(x.Bytes())
+	return Hint(x)
 }
 
-func splitEncoding(encoded *[32]byte) (y field.Element, sign byte) {
-	_, _ = y.SetBytes(encoded[:]) // fails only for an input of the wrong length
+func splitEncoding(encoded *[32]byte) (y fp.Elt, sign byte) {
+	y = *encoded
+	y[31] &= 0x7f
 	return y, encoded[31] >> 7
 }
 
 // affinePoint is a point (x, y) in the form that is cheapest to add.
 type affinePoint struct {
 	// halves holds (y+x)/2 and (y-x)/2, and product dxy.
-	halves  [2]field.Element
-	product field.Element
+	halves  [2]fp.Elt
+	product fp.Elt
 }
 
 // decode sets point and reports whether encoded is on the curve and has hint, unless that is nil.
@@ -76,73 +75,73 @@ func (point *affinePoint) decode(encoded *[32]byte, hint *Hint) bool {
 	if hint == nil {
 		hint = new(recoverX(encoded))
 	}
-	x, _ := splitEncoding((*[32]byte)(hint))
+	x := fp.Elt(*hint)
 	y, sign := splitEncoding(encoded)
-	if Hint(x.Bytes()) != *hint || hint[0]&1 != sign && *hint != (Hint{}) {
+	if fp.Modp(&x); Hint(x) != *hint || x[0]&1 != sign && x != (fp.Elt{}) {
 		return false
 	}
-	var left, right field.Element
-	right.Multiply(&x, &y)
-	point.product.Multiply(&right, &curveD)
-	right.Multiply(&right, &point.product)
-	right.Add(&right, &one)
-	addAndSubtract(&y, &x)
-	left.Multiply(&y, &x)
-	point.halves[0].Multiply(&y, &oneHalf)
-	point.halves[1].Multiply(&x, &oneHalf)
-	left.Subtract(&left, &right)
-	return isZero(&left)
+	var left, right fp.Elt
+	fp.Mul(&right, &x, &y)
+	fp.Mul(&point.product, &right, &curveD)
+	fp.Mul(&right, &right, &point.product)
+	fp.Add(&right, &right, &one)
+	fp.AddSub(&y, &x)
+	fp.Mul(&left, &y, &x)
+	fp.Mul(&point.halves[0], &y, &oneHalf)
+	fp.Mul(&point.halves[1], &x, &oneHalf)
+	fp.Sub(&left, &left, &right)
+	return fp.IsZero(&left)
 }
 
 // extendedPoint is the point (x/z, y/z), with xy = zt. Its additions are those of Hisil, Wong, Carter
 // and Dawson, "Twisted Edwards Curves Revisited", section 3.1, which hold for every pair of points.
-type extendedPoint struct{ x, y, z, t field.Element }
+type extendedPoint struct{ x, y, z, t fp.Elt }
 
 // setAffine sets point to source, or to its negation if sign is 1.
 func (point *extendedPoint) setAffine(source *affinePoint, sign uint) {
 	point.y, point.x, point.z = source.halves[sign&1], source.halves[^sign&1], one
-	addAndSubtract(&point.y, &point.x)
-	point.t.Multiply(&point.x, &point.y)
+	fp.AddSub(&point.y, &point.x)
+	fp.Mul(&point.t, &point.x, &point.y)
 }
 
 // addAffine adds other to point, or subtracts it if sign is 1.
 func (point *extendedPoint) addAffine(other *affinePoint, sign uint) {
-	addAndSubtract(&point.y, &point.x)
-	point.t.Multiply(&point.t, &other.product)
-	point.y.Multiply(&point.y, &other.halves[sign&1])
-	point.x.Multiply(&point.x, &other.halves[^sign&1])
+	fp.AddSub(&point.y, &point.x)
+	fp.Mul(&point.t, &point.t, &other.product)
+	fp.Mul(&point.y, &point.y, &other.halves[sign&1])
+	fp.Mul(&point.x, &point.x, &other.halves[^sign&1])
 	point.completeAddition(sign)
 }
 
 // add adds other to point. Both may be the same.
 func (point *extendedPoint) add(other *extendedPoint) {
 	sum, difference := other.y, other.x
-	addAndSubtract(&sum, &difference)
-	addAndSubtract(&point.y, &point.x)
-	point.t.Multiply(&point.t, &other.t)
-	point.z.Multiply(&point.z, &other.z)
-	point.y.Multiply(&point.y, &sum)
-	point.x.Multiply(&point.x, &difference)
-	point.t.Multiply(&point.t, &curveTwoD)
-	point.z.Add(&point.z, &point.z)
+	fp.AddSub(&sum, &difference)
+	fp.AddSub(&point.y, &point.x)
+	fp.Mul(&point.t, &point.t, &other.t)
+	fp.Mul(&point.z, &point.z, &other.z)
+	fp.Mul(&point.y, &point.y, &sum)
+	fp.Mul(&point.x, &point.x, &difference)
+	fp.Mul(&point.t, &point.t, &curveTwoD)
+	fp.Add(&point.z, &point.z, &point.z)
 	point.completeAddition(0)
 }
 
 // completeAddition expects the paper's A, B, D and C in x, y, z and t. A sign of 1 negates C.
 func (point *extendedPoint) completeAddition(sign uint) {
-	addAndSubtract(&point.y, &point.x)
-	sums := [2]field.Element{point.z, point.t}
-	addAndSubtract(&sums[0], &sums[1])
+	fp.AddSub(&point.y, &point.x)
+	sums := [2]fp.Elt{point.z, point.t}
+	fp.AddSub(&sums[0], &sums[1])
 	e, f, g, h := &point.x, &sums[^sign&1], &sums[sign&1], &point.y
-	point.t.Multiply(e, h)
-	point.z.Multiply(f, g)
-	point.x.Multiply(e, f)
-	point.y.Multiply(g, h)
+	fp.Mul(&point.t, e, h)
+	fp.Mul(&point.z, f, g)
+	fp.Mul(&point.x, e, f)
+	fp.Mul(&point.y, g, h)
 }
 
 func (point *extendedPoint) negate() {
-	point.x.Negate(&point.x)
-	point.t.Negate(&point.t)
+	fp.Neg(&point.x, &point.x)
+	fp.Neg(&point.t, &point.t)
 }
 
 // isSmallOrder reports whether 8 times point is the identity.
@@ -150,6 +149,6 @@ func (point extendedPoint) isSmallOrder() bool {
 	for range 3 {
 		point.add(&point)
 	}
-	point.y.Subtract(&point.y, &point.z)
-	return isZero(&point.x) && isZero(&point.y) && !isZero(&point.z)
+	fp.Sub(&point.y, &point.y, &point.z)
+	return fp.IsZero(&point.x) && fp.IsZero(&point.y) && !fp.IsZero(&point.z)
 }

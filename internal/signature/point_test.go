@@ -7,6 +7,8 @@ import (
 	"testing"
 
 	"filippo.io/edwards25519"
+	"filippo.io/edwards25519/field"
+	fp "github.com/cloudflare/circl/math/fp25519"
 	"github.com/oasisprotocol/curve25519-voi/curve"
 	"github.com/oasisprotocol/curve25519-voi/curve/scalar"
 	"github.com/stretchr/testify/require"
@@ -53,7 +55,13 @@ func TestRejectEveryOtherHint(t *testing.T) {
 // convertPoint passes point through the curve check of an independent library.
 func convertPoint(t *testing.T, point extendedPoint) *edwards25519.Point {
 	t.Helper()
-	converted, err := new(edwards25519.Point).SetExtendedCoordinates(&point.x, &point.y, &point.z, &point.t)
+	var coordinates [4]field.Element
+	for index, element := range []fp.Elt{point.x, point.y, point.z, point.t} {
+		fp.Modp(&element)
+		_, err := coordinates[index].SetBytes(element[:])
+		require.NoError(t, err)
+	}
+	converted, err := new(edwards25519.Point).SetExtendedCoordinates(&coordinates[0], &coordinates[1], &coordinates[2], &coordinates[3])
 	require.NoError(t, err)
 	return converted
 }
