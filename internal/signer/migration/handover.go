@@ -18,6 +18,10 @@ func FindHandoverClaim(statuses []*protocol.KeyStatus, predecessor *chain.Claim)
 				count++
 			}
 		}
+		// An active handover cannot change its claim any more.
+		if status.Migration.Handover.IsActive() {
+			count += len(statuses)
+		}
 		if count > bestCount && predecessor != nil && status.Migration.Signed && claim.Sequence == predecessor.Sequence+1 {
 			best, bestCount = claim, count
 		}
@@ -118,10 +122,6 @@ func hasRetiredFor(status *protocol.KeyStatus, claim *chain.Claim) bool {
 	return status.Migration.Retirement != nil && status.Migration.Claim.HasSameContent(claim)
 }
 
-func listUnfenced(statuses []*protocol.KeyStatus, claim *chain.Claim) []*protocol.KeyStatus {
-	return slices.DeleteFunc(slices.Clone(statuses), func(status *protocol.KeyStatus) bool { return !status.GetGroup(claim.GetSequence()).Member })
-}
-
 // planRetirement takes two passes: each replica retires, and then confirms that it has outlived the others' retirements.
 func planRetirement(source []*protocol.KeyStatus, predecessor *chain.Claim, command *protocol.Retire) []Order {
 	for _, status := range source {
@@ -130,13 +130,13 @@ func planRetirement(source []*protocol.KeyStatus, predecessor *chain.Claim, comm
 		}
 	}
 	// A fenced replica may have been rolled back, so it retires only if the whole cluster can.
-	unfenced := slices.DeleteFunc(listUnfenced(source, predecessor), func(status *protocol.KeyStatus) bool {
-		return status.GetGroup(predecessor.GetSequence()).State == protocol.StateRestored
+	unfenced := slices.DeleteFunc(slices.Clone(source), func(status *protocol.KeyStatus) bool {
+		group := status.GetGroup(predecessor.GetSequence())
+		return !group.Member || group.State == protocol.StateRestored
 	})
 	hasBegun := len(command.Seen) > 0 || isHalted(source) && (hasMajority(unfenced) || len(source) == source[0].Replica.Count)
 	return buildOrders(source, func(status *protocol.KeyStatus) bool {
-		isInformed := status.Claims.Latest.HasSameContent(predecessor) || status.Claims.Previous.HasSameContent(predecessor)
-		return isInformed && (hasRetiredFor(status, command.Claim) || status.Halted && hasBegun)
+		return isInformed(status, predecessor) && (hasRetiredFor(status, command.Claim) || status.Halted && hasBegun)
 	}, protocol.Command{Retire: command})
 }
 

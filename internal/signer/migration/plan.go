@@ -79,17 +79,7 @@ func planStep(source, target []*protocol.KeyStatus) Step {
 	case latest.ClusterID == targetID && (height >= claims.EffectiveHeight || claims.Previous == nil || claims.Previous.ClusterID == targetID || isHandoverComplete(target, latest)):
 		return Step{Done: true}
 	case height < claims.EffectiveHeight:
-		var step Step
-		inForce := GetEntryInForce(claims, height)
-		claim := FindHandoverClaim(all, inForce.Latest)
-		// The chain may need the last height of the source's claim. A source without nodes cannot sign it, and a
-		// fenced one gets no halt proof if both clusters have lost a handover that the attesters remember.
-		if claim == nil && inForce.Latest != nil && isHalted(source) && (!hasNode(source) || !hasMajority(listUnfenced(source, inForce.Latest))) {
-			claim = latest
-		}
-		if claim != nil && claim.ClusterID == targetID {
-			step = PlanHandover(source, target, inForce, claim)
-		}
+		step := planLastHeight(source, target, claims, GetEntryInForce(claims, height))
 		step.Done, step.Waiting = false, fmt.Sprintf("height %d, at which claim %d takes effect", claims.EffectiveHeight, latest.Sequence)
 		return step
 	case len(source) > 0 && latest.ClusterID != source[0].Replica.ClusterID:
@@ -105,11 +95,37 @@ func planStep(source, target []*protocol.KeyStatus) Step {
 	step := PlanHandover(source, target, claims, claim)
 	// The target gets the claim first, so that a source that has given up the key is never its only holder.
 	isLacking := func(status *protocol.KeyStatus) bool {
-		return !status.Migration.Signed || !status.Migration.Claim.HasSameContent(claim)
+		isBusy := status.Migration.HasBegunHandover() && status.Migration.Claim.Sequence == claim.Sequence
+		return !isBusy && (!status.Migration.Signed || !status.Migration.Claim.HasSameContent(claim))
 	}
 	step.Target = append(buildOrders(target, isLacking, protocol.Command{SubmitClaim: claim}), step.Target...)
 	step.Source = append(buildOrders(source, isLacking, protocol.Command{SubmitClaim: claim}), step.Source...)
 	return step
+}
+
+// planLastHeight hands over the one height that remains before the latest claim takes effect, if the chain may need it.
+func planLastHeight(source, target []*protocol.KeyStatus, claims, inForce chain.ClaimEntry) Step {
+	all, targetID := slices.Concat(source, target), target[0].Replica.ClusterID
+	claim := FindHandoverClaim(all, inForce.Latest)
+	// A source cannot sign it without nodes, or if both clusters have lost a handover that the attesters remember.
+	isPromised := slices.ContainsFunc(source, func(status *protocol.KeyStatus) bool { return status.Promised })
+	if claim == nil && inForce.Latest != nil && isHalted(source) && (!hasNode(source) || isPromised) {
+		if claim = claims.Latest; claim.ClusterID != targetID {
+			claim = findSignedClaim(all, inForce.Latest)
+		}
+		if claim == nil {
+			return planSigning(source, target, inForce.Latest)
+		}
+	}
+	if claim == nil || claim.ClusterID != targetID {
+		return Step{}
+	}
+	return PlanHandover(source, target, inForce, claim)
+}
+
+// isInformed reports whether the replica knows claim.
+func isInformed(status *protocol.KeyStatus, claim *chain.Claim) bool {
+	return status.Claims.Latest.HasSameContent(claim) || status.Claims.Previous.HasSameContent(claim)
 }
 
 func hasMajority(statuses []*protocol.KeyStatus) bool {
@@ -165,7 +181,7 @@ func findSignedClaim(statuses []*protocol.KeyStatus, predecessor *chain.Claim) *
 }
 
 func planSigning(source, target []*protocol.KeyStatus, predecessor *chain.Claim) Step {
-	source = slices.DeleteFunc(slices.Clone(source), func(status *protocol.KeyStatus) bool { return !status.Claims.Latest.HasSameContent(predecessor) })
+	source = slices.DeleteFunc(slices.Clone(source), func(status *protocol.KeyStatus) bool { return !isInformed(status, predecessor) })
 	if !hasMajority(source) {
 		return Step{Waiting: "a majority of the source's replicas, and a node of the key connected to either cluster"}
 	}

@@ -116,6 +116,8 @@ type Report struct {
 	Claims chain.ClaimEntry `json:"claims,omitzero"`
 	// Progress describes an incomplete halt proof.
 	Progress string `json:"progress,omitempty"`
+	// Promised means that attesters withhold the halt proof, because they have stored the claim of a migration.
+	Promised bool `json:"promised,omitempty"`
 }
 
 // HaltProof reports that attestations which cover Nonce meet the thresholds at (Height, Round).

@@ -70,6 +70,8 @@ type KeyStatus struct {
 	// Height is the highest that a node has reported or requested. Halted means that every node reports a halt.
 	Height int64 `json:"height"`
 	Halted bool  `json:"halted,omitempty"`
+	// Promised repeats Report.Promised.
+	Promised bool `json:"promised,omitempty"`
 	// Starting means that the log does not hold this process yet.
 	Starting bool `json:"starting,omitempty"`
 	// Retired means that the key has been given up under the claim in force.

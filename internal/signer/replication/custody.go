@@ -58,9 +58,9 @@ func checkClaimOfKey(key *keyState, claim *chain.Claim) error {
 	return claim.Validate()
 }
 
-// checkSuccessor checks that claim could follow the latest one.
-func checkSuccessor(key *keyState, claim *chain.Claim) error {
-	switch expected := key.latest.getSequence() + 1; {
+// checkSuccessor checks that claim could follow predecessor.
+func checkSuccessor(key *keyState, predecessor, claim *chain.Claim) error {
+	switch expected := predecessor.GetSequence() + 1; {
 	case key.Stock || key.genesisHash.IsZero():
 		return errors.New("no node of a Haltsafe chain has used this key here")
 	case claim.Sequence != expected:
@@ -71,10 +71,10 @@ func checkSuccessor(key *keyState, claim *chain.Claim) error {
 
 // signOwnClaim signs a claim, composed by a node, that lists this process.
 func (replica *Replica) signOwnClaim(key *keyState, claim *chain.Claim) (*chain.Claim, error) {
-	if err := checkSuccessor(key, claim); err != nil {
+	predecessor := key.claims.Latest
+	if err := checkSuccessor(key, predecessor, claim); err != nil {
 		return nil, err
 	}
-	predecessor := key.claims.Latest
 	switch {
 	case claim.ClusterID != replica.config.ClusterID || !replica.isListedProcess(claim.Members):
 		return nil, errors.New("claim does not list this process")

@@ -15,15 +15,14 @@ const maxHandoverCertificateBytes = 16 << 10
 
 // signMigrationClaim signs, at the source, the claim that names the target.
 func (replica *Replica) signMigrationClaim(key *keyState, claim *chain.Claim) error {
-	if err := checkSuccessor(key, claim); err != nil {
+	// A committed successor takes effect only later. Until then this cluster may sign under a handover, which
+	// the next migration would replace; and a rival of that successor, which cannot commit, serves for a handover.
+	inForce := key.claims.GetInForce(key.getHeight())
+	if inForce == nil || inForce.ClusterID != replica.config.ClusterID {
+		return errors.New("the claim in force does not name this cluster")
+	}
+	if err := checkSuccessor(key, inForce, claim); err != nil {
 		return err
-	}
-	if key.claims.Latest == nil || key.claims.Latest.ClusterID != replica.config.ClusterID {
-		return errors.New("the latest claim does not name this cluster")
-	}
-	// Until then this cluster may sign under a handover, which the next migration would replace.
-	if key.getHeight() < key.claims.EffectiveHeight {
-		return fmt.Errorf("claim %d is not in force before height %d", key.claims.Latest.Sequence, key.claims.EffectiveHeight)
 	}
 	if stored := key.migration.Claim; key.migration.Signed && stored.Sequence >= claim.Sequence {
 		return checkSameMigration(stored, claim)
@@ -66,6 +65,19 @@ func (replica *Replica) storeMigrationClaim(key *keyState, claim *chain.Claim) e
 	return nil
 }
 
+// dropAlternative forgets a handover that has begun for another claim with the same sequence and target machines, and
+// reports whether it did. Such claims arise when a rolled-back cluster repeats a migration, and attesters treat them as one.
+func (replica *Replica) dropAlternative(key *keyState, claim *chain.Claim) bool {
+	stored := key.migration.Claim
+	if !key.migration.HasBegunHandover() || key.migration.Handover.IsActive() || stored.HasSameContent(claim) ||
+		stored.Sequence != claim.Sequence || protocol.HashTarget(stored) != protocol.HashTarget(claim) {
+		return false
+	}
+	key.migration = protocol.Migration{}
+	replica.save(key)
+	return true
+}
+
 // retireForMigration gives up, during a halt, the heights that remain before the target's claim is in force.
 func (replica *Replica) retireForMigration(key *keyState, command *protocol.Retire) error {
 	claim := command.Claim
@@ -104,6 +116,10 @@ func (replica *Replica) retireForMigration(key *keyState, command *protocol.Reti
 		if !key.restored {
 			retirement.State = min(earlier.State, protocol.StateIntact)
 		}
+	}
+	// A process that the other claim lists may have signed since, so this history is no longer complete.
+	if replica.dropAlternative(key, claim) {
+		retirement.Member = false
 	}
 	if err := replica.storeMigrationClaim(key, claim); err != nil {
 		return err
@@ -157,6 +173,7 @@ func (replica *Replica) receiveHandover(key *keyState, handover *protocol.Handov
 	if err := replica.observeClaims(key, handover.Claims); err != nil {
 		return err
 	}
+	replica.dropAlternative(key, handover.Claim)
 	if err := replica.storeMigrationClaim(key, handover.Claim); err != nil {
 		return err
 	}

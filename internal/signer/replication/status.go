@@ -50,7 +50,7 @@ func (replica *Replica) buildKeyStatus(key *keyState) *protocol.KeyStatus {
 	status := &protocol.KeyStatus{
 		Key: key.Key, Replica: replica.getIdentity(), HoldsKey: key.signer != nil, History: key.History,
 		State: replica.getState(key, current), Fence: replica.describeFence(key, current), LiveMembers: replica.countLiveMembers(current),
-		Claims: key.claims, Nonce: key.nonce, Height: height, Halted: isHalted,
+		Claims: key.claims, Nonce: key.nonce, Height: height, Halted: isHalted, Promised: key.isPromised(),
 		Retired: key.isRetired(current), TakeOver: key.takeOver, Migration: key.migration, Starting: !replica.hasWritten,
 	}
 	if key.isRetirementUnwritten {
@@ -107,6 +107,10 @@ func (key *keyState) getReport() (highest *protocol.Report, isHalted bool) {
 		return key.relayedReport, key.relayedReport != nil && key.relayedReport.Halted
 	}
 	return highest, isHalted
+}
+
+func (key *keyState) isPromised() bool {
+	return slices.ContainsFunc(key.nodes, func(node *attachment) bool { return node.report != nil && node.report.Promised })
 }
 
 func (key *keyState) getHeight() int64 {
@@ -190,6 +194,11 @@ func (replica *Replica) describeNativeFence(key *keyState, group *group) *protoc
 		return &protocol.Fence{
 			Missing: "a custody claim that lists this machine, data directory and listen address",
 			Remedy:  "a live chain and a majority of this cluster's replicas; during a halt, start the replica at its previous location",
+		}
+	case isHalted && key.isPromised():
+		return &protocol.Fence{
+			Missing: "custody: validators have stored the claim of a migration during this halt",
+			Remedy:  "sign with the migration's target; if that is fenced too, repeat the migration",
 		}
 	case isHalted:
 		return &protocol.Fence{

@@ -253,11 +253,13 @@ func (session *Session) proveHalt(need need, bundle *bundle) bool {
 	height, round := session.getHeight(), int32(0)
 	// The promise still binds once the claim has committed, for the height before it is in force.
 	pendingSequence := session.getSequence(height) + 1
+	isAnyPromised := false
 	counted := session.countBundle(bundle, func(attestation *protocol.Attestation) bool {
 		// An attester that has stored another cluster's claim has promised not to help this one.
 		isPromised := slices.ContainsFunc(findPending(attestation, session.address, pendingSequence), func(claim protocol.PendingClaim) bool {
 			return need.handover == nil || claim.Target != protocol.HashTarget(need.handover.Claim)
 		})
+		isAnyPromised = isAnyPromised || isPromised
 		if isPromised || !session.isAtOrBelowView(attestation) {
 			return false
 		}
@@ -268,7 +270,7 @@ func (session *Session) proveHalt(need need, bundle *bundle) bool {
 	}, tally.meetsEitherThreshold)
 	if !session.meetsThresholds(counted) {
 		if bundle == session.recovery.asker.bundles[len(session.recovery.asker.bundles)-1] {
-			session.recovery.progress = counted.String()
+			session.recovery.progress, session.recovery.isPromised = counted.String(), isAnyPromised
 		}
 		return false
 	}

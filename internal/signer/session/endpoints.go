@@ -142,7 +142,10 @@ func (session *Session) sendControl(endpoint *endpoint, control protocol.NodeCon
 // synchronizeEndpoints sends the hello, the report and the read-back that each replica lacks. In a
 // steady state it sends nothing.
 func (session *Session) synchronizeEndpoints() {
-	report := protocol.Report{Height: session.getHeight(), Halted: session.isHalted(), Claims: session.getClaims(), Progress: session.recovery.progress}
+	report := protocol.Report{
+		Height: session.getHeight(), Halted: session.isHalted(), Claims: session.getClaims(),
+		Progress: session.recovery.progress, Promised: session.recovery.isPromised,
+	}
 	for _, endpoint := range session.endpoints {
 		var control protocol.NodeControl
 		if endpoint.status == nil {
@@ -184,7 +187,7 @@ func (session *Session) newHello() *protocol.Hello {
 func (session *Session) needsReport(endpoint *endpoint, report *protocol.Report) bool {
 	sent, status, effectiveHeight := &endpoint.report, endpoint.status, report.Claims.EffectiveHeight
 	if sent.Claims.Latest.GetSequence() != report.Claims.Latest.GetSequence() || sent.Halted != report.Halted || sent.Progress != report.Progress ||
-		sent.Height < effectiveHeight && report.Height >= effectiveHeight {
+		sent.Promised != report.Promised || sent.Height < effectiveHeight && report.Height >= effectiveHeight {
 		endpoint.nextReport = session.now + 2*retryInterval
 		return true
 	}
@@ -192,5 +195,5 @@ func (session *Session) needsReport(endpoint *endpoint, report *protocol.Report)
 	if status.Claims.Latest.GetSequence() < report.Claims.Latest.GetSequence() || status.Halted && !report.Halted {
 		return session.isDue(&endpoint.nextReport, 2*retryInterval)
 	}
-	return report.Halted && !status.Halted && session.isDue(&endpoint.nextReport, haltedPollInterval)
+	return (report.Halted && !status.Halted || report.Promised && !status.Promised) && session.isDue(&endpoint.nextReport, haltedPollInterval)
 }

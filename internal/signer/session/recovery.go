@@ -30,7 +30,9 @@ type recovery struct {
 	collector collector
 	attester  attester
 	// progress describes an incomplete halt proof.
-	progress              string
+	progress string
+	// isPromised says that the last halt proof failed, and that some attester had stored another cluster's claim.
+	isPromised            bool
 	nextRelay, nextUpload time.Duration
 }
 
