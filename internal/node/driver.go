@@ -109,17 +109,13 @@ func (node *node) handleCommit(committed *execution.Committed) {
 	var recordedCommit *chain.VoteGroup
 	if block := committed.Block; block != nil {
 		transactions, recordedCommit = block.Transactions, block.LastCommit
-		codes := make([]uint32, len(committed.Results.TxResults))
-		for index, result := range committed.Results.TxResults {
-			codes[index] = result.Code
-		}
 		node.env.Observer.ObserveBlock(platform.AppliedBlock{
-			Block: block, Commit: committed.Commit, ResultCodes: codes, State: committed.State,
+			Block: block, Commit: committed.Commit, ResultCodes: execution.GetResultCodes(committed.Results), State: committed.State,
 		})
 		node.metrics.transactions.Add(float64(len(transactions)))
 	}
 	node.mempool.Update(committed.State, transactions)
-	node.rpc.NotifyCommit(committed.State.Height)
+	node.rpc.NotifyCommit()
 	if committed.CatchingUp {
 		return
 	}

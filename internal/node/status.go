@@ -8,8 +8,6 @@ import (
 	"github.com/haltsafe/haltsafe/internal/version"
 )
 
-var stepNames = map[chain.Step]string{chain.StepProposal: "propose", chain.StepPrevote: "prevote", chain.StepPrecommit: "precommit", chain.StepSkip: "precommit"}
-
 func (node *node) newRPCBackend() rpc.Backend {
 	return rpc.Backend{
 		Node: rpc.NodeInfo{
@@ -18,7 +16,7 @@ func (node *node) newRPCBackend() rpc.Backend {
 		},
 		Genesis:     node.genesis,
 		ReadGenesis: func() (*chain.Genesis, error) { return ReadGenesis(GenesisPath(node.home)) },
-		GetStatus:   node.getStatus, GetPeers: node.host.Peers, AddEvidence: node.executor.SubmitEvidence,
+		GetState:    node.executor.State, GetStatus: node.getStatus, GetPeers: node.host.Peers, AddEvidence: node.executor.SubmitEvidence,
 		Store: node.store, Mempool: node.mempool, Application: node.application, Metrics: node.metrics.registry, Logger: node.env.Logger,
 	}
 }
@@ -38,11 +36,8 @@ func (node *node) getStatus() rpc.Status {
 	node.mutex.Lock()
 	defer node.mutex.Unlock()
 	if progress := node.machine.Status(); progress.Height == status.State.Height+1 {
-		status.Round, status.Step = progress.Round, stepNames[progress.Step]
+		status.Round, status.Step, status.Decided = progress.Round, progress.Step, node.height.decision != nil
 		status.Prevotes, status.Precommits = progress.Prevotes, progress.Precommits
-		if node.height.decision != nil {
-			status.Step = "commit"
-		}
 	}
 	if signer := status.Signer; signer != nil {
 		signer.Latencies, signer.Refused, signer.Unanswered = slices.Clone(node.signing.recentLatencies), node.signing.refused, node.signing.unanswered

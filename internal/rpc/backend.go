@@ -15,13 +15,14 @@ import (
 	"github.com/haltsafe/haltsafe/internal/store"
 )
 
-// Backend is what the server reads from the node. Every member must be safe for concurrent use,
-// and none may wait for the consensus event loop.
+// Backend is what the server reads from the node. Every member must be safe for concurrent use.
 type Backend struct {
 	Node NodeInfo
 	// Genesis supplies validator names; its AppState may be dropped. ReadGenesis returns all of it.
 	Genesis     *chain.Genesis
 	ReadGenesis func() (*chain.Genesis, error)
+	// GetState returns Status.State, without the locks of consensus that GetStatus takes.
+	GetState    func() *chain.State
 	GetStatus   func() Status
 	GetPeers    func() []p2p.Peer
 	AddEvidence func(*chain.Evidence) error
@@ -58,8 +59,9 @@ type Status struct {
 	// State is the state after the last commit.
 	State *chain.State
 	Round int32
-	// Step is "propose", "prevote", "precommit" or "commit"; anything else means a new height.
-	Step               string
+	// Step is that of consensus in Round, and StepNone until the next height has started.
+	Step               chain.Step
+	Decided            bool
 	CatchingUp, Halted bool
 	// MayBeStale is set until the node knows that it did not start from an old disk, also during a halt.
 	MayBeStale  bool

@@ -14,9 +14,6 @@ import (
 	"github.com/haltsafe/haltsafe/internal/rpc/jsonrpc"
 )
 
-// cometStepNumbers maps Status.Step to CometBFT's RoundStepType.
-var cometStepNumbers = map[string]int{"propose": 3, "prevote": 4, "precommit": 6, "commit": 8}
-
 type (
 	validatorsParams struct {
 		Height  *jsonrpc.Integer `json:"height"`
@@ -49,7 +46,7 @@ func (server *Server) listValidators(_ *jsonrpc.Call, params validatorsParams) (
 }
 
 func (server *Server) getConsensusParams(_ *jsonrpc.Call, params heightParams) (*coretypes.ResultConsensusParams, error) {
-	state := server.backend.GetStatus().State
+	state := server.backend.GetState()
 	height, err := server.resolveHeight(params.Height, state.Height+1)
 	return &coretypes.ResultConsensusParams{BlockHeight: height, ConsensusParams: *state.Params.ToComet()}, err
 }
@@ -69,12 +66,20 @@ func (server *Server) getConsensusState(*jsonrpc.Call, noParams) (json.RawMessag
 	proposerIndex := validators.ProposerAt(status.Round)
 	proposer := validators.At(proposerIndex).Address
 	return encodeObject(member{"round_state", []member{
-		{"height/round/step", fmt.Sprintf("%d/%d/%d", height, status.Round, max(1, cometStepNumbers[status.Step]))},
+		{"height/round/step", fmt.Sprintf("%d/%d/%d", height, status.Round, getCometStep(status))},
 		{"start_time", time.Now().Add(-status.SinceCommit)},
 		{"proposal_block_hash", ""}, {"locked_block_hash", ""}, {"valid_block_hash", ""},
 		{"height_vote_set", rounds},
 		{"proposer", cmttypes.ValidatorInfo{Address: proposer[:], Index: int32(proposerIndex)}},
 	}})
+}
+
+// getCometStep returns CometBFT's RoundStepType: new height, propose, prevote, precommit or commit.
+func getCometStep(status Status) int {
+	if status.Decided {
+		return 8
+	}
+	return [...]int{chain.StepNone: 1, chain.StepProposal: 3, chain.StepPrevote: 4, chain.StepPrecommit: 6, chain.StepSkip: 6}[status.Step]
 }
 
 // describeVotes follows the text of CometBFT's VoteSet, without the block hash and signature of each vote.

@@ -90,7 +90,7 @@ func startTestNode(t testing.TB, validatorCount int, edits ...func(*Config)) *te
 		OnCommit: func(committed *execution.Committed) {
 			node.mempool.Update(committed.State, committed.Block.Transactions)
 			node.editStatus(func(status *Status) { status.State = committed.State })
-			node.server.NotifyCommit(committed.State.Height)
+			node.server.NotifyCommit()
 		},
 	})
 	require.NoError(t, err)
@@ -109,11 +109,7 @@ func startTestNode(t testing.TB, validatorCount int, edits ...func(*Config)) *te
 	node.server = NewServer(config, Backend{
 		Node:    NodeInfo{ID: host.ID().String(), Moniker: "test", Version: "v1", PublicKey: &node.Genesis.Validators[0].PublicKey},
 		Genesis: node.Genesis, ReadGenesis: func() (*chain.Genesis, error) { return node.Genesis, nil },
-		GetStatus: func() Status {
-			node.statusMutex.Lock()
-			defer node.statusMutex.Unlock()
-			return node.status
-		},
+		GetStatus: node.getStatus, GetState: func() *chain.State { return node.getStatus().State },
 		GetPeers: host.Peers, AddEvidence: node.executor.SubmitEvidence,
 		Store: node.store, Mempool: node.mempool, Application: application, Metrics: registry, Logger: logger,
 	})
@@ -125,6 +121,12 @@ func startTestNode(t testing.TB, validatorCount int, edits ...func(*Config)) *te
 	require.NoError(t, err)
 	node.client = rpcclient.New(node.url)
 	return node
+}
+
+func (node *testNode) getStatus() Status {
+	node.statusMutex.Lock()
+	defer node.statusMutex.Unlock()
+	return node.status
 }
 
 func (node *testNode) editStatus(edit func(*Status)) {

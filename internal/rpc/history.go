@@ -84,7 +84,7 @@ func (server *Server) getSigningHistory(_ *jsonrpc.Call, params historyParams) (
 	if blockCount < 1 || blockCount > maxHistoryBlocks {
 		return nil, fmt.Errorf("blocks is %d, expected 1 to %d", blockCount, maxHistoryBlocks)
 	}
-	state := server.backend.GetStatus().State
+	state := server.backend.GetState()
 	commits, err := server.history.loadCommits(server.backend.Store, max(1, server.backend.Store.Base(), state.Height-blockCount), state.Height-1)
 	if err != nil {
 		return nil, err

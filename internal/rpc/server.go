@@ -106,14 +106,14 @@ func (server *Server) Serve(ctx context.Context, listener net.Listener) error {
 	return server.transport.Serve(ctx, listener, mux)
 }
 
-// NotifyCommit wakes subscribers and waiting clients. Call it once GetStatus reports the new
+// NotifyCommit wakes subscribers and waiting clients. Call it once GetState reports the new
 // height. It never blocks.
-func (server *Server) NotifyCommit(int64) {
+func (server *Server) NotifyCommit() {
 	close(*server.nextCommit.Swap(new(make(chan struct{}))))
 }
 
 func (server *Server) getLatestHeight() int64 {
-	return server.backend.GetStatus().State.Height
+	return server.backend.GetState().Height
 }
 
 // checkCaughtUp refuses an answer that depends on the latest state while the node is, or may be, behind.
