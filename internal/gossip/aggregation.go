@@ -46,22 +46,6 @@ func selectAggregators(relays []p2p.ID, position chain.Position, attempt int) []
 	return selectConsecutive(ranked, uint64(attempt)*aggregatorCount, aggregatorCount)
 }
 
-// selectConsecutive returns up to count items, starting at offset and wrapping around.
-func selectConsecutive[Item any](items []Item, offset uint64, count int) []Item {
-	selected := make([]Item, min(count, len(items)))
-	for index := range selected {
-		selected[index] = items[(offset+uint64(index))%uint64(len(items))]
-	}
-	return selected
-}
-
-// mergeRecipients returns the distinct IDs of lists.
-func mergeRecipients(lists ...[]p2p.ID) []p2p.ID {
-	merged := slices.Concat(lists...)
-	slices.SortFunc(merged, p2p.ID.Compare)
-	return slices.Compact(merged)
-}
-
 func (gossip *Gossip) isRelay() bool { return slices.Contains(gossip.host.Relays(), gossip.host.ID()) }
 
 // PublishVotes spreads this node's own votes, or a certificate read back from its signer. The votes

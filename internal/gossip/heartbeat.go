@@ -2,8 +2,6 @@ package gossip
 
 import (
 	"cmp"
-	"encoding/binary"
-	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -179,27 +177,4 @@ func (gossip *Gossip) getFeederPenalty(peer *peerState) int {
 		return 1
 	}
 	return 0
-}
-
-func (gossip *Gossip) selectRandomPeers(count int) []p2p.ID {
-	var ids []p2p.ID
-	for _, peer := range selectRandom(gossip.host.Peers(), count) {
-		ids = append(ids, peer.ID)
-	}
-	return ids
-}
-
-// selectRandom returns up to count consecutive items from a random offset.
-func selectRandom[Item any](items []Item, count int) []Item {
-	return selectConsecutive(items, uint64(rand.Uint32()), count)
-}
-
-// hashID uses the end of an ID, since relays are chosen by its beginning.
-func hashID(id p2p.ID) uint64 { return binary.LittleEndian.Uint64(id[16:]) }
-
-// mixBits is the finalizer of SplitMix64.
-func mixBits(value uint64) uint64 {
-	value = (value ^ value>>30) * 0xbf58476d1ce4e5b9
-	value = (value ^ value>>27) * 0x94d049bb133111eb
-	return value ^ value>>31
 }

@@ -29,13 +29,7 @@ type Result struct {
 
 var admittedResponse = &abcitypes.ResponseCheckTx{}
 
-// Submit checks a client's transaction and, if it is admitted, forwards it until it is committed.
-func (mempool *Mempool) Submit(ctx context.Context, transaction []byte) (*abcitypes.ResponseCheckTx, error) {
-	result := mempool.SubmitBatch(ctx, [][]byte{transaction})[0]
-	return result.Response, result.Err
-}
-
-// SubmitBatch is Submit for each transaction in order, with one batch verification.
+// SubmitBatch checks a client's transactions in order, and forwards each admitted one until it is committed.
 func (mempool *Mempool) SubmitBatch(ctx context.Context, transactions [][]byte) []Result {
 	count := int64(len(transactions))
 	defer mempool.waitingCount.Add(-count)

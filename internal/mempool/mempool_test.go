@@ -131,8 +131,7 @@ func TestRefuseWithSpecificError(t *testing.T) {
 	require.Equal(t, &abcitypes.ResponseCheckTx{Code: 1, Log: "invalid"}, results[5].Response)
 
 	mempool.waitingCount.Store(maxWaitingTransactions)
-	_, err := mempool.Submit(t.Context(), []byte("3 0 0"))
-	require.ErrorIs(t, err, ErrBusy)
+	require.ErrorIs(t, mempool.SubmitBatch(t.Context(), toBytes("3 0 0"))[0].Err, ErrBusy)
 }
 
 func TestRecheckAndFilterReplaysOfPlainApplication(t *testing.T) {
@@ -142,8 +141,7 @@ func TestRecheckAndFilterReplaysOfPlainApplication(t *testing.T) {
 	application.refusedPrefix.Store("b")
 	mempool.Update(newState(1), toBytes("a", "z"))
 	waitForReap(t, mempool, "c")
-	_, err := mempool.Submit(t.Context(), []byte("z"))
-	require.ErrorIs(t, err, ErrDuplicate)
+	require.ErrorIs(t, mempool.SubmitBatch(t.Context(), toBytes("z"))[0].Err, ErrDuplicate)
 }
 
 func TestResendLessAfterLargeBlock(t *testing.T) {
