@@ -1,7 +1,6 @@
 package link
 
 import (
-	"bytes"
 	"errors"
 	"net"
 	"os"
@@ -43,8 +42,7 @@ type connection struct {
 	writeMutex sync.Mutex
 
 	mutex    sync.Mutex
-	buffer   bytes.Buffer
-	storage  []byte    // backs buffer, and is borrowed while segments is not empty
+	buffer   sendBuffer
 	segments []segment // partitions buffer; the connection is scheduled exactly when this is not empty
 	backoff  time.Duration
 	writeErr error
@@ -78,9 +76,9 @@ func (connection *connection) hasBufferSpace() bool {
 	connection.mutex.Lock()
 	defer connection.mutex.Unlock()
 	if connection.network.isCut(connection.network.self, connection.peer) {
-		return connection.buffer.Len() < maxCutQueuedBytes
+		return connection.buffer.size < maxCutQueuedBytes
 	}
-	return connection.buffer.Len() < maxQueuedBytes
+	return connection.buffer.size < maxQueuedBytes
 }
 
 // enqueue returns false if nothing delays data, so that the caller can use the socket directly.
@@ -96,16 +94,15 @@ func (connection *connection) enqueue(data []byte) (isQueued bool, err error) {
 		return false, connection.writeErr
 	case last < 0 && due <= now && !isCut:
 		return false, nil
-	case last >= 0 && due <= connection.segments[last].due:
+	}
+	if connection.writeErr = connection.buffer.write(data); connection.writeErr != nil {
+		return false, connection.writeErr
+	}
+	if last >= 0 && due <= connection.segments[last].due {
 		connection.segments[last].size += len(data)
-	default:
+	} else {
 		connection.segments = append(connection.segments, segment{due, len(data)})
 	}
-	if last < 0 {
-		connection.storage = sharedStorage.acquire()
-		connection.buffer = *bytes.NewBuffer(connection.storage)
-	}
-	connection.buffer.Write(data)
 	if last < 0 {
 		network.scheduler.schedule(due, connection)
 	}
@@ -126,12 +123,11 @@ func (connection *connection) flush() {
 	for ; dueCount < len(connection.segments) && connection.segments[dueCount].due <= now; dueCount++ {
 		dueSize += connection.segments[dueCount].size
 	}
-	writtenSize, err := connection.writeWithoutBlocking(connection.buffer.Bytes()[:dueSize])
-	connection.buffer.Next(writtenSize)
+	writtenSize, err := connection.buffer.drain(dueSize, connection.writeWithoutBlocking)
 	switch {
 	case err != nil:
 		connection.writeErr, dueCount = err, len(connection.segments)
-		connection.buffer.Reset()
+		connection.buffer.discard()
 	case writtenSize < dueSize:
 		if writtenSize > 0 {
 			connection.backoff = 0
@@ -145,8 +141,6 @@ func (connection *connection) flush() {
 		network.scheduler.schedule(connection.segments[0].due, connection)
 		return
 	}
-	sharedStorage.release(connection.storage)
-	connection.buffer, connection.storage = bytes.Buffer{}, nil
 	if connection.isClosed.Load() {
 		_ = connection.Conn.Close() // Close has already returned, so there is no caller to report to.
 	}

@@ -1,39 +1,87 @@
 package link
 
 import (
-	"sync"
+	"fmt"
 
 	"golang.org/x/sys/unix"
 )
 
-// storageSize holds a few block shards. A buffer that outgrows it moves to the Go heap.
-const storageSize = 512 << 10
+const (
+	// chunkSize holds a block shard, which then takes one system call.
+	chunkSize = 128 << 10
+	// maxFreeChunks covers a relay's broadcast. Further chunks return to the kernel.
+	maxFreeChunks = 320
+)
 
-// storagePool backs the send buffers of busy connections. They stand for kernel memory, so they are
-// mapped outside the Go heap, where the garbage collector's headroom would double them. Only the
-// pages that have been written are resident.
-type storagePool struct {
-	mutex sync.Mutex
-	free  [][]byte
-}
+// freeChunks holds empty chunks. They stand for kernel memory, so they are mapped outside the Go heap,
+// where the garbage collector's headroom would double them. Only written pages are resident.
+var freeChunks = make(chan []byte, maxFreeChunks)
 
-var sharedStorage storagePool
-
-// acquire returns an empty slice, which has no capacity if the mapping fails.
-func (pool *storagePool) acquire() []byte {
-	pool.mutex.Lock()
-	defer pool.mutex.Unlock()
-	if last := len(pool.free) - 1; last >= 0 {
-		storage := pool.free[last]
-		pool.free = pool.free[:last]
-		return storage
+func acquireChunk() ([]byte, error) {
+	select {
+	case chunk := <-freeChunks:
+		return chunk, nil
+	default:
 	}
-	storage, _ := unix.Mmap(-1, 0, storageSize, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
-	return storage[:0]
+	chunk, err := unix.Mmap(-1, 0, chunkSize, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
+	if err != nil {
+		return nil, fmt.Errorf("map a send buffer of %d bytes: %w", chunkSize, err)
+	}
+	return chunk[:0], nil
 }
 
-func (pool *storagePool) release(storage []byte) {
-	pool.mutex.Lock()
-	defer pool.mutex.Unlock()
-	pool.free = append(pool.free, storage)
+func releaseChunk(chunk []byte) {
+	select {
+	case freeChunks <- chunk[:0]:
+	default:
+		_ = unix.Munmap(chunk[:chunkSize]) // fails only for memory that Mmap did not return
+	}
+}
+
+// sendBuffer is a queue of bytes that holds no chunk while it is empty.
+type sendBuffer struct {
+	chunks [][]byte
+	// offset is the number of bytes already consumed from the first chunk.
+	offset, size int
+}
+
+func (buffer *sendBuffer) write(data []byte) error {
+	for len(data) > 0 {
+		if len(buffer.chunks) == 0 || len(buffer.chunks[len(buffer.chunks)-1]) == chunkSize {
+			chunk, err := acquireChunk()
+			if err != nil {
+				return err
+			}
+			buffer.chunks = append(buffer.chunks, chunk)
+		}
+		last := &buffer.chunks[len(buffer.chunks)-1]
+		count := min(len(data), chunkSize-len(*last))
+		*last, data, buffer.size = append(*last, data[:count]...), data[count:], buffer.size+count
+	}
+	return nil
+}
+
+// drain passes up to limit bytes to send, and stops at a short write. It returns the number consumed.
+func (buffer *sendBuffer) drain(limit int, send func([]byte) (int, error)) (total int, err error) {
+	for total < limit {
+		pending := buffer.chunks[0][buffer.offset:]
+		pending = pending[:min(len(pending), limit-total)]
+		count, err := send(pending)
+		total, buffer.offset, buffer.size = total+count, buffer.offset+count, buffer.size-count
+		if buffer.offset == len(buffer.chunks[0]) {
+			releaseChunk(buffer.chunks[0])
+			buffer.chunks, buffer.offset = append(buffer.chunks[:0], buffer.chunks[1:]...), 0
+		}
+		if err != nil || count < len(pending) {
+			return total, err
+		}
+	}
+	return total, nil
+}
+
+func (buffer *sendBuffer) discard() {
+	for _, chunk := range buffer.chunks {
+		releaseChunk(chunk)
+	}
+	*buffer = sendBuffer{}
 }
