@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"crypto/sha256"
+	"math"
 	"slices"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
@@ -16,6 +17,14 @@ type PendingClaim struct {
 	Target chain.Hash `json:"target"`
 	// AskedHeight is the last height at which the attester saw the key ask for a halt proof before it stored the claim.
 	AskedHeight int64 `json:"asked_height,omitempty"`
+}
+
+// NotStored is the AskedHeight in an attestation whose author holds the claim on a minority of its replicas only.
+const NotStored = math.MaxInt64
+
+// IsSameClaim disregards AskedHeight.
+func (claim PendingClaim) IsSameClaim(other PendingClaim) bool {
+	return claim.Validator == other.Validator && claim.Sequence == other.Sequence && claim.Target == other.Target
 }
 
 // HashTarget identifies the machines that claim names. A clone of the target has its cluster ID, but not its identities.

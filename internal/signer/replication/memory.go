@@ -136,6 +136,23 @@ func sortAddresses[Value any](values map[chain.Address]Value) []chain.Address {
 	return slices.SortedFunc(maps.Keys(values), func(a, b chain.Address) int { return bytes.Compare(a[:], b[:]) })
 }
 
+// mergeReplicaMemory stores another replica's memory. An ask in it came before every claim that it lacks,
+// even if this replica has stored such a claim already.
+func (replica *Replica) mergeReplicaMemory(state *chainState, other protocol.Memory) error {
+	update := protocol.Memory{Asked: other.Asked, Pending: slices.Clone(other.Pending)}
+	for _, asked := range other.Asked {
+		for _, address := range splitAddresses(asked.Validators) {
+			for _, claim := range state.memory.pending[address] {
+				if !slices.ContainsFunc(other.Pending, claim.IsSameClaim) {
+					claim.AskedHeight = asked.Height
+					update.Pending = append(update.Pending, claim)
+				}
+			}
+		}
+	}
+	return replica.storeMemory(state, update)
+}
+
 func (replica *Replica) storeMemory(state *chainState, update protocol.Memory) error {
 	added, err := state.memory.merge(update)
 	if len(added.Asked)+len(added.Pending) > 0 {

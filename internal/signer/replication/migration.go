@@ -213,7 +213,7 @@ func (replica *Replica) receiveHandover(key *keyState, handover *protocol.Handov
 func (replica *Replica) mergeRetirements(key *keyState, retirements []protocol.Retirement) error {
 	replica.save(key)
 	for _, retirement := range retirements {
-		if err := replica.storeMemory(key.chain, retirement.Memory); err != nil {
+		if err := replica.mergeReplicaMemory(key.chain, retirement.Memory); err != nil {
 			return err
 		}
 		for _, certificate := range retirement.Certificates {

@@ -117,7 +117,7 @@ func (replica *Replica) notePrimaryRequest(key *keyState, height int64) {
 func (replica *Replica) handlePeerControl(peer *peer, process uint64, control *protocol.PeerControl) {
 	for _, chainID := range sortKeys(control.Memories) {
 		// The peer's memory has the same limits, and a full one refuses the next read.
-		_ = replica.storeMemory(replica.getChain(chainID), control.Memories[chainID])
+		_ = replica.mergeReplicaMemory(replica.getChain(chainID), control.Memories[chainID])
 	}
 	for index := range control.Joins {
 		if join := &control.Joins[index]; join.Table[peer.index].Random == process {

@@ -3,7 +3,6 @@ package session
 import (
 	"bytes"
 	"crypto/sha256"
-	"math"
 	"slices"
 	"time"
 
@@ -342,7 +341,7 @@ func (session *Session) proveStorage(need need, bundle *bundle) bool {
 	for _, retirement := range handover.Retirements {
 		retiredHeight = min(retiredHeight, retirement.Height)
 	}
-	if handover.Stored, handover.Uncontested = isStoredByQuorum(math.MaxInt64), isStoredByQuorum(max(retiredHeight-1, 1)); !handover.Stored {
+	if handover.Stored, handover.Uncontested = isStoredByQuorum(protocol.NotStored), isStoredByQuorum(max(retiredHeight-1, 1)); !handover.Stored {
 		return false
 	}
 	for _, endpoint := range need.cluster {

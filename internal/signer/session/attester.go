@@ -207,6 +207,12 @@ func (session *Session) combineReplies(read *majorityRead, majority []readReply)
 		}
 	}
 	attestation.HighMark, attestation.Pending = history.Mark, mergePending(attestation.Pending)
+	// A claim that one replica of the majority lacks binds this attestation, but a later read may miss it.
+	for index, claim := range attestation.Pending {
+		if slices.ContainsFunc(majority, func(reply readReply) bool { return !slices.ContainsFunc(reply.pending, claim.IsSameClaim) }) {
+			attestation.Pending[index].AskedHeight = protocol.NotStored
+		}
+	}
 	if history.Lock.Height == height {
 		attestation.LockRound = history.Lock.Round
 	}

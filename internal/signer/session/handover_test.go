@@ -1,0 +1,130 @@
+package session_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/signer/migration"
+	"github.com/haltsafe/haltsafe/internal/signer/protocol"
+	"github.com/haltsafe/haltsafe/internal/signer/signertest"
+)
+
+func (network *network) runMigrationUntilDone(source, target *signertest.Cluster) {
+	network.t.Helper()
+	network.runUntil(func() bool { return network.runMigrationStep(source, target, allOrders).Done })
+}
+
+// A rolled-back and a lagging replica retire first. The target must not wait for W, but must take its record.
+func TestThirdRetirementSupplementsStaleHandover(t *testing.T) {
+	network, first := startLiveNetwork(t, 3)
+	source, target := first.cluster, network.addTarget("target", 1, first)
+	signed := signWithoutB(t, first)
+	network.halt()
+	network.runMigrationStep(source, target, allOrders)
+	claim := migration.Plan(source.GetStatuses(first.key), target.GetStatuses(first.key)).Target[0].Command.SubmitClaim
+	require.NoError(t, source.Replicas[0].RunCommand(protocol.Command{Key: first.key.ID(), Retire: &protocol.Retire{Claim: claim}}))
+	network.runMigrationUntilHandover(source, target)
+	second := network.addNode(target, target.Replicas...)
+	second.ObserveSignature(network.Now, signed)
+	network.resume()
+	network.runMigrationUntilDone(source, target)
+	network.runUntilReady(second)
+	require.Negative(t, second.getStatus().Mark.Compare(signed.Position))
+	requireStates(t, protocol.StateRestored, target.GetStatuses(first.key))
+
+	second.connect(source.Replicas[0], source.Replicas[1], source.Restart(2, nil, ""))
+	network.runUntil(func() bool { return second.getStatus().State == protocol.StateIntact })
+	require.Equal(t, blockX, second.getStatus().Lock.Block)
+}
+
+// The repeated command signs a claim for the target's new process, while the target still has the first handover.
+func TestHandoverChangesToAlternativeClaim(t *testing.T) {
+	network, first := startLiveNetwork(t, 1)
+	source, backup := first.cluster, first.backUpSigner()
+	target := network.addTarget("target", 1, first)
+	emptyTarget := target.Replicas[0].Disk
+	network.halt()
+	network.runMigrationUntilHandover(source, target)
+	firstHandover := target.Replicas[0].Disk
+	first.restartWithSigner("", backup...)
+	target.Restart(0, emptyTarget, "")
+	network.resume()
+	network.runUntilReady(first)
+	network.runMigrationUntilHandover(source, target)
+
+	network.addNode(target, target.Restart(0, firstHandover, ""))
+	network.runMigrationUntilDone(source, target)
+	require.True(t, first.getStatus().Retired)
+	network.runUntil(func() bool { return target.GetStatuses(first.key)[0].Fence == nil })
+}
+
+// Attesters have promised the key to a handover that neither cluster remembers. The claim that commits is the
+// migration's, or one that the source had signed for itself.
+func TestRepeatedMigrationResumesAfterRollbackOfBothClusters(t *testing.T) {
+	for _, committed := range []string{"none", "migration", "own"} {
+		t.Run(committed, func(t *testing.T) {
+			network, first := startLiveNetwork(t, 1)
+			if committed == "own" {
+				first.restartWithSigner("")
+				network.runUntilReady(first)
+				network.commitBlocks(1)
+				require.Len(t, network.claims, 1)
+			}
+			source, backup := first.cluster, first.backUpSigner()
+			target := network.addTarget("target", 1, first)
+			second := network.addNode(target, target.Replicas...)
+			network.halt()
+			network.runMigrationUntilHandover(source, target)
+			network.resume()
+			network.runUntil(func() bool { network.runMigrationStep(source, target, allOrders); return second.GetStatus().Ready })
+			if committed != "none" {
+				network.run(time.Second)
+				network.commitBlocks(1)
+				require.Equal(t, committed == "own", first.getStatus().Claims.Latest.ClusterID == first.getStatus().Replica.ClusterID)
+			}
+			first.restartWithSigner("copied", backup...)
+			second.restartWithSigner("empty", [][]byte{})
+			requireStaysFenced(t, first)
+			require.Contains(t, first.getStatus().Fence.Remedy, "repeat the migration")
+
+			network.runUntil(func() bool { network.runMigrationStep(source, target, allOrders); return second.GetStatus().Ready })
+			require.False(t, first.GetStatus().Ready)
+		})
+	}
+}
+
+// A restored node has the source sign its first claim again. The source must still report its second one.
+func TestMigrationWaitsForOwnClaimAfterStaleRequest(t *testing.T) {
+	network := newNetwork(t, 4, 1)
+	first, genesis := network.nodes[0], network.view
+	network.runUntilReady(network.nodes...)
+	network.commitBlocks(4)
+	first.restartWithSigner("")
+	network.runUntilReady(first)
+	network.commitBlocks(1)
+	require.EqualValues(t, 2, network.claims[first.key.PublicKey].Sequence)
+
+	source := first.cluster
+	status := source.Restart(0, nil, "").GetKeyStatus(network.Now, first.key.ID())
+	var signed *chain.Claim
+	connection := source.Replicas[0].Open(func(frame *protocol.ReplicaFrame) {
+		if frame.Control.Claim != nil {
+			signed = frame.Control.Claim
+		}
+	})
+	source.Replicas[0].Send(connection, &protocol.NodeFrame{Key: first.key.ID(), Control: &protocol.NodeControl{
+		Hello:     &protocol.Hello{GenesisHash: genesis.State.GenesisHash},
+		SignClaim: &chain.Claim{Validator: first.key.PublicKey, Sequence: 1, ClusterID: status.Replica.ClusterID, Members: []chain.ClaimMember{status.Replica.Member}},
+	}})
+	require.NotNil(t, signed)
+
+	first.restart(source.Replicas...)
+	target := network.addTarget("target", 1, first)
+	second := network.addNode(target, target.Replicas...)
+	network.runUntil(func() bool { network.runMigrationStep(source, target, allOrders); return second.GetStatus().Ready })
+	require.Contains(t, network.runMigrationStep(source, target, allOrders).Waiting, "the source must keep running")
+	require.False(t, network.runMigrationStep(source, target, allOrders).Done)
+}
