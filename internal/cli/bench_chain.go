@@ -1,6 +1,8 @@
 package cli
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
 	"strings"
 
@@ -22,29 +24,45 @@ func newBenchChainCommand() *cobra.Command {
 		Use:   "chain SCENARIO",
 		Short: "Measure a scenario repeatedly, alternating with CometBFT",
 		Long: "Runs SCENARIO with consecutive seeds. With --cometbft, each run is followed by one of that binary with the same\n" +
-			"validators and transaction rate. CometBFT does less work: it checks no transaction signature and has no remote signer.",
+			"validators, transaction rate and outages, up to the first event of another kind. CometBFT does less work: it checks\n" +
+			"no transaction signature, and has no remote signer and no emulated delay.",
 		Example: "  haltsafe bench chain scenarios/steady.json --cometbft ~/go/bin/cometbft\n  haltsafe bench chain scenarios/jisoo.json --json",
 		Args:    cobra.ExactArgs(1),
 	}
 	runCount := command.Flags().Int("runs", 3, "the number of runs of each engine")
-	cometPath := command.Flags().String("cometbft", "", "path of a CometBFT binary, v0.38 or later")
+	var peer cometbench.Options
+	command.Flags().StringVar(&peer.Executable, "cometbft", "", "path of a CometBFT binary, v0.38 or later")
+	command.Flags().IntVar(&peer.TransactionsPerBlock, "cometbft-tx-per-block", 0, "give CometBFT this many transactions a block, instead of a rate that may overload it")
+	onlyPeer := command.Flags().Bool("only-cometbft", false, "do not run Haltsafe")
 	overrides, asJSON := addScenarioOverrideFlags(command), addJSONFlag(command)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		definition, err := overrides.readScenario(arguments[0])
 		if err != nil {
 			return err
 		}
+		switch {
+		case *runCount < 1 || peer.TransactionsPerBlock < 0:
+			return fmt.Errorf("--runs is %d and --cometbft-tx-per-block is %d, expected positive numbers", *runCount, peer.TransactionsPerBlock)
+		case peer.Executable != "":
+			if err := cometbench.CheckScenario(definition); err != nil {
+				return err
+			}
+		case *onlyPeer || peer.TransactionsPerBlock > 0:
+			return errors.New("--only-cometbft and --cometbft-tx-per-block need --cometbft")
+		}
 		var results chainBenchResults
 		var failures []string
 		for range *runCount {
-			options := runner.Options{Network: localnet.Options{Scenario: definition, LogLevel: getLogLevel(command)}, Progress: command.ErrOrStderr()}
-			report, err := runner.RunLocal(command.Context(), options)
-			if err != nil {
-				return err
+			if !*onlyPeer {
+				options := runner.Options{Network: localnet.Options{Scenario: definition, LogLevel: getLogLevel(command)}, Progress: command.ErrOrStderr()}
+				report, err := runner.RunLocal(command.Context(), options)
+				if err != nil {
+					return err
+				}
+				results.Haltsafe, failures = append(results.Haltsafe, report), append(failures, report.Failures...)
 			}
-			results.Haltsafe, failures = append(results.Haltsafe, report), append(failures, report.Failures...)
-			if *cometPath != "" {
-				result, err := cometbench.Run(command.Context(), *cometPath, definition)
+			if peer.Executable != "" {
+				result, err := cometbench.Run(command.Context(), peer, definition)
 				if err != nil {
 					return err
 				}
@@ -67,18 +85,33 @@ func newBenchChainCommand() *cobra.Command {
 
 func printChainBenchTable(command *cobra.Command, results chainBenchResults) error {
 	var text strings.Builder
-	text.WriteString("engine\tblocks/s\ttx/s\trefused tx\tCPU s/node/block\tpeak MiB\tdecision p99 ms\tworst key\n")
+	text.WriteString("engine\tblocks/s\ttx/s\trefused tx\tCPU s/node/block\tpeak MiB\tdecision p99 ms\tworst key\tsigning refused\tunanswered\tresume: first/fourth s\n")
 	for _, report := range results.Haltsafe {
-		fmt.Fprintf(&text, "haltsafe\t%.2f\t%.0f\t%d\t%.3f\t%.0f\t%.0f\t%.1f%%\n", report.BlocksPerSecond, report.TransfersPerSecond,
-			report.Transactions.Refused, report.CPUPerNodeBlock, report.PeakNodeMiB, report.CommitLatency.P99, 100*report.WorstKeySignedShare)
+		fmt.Fprintf(&text, "haltsafe\t%.2f\t%.0f\t%d\t%.3f\t%.0f\t%.0f\t%.2f%%\t%d\t%d\t%s\n", report.BlocksPerSecond, report.TransfersPerSecond,
+			report.Transactions.Refused, report.CPUPerNodeBlock, report.PeakNodeMiB, report.CommitLatency.P99, 100*report.WorstKeySignedShare,
+			report.SignRefused, report.SignUnanswered, formatResumes(report.Resume))
 	}
 	for _, result := range results.CometBFT {
-		fmt.Fprintf(&text, "cometbft\t%.2f\t%.0f\t%d\t%.3f\t%.0f\t-\t-\n", result.BlocksPerSecond, result.TransactionsPerSecond,
-			result.RefusedCount, result.CPUPerNodeBlock, result.PeakNodeMiB)
+		fmt.Fprintf(&text, "cometbft\t%.2f\t%.0f\t%d\t%.3f\t%.0f\t-\t-\t-\t-\t%s\n", result.BlocksPerSecond, result.TransactionsPerSecond,
+			result.RefusedCount, result.CPUPerNodeBlock, result.PeakNodeMiB, formatResumes(result.Resume))
 	}
 	table := newTable(command)
 	if _, err := table.Write([]byte(text.String())); err != nil {
 		return err
 	}
 	return table.Flush()
+}
+
+func formatResumes(resumes []checker.Resume) string {
+	formatSeconds := func(seconds *float64) string {
+		if seconds == nil {
+			return "none"
+		}
+		return fmt.Sprintf("%.1f", *seconds)
+	}
+	var pairs []string
+	for _, resume := range resumes {
+		pairs = append(pairs, formatSeconds(resume.First)+"/"+formatSeconds(resume.Fourth))
+	}
+	return cmp.Or(strings.Join(pairs, " "), "-")
 }

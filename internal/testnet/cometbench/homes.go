@@ -1,6 +1,7 @@
 package cometbench
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"net/netip"
@@ -49,7 +50,7 @@ cache_size = 100000
 experimental_max_gossip_connections_to_persistent_peers = 2
 experimental_max_gossip_connections_to_non_persistent_peers = 1
 [consensus]
-timeout_propose = "10s"
+timeout_propose = "%v"
 timeout_commit = "500ms"
 [storage]
 discard_abci_responses = true
@@ -57,15 +58,31 @@ discard_abci_responses = true
 indexer = "null"
 `
 
+// tuning holds the settings that depend on the measurement.
+type tuning struct {
+	// maxGas limits the transactions of a block, because kvstore charges 1 for each. -1 is no limit.
+	maxGas         int64
+	proposeTimeout time.Duration
+}
+
+func newTuning(options Options, plan timeline) tuning {
+	// A long timeout saves an overloaded network from failed rounds, but each absent proposer costs all of it.
+	settings := tuning{maxGas: cmp.Or(int64(options.TransactionsPerBlock), -1), proposeTimeout: 10 * time.Second}
+	if len(plan.outages) > 0 {
+		settings.proposeTimeout = 3 * time.Second // CometBFT's default.
+	}
+	return settings
+}
+
 type home struct {
 	directory              string
 	peerAddress, rpcListen string
 }
 
 // writeHomes creates one CometBFT home per entry of powers, each on its own address of subnet.
-func writeHomes(directory string, powers []int64, subnet *link.Subnet, random *rand.Rand) ([]home, error) {
+func writeHomes(directory string, powers []int64, settings tuning, subnet *link.Subnet, random *rand.Rand) ([]home, error) {
 	genesis := cmttypes.GenesisDoc{ChainID: "cometbft-benchmark", GenesisTime: time.Now(), ConsensusParams: cmttypes.DefaultConsensusParams()}
-	genesis.ConsensusParams.Block.MaxBytes = chain.DefaultParams().MaxBlockBytes
+	genesis.ConsensusParams.Block = cmttypes.BlockParams{MaxBytes: chain.DefaultParams().MaxBlockBytes, MaxGas: settings.maxGas}
 	homes, files := make([]home, len(powers)), map[string]any{}
 	for index, power := range powers {
 		nodeKey, validatorKey := p2p.NodeKey{PrivKey: ed25519.GenPrivKey()}, ed25519.GenPrivKey()
@@ -97,7 +114,7 @@ func writeHomes(directory string, powers []int64, subnet *link.Subnet, random *r
 			peers = append(peers, homes[random.IntN(len(homes))].peerAddress)
 		}
 		_, listen, _ := strings.Cut(home.peerAddress, "@")
-		config := fmt.Appendf(nil, configTemplate, home.rpcListen, listen, strings.Join(peers, ","))
+		config := fmt.Appendf(nil, configTemplate, home.rpcListen, listen, strings.Join(peers, ","), settings.proposeTimeout)
 		if err := configfile.WriteFile(filepath.Join(home.directory, "config", "config.toml"), config, 0o600); err != nil {
 			return nil, err
 		}

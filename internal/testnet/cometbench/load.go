@@ -9,8 +9,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	cmthttp "github.com/cometbft/cometbft/rpc/client/http"
-
 	"github.com/haltsafe/haltsafe/internal/testnet/scenario"
 )
 
@@ -20,24 +18,29 @@ const (
 	transactionSize    = 200
 )
 
-// sendLoad submits key-value transactions at the scenario's rate, whether or not the chain keeps
-// up, until ctx ends. It returns the number that were refused or could not be sent.
-func sendLoad(ctx context.Context, clients []*cmthttp.HTTP, traffic scenario.Transactions, random *rand.Rand) int64 {
+// sendLoad submits key-value transactions at the scenario's rate, but at most getLimit() in all,
+// until ctx ends. It returns the number that were refused or could not be sent.
+func sendLoad(ctx context.Context, nodes []node, traffic scenario.Transactions, random *rand.Rand, getLimit func() int) int64 {
 	var batches sync.WaitGroup
 	var refusedCount atomic.Int64
 	slots, ticker, start, sentCount := make(chan struct{}, maxBatchesInFlight), time.NewTicker(batchInterval), time.Now(), 0
 	defer ticker.Stop()
+	dueCount := 0
 	for ctx.Err() == nil {
 		<-ticker.C
 		var transactions [][]byte
-		for ; float64(sentCount) < time.Since(start).Seconds()*traffic.PerSecond; sentCount++ {
+		for limit := getLimit(); float64(dueCount) < time.Since(start).Seconds()*traffic.PerSecond; dueCount++ {
+			if sentCount >= limit {
+				continue
+			}
+			sentCount++
 			transaction := fmt.Appendf(nil, "%d=%d-", random.IntN(max(traffic.Accounts, 1)), sentCount)
 			transactions = append(transactions, append(transaction, bytes.Repeat([]byte{'x'}, transactionSize-len(transaction))...))
 		}
 		if len(transactions) == 0 {
 			continue
 		}
-		batch := clients[random.IntN(len(clients))].NewBatch()
+		batch := nodes[random.IntN(len(nodes))].client.NewBatch()
 		select {
 		case slots <- struct{}{}:
 		default:

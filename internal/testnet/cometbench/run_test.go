@@ -10,13 +10,13 @@ import (
 )
 
 func TestRunRefusesWorkThatThePeerWouldNotDo(t *testing.T) {
-	workload, err := scenario.ReadPreset("smoke")
+	workload, err := scenario.ReadPreset("jisoo")
 	require.NoError(t, err)
-	_, err = cometbench.Run(t.Context(), "cometbft", workload)
+	_, err = cometbench.Run(t.Context(), cometbench.Options{Executable: "cometbft"}, workload)
 	require.ErrorContains(t, err, "cannot be applied to CometBFT")
 }
 
 func TestRunReportsANodeThatExits(t *testing.T) {
-	_, err := cometbench.Run(t.Context(), "false", scenario.NewUniform(2, 0))
+	_, err := cometbench.Run(t.Context(), cometbench.Options{Executable: "false"}, scenario.NewUniform(2, 0))
 	require.ErrorContains(t, err, "ended: exit status 1")
 }
