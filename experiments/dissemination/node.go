@@ -73,7 +73,7 @@ func listPowers(validatorCount int) (powers []int64) {
 
 func (node *node) createHost() error {
 	options := p2p.Options{
-		Config: p2p.DefaultConfig(), ChainID: chaintest.ChainID, ValidatorCount: node.ValidatorCount,
+		Config: p2p.DefaultConfig(), ChainID: chaintest.ChainID, Validators: node.state.Validators,
 		Validator: node.state.Validators.At(node.validatorIndex).Address, Environment: platform.NewProduction(),
 	}
 	emulation := link.Config{Self: node.Index, RoundTrips: [][]time.Duration{{time.Millisecond, 88 * time.Millisecond}, {88 * time.Millisecond, time.Millisecond}}}
@@ -86,7 +86,7 @@ func (node *node) createHost() error {
 		addresses = append(addresses, p2p.FormatAddress(key.ID(), hostPort))
 		emulation.Endpoints = append(emulation.Endpoints, link.Endpoint{IP: ip, Site: index % 3 % 2})
 	}
-	options.Seeds = p2p.SelectSeeds(addresses, node.ValidatorCount)
+	options.Seeds = slices.Sorted(slices.Values(addresses))[:min(len(addresses), 2*p2p.ComputeRelayCount(node.ValidatorCount))]
 	if node.Design == "direct" {
 		options.Private, options.Seeds, options.PersistentPeers = true, nil, addresses[:node.Index]
 	}

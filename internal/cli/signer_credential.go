@@ -29,7 +29,8 @@ func newCredentialIssueCommand() *cobra.Command {
 		Use:   "issue NODE",
 		Short: "Let a Haltsafe node use one key",
 		Long: "Writes NODE_HOME/config/signers/CLUSTER.toml. For a node on another machine, give any directory and copy the\n" +
-			"file to the same path in the node's home. A running node loads it within a second, unless it started with no credential.",
+			"file to the same path in the node's home. A running node loads it within a second, unless it started with no credential.\n" +
+			"The command needs the key passphrase: the key endorses the node, which ranks it as a relay.",
 		Example: "  haltsafe signer credential issue primary-1 --home cluster/admin --key validator-1 --node-home nodes/primary-1",
 		Args:    cobra.ExactArgs(1),
 	}

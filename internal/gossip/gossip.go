@@ -197,7 +197,7 @@ func (gossip *Gossip) SetState(state *chain.State, lastCommit *chain.VoteGroup) 
 	if gossip.current != nil && gossip.current.height > state.Height {
 		return
 	}
-	gossip.host.SetValidatorCount(state.Validators.Len())
+	gossip.host.SetValidators(state.Validators)
 	gossip.params = state.Params
 	gossip.previous, gossip.current, gossip.next = gossip.getOrCreateHeight(state.Height, state.LastValidators),
 		gossip.getOrCreateHeight(state.Height+1, state.Validators), newHeightState(state.Height+2, state.NextValidators)

@@ -37,7 +37,7 @@ func (gossip *Gossip) selectRandomPeers(count int) []p2p.ID {
 	return ids
 }
 
-// hashID uses the end of an ID, since relays are chosen by its beginning.
+// hashID uses the end of an ID, since relays without stake are chosen by its beginning.
 func hashID(id p2p.ID) uint64 { return binary.LittleEndian.Uint64(id[16:]) }
 
 // mixBits is the finalizer of SplitMix64.

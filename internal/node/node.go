@@ -175,9 +175,13 @@ func (node *node) openNetwork() error {
 		return err
 	}
 	state := node.executor.State()
+	var endorsement *chain.Endorsement
+	if node.signer != nil {
+		endorsement = node.signer.EndorseNode(chain.PublicKey(key.ID()))
+	}
 	node.host, err = p2p.New(p2p.Options{
 		Config: node.config.P2P, Key: key, ChainID: state.ChainID, GenesisHash: state.GenesisHash, Validator: node.address,
-		Moniker: node.config.Moniker, ValidatorCount: state.Validators.Len(), Environment: node.env,
+		Moniker: node.config.Moniker, Endorsement: endorsement, Validators: state.Validators, Environment: node.env,
 	})
 	if err != nil {
 		return err

@@ -90,9 +90,8 @@ func (host *Host) serve(ctx context.Context, conn *connection, isAdmitted bool) 
 }
 
 func (host *Host) notifyObservers(conn *connection, connected bool) {
-	// A relay sees every node come and go, and only the lowest IDs can change its relay set.
-	if relays := host.Relays(); len(relays) < int(host.relayCount.Load()) || conn.ID.Compare(relays[len(relays)-1]) <= 0 {
-		host.updateRelays()
+	// A relay sees every node come and go, and few of them change its relay set.
+	if host.updateRelays() || len(host.Relays()) < int(host.relayCount.Load()) {
 		host.wakeMaintenance()
 	}
 	for _, observer := range host.peerObservers {

@@ -83,12 +83,3 @@ func validateHostPort(hostPort string) error {
 	}
 	return nil
 }
-
-// SelectSeeds returns the addresses of the nodes that will be relays and of as many replacements.
-// A network whose nodes all start with these seeds opens no connection that it closes later.
-func SelectSeeds(addresses []string, validatorCount int) []string {
-	sorted := slices.SortedFunc(slices.Values(addresses), func(first, second string) int {
-		return strings.Compare(strings.ToLower(first), strings.ToLower(second))
-	})
-	return sorted[:min(len(sorted), 2*computeRelayCount(validatorCount))]
-}

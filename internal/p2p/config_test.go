@@ -49,14 +49,8 @@ func TestSaveAndLoadKey(t *testing.T) {
 	require.Equal(t, key.ID().String(), fmt.Sprint(key))
 }
 
-func TestSelectLowestIDsAsSeeds(t *testing.T) {
-	var addresses []string
-	for index := 199; index >= 0; index-- {
-		addresses = append(addresses, FormatAddress(ID{byte(index)}, "example.org:1"))
-	}
-	for validatorCount, expectedCount := range map[int]int{4: 32, 240: 32, 241: 64, 500: 96, 1000: 128, 10_000: 128} {
-		seeds := SelectSeeds(addresses, validatorCount)
-		require.Len(t, seeds, expectedCount)
-		require.Equal(t, FormatAddress(ID{byte(expectedCount - 1)}, "example.org:1"), seeds[expectedCount-1])
+func TestComputeRelayCount(t *testing.T) {
+	for validatorCount, expected := range map[int]int{4: 16, 240: 16, 241: 32, 500: 48, 1000: 64, 10_000: 64} {
+		require.Equal(t, expected, ComputeRelayCount(validatorCount))
 	}
 }

@@ -41,7 +41,7 @@ type connection struct {
 	secure      *tls.Conn
 	incarnation uint64
 	// record is nil for a private node.
-	record *p2ppb.AddressRecord
+	record *verifiedRecord
 
 	queue     sendQueue
 	queued    chan struct{}

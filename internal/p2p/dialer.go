@@ -2,7 +2,6 @@ package p2p
 
 import (
 	"context"
-	"slices"
 	"time"
 )
 
@@ -16,7 +15,7 @@ const (
 	maxDials       = 64
 	// slowDialThreshold is when a dial without an answer stops counting as a future relay.
 	slowDialThreshold = 400 * time.Millisecond
-	// replacementInterval spaces the connections to nodes beyond the lowest IDs, unless the node has
+	// replacementInterval spaces the connections to nodes beyond the best ranked, unless the node has
 	// fewer than minRelaysForRateLimit.
 	replacementInterval   = 250 * time.Millisecond
 	minRelaysForRateLimit = 4
@@ -54,7 +53,7 @@ func (book *addressBook) countDials(now time.Time) (dialCount, activeCount int) 
 	return dialCount, activeCount
 }
 
-// dialRelays walks the address book in ascending ID and dials until enough entries are connected
+// dialRelays walks the address book in order of rank and dials until enough entries are connected
 // or about to be. Unreachable entries on the way are retried, so a relay that returns is used again.
 // It reports whether any dial is likely to succeed.
 func (host *Host) dialRelays(ctx context.Context) bool {
@@ -64,11 +63,11 @@ func (host *Host) dialRelays(ctx context.Context) bool {
 	now, relayCount, usableCount := time.Now(), int(host.relayCount.Load()), 0
 	dialCount, activeCount := book.countDials(now)
 	mayReplace := len(host.Relays()) < minRelaysForRateLimit || !now.Before(book.nextReplacementAt)
-	for rank, entry := range book.entries {
+	for rank, entry := range book.rankEntries() {
 		if usableCount >= relayCount && !entry.isPersistent {
 			continue
 		}
-		if conn := host.getConnection(entry.id); conn != nil || entry.id == host.id {
+		if conn := host.getConnection(entry.ID); conn != nil || entry.ID == host.id {
 			if conn == nil || conn.record != nil {
 				usableCount++
 			}
@@ -92,7 +91,7 @@ func (host *Host) dialRelays(ctx context.Context) bool {
 		}
 	}
 	if len(host.Relays()) >= relayCount {
-		book.entries = slices.DeleteFunc(book.entries, func(entry *addressEntry) bool {
+		book.deleteEntries(func(entry *addressEntry) bool {
 			return !entry.isConfigured && entry.failureCount > 0 && now.Sub(entry.failingSince) > addressExpiry
 		})
 	}
@@ -115,11 +114,11 @@ func (host *Host) dial(ctx context.Context, entry *addressEntry, address string,
 	var conn *connection
 	if err == nil {
 		host.book.setDialPhase(entry, dialHandshaking, isReplacement)
-		conn, err = host.performHandshake(ctx, socket, &entry.id)
+		conn, err = host.performHandshake(ctx, socket, &entry.ID)
 	}
 	if err != nil {
 		host.logHandshakeFailure(err)
-		host.book.recordResult(entry.id, false)
+		host.book.recordResult(entry.ID, false)
 	}
 	isAdmitted := err == nil && host.admit(conn)
 	host.book.setDialPhase(entry, dialIdle, isReplacement)

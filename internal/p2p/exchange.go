@@ -1,14 +1,10 @@
 package p2p
 
 import (
-	"crypto/ed25519"
-	"encoding/binary"
 	"fmt"
 	"hash/fnv"
 	"math/rand/v2"
-	"slices"
 
-	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/p2p/p2ppb"
 )
 
@@ -19,25 +15,6 @@ const (
 	exchangePeriodTicks = 10
 )
 
-func getRecordSignBytes(chainID string, record *p2ppb.AddressRecord) []byte {
-	signBytes := binary.BigEndian.AppendUint64(chain.NewSigningDomain("address/1", chainID), uint64(record.Sequence))
-	return append(signBytes, record.Address...)
-}
-
-func signRecord(chainID string, key Key, address string, sequence int64) *p2ppb.AddressRecord {
-	id := key.ID()
-	record := &p2ppb.AddressRecord{Id: id[:], Address: address, Sequence: sequence}
-	record.Signature = ed25519.Sign(key.private, getRecordSignBytes(chainID, record))
-	return record
-}
-
-func verifyRecord(chainID string, record *p2ppb.AddressRecord) error {
-	if len(record.Id) != len(ID{}) || !ed25519.Verify(record.Id, getRecordSignBytes(chainID, record), record.Signature) {
-		return fmt.Errorf("address record of node %.32x has an invalid signature", record.Id)
-	}
-	return validateHostPort(record.Address)
-}
-
 // requestExchange asks one random peer for addresses.
 func (host *Host) requestExchange(connections []*connection) {
 	if len(connections) > 0 {
@@ -47,22 +24,13 @@ func (host *Host) requestExchange(connections []*connection) {
 	}
 }
 
-// answerExchange lists the lowest IDs among this node and its peers. Only connected nodes are
+// answerExchange lists the best ranked among this node and its peers. Only connected nodes are
 // listed, so the address of a dead node stops spreading at once.
 func (host *Host) answerExchange(conn *connection, request *p2ppb.ExchangeRequest) {
 	var records []*p2ppb.AddressRecord
-	for _, peer := range host.listConnections() {
-		if peer.record != nil && len(records) < maxExchangeRecords {
-			records = append(records, peer.record)
-		}
-	}
-	if own := host.hello.Record; own != nil {
-		index, _ := slices.BinarySearchFunc(records, host.id, func(record *p2ppb.AddressRecord, id ID) int { return ID(record.Id).Compare(id) })
-		records = slices.Insert(records, index, own)
-	}
-	records = records[:min(len(records), maxExchangeRecords)]
 	digest := fnv.New64a()
-	for _, record := range records {
+	for _, record := range host.rankRecords(maxExchangeRecords, func(*connection) bool { return true }) {
+		records = append(records, record.AddressRecord)
 		_, _ = digest.Write(record.Signature) // A hash does not fail.
 	}
 	if digest.Sum64() != request.KnownDigest {
@@ -81,10 +49,11 @@ func (host *Host) acceptExchange(conn *connection, response *p2ppb.ExchangeRespo
 		if len(record.Id) == len(ID{}) && !host.book.isNews(record) {
 			continue
 		}
-		if err := verifyRecord(host.hello.ChainId, record); err != nil {
+		verified, err := verifyRecord(host.hello.ChainId, record)
+		if err != nil {
 			return err
 		}
-		host.book.addRecord(record)
+		host.book.addRecord(verified)
 		host.hasExchangeNews.Store(true)
 	}
 	host.exchangeDigest.Store(response.Digest)

@@ -84,7 +84,7 @@ func FuzzHelloAndControl(f *testing.F) {
 	host, err := New(options)
 	require.NoError(f, err)
 	require.NoError(f, host.listener.Close())
-	record := signRecord("fuzz", NewKeyFromSeed([32]byte{2}), "127.0.0.1:1", 1)
+	record := signRecord("fuzz", NewKeyFromSeed([32]byte{2}), "127.0.0.1:1", 1, nil)
 	f.Add(chain.MustMarshal(host.hello))
 	f.Add(chain.MustMarshal(&p2ppb.Control{ExchangeRequest: &p2ppb.ExchangeRequest{}}))
 	f.Add(chain.MustMarshal(&p2ppb.Control{ExchangeResponse: &p2ppb.ExchangeResponse{Records: []*p2ppb.AddressRecord{record}}}))

@@ -158,10 +158,11 @@ func (conn *connection) acceptHello(payload []byte) error {
 			return fmt.Errorf("address record names node %.32x, expected %v", hello.Record.Id, conn.ID)
 		}
 		// The record is passed on in peer exchange, where a bad one would be blamed on this node.
-		if err := verifyRecord(own.ChainId, hello.Record); err != nil {
+		record, err := verifyRecord(own.ChainId, hello.Record)
+		if err != nil {
 			return err
 		}
-		conn.record, conn.Address = hello.Record, hello.Record.Address
+		conn.record, conn.Address = record, hello.Record.Address
 	}
 	conn.intervalScale = max(conn.intervalScale, int32(min(hello.RelayCount, maxRelayCount))/MinRelayCount)
 	conn.Moniker, conn.incarnation = hello.Moniker, hello.Incarnation

@@ -1,8 +1,8 @@
 // Package p2p connects nodes over mutually authenticated TLS 1.3 and multiplexes prioritized
 // channels on each connection.
 //
-// The topology is not a full mesh. The nodes with the lowest reachable IDs are the relays, and every
-// node keeps a connection to each relay. Any two nodes are then two hops apart, over as many
+// The topology is not a full mesh. The reachable nodes of the largest validators are the relays, and
+// every node keeps a connection to each relay. Any two nodes are then two hops apart, over as many
 // disjoint paths as there are relays.
 package p2p
 
@@ -39,7 +39,7 @@ var (
 	errReplaced  = errors.New("replaced by a newer connection")
 	errDuplicate = errors.New("peer is already connected")
 
-	controlLimits = Limits{Name: "control", Priority: PriorityHigh, MaxMessageBytes: 64 << 10, MaxQueueBytes: 128 << 10, ReusePayload: true}
+	controlLimits = Limits{Name: "control", Priority: PriorityHigh, MaxMessageBytes: 96 << 10, MaxQueueBytes: 192 << 10, ReusePayload: true}
 )
 
 // Options configures a Host.
@@ -51,15 +51,19 @@ type Options struct {
 	// Validator is the consensus address that this node votes for, or zero.
 	Validator chain.Address
 	Moniker   string
-	// ValidatorCount sizes the relay set until SetValidatorCount is called.
-	ValidatorCount int
-	Environment    platform.Environment
+	// Endorsement, if set, ranks this node as a relay by its validator's stake.
+	Endorsement *chain.Endorsement
+	// Validators, if set, applies until SetValidators is called.
+	Validators  *chain.ValidatorSet
+	Environment platform.Environment
 }
 
 // Host is one node's end of the peer network. Its methods are safe for concurrent use.
 type Host struct {
-	id              ID
-	hello           *p2ppb.Hello
+	id    ID
+	hello *p2ppb.Hello
+	// record is nil on a private node.
+	record          *verifiedRecord
 	tlsConfig       *tls.Config
 	network         platform.Network
 	listener        net.Listener
@@ -87,6 +91,7 @@ type Host struct {
 	exchangeDigest  atomic.Uint64
 	hasExchangeNews atomic.Bool
 
+	validators  atomic.Pointer[chain.ValidatorSet]
 	relayCount  atomic.Int32
 	relaysMutex sync.Mutex
 	relays      atomic.Pointer[[]ID]
@@ -112,7 +117,10 @@ func New(options Options) (*Host, error) {
 		},
 	}
 	host.bans, _ = simplelru.NewLRU[ID, time.Time](maxBannedPeers, nil) // It fails only for a size below 1.
-	host.SetValidatorCount(options.ValidatorCount)
+	host.book.getValidators = host.validators.Load
+	if host.relayCount.Store(MinRelayCount); options.Validators != nil {
+		host.SetValidators(options.Validators)
+	}
 	host.Register(controlChannel, controlLimits, nil)
 	host.addConfiguredPeers(options.Seeds, false)
 	host.addConfiguredPeers(options.PersistentPeers, true)
@@ -124,8 +132,11 @@ func New(options Options) (*Host, error) {
 		return nil, fmt.Errorf("listen for peers on %s: %w", options.Listen, err)
 	}
 	if !options.Private {
-		host.hello.Record = signRecord(options.ChainID, options.Key, cmp.Or(options.Advertise, host.ListenAddress()), host.now().UnixNano())
-		host.book.addRecord(host.hello.Record)
+		host.hello.Record = signRecord(options.ChainID, options.Key, cmp.Or(options.Advertise, host.ListenAddress()), host.now().UnixNano(), options.Endorsement)
+		if host.record, err = verifyRecord(options.ChainID, host.hello.Record); err != nil {
+			return nil, errors.Join(err, host.listener.Close())
+		}
+		host.book.addRecord(host.record)
 	}
 	host.updateRelays()
 	return host, nil

@@ -29,7 +29,7 @@ func ParseID(text string) (ID, error) {
 
 func (id ID) String() string { return hex.EncodeToString(id[:]) }
 
-// Compare orders IDs by their bytes. The lowest IDs are the relays.
+// Compare orders IDs by their bytes.
 func (id ID) Compare(other ID) int { return bytes.Compare(id[:], other[:]) }
 
 // Key is the private key that authenticates a node to its peers. It signs no vote.

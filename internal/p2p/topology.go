@@ -5,6 +5,8 @@ import (
 	"errors"
 	"slices"
 	"time"
+
+	"github.com/haltsafe/haltsafe/internal/chain"
 )
 
 const (
@@ -19,17 +21,21 @@ const (
 
 var errSurplus = errors.New("peer is no longer a relay")
 
-func computeRelayCount(validatorCount int) int {
+// ComputeRelayCount returns the size of the relay set, which every node derives from the chain's state.
+func ComputeRelayCount(validatorCount int) int {
 	groupCount := max(1, (validatorCount+validatorsPerRelayGroup-1)/validatorsPerRelayGroup)
 	return min(maxRelayCount, groupCount*MinRelayCount)
 }
 
-// SetValidatorCount sizes the relay set. Every node derives the same size from the chain's state.
-func (host *Host) SetValidatorCount(validatorCount int) {
-	host.relayCount.Store(int32(computeRelayCount(validatorCount)))
+// SetValidators sizes and ranks the relay set, with effect from the next tick.
+func (host *Host) SetValidators(validators *chain.ValidatorSet) {
+	if previous := host.validators.Load(); previous == nil || previous.Hash() != validators.Hash() {
+		host.validators.Store(validators)
+		host.relayCount.Store(int32(ComputeRelayCount(validators.Len())))
+	}
 }
 
-// Relays returns the lowest responsive IDs among this node and its peers, in ascending order and
+// Relays returns the best ranked among this node and its responsive peers, in ascending ID and
 // without private nodes. Nodes that reach the same nodes get the same list. Do not modify it.
 func (host *Host) Relays() []ID {
 	if relays := host.relays.Load(); relays != nil {
@@ -38,22 +44,34 @@ func (host *Host) Relays() []ID {
 	return nil
 }
 
-func (host *Host) updateRelays() {
-	host.relaysMutex.Lock()
-	defer host.relaysMutex.Unlock()
-	relayCount := int(host.relayCount.Load())
-	relays := make([]ID, 0, relayCount+1)
-	for _, conn := range host.listConnections() {
-		if len(relays) < relayCount && conn.record != nil && conn.isResponsive() {
-			relays = append(relays, conn.ID)
+// rankRecords returns the best count records of this node and of the peers that pass filter.
+func (host *Host) rankRecords(count int, filter func(*connection) bool) []*verifiedRecord {
+	connections := host.listConnections()
+	records := make([]*verifiedRecord, 0, len(connections)+1)
+	if host.record != nil {
+		records = append(records, host.record)
+	}
+	for _, conn := range connections {
+		if conn.record != nil && filter(conn) {
+			records = append(records, conn.record)
 		}
 	}
-	if host.hello.Record != nil {
-		index, _ := slices.BinarySearchFunc(relays, host.id, ID.Compare)
-		relays = slices.Insert(relays, index, host.id)
+	ranked := RankCandidates(records, host.validators.Load(), func(record *verifiedRecord) Candidate { return record.Candidate })
+	return ranked[:min(len(ranked), count)]
+}
+
+// updateRelays reports whether the relay set has changed.
+func (host *Host) updateRelays() bool {
+	host.relaysMutex.Lock()
+	defer host.relaysMutex.Unlock()
+	var relays []ID
+	for _, record := range host.rankRecords(int(host.relayCount.Load()), (*connection).isResponsive) {
+		relays = append(relays, record.ID)
 	}
-	relays = relays[:min(len(relays), relayCount)]
+	slices.SortFunc(relays, ID.Compare)
+	isChanged := !slices.Equal(relays, host.Relays())
 	host.relays.Store(&relays)
+	return isChanged
 }
 
 func (host *Host) wakeMaintenance() {

@@ -132,8 +132,11 @@ type AddressRecord struct {
 	Id      []byte                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	Address string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
 	// The record with the highest sequence wins.
-	Sequence      int64  `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	Signature     []byte `protobuf:"bytes,4,opt,name=signature,proto3" json:"signature,omitempty"`
+	Sequence int64 `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	// By the node's key. It covers the endorsement too.
+	Signature []byte `protobuf:"bytes,4,opt,name=signature,proto3" json:"signature,omitempty"`
+	// An encoded chain.Endorsement, or empty.
+	Endorsement   []byte `protobuf:"bytes,5,opt,name=endorsement,proto3" json:"endorsement,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -192,6 +195,13 @@ func (x *AddressRecord) GetSequence() int64 {
 func (x *AddressRecord) GetSignature() []byte {
 	if x != nil {
 		return x.Signature
+	}
+	return nil
+}
+
+func (x *AddressRecord) GetEndorsement() []byte {
+	if x != nil {
+		return x.Endorsement
 	}
 	return nil
 }
@@ -386,12 +396,13 @@ const file_internal_p2p_p2ppb_p2p_proto_rawDesc = "" +
 	"\vincarnation\x18\x06 \x01(\x06R\vincarnation\x123\n" +
 	"\x06record\x18\a \x01(\v2\x1b.haltsafe.p2p.AddressRecordR\x06record\x12\x1f\n" +
 	"\vrelay_count\x18\b \x01(\rR\n" +
-	"relayCount\"s\n" +
+	"relayCount\"\x95\x01\n" +
 	"\rAddressRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x1a\n" +
 	"\bsequence\x18\x03 \x01(\x03R\bsequence\x12\x1c\n" +
-	"\tsignature\x18\x04 \x01(\fR\tsignature\"\xe2\x01\n" +
+	"\tsignature\x18\x04 \x01(\fR\tsignature\x12 \n" +
+	"\vendorsement\x18\x05 \x01(\fR\vendorsement\"\xe2\x01\n" +
 	"\aControl\x12\x12\n" +
 	"\x04ping\x18\x01 \x01(\x03R\x04ping\x12\x12\n" +
 	"\x04pong\x18\x02 \x01(\x03R\x04pong\x12\x18\n" +

@@ -47,10 +47,14 @@ func (admin *Admin) issueCertificates(subjects ...pki.Subject) ([]*pki.Credentia
 // IssueNodeCredentials returns a credential for each node. It needs no running replica.
 func (admin *Admin) IssueNodeCredentials(nodes []NodeSpec) ([]client.Credential, error) {
 	contents, subjects := admin.GetRegistry(), make([]pki.Subject, len(nodes))
+	privateKeys := make([][]byte, len(nodes))
 	for index, node := range nodes {
 		key, err := contents.FindKey(node.Key)
 		if err != nil {
 			return nil, err
+		}
+		if privateKeys[index], err = admin.home.GetPrivateKey(key.PublicKey); err != nil {
+			return nil, fmt.Errorf("read key %q to endorse node %q: %w", key.Name, node.Name, err)
 		}
 		subjects[index] = pki.Subject{Role: pki.RoleNode, Name: node.Name, Keys: []chain.PublicKey{key.PublicKey}}
 	}
@@ -61,6 +65,7 @@ func (admin *Admin) IssueNodeCredentials(nodes []NodeSpec) ([]client.Credential,
 	credentials := make([]client.Credential, len(nodes))
 	for index, certificate := range certificates {
 		credentials[index] = client.NewCredential(contents.Cluster, contents.Keys[certificate.Subject.Keys[0]], certificate)
+		credentials[index].Endorse(certificate, privateKeys[index])
 	}
 	return credentials, nil
 }

@@ -36,8 +36,10 @@ type Client struct {
 	directory   string
 	publicKey   chain.PublicKey
 	chainID     string
-	started     time.Time
-	goroutines  sync.WaitGroup
+	// endorsed is a credential with an endorsement, or zero.
+	endorsed   Credential
+	started    time.Time
+	goroutines sync.WaitGroup
 	// files is used only by the goroutine of Run.
 	files map[string]fileVersion
 
@@ -78,6 +80,9 @@ func New(home string, environment platform.Environment, options Options) (*Clien
 		}
 		if err := client.checkKey(path, credential); err != nil {
 			return nil, err
+		}
+		if credential.Endorsement != nil {
+			client.endorsed = credential
 		}
 	}
 	client.session = session.New(session.Config{

@@ -27,9 +27,11 @@ type Credential struct {
 	ChainID   string          `toml:"chain_id"`
 	PublicKey chain.PublicKey `toml:"public_key"`
 	// Revision is that of the cluster's member list. A replica that has a later one overrides Replicas.
-	Revision uint64               `toml:"revision"`
-	PEM      string               `toml:"tls,multiline"`
-	Replicas []transport.Endpoint `toml:"replicas"`
+	Revision uint64 `toml:"revision"`
+	PEM      string `toml:"tls,multiline"`
+	// Endorsement is the consensus key's signature of the certificate's key. It gives the node its rank as a relay.
+	Endorsement *chain.Signature     `toml:"endorsement,omitempty"`
+	Replicas    []transport.Endpoint `toml:"replicas"`
 }
 
 // NewCredential combines a node's certificate with what it must know about the cluster and the key.

@@ -8,6 +8,8 @@ import (
 	"encoding/pem"
 	"errors"
 	"fmt"
+
+	"github.com/haltsafe/haltsafe/internal/chain"
 )
 
 const (
@@ -43,6 +45,16 @@ func ParseCredential(text []byte) (*Credential, error) {
 // EncodePEM returns the certificate, the authority's certificate and the private key.
 func (credential *Credential) EncodePEM() []byte {
 	return encodePEM(credential.key, credential.certificate, credential.authority)
+}
+
+// GetPublicKey returns the key of the certificate.
+func (credential *Credential) GetPublicKey() chain.PublicKey {
+	return chain.PublicKey(credential.key[ed25519.SeedSize:])
+}
+
+// SignNodeKey returns the second signature of a chain.Endorsement.
+func (credential *Credential) SignNodeKey(chainID string, nodeKey chain.PublicKey) chain.Signature {
+	return chain.Signature(ed25519.Sign(credential.key, chain.GetNodeSignBytes(chainID, nodeKey)))
 }
 
 // NewTLSConfig returns a mutual TLS 1.3 configuration that trusts only the cluster's authority. It

@@ -78,7 +78,7 @@ func newPeer(config Config, firstSeedIndex int, onProposal func(chain.SignedMess
 	environment.Network, environment.Logger = network, environment.Logger.With("component", "equivocator")
 	host, err := p2p.New(p2p.Options{
 		Config: peerConfig, Key: p2p.GenerateKey(), ChainID: config.State.ChainID, GenesisHash: config.State.GenesisHash,
-		Moniker: "equivocator", ValidatorCount: config.State.Validators.Len(), Environment: environment,
+		Moniker: "equivocator", Validators: config.State.Validators, Environment: environment,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("create the equivocator's peer: %w", err)

@@ -2,10 +2,10 @@ package homes
 
 import (
 	"fmt"
-	"slices"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/node"
 	"github.com/haltsafe/haltsafe/internal/p2p"
 	"github.com/haltsafe/haltsafe/internal/testnet/layout"
@@ -16,36 +16,43 @@ const retainedBlockCount = 150
 
 func (generator *generator) writeNodes() error {
 	nodes := generator.Layout.Filter(func(process *layout.Process) bool { return process.IsNode() && !process.IsClone() })
-	keys, addresses := generator.assignNodeKeys(nodes), make([]string, len(nodes))
-	for index, process := range nodes {
-		addresses[index] = p2p.FormatAddress(keys[index].ID(), process.Address)
+	seeds, err := generator.selectSeeds(nodes)
+	if err != nil {
+		return err
 	}
-	seeds := p2p.SelectSeeds(addresses, len(generator.validators))
 	var group errgroup.Group
 	group.SetLimit(writeConcurrency)
-	for index, process := range nodes {
+	for _, process := range nodes {
 		if generator.isLocal(process) {
-			group.Go(func() error { return generator.writeNode(process, keys[index], seeds) })
+			group.Go(func() error { return generator.writeNode(process, generator.deriveNodeKey(process), seeds) })
 		}
 	}
 	return group.Wait()
 }
 
-// assignNodeKeys reorders nodes, and returns their keys. The lowest IDs become relays, which send to
-// every node, so they go to different hosts. Otherwise the assignment is random.
-func (generator *generator) assignNodeKeys(nodes []*layout.Process) []p2p.Key {
-	drawn := map[*layout.Process]p2p.Key{}
-	for _, process := range nodes {
-		drawn[process] = p2p.NewKeyFromSeed(generator.deriveSeed("node", process.Name))
+func (generator *generator) deriveNodeKey(process *layout.Process) p2p.Key {
+	return p2p.NewKeyFromSeed(generator.deriveSeed("node", process.Name))
+}
+
+// selectSeeds returns the addresses of the nodes that will be relays, and then of as many replacements.
+// A network whose nodes all start with these seeds opens no connection that it closes later.
+func (generator *generator) selectSeeds(nodes []*layout.Process) ([]string, error) {
+	var members []chain.Validator
+	for _, validator := range generator.validators {
+		members = append(members, chain.Validator{PublicKey: validator.PublicKey, Power: validator.Power})
 	}
-	slices.SortFunc(nodes, func(first, second *layout.Process) int { return drawn[first].ID().Compare(drawn[second].ID()) })
-	keys, ranks, countsByHost := make([]p2p.Key, len(nodes)), map[*layout.Process]int{}, map[string]int{}
-	for index, process := range nodes {
-		keys[index], ranks[process] = drawn[process], countsByHost[process.Host]
-		countsByHost[process.Host]++
+	validators, err := chain.NewValidatorSet(members)
+	if err != nil {
+		return nil, err
 	}
-	slices.SortStableFunc(nodes, func(first, second *layout.Process) int { return ranks[first] - ranks[second] })
-	return keys
+	ranked := p2p.RankCandidates(nodes, validators, func(process *layout.Process) p2p.Candidate {
+		return p2p.Candidate{ID: generator.deriveNodeKey(process).ID(), Endorser: members[process.Validator-1].PublicKey.Address()}
+	})
+	var seeds []string
+	for _, process := range ranked[:min(len(ranked), 2*p2p.ComputeRelayCount(len(members)))] {
+		seeds = append(seeds, p2p.FormatAddress(generator.deriveNodeKey(process).ID(), process.Address))
+	}
+	return seeds, nil
 }
 
 func (generator *generator) writeNode(process *layout.Process, key p2p.Key, seeds []string) error {

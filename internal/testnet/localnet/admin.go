@@ -40,6 +40,9 @@ func (network *Network) issueCredentials(cluster string, nodes []*Member) ([]cli
 			return nil, err
 		}
 		credentials[index] = client.NewCredential(adminHome.GetRegistry().Cluster, key, certificate)
+		if privateKey, err := adminHome.GetPrivateKey(key.PublicKey); err == nil {
+			credentials[index].Endorse(certificate, privateKey)
+		}
 	}
 	return credentials, nil
 }

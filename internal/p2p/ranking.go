@@ -1,0 +1,62 @@
+package p2p
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/haltsafe/haltsafe/internal/chain"
+)
+
+// maxRankedNodes of each validator, a primary and a standby, rank by its stake. A consensus key can
+// endorse any number of nodes, so the others rank like nodes that no validator has endorsed.
+const maxRankedNodes = 2
+
+// Candidate is a node that may become a relay.
+type Candidate struct {
+	ID ID
+	// Endorser is the validator that has endorsed the node, or zero.
+	Endorser chain.Address
+}
+
+// RankCandidates returns items in their order of preference as relays: the nodes of validators by
+// descending power, and then the rest by ascending ID. IDs are free, so they decide nothing before stake.
+func RankCandidates[Item any](items []Item, validators *chain.ValidatorSet, getCandidate func(Item) Candidate) []Item {
+	type rankedItem struct {
+		item           Item
+		id             ID
+		validatorIndex int
+	}
+	ranked := make([]rankedItem, len(items))
+	for index, item := range items {
+		candidate := getCandidate(item)
+		ranked[index] = rankedItem{item, candidate.ID, findValidatorIndex(validators, candidate.Endorser)}
+	}
+	compareRanks := func(first, second rankedItem) int {
+		if order := cmp.Compare(first.validatorIndex, second.validatorIndex); order != 0 {
+			return order
+		}
+		return first.id.Compare(second.id)
+	}
+	slices.SortFunc(ranked, compareRanks)
+	for index := len(ranked) - 1; index >= maxRankedNodes; index-- {
+		if ranked[index].validatorIndex == ranked[index-maxRankedNodes].validatorIndex {
+			ranked[index].validatorIndex = chain.MaxValidators
+		}
+	}
+	slices.SortFunc(ranked, compareRanks)
+	result := make([]Item, len(ranked))
+	for index, entry := range ranked {
+		result[index] = entry.item
+	}
+	return result
+}
+
+// findValidatorIndex returns MaxValidators for an address outside validators, which may be nil.
+func findValidatorIndex(validators *chain.ValidatorSet, address chain.Address) int {
+	if validators != nil {
+		if index, isMember := validators.IndexOf(address); isMember {
+			return index
+		}
+	}
+	return chain.MaxValidators
+}
