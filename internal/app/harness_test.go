@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/haltsafe/haltsafe/internal/app/transaction"
+	"github.com/haltsafe/haltsafe/internal/chain"
 )
 
 const (
@@ -138,11 +139,17 @@ func (chain *testChain) finalizeBlocks(count int) {
 
 // execute runs a block with one transaction and returns its code.
 func (chain *testChain) execute(sender int, kind transaction.Kind, target int, amount uint64) uint32 {
-	return chain.finalizeBlock(chain.sign(sender, newOperation(kind, target, amount)))[0]
+	operation := newOperation(kind, target, amount)
+	operation.PossessionProof = provePossession(target, sender)
+	return chain.finalizeBlock(chain.sign(sender, operation))[0]
+}
+
+func provePossession(keyIndex, owner int) *[64]byte {
+	return (*[64]byte)(ed25519.Sign(getKey(keyIndex), chain.GetPossessionSignBytes(chain.Address(getAddress(owner)))))
 }
 
 func newOperation(kind transaction.Kind, target int, amount uint64) transaction.Transaction {
-	return transaction.Transaction{Kind: kind, Target: getAddress(target), ConsensusKey: getPublicKey(target), Amount: amount}
+	return transaction.Transaction{Kind: kind, Target: getAddress(target), ConsensusKey: getPublicKey(target), PossessionProof: provePossession(target, target), Amount: amount}
 }
 
 func (chain *testChain) addEvidence(offender int, height int64) {

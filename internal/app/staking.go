@@ -6,6 +6,7 @@ import (
 	"github.com/oasisprotocol/curve25519-voi/curve"
 
 	"github.com/haltsafe/haltsafe/internal/app/transaction"
+	"github.com/haltsafe/haltsafe/internal/chain"
 )
 
 // validator is a record of the validator table, keyed by consensus address.
@@ -55,7 +56,7 @@ func matchValidator(encoded []byte, address Address) bool {
 // checkStaking returns the result code of a staking transaction without applying it.
 func (state *state) checkStaking(sender Address, decoded *transaction.Transaction) uint32 {
 	if decoded.Kind == transaction.KindCreateValidator {
-		return state.checkCreateValidator(decoded)
+		return state.checkCreateValidator(sender, decoded)
 	}
 	target, found := state.validators.Get(decoded.Target)
 	if !found {
@@ -80,7 +81,7 @@ func (state *state) checkStaking(sender Address, decoded *transaction.Transactio
 	return transaction.CodeOK
 }
 
-func (state *state) checkCreateValidator(decoded *transaction.Transaction) uint32 {
+func (state *state) checkCreateValidator(sender Address, decoded *transaction.Transaction) uint32 {
 	if _, exists := state.validators.Get(transaction.DeriveAddress(decoded.ConsensusKey)); exists {
 		return transaction.CodeValidatorExists
 	}
@@ -91,6 +92,10 @@ func (state *state) checkCreateValidator(decoded *transaction.Transaction) uint3
 	compressed := curve.CompressedEdwardsY(decoded.ConsensusKey)
 	if point, err := curve.NewEdwardsPoint().SetCompressedY(&compressed); err != nil || point.IsSmallOrder() {
 		return transaction.CodeInvalidConsensusKey
+	}
+	// Without the proof, whoever saw a key first could own it, and earn from its holder's votes.
+	if !chain.PublicKey(decoded.ConsensusKey).Verify(chain.GetPossessionSignBytes(chain.Address(sender)), *decoded.PossessionProof) {
+		return transaction.CodeBadPossessionProof
 	}
 	return transaction.CodeOK
 }

@@ -17,7 +17,7 @@ func TestCreateValidatorAndReplaceTheSmallest(t *testing.T) {
 	chain := startChain(t, vfs.NewMem(), newTestGenesis())
 	require.Equal(t, transaction.CodeStakeTooLow, chain.execute(3, transaction.KindCreateValidator, 3, 99))
 	require.Equal(t, transaction.CodeValidatorExists, chain.execute(3, transaction.KindCreateValidator, 0, 500))
-	identityKey := transaction.Transaction{Kind: transaction.KindCreateValidator, ConsensusKey: [32]byte{1}, Amount: 500}
+	identityKey := transaction.Transaction{Kind: transaction.KindCreateValidator, ConsensusKey: [32]byte{1}, PossessionProof: &[64]byte{1}, Amount: 500}
 	require.Equal(t, []uint32{transaction.CodeInvalidConsensusKey}, chain.finalizeBlock(chain.sign(3, identityKey)))
 	require.Zero(t, chain.execute(3, transaction.KindCreateValidator, 3, 599))
 	require.EqualValues(t, 5, chain.getNextPower(3))
@@ -26,6 +26,20 @@ func TestCreateValidatorAndReplaceTheSmallest(t *testing.T) {
 	require.Zero(t, chain.getNextPower(4), "at equal power the older validator stays")
 	require.Zero(t, chain.execute(5, transaction.KindDelegate, 4, 100))
 	require.Equal(t, []int64{0, 6}, []int64{chain.getNextPower(3), chain.getNextPower(4)})
+}
+
+func TestRefuseValidatorWithoutProofForSender(t *testing.T) {
+	chain := startChain(t, vfs.NewMem(), newTestGenesis())
+	create := newOperation(transaction.KindCreateValidator, 3, 500)
+	for name, proof := range map[string]*[64]byte{"copied from the holder": provePossession(3, 3), "by another key": provePossession(4, 4), "empty": {}} {
+		create.PossessionProof = proof
+		squatting := chain.sign(4, create)
+		require.Equal(t, transaction.CodeBadPossessionProof, chain.CheckTransactions([][]byte{squatting})[0].Code, name)
+		require.Equal(t, []uint32{transaction.CodeBadPossessionProof}, chain.finalizeBlock(squatting), name)
+	}
+	create.PossessionProof = provePossession(3, 5)
+	require.Equal(t, []uint32{transaction.CodeOK}, chain.finalizeBlock(chain.sign(5, create)))
+	require.Equal(t, getAddress(5), chain.getValidator(3).Owner)
 }
 
 func TestUndelegateReturnsStakeAfterThePeriod(t *testing.T) {

@@ -17,7 +17,7 @@ func newKeyCommand() *cobra.Command {
 		Short:   "Manage the consensus keys of a signer cluster",
 		Example: "  haltsafe key list --home cluster/admin",
 	}
-	command.AddCommand(newKeyGenerateCommand(), newKeyListCommand(), newKeyImportCommand(), newKeyExportCommand(), newKeyMigrateCommand(), newKeyRemoveCommand())
+	command.AddCommand(newKeyGenerateCommand(), newKeyListCommand(), newKeyProveCommand(), newKeyImportCommand(), newKeyExportCommand(), newKeyMigrateCommand(), newKeyRemoveCommand())
 	return command
 }
 

@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/haltsafe/haltsafe/client"
+	"github.com/haltsafe/haltsafe/internal/chain"
 )
 
 const exampleAddress = "34750F98BD59FCFC946DA45AAABE933BE154A4B5"
@@ -45,19 +46,22 @@ func newTargetCommand(use, short string, build func(client.Address) client.Trans
 }
 
 func newCreateValidatorCommand() *cobra.Command {
-	var name, commission string
+	var name, commission, proofText string
 	command := newOperationCommand("create-validator CONSENSUS_KEY AMOUNT",
 		"Register a signer's public key (base64 or hexadecimal) as a validator, and stake tokens with it",
-		"iojj3XQJ8ZX9UtstPLpdcspnCb8dlBIb83SIAbQPb1w= 10000000 --name alice --commission 5%",
+		"iojj3XQJ8ZX9UtstPLpdcspnCb8dlBIb83SIAbQPb1w= 10000000 --proof \"$PROOF\" --name alice --commission 5%",
 		func(arguments []string) (client.Transaction, error) {
 			consensusKey, keyErr := parseConsensusKey(arguments[0])
 			amount, amountErr := parseAmount(arguments[1])
 			basisPoints, commissionErr := parseCommission(commission)
-			if err := errors.Join(keyErr, amountErr, commissionErr); err != nil {
+			var proof chain.Signature
+			proofErr := proof.UnmarshalText([]byte(strings.TrimSpace(proofText)))
+			if err := errors.Join(keyErr, amountErr, commissionErr, proofErr); err != nil {
 				return client.Transaction{}, err
 			}
-			return client.NewCreateValidator(consensusKey, name, basisPoints, amount)
+			return client.NewCreateValidator(consensusKey, proof[:], name, basisPoints, amount)
 		})
+	addRequiredFlag(command, &proofText, "proof", "the output of 'haltsafe key prove' for this key and the sender's address")
 	command.Flags().StringVar(&name, "name", "", "the display name, at most 32 bytes")
 	command.Flags().StringVar(&commission, "commission", "10%", "the owner's share of the rewards; cannot be changed")
 	return command

@@ -25,7 +25,9 @@ var (
 
 // Config holds what an Executor works on.
 type Config struct {
-	Genesis     *chain.Genesis
+	// ReadGenesis returns the genesis whose hash is GenesisHash. Only InitChain needs it, and it can be large.
+	GenesisHash chain.Hash
+	ReadGenesis func() (*chain.Genesis, error)
 	Store       *store.Store
 	Application abci.Application
 	Logger      *slog.Logger
@@ -79,6 +81,7 @@ func Open(ctx context.Context, config Config) (*Executor, error) {
 	if err := executor.runHandshake(ctx); err != nil {
 		return nil, fmt.Errorf("handshake with the application: %w", err)
 	}
+	executor.config.ReadGenesis = nil // It may hold the whole genesis in memory.
 	return executor, nil
 }
 

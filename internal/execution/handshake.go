@@ -30,13 +30,9 @@ func (executor *Executor) runHandshake(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	genesisState, err := executor.config.Genesis.NewState()
-	if err != nil {
-		return err
-	}
-	if head := executor.State(); head != nil && head.GenesisHash != genesisState.GenesisHash {
-		return fmt.Errorf("data directory belongs to chain %q with genesis hash %v, but the genesis file has chain %q and hash %v",
-			head.ChainID, head.GenesisHash, genesisState.ChainID, genesisState.GenesisHash)
+	if head := executor.State(); head != nil && head.GenesisHash != executor.config.GenesisHash {
+		return fmt.Errorf("data directory belongs to chain %q with genesis hash %v, but the genesis file has hash %v",
+			head.ChainID, head.GenesisHash, executor.config.GenesisHash)
 	}
 	height, appHash := info.LastBlockHeight, info.LastBlockAppHash
 	if height > blockStore.Height() {
@@ -52,16 +48,26 @@ func (executor *Executor) runHandshake(ctx context.Context) error {
 		return fmt.Errorf("application is at height %d, but blocks below %d are pruned: %s", height, blockStore.Base(), resynchronizationAdvice)
 	}
 	if height == 0 {
-		if appHash, err = executor.initializeChain(ctx, genesisState); err != nil {
+		if appHash, err = executor.initializeChain(ctx); err != nil {
 			return fmt.Errorf("InitChain: %w", err)
 		}
 	}
 	return executor.replayBlocks(ctx, height, appHash)
 }
 
-// initializeChain runs InitChain on state, stores the result in an empty store, and returns the application hash.
-func (executor *Executor) initializeChain(ctx context.Context, state *chain.State) ([]byte, error) {
-	genesis := executor.config.Genesis
+// initializeChain runs InitChain, stores the result in an empty store, and returns the application hash.
+func (executor *Executor) initializeChain(ctx context.Context) ([]byte, error) {
+	genesis, err := executor.config.ReadGenesis()
+	if err != nil {
+		return nil, err
+	}
+	state, err := genesis.NewState()
+	if err != nil {
+		return nil, err
+	}
+	if state.GenesisHash != executor.config.GenesisHash {
+		return nil, fmt.Errorf("genesis has hash %v, expected %v", state.GenesisHash, executor.config.GenesisHash)
+	}
 	wireParams := state.Params.ToComet().ToProto()
 	response, err := executor.config.Application.InitChain(ctx, &abci.RequestInitChain{
 		Time: genesis.Time, ChainId: genesis.ChainID, InitialHeight: 1, ConsensusParams: &wireParams,

@@ -6,12 +6,16 @@ import (
 	"io"
 	"net/http"
 	"strings"
+	"time"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/configfile"
 )
 
-const maxGenesisDownloadBytes = 1 << 30
+const (
+	maxGenesisDownloadBytes = 1 << 30
+	genesisDownloadTimeout  = 10 * time.Minute
+)
 
 // ReadGenesis parses a genesis file. Genesis.NewState validates the content.
 func ReadGenesis(path string) (*chain.Genesis, error) {
@@ -35,6 +39,8 @@ func FetchGenesis(ctx context.Context, source string) (*chain.Genesis, error) {
 	if !strings.HasPrefix(source, "http://") && !strings.HasPrefix(source, "https://") {
 		return ReadGenesis(source)
 	}
+	ctx, cancel := context.WithTimeout(ctx, genesisDownloadTimeout)
+	defer cancel()
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, source, nil)
 	if err != nil {
 		return nil, err

@@ -45,6 +45,7 @@ type node struct {
 	tasks *errgroup.Group
 	ctx   context.Context
 
+	// genesis has no AppState.
 	genesis     *chain.Genesis
 	store       *store.Store
 	application application
@@ -88,9 +89,6 @@ func Run(ctx context.Context, home string, env platform.Environment) (err error)
 	if node.config, err = LoadConfig(home); err != nil {
 		return err
 	}
-	if node.genesis, err = ReadGenesis(GenesisPath(home)); err != nil {
-		return err
-	}
 	if node.store, err = store.Open(env.FS, filepath.Join(home, "data", "blocks")); err != nil {
 		return err
 	}
@@ -125,15 +123,18 @@ func (node *node) openApplication() (application, error) {
 
 // start builds every component before it starts any, because their callbacks refer to one another.
 func (node *node) start() (err error) {
+	summary, readGenesis, err := loadGenesisSummary(node.home)
+	if err != nil {
+		return err
+	}
+	node.genesis = &summary.Genesis
 	node.executor, err = execution.Open(node.ctx, execution.Config{
-		Genesis: node.genesis, Store: node.store, Application: node.application, Logger: node.env.Logger,
+		GenesisHash: summary.Hash, ReadGenesis: readGenesis, Store: node.store, Application: node.application, Logger: node.env.Logger,
 		RetainBlocks: node.config.Storage.RetainBlocks, OnCommit: node.handleCommit,
 	})
 	if err != nil {
 		return err
 	}
-	// The application state of a genesis can take many megabytes, and is not needed again.
-	node.genesis.AppState = nil
 	if err := node.openSigner(); err != nil {
 		return err
 	}

@@ -85,8 +85,11 @@ func startTestNode(t testing.TB, validatorCount int, edits ...func(*Config)) *te
 		Config: mempool.DefaultConfig(), Application: application, Logger: logger, GetUpcomingProposers: func(int) []chain.Address { return nil },
 	})
 	p2ptest.RunInBackground(t, host.Run)
+	genesisHash, err := node.Genesis.Hash()
+	require.NoError(t, err)
+	readGenesis := func() (*chain.Genesis, error) { return node.Genesis, nil }
 	node.executor, err = execution.Open(t.Context(), execution.Config{
-		Genesis: node.Genesis, Store: node.store, Application: application, Logger: logger,
+		GenesisHash: genesisHash, ReadGenesis: readGenesis, Store: node.store, Application: application, Logger: logger,
 		OnCommit: func(committed *execution.Committed) {
 			node.mempool.Update(committed.State, committed.Block.Transactions)
 			node.editStatus(func(status *Status) { status.State = committed.State })
@@ -108,7 +111,7 @@ func startTestNode(t testing.TB, validatorCount int, edits ...func(*Config)) *te
 	registry.MustRegister(collectors.NewGoCollector())
 	node.server = NewServer(config, Backend{
 		Node:    NodeInfo{ID: host.ID().String(), Moniker: "test", Version: "v1", PublicKey: &node.Genesis.Validators[0].PublicKey},
-		Genesis: node.Genesis, ReadGenesis: func() (*chain.Genesis, error) { return node.Genesis, nil },
+		Genesis: node.Genesis, ReadGenesis: readGenesis,
 		GetStatus: node.getStatus, GetState: func() *chain.State { return node.getStatus().State },
 		GetPeers: host.Peers, AddEvidence: node.executor.SubmitEvidence,
 		Store: node.store, Mempool: node.mempool, Application: application, Metrics: registry, Logger: logger,

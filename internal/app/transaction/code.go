@@ -23,6 +23,7 @@ const (
 	CodeStillJailed
 	CodeNoDelegation
 	CodeInvalidQuery
+	CodeBadPossessionProof
 	// CodeCount is the number of result codes.
 	CodeCount
 )
@@ -36,7 +37,7 @@ var codeDescriptions = [CodeCount]string{
 	CodeInsufficientFunds:   "amount plus fee exceeds the sender's balance",
 	CodeFeeTooLow:           "fee is below the parameter minimum_fee",
 	CodeUnknownValidator:    "no validator has this consensus address",
-	CodeValidatorExists:     "a validator with this consensus key exists; check its owner before delegating to it",
+	CodeValidatorExists:     "a validator with this consensus key exists",
 	CodeInvalidConsensusKey: "consensus key is not a valid ed25519 public key",
 	CodeStakeTooLow:         "amount is zero, or the validator's stake is below the parameter stake_per_power",
 	CodeInsufficientStake:   "amount exceeds the delegated stake",
@@ -46,6 +47,7 @@ var codeDescriptions = [CodeCount]string{
 	CodeStillJailed:         "validator's jailed_until_height has not been reached",
 	CodeNoDelegation:        "sender has no delegation to this validator",
 	CodeInvalidQuery:        "query is invalid",
+	CodeBadPossessionProof:  "proof of possession is not the consensus key's signature for the sender's address",
 }
 
 // DescribeCode returns the log message of a result code, empty for CodeOK.

@@ -52,7 +52,7 @@ type Kind uint8
 // The operations, each with the fields of its body.
 const (
 	KindTransfer        Kind = iota + 1 // Target (recipient), Amount
-	KindCreateValidator                 // ConsensusKey, Amount, CommissionBasisPoints, Name
+	KindCreateValidator                 // ConsensusKey, Amount, CommissionBasisPoints, Name, PossessionProof
 	KindDelegate                        // Target (validator), Amount
 	KindUndelegate                      // Target (validator), Amount
 	KindWithdrawRewards                 // Target (validator)
@@ -61,7 +61,7 @@ const (
 
 var bodySizes = [...]int{
 	KindTransfer:        AddressSize + 8,
-	KindCreateValidator: 32 + 8 + 2 + MaxNameSize,
+	KindCreateValidator: 32 + 8 + 2 + MaxNameSize + ed25519.SignatureSize,
 	KindDelegate:        AddressSize + 8,
 	KindUndelegate:      AddressSize + 8,
 	KindWithdrawRewards: AddressSize,
@@ -116,6 +116,8 @@ type Transaction struct {
 	ConsensusKey          [32]byte
 	CommissionBasisPoints uint16
 	Name                  Name
+	// PossessionProof is the signature by ConsensusKey that names the sender as its owner.
+	PossessionProof *[ed25519.SignatureSize]byte
 
 	Memo []byte
 }
@@ -129,6 +131,8 @@ func (transaction *Transaction) Validate() error {
 		return fmt.Errorf("%w: memo has %d bytes, limit %d", ErrMalformed, len(transaction.Memo), MaxMemoSize)
 	case transaction.Kind != KindCreateValidator:
 		return nil
+	case transaction.PossessionProof == nil:
+		return fmt.Errorf("%w: a new validator has no proof of possession", ErrMalformed)
 	case transaction.CommissionBasisPoints > BasisPointsPerUnit:
 		return fmt.Errorf("%w: commission is %d basis points, limit %d", ErrMalformed, transaction.CommissionBasisPoints, BasisPointsPerUnit)
 	}
@@ -163,7 +167,7 @@ func (transaction *Transaction) appendBody(buffer []byte) []byte {
 		buffer = append(buffer, transaction.ConsensusKey[:]...)
 		buffer = binary.BigEndian.AppendUint64(buffer, transaction.Amount)
 		buffer = binary.BigEndian.AppendUint16(buffer, transaction.CommissionBasisPoints)
-		return append(buffer, transaction.Name[:]...)
+		return append(append(buffer, transaction.Name[:]...), transaction.PossessionProof[:]...)
 	case KindWithdrawRewards, KindUnjail:
 		return append(buffer, transaction.Target[:]...)
 	default:
@@ -171,7 +175,7 @@ func (transaction *Transaction) appendBody(buffer []byte) []byte {
 	}
 }
 
-// Decode parses encoded without verifying its signature. Memo aliases encoded.
+// Decode parses encoded without verifying its signature. Memo and PossessionProof alias encoded.
 func Decode(encoded []byte) (transaction Transaction, err error) {
 	if len(encoded) < headerSize {
 		return transaction, fmt.Errorf("%w: %d bytes are less than the header's %d", ErrMalformed, len(encoded), headerSize)
@@ -201,6 +205,7 @@ func (transaction *Transaction) decodeBody(body []byte) {
 		transaction.Amount = binary.BigEndian.Uint64(body[32:])
 		transaction.CommissionBasisPoints = binary.BigEndian.Uint16(body[40:])
 		transaction.Name = Name(body[42:])
+		transaction.PossessionProof = (*[ed25519.SignatureSize]byte)(body[42+MaxNameSize:])
 	case KindWithdrawRewards, KindUnjail:
 		transaction.Target = Address(body)
 	default:

@@ -76,8 +76,11 @@ func (network *Network) NewTransfers(count int) [][]byte {
 func (network *Network) NewValidatorCreation(name string, power uint64) []byte {
 	publicKey, privateKey := chaintest.NewKey(name)
 	network.Keys[publicKey] = privateKey
+	owner := chain.PublicKey(network.senderKey[ed25519.SeedSize:]).Address()
+	proof := ed25519.Sign(privateKey, chain.GetPossessionSignBytes(owner))
 	return network.SignTransaction(transaction.Transaction{
-		Kind: transaction.KindCreateValidator, ConsensusKey: publicKey, Amount: power * network.AppGenesis.Params.StakePerPower,
+		Kind: transaction.KindCreateValidator, ConsensusKey: publicKey, PossessionProof: (*[ed25519.SignatureSize]byte)(proof),
+		Amount: power * network.AppGenesis.Params.StakePerPower,
 	})
 }
 
@@ -121,8 +124,11 @@ func (network *Network) OpenNode(t testing.TB, options Options) (*Node, error) {
 	if options.WrapApplication != nil {
 		node.Application = options.WrapApplication(node.builtIn)
 	}
+	genesisHash, err := network.Genesis.Hash()
+	require.NoError(t, err)
 	node.Executor, err = execution.Open(t.Context(), execution.Config{
-		Genesis: network.Genesis, Store: node.Store, Application: node.Application, RetainBlocks: options.RetainBlocks, OnCommit: options.OnCommit,
+		GenesisHash: genesisHash, ReadGenesis: func() (*chain.Genesis, error) { return network.Genesis, nil },
+		Store: node.Store, Application: node.Application, RetainBlocks: options.RetainBlocks, OnCommit: options.OnCommit,
 	})
 	if err != nil {
 		return nil, errors.Join(err, node.Close())
