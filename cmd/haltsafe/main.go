@@ -3,8 +3,13 @@ package main
 
 import (
 	"os"
+	"runtime"
 
 	"github.com/haltsafe/haltsafe/internal/cli"
 )
 
-func main() { os.Exit(cli.Main()) }
+func main() {
+	// Linking runtime/pprof turns on heap sampling, which only a profiled test network needs.
+	runtime.MemProfileRate = 0
+	os.Exit(cli.Main())
+}

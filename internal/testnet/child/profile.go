@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/signal"
 	"path/filepath"
+	"runtime"
 	"runtime/pprof"
 	"syscall"
 )
@@ -15,6 +16,9 @@ const (
 	StartProfileSignal = syscall.SIGUSR1
 	StopProfileSignal  = syscall.SIGUSR2
 )
+
+// heapSampleBytes is the runtime's default, which main turns off.
+const heapSampleBytes = 512 << 10
 
 // serveProfileSignals writes profiles to pathPrefix.cpu.pprof, and so on.
 func serveProfileSignals(pathPrefix string) {
@@ -31,6 +35,7 @@ func serveProfileSignals(pathPrefix string) {
 			}
 			err = errors.Join(err, writeProfile(pathPrefix, "heap"), writeProfile(pathPrefix, "goroutine"))
 		case cpuFile == nil:
+			runtime.MemProfileRate = heapSampleBytes
 			if cpuFile, err = os.Create(pathPrefix + ".cpu.pprof"); err == nil {
 				err = pprof.StartCPUProfile(cpuFile)
 			}
