@@ -64,6 +64,7 @@ func (store *Store) CommitBlock(entry Entry) error {
 		if err != nil {
 			return err
 		}
+		evictPrefix(store.file, store.syncedSize-cachedTailSize)
 		active := store.getActiveSegment()
 		active.mutex.Lock()
 		active.index = active.index.withBlock(offset, reference.id.Hash, entry.TransactionHashes)
