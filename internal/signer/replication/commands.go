@@ -77,7 +77,7 @@ func (replica *Replica) initialize(key *keyState, command *protocol.Initialize) 
 	}
 	key.initialized, key.retiredBelow = true, 0
 	key.restored, key.imported = key.Stock && !command.Generated && command.History == nil, !key.Stock && !command.Generated
-	replica.noteImportProcess(key)
+	replica.noteLogProcess(key)
 	if key.Stock {
 		for index, member := range command.Members {
 			key.machines[index] = member.Identity

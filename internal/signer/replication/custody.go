@@ -38,8 +38,8 @@ func (replica *Replica) observeClaims(key *keyState, claims chain.ClaimEntry) er
 	key.latest.firstHeight = claims.EffectiveHeight
 	key.takeOver = key.takeOver && !key.latest.isMember
 	// The log then covers the heights of both claims, even if the latest omits this replica's process.
-	if key.imported && replica.isClaimedAfterImport(key, claims.Previous) {
-		key.imported = false
+	if (key.imported || key.restored) && replica.coversClaim(key, claims.Previous) {
+		key.imported, key.restored = false, false
 		replica.save(key)
 	}
 	if claim := key.migration.Claim; claim != nil && claim.Sequence < claims.Latest.Sequence {
@@ -154,8 +154,10 @@ func (replica *Replica) applyHaltProof(key *keyState, proof *protocol.HaltProof)
 	return nil
 }
 
-func (replica *Replica) isClaimedAfterImport(key *keyState, claim *chain.Claim) bool {
-	return claim != nil && slices.Contains(key.importProcesses, claim.GetMember(replica.config.Index).Incarnation.Random)
+// coversClaim reports whether claim lists a process that ran on this log since its import or restore. No
+// earlier process can have signed under that claim.
+func (replica *Replica) coversClaim(key *keyState, claim *chain.Claim) bool {
+	return claim != nil && slices.Contains(key.logProcesses, claim.GetMember(replica.config.Index).Incarnation.Random)
 }
 
 // getState returns how far the record covers the heights of the group's claim.
@@ -172,7 +174,7 @@ func (replica *Replica) getLogState(key *keyState, group *group) protocol.KeySta
 	switch {
 	case group.isMember && group.isContinuous:
 		return protocol.StateContinuous
-	case key.restored || key.imported && !replica.isClaimedAfterImport(key, group.claim) || !isCustodian:
+	case (key.restored || key.imported) && !replica.coversClaim(key, group.claim) || !isCustodian:
 		return protocol.StateRestored
 	}
 	return protocol.StateIntact

@@ -59,9 +59,9 @@ type durableState struct {
 	missing chain.Position
 	// imported means that the log is undamaged, but that another signer may have signed more.
 	imported bool
-	// importProcesses has the random numbers of the latest processes that ran on this log after the
-	// import. The log covers every height of a claim that lists one of them.
-	importProcesses []uint64
+	// logProcesses has the random numbers of the latest processes that ran on this log after the
+	// import or the restore. The log covers every height of a claim that lists one of them.
+	logProcesses []uint64
 	// ownClaimSequence is that of the highest claim for its own cluster that this replica has signed.
 	ownClaimSequence uint64
 	// retiredBelow disables the groups of lower sequence numbers.
@@ -71,9 +71,9 @@ type durableState struct {
 	migration    protocol.Migration
 }
 
-// maxImportProcesses bounds the restarts between a migration's claim and the target's first vote that
+// maxLogProcesses bounds the restarts between a migration's claim and the target's first vote that
 // leave the target intact.
-const maxImportProcesses = 64
+const maxLogProcesses = 64
 
 type entry = protection.Entry[slot]
 
@@ -147,9 +147,9 @@ func (replica *Replica) renewNonce(key *keyState) {
 	key.nonce = binary.BigEndian.Uint64(digest[:]) | 1
 }
 
-func (replica *Replica) noteImportProcess(key *keyState) {
-	if processes := key.importProcesses; key.imported && !slices.Contains(processes, replica.config.Random) {
-		key.importProcesses = append(processes[max(0, len(processes)+1-maxImportProcesses):], replica.config.Random)
+func (replica *Replica) noteLogProcess(key *keyState) {
+	if processes := key.logProcesses; (key.imported || key.restored) && !key.Stock && !slices.Contains(processes, replica.config.Random) {
+		key.logProcesses = append(processes[max(0, len(processes)+1-maxLogProcesses):], replica.config.Random)
 		replica.save(key)
 	}
 }

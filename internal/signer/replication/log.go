@@ -60,7 +60,7 @@ func encodeKey(key *keyState) *signerpb.LogKey {
 		Key: uint64(key.id), Mark: key.Mark.ToProto(), Lock: key.Lock.ToProto(),
 		BurnHeight: key.Burn.Height, BurnRound: key.Burn.Round, LockUnknown: key.Burn.LockUnknown,
 		Initialized: key.initialized, Restored: key.restored, Imported: key.imported, RetiredBelow: key.retiredBelow, GenesisHash: key.genesisHash[:],
-		ImportProcesses: key.importProcesses, OwnClaimSequence: key.ownClaimSequence,
+		LogProcesses: key.logProcesses, OwnClaimSequence: key.ownClaimSequence,
 	}
 	if key.isMissingSignature() {
 		wire.Missing = key.missing.ToProto()
@@ -162,7 +162,7 @@ func (replica *Replica) replayKey(wire *signerpb.LogKey) error {
 	earlier := key.History
 	key.durableState = durableState{
 		initialized: wire.GetInitialized(), restored: wire.GetRestored(), imported: wire.GetImported(), retiredBelow: wire.GetRetiredBelow(),
-		importProcesses: wire.GetImportProcesses(), ownClaimSequence: wire.GetOwnClaimSequence(),
+		logProcesses: wire.GetLogProcesses(), ownClaimSequence: wire.GetOwnClaimSequence(),
 	}
 	mark, markErr := chain.PositionFromProto(wire.GetMark())
 	lock, lockErr := protocol.LockFromProto(wire.GetLock())

@@ -119,7 +119,7 @@ func (replica *Replica) retireForMigration(key *keyState, command *protocol.Reti
 	}
 	// A process that the other claim lists may have signed since, so this history is no longer complete.
 	if replica.dropAlternative(key, claim) {
-		retirement.Member = false
+		retirement.Member, retirement.State = false, protocol.StateRestored
 	}
 	if err := replica.storeMigrationClaim(key, claim); err != nil {
 		return err
@@ -200,7 +200,7 @@ func (replica *Replica) receiveHandover(key *keyState, handover *protocol.Handov
 	if !handover.IsActive() {
 		return nil
 	}
-	key.restored, key.imported = key.restored || state <= protocol.StateRestored, false
+	key.restored, key.imported = key.restored && !replica.coversClaim(key, handover.Claim) || state <= protocol.StateRestored, false
 	// The source may have signed until now, so attestations to an earlier nonce prove nothing.
 	replica.renewNonce(key)
 	if isComplete && replica.isListedProcess(handover.Claim.Members) && !group.wasMember {

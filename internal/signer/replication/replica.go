@@ -123,7 +123,9 @@ func NewReplica(config Config, records [][]byte, restoreSign string) (*Replica, 
 	}
 	replica.incarnation.Counter++
 	for _, key := range replica.records {
-		key.restored = key.restored || restoreSign != ""
+		if restoreSign != "" {
+			key.restored, key.logProcesses = true, nil
+		}
 	}
 	return replica, nil
 }
@@ -157,7 +159,7 @@ func (replica *Replica) AddKey(now time.Duration, description protocol.Key, sign
 		replica.renewNonce(key)
 		key.latest = replica.newGroup(key, nil)
 	}
-	replica.noteImportProcess(key)
+	replica.noteLogProcess(key)
 	replica.bindMachine(key)
 	replica.sendJoins(key)
 	return nil

@@ -46,6 +46,7 @@ const (
 	counterRepairedRecords
 	counterRecoveryMessages
 	counterMigrations
+	counterReturnMigrations
 	counterHandovers
 	counterCount
 )
@@ -61,6 +62,7 @@ var counterNames = [counterCount]string{
 	counterNilOnlyRefusals: "nil_only_refusals", counterClosedRefusals: "closed_refusals", counterLostRaces: "lost_races",
 	counterPeerProofs: "peer_proofs", counterHaltProofs: "halt_proofs", counterClaims: "claims", counterSupersededReplicas: "superseded_replicas",
 	counterRepairedRecords: "repaired_records", counterRecoveryMessages: "recovery_messages", counterMigrations: "migrations", counterHandovers: "halt_handovers",
+	counterReturnMigrations: "return_migrations",
 }
 
 // proofCounters maps the start of an unfenced event's detail to its counter.

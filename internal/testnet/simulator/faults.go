@@ -322,11 +322,34 @@ func (injector *faultInjector) startMigration() {
 	}) {
 		return
 	}
+	isTold := func(*nodeProcess) bool { return injector.drawPercent(80) }
+	if former := injector.findFormerCluster(source); former != nil && injector.drawPercent(50) {
+		injector.count(counterReturnMigrations)
+		injector.migrateKeys(source, former, isTold)
+		return
+	}
 	replicaCount := drawElement(injector.scheduler, []int{1, 3})
 	if source.exposure.isOfOneReplica() {
 		replicaCount = 3
 	}
-	injector.migrateCluster(source, replicaCount, func(*nodeProcess) bool { return injector.drawPercent(80) })
+	injector.migrateCluster(source, replicaCount, isTold)
+}
+
+// findFormerCluster returns the cluster from which the keys have finished moving to current, if all of it is running.
+func (world *world) findFormerCluster(current *cluster) *cluster {
+	var former *cluster
+	for _, driver := range world.migrations {
+		if driver.validator.cluster == current && !driver.hasEnded {
+			return nil
+		}
+		if driver.target == current {
+			former = driver.source
+		}
+	}
+	if former == nil || len(former.clones) > 0 || slices.ContainsFunc(former.replicas, func(process *replicaProcess) bool { return !process.isUp }) {
+		return nil
+	}
+	return former
 }
 
 func (injector *faultInjector) repeatImport() {

@@ -22,7 +22,9 @@ type migrationDriver struct {
 	isRolledBack struct{ source, target bool }
 	// isCommitted means that the command has reported success, and that the chain names the target.
 	isCommitted bool
-	waitingFor  string
+	// hasEnded adds that the claim is in force.
+	hasEnded   bool
+	waitingFor string
 	// bundles are the handovers that the target has held, for repeated imports.
 	bundles []*protocol.Handover
 }
@@ -38,11 +40,17 @@ func (world *world) migrateCluster(source *cluster, replicaCount int, isTold fun
 		defer func() { process.flushesInstantly = false }()
 		process.start()
 	}
+	world.migrateKeys(source, target, isTold)
+	return target
+}
+
+// migrateKeys moves every key of source to target, which may have held them before.
+func (world *world) migrateKeys(source, target *cluster, isTold func(*nodeProcess) bool) {
 	for _, validator := range source.validators {
 		validator.cluster = target
 		target.initializeKey(validator, false)
 		for _, node := range validator.nodes {
-			if isTold(node) {
+			if isTold(node) && !slices.Contains(node.routes, target.replicas[0]) {
 				node.addRoutes(target.replicas)
 			}
 		}
@@ -50,7 +58,6 @@ func (world *world) migrateCluster(source *cluster, replicaCount int, isTold fun
 		world.migrations = append(world.migrations, driver)
 		world.schedule(migrationPollInterval, driver.poll)
 	}
-	return target
 }
 
 func (driver *migrationDriver) poll() {
@@ -83,6 +90,7 @@ func (driver *migrationDriver) awaitCommit(predecessor *chain.Claim) {
 	driver.isCommitted = driver.isCommitted || entry.Latest.ClusterID == driver.target.id
 	switch {
 	case driver.isCommitted && (entry.EffectiveHeight < world.ledger.getHeight() || entry.Previous != nil && entry.Previous.ClusterID == driver.target.id):
+		driver.hasEnded = true
 	case driver.isRolledBack.source && driver.isRolledBack.target:
 		driver.isRolledBack.target = false
 		driver.poll()

@@ -94,13 +94,28 @@ func runHaltMigration(world *world, _ int) {
 	}
 	world.build(plan)
 	world.waitUntilContinuous()
+	source, former := world.clusters[0], (*cluster)(nil)
+	if world.drawPercent(25) {
+		former, source = source, world.migrateCluster(source, drawReplicaCount(), func(*nodeProcess) bool { return true })
+		for world.findFormerCluster(source) == nil {
+			world.requireProgress()
+		}
+		// It no longer holds the key, so this is inside the fault model whatever its exposure.
+		world.restoreCluster(former)
+	}
 	world.runFor(world.drawDuration(0, time.Second))
 	lost, others := world.selectProcesses(func(process process) bool { return getOperator(process).staysDown })
 	world.addPartition(listHosts(lost), listHosts(others))
 	returning := world.validators[2].nodes[0]
 	returning.stop(stopKill)
 	world.runFor(world.drawDuration(2*time.Second, 6*time.Second))
-	world.migrateCluster(world.clusters[0], drawReplicaCount(), func(*nodeProcess) bool { return world.drawPercent(80) })
+	isTold := func(*nodeProcess) bool { return world.drawPercent(80) }
+	if former != nil {
+		world.count(counterReturnMigrations)
+		world.migrateKeys(source, former, isTold)
+	} else {
+		world.migrateCluster(source, drawReplicaCount(), isTold)
+	}
 	world.schedule(world.drawDuration(0, 5*time.Second), returning.start)
 	world.injectFaults(world.drawDuration(0, 12*time.Second), append(world.drawFaultKinds(), (*faultInjector).stopCluster, (*faultInjector).repeatImport))
 	world.requireRecovery()

@@ -42,6 +42,16 @@ func (process *replicaProcess) rollBack(moment time.Duration, sign wal.RestoreSi
 	world.tracef(process.name, "is rolled back to %v, sign %q", moment, sign)
 }
 
+// restoreCluster restarts every replica from one past moment, with or without a sign.
+func (world *world) restoreCluster(cluster *cluster) {
+	moment, sign := world.drawDuration(keyCreationTime, world.now), drawElement(world.scheduler, []wal.RestoreSign{wal.SignNone, wal.SignCopied, wal.SignEmpty})
+	for _, process := range cluster.replicas {
+		process.stop(stopPowerLoss)
+		process.rollBack(moment, sign)
+		process.start()
+	}
+}
+
 // rollBack replaces the disk of a stopped node by its state at moment. It does nothing if that
 // would destroy the last copy of a block, without which no design can resume.
 func (node *nodeProcess) rollBack(moment time.Duration) {

@@ -1032,7 +1032,7 @@ type LogKey struct {
 	Machines     [][]byte               `protobuf:"bytes,13,rep,name=machines,proto3" json:"machines,omitempty"`
 	// JSON of protocol.Migration
 	Migration        []byte            `protobuf:"bytes,14,opt,name=migration,proto3" json:"migration,omitempty"`
-	ImportProcesses  []uint64          `protobuf:"fixed64,15,rep,packed,name=import_processes,json=importProcesses,proto3" json:"import_processes,omitempty"`
+	LogProcesses     []uint64          `protobuf:"fixed64,15,rep,packed,name=log_processes,json=logProcesses,proto3" json:"log_processes,omitempty"`
 	OwnClaimSequence uint64            `protobuf:"varint,16,opt,name=own_claim_sequence,json=ownClaimSequence,proto3" json:"own_claim_sequence,omitempty"`
 	Missing          *chainpb.Position `protobuf:"bytes,17,opt,name=missing,proto3" json:"missing,omitempty"`
 	unknownFields    protoimpl.UnknownFields
@@ -1167,9 +1167,9 @@ func (x *LogKey) GetMigration() []byte {
 	return nil
 }
 
-func (x *LogKey) GetImportProcesses() []uint64 {
+func (x *LogKey) GetLogProcesses() []uint64 {
 	if x != nil {
-		return x.ImportProcesses
+		return x.LogProcesses
 	}
 	return nil
 }
@@ -2093,7 +2093,7 @@ const file_internal_signer_protocol_signerpb_signer_proto_rawDesc = "" +
 	"\x06issued\x18\x04 \x01(\bR\x06issued\"S\n" +
 	"\tLogIssued\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x124\n" +
-	"\bposition\x18\x02 \x01(\v2\x18.haltsafe.chain.PositionR\bposition\"\xef\x04\n" +
+	"\bposition\x18\x02 \x01(\v2\x18.haltsafe.chain.PositionR\bposition\"\xe9\x04\n" +
 	"\x06LogKey\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12,\n" +
 	"\x04mark\x18\x02 \x01(\v2\x18.haltsafe.chain.PositionR\x04mark\x12)\n" +
@@ -2111,8 +2111,8 @@ const file_internal_signer_protocol_signerpb_signer_proto_rawDesc = "" +
 	"\rretired_below\x18\v \x01(\x04R\fretiredBelow\x12!\n" +
 	"\fgenesis_hash\x18\f \x01(\fR\vgenesisHash\x12\x1a\n" +
 	"\bmachines\x18\r \x03(\fR\bmachines\x12\x1c\n" +
-	"\tmigration\x18\x0e \x01(\fR\tmigration\x12)\n" +
-	"\x10import_processes\x18\x0f \x03(\x06R\x0fimportProcesses\x12,\n" +
+	"\tmigration\x18\x0e \x01(\fR\tmigration\x12#\n" +
+	"\rlog_processes\x18\x0f \x03(\x06R\flogProcesses\x12,\n" +
 	"\x12own_claim_sequence\x18\x10 \x01(\x04R\x10ownClaimSequence\x122\n" +
 	"\amissing\x18\x11 \x01(\v2\x18.haltsafe.chain.PositionR\amissing\">\n" +
 	"\tLogMemory\x12\x19\n" +

@@ -1092,12 +1092,12 @@ func (m *LogKey) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x80
 	}
-	if len(m.ImportProcesses) > 0 {
-		for iNdEx := len(m.ImportProcesses) - 1; iNdEx >= 0; iNdEx-- {
+	if len(m.LogProcesses) > 0 {
+		for iNdEx := len(m.LogProcesses) - 1; iNdEx >= 0; iNdEx-- {
 			i -= 8
-			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ImportProcesses[iNdEx]))
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.LogProcesses[iNdEx]))
 		}
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ImportProcesses)*8))
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.LogProcesses)*8))
 		i--
 		dAtA[i] = 0x7a
 	}
@@ -2580,8 +2580,8 @@ func (m *LogKey) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if len(m.ImportProcesses) > 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.ImportProcesses)*8)) + len(m.ImportProcesses)*8
+	if len(m.LogProcesses) > 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.LogProcesses)*8)) + len(m.LogProcesses)*8
 	}
 	if m.OwnClaimSequence != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.OwnClaimSequence))
@@ -5800,7 +5800,7 @@ func (m *LogKey) UnmarshalVT(dAtA []byte) error {
 				}
 				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 				iNdEx += 8
-				m.ImportProcesses = append(m.ImportProcesses, v)
+				m.LogProcesses = append(m.LogProcesses, v)
 			} else if wireType == 2 {
 				var packedLen int
 				for shift := uint(0); ; shift += 7 {
@@ -5829,8 +5829,8 @@ func (m *LogKey) UnmarshalVT(dAtA []byte) error {
 				}
 				var elementCount int
 				elementCount = packedLen / 8
-				if elementCount != 0 && len(m.ImportProcesses) == 0 {
-					m.ImportProcesses = make([]uint64, 0, elementCount)
+				if elementCount != 0 && len(m.LogProcesses) == 0 {
+					m.LogProcesses = make([]uint64, 0, elementCount)
 				}
 				for iNdEx < postIndex {
 					var v uint64
@@ -5839,10 +5839,10 @@ func (m *LogKey) UnmarshalVT(dAtA []byte) error {
 					}
 					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 					iNdEx += 8
-					m.ImportProcesses = append(m.ImportProcesses, v)
+					m.LogProcesses = append(m.LogProcesses, v)
 				}
 			} else {
-				return fmt.Errorf("proto: wrong wireType = %d for field ImportProcesses", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field LogProcesses", wireType)
 			}
 		case 16:
 			if wireType != 0 {
@@ -10749,7 +10749,7 @@ func (m *LogKey) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 				iNdEx += 8
-				m.ImportProcesses = append(m.ImportProcesses, v)
+				m.LogProcesses = append(m.LogProcesses, v)
 			} else if wireType == 2 {
 				var packedLen int
 				for shift := uint(0); ; shift += 7 {
@@ -10778,8 +10778,8 @@ func (m *LogKey) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				var elementCount int
 				elementCount = packedLen / 8
-				if elementCount != 0 && len(m.ImportProcesses) == 0 {
-					m.ImportProcesses = make([]uint64, 0, elementCount)
+				if elementCount != 0 && len(m.LogProcesses) == 0 {
+					m.LogProcesses = make([]uint64, 0, elementCount)
 				}
 				for iNdEx < postIndex {
 					var v uint64
@@ -10788,10 +10788,10 @@ func (m *LogKey) UnmarshalVTUnsafe(dAtA []byte) error {
 					}
 					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 					iNdEx += 8
-					m.ImportProcesses = append(m.ImportProcesses, v)
+					m.LogProcesses = append(m.LogProcesses, v)
 				}
 			} else {
-				return fmt.Errorf("proto: wrong wireType = %d for field ImportProcesses", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field LogProcesses", wireType)
 			}
 		case 16:
 			if wireType != 0 {
