@@ -14,10 +14,10 @@ import (
 	"github.com/haltsafe/haltsafe/internal/signature"
 )
 
-// A transaction is a public key, padding and a signature.
+// A transaction is a public key, padding, a hint and a signature.
 const (
 	transactionBytes = 200
-	signedBytes      = transactionBytes - ed25519.SignatureSize
+	signedBytes      = transactionBytes - signature.HintSize - ed25519.SignatureSize
 	submitInterval   = 250 * time.Millisecond
 )
 
@@ -25,7 +25,7 @@ const (
 func verifyTransactions(transactions [][]byte) {
 	batch := signature.NewBatch(len(transactions))
 	for _, transaction := range transactions {
-		batch.Add((*[32]byte)(transaction), (*[64]byte)(transaction[signedBytes:]), nil, transaction[:signedBytes])
+		batch.Add((*[32]byte)(transaction), (*[64]byte)(transaction[signedBytes+signature.HintSize:]), (*signature.Hint)(transaction[signedBytes:]), transaction[:signedBytes])
 	}
 	if slices.Contains(batch.Verify(), false) {
 		panic("a transaction was corrupted in transit")
@@ -39,9 +39,11 @@ func (node *node) generateLoad(ctx context.Context, submit func([][]byte)) {
 	transactions := make([][]byte, tickCount*node.TransactionsPerSecond/ticksPerSecond/len(node.Addresses))
 	for sequence := range transactions {
 		publicKey, privateKey := chaintest.NewKey(fmt.Sprint(node.Index, "/", sequence))
-		transactions[sequence] = make([]byte, signedBytes, transactionBytes)
+		transactions[sequence] = make([]byte, signedBytes)
 		copy(transactions[sequence], publicKey[:])
-		transactions[sequence] = append(transactions[sequence], ed25519.Sign(privateKey, transactions[sequence])...)
+		signed := ed25519.Sign(privateKey, transactions[sequence])
+		hint := signature.ComputeHint((*[32]byte)(&publicKey), (*[64]byte)(signed))
+		transactions[sequence] = slices.Concat(transactions[sequence], hint[:], signed)
 	}
 	start := node.StartTime.Add(rand.N(submitInterval))
 	for tick := 0; tick < tickCount && ctx.Err() == nil; tick++ {

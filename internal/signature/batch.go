@@ -2,7 +2,7 @@
 // rules, with the same verdict for each as curve25519-voi's single
 // verification. Unlike that library's BatchVerifier, it merges the terms of
 // equal public keys, finds invalid signatures by bisection, and takes a Hint
-// in place of a square root (journal/transaction-signatures.md).
+// in place of two square roots (journal/transaction-signatures.md).
 package signature
 
 import (
@@ -13,6 +13,7 @@ import (
 	"sync"
 
 	"filippo.io/edwards25519"
+	fp "github.com/cloudflare/circl/math/fp25519"
 	"github.com/oasisprotocol/curve25519-voi/curve"
 	"github.com/oasisprotocol/curve25519-voi/curve/scalar"
 )
@@ -30,7 +31,8 @@ const (
 )
 
 var basePoint = func() (point affinePoint) {
-	point.decode((*[32]byte)(curve.ED25519_BASEPOINT_COMPRESSED), nil)
+	encoded := (*[32]byte)(curve.ED25519_BASEPOINT_COMPRESSED)
+	point.decode(encoded, recoverX(encoded))
 	return point
 }()
 
@@ -38,6 +40,7 @@ var basePoint = func() (point affinePoint) {
 type entry struct {
 	verdictIndex, keyIndex int
 	encodedCommitment      [32]byte
+	hint                   Hint
 	commitment             affinePoint
 	response, challenge    edwards25519.Scalar
 	// weight is the secret random coefficient z of the batch equation.
@@ -45,24 +48,26 @@ type entry struct {
 	encodedWeight [16]byte
 }
 
-// publicKey is a distinct key A of a batch.
-type publicKey struct {
+// distinctKey is a public key A of a batch.
+type distinctKey struct {
 	encoded [32]byte
-	point   affinePoint
-	// coefficient is that of the current sum, if isInSum is set.
-	coefficient      edwards25519.Scalar
-	isValid, isInSum bool
+	// x and point are set if isDecoded is, and coefficient, that of the current sum, if isInSum is.
+	x                  fp.Elt
+	point              affinePoint
+	coefficient        edwards25519.Scalar
+	isDecoded, isInSum bool
 }
 
 // Batch collects signatures. It is not safe for concurrent use.
 type Batch struct {
-	// entries holds the signatures that pass decoding, and valid a verdict for every signature.
-	entries    []entry
-	valid      []bool
-	keys       []publicKey
-	keyIndexes map[[32]byte]int
-	hashInput  []byte
-	random     *rand.ChaCha8
+	// entries holds the signatures that may be valid, and commitmentXs the x coordinate of each R.
+	entries      []entry
+	commitmentXs []fraction
+	valid        []bool
+	keys         []distinctKey
+	keyIndexes   map[[32]byte]int
+	hashInput    []byte
+	random       *rand.ChaCha8
 
 	terms           []term
 	multiplier      multiplier
@@ -78,17 +83,16 @@ var batchPool = sync.Pool{New: func() any {
 // NewBatch returns an empty batch with room for capacity signatures.
 func NewBatch(capacity int) *Batch {
 	batch := batchPool.Get().(*Batch)
-	batch.entries, batch.valid = slices.Grow(batch.entries, capacity), make([]bool, 0, capacity)
+	batch.entries, batch.commitmentXs = slices.Grow(batch.entries, capacity), slices.Grow(batch.commitmentXs, capacity)
+	batch.valid = make([]bool, 0, capacity)
 	return batch
 }
 
-// Add appends a signature over the concatenation of messageParts. hint may be nil. A wrong one makes
-// the signature invalid.
+// Add appends a signature over the concatenation of messageParts. A wrong hint makes it invalid.
 func (batch *Batch) Add(publicKey *[32]byte, signature *[64]byte, hint *Hint, messageParts ...[]byte) {
-	added := entry{verdictIndex: len(batch.valid), keyIndex: batch.addKey(publicKey), encodedCommitment: [32]byte(signature[:32])}
-	_, err := added.response.SetCanonicalBytes(signature[32:])
-	isDecoded := err == nil && batch.keys[added.keyIndex].isValid && added.commitment.decode(&added.encodedCommitment, hint)
-	if batch.valid = append(batch.valid, isDecoded); !isDecoded {
+	added := entry{verdictIndex: len(batch.valid), keyIndex: batch.addKey(publicKey), encodedCommitment: [32]byte(signature[:32]), hint: *hint}
+	batch.valid = append(batch.valid, false)
+	if _, err := added.response.SetCanonicalBytes(signature[32:]); err != nil || !hint.isReduced() {
 		return
 	}
 	batch.hashInput = append(append(batch.hashInput[:0], signature[:32]...), publicKey[:]...)
@@ -104,6 +108,7 @@ func (batch *Batch) Add(publicKey *[32]byte, signature *[64]byte, hint *Hint, me
 	_, _ = added.challenge.SetUniformBytes(digest[:])
 	_, _ = added.weight.SetCanonicalBytes(weight[:])
 	batch.entries = append(batch.entries, added)
+	batch.commitmentXs = append(batch.commitmentXs, solveCommitmentX(publicKey, &added.encodedCommitment, hint))
 }
 
 // addKey returns the index of encoded in batch.keys.
@@ -111,8 +116,7 @@ func (batch *Batch) addKey(encoded *[32]byte) int {
 	index, found := batch.keyIndexes[*encoded]
 	if !found {
 		index = len(batch.keys)
-		batch.keyIndexes[*encoded], batch.keys = index, append(batch.keys, publicKey{encoded: *encoded})
-		batch.keys[index].isValid = sharedKeyCache.decompressKey(&batch.keys[index].point, encoded)
+		batch.keyIndexes[*encoded], batch.keys = index, append(batch.keys, distinctKey{encoded: *encoded})
 	}
 	return index
 }
@@ -120,6 +124,7 @@ func (batch *Batch) addKey(encoded *[32]byte) int {
 // Verify returns one verdict for each added signature, in order, and recycles
 // the batch, which must not be used again.
 func (batch *Batch) Verify() []bool {
+	batch.decodePoints()
 	batch.bisectionBudget = bisectionBudgetFactor * len(batch.entries)
 	if len(batch.entries) <= maxSingleCount {
 		batch.verifySingly(batch.entries)
@@ -127,10 +132,28 @@ func (batch *Batch) Verify() []bool {
 		batch.bisect(batch.entries, batch.sumResiduals(batch.entries))
 	}
 	valid := batch.valid
-	batch.entries, batch.keys, batch.valid = batch.entries[:0], batch.keys[:0], nil
+	batch.entries, batch.commitmentXs, batch.keys, batch.valid = batch.entries[:0], batch.commitmentXs[:0], batch.keys[:0], nil
 	clear(batch.keyIndexes)
 	batchPool.Put(batch)
 	return valid
+}
+
+// decodePoints checks the coordinates that each hint gives for A and R. It marks the entries that
+// pass as valid, and removes the others.
+func (batch *Batch) decodePoints() {
+	divideFractions(batch.commitmentXs)
+	for index := range batch.entries {
+		entry, commitmentX := &batch.entries[index], &batch.commitmentXs[index].numerator
+		var keyX fp.Elt
+		fp.Sub(&keyX, (*fp.Elt)(&entry.hint), commitmentX)
+		fp.Modp(&keyX)
+		key := &batch.keys[entry.keyIndex]
+		if !key.isDecoded {
+			key.x, key.isDecoded = keyX, key.point.decode(&key.encoded, keyX)
+		}
+		batch.valid[entry.verdictIndex] = key.isDecoded && key.x == keyX && entry.commitment.decode(&entry.encodedCommitment, *commitmentX)
+	}
+	batch.entries = slices.DeleteFunc(batch.entries, func(entry entry) bool { return !batch.valid[entry.verdictIndex] })
 }
 
 // bisect marks the invalid ones among entries, whose residuals add up to

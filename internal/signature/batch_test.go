@@ -21,14 +21,14 @@ type signedMessage struct {
 	publicKey [32]byte
 	signature [64]byte
 	message   []byte
-	hint      *Hint
+	hint      Hint
 }
 
-// addHints gives each message the hint of its signature.
+// addHints gives each message the hint of its key and signature.
 func addHints(messages []signedMessage) []signedMessage {
 	hinted := slices.Clone(messages)
 	for index := range hinted {
-		hinted[index].hint = new(ComputeHint(&hinted[index].signature))
+		hinted[index].hint = ComputeHint(&hinted[index].publicKey, &hinted[index].signature)
 	}
 	return hinted
 }
@@ -41,9 +41,9 @@ func signMessages(random *rand.Rand, count, keyCount int) []signedMessage {
 		binary.BigEndian.PutUint64(seed[:], uint64(0.56*math.Pow(float64(keyCount)/0.56, random.Float64())+0.5))
 		privateKey := ed25519.NewKeyFromSeed(seed[:])
 		message := binary.BigEndian.AppendUint64(make([]byte, 160), random.Uint64())
-		messages[index] = signedMessage{[32]byte(privateKey[32:]), [64]byte(ed25519.Sign(privateKey, message)), message, nil}
+		messages[index] = signedMessage{[32]byte(privateKey[32:]), [64]byte(ed25519.Sign(privateKey, message)), message, Hint{}}
 	}
-	return messages
+	return addHints(messages)
 }
 
 func verifyMessages(messages []signedMessage) []bool { return newMessageBatch(messages).Verify() }
@@ -51,7 +51,7 @@ func verifyMessages(messages []signedMessage) []bool { return newMessageBatch(me
 func newMessageBatch(messages []signedMessage) *Batch {
 	batch := NewBatch(len(messages))
 	for index := range messages {
-		batch.Add(&messages[index].publicKey, &messages[index].signature, messages[index].hint, messages[index].message)
+		batch.Add(&messages[index].publicKey, &messages[index].signature, &messages[index].hint, messages[index].message)
 	}
 	return batch
 }
@@ -59,9 +59,8 @@ func newMessageBatch(messages []signedMessage) *Batch {
 // requireSingleVerdicts returns the number of valid signatures.
 func requireSingleVerdicts(t *testing.T, messages []signedMessage) (validCount int) {
 	t.Helper()
-	verdicts := verifyMessages(messages)
+	verdicts := verifyMessages(addHints(messages))
 	require.Len(t, verdicts, len(messages))
-	require.Equal(t, verdicts, verifyMessages(addHints(messages)), "verdicts with hints")
 	for index, signed := range messages {
 		expected := ed25519.VerifyWithOptions(signed.publicKey[:], signed.message, signed.signature[:], zip215)
 		require.Equal(t, expected, verdicts[index], "index %d: key %x, signature %x", index, signed.publicKey, signed.signature)
@@ -108,7 +107,7 @@ func TestAcceptZIP215Vectors(t *testing.T) {
 	messages := signMessages(rand.New(rand.NewPCG(3, 4)), 20, 5)
 	for _, publicKey := range listSmallOrderEncodings(t) {
 		for _, commitment := range listSmallOrderEncodings(t) {
-			messages = append(messages, signedMessage{publicKey, [64]byte(slices.Concat(commitment[:], make([]byte, 32))), []byte("Zcash"), nil})
+			messages = append(messages, signedMessage{publicKey, [64]byte(slices.Concat(commitment[:], make([]byte, 32))), []byte("Zcash"), Hint{}})
 		}
 	}
 	require.Equal(t, 20+14*14, requireSingleVerdicts(t, messages))
@@ -167,8 +166,6 @@ func BenchmarkVerify(b *testing.B) {
 		}
 		run("library", verifyWithLibrary)
 		run("valid", func() { verifyMessages(messages) })
-		hinted := addHints(messages)
-		run("hinted", func() { verifyMessages(hinted) })
 		messages[count/3].signature[32] ^= 1
 		run("library-one-invalid", verifyWithLibrary)
 		run("one-invalid", func() { verifyMessages(messages) })

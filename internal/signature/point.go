@@ -1,16 +1,6 @@
 package signature
 
-import (
-	fp "github.com/cloudflare/circl/math/fp25519"
-)
-
-// HintSize is the length of a Hint.
-const HintSize = fp.Size
-
-// Hint is the x coordinate of a signature's point R, reduced and little-endian. A signature holds only
-// y and the sign of x, and the square root that recovers x is a third of its cost in a large batch.
-// Checking a hint takes four multiplications. Each R has exactly one valid hint.
-type Hint [HintSize]byte
+import fp "github.com/cloudflare/circl/math/fp25519"
 
 // The curve is -x² + y² = 1 + dx²y². All inputs are public, so no function runs in constant time.
 var (
@@ -35,27 +25,6 @@ func divideIntegers(numerator, denominator int) (quotient fp.Elt) {
 	return quotient
 }
 
-// ComputeHint returns the hint of signature, or zeros if its R is not on the curve.
-func ComputeHint(signature *[64]byte) Hint { return recoverX((*[32]byte)(signature[:])) }
-
-// recoverX takes the square root of x² = (y² - 1) / (dy² + 1), and returns zeros if there is none.
-func recoverX(encoded *[32]byte) Hint {
-	y, sign := splitEncoding(encoded)
-	var x, numerator, denominator fp.Elt
-	fp.Sqr(&y, &y)
-	fp.Sub(&numerator, &y, &one)
-	fp.Mul(&denominator, &y, &curveD)
-	fp.Add(&denominator, &denominator, &one)
-	if !fp.InvSqrt(&x, &numerator, &denominator) {
-		return Hint{}
-	}
-	if fp.Modp(&x); x[0]&1 != sign {
-		fp.Neg(&x, &x)
-		fp.Modp(&x)
-	}
-	return Hint(x)
-}
-
 func splitEncoding(encoded *[32]byte) (y fp.Elt, sign byte) {
 	y = *encoded
 	y[31] &= 0x7f
@@ -69,15 +38,11 @@ type affinePoint struct {
 	product fp.Elt
 }
 
-// decode sets point and reports whether encoded is on the curve and has hint, unless that is nil.
-// As ZIP-215 requires, y may be unreduced, and the sign bit may be set when x is zero.
-func (point *affinePoint) decode(encoded *[32]byte, hint *Hint) bool {
-	if hint == nil {
-		hint = new(recoverX(encoded))
-	}
-	x := fp.Elt(*hint)
+// decode sets point and reports whether encoded is on the curve and has the coordinate x. As ZIP-215
+// requires, y may be unreduced, and the sign bit may be set when x is zero.
+func (point *affinePoint) decode(encoded *[32]byte, x fp.Elt) bool {
 	y, sign := splitEncoding(encoded)
-	if fp.Modp(&x); Hint(x) != *hint || x[0]&1 != sign && x != (fp.Elt{}) {
+	if fp.Modp(&x); x[0]&1 != sign && x != (fp.Elt{}) {
 		return false
 	}
 	var left, right fp.Elt

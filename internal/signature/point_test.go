@@ -1,7 +1,6 @@
 package signature
 
 import (
-	"math/big"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -13,44 +12,6 @@ import (
 	"github.com/oasisprotocol/curve25519-voi/curve/scalar"
 	"github.com/stretchr/testify/require"
 )
-
-// listWrongHints returns -x, the unreduced encodings of x and -x, and hint with each bit flipped.
-func listWrongHints(hint Hint) (wrongHints []Hint) {
-	bigEndian := hint
-	slices.Reverse(bigEndian[:])
-	prime := new(big.Int).Sub(new(big.Int).Lsh(big.NewInt(1), 255), big.NewInt(19))
-	x := new(big.Int).SetBytes(bigEndian[:])
-	negated := new(big.Int).Sub(prime, x)
-	for _, value := range []*big.Int{negated, new(big.Int).Add(x, prime), new(big.Int).Add(negated, prime)} {
-		encoded := value.FillBytes(make([]byte, HintSize))
-		slices.Reverse(encoded)
-		wrongHints = append(wrongHints, Hint(encoded))
-	}
-	for bit := range 8 * HintSize {
-		flipped := hint
-		flipped[bit/8] ^= 1 << (bit % 8)
-		wrongHints = append(wrongHints, flipped)
-	}
-	return wrongHints
-}
-
-// A second valid hint would give a transaction a second hash.
-func TestRejectEveryOtherHint(t *testing.T) {
-	messages := signMessages(rand.New(rand.NewPCG(11, 12)), 4, 5)
-	for _, encoding := range listSmallOrderEncodings(t) {
-		messages = append(messages, signedMessage{publicKey: encoding, signature: [64]byte(slices.Concat(encoding[:], make([]byte, 32)))})
-	}
-	for _, signed := range addHints(messages) {
-		variants := []signedMessage{signed}
-		for _, hint := range listWrongHints(*signed.hint) {
-			signed.hint = &hint
-			variants = append(variants, signed)
-		}
-		expected := make([]bool, len(variants))
-		expected[0] = true
-		require.Equal(t, expected, verifyMessages(variants), "signature %x", signed.signature)
-	}
-}
 
 // convertPoint passes point through the curve check of an independent library.
 func convertPoint(t *testing.T, point extendedPoint) *edwards25519.Point {
@@ -66,7 +27,7 @@ func convertPoint(t *testing.T, point extendedPoint) *edwards25519.Point {
 	return converted
 }
 
-// FuzzDecode checks that decoding agrees with curve25519-voi, and that a point has exactly one hint.
+// FuzzDecode checks that decoding agrees with curve25519-voi, and accepts no other x coordinate.
 func FuzzDecode(f *testing.F) {
 	for _, encoding := range listSmallOrderEncodings(f) {
 		f.Add(encoding[:], []byte{})
@@ -76,15 +37,17 @@ func FuzzDecode(f *testing.F) {
 		f.Add([]byte{value}, []byte{})
 		f.Add(unreduced, unreduced)
 	}
-	f.Fuzz(func(t *testing.T, encodedBytes, hintBytes []byte) {
+	f.Fuzz(func(t *testing.T, encodedBytes, xBytes []byte) {
 		var encoded [32]byte
-		var fuzzedHint Hint
+		var fuzzedX fp.Elt
 		copy(encoded[:], encodedBytes)
-		copy(fuzzedHint[:], hintBytes)
+		copy(fuzzedX[:], xBytes)
 		expected, err := curve.NewEdwardsPoint().SetCompressedY((*curve.CompressedEdwardsY)(&encoded))
 		var point affinePoint
-		require.Equal(t, err == nil && fuzzedHint == recoverX(&encoded), point.decode(&encoded, &fuzzedHint))
-		require.Equal(t, err == nil, point.decode(&encoded, nil))
+		difference := recoverX(&encoded)
+		fp.Sub(&difference, &difference, &fuzzedX)
+		require.Equal(t, err == nil && fp.IsZero(&difference), point.decode(&encoded, fuzzedX))
+		require.Equal(t, err == nil, point.decode(&encoded, recoverX(&encoded)))
 		if err == nil {
 			var actual extendedPoint
 			actual.setAffine(&point, 0)
@@ -111,7 +74,7 @@ func FuzzSumTerms(f *testing.F) {
 		}
 		encodings := slices.Clone(smallOrderEncodings)
 		for len(encodings) < 50 {
-			if encoded := drawBytes(); new(affinePoint).decode(&encoded, nil) {
+			if encoded := drawBytes(); new(affinePoint).decode(&encoded, recoverX(&encoded)) {
 				encodings = append(encodings, encoded)
 			}
 		}
@@ -121,7 +84,7 @@ func FuzzSumTerms(f *testing.F) {
 		for range termCount % 10_000 {
 			encoded, coefficient, point := encodings[random.IntN(len(encodings))], drawBytes(), new(affinePoint)
 			coefficient[31] &= 0x1f
-			point.decode(&encoded, nil)
+			point.decode(&encoded, recoverX(&encoded))
 			libraryScalar, _ := scalar.NewFromBits(coefficient[:])
 			libraryPoint, _ := curve.NewEdwardsPoint().SetCompressedY((*curve.CompressedEdwardsY)(&encoded))
 			terms, scalars, points = append(terms, newTerm(coefficient[:], point)), append(scalars, libraryScalar), append(points, libraryPoint)
@@ -133,7 +96,8 @@ func FuzzSumTerms(f *testing.F) {
 
 // A wrong sum of valid signatures would change no verdict, since single verification follows it.
 func TestValidBatchNeedsNoBisection(t *testing.T) {
-	batch := newMessageBatch(addHints(signMessages(rand.New(rand.NewPCG(13, 14)), 100, 50)))
+	batch := newMessageBatch(signMessages(rand.New(rand.NewPCG(13, 14)), 100, 50))
+	batch.decodePoints()
 	require.Len(t, batch.entries, 100)
 	require.True(t, batch.sumResiduals(batch.entries).isSmallOrder())
 	require.True(t, batch.sumResiduals(batch.entries[30:]).isSmallOrder())

@@ -6,7 +6,7 @@
 //	body | memo length 2 | memo | hint 32 | signature 64
 //
 // Integers are big-endian. The signature covers the chain's Domain followed
-// by every byte before the hint, which is a function of the signature (see
+// by every byte before the hint, which is a function of the key and the signature (see
 // signature.Hint).
 package transaction
 
@@ -157,7 +157,7 @@ func (transaction *Transaction) Sign(domain Domain, privateKey []byte) []byte {
 	message = binary.BigEndian.AppendUint16(message, uint16(len(transaction.Memo)))
 	message = append(message, transaction.Memo...)
 	signatureBytes := ed25519.Sign(privateKey, message)
-	hint := signature.ComputeHint((*[ed25519.SignatureSize]byte)(signatureBytes))
+	hint := signature.ComputeHint((*[32]byte)(privateKey[ed25519.SeedSize:]), (*[ed25519.SignatureSize]byte)(signatureBytes))
 	return slices.Clip(append(append(message, hint[:]...), signatureBytes...)[len(domain):])
 }
 

@@ -23,7 +23,7 @@ func TestTransferLayout(t *testing.T) {
 		"aa00000000000000000000000000000000000000"+"0000000000000004"+"0002"+"6869", hex.EncodeToString(signed))
 	require.Len(t, encoded, TransferSize+2)
 	require.True(t, ed25519.Verify(ed25519.PublicKey(testKey[32:]), append(testDomain[:], signed...), signatureBytes[:]))
-	require.Equal(t, signature.ComputeHint(signatureBytes), *hint)
+	require.Equal(t, signature.ComputeHint((*[32]byte)(testKey[32:]), signatureBytes), *hint)
 	require.Equal(t, slices.Concat(signed, hint[:], signatureBytes[:]), encoded)
 	for size := range encoded {
 		_, err := Decode(encoded[:size])
