@@ -46,7 +46,7 @@ func TestMain(m *testing.M) {
 
 // cluster is two key holders and a witness, each with its own loopback address.
 type cluster struct {
-	t              *testing.T
+	t              testing.TB
 	directory      string
 	passphraseFile string
 	subnet         *link.Subnet
@@ -55,7 +55,7 @@ type cluster struct {
 }
 
 // initCluster runs `signer init`. An empty passphraseFile stands for an identity, which unlocks faster.
-func initCluster(t *testing.T, name, passphraseFile string) *cluster {
+func initCluster(t testing.TB, name, passphraseFile string) *cluster {
 	subnet, err := link.ReserveSubnet()
 	require.NoError(t, err)
 	t.Cleanup(func() { subnet.Close() })
