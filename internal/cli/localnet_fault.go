@@ -25,9 +25,9 @@ func newLocalnetFaultCommand(client *control.Client) *cobra.Command {
 	var event scenario.Event
 	flags := command.Flags()
 	flags.Duration("for", 0, "end the fault after this time")
-	flags.Duration("extra-rtt", 0, "delay: added round-trip time")
-	flags.Duration("offset", 0, "clock: step of the wall clock")
-	flags.Duration("fsync", 0, "slow_disk: time of each flush")
+	flags.Duration("extra-rtt", 0, "delay: added round-trip time (field extra_rtt_ms)")
+	flags.Duration("offset", 0, "clock: step of the wall clock (field offset_s)")
+	flags.Duration("fsync", 0, "slow_disk: time of each flush (field fsync_ms)")
 	flags.StringArrayVar(&event.A, "a", nil, "cut, delay: selector of one side (repeatable)")
 	flags.StringArrayVar(&event.B, "b", nil, "cut, delay: selector of the other side (repeatable)")
 	flags.BoolVar(&event.OneWay, "one-way", false, "cut, delay: only from --a to --b")

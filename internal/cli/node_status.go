@@ -76,7 +76,7 @@ func formatNodeStatus(status *rpcclient.Status) string {
 		return text.String() + "signer: none; this node does not vote\n"
 	}
 	for _, replica := range status.Signer.Replicas {
-		fmt.Fprintf(&text, "signer replica %s: %s\n", replica.Name, replica.State)
+		fmt.Fprintf(&text, "signer replica %s/%s: %s\n", replica.Cluster, replica.Name, replica.State)
 	}
 	return text.String()
 }

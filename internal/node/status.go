@@ -30,7 +30,9 @@ func (node *node) getStatus() rpc.Status {
 	if node.signer != nil {
 		status.Signer = &rpc.SignerStatus{}
 		for _, replica := range node.signer.GetStatus().Replicas {
-			status.Signer.Replicas = append(status.Signer.Replicas, rpc.ReplicaStatus{Name: replica.Name, Connected: replica.Connected, State: replica.State})
+			status.Signer.Replicas = append(status.Signer.Replicas, rpc.ReplicaStatus{
+				Cluster: replica.Cluster, Name: replica.Name, Connected: replica.Connected, State: replica.State,
+			})
 		}
 	}
 	node.mutex.Lock()

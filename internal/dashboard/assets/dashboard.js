@@ -108,9 +108,9 @@ function renderSigner(signer) {
     "latency-p50": formatLatency("p50"), "latency-p99": formatLatency("p99"),
     refused: formatInteger(signer.refused), unanswered: formatInteger(signer.unanswered),
   });
-  getElement("replicas").replaceChildren(...(signer.replicas ?? []).map(({ name, connected, state }) => createElement("li",
+  getElement("replicas").replaceChildren(...(signer.replicas ?? []).map(({ cluster, name, connected, state }) => createElement("li",
     { className: !connected ? "" : state === "ready" ? "ready" : "not-ready" },
-    createElement("span", {}, `Replica ${name}`),
+    createElement("span", {}, `Replica ${cluster}/${name}`),
     createElement("span", {}, connected ? state : "unreachable"))));
 }
 

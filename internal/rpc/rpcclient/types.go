@@ -70,8 +70,9 @@ type Latency struct {
 	SampleCount int32   `json:"sample_count"`
 }
 
-// Replica is the state of one key-holding signer replica. Status is public, so it has no address.
+// Replica is the state of one signer replica. Status is public, so it has no address.
 type Replica struct {
+	Cluster   string `json:"cluster"`
 	Name      string `json:"name"`
 	Connected bool   `json:"connected"`
 	State     string `json:"state"`
