@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/platform"
 	"github.com/haltsafe/haltsafe/internal/signer/control"
 	"github.com/haltsafe/haltsafe/internal/signer/home"
 	"github.com/haltsafe/haltsafe/internal/signer/pki"
@@ -183,18 +184,8 @@ func (admin *Admin) waitForMajority(ctx context.Context) (replies, error) {
 	for started := time.Now(); ; {
 		all := admin.synchronize(ctx)
 		err, elapsed := all.checkMajority(), time.Since(started)
-		if all.joinErrors() == nil || err == nil && elapsed > stragglerTimeout || elapsed > majorityTimeout || !waitForNextPoll(ctx) {
+		if all.joinErrors() == nil || err == nil && elapsed > stragglerTimeout || elapsed > majorityTimeout || !platform.Sleep(ctx, pollInterval) {
 			return all, err
 		}
-	}
-}
-
-// waitForNextPoll returns false if ctx ends first.
-func waitForNextPoll(ctx context.Context) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(pollInterval):
-		return true
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"sync"
 
 	"github.com/haltsafe/haltsafe/internal/configfile"
+	"github.com/haltsafe/haltsafe/internal/platform"
 	"github.com/haltsafe/haltsafe/internal/signer/control"
 	"github.com/haltsafe/haltsafe/internal/signer/migration"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
@@ -173,7 +174,7 @@ func pollUntilDone(ctx context.Context, options MigrateOptions, advance func() (
 			}
 			previous = waiting
 		}
-		if !waitForNextPoll(ctx) {
+		if !platform.Sleep(ctx, pollInterval) {
 			return fmt.Errorf("%w with keys unfinished (%s); repeat the command to continue", ctx.Err(), DescribeWaiting(previous))
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/platform"
 	"github.com/haltsafe/haltsafe/internal/signer/control"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 	"github.com/haltsafe/haltsafe/internal/signer/registry"
@@ -78,7 +79,7 @@ func (admin *Admin) WaitUntilReady(ctx context.Context) error {
 		if status.Ready {
 			return nil
 		}
-		if !waitForNextPoll(ctx) {
+		if !platform.Sleep(ctx, pollInterval) {
 			return fmt.Errorf("cluster %q is not ready: %s", status.Cluster, status.Problems[0].Summary)
 		}
 	}

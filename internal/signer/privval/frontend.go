@@ -127,13 +127,3 @@ func (frontend *Frontend) GetStatus() []AttachmentStatus {
 	}
 	return statuses
 }
-
-// sleep returns false if ctx ends first.
-func sleep(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(duration):
-		return true
-	}
-}

@@ -15,6 +15,8 @@ import (
 	"github.com/cometbft/cometbft/libs/protoio"
 	"github.com/cometbft/cometbft/p2p/conn"
 	privvalproto "github.com/cometbft/cometbft/proto/tendermint/privval"
+
+	"github.com/haltsafe/haltsafe/internal/platform"
 )
 
 const (
@@ -86,7 +88,7 @@ func (link *link) run(ctx context.Context) {
 			return
 		}
 		link.setStatus(false, err.Error())
-		sleep(ctx, redialInterval-time.Since(startedAt))
+		platform.Sleep(ctx, redialInterval-time.Since(startedAt))
 	}
 }
 

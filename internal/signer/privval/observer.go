@@ -11,6 +11,7 @@ import (
 	cmttypes "github.com/cometbft/cometbft/types"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/platform"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 	"github.com/haltsafe/haltsafe/internal/signer/replication"
 )
@@ -59,7 +60,7 @@ func (observer *observer) getProblem() string {
 
 func (observer *observer) run(ctx context.Context) {
 	var current observation
-	for isRunning := true; isRunning; isRunning = sleep(ctx, observeInterval) {
+	for isRunning := true; isRunning; isRunning = platform.Sleep(ctx, observeInterval) {
 		var problem string
 		status := observer.config.Backend.GetKeyStatus(observer.key.ID())
 		if !needsProof(status) {

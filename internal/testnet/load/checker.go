@@ -17,8 +17,6 @@ const (
 // Report is the outcome of a Checker.
 type Report struct {
 	Failures []string
-	// SuccessfulByHeight counts the load's transfers that succeeded in each block.
-	SuccessfulByHeight map[int64]int
 	// BlockHashes holds the uppercase hexadecimal hash that a node reported for each height.
 	BlockHashes map[int64]string
 	// Latencies holds the time from arrival to commit of each successful transfer.
@@ -30,7 +28,7 @@ type Report struct {
 
 // Checker replays the recorded transfers on a model of the accounts that
 // shares no code with the application, and compares it with the balances that
-// nodes reported. It accepts the records of all shards, in any order.
+// nodes reported. It accepts records in any order.
 type Checker struct {
 	start        Record
 	transfers    map[TransactionID]Transfer
@@ -44,7 +42,7 @@ type Checker struct {
 func NewChecker() *Checker {
 	return &Checker{
 		transfers: map[TransactionID]Transfer{}, blocks: map[int64]Record{}, balances: map[int64][]Record{},
-		report: Report{SuccessfulByHeight: map[int64]int{}, BlockHashes: map[int64]string{}},
+		report: Report{BlockHashes: map[int64]string{}},
 	}
 }
 
@@ -145,7 +143,6 @@ func (checker *Checker) applyBlock(block *Record, commitTime time.Time, model ma
 		recipient.balanceChange += int64(transfer.Amount)
 		model[transfer.Recipient] = recipient
 		checker.report.Committed++
-		checker.report.SuccessfulByHeight[block.Height]++
 		checker.report.Latencies = append(checker.report.Latencies, commitTime.Sub(time.Unix(0, transfer.ArrivalNs)))
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/haltsafe/haltsafe/internal/app"
+	"github.com/haltsafe/haltsafe/internal/platform"
 )
 
 const (
@@ -32,7 +33,7 @@ type follower struct {
 // switchEndpoint returns false if ctx has ended.
 func (follower *follower) switchEndpoint(ctx context.Context) bool {
 	follower.endpoint = rand.IntN(len(follower.runner.clients))
-	return sleep(ctx, failoverDelay)
+	return platform.Sleep(ctx, failoverDelay)
 }
 
 func (follower *follower) findStartHeight(ctx context.Context) bool {
@@ -97,9 +98,6 @@ func (follower *follower) readNextBlock(ctx context.Context) (succeeded []Transa
 // auditBalances records all balances from a few nodes that have reached the
 // last block read, then the blocks up to the heights of their answers.
 func (follower *follower) auditBalances(ctx context.Context) {
-	if follower.runner.config.ShardIndex != 0 {
-		return
-	}
 	ctx, cancel := context.WithTimeout(ctx, auditTimeout)
 	defer cancel()
 	// The node that reported the last block comes first: during a halt it may be the only one that has it.

@@ -31,8 +31,7 @@ type arrival struct {
 }
 
 // generator turns the seed into arrivals. It has no clock and does not depend
-// on the chain, so the load is an open loop. Every shard draws the same
-// sequence and signs only for its own senders.
+// on the chain, so the load is an open loop.
 type generator struct {
 	config      *Config
 	domain      transaction.Domain
@@ -96,21 +95,15 @@ func (generator *generator) generateTick(start time.Time) (arrivals, duplicates 
 	expectedCount := generator.getRate(offset) * tickInterval.Seconds()
 	arrivalNs := start.Add(offset).UnixNano()
 	for generator.validCredit += expectedCount; generator.validCredit >= 1; generator.validCredit-- {
-		created, isOwn := generator.createTransfer(arrivalNs, "")
-		if isOwn {
-			arrivals = append(arrivals, created)
-		}
+		created := generator.createTransfer(arrivalNs, "")
+		arrivals = append(arrivals, created)
 		for generator.duplicateCredit += traffic.Duplicate; generator.duplicateCredit >= 1; generator.duplicateCredit-- {
 			dueTick := generator.tick + generator.random.Int64N(int64(maxDuplicateDelay/tickInterval)+1)
-			if isOwn {
-				generator.duplicatesByTick[dueTick] = append(generator.duplicatesByTick[dueTick], created)
-			}
+			generator.duplicatesByTick[dueTick] = append(generator.duplicatesByTick[dueTick], created)
 		}
 	}
 	for generator.invalidCredit += expectedCount * traffic.Invalid; generator.invalidCredit >= 1; generator.invalidCredit-- {
-		if created, isOwn := generator.createTransfer(arrivalNs, defects[generator.invalidCount%len(defects)]); isOwn {
-			arrivals = append(arrivals, created)
-		}
+		arrivals = append(arrivals, generator.createTransfer(arrivalNs, defects[generator.invalidCount%len(defects)]))
 		generator.invalidCount++
 	}
 	duplicates = generator.duplicatesByTick[generator.tick]
@@ -140,15 +133,12 @@ func (generator *generator) drawMemo() []byte {
 
 // createTransfer draws a transfer. An invalid one carries the sender's next
 // nonce without using it up, so its defect is its only fault.
-func (generator *generator) createTransfer(arrivalNs int64, defect Defect) (created arrival, isOwn bool) {
+func (generator *generator) createTransfer(arrivalNs int64, defect Defect) (created arrival) {
 	created.Transfer = Transfer{
 		ArrivalNs: arrivalNs, Sender: generator.drawAccount(), Recipient: generator.drawAccount(), Defect: defect,
 		Amount: 1 + generator.random.Uint64N(maxAmount), Fee: 1 + generator.random.Uint64N(maxFee),
 	}
 	memo, truncatedShare := generator.drawMemo(), generator.random.Float64()
-	if created.Sender%max(1, generator.config.ShardCount) != generator.config.ShardIndex {
-		return created, false
-	}
 	created.Nonce = generator.nextNonces[created.Sender]
 	domain := generator.domain
 	switch defect {
@@ -173,5 +163,5 @@ func (generator *generator) createTransfer(arrivalNs int64, defect Defect) (crea
 		created.encoded = created.encoded[:1+int(truncatedShare*float64(len(created.encoded)-1))]
 	}
 	created.ID = computeTransactionID(created.encoded)
-	return created, true
+	return created
 }

@@ -85,17 +85,6 @@ func TestGenerateTheScenarioTraffic(t *testing.T) {
 	require.InEpsilon(t, 4000*0.9/5.187/3, counts["sender2"], 0.2)
 }
 
-func TestShardsPartitionTheTraffic(t *testing.T) {
-	config := newTestConfig()
-	expected, _ := generateArrivals(config, time.Second)
-	var actual []arrival
-	for config.ShardCount = 3; config.ShardIndex < config.ShardCount; config.ShardIndex++ {
-		arrivals, _ := generateArrivals(config, time.Second)
-		actual = append(actual, arrivals...)
-	}
-	require.ElementsMatch(t, expected, actual)
-}
-
 func TestRetryAndResubmitInOrder(t *testing.T) {
 	now := time.Unix(0, 0)
 	dispatcher := newDispatcher(1, 1, 3, now)

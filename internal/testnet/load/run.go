@@ -12,6 +12,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/haltsafe/haltsafe/internal/platform"
 	"github.com/haltsafe/haltsafe/internal/rpc/rpcclient"
 	"github.com/haltsafe/haltsafe/internal/testnet/scenario"
 )
@@ -35,9 +36,6 @@ type Config struct {
 	Accounts *Accounts
 	// Endpoints are the RPC addresses of the nodes.
 	Endpoints []string
-	// ShardCount generators with the same Seed divide the senders among them.
-	// Zero means one. The generator with ShardIndex 0 reads the final balances.
-	ShardIndex, ShardCount int
 	// Record receives the history, one call at a time. It may be nil.
 	Record func(Record)
 	// Logger may be nil.
@@ -168,7 +166,7 @@ func (runner *runner) sendRequest(ctx context.Context, due *request) {
 		return
 	}
 	runner.config.Logger.Debug("load request failed", "endpoint", runner.config.Endpoints[due.endpoint], "error", due.err)
-	for sleep(ctx, probeInterval) {
+	for platform.Sleep(ctx, probeInterval) {
 		if _, isRunning := runner.probeEndpoint(ctx, due.endpoint); isRunning {
 			runner.recovered <- due.endpoint
 			return
@@ -185,14 +183,4 @@ func (runner *runner) probeEndpoint(ctx context.Context, endpoint int) (height i
 		return 0, false
 	}
 	return status.SyncInfo.LatestBlockHeight, !status.SyncInfo.CatchingUp
-}
-
-// sleep returns false if ctx ends first.
-func sleep(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(duration):
-		return true
-	}
 }

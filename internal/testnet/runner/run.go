@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/haltsafe/haltsafe/internal/platform"
 	"github.com/haltsafe/haltsafe/internal/testnet/checker"
 	"github.com/haltsafe/haltsafe/internal/testnet/child"
 	"github.com/haltsafe/haltsafe/internal/testnet/history"
@@ -183,10 +184,8 @@ func (run *run) finishHistory() error {
 }
 
 func sleepUntil(ctx context.Context, instant time.Time) error {
-	select {
-	case <-ctx.Done():
+	if !platform.Sleep(ctx, time.Until(instant)) {
 		return ctx.Err()
-	case <-time.After(time.Until(instant)):
-		return nil
 	}
+	return nil
 }
