@@ -142,6 +142,8 @@ func (builder *builder) addPartition() bool {
 	if builder.sumPower(others) > maxPower {
 		return false
 	}
+	// A tombstoned validator's node still runs, and would relay between the sides.
+	others = slices.Sorted(slices.Values(slices.Concat(others, builder.tombstoned)))
 	builder.addEvent(0, scenario.Event{
 		Do: scenario.Cut, On: builder.drawTrigger(), For: new(episodeLength),
 		A: append(selectValidators(scenario.SelectValidator, withOperator), "primary", "standby", "signer"), B: selectValidators(scenario.SelectValidator, others),
@@ -293,6 +295,6 @@ func (builder *builder) addEquivocation() bool {
 	// The first blocks of the episode are undisturbed, so that the offender has slots to vote twice in.
 	builder.addFaultAfter(haltSettleTime, builder.drawProcesses(), scenario.Cut, scenario.Delay)
 	builder.outsiders, builder.absent = subtractLists(builder.outsiders, offender), subtractLists(builder.absent, offender)
-	builder.totalPower = remainingPower
+	builder.totalPower, builder.tombstoned = remainingPower, append(builder.tombstoned, offender...)
 	return true
 }

@@ -35,8 +35,8 @@ type builder struct {
 	cluster, spareCluster string
 	// start is the beginning of the current episode.
 	start scenario.Seconds
-	// absent lists the outsiders that stay down through the last window.
-	absent scenario.List
+	// absent lists the outsiders that stay down through the last window, and tombstoned those that have equivocated.
+	absent, tombstoned scenario.List
 }
 
 // Generate returns the scenario of a seed.
