@@ -29,15 +29,10 @@ func FindHandoverClaim(statuses []*protocol.KeyStatus, predecessor *chain.Claim)
 	return best
 }
 
-// isHandoverComplete reports whether a majority of the target has an active handover, and needs no further
-// record: it is unfenced, or has those of all the source's replicas.
+// isHandoverComplete reports whether a majority of the target signs under a handover for claim. Until then it may need a supplement.
 func isHandoverComplete(target []*protocol.KeyStatus, claim *chain.Claim) bool {
 	return hasMajority(slices.DeleteFunc(slices.Clone(target), func(status *protocol.KeyStatus) bool {
-		handover := status.Migration.Handover
-		if !handover.IsActive() || !status.Migration.Claim.HasSameContent(claim) {
-			return true
-		}
-		return !status.GetGroup(claim.Sequence-1).Member && len(handover.ListRecords()) < len(handover.Claims.Latest.Members)
+		return !status.Migration.Handover.IsActive() || !status.Migration.Claim.HasSameContent(claim) || !status.GetGroup(claim.Sequence-1).Member
 	}))
 }
 
@@ -88,7 +83,7 @@ func PlanHandover(source, target []*protocol.KeyStatus, claims chain.ClaimEntry,
 	}
 	switch {
 	case best.IsActive():
-		step.Waiting = "the target to sign, or the source's third replica to retire"
+		step.Waiting = "the target to complete a halt proof; its `signer status` names what is missing"
 	case best.Stored:
 		step.Waiting = "a majority of the source to confirm its retirement, because the key has asked for a halt proof during this halt"
 	default:
