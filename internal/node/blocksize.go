@@ -7,26 +7,37 @@ import (
 )
 
 const (
-	// minBlockSizeDivisor gives the share of Params.MaxBlockBytes that a proposer may always fill.
+	// minBlockSizeDivisor gives the share of Params.MaxBlockBytes that a proposer may always fill per block interval.
 	minBlockSizeDivisor = 3
+	// maxFloorIntervals bounds the block intervals that count toward that floor, as after a halt.
+	maxFloorIntervals = 2
 	// maxBlockGrowth bounds the ratio of a block's size limit to the size of the block before it.
 	maxBlockGrowth = 1.25
 )
 
-// computeBlockSizeLimit returns the transaction bytes that this node proposes at most, after a block
-// of lastSize bytes that took lastDuration from its arrival to the end of its execution. Without the
-// limit, a backlog gives a slow block, which gives a larger backlog (journal/block-size.md). It is
-// a proposer's choice, and no rule of validity.
-func computeBlockSizeLimit(params chain.Params, lastSize int, lastDuration time.Duration) int64 {
-	growth := min(maxBlockGrowth, float64(params.BlockInterval())/float64(max(lastDuration, 1)))
-	return min(max(int64(float64(lastSize)*growth), params.MaxBlockBytes/minBlockSizeDivisor), params.MaxBlockBytes)
+// blockMeasurement describes an executed block. It is zero for one that came from catch-up.
+type blockMeasurement struct {
+	size int
+	// blockDuration runs from the block's arrival, and heightDuration from the start of its height, to the end of its execution.
+	blockDuration, heightDuration time.Duration
 }
 
-// measureBlock returns the size and duration of a block that has just been executed, or zeros if it
-// came from catch-up. It requires the mutex.
-func (node *node) measureBlock(id chain.BlockID) (size int, duration time.Duration) {
-	if held := node.height.blocks[id]; held != nil {
-		return len(held.encoded), node.getUptime() - held.arrivalTime
+// computeBlockSizeLimit returns the transaction bytes that this node proposes at most after the block
+// last. Without the limit, a backlog gives a slow block, which gives a larger backlog. The floor is a
+// rate, so that a slow chain still carries it (journal/block-size.md). The limit is a proposer's choice,
+// and no rule of validity.
+func computeBlockSizeLimit(params chain.Params, last blockMeasurement) int64 {
+	interval := float64(params.BlockInterval())
+	growth := min(maxBlockGrowth, interval/float64(max(last.blockDuration, 1)))
+	floor := float64(params.MaxBlockBytes/minBlockSizeDivisor) * min(max(float64(last.heightDuration)/interval, 1), maxFloorIntervals)
+	return min(int64(max(float64(last.size)*growth, floor)), params.MaxBlockBytes)
+}
+
+// measureBlock describes a block that has just been executed. It requires the mutex.
+func (node *node) measureBlock(id chain.BlockID) blockMeasurement {
+	held, now := node.height.blocks[id], node.getUptime()
+	if held == nil {
+		return blockMeasurement{}
 	}
-	return 0, 0
+	return blockMeasurement{size: len(held.encoded), blockDuration: now - held.arrivalTime, heightDuration: now - node.height.startTime}
 }

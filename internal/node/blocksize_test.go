@@ -11,9 +11,18 @@ import (
 
 func TestBlockSizeLimitFollowsTheLastBlock(t *testing.T) {
 	params := chain.Params{BlockIntervalMs: 1000, MaxBlockBytes: 3000}
-	require.EqualValues(t, 1000, computeBlockSizeLimit(params, 0, 0), "unknown block")
-	require.EqualValues(t, 2500, computeBlockSizeLimit(params, 2000, 100*time.Millisecond), "fast block")
-	require.EqualValues(t, 3000, computeBlockSizeLimit(params, 2900, 100*time.Millisecond), "full block")
-	require.EqualValues(t, 1500, computeBlockSizeLimit(params, 3000, 2*time.Second), "slow block")
-	require.EqualValues(t, 1000, computeBlockSizeLimit(params, 3000, time.Hour), "halt")
+	for name, test := range map[string]struct {
+		last     blockMeasurement
+		expected int64
+	}{
+		"unknown block":  {blockMeasurement{}, 1000},
+		"small block":    {blockMeasurement{10, 10 * time.Millisecond, 900 * time.Millisecond}, 1000},
+		"fast block":     {blockMeasurement{2000, 100 * time.Millisecond, time.Second}, 2500},
+		"full block":     {blockMeasurement{2900, 100 * time.Millisecond, time.Second}, 3000},
+		"slow block":     {blockMeasurement{3000, 1500 * time.Millisecond, 1600 * time.Millisecond}, 2000},
+		"saturated host": {blockMeasurement{1000, 1400 * time.Millisecond, 1500 * time.Millisecond}, 1500},
+		"halt":           {blockMeasurement{3000, time.Hour, time.Hour}, 2000},
+	} {
+		require.Equal(t, test.expected, computeBlockSizeLimit(params, test.last), name)
+	}
 }

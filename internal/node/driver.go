@@ -18,6 +18,7 @@ type heightState struct {
 	state                      *chain.State
 	lastCommit, recordedCommit *chain.VoteGroup
 	blockSizeLimit             int64
+	startTime                  time.Duration
 
 	round     int32
 	reachable chain.Bitmap
@@ -124,10 +125,10 @@ func (node *node) handleCommit(committed *execution.Committed) {
 }
 
 func (node *node) startHeight(state *chain.State, lastCommit, recordedCommit *chain.VoteGroup) {
-	lastSize, lastDuration := node.measureBlock(state.LastBlockID)
+	sizeLimit := computeBlockSizeLimit(state.Params, node.measureBlock(state.LastBlockID))
 	node.height = heightState{
 		state: state, lastCommit: lastCommit, recordedCommit: recordedCommit,
-		blockSizeLimit: computeBlockSizeLimit(state.Params, lastSize, lastDuration), blocks: map[chain.BlockID]*candidate{},
+		blockSizeLimit: sizeLimit, startTime: node.getUptime(), blocks: map[chain.BlockID]*candidate{},
 	}
 	node.gossip.SetState(state, lastCommit)
 	node.checkProgress()
