@@ -21,7 +21,9 @@ func (node *node) checkFreshness() {
 		return
 	}
 	isNewBlock := node.commitTime.Load() != 0 && state.LastBlockID.Timestamp().After(node.freshness.wallStartTime)
-	node.freshness.isConfirmed.Store(isNewBlock || state.Validators.ExceedsOneThird(state.Validators.SumPower(node.gossip.GetWitnesses())))
+	// A confirmed node that has not noticed the halt yet would report a live chain.
+	isWitnessed := node.isHalted() && state.Validators.ExceedsOneThird(state.Validators.SumPower(node.gossip.GetWitnesses()))
+	node.freshness.isConfirmed.Store(isNewBlock || isWitnessed)
 }
 
 // isWitness reports whether the key has precommitted no block at the current height or above. The

@@ -19,6 +19,7 @@ import (
 	"github.com/haltsafe/haltsafe/internal/testnet/localnet"
 	"github.com/haltsafe/haltsafe/internal/testnet/scenario"
 	"github.com/haltsafe/haltsafe/internal/testnet/testnettest"
+	"github.com/haltsafe/haltsafe/test/shell"
 )
 
 // The operator has validator 3, which the manual's examples name, and a quarter of the power.
@@ -48,8 +49,8 @@ func startRehearsal(t *testing.T) *rehearsal {
 	)}
 }
 
-// runBlock runs the shell block with the given index under a heading.
-func (r *rehearsal) runBlock(heading string, index int) {
+// runBlock runs the shell block with the given index under a heading, and returns its output.
+func (r *rehearsal) runBlock(heading string, index int) string {
 	r.t.Helper()
 	manual, err := os.ReadFile("../../docs/runbooks.md")
 	require.NoError(r.t, err)
@@ -63,6 +64,7 @@ func (r *rehearsal) runBlock(heading string, index int) {
 	command.Dir, command.Env = r.directory, r.environment
 	output, err := command.CombinedOutput()
 	require.NoError(r.t, err, "%s\n%s", script, output)
+	return string(output)
 }
 
 func (r *rehearsal) kill(selector string) (restart func()) {
@@ -135,4 +137,27 @@ func TestRunbookForLostMajority(t *testing.T) {
 	restart()
 	r.waitForStatus("main", "the old cluster has lost custody", func(status admin.Status) bool { return status.Keys[0].Moved })
 	r.waitForPrecommit("next")
+}
+
+// Half of the power stops, and the operator's site returns from a backup.
+func TestRunbookForHaltedChain(t *testing.T) {
+	r := startRehearsal(t)
+	observers, err := r.network.SelectMembers([]string{"node:1"})
+	require.NoError(t, err)
+	r.environment = append(r.environment, "RPC="+observers[0].GetURL())
+	operator := []string{"primary", "standby", "signer:main"}
+	_, err = r.network.ApplyEvent(t.Context(), scenario.Event{Do: scenario.Snapshot, Who: operator, ID: "backup"})
+	require.NoError(t, err)
+	r.waitForPrecommit("main")
+	r.kill("validator:4")
+	restart, err := r.network.ApplyEvent(t.Context(), scenario.Event{Do: scenario.PowerLoss, Who: operator})
+	require.NoError(t, err)
+	_, err = r.network.ApplyEvent(t.Context(), scenario.Event{Do: scenario.Restore, Who: operator, ID: "backup"})
+	require.NoError(t, err)
+
+	diagnosis := regexp.MustCompile(`(?s) is halted .*reachable power: 20 of 40.*missing: \w+ "validator-3"`)
+	shell.WaitUntil(t, "the status names the operator's validator", func() bool { return diagnosis.MatchString(r.runBlock("The chain is halted", 0)) })
+	require.NoError(t, restart())
+	require.Contains(t, r.runBlock("The chain is halted", 1), " is live ")
+	r.waitForPrecommit("main")
 }

@@ -31,6 +31,7 @@ func TestStockNodes(t *testing.T) {
 		runNetwork("Failover/"+version, version, 5, runFailover)
 	}
 	runNetwork("MoveValidatorByTheManual", "v0.38.27", 2, moveValidatorByTheManual)
+	runNetwork("RecoverLostCluster", "v0.38.27", 2, recoverLostCluster)
 	runNetwork("ImportTmkmsByTheManual", "v0.38.27", 1, func(network *network) { importByTheManual(network, 0, writeTmkmsFiles) })
 	runNetwork("ImportHorcruxByTheManual", "v0.38.27", 1, func(network *network) { importByTheManual(network, 1, writeHorcruxFiles) })
 }
@@ -117,6 +118,36 @@ func moveValidatorByTheManual(network *network) {
 	network.killReplicas("a", "b", "w")
 	network.startNode(moved)
 	network.waitForSignatures("the key file signs again", keys...)
+	network.requireOneSignaturePerSlot()
+}
+
+// recoverLostCluster moves a key with a quarter of the power to a new cluster, from the lost one's admin home alone.
+func recoverLostCluster(network *network) {
+	attached, keys := network.nodes[0], []chain.PublicKey{{}, network.getFileKey(network.nodes[1])}
+	output := network.Run("haltsafe key generate validator --home cluster/admin --chain-id $CHAIN_ID --stock --json")
+	require.NoError(network.t, keys[0].UnmarshalText([]byte(publicKeyPattern.FindString(output))))
+	network.writeGenesis(keys, 1, 3)
+	attached.privvalAddress = "tcp://" + attached.host + ":26659"
+	network.Run(fmt.Sprintf("haltsafe signer attach --home cluster/admin --key validator --replica a --privval %s --rpc %s", attached.privvalAddress, attached.getRPCURL()))
+	network.startNode(attached)
+	network.startNode(network.nodes[1])
+	network.waitForSignatures("the first cluster signs", keys...)
+
+	network.Run(fmt.Sprintf("haltsafe signer init --dir next --name next --replica a=%s:26690 --replica b=%[1]s:26691 --witness w=%[1]s:26692", network.GetHost(0)))
+	for _, name := range []string{"a", "b", "w"} {
+		network.Start("next-"+name, "haltsafe signer start --home next/"+name)
+	}
+	network.Run("haltsafe signer status --home next/admin --wait 60s")
+	const recoverCommand = "haltsafe signer recover --home cluster/admin --to next/admin --timeout 90s"
+	_, err := network.Try(recoverCommand)
+	require.ErrorContains(network.t, err, "is running")
+
+	network.killReplicas("a", "b", "w")
+	network.Run("rm -r cluster/a cluster/b cluster/w")
+	network.Run(recoverCommand)
+	network.waitForSignatures("the new cluster signs", keys...)
+	network.Run(recoverCommand)
+	network.waitForSignatures("a repeated command changes nothing", keys...)
 	network.requireOneSignaturePerSlot()
 }
 
