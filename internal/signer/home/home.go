@@ -48,6 +48,8 @@ type Home struct {
 	credential   atomic.Pointer[pki.Credential]
 	registry     atomic.Pointer[registry.Registry]
 	openKeyStore func() (*keystore.Store, error)
+	// privateKeys holds each keystore.PrivateKey that this process has read or written, by public key.
+	privateKeys sync.Map
 }
 
 // Open reads the home directory at path.
@@ -182,13 +184,20 @@ func (home *Home) GetKeyStore() (*keystore.Store, error) {
 	return home.openKeyStore()
 }
 
-// GetPrivateKey decrypts one consensus key.
+// GetPrivateKey returns one consensus key, which the caller must not modify. It decrypts each at most once.
 func (home *Home) GetPrivateKey(publicKey chain.PublicKey) (keystore.PrivateKey, error) {
+	if key, found := home.privateKeys.Load(publicKey); found {
+		return key.(keystore.PrivateKey), nil
+	}
 	store, err := home.GetKeyStore()
 	if err != nil {
 		return nil, err
 	}
-	return store.GetKey(getStoredName(publicKey))
+	key, err := store.GetKey(getStoredName(publicKey))
+	if err == nil {
+		home.privateKeys.Store(publicKey, key)
+	}
+	return key, err
 }
 
 // getStoredName names a key in the key store by its address, because a key's name can be reused.

@@ -124,7 +124,13 @@ func (home *Home) storeSeeds(contents *registry.Registry, seeds [][]byte) (store
 		if err != nil {
 			return stored, err
 		}
-		writers.Go(func() error { return store.PutKey(name, keystore.PrivateKey(privateKey)) })
+		writers.Go(func() error {
+			err := store.PutKey(name, keystore.PrivateKey(privateKey))
+			if err == nil {
+				home.privateKeys.Store(publicKey, keystore.PrivateKey(privateKey))
+			}
+			return err
+		})
 		stored = true
 	}
 	return stored, nil
@@ -132,7 +138,11 @@ func (home *Home) storeSeeds(contents *registry.Registry, seeds [][]byte) (store
 
 func (home *Home) deleteRemovedKeys(contents *registry.Registry) error {
 	for publicKey, key := range contents.Keys {
-		if name := getStoredName(publicKey); key.Removed && keystore.HasKey(home.Join(KeyDirectory), name) {
+		if !key.Removed {
+			continue
+		}
+		home.privateKeys.Delete(publicKey)
+		if name := getStoredName(publicKey); keystore.HasKey(home.Join(KeyDirectory), name) {
 			store, err := home.GetKeyStore()
 			if err != nil {
 				return err
