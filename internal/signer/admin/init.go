@@ -9,8 +9,11 @@ import (
 	"os"
 	"path/filepath"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/haltsafe/haltsafe/internal/configfile"
 	"github.com/haltsafe/haltsafe/internal/signer/home"
+	"github.com/haltsafe/haltsafe/internal/signer/keystore"
 	"github.com/haltsafe/haltsafe/internal/signer/pki"
 	"github.com/haltsafe/haltsafe/internal/signer/registry"
 	"github.com/haltsafe/haltsafe/internal/signer/transport"
@@ -65,15 +68,29 @@ func InitCluster(directory string, spec ClusterSpec, options Options) (*Admin, e
 		}
 		contents.Credentials[credentials[index].Subject.Serial] = registry.Credential{Subject: credentials[index].Subject}
 	}
-	if admin.home, err = home.Create(filepath.Join(directory, DirectoryName), credentials[0], contents, options.ReadSecret); err != nil {
+	// A mistyped passphrase must leave no home behind, not even the witness's.
+	secret, err := options.ReadSecret()
+	if err != nil {
 		return nil, err
 	}
+	homes := make([]*home.Home, len(subjects))
+	var group errgroup.Group // Each home that holds keys stretches the passphrase.
+	for index, subject := range subjects {
+		group.Go(func() (err error) {
+			homes[index], err = home.Create(filepath.Join(directory, subject.Name), credentials[index], contents, func() (keystore.Secret, error) { return secret, nil })
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	admin.home = homes[0]
 	if err := configfile.WriteFile(admin.home.Join(home.AuthorityFile), authority.EncodePEM(), 0o600); err != nil {
 		return nil, err
 	}
 	for index, replica := range spec.Replicas {
-		replicaHome, err := admin.createReplicaHome(filepath.Join(directory, replica.Name), credentials[index+1], contents, replica.MetricsListen)
-		if err != nil {
+		replicaHome := homes[index+1]
+		if err := admin.configureReplica(replicaHome, replica.MetricsListen); err != nil {
 			return nil, err
 		}
 		if err := wal.Create(options.Environment.FS, replicaHome.Join(home.DataDirectory), nil); err != nil {
@@ -98,11 +115,7 @@ func newCluster(spec ClusterSpec, entropy io.Reader) (registry.Cluster, error) {
 	return cluster, cluster.Validate()
 }
 
-// createReplicaHome writes everything but the log.
-func (admin *Admin) createReplicaHome(path string, credential *pki.Credential, contents *registry.Registry, metricsListen string) (*home.Home, error) {
-	replicaHome, err := home.Create(path, credential, contents, admin.options.ReadSecret)
-	if err != nil {
-		return nil, err
-	}
-	return replicaHome, errors.Join(replicaHome.WriteConfig(home.Config{MetricsListen: metricsListen}), replicaHome.CreateReplicaKey(admin.entropy))
+// configureReplica completes a new replica's home, but for the log.
+func (admin *Admin) configureReplica(replicaHome *home.Home, metricsListen string) error {
+	return errors.Join(replicaHome.WriteConfig(home.Config{MetricsListen: metricsListen}), replicaHome.CreateReplicaKey(admin.entropy))
 }

@@ -51,7 +51,11 @@ func copyKeys(ctx context.Context, source, target *Admin, options MigrateOptions
 	if err != nil {
 		return nil, err
 	}
+	// Each home stretches its own passphrase. If the target's store is needed, its error is reported there.
+	var unlock sync.WaitGroup
+	unlock.Go(func() { _, _ = target.home.GetKeyStore() })
 	imports, err := source.readKeys(keys)
+	unlock.Wait()
 	if err != nil {
 		return nil, err
 	}

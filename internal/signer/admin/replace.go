@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/haltsafe/haltsafe/internal/signer/home"
 	"github.com/haltsafe/haltsafe/internal/signer/pki"
 )
 
@@ -37,7 +38,11 @@ func (admin *Admin) ReplaceReplica(ctx context.Context, spec ReplicaSpec, path s
 	next.revokePredecessors(admin.GetRegistry(), certificates[0].Subject)
 	contents, _ := admin.GetRegistry().Merge(next.Registry)
 	// The replica fetches the private keys from its peers, or from the next admin command.
-	if _, err := admin.createReplicaHome(path, certificates[0], contents, spec.MetricsListen); err != nil {
+	replicaHome, err := home.Create(path, certificates[0], contents, admin.options.ReadSecret)
+	if err != nil {
+		return err
+	}
+	if err := admin.configureReplica(replicaHome, spec.MetricsListen); err != nil {
 		return err
 	}
 	return admin.publishChange(ctx, next)
