@@ -6,17 +6,12 @@ import (
 	"fmt"
 	"maps"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/configfile"
 	"github.com/haltsafe/haltsafe/internal/signer/keystore"
 	"github.com/haltsafe/haltsafe/internal/signer/pki"
 	"github.com/haltsafe/haltsafe/internal/signer/registry"
 )
-
-// maxConcurrentKeyWrites lets the two syncs of each key file share journal commits with those of other keys.
-const maxConcurrentKeyWrites = 32
 
 // Update carries registry entries, and private keys, from one home to another.
 type Update struct {
@@ -107,33 +102,32 @@ func (home *Home) Merge(update Update) (bool, error) {
 }
 
 func (home *Home) storeSeeds(contents *registry.Registry, seeds [][]byte) (stored bool, err error) {
-	var writers errgroup.Group
-	writers.SetLimit(maxConcurrentKeyWrites)
-	defer func() { err = errors.Join(err, writers.Wait()) }()
+	missing := map[string]keystore.PrivateKey{}
 	for _, seed := range seeds {
 		if len(seed) != ed25519.SeedSize {
-			return stored, fmt.Errorf("private key seed has %d bytes, expected %d", len(seed), ed25519.SeedSize)
+			return false, fmt.Errorf("private key seed has %d bytes, expected %d", len(seed), ed25519.SeedSize)
 		}
 		privateKey := ed25519.NewKeyFromSeed(seed)
 		publicKey := chain.PublicKey(privateKey[ed25519.SeedSize:])
 		name := getStoredName(publicKey)
-		if key, found := contents.Keys[publicKey]; !found || key.Removed || keystore.HasKey(home.Join(KeyDirectory), name) {
-			continue
+		if key, found := contents.Keys[publicKey]; found && !key.Removed && !keystore.HasKey(home.Join(KeyDirectory), name) {
+			missing[name] = keystore.PrivateKey(privateKey)
 		}
-		store, err := home.GetKeyStore()
-		if err != nil {
-			return stored, err
-		}
-		writers.Go(func() error {
-			err := store.PutKey(name, keystore.PrivateKey(privateKey))
-			if err == nil {
-				home.privateKeys.Store(publicKey, keystore.PrivateKey(privateKey))
-			}
-			return err
-		})
-		stored = true
 	}
-	return stored, nil
+	if len(missing) == 0 {
+		return false, nil
+	}
+	store, err := home.GetKeyStore()
+	if err != nil {
+		return false, err
+	}
+	if err := store.PutKeys(missing); err != nil {
+		return true, err // Some of the keys may have been stored.
+	}
+	for _, key := range missing {
+		home.privateKeys.Store(chain.PublicKey(key[ed25519.SeedSize:]), key)
+	}
+	return true, nil
 }
 
 func (home *Home) deleteRemovedKeys(contents *registry.Registry) error {

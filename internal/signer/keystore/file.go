@@ -12,9 +12,17 @@ import (
 	"github.com/haltsafe/haltsafe/internal/platform/durable"
 )
 
-// createPrivateFile durably creates path with mode 0600. The file appears
-// complete or not at all, and never replaces another (ErrExists).
+// createPrivateFile is linkPrivateFile with a sync of the directory.
 func createPrivateFile(path string, content []byte) error {
+	if err := linkPrivateFile(path, content); err != nil {
+		return err
+	}
+	return durable.SyncDirectory(vfs.Default, filepath.Dir(path))
+}
+
+// linkPrivateFile creates path with mode 0600. The file appears complete or not at all, and never
+// replaces another (ErrExists). It is durable once its directory has been synced.
+func linkPrivateFile(path string, content []byte) error {
 	temporary, err := os.CreateTemp(filepath.Dir(path), ".tmp-*")
 	if err != nil {
 		return fmt.Errorf("create %s: %w", path, err)
@@ -30,7 +38,7 @@ func createPrivateFile(path string, content []byte) error {
 	if err != nil {
 		return fmt.Errorf("create %s: %w", path, err)
 	}
-	return durable.SyncDirectory(vfs.Default, filepath.Dir(path))
+	return nil
 }
 
 // checkPrivateMode refuses a file or directory that other users can access.

@@ -21,6 +21,7 @@ import (
 
 	"filippo.io/age"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/haltsafe/haltsafe/internal/platform/durable"
 )
@@ -31,6 +32,8 @@ const (
 	// keyHeaderFormat precedes the seed. It carries the format version, and the
 	// key's name so that a renamed file cannot stand in for another key.
 	keyHeaderFormat = "haltsafe-key/v1 ed25519 %s\n"
+	// maxConcurrentWrites lets the syncs of many key files share a journal commit.
+	maxConcurrentWrites = 32
 )
 
 var (
@@ -90,6 +93,10 @@ func Open(directory string, secret Secret) (*Store, error) {
 	if err := checkPrivateMode(directory); err != nil {
 		return nil, fmt.Errorf("open key store: %w", err)
 	}
+	// A process that was killed in PutKeys leaves files that count as stored from now on.
+	if err := durable.SyncDirectory(vfs.Default, directory); err != nil {
+		return nil, fmt.Errorf("open key store: %w", err)
+	}
 	path := filepath.Join(directory, identityFileName)
 	ciphertext, err := readPrivateFile(path)
 	if err != nil {
@@ -110,9 +117,18 @@ func Open(directory string, secret Secret) (*Store, error) {
 	return &Store{directory, identity}, nil
 }
 
-// PutKey durably stores key under name. Storing the same key again succeeds;
+// PutKeys durably stores each key under its name. Storing the same key again succeeds;
 // a different key under an existing name is ErrExists.
-func (store *Store) PutKey(name string, key PrivateKey) error {
+func (store *Store) PutKeys(keys map[string]PrivateKey) error {
+	var writers errgroup.Group
+	writers.SetLimit(maxConcurrentWrites)
+	for name, key := range keys {
+		writers.Go(func() error { return store.writeKey(name, key) })
+	}
+	return errors.Join(writers.Wait(), durable.SyncDirectory(vfs.Default, store.directory))
+}
+
+func (store *Store) writeKey(name string, key PrivateKey) error {
 	path, err := store.getKeyPath(name)
 	if err != nil {
 		return err
@@ -126,11 +142,10 @@ func (store *Store) PutKey(name string, key PrivateKey) error {
 	if err != nil {
 		return err
 	}
-	err = createPrivateFile(path, ciphertext)
+	err = linkPrivateFile(path, ciphertext)
 	if errors.Is(err, ErrExists) {
 		if existing, readErr := store.GetKey(name); readErr == nil && subtle.ConstantTimeCompare(existing, key) == 1 {
-			// The earlier attempt may have crashed before its directory sync.
-			return durable.SyncDirectory(vfs.Default, store.directory)
+			return nil
 		}
 	}
 	return err

@@ -28,6 +28,10 @@ func createStore(t testing.TB) (*Store, Secret) {
 	return store, secret
 }
 
+func putKey(store *Store, name string, key PrivateKey) error {
+	return store.PutKeys(map[string]PrivateKey{name: key})
+}
+
 func readSecretFrom(t *testing.T, content string) (Secret, error) {
 	t.Helper()
 	path := filepath.Join(t.TempDir(), "passphrase")
@@ -38,10 +42,10 @@ func readSecretFrom(t *testing.T, content string) (Secret, error) {
 
 func TestKeysSurviveReopen(t *testing.T) {
 	store, secret := createStore(t)
-	require.NoError(t, store.PutKey("first", makeKey(1)))
-	require.NoError(t, store.PutKey("first", makeKey(1)))
-	require.ErrorIs(t, store.PutKey("first", makeKey(2)), ErrExists)
-	require.NoError(t, store.PutKey("second", makeKey(2)))
+	require.NoError(t, putKey(store, "first", makeKey(1)))
+	require.NoError(t, putKey(store, "first", makeKey(1)))
+	require.ErrorIs(t, putKey(store, "first", makeKey(2)), ErrExists)
+	require.NoError(t, putKey(store, "second", makeKey(2)))
 	require.NoError(t, store.DeleteKey("second"))
 	require.NoError(t, store.DeleteKey("second"))
 	require.True(t, HasKey(store.directory, "first"))
@@ -101,7 +105,7 @@ func TestSecretFileVariants(t *testing.T) {
 
 func TestFilesAreEncryptedAndPrivate(t *testing.T) {
 	store, secret := createStore(t)
-	require.NoError(t, store.PutKey("validator", makeKey('k')))
+	require.NoError(t, putKey(store, "validator", makeKey('k')))
 	keyPath := filepath.Join(store.directory, "validator"+keyFileSuffix)
 	content, err := os.ReadFile(keyPath)
 	require.NoError(t, err)
@@ -122,10 +126,10 @@ func TestFilesAreEncryptedAndPrivate(t *testing.T) {
 func TestInvalidNameOrKeyIsRefused(t *testing.T) {
 	store, _ := createStore(t)
 	for _, name := range []string{"", "../escape", ".hidden", "a/b", "a\n", strings.Repeat("a", 129)} {
-		require.ErrorContains(t, store.PutKey(name, makeKey(1)), "is invalid")
+		require.ErrorContains(t, putKey(store, name, makeKey(1)), "is invalid")
 	}
-	require.ErrorContains(t, store.PutKey("short", makeKey(1)[:32]), "ed25519 seed")
-	require.ErrorContains(t, store.PutKey("mismatch", append(makeKey(1)[:32], makeKey(2)[32:]...)), "ed25519 seed")
+	require.ErrorContains(t, putKey(store, "short", makeKey(1)[:32]), "ed25519 seed")
+	require.ErrorContains(t, putKey(store, "mismatch", append(makeKey(1)[:32], makeKey(2)[32:]...)), "ed25519 seed")
 }
 
 func TestSecretsAreRedacted(t *testing.T) {
@@ -166,7 +170,7 @@ func FuzzParseSecret(f *testing.F) {
 func BenchmarkLoad600Keys(b *testing.B) {
 	store, _ := createStore(b)
 	for index := range 600 {
-		require.NoError(b, store.PutKey(fmt.Sprint("key-", index), makeKey(byte(index))))
+		require.NoError(b, putKey(store, fmt.Sprint("key-", index), makeKey(byte(index))))
 	}
 	for b.Loop() {
 		for index := range 600 {
