@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"path/filepath"
@@ -53,7 +54,11 @@ func setKeyMoveAction(
 		options := admin.MigrateOptions{Keys: names, ReportProgress: func(waiting map[string]string) {
 			fmt.Fprintln(command.ErrOrStderr(), "Waiting:", admin.DescribeWaiting(waiting))
 		}}
-		keys, err := prepare(ctx, source, target, options)
+		// move prepares the keys itself, so only credentials need that done before it.
+		var keys []registry.Key
+		if prepareOnly || credentialDirectory != "" {
+			keys, err = prepare(ctx, source, target, options)
+		}
 		if err == nil && credentialDirectory != "" {
 			err = installNodeCredentials(command, target, source.ListNodes(keys), func(node string) string { return filepath.Join(credentialDirectory, node) })
 		}
@@ -62,7 +67,8 @@ func setKeyMoveAction(
 			outcome, err = "signs for", move(ctx, source, target, options)
 		}
 		if err == nil {
-			fmt.Fprintf(command.OutOrStdout(), "Cluster %s %s %d keys of cluster %s.\n", target.GetRegistry().Cluster.Name, outcome, len(keys), source.GetRegistry().Cluster.Name)
+			keyCount := cmp.Or(len(names), len(source.GetRegistry().ListKeys()))
+			fmt.Fprintf(command.OutOrStdout(), "Cluster %s %s %d keys of cluster %s.\n", target.GetRegistry().Cluster.Name, outcome, keyCount, source.GetRegistry().Cluster.Name)
 		}
 		return err
 	}

@@ -11,6 +11,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"maps"
+	"reflect"
 	"slices"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
@@ -136,8 +137,9 @@ func (registry *Registry) ListKeys() []Key {
 // FindKey returns the key called name, unless it is removed.
 func (registry *Registry) FindKey(name string) (Key, error) {
 	var matches []Key
+	mayBePublicKey := len(name) == len(chain.PublicKey{}.String())
 	for _, key := range registry.Keys {
-		if !key.Removed && (key.Name == name || key.PublicKey.String() == name) {
+		if !key.Removed && (key.Name == name || mayBePublicKey && key.PublicKey.String() == name) {
 			matches = append(matches, key)
 		}
 	}
@@ -195,6 +197,9 @@ func mergeEntries[Index comparable, Entry any](merged, own, other map[Index]Entr
 func compareVersions[Entry any](a, b Entry, getRevision func(Entry) uint64) int {
 	if order := cmp.Compare(getRevision(a), getRevision(b)); order != 0 {
 		return order
+	}
+	if reflect.DeepEqual(a, b) {
+		return 0
 	}
 	encodedA, _ := json.Marshal(a) // Entries hold only strings, numbers and keys, which always encode.
 	encodedB, _ := json.Marshal(b)
