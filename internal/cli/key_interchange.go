@@ -13,8 +13,8 @@ import (
 	"github.com/haltsafe/haltsafe/internal/signer/interchange"
 )
 
-// keyNamePlaceholder in a path stands for the name of each key.
-const keyNamePlaceholder = "{name}"
+// namePlaceholder in a path stands for the name of each key or node.
+const namePlaceholder = "{name}"
 
 // keyFiles are the files in which another signer keeps a key.
 type keyFiles struct {
@@ -32,7 +32,7 @@ func newKeyImportCommand() *cobra.Command {
 		Use:   "import NAME...",
 		Short: "Import keys, with their signing history, from another signer",
 		Long: "Stop the other signer for good first. An import never lowers a mark, and can be repeated. A key without a\n" +
-			"history stays fenced until the chain proves that it is safe. In a path, " + keyNamePlaceholder + " stands for each NAME.",
+			"history stays fenced until the chain proves that it is safe. In a path, " + namePlaceholder + " stands for each NAME.",
 		Example: "  haltsafe key import hub --home cluster/admin --chain-id cosmoshub-4 --stock --format cometbft \\\n" +
 			"    --key-file config/priv_validator_key.json --state-file data/priv_validator_state.json",
 		Args: cobra.MinimumNArgs(1),
@@ -72,13 +72,13 @@ func (files keyFiles) readImport(spec admin.KeySpec) (admin.KeyImport, error) {
 	if err != nil {
 		return imported, err
 	}
-	imported.PrivateKey, err = interchange.ReadKey(format, strings.ReplaceAll(files.keyPath, keyNamePlaceholder, spec.Name))
+	imported.PrivateKey, err = interchange.ReadKey(format, strings.ReplaceAll(files.keyPath, namePlaceholder, spec.Name))
 	if err != nil || len(files.statePaths) == 0 {
 		return imported, err
 	}
 	var paths []string
 	for _, path := range files.statePaths {
-		paths = append(paths, strings.ReplaceAll(path, keyNamePlaceholder, spec.Name))
+		paths = append(paths, strings.ReplaceAll(path, namePlaceholder, spec.Name))
 	}
 	record, err := interchange.ReadRecord(format, paths, interchange.Chain{ID: spec.ChainID}, chain.PublicKey(imported.PrivateKey[ed25519.SeedSize:]))
 	imported.Record = &record

@@ -26,20 +26,47 @@ func newSignerCredentialCommand() *cobra.Command {
 func newCredentialIssueCommand() *cobra.Command {
 	var key, nodeHome string
 	command := &cobra.Command{
-		Use:   "issue NODE",
-		Short: "Let a Haltsafe node use one key",
+		Use:   "issue NODE[=KEY]...",
+		Short: "Let Haltsafe nodes use one key each",
 		Long: "Writes NODE_HOME/config/signers/CLUSTER.toml. For a node on another machine, give any directory and copy the\n" +
 			"file to the same path in the node's home. A running node loads it within a second, unless it started with no credential.\n" +
-			"The command needs the key passphrase: the key endorses the node, which ranks it as a relay.",
-		Example: "  haltsafe signer credential issue primary-1 --home cluster/admin --key validator-1 --node-home nodes/primary-1",
-		Args:    cobra.ExactArgs(1),
+			"The command needs the key passphrase: the key endorses the node, which ranks it as a relay.\n" +
+			"In NODE_HOME, " + namePlaceholder + " stands for each NODE.",
+		Example: "  haltsafe signer credential issue primary-1 --home cluster/admin --key validator-1 --node-home nodes/primary-1\n" +
+			"  haltsafe signer credential issue {primary,standby}-1=validator-1 --home cluster/admin --node-home 'nodes/" + namePlaceholder + "'",
+		Args: cobra.MinimumNArgs(1),
 	}
 	setAdminAction(command, func(cluster *admin.Admin, arguments []string) error {
-		return installNodeCredentials(command, cluster, []admin.NodeSpec{{Name: arguments[0], Key: key}}, func(string) string { return nodeHome })
+		if len(arguments) > 1 && !strings.Contains(nodeHome, namePlaceholder) {
+			return fmt.Errorf("--node-home is %q for %d nodes, expected a path with %s", nodeHome, len(arguments), namePlaceholder)
+		}
+		nodes, err := parseNodeSpecs(arguments, key)
+		if err != nil {
+			return err
+		}
+		return installNodeCredentials(command, cluster, nodes, func(node string) string { return strings.ReplaceAll(nodeHome, namePlaceholder, node) })
 	})
-	addRequiredFlag(command, &key, "key", "name of the key")
+	command.Flags().StringVar(&key, "key", "", "name of the key, for each NODE without =KEY")
 	addRequiredFlag(command, &nodeHome, "node-home", "home directory of the node")
 	return command
+}
+
+func parseNodeSpecs(arguments []string, defaultKey string) ([]admin.NodeSpec, error) {
+	nodes, isListed := make([]admin.NodeSpec, len(arguments)), map[string]bool{}
+	for index, argument := range arguments {
+		name, key, hasKey := strings.Cut(argument, "=")
+		if !hasKey {
+			key = defaultKey
+		}
+		switch {
+		case key == "":
+			return nil, fmt.Errorf("node %q has no key, expected NODE=KEY or --key", name)
+		case isListed[name]:
+			return nil, fmt.Errorf("node %q is listed twice, expected one key for each node", name)
+		}
+		nodes[index], isListed[name] = admin.NodeSpec{Name: name, Key: key}, true
+	}
+	return nodes, nil
 }
 
 func installNodeCredentials(command *cobra.Command, cluster *admin.Admin, nodes []admin.NodeSpec, getNodeHome func(node string) string) error {

@@ -45,10 +45,11 @@ func BenchmarkSetup(b *testing.B) {
 		reportStep(b, "start", c.startAll)
 		reportStep(b, "generate", func() { c.runAdmin(append([]string{"key", "generate", "--chain-id", chainID}, names...)...) })
 		reportStep(b, "credentials", func() {
+			arguments := []string{"signer", "credential", "issue", "--node-home", c.join("nodes", "{name}")}
 			for _, name := range names {
-				c.issueCredential("primary-"+name, name)
-				c.issueCredential("standby-"+name, name)
+				arguments = append(arguments, "primary-"+name+"="+name, "standby-"+name+"="+name)
 			}
+			c.runAdmin(arguments...)
 		})
 		c.stopReplicas(replicaNames...)
 	}
