@@ -92,6 +92,9 @@ func diagnoseReplicas(replicas []ReplicaReport) []Problem {
 }
 
 func diagnoseKey(key KeyReport) []Problem {
+	if key.Leaving {
+		return []Problem{{SeverityNotice, "migration in progress", "Keep this cluster running, and repeat `haltsafe key migrate` if it has not succeeded."}}
+	}
 	if key.Moved {
 		return []Problem{{SeverityNotice, "in the custody of another signer", "If the key has left, run `haltsafe key remove`. If it is arriving, run `haltsafe key migrate`."}}
 	}

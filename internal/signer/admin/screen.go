@@ -38,7 +38,7 @@ func (status Status) WriteText(output io.Writer, listAll bool) {
 }
 
 func (status Status) describeVerdict() string {
-	signingCount, keyCount := 0, 0
+	signingCount, keyCount, leavingCount := 0, 0, 0
 	for _, key := range status.Keys {
 		if key.Signing {
 			signingCount++
@@ -46,8 +46,14 @@ func (status Status) describeVerdict() string {
 		if !key.Moved {
 			keyCount++
 		}
+		if key.Leaving {
+			leavingCount++
+		}
 	}
 	verdict := fmt.Sprintf("%d of %d keys can sign.", signingCount, keyCount)
+	if leavingCount > 0 {
+		verdict += fmt.Sprintf(" %d more are migrating to another cluster.", leavingCount)
+	}
 	switch {
 	case len(status.Problems) > 0 && status.Problems[0].Severity == SeverityCritical:
 		return "NOT SIGNING. " + verdict
@@ -94,6 +100,8 @@ func (status Status) listKeyRows() (rows [][]string) {
 		signing, mark, lock := "NO", "", ""
 		if key.Signing {
 			signing = "yes"
+		} else if key.Leaving {
+			signing = "leaving"
 		} else if key.Moved {
 			signing = "elsewhere"
 		}

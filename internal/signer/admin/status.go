@@ -49,6 +49,8 @@ type KeyReport struct {
 	Signing bool `json:"signing"`
 	// Moved means that the key has been exported, or that the chain names another cluster for it.
 	Moved bool `json:"moved,omitempty"`
+	// Leaving means that a moved key has been retired here, and that the chain does not name its next cluster yet.
+	Leaving bool `json:"leaving,omitempty"`
 	// SpareReplicaCount is how many more replicas can fail before the key stops signing.
 	SpareReplicaCount int `json:"spare_replicas"`
 	// NodeCount is the most nodes that one key-holding replica has for the key.
@@ -115,17 +117,11 @@ func newStatus(contents *registry.Registry, all replies) Status {
 func newKeyReport(key registry.Key, cluster registry.Cluster, statuses []*protocol.KeyStatus) KeyReport {
 	report := KeyReport{Key: key, Address: key.PublicKey.Address(), Fences: map[string]protocol.Fence{}}
 	holderCount, liveCount := 0, 0
-	highestSequence, isClaimedElsewhere := uint64(0), false
 	for position, status := range statuses {
 		member := cluster.Members[status.Replica.Index]
 		report.History = report.Merge(status.History)
 		if position == 0 || status.State < report.State {
 			report.State = status.State
-		}
-		claim := status.Claims.GetInForce(status.Height)
-		report.Moved = report.Moved || status.Fence != nil && (status.Retired || claim != nil && claim.ClusterID != cluster.ID && !status.TakeOver)
-		if latest := status.Claims.Latest; latest != nil && latest.Sequence > highestSequence {
-			highestSequence, isClaimedElsewhere = latest.Sequence, latest.ClusterID != cluster.ID && !status.TakeOver
 		}
 		report.Halted = report.Halted || status.Halted
 		report.Missed = mergeMissedBlocks(report.Missed, status.Missed)
@@ -143,12 +139,15 @@ func newKeyReport(key registry.Key, cluster registry.Cluster, statuses []*protoc
 			report.NodeCount = max(report.NodeCount, status.NodeCount)
 		}
 	}
-	if isClaimedElsewhere && report.NodeCount == 0 {
-		// Without a node the replicas know only the mark, which stays below the height at which that claim takes effect.
-		report.Moved, holderCount = true, 0
+	custody := readCustody(cluster.ID, statuses)
+	// Without a node the replicas know only the mark, which stays below the height at which the latest claim takes effect.
+	isGone := custody.isClaimedElsewhere && report.NodeCount == 0 && !custody.isArriving
+	if isGone {
+		holderCount = 0
 	}
 	report.Signing = holderCount > 0
-	report.Moved = report.Moved && !report.Signing
+	report.Moved = isGone || !report.Signing && (custody.isRetired || custody.isInForceElsewhere && !custody.isArriving)
+	report.Leaving = report.Moved && !isGone && !key.Stock && !custody.isInForceElsewhere
 	report.SpareReplicaCount = max(0, min(holderCount-1, liveCount-(len(cluster.Members)/2+1)))
 	return report
 }

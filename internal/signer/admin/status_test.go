@@ -64,6 +64,48 @@ func TestStatusCountsSpareReplicas(t *testing.T) {
 	require.True(t, status.Keys[0].Signing)
 }
 
+func TestStatusDuringAMigration(t *testing.T) {
+	own := &chain.Claim{Sequence: 1}
+	foreign := &chain.Claim{Sequence: 1, ClusterID: chain.Hash{1}}
+	nextOwn, nextForeign := &chain.Claim{Sequence: 2}, &chain.Claim{Sequence: 2, ClusterID: chain.Hash{1}}
+	const height, arriving, leaving, elsewhere = 10, "NOT SIGNING. 0 of 1", "migration in progress", "key remove"
+	for name, testCase := range map[string]struct {
+		status   protocol.KeyStatus
+		expected string
+	}{
+		"prepared target": {protocol.KeyStatus{Claims: chain.ClaimEntry{Latest: foreign}, NodeCount: 2}, elsewhere},
+		"target with a handover": {protocol.KeyStatus{
+			Claims: chain.ClaimEntry{Latest: foreign}, Migration: protocol.Migration{Handover: &protocol.Handover{Claim: nextOwn}}, NodeCount: 2,
+		}, arriving},
+		"target with a handover and no node": {protocol.KeyStatus{
+			Claims: chain.ClaimEntry{Latest: foreign}, Migration: protocol.Migration{Handover: &protocol.Handover{Claim: nextOwn}},
+		}, arriving},
+		"target with a committed claim": {protocol.KeyStatus{
+			Claims: chain.ClaimEntry{Previous: foreign, Latest: nextOwn, EffectiveHeight: height + 1}, NodeCount: 2,
+		}, arriving},
+		"retired source": {protocol.KeyStatus{Claims: chain.ClaimEntry{Latest: own}, Retired: true, NodeCount: 2}, leaving},
+		"retired source with a committed claim": {protocol.KeyStatus{
+			Claims: chain.ClaimEntry{Previous: own, Latest: nextForeign, EffectiveHeight: height + 1}, Retired: true, NodeCount: 2,
+		}, leaving},
+		"source after the migration": {protocol.KeyStatus{
+			Claims: chain.ClaimEntry{Previous: own, Latest: nextForeign, EffectiveHeight: height}, NodeCount: 2,
+		}, elsewhere},
+	} {
+		contents, all := newHealthyCluster(1)
+		for _, reply := range all {
+			healthy, status := reply.status.Keys[0], testCase.status
+			status.Key, status.Replica, status.HoldsKey = healthy.Key, healthy.Replica, healthy.HoldsKey
+			status.Height, status.Fence = height, &protocol.Fence{Missing: "a proof"}
+			reply.status.Keys[0] = &status
+		}
+		var screen strings.Builder
+		newStatus(contents, all).WriteText(&screen, false)
+		for _, text := range []string{arriving, leaving, elsewhere} {
+			require.Equal(t, text == testCase.expected, strings.Contains(screen.String(), text), "%s:\n%s", name, &screen)
+		}
+	}
+}
+
 func TestEachMissedBlockHasOneReason(t *testing.T) {
 	newRun := func(first, last int64, reason string) protocol.MissedBlocks {
 		return protocol.MissedBlocks{FirstHeight: first, LastHeight: last, Reason: reason}
