@@ -3,6 +3,7 @@ package simulator
 import (
 	"fmt"
 	"hash/crc64"
+	"slices"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
@@ -15,6 +16,7 @@ const (
 	failureDoubleSignature FailureKind = "double signature"
 	failureFork            FailureKind = "fork"
 	failureBrokenLock      FailureKind = "broken lock"
+	failureTwoSigners      FailureKind = "two signers"
 	failureNotDurable      FailureKind = "release before durability"
 	failureInvariant       FailureKind = "invariant"
 	failureStall           FailureKind = "stall"
@@ -167,6 +169,29 @@ func (world *world) checkDurability(cluster *cluster, validator *validator, mess
 	}
 	if !protocol.IsMajority(durableCount, len(cluster.replicas)) {
 		world.failf(failureNotDurable, "%v of %s is durable on %d of %d replicas", message, validator.name, durableCount, len(cluster.replicas))
+	}
+}
+
+// checkCustody requires that at most one cluster can sign the current height. Two that can are a double signature
+// which only waits for two different requests.
+func (world *world) checkCustody(validator *validator) {
+	state := world.ledger.getLatestState()
+	sequence := state.Claims.Get(validator.publicKey).GetInForce(state.Height + 1).GetSequence()
+	var holder *cluster
+	for _, cluster := range world.clusters {
+		memberCount := 0
+		for _, process := range cluster.replicas {
+			if process.isUp && slices.Contains(cluster.validators, validator) && process.getKeyStatus(validator).GetGroup(sequence).Member {
+				memberCount++
+			}
+		}
+		if !protocol.IsMajority(memberCount, len(cluster.replicas)) {
+			continue
+		}
+		if holder != nil {
+			world.failf(failureTwoSigners, "%s and %s can both sign for %s under claim %d", holder.name, cluster.name, validator.name, sequence)
+		}
+		holder = cluster
 	}
 }
 

@@ -78,11 +78,13 @@ var refusalCounters = map[protocol.Outcome]counter{
 func (world *world) count(counter counter) { world.counters[counter]++ }
 
 func (world *world) observeSignerEvent(process *replicaProcess, event replication.Event) {
-	if world.trace != nil {
-		for _, validator := range process.cluster.validators {
-			if validator.keyID == event.Key {
-				world.tracef(process.name, "%s is %s: %s", validator.name, event.Kind, event.Detail)
-			}
+	for _, validator := range process.cluster.validators {
+		if validator.keyID != event.Key {
+			continue
+		}
+		world.tracef(process.name, "%s is %s: %s", validator.name, event.Kind, event.Detail)
+		if event.Kind == replication.EventUnfenced && len(world.migrations) > 0 {
+			world.checkCustody(validator)
 		}
 	}
 	if event.Kind == replication.EventFenced && strings.Contains(event.Detail, "incarnation") {

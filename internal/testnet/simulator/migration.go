@@ -1,6 +1,7 @@
 package simulator
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -32,7 +33,7 @@ type migrationDriver struct {
 // migrateCluster moves every key of source to a new cluster. Only the nodes for which isTold holds
 // get the new addresses now.
 func (world *world) migrateCluster(source *cluster, replicaCount int, isTold func(*nodeProcess) bool) *cluster {
-	target := world.addCluster(source.name+"+", replicaCount, source.exposure, source.replicas[0].site, replicaDisk{sign: wal.SignEmpty})
+	target := world.addCluster(fmt.Sprintf("%s+%d", source.name, len(world.clusters)), replicaCount, source.exposure, source.replicas[0].site, replicaDisk{sign: wal.SignEmpty})
 	target.validators = source.validators
 	for _, process := range target.replicas {
 		// The administrator goes on only once the import is durable.

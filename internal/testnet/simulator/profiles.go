@@ -92,6 +92,10 @@ func runHaltMigration(world *world, _ int) {
 		{validatorIndexes: []int{2}, replicaCount: 1, exposure: exposures[1]},
 		{validatorIndexes: []int{3}, replicaCount: 1, exposure: exposures[1]},
 	}
+	if world.drawPercent(30) {
+		// Attesters then store the pending claim on one majority, and may read another.
+		plan.operators[2].replicaCount, plan.operators[3].replicaCount = 3, 3
+	}
 	world.build(plan)
 	world.waitUntilContinuous()
 	source, former := world.clusters[0], (*cluster)(nil)
@@ -117,7 +121,8 @@ func runHaltMigration(world *world, _ int) {
 		world.migrateCluster(source, drawReplicaCount(), isTold)
 	}
 	world.schedule(world.drawDuration(0, 5*time.Second), returning.start)
-	world.injectFaults(world.drawDuration(0, 12*time.Second), append(world.drawFaultKinds(), (*faultInjector).stopCluster, (*faultInjector).repeatImport))
+	world.injectFaults(world.drawDuration(0, 12*time.Second), append(world.drawFaultKinds(),
+		(*faultInjector).stopCluster, (*faultInjector).repeatImport, (*faultInjector).cutInsideCluster))
 	world.requireRecovery()
 }
 
