@@ -10,7 +10,7 @@ import (
 // haltSettleTime covers a trigger's wait and a commit that is already under way.
 const haltSettleTime scenario.Seconds = 6
 
-// episode adds events that all end within episodeLength. It returns false, and adds nothing,
+// episode adds events that all end within episodeLength, unless the chain must be live despite them. It returns false, and adds nothing,
 // if it would leave the fault model in the current network.
 type episode struct {
 	name string
@@ -19,6 +19,8 @@ type episode struct {
 
 var episodes = []episode{
 	{"overlapping faults", (*builder).addOverlappingFaults},
+	{"lasting site loss", (*builder).addLastingSiteLoss},
+	{"lasting degradation", (*builder).addLastingDegradation},
 	{"flapping cuts", (*builder).addFlappingCuts},
 	{"return in waves", (*builder).addReturnInWaves},
 	{"partition", (*builder).addPartition},
@@ -58,14 +60,18 @@ func (builder *builder) drawProcesses() []string {
 		selectValidators(scenario.SelectValidator, outsiders), selectValidators(scenario.SelectNode, outsiders))
 }
 
-// drawReplica returns exactly one replica of the cluster that holds the keys.
-func (builder *builder) drawReplica() []string {
+// drawReplicaSite returns a site that has exactly one replica of the cluster that holds the keys.
+func (builder *builder) drawReplicaSite() string {
 	index := slices.IndexFunc(builder.Operator.Signers, func(cluster scenario.Cluster) bool { return cluster.Name == builder.cluster })
 	sites := builder.Operator.Signers[index].Sites
 	if len(sites) == 2 {
 		sites = sites[1:] // The first site also has the witness.
 	}
-	return []string{"signer:" + builder.cluster + "@" + drawElement(builder, sites...)}
+	return drawElement(builder, sites...)
+}
+
+func (builder *builder) drawReplica() []string {
+	return []string{"signer:" + builder.cluster + "@" + builder.drawReplicaSite()}
 }
 
 // addFault adds one of the faults that lose no flushed data, which the fault model allows in any combination.
@@ -99,6 +105,36 @@ func (builder *builder) addOverlappingFaults() bool {
 		builder.addFault(scenario.Kill, scenario.PowerLoss, scenario.Pause, scenario.Cut, scenario.Delay, scenario.Clock, scenario.SlowDisk, scenario.DiskError)
 	}
 	return true
+}
+
+// addLastingFault keeps event in force through the live window, and adds faults from which the chain must recover meanwhile.
+func (builder *builder) addLastingFault(event scenario.Event) bool {
+	offset := builder.drawSeconds(0, episodeLength/2)
+	event.For = new(episodeLength + recoveryLength - offset)
+	builder.addEvent(offset, event)
+	for range builder.random.IntN(4) {
+		builder.addFault(scenario.Kill, scenario.PowerLoss, scenario.Pause, scenario.Cut)
+	}
+	return true
+}
+
+// addLastingSiteLoss takes one replica away from the operator, and the nodes beside it.
+func (builder *builder) addLastingSiteLoss() bool {
+	site := []string{"site:" + builder.drawReplicaSite()}
+	return builder.addLastingFault(drawElement(builder,
+		scenario.Event{Do: builder.drawStop(), Who: site}, scenario.Event{Do: scenario.Pause, Who: site},
+		scenario.Event{Do: scenario.Cut, A: site, B: []string{"all"}, OneWay: builder.drawBool()}))
+}
+
+// addLastingDegradation leaves a path between any two nodes, but perhaps only an indirect or slow one.
+func (builder *builder) addLastingDegradation() bool {
+	outsiderSite := []string{"site:" + drawElement(builder, builder.OutsiderSites...)}
+	return builder.addLastingFault(drawElement(builder,
+		scenario.Event{Do: scenario.Cut, A: []string{"site:eu"}, B: []string{"site:us"}, OneWay: builder.drawBool()},
+		scenario.Event{Do: scenario.Cut, A: []string{"site:" + drawElement(builder, scenario.SiteA, scenario.SiteB)}, B: []string{"validator"}, OneWay: builder.drawBool()},
+		scenario.Event{Do: scenario.Delay, A: outsiderSite, B: []string{"primary", "standby"}, ExtraRoundTrip: new(scenario.Milliseconds(600))},
+		scenario.Event{Do: scenario.SlowDisk, Who: builder.drawProcesses(), FlushTime: new(scenario.Milliseconds(100))},
+		scenario.Event{Do: scenario.Clock, Who: builder.drawProcesses(), Offset: new(drawElement[scenario.Seconds](builder, -3600, -30, 30, 3600))}))
 }
 
 // addFlappingCuts causes repeated rounds, during which some disks are slow or fail.

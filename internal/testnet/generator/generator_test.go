@@ -11,6 +11,9 @@ import (
 	"github.com/haltsafe/haltsafe/internal/testnet/scenario"
 )
 
+// isLasting reports whether event is one that the chain must tolerate through a live window.
+func isLasting(event scenario.Event) bool { return event.For != nil && *event.For > episodeLength }
+
 // sumConnectedPower returns, at instant, the running power of the operator and of the outsiders that can reach it,
 // and the power that a partition separates from it.
 func sumConnectedPower(t *testing.T, definition *scenario.Scenario, instant scenario.Seconds) (operator, outsiders, separated, total int64) {
@@ -20,7 +23,7 @@ func sumConnectedPower(t *testing.T, definition *scenario.Scenario, instant scen
 	for _, event := range definition.ExpandTimeline() {
 		selected, err := processes.Select(slices.Concat(event.Who, event.B))
 		require.NoError(t, err)
-		isActive := event.At <= instant && (event.For == nil || instant < event.At+*event.For)
+		isActive := !isLasting(event) && event.At <= instant && (event.For == nil || instant < event.At+*event.For)
 		for _, process := range selected {
 			switch {
 			case event.Do == scenario.Equivocate && event.At < instant:
@@ -72,7 +75,7 @@ func TestWindowsFollowFromTheRunningPower(t *testing.T) {
 		for _, event := range definition.ExpandTimeline() {
 			actions[event.Do] = true
 			for _, window := range definition.Expect {
-				if window.Check == scenario.CheckLive && event.For != nil {
+				if window.Check == scenario.CheckLive && event.For != nil && !isLasting(event) {
 					require.False(t, event.At < window.To && event.At+*event.For > window.From, "seed %d: %v overlaps %v", seed, event, window)
 				}
 			}
