@@ -21,6 +21,8 @@ import (
 
 const (
 	maxCommitGap = 30 * time.Second
+	// haltSettleTime is the longest that a commit can be under way: a node counts silent validators as reachable for up to 4.6 s.
+	haltSettleTime = 5 * time.Second
 	// haltReportTime is the time from the start of a halt until every node must report it: the documented
 	// 4 s, and as much again for a commit that was under way.
 	haltReportTime = 8 * time.Second
@@ -154,12 +156,19 @@ func checkBlocks(record *record) (found violations) {
 // checkHalts is promise 3. No clock is stepped in a run, so a block's time is that of its proposal.
 func checkHalts(record *record) (found violations) {
 	for index, halt := range record.halts {
-		reportCount := 0
+		reportCount, haltedHeight := 0, int64(0)
+		for _, status := range record.statuses {
+			if status.start.Before(halt.start.Add(haltSettleTime)) {
+				haltedHeight = max(haltedHeight, status.height)
+			}
+		}
 		for _, status := range record.statuses {
 			switch {
 			case status.end.After(halt.end):
 			case status.blockTime.After(halt.start):
 				found.addf("%s committed height %d, proposed during halt %d", status.node, status.height, index)
+			case status.height > haltedHeight:
+				found.addf("%s committed height %d as late as %v into halt %d", status.node, status.height, status.start.Sub(halt.start), index)
 			case status.start.Before(halt.start.Add(haltReportTime)) || status.isCatchingUp:
 			case status.isHalted:
 				reportCount++

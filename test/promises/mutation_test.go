@@ -37,6 +37,10 @@ func requireChecksCanFail(t *testing.T, original *record) {
 		},
 		"result codes":         func(record *record) { record.blocks[0].codes = append(slices.Clone(record.blocks[0].codes), 1) },
 		"proposed during halt": func(record *record) { record.halts = append(record.halts, record.liveWindows[1]) },
+		"as late as": func(record *record) {
+			end := record.halts[0].end
+			record.statuses = append(record.statuses, statusAnswer{interval: interval{end, end}, height: 1000})
+		},
 		"does not report halt": func(record *record) {
 			for index := range record.statuses {
 				record.statuses[index].isHalted = false
