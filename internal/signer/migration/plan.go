@@ -76,8 +76,11 @@ func planStep(source, target []*protocol.KeyStatus) Step {
 		return Step{Err: fmt.Errorf("key %v is a stock key, which moves by export and import", target[0].Key.ID())}
 	case !latest.IsBound():
 		return Step{Waiting: "the key's first claim, which needs a connected node and a live chain"}
-	case latest.ClusterID == targetID && (height >= claims.EffectiveHeight || claims.Previous == nil || claims.Previous.ClusterID == targetID || isHandoverComplete(target, latest)):
+	// The claims may come from a stale node, and name a target that held the key long ago. So it must also sign.
+	case latest.ClusterID == targetID && isUnfenced(target, claims.GetInForce(height)):
 		return Step{Done: true}
+	case latest.ClusterID == targetID && (height >= claims.EffectiveHeight || claims.Previous == nil || claims.Previous.ClusterID == targetID):
+		return Step{Waiting: "the target to sign under its claim; its `signer status` names what is missing"}
 	case height < claims.EffectiveHeight:
 		step := planLastHeight(source, target, claims, GetEntryInForce(claims, height))
 		step.Done, step.Waiting = false, fmt.Sprintf("height %d, at which claim %d takes effect", claims.EffectiveHeight, latest.Sequence)
@@ -121,6 +124,11 @@ func planLastHeight(source, target []*protocol.KeyStatus, claims, inForce chain.
 		return Step{}
 	}
 	return PlanHandover(source, target, inForce, claim)
+}
+
+// isUnfenced reports whether a majority of a cluster are members of the claim's group.
+func isUnfenced(statuses []*protocol.KeyStatus, claim *chain.Claim) bool {
+	return hasMajority(slices.DeleteFunc(slices.Clone(statuses), func(status *protocol.KeyStatus) bool { return !status.GetGroup(claim.GetSequence()).Member }))
 }
 
 // isInformed reports whether the replica knows claim.

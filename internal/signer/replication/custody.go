@@ -40,6 +40,8 @@ func (replica *Replica) observeClaims(key *keyState, claims chain.ClaimEntry) er
 	// The log then covers the heights of both claims, even if the latest omits this replica's process.
 	if (key.imported || key.restored) && replica.coversClaim(key, claims.Previous) {
 		key.imported, key.restored = false, false
+		// A stale node can report older claims after a restart, and must not get an intact mark from before them.
+		key.Merge(protocol.History{Mark: chain.Position{Height: claims.EffectiveHeight - chain.ClaimDelay}})
 		replica.save(key)
 	}
 	if claim := key.migration.Claim; claim != nil && claim.Sequence < claims.Latest.Sequence {

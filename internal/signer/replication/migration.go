@@ -212,6 +212,10 @@ func (replica *Replica) receiveHandover(key *keyState, handover *protocol.Handov
 
 func (replica *Replica) mergeRetirements(key *keyState, retirements []protocol.Retirement) error {
 	replica.save(key)
+	// Before any merge: what a rolled-back source misses may be a signature of this target.
+	for _, retirement := range retirements {
+		replica.noteMissing(key, retirement.Missing)
+	}
 	for _, retirement := range retirements {
 		if err := replica.mergeReplicaMemory(key.chain, retirement.Memory); err != nil {
 			return err
@@ -222,7 +226,6 @@ func (replica *Replica) mergeRetirements(key *keyState, retirements []protocol.R
 			}
 		}
 		key.Merge(retirement.History)
-		replica.raiseMissing(key, retirement.Missing)
 	}
 	key.chain.raiseTop(key.Mark.Height, key.Mark.Round)
 	for _, retirement := range retirements {

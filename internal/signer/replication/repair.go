@@ -15,13 +15,7 @@ func (key *keyState) isMissingSignature() bool { return key.missing != chain.Pos
 
 // noteMissing records that a majority lacked a signature at position, unless this record covers it.
 func (replica *Replica) noteMissing(key *keyState, position chain.Position) {
-	if position.Compare(key.Mark) > 0 {
-		replica.raiseMissing(key, position)
-	}
-}
-
-func (replica *Replica) raiseMissing(key *keyState, position chain.Position) {
-	if position.Compare(key.missing) > 0 {
+	if position.Compare(key.Mark) > 0 && position.Compare(key.missing) > 0 {
 		key.missing = position
 		replica.save(key)
 		replica.emit(key, EventRestored, fmt.Sprintf("a signature at %v is above the marks of a majority", position))

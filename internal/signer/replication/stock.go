@@ -80,7 +80,7 @@ func (replica *Replica) retryDeferred(key *keyState) {
 // machines the replicas keep the list. A completed peer proof changes it for a stock key, and nothing for a native one.
 func (replica *Replica) admitMachine(key *keyState, group *group, peer *peer, identity chain.Hash, join *protocol.Join, isRegistered bool) bool {
 	isListed := replica.isListedMachine(key, group, peer.index, identity)
-	if !key.Stock && (!isListed || group.claim.IsBound()) {
+	if !key.Stock && (!isListed || group.claim.IsBound() || !join.Member) {
 		return isListed
 	}
 	machine := identity

@@ -66,8 +66,10 @@ func (session *Session) findNeeds() []need {
 		for _, endpoint := range cluster {
 			status := endpoint.status
 			if slices.ContainsFunc([]uint64{session.getSequence(height), session.getSequence(height + 1)}, func(sequence uint64) bool {
+				// Two members may be unable to sign together, and the third then gets no peer proof from them either.
+				hasSigners := cluster.hasMajority(isMemberOf(sequence)) && (sequence != session.getSequence(height) || cluster.count(isSigning) > 0)
 				group := status.GetGroup(sequence)
-				return !group.Member && group.Listed && !cluster.hasMajority(isMemberOf(sequence)) && cluster.hasMajority(isListedIn(sequence))
+				return !group.Member && group.Listed && !hasSigners && cluster.hasMajority(isListedIn(sequence))
 			}) {
 				need.fenced = append(need.fenced, endpoint)
 			}

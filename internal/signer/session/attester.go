@@ -139,7 +139,7 @@ func (session *Session) advanceAttester() {
 		if read.attestation != nil {
 			continue
 		}
-		attestation, majority := session.chooseMajority(read)
+		attestation := session.combineReplies(read)
 		if attestation == nil {
 			continue
 		}
@@ -149,7 +149,7 @@ func (session *Session) advanceAttester() {
 		}
 		if read.highestSeen.Compare(attestation.HighMark) > 0 && attestation.States[0] == protocol.StateIntact && session.wasHolder(read.replicas, read.highestSeen.Height) {
 			lowerToRestored(attestation)
-			for _, reply := range majority {
+			for _, reply := range read.replies {
 				session.sendControl(reply.endpoint, protocol.NodeControl{Missing: read.highestSeen})
 			}
 		}
@@ -158,7 +158,7 @@ func (session *Session) advanceAttester() {
 			lowerToRestored(attestation)
 		}
 		read.attestation = attestation
-		for _, reply := range majority {
+		for _, reply := range read.replies {
 			if reply.HoldsKey {
 				session.sendControl(reply.endpoint, protocol.NodeControl{Attest: attestation})
 			}
@@ -179,45 +179,59 @@ func (session *Session) wasHolder(cluster cluster, height int64) bool {
 	return height >= claims.EffectiveHeight-chain.ClaimDelay && cluster.hasMajority(isListedIn(claims.GetInForce(height).GetSequence()))
 }
 
-// chooseMajority returns the unsigned attestation of the majority with the best state, or nil if there is none yet.
-func (session *Session) chooseMajority(read *majorityRead) (best *protocol.Attestation, bestMajority []readReply) {
+// chooseMajority returns the replies with the best state under a claim, and among those the highest low mark, or nil.
+func chooseMajority(read *majorityRead, sequence uint64) (best []readReply) {
 	for _, majority := range protocol.ListMajorities(read.replies, read.replicas.getIdentity().Count) {
-		candidate := session.combineReplies(read, majority)
-		if best == nil || cmp.Or(slices.Compare(candidate.States[:], best.States[:]), candidate.LowMark.Compare(best.LowMark)) > 0 {
-			best, bestMajority = candidate, majority
+		if best == nil || cmp.Or(
+			cmp.Compare(combineStates(majority, sequence), combineStates(best, sequence)), getLowMark(majority, sequence).Compare(getLowMark(best, sequence)),
+		) > 0 {
+			best = majority
 		}
 	}
-	return best, bestMajority
+	return best
 }
 
-func (session *Session) combineReplies(read *majorityRead, majority []readReply) *protocol.Attestation {
-	height := session.getHeight()
-	attestation := &protocol.Attestation{Challenge: read.digest, LockRound: -1}
-	// The third replica holds what a silent rollback has taken from one of the other two.
-	var history protocol.History
-	for _, reply := range read.replies {
-		history = history.Merge(reply.History)
-		attestation.Pending = append(attestation.Pending, reply.pending...)
-	}
-	attestation.LowMark = history.Mark
+// getLowMark returns the position up to which the key accepts nothing new. A vote that only one replica
+// has accepted does not stop the other two from accepting a lower one.
+func getLowMark(majority []readReply, sequence uint64) chain.Position {
+	var marks []chain.Position
 	for _, reply := range majority {
-		// A vote that only one replica has accepted does not stop the other two from accepting a lower one.
-		if reply.Mark.Compare(attestation.LowMark) < 0 && !reply.GetGroup(session.getSequence(height)).Omitted {
-			attestation.LowMark = reply.Mark
+		if !reply.GetGroup(sequence).Omitted {
+			marks = append(marks, reply.Mark)
 		}
 	}
-	attestation.HighMark, attestation.Pending = history.Mark, mergePending(attestation.Pending)
-	// A claim that one replica of the majority lacks binds this attestation, but a later read may miss it.
+	if len(marks) == 0 {
+		return chain.Position{}
+	}
+	return slices.MinFunc(marks, chain.Position.Compare)
+}
+
+// combineReplies returns the unsigned attestation, or nil if no majority has replied yet.
+func (session *Session) combineReplies(read *majorityRead) *protocol.Attestation {
+	height := session.getHeight()
+	sequence, nextSequence := session.getSequence(height), session.getSequence(height+1)
+	majority, nextMajority := chooseMajority(read, sequence), chooseMajority(read, nextSequence)
+	if majority == nil {
+		return nil
+	}
+	// The third replica holds what a silent rollback has taken from one of the other two.
+	var history protocol.History
+	var pending []protocol.PendingClaim
+	for _, reply := range read.replies {
+		history, pending = history.Merge(reply.History), append(pending, reply.pending...)
+	}
+	attestation := &protocol.Attestation{
+		Challenge: read.digest, HighMark: history.Mark, LowMark: getLowMark(majority, sequence), LockRound: -1, Pending: mergePending(pending),
+		States: [2]protocol.KeyState{combineStates(majority, sequence), combineStates(nextMajority, nextSequence)},
+	}
+	// A claim that one replica of a majority lacks binds this attestation, but a later read may miss it.
 	for index, claim := range attestation.Pending {
-		if slices.ContainsFunc(majority, func(reply readReply) bool { return !slices.ContainsFunc(reply.pending, claim.IsSameClaim) }) {
+		if slices.ContainsFunc(slices.Concat(majority, nextMajority), func(reply readReply) bool { return !slices.ContainsFunc(reply.pending, claim.IsSameClaim) }) {
 			attestation.Pending[index].AskedHeight = protocol.NotStored
 		}
 	}
 	if history.Lock.Height == height {
 		attestation.LockRound = history.Lock.Round
-	}
-	for offset := range attestation.States {
-		attestation.States[offset] = combineStates(majority, session.getSequence(height+int64(offset)))
 	}
 	return attestation
 }

@@ -63,6 +63,8 @@ func isMemberOf(sequence uint64) func(*protocol.KeyStatus) bool {
 	return func(status *protocol.KeyStatus) bool { return status.GetGroup(sequence).Member }
 }
 
+func isSigning(status *protocol.KeyStatus) bool { return status.Fence == nil }
+
 func isListedIn(sequence uint64) func(*protocol.KeyStatus) bool {
 	return func(status *protocol.KeyStatus) bool {
 		group := status.GetGroup(sequence)
@@ -195,5 +197,6 @@ func (session *Session) needsReport(endpoint *endpoint, report *protocol.Report)
 	if status.Claims.Latest.GetSequence() < report.Claims.Latest.GetSequence() || status.Halted && !report.Halted {
 		return session.isDue(&endpoint.nextReport, 2*retryInterval)
 	}
-	return (report.Halted && !status.Halted || report.Promised && !status.Promised) && session.isDue(&endpoint.nextReport, haltedPollInterval)
+	isStale := report.Halted && (!status.Halted || status.Height < report.Height) || report.Promised && !status.Promised
+	return isStale && session.isDue(&endpoint.nextReport, haltedPollInterval)
 }

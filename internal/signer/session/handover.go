@@ -35,12 +35,12 @@ func (session *Session) relayHandover() {
 // uploadPosition gives the target the certificates behind the mark and the lock that it inherits. After a power
 // loss its attestations count only if the nodes can reach that round again, and know that polka.
 func (session *Session) uploadPosition(target cluster) {
-	position := protocol.SignRequest{LastCommit: session.view.LastCommit, Polka: session.getHighestPolka()}
-	if votes := session.signing.roundCertificate; len(votes) > 0 && votes[0].Height == session.getHeight() {
-		position.Message.Round, position.RoundCertificate = session.view.Round, votes
+	certificates := session.encodeCertificates(protocol.SignRequest{LastCommit: session.view.LastCommit, Polka: session.getHighestPolka()})
+	if round := session.signing.certificates[protocol.KindRound]; round.Height == session.getHeight() {
+		certificates = append(certificates, round)
 	}
 	isRepeatDue := session.isDue(&session.recovery.nextUpload, haltedPollInterval)
-	for _, certificate := range session.encodeCertificates(position) {
+	for _, certificate := range certificates {
 		for _, endpoint := range target {
 			if uploaded := &endpoint.uploaded[certificate.Kind]; isRepeatDue || certificate.IsAbove(*uploaded) {
 				*uploaded = certificate.Rank

@@ -127,6 +127,7 @@ func (session *Session) handleVoteReply(endpoint *endpoint, reply *protocol.Vote
 		session.signing.lastSigner = endpoint
 		session.signing.requests = slices.Delete(session.signing.requests, index, index+1)
 		session.readBack.noteSigned(request.Position)
+		session.ObserveSignature(session.now, reply.Signed)
 		session.reportResult(protocol.SignResult{Requested: request.Message, Outcome: reply.Outcome, Signed: reply.Signed, PrimarySilent: reply.PrimarySilent})
 	case protocol.OutcomeFenced:
 	case protocol.OutcomeNeedsCertificates:

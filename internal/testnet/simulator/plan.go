@@ -111,6 +111,14 @@ func (plan *plan) isMostStateKept() bool {
 	})
 }
 
+// isSilenceTolerable reports whether a replica may be rolled back silently while its peers crash. With a lagging
+// peer it then looks like an intact majority, which the fault model allows only below 1/3.
+func (plan *plan) isSilenceTolerable() bool {
+	return plan.isAlwaysBelowOneThird(func(operator operatorPlan) bool {
+		return operator.isByzantine || operator.exposure >= exposureCrashAndOneReplica
+	})
+}
+
 // isMassRestoreSurvivable is the other case of row 3: nobody is Byzantine, more than 1/3 stay
 // continuous, and silent rollbacks stay below 1/3.
 func (plan *plan) isMassRestoreSurvivable() bool {

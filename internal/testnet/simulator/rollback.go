@@ -13,6 +13,8 @@ func (process *replicaProcess) getExposure() exposure {
 	switch cluster := process.cluster; {
 	case !cluster.exposure.isOfOneReplica():
 		return cluster.exposure
+	case process.index == cluster.exposedIndex && cluster.exposure == exposureCrashAndOneReplica && !process.world.plan.isSilenceTolerable():
+		return exposureVisibleRollback
 	case process.index == cluster.exposedIndex:
 		return exposureSilentRollback
 	case cluster.exposure == exposureOneReplica:
