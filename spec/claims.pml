@@ -53,8 +53,10 @@ byte observed_signer = NOBODY;
 #define may_commit(process) (undecided_height < LAST_HEIGHT && latest < LAST_SEQUENCE && is_latest_in_force && is_submitted(process))
 
 inline commit_claim(process) {
+#ifndef OPERATOR_TAKES_OVER
 	/* Nobody migrates the key back, so a claim for the source after that has undone the migration. */
 	assert(get_owner(latest) == SOURCE || cluster[process] != SOURCE);
+#endif
 	listed[latest + 1] = process;
 	effective_height[latest + 1] = undecided_height + CLAIM_DELAY;
 	latest_after[undecided_height] = latest + 1;
@@ -83,7 +85,8 @@ end:
 #else
 #define is_named(sequence, view, height) (sequence == get_in_force(latest_after[view], height))
 #endif
-#ifdef AUTOMATIC_TAKE_OVER
+/* With signer recover, any process signs a claim with the consensus key. */
+#if defined(AUTOMATIC_TAKE_OVER) || defined(OPERATOR_TAKES_OVER)
 #define may_claim true
 #else
 #define may_claim (get_owner(known) == cluster[self])
@@ -107,7 +110,13 @@ inline sign_claims() {
 }
 
 #define claim_at_height get_in_force(known, observed_height)
-#define may_sign(view) (view < undecided_height && !has_exported && is_named(claim_at_height, view, observed_height) && is_member(claim_at_height))
+#ifdef NO_FIRST_HEIGHT
+#define has_reached_first_height true
+#else
+/* A replica that has not seen the previous claim as the latest derives its first height from its successor's. */
+#define has_reached_first_height (observed_height >= effective_height[claim_at_height] || observed_height + CLAIM_DELAY >= effective_height[known])
+#endif
+#define may_sign(view) (view < undecided_height && !has_exported && has_reached_first_height && is_named(claim_at_height, view, observed_height) && is_member(claim_at_height))
 
 inline sign_vote() {
 	assert(observed_signer == NOBODY || observed_signer == self);
@@ -126,6 +135,8 @@ end:
 	/* A node asks for a vote at its undecided height, or for a late precommit of its last block. */
 	:: d_step { may_sign(observed_height - 1) -> sign_vote() }
 	:: d_step { may_sign(observed_height) -> sign_vote() }
+	/* A client that knows only the latest entry asks for an older height, and names the older of its two claims. */
+	:: d_step { observed_height < undecided_height && may_sign(undecided_height - 1) -> sign_vote() }
 #ifdef MIGRATE_BY_COPY
 	:: d_step { self == 0 && !has_exported -> exported_height = undecided_height }
 	:: d_step { has_imported(observed_height) -> sign_vote() }

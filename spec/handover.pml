@@ -5,13 +5,15 @@
  * The source has three replicas, each of which can be restored in place, any number of times, from a
  * backup made before or after it retired. Each target is one restorable process. The property is
  * that no round of the halted height is signed twice. Accepting and the peer proof are single steps
- * here; replication.pml covers their interleavings.
+ * here; replication.pml covers their interleavings. With OMITTED_REPLICA the claim lists no machine for
+ * source replica 2, which then never signs but can retire.
  */
 
 #ifndef TARGETS
 #define TARGETS 1
 #endif
-/* Any two sets of more than two thirds of the power share an honest attester. This is that attester. */
+/* Any two sets of more than two thirds of the power share an honest attester. This is that attester.
+ * attester.pml shows that a cluster of three behaves like it. */
 bool is_asked;
 bool is_pending[TARGETS];
 bool is_stored_alone[TARGETS];
@@ -115,6 +117,12 @@ bool is_committed;
 #endif
 #endif
 
+#ifdef OMITTED_REPLICA
+#define is_listed(index) (index != 2)
+#else
+#define is_listed(index) true
+#endif
+
 proctype source_replica(byte self; byte first; byte second) {
 end:
 	do
@@ -127,13 +135,13 @@ end:
 	:: d_step { restart_source(self); clear_retirement(retirement[self]) }
 	/* Restart, or restore from a backup that has one. */
 	:: d_step { backup[self].target != 0 -> restart_source(self); copy_retirement(retirement[self], backup[self]) }
-	:: d_step { !source[self].is_member && retirement[self].target == 0 && source[first].is_member && source[second].is_member ->
+	:: d_step { is_listed(self) && !source[self].is_member && retirement[self].target == 0 && source[first].is_member && source[second].is_member ->
 		source[self].is_member = true;
 		source[self].mark = get_maximum(source[first].mark, source[second].mark);
 		source[self].nonce_round = 0;
 		source[self].is_attested = false
 	}
-	:: d_step { !source[self].is_member && retirement[self].target == 0 && !is_source_blocked -> is_asked = true; source[self].is_attested = true }
+	:: d_step { is_listed(self) && !source[self].is_member && retirement[self].target == 0 && !is_source_blocked -> is_asked = true; source[self].is_attested = true }
 	:: d_step { source[self].is_attested && retirement[self].target == 0 -> complete_halt_proof(source[self]) }
 	od
 }
@@ -179,6 +187,20 @@ inline confirm(index) {
 	bundle.mark = get_maximum(bundle.mark, retirement[index].mark)
 }
 
+inline clear_bundle() {
+	bundle.progress[0] = NOT_LISTED; bundle.progress[1] = NOT_LISTED; bundle.progress[2] = NOT_LISTED;
+	bundle.is_confirming = false; bundle.is_after_stored = false; bundle.is_incomplete = false; bundle.mark = 0
+}
+
+#define may_supplement(index) (is_active[self] && bundle.progress[index] == NOT_LISTED && source[index].mark > target[self].mark)
+inline supplement(index) {
+	target[self].mark = source[index].mark;
+#ifdef SUPPLEMENT_UNFENCES
+	target[self].is_member = target[self].is_member || source[index].is_member;
+#endif
+	reset_process(source[index])
+}
+
 #ifdef NO_ACTIVATION
 #define is_bundle_active true
 #elif defined(NO_CONTEST_CHECK)
@@ -211,9 +233,15 @@ end:
 	:: d_step { may_confirm(1) -> confirm(1) }
 	:: d_step { may_confirm(2) -> confirm(2) }
 	/* The command is interrupted and repeated. */
-	:: d_step { count_progress(CONFIRMED) < MAJORITY ->
-		bundle.progress[0] = NOT_LISTED; bundle.progress[1] = NOT_LISTED; bundle.progress[2] = NOT_LISTED;
-		bundle.is_confirming = false; bundle.is_after_stored = false; bundle.is_incomplete = false; bundle.mark = 0
+	:: d_step { count_progress(CONFIRMED) < MAJORITY -> clear_bundle() }
+	/* A rolled-back target has lost the claim, and the repeated command has the source sign another. It lists
+	 * the target's current process, and attesters treat both as one. */
+	:: d_step { is_replaced[self] && !is_active[self] ->
+		is_replaced[self] = false;
+		clear_bundle();
+#ifndef RETIREMENT_SERVES_SECOND_CLAIM
+		retirement[0].is_member = false; retirement[1].is_member = false; retirement[2].is_member = false
+#endif
 	}
 	/* The target imports the bundle, and again after each restore. */
 	:: d_step { count_progress(CONFIRMED) == MAJORITY && is_bundle_active && !is_active[self] ->
@@ -224,6 +252,12 @@ end:
 		target[self].nonce_round = round
 #endif
 	}
+#ifndef SINGLE_REPLICA
+	/* The third replica retires at any later time. Its record supplements the handover, and unfences nothing. */
+	:: d_step { may_supplement(0) -> supplement(0) }
+	:: d_step { may_supplement(1) -> supplement(1) }
+	:: d_step { may_supplement(2) -> supplement(2) }
+#endif
 	:: d_step { reset_process(target[self]); is_replaced[self] = true; is_active[self] = false }
 	:: d_step { is_active[self] && !target[self].is_member && !is_target_blocked(self) -> complete_halt_proof(target[self]) }
 	:: d_step { target[self].is_member && target[self].mark < round ->
@@ -243,7 +277,7 @@ init {
 		run source_replica(0, 0, 0);
 #else
 		for (cursor : 0 .. 2) {
-			source[cursor].is_member = true
+			source[cursor].is_member = is_listed(cursor)
 		}
 		run source_replica(0, 1, 2); run source_replica(1, 2, 0); run source_replica(2, 0, 1);
 #endif

@@ -115,6 +115,15 @@ var mutants = []mutant{
 		}
 `,
 	}}, replication, "Counterexample17", conflictingRelease},
+	{"a cluster without custody attests", []edit{{
+		"signer/session/attester.go", "return !isCustodian(reply.KeyStatus, sequence) })", "return false })",
+	}}, simulator, "ClusterWithoutCustody", doubleSignature},
+	{"a claim on one replica counts as stored", []edit{{
+		"signer/session/attester.go", "attestation.Pending[index].AskedHeight = protocol.NotStored", "_ = index",
+	}}, simulator, "ClaimOnOneReplica", "both unfenced"},
+	{"a merge ignores an earlier ask", []edit{{
+		"signer/replication/memory.go", "if !slices.ContainsFunc(other.Pending, claim.IsSameClaim) {", "if false {",
+	}}, replication, "PeerProofKeepsAskBeforeClaim", assertion},
 	{"no lock rule in the signer", []edit{noSignerLockRule}, simulator, "QuickSeeds", ": broken lock: "},
 	{"no burned rounds", []edit{{"signer/protection/record.go", "case record.Burn.Covers(message.Height, message.Round):", "case false:"}},
 		simulator, "QuickSeeds", doubleSignature},
