@@ -98,10 +98,10 @@ var mutants = []mutant{
 	}}, simulator, "Counterexample12/one_after_another", stall},
 	{"13 claims without a sequence number", []edit{{"chain/claimtable.go", "claim.Sequence != expected {", "false {"}}, simulator, "Counterexample13", stall},
 	{"14 migration only copies the record", []edit{{
-		"signer/replication/membership.go", "	claim := group.claim\n", "	if true {\nreturn true\n}\n	claim := group.claim\n",
+		"signer/replication/membership.go", "	if claim != nil && claim.ClusterID != replica.config.ClusterID {", "if true {\nreturn true\n}\nif claim != nil {",
 	}}, simulator, "Counterexample14/after_a_live_migration", doubleSignature},
 	{"14 attesters forget a pending claim", []edit{{"signer/session/asker.go", "if isPromised ||", "if false && isPromised ||"}},
-		simulator, "Counterexample14/during_the_halt", doubleSignature},
+		simulator, "Counterexample14/with_a_node", doubleSignature},
 	{"15 a leader, in the simulator", []edit{fixedLeader}, simulator, "QuickSeeds", missedBlock},
 	{"15 a leader", []edit{fixedLeader}, replication, "Counterexample15", assertion},
 	{"16 sign from memory, in the simulator", []edit{signFromMemory}, simulator, "QuickSeeds", ": release before durability: "},

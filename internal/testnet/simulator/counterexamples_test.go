@@ -341,4 +341,27 @@ func TestCounterexample14MigrationOnlyCopiesRecord(t *testing.T) {
 			})
 		})
 	})
+	// A node that reaches both clusters retires the source again. Here only the attesters' promise stops it.
+	t.Run("with a node that reaches only the source", func(t *testing.T) {
+		runScript(t, func(world *world) {
+			world.startNetwork(newExposedPlan(exposureSilentRollback, true, 1, 1, 1, 1))
+			backup := world.now
+			world.startNextHeight(t)
+			world.isWithheld = func(*nodeProcess, chain.Message) bool { return true }
+			world.runFor(5 * time.Second)
+			driver := world.migrateAndWait(t, world.validators[0])
+			primary, standby := driver.validator.nodes[0], driver.validator.nodes[1]
+			world.addPartition([]*host{&primary.host}, listHosts(driver.source.replicas))
+			world.addPartition([]*host{&standby.host}, listHosts(driver.target.replicas))
+			// Both forget the other cluster's status.
+			for _, node := range driver.validator.nodes {
+				node.stop(stopKill)
+				node.start()
+			}
+			restoreSource(world, driver, backup, func() {
+				world.isWithheld = func(_ *nodeProcess, message chain.Message) bool { return message.Step == chain.StepProposal }
+				world.waitUntil(t, "round 5", func() bool { return primary.view.Round == 5 })
+			})
+		})
+	})
 }
