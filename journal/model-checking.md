@@ -51,7 +51,8 @@ With `-DRESTARTS=3`, `replication.pml` has 46.6 million states and no violation.
 ## The halt proof
 
 Several million simulator seeds had shown no double signature, but the halt proof had no model, and `handover.pml` assumed an ideal attester.
-We wrote down what each model assumes of the layer below, and compared that with the code. Three assumptions were false.
+We wrote down what each model assumes of the layer below, and compared that with the code. Three assumptions were false, and
+hole 9 came with a later change.
 
 | # | Result | Schedule | Fix | Define |
 |---|---|---|---|---|
@@ -61,7 +62,7 @@ We wrote down what each model assumes of the layer below, and compared that with
 | 9 | Intact with an old mark | A log stops being restored once two claims list later processes, although no vote has raised its mark. After a restart a stale node reports an older claim | The mark rises to that height | not modelled, and not reproduced |
 
 Again we found them by reading. Holes 6 and 7 were then reproduced in the simulator and 8 on replicas, before their fixes, and spin shows all three.
-The random seeds had missed them: 6 needs five shares of the power within a few percent of the thresholds, and 7 and 8 need
+The random seeds had missed them, probably because 6 needs five shares of the power within a few percent of the thresholds, and 7 and 8 need
 particular frames to be lost in clusters of three that hold over a third of the power.
 
 Two limits cannot be fixed this way, and belong in the fault model.
