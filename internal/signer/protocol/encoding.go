@@ -3,6 +3,8 @@ package protocol
 import (
 	"encoding/json"
 	"fmt"
+	"slices"
+	"strings"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/chain/chainpb"
@@ -24,6 +26,8 @@ const (
 
 	// bodySearchCount keeps encoding linear when all votes differ, as those of stock nodes do.
 	bodySearchCount = 32
+	// maxRetainedVoteCount keeps one large frame from pinning memory in a PeerDecoder.
+	maxRetainedVoteCount = 4096
 )
 
 // Encode returns the frame's wire form.
@@ -43,10 +47,10 @@ func (frame *NodeFrame) Encode() []byte {
 	return chain.MustMarshal(wire)
 }
 
-// DecodeNodeFrame checks the structure of a frame. The result does not alias encoded.
+// DecodeNodeFrame checks the structure of a frame. The result may alias encoded.
 func DecodeNodeFrame(encoded []byte) (*NodeFrame, error) {
 	var wire signerpb.NodeFrame
-	if err := unmarshalVersioned("node frame", encoded, MaxNodeFrameBytes, &wire); err != nil {
+	if err := unmarshalVersioned("node frame", encoded, MaxNodeFrameBytes, &wire, wire.UnmarshalVTUnsafe); err != nil {
 		return nil, err
 	}
 	if len(wire.Requests) > MaxFrameRequests || len(wire.Progress) > 2 {
@@ -91,10 +95,10 @@ func (frame *ReplicaFrame) Encode() []byte {
 	return chain.MustMarshal(wire)
 }
 
-// DecodeReplicaFrame checks the structure of a frame. The result does not alias encoded.
+// DecodeReplicaFrame checks the structure of a frame. The result may alias encoded.
 func DecodeReplicaFrame(encoded []byte) (*ReplicaFrame, error) {
 	var wire signerpb.ReplicaFrame
-	if err := unmarshalVersioned("replica frame", encoded, MaxNodeFrameBytes, &wire); err != nil {
+	if err := unmarshalVersioned("replica frame", encoded, MaxNodeFrameBytes, &wire, wire.UnmarshalVTUnsafe); err != nil {
 		return nil, err
 	}
 	var decoder decoder
@@ -143,10 +147,25 @@ func (frame *PeerFrame) Encode() []byte {
 	return chain.MustMarshal(wire)
 }
 
-// DecodePeerFrame checks the structure of a frame. The result does not alias encoded.
+// DecodePeerFrame checks the structure of a frame. The result may alias encoded.
 func DecodePeerFrame(encoded []byte) (*PeerFrame, error) {
+	return new(PeerDecoder).DecodeFrame(encoded)
+}
+
+// PeerDecoder reuses the memory of decoded votes, which is twenty times their wire size. The zero value is ready.
+type PeerDecoder struct{ votes []PeerVote }
+
+// Reset invalidates the votes of all frames that have been decoded so far.
+func (buffer *PeerDecoder) Reset() {
+	if buffer.votes = buffer.votes[:0]; cap(buffer.votes) > maxRetainedVoteCount {
+		buffer.votes = nil
+	}
+}
+
+// DecodeFrame is DecodePeerFrame, except that the frame's Votes are valid only until Reset.
+func (buffer *PeerDecoder) DecodeFrame(encoded []byte) (*PeerFrame, error) {
 	var wire signerpb.PeerFrame
-	if err := unmarshalVersioned("peer frame", encoded, MaxPeerFrameBytes, &wire); err != nil {
+	if err := unmarshalVersioned("peer frame", encoded, MaxPeerFrameBytes, &wire, wire.UnmarshalVTUnsafe); err != nil {
 		return nil, err
 	}
 	var decoder decoder
@@ -162,7 +181,9 @@ func DecodePeerFrame(encoded []byte) (*PeerFrame, error) {
 	if count := len(wire.Keys); count > MaxPeerFrameVotes || count != len(wire.BodyIndexes) {
 		return nil, fmt.Errorf("peer frame has %d keys and %d body indexes, expected equal numbers up to %d", count, len(wire.BodyIndexes), MaxPeerFrameVotes)
 	} else if count > 0 {
-		frame.Votes = make([]PeerVote, count)
+		start := len(buffer.votes)
+		buffer.votes = slices.Grow(buffer.votes, count)[:start+count]
+		frame.Votes = slices.Clip(buffer.votes[start:])
 	}
 	// Bodies are in the order of their first use. firstUses has that vote's index for each.
 	firstUses := make([]int, 0, len(wire.Bodies))
@@ -183,28 +204,26 @@ func DecodePeerFrame(encoded []byte) (*PeerFrame, error) {
 // DecodeRecovery checks the size and version of a recovery payload.
 func DecodeRecovery(encoded []byte) (*signerpb.Recovery, error) {
 	wire := &signerpb.Recovery{}
-	return wire, unmarshalVersioned("recovery payload", encoded, MaxRecoveryBytes, wire)
+	return wire, unmarshalVersioned("recovery payload", encoded, MaxRecoveryBytes, wire, wire.UnmarshalVT)
 }
 
 // DecodeLogBatch checks the version of a log record.
 func DecodeLogBatch(encoded []byte) (*signerpb.LogBatch, error) {
 	wire := &signerpb.LogBatch{}
-	return wire, unmarshalVersioned("log record", encoded, len(encoded), wire)
+	return wire, unmarshalVersioned("log record", encoded, len(encoded), wire, wire.UnmarshalVT)
 }
 
 // MaxRecoveryBytes bounds a recovery payload.
 const MaxRecoveryBytes = 256 << 10
 
-type versionedMessage interface {
-	UnmarshalVT([]byte) error
-	GetVersion() uint32
-}
+type versionedMessage interface{ GetVersion() uint32 }
 
-func unmarshalVersioned(name string, encoded []byte, limit int, wire versionedMessage) error {
+// unmarshalVersioned fills wire through unmarshal, one of its methods. UnmarshalVTUnsafe aliases encoded.
+func unmarshalVersioned(name string, encoded []byte, limit int, wire versionedMessage, unmarshal func([]byte) error) error {
 	if len(encoded) > limit {
 		return fmt.Errorf("%s has %d bytes, limit is %d", name, len(encoded), limit)
 	}
-	if err := wire.UnmarshalVT(encoded); err != nil {
+	if err := unmarshal(encoded); err != nil {
 		return fmt.Errorf("decode %s: %w", name, err)
 	}
 	if wire.GetVersion() != Version {
@@ -268,16 +287,21 @@ func (decoder *decoder) decodeVoteBody(wire *signerpb.PeerVoteBody) PeerVote {
 
 func (proposition *Proposition) toProto() *signerpb.Proposition {
 	needs := &proposition.Needs
-	wire := &signerpb.Proposition{
-		Message: proposition.ToProto(), Sequence: proposition.Sequence, ProofOfLockRound: proposition.ProofOfLockRound,
+	return &signerpb.Proposition{
+		Message: proposition.ToProto(), ExtensionHash: proposition.EncodeExtensionHash(),
+		Sequence: proposition.Sequence, ProofOfLockRound: proposition.ProofOfLockRound,
 		StockNode: proposition.StockNode, CommitHeight: needs[KindCommit].Height,
 		RoundCertificateHeight: needs[KindRound].Height, RoundCertificateRound: needs[KindRound].Round,
 		PolkaHeight: needs[KindPolka].Height, PolkaRound: needs[KindPolka].Round,
 	}
-	if !proposition.ExtensionHash.IsZero() {
-		wire.ExtensionHash = proposition.ExtensionHash[:]
+}
+
+// EncodeExtensionHash returns the wire field, which is empty for a vote without an extension.
+func (vote *Vote) EncodeExtensionHash() []byte {
+	if vote.ExtensionHash.IsZero() {
+		return nil
 	}
-	return wire
+	return vote.ExtensionHash[:]
 }
 
 // VoteFromProto checks and converts the two wire fields of a vote.
@@ -316,7 +340,7 @@ func (certificate ChainCertificate) ToProto() *signerpb.Certificate {
 func CertificateFromProto(wire *signerpb.Certificate) (ChainCertificate, error) {
 	var decoder decoder
 	kind := CertificateKind(decoder.decodeEnum("certificate kind", wire.GetKind(), uint32(CertificateKindCount-1)))
-	return ChainCertificate{wire.GetChainId(), Certificate{kind, Rank{wire.GetHeight(), wire.GetRound()}, wire.GetEncoded()}}, decoder.err
+	return ChainCertificate{strings.Clone(wire.GetChainId()), Certificate{kind, Rank{wire.GetHeight(), wire.GetRound()}, wire.GetEncoded()}}, decoder.err
 }
 
 func certificatesToProto(certificates []Certificate) []*signerpb.Certificate {

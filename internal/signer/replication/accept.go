@@ -28,6 +28,8 @@ type request struct {
 	key        *keyState
 	connection ConnectionID
 	arrival    time.Duration
+	// extensionTask signs ExtensionSignBytes.
+	extensionTask *SignatureTask
 }
 
 // slot is the volatile state of an accepted vote.
@@ -179,9 +181,7 @@ func (replica *Replica) awaitRelease(entry *entry, request *request) {
 	if replica.release(key, entry) {
 		return
 	}
-	if slot.task == nil {
-		replica.output.Precompute = append(replica.output.Precompute, getSignatureTask(key, entry))
-	}
+	replica.output.Precompute = prepareSignatures(replica.output.Precompute, entry, request)
 	if !key.Stock && entry.Message != request.Message || countSet(slot.refused) > 0 {
 		replica.refuse(request, protocol.VoteReply{Outcome: protocol.OutcomeContested, Cause: protocol.OutcomeClosed})
 	}

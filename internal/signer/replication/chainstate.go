@@ -25,6 +25,8 @@ type chainState struct {
 	top    protocol.Rank
 	memory memory
 
+	lastSignBytes signBytesCache
+
 	// nodes are in the order of attachment. The first few upload certificates.
 	nodes []*attachment
 	// parked holds the requests that wait for a certificate. askCount counts those told so since the last upload.

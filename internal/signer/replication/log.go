@@ -29,11 +29,20 @@ func sortKeys[Key cmp.Ordered, Value any](values map[Key]Value) []Key {
 
 func (replica *Replica) encodeBatch(batch *batch) []byte {
 	wire := &signerpb.LogBatch{Version: protocol.Version, StartCount: replica.incarnation.Counter}
-	for _, vote := range batch.votes {
-		wire.Votes = append(wire.Votes, encodeVote(vote.key.id, &vote.entry.Vote, false))
+	// The keys of a burst vote alike, so neighbors share one wire message.
+	votes, issued := make([]signerpb.LogVote, len(batch.votes)), make([]signerpb.LogIssued, len(batch.issued))
+	wire.Votes, wire.Issued = make([]*signerpb.LogVote, len(votes)), make([]*signerpb.LogIssued, len(issued))
+	for index, vote := range batch.votes {
+		if index > 0 && vote.entry.Vote == batch.votes[index-1].entry.Vote {
+			votes[index].Message, votes[index].ExtensionHash = votes[index-1].Message, votes[index-1].ExtensionHash
+		} else {
+			votes[index].Message, votes[index].ExtensionHash = vote.entry.ToProto(), vote.entry.EncodeExtensionHash()
+		}
+		votes[index].Key, wire.Votes[index] = uint64(vote.key.id), &votes[index]
 	}
-	for _, vote := range batch.issued {
-		wire.Issued = append(wire.Issued, &signerpb.LogIssued{Key: uint64(vote.key.id), Position: vote.entry.Position.ToProto()})
+	for index, vote := range batch.issued {
+		issued[index].Key, issued[index].Position = uint64(vote.key.id), vote.entry.Position.ToProto()
+		wire.Issued[index] = &issued[index]
 	}
 	for _, key := range batch.keys {
 		wire.Keys = append(wire.Keys, encodeKey(key))
@@ -47,12 +56,8 @@ func (replica *Replica) encodeBatch(batch *batch) []byte {
 	return chain.MustMarshal(wire)
 }
 
-func encodeVote(id protocol.KeyID, vote *protocol.Vote, isIssued bool) *signerpb.LogVote {
-	wire := &signerpb.LogVote{Key: uint64(id), Message: vote.ToProto(), Issued: isIssued}
-	if !vote.ExtensionHash.IsZero() {
-		wire.ExtensionHash = vote.ExtensionHash[:]
-	}
-	return wire
+func encodeVote(vote *protocol.Vote, isIssued bool) *signerpb.LogVote {
+	return &signerpb.LogVote{Message: vote.ToProto(), ExtensionHash: vote.EncodeExtensionHash(), Issued: isIssued}
 }
 
 func encodeKey(key *keyState) *signerpb.LogKey {
@@ -67,11 +72,11 @@ func encodeKey(key *keyState) *signerpb.LogKey {
 	}
 	for _, entry := range key.Entries {
 		if entry.Height == key.Mark.Height {
-			wire.Votes = append(wire.Votes, encodeVote(0, &entry.Vote, entry.Issued))
+			wire.Votes = append(wire.Votes, encodeVote(&entry.Vote, entry.Issued))
 		}
 	}
 	if last := key.lastUnissued; last != nil && last.Position == key.Mark && key.Find(key.Mark) == nil {
-		wire.Votes = append(wire.Votes, encodeVote(0, last, false))
+		wire.Votes = append(wire.Votes, encodeVote(last, false))
 	}
 	if key.machines != (protocol.Machines{}) {
 		for index := range key.machines {

@@ -11,37 +11,53 @@ import (
 // SignatureTask computes one signature at most once. Only a Reply made by release can read it, so
 // it may run while the vote is still being written.
 type SignatureTask struct {
-	key     protocol.Key
-	signer  Signer
-	message chain.Message
+	signer       Signer
+	getSignBytes func() []byte
 
 	once      sync.Once
-	signBytes []byte
 	signature chain.Signature
 }
 
 // Compute is safe to call from any goroutine.
 func (task *SignatureTask) Compute() {
-	task.once.Do(func() {
-		task.signBytes = task.message.SignBytes(task.key.ChainID)
-		task.signature = task.signer(task.signBytes)
-	})
+	task.once.Do(func() { task.signature = task.signer(task.getSignBytes()) })
 }
 
-func getSignatureTask(key *keyState, entry *entry) *SignatureTask {
-	if entry.State.task == nil {
-		entry.State.task = &SignatureTask{key: key.Key, signer: key.signer, message: entry.Message}
+// signBytesCache lets the keys of one chain, which mostly sign the same message, encode it once.
+type signBytesCache struct {
+	message      chain.Message
+	getSignBytes func() []byte
+}
+
+// prepareSignatures creates the tasks that the answer to request needs, and appends the new ones to tasks.
+func prepareSignatures(tasks []*SignatureTask, entry *entry, request *request) []*SignatureTask {
+	key, slot := request.key, &entry.State
+	if slot.task == nil {
+		cache := &key.chain.lastSignBytes
+		if message, chainID := entry.Message, key.ChainID; cache.getSignBytes == nil || cache.message != message {
+			*cache = signBytesCache{message, sync.OnceValue(func() []byte { return message.SignBytes(chainID) })}
+		}
+		slot.task = &SignatureTask{signer: key.signer, getSignBytes: cache.getSignBytes}
+		tasks = append(tasks, slot.task)
 	}
-	return entry.State.task
+	if signBytes := request.ExtensionSignBytes; request.hasExtensionOf(entry) && request.extensionTask == nil {
+		request.extensionTask = &SignatureTask{signer: key.signer, getSignBytes: func() []byte { return signBytes }}
+		tasks = append(tasks, request.extensionTask)
+	}
+	return tasks
+}
+
+func (request *request) hasExtensionOf(entry *entry) bool {
+	return len(request.ExtensionSignBytes) > 0 && request.ExtensionHash == entry.ExtensionHash
 }
 
 // Reply is a frame for a node, whose signatures may not be computed yet.
 type Reply struct {
 	Connection ConnectionID
 
-	frame              *protocol.ReplicaFrame
-	task               *SignatureTask
-	extensionSignBytes []byte
+	frame               *protocol.ReplicaFrame
+	publicKey           chain.PublicKey
+	task, extensionTask *SignatureTask
 }
 
 // Complete returns the frame. It is safe to call from any goroutine, once. If the frame carries a
@@ -53,13 +69,13 @@ func (reply Reply) Complete(observe func(key chain.PublicKey, signed chain.Signe
 	}
 	task.Compute()
 	vote := reply.frame.Vote
-	vote.Signed = chain.SignedMessage{Message: task.message, Signature: task.signature}
-	if len(reply.extensionSignBytes) > 0 {
-		signature := task.signer(reply.extensionSignBytes)
-		vote.ExtensionSignature = &signature
+	vote.Signed.Signature = task.signature
+	if extensionTask := reply.extensionTask; extensionTask != nil {
+		extensionTask.Compute()
+		vote.ExtensionSignature = &extensionTask.signature
 	}
 	if observe != nil {
-		observe(task.key.PublicKey, vote.Signed, task.signBytes)
+		observe(reply.publicKey, vote.Signed, task.getSignBytes())
 	}
 	return reply.frame
 }
@@ -79,10 +95,13 @@ func (replica *Replica) release(key *keyState, entry *entry) bool {
 		}
 	}
 	for _, waiter := range slot.waiters {
-		vote := &protocol.VoteReply{ID: waiter.ID, Outcome: protocol.OutcomeSigned, PrimarySilent: key.primaryHeight < entry.Height-1}
-		reply := Reply{Connection: waiter.connection, frame: &protocol.ReplicaFrame{Key: key.id, Vote: vote}, task: getSignatureTask(key, entry)}
-		if waiter.ExtensionHash == entry.ExtensionHash {
-			reply.extensionSignBytes = waiter.ExtensionSignBytes
+		prepareSignatures(nil, entry, waiter)
+		vote := &protocol.VoteReply{
+			ID: waiter.ID, Outcome: protocol.OutcomeSigned, Signed: chain.SignedMessage{Message: entry.Message}, PrimarySilent: key.primaryHeight < entry.Height-1,
+		}
+		reply := Reply{Connection: waiter.connection, frame: &protocol.ReplicaFrame{Key: key.id, Vote: vote}, publicKey: key.PublicKey, task: slot.task}
+		if waiter.hasExtensionOf(entry) {
+			reply.extensionTask = waiter.extensionTask
 		}
 		replica.output.Replies = append(replica.output.Replies, reply)
 	}

@@ -77,7 +77,9 @@ func (server *server) servePeer(ctx context.Context, connection *transport.Conne
 	updates := newUpdateQueue(ctx, server, connection)
 	defer updates.close()
 	greeted := false
+	var decoder protocol.PeerDecoder
 	return connection.Serve(ctx, func(frames []transport.Frame) error {
+		defer decoder.Reset()
 		messages := make([]*protocol.PeerFrame, 0, len(frames))
 		for _, frame := range frames {
 			var err error
@@ -88,7 +90,7 @@ func (server *server) servePeer(ctx context.Context, connection *transport.Conne
 				err = updates.add(frame.Payload)
 			case frame.Kind == transport.KindMessage && greeted:
 				var message *protocol.PeerFrame
-				message, err = protocol.DecodePeerFrame(frame.Payload)
+				message, err = decoder.DecodeFrame(frame.Payload)
 				messages = append(messages, message)
 			default:
 				err = newKindError(frame, pki.RoleReplica)
