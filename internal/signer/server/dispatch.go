@@ -48,20 +48,32 @@ func (server *server) apply(change func(now time.Duration)) {
 	})
 }
 
+// applyInBatch is apply for the requests of a burst. The first of them lets the other runnable goroutines
+// add theirs, and then flushes for all, so that they share one frame per peer and one write.
+func (server *server) applyInBatch(change func(now time.Duration)) {
+	server.mutex.Lock()
+	if !server.stopped {
+		change(time.Since(server.started))
+	}
+	server.unflushedCount++
+	unflushedCount := server.unflushedCount
+	server.mutex.Unlock()
+	if unflushedCount == 1 {
+		runtime.Gosched()
+	}
+	if unflushedCount == 1 || unflushedCount == maxUnflushedCount {
+		server.apply(func(time.Duration) {})
+	}
+}
+
 func (server *server) applyLocked(change func(now time.Duration)) (replication.Output, []routedReply) {
-	server.waitingCount.Add(1)
 	server.mutex.Lock()
 	defer server.mutex.Unlock()
-	isLast := server.waitingCount.Add(-1) == 0
 	if server.stopped {
 		return replication.Output{}, nil
 	}
 	now := time.Since(server.started)
 	change(now)
-	// A goroutine that is waiting will flush for this one, so a burst shares one frame per peer.
-	if server.unflushedCount++; !isLast && server.unflushedCount < maxUnflushedCount {
-		return replication.Output{}, nil
-	}
 	server.unflushedCount = 0
 	output := server.replica.Flush()
 	if server.replica.HasBatch() {

@@ -59,7 +59,7 @@ func (server *server) handleNodeFrames(node *nodeLink, frames ...*protocol.NodeF
 		}
 	}
 	node.mutex.Unlock()
-	server.apply(func(now time.Duration) {
+	server.applyInBatch(func(now time.Duration) {
 		for _, frame := range frames {
 			server.replica.HandleNodeFrame(now, node.id, frame)
 		}

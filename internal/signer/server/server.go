@@ -56,9 +56,6 @@ type server struct {
 	registryMutex sync.Mutex
 	keys          atomic.Pointer[map[protocol.KeyID]loadedKey]
 
-	// waitingCount is the number of goroutines that wait for mutex in order to apply an input.
-	waitingCount atomic.Int32
-
 	mutex          sync.Mutex
 	unflushedCount int
 	replica        *replication.Replica
