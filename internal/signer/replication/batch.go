@@ -72,6 +72,11 @@ func (replica *Replica) runWhenDurable(callback func()) {
 // HasBatch reports whether a write is needed and none is in flight.
 func (replica *Replica) HasBatch() bool { return replica.inFlight == nil && replica.pending.isRequired }
 
+// HasVotePerKey reports whether the next write holds as many votes as there are keys, so that no more are expected.
+func (replica *Replica) HasVotePerKey() bool {
+	return len(replica.pending.votes) >= len(replica.activeKeys)
+}
+
 // TakeBatch returns the next log record, or nil unless HasBatch. Call HandleDurable once it is on disk.
 // After a failed write the process must exit.
 func (replica *Replica) TakeBatch() []byte {

@@ -16,6 +16,12 @@ const (
 	// lockTimeout covers a predecessor that is exiting, or a command that is writing to this home.
 	lockTimeout       = 10 * time.Second
 	lockRetryInterval = 20 * time.Millisecond
+
+	// On a disk that takes slowSyncTime, the first write of a burst waits for the rest of it: while inputs
+	// are less than burstGap apart, for at most half a sync and at most maxBurstWait.
+	slowSyncTime = 4 * time.Millisecond
+	burstGap     = time.Millisecond
+	maxBurstWait = 10 * time.Millisecond
 )
 
 func openLog(ctx context.Context, environment platform.Environment, replicaHome *home.Home) (*wal.Log, wal.Recovery, error) {
@@ -36,6 +42,8 @@ type logWriter struct {
 	signal chan struct{}
 	// writeStarted is the start of the write in progress, in nanoseconds since server.started, or zero.
 	writeStarted atomic.Int64
+	// syncTimes are the durations of the last two writes. The shorter one ignores a single outlier.
+	syncTimes [2]time.Duration
 }
 
 func newLogWriter(server *server, log *wal.Log) *logWriter {
@@ -62,12 +70,33 @@ func (writer *logWriter) run(ctx context.Context) error {
 		if err := writer.commitBatch(compact); err != nil {
 			return fmt.Errorf("write protection log: %w", err)
 		}
+		isIdle := len(writer.signal) == 0
 		select {
 		case <-ctx.Done():
 			return nil
 		case <-writer.signal:
 		}
+		if syncTime := min(writer.syncTimes[0], writer.syncTimes[1]); isIdle && syncTime >= slowSyncTime {
+			writer.waitForBurst(min(syncTime/2, maxBurstWait))
+		}
 	}
+}
+
+// waitForBurst spares the later votes of a burst the wait for a write that holds only the first.
+func (writer *logWriter) waitForBurst(timeout time.Duration) {
+	for started := time.Now(); time.Since(started) < timeout && !writer.isBurstComplete(); {
+		select {
+		case <-writer.signal:
+		case <-time.After(burstGap):
+			return
+		}
+	}
+}
+
+func (writer *logWriter) isBurstComplete() bool {
+	writer.server.mutex.Lock()
+	defer writer.server.mutex.Unlock()
+	return writer.server.replica.HasVotePerKey()
 }
 
 // commitBatch tells the Replica that a batch is durable only after the sync has succeeded.
@@ -89,6 +118,7 @@ func (writer *logWriter) commitBatch(compact bool) error {
 	}
 	elapsed := writer.getPendingWrite()
 	writer.writeStarted.Store(0)
+	writer.syncTimes = [2]time.Duration{elapsed, writer.syncTimes[0]}
 	server.apply(server.replica.HandleDurable)
 	server.metrics.syncLatency.observe(elapsed)
 	return nil
