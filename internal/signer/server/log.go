@@ -65,11 +65,14 @@ func (writer *logWriter) getPendingWrite() time.Duration {
 }
 
 func (writer *logWriter) run(ctx context.Context) error {
+	collector := newIdleCollector()
+	defer collector.timer.Stop()
 	// The first write is a snapshot, which also makes a detected restore durable.
 	for compact := true; ; compact = writer.log.ShouldCompact() {
 		if err := writer.commitBatch(compact); err != nil {
 			return fmt.Errorf("write protection log: %w", err)
 		}
+		collector.postpone()
 		isIdle := len(writer.signal) == 0
 		select {
 		case <-ctx.Done():
