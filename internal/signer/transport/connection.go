@@ -56,14 +56,15 @@ type Connection struct {
 	maxFrameSize int
 	opened       time.Time
 	roundTrip    atomic.Int64
-	flushSignal  chan struct{}
 	// lifetime ends when the connection closes, and its cause is the reason.
 	lifetime context.Context
 	cancel   context.CancelCauseFunc
 
-	mutex   sync.Mutex
-	queue   []byte
-	refusal error
+	mutex sync.Mutex
+	// queue is swapped with spareQueue for each write. isWriting means that writeQueue runs, or has failed.
+	queue, spareQueue []byte
+	isWriting         bool
+	refusal           error
 }
 
 func newConnection(socket net.Conn, stream *tls.Conn, local pki.Role, sendsPings bool) (*Connection, error) {
@@ -72,14 +73,15 @@ func newConnection(socket net.Conn, stream *tls.Conn, local pki.Role, sendsPings
 		return nil, err
 	}
 	connection := &Connection{
-		Remote: remote, socket: socket, stream: stream, maxFrameSize: MaxControlFrameSize,
-		opened: time.Now(), flushSignal: make(chan struct{}, 1),
+		Remote: remote, socket: socket, stream: stream, maxFrameSize: MaxControlFrameSize, opened: time.Now(),
 	}
 	if local == pki.RoleNode || remote.Role == pki.RoleNode {
 		connection.maxFrameSize = MaxNodeFrameSize
 	}
 	connection.lifetime, connection.cancel = context.WithCancelCause(context.Background())
-	go connection.writeFrames(sendsPings)
+	if sendsPings {
+		connection.sendPings()
+	}
 	return connection, nil
 }
 
@@ -97,19 +99,21 @@ func (connection *Connection) Send(kind Kind, payload []byte) {
 	connection.mutex.Lock()
 	queuedSize, limit := len(connection.queue)+len(payload), 2*connection.maxFrameSize
 	if connection.refusal == nil && queuedSize <= limit {
-		connection.queue = appendFrame(connection.queue, kind, payload)
+		connection.queueFrame(kind, payload)
 	}
 	connection.mutex.Unlock()
 	if queuedSize > limit {
 		connection.Close(fmt.Errorf("send queue has %d bytes, limit is %d", queuedSize, limit))
 	}
-	connection.signalFlush()
 }
 
-func (connection *Connection) signalFlush() {
-	select {
-	case connection.flushSignal <- struct{}{}:
-	default:
+// queueFrame needs the mutex. A writer that exists only while there is data starts on a stack that is
+// still in the cache, and leaves the garbage collector half as many stacks to scan.
+func (connection *Connection) queueFrame(kind Kind, payload []byte) {
+	connection.queue = appendFrame(connection.queue, kind, payload)
+	if !connection.isWriting {
+		connection.isWriting = true
+		go connection.writeQueue()
 	}
 }
 
@@ -121,8 +125,7 @@ func (connection *Connection) Refuse(reason error) {
 		return
 	}
 	connection.refusal = reason
-	connection.queue = appendFrame(connection.queue, kindRefusal, []byte(reason.Error()))
-	connection.signalFlush()
+	connection.queueFrame(kindRefusal, []byte(reason.Error()))
 	time.AfterFunc(refusalTimeout, func() { connection.Close(reason) })
 }
 
@@ -140,41 +143,38 @@ func (connection *Connection) Close(reason error) {
 	_ = connection.socket.Close()
 }
 
-func (connection *Connection) writeFrames(sendsPings bool) {
-	var pings <-chan time.Time
-	if sendsPings {
-		ticker := time.NewTicker(pingInterval)
-		defer ticker.Stop()
-		pings = ticker.C
-		connection.sendPing()
-	}
-	var batch []byte
-	for {
-		select {
-		case <-connection.lifetime.Done():
-			return
-		case <-pings:
-			connection.sendPing()
-			continue
-		case <-connection.flushSignal:
-		}
-		connection.mutex.Lock()
-		batch, connection.queue = connection.queue, batch[:0]
-		connection.mutex.Unlock()
+func (connection *Connection) writeQueue() {
+	for batch := connection.takeQueue(); batch != nil; batch = connection.takeQueue() {
 		if _, err := connection.stream.Write(batch); err != nil {
 			// The reader reports the failure, after any refusal that has already arrived.
 			time.AfterFunc(refusalTimeout, func() { connection.Close(err) })
 			return
 		}
-		if cap(batch) > maxRetainedBufferSize {
-			batch = nil
-		}
 	}
 }
 
-func (connection *Connection) sendPing() {
+// takeQueue returns the queued bytes, which are valid until its next call, or nil if the writer must end.
+func (connection *Connection) takeQueue() []byte {
+	connection.mutex.Lock()
+	defer connection.mutex.Unlock()
+	if cap(connection.spareQueue) > maxRetainedBufferSize {
+		connection.spareQueue = nil
+	}
+	if connection.isWriting = len(connection.queue) > 0; !connection.isWriting {
+		return nil
+	}
+	connection.queue, connection.spareQueue = connection.spareQueue[:0], connection.queue
+	return connection.spareQueue
+}
+
+// sendPings sends one ping now, and one every pingInterval until the connection closes.
+func (connection *Connection) sendPings() {
+	if connection.lifetime.Err() != nil {
+		return
+	}
 	payload := binary.BigEndian.AppendUint64(make([]byte, 0, pingSize), uint64(time.Since(connection.opened)))
 	connection.Send(kindPing, binary.BigEndian.AppendUint64(payload, uint64(connection.RoundTrip())))
+	time.AfterFunc(pingInterval, connection.sendPings)
 }
 
 // Serve passes frames to handle, in order and in batches of those that arrived together, until the
