@@ -96,7 +96,7 @@ func (client *Client) connect(runContext, ctx context.Context, link *link, diale
 				if link.connection != connection {
 					return
 				}
-				client.session.HandleRoundTrip(link.endpoint, connection.RoundTrip())
+				client.session.HandleRoundTrip(link.endpoint, connection.MinRoundTrip())
 				for _, message := range messages {
 					client.session.HandleFrame(now, link.endpoint, message)
 				}

@@ -17,8 +17,8 @@ type endpoint struct {
 	upload        protocol.UploadPolicy
 	uploaded      protocol.Ranks
 	lastError     string
-	// isLocal means that a round trip has been at most MaxLocalRoundTrip.
-	isLocal bool
+	// roundTrip is zero until it has been measured.
+	roundTrip time.Duration
 
 	// report is the last one sent.
 	report                protocol.Report

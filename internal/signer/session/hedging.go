@@ -5,39 +5,55 @@ import (
 	"time"
 )
 
-// A request first goes only to the preferred key holder, which forwards it to its peers. That halves
-// the messages and signatures, and costs at most one round trip to that holder. No safety rule depends
-// on which holders are asked. See journal/signer-speed.md.
 const (
-	// MaxLocalRoundTrip is the largest round trip to a key holder that can become the preferred one.
+	// MaxLocalRoundTrip is the largest round trip to a key holder that a node may ask alone.
 	MaxLocalRoundTrip = 2 * time.Millisecond
-	// HedgeDelay is how long the preferred holder has before the others get the request too. It is what
-	// a frozen holder adds to one request: the holder that answers instead replaces it.
-	HedgeDelay = 25 * time.Millisecond
+	// The hedge delay is what a frozen holder adds to one request. It is twice the recent latency within
+	// these bounds, so that a holder that is only busy does not get its cluster's load doubled.
+	MinHedgeDelay = 20 * time.Millisecond
+	MaxHedgeDelay = 40 * time.Millisecond
 )
 
-// IsLocalRoundTrip reports whether a measurement, which is zero if there is none, shows a replica at the node's site.
-func IsLocalRoundTrip(roundTrip time.Duration) bool {
-	return roundTrip > 0 && roundTrip <= MaxLocalRoundTrip
+// HedgePolicy chooses a key holder that gets a request before the others, and forwards it to its peers.
+// That halves the messages and signatures, and costs at most one round trip to that holder. No safety
+// rule depends on which holders are asked. See journal/signer-speed.md.
+type HedgePolicy[Holder comparable] struct {
+	// Preferred is the zero Holder if all should be asked at once.
+	Preferred Holder
+	// recentLatency is a maximum that decays with each signature.
+	recentLatency time.Duration
 }
 
-// HandleRoundTrip reports a measured round trip to the replica at endpointID. Load only lengthens a
-// measurement, so the shortest one of a connection counts.
-func (session *Session) HandleRoundTrip(endpointID int, roundTrip time.Duration) {
-	if endpoint := session.findEndpoint(endpointID); endpoint != nil && IsLocalRoundTrip(roundTrip) {
-		endpoint.isLocal = true
+// RecordSignature reports the first signature for a request. roundTrip is the shortest that has been
+// measured to holder, or zero.
+func (policy *HedgePolicy[Holder]) RecordSignature(holder Holder, roundTrip, latency time.Duration) {
+	if holder != policy.Preferred {
+		*policy = HedgePolicy[Holder]{}
+	}
+	if roundTrip > 0 && roundTrip <= MaxLocalRoundTrip {
+		policy.Preferred, policy.recentLatency = holder, max(min(latency, MaxHedgeDelay), policy.recentLatency*7/8)
 	}
 }
 
-// sendNewRequest asks the preferred holder: the one that returned the last signature, if it is local.
-// Without one it asks all holders.
+// GetDelay returns how long the preferred holder has before the others get the request too.
+func (policy *HedgePolicy[Holder]) GetDelay() time.Duration {
+	return min(max(2*policy.recentLatency, MinHedgeDelay), MaxHedgeDelay)
+}
+
+// HandleRoundTrip reports the shortest round trip that has been measured to the replica at endpointID.
+func (session *Session) HandleRoundTrip(endpointID int, roundTrip time.Duration) {
+	if endpoint := session.findEndpoint(endpointID); endpoint != nil {
+		endpoint.roundTrip = roundTrip
+	}
+}
+
 func (session *Session) sendNewRequest(request *pendingRequest) {
-	preferred := session.signing.lastSigner
-	if !slices.Contains(session.endpoints, preferred) || !preferred.isLocal || !canSign(preferred.status, request) {
+	preferred := session.signing.hedge.Preferred
+	if !slices.Contains(session.endpoints, preferred) || !canSign(preferred.status, request) {
 		session.askOtherHolders(request)
 		return
 	}
-	request.onlyAsked, request.hedgeTime = preferred, session.now+HedgeDelay
+	request.onlyAsked, request.hedgeTime = preferred, session.now+session.signing.hedge.GetDelay()
 	session.sendRequest(preferred, request, false)
 }
 

@@ -43,11 +43,26 @@ func (node *node) requestPrecommit(round int32) (endpoints []int) {
 func TestOnlyLocalHolderIsAskedUntilHedgeDelay(t *testing.T) {
 	network, first := startLocalNode(t, session.MaxLocalRoundTrip)
 	require.Equal(t, []int{0}, first.requestPrecommit(0))
-	first.HandleTick(network.Now + session.HedgeDelay - 1)
+	first.HandleTick(network.Now + session.MinHedgeDelay - 1)
 	require.Empty(t, first.flushRequests())
-	first.HandleTick(network.Now + session.HedgeDelay)
+	first.HandleTick(network.Now + session.MinHedgeDelay)
 	require.Equal(t, []int{1}, first.flushRequests())
 	require.Empty(t, first.flushRequests())
+}
+
+func TestHedgeDelayFollowsLatencyWithinBounds(t *testing.T) {
+	var policy session.HedgePolicy[string]
+	policy.RecordSignature("a", time.Millisecond, 15*time.Millisecond)
+	require.Equal(t, 30*time.Millisecond, policy.GetDelay())
+	policy.RecordSignature("a", time.Millisecond, time.Minute)
+	require.Equal(t, session.MaxHedgeDelay, policy.GetDelay())
+	for range 11 {
+		policy.RecordSignature("a", time.Millisecond, time.Millisecond)
+	}
+	require.Equal(t, session.MinHedgeDelay, policy.GetDelay())
+	require.Equal(t, "a", policy.Preferred)
+	policy.RecordSignature("b", 10*time.Millisecond, time.Millisecond)
+	require.Empty(t, policy.Preferred)
 }
 
 func TestAllHoldersAreAskedIfNoneIsLocal(t *testing.T) {

@@ -22,15 +22,14 @@ type signing struct {
 	certificates [protocol.CertificateKindCount]protocol.Certificate
 	// roundCertificate is the last one that a request has carried.
 	roundCertificate chain.Certificate
-	// lastSigner returned the latest signature, and may have disconnected since.
-	lastSigner *endpoint
+	hedge            HedgePolicy[*endpoint]
 }
 
 // pendingRequest lives until it has a signature or its height has passed.
 type pendingRequest struct {
 	protocol.VoteRequest
-	certificates []protocol.Certificate
-	nextSend     time.Duration
+	certificates      []protocol.Certificate
+	started, nextSend time.Duration
 	// onlyAsked is the one key holder that has the request until hedgeTime, and nil once all have it.
 	onlyAsked *endpoint
 	hedgeTime time.Duration
@@ -55,7 +54,7 @@ func (session *Session) Sign(now time.Duration, request protocol.SignRequest) {
 		session.expire(session.signing.requests[0])
 		session.signing.requests = slices.Delete(session.signing.requests, 0, 1)
 	}
-	pending := &pendingRequest{nextSend: now + retryInterval, certificates: session.encodeCertificates(request)}
+	pending := &pendingRequest{started: now, nextSend: now + retryInterval, certificates: session.encodeCertificates(request)}
 	pending.ID = session.nextID()
 	pending.Proposition = protocol.Proposition{
 		Vote: protocol.Vote{Message: message}, Sequence: session.getSequence(message.Height), ProofOfLockRound: request.ProofOfLockRound,
@@ -124,7 +123,7 @@ func (session *Session) handleVoteReply(endpoint *endpoint, reply *protocol.Vote
 	}
 	switch reply.Outcome {
 	case protocol.OutcomeSigned:
-		session.signing.lastSigner = endpoint
+		session.signing.hedge.RecordSignature(endpoint, endpoint.roundTrip, session.now-request.started)
 		session.signing.requests = slices.Delete(session.signing.requests, index, index+1)
 		session.readBack.noteSigned(request.Position)
 		session.ObserveSignature(session.now, reply.Signed)

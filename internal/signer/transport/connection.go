@@ -2,6 +2,7 @@ package transport
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"encoding/binary"
@@ -23,7 +24,9 @@ const (
 	// MaxControlFrameSize limits a payload between replicas, or to or from an administrator.
 	MaxControlFrameSize = 64 << 20
 
-	pingInterval = time.Second
+	// The interval doubles from firstPingInterval, since handshakes slow down the first measurements.
+	firstPingInterval = pingInterval / 16
+	pingInterval      = time.Second
 	// silenceTimeout closes a connection that has delivered no byte, not even a heartbeat.
 	silenceTimeout = 3500 * time.Millisecond
 	// refusalTimeout is how long the remote end has to read a refusal.
@@ -51,11 +54,11 @@ type Connection struct {
 	// Remote is the subject of the remote end's certificate.
 	Remote pki.Subject
 
-	socket       net.Conn
-	stream       *tls.Conn
-	maxFrameSize int
-	opened       time.Time
-	roundTrip    atomic.Int64
+	socket                  net.Conn
+	stream                  *tls.Conn
+	maxFrameSize            int
+	opened                  time.Time
+	roundTrip, minRoundTrip atomic.Int64
 	// lifetime ends when the connection closes, and its cause is the reason.
 	lifetime context.Context
 	cancel   context.CancelCauseFunc
@@ -80,7 +83,7 @@ func newConnection(socket net.Conn, stream *tls.Conn, local pki.Role, sendsPings
 	}
 	connection.lifetime, connection.cancel = context.WithCancelCause(context.Background())
 	if sendsPings {
-		connection.sendPings()
+		connection.sendPings(firstPingInterval)
 	}
 	return connection, nil
 }
@@ -91,6 +94,12 @@ func (connection *Connection) RemoteAddress() string { return connection.socket.
 // RoundTrip returns the latest heartbeat's round trip, or zero before the first.
 func (connection *Connection) RoundTrip() time.Duration {
 	return time.Duration(connection.roundTrip.Load())
+}
+
+// MinRoundTrip returns the shortest round trip so far, which shows the distance and not the load. It is
+// zero before the first heartbeat, and at the end that accepted the connection.
+func (connection *Connection) MinRoundTrip() time.Duration {
+	return time.Duration(connection.minRoundTrip.Load())
 }
 
 // Send queues a copy of payload. Frames that are queued together share one write. If the remote end
@@ -167,14 +176,14 @@ func (connection *Connection) takeQueue() []byte {
 	return connection.spareQueue
 }
 
-// sendPings sends one ping now, and one every pingInterval until the connection closes.
-func (connection *Connection) sendPings() {
+// sendPings sends one ping now, the next after interval, and so on until the connection closes.
+func (connection *Connection) sendPings(interval time.Duration) {
 	if connection.lifetime.Err() != nil {
 		return
 	}
 	payload := binary.BigEndian.AppendUint64(make([]byte, 0, pingSize), uint64(time.Since(connection.opened)))
 	connection.Send(kindPing, binary.BigEndian.AppendUint64(payload, uint64(connection.RoundTrip())))
-	time.AfterFunc(pingInterval, connection.sendPings)
+	time.AfterFunc(interval, func() { connection.sendPings(min(2*interval, pingInterval)) })
 }
 
 // Serve passes frames to handle, in order and in batches of those that arrived together, until the
@@ -222,7 +231,9 @@ func (connection *Connection) readBatch(reader *bufio.Reader, frames []Frame) ([
 			connection.roundTrip.Store(int64(binary.BigEndian.Uint64(frame.Payload[8:])))
 			connection.Send(kindPong, frame.Payload)
 		case frame.Kind == kindPong && len(frame.Payload) == pingSize:
-			connection.roundTrip.Store(int64(time.Since(connection.opened)) - int64(binary.BigEndian.Uint64(frame.Payload)))
+			roundTrip := int64(time.Since(connection.opened)) - int64(binary.BigEndian.Uint64(frame.Payload))
+			connection.roundTrip.Store(roundTrip)
+			connection.minRoundTrip.Store(min(roundTrip, cmp.Or(connection.minRoundTrip.Load(), roundTrip)))
 		default:
 			frames = append(frames, frame)
 		}

@@ -27,7 +27,7 @@ var (
 	certificateContent = make([]byte, certificateSize)
 )
 
-// nativeNode chooses among the key holders by the rules of package session, but follows no chain.
+// nativeNode asks the key holders as a session.Session does, but follows no chain.
 type nativeNode struct {
 	credential                             client.Credential
 	key                                    protocol.KeyID
@@ -35,21 +35,15 @@ type nativeNode struct {
 	replies                                chan holderReply
 	timer                                  *time.Timer
 	lastID                                 uint64
-	holders                                [holderCount]holder
+	holders                                [holderCount]*transport.Connection
+	hedge                                  session.HedgePolicy[*transport.Connection]
 	// asksAll makes every request go to both holders at once.
 	asksAll bool
-	// lastSigner returned the latest signature, and is nil before the first.
-	lastSigner *holder
-}
-
-type holder struct {
-	connection *transport.Connection
-	isLocal    bool
 }
 
 // holderReply has a nil vote if the connection has ended.
 type holderReply struct {
-	holder *holder
+	holder *transport.Connection
 	vote   *protocol.VoteReply
 }
 
@@ -70,13 +64,13 @@ func (node *nativeNode) connect(ctx, lifetime context.Context, network platform.
 	if err != nil {
 		return err
 	}
-	node.holders[index].connection = connection
+	node.holders[index] = connection
 	connection.Send(transport.KindMessage, (&protocol.NodeFrame{Key: node.key, Control: &protocol.NodeControl{Hello: &protocol.Hello{}}}).Encode())
 	// A context of its own keeps the nodes from contending for the lock of one channel.
 	lifetime, cancel := context.WithCancel(lifetime)
 	deliver := func(vote *protocol.VoteReply) {
 		select {
-		case node.replies <- holderReply{&node.holders[index], vote}:
+		case node.replies <- holderReply{connection, vote}:
 		case <-lifetime.Done():
 		}
 	}
@@ -111,22 +105,23 @@ func (node *nativeNode) newFrame(message chain.Message) *protocol.NodeFrame {
 func (node *nativeNode) signVote(message chain.Message) (chain.SignedMessage, error) {
 	node.lastID++
 	encoded := node.newFrame(message).Encode()
-	var onlyAsked *holder
+	var onlyAsked *transport.Connection
 	askOtherHolders := func() {
-		for index := range node.holders {
-			if other := &node.holders[index]; other != onlyAsked {
-				other.connection.Send(transport.KindMessage, encoded)
+		for _, holder := range node.holders {
+			if holder != onlyAsked {
+				holder.Send(transport.KindMessage, encoded)
 			}
 		}
 		onlyAsked = nil
 		node.timer.Reset(requestTimeout)
 	}
-	if !node.asksAll && node.lastSigner != nil && node.lastSigner.isLocal {
-		onlyAsked = node.lastSigner
-		onlyAsked.connection.Send(transport.KindMessage, encoded)
-		node.timer.Reset(session.HedgeDelay)
-	} else {
+	started := time.Now()
+	if node.hedge.Preferred == nil || node.asksAll {
 		askOtherHolders()
+	} else {
+		onlyAsked = node.hedge.Preferred
+		onlyAsked.Send(transport.KindMessage, encoded)
+		node.timer.Reset(node.hedge.GetDelay())
 	}
 	defer node.timer.Stop()
 	for refusalCount := 0; ; {
@@ -138,12 +133,10 @@ func (node *nativeNode) signVote(message chain.Message) (chain.SignedMessage, er
 		case reply := <-node.replies:
 			switch vote := reply.vote; {
 			case vote == nil:
-				reply.holder.isLocal = false
 			case vote.ID != node.lastID || vote.Outcome == protocol.OutcomeNeedsCertificates:
 				continue
 			case vote.Outcome == protocol.OutcomeSigned:
-				node.lastSigner = reply.holder
-				reply.holder.isLocal = reply.holder.isLocal || session.IsLocalRoundTrip(reply.holder.connection.RoundTrip())
+				node.hedge.RecordSignature(reply.holder, reply.holder.MinRoundTrip(), time.Since(started))
 				return vote.Signed, nil
 			case vote.Outcome != protocol.OutcomeContested:
 				if refusalCount++; refusalCount == holderCount {
