@@ -73,6 +73,23 @@ lowest mark of the majority. Test: `TestLockProofNeedsMajorityPastPrecommit`.
 **Continuous is not a property of a key.** The source of a migration is continuous under its claim, and knows nothing of the next. An
 attestation has one state for the claim in force at each of the two heights, and is made only at the asker's height.
 
+**Whose attestation counts.** A cluster without custody of a height attested *restored*, with a stale or zero mark, and counted toward the two
+thirds. A target that had only imported a key of 30%, with 6% Byzantine, then let a restored key of 4% sign twice. Such a cluster now counts for nothing.
+
+## A signature above two marks
+
+The design makes a key restored when the network shows its signature above a majority's marks. In a cluster of three that blames an innocent replica:
+one was rolled back, and the other may only lag. With two replicas restored no majority is intact, so one restore could stall a chain that needs the key.
+
+| Option | Objection |
+|---|---|
+| Attest as restored, but store nothing | A restart of the node forgets the evidence |
+| Store the position, and count as restored while the mark is below it | After a halt proof, skips raise the mark past votes that the record never held |
+| Store the position until another replica's record covers it | Chosen |
+
+A third replica that was rolled back too adopts the position before a peer proof raises its mark, so it repairs nothing. Tests:
+`TestThirdReplicaRepairsMissingSignature`, `TestRolledBackThirdReplicaRepairsNothing`.
+
 ## Smaller decisions
 
 - The burn starts from the highest attested round, not from the asker's own. Any round that the attestations support is a valid bound.

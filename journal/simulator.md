@@ -12,8 +12,7 @@ the whole seed costs 40 to 60 ms, so the production code needed no such hook.
 
 **Faults are drawn inside the fault model.** Unrestricted rollbacks make a fork legitimate, and then every failure needs a judgement. Each
 seed first assigns each cluster the worst that may happen to it, keeps an assignment only if the power thresholds hold in every
-validator set of the run, and then draws faults within it. It also restarts a cluster that was cloned whole before it expects the key back, so it does not show
-that such a key returns unaided.
+validator set of the run, and then draws faults within it.
 
 **A probe.** Both nodes of a key nearly always ask for the same bytes, so a signer that has forgotten a signature is not caught by
 normal traffic. The first seed to show each of the three double signatures below showed it through a probe.
@@ -34,7 +33,8 @@ handovers, and 15 new failures.
 | 24,000 | 0 | |
 | 1,000,188 | 124 | 15 to 22, and the next two sections |
 | The same million, with 15 to 19 fixed | 14 | 23 to 26; the others match 19 to 22 and the probe of the lock |
-| The same million, with 1 to 26 fixed | 1 
+| The same million, with 1 to 26 fixed | 1 | 27 |
+
 | # | Result | Schedule | Fix |
 |---|---|---|---|
 | 1 | Double signature | A migration's target, with an empty record, is asked for a height from before its claim | A claim's group has a first height |
@@ -67,30 +67,66 @@ handovers, and 15 new failures.
 Defect 15 appeared in one seed of a million, after 24,000 had passed. Most defects are in migration, which the starting design had
 checked only by reasoning. None was in the accept and release path, which it had modelled.
 
-## Open defects
+## The last failures, and the exemptions that hid more
 
-No million has passed completely. The best is 999,999, on f2b5623, and a fifth million on the current rules (a4f2e55, with 28 fixed) failed the same one seed. The last four
-millions had no double signature and no fork.
+For a while the best million was 999,999, and that was with three exemptions: one replica was rolled back only while its peers were
+continuous; never both clusters of a migration; and a cluster that had been cloned whole was restarted before its key was expected back.
+The first two were retreats from the fault model. All three are gone.
 
-**27, a stall (seed 753208 on f2b5623).** All three source replicas retire during a halt. One has been rolled back silently and one lags, and
+**27, a stale handover (seed 753208 on f2b5623).** All three source replicas retire during a halt. One has been rolled back silently and one lags, and
 those two confirm each other first. The target gets a record without the key's last votes, sees them on the network, and becomes restored.
-That key was the whole network, so no halt proof was possible. The target refused to sign, but only because a node still held those votes.
+That key was the whole network, so no halt proof was possible.
 
-We made such a majority wait for the third replica. That passed the seed and 1,200 others, and then 16 of a million stalled. In the ones that we
-read, the third replica never retired, for instance because the claim does not list it, while the other two had already given up the key. The
-change is reverted. A fix must choose the better majority when it exists, without waiting for one that never will.
+| Option | Result |
+|---|---|
+| Such a majority waits for the third replica | Passed the seed and 1,200 others; then 16 of a million stalled, where the third never retired. Reverted |
+| The handover goes ahead, and the third record follows as a supplement | Chosen |
 
-**28, a migration undone (seed 780121 on a8cc63e), since fixed.** The source signs its own claim 2. A restored node then has it sign claim 1 again, and
-`signOwnClaim` overwrites `ownClaimSequence` with the lower number. The retirement therefore reports no own claim, the migration reports
-success during the halt, and the source's claim commits. Nothing is signed twice, but the key is back at a source that the operator may have
-stopped. The number now only rises. With the handover rule of a8cc63e put back, the seed fails without that change and passes with it;
-no scripted test has this schedule yet.
+The wrong guess was that the fault lay in the choice of the majority. It lay in what a signature above two marks was taken to prove. We marked both
+replicas restored for good, although only one of them can be guilty and the third replica knows what is missing. The state is now a position, which any
+record that covers it repairs ([halt-proof.md](halt-proof.md)). The same change ended the first exemption.
 
-**29, a stall in an excluded case (seed 11667, with rollbacks of one replica allowed at any time).** The key's first claim lists two replicas,
-because the third was not connected. One of the two is then restored, and the chain halts on the height before the claim is in force. A
-halt proof needs both that height and the next, and for the next only one replica is trustworthy. Refusing is right under that claim. The defect is
-that a first claim can omit a replica, as a migration's could (14). The status misleads too: it prints the tally of the first height alone,
-so it shows 100% intact beside a missing proof.
+**28, a migration undone (seed 780121 on a8cc63e).** The source signs its own claim 2. A restored node then has it sign claim 1 again, and
+the stored sequence fell. The migration reported success during the halt, and the source's claim committed. The number now only rises.
+
+**29, an omitted replica (seed 11667).** The key's first claim lists two replicas, because the third was not connected, and one of the two is then restored.
+
+| Option | Objection |
+|---|---|
+| The first claim waits for all three | A cluster that starts with one replica down could never claim |
+| The omitted replica may sign, as before any claim | Two never-started copies of it could each pair with one peer |
+| It may attest and retire, but not sign | Chosen. It has signed nothing under that claim, so its record is complete |
+
+With the exemptions removed, we also let the peers of the rolled-back replica crash, and keys move back to a former cluster.
+
+| Seeds | Failing | Defects |
+|---|---|---|
+| 8,000 | 2 | 30 |
+| 400,000 | 4 | 31, 32 |
+| 1,000,000, with keys moving back | 47, of which 22 were the simulator's | 34 to 40, and two outside the fault model |
+| The same million, with 30 to 40 fixed | 2 | Two checks that were wrong, below |
+
+| # | Result | Schedule | Fix |
+|---|---|---|---|
+| 30 | Stall | Both clusters lose a handover after its claim has committed. The chain keeps no signatures, so it cannot be repeated | A committed claim needs none |
+| 31 | Stall | The repeated command signs a claim for the target's new processes, while the target still has the first handover | An inactive handover may change its claim |
+| 32 | Stall | As 30, but the source's own claim commits. Attesters still withhold the last height from it | The source signs a rival claim, which serves only for the handover |
+| 33 | Stall | A key moves back to a cluster that was restored while the key was elsewhere. Found with real processes, not here | A restored log is intact under a claim that lists a later process |
+| 34 | False success | A stale node reports an old claim, which names the target because it once held the key | Done only once the target signs |
+| 35 | Stall | The best majority for this height has no custody of the next | A majority for each height |
+| 36 | Stall | An old report of a halt overtakes a newer one, and the third replica refuses to retire | A stale height is reported again |
+| 37 | Stall | A rolled-back source misses a signature of its own target, and hands that over | The target adopts only what it lacks itself |
+| 38 | Stall | Our own fix: a round certificate was uploaded under the rank of a later round, and displaced the right one | It keeps the rank of its request |
+| 39 | Stall | Our own fix: before the first claim a replica bound itself to a wiped clone of its peer | It binds only to an unfenced peer |
+| 40 | Stall | Two members cannot sign together, so the third gets neither a peer proof nor a halt proof | It asks unless a majority is signing |
+
+Three double signatures in the same period were found by models and by reading, and by no seed: see [model-checking.md](model-checking.md). That is
+why the simulator now also fails when two clusters are unfenced at once, before either has signed.
+
+**Two seeds outside the model (848668 and 663948 on 41edd72).** An operator holds all the power. One replica is rolled back silently, the second lags, and the
+third is down with every node that saw the votes. The two prove a halt, and the key signs twice. We had read the starting design as promising safety for
+one replica in three without condition. But these two cannot tell their state from a power loss that destroyed the third replica, after which they must resume.
+The fault model now says so, and the simulator rolls back silently beside crashing peers only below a third of the power.
 
 ## Where the simulator was wrong
 
@@ -99,20 +135,16 @@ so it shows 100% intact beside a missing proof.
   can be at that height and name that claim.
 - Its probe of the lock carried no round certificate, and so left a mark in a round that no node could reach after a power loss.
 - It killed a target before the import was durable, and never repeated the import.
-
-## Where the promise was narrowed
-
-Two kinds of stall were not fixed. The simulator now avoids them, and the fault model lists them.
-
-- Source and target are both rolled back before a halted migration commits. Attesters have promised the key to a claim that neither
-  cluster remembers.
-- One replica of three is rolled back while the other two are not continuous, as after a cold start. A signature above the marks of a majority
-  cannot say which of the two lost it, so both become restored. The starting design said that one replica in three always resumes.
+- It required a key to keep its own lock after a halt proof by a restored and a lagging replica (seed 255127 on 1475130). The design gives such a key the lock
+  of the other validators, which drops one that nobody can have committed on. The check now skips that height; the check for forks does not.
+- It stopped two clones for good after a claim had listed them both, and still required the key to sign (seed 164552). That is the loss of a majority. It now applies the documented remedy.
+- When both clusters of a migration have been rolled back it repeats the command, and so does not check there that the first success stood.
+- Once keys could move back, a second new cluster got the name, and so the ID and the identities, of the first. That gave eight double signatures in a million.
 
 ## What the mutants showed
 
 - Random search is weak on the peer proof. Without incarnation order, without the cross-check of tables, or without both clauses for
   writes in flight, 3,000 seeds all pass. Those rules rest on the spin model and on scripted tests, each of which fails without them.
-- A mutant that reads back no round certificate survives. The starting design needed that certificate against a stall. But a skip is
-  now signed even below the mark, so a node that is ahead can close the earlier round again. The certificate only saves that time.
+- A mutant that reads back no round certificate survived at first, and we concluded that the certificate only saves time. That was wrong: after
+  a power loss an attestation counts only if the asking node can reach its round, and fenced keys cannot skip. That schedule is now scripted.
 - The schedule of the grace path at one third was expected to give a double signature. It gives a fork first.

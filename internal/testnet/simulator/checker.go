@@ -55,6 +55,9 @@ type issuedMessages struct {
 	recent []chain.Message
 	// blockVotes has the non-nil prevotes and precommits of each height.
 	blockVotes map[int64][]chain.Message
+	// provenLockHeights are those at which a majority with a rolled-back replica proved a halt. The key then takes its
+	// lock from the other validators, which drops one that nobody can have committed on.
+	provenLockHeights map[int64]bool
 }
 
 // checker judges from released signatures and decisions alone, which no fault can erase.
@@ -109,7 +112,7 @@ func (world *world) checkRelease(process *replicaProcess, validator *validator, 
 	}
 
 	world.checkJustification(validator, message)
-	if process.cluster.exposure < exposureVisibleRollback {
+	if process.cluster.exposure < exposureVisibleRollback && !validator.issued.provenLockHeights[message.Height] {
 		world.checkLock(validator, message)
 	}
 	if isRolledBackNever := process.cluster.exposure == exposureNone || process.cluster.exposure == exposureCrash; isRolledBackNever && world.drawPercent(durabilityCheckPercent) {
@@ -169,6 +172,16 @@ func (world *world) checkDurability(cluster *cluster, validator *validator, mess
 	}
 	if !protocol.IsMajority(durableCount, len(cluster.replicas)) {
 		world.failf(failureNotDurable, "%v of %s is durable on %d of %d replicas", message, validator.name, durableCount, len(cluster.replicas))
+	}
+}
+
+// noteHaltProof records the height of a halt proof in a cluster whose one exposed replica has been rolled back.
+func (process *replicaProcess) noteHaltProof(validator *validator) {
+	if cluster, issued := process.cluster, &validator.issued; cluster.exposure == exposureCrashAndOneReplica && cluster.wasRolledBack {
+		if issued.provenLockHeights == nil {
+			issued.provenLockHeights = map[int64]bool{}
+		}
+		issued.provenLockHeights[process.getKeyStatus(validator).Burn.Height] = true
 	}
 }
 

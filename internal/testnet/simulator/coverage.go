@@ -83,6 +83,9 @@ func (world *world) observeSignerEvent(process *replicaProcess, event replicatio
 			continue
 		}
 		world.tracef(process.name, "%s is %s: %s", validator.name, event.Kind, event.Detail)
+		if event.Kind == replication.EventUnfenced && strings.HasPrefix(event.Detail, "halt proof") {
+			process.noteHaltProof(validator)
+		}
 		if event.Kind == replication.EventUnfenced && len(world.migrations) > 0 {
 			world.checkCustody(validator)
 		}

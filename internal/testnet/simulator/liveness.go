@@ -56,6 +56,9 @@ func (world *world) healProcess(process process) {
 func (world *world) requireProgress() time.Duration {
 	height, start := world.ledger.getHeight(), max(world.now, world.healedAt)
 	if !world.runUntil(start-world.now+resumeTimeout, func() bool { return world.ledger.getHeight() > height }) {
+		if world.restartClaimedClones() {
+			return world.requireProgress()
+		}
 		world.failf(failureStall, "height %d did not commit within %v\n%s", height+1, resumeTimeout, world.describe())
 	}
 	return max(world.now-start, 0)

@@ -128,6 +128,7 @@ func (driver *migrationDriver) sendOrders(cluster *cluster, orders []migration.O
 }
 
 func (world *world) noteRollback(cluster *cluster) {
+	cluster.wasRolledBack = true
 	for _, driver := range world.migrations {
 		if !cluster.exposure.isOfOneReplica() {
 			driver.isRolledBack.source = driver.isRolledBack.source || cluster == driver.source

@@ -26,11 +26,12 @@ type cluster struct {
 	id       chain.Hash
 	exposure exposure
 	// exposedIndex is the replica that may be rolled back or cloned, if only one may.
-	exposedIndex int
-	validators   []*validator
-	replicas     []*replicaProcess
-	// clones run beside replicas.
-	clones []*replicaProcess
+	exposedIndex  int
+	wasRolledBack bool
+	validators    []*validator
+	replicas      []*replicaProcess
+	// clones run beside replicas, until the faults end.
+	clones, removedClones []*replicaProcess
 }
 
 func (cluster *cluster) isWitness(index int) bool { return index == int(siteWitness) }

@@ -1,7 +1,6 @@
 package simulator
 
 import (
-	"fmt"
 	"slices"
 	"time"
 
@@ -73,75 +72,4 @@ func (node *nodeProcess) rollBack(moment time.Duration) {
 	node.disk = disk
 	world.count(counterNodeRestores)
 	world.tracef(node.name, "is rolled back to height %d", len(disk.commits))
-}
-
-// cloneReplica returns a stopped copy of original, with its disk as of moment.
-func (world *world) cloneReplica(original *replicaProcess, moment time.Duration) *replicaProcess {
-	cluster, disk := original.cluster, original.diskHistory.getAt(moment)
-	if world.drawPercent(30) {
-		disk.sign = wal.SignCopied
-	}
-	name := fmt.Sprintf("%s-clone%d", original.name, len(world.processes))
-	clone := world.addReplica(cluster, original.index, name, site(world.random.IntN(int(siteCount))), original.replicaKey, disk)
-	clone.peers = slices.Clone(original.peers)
-	if world.plan.staysLive && world.drawPercent(70) {
-		clone.identity = original.identity
-	}
-	cluster.clones = append(cluster.clones, clone)
-	world.count(counterClones)
-	return clone
-}
-
-// startReplicaClone runs a copy of one replica. Each peer and node reaches the copy or the original.
-func (world *world) startReplicaClone(original *replicaProcess, moment time.Duration) {
-	clone := world.cloneReplica(original, moment)
-	for _, peer := range original.cluster.replicas {
-		if peer != original && world.drawPercent(60) {
-			peer.peers[original.index] = clone
-		}
-	}
-	for _, node := range world.nodes {
-		if world.drawPercent(50) {
-			node.reroute(original, clone)
-		}
-	}
-	clone.start()
-}
-
-// startClusterClone runs a copy of a whole cluster, with a copy of each key's first node.
-func (world *world) startClusterClone(cluster *cluster, moment time.Duration) []*replicaProcess {
-	var clones []*replicaProcess
-	for _, original := range cluster.replicas {
-		clones = append(clones, world.cloneReplica(original, moment))
-	}
-	for _, clone := range clones {
-		clone.peers = clones
-	}
-	for _, clone := range clones {
-		clone.start()
-	}
-	for _, validator := range cluster.validators {
-		node := world.addNode(validator, fmt.Sprintf("%s-clone%d", validator.name, len(world.processes)), clones[0].site, clones)
-		node.isClone, node.isStandby, node.disk = true, world.drawPercent(50), validator.nodes[0].diskHistory.getAt(moment)
-		node.start()
-	}
-	return clones
-}
-
-// removeClones stops the cluster's cloned replicas for good, and gives their addresses back to the originals.
-func (world *world) removeClones(cluster *cluster) {
-	for _, clone := range cluster.clones {
-		clone.stop(stopKill)
-		original := cluster.replicas[clone.index]
-		for _, peer := range cluster.replicas {
-			if peer.peers[clone.index] == clone {
-				peer.peers[clone.index] = original
-				peer.announceLink(original)
-			}
-		}
-		for _, node := range world.nodes {
-			node.reroute(clone, original)
-		}
-	}
-	cluster.clones = nil
 }

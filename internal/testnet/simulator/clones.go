@@ -1,0 +1,113 @@
+package simulator
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/haltsafe/haltsafe/internal/signer/protocol"
+	"github.com/haltsafe/haltsafe/internal/signer/wal"
+)
+
+// cloneReplica returns a stopped copy of original, with its disk as of moment.
+func (world *world) cloneReplica(original *replicaProcess, moment time.Duration) *replicaProcess {
+	cluster, disk := original.cluster, original.diskHistory.getAt(moment)
+	if world.drawPercent(30) {
+		disk.sign = wal.SignCopied
+	}
+	name := fmt.Sprintf("%s-clone%d", original.name, len(world.processes))
+	clone := world.addReplica(cluster, original.index, name, site(world.random.IntN(int(siteCount))), original.replicaKey, disk)
+	clone.peers = slices.Clone(original.peers)
+	if world.plan.staysLive && world.drawPercent(70) {
+		clone.identity = original.identity
+	}
+	cluster.clones = append(cluster.clones, clone)
+	world.count(counterClones)
+	return clone
+}
+
+// startReplicaClone runs a copy of one replica. Each peer and node reaches the copy or the original.
+func (world *world) startReplicaClone(original *replicaProcess, moment time.Duration) {
+	clone := world.cloneReplica(original, moment)
+	for _, peer := range original.cluster.replicas {
+		if peer != original && world.drawPercent(60) {
+			peer.peers[original.index] = clone
+		}
+	}
+	for _, node := range world.nodes {
+		if world.drawPercent(50) {
+			node.reroute(original, clone)
+		}
+	}
+	clone.start()
+}
+
+// startClusterClone runs a copy of a whole cluster, with a copy of each key's first node.
+func (world *world) startClusterClone(cluster *cluster, moment time.Duration) []*replicaProcess {
+	var clones []*replicaProcess
+	for _, original := range cluster.replicas {
+		clones = append(clones, world.cloneReplica(original, moment))
+	}
+	for _, clone := range clones {
+		clone.peers = clones
+	}
+	for _, clone := range clones {
+		clone.start()
+	}
+	for _, validator := range cluster.validators {
+		node := world.addNode(validator, fmt.Sprintf("%s-clone%d", validator.name, len(world.processes)), clones[0].site, clones)
+		node.isClone, node.isStandby, node.disk = true, world.drawPercent(50), validator.nodes[0].diskHistory.getAt(moment)
+		node.start()
+	}
+	return clones
+}
+
+// removeClones stops the cluster's cloned replicas, and gives their addresses back to the originals.
+func (world *world) removeClones(cluster *cluster) {
+	for _, clone := range cluster.clones {
+		world.replaceProcess(clone, cluster.replicas[clone.index])
+	}
+	cluster.clones, cluster.removedClones = nil, append(cluster.removedClones, cluster.clones...)
+}
+
+// replaceProcess stops a replica, and has every peer and node that reached it use replacement.
+func (world *world) replaceProcess(stopped, replacement *replicaProcess) {
+	stopped.stop(stopKill)
+	for _, peer := range stopped.cluster.replicas {
+		if peer.peers[stopped.index] == stopped {
+			peer.peers[stopped.index] = replacement
+			peer.announceLink(replacement)
+		}
+	}
+	for _, node := range world.nodes {
+		node.reroute(stopped, replacement)
+	}
+}
+
+// restartClaimedClones brings back the clones that hold a majority of a key's claim, and reports whether there were
+// any. Stopping them took that key's signer away, and the fault model's remedy during a halt is to start them again.
+func (world *world) restartClaimedClones() (hasRestarted bool) {
+	state := world.ledger.getLatestState()
+	for _, validator := range world.validators {
+		claim, cluster := state.Claims.Get(validator.publicKey).Latest, validator.cluster
+		if cluster == nil || validator.operator.staysDown {
+			continue
+		}
+		listed := slices.DeleteFunc(slices.Clone(cluster.removedClones), func(clone *replicaProcess) bool {
+			return claim.GetMember(clone.index).Identity != clone.identity || cluster.replicas[clone.index].identity == clone.identity
+		})
+		if !protocol.IsMajority(len(listed), len(cluster.replicas)) {
+			continue
+		}
+		for _, clone := range listed {
+			world.replaceProcess(cluster.replicas[clone.index], clone)
+			cluster.replicas[clone.index] = clone
+		}
+		for _, process := range cluster.replicas {
+			process.peers = slices.Clone(cluster.replicas)
+			process.start()
+		}
+		hasRestarted = true
+	}
+	return hasRestarted
+}
