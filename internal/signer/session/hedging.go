@@ -3,6 +3,8 @@ package session
 import (
 	"slices"
 	"time"
+
+	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 )
 
 const (
@@ -49,7 +51,11 @@ func (session *Session) HandleRoundTrip(endpointID int, roundTrip time.Duration)
 
 func (session *Session) sendNewRequest(request *pendingRequest) {
 	preferred := session.signing.hedge.Preferred
-	if !slices.Contains(session.endpoints, preferred) || !canSign(preferred.status, request) {
+	// A holder relies on its few uploaders for the certificates that all other requests wait for.
+	isUploader := slices.ContainsFunc(session.endpoints, func(endpoint *endpoint) bool {
+		return endpoint.upload == protocol.UploadAhead && endpoint.status.HoldsKey
+	})
+	if isUploader || !slices.Contains(session.endpoints, preferred) || !canSign(preferred.status, request) {
 		session.askOtherHolders(request)
 		return
 	}

@@ -72,6 +72,15 @@ func TestAllHoldersAreAskedIfNoneIsLocal(t *testing.T) {
 	}
 }
 
+func TestUploaderAsksAllHolders(t *testing.T) {
+	network, first := startLocalNode(t, time.Millisecond)
+	for range 4 {
+		network.addNode(first.cluster, first.cluster.Replicas...)
+	}
+	network.settle()
+	require.Equal(t, []int{0, 1}, first.requestPrecommit(0))
+}
+
 func TestDisconnectionEndsHedgeDelay(t *testing.T) {
 	network, first := startLocalNode(t, time.Millisecond)
 	require.Equal(t, []int{0}, first.requestPrecommit(0))

@@ -116,7 +116,7 @@ func (node *nativeNode) signVote(message chain.Message) (chain.SignedMessage, er
 		node.timer.Reset(requestTimeout)
 	}
 	started := time.Now()
-	if node.hedge.Preferred == nil || node.asksAll {
+	if node.hedge.Preferred == nil || node.uploadsCertificates || node.asksAll {
 		askOtherHolders()
 	} else {
 		onlyAsked = node.hedge.Preferred
