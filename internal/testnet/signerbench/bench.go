@@ -96,6 +96,9 @@ func Measure(ctx context.Context, options Options, setup Setup) (Result, error) 
 	}
 	defer deployment.stop()
 	result, err := deployment.measure(ctx, setup)
+	if reason := deployment.exitReason.Load(); reason != nil {
+		err = fmt.Errorf("a signer process exited: %w", *reason)
+	}
 	if err != nil {
 		log, _ := os.ReadFile(deployment.getLogPath())
 		return result, fmt.Errorf("%s with %s: %w\n%s", setup.Name, setup.Signer, err, log[max(0, len(log)-2000):])

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
@@ -47,6 +48,8 @@ type deployment struct {
 	// readSyncLatency, if set, describes the log writes of the replica that has made the most.
 	readSyncLatency func(context.Context) control.Latency
 	cleanups        []func()
+	// exitReason is that of the first process that ended without being stopped.
+	exitReason atomic.Pointer[error]
 }
 
 func newDeployment(options Options) (*deployment, error) {
@@ -81,6 +84,7 @@ func (deployment *deployment) getLogPath() string { return filepath.Join(deploym
 func (deployment *deployment) startProcess(executable string, arguments ...string) error {
 	process := supervisor.NewProcess(supervisor.Command{
 		Executable: executable, Arguments: arguments, Files: []*os.File{deployment.table.File()}, LogPath: deployment.getLogPath(),
+		OnExit: func(reason error) { deployment.exitReason.CompareAndSwap(nil, &reason) },
 	})
 	deployment.processes = append(deployment.processes, process)
 	return process.Start()
