@@ -29,6 +29,8 @@ const (
 	pingInterval      = time.Second
 	// silenceTimeout closes a connection that has delivered no byte, not even a heartbeat.
 	silenceTimeout = 3500 * time.Millisecond
+	// deadlineSlack spares a busy connection a timer update per read.
+	deadlineSlack = 100 * time.Millisecond
 	// refusalTimeout is how long the remote end has to read a refusal.
 	refusalTimeout = time.Second
 	// pingSize holds the sender's clock and its last round trip, both in nanoseconds.
@@ -191,7 +193,7 @@ func (connection *Connection) sendPings(interval time.Duration) {
 // the connection and returns the reason, which is never nil. handle must not keep the slice.
 func (connection *Connection) Serve(ctx context.Context, handle func([]Frame) error) error {
 	defer context.AfterFunc(ctx, func() { connection.Close(ctx.Err()) })()
-	reader := bufio.NewReaderSize(deadlineReader{connection.stream}, readBufferSize)
+	reader := bufio.NewReaderSize(&deadlineReader{stream: connection.stream}, readBufferSize)
 	var frames []Frame
 	var err error
 	for err == nil && connection.GetRefusal() == nil {
@@ -246,12 +248,18 @@ func hasBufferedFrame(reader *bufio.Reader) bool {
 	return len(buffered) >= headerSize && int64(len(buffered)-headerSize) >= int64(binary.BigEndian.Uint32(buffered))
 }
 
-// deadlineReader fails a read that has waited for silenceTimeout.
-type deadlineReader struct{ stream net.Conn }
+// deadlineReader fails a read that has waited for silenceTimeout, or up to deadlineSlack longer.
+type deadlineReader struct {
+	stream   net.Conn
+	deadline time.Time
+}
 
-func (reader deadlineReader) Read(buffer []byte) (int, error) {
-	if err := reader.stream.SetReadDeadline(time.Now().Add(silenceTimeout)); err != nil {
-		return 0, err
+func (reader *deadlineReader) Read(buffer []byte) (int, error) {
+	if time.Until(reader.deadline) < silenceTimeout {
+		reader.deadline = time.Now().Add(silenceTimeout + deadlineSlack)
+		if err := reader.stream.SetReadDeadline(reader.deadline); err != nil {
+			return 0, err
+		}
 	}
 	return reader.stream.Read(buffer)
 }
