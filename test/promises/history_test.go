@@ -82,21 +82,24 @@ type signedVote struct {
 
 // tally holds every vote of a history, and the validator set of each committed height.
 type tally struct {
-	votes      []signedVote
-	voters     map[ballot]map[string]bool
-	validators map[int64]historyLine
+	votes []signedVote
+	// signingTimes holds the time of each key's first signature of a ballot.
+	signingTimes map[ballot]map[string]int64
+	validators   map[int64]historyLine
 }
 
 func newTally(history scenarioHistory) tally {
-	result := tally{voters: map[ballot]map[string]bool{}, validators: map[int64]historyLine{}}
+	result := tally{signingTimes: map[ballot]map[string]int64{}, validators: map[int64]historyLine{}}
 	for _, line := range history["signature"] {
 		// checkSignatures reports sign bytes that do not decode.
 		if position, blockHash, err := decodeSlot(line.signatureAnswer); err == nil && position.step != cmtproto.ProposalType {
 			content := ballot{position.height, position.round, position.step, strings.ToUpper(hex.EncodeToString(blockHash))}
-			if result.voters[content] == nil {
-				result.voters[content] = map[string]bool{}
+			if result.signingTimes[content] == nil {
+				result.signingTimes[content] = map[string]int64{}
 			}
-			result.voters[content][position.publicKey] = true
+			if first, exists := result.signingTimes[content][position.publicKey]; !exists || line.Time < first {
+				result.signingTimes[content][position.publicKey] = line.Time
+			}
 			result.votes = append(result.votes, signedVote{content, position.publicKey, line.Time})
 		}
 	}
@@ -108,11 +111,13 @@ func newTally(history scenarioHistory) tally {
 	return result
 }
 
-func (tally tally) hasQuorum(content ballot) bool {
+// hasQuorum counts only the signatures from before a time, so that no vote justifies itself.
+func (tally tally) hasQuorum(content ballot, before int64) bool {
 	var signedPower, totalPower int64
 	set := tally.validators[content.height]
 	for index, key := range set.Keys {
-		if totalPower += set.Powers[index]; tally.voters[content][string(key)] {
+		totalPower += set.Powers[index]
+		if time, exists := tally.signingTimes[content][string(key)]; exists && time < before {
 			signedPower += set.Powers[index]
 		}
 	}
@@ -124,14 +129,14 @@ func (tally tally) hasQuorum(content ballot) bool {
 func checkQuorums(history scenarioHistory, isHonest func(publicKey string) bool) (found violations) {
 	tally := newTally(history)
 	for _, commit := range history["commit"] {
-		if !tally.hasQuorum(ballot{commit.Height, commit.Round, cmtproto.PrecommitType, strings.ToUpper(commit.BlockHash)}) {
+		if !tally.hasQuorum(ballot{commit.Height, commit.Round, cmtproto.PrecommitType, strings.ToUpper(commit.BlockHash)}, commit.Time) {
 			found.addf("%s committed %d/%d without a quorum of recorded precommits", commit.Node, commit.Height, commit.Round)
 		}
 	}
 	for _, vote := range tally.votes {
 		_, isCommitted := tally.validators[vote.height]
 		if isCommitted && vote.step == cmtproto.PrecommitType && vote.blockHash != "" && isHonest(vote.publicKey) &&
-			!tally.hasQuorum(ballot{vote.height, vote.round, cmtproto.PrevoteType, vote.blockHash}) {
+			!tally.hasQuorum(ballot{vote.height, vote.round, cmtproto.PrevoteType, vote.blockHash}, vote.time) {
 			found.addf("key %X precommitted at %d/%d without a polka", vote.publicKey[:4], vote.height, vote.round)
 		}
 	}
@@ -159,7 +164,7 @@ func checkLocks(history scenarioHistory, isHonest func(publicKey string) bool) (
 		for _, lock := range locks[keyHeight{prevote.publicKey, prevote.height}] {
 			isAllowed := lock.round >= prevote.round || lock.blockHash == prevote.blockHash || history.hasRollback(lock.time, prevote.time)
 			for round := lock.round; !isAllowed && round <= prevote.round; round++ {
-				isAllowed = tally.hasQuorum(ballot{prevote.height, round, cmtproto.PrevoteType, prevote.blockHash})
+				isAllowed = tally.hasQuorum(ballot{prevote.height, round, cmtproto.PrevoteType, prevote.blockHash}, prevote.time)
 			}
 			if !isAllowed {
 				found.addf("key %X prevoted at %d/%d against its lock of round %d", prevote.publicKey[:4], prevote.height, prevote.round, lock.round)
