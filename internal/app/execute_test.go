@@ -147,8 +147,7 @@ func FuzzQuery(f *testing.F) {
 }
 
 // BenchmarkBlock measures blocks of 3,000 transfers of 200 bytes between
-// accounts drawn by Zipf's law, with 200 validators. Run it with -benchtime 60x:
-// after 60 blocks they repeat, and the key cache would hit too often.
+// accounts drawn by Zipf's law, with 200 validators.
 func BenchmarkBlock(b *testing.B) {
 	for _, accountCount := range []int{100_000, 1_000_000} {
 		random := rand.New(rand.NewPCG(1, 1))
@@ -168,7 +167,7 @@ func BenchmarkBlock(b *testing.B) {
 				senderAddress, recipientAddress := getAddress(sender), getAddress(recipient)
 				copy(addresses[20*positions[sender%accountCount]:], senderAddress[:])
 				copy(addresses[20*positions[recipient%accountCount]:], recipientAddress[:])
-				unsigned := transaction.Transaction{Kind: transaction.KindTransfer, Nonce: nonces[sender], Fee: 1, Target: recipientAddress, Amount: 1, Memo: make([]byte, 52)}
+				unsigned := transaction.Transaction{Kind: transaction.KindTransfer, Nonce: nonces[sender], Fee: 1, Target: recipientAddress, Amount: 1, Memo: make([]byte, 200-transaction.TransferSize)}
 				blocks[index] = append(blocks[index], unsigned.Sign(testDomain, getKey(sender)))
 				nonces[sender]++
 			}

@@ -34,3 +34,6 @@ func (store *Store) ListPendingBlocks(height int64) (ids []chain.BlockID) {
 	}
 	return ids
 }
+
+// CountSegments returns the number of segment files.
+func (store *Store) CountSegments() int { return len(store.segments) }

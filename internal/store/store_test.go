@@ -2,6 +2,7 @@ package store_test
 
 import (
 	"crypto/sha256"
+	"fmt"
 	"io"
 	"slices"
 	"strings"
@@ -398,4 +399,23 @@ func FuzzOpen(f *testing.F) {
 		}
 		require.NoError(t, opened.Close())
 	})
+}
+
+// BenchmarkFindUnknownTransaction reads one index bucket of every segment. The default window has
+// about 130 segments at the full load.
+func BenchmarkFindUnknownTransaction(b *testing.B) {
+	entries := newHistory(b, 1300)
+	opened, err := store.Open(vfs.Default, b.TempDir())
+	require.NoError(b, err)
+	defer opened.Close()
+	opened.SetSegmentSize(4 << 10)
+	for _, blockCount := range []int64{130, 1300} {
+		entries.commitThrough(b, opened, blockCount)
+		b.Run(fmt.Sprintf("segments=%d", opened.CountSegments()), func(b *testing.B) {
+			for b.Loop() {
+				_, _, err := opened.FindTransaction([32]byte{1})
+				require.ErrorIs(b, err, store.ErrNotFound)
+			}
+		})
+	}
 }
