@@ -131,6 +131,7 @@ func (server *server) sendReplies(replies []routedReply) {
 	if len(replies) == 0 {
 		return
 	}
+	server.idleTimer.Reset(idleDelay)
 	issued := make([]platform.IssuedSignature, 0, len(replies))
 	collect := func(key chain.PublicKey, signed chain.SignedMessage, signBytes []byte) {
 		issued = append(issued, platform.IssuedSignature{PublicKey: key, Message: signed, SignBytes: signBytes})

@@ -65,14 +65,11 @@ func (writer *logWriter) getPendingWrite() time.Duration {
 }
 
 func (writer *logWriter) run(ctx context.Context) error {
-	collector := newIdleCollector()
-	defer collector.timer.Stop()
 	// The first write is a snapshot, which also makes a detected restore durable.
 	for compact := true; ; compact = writer.log.ShouldCompact() {
 		if err := writer.commitBatch(compact); err != nil {
 			return fmt.Errorf("write protection log: %w", err)
 		}
-		collector.postpone()
 		isIdle := len(writer.signal) == 0
 		select {
 		case <-ctx.Done():
@@ -123,6 +120,7 @@ func (writer *logWriter) commitBatch(compact bool) error {
 	writer.writeStarted.Store(0)
 	writer.syncTimes = [2]time.Duration{elapsed, writer.syncTimes[0]}
 	server.apply(server.replica.HandleDurable)
+	server.idleTimer.Reset(idleDelay)
 	server.metrics.syncLatency.observe(elapsed)
 	return nil
 }

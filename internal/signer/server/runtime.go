@@ -11,7 +11,8 @@ import (
 // need twice the CPU for a burst, and are no faster (journal/signer-speed.md).
 const maxThreadCount = 4
 
-// idleDelay after the last write, the acknowledgements of a nearby site have been handled too.
+// idleDelay is the time without a write or a reply after which a burst counts as over. It exceeds the
+// round trip between two data centers of one region, during which a replica waits for acknowledgements.
 const idleDelay = 12 * time.Millisecond
 
 // LimitThreads adapts the Go runtime to a process that runs nothing but a replica, unless GOMAXPROCS is set.
@@ -21,17 +22,8 @@ func LimitThreads() {
 	}
 }
 
-// idleCollector runs the garbage collector in the pause after a burst, if it would otherwise be likely to start
-// during one of the next. It does nothing under continuous load.
-type idleCollector struct{ timer *time.Timer }
-
-func newIdleCollector() idleCollector {
-	return idleCollector{time.AfterFunc(idleDelay, collectIfDue)}
-}
-
-func (collector idleCollector) postpone() { collector.timer.Reset(idleDelay) }
-
-func collectIfDue() {
+// collectGarbageIfDue runs in the pause after a burst the collection that would otherwise soon start during one.
+func collectGarbageIfDue() {
 	samples := []runtimemetrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/objects:bytes"}, {Name: "/gc/heap/goal:bytes"}}
 	runtimemetrics.Read(samples)
 	live, used, goal := samples[0].Value.Uint64(), samples[1].Value.Uint64(), samples[2].Value.Uint64()

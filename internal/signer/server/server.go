@@ -51,6 +51,8 @@ type server struct {
 	privval     *privval.Frontend
 	// workers compute signatures. They return no error.
 	workers errgroup.Group
+	// idleTimer fires once after each burst.
+	idleTimer *time.Timer
 
 	// registryMutex serializes changes of the key set. It is taken before mutex.
 	registryMutex sync.Mutex
@@ -91,6 +93,8 @@ func Run(ctx context.Context, homePath string, environment platform.Environment,
 		nodes:       map[replication.ConnectionID]*nodeLink{}, commands: map[uint64]chan<- error{},
 	}
 	server.metrics, server.log = newMetrics(server), newLogWriter(server, log)
+	server.idleTimer = time.AfterFunc(time.Hour, collectGarbageIfDue)
+	defer server.idleTimer.Stop()
 	server.workers.SetLimit(getWorkerLimit())
 	if options, err = server.resolveOptions(options); err != nil {
 		return err
