@@ -61,7 +61,7 @@ var mutants = []mutant{
 	group.isPeerProven = true
 	for _, vote := range []*protocol.Vote{first.Last, second.Last} {
 		if vote != nil && key.Find(vote.Position) == nil {
-			replica.accept(key, group, &protocol.Proposition{Vote: *vote, ProofOfLockRound: -1})
+			replica.acceptVote(key, group, &protocol.Proposition{Vote: *vote, ProofOfLockRound: -1})
 		}
 	}
 `},

@@ -14,8 +14,8 @@ const (
 	// maxParkedRequests bounds, per chain, the requests that wait for a certificate. The oldest is
 	// dropped, and its node repeats it.
 	maxParkedRequests = 4096
-	// maxCertificateAsks is the number of parked requests whose nodes are asked to upload.
-	maxCertificateAsks = 3
+	// maxUploadRequests is the number of parked requests whose nodes are asked to upload.
+	maxUploadRequests = 3
 	// maxWaiters bounds the requests that wait for one slot. The oldest is dropped.
 	maxWaiters = 2 * MaxNodesPerKey
 	// forwardInterval is the least time between two forwards of one vote. Nodes repeat unanswered requests.
@@ -60,7 +60,7 @@ func (replica *Replica) handleRequest(node *attachment, voteRequest *protocol.Vo
 	key := node.key
 	request := &request{VoteRequest: *voteRequest, key: key, connection: node.connection, arrival: replica.now}
 	if err := validateRequest(request); err != nil {
-		replica.refuse(request, protocol.VoteReply{Outcome: protocol.OutcomeRefused, Reason: err.Error()})
+		replica.refuseRequest(request, protocol.VoteReply{Outcome: protocol.OutcomeRefused, Reason: err.Error()})
 		return
 	}
 	if node.isNode && !node.isStandby {
@@ -94,7 +94,7 @@ func validateRequest(request *request) error {
 func (replica *Replica) processRequest(request *request) {
 	key := request.key
 	if key.signer == nil {
-		replica.refuse(request, protocol.VoteReply{Outcome: protocol.OutcomeFenced, Reason: "this replica does not hold the key"})
+		replica.refuseRequest(request, protocol.VoteReply{Outcome: protocol.OutcomeFenced, Reason: "this replica does not hold the key"})
 		return
 	}
 	if entry := key.Find(request.Position); entry != nil {
@@ -103,27 +103,27 @@ func (replica *Replica) processRequest(request *request) {
 	}
 	group := key.getGroupAt(request.Height)
 	if !group.canAccept(request.Sequence, request.Height) {
-		replica.refuse(request, protocol.VoteReply{Outcome: protocol.OutcomeFenced, Reason: replica.describeFencedRequest(key, group, request)})
+		replica.refuseRequest(request, protocol.VoteReply{Outcome: protocol.OutcomeFenced, Reason: replica.describeFencedRequest(key, group, request)})
 		return
 	}
 	if outcome := key.Check(request.Message, request.ProofOfLockRound, key.Stock); outcome != 0 {
 		reason := fmt.Sprintf("request %v is %v: the mark is %v", request.Message, outcome, key.Mark)
-		replica.refuse(request, protocol.VoteReply{Outcome: outcome, Lock: key.Lock, Reason: reason})
+		replica.refuseRequest(request, protocol.VoteReply{Outcome: outcome, Lock: key.Lock, Reason: reason})
 		return
 	}
 	if outcome := checkJump(key, request.Position); outcome != 0 {
 		reason := fmt.Sprintf("request %v is too far above height %d, round %d, which is the highest that the signer has seen proven",
 			request.Position, key.chain.top.Height, key.chain.top.Round)
-		replica.refuse(request, protocol.VoteReply{Outcome: outcome, Reason: reason})
+		replica.refuseRequest(request, protocol.VoteReply{Outcome: outcome, Reason: reason})
 		return
 	}
 	switch {
 	case !key.chain.hasCertificates(&request.Needs):
-		replica.park(request)
+		replica.parkRequest(request)
 	case key.Stock && replica.now < request.getTakeoverTime():
 		replica.deferRequest(request)
 	default:
-		replica.awaitRelease(replica.accept(key, group, &request.Proposition), request)
+		replica.awaitRelease(replica.acceptVote(key, group, &request.Proposition), request)
 		replica.retryDeferred(key)
 	}
 }
@@ -138,20 +138,20 @@ func checkJump(key *keyState, position chain.Position) protocol.Outcome {
 	return 0
 }
 
-func (replica *Replica) park(request *request) {
+func (replica *Replica) parkRequest(request *request) {
 	state := request.key.chain
 	if len(state.parked) == maxParkedRequests {
 		state.parked = state.parked[1:]
 	}
 	state.parked = append(state.parked, request)
-	if state.askCount < maxCertificateAsks {
-		state.askCount++
-		replica.refuse(request, protocol.VoteReply{Outcome: protocol.OutcomeNeedsCertificates})
+	if state.uploadRequestCount < maxUploadRequests {
+		state.uploadRequestCount++
+		replica.refuseRequest(request, protocol.VoteReply{Outcome: protocol.OutcomeNeedsCertificates})
 	}
 }
 
-// accept records a vote that has passed the key's checks, and queues it for the log.
-func (replica *Replica) accept(key *keyState, group *group, proposition *protocol.Proposition) *entry {
+// acceptVote records a vote that has passed the key's checks, and queues it for the log.
+func (replica *Replica) acceptVote(key *keyState, group *group, proposition *protocol.Proposition) *entry {
 	entry := key.Accept(proposition.Vote)
 	entry.State = slot{group: group, proposition: *proposition}
 	key.chain.raiseTop(entry.Height, entry.Round)
@@ -160,7 +160,7 @@ func (replica *Replica) accept(key *keyState, group *group, proposition *protoco
 	// The mark has now reached heights of which the record is complete.
 	if group.isContinuous && (key.restored || key.imported || key.isMissingSignature()) {
 		key.restored, key.imported, key.missing = false, false, chain.Position{}
-		replica.save(key)
+		replica.saveKey(key)
 	}
 	return entry
 }
@@ -178,17 +178,17 @@ func (replica *Replica) awaitRelease(entry *entry, request *request) {
 		slot.waiters = slot.waiters[1:]
 	}
 	slot.waiters = append(slot.waiters, request)
-	if replica.release(key, entry) {
+	if replica.releaseSignature(key, entry) {
 		return
 	}
 	replica.output.Precompute = prepareSignatures(replica.output.Precompute, entry, request)
 	if !key.Stock && entry.Message != request.Message || countSet(slot.refused) > 0 {
-		replica.refuse(request, protocol.VoteReply{Outcome: protocol.OutcomeContested, Cause: protocol.OutcomeClosed})
+		replica.refuseRequest(request, protocol.VoteReply{Outcome: protocol.OutcomeContested, Cause: protocol.OutcomeClosed})
 	}
 	if replica.now >= slot.nextForward {
 		slot.nextForward = replica.now + forwardInterval
 		for _, peer := range replica.peers {
-			replica.forward(peer, key, entry)
+			replica.forwardEntry(peer, key, entry)
 		}
 	}
 }
@@ -206,16 +206,16 @@ func (replica *Replica) isLost(key *keyState, entry *entry) bool {
 
 func (replica *Replica) refuseLost(entry *entry, request *request) {
 	reason := fmt.Sprintf("other replicas have not accepted %v", entry.Message)
-	replica.refuse(request, protocol.VoteReply{Outcome: protocol.OutcomeClosed, Reason: reason})
+	replica.refuseRequest(request, protocol.VoteReply{Outcome: protocol.OutcomeClosed, Reason: reason})
 }
 
-func (replica *Replica) refuse(request *request, reply protocol.VoteReply) {
+func (replica *Replica) refuseRequest(request *request, reply protocol.VoteReply) {
 	reply.ID = request.ID
-	replica.send(request.connection, &protocol.ReplicaFrame{Key: request.key.id, Vote: &reply})
+	replica.sendFrame(request.connection, &protocol.ReplicaFrame{Key: request.key.id, Vote: &reply})
 }
 
-// forward asks a peer to accept and acknowledge entry, unless it has.
-func (replica *Replica) forward(peer *peer, key *keyState, entry *entry) {
+// forwardEntry asks a peer to accept and acknowledge entry, unless it has.
+func (replica *Replica) forwardEntry(peer *peer, key *keyState, entry *entry) {
 	if !entry.State.held[peer.index] {
 		replica.sendVote(peer, key, entry.State.group, protocol.PeerVote{Proposition: entry.State.proposition})
 	}
@@ -225,13 +225,13 @@ func (replica *Replica) forward(peer *peer, key *keyState, entry *entry) {
 func (replica *Replica) forwardOpenVotes(peer *peer, key *keyState) {
 	for _, entry := range key.Entries {
 		if len(entry.State.waiters) > 0 {
-			replica.forward(peer, key, entry)
+			replica.forwardEntry(peer, key, entry)
 		}
 	}
 }
 
-// acknowledge tells a key-holding peer that this replica holds entry durably.
-func (replica *Replica) acknowledge(peer *peer, key *keyState, entry *entry) {
+// acknowledgeEntry tells a key-holding peer that this replica holds entry durably.
+func (replica *Replica) acknowledgeEntry(peer *peer, key *keyState, entry *entry) {
 	if (entry.Issued || entry.State.held[replica.config.Index]) && !replica.config.Witnesses[peer.index] {
 		replica.sendVote(peer, key, entry.State.group, protocol.PeerVote{Proposition: entry.State.proposition, Durable: true})
 	}
@@ -245,9 +245,9 @@ func (replica *Replica) handleVoteDurable(key *keyState, entry *entry) {
 	}
 	entry.State.held[replica.config.Index] = true
 	for _, peer := range replica.peers {
-		replica.acknowledge(peer, key, entry)
+		replica.acknowledgeEntry(peer, key, entry)
 	}
-	replica.release(key, entry)
+	replica.releaseSignature(key, entry)
 }
 
 func (replica *Replica) handlePeerVote(peer *peer, process uint64, vote *protocol.PeerVote) {
@@ -292,7 +292,7 @@ func (replica *Replica) handlePeerVote(peer *peer, process uint64, vote *protoco
 		return
 	}
 	if entry == nil {
-		entry = replica.accept(key, group, &vote.Proposition)
+		entry = replica.acceptVote(key, group, &vote.Proposition)
 		replica.retryDeferred(key)
 	}
 	if entry.State.group == nil {
@@ -300,9 +300,9 @@ func (replica *Replica) handlePeerVote(peer *peer, process uint64, vote *protoco
 	}
 	if vote.Durable {
 		entry.State.held[peer.index] = true
-		replica.release(key, entry)
+		replica.releaseSignature(key, entry)
 	} else {
-		replica.acknowledge(peer, key, entry)
+		replica.acknowledgeEntry(peer, key, entry)
 	}
 }
 
@@ -314,13 +314,13 @@ func (replica *Replica) handleRefusal(peer *peer, key *keyState, entry *entry, c
 	}
 	if cause == protocol.OutcomeNeedsCertificates {
 		delete(peer.certificates, key.chain)
-		replica.forward(peer, key, entry)
+		replica.forwardEntry(peer, key, entry)
 		return
 	}
 	slot.refused[peer.index] = true
 	isLost := replica.isLost(key, entry)
 	for _, waiter := range slot.waiters {
-		replica.refuse(waiter, protocol.VoteReply{Outcome: protocol.OutcomeContested, Cause: cause, Lock: lock})
+		replica.refuseRequest(waiter, protocol.VoteReply{Outcome: protocol.OutcomeContested, Cause: cause, Lock: lock})
 		if isLost {
 			replica.refuseLost(entry, waiter)
 		}

@@ -48,13 +48,13 @@ func (batch *batch) addMemory(chainID string, memory protocol.Memory) {
 	batch.isRequired, batch.memories = true, append(batch.memories, chainMemory{chainID, memory})
 }
 
-// save queues the whole state of key for the log, and announces it to the key's nodes.
-func (replica *Replica) save(key *keyState) {
+// saveKey queues the whole state of key for the log, and announces it to the key's nodes.
+func (replica *Replica) saveKey(key *keyState) {
 	if !key.isDirty {
 		key.isDirty = true
 		replica.pending.isRequired, replica.pending.keys = true, append(replica.pending.keys, key)
 	}
-	replica.announce(key)
+	replica.announceStatus(key)
 }
 
 // runWhenDurable calls callback once every change so far is on disk.

@@ -29,9 +29,9 @@ type chainState struct {
 
 	// nodes are in the order of attachment. The first few upload certificates.
 	nodes []*attachment
-	// parked holds the requests that wait for a certificate. askCount counts those told so since the last upload.
-	parked   []*request
-	askCount int
+	// parked holds the requests that wait for a certificate. uploadRequestCount counts those told so since the last upload.
+	parked             []*request
+	uploadRequestCount int
 }
 
 func (replica *Replica) getChain(id string) *chainState {
@@ -117,7 +117,7 @@ func (replica *Replica) storeCertificate(state *chainState, certificate protocol
 	state.certificates[certificate.Kind] = certificate
 	replica.pending.addCertificate(protocol.ChainCertificate{ChainID: state.id, Certificate: certificate})
 	parked := state.parked
-	state.parked, state.askCount = nil, 0
+	state.parked, state.uploadRequestCount = nil, 0
 	for _, request := range parked {
 		replica.processRequest(request)
 	}

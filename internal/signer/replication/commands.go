@@ -30,7 +30,7 @@ func (replica *Replica) runCommand(command protocol.Command) error {
 	case key == nil:
 		return fmt.Errorf("unknown key %v", command.Key)
 	case command.Initialize != nil:
-		return replica.initialize(key, command.Initialize)
+		return replica.initializeKey(key, command.Initialize)
 	case command.Report != nil:
 		key.relayedReport = command.Report
 		return replica.observeClaims(key, command.Report.Claims)
@@ -39,7 +39,7 @@ func (replica *Replica) runCommand(command protocol.Command) error {
 	case command.SubmitClaim != nil:
 		return replica.storeMigrationClaim(key, command.SubmitClaim)
 	case command.Retire != nil && key.Stock:
-		replica.retire(key, key.latest)
+		replica.retireClaim(key, key.latest)
 		return nil
 	case command.Retire != nil:
 		return replica.retireForMigration(key, command.Retire)
@@ -48,14 +48,14 @@ func (replica *Replica) runCommand(command protocol.Command) error {
 	case command.TakeOver:
 		key.takeOver, key.machines = !key.Stock && !key.latest.isMember, protocol.Machines{}
 		replica.bindMachine(key)
-		replica.save(key)
+		replica.saveKey(key)
 		return nil
 	}
 	return errors.New("command has no operation")
 }
 
-// initialize records the origin of a key. For a key with a known past it only merges the history.
-func (replica *Replica) initialize(key *keyState, command *protocol.Initialize) error {
+// initializeKey records the origin of a key. For a key with a known past it only merges the history.
+func (replica *Replica) initializeKey(key *keyState, command *protocol.Initialize) error {
 	if len(command.Members) != replica.config.Count {
 		return fmt.Errorf("command lists %d members, expected %d", len(command.Members), replica.config.Count)
 	}
@@ -69,7 +69,7 @@ func (replica *Replica) initialize(key *keyState, command *protocol.Initialize) 
 		key.Merge(*history)
 		key.chain.raiseTop(key.Mark.Height, key.Mark.Round)
 	}
-	replica.save(key)
+	replica.saveKey(key)
 	isReturning := key.Stock && key.retiredBelow > 0
 	// A replayed command names processes that no longer run.
 	if key.initialized && !isReturning || !replica.isListedProcess(command.Members) {
@@ -114,8 +114,8 @@ func validateImport(command *protocol.Initialize) error {
 	return last.Validate()
 }
 
-// retire stops signing under the claim of last, and every earlier one.
-func (replica *Replica) retire(key *keyState, last *group) {
+// retireClaim stops signing under the claim of last, and every earlier one.
+func (replica *Replica) retireClaim(key *keyState, last *group) {
 	if key.isRetired(last) {
 		return
 	}
@@ -125,6 +125,6 @@ func (replica *Replica) retire(key *keyState, last *group) {
 			replica.leaveGroup(key, group, "the key was retired")
 		}
 	}
-	replica.save(key)
-	replica.emit(key, EventKeyReleased, "retired")
+	replica.saveKey(key)
+	replica.emitEvent(key, EventKeyReleased, "retired")
 }

@@ -42,13 +42,13 @@ func (replica *Replica) observeClaims(key *keyState, claims chain.ClaimEntry) er
 		key.imported, key.restored = false, false
 		// A stale node can report older claims after a restart, and must not get an intact mark from before them.
 		key.Merge(protocol.History{Mark: chain.Position{Height: claims.EffectiveHeight - chain.ClaimDelay}})
-		replica.save(key)
+		replica.saveKey(key)
 	}
 	if claim := key.migration.Claim; claim != nil && claim.Sequence < claims.Latest.Sequence {
 		key.migration = protocol.Migration{}
-		replica.save(key)
+		replica.saveKey(key)
 	}
-	replica.announce(key)
+	replica.announceStatus(key)
 	replica.sendJoins(key)
 	return nil
 }
@@ -94,7 +94,7 @@ func (replica *Replica) signOwnClaim(key *keyState, claim *chain.Claim) (*chain.
 	}
 	if key.ownClaimSequence < claim.Sequence {
 		key.ownClaimSequence = claim.Sequence
-		replica.save(key)
+		replica.saveKey(key)
 	}
 	return replica.signClaim(key, claim, predecessor == nil || key.takeOver), nil
 }
@@ -134,7 +134,7 @@ func (replica *Replica) isOmitted(key *keyState, group *group) bool {
 func (replica *Replica) bindMachine(key *keyState) {
 	if own := &key.machines[replica.config.Index]; !key.Stock && own.IsZero() && (!key.restored || key.latest.isMember) {
 		*own = replica.config.Identity
-		replica.save(key)
+		replica.saveKey(key)
 	}
 }
 

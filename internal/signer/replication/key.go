@@ -150,14 +150,14 @@ func (replica *Replica) renewNonce(key *keyState) {
 func (replica *Replica) noteLogProcess(key *keyState) {
 	if processes := key.logProcesses; (key.imported || key.restored) && !key.Stock && !slices.Contains(processes, replica.config.Random) {
 		key.logProcesses = append(processes[max(0, len(processes)+1-maxLogProcesses):], replica.config.Random)
-		replica.save(key)
+		replica.saveKey(key)
 	}
 }
 
 func (replica *Replica) markRestored(key *keyState, detail string) {
 	if !key.restored {
 		key.restored = true
-		replica.save(key)
-		replica.emit(key, EventRestored, detail)
+		replica.saveKey(key)
+		replica.emitEvent(key, EventRestored, detail)
 	}
 }

@@ -89,9 +89,9 @@ func encodeKey(key *keyState) *signerpb.LogKey {
 	return wire
 }
 
-// replay loads the log. Of the accepted votes it keeps only those known to be issued: a restored disk
+// replayLog loads the log. Of the accepted votes it keeps only those known to be issued: a restored disk
 // may hold a vote that a later process, which never saw it, has replaced with another.
-func (replica *Replica) replay(records [][]byte) error {
+func (replica *Replica) replayLog(records [][]byte) error {
 	for index, record := range records {
 		wire, err := protocol.DecodeLogBatch(record)
 		if err == nil {

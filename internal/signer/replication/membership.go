@@ -66,8 +66,8 @@ func (replica *Replica) enterGroup(key *keyState, group *group, isContinuous boo
 	key.initialized, key.takeOver = true, key.takeOver && group != key.latest
 	key.chain.raiseTop(key.Mark.Height, key.Mark.Round)
 	replica.bindMachine(key)
-	replica.save(key)
-	replica.emit(key, EventUnfenced, proof)
+	replica.saveKey(key)
+	replica.emitEvent(key, EventUnfenced, proof)
 }
 
 // leaveGroup fences the key under the group's claim. Another process may replace this one and
@@ -82,8 +82,8 @@ func (replica *Replica) leaveGroup(key *keyState, left *group, reason string) {
 	left.table[replica.config.Index] = incarnation
 	key.RemoveEntries(func(entry *entry) bool { return entry.State.group == left && !entry.Issued })
 	replica.renewNonce(key)
-	replica.announce(key)
-	replica.emit(key, EventFenced, reason)
+	replica.announceStatus(key)
+	replica.emitEvent(key, EventFenced, reason)
 }
 
 // getListingClaim returns the claim that lists the group's machines: its own, or after a handover the next.
@@ -178,7 +178,7 @@ func (replica *Replica) handleJoin(peer *peer, identity chain.Hash, join *protoc
 		replica.handleSuperseded(key, group, join)
 	case isRequest:
 		if group.isMember {
-			replica.register(peer, identity, key, group, join)
+			replica.registerPeer(peer, identity, key, group, join)
 		}
 		if join.Missing != (chain.Position{}) && join.Missing.Compare(key.Mark) <= 0 {
 			replica.sendChainState(peer, key.chain)
@@ -187,7 +187,7 @@ func (replica *Replica) handleJoin(peer *peer, identity chain.Hash, join *protoc
 	case join.ReplyTo != group.table[replica.config.Index]:
 	case group.isMember:
 		if join.Member {
-			replica.register(peer, identity, key, group, join)
+			replica.registerPeer(peer, identity, key, group, join)
 		}
 	default:
 		group.replies[peer.index] = join
@@ -208,9 +208,9 @@ func (replica *Replica) replyToJoin(peer *peer, key *keyState, group *group, sen
 	replica.sendJoin(peer, key, group, sender)
 }
 
-// register takes the sender's incarnation into the table if it is above the one there, and in the same
+// registerPeer takes the sender's incarnation into the table if it is above the one there, and in the same
 // step drops the acknowledgements of the earlier one.
-func (replica *Replica) register(peer *peer, identity chain.Hash, key *keyState, group *group, join *protocol.Join) {
+func (replica *Replica) registerPeer(peer *peer, identity chain.Hash, key *keyState, group *group, join *protocol.Join) {
 	sender := join.Table[peer.index]
 	order := sender.Compare(group.table[peer.index])
 	if order < 0 || !replica.admitMachine(key, group, peer, identity, join, order == 0) {
@@ -231,7 +231,7 @@ func (replica *Replica) register(peer *peer, identity chain.Hash, key *keyState,
 		return
 	}
 	group.confirmed[peer.index] = true
-	replica.announce(key)
+	replica.announceStatus(key)
 	if join.ReplyTo != (chain.Incarnation{}) {
 		replica.sendJoin(peer, key, group, chain.Incarnation{})
 	}

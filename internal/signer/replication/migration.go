@@ -28,7 +28,7 @@ func (replica *Replica) signMigrationClaim(key *keyState, claim *chain.Claim) er
 		return checkSameMigration(stored, claim)
 	}
 	key.migration = protocol.Migration{Claim: replica.signClaim(key, claim, false)}
-	replica.save(key)
+	replica.saveKey(key)
 	return nil
 }
 
@@ -58,9 +58,9 @@ func (replica *Replica) storeMigrationClaim(key *keyState, claim *chain.Claim) e
 		}
 	}
 	key.migration = protocol.Migration{Claim: claim, Signed: true}
-	replica.save(key)
+	replica.saveKey(key)
 	if claim.ClusterID != replica.config.ClusterID {
-		replica.emit(key, EventKeyReleased, fmt.Sprintf("claim %d names cluster %v", claim.Sequence, claim.ClusterID))
+		replica.emitEvent(key, EventKeyReleased, fmt.Sprintf("claim %d names cluster %v", claim.Sequence, claim.ClusterID))
 	}
 	return nil
 }
@@ -74,7 +74,7 @@ func (replica *Replica) dropAlternative(key *keyState, claim *chain.Claim) bool 
 		return false
 	}
 	key.migration = protocol.Migration{}
-	replica.save(key)
+	replica.saveKey(key)
 	return true
 }
 
@@ -137,13 +137,13 @@ func (replica *Replica) retireForMigration(key *keyState, command *protocol.Reti
 	}
 	isNew := key.migration.Retirement == nil
 	key.migration.Retirement = &retirement
-	replica.retire(key, group)
-	replica.save(key)
+	replica.retireClaim(key, group)
+	replica.saveKey(key)
 	if isNew {
 		key.isRetirementUnwritten = true
 		replica.runWhenDurable(func() {
 			key.isRetirementUnwritten = false
-			replica.announce(key)
+			replica.announceStatus(key)
 		})
 	}
 	return nil
@@ -211,7 +211,7 @@ func (replica *Replica) receiveHandover(key *keyState, handover *protocol.Handov
 }
 
 func (replica *Replica) mergeRetirements(key *keyState, retirements []protocol.Retirement) error {
-	replica.save(key)
+	replica.saveKey(key)
 	// Before any merge: what a rolled-back source misses may be a signature of this target.
 	for _, retirement := range retirements {
 		replica.noteMissing(key, retirement.Missing)

@@ -60,7 +60,7 @@ func (replica *Replica) HandleNodeFrame(now time.Duration, connection Connection
 // CloseConnection forgets a connection. Replies to it may still appear in the output.
 func (replica *Replica) CloseConnection(connection ConnectionID) {
 	for _, node := range slices.Clone(replica.connections[connection]) {
-		replica.detach(node)
+		replica.detachNode(node)
 	}
 }
 
@@ -73,7 +73,7 @@ func (replica *Replica) getAttachment(connection ConnectionID, frame *protocol.N
 	for _, node := range key.nodes {
 		if node.connection == connection {
 			if hasHello {
-				replica.announce(key)
+				replica.announceStatus(key)
 			}
 			return node, nil
 		}
@@ -81,10 +81,10 @@ func (replica *Replica) getAttachment(connection ConnectionID, frame *protocol.N
 	if !hasHello {
 		return nil, fmt.Errorf("connection has sent no hello for key %v", frame.Key)
 	}
-	return replica.attach(connection, key, frame.Control.Hello)
+	return replica.attachNode(connection, key, frame.Control.Hello)
 }
 
-func (replica *Replica) attach(connection ConnectionID, key *keyState, hello *protocol.Hello) (*attachment, error) {
+func (replica *Replica) attachNode(connection ConnectionID, key *keyState, hello *protocol.Hello) (*attachment, error) {
 	if len(key.nodes) == MaxNodesPerKey {
 		return nil, fmt.Errorf("key %v has %d connections, which is the limit", key.id, MaxNodesPerKey)
 	}
@@ -98,7 +98,7 @@ func (replica *Replica) attach(connection ConnectionID, key *keyState, hello *pr
 	}
 	key.nodes = append(key.nodes, node)
 	replica.connections[connection] = append(replica.connections[connection], node)
-	replica.announce(key)
+	replica.announceStatus(key)
 	return node, nil
 }
 
@@ -112,14 +112,14 @@ func (replica *Replica) bindGenesis(key *keyState, genesisHash chain.Hash) error
 	case key.genesisHash == genesisHash:
 	case key.genesisHash.IsZero() || isUnused:
 		key.genesisHash = genesisHash
-		replica.save(key)
+		replica.saveKey(key)
 	default:
 		return fmt.Errorf("node has genesis hash %v, but the key signs chain %q with genesis hash %v", genesisHash, key.ChainID, key.genesisHash)
 	}
 	return nil
 }
 
-func (replica *Replica) detach(node *attachment) {
+func (replica *Replica) detachNode(node *attachment) {
 	isSame := func(other *attachment) bool { return other == node }
 	key := node.key
 	key.nodes = slices.DeleteFunc(key.nodes, isSame)
@@ -132,7 +132,7 @@ func (replica *Replica) detach(node *attachment) {
 
 func (replica *Replica) announceUploaders(state *chainState) {
 	for _, node := range state.nodes[:min(len(state.nodes), uploaderCount)] {
-		replica.announce(node.key)
+		replica.announceStatus(node.key)
 	}
 }
 
@@ -158,7 +158,7 @@ func (replica *Replica) handleNodeControl(node *attachment, control *protocol.No
 	if control.Report != nil {
 		node.report, key.relayedReport = control.Report, nil
 		errs = append(errs, replica.observeClaims(key, control.Report.Claims))
-		replica.announce(key)
+		replica.announceStatus(key)
 	}
 	if control.Missed != nil {
 		key.addMissed(*control.Missed)
@@ -173,7 +173,7 @@ func (replica *Replica) handleNodeControl(node *attachment, control *protocol.No
 		errs = append(errs, replica.applyHaltProof(key, control.HaltProof))
 	}
 	if proof := control.LockProof; proof != nil && proof.Lock.Block.Validate() == nil && key.ApplyLockProof(*proof) {
-		replica.save(key)
+		replica.saveKey(key)
 	}
 	if command := control.Command; command != nil {
 		errs = append(errs, replica.runCommand(protocol.Command{Key: key.id, Retire: command.Retire, Handover: command.Handover}))
@@ -196,9 +196,9 @@ func (replica *Replica) handleSigningControl(node *attachment, control *protocol
 	}
 	frame := &protocol.ReplicaFrame{Key: node.key.id, Control: &reply}
 	if reply.Claim != nil {
-		replica.runWhenDurable(func() { replica.send(node.connection, frame) })
+		replica.runWhenDurable(func() { replica.sendFrame(node.connection, frame) })
 	} else if reply.Attestation != nil {
-		replica.send(node.connection, frame)
+		replica.sendFrame(node.connection, frame)
 	}
 	return errors.Join(attestErr, claimErr)
 }
@@ -217,12 +217,12 @@ func (replica *Replica) handleRead(node *attachment, read *protocol.Read) error 
 		})
 		replica.returnIssued(node, read.KnownVotes)
 	}
-	replica.runWhenDurable(func() { replica.send(node.connection, frame) })
+	replica.runWhenDurable(func() { replica.sendFrame(node.connection, frame) })
 	return nil
 }
 
-// announce sends the key's status to its nodes at the next Flush.
-func (replica *Replica) announce(key *keyState) {
+// announceStatus sends the key's status to its nodes at the next Flush.
+func (replica *Replica) announceStatus(key *keyState) {
 	if !key.isChanged {
 		key.isChanged = true
 		replica.changedKeys = append(replica.changedKeys, key)
@@ -237,7 +237,7 @@ func (replica *Replica) pushStatuses() {
 		}
 		status := replica.buildKeyStatus(key)
 		for _, node := range key.nodes {
-			replica.send(node.connection, replica.newStatusFrame(node, status))
+			replica.sendFrame(node.connection, replica.newStatusFrame(node, status))
 		}
 	}
 	replica.changedKeys = replica.changedKeys[:0]
@@ -249,10 +249,10 @@ func (replica *Replica) newStatusFrame(node *attachment, status *protocol.KeySta
 	return &protocol.ReplicaFrame{Key: node.key.id, Control: control}
 }
 
-func (replica *Replica) send(connection ConnectionID, frame *protocol.ReplicaFrame) {
+func (replica *Replica) sendFrame(connection ConnectionID, frame *protocol.ReplicaFrame) {
 	replica.output.Replies = append(replica.output.Replies, Reply{Connection: connection, frame: frame})
 }
 
 func (replica *Replica) sendError(connection ConnectionID, key protocol.KeyID, err error) {
-	replica.send(connection, &protocol.ReplicaFrame{Key: key, Control: &protocol.ReplicaControl{Error: err.Error()}})
+	replica.sendFrame(connection, &protocol.ReplicaFrame{Key: key, Control: &protocol.ReplicaControl{Error: err.Error()}})
 }

@@ -54,11 +54,11 @@ func (replica *Replica) findPeer(index int) *peer {
 func (replica *Replica) HandlePeerConnected(now time.Duration, index int) {
 	replica.now = now
 	if peer := replica.findPeer(index); peer != nil {
-		replica.resynchronize(peer)
+		replica.resynchronizePeer(peer)
 	}
 }
 
-func (replica *Replica) resynchronize(peer *peer) {
+func (replica *Replica) resynchronizePeer(peer *peer) {
 	clear(peer.certificates)
 	replica.getFrame(peer)
 	for _, key := range replica.activeKeys {
@@ -78,7 +78,7 @@ func (replica *Replica) HandlePeerFrame(now time.Duration, index int, frame *pro
 	peer.process, peer.lastFrames[frame.Process] = frame.Process, now
 	if isNew {
 		maps.DeleteFunc(peer.lastFrames, func(process uint64, _ time.Duration) bool { return !peer.isAlive(process, now) })
-		replica.resynchronize(peer)
+		replica.resynchronizePeer(peer)
 	}
 	for _, certificate := range frame.Certificates {
 		state := replica.getChain(certificate.ChainID)

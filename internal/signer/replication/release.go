@@ -8,7 +8,7 @@ import (
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 )
 
-// SignatureTask computes one signature at most once. Only a Reply made by release can read it, so
+// SignatureTask computes one signature at most once. Only a Reply made by releaseSignature can read it, so
 // it may run while the vote is still being written.
 type SignatureTask struct {
 	signer       Signer
@@ -80,10 +80,10 @@ func (reply Reply) Complete(observe func(key chain.PublicKey, signed chain.Signe
 	return reply.frame
 }
 
-// release is the only function that lets a signature of a vote out. It answers the waiters of entry if
+// releaseSignature is the only function that lets a signature of a vote out. It answers the waiters of entry if
 // this replica and enough others to form a majority hold it durably, and reports whether they do. Two
 // majorities intersect, and a replica accepts one vote per slot, so a slot yields at most one message.
-func (replica *Replica) release(key *keyState, entry *entry) bool {
+func (replica *Replica) releaseSignature(key *keyState, entry *entry) bool {
 	slot := &entry.State
 	if !entry.Issued {
 		if !slot.held[replica.config.Index] || !protocol.IsMajority(countSet(slot.held), replica.config.Count) {
@@ -116,7 +116,7 @@ func (replica *Replica) returnIssued(node *attachment, known []chain.Position) {
 	for _, entry := range key.Entries {
 		if entry.Issued && entry.Height == key.Mark.Height && key.signer != nil && !slices.Contains(known, entry.Position) {
 			entry.State.waiters = append(entry.State.waiters, &request{key: key, connection: node.connection})
-			replica.release(key, entry)
+			replica.releaseSignature(key, entry)
 		}
 	}
 }

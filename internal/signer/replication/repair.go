@@ -17,8 +17,8 @@ func (key *keyState) isMissingSignature() bool { return key.missing != chain.Pos
 func (replica *Replica) noteMissing(key *keyState, position chain.Position) {
 	if position.Compare(key.Mark) > 0 && position.Compare(key.missing) > 0 {
 		key.missing = position
-		replica.save(key)
-		replica.emit(key, EventRestored, fmt.Sprintf("a signature at %v is above the marks of a majority", position))
+		replica.saveKey(key)
+		replica.emitEvent(key, EventRestored, fmt.Sprintf("a signature at %v is above the marks of a majority", position))
 	}
 }
 
@@ -30,7 +30,7 @@ func (replica *Replica) repairRecord(key *keyState, history protocol.History, st
 	}
 	key.Merge(history)
 	key.chain.raiseTop(key.Mark.Height, key.Mark.Round)
-	replica.emit(key, EventRepaired, fmt.Sprintf("another replica's record covers the signature at %v", key.missing))
+	replica.emitEvent(key, EventRepaired, fmt.Sprintf("another replica's record covers the signature at %v", key.missing))
 	key.missing = chain.Position{}
-	replica.save(key)
+	replica.saveKey(key)
 }

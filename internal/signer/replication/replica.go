@@ -118,7 +118,7 @@ func NewReplica(config Config, records [][]byte, restoreSign string) (*Replica, 
 			replica.peers = append(replica.peers, newPeer(index))
 		}
 	}
-	if err := replica.replay(records); err != nil {
+	if err := replica.replayLog(records); err != nil {
 		return nil, err
 	}
 	replica.incarnation.Counter++
@@ -144,7 +144,7 @@ func (replica *Replica) AddKey(now time.Duration, description protocol.Key, sign
 		}
 		if signer != nil && key.signer == nil {
 			key.signer = signer
-			replica.announce(key)
+			replica.announceStatus(key)
 		}
 		return nil
 	}
@@ -173,7 +173,7 @@ func (replica *Replica) RemoveKey(id protocol.KeyID) {
 	}
 	for _, node := range slices.Clone(key.nodes) {
 		replica.sendError(node.connection, id, fmt.Errorf("key %v has been removed", id))
-		replica.detach(node)
+		replica.detachNode(node)
 	}
 	for _, group := range key.getGroups() {
 		replica.leaveGroup(key, group, "the key was removed")
@@ -216,7 +216,7 @@ func (replica *Replica) Flush() Output {
 	return output
 }
 
-func (replica *Replica) emit(key *keyState, kind EventKind, detail string) {
+func (replica *Replica) emitEvent(key *keyState, kind EventKind, detail string) {
 	replica.output.Events = append(replica.output.Events, Event{Key: key.id, Kind: kind, Detail: detail})
 }
 

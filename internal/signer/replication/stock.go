@@ -93,7 +93,7 @@ func (replica *Replica) admitMachine(key *keyState, group *group, peer *peer, id
 	}
 	if key.machines[peer.index] != machine {
 		key.machines[peer.index] = machine
-		replica.save(key)
+		replica.saveKey(key)
 	}
 	return true
 }
@@ -156,7 +156,7 @@ func (replica *Replica) resumeHaltedStockKey(key *keyState, observed chain.Posit
 	}
 	// A stock node cannot skip, so the last slot stays open if all who reached it hold the same vote.
 	if last := findUnanimousVote(records, merged.Mark); last != nil && key.Find(last.Position) == nil {
-		replica.accept(key, key.latest, &protocol.Proposition{Vote: *last})
+		replica.acceptVote(key, key.latest, &protocol.Proposition{Vote: *last})
 	}
 	key.Merge(merged)
 	replica.enterGroup(key, key.latest, true, "all replicas are intact on a halted chain")

@@ -67,7 +67,7 @@ func (session *Session) findNeeds() []need {
 			status := endpoint.status
 			if slices.ContainsFunc([]uint64{session.getSequence(height), session.getSequence(height + 1)}, func(sequence uint64) bool {
 				// Two members may be unable to sign together, and the third then gets no peer proof from them either.
-				hasSigners := cluster.hasMajority(isMemberOf(sequence)) && (sequence != session.getSequence(height) || cluster.count(isSigning) > 0)
+				hasSigners := cluster.hasMajority(isMemberOf(sequence)) && (sequence != session.getSequence(height) || cluster.countMatching(isSigning) > 0)
 				group := status.GetGroup(sequence)
 				return !group.Member && group.Listed && !hasSigners && cluster.hasMajority(isListedIn(sequence))
 			}) {
@@ -282,7 +282,7 @@ func (session *Session) proveHalt(need need, bundle *bundle) bool {
 		if height-endpoint.status.Mark.Height > progressMargin || round > progressMargin {
 			frame.Progress = session.buildProgressProofs()
 		}
-		session.send(endpoint, frame)
+		session.sendFrame(endpoint, frame)
 	}
 	return true
 }
@@ -321,7 +321,7 @@ func (session *Session) proveLock(need need, bundle *bundle) bool {
 		session.readBack.addCertificates(frame.Certificates)
 	}
 	for _, endpoint := range need.nilOnly {
-		session.send(endpoint, new(frame))
+		session.sendFrame(endpoint, new(frame))
 	}
 	return true
 }

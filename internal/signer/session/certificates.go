@@ -70,7 +70,7 @@ func (session *Session) uploadCommitAhead() {
 		if endpoint.upload == protocol.UploadAhead && endpoint.status.HoldsKey && session.view.CaughtUp && commit != nil && commit.Height > uploaded.Height {
 			certificate := session.encodeQuorum(protocol.KindCommit, commit)
 			*uploaded = certificate.Rank
-			session.send(endpoint, &protocol.NodeFrame{Certificates: []protocol.Certificate{certificate}})
+			session.sendFrame(endpoint, &protocol.NodeFrame{Certificates: []protocol.Certificate{certificate}})
 		}
 	}
 }

@@ -99,7 +99,7 @@ func (session *Session) findClaimant(latest *chain.Claim) (cluster, time.Duratio
 	for _, cluster := range session.clusters {
 		switch isNamed := latest == nil || latest.ClusterID == cluster.getIdentity().ClusterID; {
 		case !cluster.hasMajority(isInformed):
-		case cluster.count(func(status *protocol.KeyStatus) bool { return status.TakeOver }) > 0 && !cluster.hasMajority(isMember):
+		case cluster.countMatching(func(status *protocol.KeyStatus) bool { return status.TakeOver }) > 0 && !cluster.hasMajority(isMember):
 			return cluster, 0
 		case isNamed && (owner == nil || cluster.hasMajority(isMember)):
 			owner = cluster
@@ -115,7 +115,7 @@ func (session *Session) findClaimant(latest *chain.Claim) (cluster, time.Duratio
 		if absentCount >= displacementBlockCount || absentCount > 0 && owner.hasMajority(isListedIn(sequence)) {
 			return owner, claimDelay
 		}
-	case !latest.IsBound() || !owner.hasMajority(isContinuous) && owner.count(isMember) == len(owner):
+	case !latest.IsBound() || !owner.hasMajority(isContinuous) && owner.countMatching(isMember) == len(owner):
 		return owner, 0
 	case !owner.hasMajority(isContinuous) || slices.ContainsFunc(owner, func(endpoint *endpoint) bool { return isReplacement(endpoint.status, latest) }):
 		return owner, claimDelay

@@ -31,7 +31,7 @@ type endpoint struct {
 // cluster lists connected replicas of one cluster, each with a status and its own index.
 type cluster []*endpoint
 
-func (cluster cluster) count(matches func(*protocol.KeyStatus) bool) int {
+func (cluster cluster) countMatching(matches func(*protocol.KeyStatus) bool) int {
 	count := 0
 	for _, endpoint := range cluster {
 		if matches(endpoint.status) {
@@ -42,7 +42,7 @@ func (cluster cluster) count(matches func(*protocol.KeyStatus) bool) int {
 }
 
 func (cluster cluster) hasMajority(matches func(*protocol.KeyStatus) bool) bool {
-	return protocol.IsMajority(cluster.count(matches), cluster.getIdentity().Count)
+	return protocol.IsMajority(cluster.countMatching(matches), cluster.getIdentity().Count)
 }
 
 func (cluster cluster) isReachable() bool {
@@ -132,13 +132,13 @@ func (session *Session) handleStatus(endpoint *endpoint, control *protocol.Repli
 	session.handleAttestationRead(endpoint, control)
 }
 
-func (session *Session) send(endpoint *endpoint, frame *protocol.NodeFrame) {
+func (session *Session) sendFrame(endpoint *endpoint, frame *protocol.NodeFrame) {
 	frame.Key = session.key
 	session.output.Frames = append(session.output.Frames, Frame{Endpoint: endpoint.id, Frame: frame})
 }
 
 func (session *Session) sendControl(endpoint *endpoint, control protocol.NodeControl) {
-	session.send(endpoint, &protocol.NodeFrame{Control: &control})
+	session.sendFrame(endpoint, &protocol.NodeFrame{Control: &control})
 }
 
 // synchronizeEndpoints sends the hello, the report and the read-back that each replica lacks. In a

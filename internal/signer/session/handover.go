@@ -44,7 +44,7 @@ func (session *Session) uploadPosition(target cluster) {
 		for _, endpoint := range target {
 			if uploaded := &endpoint.uploaded[certificate.Kind]; isRepeatDue || certificate.IsAbove(*uploaded) {
 				*uploaded = certificate.Rank
-				session.send(endpoint, &protocol.NodeFrame{Certificates: []protocol.Certificate{certificate}})
+				session.sendFrame(endpoint, &protocol.NodeFrame{Certificates: []protocol.Certificate{certificate}})
 			}
 		}
 	}

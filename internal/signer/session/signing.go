@@ -51,7 +51,7 @@ func (session *Session) Sign(now time.Duration, request protocol.SignRequest) {
 		return
 	}
 	if len(session.signing.requests) == MaxPendingRequests {
-		session.expire(session.signing.requests[0])
+		session.expireRequest(session.signing.requests[0])
 		session.signing.requests = slices.Delete(session.signing.requests, 0, 1)
 	}
 	pending := &pendingRequest{started: now, nextSend: now + retryInterval, certificates: session.encodeCertificates(request)}
@@ -91,7 +91,7 @@ func (session *Session) sendRequest(endpoint *endpoint, request *pendingRequest,
 	if slices.Contains(request.provenTo, endpoint) {
 		frame.Progress = session.buildProgressProofs()
 	}
-	session.send(endpoint, frame)
+	session.sendFrame(endpoint, frame)
 }
 
 // resendUnblocked repeats the requests that a replica's new status may let through.
@@ -184,7 +184,7 @@ func (session *Session) advanceRequests() {
 	session.signing.requests = slices.DeleteFunc(session.signing.requests, func(request *pendingRequest) bool {
 		isPast := request.Height < session.view.State.Height
 		if isPast {
-			session.expire(request)
+			session.expireRequest(request)
 		}
 		return isPast
 	})
@@ -226,7 +226,7 @@ func (session *Session) reportRefusal(request *pendingRequest) {
 	}
 }
 
-func (session *Session) expire(request *pendingRequest) {
+func (session *Session) expireRequest(request *pendingRequest) {
 	if !request.isConcluded {
 		session.reportResult(protocol.SignResult{Requested: request.Message, Outcome: protocol.OutcomeExpired, Reason: session.describeSilence(request)})
 	}
