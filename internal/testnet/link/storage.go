@@ -9,8 +9,8 @@ import (
 const (
 	// chunkSize holds a block shard, which then takes one system call.
 	chunkSize = 128 << 10
-	// maxFreeChunks covers a relay's broadcast. Further chunks return to the kernel.
-	maxFreeChunks = 320
+	// maxFreeChunks covers a relay's broadcast of the largest shard. Further chunks return to the kernel.
+	maxFreeChunks = 640
 )
 
 // freeChunks holds empty chunks. They stand for kernel memory, so they are mapped outside the Go heap,
