@@ -7,6 +7,7 @@ const (
 	replication = "signer/replication"
 
 	doubleSignature = ": double signature: "
+	twoSigners      = ": two signers: "
 	fork            = ": fork: "
 	stall           = ": stall: "
 	missedBlock     = ": missed block: "
@@ -99,9 +100,9 @@ var mutants = []mutant{
 	{"13 claims without a sequence number", []edit{{"chain/claimtable.go", "claim.Sequence != expected {", "false {"}}, simulator, "Counterexample13", stall},
 	{"14 migration only copies the record", []edit{{
 		"signer/replication/membership.go", "	if claim != nil && claim.ClusterID != replica.config.ClusterID {", "if true {\nreturn true\n}\nif claim != nil {",
-	}}, simulator, "Counterexample14/after_a_live_migration", doubleSignature},
+	}}, simulator, "Counterexample14/after_a_live_migration", twoSigners},
 	{"14 attesters forget a pending claim", []edit{{"signer/session/asker.go", "if isPromised ||", "if false && isPromised ||"}},
-		simulator, "Counterexample14/with_a_node", doubleSignature},
+		simulator, "Counterexample14/with_a_node", twoSigners},
 	{"15 a leader, in the simulator", []edit{fixedLeader}, simulator, "QuickSeeds", missedBlock},
 	{"15 a leader", []edit{fixedLeader}, replication, "Counterexample15", assertion},
 	{"16 sign from memory, in the simulator", []edit{signFromMemory}, simulator, "QuickSeeds", ": release before durability: "},
@@ -120,7 +121,7 @@ var mutants = []mutant{
 	}}, simulator, "ClusterWithoutCustody", doubleSignature},
 	{"a claim on one replica counts as stored", []edit{{
 		"signer/session/attester.go", "attestation.Pending[index].AskedHeight = protocol.NotStored", "_ = index",
-	}}, simulator, "ClaimOnOneReplica", "both unfenced"},
+	}}, simulator, "ClaimOnOneReplica", twoSigners},
 	{"a merge ignores an earlier ask", []edit{{
 		"signer/replication/memory.go", "if !slices.ContainsFunc(other.Pending, claim.IsSameClaim) {", "if false {",
 	}}, replication, "PeerProofKeepsAskBeforeClaim", assertion},
