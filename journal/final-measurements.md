@@ -15,7 +15,7 @@ The figures are in [docs/performance.md](../docs/performance.md). Failed runs ar
 - **One seed in three exceeded the memory limit**: 303 MiB against 300, after 266 on the first seed. The report passed, since
   the checker does not judge memory. We did not profile that run.
 - **In `seventy-return.json` six keys missed one block**, height 110, after the return in which all of the operator's processes
-  were silently rolled back. We did not examine it.
+  were silently rolled back. [commit-during-halt.md](commit-during-halt.md) has the likely cause.
 
 ## Steal time decides the verdict
 

@@ -1,4 +1,4 @@
-# Topology: the lowest node IDs are relays
+# Topology: a few nodes are relays
 
 ## Problem
 
@@ -14,15 +14,44 @@ per core, every hop waits for the scheduler.
 | Grid, each node linked to its row and column | about 4,000; 31,000 | Not built. A shard takes three hops, and two of them pass through a single node each, so with 30% dark only half the shards arrive |
 | Random graph with flooding | about 1,000; 4,000 | Not built. Four or more hops, and every message arrives several times |
 | The heaviest validators as hubs | as chosen | Not built. With equal stake the first 16 can all be down while the chain is live, and a node cannot prove which validator it serves |
-| **The lowest reachable node IDs as relays** | 4,024; 61,920 | Chosen |
+| **The lowest reachable node IDs as relays** | 4,024; 61,920 | Chosen first; now [ranked by stake](#ranking-by-stake) |
 
 "Lowest reachable IDs" needs no agreement: a node does not have to know that it is a relay, it just serves whoever connects.
 Dead relays are replaced by the next IDs, each side of a partition converges on its own set, and a small network is a full
 mesh with the same code. Peer exchange only has to spread the lowest 128 addresses.
 
 The price: a relay uploads 19 MiB per block at 260 nodes and uses about four times the network CPU of another node. And node
-keys are free, so an attacker can grind the lowest IDs and censor. Ranking relays by validator would need each consensus key to
-sign its nodes' keys, which is a new signer message. It is not built, and docs/networking.md states the limit.
+keys are free, so an attacker can grind the lowest IDs and censor. We left that open at first, thinking that ranking by
+validator needs a new signer message.
+
+## Ranking by stake
+
+It needs none: the admin home holds the consensus keys, and signs each node credential when it issues it.
+
+| Order | Verdict |
+|---|---|
+| A hash of the ID and a recent block | Not built. IDs are free, so an attacker draws new ones after each block, and every rotation costs a round of handshakes |
+| Validators drawn by stake, with a fixed or predictable seed | Not built. Consensus keys can be ground too, and a minimal stake then wins a draw |
+| The next proposers | Not built. Fair by stake, but the set changes at every block |
+| One node per validator, by descending power | Not built. Nodes that know of a dead primary and nodes that do not would disagree about its standby |
+| **Two nodes per validator, by descending power** | Chosen. No input is free, except among equal stakes |
+
+Its weakness is a flat distribution: among 200 equal validators, 8 with a little more stake take all 16 relays. The load of relaying also
+moves to the largest validators.
+
+A seed's rank is unknown until its record arrives, so seeds are now dialed in the configured order instead of by ID.
+
+40 validators and 52 nodes, with `jisoo.json`'s network, 1,000 transactions a second, a kill of the primaries and a cut between the sites, for 40 s.
+49e1d39 and 10190cf ran side by side on seeds 1 to 3, on a host with a load average above 100, so only the comparison means anything.
+
+| | Lowest IDs | By stake |
+|---|---|---|
+| Worst key | 100% in all | 100% in all |
+| Decision p50, ms | 331, 340, 322 | 338, 324, 343 |
+| Decision p99, ms | 720, 677, 567 | 726, 660, 626 |
+| CPU per node and block, ms | 70.3, 69.7, 73.1 | 69.4, 72.4, 75.0 |
+
+The two were not compared at 200 validators or on an idle machine. An endorsed record costs three signature checks instead of one.
 
 ## What failed
 
