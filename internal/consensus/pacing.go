@@ -10,6 +10,8 @@ const maxLagPercent = 40
 type schedule struct {
 	interval time.Duration
 	dueAt    time.Duration
+	// lead is how much earlier dueAt may be than on another node, whose phase has been corrected differently.
+	lead time.Duration
 }
 
 // follow puts the block one interval after the previous one was due. Counting from the arrival of
@@ -19,6 +21,7 @@ func (next *schedule) follow(previous schedule, proposedAt instant) {
 	if proposedAt.isSet {
 		earliest := proposedAt.at - next.interval*maxLagPercent/100
 		next.dueAt = min(max(previous.dueAt, earliest), proposedAt.at) + next.interval
+		next.lead = proposedAt.at + next.interval - next.dueAt
 	}
 }
 
@@ -33,7 +36,7 @@ func (machine *Machine) getLatePrecommitDeadline() time.Duration {
 		return previous.decidedAt + min(machine.config.Timeouts.LatePrecommit, machine.height.schedule.interval)
 	default:
 		// This node may be the one that is cut off. A standby that has the whole commit must propose first.
-		timeouts := machine.config.Timeouts
-		return max(previous.decidedAt+timeouts.ExpectedPrecommit, machine.height.schedule.dueAt+2*timeouts.Hedge)
+		timeouts, schedule := machine.config.Timeouts, machine.height.schedule
+		return max(previous.decidedAt+timeouts.ExpectedPrecommit, schedule.dueAt+schedule.lead+2*timeouts.Hedge)
 	}
 }

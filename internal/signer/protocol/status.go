@@ -72,6 +72,8 @@ type KeyStatus struct {
 	Halted bool  `json:"halted,omitempty"`
 	// Promised repeats Report.Promised.
 	Promised bool `json:"promised,omitempty"`
+	// Machines are the identities that this replica has seen unfenced, until a claim lists machines.
+	Machines Machines `json:"machines,omitzero"`
 	// Starting means that the log does not hold this process yet.
 	Starting bool `json:"starting,omitempty"`
 	// Retired means that the key has been given up under the claim in force.

@@ -309,12 +309,15 @@ func (replica *Replica) handlePeerVote(peer *peer, process uint64, vote *protoco
 // handleRefusal passes a peer's refusal of entry on to the waiting nodes.
 func (replica *Replica) handleRefusal(peer *peer, key *keyState, entry *entry, cause protocol.Outcome, lock protocol.Lock) {
 	slot := &entry.State
-	if entry.Issued || slot.refused[peer.index] {
-		return
-	}
+	// Also for an issued vote: a peer that never gets the certificates accepts nothing more at this height.
 	if cause == protocol.OutcomeNeedsCertificates {
 		delete(peer.certificates, key.chain)
-		replica.forwardEntry(peer, key, entry)
+		if !entry.Issued {
+			replica.forwardEntry(peer, key, entry)
+		}
+		return
+	}
+	if entry.Issued || slot.refused[peer.index] {
 		return
 	}
 	slot.refused[peer.index] = true

@@ -53,6 +53,9 @@ func (replica *Replica) buildKeyStatus(key *keyState) *protocol.KeyStatus {
 		Claims: key.claims, Nonce: key.nonce, Height: height, Halted: isHalted, Promised: key.isPromised(),
 		Retired: key.isRetired(current), TakeOver: key.takeOver, Migration: key.migration, Starting: !replica.hasWritten,
 	}
+	if !key.Stock && !key.claims.Latest.IsBound() {
+		status.Machines = key.machines
+	}
 	if key.isRetirementUnwritten {
 		status.Migration.Retirement = nil
 	}

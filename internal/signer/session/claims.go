@@ -1,6 +1,7 @@
 package session
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -59,7 +60,7 @@ func (session *Session) advanceClaims() {
 	}
 	draft := &chain.Claim{
 		Validator: session.config.PublicKey, Sequence: claims.Latest.GetSequence() + 1,
-		ClusterID: cluster.getIdentity().ClusterID, Members: protocol.ListMembers(cluster.getStatuses(), claims.Latest),
+		ClusterID: cluster.getIdentity().ClusterID, Members: listClaimMembers(cluster, claims.Latest),
 	}
 	if !draft.HasSameContent(driver.draft) {
 		driver.draft, driver.nextSign, driver.nextSubmit = draft, 0, 0
@@ -71,6 +72,17 @@ func (session *Session) advanceClaims() {
 			session.sendControl(endpoint, protocol.NodeControl{SignClaim: draft})
 		}
 	}
+}
+
+// listClaimMembers also names the machine of an absent replica that its peers know, so that a first claim does not omit it.
+func listClaimMembers(cluster cluster, predecessor *chain.Claim) []chain.ClaimMember {
+	members := protocol.ListMembers(cluster.getStatuses(), predecessor)
+	for index := range members {
+		for _, endpoint := range cluster {
+			members[index].Identity = cmp.Or(members[index].Identity, endpoint.status.Machines[index])
+		}
+	}
+	return members
 }
 
 func (session *Session) submitClaim(claim *chain.Claim) {

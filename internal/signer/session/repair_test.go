@@ -91,3 +91,22 @@ func TestEmptyLogOnOtherMachineGetsNoPeerProofBeforeFirstClaim(t *testing.T) {
 	network.run(5 * time.Second)
 	require.False(t, newcomer.GetKeyStatus(network.Now, first.key.ID()).Groups[0].Member)
 }
+
+func TestFirstClaimListsAbsentReplicaThatPeersKnow(t *testing.T) {
+	network := newNetwork(t, 1, 3)
+	first := network.nodes[0]
+	cluster := first.cluster
+	cluster.Replicas[2].Stop()
+	first.restart(cluster.Replicas[:2]...)
+	network.runUntilReady(first)
+	first.isDown = true
+	witness := cluster.Restart(2, nil, "")
+	network.run(time.Second)
+	identity := witness.GetKeyStatus(network.Now, first.key.ID()).Replica.Member.Identity
+	witness.Stop()
+
+	clear(network.claims)
+	first.restart(cluster.Replicas[:2]...)
+	network.run(2 * time.Second)
+	require.Equal(t, chain.ClaimMember{Identity: identity}, network.claims[first.key.PublicKey].GetMember(2))
+}

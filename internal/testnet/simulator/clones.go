@@ -84,7 +84,7 @@ func (world *world) replaceProcess(stopped, replacement *replicaProcess) {
 	}
 }
 
-// restartClaimedClones brings back the clones that hold a majority of a key's claim, and reports whether there were
+// restartClaimedClones brings back the clones without which a key's claim has no majority, and reports whether there were
 // any. Stopping them took that key's signer away, and the fault model's remedy during a halt is to start them again.
 func (world *world) restartClaimedClones() (hasRestarted bool) {
 	state := world.ledger.getLatestState()
@@ -96,7 +96,13 @@ func (world *world) restartClaimedClones() (hasRestarted bool) {
 		listed := slices.DeleteFunc(slices.Clone(cluster.removedClones), func(clone *replicaProcess) bool {
 			return claim.GetMember(clone.index).Identity != clone.identity || cluster.replicas[clone.index].identity == clone.identity
 		})
-		if !protocol.IsMajority(len(listed), len(cluster.replicas)) {
+		originalCount := 0
+		for _, original := range cluster.replicas {
+			if claim.GetMember(original.index).Identity == original.identity {
+				originalCount++
+			}
+		}
+		if len(listed) == 0 || protocol.IsMajority(originalCount, len(cluster.replicas)) {
 			continue
 		}
 		for _, clone := range listed {
