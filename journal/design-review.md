@@ -7,11 +7,13 @@ logic, files with two jobs, dead code, imports against the layering, stale docum
 
 ## Method
 
-A model read the non-test, non-generated Go code, except for the simulator, the benchmark drivers, the scenario
-generator, the link emulation, `signature`, `signer/protocol`, `signer/migration` and a few files of `signer/session`. It
-also ran a duplicate finder, `deadcode`, and a search for identifiers that only tests use. It then followed the setup
-page and the runbooks on loopback, with mistakes made on purpose, and fed the readers about 200 rewritten forms of the
-files that users edit or import.
+A model read the non-test, non-generated Go code of the main module, but not the tests or `experiments/`. Of the code that
+changed after it was read, only the signer's request path was read again. The model also ran a duplicate finder,
+`deadcode`, and a search for identifiers that only tests use.
+
+It then followed the manual on loopback, with mistakes made on purpose: the signer's setup, a new chain, becoming a
+validator, and every runbook but the upgrade. It fed the readers about 200 rewritten forms of the files that users edit
+or import. It did not try the systemd units, stock nodes or several machines.
 
 The tools found little. Of the duplicate finder's 60 top pairs, two were repeated logic, and the rest mostly import blocks
 and struct tags. `deadcode` found nothing that tests do not reach. Every bug below came from reading or from use.
@@ -44,6 +46,7 @@ reached only one key holder and the witness must still reach the other key holde
 - Commands are listed in one function, not registered by `init` functions.
 - Removed: load sharding, which no caller used, and three methods that only tests called.
 - Split: the checker's reader, catch-up's futures, gossip's selection helpers, and the node's progress checks.
+- The replica's methods, such as `save` and `release`, now name what they act on.
 - No import broke the layering, but the linter did not cover the migration planner or imports of the processes. It does now.
 
 ## Left
@@ -57,3 +60,6 @@ reached only one key holder and the witness must still reach the other key holde
 | `execution` and `gossip` each list upcoming proposers | One needs reachability, and the other must work without it |
 | An empty `node.toml` gives the defaults | Every key is optional; the node then has no seeds, which its status shows |
 | A witness can still revoke certificates, or publish useless key entries | That costs availability, and lying replicas are outside the fault model |
+| `key migrate` polls every 100 ms on new TLS connections, which took a third of a core while it waited out a halt | A longer interval would delay the handover when the power returns |
+| A key that is not a validator yet shows as `CRITICAL` | The replicas cannot tell it from a validator without a claim. The manual says so |
+| "Witness" is both the keyless replica and a validator that vouches for a node's height; "ask" is a noun of the halt proof | Both are field names of wire messages, and each page defines them |
