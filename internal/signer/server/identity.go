@@ -3,7 +3,10 @@ package server
 import (
 	"bytes"
 	"crypto/sha256"
+	"errors"
 	"fmt"
+	"io/fs"
+	"log/slog"
 	"os"
 	"path/filepath"
 
@@ -19,7 +22,7 @@ var instanceIDFiles = []string{
 }
 
 // computeIdentity returns a value that a restart keeps and that a moved or cloned replica loses.
-func computeIdentity(dataDirectory, listen string) (chain.Hash, error) {
+func computeIdentity(dataDirectory, listen string, logger *slog.Logger) (chain.Hash, error) {
 	absolute, err := filepath.Abs(dataDirectory)
 	if err == nil {
 		absolute, err = filepath.EvalSymlinks(absolute)
@@ -27,7 +30,7 @@ func computeIdentity(dataDirectory, listen string) (chain.Hash, error) {
 	if err != nil {
 		return chain.Hash{}, fmt.Errorf("resolve data directory: %w", err)
 	}
-	machine := readIdentifier("/etc/machine-id")
+	machine := readIdentifier("/etc/machine-id", logger)
 	if machine == "" {
 		if machine, err = os.Hostname(); err != nil {
 			return chain.Hash{}, fmt.Errorf("identify this machine: %w", err)
@@ -35,12 +38,16 @@ func computeIdentity(dataDirectory, listen string) (chain.Hash, error) {
 	}
 	parts := []string{machine, absolute, listen}
 	for _, path := range instanceIDFiles {
-		parts = append(parts, readIdentifier(path))
+		parts = append(parts, readIdentifier(path, logger))
 	}
 	return sha256.Sum256(fmt.Appendf(nil, "haltsafe/identity/1 %q", parts)), nil
 }
 
-func readIdentifier(path string) string {
-	content, _ := os.ReadFile(path) // A missing or unreadable file is an empty identifier.
+// readIdentifier returns "" for a missing or unreadable file.
+func readIdentifier(path string, logger *slog.Logger) string {
+	content, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrPermission) {
+		logger.Warn("a machine identifier is unreadable, so a clone of this disk image may have this replica's identity", "path", path)
+	}
 	return string(bytes.TrimSpace(content))
 }

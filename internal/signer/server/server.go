@@ -130,7 +130,7 @@ func (server *server) resolveOptions(options Options) (Options, error) {
 
 func (server *server) createReplica(recovery wal.Recovery, listen string) error {
 	replicaKey, keyErr := server.home.ReadReplicaKey()
-	identity, identityErr := computeIdentity(server.home.Join(home.DataDirectory), listen)
+	identity, identityErr := computeIdentity(server.home.Join(home.DataDirectory), listen, server.Logger)
 	if err := errors.Join(keyErr, identityErr); err != nil {
 		return err
 	}
