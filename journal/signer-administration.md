@@ -44,6 +44,33 @@ Each key file takes two syncs in each home, and they were done one after another
 600 keys from 20.8 to 21.9 s down to 8.2 to 9.6 s, and a migration from 24.7 to 27.8 s down to 12.9 to 15.8 s (alternated
 three times, on a heavily loaded machine).
 
+We then guessed that the syncs were still the largest part. A trace of one 12.2 s migration said otherwise: 3.8 s of scrypt
+for the two admin homes in turn, 2.4 s for decrypting the same keys again and again on one core, 2.6 s of key writes, and 3.3 s
+for some twenty exchanges of the registry and the status. Each row below adds one change to the row above it. The five builds
+ran in turn, three times, on a shared machine (`BenchmarkImportAndMigrate/keys=600`).
+
+| Commit | Change | Import, s | Migration, s |
+|---|---|---|---|
+| `f215e86` | | 5.0, 3.8, 3.7 | 9.3, 6.8, 7.5 |
+| `bd9d6ba` | A home remembers the keys that it has read or written | 4.0, 3.1, 3.3 | 7.3, 5.3, 6.9 |
+| `1260425` | Both admin homes run scrypt at once (no effect on an import) | 3.6, 2.3, 3.3 | 5.5, 4.0, 5.0 |
+| `2848407` | One directory sync per batch, and parallel decryption | 4.1, 2.5, 3.8 | 5.4, 4.4, 5.1 |
+| `2a7d8f0` | The command prepares once; equal registry entries are not encoded to compare them | 3.6, 3.1, 3.4 | 4.6, 4.0, 4.8 |
+
+The first two gained in every round. The third gained nothing that this machine shows: 32 concurrent directory syncs already
+shared their journal commits. It did reveal that a writer killed between a link and its sync left a file that counted as
+stored, so opening a store now syncs its directory. The fourth gained 0.4 to 0.8 s of a migration, which is within the noise.
+
+Not done: a lower scrypt work factor, which is the protection of a stolen disk; and one store identity for all homes, which
+would save two runs of scrypt in `signer init` but let one home's identity decrypt the others. The three now run at once.
+
+Most of the 40 s of the setup guide were its 120 `credential issue` commands. When credentials began to carry an endorsement by
+the consensus key, each of those also ran scrypt. One command now issues them all.
+
+On a live chain, 60 native keys moved in 2.9 s, near the three blocks that a claim needs, but 600 took 24 s with the host 89%
+busy, and a replica grew to 568 MiB. No block was missed. We did not profile that run. Every poll reads each key's whole status from
+six replicas, 4.6 kB a key, and each of the 600 nodes on the one machine verifies all 600 claims.
+
 ## Rotation found two faults
 
 A test that rotated the certificates of all three replicas in a row hung for its whole minute.
