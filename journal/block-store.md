@@ -50,3 +50,15 @@ under it. The write also starts when the block arrives and overlaps the prevote 
   window in which the two do not match. The store records the target first; a start that finds the application at that height
   finishes the switch. The power-loss test of `internal/execution` crosses this window.
 - Pebble's `vfs.File.Write` may modify its argument. Blocks are shared with gossip, so the store uses `WriteAt`.
+
+## The page cache
+
+In a whole-system profile of `steady.json`, the store took 4.7% of all CPU, five times the experiment's figure. Three quarters were
+`pwrite` allocating pages, about 30 µs each: that virtual machine returns free memory to its host, so a new page is a fault in the
+hypervisor, and 260 nodes took 160 MB of new pages a second. A commit now drops all but the last 2 MiB of the segment from the page
+cache, and the kernel reuses those pages. The store fell to 2.9% of a total that was a third smaller, or from about 6.7 to 2.8 ms a
+block (one profile each, loaded machine). We did not measure it alone on a machine that keeps its memory, where it may gain nothing.
+The price is that the first read of an older block comes from the disk.
+
+A lookup of an unknown hash takes 2.2 to 2.6 ms with 131 segments, the default window at the full load, and 25 to 26 ms with 1,301
+(`go test -bench Unknown ./internal/store`, busy machine, small segments). An archive would need a second level of index.

@@ -92,6 +92,12 @@ Limiting the emulation's buffers during a cut and pooling them gained little: 23
 Mapping them outside the Go heap gave 201 MiB against 253 on a 40 s scenario with a cut and a power loss. That was one run each,
 on a host with 22% steal time, where neither kept its pace.
 
+Later heap profiles, at 190 to 210 MiB, showed that those mappings of 512 KiB became resident in full as connections took turns with
+them, and that catch-up responses outgrew them onto the heap (16 to 36 MB). The emulation now queues in chunks of 128 KiB. The
+signature verifier also stopped allocating 1 MB a block. What remains of a relay's 200 MiB on an overloaded host: 28 of program
+text that all processes share, 42 to 58 mapped outside the heap, and twice a live heap of 32 to 54 MB. Of that heap, 13 to 21 MB are
+the 132 KiB buffers of writers that are blocked by a cut or, we suspect, wait for a lock of the emulation.
+
 ## At 10,000 validators
 
 Relays stop at 64, so each would hold 10,000 connections and upload 140 MB per block. That needs a second tier of relays. Before

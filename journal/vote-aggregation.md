@@ -40,3 +40,7 @@ Signatures are about 40% of the 14 ms. A bundle holds the first votes to arrive,
 a quorum. Delaying the prevotes of light validators would save an estimated 2 ms per node and block, but would make a quorum wait for
 distant heavy ones. It was not built. Verifying votes with `internal/signature` instead of the library's batch verifier gained nothing
 up to 135 signatures (3.0 against 3.2 ms) and 16% at 667.
+
+We also tried to get the heavy validators' prevotes first without delaying any: relays sent every shard first to the validators with
+more than the mean power. On a saturated host the order did not survive the kernel's run queues. Vote verification in gossip took
+9.4% of all CPU against 9.2% before, one profile each, and the change was dropped.
