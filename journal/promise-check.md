@@ -60,7 +60,7 @@ of `FinalizeBlock` and `Commit`, or in the rename and sync order of the signer l
 - Two resumptions took 19 and 20 s with a load average near 400 on 32 cores. On a quieter machine both took about 2 s.
   The slowest that remains is `waves`, 13 to 17 s: a third of the power stays absent, and every vote is needed.
 
-## Unexplained failures
+## Failures that were unexplained at first
 
 In one run of all 18 adverse scenarios, three failed their windows, with no double signature or fork. All three ran in the
 same two minutes, while other work held the host at 93 to 99% CPU and a start took 26 to 43 s instead of 8.
@@ -75,7 +75,7 @@ CPU starvation is the likely cause, but is not proven. One guess: batches of mor
 on a low-priority thread, which other programs can starve. The first blocks after a halt are that large, and their commit
 latency was 3 to 7 s. That starvation was then reproduced, and the thread removed: see [decision-latency.md](decision-latency.md).
 
-## The repeat after the last fixes
+## The second check
 
 Another model, which also wrote none of the product, repeated the check on commit 9b30428. Both commands ran once, at the same
 time, on 32 cores. `vmstat` showed 24% steal time on average and 36% at most; a simulator sweep ran beside them on four cores.
@@ -115,10 +115,90 @@ failure, and no seed needed the restart. Seed 11667 stalled: the only validator'
 witness, and one of the two listed replicas was then restored. The fenced replicas named a halt proof as missing while they
 reported 100% of the power as intact, so the status did not explain the stall. The cause was not traced further.
 
-### Open deviations
+### Deviations that it left open
+
+All three have since been fixed; the third check has a real-process scenario for each.
 
 | Promise | Deviation | Evidence |
 |---|---|---|
 | 3, as first worded: nothing commits while more than a third is unreachable | A block whose precommits were issued before the outage can commit during it, once returning signers hand them back. The promise was reworded; the behavior is unchanged | Generated scenario 207, one of 149 in a sweep on f2b5623: height 52 commits in round 0 with 40% down. Not repeated in this check |
 | 4 | The restore of one replica whose peers are not continuous can stall a chain that needs the key | Seed 11667 above |
 | 4 | Simulator seed 753208 stalls | One of a million on f2b5623; it also stalls on 9b30428 |
+
+## The third check
+
+A third model, which wrote none of the product either, extended the check while others fixed those deviations and changed the signer's
+recovery, the relay choice and the signature verifier.
+
+### What the earlier checks could not see
+
+| Gap | How it showed | Change |
+|---|---|---|
+| Nothing compared released signatures with what survives a power loss | A log without `fsync` passed `TestPromisesHoldThroughFailovers`, and failed the test of halts only as a stall | `TestIssuedVotesSurvivePowerLoss`. It names the lost votes for that mutant, and for one that releases from memory |
+| No real-process check of the lock | The history check was new, and with the lock removed from signer and node, `disks-in-rounds`, `flapping-cuts` and `split-votes` still passed it | `lock-in-failover`, which that mutant fails. The first version of the check also let a prevote count toward the polka that justified it |
+| In a scenario with an equivocator, the second judgement only required that somebody had signed twice | Reading | Only the equivocators' keys are exempt |
+| Commits were checked by their count of precommits | Reading | By power, and each precommit against its polka |
+| `partition` no longer required a commit in flight to reach its own side | The second check | Required again, per side. No mutant was tried |
+| The generator never restored a replica in a cold start, disturbed a recovery, moved keys twice, or kept a fault through a live window. It needed the operator only at the end, and had few networks beyond a full mesh | Reading it against the fault model | New episodes; up to 26 validators; exact quorums |
+
+A quorum of exactly two thirds, as a mutant, gives 705 violations in `TestPromisesHoldThroughHalts`.
+
+### Generated scenarios before the freeze
+
+Each runs 185 s. Five or six ran at once on an 8-core machine, which was usually 35 to 65% busy.
+
+| Commit | New seeds | Failures |
+|---|---|---|
+| 92d18b7 | 177 | 14: eight moves back to a restored cluster, two commits in a halt, one restored source replica, three errors of the generator |
+| 9dc5ec2, with the generator corrected | 51 | 1: another move back |
+| db8f50b | 106 | 0, and the 11 product failures of the first row pass |
+| 2e4a71d, with lasting faults | 39 | 0 |
+| 50c58a7 | 96 | 0 |
+| 3ee6792 | 108 | 0 |
+
+None had a double signature, a fork or a lost transfer.
+
+| Fault | Case | Cause, and fix |
+|---|---|---|
+| Keys that moved back to an earlier cluster during a halt never signed again | `migration-back-to-restored` | The target had been restored long before, while the key was elsewhere, and still counted as restored after the handover. A restored log now counts as intact under a claim or handover that lists a process which has run on it since |
+| In that stall both clusters reported "ready", named no missing proof, and advised `key remove` | The same | The status had no state for a key between two clusters. It has one now |
+| A block committed during a halt | `precommits-before-outage`, which failed at its first run; seed 207 passed when it was repeated | Known. A node now applies a decided block only while it reaches a quorum, and the promise has lost its exception |
+| The restore of one replica stalled the chain | `first-claim-interrupted`; generated scenario 1122, during a migration | Known from the simulator: see [simulator.md](simulator.md) |
+
+The first two reductions of the move back passed. One left outsiders continuous, and the other restarted only the source. It takes a target
+that was visibly restored, a restart of that target during the halt, and too few continuous validators. Of the five scenarios written for
+the two simulator stalls, only `first-claim-interrupted` failed before the fixes, so the other four are coverage, not reproductions.
+
+The generator's error: a tombstoned validator's node was on neither side of a partition, and relayed between them. It is now on one. A
+second model checked that the corrected scenarios ask for no less.
+
+### The three slow resumptions
+
+The three scenarios ran at once on one 4-core machine, beside busy loops. 55cedc2 is the last commit with the low-priority verifier. Each
+cell is one run of each, in the order `migration-then-halt`, `clones-in-halt`, `source-restored-in-halt`.
+
+| Load | Commit | Passed | First commit, s | Fourth, s |
+|---|---|---|---|---|
+| 4 loops | 92d18b7 | 3 | 2.8, 4.6, 2.9 | 5.5, 7.0, 5.7 |
+| 12 loops | 92d18b7 | 3 | 4.6, 2.5, 5.5 | 8.2, 5.1, 10.3 |
+| 24 loops | 92d18b7 | 3 | 3.7, 5.3, 4.9 | 6.6, 8.5, 12.6 |
+| 24 loops | 55cedc2 | 2 | 7.0, 4.8, 8.3 | 25.6, 35.4, 53.0 |
+| 3 loops in scheduling groups of their own, which leaves about one core | ff2a4d1 | 3 | 25.3, 22.7, 17.5 | 33.5, 35.0, 35.2 |
+| The same | 55cedc2 | 0 | never, 84.7, never | never |
+| 24 such loops, which leaves about a sixth of a core | 92d18b7 and 55cedc2 | 0 | The networks did not start | |
+
+So saturation reproduces the failures on the old code, and the same load does not on the new. The commits differ by more than the verifier,
+so this does not isolate it. The 30 s still depend on getting CPU: three networks on one core come within 5 s of the bound.
+
+### Changes to the simulator's checks
+
+It lost its three exemptions: the restore of one replica whose peers are not continuous, the rollback of both clusters of a migration, and the
+restart of every cloned cluster. It gained four narrower ones, which this model read and accepted. Each follows the fault model, but at least three
+were added after a seed had failed.
+
+| Exemption | Basis |
+|---|---|
+| One replica is rolled back silently among crashing peers only for keys below a third | Seed 848668 signed twice with one replica rolled back, one lagging and one down. That looks like a restart. The README now names the case. The exemption is wider, since it also applies when the third replica returns; generated scenarios cover that |
+| The key's own lock is not checked at the height of such a halt proof | The key takes its lock from the other validators. Forks and double signatures are still checked |
+| Stopped clones without which a key's claim has no majority are started again after a stall | The documented remedy. It can apply to the clone of one replica, if the claim omits another |
+| The migration command is repeated after both clusters were rolled back | The documented remedy |
