@@ -1,6 +1,7 @@
 package server
 
 import (
+	"context"
 	"runtime"
 	"slices"
 	"time"
@@ -14,10 +15,10 @@ import (
 )
 
 const (
-	// A chunk is about 60 µs of work, which repays waking another thread. A signature takes 15 µs,
-	// and a reply whose signature has been computed 2 µs.
-	signatureChunkSize = 4
-	replyChunkSize     = 32
+	// replyChunkSize replies whose signatures have been computed are about 60 µs of work, which repays waking another thread.
+	replyChunkSize = 16
+	// maxPrecomputeCount bounds the signatures that wait for precomputeSignatures. Others are computed on release.
+	maxPrecomputeCount = 2048
 	// maxUnflushedCount bounds the inputs that share one flush, and so how long the first of them waits.
 	maxUnflushedCount = 32
 )
@@ -40,12 +41,7 @@ func (server *server) apply(change func(now time.Duration)) {
 	for _, event := range output.Events {
 		server.reportEvent(event)
 	}
-	runInChunks(server, replies, replyChunkSize, server.sendReplies)
-	runInChunks(server, output.Precompute, signatureChunkSize, func(tasks []*replication.SignatureTask) {
-		for _, task := range tasks {
-			task.Compute()
-		}
-	})
+	server.distributeReplies(replies)
 }
 
 // applyInBatch is apply for the requests of a burst. The first of them lets the other runnable goroutines
@@ -76,6 +72,12 @@ func (server *server) applyLocked(change func(now time.Duration)) (replication.O
 	change(now)
 	server.unflushedCount = 0
 	output := server.replica.Flush()
+	for _, task := range output.Precompute {
+		select {
+		case server.precompute <- task:
+		default:
+		}
+	}
 	if server.replica.HasBatch() {
 		server.log.signalBatch()
 	}
@@ -112,16 +114,37 @@ func (server *server) handleTimer() {
 	})
 }
 
-// runInChunks spreads items over the workers. The caller does the work itself if there is little,
-// or if every worker is busy, which slows down the connection that brought it.
-func runInChunks[Item any](server *server, items []Item, chunkSize int, run func([]Item)) {
-	if len(items) <= chunkSize {
-		run(items)
+// precomputeSignatures signs while the votes are being written. It runs on half of the threads only,
+// and after the goroutines that are runnable: the write and the peer frames are on the critical path.
+func (server *server) precomputeSignatures(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case task := <-server.precompute:
+			runtime.Gosched()
+			for task != nil {
+				task.Compute()
+				select {
+				case task = <-server.precompute:
+				default:
+					task = nil
+				}
+			}
+		}
+	}
+}
+
+// distributeReplies spreads replies over the workers. The caller sends them itself if they are few,
+// or if every worker is busy, which slows down the connection that brought them.
+func (server *server) distributeReplies(replies []routedReply) {
+	if len(replies) <= replyChunkSize {
+		server.sendReplies(replies)
 		return
 	}
-	for chunk := range slices.Chunk(items, max(chunkSize, len(items)/runtime.GOMAXPROCS(0))) {
-		if !server.workers.TryGo(func() error { run(chunk); return nil }) {
-			run(chunk)
+	for chunk := range slices.Chunk(replies, max(replyChunkSize, len(replies)/runtime.GOMAXPROCS(0))) {
+		if !server.workers.TryGo(func() error { server.sendReplies(chunk); return nil }) {
+			server.sendReplies(chunk)
 		}
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -49,7 +50,8 @@ type server struct {
 	metrics     *metrics
 	log         *logWriter
 	privval     *privval.Frontend
-	// workers compute signatures. They return no error.
+	precompute  chan *replication.SignatureTask
+	// workers complete and send replies. They return no error.
 	workers errgroup.Group
 	// idleTimer fires once after each burst.
 	idleTimer *time.Timer
@@ -89,8 +91,8 @@ func Run(ctx context.Context, homePath string, environment platform.Environment,
 	defer log.Close()
 	server := &server{
 		Environment: environment, home: replicaHome, process: rand.Uint64() | 1, started: time.Now(),
-		connections: map[*transport.Connection]struct{}{},
-		nodes:       map[replication.ConnectionID]*nodeLink{}, commands: map[uint64]chan<- error{},
+		connections: map[*transport.Connection]struct{}{}, precompute: make(chan *replication.SignatureTask, maxPrecomputeCount),
+		nodes: map[replication.ConnectionID]*nodeLink{}, commands: map[uint64]chan<- error{},
 	}
 	server.metrics, server.log = newMetrics(server), newLogWriter(server, log)
 	server.idleTimer = time.AfterFunc(time.Hour, collectGarbageIfDue)
@@ -168,6 +170,9 @@ func (server *server) serve(ctx context.Context, listener net.Listener, options 
 	group.Go(func() error { return server.log.run(groupContext) })
 	group.Go(func() error { return server.acceptConnections(groupContext, listener) })
 	group.Go(func() error { return server.privval.Run(groupContext) })
+	for range max(1, runtime.GOMAXPROCS(0)/2) {
+		group.Go(func() error { server.precomputeSignatures(groupContext); return nil })
+	}
 	for index := range server.home.GetRegistry().Cluster.Members {
 		if index != server.index {
 			group.Go(func() error { server.dialPeer(groupContext, index); return nil })
