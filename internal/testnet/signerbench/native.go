@@ -86,7 +86,7 @@ func (node *nativeNode) connect(ctx, lifetime context.Context, network platform.
 	return nil
 }
 
-func (node *nativeNode) newFrame(message chain.Message) *protocol.NodeFrame {
+func (node *nativeNode) newFrame(message chain.Message, uploadsCertificates bool) *protocol.NodeFrame {
 	request := protocol.VoteRequest{ID: node.lastID, Proposition: protocol.Proposition{Vote: protocol.Vote{Message: message}, ProofOfLockRound: -1}}
 	frame := &protocol.NodeFrame{Key: node.key}
 	if node.needsCertificates {
@@ -94,7 +94,7 @@ func (node *nativeNode) newFrame(message chain.Message) *protocol.NodeFrame {
 		if message.Step == chain.StepPrecommit {
 			certificate.Kind, certificate.Height = protocol.KindPolka, message.Height
 		}
-		if request.Needs[certificate.Kind] = certificate.Rank; node.uploadsCertificates && certificate.Height > 0 {
+		if request.Needs[certificate.Kind] = certificate.Rank; uploadsCertificates && certificate.Height > 0 {
 			frame.Certificates = []protocol.Certificate{certificate}
 		}
 	}
@@ -104,7 +104,7 @@ func (node *nativeNode) newFrame(message chain.Message) *protocol.NodeFrame {
 
 func (node *nativeNode) signVote(message chain.Message) (chain.SignedMessage, error) {
 	node.lastID++
-	encoded := node.newFrame(message).Encode()
+	encoded := node.newFrame(message, node.uploadsCertificates).Encode()
 	var onlyAsked *transport.Connection
 	askOtherHolders := func() {
 		for _, holder := range node.holders {
@@ -133,7 +133,10 @@ func (node *nativeNode) signVote(message chain.Message) (chain.SignedMessage, er
 		case reply := <-node.replies:
 			switch vote := reply.vote; {
 			case vote == nil:
-			case vote.ID != node.lastID || vote.Outcome == protocol.OutcomeNeedsCertificates:
+			case vote.ID != node.lastID:
+				continue
+			case vote.Outcome == protocol.OutcomeNeedsCertificates:
+				reply.holder.Send(transport.KindMessage, node.newFrame(message, true).Encode())
 				continue
 			case vote.Outcome == protocol.OutcomeSigned:
 				node.hedge.RecordSignature(reply.holder, reply.holder.MinRoundTrip(), time.Since(started))
