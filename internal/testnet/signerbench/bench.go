@@ -13,8 +13,13 @@ import (
 	"time"
 )
 
-// driverGCPercent makes garbage collections rare in the measuring process.
-const driverGCPercent = 800
+const (
+	// driverGCPercent makes garbage collections rare in the measuring process.
+	driverGCPercent = 800
+	// burstThreadCount limits the measuring process during bursts, for every signer. More threads wake each
+	// other one after the other, which nodes on their own machines would not wait for.
+	burstThreadCount = 8
+)
 
 // Signer names what is measured.
 type Signer string
@@ -140,6 +145,9 @@ func (deployment *deployment) measure(ctx context.Context, setup Setup) (Result,
 	// This process stands for many nodes on their own machines, whose collectors would not pause together.
 	runtime.GC()
 	defer debug.SetGCPercent(debug.SetGCPercent(driverGCPercent))
+	if !setup.Saturates {
+		defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(min(burstThreadCount, runtime.GOMAXPROCS(0))))
+	}
 	earlierCPU, _ := deployment.readUsage()
 	started := time.Now()
 	if setup.Saturates {
