@@ -35,8 +35,9 @@ const (
 	refusalTimeout = time.Second
 	// pingSize holds the sender's clock and its last round trip, both in nanoseconds.
 	pingSize = 16
-	// maxRetainedBufferSize keeps one large frame from pinning memory.
-	maxRetainedBufferSize = 256 << 10
+	// These keep a large frame from pinning a send buffer. A replica has few peers, but thousands of nodes.
+	maxRetainedControlBufferSize = 256 << 10
+	maxRetainedNodeBufferSize    = 4 << 10
 	// readBufferSize is small because a replica of 600 keys has 1,200 connections.
 	readBufferSize = 4 << 10
 	// maxBatchFrameCount bounds how long one connection occupies its handler.
@@ -56,11 +57,11 @@ type Connection struct {
 	// Remote is the subject of the remote end's certificate.
 	Remote pki.Subject
 
-	socket                  net.Conn
-	stream                  *tls.Conn
-	maxFrameSize            int
-	opened                  time.Time
-	roundTrip, minRoundTrip atomic.Int64
+	socket                              net.Conn
+	stream                              *tls.Conn
+	maxFrameSize, maxRetainedBufferSize int
+	opened                              time.Time
+	roundTrip, minRoundTrip             atomic.Int64
 	// lifetime ends when the connection closes, and its cause is the reason.
 	lifetime context.Context
 	cancel   context.CancelCauseFunc
@@ -78,10 +79,11 @@ func newConnection(socket net.Conn, stream *tls.Conn, local pki.Role, sendsPings
 		return nil, err
 	}
 	connection := &Connection{
-		Remote: remote, socket: socket, stream: stream, maxFrameSize: MaxControlFrameSize, opened: time.Now(),
+		Remote: remote, socket: socket, stream: stream, opened: time.Now(),
+		maxFrameSize: MaxControlFrameSize, maxRetainedBufferSize: maxRetainedControlBufferSize,
 	}
 	if local == pki.RoleNode || remote.Role == pki.RoleNode {
-		connection.maxFrameSize = MaxNodeFrameSize
+		connection.maxFrameSize, connection.maxRetainedBufferSize = MaxNodeFrameSize, maxRetainedNodeBufferSize
 	}
 	connection.lifetime, connection.cancel = context.WithCancelCause(context.Background())
 	if sendsPings {
@@ -168,7 +170,7 @@ func (connection *Connection) writeQueue() {
 func (connection *Connection) takeQueue() []byte {
 	connection.mutex.Lock()
 	defer connection.mutex.Unlock()
-	if cap(connection.spareQueue) > maxRetainedBufferSize {
+	if cap(connection.spareQueue) > connection.maxRetainedBufferSize {
 		connection.spareQueue = nil
 	}
 	if connection.isWriting = len(connection.queue) > 0; !connection.isWriting {
