@@ -155,19 +155,19 @@ func (client *Client) handleTimer() {
 
 // applyFromNode delivers on another goroutine, because the caller may be the one that Deliver waits for.
 func (client *Client) applyFromNode(change func(now time.Duration)) {
-	if client.apply(change) {
+	if client.applyChange(change) {
 		go client.deliverOutputs()
 	}
 }
 
 func (client *Client) applyAndDeliver(change func(now time.Duration)) {
-	if client.apply(change) {
+	if client.applyChange(change) {
 		client.deliverOutputs()
 	}
 }
 
-// apply runs change under the lock, sends the session's frames, and reports whether it queued an output.
-func (client *Client) apply(change func(now time.Duration)) bool {
+// applyChange runs change under the lock, sends the session's frames, and reports whether it queued an output.
+func (client *Client) applyChange(change func(now time.Duration)) bool {
 	client.mutex.Lock()
 	defer client.mutex.Unlock()
 	if client.stopped {

@@ -83,7 +83,7 @@ func (server *server) replaceCredential(text string) error {
 // runCommands submits all commands at once, so that they share a log write, and waits for their results.
 func (server *server) runCommands(ctx context.Context, commands []protocol.Command) error {
 	results := make(chan error, len(commands))
-	server.apply(func(now time.Duration) {
+	server.applyChange(func(now time.Duration) {
 		for _, command := range commands {
 			server.lastID++
 			server.commands[server.lastID] = results

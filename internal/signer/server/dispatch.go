@@ -35,18 +35,18 @@ func newSigner(privateKey []byte) replication.Signer {
 
 func getWorkerLimit() int { return 4 * runtime.GOMAXPROCS(0) }
 
-// apply runs change under the mutex, and then carries out everything that the Replica asks for.
-func (server *server) apply(change func(now time.Duration)) {
-	output, replies := server.applyLocked(change)
+// applyChange runs change under the mutex, and then carries out everything that the Replica asks for.
+func (server *server) applyChange(change func(now time.Duration)) {
+	output, replies := server.applyChangeAndFlush(change)
 	for _, event := range output.Events {
 		server.reportEvent(event)
 	}
 	server.distributeReplies(replies)
 }
 
-// applyInBatch is apply for the requests of a burst. The first of them lets the other runnable goroutines
+// applyChangeInBatch is applyChange for the requests of a burst. The first of them lets the other runnable goroutines
 // add theirs, and then flushes for all, so that they share one frame per peer and one write.
-func (server *server) applyInBatch(change func(now time.Duration)) {
+func (server *server) applyChangeInBatch(change func(now time.Duration)) {
 	server.mutex.Lock()
 	if !server.stopped {
 		change(time.Since(server.started))
@@ -58,11 +58,11 @@ func (server *server) applyInBatch(change func(now time.Duration)) {
 		runtime.Gosched()
 	}
 	if unflushedCount == 1 || unflushedCount == maxUnflushedCount {
-		server.apply(func(time.Duration) {})
+		server.applyChange(func(time.Duration) {})
 	}
 }
 
-func (server *server) applyLocked(change func(now time.Duration)) (replication.Output, []routedReply) {
+func (server *server) applyChangeAndFlush(change func(now time.Duration)) (replication.Output, []routedReply) {
 	server.mutex.Lock()
 	defer server.mutex.Unlock()
 	if server.stopped {
@@ -108,7 +108,7 @@ func (server *server) applyLocked(change func(now time.Duration)) (replication.O
 }
 
 func (server *server) handleTimer() {
-	server.apply(func(now time.Duration) {
+	server.applyChange(func(now time.Duration) {
 		server.deadline = 0
 		server.replica.HandleTick(now)
 	})

@@ -119,7 +119,7 @@ func (writer *logWriter) commitBatch(compact bool) error {
 	elapsed := writer.getPendingWrite()
 	writer.writeStarted.Store(0)
 	writer.syncTimes = [2]time.Duration{elapsed, writer.syncTimes[0]}
-	server.apply(server.replica.HandleDurable)
+	server.applyChange(server.replica.HandleDurable)
 	server.idleTimer.Reset(idleDelay)
 	server.metrics.syncLatency.observe(elapsed)
 	return nil

@@ -41,7 +41,7 @@ func (server *server) openNodeLink(send func(*protocol.ReplicaFrame)) *nodeLink 
 }
 
 func (server *server) closeNodeLink(node *nodeLink) {
-	server.apply(func(time.Duration) {
+	server.applyChange(func(time.Duration) {
 		delete(server.nodes, node.id)
 		server.replica.CloseConnection(node.id)
 	})
@@ -59,7 +59,7 @@ func (server *server) handleNodeFrames(node *nodeLink, frames ...*protocol.NodeF
 		}
 	}
 	node.mutex.Unlock()
-	server.applyInBatch(func(now time.Duration) {
+	server.applyChangeInBatch(func(now time.Duration) {
 		for _, frame := range frames {
 			server.replica.HandleNodeFrame(now, node.id, frame)
 		}

@@ -67,7 +67,7 @@ func (server *server) servePeer(ctx context.Context, connection *transport.Conne
 		return refuseConnection(ctx, connection, err)
 	}
 	connection.Send(transport.KindHello, protocol.EncodeJSON(peerHello{cluster.ID, server.process}))
-	defer server.apply(func(now time.Duration) {
+	defer server.applyChange(func(now time.Duration) {
 		server.peers[index] = slices.DeleteFunc(server.peers[index], func(link peerLink) bool { return link.connection == connection })
 		if len(server.peers[index]) > 0 {
 			// Frames may have been lost with this connection, and another can carry them again.
@@ -99,7 +99,7 @@ func (server *server) servePeer(ctx context.Context, connection *transport.Conne
 				return err
 			}
 		}
-		server.apply(func(now time.Duration) {
+		server.applyChange(func(now time.Duration) {
 			for _, message := range messages {
 				server.replica.HandlePeerFrame(now, index, message)
 			}
@@ -117,7 +117,7 @@ func (server *server) handlePeerHello(connection *transport.Connection, index in
 		return fmt.Errorf("peer has cluster ID %v, expected %v", hello.ClusterID, expected)
 	}
 	server.Logger.Info("connected to peer", "peer", connection.Remote.Name, "address", connection.RemoteAddress())
-	server.apply(func(now time.Duration) {
+	server.applyChange(func(now time.Duration) {
 		server.peers[index] = append(server.peers[index], peerLink{connection, hello.Process})
 		server.replica.HandlePeerConnected(now, index)
 	})

@@ -47,7 +47,7 @@ func (server *server) applyRegistry() error {
 		}
 	}
 	var errs []error
-	server.apply(func(now time.Duration) {
+	server.applyChange(func(now time.Duration) {
 		for id := range previous {
 			if _, found := keys[id]; !found {
 				server.replica.RemoveKey(id)

@@ -19,16 +19,16 @@ func (backend stockBackend) Connect(deliver func(*protocol.ReplicaFrame)) (send 
 }
 
 func (backend stockBackend) GetKeyStatus(key protocol.KeyID) (status *protocol.KeyStatus) {
-	backend.server.apply(func(now time.Duration) { status = backend.server.replica.GetKeyStatus(now, key) })
+	backend.server.applyChange(func(now time.Duration) { status = backend.server.replica.GetKeyStatus(now, key) })
 	return status
 }
 
 func (backend stockBackend) HandleStockProof(key protocol.KeyID, proof protocol.StockProof) {
-	backend.server.apply(func(now time.Duration) { backend.server.replica.HandleStockProof(now, key, proof) })
+	backend.server.applyChange(func(now time.Duration) { backend.server.replica.HandleStockProof(now, key, proof) })
 }
 
 func (backend stockBackend) HandleStockCommit(key protocol.KeyID, height int64) {
-	backend.server.apply(func(time.Duration) { backend.server.replica.HandleStockCommit(key, height) })
+	backend.server.applyChange(func(time.Duration) { backend.server.replica.HandleStockCommit(key, height) })
 }
 
 func listAttachments(contents *registry.Registry, replica string) []privval.Attachment {
