@@ -106,6 +106,7 @@ With the exemptions removed, we also let the peers of the rolled-back replica cr
 | 1,000,000, with keys moving back | 47, of which 22 were the simulator's | 34 to 40, and two outside the fault model |
 | The same million, with 30 to 40 fixed | 2 | Seeds 255127 and 164552: the checks were changed, not the product. See below |
 | 1,920,000 new seeds | 3 | 41 to 43 |
+| 2,000,000 new seeds | 2 | 44 |
 
 | # | Result | Schedule | Fix |
 |---|---|---|---|
@@ -123,6 +124,7 @@ With the exemptions removed, we also let the peers of the rolled-back replica cr
 | 41 | Stall | The witness loses the frame with a certificate, and its request for it always arrives after the vote is issued. Its mark stays below what a lock proof needs | The request counts for issued votes too |
 | 42 | Stall | A first claim omits a replica that is cut off for a moment, and lists a clone of another, which then stops | It names the machine that the peers know. If they know none, the simulator starts the clone again |
 | 43 | Missed block | As 19, but the primary's schedule is 400 ms ahead of the standby's | The wait counts from the latest possible due time |
+| 44 | Stall | A replica burns, or retires, at a height for which it has signed nothing. A power loss then takes the commit below it from every node | The commit goes with each halt proof and report of a halt |
 
 Three double signatures in the same period were found by models and by reading, and by no seed: see [model-checking.md](model-checking.md). That is
 why the simulator now also fails when two clusters are unfenced at once, before either has signed.

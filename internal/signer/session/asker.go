@@ -276,7 +276,7 @@ func (session *Session) proveHalt(need need, bundle *bundle) bool {
 		return false
 	}
 	for _, endpoint := range covered {
-		frame := &protocol.NodeFrame{Control: &protocol.NodeControl{HaltProof: &protocol.HaltProof{
+		frame := &protocol.NodeFrame{Certificates: session.encodeLastCommit(), Control: &protocol.NodeControl{HaltProof: &protocol.HaltProof{
 			Nonce: endpoint.status.Nonce, Height: height, Round: round, Sequences: [2]uint64{session.getSequence(height), session.getSequence(height + 1)},
 		}}}
 		if height-endpoint.status.Mark.Height > progressMargin || round > progressMargin {

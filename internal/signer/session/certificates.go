@@ -39,6 +39,12 @@ func (session *Session) encodeCertificates(request protocol.SignRequest) []proto
 	return certificates
 }
 
+// encodeLastCommit returns the certificate that goes with a report of a halt and with a halt proof. A replica then
+// retires or burns all lower heights, and a power loss can take the commit from every node.
+func (session *Session) encodeLastCommit() []protocol.Certificate {
+	return session.encodeCertificates(protocol.SignRequest{LastCommit: session.view.LastCommit})
+}
+
 func (session *Session) encodeQuorum(kind protocol.CertificateKind, group *chain.VoteGroup) protocol.Certificate {
 	rank := protocol.Rank{Height: group.Height}
 	if kind == protocol.KindPolka {

@@ -164,9 +164,14 @@ func (session *Session) synchronizeEndpoints() {
 			endpoint.nextRead = session.now + 4*retryInterval
 			control.Read = session.readBack.newRead(endpoint.readID)
 		}
-		if control != (protocol.NodeControl{}) {
-			session.sendControl(endpoint, control)
+		if control == (protocol.NodeControl{}) {
+			continue
 		}
+		frame := &protocol.NodeFrame{Control: new(control)}
+		if control.Report != nil && report.Halted {
+			frame.Certificates = session.encodeLastCommit()
+		}
+		session.sendFrame(endpoint, frame)
 	}
 }
 

@@ -110,3 +110,31 @@ func TestFirstClaimListsAbsentReplicaThatPeersKnow(t *testing.T) {
 	network.run(2 * time.Second)
 	require.Equal(t, chain.ClaimMember{Identity: identity}, network.claims[first.key.PublicKey].GetMember(2))
 }
+
+// The key has signed nothing at the halted height, so no vote has carried the commit below it.
+func TestCommitIsDurableWithBurnAndRetirement(t *testing.T) {
+	for name, closeHeight := range map[string]func(*network, *node){
+		"halt proof": func(network *network, first *node) {
+			first.restartWithSigner("")
+			network.runUntilReady(first)
+		},
+		"retirement": func(network *network, first *node) {
+			network.halt()
+			network.runMigrationUntilHandover(first.cluster, network.addTarget("target", 1, first))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			network, first := startLiveNetwork(t, 1)
+			before := network.view
+			network.commitBlocks(1)
+			commit := network.view.LastCommit
+			closeHeight(network, first)
+
+			network.view = before
+			first.restartWithSigner("")
+			network.settle()
+			require.NotNil(t, first.record.Commit)
+			require.Equal(t, commit.Message, first.record.Commit.Message)
+		})
+	}
+}
