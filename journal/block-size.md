@@ -38,3 +38,26 @@ blocks, and that depends on votes not queueing behind 150 ms of signature checks
 290 MiB, one run each. That is not the gain of this change alone: the second run also had scheduler priority over the
 other work on the machine (see baseline.md). In that run, the five slowest blocks held 2,971 to 4,143 transactions, and
 the chain was back at a block a second ten seconds after the 60 restored standbys had started.
+
+## The floor became a rate
+
+A floor of a third of `max_block_bytes` is 3,426 transfers a block. Once a height takes more than 1.14 s, that is below 3,000 a
+second, and the backlog grows without bound, although larger blocks would spread the fixed cost of a height. Clients then resubmit,
+which costs more CPU. So the floor now counts per block interval that the last height took, up to two of them.
+
+`steady.json` cut to 40 s under `taskset -c 0-10`, about two thirds of the cores that it needs, on an otherwise idle machine.
+Alternated, with `maxFloorIntervals` at 1 and 2. Every run failed its pace, kept the worst key at 100%, refused no transaction, and left no
+signing request unanswered (0 to 3 refused):
+
+| Floor | Blocks/s | tx/s | Uncommitted at the end | Resubmitted, thousands | Transaction p99, s | Decision p99, ms |
+|---|---|---|---|---|---|---|
+| Per block | 0.60, 0.68, 0.78 | 1,931, 2,304, 2,474 | 30,746, 19,521, 17,584 | 190, 122, 107 | 25, 14, 17 | 1,393, 1,109, 1,249 |
+| Per interval | 0.68, 0.60, 0.68 | 2,673, 2,556, 2,618 | 2,745, 180, 1,333 | 59, 99, 84 | 7, 10, 11 | 1,224, 1,354, 1,278 |
+
+The price should be fewer blocks a second, though these runs do not separate it from the noise. It is affordable because a
+transaction now costs much less ([transaction-signatures.md](transaction-signatures.md)). That change also lifted the highest rate:
+with all 32 cores, 5,000 and 7,000 tx/s each held 1.00 blocks a second in the pace window (one run of 40 s each, host 70% and 85% busy).
+
+An earlier attempt at this comparison showed nothing. With 50 validators, their clients and the full load on three cores, both
+variants collapsed to 344 to 1,384 tx/s, in blocks that were mostly below either floor, while clients resubmitted 331,000 to 485,000
+times in 50 s. Each resubmission to another node is verified there again. We did not profile those runs, and nothing limits that feedback.

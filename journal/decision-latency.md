@@ -49,3 +49,9 @@ the runtime's processors, and probably holds up the garbage collector too. Raisi
 No thread has a lowered priority. The checks start at the decision, or 100 ms after the node's own precommit if the decision has
 not come by then. On a fast network that is "after the decision", which had the best latency above. On a slow one the checks
 overlap the wait for the precommits.
+
+## The signing requests of 10 s in `jisoo.json`
+
+They are not a delay in the node or the signer. We ran that scenario's last cut, which leaves `dc-a` with one replica of three for
+10 s, and read the history. Every request above 4 s was a primary's prevote, 28 in all, and each ended within 2 s of the cut's end.
+No majority was reachable from there, so waiting was the only safe answer. The standbys voted meanwhile.
