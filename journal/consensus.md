@@ -61,3 +61,16 @@ simulator. Three of those seconds are the quiet period that a halt proof needs.
   precommit, and the request went through when the cut ended, just before the standby's. Four of 100,000 failover seeds missed a block
   this way. The first fix waited while the node's own precommit had no answer, which leaves out the operator's other keys. Now any
   proposer with an incomplete commit waits past the standby's turn.
+
+## A slow clock in the quorum
+
+A validator whose clock is over a minute behind prevoted nil for every block but its own. With a small stake, in a network at exactly the
+quorum, its turn never came: `slow-clock-in-quorum.json` made no commit in 44 s. The simulator missed it, because it corrects every clock before it requires progress.
+
+| Option | Objection |
+|---|---|
+| From some round on, proposers use the earliest valid time | Block time stands still for as long as that validator is needed |
+| From some round on, any time is accepted | One Byzantine proposer can move the chain's time far ahead |
+| A block that more than 1/3 have prevoted is timely | Chosen: an honest clock has accepted it |
+
+The node waits for those prevotes only after round 0, so a proposer whose clock is ahead still costs no timeout on a healthy chain.

@@ -90,8 +90,10 @@ func (machine *Machine) choosePrevote() (chain.BlockID, bool) {
 			deadline += machine.scaleTimeout(timeouts.Propose)
 		case !block.isValid:
 			return chain.BlockID{}, true
-		case (block.isTimely || block.polka != nil) && machine.isAllowedByLock(block):
+		case machine.isTimely(block) && machine.isAllowedByLock(block):
 			return block.id, true
+		case round.number > 0 && machine.isAllowedByLock(block):
+			// This node's clock may be the wrong one, and the quorum may need its vote, so it waits for the others'.
 		case !awaitsPolka:
 			// The key's other node may have a better clock, or the polka that lifts the lock.
 			return chain.BlockID{}, machine.hasReached(block.proposedAt.at + machine.getHedge())
@@ -104,6 +106,12 @@ func (machine *Machine) choosePrevote() (chain.BlockID, bool) {
 		return chain.BlockID{}, machine.hasReached(round.startedAt + machine.getHedge())
 	}
 	return chain.BlockID{}, machine.hasExpired(deadline + machine.getHedge())
+}
+
+// isTimely reports whether this node or some honest validator accepts the block's time.
+func (machine *Machine) isTimely(block *trackedBlock) bool {
+	prevotes := machine.round.votes.prevotes.findTally(block.id)
+	return block.isTimely || block.polka != nil || prevotes != nil && machine.height.validators.ExceedsOneThird(prevotes.power)
 }
 
 // isAllowedByLock is the condition of lines 23 and 29. It accepts any known polka for the block,

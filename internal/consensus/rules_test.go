@@ -56,6 +56,25 @@ func TestPrevoteNilForUnacceptableBlock(t *testing.T) {
 	}
 }
 
+func TestSlowClockFollowsOverOneThirdAfterRoundZero(t *testing.T) {
+	for voterCount, expected := range map[int]chain.BlockID{1: nilBlock, 2: blockX} {
+		node := newTestNode(t, nonProposer)
+		node.receiveProposal(0, blockY, noRound)
+		node.handle(BlockValidated{Height: 1, Block: blockY, Valid: true})
+		node.signRequest(0, chain.StepPrevote, nilBlock)
+		node.receiveVotes(0, chain.StepPrevote, nilBlock, 0, 1)
+		node.signRequest(0, chain.StepPrecommit, nilBlock)
+		node.failRound(0)
+
+		node.receiveProposal(1, blockX, noRound)
+		node.handle(BlockValidated{Height: 1, Block: blockX, Valid: true})
+		node.requireNoRequest()
+		node.receiveVotes(1, chain.StepPrevote, blockX, []int{0, 1}[:voterCount]...)
+		node.advanceClock(2 * timeouts.Propose)
+		node.signRequest(1, chain.StepPrevote, expected)
+	}
+}
+
 func TestLockHoldsUntilLaterPolka(t *testing.T) {
 	node := newTestNode(t, nonProposer)
 	node.lockOnBlock(blockX)
