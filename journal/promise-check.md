@@ -163,6 +163,7 @@ None had a double signature, a fork or a lost transfer.
 | Keys that moved back to an earlier cluster during a halt never signed again | `migration-back-to-restored` | The target had been restored long before, while the key was elsewhere, and still counted as restored after the handover. A restored log now counts as intact under a claim or handover that lists a process which has run on it since |
 | In that stall both clusters reported "ready", named no missing proof, and advised `key remove` | The same | The status had no state for a key between two clusters. It has one now |
 | A block committed during a halt | `precommits-before-outage`, which failed at its first run; seed 207 passed when it was repeated | Known. A node now applies a decided block only while it reaches a quorum, and the promise has lost its exception |
+| A validator that the quorum needed, with a clock over a minute behind, stalled the chain | `slow-clock-in-quorum` | It prevoted nil for every block but its own: see [consensus.md](consensus.md). No seed failed. Seed 2724 passed with only 5 commits in its window, and the scenario makes that schedule extreme |
 | The restore of one replica stalled the chain | `first-claim-interrupted`; generated scenario 1122, during a migration | Known from the simulator: see [simulator.md](simulator.md) |
 
 The first two reductions of the move back passed. One left outsiders continuous, and the other restarted only the source. It takes a target
