@@ -237,7 +237,14 @@ func (injector *faultInjector) stepClock() {
 	node := drawElement(injector.scheduler, injector.nodes)
 	node.clockOffset = drawElement(injector.scheduler, []time.Duration{-time.Hour, -5 * time.Second, 30 * time.Second})
 	injector.tracef(node.name, "has a clock offset of %v", node.clockOffset)
-	injector.schedule(injector.drawOutage(), func() { node.clockOffset = 0 })
+	injector.schedule(injector.drawOutage(), node.correctClock)
+}
+
+// correctClock leaves a clock that is too slow to accept any block as it is: the chain must resume with it.
+func (node *nodeProcess) correctClock() {
+	if node.clockOffset > -time.Minute {
+		node.clockOffset = 0
+	}
 }
 
 func (injector *faultInjector) cutForOutage(from, to []process) {

@@ -32,7 +32,7 @@ func (world *world) heal() {
 		}
 	}
 	for _, node := range world.nodes {
-		node.clockOffset = 0
+		node.correctClock()
 		for _, driver := range world.migrations {
 			if replicas := driver.target.replicas; driver.validator == node.validator && !slices.Contains(node.routes, replicas[0]) {
 				node.addRoutes(replicas)

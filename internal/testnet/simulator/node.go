@@ -270,7 +270,7 @@ func (node *nodeProcess) findBlock(id chain.BlockID) *block {
 
 func (node *nodeProcess) validateBlock(held *block) {
 	node.runLater(node.world.plan.maxWorkTime, func() {
-		isTimely := held.id.Timestamp().Before(node.getWallClock().Add(time.Minute))
+		isTimely := held.id.Time == node.view.State.LastBlockID.Time+1 || held.id.Timestamp().Before(node.getWallClock().Add(time.Minute))
 		node.enqueueEvent(consensus.BlockValidated{Height: held.height, Block: held.id, Valid: held.isValid, Timely: isTimely})
 		if held.isValid {
 			node.storeBlock(held)
