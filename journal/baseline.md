@@ -34,3 +34,31 @@ We ran the network under `nice -n -10` and took it to be protected from the othe
 `sched_autogroup_enabled=1`, under which a nice value orders only the tasks of one login session. With the priority on
 the scheduler group instead, `steady.json` went through at 0.90 blocks/s and 0.094 s per node and block on the same busy
 machine. Later comparisons with this commit were made on an otherwise idle one; they are in docs/performance.md.
+
+## On an idle machine
+
+These runs of the tag were made after most of the work, one of each, on an otherwise idle machine of the same type.
+
+| Scenario | Verdict | Blocks/s | CPU-s per node and block | Decision p99, ms | Signing p99, ms; refused; unanswered | Largest node, MiB | Worst key |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `jisoo.json`, seed 12 | Passed | 0.93 | 0.096 | 1,616 | 214; 6; 0 | 319 | 100% |
+| `seventy-return.json` | Passed | | 0.088 | 1,244 | 175; 103; 176 | 353 | 99.22% |
+| `dark-stake.json` | Passed | 0.99 | 0.086 | 617 | 134; 0; 0 | 235 | 100% |
+| `steady.json` at 5,000 tx/s | **Failed** pace | 0.73 | 0.147 | 1,028 | 205; 3; 0 | 182 | 100% |
+
+So the first run's 95.16% came from the contention and not from the code. The first and fourth commits of the four returns came
+after 2.2 and 7.5 s, 2.0 and 11.1 s, 5.7 and 11.3 s, and 11.0 and 17.8 s.
+
+The tag has no `haltsafe bench signer`. We measured its signer with the driver of `1f34f18`, and with that commit's count of log
+syncs, which is the only change to the signer itself:
+
+```sh
+git checkout baseline
+git checkout 1f34f18 -- internal/testnet/signerbench internal/cli/bench_signer.go \
+  internal/signer/control/control.go internal/signer/server/metrics.go
+sed -i /LimitThreads/d internal/testnet/signerbench/child.go
+go run ./cmd/haltsafe bench signer --duration 2s --runs 3
+```
+
+Of its 18 failover rows, run once each, two native ones had a long request: 246 ms with replica `b` killed, and 119 ms with the
+witness killed. The other seven native rows stayed under 27 ms. We did not look for the cause.
