@@ -25,8 +25,16 @@ still ends four to five times behind at 60 keys.
 Group commit, with no timer: a write starts as soon as the previous one ends, and takes whatever has been accepted. A
 single key therefore pays nothing for it. The first vote of a burst gets a write nearly to itself and the rest share the
 second, which is why a burst costs two flushes and not one. Waiting a millisecond to fill the first write would save
-that flush on a slow disk, and cost every vote on a fast one; it was not built.
+that flush on a slow disk, and cost every vote on a fast one; at first it was not built.
 
-In the whole signer with 10 ms flushes, `haltsafe bench signer --rows slow-disk` counts 1.93 to 1.95 flushes per burst of
-60 keys. With 600 keys it counts 2.05 to 2.15. The likely cause is that 1,200 messages take longer than one flush to
+In the whole signer with 10 ms flushes, `haltsafe bench signer --rows slow-disk` counted 1.93 to 1.95 flushes per burst of
+60 keys. With 600 keys it counted 2.05 to 2.15. The likely cause is that 1,200 messages take longer than one flush to
 arrive, so that some bursts reach into a third.
+
+## Waiting on a slow disk
+
+If the last two syncs each took 4 ms or more, the first write of a burst now waits until every key has voted, until no input
+has come for 1 ms, or for half a sync. Over three runs on a host with contention, that gave 1.04 to 1.23 flushes per burst of 60
+keys, and 1.75 to 1.94 at 600. Nodes began to ask one key holder first at the same time, and the two were not measured apart. These
+are means: a burst that takes longer than one and a half flushes to arrive still needs a third. On a fast disk the same wait gained
+no time ([signer-speed.md](signer-speed.md)).

@@ -1,29 +1,28 @@
 # Where the signer's time goes
 
-All figures are from `haltsafe bench signer` on a quiet 32-core virtual machine, with old and new alternated three times.
-On the development machine, at a load of 60 to 400, the same rows varied threefold and were useless.
+The figures are from `haltsafe bench signer`, with the variants alternated three times. Unless a table says otherwise, they
+are from a quiet 32-core virtual machine. On the development machine, at a load of 60 to 400, the same rows varied threefold.
+The first pass missed the latency and saturation targets. The second, from "Asking one key holder first" on, met saturation.
 
 ## Rooflines
 
-| Path | Floor | Reached |
-|---|---|---|
-| One key, sites 10 ms apart | 10 ms and one flush with its wake-ups, about 11.3 | p50 11.2 to 11.4 |
-| 60 keys, primary and standby | 6.3 ms, plus fanning 240 messages in and out | p50 9.0 to 10.3, p99 11.2 to 14.8 |
-| Saturation, nodes and replicas on 8 cores | about 41,000/s | 31,200 to 33,500 |
-| Saturation, replicas alone on 8 cores | about 68,000/s | 38,100 to 45,800 |
+| Path | Floor | First pass | Second pass (`edc5e9f`) |
+|---|---|---|---|
+| One key, sites 10 ms apart | 10 ms and one flush with its wake-ups, about 11.3 | p50 11.2 to 11.4 | |
+| 60 keys, primary and standby | 6.1 ms, plus fanning the messages in and out | p50 9.0 to 10.3, p99 11.2 to 14.8 | p50 8.7 to 9.0, p99 10.6 to 11.7 |
+| Saturation, nodes and replicas on 8 cores | 41,000/s if both key holders answer, 82,000 if one does | 31,200 to 33,500 | 50,800 to 60,400 |
 
-The last two floors come from MockPV, which records nothing. It needs 58 µs per signature and its nodes 40 µs, for one
-request and one reply. Our nodes ask both key holders and both answer, so twice that is the floor before any replication.
-Fanning out is not free either: MockPV's p99 for 60 keys is 3.4 to 4.2 ms, which is the whole allowance of 3 ms that the
-latency targets leave. The targets of 9.5 ms and of 50,000 signatures a second were both missed.
+The saturation floors come from MockPV, which records nothing. It needs 58 µs per signature and its nodes 40 µs, for one
+request and one reply. Fanning out is not free either: MockPV's p99 for 60 keys is 3.4 to 4.2 ms, which is more than the
+whole allowance of 3 ms that the latency targets leave. Those targets are still missed.
 
 ## Design
 
-There is no event-loop goroutine. The goroutine that reads a frame applies it under one mutex, and then computes the
-signature while the log's goroutine syncs. Sends only append to a buffer. So a stalled disk or frozen peer blocks nobody:
-over 27 runs that killed, froze or stalled each replica, the longest request took 28 ms.
+There is no event-loop goroutine. The goroutine that reads a frame applies it under one mutex, and other goroutines
+compute the signature while the log's goroutine syncs. Sends only append to a buffer. So a stalled disk or frozen peer blocks
+nobody: over 27 runs of the first pass that killed, froze or stalled each replica, the longest request took 28 ms.
 
-## Changes, each by itself
+## First pass: each change by itself
 
 | Change | Before | After |
 |---|---|---|
@@ -35,7 +34,7 @@ over 27 runs that killed, froze or stalled each replica, the longest request too
 The thread limit was the surprise. A burst wakes every idle thread, and they spin. Two threads were too few (p99 14.1 to
 16.2 ms, even with rare collections).
 
-## What did not work
+## First pass: what did not work
 
 - **A map to find equal votes.** Go stores map keys above 128 bytes on the heap, so the encoder became the largest
   allocator. A search of the last 32 distinct votes allocates nothing.
@@ -43,10 +42,98 @@ The thread limit was the surprise. A burst wakes every idle thread, and they spi
   heap growth of 24 MiB was added (commit "Limit a signer's threads and collect its small heap less often"). With four threads
   the gain was gone: 12.1 to 12.7 ms against 12.2 to 14.2, and no better without delay. It cost 18 MiB and was removed.
   At saturation `GOGC=400` gives 28,400 to 34,400/s instead of 26,100 to 26,900, but takes 160 to 170 MiB.
-- **Asking only the nearest key holder** (the `nearest-` rows). It halves messages and signatures: saturation rises from
+- **Asking only the nearest key holder** (two rows of the benchmark then). It halves messages and signatures: saturation rises from
   30,000 to 33,500/s to 44,600 to 53,200, and the p99 falls from 12.1 to 12.7 ms to 10.8 to 11.7. A node would then need a
   timeout to notice a frozen replica, and failover would be an event again. 600 keys need about 1,300 signatures a
-  second, so the throughput would buy nothing. Nodes keep asking both.
+  second, so the throughput would buy nothing. Nodes kept asking both, until the second pass.
 
 In the last profile of a saturated key holder, system calls take 27% and ed25519 25%. Allocation and collection, at about
 17%, are the largest part that is ours.
+
+## Asking one key holder first
+
+At 33,000/s a signature cost 240 µs over all processes, and 50,000/s allows 160. Two ways to stop doing the work twice:
+
+| Option | Saves | |
+|---|---|---|
+| The second holder gets the request, but answers only after a delay | One signature and one reply: about 45 µs by the profile | Not built |
+| The node asks the second holder only after a delay | Also one request: about 80 µs | Chosen |
+
+A node beside a holder gains no time by asking the far one: its request and the near holder's forward arrive there together.
+By the triangle inequality it loses at most one round trip to the near holder, hence the bound of 2 ms on that round trip.
+
+The price is that a frozen holder is noticed by a timeout. With the primaries' holder frozen, the longest request takes 32 to
+33 ms instead of 28, against 9 ms without a fault. Only one request per node waits, and the standby's does not.
+
+What went wrong on the way:
+
+- **A fixed delay of 25 ms.** Saturation had two states: 49,600/s at 99 µs in one run, and 32,200 to 35,600 at over 140 µs for
+  three nearly equal builds. Once a request is late its work doubles, which makes the next ones late. The delay is now twice the recent
+  latency, from 20 to 40 ms. The same commit judges distance by the shortest round trip instead of the latest, which load
+  inflates; the two were not measured apart. A cluster that is slower than 40 ms still does all work twice, as before.
+- **The standby took its primary for silent.** A holder judges that by the primary's requests, which the far one no longer
+  gets. Found by reading; holders now pass the height on.
+- **A holder waited for certificates** that its uploaders had sent to the other one. Uploaders ask both.
+
+## Second pass: each change by itself
+
+One build of `edc5e9f` with a temporary switch per change. No request was refused or unanswered.
+
+| Variant | Two nodes: p50; p99, ms | CPU per answer, µs | Saturation, per second |
+|---|---|---|---|
+| All changes | 8.7 to 9.0; 10.6 to 11.7 | 178 to 183 | 50,800 to 60,400 |
+| Asking both holders at once | 9.1 to 9.6; 11.2 to 12.1 | 220 to 246 | 32,300 to 36,200 |
+| No yield before the flush of a burst | 8.9 to 9.3; 11.0 to 11.3 | 193 to 216 | 52,000 to 54,200 |
+| No collection between bursts | 8.5 to 9.2; 10.8 to 11.8 | 162 to 191 | |
+| The driver on 8 threads instead of 32 (adopted later, for every signer) | 8.2 to 8.8; 9.6 to 10.7 | 156 to 185 | |
+
+Collections ran in every seventh burst, so moving them into the pause should have cut the p99. The median p99 went from 11.2 to
+10.8 ms, which is within the noise.
+
+A comparison of consecutive commits on that machine was void: its processors waited 350 s for the host in two of three runs.
+It was repeated on 8 cores of the development machine, with the log in memory. Everything costs about 1.5 times as much there.
+
+| Change | Two nodes: CPU per answer, µs | Privval without delay: p50, ms | Saturation, per second |
+|---|---|---|---|
+| End of the first pass | 284 to 327 | 4.1 to 4.5 | 20,400 to 21,200 |
+| One holder first, fixed delay | 250 to 262 | 3.8 to 4.2 | 22,300 to 24,000 |
+| Reused vote buffers, shared sign bytes, extensions signed during the write | 223 to 231 | 3.5 to 3.8 | 22,500 to 27,400 |
+| The yield, and collection between bursts | 236 to 256 | 3.1 to 3.5 | 20,300 to 23,300 |
+| A writer goroutine only while there is data | 241 to 273 | 3.3 to 3.8 | 20,700 to 22,500 |
+| Adaptive delay, shortest round trip | 224 to 245 | 3.5 to 3.6 | 32,400 to 33,400 |
+| Uploaders ask both; fewer deadline updates | 234 to 245 | 3.3 to 3.8 | 32,600 to 33,300 |
+| Signatures precomputed on half of the threads | 225 to 243 | 3.0 to 3.6 | 33,500 to 35,300 |
+
+Under the fixed delay saturation depends on how many requests are doubled, so those rows say little. The on-demand writer
+gained no time; it stayed because it saves about 2 MiB at 600 keys. The wait before a slow sync is in
+[signer-group-commit.md](signer-group-commit.md).
+
+## Second pass: what did not work
+
+| Attempt | Result |
+|---|---|
+| 8 threads per replica | p99 10.9 to 11.8 ms, and 201 to 235 µs |
+| 3 threads; 128 inputs per flush | Saturation 54,000 to 57,500; 53,000 to 59,000: within the range of 4 and 32 |
+| `GOGC=200` | 55,700 to 62,100/s, but 108 to 111 MiB |
+| Waiting for the whole burst on a fast disk too | 1.1 syncs a burst instead of 3.3 to 4.0, and no faster: p99 10.5 to 11.1 ms |
+| No rounding of the emulated link's delivery times | p99 10.4 to 11.2 ms: the emulation's timer is not the cause |
+| A reply's wire messages on the stack | 704 bytes instead of 944, and no faster |
+
+A pre-expanded ed25519 key was not tried: SHA-512 is under 2% of a holder's profile, and expansion is only a part of that.
+
+## Where the remaining latency is
+
+Timestamps in all four processes during the two-node row, on 8 quiet cores of the development machine, as medians of the faster
+half of the bursts:
+
+| Event | ms after the start |
+|---|---|
+| The driver has sent all 120 requests | 1.3 |
+| A holder has read its 60 | 1.6 |
+| Its first sync runs | 1.1 to 2.6 |
+| Its second, with the rest of the burst | 2.7 to 3.3 |
+| The last acknowledgement is read at the other site | 8.7 |
+| The last reply is written; read | 9.3; 9.9 |
+
+No step is large. The first sync after a pause takes twice as long as the next, and most votes wait for it and then for their own.
+Two overlapping writes could save about 0.7 ms of that, but the log's recovery assumes one write in flight; it was not built.
