@@ -107,6 +107,8 @@ With the exemptions removed, we also let the peers of the rolled-back replica cr
 | The same million, with 30 to 40 fixed | 2 | Seeds 255127 and 164552: the checks were changed, not the product. See below |
 | 1,920,000 new seeds | 3 | 41 to 43 |
 | 2,000,000 new seeds | 2 | 44 |
+| Seeds 0 to 999,999 on 3f9a539 | 0 | |
+| The same on 12970ed, where a slow clock stays slow | 0 | |
 
 | # | Result | Schedule | Fix |
 |---|---|---|---|
@@ -126,7 +128,9 @@ With the exemptions removed, we also let the peers of the rolled-back replica cr
 | 43 | Missed block | As 19, but the primary's schedule is 400 ms ahead of the standby's | The wait counts from the latest possible due time |
 | 44 | Stall | A replica burns, or retires, at a height for which it has signed nothing. A power loss then takes the commit below it from every node | The commit goes with each halt proof and report of a halt |
 
-Three double signatures in the same period were found by models and by reading, and by no seed: see [model-checking.md](model-checking.md). That is
+Each of the last two ranges of new seeds found a defect at about one seed in a million, so a passing million does not show that none is left. All were stalls or a missed block.
+
+Three safety holes in the same period were found by models and by reading, and by no seed: see [model-checking.md](model-checking.md). That is
 why the simulator now also fails when two clusters are unfenced at once, before either has signed.
 
 **Two seeds outside the model (848668 and 663948 on 41edd72).** An operator holds all the power. One replica is rolled back silently, the second lags, and the
