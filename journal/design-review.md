@@ -7,8 +7,8 @@ logic, files with two jobs, dead code, imports against the layering, stale docum
 
 ## Method
 
-A model read the non-test, non-generated Go code of the main module, but not the tests or `experiments/`. Of the code that
-changed after it was read, only the signer's request path was read again. The model also ran a duplicate finder,
+A model read the non-test, non-generated Go code of the main module, but not the tests or `experiments/`. Of the
+changes that came after the reading, it saw most of the signer's and few others. The model also ran a duplicate finder,
 `deadcode`, and a search for identifiers that only tests use.
 
 It then followed the manual on loopback, with mistakes made on purpose: the signer's setup, a new chain, becoming a
@@ -38,6 +38,9 @@ and struct tags. `deadcode` found nothing that tests do not reach. Every bug bel
 
 Ignoring every registry entry from a witness would have been simpler. It was rejected because a revocation that
 reached only one key holder and the witness must still reach the other key holder.
+
+Comparing the manual with the code found about ten stale statements, among them the rule for answering after a restart
+and what a migration does during a halt. They are corrected.
 
 ## Structure
 
