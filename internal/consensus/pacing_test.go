@@ -104,6 +104,17 @@ func TestStandbyHedges(t *testing.T) {
 	})
 }
 
+// The previous proposal was late. The primary makes up for that, but the standby's schedule may have followed it.
+func TestPrimaryWithEarlyScheduleProposesAfterStandby(t *testing.T) {
+	node := newTestNode(t, 1)
+	node.advanceClock(400 * time.Millisecond)
+	node.commitHeight(0, 1, 2)
+	node.advanceClock(time.Second + timeouts.Hedge)
+	requireNoEffect[BuildBlock](node)
+	node.advanceClock(timeouts.Hedge)
+	takeEffect[BuildBlock](node)
+}
+
 func TestPrimaryWithIncompleteCommitProposesAfterStandby(t *testing.T) {
 	node := newTestNode(t, 1)
 	node.commitHeight(0, 1, 2)

@@ -94,6 +94,26 @@ func TestLostCertificateIsSentAgain(t *testing.T) {
 	requireSigned(t, a, precommit)
 }
 
+// Only the witness loses the certificate, and its request for it always arrives after A and B have issued the vote.
+func TestLostCertificateIsSentAgainAfterRelease(t *testing.T) {
+	world, _, a, _, w := startTrio(t, testKey)
+	commit := protocol.Certificate{Kind: protocol.KindCommit, Rank: protocol.Rank{Height: 1}, Encoded: []byte("commit")}
+	var request protocol.VoteRequest
+	for round := range int32(3) {
+		request = newPrevote(2, round, blockX)
+		request.Needs[protocol.KindCommit] = commit.Rank
+		world.Isolate(w)
+		sendFrame(a, testKey, protocol.NodeFrame{Certificates: []protocol.Certificate{commit}})
+		requireSigned(t, a, request)
+		if round == 0 {
+			world.InFlight = nil
+		}
+		world.IsHeld = nil
+		world.Settle()
+	}
+	require.Equal(t, request.Position, getStatus(w).Mark)
+}
+
 func TestFencedReplicaReturnsOnlyIssuedVotes(t *testing.T) {
 	for _, compacts := range []bool{false, true} {
 		world, cluster, a, _, _ := startTrio(t, testKey)

@@ -128,3 +128,36 @@ func TestMigrationWaitsForOwnClaimAfterStaleRequest(t *testing.T) {
 	require.Contains(t, network.runMigrationStep(source, target, allOrders).Waiting, "the source must keep running")
 	require.False(t, network.runMigrationStep(source, target, allOrders).Done)
 }
+
+// The key has moved away and is asked to move back. Both clusters restart, and hear only from a node that is behind.
+func TestStaleClaimDoesNotCompleteReturnMigration(t *testing.T) {
+	network, first := startLiveNetwork(t, 1)
+	former, current, staleView := first.cluster, network.addTarget("current", 1, first), network.view
+	first.connect(current.Replicas...)
+	for !network.runMigrationStep(former, current, allOrders).Done {
+		require.Equal(t, 1, network.commitBlocks(1))
+	}
+
+	network.view = staleView
+	first.restart(former.Restart(0, nil, ""), current.Restart(0, nil, ""))
+	network.settle()
+	require.Equal(t, first.getStatus().Replica.ClusterID, first.getStatus().Claims.Latest.ClusterID)
+	require.False(t, network.runMigrationStep(current, former, allOrders).Done)
+}
+
+// The former cluster is restored while the key is elsewhere, gets it back during a halt, and restarts.
+func TestKeyReturnsIntactToRestoredCluster(t *testing.T) {
+	network, first := startLiveNetwork(t, 1)
+	former, backup, current := first.cluster, first.backUpSigner(), network.addTarget("current", 1, first)
+	first.connect(current.Replicas...)
+	for !network.runMigrationStep(former, current, allOrders).Done {
+		require.Equal(t, 1, network.commitBlocks(1))
+	}
+	network.commitBlocks(1)
+	first.restart(former.Restart(0, backup[0], "copied"), current.Replicas[0])
+	network.runMigrationUntilDone(current, former)
+
+	first.restartWithSigner("")
+	network.settle()
+	requireStates(t, protocol.StateIntact, former.GetStatuses(first.key))
+}
