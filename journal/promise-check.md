@@ -203,3 +203,35 @@ were added after a seed had failed.
 | The key's own lock is not checked at the height of such a halt proof | The key takes its lock from the other validators. Forks and double signatures are still checked |
 | Stopped clones without which a key's claim has no majority are started again after a stall | The documented remedy. It can apply to the clone of one replica, if the claim omits another |
 | The migration command is repeated after both clusters were rolled back | The documented remedy |
+
+### The check of the final code
+
+Commit 12970ed; the binaries came from 9f62bb5, which differs only in the journal. Everything ran once, in 13 minutes, on ten 8-core
+machines that were about half busy. Nothing failed.
+
+| Part | Runs |
+|---|---|
+| `test/promises`, with its own recorder | 4 |
+| `scenarios/adverse/` | 29 |
+| `scenarios/adverse/generated/`: every generated scenario that has ever failed | 21 |
+| The shipped scenarios of up to 12 validators, `long-halt` and `million-accounts` included | 16 |
+| New generated scenarios, seeds 3000 to 3167 | 168, which is 8.6 hours |
+
+The reports count about 810,000 signatures, with no conflict but the equivocators'. The longest gap in 635 live windows was 12.7 s, in seed 3005.
+
+The README's two commands ran in a fresh clone on two cores, with an empty build cache and a warm module cache. The build took 117 s,
+`localnet up` committed 43 blocks until it was interrupted and then removed its files, and `scripts/test.sh` passed in 580 s.
+
+### What remains
+
+[docs/guarantees.md](../docs/guarantees.md#what-no-test-checks) lists what no test checks. The fault model is also narrower than the
+starting design, or than a literal reading of the promises, in these cases:
+
+| Promise | Case |
+|---|---|
+| 1 | One replica that is rolled back silently can let a key sign twice during a halt, if the second lags, the third is down, and such keys hold a third of the power |
+| 1 | While a halted migration is pending, restored attesters and Byzantine validators must stay below a third, even with none of the latter |
+| 3 | A block can commit in the first 4.6 s of an outage, and later if a peer lies about reachability |
+| 4 | A key whose first claim omitted a replica needs both others until its next claim. A claim that names a stopped clone needs that clone |
+
+No real-process scenario here has more than 26 validators, a staking transaction during a fault, or a Byzantine validator that does more than equivocate.
