@@ -1,8 +1,23 @@
 # Final measurements
 
-The figures are in [docs/performance.md](../docs/performance.md). Failed runs are listed beside the later ones.
+The current figures are in [docs/performance.md](../docs/performance.md). This entry has two rounds of measurements, the later first.
 
-## Surprises
+## Second round
+
+- **The tag did better on an idle machine than we had reported**: 100% of the blocks in `jisoo.json`, and 0.99 blocks/s with 30% dark
+  ([baseline.md](baseline.md)). What the later work gained is CPU, memory, the highest rate and the signer's latency.
+- **CometBFT at 3,000 transactions a block cost 0.36 to 0.39 s per node and block, not the 0.22 s of the separate run on 24 cores**,
+  at the same 2.4 to 2.6 s a block. It keeps every core busy, so its cost per block may follow the core count; we did not test that.
+- **An idle virtual machine is not always one.** The hypervisor withheld 27% and 33% of the CPU time in our first CometBFT runs of
+  `dark-stake.json` and `seventy-return.json`. We repeated both for that reason, and list all runs. It withheld 3% in `jisoo.json`
+  on seed 12, the dearest of the three seeds.
+- **Keys still miss the first block after the operator's silent rollback** in `seventy-return.json`: four, at height 114. Not examined.
+- `seventy-return.json` and `dark-stake.json` ran once on the final code. `three-sites.json` and the two scenarios of 1,000
+  validators did not run on it.
+- Alternated three times, `f215e86` against `3f9a539`: importing 600 keys took 2.8 to 3.3 s against 2.2 to 2.7, and migrating them 5.5
+  to 5.8 s against 3.1 to 3.3. The setup guide took 124 s (one run, 118 of them for credentials) against 4.9 to 5.1.
+
+## First round: surprises
 
 - **No CPU gain over `baseline`.** Alternated three times on an idle machine, `steady.json` cost 0.081 to 0.085 s per node and
   block at the tag, and 0.081 to 0.083 s at `55cedc2`. The tag's 0.224 s in [baseline.md](baseline.md) is `jisoo.json` under
@@ -17,7 +32,7 @@ The figures are in [docs/performance.md](../docs/performance.md). Failed runs ar
 - **In `seventy-return.json` six keys missed one block**, height 110, after the return in which all of the operator's processes
   were silently rolled back. [commit-during-halt.md](commit-during-halt.md) has the likely cause.
 
-## Steal time decides the verdict
+## First round: steal time decides the verdict
 
 | Scenario | Commit | Conditions | Blocks a second | CPU-s per node and block |
 |---|---|---|---|---|
@@ -29,3 +44,51 @@ The figures are in [docs/performance.md](../docs/performance.md). Failed runs ar
 | `dark-stake.json` | `d157751` | Idle machine, after that failure | 0.98, passed | 0.092 |
 
 The commits differ too, so the table suggests the cause and does not isolate it.
+
+## First round: the runs
+
+### Runs of `steady.json`
+
+The last three rows ran alternately; the first is a later single run. Haltsafe refused no transaction and no signing request, and left no signing request unanswered.
+
+| Engine | Seeds | Blocks/s | tx/s | CPU-s per node and block | Decision p50, ms | Decision p99, ms | Signing p99, ms | Largest node, MiB |
+|---|---|---|---|---|---|---|---|---|
+| `e2333cd` | 11 | 0.98 | 2,938 | 0.079 | 230 | 329 | 115 | 118 |
+| `55cedc2` | 11, 12, 13 | 0.98 | 2,935 to 2,937 | 0.083, 0.082, 0.081 | 309, 292, 298 | 420, 396, 410 | 159, 159, 162 | 134, 133, 135 |
+| `baseline` | 11, 12, 13 | 0.98 | 2,934 to 2,935 | 0.085, 0.083, 0.081 | 350, 310, 302 | 513, 440, 433 | 160, 160, 143 | 152, 148, 148 |
+| CometBFT | 11, 13 | 0.23 | 1,308, 1,460 | 0.656, 0.658 | | | | 313, 335 |
+
+- The alternated runs show no CPU gain over `baseline`. Transaction signatures take about 42 ms of it, and vote signatures 7.5 ms.
+- CometBFT does less work: its kvstore application checks no signatures, its keys are files in the node, and it runs 200
+  processes with no standbys. It was overloaded: of 180,000 transactions offered, 58,224 and 49,675 were refused or could not be
+  sent, and its blocks held about 6,000.
+
+### Runs of `jisoo.json`
+
+| Commit, machine | Seed | Verdict | Worst key | Blocks/s | tx/s | Largest node (limit 300 MiB) | CPU-s | Decision p99, ms | Signing p99, ms; refused; unanswered |
+|---|---|---|---|---|---|---|---|---|---|
+| `f2b5623`, idle | 12 | Passed | 100% | 0.98 | 2,982 | 266 | 0.089 | 903 | 139; 9; 0 |
+| `e2333cd`, idle | 13 | Passed | 100% | 0.99 | 2,987 | **303** | 0.083 | 761 | 117; 4; 0 |
+| `e2333cd`, idle | 14 | Passed | 100% | 0.99 | 2,985 | 295 | 0.082 | 812 | 116; 3; 0 |
+| `cf2cfc8`, 14 to 26% steal time | | Stopped at 75 s, below pace | | 0.75 | | | | | |
+| `0bcb440`, shared, 20% steal time | | **Failed** pace | 99.07% | 0.61 | 2,053 | 310 | 0.139 | | |
+| `baseline`, shared | 12 | **Failed** pace | 95.16% | 0.35 | 2,780 | 471 | 0.224 | 4,654 | 679; 17; 0 |
+
+The verdict does not check memory. The scenario uses 68 to 74% of the 32 cores, and fails its pace when other work or the
+hypervisor takes a fifth of them. The longest signing request of each idle run took about 10 s.
+
+### Other runs
+
+| Scenario, commit, machine | Verdict | Result | Decision p99, ms | Signing p99, ms; refused; unanswered |
+|---|---|---|---|---|
+| `steady.json` at 5,000 tx/s, `e2333cd`, idle | Passed | 0.116 CPU-s, 161 MiB; no transfer refused, 40,180 resubmitted. Higher rates were not measured. | 966 | 135; 1; 0 |
+| `seventy-return.json`, `e2333cd`, idle | Passed | Fourth commits after 5.9, 7.7, 9.3, 11.4 s; worst key 99.28%, 228 MiB | 833 | 117; 117; 12 |
+| `seventy-return.json`, `b977447` and `c9021e0`, shared | Passed | Own disks 2.3; 8.7 s and 2.5; 5.7 s. Restored: first commit after 4.6 to 13.3 s | | |
+| `dark-stake.json`, `d157751`, idle | Passed | 0.98 blocks/s and 3,043 tx/s in the pace window, 0.092 CPU-s, 175 MiB, worst key 100% | 587 | 98; 0; 0 |
+| `dark-stake.json`, `85a3257`, 16 to 19% steal time | **Failed** pace | 0.65 blocks/s, 2,269 tx/s, 0.144 CPU-s, 198 MiB, worst key 100% | 921 | |
+
+### Separate machines
+
+Earlier commits did worse: 500 validators failed the pace at 0.73 blocks/s (`a8b2c5f`), and 1,000 never committed a block on 252
+machines (`dd7bd0a`) or, with `thousand.json`, on one 32-core machine (`75650c3`). That last run had not been repeated since the
+fix. Vote signatures alone cost 33 core-seconds a block at 1,000 validators, so one such machine cannot hold a block a second.
