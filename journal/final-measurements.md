@@ -10,9 +10,15 @@ The current figures are in [docs/performance.md](../docs/performance.md). This e
   at the same 2.4 to 2.6 s a block. It keeps every core busy, so its cost per block may follow the core count; we did not test that.
 - **An idle virtual machine is not always one.** The hypervisor withheld 27% and 33% of the CPU time in our first CometBFT runs of
   `dark-stake.json` and `seventy-return.json`. We repeated both for that reason, and list all runs. It withheld 3% in `jisoo.json`
-  on seed 12, the dearest of the three seeds.
+  on seed 12, the most expensive of the three seeds.
 - **Keys still miss the first block after the operator's silent rollback** in `seventy-return.json`: four, at height 114. Not examined.
-- `seventy-return.json` and `dark-stake.json` ran once on the final code. `three-sites.json` and the two scenarios of 1,000
+- **Two of nine native failover cases had one request far over the target**: 313 ms with the witness killed, and 453 ms with `b` frozen.
+  The first round's 27 runs stayed under 28 ms, but the tag also had two such cases. We did not repeat or examine them.
+- The signer was slower than at `edc5e9f` on another virtual machine: a two-node p99 of 11.0 to 11.5 ms against 9.6 to 10.7, and 48,400
+  to 51,300 signatures a second against 50,800 to 60,400. The two commits were not alternated.
+- `steady.json` ran twice on the final code and once at the tag, not the three alternations that we had planned.
+- `seventy-return.json`, `dark-stake.json` and 5,000 tx/s ran once on the final code.
+  `three-sites.json` and the two scenarios of 1,000
   validators did not run on it.
 - Alternated three times, `f215e86` against `3f9a539`: importing 600 keys took 2.8 to 3.3 s against 2.2 to 2.7, and migrating them 5.5
   to 5.8 s against 3.1 to 3.3. The setup guide took 124 s (one run, 118 of them for credentials) against 4.9 to 5.1.
