@@ -13,13 +13,16 @@ The current figures are in [docs/performance.md](../docs/performance.md). This e
   on seed 12, the most expensive of the three seeds.
 - **Keys still miss the first block after the operator's silent rollback** in `seventy-return.json`: four, at height 114. Not examined.
 - **Two of nine native failover cases had one request far over the target**: 313 ms with the witness killed, and 453 ms with `b` frozen.
-  The first round's 27 runs stayed under 28 ms, but the tag also had two such cases. We did not repeat or examine them.
+  The first round's 27 runs stayed under 28 ms, but the tag also had two such cases. A repeat on the shared machine (17% steal time) shows that they
+  are no outliers: in all three runs that killed `b` or the witness the p99 was 439 to 481 ms and the rate fell from about 4,400 to 730 to 1,230 a second,
+  while the other native cases had a p99 of 36 to 53 ms. Nothing was refused or unanswered. `b` frozen did not recur. The delay is near two of the
+  node's 250 ms retries, so one guess is a certificate or a forward that only a retry supplies since nodes ask one holder first. It is not profiled or fixed.
 - The signer was slower than at `edc5e9f` on another virtual machine: a two-node p99 of 11.0 to 11.5 ms against 9.6 to 10.7, and 48,400
   to 51,300 signatures a second against 50,800 to 60,400. The two commits were not alternated.
 - `steady.json` ran twice on the final code and once at the tag, not the three alternations that we had planned.
 - `seventy-return.json`, `dark-stake.json` and 5,000 tx/s ran once on the final code.
-  `three-sites.json` and the two scenarios of 1,000
-  validators did not run on it.
+  The two scenarios of 1,000 validators did not run on it.
+- `migration-600.json` passes even when its migration does not finish, because it checks only liveness. That happened on the shared machine.
 - Alternated three times, `f215e86` against `3f9a539`: importing 600 keys took 2.8 to 3.3 s against 2.2 to 2.7, and migrating them 5.5
   to 5.8 s against 3.1 to 3.3. The setup guide took 124 s (one run, 118 of them for credentials) against 4.9 to 5.1.
 
