@@ -103,3 +103,16 @@ A third replica that was rolled back too adopts the position before a peer proof
 I removed fifteen rules one at a time. The scripted tests noticed ten. Four had no test of their own: the quiet period, the replica's
 nonce check, the first height of a claim, and the table check on acknowledgements. They have one now. The fifth survivor was a wrong
 mutation, which changed nothing.
+
+## An identity that the service could not read
+
+A halt proof assumes one process per identity, and the platform's UUID is what a disk image does not copy. That file is normally readable
+only by root, and the replica silently left it out. Under the shipped unit, a clone that listened on all interfaces could therefore have had its
+original's identity. This was found by reading, and not reproduced.
+
+| Option | Objection |
+|---|---|
+| Pass the file as a systemd credential | A second way to read it, which we could not test against sysfs |
+| The unit makes it readable, and a replica warns if it is not | Chosen. Other local users can then read the UUID |
+
+The unit has never been started under systemd.
