@@ -31,9 +31,9 @@ func FindHandoverClaim(statuses []*protocol.KeyStatus, predecessor *chain.Claim)
 
 // isHandoverComplete reports whether a majority of the target signs under a handover for claim. Until then it may need a supplement.
 func isHandoverComplete(target []*protocol.KeyStatus, claim *chain.Claim) bool {
-	return hasMajority(slices.DeleteFunc(slices.Clone(target), func(status *protocol.KeyStatus) bool {
-		return !status.Migration.Handover.IsActive() || !status.Migration.Claim.HasSameContent(claim) || !status.GetGroup(claim.Sequence-1).Member
-	}))
+	return hasMajority(target, func(status *protocol.KeyStatus) bool {
+		return status.Migration.Handover.IsActive() && status.Migration.Claim.HasSameContent(claim) && status.GetGroup(claim.Sequence-1).Member
+	})
 }
 
 // findSupplement returns the retirement of the source replica that handover lacks, or nil.
@@ -125,11 +125,11 @@ func planRetirement(source []*protocol.KeyStatus, predecessor *chain.Claim, comm
 		}
 	}
 	// A fenced replica may have been rolled back, so it retires only if the whole cluster can.
-	unfenced := slices.DeleteFunc(slices.Clone(source), func(status *protocol.KeyStatus) bool {
+	hasUnfencedMajority := hasMajority(source, func(status *protocol.KeyStatus) bool {
 		group := status.GetGroup(predecessor.GetSequence())
-		return !group.Member || group.State == protocol.StateRestored
+		return group.Member && group.State != protocol.StateRestored
 	})
-	hasBegun := len(command.Seen) > 0 || isHalted(source) && (hasMajority(unfenced) || len(source) == source[0].Replica.Count)
+	hasBegun := len(command.Seen) > 0 || isHalted(source) && (hasUnfencedMajority || len(source) == source[0].Replica.Count)
 	return buildOrders(source, func(status *protocol.KeyStatus) bool {
 		return isInformed(status, predecessor) && (hasRetiredFor(status, command.Claim) || status.Halted && hasBegun)
 	}, protocol.Command{Retire: command})

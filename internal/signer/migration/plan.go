@@ -65,7 +65,7 @@ func findLatest(statuses []*protocol.KeyStatus) (claims chain.ClaimEntry, height
 }
 
 func planStep(source, target []*protocol.KeyStatus) Step {
-	if !hasMajority(target) {
+	if !isMajority(target) {
 		return Step{Waiting: "a majority of the target's replicas, with the key imported"}
 	}
 	all := slices.Concat(source, target)
@@ -128,7 +128,7 @@ func planLastHeight(source, target []*protocol.KeyStatus, claims, inForce chain.
 
 // isUnfenced reports whether a majority of a cluster are members of the claim's group.
 func isUnfenced(statuses []*protocol.KeyStatus, claim *chain.Claim) bool {
-	return hasMajority(slices.DeleteFunc(slices.Clone(statuses), func(status *protocol.KeyStatus) bool { return !status.GetGroup(claim.GetSequence()).Member }))
+	return hasMajority(statuses, func(status *protocol.KeyStatus) bool { return status.GetGroup(claim.GetSequence()).Member })
 }
 
 // isInformed reports whether the replica knows claim.
@@ -136,8 +136,19 @@ func isInformed(status *protocol.KeyStatus, claim *chain.Claim) bool {
 	return status.Claims.Latest.HasSameContent(claim) || status.Claims.Previous.HasSameContent(claim)
 }
 
-func hasMajority(statuses []*protocol.KeyStatus) bool {
-	return len(statuses) > 0 && protocol.IsMajority(len(statuses), statuses[0].Replica.Count)
+// hasMajority reports whether matches holds for a majority of the cluster that statuses come from.
+func hasMajority(statuses []*protocol.KeyStatus, matches func(*protocol.KeyStatus) bool) bool {
+	matchCount := 0
+	for _, status := range statuses {
+		if matches(status) {
+			matchCount++
+		}
+	}
+	return matchCount > 0 && protocol.IsMajority(matchCount, statuses[0].Replica.Count)
+}
+
+func isMajority(statuses []*protocol.KeyStatus) bool {
+	return hasMajority(statuses, func(*protocol.KeyStatus) bool { return true })
 }
 
 // GetEntryInForce returns claims without a latest claim that is not in force at height yet.
@@ -149,7 +160,7 @@ func GetEntryInForce(claims chain.ClaimEntry, height int64) chain.ClaimEntry {
 }
 
 func isHalted(statuses []*protocol.KeyStatus) bool {
-	return hasMajority(slices.DeleteFunc(slices.Clone(statuses), func(status *protocol.KeyStatus) bool { return !status.Halted }))
+	return hasMajority(statuses, func(status *protocol.KeyStatus) bool { return status.Halted })
 }
 
 func buildOrders(statuses []*protocol.KeyStatus, needsCommand func(*protocol.KeyStatus) bool, command protocol.Command) []Order {
@@ -190,7 +201,7 @@ func findSignedClaim(statuses []*protocol.KeyStatus, predecessor *chain.Claim) *
 
 func planSigning(source, target []*protocol.KeyStatus, predecessor *chain.Claim) Step {
 	source = slices.DeleteFunc(slices.Clone(source), func(status *protocol.KeyStatus) bool { return !isInformed(status, predecessor) })
-	if !hasMajority(source) {
+	if !isMajority(source) {
 		return Step{Waiting: "a majority of the source's replicas, and a node of the key connected to either cluster"}
 	}
 	// A replica that the claim does not list cannot take part in a halt proof.

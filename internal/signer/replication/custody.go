@@ -130,6 +130,11 @@ func (replica *Replica) isOmitted(key *keyState, group *group) bool {
 	return claim.IsBound() && claim.ClusterID == replica.config.ClusterID && claim.GetMember(replica.config.Index).Identity.IsZero() && replica.isOrigin(key)
 }
 
+// isOmittedCustodian is isOmitted for a cluster that has not retired the key under the group's claim.
+func (replica *Replica) isOmittedCustodian(key *keyState, group *group) bool {
+	return replica.isOmitted(key, group) && !key.isRetired(group)
+}
+
 // bindMachine notes this machine in the log, unless that may be a copy.
 func (replica *Replica) bindMachine(key *keyState) {
 	if own := &key.machines[replica.config.Index]; !key.Stock && own.IsZero() && (!key.restored || key.latest.isMember) {
@@ -172,7 +177,7 @@ func (replica *Replica) getState(key *keyState, group *group) protocol.KeyState 
 
 // getLogState is getState without regard to a missing signature, which another record may supply.
 func (replica *Replica) getLogState(key *keyState, group *group) protocol.KeyState {
-	isCustodian := replica.isListed(key, group) || replica.isOmitted(key, group) && !key.isRetired(group)
+	isCustodian := replica.isListed(key, group) || replica.isOmittedCustodian(key, group)
 	switch {
 	case group.isMember && group.isContinuous:
 		return protocol.StateContinuous

@@ -70,7 +70,7 @@ func (replica *Replica) buildKeyStatus(key *keyState) *protocol.KeyStatus {
 	for _, group := range key.getGroups() {
 		status.Groups = append(status.Groups, protocol.GroupStatus{
 			Sequence: group.getSequence(), State: replica.getState(key, group), Member: group.isMember, Table: group.table,
-			Listed: replica.isEligible(key, group), Omitted: replica.isOmitted(key, group) && !key.isRetired(group),
+			Listed: replica.isEligible(key, group), Omitted: replica.isOmittedCustodian(key, group),
 		})
 	}
 	for _, reply := range current.replies {
