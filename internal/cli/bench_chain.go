@@ -85,14 +85,15 @@ func newBenchChainCommand() *cobra.Command {
 
 func printChainBenchTable(command *cobra.Command, results chainBenchResults) error {
 	var text strings.Builder
-	text.WriteString("engine\tblocks/s\ttx/s\trefused tx\tCPU s/node/block\tpeak MiB\tdecision p99 ms\tworst key\tsigning refused\tunanswered\tresume: first/fourth s\n")
+	text.WriteString("engine\tblocks/s\ttx/s\trefused tx\tCPU s/node/block\tpeak MiB\tdecision p99 ms\tworst key\tsigning refused\tunanswered" +
+		"\tpeak signer MiB\tmigration s\tresume: first/fourth s\n")
 	for _, report := range results.Haltsafe {
-		fmt.Fprintf(&text, "haltsafe\t%.2f\t%.0f\t%d\t%.3f\t%.0f\t%.0f\t%.2f%%\t%d\t%d\t%s\n", report.BlocksPerSecond, report.TransfersPerSecond,
+		fmt.Fprintf(&text, "haltsafe\t%.2f\t%.0f\t%d\t%.3f\t%.0f\t%.0f\t%.2f%%\t%d\t%d\t%.0f\t%s\t%s\n", report.BlocksPerSecond, report.TransfersPerSecond,
 			report.Transactions.Refused, report.CPUPerNodeBlock, report.PeakNodeMiB, report.CommitLatency.P99, 100*report.WorstKeySignedShare,
-			report.SignRefused, report.SignUnanswered, formatResumes(report.Resume))
+			report.SignRefused, report.SignUnanswered, report.PeakSignerMiB, formatMigrations(report.Migrations), formatResumes(report.Resume))
 	}
 	for _, result := range results.CometBFT {
-		fmt.Fprintf(&text, "cometbft\t%.2f\t%.0f\t%d\t%.3f\t%.0f\t-\t-\t-\t-\t%s\n", result.BlocksPerSecond, result.TransactionsPerSecond,
+		fmt.Fprintf(&text, "cometbft\t%.2f\t%.0f\t%d\t%.3f\t%.0f\t-\t-\t-\t-\t-\t-\t%s\n", result.BlocksPerSecond, result.TransactionsPerSecond,
 			result.RefusedCount, result.CPUPerNodeBlock, result.PeakNodeMiB, formatResumes(result.Resume))
 	}
 	table := newTable(command)
@@ -100,6 +101,18 @@ func printChainBenchTable(command *cobra.Command, results chainBenchResults) err
 		return err
 	}
 	return table.Flush()
+}
+
+func formatMigrations(migrations []checker.Migration) string {
+	var durations []string
+	for _, migration := range migrations {
+		duration := "unfinished"
+		if migration.Finished {
+			duration = fmt.Sprintf("%.1f", migration.Duration)
+		}
+		durations = append(durations, duration)
+	}
+	return cmp.Or(strings.Join(durations, " "), "-")
 }
 
 func formatResumes(resumes []checker.Resume) string {

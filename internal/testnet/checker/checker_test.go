@@ -196,6 +196,35 @@ func TestEquivocatorIsExemptButMustBeSlashed(t *testing.T) {
 	require.Empty(t, sample.check(t).Failures)
 }
 
+func TestMigrationMustFinishOnlyInMigratedWindow(t *testing.T) {
+	newMigration := func(from, to float64, finished bool) history.Record {
+		return history.Migration{Target: "next", From: computeTime(from), To: computeTime(to), Finished: finished}
+	}
+	for _, testCase := range []struct {
+		name, expectedFailure string
+		records               []history.Record
+	}{
+		{"finished", "", []history.Record{newMigration(2, 5, true)}},
+		{"resumed", "", []history.Record{newMigration(4, 7, true), newMigration(2, 3, false)}},
+		{"unfinished", "to next at 2.0 s: UNFINISHED after 1.0 s", []history.Record{newMigration(2, 3, false), newMigration(11, 12, true)}},
+		{"late", "finished after 9.0 s, expected it to finish in the window", []history.Record{newMigration(2, 11, true)}},
+		{"early", "no migration started", []history.Record{newMigration(0, 1, true)}},
+	} {
+		t.Run(testCase.name, func(t *testing.T) {
+			sample := newSample()
+			sample.records = append(sample.records, testCase.records...)
+			report := sample.check(t)
+			require.Empty(t, report.Failures)
+			require.Len(t, report.Migrations, len(testCase.records))
+
+			sample.scenario.Expect = append(sample.scenario.Expect, scenario.Expectation{Check: scenario.CheckMigrated, From: 2, To: 10})
+			report = sample.check(t)
+			require.Equal(t, testCase.expectedFailure == "", report.Passed)
+			require.Contains(t, strings.Join(report.Failures, "\n"), testCase.expectedFailure)
+		})
+	}
+}
+
 func TestMergedAndCompressedHistoryGivesTheSameReport(t *testing.T) {
 	directory, merged := newSample().write(t), filepath.Join(t.TempDir(), "history.jsonl.gz")
 	require.NoError(t, os.WriteFile(filepath.Join(directory, "killed.jsonl"), []byte(`{"type":"signature","pub`), 0o600))

@@ -27,6 +27,7 @@ func (checker *checker) measureRun() {
 	checker.measureUsage()
 	checker.measureTraffic()
 	checker.listEvents()
+	report.Migrations = checker.listMigrations()
 }
 
 func (checker *checker) measureSignedShare(heights []int64) {

@@ -35,6 +35,7 @@ type records struct {
 	validators   map[chain.Hash]history.Validators
 	signRequests []history.SignRequest
 	events       []history.Event
+	migrations   []history.Migration
 	exits        []history.Exit
 	statuses     []history.Status
 	stakes       []history.Stake
@@ -61,6 +62,7 @@ func readRecords(paths []string) (*records, error) {
 	addConsumer(handlers, func(block history.Block) { records.blocks[block.Height] = block })
 	addCollector(handlers, &records.signRequests)
 	addCollector(handlers, &records.events)
+	addCollector(handlers, &records.migrations)
 	addCollector(handlers, &records.exits)
 	addCollector(handlers, &records.statuses)
 	addCollector(handlers, &records.stakes)

@@ -44,6 +44,7 @@ type Report struct {
 	BytesPerNodeBlock     Distribution `json:"bytes_per_node_block"`
 
 	Windows          []Window      `json:"windows,omitempty"`
+	Migrations       []Migration   `json:"migrations,omitempty"`
 	TimedOutTriggers []Event       `json:"timed_out_triggers,omitempty"`
 	MissedBlocks     []MissedBlock `json:"missed_blocks,omitempty"`
 	SlowestHeights   []Height      `json:"slowest_heights,omitempty"`
@@ -89,6 +90,14 @@ type Window struct {
 	scenario.Expectation
 	Passed  bool   `json:"passed"`
 	Summary string `json:"summary"`
+}
+
+// Migration is one run of the migration command, which lasted for Duration seconds.
+type Migration struct {
+	Target   string  `json:"target"`
+	At       float64 `json:"at_s"`
+	Duration float64 `json:"duration_s"`
+	Finished bool    `json:"finished"`
 }
 
 // Event is something that the timeline did.

@@ -47,6 +47,9 @@ func (report *Report) printFigures(printLine func(string, ...any)) {
 	for _, resume := range report.Resume {
 		printLine("  resume\tfirst commit %s, fourth %s", formatOptionalSeconds(resume.First), formatOptionalSeconds(resume.Fourth))
 	}
+	for _, migration := range report.Migrations {
+		printLine("  migration\t%v", migration)
+	}
 	printLine("  CPU\t%.4f s per node and block, of which signers %.4f; host %.0f%%", report.CPUPerNodeBlock, report.SignerCPUPerNodeBlock, 100*report.HostCPUShare)
 	printLine("  memory\tlargest node %.0f MiB, largest signer %.0f MiB", report.PeakNodeMiB, report.PeakSignerMiB)
 	if report.MessagesPerNodeBlock.Max > 0 {
@@ -97,6 +100,14 @@ func (missed MissedBlock) describeCauses() string {
 
 func (latency Latency) String() string {
 	return fmt.Sprintf("p50 %.1f, p99 %.1f, max %.1f ms", latency.P50, latency.P99, latency.Max)
+}
+
+func (migration Migration) String() string {
+	outcome := "UNFINISHED"
+	if migration.Finished {
+		outcome = "finished"
+	}
+	return fmt.Sprintf("to %s at %.1f s: %s after %.1f s", migration.Target, migration.At, outcome, migration.Duration)
 }
 
 func formatOptionalSeconds(seconds *float64) string {

@@ -40,6 +40,7 @@ func (checker *checker) countSuccessfulTransfers(heights []int64) (count int) {
 func (checker *checker) checkExpectations() {
 	checks := map[string]func(scenario.Expectation) (summary string, failures []string){
 		scenario.CheckHalted: checker.checkHalted, scenario.CheckLive: checker.checkLive, scenario.CheckPace: checker.checkPace,
+		scenario.CheckMigrated: checker.checkMigrated,
 	}
 	for _, expectation := range checker.run.Scenario.Expect {
 		summary, failures := checks[expectation.Check](expectation)

@@ -126,6 +126,15 @@ type Event struct {
 	Error string `json:"error,omitempty"`
 }
 
+// Migration is one run of the migration command.
+type Migration struct {
+	Target string `json:"target"`
+	From   Time   `json:"from"`
+	To     Time   `json:"to"`
+	// Finished means that the target signs for every key. Otherwise the command failed or was interrupted.
+	Finished bool `json:"finished"`
+}
+
 // Exit is the end of a process that no event explains.
 type Exit struct {
 	Process string `json:"process"`
@@ -184,6 +193,7 @@ func (Block) GetType() string       { return "block" }
 func (Validators) GetType() string  { return "validators" }
 func (SignRequest) GetType() string { return "sign_request" }
 func (Event) GetType() string       { return "event" }
+func (Migration) GetType() string   { return "migration" }
 func (Exit) GetType() string        { return "exit" }
 func (Status) GetType() string      { return "status" }
 func (Stake) GetType() string       { return "stake" }

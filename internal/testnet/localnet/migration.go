@@ -72,7 +72,10 @@ func (network *Network) startMigration(ctx context.Context, event scenario.Event
 		return nil, err
 	}
 	interrupt := network.startBackgroundTask(ctx, "migration to "+event.Target, func(ctx context.Context) (string, error) {
-		return "every key has moved", admin.MigrateKeys(ctx, source, target, admin.MigrateOptions{BundleDirectory: network.Directory.GetBundlePath(event.ID)})
+		from := history.GetCurrentTime()
+		err := admin.MigrateKeys(ctx, source, target, admin.MigrateOptions{BundleDirectory: network.Directory.GetBundlePath(event.ID)})
+		network.Record(history.Migration{Target: event.Target, From: from, To: history.GetCurrentTime(), Finished: err == nil})
+		return "every key has moved", err
 	})
 	network.migrations[event.ID] = migration{target: event.Target, interrupt: interrupt}
 	return interrupt, nil

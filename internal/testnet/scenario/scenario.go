@@ -99,9 +99,10 @@ type Burst struct {
 
 // The values of Expectation.Check.
 const (
-	CheckHalted = "halted"
-	CheckLive   = "live"
-	CheckPace   = "pace"
+	CheckHalted   = "halted"
+	CheckLive     = "live"
+	CheckPace     = "pace"
+	CheckMigrated = "migrated"
 )
 
 // Expectation is a check that applies to a time window.

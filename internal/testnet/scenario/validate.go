@@ -209,7 +209,7 @@ func (scenario *Scenario) validateReference(event Event) error {
 }
 
 func (scenario *Scenario) validateExpectations() error {
-	checks := []string{CheckHalted, CheckLive, CheckPace}
+	checks := []string{CheckHalted, CheckLive, CheckPace, CheckMigrated}
 	for index, expectation := range scenario.Expect {
 		if !slices.Contains(checks, expectation.Check) {
 			return fmt.Errorf("expect[%d]: unknown check %q, expected one of %v", index, expectation.Check, checks)
