@@ -158,4 +158,4 @@ The fault model now says so, and the simulator rolls back silently beside crashi
 - A mutant that reads back no round certificate survived at first, and we concluded that the certificate only saves time. That was wrong: after
   a power loss an attestation counts only if the asking node can reach its round, and fenced keys cannot skip. That schedule is now scripted.
 - The schedule of the grace path at one third was expected to give a double signature. It gives a fork first.
-- The scripted tests of defects 27 to 29, 31 to 34 and 41 to 44 each fail with their rule removed. Defects 35 to 40 rest on the seeds alone.
+- The scripted tests of defects 27 to 29 and 31 to 44 each fail with their rule removed.

@@ -311,3 +311,33 @@ func BenchmarkGenesis(b *testing.B) {
 		b.ReportMetric(float64(network.broadcastCount), "broadcasts")
 	}
 }
+
+// A and B are the only continuous majority of the halted height, but the claim of the next height replaces A.
+func TestAttestationUsesSeparateMajorityForEachHeight(t *testing.T) {
+	network, first := startLiveNetwork(t, 3)
+	cluster := first.cluster
+	network.Isolate(cluster.Replicas[0])
+	moved := cluster.Start(0, "elsewhere", cluster.Replicas[0].Disk, "")
+	first.restart(moved, cluster.Replicas[1], cluster.Replicas[2])
+	network.runUntil(func() bool { network.commitBlocks(1); return len(network.claims) > 0 })
+	moved.Stop()
+	network.IsHeld = nil
+	first.restart(cluster.Replicas...)
+	network.commitBlocks(1)
+	network.Isolate(cluster.Restart(2, nil, ""))
+	first.restart(cluster.Replicas...)
+
+	network.nodes[3].isDown = true
+	network.nodes[1].restartWithSigner("")
+	network.runUntilReady(network.nodes[1])
+}
+
+// A and B are unfenced but partitioned. W reaches only A, so it gets no peer proof.
+func TestThirdReplicaProvesHaltWhenMembersCannotSignTogether(t *testing.T) {
+	network, first := startLiveNetwork(t, 3)
+	cluster := first.cluster
+	network.Connect([2]*signertest.Process{cluster.Replicas[0], cluster.Restart(2, nil, "")})
+	first.restart(cluster.Replicas...)
+	network.runUntil(func() bool { return cluster.GetStatuses(first.key)[2].Fence == nil })
+	requireOutcome(t, protocol.OutcomeSigned, first.vote(0, chain.StepSkip, noBlock))
+}

@@ -161,3 +161,57 @@ func TestKeyReturnsIntactToRestoredCluster(t *testing.T) {
 	network.settle()
 	requireStates(t, protocol.StateIntact, former.GetStatuses(first.key))
 }
+
+// The delayed report names a height below the first one of the claim, at which the source refuses to retire.
+func TestSourceRetiresAfterReorderedHaltReports(t *testing.T) {
+	network := newNetwork(t, 4, 1)
+	first := network.nodes[0]
+	network.runUntilReady(network.nodes...)
+	network.commitBlocks(2)
+	claims := first.getStatus().Claims
+	require.Equal(t, claims.EffectiveHeight, network.getHeight())
+	network.halt()
+	first.sendControl(0, protocol.NodeControl{Report: &protocol.Report{Height: network.getHeight() - 1, Halted: true, Claims: claims}})
+	require.NotNil(t, network.runMigrationUntilHandover(first.cluster, network.addTarget("target", 1, first)))
+}
+
+// The signature that the source's third replica reports as missing is the target's own.
+func TestTargetIgnoresMissingSignatureThatItsRecordCovers(t *testing.T) {
+	network, first := startLiveNetwork(t, 3)
+	source, target := first.cluster, network.addTarget("target", 1, first)
+	source.Replicas[2].Stop()
+	second := network.addNode(target, target.Replicas...)
+	network.runMigrationUntilDone(source, target)
+	prevote := second.vote(0, chain.StepPrevote, blockX)
+	requireOutcome(t, protocol.OutcomeSigned, prevote)
+
+	first.restart(source.Replicas[0], source.Replicas[1], source.Restart(2, nil, ""))
+	first.sendControl(2, protocol.NodeControl{Missing: prevote.Signed.Position})
+	first.connect(target.Replicas...)
+	network.runUntil(func() bool { return second.getStatus().Migration.Handover.Supplement != nil })
+	require.Equal(t, prevote.Signed.Position, second.getStatus().Migration.Handover.Supplement.Missing)
+	second.restartWithSigner("")
+	requireStates(t, protocol.StateIntact, target.GetStatuses(first.key))
+}
+
+// The prevotes that opened round 1 are uploaded during round 2. They must not displace the certificate of round 2.
+func TestHandoverUploadsRoundCertificateUnderRankOfItsRequest(t *testing.T) {
+	network, first := startLiveNetwork(t, 1)
+	target := network.addTarget("target", 1, first)
+	signPrevote := func(round int32, certified chain.Message) chain.Certificate {
+		certificate := chain.Certificate{network.chain.SignGroup(network.view.State.Validators, certified)}
+		requireOutcome(t, protocol.OutcomeSigned, first.sign(protocol.SignRequest{
+			Message: network.newMessage(round, chain.StepPrevote, noBlock), ProofOfLockRound: -1, RoundCertificate: certificate,
+		}))
+		return certificate
+	}
+	signPrevote(1, network.newMessage(1, chain.StepPrevote, noBlock))
+	network.enterRound(2)
+	first.connect(target.Replicas...)
+	network.runMigrationUntilDone(first.cluster, target)
+	expected := signPrevote(2, network.newMessage(1, chain.StepSkip, noBlock))
+
+	first.restart(target.Replicas...)
+	network.settle()
+	require.Equal(t, expected, first.record.RoundCertificate)
+}

@@ -120,6 +120,13 @@ func (node *node) connect(processes ...*signertest.Process) {
 	node.flush()
 }
 
+// sendControl delivers a frame on the node's connection to endpoint, after those that its session has sent.
+func (node *node) sendControl(endpoint int, control protocol.NodeControl) {
+	node.network.settle()
+	link := node.links[endpoint]
+	link.process.Send(link.connection, &protocol.NodeFrame{Key: node.key.ID(), Control: &control})
+}
+
 // restartWithSigner restarts the node and all its replicas, from disks if given.
 func (node *node) restartWithSigner(restoreSign string, disks ...[][]byte) {
 	disks = append(disks, nil, nil, nil)

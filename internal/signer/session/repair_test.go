@@ -138,3 +138,22 @@ func TestCommitIsDurableWithBurnAndRetirement(t *testing.T) {
 		})
 	}
 }
+
+// A wiped clone of W reaches only A, and stays fenced. A must still admit the original.
+func TestFencedCloneDoesNotDisplacePeerBeforeFirstClaim(t *testing.T) {
+	network := newNetwork(t, 1, 3)
+	first := network.nodes[0]
+	cluster := first.cluster
+	cluster.Replicas[2].Stop()
+	first.restart(cluster.Replicas[:2]...)
+	network.runUntilReady(first)
+	clone := cluster.Start(2, "elsewhere", nil, "empty")
+	network.Isolate(cluster.Replicas[1])
+	network.run(time.Second)
+	clone.Stop()
+	network.InFlight, network.IsHeld = nil, nil
+
+	cluster.Restart(2, nil, "")
+	network.run(5 * time.Second)
+	require.Nil(t, cluster.GetStatuses(first.key)[2].Fence)
+}
