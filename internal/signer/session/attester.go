@@ -210,9 +210,13 @@ func getLowMark(majority []readReply, sequence uint64) chain.Position {
 func (session *Session) combineReplies(read *majorityRead) *protocol.Attestation {
 	height := session.getHeight()
 	sequence, nextSequence := session.getSequence(height), session.getSequence(height+1)
-	majority, nextMajority := chooseMajority(read, sequence), chooseMajority(read, nextSequence)
+	majority := chooseMajority(read, sequence)
 	if majority == nil {
 		return nil
+	}
+	nextMajority := majority
+	if nextSequence != sequence {
+		nextMajority = chooseMajority(read, nextSequence)
 	}
 	// The third replica holds what a silent rollback has taken from one of the other two.
 	var history protocol.History

@@ -168,6 +168,7 @@ func (session *Session) synchronizeEndpoints() {
 			continue
 		}
 		frame := &protocol.NodeFrame{Control: new(control)}
+		// This ignores endpoint.uploaded: an earlier frame may have been lost, and any report of a halt lets the replica retire.
 		if control.Report != nil && report.Halted {
 			frame.Certificates = session.encodeLastCommit()
 		}
