@@ -11,6 +11,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cometbft/cometbft/privval"
+
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/signer/control"
 	"github.com/haltsafe/haltsafe/internal/testnet/conditions"
@@ -47,6 +49,7 @@ type deployment struct {
 	isActivePassive bool
 	// readSyncLatency, if set, describes the log writes of the replica that has made the most.
 	readSyncLatency func(context.Context) control.Latency
+	stockEndpoints  []*privval.SignerListenerEndpoint
 	cleanups        []func()
 	// exitReason is that of the first process that ended without being stopped.
 	exitReason atomic.Pointer[error]
@@ -69,6 +72,7 @@ func (deployment *deployment) addCleanup(cleanup func()) {
 }
 
 func (deployment *deployment) stop() {
+	deployment.stopStockNodes()
 	for _, process := range deployment.processes {
 		process.Stop()
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"sync"
 	"time"
 
 	"github.com/cometbft/cometbft/crypto/ed25519"
@@ -34,9 +35,18 @@ func (deployment *deployment) listenAsStockNode(chainID string) (*stockNode, err
 	if err != nil {
 		return nil, errors.Join(err, listener.Close())
 	}
-	// Stopping waits for a request that is still blocked, so it must not delay the next measurement.
-	deployment.addCleanup(func() { go func() { _ = endpoint.Stop() }() })
+	deployment.stockEndpoints = append(deployment.stockEndpoints, endpoint)
 	return &stockNode{address: listener.Addr().String(), chainID: chainID, client: client}, nil
+}
+
+// stopStockNodes must end before the next measurement begins: a CometBFT endpoint that is stopped during a
+// request spins on a thread until that request times out.
+func (deployment *deployment) stopStockNodes() {
+	var group sync.WaitGroup
+	for _, endpoint := range deployment.stockEndpoints {
+		group.Go(func() { _ = endpoint.Stop() })
+	}
+	group.Wait()
 }
 
 // readStockKeys waits until every node has a signer, and takes each public key from it.
