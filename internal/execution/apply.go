@@ -31,10 +31,10 @@ type Decision struct {
 // ApplyBlock executes a decided block, makes it durable and commits the application. It returns
 // ErrInvalidBlock, with no effect, if the block is not the one that the commit names.
 func (executor *Executor) ApplyBlock(ctx context.Context, decision Decision) error {
-	block := decision.Block
+	block, inspection := decision.Block, executor.inspections.getInspection(decision.Block)
 	hashes, hashErr := decision.TransactionHashes, error(nil)
 	if hashes == nil {
-		hashes, hashErr = executor.inspections.getTransactionHashes(block)
+		hashes, hashErr = inspection.getTransactionHashes()
 	}
 	executor.mutex.Lock()
 	defer executor.mutex.Unlock()
@@ -49,7 +49,7 @@ func (executor *Executor) ApplyBlock(ctx context.Context, decision Decision) err
 		return fmt.Errorf("%w: commit is %v, expected height %d and block %v", ErrInvalidBlock, decision.Commit.Message, block.Header.Height, decision.ID)
 	}
 	// The quorum that signed the header has verified the signatures inside the block.
-	if err := CheckHeader(state, block, decision.ID); err != nil {
+	if err := inspection.checkHeader(state, decision.ID); err != nil {
 		if hasDiverged(state, block, decision.ID) {
 			executor.failure = fmt.Errorf("this node's state at height %d differs from the network's: %w", state.Height, err)
 			return executor.failure

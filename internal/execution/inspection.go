@@ -12,38 +12,48 @@ import (
 // maxInspections bounds the blocks whose hashes are cached. The oldest is evicted.
 const maxInspections = 8
 
-// inspection hashes a block's transactions once for preparation, validation and execution.
+// inspection hashes a block's transactions and checks its header once for preparation, validation and execution.
 type inspection struct {
 	block *chain.Block
 	// getTransactionHashes fails if the transactions do not match the header.
 	getTransactionHashes func() ([]chain.Hash, error)
+	// validID is the ID under which ValidateBlock accepted the block, or nil. It requires the executor's mutex.
+	validID *chain.BlockID
+}
+
+// checkHeader is CheckHeader, unless ValidateBlock has run it. The block's height determines state.
+func (inspection *inspection) checkHeader(state *chain.State, id chain.BlockID) error {
+	if inspection.validID != nil && *inspection.validID == id {
+		return nil
+	}
+	return CheckHeader(state, inspection.block, id)
 }
 
 // inspectionCache is keyed by pointer: a header hash does not identify transactions that are still unchecked.
 type inspectionCache struct {
 	mutex   sync.Mutex
-	entries []inspection
+	entries []*inspection
 }
 
-func (cache *inspectionCache) getTransactionHashes(block *chain.Block) ([]chain.Hash, error) {
+func (cache *inspectionCache) getInspection(block *chain.Block) *inspection {
 	cache.mutex.Lock()
-	index := slices.IndexFunc(cache.entries, func(entry inspection) bool { return entry.block == block })
+	defer cache.mutex.Unlock()
+	index := slices.IndexFunc(cache.entries, func(entry *inspection) bool { return entry.block == block })
 	if index < 0 {
 		if len(cache.entries) == maxInspections {
 			cache.entries = slices.Delete(cache.entries, 0, 1)
 		}
 		index = len(cache.entries)
-		cache.entries = append(cache.entries, inspection{block, sync.OnceValues(func() ([]chain.Hash, error) { return hashBlockTransactions(block) })})
+		getHashes := sync.OnceValues(func() ([]chain.Hash, error) { return hashBlockTransactions(block) })
+		cache.entries = append(cache.entries, &inspection{block: block, getTransactionHashes: getHashes})
 	}
-	entry := cache.entries[index]
-	cache.mutex.Unlock()
-	return entry.getTransactionHashes()
+	return cache.entries[index]
 }
 
 func (cache *inspectionCache) dropThrough(height int64) {
 	cache.mutex.Lock()
 	defer cache.mutex.Unlock()
-	cache.entries = slices.DeleteFunc(cache.entries, func(entry inspection) bool { return entry.block.Header.Height <= height })
+	cache.entries = slices.DeleteFunc(cache.entries, func(entry *inspection) bool { return entry.block.Header.Height <= height })
 }
 
 // hashBlockTransactions returns the hash of each transaction, and fails if they do not match the header.

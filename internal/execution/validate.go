@@ -21,7 +21,7 @@ func (executor *Executor) PrepareBlock(block *chain.Block) {
 	go func() {
 		// The application files its verdicts under the header hash. Without this check a proposer
 		// could have them computed for transactions other than those that are later committed.
-		if _, err := executor.inspections.getTransactionHashes(block); err == nil {
+		if _, err := executor.inspections.getInspection(block).getTransactionHashes(); err == nil {
 			preverifier.PreverifyBlock(block.Header.Hash(), block.Transactions)
 		}
 	}()
@@ -30,7 +30,8 @@ func (executor *Executor) PrepareBlock(block *chain.Block) {
 // ValidateBlock applies every validity rule but timeliness to a proposed block. verified, which may
 // be nil, holds precommits of the previous height whose signatures need no second check.
 func (executor *Executor) ValidateBlock(ctx context.Context, block *chain.Block, id chain.BlockID, encodedSize int, verified *chain.VoteGroup) error {
-	_, hashErr := executor.inspections.getTransactionHashes(block)
+	inspection := executor.inspections.getInspection(block)
+	_, hashErr := inspection.getTransactionHashes()
 	executor.mutex.Lock()
 	defer executor.mutex.Unlock()
 	state, err := executor.getStateBefore(block.Header.Height)
@@ -46,6 +47,7 @@ func (executor *Executor) ValidateBlock(ctx context.Context, block *chain.Block,
 	if err := validateContent(state, block, id, verified); err != nil {
 		return fmt.Errorf("%w: %w", ErrInvalidBlock, err)
 	}
+	inspection.validID = &id
 	request := newFinalizeRequest(state, block, id)
 	response, err := executor.config.Application.ProcessProposal(ctx, &abci.RequestProcessProposal{
 		Txs: request.Txs, ProposedLastCommit: request.DecidedLastCommit, Misbehavior: request.Misbehavior, Hash: request.Hash,
