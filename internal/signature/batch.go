@@ -50,12 +50,11 @@ type entry struct {
 
 // distinctKey is a public key A of a batch.
 type distinctKey struct {
-	encoded [32]byte
-	// x and point are set if isDecoded is, and coefficient, that of the current sum, if isInSum is.
-	x                  fp.Elt
-	point              affinePoint
-	coefficient        edwards25519.Scalar
-	isDecoded, isInSum bool
+	Point
+	// x is set if isDecoded is, and coefficient, that of the current sum, if isInSum is.
+	x           fp.Elt
+	coefficient edwards25519.Scalar
+	isInSum     bool
 }
 
 // Batch collects signatures. It is not safe for concurrent use.
@@ -90,12 +89,21 @@ func NewBatch(capacity int) *Batch {
 
 // Add appends a signature over the concatenation of messageParts. A wrong hint makes it invalid.
 func (batch *Batch) Add(publicKey *[32]byte, signature *[64]byte, hint *Hint, messageParts ...[]byte) {
-	added := entry{verdictIndex: len(batch.valid), keyIndex: batch.addKey(publicKey), encodedCommitment: [32]byte(signature[:32]), hint: *hint}
-	batch.valid = append(batch.valid, false)
-	if _, err := added.response.SetCanonicalBytes(signature[32:]); err != nil || !hint.isReduced() {
-		return
+	if hint.isReduced() && batch.addEntry(batch.addKey(publicKey), signature, messageParts...) {
+		added := &batch.entries[len(batch.entries)-1]
+		added.hint = *hint
+		batch.commitmentXs = append(batch.commitmentXs, solveCommitmentX(publicKey, &added.encodedCommitment, hint))
 	}
-	batch.hashInput = append(append(batch.hashInput[:0], signature[:32]...), publicKey[:]...)
+	batch.valid = append(batch.valid, false)
+}
+
+// addEntry appends the entry of the next verdict, without its point. It reports false if s is unreduced.
+func (batch *Batch) addEntry(keyIndex int, signature *[64]byte, messageParts ...[]byte) bool {
+	added := entry{verdictIndex: len(batch.valid), keyIndex: keyIndex, encodedCommitment: [32]byte(signature[:32])}
+	if _, err := added.response.SetCanonicalBytes(signature[32:]); err != nil {
+		return false
+	}
+	batch.hashInput = append(append(batch.hashInput[:0], signature[:32]...), batch.keys[keyIndex].encoded[:]...)
 	for _, part := range messageParts {
 		batch.hashInput = append(batch.hashInput, part...)
 	}
@@ -108,7 +116,7 @@ func (batch *Batch) Add(publicKey *[32]byte, signature *[64]byte, hint *Hint, me
 	_, _ = added.challenge.SetUniformBytes(digest[:])
 	_, _ = added.weight.SetCanonicalBytes(weight[:])
 	batch.entries = append(batch.entries, added)
-	batch.commitmentXs = append(batch.commitmentXs, solveCommitmentX(publicKey, &added.encodedCommitment, hint))
+	return true
 }
 
 // addKey returns the index of encoded in batch.keys.
@@ -116,7 +124,7 @@ func (batch *Batch) addKey(encoded *[32]byte) int {
 	index, found := batch.keyIndexes[*encoded]
 	if !found {
 		index = len(batch.keys)
-		batch.keyIndexes[*encoded], batch.keys = index, append(batch.keys, distinctKey{encoded: *encoded})
+		batch.keyIndexes[*encoded], batch.keys = index, append(batch.keys, distinctKey{Point: Point{encoded: *encoded}})
 	}
 	return index
 }
@@ -125,6 +133,11 @@ func (batch *Batch) addKey(encoded *[32]byte) int {
 // the batch, which must not be used again.
 func (batch *Batch) Verify() []bool {
 	batch.decodePoints()
+	return batch.verifyDecoded()
+}
+
+// verifyDecoded is Verify for a batch whose entries have their points and are marked as valid.
+func (batch *Batch) verifyDecoded() []bool {
 	batch.bisectionBudget = bisectionBudgetFactor * len(batch.entries)
 	if len(batch.entries) <= maxSingleCount {
 		batch.verifySingly(batch.entries)
@@ -149,7 +162,7 @@ func (batch *Batch) decodePoints() {
 		fp.Modp(&keyX)
 		key := &batch.keys[entry.keyIndex]
 		if !key.isDecoded {
-			key.x, key.isDecoded = keyX, key.point.decode(&key.encoded, keyX)
+			key.x, key.isDecoded = keyX, key.affine.decode(&key.encoded, keyX)
 		}
 		batch.valid[entry.verdictIndex] = key.isDecoded && key.x == keyX && entry.commitment.decode(&entry.encodedCommitment, *commitmentX)
 	}
@@ -188,7 +201,7 @@ func (batch *Batch) sumResiduals(entries []entry) extendedPoint {
 	}
 	for index := range entries {
 		if key := &batch.keys[entries[index].keyIndex]; key.isInSum {
-			terms = append(terms, newTerm(key.coefficient.Bytes(), &key.point))
+			terms = append(terms, newTerm(key.coefficient.Bytes(), &key.affine))
 			key.coefficient, key.isInSum = edwards25519.Scalar{}, false
 		}
 	}

@@ -56,10 +56,24 @@ func newMessageBatch(messages []signedMessage) *Batch {
 	return batch
 }
 
+func decompressSenders(messages []signedMessage) (keys []Point) {
+	for _, signed := range messages {
+		keys = append(keys, DecompressPoint(signed.publicKey))
+	}
+	return keys
+}
+
+func verifyWithoutHints(keys []Point, messages []signedMessage) []bool {
+	return VerifyUnhinted(len(messages), func(index int) (*Point, *[64]byte, []byte) {
+		return &keys[index], &messages[index].signature, messages[index].message
+	})
+}
+
 // requireSingleVerdicts returns the number of valid signatures.
 func requireSingleVerdicts(t *testing.T, messages []signedMessage) (validCount int) {
 	t.Helper()
 	verdicts := verifyMessages(addHints(messages))
+	require.Equal(t, verdicts, verifyWithoutHints(decompressSenders(messages), messages))
 	require.Len(t, verdicts, len(messages))
 	for index, signed := range messages {
 		expected := ed25519.VerifyWithOptions(signed.publicKey[:], signed.message, signed.signature[:], zip215)
@@ -147,7 +161,7 @@ func FuzzVerify(f *testing.F) {
 }
 
 func BenchmarkVerify(b *testing.B) {
-	for _, count := range []int{1, 4, 12, 200, 3000} {
+	for _, count := range []int{1, 4, 12, 200, 667, 3000} {
 		messages := signMessages(rand.New(rand.NewPCG(1, 1)), count, 100_000)
 		run := func(name string, verify func()) {
 			b.Run(fmt.Sprintf("count=%d/%s", count, name), func(b *testing.B) {
@@ -166,6 +180,8 @@ func BenchmarkVerify(b *testing.B) {
 		}
 		run("library", verifyWithLibrary)
 		run("valid", func() { verifyMessages(messages) })
+		keys := decompressSenders(messages)
+		run("unhinted", func() { verifyWithoutHints(keys, messages) })
 		messages[count/3].signature[32] ^= 1
 		run("library-one-invalid", verifyWithLibrary)
 		run("one-invalid", func() { verifyMessages(messages) })

@@ -1,0 +1,32 @@
+package signature
+
+// Point is an encoded point with its coordinates. A public key that recurs is decompressed only once.
+type Point struct {
+	encoded [32]byte
+	// affine is set if isDecoded is.
+	affine    affinePoint
+	isDecoded bool
+}
+
+// DecompressPoint costs one square root. No signature is valid for a key that is not on the curve.
+func DecompressPoint(encoded [32]byte) Point {
+	point := Point{encoded: encoded}
+	point.isDecoded = point.affine.decode(&encoded, recoverX(&encoded))
+	return point
+}
+
+// VerifyUnhinted returns the verdicts of count signatures that have no Hint, such as votes.
+func VerifyUnhinted(count int, getSignature func(index int) (key *Point, signature *[64]byte, message []byte)) []bool {
+	batch := NewBatch(count)
+	for index := range count {
+		key, signature, message := getSignature(index)
+		commitment := DecompressPoint([32]byte(signature[:]))
+		batch.keys = append(batch.keys, distinctKey{Point: *key})
+		isWellFormed := key.isDecoded && commitment.isDecoded && batch.addEntry(index, signature, message)
+		if isWellFormed {
+			batch.entries[len(batch.entries)-1].commitment = commitment.affine
+		}
+		batch.valid = append(batch.valid, isWellFormed)
+	}
+	return batch.verifyDecoded()
+}
