@@ -24,7 +24,7 @@ func NewEvidence(set *ValidatorSet, index int, first, second SignedMessage, bloc
 		vote.ValidatorAddress, vote.ValidatorIndex, vote.Signature = set.validators[index].Address[:], int32(index), signed.Signature[:]
 		return vote
 	}
-	evidence, err := cmttypes.NewDuplicateVoteEvidence(convertVote(first), convertVote(second), blockTime, set.comet)
+	evidence, err := cmttypes.NewDuplicateVoteEvidence(convertVote(first), convertVote(second), blockTime, set.ToComet())
 	if err != nil {
 		return nil, fmt.Errorf("build evidence: %w", err)
 	}

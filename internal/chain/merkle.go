@@ -22,7 +22,7 @@ func HashEachTransaction(transactions [][]byte) []Hash {
 
 // ComputeMerkleRoot returns the RFC 6962 root of leafCount leaves. It equals CometBFT's
 // merkle.HashFromByteSlices, which allocates for every node of the tree. A run of equal leaves, as in a
-// block's results, is hashed once per level.
+// block's results, is hashed once per level. It calls getLeaf once for each index, in ascending order.
 func ComputeMerkleRoot(leafCount int, getLeaf func(index int) []byte) Hash {
 	if leafCount == 0 {
 		return sha256.Sum256(nil)

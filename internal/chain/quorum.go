@@ -21,7 +21,7 @@ func (set *ValidatorSet) VerifyGroups(chainID string, groups ...*VoteGroup) erro
 			if index >= set.Len() {
 				return fmt.Errorf("vote %v has validator index %d in a set of %d", group.Position, index, set.Len())
 			}
-			checks = append(checks, SignatureCheck{Key: set.At(index).PublicKey, SignBytes: signBytes, Signature: signature})
+			checks = append(checks, set.NewSignatureCheck(index, signBytes, signature))
 		}
 	}
 	if valid, verdicts := VerifyBatch(checks); !valid {
@@ -80,10 +80,7 @@ func (set *ValidatorSet) ToCometCommit(commit *VoteGroup) *cmttypes.Commit {
 			signatures[index] = cmttypes.NewCommitSigAbsent()
 			continue
 		}
-		signatures[index] = cmttypes.CommitSig{
-			BlockIDFlag: cmttypes.BlockIDFlagCommit, ValidatorAddress: set.validators[index].Address[:],
-			Timestamp: commit.Block.Timestamp(), Signature: commit.Signatures[offset][:],
-		}
+		signatures[index] = newCommitSignature(commit, &set.validators[index].Address, &commit.Signatures[offset])
 		offset++
 	}
 	return &cmttypes.Commit{Height: commit.Height, Round: commit.Round, BlockID: commit.Block.ToComet(), Signatures: signatures}

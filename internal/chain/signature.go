@@ -1,8 +1,12 @@
 package chain
 
 import (
+	"slices"
+
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519/extra/cache"
+
+	"github.com/haltsafe/haltsafe/internal/signature"
 )
 
 // expandedKeyCacheSize holds the consensus and replica keys of 1,000 validators.
@@ -24,22 +28,32 @@ type SignatureCheck struct {
 	Key       PublicKey
 	SignBytes []byte
 	Signature Signature
+	// point is the decompressed Key, or nil.
+	point *signature.Point
 }
 
-// VerifyBatch returns whether all checks hold, and the verdict of each. It suits keys that recur,
-// such as those of validators, because it caches their expanded form.
+// NewSignatureCheck returns the check of a signature of the validator at index, whose key the set
+// decompresses only once.
+func (set *ValidatorSet) NewSignatureCheck(index int, signBytes []byte, signature Signature) SignatureCheck {
+	return SignatureCheck{Key: set.validators[index].PublicKey, SignBytes: signBytes, Signature: signature, point: &set.getPoints()[index]}
+}
+
+func (members *membership) decompressKeys() []signature.Point {
+	points := make([]signature.Point, len(members.validators))
+	for index, validator := range members.validators {
+		points[index] = signature.DecompressPoint(validator.PublicKey)
+	}
+	return points
+}
+
+// VerifyBatch returns whether all checks hold, and the verdict of each.
 func VerifyBatch(checks []SignatureCheck) (bool, []bool) {
-	switch len(checks) {
-	case 0:
-		return true, nil
-	case 1:
-		valid := checks[0].Key.Verify(checks[0].SignBytes, checks[0].Signature)
-		return valid, []bool{valid}
-	}
-	batch := ed25519.NewBatchVerifierWithCapacity(len(checks))
-	for index := range checks {
+	verdicts := signature.VerifyUnhinted(len(checks), func(index int) (*signature.Point, *[64]byte, []byte) {
 		check := &checks[index]
-		verifier.AddWithOptions(batch, check.Key[:], check.SignBytes, check.Signature[:], verifyOptions)
-	}
-	return batch.Verify(nil)
+		if check.point == nil {
+			check.point = new(signature.DecompressPoint(check.Key))
+		}
+		return check.point, (*[64]byte)(&check.Signature), check.SignBytes
+	})
+	return !slices.Contains(verdicts, false), verdicts
 }

@@ -4,11 +4,18 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"hash"
+
+	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/haltsafe/haltsafe/internal/chain/chainpb"
 )
 
-const stateFormatVersion = 1
+const (
+	stateFormatVersion = 1
+	// lastValidatorsField is the first of the three consecutive validator sets of chainpb.State.
+	lastValidatorsField protowire.Number = 7
+)
 
 // State is the engine state after the block at Height. It is immutable and safe to share.
 type State struct {
@@ -31,19 +38,37 @@ type State struct {
 
 // ToProto converts the state to its wire form.
 func (state *State) ToProto() *chainpb.State {
-	wire := state.toProtoWithoutClaims()
-	wire.Claims = state.Claims.ToProto()
+	wire := &chainpb.State{
+		LastValidators: state.LastValidators.ToProto(), Validators: state.Validators.ToProto(), NextValidators: state.NextValidators.ToProto(),
+		Claims: state.Claims.ToProto(),
+	}
+	return state.setTrailingFields(state.setLeadingFields(wire))
+}
+
+// setLeadingFields sets the fields of wire that precede the validator sets, and returns it.
+func (state *State) setLeadingFields(wire *chainpb.State) *chainpb.State {
+	wire.Version, wire.ChainId, wire.GenesisHash, wire.Params = stateFormatVersion, state.ChainID, state.GenesisHash[:], state.Params.toProto()
+	wire.Height, wire.LastBlockId = state.Height, state.LastBlockID.ToProto()
 	return wire
 }
 
-func (state *State) toProtoWithoutClaims() *chainpb.State {
-	return &chainpb.State{
-		Version: stateFormatVersion, ChainId: state.ChainID, GenesisHash: state.GenesisHash[:], Params: state.Params.toProto(),
-		Height: state.Height, LastBlockId: state.LastBlockID.ToProto(),
-		LastValidators: state.LastValidators.ToProto(), Validators: state.Validators.ToProto(), NextValidators: state.NextValidators.ToProto(),
-		AppHash: state.AppHash, LastResultsHash: state.LastResultsHash[:],
-		EvidenceSubjects: evidenceSubjectsToProto(state.EvidenceSubjects),
+// setTrailingFields sets the fields of wire that follow the claims, and returns it.
+func (state *State) setTrailingFields(wire *chainpb.State) *chainpb.State {
+	wire.AppHash, wire.LastResultsHash, wire.EvidenceSubjects = state.AppHash, state.LastResultsHash[:], evidenceSubjectsToProto(state.EvidenceSubjects)
+	return wire
+}
+
+// hashWithoutClaims writes the marshaled ToProto without its claims, from the cached encoding of each validator set.
+func (state *State) hashWithoutClaims(digest hash.Hash) {
+	digest.Write(MustMarshal(state.setLeadingFields(&chainpb.State{})))
+	for offset, set := range []*ValidatorSet{state.LastValidators, state.Validators, state.NextValidators} {
+		if set != nil {
+			tag := protowire.AppendTag(nil, lastValidatorsField+protowire.Number(offset), protowire.BytesType)
+			digest.Write(protowire.AppendVarint(tag, uint64(len(set.getEncoding()))))
+			digest.Write(set.getEncoding())
+		}
 	}
+	digest.Write(MustMarshal(state.setTrailingFields(&chainpb.State{})))
 }
 
 // StateFromProto checks the structure of a wire state and converts it.

@@ -58,6 +58,6 @@ func (state *State) ComputeConsensusHash(lastCommit *VoteGroup, claims []*Claim)
 	digest := sha256.New()
 	digest.Write(claimsHash[:])
 	digest.Write(blockHash[:])
-	digest.Write(MustMarshal(state.toProtoWithoutClaims()))
+	state.hashWithoutClaims(digest)
 	return Hash(digest.Sum(nil))
 }

@@ -3,12 +3,14 @@ package chain
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 
 	cmted25519 "github.com/cometbft/cometbft/crypto/ed25519"
 	cmttypes "github.com/cometbft/cometbft/types"
 
 	"github.com/haltsafe/haltsafe/internal/chain/chainpb"
+	"github.com/haltsafe/haltsafe/internal/signature"
 )
 
 // MaxValidators bounds a validator set, and with it every bitmap and certificate.
@@ -25,12 +27,14 @@ type Validator struct {
 // It is safe for concurrent use.
 type ValidatorSet struct {
 	*membership
-	comet *cmttypes.ValidatorSet
+	priorities []int64
+	// getEncoding returns the marshaled ToProto, which is part of three consecutive consensus hashes.
+	getEncoding func() []byte
 
 	mutex sync.Mutex
 	// proposers lists the proposer index of each round computed so far; cursor has the priorities of the last.
 	proposers []int
-	cursor    *cmttypes.ValidatorSet
+	cursor    []int64
 }
 
 // membership is shared between consecutive sets that differ only in proposer priorities.
@@ -39,6 +43,9 @@ type membership struct {
 	indexes    map[Address]int
 	totalPower int64
 	hash       Hash
+	calculator priorityCalculator
+	// getPoints returns the decompressed public keys.
+	getPoints func() []signature.Point
 }
 
 // NewValidatorSet returns the set of the first height. It ignores the Address fields.
@@ -46,49 +53,60 @@ func NewValidatorSet(validators []Validator) (*ValidatorSet, error) {
 	if len(validators) == 0 {
 		return nil, errors.New("validator set is empty")
 	}
-	return advanceCometSet(&cmttypes.ValidatorSet{}, nil, validators)
+	return advanceCometSet(&cmttypes.ValidatorSet{}, validators)
 }
 
 // Advance returns the set of the following height, after updates. An update with zero power removes its key.
 func (set *ValidatorSet) Advance(updates []Validator) (*ValidatorSet, error) {
-	return advanceCometSet(set.comet.Copy(), set.membership, updates)
+	if len(updates) > 0 {
+		return advanceCometSet(set.ToComet(), updates)
+	}
+	priorities := slices.Clone(set.priorities)
+	return set.newSet(priorities, set.calculator.incrementPriorities(priorities)), nil
 }
 
-func advanceCometSet(comet *cmttypes.ValidatorSet, members *membership, updates []Validator) (*ValidatorSet, error) {
-	if len(updates) > 0 {
-		changes := make([]*cmttypes.Validator, len(updates))
-		for index, update := range updates {
-			changes[index] = cmttypes.NewValidator(cmted25519.PubKey(update.PublicKey[:]), update.Power)
-		}
-		if err := comet.UpdateWithChangeSet(changes); err != nil {
-			return nil, fmt.Errorf("apply %d validator updates: %w", len(updates), err)
-		}
-		members = nil
+func advanceCometSet(comet *cmttypes.ValidatorSet, updates []Validator) (*ValidatorSet, error) {
+	changes := make([]*cmttypes.Validator, len(updates))
+	for index, update := range updates {
+		changes[index] = cmttypes.NewValidator(cmted25519.PubKey(update.PublicKey[:]), update.Power)
+	}
+	if err := comet.UpdateWithChangeSet(changes); err != nil {
+		return nil, fmt.Errorf("apply %d validator updates: %w", len(updates), err)
 	}
 	comet.IncrementProposerPriority(1)
-	return wrapCometSet(comet, members)
+	return wrapCometSet(comet)
 }
 
-func wrapCometSet(comet *cmttypes.ValidatorSet, members *membership) (*ValidatorSet, error) {
+// wrapCometSet takes ownership of comet.
+func wrapCometSet(comet *cmttypes.ValidatorSet) (*ValidatorSet, error) {
 	if comet.Size() > MaxValidators {
 		return nil, fmt.Errorf("validator set has %d members, limit is %d", comet.Size(), MaxValidators)
 	}
-	if members == nil {
-		totalPower, err := comet.TotalVotingPowerSafe()
-		if err != nil {
-			return nil, fmt.Errorf("sum voting power: %w", err)
-		}
-		members = &membership{indexes: make(map[Address]int, comet.Size()), totalPower: totalPower, hash: Hash(comet.Hash())}
-		for index, validator := range comet.Validators {
-			address := Address(validator.Address)
-			members.validators = append(members.validators, Validator{PublicKey(validator.PubKey.Bytes()), address, validator.VotingPower})
-			members.indexes[address] = index
-		}
-		if len(members.indexes) != comet.Size() {
-			return nil, errors.New("validator set lists a key twice")
-		}
+	totalPower, err := comet.TotalVotingPowerSafe()
+	if err != nil {
+		return nil, fmt.Errorf("sum voting power: %w", err)
 	}
-	return &ValidatorSet{membership: members, comet: comet, proposers: []int{members.indexes[Address(comet.Proposer.Address)]}}, nil
+	members := &membership{
+		indexes: make(map[Address]int, comet.Size()), totalPower: totalPower, hash: Hash(comet.Hash()), calculator: priorityCalculator{comet: comet},
+	}
+	members.getPoints = sync.OnceValue(members.decompressKeys)
+	for index, validator := range comet.Validators {
+		address := Address(validator.Address)
+		members.validators = append(members.validators, Validator{PublicKey(validator.PubKey.Bytes()), address, validator.VotingPower})
+		members.indexes[address] = index
+	}
+	if len(members.indexes) != comet.Size() {
+		return nil, errors.New("validator set lists a key twice")
+	}
+	priorities := make([]int64, comet.Size())
+	readPriorities(priorities, comet)
+	return members.newSet(priorities, Address(comet.Proposer.Address)), nil
+}
+
+func (members *membership) newSet(priorities []int64, proposer Address) *ValidatorSet {
+	set := &ValidatorSet{membership: members, priorities: priorities, proposers: []int{members.indexes[proposer]}}
+	set.getEncoding = sync.OnceValue(func() []byte { return MustMarshal(set.ToProto()) })
+	return set
 }
 
 // Len returns the number of validators.
@@ -133,16 +151,17 @@ func (set *ValidatorSet) ProposerAt(round int32) int {
 	defer set.mutex.Unlock()
 	for len(set.proposers) <= int(round) {
 		if set.cursor == nil {
-			set.cursor = set.comet.Copy()
+			set.cursor = slices.Clone(set.priorities)
 		}
-		set.cursor.IncrementProposerPriority(1)
-		set.proposers = append(set.proposers, set.indexes[Address(set.cursor.Proposer.Address)])
+		set.proposers = append(set.proposers, set.indexes[set.calculator.incrementPriorities(set.cursor)])
 	}
 	return set.proposers[round]
 }
 
 // ToComet returns a copy of the set as CometBFT's type, with proposer priorities.
-func (set *ValidatorSet) ToComet() *cmttypes.ValidatorSet { return set.comet.Copy() }
+func (set *ValidatorSet) ToComet() *cmttypes.ValidatorSet {
+	return set.calculator.copySet(set.priorities, set.ProposerAt(0))
+}
 
 // ToProto converts the set to its wire form. A nil set gives nil.
 func (set *ValidatorSet) ToProto() *chainpb.ValidatorSet {
@@ -150,10 +169,11 @@ func (set *ValidatorSet) ToProto() *chainpb.ValidatorSet {
 		return nil
 	}
 	wire := &chainpb.ValidatorSet{ProposerIndex: uint32(set.ProposerAt(0)), Validators: make([]*chainpb.Validator, set.Len())}
-	for index, validator := range set.comet.Validators {
-		wire.Validators[index] = &chainpb.Validator{
-			PublicKey: validator.PubKey.Bytes(), Power: validator.VotingPower, Priority: validator.ProposerPriority,
-		}
+	entries := make([]chainpb.Validator, set.Len())
+	for index := range entries {
+		entry, validator := &entries[index], &set.validators[index]
+		entry.PublicKey, entry.Power, entry.Priority = validator.PublicKey[:], validator.Power, set.priorities[index]
+		wire.Validators[index] = entry
 	}
 	return wire
 }
@@ -177,5 +197,5 @@ func ValidatorSetFromProto(wire *chainpb.ValidatorSet) (*ValidatorSet, error) {
 		comet.Validators = append(comet.Validators, validator)
 	}
 	comet.Proposer = comet.Validators[wire.GetProposerIndex()]
-	return wrapCometSet(comet, nil)
+	return wrapCometSet(comet)
 }

@@ -17,10 +17,11 @@ import (
 func NewHeader(state *chain.State, block *chain.Block, dataHash chain.Hash, blockTime time.Time, proposer []byte) cmttypes.Header {
 	validatorsHash, nextValidatorsHash := state.Validators.Hash(), state.NextValidators.Hash()
 	consensusHash := state.ComputeConsensusHash(block.LastCommit, block.Claims)
+	lastCommitHash := state.LastValidators.HashCommit(block.LastCommit)
 	return cmttypes.Header{
 		Version: cmtversionproto.Consensus{Block: cmtversion.BlockProtocol},
 		ChainID: state.ChainID, Height: state.Height + 1, Time: blockTime, ProposerAddress: proposer,
-		LastBlockID: state.LastBlockID.ToComet(), LastCommitHash: state.LastValidators.ToCometCommit(block.LastCommit).Hash(),
+		LastBlockID: state.LastBlockID.ToComet(), LastCommitHash: lastCommitHash[:],
 		DataHash: dataHash[:], EvidenceHash: block.ToCometEvidence().Hash(), ConsensusHash: consensusHash[:],
 		ValidatorsHash: validatorsHash[:], NextValidatorsHash: nextValidatorsHash[:],
 		AppHash: state.AppHash, LastResultsHash: state.LastResultsHash[:],

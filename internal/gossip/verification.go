@@ -86,9 +86,7 @@ func (gossip *Gossip) verifyPending(state *heightState, round *roundState, tally
 	}
 	checks := make([]chain.SignatureCheck, 0, selected.Count())
 	for index := range selected.All() {
-		checks = append(checks, chain.SignatureCheck{
-			Key: state.validators.At(index).PublicKey, SignBytes: tally.signBytes, Signature: tally.votes[index].signature,
-		})
+		checks = append(checks, state.validators.NewSignatureCheck(index, tally.signBytes, tally.votes[index].signature))
 	}
 	areAllValid, verdicts := chain.VerifyBatch(checks)
 	tally.pending = tally.pending.Without(selected)
