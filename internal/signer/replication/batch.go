@@ -130,10 +130,3 @@ func (replica *Replica) HandleDurable(now time.Duration) {
 		callback()
 	}
 }
-
-// DetachWrite lets another write begin, and returns the HandleDurable of this one. runWhenDurable does not wait for it.
-func (replica *Replica) DetachWrite() func(time.Duration) {
-	written := replica.inFlight
-	replica.inFlight = nil
-	return func(now time.Duration) { replica.inFlight = written; replica.HandleDurable(now) }
-}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"runtime"
 	"sync/atomic"
 	"time"
 
@@ -79,8 +78,6 @@ func (writer *logWriter) run(ctx context.Context) error {
 		}
 		if syncTime := min(writer.syncTimes[0], writer.syncTimes[1]); isIdle && syncTime >= slowSyncTime {
 			writer.waitForBurst(min(syncTime/2, maxBurstWait))
-		} else if isIdle && platform.HasVariant("wait") {
-			writer.waitForBurst(2 * time.Millisecond)
 		}
 	}
 }
@@ -109,14 +106,6 @@ func (writer *logWriter) commitBatch(compact bool) error {
 	if compact {
 		take, write = server.replica.TakeSnapshot, writer.log.Compact
 	}
-	if platform.HasVariant("overlap") {
-		if !compact {
-			return writer.commitOverlapped()
-		}
-		if previousWrite != nil {
-			<-previousWrite
-		}
-	}
 	server.mutex.Lock()
 	record := take()
 	server.mutex.Unlock()
@@ -132,50 +121,6 @@ func (writer *logWriter) commitBatch(compact bool) error {
 	writer.syncTimes = [2]time.Duration{elapsed, writer.syncTimes[0]}
 	server.applyChange(server.replica.HandleDurable)
 	server.idleTimer.Reset(idleDelay)
-	if platform.HasVariant("spin") && isSpinning.CompareAndSwap(false, true) {
-		go func() {
-			for started := time.Now(); time.Since(started) < 12*time.Millisecond; {
-				runtime.Gosched()
-			}
-			isSpinning.Store(false)
-		}()
-	}
 	server.metrics.syncLatency.observe(elapsed)
 	return nil
-}
-
-var (
-	isSpinning    atomic.Bool
-	previousWrite chan struct{}
-	writeSlots    = make(chan struct{}, 4)
-)
-
-func (writer *logWriter) commitOverlapped() error {
-	server := writer.server
-	writeSlots <- struct{}{}
-	server.mutex.Lock()
-	record := server.replica.TakeBatch()
-	complete := server.replica.DetachWrite()
-	server.mutex.Unlock()
-	if record == nil {
-		<-writeSlots
-		return nil
-	}
-	started := time.Now()
-	sync, err := writer.log.AppendUnsynced([][]byte{record})
-	previous, done := previousWrite, make(chan struct{})
-	previousWrite = done
-	go func() {
-		if err := sync(); err != nil {
-			panic(err)
-		}
-		server.metrics.syncLatency.observe(time.Since(started))
-		if previous != nil {
-			<-previous
-		}
-		server.applyChange(func(now time.Duration) { complete(now); close(done) })
-		server.idleTimer.Reset(idleDelay)
-		<-writeSlots
-	}()
-	return err
 }

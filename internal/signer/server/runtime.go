@@ -3,11 +3,8 @@ package server
 import (
 	"os"
 	"runtime"
-	"runtime/debug"
 	runtimemetrics "runtime/metrics"
 	"time"
-
-	"github.com/haltsafe/haltsafe/internal/platform"
 )
 
 // maxThreadCount is the point beyond which more threads mostly spin and wake each other: 32 of them
@@ -16,20 +13,10 @@ const maxThreadCount = 4
 
 // idleDelay is the time without a write or a reply after which a burst counts as over. It exceeds the
 // round trip between two data centers of one region, during which a replica waits for acknowledgements.
-var idleDelay = 12 * time.Millisecond
+const idleDelay = 12 * time.Millisecond
 
 // LimitThreads adapts the Go runtime to a process that runs nothing but a replica, unless GOMAXPROCS is set.
 func LimitThreads() {
-	if platform.HasVariant("heap") {
-		debug.SetGCPercent(400)
-		idleDelay = 16 * time.Millisecond
-	}
-	if platform.HasVariant("nogc") {
-		debug.SetGCPercent(-1)
-	}
-	if platform.HasVariant("two") {
-		runtime.GOMAXPROCS(2)
-	}
 	if os.Getenv("GOMAXPROCS") == "" && runtime.GOMAXPROCS(0) > maxThreadCount {
 		runtime.GOMAXPROCS(maxThreadCount)
 	}
@@ -41,7 +28,7 @@ func collectGarbageIfDue() {
 	runtimemetrics.Read(samples)
 	live, used, goal := samples[0].Value.Uint64(), samples[1].Value.Uint64(), samples[2].Value.Uint64()
 	// The runtime starts a collection from 70% of the way to its goal.
-	if used > live/2+goal/2 || platform.HasVariant("heap") && used > 2*live {
+	if used > live/2+goal/2 {
 		runtime.GC()
 	}
 }

@@ -11,11 +11,9 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/haltsafe/haltsafe/internal/platform"
 	"github.com/haltsafe/haltsafe/internal/platform/durable"
 )
 
@@ -61,9 +59,6 @@ type Log struct {
 	needsRepair bool
 	failure     error
 
-	skipsSync        bool
-	direct           [2]*os.File
-	aligned          []byte
 	payload, sectors []byte // reused buffers
 }
 
@@ -198,19 +193,8 @@ func (log *Log) fillWithZeros(fileIndex int, start, end int64) error {
 }
 
 func (log *Log) writeDurably(fileIndex int, data []byte, offset int64) error {
-	if platform.HasVariant("direct") && len(data) < 1<<19 {
-		if log.direct[fileIndex] == nil {
-			log.direct[fileIndex], _ = os.OpenFile(log.getPath(fileNames[fileIndex]), os.O_WRONLY|syscall.O_DIRECT|syscall.O_DSYNC, 0)
-			log.aligned = make([]byte, 1<<19)
-		}
-		_, err := log.direct[fileIndex].WriteAt(log.aligned[:copy(log.aligned, data)], offset)
-		return err
-	}
 	if _, err := log.files[fileIndex].WriteAt(data, offset); err != nil {
 		return fmt.Errorf("write %d bytes at offset %d of %s: %w", len(data), offset, fileNames[fileIndex], err)
-	}
-	if log.skipsSync {
-		return nil
 	}
 	if err := log.files[fileIndex].SyncData(); err != nil {
 		return fmt.Errorf("sync %s: %w", fileNames[fileIndex], err)
@@ -221,11 +205,4 @@ func (log *Log) writeDurably(fileIndex int, data []byte, offset int64) error {
 
 func (log *Log) getPath(name string) string {
 	return log.fileSystem.PathJoin(log.directory, name)
-}
-
-// AppendUnsynced writes a batch, and returns the function that makes it durable.
-func (log *Log) AppendUnsynced(records [][]byte) (func() error, error) {
-	log.skipsSync = true
-	defer func() { log.skipsSync = false }()
-	return log.files[log.activeIndex].SyncData, log.Append(records)
 }

@@ -15,7 +15,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
-	"github.com/haltsafe/haltsafe/internal/platform"
 )
 
 const (
@@ -138,9 +137,6 @@ func (deployment *deployment) measureBursts(ctx context.Context, setup Setup, qu
 	for started := time.Now(); time.Since(started) < duration && ctx.Err() == nil; burstCount++ {
 		answers = append(answers, deployment.runBurst(queues, number+burstCount)...)
 		if setup.Fault == "" {
-			if platform.HasVariant("driver") && burstCount%4 == 0 {
-				runtime.GC()
-			}
 			time.Sleep(burstPause)
 		}
 	}
