@@ -9,7 +9,7 @@ import (
 const (
 	// minBlockSizeDivisor gives the share of Params.MaxBlockBytes that a proposer may always fill per block interval.
 	minBlockSizeDivisor = 3
-	// maxFloorIntervals bounds the block intervals that count toward that floor, as after a halt.
+	// maxFloorIntervals bounds the block intervals that count toward that floor.
 	maxFloorIntervals = 2
 	// maxBlockGrowth bounds the ratio of a block's size limit to the size of the block before it.
 	maxBlockGrowth = 1.25
@@ -24,13 +24,15 @@ type blockMeasurement struct {
 
 // computeBlockSizeLimit returns the transaction bytes that this node proposes at most after the block
 // last. Without the limit, a backlog gives a slow block, which gives a larger backlog. The floor is a
-// rate, so that a slow chain still carries it (journal/block-size.md). The limit is a proposer's choice,
-// and no rule of validity.
+// rate, so that a slow chain still carries it (journal/block-size.md). Growth toward that rate is bounded
+// too, because one long height may be a halt. The limit is a proposer's choice, and no rule of validity.
 func computeBlockSizeLimit(params chain.Params, last blockMeasurement) int64 {
 	interval := float64(params.BlockInterval())
-	growth := min(maxBlockGrowth, interval/float64(max(last.blockDuration, 1)))
-	floor := float64(params.MaxBlockBytes/minBlockSizeDivisor) * min(max(float64(last.heightDuration)/interval, 1), maxFloorIntervals)
-	return min(int64(max(float64(last.size)*growth, floor)), params.MaxBlockBytes)
+	scaledSize := float64(last.size) * interval / float64(max(last.blockDuration, 1))
+	floor := float64(params.MaxBlockBytes / minBlockSizeDivisor)
+	scaledFloor := floor * min(float64(last.heightDuration)/interval, maxFloorIntervals)
+	limit := min(max(scaledSize, scaledFloor), maxBlockGrowth*float64(last.size))
+	return min(int64(max(limit, floor)), params.MaxBlockBytes)
 }
 
 // measureBlock describes a block that has just been executed. It requires the mutex.
