@@ -71,6 +71,14 @@ func TestAbsentProposerIsVotedPastBeforeBlockIsDue(t *testing.T) {
 	require.False(t, node.machine.isProposerAbsent())
 }
 
+func TestSkipOfProposerEndsWaitForProposal(t *testing.T) {
+	node := newTestNodeWithConfig(t, nonProposer, RolePrimary, 1, 1, 1, 1, 1, 1, 1)
+	node.receiveVotes(0, chain.StepSkip, nilBlock, 1)
+	node.requireNoRequest()
+	node.receiveVotes(0, chain.StepSkip, nilBlock, 0)
+	node.signRequest(0, chain.StepPrevote, nilBlock)
+}
+
 func TestReachabilityIsIgnoredWithoutQuorum(t *testing.T) {
 	node := newTestNode(t, nonProposer)
 	node.handle(Reachability{Reachable: chain.Bitmap{0b1100}})

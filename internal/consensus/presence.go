@@ -42,6 +42,9 @@ func (machine *Machine) isProposerAbsent() bool {
 	height, presence := &machine.height, &machine.height.presence
 	proposer := height.validators.ProposerAt(machine.round.number)
 	switch {
+	case machine.round.votes.skips.voters.Has(proposer):
+		// A skip closes the proposal's slot.
+		return true
 	case proposer == height.ownIndex || machine.hasVotedRecently(proposer):
 		return false
 	case presence.reachable != nil && !presence.reachable.Has(proposer):

@@ -180,6 +180,9 @@ func (machine *Machine) isRoundOver() bool {
 	case round.votes.hasNilPolka() || machine.isMarkInLaterRound():
 		// Nobody can have locked in this round, or this key has left it already.
 		return true
+	case round.votes.validators.ExceedsOneThird(round.votes.skips.nilPower) && !round.votes.canReachCommit():
+		// The round is burned for a third. Byzantine validators cannot force this, so later rounds still wait for a polka.
+		return true
 	case !round.votes.canReachCommit():
 		return machine.hasReached(round.closingQuorumAt.at + machine.scaleTimeout(timeouts.FailedRound))
 	default:

@@ -166,6 +166,15 @@ func TestSkipsEndRoundButNeverCommit(t *testing.T) {
 	require.NoError(t, node.validators.VerifyQuorum(node.chain.Genesis.ChainID, entered.Certificate...))
 }
 
+func TestRoundEndsWithoutDelayOnlyIfMoreThanOneThirdSkip(t *testing.T) {
+	node := newTestNodeWithConfig(t, noValidator, RolePrimary, 1, 1, 1, 1, 1, 1)
+	node.receiveVotes(0, chain.StepPrecommit, nilBlock, 0, 1, 2)
+	node.receiveVotes(0, chain.StepSkip, nilBlock, 3, 4)
+	require.Zero(t, node.machine.Status().Round)
+	node.receiveVotes(0, chain.StepSkip, nilBlock, 5)
+	require.EqualValues(t, 1, node.machine.Status().Round)
+}
+
 func TestRoundSkippingNeedsMoreThanOneThird(t *testing.T) {
 	node := newTestNodeWithConfig(t, noValidator, RolePrimary, 100, 100, 99, 1)
 	node.receiveProposal(1000, blockX, noRound)
