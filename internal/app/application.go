@@ -102,12 +102,17 @@ func (application *Application) Info(context.Context, *abcitypes.RequestInfo) (*
 }
 
 // InitChain builds the state from the genesis validators and a GenesisState.
+// It writes a checkpoint, which loads much faster than the genesis file.
 func (application *Application) InitChain(_ context.Context, request *abcitypes.RequestInitChain) (*abcitypes.ResponseInitChain, error) {
 	created, err := newGenesisState(request)
 	if err != nil {
 		return nil, fmt.Errorf("genesis app_state: %w", err)
 	}
-	return &abcitypes.ResponseInitChain{AppHash: application.replaceState(created)}, nil
+	appHash := application.replaceState(created)
+	if err := application.checkpoints.replaceCheckpoints(created, appHash); err != nil {
+		return nil, fmt.Errorf("store the genesis state: %w", err)
+	}
+	return &abcitypes.ResponseInitChain{AppHash: appHash}, nil
 }
 
 // CheckTx is CheckTransactions for one transaction.

@@ -133,7 +133,7 @@ func (store *checkpointStore) setBarrier(barrier func() error) {
 func (store *checkpointStore) listCheckpoints() []checkpoint {
 	store.mutex.Lock()
 	defer store.mutex.Unlock()
-	return slices.DeleteFunc(slices.Clone(store.durable), func(entry checkpoint) bool { return entry.appHash == nil })
+	return slices.DeleteFunc(slices.Clone(store.durable), func(entry checkpoint) bool { return entry.appHash == nil || entry.height == 0 })
 }
 
 // handleCommit advances the schedule, and returns the lowest block height that
@@ -180,7 +180,7 @@ func (store *checkpointStore) discardPending() error {
 	return err
 }
 
-// replaceCheckpoints makes a state restored from a snapshot the only
+// replaceCheckpoints makes the genesis state, or that of a snapshot, the only
 // checkpoint: the blocks after the others are not in the block store.
 func (store *checkpointStore) replaceCheckpoints(restored *state, appHash []byte) error {
 	if err := store.discardPending(); err != nil {

@@ -47,6 +47,7 @@ func TestRestartAfterPowerLossAtEveryOperation(t *testing.T) {
 		return nil
 	}))
 	chain, hashes := startChain(t, fs, newTestGenesis()), map[int64][]byte{}
+	hashes[0] = chain.appHash
 	for range 19 {
 		added, _ := commitBlocks(t, chain, 1)
 		hashes[chain.height] = added[chain.height]
@@ -59,7 +60,9 @@ func TestRestartAfterPowerLossAtEveryOperation(t *testing.T) {
 		info, err := openApplication(t, crash.fs).Info(t.Context(), nil)
 		require.NoError(t, err)
 		require.GreaterOrEqual(t, info.LastBlockHeight, crash.minHeight)
-		require.Equal(t, hashes[info.LastBlockHeight], info.LastBlockAppHash)
+		if isInitialized := info.LastBlockHeight > 0 || info.LastBlockAppHash != nil; isInitialized {
+			require.Equal(t, hashes[info.LastBlockHeight], info.LastBlockAppHash)
+		}
 	}
 }
 

@@ -47,7 +47,8 @@ func (executor *Executor) runHandshake(ctx context.Context) error {
 	if height+1 < blockStore.Base() {
 		return fmt.Errorf("application is at height %d, but blocks below %d are pruned: %s", height, blockStore.Base(), resynchronizationAdvice)
 	}
-	if height == 0 {
+	// ABCI repeats InitChain until the first commit. Only the built-in application has a checkpoint of height 0.
+	if hasGenesisCheckpoint := executor.hasCheckpointBarrier && len(appHash) > 0 && executor.State() != nil; height == 0 && !hasGenesisCheckpoint {
 		if appHash, err = executor.initializeChain(ctx); err != nil {
 			return fmt.Errorf("InitChain: %w", err)
 		}

@@ -2,6 +2,7 @@ package execution_test
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"net"
 	"path/filepath"
@@ -75,6 +76,22 @@ func TestKeepReportedBlocksAfterPowerLossAtEveryOperation(t *testing.T) {
 	applyBlocks(decisions[12:16])
 	require.NoError(t, node.Close())
 	require.Greater(t, crashCount.Load(), int64(150))
+}
+
+// initializedApplication fails a repeated InitChain.
+type initializedApplication struct{ *app.Application }
+
+func (initializedApplication) InitChain(context.Context, *abci.RequestInitChain) (*abci.ResponseInitChain, error) {
+	return nil, errors.New("unexpected call of InitChain")
+}
+
+func TestRestartFromGenesisCheckpoint(t *testing.T) {
+	network, options := executiontest.NewNetwork(t, 0, 10), executiontest.Options{FS: vfs.NewMem()}
+	node := network.StartNode(t, options)
+	node.CommitTransferBlocks(t, 3, 2)
+	require.NoError(t, node.Close())
+	options.WrapApplication = func(application *app.Application) abci.Application { return initializedApplication{application} }
+	require.Equal(t, node.State().AppHash, network.StartNode(t, options).State().AppHash)
 }
 
 func TestKeepStateAfterRejectedSnapshot(t *testing.T) {
