@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -50,6 +51,18 @@ func TestDeliverExactQuorumOverLineOfLinks(t *testing.T) {
 	encoded, parts, id := newTestBlock(100_000)
 	network.nodes[0].PublishProposal(signProposal(network.Chain, network.State, id), parts)
 	network.waitForBlock(id, encoded, listRange(1, 7))
+}
+
+func TestSpreadSkipOfProposerWithoutRepair(t *testing.T) {
+	network := startNetwork(t, 20)
+	for _, node := range network.nodes {
+		node.Gossip.runLocked(func() { node.stalledAt, node.stepTime = time.Hour, time.Hour })
+	}
+	skip, proposer := newVote(1, 0, chain.StepSkip, chain.BlockID{}), network.State.Validators.ProposerAt(0)
+	network.publishVotes(skip, proposer)
+	network.waitUntil(listRange(0, 16), "skip of the proposer", func(index int, node testNode) bool {
+		return index == proposer || node.signers[skip].Has(proposer)
+	})
 }
 
 func TestRecordLatePrecommitsAtNextProposer(t *testing.T) {

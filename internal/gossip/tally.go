@@ -76,7 +76,8 @@ type roundState struct {
 	tallies    []*tally
 	thresholds []*threshold
 	// ended is met by a quorum of precommits and skips, which justifies the next round.
-	ended *threshold
+	ended           *threshold
+	hasProposerSkip bool
 	// conflicts marks, per step, the validators that were reported for voting twice.
 	conflicts [chain.StepSkip + 1]chain.Bitmap
 }

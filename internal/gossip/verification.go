@@ -35,6 +35,7 @@ func (gossip *Gossip) evaluateRound(state *heightState, round *roundState, purpo
 	if state.commit != nil && state.commit.pending.Count() > 0 && gossip.isProposerAfter(state) {
 		gossip.verifyCommit(state)
 	}
+	gossip.spreadProposerSkip(state, round, purpose)
 	gossip.scheduleForwarding(state, round)
 }
 
