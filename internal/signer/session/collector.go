@@ -217,6 +217,10 @@ func (session *Session) advanceWave(wave *wave) {
 	case tally.hasQuorum():
 		level = levelQuorum
 	}
+	if collector := &session.recovery.collector; level == levelComplete && wave == collector.waves[len(collector.waves)-1] {
+		// The network is not congested, and the asks that missed this wave burn more rounds the longer they wait.
+		collector.nextWave = min(collector.nextWave, wave.start+session.getWavePeriod()/2)
+	}
 	isStillAsked := wave.isExpired && !wasExpired && len(session.recovery.collector.asks) > 0
 	if isStillAsked || level > wave.publishedLevel && (level == levelComplete || wave.isExpired) {
 		wave.hasNewAnswers, wave.publishedLevel = false, max(level, wave.publishedLevel)
