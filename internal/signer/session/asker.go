@@ -92,6 +92,7 @@ func (session *Session) advanceAsker() {
 	if asker.isAsking = len(needs) > 0; !asker.isAsking {
 		return
 	}
+	needs = session.evaluateEarlyBundles(needs)
 	if session.isDue(&asker.nextEvaluation, retryInterval) || !asker.isEvaluated || asker.evaluatedRound != session.view.Round {
 		asker.isEvaluated, asker.evaluatedRound = true, session.view.Round
 		needs = slices.DeleteFunc(needs, session.evaluateBundles)

@@ -59,6 +59,10 @@ func (cluster cluster) getStatuses() []*protocol.KeyStatus {
 	return statuses
 }
 
+func (session *Session) listStatuses() []*protocol.KeyStatus {
+	return slices.Concat(session.clusters...).getStatuses()
+}
+
 func isMemberOf(sequence uint64) func(*protocol.KeyStatus) bool {
 	return func(status *protocol.KeyStatus) bool { return status.GetGroup(sequence).Member }
 }

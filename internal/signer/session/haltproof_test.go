@@ -175,6 +175,32 @@ func TestHaltProofWaitsUntilNodeReachesAttestedRound(t *testing.T) {
 	require.EqualValues(t, 4, first.record.Burn.Round)
 }
 
+// The other validators reach round 1 while the first node, restored with its signer, is still at genesis.
+func TestLaggingNodeBurnsOnlyRoundsAttestedBeforeCatchUp(t *testing.T) {
+	network := newNetwork(t, 4, 3)
+	network.runUntilReady(network.nodes...)
+	first := network.nodes[0]
+	staleView, backup := network.view, first.backUpSigner()
+	network.commitBlocks(4)
+	network.run(4 * time.Second)
+	haltedView := network.view
+	network.view = staleView
+	first.restartWithSigner("", backup...)
+	network.view = haltedView
+	network.nodes[1].restartWithSigner("")
+	network.run(3 * time.Second)
+	for _, node := range network.nodes[1:] {
+		requireOutcome(t, protocol.OutcomeSigned, node.vote(1, chain.StepSkip, noBlock))
+	}
+	network.run(3 * time.Second)
+	require.NotNil(t, first.getStatus().Fence)
+
+	network.enterRound(1)
+	network.runUntilReady(first)
+	require.Equal(t, network.getHeight(), first.record.Burn.Height)
+	require.EqualValues(t, 1, first.record.Burn.Round)
+}
+
 // Nodes that have just started cannot know that the chain is halted, so their attestations complete no proof.
 func TestAttestersWaitForQuietPeriod(t *testing.T) {
 	network, first := startLiveNetwork(t, 1)

@@ -8,12 +8,8 @@ import (
 // relayHandover finishes a migration in which the source has retired during a halt. From then on the
 // key cannot sign until the target does, so the rest must not wait for the administrator.
 func (session *Session) relayHandover() {
-	var statuses []*protocol.KeyStatus
-	for _, cluster := range session.clusters {
-		statuses = append(statuses, cluster.getStatuses()...)
-	}
 	claims := migration.GetEntryInForce(session.getClaims(), session.getHeight())
-	claim := migration.FindHandoverClaim(statuses, claims.Latest)
+	claim := migration.FindHandoverClaim(session.listStatuses(), claims.Latest)
 	if claim == nil || !session.isDue(&session.recovery.nextRelay, retryInterval) {
 		return
 	}

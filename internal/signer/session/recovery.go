@@ -45,11 +45,15 @@ func (session *Session) getWavePeriod() time.Duration {
 func (session *Session) HandleRecovery(now time.Duration, payload []byte) {
 	session.now = now
 	wire, err := protocol.DecodeRecovery(payload)
-	// A node on a live chain takes no part, so that fenced keys there use claims.
-	if err != nil || session.view.State == nil || wire.Height != session.getHeight() || session.isLive() {
-		return
+	switch {
+	case err != nil || session.view.State == nil:
+	case session.isLive():
+		// A node on a live chain takes no part, so that fenced keys there use claims.
+	case wire.Height == session.getHeight():
+		session.handleRecoveryMessage(wire)
+	case wire.Height > session.getHeight():
+		session.handleFutureRecovery(wire)
 	}
-	session.handleRecoveryMessage(wire)
 }
 
 func (session *Session) handleRecoveryMessage(wire *signerpb.Recovery) {
@@ -67,16 +71,22 @@ func (session *Session) handleRecoveryMessage(wire *signerpb.Recovery) {
 
 // sendRecovery sends wire to a validator, or with a zero address to all, this node included.
 func (session *Session) sendRecovery(to chain.Address, wire *signerpb.Recovery) {
-	wire.Version, wire.Height = protocol.Version, session.getHeight()
+	wire.Height = session.getHeight()
+	if session.queueRecovery(to, wire) && (to == chain.Address{} || to == session.address) {
+		session.handleRecoveryMessage(wire)
+	}
+}
+
+// queueRecovery adds wire to the output, and reports whether it fits in a payload.
+func (session *Session) queueRecovery(to chain.Address, wire *signerpb.Recovery) bool {
+	wire.Version = protocol.Version
 	payload := chain.MustMarshal(wire)
 	if len(payload) > protocol.MaxRecoveryBytes {
 		session.reportError(fmt.Errorf("recovery payload has %d bytes, limit is %d", len(payload), protocol.MaxRecoveryBytes))
-		return
+		return false
 	}
 	session.output.Recovery = append(session.output.Recovery, Recovery{To: to, Payload: payload})
-	if to == (chain.Address{}) || to == session.address {
-		session.handleRecoveryMessage(wire)
-	}
+	return true
 }
 
 func (session *Session) advanceRecovery() {

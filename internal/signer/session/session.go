@@ -89,11 +89,12 @@ type Session struct {
 	// highestSeen is the highest position at which the network has shown a signature of the key.
 	highestSeen chain.Position
 
-	signing  signing
-	readBack readBack
-	presence presence
-	claims   claimDriver
-	recovery recovery
+	signing    signing
+	readBack   readBack
+	presence   presence
+	claims     claimDriver
+	recovery   recovery
+	earlyAsker earlyAsker
 }
 
 // New returns a session that does nothing until it has a view.
