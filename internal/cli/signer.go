@@ -96,7 +96,7 @@ func newSignerStartCommand() *cobra.Command {
 		Example: "  " + keystore.PassphraseFileVariable + "=passphrase.txt haltsafe signer start --home cluster/a",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			server.LimitThreads()
+			server.ConfigureRuntime()
 			options.ReadSecret = newSignerOptions(false).ReadSecret
 			return server.Run(command.Context(), replicaHome, platform.NewProduction(), options)
 		},

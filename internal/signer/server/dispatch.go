@@ -73,6 +73,7 @@ func (server *server) applyChangeAndFlush(change func(now time.Duration)) (repli
 	server.unflushedCount = 0
 	output := server.replica.Flush()
 	for _, task := range output.Precompute {
+		server.idleCollector.recordRequest()
 		select {
 		case server.precompute <- task:
 		default:
@@ -154,7 +155,6 @@ func (server *server) sendReplies(replies []routedReply) {
 	if len(replies) == 0 {
 		return
 	}
-	server.idleTimer.Reset(idleDelay)
 	issued := make([]platform.IssuedSignature, 0, len(replies))
 	collect := func(key chain.PublicKey, signed chain.SignedMessage, signBytes []byte) {
 		issued = append(issued, platform.IssuedSignature{PublicKey: key, Message: signed, SignBytes: signBytes})
@@ -164,6 +164,7 @@ func (server *server) sendReplies(replies []routedReply) {
 		frames[index] = reply.Complete(collect)
 	}
 	if len(issued) > 0 {
+		server.idleCollector.recordSignature()
 		server.Observer.ObserveSignatures(issued)
 	}
 	for index, reply := range replies {

@@ -120,7 +120,7 @@ func (writer *logWriter) commitBatch(compact bool) error {
 	writer.writeStarted.Store(0)
 	writer.syncTimes = [2]time.Duration{elapsed, writer.syncTimes[0]}
 	server.applyChange(server.replica.HandleDurable)
-	server.idleTimer.Reset(idleDelay)
+	server.idleCollector.recordWrite()
 	server.metrics.syncLatency.observe(elapsed)
 	return nil
 }

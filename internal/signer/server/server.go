@@ -52,9 +52,8 @@ type server struct {
 	privval     *privval.Frontend
 	precompute  chan *replication.SignatureTask
 	// workers complete and send replies. They return no error.
-	workers errgroup.Group
-	// idleTimer fires once after each burst.
-	idleTimer *time.Timer
+	workers       errgroup.Group
+	idleCollector *idleCollector
 
 	// registryMutex serializes changes of the key set. It is taken before mutex.
 	registryMutex sync.Mutex
@@ -95,8 +94,8 @@ func Run(ctx context.Context, homePath string, environment platform.Environment,
 		nodes: map[replication.ConnectionID]*nodeLink{}, commands: map[uint64]chan<- error{},
 	}
 	server.metrics, server.log = newMetrics(server), newLogWriter(server, log)
-	server.idleTimer = time.AfterFunc(time.Hour, collectGarbageIfDue)
-	defer server.idleTimer.Stop()
+	server.idleCollector = newIdleCollector(collectGarbageIfDue)
+	defer server.idleCollector.timer.Stop()
 	server.workers.SetLimit(getWorkerLimit())
 	if options, err = server.resolveOptions(options); err != nil {
 		return err

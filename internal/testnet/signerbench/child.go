@@ -76,7 +76,7 @@ func RunChild(ctx context.Context, encodedParameters string, runReplica ReplicaR
 	if err != nil {
 		return fmt.Errorf("only the benchmark can start this command: %w", err)
 	}
-	server.LimitThreads()
+	server.ConfigureRuntime()
 	environment := platform.NewProduction()
 	if parameters.EmulatesDisk {
 		environment.FS = disk.NewFS(environment.FS, disk.Config{Faults: table.GetProcess(parameters.Index)})
