@@ -14,6 +14,7 @@ import (
 	"github.com/haltsafe/haltsafe/internal/signer/home"
 	"github.com/haltsafe/haltsafe/internal/signer/pki"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
+	"github.com/haltsafe/haltsafe/internal/signer/registry"
 	"github.com/haltsafe/haltsafe/internal/signer/transport"
 )
 
@@ -27,6 +28,19 @@ const (
 )
 
 var errAnswered = errors.New("the replica has answered")
+
+// keySelection names the keys whose statuses a request asks for. Each takes up to 5 kB of JSON.
+type keySelection []protocol.KeyID
+
+var allKeys, noKeys keySelection = nil, keySelection{}
+
+func selectKeys(keys ...registry.Key) keySelection {
+	selection := make(keySelection, len(keys))
+	for index, key := range keys {
+		selection[index] = key.ID()
+	}
+	return selection
+}
 
 // reply is one replica's answer. status is set if the replica was reached and asked for it.
 type reply struct {
@@ -134,17 +148,22 @@ func (admin *Admin) callEach(call func(index int) (control.Response, error)) rep
 }
 
 // sendCommands sends the same commands to every replica, and returns the statuses after them.
-func (admin *Admin) sendCommands(ctx context.Context, commands []protocol.Command) replies {
+func (admin *Admin) sendCommands(ctx context.Context, commands []protocol.Command, selection keySelection) replies {
 	return admin.callEach(func(index int) (control.Response, error) {
-		return admin.callReplica(ctx, index, control.Request{Commands: commands, Status: true})
+		return admin.callReplica(ctx, index, control.Request{Commands: commands, Status: true, StatusKeys: selection})
 	})
 }
 
+// readStatuses returns, for each of keys, its status on the replicas that answer.
+func (admin *Admin) readStatuses(ctx context.Context, keys ...registry.Key) map[protocol.KeyID][]*protocol.KeyStatus {
+	return admin.sendCommands(ctx, nil, selectKeys(keys...)).groupByKey()
+}
+
 // synchronize exchanges the registry and missing private keys with every replica, and reads their statuses.
-func (admin *Admin) synchronize(ctx context.Context) replies {
+func (admin *Admin) synchronize(ctx context.Context, selection keySelection) replies {
 	return admin.callEach(func(index int) (response control.Response, err error) {
 		err = admin.exchangeUpdates(index, func(update home.Update) (home.Update, error) {
-			if response, err = admin.callReplica(ctx, index, control.Request{Update: &update, Status: true}); err != nil {
+			if response, err = admin.callReplica(ctx, index, control.Request{Update: &update, Status: true, StatusKeys: selection}); err != nil {
 				return home.Update{}, err
 			}
 			if response.Update == nil || response.Status == nil {
@@ -180,12 +199,12 @@ func (admin *Admin) exchangeUpdates(index int, exchange func(home.Update) (home.
 }
 
 // waitForMajority synchronizes until a majority answers. It then gives a replica that is just starting a moment more.
-func (admin *Admin) waitForMajority(ctx context.Context) (replies, error) {
+func (admin *Admin) waitForMajority(ctx context.Context) error {
 	for started := time.Now(); ; {
-		all := admin.synchronize(ctx)
+		all := admin.synchronize(ctx, noKeys)
 		err, elapsed := all.checkMajority(), time.Since(started)
 		if all.joinErrors() == nil || err == nil && elapsed > stragglerTimeout || elapsed > majorityTimeout || !platform.Sleep(ctx, pollInterval) {
-			return all, err
+			return err
 		}
 	}
 }

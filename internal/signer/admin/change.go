@@ -29,7 +29,7 @@ func (admin *Admin) applyChange(ctx context.Context, edit func(current *registry
 	}
 	defer stopped.unlock()
 	if stopped == nil {
-		_, err = admin.waitForMajority(ctx)
+		err = admin.waitForMajority(ctx)
 	} else {
 		err = admin.synchronizeStopped(stopped)
 	}
@@ -59,7 +59,7 @@ func (admin *Admin) publishChange(ctx context.Context, next *change) error {
 	if err := admin.mergeChange(next); err != nil {
 		return err
 	}
-	all := admin.synchronize(ctx)
+	all := admin.synchronize(ctx, noKeys)
 	if err := all.checkMajority(); err != nil {
 		return fmt.Errorf("the change is stored in the admin home, and the next command delivers it again: %w", err)
 	}
@@ -70,7 +70,7 @@ func (admin *Admin) publishChange(ctx context.Context, next *change) error {
 	for index, key := range next.generatedKeys {
 		commands[index] = protocol.Command{Key: key.ID(), Initialize: &protocol.Initialize{Generated: true, Members: all.listMembers()}}
 	}
-	return admin.sendCommands(ctx, commands).checkMajority()
+	return admin.sendCommands(ctx, commands, noKeys).checkMajority()
 }
 
 // setKey records a new version of key.

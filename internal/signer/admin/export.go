@@ -14,8 +14,7 @@ import (
 // Repeating it returns the same record. A key of a Haltsafe chain moves only by migration: it keeps
 // signing, and the result has its current record but no private key.
 func (admin *Admin) ExportKey(ctx context.Context, name string) (KeyImport, error) {
-	all, err := admin.waitForMajority(ctx)
-	if err != nil {
+	if err := admin.waitForMajority(ctx); err != nil {
 		return KeyImport{}, err
 	}
 	key, err := admin.GetRegistry().FindKey(name)
@@ -23,7 +22,7 @@ func (admin *Admin) ExportKey(ctx context.Context, name string) (KeyImport, erro
 		return KeyImport{}, err
 	}
 	if !key.Stock {
-		record, err := mergeRecords(key, all.groupByKey()[key.ID()])
+		record, err := mergeRecords(key, admin.readStatuses(ctx, key)[key.ID()])
 		return KeyImport{KeySpec: KeySpec{Name: key.Name, ChainID: key.ChainID}, Record: &record}, err
 	}
 	exports, err := admin.exportKeys(ctx, []registry.Key{key}, chain.Hash{})
@@ -66,7 +65,7 @@ func (admin *Admin) exportKeys(ctx context.Context, keys []registry.Key, destina
 func (admin *Admin) retireKeys(ctx context.Context, keys []registry.Key, destination chain.Hash) error {
 	exports := map[chain.PublicKey]*registry.Export{}
 	readRecords := func(commands []protocol.Command) error {
-		all := admin.sendCommands(ctx, commands)
+		all := admin.sendCommands(ctx, commands, selectKeys(keys...))
 		if err := all.joinErrors(); err != nil {
 			return fmt.Errorf("retiring a stock key needs every replica: %w", err)
 		}

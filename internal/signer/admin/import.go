@@ -31,7 +31,7 @@ func (admin *Admin) ImportKeys(ctx context.Context, imports []KeyImport) ([]regi
 // importKeys with awaitsHistory keeps stock keys retired until their history arrives. Their previous
 // signer is still running, so no proof from the chain may unfence them.
 func (admin *Admin) importKeys(ctx context.Context, imports []KeyImport, awaitsHistory bool) ([]registry.Key, error) {
-	if _, err := admin.waitForMajority(ctx); err != nil {
+	if err := admin.waitForMajority(ctx); err != nil {
 		return nil, fmt.Errorf("an import needs running replicas: %w", err)
 	}
 	keys, next, err := planImport(admin.GetRegistry(), imports)
@@ -41,7 +41,7 @@ func (admin *Admin) importKeys(ctx context.Context, imports []KeyImport, awaitsH
 	if err := admin.publishChange(ctx, next); err != nil {
 		return nil, err
 	}
-	members := admin.sendCommands(ctx, nil).listMembers()
+	members := admin.sendCommands(ctx, nil, noKeys).listMembers()
 	commands := make([]protocol.Command, len(keys))
 	var activated []registry.Key
 	for index, key := range keys {
@@ -58,7 +58,7 @@ func (admin *Admin) importKeys(ctx context.Context, imports []KeyImport, awaitsH
 			commands[index] = protocol.Command{Key: key.ID(), Retire: &protocol.Retire{}}
 		}
 	}
-	if err := admin.sendCommands(ctx, commands).checkMajority(); err != nil {
+	if err := admin.sendCommands(ctx, commands, noKeys).checkMajority(); err != nil {
 		return nil, err
 	}
 	return keys, admin.editKeys(ctx, activated, activateKey)

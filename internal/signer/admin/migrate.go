@@ -2,17 +2,13 @@ package admin
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"maps"
-	"path/filepath"
 	"slices"
 	"sync"
 
 	"github.com/haltsafe/haltsafe/internal/configfile"
 	"github.com/haltsafe/haltsafe/internal/platform"
-	"github.com/haltsafe/haltsafe/internal/signer/control"
-	"github.com/haltsafe/haltsafe/internal/signer/migration"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 	"github.com/haltsafe/haltsafe/internal/signer/registry"
 )
@@ -38,7 +34,7 @@ type bundle struct {
 // PrepareMigration copies keys to the target, where they stay fenced, so that their nodes can be
 // given credentials for it. The source keeps signing.
 func PrepareMigration(ctx context.Context, source, target *Admin, options MigrateOptions) ([]registry.Key, error) {
-	source.synchronize(ctx)
+	source.synchronize(ctx, noKeys)
 	return copyKeys(ctx, source, target, options, true)
 }
 
@@ -80,9 +76,8 @@ func MigrateKeys(ctx context.Context, source, target *Admin, options MigrateOpti
 	if err := migrateStockKeys(ctx, source, target, stockKeys); err != nil {
 		return err
 	}
-	return pollUntilDone(ctx, options, func() (map[string]string, error) {
-		return advanceMigration(ctx, source, target, nativeKeys, options.BundleDirectory)
-	})
+	driver := &migrationDriver{source: source, target: target, keys: nativeKeys, bundleDirectory: options.BundleDirectory}
+	return pollUntilDone(ctx, options, func() (map[string]string, error) { return driver.pollKeys(ctx) })
 }
 
 // migrateStockKeys carries the record, because a stock chain has no claims.
@@ -118,52 +113,6 @@ func migrateStockKeys(ctx context.Context, source, target *Admin, keys []registr
 	return source.publishChange(ctx, next)
 }
 
-// advanceMigration plans and sends one step for every key, and returns what each unfinished one waits for.
-func advanceMigration(ctx context.Context, source, target *Admin, keys []registry.Key, bundleDirectory string) (map[string]string, error) {
-	var sourceStatuses map[protocol.KeyID][]*protocol.KeyStatus
-	var reads sync.WaitGroup
-	reads.Go(func() { sourceStatuses = source.sendCommands(ctx, nil).groupByKey() })
-	targetStatuses := target.sendCommands(ctx, nil).groupByKey()
-	reads.Wait()
-	waiting := map[string]string{}
-	var sourceOrders, targetOrders []migration.Order
-	for _, key := range keys {
-		step := migration.Plan(sourceStatuses[key.ID()], targetStatuses[key.ID()])
-		if step.Err != nil {
-			return nil, fmt.Errorf("migrate key %q: %w", key.Name, step.Err)
-		}
-		if !step.Done {
-			waiting[key.Name] = step.Waiting
-		}
-		sourceOrders, targetOrders = append(sourceOrders, step.Source...), append(targetOrders, step.Target...)
-		if index := slices.IndexFunc(step.Target, func(order migration.Order) bool { return order.Command.Handover != nil }); index >= 0 && bundleDirectory != "" {
-			if err := configfile.WriteJSON(filepath.Join(bundleDirectory, key.Name+".json"), bundle{bundleFormatVersion, step.Target[index].Command}, 0o600); err != nil {
-				return nil, err
-			}
-		}
-	}
-	// The next plan repeats an order that failed.
-	if err := errors.Join(source.sendOrders(ctx, sourceOrders), target.sendOrders(ctx, targetOrders)); err != nil {
-		source.options.Environment.Logger.Warn("migration step failed and will be repeated", "error", err)
-	}
-	return waiting, nil
-}
-
-func (admin *Admin) sendOrders(ctx context.Context, orders []migration.Order) error {
-	return admin.callEach(func(index int) (control.Response, error) {
-		var request control.Request
-		for _, order := range orders {
-			if order.Index == index {
-				request.Commands = append(request.Commands, order.Command)
-			}
-		}
-		if len(request.Commands) == 0 {
-			return control.Response{}, nil
-		}
-		return admin.callReplica(ctx, index, request)
-	}).joinErrors()
-}
-
 // pollUntilDone repeats advance until no key is waiting.
 func pollUntilDone(ctx context.Context, options MigrateOptions, advance func() (waiting map[string]string, err error)) error {
 	var previous map[string]string
@@ -193,5 +142,5 @@ func (admin *Admin) ImportBundle(ctx context.Context, path string) error {
 	if saved.Version != bundleFormatVersion || saved.Command.Handover == nil {
 		return fmt.Errorf("%s is not a migration bundle of version %d", path, bundleFormatVersion)
 	}
-	return admin.sendCommands(ctx, []protocol.Command{{Key: saved.Command.Key, Handover: saved.Command.Handover}}).checkMajority()
+	return admin.sendCommands(ctx, []protocol.Command{{Key: saved.Command.Key, Handover: saved.Command.Handover}}, noKeys).checkMajority()
 }

@@ -16,7 +16,7 @@ func PrepareRecovery(ctx context.Context, lost, target *Admin, options MigrateOp
 	if cluster.ID == target.GetRegistry().Cluster.ID {
 		return lost.findKeys(options.Keys)
 	}
-	if lost.synchronize(ctx).checkMajority() == nil {
+	if lost.synchronize(ctx, noKeys).checkMajority() == nil {
 		return nil, fmt.Errorf("a majority of cluster %q is running: use `haltsafe key migrate`", cluster.Name)
 	}
 	keys, err := lost.findKeys(options.Keys)
@@ -39,7 +39,7 @@ func RecoverKeys(ctx context.Context, lost, target *Admin, options MigrateOption
 		return err
 	}
 	return pollUntilDone(ctx, options, func() (map[string]string, error) {
-		waiting, statuses := map[string]string{}, target.sendCommands(ctx, nil).groupByKey()
+		waiting, statuses := map[string]string{}, target.readStatuses(ctx, keys...)
 		var commands []protocol.Command
 		for _, key := range keys {
 			if report := newKeyReport(key, target.GetRegistry().Cluster, statuses[key.ID()]); !report.Signing {
@@ -48,7 +48,7 @@ func RecoverKeys(ctx context.Context, lost, target *Admin, options MigrateOption
 			}
 		}
 		if len(commands) > 0 {
-			return waiting, target.sendCommands(ctx, commands).checkMajority()
+			return waiting, target.sendCommands(ctx, commands, noKeys).checkMajority()
 		}
 		return nil, target.editKeys(ctx, keys, activateKey)
 	})

@@ -12,7 +12,7 @@ import (
 // ReplaceReplica writes a new home for a lost replica to path, and revokes the old one's
 // certificates. An empty spec.Address keeps the address. The new home has no log, so it starts fenced.
 func (admin *Admin) ReplaceReplica(ctx context.Context, spec ReplicaSpec, path string) error {
-	if _, err := admin.waitForMajority(ctx); err != nil {
+	if err := admin.waitForMajority(ctx); err != nil {
 		return fmt.Errorf("if a majority is lost for good, use `haltsafe signer recover`: %w", err)
 	}
 	cluster := admin.GetRegistry().Cluster

@@ -65,10 +65,10 @@ type KeyReport struct {
 func (admin *Admin) GetStatus(ctx context.Context) Status {
 	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()
-	all := admin.synchronize(ctx)
+	all := admin.synchronize(ctx, allKeys)
 	if all.joinErrors() != nil && ctx.Err() == nil {
 		// The exchange also fails without a passphrase, which says nothing about the replica.
-		all = admin.sendCommands(ctx, nil)
+		all = admin.sendCommands(ctx, nil, allKeys)
 	}
 	return newStatus(admin.GetRegistry(), all)
 }

@@ -49,7 +49,7 @@ func (admin *Admin) lockStoppedReplicas(ctx context.Context) (stoppedReplicas, e
 		stopped = append(stopped, stoppedReplica{replicaHome, log, recovery.Records})
 	}
 	// The homes may be leftovers of copies that run elsewhere.
-	if len(stopped) < len(cluster.Members) || admin.sendCommands(ctx, nil).countReachable() > 0 {
+	if len(stopped) < len(cluster.Members) || admin.sendCommands(ctx, nil, noKeys).countReachable() > 0 {
 		stopped.unlock()
 		return nil, nil
 	}

@@ -22,6 +22,8 @@ type Request struct {
 	// Commands are answered once they are durable.
 	Commands []protocol.Command `json:"commands,omitempty"`
 	Status   bool               `json:"status,omitempty"`
+	// StatusKeys, unless it is nil, limits the status to these keys, and leaves out the connections.
+	StatusKeys []protocol.KeyID `json:"status_keys,omitzero"`
 }
 
 // Response answers a Request. Error is set if any operation failed.

@@ -16,12 +16,23 @@ const (
 
 // GetStatus describes the replica and its keys, in the order in which they were added.
 func (replica *Replica) GetStatus(now time.Duration) protocol.Status {
-	status := protocol.Status{Replica: replica.getIdentity(), Keys: make([]*protocol.KeyStatus, len(replica.activeKeys))}
+	ids := make([]protocol.KeyID, len(replica.activeKeys))
+	for index, key := range replica.activeKeys {
+		ids[index] = key.id
+	}
+	return replica.GetStatusOfKeys(now, ids)
+}
+
+// GetStatusOfKeys describes the replica and those of ids that it knows.
+func (replica *Replica) GetStatusOfKeys(now time.Duration, ids []protocol.KeyID) protocol.Status {
+	status := protocol.Status{Replica: replica.getIdentity(), Keys: make([]*protocol.KeyStatus, 0, len(ids))}
 	for _, peer := range replica.peers {
 		status.PeersAlive[peer.index] = peer.isAlive(peer.process, now)
 	}
-	for index, key := range replica.activeKeys {
-		status.Keys[index] = replica.GetKeyStatus(now, key.id)
+	for _, id := range ids {
+		if key := replica.GetKeyStatus(now, id); key != nil {
+			status.Keys = append(status.Keys, key)
+		}
 	}
 	return status
 }

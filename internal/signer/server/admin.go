@@ -63,7 +63,7 @@ func (server *server) handleRequest(ctx context.Context, request control.Request
 	}
 	err := server.runCommands(ctx, request.Commands)
 	if request.Status {
-		response.Status = server.getStatus()
+		response.Status = server.getStatus(request.StatusKeys)
 	}
 	return err
 }

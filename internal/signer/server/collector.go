@@ -22,7 +22,7 @@ func (collector statusCollector) Collect(output chan<- prometheus.Metric) {
 		}
 	}
 	server := collector.server
-	status, cluster := server.getStatus(), server.home.GetRegistry().Cluster
+	status, cluster := server.getStatus(nil), server.home.GetRegistry().Cluster
 	newGauge("info", "Always 1; the labels identify the replica.", "cluster", "replica", "version")(1, cluster.Name, cluster.Members[server.index].Name, status.Version)
 	newGauge("log_pending_write_seconds", "Age of the log write in progress.")(status.PendingWrite.Seconds())
 	newGauge("node_connections", "Open connections from Haltsafe nodes.")(float64(len(status.Nodes)))

@@ -54,7 +54,7 @@ func (server *server) checkHealth() error {
 }
 
 func (server *server) checkReadiness() error {
-	for _, key := range server.getStatus().Keys {
+	for _, key := range server.getStatus(nil).Keys {
 		if key.Fence != nil {
 			return fmt.Errorf("key %v is fenced: %s", key.Key.PublicKey.Address(), key.Fence.Missing)
 		}

@@ -1,0 +1,117 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"path/filepath"
+	"slices"
+	"sync"
+
+	"github.com/haltsafe/haltsafe/internal/configfile"
+	"github.com/haltsafe/haltsafe/internal/signer/control"
+	"github.com/haltsafe/haltsafe/internal/signer/migration"
+	"github.com/haltsafe/haltsafe/internal/signer/protocol"
+	"github.com/haltsafe/haltsafe/internal/signer/registry"
+)
+
+// The keys of a migration mostly wait for the same blocks, so a poll reads only sampleKeyCount of them. All are read
+// when one of those can advance, and after maxSampledPollCount polls. See journal/large-migration.md.
+const (
+	sampleKeyCount      = 16
+	maxSampledPollCount = 30
+)
+
+// migrationDriver executes the steps of migration.Plan for native keys.
+type migrationDriver struct {
+	source, target  *Admin
+	keys            []registry.Key
+	bundleDirectory string
+
+	// unfinished and waiting are the result of the last advanceKeys.
+	unfinished       []registry.Key
+	waiting          map[string]string
+	sampledPollCount int
+}
+
+// pollKeys advances the migration, and returns what each unfinished key waits for.
+func (driver *migrationDriver) pollKeys(ctx context.Context) (waiting map[string]string, err error) {
+	maySample := len(driver.keys) > sampleKeyCount && len(driver.unfinished) > 0 && driver.sampledPollCount < maxSampledPollCount
+	if maySample && !driver.canSampleAdvance(ctx) {
+		driver.sampledPollCount++
+	} else {
+		err = driver.advanceKeys(ctx)
+	}
+	return driver.waiting, err
+}
+
+func (driver *migrationDriver) canSampleAdvance(ctx context.Context) bool {
+	keys := driver.unfinished
+	rand.Shuffle(len(keys), func(first, second int) { keys[first], keys[second] = keys[second], keys[first] })
+	return slices.ContainsFunc(driver.planSteps(ctx, keys[:min(len(keys), sampleKeyCount)]), func(step migration.Step) bool {
+		return step.Done || step.Err != nil || len(step.Source)+len(step.Target) > 0
+	})
+}
+
+// planSteps reads the statuses of keys, and returns the next step of each.
+func (driver *migrationDriver) planSteps(ctx context.Context, keys []registry.Key) []migration.Step {
+	var sourceStatuses map[protocol.KeyID][]*protocol.KeyStatus
+	var reads sync.WaitGroup
+	reads.Go(func() { sourceStatuses = driver.source.readStatuses(ctx, keys...) })
+	targetStatuses := driver.target.readStatuses(ctx, keys...)
+	reads.Wait()
+	steps := make([]migration.Step, len(keys))
+	for index, key := range keys {
+		steps[index] = migration.Plan(sourceStatuses[key.ID()], targetStatuses[key.ID()])
+	}
+	return steps
+}
+
+// advanceKeys plans and sends one step for every key.
+func (driver *migrationDriver) advanceKeys(ctx context.Context) error {
+	driver.unfinished, driver.waiting, driver.sampledPollCount = nil, map[string]string{}, 0
+	var sourceOrders, targetOrders []migration.Order
+	for index, step := range driver.planSteps(ctx, driver.keys) {
+		key := driver.keys[index]
+		if step.Err != nil {
+			return fmt.Errorf("migrate key %q: %w", key.Name, step.Err)
+		}
+		if !step.Done {
+			driver.unfinished, driver.waiting[key.Name] = append(driver.unfinished, key), step.Waiting
+		}
+		sourceOrders, targetOrders = append(sourceOrders, step.Source...), append(targetOrders, step.Target...)
+		if err := driver.saveBundle(key, step.Target); err != nil {
+			return err
+		}
+	}
+	// The next plan repeats an order that failed.
+	if err := errors.Join(driver.source.sendOrders(ctx, sourceOrders), driver.target.sendOrders(ctx, targetOrders)); err != nil {
+		driver.source.options.Environment.Logger.Warn("migration step failed and will be repeated", "error", err)
+	}
+	return nil
+}
+
+// saveBundle writes the handover among orders, if there is one.
+func (driver *migrationDriver) saveBundle(key registry.Key, orders []migration.Order) error {
+	index := slices.IndexFunc(orders, func(order migration.Order) bool { return order.Command.Handover != nil })
+	if index < 0 || driver.bundleDirectory == "" {
+		return nil
+	}
+	return configfile.WriteJSON(filepath.Join(driver.bundleDirectory, key.Name+".json"), bundle{bundleFormatVersion, orders[index].Command}, 0o600)
+}
+
+func (admin *Admin) sendOrders(ctx context.Context, orders []migration.Order) error {
+	return admin.callEach(func(index int) (control.Response, error) {
+		var request control.Request
+		for _, order := range orders {
+			if order.Index == index {
+				request.Commands = append(request.Commands, order.Command)
+			}
+		}
+		if len(request.Commands) == 0 {
+			return control.Response{}, nil
+		}
+		return admin.callReplica(ctx, index, request)
+	}).joinErrors()
+}
