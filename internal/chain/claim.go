@@ -91,13 +91,14 @@ func (claim *Claim) IsAuthority(key PublicKey, predecessor *Claim) bool {
 		slices.ContainsFunc(predecessor.Members, func(member ClaimMember) bool { return member.ReplicaKey == key })
 }
 
-// WithSignatures returns a copy of the claim with those of signatures that count and that it lacks.
+// WithSignatures returns a copy of the claim with those of signatures that count and that it lacks. It adds none to a
+// fully signed claim, because every node verifies each one.
 func (claim *Claim) WithSignatures(signatures []ClaimSignature, predecessor *Claim) *Claim {
 	merged := *claim
 	merged.Signatures = slices.Clone(claim.Signatures)
 	for _, signature := range signatures {
 		isPresent := slices.ContainsFunc(merged.Signatures, func(other ClaimSignature) bool { return other.Signer == signature.Signer })
-		if !isPresent && claim.IsAuthority(signature.Signer, predecessor) {
+		if !isPresent && claim.IsAuthority(signature.Signer, predecessor) && !merged.IsFullySigned(predecessor) {
 			merged.Signatures = append(merged.Signatures, signature)
 		}
 	}
@@ -118,17 +119,46 @@ func (claim *Claim) IsFullySigned(predecessor *Claim) bool {
 
 // VerifySignatures checks that the claim is fully signed, and that every signature is valid and counts.
 func (claim *Claim) VerifySignatures(chainID string, genesisHash Hash, predecessor *Claim) error {
+	batch := claimBatch{chainID: chainID, genesisHash: genesisHash}
+	if err := batch.addClaim(claim, predecessor); err != nil {
+		return err
+	}
+	return batch.verifySignatures()
+}
+
+// claimBatch verifies the signatures of many claims together. checks[index] comes from claims[index].
+type claimBatch struct {
+	chainID     string
+	genesisHash Hash
+	checks      []SignatureCheck
+	claims      []*Claim
+}
+
+// addClaim checks that claim is fully signed and that every signature counts.
+func (batch *claimBatch) addClaim(claim, predecessor *Claim) error {
 	if !claim.IsFullySigned(predecessor) {
 		return fmt.Errorf("claim %d of validator %v is signed neither by its consensus key nor by a majority of its registered replica keys",
 			claim.Sequence, claim.Validator.Address())
 	}
-	signBytes := claim.SignBytes(chainID, genesisHash)
+	signBytes := claim.SignBytes(batch.chainID, batch.genesisHash)
 	for _, signature := range claim.Signatures {
-		if !claim.IsAuthority(signature.Signer, predecessor) || !signature.Signer.Verify(signBytes, signature.Signature) {
-			return fmt.Errorf("claim %d of validator %v has an invalid or unauthorized signature by %v", claim.Sequence, claim.Validator.Address(), signature.Signer)
+		if !claim.IsAuthority(signature.Signer, predecessor) {
+			return fmt.Errorf("claim %d of validator %v has an unauthorized signature by %v", claim.Sequence, claim.Validator.Address(), signature.Signer)
 		}
+		batch.checks = append(batch.checks, SignatureCheck{Key: signature.Signer, SignBytes: signBytes, Signature: signature.Signature})
+		batch.claims = append(batch.claims, claim)
 	}
 	return nil
+}
+
+func (batch *claimBatch) verifySignatures() error {
+	isValid, verdicts := VerifyBatch(batch.checks)
+	if isValid {
+		return nil
+	}
+	index := slices.Index(verdicts, false)
+	claim := batch.claims[index]
+	return fmt.Errorf("claim %d of validator %v has an invalid signature by %v", claim.Sequence, claim.Validator.Address(), batch.checks[index].Key)
 }
 
 // SignBytes covers every field but the signatures.

@@ -1,6 +1,8 @@
 package chain_test
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 
 	abci "github.com/cometbft/cometbft/abci/types"
@@ -13,12 +15,16 @@ import (
 
 // claimFixture builds claims of validator-1 for replicas a and b, and a third that has no key yet.
 type claimFixture struct {
-	t     *testing.T
+	t     testing.TB
 	state *chain.State
 }
 
 func (fixture *claimFixture) sign(sequence uint64, signerNames ...string) *chain.Claim {
-	validator, _ := chaintest.NewKey("validator-1")
+	return fixture.signForValidator("validator-1", sequence, signerNames...)
+}
+
+func (fixture *claimFixture) signForValidator(validatorName string, sequence uint64, signerNames ...string) *chain.Claim {
+	validator, _ := chaintest.NewKey(validatorName)
 	first, _ := chaintest.NewKey("a")
 	second, _ := chaintest.NewKey("b")
 	claim := &chain.Claim{Validator: validator, Sequence: sequence, Members: []chain.ClaimMember{{ReplicaKey: first}, {ReplicaKey: second}, {}}}
@@ -73,4 +79,44 @@ func TestCounterexample13ClaimCannotBeReplayed(t *testing.T) {
 	entry := fixture.state.Claims.Get(first.Validator)
 	require.EqualValues(t, 1, entry.GetInForce(4).Sequence)
 	require.EqualValues(t, 2, entry.GetInForce(5).Sequence)
+}
+
+// newMigrationClaims returns a state in which replicas a and b hold count validators, and their signed successor claims.
+func newMigrationClaims(t testing.TB, count int) (*chain.State, []*chain.Claim) {
+	fixture := &claimFixture{t, chaintest.NewChain(slices.Repeat([]int64{1}, count)...).State}
+	var first, second []*chain.Claim
+	for index := range count {
+		name := fmt.Sprint("validator-", index+1)
+		first, second = append(first, fixture.signForValidator(name, 1, name)), append(second, fixture.signForValidator(name, 2, "a", "b"))
+	}
+	fixture.commit(first...)
+	fixture.commit()
+	return fixture.state, second
+}
+
+func TestCheckClaimsNamesInvalidClaim(t *testing.T) {
+	state, claims := newMigrationClaims(t, 40)
+	require.NoError(t, state.CheckClaims(claims))
+	require.ErrorContains(t, state.CheckClaims([]*chain.Claim{claims[3], claims[3]}), "two claims")
+	claims[17].Signatures[1].Signature = claims[16].Signatures[1].Signature
+	require.ErrorContains(t, state.CheckClaims(claims), claims[17].Validator.Address().String()+" has an invalid signature")
+}
+
+func TestFullySignedClaimTakesNoMoreSignatures(t *testing.T) {
+	fixture := &claimFixture{t, chaintest.NewChain(1).State}
+	merged := fixture.sign(2).WithSignatures(fixture.sign(2, "a", "stranger", "b", "validator-1").Signatures, fixture.sign(1))
+	require.Equal(t, fixture.sign(2, "a", "b"), merged)
+}
+
+func BenchmarkCheckClaims(b *testing.B) {
+	state, claims := newMigrationClaims(b, 600)
+	for _, batchSize := range []int{1, len(claims)} {
+		b.Run(fmt.Sprint("batch=", batchSize), func(b *testing.B) {
+			for b.Loop() {
+				for batch := range slices.Chunk(claims, batchSize) {
+					require.NoError(b, state.CheckClaims(batch))
+				}
+			}
+		})
+	}
 }

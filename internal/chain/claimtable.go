@@ -2,6 +2,7 @@ package chain
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -89,9 +90,27 @@ func (table *ClaimTable) Apply(height int64, claims []*Claim) (*ClaimTable, erro
 }
 
 // CheckClaim reports whether claim may be committed in the block after state.
-func (state *State) CheckClaim(claim *Claim) error {
+func (state *State) CheckClaim(claim *Claim) error { return state.CheckClaims([]*Claim{claim}) }
+
+// CheckClaims reports whether claims may be committed together in the block after state.
+func (state *State) CheckClaims(claims []*Claim) error {
+	batch := claimBatch{chainID: state.ChainID, genesisHash: state.GenesisHash}
+	claimants := make(map[PublicKey]bool, len(claims))
+	for _, claim := range claims {
+		if claimants[claim.Validator] {
+			return fmt.Errorf("block has two claims for validator %v", claim.Validator.Address())
+		}
+		claimants[claim.Validator] = true
+		entry := state.Claims.Get(claim.Validator)
+		if err := cmp.Or(state.checkSuccession(entry, claim), batch.addClaim(claim, entry.Latest)); err != nil {
+			return err
+		}
+	}
+	return batch.verifySignatures()
+}
+
+func (state *State) checkSuccession(entry ClaimEntry, claim *Claim) error {
 	address := claim.Validator.Address()
-	entry := state.Claims.Get(claim.Validator)
 	if _, found := state.NextValidators.IndexOf(address); !found && entry.Latest == nil {
 		return fmt.Errorf("first claim names %v, which is not a validator at height %d", address, state.Height+2)
 	}
@@ -101,7 +120,7 @@ func (state *State) CheckClaim(claim *Claim) error {
 	if entry.EffectiveHeight > state.Height+1 {
 		return fmt.Errorf("latest claim of validator %v is not in force before height %d", address, entry.EffectiveHeight)
 	}
-	return claim.VerifySignatures(state.ChainID, state.GenesisHash, entry.Latest)
+	return nil
 }
 
 // ToProto converts the table to its wire form, ordered by validator key.

@@ -129,7 +129,11 @@ func listItems[Key comparable, Item any](pool *pool, entries map[Key]poolEntry[I
 }
 
 func (pool *pool) listValidClaims(state *chain.State) []*chain.Claim {
-	return slices.DeleteFunc(listItems(pool, pool.claims, false, MaxBlockClaims), func(claim *chain.Claim) bool { return state.CheckClaim(claim) != nil })
+	claims := listItems(pool, pool.claims, false, MaxBlockClaims)
+	if state.CheckClaims(claims) == nil {
+		return claims
+	}
+	return slices.DeleteFunc(claims, func(claim *chain.Claim) bool { return state.CheckClaim(claim) != nil })
 }
 
 func (pool *pool) listValidEvidence(state *chain.State) []*chain.Evidence {

@@ -77,7 +77,7 @@ func validateContent(state *chain.State, block *chain.Block, id chain.BlockID, v
 			return fmt.Errorf("last commit: %w", err)
 		}
 	}
-	return errors.Join(validateClaims(state, block.Claims), validateEvidence(state, block.Evidence))
+	return errors.Join(state.CheckClaims(block.Claims), validateEvidence(state, block.Evidence))
 }
 
 // selectUnverified returns the votes of commit that verified does not hold with the same signature.
@@ -92,20 +92,6 @@ func selectUnverified(commit, verified *chain.VoteGroup) *chain.VoteGroup {
 		}
 	}
 	return commit.Select(signers)
-}
-
-func validateClaims(state *chain.State, claims []*chain.Claim) error {
-	claimants := map[chain.PublicKey]bool{}
-	for _, claim := range claims {
-		if claimants[claim.Validator] {
-			return fmt.Errorf("block has two claims for validator %v", claim.Validator.Address())
-		}
-		claimants[claim.Validator] = true
-		if err := state.CheckClaim(claim); err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 func validateEvidence(state *chain.State, list []*chain.Evidence) error {
