@@ -3,11 +3,9 @@ package signer_test
 
 import (
 	"fmt"
-	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
-	"strings"
 	"testing"
 	"time"
 
@@ -15,20 +13,17 @@ import (
 
 	"github.com/haltsafe/haltsafe/internal/signer/client"
 	"github.com/haltsafe/haltsafe/internal/signer/keystore"
-	"github.com/haltsafe/haltsafe/internal/testnet/link"
-	"github.com/haltsafe/haltsafe/internal/testnet/supervisor"
+	"github.com/haltsafe/haltsafe/internal/testnet/signercluster"
 )
 
 const (
 	chainID     = "test-1"
 	waitTimeout = time.Minute
-	replicaPort = "26680"
-	metricsPort = "26690"
 )
 
 var (
 	executable   string
-	replicaNames = []string{"a", "b", "w"}
+	replicaNames = signercluster.ReplicaNames
 )
 
 func TestMain(m *testing.M) {
@@ -44,33 +39,31 @@ func TestMain(m *testing.M) {
 	m.Run()
 }
 
-// cluster is two key holders and a witness, each with its own loopback address.
+// cluster fails its test if a command fails.
 type cluster struct {
-	t              testing.TB
-	directory      string
-	passphraseFile string
-	subnet         *link.Subnet
-	hosts          map[string]string
-	processes      map[string]*supervisor.Process
+	*signercluster.Cluster
+	t *testing.T
 }
 
 // initCluster runs `signer init`. An empty passphraseFile stands for an identity, which unlocks faster.
-func initCluster(t testing.TB, name, passphraseFile string) *cluster {
-	subnet, err := link.ReserveSubnet()
-	require.NoError(t, err)
-	t.Cleanup(func() { subnet.Close() })
-	c := &cluster{t: t, directory: t.TempDir(), passphraseFile: passphraseFile, subnet: subnet, hosts: map[string]string{}, processes: map[string]*supervisor.Process{}}
+func initCluster(t *testing.T, name, passphraseFile string) *cluster {
+	directory := t.TempDir()
 	if passphraseFile == "" {
-		c.passphraseFile = c.join("identity")
-		_, err := keystore.GenerateSecretFile(c.passphraseFile)
+		passphraseFile = filepath.Join(directory, "identity")
+		_, err := keystore.GenerateSecretFile(passphraseFile)
 		require.NoError(t, err)
 	}
-	for index, replica := range replicaNames {
-		c.hosts[replica] = subnet.GetAddress(index).String()
-	}
-	c.run("signer", "init", "--dir", c.directory, "--name", name,
-		"--replica", "a="+c.getAddress("a"), "--replica", "b="+c.getAddress("b"), "--witness", "w="+c.getAddress("w"))
-	return c
+	created, err := signercluster.Init(t.Context(), signercluster.Options{Name: name, Executable: executable, Directory: directory, PassphraseFile: passphraseFile})
+	require.NoError(t, err)
+	t.Cleanup(func() {
+		require.NoError(t, created.Close())
+		for _, replica := range replicaNames {
+			if content, _ := os.ReadFile(created.GetLogPath(replica)); t.Failed() {
+				t.Logf("%s:\n%s", created.GetLogPath(replica), content[max(0, len(content)-3000):])
+			}
+		}
+	})
+	return &cluster{created, t}
 }
 
 func startCluster(t *testing.T, name string) *cluster {
@@ -79,80 +72,34 @@ func startCluster(t *testing.T, name string) *cluster {
 	return c
 }
 
-func (c *cluster) join(names ...string) string {
-	return filepath.Join(append([]string{c.directory}, names...)...)
-}
-
-func (c *cluster) getAddress(replica string) string {
-	return net.JoinHostPort(c.hosts[replica], replicaPort)
-}
-
-func (c *cluster) getEnvironment() string {
-	return keystore.PassphraseFileVariable + "=" + c.passphraseFile
-}
-
-func (c *cluster) startAll() {
-	for _, replica := range replicaNames {
-		c.startReplica(replica, c.join(replica))
-	}
-	c.waitUntilReady()
-}
+func (c *cluster) startAll() { require.NoError(c.t, c.StartAll(c.t.Context())) }
 
 func (c *cluster) startReplica(replica, home string) {
-	logPath := c.join(replica + ".log")
-	process := supervisor.NewProcess(supervisor.Command{
-		Executable: executable, Environment: []string{c.getEnvironment()}, LogPath: logPath,
-		Arguments: []string{"signer", "start", "--home", home, "--metrics-listen", net.JoinHostPort(c.hosts[replica], metricsPort)},
-	})
-	require.NoError(c.t, process.Start())
-	c.processes[replica] = process
-	c.t.Cleanup(func() {
-		process.Stop()
-		if content, _ := os.ReadFile(logPath); c.t.Failed() {
-			c.t.Logf("%s:\n%s", logPath, content[max(0, len(content)-3000):])
-		}
-	})
+	require.NoError(c.t, c.StartReplica(replica, home))
 }
 
-func (c *cluster) stopReplicas(replicas ...string) {
-	for _, replica := range replicas {
-		c.processes[replica].Stop()
-	}
-}
-
-func (c *cluster) execute(arguments ...string) (output string, err error) {
-	command := exec.CommandContext(c.t.Context(), executable, arguments...)
-	command.Env = append(os.Environ(), c.getEnvironment())
-	var diagnostics strings.Builder
-	command.Stderr = &diagnostics
-	content, err := command.Output()
-	if err != nil {
-		err = fmt.Errorf("haltsafe %s: %w\n%s%s", strings.Join(arguments, " "), err, content, diagnostics.String())
-	}
-	return string(content), err
-}
-
-func (c *cluster) run(arguments ...string) string {
+func (c *cluster) run(arguments ...string) {
 	c.t.Helper()
-	output, err := c.execute(arguments...)
+	_, err := c.RunCommand(c.t.Context(), arguments...)
 	require.NoError(c.t, err)
-	return output
 }
 
 func (c *cluster) runAdmin(arguments ...string) string {
 	c.t.Helper()
-	return c.run(append(arguments, "--home", c.join("admin"))...)
+	output, err := c.RunAdminCommand(c.t.Context(), arguments...)
+	require.NoError(c.t, err)
+	return output
 }
 
 func (c *cluster) requireAdminFailure(expected string, arguments ...string) {
 	c.t.Helper()
-	_, err := c.execute(append(arguments, "--home", c.join("admin"))...)
+	_, err := c.RunAdminCommand(c.t.Context(), arguments...)
 	require.ErrorContains(c.t, err, expected)
 }
 
 func (c *cluster) waitUntilReady() {
 	c.t.Helper()
-	c.runAdmin("signer", "status", "--wait", waitTimeout.String())
+	require.NoError(c.t, c.WaitUntilReady(c.t.Context()))
 }
 
 func (c *cluster) generateKey(name string, flags ...string) client.Credential {

@@ -3,7 +3,6 @@ package signer_test
 import (
 	"io"
 	"log/slog"
-	"net"
 	"net/http"
 	"os"
 	"regexp"
@@ -27,12 +26,12 @@ func TestRollingRestartKeepsSigningAndMarks(t *testing.T) {
 		if replica == "a" {
 			survivor = replicaB
 		}
-		c.stopReplicas(replica)
+		c.StopReplicas(replica)
 		requireSignature(t, credential, survivor, newPrevote(height, 1))
 		screen := c.runAdmin("signer", "status")
 		require.Contains(t, screen, "One more failure would stop signing")
 		require.Contains(t, screen, "haltsafe signer replace "+replica)
-		c.startReplica(replica, c.join(replica))
+		c.startReplica(replica, c.Join(replica))
 		c.waitUntilReady()
 		requireRefusal(t, credential, newPrevote(height, 2), "closed|the slot holds")
 	}
@@ -44,10 +43,10 @@ func TestColdStartWithoutChainStaysFenced(t *testing.T) {
 	c := startCluster(t, "main")
 	credential := c.generateKey("one")
 	requireSignature(t, credential, replicaA, newPrevote(1, 1))
-	c.stopReplicas(replicaNames...)
+	c.StopReplicas(replicaNames...)
 	c.requireAdminFailure("no replica of cluster", "signer", "status")
 	for _, replica := range replicaNames {
-		c.startReplica(replica, c.join(replica))
+		c.startReplica(replica, c.Join(replica))
 		c.waitForHTTP(replica, "/healthz", http.StatusOK)
 	}
 	requireRefusal(t, credential, newPrevote(2, 1), "fenced")
@@ -59,18 +58,18 @@ func TestAbsentReplicaLearnsChangesFromPeers(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, "main")
 	removed := c.generateKey("removed")
-	c.stopReplicas("b")
+	c.StopReplicas("b")
 	added, revoked := c.generateKey("added"), c.issueCredential("retired-node", "added")
 	c.runAdmin("signer", "credential", "revoke", "retired-node")
 	c.requireAdminFailure("repeat with --yes", "key", "remove", "removed")
 	c.runAdmin("key", "remove", "removed", "--yes")
 
 	// No admin command runs from here on.
-	c.startReplica("b", c.join("b"))
+	c.startReplica("b", c.Join("b"))
 	requireSignature(t, added, replicaB, newPrevote(1, 1))
 	requireRefusal(t, revoked, newPrevote(2, 1), "is revoked")
 	requireRefusal(t, removed, newPrevote(2, 1), "has no key")
-	require.NoFileExists(t, c.join("b", "keys", removed.PublicKey.Address().String()+".key.age"))
+	require.NoFileExists(t, c.Join("b", "keys", removed.PublicKey.Address().String()+".key.age"))
 }
 
 func TestRevocationClosesOpenConnection(t *testing.T) {
@@ -93,14 +92,14 @@ func TestRotationShutsOutEarlierCertificates(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, "main")
 	credential := c.generateKey("one")
-	c.runAdmin("signer", "backup", "--output", c.join("admin.zip"))
+	c.runAdmin("signer", "backup", "--output", c.Join("admin.zip"))
 	for index, name := range append([]string{"admin"}, replicaNames...) {
 		c.runAdmin("signer", "credential", "rotate", name)
 		requireSignature(t, credential, replicaA, newPrevote(int64(index+1), 1))
 		c.waitUntilReady()
 	}
-	c.run("signer", "restore", c.join("admin.zip"), "--home", c.join("old-admin"))
-	_, err := c.execute("signer", "status", "--home", c.join("old-admin"))
+	c.run("signer", "restore", c.Join("admin.zip"), "--home", c.Join("old-admin"))
+	_, err := c.RunCommand(t.Context(), "signer", "status", "--home", c.Join("old-admin"))
 	require.ErrorContains(t, err, "is revoked")
 }
 
@@ -108,16 +107,16 @@ func TestRestoredReplicaRejoinsWithCurrentMark(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, "main")
 	credential := c.generateKey("one")
-	c.run("signer", "backup", "--home", c.join("a"), "--output", c.join("a.zip"))
+	c.run("signer", "backup", "--home", c.Join("a"), "--output", c.Join("a.zip"))
 	requireSignature(t, credential, replicaA, newPrevote(1, 1))
-	c.stopReplicas("a")
-	_, err := c.execute("signer", "restore", c.join("a.zip"), "--home", c.join("a"))
+	c.StopReplicas("a")
+	_, err := c.RunCommand(t.Context(), "signer", "restore", c.Join("a.zip"), "--home", c.Join("a"))
 	require.ErrorContains(t, err, "is not empty")
-	require.NoError(t, os.RemoveAll(c.join("a")))
-	c.run("signer", "restore", c.join("a.zip"), "--home", c.join("a"))
-	c.startReplica("a", c.join("a"))
+	require.NoError(t, os.RemoveAll(c.Join("a")))
+	c.run("signer", "restore", c.Join("a.zip"), "--home", c.Join("a"))
+	c.startReplica("a", c.Join("a"))
 	c.waitUntilReady()
-	c.stopReplicas("b")
+	c.StopReplicas("b")
 	require.ErrorContains(t, requestVote(t.Context(), credential, replicaA, newPrevote(1, 2)), "closed")
 	requireSignature(t, credential, replicaA, newPrevote(2, 1))
 }
@@ -128,16 +127,16 @@ func TestReplacementJoinsAtNewAddress(t *testing.T) {
 	original := c.generateKey("hub", "--stock")
 	node := startClient(t, original)
 	requireSignature(t, original, replicaB, newPrevote(1, 1))
-	c.stopReplicas("b")
-	c.hosts["b"] = c.subnet.GetAddress(len(replicaNames)).String()
-	c.runAdmin("signer", "replace", "b", "--output", c.join("new-b"), "--address", c.getAddress("b"))
-	c.startReplica("b", c.join("new-b"))
+	c.StopReplicas("b")
+	c.AssignNewHost("b")
+	c.runAdmin("signer", "replace", "b", "--output", c.Join("new-b"), "--address", c.GetAddress("b"))
+	c.startReplica("b", c.Join("new-b"))
 	c.waitUntilReady()
 	require.Eventually(t, func() bool {
 		replica := node.GetStatus().Replicas[replicaB]
-		return replica.Connected && replica.Address == c.getAddress("b")
+		return replica.Connected && replica.Address == c.GetAddress("b")
 	}, waitTimeout, 20*time.Millisecond, "a running node follows the new address")
-	c.stopReplicas("a")
+	c.StopReplicas("a")
 	credential := c.issueCredential("node", "hub")
 	require.Regexp(t, "closed|the slot holds", requestVote(t.Context(), credential, replicaB, newPrevote(1, 2)))
 	requireSignature(t, credential, replicaB, newPrevote(2, 1))
@@ -160,7 +159,7 @@ func startClient(t *testing.T, credential client.Credential) *client.Client {
 func (c *cluster) waitForHTTP(replica, path string, expectedStatus int) (body string) {
 	c.t.Helper()
 	require.Eventually(c.t, func() bool {
-		response, err := http.Get("http://" + net.JoinHostPort(c.hosts[replica], metricsPort) + path)
+		response, err := http.Get("http://" + c.GetMetricsAddress(replica) + path)
 		if err != nil {
 			return false
 		}
@@ -176,7 +175,7 @@ func TestAlertRulesAndManualMatchExportedMetrics(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, "main")
 	requireSignature(t, c.generateKey("hub", "--stock"), replicaA, newPrevote(42, 1))
-	c.runAdmin("signer", "attach", "--key", "hub", "--replica", "a", "--privval", "unix://"+c.join("absent.sock"))
+	c.runAdmin("signer", "attach", "--key", "hub", "--replica", "a", "--privval", "unix://"+c.Join("absent.sock"))
 	c.waitForHTTP("a", "/readyz", http.StatusOK)
 	metrics := c.waitForHTTP("a", "/metrics", http.StatusOK)
 	require.Regexp(t, `haltsafe_signer_key_mark_height\{.*key="hub"\} 42\n`, metrics)

@@ -74,7 +74,7 @@ func TestKeysAreEncryptedAndAbsentFromWitness(t *testing.T) {
 	exported := filepath.Join(t.TempDir(), "key")
 	c.runAdmin("key", "export", "hub", "--format", "tmkms", "--key-file", exported, "--state-file", exported+".json")
 	encodings := listEncodings(t, exported)
-	require.NoError(t, filepath.WalkDir(c.directory, func(path string, entry fs.DirEntry, err error) error {
+	require.NoError(t, filepath.WalkDir(c.Directory, func(path string, entry fs.DirEntry, err error) error {
 		if err != nil || entry.IsDir() {
 			return err
 		}
@@ -87,11 +87,11 @@ func TestKeysAreEncryptedAndAbsentFromWitness(t *testing.T) {
 		}
 		return err
 	}))
-	require.NoDirExists(t, c.join("w", "keys"))
+	require.NoDirExists(t, c.Join("w", "keys"))
 
-	c.stopReplicas("a")
+	c.StopReplicas("a")
 	require.NoError(t, os.WriteFile(passphraseFile, []byte("incorrect"), 0o600))
-	_, err := c.execute("signer", "start", "--home", c.join("a"))
+	_, err := c.RunCommand(t.Context(), "signer", "start", "--home", c.Join("a"))
 	require.ErrorContains(t, err, "wrong passphrase")
 }
 

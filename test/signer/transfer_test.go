@@ -10,11 +10,7 @@ import (
 )
 
 func (c *cluster) getTransferFlags() []string {
-	return []string{"hub", "--format", "cometbft", "--key-file", c.join("priv_validator_key.json"), "--state-file", c.join("priv_validator_state.json")}
-}
-
-func (c *cluster) getMigrationArguments(target *cluster) []string {
-	return []string{"key", "migrate", "--to", target.join("admin"), "--to-passphrase-file", target.passphraseFile}
+	return []string{"hub", "--format", "cometbft", "--key-file", c.Join("priv_validator_key.json"), "--state-file", c.Join("priv_validator_state.json")}
 }
 
 func TestExportRetiresKeyAndImportKeepsMark(t *testing.T) {
@@ -27,7 +23,7 @@ func TestExportRetiresKeyAndImportKeepsMark(t *testing.T) {
 		require.Contains(t, source.runAdmin(export...), "retired at mark 7/0/prevote")
 		requireRefusal(t, original, newPrevote(8, 1), "retired")
 	}
-	source.requireAdminFailure("was exported to a file", source.getMigrationArguments(target)...)
+	source.requireAdminFailure("was exported to a file", target.GetMigrationArguments()...)
 
 	importKey := append([]string{"key", "import", "--chain-id", chainID, "--stock"}, source.getTransferFlags()...)
 	target.runAdmin(importKey...)
@@ -38,11 +34,11 @@ func TestExportRetiresKeyAndImportKeepsMark(t *testing.T) {
 	requireRefusal(t, imported, newPrevote(8, 2), "closed|the slot holds")
 
 	// The old state file must not unfence a cluster that has since lost its logs.
-	target.stopReplicas(replicaNames...)
+	target.StopReplicas(replicaNames...)
 	for _, replica := range replicaNames {
-		target.run("signer", "backup", "--home", target.join(replica), "--output", target.join("backup.zip"))
-		target.run("signer", "restore", target.join("backup.zip"), "--home", target.join("restored", replica))
-		target.startReplica(replica, target.join("restored", replica))
+		target.run("signer", "backup", "--home", target.Join(replica), "--output", target.Join("backup.zip"))
+		target.run("signer", "restore", target.Join("backup.zip"), "--home", target.Join("restored", replica))
+		target.startReplica(replica, target.Join("restored", replica))
 		target.waitForHTTP(replica, "/healthz", http.StatusOK)
 	}
 	target.runAdmin(importKey...)
@@ -67,17 +63,17 @@ func TestStockMigrationNeverGivesTwoSigners(t *testing.T) {
 		}
 	}
 	for _, target := range []*cluster{second, third} {
-		first.runAdmin(append(first.getMigrationArguments(target), "--prepare")...)
+		first.runAdmin(append(target.GetMigrationArguments(), "--prepare")...)
 		credentials[target] = target.issueCredential("node", "hub")
 		requireOnlySigner(first)
 	}
-	first.runAdmin(first.getMigrationArguments(second)...)
+	first.runAdmin(second.GetMigrationArguments()...)
 	requireOnlySigner(second)
-	first.requireAdminFailure("has moved to cluster", first.getMigrationArguments(third)...)
+	first.requireAdminFailure("has moved to cluster", third.GetMigrationArguments()...)
 	requireOnlySigner(second)
-	second.runAdmin(second.getMigrationArguments(third)...)
-	first.runAdmin(first.getMigrationArguments(second)...)
+	second.runAdmin(third.GetMigrationArguments()...)
+	first.runAdmin(second.GetMigrationArguments()...)
 	requireOnlySigner(third)
-	third.runAdmin(third.getMigrationArguments(first)...)
+	third.runAdmin(first.GetMigrationArguments()...)
 	requireOnlySigner(first)
 }

@@ -1,0 +1,131 @@
+package waitbench
+
+import (
+	"context"
+	"crypto/ed25519"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/signer/interchange"
+	"github.com/haltsafe/haltsafe/internal/signer/protocol"
+	"github.com/haltsafe/haltsafe/internal/testnet/homes"
+	"github.com/haltsafe/haltsafe/internal/testnet/signercluster"
+)
+
+// newSetupSuite follows steps 1 to 4 of docs/signer-setup.md.
+func newSetupSuite(keyCount int) suite {
+	return suite{fmt.Sprint("setup/keys=", keyCount), func(ctx context.Context, bench *bench) error {
+		cluster, err := bench.startCluster(ctx, "main")
+		if err != nil {
+			return err
+		}
+		defer cluster.Close()
+		names := listKeyNames(keyCount)
+		if err := bench.timeCommand(ctx, cluster, append([]string{"key", "generate", "--chain-id", homes.ChainID}, names...)); err != nil {
+			return err
+		}
+		arguments := []string{"signer", "credential", "issue", "--node-home", cluster.Join("nodes", "{name}")}
+		for _, name := range names {
+			arguments = append(arguments, "primary-"+name+"="+name, "standby-"+name+"="+name)
+		}
+		return bench.timeCommand(ctx, cluster, arguments)
+	}}
+}
+
+// newImportSuite imports stock keys from tmkms files, and moves them to a second cluster.
+func newImportSuite(keyCount int) suite {
+	return suite{fmt.Sprint("import/keys=", keyCount), func(ctx context.Context, bench *bench) error {
+		source, err := bench.startCluster(ctx, "source")
+		if err != nil {
+			return err
+		}
+		defer source.Close()
+		if err := bench.timeImport(ctx, source, listKeyNames(keyCount)); err != nil {
+			return err
+		}
+		target, err := bench.startCluster(ctx, "target")
+		if err != nil {
+			return err
+		}
+		defer target.Close()
+		if err := bench.timeCommand(ctx, source, target.GetMigrationArguments()); err != nil {
+			return err
+		}
+		return bench.timeStatusAndRestart(ctx, target, keyCount)
+	}}
+}
+
+// startCluster uses a passphrase, so that the timings include its stretching.
+func (bench *bench) startCluster(ctx context.Context, name string) (cluster *signercluster.Cluster, err error) {
+	directory := filepath.Join(bench.directory, name)
+	options := signercluster.Options{Name: name, Executable: bench.Executable, Directory: directory, PassphraseFile: directory + ".passphrase"}
+	if err := os.WriteFile(options.PassphraseFile, []byte(rand.Text()), 0o600); err != nil {
+		return nil, err
+	}
+	err = bench.timeStep("signer init and start: "+name, func() error {
+		if cluster, err = signercluster.Init(ctx, options); err != nil {
+			return err
+		}
+		return cluster.StartAll(ctx)
+	})
+	if err != nil && cluster != nil {
+		return nil, errors.Join(err, cluster.Close())
+	}
+	return cluster, err
+}
+
+// timeCommand names the step after the first two arguments.
+func (bench *bench) timeCommand(ctx context.Context, cluster *signercluster.Cluster, arguments []string) error {
+	return bench.timeStep(strings.Join(arguments[:2], " "), func() error {
+		_, err := cluster.RunAdminCommand(ctx, arguments...)
+		return err
+	})
+}
+
+func (bench *bench) timeImport(ctx context.Context, cluster *signercluster.Cluster, names []string) error {
+	history := protocol.History{Mark: chain.Position{Height: 7, Step: chain.StepPrevote}}
+	for _, name := range names {
+		publicKey, privateKey, err := ed25519.GenerateKey(nil)
+		if err != nil {
+			return err
+		}
+		path, record := filepath.Join(bench.directory, name), interchange.Record{PublicKey: chain.PublicKey(publicKey), History: history}
+		if err := errors.Join(interchange.WriteKey(interchange.FormatTmkms, path+".key", privateKey),
+			interchange.WriteRecords(interchange.FormatTmkms, path+".json", interchange.Chain{ID: homes.ChainID}, record)); err != nil {
+			return err
+		}
+	}
+	path := filepath.Join(bench.directory, "{name}")
+	return bench.timeCommand(ctx, cluster, append([]string{
+		"key", "import", "--chain-id", homes.ChainID, "--stock", "--format", "tmkms", "--key-file", path + ".key", "--state-file", path + ".json",
+	}, names...))
+}
+
+func (bench *bench) timeStatusAndRestart(ctx context.Context, cluster *signercluster.Cluster, keyCount int) error {
+	if err := bench.timeStep("signer status", func() error {
+		output, err := cluster.RunAdminCommand(ctx, "signer", "status")
+		if expected := fmt.Sprintf("%d of %d keys can sign", keyCount, keyCount); err == nil && !strings.Contains(output, expected) {
+			return fmt.Errorf("output is %.500q, expected %q in it", output, expected)
+		}
+		return err
+	}); err != nil {
+		return err
+	}
+	replica := signercluster.ReplicaNames[0]
+	cluster.StopReplicas(replica)
+	return bench.timeStep("replica restart", func() error {
+		return errors.Join(cluster.StartReplica(replica, cluster.Join(replica)), cluster.WaitUntilReady(ctx))
+	})
+}
+
+func listKeyNames(count int) (names []string) {
+	for index := range count {
+		names = append(names, homes.FormatKeyName(index+1))
+	}
+	return names
+}
