@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -96,8 +97,8 @@ func (server *server) serveNode(ctx context.Context, connection *transport.Conne
 	connection.Send(transport.KindHello, protocol.EncodeJSON(server.home.GetRegistry().Cluster))
 	return connection.Serve(ctx, func(frames []transport.Frame) error {
 		keys := *server.keys.Load()
-		messages := make([]*protocol.NodeFrame, len(frames))
-		for index, frame := range frames {
+		messages := make([]*protocol.NodeFrame, 0, len(frames))
+		for _, frame := range frames {
 			if frame.Kind != transport.KindMessage {
 				return newKindError(frame, pki.RoleNode)
 			}
@@ -107,14 +108,28 @@ func (server *server) serveNode(ctx context.Context, connection *transport.Conne
 			}
 			key, found := keys[message.Key]
 			if !found {
-				return fmt.Errorf("this replica has no key with ID %v: check the key and the chain ID", message.Key)
+				err := fmt.Errorf("this replica has no key with ID %v: check the key and the chain ID", message.Key)
+				if !server.isAwaitingKey(connection.Remote, message.Key) {
+					return err
+				}
+				// The node repeats its hello. If hundreds had to redial instead, their handshakes would starve the import.
+				node.send(&protocol.ReplicaFrame{Key: message.Key, Control: &protocol.ReplicaControl{Error: err.Error()}})
+				continue
 			}
 			if !permitted[key.PublicKey] {
 				return fmt.Errorf("%v is not authorized for the key with ID %v", connection.Remote, message.Key)
 			}
-			messages[index] = message
+			messages = append(messages, message)
 		}
 		server.handleNodeFrames(node, messages...)
 		return nil
+	})
+}
+
+// isAwaitingKey reports whether id may be a key of subject that is still on its way to this replica.
+func (server *server) isAwaitingKey(subject pki.Subject, id protocol.KeyID) bool {
+	return slices.ContainsFunc(subject.Keys, func(publicKey chain.PublicKey) bool {
+		key, found := server.home.GetRegistry().Keys[publicKey]
+		return !found || !key.Removed && key.ID() == id
 	})
 }
