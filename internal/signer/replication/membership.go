@@ -7,6 +7,12 @@ import (
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 )
 
+// A heartbeat repeats the Joins of at least minJoinKeyCount keys, and maxJoinHeartbeatCount heartbeats those of all.
+const (
+	minJoinKeyCount       = 64
+	maxJoinHeartbeatCount = 8
+)
+
 // group is this process's part in signing the heights of one claim. Groups share the key's record,
 // which only makes each of them stricter, and are otherwise independent.
 type group struct {
@@ -120,6 +126,17 @@ func (replica *Replica) sendJoins(key *keyState) {
 	}
 }
 
+// repeatJoins covers the next keys in turn. A fenced key repeats its Join for as long as it is fenced, so
+// doing that for all at every heartbeat would occupy the target of a large migration.
+func (replica *Replica) repeatJoins() {
+	keyCount := len(replica.activeKeys)
+	for range min(keyCount, max(minJoinKeyCount, keyCount/maxJoinHeartbeatCount+1)) {
+		replica.nextJoinIndex %= keyCount
+		replica.sendJoins(replica.activeKeys[replica.nextJoinIndex])
+		replica.nextJoinIndex++
+	}
+}
+
 // sendJoinsTo asks a live peer to register this incarnation wherever it has not. A Join also tells a
 // restarted peer about the key's claims.
 func (replica *Replica) sendJoinsTo(peer *peer, key *keyState) {
@@ -147,6 +164,10 @@ func (replica *Replica) sendJoin(peer *peer, key *keyState, group *group, replyT
 		HolderAlive: peer.isAlive(group.table[peer.index].Random, replica.now), Missing: key.missing,
 	}
 	if replyTo != (chain.Incarnation{}) {
+		// The request has named the latest claim, so its sender has the claims, which are most of a Join's bytes.
+		if group == key.latest {
+			join.Claims = chain.ClaimEntry{}
+		}
 		join.State = replica.getState(key, group)
 		join.History, join.Restored, join.Imported, join.Retired = key.History, key.restored, key.imported, key.isRetired(group)
 		if key.Stock {

@@ -60,6 +60,8 @@ type Replica struct {
 	pending, inFlight *batch
 	hasWritten        bool
 	nextHeartbeat     time.Duration
+	// nextJoinIndex is the index in activeKeys at which repeatJoins continues.
+	nextJoinIndex int
 	// nextTakeover is the earliest time at which a passive stock node's request may be due, or zero.
 	nextTakeover time.Duration
 
@@ -198,9 +200,7 @@ func (replica *Replica) HandleTick(now time.Duration) {
 	for _, peer := range replica.peers {
 		replica.getFrame(peer)
 	}
-	for _, key := range replica.activeKeys {
-		replica.sendJoins(key)
-	}
+	replica.repeatJoins()
 }
 
 // Flush returns the output of all calls since the last one. Calling it once for many inputs gives one
