@@ -14,8 +14,9 @@ const (
 	// maxParkedRequests bounds, per chain, the requests that wait for a certificate. The oldest is
 	// dropped, and its node repeats it.
 	maxParkedRequests = 4096
-	// maxUploadRequests is the number of parked requests whose nodes are asked to upload.
-	maxUploadRequests = 3
+	// maxUploadRequests is the number of parked requests whose nodes are asked to upload, per uploadRequestInterval.
+	maxUploadRequests     = 3
+	uploadRequestInterval = 100 * time.Millisecond
 	// maxWaiters bounds the requests that wait for one slot. The oldest is dropped.
 	maxWaiters = 2 * MaxNodesPerKey
 	// forwardInterval is the least time between two forwards of one vote. Nodes repeat unanswered requests.
@@ -144,6 +145,10 @@ func (replica *Replica) parkRequest(request *request) {
 		state.parked = state.parked[1:]
 	}
 	state.parked = append(state.parked, request)
+	// The nodes that were asked may have died, and a repeated request carries no certificate unasked.
+	if replica.now >= state.nextUploadRequest {
+		state.uploadRequestCount, state.nextUploadRequest = 0, replica.now+uploadRequestInterval
+	}
 	if state.uploadRequestCount < maxUploadRequests {
 		state.uploadRequestCount++
 		replica.refuseRequest(request, protocol.VoteReply{Outcome: protocol.OutcomeNeedsCertificates})

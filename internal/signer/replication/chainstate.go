@@ -3,6 +3,7 @@ package replication
 import (
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
@@ -29,9 +30,11 @@ type chainState struct {
 
 	// nodes are in the order of attachment. The first few upload certificates.
 	nodes []*attachment
-	// parked holds the requests that wait for a certificate. uploadRequestCount counts those told so since the last upload.
+	// parked holds the requests that wait for a certificate. uploadRequestCount counts those told so since the last upload,
+	// and returns to zero at nextUploadRequest.
 	parked             []*request
 	uploadRequestCount int
+	nextUploadRequest  time.Duration
 }
 
 func (replica *Replica) getChain(id string) *chainState {

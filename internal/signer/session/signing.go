@@ -94,12 +94,19 @@ func (session *Session) sendRequest(endpoint *endpoint, request *pendingRequest,
 	session.sendFrame(endpoint, frame)
 }
 
+// resendRequest assumes that earlier uploads were lost, but keeps to the upload policy. If every node
+// repeated its certificates, a slow replica would become slower still.
+func (session *Session) resendRequest(endpoint *endpoint, request *pendingRequest) {
+	endpoint.uploaded = protocol.Ranks{}
+	session.sendRequest(endpoint, request, false)
+}
+
 // resendUnblocked repeats the requests that a replica's new status may let through.
 func (session *Session) resendUnblocked(endpoint *endpoint, previous *protocol.KeyStatus) {
 	for _, request := range session.signing.requests {
 		wasBlocked := previous == nil || !canSign(previous, request) || previous.Burn != endpoint.status.Burn
 		if wasBlocked && !request.isConcluded && canSign(endpoint.status, request) {
-			session.sendRequest(endpoint, request, true)
+			session.resendRequest(endpoint, request)
 		}
 	}
 }
@@ -208,7 +215,7 @@ func (session *Session) repeatRequest(request *pendingRequest) {
 	}
 	for _, endpoint := range session.endpoints {
 		if canAnswer(endpoint) {
-			session.sendRequest(endpoint, request, true)
+			session.resendRequest(endpoint, request)
 		}
 	}
 }
