@@ -1,7 +1,6 @@
 package replication_test
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
@@ -34,10 +33,7 @@ func TestSplitSlotIsContestedAndPrecommitFollows(t *testing.T) {
 }
 
 func TestBurstNeedsTwoFlushesAndOneCopyOfEachCertificate(t *testing.T) {
-	var keys []signertest.Key
-	for index := range 60 {
-		keys = append(keys, signertest.NewKey(fmt.Sprint(index), false))
-	}
+	keys := newKeys(60)
 	world, cluster := startCluster(t, 3, keys...)
 	a := cluster.Replicas[indexA]
 	a.IsDiskStalled = true

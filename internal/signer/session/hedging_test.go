@@ -133,3 +133,23 @@ func TestOtherHolderLearnsWhetherPrimaryIsSilent(t *testing.T) {
 	require.False(t, isPrimarySilentAt(network.getHeight()))
 	require.True(t, isPrimarySilentAt(network.getHeight()+1))
 }
+
+func TestRepeatedRequestCarriesCertificatesOnlyOnDemand(t *testing.T) {
+	network, last := startLiveNetwork(t, 3)
+	for range 4 {
+		last = network.addNode(last.cluster, last.cluster.Replicas...)
+	}
+	network.settle()
+	last.Sign(network.Now, protocol.SignRequest{Message: network.newMessage(0, chain.StepPrevote, blockX), LastCommit: network.view.LastCommit})
+	// Every frame is lost, the uploads too.
+	for range 3 {
+		request := last.Flush().Frames[0]
+		require.Empty(t, request.Frame.Certificates)
+		last.HandleFrame(network.Now, request.Endpoint, &protocol.ReplicaFrame{
+			Key: request.Frame.Key, Vote: &protocol.VoteReply{ID: request.Frame.Requests[0].ID, Outcome: protocol.OutcomeNeedsCertificates},
+		})
+		require.Len(t, last.Flush().Frames[0].Frame.Certificates, 1)
+		network.Now += 250 * time.Millisecond
+		last.HandleTick(network.Now)
+	}
+}
