@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/haltsafe/haltsafe/internal/chain/chainpb"
+	"github.com/haltsafe/haltsafe/internal/signature"
 )
 
 // MaxClaimMembers is the size of the largest signer cluster.
@@ -152,6 +153,14 @@ func (batch *claimBatch) addClaim(claim, predecessor *Claim) error {
 }
 
 func (batch *claimBatch) verifySignatures() error {
+	// The claims of one cluster share their signers.
+	points := map[PublicKey]*signature.Point{}
+	for index, check := range batch.checks {
+		if points[check.Key] == nil {
+			points[check.Key] = new(signature.DecompressPoint(check.Key))
+		}
+		batch.checks[index].point = points[check.Key]
+	}
 	isValid, verdicts := VerifyBatch(batch.checks)
 	if isValid {
 		return nil
