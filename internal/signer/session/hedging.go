@@ -72,9 +72,16 @@ func (session *Session) hedgeRequest(request *pendingRequest) {
 
 func (session *Session) askOtherHolders(request *pendingRequest) {
 	for _, endpoint := range session.endpoints {
-		if endpoint != request.onlyAsked && endpoint.status != nil && endpoint.status.HoldsKey {
+		if endpoint != request.onlyAsked && endpoint.status != nil && endpoint.status.HoldsKey && !session.isForeign(endpoint.status, request) {
 			session.sendRequest(endpoint, request, false)
 		}
 	}
 	request.onlyAsked = nil
+}
+
+// isForeign reports whether a replica would refuse request because the key is another cluster's at that height.
+// During a migration, refusing every vote of every key would cost it nearly as much as signing them.
+func (session *Session) isForeign(status *protocol.KeyStatus, request *pendingRequest) bool {
+	claim := session.getClaims().GetInForce(request.Height)
+	return !canSign(status, request) && claim.IsBound() && claim.ClusterID != status.Replica.ClusterID
 }

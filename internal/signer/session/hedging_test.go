@@ -153,3 +153,11 @@ func TestRepeatedRequestCarriesCertificatesOnlyOnDemand(t *testing.T) {
 		last.HandleTick(network.Now)
 	}
 }
+
+func TestMigrationTargetGetsNoRequestBeforeItsClaim(t *testing.T) {
+	network, first := startLiveNetwork(t, 3)
+	first.connect(network.addTarget("target", 3, first).Replicas...)
+	network.settle()
+	require.Len(t, first.GetStatus().Endpoints, 6)
+	require.Equal(t, []int{0, 1}, first.requestPrecommit(0))
+}
