@@ -76,7 +76,7 @@ func MigrateKeys(ctx context.Context, source, target *Admin, options MigrateOpti
 	if err := migrateStockKeys(ctx, source, target, stockKeys); err != nil {
 		return err
 	}
-	driver := &migrationDriver{source: source, target: target, keys: nativeKeys, bundleDirectory: options.BundleDirectory}
+	driver := &migrationDriver{source: source, target: target, keys: nativeKeys, bundleDirectory: options.BundleDirectory, progress: map[string]chainProgress{}}
 	return pollUntilDone(ctx, options, func() (map[string]string, error) { return driver.pollKeys(ctx) })
 }
 

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -8,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/haltsafe/haltsafe/internal/configfile"
 	"github.com/haltsafe/haltsafe/internal/signer/control"
@@ -23,11 +25,23 @@ const (
 	maxSampledPollCount = 30
 )
 
+// retirementDelay is how long no key is retired after a new height. Nodes report one slow block as a halt, and a key
+// that is retired just before the next block may miss its vote.
+const retirementDelay = 5 * time.Second
+
+// chainProgress holds the greatest height of a mark on one chain, when it was first read, and when it last rose.
+type chainProgress struct {
+	height                int64
+	firstTime, raisedTime time.Time
+}
+
 // migrationDriver executes the steps of migration.Plan for native keys.
 type migrationDriver struct {
 	source, target  *Admin
 	keys            []registry.Key
 	bundleDirectory string
+	// progress is indexed by chain ID.
+	progress map[string]chainProgress
 
 	// unfinished and waiting are the result of the last advanceKeys.
 	unfinished       []registry.Key
@@ -61,11 +75,25 @@ func (driver *migrationDriver) planSteps(ctx context.Context, keys []registry.Ke
 	reads.Go(func() { sourceStatuses = driver.source.readStatuses(ctx, keys...) })
 	targetStatuses := driver.target.readStatuses(ctx, keys...)
 	reads.Wait()
-	steps := make([]migration.Step, len(keys))
+	steps, now := make([]migration.Step, len(keys)), time.Now()
 	for index, key := range keys {
 		steps[index] = migration.Plan(sourceStatuses[key.ID()], targetStatuses[key.ID()])
+		isLive := driver.observeProgress(now, key.ChainID, sourceStatuses[key.ID()])
+		steps[index].Source = slices.DeleteFunc(steps[index].Source, func(order migration.Order) bool { return isLive && order.Command.Retire != nil })
 	}
 	return steps
+}
+
+// observeProgress reports whether the chain's height has risen within retirementDelay. now is the same for all keys of a poll.
+func (driver *migrationDriver) observeProgress(now time.Time, chainID string, statuses []*protocol.KeyStatus) (isLive bool) {
+	progress := driver.progress[chainID]
+	for _, status := range statuses {
+		if status.Mark.Height > progress.height {
+			progress = chainProgress{height: status.Mark.Height, firstTime: cmp.Or(progress.firstTime, now), raisedTime: now}
+		}
+	}
+	driver.progress[chainID] = progress
+	return progress.raisedTime.After(progress.firstTime) && now.Sub(progress.raisedTime) < retirementDelay
 }
 
 // advanceKeys plans and sends one step for every key.

@@ -1,0 +1,25 @@
+package admin
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/signer/protocol"
+)
+
+func TestRetirementIsDelayedOnlyAfterNewHeight(t *testing.T) {
+	driver, start := &migrationDriver{progress: map[string]chainProgress{}}, time.Now()
+	observeHeight := func(elapsed time.Duration, chainID string, height int64) bool {
+		return driver.observeProgress(start.Add(elapsed), chainID, []*protocol.KeyStatus{{History: protocol.History{Mark: chain.Position{Height: height}}}})
+	}
+	require.False(t, observeHeight(0, "first", 7))
+	require.False(t, observeHeight(0, "first", 8), "the keys of a halted chain may have different marks")
+	require.False(t, observeHeight(time.Second, "first", 8))
+	require.True(t, observeHeight(2*time.Second, "first", 9))
+	require.False(t, observeHeight(2*time.Second, "second", 100))
+	require.True(t, observeHeight(time.Second+retirementDelay, "first", 8))
+	require.False(t, observeHeight(2*time.Second+retirementDelay, "first", 9))
+}
