@@ -71,8 +71,8 @@ func (bench nodeBench) measureSteps(ctx context.Context) error {
 		return err
 	}
 	if err := errors.Join(
-		bench.timeReturn(ctx, fmt.Sprintf("catch-up of %d blocks", bench.AbsenceBlockCount), stale, startStale), bench.checkLog(stale, "caught up from blocks"),
-		bench.timeReturn(ctx, "state sync", wiped, startWiped), bench.checkLog(wiped, "restored a snapshot"),
+		bench.timeReturn(ctx, fmt.Sprintf("catch-up of %d blocks", bench.AbsenceBlockCount), stale, startStale),
+		bench.timeReturn(ctx, "state sync", wiped, startWiped),
 	); err != nil {
 		return err
 	}
@@ -80,7 +80,10 @@ func (bench nodeBench) measureSteps(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(bench.timeReturn(ctx, "restart", restarted, startRestarted), bench.timeQueries(ctx, nodes[3], nodes[4]))
+	return errors.Join(
+		bench.timeReturn(ctx, "restart", restarted, startRestarted), bench.timeQueries(ctx, nodes[3], nodes[4]),
+		bench.checkLog(stale, "caught up from blocks"), bench.checkLog(wiped, "restored a snapshot"),
+	)
 }
 
 func (bench nodeBench) applyEvent(ctx context.Context, action scenario.Action, member *localnet.Member) (end func() error, err error) {
