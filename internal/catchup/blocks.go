@@ -21,8 +21,10 @@ const (
 	maxPipelineBytes = 64 << 20
 	// minSampledBlocks is the number of blocks from which the size of the backlog is estimated.
 	minSampledBlocks = 8
-	// lookaheadTimeout bounds the wait for the next header, which only saves signature checks.
-	lookaheadTimeout = time.Second
+	// The wait for the next header, which only saves signature checks, lasts as long as the block is old, within
+	// these bounds. An old block has a successor, and its checks would add to the load that makes the peers slow.
+	minLookaheadTimeout = time.Second
+	maxLookaheadTimeout = initialRequestTimeout
 )
 
 var errNoPeer = errors.New("no usable peer has the block")
@@ -83,7 +85,8 @@ func (pipeline *blockPipeline) applyNextBlock(ctx context.Context) error {
 	decision := execution.Decision{
 		Block: current.block, ID: current.commit.Block, Encoded: current.encoded, Commit: current.commit, TransactionHashes: current.transactionHashes,
 	}
-	lookaheadContext, cancel := context.WithTimeout(ctx, lookaheadTimeout)
+	blockAge := pipeline.config.Now().Sub(current.block.Header.Time)
+	lookaheadContext, cancel := context.WithTimeout(ctx, min(max(blockAge, minLookaheadTimeout), maxLookaheadTimeout))
 	defer cancel()
 	if next, _ := pipeline.waitForBlock(lookaheadContext, state.ChainID, state.NextValidators, height+1); next != nil {
 		decision.CatchingUp = true
