@@ -19,6 +19,10 @@ const (
 	// The pipeline holds at most maxPipelineDepth blocks, and fewer if they could exceed maxPipelineBytes.
 	maxPipelineDepth = 16
 	maxPipelineBytes = 64 << 20
+	// A response that takes busyLatency has waited in a queue. Servers answer in arrival order, so a node's
+	// share of them is proportional to its pipeline depth. See journal/resume-after-halt.md.
+	busyLatency           = 300 * time.Millisecond
+	yieldingPipelineDepth = 3
 	// minSampledBlocks is the number of blocks from which the size of the backlog is estimated.
 	minSampledBlocks = 8
 	// The wait for the next header, which only saves signature checks, lasts as long as the block is old, within
@@ -40,6 +44,7 @@ type fetchedBlock struct {
 	transactionHashes []chain.Hash
 	// isVerified is set once commit is known to be valid.
 	isVerified bool
+	latency    time.Duration
 }
 
 // blockPipeline fetches the blocks after the node's height in parallel, each from the least loaded peer.
@@ -48,13 +53,15 @@ type blockPipeline struct {
 	fetches map[int64]*future[*fetchedBlock]
 
 	appliedCount, appliedBytes int64
+	// recentLatency is a maximum that decays with each block.
+	recentLatency time.Duration
 }
 
 // syncBlocks applies blocks until no peer supplies the next one.
 func (syncer *Syncer) syncBlocks(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	pipeline := &blockPipeline{Syncer: syncer, fetches: map[int64]*future[*fetchedBlock]{}}
+	pipeline := &blockPipeline{Syncer: syncer, fetches: map[int64]*future[*fetchedBlock]{}, recentLatency: busyLatency}
 	startHeight, startTime := syncer.getHeight(), time.Now()
 	for {
 		err := pipeline.applyNextBlock(ctx)
@@ -82,6 +89,7 @@ func (pipeline *blockPipeline) applyNextBlock(ctx context.Context) error {
 	if trusted := pipeline.config.TrustedHash; height == pipeline.config.TrustedHeight && current.commit.Block.Hash != trusted {
 		return fmt.Errorf("peers committed block %v at trusted_height %d, but trusted_hash is %v", current.commit.Block.Hash, height, trusted)
 	}
+	pipeline.recordLatency(current.latency)
 	decision := execution.Decision{
 		Block: current.block, ID: current.commit.Block, Encoded: current.encoded, Commit: current.commit, TransactionHashes: current.transactionHashes,
 	}
@@ -114,7 +122,7 @@ func (pipeline *blockPipeline) applyNextBlock(ctx context.Context) error {
 func (pipeline *blockPipeline) fillPipeline(ctx context.Context, state *chain.State) {
 	maps.DeleteFunc(pipeline.fetches, func(height int64, _ *future[*fetchedBlock]) bool { return height <= state.Height })
 	_, peerCount := pipeline.peers.selectPeer(hasBlock(state.Height + 1))
-	depth := min(int64(peerCount*requestsPerPeer), maxPipelineDepth, maxPipelineBytes/state.Params.MaxBlockBytes)
+	depth := min(int64(peerCount*requestsPerPeer), pipeline.getMaxDepth(), maxPipelineBytes/state.Params.MaxBlockBytes)
 	for height := state.Height + 1; height <= state.Height+depth; height++ {
 		if pipeline.fetches[height] != nil {
 			continue
@@ -123,6 +131,17 @@ func (pipeline *blockPipeline) fillPipeline(ctx context.Context, state *chain.St
 			pipeline.fetches[height] = startFuture(func() (*fetchedBlock, error) { return pipeline.fetchBlock(ctx, height) })
 		}
 	}
+}
+
+func (pipeline *blockPipeline) recordLatency(latency time.Duration) {
+	pipeline.recentLatency = max(latency, pipeline.recentLatency*7/8)
+}
+
+func (pipeline *blockPipeline) getMaxDepth() int64 {
+	if pipeline.config.Standby && pipeline.recentLatency >= busyLatency {
+		return yieldingPipelineDepth
+	}
+	return maxPipelineDepth
 }
 
 // waitForBlock returns the block of height with a commit that validators signed. It returns neither
@@ -186,6 +205,7 @@ func (syncer *Syncer) fetchBlock(ctx context.Context, height int64) (*fetchedBlo
 	if holderCount == 0 {
 		return nil, errNoPeer
 	}
+	startTime := time.Now()
 	response, err := syncer.client.sendRequest(ctx, peer, &catchuppb.Request{Kind: catchuppb.Request_BLOCK, Height: height})
 	if err != nil {
 		syncer.config.Logger.Debug("block request failed", "peer", peer, "height", height, "error", err)
@@ -203,6 +223,7 @@ func (syncer *Syncer) fetchBlock(ctx context.Context, height int64) (*fetchedBlo
 		return nil, err
 	}
 	fetched.peer, fetched.transactionHashes = peer, chain.HashEachTransaction(fetched.block.Transactions)
+	fetched.latency = time.Since(startTime)
 	return fetched, nil
 }
 

@@ -41,7 +41,7 @@ func TestSyncBlocksFromSeveralPeersWithoutSignatureChecks(t *testing.T) {
 	p2ptest.Start(t, hosts...)
 	waitForState(t, syncer, source, hosts[1:]...)
 	require.Eventually(t, func() bool { return !last.Load().CatchingUp }, p2ptest.Timeout, time.Millisecond)
-	// No header certifies the last block. A stall of lookaheadTimeout would add one more.
+	// No header certifies the last block. A stall of maxLookaheadTimeout would add one more.
 	require.Less(t, application.verifiedCount.Load(), int64(10))
 	for _, host := range hosts[1:] {
 		require.NotZero(t, host.Counters()[responseChannel].MessagesSent)
@@ -109,6 +109,35 @@ func TestSyncManyNodesFromOnePeer(t *testing.T) {
 	}
 	for _, syncer := range syncers {
 		waitForState(t, syncer, source, hosts[0])
+	}
+}
+
+func TestSkipSignatureChecksOfOldBlockDespiteSlowPeer(t *testing.T) {
+	t.Parallel()
+	network, source := newSource(t, executiontest.Options{})
+	hosts, application := p2ptest.NewHosts(t, 2), &countingApplication{}
+	syncer := startSyncer(t, newConfig(hosts[0], network.StartNode(t, executiontest.Options{WrapApplication: application.wrap})))
+	startEditingServer(t, hosts[1], source, func(request *catchuppb.Request, _ *catchuppb.Response) bool {
+		if request.Height == source.State().Height {
+			time.Sleep(minLookaheadTimeout * 3 / 2)
+		}
+		return true
+	})
+	p2ptest.Start(t, hosts...)
+	waitForState(t, syncer, source, hosts[1])
+	require.EqualValues(t, 1, application.verifiedCount.Load(), "only the last block lacks a successor")
+}
+
+func TestOnlyStandbyYieldsBusyPeers(t *testing.T) {
+	for isStandby, expectedDepth := range map[bool]int64{false: maxPipelineDepth, true: yieldingPipelineDepth} {
+		pipeline := &blockPipeline{Syncer: &Syncer{config: Config{Standby: isStandby}}}
+		pipeline.recordLatency(2 * busyLatency)
+		pipeline.recordLatency(busyLatency / 2)
+		require.Equal(t, expectedDepth, pipeline.getMaxDepth())
+		for range 10 {
+			pipeline.recordLatency(busyLatency / 2)
+		}
+		require.EqualValues(t, maxPipelineDepth, pipeline.getMaxDepth())
 	}
 }
 

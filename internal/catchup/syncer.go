@@ -51,6 +51,8 @@ type Config struct {
 	// MaxBacklogBytes, if not zero, lets the node restore a snapshot although peers still hold the next
 	// block, when that saves more than this many bytes of blocks. The node then lacks those blocks.
 	MaxBacklogBytes int64
+	// Standby makes the node yield busy peers to other nodes, since its key's primary may be catching up too.
+	Standby bool
 }
 
 // Syncer fetches and serves blocks and snapshots.

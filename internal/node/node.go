@@ -193,7 +193,7 @@ func (node *node) openNetwork() error {
 	})
 	catchupConfig := catchup.Config{
 		Host: node.host, Executor: node.executor, Store: node.store, Application: node.application, Logger: node.env.Logger,
-		Now: node.env.Now, TrustedHeight: node.config.Catchup.TrustedHeight, TrustedHash: trustedHash,
+		Now: node.env.Now, TrustedHeight: node.config.Catchup.TrustedHeight, TrustedHash: trustedHash, Standby: node.config.Standby,
 	}
 	// An archive needs every block, and an external application's snapshot may be larger than the backlog.
 	if node.config.ProxyApp == "" && node.config.Storage.RetainBlocks != 0 {
