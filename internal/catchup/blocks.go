@@ -214,8 +214,8 @@ func (syncer *Syncer) fetchBlock(ctx context.Context, height int64) (*fetchedBlo
 	fetched, err := decodeCommittedBlock(response, height)
 	if err == nil {
 		// The parts hash covers every byte, and other encodings of the block could not be passed on as its parts.
-		if parts := gossip.SplitBlock(fetched.encoded); parts.Hash != fetched.commit.Block.PartsHash {
-			err = fmt.Errorf("block %d has parts hash %v, expected %v", height, parts.Hash, fetched.commit.Block.PartsHash)
+		if partsHash := gossip.ComputePartsHash(fetched.encoded); partsHash != fetched.commit.Block.PartsHash {
+			err = fmt.Errorf("block %d has parts hash %v, expected %v", height, partsHash, fetched.commit.Block.PartsHash)
 		}
 	}
 	if err != nil {

@@ -29,7 +29,9 @@ const (
 
 var errInconsistentShards = errors.New("shards are not the encoding of one block")
 
-var parityPool = sync.Pool{New: func() any { return new([]byte) }}
+var parityPool, splitPool = sync.Pool{New: newBuffer}, sync.Pool{New: newBuffer}
+
+func newBuffer() any { return new([]byte) }
 
 // getCoders returns the Reed-Solomon coder for each number of data shards.
 var getCoders = sync.OnceValue(func() (coders [maxDataShards + 1]reedsolomon.Encoder) {
@@ -84,13 +86,22 @@ func allocateParts(blockBytes int) *Parts {
 }
 
 // SplitBlock erasure-codes an encoded block.
-func SplitBlock(encoded []byte) *Parts {
-	parts := allocateParts(len(encoded))
-	copy(parts.data, encoded)
+func SplitBlock(encoded []byte) *Parts { return splitIntoBuffer(encoded, new([]byte)) }
+
+// ComputePartsHash returns SplitBlock(encoded).Hash without allocating the shards.
+func ComputePartsHash(encoded []byte) chain.Hash {
+	buffer := splitPool.Get().(*[]byte)
+	defer splitPool.Put(buffer)
+	return splitIntoBuffer(encoded, buffer).Hash
+}
+
+// splitIntoBuffer returns parts whose shards are slices of *buffer, which it grows as needed.
+func splitIntoBuffer(encoded []byte, buffer *[]byte) *Parts {
 	dataCount, shardBytes := computeLayout(len(encoded))
-	for index := range dataCount {
-		parts.shards[index], parts.shards[dataCount+index] = parts.shards[index][:shardBytes], make([]byte, shardBytes)
-	}
+	dataBytes := dataCount * shardBytes
+	*buffer = slices.Grow((*buffer)[:0], 2*dataBytes)[:2*dataBytes]
+	parts := &Parts{Count: uint32(2 * dataCount), shards: slices.Collect(slices.Chunk(*buffer, shardBytes)), data: (*buffer)[:dataBytes]}
+	clear(parts.data[copy(parts.data, encoded):])
 	if err := getCoders()[dataCount].Encode(parts.shards); err != nil {
 		panic(fmt.Sprintf("encode block of %d bytes: %v", len(encoded), err))
 	}
