@@ -155,7 +155,8 @@ func (state *state) addGenesisValidator(key [32]byte, power int64, description G
 		return err
 	}
 	address := transaction.DeriveAddress(key)
-	record := validator{ConsensusKey: key, Owner: description.Owner, Name: name, CommissionBasisPoints: description.CommissionBasisPoints, Power: power}
+	record := validator{ConsensusKey: key, Owner: description.Owner, Name: name}
+	record.CommissionBasisPoints, record.Power = description.CommissionBasisPoints, power
 	state.changeDelegation(delegationKey{description.Owner, address}, &record, state.Params.StakePerPower*uint64(power), 0)
 	state.validators.Put(address, record)
 	return nil

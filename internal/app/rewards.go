@@ -6,6 +6,7 @@ import (
 	abcitypes "github.com/cometbft/cometbft/abci/types"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 
+	"github.com/haltsafe/haltsafe/internal/app/table"
 	"github.com/haltsafe/haltsafe/internal/app/transaction"
 )
 
@@ -41,7 +42,11 @@ func (state *state) distributeRewards(votes []abcitypes.VoteInfo) {
 	for index := range votes {
 		share := takeFraction(pool, uint64(votes[index].Validator.Power), totalPower)
 		state.FeePool -= share
-		address, record, found := state.getValidator(votes[index].Validator.Address)
+		var record validatorStatus
+		position, found := state.validators.Find(votes[index].Validator.Address)
+		if found {
+			record = table.Decode[validatorStatus](state.validators.Value(position)[validatorStatusOffset:])
+		}
 		if !found || record.Jailed || record.Stake == 0 || !isPresent(&votes[index]) {
 			state.RewardReserve += share
 			continue
@@ -50,7 +55,7 @@ func (state *state) distributeRewards(votes []abcitypes.VoteInfo) {
 		record.Commission += commission
 		record.RewardIndex.addReward(share-commission, record.Stake)
 		state.UnclaimedRewards += share
-		state.validators.Put(address, record)
+		copy(state.validators.Modify(position)[validatorStatusOffset:], table.Encode(&record))
 	}
 }
 

@@ -2,6 +2,7 @@ package app
 
 import (
 	"bytes"
+	"encoding/binary"
 
 	"github.com/oasisprotocol/curve25519-voi/curve"
 
@@ -11,9 +12,18 @@ import (
 
 // validator is a record of the validator table, keyed by consensus address.
 type validator struct {
-	ConsensusKey          [32]byte
-	Owner                 Address
-	Name                  transaction.Name
+	ConsensusKey [32]byte
+	Owner        Address
+	Name         transaction.Name
+	validatorStatus
+}
+
+// validatorStatusOffset is the index of validatorStatus in an encoded validator.
+var validatorStatusOffset = binary.Size(validator{}) - binary.Size(validatorStatus{})
+
+// validatorStatus is the part of a validator that every block rewrites. It has no byte array, which
+// encoding/binary converts one byte at a time.
+type validatorStatus struct {
 	CommissionBasisPoints uint16
 	// Stake is the sum of the validator's delegations.
 	Stake uint64
@@ -120,7 +130,8 @@ func (state *state) applyStaking(sender Address, decoded *transaction.Transactio
 	target, _ := state.validators.Get(key.Validator)
 	if decoded.Kind == transaction.KindCreateValidator {
 		key.Validator = transaction.DeriveAddress(decoded.ConsensusKey)
-		target = validator{ConsensusKey: decoded.ConsensusKey, Owner: sender, Name: decoded.Name, CommissionBasisPoints: decoded.CommissionBasisPoints}
+		target = validator{ConsensusKey: decoded.ConsensusKey, Owner: sender, Name: decoded.Name}
+		target.CommissionBasisPoints = decoded.CommissionBasisPoints
 	}
 	switch decoded.Kind {
 	case transaction.KindCreateValidator, transaction.KindDelegate:

@@ -19,7 +19,7 @@ func NewTyped[Key, Value any]() Typed[Key, Value] {
 func (table Typed[Key, Value]) Get(key Key) (value Value, found bool) {
 	position, found := table.Find(Encode(&key))
 	if found {
-		value = decode[Value](table.Value(position))
+		value = Decode[Value](table.Value(position))
 	}
 	return value, found
 }
@@ -38,7 +38,7 @@ func (table Typed[Key, Value]) Select(match func(encodedKey, encodedValue []byte
 	return func(yield func(Key, Value) bool) {
 		for position := range table.Len() {
 			key, value := table.Key(position), table.Value(position)
-			if (match == nil || match(key, value)) && !yield(decode[Key](key), decode[Value](value)) {
+			if (match == nil || match(key, value)) && !yield(Decode[Key](key), Decode[Value](value)) {
 				return
 			}
 		}
@@ -54,7 +54,8 @@ func Encode(value any) []byte {
 	return encoded
 }
 
-func decode[Value any](encoded []byte) (value Value) {
+// Decode reverses Encode.
+func Decode[Value any](encoded []byte) (value Value) {
 	if _, err := binary.Decode(encoded, binary.BigEndian, &value); err != nil {
 		panic(err)
 	}
