@@ -1,7 +1,6 @@
 package chain
 
 import (
-	"crypto/ed25519"
 	"fmt"
 	"slices"
 )
@@ -25,13 +24,12 @@ func GetNodeSignBytes(chainID string, nodeKey PublicKey) []byte {
 	return append(NewSigningDomain("node/1", chainID), nodeKey[:]...)
 }
 
-// Verify checks both signatures. Any peer can choose the keys, so they bypass the cache of expanded keys.
-func (endorsement *Endorsement) Verify(chainID string, nodeKey PublicKey) error {
-	if !ed25519.Verify(endorsement.Validator[:], GetCredentialSignBytes(chainID, endorsement.Credential), endorsement.CredentialSignature[:]) ||
-		!ed25519.Verify(endorsement.Credential[:], GetNodeSignBytes(chainID, nodeKey), endorsement.NodeSignature[:]) {
-		return fmt.Errorf("endorsement of node %x by validator %v has an invalid signature", nodeKey[:], endorsement.Validator.Address())
+// ListChecks returns the two signatures that must be valid.
+func (endorsement *Endorsement) ListChecks(chainID string, nodeKey PublicKey) []SignatureCheck {
+	return []SignatureCheck{
+		{Key: endorsement.Validator, SignBytes: GetCredentialSignBytes(chainID, endorsement.Credential), Signature: endorsement.CredentialSignature},
+		{Key: endorsement.Credential, SignBytes: GetNodeSignBytes(chainID, nodeKey), Signature: endorsement.NodeSignature},
 	}
-	return nil
 }
 
 // Encode concatenates the fields. A nil endorsement gives nil.

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"hash/fnv"
 	"math/rand/v2"
+	"slices"
 
 	"github.com/haltsafe/haltsafe/internal/p2p/p2ppb"
 )
@@ -45,15 +46,14 @@ func (host *Host) acceptExchange(conn *connection, response *p2ppb.ExchangeRespo
 	if !conn.exchangeRequested.Swap(false) {
 		return nil
 	}
-	for _, record := range response.Records {
-		if len(record.Id) == len(ID{}) && !host.book.isNews(record) {
-			continue
-		}
-		verified, err := verifyRecord(host.hello.ChainId, record)
-		if err != nil {
-			return err
-		}
-		host.book.addRecord(verified)
+	verified, err := verifyRecords(host.hello.ChainId, slices.DeleteFunc(response.Records, func(record *p2ppb.AddressRecord) bool {
+		return len(record.Id) == len(ID{}) && !host.book.isNews(record)
+	}))
+	if err != nil {
+		return err
+	}
+	for _, record := range verified {
+		host.book.addRecord(record)
 		host.hasExchangeNews.Store(true)
 	}
 	host.exchangeDigest.Store(response.Digest)

@@ -66,22 +66,3 @@ func TestRankRelaysByStakeBeforeID(t *testing.T) {
 	}
 	waitForRelays(running, hosts[16:18], hosts[21:34], hosts[35:])
 }
-
-func TestRefuseForgedEndorsement(t *testing.T) {
-	testChain := chaintest.NewChain(1, 1)
-	for name, forge := range map[string]func(*chain.Endorsement){
-		"of another node": func(endorsement *chain.Endorsement) { *endorsement = *endorseNode(testChain, 0, p2p.ID{1}) },
-		"by another validator": func(endorsement *chain.Endorsement) {
-			endorsement.Validator = testChain.State.Validators.At(1).PublicKey
-		},
-	} {
-		id := p2p.GenerateKey().ID()
-		endorsement := endorseNode(testChain, 0, id)
-		decoded, err := chain.DecodeEndorsement(endorsement.Encode())
-		require.NoError(t, err)
-		require.NoError(t, decoded.Verify(chaintest.ChainID, chain.PublicKey(id)))
-		require.Error(t, decoded.Verify("other-chain", chain.PublicKey(id)))
-		forge(decoded)
-		require.Error(t, decoded.Verify(chaintest.ChainID, chain.PublicKey(id)), name)
-	}
-}

@@ -3,7 +3,9 @@ package p2p
 import (
 	"crypto/ed25519"
 	"encoding/binary"
+	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/p2p/p2ppb"
@@ -29,19 +31,35 @@ func signRecord(chainID string, key Key, address string, sequence int64, endorse
 }
 
 func verifyRecord(chainID string, record *p2ppb.AddressRecord) (*verifiedRecord, error) {
-	if len(record.Id) != len(ID{}) || !ed25519.Verify(record.Id, getRecordSignBytes(chainID, record), record.Signature) {
-		return nil, fmt.Errorf("address record of node %.32x has an invalid signature", record.Id)
+	verified, err := verifyRecords(chainID, []*p2ppb.AddressRecord{record})
+	if err != nil {
+		return nil, err
 	}
-	verified := &verifiedRecord{record, Candidate{ID: ID(record.Id)}}
-	if len(record.Endorsement) > 0 {
-		endorsement, err := chain.DecodeEndorsement(record.Endorsement)
-		if err == nil {
-			err = endorsement.Verify(chainID, chain.PublicKey(record.Id))
+	return verified[0], nil
+}
+
+// verifyRecords checks the signatures of all records in one batch.
+func verifyRecords(chainID string, records []*p2ppb.AddressRecord) ([]*verifiedRecord, error) {
+	verified := make([]*verifiedRecord, len(records))
+	var checks []chain.SignatureCheck
+	for index, record := range records {
+		var key chain.PublicKey
+		var signature chain.Signature
+		if err := errors.Join(chain.CopyExact("node ID", key[:], record.Id), chain.CopyExact("signature", signature[:], record.Signature), validateHostPort(record.Address)); err != nil {
+			return nil, fmt.Errorf("address record of node %.32x: %w", record.Id, err)
 		}
-		if err != nil {
-			return nil, err
+		verified[index] = &verifiedRecord{record, Candidate{ID: ID(key)}}
+		checks = append(checks, chain.SignatureCheck{Key: key, SignBytes: getRecordSignBytes(chainID, record), Signature: signature})
+		if len(record.Endorsement) > 0 {
+			endorsement, err := chain.DecodeEndorsement(record.Endorsement)
+			if err != nil {
+				return nil, err
+			}
+			verified[index].Endorser, checks = endorsement.Validator.Address(), append(checks, endorsement.ListChecks(chainID, key)...)
 		}
-		verified.Endorser = endorsement.Validator.Address()
 	}
-	return verified, validateHostPort(record.Address)
+	if areAllValid, verdicts := chain.VerifyBatch(checks); !areAllValid {
+		return nil, fmt.Errorf("address record or endorsement has an invalid signature of key %x", checks[slices.Index(verdicts, false)].Key[:])
+	}
+	return verified, nil
 }

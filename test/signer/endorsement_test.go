@@ -23,7 +23,8 @@ func TestIssuedCredentialEndorsesItsNode(t *testing.T) {
 	endorsement := endorseNode()
 	require.NotNil(t, endorsement)
 	require.Equal(t, credential.PublicKey, endorsement.Validator)
-	require.NoError(t, endorsement.Verify(chainID, nodeKey))
+	isValid, _ := chain.VerifyBatch(endorsement.ListChecks(chainID, nodeKey))
+	require.True(t, isValid)
 
 	credential.Endorsement = nil
 	require.Nil(t, endorseNode())
