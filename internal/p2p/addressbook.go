@@ -58,6 +58,21 @@ func (book *addressBook) rankEntries() []*addressEntry {
 	return book.ranked
 }
 
+// countPreferred returns the entries whose last dial has not failed, and that rank before id. With
+// includesUnranked, so does every seed whose record is unknown.
+func (book *addressBook) countPreferred(id ID, includesUnranked bool) (count int) {
+	book.mutex.Lock()
+	defer book.mutex.Unlock()
+	isBefore := true
+	for _, entry := range book.rankEntries() {
+		isBefore = isBefore && entry.ID != id
+		if entry.failureCount == 0 && (isBefore || includesUnranked && !entry.hasRecord()) {
+			count++
+		}
+	}
+	return count
+}
+
 // deleteEntries requires the mutex.
 func (book *addressBook) deleteEntries(matches func(*addressEntry) bool) {
 	if book.entries = slices.DeleteFunc(book.entries, matches); len(book.entries) != len(book.ranked) {

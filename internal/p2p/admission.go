@@ -91,7 +91,7 @@ func (host *Host) serve(ctx context.Context, conn *connection, isAdmitted bool) 
 
 func (host *Host) notifyObservers(conn *connection, connected bool) {
 	// A relay sees every node come and go, and few of them change its relay set.
-	if host.updateRelays() || len(host.Relays()) < int(host.relayCount.Load()) {
+	if host.mayChangeRelays(conn) && host.updateRelays() || len(host.Relays()) < int(host.relayCount.Load()) {
 		host.wakeMaintenance()
 	}
 	for _, observer := range host.peerObservers {

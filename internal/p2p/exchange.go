@@ -30,7 +30,7 @@ func (host *Host) requestExchange(connections []*connection) {
 func (host *Host) answerExchange(conn *connection, request *p2ppb.ExchangeRequest) {
 	var records []*p2ppb.AddressRecord
 	digest := fnv.New64a()
-	for _, record := range host.rankRecords(maxExchangeRecords, func(*connection) bool { return true }) {
+	for _, record := range host.rankRecords(maxExchangeRecords, host.record, func(*connection) bool { return true }) {
 		records = append(records, record.AddressRecord)
 		_, _ = digest.Write(record.Signature) // A hash does not fail.
 	}

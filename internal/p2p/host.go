@@ -94,7 +94,9 @@ type Host struct {
 	validators  atomic.Pointer[chain.ValidatorSet]
 	relayCount  atomic.Int32
 	relaysMutex sync.Mutex
-	relays      atomic.Pointer[[]ID]
+	// maxRelayValidatorIndex belongs to the relay with the least stake. It requires relaysMutex.
+	maxRelayValidatorIndex int
+	relays                 atomic.Pointer[[]ID]
 }
 
 // New validates the configuration and binds the listener.

@@ -44,12 +44,12 @@ func (host *Host) Relays() []ID {
 	return nil
 }
 
-// rankRecords returns the best count records of this node and of the peers that pass filter.
-func (host *Host) rankRecords(count int, filter func(*connection) bool) []*verifiedRecord {
+// rankRecords returns the best count among own, which may be nil, and the records of the peers that pass filter.
+func (host *Host) rankRecords(count int, own *verifiedRecord, filter func(*connection) bool) []*verifiedRecord {
 	connections := host.listConnections()
 	records := make([]*verifiedRecord, 0, len(connections)+1)
-	if host.record != nil {
-		records = append(records, host.record)
+	if own != nil {
+		records = append(records, own)
 	}
 	for _, conn := range connections {
 		if conn.record != nil && filter(conn) {
@@ -60,13 +60,43 @@ func (host *Host) rankRecords(count int, filter func(*connection) bool) []*verif
 	return ranked[:min(len(ranked), count)]
 }
 
+// mayBeRelay is false while enough better ranked nodes may still answer. Otherwise one slow relay would
+// make every node count itself in, and send a relay's heartbeats and bundles to all the others.
+func (host *Host) mayBeRelay() bool {
+	if host.record == nil {
+		return false
+	}
+	relayCount, inboundCount := int(host.relayCount.Load()), 0
+	for _, conn := range host.listConnections() {
+		if !conn.Outbound {
+			inboundCount++
+		}
+	}
+	awaitsRecords := time.Since(host.startedAt) < 2*exchangePeriodTicks*tickInterval
+	return inboundCount >= relayCount || host.book.countPreferred(host.id, awaitsRecords) < relayCount
+}
+
+// mayChangeRelays is false for a peer with less stake than every relay of a full set. The next tick ranks all peers anyway.
+func (host *Host) mayChangeRelays(conn *connection) bool {
+	host.relaysMutex.Lock()
+	defer host.relaysMutex.Unlock()
+	return len(host.Relays()) < int(host.relayCount.Load()) ||
+		conn.record != nil && findValidatorIndex(host.validators.Load(), conn.record.Endorser) <= host.maxRelayValidatorIndex
+}
+
 // updateRelays reports whether the relay set has changed.
 func (host *Host) updateRelays() bool {
+	own := host.record
+	if !host.mayBeRelay() {
+		own = nil
+	}
 	host.relaysMutex.Lock()
 	defer host.relaysMutex.Unlock()
 	var relays []ID
-	for _, record := range host.rankRecords(int(host.relayCount.Load()), (*connection).isResponsive) {
+	host.maxRelayValidatorIndex = 0
+	for _, record := range host.rankRecords(int(host.relayCount.Load()), own, (*connection).isResponsive) {
 		relays = append(relays, record.ID)
+		host.maxRelayValidatorIndex = max(host.maxRelayValidatorIndex, findValidatorIndex(host.validators.Load(), record.Endorser))
 	}
 	slices.SortFunc(relays, ID.Compare)
 	isChanged := !slices.Equal(relays, host.Relays())
