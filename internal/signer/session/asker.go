@@ -26,11 +26,19 @@ type asker struct {
 	bundles []*bundle
 	// lastBundle is the hash of the last one received.
 	lastBundle chain.Hash
-	// isEvaluated is false if a bundle or the round has changed since the last evaluation.
-	isEvaluated    bool
-	evaluatedRound int32
+	// isEvaluated is false if a bundle has changed since the last evaluation.
+	isEvaluated     bool
+	evaluatedInputs evaluationInputs
+	// resultExpiry is when the evaluation is repeated although its inputs are the same.
+	resultExpiry time.Duration
 	// graceEnd is the end of the grace period, and zero until intact attestations have held a quorum.
 	graceEnd time.Duration
+}
+
+// evaluationInputs summarizes what the proofs depend on, besides the bundles and the time.
+type evaluationInputs struct {
+	round, polkaRound                    int32
+	needCount, fencedCount, nilOnlyCount int
 }
 
 // bundle holds the attestations to challenges with the same asks for this key. Each stands by itself, so
@@ -92,11 +100,7 @@ func (session *Session) advanceAsker() {
 	if asker.isAsking = len(needs) > 0; !asker.isAsking {
 		return
 	}
-	needs = session.evaluateEarlyBundles(needs)
-	if session.isDue(&asker.nextEvaluation, retryInterval) || !asker.isEvaluated || asker.evaluatedRound != session.view.Round {
-		asker.isEvaluated, asker.evaluatedRound = true, session.view.Round
-		needs = slices.DeleteFunc(needs, session.evaluateBundles)
-	}
+	needs = session.evaluateIfDue(needs)
 	if len(needs) == 0 || !session.isDue(&asker.nextAsk, max(retryInterval, session.getWavePeriod()/2)) {
 		return
 	}
@@ -111,6 +115,31 @@ func (session *Session) advanceAsker() {
 		}
 		session.sendRecovery(collector, &signerpb.Recovery{Payload: &signerpb.Recovery_Ask{Ask: ask}})
 	}
+}
+
+// evaluateIfDue returns the needs for which it has sent no proof. An evaluation reads up to 32 attestations
+// per validator, so one that can only fail again is rarely repeated.
+func (session *Session) evaluateIfDue(needs []need) []need {
+	asker := &session.recovery.asker
+	inputs := evaluationInputs{round: session.view.Round, polkaRound: getPolkaRound(session.getHighestPolka()), needCount: len(needs)}
+	for _, need := range needs {
+		inputs.fencedCount += len(need.fenced)
+		inputs.nilOnlyCount += len(need.nilOnly)
+	}
+	needs = session.evaluateEarlyBundles(needs)
+	mayDiffer := inputs != asker.evaluatedInputs || session.hasReached(asker.resultExpiry)
+	isRetryDue := mayDiffer && session.isDue(&asker.nextEvaluation, retryInterval)
+	if !isRetryDue && asker.isEvaluated && inputs.round == asker.evaluatedInputs.round {
+		return needs
+	}
+	needs = slices.DeleteFunc(needs, session.evaluateBundles)
+	asker.isEvaluated, asker.evaluatedInputs, asker.nextEvaluation = true, inputs, session.now+retryInterval
+	asker.resultExpiry = session.now + maxWaveExtension*session.getWavePeriod()
+	if len(needs) < inputs.needCount || session.now < asker.graceEnd {
+		asker.resultExpiry = asker.nextEvaluation // The proof may be lost, or the grace period may end.
+	}
+	session.hasReached(asker.resultExpiry)
+	return needs
 }
 
 func (session *Session) handleBundle(wire *signerpb.Bundle) {
