@@ -123,7 +123,7 @@ func (session *Session) getVerified(kind protocol.CertificateKind) chain.Certifi
 		return nil
 	}
 	if readBack.verifiedRanks[kind] != stored.Rank {
-		votes, err := session.verifyCertificate(stored)
+		votes, err := session.resolveCertificate(stored)
 		if err != nil {
 			votes = nil
 			session.reportError(fmt.Errorf("stored certificate of kind %d at height %d, round %d: %w", kind, stored.Height, stored.Round, err))
@@ -131,4 +131,17 @@ func (session *Session) getVerified(kind protocol.CertificateKind) chain.Certifi
 		readBack.verified[kind], readBack.verifiedRanks[kind] = votes, stored.Rank
 	}
 	return readBack.verified[kind]
+}
+
+// resolveCertificate prefers the node's own quorum of the same rank. A slow chain counts as halted, and
+// would otherwise verify each of its quorums again when the signer hands it back.
+func (session *Session) resolveCertificate(stored protocol.Certificate) (chain.Certificate, error) {
+	polkaPosition := chain.Position{Height: stored.Height, Round: stored.Round, Step: chain.StepPrevote}
+	switch commit, polka := session.view.LastCommit, session.view.Polka; {
+	case stored.Kind == protocol.KindCommit && commit != nil && commit.Height == stored.Height:
+		return chain.Certificate{commit}, nil
+	case stored.Kind == protocol.KindPolka && polka != nil && polka.Position == polkaPosition && !polka.Block.IsNil():
+		return chain.Certificate{polka}, nil
+	}
+	return session.verifyCertificate(stored)
 }
