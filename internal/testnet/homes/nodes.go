@@ -34,7 +34,7 @@ func (generator *generator) deriveNodeKey(process *layout.Process) p2p.Key {
 	return p2p.NewKeyFromSeed(generator.deriveSeed("node", process.Name))
 }
 
-// selectSeeds returns the addresses of the nodes that will be relays, and then of as many replacements.
+// selectSeeds marks the nodes that will be relays and as many replacements, and returns their addresses in that order.
 // A network whose nodes all start with these seeds opens no connection that it closes later.
 func (generator *generator) selectSeeds(nodes []*layout.Process) ([]string, error) {
 	var members []chain.Validator
@@ -50,6 +50,7 @@ func (generator *generator) selectSeeds(nodes []*layout.Process) ([]string, erro
 	})
 	var seeds []string
 	for _, process := range ranked[:min(len(ranked), 2*p2p.ComputeRelayCount(len(members)))] {
+		process.IsSeed = true
 		seeds = append(seeds, p2p.FormatAddress(generator.deriveNodeKey(process).ID(), process.Address))
 	}
 	return seeds, nil

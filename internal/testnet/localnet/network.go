@@ -21,9 +21,6 @@ import (
 	"github.com/haltsafe/haltsafe/internal/testnet/supervisor"
 )
 
-// maxChildThreads is GOMAXPROCS of a child. With hundreds of processes, more would only spin.
-const maxChildThreads = 2
-
 // Network is a running network.
 type Network struct {
 	Directory layout.Directory
@@ -119,12 +116,11 @@ func (network *Network) newMember(process *layout.Process, tracksWrites bool) (*
 		arguments = append(arguments, "--log-level", network.options.LogLevel)
 	}
 	member := &Member{Process: process, Home: directory.GetHome(process), Conditions: network.Table.GetProcess(process.Index)}
-	member.Supervised = supervisor.NewProcess(supervisor.Command{
+	member.Supervised = supervisor.NewProcess(limitCPU(supervisor.Command{
 		Executable: network.options.Executable, Arguments: arguments, LogPath: directory.GetLogPath(process),
-		Environment: []string{fmt.Sprintf("GOMAXPROCS=%d", min(maxChildThreads, runtime.NumCPU()))},
-		Files:       []*os.File{network.Table.File()},
-		OnExit:      func(reason error) { network.handleExit(member, reason) },
-	})
+		Files:  []*os.File{network.Table.File()},
+		OnExit: func(reason error) { network.handleExit(member, reason) },
+	}, process, network.countLocalProcesses(), runtime.NumCPU()))
 	return member, nil
 }
 
