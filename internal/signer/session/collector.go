@@ -217,11 +217,14 @@ func (session *Session) advanceWave(wave *wave) {
 	case tally.hasQuorum():
 		level = levelQuorum
 	}
-	if collector := &session.recovery.collector; level == levelComplete && wave == collector.waves[len(collector.waves)-1] {
+	collector := &session.recovery.collector
+	isLatest := wave == collector.waves[len(collector.waves)-1]
+	if level == levelComplete && isLatest {
 		// The network is not congested, and the asks that missed this wave burn more rounds the longer they wait.
 		collector.nextWave = min(collector.nextWave, wave.start+session.getWavePeriod()/2)
 	}
-	isStillAsked := wave.isExpired && !wasExpired && len(session.recovery.collector.asks) > 0
+	// A later wave has taken the asks, and may complete without the same slow answers.
+	isStillAsked := wave.isExpired && !wasExpired && (len(collector.asks) > 0 || !isLatest)
 	if isStillAsked || level > wave.publishedLevel && (level == levelComplete || wave.isExpired) {
 		wave.hasNewAnswers, wave.publishedLevel = false, max(level, wave.publishedLevel)
 		session.sendRecovery(chain.Address{}, &signerpb.Recovery{Payload: &signerpb.Recovery_Bundle{Bundle: session.buildBundle(wave)}})
