@@ -69,7 +69,7 @@ func TestRecoveryTrafficIsLinear(t *testing.T) {
 // Askers that disagree on who is reachable, on a slow and lossy network, must not multiply the waves.
 func TestRecoveryConvergesOnCongestedNetwork(t *testing.T) {
 	network, random := newNetwork(t, 40, 1), rand.New(rand.NewPCG(1, 2))
-	network.getRecoveryDelay = func() time.Duration { return time.Duration(random.Int64N(int64(time.Second))) }
+	network.getRecoveryDelay = func(*node) time.Duration { return time.Duration(random.Int64N(int64(time.Second))) }
 	network.isRecoveryDropped = func(_, _ *node) bool { return random.IntN(4) == 0 }
 	for _, node := range network.nodes {
 		view := network.view
@@ -291,6 +291,35 @@ func TestSilentCollectorIsReplaced(t *testing.T) {
 		first.restartWithSigner("")
 		network.runUntilReady(first)
 	}
+}
+
+// Three answers complete each wave, but a lock proof or a handover may need the slow fourth.
+func TestCollectorPublishesSlowAnswerAfterEarlyNextWave(t *testing.T) {
+	network, collector := startLiveNetwork(t, 1)
+	network.run(4 * time.Second)
+	network.getRecoveryDelay = func(from *node) time.Duration {
+		if from == network.nodes[3] {
+			return tickInterval
+		}
+		return 0
+	}
+	challengeCount, maxEntryCount := 0, 0
+	network.editRecovery = func(wire *signerpb.Recovery) {
+		if maxEntryCount = max(maxEntryCount, len(wire.GetBundle().GetEntries())); wire.GetChallenge() != nil {
+			challengeCount++
+		}
+	}
+	ask := chain.MustMarshal(&signerpb.Recovery{
+		Version: protocol.Version, Height: network.getHeight(), Payload: &signerpb.Recovery_Ask{Ask: &signerpb.Ask{Validator: collector.address[:]}},
+	})
+	startWave := func(number int) time.Duration {
+		collector.enqueue(func() { collector.HandleRecovery(network.Now, ask) })
+		return network.runUntil(func() bool { return challengeCount == number })
+	}
+	startWave(1)
+	require.Less(t, startWave(2), 300*time.Millisecond)
+	network.run(time.Second)
+	require.Equal(t, 4, maxEntryCount)
 }
 
 func TestCollectorCannotForgeProof(t *testing.T) {

@@ -36,7 +36,7 @@ type network struct {
 	editRecovery      func(*signerpb.Recovery)
 	isRecoveryDropped func(from, to *node) bool
 	// getRecoveryDelay, if set, delays each payload.
-	getRecoveryDelay             func() time.Duration
+	getRecoveryDelay             func(from *node) time.Duration
 	delayed                      map[time.Duration][]func()
 	unicastCount, broadcastCount int
 }
@@ -184,19 +184,19 @@ func (node *node) flush() {
 		}
 		for _, receiver := range network.nodes {
 			if (isBroadcast || receiver.address == recovery.To) && (network.isRecoveryDropped == nil || !network.isRecoveryDropped(node, receiver)) {
-				network.deliverRecovery(receiver, recovery.Payload)
+				network.deliverRecovery(node, receiver, recovery.Payload)
 			}
 		}
 	}
 }
 
-func (network *network) deliverRecovery(receiver *node, payload []byte) {
+func (network *network) deliverRecovery(sender, receiver *node, payload []byte) {
 	deliver := func() { receiver.enqueue(func() { receiver.HandleRecovery(network.Now, payload) }) }
 	if network.getRecoveryDelay == nil {
 		deliver()
 		return
 	}
-	arrival := network.Now + network.getRecoveryDelay().Truncate(tickInterval) + tickInterval
+	arrival := network.Now + network.getRecoveryDelay(sender).Truncate(tickInterval) + tickInterval
 	network.delayed[arrival] = append(network.delayed[arrival], deliver)
 }
 
