@@ -299,7 +299,7 @@ func TestCollectorPublishesSlowAnswerAfterEarlyNextWave(t *testing.T) {
 	network.run(4 * time.Second)
 	network.getRecoveryDelay = func(from *node) time.Duration {
 		if from == network.nodes[3] {
-			return tickInterval
+			return 2 * tickInterval
 		}
 		return 0
 	}
