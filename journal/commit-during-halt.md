@@ -65,3 +65,4 @@ We assumed that they missed it after the return. A copy of the last episode with
 The block was the last one *before* the halt. The six precommits were signed 1.4 ms before the power loss, never left the operator's machines, and
 were erased by the restore, while the others committed without them. Signing that slot again is what a restored signer must refuse. The full-size
 run's history was not examined, so we infer the same cause from its height, 110, which is about the number of live seconds before that fault.
+Later full-size runs confirmed that cause, and showed two more: see [resume-after-halt.md](resume-after-halt.md).

@@ -18,7 +18,7 @@ Time from the start of the process to `node started`, for one validator at heigh
 | 1,000,000 | 27 MB | 1,147 to 1,388 ms | 356 to 458 ms | 214; 88 MiB |
 
 Loading the summary takes 43 to 54 µs from 1,000 to 10,000,000 accounts (`BenchmarkLoadGenesisAtRestart`). The rest of a start still
-grows with the application's state. A first start now hashes the genesis twice, and a restart before the first checkpoint still needs all of it.
+grows with the application's state. A first start now hashes the genesis twice, and writes a checkpoint, so that no restart needs all of it ([resume-after-halt.md](resume-after-halt.md)).
 
 ## The systemd units
 
