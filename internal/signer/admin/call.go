@@ -99,11 +99,21 @@ func (all replies) groupByKey() map[protocol.KeyID][]*protocol.KeyStatus {
 	return statuses
 }
 
+// dialReplica tries again for as long as the replica is busy. Each such attempt has waited in its queue.
+func (admin *Admin) dialReplica(ctx context.Context, index int) (*transport.Connection, error) {
+	for {
+		connection, err := transport.Dial(ctx, admin.options.Environment.Network, admin.home.GetCredential(), admin.GetRegistry().Cluster.Members[index].Endpoint)
+		if !errors.Is(err, transport.ErrBusy) {
+			return connection, err
+		}
+	}
+}
+
 // callReplica sends one request on a new connection.
 func (admin *Admin) callReplica(ctx context.Context, index int, request control.Request) (response control.Response, err error) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	connection, err := transport.Dial(ctx, admin.options.Environment.Network, admin.home.GetCredential(), admin.GetRegistry().Cluster.Members[index].Endpoint)
+	connection, err := admin.dialReplica(ctx, index)
 	if err != nil {
 		return response, err
 	}

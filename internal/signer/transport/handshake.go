@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"net"
 	"time"
 
@@ -25,6 +26,8 @@ const (
 	// maxRefusedRedialDelay is reached only by repeated refusals. The first may just mean that a
 	// certificate was rotated, and that the next attempt will succeed.
 	maxRefusedRedialDelay = time.Second
+	// maxBusyRedialDelay bounds the random delay after ErrBusy.
+	maxBusyRedialDelay = 4 * time.Second
 )
 
 // Endpoint is a replica's name and the address at which others reach it.
@@ -48,6 +51,9 @@ func Dial(ctx context.Context, network platform.Network, credential *pki.Credent
 		return nil, err
 	}
 	connection, err := completeHandshake(ctx, socket, tls.Client(socket, newTLSConfig(credential)), credential, true)
+	if isBusyAlert(err) {
+		return nil, fmt.Errorf("TLS handshake with %s: %w", endpoint.Address, ErrBusy)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -61,7 +67,10 @@ func Dial(ctx context.Context, network platform.Network, credential *pki.Credent
 
 // Accept authenticates an incoming socket, and closes it on failure.
 func Accept(ctx context.Context, socket net.Conn, credential *pki.Credential) (*Connection, error) {
-	return completeHandshake(ctx, socket, tls.Server(socket, newTLSConfig(credential)), credential, false)
+	admitted, config := &admittedSocket{Conn: socket, queueDeadline: time.Now().Add(maxHandshakeQueueTime)}, newTLSConfig(credential)
+	defer admitted.releaseSlot()
+	config.GetConfigForClient = admitted.acquireSlot
+	return completeHandshake(ctx, socket, tls.Server(admitted, config), credential, false)
 }
 
 func completeHandshake(ctx context.Context, socket net.Conn, stream *tls.Conn, credential *pki.Credential, isDialer bool) (*Connection, error) {
@@ -94,6 +103,9 @@ func Redial(ctx context.Context, connect func() error) {
 		}
 		if delay = min(2*delay, limit); time.Since(started) >= connectTimeout {
 			delay = minRedialDelay
+		}
+		if errors.Is(err, ErrBusy) {
+			delay += rand.N(maxBusyRedialDelay)
 		}
 		select {
 		case <-ctx.Done():

@@ -1,0 +1,51 @@
+package transport
+
+import (
+	"context"
+	"net"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/haltsafe/haltsafe/internal/platform"
+	"github.com/haltsafe/haltsafe/internal/signer/pki"
+)
+
+func TestHandshakeIsRefusedAsBusyWhileNoSlotIsFree(t *testing.T) {
+	authority := newAuthority(t)
+	endpoint := startListener(t, issueCredential(t, authority, pki.RoleReplica, "a"), func(accepted *Connection) { _ = accepted.Serve(t.Context(), discardFrames) })
+	credential := issueCredential(t, authority, pki.RoleNode, "node")
+	for range maxComputingHandshakeCount {
+		handshakeSlots <- struct{}{}
+	}
+	_, err := Dial(t.Context(), platform.NewProduction().Network, credential, endpoint)
+	for range maxComputingHandshakeCount {
+		<-handshakeSlots
+	}
+	require.ErrorIs(t, err, ErrBusy)
+
+	for range maxComputingHandshakeCount + 1 {
+		connection, err := Dial(t.Context(), platform.NewProduction().Network, credential, endpoint)
+		require.NoError(t, err)
+		require.Empty(t, handshakeSlots, "the slot is free before the client has the answer")
+		connection.Close(net.ErrClosed)
+	}
+}
+
+func TestRedialBacksOffFromOverloadedReplica(t *testing.T) {
+	for failure, expectsBackoff := range map[error]bool{ErrBusy: true, net.ErrClosed: false} {
+		synctest.Test(t, func(t *testing.T) {
+			const secondCount = 1000
+			ctx, cancel := context.WithTimeout(t.Context(), secondCount*time.Second)
+			defer cancel()
+			attemptCount := 0
+			Redial(ctx, func() error {
+				attemptCount++
+				return failure
+			})
+			require.Equal(t, expectsBackoff, attemptCount < secondCount, "%d attempts after %v", attemptCount, failure)
+		})
+	}
+}
