@@ -38,6 +38,8 @@ type pendingRequest struct {
 	refusalDeadline time.Duration
 	// refusedBy lists endpoints that have refused, and provenTo those that have had a progress proof.
 	refusedBy, provenTo []*endpoint
+	// resentTo lists the endpoints that have had a repeat since the last upload, which may have been lost.
+	resentTo []*endpoint
 	// isConcluded means that a refusal has been reported. A signature that still arrives is reported too.
 	isConcluded bool
 }
@@ -94,10 +96,12 @@ func (session *Session) sendRequest(endpoint *endpoint, request *pendingRequest,
 	session.sendFrame(endpoint, frame)
 }
 
-// resendRequest assumes that earlier uploads were lost, but keeps to the upload policy. If every node
-// repeated its certificates, a slow replica would become slower still.
+// resendRequest repeats an upload only if the replica then asks for it. Repeated certificates would make a slow
+// replica slower still.
 func (session *Session) resendRequest(endpoint *endpoint, request *pendingRequest) {
-	endpoint.uploaded = protocol.Ranks{}
+	if !slices.Contains(request.resentTo, endpoint) {
+		request.resentTo = append(request.resentTo, endpoint)
+	}
 	session.sendRequest(endpoint, request, false)
 }
 
@@ -137,7 +141,11 @@ func (session *Session) handleVoteReply(endpoint *endpoint, reply *protocol.Vote
 		session.reportResult(protocol.SignResult{Requested: request.Message, Outcome: reply.Outcome, Signed: reply.Signed, PrimarySilent: reply.PrimarySilent})
 	case protocol.OutcomeFenced:
 	case protocol.OutcomeNeedsCertificates:
-		if lacksUpload(endpoint, request) {
+		index := slices.Index(request.resentTo, endpoint)
+		if index >= 0 {
+			request.resentTo = slices.Delete(request.resentTo, index, index+1)
+		}
+		if index >= 0 || lacksUpload(endpoint, request) {
 			session.sendRequest(endpoint, request, true)
 		}
 	case protocol.OutcomeNeedsProgressProof:
