@@ -15,7 +15,11 @@ import (
 )
 
 // statusTimeout keeps a frozen replica from delaying the report. A healthy one needs three round trips.
-const statusTimeout = 3 * time.Second
+// WaitUntilReady doubles it up to maxStatusTimeout, for a replica that is only busy.
+const (
+	statusTimeout    = 3 * time.Second
+	maxStatusTimeout = 4 * statusTimeout
+)
 
 // Status is the state of a whole cluster.
 type Status struct {
@@ -63,7 +67,11 @@ type KeyReport struct {
 
 // GetStatus asks every replica. It also delivers any registry change that a replica has missed.
 func (admin *Admin) GetStatus(ctx context.Context) Status {
-	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
+	return admin.getStatusWithin(ctx, statusTimeout)
+}
+
+func (admin *Admin) getStatusWithin(ctx context.Context, timeout time.Duration) Status {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	all := admin.synchronize(ctx, allKeys)
 	if all.joinErrors() != nil && ctx.Err() == nil {
@@ -75,11 +83,15 @@ func (admin *Admin) GetStatus(ctx context.Context) Status {
 
 // WaitUntilReady polls until Status.Ready holds or ctx ends.
 func (admin *Admin) WaitUntilReady(ctx context.Context) error {
-	for {
+	for timeout := statusTimeout; ; {
+		started := time.Now()
 		// The last poll must finish, or it would report every replica as unreachable.
-		status := admin.GetStatus(context.WithoutCancel(ctx))
+		status := admin.getStatusWithin(context.WithoutCancel(ctx), timeout)
 		if status.Ready {
 			return nil
+		}
+		if time.Since(started) >= timeout {
+			timeout = min(2*timeout, maxStatusTimeout)
 		}
 		if !platform.Sleep(ctx, pollInterval) {
 			return fmt.Errorf("cluster %q is not ready: %s", status.Cluster, status.Problems[0].Summary)
