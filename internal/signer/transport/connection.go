@@ -28,7 +28,8 @@ const (
 	firstPingInterval = pingInterval / 16
 	pingInterval      = time.Second
 	// silenceTimeout closes a connection that has delivered no byte, not even a heartbeat.
-	silenceTimeout = 3500 * time.Millisecond
+	silenceTimeout      = 3500 * time.Millisecond
+	maxSilenceExtension = 2 * silenceTimeout
 	// deadlineSlack spares a busy connection a timer update per read.
 	deadlineSlack = 100 * time.Millisecond
 	// refusalTimeout is how long the remote end has to read a refusal.
@@ -195,7 +196,7 @@ func (connection *Connection) sendPings(interval time.Duration) {
 // the connection and returns the reason, which is never nil. handle must not keep the slice.
 func (connection *Connection) Serve(ctx context.Context, handle func([]Frame) error) error {
 	defer context.AfterFunc(ctx, func() { connection.Close(ctx.Err()) })()
-	reader := bufio.NewReaderSize(&deadlineReader{stream: connection.stream}, readBufferSize)
+	reader := bufio.NewReaderSize(&deadlineReader{stream: connection.stream, roundTrip: &connection.roundTrip}, readBufferSize)
 	var frames []Frame
 	var err error
 	for err == nil && connection.GetRefusal() == nil {
@@ -250,15 +251,18 @@ func hasBufferedFrame(reader *bufio.Reader) bool {
 	return len(buffered) >= headerSize && int64(len(buffered)-headerSize) >= int64(binary.BigEndian.Uint32(buffered))
 }
 
-// deadlineReader fails a read that has waited for silenceTimeout, or up to deadlineSlack longer.
+// deadlineReader fails a read that has waited for silenceTimeout, or up to twice deadlineSlack longer. It adds two
+// heartbeat round trips, up to maxSilenceExtension: redialing an overloaded replica only adds to its load.
 type deadlineReader struct {
-	stream   net.Conn
-	deadline time.Time
+	stream    net.Conn
+	roundTrip *atomic.Int64
+	deadline  time.Time
 }
 
 func (reader *deadlineReader) Read(buffer []byte) (int, error) {
-	if time.Until(reader.deadline) < silenceTimeout {
-		reader.deadline = time.Now().Add(silenceTimeout + deadlineSlack)
+	timeout := silenceTimeout + 2*min(max(time.Duration(reader.roundTrip.Load()), 0), maxSilenceExtension/2)
+	if remaining := time.Until(reader.deadline); remaining < timeout || remaining > timeout+2*deadlineSlack {
+		reader.deadline = time.Now().Add(timeout + deadlineSlack)
 		if err := reader.stream.SetReadDeadline(reader.deadline); err != nil {
 			return 0, err
 		}
