@@ -4,9 +4,6 @@ import (
 	"context"
 	"crypto/ed25519"
 	"fmt"
-	"runtime"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/signer/interchange"
@@ -94,14 +91,13 @@ func planImport(current *registry.Registry, imports []KeyImport) ([]registry.Key
 // readKeys decrypts keys from the admin home, without their records.
 func (admin *Admin) readKeys(keys []registry.Key) ([]KeyImport, error) {
 	imports := make([]KeyImport, len(keys))
-	var readers errgroup.Group
-	readers.SetLimit(runtime.GOMAXPROCS(0))
+	admin.home.PreloadPrivateKeys(keys)
 	for index, key := range keys {
-		imports[index].KeySpec = KeySpec{key.Name, key.ChainID, key.Stock}
-		readers.Go(func() (err error) {
-			imports[index].PrivateKey, err = admin.home.GetPrivateKey(key.PublicKey)
-			return err
-		})
+		privateKey, err := admin.home.GetPrivateKey(key.PublicKey)
+		if err != nil {
+			return nil, err
+		}
+		imports[index] = KeyImport{KeySpec: KeySpec{key.Name, key.ChainID, key.Stock}, PrivateKey: privateKey}
 	}
-	return imports, readers.Wait()
+	return imports, nil
 }

@@ -14,9 +14,11 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"runtime"
 	"sync"
 	"sync/atomic"
 
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
@@ -198,6 +200,19 @@ func (home *Home) GetPrivateKey(publicKey chain.PublicKey) (keystore.PrivateKey,
 		home.privateKeys.Store(publicKey, key)
 	}
 	return key, err
+}
+
+// PreloadPrivateKeys decrypts keys on all cores. GetPrivateKey reports any failure.
+func (home *Home) PreloadPrivateKeys(keys []registry.Key) {
+	var readers errgroup.Group
+	readers.SetLimit(runtime.GOMAXPROCS(0))
+	for _, key := range keys {
+		readers.Go(func() error {
+			_, err := home.GetPrivateKey(key.PublicKey)
+			return err
+		})
+	}
+	_ = readers.Wait()
 }
 
 // getStoredName names a key in the key store by its address, because a key's name can be reused.

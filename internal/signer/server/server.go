@@ -139,6 +139,7 @@ func (server *server) createReplica(recovery wal.Recovery, listen string) error 
 		if _, err := server.home.GetKeyStore(); err != nil {
 			return err
 		}
+		server.home.PreloadPrivateKeys(server.home.GetRegistry().ListKeys())
 	}
 	cluster := server.home.GetRegistry().Cluster
 	config := replication.Config{
