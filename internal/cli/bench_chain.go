@@ -34,7 +34,6 @@ func newBenchChainCommand() *cobra.Command {
 	command.Flags().StringVar(&peer.Executable, "cometbft", "", "path of a CometBFT binary, v0.38 or later")
 	command.Flags().IntVar(&peer.TransactionsPerBlock, "cometbft-tx-per-block", 0, "give CometBFT this many transactions a block, instead of a rate that may overload it")
 	onlyPeer := command.Flags().Bool("only-cometbft", false, "do not run Haltsafe")
-	prioritizeSigners := command.Flags().Bool("prioritize-signers", false, "keep the nodes from starving the operator's replicas of CPU (needs Linux autogrouping)")
 	overrides, asJSON := addScenarioOverrideFlags(command), addJSONFlag(command)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		definition, err := overrides.readScenario(arguments[0])
@@ -56,7 +55,6 @@ func newBenchChainCommand() *cobra.Command {
 		for range *runCount {
 			if !*onlyPeer {
 				options := runner.Options{Network: localnet.Options{Scenario: definition, LogLevel: getLogLevel(command)}, Progress: command.ErrOrStderr()}
-				options.Network.PrioritizeSigners = *prioritizeSigners
 				report, err := runner.RunLocal(command.Context(), options)
 				if err != nil {
 					return err

@@ -118,9 +118,8 @@ func (network *Network) newMember(process *layout.Process, tracksWrites bool) (*
 	member := &Member{Process: process, Home: directory.GetHome(process), Conditions: network.Table.GetProcess(process.Index)}
 	member.Supervised = supervisor.NewProcess(limitCPU(supervisor.Command{
 		Executable: network.options.Executable, Arguments: arguments, LogPath: directory.GetLogPath(process),
-		Files:      []*os.File{network.Table.File()},
-		OwnSession: network.options.PrioritizeSigners && process.Role == layout.RoleOperatorSigner,
-		OnExit:     func(reason error) { network.handleExit(member, reason) },
+		Files:  []*os.File{network.Table.File()},
+		OnExit: func(reason error) { network.handleExit(member, reason) },
 	}, process, network.countLocalProcesses(), runtime.NumCPU()))
 	return member, nil
 }

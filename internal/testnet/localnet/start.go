@@ -35,10 +35,6 @@ type Options struct {
 	HistoryDirectory string
 	// TimelineOnly promises that no event but those of the scenario's timeline will be applied.
 	TimelineOnly bool
-	// PrioritizeSigners gives each of the operator's replicas the CPU share of all nodes together, instead of one node's.
-	// That halves a migration of 600 keys on a saturated host (journal/large-migration.md). It is off because scenarios
-	// must pass with starved replicas too; turn it on to estimate the figures of replicas on their own machines.
-	PrioritizeSigners bool
 	// Host selects the processes of one machine, for Open.
 	Host string
 	// Edits change the generated files, for tests.

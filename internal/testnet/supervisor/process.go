@@ -24,8 +24,6 @@ type Command struct {
 	Files []*os.File
 	// LogPath receives standard output and standard error, across restarts.
 	LogPath string
-	// OwnSession starts the process in a new session. With autogrouping, Linux shares the CPU among sessions before processes.
-	OwnSession bool
 	// OnExit is called when the process ends without Stop, or fails to start again after that.
 	// It runs before the restart, and must not call the Process.
 	OnExit func(reason error)
@@ -176,7 +174,7 @@ func (process *Process) startIfAllowed() error {
 	command.Env = append(os.Environ(), process.command.Environment...)
 	command.Stdout, command.Stderr, command.ExtraFiles = logFile, logFile, process.command.Files
 	// The child dies with the supervisor, and its own process group keeps the terminal's signals from it.
-	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setpgid: !process.command.OwnSession, Setsid: process.command.OwnSession}
+	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setpgid: true}
 	if err := command.Start(); err != nil {
 		return fmt.Errorf("start %s %v: %w", process.command.Executable, process.command.Arguments, err)
 	}
