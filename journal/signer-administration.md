@@ -68,8 +68,7 @@ Most of the 40 s of the setup guide were its 120 `credential issue` commands. Wh
 the consensus key, each of those also ran scrypt. One command now issues them all.
 
 On a live chain, 60 native keys moved in 2.9 s, near the three blocks that a claim needs, but 600 took 24 s with the host 89%
-busy, and a replica grew to 568 MiB. No block was missed. We did not profile that run. Every poll reads each key's whole status from
-six replicas, 4.6 kB a key, and each of the 600 nodes on the one machine verifies all 600 claims.
+busy, and a replica grew to 568 MiB. No block was missed. [large-migration.md](large-migration.md) has the causes.
 
 ## Rotation found two faults
 
