@@ -9,6 +9,7 @@ import (
 	"github.com/haltsafe/haltsafe/internal/consensus"
 	"github.com/haltsafe/haltsafe/internal/execution"
 	"github.com/haltsafe/haltsafe/internal/platform"
+	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 )
 
 // heightState is what the node keeps about the height on which consensus works.
@@ -118,6 +119,9 @@ func (node *node) handleCommit(committed *execution.Committed) {
 	node.mempool.Update(committed.State, transactions)
 	node.rpc.NotifyCommit()
 	if committed.CatchingUp {
+		if node.signer != nil {
+			node.signer.ObservePassedView(protocol.View{State: committed.State, LastCommit: committed.Commit})
+		}
 		return
 	}
 	node.env.Logger.Info("committed", "height", committed.State.Height, "round", committed.Commit.Round, "block", committed.ID, "transactions", len(transactions))

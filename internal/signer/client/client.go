@@ -131,6 +131,13 @@ func (client *Client) SetView(view protocol.View) {
 	client.applyFromNode(func(now time.Duration) { client.session.SetView(now, view) })
 }
 
+// ObservePassedView reports a height that catch-up passes without a SetView.
+func (client *Client) ObservePassedView(view protocol.View) {
+	client.mutex.Lock()
+	defer client.mutex.Unlock()
+	client.session.ObservePassedView(view)
+}
+
 // Sign asks for a signature. The session repeats the request until it has a result.
 func (client *Client) Sign(request protocol.SignRequest) {
 	client.applyFromNode(func(now time.Duration) { client.session.Sign(now, request) })

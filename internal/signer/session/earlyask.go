@@ -18,6 +18,8 @@ const maxEarlyBundles = 8
 type earlyAsker struct {
 	nextAsk time.Duration
 	bundles []earlyBundle
+	// passedView is that of a bundle's height, once the node has left it.
+	passedView protocol.View
 }
 
 type earlyBundle struct {
@@ -81,4 +83,41 @@ func (session *Session) evaluateEarlyBundles(needs []need) []need {
 	}
 	early.bundles = slices.DeleteFunc(early.bundles, func(stored earlyBundle) bool { return stored.rank.Height <= session.getHeight() })
 	return needs
+}
+
+// ObservePassedView reports a height that the node is leaving, or that its catch-up passes without a SetView.
+func (session *Session) ObservePassedView(view protocol.View) {
+	if slices.ContainsFunc(session.earlyAsker.bundles, func(stored earlyBundle) bool { return stored.rank.Height == view.State.Height+1 }) {
+		session.earlyAsker.passedView = view
+	}
+}
+
+// provePassedHalt completes the halt proof of a height that has committed meanwhile, which saves the blocks that a claim
+// would take. It sends only what a second node of the key would send if it were still at that height.
+func (session *Session) provePassedHalt() {
+	early := &session.earlyAsker
+	if early.passedView.State == nil || session.view.State.Height <= early.passedView.State.Height {
+		return
+	}
+	stale := New(session.config)
+	stale.now, stale.view, stale.clusters = session.now, early.passedView, session.clusters
+	if len(session.listFencedNonces()) == 0 || stale.getClaims().Latest.GetSequence() != session.getClaims().Latest.GetSequence() {
+		early.passedView = protocol.View{}
+		return
+	}
+	// There is no need until the replicas have answered the report of the claims.
+	for _, need := range stale.findNeeds() {
+		early.passedView, stale.recovery.asker.isAsking = protocol.View{}, true
+		for _, stored := range early.bundles {
+			if stored.rank.Height != stale.getHeight() {
+				continue
+			}
+			stale.view.Round = stored.rank.Round
+			stale.handleBundle(stored.Bundle)
+			if slices.ContainsFunc(stale.recovery.asker.bundles, func(merged *bundle) bool { return stale.proveHalt(need, merged) }) {
+				break
+			}
+		}
+	}
+	session.output.Frames = append(session.output.Frames, stale.output.Frames...)
 }

@@ -175,8 +175,8 @@ func TestHaltProofWaitsUntilNodeReachesAttestedRound(t *testing.T) {
 	require.EqualValues(t, 4, first.record.Burn.Round)
 }
 
-// The other validators reach round 1 while the first node, restored with its signer, is still at genesis.
-func TestLaggingNodeBurnsOnlyRoundsAttestedBeforeCatchUp(t *testing.T) {
+// startLaggingNode has the other validators reach round 1 while the first node, restored with its signer, is still at genesis.
+func startLaggingNode(t *testing.T, editRecovery func(*signerpb.Recovery)) (*network, *node) {
 	network := newNetwork(t, 4, 3)
 	network.runUntilReady(network.nodes...)
 	first := network.nodes[0]
@@ -186,15 +186,44 @@ func TestLaggingNodeBurnsOnlyRoundsAttestedBeforeCatchUp(t *testing.T) {
 	haltedView := network.view
 	network.view = staleView
 	first.restartWithSigner("", backup...)
-	network.view = haltedView
+	network.view, network.editRecovery = haltedView, editRecovery
 	network.nodes[1].restartWithSigner("")
 	network.run(3 * time.Second)
-	for _, node := range network.nodes[1:] {
+	for _, node := range network.nodes[2:] {
 		requireOutcome(t, protocol.OutcomeSigned, node.vote(1, chain.StepSkip, noBlock))
 	}
 	network.run(3 * time.Second)
 	require.NotNil(t, first.getStatus().Fence)
+	return network, first
+}
 
+func TestLaggingNodeProvesHaltOfHeightThatItPasses(t *testing.T) {
+	for _, isForged := range []bool{false, true} {
+		network, first := startLaggingNode(t, func(wire *signerpb.Recovery) {
+			for _, entry := range wire.GetBundle().GetEntries() {
+				if isForged {
+					entry.Attestation.Signature[0] ^= 1
+				}
+			}
+		})
+		first.isDown, network.editRecovery = true, nil
+		network.enterRound(1)
+		network.runUntilReady(network.nodes[1])
+		haltedView := network.view
+		network.commitBlocks(1)
+		first.isDown = false
+		first.ObservePassedView(haltedView)
+		network.setView(network.view)
+		require.Equal(t, !isForged, first.GetStatus().Ready)
+		if !isForged {
+			requireOutcome(t, protocol.OutcomeBurned, first.vote(0, chain.StepPrevote, blockX))
+			require.Equal(t, 4, network.commitBlocks(4))
+		}
+	}
+}
+
+func TestLaggingNodeBurnsOnlyRoundsAttestedBeforeCatchUp(t *testing.T) {
+	network, first := startLaggingNode(t, nil)
 	network.enterRound(1)
 	network.runUntilReady(first)
 	require.Equal(t, network.getHeight(), first.record.Burn.Height)

@@ -110,6 +110,7 @@ func (session *Session) SetView(now time.Duration, view protocol.View) {
 	if previous.State == nil || previous.State.Height != view.State.Height {
 		session.heightStart, session.hasAdvanced = now, previous.State != nil
 		session.recovery = recovery{}
+		session.ObservePassedView(previous)
 		session.readBack.handleNewHeight(session)
 		session.trackPresence(previous.State)
 		session.refreshStatuses()
@@ -182,6 +183,7 @@ func (session *Session) Flush() Output {
 		session.advanceRequests()
 		session.advanceReadBack()
 		session.advanceClaims()
+		session.provePassedHalt()
 		session.advanceRecovery()
 	}
 	output := session.output
