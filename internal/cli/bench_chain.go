@@ -10,7 +10,6 @@ import (
 
 	"github.com/haltsafe/haltsafe/internal/testnet/checker"
 	"github.com/haltsafe/haltsafe/internal/testnet/cometbench"
-	"github.com/haltsafe/haltsafe/internal/testnet/localnet"
 	"github.com/haltsafe/haltsafe/internal/testnet/runner"
 )
 
@@ -34,6 +33,8 @@ func newBenchChainCommand() *cobra.Command {
 	command.Flags().StringVar(&peer.Executable, "cometbft", "", "path of a CometBFT binary, v0.38 or later")
 	command.Flags().IntVar(&peer.TransactionsPerBlock, "cometbft-tx-per-block", 0, "give CometBFT this many transactions a block, instead of a rate that may overload it")
 	onlyPeer := command.Flags().Bool("only-cometbft", false, "do not run Haltsafe")
+	var options runner.Options
+	addCPUPrioritiesFlag(command, &options.Network)
 	overrides, asJSON := addScenarioOverrideFlags(command), addJSONFlag(command)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		definition, err := overrides.readScenario(arguments[0])
@@ -50,11 +51,11 @@ func newBenchChainCommand() *cobra.Command {
 		case *onlyPeer || peer.TransactionsPerBlock > 0:
 			return errors.New("--only-cometbft and --cometbft-tx-per-block need --cometbft")
 		}
+		options.Network.Scenario, options.Network.LogLevel, options.Progress = definition, getLogLevel(command), command.ErrOrStderr()
 		var results chainBenchResults
 		var failures []string
 		for range *runCount {
 			if !*onlyPeer {
-				options := runner.Options{Network: localnet.Options{Scenario: definition, LogLevel: getLogLevel(command)}, Progress: command.ErrOrStderr()}
 				report, err := runner.RunLocal(command.Context(), options)
 				if err != nil {
 					return err

@@ -6,6 +6,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/haltsafe/haltsafe/internal/testnet/checker"
+	"github.com/haltsafe/haltsafe/internal/testnet/localnet"
 	"github.com/haltsafe/haltsafe/internal/testnet/runner"
 	"github.com/haltsafe/haltsafe/internal/testnet/scenario"
 )
@@ -34,6 +35,7 @@ func newScenarioRunCommand() *cobra.Command {
 	flags.StringVar(&options.Network.Directory, "dir", "", "directory of the network's files (default: a temporary one)")
 	flags.BoolVar(&options.Network.Keep, "keep", false, "keep the directory, with its logs and profiles")
 	flags.StringArrayVar(&options.Profile, "profile", nil, "profile the selected processes into DIR/profiles; implies --keep (repeatable)")
+	addCPUPrioritiesFlag(command, &options.Network)
 	overrides, asJSON := addScenarioOverrideFlags(command), addJSONFlag(command)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		definition, err := overrides.readScenario(arguments[0])
@@ -102,4 +104,9 @@ func printScenarioReport(command *cobra.Command, report *checker.Report, asJSON 
 		return fmt.Errorf("the run failed; the first failure is: %s", report.Failures[0])
 	}
 	return err
+}
+
+func addCPUPrioritiesFlag(command *cobra.Command, options *localnet.Options) {
+	command.Flags().BoolVar(&options.CPUPriorities, "cpu-priorities", false,
+		"on a host with far too few cores, run all processes but the relays and the operator's signer replicas at a lower priority")
 }

@@ -120,7 +120,7 @@ func (network *Network) newMember(process *layout.Process, tracksWrites bool) (*
 		Executable: network.options.Executable, Arguments: arguments, LogPath: directory.GetLogPath(process),
 		Files:  []*os.File{network.Table.File()},
 		OnExit: func(reason error) { network.handleExit(member, reason) },
-	}, process, network.countLocalProcesses(), runtime.NumCPU()))
+	}, process, runtime.NumCPU(), network.options.CPUPriorities))
 	return member, nil
 }
 
