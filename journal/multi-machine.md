@@ -79,6 +79,27 @@ Each vote step takes about 300 ms, against 160 ms at 500 validators over the sam
 run. The likely cause is that a vote passes an aggregator and a relay, each of which verifies 667 signatures, after which
 the relay sends a 43 KB bundle to each of its nodes from the core that is also sending shards.
 
+## Both scenarios on 370 cores
+
+At `e25bb8b`, after [cheaper transaction signatures](transaction-signatures.md) and [the work on one machine](thousand-validators.md), both
+scenario files passed unchanged. The nodes ran on 45 eight-core virtual machines, 20 to 25 on each, beside three two-core signer hosts and a
+four-core load host. One run each. Traffic passes through tunnels on the machines' own cores, whose speed varies by up to a factor of two.
+
+| | `thousand.json` | `thousand-loaded.json` |
+|---|---|---|
+| Round trips | The file's, without jitter; up to 2 ms inside a site | The same, and Asia 150 ms from the US and 200 ms from the rest |
+| Blocks/s; tx/s in the pace window | 1.00; 50 | 0.98; 2,954 |
+| Decision p50; p99, ms | 275; 397 | 635; 1,390 |
+| Signing p50; p99, ms; refused; unanswered | 15; 46; 0; 0 | 14; 62; 0; 0 |
+| Worst key | 100% | 100% |
+| CPU-s per node and block, halt included | 0.066 | 0.120 |
+| Largest node, MiB | 126 | 178 |
+| Busiest relay, MB per block | 9 | 30 |
+| Resume, first; fourth commit, s | 2.8; 5.9 | 4.4; 9.3 |
+
+This is not the setup that gave 0.78 blocks a second. It has fewer cores in all, but a relay can use two, and its tunnel others. The run on
+996 one-core machines was not repeated, so bottleneck 3 may remain there.
+
 ## What would limit 10,000 validators
 
 Estimates from the figures above, not measurements:

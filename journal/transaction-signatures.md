@@ -65,7 +65,8 @@ Tests compare every verdict with the library's single verification, including ZI
   avoid their square roots. At 4, 20, 60, 135, 200 and 700 votes the two were equal within the noise of a busy machine.
 - **AVX-512 IFMA.** This CPU has it, and eight-lane square roots and bucket additions would cut the two largest lines by
   an estimated factor of three to four. It was not built: it means hand-written field arithmetic in assembly, and a
-  verdict that differs between CPUs forks the chain.
+  verdict that differs between CPUs forks the chain. A later prototype confirmed the factor, and was not kept
+  ([thousand-validators.md](thousand-validators.md)).
 
 ## Second version: no square roots
 

@@ -39,7 +39,8 @@ Aggregate. The details, and why:
 Signatures are about 40% of the 14 ms. A bundle holds the first votes to arrive, about 135, although the 35 heaviest validators are
 a quorum. Delaying the prevotes of light validators would save an estimated 2 ms per node and block, but would make a quorum wait for
 distant heavy ones. It was not built. Verifying votes with `internal/signature` instead of the library's batch verifier gained nothing
-up to 135 signatures (3.0 against 3.2 ms) and 16% at 667.
+up to 135 signatures (3.0 against 3.2 ms) and 16% at 667. Votes now use it, for its fewer allocations
+([thousand-validators.md](thousand-validators.md)).
 
 We also tried to get the heavy validators' prevotes first without delaying any: relays sent every shard first to the validators with
 more than the mean power. On a saturated host the order did not survive the kernel's run queues. Vote verification in gossip took

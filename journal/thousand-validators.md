@@ -1,0 +1,84 @@
+# A thousand validators on 32 cores
+
+## Problem
+
+`thousand.json` runs 1,060 nodes and 943 signers on one machine, and had never met its pace. We set out to make votes cheaper, and found
+that at `7fb8ae3` it committed no block at all in three minutes.
+
+By default it still commits none there. With `--cpu-priorities` it starts, halts and resumes, and fails its pace: 0.36 blocks a second
+against 0.9. It passes without that flag on [more cores](multi-machine.md#both-scenarios-on-370-cores).
+
+## Roofline
+
+At 0.9 blocks a second, 32 cores leave 33.5 ms per node and block. A node verifies 667 prevotes, 667 precommits and the 333 other
+precommits of the next block's commit. With all cores busy each costs about 18 µs, so signatures alone take 30 ms, and would allow one block a second if
+nothing else ran and no core ever waited for the network.
+
+`perf record -a -g` over 24 s of the pace window, at 2.8 s a block:
+
+| Processes | Cores | Per process and block | Largest parts |
+|---|---|---|---|
+| 996 ordinary nodes | 21.3 | 60 ms | Vote signatures 51%, the runtime's monitor thread 10%, applying the block 6%, garbage collection 3% |
+| The 64 busiest nodes, taken to be the relays | 4.4 | 193 ms | System calls 29%, vote signatures 18% |
+| 943 signers | 2.4 | 7 ms | Log 27%, garbage collection 15%, monitor thread 12% |
+| Idle | 3.6 | | |
+
+## The collapse at genesis
+
+One run each, with up to 4 cores of other work. The changes of a row landed together, so the rows do not separate them.
+
+| Build | First block | Pace |
+|---|---|---|
+| `7fb8ae3` | None in 180 s | |
+| With the cheaper height below | None in 130 s | |
+| Also fewer evaluations, and `GOMAXPROCS=1` for all nodes | None in 165 s | |
+| Also the relay rule, and priority for relays | About 70 s; all can sign after 108 s | 0.2 blocks/s |
+| Every change but the priority and `GOMAXPROCS=1` | None in 178 s | |
+| Every change (`e25bb8b`) | About 40 s; all can sign after 63 s | 0.36 blocks/s; resumed 21 s after the return |
+
+- **Every node acted as a relay.** The relays were the best 64 among a node and its responsive peers. An ordinary node has 64 peers, so
+  one slow relay put the node itself in the set. It then sent 16 heartbeats a second instead of 2, and its bundles to all relays, which
+  made more of them slow. Now it counts itself only when too few better ranked nodes remain untried or working. One ordinary node had
+  sent 12.2 MB on the vote channel in two minutes; with the rule another sent 0.2 MB in the same time.
+- **Askers repeated a failing count.** Four times a second, each went through up to 32,000 attestations that had not changed: 14% of all
+  CPU, and about 2% afterwards. It now does so when an input changes, after a proof, in the grace period, or after four wave periods.
+- **A slow chain verified each quorum twice.** A height of over 3 s counts as a halt, in which a node reads its certificates back from
+  the signer and verified them: 20% of a node's CPU, which kept the heights at 5 s. It now uses the quorum of the same rank that it holds.
+- **Address records** took 10% of a node's CPU while it connected, at three single verifications each. An exchange is now one batch, so
+  these signatures follow ZIP-215 too. A relay also spent 8% on ranking all its peers at each new connection. Neither fix was timed alone.
+- **A relay got 7% of a core.** The kernel gives 2,000 busy processes equal shares, but a relay has a thousand handshakes to finish within
+  their 10 s. They timed out, and the nodes dialed replacements. That is an artifact of one machine, so the workaround is in the test network:
+  with `--cpu-priorities`, all but the seeds and the operator's replicas run at nice +10 on one thread. At first that was automatic above 50
+  processes per core, which silently changed a failing scenario's environment. On 360 cores, without it, block 1 came within 10 s. Nothing in
+  the product yet slows its dials and recovery waves enough to start on 32. Refusing queued handshakes, as a signer does, was not tried.
+
+Our first guess, that vote verification was all that stood in the way, was wrong: it was 6% of the collapsed network's profile.
+
+## The cost of a height
+
+`go test ./internal/chain -run '^$' -bench Height -cpu 1`, 1,000 validators, old and new code alternated on a busy machine:
+
+| Part | Before, µs | After, µs | Allocated before; after, kB |
+|---|---|---|---|
+| Commit hash, from one encoded template | 1,387, 1,096, 1,524 | 434, 536, 523 | 427; 33 |
+| Proposer priorities as a slice, on one shared CometBFT set | 369, 327, 368 | 71, 116, 116 | 145; 17 |
+| The same, and the consensus hash from cached encodings | 1,244, 985, 1,411 | 401, 365, 440 | 542; 159 |
+| 664 votes through `internal/signature`, keys decompressed once per set | 13,750, 12,521, 17,941 | 8,966, 12,827, 13,756 | 846; 142 |
+| 136 votes | 3,305, 2,865, 4,191 | 1,932, 3,199, 4,000 | 179; 24 |
+| 8 votes | 266, 212, 267 | 255, 263, 468 | 24; 3 |
+
+Both hashes also ran twice per block, in validation and in execution, and now run once. The verifier's gain in time is within this noise,
+and small batches lose a little. It stays for its allocations.
+
+## Cheaper signatures: what was not taken
+
+A vote costs about as much as 106 point additions: 33 for the square root of R, 18 for R's term, 36 for the key's, 9 for summing buckets
+and 10 for hashing and scalars.
+
+| Option | Gain on a vote | Why not |
+|---|---|---|
+| Hints in bundles | 30%, estimated, on four votes in five | Bundles grow by half, and a relay's uplink is the limit on separate machines. |
+| Tables of shifted keys | 12%, estimated | 2 MB per process, and a second multiplication method. |
+| Eight lanes of AVX-512 IFMA for square roots and buckets | 5.3 µs against the library's 29 without expanded keys, at 667 signatures; one run of a prototype on a busy machine | It needs assembly of our own beside a portable copy of the same logic. The project is written in Go, with each piece of logic once, so the prototype was deleted. |
+
+The first two together would take a node from 60 to about 50 ms, and the third to about 38. None reaches 33.5 with the relays and signers.
