@@ -78,6 +78,9 @@ func printSimulation(output io.Writer, report *simulator.Report) {
 	for _, result := range report.Failures {
 		fmt.Fprintf(output, "seed %d (%s): %v\n", result.Seed, result.Profile, result.Failure)
 	}
+	for _, seed := range report.SeedsOutsideModel {
+		fmt.Fprintf(output, "seed %d: double signature outside the fault model: a hidden silent rollback of a third of the power\n", seed)
+	}
 	for _, name := range slices.Sorted(maps.Keys(report.Coverage)) {
 		fmt.Fprintf(output, "%-26s %12d\n", name, report.Coverage[name])
 	}

@@ -58,6 +58,8 @@ type issuedMessages struct {
 	// provenLockHeights are those at which a majority with a rolled-back replica proved a halt. The key then takes its
 	// lock from the other validators, which drops one that nobody can have committed on.
 	provenLockHeights map[int64]bool
+	// hiddenSlots are those that an attestation has missed because of a silent rollback.
+	hiddenSlots []chain.Position
 }
 
 // checker judges from released signatures and decisions alone, which no fault can erase.
@@ -94,6 +96,7 @@ func (world *world) checkRelease(process *replicaProcess, validator *validator, 
 	issued, checker := &validator.issued, &world.checker
 	if earlier, found := issued.bySlot[message.Position]; found {
 		if earlier != message {
+			world.endIfOutsideModel(validator, message.Position)
 			world.failf(failureDoubleSignature, "%s released %v for %s, after %v", process.name, message, validator.name, earlier)
 		}
 		return

@@ -90,6 +90,9 @@ func (connection *connection) breakOff(mode stopMode) {
 
 func (connection *connection) sendToReplica(frame *protocol.NodeFrame) {
 	node, process := connection.node, connection.process
+	if frame.Control != nil && frame.Control.Attest != nil {
+		node.noteAttestation(process.cluster, frame.Control.Attest)
+	}
 	frame = transcodeFrame(node.world, &node.host, &process.host, frame, protocol.DecodeNodeFrame)
 	node.world.send(&node.host, &process.host, func() {
 		if slices.Contains(process.connections, connection) {

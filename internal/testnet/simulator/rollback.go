@@ -29,6 +29,7 @@ func (process *replicaProcess) rollBack(moment time.Duration, sign wal.RestoreSi
 	world, disk := process.world, process.diskHistory.getAt(moment)
 	switch sign {
 	case wal.SignNone:
+		process.cluster.wasRolledBackSilently = true
 		world.count(counterSilentRollbacks)
 	case wal.SignEmpty:
 		disk.records = nil

@@ -27,6 +27,7 @@ type Result struct {
 	Profile string   `json:"profile"`
 	Failure *Failure `json:"failure,omitempty"`
 
+	isOutsideModel            bool
 	simulatedTime, resumeTime time.Duration
 	counters                  [counterCount]int64
 	// digest is equal in two runs only if they released the same signatures at the same times.
@@ -52,6 +53,8 @@ func runWorld(seed uint64, options Options, script func(*world)) (result Result)
 		result = Result{Seed: seed, simulatedTime: world.now, resumeTime: world.resumeTime, counters: world.counters, digest: world.checker.digest}
 		switch cause := recover().(type) {
 		case nil:
+		case outsideModel:
+			result.isOutsideModel = true
 		case *Failure:
 			result.Failure = cause
 		default:

@@ -22,9 +22,11 @@ const (
 func runScript(t *testing.T, script func(*world)) {
 	t.Helper()
 	for seed := range uint64(scriptSeedCount) {
-		if failure := runWorld(seed, Options{}, script).Failure; failure != nil {
-			t.Fatalf("seed %d: %v", seed, failure)
+		result := runWorld(seed, Options{}, script)
+		if result.Failure != nil {
+			t.Fatalf("seed %d: %v", seed, result.Failure)
 		}
+		require.False(t, result.isOutsideModel, "seed %d: double signature", seed)
 	}
 }
 
@@ -72,6 +74,7 @@ func TestQuickSeeds(t *testing.T) {
 		t.Errorf("seed %d (%s): %v", result.Seed, result.Profile, result.Failure)
 	}
 	require.EqualValues(t, quickSeedCount, report.SeedCount)
+	require.Empty(t, report.SeedsOutsideModel)
 	require.Empty(t, report.ListUncovered())
 }
 

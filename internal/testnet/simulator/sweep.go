@@ -19,7 +19,9 @@ type Report struct {
 	FailureCount   uint64              `json:"failure_count"`
 	FailuresByKind map[FailureKind]int `json:"failures_by_kind"`
 	Failures       []Result            `json:"failures"`
-	SimulatedHours float64             `json:"simulated_hours"`
+	// SeedsOutsideModel ended in a double signature that the fault model does not exclude.
+	SeedsOutsideModel []uint64 `json:"seeds_outside_model,omitempty"`
+	SimulatedHours    float64  `json:"simulated_hours"`
 	// MaxResumeS is the longest time from the end of the faults to the next commit.
 	MaxResumeS float64 `json:"max_resume_s"`
 	// Coverage counts how often each fault and each protocol path occurred.
@@ -60,6 +62,9 @@ func (report *Report) add(result Result) {
 	report.MaxResumeS = max(report.MaxResumeS, result.resumeTime.Seconds())
 	for counter, value := range result.counters {
 		report.Coverage[counterNames[counter]] += value
+	}
+	if result.isOutsideModel {
+		report.SeedsOutsideModel = append(report.SeedsOutsideModel, result.Seed)
 	}
 	if result.Failure != nil {
 		report.FailureCount++
