@@ -129,10 +129,21 @@ func planRetirement(source []*protocol.KeyStatus, predecessor *chain.Claim, comm
 		group := status.GetGroup(predecessor.GetSequence())
 		return group.Member && group.State != protocol.StateRestored
 	})
-	hasBegun := len(command.Seen) > 0 || isHalted(source) && (hasUnfencedMajority || len(source) == source[0].Replica.Count)
+	hasBegun := len(command.Seen) > 0 || isHalted(source) && (hasUnfencedMajority || len(source) == source[0].Replica.Count && canCompleteRetirement(source, predecessor))
 	return buildOrders(source, func(status *protocol.KeyStatus) bool {
 		return isInformed(status, predecessor) && (hasRetiredFor(status, command.Claim) || status.Halted && hasBegun)
 	}, protocol.Command{Retire: command})
+}
+
+// canCompleteRetirement reports whether collectRetirements can succeed. A machine that predecessor does not list
+// refuses to retire, so beside restored replicas it would leave the key with neither cluster.
+func canCompleteRetirement(source []*protocol.KeyStatus, predecessor *chain.Claim) bool {
+	sequence := predecessor.GetSequence()
+	return hasMajority(source, func(status *protocol.KeyStatus) bool { return status.GetGroup(sequence).State != protocol.StateRestored }) ||
+		!slices.ContainsFunc(source, func(status *protocol.KeyStatus) bool {
+			group := status.GetGroup(sequence)
+			return isInformed(status, predecessor) && !group.Listed && !group.Omitted && !status.Retired
+		})
 }
 
 // collectRetirements returns those of a majority of the source that confirm each other, or nil. It
