@@ -127,6 +127,8 @@ With the exemptions removed, we also let the peers of the rolled-back replica cr
 | 42 | Stall | A first claim omits a replica that is cut off for a moment, and lists a clone of another, which then stops | It names the machine that the peers know. If they know none, the simulator starts the clone again |
 | 43 | Missed block | As 19, but the primary's schedule is 400 ms ahead of the standby's | The wait counts from the latest possible due time |
 | 44 | Stall | A replica burns, or retires, at a height for which it has signed nothing. A power loss then takes the commit below it from every node | The commit goes with each halt proof and report of a halt |
+| 45 | Stall | A claim lists a clone that has stopped, and the other two replicas are restored. They retire, and the handover waits for the original, which must refuse (seed 944453 on 3586e47) | No retirement begins then, and the source signs on. A majority that is restored only after it has begun is not covered |
+| 46 | Stall | A cluster signs under a handover until its claim is in force, and the next migration replaces that handover. A power loss then takes the last commit from every node (seed 122806 on 3586e47) | That commit goes with the report of the claim's first height |
 
 Each of the last two ranges of new seeds found a defect at about one seed in a million, so a passing million does not show that none is left. All were stalls or a missed block.
 

@@ -139,7 +139,9 @@ func planRetirement(source []*protocol.KeyStatus, predecessor *chain.Claim, comm
 // refuses to retire, so beside restored replicas it would leave the key with neither cluster.
 func canCompleteRetirement(source []*protocol.KeyStatus, predecessor *chain.Claim) bool {
 	sequence := predecessor.GetSequence()
-	return hasMajority(source, func(status *protocol.KeyStatus) bool { return status.GetGroup(sequence).State != protocol.StateRestored }) ||
+	return hasMajority(source, func(status *protocol.KeyStatus) bool {
+		return status.GetGroup(sequence).State != protocol.StateRestored
+	}) ||
 		!slices.ContainsFunc(source, func(status *protocol.KeyStatus) bool {
 			group := status.GetGroup(sequence)
 			return isInformed(status, predecessor) && !group.Listed && !group.Omitted && !status.Retired

@@ -173,7 +173,9 @@ func (session *Session) synchronizeEndpoints() {
 		}
 		frame := &protocol.NodeFrame{Control: new(control)}
 		// This ignores endpoint.uploaded: an earlier frame may have been lost, and any report of a halt lets the replica retire.
-		if control.Report != nil && report.Halted {
+		// From this height the next migration may replace the handover, without which the height below cannot be signed again.
+		endsHandover := report.Height == report.Claims.EffectiveHeight && (endpoint.status == nil || endpoint.status.Migration.Handover != nil)
+		if control.Report != nil && (report.Halted || endsHandover) {
 			frame.Certificates = session.encodeLastCommit()
 		}
 		session.sendFrame(endpoint, frame)

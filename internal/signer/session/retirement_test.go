@@ -23,3 +23,25 @@ func TestRestoredSourceKeepsKeyIfThirdReplicaCannotRetire(t *testing.T) {
 	require.True(t, first.GetStatus().Ready)
 	require.Len(t, network.claims, 1)
 }
+
+// The next migration replaces the handover, and a power loss may then take the last commit from every node.
+func TestCommitIsDurableBeforeNextMigrationReplacesHandover(t *testing.T) {
+	network, first := startLiveNetwork(t, 1)
+	second, third := network.addTarget("second", 1, first), network.addTarget("third", 1, first)
+	first.connect(second.Replicas[0], third.Replicas[0])
+	network.runMigrationUntilDone(first.cluster, second)
+	network.commitBlocks(1)
+	earlierView := network.view
+	network.commitBlocks(1)
+	status := second.GetStatuses(first.key)[0]
+	require.Equal(t, network.getHeight(), status.Claims.EffectiveHeight)
+	require.NotNil(t, status.Migration.Handover)
+	network.runMigrationStep(second, third, allOrders)
+	require.Nil(t, second.GetStatuses(first.key)[0].Migration.Handover)
+
+	network.view = earlierView
+	first.restart(second.Restart(0, nil, ""))
+	network.settle()
+	require.NotNil(t, first.record.Commit)
+	require.Equal(t, network.getHeight(), first.record.Commit.Height)
+}
