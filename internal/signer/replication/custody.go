@@ -3,6 +3,7 @@ package replication
 import (
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
@@ -148,7 +149,8 @@ func (replica *Replica) applyHaltProof(key *keyState, proof *protocol.HaltProof)
 	if key.Stock || proof.Nonce != key.nonce {
 		return nil
 	}
-	if proof.Height < 1 || proof.Round < 0 || key.chain.isFarFuture(proof.Height, proof.Round) {
+	// The burn covers proof.Round+1, which must not overflow.
+	if proof.Height < 1 || proof.Round < 0 || proof.Round == math.MaxInt32 || key.chain.isFarFuture(proof.Height, proof.Round) {
 		return fmt.Errorf("halt proof at height %d, round %d is out of range or lacks a progress proof", proof.Height, proof.Round)
 	}
 	for _, sequence := range proof.Sequences {

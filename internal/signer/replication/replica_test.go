@@ -1,6 +1,7 @@
 package replication_test
 
 import (
+	"math"
 	"testing"
 	"time"
 
@@ -227,6 +228,16 @@ func TestHaltProofOfEarlierProcessIsIgnored(t *testing.T) {
 	require.False(t, isMember(replica))
 	sendControl(replica, protocol.NodeControl{HaltProof: &protocol.HaltProof{Nonce: getStatus(replica).Nonce, Height: 1}})
 	require.True(t, isMember(replica))
+}
+
+func TestHaltProofWhoseBurnWouldOverflowIsRefused(t *testing.T) {
+	_, cluster := startCluster(t, 1, testKey)
+	requireOutcome(t, protocol.OutcomeSigned, ask(cluster.Replicas[0], newPrevote(2, 0, blockX)))
+	replica := cluster.Restart(0, nil, "")
+	for _, round := range []int32{math.MaxInt32, math.MaxInt32 - 1} {
+		sendControl(replica, protocol.NodeControl{HaltProof: &protocol.HaltProof{Nonce: getStatus(replica).Nonce, Height: 1, Round: round}})
+		require.Equal(t, round < math.MaxInt32, isMember(replica))
+	}
 }
 
 func TestClaimCoversOnlyItsOwnHeights(t *testing.T) {

@@ -101,6 +101,8 @@ func (session *Session) provePassedHalt() {
 	}
 	stale := New(session.config)
 	stale.now, stale.view, stale.clusters = session.now, early.passedView, session.clusters
+	// The view bounds the proof's round, which entries raise before they are verified.
+	stale.view.Round = progressMargin
 	if len(session.listFencedNonces()) == 0 || stale.getClaims().Latest.GetSequence() != session.getClaims().Latest.GetSequence() {
 		early.passedView = protocol.View{}
 		return
@@ -112,7 +114,6 @@ func (session *Session) provePassedHalt() {
 			if stored.rank.Height != stale.getHeight() {
 				continue
 			}
-			stale.view.Round = stored.rank.Round
 			stale.handleBundle(stored.Bundle)
 			if slices.ContainsFunc(stale.recovery.asker.bundles, func(merged *bundle) bool { return stale.proveHalt(need, merged) }) {
 				break
