@@ -58,6 +58,8 @@ type issuedMessages struct {
 	// provenLockHeights are those at which a majority with a rolled-back replica proved a halt. The key then takes its
 	// lock from the other validators, which drops one that nobody can have committed on.
 	provenLockHeights map[int64]bool
+	// beforeSilentRollback is recent as it was at the last silent rollback.
+	beforeSilentRollback []chain.Message
 	// hiddenSlots are those that an attestation has missed because of a silent rollback.
 	hiddenSlots []chain.Position
 }

@@ -15,9 +15,9 @@ import (
 type outsideModel struct{}
 
 // noteAttestation records the key's signatures that a silent rollback has hidden from attestation: those above
-// its mark, if no replica that node can reach has a higher one.
+// its mark, if no replica that node can reach has a higher one, and no such node has entered their round.
 func (node *nodeProcess) noteAttestation(cluster *cluster, attestation *protocol.Attestation) {
-	if !cluster.exposure.isOfOneReplica() || !cluster.wasRolledBackSilently || attestation.States[0] != protocol.StateIntact {
+	if !cluster.exposure.isOfOneReplica() || attestation.States[0] != protocol.StateIntact {
 		return
 	}
 	canTell := func(process *replicaProcess) bool {
@@ -27,8 +27,11 @@ func (node *nodeProcess) noteAttestation(cluster *cluster, attestation *protocol
 		return
 	}
 	issued := &node.validator.issued
-	for _, message := range issued.recent {
-		if message.Compare(attestation.HighMark) > 0 {
+	for _, message := range issued.beforeSilentRollback {
+		hasEnteredRound := func(other *nodeProcess) bool {
+			return node.world.canExchange(&node.host, &other.host) && protocol.CompareRounds(other.getHeight(), other.view.Round, message.Height, message.Round) >= 0
+		}
+		if message.Compare(attestation.HighMark) > 0 && !slices.ContainsFunc(node.world.nodes, hasEnteredRound) {
 			issued.hiddenSlots = append(issued.hiddenSlots, message.Position)
 		}
 	}

@@ -299,6 +299,9 @@ func (node *nodeProcess) applyDecision() {
 }
 
 func (node *nodeProcess) applyCommits(commits ...*chain.VoteGroup) {
+	for _, passed := range commits[:len(commits)-1] {
+		node.session.ObservePassedView(protocol.View{State: node.world.ledger.states[passed.Height], LastCommit: passed})
+	}
 	node.disk.commits = slices.Concat(node.disk.commits, commits)
 	node.startHeight()
 }

@@ -26,10 +26,10 @@ type cluster struct {
 	id       chain.Hash
 	exposure exposure
 	// exposedIndex is the replica that may be rolled back or cloned, if only one may.
-	exposedIndex                         int
-	wasRolledBack, wasRolledBackSilently bool
-	validators                           []*validator
-	replicas                             []*replicaProcess
+	exposedIndex  int
+	wasRolledBack bool
+	validators    []*validator
+	replicas      []*replicaProcess
 	// clones run beside replicas, until the faults end.
 	clones, removedClones []*replicaProcess
 }

@@ -29,7 +29,9 @@ func (process *replicaProcess) rollBack(moment time.Duration, sign wal.RestoreSi
 	world, disk := process.world, process.diskHistory.getAt(moment)
 	switch sign {
 	case wal.SignNone:
-		process.cluster.wasRolledBackSilently = true
+		for _, validator := range process.cluster.validators {
+			validator.issued.beforeSilentRollback = validator.issued.recent
+		}
 		world.count(counterSilentRollbacks)
 	case wal.SignEmpty:
 		disk.records = nil
