@@ -60,4 +60,33 @@ with all 32 cores, 5,000 and 7,000 tx/s each held 1.00 blocks a second in the pa
 
 An earlier attempt at this comparison showed nothing. With 50 validators, their clients and the full load on three cores, both
 variants collapsed to 344 to 1,384 tx/s, in blocks that were mostly below either floor, while clients resubmitted 331,000 to 485,000
-times in 50 s. Each resubmission to another node is verified there again. We did not profile those runs, and nothing limits that feedback.
+times in 50 s. Each resubmission to another node is verified there again. Nothing limits that feedback.
+
+## Does overload waste work?
+
+We expected the resubmissions to fill the profile. They do not (`perf record -g` over all processes, one run each, shared machine):
+
+| | 50 validators, 3,000 tx/s, 3 cores | 200 validators, 5,000 tx/s, 22 cores |
+|---|---|---|
+| Committed in the pace window | 2,049 tx/s at 0.40 blocks/s | 3,667 tx/s at 0.63 blocks/s |
+| Resubmitted; refused | 166,000; 0 | 179,000; 0 |
+| Transaction signatures, of the nodes' CPU | 38% | 52% |
+| All checks of the mempool, repeated ones included | 7% | Under 3% |
+| Failed rounds after the start | 0 | 0 |
+
+- On three cores, 65 nodes take about 3.4 s for a full block of 6,853 transfers, so their limit is 2,000 tx/s. Runs fall below that
+  through nearly empty blocks in the middle of a backlog. After each, the size limit starts again at 3,426.
+- At 5,000 tx/s, most blocks held about the floor's rate of 3,426 transfers a second. That is this entry's trade of throughput for
+  block rate. We estimate 4,150 tx/s at 0.42 blocks/s with full blocks.
+
+Two guesses at the cause of the empty blocks gained nothing, and were dropped. Networks of 40 s ran side by side, on three cores each.
+Only the figures of one row compare; the first row predates the gradual growth of the floor.
+
+| Guess | Change | tx/s without | tx/s with |
+|---|---|---|---|
+| A repeat reaches the first of its two proposers too late | Repeat to three | 1,929, 1,850, 1,773 | 2,113, 2,074, 1,830; to four: 1,610, 1,685, 2,010 |
+| The same, run again | | 1,532, 1,317, 1,526, 1,520, 1,630 | 1,453, 1,587, 1,469, 1,531, 1,480 |
+| The proposer has not yet checked what it has received | It waits up to 200 ms for those checks | 1,655, 1,386, 1,988, 1,713 | 1,650, 1,631, 1,742, 1,830 |
+
+The cause is still unknown. The clients share the three cores, and may stall. With a fourth core for them no nearly empty block came after
+the first seconds, but heights took longer, and three runs gave 866 to 1,164 tx/s against 1,229 to 1,374. We did not profile those.

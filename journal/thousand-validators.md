@@ -5,14 +5,14 @@
 `thousand.json` runs 1,060 nodes and 943 signers on one machine, and had never met its pace. We set out to make votes cheaper, and found
 that at `7fb8ae3` it committed no block at all in three minutes.
 
-By default it still commits none there. With `--cpu-priorities` it starts, halts and resumes, and fails its pace: 0.36 blocks a second
+By default it still commits none there. With `--cpu-priorities` it starts, halts and resumes, and fails its pace: 0.36 and 0.24 blocks a second
 against 0.9. It passes without that flag on [more cores](multi-machine.md#both-scenarios-on-370-cores).
 
 ## Roofline
 
 At 0.9 blocks a second, 32 cores leave 33.5 ms per node and block. A node verifies 667 prevotes, 667 precommits and the 333 other
-precommits of the next block's commit. With all cores busy each costs about 18 µs, so signatures alone take 30 ms, and would allow one block a second if
-nothing else ran and no core ever waited for the network.
+precommits of the next block's commit. With all cores busy each costs about 18 µs, so signatures alone take 30 ms. That would allow one
+block a second if nothing else ran and no core ever waited for the network.
 
 `perf record -a -g` over 24 s of the pace window, at 2.8 s a block:
 
@@ -35,13 +35,14 @@ One run each, with up to 4 cores of other work. The changes of a row landed toge
 | Also the relay rule, and priority for relays | About 70 s; all can sign after 108 s | 0.2 blocks/s |
 | Every change but the priority and `GOMAXPROCS=1` | None in 178 s | |
 | Every change (`e25bb8b`) | About 40 s; all can sign after 63 s | 0.36 blocks/s; resumed 21 s after the return |
+| The same at `a028e73`, other work not measured | All can sign after 70 s | 0.24 blocks/s; resumed after 8 s, then a gap of 25 s |
 
 - **Every node acted as a relay.** The relays were the best 64 among a node and its responsive peers. An ordinary node has 64 peers, so
   one slow relay put the node itself in the set. It then sent 16 heartbeats a second instead of 2, and its bundles to all relays, which
   made more of them slow. Now it counts itself only when too few better ranked nodes remain untried or working. One ordinary node had
   sent 12.2 MB on the vote channel in two minutes; with the rule another sent 0.2 MB in the same time.
 - **Askers repeated a failing count.** Four times a second, each went through up to 32,000 attestations that had not changed: 14% of all
-  CPU, and about 2% afterwards. It now does so when an input changes, after a proof, in the grace period, or after four wave periods.
+  CPU, and about 2% of a node's afterwards. It now does so when an input changes, after a proof, in the grace period, or after four wave periods.
 - **A slow chain verified each quorum twice.** A height of over 3 s counts as a halt, in which a node reads its certificates back from
   the signer and verified them: 20% of a node's CPU, which kept the heights at 5 s. It now uses the quorum of the same rank that it holds.
 - **Address records** took 10% of a node's CPU while it connected, at three single verifications each. An exchange is now one batch, so
@@ -69,6 +70,14 @@ Our first guess, that vote verification was all that stood in the way, was wrong
 
 Both hashes also ran twice per block, in validation and in execution, and now run once. The verifier's gain in time is within this noise,
 and small batches lose a little. It stays for its allocations.
+
+At 200 validators the changes cost nothing, and any gain is within the noise. `steady.json` cut to 25 s, alternated on an idle machine,
+with no refused or unanswered request. The second commit also has other work of the same period:
+
+| | CPU-s per node and block | Decision p99, ms |
+|---|---|---|
+| `e631fc7` | 0.067, 0.061, 0.060 | 429, 330, 326 |
+| `e25bb8b` | 0.063, 0.060, 0.058 | 348, 332, 334 |
 
 ## Cheaper signatures: what was not taken
 
