@@ -61,4 +61,4 @@ go run ./cmd/haltsafe bench signer --duration 2s --runs 3
 ```
 
 Of its 18 failover rows, run once each, two native ones had a long request: 246 ms with replica `b` killed, and 119 ms with the
-witness killed. The other seven native rows stayed under 27 ms. We did not look for the cause.
+witness killed. The other seven native rows stayed under 27 ms. The likely cause is a fault of that driver ([signer-speed.md](signer-speed.md#the-slow-failover-that-was-none)).

@@ -3,6 +3,7 @@
 The figures are from `haltsafe bench signer`, with the variants alternated three times. Unless a table says otherwise, they
 are from a quiet 32-core virtual machine. On the development machine, at a load of 60 to 400, the same rows varied threefold.
 The first pass missed the latency and saturation targets. The second, from "Asking one key holder first" on, met saturation.
+The third, at the end, found a fault in the benchmark, and took the garbage collector out of the tail.
 
 ## Rooflines
 
@@ -136,4 +137,64 @@ half of the bursts:
 | The last reply is written; read | 9.3; 9.9 |
 
 No step is large. The first sync after a pause takes twice as long as the next, and most votes wait for it and then for their own.
-Two overlapping writes could save about 0.7 ms of that, but the log's recovery assumes one write in flight; it was not built.
+Two overlapping writes could save about 0.7 ms of that, we guessed. The third pass built that, and it saved nothing.
+
+## The slow failover that was none
+
+Native rows that killed or froze a replica showed requests of 300 to 700 ms. That is near two of a node's 250 ms retries, so we
+suspected the hedging. But the benchmark's nodes have no retries, and 15 such rows run by themselves stayed under 70 ms on a busy machine.
+The slow rows all came right after a privval row, and `ps` showed the driver using seven cores during them.
+
+CometBFT's `SignerListenerEndpoint.Stop` marks the service as stopped, and then waits for the request in progress. Meanwhile its accept
+loop fails and retries without a pause. The benchmark had killed the signer first and did not wait, so up to 120 such loops ran into the next row,
+on the driver's 8 threads. It now stops the nodes first, and waits (`e631fc7`). The signer did not change.
+
+| `kill-b`, native, after a privval row | p99; longest request, ms |
+|---|---|
+| Before, shared machine | 355; 708 |
+| After, an 8-core machine | 19; 27, and 20; 25 |
+
+Every earlier figure of a row that followed a privval or peer row is suspect for the same reason, the `baseline` tag's 119 and 246 ms included.
+
+## Third pass: the tail
+
+`perf record -g` at 5 kHz over all four processes, drawn as one line per thread and burst, showed what a flat profile had not. The witness's
+heap is so small that it was collected within bursts. And with one node, the holder's 12 ms idle timer, which started at its own write,
+fired just as the acknowledgements arrived. A p99 over 60 bursts is in effect the worst burst, so one collection sets it.
+
+The heap may now grow by 16 MiB, and a burst lasts until its signatures are sent. `e9e481a` against `ff390b6`, alternated six times on an
+idle machine, as the median p99 and its range in ms. No request was refused or unanswered.
+
+| Row | Before | After |
+|---|---|---|
+| Two nodes | 11.3 (10.1 to 11.4) | 10.6 (10.1 to 11.0) |
+| One node, native | 15.3 (14.9 to 16.1) | 15.0 (14.2 to 15.6) |
+| One node, privval | 16.4 (15.9 to 17.1) | 14.5 (14.2 to 15.4) |
+| No delay, native | 6.1 (5.0 to 7.5) | 4.4 (4.2 to 4.5) |
+| No delay, privval | 7.0 (5.8 to 8.6) | 5.2 (4.7 to 5.4) |
+| MockPV, the same program on both sides | 4.1 (3.5 to 5.4) | 4.0 (3.6 to 4.2) |
+| Saturation, thousands a second | 53.7 (46.7 to 61.6) | 47.4 (46.5 to 56.1) |
+
+Only the privval and no-delay gains lie outside the earlier range. The lower saturation lies inside it, but may be a real cost. A replica
+of 60 keys takes 4 to 10 MiB more. On an 8-core machine, the timer alone took the one-node medians of five runs from 14.0 to 13.5 ms
+(native) and from 15.5 to 14.9 (privval), and the heap's growth then to 13.3 and 14.1. A second such machine, with steal time, showed no difference.
+
+## Third pass: what did not work
+
+Commit `e9e481a` has the first five behind `HALTSAFE_VARIANTS`. Medians of the p99 in ms, for two nodes; and for no delay.
+
+| Attempt | Without | With | |
+|---|---|---|---|
+| Up to four log writes in flight | 11.3; 6.1 | 11.1; 5.6 | The sync's p99 rose from 1.2 to 2.0 ms with two nodes. Recovery would have to accept a torn write before a whole one |
+| `O_DIRECT` with `O_DSYNC` | 11.3; 6.1 | 10.9; 5.5 | Within the range. It would bypass the file-system interface that the power-loss tests use |
+| One write for the whole burst | 11.3; 6.1 | 11.2; 5.5 | The median latency rose by 0.3 ms |
+| Polling until the acknowledgements arrive (8 cores) | 10.1; 7.3 | 13.6; 7.4 | Three times the CPU |
+| Collecting the driver's garbage between bursts (8 cores) | 10.2; 5.9 | 10.9; 5.4 | |
+| Writing to a node without a writer goroutine (shared machine, three runs) | 12.1 | 12.0 | A frozen node could block a replica |
+| Six threads; replies in chunks of 4 instead of 16 (the same) | 12.1 | 12.4; 12.2 | |
+
+One more comparison was void: the host withheld so much CPU that identical builds gave 18 to 57 ms.
+
+What remains is the cost of 60 connections on cold cores. A holder spends about 34 µs per reply in its write, most of it in the kernel's loopback
+path and the wake-up of the reader, and a quarter of its CPU in Go's scheduler. With the log in memory, where a sync takes under 0.1 ms, the
+two-node p99 was still 8.9 and 9.2 ms: 3.9 ms or more above the link's delay, where the target allows 3, and as much as MockPV needs to do nothing but sign.
