@@ -109,6 +109,8 @@ With the exemptions removed, we also let the peers of the rolled-back replica cr
 | 2,000,000 new seeds | 2 | 44 |
 | Seeds 0 to 999,999 on 3f9a539 | 0 | |
 | The same on 12970ed, where a slow clock stays slow | 0 | |
+| Seeds 1 to 1,000,000 on 3586e47, whose faster recovery shifts every schedule | 3 | 45, 46, and one outside the fault model |
+| The same on c5a696b | 0 | Seed 559828 is now listed as outside the fault model |
 
 | # | Result | Schedule | Fix |
 |---|---|---|---|
@@ -139,6 +141,11 @@ why the simulator now also fails when two clusters are unfenced at once, before 
 third is down with every node that saw the votes. The two prove a halt, and the key signs twice. We had read the starting design as promising safety for
 one replica in three without condition. But these two cannot tell their state from a power loss that destroyed the third replica, after which they must resume.
 The fault model now says so, and the simulator rolls back silently beside crashing peers only below a third of the power.
+
+**A third (559828 on 3586e47) needed no crashing peer.** Cuts alone kept the witness behind, and the third replica away from the standby, while the primary was
+dead. It is the same case, and the product did not change. Never rolling back silently at that power would have removed the best test of the peer proof, so the
+simulator recognizes the case instead, and lists the seed separately. Our first condition asked only which replicas were reachable; a second reading showed that it
+would also excuse a node that ignored a signature which it had seen. The slot must now predate the rollback, and no reachable node may have entered its round.
 
 ## Where the simulator was wrong
 
