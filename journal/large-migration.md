@@ -55,6 +55,11 @@ timeout, and `signer status` never had an answer within its 3 s. The silence tim
 The whole scenario then started in 100 s and passed. The migration took 26.5 s, and the largest replica, over the start with 1,200
 nodes too, had 314 MiB. That is far from three blocks and 100 MiB.
 
+**The start is not reliable.** That was the only pass. At `7806b20` the network was still at height 0 when its three minutes ended, and
+with `--cpu-priorities` when we stopped it after 150 s. In the first of these, two replicas needed 100 s to connect to each other, and
+the halt proofs took 140 s instead of 50. A peer's handshake waits in the same queue as those of the nodes, and backs off as they do.
+We did not separate the machine's other load from the commits in between.
+
 Half of the time is the scheduler's share. In an experiment that gave each replica its own session, and so its own scheduler group,
 the migration took 13.1 s (4.2 s for the import) instead of 26.8 s. That changes the test bed and not the product, so it is no gain.
 
@@ -67,5 +72,7 @@ that a node repeats every 500 ms while the target lacks its key.
 
 - Some nodes reported that slow block as a halt, so the command began to retire their keys, and one key missed its precommit. The
   command now retires no key within 5 s of a new height that it has seen. On a chain that is already halted it does not wait.
+- A replica decrypted its keys one after another at its start. In parallel, with 3,000 keys and a passphrase, three alternated starts took
+  2.4, 1.8 and 2.2 s instead of 2.6, 3.0 and 3.0.
 - The report now lists every migration, and a `migrated` window fails unless one finishes in it. Failing every unfinished migration
   would not do: many scenarios interrupt one on purpose. `migration-600.json` now lasts 60 s, so that the check has a margin.
