@@ -235,3 +235,56 @@ starting design, or than a literal reading of the promises, in these cases:
 | 4 | A key whose first claim omitted a replica needs both others until its next claim. A claim that names a stopped clone needs that clone |
 
 No real-process scenario here has more than 26 validators, a staking transaction during a fault, or a Byzantine validator that does more than equivocate.
+
+## The fourth check
+
+A fourth model, which wrote none of the product, read the speed changes since 7fb8ae3 and then repeated the check.
+
+### A double signature, found by reading
+
+0d16d3e let a node complete the halt proof of a height that its catch-up had passed, and took the proof's round from unverified bundle
+entries. One entry with an invalid signature and round 2³¹ - 1 made the burned round overflow. No round of that height was then burned,
+and a restored cluster signed a second prevote for a node that was still there. `TestForgedRoundDoesNotReopenPassedHeight` reproduces it.
+9a98839 bounds the round in both the node and the replica. No scenario could have found it, because no real process forges a bundle.
+
+Reading found no safety fault in the rest of the early ask, the end of a burned round, the batch verification of votes and claims, the genesis
+checkpoint or the handshake limiter.
+
+### Changes to fault tests
+
+| Change | Judgement |
+|---|---|
+| The simulator counts, and does not fail, a double signature after a hidden silent rollback | Seed 559828 of 3586e47 is outside the fault model: one validator has all the power, one replica is rolled back silently, the witness lags, the third is cut off, and the only node that saw the votes is dead. The first condition was wider. It ignored reachable nodes that could tell, and covered slots that were signed after the rollback. c5a696b removes both. Such a run ends there, so its rest is unchecked |
+| `migration-600` lasts 60 s, not 40 | It asks for more than at 7fb8ae3, which had no check of completion. That new check was itself relaxed from 30 to 50 s, so it is no bound on speed |
+| CPU priorities in a localnet | At first automatic, which made `thousand` easier. Now `--cpu-priorities`, off by default, and not used here |
+| Edited assertions on the block size, the genesis checkpoint and forged endorsements | They follow the changed behavior |
+
+### The check of the final code
+
+Commit 203e0b5. Everything ran once, in 13 minutes, on nine 8-core machines that were about 70% busy. Nothing failed.
+
+| Part | Runs |
+|---|---|
+| `test/promises`, with its own recorder | 4 |
+| `scenarios/adverse/`, with the new `halt-ends-during-catch-up`, `genesis-checkpoint-faults` and `large/many-keys-migration-faults` | 32 |
+| `scenarios/adverse/generated/` | 21 |
+| The shipped scenarios of up to 12 validators | 16 |
+| New generated scenarios, seeds 4000 to 4127 | 128 |
+
+The reports count about 670,000 signatures, with no fork and no conflict but the equivocators'. Of 521 live windows, 519 had no gap above 10 s.
+Seed 4126 had one of 18.1 s, which was not traced.
+
+The other came within 2 s of the bound. In `many-keys-migration-faults`, 70 keys migrate during a halt, with 154 processes on 8 cores.
+
+| Run | First commit after the halt |
+|---|---|
+| A trial of 8be3682, on 8 cores of another machine | 14.5 s |
+| The check | 28.2 s |
+| 7fb8ae3, on the check's machine | 26.0 s |
+| 203e0b5 again there, to keep its logs | 17.6 s |
+
+So the delay is older than these changes. In the last run the handovers ended 4 to 12 s after the return, and the commit, in round 2, took 5 s more.
+Too little CPU is the likely cause, but no profile was taken.
+
+In its trial, `halt-ends-during-catch-up` completed its proofs just before the commit. No run of this check is known to have proved the halt
+of a passed height, or to have made the handshake limiter refuse.
