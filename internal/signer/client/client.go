@@ -185,7 +185,9 @@ func (client *Client) applyChange(change func(now time.Duration)) bool {
 	output := client.session.Flush()
 	for _, frame := range output.Frames {
 		if link := client.links[frame.Endpoint]; link != nil && link.connection != nil {
-			link.connection.Send(transport.KindMessage, frame.Frame.Encode())
+			if encoded := frame.Frame.Encode(); link.repeats.admitFrame(frame.Frame, encoded) {
+				link.connection.Send(transport.KindMessage, encoded)
+			}
 		}
 	}
 	for _, err := range output.Errors {
