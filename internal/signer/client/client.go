@@ -185,9 +185,7 @@ func (client *Client) applyChange(change func(now time.Duration)) bool {
 	output := client.session.Flush()
 	for _, frame := range output.Frames {
 		if link := client.links[frame.Endpoint]; link != nil && link.connection != nil {
-			if encoded := frame.Frame.Encode(); link.repeats.admitFrame(frame.Frame, encoded) {
-				link.connection.Send(transport.KindMessage, encoded)
-			}
+			link.connection.Send(transport.KindMessage, frame.Frame.Encode())
 		}
 	}
 	for _, err := range output.Errors {

@@ -21,7 +21,6 @@ type link struct {
 	// one, so that a rotation never leaves the node disconnected.
 	current, previous *dialer
 	connection        *transport.Connection
-	repeats           repeatFilter
 	lastError         string
 }
 
@@ -97,8 +96,6 @@ func (client *Client) connect(runContext, ctx context.Context, link *link, diale
 				if link.connection != connection {
 					return
 				}
-				// This also covers a new connection, which begins with the replica's hello.
-				link.repeats.reset()
 				client.session.HandleRoundTrip(link.endpoint, connection.MinRoundTrip())
 				for _, message := range messages {
 					client.session.HandleFrame(now, link.endpoint, message)

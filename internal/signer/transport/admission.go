@@ -6,7 +6,6 @@ import (
 	"errors"
 	"net"
 	"runtime"
-	"slices"
 	"time"
 )
 
@@ -15,8 +14,6 @@ import (
 const (
 	maxComputingHandshakeCount = 16
 	maxHandshakeQueueTime      = handshakeTimeout / 2
-	// priorityHint is offered beside ProtocolName by peers and administrators, and is never negotiated.
-	priorityHint = "haltsafe-priority"
 	// busyAlert is what crypto/tls sends when GetConfigForClient fails: internal_error.
 	busyAlert tls.AlertError = 80
 )
@@ -27,41 +24,32 @@ var ErrBusy = errors.New("the replica is busy with other handshakes")
 // handshakeSlots is a semaphore of the whole process, as is the CPU that it guards.
 var handshakeSlots = make(chan struct{}, maxComputingHandshakeCount)
 
-// prioritySlots keeps a thousand nodes from delaying the peers, without which none of them gets a signature. The hint
-// is unauthenticated, so it selects only another queue.
-var prioritySlots = make(chan struct{}, maxComputingHandshakeCount)
-
 // admittedSocket holds a slot from the arrival of the ClientHello until the answer is written, so a slow client holds none.
 type admittedSocket struct {
 	net.Conn
 	queueDeadline time.Time
-	// heldSlots is the semaphore in which the socket has a slot, or nil.
-	heldSlots chan struct{}
+	holdsSlot     bool
 }
 
 // acquireSlot is a tls.Config.GetConfigForClient that keeps the configuration.
 func (socket *admittedSocket) acquireSlot(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 	ctx, cancel := context.WithDeadline(hello.Context(), socket.queueDeadline)
 	defer cancel()
-	slots := handshakeSlots
-	if slices.Contains(hello.SupportedProtos, priorityHint) {
-		slots = prioritySlots
-	}
 	select {
-	case slots <- struct{}{}:
+	case handshakeSlots <- struct{}{}:
 	case <-ctx.Done():
 		return nil, ErrBusy
 	}
-	socket.heldSlots = slots
+	socket.holdsSlot = true
 	// The frames of open connections go first.
 	runtime.Gosched()
 	return nil, nil
 }
 
 func (socket *admittedSocket) releaseSlot() {
-	if socket.heldSlots != nil {
-		<-socket.heldSlots
-		socket.heldSlots = nil
+	if socket.holdsSlot {
+		socket.holdsSlot = false
+		<-handshakeSlots
 	}
 }
 

@@ -21,14 +21,10 @@ func TestHandshakeIsRefusedAsBusyWhileNoSlotIsFree(t *testing.T) {
 		handshakeSlots <- struct{}{}
 	}
 	_, err := Dial(t.Context(), platform.NewProduction().Network, credential, endpoint)
-	peer, peerErr := Dial(t.Context(), platform.NewProduction().Network, issueCredential(t, authority, pki.RoleReplica, "b"), endpoint)
 	for range maxComputingHandshakeCount {
 		<-handshakeSlots
 	}
 	require.ErrorIs(t, err, ErrBusy)
-	require.NoError(t, peerErr, "a peer does not wait behind nodes")
-	require.Positive(t, peer.RoundTrip(), "the handshake is the first round trip")
-	peer.Close(net.ErrClosed)
 
 	for range maxComputingHandshakeCount + 1 {
 		connection, err := Dial(t.Context(), platform.NewProduction().Network, credential, endpoint)

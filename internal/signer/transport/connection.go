@@ -96,7 +96,7 @@ func newConnection(socket net.Conn, stream *tls.Conn, local pki.Role, sendsPings
 // RemoteAddress returns the remote end of the socket.
 func (connection *Connection) RemoteAddress() string { return connection.socket.RemoteAddr().String() }
 
-// RoundTrip returns the latest heartbeat's round trip. Before the first, a dialer has the duration of its handshake.
+// RoundTrip returns the latest heartbeat's round trip, or zero before the first.
 func (connection *Connection) RoundTrip() time.Duration {
 	return time.Duration(connection.roundTrip.Load())
 }

@@ -50,12 +50,7 @@ func Dial(ctx context.Context, network platform.Network, credential *pki.Credent
 	if err != nil {
 		return nil, err
 	}
-	config := newTLSConfig(credential)
-	if credential.Subject.Role != pki.RoleNode {
-		config.NextProtos = append(config.NextProtos, priorityHint)
-	}
-	started := time.Now()
-	connection, err := completeHandshake(ctx, socket, tls.Client(socket, config), credential, true)
+	connection, err := completeHandshake(ctx, socket, tls.Client(socket, newTLSConfig(credential)), credential, true)
 	if isBusyAlert(err) {
 		return nil, fmt.Errorf("TLS handshake with %s: %w", endpoint.Address, ErrBusy)
 	}
@@ -67,8 +62,6 @@ func Dial(ctx context.Context, network platform.Network, credential *pki.Credent
 		connection.Close(err)
 		return nil, err
 	}
-	// A replica whose handshake was slow must not be taken for silent before its first heartbeat.
-	connection.roundTrip.Store(int64(time.Since(started)))
 	return connection, nil
 }
 
