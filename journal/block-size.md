@@ -90,3 +90,15 @@ Only the figures of one row compare; the first row predates the gradual growth o
 
 The cause is still unknown. The clients share the three cores, and may stall. With a fourth core for them no nearly empty block came after
 the first seconds, but heights took longer, and three runs gave 866 to 1,164 tx/s against 1,229 to 1,374. We did not profile those.
+
+## Does the gradual floor cost throughput?
+
+[Resuming after a halt](resume-after-halt.md) made the floor rise by at most 1.25 a block, and the rows above suggested a loss under overload. We alternated `c5a696b`
+with and without that change: `steady.json` cut to 40 s, on 16 cores of the slower machine. Every run failed its pace and kept the worst key at 100%.
+
+| Floor | Blocks/s | tx/s | Decision p99, ms |
+|---|---|---|---|
+| At once | 0.49, 0.54, 0.51 | 2,597, 2,589, 2,767 | 1,898, 1,986, 1,839 |
+| Gradual | 0.54, 0.69, 0.66 | 2,362, 2,745, 2,662 | 1,757, 1,203, 1,434 |
+
+Throughput is the same within the noise, and blocks come sooner.

@@ -1,6 +1,19 @@
 # Final measurements
 
-The current figures are in [docs/performance.md](../docs/performance.md). This entry has two rounds of measurements, the later first.
+The current figures are in [docs/performance.md](../docs/performance.md). This entry has three rounds of measurements, the latest first.
+
+## Third round
+
+- **The second round's slow failovers came from the benchmark**, not from the signer ([signer-speed.md](signer-speed.md#the-slow-failover-that-was-none)).
+  We had put them in the README as a limit. Running one row by itself would have shown it in a minute.
+- **Speed work brought in a double signature**, which the simulator cannot find: its adversary forges no bundles. A reading of the diff found it
+  within minutes ([resume-after-halt.md](resume-after-halt.md)).
+- Against the second round (`12970ed`, not alternated): CPU per node and block went from 0.063 to 0.068 s to 0.060 to 0.062, the fourth commit on own disks from 6.0 s to
+  4.5 to 5.3, and the one-node privval p99 from 16.5 to 18.5 ms to 14.6 to 15.4. The slowest restored return did not improve: 8.7 s against 8.1 to 9.0, although the
+  shortened copy that we tuned on gave 5.3 to 6.5.
+- One run of three at 5,000 tx/s fell to 0.96 blocks/s, with a signing p99 of 555 ms and no steal time. We did not examine it. At `cde148c` one run of 40 s held 7,000 tx/s.
+- `jisoo.json` ran on the slower machine this time, at 0.085 to 0.090 CPU-s. The second round had 0.065 to 0.074 s and 178 to 195 MiB on the faster one.
+- CometBFT's earlier runs, apart from ours: 0.39 and 0.36 CPU-s; 0.17 and 0.11 blocks/s with 30% dark; first commits after 3.3, 7.8 and 10.2 s, and fourth after 13.2, 19.9 and 27.5.
 
 ## Second round
 

@@ -60,6 +60,12 @@ with `--cpu-priorities` when we stopped it after 150 s. In the first of these, t
 the halt proofs took 140 s instead of 50. A peer's handshake waits in the same queue as those of the nodes, and backs off as they do.
 We did not separate the machine's other load from the commits in between.
 
+With the machine to itself, `c5a696b` started in 70 s, migrated in 20.0 s and missed no block. On 24 of its cores it did not start. Commit `142c050` tried three
+remedies together: a handshake queue of their own for peers, a first silence timeout that follows the handshake's duration, and no repeat of a hello, report or read
+that is still unanswered. With 32 cores it started in 81 s and migrated in 19.6 s. With 24 it did not start either, and lost 3,498 connections to silence against
+3,306. One run each; it was removed. In a profile 25 s into the start, a replica spent 21% on handshakes, 18% on JSON, 13% on writes and 18% on garbage collection,
+so no one retry seems to be the cause.
+
 Half of the time is the scheduler's share. In an experiment that gave each replica its own session, and so its own scheduler group,
 the migration took 13.1 s (4.2 s for the import) instead of 26.8 s. That changes the test bed and not the product, so it is no gain.
 

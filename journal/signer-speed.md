@@ -175,7 +175,7 @@ idle machine, as the median p99 and its range in ms. No request was refused or u
 | MockPV, the same program on both sides | 4.1 (3.5 to 5.4) | 4.0 (3.6 to 4.2) |
 | Saturation, thousands a second | 53.7 (46.7 to 61.6) | 47.4 (46.5 to 56.1) |
 
-Only the privval and no-delay gains lie outside the earlier range. The lower saturation lies inside it, but may be a real cost. A replica
+Only the privval and no-delay gains lie outside the earlier range. The lower saturation lies inside it, but may be a real cost: three more alternations gave 48,300 to 60,300 before, and 50,200 to 54,800 at `c5a696b`. A replica
 of 60 keys takes 4 to 10 MiB more. On an 8-core machine, the timer alone took the one-node medians of five runs from 14.0 to 13.5 ms
 (native) and from 15.5 to 14.9 (privval), and the heap's growth then to 13.3 and 14.1. A second such machine, with steal time, showed no difference.
 
