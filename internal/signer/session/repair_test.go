@@ -92,13 +92,19 @@ func TestEmptyLogOnOtherMachineGetsNoPeerProofBeforeFirstClaim(t *testing.T) {
 	require.False(t, newcomer.GetKeyStatus(network.Now, first.key.ID()).Groups[0].Member)
 }
 
-func TestFirstClaimListsAbsentReplicaThatPeersKnow(t *testing.T) {
+func startWithoutWitness(t *testing.T) (*network, *node) {
 	network := newNetwork(t, 1, 3)
 	first := network.nodes[0]
 	cluster := first.cluster
 	cluster.Replicas[2].Stop()
 	first.restart(cluster.Replicas[:2]...)
 	network.runUntilReady(first)
+	return network, first
+}
+
+func TestFirstClaimListsAbsentReplicaThatPeersKnow(t *testing.T) {
+	network, first := startWithoutWitness(t)
+	cluster := first.cluster
 	first.isDown = true
 	witness := cluster.Restart(2, nil, "")
 	network.run(time.Second)
@@ -141,12 +147,8 @@ func TestCommitIsDurableWithBurnAndRetirement(t *testing.T) {
 
 // A wiped clone of W reaches only A, and stays fenced. A must still admit the original.
 func TestFencedCloneDoesNotDisplacePeerBeforeFirstClaim(t *testing.T) {
-	network := newNetwork(t, 1, 3)
-	first := network.nodes[0]
+	network, first := startWithoutWitness(t)
 	cluster := first.cluster
-	cluster.Replicas[2].Stop()
-	first.restart(cluster.Replicas[:2]...)
-	network.runUntilReady(first)
 	clone := cluster.Start(2, "elsewhere", nil, "empty")
 	network.Isolate(cluster.Replicas[1])
 	network.run(time.Second)
