@@ -16,6 +16,7 @@ import (
 
 	"github.com/haltsafe/haltsafe/internal/app/fastpath"
 	"github.com/haltsafe/haltsafe/internal/app/transaction"
+	"github.com/haltsafe/haltsafe/internal/chain"
 )
 
 // Name is reported as the data of the ABCI Info response.
@@ -45,6 +46,8 @@ type Application struct {
 	mutex   sync.RWMutex
 	state   *state
 	appHash []byte
+	// rules apply to the next block. Only the consensus connection uses them.
+	rules chain.RulesVersion
 
 	restoreMutex sync.Mutex
 	restore      *snapshotRestore
@@ -56,6 +59,8 @@ var _ interface {
 	fastpath.Preverifier
 	fastpath.CertifiedExecutor
 	fastpath.Checkpointer
+	fastpath.RulesFollower
+	fastpath.EventDeriver
 } = (*Application)(nil)
 
 // Open loads the newest valid checkpoint. Without one, Info reports height 0
@@ -66,7 +71,7 @@ func Open(options Options) (*Application, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open application checkpoints in %s: %w", options.Directory, err)
 	}
-	application := &Application{checkpoints: checkpoints, state: newState(stateHeader{})}
+	application := &Application{checkpoints: checkpoints, state: newState(stateHeader{}), rules: chain.NewestRules}
 	if loaded := checkpoints.loadNewest(); loaded != nil {
 		application.replaceState(loaded)
 	}
@@ -101,10 +106,13 @@ func (application *Application) Info(context.Context, *abcitypes.RequestInfo) (*
 	return &abcitypes.ResponseInfo{Data: Name, LastBlockHeight: application.state.Height, LastBlockAppHash: application.appHash}, nil
 }
 
+// SetRulesVersion implements fastpath.RulesFollower.
+func (application *Application) SetRulesVersion(rules chain.RulesVersion) { application.rules = rules }
+
 // InitChain builds the state from the genesis validators and a GenesisState.
 // It writes a checkpoint, which loads much faster than the genesis file.
 func (application *Application) InitChain(_ context.Context, request *abcitypes.RequestInitChain) (*abcitypes.ResponseInitChain, error) {
-	created, err := newGenesisState(request)
+	created, err := newGenesisState(request, application.rules)
 	if err != nil {
 		return nil, fmt.Errorf("genesis app_state: %w", err)
 	}
@@ -185,6 +193,7 @@ func (application *Application) executeBlock(request *abcitypes.RequestFinalizeB
 	case len(staticCodes) != len(request.Txs):
 		return nil, fmt.Errorf("block %d has %d transactions and %d result codes", request.Height, len(request.Txs), len(staticCodes))
 	}
+	application.state.activateRules(application.rules)
 	response := application.state.executeBlock(request, staticCodes)
 	application.appHash = response.AppHash
 	return response, nil

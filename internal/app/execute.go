@@ -5,6 +5,7 @@ import (
 
 	"github.com/haltsafe/haltsafe/internal/app/fastpath"
 	"github.com/haltsafe/haltsafe/internal/app/transaction"
+	"github.com/haltsafe/haltsafe/internal/chain"
 )
 
 // sharedResults holds one immutable result per code, so that executing a
@@ -20,18 +21,26 @@ var sharedResults = func() (results [transaction.CodeCount]*abcitypes.ExecTxResu
 // that need no state, for each transaction.
 func (state *state) executeBlock(request *abcitypes.RequestFinalizeBlock, staticCodes []uint32) *abcitypes.ResponseFinalizeBlock {
 	state.Height = request.Height
+	initialRecordCount := state.countRecords()
 	response := &abcitypes.ResponseFinalizeBlock{TxResults: make([]*abcitypes.ExecTxResult, len(request.Txs))}
 	// Slashing comes first, so that no stake leaves in the block that carries the evidence.
-	response.Events = append(state.slashOffenders(request.Misbehavior), state.trackDowntime(request.DecidedLastCommit.Votes)...)
+	state.slashOffenders(request.Misbehavior)
+	state.trackDowntime(request.DecidedLastCommit.Votes)
 	state.distributeRewards(request.DecidedLastCommit.Votes)
+	response.Events = state.events.takeEvents()
 	for index, encoded := range request.Txs {
 		code := staticCodes[index]
 		if code == transaction.CodeOK {
 			code = state.executeTransaction(encoded)
 		}
 		response.TxResults[index] = sharedResults[code]
+		if len(state.events) > 0 {
+			response.TxResults[index] = &abcitypes.ExecTxResult{Code: code, Events: state.events.takeEvents()}
+		}
 	}
 	state.completeUnbondings()
+	response.Events = append(response.Events, state.events.takeEvents()...)
+	state.updateExcessRecords(initialRecordCount)
 	response.ValidatorUpdates = state.updateValidatorSet()
 	response.AppHash = state.computeHash()
 	return response
@@ -76,24 +85,38 @@ func (state *state) executeTransaction(encoded []byte) uint32 {
 // checkOperation returns what decoded takes from the sender's balance, and its
 // result code. It changes nothing, and after CodeOK nothing can fail.
 //
-// A failure under a staking rule costs the fee. The mempool cannot foresee it for
+// A failure under a rule of the operation costs the fee. The mempool cannot foresee it for
 // queued transactions, so without the fee one account could fill blocks for free.
 func (state *state) checkOperation(sender Address, balance uint64, decoded *transaction.Transaction) (cost uint64, code uint32) {
 	spent := decoded.Amount
 	if decoded.Kind == transaction.KindUndelegate {
 		spent = 0
 	}
+	if code := state.checkFee(sender, decoded); code != transaction.CodeOK {
+		return 0, code
+	}
 	switch {
-	case decoded.Fee < state.Params.MinimumFee:
-		return 0, transaction.CodeFeeTooLow
 	case decoded.Fee > balance || spent > balance-decoded.Fee:
 		return 0, transaction.CodeInsufficientFunds
 	case decoded.Kind != transaction.KindTransfer:
-		if code = state.checkStaking(sender, decoded); code != transaction.CodeOK {
-			spent = 0
-		}
+		code = state.checkStaking(sender, decoded)
+	case state.Rules >= chain.RulesV2 && state.isUnspendable(decoded.Target):
+		code = transaction.CodeRecipientIsValidator
+	}
+	if code != transaction.CodeOK {
+		spent = 0
 	}
 	return decoded.Fee + spent, code
+}
+
+// isUnspendable reports whether address is that of a consensus key that has never served as an account
+// key. A signer signs no transactions.
+func (state *state) isUnspendable(address Address) bool {
+	if _, isValidator := state.validators.Find(address[:]); !isValidator {
+		return false
+	}
+	record, _ := state.validators.Get(address)
+	return record.Owner != address && state.getAccount(address).nonce() == 0
 }
 
 // admitTransaction decides whether a transaction whose signature is valid may

@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/haltsafe/haltsafe/internal/app/transaction"
+	"github.com/haltsafe/haltsafe/internal/chain"
 )
 
 func newTransfer(recipient int, amount uint64) transaction.Transaction {
@@ -117,7 +118,7 @@ func TestRejectInvalidGenesis(t *testing.T) {
 		edit(&genesis)
 		request := newInitChainRequest(t, genesis)
 		request.ConsensusParams = &cmtproto.ConsensusParams{Evidence: &cmtproto.EvidenceParams{MaxAgeNumBlocks: 5}}
-		_, err := newGenesisState(request)
+		_, err := newGenesisState(request, chain.NewestRules)
 		require.ErrorContains(t, err, expected)
 	}
 	_, err := ParseGenesisState([]byte(`{"params": {"minimum_fees": 2}}`))
@@ -128,7 +129,7 @@ func FuzzGenesisState(f *testing.F) {
 	request := newInitChainRequest(f, newTestGenesis())
 	f.Add(request.AppStateBytes)
 	f.Fuzz(func(t *testing.T, encoded []byte) {
-		if created, err := newGenesisState(&abcitypes.RequestInitChain{Validators: request.Validators, AppStateBytes: encoded}); err == nil {
+		if created, err := newGenesisState(&abcitypes.RequestInitChain{Validators: request.Validators, AppStateBytes: encoded}, chain.NewestRules); err == nil {
 			requireInvariants(t, created)
 		}
 	})

@@ -10,6 +10,7 @@ import (
 	cmttypes "github.com/cometbft/cometbft/types"
 
 	"github.com/haltsafe/haltsafe/internal/app/transaction"
+	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/configfile"
 )
 
@@ -62,7 +63,7 @@ func ParseGenesisState(encoded []byte) (GenesisState, error) {
 	return genesis, genesis.Params.Validate()
 }
 
-func newGenesisState(request *abcitypes.RequestInitChain) (*state, error) {
+func newGenesisState(request *abcitypes.RequestInitChain, rules chain.RulesVersion) (*state, error) {
 	genesis, err := ParseGenesisState(request.AppStateBytes)
 	if err != nil {
 		return nil, err
@@ -71,7 +72,10 @@ func newGenesisState(request *abcitypes.RequestInitChain) (*state, error) {
 		return nil, fmt.Errorf("unbonding_blocks is %d, below the maximum evidence age of %d blocks: an offender could withdraw before it is slashed",
 			genesis.Params.UnbondingBlocks, maxAge)
 	}
-	created := newState(stateHeader{Format: stateFormat, Domain: transaction.NewDomain(request.ChainId), Params: genesis.Params, RewardReserve: genesis.RewardReserve})
+	created := newState(stateHeader{headerV1: headerV1{
+		Rules: rules, Domain: transaction.NewDomain(request.ChainId), Params: genesis.Params,
+		RewardReserve: genesis.RewardReserve,
+	}})
 	if err := errors.Join(created.addSupply(genesis.RewardReserve, 1), created.addGenesisAccounts(&genesis), created.addGenesisValidators(request.Validators, genesis.Validators)); err != nil {
 		return nil, err
 	}

@@ -20,6 +20,7 @@ const (
 	QueryDelegations = "/delegations"
 	QuerySupply      = "/supply"
 	QueryParams      = "/params"
+	QueryFees        = "/fees"
 	// QueryAccounts takes up to MaxQueriedAccounts concatenated addresses, and
 	// returns for each a big-endian balance and nonce of 8 bytes each.
 	QueryAccounts = "/accounts"
@@ -56,11 +57,13 @@ func (state *state) answerQuery(request *abcitypes.RequestQuery) ([]byte, error)
 		return json.Marshal(views)
 	case QuerySupply:
 		return json.Marshal(state.newSupplyView())
+	case QueryFees:
+		return json.Marshal(FeesView{MinimumFee: state.Params.MinimumFee, RecordFee: state.getRecordFee()})
 	case QueryParams:
 		return json.Marshal(state.Params)
 	default:
 		return nil, fmt.Errorf("unknown query path %.80q, expected one of %v", request.Path,
-			[]string{QueryAccount, QueryAccounts, QueryValidator, QueryValidators, QueryDelegations, QuerySupply, QueryParams})
+			[]string{QueryAccount, QueryAccounts, QueryValidator, QueryValidators, QueryDelegations, QuerySupply, QueryParams, QueryFees})
 	}
 }
 

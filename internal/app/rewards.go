@@ -38,7 +38,7 @@ func (state *state) distributeRewards(votes []abcitypes.VoteInfo) {
 	blockReward := min(state.Params.BlockReward, state.RewardReserve)
 	state.RewardReserve -= blockReward
 	state.FeePool += blockReward
-	pool := state.FeePool
+	pool, initialUnclaimed, initialReserve := state.FeePool, state.UnclaimedRewards, state.RewardReserve
 	for index := range votes {
 		share := takeFraction(pool, uint64(votes[index].Validator.Power), totalPower)
 		state.FeePool -= share
@@ -57,12 +57,20 @@ func (state *state) distributeRewards(votes []abcitypes.VoteInfo) {
 		state.UnclaimedRewards += share
 		copy(state.validators.Modify(position)[validatorStatusOffset:], table.Encode(&record))
 	}
+	if blockReward > 0 || state.FeePool < pool {
+		state.events.addEvent("distribution", newNumberAttribute("block_reward", blockReward),
+			newNumberAttribute(AttributeAmount, state.UnclaimedRewards-initialUnclaimed),
+			newNumberAttribute("forfeited", state.RewardReserve-initialReserve))
+	}
 }
 
-func (state *state) payReward(recipient Address, amount uint64) {
+// payReward pays the delegator of key.
+func (state *state) payReward(eventType string, key delegationKey, amount uint64) {
+	recipient := key.Delegator
 	if amount > state.UnclaimedRewards {
 		panic(fmt.Sprintf("reward %d of %v exceeds the unclaimed rewards %d", amount, recipient, state.UnclaimedRewards))
 	}
 	state.UnclaimedRewards -= amount
 	state.credit(recipient, amount)
+	state.events.addStakeMovement(eventType, AttributeRecipient, key, amount)
 }

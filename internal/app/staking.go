@@ -143,11 +143,15 @@ func (state *state) applyStaking(sender Address, decoded *transaction.Transactio
 	case transaction.KindWithdrawRewards:
 		state.changeDelegation(key, &target, 0, 0)
 		if sender == target.Owner {
-			state.payReward(sender, target.Commission)
+			state.payReward("commission", key, target.Commission)
 			target.Commission = 0
 		}
 	case transaction.KindUnjail:
 		target.Jailed, target.JailedUntilHeight, state.isPowerStale = false, 0, true
+		if state.Rules >= chain.RulesV2 {
+			// The jail term covers the absences between the sentence and the loss of power.
+			state.missedBlocks.Delete(key.Validator[:])
+		}
 	case transaction.KindTransfer:
 		panic("applyStaking called with a transfer")
 	}
@@ -158,7 +162,7 @@ func (state *state) applyStaking(sender Address, decoded *transaction.Transactio
 // The caller stores target, the validator of key.
 func (state *state) changeDelegation(key delegationKey, target *validator, added, removed uint64) {
 	existing, _ := state.delegations.Get(key)
-	state.payReward(key.Delegator, target.RewardIndex.computeReward(existing.RewardIndex, existing.Stake))
+	state.payReward("reward", key, target.RewardIndex.computeReward(existing.RewardIndex, existing.Stake))
 	if stake := existing.Stake + added - removed; stake > 0 {
 		state.delegations.Put(key, delegation{Stake: stake, RewardIndex: target.RewardIndex})
 	} else {
@@ -177,6 +181,7 @@ func (state *state) completeUnbondings() {
 			return
 		}
 		state.credit(entry.Key.Delegator, entry.Amount)
+		state.events.addStakeMovement("complete_unbonding", AttributeRecipient, entry.Key, entry.Amount)
 		state.unbondings.Remove(state.FirstUnbonding)
 	}
 }
@@ -184,5 +189,14 @@ func (state *state) completeUnbondings() {
 // getCompletionHeight counts the unbonding period from the last height at
 // which the stake still votes.
 func (state *state) getCompletionHeight(entry unbonding) int64 {
-	return entry.StartHeight + validatorUpdateDelay - 1 + state.Params.UnbondingBlocks
+	return state.getPowerRemovalHeight(entry) + validatorUpdateDelay - 1 + state.Params.UnbondingBlocks
+}
+
+// getPowerRemovalHeight returns the block whose validator updates removed the power of entry. While
+// the set is frozen that has not happened, and the result advances with the chain.
+func (state *state) getPowerRemovalHeight(entry unbonding) int64 {
+	if state.FrozenHeight > 0 && entry.StartHeight >= state.FrozenHeight {
+		return state.Height
+	}
+	return entry.StartHeight
 }

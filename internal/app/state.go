@@ -17,27 +17,6 @@ const stateFormat = 1
 // Address identifies an account or a validator.
 type Address = transaction.Address
 
-// stateHeader is the part of the state that is not in a table.
-type stateHeader struct {
-	Format uint32
-	Height int64
-	Domain transaction.Domain
-	Params Params
-
-	TotalSupply   uint64
-	RewardReserve uint64
-	// FeePool holds fees and rounding remainders until the next distribution.
-	FeePool uint64
-	// UnclaimedRewards holds all distributed rewards and commissions.
-	UnclaimedRewards uint64
-	Burned           uint64
-
-	// The unbonding queue holds the sequence numbers from FirstUnbonding up to,
-	// but not including, NextUnbonding.
-	FirstUnbonding uint64
-	NextUnbonding  uint64
-}
-
 // state is the deterministic state machine. It has no lock, clock or I/O.
 type state struct {
 	stateHeader
@@ -50,6 +29,8 @@ type state struct {
 
 	// isPowerStale is set within a block that changed a stake or a jail status.
 	isPowerStale bool
+	// events holds those of the transaction or block phase being executed.
+	events eventList
 }
 
 func newState(header stateHeader) *state {
@@ -70,7 +51,7 @@ func (state *state) listTables() []*table.Table {
 // computeHash returns the application hash.
 func (state *state) computeHash() []byte {
 	hasher := sha256.New()
-	hasher.Write(table.Encode(&state.stateHeader))
+	hasher.Write(state.encodeHeader())
 	for _, stateTable := range state.listTables() {
 		tableHash := stateTable.Hash()
 		hasher.Write(tableHash[:])
@@ -81,7 +62,7 @@ func (state *state) computeHash() []byte {
 // listEncodedParts returns the state's encoding without copying it: the
 // header, then each table's length and records.
 func (state *state) listEncodedParts() [][]byte {
-	parts := [][]byte{table.Encode(&state.stateHeader)}
+	parts := [][]byte{state.encodeHeader()}
 	for _, stateTable := range state.listTables() {
 		parts = append(parts, binary.BigEndian.AppendUint64(nil, uint64(len(stateTable.Records()))), stateTable.Records())
 	}
@@ -91,18 +72,12 @@ func (state *state) listEncodedParts() [][]byte {
 // decodeState parses an encoded state, takes ownership of it, and verifies
 // that it has expectedHash.
 func decodeState(encoded, expectedHash []byte) (*state, error) {
-	var header stateHeader
-	headerSize, err := binary.Decode(encoded, binary.BigEndian, &header)
+	reader := bytes.NewBuffer(encoded)
+	header, err := readHeader(reader)
 	if err != nil {
-		return nil, fmt.Errorf("decode state header: %w", err)
-	}
-	if header.Format != stateFormat {
-		return nil, fmt.Errorf("state format is %d, expected %d", header.Format, stateFormat)
-	}
-	if err := header.Params.Validate(); err != nil {
 		return nil, err
 	}
-	decoded, rest := newState(header), encoded[headerSize:]
+	decoded, rest := newState(header), reader.Bytes()
 	for tableIndex, stateTable := range decoded.listTables() {
 		if len(rest) < 8 || binary.BigEndian.Uint64(rest) > uint64(len(rest)-8) {
 			return nil, fmt.Errorf("table %d is truncated", tableIndex)

@@ -47,6 +47,13 @@ type UnbondingView struct {
 	CompletionHeight int64   `json:"completion_height,string"`
 }
 
+// FeesView is the value of QueryFees.
+type FeesView struct {
+	MinimumFee uint64 `json:"minimum_fee,string"`
+	// RecordFee is the lowest fee, in the next block, of a transaction that enlarges the state.
+	RecordFee uint64 `json:"record_fee,string"`
+}
+
 // SupplyView is the value of QuerySupply. The other fields add up to Total.
 type SupplyView struct {
 	Total            uint64 `json:"total,string"`

@@ -1,6 +1,7 @@
 package chain
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/json"
 	"fmt"
@@ -14,14 +15,24 @@ const GenesisVersion = 1
 var chainIDPattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,49}$`)
 
 // Genesis is the content of genesis.json. The first block has height 1.
+// Its JSON encoding is hashed, so a new field, here or in a nested type, must be omitted when it is zero.
 type Genesis struct {
-	Version    int                `json:"version"`
-	ChainID    string             `json:"chain_id"`
-	Time       time.Time          `json:"genesis_time"`
-	Params     Params             `json:"params"`
-	Validators []GenesisValidator `json:"validators"`
+	Version int `json:"version"`
+	// RulesVersion is that of the first block. A file without it starts at RulesV1.
+	RulesVersion RulesVersion       `json:"rules_version,omitempty"`
+	ChainID      string             `json:"chain_id"`
+	Time         time.Time          `json:"genesis_time"`
+	Params       Params             `json:"params"`
+	Validators   []GenesisValidator `json:"validators"`
 	// AppState goes to the application's InitChain.
 	AppState json.RawMessage `json:"app_state,omitempty"`
+}
+
+// NewGenesis returns a genesis without validators, with the newest rules and default parameters.
+func NewGenesis(chainID string, genesisTime time.Time) *Genesis {
+	return &Genesis{
+		Version: GenesisVersion, RulesVersion: NewestRules, ChainID: chainID, Time: genesisTime, Params: DefaultParams(),
+	}
 }
 
 // GenesisValidator is a member of the first validator set.
@@ -58,6 +69,10 @@ func (genesis *Genesis) NewState() (*State, error) {
 	if genesis.Version != GenesisVersion {
 		return nil, fmt.Errorf("genesis has version %d, expected %d", genesis.Version, GenesisVersion)
 	}
+	rules := cmp.Or(genesis.RulesVersion, RulesV1)
+	if err := rules.Validate(); err != nil {
+		return nil, fmt.Errorf("genesis: %w", err)
+	}
 	if err := ValidateChainID(genesis.ChainID); err != nil {
 		return nil, err
 	}
@@ -82,7 +97,7 @@ func (genesis *Genesis) NewState() (*State, error) {
 		}
 	}
 	state := &State{
-		ChainID: genesis.ChainID, Params: genesis.Params,
+		ChainID: genesis.ChainID, Params: genesis.Params, Rules: rules,
 		LastBlockID: BlockID{Time: genesis.Time.UnixNano()}, LastResultsHash: ComputeMerkleRoot(0, nil),
 	}
 	var err error

@@ -17,6 +17,9 @@ const (
 	MaxBlockBytesLimit = 16 << 20
 )
 
+// blockBytesPerTransaction is about what a node spends on a transaction's hash, result and index entry.
+const blockBytesPerTransaction = 100
+
 // Params are the engine's parameters. The genesis file fixes them.
 type Params struct {
 	// BlockIntervalMs is the target time from one block's proposal to the next.
@@ -35,6 +38,11 @@ func DefaultParams() Params {
 // BlockInterval returns BlockIntervalMs as a duration.
 func (params Params) BlockInterval() time.Duration {
 	return time.Duration(params.BlockIntervalMs) * time.Millisecond
+}
+
+// GetMaxTransactionCount bounds the transactions of a proposal, so that tiny ones cost no more than their bytes.
+func (params Params) GetMaxTransactionCount() int {
+	return int(params.MaxBlockBytes / blockBytesPerTransaction)
 }
 
 // Validate checks the range of each parameter.

@@ -24,6 +24,10 @@ type State struct {
 	Params      Params
 	// Height is that of the last committed block, and zero at genesis.
 	Height int64
+	// Rules apply to the block at Height+1.
+	Rules RulesVersion
+	// RulesHeight is the first block under Rules, or zero if they are those of the genesis file.
+	RulesHeight int64
 	// LastBlockID at genesis is nil, with the genesis time.
 	LastBlockID BlockID
 	// LastValidators signed Height, and is nil at genesis. Validators sign Height+1, NextValidators Height+2.
@@ -55,6 +59,8 @@ func (state *State) setLeadingFields(wire *chainpb.State) *chainpb.State {
 // setTrailingFields sets the fields of wire that follow the claims, and returns it.
 func (state *State) setTrailingFields(wire *chainpb.State) *chainpb.State {
 	wire.AppHash, wire.LastResultsHash, wire.EvidenceSubjects = state.AppHash, state.LastResultsHash[:], evidenceSubjectsToProto(state.EvidenceSubjects)
+	wire.RulesVersion = state.Rules.Encode()
+	wire.RulesHeight = state.RulesHeight
 	return wire
 }
 
@@ -80,6 +86,11 @@ func StateFromProto(wire *chainpb.State) (*State, error) {
 		return nil, fmt.Errorf("state has height %d, expected at least 0", wire.GetHeight())
 	}
 	state := &State{ChainID: wire.GetChainId(), Height: wire.GetHeight(), AppHash: bytes.Clone(wire.GetAppHash())}
+	state.Rules = decodeRulesVersion(wire.GetRulesVersion())
+	state.RulesHeight = wire.GetRulesHeight()
+	if err := state.Rules.Validate(); err != nil {
+		return nil, fmt.Errorf("state at height %d: %w", state.Height, err)
+	}
 	var errs [9]error
 	errs[0] = CopyExact("genesis hash", state.GenesisHash[:], wire.GetGenesisHash())
 	errs[1] = CopyExact("last results hash", state.LastResultsHash[:], wire.GetLastResultsHash())

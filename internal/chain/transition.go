@@ -10,13 +10,17 @@ import (
 )
 
 // Advance returns the state after the valid block with ID id, for which the application returned
-// response. It reads only the block's claims and evidence.
+// response. It reads only the block's rules version, claims and evidence.
 func (state *State) Advance(block *Block, id BlockID, response *abci.ResponseFinalizeBlock, resultsHash Hash) (*State, error) {
 	next := *state
 	next.Height, next.LastBlockID = state.Height+1, id
 	next.LastValidators, next.Validators = state.Validators, state.NextValidators
 	next.AppHash, next.LastResultsHash = response.AppHash, resultsHash
 	next.EvidenceSubjects = state.advanceEvidenceSubjects(block.Evidence)
+	if rules := GetNextRules(&block.Header); rules > state.Rules {
+		next.Rules = rules
+		next.RulesHeight = next.Height + 1
+	}
 	updates, err := ValidatorsFromABCI(response.ValidatorUpdates)
 	if err == nil {
 		next.NextValidators, err = state.NextValidators.Advance(updates)

@@ -35,7 +35,7 @@ func newGenesisCommand() *cobra.Command {
 		if _, err := os.Stat(arguments[0]); err == nil {
 			return fmt.Errorf("%s already exists", arguments[0])
 		}
-		genesis := &chain.Genesis{Version: chain.GenesisVersion, ChainID: *chainID, Time: time.Now().UTC().Truncate(time.Second), Params: chain.DefaultParams()}
+		genesis := chain.NewGenesis(*chainID, time.Now().UTC().Truncate(time.Second))
 		appState := app.NewGenesisState()
 		for _, text := range *validators {
 			validator, description, err := parseGenesisValidator(text)

@@ -48,6 +48,10 @@ func (executor *Executor) ApplyBlock(ctx context.Context, decision Decision) err
 	if decision.Commit.Height != block.Header.Height || decision.Commit.Block != decision.ID {
 		return fmt.Errorf("%w: commit is %v, expected height %d and block %v", ErrInvalidBlock, decision.Commit.Message, block.Header.Height, decision.ID)
 	}
+	if err := chain.GetNextRules(&block.Header).Validate(); err != nil && block.Hash() == decision.ID.Hash {
+		executor.failure = fmt.Errorf("committed block %d activates %w", block.Header.Height, err)
+		return executor.failure
+	}
 	// The quorum that signed the header has verified the signatures inside the block.
 	if err := inspection.checkHeader(state, decision.ID); err != nil {
 		if hasDiverged(state, block, decision.ID) {
@@ -104,9 +108,16 @@ func (executor *Executor) commitBlock(ctx context.Context, state *chain.State, d
 	}, err
 }
 
+func (executor *Executor) setApplicationRules(rules chain.RulesVersion) {
+	if application, supported := executor.config.Application.(fastpath.RulesFollower); supported {
+		application.SetRulesVersion(rules)
+	}
+}
+
 func (executor *Executor) finalizeBlock(
 	ctx context.Context, state *chain.State, block *chain.Block, id chain.BlockID, certifiedCodes []uint32,
 ) (response *abci.ResponseFinalizeBlock, err error) {
+	executor.setApplicationRules(state.Rules)
 	request := newFinalizeRequest(state, block, id)
 	if application, supported := executor.config.Application.(fastpath.CertifiedExecutor); supported && len(certifiedCodes) == len(request.Txs) {
 		response, err = application.FinalizeCertifiedBlock(ctx, request, certifiedCodes)

@@ -60,7 +60,8 @@ func (executor *Executor) BuildBlock(ctx context.Context, request BuildRequest) 
 	if err != nil {
 		return nil, fmt.Errorf("PrepareProposal at height %d: %w", request.Height, err)
 	}
-	block.Transactions = takeFitting(response.Txs, &freeBytes, func(transaction []byte) int { return len(transaction) })
+	transactions := response.Txs[:min(len(response.Txs), state.Params.GetMaxTransactionCount())]
+	block.Transactions = takeFitting(transactions, &freeBytes, func(transaction []byte) int { return len(transaction) })
 	_, dataHash := chain.HashTransactions(block.Transactions)
 	block.Header = NewHeader(state, block, dataHash, blockTime, request.Proposer[:])
 	return block, nil

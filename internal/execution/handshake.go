@@ -69,6 +69,7 @@ func (executor *Executor) initializeChain(ctx context.Context) ([]byte, error) {
 	if state.GenesisHash != executor.config.GenesisHash {
 		return nil, fmt.Errorf("genesis has hash %v, expected %v", state.GenesisHash, executor.config.GenesisHash)
 	}
+	executor.setApplicationRules(state.Rules)
 	wireParams := state.Params.ToComet().ToProto()
 	response, err := executor.config.Application.InitChain(ctx, &abci.RequestInitChain{
 		Time: genesis.Time, ChainId: genesis.ChainID, InitialHeight: 1, ConsensusParams: &wireParams,

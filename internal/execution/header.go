@@ -12,14 +12,14 @@ import (
 	"github.com/haltsafe/haltsafe/internal/chain"
 )
 
-// NewHeader returns the only header that the content of block may have after state. Building and
-// validation both use it, so they cannot disagree.
+// NewHeader returns the header for the content of block after state, which activates the newest rules.
+// Building and validation both use it, so they cannot disagree.
 func NewHeader(state *chain.State, block *chain.Block, dataHash chain.Hash, blockTime time.Time, proposer []byte) cmttypes.Header {
 	validatorsHash, nextValidatorsHash := state.Validators.Hash(), state.NextValidators.Hash()
 	consensusHash := state.ComputeConsensusHash(block.LastCommit, block.Claims)
 	lastCommitHash := state.LastValidators.HashCommit(block.LastCommit)
 	return cmttypes.Header{
-		Version: cmtversionproto.Consensus{Block: cmtversion.BlockProtocol},
+		Version: cmtversionproto.Consensus{Block: cmtversion.BlockProtocol, App: chain.NewestRules.Encode()},
 		ChainID: state.ChainID, Height: state.Height + 1, Time: blockTime, ProposerAddress: proposer,
 		LastBlockID: state.LastBlockID.ToComet(), LastCommitHash: lastCommitHash[:],
 		DataHash: dataHash[:], EvidenceHash: block.ToCometEvidence().Hash(), ConsensusHash: consensusHash[:],
@@ -49,6 +49,10 @@ func CheckHeader(state *chain.State, block *chain.Block, id chain.BlockID) error
 		return err
 	}
 	expected := NewHeader(state, block, dataHash, header.Time, header.ProposerAddress)
+	// A block that an earlier release built keeps the rules in force.
+	if rules := chain.GetNextRules(header); state.Rules <= rules && rules < chain.NewestRules {
+		expected.Version.App = rules.Encode()
+	}
 	if bytes.Equal(expected.Hash(), id.Hash[:]) {
 		return nil
 	}

@@ -30,6 +30,11 @@ func (executor *Executor) PrepareBlock(block *chain.Block) {
 // ValidateBlock applies every validity rule but timeliness to a proposed block. verified, which may
 // be nil, holds precommits of the previous height whose signatures need no second check.
 func (executor *Executor) ValidateBlock(ctx context.Context, block *chain.Block, id chain.BlockID, encodedSize int, verified *chain.VoteGroup) error {
+	head := executor.State()
+	count, limit := len(block.Transactions), head.Params.GetMaxTransactionCount()
+	if head.Rules >= chain.RulesV2 && count > limit {
+		return fmt.Errorf("%w: it has %d transactions, limit is %d", ErrInvalidBlock, count, limit)
+	}
 	inspection := executor.inspections.getInspection(block)
 	_, hashErr := inspection.getTransactionHashes()
 	executor.mutex.Lock()

@@ -658,8 +658,11 @@ type State struct {
 	AppHash          []byte                 `protobuf:"bytes,11,opt,name=app_hash,json=appHash,proto3" json:"app_hash,omitempty"`
 	LastResultsHash  []byte                 `protobuf:"bytes,12,opt,name=last_results_hash,json=lastResultsHash,proto3" json:"last_results_hash,omitempty"`
 	EvidenceSubjects []*EvidenceSubject     `protobuf:"bytes,13,rep,name=evidence_subjects,json=evidenceSubjects,proto3" json:"evidence_subjects,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// This message is hashed: a field that a later rules version adds must be absent under earlier ones.
+	RulesVersion  uint64 `protobuf:"varint,14,opt,name=rules_version,json=rulesVersion,proto3" json:"rules_version,omitempty"`
+	RulesHeight   int64  `protobuf:"varint,15,opt,name=rules_height,json=rulesHeight,proto3" json:"rules_height,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *State) Reset() {
@@ -781,6 +784,20 @@ func (x *State) GetEvidenceSubjects() []*EvidenceSubject {
 		return x.EvidenceSubjects
 	}
 	return nil
+}
+
+func (x *State) GetRulesVersion() uint64 {
+	if x != nil {
+		return x.RulesVersion
+	}
+	return 0
+}
+
+func (x *State) GetRulesHeight() int64 {
+	if x != nil {
+		return x.RulesHeight
+	}
+	return 0
 }
 
 type EvidenceSubject struct {
@@ -905,7 +922,7 @@ const file_internal_chain_chainpb_chain_proto_rawDesc = "" +
 	"\x06Params\x12*\n" +
 	"\x11block_interval_ms\x18\x01 \x01(\x03R\x0fblockIntervalMs\x12&\n" +
 	"\x0fmax_block_bytes\x18\x02 \x01(\x03R\rmaxBlockBytes\x125\n" +
-	"\x17max_evidence_age_blocks\x18\x03 \x01(\x03R\x14maxEvidenceAgeBlocks\"\xf9\x04\n" +
+	"\x17max_evidence_age_blocks\x18\x03 \x01(\x03R\x14maxEvidenceAgeBlocks\"\xc1\x05\n" +
 	"\x05State\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x19\n" +
 	"\bchain_id\x18\x02 \x01(\tR\achainId\x12!\n" +
@@ -922,7 +939,9 @@ const file_internal_chain_chainpb_chain_proto_rawDesc = "" +
 	" \x01(\v2\x1a.haltsafe.chain.ClaimTableR\x06claims\x12\x19\n" +
 	"\bapp_hash\x18\v \x01(\fR\aappHash\x12*\n" +
 	"\x11last_results_hash\x18\f \x01(\fR\x0flastResultsHash\x12L\n" +
-	"\x11evidence_subjects\x18\r \x03(\v2\x1f.haltsafe.chain.EvidenceSubjectR\x10evidenceSubjects\"\x9d\x01\n" +
+	"\x11evidence_subjects\x18\r \x03(\v2\x1f.haltsafe.chain.EvidenceSubjectR\x10evidenceSubjects\x12#\n" +
+	"\rrules_version\x18\x0e \x01(\x04R\frulesVersion\x12!\n" +
+	"\frules_height\x18\x0f \x01(\x03R\vrulesHeight\"\x9d\x01\n" +
 	"\x0fEvidenceSubject\x12\x1d\n" +
 	"\n" +
 	"public_key\x18\x01 \x01(\fR\tpublicKey\x12\x14\n" +

@@ -36,7 +36,7 @@ func NewBlockID(name string) chain.BlockID {
 // NewChain returns a chain with one validator per entry of powers. It panics on invalid powers.
 func NewChain(powers ...int64) *Chain {
 	testChain := &Chain{
-		Genesis: &chain.Genesis{Version: chain.GenesisVersion, ChainID: ChainID, Time: time.Unix(1_700_000_000, 0).UTC(), Params: chain.DefaultParams()},
+		Genesis: chain.NewGenesis(ChainID, time.Unix(1_700_000_000, 0).UTC()),
 		Keys:    map[chain.PublicKey]ed25519.PrivateKey{},
 	}
 	for index, power := range powers {

@@ -124,7 +124,8 @@ func (generator *generator) writeGenesis(accounts *load.Accounts) error {
 		return err
 	}
 	genesis := &chain.Genesis{
-		Version: chain.GenesisVersion, ChainID: ChainID, Time: genesisTime, Params: chain.DefaultParams(),
+		Version: chain.GenesisVersion, RulesVersion: chain.NewestRules,
+		ChainID: ChainID, Time: genesisTime, Params: chain.DefaultParams(),
 		Validators: generator.validators, AppState: appState,
 	}
 	if generator.EditGenesis != nil {

@@ -40,7 +40,7 @@ func (ledger *ledger) getHeight() int64 { return int64(len(ledger.states) - 1) }
 func (ledger *ledger) getLatestState() *chain.State { return ledger.states[ledger.getHeight()] }
 
 func (world *world) createGenesis() {
-	genesis := &chain.Genesis{Version: chain.GenesisVersion, ChainID: chainID, Time: genesisTime, Params: chain.DefaultParams()}
+	genesis := chain.NewGenesis(chainID, genesisTime)
 	for index, power := range world.plan.epochs[0].powers {
 		if power > 0 {
 			genesis.Validators = append(genesis.Validators, chain.GenesisValidator{PublicKey: world.validators[index].publicKey, Power: power})
