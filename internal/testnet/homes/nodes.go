@@ -5,7 +5,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/node"
 	"github.com/haltsafe/haltsafe/internal/p2p"
 	"github.com/haltsafe/haltsafe/internal/testnet/layout"
@@ -32,28 +31,6 @@ func (generator *generator) writeNodes() error {
 
 func (generator *generator) deriveNodeKey(process *layout.Process) p2p.Key {
 	return p2p.NewKeyFromSeed(generator.deriveSeed("node", process.Name))
-}
-
-// selectSeeds marks the nodes that will be relays and as many replacements, and returns their addresses in that order.
-// A network whose nodes all start with these seeds opens no connection that it closes later.
-func (generator *generator) selectSeeds(nodes []*layout.Process) ([]string, error) {
-	var members []chain.Validator
-	for _, validator := range generator.validators {
-		members = append(members, chain.Validator{PublicKey: validator.PublicKey, Power: validator.Power})
-	}
-	validators, err := chain.NewValidatorSet(members)
-	if err != nil {
-		return nil, err
-	}
-	ranked := p2p.RankCandidates(nodes, validators, func(process *layout.Process) p2p.Candidate {
-		return p2p.Candidate{ID: generator.deriveNodeKey(process).ID(), Endorser: members[process.Validator-1].PublicKey.Address()}
-	})
-	var seeds []string
-	for _, process := range ranked[:min(len(ranked), 2*p2p.ComputeRelayCount(len(members)))] {
-		process.IsSeed = true
-		seeds = append(seeds, p2p.FormatAddress(generator.deriveNodeKey(process).ID(), process.Address))
-	}
-	return seeds, nil
 }
 
 func (generator *generator) writeNode(process *layout.Process, key p2p.Key, seeds []string) error {
