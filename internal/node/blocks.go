@@ -160,6 +160,11 @@ func (node *node) buildBlock(round int32) {
 		if err != nil {
 			return err
 		}
+		if node.hooks.EditTransactions != nil {
+			block.Transactions = node.hooks.EditTransactions(block.Transactions)
+			_, dataHash := chain.HashTransactions(block.Transactions)
+			block.Header.DataHash = dataHash[:]
+		}
 		encoded, err := block.Encode()
 		if err != nil {
 			return err

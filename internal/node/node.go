@@ -41,6 +41,7 @@ type node struct {
 	home   string
 	config Config
 	env    platform.Environment
+	hooks  Hooks
 	// tasks ends the node when any of its goroutines fails.
 	tasks *errgroup.Group
 	ctx   context.Context
@@ -81,10 +82,15 @@ type node struct {
 }
 
 // Run runs the node of home until ctx ends, which gives nil, or until a fatal error.
-func Run(ctx context.Context, home string, env platform.Environment) (err error) {
+func Run(ctx context.Context, home string, env platform.Environment) error {
+	return RunWithHooks(ctx, home, env, Hooks{})
+}
+
+// RunWithHooks is Run for a node of a test network.
+func RunWithHooks(ctx context.Context, home string, env platform.Environment, hooks Hooks) (err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	node := &node{home: home, env: env}
+	node := &node{home: home, env: env, hooks: hooks}
 	node.tasks, node.ctx = errgroup.WithContext(ctx)
 	if node.config, err = LoadConfig(home); err != nil {
 		return err
@@ -150,6 +156,9 @@ func (node *node) start() (err error) {
 		return fmt.Errorf("listen on rpc.listen %s: %w", node.config.RPC.Listen, err)
 	}
 
+	if node.hooks.OnStart != nil {
+		node.hooks.OnStart(node.gossip)
+	}
 	node.startConsensus()
 	services := []func(context.Context) error{
 		node.host.Run, node.gossip.Run, node.mempool.Run, node.syncer.Run, pool.Run,

@@ -78,6 +78,9 @@ func (node *node) observeOwnVote(group *chain.VoteGroup) {
 
 func (node *node) handleSignerOutput(output session.Output) {
 	for _, recovery := range output.Recovery {
+		if node.hooks.EditRecovery != nil {
+			recovery.Payload = node.hooks.EditRecovery(recovery.Payload)
+		}
 		node.gossip.SendRecovery(recovery.To, recovery.Payload)
 	}
 	for _, claim := range output.Claims {

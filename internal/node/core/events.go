@@ -1,0 +1,55 @@
+package core
+
+import (
+	"time"
+
+	"github.com/haltsafe/haltsafe/internal/chain"
+)
+
+// Event is StartHeight, Tick, Statements, or any consensus.Event other than consensus.StartHeight.
+type Event any
+
+// StartHeight begins the height after State. It must be the first event. The commits are those of
+// consensus.StartHeight.
+type StartHeight struct {
+	State                      *chain.State
+	LastCommit, RecordedCommit *chain.VoteGroup
+	Condition                  Condition
+}
+
+// Tick answers ScheduleTick. The caller may also send it when the Condition changes.
+type Tick struct{ Condition Condition }
+
+// Condition is the state of the node's other components.
+type Condition struct {
+	// IsCatchingUp is set while the node holds proof of a commit that it has not applied.
+	IsCatchingUp bool
+	// IsSignerReady is set while the signer can sign, and IsSignerConnected while any replica is connected.
+	IsSignerReady, IsSignerConnected bool
+}
+
+// Statements carries verified statements, in any order.
+type Statements struct{ Statements []Statement }
+
+// Effect is one of the types below, or any consensus.Effect other than consensus.Decide. Effects must
+// start in the order given.
+type Effect any
+
+// Commit reports, once per height, a decision that has passed the CommitGate. The caller applies its
+// block and sends StartHeight.
+type Commit struct{ Commit *chain.VoteGroup }
+
+// ReportDeferredCommit reports a decision that waits at the CommitGate.
+type ReportDeferredCommit struct{ Commit *chain.VoteGroup }
+
+// ReportHalt reports a change of Status.IsHalted.
+type ReportHalt struct{ IsHalted bool }
+
+// SetOwnStatement replaces what the node signs when a peer requests its statement.
+type SetOwnStatement struct{ Statement Statement }
+
+// SetStatementDemand starts or stops requests for every validator's statement, about once a second.
+type SetStatementDemand struct{ IsActive bool }
+
+// ScheduleTick asks for a Tick at the time At. It replaces the previous request.
+type ScheduleTick struct{ At time.Duration }

@@ -1,0 +1,109 @@
+package core
+
+import (
+	"cmp"
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/haltsafe/haltsafe/internal/chain"
+)
+
+const (
+	// UnknownBound is the PrecommitBound of a node that cannot read its key's record.
+	UnknownBound int64 = -1
+	// never precedes every time. Ages that are computed from it do not overflow.
+	never time.Duration = math.MinInt64 / 2
+)
+
+// Statement is what a validator's node has signed about itself. The caller verifies the signature.
+type Statement struct {
+	Validator chain.Address
+	// Height is the node's last committed height.
+	Height int64
+	// PrecommitBound is a height above which the key has precommitted no block, or UnknownBound.
+	PrecommitBound int64
+	CanVote        bool
+	// SignedAfter is a proven lower bound of the time of signing, on the receiver's clock.
+	SignedAfter time.Duration
+}
+
+// statementSummary merges the statements of one validator, which may run several nodes.
+type statementSummary struct {
+	lastSeenTime, lastVotingTime time.Duration
+	maxHeight, minPrecommitBound int64
+}
+
+var emptySummary = statementSummary{lastSeenTime: never, lastVotingTime: never, minPrecommitBound: math.MaxInt64}
+
+// statementTable holds the statements that were signed after the node's start.
+type statementTable map[chain.Address]statementSummary
+
+func (t statementTable) getSummary(validator chain.Address) statementSummary {
+	if summary, found := t[validator]; found {
+		return summary
+	}
+	return emptySummary
+}
+
+func (t statementTable) addStatement(statement Statement) {
+	summary := t.getSummary(statement.Validator)
+	summary.lastSeenTime = max(summary.lastSeenTime, statement.SignedAfter)
+	summary.maxHeight = max(summary.maxHeight, statement.Height)
+	if statement.CanVote {
+		summary.lastVotingTime = max(summary.lastVotingTime, statement.SignedAfter)
+	}
+	if statement.PrecommitBound >= 0 {
+		summary.minPrecommitBound = min(summary.minPrecommitBound, max(statement.PrecommitBound, statement.Height))
+	}
+	t[statement.Validator] = summary
+}
+
+func (t statementTable) removeFormerValidators(state *chain.State) {
+	maps.DeleteFunc(t, func(validator chain.Address, _ statementSummary) bool {
+		_, isCurrent := state.Validators.IndexOf(validator)
+		_, isNext := state.NextValidators.IndexOf(validator)
+		return !isCurrent && !isNext
+	})
+}
+
+func (t statementTable) sumPower(validators *chain.ValidatorSet, matches func(statementSummary) bool) (power int64) {
+	for index := range validators.Len() {
+		if validator := validators.At(index); matches(t.getSummary(validator.Address)) {
+			power += validator.Power
+		}
+	}
+	return power
+}
+
+// provesCommit reports whether more than a third of the power, and so an honest validator, has committed height.
+func (t statementTable) provesCommit(validators *chain.ValidatorSet, height int64) bool {
+	return validators.ExceedsOneThird(t.sumPower(validators, func(summary statementSummary) bool {
+		return summary.maxHeight >= height
+	}))
+}
+
+// findThresholdTime returns the latest time at or after which getTime places sufficient power, or never.
+func (t statementTable) findThresholdTime(
+	validators *chain.ValidatorSet, getTime func(statementSummary) time.Duration, isSufficient func(power int64) bool,
+) time.Duration {
+	type sample struct {
+		time  time.Duration
+		power int64
+	}
+	samples := make([]sample, validators.Len())
+	for index := range samples {
+		validator := validators.At(index)
+		samples[index] = sample{getTime(t.getSummary(validator.Address)), validator.Power}
+	}
+	slices.SortFunc(samples, func(first, second sample) int { return cmp.Compare(second.time, first.time) })
+	var power int64
+	for _, current := range samples {
+		power += current.power
+		if isSufficient(power) {
+			return current.time
+		}
+	}
+	return never
+}

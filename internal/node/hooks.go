@@ -1,0 +1,13 @@
+package node
+
+import "github.com/haltsafe/haltsafe/internal/gossip"
+
+// Hooks lets a test network make a node misbehave. `node start` sets none. Nil functions are skipped.
+type Hooks struct {
+	// EditTransactions replaces the final transactions of a block that this node proposes.
+	EditTransactions func(transactions [][]byte) [][]byte
+	// EditRecovery replaces each recovery payload that the signer session sends.
+	EditRecovery func(payload []byte) []byte
+	// OnStart is called once, before any component runs.
+	OnStart func(*gossip.Gossip)
+}
