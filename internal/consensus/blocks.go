@@ -22,19 +22,19 @@ type trackedBlock struct {
 	proposedAt instant
 }
 
-func (block *trackedBlock) getPolkaRound() int32 {
-	if block.polka == nil {
+func (b *trackedBlock) getPolkaRound() int32 {
+	if b.polka == nil {
 		return noRound
 	}
-	return block.polka.Round
+	return b.polka.Round
 }
 
 // blockTable lists blocks from the least to the most recently used.
 type blockTable []*trackedBlock
 
 // get returns the entry of id, and creates it if there is none.
-func (table *blockTable) get(id chain.BlockID) *trackedBlock {
-	blocks := *table
+func (t *blockTable) get(id chain.BlockID) *trackedBlock {
+	blocks := *t
 	var block *trackedBlock
 	if offset := slices.IndexFunc(blocks, func(block *trackedBlock) bool { return block.id == id }); offset >= 0 {
 		block = blocks[offset]
@@ -46,16 +46,16 @@ func (table *blockTable) get(id chain.BlockID) *trackedBlock {
 		victim := blocks.chooseVictim()
 		blocks = slices.Delete(blocks, victim, victim+1)
 	}
-	*table = append(blocks, block)
+	*t = append(blocks, block)
 	return block
 }
 
 // chooseVictim returns the offset of the block with the lowest polka, or none, in the less recently
 // used half. The highest polka therefore stays.
-func (table blockTable) chooseVictim() int {
+func (t blockTable) chooseVictim() int {
 	victim := 0
-	for offset, block := range table[:len(table)/2] {
-		if block.getPolkaRound() < table[victim].getPolkaRound() {
+	for offset, block := range t[:len(t)/2] {
+		if block.getPolkaRound() < t[victim].getPolkaRound() {
 			victim = offset
 		}
 	}
@@ -63,9 +63,9 @@ func (table blockTable) chooseVictim() int {
 }
 
 // findProposable returns the block with the highest polka below round that the node holds, or nil.
-func (table blockTable) findProposable(round int32) *trackedBlock {
+func (t blockTable) findProposable(round int32) *trackedBlock {
 	var best *trackedBlock
-	for _, block := range table {
+	for _, block := range t {
 		if block.isValid && block.polka != nil && block.polka.Round < round && (best == nil || block.polka.Round > best.polka.Round) {
 			best = block
 		}
@@ -74,22 +74,22 @@ func (table blockTable) findProposable(round int32) *trackedBlock {
 }
 
 // fetchBlock asks the node for a block that it has not reported, once.
-func (machine *Machine) fetchBlock(id chain.BlockID) {
-	if block := machine.height.blocks.get(id); !block.isComplete && !block.isRequested {
+func (m *Machine) fetchBlock(id chain.BlockID) {
+	if block := m.height.blocks.get(id); !block.isComplete && !block.isRequested {
 		block.isRequested = true
-		machine.emit(FetchBlock{Height: machine.height.number, Block: id})
+		m.emit(FetchBlock{Height: m.height.number, Block: id})
 	}
 }
 
-func (machine *Machine) markBlockValidated(event BlockValidated) {
-	if event.Height == machine.height.number {
-		block := machine.height.blocks.get(event.Block)
+func (m *Machine) markBlockValidated(event BlockValidated) {
+	if event.Height == m.height.number {
+		block := m.height.blocks.get(event.Block)
 		block.isComplete, block.isValid, block.isTimely = true, event.Valid, event.Timely
 	}
 }
 
-func (machine *Machine) markBlockStored(event BlockStored) {
-	if event.Height == machine.height.number {
-		machine.height.blocks.get(event.Block).isStored = true
+func (m *Machine) markBlockStored(event BlockStored) {
+	if event.Height == m.height.number {
+		m.height.blocks.get(event.Block).isStored = true
 	}
 }

@@ -16,14 +16,14 @@ type futureMessages struct {
 	byValidator [][]chain.SignedMessage
 }
 
-func (future *futureMessages) add(validators *chain.ValidatorSet, index int, message chain.SignedMessage) {
+func (m *futureMessages) add(validators *chain.ValidatorSet, index int, message chain.SignedMessage) {
 	if index >= validators.Len() {
 		return
 	}
-	if future.byValidator == nil {
-		future.byValidator = make([][]chain.SignedMessage, validators.Len())
+	if m.byValidator == nil {
+		m.byValidator = make([][]chain.SignedMessage, validators.Len())
 	}
-	messages := future.byValidator[index]
+	messages := m.byValidator[index]
 	offset := 0
 	for ; offset < len(messages) && messages[offset].Compare(message.Position) <= 0; offset++ {
 		if messages[offset].Message == message.Message {
@@ -34,13 +34,13 @@ func (future *futureMessages) add(validators *chain.ValidatorSet, index int, mes
 	if len(messages) > maxFutureMessages {
 		messages = slices.Delete(messages, 0, 1)
 	}
-	future.byValidator[index] = messages
+	m.byValidator[index] = messages
 }
 
 // sumVotePower returns the power of the validators that have voted in round.
-func (future *futureMessages) sumVotePower(validators *chain.ValidatorSet, round int32) int64 {
+func (m *futureMessages) sumVotePower(validators *chain.ValidatorSet, round int32) int64 {
 	var power int64
-	for index, messages := range future.byValidator {
+	for index, messages := range m.byValidator {
 		for offset := range messages {
 			if messages[offset].Round == round && messages[offset].Step != chain.StepProposal {
 				power += validators.At(index).Power
@@ -53,8 +53,8 @@ func (future *futureMessages) sumVotePower(validators *chain.ValidatorSet, round
 
 // takeThrough removes the messages of rounds up to lastRound. It returns those from firstRound on,
 // with the votes in one group per message.
-func (future *futureMessages) takeThrough(firstRound, lastRound int32) (proposals []chain.SignedMessage, groups []*chain.VoteGroup) {
-	for index, messages := range future.byValidator {
+func (m *futureMessages) takeThrough(firstRound, lastRound int32) (proposals []chain.SignedMessage, groups []*chain.VoteGroup) {
+	for index, messages := range m.byValidator {
 		for ; len(messages) > 0 && messages[0].Round <= lastRound; messages = messages[1:] {
 			message := messages[0]
 			if message.Round < firstRound {
@@ -68,7 +68,7 @@ func (future *futureMessages) takeThrough(firstRound, lastRound int32) (proposal
 				groups = append(groups, chain.NewVoteGroup(index, message))
 			}
 		}
-		future.byValidator[index] = messages
+		m.byValidator[index] = messages
 	}
 	return proposals, groups
 }

@@ -57,107 +57,107 @@ func newUnreadTestNode(t *testing.T, index int, role Role, powers ...int64) *tes
 	return node
 }
 
-func (node *testNode) handle(event Event) {
-	for _, effect := range node.machine.Handle(node.now, event) {
+func (n *testNode) handle(event Event) {
+	for _, effect := range n.machine.Handle(n.now, event) {
 		if schedule, isTimer := effect.(ScheduleTimer); isTimer {
-			node.timer = instant{at: schedule.At, isSet: true}
+			n.timer = instant{at: schedule.At, isSet: true}
 		} else {
-			node.effects = append(node.effects, effect)
+			n.effects = append(n.effects, effect)
 		}
 	}
 }
 
 // advanceClock sends only the Timer events that the machine has asked for.
-func (node *testNode) advanceClock(duration time.Duration) {
-	end := node.now + duration
-	for node.timer.isSet && node.timer.at <= end {
-		node.now, node.timer = max(node.now, node.timer.at), instant{}
-		node.handle(Timer{})
+func (n *testNode) advanceClock(duration time.Duration) {
+	end := n.now + duration
+	for n.timer.isSet && n.timer.at <= end {
+		n.now, n.timer = max(n.now, n.timer.at), instant{}
+		n.handle(Timer{})
 	}
-	node.now = end
+	n.now = end
 }
 
-func (node *testNode) newMessage(round int32, step chain.Step, block chain.BlockID) chain.Message {
-	return chain.Message{Position: chain.Position{Height: node.machine.Status().Height, Round: round, Step: step}, Block: block}
+func (n *testNode) newMessage(round int32, step chain.Step, block chain.BlockID) chain.Message {
+	return chain.Message{Position: chain.Position{Height: n.machine.Status().Height, Round: round, Step: step}, Block: block}
 }
 
-func (node *testNode) newVotes(round int32, step chain.Step, block chain.BlockID, indexes ...int) *chain.VoteGroup {
-	return node.chain.SignGroup(node.validators, node.newMessage(round, step, block), indexes...)
+func (n *testNode) newVotes(round int32, step chain.Step, block chain.BlockID, indexes ...int) *chain.VoteGroup {
+	return n.chain.SignGroup(n.validators, n.newMessage(round, step, block), indexes...)
 }
 
-func (node *testNode) receiveVotes(round int32, step chain.Step, block chain.BlockID, indexes ...int) {
-	node.handle(Votes{Group: node.newVotes(round, step, block, indexes...)})
+func (n *testNode) receiveVotes(round int32, step chain.Step, block chain.BlockID, indexes ...int) {
+	n.handle(Votes{Group: n.newVotes(round, step, block, indexes...)})
 }
 
-func (node *testNode) receiveProposal(round int32, block chain.BlockID, polRound int32) {
-	message := node.newMessage(round, chain.StepProposal, block)
+func (n *testNode) receiveProposal(round int32, block chain.BlockID, polRound int32) {
+	message := n.newMessage(round, chain.StepProposal, block)
 	message.POLRound = polRound
-	node.handle(Proposal{Proposal: node.chain.Sign(node.validators, node.validators.ProposerAt(round), message)})
+	n.handle(Proposal{Proposal: n.chain.Sign(n.validators, n.validators.ProposerAt(round), message)})
 }
 
 // receiveBlock delivers a proposal, and its block as valid and durable.
-func (node *testNode) receiveBlock(round int32, block chain.BlockID, polRound int32) {
-	node.receiveProposal(round, block, polRound)
-	node.handle(BlockValidated{Height: 1, Block: block, Valid: true, Timely: true})
-	node.handle(BlockStored{Height: 1, Block: block})
+func (n *testNode) receiveBlock(round int32, block chain.BlockID, polRound int32) {
+	n.receiveProposal(round, block, polRound)
+	n.handle(BlockValidated{Height: 1, Block: block, Valid: true, Timely: true})
+	n.handle(BlockStored{Height: 1, Block: block})
 }
 
 // takeRequest requires that the oldest open request is the given one.
-func (node *testNode) takeRequest(round int32, step chain.Step, block chain.BlockID) protocol.SignRequest {
-	node.t.Helper()
-	request := takeEffect[Sign](node).Request
-	require.Equal(node.t, node.newMessage(round, step, block).String(), request.Message.String())
+func (n *testNode) takeRequest(round int32, step chain.Step, block chain.BlockID) protocol.SignRequest {
+	n.t.Helper()
+	request := takeEffect[Sign](n).Request
+	require.Equal(n.t, n.newMessage(round, step, block).String(), request.Message.String())
 	return request
 }
 
 // signRequest is takeRequest with a signature as the answer.
-func (node *testNode) signRequest(round int32, step chain.Step, block chain.BlockID) protocol.SignRequest {
-	node.t.Helper()
-	request := node.takeRequest(round, step, block)
-	node.returnSignature(request.Message, request.Message)
+func (n *testNode) signRequest(round int32, step chain.Step, block chain.BlockID) protocol.SignRequest {
+	n.t.Helper()
+	request := n.takeRequest(round, step, block)
+	n.returnSignature(request.Message, request.Message)
 	return request
 }
 
-func (node *testNode) returnSignature(requested, signed chain.Message) {
-	node.handle(SignResult{Result: protocol.SignResult{
-		Requested: requested, Outcome: protocol.OutcomeSigned, Signed: node.chain.Sign(node.validators, node.index, signed),
+func (n *testNode) returnSignature(requested, signed chain.Message) {
+	n.handle(SignResult{Result: protocol.SignResult{
+		Requested: requested, Outcome: protocol.OutcomeSigned, Signed: n.chain.Sign(n.validators, n.index, signed),
 	}})
 }
 
-func (node *testNode) requireNoRequest() {
-	node.t.Helper()
-	requireNoEffect[Sign](node)
+func (n *testNode) requireNoRequest() {
+	n.t.Helper()
+	requireNoEffect[Sign](n)
 }
 
-func (node *testNode) lockOnBlock(block chain.BlockID) {
-	node.receiveBlock(0, block, noRound)
-	node.signRequest(0, chain.StepPrevote, block)
-	node.receiveVotes(0, chain.StepPrevote, block, 0, 1)
-	node.signRequest(0, chain.StepPrecommit, block)
+func (n *testNode) lockOnBlock(block chain.BlockID) {
+	n.receiveBlock(0, block, noRound)
+	n.signRequest(0, chain.StepPrevote, block)
+	n.receiveVotes(0, chain.StepPrevote, block, 0, 1)
+	n.signRequest(0, chain.StepPrecommit, block)
 }
 
-func (node *testNode) failRound(round int32) {
-	node.receiveVotes(round, chain.StepPrecommit, nilBlock, 0, 1, 2)
-	node.advanceClock(timeouts.FailedRound)
+func (n *testNode) failRound(round int32) {
+	n.receiveVotes(round, chain.StepPrecommit, nilBlock, 0, 1, 2)
+	n.advanceClock(timeouts.FailedRound)
 }
 
 // commitHeight decides the current height in round 0 with the given signers, and starts the next.
-func (node *testNode) commitHeight(signers ...int) {
-	node.receiveProposal(0, blockX, noRound)
-	commit := node.newVotes(0, chain.StepPrecommit, blockX, signers...)
-	node.handle(Votes{Group: commit})
-	node.startNextHeight(commit)
+func (n *testNode) commitHeight(signers ...int) {
+	n.receiveProposal(0, blockX, noRound)
+	commit := n.newVotes(0, chain.StepPrecommit, blockX, signers...)
+	n.handle(Votes{Group: commit})
+	n.startNextHeight(commit)
 }
 
-func (node *testNode) startNextHeight(commit *chain.VoteGroup) {
-	next, err := node.validators.Advance(nil)
-	require.NoError(node.t, err)
+func (n *testNode) startNextHeight(commit *chain.VoteGroup) {
+	next, err := n.validators.Advance(nil)
+	require.NoError(n.t, err)
 	event := StartHeight{
-		Height: commit.Height + 1, Validators: next, LastValidators: node.validators,
-		LastCommit: commit, RecordedCommit: node.lastCommit, BlockInterval: time.Second,
+		Height: commit.Height + 1, Validators: next, LastValidators: n.validators,
+		LastCommit: commit, RecordedCommit: n.lastCommit, BlockInterval: time.Second,
 	}
-	node.validators, node.lastCommit, node.effects = next, commit, nil
-	node.handle(event)
+	n.validators, n.lastCommit, n.effects = next, commit, nil
+	n.handle(event)
 }
 
 func findEffect[T Effect](node *testNode) int {

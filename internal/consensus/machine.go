@@ -105,58 +105,58 @@ func NewMachine(config Config) *Machine {
 }
 
 // Handle processes event at the monotonic time now, and returns the effects in a new slice.
-func (machine *Machine) Handle(now time.Duration, event Event) []Effect {
-	machine.now, machine.effects = now, nil
-	if machine.height.number > 0 {
-		machine.recordEvent(event)
+func (m *Machine) Handle(now time.Duration, event Event) []Effect {
+	m.now, m.effects = now, nil
+	if m.height.number > 0 {
+		m.recordEvent(event)
 	} else {
-		machine.recordEventBeforeStart(event)
+		m.recordEventBeforeStart(event)
 	}
-	if machine.height.number > 0 {
-		machine.applyRules()
-		if machine.nextDeadline.isSet && machine.nextDeadline != machine.timerSet {
-			machine.timerSet = machine.nextDeadline
-			machine.emit(ScheduleTimer{At: machine.timerSet.at})
+	if m.height.number > 0 {
+		m.applyRules()
+		if m.nextDeadline.isSet && m.nextDeadline != m.timerSet {
+			m.timerSet = m.nextDeadline
+			m.emit(ScheduleTimer{At: m.timerSet.at})
 		}
 	}
-	return machine.effects
+	return m.effects
 }
 
-func (machine *Machine) recordEventBeforeStart(event Event) {
+func (m *Machine) recordEventBeforeStart(event Event) {
 	switch event.(type) {
 	case StartHeight, SignerRecord:
-		machine.recordEvent(event)
+		m.recordEvent(event)
 	}
 }
 
-func (machine *Machine) recordEvent(event Event) {
+func (m *Machine) recordEvent(event Event) {
 	switch event := event.(type) {
 	case StartHeight:
-		machine.startHeight(event)
+		m.startHeight(event)
 	case Proposal:
-		machine.addProposal(event.Proposal)
+		m.addProposal(event.Proposal)
 	case Votes:
-		machine.addVotes(event.Group)
+		m.addVotes(event.Group)
 	case BlockBuilt:
-		machine.proposeBuiltBlock(event)
+		m.proposeBuiltBlock(event)
 	case BlockValidated:
-		machine.markBlockValidated(event)
+		m.markBlockValidated(event)
 	case BlockStored:
-		machine.markBlockStored(event)
+		m.markBlockStored(event)
 	case Timer:
-		machine.timerSet = instant{}
+		m.timerSet = instant{}
 	case SignResult:
-		machine.handleSignResult(event.Result)
+		m.handleSignResult(event.Result)
 	case SignerRecord:
-		machine.handleRecord(event.Record)
+		m.handleRecord(event.Record)
 	case Reachability:
-		machine.height.presence.setReachable(machine.height.validators, event.Reachable)
+		m.height.presence.setReachable(m.height.validators, event.Reachable)
 	default:
 		panic(fmt.Sprintf("consensus: event has type %T, expected one of the package's event values", event))
 	}
 }
 
-func (machine *Machine) emit(effect Effect) { machine.effects = append(machine.effects, effect) }
+func (m *Machine) emit(effect Effect) { m.effects = append(m.effects, effect) }
 
 // Status is a snapshot of the machine for reports. Rounds are -1 and IDs nil where there is none.
 type Status struct {
@@ -172,18 +172,18 @@ type Status struct {
 }
 
 // Status returns the machine's current state.
-func (machine *Machine) Status() Status {
+func (m *Machine) Status() Status {
 	status := Status{
-		Height: machine.height.number, Round: machine.round.number, Step: machine.round.step, Decided: machine.height.decision != nil,
-		LockedRound: machine.height.lock.round, LockedBlock: machine.height.lock.block, ValidRound: noRound,
+		Height: m.height.number, Round: m.round.number, Step: m.round.step, Decided: m.height.decision != nil,
+		LockedRound: m.height.lock.round, LockedBlock: m.height.lock.block, ValidRound: noRound,
 	}
-	if polka := machine.height.validPolka; polka != nil {
+	if polka := m.height.validPolka; polka != nil {
 		status.ValidRound, status.ValidBlock = polka.Round, polka.Block
 	}
-	if machine.round.proposal != nil {
-		status.Proposal = machine.round.proposal.Block
+	if m.round.proposal != nil {
+		status.Proposal = m.round.proposal.Block
 	}
-	if votes := machine.round.votes; votes != nil {
+	if votes := m.round.votes; votes != nil {
 		status.Prevotes, status.Precommits = votes.prevotes.voters.Clone(), votes.precommits.voters.Clone()
 	}
 	return status

@@ -17,26 +17,26 @@ type schedule struct {
 // follow puts the block one interval after the previous one was due. Counting from the arrival of
 // its proposal would add the network delay to every interval, so that time only corrects the phase.
 // A node that did not see the proposal is behind, and does not wait.
-func (next *schedule) follow(previous schedule, proposedAt instant) {
+func (s *schedule) follow(previous schedule, proposedAt instant) {
 	if proposedAt.isSet {
-		earliest := proposedAt.at - next.interval*maxLagPercent/100
-		next.dueAt = min(max(previous.dueAt, earliest), proposedAt.at) + next.interval
-		next.lead = proposedAt.at + next.interval - next.dueAt
+		earliest := proposedAt.at - s.interval*maxLagPercent/100
+		s.dueAt = min(max(previous.dueAt, earliest), proposedAt.at) + s.interval
+		s.lead = proposedAt.at + s.interval - s.dueAt
 	}
 }
 
 // getLatePrecommitDeadline returns the time until which a proposer waits for the rest of the previous
 // commit. The long window applies once per outage, because the next recorded commit lacks the validator too.
-func (machine *Machine) getLatePrecommitDeadline() time.Duration {
-	previous, presence := machine.previous, &machine.height.presence
+func (m *Machine) getLatePrecommitDeadline() time.Duration {
+	previous, presence := m.previous, &m.height.presence
 	switch {
 	case previous == nil || previous.finished.power == previous.validators.TotalPower():
-		return machine.round.startedAt
+		return m.round.startedAt
 	case presence.hasRecorded && presence.recorded.Without(previous.finished.members).Count() == 0:
-		return previous.decidedAt + min(machine.config.Timeouts.LatePrecommit, machine.height.schedule.interval)
+		return previous.decidedAt + min(m.config.Timeouts.LatePrecommit, m.height.schedule.interval)
 	default:
 		// This node may be the one that is cut off. A standby that has the whole commit must propose first.
-		timeouts, schedule := machine.config.Timeouts, machine.height.schedule
+		timeouts, schedule := m.config.Timeouts, m.height.schedule
 		return max(previous.decidedAt+timeouts.ExpectedPrecommit, schedule.dueAt+schedule.lead+2*timeouts.Hedge)
 	}
 }

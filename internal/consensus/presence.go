@@ -15,22 +15,22 @@ type presence struct {
 }
 
 // setReachable ignores a hint without a quorum: this node may be the one that is cut off.
-func (presence *presence) setReachable(validators *chain.ValidatorSet, reachable chain.Bitmap) {
-	presence.reachable = nil
+func (p *presence) setReachable(validators *chain.ValidatorSet, reachable chain.Bitmap) {
+	p.reachable = nil
 	if validators.HasQuorum(validators.SumPower(reachable)) {
-		presence.reachable = reachable
+		p.reachable = reachable
 	}
 }
 
 // inheritPresence returns the evidence for the height after the current one. Indexes carry over
 // only between equal validator sets.
-func (machine *Machine) inheritPresence(event StartHeight) presence {
-	finished := &machine.height
+func (m *Machine) inheritPresence(event StartHeight) presence {
+	finished := &m.height
 	if finished.validators.Hash() != event.Validators.Hash() {
 		return presence{}
 	}
 	inherited := presence{lastVoters: finished.presence.voters, reachable: finished.presence.reachable}
-	if event.RecordedCommit != nil && machine.previous != nil && machine.previous.validators.Hash() == event.Validators.Hash() {
+	if event.RecordedCommit != nil && m.previous != nil && m.previous.validators.Hash() == event.Validators.Hash() {
 		inherited.recorded, inherited.hasRecorded = event.RecordedCommit.Signers, true
 	}
 	return inherited
@@ -38,24 +38,24 @@ func (machine *Machine) inheritPresence(event StartHeight) presence {
 
 // isProposerAbsent reports whether the round's proposal is not worth waiting for. The nodes then
 // vote past it at once, usually in the idle time before the block is due.
-func (machine *Machine) isProposerAbsent() bool {
-	height, presence := &machine.height, &machine.height.presence
-	proposer := height.validators.ProposerAt(machine.round.number)
+func (m *Machine) isProposerAbsent() bool {
+	height, presence := &m.height, &m.height.presence
+	proposer := height.validators.ProposerAt(m.round.number)
 	switch {
-	case machine.round.votes.skips.voters.Has(proposer):
+	case m.round.votes.skips.voters.Has(proposer):
 		// A skip closes the proposal's slot.
 		return true
-	case proposer == height.ownIndex || machine.hasVotedRecently(proposer):
+	case proposer == height.ownIndex || m.hasVotedRecently(proposer):
 		return false
 	case presence.reachable != nil && !presence.reachable.Has(proposer):
 		return true
 	default:
 		return presence.hasRecorded && !presence.recorded.Has(proposer) && !presence.lastVoters.Has(proposer) &&
-			!presence.voters.Has(proposer) && !machine.previous.finished.members.Has(proposer)
+			!presence.voters.Has(proposer) && !m.previous.finished.members.Has(proposer)
 	}
 }
 
-func (machine *Machine) hasVotedRecently(index int) bool {
-	previous := machine.height.votes[machine.round.number-1]
-	return machine.round.votes.anyVote.members.Has(index) || (previous != nil && previous.anyVote.members.Has(index))
+func (m *Machine) hasVotedRecently(index int) bool {
+	previous := m.height.votes[m.round.number-1]
+	return m.round.votes.anyVote.members.Has(index) || (previous != nil && previous.anyVote.members.Has(index))
 }

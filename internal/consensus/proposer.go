@@ -10,65 +10,65 @@ type proposerState struct {
 	unpublished *chain.SignedMessage
 }
 
-func (machine *Machine) isProposer() bool {
-	height := &machine.height
-	return height.ownIndex != noValidator && height.validators.ProposerAt(machine.round.number) == height.ownIndex
+func (m *Machine) isProposer() bool {
+	height := &m.height
+	return height.ownIndex != noValidator && height.validators.ProposerAt(m.round.number) == height.ownIndex
 }
 
 // propose is lines 14-19, once the block is due.
-func (machine *Machine) propose() {
-	height, round := &machine.height, &machine.round
-	if round.proposer.hasStarted || round.proposal != nil || !machine.isProposer() || !round.votes.canReachPolka() {
+func (m *Machine) propose() {
+	height, round := &m.height, &m.round
+	if round.proposer.hasStarted || round.proposal != nil || !m.isProposer() || !round.votes.canReachPolka() {
 		return
 	}
-	readyAt := max(round.startedAt, height.schedule.dueAt, machine.getLatePrecommitDeadline()) + machine.getHedge()
-	if !machine.hasReached(readyAt) {
+	readyAt := max(round.startedAt, height.schedule.dueAt, m.getLatePrecommitDeadline()) + m.getHedge()
+	if !m.hasReached(readyAt) {
 		return
 	}
 	// A block with a polka can be lost everywhere if nobody has precommitted it, so the wait for it is bounded.
 	block := height.blocks.findProposable(round.number)
 	isMissingValidBlock := height.validPolka != nil && (block == nil || block.id != height.validPolka.Block)
-	if isMissingValidBlock && !machine.hasReached(readyAt+machine.scaleTimeout(machine.config.Timeouts.Propose)/2) {
+	if isMissingValidBlock && !m.hasReached(readyAt+m.scaleTimeout(m.config.Timeouts.Propose)/2) {
 		return
 	}
 	round.proposer.hasStarted = true
 	if block != nil {
-		machine.requestProposal(block)
+		m.requestProposal(block)
 	} else {
-		machine.emit(BuildBlock{Height: height.number, Round: round.number})
+		m.emit(BuildBlock{Height: height.number, Round: round.number})
 	}
 }
 
-func (machine *Machine) proposeBuiltBlock(event BlockBuilt) {
-	machine.markBlockValidated(BlockValidated{Height: event.Height, Block: event.Block, Valid: true, Timely: true})
-	round := &machine.round
-	if event.Height == machine.height.number && event.Round == round.number && machine.height.decision == nil &&
+func (m *Machine) proposeBuiltBlock(event BlockBuilt) {
+	m.markBlockValidated(BlockValidated{Height: event.Height, Block: event.Block, Valid: true, Timely: true})
+	round := &m.round
+	if event.Height == m.height.number && event.Round == round.number && m.height.decision == nil &&
 		round.step == chain.StepProposal && round.proposal == nil {
-		machine.requestProposal(machine.height.blocks.get(event.Block))
+		m.requestProposal(m.height.blocks.get(event.Block))
 	}
 }
 
 // addOwnProposal takes a proposal from the signer. It may be that of the key's other node, or of an
 // earlier run, whose block this node has to fetch.
-func (machine *Machine) addOwnProposal(proposal chain.SignedMessage) {
-	machine.addProposal(proposal)
-	if proposal.Height == machine.height.number && proposal.Round == machine.round.number {
-		machine.round.proposer = proposerState{hasStarted: true, unpublished: &proposal}
-		machine.fetchBlock(proposal.Block)
+func (m *Machine) addOwnProposal(proposal chain.SignedMessage) {
+	m.addProposal(proposal)
+	if proposal.Height == m.height.number && proposal.Round == m.round.number {
+		m.round.proposer = proposerState{hasStarted: true, unpublished: &proposal}
+		m.fetchBlock(proposal.Block)
 	}
 }
 
 // publishOwnProposal spreads the key's proposal as soon as the node can spread its block too.
-func (machine *Machine) publishOwnProposal() {
-	proposer := &machine.round.proposer
+func (m *Machine) publishOwnProposal() {
+	proposer := &m.round.proposer
 	if proposer.unpublished == nil {
 		return
 	}
-	if block := machine.height.blocks.get(proposer.unpublished.Block); block.isValid {
+	if block := m.height.blocks.get(proposer.unpublished.Block); block.isValid {
 		if block.polka != nil {
-			machine.emit(PublishVotes{Group: block.polka})
+			m.emit(PublishVotes{Group: block.polka})
 		}
-		machine.emit(PublishProposal{Proposal: *proposer.unpublished})
+		m.emit(PublishProposal{Proposal: *proposer.unpublished})
 		proposer.unpublished = nil
 	}
 }

@@ -16,79 +16,79 @@ type signerState struct {
 
 // canVote is false until the key's votes have been read back, and while the key is known to have
 // signed at a later height.
-func (machine *Machine) canVote() bool {
-	record := machine.signer.record
-	return machine.height.ownIndex != noValidator && record != nil && record.Mark.Height <= machine.height.number
+func (m *Machine) canVote() bool {
+	record := m.signer.record
+	return m.height.ownIndex != noValidator && record != nil && record.Mark.Height <= m.height.number
 }
 
-func (machine *Machine) isRoundBurned() bool {
-	return machine.round.isBurned || machine.signer.record.Burn.Covers(machine.height.number, machine.round.number)
+func (m *Machine) isRoundBurned() bool {
+	return m.round.isBurned || m.signer.record.Burn.Covers(m.height.number, m.round.number)
 }
 
-func (machine *Machine) isMarkInLaterRound() bool {
-	record := machine.signer.record
-	return record != nil && record.Mark.Height == machine.height.number && record.Mark.Round > machine.round.number
+func (m *Machine) isMarkInLaterRound() bool {
+	record := m.signer.record
+	return record != nil && record.Mark.Height == m.height.number && record.Mark.Round > m.round.number
 }
 
 // newRequest returns a request for the current round, with the certificates that led to it.
-func (machine *Machine) newRequest(step chain.Step, block chain.BlockID) protocol.SignRequest {
+func (m *Machine) newRequest(step chain.Step, block chain.BlockID) protocol.SignRequest {
 	request := protocol.SignRequest{
-		Message:          chain.Message{Position: chain.Position{Height: machine.height.number, Round: machine.round.number, Step: step}, Block: block},
-		ProofOfLockRound: noRound, LastCommit: machine.getLastCommit(), RoundCertificate: machine.round.certificate,
+		Message:          chain.Message{Position: chain.Position{Height: m.height.number, Round: m.round.number, Step: step}, Block: block},
+		ProofOfLockRound: noRound, LastCommit: m.getLastCommit(), RoundCertificate: m.round.certificate,
 	}
 	// A signer that has taken the lock over from another cluster lacks its polka.
-	if lock := machine.height.lock; lock.round != noRound && block.IsNil() {
-		request.Polka = machine.height.blocks.get(lock.block).polka
+	if lock := m.height.lock; lock.round != noRound && block.IsNil() {
+		request.Polka = m.height.blocks.get(lock.block).polka
 	}
 	return request
 }
 
-func (machine *Machine) sendRequest(request protocol.SignRequest) {
-	machine.signer.highestRequest = request.Message.Position
-	machine.emit(Sign{Request: request})
+func (m *Machine) sendRequest(request protocol.SignRequest) {
+	m.signer.highestRequest = request.Message.Position
+	m.emit(Sign{Request: request})
 }
 
-func (machine *Machine) requestProposal(block *trackedBlock) {
-	request := machine.newRequest(chain.StepProposal, block.id)
-	if request.Message.POLRound = machine.getProofOfLockRound(block); request.Message.POLRound != noRound {
+func (m *Machine) requestProposal(block *trackedBlock) {
+	request := m.newRequest(chain.StepProposal, block.id)
+	if request.Message.POLRound = m.getProofOfLockRound(block); request.Message.POLRound != noRound {
 		request.Polka = block.polka
 	}
-	machine.sendRequest(request)
+	m.sendRequest(request)
 }
 
-func (machine *Machine) requestPrevote(id chain.BlockID) {
-	request := machine.newRequest(chain.StepPrevote, id)
+func (m *Machine) requestPrevote(id chain.BlockID) {
+	request := m.newRequest(chain.StepPrevote, id)
 	if !id.IsNil() {
-		block := machine.height.blocks.get(id)
-		if request.ProofOfLockRound = machine.getProofOfLockRound(block); request.ProofOfLockRound != noRound {
+		block := m.height.blocks.get(id)
+		if request.ProofOfLockRound = m.getProofOfLockRound(block); request.ProofOfLockRound != noRound {
 			request.Polka = block.polka
 		}
 	}
-	machine.setStep(chain.StepPrevote)
-	machine.sendRequest(request)
+	m.setStep(chain.StepPrevote)
+	m.sendRequest(request)
 }
 
-func (machine *Machine) requestPrecommit(id chain.BlockID) {
-	request := machine.newRequest(chain.StepPrecommit, id)
+func (m *Machine) requestPrecommit(id chain.BlockID) {
+	request := m.newRequest(chain.StepPrecommit, id)
 	if !id.IsNil() {
-		request.Polka = machine.height.blocks.get(id).polka
-		machine.adoptLock(machine.round.number, id)
+		request.Polka = m.height.blocks.get(id).polka
+		m.adoptLock(m.round.number, id)
 	}
-	machine.setStep(chain.StepPrecommit)
-	machine.sendRequest(request)
+	m.setStep(chain.StepPrecommit)
+	m.sendRequest(request)
 }
 
-func (machine *Machine) requestSkip() {
-	machine.setStep(chain.StepSkip)
-	machine.sendRequest(machine.newRequest(chain.StepSkip, chain.BlockID{}))
+func (m *Machine) requestSkip() {
+	m.setStep(chain.StepSkip)
+	m.sendRequest(m.newRequest(chain.StepSkip, chain.BlockID{}))
 }
 
 // precommitDecidedBlock adds the key to a commit that formed without it, if the slot is still open.
 // It runs before any request of the next height, which would close that slot.
-func (machine *Machine) precommitDecidedBlock() {
-	decided, record := machine.height.decision, machine.signer.record
+func (m *Machine) precommitDecidedBlock() {
+	decided, record := m.height.decision, m.signer.record
 	if decided == nil {
-		decided = machine.previous
+		decided = m.previous
 	}
 	if decided == nil || record == nil || decided.ownIndex == noValidator || decided.finished.members.Has(decided.ownIndex) {
 		return
@@ -96,28 +96,28 @@ func (machine *Machine) precommitDecidedBlock() {
 	commit := decided.commit
 	// A mark at or just above the slot is no reason to stay silent: the key's other node may have had
 	// the precommit signed and died before spreading it.
-	if machine.signer.highestRequest.Compare(commit.Position) >= 0 || record.Mark.Height > commit.Height+1 || record.Burn.Covers(commit.Height, commit.Round) {
+	if m.signer.highestRequest.Compare(commit.Position) >= 0 || record.Mark.Height > commit.Height+1 || record.Burn.Covers(commit.Height, commit.Round) {
 		return
 	}
 	request := protocol.SignRequest{Message: commit.Message, ProofOfLockRound: noRound, LastCommit: decided.lastCommit, Polka: commit}
 	if commit.Round > 0 {
 		request.RoundCertificate = chain.Certificate{commit}
 	}
-	machine.sendRequest(request)
+	m.sendRequest(request)
 }
 
-func (machine *Machine) handleSignResult(result protocol.SignResult) {
+func (m *Machine) handleSignResult(result protocol.SignResult) {
 	if result.Outcome == protocol.OutcomeSigned {
-		machine.signer.isPrimarySilent = result.PrimarySilent
-		machine.addOwnMessage(result.Signed)
+		m.signer.isPrimarySilent = result.PrimarySilent
+		m.addOwnMessage(result.Signed)
 		return
 	}
-	round, requested := &machine.round, result.Requested
-	if requested.Height != machine.height.number || machine.height.decision != nil || result.Outcome == protocol.OutcomeExpired {
+	round, requested := &m.round, result.Requested
+	if requested.Height != m.height.number || m.height.decision != nil || result.Outcome == protocol.OutcomeExpired {
 		return
 	}
 	if result.Outcome == protocol.OutcomeLocked {
-		machine.adoptSignerLock(result.Lock)
+		m.adoptSignerLock(result.Lock)
 	}
 	if requested.Round != round.number {
 		return
@@ -128,81 +128,81 @@ func (machine *Machine) handleSignResult(result protocol.SignResult) {
 		round.isBurned = true
 	case requested.Step != round.step || requested.Step == chain.StepProposal:
 	case needsNil && requested.Step == chain.StepPrevote && !requested.Block.IsNil():
-		machine.requestPrevote(chain.BlockID{})
+		m.requestPrevote(chain.BlockID{})
 	default:
-		round.refusedAt.setOnce(machine.now)
+		round.refusedAt.setOnce(m.now)
 	}
 }
 
 // addOwnMessage counts and spreads a signature of the node's key. It need not be the message that
 // this node asked for, and the node that did may have died before spreading it.
-func (machine *Machine) addOwnMessage(signed chain.SignedMessage) {
-	height := &machine.height
+func (m *Machine) addOwnMessage(signed chain.SignedMessage) {
+	height := &m.height
 	if signed.Step == chain.StepProposal {
-		machine.addOwnProposal(signed)
+		m.addOwnProposal(signed)
 		return
 	}
 	index := noValidator
 	if signed.Height == height.number {
 		index = height.ownIndex
-	} else if signed.Height == height.number-1 && machine.previous != nil {
-		index = machine.findOwnIndex(machine.previous.validators)
+	} else if signed.Height == height.number-1 && m.previous != nil {
+		index = m.findOwnIndex(m.previous.validators)
 	}
 	if index == noValidator {
 		return
 	}
 	if signed.Height == height.number && signed.Step == chain.StepPrecommit {
-		machine.adoptLock(signed.Round, signed.Block)
+		m.adoptLock(signed.Round, signed.Block)
 	}
-	machine.recoverVotes(chain.NewVoteGroup(index, signed))
+	m.recoverVotes(chain.NewVoteGroup(index, signed))
 }
 
-func (machine *Machine) findOwnIndex(validators *chain.ValidatorSet) int {
-	if machine.config.PublicKey != nil {
-		if index, isValidator := validators.IndexOf(machine.ownAddress); isValidator {
+func (m *Machine) findOwnIndex(validators *chain.ValidatorSet) int {
+	if m.config.PublicKey != nil {
+		if index, isValidator := validators.IndexOf(m.ownAddress); isValidator {
 			return index
 		}
 	}
 	return noValidator
 }
 
-func (machine *Machine) recoverVotes(group *chain.VoteGroup) {
-	machine.emit(PublishVotes{Group: group})
-	machine.addVotes(group)
+func (m *Machine) recoverVotes(group *chain.VoteGroup) {
+	m.emit(PublishVotes{Group: group})
+	m.addVotes(group)
 }
 
-func (machine *Machine) adoptSignerLock(lock protocol.Lock) {
-	if lock.Height == machine.height.number {
-		machine.adoptLock(lock.Round, lock.Block)
+func (m *Machine) adoptSignerLock(lock protocol.Lock) {
+	if lock.Height == m.height.number {
+		m.adoptLock(lock.Round, lock.Block)
 	}
 }
 
-func (machine *Machine) handleRecord(record protocol.Record) {
-	machine.signer.record = &record
-	if machine.height.number > 0 {
-		machine.applyRecord()
+func (m *Machine) handleRecord(record protocol.Record) {
+	m.signer.record = &record
+	if m.height.number > 0 {
+		m.applyRecord()
 	}
 }
 
 // applyRecord restores what the signer holds for the current height. After a power loss its
 // certificates can be the only proof of a commit, a round change or a polka.
-func (machine *Machine) applyRecord() {
-	record := machine.signer.record
+func (m *Machine) applyRecord() {
+	record := m.signer.record
 	if record == nil {
 		return
 	}
-	machine.adoptSignerLock(record.Lock)
+	m.adoptSignerLock(record.Lock)
 	for _, group := range append(chain.Certificate{record.Commit, record.Polka}, record.RoundCertificate...) {
-		if group != nil && group.Height == machine.height.number {
-			machine.recoverVotes(group)
+		if group != nil && group.Height == m.height.number {
+			m.recoverVotes(group)
 		}
 	}
-	if machine.height.decision == nil && machine.round.votes.hasClosingQuorum() && machine.isMarkInLaterRound() {
-		machine.advanceRound()
+	if m.height.decision == nil && m.round.votes.hasClosingQuorum() && m.isMarkInLaterRound() {
+		m.advanceRound()
 	}
 	for _, signed := range record.Issued {
-		if signed.Height == machine.height.number {
-			machine.addOwnMessage(signed)
+		if signed.Height == m.height.number {
+			m.addOwnMessage(signed)
 		}
 	}
 }

@@ -10,8 +10,8 @@ import (
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 )
 
-func (node *testNode) refuseRequest(request protocol.SignRequest, outcome protocol.Outcome, lock protocol.Lock) {
-	node.handle(SignResult{Result: protocol.SignResult{Requested: request.Message, Outcome: outcome, Lock: lock}})
+func (n *testNode) refuseRequest(request protocol.SignRequest, outcome protocol.Outcome, lock protocol.Lock) {
+	n.handle(SignResult{Result: protocol.SignResult{Requested: request.Message, Outcome: outcome, Lock: lock}})
 }
 
 func TestNothingIsSignedBeforeReadBack(t *testing.T) {

@@ -9,15 +9,15 @@ type voterSet struct {
 }
 
 // add inserts signers, and reports whether any was new.
-func (set *voterSet) add(validators *chain.ValidatorSet, signers chain.Bitmap) bool {
-	before := set.power
+func (s *voterSet) add(validators *chain.ValidatorSet, signers chain.Bitmap) bool {
+	before := s.power
 	for index := range signers.All() {
-		if index < validators.Len() && !set.members.Has(index) {
-			set.members.Set(index)
-			set.power += validators.At(index).Power
+		if index < validators.Len() && !s.members.Has(index) {
+			s.members.Set(index)
+			s.power += validators.At(index).Power
 		}
 	}
-	return set.power > before
+	return s.power > before
 }
 
 // tally counts the votes for one message.
@@ -27,24 +27,24 @@ type tally struct {
 	groups []*chain.VoteGroup
 }
 
-func (tally *tally) getMessage() chain.Message { return tally.groups[0].Message }
+func (t *tally) getMessage() chain.Message { return t.groups[0].Message }
 
 // mergeGroups returns all votes as one group.
-func (tally *tally) mergeGroups() *chain.VoteGroup {
-	if len(tally.groups) > 1 {
+func (t *tally) mergeGroups() *chain.VoteGroup {
+	if len(t.groups) > 1 {
 		merged := &chain.VoteGroup{
-			Message: tally.getMessage(), Signers: tally.members.Clone(), Signatures: make([]chain.Signature, tally.members.Count()),
+			Message: t.getMessage(), Signers: t.members.Clone(), Signatures: make([]chain.Signature, t.members.Count()),
 		}
-		for _, group := range tally.groups {
+		for _, group := range t.groups {
 			for index, signature := range group.All() {
 				if merged.Signers.Has(index) {
 					merged.Signatures[merged.Signers.CountBelow(index)] = signature
 				}
 			}
 		}
-		tally.groups = []*chain.VoteGroup{merged}
+		t.groups = []*chain.VoteGroup{merged}
 	}
-	return tally.groups[0]
+	return t.groups[0]
 }
 
 // stepVotes counts the votes of one step of one round. An equivocator counts for each value that it
@@ -59,39 +59,39 @@ type stepVotes struct {
 }
 
 // add counts group. It returns the tally of its message, or nil if nothing changed.
-func (votes *stepVotes) add(validators *chain.ValidatorSet, group *chain.VoteGroup) *tally {
-	target := votes.findTally(group.Block)
+func (v *stepVotes) add(validators *chain.ValidatorSet, group *chain.VoteGroup) *tally {
+	target := v.findTally(group.Block)
 	isNewValue := target == nil
 	if isNewValue {
 		// A validator introduces at most two values, which bounds the tallies at twice the validators.
-		if len(votes.equivocators) > 0 && group.Signers.Without(votes.equivocators).Count() == 0 {
+		if len(v.equivocators) > 0 && group.Signers.Without(v.equivocators).Count() == 0 {
 			return nil
 		}
 		target = &tally{}
 	}
 	for index := range group.Signers.All() {
-		if votes.voters.Has(index) && !target.members.Has(index) {
-			votes.equivocators.Set(index)
+		if v.voters.Has(index) && !target.members.Has(index) {
+			v.equivocators.Set(index)
 		}
 	}
 	if !target.add(validators, group.Signers) {
 		return nil
 	}
 	if isNewValue {
-		votes.tallies = append(votes.tallies, target)
+		v.tallies = append(v.tallies, target)
 	}
 	target.groups = append(target.groups, group)
-	votes.voters.Merge(group.Signers)
+	v.voters.Merge(group.Signers)
 	if group.Block.IsNil() {
-		votes.nilPower = max(votes.nilPower, target.power)
-	} else if target.power > votes.getLeaderPower() {
-		votes.leader = target
+		v.nilPower = max(v.nilPower, target.power)
+	} else if target.power > v.getLeaderPower() {
+		v.leader = target
 	}
 	return target
 }
 
-func (votes *stepVotes) findTally(block chain.BlockID) *tally {
-	for _, candidate := range votes.tallies {
+func (v *stepVotes) findTally(block chain.BlockID) *tally {
+	for _, candidate := range v.tallies {
 		if candidate.getMessage().Block == block {
 			return candidate
 		}
@@ -99,11 +99,11 @@ func (votes *stepVotes) findTally(block chain.BlockID) *tally {
 	return nil
 }
 
-func (votes *stepVotes) getLeaderPower() int64 {
-	if votes.leader == nil {
+func (v *stepVotes) getLeaderPower() int64 {
+	if v.leader == nil {
 		return 0
 	}
-	return votes.leader.power
+	return v.leader.power
 }
 
 // roundVotes counts the votes of one round.
@@ -118,36 +118,36 @@ type roundVotes struct {
 }
 
 // add counts group. It returns the tally of its message, or nil if nothing changed.
-func (votes *roundVotes) add(group *chain.VoteGroup) *tally {
-	changed := votes.getStep(group.Step).add(votes.validators, group)
+func (v *roundVotes) add(group *chain.VoteGroup) *tally {
+	changed := v.getStep(group.Step).add(v.validators, group)
 	if changed == nil {
 		return nil
 	}
-	votes.anyVote.add(votes.validators, group.Signers)
+	v.anyVote.add(v.validators, group.Signers)
 	if group.Step != chain.StepPrecommit {
-		votes.prevoteOrSkip.add(votes.validators, group.Signers)
+		v.prevoteOrSkip.add(v.validators, group.Signers)
 	}
 	if group.Step != chain.StepPrevote {
-		votes.precommitOrSkip.add(votes.validators, group.Signers)
+		v.precommitOrSkip.add(v.validators, group.Signers)
 	}
 	return changed
 }
 
-func (votes *roundVotes) getStep(step chain.Step) *stepVotes {
+func (v *roundVotes) getStep(step chain.Step) *stepVotes {
 	switch step {
 	case chain.StepPrevote:
-		return &votes.prevotes
+		return &v.prevotes
 	case chain.StepPrecommit:
-		return &votes.precommits
+		return &v.precommits
 	default:
-		return &votes.skips
+		return &v.skips
 	}
 }
 
 // getHighestStep returns the last step in which validator index has voted, or StepNone.
-func (votes *roundVotes) getHighestStep(index int) chain.Step {
+func (v *roundVotes) getHighestStep(index int) chain.Step {
 	for step := chain.StepSkip; step >= chain.StepPrevote; step-- {
-		if votes.getStep(step).voters.Has(index) {
+		if v.getStep(step).voters.Has(index) {
 			return step
 		}
 	}
@@ -155,41 +155,41 @@ func (votes *roundVotes) getHighestStep(index int) chain.Step {
 }
 
 // getPolkaBlock returns the block that more than 2/3 have prevoted, if there is one.
-func (votes *roundVotes) getPolkaBlock() (chain.BlockID, bool) {
-	if !votes.validators.HasQuorum(votes.prevotes.getLeaderPower()) {
+func (v *roundVotes) getPolkaBlock() (chain.BlockID, bool) {
+	if !v.validators.HasQuorum(v.prevotes.getLeaderPower()) {
 		return chain.BlockID{}, false
 	}
-	return votes.prevotes.leader.getMessage().Block, true
+	return v.prevotes.leader.getMessage().Block, true
 }
 
-func (votes *roundVotes) hasNilPolka() bool {
-	return votes.validators.HasQuorum(votes.prevotes.nilPower)
+func (v *roundVotes) hasNilPolka() bool {
+	return v.validators.HasQuorum(v.prevotes.nilPower)
 }
 
-func (votes *roundVotes) hasQuorumOfAnyVotes() bool {
-	return votes.validators.HasQuorum(votes.anyVote.power)
+func (v *roundVotes) hasQuorumOfAnyVotes() bool {
+	return v.validators.HasQuorum(v.anyVote.power)
 }
 
 // hasClosingQuorum reports whether more than 2/3 have precommitted or skipped, which allows the next round.
-func (votes *roundVotes) hasClosingQuorum() bool {
-	return votes.validators.HasQuorum(votes.precommitOrSkip.power)
+func (v *roundVotes) hasClosingQuorum() bool {
+	return v.validators.HasQuorum(v.precommitOrSkip.power)
 }
 
 // canReachPolka reports whether a block would have a polka if all who have not voted prevoted it.
-func (votes *roundVotes) canReachPolka() bool {
-	return votes.validators.HasQuorum(votes.prevotes.getLeaderPower() + votes.validators.TotalPower() - votes.prevoteOrSkip.power)
+func (v *roundVotes) canReachPolka() bool {
+	return v.validators.HasQuorum(v.prevotes.getLeaderPower() + v.validators.TotalPower() - v.prevoteOrSkip.power)
 }
 
 // canReachCommit is canReachPolka for precommits.
-func (votes *roundVotes) canReachCommit() bool {
-	return votes.validators.HasQuorum(votes.precommits.getLeaderPower() + votes.validators.TotalPower() - votes.precommitOrSkip.power)
+func (v *roundVotes) canReachCommit() bool {
+	return v.validators.HasQuorum(v.precommits.getLeaderPower() + v.validators.TotalPower() - v.precommitOrSkip.power)
 }
 
 // buildCertificate returns every vote from firstStep on.
-func (votes *roundVotes) buildCertificate(firstStep chain.Step) chain.Certificate {
+func (v *roundVotes) buildCertificate(firstStep chain.Step) chain.Certificate {
 	var certificate chain.Certificate
 	for step := firstStep; step <= chain.StepSkip; step++ {
-		for _, tally := range votes.getStep(step).tallies {
+		for _, tally := range v.getStep(step).tallies {
 			certificate = append(certificate, tally.mergeGroups())
 		}
 	}

@@ -46,40 +46,40 @@ type instant struct {
 	isSet bool
 }
 
-func (value *instant) setOnce(now time.Duration) {
-	if !value.isSet {
-		*value = instant{at: now, isSet: true}
+func (i *instant) setOnce(now time.Duration) {
+	if !i.isSet {
+		*i = instant{at: now, isSet: true}
 	}
 }
 
 // hasReached reports whether deadline has passed. If not, it arranges a Timer event for it.
-func (machine *Machine) hasReached(deadline time.Duration) bool {
-	if machine.now >= deadline {
+func (m *Machine) hasReached(deadline time.Duration) bool {
+	if m.now >= deadline {
 		return true
 	}
-	if !machine.nextDeadline.isSet || deadline < machine.nextDeadline.at {
-		machine.nextDeadline = instant{at: deadline, isSet: true}
+	if !m.nextDeadline.isSet || deadline < m.nextDeadline.at {
+		m.nextDeadline = instant{at: deadline, isSet: true}
 	}
 	return false
 }
 
 // hasExpired is hasReached for a timeout that makes the following rounds of this height wait longer.
-func (machine *Machine) hasExpired(deadline time.Duration) bool {
-	expired := machine.hasReached(deadline)
-	machine.round.hasExpiredTimeout = machine.round.hasExpiredTimeout || expired
+func (m *Machine) hasExpired(deadline time.Duration) bool {
+	expired := m.hasReached(deadline)
+	m.round.hasExpiredTimeout = m.round.hasExpiredTimeout || expired
 	return expired
 }
 
 // scaleTimeout lengthens base for each earlier round of this height in which a timeout expired. A
 // halted chain completes no round, so its timeouts do not grow.
-func (machine *Machine) scaleTimeout(base time.Duration) time.Duration {
-	return base + base*time.Duration(machine.height.timeoutSteps)/2
+func (m *Machine) scaleTimeout(base time.Duration) time.Duration {
+	return base + base*time.Duration(m.height.timeoutSteps)/2
 }
 
 // getHedge returns the delay that lets the primary's proposal or vote reach the signer first.
-func (machine *Machine) getHedge() time.Duration {
-	if machine.config.Role != RoleStandby || machine.signer.isPrimarySilent {
+func (m *Machine) getHedge() time.Duration {
+	if m.config.Role != RoleStandby || m.signer.isPrimarySilent {
 		return 0
 	}
-	return machine.config.Timeouts.Hedge
+	return m.config.Timeouts.Hedge
 }

@@ -46,13 +46,13 @@ func selectAggregators(relays []p2p.ID, position chain.Position, attempt int) []
 	return selectConsecutive(ranked, uint64(attempt)*aggregatorCount, aggregatorCount)
 }
 
-func (gossip *Gossip) isRelay() bool { return slices.Contains(gossip.host.Relays(), gossip.host.ID()) }
+func (g *Gossip) isRelay() bool { return slices.Contains(g.host.Relays(), g.host.ID()) }
 
 // PublishVotes spreads this node's own votes, or a certificate read back from its signer. The votes
 // are trusted and are not delivered to the Handler. Repeating a call has no effect.
-func (gossip *Gossip) PublishVotes(group *chain.VoteGroup) {
-	gossip.runLocked(func() {
-		state := gossip.getHeight(group.Height)
+func (g *Gossip) PublishVotes(group *chain.VoteGroup) {
+	g.runLocked(func() {
+		state := g.getHeight(group.Height)
 		if state == nil {
 			return
 		}
@@ -61,7 +61,7 @@ func (gossip *Gossip) PublishVotes(group *chain.VoteGroup) {
 			return
 		}
 		round := state.getOrCreateRound(group.Round)
-		tally, _ := gossip.storeVotes(state, round, group, nil) // Trusted votes cause no error.
+		tally, _ := g.storeVotes(state, round, group, nil) // Trusted votes cause no error.
 		if tally == nil || len(group.Signers.Without(tally.published)) == 0 {
 			return
 		}
@@ -70,84 +70,84 @@ func (gossip *Gossip) PublishVotes(group *chain.VoteGroup) {
 		if group.Step == chain.StepPrevote && tally.quorum.isMet {
 			return
 		}
-		recipients := selectAggregators(gossip.host.Relays(), group.Position, 0)
-		if slices.Contains(recipients, gossip.host.ID()) {
+		recipients := selectAggregators(g.host.Relays(), group.Position, 0)
+		if slices.Contains(recipients, g.host.ID()) {
 			tally.markCollected(group.Signers)
 		}
 		if tally == state.commit {
 			// No missing quorum will reveal that a late precommit was lost, so it takes more paths.
-			recipients = mergeRecipients(recipients, gossip.feeders[:1], gossip.listProposerPeers(state))
+			recipients = mergeRecipients(recipients, g.feeders[:1], g.listProposerPeers(state))
 		}
 		// A certificate that hundreds of restarted nodes read back is left to repair.
 		if group.Len() == 1 {
-			gossip.sendOwnVotes(group, recipients)
+			g.sendOwnVotes(group, recipients)
 		}
 		if state.commit != nil || group.Len() > 1 {
-			gossip.evaluateRound(state, round, gossippb.Purpose_PURPOSE_AGGREGATE)
+			g.evaluateRound(state, round, gossippb.Purpose_PURPOSE_AGGREGATE)
 			return
 		}
-		gossip.unconfirmed = append(gossip.unconfirmed[max(0, len(gossip.unconfirmed)+1-maxUnconfirmedGroups):],
-			&ownVotes{group: group, publishedAt: gossip.now(), resendAt: gossip.now() + gossip.getRepairDelay()})
-		gossip.evaluateRound(state, round, gossippb.Purpose_PURPOSE_AGGREGATE)
-		gossip.confirmOwnVotes()
+		g.unconfirmed = append(g.unconfirmed[max(0, len(g.unconfirmed)+1-maxUnconfirmedGroups):],
+			&ownVotes{group: group, publishedAt: g.now(), resendAt: g.now() + g.getRepairDelay()})
+		g.evaluateRound(state, round, gossippb.Purpose_PURPOSE_AGGREGATE)
+		g.confirmOwnVotes()
 	})
 }
 
-func (gossip *Gossip) sendOwnVotes(group *chain.VoteGroup, recipients []p2p.ID) {
+func (g *Gossip) sendOwnVotes(group *chain.VoteGroup, recipients []p2p.ID) {
 	envelope := &gossippb.Envelope{Purpose: gossippb.Purpose_PURPOSE_AGGREGATE}
 	appendVotes(envelope, group)
-	gossip.sendEnvelope(envelope, recipients...)
+	g.sendEnvelope(envelope, recipients...)
 }
 
 // confirmOwnVotes stops resending the votes whose step is over, and schedules the rest.
-func (gossip *Gossip) confirmOwnVotes() {
-	gossip.unconfirmed = slices.DeleteFunc(gossip.unconfirmed, func(own *ownVotes) bool {
-		state := gossip.getHeight(own.group.Height)
+func (g *Gossip) confirmOwnVotes() {
+	g.unconfirmed = slices.DeleteFunc(g.unconfirmed, func(own *ownVotes) bool {
+		state := g.getHeight(own.group.Height)
 		if state == nil || state.rounds[own.group.Round] == nil || own.group.Round < state.enteredRound {
 			return true
 		}
 		isConfirmed := state.commit != nil || state.rounds[own.group.Round].findQuorum(own.group.Step) != nil
 		if isConfirmed || own.attemptCount == maxResendCount {
-			gossip.recordStep(gossip.now() - own.publishedAt)
+			g.recordStep(g.now() - own.publishedAt)
 			return true
 		}
 		return false
 	})
-	if len(gossip.unconfirmed) == 0 {
-		gossip.resendTimer.Stop()
+	if len(g.unconfirmed) == 0 {
+		g.resendTimer.Stop()
 		return
 	}
-	resendAt := gossip.unconfirmed[0].resendAt
-	for _, own := range gossip.unconfirmed {
+	resendAt := g.unconfirmed[0].resendAt
+	for _, own := range g.unconfirmed {
 		resendAt = min(resendAt, own.resendAt)
 	}
-	gossip.resendTimer.Reset(resendAt - gossip.now())
+	g.resendTimer.Reset(resendAt - g.now())
 }
 
 // resendOwnVotes covers the loss of all aggregators with new ones, and the loss of this node's
 // feeders with an inventory.
-func (gossip *Gossip) resendOwnVotes() {
-	gossip.confirmOwnVotes()
-	now := gossip.now()
+func (g *Gossip) resendOwnVotes() {
+	g.confirmOwnVotes()
+	now := g.now()
 	var aggregators []p2p.ID
-	for _, own := range gossip.unconfirmed {
+	for _, own := range g.unconfirmed {
 		if own.resendAt <= now {
 			own.attemptCount++
-			own.resendAt = now + gossip.getRepairDelay()
-			aggregators = selectAggregators(gossip.host.Relays(), own.group.Position, own.attemptCount)
-			gossip.sendOwnVotes(own.group, aggregators)
+			own.resendAt = now + g.getRepairDelay()
+			aggregators = selectAggregators(g.host.Relays(), own.group.Position, own.attemptCount)
+			g.sendOwnVotes(own.group, aggregators)
 		}
 	}
-	gossip.sendInventory(aggregators, 1)
-	gossip.confirmOwnVotes()
+	g.sendInventory(aggregators, 1)
+	g.confirmOwnVotes()
 }
 
 // publishBundle sends the votes that have just met thresholds to this node's subscribers and, unless
 // they came in a bundle, to the other relays.
-func (gossip *Gossip) publishBundle(round *roundState, thresholds []*threshold, purpose gossippb.Purpose) {
-	recipients := gossip.listSubscribers()
-	if purpose != gossippb.Purpose_PURPOSE_BUNDLE && gossip.isRelay() {
-		recipients = mergeRecipients(gossip.host.Relays(), recipients)
+func (g *Gossip) publishBundle(round *roundState, thresholds []*threshold, purpose gossippb.Purpose) {
+	recipients := g.listSubscribers()
+	if purpose != gossippb.Purpose_PURPOSE_BUNDLE && g.isRelay() {
+		recipients = mergeRecipients(g.host.Relays(), recipients)
 	}
 	if len(recipients) == 0 {
 		return
@@ -158,54 +158,54 @@ func (gossip *Gossip) publishBundle(round *roundState, thresholds []*threshold, 
 			appendVotes(envelope, tally.selectVerified(tally.verified))
 		}
 	}
-	gossip.sendEnvelope(envelope, recipients...)
+	g.sendEnvelope(envelope, recipients...)
 }
 
 // isMinority reports whether another message of the same step has more support than tally's.
-func (round *roundState) isMinority(minority *tally) bool {
-	return slices.ContainsFunc(round.tallies, func(other *tally) bool {
+func (s *roundState) isMinority(minority *tally) bool {
+	return slices.ContainsFunc(s.tallies, func(other *tally) bool {
 		return other.Step == minority.Step && other != minority && (other.quorum.isMet || other.quorum.candidatePower > minority.quorum.candidatePower)
 	})
 }
 
-func (state *heightState) needsForwarding(round *roundState, tally *tally) bool {
-	return len(tally.unforwarded) > 0 && (tally == state.commit || round.isMinority(tally))
+func (s *heightState) needsForwarding(round *roundState, tally *tally) bool {
+	return len(tally.unforwarded) > 0 && (tally == s.commit || round.isMinority(tally))
 }
 
-func (gossip *Gossip) scheduleForwarding(state *heightState, round *roundState) {
-	if !gossip.isForwardingScheduled && slices.ContainsFunc(round.tallies, func(tally *tally) bool { return state.needsForwarding(round, tally) }) {
-		gossip.isForwardingScheduled = true
-		gossip.forwardTimer.Reset(forwardDelay)
+func (g *Gossip) scheduleForwarding(state *heightState, round *roundState) {
+	if !g.isForwardingScheduled && slices.ContainsFunc(round.tallies, func(tally *tally) bool { return state.needsForwarding(round, tally) }) {
+		g.isForwardingScheduled = true
+		g.forwardTimer.Reset(forwardDelay)
 	}
 }
 
 // forwardCollectedVotes passes on the collected votes that no bundle is sure to carry. Precommits of
 // the decided block go to the next proposers, who record them. Minority votes go to the other
 // aggregators, so that the two halves of an equivocation meet.
-func (gossip *Gossip) forwardCollectedVotes() {
-	gossip.isForwardingScheduled = false
-	for _, state := range [...]*heightState{gossip.previous, gossip.current, gossip.next} {
+func (g *Gossip) forwardCollectedVotes() {
+	g.isForwardingScheduled = false
+	for _, state := range [...]*heightState{g.previous, g.current, g.next} {
 		if state == nil {
 			continue
 		}
 		for _, round := range state.rounds {
 			for _, tally := range round.tallies {
 				if state.needsForwarding(round, tally) {
-					gossip.forwardTally(state, round, tally)
+					g.forwardTally(state, round, tally)
 				}
 			}
 		}
 	}
 }
 
-func (gossip *Gossip) forwardTally(state *heightState, round *roundState, tally *tally) {
-	gossip.verifyPending(state, round, tally, tally.unforwarded)
+func (g *Gossip) forwardTally(state *heightState, round *roundState, tally *tally) {
+	g.verifyPending(state, round, tally, tally.unforwarded)
 	envelope := &gossippb.Envelope{}
 	appendVotes(envelope, tally.selectVerified(tally.unforwarded))
 	tally.unforwarded = nil
 	if tally == state.commit {
-		gossip.sendEnvelope(envelope, gossip.listProposerPeers(state)...)
+		g.sendEnvelope(envelope, g.listProposerPeers(state)...)
 	} else {
-		gossip.sendEnvelope(envelope, selectAggregators(gossip.host.Relays(), tally.Position, 0)...)
+		g.sendEnvelope(envelope, selectAggregators(g.host.Relays(), tally.Position, 0)...)
 	}
 }

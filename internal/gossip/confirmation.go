@@ -20,21 +20,21 @@ type confirmation struct {
 // ConfirmCommit reports whether more than two thirds of the power is reachable, or a peer has
 // committed the current height. If not, it calls onConfirmed on the Handler's goroutine as soon as
 // either holds, unless SetState comes first.
-func (gossip *Gossip) ConfirmCommit(onConfirmed func()) (isConfirmed bool) {
-	gossip.runLocked(func() {
-		gossip.confirmation = confirmation{}
-		if isConfirmed = gossip.isQuorumReachable() || gossip.hasPeerAhead(); !isConfirmed {
-			gossip.onConfirmed = onConfirmed
-			gossip.sendHeartbeat(gossip.feeders[:], true)
-			gossip.exchangeSightings()
+func (g *Gossip) ConfirmCommit(onConfirmed func()) (isConfirmed bool) {
+	g.runLocked(func() {
+		g.confirmation = confirmation{}
+		if isConfirmed = g.isQuorumReachable() || g.hasPeerAhead(); !isConfirmed {
+			g.onConfirmed = onConfirmed
+			g.sendHeartbeat(g.feeders[:], true)
+			g.exchangeSightings()
 		}
 	})
 	return isConfirmed
 }
 
-func (gossip *Gossip) hasPeerAhead() bool {
-	for _, peer := range gossip.peers {
-		if peer.height > gossip.current.height {
+func (g *Gossip) hasPeerAhead() bool {
+	for _, peer := range g.peers {
+		if peer.height > g.current.height {
 			return true
 		}
 	}
@@ -42,55 +42,55 @@ func (gossip *Gossip) hasPeerAhead() bool {
 }
 
 // checkConfirmation runs after each envelope of peer.
-func (gossip *Gossip) checkConfirmation(peer *peerState) {
-	if gossip.onConfirmed != nil && (peer.height > gossip.current.height || gossip.isQuorumReachable()) {
-		gossip.events.push(gossip.onConfirmed)
-		gossip.confirmation = confirmation{}
+func (g *Gossip) checkConfirmation(peer *peerState) {
+	if g.onConfirmed != nil && (peer.height > g.current.height || g.isQuorumReachable()) {
+		g.events.push(g.onConfirmed)
+		g.confirmation = confirmation{}
 	}
 }
 
 // exchangeSightings uses random peers, like the repair of votes, so that sightings cross every path that votes cross.
-func (gossip *Gossip) exchangeSightings() {
-	if gossip.onConfirmed != nil {
-		heartbeat := &gossippb.Heartbeat{Clock: int64(gossip.now()), IsMutual: true}
-		gossip.sendEnvelope(&gossippb.Envelope{Heartbeat: heartbeat}, gossip.selectRandomPeers(confirmationFanout)...)
+func (g *Gossip) exchangeSightings() {
+	if g.onConfirmed != nil {
+		heartbeat := &gossippb.Heartbeat{Clock: int64(g.now()), IsMutual: true}
+		g.sendEnvelope(&gossippb.Envelope{Heartbeat: heartbeat}, g.selectRandomPeers(confirmationFanout)...)
 	}
 }
 
 // isQuorumReachable ignores the presumption after a start or a pause.
-func (gossip *Gossip) isQuorumReachable() bool {
-	gossip.markOwnValidator()
-	horizon := gossip.getPresenceHorizon()
-	if gossip.hasQuorumOf(func(entry sighting) bool { return entry.heardAt >= horizon }) {
+func (g *Gossip) isQuorumReachable() bool {
+	g.markOwnValidator()
+	horizon := g.getPresenceHorizon()
+	if g.hasQuorumOf(func(entry sighting) bool { return entry.heardAt >= horizon }) {
 		return true
 	}
 	// Over slow paths every sighting is old when it arrives. It then suffices that they keep arriving
 	// until they postdate the first ones, which rules out old reports about validators that have stopped.
-	if !gossip.hasQuorumOf(func(entry sighting) bool { return entry.reportedAt >= horizon }) {
-		gossip.reportsSince = 0
+	if !g.hasQuorumOf(func(entry sighting) bool { return entry.reportedAt >= horizon }) {
+		g.reportsSince = 0
 		return false
 	}
-	if gossip.reportsSince == 0 {
-		gossip.reportsSince = gossip.now()
+	if g.reportsSince == 0 {
+		g.reportsSince = g.now()
 	}
-	return gossip.hasQuorumOf(func(entry sighting) bool { return entry.reportedAt >= horizon && entry.heardAt >= gossip.reportsSince })
+	return g.hasQuorumOf(func(entry sighting) bool { return entry.reportedAt >= horizon && entry.heardAt >= g.reportsSince })
 }
 
 // hasQuorumOf also accepts a quorum of the next validator set, which is all that the chain needs in
 // order to go on: a validator that leaves the set may stop right after its last precommit.
-func (gossip *Gossip) hasQuorumOf(matches func(sighting) bool) bool {
+func (g *Gossip) hasQuorumOf(matches func(sighting) bool) bool {
 	var power, nextPower int64
-	for index, entry := range gossip.voters[:gossip.tracked.Len()] {
+	for index, entry := range g.voters[:g.tracked.Len()] {
 		if matches(entry) {
-			power += gossip.tracked.At(index).Power
+			power += g.tracked.At(index).Power
 		}
 	}
-	next := gossip.next.validators
-	if hasQuorum := gossip.tracked.HasQuorum(power); hasQuorum || next.Hash() == gossip.tracked.Hash() {
+	next := g.next.validators
+	if hasQuorum := g.tracked.HasQuorum(power); hasQuorum || next.Hash() == g.tracked.Hash() {
 		return hasQuorum
 	}
 	for index := range next.Len() {
-		if validator := next.At(index); matches(gossip.voters[gossip.findTracked(validator.Address)]) {
+		if validator := next.At(index); matches(g.voters[g.findTracked(validator.Address)]) {
 			nextPower += validator.Power
 		}
 	}

@@ -36,36 +36,36 @@ func runWaitingNode(t *testing.T, name string, run func(*waitingNode)) {
 	})
 }
 
-func (node *waitingNode) advanceClock(duration time.Duration) {
+func (n *waitingNode) advanceClock(duration time.Duration) {
 	for range duration / relayHeartbeatInterval {
 		time.Sleep(relayHeartbeatInterval)
-		node.Gossip.runLocked(node.sendHeartbeats)
+		n.Gossip.runLocked(n.sendHeartbeats)
 	}
 }
 
-func (node *waitingNode) confirmCommit() bool {
-	return node.ConfirmCommit(func() { node.isConfirmed = true })
+func (n *waitingNode) confirmCommit() bool {
+	return n.ConfirmCommit(func() { n.isConfirmed = true })
 }
 
-func (node *waitingNode) receiveEnvelope(sender chain.Address, envelope *gossippb.Envelope) {
-	require.NoError(node.t, node.handleEnvelope(&peerState{Peer: p2p.Peer{Validator: sender}}, chain.MustMarshal(envelope)))
-	node.dispatchEvents()
+func (n *waitingNode) receiveEnvelope(sender chain.Address, envelope *gossippb.Envelope) {
+	require.NoError(n.t, n.handleEnvelope(&peerState{Peer: p2p.Peer{Validator: sender}}, chain.MustMarshal(envelope)))
+	n.dispatchEvents()
 }
 
-func (node *waitingNode) hearDirectly(indexes ...int) {
+func (n *waitingNode) hearDirectly(indexes ...int) {
 	for _, index := range indexes {
-		node.receiveEnvelope(node.State.Validators.At(index).Address, &gossippb.Envelope{Height: 1, IsVoting: true})
+		n.receiveEnvelope(n.State.Validators.At(index).Address, &gossippb.Envelope{Height: 1, IsVoting: true})
 	}
 }
 
 // hearThroughRelay delivers a report that the relay heard the validators of indexes latency ago.
-func (node *waitingNode) hearThroughRelay(latency time.Duration, indexes ...int) {
-	ages := slices.Repeat([]byte{unknownAge}, len(node.voters))
+func (n *waitingNode) hearThroughRelay(latency time.Duration, indexes ...int) {
+	ages := slices.Repeat([]byte{unknownAge}, len(n.voters))
 	for _, index := range indexes {
 		ages[index] = 0
 	}
-	report := &gossippb.Presence{Clock: int64(node.now() - latency), ValidatorsHash: node.trackedHash, Ages: ages}
-	node.receiveEnvelope(chain.Address{}, &gossippb.Envelope{Height: 1, Presence: report})
+	report := &gossippb.Presence{Clock: int64(n.now() - latency), ValidatorsHash: n.trackedHash, Ages: ages}
+	n.receiveEnvelope(chain.Address{}, &gossippb.Envelope{Height: 1, Presence: report})
 }
 
 func TestConfirmCommit(t *testing.T) {

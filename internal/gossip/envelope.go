@@ -16,14 +16,14 @@ const (
 )
 
 // sendEnvelope encodes envelope once and queues it for each recipient other than this node.
-func (gossip *Gossip) sendEnvelope(envelope *gossippb.Envelope, recipients ...p2p.ID) {
+func (g *Gossip) sendEnvelope(envelope *gossippb.Envelope, recipients ...p2p.ID) {
 	if len(recipients) == 0 {
 		return
 	}
-	envelope.Height, envelope.IsVoting, envelope.IsWitness = gossip.current.height, gossip.isVoting, gossip.isWitness
+	envelope.Height, envelope.IsVoting, envelope.IsWitness = g.current.height, g.isVoting, g.isWitness
 	payload := chain.MustMarshal(envelope)
 	for _, recipient := range recipients {
-		gossip.host.Send(recipient, voteChannel, payload)
+		g.host.Send(recipient, voteChannel, payload)
 	}
 }
 
@@ -38,7 +38,7 @@ func appendVotes(envelope *gossippb.Envelope, group *chain.VoteGroup) {
 	}
 }
 
-func (gossip *Gossip) handleEnvelope(peer *peerState, payload []byte) error {
+func (g *Gossip) handleEnvelope(peer *peerState, payload []byte) error {
 	// The fields alias payload. Every conversion below copies what it keeps.
 	var envelope gossippb.Envelope
 	if err := envelope.UnmarshalVTUnsafe(payload); err != nil {
@@ -50,21 +50,21 @@ func (gossip *Gossip) handleEnvelope(peer *peerState, payload []byte) error {
 	if len(envelope.Proposals) > maxProposalsPerRound {
 		return fmt.Errorf("envelope has %d proposals, limit is %d", len(envelope.Proposals), maxProposalsPerRound)
 	}
-	peer.height, peer.lag, peer.heardAt = envelope.Height, gossip.current.height-envelope.Height, gossip.now()
-	gossip.markSender(peer, &envelope)
-	if err := gossip.acceptContent(peer, &envelope); err != nil {
+	peer.height, peer.lag, peer.heardAt = envelope.Height, g.current.height-envelope.Height, g.now()
+	g.markSender(peer, &envelope)
+	if err := g.acceptContent(peer, &envelope); err != nil {
 		return err
 	}
-	gossip.checkConfirmation(peer)
+	g.checkConfirmation(peer)
 	// A peer one ahead is the normal state while this node executes the block that both have decided.
-	if peer.height > gossip.next.height || peer.height == gossip.next.height && gossip.current.commit == nil {
+	if peer.height > g.next.height || peer.height == g.next.height && g.current.commit == nil {
 		id, committedHeight := peer.ID, peer.height-1
-		gossip.events.pushOptional(0, func() { gossip.Handler.OnPeerHeight(id, committedHeight) })
+		g.events.pushOptional(0, func() { g.Handler.OnPeerHeight(id, committedHeight) })
 	}
-	return gossip.answerRequests(peer, &envelope)
+	return g.answerRequests(peer, &envelope)
 }
 
-func (gossip *Gossip) acceptContent(peer *peerState, envelope *gossippb.Envelope) error {
+func (g *Gossip) acceptContent(peer *peerState, envelope *gossippb.Envelope) error {
 	groups := make([]*chain.VoteGroup, len(envelope.Votes))
 	for index, wire := range envelope.Votes {
 		var err error
@@ -72,11 +72,11 @@ func (gossip *Gossip) acceptContent(peer *peerState, envelope *gossippb.Envelope
 			return err
 		}
 	}
-	if err := gossip.acceptVotes(peer, groups, envelope.Purpose); err != nil {
+	if err := g.acceptVotes(peer, groups, envelope.Purpose); err != nil {
 		return err
 	}
 	for _, wire := range envelope.Proposals {
-		if _, _, err := gossip.acceptProposal(wire); err != nil {
+		if _, _, err := g.acceptProposal(wire); err != nil {
 			return err
 		}
 	}
@@ -85,31 +85,31 @@ func (gossip *Gossip) acceptContent(peer *peerState, envelope *gossippb.Envelope
 	}
 	if envelope.Presence != nil {
 		peer.unansweredSince = 0
-		gossip.acceptPresence(peer, envelope.Presence)
+		g.acceptPresence(peer, envelope.Presence)
 	}
 	return nil
 }
 
-func (gossip *Gossip) answerRequests(peer *peerState, request *gossippb.Envelope) error {
+func (g *Gossip) answerRequests(peer *peerState, request *gossippb.Envelope) error {
 	reply := &gossippb.Envelope{}
 	if request.Heartbeat != nil {
-		gossip.answerHeartbeat(peer, request.Heartbeat, reply)
+		g.answerHeartbeat(peer, request.Heartbeat, reply)
 	}
 	if request.Inventory != nil {
-		if err := gossip.answerInventory(peer, request.Inventory, reply); err != nil {
+		if err := g.answerInventory(peer, request.Inventory, reply); err != nil {
 			return err
 		}
 	}
 	if request.CommitRequest != nil {
-		if err := gossip.answerCommitRequest(request.CommitRequest, reply); err != nil {
+		if err := g.answerCommitRequest(request.CommitRequest, reply); err != nil {
 			return err
 		}
 	}
 	if reply.SizeVT() > 0 {
-		gossip.sendEnvelope(reply, peer.ID)
+		g.sendEnvelope(reply, peer.ID)
 	}
 	if request.BlockRequest != nil {
-		return gossip.answerBlockRequest(peer, request.BlockRequest)
+		return g.answerBlockRequest(peer, request.BlockRequest)
 	}
 	return nil
 }

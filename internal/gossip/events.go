@@ -20,38 +20,38 @@ type eventQueue struct {
 	queued        chan struct{}
 }
 
-func (queue *eventQueue) push(callback func()) {
-	queue.mutex.Lock()
-	queue.callbacks = append(queue.callbacks, callback)
-	queue.mutex.Unlock()
+func (q *eventQueue) push(callback func()) {
+	q.mutex.Lock()
+	q.callbacks = append(q.callbacks, callback)
+	q.mutex.Unlock()
 	select {
-	case queue.queued <- struct{}{}:
+	case q.queued <- struct{}{}:
 	default:
 	}
 }
 
 // pushOptional drops callback, which retains payloadBytes, if the handler has fallen behind.
-func (queue *eventQueue) pushOptional(payloadBytes int, callback func()) {
-	queue.mutex.Lock()
-	queue.optionalBytes += payloadBytes + eventOverheadBytes
-	fits := queue.optionalBytes <= maxOptionalEventBytes
-	queue.mutex.Unlock()
+func (q *eventQueue) pushOptional(payloadBytes int, callback func()) {
+	q.mutex.Lock()
+	q.optionalBytes += payloadBytes + eventOverheadBytes
+	fits := q.optionalBytes <= maxOptionalEventBytes
+	q.mutex.Unlock()
 	if fits {
-		queue.push(callback)
+		q.push(callback)
 	}
 }
 
-func (queue *eventQueue) dispatch(ctx context.Context) {
+func (q *eventQueue) dispatch(ctx context.Context) {
 	for {
 		select {
 		case <-ctx.Done():
 			return
-		case <-queue.queued:
+		case <-q.queued:
 		}
-		queue.mutex.Lock()
-		callbacks := queue.callbacks
-		queue.callbacks, queue.optionalBytes = nil, 0
-		queue.mutex.Unlock()
+		q.mutex.Lock()
+		callbacks := q.callbacks
+		q.callbacks, q.optionalBytes = nil, 0
+		q.mutex.Unlock()
 		for _, callback := range callbacks {
 			callback()
 		}

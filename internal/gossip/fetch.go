@@ -26,40 +26,40 @@ type blockLoad struct {
 }
 
 // FetchBlock requests a block of the current height from peers until Handler.OnBlock delivers it.
-func (gossip *Gossip) FetchBlock(height int64, id chain.BlockID) {
-	gossip.runLocked(func() {
-		if state := gossip.getHeight(height); state != nil {
-			gossip.requireBlock(state, id)
-			gossip.deliverBlock(state, state.findBlock(id))
+func (g *Gossip) FetchBlock(height int64, id chain.BlockID) {
+	g.runLocked(func() {
+		if state := g.getHeight(height); state != nil {
+			g.requireBlock(state, id)
+			g.deliverBlock(state, state.findBlock(id))
 		}
 	})
 }
 
-func (gossip *Gossip) requireBlock(state *heightState, id chain.BlockID) {
+func (g *Gossip) requireBlock(state *heightState, id chain.BlockID) {
 	block := state.getOrCreateBlock(id)
 	block.isRequested = true
 	if !block.isComplete && !block.isInvalid && block.fetchAt == 0 {
-		block.fetchAt = gossip.now()
-		gossip.scheduleFetch()
+		block.fetchAt = g.now()
+		g.scheduleFetch()
 	}
 }
 
-func (gossip *Gossip) scheduleFetch() {
+func (g *Gossip) scheduleFetch() {
 	var earliest time.Duration
-	for _, block := range gossip.current.blocks {
+	for _, block := range g.current.blocks {
 		if !block.isComplete && block.fetchAt > 0 && (earliest == 0 || block.fetchAt < earliest) {
 			earliest = block.fetchAt
 		}
 	}
 	if earliest == 0 {
-		gossip.fetchTimer.Stop()
+		g.fetchTimer.Stop()
 		return
 	}
-	gossip.fetchTimer.Reset(earliest - gossip.now())
+	g.fetchTimer.Reset(earliest - g.now())
 }
 
-func (gossip *Gossip) requestMissingBlocks() {
-	state, now := gossip.current, gossip.now()
+func (g *Gossip) requestMissingBlocks() {
+	state, now := g.current, g.now()
 	for _, block := range state.blocks {
 		if block.isComplete || block.fetchAt == 0 || block.fetchAt > now {
 			continue
@@ -70,36 +70,36 @@ func (gossip *Gossip) requestMissingBlocks() {
 			continue
 		}
 		block.attemptCount++
-		block.fetchAt = now + gossip.getRepairDelay()
-		recipients := selectRandom(gossip.host.Relays(), 1)
+		block.fetchAt = now + g.getRepairDelay()
+		recipients := selectRandom(g.host.Relays(), 1)
 		if block.attemptCount > 1 {
-			recipients = gossip.selectRandomPeers(min(block.attemptCount, maxFetchFanout))
+			recipients = g.selectRandomPeers(min(block.attemptCount, maxFetchFanout))
 		}
 		if isProposed && block.attemptCount%2 == 0 {
-			recipients = mergeRecipients(recipients[min(1, len(recipients)):], gossip.host.GetValidatorPeers(proposer))
+			recipients = mergeRecipients(recipients[min(1, len(recipients)):], g.host.GetValidatorPeers(proposer))
 		}
 		request := &gossippb.BlockRequest{Height: state.height, Id: block.id.ToProto()}
 		if block.parts != nil {
 			request.HeldShards = block.parts.held
 		}
-		gossip.sendEnvelope(&gossippb.Envelope{BlockRequest: request}, recipients...)
+		g.sendEnvelope(&gossippb.Envelope{BlockRequest: request}, recipients...)
 	}
-	gossip.scheduleFetch()
+	g.scheduleFetch()
 }
 
 // findProposer returns a validator that proposed id in firstRound or later.
-func (state *heightState) findProposer(id chain.BlockID, firstRound int32) (chain.Address, bool) {
-	for number, round := range state.rounds {
+func (s *heightState) findProposer(id chain.BlockID, firstRound int32) (chain.Address, bool) {
+	for number, round := range s.rounds {
 		if number >= firstRound && slices.ContainsFunc(round.proposals, func(proposal *proposalState) bool { return proposal.Block == id }) {
-			return state.validators.At(state.validators.ProposerAt(number)).Address, true
+			return s.validators.At(s.validators.ProposerAt(number)).Address, true
 		}
 	}
 	return chain.Address{}, false
 }
 
 // hasQuorumFor reports whether some round has a polka or a commit for id.
-func (state *heightState) hasQuorumFor(id chain.BlockID) bool {
-	for _, round := range state.rounds {
+func (s *heightState) hasQuorumFor(id chain.BlockID) bool {
+	for _, round := range s.rounds {
 		if slices.ContainsFunc(round.tallies, func(tally *tally) bool { return tally.Block == id && tally.quorum.isMet }) {
 			return true
 		}
@@ -107,15 +107,15 @@ func (state *heightState) hasQuorumFor(id chain.BlockID) bool {
 	return false
 }
 
-func (gossip *Gossip) answerBlockRequest(peer *peerState, request *gossippb.BlockRequest) error {
+func (g *Gossip) answerBlockRequest(peer *peerState, request *gossippb.BlockRequest) error {
 	id, err := chain.BlockIDFromProto(request.Id)
 	if err != nil || id.IsNil() {
 		return err
 	}
 	load := blockLoad{peer.ID, request.Height, id, request.HeldShards}
-	if !gossip.sendCachedShards(load) {
+	if !g.sendCachedShards(load) {
 		select {
-		case gossip.loads <- load:
+		case g.loads <- load:
 		default:
 		}
 	}
@@ -123,61 +123,61 @@ func (gossip *Gossip) answerBlockRequest(peer *peerState, request *gossippb.Bloc
 }
 
 // sendCachedShards answers from memory, and reports whether the block is complete there.
-func (gossip *Gossip) sendCachedShards(load blockLoad) bool {
-	state := gossip.getHeight(load.height)
+func (g *Gossip) sendCachedShards(load blockLoad) bool {
+	state := g.getHeight(load.height)
 	if state == nil {
 		return false
 	}
 	block := state.findBlock(load.id)
 	if block != nil && block.parts != nil {
-		gossip.sendMissingShards(load, block.parts)
+		g.sendMissingShards(load, block.parts)
 	}
 	return block != nil && block.isComplete
 }
 
 // sendMissingShards sends as many shards as the peer needs to reach half of them.
-func (gossip *Gossip) sendMissingShards(load blockLoad, parts *Parts) {
+func (g *Gossip) sendMissingShards(load blockLoad, parts *Parts) {
 	neededCount := parts.getDataCount() - bits.OnesCount32(load.heldShards)
 	for index := uint32(0); index < parts.Count && neededCount > 0; index++ {
 		if parts.has(index) && load.heldShards&(1<<index) == 0 {
 			shard := &gossippb.Shard{Height: load.height, Id: load.id.ToProto(), Manifest: parts.manifest, Index: index, Data: parts.shards[index]}
-			gossip.host.Send(load.peer, shardChannel, chain.MustMarshal(shard))
+			g.host.Send(load.peer, shardChannel, chain.MustMarshal(shard))
 			neededCount--
 		}
 	}
 }
 
 // serveStoredBlocks answers the requests that need the block store, outside the mutex.
-func (gossip *Gossip) serveStoredBlocks(ctx context.Context) {
+func (g *Gossip) serveStoredBlocks(ctx context.Context) {
 	for {
 		select {
 		case <-ctx.Done():
 			return
-		case load := <-gossip.loads:
+		case load := <-g.loads:
 			var parts *Parts
-			if encoded := gossip.Handler.LoadBlock(load.height, load.id); encoded != nil {
+			if encoded := g.Handler.LoadBlock(load.height, load.id); encoded != nil {
 				parts = SplitBlock(encoded)
 			}
-			gossip.runLocked(func() { gossip.finishLoad(load, parts) })
+			g.runLocked(func() { g.finishLoad(load, parts) })
 		}
 	}
 }
 
-func (gossip *Gossip) finishLoad(load blockLoad, parts *Parts) {
-	state := gossip.getHeight(load.height)
+func (g *Gossip) finishLoad(load blockLoad, parts *Parts) {
+	state := g.getHeight(load.height)
 	if parts == nil || parts.Hash != load.id.PartsHash {
 		// Most nodes are connected to relays only, so a relay searches on their behalf.
-		if state == gossip.current && state.hasQuorumFor(load.id) {
-			gossip.requireBlock(state, load.id)
+		if state == g.current && state.hasQuorumFor(load.id) {
+			g.requireBlock(state, load.id)
 		}
 		return
 	}
-	gossip.sendMissingShards(load, parts)
+	g.sendMissingShards(load, parts)
 	if state == nil {
 		return
 	}
 	if block := state.getOrCreateBlock(load.id); !block.isComplete {
 		block.parts, block.isComplete = parts, true
-		gossip.deliverBlock(state, block)
+		g.deliverBlock(state, block)
 	}
 }

@@ -139,95 +139,95 @@ func newStoppedTimer() *time.Timer {
 }
 
 // now returns the monotonic time since New.
-func (gossip *Gossip) now() time.Duration { return time.Since(gossip.startedAt) }
+func (g *Gossip) now() time.Duration { return time.Since(g.startedAt) }
 
 // Run drives the timers and calls the Handler until ctx ends.
-func (gossip *Gossip) Run(ctx context.Context) error {
+func (g *Gossip) Run(ctx context.Context) error {
 	var goroutines sync.WaitGroup
 	defer goroutines.Wait()
-	goroutines.Go(func() { gossip.events.dispatch(ctx) })
-	goroutines.Go(func() { gossip.serveStoredBlocks(ctx) })
+	goroutines.Go(func() { g.events.dispatch(ctx) })
+	goroutines.Go(func() { g.serveStoredBlocks(ctx) })
 	for {
 		var action func()
 		select {
 		case <-ctx.Done():
 			return nil
-		case <-gossip.heartbeatTimer.C:
-			action = gossip.sendHeartbeats
-		case <-gossip.resendTimer.C:
-			action = gossip.resendOwnVotes
-		case <-gossip.forwardTimer.C:
-			action = gossip.forwardCollectedVotes
-		case <-gossip.fetchTimer.C:
-			action = gossip.requestMissingBlocks
+		case <-g.heartbeatTimer.C:
+			action = g.sendHeartbeats
+		case <-g.resendTimer.C:
+			action = g.resendOwnVotes
+		case <-g.forwardTimer.C:
+			action = g.forwardCollectedVotes
+		case <-g.fetchTimer.C:
+			action = g.requestMissingBlocks
 		}
-		gossip.runLocked(action)
+		g.runLocked(action)
 	}
 }
 
 // runLocked runs action under the mutex, unless there is no state yet.
-func (gossip *Gossip) runLocked(action func()) {
-	gossip.mutex.Lock()
-	defer gossip.mutex.Unlock()
-	if gossip.current != nil {
+func (g *Gossip) runLocked(action func()) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if g.current != nil {
 		action()
 	}
 }
 
-func (gossip *Gossip) handlePeerChange(peer p2p.Peer, connected bool) {
-	gossip.mutex.Lock()
-	defer gossip.mutex.Unlock()
+func (g *Gossip) handlePeerChange(peer p2p.Peer, connected bool) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
 	if !connected {
-		delete(gossip.peers, peer.ID)
-		delete(gossip.subscribers, peer.ID)
-		gossip.replaceFeeder(peer.ID)
+		delete(g.peers, peer.ID)
+		delete(g.subscribers, peer.ID)
+		g.replaceFeeder(peer.ID)
 		return
 	}
 	state := &peerState{Peer: peer}
-	gossip.peers[peer.ID] = state
-	if gossip.current != nil && peer.Outbound {
-		gossip.exchangeHeights(state)
+	g.peers[peer.ID] = state
+	if g.current != nil && peer.Outbound {
+		g.exchangeHeights(state)
 	}
 }
 
 // SetState moves to the height after state. lastCommit is nil at genesis.
-func (gossip *Gossip) SetState(state *chain.State, lastCommit *chain.VoteGroup) {
-	gossip.mutex.Lock()
-	defer gossip.mutex.Unlock()
-	if gossip.current != nil && gossip.current.height > state.Height {
+func (g *Gossip) SetState(state *chain.State, lastCommit *chain.VoteGroup) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if g.current != nil && g.current.height > state.Height {
 		return
 	}
-	gossip.host.SetValidators(state.Validators)
-	gossip.params = state.Params
-	gossip.previous, gossip.current, gossip.next = gossip.getOrCreateHeight(state.Height, state.LastValidators),
-		gossip.getOrCreateHeight(state.Height+1, state.Validators), newHeightState(state.Height+2, state.NextValidators)
-	gossip.trackValidators(state.Validators, state.NextValidators)
-	gossip.confirmation = confirmation{}
-	gossip.scheduleRepair()
-	if lastCommit != nil && gossip.previous != nil {
-		gossip.adoptCommit(gossip.previous, lastCommit)
+	g.host.SetValidators(state.Validators)
+	g.params = state.Params
+	g.previous, g.current, g.next = g.getOrCreateHeight(state.Height, state.LastValidators),
+		g.getOrCreateHeight(state.Height+1, state.Validators), newHeightState(state.Height+2, state.NextValidators)
+	g.trackValidators(state.Validators, state.NextValidators)
+	g.confirmation = confirmation{}
+	g.scheduleRepair()
+	if lastCommit != nil && g.previous != nil {
+		g.adoptCommit(g.previous, lastCommit)
 	}
-	gossip.replayHeight(gossip.current)
-	gossip.updateReachability(true)
-	gossip.completeLastCommit()
-	if gossip.isStalled() || gossip.heartbeatCount == 0 {
-		gossip.heartbeatTimer.Reset(0)
+	g.replayHeight(g.current)
+	g.updateReachability(true)
+	g.completeLastCommit()
+	if g.isStalled() || g.heartbeatCount == 0 {
+		g.heartbeatTimer.Reset(0)
 	}
 }
 
 // SetRound records that consensus has entered round at the current height.
-func (gossip *Gossip) SetRound(round int32) {
-	gossip.runLocked(func() {
-		if round > gossip.current.enteredRound {
-			gossip.current.enterRound(round)
-			gossip.completeLastCommit()
+func (g *Gossip) SetRound(round int32) {
+	g.runLocked(func() {
+		if round > g.current.enteredRound {
+			g.current.enterRound(round)
+			g.completeLastCommit()
 		}
 	})
 }
 
 // getHeight returns the tracked state of height, or nil.
-func (gossip *Gossip) getHeight(height int64) *heightState {
-	for _, state := range [...]*heightState{gossip.current, gossip.next, gossip.previous} {
+func (g *Gossip) getHeight(height int64) *heightState {
+	for _, state := range [...]*heightState{g.current, g.next, g.previous} {
 		if state != nil && state.height == height {
 			return state
 		}
@@ -235,25 +235,25 @@ func (gossip *Gossip) getHeight(height int64) *heightState {
 	return nil
 }
 
-func (gossip *Gossip) getOrCreateHeight(height int64, validators *chain.ValidatorSet) *heightState {
-	if state := gossip.getHeight(height); state != nil || validators == nil {
+func (g *Gossip) getOrCreateHeight(height int64, validators *chain.ValidatorSet) *heightState {
+	if state := g.getHeight(height); state != nil || validators == nil {
 		return state
 	}
 	return newHeightState(height, validators)
 }
 
 // replayHeight delivers what arrived while state was the next height.
-func (gossip *Gossip) replayHeight(state *heightState) {
+func (g *Gossip) replayHeight(state *heightState) {
 	for _, round := range state.listRounds() {
 		for _, proposal := range round.proposals {
-			gossip.deliverProposal(state, proposal.SignedMessage)
+			g.deliverProposal(state, proposal.SignedMessage)
 		}
 		for _, tally := range round.tallies {
-			gossip.deliverVotes(state, tally, tally.verified)
+			g.deliverVotes(state, tally, tally.verified)
 		}
 	}
 	for _, block := range state.blocks {
-		gossip.deliverBlock(state, block)
+		g.deliverBlock(state, block)
 	}
-	gossip.scheduleFetch()
+	g.scheduleFetch()
 }

@@ -14,9 +14,9 @@ import (
 
 var testBlockID = chaintest.NewBlockID("block")
 
-func (network *testNetwork) waitForBlock(id chain.BlockID, encoded []byte, indexes []int) {
-	network.t.Helper()
-	network.waitUntil(indexes, "block", func(_ int, node testNode) bool { return bytes.Equal(node.blocks[id], encoded) })
+func (n *testNetwork) waitForBlock(id chain.BlockID, encoded []byte, indexes []int) {
+	n.t.Helper()
+	n.waitUntil(indexes, "block", func(_ int, node testNode) bool { return bytes.Equal(node.blocks[id], encoded) })
 }
 
 func TestSpreadBlockAndVotesWhileRelaysAreSilent(t *testing.T) {

@@ -44,114 +44,114 @@ type peerHeartbeats struct {
 	heardAt time.Duration
 }
 
-func (gossip *Gossip) sendHeartbeats() {
-	now := gossip.now()
-	gossip.detectPause()
-	gossip.heartbeatCount++
-	gossip.lastHeartbeatAt = now
-	isRelay, isStalled := gossip.isRelay(), gossip.isStalled()
-	feeders := gossip.updateFeeders()
-	if due := gossip.feeders[gossip.heartbeatCount%feederCount]; !slices.Contains(feeders, due) {
+func (g *Gossip) sendHeartbeats() {
+	now := g.now()
+	g.detectPause()
+	g.heartbeatCount++
+	g.lastHeartbeatAt = now
+	isRelay, isStalled := g.isRelay(), g.isStalled()
+	feeders := g.updateFeeders()
+	if due := g.feeders[g.heartbeatCount%feederCount]; !slices.Contains(feeders, due) {
 		feeders = append(feeders, due)
 	}
 	var others []p2p.ID
 	if isRelay {
-		others = selectConsecutive(gossip.host.Relays(), hashID(gossip.host.ID())+gossip.heartbeatCount*relayFanout, relayFanout)
+		others = selectConsecutive(g.host.Relays(), hashID(g.host.ID())+g.heartbeatCount*relayFanout, relayFanout)
 	}
 	if isStalled {
 		// A random peer makes every link carry repair in the end, whatever the topology has become.
-		candidates := slices.Concat(feeders, gossip.selectRandomPeers(2))
+		candidates := slices.Concat(feeders, g.selectRandomPeers(2))
 		if isRelay {
-			gossip.sendInventory(slices.Concat(others, candidates), relayFanout)
+			g.sendInventory(slices.Concat(others, candidates), relayFanout)
 		} else {
-			gossip.sendInventory(candidates, 1)
+			g.sendInventory(candidates, 1)
 		}
 	}
-	gossip.sendHeartbeat(feeders, true)
-	gossip.sendHeartbeat(others, false)
-	gossip.exchangeSightings()
-	gossip.requestLastCommit()
-	gossip.updateReachability(false)
+	g.sendHeartbeat(feeders, true)
+	g.sendHeartbeat(others, false)
+	g.exchangeSightings()
+	g.requestLastCommit()
+	g.updateReachability(false)
 	if isRelay {
-		gossip.heartbeatTimer.Reset(relayHeartbeatInterval)
+		g.heartbeatTimer.Reset(relayHeartbeatInterval)
 	} else {
-		gossip.heartbeatTimer.Reset(heartbeatInterval)
+		g.heartbeatTimer.Reset(heartbeatInterval)
 	}
 }
 
-func (gossip *Gossip) sendHeartbeat(recipients []p2p.ID, subscribe bool) {
-	now := gossip.now()
+func (g *Gossip) sendHeartbeat(recipients []p2p.ID, subscribe bool) {
+	now := g.now()
 	for _, recipient := range recipients {
-		if peer := gossip.peers[recipient]; peer != nil && (peer.unansweredSince == 0 || now-peer.unansweredSince > suspicionDuration) {
+		if peer := g.peers[recipient]; peer != nil && (peer.unansweredSince == 0 || now-peer.unansweredSince > suspicionDuration) {
 			peer.unansweredSince = now
 		}
 	}
-	gossip.sendEnvelope(&gossippb.Envelope{Heartbeat: &gossippb.Heartbeat{Clock: int64(now), Subscribe: subscribe}}, recipients...)
+	g.sendEnvelope(&gossippb.Envelope{Heartbeat: &gossippb.Heartbeat{Clock: int64(now), Subscribe: subscribe}}, recipients...)
 }
 
 // exchangeHeights runs for a new relay, so that catch-up and repair need not wait for a timer.
-func (gossip *Gossip) exchangeHeights(peer *peerState) {
-	if !slices.Contains(gossip.feeders[:], p2p.ID{}) {
-		gossip.sendHeartbeat([]p2p.ID{peer.ID}, false)
+func (g *Gossip) exchangeHeights(peer *peerState) {
+	if !slices.Contains(g.feeders[:], p2p.ID{}) {
+		g.sendHeartbeat([]p2p.ID{peer.ID}, false)
 		return
 	}
-	feeders := gossip.updateFeeders()
-	if gossip.isStalled() {
-		gossip.sendInventory(feeders, 1)
+	feeders := g.updateFeeders()
+	if g.isStalled() {
+		g.sendInventory(feeders, 1)
 	}
 	// A late precommit is sent only once, and this node may have had no relay then.
-	if state := gossip.previous; state != nil && state.commit != nil && len(state.commit.published) > 0 {
-		gossip.sendOwnVotes(state.commit.selectVerified(state.commit.published), feeders)
+	if state := g.previous; state != nil && state.commit != nil && len(state.commit.published) > 0 {
+		g.sendOwnVotes(state.commit.selectVerified(state.commit.published), feeders)
 	}
-	gossip.sendHeartbeat(feeders, true)
+	g.sendHeartbeat(feeders, true)
 }
 
-func (gossip *Gossip) answerHeartbeat(peer *peerState, heartbeat *gossippb.Heartbeat, reply *gossippb.Envelope) {
+func (g *Gossip) answerHeartbeat(peer *peerState, heartbeat *gossippb.Heartbeat, reply *gossippb.Envelope) {
 	if heartbeat.Subscribe {
-		gossip.subscribers[peer.ID] = gossip.now() + subscriptionDuration
+		g.subscribers[peer.ID] = g.now() + subscriptionDuration
 	}
 	if heartbeat.IsMutual {
-		reply.Heartbeat = &gossippb.Heartbeat{Clock: int64(gossip.now())}
+		reply.Heartbeat = &gossippb.Heartbeat{Clock: int64(g.now())}
 	}
-	reply.Presence = gossip.buildPresence(heartbeat.Clock)
+	reply.Presence = g.buildPresence(heartbeat.Clock)
 }
 
-func (gossip *Gossip) listSubscribers() []p2p.ID {
-	now, subscribers := gossip.now(), make([]p2p.ID, 0, len(gossip.subscribers))
-	for id, expiry := range gossip.subscribers {
+func (g *Gossip) listSubscribers() []p2p.ID {
+	now, subscribers := g.now(), make([]p2p.ID, 0, len(g.subscribers))
+	for id, expiry := range g.subscribers {
 		if expiry > now {
 			subscribers = append(subscribers, id)
 		} else {
-			delete(gossip.subscribers, id)
+			delete(g.subscribers, id)
 		}
 	}
 	return subscribers
 }
 
-func (gossip *Gossip) replaceFeeder(disconnected p2p.ID) {
-	if gossip.current != nil && slices.Contains(gossip.feeders[:], disconnected) {
-		gossip.sendHeartbeat(gossip.updateFeeders(), true)
+func (g *Gossip) replaceFeeder(disconnected p2p.ID) {
+	if g.current != nil && slices.Contains(g.feeders[:], disconnected) {
+		g.sendHeartbeat(g.updateFeeders(), true)
 	}
 }
 
 // updateFeeders chooses the feeders and returns the new ones. The first is among the nearest relays,
 // for latency. The second ignores distance, so that the two rarely fail together. A hash of both IDs
 // spreads the nodes evenly, and keeps each choice stable when other relays come and go.
-func (gossip *Gossip) updateFeeders() (added []p2p.ID) {
+func (g *Gossip) updateFeeders() (added []p2p.ID) {
 	type candidate struct {
 		id                p2p.ID
 		penalty, distance int
 		weight            uint64
 	}
 	var candidates []candidate
-	for _, id := range gossip.host.Relays() {
-		if peer := gossip.peers[id]; peer != nil {
-			distance := int(gossip.host.GetRoundTrip(id) / proximityResolution)
-			candidates = append(candidates, candidate{id, gossip.getFeederPenalty(peer), distance, mixBits(hashID(id) ^ hashID(gossip.host.ID()))})
+	for _, id := range g.host.Relays() {
+		if peer := g.peers[id]; peer != nil {
+			distance := int(g.host.GetRoundTrip(id) / proximityResolution)
+			candidates = append(candidates, candidate{id, g.getFeederPenalty(peer), distance, mixBits(hashID(id) ^ hashID(g.host.ID()))})
 		}
 	}
-	previous := gossip.feeders
-	gossip.feeders = [feederCount]p2p.ID{}
+	previous := g.feeders
+	g.feeders = [feederCount]p2p.ID{}
 	for index := range min(feederCount, len(candidates)) {
 		best := slices.MinFunc(candidates, func(first, second candidate) int {
 			if index > 0 {
@@ -160,7 +160,7 @@ func (gossip *Gossip) updateFeeders() (added []p2p.ID) {
 			return cmp.Or(cmp.Compare(first.penalty, second.penalty), cmp.Compare(first.distance, second.distance), cmp.Compare(first.weight, second.weight))
 		})
 		candidates = slices.DeleteFunc(candidates, func(other candidate) bool { return other == best })
-		if gossip.feeders[index] = best.id; !slices.Contains(previous[:], best.id) {
+		if g.feeders[index] = best.id; !slices.Contains(previous[:], best.id) {
 			added = append(added, best.id)
 		}
 	}
@@ -168,12 +168,12 @@ func (gossip *Gossip) updateFeeders() (added []p2p.ID) {
 }
 
 // getFeederPenalty is zero for a relay that answers and follows the chain.
-func (gossip *Gossip) getFeederPenalty(peer *peerState) int {
-	silence := gossip.now() - peer.unansweredSince
+func (g *Gossip) getFeederPenalty(peer *peerState) int {
+	silence := g.now() - peer.unansweredSince
 	switch {
-	case peer.unansweredSince > 0 && silence > max(answerTimeout, gossip.getRepairDelay()) && silence <= suspicionDuration:
+	case peer.unansweredSince > 0 && silence > max(answerTimeout, g.getRepairDelay()) && silence <= suspicionDuration:
 		return 2
-	case peer.lag > 1 && gossip.now()-peer.heardAt <= suspicionDuration:
+	case peer.lag > 1 && g.now()-peer.heardAt <= suspicionDuration:
 		return 1
 	}
 	return 0

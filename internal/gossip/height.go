@@ -38,51 +38,51 @@ func newHeightState(height int64, validators *chain.ValidatorSet) *heightState {
 }
 
 // admitsRound reports whether single votes and proposals of round are stored.
-func (state *heightState) admitsRound(round int32) bool {
-	distance := int64(round) - int64(state.round)
-	return state.rounds[round] != nil || -roundWindow <= distance && distance <= roundWindow ||
-		state.enteredRound <= round && round <= state.enteredRound+1
+func (s *heightState) admitsRound(round int32) bool {
+	distance := int64(round) - int64(s.round)
+	return s.rounds[round] != nil || -roundWindow <= distance && distance <= roundWindow ||
+		s.enteredRound <= round && round <= s.enteredRound+1
 }
 
-func (state *heightState) getOrCreateRound(number int32) *roundState {
-	if state.rounds[number] == nil {
-		state.rounds[number] = newRoundState(number)
+func (s *heightState) getOrCreateRound(number int32) *roundState {
+	if s.rounds[number] == nil {
+		s.rounds[number] = newRoundState(number)
 	}
-	return state.rounds[number]
+	return s.rounds[number]
 }
 
 // listRounds returns the stored rounds in ascending order.
-func (state *heightState) listRounds() []*roundState {
-	return slices.SortedFunc(maps.Values(state.rounds), func(first, second *roundState) int { return cmp.Compare(first.number, second.number) })
+func (s *heightState) listRounds() []*roundState {
+	return slices.SortedFunc(maps.Values(s.rounds), func(first, second *roundState) int { return cmp.Compare(first.number, second.number) })
 }
 
-func (state *heightState) findTally(message chain.Message) *tally {
-	if round := state.rounds[message.Round]; round != nil {
+func (s *heightState) findTally(message chain.Message) *tally {
+	if round := s.rounds[message.Round]; round != nil {
 		return round.findTally(message)
 	}
 	return nil
 }
 
-func (state *heightState) enterRound(round int32) {
-	state.enteredRound = round
-	state.advanceWindow(round)
+func (s *heightState) enterRound(round int32) {
+	s.enteredRound = round
+	s.advanceWindow(round)
 }
 
 // advanceWindow moves the window up to round and discards the rounds that fall out of it, so memory
 // does not grow during a halt.
-func (state *heightState) advanceWindow(round int32) {
-	if round <= state.round {
+func (s *heightState) advanceWindow(round int32) {
+	if round <= s.round {
 		return
 	}
-	state.round = round
+	s.round = round
 	polkaCount := 0
-	for _, stored := range slices.Backward(state.listRounds()) {
+	for _, stored := range slices.Backward(s.listRounds()) {
 		switch {
-		case stored.number >= round-roundWindow, state.commit != nil && state.commit.Round == stored.number:
+		case stored.number >= round-roundWindow, s.commit != nil && s.commit.Round == stored.number:
 		case stored.findPolka() != nil && polkaCount < maxRetainedPolkas:
 			polkaCount++
 		default:
-			delete(state.rounds, stored.number)
+			delete(s.rounds, stored.number)
 		}
 	}
 }

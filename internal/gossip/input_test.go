@@ -35,25 +35,25 @@ func newIsolatedNode(t testing.TB, testChain *chaintest.Chain) isolatedNode {
 	return isolatedNode{testNode{gossip, recorder}, testChain}
 }
 
-func (node isolatedNode) dispatchEvents() {
-	for _, callback := range node.events.callbacks {
+func (n isolatedNode) dispatchEvents() {
+	for _, callback := range n.events.callbacks {
 		callback()
 	}
-	node.events.callbacks = nil
+	n.events.callbacks = nil
 }
 
-func (node isolatedNode) receiveVotes(groups ...*chain.VoteGroup) error {
-	defer node.dispatchEvents()
-	return node.handleEnvelope(&peerState{}, encodeVotes(groups...))
+func (n isolatedNode) receiveVotes(groups ...*chain.VoteGroup) error {
+	defer n.dispatchEvents()
+	return n.handleEnvelope(&peerState{}, encodeVotes(groups...))
 }
 
-func (node isolatedNode) receiveShard(shard *gossippb.Shard) error {
-	defer node.dispatchEvents()
-	return node.handleShard(&peerState{}, chain.MustMarshal(shard))
+func (n isolatedNode) receiveShard(shard *gossippb.Shard) error {
+	defer n.dispatchEvents()
+	return n.handleShard(&peerState{}, chain.MustMarshal(shard))
 }
 
-func (node isolatedNode) signVotes(message chain.Message, indexes ...int) *chain.VoteGroup {
-	return node.SignGroup(node.State.Validators, message, indexes...)
+func (n isolatedNode) signVotes(message chain.Message, indexes ...int) *chain.VoteGroup {
+	return n.SignGroup(n.State.Validators, message, indexes...)
 }
 
 func encodeVotes(groups ...*chain.VoteGroup) []byte {
@@ -227,9 +227,9 @@ func FuzzPeerMessages(f *testing.F) {
 	})
 }
 
-func (node isolatedNode) getAnswer(t *testing.T, inventory *gossippb.Inventory) (messages []chain.Message) {
+func (n isolatedNode) getAnswer(t *testing.T, inventory *gossippb.Inventory) (messages []chain.Message) {
 	reply := &gossippb.Envelope{}
-	require.NoError(t, node.answerInventory(&peerState{height: 1}, inventory, reply))
+	require.NoError(t, n.answerInventory(&peerState{height: 1}, inventory, reply))
 	for _, wire := range reply.Votes {
 		group, err := chain.VoteGroupFromProto(wire)
 		require.NoError(t, err)

@@ -33,46 +33,46 @@ func newRecorder() *recorder {
 	return &recorder{blocks: map[chain.BlockID][]byte{}, signers: map[chain.Message]chain.Bitmap{}, stored: map[chain.BlockID][]byte{}}
 }
 
-func (recorder *recorder) runLocked(action func()) {
-	recorder.mutex.Lock()
-	defer recorder.mutex.Unlock()
+func (r *recorder) runLocked(action func()) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
 	action()
 }
 
-func (recorder *recorder) OnProposal(proposal chain.SignedMessage) {
-	recorder.runLocked(func() { recorder.proposals = append(recorder.proposals, proposal) })
+func (r *recorder) OnProposal(proposal chain.SignedMessage) {
+	r.runLocked(func() { r.proposals = append(r.proposals, proposal) })
 }
 
-func (recorder *recorder) OnBlock(_ int64, id chain.BlockID, encoded []byte) {
-	recorder.runLocked(func() { recorder.blocks[id] = encoded })
+func (r *recorder) OnBlock(_ int64, id chain.BlockID, encoded []byte) {
+	r.runLocked(func() { r.blocks[id] = encoded })
 }
 
-func (recorder *recorder) OnVotes(group *chain.VoteGroup) {
-	recorder.runLocked(func() {
-		signers := recorder.signers[group.Message]
+func (r *recorder) OnVotes(group *chain.VoteGroup) {
+	r.runLocked(func() {
+		signers := r.signers[group.Message]
 		signers.Merge(group.Signers)
-		recorder.signers[group.Message] = signers
+		r.signers[group.Message] = signers
 	})
 }
 
-func (recorder *recorder) OnConflict(validatorIndex int, first, second chain.SignedMessage) {
+func (r *recorder) OnConflict(validatorIndex int, first, second chain.SignedMessage) {
 	if first.Position == second.Position && first.Block != second.Block {
-		recorder.runLocked(func() { recorder.conflicts = append(recorder.conflicts, validatorIndex) })
+		r.runLocked(func() { r.conflicts = append(r.conflicts, validatorIndex) })
 	}
 }
 
-func (recorder *recorder) OnRecovery(payload []byte) {
-	recorder.runLocked(func() { recorder.recoveries = append(recorder.recoveries, string(payload)) })
+func (r *recorder) OnRecovery(payload []byte) {
+	r.runLocked(func() { r.recoveries = append(r.recoveries, string(payload)) })
 }
 
-func (recorder *recorder) OnPeerHeight(_ p2p.ID, height int64) {
-	recorder.runLocked(func() { recorder.peerHeight = height })
+func (r *recorder) OnPeerHeight(_ p2p.ID, height int64) {
+	r.runLocked(func() { r.peerHeight = height })
 }
 
-func (recorder *recorder) OnReachability(int64, chain.Bitmap) {}
+func (r *recorder) OnReachability(int64, chain.Bitmap) {}
 
-func (recorder *recorder) LoadBlock(_ int64, id chain.BlockID) (encoded []byte) {
-	recorder.runLocked(func() { encoded = recorder.stored[id] })
+func (r *recorder) LoadBlock(_ int64, id chain.BlockID) (encoded []byte) {
+	r.runLocked(func() { encoded = r.stored[id] })
 	return encoded
 }
 
@@ -141,18 +141,18 @@ func listRange(start, end int) (indexes []int) {
 	return indexes
 }
 
-func (network *testNetwork) publishVotes(message chain.Message, indexes ...int) {
+func (n *testNetwork) publishVotes(message chain.Message, indexes ...int) {
 	for _, index := range indexes {
-		network.nodes[index].PublishVotes(network.SignGroup(network.State.Validators, message, index))
+		n.nodes[index].PublishVotes(n.SignGroup(n.State.Validators, message, index))
 	}
 }
 
 // waitUntil waits until condition holds for each node of indexes, with its recorder locked.
-func (network *testNetwork) waitUntil(indexes []int, description string, condition func(index int, node testNode) bool) {
-	network.t.Helper()
+func (n *testNetwork) waitUntil(indexes []int, description string, condition func(index int, node testNode) bool) {
+	n.t.Helper()
 	for _, index := range indexes {
-		node := network.nodes[index]
-		require.Eventually(network.t, func() (holds bool) {
+		node := n.nodes[index]
+		require.Eventually(n.t, func() (holds bool) {
 			node.recorder.runLocked(func() { holds = condition(index, node) })
 			return holds
 		}, p2ptest.Timeout, 2*time.Millisecond, "node %d: %s", index, description)
@@ -160,13 +160,13 @@ func (network *testNetwork) waitUntil(indexes []int, description string, conditi
 }
 
 // waitForQuorum counts a node's own vote, which is not delivered to it.
-func (network *testNetwork) waitForQuorum(message chain.Message, indexes []int, voters []int) {
-	network.t.Helper()
-	network.waitUntil(indexes, "quorum for "+message.String(), func(index int, node testNode) bool {
+func (n *testNetwork) waitForQuorum(message chain.Message, indexes []int, voters []int) {
+	n.t.Helper()
+	n.waitUntil(indexes, "quorum for "+message.String(), func(index int, node testNode) bool {
 		signers := node.signers[message].Clone()
 		if slices.Contains(voters, index) {
 			signers.Set(index)
 		}
-		return network.State.Validators.HasQuorum(int64(signers.Count()))
+		return n.State.Validators.HasQuorum(int64(signers.Count()))
 	})
 }

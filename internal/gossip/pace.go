@@ -15,9 +15,9 @@ type pace struct {
 	stepTime time.Duration
 }
 
-func (pace *pace) recordStep(elapsed time.Duration) {
-	pace.stepTime += (min(elapsed, maxStepSample) - pace.stepTime) / 4
+func (p *pace) recordStep(elapsed time.Duration) {
+	p.stepTime += (min(elapsed, maxStepSample) - p.stepTime) / 4
 }
 
 // getRepairDelay returns how long a quorum, a decision or the next shard may be overdue.
-func (pace *pace) getRepairDelay() time.Duration { return max(minRepairDelay, 2*pace.stepTime) }
+func (p *pace) getRepairDelay() time.Duration { return max(minRepairDelay, 2*p.stepTime) }

@@ -47,11 +47,11 @@ var getCoders = sync.OnceValue(func() (coders [maxDataShards + 1]reedsolomon.Enc
 // manifest is the block's size followed by the digest of each shard. Its digest is the parts hash.
 type manifest []byte
 
-func (manifest manifest) getBlockBytes() int { return int(binary.BigEndian.Uint32(manifest)) }
+func (m manifest) getBlockBytes() int { return int(binary.BigEndian.Uint32(m)) }
 
-func (manifest manifest) matches(index int, shard []byte) bool {
+func (m manifest) matches(index int, shard []byte) bool {
 	digest := sha256.Sum256(shard)
-	return bytes.Equal(digest[:], manifest[manifestSizeBytes+index*sha256.Size:][:sha256.Size])
+	return bytes.Equal(digest[:], m[manifestSizeBytes+index*sha256.Size:][:sha256.Size])
 }
 
 // computeLayout returns the number of data shards and the size of every shard.
@@ -136,45 +136,45 @@ func newEmptyParts(id chain.BlockID, encodedManifest []byte, maxBlockBytes int64
 	return parts, nil
 }
 
-func (parts *Parts) getDataCount() int { return int(parts.Count / 2) }
+func (p *Parts) getDataCount() int { return int(p.Count / 2) }
 
-func (parts *Parts) getEncoded() []byte {
-	return parts.data[:parts.manifest.getBlockBytes():parts.manifest.getBlockBytes()]
+func (p *Parts) getEncoded() []byte {
+	return p.data[:p.manifest.getBlockBytes():p.manifest.getBlockBytes()]
 }
 
-func (parts *Parts) has(index uint32) bool { return parts.held&(1<<index) != 0 }
+func (p *Parts) has(index uint32) bool { return p.held&(1<<index) != 0 }
 
-func (parts *Parts) checkShard(index uint32, shard []byte) error {
-	if _, shardBytes := computeLayout(parts.manifest.getBlockBytes()); index >= parts.Count || len(shard) != shardBytes || !parts.manifest.matches(int(index), shard) {
-		return fmt.Errorf("shard %d with %d bytes does not match the manifest of %d shards", index, len(shard), parts.Count)
+func (p *Parts) checkShard(index uint32, shard []byte) error {
+	if _, shardBytes := computeLayout(p.manifest.getBlockBytes()); index >= p.Count || len(shard) != shardBytes || !p.manifest.matches(int(index), shard) {
+		return fmt.Errorf("shard %d with %d bytes does not match the manifest of %d shards", index, len(shard), p.Count)
 	}
 	return nil
 }
 
 // addShard copies a checked shard, and reports whether there are now enough to restore the block.
-func (parts *Parts) addShard(index uint32, shard []byte) bool {
-	parts.shards[index] = append(parts.shards[index], shard...)
-	parts.held |= 1 << index
-	return bits.OnesCount32(parts.held) >= parts.getDataCount()
+func (p *Parts) addShard(index uint32, shard []byte) bool {
+	p.shards[index] = append(p.shards[index], shard...)
+	p.held |= 1 << index
+	return bits.OnesCount32(p.held) >= p.getDataCount()
 }
 
 // restore computes the missing shards and compares all of them with the manifest. A proposer could
 // otherwise sign shards that decode for some subsets only, or that no stored block reproduces.
-func (parts *Parts) restore() error {
-	if err := getCoders()[parts.getDataCount()].Reconstruct(parts.shards); err != nil {
+func (p *Parts) restore() error {
+	if err := getCoders()[p.getDataCount()].Reconstruct(p.shards); err != nil {
 		return err
 	}
-	for index, shard := range parts.shards {
-		if !parts.has(uint32(index)) && !parts.manifest.matches(index, shard) {
+	for index, shard := range p.shards {
+		if !p.has(uint32(index)) && !p.manifest.matches(index, shard) {
 			return errInconsistentShards
 		}
 	}
-	if len(bytes.TrimLeft(parts.data[parts.manifest.getBlockBytes():], "\x00")) > 0 {
+	if len(bytes.TrimLeft(p.data[p.manifest.getBlockBytes():], "\x00")) > 0 {
 		return errInconsistentShards
 	}
 	// The data shards alone can answer any request.
-	clear(parts.shards[parts.getDataCount():])
-	parityPool.Put(parts.parity)
-	parts.held, parts.parity = 1<<parts.getDataCount()-1, nil
+	clear(p.shards[p.getDataCount():])
+	parityPool.Put(p.parity)
+	p.held, p.parity = 1<<p.getDataCount()-1, nil
 	return nil
 }

@@ -36,29 +36,29 @@ type presence struct {
 }
 
 // SetVoting sets whether this node tells others that its validator is present. The default is true.
-func (gossip *Gossip) SetVoting(isVoting bool) {
-	gossip.mutex.Lock()
-	defer gossip.mutex.Unlock()
-	gossip.isVoting = isVoting
+func (g *Gossip) SetVoting(isVoting bool) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.isVoting = isVoting
 }
 
 // SetWitness sets whether this node tells others that its validator has precommitted no block at the
 // current height or above. The default is false.
-func (gossip *Gossip) SetWitness(isWitness bool) {
-	gossip.mutex.Lock()
-	defer gossip.mutex.Unlock()
-	gossip.isWitness = isWitness
+func (g *Gossip) SetWitness(isWitness bool) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.isWitness = isWitness
 }
 
 // detectPause discounts what this node knew before a pause, and what was sent to it meanwhile.
-func (gossip *Gossip) detectPause() {
-	if now := gossip.now(); now-gossip.lastHeartbeatAt > pauseThreshold {
-		gossip.presumedUntil, gossip.backlogUntil = now+presenceTimeout, now+backlogDuration
+func (g *Gossip) detectPause() {
+	if now := g.now(); now-g.lastHeartbeatAt > pauseThreshold {
+		g.presumedUntil, g.backlogUntil = now+presenceTimeout, now+backlogDuration
 	}
 }
 
 // trackValidators carries the sightings over to the indexes of new validator sets.
-func (gossip *Gossip) trackValidators(validators, next *chain.ValidatorSet) {
+func (g *Gossip) trackValidators(validators, next *chain.ValidatorSet) {
 	hash, nextHash := validators.Hash(), next.Hash()
 	trackedHash, joining := hash[:hashPrefixBytes], []chain.Address(nil)
 	if nextHash != hash {
@@ -70,17 +70,17 @@ func (gossip *Gossip) trackValidators(validators, next *chain.ValidatorSet) {
 	if len(joining) > 0 {
 		trackedHash = slices.Concat(trackedHash, nextHash[:hashPrefixBytes])
 	}
-	if gossip.tracked == nil {
-		gossip.presumedUntil = gossip.now() + presenceTimeout
-	} else if bytes.Equal(trackedHash, gossip.trackedHash) {
+	if g.tracked == nil {
+		g.presumedUntil = g.now() + presenceTimeout
+	} else if bytes.Equal(trackedHash, g.trackedHash) {
 		return
 	}
 	var oldIndexes []int
 	for _, address := range slices.Concat(listAddresses(validators), joining) {
-		oldIndexes = append(oldIndexes, gossip.findTracked(address))
+		oldIndexes = append(oldIndexes, g.findTracked(address))
 	}
-	gossip.tracked, gossip.joining, gossip.trackedHash = validators, joining, trackedHash
-	gossip.voters, gossip.witnesses = gossip.voters.reorder(oldIndexes), gossip.witnesses.reorder(oldIndexes)
+	g.tracked, g.joining, g.trackedHash = validators, joining, trackedHash
+	g.voters, g.witnesses = g.voters.reorder(oldIndexes), g.witnesses.reorder(oldIndexes)
 }
 
 func listAddresses(validators *chain.ValidatorSet) []chain.Address {
@@ -92,101 +92,101 @@ func listAddresses(validators *chain.ValidatorSet) []chain.Address {
 }
 
 // findTracked returns the index of validator in the tables, or -1.
-func (presence *presence) findTracked(validator chain.Address) int {
-	if presence.tracked == nil {
+func (p *presence) findTracked(validator chain.Address) int {
+	if p.tracked == nil {
 		return -1
 	}
-	if index, isMember := presence.tracked.IndexOf(validator); isMember {
+	if index, isMember := p.tracked.IndexOf(validator); isMember {
 		return index
 	}
-	if offset := slices.Index(presence.joining, validator); offset >= 0 {
-		return presence.tracked.Len() + offset
+	if offset := slices.Index(p.joining, validator); offset >= 0 {
+		return p.tracked.Len() + offset
 	}
 	return -1
 }
 
-func (gossip *Gossip) markHeard(validator chain.Address, isVoting, isWitness bool) {
-	index, now := gossip.findTracked(validator), gossip.now()
+func (g *Gossip) markHeard(validator chain.Address, isVoting, isWitness bool) {
+	index, now := g.findTracked(validator), g.now()
 	if index >= 0 && isVoting {
-		gossip.voters.record(index, now, now)
+		g.voters.record(index, now, now)
 	}
 	if index >= 0 && isWitness {
-		gossip.witnesses.record(index, now, now)
+		g.witnesses.record(index, now, now)
 	}
 }
 
-func (gossip *Gossip) markOwnValidator() {
-	gossip.markHeard(gossip.Validator, gossip.isVoting, gossip.isWitness)
+func (g *Gossip) markOwnValidator() {
+	g.markHeard(g.Validator, g.isVoting, g.isWitness)
 }
 
-func (gossip *Gossip) markSender(peer *peerState, envelope *gossippb.Envelope) {
-	if gossip.detectPause(); gossip.now() >= gossip.backlogUntil {
-		gossip.markHeard(peer.Validator, envelope.IsVoting, envelope.IsWitness && peer.height <= gossip.current.height)
+func (g *Gossip) markSender(peer *peerState, envelope *gossippb.Envelope) {
+	if g.detectPause(); g.now() >= g.backlogUntil {
+		g.markHeard(peer.Validator, envelope.IsVoting, envelope.IsWitness && peer.height <= g.current.height)
 	}
 }
 
-func (gossip *Gossip) buildPresence(clock int64) *gossippb.Presence {
-	gossip.markOwnValidator()
-	report := &gossippb.Presence{Clock: clock, ValidatorsHash: gossip.trackedHash, Ages: gossip.voters.encodeAges(gossip.now())}
-	if gossip.isStalled() {
-		report.WitnessAges = gossip.witnesses.encodeAges(gossip.now())
+func (g *Gossip) buildPresence(clock int64) *gossippb.Presence {
+	g.markOwnValidator()
+	report := &gossippb.Presence{Clock: clock, ValidatorsHash: g.trackedHash, Ages: g.voters.encodeAges(g.now())}
+	if g.isStalled() {
+		report.WitnessAges = g.witnesses.encodeAges(g.now())
 	}
 	return report
 }
 
-func (gossip *Gossip) acceptPresence(peer *peerState, report *gossippb.Presence) {
-	if !bytes.Equal(report.ValidatorsHash, gossip.trackedHash) {
+func (g *Gossip) acceptPresence(peer *peerState, report *gossippb.Presence) {
+	if !bytes.Equal(report.ValidatorsHash, g.trackedHash) {
 		return
 	}
-	now := gossip.now()
+	now := g.now()
 	askedAt := min(max(0, time.Duration(report.Clock)), now)
-	gossip.voters.mergeAges(report.Ages, askedAt, now)
-	if peer.height <= gossip.current.height {
-		gossip.witnesses.mergeAges(report.WitnessAges, askedAt, now)
+	g.voters.mergeAges(report.Ages, askedAt, now)
+	if peer.height <= g.current.height {
+		g.witnesses.mergeAges(report.WitnessAges, askedAt, now)
 	}
-	gossip.updateReachability(false)
+	g.updateReachability(false)
 }
 
 // getPresenceHorizon returns the earliest time at which a sighting still counts as recent.
-func (gossip *Gossip) getPresenceHorizon() time.Duration {
-	return gossip.now() - presenceTimeout - (gossip.getRepairDelay() - minRepairDelay)
+func (g *Gossip) getPresenceHorizon() time.Duration {
+	return g.now() - presenceTimeout - (g.getRepairDelay() - minRepairDelay)
 }
 
-func (gossip *Gossip) updateReachability(isNewHeight bool) {
-	gossip.markOwnValidator()
-	horizon, isPresumed := gossip.getPresenceHorizon(), gossip.now() < gossip.presumedUntil
-	reachable := make(chain.Bitmap, (gossip.tracked.Len()+7)/8)
-	for index, entry := range gossip.voters[:gossip.tracked.Len()] {
+func (g *Gossip) updateReachability(isNewHeight bool) {
+	g.markOwnValidator()
+	horizon, isPresumed := g.getPresenceHorizon(), g.now() < g.presumedUntil
+	reachable := make(chain.Bitmap, (g.tracked.Len()+7)/8)
+	for index, entry := range g.voters[:g.tracked.Len()] {
 		if entry.heardAt >= horizon || isPresumed {
 			reachable.Set(index)
 		}
 	}
-	if isNewHeight || !bytes.Equal(reachable, gossip.reachable) {
-		gossip.reachable = reachable
-		height := gossip.current.height
-		gossip.events.push(func() { gossip.Handler.OnReachability(height, reachable) })
+	if isNewHeight || !bytes.Equal(reachable, g.reachable) {
+		g.reachable = reachable
+		height := g.current.height
+		g.events.push(func() { g.Handler.OnReachability(height, reachable) })
 	}
 }
 
-func (gossip *Gossip) isReachable(validator chain.Address) bool {
-	index, found := gossip.tracked.IndexOf(validator)
-	return !found || gossip.reachable.Has(index)
+func (g *Gossip) isReachable(validator chain.Address) bool {
+	index, found := g.tracked.IndexOf(validator)
+	return !found || g.reachable.Has(index)
 }
 
 // GetReachable returns the current validators that some node has heard within the last 2.5 seconds.
 // The bitmap must not be modified.
-func (gossip *Gossip) GetReachable() chain.Bitmap {
-	gossip.mutex.Lock()
-	defer gossip.mutex.Unlock()
-	return gossip.reachable
+func (g *Gossip) GetReachable() chain.Bitmap {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return g.reachable
 }
 
 // GetWitnesses returns the current validators that, at some time after New, had precommitted no block
 // at the current height or above.
-func (gossip *Gossip) GetWitnesses() (witnesses chain.Bitmap) {
-	gossip.runLocked(func() {
-		gossip.markOwnValidator()
-		for index, entry := range gossip.witnesses[:gossip.tracked.Len()] {
+func (g *Gossip) GetWitnesses() (witnesses chain.Bitmap) {
+	g.runLocked(func() {
+		g.markOwnValidator()
+		for index, entry := range g.witnesses[:g.tracked.Len()] {
 			if entry.heardAt >= 0 {
 				witnesses.Set(index)
 			}

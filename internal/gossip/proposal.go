@@ -20,9 +20,9 @@ type proposalState struct {
 
 // PublishProposal spreads this node's proposal and its block. parts is nil if it lacks the block.
 // Neither is delivered to the Handler.
-func (gossip *Gossip) PublishProposal(proposal chain.SignedMessage, parts *Parts) {
-	gossip.runLocked(func() {
-		state := gossip.getHeight(proposal.Height)
+func (g *Gossip) PublishProposal(proposal chain.SignedMessage, parts *Parts) {
+	g.runLocked(func() {
+		state := g.getHeight(proposal.Height)
 		if state == nil {
 			return
 		}
@@ -39,18 +39,18 @@ func (gossip *Gossip) PublishProposal(proposal chain.SignedMessage, parts *Parts
 			envelope.Proposals = []*chainpb.SignedMessage{proposal.ToProto()}
 		}
 		if envelope.SizeVT() > 0 {
-			gossip.sendEnvelope(envelope, gossip.host.Relays()...)
+			g.sendEnvelope(envelope, g.host.Relays()...)
 		}
 		if parts != nil {
 			block := state.getOrCreateBlock(proposal.Block)
 			block.parts, block.isComplete = parts, true
-			gossip.distributeShards(proposal, parts)
+			g.distributeShards(proposal, parts)
 		}
 	})
 }
 
-func (round *roundState) findProposal(message chain.Message) *proposalState {
-	for _, proposal := range round.proposals {
+func (s *roundState) findProposal(message chain.Message) *proposalState {
+	for _, proposal := range s.proposals {
 		if proposal.Message == message {
 			return proposal
 		}
@@ -59,7 +59,7 @@ func (round *roundState) findProposal(message chain.Message) *proposalState {
 }
 
 // acceptProposal verifies and stores a proposal. It returns nil if the proposal is not tracked.
-func (gossip *Gossip) acceptProposal(wire *chainpb.SignedMessage) (*heightState, *proposalState, error) {
+func (g *Gossip) acceptProposal(wire *chainpb.SignedMessage) (*heightState, *proposalState, error) {
 	proposal, err := chain.SignedMessageFromProto(wire)
 	if err != nil {
 		return nil, nil, err
@@ -67,7 +67,7 @@ func (gossip *Gossip) acceptProposal(wire *chainpb.SignedMessage) (*heightState,
 	if proposal.Step != chain.StepProposal {
 		return nil, nil, fmt.Errorf("message %v is not a proposal", proposal.Position)
 	}
-	state := gossip.getHeight(proposal.Height)
+	state := g.getHeight(proposal.Height)
 	if state == nil || !state.admitsRound(proposal.Round) {
 		return nil, nil, nil
 	}
@@ -76,21 +76,21 @@ func (gossip *Gossip) acceptProposal(wire *chainpb.SignedMessage) (*heightState,
 		return state, known, nil
 	}
 	proposerIndex := state.validators.ProposerAt(proposal.Round)
-	if !proposal.Verify(gossip.ChainID, state.validators.At(proposerIndex).PublicKey) {
+	if !proposal.Verify(g.ChainID, state.validators.At(proposerIndex).PublicKey) {
 		return nil, nil, newSignatureError(state, proposal.Message, proposerIndex)
 	}
 	stored := &proposalState{SignedMessage: proposal}
 	round.proposals = append(round.proposals, stored)
-	gossip.deliverProposal(state, proposal)
+	g.deliverProposal(state, proposal)
 	if block := state.getOrCreateBlock(proposal.Block); !block.isComplete && block.fetchAt == 0 {
-		block.fetchAt = gossip.now() + gossip.getRepairDelay()
-		gossip.scheduleFetch()
+		block.fetchAt = g.now() + g.getRepairDelay()
+		g.scheduleFetch()
 	}
 	return state, stored, nil
 }
 
-func (gossip *Gossip) deliverProposal(state *heightState, proposal chain.SignedMessage) {
-	if state == gossip.current {
-		gossip.events.push(func() { gossip.Handler.OnProposal(proposal) })
+func (g *Gossip) deliverProposal(state *heightState, proposal chain.SignedMessage) {
+	if state == g.current {
+		g.events.push(func() { g.Handler.OnProposal(proposal) })
 	}
 }

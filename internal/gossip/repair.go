@@ -27,35 +27,35 @@ type repair struct {
 }
 
 // sendInventory sends this node's inventory to up to count of candidates that owe no answer.
-func (gossip *Gossip) sendInventory(candidates []p2p.ID, count int) {
+func (g *Gossip) sendInventory(candidates []p2p.ID, count int) {
 	var recipients []p2p.ID
-	now := gossip.now()
+	now := g.now()
 	for _, id := range selectRandom(candidates, len(candidates)) {
-		if peer := gossip.peers[id]; len(recipients) < count && peer != nil && (peer.inventorySentAt == 0 || now-peer.inventorySentAt > inventoryTimeout) {
+		if peer := g.peers[id]; len(recipients) < count && peer != nil && (peer.inventorySentAt == 0 || now-peer.inventorySentAt > inventoryTimeout) {
 			peer.inventorySentAt, recipients = now, append(recipients, id)
 		}
 	}
 	if len(recipients) > 0 {
-		gossip.sendEnvelope(&gossippb.Envelope{Inventory: gossip.buildInventory()}, recipients...)
+		g.sendEnvelope(&gossippb.Envelope{Inventory: g.buildInventory()}, recipients...)
 	}
 }
 
 // postponeRepair is called when a bundle completes a threshold, which shows that the usual path works.
-func (gossip *Gossip) postponeRepair() {
-	gossip.stalledAt = max(gossip.stalledAt, gossip.now()+gossip.getRepairDelay())
+func (g *Gossip) postponeRepair() {
+	g.stalledAt = max(g.stalledAt, g.now()+g.getRepairDelay())
 }
 
 // scheduleRepair sets when the new current height counts as stalled. A node that has just started
 // or caught up has missed whatever was sent before, so it repairs at once.
-func (gossip *Gossip) scheduleRepair() {
-	gossip.stalledAt = gossip.now()
-	if gossip.previous != nil && gossip.previous.committedAt > 0 {
-		gossip.stalledAt = max(gossip.stalledAt, gossip.previous.committedAt+gossip.params.BlockInterval()) + gossip.getRepairDelay()
+func (g *Gossip) scheduleRepair() {
+	g.stalledAt = g.now()
+	if g.previous != nil && g.previous.committedAt > 0 {
+		g.stalledAt = max(g.stalledAt, g.previous.committedAt+g.params.BlockInterval()) + g.getRepairDelay()
 	}
 }
 
-func (gossip *Gossip) isStalled() bool {
-	return gossip.current.commit == nil && gossip.now() >= gossip.stalledAt
+func (g *Gossip) isStalled() bool {
+	return g.current.commit == nil && g.now() >= g.stalledAt
 }
 
 func summarize(tally *tally) *gossippb.VoteSummary {
@@ -64,11 +64,11 @@ func summarize(tally *tally) *gossippb.VoteSummary {
 
 // buildInventory verifies every pending vote first: an inventory must not hide a valid vote behind
 // a forged one, and a stalled round may be waiting for any of them.
-func (gossip *Gossip) buildInventory() *gossippb.Inventory {
-	state := gossip.current
+func (g *Gossip) buildInventory() *gossippb.Inventory {
+	state := g.current
 	inventory := &gossippb.Inventory{Round: state.enteredRound}
 	for _, round := range slices.Backward(state.listRounds()) {
-		gossip.verifyRound(state, round)
+		g.verifyRound(state, round)
 		inventory.HasProposal = inventory.HasProposal || round.number == state.enteredRound && len(round.proposals) > 0
 		for _, tally := range round.tallies[:min(len(round.tallies), maxEnvelopeGroups-len(inventory.Votes))] {
 			inventory.Votes = append(inventory.Votes, summarize(tally))
@@ -79,7 +79,7 @@ func (gossip *Gossip) buildInventory() *gossippb.Inventory {
 
 // answerInventory adds to reply what the peer lacks and, if this node lacks something in turn, its
 // own inventory.
-func (gossip *Gossip) answerInventory(peer *peerState, inventory *gossippb.Inventory, reply *gossippb.Envelope) error {
+func (g *Gossip) answerInventory(peer *peerState, inventory *gossippb.Inventory, reply *gossippb.Envelope) error {
 	held := make(map[chain.Message]chain.Bitmap, len(inventory.Votes))
 	for _, summary := range inventory.Votes {
 		message, err := chain.MessageFromProto(summary.Message)
@@ -89,18 +89,18 @@ func (gossip *Gossip) answerInventory(peer *peerState, inventory *gossippb.Inven
 		held[message] = summary.Signers
 	}
 	reply.AnswersInventory = !inventory.IsReply
-	if state := gossip.getHeight(peer.height); state != nil && gossip.answerLimiter.Tokens() > 0 {
-		gossip.appendMissing(state, inventory, held, reply)
-		gossip.answerLimiter.ReserveN(time.Now(), reply.SizeVT())
+	if state := g.getHeight(peer.height); state != nil && g.answerLimiter.Tokens() > 0 {
+		g.appendMissing(state, inventory, held, reply)
+		g.answerLimiter.ReserveN(time.Now(), reply.SizeVT())
 	}
-	if !inventory.IsReply && gossip.current.commit == nil && gossip.isPeerAhead(peer, inventory, held) {
-		reply.Inventory = gossip.buildInventory()
+	if !inventory.IsReply && g.current.commit == nil && g.isPeerAhead(peer, inventory, held) {
+		reply.Inventory = g.buildInventory()
 		reply.Inventory.IsReply = true
 	}
 	return nil
 }
 
-func (gossip *Gossip) appendMissing(state *heightState, inventory *gossippb.Inventory, held map[chain.Message]chain.Bitmap, reply *gossippb.Envelope) {
+func (g *Gossip) appendMissing(state *heightState, inventory *gossippb.Inventory, held map[chain.Message]chain.Bitmap, reply *gossippb.Envelope) {
 	if commit := state.commit; commit != nil {
 		if !state.validators.HasQuorum(state.validators.SumPower(held[commit.Message])) {
 			// The whole quorum, since a peer in a distant round discards fewer than a third of the votes.
@@ -119,7 +119,7 @@ func (gossip *Gossip) appendMissing(state *heightState, inventory *gossippb.Inve
 		for _, tally := range round.tallies {
 			endsRound := round.number == lastEnded && round.number >= inventory.Round && round.ended.matches(tally.Message)
 			if endsRound || isUseful(tally.Message, tally.quorum.isMet, max(inventory.Round, lastEnded+1)) {
-				gossip.appendMissingVotes(state, tally, held[tally.Message], reply)
+				g.appendMissingVotes(state, tally, held[tally.Message], reply)
 			}
 		}
 	}
@@ -135,14 +135,14 @@ func isUseful(message chain.Message, hasQuorum bool, round int32) bool {
 	return message.Round >= round || !message.Block.IsNil() && (hasQuorum || message.Round == round-1)
 }
 
-func (gossip *Gossip) appendMissingVotes(state *heightState, tally *tally, held chain.Bitmap, reply *gossippb.Envelope) {
-	gossip.verifyPending(state, state.rounds[tally.Round], tally, tally.pending.Without(held))
+func (g *Gossip) appendMissingVotes(state *heightState, tally *tally, held chain.Bitmap, reply *gossippb.Envelope) {
+	g.verifyPending(state, state.rounds[tally.Round], tally, tally.pending.Without(held))
 	appendVotes(reply, tally.selectVerified(tally.verified.Without(held)))
 }
 
 // isPeerAhead reports whether the peer would answer this node's inventory with anything.
-func (gossip *Gossip) isPeerAhead(peer *peerState, inventory *gossippb.Inventory, held map[chain.Message]chain.Bitmap) bool {
-	state := gossip.current
+func (g *Gossip) isPeerAhead(peer *peerState, inventory *gossippb.Inventory, held map[chain.Message]chain.Bitmap) bool {
+	state := g.current
 	if peer.height != state.height {
 		return peer.height == state.height+1
 	}

@@ -54,65 +54,65 @@ func newRouting(handler Handler) routing {
 
 // RegisterTopic installs the receiver of a topic, which runs on the Handler's goroutine. Relays do
 // not inspect payloads, so an error is logged and blames no peer.
-func (gossip *Gossip) RegisterTopic(topic Topic, receive func(payload []byte) error) {
-	gossip.mutex.Lock()
-	defer gossip.mutex.Unlock()
-	if gossip.topics[topic] != nil {
+func (g *Gossip) RegisterTopic(topic Topic, receive func(payload []byte) error) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if g.topics[topic] != nil {
 		panic(fmt.Sprintf("gossip topic %d is already registered", topic))
 	}
-	gossip.topics[topic] = receive
+	g.topics[topic] = receive
 }
 
 // SendRecovery is SendToValidator for the payloads that Handler.OnRecovery receives.
-func (gossip *Gossip) SendRecovery(to chain.Address, payload []byte) {
-	gossip.SendToValidator(recoveryTopic, to, payload)
+func (g *Gossip) SendRecovery(to chain.Address, payload []byte) {
+	g.SendToValidator(recoveryTopic, to, payload)
 }
 
 // SendToValidator sends payload to every node of a validator, or to every node if to is zero. That
 // includes this node if it matches. Delivery is best effort, so the caller repeats as needed.
-func (gossip *Gossip) SendToValidator(topic Topic, to chain.Address, payload []byte) {
+func (g *Gossip) SendToValidator(topic Topic, to chain.Address, payload []byte) {
 	if len(payload) > MaxRoutedPayloadBytes {
-		gossip.Logger.Error("routed payload is too large", "topic", topic, "bytes", len(payload), "limit", MaxRoutedPayloadBytes)
+		g.Logger.Error("routed payload is too large", "topic", topic, "bytes", len(payload), "limit", MaxRoutedPayloadBytes)
 		return
 	}
-	gossip.runLocked(func() {
+	g.runLocked(func() {
 		message := &gossippb.Routed{Nonce: rand.Uint64(), Topic: uint32(topic), RemainingHops: maxRouteHops, Payload: payload}
-		recipients := mergeRecipients(gossip.host.Relays(), gossip.listSubscribers())
+		recipients := mergeRecipients(g.host.Relays(), g.listSubscribers())
 		if to != (chain.Address{}) {
 			message.Destination = to[:]
-			recipients = mergeRecipients(selectRandom(gossip.host.Relays(), routeCount), gossip.host.GetValidatorPeers(to))
+			recipients = mergeRecipients(selectRandom(g.host.Relays(), routeCount), g.host.GetValidatorPeers(to))
 		}
-		gossip.markSeen(message)
-		gossip.deliverRouted(message, to)
+		g.markSeen(message)
+		g.deliverRouted(message, to)
 		encoded := chain.MustMarshal(message)
 		for _, recipient := range recipients {
-			gossip.host.Send(recipient, routingChannel, encoded)
+			g.host.Send(recipient, routingChannel, encoded)
 		}
 	})
 }
 
 // markSeen reports whether message is new.
-func (gossip *Gossip) markSeen(message *gossippb.Routed) bool {
-	key := maphash.Bytes(gossip.seed, message.Payload) ^
-		maphash.Comparable(gossip.seed, [...]uint64{message.Nonce, uint64(message.Topic), maphash.Bytes(gossip.seed, message.Destination)})
-	isNew := !gossip.seen.Contains(key)
-	gossip.seen.Add(key, struct{}{})
+func (g *Gossip) markSeen(message *gossippb.Routed) bool {
+	key := maphash.Bytes(g.seed, message.Payload) ^
+		maphash.Comparable(g.seed, [...]uint64{message.Nonce, uint64(message.Topic), maphash.Bytes(g.seed, message.Destination)})
+	isNew := !g.seen.Contains(key)
+	g.seen.Add(key, struct{}{})
 	return isNew
 }
 
-func (gossip *Gossip) deliverRouted(message *gossippb.Routed, destination chain.Address) {
+func (g *Gossip) deliverRouted(message *gossippb.Routed, destination chain.Address) {
 	topic := Topic(message.Topic)
-	if receive := gossip.topics[topic]; receive != nil && (len(message.Destination) == 0 || destination == gossip.Validator) {
+	if receive := g.topics[topic]; receive != nil && (len(message.Destination) == 0 || destination == g.Validator) {
 		payload := bytes.Clone(message.Payload)
-		gossip.events.pushOptional(len(payload), func() {
+		g.events.pushOptional(len(payload), func() {
 			if err := receive(payload); err != nil {
-				gossip.Logger.Debug("refused a routed payload", "topic", topic, "reason", err)
+				g.Logger.Debug("refused a routed payload", "topic", topic, "reason", err)
 			}
 		})
 	}
 }
 
-func (gossip *Gossip) handleRouted(peer *peerState, payload []byte) error {
+func (g *Gossip) handleRouted(peer *peerState, payload []byte) error {
 	var message gossippb.Routed
 	if err := message.UnmarshalVTUnsafe(payload); err != nil {
 		return err
@@ -127,18 +127,18 @@ func (gossip *Gossip) handleRouted(peer *peerState, payload []byte) error {
 			return err
 		}
 	}
-	if isBroadcast && !peer.allowBroadcast(len(payload)) || !gossip.markSeen(&message) {
+	if isBroadcast && !peer.allowBroadcast(len(payload)) || !g.markSeen(&message) {
 		return nil
 	}
-	gossip.deliverRouted(&message, destination)
-	recipients := gossip.host.GetValidatorPeers(destination)
+	g.deliverRouted(&message, destination)
+	recipients := g.host.GetValidatorPeers(destination)
 	switch {
 	case isBroadcast:
-		recipients = gossip.listSubscribers()
-	case message.RemainingHops == 0 || destination == gossip.Validator && !gossip.isRelay():
+		recipients = g.listSubscribers()
+	case message.RemainingHops == 0 || destination == g.Validator && !g.isRelay():
 		return nil
-	case len(recipients) == 0 && destination != gossip.Validator && gossip.isReachable(destination):
-		recipients = selectRandom(gossip.host.Relays(), routeCount)
+	case len(recipients) == 0 && destination != g.Validator && g.isReachable(destination):
+		recipients = selectRandom(g.host.Relays(), routeCount)
 	}
 	if len(recipients) == 0 {
 		return nil
@@ -147,15 +147,15 @@ func (gossip *Gossip) handleRouted(peer *peerState, payload []byte) error {
 	encoded := chain.MustMarshal(&message)
 	for _, recipient := range recipients {
 		if recipient != peer.ID {
-			gossip.host.Send(recipient, routingChannel, encoded)
+			g.host.Send(recipient, routingChannel, encoded)
 		}
 	}
 	return nil
 }
 
-func (peer *peerRouting) allowBroadcast(payloadBytes int) bool {
-	if peer.broadcastLimiter == nil {
-		peer.broadcastLimiter = rate.NewLimiter(broadcastBytesPerSecond, broadcastBurstBytes)
+func (r *peerRouting) allowBroadcast(payloadBytes int) bool {
+	if r.broadcastLimiter == nil {
+		r.broadcastLimiter = rate.NewLimiter(broadcastBytesPerSecond, broadcastBurstBytes)
 	}
-	return peer.broadcastLimiter.AllowN(time.Now(), payloadBytes+broadcastOverheadBytes)
+	return r.broadcastLimiter.AllowN(time.Now(), payloadBytes+broadcastOverheadBytes)
 }

@@ -29,9 +29,9 @@ func selectRandom[Item any](items []Item, count int) []Item {
 	return selectConsecutive(items, uint64(rand.Uint32()), count)
 }
 
-func (gossip *Gossip) selectRandomPeers(count int) []p2p.ID {
+func (g *Gossip) selectRandomPeers(count int) []p2p.ID {
 	var ids []p2p.ID
-	for _, peer := range selectRandom(gossip.host.Peers(), count) {
+	for _, peer := range selectRandom(g.host.Peers(), count) {
 		ids = append(ids, peer.ID)
 	}
 	return ids

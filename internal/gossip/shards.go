@@ -35,8 +35,8 @@ type blockAssembly struct {
 	attemptCount int
 }
 
-func (state *heightState) findBlock(id chain.BlockID) *blockAssembly {
-	for _, block := range state.blocks {
+func (s *heightState) findBlock(id chain.BlockID) *blockAssembly {
+	for _, block := range s.blocks {
 		if block.id == id {
 			return block
 		}
@@ -44,22 +44,22 @@ func (state *heightState) findBlock(id chain.BlockID) *blockAssembly {
 	return nil
 }
 
-func (state *heightState) getOrCreateBlock(id chain.BlockID) *blockAssembly {
-	if block := state.findBlock(id); block != nil {
+func (s *heightState) getOrCreateBlock(id chain.BlockID) *blockAssembly {
+	if block := s.findBlock(id); block != nil {
 		return block
 	}
-	if len(state.blocks) >= maxBlocksPerHeight {
-		oldest := max(0, slices.IndexFunc(state.blocks, func(block *blockAssembly) bool { return block.isComplete || !block.isRequested }))
-		state.blocks = slices.Delete(state.blocks, oldest, oldest+1)
+	if len(s.blocks) >= maxBlocksPerHeight {
+		oldest := max(0, slices.IndexFunc(s.blocks, func(block *blockAssembly) bool { return block.isComplete || !block.isRequested }))
+		s.blocks = slices.Delete(s.blocks, oldest, oldest+1)
 	}
 	block := &blockAssembly{id: id}
-	state.blocks = append(state.blocks, block)
+	s.blocks = append(s.blocks, block)
 	return block
 }
 
 // distributeShards is the first hop: each shard goes to one relay per lane.
-func (gossip *Gossip) distributeShards(proposal chain.SignedMessage, parts *Parts) {
-	relays := gossip.host.Relays()
+func (g *Gossip) distributeShards(proposal chain.SignedMessage, parts *Parts) {
+	relays := g.host.Relays()
 	if len(relays) == 0 {
 		return
 	}
@@ -74,22 +74,22 @@ func (gossip *Gossip) distributeShards(proposal chain.SignedMessage, parts *Part
 			Proposal: proposal.ToProto(), Manifest: parts.manifest, Index: uint32(index), Data: parts.shards[index],
 			Lane: uint32(assignment % laneCount), LaneCount: uint32(laneCount),
 		}
-		if relay := relays[(offset+assignment)%len(relays)]; relay != gossip.host.ID() {
-			gossip.host.Send(relay, shardChannel, chain.MustMarshal(shard))
+		if relay := relays[(offset+assignment)%len(relays)]; relay != g.host.ID() {
+			g.host.Send(relay, shardChannel, chain.MustMarshal(shard))
 		} else {
-			gossip.forwardShard(shard, parts.Count, relay)
+			g.forwardShard(shard, parts.Count, relay)
 		}
 	}
 }
 
 // forwardShard is the second hop: to the peers in the shard's lane, except its source.
-func (gossip *Gossip) forwardShard(shard *gossippb.Shard, shardCount uint32, source p2p.ID) {
-	recipients := orderRecipients(gossip.host.Peers(), len(gossip.host.Relays()), shard, shardCount)
+func (g *Gossip) forwardShard(shard *gossippb.Shard, shardCount uint32, source p2p.ID) {
+	recipients := orderRecipients(g.host.Peers(), len(g.host.Relays()), shard, shardCount)
 	shard.Lane, shard.LaneCount = 0, 0
 	payload := chain.MustMarshal(shard)
 	for _, recipient := range recipients {
 		if recipient != source {
-			gossip.host.Send(recipient, shardChannel, payload)
+			g.host.Send(recipient, shardChannel, payload)
 		}
 	}
 }
@@ -117,7 +117,7 @@ func orderRecipients(peers []p2p.Peer, relayCount int, shard *gossippb.Shard, sh
 	return slices.Concat(turns...)
 }
 
-func (gossip *Gossip) handleShard(peer *peerState, payload []byte) error {
+func (g *Gossip) handleShard(peer *peerState, payload []byte) error {
 	var shard gossippb.Shard
 	if err := shard.UnmarshalVTUnsafe(payload); err != nil {
 		return err
@@ -125,12 +125,12 @@ func (gossip *Gossip) handleShard(peer *peerState, payload []byte) error {
 	if shard.Index >= maxShardCount || shard.LaneCount > maxLaneCount || shard.Lane >= max(1, shard.LaneCount) {
 		return fmt.Errorf("shard %d in lane %d of %d is out of range", shard.Index, shard.Lane, shard.LaneCount)
 	}
-	state, proposal, block, err := gossip.locateShard(&shard)
+	state, proposal, block, err := g.locateShard(&shard)
 	if block == nil || block.isInvalid {
 		return err
 	}
 	if block.parts == nil {
-		if block.parts, err = newEmptyParts(block.id, shard.Manifest, gossip.params.MaxBlockBytes); err != nil {
+		if block.parts, err = newEmptyParts(block.id, shard.Manifest, g.params.MaxBlockBytes); err != nil {
 			return err
 		}
 	}
@@ -145,52 +145,52 @@ func (gossip *Gossip) handleShard(peer *peerState, payload []byte) error {
 	if mustForward {
 		proposal.forwarded[shard.LaneCount-1][shard.Lane] |= 1 << shard.Index
 		// Only verified fields are passed on, or the next node would blame this one for the rest.
-		gossip.forwardShard(&gossippb.Shard{
+		g.forwardShard(&gossippb.Shard{
 			Proposal: proposal.ToProto(), Manifest: block.parts.manifest, Index: shard.Index, Data: shard.Data, Lane: shard.Lane, LaneCount: shard.LaneCount,
 		}, block.parts.Count, peer.ID)
 	}
 	if isMissing {
-		gossip.storeShard(state, block, &shard)
+		g.storeShard(state, block, &shard)
 	}
 	return nil
 }
 
 // locateShard returns the block that shard belongs to, or nil if this node has no use for it.
-func (gossip *Gossip) locateShard(shard *gossippb.Shard) (*heightState, *proposalState, *blockAssembly, error) {
+func (g *Gossip) locateShard(shard *gossippb.Shard) (*heightState, *proposalState, *blockAssembly, error) {
 	if shard.Proposal != nil {
-		state, proposal, err := gossip.acceptProposal(shard.Proposal)
+		state, proposal, err := g.acceptProposal(shard.Proposal)
 		if proposal == nil {
 			return nil, nil, nil, err
 		}
 		return state, proposal, state.getOrCreateBlock(proposal.Block), nil
 	}
 	id, err := chain.BlockIDFromProto(shard.Id)
-	if state := gossip.getHeight(shard.Height); err == nil && state != nil {
+	if state := g.getHeight(shard.Height); err == nil && state != nil {
 		return state, nil, state.findBlock(id), nil
 	}
 	return nil, nil, nil, err
 }
 
-func (gossip *Gossip) storeShard(state *heightState, block *blockAssembly, shard *gossippb.Shard) {
+func (g *Gossip) storeShard(state *heightState, block *blockAssembly, shard *gossippb.Shard) {
 	if !block.parts.addShard(shard.Index, shard.Data) {
 		// While shards keep arriving, a request would only compete with them for bandwidth.
-		block.fetchAt = gossip.now() + gossip.getRepairDelay()
+		block.fetchAt = g.now() + g.getRepairDelay()
 		return
 	}
 	block.fetchAt = 0
 	if err := block.parts.restore(); err != nil {
-		gossip.Logger.Warn("discarding proposed block", "height", state.height, "block", block.id, "reason", err)
+		g.Logger.Warn("discarding proposed block", "height", state.height, "block", block.id, "reason", err)
 		block.parts, block.isInvalid = nil, true
 	} else {
 		block.isComplete = true
-		gossip.deliverBlock(state, block)
+		g.deliverBlock(state, block)
 	}
-	gossip.scheduleFetch()
+	g.scheduleFetch()
 }
 
-func (gossip *Gossip) deliverBlock(state *heightState, block *blockAssembly) {
-	if state == gossip.current && block.isComplete {
+func (g *Gossip) deliverBlock(state *heightState, block *blockAssembly) {
+	if state == g.current && block.isComplete {
 		encoded := block.parts.getEncoded()
-		gossip.events.push(func() { gossip.Handler.OnBlock(state.height, block.id, encoded) })
+		g.events.push(func() { g.Handler.OnBlock(state.height, block.id, encoded) })
 	}
 }

@@ -22,16 +22,16 @@ type sighting struct {
 // sightings has one entry per tracked validator.
 type sightings []sighting
 
-func (table sightings) record(index int, heardAt, now time.Duration) {
-	if heardAt > table[index].heardAt {
-		table[index] = sighting{heardAt: heardAt, reportedAt: now}
+func (s sightings) record(index int, heardAt, now time.Duration) {
+	if heardAt > s[index].heardAt {
+		s[index] = sighting{heardAt: heardAt, reportedAt: now}
 	}
 }
 
 // encodeAges rounds each age up.
-func (table sightings) encodeAges(now time.Duration) []byte {
-	ages := make([]byte, len(table))
-	for index, entry := range table {
+func (s sightings) encodeAges(now time.Duration) []byte {
+	ages := make([]byte, len(s))
+	for index, entry := range s {
 		ages[index] = byte(min(unknownAge, math.Ceil(math.Sqrt(float64(now-entry.heardAt)/float64(ageUnit)))))
 	}
 	return ages
@@ -39,24 +39,24 @@ func (table sightings) encodeAges(now time.Duration) []byte {
 
 // mergeAges counts the ages from askedAt, when this node asked, not from when the answer arrived.
 // Otherwise each hop would hide its transit time, and a loop could keep a dead validator fresh.
-func (table sightings) mergeAges(ages []byte, askedAt, now time.Duration) {
-	if len(ages) != len(table) {
+func (s sightings) mergeAges(ages []byte, askedAt, now time.Duration) {
+	if len(ages) != len(s) {
 		return
 	}
 	for index, age := range ages {
 		if age != unknownAge {
-			table.record(index, askedAt-time.Duration(age)*time.Duration(age)*ageUnit, now)
+			s.record(index, askedAt-time.Duration(age)*time.Duration(age)*ageUnit, now)
 		}
 	}
 }
 
 // reorder returns the table whose entry i is entry oldIndexes[i] of this one, or empty where that is negative.
-func (table sightings) reorder(oldIndexes []int) sightings {
+func (s sightings) reorder(oldIndexes []int) sightings {
 	reordered := make(sightings, len(oldIndexes))
 	for index, oldIndex := range oldIndexes {
 		reordered[index] = sighting{heardAt: neverHeard, reportedAt: neverHeard}
 		if oldIndex >= 0 {
-			reordered[index] = table[oldIndex]
+			reordered[index] = s[oldIndex]
 		}
 	}
 	return reordered

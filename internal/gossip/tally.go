@@ -27,27 +27,27 @@ type tally struct {
 	quorum *threshold
 }
 
-func (tally *tally) has(index int) bool { return tally.verified.Has(index) || tally.pending.Has(index) }
+func (t *tally) has(index int) bool { return t.verified.Has(index) || t.pending.Has(index) }
 
-func (tally *tally) markCollected(signers chain.Bitmap) {
-	tally.unforwarded.Merge(signers.Without(tally.collected))
-	tally.collected.Merge(signers)
+func (t *tally) markCollected(signers chain.Bitmap) {
+	t.unforwarded.Merge(signers.Without(t.collected))
+	t.collected.Merge(signers)
 }
 
 // selectVerified returns the verified votes among signers.
-func (tally *tally) selectVerified(signers chain.Bitmap) *chain.VoteGroup {
-	group := &chain.VoteGroup{Message: tally.Message, Signatures: make([]chain.Signature, 0, signers.Count())}
+func (t *tally) selectVerified(signers chain.Bitmap) *chain.VoteGroup {
+	group := &chain.VoteGroup{Message: t.Message, Signatures: make([]chain.Signature, 0, signers.Count())}
 	for index := range signers.All() {
-		if tally.verified.Has(index) {
+		if t.verified.Has(index) {
 			group.Signers.Set(index)
-			group.Signatures = append(group.Signatures, tally.votes[index].signature)
+			group.Signatures = append(group.Signatures, t.votes[index].signature)
 		}
 	}
 	return group
 }
 
-func (tally *tally) getVote(index int) chain.SignedMessage {
-	return chain.SignedMessage{Message: tally.Message, Signature: tally.votes[index].signature}
+func (t *tally) getVote(index int) chain.SignedMessage {
+	return chain.SignedMessage{Message: t.Message, Signature: t.votes[index].signature}
 }
 
 // threshold is a condition on which consensus acts. Signatures stay unverified until the votes that
@@ -62,8 +62,8 @@ type threshold struct {
 	isMet          bool
 }
 
-func (threshold *threshold) isSatisfiedBy(validators *chain.ValidatorSet, power int64) bool {
-	if threshold.needsQuorum {
+func (t *threshold) isSatisfiedBy(validators *chain.ValidatorSet, power int64) bool {
+	if t.needsQuorum {
 		return validators.HasQuorum(power)
 	}
 	return 3*power >= validators.TotalPower()
@@ -91,8 +91,8 @@ func newRoundState(number int32) *roundState {
 	}}
 }
 
-func (round *roundState) findTally(message chain.Message) *tally {
-	for _, tally := range round.tallies {
+func (s *roundState) findTally(message chain.Message) *tally {
+	for _, tally := range s.tallies {
 		if tally.Message == message {
 			return tally
 		}
@@ -100,18 +100,18 @@ func (round *roundState) findTally(message chain.Message) *tally {
 	return nil
 }
 
-func (round *roundState) addTally(chainID string, message chain.Message, capacity int) *tally {
+func (s *roundState) addTally(chainID string, message chain.Message, capacity int) *tally {
 	quorum := &threshold{needsQuorum: true, matches: func(vote chain.Message) bool { return vote == message }}
 	added := &tally{Message: message, signBytes: message.SignBytes(chainID), votes: make(map[int]storedVote, capacity), quorum: quorum}
-	round.tallies = append(round.tallies, added)
+	s.tallies = append(s.tallies, added)
 	// The quorum of one message comes first: its votes then also meet the broader thresholds.
-	round.thresholds = slices.Insert(round.thresholds, 0, quorum)
+	s.thresholds = slices.Insert(s.thresholds, 0, quorum)
 	return added
 }
 
 // findQuorum returns the tally of step that holds a verified quorum, or nil.
-func (round *roundState) findQuorum(step chain.Step) *tally {
-	for _, tally := range round.tallies {
+func (s *roundState) findQuorum(step chain.Step) *tally {
+	for _, tally := range s.tallies {
 		if tally.Step == step && tally.quorum.isMet {
 			return tally
 		}
@@ -119,17 +119,17 @@ func (round *roundState) findQuorum(step chain.Step) *tally {
 	return nil
 }
 
-func (round *roundState) findPolka() *tally {
-	if polka := round.findQuorum(chain.StepPrevote); polka != nil && !polka.Block.IsNil() {
+func (s *roundState) findPolka() *tally {
+	if polka := s.findQuorum(chain.StepPrevote); polka != nil && !polka.Block.IsNil() {
 		return polka
 	}
 	return nil
 }
 
 // listRivals returns the other tallies of the same step that hold a vote of validator index.
-func (round *roundState) listRivals(message chain.Message, index int) []*tally {
+func (s *roundState) listRivals(message chain.Message, index int) []*tally {
 	var rivals []*tally
-	for _, other := range round.tallies {
+	for _, other := range s.tallies {
 		if other.Step == message.Step && other.has(index) && other.Message != message {
 			rivals = append(rivals, other)
 		}
@@ -138,8 +138,8 @@ func (round *roundState) listRivals(message chain.Message, index int) []*tally {
 }
 
 // addCandidate counts a newly stored vote toward each threshold that it matches.
-func (round *roundState) addCandidate(validators *chain.ValidatorSet, message chain.Message, index int) {
-	for _, threshold := range round.thresholds {
+func (s *roundState) addCandidate(validators *chain.ValidatorSet, message chain.Message, index int) {
+	for _, threshold := range s.thresholds {
 		if !threshold.isMet && !threshold.candidates.Has(index) && threshold.matches(message) {
 			threshold.candidates.Set(index)
 			threshold.candidatePower += validators.At(index).Power
@@ -148,10 +148,10 @@ func (round *roundState) addCandidate(validators *chain.ValidatorSet, message ch
 }
 
 // recountCandidates is needed after a vote was removed.
-func (round *roundState) recountCandidates(validators *chain.ValidatorSet) {
-	for _, threshold := range round.thresholds {
+func (s *roundState) recountCandidates(validators *chain.ValidatorSet) {
+	for _, threshold := range s.thresholds {
 		threshold.candidates = nil
-		for _, tally := range round.tallies {
+		for _, tally := range s.tallies {
 			if threshold.matches(tally.Message) {
 				threshold.candidates.Merge(tally.verified)
 				threshold.candidates.Merge(tally.pending)

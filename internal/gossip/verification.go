@@ -7,13 +7,13 @@ import (
 
 // evaluateRound verifies the votes that consensus needs now, and publishes each completed threshold.
 // purpose is that of the votes that have just been stored.
-func (gossip *Gossip) evaluateRound(state *heightState, round *roundState, purpose gossippb.Purpose) {
-	if round.number > state.enteredRound && state == gossip.current {
-		gossip.verifyRound(state, round) // A third of any votes moves consensus to this round.
+func (g *Gossip) evaluateRound(state *heightState, round *roundState, purpose gossippb.Purpose) {
+	if round.number > state.enteredRound && state == g.current {
+		g.verifyRound(state, round) // A third of any votes moves consensus to this round.
 	}
 	var completed []*threshold
 	for _, threshold := range round.thresholds {
-		if !threshold.isMet && gossip.completeThreshold(state, round, threshold) {
+		if !threshold.isMet && g.completeThreshold(state, round, threshold) {
 			threshold.isMet = true
 			completed = append(completed, threshold)
 		}
@@ -24,24 +24,24 @@ func (gossip *Gossip) evaluateRound(state *heightState, round *roundState, purpo
 		}
 		if commit := round.findQuorum(chain.StepPrecommit); state.commit == nil && commit != nil && !commit.Block.IsNil() {
 			state.rounds[round.number] = round // The window may have just moved past it.
-			state.commit, state.committedAt = commit, gossip.now()
+			state.commit, state.committedAt = commit, g.now()
 		}
-		gossip.publishBundle(round, completed, purpose)
-		gossip.confirmOwnVotes()
-		if purpose == gossippb.Purpose_PURPOSE_BUNDLE && state == gossip.current {
-			gossip.postponeRepair()
+		g.publishBundle(round, completed, purpose)
+		g.confirmOwnVotes()
+		if purpose == gossippb.Purpose_PURPOSE_BUNDLE && state == g.current {
+			g.postponeRepair()
 		}
 	}
-	if state.commit != nil && state.commit.pending.Count() > 0 && gossip.isProposerAfter(state) {
-		gossip.verifyCommit(state)
+	if state.commit != nil && state.commit.pending.Count() > 0 && g.isProposerAfter(state) {
+		g.verifyCommit(state)
 	}
-	gossip.spreadProposerSkip(state, round, purpose)
-	gossip.scheduleForwarding(state, round)
+	g.spreadProposerSkip(state, round, purpose)
+	g.scheduleForwarding(state, round)
 }
 
 // completeThreshold verifies the fewest matching votes that meet threshold, and reports whether it
 // is met. Validators are ordered by descending power, so ascending index is heaviest first.
-func (gossip *Gossip) completeThreshold(state *heightState, round *roundState, threshold *threshold) bool {
+func (g *Gossip) completeThreshold(state *heightState, round *roundState, threshold *threshold) bool {
 	for threshold.isSatisfiedBy(state.validators, threshold.candidatePower) {
 		var matching []*tally
 		var verified, selected chain.Bitmap
@@ -62,25 +62,25 @@ func (gossip *Gossip) completeThreshold(state *heightState, round *roundState, t
 			}
 		}
 		for _, tally := range matching {
-			gossip.verifyPending(state, round, tally, selected)
+			g.verifyPending(state, round, tally, selected)
 		}
 	}
 	return false
 }
 
-func (gossip *Gossip) verifyRound(state *heightState, round *roundState) {
+func (g *Gossip) verifyRound(state *heightState, round *roundState) {
 	for _, tally := range round.tallies {
-		gossip.verifyPending(state, round, tally, tally.pending)
+		g.verifyPending(state, round, tally, tally.pending)
 	}
 }
 
-func (gossip *Gossip) verifyCommit(state *heightState) {
-	gossip.verifyPending(state, state.rounds[state.commit.Round], state.commit, state.commit.pending)
+func (g *Gossip) verifyCommit(state *heightState) {
+	g.verifyPending(state, state.rounds[state.commit.Round], state.commit, state.commit.pending)
 }
 
 // verifyPending verifies the pending votes among signers in one batch and delivers the valid ones.
 // An invalid vote is removed, and the peer that sent it is disconnected.
-func (gossip *Gossip) verifyPending(state *heightState, round *roundState, tally *tally, signers chain.Bitmap) {
+func (g *Gossip) verifyPending(state *heightState, round *roundState, tally *tally, signers chain.Bitmap) {
 	selected := signers.Without(signers.Without(tally.pending))
 	if len(selected) == 0 {
 		return
@@ -96,7 +96,7 @@ func (gossip *Gossip) verifyPending(state *heightState, round *roundState, tally
 		if areAllValid || verdicts[offset] {
 			tally.verified.Set(index)
 		} else {
-			gossip.host.Disconnect(*tally.votes[index].source, newSignatureError(state, tally.Message, index))
+			g.host.Disconnect(*tally.votes[index].source, newSignatureError(state, tally.Message, index))
 			delete(tally.votes, index)
 		}
 		offset++
@@ -104,5 +104,5 @@ func (gossip *Gossip) verifyPending(state *heightState, round *roundState, tally
 	if !areAllValid {
 		round.recountCandidates(state.validators)
 	}
-	gossip.deliverVotes(state, tally, selected)
+	g.deliverVotes(state, tally, selected)
 }

@@ -13,15 +13,15 @@ import (
 const maxVotesPerSlot = 2
 
 // acceptVotes stores the votes of an envelope and acts on the thresholds that they complete.
-func (gossip *Gossip) acceptVotes(peer *peerState, groups []*chain.VoteGroup, purpose gossippb.Purpose) error {
+func (g *Gossip) acceptVotes(peer *peerState, groups []*chain.VoteGroup, purpose gossippb.Purpose) error {
 	for len(groups) > 0 {
 		first := groups[0]
 		count := slices.IndexFunc(groups, func(group *chain.VoteGroup) bool { return group.Height != first.Height || group.Round != first.Round })
 		if count < 0 {
 			count = len(groups)
 		}
-		if state := gossip.getHeight(first.Height); state != nil {
-			if err := gossip.acceptRoundVotes(peer, state, groups[:count], purpose); err != nil {
+		if state := g.getHeight(first.Height); state != nil {
+			if err := g.acceptRoundVotes(peer, state, groups[:count], purpose); err != nil {
 				return err
 			}
 		}
@@ -31,7 +31,7 @@ func (gossip *Gossip) acceptVotes(peer *peerState, groups []*chain.VoteGroup, pu
 }
 
 // acceptRoundVotes handles groups that all belong to one round of state.
-func (gossip *Gossip) acceptRoundVotes(peer *peerState, state *heightState, groups []*chain.VoteGroup, purpose gossippb.Purpose) error {
+func (g *Gossip) acceptRoundVotes(peer *peerState, state *heightState, groups []*chain.VoteGroup, purpose gossippb.Purpose) error {
 	var signers chain.Bitmap
 	for _, group := range groups {
 		signers.Merge(group.Signers)
@@ -44,7 +44,7 @@ func (gossip *Gossip) acceptRoundVotes(peer *peerState, state *heightState, grou
 		if !state.validators.ExceedsOneThird(state.validators.SumPower(signers)) {
 			return nil
 		}
-		if err := state.validators.VerifyGroups(gossip.ChainID, groups...); err != nil {
+		if err := state.validators.VerifyGroups(g.ChainID, groups...); err != nil {
 			return err
 		}
 		state.advanceWindow(number)
@@ -52,7 +52,7 @@ func (gossip *Gossip) acceptRoundVotes(peer *peerState, state *heightState, grou
 	}
 	round := state.getOrCreateRound(number)
 	for _, group := range groups {
-		tally, err := gossip.storeVotes(state, round, group, source)
+		tally, err := g.storeVotes(state, round, group, source)
 		if err != nil {
 			return err
 		}
@@ -60,25 +60,25 @@ func (gossip *Gossip) acceptRoundVotes(peer *peerState, state *heightState, grou
 			continue
 		}
 		if source == nil {
-			gossip.deliverVotes(state, tally, group.Signers)
+			g.deliverVotes(state, tally, group.Signers)
 		}
 		if purpose == gossippb.Purpose_PURPOSE_AGGREGATE {
 			tally.markCollected(group.Signers)
 		}
 	}
-	gossip.evaluateRound(state, round, purpose)
+	g.evaluateRound(state, round, purpose)
 	return nil
 }
 
 // storeVotes adds group to its tally, which it returns unless no vote was admitted. A nil source
 // means that the votes are trusted.
-func (gossip *Gossip) storeVotes(state *heightState, round *roundState, group *chain.VoteGroup, source *peerState) (*tally, error) {
+func (g *Gossip) storeVotes(state *heightState, round *roundState, group *chain.VoteGroup, source *peerState) (*tally, error) {
 	tally := round.findTally(group.Message)
 	var conflicting chain.Bitmap
 	for index, signature := range group.All() {
 		if tally != nil && tally.pending.Has(index) && (source == nil || tally.votes[index].signature != signature) {
 			// One of the two may be forged, and must not keep the other out.
-			gossip.verifyPending(state, round, tally, singleBit(index))
+			g.verifyPending(state, round, tally, singleBit(index))
 		}
 		if tally != nil && tally.has(index) {
 			continue
@@ -86,7 +86,7 @@ func (gossip *Gossip) storeVotes(state *heightState, round *roundState, group *c
 		rivals := round.listRivals(group.Message, index)
 		if len(rivals) > 0 {
 			for _, rival := range rivals {
-				gossip.verifyPending(state, round, rival, singleBit(index))
+				g.verifyPending(state, round, rival, singleBit(index))
 			}
 			rivals = round.listRivals(group.Message, index)
 		}
@@ -97,15 +97,15 @@ func (gossip *Gossip) storeVotes(state *heightState, round *roundState, group *c
 		if tally == nil {
 			// The first vote is verified at once, so that only validators can create tallies.
 			vote := chain.SignedMessage{Message: group.Message, Signature: signature}
-			if !isVerified && !vote.Verify(gossip.ChainID, state.validators.At(index).PublicKey) {
+			if !isVerified && !vote.Verify(g.ChainID, state.validators.At(index).PublicKey) {
 				return nil, newSignatureError(state, group.Message, index)
 			}
 			if !isVerified && len(rivals) >= maxVotesPerSlot {
-				if err := state.validators.VerifyGroups(gossip.ChainID, group); err != nil {
+				if err := state.validators.VerifyGroups(g.ChainID, group); err != nil {
 					return nil, err
 				}
 			}
-			tally, isVerified = round.addTally(gossip.ChainID, group.Message, group.Len()), true
+			tally, isVerified = round.addTally(g.ChainID, group.Message, group.Len()), true
 		}
 		stored := storedVote{signature: signature}
 		if isVerified {
@@ -117,14 +117,14 @@ func (gossip *Gossip) storeVotes(state *heightState, round *roundState, group *c
 		tally.votes[index] = stored
 		round.addCandidate(state.validators, group.Message, index)
 		if isVerified && source != nil {
-			gossip.deliverVotes(state, tally, singleBit(index))
+			g.deliverVotes(state, tally, singleBit(index))
 		}
 		if len(rivals) > 0 {
 			conflicting.Set(index)
 		}
 	}
 	if len(conflicting) > 0 {
-		gossip.reportConflicts(state, round, tally, conflicting)
+		g.reportConflicts(state, round, tally, conflicting)
 	}
 	return tally, nil
 }
@@ -137,41 +137,41 @@ func hasWideSupport(state *heightState, tally *tally, group *chain.VoteGroup) bo
 	return state.validators.ExceedsOneThird(state.validators.SumPower(signers))
 }
 
-func (gossip *Gossip) reportConflicts(state *heightState, round *roundState, tally *tally, signers chain.Bitmap) {
-	gossip.verifyPending(state, round, tally, signers)
+func (g *Gossip) reportConflicts(state *heightState, round *roundState, tally *tally, signers chain.Bitmap) {
+	g.verifyPending(state, round, tally, signers)
 	for index := range signers.Without(round.conflicts[tally.Step]).All() {
 		if rivals := round.listRivals(tally.Message, index); tally.verified.Has(index) && len(rivals) > 0 {
 			round.conflicts[tally.Step].Set(index)
 			first, second := rivals[0].getVote(index), tally.getVote(index)
-			gossip.events.push(func() { gossip.Handler.OnConflict(index, first, second) })
+			g.events.push(func() { g.Handler.OnConflict(index, first, second) })
 		}
 	}
 }
 
 // deliverVotes hands the verified votes among signers to consensus, if it can use them now.
-func (gossip *Gossip) deliverVotes(state *heightState, tally *tally, signers chain.Bitmap) {
-	if state != gossip.current && (state != gossip.previous || tally != state.commit) {
+func (g *Gossip) deliverVotes(state *heightState, tally *tally, signers chain.Bitmap) {
+	if state != g.current && (state != g.previous || tally != state.commit) {
 		return
 	}
 	if group := tally.selectVerified(signers); group.Len() > 0 {
-		gossip.events.push(func() { gossip.Handler.OnVotes(group) })
+		g.events.push(func() { g.Handler.OnVotes(group) })
 	}
 }
 
 // adoptCommit makes commit, which the node has verified, the commit of state.
-func (gossip *Gossip) adoptCommit(state *heightState, commit *chain.VoteGroup) {
+func (g *Gossip) adoptCommit(state *heightState, commit *chain.VoteGroup) {
 	state.advanceWindow(commit.Round)
 	round := state.getOrCreateRound(commit.Round)
-	state.commit, _ = gossip.storeVotes(state, round, commit, nil) // Trusted votes cause no error.
-	gossip.evaluateRound(state, round, gossippb.Purpose_PURPOSE_BUNDLE)
+	state.commit, _ = g.storeVotes(state, round, commit, nil) // Trusted votes cause no error.
+	g.evaluateRound(state, round, gossippb.Purpose_PURPOSE_BUNDLE)
 }
 
 // GetCommit returns every known precommit for the decided block of the current or previous height,
 // verified, or nil if there is no decision.
-func (gossip *Gossip) GetCommit(height int64) (commit *chain.VoteGroup) {
-	gossip.runLocked(func() {
-		if state := gossip.getHeight(height); state != nil && state.commit != nil {
-			gossip.verifyCommit(state)
+func (g *Gossip) GetCommit(height int64) (commit *chain.VoteGroup) {
+	g.runLocked(func() {
+		if state := g.getHeight(height); state != nil && state.commit != nil {
+			g.verifyCommit(state)
 			commit = state.commit.selectVerified(state.commit.verified)
 		}
 	})

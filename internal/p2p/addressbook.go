@@ -26,7 +26,7 @@ type addressEntry struct {
 	attemptedAt, failingSince time.Time
 }
 
-func (entry *addressEntry) hasRecord() bool { return entry.endorserSequence != 0 }
+func (e *addressEntry) hasRecord() bool { return e.endorserSequence != 0 }
 
 // addressBook holds the known addresses.
 type addressBook struct {
@@ -43,28 +43,28 @@ type addressBook struct {
 }
 
 // rankEntries returns the entries in their order of preference as relays. It requires the mutex.
-func (book *addressBook) rankEntries() []*addressEntry {
-	if validators := book.getValidators(); book.ranked == nil || book.rankedBy != validators {
-		book.ranked = RankCandidates(book.entries, validators, func(entry *addressEntry) Candidate { return entry.Candidate })
-		book.rankedBy = validators
+func (b *addressBook) rankEntries() []*addressEntry {
+	if validators := b.getValidators(); b.ranked == nil || b.rankedBy != validators {
+		b.ranked = RankCandidates(b.entries, validators, func(entry *addressEntry) Candidate { return entry.Candidate })
+		b.rankedBy = validators
 		// The rank of a seed is unknown until its record arrives, so those take their turns as configured.
-		unranked := slices.DeleteFunc(slices.Clone(book.configured), (*addressEntry).hasRecord)
-		for index, entry := range book.ranked {
+		unranked := slices.DeleteFunc(slices.Clone(b.configured), (*addressEntry).hasRecord)
+		for index, entry := range b.ranked {
 			if entry.isConfigured && !entry.hasRecord() {
-				book.ranked[index], unranked = unranked[0], unranked[1:]
+				b.ranked[index], unranked = unranked[0], unranked[1:]
 			}
 		}
 	}
-	return book.ranked
+	return b.ranked
 }
 
 // countPreferred returns the entries whose last dial has not failed, and that rank before id. With
 // includesUnranked, so does every seed whose record is unknown.
-func (book *addressBook) countPreferred(id ID, includesUnranked bool) (count int) {
-	book.mutex.Lock()
-	defer book.mutex.Unlock()
+func (b *addressBook) countPreferred(id ID, includesUnranked bool) (count int) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
 	isBefore := true
-	for _, entry := range book.rankEntries() {
+	for _, entry := range b.rankEntries() {
 		isBefore = isBefore && entry.ID != id
 		if entry.failureCount == 0 && (isBefore || includesUnranked && !entry.hasRecord()) {
 			count++
@@ -74,85 +74,85 @@ func (book *addressBook) countPreferred(id ID, includesUnranked bool) (count int
 }
 
 // deleteEntries requires the mutex.
-func (book *addressBook) deleteEntries(matches func(*addressEntry) bool) {
-	if book.entries = slices.DeleteFunc(book.entries, matches); len(book.entries) != len(book.ranked) {
-		book.ranked = nil
+func (b *addressBook) deleteEntries(matches func(*addressEntry) bool) {
+	if b.entries = slices.DeleteFunc(b.entries, matches); len(b.entries) != len(b.ranked) {
+		b.ranked = nil
 	}
 }
 
-func (book *addressBook) search(id ID) (int, bool) {
-	return slices.BinarySearchFunc(book.entries, id, func(entry *addressEntry, id ID) int { return entry.ID.Compare(id) })
+func (b *addressBook) search(id ID) (int, bool) {
+	return slices.BinarySearchFunc(b.entries, id, func(entry *addressEntry, id ID) int { return entry.ID.Compare(id) })
 }
 
-func (book *addressBook) getOrInsert(id ID) *addressEntry {
-	index, found := book.search(id)
+func (b *addressBook) getOrInsert(id ID) *addressEntry {
+	index, found := b.search(id)
 	if !found {
-		book.entries, book.ranked = slices.Insert(book.entries, index, &addressEntry{Candidate: Candidate{ID: id}}), nil
+		b.entries, b.ranked = slices.Insert(b.entries, index, &addressEntry{Candidate: Candidate{ID: id}}), nil
 	}
-	return book.entries[index]
+	return b.entries[index]
 }
 
-func (book *addressBook) addConfigured(id ID, address string, isPersistent bool) {
-	entry := book.getOrInsert(id)
+func (b *addressBook) addConfigured(id ID, address string, isPersistent bool) {
+	entry := b.getOrInsert(id)
 	if !entry.isConfigured {
-		book.configured = append(book.configured, entry)
+		b.configured = append(b.configured, entry)
 	}
 	entry.address, entry.isConfigured, entry.isPersistent = address, true, isPersistent
 }
 
 // isNews reports whether record names an unknown node or a later address or endorsement of a known one.
-func (book *addressBook) isNews(record *p2ppb.AddressRecord) bool {
-	book.mutex.Lock()
-	defer book.mutex.Unlock()
-	index, found := book.search(ID(record.Id))
-	return !found || book.entries[index].isSupersededBy(record) || book.entries[index].hasOlderEndorser(record)
+func (b *addressBook) isNews(record *p2ppb.AddressRecord) bool {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	index, found := b.search(ID(record.Id))
+	return !found || b.entries[index].isSupersededBy(record) || b.entries[index].hasOlderEndorser(record)
 }
 
-func (entry *addressEntry) hasOlderEndorser(record *p2ppb.AddressRecord) bool {
+func (e *addressEntry) hasOlderEndorser(record *p2ppb.AddressRecord) bool {
 	var endorser chain.Address
 	if endorsement, err := chain.DecodeEndorsement(record.Endorsement); err == nil {
 		endorser = endorsement.Validator.Address()
 	}
-	return record.Sequence > entry.endorserSequence && (endorser != entry.Endorser || !entry.hasRecord())
+	return record.Sequence > e.endorserSequence && (endorser != e.Endorser || !e.hasRecord())
 }
 
 // isSupersededBy keeps a configured address while it works: it may be a private route to the node.
-func (entry *addressEntry) isSupersededBy(record *p2ppb.AddressRecord) bool {
-	return record.Address != entry.address && record.Sequence > entry.sequence &&
-		!entry.isPersistent && (!entry.isConfigured || entry.failureCount > 0)
+func (e *addressEntry) isSupersededBy(record *p2ppb.AddressRecord) bool {
+	return record.Address != e.address && record.Sequence > e.sequence &&
+		!e.isPersistent && (!e.isConfigured || e.failureCount > 0)
 }
 
 // addRecord stores record. A full book evicts its worst ranked learned entry.
-func (book *addressBook) addRecord(record *verifiedRecord) {
-	book.mutex.Lock()
-	defer book.mutex.Unlock()
-	entry := book.getOrInsert(record.ID)
+func (b *addressBook) addRecord(record *verifiedRecord) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	entry := b.getOrInsert(record.ID)
 	if entry.address == "" || entry.isSupersededBy(record.AddressRecord) {
 		entry.address, entry.sequence, entry.failureCount = record.Address, record.Sequence, 0
 	}
 	if record.Sequence > entry.endorserSequence {
-		entry.Endorser, entry.endorserSequence, book.ranked = record.Endorser, record.Sequence, nil
+		entry.Endorser, entry.endorserSequence, b.ranked = record.Endorser, record.Sequence, nil
 	}
-	if len(book.entries) <= len(book.configured)+maxLearnedAddresses {
+	if len(b.entries) <= len(b.configured)+maxLearnedAddresses {
 		return
 	}
-	for _, evicted := range slices.Backward(book.rankEntries()) {
+	for _, evicted := range slices.Backward(b.rankEntries()) {
 		if !evicted.isConfigured {
-			book.deleteEntries(func(entry *addressEntry) bool { return entry == evicted })
+			b.deleteEntries(func(entry *addressEntry) bool { return entry == evicted })
 			return
 		}
 	}
 }
 
 // recordResult notes that a dial of id, or a connection to it, has succeeded or failed.
-func (book *addressBook) recordResult(id ID, succeeded bool) {
-	book.mutex.Lock()
-	defer book.mutex.Unlock()
-	index, found := book.search(id)
+func (b *addressBook) recordResult(id ID, succeeded bool) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	index, found := b.search(id)
 	if !found {
 		return
 	}
-	entry := book.entries[index]
+	entry := b.entries[index]
 	if entry.failureCount == 0 {
 		entry.failingSince = time.Now()
 	}

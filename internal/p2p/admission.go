@@ -12,20 +12,20 @@ import (
 const simultaneousDialWindow = 3 * time.Second
 
 // admit makes conn the connection to its peer, or closes it and returns false.
-func (host *Host) admit(conn *connection) bool {
-	host.admissionMutex.Lock()
-	defer host.admissionMutex.Unlock()
-	host.mutex.Lock()
-	existing := host.connections[conn.ID]
-	refusal := host.checkAdmission(conn, existing)
+func (h *Host) admit(conn *connection) bool {
+	h.admissionMutex.Lock()
+	defer h.admissionMutex.Unlock()
+	h.mutex.Lock()
+	existing := h.connections[conn.ID]
+	refusal := h.checkAdmission(conn, existing)
 	if refusal == nil {
 		if existing != nil {
-			host.removeConnection(existing)
+			h.removeConnection(existing)
 		}
-		host.insertConnection(conn)
-		host.cachedPeers.Store(nil)
+		h.insertConnection(conn)
+		h.cachedPeers.Store(nil)
 	}
-	host.mutex.Unlock()
+	h.mutex.Unlock()
 	switch {
 	case errors.Is(refusal, errDuplicate):
 		conn.close(refusal)
@@ -35,23 +35,23 @@ func (host *Host) admit(conn *connection) bool {
 		return false
 	case existing != nil:
 		existing.close(errReplaced)
-		host.notifyObservers(existing, false)
+		h.notifyObservers(existing, false)
 	}
 	if conn.record != nil {
-		host.book.addRecord(conn.record)
+		h.book.addRecord(conn.record)
 	}
-	host.book.recordResult(conn.ID, true)
-	host.notifyObservers(conn, true)
+	h.book.recordResult(conn.ID, true)
+	h.notifyObservers(conn, true)
 	return true
 }
 
-func (host *Host) checkAdmission(conn, existing *connection) error {
-	if bannedAt, isBanned := host.bans.Peek(conn.ID); isBanned && time.Since(bannedAt) < banDuration {
+func (h *Host) checkAdmission(conn, existing *connection) error {
+	if bannedAt, isBanned := h.bans.Peek(conn.ID); isBanned && time.Since(bannedAt) < banDuration {
 		return fmt.Errorf("node sent invalid data less than %v ago", banDuration)
 	}
 	if existing == nil {
-		if !conn.Outbound && !host.persistentPeers[conn.ID] && len(host.connections) >= host.maxPeers {
-			return fmt.Errorf("node has reached its limit of %d peers", host.maxPeers)
+		if !conn.Outbound && !h.persistentPeers[conn.ID] && len(h.connections) >= h.maxPeers {
+			return fmt.Errorf("node has reached its limit of %d peers", h.maxPeers)
 		}
 		return nil
 	}
@@ -59,42 +59,42 @@ func (host *Host) checkAdmission(conn, existing *connection) error {
 	// In every other case the peer has lost the existing connection, or it would not have dialed.
 	isSimultaneous := existing.Outbound != conn.Outbound && existing.incarnation == conn.incarnation &&
 		conn.ConnectedAt.Sub(existing.ConnectedAt).Abs() < simultaneousDialWindow && !existing.isClosed()
-	if isSimultaneous && existing.Outbound == (host.id.Compare(conn.ID) > 0) {
+	if isSimultaneous && existing.Outbound == (h.id.Compare(conn.ID) > 0) {
 		return errDuplicate
 	}
 	return nil
 }
 
 // serve runs conn until it ends. A connection that was not admitted only sends its refusal.
-func (host *Host) serve(ctx context.Context, conn *connection, isAdmitted bool) {
+func (h *Host) serve(ctx context.Context, conn *connection, isAdmitted bool) {
 	defer context.AfterFunc(ctx, func() { conn.close(ctx.Err()) })()
-	host.goroutines.Go(conn.writeMessages)
+	h.goroutines.Go(conn.writeMessages)
 	if !isAdmitted {
 		return
 	}
 	conn.readMessages()
-	host.admissionMutex.Lock()
-	defer host.admissionMutex.Unlock()
-	if host.getConnection(conn.ID) != conn {
+	h.admissionMutex.Lock()
+	defer h.admissionMutex.Unlock()
+	if h.getConnection(conn.ID) != conn {
 		return
 	}
-	host.mutex.Lock()
-	host.removeConnection(conn)
-	host.cachedPeers.Store(nil)
-	host.mutex.Unlock()
-	host.logger.Debug("peer disconnected", "peer", conn.ID, "reason", conn.reason)
+	h.mutex.Lock()
+	h.removeConnection(conn)
+	h.cachedPeers.Store(nil)
+	h.mutex.Unlock()
+	h.logger.Debug("peer disconnected", "peer", conn.ID, "reason", conn.reason)
 	if errors.Is(conn.reason, errSilent) || errors.Is(conn.reason, errRefused) {
-		host.book.recordResult(conn.ID, false)
+		h.book.recordResult(conn.ID, false)
 	}
-	host.notifyObservers(conn, false)
+	h.notifyObservers(conn, false)
 }
 
-func (host *Host) notifyObservers(conn *connection, connected bool) {
+func (h *Host) notifyObservers(conn *connection, connected bool) {
 	// A relay sees every node come and go, and few of them change its relay set.
-	if host.mayChangeRelays(conn) && host.updateRelays() || len(host.Relays()) < int(host.relayCount.Load()) {
-		host.wakeMaintenance()
+	if h.mayChangeRelays(conn) && h.updateRelays() || len(h.Relays()) < int(h.relayCount.Load()) {
+		h.wakeMaintenance()
 	}
-	for _, observer := range host.peerObservers {
+	for _, observer := range h.peerObservers {
 		observer(conn.Peer, connected)
 	}
 }

@@ -55,20 +55,20 @@ type registration struct {
 }
 
 // Register installs the handler of a channel from 1 to 31. It must precede Run.
-func (host *Host) Register(channel Channel, limits Limits, handler Handler) {
-	if channel >= channelCount || host.channels[channel] != nil {
+func (h *Host) Register(channel Channel, limits Limits, handler Handler) {
+	if channel >= channelCount || h.channels[channel] != nil {
 		panic(fmt.Sprintf("p2p channel %d is already registered or above %d", channel, channelCount-1))
 	}
 	if limits.Name == "" {
 		limits.Name = fmt.Sprint(channel)
 	}
-	host.channels[channel] = &registration{Limits: limits, channel: channel, handler: handler}
+	h.channels[channel] = &registration{Limits: limits, channel: channel, handler: handler}
 }
 
 // Counters returns the totals of each registered channel.
-func (host *Host) Counters() map[Channel]Counters {
+func (h *Host) Counters() map[Channel]Counters {
 	totals := map[Channel]Counters{}
-	for _, entry := range host.channels {
+	for _, entry := range h.channels {
 		if entry != nil {
 			totals[entry.channel] = Counters{
 				entry.messagesSent.Load(), entry.messagesReceived.Load(), entry.bytesSent.Load(), entry.bytesReceived.Load(), entry.dropped.Load(),

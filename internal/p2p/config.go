@@ -35,27 +35,27 @@ type Config struct {
 func DefaultConfig() Config { return Config{Listen: "127.0.0.1:26656", MaxPeers: 4096} }
 
 // Validate checks the form of every address and the range of MaxPeers.
-func (config Config) Validate() error {
-	if _, _, err := net.SplitHostPort(config.Listen); err != nil {
-		return fmt.Errorf("p2p.listen %q is not host:port: %w", config.Listen, err)
+func (c Config) Validate() error {
+	if _, _, err := net.SplitHostPort(c.Listen); err != nil {
+		return fmt.Errorf("p2p.listen %q is not host:port: %w", c.Listen, err)
 	}
-	if config.Advertise != "" {
-		if err := validateHostPort(config.Advertise); err != nil {
+	if c.Advertise != "" {
+		if err := validateHostPort(c.Advertise); err != nil {
 			return fmt.Errorf("p2p.advertise: %w", err)
 		}
 	}
-	host, _, _ := net.SplitHostPort(cmp.Or(config.Advertise, config.Listen))
-	if !config.Private && (host == "" || net.ParseIP(host).IsUnspecified()) {
+	host, _, _ := net.SplitHostPort(cmp.Or(c.Advertise, c.Listen))
+	if !c.Private && (host == "" || net.ParseIP(host).IsUnspecified()) {
 		return fmt.Errorf("other nodes cannot dial %q: set p2p.advertise to this node's host:port, or p2p.private to true",
-			cmp.Or(config.Advertise, config.Listen))
+			cmp.Or(c.Advertise, c.Listen))
 	}
-	for _, address := range slices.Concat(config.Seeds, config.PersistentPeers) {
+	for _, address := range slices.Concat(c.Seeds, c.PersistentPeers) {
 		if _, _, err := ParseAddress(address); err != nil {
 			return fmt.Errorf("p2p.seeds or p2p.persistent_peers: %w", err)
 		}
 	}
-	if config.MaxPeers < minPeerLimit {
-		return fmt.Errorf("p2p.max_peers is %d, expected at least %d", config.MaxPeers, minPeerLimit)
+	if c.MaxPeers < minPeerLimit {
+		return fmt.Errorf("p2p.max_peers is %d, expected at least %d", c.MaxPeers, minPeerLimit)
 	}
 	return nil
 }

@@ -56,47 +56,47 @@ type connection struct {
 	exchangeRequested atomic.Bool
 }
 
-func (conn *connection) send(entry *registration, payload []byte) bool {
-	if len(payload) > entry.MaxMessageBytes || !conn.queue.push(entry, payload) {
+func (c *connection) send(entry *registration, payload []byte) bool {
+	if len(payload) > entry.MaxMessageBytes || !c.queue.push(entry, payload) {
 		entry.dropped.Add(1)
 		return false
 	}
 	entry.messagesSent.Add(1)
 	entry.bytesSent.Add(uint64(len(payload)))
 	select {
-	case conn.queued <- struct{}{}:
+	case c.queued <- struct{}{}:
 	default:
 	}
 	return true
 }
 
-func (conn *connection) sendControl(control *p2ppb.Control) {
-	conn.send(conn.host.channels[controlChannel], chain.MustMarshal(control))
+func (c *connection) sendControl(control *p2ppb.Control) {
+	c.send(c.host.channels[controlChannel], chain.MustMarshal(control))
 }
 
 // close ends the connection at once.
-func (conn *connection) close(reason error) {
-	conn.closeOnce.Do(func() {
-		conn.reason = reason
-		close(conn.closed)
+func (c *connection) close(reason error) {
+	c.closeOnce.Do(func() {
+		c.reason = reason
+		close(c.closed)
 	})
-	_ = conn.socket.Close() // The connection is being discarded.
+	_ = c.socket.Close() // The connection is being discarded.
 }
 
 // refuse ends the connection after the write goroutine has sent reason to the peer.
-func (conn *connection) refuse(reason error) {
-	conn.closeOnce.Do(func() {
+func (c *connection) refuse(reason error) {
+	c.closeOnce.Do(func() {
 		text := reason.Error()
-		conn.sendControl(&p2ppb.Control{Refusal: text[:min(len(text), maxRefusalBytes)]})
-		conn.reason = reason
-		close(conn.closed)
-		time.AfterFunc(refusalTimeout, func() { conn.close(reason) })
+		c.sendControl(&p2ppb.Control{Refusal: text[:min(len(text), maxRefusalBytes)]})
+		c.reason = reason
+		close(c.closed)
+		time.AfterFunc(refusalTimeout, func() { c.close(reason) })
 	})
 }
 
-func (conn *connection) isClosed() bool {
+func (c *connection) isClosed() bool {
 	select {
-	case <-conn.closed:
+	case <-c.closed:
 		return true
 	default:
 		return false
@@ -104,56 +104,56 @@ func (conn *connection) isClosed() bool {
 }
 
 // readMessages returns when the connection has ended.
-func (conn *connection) readMessages() {
-	frames := frameReader{reader: conn.secure, channels: &conn.host.channels, deliver: conn.deliver}
-	for !conn.isClosed() {
+func (c *connection) readMessages() {
+	frames := frameReader{reader: c.secure, channels: &c.host.channels, deliver: c.deliver}
+	for !c.isClosed() {
 		err := frames.readFrame()
 		switch {
 		case err == nil:
-			conn.silentTicks.Store(0)
+			c.silentTicks.Store(0)
 		case errors.Is(err, errInvalidData):
-			conn.host.refuseInvalidPeer(conn, err)
+			c.host.refuseInvalidPeer(c, err)
 		default:
-			conn.close(err)
+			c.close(err)
 		}
 	}
 }
 
-func (conn *connection) deliver(entry *registration, payload []byte) error {
+func (c *connection) deliver(entry *registration, payload []byte) error {
 	entry.messagesReceived.Add(1)
 	entry.bytesReceived.Add(uint64(len(payload)))
 	if entry.channel == controlChannel {
-		return conn.handleControl(payload)
+		return c.handleControl(payload)
 	}
-	return entry.handler(conn.ID, payload)
+	return entry.handler(c.ID, payload)
 }
 
 // writeMessages returns when the connection has ended and its last messages are written.
-func (conn *connection) writeMessages() {
+func (c *connection) writeMessages() {
 	for isOpen := true; isOpen; {
 		select {
-		case <-conn.queued:
-		case <-conn.closed:
+		case <-c.queued:
+		case <-c.closed:
 			isOpen = false
 		}
-		if err := conn.flushQueue(); err != nil {
-			conn.close(err)
+		if err := c.flushQueue(); err != nil {
+			c.close(err)
 			return
 		}
 	}
 }
 
-func (conn *connection) flushQueue() error {
+func (c *connection) flushQueue() error {
 	plaintext := plaintextPool.Get().(*bufio.Writer)
 	defer plaintextPool.Put(plaintext)
-	plaintext.Reset(conn.secure)
+	plaintext.Reset(c.secure)
 	defer plaintext.Reset(nil)
-	conn.socket.BeginBatch()
-	for message, found := conn.queue.popFrame(); found; message, found = conn.queue.popFrame() {
-		conn.idleTicks.Store(0)
+	c.socket.BeginBatch()
+	for message, found := c.queue.popFrame(); found; message, found = c.queue.popFrame() {
+		c.idleTicks.Store(0)
 		if _, err := writeFrame(plaintext, message.entry.channel, message.remainder); err != nil {
 			break // Flush returns the same error.
 		}
 	}
-	return errors.Join(plaintext.Flush(), conn.socket.EndBatch())
+	return errors.Join(plaintext.Flush(), c.socket.EndBatch())
 }

@@ -35,14 +35,14 @@ const (
 )
 
 // isPromising is false for an entry whose last attempt failed: a paused process accepts connections too.
-func (entry *addressEntry) isPromising(now time.Time) bool {
-	return entry.failureCount == 0 &&
-		(entry.phase == dialHandshaking || entry.phase == dialConnecting && now.Sub(entry.attemptedAt) < slowDialThreshold)
+func (e *addressEntry) isPromising(now time.Time) bool {
+	return e.failureCount == 0 &&
+		(e.phase == dialHandshaking || e.phase == dialConnecting && now.Sub(e.attemptedAt) < slowDialThreshold)
 }
 
 // countDials returns the dials in progress, and those of them that are likely to succeed.
-func (book *addressBook) countDials(now time.Time) (dialCount, activeCount int) {
-	for _, entry := range book.entries {
+func (b *addressBook) countDials(now time.Time) (dialCount, activeCount int) {
+	for _, entry := range b.entries {
 		if entry.phase != dialIdle {
 			dialCount++
 		}
@@ -56,18 +56,18 @@ func (book *addressBook) countDials(now time.Time) (dialCount, activeCount int) 
 // dialRelays walks the address book in order of rank and dials until enough entries are connected
 // or about to be. Unreachable entries on the way are retried, so a relay that returns is used again.
 // It reports whether any dial is likely to succeed.
-func (host *Host) dialRelays(ctx context.Context) bool {
-	book := &host.book
+func (h *Host) dialRelays(ctx context.Context) bool {
+	book := &h.book
 	book.mutex.Lock()
 	defer book.mutex.Unlock()
-	now, relayCount, usableCount := time.Now(), int(host.relayCount.Load()), 0
+	now, relayCount, usableCount := time.Now(), int(h.relayCount.Load()), 0
 	dialCount, activeCount := book.countDials(now)
-	mayReplace := len(host.Relays()) < minRelaysForRateLimit || !now.Before(book.nextReplacementAt)
+	mayReplace := len(h.Relays()) < minRelaysForRateLimit || !now.Before(book.nextReplacementAt)
 	for rank, entry := range book.rankEntries() {
 		if usableCount >= relayCount && !entry.isPersistent {
 			continue
 		}
-		if conn := host.getConnection(entry.ID); conn != nil || entry.ID == host.id {
+		if conn := h.getConnection(entry.ID); conn != nil || entry.ID == h.id {
 			if conn == nil || conn.record != nil {
 				usableCount++
 			}
@@ -84,13 +84,13 @@ func (host *Host) dialRelays(ctx context.Context) bool {
 				activeCount++
 			}
 			address, isRetry := entry.address, entry.failureCount > 0
-			host.goroutines.Go(func() { host.dial(ctx, entry, address, isReplacement, isRetry) })
+			h.goroutines.Go(func() { h.dial(ctx, entry, address, isReplacement, isRetry) })
 		}
 		if entry.isPromising(now) || entry.phase == dialIdle && entry.failureCount == 0 {
 			usableCount++
 		}
 	}
-	if len(host.Relays()) >= relayCount {
+	if len(h.Relays()) >= relayCount {
 		book.deleteEntries(func(entry *addressEntry) bool {
 			return !entry.isConfigured && entry.failureCount > 0 && now.Sub(entry.failingSince) > addressExpiry
 		})
@@ -98,34 +98,34 @@ func (host *Host) dialRelays(ctx context.Context) bool {
 	return activeCount > 0
 }
 
-func (book *addressBook) setDialPhase(entry *addressEntry, phase dialPhase, isReplacement bool) {
-	book.mutex.Lock()
-	defer book.mutex.Unlock()
+func (b *addressBook) setDialPhase(entry *addressEntry, phase dialPhase, isReplacement bool) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
 	entry.phase = phase
 	if isReplacement && phase == dialHandshaking {
-		book.nextReplacementAt = time.Now().Add(max(0, time.Until(book.nextReplacementAt)) + replacementInterval)
+		b.nextReplacementAt = time.Now().Add(max(0, time.Until(b.nextReplacementAt)) + replacementInterval)
 	}
 }
 
-func (host *Host) dial(ctx context.Context, entry *addressEntry, address string, isReplacement, isRetry bool) {
+func (h *Host) dial(ctx context.Context, entry *addressEntry, address string, isReplacement, isRetry bool) {
 	dialContext, cancel := context.WithTimeout(ctx, dialTimeout)
-	socket, err := host.network.Dial(dialContext, address)
+	socket, err := h.network.Dial(dialContext, address)
 	cancel()
 	var conn *connection
 	if err == nil {
-		host.book.setDialPhase(entry, dialHandshaking, isReplacement)
-		conn, err = host.performHandshake(ctx, socket, &entry.ID)
+		h.book.setDialPhase(entry, dialHandshaking, isReplacement)
+		conn, err = h.performHandshake(ctx, socket, &entry.ID)
 	}
 	if err != nil {
-		host.logHandshakeFailure(err)
-		host.book.recordResult(entry.ID, false)
+		h.logHandshakeFailure(err)
+		h.book.recordResult(entry.ID, false)
 	}
-	isAdmitted := err == nil && host.admit(conn)
-	host.book.setDialPhase(entry, dialIdle, isReplacement)
+	isAdmitted := err == nil && h.admit(conn)
+	h.book.setDialPhase(entry, dialIdle, isReplacement)
 	if err == nil || !isRetry {
-		host.wakeMaintenance()
+		h.wakeMaintenance()
 	}
 	if err == nil {
-		host.serve(ctx, conn, isAdmitted)
+		h.serve(ctx, conn, isAdmitted)
 	}
 }

@@ -17,20 +17,20 @@ const (
 )
 
 // requestExchange asks one random peer for addresses.
-func (host *Host) requestExchange(connections []*connection) {
+func (h *Host) requestExchange(connections []*connection) {
 	if len(connections) > 0 {
 		conn := connections[rand.IntN(len(connections))]
 		conn.exchangeRequested.Store(true)
-		conn.sendControl(&p2ppb.Control{ExchangeRequest: &p2ppb.ExchangeRequest{KnownDigest: host.exchangeDigest.Load()}})
+		conn.sendControl(&p2ppb.Control{ExchangeRequest: &p2ppb.ExchangeRequest{KnownDigest: h.exchangeDigest.Load()}})
 	}
 }
 
 // answerExchange lists the best ranked among this node and its peers. Only connected nodes are
 // listed, so the address of a dead node stops spreading at once.
-func (host *Host) answerExchange(conn *connection, request *p2ppb.ExchangeRequest) {
+func (h *Host) answerExchange(conn *connection, request *p2ppb.ExchangeRequest) {
 	var records []*p2ppb.AddressRecord
 	digest := fnv.New64a()
-	for _, record := range host.rankRecords(maxExchangeRecords, host.record, func(*connection) bool { return true }) {
+	for _, record := range h.rankRecords(maxExchangeRecords, h.record, func(*connection) bool { return true }) {
 		records = append(records, record.AddressRecord)
 		_, _ = digest.Write(record.Signature) // A hash does not fail.
 	}
@@ -39,24 +39,24 @@ func (host *Host) answerExchange(conn *connection, request *p2ppb.ExchangeReques
 	}
 }
 
-func (host *Host) acceptExchange(conn *connection, response *p2ppb.ExchangeResponse) error {
+func (h *Host) acceptExchange(conn *connection, response *p2ppb.ExchangeResponse) error {
 	if len(response.Records) > maxExchangeRecords {
 		return fmt.Errorf("peer exchange has %d records, limit is %d", len(response.Records), maxExchangeRecords)
 	}
 	if !conn.exchangeRequested.Swap(false) {
 		return nil
 	}
-	verified, err := verifyRecords(host.hello.ChainId, slices.DeleteFunc(response.Records, func(record *p2ppb.AddressRecord) bool {
-		return len(record.Id) == len(ID{}) && !host.book.isNews(record)
+	verified, err := verifyRecords(h.hello.ChainId, slices.DeleteFunc(response.Records, func(record *p2ppb.AddressRecord) bool {
+		return len(record.Id) == len(ID{}) && !h.book.isNews(record)
 	}))
 	if err != nil {
 		return err
 	}
 	for _, record := range verified {
-		host.book.addRecord(record)
-		host.hasExchangeNews.Store(true)
+		h.book.addRecord(record)
+		h.hasExchangeNews.Store(true)
 	}
-	host.exchangeDigest.Store(response.Digest)
-	host.wakeMaintenance()
+	h.exchangeDigest.Store(response.Digest)
+	h.wakeMaintenance()
 	return nil
 }

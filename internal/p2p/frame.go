@@ -48,15 +48,15 @@ type frameReader struct {
 }
 
 // readFrame reads one frame, and delivers the message that it completes.
-func (frames *frameReader) readFrame() error {
-	if _, err := io.ReadFull(frames.reader, frames.header[:]); err != nil {
+func (r *frameReader) readFrame() error {
+	if _, err := io.ReadFull(r.reader, r.header[:]); err != nil {
 		return err
 	}
-	channel, remaining := frames.header[0], int64(binary.BigEndian.Uint32(frames.header[1:]))
-	if channel >= channelCount || frames.channels[channel] == nil {
+	channel, remaining := r.header[0], int64(binary.BigEndian.Uint32(r.header[1:]))
+	if channel >= channelCount || r.channels[channel] == nil {
 		return fmt.Errorf("%w: channel %d is unknown", errInvalidData, channel)
 	}
-	entry, message := frames.channels[channel], frames.partial[channel]
+	entry, message := r.channels[channel], r.partial[channel]
 	if size := int64(len(message)) + remaining; size > int64(entry.MaxMessageBytes) {
 		return fmt.Errorf("%w: message on channel %s has %d bytes, limit is %d", errInvalidData, entry.Name, size, entry.MaxMessageBytes)
 	}
@@ -65,7 +65,7 @@ func (frames *frameReader) readFrame() error {
 	switch {
 	case message != nil || !isLast || !entry.ReusePayload:
 	case frameBytes <= smallMessageBytes:
-		message = frames.small[:0]
+		message = r.small[:0]
 	default:
 		buffer := framePool.Get().(*[maxFrameBytes]byte)
 		defer framePool.Put(buffer)
@@ -75,15 +75,15 @@ func (frames *frameReader) readFrame() error {
 		message = slices.Grow(message, int(min(remaining, maxPreallocationBytes)))
 	}
 	message = message[:len(message)+frameBytes]
-	if _, err := io.ReadFull(frames.reader, message[len(message)-frameBytes:]); err != nil {
+	if _, err := io.ReadFull(r.reader, message[len(message)-frameBytes:]); err != nil {
 		return err
 	}
 	if !isLast {
-		frames.partial[channel] = message
+		r.partial[channel] = message
 		return nil
 	}
-	frames.partial[channel] = nil
-	if err := frames.deliver(entry, message); err != nil {
+	r.partial[channel] = nil
+	if err := r.deliver(entry, message); err != nil {
 		return fmt.Errorf("%w on channel %s: %w", errInvalidData, entry.Name, err)
 	}
 	return nil

@@ -59,32 +59,32 @@ type turnTakingConn struct {
 	turn chan struct{}
 }
 
-func (conn *turnTakingConn) Read(data []byte) (int, error) {
-	<-conn.turn
-	defer func() { conn.turn <- struct{}{} }()
-	return conn.Conn.Read(data)
+func (c *turnTakingConn) Read(data []byte) (int, error) {
+	<-c.turn
+	defer func() { c.turn <- struct{}{} }()
+	return c.Conn.Read(data)
 }
 
 // performHandshake authenticates socket and exchanges hellos. expected is nil for an inbound socket.
 // It closes socket on failure.
-func (host *Host) performHandshake(ctx context.Context, socket net.Conn, expected *ID) (*connection, error) {
-	turn := &turnTakingConn{Conn: socket, turn: host.handshakeTurn}
-	conn := &connection{host: host, socket: &batchconn.Conn{Conn: turn}, queued: make(chan struct{}, 1), closed: make(chan struct{})}
+func (h *Host) performHandshake(ctx context.Context, socket net.Conn, expected *ID) (*connection, error) {
+	turn := &turnTakingConn{Conn: socket, turn: h.handshakeTurn}
+	conn := &connection{host: h, socket: &batchconn.Conn{Conn: turn}, queued: make(chan struct{}, 1), closed: make(chan struct{})}
 	conn.Outbound, conn.Address = expected != nil, socket.RemoteAddr().String()
 	if conn.Outbound {
-		conn.secure = tls.Client(conn.socket, host.tlsConfig)
+		conn.secure = tls.Client(conn.socket, h.tlsConfig)
 	} else {
-		conn.secure = tls.Server(conn.socket, host.tlsConfig)
+		conn.secure = tls.Server(conn.socket, h.tlsConfig)
 	}
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
 	stopAbort := context.AfterFunc(ctx, func() { _ = socket.Close() })
-	host.handshakeTurn <- struct{}{}
+	h.handshakeTurn <- struct{}{}
 	err := conn.authenticate(expected)
 	if err == nil {
 		err = conn.exchangeHellos()
 	}
-	<-host.handshakeTurn
+	<-h.handshakeTurn
 	conn.socket.Conn = socket
 	if !stopAbort() {
 		return nil, fmt.Errorf("handshake with %s: %w", conn.Address, ctx.Err())
@@ -93,51 +93,51 @@ func (host *Host) performHandshake(ctx context.Context, socket net.Conn, expecte
 		_ = socket.Close()
 		return nil, fmt.Errorf("handshake with %s: %w", conn.Address, err)
 	}
-	conn.ConnectedAt = host.now()
+	conn.ConnectedAt = h.now()
 	return conn, nil
 }
 
-func (conn *connection) authenticate(expected *ID) error {
-	if err := conn.secure.Handshake(); err != nil { //nolint:noctx // The caller closes the socket when its context ends.
+func (c *connection) authenticate(expected *ID) error {
+	if err := c.secure.Handshake(); err != nil { //nolint:noctx // The caller closes the socket when its context ends.
 		return err
 	}
-	key, isEd25519 := conn.secure.ConnectionState().PeerCertificates[0].PublicKey.(ed25519.PublicKey)
+	key, isEd25519 := c.secure.ConnectionState().PeerCertificates[0].PublicKey.(ed25519.PublicKey)
 	if !isEd25519 {
 		return fmt.Errorf("%w: certificate key is not ed25519", errIncompatible)
 	}
-	conn.ID = ID(key)
+	c.ID = ID(key)
 	switch {
-	case expected != nil && conn.ID != *expected:
-		return fmt.Errorf("%w: node ID is %v, expected %v", errIncompatible, conn.ID, *expected)
-	case conn.ID == conn.host.id:
-		return fmt.Errorf("%w: node ID %v is this node's own", errIncompatible, conn.ID)
+	case expected != nil && c.ID != *expected:
+		return fmt.Errorf("%w: node ID is %v, expected %v", errIncompatible, c.ID, *expected)
+	case c.ID == c.host.id:
+		return fmt.Errorf("%w: node ID %v is this node's own", errIncompatible, c.ID)
 	}
 	return nil
 }
 
 // exchangeHellos sends this node's hello before judging the peer's, so both sides can name a mismatch.
-func (conn *connection) exchangeHellos() error {
+func (c *connection) exchangeHellos() error {
 	var frame bytes.Buffer
-	relayCount := conn.host.relayCount.Load()
-	conn.intervalScale = relayCount / MinRelayCount
+	relayCount := c.host.relayCount.Load()
+	c.intervalScale = relayCount / MinRelayCount
 	// Concatenating protobuf messages merges them.
-	hello := append(chain.MustMarshal(conn.host.hello), chain.MustMarshal(&p2ppb.Hello{RelayCount: uint32(relayCount)})...)
+	hello := append(chain.MustMarshal(c.host.hello), chain.MustMarshal(&p2ppb.Hello{RelayCount: uint32(relayCount)})...)
 	_, _ = writeFrame(&frame, controlChannel, hello) // A bytes.Buffer does not fail.
-	if _, err := conn.secure.Write(frame.Bytes()); err != nil {
+	if _, err := c.secure.Write(frame.Bytes()); err != nil {
 		return err
 	}
-	frames := frameReader{reader: conn.secure, channels: &helloChannels, deliver: func(_ *registration, payload []byte) error {
-		return conn.acceptHello(payload)
+	frames := frameReader{reader: c.secure, channels: &helloChannels, deliver: func(_ *registration, payload []byte) error {
+		return c.acceptHello(payload)
 	}}
 	return frames.readFrame()
 }
 
-func (conn *connection) acceptHello(payload []byte) error {
+func (c *connection) acceptHello(payload []byte) error {
 	var hello p2ppb.Hello
 	if err := hello.UnmarshalVT(payload); err != nil {
 		return err
 	}
-	own := conn.host.hello
+	own := c.host.hello
 	switch {
 	case hello.Version != own.Version:
 		return fmt.Errorf("%w: protocol version is %d, expected %d", errIncompatible, hello.Version, own.Version)
@@ -149,22 +149,22 @@ func (conn *connection) acceptHello(payload []byte) error {
 		return fmt.Errorf("moniker has %d bytes, limit is %d", len(hello.Moniker), maxMonikerBytes)
 	}
 	if len(hello.Validator) > 0 {
-		if err := chain.CopyExact("validator address", conn.Validator[:], hello.Validator); err != nil {
+		if err := chain.CopyExact("validator address", c.Validator[:], hello.Validator); err != nil {
 			return err
 		}
 	}
 	if hello.Record != nil {
-		if !bytes.Equal(hello.Record.Id, conn.ID[:]) {
-			return fmt.Errorf("address record names node %.32x, expected %v", hello.Record.Id, conn.ID)
+		if !bytes.Equal(hello.Record.Id, c.ID[:]) {
+			return fmt.Errorf("address record names node %.32x, expected %v", hello.Record.Id, c.ID)
 		}
 		// The record is passed on in peer exchange, where a bad one would be blamed on this node.
 		record, err := verifyRecord(own.ChainId, hello.Record)
 		if err != nil {
 			return err
 		}
-		conn.record, conn.Address = record, hello.Record.Address
+		c.record, c.Address = record, hello.Record.Address
 	}
-	conn.intervalScale = max(conn.intervalScale, int32(min(hello.RelayCount, maxRelayCount))/MinRelayCount)
-	conn.Moniker, conn.incarnation = hello.Moniker, hello.Incarnation
+	c.intervalScale = max(c.intervalScale, int32(min(hello.RelayCount, maxRelayCount))/MinRelayCount)
+	c.Moniker, c.incarnation = hello.Moniker, hello.Incarnation
 	return nil
 }

@@ -144,77 +144,77 @@ func New(options Options) (*Host, error) {
 	return host, nil
 }
 
-func (host *Host) addConfiguredPeers(addresses []string, isPersistent bool) {
+func (h *Host) addConfiguredPeers(addresses []string, isPersistent bool) {
 	for _, address := range addresses {
-		if id, hostPort, _ := ParseAddress(address); id != host.id { // Config.Validate has parsed it.
-			host.book.addConfigured(id, hostPort, isPersistent)
-			host.persistentPeers[id] = isPersistent
+		if id, hostPort, _ := ParseAddress(address); id != h.id { // Config.Validate has parsed it.
+			h.book.addConfigured(id, hostPort, isPersistent)
+			h.persistentPeers[id] = isPersistent
 		}
 	}
 }
 
 // ID returns this node's ID.
-func (host *Host) ID() ID { return host.id }
+func (h *Host) ID() ID { return h.id }
 
 // ListenAddress returns the bound host:port.
-func (host *Host) ListenAddress() string { return host.listener.Addr().String() }
+func (h *Host) ListenAddress() string { return h.listener.Addr().String() }
 
 // OnPeerChange registers observer for connections and disconnections. It must precede Run, and
 // observer must not block.
-func (host *Host) OnPeerChange(observer func(peer Peer, connected bool)) {
-	host.peerObservers = append(host.peerObservers, observer)
+func (h *Host) OnPeerChange(observer func(peer Peer, connected bool)) {
+	h.peerObservers = append(h.peerObservers, observer)
 }
 
 // Send queues payload without copying it, and never blocks. It returns false if the peer is not
 // connected or the channel's queue is full.
-func (host *Host) Send(to ID, channel Channel, payload []byte) bool {
-	conn := host.getConnection(to)
-	return conn != nil && conn.send(host.channels[channel], payload)
+func (h *Host) Send(to ID, channel Channel, payload []byte) bool {
+	conn := h.getConnection(to)
+	return conn != nil && conn.send(h.channels[channel], payload)
 }
 
 // Disconnect refuses a peer whose data turned out to be invalid after its handler had returned.
-func (host *Host) Disconnect(id ID, reason error) {
-	if conn := host.getConnection(id); conn != nil {
-		host.refuseInvalidPeer(conn, reason)
+func (h *Host) Disconnect(id ID, reason error) {
+	if conn := h.getConnection(id); conn != nil {
+		h.refuseInvalidPeer(conn, reason)
 	}
 }
 
-func (host *Host) refuseInvalidPeer(conn *connection, reason error) {
-	host.mutex.Lock()
-	host.bans.Add(conn.ID, time.Now())
-	host.mutex.Unlock()
-	host.warnings.Do(func() {
-		host.logger.Warn("disconnecting peer", "peer", conn.ID, "address", conn.Address, "reason", reason)
+func (h *Host) refuseInvalidPeer(conn *connection, reason error) {
+	h.mutex.Lock()
+	h.bans.Add(conn.ID, time.Now())
+	h.mutex.Unlock()
+	h.warnings.Do(func() {
+		h.logger.Warn("disconnecting peer", "peer", conn.ID, "address", conn.Address, "reason", reason)
 	})
 	conn.refuse(reason)
 }
 
-func (host *Host) logHandshakeFailure(err error) {
+func (h *Host) logHandshakeFailure(err error) {
 	if errors.Is(err, errIncompatible) || errors.Is(err, errInvalidData) {
-		host.warnings.Do(func() { host.logger.Warn("refused peer", "reason", err) })
+		h.warnings.Do(func() { h.logger.Warn("refused peer", "reason", err) })
 		return
 	}
-	host.logger.Debug("connection attempt failed", "reason", err)
+	h.logger.Debug("connection attempt failed", "reason", err)
 }
 
 // Run accepts and dials peers until ctx ends, then closes every connection and the listener.
-func (host *Host) Run(ctx context.Context) error {
-	defer host.goroutines.Wait()
-	context.AfterFunc(ctx, func() { _ = host.listener.Close() })
-	host.goroutines.Go(func() { host.maintainTopology(ctx) })
+func (h *Host) Run(ctx context.Context) error {
+	defer h.goroutines.Wait()
+	context.AfterFunc(ctx, func() { _ = h.listener.Close() })
+	h.goroutines.Go(func() { h.maintainTopology(ctx) })
 	handshakeSlots := make(chan struct{}, maxInboundHandshakes)
 	for ctx.Err() == nil {
-		socket, err := host.listener.Accept()
+		socket, err := h.listener.Accept()
 		if err != nil {
 			if ctx.Err() == nil { // Typically the file descriptor limit, which passes.
-				host.warnings.Do(func() { host.logger.Warn("accepting a peer failed", "reason", err) })
+				h.warnings.Do(func() { h.logger.Warn("accepting a peer failed", "reason", err) })
 				time.Sleep(tickInterval)
 			}
 			continue
 		}
 		select {
 		case handshakeSlots <- struct{}{}:
-			host.goroutines.Go(func() { host.accept(ctx, socket, handshakeSlots) })
+			h.goroutines.Go(func() { h.accept(ctx, socket, handshakeSlots) })
 		default:
 			_ = socket.Close()
 		}
@@ -222,12 +222,12 @@ func (host *Host) Run(ctx context.Context) error {
 	return nil
 }
 
-func (host *Host) accept(ctx context.Context, socket net.Conn, handshakeSlots <-chan struct{}) {
-	conn, err := host.performHandshake(ctx, socket, nil)
+func (h *Host) accept(ctx context.Context, socket net.Conn, handshakeSlots <-chan struct{}) {
+	conn, err := h.performHandshake(ctx, socket, nil)
 	<-handshakeSlots
 	if err != nil {
-		host.logHandshakeFailure(err)
+		h.logHandshakeFailure(err)
 		return
 	}
-	host.serve(ctx, conn, host.admit(conn))
+	h.serve(ctx, conn, h.admit(conn))
 }

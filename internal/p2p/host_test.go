@@ -28,26 +28,26 @@ type logRecorder struct {
 	text  strings.Builder
 }
 
-func (recorder *logRecorder) Write(line []byte) (int, error) {
-	recorder.mutex.Lock()
-	defer recorder.mutex.Unlock()
-	return recorder.text.Write(line)
+func (r *logRecorder) Write(line []byte) (int, error) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.text.Write(line)
 }
 
-func (recorder *logRecorder) installAt(hostIndex int) func(int, *p2p.Options) {
+func (r *logRecorder) installAt(hostIndex int) func(int, *p2p.Options) {
 	return func(index int, options *p2p.Options) {
 		if index == hostIndex {
-			options.Environment.Logger = slog.New(slog.NewTextHandler(recorder, nil))
+			options.Environment.Logger = slog.New(slog.NewTextHandler(r, nil))
 		}
 	}
 }
 
-func (recorder *logRecorder) waitFor(t *testing.T, expected string) {
+func (r *logRecorder) waitFor(t *testing.T, expected string) {
 	t.Helper()
 	require.Eventually(t, func() bool {
-		recorder.mutex.Lock()
-		defer recorder.mutex.Unlock()
-		return strings.Contains(recorder.text.String(), expected)
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		return strings.Contains(r.text.String(), expected)
 	}, p2ptest.Timeout, 5*time.Millisecond, "no log line contains %q", expected)
 }
 
@@ -152,7 +152,7 @@ type boundNetwork struct {
 	listener net.Listener
 }
 
-func (network boundNetwork) Listen(string) (net.Listener, error) { return network.listener, nil }
+func (n boundNetwork) Listen(string) (net.Listener, error) { return n.listener, nil }
 
 func TestDiscoverRelaysFromOneSeedAndReplaceDeadOnes(t *testing.T) {
 	t.Parallel()

@@ -46,14 +46,14 @@ func GenerateKey() Key {
 func NewKeyFromSeed(seed [ed25519.SeedSize]byte) Key { return Key{ed25519.NewKeyFromSeed(seed[:])} }
 
 // ID returns the public key.
-func (key Key) ID() ID { return ID(key.private[ed25519.SeedSize:]) }
+func (k Key) ID() ID { return ID(k.private[ed25519.SeedSize:]) }
 
 // String returns the ID, so that formatting a key never prints the private half.
-func (key Key) String() string { return key.ID().String() }
+func (k Key) String() string { return k.ID().String() }
 
 // Save writes the key as PKCS #8 PEM with mode 0600.
-func (key Key) Save(path string) error {
-	encoded, err := x509.MarshalPKCS8PrivateKey(key.private)
+func (k Key) Save(path string) error {
+	encoded, err := x509.MarshalPKCS8PrivateKey(k.private)
 	if err != nil {
 		return fmt.Errorf("encode node key: %w", err)
 	}

@@ -47,61 +47,61 @@ type liveness struct {
 	ageTicks, surplusTicks uint
 }
 
-func (conn *connection) getLivenessLimits() livenessLimits {
+func (c *connection) getLivenessLimits() livenessLimits {
 	limits := inboundLimits
-	if conn.Outbound {
+	if c.Outbound {
 		limits = outboundLimits
 	}
-	return livenessLimits{limits.keepalive * conn.intervalScale, limits.unresponsive * conn.intervalScale, limits.timeout * conn.intervalScale}
+	return livenessLimits{limits.keepalive * c.intervalScale, limits.unresponsive * c.intervalScale, limits.timeout * c.intervalScale}
 }
 
-func (conn *connection) isResponsive() bool {
-	return conn.silentTicks.Load() < conn.getLivenessLimits().unresponsive
+func (c *connection) isResponsive() bool {
+	return c.silentTicks.Load() < c.getLivenessLimits().unresponsive
 }
 
 // checkLiveness advances the connection by one tick.
-func (conn *connection) checkLiveness(isRelay bool) {
-	limits := conn.getLivenessLimits()
-	conn.ageTicks++
-	isIdle := conn.idleTicks.Add(1) >= limits.keepalive
-	isPingDue := conn.ageTicks%(pingPeriodTicks*uint(conn.intervalScale)) == firstPingTick || conn.ageTicks == secondPingTick
+func (c *connection) checkLiveness(isRelay bool) {
+	limits := c.getLivenessLimits()
+	c.ageTicks++
+	isIdle := c.idleTicks.Add(1) >= limits.keepalive
+	isPingDue := c.ageTicks%(pingPeriodTicks*uint(c.intervalScale)) == firstPingTick || c.ageTicks == secondPingTick
 	switch {
-	case conn.silentTicks.Add(1) >= limits.timeout:
-		conn.close(fmt.Errorf("%w for %v", errSilent, time.Duration(limits.timeout)*tickInterval))
+	case c.silentTicks.Add(1) >= limits.timeout:
+		c.close(fmt.Errorf("%w for %v", errSilent, time.Duration(limits.timeout)*tickInterval))
 	case isRelay && isPingDue:
-		conn.sendControl(&p2ppb.Control{Ping: int64(time.Since(conn.host.startedAt))})
+		c.sendControl(&p2ppb.Control{Ping: int64(time.Since(c.host.startedAt))})
 	case isIdle:
-		conn.sendControl(&p2ppb.Control{})
+		c.sendControl(&p2ppb.Control{})
 	}
 }
 
-func (conn *connection) handleControl(payload []byte) error {
+func (c *connection) handleControl(payload []byte) error {
 	var control p2ppb.Control
 	if err := control.UnmarshalVT(payload); err != nil {
 		return err
 	}
 	switch {
 	case control.Refusal != "":
-		conn.host.logger.Warn("peer closed the connection", "peer", conn.ID, "reason", fmt.Sprintf("%.*s", maxRefusalBytes, control.Refusal))
-		conn.close(errRefused)
+		c.host.logger.Warn("peer closed the connection", "peer", c.ID, "reason", fmt.Sprintf("%.*s", maxRefusalBytes, control.Refusal))
+		c.close(errRefused)
 	case control.Ping != 0:
-		conn.sendControl(&p2ppb.Control{Pong: control.Ping})
+		c.sendControl(&p2ppb.Control{Pong: control.Ping})
 	case control.Pong != 0:
-		elapsed := max(1, int64(time.Since(conn.host.startedAt))-control.Pong)
-		if lowest := conn.roundTrip.Load(); lowest == 0 || elapsed < lowest {
-			conn.roundTrip.Store(elapsed)
+		elapsed := max(1, int64(time.Since(c.host.startedAt))-control.Pong)
+		if lowest := c.roundTrip.Load(); lowest == 0 || elapsed < lowest {
+			c.roundTrip.Store(elapsed)
 		}
 	case control.ExchangeRequest != nil:
-		conn.host.answerExchange(conn, control.ExchangeRequest)
+		c.host.answerExchange(c, control.ExchangeRequest)
 	case control.ExchangeResponse != nil:
-		return conn.host.acceptExchange(conn, control.ExchangeResponse)
+		return c.host.acceptExchange(c, control.ExchangeResponse)
 	}
 	return nil
 }
 
 // GetRoundTrip returns the lowest round-trip time measured to a relay, or zero if there is none.
-func (host *Host) GetRoundTrip(id ID) time.Duration {
-	if conn := host.getConnection(id); conn != nil {
+func (h *Host) GetRoundTrip(id ID) time.Duration {
+	if conn := h.getConnection(id); conn != nil {
 		return time.Duration(conn.roundTrip.Load())
 	}
 	return 0

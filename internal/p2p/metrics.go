@@ -11,15 +11,15 @@ var (
 )
 
 // Collector exports the peer count and the counters of each channel.
-func (host *Host) Collector() prometheus.Collector {
+func (h *Host) Collector() prometheus.Collector {
 	return prometheus.CollectorFunc(func(metrics chan<- prometheus.Metric) {
-		metrics <- prometheus.MustNewConstMetric(peersDescription, prometheus.GaugeValue, float64(len(host.Peers())))
-		metrics <- prometheus.MustNewConstMetric(relaysDescription, prometheus.GaugeValue, float64(len(host.Relays())))
+		metrics <- prometheus.MustNewConstMetric(peersDescription, prometheus.GaugeValue, float64(len(h.Peers())))
+		metrics <- prometheus.MustNewConstMetric(relaysDescription, prometheus.GaugeValue, float64(len(h.Relays())))
 		addCounter := func(description *prometheus.Desc, value uint64, labels ...string) {
 			metrics <- prometheus.MustNewConstMetric(description, prometheus.CounterValue, float64(value), labels...)
 		}
-		for channel, counters := range host.Counters() {
-			name := host.channels[channel].Name
+		for channel, counters := range h.Counters() {
+			name := h.channels[channel].Name
 			addCounter(messagesDescription, counters.MessagesSent, name, "sent")
 			addCounter(messagesDescription, counters.MessagesReceived, name, "received")
 			addCounter(bytesDescription, counters.BytesSent, name, "sent")

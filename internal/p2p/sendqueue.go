@@ -22,38 +22,38 @@ type sendQueue struct {
 }
 
 // push reports whether the message fitted in its channel's limit.
-func (queue *sendQueue) push(entry *registration, payload []byte) bool {
-	queue.mutex.Lock()
-	defer queue.mutex.Unlock()
-	queued, cost := queue.queuedBytes[entry.channel], len(payload)+queueEntryOverhead
+func (q *sendQueue) push(entry *registration, payload []byte) bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	queued, cost := q.queuedBytes[entry.channel], len(payload)+queueEntryOverhead
 	if queued > 0 && queued+cost > entry.MaxQueueBytes {
 		return false
 	}
-	queue.queuedBytes[entry.channel] += cost
-	queue.messages[entry.Priority] = append(queue.messages[entry.Priority], queuedMessage{entry, payload})
+	q.queuedBytes[entry.channel] += cost
+	q.messages[entry.Priority] = append(q.messages[entry.Priority], queuedMessage{entry, payload})
 	return true
 }
 
 // popFrame returns the message of the highest priority and removes its next frame from the queue.
-func (queue *sendQueue) popFrame() (message queuedMessage, found bool) {
-	queue.mutex.Lock()
-	defer queue.mutex.Unlock()
-	for priority, messages := range queue.messages {
+func (q *sendQueue) popFrame() (message queuedMessage, found bool) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	for priority, messages := range q.messages {
 		if len(messages) == 0 {
 			continue
 		}
 		message = messages[0]
 		if len(message.remainder) > maxFrameBytes {
 			messages[0].remainder = message.remainder[maxFrameBytes:]
-			queue.queuedBytes[message.entry.channel] -= maxFrameBytes
+			q.queuedBytes[message.entry.channel] -= maxFrameBytes
 			return message, true
 		}
-		queue.queuedBytes[message.entry.channel] -= len(message.remainder) + queueEntryOverhead
+		q.queuedBytes[message.entry.channel] -= len(message.remainder) + queueEntryOverhead
 		if len(messages) == 1 {
-			queue.messages[priority] = slices.Delete(messages, 0, 1) // Keeps the capacity for the next message.
+			q.messages[priority] = slices.Delete(messages, 0, 1) // Keeps the capacity for the next message.
 		} else {
 			messages[0] = queuedMessage{}
-			queue.messages[priority] = messages[1:]
+			q.messages[priority] = messages[1:]
 		}
 		return message, true
 	}

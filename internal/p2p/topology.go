@@ -28,25 +28,25 @@ func ComputeRelayCount(validatorCount int) int {
 }
 
 // SetValidators sizes and ranks the relay set, with effect from the next tick.
-func (host *Host) SetValidators(validators *chain.ValidatorSet) {
-	if previous := host.validators.Load(); previous == nil || previous.Hash() != validators.Hash() {
-		host.validators.Store(validators)
-		host.relayCount.Store(int32(ComputeRelayCount(validators.Len())))
+func (h *Host) SetValidators(validators *chain.ValidatorSet) {
+	if previous := h.validators.Load(); previous == nil || previous.Hash() != validators.Hash() {
+		h.validators.Store(validators)
+		h.relayCount.Store(int32(ComputeRelayCount(validators.Len())))
 	}
 }
 
 // Relays returns the best ranked among this node and its responsive peers, in ascending ID and
 // without private nodes. Nodes that reach the same nodes get the same list. Do not modify it.
-func (host *Host) Relays() []ID {
-	if relays := host.relays.Load(); relays != nil {
+func (h *Host) Relays() []ID {
+	if relays := h.relays.Load(); relays != nil {
 		return *relays
 	}
 	return nil
 }
 
 // rankRecords returns the best count among own, which may be nil, and the records of the peers that pass filter.
-func (host *Host) rankRecords(count int, own *verifiedRecord, filter func(*connection) bool) []*verifiedRecord {
-	connections := host.listConnections()
+func (h *Host) rankRecords(count int, own *verifiedRecord, filter func(*connection) bool) []*verifiedRecord {
+	connections := h.listConnections()
 	records := make([]*verifiedRecord, 0, len(connections)+1)
 	if own != nil {
 		records = append(records, own)
@@ -56,94 +56,94 @@ func (host *Host) rankRecords(count int, own *verifiedRecord, filter func(*conne
 			records = append(records, conn.record)
 		}
 	}
-	ranked := RankCandidates(records, host.validators.Load(), func(record *verifiedRecord) Candidate { return record.Candidate })
+	ranked := RankCandidates(records, h.validators.Load(), func(record *verifiedRecord) Candidate { return record.Candidate })
 	return ranked[:min(len(ranked), count)]
 }
 
 // mayBeRelay is false while enough better ranked nodes may still answer. Otherwise one slow relay would
 // make every node count itself in, and send a relay's heartbeats and bundles to all the others.
-func (host *Host) mayBeRelay() bool {
-	if host.record == nil {
+func (h *Host) mayBeRelay() bool {
+	if h.record == nil {
 		return false
 	}
-	relayCount, inboundCount := int(host.relayCount.Load()), 0
-	for _, conn := range host.listConnections() {
+	relayCount, inboundCount := int(h.relayCount.Load()), 0
+	for _, conn := range h.listConnections() {
 		if !conn.Outbound {
 			inboundCount++
 		}
 	}
-	awaitsRecords := time.Since(host.startedAt) < 2*exchangePeriodTicks*tickInterval
-	return inboundCount >= relayCount || host.book.countPreferred(host.id, awaitsRecords) < relayCount
+	awaitsRecords := time.Since(h.startedAt) < 2*exchangePeriodTicks*tickInterval
+	return inboundCount >= relayCount || h.book.countPreferred(h.id, awaitsRecords) < relayCount
 }
 
 // mayChangeRelays is false for a peer with less stake than every relay of a full set. The next tick ranks all peers anyway.
-func (host *Host) mayChangeRelays(conn *connection) bool {
-	host.relaysMutex.Lock()
-	defer host.relaysMutex.Unlock()
-	return len(host.Relays()) < int(host.relayCount.Load()) ||
-		conn.record != nil && findValidatorIndex(host.validators.Load(), conn.record.Endorser) <= host.maxRelayValidatorIndex
+func (h *Host) mayChangeRelays(conn *connection) bool {
+	h.relaysMutex.Lock()
+	defer h.relaysMutex.Unlock()
+	return len(h.Relays()) < int(h.relayCount.Load()) ||
+		conn.record != nil && findValidatorIndex(h.validators.Load(), conn.record.Endorser) <= h.maxRelayValidatorIndex
 }
 
 // updateRelays reports whether the relay set has changed.
-func (host *Host) updateRelays() bool {
-	own := host.record
-	if !host.mayBeRelay() {
+func (h *Host) updateRelays() bool {
+	own := h.record
+	if !h.mayBeRelay() {
 		own = nil
 	}
-	host.relaysMutex.Lock()
-	defer host.relaysMutex.Unlock()
+	h.relaysMutex.Lock()
+	defer h.relaysMutex.Unlock()
 	var relays []ID
-	host.maxRelayValidatorIndex = 0
-	for _, record := range host.rankRecords(int(host.relayCount.Load()), own, (*connection).isResponsive) {
+	h.maxRelayValidatorIndex = 0
+	for _, record := range h.rankRecords(int(h.relayCount.Load()), own, (*connection).isResponsive) {
 		relays = append(relays, record.ID)
-		host.maxRelayValidatorIndex = max(host.maxRelayValidatorIndex, findValidatorIndex(host.validators.Load(), record.Endorser))
+		h.maxRelayValidatorIndex = max(h.maxRelayValidatorIndex, findValidatorIndex(h.validators.Load(), record.Endorser))
 	}
 	slices.SortFunc(relays, ID.Compare)
-	isChanged := !slices.Equal(relays, host.Relays())
-	host.relays.Store(&relays)
+	isChanged := !slices.Equal(relays, h.Relays())
+	h.relays.Store(&relays)
 	return isChanged
 }
 
-func (host *Host) wakeMaintenance() {
+func (h *Host) wakeMaintenance() {
 	select {
-	case host.changed <- struct{}{}:
+	case h.changed <- struct{}{}:
 	default:
 	}
 }
 
 // maintainTopology keeps this node connected to the relays and to its persistent peers.
-func (host *Host) maintainTopology(ctx context.Context) {
+func (h *Host) maintainTopology(ctx context.Context) {
 	ticker := time.NewTicker(tickInterval)
 	defer ticker.Stop()
 	for tickCount := 0; ; {
-		host.updateRelays()
-		isDialing := host.dialRelays(ctx)
+		h.updateRelays()
+		isDialing := h.dialRelays(ctx)
 		select {
 		case <-ctx.Done():
 			return
-		case <-host.changed:
-			if !isDialing && host.hasExchangeNews.Swap(false) {
-				host.requestExchange(host.listConnections())
+		case <-h.changed:
+			if !isDialing && h.hasExchangeNews.Swap(false) {
+				h.requestExchange(h.listConnections())
 			}
 		case <-ticker.C:
 			tickCount++
-			host.checkConnections()
-			isSearching := tickCount < exchangePeriodTicks || len(host.Relays()) < int(host.relayCount.Load())
+			h.checkConnections()
+			isSearching := tickCount < exchangePeriodTicks || len(h.Relays()) < int(h.relayCount.Load())
 			if isSearching && !isDialing || tickCount%exchangePeriodTicks == 0 {
-				host.requestExchange(host.listConnections())
+				h.requestExchange(h.listConnections())
 			}
 		}
 	}
 }
 
-func (host *Host) checkConnections() {
-	relays, connections := host.Relays(), host.listConnections()
-	isFull := len(relays) >= int(host.relayCount.Load())
+func (h *Host) checkConnections() {
+	relays, connections := h.Relays(), h.listConnections()
+	isFull := len(relays) >= int(h.relayCount.Load())
 	for _, conn := range connections {
 		_, isRelay := slices.BinarySearchFunc(relays, conn.ID, ID.Compare)
 		conn.checkLiveness(isRelay)
 		conn.surplusTicks++
-		if isRelay || !isFull || !conn.Outbound || host.persistentPeers[conn.ID] {
+		if isRelay || !isFull || !conn.Outbound || h.persistentPeers[conn.ID] {
 			conn.surplusTicks = 0
 		} else if conn.surplusTicks >= surplusTimeoutTicks {
 			conn.close(errSurplus)

@@ -20,11 +20,11 @@ type Partition struct {
 
 // Cut drops the traffic of each pair of host indexes for which isCut holds in either order. A
 // connection that has lost data stays silent. Nil ends the partition.
-func (partition *Partition) Cut(isCut func(first, second int) bool) { partition.isCut.Store(&isCut) }
+func (p *Partition) Cut(isCut func(first, second int) bool) { p.isCut.Store(&isCut) }
 
 // Install is an edit function for NewHosts.
-func (partition *Partition) Install(index int, options *p2p.Options) {
-	options.Environment.Network = &partitionedNetwork{options.Environment.Network, partition, index}
+func (p *Partition) Install(index int, options *p2p.Options) {
+	options.Environment.Network = &partitionedNetwork{options.Environment.Network, p, index}
 }
 
 type partitionedNetwork struct {
@@ -33,29 +33,29 @@ type partitionedNetwork struct {
 	index     int
 }
 
-func (network *partitionedNetwork) Listen(address string) (net.Listener, error) {
-	listener, err := network.Network.Listen(address)
+func (n *partitionedNetwork) Listen(address string) (net.Listener, error) {
+	listener, err := n.Network.Listen(address)
 	if err == nil {
-		network.partition.indexes.Store(listener.Addr().String(), network.index)
+		n.partition.indexes.Store(listener.Addr().String(), n.index)
 	}
 	return listener, err
 }
 
-func (network *partitionedNetwork) Dial(ctx context.Context, address string) (net.Conn, error) {
-	remoteIndex, isKnown := network.partition.indexes.Load(address)
+func (n *partitionedNetwork) Dial(ctx context.Context, address string) (net.Conn, error) {
+	remoteIndex, isKnown := n.partition.indexes.Load(address)
 	if !isKnown {
 		return nil, errors.New("address belongs to no host of this test")
 	}
 	isCut := func() bool {
-		predicate := network.partition.isCut.Load()
+		predicate := n.partition.isCut.Load()
 		return predicate != nil && *predicate != nil &&
-			((*predicate)(network.index, remoteIndex.(int)) || (*predicate)(remoteIndex.(int), network.index))
+			((*predicate)(n.index, remoteIndex.(int)) || (*predicate)(remoteIndex.(int), n.index))
 	}
 	if isCut() {
 		<-ctx.Done()
 		return nil, ctx.Err()
 	}
-	conn, err := network.Network.Dial(ctx, address)
+	conn, err := n.Network.Dial(ctx, address)
 	if err != nil {
 		return nil, err
 	}
@@ -69,23 +69,23 @@ type partitionedConn struct {
 	isSilent atomic.Bool
 }
 
-func (conn *partitionedConn) shouldDrop() bool {
-	if conn.isCut() {
-		conn.isSilent.Store(true)
+func (c *partitionedConn) shouldDrop() bool {
+	if c.isCut() {
+		c.isSilent.Store(true)
 	}
-	return conn.isSilent.Load()
+	return c.isSilent.Load()
 }
 
-func (conn *partitionedConn) Write(data []byte) (int, error) {
-	if conn.shouldDrop() {
+func (c *partitionedConn) Write(data []byte) (int, error) {
+	if c.shouldDrop() {
 		return len(data), nil
 	}
-	return conn.Conn.Write(data)
+	return c.Conn.Write(data)
 }
 
-func (conn *partitionedConn) Read(data []byte) (int, error) {
+func (c *partitionedConn) Read(data []byte) (int, error) {
 	for {
-		if count, err := conn.Conn.Read(data); err != nil || !conn.shouldDrop() {
+		if count, err := c.Conn.Read(data); err != nil || !c.shouldDrop() {
 			return count, err
 		}
 	}
