@@ -16,6 +16,13 @@ import (
 // tickInterval is the period of ticks while the driver needs statements.
 const tickInterval = 500 * time.Millisecond
 
+// Config is the fixed configuration of a Driver.
+type Config struct {
+	Consensus consensus.Config
+	// HaltHeight, if not zero, is the last height that the node signs for and commits.
+	HaltHeight int64
+}
+
 // Driver wraps a consensus.Machine. It is not safe for concurrent use.
 type Driver struct {
 	machine   *consensus.Machine
@@ -23,6 +30,7 @@ type Driver struct {
 	freshness FreshnessTracker
 	halt      HaltDetector
 
+	haltHeight int64
 	startTime  time.Duration
 	state      *chain.State
 	condition  Condition
@@ -57,13 +65,13 @@ func (k *keyRecord) mergeRecord(record protocol.Record) {
 }
 
 // NewDriver returns the driver of a process that starts at now.
-func NewDriver(now time.Duration, config consensus.Config) *Driver {
+func NewDriver(now time.Duration, config Config) *Driver {
 	d := &Driver{
-		machine: consensus.NewMachine(config), gate: newCommitGate(), halt: HaltDetector{commitTime: now},
-		startTime: now, statements: statementTable{},
+		machine: consensus.NewMachine(config.Consensus), gate: newCommitGate(), halt: HaltDetector{commitTime: now},
+		haltHeight: config.HaltHeight, startTime: now, statements: statementTable{},
 	}
-	if config.PublicKey != nil {
-		d.ownStatement = Statement{Validator: config.PublicKey.Address(), Height: -1}
+	if key := config.Consensus.PublicKey; key != nil {
+		d.ownStatement = Statement{Validator: key.Address(), Height: -1}
 	}
 	return d
 }
@@ -119,7 +127,12 @@ func (d *Driver) startHeight(event StartHeight) {
 	})
 }
 
+func (d *Driver) isAtHaltHeight() bool { return d.haltHeight != 0 && d.state.Height >= d.haltHeight }
+
 func (d *Driver) runMachine(event consensus.Event) {
+	if d.isAtHaltHeight() {
+		return
+	}
 	for _, effect := range d.machine.Handle(d.now, event) {
 		switch effect := effect.(type) {
 		case consensus.Decide:
@@ -229,12 +242,17 @@ type Status struct {
 	IsUnconfirmed bool
 	// MayBeIsolated is set in a halt that too little power has confirmed lately: the rest could be committing.
 	MayBeIsolated bool
+	// IsAtHaltHeight is set once the node has committed Config.HaltHeight. Its state is then final.
+	IsAtHaltHeight bool
 	// SinceCommit counts from the node's start until its first commit.
 	SinceCommit time.Duration
 }
 
 // GetStatus takes constant time. It is correct even if no event has followed a pause of the process.
 func (d *Driver) GetStatus(now time.Duration) Status {
+	if d.isAtHaltHeight() {
+		return Status{IsHalted: true, IsAtHaltHeight: true, SinceCommit: now - d.halt.commitTime}
+	}
 	isHalted, isUnconfirmed := d.isHalted(now), !d.freshness.isConfirmed
 	return Status{
 		IsCatchingUp: d.isBehind(now) || isUnconfirmed && !isHalted, IsHalted: isHalted, IsUnconfirmed: isUnconfirmed,
