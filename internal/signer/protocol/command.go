@@ -21,7 +21,16 @@ type Command struct {
 	Handover    *Handover    `json:"handover,omitempty"`
 	// TakeOver recovers from the loss of a majority: the cluster claims the key with the consensus key.
 	// For a stock key it asserts that replicas which have moved no longer run at their old location.
-	TakeOver bool `json:"take_over,omitempty"`
+	TakeOver     bool          `json:"take_over,omitempty"`
+	ConfirmMoved *ConfirmMoved `json:"confirm_moved,omitempty"`
+	StockCommand
+}
+
+// ConfirmMoved is the operator's statement that the machines which the claim in force lists, other than those of
+// Members, will never run again. A replica that has moved may then use a halt proof, and counts as restored.
+type ConfirmMoved struct {
+	// Members lists the running replicas by index. The statement holds only for those processes.
+	Members []chain.ClaimMember `json:"members"`
 }
 
 // Initialize states where a key comes from. Without it, a key that is not in the log is restored.
@@ -43,6 +52,8 @@ type Retire struct {
 	Claim *chain.Claim `json:"claim,omitempty"`
 	// Seen lists the processes that have already retired.
 	Seen []uint64 `json:"seen,omitempty"`
+	// Receipt repeats Handover.Receipt.
+	Receipt *chain.ClaimSignature `json:"receipt,omitempty"`
 	// AfterStored asserts that more than two thirds of the validators have already stored Claim.
 	AfterStored bool `json:"after_stored,omitempty"`
 }
@@ -68,6 +79,8 @@ type Retirement struct {
 	// Height is the halted height as the replica knew it.
 	Height      int64 `json:"height"`
 	AfterStored bool  `json:"after_stored,omitempty"`
+	// Signature is by the replica key that the claim in force lists at Index.
+	Signature chain.Signature `json:"signature,omitzero"`
 }
 
 // AreSimultaneous reports whether the replicas were all retired at one instant. Otherwise the first
@@ -96,6 +109,8 @@ type Handover struct {
 	// that they did so without having attested to a halt proof of the source.
 	Stored      bool `json:"stored,omitempty"`
 	Uncontested bool `json:"uncontested,omitempty"`
+	// Receipt is the statement of a target replica that it has verified Stored.
+	Receipt *chain.ClaimSignature `json:"receipt,omitempty"`
 }
 
 // ListRecords returns Retirements and Supplement.
@@ -130,15 +145,4 @@ type Migration struct {
 // HasBegunHandover reports whether the replica has retired for Claim, or has received its handover.
 func (migration Migration) HasBegunHandover() bool {
 	return migration.Retirement != nil || migration.Handover != nil
-}
-
-// StockProof unfences a stock key after a cold start. It rests on what the key's node shows over RPC.
-type StockProof struct {
-	// Nonces are KeyStatus.Nonce and PeerNonces, read before the observation began.
-	Nonces []uint64 `json:"nonces"`
-	// CommitHeight is the height of a verified commit that was formed after Nonces were read. It is
-	// zero if the chain is halted.
-	CommitHeight int64 `json:"commit_height,omitempty"`
-	// Observed is, on a halted chain, the highest position at which the node shows the key's signature.
-	Observed chain.Position `json:"observed,omitzero"`
 }

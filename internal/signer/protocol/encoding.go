@@ -3,6 +3,7 @@ package protocol
 import (
 	"encoding/json"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 
@@ -11,8 +12,11 @@ import (
 	"github.com/haltsafe/haltsafe/internal/signer/protocol/signerpb"
 )
 
-// Version is the format version of frames, recovery payloads and log records.
-const Version = 1
+// Each format has its own version. A log record of any version up to LogVersion can be read.
+const (
+	FrameVersion = 2
+	LogVersion   = 2
+)
 
 // Limits of encoded frames. A node frame may hold a vote extension of 1 MiB, or the certificates and
 // the validator sets of chain.MaxValidators.
@@ -33,7 +37,13 @@ const (
 // Encode returns the frame's wire form.
 func (frame *NodeFrame) Encode() []byte {
 	wire := &signerpb.NodeFrame{
-		Version: Version, Key: uint64(frame.Key), Control: encodeControl(frame.Control), Certificates: certificatesToProto(frame.Certificates),
+		Version: FrameVersion, Key: uint64(frame.Key), Control: encodeControl(frame.Control), Certificates: certificatesToProto(frame.Certificates),
+	}
+	wire.HeightProofs = frame.HeightProofs
+	if e := frame.Evidence; e != nil {
+		wire.Evidence = &signerpb.Evidence{
+			Kind: uint32(e.Kind), Height: e.Height, Nonce: e.Nonce, Round: e.Round, Encoded: e.Encoded,
+		}
 	}
 	for _, proof := range frame.Progress {
 		wire.Progress = append(wire.Progress, &signerpb.ProgressProof{Validators: proof.Validators.ToProto(), Votes: proof.Votes.ToProto()})
@@ -50,7 +60,7 @@ func (frame *NodeFrame) Encode() []byte {
 // DecodeNodeFrame checks the structure of a frame. The result may alias encoded.
 func DecodeNodeFrame(encoded []byte) (*NodeFrame, error) {
 	var wire signerpb.NodeFrame
-	if err := unmarshalVersioned("node frame", encoded, MaxNodeFrameBytes, &wire, wire.UnmarshalVTUnsafe); err != nil {
+	if err := unmarshalVersioned(nodeFrameFormat, encoded, &wire, wire.UnmarshalVTUnsafe); err != nil {
 		return nil, err
 	}
 	if len(wire.Requests) > MaxFrameRequests || len(wire.Progress) > 2 {
@@ -59,6 +69,11 @@ func DecodeNodeFrame(encoded []byte) (*NodeFrame, error) {
 	var decoder decoder
 	frame := &NodeFrame{
 		Key: KeyID(wire.Key), Control: decodeControl[NodeControl](&decoder, wire.Control), Certificates: decoder.decodeCertificates(wire.Certificates),
+	}
+	frame.HeightProofs = wire.HeightProofs
+	if e := wire.Evidence; e != nil {
+		kind := EvidenceKind(decoder.decodeEnum("evidence kind", e.Kind, uint32(EvidenceStorage)))
+		frame.Evidence = &Evidence{Kind: kind, Height: e.Height, Nonce: e.Nonce, Round: e.Round, Encoded: e.Encoded}
 	}
 	for _, proof := range wire.Progress {
 		validators, err := chain.ValidatorSetFromProto(proof.GetValidators())
@@ -78,7 +93,7 @@ func DecodeNodeFrame(encoded []byte) (*NodeFrame, error) {
 // Encode returns the frame's wire form.
 func (frame *ReplicaFrame) Encode() []byte {
 	wire := &signerpb.ReplicaFrame{
-		Version: Version, Key: uint64(frame.Key), Control: encodeControl(frame.Control), Certificates: certificatesToProto(frame.Certificates),
+		Version: FrameVersion, Key: uint64(frame.Key), Control: encodeControl(frame.Control), Certificates: certificatesToProto(frame.Certificates),
 	}
 	if vote := frame.Vote; vote != nil {
 		wire.Vote = &signerpb.VoteReply{
@@ -98,7 +113,7 @@ func (frame *ReplicaFrame) Encode() []byte {
 // DecodeReplicaFrame checks the structure of a frame. The result may alias encoded.
 func DecodeReplicaFrame(encoded []byte) (*ReplicaFrame, error) {
 	var wire signerpb.ReplicaFrame
-	if err := unmarshalVersioned("replica frame", encoded, MaxNodeFrameBytes, &wire, wire.UnmarshalVTUnsafe); err != nil {
+	if err := unmarshalVersioned(replicaFrameFormat, encoded, &wire, wire.UnmarshalVTUnsafe); err != nil {
 		return nil, err
 	}
 	var decoder decoder
@@ -126,7 +141,8 @@ func DecodeReplicaFrame(encoded []byte) (*ReplicaFrame, error) {
 // Encode returns the frame's wire form.
 func (frame *PeerFrame) Encode() []byte {
 	wire := &signerpb.PeerFrame{
-		Version: Version, Process: frame.Process, Control: encodeControl(frame.Control),
+		Version: FrameVersion, Process: frame.Process, Control: encodeControl(frame.Control),
+		Number: frame.Number, EchoProcess: frame.Echo.Process, EchoNumber: frame.Echo.Number, SilentProcess: frame.SilentProcess,
 		Keys: make([]uint64, len(frame.Votes)), BodyIndexes: make([]uint32, len(frame.Votes)),
 	}
 	for _, certificate := range frame.Certificates {
@@ -165,11 +181,14 @@ func (buffer *PeerDecoder) Reset() {
 // DecodeFrame is DecodePeerFrame, except that the frame's Votes are valid only until Reset.
 func (buffer *PeerDecoder) DecodeFrame(encoded []byte) (*PeerFrame, error) {
 	var wire signerpb.PeerFrame
-	if err := unmarshalVersioned("peer frame", encoded, MaxPeerFrameBytes, &wire, wire.UnmarshalVTUnsafe); err != nil {
+	if err := unmarshalVersioned(peerFrameFormat, encoded, &wire, wire.UnmarshalVTUnsafe); err != nil {
 		return nil, err
 	}
 	var decoder decoder
-	frame := &PeerFrame{Process: wire.Process, Control: decodeControl[PeerControl](&decoder, wire.Control)}
+	frame := &PeerFrame{
+		Process: wire.Process, Number: wire.Number, Echo: Echo{wire.EchoProcess, wire.EchoNumber},
+		SilentProcess: wire.SilentProcess, Control: decodeControl[PeerControl](&decoder, wire.Control),
+	}
 	for _, entry := range wire.Certificates {
 		certificate, err := CertificateFromProto(entry)
 		decoder.recordError(err)
@@ -201,33 +220,39 @@ func (buffer *PeerDecoder) DecodeFrame(encoded []byte) (*PeerFrame, error) {
 	return finishDecoding(&decoder, "peer frame", frame)
 }
 
-// DecodeRecovery checks the size and version of a recovery payload.
-func DecodeRecovery(encoded []byte) (*signerpb.Recovery, error) {
-	wire := &signerpb.Recovery{}
-	return wire, unmarshalVersioned("recovery payload", encoded, MaxRecoveryBytes, wire, wire.UnmarshalVT)
-}
-
 // DecodeLogBatch checks the version of a log record.
 func DecodeLogBatch(encoded []byte) (*signerpb.LogBatch, error) {
 	wire := &signerpb.LogBatch{}
-	return wire, unmarshalVersioned("log record", encoded, len(encoded), wire, wire.UnmarshalVT)
+	return wire, unmarshalVersioned(logFormat, encoded, wire, wire.UnmarshalVT)
 }
 
-// MaxRecoveryBytes bounds a recovery payload.
-const MaxRecoveryBytes = 256 << 10
+// format describes what a decoder accepts.
+type format struct {
+	name                   string
+	minVersion, maxVersion uint32
+	maxBytes               int
+}
+
+var (
+	nodeFrameFormat    = format{"node frame", FrameVersion, FrameVersion, MaxNodeFrameBytes}
+	replicaFrameFormat = format{"replica frame", FrameVersion, FrameVersion, MaxNodeFrameBytes}
+	peerFrameFormat    = format{"peer frame", FrameVersion, FrameVersion, MaxPeerFrameBytes}
+	logFormat          = format{"log record", 1, LogVersion, math.MaxInt}
+)
 
 type versionedMessage interface{ GetVersion() uint32 }
 
 // unmarshalVersioned fills wire through unmarshal, one of its methods. UnmarshalVTUnsafe aliases encoded.
-func unmarshalVersioned(name string, encoded []byte, limit int, wire versionedMessage, unmarshal func([]byte) error) error {
+func unmarshalVersioned(format format, encoded []byte, wire versionedMessage, unmarshal func([]byte) error) error {
+	name, limit := format.name, format.maxBytes
 	if len(encoded) > limit {
 		return fmt.Errorf("%s has %d bytes, limit is %d", name, len(encoded), limit)
 	}
 	if err := unmarshal(encoded); err != nil {
 		return fmt.Errorf("decode %s: %w", name, err)
 	}
-	if wire.GetVersion() != Version {
-		return fmt.Errorf("%s has format version %d, expected %d", name, wire.GetVersion(), Version)
+	if version := wire.GetVersion(); version < format.minVersion || version > format.maxVersion {
+		return fmt.Errorf("%s has format version %d, expected %d to %d", name, version, format.minVersion, format.maxVersion)
 	}
 	return nil
 }
@@ -273,7 +298,7 @@ func findVoteBody(bodies []*PeerVote, vote *PeerVote) int {
 func (vote *PeerVote) bodyToProto() *signerpb.PeerVoteBody {
 	return &signerpb.PeerVoteBody{
 		Proposition: vote.toProto(), Counter: vote.Counter, ToCounter: vote.To.Counter, ToRandom: vote.To.Random,
-		Durable: vote.Durable, Refusal: uint32(vote.Refusal), Lock: vote.Lock.ToProto(),
+		Query: vote.Query, Durable: vote.Durable, Refusal: uint32(vote.Refusal), Lock: vote.Lock.ToProto(),
 	}
 }
 
@@ -281,6 +306,7 @@ func (decoder *decoder) decodeVoteBody(wire *signerpb.PeerVoteBody) PeerVote {
 	return PeerVote{
 		Proposition: decoder.decodeProposition(wire.GetProposition()), Counter: wire.GetCounter(),
 		To:      chain.Incarnation{Counter: wire.GetToCounter(), Random: wire.GetToRandom()},
+		Query:   wire.GetQuery(),
 		Durable: wire.GetDurable(), Refusal: decoder.decodeOutcome(wire.GetRefusal()), Lock: decoder.decodeLock(wire.GetLock()),
 	}
 }

@@ -1,6 +1,10 @@
 package protocol
 
-import "github.com/haltsafe/haltsafe/internal/chain"
+import (
+	"encoding/binary"
+
+	"github.com/haltsafe/haltsafe/internal/chain"
+)
 
 // Frames are immutable once sent. Any of them may be lost, delayed, repeated or reordered.
 
@@ -79,11 +83,62 @@ type VoteReply struct {
 
 // NodeFrame goes from a node to a replica, which handles its fields in order.
 type NodeFrame struct {
-	Key          KeyID
-	Control      *NodeControl
+	Key     KeyID
+	Control *NodeControl
+	// HeightProofs are inputs of proof.VerifyHeight.
+	HeightProofs [][]byte
+	Evidence     *Evidence
 	Progress     []ProgressProof
 	Certificates []Certificate
 	Requests     []VoteRequest
+}
+
+// EvidenceKind names what the attestations of an Evidence prove.
+type EvidenceKind uint8
+
+// The kinds of evidence.
+const (
+	EvidenceHalt EvidenceKind = iota + 1
+	EvidenceLock
+	EvidenceStorage
+)
+
+// Evidence is the input of proof.VerifyHalt, proof.VerifyLock or proof.VerifyStorage.
+type Evidence struct {
+	Kind   EvidenceKind
+	Height int64
+	// Nonce is the one that a halt proof covers, and Round the last one that a lock proof covers.
+	Nonce   uint64
+	Round   int32
+	Encoded []byte
+}
+
+// ChallengeRequest shows a replica a challenge. The replica vetoes its clones, and attests unless VetoOnly is set.
+type ChallengeRequest struct {
+	Height int64 `json:"height"`
+	// Encoded is the input of proof.VerifyChallenge.
+	Encoded  []byte `json:"encoded"`
+	VetoOnly bool   `json:"veto_only,omitempty"`
+	// NextValidatorsHash is that of the set of Height+1, which no committed header names.
+	NextValidatorsHash chain.Hash `json:"next_validators_hash,omitzero"`
+	// Halted is false if the node has seen a recent commit. The attested state is then at best restored.
+	Halted bool `json:"halted,omitempty"`
+	// Observed is the key's highest signature that the node has seen.
+	Observed *chain.SignedMessage `json:"observed,omitempty"`
+}
+
+// Veto says that the replica whose identity a halt proof for Nonce would assume is still running.
+type Veto struct {
+	Nonce uint64 `json:"nonce"`
+	// Process is the author's, and Signature is by its replica key.
+	Process   uint64          `json:"process"`
+	Signature chain.Signature `json:"signature"`
+}
+
+// SignBytes covers every field but the signature.
+func (v Veto) SignBytes(key Key) []byte {
+	signBytes := append(chain.NewSigningDomain("veto/1", key.ChainID), key.PublicKey[:]...)
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(signBytes, v.Nonce), v.Process)
 }
 
 // NodeControl holds a node's rare messages.
@@ -94,10 +149,12 @@ type NodeControl struct {
 	HaltProof *HaltProof    `json:"halt_proof,omitempty"`
 	LockProof *LockProof    `json:"lock_proof,omitempty"`
 	// Missing is the position of a signature of the key above the marks of a majority.
-	Missing   chain.Position `json:"missing,omitzero"`
-	Read      *Read          `json:"read,omitempty"`
-	Attest    *Attestation   `json:"attest,omitempty"`
-	SignClaim *chain.Claim   `json:"sign_claim,omitempty"`
+	Missing   chain.Position    `json:"missing,omitzero"`
+	Read      *Read             `json:"read,omitempty"`
+	Attest    *Attestation      `json:"attest,omitempty"`
+	SignClaim *chain.Claim      `json:"sign_claim,omitempty"`
+	Challenge *ChallengeRequest `json:"challenge,omitempty"`
+	Veto      *Veto             `json:"veto,omitempty"`
 	// Command relays a Retire or Handover between the two clusters of a migration.
 	Command *Command `json:"command,omitempty"`
 }
@@ -167,6 +224,10 @@ type ReplicaControl struct {
 	Upload  UploadPolicy   `json:"upload,omitempty"`
 	ReadID  uint64         `json:"read_id,omitempty"`
 	Pending []PendingClaim `json:"pending,omitempty"`
+	// NeedsHeight asks for the proof of that height, and with NeedsFullProof for its long form.
+	NeedsHeight    int64  `json:"needs_height,omitempty"`
+	NeedsFullProof bool   `json:"needs_full_proof,omitempty"`
+	Vetoes         []Veto `json:"vetoes,omitempty"`
 	// Attestation and Claim return the request with this replica's signatures.
 	Attestation *Attestation `json:"attestation,omitempty"`
 	Claim       *chain.Claim `json:"claim,omitempty"`
@@ -185,12 +246,21 @@ const (
 // PeerFrame goes from one replica to another. An empty one is a heartbeat.
 type PeerFrame struct {
 	// Process is the random part of the sender's incarnations.
-	Process        uint64
+	Process uint64
+	// Number counts the frames of the sending process.
+	Number uint64
+	Echo   Echo
+	// SilentProcess is the process at the third index if the sender has not heard it for long, and otherwise zero.
+	SilentProcess  uint64
 	Certificates   []ChainCertificate
 	Control        *PeerControl
 	Votes          []PeerVote
 	PrimaryHeights []PrimaryHeight
 }
+
+// Echo is the highest frame number that the sender has received from Process. A process that has sent fewer frames
+// has been reverted to a memory snapshot.
+type Echo struct{ Process, Number uint64 }
 
 // PrimaryHeight says that a primary node has asked the sender for a vote of Key at Height.
 type PrimaryHeight struct {
@@ -213,6 +283,8 @@ type PeerVote struct {
 	To      chain.Incarnation
 	// Durable makes the message an acknowledgement.
 	Durable bool
+	// Query asks for an acknowledgement of a vote that the sender has not accepted, and the receiver must not either.
+	Query   bool
 	Refusal Outcome
 	Lock    Lock
 }
@@ -221,15 +293,9 @@ type PeerVote struct {
 type PeerControl struct {
 	Identity chain.Hash `json:"identity"`
 	// Memories accompany a reply to a fenced replica, by chain ID.
-	Memories    map[string]Memory `json:"memories,omitempty"`
-	Joins       []Join            `json:"joins,omitempty"`
-	StockProofs []KeyStockProof   `json:"stock_proofs,omitempty"`
-}
-
-// KeyStockProof is a stock proof with its key.
-type KeyStockProof struct {
-	Key KeyID `json:"key"`
-	StockProof
+	Memories map[string]Memory `json:"memories,omitempty"`
+	Joins    []Join            `json:"joins,omitempty"`
+	StockPeerControl
 }
 
 // Join registers the sender's incarnation in a group. With ReplyTo set, it answers such a request.
@@ -255,7 +321,5 @@ type Join struct {
 	Imported bool     `json:"imported,omitempty"`
 	Retired  bool     `json:"retired,omitempty"`
 	Machines Machines `json:"machines,omitzero"`
-	Nonce    uint64   `json:"nonce,omitempty"`
-	// Last is the vote that a stock key has accepted at its mark.
-	Last *Vote `json:"last,omitempty"`
+	StockJoin
 }

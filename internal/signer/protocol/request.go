@@ -6,22 +6,6 @@ import (
 	"github.com/haltsafe/haltsafe/internal/chain"
 )
 
-// View is what a node knows about the height that it is deciding, State.Height+1. All of it is verified.
-type View struct {
-	State *chain.State
-	Round int32
-	// LastCommit is the commit of State.Height, and nil at genesis.
-	LastCommit *chain.VoteGroup
-	// RecordedCommit is the LastCommit field of the block at State.Height. It may be nil.
-	RecordedCommit *chain.VoteGroup
-	// Polka is the highest polka of the current height, or nil.
-	Polka *chain.VoteGroup
-	// Reachable is a hint about State.Validators. Nil means unknown.
-	Reachable chain.Bitmap
-	// CaughtUp is false while the node knows that it is behind.
-	CaughtUp bool
-}
-
 // SignRequest asks for one signature, with the certificates that justify it.
 type SignRequest struct {
 	Message chain.Message

@@ -12,8 +12,10 @@ type Machines [MaxReplicas]chain.Hash
 // ReplicaIdentity describes one running replica.
 type ReplicaIdentity struct {
 	ClusterID chain.Hash `json:"cluster_id"`
-	Index     int        `json:"index"`
-	Count     int        `json:"count"`
+	// OperatorID is the configured one, or zero.
+	OperatorID chain.Hash `json:"operator_id,omitzero"`
+	Index      int        `json:"index"`
+	Count      int        `json:"count"`
 	// Member is the entry that a claim needs in order to list this process.
 	Member chain.ClaimMember `json:"member"`
 }
@@ -37,6 +39,8 @@ type Fence struct {
 	// Missing names the proof or condition that is missing, and Remedy what would supply it.
 	Missing string `json:"missing"`
 	Remedy  string `json:"remedy"`
+	// Command is the administrator's command that ends the fence, without the program name, if one is needed.
+	Command string `json:"command,omitempty"`
 }
 
 // MissedBlocks is a run of heights whose recorded commit lacks the key's precommit, for one reason.
@@ -63,10 +67,14 @@ type KeyStatus struct {
 	// Claims is the latest entry that a node or peer has reported. Groups has its previous and latest claim.
 	Claims chain.ClaimEntry `json:"claims,omitzero"`
 	Groups []GroupStatus    `json:"groups"`
-	// Nonce is what a halt proof or a stock proof must cover. PeerNonces are those of fenced peers of a stock key.
-	Nonce      uint64   `json:"nonce,string"`
-	PeerNonces []uint64 `json:"peer_nonces,omitempty"`
-	NodeCount  int      `json:"node_count"`
+	// Nonce is what a halt proof or a stock proof must cover.
+	Nonce uint64 `json:"nonce,string"`
+	// ProofIdentity is the identity that a request for attestations must bear together with Nonce.
+	ProofIdentity chain.Hash `json:"proof_identity,omitzero"`
+	// ProvenHeight is the highest height whose validators and claims the replica has verified.
+	ProvenHeight int64 `json:"proven_height,omitempty"`
+	StockStatus
+	NodeCount int `json:"node_count"`
 	// Height is the highest that a node has reported or requested. Halted means that every node reports a halt.
 	Height int64 `json:"height"`
 	Halted bool  `json:"halted,omitempty"`

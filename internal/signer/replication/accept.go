@@ -104,6 +104,9 @@ func (replica *Replica) processRequest(request *request) {
 	}
 	group := key.getGroupAt(request.Height)
 	if !group.canAccept(request.Sequence, request.Height) {
+		if key.Stock && replica.holdFencedStockRequest(request) {
+			return
+		}
 		replica.refuseRequest(request, protocol.VoteReply{Outcome: protocol.OutcomeFenced, Reason: replica.describeFencedRequest(key, group, request)})
 		return
 	}
@@ -121,8 +124,7 @@ func (replica *Replica) processRequest(request *request) {
 	switch {
 	case !key.chain.hasCertificates(&request.Needs):
 		replica.parkRequest(request)
-	case key.Stock && replica.now < request.getTakeoverTime():
-		replica.deferRequest(request)
+	case key.Stock && !replica.admitStockRequest(request):
 	default:
 		replica.awaitRelease(replica.acceptVote(key, group, &request.Proposition), request)
 		replica.retryDeferred(key)
@@ -130,9 +132,7 @@ func (replica *Replica) processRequest(request *request) {
 }
 
 func checkJump(key *keyState, position chain.Position) protocol.Outcome {
-	switch top := key.chain.top; {
-	case key.Stock && top.Height > 0 && position.Height-MaxStockHeightJump > top.Height:
-		return protocol.OutcomeRefused
+	switch {
 	case !key.Stock && key.chain.isFarFuture(position.Height, position.Round):
 		return protocol.OutcomeNeedsProgressProof
 	}
@@ -160,7 +160,9 @@ func (replica *Replica) acceptVote(key *keyState, group *group, proposition *pro
 	entry := key.Accept(proposition.Vote)
 	entry.State = slot{group: group, proposition: *proposition}
 	key.chain.raiseTop(entry.Height, entry.Round)
-	key.stockOwner, key.stockOwnerTime = proposition.StockNode, replica.now
+	if key.Stock {
+		replica.noteStockVote(key, proposition)
+	}
 	replica.pending.addVote(key, entry)
 	// The mark has now reached heights of which the record is complete.
 	if group.isContinuous && (key.restored || key.imported || key.isMissingSignature()) {
@@ -286,8 +288,7 @@ func (replica *Replica) handlePeerVote(peer *peer, process uint64, vote *protoco
 		}
 	} else if entry.Vote != vote.Vote {
 		refusal = protocol.OutcomeClosed
-		// Both sides of a race between stock nodes must choose the same active node.
-		key.stockOwner = min(entry.State.proposition.StockNode, vote.StockNode)
+		key.noteStockRace(&entry.State.proposition, &vote.Proposition)
 		replica.handleRefusal(peer, key, entry, refusal, protocol.Lock{})
 	}
 	if refusal != 0 {

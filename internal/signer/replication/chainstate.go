@@ -12,9 +12,8 @@ import (
 // A mark only rises, so one request far above it would disable a key. These bound the jump that needs
 // no proof. A stock node sends no proofs, so its bound covers hours of downtime.
 const (
-	MaxHeightJump      = 64
-	MaxRoundJump       = 64
-	MaxStockHeightJump = 10_000
+	MaxHeightJump = 64
+	MaxRoundJump  = 64
 )
 
 // chainState is what the keys of one chain share.

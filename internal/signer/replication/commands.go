@@ -29,6 +29,8 @@ func (replica *Replica) runCommand(command protocol.Command) error {
 	switch {
 	case key == nil:
 		return fmt.Errorf("unknown key %v", command.Key)
+	case key.Stock:
+		return replica.runStockCommand(key, command)
 	case command.Initialize != nil:
 		return replica.initializeKey(key, command.Initialize)
 	case command.Report != nil:
@@ -38,15 +40,12 @@ func (replica *Replica) runCommand(command protocol.Command) error {
 		return replica.signMigrationClaim(key, command.SignClaim)
 	case command.SubmitClaim != nil:
 		return replica.storeMigrationClaim(key, command.SubmitClaim)
-	case command.Retire != nil && key.Stock:
-		replica.retireClaim(key, key.latest)
-		return nil
 	case command.Retire != nil:
 		return replica.retireForMigration(key, command.Retire)
 	case command.Handover != nil:
 		return replica.receiveHandover(key, command.Handover)
 	case command.TakeOver:
-		key.takeOver, key.machines = !key.Stock && !key.latest.isMember, protocol.Machines{}
+		key.takeOver, key.machines = !key.latest.isMember, protocol.Machines{}
 		replica.bindMachine(key)
 		replica.saveKey(key)
 		return nil

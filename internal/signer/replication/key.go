@@ -4,7 +4,6 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"slices"
-	"time"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/signer/protection"
@@ -36,11 +35,7 @@ type keyState struct {
 	// primaryHeight is the last height that a primary node has requested.
 	primaryHeight int64
 	missed        []protocol.MissedBlocks
-	// stockOwner is the active stock node, whose last vote was accepted at stockOwnerTime.
-	stockOwner     uint64
-	stockOwnerTime time.Duration
-	// deferred holds the requests of the other stock nodes.
-	deferred []*request
+	stockKeyState
 
 	// isDirty and isChanged say that the key is listed in the pending batch and in changedKeys.
 	isDirty, isChanged bool

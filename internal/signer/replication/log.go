@@ -16,7 +16,7 @@ import (
 // EncodeNewKeys returns the log record that marks keys as intact. It is only for keys that have just
 // been generated, while no replica runs.
 func EncodeNewKeys(keys []protocol.Key) []byte {
-	wire := &signerpb.LogBatch{Version: protocol.Version}
+	wire := &signerpb.LogBatch{Version: protocol.LogVersion}
 	for _, key := range keys {
 		wire.Keys = append(wire.Keys, &signerpb.LogKey{Key: uint64(key.ID()), Initialized: true})
 	}
@@ -28,7 +28,7 @@ func sortKeys[Key cmp.Ordered, Value any](values map[Key]Value) []Key {
 }
 
 func (replica *Replica) encodeBatch(batch *batch) []byte {
-	wire := &signerpb.LogBatch{Version: protocol.Version, StartCount: replica.incarnation.Counter}
+	wire := &signerpb.LogBatch{Version: protocol.LogVersion, StartCount: replica.incarnation.Counter}
 	// The keys of a burst vote alike, so neighbors share one wire message.
 	votes, issued := make([]signerpb.LogVote, len(batch.votes)), make([]signerpb.LogIssued, len(batch.issued))
 	wire.Votes, wire.Issued = make([]*signerpb.LogVote, len(votes)), make([]*signerpb.LogIssued, len(issued))

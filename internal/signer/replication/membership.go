@@ -87,6 +87,9 @@ func (replica *Replica) leaveGroup(key *keyState, left *group, reason string) {
 	*left = group{claim: left.claim, firstHeight: left.firstHeight, wasMember: true}
 	left.table[replica.config.Index] = incarnation
 	key.RemoveEntries(func(entry *entry) bool { return entry.State.group == left && !entry.Issued })
+	if key.Stock {
+		replica.handleStockFence(key)
+	}
 	replica.renewNonce(key)
 	replica.announceStatus(key)
 	replica.emitEvent(key, EventFenced, reason)
@@ -170,12 +173,12 @@ func (replica *Replica) sendJoin(peer *peer, key *keyState, group *group, replyT
 		}
 		join.State = replica.getState(key, group)
 		join.History, join.Restored, join.Imported, join.Retired = key.History, key.restored, key.imported, key.isRetired(group)
-		if key.Stock {
-			join.Machines, join.Nonce, join.Last = key.machines, key.nonce, key.getLastVote()
-		}
 		if group.isMember && !group.confirmed[peer.index] {
 			replica.sendChainState(peer, key.chain)
 		}
+	}
+	if key.Stock {
+		replica.fillStockJoin(key, &join)
 	}
 	control := replica.getControl(peer)
 	control.Joins = append(control.Joins, join)
@@ -213,6 +216,9 @@ func (replica *Replica) handleJoin(peer *peer, identity chain.Hash, join *protoc
 	default:
 		group.replies[peer.index] = join
 		replica.tryPeerProof(key, group)
+	}
+	if key.Stock {
+		replica.handleStockJoin(peer, key, join)
 	}
 }
 
@@ -296,8 +302,7 @@ func (replica *Replica) tryPeerProof(key *keyState, group *group) {
 	key.imported = key.imported && isPeerRestored || (key.imported || key.restored) && isPeerImported
 	key.restored = key.restored && isPeerRestored
 	if key.Stock {
-		key.machines[firstIndex], key.machines[secondIndex] = second.Machines[firstIndex], first.Machines[secondIndex]
-		key.machines[replica.config.Index] = replica.config.Identity
+		replica.inheritStockState(key, first, second)
 	}
 	group.isPeerProven = true
 	replica.enterGroup(key, group, first.Continuous && second.Continuous, "peer proof")

@@ -124,11 +124,7 @@ func (replica *Replica) handlePeerControl(peer *peer, process uint64, control *p
 			replica.handleJoin(peer, control.Identity, join)
 		}
 	}
-	for _, proof := range control.StockProofs {
-		if key := replica.findKey(proof.Key); key != nil {
-			replica.applyStockProof(key, proof.StockProof)
-		}
-	}
+	replica.handleStockControl(peer, process, &control.StockPeerControl)
 }
 
 // getFrame returns the frame that the next Flush sends to peer.

@@ -41,6 +41,10 @@ type Config struct {
 	Identity chain.Hash
 	// Random is drawn for each process, and is not zero.
 	Random uint64
+	// OperatorID is shared by all clusters of one operator. With zero, a claim keeps that of its predecessor.
+	OperatorID chain.Hash
+	// WallOrigin is the wall-clock time at which the monotonic clock reads zero. It dates trust roots.
+	WallOrigin time.Time
 }
 
 // Replica is not safe for concurrent use. Every now is the time on one monotonic clock.
@@ -79,6 +83,9 @@ type Output struct {
 	Replies        []Reply
 	CommandResults []CommandResult
 	Events         []Event
+	// RestoreEvidence is not empty once a peer has shown that this process was reverted to a memory snapshot. The
+	// replica does nothing more. The caller replaces it with one that has a new Config.Random and this evidence.
+	RestoreEvidence string
 	// Deadline is the time of the next HandleTick, or zero if none is due.
 	Deadline time.Duration
 }

@@ -84,10 +84,8 @@ func (replica *Replica) buildKeyStatus(key *keyState) *protocol.KeyStatus {
 			Listed: replica.isEligible(key, group), Omitted: replica.isOmittedCustodian(key, group),
 		})
 	}
-	for _, reply := range current.replies {
-		if key.Stock && reply != nil && !reply.Member {
-			status.PeerNonces = append(status.PeerNonces, reply.Nonce)
-		}
+	if key.Stock {
+		replica.fillStockStatus(key, status)
 	}
 	return status
 }
@@ -221,23 +219,4 @@ func (replica *Replica) describeNativeFence(key *keyState, group *group) *protoc
 		}
 	}
 	return &protocol.Fence{Missing: "a custody claim", Remedy: "about three blocks, with a majority of replicas connected to a caught-up node" + peerProof}
-}
-
-func (replica *Replica) describeStockFence(key *keyState, group *group) *protocol.Fence {
-	switch {
-	case !replica.isListed(key, group):
-		return &protocol.Fence{
-			Missing: "a peer proof, because this replica has moved",
-			Remedy:  "both other replicas unfenced and reachable; or take the key over once the replicas at the old locations are gone",
-		}
-	case key.restored:
-		return &protocol.Fence{
-			Missing: "a commit newer than this start, because the record is restored or unknown",
-			Remedy:  "attach a node with its RPC address while its chain is live",
-		}
-	}
-	return &protocol.Fence{
-		Missing: "a commit newer than this start, or on a halted chain the intact records of all replicas",
-		Remedy:  "attach a node with its RPC address, and start every replica",
-	}
 }

@@ -139,7 +139,7 @@ func (replica *Replica) applyStockProof(key *keyState, proof protocol.StockProof
 // resumeHaltedStockKey unfences the key from the records of all replicas. Any two of three hold every
 // signature, so the merge survives one silent restore.
 func (replica *Replica) resumeHaltedStockKey(key *keyState, observed chain.Position) bool {
-	records := []*protocol.Join{{History: key.History, Restored: key.restored, Last: key.getLastVote()}}
+	records := []*protocol.Join{{History: key.History, Restored: key.restored, StockJoin: protocol.StockJoin{Last: key.getLastVote()}}}
 	for _, peer := range replica.peers {
 		records = append(records, key.latest.replies[peer.index])
 	}

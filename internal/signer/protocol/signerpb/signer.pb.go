@@ -387,6 +387,82 @@ func (x *ProgressProof) GetVotes() *chainpb.Certificate {
 	return nil
 }
 
+type Evidence struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Kind          uint32                 `protobuf:"varint,1,opt,name=kind,proto3" json:"kind,omitempty"`
+	Height        int64                  `protobuf:"varint,2,opt,name=height,proto3" json:"height,omitempty"`
+	Nonce         uint64                 `protobuf:"fixed64,3,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	Round         int32                  `protobuf:"varint,4,opt,name=round,proto3" json:"round,omitempty"`
+	Encoded       []byte                 `protobuf:"bytes,5,opt,name=encoded,proto3" json:"encoded,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Evidence) Reset() {
+	*x = Evidence{}
+	mi := &file_internal_signer_protocol_signerpb_signer_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Evidence) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Evidence) ProtoMessage() {}
+
+func (x *Evidence) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_signer_protocol_signerpb_signer_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Evidence.ProtoReflect.Descriptor instead.
+func (*Evidence) Descriptor() ([]byte, []int) {
+	return file_internal_signer_protocol_signerpb_signer_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Evidence) GetKind() uint32 {
+	if x != nil {
+		return x.Kind
+	}
+	return 0
+}
+
+func (x *Evidence) GetHeight() int64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
+func (x *Evidence) GetNonce() uint64 {
+	if x != nil {
+		return x.Nonce
+	}
+	return 0
+}
+
+func (x *Evidence) GetRound() int32 {
+	if x != nil {
+		return x.Round
+	}
+	return 0
+}
+
+func (x *Evidence) GetEncoded() []byte {
+	if x != nil {
+		return x.Encoded
+	}
+	return nil
+}
+
 type NodeFrame struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Version       uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
@@ -395,13 +471,15 @@ type NodeFrame struct {
 	Progress      []*ProgressProof       `protobuf:"bytes,4,rep,name=progress,proto3" json:"progress,omitempty"`
 	Certificates  []*Certificate         `protobuf:"bytes,5,rep,name=certificates,proto3" json:"certificates,omitempty"`
 	Requests      []*VoteRequest         `protobuf:"bytes,6,rep,name=requests,proto3" json:"requests,omitempty"`
+	HeightProofs  [][]byte               `protobuf:"bytes,7,rep,name=height_proofs,json=heightProofs,proto3" json:"height_proofs,omitempty"`
+	Evidence      *Evidence              `protobuf:"bytes,8,opt,name=evidence,proto3" json:"evidence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeFrame) Reset() {
 	*x = NodeFrame{}
-	mi := &file_internal_signer_protocol_signerpb_signer_proto_msgTypes[5]
+	mi := &file_internal_signer_protocol_signerpb_signer_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -413,7 +491,7 @@ func (x *NodeFrame) String() string {
 func (*NodeFrame) ProtoMessage() {}
 
 func (x *NodeFrame) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_signer_protocol_signerpb_signer_proto_msgTypes[5]
+	mi := &file_internal_signer_protocol_signerpb_signer_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -426,7 +504,7 @@ func (x *NodeFrame) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeFrame.ProtoReflect.Descriptor instead.
 func (*NodeFrame) Descriptor() ([]byte, []int) {
-	return file_internal_signer_protocol_signerpb_signer_proto_rawDescGZIP(), []int{5}
+	return file_internal_signer_protocol_signerpb_signer_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *NodeFrame) GetVersion() uint32 {
@@ -471,6 +549,20 @@ func (x *NodeFrame) GetRequests() []*VoteRequest {
 	return nil
 }
 
+func (x *NodeFrame) GetHeightProofs() [][]byte {
+	if x != nil {
+		return x.HeightProofs
+	}
+	return nil
+}
+
+func (x *NodeFrame) GetEvidence() *Evidence {
+	if x != nil {
+		return x.Evidence
+	}
+	return nil
+}
+
 type VoteReply struct {
 	state              protoimpl.MessageState `protogen:"open.v1"`
 	Id                 uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -487,7 +579,7 @@ type VoteReply struct {
 
 func (x *VoteReply) Reset() {
 	*x = VoteReply{}
-	mi := &file_internal_signer_protocol_signerpb_signer_proto_msgTypes[6]
+	mi := &file_internal_signer_protocol_signerpb_signer_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -499,7 +591,7 @@ func (x *VoteReply) String() string {
 func (*VoteReply) ProtoMessage() {}
 
 func (x *VoteReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_signer_protocol_signerpb_signer_proto_msgTypes[6]
+	mi := &file_internal_signer_protocol_signerpb_signer_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -512,7 +604,7 @@ func (x *VoteReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VoteReply.ProtoReflect.Descriptor instead.
 func (*VoteReply) Descriptor() ([]byte, []int) {
-	return file_internal_signer_protocol_signerpb_signer_proto_rawDescGZIP(), []int{6}
+	return file_internal_signer_protocol_signerpb_signer_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *VoteReply) GetId() uint64 {
@@ -584,7 +676,7 @@ type ReplicaFrame struct {
 
 func (x *ReplicaFrame) Reset() {
 	*x = ReplicaFrame{}
-	mi := &file_internal_signer_protocol_signerpb_signer_proto_msgTypes[7]
+	mi := &file_internal_signer_protocol_signerpb_signer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -596,7 +688,7 @@ func (x *ReplicaFrame) String() string {
 func (*ReplicaFrame) ProtoMessage() {}
 
 func (x *ReplicaFrame) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_signer_protocol_signerpb_signer_proto_msgTypes[7]
+	mi := &file_internal_signer_protocol_signerpb_signer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -609,7 +701,7 @@ func (x *ReplicaFrame) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaFrame.ProtoReflect.Descriptor instead.
 func (*ReplicaFrame) Descriptor() ([]byte, []int) {
-	return file_internal_signer_protocol_signerpb_signer_proto_rawDescGZIP(), []int{7}
+	return file_internal_signer_protocol_signerpb_signer_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ReplicaFrame) GetVersion() uint32 {
@@ -657,13 +749,14 @@ type PeerVoteBody struct {
 	Durable       bool                   `protobuf:"varint,5,opt,name=durable,proto3" json:"durable,omitempty"`
 	Refusal       uint32                 `protobuf:"varint,6,opt,name=refusal,proto3" json:"refusal,omitempty"`
 	Lock          *Lock                  `protobuf:"bytes,7,opt,name=lock,proto3" json:"lock,omitempty"`
+	Query         bool                   `protobuf:"varint,8,opt,name=query,proto3" json:"query,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PeerVoteBody) Reset() {
 	*x = PeerVoteBody{}
-	mi := &file_internal_signer_protocol_signerpb_signer_proto_msgTypes[8]
+	mi := &file_internal_signer_protocol_signerpb_signer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -675,7 +768,7 @@ func (x *PeerVoteBody) String() string {
 func (*PeerVoteBody) ProtoMessage() {}
 
 func (x *PeerVoteBody) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_signer_protocol_signerpb_signer_proto_msgTypes[8]
+	mi := &file_internal_signer_protocol_signerpb_signer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -688,7 +781,7 @@ func (x *PeerVoteBody) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerVoteBody.ProtoReflect.Descriptor instead.
 func (*PeerVoteBody) Descriptor() ([]byte, []int) {
-	return file_internal_signer_protocol_signerpb_signer_proto_rawDescGZIP(), []int{8}
+	return file_internal_signer_protocol_signerpb_signer_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *PeerVoteBody) GetProposition() *Proposition {
@@ -740,6 +833,13 @@ func (x *PeerVoteBody) GetLock() *Lock {
 	return nil
 }
 
+func (x *PeerVoteBody) GetQuery() bool {
+	if x != nil {
+		return x.Query
+	}
+	return false
+}
+
 type PeerFrame struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	Version      uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
@@ -751,13 +851,17 @@ type PeerFrame struct {
 	Keys           []uint64         `protobuf:"fixed64,6,rep,packed,name=keys,proto3" json:"keys,omitempty"`
 	BodyIndexes    []uint32         `protobuf:"varint,7,rep,packed,name=body_indexes,json=bodyIndexes,proto3" json:"body_indexes,omitempty"`
 	PrimaryHeights []*PrimaryHeight `protobuf:"bytes,8,rep,name=primary_heights,json=primaryHeights,proto3" json:"primary_heights,omitempty"`
+	Number         uint64           `protobuf:"varint,9,opt,name=number,proto3" json:"number,omitempty"`
+	EchoProcess    uint64           `protobuf:"fixed64,10,opt,name=echo_process,json=echoProcess,proto3" json:"echo_process,omitempty"`
+	EchoNumber     uint64           `protobuf:"varint,11,opt,name=echo_number,json=echoNumber,proto3" json:"echo_number,omitempty"`
+	SilentProcess  uint64           `protobuf:"fixed64,12,opt,name=silent_process,json=silentProcess,proto3" json:"silent_process,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
 
 func (x *PeerFrame) Reset() {
 	*x = PeerFrame{}
-	mi := &file_internal_signer_protocol_signerpb_signer_proto_msgTypes[9]
+	mi := &file_internal_signer_protocol_signerpb_signer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -769,7 +873,7 @@ func (x *PeerFrame) String() string {
 func (*PeerFrame) ProtoMessage() {}
 
 func (x *PeerFrame) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_signer_protocol_signerpb_signer_proto_msgTypes[9]
+	mi := &file_internal_signer_protocol_signerpb_signer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -782,7 +886,7 @@ func (x *PeerFrame) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerFrame.ProtoReflect.Descriptor instead.
 func (*PeerFrame) Descriptor() ([]byte, []int) {
-	return file_internal_signer_protocol_signerpb_signer_proto_rawDescGZIP(), []int{9}
+	return file_internal_signer_protocol_signerpb_signer_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *PeerFrame) GetVersion() uint32 {
@@ -841,6 +945,34 @@ func (x *PeerFrame) GetPrimaryHeights() []*PrimaryHeight {
 	return nil
 }
 
+func (x *PeerFrame) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *PeerFrame) GetEchoProcess() uint64 {
+	if x != nil {
+		return x.EchoProcess
+	}
+	return 0
+}
+
+func (x *PeerFrame) GetEchoNumber() uint64 {
+	if x != nil {
+		return x.EchoNumber
+	}
+	return 0
+}
+
+func (x *PeerFrame) GetSilentProcess() uint64 {
+	if x != nil {
+		return x.SilentProcess
+	}
+	return 0
+}
+
 type PrimaryHeight struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Key           uint64                 `protobuf:"fixed64,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -851,7 +983,7 @@ type PrimaryHeight struct {
 
 func (x *PrimaryHeight) Reset() {
 	*x = PrimaryHeight{}
-	mi := &file_internal_signer_protocol_signerpb_signer_proto_msgTypes[10]
+	mi := &file_internal_signer_protocol_signerpb_signer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -863,7 +995,7 @@ func (x *PrimaryHeight) String() string {
 func (*PrimaryHeight) ProtoMessage() {}
 
 func (x *PrimaryHeight) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_signer_protocol_signerpb_signer_proto_msgTypes[10]
+	mi := &file_internal_signer_protocol_signerpb_signer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -876,7 +1008,7 @@ func (x *PrimaryHeight) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrimaryHeight.ProtoReflect.Descriptor instead.
 func (*PrimaryHeight) Descriptor() ([]byte, []int) {
-	return file_internal_signer_protocol_signerpb_signer_proto_rawDescGZIP(), []int{10}
+	return file_internal_signer_protocol_signerpb_signer_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *PrimaryHeight) GetKey() uint64 {
@@ -905,7 +1037,7 @@ type LogVote struct {
 
 func (x *LogVote) Reset() {
 	*x = LogVote{}
-	mi := &file_internal_signer_protocol_signerpb_signer_proto_msgTypes[11]
+	mi := &file_internal_signer_protocol_signerpb_signer_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -917,7 +1049,7 @@ func (x *LogVote) String() string {
 func (*LogVote) ProtoMessage() {}
 
 func (x *LogVote) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_signer_protocol_signerpb_signer_proto_msgTypes[11]
+	mi := &file_internal_signer_protocol_signerpb_signer_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -930,7 +1062,7 @@ func (x *LogVote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogVote.ProtoReflect.Descriptor instead.
 func (*LogVote) Descriptor() ([]byte, []int) {
-	return file_internal_signer_protocol_signerpb_signer_proto_rawDescGZIP(), []int{11}
+	return file_internal_signer_protocol_signerpb_signer_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *LogVote) GetKey() uint64 {
@@ -972,7 +1104,7 @@ type LogIssued struct {
 
 func (x *LogIssued) Reset() {
 	*x = LogIssued{}
-	mi := &file_internal_signer_protocol_signerpb_signer_proto_msgTypes[12]
+	mi := &file_internal_signer_protocol_signerpb_signer_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -984,7 +1116,7 @@ func (x *LogIssued) String() string {
 func (*LogIssued) ProtoMessage() {}
 
 func (x *LogIssued) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_signer_protocol_signerpb_signer_proto_msgTypes[12]
+	mi := &file_internal_signer_protocol_signerpb_signer_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -997,7 +1129,7 @@ func (x *LogIssued) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogIssued.ProtoReflect.Descriptor instead.
 func (*LogIssued) Descriptor() ([]byte, []int) {
-	return file_internal_signer_protocol_signerpb_signer_proto_rawDescGZIP(), []int{12}
+	return file_internal_signer_protocol_signerpb_signer_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *LogIssued) GetKey() uint64 {
@@ -1041,7 +1173,7 @@ type LogKey struct {
 
 func (x *LogKey) Reset() {
 	*x = LogKey{}
-	mi := &file_internal_signer_protocol_signerpb_signer_proto_msgTypes[13]
+	mi := &file_internal_signer_protocol_signerpb_signer_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1053,7 +1185,7 @@ func (x *LogKey) String() string {
 func (*LogKey) ProtoMessage() {}
 
 func (x *LogKey) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_signer_protocol_signerpb_signer_proto_msgTypes[13]
+	mi := &file_internal_signer_protocol_signerpb_signer_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1066,7 +1198,7 @@ func (x *LogKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogKey.ProtoReflect.Descriptor instead.
 func (*LogKey) Descriptor() ([]byte, []int) {
-	return file_internal_signer_protocol_signerpb_signer_proto_rawDescGZIP(), []int{13}
+	return file_internal_signer_protocol_signerpb_signer_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *LogKey) GetKey() uint64 {
@@ -1199,7 +1331,7 @@ type LogMemory struct {
 
 func (x *LogMemory) Reset() {
 	*x = LogMemory{}
-	mi := &file_internal_signer_protocol_signerpb_signer_proto_msgTypes[14]
+	mi := &file_internal_signer_protocol_signerpb_signer_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1211,7 +1343,7 @@ func (x *LogMemory) String() string {
 func (*LogMemory) ProtoMessage() {}
 
 func (x *LogMemory) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_signer_protocol_signerpb_signer_proto_msgTypes[14]
+	mi := &file_internal_signer_protocol_signerpb_signer_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1224,7 +1356,7 @@ func (x *LogMemory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogMemory.ProtoReflect.Descriptor instead.
 func (*LogMemory) Descriptor() ([]byte, []int) {
-	return file_internal_signer_protocol_signerpb_signer_proto_rawDescGZIP(), []int{14}
+	return file_internal_signer_protocol_signerpb_signer_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *LogMemory) GetChainId() string {
@@ -1241,6 +1373,59 @@ func (x *LogMemory) GetMemory() []byte {
 	return nil
 }
 
+type LogTrustRoot struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	ChainId string                 `protobuf:"bytes,1,opt,name=chain_id,json=chainId,proto3" json:"chain_id,omitempty"`
+	// JSON of proof.TrustRoot
+	Root          []byte `protobuf:"bytes,2,opt,name=root,proto3" json:"root,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LogTrustRoot) Reset() {
+	*x = LogTrustRoot{}
+	mi := &file_internal_signer_protocol_signerpb_signer_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LogTrustRoot) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LogTrustRoot) ProtoMessage() {}
+
+func (x *LogTrustRoot) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_signer_protocol_signerpb_signer_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LogTrustRoot.ProtoReflect.Descriptor instead.
+func (*LogTrustRoot) Descriptor() ([]byte, []int) {
+	return file_internal_signer_protocol_signerpb_signer_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *LogTrustRoot) GetChainId() string {
+	if x != nil {
+		return x.ChainId
+	}
+	return ""
+}
+
+func (x *LogTrustRoot) GetRoot() []byte {
+	if x != nil {
+		return x.Root
+	}
+	return nil
+}
+
 // Applied in the order votes, issued, keys: a LogKey shows the state at the end of its batch.
 type LogBatch struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1251,13 +1436,14 @@ type LogBatch struct {
 	Keys          []*LogKey              `protobuf:"bytes,5,rep,name=keys,proto3" json:"keys,omitempty"`
 	Certificates  []*Certificate         `protobuf:"bytes,6,rep,name=certificates,proto3" json:"certificates,omitempty"`
 	Memories      []*LogMemory           `protobuf:"bytes,7,rep,name=memories,proto3" json:"memories,omitempty"`
+	TrustRoots    []*LogTrustRoot        `protobuf:"bytes,8,rep,name=trust_roots,json=trustRoots,proto3" json:"trust_roots,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LogBatch) Reset() {
 	*x = LogBatch{}
-	mi := &file_internal_signer_protocol_signerpb_signer_proto_msgTypes[15]
+	mi := &file_internal_signer_protocol_signerpb_signer_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1269,7 +1455,7 @@ func (x *LogBatch) String() string {
 func (*LogBatch) ProtoMessage() {}
 
 func (x *LogBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_signer_protocol_signerpb_signer_proto_msgTypes[15]
+	mi := &file_internal_signer_protocol_signerpb_signer_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1282,7 +1468,7 @@ func (x *LogBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogBatch.ProtoReflect.Descriptor instead.
 func (*LogBatch) Descriptor() ([]byte, []int) {
-	return file_internal_signer_protocol_signerpb_signer_proto_rawDescGZIP(), []int{15}
+	return file_internal_signer_protocol_signerpb_signer_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *LogBatch) GetVersion() uint32 {
@@ -1334,682 +1520,18 @@ func (x *LogBatch) GetMemories() []*LogMemory {
 	return nil
 }
 
-type PendingClaim struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Validator     []byte                 `protobuf:"bytes,1,opt,name=validator,proto3" json:"validator,omitempty"`
-	Sequence      uint64                 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	Target        []byte                 `protobuf:"bytes,3,opt,name=target,proto3" json:"target,omitempty"`
-	AskedHeight   int64                  `protobuf:"varint,4,opt,name=asked_height,json=askedHeight,proto3" json:"asked_height,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *PendingClaim) Reset() {
-	*x = PendingClaim{}
-	mi := &file_internal_signer_protocol_signerpb_signer_proto_msgTypes[16]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *PendingClaim) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*PendingClaim) ProtoMessage() {}
-
-func (x *PendingClaim) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_signer_protocol_signerpb_signer_proto_msgTypes[16]
+func (x *LogBatch) GetTrustRoots() []*LogTrustRoot {
 	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use PendingClaim.ProtoReflect.Descriptor instead.
-func (*PendingClaim) Descriptor() ([]byte, []int) {
-	return file_internal_signer_protocol_signerpb_signer_proto_rawDescGZIP(), []int{16}
-}
-
-func (x *PendingClaim) GetValidator() []byte {
-	if x != nil {
-		return x.Validator
+		return x.TrustRoots
 	}
 	return nil
 }
-
-func (x *PendingClaim) GetSequence() uint64 {
-	if x != nil {
-		return x.Sequence
-	}
-	return 0
-}
-
-func (x *PendingClaim) GetTarget() []byte {
-	if x != nil {
-		return x.Target
-	}
-	return nil
-}
-
-func (x *PendingClaim) GetAskedHeight() int64 {
-	if x != nil {
-		return x.AskedHeight
-	}
-	return 0
-}
-
-type PendingList struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Claims        []*PendingClaim        `protobuf:"bytes,1,rep,name=claims,proto3" json:"claims,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *PendingList) Reset() {
-	*x = PendingList{}
-	mi := &file_internal_signer_protocol_signerpb_signer_proto_msgTypes[17]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *PendingList) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*PendingList) ProtoMessage() {}
-
-func (x *PendingList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_signer_protocol_signerpb_signer_proto_msgTypes[17]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use PendingList.ProtoReflect.Descriptor instead.
-func (*PendingList) Descriptor() ([]byte, []int) {
-	return file_internal_signer_protocol_signerpb_signer_proto_rawDescGZIP(), []int{17}
-}
-
-func (x *PendingList) GetClaims() []*PendingClaim {
-	if x != nil {
-		return x.Claims
-	}
-	return nil
-}
-
-type Attestation struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	HighMark      *chainpb.Position      `protobuf:"bytes,1,opt,name=high_mark,json=highMark,proto3" json:"high_mark,omitempty"`
-	LowMark       *chainpb.Position      `protobuf:"bytes,2,opt,name=low_mark,json=lowMark,proto3" json:"low_mark,omitempty"`
-	LockRound     int32                  `protobuf:"zigzag32,3,opt,name=lock_round,json=lockRound,proto3" json:"lock_round,omitempty"`
-	State         uint32                 `protobuf:"varint,4,opt,name=state,proto3" json:"state,omitempty"`
-	NextState     uint32                 `protobuf:"varint,5,opt,name=next_state,json=nextState,proto3" json:"next_state,omitempty"`
-	Signature     []byte                 `protobuf:"bytes,6,opt,name=signature,proto3" json:"signature,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Attestation) Reset() {
-	*x = Attestation{}
-	mi := &file_internal_signer_protocol_signerpb_signer_proto_msgTypes[18]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Attestation) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Attestation) ProtoMessage() {}
-
-func (x *Attestation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_signer_protocol_signerpb_signer_proto_msgTypes[18]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Attestation.ProtoReflect.Descriptor instead.
-func (*Attestation) Descriptor() ([]byte, []int) {
-	return file_internal_signer_protocol_signerpb_signer_proto_rawDescGZIP(), []int{18}
-}
-
-func (x *Attestation) GetHighMark() *chainpb.Position {
-	if x != nil {
-		return x.HighMark
-	}
-	return nil
-}
-
-func (x *Attestation) GetLowMark() *chainpb.Position {
-	if x != nil {
-		return x.LowMark
-	}
-	return nil
-}
-
-func (x *Attestation) GetLockRound() int32 {
-	if x != nil {
-		return x.LockRound
-	}
-	return 0
-}
-
-func (x *Attestation) GetState() uint32 {
-	if x != nil {
-		return x.State
-	}
-	return 0
-}
-
-func (x *Attestation) GetNextState() uint32 {
-	if x != nil {
-		return x.NextState
-	}
-	return 0
-}
-
-func (x *Attestation) GetSignature() []byte {
-	if x != nil {
-		return x.Signature
-	}
-	return nil
-}
-
-type Ask struct {
-	state     protoimpl.MessageState `protogen:"open.v1"`
-	Validator []byte                 `protobuf:"bytes,1,opt,name=validator,proto3" json:"validator,omitempty"`
-	Nonces    []uint64               `protobuf:"fixed64,2,rep,packed,name=nonces,proto3" json:"nonces,omitempty"`
-	// The nonces belong to the target of a migration, so attesters do not remember the ask.
-	Target bool `protobuf:"varint,3,opt,name=target,proto3" json:"target,omitempty"`
-	// A migration claim for the attesters to store.
-	Claim         *chainpb.Claim `protobuf:"bytes,4,opt,name=claim,proto3" json:"claim,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Ask) Reset() {
-	*x = Ask{}
-	mi := &file_internal_signer_protocol_signerpb_signer_proto_msgTypes[19]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Ask) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Ask) ProtoMessage() {}
-
-func (x *Ask) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_signer_protocol_signerpb_signer_proto_msgTypes[19]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Ask.ProtoReflect.Descriptor instead.
-func (*Ask) Descriptor() ([]byte, []int) {
-	return file_internal_signer_protocol_signerpb_signer_proto_rawDescGZIP(), []int{19}
-}
-
-func (x *Ask) GetValidator() []byte {
-	if x != nil {
-		return x.Validator
-	}
-	return nil
-}
-
-func (x *Ask) GetNonces() []uint64 {
-	if x != nil {
-		return x.Nonces
-	}
-	return nil
-}
-
-func (x *Ask) GetTarget() bool {
-	if x != nil {
-		return x.Target
-	}
-	return false
-}
-
-func (x *Ask) GetClaim() *chainpb.Claim {
-	if x != nil {
-		return x.Claim
-	}
-	return nil
-}
-
-type Challenge struct {
-	state     protoimpl.MessageState `protogen:"open.v1"`
-	Collector []byte                 `protobuf:"bytes,1,opt,name=collector,proto3" json:"collector,omitempty"`
-	// Distinguishes the waves of one collector.
-	Salt uint64 `protobuf:"fixed64,2,opt,name=salt,proto3" json:"salt,omitempty"`
-	// The round of the collector's highest polka, or -1.
-	PolkaRound    int32  `protobuf:"zigzag32,3,opt,name=polka_round,json=polkaRound,proto3" json:"polka_round,omitempty"`
-	Asks          []*Ask `protobuf:"bytes,4,rep,name=asks,proto3" json:"asks,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Challenge) Reset() {
-	*x = Challenge{}
-	mi := &file_internal_signer_protocol_signerpb_signer_proto_msgTypes[20]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Challenge) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Challenge) ProtoMessage() {}
-
-func (x *Challenge) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_signer_protocol_signerpb_signer_proto_msgTypes[20]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Challenge.ProtoReflect.Descriptor instead.
-func (*Challenge) Descriptor() ([]byte, []int) {
-	return file_internal_signer_protocol_signerpb_signer_proto_rawDescGZIP(), []int{20}
-}
-
-func (x *Challenge) GetCollector() []byte {
-	if x != nil {
-		return x.Collector
-	}
-	return nil
-}
-
-func (x *Challenge) GetSalt() uint64 {
-	if x != nil {
-		return x.Salt
-	}
-	return 0
-}
-
-func (x *Challenge) GetPolkaRound() int32 {
-	if x != nil {
-		return x.PolkaRound
-	}
-	return 0
-}
-
-func (x *Challenge) GetAsks() []*Ask {
-	if x != nil {
-		return x.Asks
-	}
-	return nil
-}
-
-type Answer struct {
-	state           protoimpl.MessageState `protogen:"open.v1"`
-	Validator       []byte                 `protobuf:"bytes,1,opt,name=validator,proto3" json:"validator,omitempty"`
-	ChallengeDigest []byte                 `protobuf:"bytes,2,opt,name=challenge_digest,json=challengeDigest,proto3" json:"challenge_digest,omitempty"`
-	Attestation     *Attestation           `protobuf:"bytes,3,opt,name=attestation,proto3" json:"attestation,omitempty"`
-	Pending         *PendingList           `protobuf:"bytes,4,opt,name=pending,proto3" json:"pending,omitempty"`
-	Polka           *chainpb.VoteGroup     `protobuf:"bytes,5,opt,name=polka,proto3" json:"polka,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
-}
-
-func (x *Answer) Reset() {
-	*x = Answer{}
-	mi := &file_internal_signer_protocol_signerpb_signer_proto_msgTypes[21]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Answer) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Answer) ProtoMessage() {}
-
-func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_signer_protocol_signerpb_signer_proto_msgTypes[21]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Answer.ProtoReflect.Descriptor instead.
-func (*Answer) Descriptor() ([]byte, []int) {
-	return file_internal_signer_protocol_signerpb_signer_proto_rawDescGZIP(), []int{21}
-}
-
-func (x *Answer) GetValidator() []byte {
-	if x != nil {
-		return x.Validator
-	}
-	return nil
-}
-
-func (x *Answer) GetChallengeDigest() []byte {
-	if x != nil {
-		return x.ChallengeDigest
-	}
-	return nil
-}
-
-func (x *Answer) GetAttestation() *Attestation {
-	if x != nil {
-		return x.Attestation
-	}
-	return nil
-}
-
-func (x *Answer) GetPending() *PendingList {
-	if x != nil {
-		return x.Pending
-	}
-	return nil
-}
-
-func (x *Answer) GetPolka() *chainpb.VoteGroup {
-	if x != nil {
-		return x.Polka
-	}
-	return nil
-}
-
-type BundleEntry struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// Indexes the validators of the height, followed by those of the next.
-	ValidatorIndex uint32       `protobuf:"varint,1,opt,name=validator_index,json=validatorIndex,proto3" json:"validator_index,omitempty"`
-	Attestation    *Attestation `protobuf:"bytes,2,opt,name=attestation,proto3" json:"attestation,omitempty"`
-	PendingIndex   uint32       `protobuf:"varint,3,opt,name=pending_index,json=pendingIndex,proto3" json:"pending_index,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
-}
-
-func (x *BundleEntry) Reset() {
-	*x = BundleEntry{}
-	mi := &file_internal_signer_protocol_signerpb_signer_proto_msgTypes[22]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *BundleEntry) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*BundleEntry) ProtoMessage() {}
-
-func (x *BundleEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_signer_protocol_signerpb_signer_proto_msgTypes[22]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use BundleEntry.ProtoReflect.Descriptor instead.
-func (*BundleEntry) Descriptor() ([]byte, []int) {
-	return file_internal_signer_protocol_signerpb_signer_proto_rawDescGZIP(), []int{22}
-}
-
-func (x *BundleEntry) GetValidatorIndex() uint32 {
-	if x != nil {
-		return x.ValidatorIndex
-	}
-	return 0
-}
-
-func (x *BundleEntry) GetAttestation() *Attestation {
-	if x != nil {
-		return x.Attestation
-	}
-	return nil
-}
-
-func (x *BundleEntry) GetPendingIndex() uint32 {
-	if x != nil {
-		return x.PendingIndex
-	}
-	return 0
-}
-
-type Bundle struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Challenge     *Challenge             `protobuf:"bytes,1,opt,name=challenge,proto3" json:"challenge,omitempty"`
-	Entries       []*BundleEntry         `protobuf:"bytes,2,rep,name=entries,proto3" json:"entries,omitempty"`
-	Pending       []*PendingList         `protobuf:"bytes,3,rep,name=pending,proto3" json:"pending,omitempty"`
-	Polka         *chainpb.VoteGroup     `protobuf:"bytes,4,opt,name=polka,proto3" json:"polka,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Bundle) Reset() {
-	*x = Bundle{}
-	mi := &file_internal_signer_protocol_signerpb_signer_proto_msgTypes[23]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Bundle) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Bundle) ProtoMessage() {}
-
-func (x *Bundle) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_signer_protocol_signerpb_signer_proto_msgTypes[23]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Bundle.ProtoReflect.Descriptor instead.
-func (*Bundle) Descriptor() ([]byte, []int) {
-	return file_internal_signer_protocol_signerpb_signer_proto_rawDescGZIP(), []int{23}
-}
-
-func (x *Bundle) GetChallenge() *Challenge {
-	if x != nil {
-		return x.Challenge
-	}
-	return nil
-}
-
-func (x *Bundle) GetEntries() []*BundleEntry {
-	if x != nil {
-		return x.Entries
-	}
-	return nil
-}
-
-func (x *Bundle) GetPending() []*PendingList {
-	if x != nil {
-		return x.Pending
-	}
-	return nil
-}
-
-func (x *Bundle) GetPolka() *chainpb.VoteGroup {
-	if x != nil {
-		return x.Polka
-	}
-	return nil
-}
-
-type Recovery struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Version uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
-	Height  int64                  `protobuf:"varint,2,opt,name=height,proto3" json:"height,omitempty"`
-	// Types that are valid to be assigned to Payload:
-	//
-	//	*Recovery_Ask
-	//	*Recovery_Challenge
-	//	*Recovery_Answer
-	//	*Recovery_Bundle
-	Payload       isRecovery_Payload `protobuf_oneof:"payload"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Recovery) Reset() {
-	*x = Recovery{}
-	mi := &file_internal_signer_protocol_signerpb_signer_proto_msgTypes[24]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Recovery) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Recovery) ProtoMessage() {}
-
-func (x *Recovery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_signer_protocol_signerpb_signer_proto_msgTypes[24]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Recovery.ProtoReflect.Descriptor instead.
-func (*Recovery) Descriptor() ([]byte, []int) {
-	return file_internal_signer_protocol_signerpb_signer_proto_rawDescGZIP(), []int{24}
-}
-
-func (x *Recovery) GetVersion() uint32 {
-	if x != nil {
-		return x.Version
-	}
-	return 0
-}
-
-func (x *Recovery) GetHeight() int64 {
-	if x != nil {
-		return x.Height
-	}
-	return 0
-}
-
-func (x *Recovery) GetPayload() isRecovery_Payload {
-	if x != nil {
-		return x.Payload
-	}
-	return nil
-}
-
-func (x *Recovery) GetAsk() *Ask {
-	if x != nil {
-		if x, ok := x.Payload.(*Recovery_Ask); ok {
-			return x.Ask
-		}
-	}
-	return nil
-}
-
-func (x *Recovery) GetChallenge() *Challenge {
-	if x != nil {
-		if x, ok := x.Payload.(*Recovery_Challenge); ok {
-			return x.Challenge
-		}
-	}
-	return nil
-}
-
-func (x *Recovery) GetAnswer() *Answer {
-	if x != nil {
-		if x, ok := x.Payload.(*Recovery_Answer); ok {
-			return x.Answer
-		}
-	}
-	return nil
-}
-
-func (x *Recovery) GetBundle() *Bundle {
-	if x != nil {
-		if x, ok := x.Payload.(*Recovery_Bundle); ok {
-			return x.Bundle
-		}
-	}
-	return nil
-}
-
-type isRecovery_Payload interface {
-	isRecovery_Payload()
-}
-
-type Recovery_Ask struct {
-	Ask *Ask `protobuf:"bytes,3,opt,name=ask,proto3,oneof"`
-}
-
-type Recovery_Challenge struct {
-	Challenge *Challenge `protobuf:"bytes,4,opt,name=challenge,proto3,oneof"`
-}
-
-type Recovery_Answer struct {
-	Answer *Answer `protobuf:"bytes,5,opt,name=answer,proto3,oneof"`
-}
-
-type Recovery_Bundle struct {
-	Bundle *Bundle `protobuf:"bytes,6,opt,name=bundle,proto3,oneof"`
-}
-
-func (*Recovery_Ask) isRecovery_Payload() {}
-
-func (*Recovery_Challenge) isRecovery_Payload() {}
-
-func (*Recovery_Answer) isRecovery_Payload() {}
-
-func (*Recovery_Bundle) isRecovery_Payload() {}
 
 var File_internal_signer_protocol_signerpb_signer_proto protoreflect.FileDescriptor
 
 const file_internal_signer_protocol_signerpb_signer_proto_rawDesc = "" +
 	"\n" +
-	".internal/signer/protocol/signerpb/signer.proto\x12\x0fhaltsafe.signer\x1a\"internal/chain/chainpb/chain.proto\x1a\"internal/chain/chainpb/claim.proto\"c\n" +
+	".internal/signer/protocol/signerpb/signer.proto\x12\x0fhaltsafe.signer\x1a\"internal/chain/chainpb/chain.proto\"c\n" +
 	"\x04Lock\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x03R\x06height\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x05R\x05round\x12-\n" +
@@ -2042,14 +1564,22 @@ const file_internal_signer_protocol_signerpb_signer_proto_rawDesc = "" +
 	"\n" +
 	"validators\x18\x01 \x01(\v2\x1c.haltsafe.chain.ValidatorSetR\n" +
 	"validators\x121\n" +
-	"\x05votes\x18\x02 \x01(\v2\x1b.haltsafe.chain.CertificateR\x05votes\"\x89\x02\n" +
+	"\x05votes\x18\x02 \x01(\v2\x1b.haltsafe.chain.CertificateR\x05votes\"|\n" +
+	"\bEvidence\x12\x12\n" +
+	"\x04kind\x18\x01 \x01(\rR\x04kind\x12\x16\n" +
+	"\x06height\x18\x02 \x01(\x03R\x06height\x12\x14\n" +
+	"\x05nonce\x18\x03 \x01(\x06R\x05nonce\x12\x14\n" +
+	"\x05round\x18\x04 \x01(\x05R\x05round\x12\x18\n" +
+	"\aencoded\x18\x05 \x01(\fR\aencoded\"\xe5\x02\n" +
 	"\tNodeFrame\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\x06R\x03key\x12\x18\n" +
 	"\acontrol\x18\x03 \x01(\fR\acontrol\x12:\n" +
 	"\bprogress\x18\x04 \x03(\v2\x1e.haltsafe.signer.ProgressProofR\bprogress\x12@\n" +
 	"\fcertificates\x18\x05 \x03(\v2\x1c.haltsafe.signer.CertificateR\fcertificates\x128\n" +
-	"\brequests\x18\x06 \x03(\v2\x1c.haltsafe.signer.VoteRequestR\brequests\"\x9d\x02\n" +
+	"\brequests\x18\x06 \x03(\v2\x1c.haltsafe.signer.VoteRequestR\brequests\x12#\n" +
+	"\rheight_proofs\x18\a \x03(\fR\fheightProofs\x125\n" +
+	"\bevidence\x18\b \x01(\v2\x19.haltsafe.signer.EvidenceR\bevidence\"\x9d\x02\n" +
 	"\tVoteReply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\aoutcome\x18\x02 \x01(\rR\aoutcome\x125\n" +
@@ -2064,7 +1594,7 @@ const file_internal_signer_protocol_signerpb_signer_proto_rawDesc = "" +
 	"\x03key\x18\x02 \x01(\x06R\x03key\x12\x18\n" +
 	"\acontrol\x18\x03 \x01(\fR\acontrol\x12@\n" +
 	"\fcertificates\x18\x04 \x03(\v2\x1c.haltsafe.signer.CertificateR\fcertificates\x12.\n" +
-	"\x04vote\x18\x05 \x01(\v2\x1a.haltsafe.signer.VoteReplyR\x04vote\"\x83\x02\n" +
+	"\x04vote\x18\x05 \x01(\v2\x1a.haltsafe.signer.VoteReplyR\x04vote\"\x99\x02\n" +
 	"\fPeerVoteBody\x12>\n" +
 	"\vproposition\x18\x01 \x01(\v2\x1c.haltsafe.signer.PropositionR\vproposition\x12\x18\n" +
 	"\acounter\x18\x02 \x01(\x04R\acounter\x12\x1d\n" +
@@ -2073,7 +1603,8 @@ const file_internal_signer_protocol_signerpb_signer_proto_rawDesc = "" +
 	"\tto_random\x18\x04 \x01(\x06R\btoRandom\x12\x18\n" +
 	"\adurable\x18\x05 \x01(\bR\adurable\x12\x18\n" +
 	"\arefusal\x18\x06 \x01(\rR\arefusal\x12)\n" +
-	"\x04lock\x18\a \x01(\v2\x15.haltsafe.signer.LockR\x04lock\"\xd2\x02\n" +
+	"\x04lock\x18\a \x01(\v2\x15.haltsafe.signer.LockR\x04lock\x12\x14\n" +
+	"\x05query\x18\b \x01(\bR\x05query\"\xd5\x03\n" +
 	"\tPeerFrame\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x18\n" +
 	"\aprocess\x18\x02 \x01(\x06R\aprocess\x12\x18\n" +
@@ -2082,7 +1613,13 @@ const file_internal_signer_protocol_signerpb_signer_proto_rawDesc = "" +
 	"\x06bodies\x18\x05 \x03(\v2\x1d.haltsafe.signer.PeerVoteBodyR\x06bodies\x12\x12\n" +
 	"\x04keys\x18\x06 \x03(\x06R\x04keys\x12!\n" +
 	"\fbody_indexes\x18\a \x03(\rR\vbodyIndexes\x12G\n" +
-	"\x0fprimary_heights\x18\b \x03(\v2\x1e.haltsafe.signer.PrimaryHeightR\x0eprimaryHeights\"9\n" +
+	"\x0fprimary_heights\x18\b \x03(\v2\x1e.haltsafe.signer.PrimaryHeightR\x0eprimaryHeights\x12\x16\n" +
+	"\x06number\x18\t \x01(\x04R\x06number\x12!\n" +
+	"\fecho_process\x18\n" +
+	" \x01(\x06R\vechoProcess\x12\x1f\n" +
+	"\vecho_number\x18\v \x01(\x04R\n" +
+	"echoNumber\x12%\n" +
+	"\x0esilent_process\x18\f \x01(\x06R\rsilentProcess\"9\n" +
 	"\rPrimaryHeight\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x16\n" +
 	"\x06height\x18\x02 \x01(\x03R\x06height\"\x8d\x01\n" +
@@ -2117,7 +1654,10 @@ const file_internal_signer_protocol_signerpb_signer_proto_rawDesc = "" +
 	"\amissing\x18\x11 \x01(\v2\x18.haltsafe.chain.PositionR\amissing\">\n" +
 	"\tLogMemory\x12\x19\n" +
 	"\bchain_id\x18\x01 \x01(\tR\achainId\x12\x16\n" +
-	"\x06memory\x18\x02 \x01(\fR\x06memory\"\xd0\x02\n" +
+	"\x06memory\x18\x02 \x01(\fR\x06memory\"=\n" +
+	"\fLogTrustRoot\x12\x19\n" +
+	"\bchain_id\x18\x01 \x01(\tR\achainId\x12\x12\n" +
+	"\x04root\x18\x02 \x01(\fR\x04root\"\x90\x03\n" +
 	"\bLogBatch\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x1f\n" +
 	"\vstart_count\x18\x02 \x01(\x04R\n" +
@@ -2126,57 +1666,9 @@ const file_internal_signer_protocol_signerpb_signer_proto_rawDesc = "" +
 	"\x06issued\x18\x04 \x03(\v2\x1a.haltsafe.signer.LogIssuedR\x06issued\x12+\n" +
 	"\x04keys\x18\x05 \x03(\v2\x17.haltsafe.signer.LogKeyR\x04keys\x12@\n" +
 	"\fcertificates\x18\x06 \x03(\v2\x1c.haltsafe.signer.CertificateR\fcertificates\x126\n" +
-	"\bmemories\x18\a \x03(\v2\x1a.haltsafe.signer.LogMemoryR\bmemories\"\x83\x01\n" +
-	"\fPendingClaim\x12\x1c\n" +
-	"\tvalidator\x18\x01 \x01(\fR\tvalidator\x12\x1a\n" +
-	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x16\n" +
-	"\x06target\x18\x03 \x01(\fR\x06target\x12!\n" +
-	"\fasked_height\x18\x04 \x01(\x03R\vaskedHeight\"D\n" +
-	"\vPendingList\x125\n" +
-	"\x06claims\x18\x01 \x03(\v2\x1d.haltsafe.signer.PendingClaimR\x06claims\"\xeb\x01\n" +
-	"\vAttestation\x125\n" +
-	"\thigh_mark\x18\x01 \x01(\v2\x18.haltsafe.chain.PositionR\bhighMark\x123\n" +
-	"\blow_mark\x18\x02 \x01(\v2\x18.haltsafe.chain.PositionR\alowMark\x12\x1d\n" +
-	"\n" +
-	"lock_round\x18\x03 \x01(\x11R\tlockRound\x12\x14\n" +
-	"\x05state\x18\x04 \x01(\rR\x05state\x12\x1d\n" +
-	"\n" +
-	"next_state\x18\x05 \x01(\rR\tnextState\x12\x1c\n" +
-	"\tsignature\x18\x06 \x01(\fR\tsignature\"\x80\x01\n" +
-	"\x03Ask\x12\x1c\n" +
-	"\tvalidator\x18\x01 \x01(\fR\tvalidator\x12\x16\n" +
-	"\x06nonces\x18\x02 \x03(\x06R\x06nonces\x12\x16\n" +
-	"\x06target\x18\x03 \x01(\bR\x06target\x12+\n" +
-	"\x05claim\x18\x04 \x01(\v2\x15.haltsafe.chain.ClaimR\x05claim\"\x88\x01\n" +
-	"\tChallenge\x12\x1c\n" +
-	"\tcollector\x18\x01 \x01(\fR\tcollector\x12\x12\n" +
-	"\x04salt\x18\x02 \x01(\x06R\x04salt\x12\x1f\n" +
-	"\vpolka_round\x18\x03 \x01(\x11R\n" +
-	"polkaRound\x12(\n" +
-	"\x04asks\x18\x04 \x03(\v2\x14.haltsafe.signer.AskR\x04asks\"\xfa\x01\n" +
-	"\x06Answer\x12\x1c\n" +
-	"\tvalidator\x18\x01 \x01(\fR\tvalidator\x12)\n" +
-	"\x10challenge_digest\x18\x02 \x01(\fR\x0fchallengeDigest\x12>\n" +
-	"\vattestation\x18\x03 \x01(\v2\x1c.haltsafe.signer.AttestationR\vattestation\x126\n" +
-	"\apending\x18\x04 \x01(\v2\x1c.haltsafe.signer.PendingListR\apending\x12/\n" +
-	"\x05polka\x18\x05 \x01(\v2\x19.haltsafe.chain.VoteGroupR\x05polka\"\x9b\x01\n" +
-	"\vBundleEntry\x12'\n" +
-	"\x0fvalidator_index\x18\x01 \x01(\rR\x0evalidatorIndex\x12>\n" +
-	"\vattestation\x18\x02 \x01(\v2\x1c.haltsafe.signer.AttestationR\vattestation\x12#\n" +
-	"\rpending_index\x18\x03 \x01(\rR\fpendingIndex\"\xe3\x01\n" +
-	"\x06Bundle\x128\n" +
-	"\tchallenge\x18\x01 \x01(\v2\x1a.haltsafe.signer.ChallengeR\tchallenge\x126\n" +
-	"\aentries\x18\x02 \x03(\v2\x1c.haltsafe.signer.BundleEntryR\aentries\x126\n" +
-	"\apending\x18\x03 \x03(\v2\x1c.haltsafe.signer.PendingListR\apending\x12/\n" +
-	"\x05polka\x18\x04 \x01(\v2\x19.haltsafe.chain.VoteGroupR\x05polka\"\x93\x02\n" +
-	"\bRecovery\x12\x18\n" +
-	"\aversion\x18\x01 \x01(\rR\aversion\x12\x16\n" +
-	"\x06height\x18\x02 \x01(\x03R\x06height\x12(\n" +
-	"\x03ask\x18\x03 \x01(\v2\x14.haltsafe.signer.AskH\x00R\x03ask\x12:\n" +
-	"\tchallenge\x18\x04 \x01(\v2\x1a.haltsafe.signer.ChallengeH\x00R\tchallenge\x121\n" +
-	"\x06answer\x18\x05 \x01(\v2\x17.haltsafe.signer.AnswerH\x00R\x06answer\x121\n" +
-	"\x06bundle\x18\x06 \x01(\v2\x17.haltsafe.signer.BundleH\x00R\x06bundleB\t\n" +
-	"\apayloadB@Z>github.com/haltsafe/haltsafe/internal/signer/protocol/signerpbb\x06proto3"
+	"\bmemories\x18\a \x03(\v2\x1a.haltsafe.signer.LogMemoryR\bmemories\x12>\n" +
+	"\vtrust_roots\x18\b \x03(\v2\x1d.haltsafe.signer.LogTrustRootR\n" +
+	"trustRootsB@Z>github.com/haltsafe/haltsafe/internal/signer/protocol/signerpbb\x06proto3"
 
 var (
 	file_internal_signer_protocol_signerpb_signer_proto_rawDescOnce sync.Once
@@ -2190,93 +1682,69 @@ func file_internal_signer_protocol_signerpb_signer_proto_rawDescGZIP() []byte {
 	return file_internal_signer_protocol_signerpb_signer_proto_rawDescData
 }
 
-var file_internal_signer_protocol_signerpb_signer_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_internal_signer_protocol_signerpb_signer_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_internal_signer_protocol_signerpb_signer_proto_goTypes = []any{
 	(*Lock)(nil),                  // 0: haltsafe.signer.Lock
 	(*Certificate)(nil),           // 1: haltsafe.signer.Certificate
 	(*Proposition)(nil),           // 2: haltsafe.signer.Proposition
 	(*VoteRequest)(nil),           // 3: haltsafe.signer.VoteRequest
 	(*ProgressProof)(nil),         // 4: haltsafe.signer.ProgressProof
-	(*NodeFrame)(nil),             // 5: haltsafe.signer.NodeFrame
-	(*VoteReply)(nil),             // 6: haltsafe.signer.VoteReply
-	(*ReplicaFrame)(nil),          // 7: haltsafe.signer.ReplicaFrame
-	(*PeerVoteBody)(nil),          // 8: haltsafe.signer.PeerVoteBody
-	(*PeerFrame)(nil),             // 9: haltsafe.signer.PeerFrame
-	(*PrimaryHeight)(nil),         // 10: haltsafe.signer.PrimaryHeight
-	(*LogVote)(nil),               // 11: haltsafe.signer.LogVote
-	(*LogIssued)(nil),             // 12: haltsafe.signer.LogIssued
-	(*LogKey)(nil),                // 13: haltsafe.signer.LogKey
-	(*LogMemory)(nil),             // 14: haltsafe.signer.LogMemory
-	(*LogBatch)(nil),              // 15: haltsafe.signer.LogBatch
-	(*PendingClaim)(nil),          // 16: haltsafe.signer.PendingClaim
-	(*PendingList)(nil),           // 17: haltsafe.signer.PendingList
-	(*Attestation)(nil),           // 18: haltsafe.signer.Attestation
-	(*Ask)(nil),                   // 19: haltsafe.signer.Ask
-	(*Challenge)(nil),             // 20: haltsafe.signer.Challenge
-	(*Answer)(nil),                // 21: haltsafe.signer.Answer
-	(*BundleEntry)(nil),           // 22: haltsafe.signer.BundleEntry
-	(*Bundle)(nil),                // 23: haltsafe.signer.Bundle
-	(*Recovery)(nil),              // 24: haltsafe.signer.Recovery
-	(*chainpb.BlockID)(nil),       // 25: haltsafe.chain.BlockID
-	(*chainpb.Message)(nil),       // 26: haltsafe.chain.Message
-	(*chainpb.ValidatorSet)(nil),  // 27: haltsafe.chain.ValidatorSet
-	(*chainpb.Certificate)(nil),   // 28: haltsafe.chain.Certificate
-	(*chainpb.SignedMessage)(nil), // 29: haltsafe.chain.SignedMessage
-	(*chainpb.Position)(nil),      // 30: haltsafe.chain.Position
-	(*chainpb.Claim)(nil),         // 31: haltsafe.chain.Claim
-	(*chainpb.VoteGroup)(nil),     // 32: haltsafe.chain.VoteGroup
+	(*Evidence)(nil),              // 5: haltsafe.signer.Evidence
+	(*NodeFrame)(nil),             // 6: haltsafe.signer.NodeFrame
+	(*VoteReply)(nil),             // 7: haltsafe.signer.VoteReply
+	(*ReplicaFrame)(nil),          // 8: haltsafe.signer.ReplicaFrame
+	(*PeerVoteBody)(nil),          // 9: haltsafe.signer.PeerVoteBody
+	(*PeerFrame)(nil),             // 10: haltsafe.signer.PeerFrame
+	(*PrimaryHeight)(nil),         // 11: haltsafe.signer.PrimaryHeight
+	(*LogVote)(nil),               // 12: haltsafe.signer.LogVote
+	(*LogIssued)(nil),             // 13: haltsafe.signer.LogIssued
+	(*LogKey)(nil),                // 14: haltsafe.signer.LogKey
+	(*LogMemory)(nil),             // 15: haltsafe.signer.LogMemory
+	(*LogTrustRoot)(nil),          // 16: haltsafe.signer.LogTrustRoot
+	(*LogBatch)(nil),              // 17: haltsafe.signer.LogBatch
+	(*chainpb.BlockID)(nil),       // 18: haltsafe.chain.BlockID
+	(*chainpb.Message)(nil),       // 19: haltsafe.chain.Message
+	(*chainpb.ValidatorSet)(nil),  // 20: haltsafe.chain.ValidatorSet
+	(*chainpb.Certificate)(nil),   // 21: haltsafe.chain.Certificate
+	(*chainpb.SignedMessage)(nil), // 22: haltsafe.chain.SignedMessage
+	(*chainpb.Position)(nil),      // 23: haltsafe.chain.Position
 }
 var file_internal_signer_protocol_signerpb_signer_proto_depIdxs = []int32{
-	25, // 0: haltsafe.signer.Lock.block:type_name -> haltsafe.chain.BlockID
-	26, // 1: haltsafe.signer.Proposition.message:type_name -> haltsafe.chain.Message
+	18, // 0: haltsafe.signer.Lock.block:type_name -> haltsafe.chain.BlockID
+	19, // 1: haltsafe.signer.Proposition.message:type_name -> haltsafe.chain.Message
 	2,  // 2: haltsafe.signer.VoteRequest.proposition:type_name -> haltsafe.signer.Proposition
-	27, // 3: haltsafe.signer.ProgressProof.validators:type_name -> haltsafe.chain.ValidatorSet
-	28, // 4: haltsafe.signer.ProgressProof.votes:type_name -> haltsafe.chain.Certificate
+	20, // 3: haltsafe.signer.ProgressProof.validators:type_name -> haltsafe.chain.ValidatorSet
+	21, // 4: haltsafe.signer.ProgressProof.votes:type_name -> haltsafe.chain.Certificate
 	4,  // 5: haltsafe.signer.NodeFrame.progress:type_name -> haltsafe.signer.ProgressProof
 	1,  // 6: haltsafe.signer.NodeFrame.certificates:type_name -> haltsafe.signer.Certificate
 	3,  // 7: haltsafe.signer.NodeFrame.requests:type_name -> haltsafe.signer.VoteRequest
-	29, // 8: haltsafe.signer.VoteReply.signed:type_name -> haltsafe.chain.SignedMessage
-	0,  // 9: haltsafe.signer.VoteReply.lock:type_name -> haltsafe.signer.Lock
-	1,  // 10: haltsafe.signer.ReplicaFrame.certificates:type_name -> haltsafe.signer.Certificate
-	6,  // 11: haltsafe.signer.ReplicaFrame.vote:type_name -> haltsafe.signer.VoteReply
-	2,  // 12: haltsafe.signer.PeerVoteBody.proposition:type_name -> haltsafe.signer.Proposition
-	0,  // 13: haltsafe.signer.PeerVoteBody.lock:type_name -> haltsafe.signer.Lock
-	1,  // 14: haltsafe.signer.PeerFrame.certificates:type_name -> haltsafe.signer.Certificate
-	8,  // 15: haltsafe.signer.PeerFrame.bodies:type_name -> haltsafe.signer.PeerVoteBody
-	10, // 16: haltsafe.signer.PeerFrame.primary_heights:type_name -> haltsafe.signer.PrimaryHeight
-	26, // 17: haltsafe.signer.LogVote.message:type_name -> haltsafe.chain.Message
-	30, // 18: haltsafe.signer.LogIssued.position:type_name -> haltsafe.chain.Position
-	30, // 19: haltsafe.signer.LogKey.mark:type_name -> haltsafe.chain.Position
-	0,  // 20: haltsafe.signer.LogKey.lock:type_name -> haltsafe.signer.Lock
-	11, // 21: haltsafe.signer.LogKey.votes:type_name -> haltsafe.signer.LogVote
-	30, // 22: haltsafe.signer.LogKey.missing:type_name -> haltsafe.chain.Position
-	11, // 23: haltsafe.signer.LogBatch.votes:type_name -> haltsafe.signer.LogVote
-	12, // 24: haltsafe.signer.LogBatch.issued:type_name -> haltsafe.signer.LogIssued
-	13, // 25: haltsafe.signer.LogBatch.keys:type_name -> haltsafe.signer.LogKey
-	1,  // 26: haltsafe.signer.LogBatch.certificates:type_name -> haltsafe.signer.Certificate
-	14, // 27: haltsafe.signer.LogBatch.memories:type_name -> haltsafe.signer.LogMemory
-	16, // 28: haltsafe.signer.PendingList.claims:type_name -> haltsafe.signer.PendingClaim
-	30, // 29: haltsafe.signer.Attestation.high_mark:type_name -> haltsafe.chain.Position
-	30, // 30: haltsafe.signer.Attestation.low_mark:type_name -> haltsafe.chain.Position
-	31, // 31: haltsafe.signer.Ask.claim:type_name -> haltsafe.chain.Claim
-	19, // 32: haltsafe.signer.Challenge.asks:type_name -> haltsafe.signer.Ask
-	18, // 33: haltsafe.signer.Answer.attestation:type_name -> haltsafe.signer.Attestation
-	17, // 34: haltsafe.signer.Answer.pending:type_name -> haltsafe.signer.PendingList
-	32, // 35: haltsafe.signer.Answer.polka:type_name -> haltsafe.chain.VoteGroup
-	18, // 36: haltsafe.signer.BundleEntry.attestation:type_name -> haltsafe.signer.Attestation
-	20, // 37: haltsafe.signer.Bundle.challenge:type_name -> haltsafe.signer.Challenge
-	22, // 38: haltsafe.signer.Bundle.entries:type_name -> haltsafe.signer.BundleEntry
-	17, // 39: haltsafe.signer.Bundle.pending:type_name -> haltsafe.signer.PendingList
-	32, // 40: haltsafe.signer.Bundle.polka:type_name -> haltsafe.chain.VoteGroup
-	19, // 41: haltsafe.signer.Recovery.ask:type_name -> haltsafe.signer.Ask
-	20, // 42: haltsafe.signer.Recovery.challenge:type_name -> haltsafe.signer.Challenge
-	21, // 43: haltsafe.signer.Recovery.answer:type_name -> haltsafe.signer.Answer
-	23, // 44: haltsafe.signer.Recovery.bundle:type_name -> haltsafe.signer.Bundle
-	45, // [45:45] is the sub-list for method output_type
-	45, // [45:45] is the sub-list for method input_type
-	45, // [45:45] is the sub-list for extension type_name
-	45, // [45:45] is the sub-list for extension extendee
-	0,  // [0:45] is the sub-list for field type_name
+	5,  // 8: haltsafe.signer.NodeFrame.evidence:type_name -> haltsafe.signer.Evidence
+	22, // 9: haltsafe.signer.VoteReply.signed:type_name -> haltsafe.chain.SignedMessage
+	0,  // 10: haltsafe.signer.VoteReply.lock:type_name -> haltsafe.signer.Lock
+	1,  // 11: haltsafe.signer.ReplicaFrame.certificates:type_name -> haltsafe.signer.Certificate
+	7,  // 12: haltsafe.signer.ReplicaFrame.vote:type_name -> haltsafe.signer.VoteReply
+	2,  // 13: haltsafe.signer.PeerVoteBody.proposition:type_name -> haltsafe.signer.Proposition
+	0,  // 14: haltsafe.signer.PeerVoteBody.lock:type_name -> haltsafe.signer.Lock
+	1,  // 15: haltsafe.signer.PeerFrame.certificates:type_name -> haltsafe.signer.Certificate
+	9,  // 16: haltsafe.signer.PeerFrame.bodies:type_name -> haltsafe.signer.PeerVoteBody
+	11, // 17: haltsafe.signer.PeerFrame.primary_heights:type_name -> haltsafe.signer.PrimaryHeight
+	19, // 18: haltsafe.signer.LogVote.message:type_name -> haltsafe.chain.Message
+	23, // 19: haltsafe.signer.LogIssued.position:type_name -> haltsafe.chain.Position
+	23, // 20: haltsafe.signer.LogKey.mark:type_name -> haltsafe.chain.Position
+	0,  // 21: haltsafe.signer.LogKey.lock:type_name -> haltsafe.signer.Lock
+	12, // 22: haltsafe.signer.LogKey.votes:type_name -> haltsafe.signer.LogVote
+	23, // 23: haltsafe.signer.LogKey.missing:type_name -> haltsafe.chain.Position
+	12, // 24: haltsafe.signer.LogBatch.votes:type_name -> haltsafe.signer.LogVote
+	13, // 25: haltsafe.signer.LogBatch.issued:type_name -> haltsafe.signer.LogIssued
+	14, // 26: haltsafe.signer.LogBatch.keys:type_name -> haltsafe.signer.LogKey
+	1,  // 27: haltsafe.signer.LogBatch.certificates:type_name -> haltsafe.signer.Certificate
+	15, // 28: haltsafe.signer.LogBatch.memories:type_name -> haltsafe.signer.LogMemory
+	16, // 29: haltsafe.signer.LogBatch.trust_roots:type_name -> haltsafe.signer.LogTrustRoot
+	30, // [30:30] is the sub-list for method output_type
+	30, // [30:30] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_internal_signer_protocol_signerpb_signer_proto_init() }
@@ -2284,19 +1752,13 @@ func file_internal_signer_protocol_signerpb_signer_proto_init() {
 	if File_internal_signer_protocol_signerpb_signer_proto != nil {
 		return
 	}
-	file_internal_signer_protocol_signerpb_signer_proto_msgTypes[24].OneofWrappers = []any{
-		(*Recovery_Ask)(nil),
-		(*Recovery_Challenge)(nil),
-		(*Recovery_Answer)(nil),
-		(*Recovery_Bundle)(nil),
-	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_signer_protocol_signerpb_signer_proto_rawDesc), len(file_internal_signer_protocol_signerpb_signer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   25,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
