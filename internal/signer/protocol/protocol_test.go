@@ -28,8 +28,8 @@ func fuzzDecoder[Frame frame](f *testing.F, decode func([]byte) (Frame, error), 
 	decoded, err := decode(sample.Encode())
 	require.NoError(f, err)
 	require.Equal(f, sample, decoded)
-	_, err = decode([]byte{8, protocol.FrameVersion + 1})
-	require.ErrorContains(f, err, "format version 2")
+	_, err = decode([]byte{8, 99})
+	require.ErrorContains(f, err, "format version 99")
 	f.Add(sample.Encode())
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		if decoded, err := decode(encoded); err == nil {
