@@ -114,7 +114,7 @@ func newCredentialListCommand() *cobra.Command {
 		if *asJSON {
 			return printJSON(command, map[string]any{"credentials": rows})
 		}
-		table := newTable(command)
+		table, allKeys := newTable(command), cluster.GetRegistry().ListKeys()
 		fmt.Fprintln(table, "SERIAL\tROLE\tNAME\tSTATE\tKEY")
 		for _, row := range rows {
 			state := "valid"
@@ -124,8 +124,10 @@ func newCredentialListCommand() *cobra.Command {
 				state = "connected"
 			}
 			var keys []string
-			for _, key := range row.Keys {
-				keys = append(keys, cluster.GetRegistry().Keys[key].Name)
+			for _, key := range allKeys {
+				if slices.Contains(row.Keys, key.PublicKey) {
+					keys = append(keys, key.Name)
+				}
 			}
 			fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\n", row.Serial, row.Role, row.Name, state, strings.Join(keys, ","))
 		}

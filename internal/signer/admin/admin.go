@@ -34,17 +34,22 @@ func Open(path string, options Options) (*Admin, error) {
 		return nil, err
 	}
 	if subject := adminHome.GetCredential().Subject; subject.Role != pki.RoleAdmin {
-		return nil, fmt.Errorf("%s is the home of %v, expected the %q directory that `signer init` wrote beside it", path, subject, DirectoryName)
+		return nil, fmt.Errorf(
+			"%s is the home of %v, expected the %q directory that `signer init` wrote beside it",
+			path,
+			subject,
+			DirectoryName,
+		)
 	}
 	return &Admin{options: options, home: adminHome, entropy: rand.Reader}, nil
 }
 
 // GetRegistry returns the admin home's copy of the registry, which the caller must not modify.
-func (admin *Admin) GetRegistry() *registry.Registry { return admin.home.GetRegistry() }
+func (a *Admin) GetRegistry() *registry.Registry { return a.home.GetRegistry() }
 
 // findKeys returns the named keys, or all keys if names is empty.
-func (admin *Admin) findKeys(names []string) ([]registry.Key, error) {
-	contents := admin.GetRegistry()
+func (a *Admin) findKeys(names []string) ([]registry.Key, error) {
+	contents := a.GetRegistry()
 	if len(names) == 0 {
 		return contents.ListKeys(), nil
 	}

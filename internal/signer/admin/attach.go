@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/signer/privval"
+	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 	"github.com/haltsafe/haltsafe/internal/signer/registry"
 )
 
@@ -18,17 +18,22 @@ type AttachmentSpec struct {
 }
 
 // Attach makes a replica dial a stock node. Repeating it replaces the RPC address.
-func (admin *Admin) Attach(ctx context.Context, spec AttachmentSpec) error {
+func (a *Admin) Attach(ctx context.Context, spec AttachmentSpec) error {
 	if err := privval.ValidateAddress(spec.Address); err != nil {
 		return err
 	}
-	return admin.applyChange(ctx, func(current *registry.Registry, next *change) error {
+	return a.applyChange(ctx, func(current *registry.Registry, next *change) error {
 		key, err := current.FindKey(spec.Key)
 		if err != nil {
 			return err
 		}
 		index, err := current.Cluster.FindMember(spec.Replica)
-		attachment := registry.Attachment{Key: key.PublicKey, Replica: spec.Replica, Address: spec.Address, RPCAddress: spec.RPCAddress}
+		attachment := registry.Attachment{
+			Key:        key.ID(),
+			Replica:    spec.Replica,
+			Address:    spec.Address,
+			RPCAddress: spec.RPCAddress,
+		}
 		existing, found := current.Attachments[attachment.GetID()]
 		switch {
 		case err != nil:
@@ -36,9 +41,17 @@ func (admin *Admin) Attach(ctx context.Context, spec AttachmentSpec) error {
 		case current.Cluster.Members[index].Witness:
 			return fmt.Errorf("replica %q is a witness, which holds no key", spec.Replica)
 		case !key.Stock:
-			return fmt.Errorf("key %q is for a Haltsafe chain; a stock node needs one generated or imported with --stock", key.Name)
-		case found && !existing.Removed && existing.Key != key.PublicKey:
-			return fmt.Errorf("replica %q already serves key %q at %s; detach that first", spec.Replica, current.Keys[existing.Key].Name, spec.Address)
+			return fmt.Errorf(
+				"key %q is for a Haltsafe chain; a stock node needs one generated or imported with --stock",
+				key.Name,
+			)
+		case found && !existing.Removed && existing.Key != key.ID():
+			return fmt.Errorf(
+				"replica %q already serves key %q at %s; detach that first",
+				spec.Replica,
+				current.Keys[existing.Key].Name,
+				spec.Address,
+			)
 		}
 		attachment.Revision = existing.Revision + 1
 		next.Attachments[attachment.GetID()] = attachment
@@ -47,14 +60,14 @@ func (admin *Admin) Attach(ctx context.Context, spec AttachmentSpec) error {
 }
 
 // Detach ends the attachments of spec.Key. Replica and Address, if set, narrow the choice.
-func (admin *Admin) Detach(ctx context.Context, spec AttachmentSpec) error {
-	return admin.applyChange(ctx, func(current *registry.Registry, next *change) error {
+func (a *Admin) Detach(ctx context.Context, spec AttachmentSpec) error {
+	return a.applyChange(ctx, func(current *registry.Registry, next *change) error {
 		key, err := current.FindKey(spec.Key)
 		if err != nil {
 			return err
 		}
 		next.removeAttachments(current, func(attachment registry.Attachment) bool {
-			return attachment.Key == key.PublicKey &&
+			return attachment.Key == key.ID() &&
 				(spec.Replica == "" || spec.Replica == attachment.Replica) && (spec.Address == "" || spec.Address == attachment.Address)
 		})
 		if len(next.Attachments) == 0 {
@@ -64,31 +77,32 @@ func (admin *Admin) Detach(ctx context.Context, spec AttachmentSpec) error {
 	})
 }
 
-func (next *change) removeAttachments(current *registry.Registry, matches func(registry.Attachment) bool) {
+func (c *change) removeAttachments(current *registry.Registry, matches func(registry.Attachment) bool) {
 	for id, attachment := range current.Attachments {
 		if !attachment.Removed && matches(attachment) {
 			attachment.Revision, attachment.Removed = attachment.Revision+1, true
-			next.Attachments[id] = attachment
+			c.Attachments[id] = attachment
 		}
 	}
 }
 
 // copyAttachments attaches the nodes that another cluster has for keys: each through the replica of
 // the same name if that holds keys, and otherwise through the first that does.
-func (admin *Admin) copyAttachments(ctx context.Context, other *registry.Registry, keys []registry.Key) error {
-	current, isSelected := admin.GetRegistry(), map[chain.PublicKey]bool{}
+func (a *Admin) copyAttachments(ctx context.Context, other *registry.Registry, keys []registry.Key) error {
+	current, isSelected := a.GetRegistry(), map[protocol.KeyID]bool{}
 	for _, key := range keys {
-		isSelected[key.PublicKey] = true
+		isSelected[key.ID()] = true
 	}
 	members, next := current.Cluster.Members, &change{Registry: current.NewChange()}
 	for _, attachment := range other.Attachments {
 		if index, err := current.Cluster.FindMember(attachment.Replica); err != nil || members[index].Witness {
 			attachment.Replica = members[slices.IndexFunc(members, func(member registry.Member) bool { return !member.Witness })].Name
 		}
-		if existing, found := current.Attachments[attachment.GetID()]; isSelected[attachment.Key] && !attachment.Removed && (!found || existing.Removed) {
+		if existing, found := current.Attachments[attachment.GetID()]; isSelected[attachment.Key] && !attachment.Removed &&
+			(!found || existing.Removed) {
 			attachment.Revision = existing.Revision + 1
 			next.Attachments[attachment.GetID()] = attachment
 		}
 	}
-	return admin.publishChange(ctx, next)
+	return a.publishChange(ctx, next)
 }

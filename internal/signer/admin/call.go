@@ -51,8 +51,8 @@ type reply struct {
 // replies are indexed by replica.
 type replies []reply
 
-func (all replies) countReachable() (count int) {
-	for _, reply := range all {
+func (r replies) countReachable() (count int) {
+	for _, reply := range r {
 		if reply.err == nil {
 			count++
 		}
@@ -60,25 +60,25 @@ func (all replies) countReachable() (count int) {
 	return count
 }
 
-func (all replies) joinErrors() error {
-	errs := make([]error, len(all))
-	for index, reply := range all {
+func (r replies) joinErrors() error {
+	errs := make([]error, len(r))
+	for index, reply := range r {
 		errs[index] = reply.err
 	}
 	return errors.Join(errs...)
 }
 
-func (all replies) checkMajority() error {
-	if count := all.countReachable(); !protocol.IsMajority(count, len(all)) {
-		return fmt.Errorf("%d of %d replicas succeeded, expected a majority:\n%w", count, len(all), all.joinErrors())
+func (r replies) checkMajority() error {
+	if count := r.countReachable(); !protocol.IsMajority(count, len(r)) {
+		return fmt.Errorf("%d of %d replicas succeeded, expected a majority:\n%w", count, len(r), r.joinErrors())
 	}
 	return nil
 }
 
 // listMembers identifies the processes that answered.
-func (all replies) listMembers() []chain.ClaimMember {
-	members := make([]chain.ClaimMember, len(all))
-	for index, reply := range all {
+func (r replies) listMembers() []chain.ClaimMember {
+	members := make([]chain.ClaimMember, len(r))
+	for index, reply := range r {
 		if reply.status != nil {
 			members[index] = reply.status.Replica.Member
 		}
@@ -87,9 +87,9 @@ func (all replies) listMembers() []chain.ClaimMember {
 }
 
 // groupByKey returns, for each key, its status on the replicas that answered.
-func (all replies) groupByKey() map[protocol.KeyID][]*protocol.KeyStatus {
+func (r replies) groupByKey() map[protocol.KeyID][]*protocol.KeyStatus {
 	statuses := map[protocol.KeyID][]*protocol.KeyStatus{}
-	for _, reply := range all {
+	for _, reply := range r {
 		if reply.status != nil {
 			for _, key := range reply.status.Keys {
 				statuses[key.Key.ID()] = append(statuses[key.Key.ID()], key)
@@ -100,9 +100,14 @@ func (all replies) groupByKey() map[protocol.KeyID][]*protocol.KeyStatus {
 }
 
 // dialReplica tries again for as long as the replica is busy. Each such attempt has waited in its queue.
-func (admin *Admin) dialReplica(ctx context.Context, index int) (*transport.Connection, error) {
+func (a *Admin) dialReplica(ctx context.Context, index int) (*transport.Connection, error) {
 	for {
-		connection, err := transport.Dial(ctx, admin.options.Environment.Network, admin.home.GetCredential(), admin.GetRegistry().Cluster.Members[index].Endpoint)
+		connection, err := transport.Administration.Dial(
+			ctx,
+			a.options.Environment.Network,
+			a.home.GetCredential(),
+			a.GetRegistry().Cluster.Members[index].Endpoint,
+		)
 		if !errors.Is(err, transport.ErrBusy) {
 			return connection, err
 		}
@@ -110,14 +115,18 @@ func (admin *Admin) dialReplica(ctx context.Context, index int) (*transport.Conn
 }
 
 // callReplica sends one request on a new connection.
-func (admin *Admin) callReplica(ctx context.Context, index int, request control.Request) (response control.Response, err error) {
+func (a *Admin) callReplica(
+	ctx context.Context,
+	index int,
+	request control.Request,
+) (response control.Response, err error) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	connection, err := admin.dialReplica(ctx, index)
+	connection, err := a.dialReplica(ctx, index)
 	if err != nil {
 		return response, err
 	}
-	if admin.GetRegistry().Credentials[connection.Remote.Serial].Revoked {
+	if a.GetRegistry().Credentials[connection.Remote.Serial].Revoked {
 		err := fmt.Errorf("the certificate of %v is revoked", connection.Remote)
 		connection.Close(err)
 		return response, err
@@ -141,8 +150,8 @@ func (admin *Admin) callReplica(ctx context.Context, index int, request control.
 }
 
 // callEach runs call for every replica at once.
-func (admin *Admin) callEach(call func(index int) (control.Response, error)) replies {
-	members := admin.GetRegistry().Cluster.Members
+func (a *Admin) callEach(call func(index int) (control.Response, error)) replies {
+	members := a.GetRegistry().Cluster.Members
 	all := make(replies, len(members))
 	var calls sync.WaitGroup
 	for index, member := range members {
@@ -158,22 +167,26 @@ func (admin *Admin) callEach(call func(index int) (control.Response, error)) rep
 }
 
 // sendCommands sends the same commands to every replica, and returns the statuses after them.
-func (admin *Admin) sendCommands(ctx context.Context, commands []protocol.Command, selection keySelection) replies {
-	return admin.callEach(func(index int) (control.Response, error) {
-		return admin.callReplica(ctx, index, control.Request{Commands: commands, Status: true, StatusKeys: selection})
+func (a *Admin) sendCommands(ctx context.Context, commands []protocol.Command, selection keySelection) replies {
+	return a.callEach(func(index int) (control.Response, error) {
+		return a.callReplica(ctx, index, control.Request{Commands: commands, Status: true, StatusKeys: selection})
 	})
 }
 
 // readStatuses returns, for each of keys, its status on the replicas that answer.
-func (admin *Admin) readStatuses(ctx context.Context, keys ...registry.Key) map[protocol.KeyID][]*protocol.KeyStatus {
-	return admin.sendCommands(ctx, nil, selectKeys(keys...)).groupByKey()
+func (a *Admin) readStatuses(ctx context.Context, keys ...registry.Key) map[protocol.KeyID][]*protocol.KeyStatus {
+	return a.sendCommands(ctx, nil, selectKeys(keys...)).groupByKey()
 }
 
 // synchronize exchanges the registry and missing private keys with every replica, and reads their statuses.
-func (admin *Admin) synchronize(ctx context.Context, selection keySelection) replies {
-	return admin.callEach(func(index int) (response control.Response, err error) {
-		err = admin.exchangeUpdates(index, func(update home.Update) (home.Update, error) {
-			if response, err = admin.callReplica(ctx, index, control.Request{Update: &update, Status: true, StatusKeys: selection}); err != nil {
+func (a *Admin) synchronize(ctx context.Context, selection keySelection) replies {
+	return a.callEach(func(index int) (response control.Response, err error) {
+		err = a.exchangeUpdates(index, func(update home.Update) (home.Update, error) {
+			if response, err = a.callReplica(
+				ctx,
+				index,
+				control.Request{Update: &update, Status: true, StatusKeys: selection},
+			); err != nil {
 				return home.Update{}, err
 			}
 			if response.Update == nil || response.Status == nil {
@@ -187,11 +200,11 @@ func (admin *Admin) synchronize(ctx context.Context, selection keySelection) rep
 
 // exchangeUpdates makes the admin home and the replica at index equal. The first exchange carries the
 // registries, and a second the private keys that either side then finds missing.
-func (admin *Admin) exchangeUpdates(index int, exchange func(home.Update) (home.Update, error)) error {
-	replica := pki.Subject{Role: pki.RoleReplica, Name: admin.GetRegistry().Cluster.Members[index].Name}
+func (a *Admin) exchangeUpdates(index int, exchange func(home.Update) (home.Update, error)) error {
+	replica := pki.Subject{Role: pki.RoleReplica, Name: a.GetRegistry().Cluster.Members[index].Name}
 	var requestedKeys []chain.PublicKey
 	for range 2 {
-		sent, err := admin.home.NewUpdate(requestedKeys)
+		sent, err := a.home.NewUpdate(requestedKeys)
 		if err != nil {
 			return err
 		}
@@ -199,8 +212,8 @@ func (admin *Admin) exchangeUpdates(index int, exchange func(home.Update) (home.
 		if err != nil {
 			return err
 		}
-		received = admin.home.RestrictUpdate(received, replica)
-		changed, err := admin.home.Merge(received)
+		received = a.home.RestrictUpdate(received, replica)
+		changed, err := a.home.Merge(received)
 		if requestedKeys = received.MissingKeys; err != nil || !changed && len(requestedKeys) == 0 {
 			return err
 		}
@@ -209,11 +222,12 @@ func (admin *Admin) exchangeUpdates(index int, exchange func(home.Update) (home.
 }
 
 // waitForMajority synchronizes until a majority answers. It then gives a replica that is just starting a moment more.
-func (admin *Admin) waitForMajority(ctx context.Context) error {
+func (a *Admin) waitForMajority(ctx context.Context) error {
 	for started := time.Now(); ; {
-		all := admin.synchronize(ctx, noKeys)
+		all := a.synchronize(ctx, noKeys)
 		err, elapsed := all.checkMajority(), time.Since(started)
-		if all.joinErrors() == nil || err == nil && elapsed > stragglerTimeout || elapsed > majorityTimeout || !platform.Sleep(ctx, pollInterval) {
+		if all.joinErrors() == nil || err == nil && elapsed > stragglerTimeout || elapsed > majorityTimeout ||
+			!platform.Sleep(ctx, pollInterval) {
 			return err
 		}
 	}

@@ -22,44 +22,44 @@ type change struct {
 
 // applyChange lets edit fill a change from the cluster's current registry, and delivers it: to a
 // majority of the running replicas or, if all of them are stopped beside the admin home, to their homes.
-func (admin *Admin) applyChange(ctx context.Context, edit func(current *registry.Registry, next *change) error) error {
-	stopped, err := admin.lockStoppedReplicas(ctx)
+func (a *Admin) applyChange(ctx context.Context, edit func(current *registry.Registry, next *change) error) error {
+	stopped, err := a.lockStoppedReplicas(ctx)
 	if err != nil {
 		return err
 	}
 	defer stopped.unlock()
 	if stopped == nil {
-		err = admin.waitForMajority(ctx)
+		err = a.waitForMajority(ctx)
 	} else {
-		err = admin.synchronizeStopped(stopped)
+		err = a.synchronizeStopped(stopped)
 	}
 	if err != nil {
 		return err
 	}
-	next := &change{Registry: admin.GetRegistry().NewChange()}
-	if err := edit(admin.GetRegistry(), next); err != nil {
+	next := &change{Registry: a.GetRegistry().NewChange()}
+	if err := edit(a.GetRegistry(), next); err != nil {
 		return err
 	}
 	if stopped == nil {
-		return admin.publishChange(ctx, next)
+		return a.publishChange(ctx, next)
 	}
-	if err := admin.mergeChange(next); err != nil {
+	if err := a.mergeChange(next); err != nil {
 		return err
 	}
-	return errors.Join(stopped.recordGeneratedKeys(next.generatedKeys), admin.synchronizeStopped(stopped))
+	return errors.Join(stopped.recordGeneratedKeys(next.generatedKeys), a.synchronizeStopped(stopped))
 }
 
-func (admin *Admin) mergeChange(next *change) error {
-	_, err := admin.home.Merge(home.Update{Registry: next.Registry, Seeds: next.seeds})
+func (a *Admin) mergeChange(next *change) error {
+	_, err := a.home.Merge(home.Update{Registry: next.Registry, Seeds: next.seeds})
 	return err
 }
 
 // publishChange delivers next to a majority of the running replicas. The rest learn it from their peers.
-func (admin *Admin) publishChange(ctx context.Context, next *change) error {
-	if err := admin.mergeChange(next); err != nil {
+func (a *Admin) publishChange(ctx context.Context, next *change) error {
+	if err := a.mergeChange(next); err != nil {
 		return err
 	}
-	all := admin.synchronize(ctx, noKeys)
+	all := a.synchronize(ctx, noKeys)
 	if err := all.checkMajority(); err != nil {
 		return fmt.Errorf("the change is stored in the admin home, and the next command delivers it again: %w", err)
 	}
@@ -68,31 +68,34 @@ func (admin *Admin) publishChange(ctx context.Context, next *change) error {
 	}
 	commands := make([]protocol.Command, len(next.generatedKeys))
 	for index, key := range next.generatedKeys {
-		commands[index] = protocol.Command{Key: key.ID(), Initialize: &protocol.Initialize{Generated: true, Members: all.listMembers()}}
+		commands[index] = protocol.Command{
+			Key:        key.ID(),
+			Initialize: &protocol.Initialize{Generated: true, Members: all.listMembers()},
+		}
 	}
-	return admin.sendCommands(ctx, commands, noKeys).checkMajority()
+	return a.sendCommands(ctx, commands, noKeys).checkMajority()
 }
 
 // setKey records a new version of key.
-func (next *change) setKey(current *registry.Registry, key registry.Key) {
-	key.Revision = current.Keys[key.PublicKey].Revision + 1
-	next.Keys[key.PublicKey] = key
+func (c *change) setKey(current *registry.Registry, key registry.Key) {
+	key.Revision = current.Keys[key.ID()].Revision + 1
+	c.Keys[key.ID()] = key
 }
 
 // editKeys publishes the effect of edit on the current entries of keys, if it has any.
-func (admin *Admin) editKeys(ctx context.Context, keys []registry.Key, edit func(*registry.Key)) error {
-	current := admin.GetRegistry()
+func (a *Admin) editKeys(ctx context.Context, keys []registry.Key, edit func(*registry.Key)) error {
+	current := a.GetRegistry()
 	next := &change{Registry: current.NewChange()}
 	for _, key := range keys {
-		entry := current.Keys[key.PublicKey]
-		if edit(&entry); entry != current.Keys[key.PublicKey] {
+		entry := current.Keys[key.ID()]
+		if edit(&entry); entry != current.Keys[key.ID()] {
 			next.setKey(current, entry)
 		}
 	}
 	if len(next.Keys) == 0 {
 		return nil
 	}
-	return admin.publishChange(ctx, next)
+	return a.publishChange(ctx, next)
 }
 
 func activateKey(key *registry.Key) { key.Activated, key.Export = true, nil }

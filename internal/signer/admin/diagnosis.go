@@ -62,41 +62,82 @@ func diagnoseReplicas(replicas []ReplicaReport) []Problem {
 	problems, reachableCount := []Problem{}, 0
 	for index, replica := range replicas {
 		if !replica.Reachable {
-			problems = append(problems, Problem{SeverityWarning, "cannot reach " + replica.Error, fmt.Sprintf(
-				"Start it with `haltsafe signer start`, or check the route to %s. If its machine is lost, run `haltsafe signer replace %s`.", replica.Address, replica.Name)})
+			problems = append(problems, Problem{
+				SeverityWarning,
+				"cannot reach " + replica.Error,
+				fmt.Sprintf(
+					"Start it with `haltsafe signer start`, or check the route to %s. If its machine is lost, run `haltsafe signer replace %s`.",
+					replica.Address,
+					replica.Name,
+				),
+			})
 			continue
 		}
 		reachableCount++
 		if replica.PendingWrite > control.StalledWriteThreshold {
-			problems = append(problems, Problem{SeverityWarning,
-				fmt.Sprintf("replica %s has been waiting %v for its disk", replica.Name, replica.PendingWrite.Round(time.Millisecond)), "Check the disk, or replace the replica."})
+			problems = append(problems, Problem{
+				SeverityWarning,
+				fmt.Sprintf(
+					"replica %s has been waiting %v for its disk",
+					replica.Name,
+					replica.PendingWrite.Round(time.Millisecond),
+				),
+				"Check the disk, or replace the replica.",
+			})
 		}
 		for peerIndex, peer := range replicas {
 			if peerIndex != index && peer.Reachable && !replica.PeersAlive[peerIndex] {
-				problems = append(problems, Problem{SeverityWarning, fmt.Sprintf("replica %s does not hear replica %s", replica.Name, peer.Name),
-					fmt.Sprintf("Check the route between %s and %s.", replica.Address, peer.Address)})
+				problems = append(
+					problems,
+					Problem{SeverityWarning, fmt.Sprintf("replica %s does not hear replica %s", replica.Name, peer.Name),
+						fmt.Sprintf("Check the route between %s and %s.", replica.Address, peer.Address)},
+				)
 			}
 		}
 		for _, attachment := range replica.Attachments {
 			if attachment.Problem != "" {
-				problems = append(problems, Problem{SeverityNotice, fmt.Sprintf("replica %s, stock node %s: %s", replica.Name, attachment.Address, attachment.Problem),
-					"Check that the node runs, with that priv_validator_laddr and RPC address."})
+				problems = append(
+					problems,
+					Problem{
+						SeverityNotice,
+						fmt.Sprintf("replica %s, stock node %s: %s", replica.Name, attachment.Address, attachment.Problem),
+						"Check that the node runs, with that priv_validator_laddr and RPC address.",
+					},
+				)
 			}
 		}
 	}
 	if !protocol.IsMajority(reachableCount, len(replicas)) {
-		problems = append(problems, Problem{SeverityCritical, fmt.Sprintf("%d of %d replicas answer, and signing needs a majority", reachableCount, len(replicas)),
-			"Bring a replica back. If a majority is lost for good, run `haltsafe signer recover`."})
+		problems = append(
+			problems,
+			Problem{
+				SeverityCritical,
+				fmt.Sprintf("%d of %d replicas answer, and signing needs a majority", reachableCount, len(replicas)),
+				"Bring a replica back. If a majority is lost for good, run `haltsafe signer recover`.",
+			},
+		)
 	}
 	return problems
 }
 
 func diagnoseKey(key KeyReport) []Problem {
 	if key.Leaving {
-		return []Problem{{SeverityNotice, "migration in progress", "Keep this cluster running, and repeat `haltsafe key migrate` if it has not succeeded."}}
+		return []Problem{
+			{
+				SeverityNotice,
+				"migration in progress",
+				"Keep this cluster running, and repeat `haltsafe key migrate` if it has not succeeded.",
+			},
+		}
 	}
 	if key.Moved {
-		return []Problem{{SeverityNotice, "in the custody of another signer", "If the key has left, run `haltsafe key remove`. If it is arriving, run `haltsafe key migrate`."}}
+		return []Problem{
+			{
+				SeverityNotice,
+				"in the custody of another signer",
+				"If the key has left, run `haltsafe key remove`. If it is arriving, run `haltsafe key migrate`.",
+			},
+		}
 	}
 	var problems []Problem
 	severity, consequence := SeverityWarning, "fenced on"
@@ -108,17 +149,44 @@ func diagnoseKey(key KeyReport) []Problem {
 		replicasByFence[key.Fences[name]] = append(replicasByFence[key.Fences[name]], name)
 	}
 	for fence, names := range replicasByFence {
-		problems = append(problems, Problem{severity, fmt.Sprintf("%s %s; missing: %s", consequence, strings.Join(names, ", "), fence.Missing), fence.Remedy})
+		problems = append(
+			problems,
+			Problem{
+				severity,
+				fmt.Sprintf("%s %s; missing: %s", consequence, strings.Join(names, ", "), fence.Missing),
+				fence.Remedy,
+			},
+		)
 	}
 	switch {
 	case !key.Signing && len(problems) == 0:
-		problems = append(problems, Problem{SeverityCritical, "no key-holding replica answers for it", "Bring a key-holding replica back."})
+		problems = append(
+			problems,
+			Problem{SeverityCritical, "no key-holding replica answers for it", "Bring a key-holding replica back."},
+		)
 	case key.Halted:
-		problems = append(problems, Problem{SeverityNotice, "the chain is halted", "Run `haltsafe node status` to see who is missing. Signing resumes by itself."})
+		problems = append(
+			problems,
+			Problem{
+				SeverityNotice,
+				"the chain is halted",
+				"Run `haltsafe node status` to see who is missing. Signing resumes by itself.",
+			},
+		)
 	case key.NodeCount == 0 && key.Stock:
-		problems = append(problems, Problem{SeverityNotice, "no node is connected", "Start the node, and run `haltsafe signer attach`."})
+		problems = append(
+			problems,
+			Problem{SeverityNotice, "no node is connected", "Start the node, and run `haltsafe signer attach`."},
+		)
 	case key.NodeCount == 0:
-		problems = append(problems, Problem{SeverityNotice, "no node is connected", "Start the node, with a credential from `haltsafe signer credential issue`."})
+		problems = append(
+			problems,
+			Problem{
+				SeverityNotice,
+				"no node is connected",
+				"Start the node, with a credential from `haltsafe signer credential issue`.",
+			},
+		)
 	}
 	return problems
 }

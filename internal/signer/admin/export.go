@@ -13,19 +13,19 @@ import (
 // ExportKey retires a stock key on every replica, and only then returns it with its final record.
 // Repeating it returns the same record. A key of a Haltsafe chain moves only by migration: it keeps
 // signing, and the result has its current record but no private key.
-func (admin *Admin) ExportKey(ctx context.Context, name string) (KeyImport, error) {
-	if err := admin.waitForMajority(ctx); err != nil {
+func (a *Admin) ExportKey(ctx context.Context, name string) (KeyImport, error) {
+	if err := a.waitForMajority(ctx); err != nil {
 		return KeyImport{}, err
 	}
-	key, err := admin.GetRegistry().FindKey(name)
+	key, err := a.GetRegistry().FindKey(name)
 	if err != nil {
 		return KeyImport{}, err
 	}
 	if !key.Stock {
-		record, err := mergeRecords(key, admin.readStatuses(ctx, key)[key.ID()])
+		record, err := mergeRecords(key, a.readStatuses(ctx, key)[key.ID()])
 		return KeyImport{KeySpec: KeySpec{Name: key.Name, ChainID: key.ChainID}, Record: &record}, err
 	}
-	exports, err := admin.exportKeys(ctx, []registry.Key{key}, chain.Hash{})
+	exports, err := a.exportKeys(ctx, []registry.Key{key}, chain.Hash{})
 	if err != nil {
 		return KeyImport{}, err
 	}
@@ -33,14 +33,14 @@ func (admin *Admin) ExportKey(ctx context.Context, name string) (KeyImport, erro
 }
 
 // exportKeys hands stock keys to destination, which is a cluster ID, or zero for a file.
-func (admin *Admin) exportKeys(ctx context.Context, keys []registry.Key, destination chain.Hash) ([]KeyImport, error) {
-	exports, err := admin.readKeys(keys)
+func (a *Admin) exportKeys(ctx context.Context, keys []registry.Key, destination chain.Hash) ([]KeyImport, error) {
+	exports, err := a.readKeys(keys)
 	if err != nil {
 		return nil, err
 	}
 	var unretired []registry.Key
 	for _, key := range keys {
-		switch key = admin.GetRegistry().Keys[key.PublicKey]; {
+		switch key = a.GetRegistry().Keys[key.ID()]; {
 		case key.Export == nil:
 			unretired = append(unretired, key)
 		case key.Export.Destination.IsZero() && !destination.IsZero():
@@ -50,32 +50,40 @@ func (admin *Admin) exportKeys(ctx context.Context, keys []registry.Key, destina
 		}
 	}
 	if len(unretired) > 0 {
-		if err := admin.retireKeys(ctx, unretired, destination); err != nil {
+		if err := a.retireKeys(ctx, unretired, destination); err != nil {
 			return nil, err
 		}
 	}
 	for index, key := range keys {
-		export := admin.GetRegistry().Keys[key.PublicKey].Export
-		exports[index].Record = &interchange.Record{PublicKey: key.PublicKey, History: export.History, LastIssued: export.LastIssued}
+		export := a.GetRegistry().Keys[key.ID()].Export
+		exports[index].Record = &interchange.Record{
+			PublicKey:  key.PublicKey,
+			History:    export.History,
+			LastIssued: export.LastIssued,
+		}
 	}
 	return exports, nil
 }
 
 // retireKeys stops the keys on every replica, and then stores their final records in the registry.
-func (admin *Admin) retireKeys(ctx context.Context, keys []registry.Key, destination chain.Hash) error {
-	exports := map[chain.PublicKey]*registry.Export{}
+func (a *Admin) retireKeys(ctx context.Context, keys []registry.Key, destination chain.Hash) error {
+	exports := map[protocol.KeyID]*registry.Export{}
 	readRecords := func(commands []protocol.Command) error {
-		all := admin.sendCommands(ctx, commands, selectKeys(keys...))
+		all := a.sendCommands(ctx, commands, selectKeys(keys...))
 		if err := all.joinErrors(); err != nil {
 			return fmt.Errorf("retiring a stock key needs every replica: %w", err)
 		}
 		statuses := all.groupByKey()
 		for _, key := range keys {
-			record, err := mergeRecords(admin.GetRegistry().Keys[key.PublicKey], statuses[key.ID()])
+			record, err := mergeRecords(a.GetRegistry().Keys[key.ID()], statuses[key.ID()])
 			if err != nil {
 				return err
 			}
-			exports[key.PublicKey] = &registry.Export{Destination: destination, History: record.History, LastIssued: record.LastIssued}
+			exports[key.ID()] = &registry.Export{
+				Destination: destination,
+				History:     record.History,
+				LastIssued:  record.LastIssued,
+			}
 		}
 		return nil
 	}
@@ -83,7 +91,7 @@ func (admin *Admin) retireKeys(ctx context.Context, keys []registry.Key, destina
 	if err := readRecords(nil); err != nil {
 		return err
 	}
-	if err := admin.editKeys(ctx, keys, activateKey); err != nil {
+	if err := a.editKeys(ctx, keys, activateKey); err != nil {
 		return err
 	}
 	commands := make([]protocol.Command, len(keys))
@@ -93,7 +101,7 @@ func (admin *Admin) retireKeys(ctx context.Context, keys []registry.Key, destina
 	if err := readRecords(commands); err != nil {
 		return fmt.Errorf("the keys may have stopped signing; repeat the command: %w", err)
 	}
-	return admin.editKeys(ctx, keys, func(key *registry.Key) { key.Activated, key.Export = false, exports[key.PublicKey] })
+	return a.editKeys(ctx, keys, func(key *registry.Key) { key.Activated, key.Export = false, exports[key.ID()] })
 }
 
 // mergeRecords fails unless a majority has proved its record complete: a fenced one may be a restore.
@@ -107,7 +115,11 @@ func mergeRecords(key registry.Key, statuses []*protocol.KeyStatus) (interchange
 		record.History = record.History.Merge(status.History)
 	}
 	if len(statuses) == 0 || !protocol.IsMajority(completeCount, statuses[0].Replica.Count) {
-		return record, fmt.Errorf("key %q is unfenced on %d replicas, so its record may be incomplete: see `haltsafe signer status`", key.Name, completeCount)
+		return record, fmt.Errorf(
+			"key %q is unfenced on %d replicas, so its record may be incomplete: see `haltsafe signer status`",
+			key.Name,
+			completeCount,
+		)
 	}
 	for _, status := range statuses {
 		if status.LastIssued != nil && status.LastIssued.Position == record.Mark {

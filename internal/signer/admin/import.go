@@ -21,24 +21,24 @@ type KeyImport struct {
 }
 
 // ImportKeys adds keys to a running cluster. It can be repeated, and never lowers a mark.
-func (admin *Admin) ImportKeys(ctx context.Context, imports []KeyImport) ([]registry.Key, error) {
-	return admin.importKeys(ctx, imports, false)
+func (a *Admin) ImportKeys(ctx context.Context, imports []KeyImport) ([]registry.Key, error) {
+	return a.importKeys(ctx, imports, false)
 }
 
 // importKeys with awaitsHistory keeps stock keys retired until their history arrives. Their previous
 // signer is still running, so no proof from the chain may unfence them.
-func (admin *Admin) importKeys(ctx context.Context, imports []KeyImport, awaitsHistory bool) ([]registry.Key, error) {
-	if err := admin.waitForMajority(ctx); err != nil {
+func (a *Admin) importKeys(ctx context.Context, imports []KeyImport, awaitsHistory bool) ([]registry.Key, error) {
+	if err := a.waitForMajority(ctx); err != nil {
 		return nil, fmt.Errorf("an import needs running replicas: %w", err)
 	}
-	keys, next, err := planImport(admin.GetRegistry(), imports)
+	keys, next, err := planImport(a.GetRegistry(), imports)
 	if err != nil {
 		return nil, err
 	}
-	if err := admin.publishChange(ctx, next); err != nil {
+	if err := a.publishChange(ctx, next); err != nil {
 		return nil, err
 	}
-	members := admin.sendCommands(ctx, nil, noKeys).listMembers()
+	members := a.sendCommands(ctx, nil, noKeys).listMembers()
 	commands := make([]protocol.Command, len(keys))
 	var activated []registry.Key
 	for index, key := range keys {
@@ -55,45 +55,51 @@ func (admin *Admin) importKeys(ctx context.Context, imports []KeyImport, awaitsH
 			commands[index] = protocol.Command{Key: key.ID(), Retire: &protocol.Retire{}}
 		}
 	}
-	if err := admin.sendCommands(ctx, commands, noKeys).checkMajority(); err != nil {
+	if err := a.sendCommands(ctx, commands, noKeys).checkMajority(); err != nil {
 		return nil, err
 	}
-	return keys, admin.editKeys(ctx, activated, activateKey)
+	return keys, a.editKeys(ctx, activated, activateKey)
 }
 
 // planImport returns the registry entry of each import, and a change with those that are new.
 func planImport(current *registry.Registry, imports []KeyImport) ([]registry.Key, *change, error) {
-	owners := map[string]chain.PublicKey{}
+	owners := map[string]protocol.KeyID{}
 	for _, key := range current.ListKeys() {
-		owners[key.Name] = key.PublicKey
+		owners[key.Name] = key.ID()
 	}
 	keys, next := make([]registry.Key, len(imports)), &change{Registry: current.NewChange()}
 	for index, imported := range imports {
 		seed := ed25519.PrivateKey(imported.PrivateKey).Seed()
 		key := imported.newKey(seed)
-		existing, found := current.Keys[key.PublicKey]
+		existing, found := current.Keys[key.ID()]
 		switch owner, taken := owners[key.Name]; {
-		case taken && owner != key.PublicKey:
+		case taken && owner != key.ID():
 			return nil, nil, fmt.Errorf("cluster %q already has another key called %q", current.Cluster.Name, key.Name)
 		case !found || existing.Removed:
 			key.Export = existing.Export
 			next.setKey(current, key)
 		case existing.Name != key.Name || existing.ToProtocol() != key.ToProtocol():
-			return nil, nil, fmt.Errorf("cluster %q already has this key as %q, for chain %q with stock=%t", current.Cluster.Name, existing.Name, existing.ChainID, existing.Stock)
+			return nil, nil, fmt.Errorf(
+				"cluster %q already has this key as %q, for chain %q with stock=%t",
+				current.Cluster.Name,
+				existing.Name,
+				existing.ChainID,
+				existing.Stock,
+			)
 		default:
 			key = existing
 		}
-		keys[index], owners[key.Name], next.seeds = key, key.PublicKey, append(next.seeds, seed)
+		keys[index], owners[key.Name], next.seeds = key, key.ID(), append(next.seeds, seed)
 	}
 	return keys, next, nil
 }
 
 // readKeys decrypts keys from the admin home, without their records.
-func (admin *Admin) readKeys(keys []registry.Key) ([]KeyImport, error) {
+func (a *Admin) readKeys(keys []registry.Key) ([]KeyImport, error) {
 	imports := make([]KeyImport, len(keys))
-	admin.home.PreloadPrivateKeys(keys)
+	a.home.PreloadPrivateKeys(keys)
 	for index, key := range keys {
-		privateKey, err := admin.home.GetPrivateKey(key.PublicKey)
+		privateKey, err := a.home.GetPrivateKey(key.PublicKey)
 		if err != nil {
 			return nil, err
 		}

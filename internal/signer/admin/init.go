@@ -61,7 +61,10 @@ func InitCluster(directory string, spec ClusterSpec, options Options) (*Admin, e
 	credentials := make([]*pki.Credential, len(subjects))
 	for index, subject := range subjects {
 		if entries, _ := os.ReadDir(filepath.Join(directory, subject.Name)); len(entries) > 0 {
-			return nil, fmt.Errorf("%s exists and is not empty: `signer init` only creates a new cluster", filepath.Join(directory, subject.Name))
+			return nil, fmt.Errorf(
+				"%s exists and is not empty: `signer init` only creates a new cluster",
+				filepath.Join(directory, subject.Name),
+			)
 		}
 		if credentials[index], err = authority.Issue(subject, admin.entropy); err != nil {
 			return nil, err
@@ -77,7 +80,12 @@ func InitCluster(directory string, spec ClusterSpec, options Options) (*Admin, e
 	var group errgroup.Group // Each home that holds keys stretches the passphrase.
 	for index, subject := range subjects {
 		group.Go(func() (err error) {
-			homes[index], err = home.Create(filepath.Join(directory, subject.Name), credentials[index], contents, func() (keystore.Secret, error) { return secret, nil })
+			homes[index], err = home.Create(
+				filepath.Join(directory, subject.Name),
+				credentials[index],
+				contents,
+				func() (keystore.Secret, error) { return secret, nil },
+			)
 			return err
 		})
 	}
@@ -110,12 +118,21 @@ func newCluster(spec ClusterSpec, entropy io.Reader) (registry.Cluster, error) {
 		if replica.Name == DirectoryName {
 			return cluster, fmt.Errorf("replica name %q is reserved for the admin home", DirectoryName)
 		}
-		cluster.Members = append(cluster.Members, registry.Member{Endpoint: transport.Endpoint{Name: replica.Name, Address: replica.Address}, Witness: replica.Witness})
+		cluster.Members = append(
+			cluster.Members,
+			registry.Member{
+				Endpoint: transport.Endpoint{Name: replica.Name, Address: replica.Address},
+				Witness:  replica.Witness,
+			},
+		)
 	}
 	return cluster, cluster.Validate()
 }
 
 // configureReplica completes a new replica's home, but for the log.
-func (admin *Admin) configureReplica(replicaHome *home.Home, metricsListen string) error {
-	return errors.Join(replicaHome.WriteConfig(home.Config{MetricsListen: metricsListen}), replicaHome.CreateReplicaKey(admin.entropy))
+func (a *Admin) configureReplica(replicaHome *home.Home, metricsListen string) error {
+	return errors.Join(
+		replicaHome.WriteConfig(home.Config{MetricsListen: metricsListen}),
+		replicaHome.CreateReplicaKey(a.entropy),
+	)
 }

@@ -18,16 +18,16 @@ type KeySpec struct {
 	Stock bool
 }
 
-func (spec KeySpec) newKey(seed []byte) registry.Key {
+func (s KeySpec) newKey(seed []byte) registry.Key {
 	publicKey := chain.PublicKey(ed25519.NewKeyFromSeed(seed)[ed25519.SeedSize:])
-	return registry.Key{Name: spec.Name, ChainID: spec.ChainID, Stock: spec.Stock, PublicKey: publicKey}
+	return registry.Key{Name: s.Name, ChainID: s.ChainID, Stock: s.Stock, PublicKey: publicKey}
 }
 
 // GenerateKeys creates keys that are known never to have signed. The cluster may be running, or
 // stopped beside the admin home.
-func (admin *Admin) GenerateKeys(ctx context.Context, specs []KeySpec) ([]registry.Key, error) {
+func (a *Admin) GenerateKeys(ctx context.Context, specs []KeySpec) ([]registry.Key, error) {
 	var keys []registry.Key
-	err := admin.applyChange(ctx, func(current *registry.Registry, next *change) error {
+	err := a.applyChange(ctx, func(current *registry.Registry, next *change) error {
 		names := map[string]bool{}
 		for _, key := range current.ListKeys() {
 			names[key.Name] = true
@@ -38,7 +38,7 @@ func (admin *Admin) GenerateKeys(ctx context.Context, specs []KeySpec) ([]regist
 			}
 			names[spec.Name] = true
 			seed := make([]byte, ed25519.SeedSize)
-			if _, err := io.ReadFull(admin.entropy, seed); err != nil {
+			if _, err := io.ReadFull(a.entropy, seed); err != nil {
 				return fmt.Errorf("draw key %q: %w", spec.Name, err)
 			}
 			key := spec.newKey(seed)
@@ -53,15 +53,15 @@ func (admin *Admin) GenerateKeys(ctx context.Context, specs []KeySpec) ([]regist
 }
 
 // RemoveKey deletes a private key from the admin home and from every replica. Its protection record stays.
-func (admin *Admin) RemoveKey(ctx context.Context, name string) error {
-	return admin.applyChange(ctx, func(current *registry.Registry, next *change) error {
+func (a *Admin) RemoveKey(ctx context.Context, name string) error {
+	return a.applyChange(ctx, func(current *registry.Registry, next *change) error {
 		key, err := current.FindKey(name)
 		if err != nil {
 			return err
 		}
 		key.Removed = true
 		next.setKey(current, key)
-		next.removeAttachments(current, func(attachment registry.Attachment) bool { return attachment.Key == key.PublicKey })
+		next.removeAttachments(current, func(attachment registry.Attachment) bool { return attachment.Key == key.ID() })
 		return nil
 	})
 }

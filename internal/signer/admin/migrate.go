@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"maps"
-	"slices"
 	"sync"
 
 	"github.com/haltsafe/haltsafe/internal/configfile"
@@ -38,7 +37,12 @@ func PrepareMigration(ctx context.Context, source, target *Admin, options Migrat
 	return copyKeys(ctx, source, target, options, true)
 }
 
-func copyKeys(ctx context.Context, source, target *Admin, options MigrateOptions, isSourceRunning bool) ([]registry.Key, error) {
+func copyKeys(
+	ctx context.Context,
+	source, target *Admin,
+	options MigrateOptions,
+	isSourceRunning bool,
+) ([]registry.Key, error) {
 	// A node names its credential files by cluster, and needs both at once.
 	if name := source.GetRegistry().Cluster.Name; name == target.GetRegistry().Cluster.Name {
 		return nil, fmt.Errorf("source and target are both called %q, expected two clusters with different names", name)
@@ -76,45 +80,22 @@ func MigrateKeys(ctx context.Context, source, target *Admin, options MigrateOpti
 	if err := migrateStockKeys(ctx, source, target, stockKeys); err != nil {
 		return err
 	}
-	driver := &migrationDriver{source: source, target: target, keys: nativeKeys, bundleDirectory: options.BundleDirectory, progress: map[string]chainProgress{}}
+	driver := &migrationDriver{
+		source:          source,
+		target:          target,
+		keys:            nativeKeys,
+		bundleDirectory: options.BundleDirectory,
+		progress:        map[string]chainProgress{},
+	}
 	return pollUntilDone(ctx, options, func() (map[string]string, error) { return driver.pollKeys(ctx) })
 }
 
-// migrateStockKeys carries the record, because a stock chain has no claims.
-func migrateStockKeys(ctx context.Context, source, target *Admin, keys []registry.Key) error {
-	destination := target.GetRegistry().Cluster.ID
-	keys = slices.DeleteFunc(keys, func(key registry.Key) bool {
-		export := source.GetRegistry().Keys[key.PublicKey].Export
-		return export != nil && export.Destination == destination && export.Delivered
-	})
-	if len(keys) == 0 {
-		return nil
-	}
-	exports, err := source.exportKeys(ctx, keys, destination)
-	if err != nil {
-		return err
-	}
-	if _, err := target.ImportKeys(ctx, exports); err != nil {
-		return err
-	}
-	if err := target.copyAttachments(ctx, source.GetRegistry(), keys); err != nil {
-		return err
-	}
-	// A node accepts one signer connection, so the source must close its own.
-	current := source.GetRegistry()
-	next := &change{Registry: current.NewChange()}
-	for _, key := range keys {
-		key = current.Keys[key.PublicKey]
-		key.Export = new(*key.Export)
-		key.Export.Delivered = true
-		next.setKey(current, key)
-	}
-	next.removeAttachments(current, func(attachment registry.Attachment) bool { return next.Keys[attachment.Key].Export != nil })
-	return source.publishChange(ctx, next)
-}
-
 // pollUntilDone repeats advance until no key is waiting.
-func pollUntilDone(ctx context.Context, options MigrateOptions, advance func() (waiting map[string]string, err error)) error {
+func pollUntilDone(
+	ctx context.Context,
+	options MigrateOptions,
+	advance func() (waiting map[string]string, err error),
+) error {
 	var previous map[string]string
 	for {
 		waiting, err := advance()
@@ -128,13 +109,17 @@ func pollUntilDone(ctx context.Context, options MigrateOptions, advance func() (
 			previous = waiting
 		}
 		if !platform.Sleep(ctx, pollInterval) {
-			return fmt.Errorf("%w with keys unfinished (%s); repeat the command to continue", ctx.Err(), DescribeWaiting(previous))
+			return fmt.Errorf(
+				"%w with keys unfinished (%s); repeat the command to continue",
+				ctx.Err(),
+				DescribeWaiting(previous),
+			)
 		}
 	}
 }
 
 // ImportBundle sends a saved bundle to this cluster again. Replicas refuse one that names another cluster.
-func (admin *Admin) ImportBundle(ctx context.Context, path string) error {
+func (a *Admin) ImportBundle(ctx context.Context, path string) error {
 	var saved bundle
 	if err := configfile.ReadJSON(path, &saved); err != nil {
 		return err
@@ -142,5 +127,6 @@ func (admin *Admin) ImportBundle(ctx context.Context, path string) error {
 	if saved.Version != bundleFormatVersion || saved.Command.Handover == nil {
 		return fmt.Errorf("%s is not a migration bundle of version %d", path, bundleFormatVersion)
 	}
-	return admin.sendCommands(ctx, []protocol.Command{{Key: saved.Command.Key, Handover: saved.Command.Handover}}, noKeys).checkMajority()
+	return a.sendCommands(ctx, []protocol.Command{{Key: saved.Command.Key, Handover: saved.Command.Handover}}, noKeys).
+		checkMajority()
 }

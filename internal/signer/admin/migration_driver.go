@@ -50,87 +50,95 @@ type migrationDriver struct {
 }
 
 // pollKeys advances the migration, and returns what each unfinished key waits for.
-func (driver *migrationDriver) pollKeys(ctx context.Context) (waiting map[string]string, err error) {
-	maySample := len(driver.keys) > sampleKeyCount && len(driver.unfinished) > 0 && driver.sampledPollCount < maxSampledPollCount
-	if maySample && !driver.canSampleAdvance(ctx) {
-		driver.sampledPollCount++
+func (d *migrationDriver) pollKeys(ctx context.Context) (waiting map[string]string, err error) {
+	maySample := len(d.keys) > sampleKeyCount && len(d.unfinished) > 0 && d.sampledPollCount < maxSampledPollCount
+	if maySample && !d.canSampleAdvance(ctx) {
+		d.sampledPollCount++
 	} else {
-		err = driver.advanceKeys(ctx)
+		err = d.advanceKeys(ctx)
 	}
-	return driver.waiting, err
+	return d.waiting, err
 }
 
-func (driver *migrationDriver) canSampleAdvance(ctx context.Context) bool {
-	keys := driver.unfinished
+func (d *migrationDriver) canSampleAdvance(ctx context.Context) bool {
+	keys := d.unfinished
 	rand.Shuffle(len(keys), func(first, second int) { keys[first], keys[second] = keys[second], keys[first] })
-	return slices.ContainsFunc(driver.planSteps(ctx, keys[:min(len(keys), sampleKeyCount)]), func(step migration.Step) bool {
+	return slices.ContainsFunc(d.planSteps(ctx, keys[:min(len(keys), sampleKeyCount)]), func(step migration.Step) bool {
 		return step.Done || step.Err != nil || len(step.Source)+len(step.Target) > 0
 	})
 }
 
 // planSteps reads the statuses of keys, and returns the next step of each.
-func (driver *migrationDriver) planSteps(ctx context.Context, keys []registry.Key) []migration.Step {
+func (d *migrationDriver) planSteps(ctx context.Context, keys []registry.Key) []migration.Step {
 	var sourceStatuses map[protocol.KeyID][]*protocol.KeyStatus
 	var reads sync.WaitGroup
-	reads.Go(func() { sourceStatuses = driver.source.readStatuses(ctx, keys...) })
-	targetStatuses := driver.target.readStatuses(ctx, keys...)
+	reads.Go(func() { sourceStatuses = d.source.readStatuses(ctx, keys...) })
+	targetStatuses := d.target.readStatuses(ctx, keys...)
 	reads.Wait()
 	steps, now := make([]migration.Step, len(keys)), time.Now()
 	for index, key := range keys {
 		steps[index] = migration.Plan(sourceStatuses[key.ID()], targetStatuses[key.ID()])
-		isLive := driver.observeProgress(now, key.ChainID, sourceStatuses[key.ID()])
-		steps[index].Source = slices.DeleteFunc(steps[index].Source, func(order migration.Order) bool { return isLive && order.Command.Retire != nil })
+		isLive := d.observeProgress(now, key.ChainID, sourceStatuses[key.ID()])
+		steps[index].Source = slices.DeleteFunc(
+			steps[index].Source,
+			func(order migration.Order) bool { return isLive && order.Command.Retire != nil },
+		)
 	}
 	return steps
 }
 
-// observeProgress reports whether the chain's height has risen within retirementDelay. now is the same for all keys of a poll.
-func (driver *migrationDriver) observeProgress(now time.Time, chainID string, statuses []*protocol.KeyStatus) (isLive bool) {
-	progress := driver.progress[chainID]
+// observeProgress reports whether the chain's height has risen within retirementDelay. now is the same for all keys of
+// a poll.
+func (d *migrationDriver) observeProgress(now time.Time, chainID string, statuses []*protocol.KeyStatus) (isLive bool) {
+	progress := d.progress[chainID]
 	for _, status := range statuses {
 		if status.Mark.Height > progress.height {
 			progress = chainProgress{height: status.Mark.Height, firstTime: cmp.Or(progress.firstTime, now), raisedTime: now}
 		}
 	}
-	driver.progress[chainID] = progress
+	d.progress[chainID] = progress
 	return progress.raisedTime.After(progress.firstTime) && now.Sub(progress.raisedTime) < retirementDelay
 }
 
 // advanceKeys plans and sends one step for every key.
-func (driver *migrationDriver) advanceKeys(ctx context.Context) error {
-	driver.unfinished, driver.waiting, driver.sampledPollCount = nil, map[string]string{}, 0
+func (d *migrationDriver) advanceKeys(ctx context.Context) error {
+	d.unfinished, d.waiting, d.sampledPollCount = nil, map[string]string{}, 0
 	var sourceOrders, targetOrders []migration.Order
-	for index, step := range driver.planSteps(ctx, driver.keys) {
-		key := driver.keys[index]
+	for index, step := range d.planSteps(ctx, d.keys) {
+		key := d.keys[index]
 		if step.Err != nil {
 			return fmt.Errorf("migrate key %q: %w", key.Name, step.Err)
 		}
 		if !step.Done {
-			driver.unfinished, driver.waiting[key.Name] = append(driver.unfinished, key), step.Waiting
+			d.unfinished, d.waiting[key.Name] = append(d.unfinished, key), step.Waiting
 		}
 		sourceOrders, targetOrders = append(sourceOrders, step.Source...), append(targetOrders, step.Target...)
-		if err := driver.saveBundle(key, step.Target); err != nil {
+		if err := d.saveBundle(key, step.Target); err != nil {
 			return err
 		}
 	}
 	// The next plan repeats an order that failed.
-	if err := errors.Join(driver.source.sendOrders(ctx, sourceOrders), driver.target.sendOrders(ctx, targetOrders)); err != nil {
-		driver.source.options.Environment.Logger.Warn("migration step failed and will be repeated", "error", err)
+	if err := errors.Join(d.source.sendOrders(ctx, sourceOrders), d.target.sendOrders(ctx, targetOrders)); err != nil {
+		d.source.options.Environment.Logger.Warn("migration step failed and will be repeated", "error", err)
 	}
 	return nil
 }
 
 // saveBundle writes the handover among orders, if there is one.
-func (driver *migrationDriver) saveBundle(key registry.Key, orders []migration.Order) error {
+func (d *migrationDriver) saveBundle(key registry.Key, orders []migration.Order) error {
 	index := slices.IndexFunc(orders, func(order migration.Order) bool { return order.Command.Handover != nil })
-	if index < 0 || driver.bundleDirectory == "" {
+	if index < 0 || d.bundleDirectory == "" {
 		return nil
 	}
-	return configfile.WriteJSON(filepath.Join(driver.bundleDirectory, key.Name+".json"), bundle{bundleFormatVersion, orders[index].Command}, 0o600)
+	return configfile.WriteJSON(
+		filepath.Join(d.bundleDirectory, key.Name+".json"),
+		bundle{bundleFormatVersion, orders[index].Command},
+		0o600,
+	)
 }
 
-func (admin *Admin) sendOrders(ctx context.Context, orders []migration.Order) error {
-	return admin.callEach(func(index int) (control.Response, error) {
+func (a *Admin) sendOrders(ctx context.Context, orders []migration.Order) error {
+	return a.callEach(func(index int) (control.Response, error) {
 		var request control.Request
 		for _, order := range orders {
 			if order.Index == index {
@@ -140,6 +148,6 @@ func (admin *Admin) sendOrders(ctx context.Context, orders []migration.Order) er
 		if len(request.Commands) == 0 {
 			return control.Response{}, nil
 		}
-		return admin.callReplica(ctx, index, request)
+		return a.callReplica(ctx, index, request)
 	}).joinErrors()
 }

@@ -13,7 +13,11 @@ import (
 func TestRetirementIsDelayedOnlyAfterNewHeight(t *testing.T) {
 	driver, start := &migrationDriver{progress: map[string]chainProgress{}}, time.Now()
 	observeHeight := func(elapsed time.Duration, chainID string, height int64) bool {
-		return driver.observeProgress(start.Add(elapsed), chainID, []*protocol.KeyStatus{{History: protocol.History{Mark: chain.Position{Height: height}}}})
+		return driver.observeProgress(
+			start.Add(elapsed),
+			chainID,
+			[]*protocol.KeyStatus{{History: protocol.History{Mark: chain.Position{Height: height}}}},
+		)
 	}
 	require.False(t, observeHeight(0, "first", 7))
 	require.False(t, observeHeight(0, "first", 8), "the keys of a halted chain may have different marks")

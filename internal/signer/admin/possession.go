@@ -7,12 +7,12 @@ import (
 )
 
 // ProvePossession signs the statement that owner may register the named key as a validator.
-func (admin *Admin) ProvePossession(name string, owner chain.Address) (chain.Signature, error) {
-	key, err := admin.GetRegistry().FindKey(name)
+func (a *Admin) ProvePossession(name string, owner chain.Address) (chain.Signature, error) {
+	key, err := a.GetRegistry().FindKey(name)
 	if err != nil {
 		return chain.Signature{}, err
 	}
-	privateKey, err := admin.home.GetPrivateKey(key.PublicKey)
+	privateKey, err := a.home.GetPrivateKey(key.PublicKey)
 	if err != nil {
 		return chain.Signature{}, err
 	}

@@ -21,7 +21,12 @@ func newAdminWithKey(t *testing.T) (*Admin, registry.Key) {
 	secret, err := keystore.GenerateSecretFile(filepath.Join(t.TempDir(), "secret"))
 	require.NoError(t, err)
 	admin, err := InitCluster(t.TempDir(), ClusterSpec{Replicas: []ReplicaSpec{
-		{Name: "a", Address: "a.invalid:1"}, {Name: "b", Address: "b.invalid:1"}, {Name: "w", Address: "w.invalid:1", Witness: true},
+		{
+			Name:    "a",
+			Address: "a.invalid:1",
+		},
+		{Name: "b", Address: "b.invalid:1"},
+		{Name: "w", Address: "w.invalid:1", Witness: true},
 	}}, Options{Environment: platform.NewProduction(), ReadSecret: func() (keystore.Secret, error) { return secret, nil }})
 	require.NoError(t, err)
 	key, err := addKey(admin, "demo-1", 1)
@@ -83,5 +88,5 @@ func TestInvalidChainIDNeverEntersTheRegistry(t *testing.T) {
 	key, err := addKey(admin, "my chain", 2)
 	require.ErrorContains(t, err, `chain ID "my chain"`)
 	require.NoError(t, admin.home.ReloadRegistry())
-	require.NotContains(t, admin.GetRegistry().Keys, key.PublicKey)
+	require.NotContains(t, admin.GetRegistry().Keys, key.ID())
 }

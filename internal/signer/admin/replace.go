@@ -11,19 +11,22 @@ import (
 
 // ReplaceReplica writes a new home for a lost replica to path, and revokes the old one's
 // certificates. An empty spec.Address keeps the address. The new home has no log, so it starts fenced.
-func (admin *Admin) ReplaceReplica(ctx context.Context, spec ReplicaSpec, path string) error {
-	if err := admin.waitForMajority(ctx); err != nil {
+func (a *Admin) ReplaceReplica(ctx context.Context, spec ReplicaSpec, path string) error {
+	if err := a.waitForMajority(ctx); err != nil {
 		return fmt.Errorf("if a majority is lost for good, use `haltsafe signer recover`: %w", err)
 	}
-	cluster := admin.GetRegistry().Cluster
+	cluster := a.GetRegistry().Cluster
 	index, err := cluster.FindMember(spec.Name)
 	if err != nil {
 		return err
 	}
 	if len(cluster.Members) == 1 {
-		return fmt.Errorf("replica %q is the whole cluster: use `haltsafe key migrate` or `haltsafe signer recover`", spec.Name)
+		return fmt.Errorf(
+			"replica %q is the whole cluster: use `haltsafe key migrate` or `haltsafe signer recover`",
+			spec.Name,
+		)
 	}
-	next := &change{Registry: admin.GetRegistry().NewChange()}
+	next := &change{Registry: a.GetRegistry().NewChange()}
 	if spec.Address != "" {
 		next.Cluster.Revision, next.Cluster.Members = cluster.Revision+1, slices.Clone(cluster.Members)
 		next.Cluster.Members[index].Address = spec.Address
@@ -31,19 +34,19 @@ func (admin *Admin) ReplaceReplica(ctx context.Context, spec ReplicaSpec, path s
 	if err := next.Cluster.Validate(); err != nil {
 		return err
 	}
-	certificates, err := admin.issueCertificates(pki.Subject{Role: pki.RoleReplica, Name: spec.Name})
+	certificates, err := a.issueCertificates(pki.Subject{Role: pki.RoleReplica, Name: spec.Name})
 	if err != nil {
 		return err
 	}
-	next.revokePredecessors(admin.GetRegistry(), certificates[0].Subject)
-	contents, _ := admin.GetRegistry().Merge(next.Registry)
+	next.revokePredecessors(a.GetRegistry(), certificates[0].Subject)
+	contents, _ := a.GetRegistry().Merge(next.Registry)
 	// The replica fetches the private keys from its peers, or from the next admin command.
-	replicaHome, err := home.Create(path, certificates[0], contents, admin.options.ReadSecret)
+	replicaHome, err := home.Create(path, certificates[0], contents, a.options.ReadSecret)
 	if err != nil {
 		return err
 	}
-	if err := admin.configureReplica(replicaHome, spec.MetricsListen); err != nil {
+	if err := a.configureReplica(replicaHome, spec.MetricsListen); err != nil {
 		return err
 	}
-	return admin.publishChange(ctx, next)
+	return a.publishChange(ctx, next)
 }

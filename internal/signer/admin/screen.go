@@ -23,23 +23,39 @@ const (
 
 // WriteText prints the status for a person: the verdict first, and the remedies last, where the
 // cursor is. Unless listAll is set, long tables are cut, with the keys that need attention on top.
-func (status Status) WriteText(output io.Writer, listAll bool) {
+func (s Status) WriteText(output io.Writer, listAll bool) {
 	keyLimit, missedLimit := maxKeyRowCount, maxMissedRowCount
 	if listAll {
 		keyLimit, missedLimit = -1, -1
 	}
-	fmt.Fprintf(output, "Cluster %s: %s\n", status.Cluster, status.describeVerdict())
-	writeTable(output, []string{"REPLICA", "ADDRESS", "STATE", "PEER ROUND TRIP", "SYNC p50/p99", "SIGN p50/p99", "NODES", "VERSION"}, status.listReplicaRows(), -1)
-	writeTable(output, []string{"KEY", "CHAIN", "SIGNING", "RECORD", "MARK", "LOCK", "NODES", "FENCED ON"}, status.listKeyRows(), keyLimit)
-	writeTable(output, []string{"MISSED BLOCKS", "BY", "REASON"}, status.listMissedRows(), missedLimit)
-	for _, problem := range status.Problems {
-		fmt.Fprintf(output, "\n%s: %s\n  %s\n", strings.ToUpper(string(problem.Severity)), removeControlCharacters(problem.Summary), removeControlCharacters(problem.Remedy))
+	fmt.Fprintf(output, "Cluster %s: %s\n", s.Cluster, s.describeVerdict())
+	writeTable(
+		output,
+		[]string{"REPLICA", "ADDRESS", "STATE", "PEER ROUND TRIP", "SYNC p50/p99", "SIGN p50/p99", "NODES", "VERSION"},
+		s.listReplicaRows(),
+		-1,
+	)
+	writeTable(
+		output,
+		[]string{"KEY", "CHAIN", "SIGNING", "RECORD", "MARK", "LOCK", "NODES", "FENCED ON"},
+		s.listKeyRows(),
+		keyLimit,
+	)
+	writeTable(output, []string{"MISSED BLOCKS", "BY", "REASON"}, s.listMissedRows(), missedLimit)
+	for _, problem := range s.Problems {
+		fmt.Fprintf(
+			output,
+			"\n%s: %s\n  %s\n",
+			strings.ToUpper(string(problem.Severity)),
+			removeControlCharacters(problem.Summary),
+			removeControlCharacters(problem.Remedy),
+		)
 	}
 }
 
-func (status Status) describeVerdict() string {
+func (s Status) describeVerdict() string {
 	signingCount, keyCount, leavingCount := 0, 0, 0
-	for _, key := range status.Keys {
+	for _, key := range s.Keys {
 		if key.Signing {
 			signingCount++
 		}
@@ -55,21 +71,21 @@ func (status Status) describeVerdict() string {
 		verdict += fmt.Sprintf(" %d more are migrating to another cluster.", leavingCount)
 	}
 	switch {
-	case len(status.Problems) > 0 && status.Problems[0].Severity == SeverityCritical:
+	case len(s.Problems) > 0 && s.Problems[0].Severity == SeverityCritical:
 		return "NOT SIGNING. " + verdict
-	case !status.Ready && !status.SurvivesFailure:
+	case !s.Ready && !s.SurvivesFailure:
 		return "DEGRADED. " + verdict + " One more failure would stop signing."
-	case !status.Ready:
+	case !s.Ready:
 		return "DEGRADED. " + verdict
-	case !status.SurvivesFailure:
+	case !s.SurvivesFailure:
 		return "ready. " + verdict + " One failure would stop signing."
 	default:
 		return "ready. " + verdict + " Signing survives the loss of any one replica."
 	}
 }
 
-func (status Status) listReplicaRows() (rows [][]string) {
-	for _, replica := range status.Replicas {
+func (s Status) listReplicaRows() (rows [][]string) {
+	for _, replica := range s.Replicas {
 		name := replica.Name
 		if replica.Witness {
 			name += " (witness)"
@@ -85,18 +101,29 @@ func (status Status) listReplicaRows() (rows [][]string) {
 			}
 		}
 		rows = append(rows, []string{
-			name, replica.Address, "up " + replica.Uptime.Round(time.Second).String(), strings.Join(slices.Sorted(maps.Values(roundTrips)), ", "),
-			formatLatency(replica.SyncLatency), formatLatency(replica.SignLatency), fmt.Sprint(len(replica.Nodes) + len(replica.Attachments)), replica.Version,
+			name,
+			replica.Address,
+			"up " + replica.Uptime.Round(time.Second).String(),
+			strings.Join(slices.Sorted(maps.Values(roundTrips)), ", "),
+			formatLatency(
+				replica.SyncLatency,
+			),
+			formatLatency(replica.SignLatency),
+			fmt.Sprint(len(replica.Nodes) + len(replica.Attachments)),
+			replica.Version,
 		})
 	}
 	return rows
 }
 
-func (status Status) listKeyRows() (rows [][]string) {
+func (s Status) listKeyRows() (rows [][]string) {
 	rank := func(key KeyReport) int {
-		return slices.Index([]bool{!key.Signing && !key.Moved, len(key.Fences) > 0 && !key.Moved, key.NodeCount == 0 && !key.Moved, true}, true)
+		return slices.Index(
+			[]bool{!key.Signing && !key.Moved, len(key.Fences) > 0 && !key.Moved, key.NodeCount == 0 && !key.Moved, true},
+			true,
+		)
 	}
-	for _, key := range slices.SortedStableFunc(slices.Values(status.Keys), func(a, b KeyReport) int { return rank(a) - rank(b) }) {
+	for _, key := range slices.SortedStableFunc(slices.Values(s.Keys), func(a, b KeyReport) int { return rank(a) - rank(b) }) {
 		signing, mark, lock := "NO", "", ""
 		if key.Signing {
 			signing = "yes"
@@ -112,19 +139,26 @@ func (status Status) listKeyRows() (rows [][]string) {
 			lock = fmt.Sprintf("%d/%d %v", key.Lock.Height, key.Lock.Round, key.Lock.Block)
 		}
 		record := ""
-		if slices.ContainsFunc(status.Replicas, func(replica ReplicaReport) bool { return replica.Reachable }) {
+		if slices.ContainsFunc(s.Replicas, func(replica ReplicaReport) bool { return replica.Reachable }) {
 			record = key.State.String()
 		}
 		rows = append(rows, []string{
-			key.Name, key.ChainID, signing, record, mark, lock, fmt.Sprint(key.NodeCount), strings.Join(slices.Sorted(maps.Keys(key.Fences)), ", "),
+			key.Name,
+			key.ChainID,
+			signing,
+			record,
+			mark,
+			lock,
+			fmt.Sprint(key.NodeCount),
+			strings.Join(slices.Sorted(maps.Keys(key.Fences)), ", "),
 		})
 	}
 	return rows
 }
 
-func (status Status) listMissedRows() (rows [][]string) {
+func (s Status) listMissedRows() (rows [][]string) {
 	affectedKeys := map[protocol.MissedBlocks][]string{}
-	for _, key := range status.Keys {
+	for _, key := range s.Keys {
 		for _, missed := range key.Missed {
 			affectedKeys[missed] = append(affectedKeys[missed], key.Name)
 		}

@@ -66,27 +66,27 @@ type KeyReport struct {
 }
 
 // GetStatus asks every replica. It also delivers any registry change that a replica has missed.
-func (admin *Admin) GetStatus(ctx context.Context) Status {
-	return admin.getStatusWithin(ctx, statusTimeout)
+func (a *Admin) GetStatus(ctx context.Context) Status {
+	return a.getStatusWithin(ctx, statusTimeout)
 }
 
-func (admin *Admin) getStatusWithin(ctx context.Context, timeout time.Duration) Status {
+func (a *Admin) getStatusWithin(ctx context.Context, timeout time.Duration) Status {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	all := admin.synchronize(ctx, allKeys)
+	all := a.synchronize(ctx, allKeys)
 	if all.joinErrors() != nil && ctx.Err() == nil {
 		// The exchange also fails without a passphrase, which says nothing about the replica.
-		all = admin.sendCommands(ctx, nil, allKeys)
+		all = a.sendCommands(ctx, nil, allKeys)
 	}
-	return newStatus(admin.GetRegistry(), all)
+	return newStatus(a.GetRegistry(), all)
 }
 
 // WaitUntilReady polls until Status.Ready holds or ctx ends.
-func (admin *Admin) WaitUntilReady(ctx context.Context) error {
+func (a *Admin) WaitUntilReady(ctx context.Context) error {
 	for timeout := statusTimeout; ; {
 		started := time.Now()
 		// The last poll must finish, or it would report every replica as unreachable.
-		status := admin.getStatusWithin(context.WithoutCancel(ctx), timeout)
+		status := a.getStatusWithin(context.WithoutCancel(ctx), timeout)
 		if status.Ready {
 			return nil
 		}
@@ -122,7 +122,10 @@ func newStatus(contents *registry.Registry, all replies) Status {
 		status.SurvivesFailure = status.SurvivesFailure && (report.Moved || report.SpareReplicaCount > 0)
 	}
 	status.Problems = diagnoseProblems(status)
-	status.Ready = !slices.ContainsFunc(status.Problems, func(problem Problem) bool { return problem.Severity != SeverityNotice })
+	status.Ready = !slices.ContainsFunc(
+		status.Problems,
+		func(problem Problem) bool { return problem.Severity != SeverityNotice },
+	)
 	return status
 }
 
@@ -142,7 +145,8 @@ func newKeyReport(key registry.Key, cluster registry.Cluster, statuses []*protoc
 			report.Fences[member.Name] = *status.Fence
 		case !member.Witness && !status.HoldsKey:
 			report.Fences[member.Name] = protocol.Fence{
-				Missing: "the private key", Remedy: "Run `haltsafe signer status` with the key passphrase, which sends it from the admin home.",
+				Missing: "the private key",
+				Remedy:  "Run `haltsafe signer status` with the key passphrase, which sends it from the admin home.",
 			}
 		case !member.Witness:
 			holderCount, liveCount = holderCount+1, max(liveCount, status.LiveMembers)
@@ -183,9 +187,9 @@ func mergeMissedBlocks(known, more []protocol.MissedBlocks) (merged []protocol.M
 	return merged
 }
 
-func (report KeyReport) describeFence() string {
+func (r KeyReport) describeFence() string {
 	description := ""
-	for _, fence := range report.Fences {
+	for _, fence := range r.Fences {
 		description = max(description, fence.Missing)
 	}
 	if description == "" {

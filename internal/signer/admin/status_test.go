@@ -19,13 +19,20 @@ import (
 func newHealthyCluster(keyCount int) (*registry.Registry, replies) {
 	contents, all := (&registry.Registry{}).NewChange(), make(replies, 3)
 	for index, name := range []string{"a", "b", "w"} {
-		contents.Cluster.Members = append(contents.Cluster.Members, registry.Member{Endpoint: transport.Endpoint{Name: name}, Witness: name == "w"})
+		contents.Cluster.Members = append(
+			contents.Cluster.Members,
+			registry.Member{Endpoint: transport.Endpoint{Name: name}, Witness: name == "w"},
+		)
 		all[index].status = &control.ReplicaStatus{Status: protocol.Status{PeersAlive: [3]bool{true, true, true}}}
 		for number := range keyCount {
 			key := registry.Key{Name: fmt.Sprint("key-", number), PublicKey: chain.PublicKey{byte(number)}}
-			contents.Keys[key.PublicKey] = key
+			contents.Keys[key.ID()] = key
 			all[index].status.Keys = append(all[index].status.Keys, &protocol.KeyStatus{
-				Key: key.ToProtocol(), Replica: protocol.ReplicaIdentity{Index: index, Count: 3}, HoldsKey: name != "w", LiveMembers: 3, NodeCount: 2,
+				Key:         key.ToProtocol(),
+				Replica:     protocol.ReplicaIdentity{Index: index, Count: 3},
+				HoldsKey:    name != "w",
+				LiveMembers: 3,
+				NodeCount:   2,
 			})
 		}
 	}
@@ -114,13 +121,22 @@ func TestEachMissedBlockHasOneReason(t *testing.T) {
 		[]protocol.MissedBlocks{newRun(17, 20, "no majority"), newRun(21, 22, "fenced")},
 		[]protocol.MissedBlocks{newRun(19, 20, "behind"), newRun(22, 23, "fenced"), newRun(30, 30, "late")},
 	)
-	require.Equal(t, []protocol.MissedBlocks{newRun(17, 20, "no majority"), newRun(21, 23, "fenced"), newRun(30, 30, "late")}, merged)
+	require.Equal(
+		t,
+		[]protocol.MissedBlocks{newRun(17, 20, "no majority"), newRun(21, 23, "fenced"), newRun(30, 30, "late")},
+		merged,
+	)
 }
 
 func TestReportMigratedKeyAfterItsNodesLeave(t *testing.T) {
 	cluster := registry.Cluster{ID: chain.Hash{1}, Members: make([]registry.Member, 1)}
 	source := &protocol.KeyStatus{HoldsKey: true, LiveMembers: 1, Height: 58, NodeCount: 1, Claims: chain.ClaimEntry{
-		Previous: &chain.Claim{Sequence: 1, ClusterID: cluster.ID}, Latest: &chain.Claim{Sequence: 2, ClusterID: chain.Hash{2}}, EffectiveHeight: 59,
+		Previous: &chain.Claim{
+			Sequence:  1,
+			ClusterID: cluster.ID,
+		},
+		Latest:          &chain.Claim{Sequence: 2, ClusterID: chain.Hash{2}},
+		EffectiveHeight: 59,
 	}}
 	report := newKeyReport(registry.Key{}, cluster, []*protocol.KeyStatus{source})
 	require.True(t, report.Signing && !report.Moved, "the source signs until the claim takes effect")

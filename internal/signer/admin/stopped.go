@@ -25,19 +25,19 @@ type stoppedReplicas []stoppedReplica
 
 // lockStoppedReplicas returns nil unless every replica's home lies beside the admin home, stopped
 // and with an intact log. That is the state after `signer init`, and lets keys exist before genesis.
-func (admin *Admin) lockStoppedReplicas(ctx context.Context) (stoppedReplicas, error) {
-	cluster := admin.GetRegistry().Cluster
-	adminPath, err := filepath.Abs(admin.home.Path)
+func (a *Admin) lockStoppedReplicas(ctx context.Context) (stoppedReplicas, error) {
+	cluster := a.GetRegistry().Cluster
+	adminPath, err := filepath.Abs(a.home.Path)
 	if err != nil {
 		return nil, err
 	}
 	var stopped stoppedReplicas
 	for _, member := range cluster.Members {
-		replicaHome, err := home.Open(filepath.Join(filepath.Dir(adminPath), member.Name), admin.options.ReadSecret)
+		replicaHome, err := home.Open(filepath.Join(filepath.Dir(adminPath), member.Name), a.options.ReadSecret)
 		if err != nil || replicaHome.GetRegistry().Cluster.ID != cluster.ID {
 			break
 		}
-		log, recovery, err := wal.Open(admin.options.Environment.FS, replicaHome.Join(home.DataDirectory))
+		log, recovery, err := wal.Open(a.options.Environment.FS, replicaHome.Join(home.DataDirectory))
 		if err != nil {
 			break
 		}
@@ -49,24 +49,24 @@ func (admin *Admin) lockStoppedReplicas(ctx context.Context) (stoppedReplicas, e
 		stopped = append(stopped, stoppedReplica{replicaHome, log, recovery.Records})
 	}
 	// The homes may be leftovers of copies that run elsewhere.
-	if len(stopped) < len(cluster.Members) || admin.sendCommands(ctx, nil, noKeys).countReachable() > 0 {
+	if len(stopped) < len(cluster.Members) || a.sendCommands(ctx, nil, noKeys).countReachable() > 0 {
 		stopped.unlock()
 		return nil, nil
 	}
 	return stopped, nil
 }
 
-func (stopped stoppedReplicas) unlock() {
-	for _, replica := range stopped {
+func (r stoppedReplicas) unlock() {
+	for _, replica := range r {
 		_ = replica.log.Close() // Every write has been synced already.
 	}
 }
 
-func (admin *Admin) synchronizeStopped(stopped stoppedReplicas) error {
+func (a *Admin) synchronizeStopped(stopped stoppedReplicas) error {
 	var group errgroup.Group // Each home may have to stretch the passphrase.
 	for index, replica := range stopped {
 		group.Go(func() error {
-			return admin.exchangeUpdates(index, func(update home.Update) (home.Update, error) {
+			return a.exchangeUpdates(index, func(update home.Update) (home.Update, error) {
 				if _, err := replica.home.Merge(update); err != nil {
 					return home.Update{}, fmt.Errorf("write to %s: %w", replica.home.Path, err)
 				}
@@ -77,12 +77,12 @@ func (admin *Admin) synchronizeStopped(stopped stoppedReplicas) error {
 	return group.Wait()
 }
 
-func (stopped stoppedReplicas) recordGeneratedKeys(keys []protocol.Key) error {
+func (r stoppedReplicas) recordGeneratedKeys(keys []protocol.Key) error {
 	if len(keys) == 0 {
 		return nil
 	}
 	var errs []error
-	for _, replica := range stopped {
+	for _, replica := range r {
 		errs = append(errs, replica.log.Compact(append(replica.records, replication.EncodeNewKeys(keys))))
 	}
 	return errors.Join(errs...)

@@ -26,8 +26,8 @@ const (
 var backupDirectories = []string{path.Dir(RegistryFile), KeyDirectory}
 
 // WriteBackup saves the home's configuration and encrypted keys as a zip archive. The replica may be running.
-func (home *Home) WriteBackup(archivePath string) error {
-	unlock, err := home.lockConfiguration()
+func (h *Home) WriteBackup(archivePath string) error {
+	unlock, err := h.lockConfiguration()
 	if err != nil {
 		return err
 	}
@@ -35,7 +35,7 @@ func (home *Home) WriteBackup(archivePath string) error {
 	var content bytes.Buffer
 	archive := zip.NewWriter(&content)
 	for _, directory := range backupDirectories {
-		entries, err := os.ReadDir(home.Join(directory))
+		entries, err := os.ReadDir(h.Join(directory))
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
@@ -44,7 +44,7 @@ func (home *Home) WriteBackup(archivePath string) error {
 				continue
 			}
 			name := path.Join(directory, entry.Name())
-			if err := addFile(archive, name, home.Join(name)); err != nil {
+			if err := addFile(archive, name, h.Join(name)); err != nil {
 				return err
 			}
 		}

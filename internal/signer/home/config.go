@@ -20,42 +20,42 @@ type Config struct {
 }
 
 // ReadConfig reads the replica's settings.
-func (home *Home) ReadConfig() (Config, error) {
+func (h *Home) ReadConfig() (Config, error) {
 	config := Config{Version: configFormatVersion}
-	if err := configfile.ReadTOML(home.Join(ConfigFile), &config); err != nil {
+	if err := configfile.ReadTOML(h.Join(ConfigFile), &config); err != nil {
 		return Config{}, err
 	}
 	if config.Version != configFormatVersion {
-		return Config{}, fmt.Errorf("%s has version %d, expected %d", home.Join(ConfigFile), config.Version, configFormatVersion)
+		return Config{}, fmt.Errorf("%s has version %d, expected %d", h.Join(ConfigFile), config.Version, configFormatVersion)
 	}
 	return config, nil
 }
 
 // WriteConfig replaces the replica's settings.
-func (home *Home) WriteConfig(config Config) error {
+func (h *Home) WriteConfig(config Config) error {
 	config.Version = configFormatVersion
-	return configfile.WriteTOML(home.Join(ConfigFile), config, 0o600)
+	return configfile.WriteTOML(h.Join(ConfigFile), config, 0o600)
 }
 
 // CreateReplicaKey draws the key with which the replica signs custody claims. It is separate from
 // the TLS key because the chain registers it, so it must outlive a certificate rotation.
-func (home *Home) CreateReplicaKey(entropy io.Reader) error {
+func (h *Home) CreateReplicaKey(entropy io.Reader) error {
 	seed := make([]byte, ed25519.SeedSize)
 	if _, err := io.ReadFull(entropy, seed); err != nil {
 		return fmt.Errorf("draw replica key: %w", err)
 	}
-	return configfile.WriteFile(home.Join(ReplicaKeyFile), []byte(base64.StdEncoding.EncodeToString(seed)+"\n"), 0o600)
+	return configfile.WriteFile(h.Join(ReplicaKeyFile), []byte(base64.StdEncoding.EncodeToString(seed)+"\n"), 0o600)
 }
 
 // ReadReplicaKey returns the key that CreateReplicaKey wrote.
-func (home *Home) ReadReplicaKey() (ed25519.PrivateKey, error) {
-	text, err := home.ReadPrivateFile(ReplicaKeyFile)
+func (h *Home) ReadReplicaKey() (ed25519.PrivateKey, error) {
+	text, err := h.ReadPrivateFile(ReplicaKeyFile)
 	if err != nil {
 		return nil, err
 	}
 	seed, err := base64.StdEncoding.DecodeString(strings.TrimSpace(string(text)))
 	if err != nil || len(seed) != ed25519.SeedSize {
-		return nil, fmt.Errorf("%s does not hold the base64 of a %d-byte seed", home.Join(ReplicaKeyFile), ed25519.SeedSize)
+		return nil, fmt.Errorf("%s does not hold the base64 of a %d-byte seed", h.Join(ReplicaKeyFile), ed25519.SeedSize)
 	}
 	return ed25519.NewKeyFromSeed(seed), nil
 }

@@ -80,7 +80,12 @@ func Open(path string, readSecret SecretReader) (*Home, error) {
 }
 
 // Create writes the files that every home has. It creates a key store if the home holds keys.
-func Create(path string, credential *pki.Credential, contents *registry.Registry, readSecret SecretReader) (*Home, error) {
+func Create(
+	path string,
+	credential *pki.Credential,
+	contents *registry.Registry,
+	readSecret SecretReader,
+) (*Home, error) {
 	if err := checkEmpty(path); err != nil {
 		return nil, err
 	}
@@ -112,11 +117,11 @@ func checkEmpty(path string) error {
 }
 
 // Join returns the path of name inside the home.
-func (home *Home) Join(name string) string { return filepath.Join(home.Path, filepath.FromSlash(name)) }
+func (h *Home) Join(name string) string { return filepath.Join(h.Path, filepath.FromSlash(name)) }
 
 // ReadPrivateFile reads a text file of the home, and refuses one that other users can access.
-func (home *Home) ReadPrivateFile(name string) ([]byte, error) {
-	path := home.Join(name)
+func (h *Home) ReadPrivateFile(name string) ([]byte, error) {
+	path := h.Join(name)
 	info, err := os.Stat(path)
 	if err != nil {
 		return nil, err
@@ -128,8 +133,8 @@ func (home *Home) ReadPrivateFile(name string) ([]byte, error) {
 }
 
 // lockConfiguration serializes changes of the registry between goroutines and between processes.
-func (home *Home) lockConfiguration() (unlock func(), err error) {
-	directory, err := os.Open(filepath.Dir(home.Join(RegistryFile)))
+func (h *Home) lockConfiguration() (unlock func(), err error) {
+	directory, err := os.Open(filepath.Dir(h.Join(RegistryFile)))
 	if err != nil {
 		return nil, err
 	}
@@ -140,75 +145,77 @@ func (home *Home) lockConfiguration() (unlock func(), err error) {
 }
 
 // GetCredential returns the home's current TLS credential.
-func (home *Home) GetCredential() *pki.Credential { return home.credential.Load() }
+func (h *Home) GetCredential() *pki.Credential { return h.credential.Load() }
 
 // SetCredential durably replaces the home's TLS credential.
-func (home *Home) SetCredential(credential *pki.Credential) error {
-	if err := configfile.WriteFile(home.Join(CredentialFile), credential.EncodePEM(), 0o600); err != nil {
+func (h *Home) SetCredential(credential *pki.Credential) error {
+	if err := configfile.WriteFile(h.Join(CredentialFile), credential.EncodePEM(), 0o600); err != nil {
 		return err
 	}
-	home.credential.Store(credential)
+	h.credential.Store(credential)
 	return nil
 }
 
 // GetRegistry returns the current registry, which the caller must not modify.
-func (home *Home) GetRegistry() *registry.Registry { return home.registry.Load() }
+func (h *Home) GetRegistry() *registry.Registry { return h.registry.Load() }
 
 // ReloadRegistry reads the registry file again, for use after another process has changed it.
-func (home *Home) ReloadRegistry() error {
-	var contents registry.Registry
-	if err := configfile.ReadJSON(home.Join(RegistryFile), &contents); err != nil {
+func (h *Home) ReloadRegistry() error {
+	text, err := configfile.ReadText(h.Join(RegistryFile))
+	if err != nil {
 		return err
 	}
-	if err := contents.Validate(); err != nil {
-		return fmt.Errorf("%s: %w", home.Join(RegistryFile), err)
+	contents, err := registry.Decode(text)
+	if err != nil {
+		return fmt.Errorf("%s: %w", h.Join(RegistryFile), err)
 	}
-	home.registry.Store(&contents)
+	h.registry.Store(contents)
 	return nil
 }
 
 // HoldsKeys reports whether the home belongs to an administrator or to a key-holding replica.
-func (home *Home) HoldsKeys() bool {
-	return mayHoldKeys(home.GetRegistry(), home.GetCredential().Subject)
+func (h *Home) HoldsKeys() bool {
+	return mayHoldKeys(h.GetRegistry(), h.GetCredential().Subject)
 }
 
 // mayHoldKeys reports whether private keys may be sent to subject.
 func mayHoldKeys(contents *registry.Registry, subject pki.Subject) bool {
 	index, err := contents.Cluster.FindMember(subject.Name)
-	return subject.Role == pki.RoleAdmin || subject.Role == pki.RoleReplica && err == nil && !contents.Cluster.Members[index].Witness
+	return subject.Role == pki.RoleAdmin ||
+		subject.Role == pki.RoleReplica && err == nil && !contents.Cluster.Members[index].Witness
 }
 
 // GetKeyStore unlocks the key store on first use.
-func (home *Home) GetKeyStore() (*keystore.Store, error) {
-	if !home.HoldsKeys() {
-		return nil, fmt.Errorf("%s is the home of a witness, which holds no keys", home.Path)
+func (h *Home) GetKeyStore() (*keystore.Store, error) {
+	if !h.HoldsKeys() {
+		return nil, fmt.Errorf("%s is the home of a witness, which holds no keys", h.Path)
 	}
-	return home.openKeyStore()
+	return h.openKeyStore()
 }
 
 // GetPrivateKey returns one consensus key, which the caller must not modify. It decrypts each at most once.
-func (home *Home) GetPrivateKey(publicKey chain.PublicKey) (keystore.PrivateKey, error) {
-	if key, found := home.privateKeys.Load(publicKey); found {
+func (h *Home) GetPrivateKey(publicKey chain.PublicKey) (keystore.PrivateKey, error) {
+	if key, found := h.privateKeys.Load(publicKey); found {
 		return key.(keystore.PrivateKey), nil
 	}
-	store, err := home.GetKeyStore()
+	store, err := h.GetKeyStore()
 	if err != nil {
 		return nil, err
 	}
 	key, err := store.GetKey(getStoredName(publicKey))
 	if err == nil {
-		home.privateKeys.Store(publicKey, key)
+		h.privateKeys.Store(publicKey, key)
 	}
 	return key, err
 }
 
 // PreloadPrivateKeys decrypts keys on all cores. GetPrivateKey reports any failure.
-func (home *Home) PreloadPrivateKeys(keys []registry.Key) {
+func (h *Home) PreloadPrivateKeys(keys []registry.Key) {
 	var readers errgroup.Group
 	readers.SetLimit(runtime.GOMAXPROCS(0))
 	for _, key := range keys {
 		readers.Go(func() error {
-			_, err := home.GetPrivateKey(key.PublicKey)
+			_, err := h.GetPrivateKey(key.PublicKey)
 			return err
 		})
 	}

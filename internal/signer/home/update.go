@@ -10,6 +10,7 @@ import (
 	"github.com/haltsafe/haltsafe/internal/configfile"
 	"github.com/haltsafe/haltsafe/internal/signer/keystore"
 	"github.com/haltsafe/haltsafe/internal/signer/pki"
+	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 	"github.com/haltsafe/haltsafe/internal/signer/registry"
 )
 
@@ -24,13 +25,13 @@ type Update struct {
 
 // NewUpdate returns the home's registry, the list of keys that it lacks, and those of requestedKeys
 // that it has. They must come from an administrator, or from an update that RestrictUpdate has returned.
-func (home *Home) NewUpdate(requestedKeys []chain.PublicKey) (Update, error) {
-	update := Update{Registry: home.GetRegistry(), MissingKeys: home.ListMissingKeys()}
-	if !home.HoldsKeys() {
+func (h *Home) NewUpdate(requestedKeys []chain.PublicKey) (Update, error) {
+	update := Update{Registry: h.GetRegistry(), MissingKeys: h.ListMissingKeys()}
+	if !h.HoldsKeys() {
 		return update, nil
 	}
 	for _, publicKey := range requestedKeys {
-		key, err := home.GetPrivateKey(publicKey)
+		key, err := h.GetPrivateKey(publicKey)
 		if errors.Is(err, keystore.ErrNotFound) {
 			continue
 		}
@@ -44,8 +45,8 @@ func (home *Home) NewUpdate(requestedKeys []chain.PublicKey) (Update, error) {
 
 // RestrictUpdate returns what may be believed of an update from sender. A witness runs at a less trusted site, so
 // it can neither request a private key nor have one deleted. It still passes on new keys and revocations.
-func (home *Home) RestrictUpdate(update Update, sender pki.Subject) Update {
-	if mayHoldKeys(home.GetRegistry(), sender) {
+func (h *Home) RestrictUpdate(update Update, sender pki.Subject) Update {
+	if mayHoldKeys(h.GetRegistry(), sender) {
 		return update
 	}
 	if update.Registry == nil {
@@ -53,18 +54,18 @@ func (home *Home) RestrictUpdate(update Update, sender pki.Subject) Update {
 	}
 	restricted := *update.Registry
 	restricted.Keys = maps.Clone(restricted.Keys)
-	maps.DeleteFunc(restricted.Keys, func(_ chain.PublicKey, key registry.Key) bool { return key.Removed })
+	maps.DeleteFunc(restricted.Keys, func(_ protocol.KeyID, key registry.Key) bool { return key.Removed })
 	return Update{Registry: &restricted}
 }
 
 // ListMissingKeys returns the registered keys that the home should hold and does not.
-func (home *Home) ListMissingKeys() []chain.PublicKey {
-	if !home.HoldsKeys() {
+func (h *Home) ListMissingKeys() []chain.PublicKey {
+	if !h.HoldsKeys() {
 		return nil
 	}
 	var missing []chain.PublicKey
-	for publicKey, key := range home.GetRegistry().Keys {
-		if !key.Removed && !keystore.HasKey(home.Join(KeyDirectory), getStoredName(publicKey)) {
+	for publicKey := range h.GetRegistry().ListPublicKeys() {
+		if !keystore.HasKey(h.Join(KeyDirectory), getStoredName(publicKey)) {
 			missing = append(missing, publicKey)
 		}
 	}
@@ -72,37 +73,41 @@ func (home *Home) ListMissingKeys() []chain.PublicKey {
 }
 
 // Merge durably applies update, and reports whether the registry or the set of private keys changed.
-func (home *Home) Merge(update Update) (bool, error) {
+func (h *Home) Merge(update Update) (bool, error) {
 	if update.Registry == nil {
 		return false, errors.New("update has no registry")
 	}
-	unlock, err := home.lockConfiguration()
+	unlock, err := h.lockConfiguration()
 	if err != nil {
 		return false, err
 	}
 	defer unlock()
 	// Another command may have changed the file since this process read it.
-	if err := home.ReloadRegistry(); err != nil {
+	if err := h.ReloadRegistry(); err != nil {
 		return false, err
 	}
-	merged, changed := home.GetRegistry().Merge(update.Registry)
-	if err := errors.Join(home.GetRegistry().Cluster.CheckSameRoles(update.Registry.Cluster), update.Registry.Validate(), merged.Validate()); err != nil {
+	merged, changed := h.GetRegistry().Merge(update.Registry)
+	if err := errors.Join(
+		h.GetRegistry().Cluster.CheckSameRoles(update.Registry.Cluster),
+		update.Registry.Validate(),
+		merged.Validate(),
+	); err != nil {
 		return false, err
 	}
 	// Keys are stored before the entries that name them, and deleted after.
-	stored, err := home.storeSeeds(merged, update.Seeds)
+	stored, err := h.storeSeeds(merged, update.Seeds)
 	if err != nil || !changed {
 		return stored, err
 	}
-	if err := configfile.WriteJSON(home.Join(RegistryFile), merged, 0o600); err != nil {
+	if err := configfile.WriteJSON(h.Join(RegistryFile), merged, 0o600); err != nil {
 		return stored, err
 	}
-	home.registry.Store(merged)
-	return true, home.deleteRemovedKeys(merged)
+	h.registry.Store(merged)
+	return true, h.deleteRemovedKeys(merged)
 }
 
-func (home *Home) storeSeeds(contents *registry.Registry, seeds [][]byte) (stored bool, err error) {
-	missing := map[string]keystore.PrivateKey{}
+func (h *Home) storeSeeds(contents *registry.Registry, seeds [][]byte) (stored bool, err error) {
+	missing, isRegistered := map[string]keystore.PrivateKey{}, contents.ListPublicKeys()
 	for _, seed := range seeds {
 		if len(seed) != ed25519.SeedSize {
 			return false, fmt.Errorf("private key seed has %d bytes, expected %d", len(seed), ed25519.SeedSize)
@@ -110,14 +115,14 @@ func (home *Home) storeSeeds(contents *registry.Registry, seeds [][]byte) (store
 		privateKey := ed25519.NewKeyFromSeed(seed)
 		publicKey := chain.PublicKey(privateKey[ed25519.SeedSize:])
 		name := getStoredName(publicKey)
-		if key, found := contents.Keys[publicKey]; found && !key.Removed && !keystore.HasKey(home.Join(KeyDirectory), name) {
+		if isRegistered[publicKey] && !keystore.HasKey(h.Join(KeyDirectory), name) {
 			missing[name] = keystore.PrivateKey(privateKey)
 		}
 	}
 	if len(missing) == 0 {
 		return false, nil
 	}
-	store, err := home.GetKeyStore()
+	store, err := h.GetKeyStore()
 	if err != nil {
 		return false, err
 	}
@@ -125,19 +130,21 @@ func (home *Home) storeSeeds(contents *registry.Registry, seeds [][]byte) (store
 		return true, err // Some of the keys may have been stored.
 	}
 	for _, key := range missing {
-		home.privateKeys.Store(chain.PublicKey(key[ed25519.SeedSize:]), key)
+		h.privateKeys.Store(chain.PublicKey(key[ed25519.SeedSize:]), key)
 	}
 	return true, nil
 }
 
-func (home *Home) deleteRemovedKeys(contents *registry.Registry) error {
-	for publicKey, key := range contents.Keys {
-		if !key.Removed {
+func (h *Home) deleteRemovedKeys(contents *registry.Registry) error {
+	isRegistered := contents.ListPublicKeys()
+	for _, key := range contents.Keys {
+		publicKey := key.PublicKey
+		if isRegistered[publicKey] {
 			continue
 		}
-		home.privateKeys.Delete(publicKey)
-		if name := getStoredName(publicKey); keystore.HasKey(home.Join(KeyDirectory), name) {
-			store, err := home.GetKeyStore()
+		h.privateKeys.Delete(publicKey)
+		if name := getStoredName(publicKey); keystore.HasKey(h.Join(KeyDirectory), name) {
+			store, err := h.GetKeyStore()
 			if err != nil {
 				return err
 			}

@@ -36,10 +36,10 @@ func (Secret) Format(state fmt.State, _ rune) { _, _ = state.Write([]byte(redact
 func (Secret) LogValue() slog.Value { return slog.StringValue(redactedText) }
 
 // Identity decrypts what was encrypted to Recipient.
-func (secret Secret) Identity() age.Identity { return secret.identity }
+func (s Secret) Identity() age.Identity { return s.identity }
 
 // Recipient encrypts a file outside any Store.
-func (secret Secret) Recipient() age.Recipient { return secret.recipient }
+func (s Secret) Recipient() age.Recipient { return s.recipient }
 
 // ReadSecret reads the file named by PassphraseFileVariable or, if that is
 // unset, prompts on the terminal: twice if confirm is set.

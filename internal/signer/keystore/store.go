@@ -119,32 +119,33 @@ func Open(directory string, secret Secret) (*Store, error) {
 
 // PutKeys durably stores each key under its name. Storing the same key again succeeds;
 // a different key under an existing name is ErrExists.
-func (store *Store) PutKeys(keys map[string]PrivateKey) error {
+func (s *Store) PutKeys(keys map[string]PrivateKey) error {
 	var writers errgroup.Group
 	writers.SetLimit(maxConcurrentWrites)
 	for name, key := range keys {
-		writers.Go(func() error { return store.writeKey(name, key) })
+		writers.Go(func() error { return s.writeKey(name, key) })
 	}
-	return errors.Join(writers.Wait(), durable.SyncDirectory(vfs.Default, store.directory))
+	return errors.Join(writers.Wait(), durable.SyncDirectory(vfs.Default, s.directory))
 }
 
-func (store *Store) writeKey(name string, key PrivateKey) error {
-	path, err := store.getKeyPath(name)
+func (s *Store) writeKey(name string, key PrivateKey) error {
+	path, err := s.getKeyPath(name)
 	if err != nil {
 		return err
 	}
-	if len(key) != ed25519.PrivateKeySize || subtle.ConstantTimeCompare(key, ed25519.NewKeyFromSeed(key[:ed25519.SeedSize])) != 1 {
+	if len(key) != ed25519.PrivateKeySize ||
+		subtle.ConstantTimeCompare(key, ed25519.NewKeyFromSeed(key[:ed25519.SeedSize])) != 1 {
 		return fmt.Errorf("key %q is not a 32-byte ed25519 seed followed by its public key", name)
 	}
 	plaintext := append(fmt.Appendf(nil, keyHeaderFormat, name), key[:ed25519.SeedSize]...)
 	defer clear(plaintext)
-	ciphertext, err := encryptBytes(plaintext, store.identity.Recipient())
+	ciphertext, err := encryptBytes(plaintext, s.identity.Recipient())
 	if err != nil {
 		return err
 	}
 	err = linkPrivateFile(path, ciphertext)
 	if errors.Is(err, ErrExists) {
-		if existing, readErr := store.GetKey(name); readErr == nil && subtle.ConstantTimeCompare(existing, key) == 1 {
+		if existing, readErr := s.GetKey(name); readErr == nil && subtle.ConstantTimeCompare(existing, key) == 1 {
 			return nil
 		}
 	}
@@ -152,8 +153,8 @@ func (store *Store) writeKey(name string, key PrivateKey) error {
 }
 
 // GetKey decrypts the key called name.
-func (store *Store) GetKey(name string) (PrivateKey, error) {
-	path, err := store.getKeyPath(name)
+func (s *Store) GetKey(name string) (PrivateKey, error) {
+	path, err := s.getKeyPath(name)
 	if err != nil {
 		return nil, err
 	}
@@ -161,7 +162,7 @@ func (store *Store) GetKey(name string) (PrivateKey, error) {
 	if err != nil {
 		return nil, err
 	}
-	plaintext, err := decryptBytes(ciphertext, store.identity)
+	plaintext, err := decryptBytes(ciphertext, s.identity)
 	if err != nil {
 		return nil, fmt.Errorf("decrypt %s: %w", path, err)
 	}
@@ -174,22 +175,25 @@ func (store *Store) GetKey(name string) (PrivateKey, error) {
 }
 
 // DeleteKey durably removes the key called name, if it exists.
-func (store *Store) DeleteKey(name string) error {
-	path, err := store.getKeyPath(name)
+func (s *Store) DeleteKey(name string) error {
+	path, err := s.getKeyPath(name)
 	if err != nil {
 		return err
 	}
 	if err := os.Remove(path); err != nil && !errors.Is(err, os.ErrNotExist) {
 		return fmt.Errorf("delete key %q: %w", name, err)
 	}
-	return durable.SyncDirectory(vfs.Default, store.directory)
+	return durable.SyncDirectory(vfs.Default, s.directory)
 }
 
-func (store *Store) getKeyPath(name string) (string, error) {
+func (s *Store) getKeyPath(name string) (string, error) {
 	if !namePattern.MatchString(name) {
-		return "", fmt.Errorf("key name %q is invalid: expected 1 to 128 letters, digits, '.', '_' or '-', starting with a letter or digit", name)
+		return "", fmt.Errorf(
+			"key name %q is invalid: expected 1 to 128 letters, digits, '.', '_' or '-', starting with a letter or digit",
+			name,
+		)
 	}
-	return filepath.Join(store.directory, name+keyFileSuffix), nil
+	return filepath.Join(s.directory, name+keyFileSuffix), nil
 }
 
 // HasKey reports whether the store in directory has a key called name, without unlocking it.

@@ -55,22 +55,22 @@ func ParseAuthority(text []byte) (*Authority, error) {
 }
 
 // EncodePEM returns the authority's certificate and private key.
-func (authority *Authority) EncodePEM() []byte {
-	return encodePEM(authority.key, authority.certificate)
+func (a *Authority) EncodePEM() []byte {
+	return encodePEM(a.key, a.certificate)
 }
 
 // Issue creates a credential for subject. It ignores subject.Serial and draws a new one.
-func (authority *Authority) Issue(subject Subject, entropy io.Reader) (*Credential, error) {
+func (a *Authority) Issue(subject Subject, entropy io.Reader) (*Credential, error) {
 	template, key, err := newTemplate(entropy)
 	if err != nil {
 		return nil, err
 	}
 	subject.fillCertificate(template)
-	certificate, err := signCertificate(template, authority.certificate, key, authority.key)
+	certificate, err := signCertificate(template, a.certificate, key, a.key)
 	if err != nil {
 		return nil, err
 	}
-	return newCredential(certificate, authority.certificate, key)
+	return newCredential(certificate, a.certificate, key)
 }
 
 func newTemplate(entropy io.Reader) (*x509.Certificate, ed25519.PrivateKey, error) {

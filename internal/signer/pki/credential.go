@@ -43,26 +43,26 @@ func ParseCredential(text []byte) (*Credential, error) {
 }
 
 // EncodePEM returns the certificate, the authority's certificate and the private key.
-func (credential *Credential) EncodePEM() []byte {
-	return encodePEM(credential.key, credential.certificate, credential.authority)
+func (c *Credential) EncodePEM() []byte {
+	return encodePEM(c.key, c.certificate, c.authority)
 }
 
 // GetPublicKey returns the key of the certificate.
-func (credential *Credential) GetPublicKey() chain.PublicKey {
-	return chain.PublicKey(credential.key[ed25519.SeedSize:])
+func (c *Credential) GetPublicKey() chain.PublicKey {
+	return chain.PublicKey(c.key[ed25519.SeedSize:])
 }
 
 // SignNodeKey returns the second signature of a chain.Endorsement.
-func (credential *Credential) SignNodeKey(chainID string, nodeKey chain.PublicKey) chain.Signature {
-	return chain.Signature(ed25519.Sign(credential.key, chain.GetNodeSignBytes(chainID, nodeKey)))
+func (c *Credential) SignNodeKey(chainID string, nodeKey chain.PublicKey) chain.Signature {
+	return chain.Signature(ed25519.Sign(c.key, chain.GetNodeSignBytes(chainID, nodeKey)))
 }
 
 // NewTLSConfig returns a mutual TLS 1.3 configuration that trusts only the cluster's authority. It
 // serves both directions: as a client it accepts only a replica's certificate.
-func (credential *Credential) NewTLSConfig() *tls.Config {
+func (c *Credential) NewTLSConfig() *tls.Config {
 	authorities := x509.NewCertPool()
-	authorities.AddCert(credential.authority)
-	own := tls.Certificate{Certificate: [][]byte{credential.certificate.Raw}, PrivateKey: credential.key, Leaf: credential.certificate}
+	authorities.AddCert(c.authority)
+	own := tls.Certificate{Certificate: [][]byte{c.certificate.Raw}, PrivateKey: c.key, Leaf: c.certificate}
 	return &tls.Config{
 		MinVersion: tls.VersionTLS13, Certificates: []tls.Certificate{own},
 		RootCAs: authorities, ServerName: replicaServerName,

@@ -15,7 +15,10 @@ func issueNodeCredential(t testing.TB, seed byte) (*Authority, *Credential) {
 	entropy := mathrand.NewChaCha8([32]byte{seed})
 	authority, err := NewAuthority("main", entropy)
 	require.NoError(t, err)
-	credential, err := authority.Issue(Subject{Role: RoleNode, Name: "primary", Keys: []chain.PublicKey{{0xff, 0xfb, 0xef}}}, entropy)
+	credential, err := authority.Issue(
+		Subject{Role: RoleNode, Name: "primary", Keys: []chain.PublicKey{{0xff, 0xfb, 0xef}}},
+		entropy,
+	)
 	require.NoError(t, err)
 	return authority, credential
 }
@@ -25,7 +28,16 @@ func TestCredentialKeepsItsSubjectThroughEditors(t *testing.T) {
 	edited := append([]byte("\ufeff"), bytes.ReplaceAll(credential.EncodePEM(), []byte("\n"), []byte("\r\n"))...)
 	parsed, err := ParseCredential(edited)
 	require.NoError(t, err)
-	require.Equal(t, Subject{Role: RoleNode, Name: "primary", Keys: []chain.PublicKey{{0xff, 0xfb, 0xef}}, Serial: credential.Subject.Serial}, parsed.Subject)
+	require.Equal(
+		t,
+		Subject{
+			Role:   RoleNode,
+			Name:   "primary",
+			Keys:   []chain.PublicKey{{0xff, 0xfb, 0xef}},
+			Serial: credential.Subject.Serial,
+		},
+		parsed.Subject,
+	)
 	require.Len(t, parsed.Subject.Serial, 2*serialSize)
 }
 

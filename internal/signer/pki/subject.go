@@ -35,18 +35,18 @@ type Subject struct {
 	Serial string `json:"serial"`
 }
 
-func (subject Subject) String() string {
-	return fmt.Sprintf("%s %q (serial %s)", subject.Role, subject.Name, subject.Serial)
+func (s Subject) String() string {
+	return fmt.Sprintf("%s %q (serial %s)", s.Role, s.Name, s.Serial)
 }
 
-func (subject Subject) fillCertificate(template *x509.Certificate) {
-	template.Subject = pkix.Name{CommonName: subject.Name, OrganizationalUnit: []string{string(subject.Role)}}
+func (s Subject) fillCertificate(template *x509.Certificate) {
+	template.Subject = pkix.Name{CommonName: s.Name, OrganizationalUnit: []string{string(s.Role)}}
 	template.ExtKeyUsage = []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}
-	if subject.Role == RoleReplica {
+	if s.Role == RoleReplica {
 		template.ExtKeyUsage = append(template.ExtKeyUsage, x509.ExtKeyUsageServerAuth)
 		template.DNSNames = []string{replicaServerName}
 	}
-	for _, key := range subject.Keys {
+	for _, key := range s.Keys {
 		template.URIs = append(template.URIs, &url.URL{Scheme: keyScheme, Opaque: url.QueryEscape(key.String())})
 	}
 }
@@ -58,7 +58,11 @@ func ParseSubject(certificate *x509.Certificate) (Subject, error) {
 		subject.Role = Role(units[0])
 	}
 	if subject.Role != RoleReplica && subject.Role != RoleAdmin && subject.Role != RoleNode {
-		return Subject{}, fmt.Errorf("certificate %s has role %q, expected replica, admin or node", subject.Serial, subject.Role)
+		return Subject{}, fmt.Errorf(
+			"certificate %s has role %q, expected replica, admin or node",
+			subject.Serial,
+			subject.Role,
+		)
 	}
 	for _, uri := range certificate.URIs {
 		var key chain.PublicKey

@@ -20,14 +20,12 @@ import (
 	"github.com/haltsafe/haltsafe/internal/signer/transport"
 )
 
-// FormatVersion is the version of the registry's JSON form.
-const FormatVersion = 1
-
 // Registry is immutable once shared: Merge returns a new value.
 type Registry struct {
-	Version int                     `json:"version"`
-	Cluster Cluster                 `json:"cluster"`
-	Keys    map[chain.PublicKey]Key `json:"keys,omitempty"`
+	Version int     `json:"version"`
+	Cluster Cluster `json:"cluster"`
+	// Keys has one entry for each chain ID under which a private key signs.
+	Keys map[protocol.KeyID]Key `json:"keys,omitempty"`
 	// Credentials are indexed by serial.
 	Credentials map[string]Credential `json:"credentials,omitempty"`
 	// Attachments are indexed by Attachment.GetID.
@@ -83,97 +81,109 @@ type Credential struct {
 
 // Attachment tells one replica to serve a key to a stock CometBFT node.
 type Attachment struct {
-	Revision uint64          `json:"revision"`
-	Key      chain.PublicKey `json:"key"`
-	Replica  string          `json:"replica"`
+	Revision uint64         `json:"revision"`
+	Key      protocol.KeyID `json:"key,string"`
+	Replica  string         `json:"replica"`
 	// Address is the node's priv_validator_laddr, and RPCAddress its optional JSON-RPC URL.
 	Address    string `json:"address"`
 	RPCAddress string `json:"rpc_address,omitempty"`
-	Removed    bool   `json:"removed,omitempty"`
+	// ReferenceRPCAddress is the optional JSON-RPC URL of a node outside the operator's backups.
+	ReferenceRPCAddress string `json:"reference_rpc_address,omitempty"`
+	Removed             bool   `json:"removed,omitempty"`
 }
 
 // GetID names the connection. The privval protocol has no key selector, so an address has one key.
-func (attachment Attachment) GetID() string { return attachment.Replica + " " + attachment.Address }
+func (a Attachment) GetID() string { return a.Replica + " " + a.Address }
 
 // FindMember returns the index of the named replica.
-func (cluster Cluster) FindMember(name string) (int, error) {
+func (c Cluster) FindMember(name string) (int, error) {
 	var names []string
-	for index, member := range cluster.Members {
+	for index, member := range c.Members {
 		if member.Name == name {
 			return index, nil
 		}
 		names = append(names, member.Name)
 	}
-	return 0, fmt.Errorf("cluster %q has no replica %q, only %q", cluster.Name, name, names)
+	return 0, fmt.Errorf("cluster %q has no replica %q, only %q", c.Name, name, names)
 }
 
 // ListEndpoints returns the endpoints of all replicas, by index.
-func (cluster Cluster) ListEndpoints() []transport.Endpoint {
-	endpoints := make([]transport.Endpoint, len(cluster.Members))
-	for index, member := range cluster.Members {
+func (c Cluster) ListEndpoints() []transport.Endpoint {
+	endpoints := make([]transport.Endpoint, len(c.Members))
+	for index, member := range c.Members {
 		endpoints[index] = member.Endpoint
 	}
 	return endpoints
 }
 
 // ToProtocol returns the key as the signing protocol describes it.
-func (key Key) ToProtocol() protocol.Key {
-	return protocol.Key{ChainID: key.ChainID, PublicKey: key.PublicKey, Stock: key.Stock}
+func (k Key) ToProtocol() protocol.Key {
+	return protocol.Key{ChainID: k.ChainID, PublicKey: k.PublicKey, Stock: k.Stock}
 }
 
 // ID returns the key's ID in the signing protocol.
-func (key Key) ID() protocol.KeyID { return key.ToProtocol().ID() }
+func (k Key) ID() protocol.KeyID { return k.ToProtocol().ID() }
 
 // ListKeys returns the keys that are not removed, ordered by name.
-func (registry *Registry) ListKeys() []Key {
-	keys := slices.DeleteFunc(slices.Collect(maps.Values(registry.Keys)), func(key Key) bool { return key.Removed })
+func (r *Registry) ListKeys() []Key {
+	keys := slices.DeleteFunc(slices.Collect(maps.Values(r.Keys)), func(key Key) bool { return key.Removed })
 	slices.SortFunc(keys, func(a, b Key) int {
 		// Shorter names first, so that key-2 precedes key-10.
-		return cmp.Or(cmp.Compare(len(a.Name), len(b.Name)), cmp.Compare(a.Name, b.Name), bytes.Compare(a.PublicKey[:], b.PublicKey[:]))
+		return cmp.Or(
+			cmp.Compare(len(a.Name), len(b.Name)),
+			cmp.Compare(a.Name, b.Name),
+			bytes.Compare(a.PublicKey[:], b.PublicKey[:]),
+		)
 	})
 	return keys
 }
 
 // FindKey returns the key called name, unless it is removed.
-func (registry *Registry) FindKey(name string) (Key, error) {
+func (r *Registry) FindKey(name string) (Key, error) {
 	var matches []Key
 	mayBePublicKey := len(name) == len(chain.PublicKey{}.String())
-	for _, key := range registry.Keys {
+	for _, key := range r.Keys {
 		if !key.Removed && (key.Name == name || mayBePublicKey && key.PublicKey.String() == name) {
 			matches = append(matches, key)
 		}
 	}
 	switch len(matches) {
 	case 0:
-		return Key{}, fmt.Errorf("cluster %q has no key %q", registry.Cluster.Name, name)
+		return Key{}, fmt.Errorf("cluster %q has no key %q", r.Cluster.Name, name)
 	case 1:
 		return matches[0], nil
 	default:
-		// Two copies of the admin home created them without seeing each other.
-		return Key{}, fmt.Errorf("cluster %q has %d keys called %q; give the public key instead", registry.Cluster.Name, len(matches), name)
+		// Two copies of the admin home can choose one name, and one public key can serve several chains.
+		return Key{}, fmt.Errorf("cluster %q has %d keys that match %q, expected a unique name or public key",
+			r.Cluster.Name, len(matches), name)
 	}
 }
 
 // NewChange returns a registry with no entries, to be filled and then merged into this one.
-func (registry *Registry) NewChange() *Registry {
+func (r *Registry) NewChange() *Registry {
 	return &Registry{
-		Version: FormatVersion, Cluster: registry.Cluster,
-		Keys: map[chain.PublicKey]Key{}, Credentials: map[string]Credential{}, Attachments: map[string]Attachment{},
+		Version: FormatVersion, Cluster: r.Cluster,
+		Keys: map[protocol.KeyID]Key{}, Credentials: map[string]Credential{}, Attachments: map[string]Attachment{},
 	}
 }
 
 // Merge returns the later version of every entry of both registries, and whether that differs from
 // the receiver.
-func (registry *Registry) Merge(other *Registry) (merged *Registry, changed bool) {
-	merged = registry.NewChange()
-	if compareVersions(other.Cluster, registry.Cluster, func(cluster Cluster) uint64 { return cluster.Revision }) > 0 {
+func (r *Registry) Merge(other *Registry) (merged *Registry, changed bool) {
+	merged = r.NewChange()
+	if compareVersions(other.Cluster, r.Cluster, func(cluster Cluster) uint64 { return cluster.Revision }) > 0 {
 		merged.Cluster, changed = other.Cluster, true
 	}
 	changes := []bool{
 		changed,
-		mergeEntries(merged.Keys, registry.Keys, other.Keys, func(key Key) uint64 { return key.Revision }),
-		mergeEntries(merged.Attachments, registry.Attachments, other.Attachments, func(attachment Attachment) uint64 { return attachment.Revision }),
-		mergeEntries(merged.Credentials, registry.Credentials, other.Credentials, func(credential Credential) uint64 {
+		mergeEntries(merged.Keys, r.Keys, other.Keys, func(key Key) uint64 { return key.Revision }),
+		mergeEntries(
+			merged.Attachments,
+			r.Attachments,
+			other.Attachments,
+			func(attachment Attachment) uint64 { return attachment.Revision },
+		),
+		mergeEntries(merged.Credentials, r.Credentials, other.Credentials, func(credential Credential) uint64 {
 			if credential.Revoked {
 				return 1
 			}
@@ -183,7 +193,10 @@ func (registry *Registry) Merge(other *Registry) (merged *Registry, changed bool
 	return merged, slices.Contains(changes, true)
 }
 
-func mergeEntries[Index comparable, Entry any](merged, own, other map[Index]Entry, getRevision func(Entry) uint64) (changed bool) {
+func mergeEntries[Index comparable, Entry any](
+	merged, own, other map[Index]Entry,
+	getRevision func(Entry) uint64,
+) (changed bool) {
 	maps.Copy(merged, own)
 	for index, entry := range other {
 		if existing, found := own[index]; !found || compareVersions(entry, existing, getRevision) > 0 {
@@ -204,4 +217,15 @@ func compareVersions[Entry any](a, b Entry, getRevision func(Entry) uint64) int 
 	encodedA, _ := json.Marshal(a) // Entries hold only strings, numbers and keys, which always encode.
 	encodedB, _ := json.Marshal(b)
 	return bytes.Compare(encodedA, encodedB)
+}
+
+// ListPublicKeys returns the set of public keys whose private keys the cluster must hold.
+func (r *Registry) ListPublicKeys() map[chain.PublicKey]bool {
+	publicKeys := map[chain.PublicKey]bool{}
+	for _, key := range r.Keys {
+		if !key.Removed {
+			publicKeys[key.PublicKey] = true
+		}
+	}
+	return publicKeys
 }

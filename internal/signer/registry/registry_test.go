@@ -8,6 +8,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 	"github.com/haltsafe/haltsafe/internal/signer/transport"
 )
 
@@ -24,9 +25,12 @@ func drawRegistry(t *rapid.T) *Registry {
 	drawn.Cluster.Revision, drawn.Cluster.ID[0] = small.Draw(t, "revision"), byte(small.Draw(t, "id"))
 	for range small.Draw(t, "count") {
 		index := byte(small.Draw(t, "index"))
-		drawn.Keys[chain.PublicKey{index}] = Key{Revision: small.Draw(t, "revision"), Removed: rapid.Bool().Draw(t, "removed")}
+		drawn.Keys[protocol.KeyID(index)] = Key{Revision: small.Draw(t, "revision"), Removed: rapid.Bool().Draw(t, "removed")}
 		drawn.Credentials[string('A'+index)] = Credential{Revoked: rapid.Bool().Draw(t, "revoked")}
-		drawn.Attachments[string('A'+index)] = Attachment{Revision: small.Draw(t, "revision"), Removed: rapid.Bool().Draw(t, "removed")}
+		drawn.Attachments[string('A'+index)] = Attachment{
+			Revision: small.Draw(t, "revision"),
+			Removed:  rapid.Bool().Draw(t, "removed"),
+		}
 	}
 	return drawn
 }
@@ -67,7 +71,11 @@ func TestValidateClusterNamesTheFault(t *testing.T) {
 
 func FuzzDecodeRegistry(f *testing.F) {
 	valid := newRegistry()
-	valid.Keys[chain.PublicKey{1}] = Key{Name: "key", PublicKey: chain.PublicKey{1}, ChainID: "test"}
+	valid.Keys[protocol.NewKeyID("test", chain.PublicKey{1})] = Key{
+		Name:      "key",
+		PublicKey: chain.PublicKey{1},
+		ChainID:   "test",
+	}
 	encoded, err := json.Marshal(valid)
 	require.NoError(f, err)
 	f.Add(encoded)

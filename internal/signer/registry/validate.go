@@ -23,7 +23,11 @@ var namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,62}$`)
 // ValidateName checks the name of a cluster, replica, key or node. Names become file names.
 func ValidateName(kind, name string) error {
 	if !namePattern.MatchString(name) {
-		return fmt.Errorf("%s name is %q, expected 1 to 63 letters, digits, '.', '_' or '-', starting with a letter or digit", kind, name)
+		return fmt.Errorf(
+			"%s name is %q, expected 1 to 63 letters, digits, '.', '_' or '-', starting with a letter or digit",
+			kind,
+			name,
+		)
 	}
 	return nil
 }
@@ -36,38 +40,41 @@ func ValidateAddress(address string) error {
 		return fmt.Errorf("address is %q, expected HOST:PORT with a port from 1 to 65535", address)
 	}
 	if net.ParseIP(host).IsUnspecified() {
-		return fmt.Errorf("address is %q, expected one that other machines can dial; bind all interfaces with `signer start --listen`", address)
+		return fmt.Errorf(
+			"address is %q, expected one that other machines can dial; bind all interfaces with `signer start --listen`",
+			address,
+		)
 	}
 	return nil
 }
 
 // Validate checks a registry that was read from a file or a connection.
-func (registry *Registry) Validate() error {
-	if registry.Version != FormatVersion {
-		return fmt.Errorf("registry has format version %d, expected %d", registry.Version, FormatVersion)
+func (r *Registry) Validate() error {
+	if r.Version != FormatVersion {
+		return fmt.Errorf("registry has format version %d, expected %d", r.Version, FormatVersion)
 	}
-	if len(registry.Keys) > MaxKeyCount || len(registry.Credentials) > MaxCredentialCount || len(registry.Attachments) > MaxAttachmentCount {
+	if len(r.Keys) > MaxKeyCount || len(r.Credentials) > MaxCredentialCount || len(r.Attachments) > MaxAttachmentCount {
 		return fmt.Errorf("registry has %d keys, %d credentials and %d attachments, limits are %d, %d and %d",
-			len(registry.Keys), len(registry.Credentials), len(registry.Attachments), MaxKeyCount, MaxCredentialCount, MaxAttachmentCount)
+			len(r.Keys), len(r.Credentials), len(r.Attachments), MaxKeyCount, MaxCredentialCount, MaxAttachmentCount)
 	}
-	for publicKey, key := range registry.Keys {
+	for id, key := range r.Keys {
 		if err := ValidateName("key", key.Name); err != nil {
 			return err
 		}
-		if key.PublicKey != publicKey {
-			return fmt.Errorf("key %q has public key %v, but is indexed by %v", key.Name, key.PublicKey, publicKey)
+		if key.ID() != id {
+			return fmt.Errorf("key %q has ID %v, but is indexed by %v", key.Name, key.ID(), id)
 		}
 		if err := chain.ValidateChainID(key.ChainID); err != nil {
 			return fmt.Errorf("key %q: %w", key.Name, err)
 		}
 	}
-	return registry.Cluster.Validate()
+	return r.Cluster.Validate()
 }
 
 // Validate checks the names, addresses and roles of the replicas.
-func (cluster Cluster) Validate() error {
-	memberCount, holderCount := len(cluster.Members), 0
-	for _, member := range cluster.Members {
+func (c Cluster) Validate() error {
+	memberCount, holderCount := len(c.Members), 0
+	for _, member := range c.Members {
 		if !member.Witness {
 			holderCount++
 		}
@@ -76,15 +83,24 @@ func (cluster Cluster) Validate() error {
 		return fmt.Errorf("cluster has %d key-holding replicas and %d witnesses, expected 1 and 0, 2 and 1, or 3 and 0",
 			holderCount, memberCount-holderCount)
 	}
-	errs := []error{ValidateName("cluster", cluster.Name)}
-	for index, member := range cluster.Members {
+	errs := []error{ValidateName("cluster", c.Name)}
+	for index, member := range c.Members {
 		errs = append(errs, ValidateName("replica", member.Name))
 		if err := ValidateAddress(member.Address); err != nil {
 			errs = append(errs, fmt.Errorf("replica %q: %w", member.Name, err))
 		}
-		for _, earlier := range cluster.Members[:index] {
+		for _, earlier := range c.Members[:index] {
 			if earlier.Name == member.Name || earlier.Address == member.Address {
-				errs = append(errs, fmt.Errorf("replicas %s=%s and %s=%s share a name or an address", earlier.Name, earlier.Address, member.Name, member.Address))
+				errs = append(
+					errs,
+					fmt.Errorf(
+						"replicas %s=%s and %s=%s share a name or an address",
+						earlier.Name,
+						earlier.Address,
+						member.Name,
+						member.Address,
+					),
+				)
 			}
 		}
 	}
@@ -93,11 +109,16 @@ func (cluster Cluster) Validate() error {
 
 // CheckSameRoles fails unless other differs from cluster at most in its revision and addresses. A replica that
 // could publish other roles could turn itself from a witness into a key holder.
-func (cluster Cluster) CheckSameRoles(other Cluster) error {
+func (c Cluster) CheckSameRoles(other Cluster) error {
 	hasSameRole := func(first, second Member) bool { return first.Name == second.Name && first.Witness == second.Witness }
-	if other.ID != cluster.ID || other.Name != cluster.Name || !slices.EqualFunc(other.Members, cluster.Members, hasSameRole) {
-		return fmt.Errorf("update is for cluster %.80q with ID %v, expected %q with ID %v and the same replicas and witnesses",
-			other.Name, other.ID, cluster.Name, cluster.ID)
+	if other.ID != c.ID || other.Name != c.Name || !slices.EqualFunc(other.Members, c.Members, hasSameRole) {
+		return fmt.Errorf(
+			"update is for cluster %.80q with ID %v, expected %q with ID %v and the same replicas and witnesses",
+			other.Name,
+			other.ID,
+			c.Name,
+			c.ID,
+		)
 	}
 	return nil
 }

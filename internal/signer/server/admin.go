@@ -16,7 +16,7 @@ import (
 
 // serveAdmin answers the one request of a connection. The work has its own goroutine, so that
 // heartbeats continue while it waits for the disk.
-func (server *server) serveAdmin(ctx context.Context, connection *transport.Connection) error {
+func (s *server) serveAdmin(ctx context.Context, connection *transport.Connection) error {
 	var work sync.WaitGroup
 	defer work.Wait()
 	ctx, cancel := context.WithCancel(ctx)
@@ -36,7 +36,7 @@ func (server *server) serveAdmin(ctx context.Context, connection *transport.Conn
 		}
 		work.Go(func() {
 			var response control.Response
-			if err := server.handleRequest(ctx, request, &response); err != nil {
+			if err := s.handleRequest(ctx, request, &response); err != nil {
 				response.Error = err.Error()
 			}
 			connection.Send(transport.KindAdmin, protocol.EncodeJSON(response))
@@ -45,49 +45,50 @@ func (server *server) serveAdmin(ctx context.Context, connection *transport.Conn
 	})
 }
 
-func (server *server) handleRequest(ctx context.Context, request control.Request, response *control.Response) error {
+func (s *server) handleRequest(ctx context.Context, request control.Request, response *control.Response) error {
 	if request.Update != nil {
-		if err := server.mergeUpdate(*request.Update); err != nil {
+		if err := s.mergeUpdate(*request.Update); err != nil {
 			return err
 		}
-		update, err := server.home.NewUpdate(request.Update.MissingKeys)
+		update, err := s.home.NewUpdate(request.Update.MissingKeys)
 		if err != nil {
 			return err
 		}
 		response.Update = &update
 	}
 	if request.Credential != "" {
-		if err := server.replaceCredential(request.Credential); err != nil {
+		if err := s.replaceCredential(request.Credential); err != nil {
 			return err
 		}
 	}
-	err := server.runCommands(ctx, request.Commands)
+	err := s.runCommands(ctx, request.Commands)
 	if request.Status {
-		response.Status = server.getStatus(request.StatusKeys)
+		response.Status = s.getStatus(request.StatusKeys)
 	}
 	return err
 }
 
-func (server *server) replaceCredential(text string) error {
+func (s *server) replaceCredential(text string) error {
 	credential, err := pki.ParseCredential([]byte(text))
 	if err != nil {
 		return err
 	}
-	if current := server.home.GetCredential().Subject; credential.Subject.Role != current.Role || credential.Subject.Name != current.Name {
+	if current := s.home.GetCredential().Subject; credential.Subject.Role != current.Role ||
+		credential.Subject.Name != current.Name {
 		return fmt.Errorf("new certificate is for %v, expected the successor of %v", credential.Subject, current)
 	}
-	server.Logger.Info("replacing the TLS certificate", "serial", credential.Subject.Serial)
-	return server.home.SetCredential(credential)
+	s.Logger.Info("replacing the TLS certificate", "serial", credential.Subject.Serial)
+	return s.home.SetCredential(credential)
 }
 
 // runCommands submits all commands at once, so that they share a log write, and waits for their results.
-func (server *server) runCommands(ctx context.Context, commands []protocol.Command) error {
+func (s *server) runCommands(ctx context.Context, commands []protocol.Command) error {
 	results := make(chan error, len(commands))
-	server.applyChange(func(now time.Duration) {
+	s.applyChange(func(now time.Duration) {
 		for _, command := range commands {
-			server.lastID++
-			server.commands[server.lastID] = results
-			server.replica.HandleCommand(now, server.lastID, command)
+			s.lastID++
+			s.commands[s.lastID] = results
+			s.replica.HandleCommand(now, s.lastID, command)
 		}
 	})
 	var errs []error

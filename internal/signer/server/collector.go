@@ -14,16 +14,27 @@ type statusCollector struct{ server *server }
 // Describe sends nothing, which makes the collector unchecked: its label values come and go with the keys.
 func (statusCollector) Describe(chan<- *prometheus.Desc) {}
 
-func (collector statusCollector) Collect(output chan<- prometheus.Metric) {
+func (c statusCollector) Collect(output chan<- prometheus.Metric) {
 	newGauge := func(name, help string, labels ...string) func(float64, ...string) {
 		description := prometheus.NewDesc(metricPrefix+name, help, labels, nil)
 		return func(value float64, labelValues ...string) {
 			output <- prometheus.MustNewConstMetric(description, prometheus.GaugeValue, value, labelValues...)
 		}
 	}
-	server := collector.server
+	server := c.server
 	status, cluster := server.getStatus(nil), server.home.GetRegistry().Cluster
-	newGauge("info", "Always 1; the labels identify the replica.", "cluster", "replica", "version")(1, cluster.Name, cluster.Members[server.index].Name, status.Version)
+	newGauge(
+		"info",
+		"Always 1; the labels identify the replica.",
+		"cluster",
+		"replica",
+		"version",
+	)(
+		1,
+		cluster.Name,
+		cluster.Members[server.index].Name,
+		status.Version,
+	)
 	newGauge("log_pending_write_seconds", "Age of the log write in progress.")(status.PendingWrite.Seconds())
 	newGauge("node_connections", "Open connections from Haltsafe nodes.")(float64(len(status.Nodes)))
 
@@ -57,21 +68,45 @@ var keyGauges = []struct {
 	name, help string
 	getValue   func(*protocol.KeyStatus) float64
 }{
-	{"key_fenced", "1 if this replica cannot take part in signing for the key.", func(key *protocol.KeyStatus) float64 { return convertBool(key.Fence != nil) }},
+	{
+		"key_fenced",
+		"1 if this replica cannot take part in signing for the key.",
+		func(key *protocol.KeyStatus) float64 { return convertBool(key.Fence != nil) },
+	},
 	{"key_spare_replicas", "Replicas that can fail before the key stops signing.", func(key *protocol.KeyStatus) float64 {
 		return float64(max(0, key.LiveMembers-(key.Replica.Count/2+1)))
 	}},
-	{"key_mark_height", "Height of the key's high-water mark.", func(key *protocol.KeyStatus) float64 { return float64(key.Mark.Height) }},
-	{"key_mark_round", "Round of the key's high-water mark.", func(key *protocol.KeyStatus) float64 { return float64(key.Mark.Round) }},
-	{"key_nodes", "Nodes that are connected for the key.", func(key *protocol.KeyStatus) float64 { return float64(key.NodeCount) }},
-	{"key_chain_halted", "1 if every node of the key reports a halt.", func(key *protocol.KeyStatus) float64 { return convertBool(key.Halted) }},
-	{"key_last_missed_height", "Latest height whose commit lacks the key's precommit, or 0.", func(key *protocol.KeyStatus) float64 {
-		var height int64
-		for _, missed := range key.Missed {
-			height = max(height, missed.LastHeight)
-		}
-		return float64(height)
-	}},
+	{
+		"key_mark_height",
+		"Height of the key's high-water mark.",
+		func(key *protocol.KeyStatus) float64 { return float64(key.Mark.Height) },
+	},
+	{
+		"key_mark_round",
+		"Round of the key's high-water mark.",
+		func(key *protocol.KeyStatus) float64 { return float64(key.Mark.Round) },
+	},
+	{
+		"key_nodes",
+		"Nodes that are connected for the key.",
+		func(key *protocol.KeyStatus) float64 { return float64(key.NodeCount) },
+	},
+	{
+		"key_chain_halted",
+		"1 if every node of the key reports a halt.",
+		func(key *protocol.KeyStatus) float64 { return convertBool(key.Halted) },
+	},
+	{
+		"key_last_missed_height",
+		"Latest height whose commit lacks the key's precommit, or 0.",
+		func(key *protocol.KeyStatus) float64 {
+			var height int64
+			for _, missed := range key.Missed {
+				height = max(height, missed.LastHeight)
+			}
+			return float64(height)
+		},
+	},
 }
 
 func convertBool(condition bool) float64 {

@@ -15,7 +15,8 @@ import (
 )
 
 const (
-	// replyChunkSize replies whose signatures have been computed are about 60 µs of work, which repays waking another thread.
+	// replyChunkSize replies whose signatures have been computed are about 60 µs of work, which repays waking another
+	// thread.
 	replyChunkSize = 16
 	// maxPrecomputeCount bounds the signatures that wait for precomputeSignatures. Others are computed on release.
 	maxPrecomputeCount = 2048
@@ -36,98 +37,98 @@ func newSigner(privateKey []byte) replication.Signer {
 func getWorkerLimit() int { return 4 * runtime.GOMAXPROCS(0) }
 
 // applyChange runs change under the mutex, and then carries out everything that the Replica asks for.
-func (server *server) applyChange(change func(now time.Duration)) {
-	output, replies := server.applyChangeAndFlush(change)
+func (s *server) applyChange(change func(now time.Duration)) {
+	output, replies := s.applyChangeAndFlush(change)
 	for _, event := range output.Events {
-		server.reportEvent(event)
+		s.reportEvent(event)
 	}
-	server.distributeReplies(replies)
+	s.distributeReplies(replies)
 }
 
 // applyChangeInBatch is applyChange for the requests of a burst. The first of them lets the other runnable goroutines
 // add theirs, and then flushes for all, so that they share one frame per peer and one write.
-func (server *server) applyChangeInBatch(change func(now time.Duration)) {
-	server.mutex.Lock()
-	if !server.stopped {
-		change(time.Since(server.started))
+func (s *server) applyChangeInBatch(change func(now time.Duration)) {
+	s.mutex.Lock()
+	if !s.stopped {
+		change(time.Since(s.started))
 	}
-	server.unflushedCount++
-	unflushedCount := server.unflushedCount
-	server.mutex.Unlock()
+	s.unflushedCount++
+	unflushedCount := s.unflushedCount
+	s.mutex.Unlock()
 	if unflushedCount == 1 {
 		runtime.Gosched()
 	}
 	if unflushedCount == 1 || unflushedCount == maxUnflushedCount {
-		server.applyChange(func(time.Duration) {})
+		s.applyChange(func(time.Duration) {})
 	}
 }
 
-func (server *server) applyChangeAndFlush(change func(now time.Duration)) (replication.Output, []routedReply) {
-	server.mutex.Lock()
-	defer server.mutex.Unlock()
-	if server.stopped {
+func (s *server) applyChangeAndFlush(change func(now time.Duration)) (replication.Output, []routedReply) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.stopped {
 		return replication.Output{}, nil
 	}
-	now := time.Since(server.started)
+	now := time.Since(s.started)
 	change(now)
-	server.unflushedCount = 0
-	output := server.replica.Flush()
+	s.unflushedCount = 0
+	output := s.replica.Flush()
 	for _, task := range output.Precompute {
-		server.idleCollector.recordRequest()
+		s.idleCollector.recordRequest()
 		select {
-		case server.precompute <- task:
+		case s.precompute <- task:
 		default:
 		}
 	}
-	if server.replica.HasBatch() {
-		server.log.signalBatch()
+	if s.replica.HasBatch() {
+		s.log.signalBatch()
 	}
 	for index, frame := range output.Peers {
 		if frame != nil {
-			server.sendToPeer(index, frame)
-			server.replica.RecycleFrame(index, frame)
+			s.sendToPeer(index, frame)
+			s.replica.RecycleFrame(index, frame)
 		}
 	}
 	for _, result := range output.CommandResults {
-		if results, found := server.commands[result.ID]; found {
-			delete(server.commands, result.ID)
+		if results, found := s.commands[result.ID]; found {
+			delete(s.commands, result.ID)
 			results <- result.Err
 		}
 	}
 	// A timer that fires early is harmless, so it is moved only when the deadline comes closer.
-	if output.Deadline != 0 && (server.deadline == 0 || output.Deadline < server.deadline) {
-		server.deadline = output.Deadline
-		server.timer.Reset(output.Deadline - now)
+	if output.Deadline != 0 && (s.deadline == 0 || output.Deadline < s.deadline) {
+		s.deadline = output.Deadline
+		s.timer.Reset(output.Deadline - now)
 	}
 	replies := make([]routedReply, 0, len(output.Replies))
 	for _, reply := range output.Replies {
-		if node := server.nodes[reply.Connection]; node != nil {
+		if node := s.nodes[reply.Connection]; node != nil {
 			replies = append(replies, routedReply{reply, node})
 		}
 	}
 	return output, replies
 }
 
-func (server *server) handleTimer() {
-	server.applyChange(func(now time.Duration) {
-		server.deadline = 0
-		server.replica.HandleTick(now)
+func (s *server) handleTimer() {
+	s.applyChange(func(now time.Duration) {
+		s.deadline = 0
+		s.replica.HandleTick(now)
 	})
 }
 
 // precomputeSignatures signs while the votes are being written. It runs on half of the threads only,
 // and after the goroutines that are runnable: the write and the peer frames are on the critical path.
-func (server *server) precomputeSignatures(ctx context.Context) {
+func (s *server) precomputeSignatures(ctx context.Context) {
 	for {
 		select {
 		case <-ctx.Done():
 			return
-		case task := <-server.precompute:
+		case task := <-s.precompute:
 			runtime.Gosched()
 			for task != nil {
 				task.Compute()
 				select {
-				case task = <-server.precompute:
+				case task = <-s.precompute:
 				default:
 					task = nil
 				}
@@ -138,20 +139,20 @@ func (server *server) precomputeSignatures(ctx context.Context) {
 
 // distributeReplies spreads replies over the workers. The caller sends them itself if they are few,
 // or if every worker is busy, which slows down the connection that brought them.
-func (server *server) distributeReplies(replies []routedReply) {
+func (s *server) distributeReplies(replies []routedReply) {
 	if len(replies) <= replyChunkSize {
-		server.sendReplies(replies)
+		s.sendReplies(replies)
 		return
 	}
 	for chunk := range slices.Chunk(replies, max(replyChunkSize, len(replies)/runtime.GOMAXPROCS(0))) {
-		if !server.workers.TryGo(func() error { server.sendReplies(chunk); return nil }) {
-			server.sendReplies(chunk)
+		if !s.workers.TryGo(func() error { s.sendReplies(chunk); return nil }) {
+			s.sendReplies(chunk)
 		}
 	}
 }
 
 // sendReplies is the only function through which a vote signature leaves the process.
-func (server *server) sendReplies(replies []routedReply) {
+func (s *server) sendReplies(replies []routedReply) {
 	if len(replies) == 0 {
 		return
 	}
@@ -164,20 +165,20 @@ func (server *server) sendReplies(replies []routedReply) {
 		frames[index] = reply.Complete(collect)
 	}
 	if len(issued) > 0 {
-		server.idleCollector.recordSignature()
-		server.Observer.ObserveSignatures(issued)
+		s.idleCollector.recordSignature()
+		s.Observer.ObserveSignatures(issued)
 	}
 	for index, reply := range replies {
 		reply.node.send(frames[index])
-		server.recordReply(reply.node, frames[index])
+		s.recordReply(reply.node, frames[index])
 	}
 }
 
-func (server *server) reportEvent(event replication.Event) {
-	key := (*server.keys.Load())[event.Key]
+func (s *server) reportEvent(event replication.Event) {
+	key := (*s.keys.Load())[event.Key]
 	if event.Kind == replication.EventKeyReleased {
-		server.Observer.ObserveKeyRelease(key.PublicKey)
+		s.Observer.ObserveKeyRelease(key.PublicKey)
 	}
-	server.metrics.events.WithLabelValues(string(event.Kind)).Inc()
-	server.Logger.Info("key state changed", "key", key.Name, "event", event.Kind, "detail", event.Detail)
+	s.metrics.events.WithLabelValues(string(event.Kind)).Inc()
+	s.Logger.Info("key state changed", "key", key.Name, "event", event.Kind, "detail", event.Detail)
 }

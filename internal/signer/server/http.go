@@ -19,18 +19,28 @@ const (
 )
 
 // serveHTTP serves metrics and health checks. They need no credential, and change nothing.
-func (server *server) serveHTTP(ctx context.Context, address string) error {
-	listener, err := server.Network.Listen(address)
+func (s *server) serveHTTP(ctx context.Context, address string) error {
+	listener, err := s.Network.Listen(address)
 	if err != nil {
 		return fmt.Errorf("metrics server: %w", err)
 	}
 	routes := http.NewServeMux()
-	routes.Handle("GET /metrics", promhttp.HandlerFor(server.metrics.registry, promhttp.HandlerOpts{}))
-	routes.Handle("GET /healthz", newCheckHandler(server.checkHealth))
-	routes.Handle("GET /readyz", newCheckHandler(server.checkReadiness))
-	httpServer := &http.Server{Handler: routes, ReadTimeout: httpTimeout, WriteTimeout: httpTimeout, IdleTimeout: time.Minute}
+	routes.Handle("GET /metrics", promhttp.HandlerFor(s.metrics.registry, promhttp.HandlerOpts{}))
+	routes.Handle("GET /healthz", newCheckHandler(s.checkHealth))
+	routes.Handle("GET /readyz", newCheckHandler(s.checkReadiness))
+	httpServer := &http.Server{
+		Handler:      routes,
+		ReadTimeout:  httpTimeout,
+		WriteTimeout: httpTimeout,
+		IdleTimeout:  time.Minute,
+	}
 	defer context.AfterFunc(ctx, func() { _ = httpServer.Close() })()
-	if err := httpServer.Serve(netutil.LimitListener(listener, maxHTTPConnectionCount)); !errors.Is(err, http.ErrServerClosed) {
+	if err := httpServer.Serve(
+		netutil.LimitListener(listener, maxHTTPConnectionCount),
+	); !errors.Is(
+		err,
+		http.ErrServerClosed,
+	) {
 		return fmt.Errorf("metrics server: %w", err)
 	}
 	return nil
@@ -46,18 +56,18 @@ func newCheckHandler(check func() error) http.HandlerFunc {
 	}
 }
 
-func (server *server) checkHealth() error {
-	if pending := server.log.getPendingWrite(); pending > control.StalledWriteThreshold {
+func (s *server) checkHealth() error {
+	if pending := s.log.getPendingWrite(); pending > control.StalledWriteThreshold {
 		return fmt.Errorf("a log write has been in progress for %v", pending.Round(time.Millisecond))
 	}
 	return nil
 }
 
-func (server *server) checkReadiness() error {
-	for _, key := range server.getStatus(nil).Keys {
+func (s *server) checkReadiness() error {
+	for _, key := range s.getStatus(nil).Keys {
 		if key.Fence != nil {
 			return fmt.Errorf("key %v is fenced: %s", key.Key.PublicKey.Address(), key.Fence.Missing)
 		}
 	}
-	return server.checkHealth()
+	return s.checkHealth()
 }

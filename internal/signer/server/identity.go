@@ -47,7 +47,11 @@ func computeIdentity(dataDirectory, listen string, logger *slog.Logger) (chain.H
 func readIdentifier(path string, logger *slog.Logger) string {
 	content, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrPermission) {
-		logger.Warn("a machine identifier is unreadable, so a clone of this disk image may have this replica's identity", "path", path)
+		logger.Warn(
+			"a machine identifier is unreadable, so a clone of this disk image may have this replica's identity",
+			"path",
+			path,
+		)
 	}
 	return string(bytes.TrimSpace(content))
 }

@@ -24,16 +24,16 @@ const (
 	acceptRetryInterval    = 50 * time.Millisecond
 )
 
-func (server *server) acceptConnections(ctx context.Context, listener net.Listener) error {
+func (s *server) acceptConnections(ctx context.Context, listener net.Listener) error {
 	defer context.AfterFunc(ctx, func() { _ = listener.Close() })()
 	var connections sync.WaitGroup
 	defer connections.Wait()
 	handshakes := make(chan struct{}, maxHandshakeCount)
 	warnings := rate.NewLimiter(1, 20)
 	warn := func(err error) {
-		server.metrics.refusedConnections.Inc()
+		s.metrics.refusedConnections.Inc()
 		if ctx.Err() == nil && warnings.Allow() {
-			server.Logger.Warn("refused a connection", "error", err)
+			s.Logger.Warn("refused a connection", "error", err)
 		}
 	}
 	for {
@@ -55,11 +55,11 @@ func (server *server) acceptConnections(ctx context.Context, listener net.Listen
 			continue
 		}
 		connections.Go(func() {
-			connection, err := transport.Accept(ctx, socket, server.home.GetCredential())
+			connection, err := transport.Accept(ctx, socket, s.home.GetCredential())
 			<-handshakes
 			if err != nil {
 				warn(err)
-			} else if _ = server.serveConnection(ctx, connection); connection.GetRefusal() != nil {
+			} else if _ = s.serveConnection(ctx, connection); connection.GetRefusal() != nil {
 				warn(fmt.Errorf("%v at %s: %w", connection.Remote, connection.RemoteAddress(), connection.GetRefusal()))
 			}
 		})
@@ -67,22 +67,22 @@ func (server *server) acceptConnections(ctx context.Context, listener net.Listen
 }
 
 // serveConnection serves an authenticated connection according to its role, until it ends.
-func (server *server) serveConnection(ctx context.Context, connection *transport.Connection) error {
-	if err := server.admitConnection(connection); err != nil {
+func (s *server) serveConnection(ctx context.Context, connection *transport.Connection) error {
+	if err := s.admitConnection(connection); err != nil {
 		return refuseConnection(ctx, connection, err)
 	}
 	defer func() {
-		server.mutex.Lock()
-		defer server.mutex.Unlock()
-		delete(server.connections, connection)
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		delete(s.connections, connection)
 	}()
 	switch connection.Remote.Role {
 	case pki.RoleNode:
-		return server.serveNode(ctx, connection)
+		return s.serveNode(ctx, connection)
 	case pki.RoleReplica:
-		return server.servePeer(ctx, connection)
+		return s.servePeer(ctx, connection)
 	default:
-		return server.serveAdmin(ctx, connection)
+		return s.serveAdmin(ctx, connection)
 	}
 }
 
@@ -92,25 +92,25 @@ func refuseConnection(ctx context.Context, connection *transport.Connection, rea
 }
 
 // admitConnection checks and registers in one step, so that no revocation can fall between the two.
-func (server *server) admitConnection(connection *transport.Connection) error {
-	server.mutex.Lock()
-	defer server.mutex.Unlock()
-	count, limit := len(server.connections), maxConnectionCount
+func (s *server) admitConnection(connection *transport.Connection) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	count, limit := len(s.connections), maxConnectionCount
 	if connection.Remote.Role == pki.RoleNode {
 		limit = maxNodeConnectionCount
 	}
 	if count >= limit {
 		return fmt.Errorf("replica has %d connections, limit for role %s is %d", count, connection.Remote.Role, limit)
 	}
-	if err := server.checkRevocation(connection.Remote); err != nil {
+	if err := s.checkRevocation(connection.Remote); err != nil {
 		return err
 	}
-	server.connections[connection] = struct{}{}
+	s.connections[connection] = struct{}{}
 	return nil
 }
 
-func (server *server) checkRevocation(subject pki.Subject) error {
-	if server.home.GetRegistry().Credentials[subject.Serial].Revoked {
+func (s *server) checkRevocation(subject pki.Subject) error {
+	if s.home.GetRegistry().Credentials[subject.Serial].Revoked {
 		return fmt.Errorf("the certificate of %v is revoked", subject)
 	}
 	return nil

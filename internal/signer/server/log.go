@@ -24,7 +24,11 @@ const (
 	maxBurstWait = 10 * time.Millisecond
 )
 
-func openLog(ctx context.Context, environment platform.Environment, replicaHome *home.Home) (*wal.Log, wal.Recovery, error) {
+func openLog(
+	ctx context.Context,
+	environment platform.Environment,
+	replicaHome *home.Home,
+) (*wal.Log, wal.Recovery, error) {
 	deadline := time.Now().Add(lockTimeout)
 	for {
 		log, recovery, err := wal.Open(environment.FS, replicaHome.Join(home.DataDirectory))
@@ -50,61 +54,61 @@ func newLogWriter(server *server, log *wal.Log) *logWriter {
 	return &logWriter{server: server, log: log, signal: make(chan struct{}, 1)}
 }
 
-func (writer *logWriter) signalBatch() {
+func (w *logWriter) signalBatch() {
 	select {
-	case writer.signal <- struct{}{}:
+	case w.signal <- struct{}{}:
 	default:
 	}
 }
 
-func (writer *logWriter) getPendingWrite() time.Duration {
-	if started := writer.writeStarted.Load(); started != 0 {
-		return time.Since(writer.server.started) - time.Duration(started)
+func (w *logWriter) getPendingWrite() time.Duration {
+	if started := w.writeStarted.Load(); started != 0 {
+		return time.Since(w.server.started) - time.Duration(started)
 	}
 	return 0
 }
 
-func (writer *logWriter) run(ctx context.Context) error {
+func (w *logWriter) run(ctx context.Context) error {
 	// The first write is a snapshot, which also makes a detected restore durable.
-	for compact := true; ; compact = writer.log.ShouldCompact() {
-		if err := writer.commitBatch(compact); err != nil {
+	for compact := true; ; compact = w.log.ShouldCompact() {
+		if err := w.commitBatch(compact); err != nil {
 			return fmt.Errorf("write protection log: %w", err)
 		}
-		isIdle := len(writer.signal) == 0
+		isIdle := len(w.signal) == 0
 		select {
 		case <-ctx.Done():
 			return nil
-		case <-writer.signal:
+		case <-w.signal:
 		}
-		if syncTime := min(writer.syncTimes[0], writer.syncTimes[1]); isIdle && syncTime >= slowSyncTime {
-			writer.waitForBurst(min(syncTime/2, maxBurstWait))
+		if syncTime := min(w.syncTimes[0], w.syncTimes[1]); isIdle && syncTime >= slowSyncTime {
+			w.waitForBurst(min(syncTime/2, maxBurstWait))
 		}
 	}
 }
 
 // waitForBurst spares the later votes of a burst the wait for a write that holds only the first.
-func (writer *logWriter) waitForBurst(timeout time.Duration) {
-	for started := time.Now(); time.Since(started) < timeout && !writer.isBurstComplete(); {
+func (w *logWriter) waitForBurst(timeout time.Duration) {
+	for started := time.Now(); time.Since(started) < timeout && !w.isBurstComplete(); {
 		select {
-		case <-writer.signal:
+		case <-w.signal:
 		case <-time.After(burstGap):
 			return
 		}
 	}
 }
 
-func (writer *logWriter) isBurstComplete() bool {
-	writer.server.mutex.Lock()
-	defer writer.server.mutex.Unlock()
-	return writer.server.replica.HasVotePerKey()
+func (w *logWriter) isBurstComplete() bool {
+	w.server.mutex.Lock()
+	defer w.server.mutex.Unlock()
+	return w.server.replica.HasVotePerKey()
 }
 
 // commitBatch tells the Replica that a batch is durable only after the sync has succeeded.
-func (writer *logWriter) commitBatch(compact bool) error {
-	server := writer.server
-	take, write := server.replica.TakeBatch, writer.log.Append
+func (w *logWriter) commitBatch(compact bool) error {
+	server := w.server
+	take, write := server.replica.TakeBatch, w.log.Append
 	if compact {
-		take, write = server.replica.TakeSnapshot, writer.log.Compact
+		take, write = server.replica.TakeSnapshot, w.log.Compact
 	}
 	server.mutex.Lock()
 	record := take()
@@ -112,13 +116,13 @@ func (writer *logWriter) commitBatch(compact bool) error {
 	if record == nil {
 		return nil
 	}
-	writer.writeStarted.Store(int64(time.Since(server.started)))
+	w.writeStarted.Store(int64(time.Since(server.started)))
 	if err := write([][]byte{record}); err != nil {
 		return err
 	}
-	elapsed := writer.getPendingWrite()
-	writer.writeStarted.Store(0)
-	writer.syncTimes = [2]time.Duration{elapsed, writer.syncTimes[0]}
+	elapsed := w.getPendingWrite()
+	w.writeStarted.Store(0)
+	w.syncTimes = [2]time.Duration{elapsed, w.syncTimes[0]}
 	server.applyChange(server.replica.HandleDurable)
 	server.idleCollector.recordWrite()
 	server.metrics.syncLatency.observe(elapsed)

@@ -39,25 +39,33 @@ func newMetrics(server *server) *metrics {
 			Name: metricPrefix + name, Help: help, Buckets: prometheus.ExponentialBuckets(0.00025, 2, 14),
 		})}
 	}
-	outcomes := factory.NewCounterVec(prometheus.CounterOpts{Name: metricPrefix + "replies_total", Help: "Replies to signing requests, by outcome."}, []string{"outcome"})
+	outcomes := factory.NewCounterVec(
+		prometheus.CounterOpts{Name: metricPrefix + "replies_total", Help: "Replies to signing requests, by outcome."},
+		[]string{"outcome"},
+	)
 	return &metrics{
 		registry:    registry,
 		syncLatency: newRecorder("log_sync_seconds", "Duration of one write and sync of the protection log."),
 		signLatency: newRecorder("sign_seconds", "Time from a request's arrival to the release of its signature."),
-		outcomes:    outcomes, signed: outcomes.WithLabelValues(protocol.OutcomeSigned.String()),
-		events: factory.NewCounterVec(prometheus.CounterOpts{Name: metricPrefix + "key_events_total", Help: "Changes of key state, by kind."}, []string{"event"}),
+		outcomes:    outcomes,
+		signed:      outcomes.WithLabelValues(protocol.OutcomeSigned.String()),
+		events: factory.NewCounterVec(
+			prometheus.CounterOpts{Name: metricPrefix + "key_events_total", Help: "Changes of key state, by kind."},
+			[]string{"event"},
+		),
 		refusedConnections: factory.NewCounter(prometheus.CounterOpts{
-			Name: metricPrefix + "refused_connections_total", Help: "Connections refused for their certificate, a limit or an invalid frame.",
+			Name: metricPrefix + "refused_connections_total",
+			Help: "Connections refused for their certificate, a limit or an invalid frame.",
 		}),
 		refusalWarnings: rate.Sometimes{First: 20, Interval: time.Second},
 	}
 }
 
-func (metrics *metrics) countOutcome(outcome protocol.Outcome) {
+func (m *metrics) countOutcome(outcome protocol.Outcome) {
 	if outcome == protocol.OutcomeSigned {
-		metrics.signed.Inc()
+		m.signed.Inc()
 	} else {
-		metrics.outcomes.WithLabelValues(outcome.String()).Inc()
+		m.outcomes.WithLabelValues(outcome.String()).Inc()
 	}
 }
 
@@ -69,18 +77,18 @@ type latencyRecorder struct {
 	count     int
 }
 
-func (recorder *latencyRecorder) observe(latency time.Duration) {
-	recorder.histogram.Observe(latency.Seconds())
-	recorder.mutex.Lock()
-	defer recorder.mutex.Unlock()
-	recorder.samples[recorder.count%recentSampleCount] = latency
-	recorder.count++
+func (r *latencyRecorder) observe(latency time.Duration) {
+	r.histogram.Observe(latency.Seconds())
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.samples[r.count%recentSampleCount] = latency
+	r.count++
 }
 
-func (recorder *latencyRecorder) summarize() control.Latency {
-	recorder.mutex.Lock()
-	count, samples := recorder.count, slices.Clone(recorder.samples[:min(recorder.count, recentSampleCount)])
-	recorder.mutex.Unlock()
+func (r *latencyRecorder) summarize() control.Latency {
+	r.mutex.Lock()
+	count, samples := r.count, slices.Clone(r.samples[:min(r.count, recentSampleCount)])
+	r.mutex.Unlock()
 	if len(samples) == 0 {
 		return control.Latency{}
 	}

@@ -32,24 +32,24 @@ type timedRequest struct {
 	arrived time.Duration
 }
 
-func (server *server) openNodeLink(send func(*protocol.ReplicaFrame)) *nodeLink {
-	server.mutex.Lock()
-	defer server.mutex.Unlock()
-	server.lastID++
-	node := &nodeLink{id: replication.ConnectionID(server.lastID), send: send}
-	server.nodes[node.id] = node
+func (s *server) openNodeLink(send func(*protocol.ReplicaFrame)) *nodeLink {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.lastID++
+	node := &nodeLink{id: replication.ConnectionID(s.lastID), send: send}
+	s.nodes[node.id] = node
 	return node
 }
 
-func (server *server) closeNodeLink(node *nodeLink) {
-	server.applyChange(func(time.Duration) {
-		delete(server.nodes, node.id)
-		server.replica.CloseConnection(node.id)
+func (s *server) closeNodeLink(node *nodeLink) {
+	s.applyChange(func(time.Duration) {
+		delete(s.nodes, node.id)
+		s.replica.CloseConnection(node.id)
 	})
 }
 
-func (server *server) handleNodeFrames(node *nodeLink, frames ...*protocol.NodeFrame) {
-	arrived := time.Since(server.started)
+func (s *server) handleNodeFrames(node *nodeLink, frames ...*protocol.NodeFrame) {
+	arrived := time.Since(s.started)
 	node.mutex.Lock()
 	for _, frame := range frames {
 		for index := range frame.Requests {
@@ -60,22 +60,22 @@ func (server *server) handleNodeFrames(node *nodeLink, frames ...*protocol.NodeF
 		}
 	}
 	node.mutex.Unlock()
-	server.applyChangeInBatch(func(now time.Duration) {
+	s.applyChangeInBatch(func(now time.Duration) {
 		for _, frame := range frames {
-			server.replica.HandleNodeFrame(now, node.id, frame)
+			s.replica.HandleNodeFrame(now, node.id, frame)
 		}
 	})
 }
 
 // recordReply counts the outcome of a request, and the latency of a signature.
-func (server *server) recordReply(node *nodeLink, frame *protocol.ReplicaFrame) {
+func (s *server) recordReply(node *nodeLink, frame *protocol.ReplicaFrame) {
 	if frame.Vote == nil || frame.Vote.ID == 0 {
 		return
 	}
-	server.metrics.countOutcome(frame.Vote.Outcome)
+	s.metrics.countOutcome(frame.Vote.Outcome)
 	if frame.Vote.Outcome == protocol.OutcomeRefused {
-		server.metrics.refusalWarnings.Do(func() {
-			server.Logger.Warn("refused a request", "key", (*server.keys.Load())[frame.Key].Name, "reason", frame.Vote.Reason)
+		s.metrics.refusalWarnings.Do(func() {
+			s.Logger.Warn("refused a request", "key", (*s.keys.Load())[frame.Key].Name, "reason", frame.Vote.Reason)
 		})
 	}
 	tag := uint64(frame.Key) + frame.Vote.ID
@@ -83,20 +83,20 @@ func (server *server) recordReply(node *nodeLink, frame *protocol.ReplicaFrame) 
 	request := node.requests[tag%timedRequestCount]
 	node.mutex.Unlock()
 	if request.tag == tag && frame.Vote.Outcome == protocol.OutcomeSigned {
-		server.metrics.signLatency.observe(time.Since(server.started) - request.arrived)
+		s.metrics.signLatency.observe(time.Since(s.started) - request.arrived)
 	}
 }
 
-func (server *server) serveNode(ctx context.Context, connection *transport.Connection) error {
-	node := server.openNodeLink(func(frame *protocol.ReplicaFrame) { connection.Send(transport.KindMessage, frame.Encode()) })
-	defer server.closeNodeLink(node)
+func (s *server) serveNode(ctx context.Context, connection *transport.Connection) error {
+	node := s.openNodeLink(func(frame *protocol.ReplicaFrame) { connection.Send(transport.KindMessage, frame.Encode()) })
+	defer s.closeNodeLink(node)
 	permitted := make(map[chain.PublicKey]bool, len(connection.Remote.Keys))
 	for _, key := range connection.Remote.Keys {
 		permitted[key] = true
 	}
-	connection.Send(transport.KindHello, protocol.EncodeJSON(server.home.GetRegistry().Cluster))
+	connection.Send(transport.KindHello, protocol.EncodeJSON(s.home.GetRegistry().Cluster))
 	return connection.Serve(ctx, func(frames []transport.Frame) error {
-		keys := *server.keys.Load()
+		keys := *s.keys.Load()
 		messages := make([]*protocol.NodeFrame, 0, len(frames))
 		for _, frame := range frames {
 			if frame.Kind != transport.KindMessage {
@@ -109,7 +109,7 @@ func (server *server) serveNode(ctx context.Context, connection *transport.Conne
 			key, found := keys[message.Key]
 			if !found {
 				err := fmt.Errorf("this replica has no key with ID %v: check the key and the chain ID", message.Key)
-				if !server.isAwaitingKey(connection.Remote, message.Key) {
+				if !s.isAwaitingKey(connection.Remote, message.Key) {
 					return err
 				}
 				// The node repeats its hello. If hundreds had to redial instead, their handshakes would starve the import.
@@ -121,15 +121,17 @@ func (server *server) serveNode(ctx context.Context, connection *transport.Conne
 			}
 			messages = append(messages, message)
 		}
-		server.handleNodeFrames(node, messages...)
+		s.handleNodeFrames(node, messages...)
 		return nil
 	})
 }
 
 // isAwaitingKey reports whether id may be a key of subject that is still on its way to this replica.
-func (server *server) isAwaitingKey(subject pki.Subject, id protocol.KeyID) bool {
-	return slices.ContainsFunc(subject.Keys, func(publicKey chain.PublicKey) bool {
-		key, found := server.home.GetRegistry().Keys[publicKey]
-		return !found || !key.Removed && key.ID() == id
-	})
+func (s *server) isAwaitingKey(subject pki.Subject, id protocol.KeyID) bool {
+	contents := s.home.GetRegistry()
+	if key, found := contents.Keys[id]; found {
+		return !key.Removed && slices.Contains(subject.Keys, key.PublicKey)
+	}
+	isRegistered := contents.ListPublicKeys()
+	return slices.ContainsFunc(subject.Keys, func(publicKey chain.PublicKey) bool { return !isRegistered[publicKey] })
 }

@@ -26,26 +26,26 @@ type peerHello struct {
 	Process   uint64     `json:"process,string"`
 }
 
-func (server *server) dialPeer(ctx context.Context, index int) {
+func (s *server) dialPeer(ctx context.Context, index int) {
 	reported := false
 	transport.Redial(ctx, func() error {
-		endpoint := server.home.GetRegistry().Cluster.Members[index].Endpoint
-		connection, err := transport.Dial(ctx, server.Network, server.home.GetCredential(), endpoint)
+		endpoint := s.home.GetRegistry().Cluster.Members[index].Endpoint
+		connection, err := transport.Dial(ctx, s.Network, s.home.GetCredential(), endpoint)
 		if err == nil {
-			err = server.serveConnection(ctx, connection)
+			err = s.serveConnection(ctx, connection)
 			reported = false
 		}
 		if !reported && ctx.Err() == nil {
 			reported = true
-			server.Logger.Warn("no connection to peer", "peer", endpoint.Name, "address", endpoint.Address, "error", err)
+			s.Logger.Warn("no connection to peer", "peer", endpoint.Name, "address", endpoint.Address, "error", err)
 		}
 		return err
 	})
 }
 
 // sendToPeer sends frame once to each process of a replica, on its newest connection.
-func (server *server) sendToPeer(index int, frame *protocol.PeerFrame) {
-	links := server.peers[index]
+func (s *server) sendToPeer(index int, frame *protocol.PeerFrame) {
+	links := s.peers[index]
 	if len(links) == 0 {
 		return
 	}
@@ -57,24 +57,24 @@ func (server *server) sendToPeer(index int, frame *protocol.PeerFrame) {
 	}
 }
 
-func (server *server) servePeer(ctx context.Context, connection *transport.Connection) error {
-	cluster := server.home.GetRegistry().Cluster
+func (s *server) servePeer(ctx context.Context, connection *transport.Connection) error {
+	cluster := s.home.GetRegistry().Cluster
 	index, err := cluster.FindMember(connection.Remote.Name)
-	if err == nil && index == server.index {
+	if err == nil && index == s.index {
 		err = fmt.Errorf("both ends are replica %q", connection.Remote.Name)
 	}
 	if err != nil {
 		return refuseConnection(ctx, connection, err)
 	}
-	connection.Send(transport.KindHello, protocol.EncodeJSON(peerHello{cluster.ID, server.process}))
-	defer server.applyChange(func(now time.Duration) {
-		server.peers[index] = slices.DeleteFunc(server.peers[index], func(link peerLink) bool { return link.connection == connection })
-		if len(server.peers[index]) > 0 {
+	connection.Send(transport.KindHello, protocol.EncodeJSON(peerHello{cluster.ID, s.process}))
+	defer s.applyChange(func(now time.Duration) {
+		s.peers[index] = slices.DeleteFunc(s.peers[index], func(link peerLink) bool { return link.connection == connection })
+		if len(s.peers[index]) > 0 {
 			// Frames may have been lost with this connection, and another can carry them again.
-			server.replica.HandlePeerConnected(now, index)
+			s.replica.HandlePeerConnected(now, index)
 		}
 	})
-	updates := newUpdateQueue(ctx, server, connection)
+	updates := newUpdateQueue(ctx, s, connection)
 	defer updates.close()
 	greeted := false
 	var decoder protocol.PeerDecoder
@@ -85,7 +85,7 @@ func (server *server) servePeer(ctx context.Context, connection *transport.Conne
 			var err error
 			switch {
 			case frame.Kind == transport.KindHello && !greeted:
-				greeted, err = true, server.handlePeerHello(connection, index, frame.Payload)
+				greeted, err = true, s.handlePeerHello(connection, index, frame.Payload)
 			case frame.Kind == transport.KindRegistry && greeted:
 				err = updates.add(frame.Payload)
 			case frame.Kind == transport.KindMessage && greeted:
@@ -99,29 +99,29 @@ func (server *server) servePeer(ctx context.Context, connection *transport.Conne
 				return err
 			}
 		}
-		server.applyChange(func(now time.Duration) {
+		s.applyChange(func(now time.Duration) {
 			for _, message := range messages {
-				server.replica.HandlePeerFrame(now, index, message)
+				s.replica.HandlePeerFrame(now, index, message)
 			}
 		})
 		return nil
 	})
 }
 
-func (server *server) handlePeerHello(connection *transport.Connection, index int, payload []byte) error {
+func (s *server) handlePeerHello(connection *transport.Connection, index int, payload []byte) error {
 	var hello peerHello
 	if err := json.Unmarshal(payload, &hello); err != nil {
 		return fmt.Errorf("decode hello: %w", err)
 	}
-	if expected := server.home.GetRegistry().Cluster.ID; hello.ClusterID != expected {
+	if expected := s.home.GetRegistry().Cluster.ID; hello.ClusterID != expected {
 		return fmt.Errorf("peer has cluster ID %v, expected %v", hello.ClusterID, expected)
 	}
-	server.Logger.Info("connected to peer", "peer", connection.Remote.Name, "address", connection.RemoteAddress())
-	server.applyChange(func(now time.Duration) {
-		server.peers[index] = append(server.peers[index], peerLink{connection, hello.Process})
-		server.replica.HandlePeerConnected(now, index)
+	s.Logger.Info("connected to peer", "peer", connection.Remote.Name, "address", connection.RemoteAddress())
+	s.applyChange(func(now time.Duration) {
+		s.peers[index] = append(s.peers[index], peerLink{connection, hello.Process})
+		s.replica.HandlePeerConnected(now, index)
 	})
 	// Sent after the link is registered, so that any later change reaches the peer as well.
-	connection.Send(transport.KindRegistry, server.encodeRegistry())
+	connection.Send(transport.KindRegistry, s.encodeRegistry())
 	return nil
 }

@@ -28,15 +28,15 @@ type loadedKey struct {
 }
 
 // applyRegistry brings the Replica's keys, and the open connections, in line with the registry.
-func (server *server) applyRegistry() error {
-	contents, previous := server.home.GetRegistry(), *server.keys.Load()
+func (s *server) applyRegistry() error {
+	contents, previous := s.home.GetRegistry(), *s.keys.Load()
 	keys := make(map[protocol.KeyID]loadedKey, len(contents.Keys))
 	var added []loadedKey
 	for _, entry := range contents.ListKeys() {
 		known, found := previous[entry.ID()]
 		key := loadedKey{entry, known.sign}
-		if key.sign == nil && server.home.HoldsKeys() {
-			if privateKey, err := server.home.GetPrivateKey(entry.PublicKey); err == nil {
+		if key.sign == nil && s.home.HoldsKeys() {
+			if privateKey, err := s.home.GetPrivateKey(entry.PublicKey); err == nil {
 				key.sign = newSigner(privateKey)
 			} else if !errors.Is(err, keystore.ErrNotFound) {
 				return err
@@ -47,44 +47,44 @@ func (server *server) applyRegistry() error {
 		}
 	}
 	var errs []error
-	server.applyChange(func(now time.Duration) {
+	s.applyChange(func(now time.Duration) {
 		for id := range previous {
 			if _, found := keys[id]; !found {
-				server.replica.RemoveKey(id)
+				s.replica.RemoveKey(id)
 			}
 		}
 		for _, key := range added {
-			errs = append(errs, server.replica.AddKey(now, key.ToProtocol(), key.sign))
+			errs = append(errs, s.replica.AddKey(now, key.ToProtocol(), key.sign))
 		}
-		server.keys.Store(&keys)
-		for connection := range server.connections {
-			if err := server.checkRevocation(connection.Remote); err != nil {
+		s.keys.Store(&keys)
+		for connection := range s.connections {
+			if err := s.checkRevocation(connection.Remote); err != nil {
 				connection.Refuse(err)
 			}
 		}
 	})
-	server.privval.SetAttachments(listAttachments(contents, contents.Cluster.Members[server.index].Name))
+	s.privval.SetAttachments(listAttachments(contents, contents.Cluster.Members[s.index].Name))
 	return errors.Join(errs...)
 }
 
 // mergeUpdate applies an update from a peer or an administrator, and passes a change on to the peers.
-func (server *server) mergeUpdate(update home.Update) error {
-	server.registryMutex.Lock()
-	defer server.registryMutex.Unlock()
-	previous := server.home.GetRegistry().Cluster
-	changed, err := server.home.Merge(update)
+func (s *server) mergeUpdate(update home.Update) error {
+	s.registryMutex.Lock()
+	defer s.registryMutex.Unlock()
+	previous := s.home.GetRegistry().Cluster
+	changed, err := s.home.Merge(update)
 	if !changed {
 		return err
 	}
-	err = errors.Join(err, server.applyRegistry())
-	cluster := server.home.GetRegistry().Cluster
-	encodedRegistry, encodedCluster := server.encodeRegistry(), protocol.EncodeJSON(cluster)
-	server.mutex.Lock()
-	defer server.mutex.Unlock()
-	for _, link := range slices.Concat(server.peers[:]...) {
+	err = errors.Join(err, s.applyRegistry())
+	cluster := s.home.GetRegistry().Cluster
+	encodedRegistry, encodedCluster := s.encodeRegistry(), protocol.EncodeJSON(cluster)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, link := range slices.Concat(s.peers[:]...) {
 		link.connection.Send(transport.KindRegistry, encodedRegistry)
 	}
-	for connection := range server.connections {
+	for connection := range s.connections {
 		if connection.Remote.Role == pki.RoleNode && cluster.Revision != previous.Revision {
 			connection.Send(transport.KindHello, encodedCluster)
 		}
@@ -93,10 +93,10 @@ func (server *server) mergeUpdate(update home.Update) error {
 }
 
 // encodeRegistry returns an update that holds no private key, and asks for the missing ones.
-func (server *server) encodeRegistry() []byte {
-	update := home.Update{Registry: server.home.GetRegistry()}
-	for _, key := range *server.keys.Load() {
-		if key.sign == nil && server.home.HoldsKeys() {
+func (s *server) encodeRegistry() []byte {
+	update := home.Update{Registry: s.home.GetRegistry()}
+	for _, key := range *s.keys.Load() {
+		if key.sign == nil && s.home.HoldsKeys() {
 			update.MissingKeys = append(update.MissingKeys, key.PublicKey)
 		}
 	}
@@ -126,30 +126,30 @@ func newUpdateQueue(ctx context.Context, server *server, connection *transport.C
 	return queue
 }
 
-func (queue *updateQueue) add(payload []byte) error {
+func (q *updateQueue) add(payload []byte) error {
 	select {
-	case queue.payloads <- payload:
+	case q.payloads <- payload:
 		return nil
 	default:
 		return fmt.Errorf("more than %d registry updates are queued", maxQueuedUpdateCount)
 	}
 }
 
-func (queue *updateQueue) close() {
-	close(queue.payloads)
-	<-queue.finished
+func (q *updateQueue) close() {
+	close(q.payloads)
+	<-q.finished
 }
 
-func (server *server) handlePeerUpdate(connection *transport.Connection, payload []byte) error {
+func (s *server) handlePeerUpdate(connection *transport.Connection, payload []byte) error {
 	var update home.Update
 	if err := json.Unmarshal(payload, &update); err != nil {
 		return fmt.Errorf("decode registry update: %w", err)
 	}
-	update = server.home.RestrictUpdate(update, connection.Remote)
-	if err := server.mergeUpdate(update); err != nil || len(update.MissingKeys) == 0 {
+	update = s.home.RestrictUpdate(update, connection.Remote)
+	if err := s.mergeUpdate(update); err != nil || len(update.MissingKeys) == 0 {
 		return err
 	}
-	reply, err := server.home.NewUpdate(update.MissingKeys)
+	reply, err := s.home.NewUpdate(update.MissingKeys)
 	if len(reply.Seeds) > 0 {
 		connection.Send(transport.KindRegistry, protocol.EncodeJSON(reply))
 	}

@@ -49,7 +49,11 @@ func computeGCPercent(liveBytes uint64) int {
 }
 
 func readHeapSizes() (live, used, goal uint64) {
-	samples := []runtimemetrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/objects:bytes"}, {Name: "/gc/heap/goal:bytes"}}
+	samples := []runtimemetrics.Sample{
+		{Name: "/gc/heap/live:bytes"},
+		{Name: "/memory/classes/heap/objects:bytes"},
+		{Name: "/gc/heap/goal:bytes"},
+	}
 	runtimemetrics.Read(samples)
 	return samples[0].Value.Uint64(), samples[1].Value.Uint64(), samples[2].Value.Uint64()
 }
@@ -71,13 +75,13 @@ func newIdleCollector(collect func()) *idleCollector {
 	return collector
 }
 
-func (collector *idleCollector) recordRequest() { collector.isReplyPending.Store(true) }
+func (c *idleCollector) recordRequest() { c.isReplyPending.Store(true) }
 
-func (collector *idleCollector) recordWrite() { collector.timer.Reset(idleDelay) }
+func (c *idleCollector) recordWrite() { c.timer.Reset(idleDelay) }
 
-func (collector *idleCollector) recordSignature() {
-	collector.timer.Reset(idleDelay)
-	collector.isReplyPending.Store(false)
+func (c *idleCollector) recordSignature() {
+	c.timer.Reset(idleDelay)
+	c.isReplyPending.Store(false)
 }
 
 func collectGarbageIfDue() {

@@ -89,9 +89,14 @@ func Run(ctx context.Context, homePath string, environment platform.Environment,
 	}
 	defer log.Close()
 	server := &server{
-		Environment: environment, home: replicaHome, process: rand.Uint64() | 1, started: time.Now(),
-		connections: map[*transport.Connection]struct{}{}, precompute: make(chan *replication.SignatureTask, maxPrecomputeCount),
-		nodes: map[replication.ConnectionID]*nodeLink{}, commands: map[uint64]chan<- error{},
+		Environment: environment,
+		home:        replicaHome,
+		process:     rand.Uint64() | 1,
+		started:     time.Now(),
+		connections: map[*transport.Connection]struct{}{},
+		precompute:  make(chan *replication.SignatureTask, maxPrecomputeCount),
+		nodes:       map[replication.ConnectionID]*nodeLink{},
+		commands:    map[uint64]chan<- error{},
 	}
 	server.metrics, server.log = newMetrics(server), newLogWriter(server, log)
 	server.idleCollector = newIdleCollector(collectGarbageIfDue)
@@ -112,81 +117,87 @@ func Run(ctx context.Context, homePath string, environment platform.Environment,
 	return server.serve(ctx, listener, options)
 }
 
-func (server *server) resolveOptions(options Options) (Options, error) {
-	config, configErr := server.home.ReadConfig()
+func (s *server) resolveOptions(options Options) (Options, error) {
+	config, configErr := s.home.ReadConfig()
 	// An administrator may have written to this home until the log was locked.
-	if err := errors.Join(configErr, server.home.ReloadRegistry()); err != nil {
+	if err := errors.Join(configErr, s.home.ReloadRegistry()); err != nil {
 		return options, err
 	}
-	cluster, name := server.home.GetRegistry().Cluster, server.home.GetCredential().Subject.Name
+	cluster, name := s.home.GetRegistry().Cluster, s.home.GetCredential().Subject.Name
 	index, err := cluster.FindMember(name)
 	if err != nil {
 		return options, err
 	}
-	server.index, server.Logger = index, server.Logger.With("cluster", cluster.Name, "replica", name)
+	s.index, s.Logger = index, s.Logger.With("cluster", cluster.Name, "replica", name)
 	options.Listen = cmp.Or(options.Listen, config.Listen, cluster.Members[index].Address)
 	options.MetricsListen = cmp.Or(options.MetricsListen, config.MetricsListen)
 	return options, nil
 }
 
-func (server *server) createReplica(recovery wal.Recovery, listen string) error {
-	replicaKey, keyErr := server.home.ReadReplicaKey()
-	identity, identityErr := computeIdentity(server.home.Join(home.DataDirectory), listen, server.Logger)
+func (s *server) createReplica(recovery wal.Recovery, listen string) error {
+	replicaKey, keyErr := s.home.ReadReplicaKey()
+	identity, identityErr := computeIdentity(s.home.Join(home.DataDirectory), listen, s.Logger)
 	if err := errors.Join(keyErr, identityErr); err != nil {
 		return err
 	}
-	if server.home.HoldsKeys() {
-		if _, err := server.home.GetKeyStore(); err != nil {
+	if s.home.HoldsKeys() {
+		if _, err := s.home.GetKeyStore(); err != nil {
 			return err
 		}
-		server.home.PreloadPrivateKeys(server.home.GetRegistry().ListKeys())
+		s.home.PreloadPrivateKeys(s.home.GetRegistry().ListKeys())
 	}
-	cluster := server.home.GetRegistry().Cluster
+	cluster := s.home.GetRegistry().Cluster
 	config := replication.Config{
-		ClusterID: cluster.ID, Index: server.index, Count: len(cluster.Members), Identity: identity, Random: server.process,
+		ClusterID: cluster.ID, Index: s.index, Count: len(cluster.Members), Identity: identity, Random: s.process,
 		ReplicaKey: chain.PublicKey(replicaKey[len(chain.PublicKey{}):]), SignAsReplica: newSigner(replicaKey),
 	}
 	for index, member := range cluster.Members {
 		config.Witnesses[index] = member.Witness
 	}
 	if recovery.Sign != wal.SignNone {
-		server.restoreSign = recovery.Detail
-		server.Logger.Warn("the log may have been restored, so its keys stay fenced until a proof completes", "sign", recovery.Sign, "detail", recovery.Detail)
+		s.restoreSign = recovery.Detail
+		s.Logger.Warn(
+			"the log may have been restored, so its keys stay fenced until a proof completes",
+			"sign",
+			recovery.Sign,
+			"detail",
+			recovery.Detail,
+		)
 	}
 	var err error
-	if server.replica, err = replication.NewReplica(config, recovery.Records, string(recovery.Sign)); err != nil {
+	if s.replica, err = replication.NewReplica(config, recovery.Records, string(recovery.Sign)); err != nil {
 		return err
 	}
-	server.privval = privval.New(privval.Config{
-		Replica: cluster.Members[server.index].Name, Backend: stockBackend{server}, Network: server.Network, Now: server.Now, Logger: server.Logger,
+	s.privval = privval.New(privval.Config{
+		Replica: cluster.Members[s.index].Name, Backend: stockBackend{s}, Network: s.Network, Now: s.Now, Logger: s.Logger,
 	})
-	server.keys.Store(&map[protocol.KeyID]loadedKey{})
-	server.timer = time.AfterFunc(time.Hour, server.handleTimer)
-	return server.applyRegistry()
+	s.keys.Store(&map[protocol.KeyID]loadedKey{})
+	s.timer = time.AfterFunc(time.Hour, s.handleTimer)
+	return s.applyRegistry()
 }
 
-func (server *server) serve(ctx context.Context, listener net.Listener, options Options) error {
+func (s *server) serve(ctx context.Context, listener net.Listener, options Options) error {
 	group, groupContext := errgroup.WithContext(ctx)
-	group.Go(func() error { return server.log.run(groupContext) })
-	group.Go(func() error { return server.acceptConnections(groupContext, listener) })
-	group.Go(func() error { return server.privval.Run(groupContext) })
+	group.Go(func() error { return s.log.run(groupContext) })
+	group.Go(func() error { return s.acceptConnections(groupContext, listener) })
+	group.Go(func() error { return s.privval.Run(groupContext) })
 	for range max(1, runtime.GOMAXPROCS(0)/2) {
-		group.Go(func() error { server.precomputeSignatures(groupContext); return nil })
+		group.Go(func() error { s.precomputeSignatures(groupContext); return nil })
 	}
-	for index := range server.home.GetRegistry().Cluster.Members {
-		if index != server.index {
-			group.Go(func() error { server.dialPeer(groupContext, index); return nil })
+	for index := range s.home.GetRegistry().Cluster.Members {
+		if index != s.index {
+			group.Go(func() error { s.dialPeer(groupContext, index); return nil })
 		}
 	}
 	if options.MetricsListen != "" {
-		group.Go(func() error { return server.serveHTTP(groupContext, options.MetricsListen) })
+		group.Go(func() error { return s.serveHTTP(groupContext, options.MetricsListen) })
 	}
-	server.Logger.Info("signer started", "listen", options.Listen, "witness", !server.home.HoldsKeys(),
-		"key_count", len(*server.keys.Load()), "version", version.Get())
+	s.Logger.Info("signer started", "listen", options.Listen, "witness", !s.home.HoldsKeys(),
+		"key_count", len(*s.keys.Load()), "version", version.Get())
 	err := group.Wait()
-	server.mutex.Lock()
-	server.stopped = true
-	server.timer.Stop()
-	server.mutex.Unlock()
+	s.mutex.Lock()
+	s.stopped = true
+	s.timer.Stop()
+	s.mutex.Unlock()
 	return err
 }

@@ -10,22 +10,26 @@ import (
 )
 
 // getStatus takes keys as control.Request.StatusKeys defines them.
-func (server *server) getStatus(keys []protocol.KeyID) *control.ReplicaStatus {
+func (s *server) getStatus(keys []protocol.KeyID) *control.ReplicaStatus {
 	status := &control.ReplicaStatus{
-		Version: version.Get(), Uptime: time.Since(server.started), Serial: server.home.GetCredential().Subject.Serial,
-		RestoreSign: server.restoreSign, PendingWrite: server.log.getPendingWrite(),
-		Attachments: server.privval.GetStatus(),
-		SyncLatency: server.metrics.syncLatency.summarize(), SignLatency: server.metrics.signLatency.summarize(),
+		Version: version.Get(), Uptime: time.Since(s.started), Serial: s.home.GetCredential().Subject.Serial,
+		RestoreSign: s.restoreSign, PendingWrite: s.log.getPendingWrite(),
+		Attachments: s.privval.GetStatus(),
+		SyncLatency: s.metrics.syncLatency.summarize(), SignLatency: s.metrics.signLatency.summarize(),
 	}
-	server.mutex.Lock()
-	defer server.mutex.Unlock()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	if keys != nil {
-		status.Status = server.replica.GetStatusOfKeys(time.Since(server.started), keys)
+		status.Status = s.replica.GetStatusOfKeys(time.Since(s.started), keys)
 		return status
 	}
-	status.Status = server.replica.GetStatus(time.Since(server.started))
-	for connection := range server.connections {
-		link := control.Link{Subject: connection.Remote, Address: connection.RemoteAddress(), RoundTrip: connection.RoundTrip()}
+	status.Status = s.replica.GetStatus(time.Since(s.started))
+	for connection := range s.connections {
+		link := control.Link{
+			Subject:   connection.Remote,
+			Address:   connection.RemoteAddress(),
+			RoundTrip: connection.RoundTrip(),
+		}
 		switch link.Role {
 		case pki.RoleReplica:
 			status.Peers = append(status.Peers, link)

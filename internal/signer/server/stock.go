@@ -13,22 +13,24 @@ import (
 // stockBackend lets the privval front end use the replica as a node would.
 type stockBackend struct{ server *server }
 
-func (backend stockBackend) Connect(deliver func(*protocol.ReplicaFrame)) (send func(*protocol.NodeFrame), disconnect func()) {
-	node := backend.server.openNodeLink(deliver)
-	return func(frame *protocol.NodeFrame) { backend.server.handleNodeFrames(node, frame) }, func() { backend.server.closeNodeLink(node) }
+func (b stockBackend) Connect(
+	deliver func(*protocol.ReplicaFrame),
+) (send func(*protocol.NodeFrame), disconnect func()) {
+	node := b.server.openNodeLink(deliver)
+	return func(frame *protocol.NodeFrame) { b.server.handleNodeFrames(node, frame) }, func() { b.server.closeNodeLink(node) }
 }
 
-func (backend stockBackend) GetKeyStatus(key protocol.KeyID) (status *protocol.KeyStatus) {
-	backend.server.applyChange(func(now time.Duration) { status = backend.server.replica.GetKeyStatus(now, key) })
+func (b stockBackend) GetKeyStatus(key protocol.KeyID) (status *protocol.KeyStatus) {
+	b.server.applyChange(func(now time.Duration) { status = b.server.replica.GetKeyStatus(now, key) })
 	return status
 }
 
-func (backend stockBackend) HandleStockProof(key protocol.KeyID, proof protocol.StockProof) {
-	backend.server.applyChange(func(now time.Duration) { backend.server.replica.HandleStockProof(now, key, proof) })
+func (b stockBackend) HandleStockProof(key protocol.KeyID, proof protocol.StockProof) {
+	b.server.applyChange(func(now time.Duration) { b.server.replica.HandleStockProof(now, key, proof) })
 }
 
-func (backend stockBackend) HandleStockCommit(key protocol.KeyID, height int64) {
-	backend.server.applyChange(func(time.Duration) { backend.server.replica.HandleStockCommit(key, height) })
+func (b stockBackend) HandleStockCommit(key protocol.KeyID, height int64) {
+	b.server.applyChange(func(time.Duration) { b.server.replica.HandleStockCommit(key, height) })
 }
 
 func listAttachments(contents *registry.Registry, replica string) []privval.Attachment {
@@ -36,7 +38,10 @@ func listAttachments(contents *registry.Registry, replica string) []privval.Atta
 	for _, id := range slices.Sorted(maps.Keys(contents.Attachments)) {
 		entry := contents.Attachments[id]
 		if key, found := contents.Keys[entry.Key]; found && !key.Removed && !entry.Removed && entry.Replica == replica {
-			attachments = append(attachments, privval.Attachment{Key: key.ToProtocol(), Address: entry.Address, RPCAddress: entry.RPCAddress})
+			attachments = append(
+				attachments,
+				privval.Attachment{Key: key.ToProtocol(), Address: entry.Address, RPCAddress: entry.RPCAddress},
+			)
 		}
 	}
 	return attachments

@@ -24,7 +24,8 @@ var ErrBusy = errors.New("the replica is busy with other handshakes")
 // handshakeSlots is a semaphore of the whole process, as is the CPU that it guards.
 var handshakeSlots = make(chan struct{}, maxComputingHandshakeCount)
 
-// admittedSocket holds a slot from the arrival of the ClientHello until the answer is written, so a slow client holds none.
+// admittedSocket holds a slot from the arrival of the ClientHello until the answer is written, so a slow client holds
+// none.
 type admittedSocket struct {
 	net.Conn
 	queueDeadline time.Time
@@ -32,34 +33,34 @@ type admittedSocket struct {
 }
 
 // acquireSlot is a tls.Config.GetConfigForClient that keeps the configuration.
-func (socket *admittedSocket) acquireSlot(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-	ctx, cancel := context.WithDeadline(hello.Context(), socket.queueDeadline)
+func (s *admittedSocket) acquireSlot(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+	ctx, cancel := context.WithDeadline(hello.Context(), s.queueDeadline)
 	defer cancel()
 	select {
 	case handshakeSlots <- struct{}{}:
 	case <-ctx.Done():
 		return nil, ErrBusy
 	}
-	socket.holdsSlot = true
+	s.holdsSlot = true
 	// The frames of open connections go first.
 	runtime.Gosched()
 	return nil, nil
 }
 
-func (socket *admittedSocket) releaseSlot() {
-	if socket.holdsSlot {
-		socket.holdsSlot = false
+func (s *admittedSocket) releaseSlot() {
+	if s.holdsSlot {
+		s.holdsSlot = false
 		<-handshakeSlots
 	}
 }
 
-func (socket *admittedSocket) Write(data []byte) (int, error) {
-	socket.releaseSlot()
-	return socket.Conn.Write(data)
+func (s *admittedSocket) Write(data []byte) (int, error) {
+	s.releaseSlot()
+	return s.Conn.Write(data)
 }
 
-// isBusyAlert compares the text, because crypto/tls does not export the type of a received alert.
-func isBusyAlert(err error) bool {
+// isAlert compares the text, because crypto/tls does not export the type of a received alert.
+func isAlert(err error, alert tls.AlertError) bool {
 	operation, found := errors.AsType[*net.OpError](err)
-	return found && operation.Err.Error() == busyAlert.Error()
+	return found && operation.Err.Error() == alert.Error()
 }

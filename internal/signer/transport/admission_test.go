@@ -15,7 +15,11 @@ import (
 
 func TestHandshakeIsRefusedAsBusyWhileNoSlotIsFree(t *testing.T) {
 	authority := newAuthority(t)
-	endpoint := startListener(t, issueCredential(t, authority, pki.RoleReplica, "a"), func(accepted *Connection) { _ = accepted.Serve(t.Context(), discardFrames) })
+	endpoint := startListener(
+		t,
+		issueCredential(t, authority, pki.RoleReplica, "a"),
+		func(accepted *Connection) { _ = accepted.Serve(t.Context(), discardFrames) },
+	)
 	credential := issueCredential(t, authority, pki.RoleNode, "node")
 	for range maxComputingHandshakeCount {
 		handshakeSlots <- struct{}{}

@@ -48,8 +48,8 @@ const (
 // RefusalError is the reason that the remote end gave for closing the connection.
 type RefusalError struct{ Reason string }
 
-func (err *RefusalError) Error() string {
-	return fmt.Sprintf("refused by the remote end: %q", err.Reason)
+func (e *RefusalError) Error() string {
+	return fmt.Sprintf("refused by the remote end: %q", e.Reason)
 }
 
 // Connection is an authenticated stream of frames. One goroutine calls Serve; every other method
@@ -57,6 +57,9 @@ func (err *RefusalError) Error() string {
 type Connection struct {
 	// Remote is the subject of the remote end's certificate.
 	Remote pki.Subject
+	// ServiceName and Version are the result of the negotiation. A sender encodes its payloads for Version.
+	ServiceName string
+	Version     int
 
 	socket                              net.Conn
 	stream                              *tls.Conn
@@ -79,8 +82,12 @@ func newConnection(socket net.Conn, stream *tls.Conn, local pki.Role, sendsPings
 	if err != nil {
 		return nil, err
 	}
+	serviceName, version, err := parseProtocolName(stream.ConnectionState().NegotiatedProtocol)
+	if err != nil {
+		return nil, err
+	}
 	connection := &Connection{
-		Remote: remote, socket: socket, stream: stream, opened: time.Now(),
+		Remote: remote, ServiceName: serviceName, Version: version, socket: socket, stream: stream, opened: time.Now(),
 		maxFrameSize: MaxControlFrameSize, maxRetainedBufferSize: maxRetainedControlBufferSize,
 	}
 	if local == pki.RoleNode || remote.Role == pki.RoleNode {
@@ -94,124 +101,124 @@ func newConnection(socket net.Conn, stream *tls.Conn, local pki.Role, sendsPings
 }
 
 // RemoteAddress returns the remote end of the socket.
-func (connection *Connection) RemoteAddress() string { return connection.socket.RemoteAddr().String() }
+func (c *Connection) RemoteAddress() string { return c.socket.RemoteAddr().String() }
 
 // RoundTrip returns the latest heartbeat's round trip, or zero before the first.
-func (connection *Connection) RoundTrip() time.Duration {
-	return time.Duration(connection.roundTrip.Load())
+func (c *Connection) RoundTrip() time.Duration {
+	return time.Duration(c.roundTrip.Load())
 }
 
 // MinRoundTrip returns the shortest round trip so far, which shows the distance and not the load. It is
 // zero before the first heartbeat, and at the end that accepted the connection.
-func (connection *Connection) MinRoundTrip() time.Duration {
-	return time.Duration(connection.minRoundTrip.Load())
+func (c *Connection) MinRoundTrip() time.Duration {
+	return time.Duration(c.minRoundTrip.Load())
 }
 
 // Send queues a copy of payload. Frames that are queued together share one write. If the remote end
 // falls behind by two frames of the maximum size, the connection closes.
-func (connection *Connection) Send(kind Kind, payload []byte) {
-	connection.mutex.Lock()
-	queuedSize, limit := len(connection.queue)+len(payload), 2*connection.maxFrameSize
-	if connection.refusal == nil && queuedSize <= limit {
-		connection.queueFrame(kind, payload)
+func (c *Connection) Send(kind Kind, payload []byte) {
+	c.mutex.Lock()
+	queuedSize, limit := len(c.queue)+len(payload), 2*c.maxFrameSize
+	if c.refusal == nil && queuedSize <= limit {
+		c.queueFrame(kind, payload)
 	}
-	connection.mutex.Unlock()
+	c.mutex.Unlock()
 	if queuedSize > limit {
-		connection.Close(fmt.Errorf("send queue has %d bytes, limit is %d", queuedSize, limit))
+		c.Close(fmt.Errorf("send queue has %d bytes, limit is %d", queuedSize, limit))
 	}
 }
 
 // queueFrame needs the mutex. A writer that exists only while there is data starts on a stack that is
 // still in the cache, and leaves the garbage collector half as many stacks to scan.
-func (connection *Connection) queueFrame(kind Kind, payload []byte) {
-	connection.queue = appendFrame(connection.queue, kind, payload)
-	if !connection.isWriting {
-		connection.isWriting = true
-		go connection.writeQueue()
+func (c *Connection) queueFrame(kind Kind, payload []byte) {
+	c.queue = appendFrame(c.queue, kind, payload)
+	if !c.isWriting {
+		c.isWriting = true
+		go c.writeQueue()
 	}
 }
 
 // Refuse tells the remote end the reason, delivers no further frame and closes the connection.
-func (connection *Connection) Refuse(reason error) {
-	connection.mutex.Lock()
-	defer connection.mutex.Unlock()
-	if connection.refusal != nil {
+func (c *Connection) Refuse(reason error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.refusal != nil {
 		return
 	}
-	connection.refusal = reason
-	connection.queueFrame(kindRefusal, []byte(reason.Error()))
-	time.AfterFunc(refusalTimeout, func() { connection.Close(reason) })
+	c.refusal = reason
+	c.queueFrame(kindRefusal, []byte(reason.Error()))
+	time.AfterFunc(refusalTimeout, func() { c.Close(reason) })
 }
 
 // GetRefusal returns the reason that this end has given to Refuse, or nil.
-func (connection *Connection) GetRefusal() error {
-	connection.mutex.Lock()
-	defer connection.mutex.Unlock()
-	return connection.refusal
+func (c *Connection) GetRefusal() error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.refusal
 }
 
 // Close ends the connection at once. Serve returns the first reason given.
-func (connection *Connection) Close(reason error) {
-	connection.cancel(reason)
+func (c *Connection) Close(reason error) {
+	c.cancel(reason)
 	// Closing the TLS stream could block on its closing alert, and frames delimit themselves.
-	_ = connection.socket.Close()
+	_ = c.socket.Close()
 }
 
-func (connection *Connection) writeQueue() {
-	for batch := connection.takeQueue(); batch != nil; batch = connection.takeQueue() {
-		if _, err := connection.stream.Write(batch); err != nil {
+func (c *Connection) writeQueue() {
+	for batch := c.takeQueue(); batch != nil; batch = c.takeQueue() {
+		if _, err := c.stream.Write(batch); err != nil {
 			// The reader reports the failure, after any refusal that has already arrived.
-			time.AfterFunc(refusalTimeout, func() { connection.Close(err) })
+			time.AfterFunc(refusalTimeout, func() { c.Close(err) })
 			return
 		}
 	}
 }
 
 // takeQueue returns the queued bytes, which are valid until its next call, or nil if the writer must end.
-func (connection *Connection) takeQueue() []byte {
-	connection.mutex.Lock()
-	defer connection.mutex.Unlock()
-	if cap(connection.spareQueue) > connection.maxRetainedBufferSize {
-		connection.spareQueue = nil
+func (c *Connection) takeQueue() []byte {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if cap(c.spareQueue) > c.maxRetainedBufferSize {
+		c.spareQueue = nil
 	}
-	if connection.isWriting = len(connection.queue) > 0; !connection.isWriting {
+	if c.isWriting = len(c.queue) > 0; !c.isWriting {
 		return nil
 	}
-	connection.queue, connection.spareQueue = connection.spareQueue[:0], connection.queue
-	return connection.spareQueue
+	c.queue, c.spareQueue = c.spareQueue[:0], c.queue
+	return c.spareQueue
 }
 
 // sendPings sends one ping now, the next after interval, and so on until the connection closes.
-func (connection *Connection) sendPings(interval time.Duration) {
-	if connection.lifetime.Err() != nil {
+func (c *Connection) sendPings(interval time.Duration) {
+	if c.lifetime.Err() != nil {
 		return
 	}
-	payload := binary.BigEndian.AppendUint64(make([]byte, 0, pingSize), uint64(time.Since(connection.opened)))
-	connection.Send(kindPing, binary.BigEndian.AppendUint64(payload, uint64(connection.RoundTrip())))
-	time.AfterFunc(interval, func() { connection.sendPings(min(2*interval, pingInterval)) })
+	payload := binary.BigEndian.AppendUint64(make([]byte, 0, pingSize), uint64(time.Since(c.opened)))
+	c.Send(kindPing, binary.BigEndian.AppendUint64(payload, uint64(c.RoundTrip())))
+	time.AfterFunc(interval, func() { c.sendPings(min(2*interval, pingInterval)) })
 }
 
 // Serve passes frames to handle, in order and in batches of those that arrived together, until the
 // connection or ctx ends. An error from handle is sent to the remote end as a refusal. Serve closes
 // the connection and returns the reason, which is never nil. handle must not keep the slice.
-func (connection *Connection) Serve(ctx context.Context, handle func([]Frame) error) error {
-	defer context.AfterFunc(ctx, func() { connection.Close(ctx.Err()) })()
-	reader := bufio.NewReaderSize(&deadlineReader{stream: connection.stream, roundTrip: &connection.roundTrip}, readBufferSize)
+func (c *Connection) Serve(ctx context.Context, handle func([]Frame) error) error {
+	defer context.AfterFunc(ctx, func() { c.Close(ctx.Err()) })()
+	reader := bufio.NewReaderSize(&deadlineReader{stream: c.stream, roundTrip: &c.roundTrip}, readBufferSize)
 	var frames []Frame
 	var err error
-	for err == nil && connection.GetRefusal() == nil {
-		frames, err = connection.readBatch(reader, frames[:0])
-		if len(frames) > 0 && connection.GetRefusal() == nil {
+	for err == nil && c.GetRefusal() == nil {
+		frames, err = c.readBatch(reader, frames[:0])
+		if len(frames) > 0 && c.GetRefusal() == nil {
 			if refusal := handle(frames); refusal != nil {
-				connection.Refuse(refusal)
+				c.Refuse(refusal)
 			}
 			clear(frames)
 		}
 	}
 	if errors.Is(err, ErrFrameSize) {
-		connection.Refuse(err)
+		c.Refuse(err)
 	}
-	if refusal := connection.GetRefusal(); refusal != nil {
+	if refusal := c.GetRefusal(); refusal != nil {
 		// Closing a socket with unread input resets it, which could discard the refusal.
 		_, _ = io.Copy(io.Discard, reader)
 		err = refusal
@@ -219,26 +226,26 @@ func (connection *Connection) Serve(ctx context.Context, handle func([]Frame) er
 	if errors.Is(err, os.ErrDeadlineExceeded) {
 		err = fmt.Errorf("no data received for %v", silenceTimeout)
 	}
-	connection.Close(err)
-	return context.Cause(connection.lifetime)
+	c.Close(err)
+	return context.Cause(c.lifetime)
 }
 
 // readBatch blocks for one frame, and then takes those that are already buffered in full.
-func (connection *Connection) readBatch(reader *bufio.Reader, frames []Frame) ([]Frame, error) {
+func (c *Connection) readBatch(reader *bufio.Reader, frames []Frame) ([]Frame, error) {
 	for len(frames) == 0 || len(frames) < maxBatchFrameCount && hasBufferedFrame(reader) {
-		frame, err := readFrame(reader, connection.maxFrameSize)
+		frame, err := readFrame(reader, c.maxFrameSize)
 		switch {
 		case err != nil:
 			return frames, err
 		case frame.Kind == kindRefusal:
 			return frames, &RefusalError{Reason: string(frame.Payload)}
 		case frame.Kind == kindPing && len(frame.Payload) == pingSize:
-			connection.roundTrip.Store(int64(binary.BigEndian.Uint64(frame.Payload[8:])))
-			connection.Send(kindPong, frame.Payload)
+			c.roundTrip.Store(int64(binary.BigEndian.Uint64(frame.Payload[8:])))
+			c.Send(kindPong, frame.Payload)
 		case frame.Kind == kindPong && len(frame.Payload) == pingSize:
-			roundTrip := int64(time.Since(connection.opened)) - int64(binary.BigEndian.Uint64(frame.Payload))
-			connection.roundTrip.Store(roundTrip)
-			connection.minRoundTrip.Store(min(roundTrip, cmp.Or(connection.minRoundTrip.Load(), roundTrip)))
+			roundTrip := int64(time.Since(c.opened)) - int64(binary.BigEndian.Uint64(frame.Payload))
+			c.roundTrip.Store(roundTrip)
+			c.minRoundTrip.Store(min(roundTrip, cmp.Or(c.minRoundTrip.Load(), roundTrip)))
 		default:
 			frames = append(frames, frame)
 		}
@@ -259,13 +266,13 @@ type deadlineReader struct {
 	deadline  time.Time
 }
 
-func (reader *deadlineReader) Read(buffer []byte) (int, error) {
-	timeout := silenceTimeout + 2*min(max(time.Duration(reader.roundTrip.Load()), 0), maxSilenceExtension/2)
-	if remaining := time.Until(reader.deadline); remaining < timeout || remaining > timeout+2*deadlineSlack {
-		reader.deadline = time.Now().Add(timeout + deadlineSlack)
-		if err := reader.stream.SetReadDeadline(reader.deadline); err != nil {
+func (r *deadlineReader) Read(buffer []byte) (int, error) {
+	timeout := silenceTimeout + 2*min(max(time.Duration(r.roundTrip.Load()), 0), maxSilenceExtension/2)
+	if remaining := time.Until(r.deadline); remaining < timeout || remaining > timeout+2*deadlineSlack {
+		r.deadline = time.Now().Add(timeout + deadlineSlack)
+		if err := r.stream.SetReadDeadline(r.deadline); err != nil {
 			return 0, err
 		}
 	}
-	return reader.stream.Read(buffer)
+	return r.stream.Read(buffer)
 }

@@ -24,7 +24,14 @@ func TestSilenceTimeoutFollowsLatestRoundTrip(t *testing.T) {
 			reader.roundTrip.Store(int64(roundTrip))
 			_, err := reader.Read(make([]byte, 1))
 			require.ErrorIs(t, err, os.ErrDeadlineExceeded)
-			require.WithinRange(t, time.Now(), start.Add(expected), start.Add(expected+2*deadlineSlack), "round trip %v", roundTrip)
+			require.WithinRange(
+				t,
+				time.Now(),
+				start.Add(expected),
+				start.Add(expected+2*deadlineSlack),
+				"round trip %v",
+				roundTrip,
+			)
 		})
 	}
 }

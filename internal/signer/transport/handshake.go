@@ -14,9 +14,6 @@ import (
 )
 
 const (
-	// ProtocolName is negotiated by ALPN, and carries the version of the framing and of every payload.
-	ProtocolName = "haltsafe-signer/1"
-
 	// connectTimeout is short so that a fresh attempt, not the kernel's backoff, finds a healed link.
 	connectTimeout   = time.Second
 	handshakeTimeout = 5 * time.Second
@@ -36,29 +33,49 @@ type Endpoint struct {
 	Address string `toml:"address" json:"address"`
 }
 
-func newTLSConfig(credential *pki.Credential) *tls.Config {
+func newTLSConfig(credential *pki.Credential, services ...Service) *tls.Config {
 	config := credential.NewTLSConfig()
-	config.NextProtos = []string{ProtocolName}
+	for _, service := range services {
+		config.NextProtos = append(config.NextProtos, service.listProtocolNames()...)
+	}
 	return config
 }
 
+// Dial connects to the Signing service of a replica.
+func Dial(
+	ctx context.Context, network platform.Network, credential *pki.Credential, endpoint Endpoint,
+) (*Connection, error) {
+	return Signing.Dial(ctx, network, credential, endpoint)
+}
+
 // Dial connects to a replica and checks that its certificate has the endpoint's name.
-func Dial(ctx context.Context, network platform.Network, credential *pki.Credential, endpoint Endpoint) (*Connection, error) {
+func (s Service) Dial(
+	ctx context.Context, network platform.Network, credential *pki.Credential, endpoint Endpoint,
+) (*Connection, error) {
 	connectContext, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()
 	socket, err := network.Dial(connectContext, endpoint.Address)
 	if err != nil {
 		return nil, err
 	}
-	connection, err := completeHandshake(ctx, socket, tls.Client(socket, newTLSConfig(credential)), credential, true)
-	if isBusyAlert(err) {
+	connection, err := completeHandshake(ctx, socket, tls.Client(socket, newTLSConfig(credential, s)), credential, true)
+	if isAlert(err, noApplicationProtocolAlert) {
+		return nil, fmt.Errorf("%s supports none of the protocol versions %q: upgrade the older end",
+			endpoint.Address, s.listProtocolNames())
+	}
+	if isAlert(err, busyAlert) {
 		return nil, fmt.Errorf("TLS handshake with %s: %w", endpoint.Address, ErrBusy)
 	}
 	if err != nil {
 		return nil, err
 	}
 	if connection.Remote.Role != pki.RoleReplica || connection.Remote.Name != endpoint.Name {
-		err := fmt.Errorf("%s has the certificate of %v, expected replica %q", endpoint.Address, connection.Remote, endpoint.Name)
+		err := fmt.Errorf(
+			"%s has the certificate of %v, expected replica %q",
+			endpoint.Address,
+			connection.Remote,
+			endpoint.Name,
+		)
 		connection.Close(err)
 		return nil, err
 	}
@@ -67,20 +84,24 @@ func Dial(ctx context.Context, network platform.Network, credential *pki.Credent
 
 // Accept authenticates an incoming socket, and closes it on failure.
 func Accept(ctx context.Context, socket net.Conn, credential *pki.Credential) (*Connection, error) {
-	admitted, config := &admittedSocket{Conn: socket, queueDeadline: time.Now().Add(maxHandshakeQueueTime)}, newTLSConfig(credential)
+	admitted := &admittedSocket{Conn: socket, queueDeadline: time.Now().Add(maxHandshakeQueueTime)}
+	config := newTLSConfig(credential, Signing, Administration)
 	defer admitted.releaseSlot()
 	config.GetConfigForClient = admitted.acquireSlot
 	return completeHandshake(ctx, socket, tls.Server(admitted, config), credential, false)
 }
 
-func completeHandshake(ctx context.Context, socket net.Conn, stream *tls.Conn, credential *pki.Credential, isDialer bool) (*Connection, error) {
+func completeHandshake(
+	ctx context.Context,
+	socket net.Conn,
+	stream *tls.Conn,
+	credential *pki.Credential,
+	isDialer bool,
+) (*Connection, error) {
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
 	var connection *Connection
 	err := stream.HandshakeContext(ctx)
-	if protocol := stream.ConnectionState().NegotiatedProtocol; err == nil && protocol != ProtocolName {
-		err = fmt.Errorf("application protocol is %q, expected %q", protocol, ProtocolName)
-	}
 	if err == nil {
 		connection, err = newConnection(socket, stream, credential.Subject.Role, isDialer)
 	}

@@ -49,7 +49,12 @@ func startListener(t *testing.T, credential *pki.Credential, serve func(*Connect
 func connectNode(t *testing.T, serve func(*Connection)) *Connection {
 	authority := newAuthority(t)
 	endpoint := startListener(t, issueCredential(t, authority, pki.RoleReplica, "a"), serve)
-	connection, err := Dial(t.Context(), platform.NewProduction().Network, issueCredential(t, authority, pki.RoleNode, "node"), endpoint)
+	connection, err := Dial(
+		t.Context(),
+		platform.NewProduction().Network,
+		issueCredential(t, authority, pki.RoleNode, "node"),
+		endpoint,
+	)
 	require.NoError(t, err)
 	return connection
 }
@@ -124,7 +129,12 @@ func TestDialChecksRemoteCertificate(t *testing.T) {
 		`expected replica "a"`: issueCredential(t, authority, pki.RoleReplica, "b"),
 		"replica.haltsafe":     issueCredential(t, authority, pki.RoleNode, "a"),
 	} {
-		_, err := Dial(t.Context(), network, node, startListener(t, listening, func(accepted *Connection) { _ = accepted.Serve(t.Context(), discardFrames) }))
+		_, err := Dial(
+			t.Context(),
+			network,
+			node,
+			startListener(t, listening, func(accepted *Connection) { _ = accepted.Serve(t.Context(), discardFrames) }),
+		)
 		require.ErrorContains(t, err, expectedError)
 	}
 }
@@ -137,4 +147,21 @@ func FuzzReadFrame(f *testing.F) {
 			require.True(t, bytes.HasPrefix(stream, appendFrame(nil, frame.Kind, frame.Payload)))
 		}
 	})
+}
+
+func TestHandshakeSelectsHighestCommonVersion(t *testing.T) {
+	authority, network := newAuthority(t), platform.NewProduction().Network
+	endpoint := startListener(t, issueCredential(t, authority, pki.RoleReplica, "a"), func(accepted *Connection) {
+		_ = accepted.Serve(t.Context(), discardFrames)
+	})
+	node, nextRelease := issueCredential(t, authority, pki.RoleNode, "node"), Signing
+	nextRelease.MaxVersion++
+	connection, err := nextRelease.Dial(t.Context(), network, node, endpoint)
+	require.NoError(t, err)
+	require.Equal(t, Signing.MaxVersion, connection.Version)
+	connection.Close(context.Canceled)
+
+	nextRelease.MinVersion = nextRelease.MaxVersion
+	_, err = nextRelease.Dial(t.Context(), network, node, endpoint)
+	require.ErrorContains(t, err, "supports none of the protocol versions")
 }

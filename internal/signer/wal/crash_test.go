@@ -20,12 +20,16 @@ type dataSyncFileSystem struct{ vfs.FS }
 
 type dataSyncFile struct{ vfs.File }
 
-func (fileSystem *dataSyncFileSystem) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
-	file, err := fileSystem.FS.OpenReadWrite(name, category, options...)
+func (s *dataSyncFileSystem) OpenReadWrite(
+	name string,
+	category vfs.DiskWriteCategory,
+	options ...vfs.OpenOption,
+) (vfs.File, error) {
+	file, err := s.FS.OpenReadWrite(name, category, options...)
 	return dataSyncFile{file}, err
 }
 
-func (file dataSyncFile) SyncData() error { return file.Sync() }
+func (f dataSyncFile) SyncData() error { return f.Sync() }
 
 // failFromOperation fails storage operation number operationIndex and all later ones.
 func failFromOperation(fileSystem vfs.FS, operationIndex int) vfs.FS {
@@ -65,13 +69,13 @@ func losePower(t *testing.T, fileSystem *vfs.MemFS, survivalPercent int, random 
 type writeHistory struct{ acknowledged, inFlight [][]byte }
 
 // runWorkload restarts the log, appends and compacts until the first error.
-func (history *writeHistory) runWorkload(fileSystem vfs.FS) (err error) {
+func (h *writeHistory) runWorkload(fileSystem vfs.FS) (err error) {
 	log, recovery, err := Open(fileSystem, testDirectory)
 	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, log.Close()) }()
-	history.acknowledged = recovery.Records
+	h.acknowledged = recovery.Records
 	steps := []struct {
 		isSnapshot bool
 		records    [][]byte
@@ -87,26 +91,31 @@ func (history *writeHistory) runWorkload(fileSystem vfs.FS) (err error) {
 	}
 	for _, step := range steps {
 		if step.isSnapshot {
-			history.inFlight = step.records
+			h.inFlight = step.records
 			err = log.Compact(step.records)
 		} else {
-			history.inFlight = slices.Concat(history.acknowledged, step.records)
+			h.inFlight = slices.Concat(h.acknowledged, step.records)
 			err = log.Append(step.records)
 		}
 		if err != nil {
 			return err
 		}
-		history.acknowledged = history.inFlight
+		h.acknowledged = h.inFlight
 	}
 	return nil
 }
 
-func (history *writeHistory) checkRecovery(t *testing.T, fileSystem vfs.FS, operationIndex int) {
+func (h *writeHistory) checkRecovery(t *testing.T, fileSystem vfs.FS, operationIndex int) {
 	t.Helper()
 	recovery := readRecovery(t, fileSystem, testDirectory)
 	require.Equal(t, SignNone, recovery.Sign, "operationIndex=%d: %s", operationIndex, recovery.Detail)
-	require.True(t, reflect.DeepEqual(recovery.Records, history.acknowledged) || reflect.DeepEqual(recovery.Records, history.inFlight),
-		"operationIndex=%d: the %d recovered records are neither the acknowledged nor the in-flight state", operationIndex, len(recovery.Records))
+	require.True(
+		t,
+		reflect.DeepEqual(recovery.Records, h.acknowledged) || reflect.DeepEqual(recovery.Records, h.inFlight),
+		"operationIndex=%d: the %d recovered records are neither the acknowledged nor the in-flight state",
+		operationIndex,
+		len(recovery.Records),
+	)
 }
 
 func newSampleDisk(t *testing.T) (*vfs.MemFS, *writeHistory) {

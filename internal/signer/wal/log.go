@@ -95,114 +95,114 @@ func Open(fileSystem vfs.FS, directory string) (*Log, Recovery, error) {
 }
 
 // Append makes records durable as one atomic batch.
-func (log *Log) Append(records [][]byte) error {
-	if log.failure != nil {
-		return log.failure
+func (l *Log) Append(records [][]byte) error {
+	if l.failure != nil {
+		return l.failure
 	}
-	if log.offset == 0 {
+	if l.offset == 0 {
 		return errors.New("append to signer log: Compact must be the first write after Open")
 	}
-	log.payload = appendRecords(log.payload[:0], records)
-	return log.recordFailure(log.writeBatch(batchID{log.lastBatch.generation, log.lastBatch.sequence + 1}))
+	l.payload = appendRecords(l.payload[:0], records)
+	return l.recordFailure(l.writeBatch(batchID{l.lastBatch.generation, l.lastBatch.sequence + 1}))
 }
 
 // ShouldCompact reports that the preallocated space is nearly used. Append
 // still works beyond it, but then each sync also writes file metadata.
-func (log *Log) ShouldCompact() bool {
-	return log.offset > log.sizes[log.activeIndex]/4*3
+func (l *Log) ShouldCompact() bool {
+	return l.offset > l.sizes[l.activeIndex]/4*3
 }
 
 // Compact atomically and durably replaces the whole log with snapshot.
-func (log *Log) Compact(snapshot [][]byte) error {
-	if log.failure != nil {
-		return log.failure
+func (l *Log) Compact(snapshot [][]byte) error {
+	if l.failure != nil {
+		return l.failure
 	}
-	if log.needsRepair {
-		return log.recordFailure(log.repairFiles(snapshot))
+	if l.needsRepair {
+		return l.recordFailure(l.repairFiles(snapshot))
 	}
-	return log.recordFailure(log.writeSnapshot(snapshot))
+	return l.recordFailure(l.writeSnapshot(snapshot))
 }
 
 // Close releases the files and the directory lock.
-func (log *Log) Close() error {
+func (l *Log) Close() error {
 	var err error
-	for index, file := range log.files {
+	for index, file := range l.files {
 		if file != nil {
 			err = errors.Join(err, file.Close())
-			log.files[index] = nil
+			l.files[index] = nil
 		}
 	}
-	if log.lock != nil {
-		err = errors.Join(err, log.lock.Close())
-		log.lock = nil
+	if l.lock != nil {
+		err = errors.Join(err, l.lock.Close())
+		l.lock = nil
 	}
-	log.failure = fmt.Errorf("%w: %w", ErrFailed, os.ErrClosed)
+	l.failure = fmt.Errorf("%w: %w", ErrFailed, os.ErrClosed)
 	return err
 }
 
-func (log *Log) recordFailure(err error) error {
+func (l *Log) recordFailure(err error) error {
 	if err != nil {
-		log.failure = fmt.Errorf("%w in %s: %w", ErrFailed, log.directory, err)
+		l.failure = fmt.Errorf("%w in %s: %w", ErrFailed, l.directory, err)
 	}
-	return log.failure
+	return l.failure
 }
 
 // writeSnapshot starts the next generation in the inactive file. Until its sync
 // completes, the other file still holds everything that was acknowledged.
-func (log *Log) writeSnapshot(snapshot [][]byte) error {
-	log.activeIndex, log.offset = 1-log.activeIndex, 0
-	log.payload = appendRecords(append(log.payload[:0], make([]byte, manifestSize)...), snapshot)
+func (l *Log) writeSnapshot(snapshot [][]byte) error {
+	l.activeIndex, l.offset = 1-l.activeIndex, 0
+	l.payload = appendRecords(append(l.payload[:0], make([]byte, manifestSize)...), snapshot)
 	requiredSize := int64(minFileSize)
-	for requiredSize < fileSizeFactor*int64(min(len(log.payload), MaxBatchSize)) {
+	for requiredSize < fileSizeFactor*int64(min(len(l.payload), MaxBatchSize)) {
 		requiredSize *= 2
 	}
-	if size := log.sizes[log.activeIndex]; size < requiredSize {
-		if err := log.fillWithZeros(log.activeIndex, size, requiredSize); err != nil {
+	if size := l.sizes[l.activeIndex]; size < requiredSize {
+		if err := l.fillWithZeros(l.activeIndex, size, requiredSize); err != nil {
 			return err
 		}
 	}
-	current, err := log.buildManifest()
+	current, err := l.buildManifest()
 	if err != nil {
 		return err
 	}
-	current.encode(log.payload)
-	return log.writeBatch(batchID{generation: log.lastBatch.generation + 1})
+	current.encode(l.payload)
+	return l.writeBatch(batchID{generation: l.lastBatch.generation + 1})
 }
 
 // writeBatch writes log.payload at the end of the active file and syncs it.
-func (log *Log) writeBatch(id batchID) error {
-	if len(log.payload) > MaxBatchSize {
-		return fmt.Errorf("batch of %d bytes exceeds the limit of %d", len(log.payload), MaxBatchSize)
+func (l *Log) writeBatch(id batchID) error {
+	if len(l.payload) > MaxBatchSize {
+		return fmt.Errorf("batch of %d bytes exceeds the limit of %d", len(l.payload), MaxBatchSize)
 	}
-	log.sectors = appendSectors(log.sectors[:0], log.payload, id, log.offset)
-	end := log.offset + int64(len(log.sectors))
+	l.sectors = appendSectors(l.sectors[:0], l.payload, id, l.offset)
+	end := l.offset + int64(len(l.sectors))
 	if end > maxFileSize {
 		return fmt.Errorf("log of %d bytes exceeds the limit of %d without compaction", end, maxFileSize)
 	}
-	if err := log.writeDurably(log.activeIndex, log.sectors, log.offset); err != nil {
+	if err := l.writeDurably(l.activeIndex, l.sectors, l.offset); err != nil {
 		return err
 	}
-	log.lastBatch, log.offset = id, end
+	l.lastBatch, l.offset = id, end
 	return nil
 }
 
 // fillWithZeros preallocates by writing: fallocate leaves unwritten extents,
 // whose conversion would add a file system journal commit to each later sync.
-func (log *Log) fillWithZeros(fileIndex int, start, end int64) error {
-	return log.writeDurably(fileIndex, make([]byte, end-start), start)
+func (l *Log) fillWithZeros(fileIndex int, start, end int64) error {
+	return l.writeDurably(fileIndex, make([]byte, end-start), start)
 }
 
-func (log *Log) writeDurably(fileIndex int, data []byte, offset int64) error {
-	if _, err := log.files[fileIndex].WriteAt(data, offset); err != nil {
+func (l *Log) writeDurably(fileIndex int, data []byte, offset int64) error {
+	if _, err := l.files[fileIndex].WriteAt(data, offset); err != nil {
 		return fmt.Errorf("write %d bytes at offset %d of %s: %w", len(data), offset, fileNames[fileIndex], err)
 	}
-	if err := log.files[fileIndex].SyncData(); err != nil {
+	if err := l.files[fileIndex].SyncData(); err != nil {
 		return fmt.Errorf("sync %s: %w", fileNames[fileIndex], err)
 	}
-	log.sizes[fileIndex] = max(log.sizes[fileIndex], offset+int64(len(data)))
+	l.sizes[fileIndex] = max(l.sizes[fileIndex], offset+int64(len(data)))
 	return nil
 }
 
-func (log *Log) getPath(name string) string {
-	return log.fileSystem.PathJoin(log.directory, name)
+func (l *Log) getPath(name string) string {
+	return l.fileSystem.PathJoin(l.directory, name)
 }

@@ -190,7 +190,10 @@ func TestRestoreSigns(t *testing.T) {
 		"files zeroed": {func(directory string) {
 			forEachFile(directory, func(path string) error { return os.WriteFile(path, make([]byte, minFileSize), 0o600) })
 		}, SignDamaged},
-		"active file removed": {func(directory string) { require.NoError(t, os.Remove(filepath.Join(directory, "log.0"))) }, SignDamaged},
+		"active file removed": {
+			func(directory string) { require.NoError(t, os.Remove(filepath.Join(directory, "log.0"))) },
+			SignDamaged,
+		},
 		"truncated after a batch": {func(directory string) {
 			require.NoError(t, os.Truncate(filepath.Join(directory, "log.0"), 2*sectorSize))
 		}, SignDamaged},

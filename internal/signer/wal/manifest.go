@@ -25,10 +25,10 @@ type manifest [2]struct {
 	size     int64 // files never shrink, so a smaller one was truncated
 }
 
-func (log *Log) buildManifest() (manifest, error) {
+func (l *Log) buildManifest() (manifest, error) {
 	var result manifest
-	for index, file := range log.files {
-		result[index].size = log.sizes[index]
+	for index, file := range l.files {
+		result[index].size = l.sizes[index]
 		if file == nil || file.Fd() == vfs.InvalidFd {
 			continue
 		}
@@ -41,8 +41,8 @@ func (log *Log) buildManifest() (manifest, error) {
 	return result, nil
 }
 
-func (entries *manifest) encode(destination []byte) {
-	for index, entry := range entries {
+func (m *manifest) encode(destination []byte) {
+	for index, entry := range m {
 		data := destination[index*manifestEntrySize:]
 		binary.LittleEndian.PutUint64(data, entry.identity.inode)
 		binary.LittleEndian.PutUint64(data[8:], uint64(entry.identity.birthTime))
@@ -50,10 +50,10 @@ func (entries *manifest) encode(destination []byte) {
 	}
 }
 
-func (entries *manifest) decode(source []byte) {
-	for index := range entries {
+func (m *manifest) decode(source []byte) {
+	for index := range m {
 		data := source[index*manifestEntrySize:]
-		entries[index].identity = fileIdentity{binary.LittleEndian.Uint64(data), int64(binary.LittleEndian.Uint64(data[8:]))}
-		entries[index].size = int64(binary.LittleEndian.Uint64(data[16:]))
+		m[index].identity = fileIdentity{binary.LittleEndian.Uint64(data), int64(binary.LittleEndian.Uint64(data[8:]))}
+		m[index].size = int64(binary.LittleEndian.Uint64(data[16:]))
 	}
 }

@@ -38,8 +38,8 @@ type generationContent struct {
 	lastBatch batchID // zero if the file has no complete snapshot
 }
 
-func (log *Log) recoverRecords() (Recovery, error) {
-	names, err := log.fileSystem.List(log.directory)
+func (l *Log) recoverRecords() (Recovery, error) {
+	names, err := l.fileSystem.List(l.directory)
 	if err != nil {
 		return Recovery{}, err
 	}
@@ -49,17 +49,17 @@ func (log *Log) recoverRecords() (Recovery, error) {
 		if !slices.Contains(names, name) {
 			continue
 		}
-		if sectors[index], err = log.readSectors(index); err != nil {
+		if sectors[index], err = l.readSectors(index); err != nil {
 			return Recovery{}, fmt.Errorf("%s: %w", name, err)
 		}
 		if content := readGeneration(sectors[index]); content.lastBatch.generation > newest.lastBatch.generation {
-			newest, log.activeIndex = content, index
+			newest, l.activeIndex = content, index
 		}
 		for _, current := range sectors[index] {
-			log.lastBatch.generation = max(log.lastBatch.generation, current.generation)
+			l.lastBatch.generation = max(l.lastBatch.generation, current.generation)
 		}
 	}
-	current, err := log.buildManifest()
+	current, err := l.buildManifest()
 	if err != nil {
 		return Recovery{}, err
 	}
@@ -68,7 +68,7 @@ func (log *Log) recoverRecords() (Recovery, error) {
 	switch {
 	case slices.Contains(names, repairMarkerName):
 		recovery.Sign, recovery.Detail = SignUnfinishedRepair, "the repair of a missing, damaged or copied log was interrupted"
-	case log.sizes == [2]int64{}:
+	case l.sizes == [2]int64{}:
 		recovery.Sign, recovery.Detail = SignEmpty, "the log files are missing or empty"
 	case damage != "":
 		recovery.Sign, recovery.Detail = SignDamaged, damage
@@ -76,15 +76,15 @@ func (log *Log) recoverRecords() (Recovery, error) {
 		recovery.Sign, recovery.Detail = compareManifests(newest.manifest, current)
 		recovery.TornTail = isTorn
 	}
-	log.needsRepair = recovery.Sign != SignNone
+	l.needsRepair = recovery.Sign != SignNone
 	return recovery, nil
 }
 
-func (log *Log) readSectors(index int) ([]sector, error) {
-	if err := log.openFile(index); err != nil {
+func (l *Log) readSectors(index int) ([]sector, error) {
+	if err := l.openFile(index); err != nil {
 		return nil, err
 	}
-	file := log.files[index]
+	file := l.files[index]
 	// A killed process may have left a snapshot only in the page cache. It must
 	// be durable before the next compaction overwrites its predecessor.
 	if err := file.SyncData(); err != nil {
@@ -97,7 +97,7 @@ func (log *Log) readSectors(index int) ([]sector, error) {
 	if info.Size() > maxFileSize {
 		return nil, fmt.Errorf("size of %d bytes exceeds the limit of %d", info.Size(), maxFileSize)
 	}
-	log.sizes[index] = info.Size()
+	l.sizes[index] = info.Size()
 	content := make([]byte, info.Size())
 	if _, err := io.ReadFull(io.NewSectionReader(file, 0, info.Size()), content); err != nil {
 		return nil, err
@@ -143,8 +143,15 @@ func findDamage(sectors [2][]sector, lastBatch batchID) (damage string, isTorn b
 			case current.sequence == 0 || current.batchID == batchID{lastBatch.generation, lastBatch.sequence + 1}:
 				isTorn = true
 			default:
-				return fmt.Sprintf("%s holds batch %d of generation %d at offset %d, but the readable log ends at batch %d of generation %d",
-					name, current.sequence, current.generation, index*sectorSize, lastBatch.sequence, lastBatch.generation), false
+				return fmt.Sprintf(
+					"%s holds batch %d of generation %d at offset %d, but the readable log ends at batch %d of generation %d",
+					name,
+					current.sequence,
+					current.generation,
+					index*sectorSize,
+					lastBatch.sequence,
+					lastBatch.generation,
+				), false
 			}
 		}
 	}

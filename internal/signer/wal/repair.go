@@ -12,8 +12,8 @@ import (
 // repairFiles replaces a missing, damaged or copied log with snapshot. A crash
 // at any point leaves either a restore sign or the complete snapshot, and the
 // recovered records stay readable until the snapshot is durable.
-func (log *Log) repairFiles(snapshot [][]byte) error {
-	marker, err := log.fileSystem.Create(log.getPath(repairMarkerName), vfs.WriteCategoryUnspecified)
+func (l *Log) repairFiles(snapshot [][]byte) error {
+	marker, err := l.fileSystem.Create(l.getPath(repairMarkerName), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return fmt.Errorf("create repair marker: %w", err)
 	}
@@ -21,49 +21,49 @@ func (log *Log) repairFiles(snapshot [][]byte) error {
 		return fmt.Errorf("sync repair marker: %w", err)
 	}
 	// Open may have created the directory itself.
-	if err := durable.SyncDirectory(log.fileSystem, log.fileSystem.PathDir(log.directory)); err != nil {
+	if err := durable.SyncDirectory(l.fileSystem, l.fileSystem.PathDir(l.directory)); err != nil {
 		return err
 	}
-	if err := durable.SyncDirectory(log.fileSystem, log.directory); err != nil {
+	if err := durable.SyncDirectory(l.fileSystem, l.directory); err != nil {
 		return err
 	}
-	for index := range log.files {
-		if log.files[index] == nil {
-			if err := log.openFile(index); err != nil {
+	for index := range l.files {
+		if l.files[index] == nil {
+			if err := l.openFile(index); err != nil {
 				return err
 			}
 		}
 	}
-	if err := log.clearInactiveFile(); err != nil {
+	if err := l.clearInactiveFile(); err != nil {
 		return err
 	}
-	if err := durable.SyncDirectory(log.fileSystem, log.directory); err != nil {
+	if err := durable.SyncDirectory(l.fileSystem, l.directory); err != nil {
 		return err
 	}
-	if err := log.writeSnapshot(snapshot); err != nil {
+	if err := l.writeSnapshot(snapshot); err != nil {
 		return err
 	}
-	if err := log.clearInactiveFile(); err != nil {
+	if err := l.clearInactiveFile(); err != nil {
 		return err
 	}
-	if err := log.fileSystem.Remove(log.getPath(repairMarkerName)); err != nil {
+	if err := l.fileSystem.Remove(l.getPath(repairMarkerName)); err != nil {
 		return fmt.Errorf("remove repair marker: %w", err)
 	}
-	log.needsRepair = false
-	return durable.SyncDirectory(log.fileSystem, log.directory)
+	l.needsRepair = false
+	return durable.SyncDirectory(l.fileSystem, l.directory)
 }
 
-func (log *Log) clearInactiveFile() error {
-	index := 1 - log.activeIndex
-	wholeSectors := (log.sizes[index] + sectorSize - 1) / sectorSize * sectorSize
-	return log.fillWithZeros(index, 0, max(wholeSectors, minFileSize))
+func (l *Log) clearInactiveFile() error {
+	index := 1 - l.activeIndex
+	wholeSectors := (l.sizes[index] + sectorSize - 1) / sectorSize * sectorSize
+	return l.fillWithZeros(index, 0, max(wholeSectors, minFileSize))
 }
 
-func (log *Log) openFile(index int) error {
-	file, err := log.fileSystem.OpenReadWrite(log.getPath(fileNames[index]), vfs.WriteCategoryUnspecified)
+func (l *Log) openFile(index int) error {
+	file, err := l.fileSystem.OpenReadWrite(l.getPath(fileNames[index]), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return fmt.Errorf("open %s: %w", fileNames[index], err)
 	}
-	log.files[index] = file
+	l.files[index] = file
 	return nil
 }

@@ -1,0 +1,59 @@
+package registry
+
+import (
+	"encoding/json"
+	"fmt"
+
+	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/configfile"
+)
+
+// FormatVersion is the version of the registry's JSON form.
+const FormatVersion = 2
+
+// Decode reads and validates a stored registry of any version up to FormatVersion.
+func Decode(text []byte) (*Registry, error) {
+	var header struct{ Version int }
+	if err := json.Unmarshal(text, &header); err != nil {
+		return nil, fmt.Errorf("decode registry: %w", err)
+	}
+	decoded := &Registry{}
+	var err error
+	switch header.Version {
+	case 1:
+		decoded, err = decodeVersion1(text)
+	case FormatVersion:
+		err = configfile.DecodeJSON(text, decoded)
+	default:
+		err = fmt.Errorf("registry has format version %d, expected 1 to %d", header.Version, FormatVersion)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return decoded, decoded.Validate()
+}
+
+// decodeVersion1 converts a registry that identifies keys by their public key alone.
+func decodeVersion1(text []byte) (*Registry, error) {
+	var stored struct {
+		Registry
+		Keys        map[chain.PublicKey]Key `json:"keys"`
+		Attachments map[string]struct {
+			Attachment
+			Key chain.PublicKey `json:"key"`
+		} `json:"attachments"`
+	}
+	if err := json.Unmarshal(text, &stored); err != nil {
+		return nil, fmt.Errorf("decode registry of version 1: %w", err)
+	}
+	converted := stored.NewChange()
+	converted.Credentials = stored.Credentials
+	for _, key := range stored.Keys {
+		converted.Keys[key.ID()] = key
+	}
+	for id, entry := range stored.Attachments {
+		entry.Attachment.Key = stored.Keys[entry.Key].ID()
+		converted.Attachments[id] = entry.Attachment
+	}
+	return converted, nil
+}
