@@ -33,6 +33,10 @@ linters:
           files:
             - "**/internal/chain/**"
             - "**/internal/consensus/**"
+            - "**/internal/node/core/**"
+            - "**/internal/signer/lease/**"
+            - "**/internal/signer/proof/**"
+            - "**/internal/signer/safety/**"
             - "**/internal/signer/protocol/**"
             - "**/internal/signer/protection/**"
             - "**/internal/signer/replication/**"
@@ -43,6 +47,10 @@ linters:
           allow:
             - github.com/haltsafe/haltsafe/internal/chain
             - github.com/haltsafe/haltsafe/internal/signature
+            - github.com/haltsafe/haltsafe/internal/consensus
+            - github.com/haltsafe/haltsafe/internal/signer/lease
+            - github.com/haltsafe/haltsafe/internal/signer/proof
+            - github.com/haltsafe/haltsafe/internal/signer/safety
             - github.com/haltsafe/haltsafe/internal/signer/migration
             - github.com/haltsafe/haltsafe/internal/signer/protection
             - github.com/haltsafe/haltsafe/internal/signer/protocol
@@ -66,7 +74,7 @@ linters:
         processes-are-imported-only-from-above:
           files: ["**/internal/**", "**/client/**", "!**/internal/cli/**", "!**/internal/testnet/**", "!$test"]
           deny:
-            - {pkg: github.com/haltsafe/haltsafe/internal/node, desc: only cli and testnet wire processes}
+            - {pkg: github.com/haltsafe/haltsafe/internal/node$, desc: only cli and testnet wire processes}
             - {pkg: github.com/haltsafe/haltsafe/internal/signer/admin, desc: only cli and testnet wire processes}
             - {pkg: github.com/haltsafe/haltsafe/internal/signer/server, desc: only cli and testnet wire processes}
         only-cli-and-tests-import-testnet:

@@ -146,7 +146,7 @@ func (application *Application) CheckTransactions(transactions [][]byte) []fastp
 	}
 	application.mutex.RUnlock()
 
-	codes := computeStaticCodes(domain, unverified)
+	codes := computeStaticCodes(domain, unverified, unlimitedBadSignatures)
 	for index := range admissions {
 		if admissions[index].Code == transaction.CodeOK {
 			admissions[index].Code, codes = codes[0], codes[1:]
@@ -174,6 +174,9 @@ func (application *Application) PreverifyBlock(blockHash []byte, transactions []
 
 // FinalizeBlock executes a block. Its TxResults are shared and must not be modified.
 func (application *Application) FinalizeBlock(_ context.Context, request *abcitypes.RequestFinalizeBlock) (*abcitypes.ResponseFinalizeBlock, error) {
+	if application.rules == chain.RulesV1 {
+		return application.executeBlock(request, computeStaticCodes(application.getDomain(), request.Txs, unlimitedBadSignatures))
+	}
 	return application.executeBlock(request, application.preverifier.takeCodes(application.getDomain(), request.Hash, request.Txs))
 }
 

@@ -56,8 +56,12 @@ func (state *state) executeTransaction(encoded []byte) uint32 {
 	}
 	sender := transaction.DeriveAddress(decoded.SenderKey)
 	position, found := state.accounts.Find(sender[:])
-	if !found {
+	switch {
+	case !found && state.Rules == chain.RulesV1:
 		return transaction.CodeInsufficientFunds
+	case !found:
+		// No nonce is used up, so this must not look like a final failure.
+		return transaction.CodeUnknownSender
 	}
 	account := accountValue(state.accounts.Modify(position))
 	switch {

@@ -202,7 +202,7 @@ func benchmarkBlocks(b *testing.B, genesis GenesisState, blocks [][][]byte, isCe
 		b.StartTimer()
 		codes := make([]uint32, len(request.Txs))
 		if !isCertified {
-			codes = computeStaticCodes(testDomain, request.Txs)
+			codes = computeStaticCodes(testDomain, request.Txs, unlimitedBadSignatures)
 		}
 		response, err := chain.executeBlock(request, codes)
 		require.NoError(b, err)

@@ -2,6 +2,7 @@ package app
 
 import (
 	"bytes"
+	"math"
 	"runtime"
 	"slices"
 	"sync"
@@ -19,6 +20,10 @@ const (
 	// maxPreverifiedBlocks bounds the verdicts kept for undecided proposals.
 	// The oldest is dropped, and verified again if it is decided.
 	maxPreverifiedBlocks = 4
+	// maxBadSignatures ends the execution of a block, from rules version 2 on. Only a faulty proposer
+	// includes any, and finding each costs up to a whole batch.
+	maxBadSignatures       = 4
+	unlimitedBadSignatures = math.MaxInt
 )
 
 // checkEncoding runs the checks that come before the signature.
@@ -34,11 +39,24 @@ func checkEncoding(domain *transaction.Domain, encoded []byte) (senderKey [32]by
 }
 
 // computeStaticCodes returns, for each transaction, the result of every check
-// that needs no state: encoding, chain and signature.
-func computeStaticCodes(domain transaction.Domain, transactions [][]byte) []uint32 {
+// that needs no state: encoding, chain and signature. Those after the first
+// badSignatureLimit bad signatures get CodeNotExecuted.
+func computeStaticCodes(domain transaction.Domain, transactions [][]byte, badSignatureLimit int) []uint32 {
+	codes, badSignatureCount := verifyBatches(domain, transactions, badSignatureLimit), 0
+	for index, code := range codes {
+		if badSignatureCount == badSignatureLimit {
+			codes[index] = transaction.CodeNotExecuted
+		} else if code == transaction.CodeBadSignature {
+			badSignatureCount++
+		}
+	}
+	return codes
+}
+
+func verifyBatches(domain transaction.Domain, transactions [][]byte, badSignatureLimit int) []uint32 {
 	codes := make([]uint32, len(transactions))
 	if len(transactions) <= maxBatchSize {
-		verifyBatch(&domain, transactions, codes)
+		verifyBatch(&domain, transactions, codes, badSignatureLimit)
 		return codes
 	}
 	var group errgroup.Group
@@ -48,7 +66,7 @@ func computeStaticCodes(domain transaction.Domain, transactions [][]byte) []uint
 	for batchIndex := range batchCount {
 		start, end := batchIndex*len(codes)/batchCount, (batchIndex+1)*len(codes)/batchCount
 		group.Go(func() error {
-			verifyBatch(&domain, transactions[start:end], codes[start:end])
+			verifyBatch(&domain, transactions[start:end], codes[start:end], badSignatureLimit)
 			return nil
 		})
 	}
@@ -56,8 +74,9 @@ func computeStaticCodes(domain transaction.Domain, transactions [][]byte) []uint
 	return codes
 }
 
-func verifyBatch(domain *transaction.Domain, transactions [][]byte, codes []uint32) {
+func verifyBatch(domain *transaction.Domain, transactions [][]byte, codes []uint32, badSignatureLimit int) {
 	batch := signature.NewBatch(len(transactions))
+	batch.LimitFailures(badSignatureLimit)
 	for index, encoded := range transactions {
 		var senderKey [32]byte
 		if senderKey, codes[index] = checkEncoding(domain, encoded); codes[index] == transaction.CodeOK {
@@ -82,7 +101,8 @@ func verifyBatch(domain *transaction.Domain, transactions [][]byte, codes []uint
 func recoverStaticCodes(finalCodes []uint32) []uint32 {
 	codes := make([]uint32, len(finalCodes))
 	for index, code := range finalCodes {
-		if code == transaction.CodeMalformed || code == transaction.CodeWrongChain || code == transaction.CodeBadSignature {
+		switch code {
+		case transaction.CodeMalformed, transaction.CodeWrongChain, transaction.CodeBadSignature, transaction.CodeNotExecuted:
 			codes[index] = code
 		}
 	}
@@ -119,14 +139,14 @@ func (preverifier *preverifier) startBlock(domain transaction.Domain, hash []byt
 	if len(preverifier.blocks) == maxPreverifiedBlocks {
 		preverifier.blocks = slices.Delete(preverifier.blocks, 0, 1)
 	}
-	getCodes := sync.OnceValue(func() []uint32 { return computeStaticCodes(domain, transactions) })
+	getCodes := sync.OnceValue(func() []uint32 { return computeStaticCodes(domain, transactions, maxBadSignatures) })
 	preverifier.blocks = append(preverifier.blocks, preverifiedBlock{bytes.Clone(hash), transactions, getCodes})
 	go getCodes()
 }
 
 // takeCodes returns the static codes of a decided block, computed now unless startBlock did.
 func (preverifier *preverifier) takeCodes(domain transaction.Domain, hash []byte, transactions [][]byte) []uint32 {
-	getCodes := func() []uint32 { return computeStaticCodes(domain, transactions) }
+	getCodes := func() []uint32 { return computeStaticCodes(domain, transactions, maxBadSignatures) }
 	preverifier.mutex.Lock()
 	if index := preverifier.findBlock(hash, transactions); index >= 0 {
 		getCodes = preverifier.blocks[index].getCodes

@@ -8,6 +8,7 @@ package signature
 import (
 	cryptorand "crypto/rand"
 	"crypto/sha512"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -71,6 +72,8 @@ type Batch struct {
 	terms           []term
 	multiplier      multiplier
 	bisectionBudget int
+	// remainingFailureCount is the number of further invalid signatures after which the search ends.
+	remainingFailureCount int
 }
 
 var batchPool = sync.Pool{New: func() any {
@@ -84,8 +87,12 @@ func NewBatch(capacity int) *Batch {
 	batch := batchPool.Get().(*Batch)
 	batch.entries, batch.commitmentXs = slices.Grow(batch.entries, capacity), slices.Grow(batch.commitmentXs, capacity)
 	batch.valid = make([]bool, 0, capacity)
+	batch.remainingFailureCount = math.MaxInt
 	return batch
 }
+
+// LimitFailures bounds the cost of Verify: the verdicts after the first count false ones are arbitrary.
+func (batch *Batch) LimitFailures(count int) { batch.remainingFailureCount = count }
 
 // Add appends a signature over the concatenation of messageParts. A wrong hint makes it invalid.
 func (batch *Batch) Add(publicKey *[32]byte, signature *[64]byte, hint *Hint, messageParts ...[]byte) {
@@ -172,7 +179,7 @@ func (batch *Batch) decodePoints() {
 // bisect marks the invalid ones among entries, whose residuals add up to
 // sum. The sum is linear, so the second half's costs one subtraction.
 func (batch *Batch) bisect(entries []entry, sum extendedPoint) {
-	if sum.isSmallOrder() {
+	if batch.remainingFailureCount == 0 || sum.isSmallOrder() {
 		return
 	}
 	half := len(entries) / 2
@@ -213,7 +220,7 @@ func (batch *Batch) sumResiduals(entries []entry) extendedPoint {
 func (batch *Batch) verifySingly(entries []entry) {
 	var key, commitment, residual curve.EdwardsPoint
 	var challenge, response scalar.Scalar
-	for index := range entries {
+	for index := 0; index < len(entries) && batch.remainingFailureCount > 0; index++ {
 		entry := &entries[index]
 		// Both points are known to be on the curve, and both scalars have the right length.
 		_, _ = key.SetCompressedY((*curve.CompressedEdwardsY)(&batch.keys[entry.keyIndex].encoded))
@@ -221,6 +228,9 @@ func (batch *Batch) verifySingly(entries []entry) {
 		_, _ = challenge.SetBits(entry.challenge.Bytes())
 		_, _ = response.SetBits(entry.response.Bytes())
 		residual.TripleScalarMulBasepointVartime(&challenge, key.Neg(&key), &response, &commitment)
-		batch.valid[entry.verdictIndex] = residual.IsSmallOrder()
+		if !residual.IsSmallOrder() {
+			batch.valid[entry.verdictIndex] = false
+			batch.remainingFailureCount--
+		}
 	}
 }

@@ -26,6 +26,8 @@ const (
 	CodeBadPossessionProof
 	CodeRecipientIsValidator
 	CodeRecordFeeTooLow
+	CodeNotExecuted
+	CodeUnknownSender
 	// CodeCount is the number of result codes.
 	CodeCount
 )
@@ -52,11 +54,13 @@ var codeDescriptions = [CodeCount]string{
 	CodeBadPossessionProof:   "proof of possession is not the consensus key's signature for the sender's address",
 	CodeRecipientIsValidator: "recipient is a consensus address, which cannot spend; delegate, or pay the validator's owner",
 	CodeRecordFeeTooLow:      "transaction creates a record, and its fee is below the record_fee of the query /fees",
+	CodeNotExecuted:          "transaction follows too many bad signatures in its block; a later block may execute it",
+	CodeUnknownSender:        "sender has no account; a later block may execute the transaction once it is funded",
 }
 
 // IsFeeCharged reports whether a transaction that a block executed with code has paid its fee.
 func IsFeeCharged(code uint32) bool {
-	return code == CodeOK || code > CodeFeeTooLow && code != CodeRecordFeeTooLow
+	return code == CodeOK || code > CodeFeeTooLow && code < CodeRecordFeeTooLow
 }
 
 // DescribeCode returns the log message of a result code, empty for CodeOK.
