@@ -103,6 +103,9 @@ func (pipeline *blockPipeline) applyNextBlock(ctx context.Context) error {
 		}
 	}
 	pipeline.isCatchingUp.Store(decision.CatchingUp)
+	if !decision.CatchingUp && !pipeline.config.MayCommit(height) {
+		return errNoPeer
+	}
 	delete(pipeline.fetches, height)
 	switch err := pipeline.config.Executor.ApplyBlock(ctx, decision); {
 	case errors.Is(err, execution.ErrInvalidBlock):
@@ -123,7 +126,7 @@ func (pipeline *blockPipeline) fillPipeline(ctx context.Context, state *chain.St
 	maps.DeleteFunc(pipeline.fetches, func(height int64, _ *future[*fetchedBlock]) bool { return height <= state.Height })
 	_, peerCount := pipeline.peers.selectPeer(hasBlock(state.Height + 1))
 	depth := min(int64(peerCount*requestsPerPeer), pipeline.getMaxDepth(), maxPipelineBytes/state.Params.MaxBlockBytes)
-	for height := state.Height + 1; height <= state.Height+depth; height++ {
+	for height := state.Height + 1; height <= min(state.Height+depth, pipeline.config.HaltHeight); height++ {
 		if pipeline.fetches[height] != nil {
 			continue
 		}

@@ -30,6 +30,7 @@ func (syncer *Syncer) replacePrunedBlocks(ctx context.Context) error {
 		return err
 	}
 	if ctx.Err() == nil {
+		syncer.problem.Store(fmt.Sprintf("peers have pruned block %d: %v", height+1, err))
 		syncer.config.Logger.Warn("peer has pruned the next block", "peer", peer, "height", height, "error", err)
 	}
 	syncer.peers.suspend(peer, longSuspension)
@@ -92,7 +93,7 @@ func (syncer *Syncer) fetchSnapshotList(ctx context.Context, peer p2p.ID, minHei
 		if err := snapshot.Unmarshal(encoded); err != nil {
 			return nil, fmt.Errorf("decode snapshot description: %w", err)
 		}
-		if int64(snapshot.Height) >= minHeight {
+		if int64(snapshot.Height) >= minHeight && int64(snapshot.Height) <= syncer.config.HaltHeight {
 			snapshots = append(snapshots, snapshot)
 		}
 	}

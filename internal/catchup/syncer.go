@@ -4,10 +4,12 @@
 package catchup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"sync/atomic"
 	"time"
 
@@ -53,6 +55,10 @@ type Config struct {
 	MaxBacklogBytes int64
 	// Standby makes the node yield busy peers to other nodes, since its key's primary may be catching up too.
 	Standby bool
+	// HaltHeight, if not zero, is the last height to fetch.
+	HaltHeight int64
+	// MayCommit, if set, must allow a block that has no known successor. It must not block.
+	MayCommit func(height int64) bool
 }
 
 // Syncer fetches and serves blocks and snapshots.
@@ -62,12 +68,17 @@ type Syncer struct {
 	client       *client
 	server       *server
 	isCatchingUp atomic.Bool
+	problem      atomic.Value
 	// nextSkipTime is the earliest time of the next attempt to skip a backlog.
 	nextSkipTime time.Time
 }
 
 // New registers the catch-up channels, so it must precede the host's Run.
 func New(config Config) *Syncer {
+	config.HaltHeight = cmp.Or(config.HaltHeight, math.MaxInt64)
+	if config.MayCommit == nil {
+		config.MayCommit = func(int64) bool { return true }
+	}
 	peers := newPeerTable()
 	syncer := &Syncer{config: config, peers: peers, client: newClient(config.Host, peers), server: newServer(config)}
 	config.Host.Register(requestChannel, p2p.Limits{
@@ -90,6 +101,12 @@ func (syncer *Syncer) SetPeerHeight(peer p2p.ID, height int64) { syncer.peers.se
 
 // IsCatchingUp reports whether the node holds proof of a commit that it has not applied yet.
 func (syncer *Syncer) IsCatchingUp() bool { return syncer.isCatchingUp.Load() }
+
+// GetProblem returns why the node cannot advance, with the remedy, or an empty string.
+func (syncer *Syncer) GetProblem() string {
+	problem, _ := syncer.problem.Load().(string)
+	return problem
+}
 
 // Run works until ctx ends. It returns an error only if the node cannot continue.
 func (syncer *Syncer) Run(ctx context.Context) error {
@@ -123,6 +140,8 @@ func (syncer *Syncer) followPeers(ctx context.Context) error {
 			case <-ctx.Done():
 			case <-time.After(retryInterval):
 			}
+		} else {
+			syncer.problem.Store("")
 		}
 	}
 }
@@ -133,7 +152,7 @@ func (syncer *Syncer) waitUntilBehind(ctx context.Context) error {
 	var graceHeight int64
 	for ctx.Err() == nil {
 		height := syncer.getHeight()
-		switch lag := syncer.peers.getMaxHeight() - height; {
+		switch lag := min(syncer.peers.getMaxHeight(), syncer.config.HaltHeight) - height; {
 		case lag >= 2:
 			return nil
 		case lag < 1:

@@ -61,12 +61,10 @@ func (executor *Executor) ApplyBlock(ctx context.Context, decision Decision) err
 		return fmt.Errorf("%w: %w", ErrInvalidBlock, err)
 	}
 	// Cancellation between FinalizeBlock and Commit would leave the application in mid-block.
-	committed, err := executor.commitBlock(context.WithoutCancel(ctx), state, decision, hashes)
-	if err != nil {
+	if err := executor.commitBlock(context.WithoutCancel(ctx), state, decision, hashes); err != nil {
 		executor.failure = fmt.Errorf("apply block %d: %w", block.Header.Height, err)
 		return executor.failure
 	}
-	executor.publishCommit(committed)
 	return nil
 }
 
@@ -79,33 +77,39 @@ func hasDiverged(state *chain.State, block *chain.Block, id chain.BlockID) bool 
 
 // commitBlock makes the block durable before the application's state is, so that the application is
 // never ahead of the store and a restart can always replay.
-func (executor *Executor) commitBlock(ctx context.Context, state *chain.State, decision Decision, hashes []chain.Hash) (*Committed, error) {
+func (executor *Executor) commitBlock(ctx context.Context, state *chain.State, decision Decision, hashes []chain.Hash) error {
 	response, err := executor.finalizeBlock(ctx, state, decision.Block, decision.ID, decision.CertifiedCodes)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	next, err := state.Advance(decision.Block, decision.ID, response, computeResultsHash(response.TxResults))
 	if err != nil {
-		return nil, err
+		return err
 	}
 	err = executor.config.Store.CommitBlock(store.Entry{
 		Block: decision.Block, Encoded: decision.Encoded, Commit: decision.Commit, TransactionHashes: hashes, Results: response, State: next,
 		DeferSync: decision.CatchingUp && executor.hasCheckpointBarrier,
 	})
 	if err != nil {
-		return nil, err
+		return err
 	}
+	unlockMempool := executor.config.LockMempool()
+	defer unlockMempool()
 	commitResponse, err := executor.config.Application.Commit(ctx, &abci.RequestCommit{})
 	if err != nil {
-		return nil, fmt.Errorf("application's Commit: %w", err)
+		return fmt.Errorf("application's Commit: %w", err)
 	}
 	if window := executor.config.RetainBlocks; window > 0 {
 		err = executor.config.Store.Prune(min(commitResponse.RetainHeight, next.Height-window+1))
 	}
-	return &Committed{
+	if err != nil {
+		return err
+	}
+	executor.publishCommit(&Committed{
 		State: next, Commit: decision.Commit, ID: decision.ID, Block: decision.Block, Results: response,
-		TransactionHashes: hashes, CatchingUp: decision.CatchingUp,
-	}, err
+		PreviousState: state, TransactionHashes: hashes, CatchingUp: decision.CatchingUp,
+	})
+	return nil
 }
 
 func (executor *Executor) setApplicationRules(rules chain.RulesVersion) {

@@ -37,6 +37,8 @@ type Config struct {
 	// OnCommit, if set, is called once per applied block, in order, while the executor is locked.
 	// It may call only State, LastCommit and the Submit methods. Open does not call it.
 	OnCommit func(*Committed)
+	// LockMempool, if set, suspends CheckTx from before the application's Commit until OnCommit has returned.
+	LockMempool func() (unlock func())
 }
 
 // Committed describes a block that is stored and executed, or a restored snapshot.
@@ -44,7 +46,8 @@ type Committed struct {
 	State  *chain.State
 	Commit *chain.VoteGroup
 	ID     chain.BlockID
-	// Block, Results and TransactionHashes are nil for a snapshot.
+	// PreviousState, Block, Results and TransactionHashes are nil for a snapshot.
+	PreviousState     *chain.State
 	Block             *chain.Block
 	Results           *abci.ResponseFinalizeBlock
 	TransactionHashes []chain.Hash
@@ -72,6 +75,9 @@ type Executor struct {
 func Open(ctx context.Context, config Config) (*Executor, error) {
 	if config.Logger == nil {
 		config.Logger = slog.New(slog.DiscardHandler)
+	}
+	if config.LockMempool == nil {
+		config.LockMempool = func() func() { return func() {} }
 	}
 	executor := &Executor{config: config, pool: newPool()}
 	if application, supported := config.Application.(fastpath.Checkpointer); supported {

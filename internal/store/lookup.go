@@ -56,6 +56,31 @@ func (store *Store) FindTransaction(hash chain.Hash) (foundHeight int64, foundIn
 	return foundHeight, foundIndex, err
 }
 
+// Location is one occurrence of a transaction.
+type Location struct {
+	Height int64
+	Index  int
+}
+
+// FindTransactions returns every occurrence of the transaction with hash in the retained blocks, oldest first.
+func (store *Store) FindTransactions(hash chain.Hash) ([]Location, error) {
+	var locations []Location
+	err := store.visitCandidateHeights(hash, func(height int64) (bool, error) {
+		block, _, err := store.LoadBlock(height)
+		if err != nil {
+			return false, err
+		}
+		for index, candidate := range slices.Backward(chain.HashEachTransaction(block.Transactions)) {
+			if candidate == hash {
+				locations = append(locations, Location{height, index})
+			}
+		}
+		return false, nil
+	})
+	slices.Reverse(locations)
+	return locations, err
+}
+
 // visitCandidateHeights visits the retained heights that may hold hash, newest first, until visit returns true.
 func (store *Store) visitCandidateHeights(hash chain.Hash, visit func(height int64) (bool, error)) error {
 	store.mutex.RLock()
