@@ -43,8 +43,10 @@ type ClaimSignature struct {
 type Claim struct {
 	Validator PublicKey `json:"validator"`
 	// Sequence is one more than that of the predecessor, and 1 in a validator's first claim.
-	Sequence   uint64           `json:"sequence"`
-	ClusterID  Hash             `json:"cluster_id"`
+	Sequence  uint64 `json:"sequence"`
+	ClusterID Hash   `json:"cluster_id"`
+	// OperatorID is shared by all clusters of one operator. Zero stands for ClusterID.
+	OperatorID Hash             `json:"operator_id,omitzero"`
 	Members    []ClaimMember    `json:"members"`
 	Signatures []ClaimSignature `json:"signatures,omitempty"`
 }
@@ -66,6 +68,22 @@ func (claim *Claim) GetSequence() uint64 {
 	return claim.Sequence
 }
 
+// GetOperatorID returns the ID of the operator whose cluster the claim names.
+func (claim *Claim) GetOperatorID() Hash { return cmp.Or(claim.OperatorID, claim.ClusterID) }
+
+// ChooseOperatorID returns the OperatorID of a claim for clusterID that succeeds predecessor, which may be nil.
+// Unless the cluster has a configured operator ID, the key stays with its operator.
+func ChooseOperatorID(rules RulesVersion, predecessor *Claim, clusterID, configured Hash) Hash {
+	operatorID := configured
+	if operatorID.IsZero() && predecessor != nil {
+		operatorID = predecessor.GetOperatorID()
+	}
+	if rules < RulesV2 || operatorID == clusterID {
+		return Hash{}
+	}
+	return operatorID
+}
+
 // GetMember returns the member at index, or the zero member if there is none.
 func (claim *Claim) GetMember(index int) ClaimMember {
 	if claim == nil || index < 0 || index >= len(claim.Members) {
@@ -82,7 +100,8 @@ func (claim *Claim) IsBound() bool {
 // HasSameContent reports whether the claims differ at most in their signatures. Nil equals no claim.
 func (claim *Claim) HasSameContent(other *Claim) bool {
 	return claim != nil && other != nil && claim.Validator == other.Validator && claim.Sequence == other.Sequence &&
-		claim.ClusterID == other.ClusterID && slices.Equal(claim.Members, other.Members)
+		claim.ClusterID == other.ClusterID && claim.OperatorID == other.OperatorID &&
+		slices.Equal(claim.Members, other.Members)
 }
 
 // IsAuthority reports whether a signature by key counts for the successor of predecessor.
@@ -187,6 +206,9 @@ func (claim *Claim) ToProto() *chainpb.Claim {
 		return nil
 	}
 	wire := &chainpb.Claim{Validator: claim.Validator[:], Sequence: claim.Sequence, ClusterId: claim.ClusterID[:]}
+	if !claim.OperatorID.IsZero() {
+		wire.OperatorId = claim.OperatorID[:]
+	}
 	for _, member := range claim.Members {
 		wire.Members = append(wire.Members, &chainpb.ClaimMember{
 			ReplicaKey: member.ReplicaKey[:], Identity: member.Identity[:],
@@ -205,6 +227,9 @@ func ClaimFromProto(wire *chainpb.Claim) (*Claim, error) {
 	errs := []error{
 		CopyExact("claim validator", claim.Validator[:], wire.GetValidator()),
 		CopyExact("claim cluster ID", claim.ClusterID[:], wire.GetClusterId()),
+	}
+	if len(wire.GetOperatorId()) > 0 {
+		errs = append(errs, CopyExact("claim operator ID", claim.OperatorID[:], wire.GetOperatorId()))
 	}
 	for _, entry := range wire.GetMembers() {
 		member := ClaimMember{Incarnation: Incarnation{entry.GetIncarnationCounter(), entry.GetIncarnationRandom()}}

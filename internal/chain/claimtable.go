@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"iter"
 	"maps"
 	"slices"
 
@@ -70,6 +71,9 @@ func sealClaimTable(entries map[PublicKey]ClaimEntry) *ClaimTable {
 // Get returns the entry of validator, which is zero if it has never claimed.
 func (table *ClaimTable) Get(validator PublicKey) ClaimEntry { return table.entries[validator] }
 
+// ListValidators yields every key that has claimed, in no particular order.
+func (table *ClaimTable) ListValidators() iter.Seq[PublicKey] { return maps.Keys(table.entries) }
+
 // Hash commits to every entry.
 func (table *ClaimTable) Hash() Hash { return table.hash }
 
@@ -116,6 +120,9 @@ func (state *State) checkSuccession(entry ClaimEntry, claim *Claim) error {
 	}
 	if expected := entry.Latest.GetSequence() + 1; claim.Sequence != expected {
 		return fmt.Errorf("%w: validator %v has sequence %d, expected %d", ErrStaleClaim, address, claim.Sequence, expected)
+	}
+	if !claim.OperatorID.IsZero() && state.Rules < RulesV2 {
+		return fmt.Errorf("claim of validator %v has an operator ID, which needs rules version %d", address, RulesV2)
 	}
 	if entry.EffectiveHeight > state.Height+1 {
 		return fmt.Errorf("latest claim of validator %v is not in force before height %d", address, entry.EffectiveHeight)

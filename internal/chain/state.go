@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"hash"
+	"io"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
@@ -64,17 +64,17 @@ func (state *State) setTrailingFields(wire *chainpb.State) *chainpb.State {
 	return wire
 }
 
-// hashWithoutClaims writes the marshaled ToProto without its claims, from the cached encoding of each validator set.
-func (state *State) hashWithoutClaims(digest hash.Hash) {
-	digest.Write(MustMarshal(state.setLeadingFields(&chainpb.State{})))
+// writeWithoutClaims writes the marshaled ToProto without its claims, from the cached encoding of each validator set.
+func (state *State) writeWithoutClaims(writer io.Writer) {
+	_, _ = writer.Write(MustMarshal(state.setLeadingFields(&chainpb.State{})))
 	for offset, set := range []*ValidatorSet{state.LastValidators, state.Validators, state.NextValidators} {
 		if set != nil {
 			tag := protowire.AppendTag(nil, lastValidatorsField+protowire.Number(offset), protowire.BytesType)
-			digest.Write(protowire.AppendVarint(tag, uint64(len(set.getEncoding()))))
-			digest.Write(set.getEncoding())
+			_, _ = writer.Write(protowire.AppendVarint(tag, uint64(len(set.getEncoding()))))
+			_, _ = writer.Write(set.getEncoding())
 		}
 	}
-	digest.Write(MustMarshal(state.setTrailingFields(&chainpb.State{})))
+	_, _ = writer.Write(MustMarshal(state.setTrailingFields(&chainpb.State{})))
 }
 
 // StateFromProto checks the structure of a wire state and converts it.

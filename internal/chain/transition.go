@@ -1,12 +1,9 @@
 package chain
 
 import (
-	"crypto/sha256"
 	"fmt"
 
 	abci "github.com/cometbft/cometbft/abci/types"
-
-	"github.com/haltsafe/haltsafe/internal/chain/chainpb"
 )
 
 // Advance returns the state after the valid block with ID id, for which the application returned
@@ -45,23 +42,4 @@ func ValidatorsFromABCI(updates []abci.ValidatorUpdate) ([]Validator, error) {
 		validator.Address, validator.Power = validator.PublicKey.Address(), update.Power
 	}
 	return validators, nil
-}
-
-// ComputeConsensusHash returns the ConsensusHash of the block after state. It covers all that no
-// other header field does: the whole engine state with proposer priorities, the block's claims, and
-// the round and block ID of its last commit. One verified header therefore authenticates a snapshot.
-func (state *State) ComputeConsensusHash(lastCommit *VoteGroup, claims []*Claim) Hash {
-	block := &chainpb.Block{}
-	if lastCommit != nil {
-		block.LastCommit = &chainpb.VoteGroup{Message: lastCommit.Message.ToProto()}
-	}
-	for _, claim := range claims {
-		block.Claims = append(block.Claims, claim.ToProto())
-	}
-	claimsHash, blockHash := state.Claims.Hash(), sha256.Sum256(MustMarshal(block))
-	digest := sha256.New()
-	digest.Write(claimsHash[:])
-	digest.Write(blockHash[:])
-	state.hashWithoutClaims(digest)
-	return Hash(digest.Sum(nil))
 }

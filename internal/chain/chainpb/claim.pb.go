@@ -142,12 +142,14 @@ func (x *ClaimSignature) GetSignature() []byte {
 }
 
 type Claim struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Validator     []byte                 `protobuf:"bytes,1,opt,name=validator,proto3" json:"validator,omitempty"`
-	Sequence      uint64                 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	ClusterId     []byte                 `protobuf:"bytes,3,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
-	Members       []*ClaimMember         `protobuf:"bytes,4,rep,name=members,proto3" json:"members,omitempty"`
-	Signatures    []*ClaimSignature      `protobuf:"bytes,5,rep,name=signatures,proto3" json:"signatures,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Validator  []byte                 `protobuf:"bytes,1,opt,name=validator,proto3" json:"validator,omitempty"`
+	Sequence   uint64                 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	ClusterId  []byte                 `protobuf:"bytes,3,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	Members    []*ClaimMember         `protobuf:"bytes,4,rep,name=members,proto3" json:"members,omitempty"`
+	Signatures []*ClaimSignature      `protobuf:"bytes,5,rep,name=signatures,proto3" json:"signatures,omitempty"`
+	// Absent if it equals cluster_id, and under rules version 1.
+	OperatorId    []byte `protobuf:"bytes,6,opt,name=operator_id,json=operatorId,proto3" json:"operator_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -213,6 +215,13 @@ func (x *Claim) GetMembers() []*ClaimMember {
 func (x *Claim) GetSignatures() []*ClaimSignature {
 	if x != nil {
 		return x.Signatures
+	}
+	return nil
+}
+
+func (x *Claim) GetOperatorId() []byte {
+	if x != nil {
+		return x.OperatorId
 	}
 	return nil
 }
@@ -334,7 +343,7 @@ const file_internal_chain_chainpb_claim_proto_rawDesc = "" +
 	"\x12incarnation_random\x18\x04 \x01(\x06R\x11incarnationRandom\"F\n" +
 	"\x0eClaimSignature\x12\x16\n" +
 	"\x06signer\x18\x01 \x01(\fR\x06signer\x12\x1c\n" +
-	"\tsignature\x18\x02 \x01(\fR\tsignature\"\xd7\x01\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignature\"\xf8\x01\n" +
 	"\x05Claim\x12\x1c\n" +
 	"\tvalidator\x18\x01 \x01(\fR\tvalidator\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x1d\n" +
@@ -343,7 +352,9 @@ const file_internal_chain_chainpb_claim_proto_rawDesc = "" +
 	"\amembers\x18\x04 \x03(\v2\x1b.haltsafe.chain.ClaimMemberR\amembers\x12>\n" +
 	"\n" +
 	"signatures\x18\x05 \x03(\v2\x1e.haltsafe.chain.ClaimSignatureR\n" +
-	"signatures\"\x99\x01\n" +
+	"signatures\x12\x1f\n" +
+	"\voperator_id\x18\x06 \x01(\fR\n" +
+	"operatorId\"\x99\x01\n" +
 	"\n" +
 	"ClaimEntry\x12-\n" +
 	"\x06latest\x18\x01 \x01(\v2\x15.haltsafe.chain.ClaimR\x06latest\x12)\n" +

@@ -10,10 +10,11 @@ import (
 )
 
 // PendingClaim is an attester's memory of an uncommitted claim that moves a key to another cluster.
+// With Sequence zero it is a FirstClaim.
 type PendingClaim struct {
 	Validator chain.Address `json:"validator"`
 	Sequence  uint64        `json:"sequence"`
-	// Target is the result of HashTarget.
+	// Target is the result of HashTarget or of NewFirstTarget.
 	Target chain.Hash `json:"target"`
 	// AskedHeight is the last height at which the attester saw the key ask for a halt proof before it stored the claim.
 	AskedHeight int64 `json:"asked_height,omitempty"`
@@ -53,6 +54,10 @@ type Memory struct {
 type Attestation struct {
 	// Challenge is the digest of the challenge, which covers the height and the nonces.
 	Challenge chain.Hash `json:"challenge"`
+	// NextValidatorsHash is that of the set of the height after the challenge's.
+	NextValidatorsHash chain.Hash `json:"next_validators_hash"`
+	// Operator is the tag of the cluster's operator ID. It is set only while the chain has no claim of the key.
+	Operator uint64 `json:"operator,omitempty"`
 	// HighMark is the highest mark in the majority: the key has signed nothing above it. LowMark is
 	// the lowest: the key will accept nothing new at or below it.
 	HighMark chain.Position `json:"high_mark"`
@@ -69,15 +74,16 @@ type Attestation struct {
 func (attestation *Attestation) SignBytes(chainID string, genesisHash chain.Hash) []byte {
 	wire := attestation.ToProto()
 	wire.Signature = nil
-	return slices.Concat(chain.NewSigningDomain("attestation/1", chainID), genesisHash[:], attestation.Challenge[:],
-		chain.MustMarshal(wire), chain.MustMarshal(PendingToProto(attestation.Pending)))
+	return slices.Concat(chain.NewSigningDomain("attestation/2", chainID), genesisHash[:], attestation.Challenge[:],
+		attestation.NextValidatorsHash[:], chain.MustMarshal(wire), chain.MustMarshal(PendingToProto(attestation.Pending)))
 }
 
-// ToProto converts all but Challenge and Pending, which a bundle holds once for many attestations.
+// ToProto converts all but Challenge, NextValidatorsHash and Pending, which many attestations share.
 func (attestation *Attestation) ToProto() *signerpb.Attestation {
 	return &signerpb.Attestation{
 		HighMark: attestation.HighMark.ToProto(), LowMark: attestation.LowMark.ToProto(), LockRound: attestation.LockRound,
 		State: uint32(attestation.States[0]), NextState: uint32(attestation.States[1]), Signature: attestation.Signature[:],
+		Operator: attestation.Operator,
 	}
 }
 
@@ -85,7 +91,7 @@ func (attestation *Attestation) ToProto() *signerpb.Attestation {
 func AttestationFromProto(wire *signerpb.Attestation, challenge chain.Hash, pending []PendingClaim) (*Attestation, error) {
 	var decoder decoder
 	attestation := &Attestation{
-		Challenge: challenge, Pending: pending, LockRound: wire.GetLockRound(),
+		Challenge: challenge, Pending: pending, LockRound: wire.GetLockRound(), Operator: wire.GetOperator(),
 		HighMark: decoder.decodePosition(wire.GetHighMark()), LowMark: decoder.decodePosition(wire.GetLowMark()),
 	}
 	for index, state := range []uint32{wire.GetState(), wire.GetNextState()} {

@@ -8,6 +8,12 @@ type View struct {
 	Round int32
 	// LastCommit is the commit of State.Height, and nil at genesis.
 	LastCommit *chain.VoteGroup
+	// LastBlock is the block at State.Height, and needs no transactions. PreviousState precedes it. Replicas accept
+	// this height only with both, which are nil at genesis and just after a snapshot.
+	LastBlock     *chain.Block
+	PreviousState *chain.State
+	// RoundCertificate opened Round, and is empty in round 0.
+	RoundCertificate chain.Certificate
 	// RecordedCommit is the LastCommit field of the block at State.Height. It may be nil.
 	RecordedCommit *chain.VoteGroup
 	// Polka is the highest polka of the current height, or nil.

@@ -142,6 +142,7 @@ type Attestation struct {
 	State         uint32                 `protobuf:"varint,4,opt,name=state,proto3" json:"state,omitempty"`
 	NextState     uint32                 `protobuf:"varint,5,opt,name=next_state,json=nextState,proto3" json:"next_state,omitempty"`
 	Signature     []byte                 `protobuf:"bytes,6,opt,name=signature,proto3" json:"signature,omitempty"`
+	Operator      uint64                 `protobuf:"fixed64,7,opt,name=operator,proto3" json:"operator,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -216,6 +217,13 @@ func (x *Attestation) GetSignature() []byte {
 		return x.Signature
 	}
 	return nil
+}
+
+func (x *Attestation) GetOperator() uint64 {
+	if x != nil {
+		return x.Operator
+	}
+	return 0
 }
 
 type Ask struct {
@@ -704,7 +712,7 @@ const file_internal_signer_protocol_signerpb_recovery_proto_rawDesc = "" +
 	"\x06target\x18\x03 \x01(\fR\x06target\x12!\n" +
 	"\fasked_height\x18\x04 \x01(\x03R\vaskedHeight\"D\n" +
 	"\vPendingList\x125\n" +
-	"\x06claims\x18\x01 \x03(\v2\x1d.haltsafe.signer.PendingClaimR\x06claims\"\xeb\x01\n" +
+	"\x06claims\x18\x01 \x03(\v2\x1d.haltsafe.signer.PendingClaimR\x06claims\"\x87\x02\n" +
 	"\vAttestation\x125\n" +
 	"\thigh_mark\x18\x01 \x01(\v2\x18.haltsafe.chain.PositionR\bhighMark\x123\n" +
 	"\blow_mark\x18\x02 \x01(\v2\x18.haltsafe.chain.PositionR\alowMark\x12\x1d\n" +
@@ -713,7 +721,8 @@ const file_internal_signer_protocol_signerpb_recovery_proto_rawDesc = "" +
 	"\x05state\x18\x04 \x01(\rR\x05state\x12\x1d\n" +
 	"\n" +
 	"next_state\x18\x05 \x01(\rR\tnextState\x12\x1c\n" +
-	"\tsignature\x18\x06 \x01(\fR\tsignature\"\x80\x01\n" +
+	"\tsignature\x18\x06 \x01(\fR\tsignature\x12\x1a\n" +
+	"\boperator\x18\a \x01(\x06R\boperator\"\x80\x01\n" +
 	"\x03Ask\x12\x1c\n" +
 	"\tvalidator\x18\x01 \x01(\fR\tvalidator\x12\x16\n" +
 	"\x06nonces\x18\x02 \x03(\x06R\x06nonces\x12\x16\n" +

@@ -1,0 +1,145 @@
+package proof
+
+import (
+	"bytes"
+	"fmt"
+
+	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/signer/proof/proofpb"
+	"github.com/haltsafe/haltsafe/internal/signer/protocol"
+)
+
+const (
+	// MaxChallengeBytes leaves the rest of a recovery payload to the attestations.
+	MaxChallengeBytes = 96 << 10
+	// MaxPendingClaims bounds the pending claims in one attestation.
+	MaxPendingClaims = 2048
+)
+
+// Challenge is a set of requests for attestations, reduced to what an attester may store.
+type Challenge struct {
+	wire   proofpb.Challenge
+	digest chain.Hash
+	memory protocol.Memory
+	// firstClaims has every well-formed one, valid or not.
+	firstClaims []protocol.PendingClaim
+}
+
+// VerifyChallenge decodes a challenge of height. It leaves out of Memory the keys that the chain does not know, and
+// the claims that their validators have not authorized.
+func VerifyChallenge(height *Height, encoded []byte) (*Challenge, error) {
+	if len(encoded) > MaxChallengeBytes {
+		return nil, fmt.Errorf("challenge has %d bytes, limit is %d", len(encoded), MaxChallengeBytes)
+	}
+	challenge := &Challenge{}
+	if err := challenge.wire.UnmarshalVT(encoded); err != nil {
+		return nil, fmt.Errorf("decode challenge: %w", err)
+	}
+	challenge.digest = HashChallenge(height.number, &challenge.wire)
+	asked := protocol.Asked{Height: height.number}
+	var candidates []protocol.PendingClaim
+	var checks []chain.SignatureCheck
+	for _, request := range challenge.wire.Requests {
+		var address chain.Address
+		if err := chain.CopyExact("requester address", address[:], request.GetValidator()); err != nil {
+			return nil, err
+		}
+		key, isKnown := height.getKeys()[address]
+		for _, claim := range DecodeFirstClaims(request) {
+			pending := protocol.PendingClaim{Validator: address, Target: claim.Target}
+			challenge.firstClaims = append(challenge.firstClaims, pending)
+			if isKnown && !height.Claims(key).GetInForce(height.number).IsBound() {
+				signBytes := claim.SignBytes(height.chainID, height.genesisHash)
+				checks = append(checks, chain.SignatureCheck{Key: key, SignBytes: signBytes, Signature: claim.Signature})
+				candidates = append(candidates, pending)
+			}
+		}
+		if isKnown && !request.FromTarget && len(request.Nonces) > 0 {
+			asked.Validators = append(asked.Validators, address[:]...)
+		}
+		challenge.addMigrationClaim(height, request)
+	}
+	for index, isValid := range height.signatures.verifyBatch(checks) {
+		if isValid {
+			challenge.memory.Pending = append(challenge.memory.Pending, candidates[index])
+		}
+	}
+	if len(asked.Validators) > 0 {
+		challenge.memory.Asked = []protocol.Asked{asked}
+	}
+	return challenge, nil
+}
+
+func (c *Challenge) addMigrationClaim(height *Height, request *proofpb.AttestationRequest) {
+	if request.GetMigrationClaim() == nil {
+		return
+	}
+	claim, err := chain.ClaimFromProto(request.MigrationClaim)
+	if err != nil || claim.Sequence != height.Claims(claim.Validator).GetInForce(height.number).GetSequence()+1 {
+		return
+	}
+	if verified, err := VerifyClaim(height.Custody(claim.Validator), claim); err == nil && verified.isMigration() {
+		c.memory.Pending = append(c.memory.Pending, protocol.PendingClaim{
+			Validator: claim.Validator.Address(), Sequence: claim.Sequence, Target: protocol.HashTarget(claim),
+		})
+	}
+}
+
+// Digest returns the value of Attestation.Challenge.
+func (c *Challenge) Digest() chain.Hash { return c.digest }
+
+// Memory returns what a majority of replicas must store before they attest.
+func (c *Challenge) Memory() protocol.Memory { return c.memory }
+
+// ListExceptions returns what one replica adds to Attestation.Pending, given the claims that it holds for the
+// validators in Memory. At genesis every validator has a first claim, so an attestation names only those first claims
+// of the challenge that its author has not stored.
+func (c *Challenge) ListExceptions(stored []protocol.PendingClaim) (listed []protocol.PendingClaim) {
+	firstTargets := map[chain.Address]chain.Hash{}
+	for _, claim := range stored {
+		if claim.Sequence == 0 {
+			firstTargets[claim.Validator] = claim.Target
+		} else {
+			listed = append(listed, claim)
+		}
+	}
+	for _, claim := range c.firstClaims {
+		target := firstTargets[claim.Validator]
+		if merged, isCompatible := protocol.MergeFirstTargets(target, claim.Target); !isCompatible || merged != target {
+			claim.AskedHeight = protocol.NotStored
+			listed = append(listed, claim)
+		}
+	}
+	return listed
+}
+
+// ListNonces returns the nonces of validator that bear identity.
+func (c *Challenge) ListNonces(validator chain.Address, identity chain.Hash) (nonces []uint64) {
+	for _, request := range c.wire.Requests {
+		if bytes.Equal(request.GetValidator(), validator[:]) {
+			nonces = append(nonces, listNonces(request, identity)...)
+		}
+	}
+	return nonces
+}
+
+func listNonces(request *proofpb.AttestationRequest, identity chain.Hash) (nonces []uint64) {
+	for index := range min(len(request.Nonces), len(request.IdentityTags)) {
+		if request.IdentityTags[index] == protocol.GetTag(identity) {
+			nonces = append(nonces, request.Nonces[index])
+		}
+	}
+	return nonces
+}
+
+// DecodeFirstClaims returns the well-formed first claims of request, unverified.
+func DecodeFirstClaims(request *proofpb.AttestationRequest) (claims []protocol.FirstClaim) {
+	for _, wire := range request.GetFirstClaims() {
+		var claim protocol.FirstClaim
+		if chain.CopyExact("target", claim.Target[:], wire.GetTarget()) == nil &&
+			chain.CopyExact("signature", claim.Signature[:], wire.GetSignature()) == nil {
+			claims = append(claims, claim)
+		}
+	}
+	return claims
+}

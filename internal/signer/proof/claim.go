@@ -1,0 +1,109 @@
+package proof
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/signer/protocol"
+)
+
+// Custody is what a replica knows about the claims of one key, from a Height or from its administrator.
+type Custody struct {
+	ChainID     string
+	GenesisHash chain.Hash
+	Claims      chain.ClaimEntry
+	signatures  *signatureCache
+}
+
+// Claim is an authorized successor of a claim on the chain. It may have been committed.
+type Claim struct{ claim, predecessor *chain.Claim }
+
+// Get returns the claim.
+func (c *Claim) Get() *chain.Claim { return c.claim }
+
+func (c *Claim) isMigration() bool {
+	return c.predecessor.IsBound() && c.predecessor.ClusterID != c.claim.ClusterID
+}
+
+// VerifyClaim verifies that claim succeeds one of the two claims of custody.
+func VerifyClaim(custody Custody, claim *chain.Claim) (*Claim, error) {
+	if claim == nil {
+		return nil, errors.New("claim is missing")
+	}
+	if err := claim.Validate(); err != nil {
+		return nil, err
+	}
+	entry := custody.Claims
+	verified := &Claim{claim: claim, predecessor: entry.Latest}
+	if claim.Sequence == entry.Latest.GetSequence() {
+		verified.predecessor = entry.Previous
+	}
+	if predecessor := verified.predecessor; predecessor == nil || predecessor.Validator != claim.Validator ||
+		predecessor.Sequence+1 != claim.Sequence {
+		return nil, fmt.Errorf("claim %d of validator %v has no known predecessor: the key's latest claim is %d",
+			claim.Sequence, claim.Validator.Address(), entry.Latest.GetSequence())
+	}
+	// The chain does not keep the signatures of a committed claim.
+	if entry.Latest.HasSameContent(claim) {
+		return verified, nil
+	}
+	signBytes := claim.SignBytes(custody.ChainID, custody.GenesisHash)
+	checks := make([]chain.SignatureCheck, len(claim.Signatures))
+	for index, signature := range claim.Signatures {
+		checks[index] = chain.SignatureCheck{Key: signature.Signer, SignBytes: signBytes, Signature: signature.Signature}
+	}
+	if !claim.IsFullySigned(verified.predecessor) || slices.Contains(custody.signatures.verifyBatch(checks), false) {
+		return nil, fmt.Errorf("claim %d of validator %v lacks valid signatures by its consensus key or by a majority "+
+			"of its registered replica keys", claim.Sequence, claim.Validator.Address())
+	}
+	return verified, nil
+}
+
+// Storage shows that more than 2/3 have stored the claim of a migration, and no other cluster's.
+type Storage struct {
+	claim     *chain.Claim
+	attesters *AttesterSet
+	entries   []Entry
+}
+
+// Claim returns the stored claim.
+func (s *Storage) Claim() *chain.Claim { return s.claim }
+
+// IsUncontested reports whether a source that retired at retiredHeight cannot have completed a halt proof since.
+// After a restore it could do so one height lower at the earliest.
+func (s *Storage) IsUncontested(retiredHeight int64) bool {
+	return s.attesters.JudgeQuorum(SelectEntries(s.entries, NewUncontestedFilter(s.claim, retiredHeight))) == Sufficient
+}
+
+// VerifyStorage verifies that more than 2/3 of both validator sets have stored claim.
+func VerifyStorage(height *Height, claim *Claim, encoded []byte) (*Storage, error) {
+	decoded, err := decodeEvidence(height, encoded)
+	if err != nil {
+		return nil, err
+	}
+	entries := decoded.selectValid(NewStorageFilter(claim.claim))
+	if decoded.attesters.JudgeQuorum(entries) == Insufficient {
+		return nil, fmt.Errorf("storage of claim %d at height %d: %w", claim.claim.Sequence, height.number, ErrInsufficient)
+	}
+	return &Storage{claim: claim.claim, attesters: decoded.attesters, entries: entries}, nil
+}
+
+// NewStorageFilter returns the test of whether an entry's author has stored claim, and no rival.
+func NewStorageFilter(claim *chain.Claim) func(Entry) bool {
+	return newPendingFilter(claim, protocol.NotStored)
+}
+
+// NewUncontestedFilter adds to NewStorageFilter the condition of Storage.IsUncontested.
+func NewUncontestedFilter(claim *chain.Claim, retiredHeight int64) func(Entry) bool {
+	return newPendingFilter(claim, max(retiredHeight-1, 1))
+}
+
+func newPendingFilter(claim *chain.Claim, askedBelow int64) func(Entry) bool {
+	target := protocol.HashTarget(claim)
+	return func(entry Entry) bool {
+		pending := entry.findPending(claim.Validator, claim.Sequence)
+		return len(pending) == 1 && pending[0].Target == target && pending[0].AskedHeight < askedBelow
+	}
+}

@@ -1,0 +1,101 @@
+package proof
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/signer/proof/proofpb"
+	"github.com/haltsafe/haltsafe/internal/signer/protocol"
+)
+
+// This file builds the inputs of the Verify functions. Safety does not depend on it.
+
+// EncodeHeight returns the proof of the view's height, or nil if the view lacks the last block or the state before it.
+// A full proof adds the claim table, and the votes of the commit beyond a quorum.
+func EncodeHeight(view protocol.View, isFull bool) []byte {
+	state, block, previous := view.State, view.LastBlock, view.PreviousState
+	if state.Height == 0 {
+		genesis := &proofpb.HeightProof{Height: 1, State: state.EncodeWithoutClaims(), Claims: state.Claims.ToProto()}
+		return chain.MustMarshal(genesis)
+	}
+	if block == nil || previous == nil || view.LastCommit == nil {
+		return nil
+	}
+	header, err := block.Header.ToProto().Marshal()
+	if err != nil {
+		panic(fmt.Sprintf("encode the header of committed block %d: %v", state.Height, err))
+	}
+	claimsHash := previous.Claims.Hash()
+	wire := &proofpb.HeightProof{
+		Height: state.Height + 1, Header: header, ClaimsHash: claimsHash[:], State: previous.EncodeWithoutClaims(),
+		ConsensusFields: chain.EncodeConsensusFields(block.LastCommit, block.Claims),
+	}
+	if isFull {
+		wire.Commit = view.LastCommit.ToProto()
+		wire.Claims = previous.Claims.ToProto()
+	} else {
+		wire.Commit = state.LastValidators.TrimToQuorum(view.LastCommit).ToProto()
+	}
+	return chain.MustMarshal(wire)
+}
+
+// BuildBundle returns a bundle with entries, which answer challenge.
+func BuildBundle(challenge *proofpb.Challenge, entries []Entry) *proofpb.Bundle {
+	bundle := &proofpb.Bundle{Challenge: challenge}
+	var pendingLists [][]protocol.PendingClaim
+	for _, entry := range entries {
+		isSame := func(list []protocol.PendingClaim) bool { return slices.Equal(list, entry.Pending) }
+		pendingIndex := slices.IndexFunc(pendingLists, isSame)
+		if pendingIndex < 0 {
+			pendingIndex = len(pendingLists)
+			pendingLists = append(pendingLists, entry.Pending)
+			bundle.Pending = append(bundle.Pending, protocol.PendingToProto(entry.Pending))
+		}
+		bundle.Entries = append(bundle.Entries, &proofpb.BundleEntry{
+			AttesterIndex: uint32(entry.AttesterIndex), Attestation: entry.ToProto(), PendingIndex: uint32(pendingIndex),
+		})
+	}
+	return bundle
+}
+
+// EncodeEvidence returns the input of VerifyHalt, VerifyLock or VerifyStorage. certificate is the round opening for the
+// first and the polka for the second, or zero.
+func (s *AttesterSet) EncodeEvidence(entries []Entry, certificate protocol.Certificate) []byte {
+	wire := &proofpb.Evidence{}
+	if s.sets[0].Hash() != s.sets[1].Hash() {
+		wire.NextValidators = s.sets[1].ToProto()
+	}
+	switch certificate.Kind {
+	case protocol.KindRound:
+		wire.Round = protocol.ChainCertificate{Certificate: certificate}.ToProto()
+	case protocol.KindPolka:
+		wire.Polka = protocol.ChainCertificate{Certificate: certificate}.ToProto()
+	}
+	var digests []chain.Hash
+	for _, first := range entries {
+		if !slices.Contains(digests, first.Challenge) {
+			digests = append(digests, first.Challenge)
+			answers := SelectEntries(entries, func(entry Entry) bool { return entry.Challenge == first.Challenge })
+			wire.Bundles = append(wire.Bundles, BuildBundle(first.Source, answers))
+		}
+	}
+	return chain.MustMarshal(wire)
+}
+
+// EncodeQuorum returns the certificate of a commit or a polka.
+func EncodeQuorum(group *chain.VoteGroup) protocol.Certificate {
+	kind, rank := RankQuorum(group)
+	return protocol.Certificate{Kind: kind, Rank: rank, Encoded: chain.MustMarshal(chain.Certificate{group}.ToProto())}
+}
+
+// EncodeRoundOpening returns the certificate of the votes that opened round.
+func EncodeRoundOpening(round int32, votes chain.Certificate) protocol.Certificate {
+	rank := protocol.Rank{Height: votes[0].Height, Round: round}
+	return protocol.Certificate{Kind: protocol.KindRound, Rank: rank, Encoded: chain.MustMarshal(votes.ToProto())}
+}
+
+// EncodeFirstClaim returns the form that a request for attestations carries.
+func EncodeFirstClaim(claim protocol.FirstClaim) *proofpb.FirstClaim {
+	return &proofpb.FirstClaim{Target: claim.Target[:], Signature: claim.Signature[:]}
+}

@@ -1,0 +1,77 @@
+package proof
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/signer/proof/proofpb"
+	"github.com/haltsafe/haltsafe/internal/signer/protocol"
+	"github.com/haltsafe/haltsafe/internal/signer/protocol/signerpb"
+)
+
+// ErrInsufficient means that the attestations that count do not meet a threshold.
+var ErrInsufficient = errors.New("attestations meet no threshold")
+
+// evidence is the decoded input of a halt, lock or storage proof.
+type evidence struct {
+	wire      proofpb.Evidence
+	attesters *AttesterSet
+	entries   []Entry
+}
+
+func decodeEvidence(height *Height, encoded []byte) (*evidence, error) {
+	decoded := &evidence{attesters: &AttesterSet{
+		chainID: height.chainID, genesisHash: height.genesisHash, height: height.number, claims: height.claims,
+		sets: [2]*chain.ValidatorSet{height.validators, height.validators}, signatures: height.signatures,
+	}}
+	err := decoded.wire.UnmarshalVTUnsafe(encoded)
+	if next := decoded.wire.NextValidators; err == nil && next != nil {
+		decoded.attesters.sets[1], err = chain.ValidatorSetFromProto(next)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("decode evidence: %w", err)
+	}
+	for _, bundle := range decoded.wire.Bundles {
+		decoded.entries = append(decoded.entries, decoded.attesters.DecodeBundle(bundle)...)
+	}
+	// A validator needs at most one attestation for each of the two sets.
+	if count, limit := len(decoded.entries), decoded.attesters.Len(); count > limit {
+		return nil, fmt.Errorf("evidence has %d attestations, limit is %d", count, limit)
+	}
+	return decoded, nil
+}
+
+// selectValid returns the entries that count and have valid signatures.
+func (e *evidence) selectValid(counts func(Entry) bool) []Entry {
+	return e.attesters.SelectValid(SelectEntries(e.entries, counts))
+}
+
+// verifyOptionalCertificate returns nil if wire is nil.
+func verifyOptionalCertificate(
+	height *Height, kind protocol.CertificateKind, wire *signerpb.Certificate,
+) (*Certificate, error) {
+	if wire == nil {
+		return nil, nil
+	}
+	rank := protocol.Rank{Height: height.number, Round: wire.Round}
+	return VerifyCertificate(height, protocol.Certificate{Kind: kind, Rank: rank, Encoded: wire.Encoded})
+}
+
+// outcome is what halt and lock proofs have in common.
+type outcome struct {
+	verdict Verdict
+	// certificate may be nil.
+	certificate *Certificate
+}
+
+// NeedsGrace reports whether the proof holds only after the grace period.
+func (o *outcome) NeedsGrace() bool { return o.verdict != Sufficient }
+
+// Certificates returns those that must be stored with the proof's effect.
+func (o *outcome) Certificates() []*Certificate {
+	if o.certificate == nil {
+		return nil
+	}
+	return []*Certificate{o.certificate}
+}

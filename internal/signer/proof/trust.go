@@ -1,0 +1,153 @@
+package proof
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	cmttypes "github.com/cometbft/cometbft/types"
+
+	"github.com/haltsafe/haltsafe/internal/chain"
+)
+
+// ErrUntrusted means that too few of the validators that the verifier trusts have signed a proof.
+var ErrUntrusted = errors.New("proof does not follow from the trust root")
+
+// TrustRoot is a height of a chain that needs no proof. Without Hash, the first proof becomes the root,
+// provided that it has GenesisHash or that GenesisHash is zero.
+type TrustRoot struct {
+	GenesisHash chain.Hash `json:"genesis_hash,omitzero"`
+	// Height is the one that Validators sign.
+	Height int64 `json:"height,omitempty"`
+	// Hash is that of the header at Height-1, or at height 1 a digest of the genesis state.
+	Hash chain.Hash `json:"hash,omitzero"`
+	// Expiry is the Unix time in nanoseconds until which Validators can be punished.
+	Expiry     int64           `json:"expiry,omitempty,string"`
+	Validators []RootValidator `json:"validators,omitempty"`
+}
+
+// RootValidator is a member of a trusted validator set.
+type RootValidator struct {
+	PublicKey chain.PublicKey `json:"public_key"`
+	Power     int64           `json:"power"`
+}
+
+// NewTrustRoot returns the root that trusts the height after state.
+func NewTrustRoot(state *chain.State) TrustRoot {
+	trusted := anchor{
+		genesisHash: state.GenesisHash, number: state.Height + 1, hash: state.LastBlockID.Hash,
+		expiry: computeExpiry(state.LastBlockID.Time, state.Params), validators: state.Validators,
+	}
+	if state.Height == 0 {
+		trusted.hash = hashGenesisState(state)
+	}
+	return trusted.TrustRoot()
+}
+
+// NewHeaderTrustRoot returns the root that trusts the height after header. validators, in any order, sign that height.
+func NewHeaderTrustRoot(
+	genesisHash chain.Hash, params chain.Params, header *cmttypes.Header, validators []chain.Validator,
+) (TrustRoot, error) {
+	set, err := chain.NewValidatorSet(validators)
+	if err != nil {
+		return TrustRoot{}, err
+	}
+	if hash := set.Hash(); !bytes.Equal(hash[:], header.NextValidatorsHash) {
+		return TrustRoot{}, fmt.Errorf("validator set has hash %v, expected %v", hash, header.NextValidatorsHash)
+	}
+	trusted := anchor{
+		genesisHash: genesisHash, number: header.Height + 1, hash: (&chain.Block{Header: *header}).Hash(),
+		expiry: computeExpiry(header.Time.UnixNano(), params), validators: set,
+	}
+	return trusted.TrustRoot(), nil
+}
+
+// anchor is a TrustRoot with a decoded validator set, which is nil if nothing is trusted yet.
+type anchor struct {
+	genesisHash chain.Hash
+	number      int64
+	hash        chain.Hash
+	// parentHash is that of the header before the one with hash, or zero if it is unknown.
+	parentHash chain.Hash
+	expiry     int64
+	validators *chain.ValidatorSet
+}
+
+// TrustRoot returns the root from which a verifier can continue after a restart.
+func (a *anchor) TrustRoot() TrustRoot {
+	root := TrustRoot{GenesisHash: a.genesisHash, Height: a.number, Hash: a.hash, Expiry: a.expiry}
+	for index := range a.validators.Len() {
+		validator := a.validators.At(index)
+		root.Validators = append(root.Validators, RootValidator{validator.PublicKey, validator.Power})
+	}
+	return root
+}
+
+// chooseAnchor returns the highest of root and known. The validators of a lower one may have left since.
+func chooseAnchor(root TrustRoot, known []*Height) (*anchor, error) {
+	highest := &anchor{genesisHash: root.GenesisHash, number: root.Height, hash: root.Hash, expiry: root.Expiry}
+	for _, height := range known {
+		if height.number >= highest.number {
+			highest = &height.anchor
+		}
+	}
+	if highest.validators != nil || len(root.Validators) == 0 {
+		return highest, nil
+	}
+	validators := make([]chain.Validator, len(root.Validators))
+	for index, validator := range root.Validators {
+		validators[index] = chain.Validator{PublicKey: validator.PublicKey, Power: validator.Power}
+	}
+	var err error
+	highest.validators, err = chain.NewValidatorSet(validators)
+	if err != nil {
+		return nil, fmt.Errorf("trust root of height %d: %w", root.Height, err)
+	}
+	return highest, nil
+}
+
+// checkTrust checks that the anchor's validators have signed candidate, which may be above or below it. signers is the
+// set that the candidate's commit indexes. The caller verifies the signatures.
+//
+// One honest precommit shows that the header is valid. More than 1/3 include one while they can be punished.
+// Afterwards it takes more than 2/3, so that no halt is too long for an unchanged set to end it.
+func (a *anchor) checkTrust(candidate *Height, signers *chain.ValidatorSet, now time.Time) error {
+	if !a.genesisHash.IsZero() && a.genesisHash != candidate.genesisHash {
+		return fmt.Errorf("%w: it has genesis hash %v, expected %v", ErrUntrusted, candidate.genesisHash, a.genesisHash)
+	}
+	if a.hash.IsZero() || candidate.hash == a.hash || candidate.hash == a.parentHash {
+		return nil
+	}
+	if a.validators == nil || candidate.commit == nil || candidate.number == a.number {
+		return fmt.Errorf("%w: height %d has hash %v, and trusted height %d has hash %v",
+			ErrUntrusted, candidate.number, candidate.hash, a.number, a.hash)
+	}
+	var power int64
+	for index := range signers.Len() {
+		trustedIndex, isTrusted := a.validators.IndexOf(signers.At(index).Address)
+		if isTrusted && candidate.commit.Signers.Has(index) {
+			power += a.validators.At(trustedIndex).Power
+		}
+	}
+	if a.validators.HasQuorum(power) || a.validators.ExceedsOneThird(power) && now.UnixNano() < a.expiry {
+		return nil
+	}
+	return fmt.Errorf("%w: the signers of block %d hold power %d of %d in the validator set of trusted height %d",
+		ErrUntrusted, candidate.commit.Height, power, a.validators.TotalPower(), a.number)
+}
+
+// hashGenesisState leaves out the application hash, which an administrator cannot derive from the genesis file.
+func hashGenesisState(state *chain.State) chain.Hash {
+	params, validators, claims := state.Params.Hash(), state.Validators.Hash(), state.Claims.Hash()
+	domain := chain.NewSigningDomain(fmt.Sprintf("genesis-state/%d", state.Rules), state.ChainID)
+	return sha256.Sum256(slices.Concat(domain, state.GenesisHash[:], params[:], validators[:], claims[:],
+		chain.MustMarshal(state.LastBlockID.ToProto())))
+}
+
+func computeExpiry(blockTime int64, params chain.Params) int64 {
+	return blockTime + min(int64(params.GetEvidencePeriod()), math.MaxInt64-max(blockTime, 0))
+}
