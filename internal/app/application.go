@@ -50,7 +50,7 @@ type Application struct {
 	rules chain.RulesVersion
 
 	restoreMutex sync.Mutex
-	restore      *snapshotRestore
+	restore      *stateBuilder
 }
 
 var _ interface {
@@ -59,12 +59,13 @@ var _ interface {
 	fastpath.Preverifier
 	fastpath.CertifiedExecutor
 	fastpath.Checkpointer
+	fastpath.SnapshotPinner
 	fastpath.RulesFollower
 	fastpath.EventDeriver
 } = (*Application)(nil)
 
-// Open loads the newest valid checkpoint. Without one, Info reports height 0
-// and the engine must call InitChain.
+// Open loads the newest checkpoint that is not damaged. Without one, Info reports height 0. A read error or an
+// unknown format version is an error. Open changes no file.
 func Open(options Options) (*Application, error) {
 	checkpoints, err := openCheckpointStore(options.FS, options.Directory,
 		cmp.Or(options.CheckpointInterval, DefaultCheckpointInterval), cmp.Or(options.Logger, slog.New(slog.DiscardHandler)))
@@ -72,7 +73,11 @@ func Open(options Options) (*Application, error) {
 		return nil, fmt.Errorf("open application checkpoints in %s: %w", options.Directory, err)
 	}
 	application := &Application{checkpoints: checkpoints, state: newState(stateHeader{}), rules: chain.NewestRules}
-	if loaded := checkpoints.loadNewest(); loaded != nil {
+	loaded, err := checkpoints.loadNewest()
+	if err != nil {
+		return nil, err
+	}
+	if loaded != nil {
 		application.replaceState(loaded)
 	}
 	return application, nil
@@ -116,11 +121,10 @@ func (application *Application) InitChain(_ context.Context, request *abcitypes.
 	if err != nil {
 		return nil, fmt.Errorf("genesis app_state: %w", err)
 	}
-	appHash := application.replaceState(created)
-	if err := application.checkpoints.replaceCheckpoints(created, appHash); err != nil {
+	if err := application.checkpoints.replaceCheckpoints(created); err != nil {
 		return nil, fmt.Errorf("store the genesis state: %w", err)
 	}
-	return &abcitypes.ResponseInitChain{AppHash: appHash}, nil
+	return &abcitypes.ResponseInitChain{AppHash: application.replaceState(created)}, nil
 }
 
 // CheckTx is CheckTransactions for one transaction.
@@ -207,12 +211,12 @@ func (application *Application) SetCheckpointBarrier(barrier func() error) {
 	application.checkpoints.setBarrier(barrier)
 }
 
-// Commit schedules a checkpoint when one is due. It fails if an earlier
+// Commit starts a checkpoint when one is due, and does no I/O itself. It fails if an earlier
 // checkpoint could not be written.
 func (application *Application) Commit(context.Context, *abcitypes.RequestCommit) (*abcitypes.ResponseCommit, error) {
-	application.mutex.RLock()
-	defer application.mutex.RUnlock()
-	retainHeight, err := application.checkpoints.handleCommit(application.state, application.appHash)
+	application.mutex.Lock()
+	defer application.mutex.Unlock()
+	retainHeight, err := application.checkpoints.handleCommit(application.state)
 	if err != nil {
 		return nil, fmt.Errorf("write application checkpoint: %w", err)
 	}

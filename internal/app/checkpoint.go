@@ -1,12 +1,10 @@
 package app
 
 import (
-	"crypto/sha256"
 	"errors"
-	"fmt"
 	"io"
 	"log/slog"
-	"math/rand/v2"
+	"maps"
 	"slices"
 	"strconv"
 	"strings"
@@ -18,50 +16,36 @@ import (
 )
 
 const (
-	// retainedCheckpointCount is two, so that a snapshot stays available while
-	// a peer fetches it, and a damaged file has a fallback.
+	// retainedCheckpointCount is two, because the newest may be damaged, or at the height of a halt, where no
+	// later header proves it to a peer.
 	retainedCheckpointCount = 2
-	writeBufferSize         = 256 << 10
 	checkpointPrefix        = "checkpoint-"
 	temporaryCheckpointName = "checkpoint.tmp"
 )
 
-// checkpoint describes a file that holds the application hash, then the
-// encoded state. The hash is the file's checksum.
-type checkpoint struct {
-	height    int64
-	appHash   []byte
-	stateSize int64
-}
-
-// pendingCheckpoint is a temporary file that is synced after block dueHeight.
-type pendingCheckpoint struct {
-	checkpoint
-	file      vfs.File
-	dueHeight int64
-}
-
-// checkpointStore writes the state at the same heights on every node, so that
-// all serve the same snapshots, but syncs it a random number of blocks later,
-// so that no quorum of nodes has a busy disk at once. Until then the page cache
-// holds the copy, not the heap.
+// checkpointStore is the directory of checkpoint files.
 type checkpointStore struct {
 	fs        vfs.FS
 	directory string
 	interval  int64
 	logger    *slog.Logger
-	writer    sync.WaitGroup
+	writers   sync.WaitGroup
 
-	mutex     sync.Mutex
-	barrier   func() error
-	durable   []checkpoint // in ascending order of height
-	pending   *pendingCheckpoint
-	isSyncing bool
-	writeErr  error
+	mutex sync.Mutex
+	// files has an entry for each durable file, by height. That of a damaged file is nil.
+	files         map[int64]*checkpoint
+	pinnedHeights []int64
+	barrier       func() error
+	pending       *pendingCheckpoint
+	isSyncing     bool
+	writeErr      error
 }
 
 func openCheckpointStore(fs vfs.FS, directory string, interval int64, logger *slog.Logger) (*checkpointStore, error) {
-	store := &checkpointStore{fs: fs, directory: directory, interval: interval, logger: logger, barrier: skipBarrier}
+	s := &checkpointStore{
+		fs: fs, directory: directory, interval: interval, logger: logger,
+		files: map[int64]*checkpoint{}, barrier: skipBarrier,
+	}
 	if err := durable.CreateDirectory(fs, directory); err != nil {
 		return nil, err
 	}
@@ -71,182 +55,105 @@ func openCheckpointStore(fs vfs.FS, directory string, interval int64, logger *sl
 	}
 	for _, name := range names {
 		suffix, hasPrefix := strings.CutPrefix(name, checkpointPrefix)
-		if height, err := strconv.ParseInt(suffix, 10, 64); hasPrefix && err == nil {
-			store.durable = append(store.durable, checkpoint{height: height})
+		height, err := strconv.ParseInt(suffix, 10, 64)
+		if !hasPrefix || err != nil {
+			continue
+		}
+		s.files[height], err = readCheckpointFile(s, height, readCheckpoint)
+		if err != nil {
+			return nil, err
 		}
 	}
-	slices.SortFunc(store.durable, func(a, b checkpoint) int { return int(a.height - b.height) })
-	return store, nil
+	// A killed process may have left a rename that is visible but not durable.
+	return s, durable.SyncDirectory(fs, directory)
 }
 
-func (store *checkpointStore) getPath(height int64) string {
-	return store.fs.PathJoin(store.directory, checkpointPrefix+strconv.FormatInt(height, 10))
+func (s *checkpointStore) getPath(height int64) string {
+	return s.fs.PathJoin(s.directory, checkpointPrefix+strconv.FormatInt(height, 10))
 }
 
-// loadNewest returns the newest state that matches its hash, or nil. The state
-// can be recomputed, so a damaged file is skipped. Older files are not read,
-// and not offered as snapshots.
-func (store *checkpointStore) loadNewest() *state {
-	for len(store.durable) > 0 {
-		newest := &store.durable[len(store.durable)-1]
-		loaded, err := store.loadCheckpoint(newest)
-		if err == nil {
-			return loaded
+// readCheckpointFile applies read to the file of height. A damaged file is reported, withdrawn from use
+// and left on disk, and gives the zero result without an error.
+func readCheckpointFile[Result any](
+	s *checkpointStore, height int64, read func(*io.SectionReader) (Result, error),
+) (Result, error) {
+	var result, zero Result
+	path := s.getPath(height)
+	err := durable.ReadFile(s.fs, path, func(file *io.SectionReader) (err error) {
+		result, err = read(file)
+		return err
+	})
+	if !errors.Is(err, errDamaged) {
+		return result, err
+	}
+	s.logger.Error("application checkpoint is damaged", "path", path, "error", err)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if _, exists := s.files[height]; exists {
+		s.files[height] = nil
+	}
+	return zero, nil
+}
+
+// loadNewest returns the newest state that matches its hash, or nil.
+func (s *checkpointStore) loadNewest() (*state, error) {
+	for _, entry := range slices.Backward(s.listCheckpoints()) {
+		if loaded, err := readCheckpointFile(s, entry.header.Height, entry.loadState); loaded != nil || err != nil {
+			return loaded, err
 		}
-		path := store.getPath(newest.height)
-		store.logger.Warn("discarding damaged application checkpoint", "path", path, "error", errors.Join(err, store.fs.Remove(path)))
-		store.durable = store.durable[:len(store.durable)-1]
 	}
-	return nil
+	return nil, nil
 }
 
-func (store *checkpointStore) loadCheckpoint(entry *checkpoint) (*state, error) {
-	info, err := store.fs.Stat(store.getPath(entry.height))
-	if err != nil {
-		return nil, err
+// listCheckpoints returns the checkpoints that are not known to be damaged, oldest first.
+func (s *checkpointStore) listCheckpoints() (entries []*checkpoint) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, height := range s.listIntactHeights() {
+		entries = append(entries, s.files[height])
 	}
-	contents, err := store.readRange(entry.height, 0, max(info.Size(), sha256.Size))
-	if err != nil {
-		return nil, err
+	return entries
+}
+
+// listIntactHeights requires mutex.
+func (s *checkpointStore) listIntactHeights() []int64 {
+	isDamaged := func(height int64) bool { return s.files[height] == nil }
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(s.files)), isDamaged)
+}
+
+// getRetainHeight returns the height of the oldest checkpoint that no newer ones have replaced. It requires mutex.
+func (s *checkpointStore) getRetainHeight() int64 {
+	heights := s.listIntactHeights()
+	if len(heights) == 0 {
+		return 0
 	}
-	entry.appHash, entry.stateSize = slices.Clone(contents[:sha256.Size]), info.Size()-sha256.Size
-	return decodeState(contents[sha256.Size:], entry.appHash)
+	return heights[max(0, len(heights)-retainedCheckpointCount)]
 }
 
-func (store *checkpointStore) readRange(height, offset, size int64) ([]byte, error) {
-	file, err := store.fs.Open(store.getPath(height))
-	if err != nil {
-		return nil, err
-	}
-	contents := make([]byte, size)
-	_, err = io.ReadFull(io.NewSectionReader(file, offset, size), contents)
-	return contents, errors.Join(err, file.Close())
+func (s *checkpointStore) setPinnedHeights(heights []int64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.pinnedHeights = heights
 }
 
-func (store *checkpointStore) setBarrier(barrier func() error) {
-	store.mutex.Lock()
-	defer store.mutex.Unlock()
-	store.barrier = barrier
+// isReplaced requires mutex.
+func (s *checkpointStore) isReplaced(height int64) bool {
+	return height < s.getRetainHeight() && !slices.Contains(s.pinnedHeights, height)
 }
 
-// listCheckpoints returns the checkpoints that can be served as snapshots.
-func (store *checkpointStore) listCheckpoints() []checkpoint {
-	store.mutex.Lock()
-	defer store.mutex.Unlock()
-	return slices.DeleteFunc(slices.Clone(store.durable), func(entry checkpoint) bool { return entry.appHash == nil || entry.height == 0 })
-}
-
-// handleCommit advances the schedule, and returns the lowest block height that
-// a checkpoint needs. A checkpoint is skipped while the previous one is pending.
-func (store *checkpointStore) handleCommit(committed *state, appHash []byte) (retainHeight int64, err error) {
-	store.mutex.Lock()
-	defer store.mutex.Unlock()
-	if committed.Height%store.interval == 0 && store.pending == nil && !store.isSyncing {
-		if store.pending, err = store.writeTemporary(committed, appHash); err != nil {
-			return 0, err
+// removeCheckpoints calls isObsolete under mutex, and removes the files outside it.
+func (s *checkpointStore) removeCheckpoints(isObsolete func(height int64) bool) (err error) {
+	s.mutex.Lock()
+	var paths []string
+	for height := range s.files {
+		if isObsolete(height) {
+			paths = append(paths, s.getPath(height))
+			delete(s.files, height)
 		}
-		store.pending.dueHeight = committed.Height + rand.Int64N(store.interval/2+1)
 	}
-	if pending, barrier := store.pending, store.barrier; pending != nil && committed.Height >= pending.dueHeight {
-		store.pending, store.isSyncing = nil, true
-		store.writer.Go(func() {
-			err := store.makeDurable(pending, barrier)
-			store.mutex.Lock()
-			defer store.mutex.Unlock()
-			store.isSyncing, store.writeErr = false, errors.Join(store.writeErr, err)
-		})
-	}
-	if len(store.durable) == 0 {
-		return 1, store.writeErr
-	}
-	return store.durable[0].height, store.writeErr
-}
-
-func (store *checkpointStore) waitForWrite() error {
-	store.writer.Wait()
-	store.mutex.Lock()
-	defer store.mutex.Unlock()
-	return store.writeErr
-}
-
-// discardPending waits for a running sync, and abandons a checkpoint that is not due yet.
-func (store *checkpointStore) discardPending() error {
-	err := store.waitForWrite()
-	store.mutex.Lock()
-	defer store.mutex.Unlock()
-	if store.pending != nil {
-		err, store.pending = errors.Join(err, store.pending.file.Close()), nil
-	}
-	return err
-}
-
-// replaceCheckpoints makes the genesis state, or that of a snapshot, the only
-// checkpoint: the blocks after the others are not in the block store.
-func (store *checkpointStore) replaceCheckpoints(restored *state, appHash []byte) error {
-	if err := store.discardPending(); err != nil {
-		return err
-	}
-	pending, err := store.writeTemporary(restored, appHash)
-	if err != nil {
-		return err
-	}
-	if err := store.makeDurable(pending, skipBarrier); err != nil {
-		return err
-	}
-	return store.pruneCheckpoints(1)
-}
-
-func skipBarrier() error { return nil }
-
-func (store *checkpointStore) getTemporaryPath() string {
-	return store.fs.PathJoin(store.directory, temporaryCheckpointName)
-}
-
-func (store *checkpointStore) writeTemporary(written *state, appHash []byte) (*pendingCheckpoint, error) {
-	file, err := store.fs.Create(store.getTemporaryPath(), vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return nil, err
-	}
-	pending := &pendingCheckpoint{checkpoint: checkpoint{height: written.Height, appHash: appHash, stateSize: -sha256.Size}, file: file}
-	// vfs.File.Write may modify its argument, so it never gets the state itself.
-	buffer := make([]byte, writeBufferSize)
-	for _, part := range append([][]byte{appHash}, written.listEncodedParts()...) {
-		for chunk := range slices.Chunk(part, len(buffer)) {
-			if _, err := file.Write(buffer[:copy(buffer, chunk)]); err != nil {
-				return nil, errors.Join(err, file.Close())
-			}
-		}
-		pending.stateSize += int64(len(part))
-	}
-	return pending, nil
-}
-
-func (store *checkpointStore) makeDurable(pending *pendingCheckpoint, barrier func() error) error {
-	written, temporaryPath := pending.checkpoint, store.getTemporaryPath()
-	if err := errors.Join(barrier(), pending.file.Sync(), pending.file.Close()); err != nil {
-		return fmt.Errorf("sync %s: %w", temporaryPath, err)
-	}
-	if err := store.fs.Rename(temporaryPath, store.getPath(written.height)); err != nil {
-		return err
-	}
-	if err := durable.SyncDirectory(store.fs, store.directory); err != nil {
-		return err
-	}
-	store.mutex.Lock()
-	store.durable = append(slices.DeleteFunc(store.durable, func(entry checkpoint) bool { return entry.height == written.height }), written)
-	store.mutex.Unlock()
-	return store.pruneCheckpoints(retainedCheckpointCount)
-}
-
-// pruneCheckpoints removes all but the retainedCount most recently written checkpoints.
-func (store *checkpointStore) pruneCheckpoints(retainedCount int) (err error) {
-	store.mutex.Lock()
-	obsoleteCount := max(0, len(store.durable)-retainedCount)
-	obsolete := store.durable[:obsoleteCount]
-	store.durable = slices.Clone(store.durable[obsoleteCount:])
-	store.mutex.Unlock()
-	for _, entry := range obsolete {
-		err = errors.Join(err, store.fs.Remove(store.getPath(entry.height)))
+	s.mutex.Unlock()
+	for _, path := range paths {
+		err = errors.Join(err, durable.RemoveIfPresent(s.fs, path))
 	}
 	return err
 }

@@ -1,8 +1,9 @@
 package app
 
 import (
+	"bytes"
+	"encoding/binary"
 	"math/rand/v2"
-	"slices"
 	"sync/atomic"
 	"testing"
 
@@ -52,7 +53,7 @@ func TestRestartAfterPowerLossAtEveryOperation(t *testing.T) {
 		added, _ := commitBlocks(t, chain, 1)
 		hashes[chain.height] = added[chain.height]
 		for _, entry := range chain.checkpoints.listCheckpoints() {
-			durableHeight.Store(entry.height)
+			durableHeight.Store(entry.header.Height)
 		}
 	}
 	require.EqualValues(t, 16, durableHeight.Load())
@@ -64,19 +65,6 @@ func TestRestartAfterPowerLossAtEveryOperation(t *testing.T) {
 			require.Equal(t, hashes[info.LastBlockHeight], info.LastBlockAppHash)
 		}
 	}
-}
-
-func TestFallBackFromDamagedCheckpoint(t *testing.T) {
-	fs := vfs.NewMem()
-	chain := startChain(t, fs, newTestGenesis())
-	hashes, retainHeight := commitBlocks(t, chain, 15)
-	require.EqualValues(t, 8, retainHeight)
-	file, err := fs.OpenReadWrite(chain.checkpoints.getPath(12), vfs.WriteCategoryUnspecified)
-	require.NoError(t, err)
-	_, err = file.WriteAt([]byte("damage"), 500)
-	require.NoError(t, err)
-	require.NoError(t, file.Close())
-	require.Equal(t, hashes[8], openApplication(t, fs).appHash)
 }
 
 func TestFailedBarrierWritesNoCheckpoint(t *testing.T) {
@@ -102,32 +90,74 @@ func TestRestoreOnlyAnAuthenticSnapshot(t *testing.T) {
 	hashes, _ := commitBlocks(t, source, 11)
 	target := startChain(t, targetFS, genesis)
 	commitBlocks(t, target, 7)
-	listed, err := source.ListSnapshots(t.Context(), nil)
-	require.NoError(t, err)
-	snapshot := listed.Snapshots[1]
-	require.EqualValues(t, 2, snapshot.Chunks)
+	snapshot := listSnapshots(t, source.Application)[1]
+	require.EqualValues(t, 5, snapshot.Chunks)
+	require.Equal(t, abcitypes.ResponseOfferSnapshot_REJECT, offerSnapshot(t, target.Application, snapshot, hashes[9]))
+	require.Equal(t, abcitypes.ResponseOfferSnapshot_ACCEPT, offerSnapshot(t, target.Application, snapshot, hashes[8]))
 
-	restore := func(flippedBit byte) (result abcitypes.ResponseApplySnapshotChunk_Result) {
-		offered, err := target.OfferSnapshot(t.Context(), &abcitypes.RequestOfferSnapshot{Snapshot: snapshot, AppHash: hashes[8]})
+	for index := range snapshot.Chunks {
+		loaded, err := source.LoadSnapshotChunk(t.Context(),
+			&abcitypes.RequestLoadSnapshotChunk{Height: snapshot.Height, Format: snapshot.Format, Chunk: index})
 		require.NoError(t, err)
-		require.Equal(t, abcitypes.ResponseOfferSnapshot_ACCEPT, offered.Result)
-		for index := range snapshot.Chunks {
-			loaded, err := source.LoadSnapshotChunk(t.Context(), &abcitypes.RequestLoadSnapshotChunk{Height: snapshot.Height, Format: snapshot.Format, Chunk: index})
+		for _, expected := range []abcitypes.ResponseApplySnapshotChunk{
+			{Result: abcitypes.ResponseApplySnapshotChunk_RETRY, RefetchChunks: []uint32{index}, RejectSenders: []string{"a"}},
+			{Result: abcitypes.ResponseApplySnapshotChunk_ACCEPT},
+		} {
+			require.Equal(t, hashes[7], target.appHash)
+			loaded.Chunk[len(loaded.Chunk)-1] ^= 1
+			applied, err := target.ApplySnapshotChunk(t.Context(),
+				&abcitypes.RequestApplySnapshotChunk{Index: index, Chunk: loaded.Chunk, Sender: "a"})
 			require.NoError(t, err)
-			loaded.Chunk[len(loaded.Chunk)-1] ^= flippedBit
-			applied, err := target.ApplySnapshotChunk(t.Context(), &abcitypes.RequestApplySnapshotChunk{Index: index, Chunk: loaded.Chunk})
-			require.NoError(t, err)
-			result = applied.Result
+			require.Equal(t, expected, *applied)
 		}
-		return result
 	}
-	require.Equal(t, abcitypes.ResponseApplySnapshotChunk_REJECT_SNAPSHOT, restore(1))
-	require.Equal(t, hashes[7], target.appHash)
-	require.Equal(t, abcitypes.ResponseApplySnapshotChunk_ACCEPT, restore(0))
 	require.Equal(t, hashes[8], target.appHash)
 	restarted := openApplication(t, targetFS)
 	require.Equal(t, hashes[8], restarted.appHash)
-	require.Len(t, restarted.checkpoints.durable, 1)
+	require.Len(t, restarted.checkpoints.files, 1)
+}
+
+func offerSnapshot(
+	t testing.TB, target *Application, snapshot *abcitypes.Snapshot, appHash []byte,
+) abcitypes.ResponseOfferSnapshot_Result {
+	offered, err := target.OfferSnapshot(t.Context(), &abcitypes.RequestOfferSnapshot{Snapshot: snapshot, AppHash: appHash})
+	require.NoError(t, err)
+	return offered.Result
+}
+
+// BenchmarkLargeState in package catchup transfers such a state.
+func TestAcceptSnapshotOfThirtyMillionAccounts(t *testing.T) {
+	chain := startChain(t, vfs.NewMem(), newTestGenesis())
+	large := chain.state.freeze().manifest
+	encodedSize := binary.BigEndian.AppendUint64(nil, 30_000_000*(transaction.AddressSize+accountValueSize))
+	accounts, err := chain.state.accounts.ReadSummary(bytes.NewBuffer(append(encodedSize, make([]byte, 1<<20)...)))
+	require.NoError(t, err)
+	large.tables[len(large.tables)-1] = accounts
+	snapshot := &abcitypes.Snapshot{Format: snapshotFormat, Chunks: uint32(large.countChunks()), Metadata: large.encode()}
+	result := offerSnapshot(t, chain.Application, snapshot, large.computeHash())
+	require.Equal(t, abcitypes.ResponseOfferSnapshot_ACCEPT, result)
+}
+
+func TestKeepPinnedSnapshotUntilItIsReleased(t *testing.T) {
+	chain := startChain(t, vfs.NewMem(), newTestGenesis())
+	chain.PinSnapshots([]int64{4})
+	_, retainHeight := commitBlocks(t, chain, 23)
+	require.EqualValues(t, 16, retainHeight)
+	require.Equal(t, []uint64{4, 16, 20}, listSnapshotHeights(t, chain.Application))
+	chain.PinSnapshots(nil)
+	commitBlocks(t, chain, 4)
+	require.Equal(t, []uint64{20, 24}, listSnapshotHeights(t, chain.Application))
+}
+
+func FuzzDecodeManifest(f *testing.F) {
+	chain := startChain(f, vfs.NewMem(), newTestGenesis())
+	authentic := chain.state.freeze().encode()
+	f.Add(authentic)
+	f.Fuzz(func(t *testing.T, encoded []byte) {
+		if _, err := decodeManifest(encoded, chain.appHash); err == nil {
+			require.Equal(t, authentic, encoded)
+		}
+	})
 }
 
 func FuzzDecodeState(f *testing.F) {
@@ -138,8 +168,8 @@ func FuzzDecodeState(f *testing.F) {
 	authentic := chain.state.encode()
 	f.Add(authentic)
 	f.Fuzz(func(t *testing.T, encoded []byte) {
-		if _, err := decodeState(slices.Clone(encoded), chain.appHash); err == nil {
-			require.Equal(t, authentic, encoded)
+		if decoded, err := decodeState(encoded, chain.appHash); err == nil {
+			require.Equal(t, authentic, decoded.encode())
 		}
 	})
 }

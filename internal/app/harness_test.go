@@ -1,11 +1,13 @@
 package app
 
 import (
+	"bytes"
 	"context"
 	"crypto/ed25519"
 	"crypto/sha256"
 	"encoding/json"
 	"fmt"
+	"io"
 	"maps"
 	"slices"
 
@@ -178,4 +180,23 @@ func (chain *testChain) getNextPower(index int) int64 {
 	return chain.powers[chain.height+2][getAddress(index)]
 }
 
-func (state *state) encode() []byte { return slices.Concat(state.listEncodedParts()...) }
+// encode returns the content of the state's checkpoint file.
+func (state *state) encode() []byte {
+	var encoded bytes.Buffer
+	if err := state.freeze().writeCheckpoint(&encoded); err != nil {
+		panic(err)
+	}
+	return encoded.Bytes()
+}
+
+func decodeState(encoded, expectedHash []byte) (*state, error) {
+	file := io.NewSectionReader(bytes.NewReader(encoded), 0, int64(len(encoded)))
+	entry, err := readCheckpoint(file)
+	if err != nil {
+		return nil, err
+	}
+	if err := entry.checkHash(expectedHash); err != nil {
+		return nil, err
+	}
+	return entry.loadState(file)
+}

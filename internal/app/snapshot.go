@@ -2,52 +2,50 @@ package app
 
 import (
 	"context"
-	"crypto/sha256"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 
 	abcitypes "github.com/cometbft/cometbft/abci/types"
 )
 
-const (
-	snapshotChunkSize = 1 << 20
-	// maxSnapshotChunks bounds what a peer can make this node buffer before the
-	// hash is checked. It is enough for 14 million accounts.
-	maxSnapshotChunks = 512
-)
+// snapshotFormat versions what peers exchange. In format 2 the metadata is the manifest.
+const snapshotFormat = 2
 
-// snapshotRestore is a snapshot whose chunks are arriving in order.
-type snapshotRestore struct {
-	height       int64
-	appHash      []byte
-	chunkCount   uint32
-	nextChunk    uint32
-	encodedState []byte
+// PinSnapshots implements fastpath.SnapshotPinner.
+func (application *Application) PinSnapshots(heights []int64) {
+	application.checkpoints.setPinnedHeights(heights)
 }
 
-// ListSnapshots offers the checkpoints. A snapshot's hash is the application hash.
-func (application *Application) ListSnapshots(context.Context, *abcitypes.RequestListSnapshots) (*abcitypes.ResponseListSnapshots, error) {
+// ListSnapshots offers the checkpoints after genesis. A snapshot's hash is the application hash.
+func (application *Application) ListSnapshots(
+	context.Context, *abcitypes.RequestListSnapshots,
+) (*abcitypes.ResponseListSnapshots, error) {
 	response := &abcitypes.ResponseListSnapshots{}
 	for _, entry := range application.checkpoints.listCheckpoints() {
-		response.Snapshots = append(response.Snapshots, &abcitypes.Snapshot{
-			Height: uint64(entry.height),
-			Format: stateFormat,
-			Chunks: uint32((entry.stateSize + snapshotChunkSize - 1) / snapshotChunkSize),
-			Hash:   entry.appHash,
-		})
+		if entry.header.Height > 0 {
+			response.Snapshots = append(response.Snapshots, &abcitypes.Snapshot{
+				Height: uint64(entry.header.Height), Format: snapshotFormat, Chunks: uint32(entry.countChunks()),
+				Hash: entry.computeHash(), Metadata: entry.encode(),
+			})
+		}
 	}
 	return response, nil
 }
 
-// LoadSnapshotChunk returns a chunk, or an empty one if it does not exist.
-func (application *Application) LoadSnapshotChunk(_ context.Context, request *abcitypes.RequestLoadSnapshotChunk) (*abcitypes.ResponseLoadSnapshotChunk, error) {
-	offset := int64(request.Chunk) * snapshotChunkSize
+// LoadSnapshotChunk returns a chunk, or an empty one if it does not exist or is damaged.
+func (application *Application) LoadSnapshotChunk(
+	_ context.Context, request *abcitypes.RequestLoadSnapshotChunk,
+) (*abcitypes.ResponseLoadSnapshotChunk, error) {
 	for _, entry := range application.checkpoints.listCheckpoints() {
-		if uint64(entry.height) != request.Height || request.Format != stateFormat || offset >= entry.stateSize {
+		height, index := entry.header.Height, int(request.Chunk)
+		if uint64(height) != request.Height || request.Format != snapshotFormat || index >= entry.countChunks() {
 			continue
 		}
-		chunk, err := application.checkpoints.readRange(entry.height, sha256.Size+offset, min(snapshotChunkSize, entry.stateSize-offset))
+		chunk, err := readCheckpointFile(application.checkpoints, height, func(file *io.SectionReader) ([]byte, error) {
+			return entry.readChunk(file, index)
+		})
 		if errors.Is(err, fs.ErrNotExist) {
 			break // pruned since it was listed
 		}
@@ -56,47 +54,53 @@ func (application *Application) LoadSnapshotChunk(_ context.Context, request *ab
 	return &abcitypes.ResponseLoadSnapshotChunk{}, nil
 }
 
-// OfferSnapshot starts a restore, and abandons any earlier one.
-func (application *Application) OfferSnapshot(_ context.Context, request *abcitypes.RequestOfferSnapshot) (*abcitypes.ResponseOfferSnapshot, error) {
+// OfferSnapshot starts a restore if the manifest matches the trusted hash, and abandons any earlier one.
+func (application *Application) OfferSnapshot(
+	_ context.Context, request *abcitypes.RequestOfferSnapshot,
+) (*abcitypes.ResponseOfferSnapshot, error) {
 	application.restoreMutex.Lock()
 	defer application.restoreMutex.Unlock()
 	application.restore = nil
 	snapshot := request.Snapshot
-	switch {
-	case snapshot.GetFormat() != stateFormat:
+	if snapshot.GetFormat() != snapshotFormat {
 		return &abcitypes.ResponseOfferSnapshot{Result: abcitypes.ResponseOfferSnapshot_REJECT_FORMAT}, nil
-	case snapshot.Chunks == 0 || snapshot.Chunks > maxSnapshotChunks:
+	}
+	offered, err := decodeManifest(snapshot.Metadata, request.AppHash)
+	if err != nil || uint64(offered.header.Height) != snapshot.Height || offered.countChunks() != int(snapshot.Chunks) {
+		application.checkpoints.logger.Warn("rejecting snapshot", "height", snapshot.Height, "error", err)
 		return &abcitypes.ResponseOfferSnapshot{Result: abcitypes.ResponseOfferSnapshot_REJECT}, nil
 	}
-	application.restore = &snapshotRestore{height: int64(snapshot.Height), appHash: request.AppHash, chunkCount: snapshot.Chunks}
+	application.restore = newStateBuilder(offered)
 	return &abcitypes.ResponseOfferSnapshot{Result: abcitypes.ResponseOfferSnapshot_ACCEPT}, nil
 }
 
-// ApplySnapshotChunk buffers a chunk. After the last one it verifies the state
-// against the trusted hash, makes it durable and replaces the current state.
-func (application *Application) ApplySnapshotChunk(_ context.Context, request *abcitypes.RequestApplySnapshotChunk) (*abcitypes.ResponseApplySnapshotChunk, error) {
+// ApplySnapshotChunk verifies a chunk and adds it to the new state. After the last one it makes that
+// state durable and replaces the current one.
+func (application *Application) ApplySnapshotChunk(
+	_ context.Context, request *abcitypes.RequestApplySnapshotChunk,
+) (*abcitypes.ResponseApplySnapshotChunk, error) {
+	type response = abcitypes.ResponseApplySnapshotChunk
 	application.restoreMutex.Lock()
 	defer application.restoreMutex.Unlock()
-	accepted := &abcitypes.ResponseApplySnapshotChunk{Result: abcitypes.ResponseApplySnapshotChunk_ACCEPT}
-	rejected := &abcitypes.ResponseApplySnapshotChunk{Result: abcitypes.ResponseApplySnapshotChunk_REJECT_SNAPSHOT}
 	restore := application.restore
-	application.restore = nil
-	if restore == nil || request.Index != restore.nextChunk || len(request.Chunk) > snapshotChunkSize {
-		return rejected, nil
+	if restore == nil || int(request.Index) != restore.nextChunk || restore.nextChunk == restore.countChunks() {
+		return &response{Result: abcitypes.ResponseApplySnapshotChunk_REJECT_SNAPSHOT}, nil
 	}
-	restore.encodedState = append(restore.encodedState, request.Chunk...)
-	if restore.nextChunk++; restore.nextChunk < restore.chunkCount {
-		application.restore = restore
-		return accepted, nil
+	if restore.verifyChunk(restore.nextChunk, request.Chunk) != nil {
+		return &response{
+			Result:        abcitypes.ResponseApplySnapshotChunk_RETRY,
+			RefetchChunks: []uint32{request.Index}, RejectSenders: []string{request.Sender},
+		}, nil
 	}
-	restored, err := decodeState(restore.encodedState, restore.appHash)
-	if err != nil || restored.Height != restore.height {
-		application.checkpoints.logger.Warn("rejecting snapshot", "height", restore.height, "error", err)
-		return rejected, nil
+	if err := restore.addChunk(request.Chunk); err != nil {
+		return nil, fmt.Errorf("load snapshot chunk %d: %w", request.Index, err)
 	}
-	if err := application.checkpoints.replaceCheckpoints(restored, restore.appHash); err != nil {
-		return nil, fmt.Errorf("store snapshot of height %d: %w", restore.height, err)
+	if restore.nextChunk == restore.countChunks() {
+		application.restore = nil
+		if err := application.checkpoints.replaceCheckpoints(restore.state); err != nil {
+			return nil, fmt.Errorf("store snapshot of height %d: %w", restore.header.Height, err)
+		}
+		application.replaceState(restore.state)
 	}
-	application.replaceState(restored)
-	return accepted, nil
+	return &response{Result: abcitypes.ResponseApplySnapshotChunk_ACCEPT}, nil
 }

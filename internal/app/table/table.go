@@ -1,13 +1,11 @@
-// Package table stores fixed-width records by key, with an incremental Merkle
-// hash. A table is a few flat slices without pointers, so the garbage
-// collector does not scan it and a checkpoint is one copy.
+// Package table stores fixed-width records by key, with an incremental Merkle hash. Records lie in pages
+// without pointers, so the garbage collector does not scan them, and no operation copies a whole table.
 package table
 
 import (
-	"bytes"
 	"fmt"
 	"hash/maphash"
-	"math/bits"
+	"slices"
 )
 
 // Table holds records in insertion order; deleting one moves the last record
@@ -16,136 +14,106 @@ import (
 type Table struct {
 	keySize    int
 	recordSize int
-	records    []byte
-	// slots is an open-addressing index of record positions plus one. The seed
-	// differs per process, so chosen keys cannot build long probe sequences.
-	slots []uint32
-	seed  maphash.Seed
-	tree  tree
+	records    pagedBytes
+	tree       tree
+	seed       maphash.Seed
+	shards     [shardCount]shard
 }
 
 // New returns an empty table.
 func New(keySize, valueSize int) *Table {
-	table := &Table{keySize: keySize, recordSize: keySize + valueSize, seed: maphash.MakeSeed()}
-	table.tree.leafSize = max(1, maxLeafSize/table.recordSize) * table.recordSize
-	table.slots = make([]uint32, 8)
-	return table
+	t := &Table{keySize: keySize, recordSize: keySize + valueSize, seed: maphash.MakeSeed()}
+	t.records.nodeSize = max(1, maxLeafSize/t.recordSize) * t.recordSize
+	slots := make([]uint32, shardCount)
+	for index := range t.shards {
+		t.shards[index].slots = slots[index : index+1]
+	}
+	return t
 }
 
-// Load replaces the contents with records, as returned by Records, and takes
-// ownership of the slice. After an error the table must be discarded.
-func (table *Table) Load(records []byte) error {
-	if len(records)%table.recordSize != 0 {
-		return fmt.Errorf("%d bytes are not a multiple of the record size %d", len(records), table.recordSize)
+// Load appends concatenated records. After an error the table must be discarded.
+func (t *Table) Load(records []byte) error {
+	if len(records)%t.recordSize != 0 {
+		return fmt.Errorf("%d bytes are not a multiple of the record size %d", len(records), t.recordSize)
 	}
-	table.records = records
-	table.tree = tree{leafSize: table.tree.leafSize}
-	for offset := 0; offset < len(records); offset += table.tree.leafSize {
-		table.tree.markDirty(offset)
+	t.Reserve(t.records.size + len(records))
+	for record := range slices.Chunk(records, t.recordSize) {
+		position := t.Len()
+		if t.Insert(record[:t.keySize]) != position {
+			return fmt.Errorf("key %X occurs twice", record[:t.keySize])
+		}
+		copy(t.modifyRecord(position), record)
 	}
-	return table.rebuildIndex()
+	return nil
 }
-
-// Records returns the concatenated records, valid until the next write.
-func (table *Table) Records() []byte { return table.records }
 
 // Len returns the number of records.
-func (table *Table) Len() int { return len(table.records) / table.recordSize }
+func (t *Table) Len() int { return t.records.size / t.recordSize }
+
+func (t *Table) getRecord(position int) []byte {
+	return t.records.getRange(position*t.recordSize, t.recordSize)
+}
+
+func (t *Table) modifyRecord(position int) []byte {
+	t.tree.markDirty(position * t.recordSize / t.records.nodeSize)
+	return t.records.modifyRange(position*t.recordSize, t.recordSize)
+}
 
 // Key returns the read-only key at position.
-func (table *Table) Key(position int) []byte {
-	return table.records[position*table.recordSize:][:table.keySize]
-}
+func (t *Table) Key(position int) []byte { return t.getRecord(position)[:t.keySize] }
 
-// Value returns the read-only value at position.
-func (table *Table) Value(position int) []byte {
-	return table.records[position*table.recordSize:][table.keySize:table.recordSize]
-}
+// Value returns the read-only value at position, valid until the next write to the table.
+func (t *Table) Value(position int) []byte { return t.getRecord(position)[t.keySize:] }
 
-// Modify returns the value at position for writing, valid until the next
-// Insert, Delete or Hash.
-func (table *Table) Modify(position int) []byte {
-	table.tree.markDirty(position * table.recordSize)
-	return table.Value(position)
-}
+// Modify returns the value at position for writing, valid until the next Delete, Hash or Freeze.
+func (t *Table) Modify(position int) []byte { return t.modifyRecord(position)[t.keySize:] }
 
 // Find returns the position of key.
-func (table *Table) Find(key []byte) (position int, found bool) {
-	position = int(table.slots[table.findSlot(key)]) - 1
+func (t *Table) Find(key []byte) (position int, found bool) {
+	shardIndex, slot := t.findSlot(key)
+	position = int(t.shards[shardIndex].slots[slot]) - 1
 	return position, position >= 0
 }
 
-// Insert returns the position of key, and appends a record with a zero value
-// if there is none.
-func (table *Table) Insert(key []byte) int {
-	slot := table.findSlot(key)
-	if table.slots[slot] != 0 {
-		return int(table.slots[slot]) - 1
+// Insert returns the position of key, and appends a record with a zero value if there is none.
+func (t *Table) Insert(key []byte) int {
+	shardIndex, slot := t.findSlot(key)
+	owner := &t.shards[shardIndex]
+	if owner.slots[slot] != 0 {
+		return int(owner.slots[slot]) - 1
 	}
-	position := table.Len()
-	table.tree.markDirty(len(table.records))
-	table.records = append(append(table.records, key...), make([]byte, table.recordSize-table.keySize)...)
-	table.slots[slot] = uint32(position + 1)
-	if 2*table.Len() > len(table.slots) {
-		if err := table.rebuildIndex(); err != nil {
-			panic(err)
-		}
-	}
+	position := t.Len()
+	t.records.resize(t.records.size + t.recordSize)
+	record := t.modifyRecord(position)
+	clear(record[copy(record, key):])
+	owner.slots[slot] = uint32(position + 1)
+	owner.keyCount++
+	t.growShard(shardIndex, owner.keyCount)
 	return position
 }
 
 // Delete removes key if it is present.
-func (table *Table) Delete(key []byte) {
-	slot := table.findSlot(key)
-	if table.slots[slot] == 0 {
+func (t *Table) Delete(key []byte) {
+	position, found := t.Find(key)
+	if !found {
 		return
 	}
-	position, last := int(table.slots[slot])-1, table.Len()-1
-	table.clearSlot(slot)
+	t.clearSlot(t.findSlot(key))
+	last := t.Len() - 1
 	if position != last {
-		table.slots[table.findSlot(table.Key(last))] = uint32(position + 1)
-		copy(table.records[position*table.recordSize:], table.records[last*table.recordSize:])
-		table.tree.markDirty(position * table.recordSize)
+		shardIndex, slot := t.findSlot(t.Key(last))
+		t.shards[shardIndex].slots[slot] = uint32(position + 1)
+		copy(t.modifyRecord(position), t.getRecord(last))
 	}
-	table.records = table.records[:last*table.recordSize]
+	t.records.resize(last * t.recordSize)
 	if last > 0 {
-		table.tree.markDirty(len(table.records) - 1)
+		t.tree.markDirty(t.records.countNodes() - 1)
 	}
 }
 
 // Hash returns a commitment to the records and their order. Its cost is
 // proportional to the number of records written since the previous call.
-func (table *Table) Hash() [32]byte { return table.tree.computeRoot(table.records) }
-
-// findSlot returns the slot that holds key, or the empty slot where it belongs.
-func (table *Table) findSlot(key []byte) int {
-	mask := len(table.slots) - 1
-	slot := int(maphash.Bytes(table.seed, key)) & mask
-	for table.slots[slot] != 0 && !bytes.Equal(table.Key(int(table.slots[slot])-1), key) {
-		slot = (slot + 1) & mask
-	}
-	return slot
-}
-
-// clearSlot empties slot and reinserts the rest of its probe sequence.
-func (table *Table) clearSlot(slot int) {
-	mask := len(table.slots) - 1
-	table.slots[slot] = 0
-	for slot = (slot + 1) & mask; table.slots[slot] != 0; slot = (slot + 1) & mask {
-		entry := table.slots[slot]
-		table.slots[slot] = 0
-		table.slots[table.findSlot(table.Key(int(entry)-1))] = entry
-	}
-}
-
-func (table *Table) rebuildIndex() error {
-	table.slots = make([]uint32, 1<<bits.Len(uint(2*table.Len()+4)))
-	for position := range table.Len() {
-		slot := table.findSlot(table.Key(position))
-		if table.slots[slot] != 0 {
-			return fmt.Errorf("key %X occurs twice", table.Key(position))
-		}
-		table.slots[slot] = uint32(position + 1)
-	}
-	return nil
+func (t *Table) Hash() [hashSize]byte {
+	t.tree.update(&t.records)
+	return computeRoot(t.records.size, t.tree.copyLevel(len(t.tree.levels)))
 }

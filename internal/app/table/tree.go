@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"math/bits"
+	"slices"
 )
 
 // A leaf or an inner node of at most 247 bytes fills four SHA-256 blocks with
@@ -14,67 +15,88 @@ const (
 	hashSize    = sha256.Size
 )
 
-// tree is a Merkle tree over consecutive leafSize-byte ranges of the records.
+// tree is a Merkle tree whose leaves are the nodes of the records.
 // Leaves and inner nodes need no distinguishing prefix: the root includes the
 // total length, which fixes the shape of the tree.
 type tree struct {
-	leafSize int
-	// levels holds concatenated hashes, from the leaves up to a single node.
-	levels [][]byte
+	// levels holds concatenated hashes, from the leaves up to a single hash.
+	levels []*pagedBytes
 	// dirtyLeaves is a bitmap, which yields the leaves sorted and deduplicated.
 	dirtyLeaves []uint64
-	dirtyNodes  []int
 }
 
-func (tree *tree) markDirty(offset int) {
-	leaf := offset / tree.leafSize
-	for leaf/64 >= len(tree.dirtyLeaves) {
-		tree.dirtyLeaves = append(tree.dirtyLeaves, 0)
+func (t *tree) markDirty(leaf int) {
+	for leaf/64 >= len(t.dirtyLeaves) {
+		t.dirtyLeaves = append(t.dirtyLeaves, 0)
 	}
-	tree.dirtyLeaves[leaf/64] |= 1 << (leaf % 64)
+	t.dirtyLeaves[leaf/64] |= 1 << (leaf % 64)
 }
 
-func (tree *tree) takeDirtyLeaves() []int {
-	tree.dirtyNodes = tree.dirtyNodes[:0]
-	for wordIndex, word := range tree.dirtyLeaves {
+func (t *tree) takeDirtyLeaves() (leaves []int) {
+	for wordIndex, word := range t.dirtyLeaves {
 		for ; word != 0; word &= word - 1 {
-			tree.dirtyNodes = append(tree.dirtyNodes, wordIndex*64+bits.TrailingZeros64(word))
+			leaves = append(leaves, wordIndex*64+bits.TrailingZeros64(word))
 		}
 	}
-	clear(tree.dirtyLeaves)
-	return tree.dirtyNodes
+	clear(t.dirtyLeaves)
+	return leaves
 }
 
-func (tree *tree) computeRoot(records []byte) [hashSize]byte {
-	dirty := tree.takeDirtyLeaves()
-	children, nodeSize := records, tree.leafSize
-	for level := 0; level == 0 || len(children) > hashSize; level++ {
-		if level == len(tree.levels) {
-			tree.levels = append(tree.levels, nil)
+// update rehashes the dirty leaves and their ancestors.
+func (t *tree) update(records *pagedBytes) {
+	dirty, level := t.takeDirtyLeaves(), 0
+	for children := records; level == 0 || children.size > hashSize; level++ {
+		if level == len(t.levels) {
+			t.levels = append(t.levels, &pagedBytes{nodeSize: arity * hashSize})
 		}
-		tree.levels[level], dirty = updateLevel(tree.levels[level], children, nodeSize, dirty)
-		children, nodeSize = tree.levels[level], arity*hashSize
+		dirty = updateLevel(t.levels[level], children, dirty)
+		children = t.levels[level]
 	}
-	return sha256.Sum256(append(binary.BigEndian.AppendUint64(nil, uint64(len(records))), children...))
+	t.levels = t.levels[:level]
 }
 
-// updateLevel resizes hashes to one per nodeSize bytes of children, rehashes
-// the sorted dirty nodes, and returns their parents in the same slice.
-func updateLevel(hashes, children []byte, nodeSize int, dirty []int) (updated []byte, parents []int) {
-	nodeCount := (len(children) + nodeSize - 1) / nodeSize
-	if missing := nodeCount*hashSize - len(hashes); missing > 0 {
-		hashes = append(hashes, make([]byte, missing)...)
-	}
+// updateLevel resizes hashes to one per node of children, rehashes the sorted
+// dirty nodes, and returns their parents in the same slice.
+func updateLevel(hashes, children *pagedBytes, dirty []int) (parents []int) {
+	nodeCount := children.countNodes()
+	hashes.resize(nodeCount * hashSize)
 	parents = dirty[:0]
 	for _, node := range dirty {
 		if node >= nodeCount {
 			break
 		}
-		hash := sha256.Sum256(children[node*nodeSize : min((node+1)*nodeSize, len(children))])
-		copy(hashes[node*hashSize:], hash[:])
+		hash := sha256.Sum256(children.getNode(node))
+		copy(hashes.modifyRange(node*hashSize, hashSize), hash[:])
 		if len(parents) == 0 || parents[len(parents)-1] != node/arity {
 			parents = append(parents, node/arity)
 		}
 	}
-	return hashes[:nodeCount*hashSize], parents
+	return parents
+}
+
+// copyLevel returns the hashes of level, or those of the top level if the tree is lower.
+func (t *tree) copyLevel(level int) (hashes []byte) {
+	source := t.levels[min(level, len(t.levels)-1)]
+	for node := range source.countNodes() {
+		hashes = append(hashes, source.getNode(node)...)
+	}
+	return hashes
+}
+
+// hashNodes returns the concatenated hashes of each nodeSize bytes of children.
+func hashNodes(children []byte, nodeSize int) []byte {
+	hashes := make([]byte, 0, divideRoundingUp(len(children), nodeSize)*hashSize)
+	for node := range slices.Chunk(children, nodeSize) {
+		hash := sha256.Sum256(node)
+		hashes = append(hashes, hash[:]...)
+	}
+	return hashes
+}
+
+// computeRoot returns the hash of size bytes of records from any level of their tree.
+func computeRoot(size int, hashes []byte) [hashSize]byte {
+	for len(hashes) > hashSize {
+		hashes = hashNodes(hashes, arity*hashSize)
+	}
+	return sha256.Sum256(append(binary.BigEndian.AppendUint64(nil, uint64(size)), hashes...))
 }

@@ -16,28 +16,28 @@ func NewTyped[Key, Value any]() Typed[Key, Value] {
 }
 
 // Get returns the value of key, or the zero value.
-func (table Typed[Key, Value]) Get(key Key) (value Value, found bool) {
-	position, found := table.Find(Encode(&key))
+func (t Typed[Key, Value]) Get(key Key) (value Value, found bool) {
+	position, found := t.Find(Encode(&key))
 	if found {
-		value = Decode[Value](table.Value(position))
+		value = Decode[Value](t.Value(position))
 	}
 	return value, found
 }
 
 // Put inserts or replaces the value of key.
-func (table Typed[Key, Value]) Put(key Key, value Value) {
-	copy(table.Modify(table.Insert(Encode(&key))), Encode(&value))
+func (t Typed[Key, Value]) Put(key Key, value Value) {
+	copy(t.Modify(t.Insert(Encode(&key))), Encode(&value))
 }
 
 // Remove deletes key if it is present.
-func (table Typed[Key, Value]) Remove(key Key) { table.Delete(Encode(&key)) }
+func (t Typed[Key, Value]) Remove(key Key) { t.Delete(Encode(&key)) }
 
 // Select iterates in table order over the records that match accepts, or over
 // all records if match is nil. The loop may Put existing keys.
-func (table Typed[Key, Value]) Select(match func(encodedKey, encodedValue []byte) bool) iter.Seq2[Key, Value] {
+func (t Typed[Key, Value]) Select(match func(encodedKey, encodedValue []byte) bool) iter.Seq2[Key, Value] {
 	return func(yield func(Key, Value) bool) {
-		for position := range table.Len() {
-			key, value := table.Key(position), table.Value(position)
+		for position := range t.Len() {
+			key, value := t.Key(position), t.Value(position)
 			if (match == nil || match(key, value)) && !yield(Decode[Key](key), Decode[Value](value)) {
 				return
 			}
