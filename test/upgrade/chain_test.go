@@ -1,0 +1,148 @@
+//go:build integration
+
+package upgrade
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"regexp"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/haltsafe/haltsafe/internal/app"
+	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/node"
+	"github.com/haltsafe/haltsafe/test/shell"
+)
+
+// fundsPattern matches the fields of query results that only transactions and unbondings change.
+var fundsPattern = regexp.MustCompile(`"(balance|nonce|stake|amount|completion_height)": *"\d+"`)
+
+func (n *network) readFunds(index int) []string {
+	var output string
+	shell.WaitUntil(n.t, fmt.Sprintf("node %d answers queries", index), func() bool {
+		var err error
+		output, err = n.Try(`for query in {account,delegations}" "{$OWNER,$CUSTOMER}; do
+			haltsafe query $query --json --node ` + n.getRPCURL(index) + "; done")
+		return err == nil
+	})
+	funds := fundsPattern.FindAllString(output, -1)
+	require.Greater(n.t, len(funds), 8)
+	return funds
+}
+
+func (n *network) getCustomerBalance() uint64 {
+	var account app.AccountView
+	require.NoError(n.t, json.Unmarshal([]byte(n.Run("haltsafe query account $CUSTOMER --json --node $RPC")), &account))
+	return account.Balance
+}
+
+// createHistory leaves a pruned chain with transfers, a delegation, and a completed and a pending unbonding.
+func (n *network) createHistory() {
+	waitForHeight(n.t, n.getClient(0), 5)
+	n.Run("haltsafe tx transfer $CUSTOMER 50000000 --key-file owner.json --node $RPC")
+	n.Run("haltsafe tx delegate $VALIDATOR1 9000000 --key-file customer.json --node $RPC")
+	n.Run("haltsafe tx undelegate $VALIDATOR1 1000000 --key-file customer.json --node $RPC")
+	n.Run("haltsafe signer backup --home signer0/admin --output admin.zip")
+	n.Run("haltsafe signer backup --home signer0/b --output b.zip")
+	waitForHeight(n.t, n.getClient(0), getHeight(n.t, n.getClient(0))+205)
+	for index := range validatorCount {
+		shell.WaitUntil(n.t, "the first block is pruned", func() bool {
+			status, err := n.getClient(index).Status(n.t.Context())
+			return err == nil && status.SyncInfo.EarliestBlockHeight > 1
+		})
+	}
+	n.Run("haltsafe tx undelegate $VALIDATOR1 2000000 --key-file customer.json --node $RPC")
+}
+
+// killInMidHeight leaves three keys locked on the returned block, which has no commit. The fourth
+// validator's node is one height behind the others.
+func (n *network) killInMidHeight() (height int64, blockHash string) {
+	height = getHeight(n.t, n.getClient(0)) + 30
+	killHeights := map[string]int64{"node3": height - 2}
+	for _, home := range replicaHomes {
+		killHeights[home] = height
+	}
+	for home, killHeight := range killHeights {
+		require.NoError(n.t, os.WriteFile(n.Join(home+".kill-height"), fmt.Append(nil, killHeight), 0o600))
+	}
+	shell.WaitUntil(n.t, "three keys are locked", func() bool { return len(n.readPrecommits(height)) == 3 })
+	require.Equal(n.t, height-1, getHeight(n.t, n.getClient(0)))
+	for _, kill := range n.kill {
+		kill()
+	}
+	n.Run("rm *.kill-height */*.kill-height")
+	return height, n.readPrecommits(height)[n.keys[0].String()]
+}
+
+func (n *network) requireActivation(lockedHeight int64, lockedHash string) {
+	archive := n.getClient(archiveIndex)
+	waitForHeight(n.t, archive, lockedHeight+3)
+	locked, err := archive.Block(n.t.Context(), &lockedHeight)
+	require.NoError(n.t, err)
+	require.Equal(n.t, lockedHash, locked.BlockID.Hash.String(), "the locks did not survive")
+	require.Equal(n.t, chain.RulesV1, chain.GetNextRules(&locked.Block.Header))
+	next, err := archive.Block(n.t.Context(), new(lockedHeight+1))
+	require.NoError(n.t, err)
+	require.Equal(n.t, chain.NewestRules, chain.GetNextRules(&next.Block.Header))
+}
+
+// syncNewNode starts an empty node. Without a trusted hash it cannot use a snapshot of so old a chain.
+func (n *network) syncNewNode(index int, editConfig func(*node.Config)) (earliestHeight int64) {
+	n.initializeNode(index)
+	home := n.Join(fmt.Sprint("node", index))
+	config, err := node.LoadConfig(home)
+	require.NoError(n.t, err)
+	editConfig(&config)
+	require.NoError(n.t, node.SaveConfig(home, config))
+	n.startNode(index)
+	defer n.kill[fmt.Sprint("node", index)]()
+	waitForHeight(n.t, n.getClient(index), getHeight(n.t, n.getClient(0)))
+	require.Equal(n.t, n.readFunds(0), n.readFunds(index))
+	status, err := n.getClient(index).Status(n.t.Context())
+	require.NoError(n.t, err)
+	return status.SyncInfo.EarliestBlockHeight
+}
+
+func TestChainContinuesAfterAnUpgradeInMidHeight(t *testing.T) {
+	n := newNetwork(t)
+	n.startValidators()
+	n.startNode(archiveIndex)
+	n.createHistory()
+	expectedFunds, initialBalance := n.readFunds(0), n.getCustomerBalance()
+	lockedHeight, lockedHash := n.killInMidHeight()
+
+	installUpgrade(t, n.Shell)
+	n.startNode(archiveIndex)
+	n.startValidators()
+	n.requireActivation(lockedHeight, lockedHash)
+	for index := range validatorCount {
+		require.Equal(t, expectedFunds, n.readFunds(index))
+	}
+	n.waitUntilAllKeysSign()
+	_, err := n.Try("haltsafe tx transfer $VALIDATOR2 5 --key-file owner.json --node $RPC")
+	require.ErrorContains(t, err, "consensus address", "rules version 2 is not in force")
+	shell.WaitUntil(t, "the unbonding completes", func() bool { return n.getCustomerBalance() == initialBalance+2_000_000 })
+	n.Run("haltsafe tx transfer $CUSTOMER 7 --key-file owner.json --node $RPC")
+	require.Equal(t, initialBalance+2_000_007, n.getCustomerBalance())
+
+	require.EqualValues(t, 1, n.syncNewNode(5, func(config *node.Config) { config.Storage.RetainBlocks = 0 }))
+	n.kill["node4"]()
+	require.Greater(t, n.syncNewNode(6, func(config *node.Config) {
+		trusted, err := n.getClient(0).Block(t.Context(), nil)
+		require.NoError(t, err)
+		config.Catchup.TrustedHeight, config.Catchup.TrustedHash = trusted.Block.Height, trusted.BlockID.Hash.String()
+	}), lockedHeight)
+
+	// The restored replica must hold the key: the other key holder is stopped once it has rejoined.
+	n.kill["signer0/b"]()
+	n.Run("rm -r signer0/b signer0/admin")
+	n.Run("haltsafe signer restore b.zip --home signer0/b; haltsafe signer restore admin.zip --home signer0/admin")
+	n.startReplica("signer0/b")
+	n.Run("haltsafe signer status --home signer0/admin --wait 120s")
+	n.kill["signer0/a"]()
+	n.waitUntilAllKeysSign()
+	n.requireNoConflictingSignature()
+}
