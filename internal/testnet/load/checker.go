@@ -19,7 +19,7 @@ type Report struct {
 	Failures []string
 	// BlockHashes holds the uppercase hexadecimal hash that a node reported for each height.
 	BlockHashes map[int64]string
-	// Latencies holds the time from arrival to commit of each successful transfer.
+	// Latencies holds the time from arrival to commit of each valid transfer, or else to the end of the load.
 	Latencies []time.Duration
 	// Submitted, Committed and Uncommitted count valid transfers; Invalid counts the others.
 	Submitted, Committed, Uncommitted, Invalid int
@@ -31,6 +31,7 @@ type Report struct {
 // nodes reported. It accepts records in any order.
 type Checker struct {
 	start        Record
+	endNs        int64
 	transfers    map[TransactionID]Transfer
 	blocks       map[int64]Record
 	balances     map[int64][]Record
@@ -77,6 +78,7 @@ func (checker *Checker) Add(record Record) {
 	case RecordBalances:
 		checker.balances[record.Height] = append(checker.balances[record.Height], record)
 	case RecordSummary:
+		checker.endNs = record.ObservedNs
 		if counts := record.Counts; counts != nil {
 			report.Counts = Counts{report.Refused + counts.Refused, report.Unanswered + counts.Unanswered, report.Resubmitted + counts.Resubmitted, report.Duplicates + counts.Duplicates}
 		}
@@ -117,7 +119,12 @@ func (checker *Checker) Finish(commitTimes map[int64]time.Time) Report {
 	if omitted := checker.failureCount - maxListedFailures; omitted > 0 {
 		report.Failures = append(report.Failures, fmt.Sprintf("%d more failures of the transfer check", omitted))
 	}
-	report.Uncommitted = report.Submitted - report.Committed
+	for id, transfer := range checker.transfers {
+		if _, isApplied := appliedHeights[id]; !isApplied && transfer.Defect == "" {
+			report.Uncommitted++
+			report.Latencies = append(report.Latencies, time.Duration(max(checker.endNs-transfer.ArrivalNs, 0)))
+		}
+	}
 	return *report
 }
 

@@ -25,36 +25,55 @@ type submission struct {
 	isCommitted bool
 }
 
-// sender is an account with uncommitted transfers, in nonce order.
+// sender is an account with uncommitted transfers.
 type sender struct {
 	account int
-	pending []*submission
+	// pending is in nonce order. Its first sentCount transfers have gone to the sender's node.
+	pending   []*submission
+	sentCount int
+	// retryTime is set while the sender waits after a refusal.
+	retryTime time.Time
 }
 
 // endpointQueue holds what is to be sent to one node. One request is in
 // flight at a time, which keeps each sender's transfers in order.
 type endpointQueue struct {
-	queued     []*submission
-	nextSendAt time.Time
-	isBusy     bool
-	isDown     bool
+	// senders may hold one more than once, and some that have nothing to send here any more.
+	senders []*sender
+	// extras are the invalid transactions and the duplicates, which are sent once.
+	extras []*submission
+	isBusy bool
+	isDown bool
 }
 
 // request is one broadcast_tx_batch call with its outcome.
 type request struct {
 	endpoint    int
 	submissions []*submission
+	byteCount   int
 	codes       []uint32
 	err         error
+}
+
+func (r *request) isFull() bool {
+	return r.byteCount >= maxRequestBytes || len(r.submissions) == rpcclient.MaxBatchTransactions
+}
+
+// addSubmissions takes candidates until the request is full, and returns how many it took.
+func (r *request) addSubmissions(candidates []*submission) (count int) {
+	for ; count < len(candidates) && !r.isFull(); count++ {
+		if next := candidates[count]; !next.isCommitted {
+			r.submissions = append(r.submissions, next)
+			r.byteCount += len(next.encoded)
+		}
+	}
+	return count
 }
 
 // dispatcher decides what goes to which node and when. It has no clock or I/O.
 type dispatcher struct {
 	random *rand.Rand
 	queues []endpointQueue
-	// sendInterval spaces the requests to one node, which bounds the total at
-	// about a thousand a second.
-	sendInterval time.Duration
 	// accountEndpoints holds the node that each account submits to.
 	accountEndpoints []int32
 	senders          map[int]*sender
@@ -62,31 +81,27 @@ type dispatcher struct {
 	counts           Counts
 }
 
-func newDispatcher(seed int64, accountCount, endpointCount int, start time.Time) *dispatcher {
-	dispatcher := &dispatcher{
+func newDispatcher(seed int64, accountCount, endpointCount int) *dispatcher {
+	d := &dispatcher{
 		random:           rand.New(rand.NewPCG(uint64(seed), 1)),
 		queues:           make([]endpointQueue, endpointCount),
-		sendInterval:     min(max(time.Duration(endpointCount)*time.Millisecond, 2*tickInterval), 500*time.Millisecond),
 		accountEndpoints: make([]int32, accountCount),
 		senders:          map[int]*sender{},
 		pending:          map[TransactionID]*submission{},
 	}
-	for index := range dispatcher.queues {
-		dispatcher.queues[index].nextSendAt = start.Add(dispatcher.sendInterval * time.Duration(index) / time.Duration(endpointCount))
+	for account := range d.accountEndpoints {
+		d.accountEndpoints[account] = int32(d.random.IntN(endpointCount))
 	}
-	for account := range dispatcher.accountEndpoints {
-		dispatcher.accountEndpoints[account] = int32(dispatcher.random.IntN(endpointCount))
-	}
-	return dispatcher
+	return d
 }
 
 // selectOtherEndpoint returns a random running node other than current, or current if there is none.
-func (dispatcher *dispatcher) selectOtherEndpoint(current int32) int32 {
-	isCandidate := func(index int32) bool { return index != current && !dispatcher.queues[index].isDown }
-	count := int32(len(dispatcher.queues))
+func (d *dispatcher) selectOtherEndpoint(current int32) int32 {
+	isCandidate := func(index int32) bool { return index != current && !d.queues[index].isDown }
+	count := int32(len(d.queues))
 	// Random probes first: a scan alone would favor the node after a range of failed ones.
 	for range 8 {
-		if index := dispatcher.random.Int32N(count); isCandidate(index) {
+		if index := d.random.Int32N(count); isCandidate(index) {
 			return index
 		}
 	}
@@ -98,117 +113,141 @@ func (dispatcher *dispatcher) selectOtherEndpoint(current int32) int32 {
 	return current
 }
 
-func (dispatcher *dispatcher) enqueue(endpoint int32, submissions ...*submission) {
-	if queue := &dispatcher.queues[endpoint]; !queue.isDown {
-		queue.queued = append(queue.queued, submissions...)
+func (d *dispatcher) enqueueSender(active *sender) {
+	if queue := &d.queues[d.accountEndpoints[active.account]]; !queue.isDown {
+		queue.senders = append(queue.senders, active)
 	}
 }
 
-func (dispatcher *dispatcher) addArrival(now time.Time, added arrival) {
-	active := dispatcher.senders[added.Sender]
-	if endpoint := &dispatcher.accountEndpoints[added.Sender]; active == nil && dispatcher.queues[*endpoint].isDown {
-		*endpoint = dispatcher.selectOtherEndpoint(*endpoint)
+func (d *dispatcher) enqueueExtra(endpoint int32, encoded []byte) {
+	if queue := &d.queues[endpoint]; !queue.isDown {
+		queue.extras = append(queue.extras, &submission{encoded: encoded})
 	}
-	created := &submission{encoded: added.encoded, submittedAt: now}
-	if added.Defect == "" {
-		if active == nil {
-			active = &sender{account: added.Sender}
-			dispatcher.senders[added.Sender] = active
-		}
-		created.sender, active.pending = active, append(active.pending, created)
-		dispatcher.pending[added.ID] = created
-	}
-	dispatcher.enqueue(dispatcher.accountEndpoints[added.Sender], created)
 }
 
-func (dispatcher *dispatcher) addDuplicate(original arrival) {
-	dispatcher.counts.Duplicates++
-	dispatcher.enqueue(dispatcher.selectOtherEndpoint(dispatcher.accountEndpoints[original.Sender]), &submission{encoded: original.encoded})
+func (d *dispatcher) addArrival(now time.Time, added arrival) {
+	active, endpoint := d.senders[added.Sender], &d.accountEndpoints[added.Sender]
+	if active == nil && d.queues[*endpoint].isDown {
+		*endpoint = d.selectOtherEndpoint(*endpoint)
+	}
+	if added.Defect != "" {
+		d.enqueueExtra(*endpoint, added.encoded)
+		return
+	}
+	if active == nil {
+		active = &sender{account: added.Sender}
+		d.senders[added.Sender] = active
+	}
+	created := &submission{encoded: added.encoded, sender: active, submittedAt: now}
+	active.pending = append(active.pending, created)
+	d.pending[added.ID] = created
+	d.enqueueSender(active)
+}
+
+func (d *dispatcher) addDuplicate(original arrival) {
+	d.counts.Duplicates++
+	d.enqueueExtra(d.selectOtherEndpoint(d.accountEndpoints[original.Sender]), original.encoded)
 }
 
 // markCommitted ends the retries of a transfer.
-func (dispatcher *dispatcher) markCommitted(id TransactionID) {
-	committed := dispatcher.pending[id]
+func (d *dispatcher) markCommitted(id TransactionID) {
+	committed := d.pending[id]
 	if committed == nil {
 		return
 	}
-	delete(dispatcher.pending, id)
+	delete(d.pending, id)
 	committed.isCommitted = true
 	owner := committed.sender
 	for len(owner.pending) > 0 && owner.pending[0].isCommitted {
 		owner.pending = owner.pending[1:]
+		owner.sentCount = max(owner.sentCount-1, 0)
 	}
 	if len(owner.pending) == 0 {
-		delete(dispatcher.senders, owner.account)
+		delete(d.senders, owner.account)
 	}
 }
 
-// resubmitOverdue moves each sender whose node is down, or whose oldest
-// transfer is overdue, to another node, and resubmits from that transfer on.
-func (dispatcher *dispatcher) resubmitOverdue(now time.Time) {
-	for account, active := range dispatcher.senders {
-		endpoint := &dispatcher.accountEndpoints[account]
-		if !dispatcher.queues[*endpoint].isDown && now.Sub(active.pending[0].submittedAt) < resubmitTimeout {
-			continue
+// resubmitOverdue moves each sender whose node is down, or whose oldest transfer
+// is overdue, to another node. It also resumes those whose retry is due.
+func (d *dispatcher) resubmitOverdue(now time.Time) {
+	for account, active := range d.senders {
+		if d.queues[d.accountEndpoints[account]].isDown || now.Sub(active.pending[0].submittedAt) >= resubmitTimeout {
+			d.moveSender(now, active)
+		} else if !active.retryTime.IsZero() && !now.Before(active.retryTime) {
+			active.retryTime = time.Time{}
+			d.enqueueSender(active)
 		}
-		if *endpoint = dispatcher.selectOtherEndpoint(*endpoint); dispatcher.queues[*endpoint].isDown {
-			active.pending[0].submittedAt = time.Time{} // overdue as soon as any node is back
-			continue
-		}
-		for _, overdue := range active.pending {
-			overdue.submittedAt = now
-		}
-		dispatcher.counts.Resubmitted += len(active.pending)
-		dispatcher.enqueue(*endpoint, active.pending...)
 	}
 }
 
-// takeRequests returns the requests that are due.
-func (dispatcher *dispatcher) takeRequests(now time.Time) (requests []*request) {
-	for index := range dispatcher.queues {
-		queue := &dispatcher.queues[index]
-		if queue.isBusy || len(queue.queued) == 0 || now.Before(queue.nextSendAt) {
-			continue
-		}
-		taken, size := &request{endpoint: index}, 0
-		for ; len(queue.queued) > 0 && size < maxRequestBytes && len(taken.submissions) < rpcclient.MaxBatchTransactions; queue.queued = queue.queued[1:] {
-			next := queue.queued[0]
-			if next.sender == nil || !next.isCommitted && int(dispatcher.accountEndpoints[next.sender.account]) == index {
-				taken.submissions, size = append(taken.submissions, next), size+len(next.encoded)
-			}
-		}
-		if len(queue.queued) == 0 {
-			queue.queued, queue.nextSendAt = nil, now.Add(dispatcher.sendInterval)
-		}
-		if queue.isBusy = len(taken.submissions) > 0; queue.isBusy {
-			requests = append(requests, taken)
-		}
-	}
-	return requests
-}
-
-// handleResponse queues refused transfers again. After a failed request the
-// node counts as down until markUp.
-func (dispatcher *dispatcher) handleResponse(now time.Time, finished *request) {
-	queue := &dispatcher.queues[finished.endpoint]
-	queue.isBusy = false
-	if finished.err != nil {
-		queue.isDown, queue.queued = true, nil
-		dispatcher.counts.Unanswered += len(finished.submissions)
-		dispatcher.resubmitOverdue(now)
+func (d *dispatcher) moveSender(now time.Time, active *sender) {
+	endpoint := d.selectOtherEndpoint(d.accountEndpoints[active.account])
+	d.accountEndpoints[active.account] = endpoint
+	if d.queues[endpoint].isDown {
+		active.pending[0].submittedAt = time.Time{} // overdue as soon as any node is back
 		return
 	}
-	var refused []*submission
-	for index, code := range finished.codes {
-		// A used nonce means that the transfer is committed, though its block has not been read yet.
-		if finished.submissions[index].sender != nil && code != transaction.CodeOK && code != transaction.CodeNonceUsed {
-			refused = append(refused, finished.submissions[index])
+	for _, overdue := range active.pending {
+		overdue.submittedAt = now
+	}
+	d.counts.Resubmitted += len(active.pending)
+	active.sentCount = 0
+	active.retryTime = time.Time{}
+	d.enqueueSender(active)
+}
+
+// takeRequest returns all that can be sent to a node now, or nil.
+func (d *dispatcher) takeRequest(endpoint int) *request {
+	queue := &d.queues[endpoint]
+	if queue.isBusy || len(queue.senders)+len(queue.extras) == 0 {
+		return nil
+	}
+	taken := &request{endpoint: endpoint}
+	queue.extras = queue.extras[taken.addSubmissions(queue.extras):]
+	for len(queue.senders) > 0 && !taken.isFull() {
+		next := queue.senders[0]
+		queue.senders = queue.senders[1:]
+		if !d.isSendingTo(next, endpoint) {
+			continue
+		}
+		next.sentCount += taken.addSubmissions(next.pending[next.sentCount:])
+		if next.sentCount < len(next.pending) {
+			d.enqueueSender(next)
 		}
 	}
-	if len(refused) > 0 {
-		dispatcher.counts.Refused += len(refused)
-		queue.queued, queue.nextSendAt = slices.Concat(refused, queue.queued), now.Add(retryDelay)
+	if len(taken.submissions) == 0 {
+		return nil
+	}
+	queue.isBusy = true
+	return taken
+}
+
+func (d *dispatcher) isSendingTo(active *sender, endpoint int) bool {
+	return int(d.accountEndpoints[active.account]) == endpoint && active.retryTime.IsZero()
+}
+
+// handleResponse makes the sender of a refused transfer wait, and then continue from that transfer.
+// After a failed request the node counts as down until markUp.
+func (d *dispatcher) handleResponse(now time.Time, finished *request) {
+	if finished.err != nil {
+		d.queues[finished.endpoint] = endpointQueue{isDown: true}
+		d.counts.Unanswered += len(finished.submissions)
+		d.resubmitOverdue(now)
+		return
+	}
+	d.queues[finished.endpoint].isBusy = false
+	for index, code := range finished.codes {
+		answered := finished.submissions[index]
+		// A used nonce means that the transfer is committed, though its block has not been read yet.
+		if answered.sender == nil || code == transaction.CodeOK || code == transaction.CodeNonceUsed {
+			continue
+		}
+		d.counts.Refused++
+		if owner := answered.sender; !answered.isCommitted && d.isSendingTo(owner, finished.endpoint) {
+			owner.sentCount = min(owner.sentCount, slices.Index(owner.pending, answered))
+			owner.retryTime = now.Add(retryDelay)
+		}
 	}
 }
 
-func (dispatcher *dispatcher) markUp(endpoint int) { dispatcher.queues[endpoint].isDown = false }
+func (d *dispatcher) markUp(endpoint int) { d.queues[endpoint].isDown = false }

@@ -85,16 +85,47 @@ func TestGenerateTheScenarioTraffic(t *testing.T) {
 	require.InEpsilon(t, 4000*0.9/5.187/3, counts["sender2"], 0.2)
 }
 
+func takeRequests(dispatcher *dispatcher) (requests []*request) {
+	for endpoint := range dispatcher.queues {
+		if taken := dispatcher.takeRequest(endpoint); taken != nil {
+			requests = append(requests, taken)
+		}
+	}
+	return requests
+}
+
+func TestSubmitEachArrivalAtOnceDespiteRefusalsOfOthers(t *testing.T) {
+	const accountCount = 2000
+	now := time.Unix(0, 0)
+	dispatcher := newDispatcher(1, accountCount, 260)
+	for account := range accountCount {
+		dispatcher.addArrival(now, arrival{Transfer{Sender: account}, []byte{0}})
+		requests := takeRequests(dispatcher)
+		require.Len(t, requests, 1)
+		require.Len(t, requests[0].submissions, 1)
+		requests[0].codes = []uint32{uint32(account%2) * rpcclient.CodeRetry}
+		dispatcher.handleResponse(now, requests[0])
+	}
+}
+
+func TestUncommittedTransferCountsWithItsAgeAtTheEnd(t *testing.T) {
+	report := checkRecords([]Record{
+		{Type: RecordTransfers, Transfers: []Transfer{{ArrivalNs: 2e9}, {ID: TransactionID{1}, Defect: DefectOverdraft}}},
+		{Type: RecordSummary, ObservedNs: 9e9},
+	})
+	require.Equal(t, []time.Duration{7 * time.Second}, report.Latencies)
+}
+
 func TestRetryAndResubmitInOrder(t *testing.T) {
 	now := time.Unix(0, 0)
-	dispatcher := newDispatcher(1, 1, 3, now)
+	dispatcher := newDispatcher(1, 1, 3)
 	add := func(nonce byte) {
 		dispatcher.addArrival(now, arrival{Transfer{ID: TransactionID{nonce}}, []byte{nonce}})
 	}
 	send := func(delay time.Duration, err error, codes ...uint32) (endpoint int, nonces []byte) {
 		now = now.Add(delay)
 		dispatcher.resubmitOverdue(now)
-		requests := dispatcher.takeRequests(now)
+		requests := takeRequests(dispatcher)
 		require.Len(t, requests, 1)
 		for _, queued := range requests[0].submissions {
 			nonces = append(nonces, queued.encoded[0])
@@ -221,7 +252,7 @@ func TestCheckerPassesARunAndFindsPlantedFaults(t *testing.T) {
 	report := checkRecords(records)
 	require.Empty(t, report.Failures)
 	require.Greater(t, report.Committed, 300)
-	require.Len(t, report.Latencies, report.Committed)
+	require.Len(t, report.Latencies, report.Submitted)
 	require.Positive(t, report.Unanswered)
 
 	findRecord := func(match func(Record) bool) int {

@@ -35,11 +35,13 @@ type Record struct {
 	Endpoint string `json:"endpoint,omitempty"`
 	Height   int64  `json:"height,omitempty"`
 
+	// RecordBlock: when it was read. RecordSummary: when the load ended.
+	ObservedNs int64 `json:"observed_ns,omitempty"`
+
 	// RecordBlock.
-	BlockHash  string          `json:"block_hash,omitempty"`
-	ObservedNs int64           `json:"observed_ns,omitempty"`
-	Succeeded  []TransactionID `json:"succeeded,omitempty"`
-	Failed     []TransactionID `json:"failed,omitempty"`
+	BlockHash string          `json:"block_hash,omitempty"`
+	Succeeded []TransactionID `json:"succeeded,omitempty"`
+	Failed    []TransactionID `json:"failed,omitempty"`
 
 	// RecordBalances: the value of app.QueryAccounts for the accounts from FirstAccount on.
 	FirstAccount int    `json:"first_account,omitempty"`

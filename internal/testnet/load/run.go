@@ -84,8 +84,8 @@ func Run(ctx context.Context, config Config) error {
 	}
 	runner.tasks.Go(func() { follower.followBlocks(ctx) })
 	counts := runner.sendTraffic(ctx, start)
+	runner.emitRecord(Record{Type: RecordSummary, Counts: &counts, ObservedNs: time.Now().UnixNano()})
 	runner.tasks.Wait()
-	runner.emitRecord(Record{Type: RecordSummary, Counts: &counts})
 	if config.Record != nil {
 		follower.auditBalances(context.WithoutCancel(ctx))
 	}
@@ -102,9 +102,9 @@ func (runner *runner) emitRecord(record Record) {
 
 func (runner *runner) sendTraffic(ctx context.Context, start time.Time) Counts {
 	generator := newGenerator(&runner.config)
-	dispatcher := newDispatcher(runner.config.Seed, runner.config.Traffic.Accounts, len(runner.clients), start)
-	ticker := time.NewTicker(tickInterval)
-	defer ticker.Stop()
+	dispatcher := newDispatcher(runner.config.Seed, runner.config.Traffic.Accounts, len(runner.clients))
+	timer := time.NewTimer(0)
+	defer timer.Stop()
 	lastScanAt := start
 	for {
 		select {
@@ -119,18 +119,26 @@ func (runner *runner) sendTraffic(ctx context.Context, start time.Time) Counts {
 		case finished := <-runner.responses:
 			if ctx.Err() == nil {
 				dispatcher.handleResponse(time.Now(), finished)
+				runner.startRequest(ctx, dispatcher, finished.endpoint)
 			}
-		case <-ticker.C:
+		case <-timer.C:
 			now := time.Now()
 			runner.generateArrivals(generator, dispatcher, start, now)
 			if now.Sub(lastScanAt) >= overdueScanInterval {
 				dispatcher.resubmitOverdue(now)
 				lastScanAt = now
 			}
-			for _, due := range dispatcher.takeRequests(now) {
-				runner.tasks.Go(func() { runner.sendRequest(ctx, due) })
+			for endpoint := range runner.clients {
+				runner.startRequest(ctx, dispatcher, endpoint)
 			}
+			timer.Reset(generator.getNextOffset() - time.Since(start))
 		}
+	}
+}
+
+func (runner *runner) startRequest(ctx context.Context, dispatcher *dispatcher, endpoint int) {
+	if due := dispatcher.takeRequest(endpoint); due != nil {
+		runner.tasks.Go(func() { runner.sendRequest(ctx, due) })
 	}
 }
 
