@@ -15,7 +15,8 @@ func newLocalnetFaultCommand(client *control.Client) *cobra.Command {
 		Use:   "fault EVENT [SELECTOR...]",
 		Short: "Apply a scenario event to the running localnet, or end all faults",
 		Long: "Apply one event of the scenario format now. It lasts for --for, or until `localnet fault heal`.\n\n" +
-			"Events: kill, power_loss, pause, cut, delay, clock, slow_disk, disk_error, snapshot, restore, wipe, equivocate, heal;\n" +
+			"Events: kill, power_loss, pause, cut, delay, throttle, clock, slow_disk, disk_error,\n" +
+			"snapshot, restore, wipe, equivocate, heal;\n" +
 			"with a second signer cluster, migrate, repeat_import and point; and clone, for a copy that the scenario's timeline names.\n" +
 			"Selectors: all, site:NAME, primary[:LIST], standby[:LIST], signer[:CLUSTER][@SITE], validator[:LIST], node[:LIST].",
 		Example: "  haltsafe localnet fault kill primary --for 10s\n  haltsafe localnet fault cut --a site:dc-a --b site:dc-b\n" +
@@ -28,6 +29,7 @@ func newLocalnetFaultCommand(client *control.Client) *cobra.Command {
 	flags.Duration("extra-rtt", 0, "delay: added round-trip time (field extra_rtt_ms)")
 	flags.Duration("offset", 0, "clock: step of the wall clock (field offset_s)")
 	flags.Duration("fsync", 0, "slow_disk: time of each flush (field fsync_ms)")
+	rate := flags.Float64("mbit-s", 0, "throttle: cap of each direction, in Mbit/s")
 	flags.StringArrayVar(&event.A, "a", nil, "cut, delay: selector of one side (repeatable)")
 	flags.StringArrayVar(&event.B, "b", nil, "cut, delay: selector of the other side (repeatable)")
 	flags.BoolVar(&event.OneWay, "one-way", false, "cut, delay: only from --a to --b")
@@ -46,6 +48,9 @@ func newLocalnetFaultCommand(client *control.Client) *cobra.Command {
 		event.Offset = getDurationFlag[scenario.Seconds](command, "offset", time.Second)
 		event.ExtraRoundTrip = getDurationFlag[scenario.Milliseconds](command, "extra-rtt", time.Millisecond)
 		event.FlushTime = getDurationFlag[scenario.Milliseconds](command, "fsync", time.Millisecond)
+		if flags.Changed("mbit-s") {
+			event.Rate = (*scenario.MegabitsPerSecond)(rate)
+		}
 		var status *control.Status
 		if event.Do != "heal" {
 			status, err = client.StartFault(command.Context(), event)

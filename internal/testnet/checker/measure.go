@@ -168,8 +168,8 @@ func (checker *checker) measureUsage() {
 
 func (checker *checker) measureTraffic() {
 	report := checker.report
+	blockCount := float64(max(report.BlockCount, 1))
 	for _, traffic := range checker.traffic {
-		blockCount := float64(max(traffic.BlockCount, 1))
 		report.MessagesPerNodeBlock.add(traffic.MessageCount/blockCount, len(checker.traffic))
 		report.BytesPerNodeBlock.add(traffic.ByteCount/blockCount, len(checker.traffic))
 	}

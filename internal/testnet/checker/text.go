@@ -41,6 +41,7 @@ func (report *Report) printFigures(printLine func(string, ...any)) {
 	printLine("  worst key\t%.2f%% of blocks signed, longest missed run %d", 100*report.WorstKeySignedShare, report.LongestMissedRun)
 	printLine("  throughput\t%d blocks, %.2f blocks/s, %.0f transfers/s", report.BlockCount, report.BlocksPerSecond, report.TransfersPerSecond)
 	printLine("  sign latency\t%v; %d refused, %d unanswered, %d skips", report.SignLatency, report.SignRefused, report.SignUnanswered, report.SkipCount)
+	printLine("  block interval\t%v", report.BlockInterval)
 	printLine("  commit latency\t%v", report.CommitLatency)
 	printLine("  transfer latency\t%v; %d refusals, %d resubmitted, %d uncommitted", report.TransactionLatency,
 		report.Transactions.Refused, report.Transactions.Resubmitted, report.Transactions.Uncommitted)
@@ -53,7 +54,7 @@ func (report *Report) printFigures(printLine func(string, ...any)) {
 	printLine("  CPU\t%.4f s per node and block, of which signers %.4f; host %.0f%%", report.CPUPerNodeBlock, report.SignerCPUPerNodeBlock, 100*report.HostCPUShare)
 	printLine("  memory\tlargest node %.0f MiB, largest signer %.0f MiB", report.PeakNodeMiB, report.PeakSignerMiB)
 	if report.MessagesPerNodeBlock.Max > 0 {
-		printLine("  sent per node and block\t%.0f messages (max %.0f), %.0f kB (max %.0f)", report.MessagesPerNodeBlock.Mean,
+		printLine("  sent per node and block\t%.0f writes (max %.0f), %.0f kB (max %.0f)", report.MessagesPerNodeBlock.Mean,
 			report.MessagesPerNodeBlock.Max, report.BytesPerNodeBlock.Mean/1000, report.BytesPerNodeBlock.Max/1000)
 	}
 }

@@ -92,6 +92,10 @@ func newEnvironment(parameters Parameters, manifest *layout.Manifest, table *con
 		}
 	}
 
+	if process.IsNode() {
+		environment.Network = newCountingNetwork(environment.Network, manifest, process, faults)
+	}
+
 	var writer *history.Writer
 	if parameters.HistoryDirectory != "" {
 		if writer, err = history.NewWriter(parameters.HistoryDirectory, process.Name); err != nil {

@@ -30,6 +30,8 @@ type Process struct {
 	ClockOffset atomic.Int64
 	// FlushTime replaces the disk's flush time if it is positive, in nanoseconds.
 	FlushTime atomic.Int64
+	// BitsPerSecond caps each direction of the process's link if it is positive.
+	BitsPerSecond atomic.Int64
 	// FlushFails makes every flush fail and lose its data.
 	FlushFails atomic.Bool
 	// CloneIndex is the index of the process's running clone. Index 0 is never a clone, so it means none.
@@ -45,6 +47,10 @@ type Process struct {
 
 	// Height is the last height that a node applied.
 	Height atomic.Int64
+	// SentBytes and WriteCount total what a node wrote to its peers' sockets, over all of its runs.
+	SentBytes, WriteCount atomic.Int64
+	// Uplink queues what the process sends. Each of its peers adds to Downlink.
+	Uplink, Downlink LinkQueue
 
 	// Written by signers, in the entry of the validator's first node.
 
@@ -115,6 +121,11 @@ func Create(processCount int) (*Table, error) {
 		return nil, errors.Join(fmt.Errorf("size shared memory for %d processes: %w", processCount, err), file.Close())
 	}
 	return Open(file)
+}
+
+// NewPrivate returns a table that no other process shares. It has no File.
+func NewPrivate(processCount int) *Table {
+	return &Table{header: new(header), processes: make([]Process, processCount)}
 }
 
 // Open maps the table whose File the caller inherited.

@@ -176,10 +176,9 @@ type Usage struct {
 	HostCPUShare     float64 `json:"host_cpu_share"`
 }
 
-// Traffic is what one node sent to its peers between two readings of its metrics.
+// Traffic is what one node wrote to its peers' sockets during the run.
 type Traffic struct {
 	Node         string  `json:"node"`
-	BlockCount   int64   `json:"block_count"`
 	MessageCount float64 `json:"message_count"`
 	ByteCount    float64 `json:"byte_count"`
 }

@@ -59,9 +59,10 @@ func validateHosts(hosts []layout.Host) error {
 
 // validateMultiHost refuses the events that need all processes on one machine.
 func validateMultiHost(definition *scenario.Scenario) error {
+	localActions := []scenario.Action{scenario.Cut, scenario.Delay, scenario.Throttle, scenario.Clone, scenario.Probe}
 	for index, event := range definition.Timeline {
-		if slices.Contains([]scenario.Action{scenario.Cut, scenario.Delay, scenario.Clone, scenario.Probe}, event.Do) {
-			return fmt.Errorf("timeline[%d]: %s works only on one machine; across hosts, cut and delay the real network", index, event.Do)
+		if slices.Contains(localActions, event.Do) {
+			return fmt.Errorf("timeline[%d]: %s works only on one machine; shape the real network instead", index, event.Do)
 		}
 		if event.On != "" {
 			return fmt.Errorf("timeline[%d]: the trigger %q works only on one machine", index, event.On)

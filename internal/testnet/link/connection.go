@@ -13,143 +13,154 @@ import (
 )
 
 const (
-	// maxQueuedBytes is Linux's default limit of a socket's send buffer. Write blocks above it.
-	maxQueuedBytes = 4 << 20
-	// maxCutQueuedBytes replaces it during a cut. Linux grows a send buffer only on acknowledgements,
-	// and here the buffers of a relay's hundreds of connections count toward its process's memory.
-	maxCutQueuedBytes = 64 << 10
-	// retryInterval is how often traffic that a cut holds is retried, like a TCP retransmission.
-	retryInterval = 100 * time.Millisecond
-	// minBackoff is the first wait for space in a full socket buffer.
+	// pollInterval is how often a connection checks whether a cut has ended, or a full socket has space.
+	pollInterval = 100 * time.Millisecond
+	// minBackoff is the first wait for space in a full socket.
 	minBackoff = 500 * time.Microsecond
 )
 
 var errRedirected = errors.New("address now belongs to another process")
 
-// connection delays and holds what its process writes. TCP retransmits whatever a cut
-// drops, so on a stream, dropped traffic is traffic that arrives after the cut ends.
+// connection holds what its process writes, and passes it to the loopback socket when its stream has delivered it.
 type connection struct {
 	net.Conn
 	raw     syscall.RawConn
 	network *Network
-	peer    int
 	// dialedIndex is the process whose address was dialed, or -1 for an accepted connection.
 	dialedIndex int
+	stream      *stream
+	// deliveredOffset is that of stream, for use outside the scheduler's mutex.
+	deliveredOffset atomic.Int64
 
 	readDeadline, writeDeadline atomic.Pointer[time.Time]
 	isClosed                    atomic.Bool
-	// writeMutex orders Write calls, including those that block.
+	// writeMutex orders Write calls, including those that block. writable wakes the one that does.
 	writeMutex sync.Mutex
+	writable   chan struct{}
 
-	mutex    sync.Mutex
-	buffer   sendBuffer
-	segments []segment // partitions buffer; the connection is scheduled exactly when this is not empty
-	backoff  time.Duration
-	writeErr error
+	// mutex is taken before the scheduler's.
+	mutex  sync.Mutex
+	buffer sendBuffer
+	// flushedOffset is the stream offset of the start of buffer.
+	flushedOffset int64
+	// A full socket is tried again at retryTime.
+	backoff, retryTime time.Duration
+	writeErr           error
 }
 
-type segment struct {
-	due  time.Duration
-	size int
-}
-
-// Write queues data for delivery after the link's delay.
-func (connection *connection) Write(data []byte) (int, error) {
-	connection.writeMutex.Lock()
-	defer connection.writeMutex.Unlock()
-	network := connection.network
-	if connection.dialedIndex >= 0 && network.resolveClone(connection.dialedIndex) != connection.peer {
+// Write blocks while the send buffer is full.
+func (c *connection) Write(data []byte) (total int, err error) {
+	c.writeMutex.Lock()
+	defer c.writeMutex.Unlock()
+	if c.dialedIndex >= 0 && c.network.config.resolveClone(c.dialedIndex) != c.stream.peer {
 		return 0, errRedirected
 	}
-	if err := connection.waitUntil(&connection.writeDeadline, time.Millisecond, connection.hasBufferSpace); err != nil {
-		return 0, err
+	if c.canBypassModel() {
+		return c.Conn.Write(data)
 	}
-	if isQueued, err := connection.enqueue(data); err != nil {
-		return 0, err
-	} else if isQueued {
-		return len(data), nil
-	}
-	return connection.Conn.Write(data)
-}
-
-func (connection *connection) hasBufferSpace() bool {
-	connection.mutex.Lock()
-	defer connection.mutex.Unlock()
-	if connection.network.isCut(connection.network.self, connection.peer) {
-		return connection.buffer.size < maxCutQueuedBytes
-	}
-	return connection.buffer.size < maxQueuedBytes
-}
-
-// enqueue returns false if nothing delays data, so that the caller can use the socket directly.
-func (connection *connection) enqueue(data []byte) (isQueued bool, err error) {
-	network := connection.network
-	now := network.scheduler.getTime()
-	due, isCut := network.drawDeliveryTime(now, connection.peer, len(data))
-	connection.mutex.Lock()
-	defer connection.mutex.Unlock()
-	last := len(connection.segments) - 1
-	switch {
-	case connection.writeErr != nil:
-		return false, connection.writeErr
-	case last < 0 && due <= now && !isCut:
-		return false, nil
-	}
-	if connection.writeErr = connection.buffer.write(data); connection.writeErr != nil {
-		return false, connection.writeErr
-	}
-	if last >= 0 && due <= connection.segments[last].due {
-		connection.segments[last].size += len(data)
-	} else {
-		connection.segments = append(connection.segments, segment{due, len(data)})
-	}
-	if last < 0 {
-		network.scheduler.schedule(due, connection)
-	}
-	return true, nil
-}
-
-// flush writes the segments that are due. It never blocks, because all connections share its goroutine.
-func (connection *connection) flush() {
-	network := connection.network
-	now := network.scheduler.getTime()
-	connection.mutex.Lock()
-	defer connection.mutex.Unlock()
-	if network.isCut(network.self, connection.peer) {
-		network.scheduler.schedule((now + retryInterval).Truncate(retryInterval), connection)
-		return
-	}
-	dueCount, dueSize := 0, 0
-	for ; dueCount < len(connection.segments) && connection.segments[dueCount].due <= now; dueCount++ {
-		dueSize += connection.segments[dueCount].size
-	}
-	writtenSize, err := connection.buffer.drain(dueSize, connection.writeWithoutBlocking)
-	switch {
-	case err != nil:
-		connection.writeErr, dueCount = err, len(connection.segments)
-		connection.buffer.discard()
-	case writtenSize < dueSize:
-		if writtenSize > 0 {
-			connection.backoff = 0
+	for {
+		timeout, err := c.getPollTimeout(&c.writeDeadline)
+		if err != nil {
+			return total, err
 		}
-		connection.backoff = min(max(2*connection.backoff, minBackoff), retryInterval)
-		dueCount--
-		connection.segments[dueCount] = segment{now + connection.backoff, dueSize - writtenSize}
-	}
-	connection.segments = append(connection.segments[:0], connection.segments[dueCount:]...)
-	if len(connection.segments) > 0 {
-		network.scheduler.schedule(connection.segments[0].due, connection)
-		return
-	}
-	if connection.isClosed.Load() {
-		_ = connection.Conn.Close() // Close has already returned, so there is no caller to report to.
+		count, err := c.enqueueBytes(data[total:])
+		total += count
+		if err != nil || total == len(data) {
+			return total, err
+		}
+		select {
+		case <-c.writable:
+		case <-time.After(timeout):
+		}
 	}
 }
 
-func (connection *connection) writeWithoutBlocking(data []byte) (size int, err error) {
+func (c *connection) canBypassModel() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.buffer.size == 0 && c.network.config.isUnimpaired(c.stream.peer)
+}
+
+// enqueueBytes takes as much of data as the send buffer holds.
+func (c *connection) enqueueBytes(data []byte) (count int, err error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.writeErr != nil {
+		return 0, c.writeErr
+	}
+	c.network.scheduler.updateModel(func(now time.Duration) {
+		// The buffer exceeds the unacknowledged bytes if the peer does not read.
+		usedBytes := max(int(c.stream.writtenOffset-c.stream.acknowledgedOffset), c.buffer.size)
+		count = min(len(data), c.stream.sendBufferBytes-usedBytes)
+		if count == 0 {
+			return
+		}
+		c.writeErr = c.buffer.write(data[:count])
+		if c.writeErr == nil {
+			c.stream.addBytes(now, count)
+		}
+	})
+	return count, c.writeErr
+}
+
+// handleProgress runs under the scheduler's mutex.
+func (c *connection) handleProgress() {
+	if c.deliveredOffset.Swap(c.stream.deliveredOffset) == c.stream.deliveredOffset {
+		c.wakeWriter()
+		return
+	}
+	c.requestFlush(0)
+}
+
+func (c *connection) requestFlush(time.Duration) {
+	c.network.scheduler.flushable = append(c.network.scheduler.flushable, c)
+}
+
+func (c *connection) wakeWriter() {
+	select {
+	case c.writable <- struct{}{}:
+	default:
+	}
+}
+
+// flush writes the delivered bytes to the socket. It never blocks, because all connections share its goroutine.
+func (c *connection) flush() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	scheduler, deliveredOffset := c.network.scheduler, c.deliveredOffset.Load()
+	dueSize := min(int(deliveredOffset-c.flushedOffset), c.buffer.size)
+	writtenSize, err := c.buffer.drain(dueSize, c.writeWithoutBlocking)
+	if err != nil {
+		c.writeErr = err
+		writtenSize += c.buffer.size
+		c.buffer.discard()
+	}
+	c.flushedOffset += int64(writtenSize)
+	if writtenSize > 0 {
+		c.backoff = 0
+		c.wakeWriter()
+	}
+	switch {
+	case writtenSize < dueSize:
+		scheduler.updateModel(c.scheduleRetry)
+	case deliveredOffset > c.flushedOffset: // Only the end of the stream has an offset but no byte.
+		scheduler.updateModel(func(time.Duration) { delete(scheduler.closing, c) })
+		_ = c.Conn.Close() // Close has already returned, so there is no caller to report to.
+	}
+}
+
+func (c *connection) scheduleRetry(now time.Duration) {
+	if now >= c.retryTime {
+		c.backoff = min(max(2*c.backoff, minBackoff), pollInterval)
+		c.retryTime = now + c.backoff
+		c.stream.model.timers.addEvent(c.retryTime, c.requestFlush)
+	}
+}
+
+func (c *connection) writeWithoutBlocking(data []byte) (size int, err error) {
 	var errno syscall.Errno
 	// Control, unlike Write, ignores the write deadline, which applied when the data was queued.
-	err = connection.raw.Control(func(descriptor uintptr) { size, errno = rawsocket.Send(descriptor, data) })
+	err = c.raw.Control(func(descriptor uintptr) { size, errno = rawsocket.Send(descriptor, data) })
 	if errno != 0 && errno != syscall.EAGAIN {
 		return size, os.NewSyscallError("send", errno)
 	}
@@ -158,69 +169,78 @@ func (connection *connection) writeWithoutBlocking(data []byte) (size int, err e
 
 // Read hides the end of the stream while the link is cut: the kernel reports a killed peer at once,
 // but neither a FIN nor a RST crosses a cut or leaves a machine without power.
-func (connection *connection) Read(data []byte) (int, error) {
-	if connection.isClosed.Load() {
+func (c *connection) Read(data []byte) (int, error) {
+	if c.isClosed.Load() {
 		return 0, net.ErrClosed
 	}
-	size, err := connection.Conn.Read(data)
-	if err == nil {
-		return size, nil
-	}
-	network := connection.network
-	if waitErr := connection.waitUntil(&connection.readDeadline, retryInterval, func() bool {
-		return errors.Is(err, os.ErrDeadlineExceeded) || !network.isCut(connection.peer, network.self)
-	}); waitErr != nil {
-		return size, waitErr
+	size, err := c.Conn.Read(data)
+	for config := &c.network.config; err != nil; {
+		timeout, waitErr := c.getPollTimeout(&c.readDeadline)
+		if waitErr != nil {
+			return size, waitErr
+		}
+		if errors.Is(err, os.ErrDeadlineExceeded) || !config.isCut(c.stream.peer, config.Self) {
+			break
+		}
+		time.Sleep(timeout)
 	}
 	return size, err
 }
 
-// waitUntil polls isDone until it holds, the deadline passes or the connection is closed.
-func (connection *connection) waitUntil(deadline *atomic.Pointer[time.Time], interval time.Duration, isDone func() bool) error {
-	for !connection.isClosed.Load() {
-		if isDone() {
-			return nil
-		}
-		if limit := deadline.Load(); limit != nil && !limit.IsZero() && time.Now().After(*limit) {
-			return os.ErrDeadlineExceeded
-		}
-		time.Sleep(interval)
-		interval = min(2*interval, retryInterval)
+// getPollTimeout returns how long a blocked call may sleep, or the error that ends it.
+func (c *connection) getPollTimeout(deadline *atomic.Pointer[time.Time]) (time.Duration, error) {
+	if c.isClosed.Load() {
+		return 0, net.ErrClosed
 	}
-	return net.ErrClosed
+	limit := deadline.Load()
+	if limit == nil || limit.IsZero() {
+		return pollInterval, nil
+	}
+	if remaining := time.Until(*limit); remaining > 0 {
+		return min(remaining, pollInterval), nil
+	}
+	return 0, os.ErrDeadlineExceeded
 }
 
 // Close fails local reads and writes at once; the peer sees the end of the stream after the queued data.
-func (connection *connection) Close() error {
-	if connection.isClosed.Swap(true) {
+func (c *connection) Close() error {
+	if c.isClosed.Swap(true) {
 		return net.ErrClosed
 	}
-	if isQueued, _ := connection.enqueue(nil); !isQueued {
-		return connection.Conn.Close()
+	c.wakeWriter()
+	if c.canBypassModel() {
+		return c.Conn.Close()
 	}
-	_ = connection.Conn.SetDeadline(time.Unix(1, 0)) // Fails only if flush has already closed the socket.
-	return nil
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.writeErr = net.ErrClosed
+	c.network.scheduler.updateModel(func(now time.Duration) {
+		c.network.scheduler.closing[c] = true
+		c.stream.addBytes(now, 1)
+	})
+	return c.Conn.SetDeadline(time.Unix(1, 0))
 }
 
 // SetDeadline sets the read and the write deadline.
-func (connection *connection) SetDeadline(deadline time.Time) error {
-	return errors.Join(connection.SetReadDeadline(deadline), connection.SetWriteDeadline(deadline))
+func (c *connection) SetDeadline(deadline time.Time) error {
+	return errors.Join(c.SetReadDeadline(deadline), c.SetWriteDeadline(deadline))
 }
 
 // SetReadDeadline implements net.Conn.
-func (connection *connection) SetReadDeadline(deadline time.Time) error {
-	if connection.isClosed.Load() {
+func (c *connection) SetReadDeadline(deadline time.Time) error {
+	if c.isClosed.Load() {
 		return net.ErrClosed
 	}
-	connection.readDeadline.Store(&deadline)
-	return connection.Conn.SetReadDeadline(deadline)
+	c.readDeadline.Store(&deadline)
+	return c.Conn.SetReadDeadline(deadline)
 }
 
 // SetWriteDeadline implements net.Conn.
-func (connection *connection) SetWriteDeadline(deadline time.Time) error {
-	if connection.isClosed.Load() {
+func (c *connection) SetWriteDeadline(deadline time.Time) error {
+	if c.isClosed.Load() {
 		return net.ErrClosed
 	}
-	connection.writeDeadline.Store(&deadline)
-	return connection.Conn.SetWriteDeadline(deadline)
+	c.writeDeadline.Store(&deadline)
+	c.wakeWriter()
+	return c.Conn.SetWriteDeadline(deadline)
 }

@@ -96,7 +96,7 @@ func TestDelayIsAtLeastTheModelsMinimum(t *testing.T) {
 
 func TestStreamSurvivesLossBackpressureAndClose(t *testing.T) {
 	fixture := newFixture(t, time.Millisecond, 1)
-	expected := make([]byte, 5*maxQueuedBytes)
+	expected := make([]byte, 5*maxSendBufferBytes)
 	_, _ = rand.Read(expected)
 	writeErr := make(chan error, 1)
 	go func() {
@@ -143,7 +143,7 @@ func TestPowerLossHidesTheKernelsClose(t *testing.T) {
 func TestWriteToCutLinkHonorsDeadlineWhenBufferIsFull(t *testing.T) {
 	fixture := newFixture(t, 0, 0)
 	fixture.table.GetProcess(1).PoweredOff.Store(true)
-	writeText(t, fixture.dialed, string(make([]byte, maxQueuedBytes)))
+	writeText(t, fixture.dialed, string(make([]byte, initialWindow*sendBufferPerPacket)))
 	require.NoError(t, fixture.dialed.SetWriteDeadline(time.Now().Add(silenceTime)))
 	_, err := fixture.dialed.Write([]byte{0})
 	require.ErrorIs(t, err, os.ErrDeadlineExceeded)

@@ -1,7 +1,6 @@
 package link
 
 import (
-	"container/heap"
 	"fmt"
 	"os"
 	"sync"
@@ -12,111 +11,102 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// scheduler flushes all of a process's connections from one goroutine and one timer.
+// scheduler runs a process's model in real time, and flushes all of its connections from one goroutine and one timer.
 // It uses a timerfd because Go's timers round up to a millisecond, twice the round trip inside a site.
 type scheduler struct {
-	start time.Time
 	timer *os.File
 	raw   syscall.RawConn
 
+	// mutex guards the fields below, and every stream.
 	mutex sync.Mutex
-	queue deliveryQueue
-	// isFlushing defers arming the timer to the end of the current pass.
-	isFlushing bool
+	model *model
+	// flushable holds the connections with delivered bytes that are not in their sockets yet.
+	flushable []*connection
+	// closing holds the connections whose end is still in flight.
+	closing map[*connection]bool
+	// wakeTime is the timer's expiry. It stays in the past until run has finished its pass.
+	wakeTime time.Duration
 }
 
-type delivery struct {
-	due        time.Duration
-	connection *connection
-}
+// readMonotonicClock reads CLOCK_MONOTONIC without a system call. Package time hides its value,
+// which processes need to share their link queues.
+//
+//go:linkname readMonotonicClock runtime.nanotime
+func readMonotonicClock() int64
 
-func newScheduler() (*scheduler, error) {
+func newScheduler(config Config) (*scheduler, error) {
 	descriptor, err := unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_NONBLOCK|unix.TFD_CLOEXEC)
 	if err != nil {
 		return nil, fmt.Errorf("create timerfd: %w", err)
 	}
-	scheduler := &scheduler{start: time.Now(), timer: os.NewFile(uintptr(descriptor), "timerfd")}
-	if scheduler.raw, err = scheduler.timer.SyscallConn(); err != nil {
+	s := &scheduler{
+		timer: os.NewFile(uintptr(descriptor), "timerfd"),
+		model: newModel(config), closing: map[*connection]bool{}, wakeTime: never,
+	}
+	if s.raw, err = s.timer.SyscallConn(); err != nil {
 		return nil, fmt.Errorf("access timerfd: %w", err)
 	}
-	go scheduler.run()
-	return scheduler, nil
+	go s.run()
+	return s, nil
 }
 
-func (scheduler *scheduler) getTime() time.Duration { return time.Since(scheduler.start) }
-
-// schedule arranges one call of connection.flush at due.
-func (scheduler *scheduler) schedule(due time.Duration, connection *connection) {
-	scheduler.mutex.Lock()
-	defer scheduler.mutex.Unlock()
-	isEarliest := len(scheduler.queue) == 0 || due < scheduler.queue[0].due
-	heap.Push(&scheduler.queue, delivery{due, connection})
-	if isEarliest && !scheduler.isFlushing {
-		scheduler.armTimer(due)
+// updateModel calls update under the mutex, with the model at the present.
+func (s *scheduler) updateModel(update func(now time.Duration)) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	now := time.Duration(readMonotonicClock())
+	s.model.advanceTime(now)
+	update(now)
+	wakeTime := s.model.getWakeTime()
+	if len(s.flushable) > 0 {
+		wakeTime = now
+	}
+	if wakeTime < s.wakeTime {
+		s.wakeTime = wakeTime
+		s.armTimer(wakeTime - now)
 	}
 }
 
-func (scheduler *scheduler) armTimer(due time.Duration) {
+func (s *scheduler) armTimer(delay time.Duration) {
 	// A zero value would disarm the timer.
-	setting := unix.ItimerSpec{Value: unix.NsecToTimespec(int64(max(due-scheduler.getTime(), 1)))}
+	setting := unix.ItimerSpec{Value: unix.NsecToTimespec(int64(max(delay, 1)))}
 	// Control fails only after the timer is closed, when nothing is delivered any more.
-	_ = scheduler.raw.Control(func(descriptor uintptr) {
-		// A raw call does not wake the runtime's monitor thread; see package rawsocket.
-		if _, _, errno := unix.RawSyscall6(unix.SYS_TIMERFD_SETTIME, descriptor, 0, uintptr(unsafe.Pointer(&setting)), 0, 0, 0); errno != 0 {
-			panic(fmt.Sprintf("arm timerfd for %v: %v", due, errno))
+	_ = s.raw.Control(func(descriptor uintptr) {
+		// A raw call does not wake the runtime's monitor thread.
+		_, _, errno := unix.RawSyscall6(unix.SYS_TIMERFD_SETTIME, descriptor, 0, uintptr(unsafe.Pointer(&setting)), 0, 0, 0)
+		if errno != 0 {
+			panic(fmt.Sprintf("arm timerfd for %v: %v", delay, errno))
 		}
 	})
 }
 
-func (scheduler *scheduler) close() error {
+func (s *scheduler) close() error {
 	// Closing the timer waits for run to return.
-	err := scheduler.timer.Close()
-	scheduler.mutex.Lock()
-	defer scheduler.mutex.Unlock()
-	for _, pending := range scheduler.queue {
-		_ = pending.connection.Conn.Close() // Its owner may have closed it already.
+	err := s.timer.Close()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for pending := range s.closing {
+		_ = pending.Conn.Close() // Its owner has already seen Close succeed.
 	}
 	return err
 }
 
 // run returns when the timer is closed.
-func (scheduler *scheduler) run() {
+func (s *scheduler) run() {
+	var batch []*connection
+	takeBatch := func(time.Duration) {
+		batch, s.flushable = s.flushable, batch[:0]
+		if len(batch) == 0 {
+			s.wakeTime = never
+		}
+	}
 	// Read calls the function whenever the timer expires. Arming resets the expiry count, so it is never read.
-	_ = scheduler.raw.Read(func(uintptr) bool {
-		for connection := scheduler.popDueConnection(); connection != nil; connection = scheduler.popDueConnection() {
-			connection.flush()
+	_ = s.raw.Read(func(uintptr) bool {
+		for s.updateModel(takeBatch); len(batch) > 0; s.updateModel(takeBatch) {
+			for _, due := range batch {
+				due.flush()
+			}
 		}
 		return false
 	})
-}
-
-// popDueConnection returns the next connection to flush, or arms the timer and returns nil.
-func (scheduler *scheduler) popDueConnection() *connection {
-	scheduler.mutex.Lock()
-	defer scheduler.mutex.Unlock()
-	scheduler.isFlushing = len(scheduler.queue) > 0 && scheduler.queue[0].due <= scheduler.getTime()
-	if scheduler.isFlushing {
-		connection := scheduler.queue[0].connection
-		heap.Pop(&scheduler.queue)
-		return connection
-	}
-	if len(scheduler.queue) > 0 {
-		scheduler.armTimer(scheduler.queue[0].due)
-	}
-	return nil
-}
-
-// deliveryQueue implements heap.Interface, earliest first.
-type deliveryQueue []delivery
-
-func (queue *deliveryQueue) Len() int           { return len(*queue) }
-func (queue *deliveryQueue) Less(i, j int) bool { return (*queue)[i].due < (*queue)[j].due }
-func (queue *deliveryQueue) Swap(i, j int)      { (*queue)[i], (*queue)[j] = (*queue)[j], (*queue)[i] }
-func (queue *deliveryQueue) Push(item any)      { *queue = append(*queue, item.(delivery)) }
-
-func (queue *deliveryQueue) Pop() any {
-	last := len(*queue) - 1
-	(*queue)[last] = delivery{}
-	*queue = (*queue)[:last]
-	return nil
 }

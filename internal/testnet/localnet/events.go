@@ -53,6 +53,8 @@ func (network *Network) startEvent(ctx context.Context, event scenario.Event) (e
 			ignoreResult(func(member *Member) { member.Supervised.Pause() }), ignoreResult(func(member *Member) { member.Supervised.Resume() }))
 	case scenario.Cut, scenario.Delay:
 		return network.addLinkRule(event)
+	case scenario.Throttle:
+		return throttleLinks(members, *event.Rate)
 	case scenario.Clock:
 		offset := int64(event.Offset.Duration())
 		return applyToMembers(members,
@@ -118,10 +120,19 @@ func (network *Network) cutPower(members []*Member) (endFunc, error) {
 func slowDisks(members []*Member, flushTime time.Duration) (endFunc, error) {
 	return applyToMembers(members,
 		ignoreResult(func(member *Member) { member.setFlushTimes(append(member.flushTimes, flushTime)) }),
-		ignoreResult(func(member *Member) {
-			index := slices.Index(member.flushTimes, flushTime)
-			member.setFlushTimes(slices.Delete(member.flushTimes, index, index+1))
-		}))
+		ignoreResult(func(member *Member) { member.setFlushTimes(deleteFirst(member.flushTimes, flushTime)) }))
+}
+
+func throttleLinks(members []*Member, rate scenario.MegabitsPerSecond) (endFunc, error) {
+	return applyToMembers(members,
+		ignoreResult(func(member *Member) { member.setThrottles(append(member.throttles, rate)) }),
+		ignoreResult(func(member *Member) { member.setThrottles(deleteFirst(member.throttles, rate)) }))
+}
+
+// deleteFirst removes one occurrence of value, which values must contain.
+func deleteFirst[Value comparable](values []Value, value Value) []Value {
+	index := slices.Index(values, value)
+	return slices.Delete(values, index, index+1)
 }
 
 func (network *Network) addLinkRule(event scenario.Event) (endFunc, error) {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/haltsafe/haltsafe/internal/testnet/conditions"
 	"github.com/haltsafe/haltsafe/internal/testnet/layout"
+	"github.com/haltsafe/haltsafe/internal/testnet/scenario"
 	"github.com/haltsafe/haltsafe/internal/testnet/supervisor"
 )
 
@@ -27,6 +28,9 @@ type Member struct {
 	// Faults can overlap, so each is counted. Network.eventMutex guards the counts.
 	powerLossCount, diskErrorCount, cloneUseCount int
 	flushTimes                                    []time.Duration
+	throttles                                     []scenario.MegabitsPerSecond
+	// defaultRate is the scenario's node_mbit_s, or zero.
+	defaultRate scenario.MegabitsPerSecond
 }
 
 // stop kills the process, until a matching start.
@@ -72,6 +76,16 @@ func (member *Member) endDiskError() error {
 func (member *Member) setFlushTimes(flushTimes []time.Duration) {
 	member.flushTimes = flushTimes
 	member.Conditions.FlushTime.Store(int64(slices.Max(append([]time.Duration{0}, flushTimes...))))
+}
+
+// setThrottles applies the lowest of the throttle events in force, or else the default rate.
+func (member *Member) setThrottles(throttles []scenario.MegabitsPerSecond) {
+	member.throttles = throttles
+	rate := member.defaultRate
+	if len(throttles) > 0 {
+		rate = slices.Min(throttles)
+	}
+	member.Conditions.BitsPerSecond.Store(int64(rate * 1e6))
 }
 
 // forEachMember calls apply for all members, at most limit at a time if limit is positive, and joins the errors.

@@ -116,6 +116,10 @@ func (network *Network) newMember(process *layout.Process, tracksWrites bool) (*
 		arguments = append(arguments, "--log-level", network.options.LogLevel)
 	}
 	member := &Member{Process: process, Home: directory.GetHome(process), Conditions: network.Table.GetProcess(process.Index)}
+	if model := network.Manifest.Scenario.Network; model != nil && model.NodeRate != nil {
+		member.defaultRate = *model.NodeRate
+	}
+	member.setThrottles(nil)
 	member.Supervised = supervisor.NewProcess(limitCPU(supervisor.Command{
 		Executable: network.options.Executable, Arguments: arguments, LogPath: directory.GetLogPath(process),
 		Files:  []*os.File{network.Table.File()},

@@ -19,6 +19,7 @@ const (
 	Pause        Action = "pause"
 	Cut          Action = "cut"
 	Delay        Action = "delay"
+	Throttle     Action = "throttle"
 	Clock        Action = "clock"
 	SlowDisk     Action = "slow_disk"
 	DiskError    Action = "disk_error"
@@ -57,19 +58,20 @@ type Event struct {
 	Times int      `json:"times,omitempty"`
 	Every Seconds  `json:"every_s,omitempty"`
 
-	Who            []string      `json:"who,omitzero"`
-	A              []string      `json:"a,omitzero"`
-	B              []string      `json:"b,omitzero"`
-	Tell           []string      `json:"tell,omitzero"`
-	OneWay         bool          `json:"one_way,omitempty"`
-	ExtraRoundTrip *Milliseconds `json:"extra_rtt_ms,omitempty"`
-	Offset         *Seconds      `json:"offset_s,omitempty"`
-	FlushTime      *Milliseconds `json:"fsync_ms,omitempty"`
-	ID             string        `json:"id,omitempty"`
-	Silent         bool          `json:"silent,omitempty"`
-	To             string        `json:"to,omitempty"`
-	Source         string        `json:"source,omitempty"`
-	Target         string        `json:"target,omitempty"`
+	Who            []string           `json:"who,omitzero"`
+	A              []string           `json:"a,omitzero"`
+	B              []string           `json:"b,omitzero"`
+	Tell           []string           `json:"tell,omitzero"`
+	OneWay         bool               `json:"one_way,omitempty"`
+	ExtraRoundTrip *Milliseconds      `json:"extra_rtt_ms,omitempty"`
+	Offset         *Seconds           `json:"offset_s,omitempty"`
+	FlushTime      *Milliseconds      `json:"fsync_ms,omitempty"`
+	Rate           *MegabitsPerSecond `json:"mbit_s,omitempty"`
+	ID             string             `json:"id,omitempty"`
+	Silent         bool               `json:"silent,omitempty"`
+	To             string             `json:"to,omitempty"`
+	Source         string             `json:"source,omitempty"`
+	Target         string             `json:"target,omitempty"`
 }
 
 // actionFields lists the fields of each action, besides those that every event may have.
@@ -79,6 +81,7 @@ var actionFields = map[Action]struct{ required, optional []string }{
 	Pause:        {required: []string{"who"}},
 	Cut:          {required: []string{"a", "b"}, optional: []string{"one_way"}},
 	Delay:        {required: []string{"a", "b", "extra_rtt_ms"}, optional: []string{"one_way"}},
+	Throttle:     {required: []string{"who", "mbit_s"}},
 	Clock:        {required: []string{"who", "offset_s"}},
 	SlowDisk:     {required: []string{"who", "fsync_ms"}},
 	DiskError:    {required: []string{"who"}},
@@ -112,7 +115,8 @@ func (event Event) listFields() map[string]string {
 		}
 	}
 	for name, number := range map[string]*float64{
-		"extra_rtt_ms": (*float64)(event.ExtraRoundTrip), "offset_s": (*float64)(event.Offset), "fsync_ms": (*float64)(event.FlushTime),
+		"extra_rtt_ms": (*float64)(event.ExtraRoundTrip), "offset_s": (*float64)(event.Offset),
+		"fsync_ms": (*float64)(event.FlushTime), "mbit_s": (*float64)(event.Rate),
 	} {
 		if number != nil {
 			fields[name] = fmt.Sprint(*number)
@@ -191,6 +195,7 @@ func (event Event) validateValues() error {
 		checkOptionalRange("for_s", event.For, 0, MaxDuration),
 		checkOptionalRange("extra_rtt_ms", event.ExtraRoundTrip, 0, maxLatency),
 		checkOptionalRange("fsync_ms", event.FlushTime, 0, maxLatency),
+		checkOptionalRange("mbit_s", event.Rate, minLinkRate, maxLinkRate),
 		checkOptionalRange("offset_s", event.Offset, -maxClockOffset, maxClockOffset),
 	)
 }

@@ -30,6 +30,9 @@ func (milliseconds Milliseconds) Duration() time.Duration {
 	return time.Duration(float64(milliseconds) * float64(time.Millisecond))
 }
 
+// MegabitsPerSecond is the rate of a link.
+type MegabitsPerSecond float64
+
 // Scenario is the content of a scenario file.
 type Scenario struct {
 	Name     string  `json:"name"`
@@ -53,6 +56,8 @@ type Network struct {
 	RoundTrips    map[string]Milliseconds `json:"rtt_ms"`
 	JitterPercent float64                 `json:"jitter_pct"`
 	LossPercent   float64                 `json:"loss_pct"`
+	// NodeRate caps each process in each direction, if it is set.
+	NodeRate *MegabitsPerSecond `json:"node_mbit_s,omitempty"`
 }
 
 // GetRoundTrip returns the round-trip time between two sites, and whether the model defines it.

@@ -20,6 +20,8 @@ const (
 	maxRate            = 1_000_000
 	maxTransactionSize = 1 << 20
 	maxLatency         = 3_600_000
+	minLinkRate        = 0.001
+	maxLinkRate        = 1_000_000
 	maxClockOffset     = 50 * 365 * 24 * 3600
 )
 
@@ -139,6 +141,7 @@ func (network *Network) validate() error {
 		checkRange("network.inside_site_ms", network.InsideSite, 0, maxLatency),
 		checkRange("network.jitter_pct", network.JitterPercent, 0, 100),
 		checkRange("network.loss_pct", network.LossPercent, 0, 100),
+		checkOptionalRange("network.node_mbit_s", network.NodeRate, minLinkRate, maxLinkRate),
 	)
 }
 
