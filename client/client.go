@@ -15,6 +15,7 @@ import (
 
 	"github.com/haltsafe/haltsafe/internal/app"
 	"github.com/haltsafe/haltsafe/internal/app/transaction"
+	"github.com/haltsafe/haltsafe/internal/rpc/rpcclient"
 )
 
 // DefaultURL is the RPC address of a local node.
@@ -40,7 +41,8 @@ func ParseAddress(text string) (Address, error) { return transaction.ParseAddres
 
 // Client calls one node. It is safe for concurrent use.
 type Client struct {
-	rpc *rpchttp.HTTP
+	rpc        *rpchttp.HTTP
+	extensions *rpcclient.Client
 	// urlErr is returned by every call if the URL is invalid.
 	urlErr error
 }
@@ -54,15 +56,15 @@ func New(url string) *Client {
 	if err != nil {
 		err = fmt.Errorf("RPC address %q: %w", url, err)
 	}
-	return &Client{rpc: rpc, urlErr: err}
+	return &Client{rpc: rpc, extensions: rpcclient.New(url), urlErr: err}
 }
 
 // GetChainID returns the ID of the node's chain.
-func (client *Client) GetChainID(ctx context.Context) (string, error) {
-	if client.urlErr != nil {
-		return "", client.urlErr
+func (c *Client) GetChainID(ctx context.Context) (string, error) {
+	if c.urlErr != nil {
+		return "", c.urlErr
 	}
-	status, err := client.rpc.Status(ctx)
+	status, err := c.rpc.Status(ctx)
 	if err != nil {
 		return "", fmt.Errorf("get node status: %w", extractRPCError(err))
 	}
@@ -70,50 +72,60 @@ func (client *Client) GetChainID(ctx context.Context) (string, error) {
 }
 
 // GetAccount returns an account, with a zero balance if it does not exist.
-func (client *Client) GetAccount(ctx context.Context, address Address) (Account, error) {
-	return queryValue[Account](ctx, client, app.QueryAccount, address[:])
+func (c *Client) GetAccount(ctx context.Context, address Address) (Account, error) {
+	return queryValue[Account](ctx, c, app.QueryAccount, address[:])
 }
 
 // GetValidator returns the validator with a consensus address.
-func (client *Client) GetValidator(ctx context.Context, consensusAddress Address) (Validator, error) {
-	return queryValue[Validator](ctx, client, app.QueryValidator, consensusAddress[:])
+func (c *Client) GetValidator(ctx context.Context, consensusAddress Address) (Validator, error) {
+	return queryValue[Validator](ctx, c, app.QueryValidator, consensusAddress[:])
 }
 
 // GetValidators returns all validators, inactive ones included, in order of creation.
-func (client *Client) GetValidators(ctx context.Context) ([]Validator, error) {
-	return queryValue[[]Validator](ctx, client, app.QueryValidators, nil)
+func (c *Client) GetValidators(ctx context.Context) ([]Validator, error) {
+	return queryValue[[]Validator](ctx, c, app.QueryValidators, nil)
 }
 
 // GetDelegations returns an account's delegations and unbonding stake.
-func (client *Client) GetDelegations(ctx context.Context, delegator Address) (Delegations, error) {
-	return queryValue[Delegations](ctx, client, app.QueryDelegations, delegator[:])
+func (c *Client) GetDelegations(ctx context.Context, delegator Address) (Delegations, error) {
+	return queryValue[Delegations](ctx, c, app.QueryDelegations, delegator[:])
 }
 
 // GetSupply returns the total supply and its parts.
-func (client *Client) GetSupply(ctx context.Context) (Supply, error) {
-	return queryValue[Supply](ctx, client, app.QuerySupply, nil)
+func (c *Client) GetSupply(ctx context.Context) (Supply, error) {
+	return queryValue[Supply](ctx, c, app.QuerySupply, nil)
 }
 
 // GetParams returns the economic parameters.
-func (client *Client) GetParams(ctx context.Context) (Params, error) {
-	return queryValue[Params](ctx, client, app.QueryParams, nil)
+func (c *Client) GetParams(ctx context.Context) (Params, error) {
+	return queryValue[Params](ctx, c, app.QueryParams, nil)
 }
 
-func queryValue[Value any](ctx context.Context, client *Client, path string, data []byte) (value Value, err error) {
-	if client.urlErr != nil {
-		return value, client.urlErr
+func queryValue[Value any](ctx context.Context, node *Client, path string, data []byte) (Value, error) {
+	value, _, err := QueryState[Value](ctx, node, path, data)
+	return value, err
+}
+
+// QueryState returns the value of a query path, such as "/account" with an address as data, and the
+// height of the state that it was read from.
+func QueryState[Value any](
+	ctx context.Context, node *Client, path string, data []byte,
+) (value Value, height int64, err error) {
+	if node.urlErr != nil {
+		return value, 0, node.urlErr
 	}
-	result, err := client.rpc.ABCIQuery(ctx, path, data)
+	result, err := node.rpc.ABCIQuery(ctx, path, data)
 	if err != nil {
-		return value, fmt.Errorf("query %s: %w", path, extractRPCError(err))
+		return value, 0, fmt.Errorf("query %s: %w", path, extractRPCError(err))
 	}
+	height = result.Response.Height
 	if result.Response.IsErr() {
-		return value, fmt.Errorf("query %s: %s", path, result.Response.Log)
+		return value, height, fmt.Errorf("query %s at height %d: %s", path, height, result.Response.Log)
 	}
 	if err := json.Unmarshal(result.Response.Value, &value); err != nil {
-		return value, fmt.Errorf("decode the value of %s: %w", path, err)
+		return value, height, fmt.Errorf("decode the value of %s: %w", path, err)
 	}
-	return value, nil
+	return value, height, nil
 }
 
 // extractRPCError returns the node's own error, if any, without the HTTP details that the library puts before it.

@@ -4,28 +4,20 @@ import (
 	"context"
 	"crypto/sha256"
 	"fmt"
+	"strings"
+
+	"github.com/haltsafe/haltsafe/internal/app"
+	"github.com/haltsafe/haltsafe/internal/app/fastpath"
+	"github.com/haltsafe/haltsafe/internal/app/transaction"
+	"github.com/haltsafe/haltsafe/internal/rpc/rpcclient"
 )
 
 // Receipt identifies a transaction. Height is zero unless it is known to be committed.
 type Receipt struct {
 	Hash   string `json:"hash"`
 	Height int64  `json:"height,omitempty"`
-}
-
-// RejectionError is a transaction's non-zero result code. No funds moved, except the fee of one that a
-// staking rule rejected in a block.
-type RejectionError struct {
-	Code uint32
-	Log  string
-	// Height is that of the block in which the transaction failed, or zero if the node refused it.
-	Height int64
-}
-
-func (rejection *RejectionError) Error() string {
-	if rejection.Height == 0 {
-		return fmt.Sprintf("transaction refused with code %d: %s", rejection.Code, rejection.Log)
-	}
-	return fmt.Sprintf("transaction failed at height %d with code %d: %s", rejection.Height, rejection.Code, rejection.Log)
+	// AlreadyCommitted is set if the transaction was in a block before this broadcast.
+	AlreadyCommitted bool `json:"already_committed,omitempty"`
 }
 
 func newReceipt(signed []byte) Receipt {
@@ -34,14 +26,14 @@ func newReceipt(signed []byte) Receipt {
 
 // Prepare sets the nonce to the sender's next committed one, and a zero fee to
 // the chain's minimum.
-func (client *Client) Prepare(ctx context.Context, sender Address, unsigned *Transaction) error {
-	account, err := client.GetAccount(ctx, sender)
+func (c *Client) Prepare(ctx context.Context, sender Address, unsigned *Transaction) error {
+	account, err := c.GetAccount(ctx, sender)
 	if err != nil {
 		return err
 	}
 	unsigned.Nonce = account.Nonce
 	if unsigned.Fee == 0 {
-		params, err := client.GetParams(ctx)
+		params, err := c.GetParams(ctx)
 		if err != nil {
 			return err
 		}
@@ -50,75 +42,99 @@ func (client *Client) Prepare(ctx context.Context, sender Address, unsigned *Tra
 	return nil
 }
 
-// Send prepares, signs and commits a transaction. For several at once from one
-// account, number the nonces yourself and use Key.Sign and Broadcast.
-func (client *Client) Send(ctx context.Context, key *Key, unsigned Transaction) (Receipt, error) {
-	chainID, err := client.GetChainID(ctx)
-	if err == nil {
-		err = client.Prepare(ctx, key.Address(), &unsigned)
-	}
+// SignWithLowestFee signs with the chain's minimum fee or, if the transaction needs it, the record fee.
+func (c *Client) SignWithLowestFee(
+	ctx context.Context, key *Key, chainID string, unsigned Transaction,
+) ([]byte, error) {
+	fees, _, err := QueryState[app.FeesView](ctx, c, app.QueryFees, nil)
 	if err != nil {
-		return Receipt{}, err
+		return nil, err
 	}
+	unsigned.Fee = fees.MinimumFee
 	signed, err := key.Sign(chainID, unsigned)
-	if err != nil {
-		return Receipt{}, err
+	if err != nil || fees.RecordFee == fees.MinimumFee {
+		return signed, err
 	}
-	return client.Commit(ctx, signed)
+	checked, err := c.rpc.CheckTx(ctx, signed)
+	if err != nil || checked.Code != transaction.CodeRecordFeeTooLow {
+		return signed, extractRPCError(err)
+	}
+	unsigned.Fee = fees.RecordFee
+	return key.Sign(chainID, unsigned)
 }
 
-// Broadcast returns once the node's mempool has accepted a signed transaction.
-func (client *Client) Broadcast(ctx context.Context, signed []byte) (Receipt, error) {
-	receipt := newReceipt(signed)
-	if client.urlErr != nil {
-		return receipt, client.urlErr
+// Send prepares, signs and commits a transaction. After an *UnknownOutcomeError, pass its bytes to
+// Commit: a second Send could pay twice. For several transactions at once from one account, number
+// the nonces yourself and use Key.Sign and Broadcast.
+func (c *Client) Send(ctx context.Context, key *Key, unsigned Transaction) (Receipt, error) {
+	hasFee := unsigned.Fee != 0
+	chainID, err := c.GetChainID(ctx)
+	if err == nil {
+		err = c.Prepare(ctx, key.Address(), &unsigned)
 	}
-	result, err := client.rpc.BroadcastTxSync(ctx, signed)
 	if err != nil {
-		return receipt, fmt.Errorf("broadcast transaction %s: %w", receipt.Hash, extractRPCError(err))
+		return Receipt{}, err
 	}
-	if result.Code != 0 {
-		return receipt, &RejectionError{Code: result.Code, Log: result.Log}
+	var signed []byte
+	if hasFee {
+		signed, err = key.Sign(chainID, unsigned)
+	} else {
+		signed, err = c.SignWithLowestFee(ctx, key, chainID, unsigned)
+	}
+	if err != nil {
+		return Receipt{}, err
+	}
+	return c.Commit(ctx, signed)
+}
+
+// Broadcast returns once the node and one of its peers hold a signed transaction, or with its result if
+// it is committed already. An error is a *RejectionError or an *UnknownOutcomeError.
+func (c *Client) Broadcast(ctx context.Context, signed []byte) (Receipt, error) {
+	receipt := newReceipt(signed)
+	if c.urlErr != nil {
+		return receipt, newUnknownOutcomeError(signed, c.urlErr)
+	}
+	result, err := c.rpc.BroadcastTxSync(ctx, signed)
+	switch {
+	case err == nil && result.Code != transaction.CodeOK:
+		return receipt, newRefusalError(result.Code, result.Log)
+	case err != nil && strings.Contains(err.Error(), rpcclient.AlreadyCommittedText):
+		return c.Commit(ctx, signed)
+	case err != nil && !strings.Contains(err.Error(), rpcclient.DuplicateText):
+		return receipt, newUnknownOutcomeError(signed, err)
 	}
 	return receipt, nil
 }
 
-// Commit broadcasts a signed transaction and waits for its block. After an
-// error other than *RejectionError, such as a halted chain, it may still
-// commit: look it up with GetReceipt, or resend the same bytes.
-func (client *Client) Commit(ctx context.Context, signed []byte) (Receipt, error) {
+// Commit broadcasts a signed transaction and waits for its block. Repeating it, at any node, gives the
+// same receipt. An error is a *RejectionError or an *UnknownOutcomeError.
+func (c *Client) Commit(ctx context.Context, signed []byte) (Receipt, error) {
 	receipt := newReceipt(signed)
-	if client.urlErr != nil {
-		return receipt, client.urlErr
+	if c.urlErr != nil {
+		return receipt, newUnknownOutcomeError(signed, c.urlErr)
 	}
-	result, err := client.rpc.BroadcastTxCommit(ctx, signed)
+	result, err := c.rpc.BroadcastTxCommit(ctx, signed)
 	switch {
 	case err != nil:
-		return receipt, fmt.Errorf("transaction %s is not confirmed, and may still commit: %w", receipt.Hash, extractRPCError(err))
+		return receipt, newUnknownOutcomeError(signed, err)
 	case result.CheckTx.IsErr():
-		return receipt, &RejectionError{Code: result.CheckTx.Code, Log: result.CheckTx.Log}
+		return receipt, newRefusalError(result.CheckTx.Code, result.CheckTx.Log)
 	}
 	receipt.Height = result.Height
-	if result.TxResult.IsErr() {
-		return receipt, &RejectionError{result.TxResult.Code, result.TxResult.Log, result.Height}
+	receipt.AlreadyCommitted = strings.HasPrefix(result.CheckTx.Log, rpcclient.AlreadyCommittedText)
+	if executed := result.TxResult; executed.IsErr() {
+		return receipt, &RejectionError{Code: executed.Code, Log: executed.Log, Height: result.Height, IsFinal: true}
 	}
 	return receipt, nil
 }
 
-// GetReceipt looks a transaction up in the blocks that the node retains. The
-// error is a *RejectionError if it is in a block but failed.
-func (client *Client) GetReceipt(ctx context.Context, hash []byte) (Receipt, error) {
-	receipt := Receipt{Hash: fmt.Sprintf("%X", hash)}
-	if client.urlErr != nil {
-		return receipt, client.urlErr
-	}
-	result, err := client.rpc.Tx(ctx, hash, false)
-	if err != nil {
-		return receipt, fmt.Errorf("look up transaction %s: %w", receipt.Hash, extractRPCError(err))
-	}
-	receipt.Height = result.Height
-	if result.TxResult.IsErr() {
-		return receipt, &RejectionError{result.TxResult.Code, result.TxResult.Log, result.Height}
-	}
-	return receipt, nil
+// newRefusalError relies on the node, which reports a used nonce only if no block holds the transaction.
+func newRefusalError(code uint32, log string) error {
+	class := transaction.ClassifyCode(code)
+	isFinal := class == fastpath.ClassInvalid || class == fastpath.ClassNonceUsed
+	return &RejectionError{Code: code, Log: log, IsFinal: isFinal}
+}
+
+func newUnknownOutcomeError(signed []byte, cause error) error {
+	return &UnknownOutcomeError{Hash: newReceipt(signed).Hash, Signed: signed, Cause: extractRPCError(cause)}
 }

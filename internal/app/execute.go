@@ -140,5 +140,5 @@ func (state *state) admitTransaction(encoded []byte) fastpath.Admission {
 		return fastpath.Admission{Code: transaction.CodeNonceUsed}
 	}
 	cost, code := state.checkOperation(sender, account.balance(), &decoded)
-	return fastpath.Admission{Code: code, Sender: sender, Nonce: decoded.Nonce, NextNonce: account.nonce(), Cost: cost, Balance: account.balance()}
+	return fastpath.Admission{Code: code, Sender: sender, Nonce: decoded.Nonce, NextNonce: account.nonce(), Fee: decoded.Fee, Cost: cost, Balance: account.balance()}
 }

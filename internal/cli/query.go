@@ -1,8 +1,12 @@
 package cli
 
 import (
+	"bytes"
 	"context"
+	"crypto/sha256"
 	"encoding/hex"
+	"encoding/json"
+	"errors"
 	"fmt"
 	"strings"
 	"time"
@@ -36,64 +40,74 @@ func (flags nodeFlags) callNode(command *cobra.Command, run func(context.Context
 
 func newQueryCommand() *cobra.Command {
 	command := &cobra.Command{Use: "query", Short: "Read accounts, validators and transactions", Example: "  haltsafe query account " + exampleAddress}
-	account := newAddressQuery("account ADDRESS", "Show an account's balance and next nonce", (*client.Client).GetAccount, formatAccount)
+	account := newStateQuery("account ADDRESS", "Show an account's balance and next nonce", formatAccount)
 	account.Aliases = []string{"balance"}
 	command.AddCommand(
 		account,
-		newAddressQuery("validator CONSENSUS_ADDRESS", "Show one validator", (*client.Client).GetValidator, formatValidator),
-		newAddressQuery("delegations ADDRESS", "Show an account's stake, rewards and unbondings", (*client.Client).GetDelegations, formatDelegations),
-		newGlobalQuery("validators", "List all validators", getValidatorList, formatValidatorList),
-		newGlobalQuery("supply", "Account for the total supply", (*client.Client).GetSupply, formatSupply),
-		newGlobalQuery("params", "Show the economic parameters", (*client.Client).GetParams, formatParams),
-		newValueQuery("tx HASH", "Show whether a transaction is committed", strings.Repeat("5E", 32), getReceipt, formatReceipt),
+		newStateQuery("validator CONSENSUS_ADDRESS", "Show one validator", formatValidator),
+		newStateQuery("delegations ADDRESS", "Show an account's stake, rewards and unbondings", formatDelegations),
+		newStateQuery("validators", "List all validators", formatValidatorList),
+		newStateQuery("supply", "Account for the total supply", formatSupply),
+		newStateQuery("params", "Show the economic parameters", formatParams),
+		newTransactionQuery(),
 	)
 	return command
 }
 
-func newValueQuery[Value any](use, short, exampleArgument string, get func(*client.Client, context.Context, []string) (Value, error), format func(Value) string) *cobra.Command {
+// newStateQuery returns a command that prints the value of the query path of its name, and the height.
+func newStateQuery[Value any](use, short string, format func(Value) string) *cobra.Command {
 	words := strings.Fields(use)
-	command := &cobra.Command{Use: use, Short: short, Example: "  haltsafe query " + words[0] + " " + exampleArgument, Args: cobra.ExactArgs(len(words) - 1)}
+	command := &cobra.Command{
+		Use: use, Short: short, Args: cobra.ExactArgs(len(words) - 1),
+		Example: "  haltsafe query " + words[0] + strings.Repeat(" "+exampleAddress, len(words)-1) + " --json",
+	}
 	flags := addNodeFlags(command)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		return flags.callNode(command, func(ctx context.Context, node *client.Client) error {
-			value, err := get(node, ctx, arguments)
+		var data []byte
+		if len(arguments) > 0 {
+			address, err := client.ParseAddress(arguments[0])
 			if err != nil {
 				return err
 			}
-			return printResult(command, *flags.asJSON, value, format(value))
+			data = address[:]
+		}
+		return flags.callNode(command, func(ctx context.Context, node *client.Client) error {
+			encoded, height, err := client.QueryState[json.RawMessage](ctx, node, "/"+words[0], data)
+			if err != nil {
+				return err
+			}
+			var value Value
+			object := map[string]json.RawMessage{}
+			if bytes.HasPrefix(encoded, []byte("[")) {
+				object[words[0]] = encoded
+			} else {
+				err = json.Unmarshal(encoded, &object)
+			}
+			if err := errors.Join(err, json.Unmarshal(encoded, &value)); err != nil {
+				return err
+			}
+			object["height"] = fmt.Append(nil, height)
+			return printResult(command, *flags.asJSON, object, format(value)+fmt.Sprintf("at height %d\n", height))
 		})
 	}
 	return command
 }
 
-func newGlobalQuery[Value any](use, short string, get func(*client.Client, context.Context) (Value, error), format func(Value) string) *cobra.Command {
-	return newValueQuery(use, short, "--json", func(node *client.Client, ctx context.Context, _ []string) (Value, error) { return get(node, ctx) }, format)
-}
-
-func newAddressQuery[Value any](use, short string, get func(*client.Client, context.Context, client.Address) (Value, error), format func(Value) string) *cobra.Command {
-	return newValueQuery(use, short, exampleAddress, func(node *client.Client, ctx context.Context, arguments []string) (value Value, err error) {
-		address, err := client.ParseAddress(arguments[0])
-		if err != nil {
-			return value, err
-		}
-		return get(node, ctx, address)
-	}, format)
-}
-
-// validatorList makes the JSON output an object.
-type validatorList struct {
-	Validators []client.Validator `json:"validators"`
-}
-
-func getValidatorList(node *client.Client, ctx context.Context) (validatorList, error) { //nolint:revive // the signature of a method expression
-	validators, err := node.GetValidators(ctx)
-	return validatorList{validators}, err
-}
-
-func getReceipt(node *client.Client, ctx context.Context, arguments []string) (client.Receipt, error) { //nolint:revive // the signature of a method expression
-	hash, err := hex.DecodeString(strings.TrimPrefix(strings.ToLower(arguments[0]), "0x"))
-	if err != nil || len(hash) != 32 {
-		return client.Receipt{}, fmt.Errorf("hash %q is not 64 hexadecimal digits", arguments[0])
+func newTransactionQuery() *cobra.Command {
+	command := &cobra.Command{
+		Use: "tx HASH", Short: "Show whether a transaction is committed, has failed, or has an unknown outcome",
+		Example: "  haltsafe query tx " + strings.Repeat("5E", sha256.Size), Args: cobra.ExactArgs(1),
 	}
-	return node.GetReceipt(ctx, hash)
+	flags := addNodeFlags(command)
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		hash, err := hex.DecodeString(strings.TrimPrefix(strings.ToLower(arguments[0]), "0x"))
+		if err != nil || len(hash) != sha256.Size {
+			return fmt.Errorf("hash %q is not 64 hexadecimal digits", arguments[0])
+		}
+		return flags.callNode(command, func(ctx context.Context, node *client.Client) error {
+			receipt, err := node.GetReceipt(ctx, hash)
+			return printReceipt(command, *flags.asJSON, receipt, nil, err)
+		})
+	}
+	return command
 }

@@ -42,9 +42,9 @@ func formatValidator(validator client.Validator) string {
 		"unclaimed commission", validator.UnclaimedCommission, "missed blocks", validator.MissedBlockCount)
 }
 
-func formatValidatorList(list validatorList) string {
+func formatValidatorList(validators []client.Validator) string {
 	text := []byte("CONSENSUS ADDRESS\tNAME\tSTAKE\tPOWER\tCOMMISSION\tMISSED\tSTATUS\n")
-	for _, validator := range list.Validators {
+	for _, validator := range validators {
 		text = fmt.Appendf(text, "%v\t%q\t%d\t%d\t%s\t%d\t%s\n", validator.ConsensusAddress, validator.Name, validator.Stake, validator.Power,
 			formatBasisPoints(uint64(validator.CommissionBasisPoints)), validator.MissedBlockCount, formatValidatorStatus(validator))
 	}

@@ -20,6 +20,7 @@ func newTxCommand() *cobra.Command {
 	}
 	command.AddCommand(newKeygenCommand(), newAddressCommand(), newBroadcastCommand())
 	command.AddCommand(newOperationCommands()...)
+	requireDecimalFlags(command)
 	return command
 }
 
@@ -49,25 +50,23 @@ func newOperationCommand(use, short, exampleArguments string, build func(argumen
 			return err
 		}
 		unsigned.Memo = []byte(*memo)
+		var signed []byte
 		err = submit.node.callNode(command, func(ctx context.Context, node *client.Client) (err error) {
 			if *chainID == "" {
 				*chainID, err = node.GetChainID(ctx)
 			}
-			if err == nil && (!flags.Changed("nonce") || !flags.Changed("fee")) {
+			unsigned.Nonce = *nonce
+			if err == nil && !flags.Changed("nonce") {
 				err = node.Prepare(ctx, key.Address(), &unsigned)
+			}
+			unsigned.Fee = *fee
+			if err == nil && flags.Changed("fee") {
+				signed, err = key.Sign(*chainID, unsigned)
+			} else if err == nil {
+				signed, err = node.SignWithLowestFee(ctx, key, *chainID, unsigned)
 			}
 			return err
 		})
-		if err != nil {
-			return err
-		}
-		if flags.Changed("nonce") {
-			unsigned.Nonce = *nonce
-		}
-		if flags.Changed("fee") {
-			unsigned.Fee = *fee
-		}
-		signed, err := key.Sign(*chainID, unsigned)
 		if err != nil {
 			return err
 		}
@@ -82,7 +81,7 @@ func newOperationCommand(use, short, exampleArguments string, build func(argumen
 func newBroadcastCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:     "broadcast BASE64",
-		Short:   "Send a transaction that was signed with --sign-only",
+		Short:   "Send a signed transaction, or learn its result; repeating this never pays twice",
 		Example: `  haltsafe tx broadcast "$(cat signed.txt)"`,
 		Args:    cobra.ExactArgs(1),
 	}
@@ -113,16 +112,37 @@ func (flags submitFlags) sendTransaction(command *cobra.Command, signed []byte) 
 			send = node.Broadcast
 		}
 		receipt, err := send(ctx, signed)
-		if err != nil {
-			return err
-		}
-		return printResult(command, *flags.node.asJSON, receipt, formatReceipt(receipt))
+		return printReceipt(command, *flags.node.asJSON, receipt, signed, err)
 	})
 }
 
-func formatReceipt(receipt client.Receipt) string {
-	if receipt.Height == 0 {
-		return fmt.Sprintf("transaction %s is in the mempool\n", receipt.Hash)
+// printReceipt returns resultErr, with the safe retry if the outcome is unknown. signed may be nil.
+func printReceipt(command *cobra.Command, asJSON bool, receipt client.Receipt, signed []byte, resultErr error) error {
+	retry := "\nDo not sign it again with another nonce, which could pay twice."
+	if signed != nil {
+		retry += " To get its result, run at any node:\n  haltsafe tx broadcast " + base64.StdEncoding.EncodeToString(signed)
 	}
-	return fmt.Sprintf("transaction %s committed at height %d\n", receipt.Hash, receipt.Height)
+	status, text := "committed", ""
+	rejection, isRejected := errors.AsType[*client.RejectionError](resultErr)
+	switch {
+	case isRejected && rejection.IsFinal:
+		status = "failed"
+	case isRejected:
+		status = "refused"
+	case resultErr != nil:
+		status = "unknown"
+		resultErr = fmt.Errorf("%w%s", resultErr, retry)
+	case receipt.Height == 0:
+		status = "pending"
+		text = fmt.Sprintf("transaction %s is in the mempool%s\n", receipt.Hash, retry)
+	case receipt.AlreadyCommitted:
+		text = fmt.Sprintf("transaction %s already committed at height %d\n", receipt.Hash, receipt.Height)
+	default:
+		text = fmt.Sprintf("transaction %s committed at height %d\n", receipt.Hash, receipt.Height)
+	}
+	return errors.Join(resultErr, printResult(command, asJSON, struct {
+		client.Receipt
+		Status      string `json:"status"`
+		Transaction []byte `json:"transaction,omitempty"`
+	}{receipt, status, signed}, text))
 }

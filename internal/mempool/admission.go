@@ -3,9 +3,7 @@ package mempool
 import (
 	"bytes"
 	"context"
-	"fmt"
-	"hash/maphash"
-	"math"
+	"errors"
 	"slices"
 
 	abcitypes "github.com/cometbft/cometbft/abci/types"
@@ -20,6 +18,17 @@ const (
 	maxWaitingTransactions = 20_000
 )
 
+// source is where a transaction comes from.
+type source uint8
+
+const (
+	sourceClient source = iota
+	// sourcePeer is a node that forwards the transaction to this proposer, and keeps it.
+	sourcePeer
+	// sourceBackup is the backup of a node that has disconnected.
+	sourceBackup
+)
+
 // Result is the outcome of one submission. Exactly one field is set.
 type Result struct {
 	// Response has a non-zero code if the application refused the transaction. It must not be modified.
@@ -27,166 +36,131 @@ type Result struct {
 	Err      error
 }
 
+// IsPending reports whether the transaction is in the mempool.
+func (r Result) IsPending() bool {
+	return errors.Is(r.Err, ErrDuplicate) || r.Err == nil && r.Response.IsOK()
+}
+
 var admittedResponse = &abcitypes.ResponseCheckTx{}
 
-// SubmitBatch checks a client's transactions in order, and forwards each admitted one until it is committed.
-func (mempool *Mempool) SubmitBatch(ctx context.Context, transactions [][]byte) []Result {
+// SubmitBatch checks a client's transactions in order, and forwards each admitted one until it is
+// committed. Call Replicate before telling the client that they are accepted.
+func (m *Mempool) SubmitBatch(ctx context.Context, transactions [][]byte) []Result {
 	count := int64(len(transactions))
-	defer mempool.waitingCount.Add(-count)
-	if mempool.waitingCount.Add(count) > max(count, maxWaitingTransactions) {
+	defer m.waitingCount.Add(-count)
+	if m.waitingCount.Add(count) > max(count, maxWaitingTransactions) {
 		return slices.Repeat([]Result{{Err: ErrBusy}}, len(transactions))
 	}
+	if len(m.host.Peers()) == 0 && !m.hasOwnQuorum.Load() {
+		return slices.Repeat([]Result{{Err: ErrNoPeers}}, len(transactions))
+	}
+	return m.admitTransactions(ctx, transactions, sourceClient)
+}
+
+// admitTransactions checks transactions and stores a copy of each valid one.
+func (m *Mempool) admitTransactions(ctx context.Context, transactions [][]byte, from source) []Result {
 	results := make([]Result, 0, len(transactions))
 	for batch := range slices.Chunk(transactions, checkBatchSize) {
-		results = append(results, mempool.admit(ctx, batch, true)...)
+		results = append(results, m.admitBatch(ctx, batch, from)...)
 	}
 	return results
 }
 
-// admit checks transactions and stores a copy of each valid one.
-func (mempool *Mempool) admit(ctx context.Context, transactions [][]byte, isLocal bool) []Result {
+func (m *Mempool) admitBatch(ctx context.Context, transactions [][]byte, from source) []Result {
 	select {
-	case mempool.checkSlot <- struct{}{}:
-		defer func() { <-mempool.checkSlot }()
+	case m.checkSlot <- struct{}{}:
+		defer func() { <-m.checkSlot }()
 	case <-ctx.Done():
 		return slices.Repeat([]Result{{Err: ctx.Err()}}, len(transactions))
 	}
 	results := make([]Result, len(transactions))
-	unchecked := make([][]byte, 0, len(transactions))
-	mempool.mutex.Lock()
+	if m.checker == nil {
+		for index, transaction := range transactions {
+			results[index] = m.admitWithCheckTx(ctx, transaction, from)
+		}
+		return results
+	}
+
+	var unchecked [][]byte
+	var indexes []int
+	m.mutex.Lock()
 	for index, transaction := range transactions {
-		if results[index].Err = mempool.precheckTransaction(transaction, isLocal); results[index].Err == nil {
+		results[index].Err = m.precheckTransaction(transaction, from)
+		if results[index].Err == nil {
 			unchecked = append(unchecked, transaction)
+			indexes = append(indexes, index)
 		}
 	}
-	mempool.mutex.Unlock()
+	checkedHeight := m.height
+	m.mutex.Unlock()
 
-	verdicts, admissions := mempool.check(ctx, unchecked)
+	admissions := m.checker.CheckTransactions(unchecked)
 
-	mempool.mutex.Lock()
-	defer mempool.mutex.Unlock()
-	offset := 0
-	for index := range results {
-		if results[index].Err != nil {
-			continue
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for offset, admission := range admissions {
+		if admission.Code == abcitypes.CodeTypeOK && m.height != checkedHeight {
+			admission = m.checker.RecheckTransactions(unchecked[offset : offset+1])[0]
 		}
-		if results[index] = verdicts[offset]; results[index].Err == nil && results[index].Response.Code == abcitypes.CodeTypeOK {
-			var admission *fastpath.Admission
-			if admissions != nil {
-				admission = &admissions[offset]
-			}
-			if err := mempool.insert(transactions[index], admission, isLocal); err != nil {
-				results[index] = Result{Err: err}
-			}
-		}
-		offset++
+		results[indexes[offset]] = m.insertAdmitted(unchecked[offset], &admission, from)
 	}
 	return results
 }
 
 // precheckTransaction applies the checks that need no application.
-func (mempool *Mempool) precheckTransaction(transaction []byte, isLocal bool) error {
-	limits := mempool.options.Config
-	// A transaction that fits in no block would stop selectForBlock for everything behind it.
-	if limit := min(limits.MaxTransactionBytes, mempool.maxBlockBytes/2); len(transaction) > limit {
-		return fmt.Errorf("%w: %d bytes, limit is %d", ErrTooLarge, len(transaction), limit)
-	}
-	known := mempool.find(transaction)
-	if known != nil && (known.isLocal || !isLocal) || mempool.committed != nil && mempool.committed.Contains(maphash.Bytes(mempool.seed, transaction)) {
-		return ErrDuplicate
-	}
-	used := mempool.local
-	if !isLocal {
-		used, limits.MaxTransactions, limits.MaxBytes = mempool.remote, maxRemoteTransactions, maxRemoteBlocks*mempool.maxBlockBytes
-	}
-	if used.count >= limits.MaxTransactions || used.bytes+len(transaction) > limits.MaxBytes {
-		return fmt.Errorf("%w: it holds %d of %d transactions and %d of %d bytes", ErrFull, used.count, limits.MaxTransactions, used.bytes, limits.MaxBytes)
-	}
-	if known != nil {
-		// The client may be resubmitting because the origin has died, so this node takes over.
-		mempool.chargeUsage(known, -1)
-		known.isLocal = true
-		mempool.chargeUsage(known, 1)
-		mempool.queueForForwarding(known)
-		return ErrDuplicate
-	}
-	return nil
-}
-
-// check asks the application. The admissions are nil for a plain ABCI application.
-func (mempool *Mempool) check(ctx context.Context, transactions [][]byte) ([]Result, []fastpath.Admission) {
-	verdicts := make([]Result, len(transactions))
-	if mempool.checker == nil || len(transactions) == 0 {
-		for index, transaction := range transactions {
-			verdicts[index] = mempool.callCheckTx(ctx, transaction, abcitypes.CheckTxType_New)
-		}
-		return verdicts, nil
-	}
-	admissions := mempool.checker.CheckTransactions(transactions)
-	for index, admission := range admissions {
-		if verdicts[index].Response = admittedResponse; admission.Code != abcitypes.CodeTypeOK {
-			verdicts[index].Response = &abcitypes.ResponseCheckTx{Code: admission.Code, Log: admission.Log}
-		}
-	}
-	return verdicts, admissions
-}
-
-func (mempool *Mempool) callCheckTx(ctx context.Context, transaction []byte, kind abcitypes.CheckTxType) Result {
-	response, err := mempool.options.Application.CheckTx(ctx, &abcitypes.RequestCheckTx{Tx: transaction, Type: kind})
-	if err != nil {
-		return Result{Err: fmt.Errorf("check transaction: %w", err)}
-	}
-	return Result{Response: response}
-}
-
-func (mempool *Mempool) insert(transaction []byte, admission *fastpath.Admission, isLocal bool) error {
-	// The pool may have changed during the check, also through an earlier entry of the same batch.
-	if err := mempool.precheckTransaction(transaction, isLocal); err != nil {
+func (m *Mempool) precheckTransaction(transaction []byte, from source) error {
+	if err := m.checkSize(transaction, from); err != nil {
 		return err
 	}
-	added := &entry{transaction: bytes.Clone(transaction), isLocal: isLocal, addedHeight: mempool.height}
-	if err := mempool.add(added, admission); err != nil {
-		return err
+	known := m.findEntry(transaction)
+	if known == nil {
+		return nil
 	}
-	if isLocal {
-		mempool.queueForForwarding(added)
+	if !known.isLocal && from != sourcePeer {
+		// The origin may have failed, so this node takes over.
+		if err := m.reserveSpace(known, from); err != nil {
+			return err
+		}
+		m.startForwarding(known)
 	}
-	return nil
+	return ErrDuplicate
 }
 
-func (mempool *Mempool) checkInBackground(ctx context.Context) {
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-mempool.recheckSignal:
-			mempool.recheck(ctx)
-		case <-mempool.receivedSignal:
-			for batch := range slices.Chunk(mempool.takeReceived(), checkBatchSize) {
-				mempool.admit(ctx, batch, false)
-			}
-		}
+func (m *Mempool) insertAdmitted(transaction []byte, admission *fastpath.Admission, from source) Result {
+	if admission.Code != abcitypes.CodeTypeOK {
+		return Result{Response: &abcitypes.ResponseCheckTx{Code: admission.Code, Log: admission.Log}}
+	}
+	// An earlier entry of the same batch may be equal.
+	if err := m.precheckTransaction(transaction, from); err != nil {
+		return Result{Err: err}
+	}
+	added := &entry{
+		transaction: transaction, account: m.getAccount(admission.Sender, admission.NextNonce),
+		nonce: admission.Nonce, cost: admission.Cost, feePerByte: float64(admission.Fee) / float64(len(transaction)),
+	}
+	if err := checkAccount(added.account, admission); err != nil {
+		return Result{Err: err}
+	}
+	if err := m.reserveSpace(added, from); err != nil {
+		return Result{Err: err}
+	}
+	m.insertEntry(added, from)
+	return Result{Response: admittedResponse}
+}
+
+func (m *Mempool) insertEntry(added *entry, from source) {
+	added.transaction = bytes.Clone(added.transaction)
+	added.addedHeight = m.height
+	added.gapHeight = m.height
+	added.executableHeight = m.height
+	m.addEntry(added)
+	if from != sourcePeer {
+		m.startForwarding(added)
 	}
 }
 
-// recheck replays the pool into a plain ABCI application's new check state, before any new
-// transaction. It runs beside consensus, so a large pool delays no block.
-func (mempool *Mempool) recheck(ctx context.Context) {
-	mempool.checkSlot <- struct{}{}
-	defer func() { <-mempool.checkSlot }()
-	for _, transaction := range mempool.List(math.MaxInt) {
-		if len(mempool.recheckSignal) > 0 {
-			return // Another block has reset the check state.
-		}
-		result := mempool.callCheckTx(ctx, transaction, abcitypes.CheckTxType_Recheck)
-		if result.Err != nil {
-			mempool.options.Logger.Debug("recheck stopped", "reason", result.Err)
-			return
-		}
-		if result.Response.Code != abcitypes.CodeTypeOK {
-			mempool.mutex.Lock()
-			mempool.remove(mempool.find(transaction))
-			mempool.mutex.Unlock()
-		}
-	}
+func (m *Mempool) startForwarding(accepted *entry) {
+	m.markLocal(accepted)
+	m.recentDrops.Remove(accepted.hash)
+	m.queueForForwarding(accepted)
 }

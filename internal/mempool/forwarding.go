@@ -1,7 +1,9 @@
 package mempool
 
 import (
+	"cmp"
 	"fmt"
+	"iter"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -15,10 +17,8 @@ const (
 	transactionChannel p2p.Channel = 4
 	// targetProposerCount proposers receive each transaction, since the first may be building already.
 	targetProposerCount = 2
-	// A node sends its own transactions at most every localFlushInterval, and a relay those of others
-	// at most every relayFlushInterval. After a pause, either sends at once.
-	localFlushInterval = 250 * time.Millisecond
-	relayFlushInterval = 100 * time.Millisecond
+	// A node sends transactions at most every flushInterval, and at once after a pause.
+	flushInterval = 20 * time.Millisecond
 
 	// largeBlockPercent of the block limit is just below the least that a proposer under load allows itself.
 	largeBlockPercent  = 30
@@ -26,8 +26,6 @@ const (
 
 	maxBatchBytes   = 1 << 20
 	maxDestinations = 40
-	// maxRemoteTransactions bounds the forwarded transactions in the pool.
-	maxRemoteTransactions = 100_000
 	// maxTransitBytes bounds the forwarded transactions that wait to be checked, and those that wait
 	// to be relayed. Their origins repeat what is dropped.
 	maxTransitBytes = 16 << 20
@@ -35,33 +33,43 @@ const (
 	transitOverheadBytes = 32
 )
 
-var transactionLimits = p2p.Limits{Name: "transactions", Priority: p2p.PriorityLow, MaxMessageBytes: maxBatchBytes + 4<<10, MaxQueueBytes: 8 << 20}
+var transactionLimits = p2p.Limits{
+	Name: "transactions", Priority: p2p.PriorityLow, MaxMessageBytes: maxBatchBytes + 4<<10, MaxQueueBytes: 8 << 20,
+}
+
+// route is a peer through which a validator is reached.
+type route struct {
+	peer        p2p.ID
+	destination chain.Address
+}
 
 type forwarding struct {
 	// queued holds the local entries that the next flush sends.
 	queued []*entry
-	// relayed holds other nodes' transactions by destination, and received those meant for this node.
-	relayed                     map[chain.Address][][]byte
-	received                    [][]byte
-	relayedBytes, receivedBytes int
+	// outgoing holds other nodes' transactions that wait to be relayed, and received those meant for this node.
+	outgoing                     map[route][][]byte
+	received                     [][]byte
+	outgoingBytes, receivedBytes int
+	receivedSignal               chan struct{}
 
 	flushTimer *time.Timer
-	// flushAt is zero while flushTimer is stopped.
-	flushAt, flushedAt time.Time
+	// isFlushScheduled is set while flushTimer runs.
+	isFlushScheduled bool
+	lastFlushTime    time.Time
 }
 
-func (forwarding *forwarding) scheduleFlush(interval time.Duration) {
-	if due := forwarding.flushedAt.Add(interval); forwarding.flushAt.IsZero() || due.Before(forwarding.flushAt) {
-		forwarding.flushAt = due
-		forwarding.flushTimer.Reset(max(0, time.Until(due)))
+func (f *forwarding) scheduleFlush() {
+	if !f.isFlushScheduled {
+		f.isFlushScheduled = true
+		f.flushTimer.Reset(max(0, time.Until(f.lastFlushTime.Add(flushInterval))))
 	}
 }
 
-func (forwarding *forwarding) queueForForwarding(local *entry) {
+func (f *forwarding) queueForForwarding(local *entry) {
 	if !local.isQueued {
 		local.isQueued = true
-		forwarding.queued = append(forwarding.queued, local)
-		forwarding.scheduleFlush(localFlushInterval)
+		f.queued = append(f.queued, local)
+		f.scheduleFlush()
 	}
 }
 
@@ -77,103 +85,173 @@ func computeResendBytes(state *chain.State, blockBytes, ownBytes int) int {
 	return min(maxBlockBytes, resendGrowthFactor*ownBytes+maxBlockBytes/state.Validators.Len())
 }
 
-// requeueForwardedUpTo queues the oldest local entries that were last forwarded at height or before,
-// until they reach remainingBytes.
-func (mempool *Mempool) requeueForwardedUpTo(height int64, remainingBytes int) {
-	for _, entry := range mempool.entries {
-		if remainingBytes > 0 && entry.isLocal && !entry.isRemoved && entry.forwardedHeight <= height {
-			remainingBytes -= len(entry.transaction)
-			mempool.queueForForwarding(entry)
+// requeueForwardedUpTo queues, by priority, the executable local entries that were last forwarded at
+// height or before, until they reach remainingBytes.
+func (m *Mempool) requeueForwardedUpTo(height int64, remainingBytes int) {
+	isDue := func(pending *entry) bool { return pending.isLocal && pending.forwardedHeight <= height }
+	if !slices.ContainsFunc(m.entries, isDue) {
+		return
+	}
+	for ranked := range m.rankExecutable() {
+		if remainingBytes <= 0 {
+			return
+		}
+		if isDue(ranked.entry) {
+			remainingBytes -= len(ranked.transaction)
+			m.queueForForwarding(ranked.entry)
 		}
 	}
 }
 
-func (mempool *Mempool) flush() {
-	proposers := mempool.options.GetUpcomingProposers(targetProposerCount)
-	relays := mempool.host.Relays()
-	mempool.mutex.Lock()
-	var local [][]byte
-	for _, entry := range mempool.queued {
-		if entry.isQueued, entry.forwardedHeight = false, mempool.height; !entry.isRemoved {
-			local = append(local, entry.transaction)
-		}
-	}
-	relayed := mempool.relayed
-	mempool.queued, mempool.relayed, mempool.relayedBytes = nil, map[chain.Address][][]byte{}, 0
-	mempool.flushAt, mempool.flushedAt = time.Time{}, time.Now()
-	mempool.mutex.Unlock()
-
-	var distant [][]byte
-	for _, proposer := range proposers {
-		if slices.Contains(relays, mempool.host.ID()) && (proposer == mempool.options.Validator || len(mempool.host.GetValidatorPeers(proposer)) > 0) {
-			relayed[proposer] = append(relayed[proposer], local...)
-		} else {
-			distant = append(distant, proposer[:])
-		}
-	}
-	if others := slices.DeleteFunc(slices.Clone(relays), func(id p2p.ID) bool { return id == mempool.host.ID() }); len(distant) > 0 && len(others) > 0 {
-		// A random relay each time: a silent one then loses few batches, and never the same twice.
-		mempool.sendBatches(local, distant[:min(len(distant), maxDestinations)], others[rand.IntN(len(others))])
-	}
-	for destination, transactions := range relayed {
-		mempool.sendBatches(transactions, nil, mempool.host.GetValidatorPeers(destination)...)
+// SetRound forwards the local transactions again once the proposers that have them have failed.
+func (m *Mempool) SetRound(round int32) {
+	if round >= targetProposerCount {
+		m.mutex.Lock()
+		defer m.mutex.Unlock()
+		m.requeueForwardedUpTo(m.height, m.maxBlockBytes)
 	}
 }
 
-func (mempool *Mempool) sendBatches(transactions, destinations [][]byte, recipients ...p2p.ID) {
-	for len(transactions) > 0 && len(recipients) > 0 {
-		count, batchBytes := 1, len(transactions[0])
-		for ; count < len(transactions); count++ {
-			if batchBytes += len(transactions[count]) + transactionOverheadBytes; batchBytes > maxBatchBytes {
-				break
+// takeQueued returns the local transactions in order of arrival, on which a plain application may depend.
+func (m *Mempool) takeQueued() (local [][]byte, outgoing map[route][][]byte) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	slices.SortFunc(m.queued, func(first, second *entry) int { return cmp.Compare(first.sequence, second.sequence) })
+	for _, queued := range m.queued {
+		queued.isQueued = false
+		queued.forwardedHeight = m.height
+		if !queued.isRemoved {
+			local = append(local, queued.transaction)
+		}
+	}
+	outgoing = m.outgoing
+	m.queued = nil
+	m.outgoing = map[route][][]byte{}
+	m.outgoingBytes = 0
+	m.isFlushScheduled = false
+	m.lastFlushTime = time.Now()
+	return local, outgoing
+}
+
+func (m *Mempool) flushBatches() {
+	local, outgoing := m.takeQueued()
+	if len(local) > 0 {
+		var indirect []chain.Address
+		for _, proposer := range m.options.GetUpcomingProposers(targetProposerCount) {
+			peers := m.host.GetValidatorPeers(proposer)
+			if !slices.Contains(m.host.Relays(), m.host.ID()) || len(peers) == 0 && proposer != m.options.Validator {
+				indirect = append(indirect, proposer)
+				continue
+			}
+			for _, peer := range peers {
+				outgoing[route{peer, proposer}] = append(outgoing[route{peer, proposer}], local...)
 			}
 		}
-		payload := chain.MustMarshal(&mempoolpb.Batch{Destinations: destinations, Transactions: transactions[:count]})
-		for _, recipient := range recipients {
-			mempool.host.Send(recipient, transactionChannel, payload)
+		if hop, found := m.selectNextHop(); found && len(indirect) > 0 {
+			m.sendBatches(hop, local, indirect[:min(len(indirect), maxDestinations)]...)
 		}
-		transactions = transactions[count:]
+	}
+	for target, transactions := range outgoing {
+		m.sendBatches(target.peer, transactions, target.destination)
 	}
 }
 
-// handleBatch queues a peer's transactions. A relay does not check them, so an invalid transaction
-// blames no peer.
-func (mempool *Mempool) handleBatch(_ p2p.ID, payload []byte) error {
+func (m *Mempool) selectNextHop() (p2p.ID, bool) {
+	others := slices.DeleteFunc(slices.Clone(m.host.Relays()), func(id p2p.ID) bool { return id == m.host.ID() })
+	if len(others) == 0 {
+		return p2p.ID{}, false
+	}
+	return others[rand.IntN(len(others))], true
+}
+
+// splitBatches yields consecutive batches of at most maxBytes, or of one larger transaction.
+func splitBatches(transactions [][]byte, maxBytes int) iter.Seq[[][]byte] {
+	return func(yield func([][]byte) bool) {
+		start, batchBytes := 0, 0
+		for index, transaction := range transactions {
+			size := len(transaction) + transactionOverheadBytes
+			if index > start && batchBytes+size > maxBytes {
+				if !yield(transactions[start:index]) {
+					return
+				}
+				start = index
+				batchBytes = 0
+			}
+			batchBytes += size
+		}
+		if start < len(transactions) {
+			yield(transactions[start:])
+		}
+	}
+}
+
+func (m *Mempool) sendBatches(peer p2p.ID, transactions [][]byte, destinations ...chain.Address) {
+	batch := &mempoolpb.Batch{}
+	for _, destination := range destinations {
+		batch.Destinations = append(batch.Destinations, destination[:])
+	}
+	for batch.Transactions = range splitBatches(transactions, maxBatchBytes) {
+		m.host.Send(peer, transactionChannel, chain.MustMarshal(batch))
+	}
+}
+
+func (m *Mempool) handleBatch(from p2p.ID, payload []byte) error {
 	var batch mempoolpb.Batch
 	if err := batch.UnmarshalVTUnsafe(payload); err != nil {
 		return err
 	}
-	if len(batch.Destinations) > maxDestinations {
+	switch {
+	case len(batch.Destinations) > maxDestinations:
 		return fmt.Errorf("batch has %d destinations, limit is %d", len(batch.Destinations), maxDestinations)
+	case batch.BackupReply != nil:
+		m.replication.handleReply(from, batch.BackupReply)
+	case batch.BackupId != 0:
+		m.handleBackupRequest(from, &batch)
+	default:
+		return m.routeBatch(from, &batch, len(payload)+transitOverheadBytes*len(batch.Transactions))
 	}
-	cost := len(payload) + transitOverheadBytes*len(batch.Transactions)
-	isForThisNode := len(batch.Destinations) == 0
-	mempool.mutex.Lock()
-	defer mempool.mutex.Unlock()
+	return nil
+}
+
+// routeBatch queues a peer's transactions. A relay does not check them, so an invalid transaction
+// blames no peer.
+func (m *Mempool) routeBatch(from p2p.ID, batch *mempoolpb.Batch, costBytes int) error {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
 	for _, encoded := range batch.Destinations {
 		var destination chain.Address
 		if err := chain.CopyExact("destination", destination[:], encoded); err != nil {
 			return err
 		}
-		isForThisNode = isForThisNode || destination == mempool.options.Validator
-		if len(mempool.host.GetValidatorPeers(destination)) > 0 && mempool.relayedBytes+cost <= maxTransitBytes {
-			mempool.relayed[destination] = append(mempool.relayed[destination], batch.Transactions...)
-			mempool.relayedBytes += cost
-			mempool.scheduleFlush(relayFlushInterval)
+		if destination == m.options.Validator && m.receivedBytes+costBytes <= maxTransitBytes {
+			m.received = append(m.received, batch.Transactions...)
+			m.receivedBytes += costBytes
+			sendSignal(m.receivedSignal)
 		}
-	}
-	if isForThisNode && mempool.receivedBytes+cost <= maxTransitBytes {
-		mempool.received = append(mempool.received, batch.Transactions...)
-		mempool.receivedBytes += cost
-		signal(mempool.receivedSignal)
+		for _, peer := range m.listForwardingPeers(destination, from) {
+			if m.outgoingBytes+costBytes <= maxTransitBytes {
+				target := route{peer, destination}
+				m.outgoing[target] = append(m.outgoing[target], batch.Transactions...)
+				m.outgoingBytes += costBytes
+				m.scheduleFlush()
+			}
+		}
 	}
 	return nil
 }
 
-func (mempool *Mempool) takeReceived() [][]byte {
-	mempool.mutex.Lock()
-	defer mempool.mutex.Unlock()
-	received := mempool.received
-	mempool.received, mempool.receivedBytes = nil, 0
+func (m *Mempool) listForwardingPeers(destination chain.Address, from p2p.ID) []p2p.ID {
+	if peers := m.host.GetValidatorPeers(destination); destination != (chain.Address{}) && !slices.Contains(peers, from) {
+		return peers
+	}
+	return nil
+}
+
+func (m *Mempool) takeReceived() [][]byte {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	received := m.received
+	m.received = nil
+	m.receivedBytes = 0
 	return received
 }

@@ -1,8 +1,8 @@
 // Package mempool holds transactions until they are committed.
 //
-// Transactions are not flooded. The node that receives one from a client checks it, sends it through
-// a relay to the next proposers, and sends it again until it is committed. Every other node first
-// sees it in a block.
+// Transactions are not flooded. The node that accepts one from a client stores a backup on one peer,
+// sends it to the next proposers, and sends it again until it is committed or reported as dropped.
+// Every other node first sees it in a block.
 package mempool
 
 import (
@@ -10,8 +10,7 @@ import (
 	"errors"
 	"hash/maphash"
 	"log/slog"
-	"maps"
-	"slices"
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -24,24 +23,19 @@ import (
 	"github.com/haltsafe/haltsafe/internal/p2p"
 )
 
-const (
-	// A submitted transaction expires after localLifetimeBlocks, typically because of a nonce gap.
-	localLifetimeBlocks = 200
-	// A forwarded transaction expires once this node's turn has passed. Its origin still has it.
-	remoteLifetimeBlocks = 4
-	// maxRemoteBlocks bounds the forwarded transactions by the number of full blocks they would fill.
-	maxRemoteBlocks = 3
-	// maxRememberedCommits bounds the replay filter of an application without nonces.
-	maxRememberedCommits = 1 << 16
-)
-
 // The reasons for which the mempool, as opposed to the application, refuses a transaction.
 var (
 	ErrFull             = errors.New("mempool is full")
+	ErrCongested        = errors.New("node is congested")
 	ErrBusy             = errors.New("too many transactions are waiting to be checked")
+	ErrNoPeers          = errors.New("node has no peers")
+	ErrNoBackup         = errors.New("no peer has confirmed a backup")
 	ErrTooLarge         = errors.New("transaction is too large")
-	ErrDuplicate        = errors.New("transaction is already in the mempool or was just committed")
+	ErrDuplicate        = errors.New("transaction is already in the mempool")
+	ErrCommitted        = errors.New("transaction was recently committed")
 	ErrNonceTaken       = errors.New("another transaction of the sender has this nonce")
+	ErrNonceGap         = errors.New("a lower nonce of the sender is missing")
+	ErrSenderLimit      = errors.New("sender has too many pending transactions")
 	ErrBalanceCommitted = errors.New("pending transactions of the sender leave too little balance")
 )
 
@@ -58,7 +52,9 @@ type Options struct {
 	Validator chain.Address
 	// GetUpcomingProposers returns the validators that are expected to build the next count blocks.
 	GetUpcomingProposers func(count int) []chain.Address
-	Logger               *slog.Logger
+	// IsCurrent reports whether the node follows the chain, so that it could take over a peer's transactions.
+	IsCurrent func() bool
+	Logger    *slog.Logger
 }
 
 // Mempool is safe for concurrent use.
@@ -70,128 +66,99 @@ type Mempool struct {
 	// checkSlot admits one check at a time, so a flood of transactions takes at most one core.
 	checkSlot    chan struct{}
 	waitingCount atomic.Int64
-	// receivedSignal and recheckSignal wake the goroutine that checks in the background.
-	receivedSignal, recheckSignal chan struct{}
+	// hasOwnQuorum is set if this node's validator commits blocks without any peer.
+	hasOwnQuorum atomic.Bool
+	replication  replication
+	backups      backupStore
+	checkState
 
 	mutex sync.Mutex
 	pool
 	forwarding
-	height        int64
-	maxBlockBytes int
-	// committed is nil when nonces make replays fail.
-	committed *simplelru.LRU[uint64, struct{}]
-	seed      maphash.Seed
+	congestion
+	dropLog
+	height, maxBlockGas int64
+	maxBlockBytes       int
 }
 
 // New registers the transaction channel with host, which must not be running yet.
 func New(host *p2p.Host, options Options) *Mempool {
-	mempool := &Mempool{
-		options: options, host: host, pool: newPool(), seed: maphash.MakeSeed(), maxBlockBytes: chain.MinBlockBytesLimit,
-		checkSlot: make(chan struct{}, 1), receivedSignal: make(chan struct{}, 1), recheckSignal: make(chan struct{}, 1),
-		forwarding: forwarding{flushTimer: time.NewTimer(0), relayed: map[chain.Address][][]byte{}},
+	m := &Mempool{
+		options: options, host: host, checkSlot: make(chan struct{}, 1), maxBlockBytes: chain.MinBlockBytesLimit,
+		maxBlockGas: math.MaxInt64,
+		pool:        newPool(), dropLog: newDropLog(), congestion: congestion{refusedPriority: math.Inf(-1)},
+		replication: replication{
+			requests: map[uint64]*backupRequest{}, holders: map[p2p.ID]bool{}, repairSignal: make(chan struct{}, 1),
+		},
+		backups:    backupStore{byTransaction: map[string]*backup{}, origins: map[p2p.ID]*originBackups{}},
+		checkState: checkState{recheckSignal: make(chan struct{}, 1), seed: maphash.MakeSeed()},
+		forwarding: forwarding{
+			flushTimer: time.NewTimer(0), outgoing: map[route][][]byte{}, receivedSignal: make(chan struct{}, 1),
+		},
 	}
-	if mempool.checker, _ = options.Application.(fastpath.BatchChecker); mempool.checker == nil {
-		mempool.committed, _ = simplelru.NewLRU[uint64, struct{}](maxRememberedCommits, nil) // It fails only for a size below 1.
-	}
-	host.Register(transactionChannel, transactionLimits, mempool.handleBatch)
-	return mempool
+	m.checker, _ = options.Application.(fastpath.BatchChecker)
+	m.committed, _ = simplelru.NewLRU[uint64, struct{}](maxRememberedCommits, nil) // It fails only for a size below 1.
+	host.Register(transactionChannel, transactionLimits, m.handleBatch)
+	host.OnPeerChange(m.handlePeerChange)
+	return m
 }
 
-// Run forwards transactions, and checks those that peers forward, until ctx ends.
-func (mempool *Mempool) Run(ctx context.Context) error {
+// Run forwards transactions, checks those that peers forward, and repairs backups, until ctx ends.
+func (m *Mempool) Run(ctx context.Context) error {
 	var goroutines sync.WaitGroup
 	defer goroutines.Wait()
-	goroutines.Go(func() { mempool.checkInBackground(ctx) })
+	goroutines.Go(func() { m.checkInBackground(ctx) })
+	goroutines.Go(func() { m.repairBackups(ctx) })
 	for {
 		select {
 		case <-ctx.Done():
 			return nil
-		case <-mempool.flushTimer.C:
-			mempool.flush()
+		case <-m.flushTimer.C:
+			m.flushBatches()
 		}
 	}
 }
 
-// Reap returns transactions for a block, each counting its length plus 4 toward maxBytes. They stay
-// in the pool, and must not be modified.
-func (mempool *Mempool) Reap(maxBytes int64) [][]byte {
-	mempool.mutex.Lock()
-	defer mempool.mutex.Unlock()
-	mempool.refreshNonces()
-	return mempool.selectForBlock(maxBytes)
-}
-
-// Update removes what the block of state has committed or made obsolete. Its cost is one map look-up
-// per committed transaction, and otherwise grows only with this node's own pool.
-func (mempool *Mempool) Update(state *chain.State, committed [][]byte) {
-	mempool.mutex.Lock()
-	defer mempool.mutex.Unlock()
-	mempool.height, mempool.maxBlockBytes = state.Height, int(state.Params.MaxBlockBytes)
-	blockBytes, localBytes := 0, mempool.local.bytes
-	for _, transaction := range committed {
-		blockBytes += len(transaction)
-		mempool.remove(mempool.find(transaction))
-		if mempool.committed != nil {
-			mempool.committed.Add(maphash.Bytes(mempool.seed, transaction), struct{}{})
+func (m *Mempool) checkInBackground(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-m.recheckSignal:
+			if m.lockAfterRecheck(ctx) == nil {
+				m.checkMutex.Unlock()
+			}
+		case <-m.receivedSignal:
+			m.admitTransactions(ctx, m.takeReceived(), sourcePeer)
+			m.adoptOrphans(ctx)
 		}
 	}
-	resendBytes := computeResendBytes(state, blockBytes, localBytes-mempool.local.bytes)
-	mempool.refreshNonces()
-	for _, entry := range mempool.entries {
-		if age := mempool.height - entry.addedHeight; age > localLifetimeBlocks || !entry.isLocal && age > remoteLifetimeBlocks {
-			mempool.remove(entry)
-		}
-	}
-	mempool.compact()
-	mempool.requeueForwardedUpTo(mempool.height-targetProposerCount, resendBytes)
-	if mempool.checker == nil && len(mempool.entries) > 0 {
-		signal(mempool.recheckSignal)
-	}
 }
 
-// SetRound forwards the local transactions again once the proposers that have them have failed.
-func (mempool *Mempool) SetRound(round int32) {
-	if round >= targetProposerCount {
-		mempool.mutex.Lock()
-		defer mempool.mutex.Unlock()
-		mempool.requeueForwardedUpTo(mempool.height, mempool.maxBlockBytes)
-	}
-}
-
-func (mempool *Mempool) refreshNonces() {
-	if len(mempool.accounts) == 0 {
-		return
-	}
-	senders := slices.AppendSeq(make([]fastpath.Sender, 0, len(mempool.accounts)), maps.Keys(mempool.accounts))
-	for index, nextNonce := range mempool.checker.GetNextNonces(senders) {
-		mempool.advanceNonce(mempool.accounts[senders[index]], nextNonce)
-	}
+// Reap returns transactions for a block, until they reach targetBytes. Each counts its length plus 4.
+// They stay in the pool, and must not be modified.
+func (m *Mempool) Reap(targetBytes int64) [][]byte {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.refreshNonces()
+	return m.selectForBlock(targetBytes, m.maxBlockGas)
 }
 
 // Size returns the number and total size of the pending transactions.
-func (mempool *Mempool) Size() (count int, bytes int64) {
-	mempool.mutex.Lock()
-	defer mempool.mutex.Unlock()
-	return mempool.local.count + mempool.remote.count, int64(mempool.local.bytes + mempool.remote.bytes)
+func (m *Mempool) Size() (count int, bytes int64) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.local.count + m.remote.count, int64(m.local.bytes + m.remote.bytes)
 }
 
 // List returns up to limit pending transactions, oldest first. They must not be modified.
-func (mempool *Mempool) List(limit int) [][]byte {
-	mempool.mutex.Lock()
-	defer mempool.mutex.Unlock()
-	var transactions [][]byte
-	for _, entry := range mempool.entries {
-		if len(transactions) >= limit {
-			break
-		}
-		if !entry.isRemoved {
-			transactions = append(transactions, entry.transaction)
-		}
-	}
-	return transactions
+func (m *Mempool) List(limit int) [][]byte {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.listTransactions(limit, false)
 }
 
-func signal(channel chan<- struct{}) {
+func sendSignal(channel chan<- struct{}) {
 	select {
 	case channel <- struct{}{}:
 	default:

@@ -27,14 +27,19 @@ const testBalance = 100
 // plainApplication refuses the transactions that start with its current prefix.
 type plainApplication struct{ refusedPrefix atomic.Value }
 
-func (application *plainApplication) CheckTx(_ context.Context, request *abcitypes.RequestCheckTx) (*abcitypes.ResponseCheckTx, error) {
-	if prefix, isSet := application.refusedPrefix.Load().(string); isSet && strings.HasPrefix(string(request.Tx), prefix) {
-		return &abcitypes.ResponseCheckTx{Code: 1}, nil
-	}
-	return &abcitypes.ResponseCheckTx{}, nil
+func (application *plainApplication) isRefused(transaction []byte) bool {
+	prefix, isSet := application.refusedPrefix.Load().(string)
+	return isSet && strings.HasPrefix(string(transaction), prefix)
 }
 
-// nonceApplication reads transactions of the form "SENDER NONCE COST".
+func (application *plainApplication) CheckTx(_ context.Context, request *abcitypes.RequestCheckTx) (*abcitypes.ResponseCheckTx, error) {
+	if application.isRefused(request.Tx) {
+		return &abcitypes.ResponseCheckTx{Code: 1}, nil
+	}
+	return &abcitypes.ResponseCheckTx{GasWanted: int64(len(request.Tx))}, nil
+}
+
+// nonceApplication reads transactions of the form "SENDER NONCE FEE PADDING". The fee is the whole cost.
 type nonceApplication struct {
 	plainApplication
 	nextNonces sync.Map
@@ -45,12 +50,17 @@ func (application *nonceApplication) CheckTransactions(transactions [][]byte) []
 	for index, transaction := range transactions {
 		admission := &admissions[index]
 		_, err := fmt.Sscan(string(transaction), &admission.Sender[0], &admission.Nonce, &admission.Cost)
+		admission.Fee = admission.Cost
 		admission.NextNonce, admission.Balance = application.GetNextNonces([]fastpath.Sender{admission.Sender})[0], testBalance
-		if err != nil || admission.Nonce < admission.NextNonce {
+		if err != nil || admission.Nonce < admission.NextNonce || application.isRefused(transaction) {
 			*admission = fastpath.Admission{Code: 1, Log: "invalid"}
 		}
 	}
 	return admissions
+}
+
+func (application *nonceApplication) RecheckTransactions(transactions [][]byte) []fastpath.Admission {
+	return application.CheckTransactions(transactions)
 }
 
 func (application *nonceApplication) GetNextNonces(senders []fastpath.Sender) []uint64 {
@@ -63,20 +73,25 @@ func (application *nonceApplication) GetNextNonces(senders []fastpath.Sender) []
 	return nonces
 }
 
+var singleValidator = chaintest.NewChain(1).State.Validators
+
 func newState(height int64) *chain.State {
-	return &chain.State{Height: height, Params: chain.DefaultParams()}
+	return &chain.State{Height: height, Params: chain.DefaultParams(), Validators: singleValidator}
 }
 
 func newOptions(application Application) Options {
 	return Options{
 		Config: DefaultConfig(), Application: application, Logger: slog.New(slog.DiscardHandler),
-		GetUpcomingProposers: func(int) []chain.Address { return nil },
+		GetUpcomingProposers: func(int) []chain.Address { return nil }, IsCurrent: func() bool { return true },
 	}
 }
 
+// startMempool starts the mempool of a chain's only validator, which needs no peer.
 func startMempool(t testing.TB, options Options) *Mempool {
 	host := p2ptest.NewHosts(t, 1)[0]
+	options.Validator = singleValidator.At(0).Address
 	mempool := New(host, options)
+	mempool.Update(newState(0), nil)
 	p2ptest.RunInBackground(t, mempool.Run)
 	p2ptest.Start(t, host)
 	return mempool
@@ -106,11 +121,12 @@ func TestReapInNonceOrderUpToGap(t *testing.T) {
 	application := &nonceApplication{}
 	mempool := startMempool(t, newOptions(application))
 	submitAll(t, mempool, "1 1 0", "2 0 0", "1 0 0", "1 3 0", "3 1 0")
-	require.Equal(t, toBytes("1 0 0", "2 0 0", "1 1 0"), mempool.Reap(1000))
-	require.Equal(t, toBytes("1 0 0", "2 0 0"), mempool.Reap(2*(5+4)))
+	require.Equal(t, toBytes("2 0 0", "1 0 0", "1 1 0"), mempool.Reap(1000))
+	require.Equal(t, toBytes("2 0 0", "1 0 0"), mempool.Reap(2*(5+4)))
 
 	// The block holds other transactions with nonces 1 and 2, and a failed one of sender 2.
 	application.nextNonces.Store(1, 3)
+	application.nextNonces.Store(2, 1)
 	mempool.Update(newState(1), toBytes("1 0 0", "1 1 9", "1 2 9", "2 0 0"))
 	require.Equal(t, toBytes("1 3 0"), mempool.Reap(1000))
 	require.Equal(t, toBytes("1 3 0", "3 1 0"), mempool.List(10))
@@ -122,13 +138,18 @@ func TestReapInNonceOrderUpToGap(t *testing.T) {
 
 func TestRefuseWithSpecificError(t *testing.T) {
 	options := newOptions(&nonceApplication{})
-	options.MaxTransactions, options.MaxTransactionBytes = 2, 10
+	options.MaxTransactions, options.MaxTransactionBytes = 16, 10
 	mempool := startMempool(t, options)
-	results := mempool.SubmitBatch(t.Context(), toBytes("1 0 60", "1 0 60", "1 0 1", "1 1 41", "1 1 00000000", "malformed", "1 1 40", "2 0 0"))
-	for index, expected := range []error{nil, ErrDuplicate, ErrNonceTaken, ErrBalanceCommitted, ErrTooLarge, nil, nil, ErrFull} {
+	results := mempool.SubmitBatch(t.Context(), toBytes("1 0 60", "1 0 60", "1 0 1", "1 1 41", "1 1 00000000", "malformed", "1 1 40", "1 2 0"))
+	for index, expected := range []error{nil, ErrDuplicate, ErrNonceTaken, ErrBalanceCommitted, ErrTooLarge, nil, nil, ErrSenderLimit} {
 		require.ErrorIs(t, results[index].Err, expected, "transaction %d", index)
 	}
 	require.Equal(t, &abcitypes.ResponseCheckTx{Code: 1, Log: "invalid"}, results[5].Response)
+
+	for sender := range options.MaxTransactions - 2 {
+		submitAll(t, mempool, fmt.Sprint(10+sender, 0, 0))
+	}
+	require.ErrorIs(t, mempool.SubmitBatch(t.Context(), toBytes("2 0 0"))[0].Err, ErrFull)
 
 	mempool.waitingCount.Store(maxWaitingTransactions)
 	require.ErrorIs(t, mempool.SubmitBatch(t.Context(), toBytes("3 0 0"))[0].Err, ErrBusy)
@@ -141,7 +162,7 @@ func TestRecheckAndFilterReplaysOfPlainApplication(t *testing.T) {
 	application.refusedPrefix.Store("b")
 	mempool.Update(newState(1), toBytes("a", "z"))
 	waitForReap(t, mempool, "c")
-	require.ErrorIs(t, mempool.SubmitBatch(t.Context(), toBytes("z"))[0].Err, ErrDuplicate)
+	require.ErrorIs(t, mempool.SubmitBatch(t.Context(), toBytes("z"))[0].Err, ErrCommitted)
 }
 
 func TestResendLessAfterLargeBlock(t *testing.T) {
@@ -193,7 +214,7 @@ func FuzzHandleBatch(f *testing.F) {
 	f.Fuzz(func(t *testing.T, payload []byte) {
 		mempool.pool = newPool()
 		_ = mempool.handleBatch(p2p.ID{}, payload)
-		mempool.admit(t.Context(), mempool.takeReceived(), false)
+		mempool.admitTransactions(t.Context(), mempool.takeReceived(), sourcePeer)
 		for _, admission := range mempool.checker.CheckTransactions(mempool.Reap(1 << 20)) {
 			require.Zero(t, admission.Code)
 			require.LessOrEqual(t, admission.Cost, uint64(testBalance))

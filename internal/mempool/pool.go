@@ -1,153 +1,193 @@
 package mempool
 
 import (
-	"fmt"
 	"slices"
 	"unsafe"
 
 	"github.com/haltsafe/haltsafe/internal/app/fastpath"
+	"github.com/haltsafe/haltsafe/internal/chain"
 )
-
-// transactionOverheadBytes is what a transaction adds to a block besides its own bytes.
-const transactionOverheadBytes = 4
 
 type entry struct {
 	transaction []byte
-	// account is nil if the application does not order transactions by nonce.
+	// hash is set only for a local entry.
+	hash chain.Hash
+	// sequence numbers the entries in order of arrival.
+	sequence uint64
+	// account is nil if the application has no nonces, and once isNonceUsed is set.
 	account     *account
 	nonce, cost uint64
-	// isLocal is set if a client submitted the transaction here. This node then forwards it until
-	// it is committed.
-	isLocal, isRemoved bool
+	feePerByte  float64
+	// gas is the GasWanted of a plain application.
+	gas int64
+	// isLocal is set if this node must forward the transaction until it is committed.
+	isLocal bool
 	// isQueued is set while the entry waits to be forwarded.
-	isQueued bool
-	// addedHeight and forwardedHeight are committed heights.
-	addedHeight, forwardedHeight int64
+	isQueued               bool
+	isNonceUsed, isRemoved bool
+	// These are committed heights. gapHeight is the last one at which a nonce gap preceded the entry, and
+	// executableHeight the last one at which none did. Both start at addedHeight.
+	addedHeight, forwardedHeight, gapHeight, executableHeight int64
+}
+
+// isExecutable reports whether the pool holds every transaction that must precede the entry.
+func (e *entry) isExecutable() bool {
+	return !e.isRemoved && !e.isNonceUsed && (e.account == nil || e.nonce < e.account.gapNonce)
 }
 
 // account holds the pending transactions of one sender.
 type account struct {
 	sender  fastpath.Sender
 	byNonce map[uint64]*entry
-	// nextNonce is the latest value seen from the application. No entry is below it.
-	nextNonce   uint64
-	pendingCost uint64
+	// nextNonce is the latest value seen from the application, and gapNonce the first absent one from there on.
+	nextNonce, gapNonce uint64
+	pendingCost         uint64
+	pendingBytes        int
 }
 
 type usage struct{ count, bytes int }
 
+func (u *usage) addEntry(added *entry, sign int) {
+	u.count += sign
+	u.bytes += sign * len(added.transaction)
+}
+
+func (u usage) hasRoomFor(added *entry, limit usage) bool {
+	return u.count < limit.count && u.bytes+len(added.transaction) <= limit.bytes
+}
+
+// partition is the local or the forwarded part of the pool. Each has its own limits.
+type partition struct {
+	usage
+	// evictionQueue is built when the partition is full, at most once per block. Its last entry goes first.
+	evictionQueue []rankedEntry
+}
+
 // pool is the set of pending transactions. It is not safe for concurrent use.
 type pool struct {
-	// entries is in order of arrival, and holds removed entries until compact.
+	// entries is in order of arrival, and holds removed entries until compactEntries.
 	entries       []*entry
+	lastSequence  uint64
 	byTransaction map[string]*entry
+	localByHash   map[chain.Hash]*entry
 	accounts      map[fastpath.Sender]*account
-	local, remote usage
+	local, remote partition
 }
 
 func newPool() pool {
-	return pool{byTransaction: map[string]*entry{}, accounts: map[fastpath.Sender]*account{}}
+	return pool{
+		byTransaction: map[string]*entry{}, localByHash: map[chain.Hash]*entry{}, accounts: map[fastpath.Sender]*account{},
+	}
 }
 
-func (pool *pool) find(transaction []byte) *entry { return pool.byTransaction[string(transaction)] }
-
-func (pool *pool) chargeUsage(entry *entry, sign int) {
-	usage := &pool.remote
-	if entry.isLocal {
-		usage = &pool.local
-	}
-	usage.count += sign
-	usage.bytes += sign * len(entry.transaction)
+// newMapKey shares the bytes of transaction, which must never be modified.
+func newMapKey(transaction []byte) string {
+	return unsafe.String(unsafe.SliceData(transaction), len(transaction))
 }
 
-// add takes ownership of added.transaction. admission is nil if there are no nonces.
-func (pool *pool) add(added *entry, admission *fastpath.Admission) error {
-	if admission != nil {
-		if err := pool.addToAccount(added, admission); err != nil {
-			return err
-		}
+func (p *pool) findEntry(transaction []byte) *entry { return p.byTransaction[string(transaction)] }
+
+func (p *pool) getPartition(isLocal bool) *partition {
+	if isLocal {
+		return &p.local
 	}
-	// The key shares the bytes of the transaction, which nothing modifies.
-	pool.byTransaction[unsafe.String(unsafe.SliceData(added.transaction), len(added.transaction))] = added
-	pool.entries = append(pool.entries, added)
-	pool.chargeUsage(added, 1)
-	return nil
+	return &p.remote
 }
 
-func (pool *pool) addToAccount(added *entry, admission *fastpath.Admission) error {
-	if existing := pool.accounts[admission.Sender]; existing != nil {
-		// The balance already reflects the transactions below NextNonce.
-		pool.advanceNonce(existing, admission.NextNonce)
-	}
-	owner := pool.accounts[admission.Sender]
+// getAccount returns the account of sender, which is not in the pool until it has an entry.
+func (p *pool) getAccount(sender fastpath.Sender, nextNonce uint64) *account {
+	owner := p.accounts[sender]
 	if owner == nil {
-		owner = &account{sender: admission.Sender, byNonce: map[uint64]*entry{}, nextNonce: admission.NextNonce}
+		owner = &account{sender: sender, byNonce: map[uint64]*entry{}}
 	}
-	switch {
-	case admission.Nonce < owner.nextNonce || owner.byNonce[admission.Nonce] != nil:
-		return fmt.Errorf("%w: nonce %d", ErrNonceTaken, admission.Nonce)
-	case admission.Cost > admission.Balance || owner.pendingCost > admission.Balance-admission.Cost:
-		return fmt.Errorf("%w: they cost %d, this one %d, and the balance is %d", ErrBalanceCommitted, owner.pendingCost, admission.Cost, admission.Balance)
-	}
-	added.account, added.nonce, added.cost = owner, admission.Nonce, admission.Cost
-	owner.byNonce[added.nonce] = added
-	owner.pendingCost += added.cost
-	pool.accounts[owner.sender] = owner
-	return nil
+	p.advanceNonce(owner, nextNonce)
+	return owner
 }
 
-func (pool *pool) remove(removed *entry) {
-	if removed == nil || removed.isRemoved {
+// addEntry adds a forwarded entry. See markLocal.
+func (p *pool) addEntry(added *entry) {
+	p.lastSequence++
+	added.sequence = p.lastSequence
+	p.byTransaction[newMapKey(added.transaction)] = added
+	p.entries = append(p.entries, added)
+	p.remote.addEntry(added, 1)
+	owner := added.account
+	if owner == nil {
 		return
 	}
-	removed.isRemoved = true
-	delete(pool.byTransaction, string(removed.transaction))
-	pool.chargeUsage(removed, -1)
-	if owner := removed.account; owner != nil {
-		owner.pendingCost -= removed.cost
-		if delete(owner.byNonce, removed.nonce); len(owner.byNonce) == 0 {
-			delete(pool.accounts, owner.sender)
-		}
+	p.accounts[owner.sender] = owner
+	owner.byNonce[added.nonce] = added
+	owner.pendingCost += added.cost
+	owner.pendingBytes += len(added.transaction)
+	for owner.byNonce[owner.gapNonce] != nil {
+		owner.gapNonce++
 	}
 }
 
-// advanceNonce removes the transactions of owner that can no longer execute.
-func (pool *pool) advanceNonce(owner *account, nextNonce uint64) {
+func (p *pool) markLocal(marked *entry) {
+	p.remote.addEntry(marked, -1)
+	p.local.addEntry(marked, 1)
+	marked.isLocal = true
+	marked.hash = hashTransaction(marked.transaction)
+	p.localByHash[marked.hash] = marked
+}
+
+func (p *pool) removeEntry(removed *entry) {
+	removed.isRemoved = true
+	delete(p.byTransaction, string(removed.transaction))
+	delete(p.localByHash, removed.hash)
+	p.getPartition(removed.isLocal).addEntry(removed, -1)
+	p.detachFromAccount(removed)
+}
+
+func (p *pool) detachFromAccount(detached *entry) {
+	owner := detached.account
+	if owner == nil {
+		return
+	}
+	detached.account = nil
+	owner.pendingCost -= detached.cost
+	owner.pendingBytes -= len(detached.transaction)
+	owner.gapNonce = min(owner.gapNonce, detached.nonce)
+	delete(owner.byNonce, detached.nonce)
+	if len(owner.byNonce) == 0 {
+		delete(p.accounts, owner.sender)
+	}
+}
+
+// advanceNonce marks the transactions of owner that can no longer execute. They stay in the pool until
+// the block shows whether they were committed or replaced.
+func (p *pool) advanceNonce(owner *account, nextNonce uint64) {
 	if nextNonce <= owner.nextNonce {
 		return
 	}
-	owner.nextNonce = nextNonce
-	for nonce, stale := range owner.byNonce {
+	for nonce, obsolete := range owner.byNonce {
 		if nonce < nextNonce {
-			pool.remove(stale)
+			obsolete.isNonceUsed = true
+			p.detachFromAccount(obsolete)
 		}
+	}
+	owner.nextNonce = nextNonce
+	owner.gapNonce = nextNonce
+	for owner.byNonce[owner.gapNonce] != nil {
+		owner.gapNonce++
 	}
 }
 
-func (pool *pool) compact() {
-	pool.entries = slices.DeleteFunc(pool.entries, func(entry *entry) bool { return entry.isRemoved })
+func (p *pool) compactEntries() {
+	p.entries = slices.DeleteFunc(p.entries, func(candidate *entry) bool { return candidate.isRemoved })
+	p.local.evictionQueue = nil
+	p.remote.evictionQueue = nil
 }
 
-// selectForBlock returns transactions in order of arrival. Each arrival of a sender gives the turn
-// to its next nonce, so its transactions are consecutive in nonce and stop at a gap.
-func (pool *pool) selectForBlock(maxBytes int64) [][]byte {
-	selected := make([][]byte, 0, len(pool.byTransaction))
-	takenCounts := make(map[*account]uint64, len(pool.accounts))
-	for _, candidate := range pool.entries {
-		if candidate.isRemoved {
-			continue
-		}
-		owner := candidate.account
-		if owner != nil {
-			if candidate = owner.byNonce[owner.nextNonce+takenCounts[owner]]; candidate == nil {
-				continue
-			}
-			takenCounts[owner]++
-		}
-		if maxBytes -= int64(len(candidate.transaction) + transactionOverheadBytes); maxBytes < 0 {
+func (p *pool) listTransactions(limit int, onlyLocal bool) (transactions [][]byte) {
+	for _, pending := range p.entries {
+		if len(transactions) >= limit {
 			break
 		}
-		selected = append(selected, candidate.transaction)
+		if !pending.isRemoved && (pending.isLocal || !onlyLocal) {
+			transactions = append(transactions, pending.transaction)
+		}
 	}
-	return selected
+	return transactions
 }

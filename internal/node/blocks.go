@@ -35,8 +35,8 @@ type candidate struct {
 }
 
 // startTask runs work outside the mutex. An error ends the node, unless the height has moved on.
-func (node *node) startTask(work func() error) {
-	node.tasks.Go(func() error {
+func (n *node) startTask(work func() error) {
+	n.tasks.Go(func() error {
 		if err := work(); !errors.Is(err, execution.ErrStaleHeight) {
 			return err
 		}
@@ -45,123 +45,123 @@ func (node *node) startTask(work func() error) {
 }
 
 // runAtHeight is runLocked for the result of a task, which is void once its height has ended.
-func (node *node) runAtHeight(height int64, action func()) {
-	node.runLocked(func() {
-		if node.height.getNumber() == height {
+func (n *node) runAtHeight(height int64, action func()) {
+	n.runLocked(func() {
+		if n.height.getNumber() == height {
 			action()
 		}
 	})
 }
 
-func (node *node) addCandidate(added *candidate) {
+func (n *node) addCandidate(added *candidate) {
 	var oldest *candidate
-	for _, held := range node.height.blocks {
+	for _, held := range n.height.blocks {
 		// A block that a task still works on stays, so that its events are not lost.
 		if held.validated && held.valid == held.stored && (oldest == nil || held.arrivalTime < oldest.arrivalTime) {
 			oldest = held
 		}
 	}
-	if len(node.height.blocks) >= maxCandidates && oldest != nil {
-		delete(node.height.blocks, oldest.id)
+	if len(n.height.blocks) >= maxCandidates && oldest != nil {
+		delete(n.height.blocks, oldest.id)
 	}
-	added.arrivalTime = node.getUptime()
-	node.height.blocks[added.id] = added
+	added.arrivalTime = n.getUptime()
+	n.height.blocks[added.id] = added
 }
 
 // reportCandidate tells the machine all that is known about a block so far.
-func (node *node) reportCandidate(held *candidate) {
+func (n *node) reportCandidate(held *candidate) {
 	if held.validated {
 		// The earliest valid time is always timely, or a last block ahead of the clocks would halt the chain.
-		isTimely := held.id.Time == node.height.state.LastBlockID.Time+1 || !held.id.Timestamp().After(node.env.Now().Add(maxClockLead))
-		node.enqueueEvent(consensus.BlockValidated{Height: node.height.getNumber(), Block: held.id, Valid: held.valid, Timely: isTimely})
+		isTimely := held.id.Time == n.height.State.LastBlockID.Time+1 || !held.id.Timestamp().After(n.env.Now().Add(maxClockLead))
+		n.enqueueEvent(consensus.BlockValidated{Height: n.height.getNumber(), Block: held.id, Valid: held.valid, Timely: isTimely})
 	}
 	if held.stored {
-		node.enqueueEvent(consensus.BlockStored{Height: node.height.getNumber(), Block: held.id})
+		n.enqueueEvent(consensus.BlockStored{Height: n.height.getNumber(), Block: held.id})
 	}
 }
 
-func (node *node) receiveBlock(id chain.BlockID, encoded []byte) {
-	if held := node.height.blocks[id]; held != nil {
-		node.reportCandidate(held)
+func (n *node) receiveBlock(id chain.BlockID, encoded []byte) {
+	if held := n.height.blocks[id]; held != nil {
+		n.reportCandidate(held)
 		return
 	}
-	height, received := node.height.getNumber(), &candidate{id: id, encoded: encoded}
-	node.addCandidate(received)
-	node.startTask(func() error {
+	height, received := n.height.getNumber(), &candidate{id: id, encoded: encoded}
+	n.addCandidate(received)
+	n.startTask(func() error {
 		block, err := chain.DecodeBlock(encoded)
 		if err == nil && block.Header.Height != height {
 			// The executor would take an earlier height for a sign that this task is obsolete.
 			err = fmt.Errorf("header has height %d, expected %d", block.Header.Height, height)
 		}
 		if err == nil {
-			err = node.executor.ValidateBlock(node.ctx, block, id, len(encoded), node.gossip.GetCommit(height-1))
+			err = n.executor.ValidateBlock(n.ctx, block, id, len(encoded), n.gossip.GetCommit(height-1))
 			if err != nil && !errors.Is(err, execution.ErrInvalidBlock) {
 				return err
 			}
 		}
 		if err != nil {
-			node.env.Logger.Warn("refused a proposed block", "height", height, "block", id, "error", err)
+			n.env.Logger.Warn("refused a proposed block", "height", height, "block", id, "error", err)
 		}
-		node.runAtHeight(height, func() {
+		n.runAtHeight(height, func() {
 			received.block, received.validated, received.valid = block, true, err == nil
-			node.reportCandidate(received)
-			node.applyDecision()
+			n.reportCandidate(received)
+			n.applyDecision()
 		})
 		if err != nil {
 			return nil
 		}
-		return node.storeCandidate(height, received)
+		return n.storeCandidate(height, received)
 	})
 }
 
 // storeCandidate runs outside the mutex.
-func (node *node) storeCandidate(height int64, held *candidate) error {
-	if err := node.store.SaveBlock(height, held.id, held.encoded); err != nil {
+func (n *node) storeCandidate(height int64, held *candidate) error {
+	if err := n.store.SaveBlock(height, held.id, held.encoded); err != nil {
 		return err
 	}
-	node.runAtHeight(height, func() {
+	n.runAtHeight(height, func() {
 		held.stored = true
-		node.enqueueEvent(consensus.BlockStored{Height: height, Block: held.id})
+		n.enqueueEvent(consensus.BlockStored{Height: height, Block: held.id})
 	})
 	return nil
 }
 
-func (node *node) fetchBlock(id chain.BlockID) {
-	if held := node.height.blocks[id]; held != nil {
-		node.reportCandidate(held)
+func (n *node) fetchBlock(id chain.BlockID) {
+	if held := n.height.blocks[id]; held != nil {
+		n.reportCandidate(held)
 		return
 	}
-	height := node.height.getNumber()
-	node.startTask(func() error {
-		encoded, err := node.store.LoadEncodedBlock(height, id)
+	height := n.height.getNumber()
+	n.startTask(func() error {
+		encoded, err := n.store.LoadEncodedBlock(height, id)
 		switch {
 		case errors.Is(err, store.ErrNotFound):
-			node.gossip.FetchBlock(height, id)
+			n.gossip.FetchBlock(height, id)
 		case err != nil:
 			return err
 		default:
-			node.runAtHeight(height, func() { node.receiveBlock(id, encoded) })
+			n.runAtHeight(height, func() { n.receiveBlock(id, encoded) })
 		}
 		return nil
 	})
 }
 
-func (node *node) buildBlock(round int32) {
-	height, sizeLimit, decidedCommit := node.height.getNumber(), node.height.blockSizeLimit, node.height.lastCommit
-	node.startTask(func() error {
-		lastCommit := node.gossip.GetCommit(height - 1)
+func (n *node) buildBlock(round int32) {
+	height, sizeLimit, decidedCommit := n.height.getNumber(), n.height.blockSizeLimit, n.height.LastCommit
+	n.startTask(func() error {
+		lastCommit := n.gossip.GetCommit(height - 1)
 		if lastCommit == nil {
 			lastCommit = decidedCommit
 		}
-		block, err := node.executor.BuildBlock(node.ctx, execution.BuildRequest{
-			Height: height, Now: node.env.Now(), Proposer: node.address, LastCommit: lastCommit,
-			Transactions: node.mempool.Reap(sizeLimit),
+		block, err := n.executor.BuildBlock(n.ctx, execution.BuildRequest{
+			Height: height, Now: n.env.Now(), Proposer: n.address, LastCommit: lastCommit,
+			Transactions: n.mempool.Reap(sizeLimit),
 		})
 		if err != nil {
 			return err
 		}
-		if node.hooks.EditTransactions != nil {
-			block.Transactions = node.hooks.EditTransactions(block.Transactions)
+		if n.hooks.EditTransactions != nil {
+			block.Transactions = n.hooks.EditTransactions(block.Transactions)
 			_, dataHash := chain.HashTransactions(block.Transactions)
 			block.Header.DataHash = dataHash[:]
 		}
@@ -174,23 +174,23 @@ func (node *node) buildBlock(round int32) {
 			id:      chain.BlockID{Hash: block.Hash(), PartsHash: parts.Hash, PartCount: parts.Count, Time: block.Header.Time.UnixNano()},
 			encoded: encoded, block: block, parts: parts, validated: true, valid: true,
 		}
-		node.runAtHeight(height, func() {
-			node.addCandidate(built)
-			node.enqueueEvent(consensus.BlockBuilt{Height: height, Round: round, Block: built.id})
+		n.runAtHeight(height, func() {
+			n.addCandidate(built)
+			n.enqueueEvent(consensus.BlockBuilt{Height: height, Round: round, Block: built.id})
 		})
-		return node.storeCandidate(height, built)
+		return n.storeCandidate(height, built)
 	})
 }
 
-func (node *node) publishProposal(proposal chain.SignedMessage) {
-	switch held := node.height.blocks[proposal.Block]; {
+func (n *node) publishProposal(proposal chain.SignedMessage) {
+	switch held := n.height.blocks[proposal.Block]; {
 	case held == nil:
-		node.gossip.PublishProposal(proposal, nil)
+		n.gossip.PublishProposal(proposal, nil)
 	case held.parts != nil:
-		node.gossip.PublishProposal(proposal, held.parts)
+		n.gossip.PublishProposal(proposal, held.parts)
 	default:
-		node.startTask(func() error {
-			node.gossip.PublishProposal(proposal, gossip.SplitBlock(held.encoded))
+		n.startTask(func() error {
+			n.gossip.PublishProposal(proposal, gossip.SplitBlock(held.encoded))
 			return nil
 		})
 	}
@@ -198,14 +198,14 @@ func (node *node) publishProposal(proposal chain.SignedMessage) {
 
 // prepareBlock starts the transaction signature checks of a block that this node has precommitted,
 // if the decision has not followed within prepareDelay.
-func (node *node) prepareBlock(vote chain.Message) {
+func (n *node) prepareBlock(vote chain.Message) {
 	if vote.Step != chain.StepPrecommit || vote.Block.IsNil() {
 		return
 	}
 	time.AfterFunc(prepareDelay, func() {
-		node.runAtHeight(vote.Height, func() {
-			if held := node.height.blocks[vote.Block]; held != nil && held.valid && !node.height.applying {
-				node.executor.PrepareBlock(held.block)
+		n.runAtHeight(vote.Height, func() {
+			if held := n.height.blocks[vote.Block]; held != nil && held.valid && !n.height.applying {
+				n.executor.PrepareBlock(held.block)
 			}
 		})
 	})

@@ -36,10 +36,10 @@ func computeBlockSizeLimit(params chain.Params, last blockMeasurement) int64 {
 }
 
 // measureBlock describes a block that has just been executed. It requires the mutex.
-func (node *node) measureBlock(id chain.BlockID) blockMeasurement {
-	held, now := node.height.blocks[id], node.getUptime()
+func (n *node) measureBlock(id chain.BlockID) blockMeasurement {
+	held, now := n.height.blocks[id], n.getUptime()
 	if held == nil {
 		return blockMeasurement{}
 	}
-	return blockMeasurement{size: len(held.encoded), blockDuration: now - held.arrivalTime, heightDuration: now - node.height.startTime}
+	return blockMeasurement{size: len(held.encoded), blockDuration: now - held.arrivalTime, heightDuration: now - n.height.startTime}
 }

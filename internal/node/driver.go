@@ -14,129 +14,140 @@ import (
 
 // heightState is what the node keeps about the height on which consensus works.
 type heightState struct {
-	// state is the state after the previous height. lastCommit is that height's commit, and
-	// recordedCommit the one inside its block.
-	state                      *chain.State
-	lastCommit, recordedCommit *chain.VoteGroup
-	blockSizeLimit             int64
-	startTime                  time.Duration
+	// View is what the signer session is told. Its State is the state after the previous height.
+	protocol.View
+	blockSizeLimit int64
+	startTime      time.Duration
 
-	round     int32
-	reachable chain.Bitmap
-	polka     *chain.VoteGroup
-	blocks    map[chain.BlockID]*candidate
+	blocks map[chain.BlockID]*candidate
 	// decision is set once the commit is seen and confirmed; applying, once its block has gone to the executor.
 	decision *chain.VoteGroup
 	applying bool
 }
 
-func (height *heightState) getNumber() int64 { return height.state.Height + 1 }
+func (h *heightState) getNumber() int64 { return h.State.Height + 1 }
 
-func (node *node) startConsensus() {
-	config := consensus.Config{PublicKey: node.publicKey, Timeouts: consensus.DefaultTimeouts()}
-	if node.config.Standby {
+func (n *node) startConsensus() {
+	config := consensus.Config{PublicKey: n.publicKey, Timeouts: consensus.DefaultTimeouts()}
+	if n.config.Standby {
 		config.Role = consensus.RoleStandby
 	}
-	node.startTime, node.freshness.wallStartTime, node.machine = time.Now(), node.env.Now(), consensus.NewMachine(config)
-	node.timer = time.AfterFunc(math.MaxInt64, func() { node.dispatchEvent(consensus.Timer{}) })
-	node.progressTimer = time.AfterFunc(math.MaxInt64, func() { node.runLocked(node.checkProgress) })
-	state := node.executor.State()
-	node.mempool.Update(state, nil)
-	var recordedCommit *chain.VoteGroup
-	if block, _, err := node.store.LoadBlock(state.Height); err == nil {
-		recordedCommit = block.LastCommit
+	n.startTime, n.freshness.wallStartTime, n.machine = time.Now(), n.env.Now(), consensus.NewMachine(config)
+	n.timer = time.AfterFunc(math.MaxInt64, func() { n.dispatchEvent(consensus.Timer{}) })
+	n.progressTimer = time.AfterFunc(math.MaxInt64, func() { n.runLocked(n.checkProgress) })
+	view := n.loadView()
+	n.mempool.Update(view.State, nil)
+	n.runLocked(func() { n.startHeight(view) })
+}
+
+// loadView returns the view of the stored state. At genesis, or after a snapshot, it has no last block.
+func (n *node) loadView() protocol.View {
+	head := n.store.Head()
+	block, _, _ := n.store.LoadBlock(head.State.Height)
+	previous, _ := n.store.LoadState(head.State.Height - 1)
+	return newView(&execution.Committed{State: head.State, Commit: head.Commit, Block: block, PreviousState: previous})
+}
+
+func newView(committed *execution.Committed) protocol.View {
+	view := protocol.View{State: committed.State, LastCommit: committed.Commit}
+	if committed.Block != nil {
+		// The session may retain many views.
+		view.LastBlock = new(*committed.Block)
+		view.LastBlock.Transactions = nil
+		view.RecordedCommit = committed.Block.LastCommit
+		view.PreviousState = committed.PreviousState
 	}
-	node.runLocked(func() { node.startHeight(state, node.executor.LastCommit(), recordedCommit) })
+	return view
 }
 
 // runLocked runs action under the mutex, and then the machine on each event that was queued.
-func (node *node) runLocked(action func()) {
-	node.mutex.Lock()
-	defer node.mutex.Unlock()
-	if node.stopped {
+func (n *node) runLocked(action func()) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if n.stopped {
 		return
 	}
 	action()
-	for index := 0; index < len(node.queue); index++ {
-		for _, effect := range node.machine.Handle(node.getUptime(), node.queue[index]) {
-			node.runEffect(effect)
+	for index := 0; index < len(n.queue); index++ {
+		for _, effect := range n.machine.Handle(n.getUptime(), n.queue[index]) {
+			n.runEffect(effect)
 		}
 	}
-	clear(node.queue)
-	node.queue = node.queue[:0]
+	clear(n.queue)
+	n.queue = n.queue[:0]
 }
 
 // enqueueEvent requires the mutex.
-func (node *node) enqueueEvent(event consensus.Event) { node.queue = append(node.queue, event) }
+func (n *node) enqueueEvent(event consensus.Event) { n.queue = append(n.queue, event) }
 
-func (node *node) dispatchEvent(event consensus.Event) {
-	node.runLocked(func() { node.enqueueEvent(event) })
+func (n *node) dispatchEvent(event consensus.Event) {
+	n.runLocked(func() { n.enqueueEvent(event) })
 }
 
-func (node *node) runEffect(effect consensus.Effect) {
+func (n *node) runEffect(effect consensus.Effect) {
 	switch effect := effect.(type) {
 	case consensus.EnterRound:
-		node.height.round = effect.Round
-		node.gossip.SetRound(effect.Round)
-		node.mempool.SetRound(effect.Round)
-		node.publishView()
-		node.env.Logger.Debug("entered round", "height", effect.Height, "round", effect.Round, "is_proposer", effect.IsProposer)
+		n.height.Round = effect.Round
+		n.height.RoundCertificate = effect.Certificate
+		n.gossip.SetRound(effect.Round)
+		n.mempool.SetRound(effect.Round)
+		n.publishView()
+		n.env.Logger.Debug("entered round", "height", effect.Height, "round", effect.Round, "is_proposer", effect.IsProposer)
 	case consensus.UpdatePolka:
-		node.height.polka = effect.Polka
-		node.publishView()
+		n.height.Polka = effect.Polka
+		n.publishView()
 	case consensus.ScheduleTimer:
-		node.timer.Reset(effect.At - node.getUptime())
+		n.timer.Reset(effect.At - n.getUptime())
 	case consensus.Sign:
-		node.requestSignature(effect.Request)
+		n.requestSignature(effect.Request)
 	case consensus.PublishVotes:
-		node.gossip.PublishVotes(effect.Group)
-		node.prepareBlock(effect.Group.Message)
+		n.gossip.PublishVotes(effect.Group)
+		n.prepareBlock(effect.Group.Message)
 	case consensus.BuildBlock:
-		node.buildBlock(effect.Round)
+		n.buildBlock(effect.Round)
 	case consensus.PublishProposal:
-		node.publishProposal(effect.Proposal)
+		n.publishProposal(effect.Proposal)
 	case consensus.FetchBlock:
-		node.fetchBlock(effect.Block)
+		n.fetchBlock(effect.Block)
 	case consensus.Decide:
-		node.confirmDecision(effect.Commit)
+		n.confirmDecision(effect.Commit)
 	default:
 		panic(fmt.Sprintf("consensus effect %T has no handler", effect))
 	}
 }
 
 // handleCommit follows every applied block, whether consensus or catch-up applied it.
-func (node *node) handleCommit(committed *execution.Committed) {
-	node.commitTime.Store(int64(node.getUptime()))
+func (n *node) handleCommit(committed *execution.Committed) {
+	n.commitTime.Store(int64(n.getUptime()))
 	var transactions [][]byte
-	var recordedCommit *chain.VoteGroup
 	if block := committed.Block; block != nil {
-		transactions, recordedCommit = block.Transactions, block.LastCommit
-		node.env.Observer.ObserveBlock(platform.AppliedBlock{
+		transactions = block.Transactions
+		n.env.Observer.ObserveBlock(platform.AppliedBlock{
 			Block: block, Commit: committed.Commit, ResultCodes: execution.GetResultCodes(committed.Results), State: committed.State,
 		})
-		node.metrics.transactions.Add(float64(len(transactions)))
+		n.metrics.transactions.Add(float64(len(transactions)))
 	}
-	node.mempool.Update(committed.State, transactions)
-	node.rpc.NotifyCommit()
+	n.mempool.Update(committed.State, transactions)
+	n.rpc.NotifyCommit()
 	if committed.CatchingUp {
-		if node.signer != nil {
-			node.signer.ObservePassedView(protocol.View{State: committed.State, LastCommit: committed.Commit})
+		if n.signer != nil {
+			n.signer.ObservePassedView(newView(committed))
 		}
 		return
 	}
-	node.env.Logger.Info("committed", "height", committed.State.Height, "round", committed.Commit.Round, "block", committed.ID, "transactions", len(transactions))
-	node.runLocked(func() { node.startHeight(committed.State, committed.Commit, recordedCommit) })
+	n.env.Logger.Info("committed", "height", committed.State.Height, "round", committed.Commit.Round, "block", committed.ID, "transactions", len(transactions))
+	n.runLocked(func() { n.startHeight(newView(committed)) })
 }
 
-func (node *node) startHeight(state *chain.State, lastCommit, recordedCommit *chain.VoteGroup) {
-	sizeLimit := computeBlockSizeLimit(state.Params, node.measureBlock(state.LastBlockID))
-	node.height = heightState{
-		state: state, lastCommit: lastCommit, recordedCommit: recordedCommit,
-		blockSizeLimit: sizeLimit, startTime: node.getUptime(), blocks: map[chain.BlockID]*candidate{},
+func (n *node) startHeight(view protocol.View) {
+	state, lastCommit, recordedCommit := view.State, view.LastCommit, view.RecordedCommit
+	sizeLimit := computeBlockSizeLimit(state.Params, n.measureBlock(state.LastBlockID))
+	n.height = heightState{
+		View: view, blockSizeLimit: sizeLimit, startTime: n.getUptime(), blocks: map[chain.BlockID]*candidate{},
 	}
-	node.gossip.SetState(state, lastCommit)
-	node.checkProgress()
-	node.enqueueEvent(consensus.StartHeight{
+	n.gossip.SetState(state, lastCommit)
+	n.checkProgress()
+	n.enqueueEvent(consensus.StartHeight{
 		Height: state.Height + 1, Validators: state.Validators, LastValidators: state.LastValidators,
 		LastCommit: lastCommit, RecordedCommit: recordedCommit, BlockInterval: state.Params.BlockInterval(),
 	})

@@ -15,22 +15,22 @@ type freshness struct {
 // checkFreshness confirms the state given a block that was proposed after the start, or else given
 // witnesses with more than a third of the power, without which the next height had no commit.
 // It requires the mutex.
-func (node *node) checkFreshness() {
-	state := node.height.state
-	if node.freshness.isConfirmed.Load() || node.signing.history.Mark.Height > node.height.getNumber() {
+func (n *node) checkFreshness() {
+	state := n.height.State
+	if n.freshness.isConfirmed.Load() || n.signing.history.Mark.Height > n.height.getNumber() {
 		return
 	}
-	isNewBlock := node.commitTime.Load() != 0 && state.LastBlockID.Timestamp().After(node.freshness.wallStartTime)
+	isNewBlock := n.commitTime.Load() != 0 && state.LastBlockID.Timestamp().After(n.freshness.wallStartTime)
 	// A confirmed node that has not noticed the halt yet would report a live chain.
-	isWitnessed := node.isHalted() && state.Validators.ExceedsOneThird(state.Validators.SumPower(node.gossip.GetWitnesses()))
-	node.freshness.isConfirmed.Store(isNewBlock || isWitnessed)
+	isWitnessed := n.isHalted() && state.Validators.ExceedsOneThird(state.Validators.SumPower(n.gossip.GetWitnesses()))
+	n.freshness.isConfirmed.Store(isNewBlock || isWitnessed)
 }
 
 // isWitness reports whether the key has precommitted no block at the current height or above. The
 // node's own disk cannot show that, since it may be old. The signer can, while it is unfenced, and
 // during a halt the session keeps reading its record back. It requires the mutex.
-func (node *node) isWitness(isSignerReady bool) bool {
-	height, history := node.height.getNumber(), node.signing.history
+func (n *node) isWitness(isSignerReady bool) bool {
+	height, history := n.height.getNumber(), n.signing.history
 	mayBeLocked := history.Lock.Height >= height || history.Burn.Height >= height && history.Burn.LockUnknown
-	return isSignerReady && node.signing.hasRecord && node.isHalted() && history.Mark.Height <= height && !mayBeLocked
+	return isSignerReady && n.signing.hasRecord && n.isHalted() && history.Mark.Height <= height && !mayBeLocked
 }

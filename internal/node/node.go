@@ -32,6 +32,8 @@ import (
 // poolTopic carries custody claims and evidence to the next proposers.
 const poolTopic gossip.Topic = 1
 
+const handoverTimeout = 5 * time.Second
+
 type application interface {
 	abci.Application
 	io.Closer
@@ -87,130 +89,158 @@ func Run(ctx context.Context, home string, env platform.Environment) error {
 }
 
 // RunWithHooks is Run for a node of a test network.
-func RunWithHooks(ctx context.Context, home string, env platform.Environment, hooks Hooks) (err error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	node := &node{home: home, env: env, hooks: hooks}
-	node.tasks, node.ctx = errgroup.WithContext(ctx)
-	if node.config, err = LoadConfig(home); err != nil {
+func RunWithHooks(ctx context.Context, home string, env platform.Environment, hooks Hooks) error {
+	config, err := LoadConfig(home)
+	if err != nil {
 		return err
 	}
-	if node.store, err = store.Open(env.FS, filepath.Join(home, "data", "blocks")); err != nil {
-		return err
-	}
-	defer func() { err = errors.Join(err, node.store.Close()) }()
-	if node.application, err = node.openApplication(); err != nil {
-		return err
-	}
-	defer func() { err = errors.Join(err, node.application.Close()) }()
+	return (&node{home: home, config: config, env: env, hooks: hooks}).run(ctx)
+}
 
-	if err = node.start(); err != nil {
-		cancel()
+// RunWithConfig is Run with config in place of node.toml.
+func RunWithConfig(ctx context.Context, home string, config Config, env platform.Environment) error {
+	if err := config.Validate(); err != nil {
+		return err
 	}
-	<-node.ctx.Done()
-	node.mutex.Lock()
-	node.stopped = true
-	node.mutex.Unlock()
-	if taskErr := node.tasks.Wait(); !errors.Is(taskErr, context.Canceled) {
+	return (&node{home: home, config: config, env: env}).run(ctx)
+}
+
+func (n *node) run(ctx context.Context) (err error) {
+	// The components outlive ctx by the handover of the mempool.
+	runContext, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	defer cancel()
+	stopCancelingStart := context.AfterFunc(ctx, cancel)
+	n.tasks, n.ctx = errgroup.WithContext(runContext)
+	if n.store, err = store.Open(n.env.FS, filepath.Join(n.home, "data", "blocks")); err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, n.store.Close()) }()
+	if n.application, err = n.openApplication(); err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, n.application.Close()) }()
+
+	if err = n.start(ctx); err == nil && stopCancelingStart() {
+		select {
+		case <-n.ctx.Done():
+		case <-ctx.Done():
+			handoverContext, cancelHandover := context.WithTimeout(n.ctx, handoverTimeout)
+			n.mempool.HandOver(handoverContext)
+			cancelHandover()
+		}
+	}
+	cancel()
+	n.mutex.Lock()
+	n.stopped = true
+	n.mutex.Unlock()
+	if taskErr := n.tasks.Wait(); !errors.Is(taskErr, context.Canceled) {
 		err = errors.Join(err, taskErr)
 	}
 	return err
 }
 
-func (node *node) openApplication() (application, error) {
-	if node.config.ProxyApp != "" {
-		return execution.DialApplication(node.ctx, node.config.ProxyApp, node.env.Logger)
+func (n *node) openApplication() (application, error) {
+	if n.config.ProxyApp != "" {
+		return execution.DialApplication(n.ctx, n.config.ProxyApp, n.env.Logger)
 	}
 	return app.Open(app.Options{
-		FS: node.env.FS, Directory: filepath.Join(node.home, "data", "app"),
-		CheckpointInterval: node.config.Storage.CheckpointInterval, Logger: node.env.Logger,
+		FS: n.env.FS, Directory: filepath.Join(n.home, "data", "app"),
+		CheckpointInterval: n.config.Storage.CheckpointInterval, Logger: n.env.Logger,
 	})
 }
 
 // start builds every component before it starts any, because their callbacks refer to one another.
-func (node *node) start() (err error) {
-	summary, readGenesis, err := loadGenesisSummary(node.home)
+// RPC stops with rpcContext.
+func (n *node) start(rpcContext context.Context) (err error) {
+	summary, readGenesis, err := loadGenesisSummary(n.home)
 	if err != nil {
 		return err
 	}
-	node.genesis = &summary.Genesis
-	node.executor, err = execution.Open(node.ctx, execution.Config{
-		GenesisHash: summary.Hash, ReadGenesis: readGenesis, Store: node.store, Application: node.application, Logger: node.env.Logger,
-		RetainBlocks: node.config.Storage.RetainBlocks, OnCommit: node.handleCommit,
+	n.genesis = &summary.Genesis
+	n.executor, err = execution.Open(n.ctx, execution.Config{
+		GenesisHash: summary.Hash, ReadGenesis: readGenesis, Store: n.store, Application: n.application, Logger: n.env.Logger,
+		RetainBlocks: n.config.Storage.RetainBlocks, OnCommit: n.handleCommit,
+		LockMempool: func() func() { return n.mempool.LockForCommit() },
 	})
 	if err != nil {
 		return err
 	}
-	if err := node.openSigner(); err != nil {
+	if err := n.openSigner(); err != nil {
 		return err
 	}
-	if err := node.openNetwork(); err != nil {
+	if err := n.openNetwork(); err != nil {
 		return err
 	}
-	pool := execution.NewPoolGossip(node.executor, func(to chain.Address, payload []byte) { node.gossip.SendToValidator(poolTopic, to, payload) })
-	node.gossip.RegisterTopic(poolTopic, pool.HandleMessage)
-	node.metrics = newMetrics(node)
-	node.rpc = rpc.NewServer(node.config.RPC.Config, node.newRPCBackend())
-	listener, err := node.env.Network.Listen(node.config.RPC.Listen)
+	pool := execution.NewPoolGossip(n.executor, func(to chain.Address, payload []byte) { n.gossip.SendToValidator(poolTopic, to, payload) })
+	n.gossip.RegisterTopic(poolTopic, pool.HandleMessage)
+	n.metrics = newMetrics(n)
+	n.rpc = rpc.NewServer(n.config.RPC.Config, n.newRPCBackend())
+	listener, err := n.env.Network.Listen(n.config.RPC.Listen)
 	if err != nil {
-		return fmt.Errorf("listen on rpc.listen %s: %w", node.config.RPC.Listen, err)
+		return fmt.Errorf("listen on rpc.listen %s: %w", n.config.RPC.Listen, err)
 	}
 
-	if node.hooks.OnStart != nil {
-		node.hooks.OnStart(node.gossip)
+	if n.hooks.OnStart != nil {
+		n.hooks.OnStart(n.gossip)
 	}
-	node.startConsensus()
+	n.startConsensus()
+	n.tasks.Go(func() error {
+		rpcContext, cancel := context.WithCancel(rpcContext)
+		defer cancel()
+		context.AfterFunc(n.ctx, cancel)
+		return n.rpc.Serve(rpcContext, listener)
+	})
 	services := []func(context.Context) error{
-		node.host.Run, node.gossip.Run, node.mempool.Run, node.syncer.Run, pool.Run,
-		func(ctx context.Context) error { return node.rpc.Serve(ctx, listener) },
+		n.host.Run, n.gossip.Run, n.mempool.Run, n.syncer.Run, pool.Run,
 	}
-	if node.signer != nil {
-		services = append(services, node.signer.Run)
+	if n.signer != nil {
+		services = append(services, n.signer.Run)
 	}
 	for _, run := range services {
-		node.tasks.Go(func() error { return run(node.ctx) })
+		n.tasks.Go(func() error { return run(n.ctx) })
 	}
-	node.env.Logger.Info("node started", "chain_id", node.genesis.ChainID, "height", node.executor.State().Height,
-		"peer_address", p2p.FormatAddress(node.host.ID(), node.host.ListenAddress()), "rpc", listener.Addr().String(), "has_key", node.signer != nil)
+	n.env.Logger.Info("node started", "chain_id", n.genesis.ChainID, "height", n.executor.State().Height,
+		"peer_address", p2p.FormatAddress(n.host.ID(), n.host.ListenAddress()), "rpc", listener.Addr().String(), "has_key", n.signer != nil)
 	return nil
 }
 
-func (node *node) openNetwork() error {
-	key, err := p2p.LoadKey(KeyPath(node.home))
+func (n *node) openNetwork() error {
+	key, err := p2p.LoadKey(KeyPath(n.home))
 	if err != nil {
 		return err
 	}
-	trustedHash, err := node.config.Catchup.parseTrustedHash()
+	trustedHash, err := n.config.Catchup.parseTrustedHash()
 	if err != nil {
 		return err
 	}
-	state := node.executor.State()
+	state := n.executor.State()
 	var endorsement *chain.Endorsement
-	if node.signer != nil {
-		endorsement = node.signer.EndorseNode(chain.PublicKey(key.ID()))
+	if n.signer != nil {
+		endorsement = n.signer.EndorseNode(chain.PublicKey(key.ID()))
 	}
-	node.host, err = p2p.New(p2p.Options{
-		Config: node.config.P2P, Key: key, ChainID: state.ChainID, GenesisHash: state.GenesisHash, Validator: node.address,
-		Moniker: node.config.Moniker, Endorsement: endorsement, Validators: state.Validators, Environment: node.env,
+	n.host, err = p2p.New(p2p.Options{
+		Config: n.config.P2P, Key: key, ChainID: state.ChainID, GenesisHash: state.GenesisHash, Validator: n.address,
+		Moniker: n.config.Moniker, Endorsement: endorsement, Validators: state.Validators, Environment: n.env,
 	})
 	if err != nil {
 		return err
 	}
-	node.gossip = gossip.New(node.host, gossip.Options{ChainID: state.ChainID, Validator: node.address, Handler: gossipHandler{node}, Logger: node.env.Logger})
-	node.mempool = mempool.New(node.host, mempool.Options{
-		Config: node.config.Mempool, Application: node.application, Validator: node.address, GetUpcomingProposers: node.gossip.GetUpcomingProposers, Logger: node.env.Logger,
+	n.gossip = gossip.New(n.host, gossip.Options{ChainID: state.ChainID, Validator: n.address, Handler: gossipHandler{n}, Logger: n.env.Logger})
+	n.mempool = mempool.New(n.host, mempool.Options{
+		Config: n.config.Mempool, Application: n.application, Validator: n.address, Logger: n.env.Logger,
+		GetUpcomingProposers: n.gossip.GetUpcomingProposers, IsCurrent: n.isCurrent,
 	})
 	catchupConfig := catchup.Config{
-		Host: node.host, Executor: node.executor, Store: node.store, Application: node.application, Logger: node.env.Logger,
-		Now: node.env.Now, TrustedHeight: node.config.Catchup.TrustedHeight, TrustedHash: trustedHash, Standby: node.config.Standby,
+		Host: n.host, Executor: n.executor, Store: n.store, Application: n.application, Logger: n.env.Logger,
+		Now: n.env.Now, TrustedHeight: n.config.Catchup.TrustedHeight, TrustedHash: trustedHash, Standby: n.config.Standby,
 	}
 	// An archive needs every block, and an external application's snapshot may be larger than the backlog.
-	if node.config.ProxyApp == "" && node.config.Storage.RetainBlocks != 0 {
+	if n.config.ProxyApp == "" && n.config.Storage.RetainBlocks != 0 {
 		catchupConfig.MaxBacklogBytes = catchup.DefaultMaxBacklogBytes
 	}
-	node.syncer = catchup.New(catchupConfig)
+	n.syncer = catchup.New(catchupConfig)
 	return nil
 }
 
 // getUptime returns the monotonic time of the consensus machine.
-func (node *node) getUptime() time.Duration { return time.Since(node.startTime) }
+func (n *node) getUptime() time.Duration { return time.Since(n.startTime) }

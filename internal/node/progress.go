@@ -15,42 +15,42 @@ const (
 	progressCheckInterval = 1200 * time.Millisecond
 )
 
-func (node *node) getTimeSinceCommit() time.Duration {
-	return node.getUptime() - time.Duration(node.commitTime.Load())
+func (n *node) getTimeSinceCommit() time.Duration {
+	return n.getUptime() - time.Duration(n.commitTime.Load())
 }
 
-func (node *node) isHalted() bool {
-	return !node.syncer.IsCatchingUp() && node.getTimeSinceCommit() > haltIntervalCount*node.genesis.Params.BlockInterval()+haltMargin
+func (n *node) isHalted() bool {
+	return !n.syncer.IsCatchingUp() && n.getTimeSinceCommit() > haltIntervalCount*n.genesis.Params.BlockInterval()+haltMargin
 }
 
 // checkProgress tells peers whether to expect this node's votes, and the signer whether the node is
 // behind. It runs at each height, at each record of the signer and on a timer, and requires the mutex.
-func (node *node) checkProgress() {
-	node.progressTimer.Reset(progressCheckInterval)
-	if isCatchingUp := node.syncer.IsCatchingUp(); isCatchingUp != node.isCatchingUp {
-		node.isCatchingUp = isCatchingUp
-		node.publishView()
+func (n *node) checkProgress() {
+	n.progressTimer.Reset(progressCheckInterval)
+	if isCatchingUp := n.syncer.IsCatchingUp(); isCatchingUp != n.isCatchingUp {
+		n.isCatchingUp = isCatchingUp
+		n.publishView()
 	}
-	node.logHalt()
-	if node.signer != nil {
+	n.logHalt()
+	if n.signer != nil {
 		// A fenced key is absent from a live chain, but takes part in the halt proofs of a stalled one.
-		signer := node.signer.GetStatus()
-		isStalled := node.commitTime.Load() == 0 || node.getTimeSinceCommit() > 2*node.genesis.Params.BlockInterval()
+		signer := n.signer.GetStatus()
+		isStalled := n.commitTime.Load() == 0 || n.getTimeSinceCommit() > 2*n.genesis.Params.BlockInterval()
 		isConnected := slices.ContainsFunc(signer.Replicas, func(replica client.ReplicaStatus) bool { return replica.Connected })
-		node.gossip.SetVoting(!node.isCatchingUp && (signer.Ready || isStalled && isConnected))
-		node.gossip.SetWitness(node.isWitness(signer.Ready))
+		n.gossip.SetVoting(!n.isCatchingUp && (signer.Ready || isStalled && isConnected))
+		n.gossip.SetWitness(n.isWitness(signer.Ready))
 	}
-	node.checkFreshness()
+	n.checkFreshness()
 }
 
-func (node *node) logHalt() {
-	isHalted, state := node.isHalted(), node.height.state
+func (n *node) logHalt() {
+	isHalted, state := n.isHalted(), n.height.State
 	switch {
-	case isHalted && !node.hasLoggedHalt:
-		node.env.Logger.Warn("chain is halted", "height", state.Height,
-			"reachable_power", state.Validators.SumPower(node.gossip.GetReachable()), "total_power", state.Validators.TotalPower())
-	case !isHalted && node.hasLoggedHalt:
-		node.env.Logger.Info("chain is no longer halted", "height", state.Height)
+	case isHalted && !n.hasLoggedHalt:
+		n.env.Logger.Warn("chain is halted", "height", state.Height,
+			"reachable_power", state.Validators.SumPower(n.gossip.GetReachable()), "total_power", state.Validators.TotalPower())
+	case !isHalted && n.hasLoggedHalt:
+		n.env.Logger.Info("chain is no longer halted", "height", state.Height)
 	}
-	node.hasLoggedHalt = isHalted
+	n.hasLoggedHalt = isHalted
 }

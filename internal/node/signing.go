@@ -26,89 +26,86 @@ type signingState struct {
 	hasRecord bool
 }
 
-func (node *node) openSigner() error {
-	signer, err := client.New(node.home, node.env, client.Options{Standby: node.config.Standby, Deliver: node.handleSignerOutput})
+func (n *node) openSigner() error {
+	signer, err := client.New(n.home, n.env, client.Options{Standby: n.config.Standby, Deliver: n.handleSignerOutput})
 	if errors.Is(err, client.ErrNoCredential) {
 		return nil
 	}
 	if err != nil {
 		return err
 	}
-	if signer.ChainID() != node.genesis.ChainID {
-		return fmt.Errorf("the signer credential is for chain %q, but genesis.json is for chain %q", signer.ChainID(), node.genesis.ChainID)
+	if signer.ChainID() != n.genesis.ChainID {
+		return fmt.Errorf("the signer credential is for chain %q, but genesis.json is for chain %q", signer.ChainID(), n.genesis.ChainID)
 	}
-	node.signer, node.publicKey, node.address = signer, new(signer.PublicKey()), signer.PublicKey().Address()
-	node.signing.requestTimes = map[chain.Message]time.Duration{}
+	n.signer, n.publicKey, n.address = signer, new(signer.PublicKey()), signer.PublicKey().Address()
+	n.signing.requestTimes = map[chain.Message]time.Duration{}
 	return nil
 }
 
-func (node *node) requestSignature(request protocol.SignRequest) {
-	node.signing.requestTimes[request.Message] = node.getUptime()
+func (n *node) requestSignature(request protocol.SignRequest) {
+	n.signing.requestTimes[request.Message] = n.getUptime()
 	if vote := request.Message; vote.Step == chain.StepPrecommit && !vote.Block.IsNil() {
-		node.signing.history = node.signing.history.Merge(protocol.History{Lock: protocol.Lock{Height: vote.Height, Round: vote.Round, Block: vote.Block}})
-		node.gossip.SetWitness(false)
+		n.signing.history = n.signing.history.Merge(protocol.History{Lock: protocol.Lock{Height: vote.Height, Round: vote.Round, Block: vote.Block}})
+		n.gossip.SetWitness(false)
 	}
-	node.signer.Sign(request)
+	n.signer.Sign(request)
 }
 
 // publishView tells the signer session where the chain stands. It requires the mutex.
-func (node *node) publishView() {
-	if node.signer == nil {
+func (n *node) publishView() {
+	if n.signer == nil {
 		return
 	}
-	height := &node.height
-	node.signer.SetView(protocol.View{
-		State: height.state, Round: height.round, LastCommit: height.lastCommit, RecordedCommit: height.recordedCommit,
-		Polka: height.polka, Reachable: height.reachable, CaughtUp: !node.isCatchingUp,
-	})
+	n.height.CaughtUp = !n.isCatchingUp
+	n.signer.SetView(n.height.View)
 }
 
 // observeOwnVote reports this key's vote in a group of the current height, since a signature above
 // the signer's record reveals a restore. It requires the mutex.
-func (node *node) observeOwnVote(group *chain.VoteGroup) {
-	if node.signer == nil || group.Height != node.height.getNumber() {
+func (n *node) observeOwnVote(group *chain.VoteGroup) {
+	if n.signer == nil || group.Height != n.height.getNumber() {
 		return
 	}
-	if index, found := node.height.state.Validators.IndexOf(node.address); found {
+	if index, found := n.height.State.Validators.IndexOf(n.address); found {
 		if vote, found := group.Get(index); found {
-			node.signer.ObserveSignature(vote)
+			n.signer.ObserveSignature(vote)
 		}
 	}
 }
 
-func (node *node) handleSignerOutput(output session.Output) {
+func (n *node) handleSignerOutput(output session.Output) {
 	for _, recovery := range output.Recovery {
-		if node.hooks.EditRecovery != nil {
-			recovery.Payload = node.hooks.EditRecovery(recovery.Payload)
+		if n.hooks.EditRecovery != nil {
+			recovery.Payload = n.hooks.EditRecovery(recovery.Payload)
 		}
-		node.gossip.SendRecovery(recovery.To, recovery.Payload)
+		n.gossip.SendRecovery(recovery.To, recovery.Payload)
 	}
 	for _, claim := range output.Claims {
-		if err := node.executor.SubmitClaim(claim); err != nil {
-			node.env.Logger.Debug("custody claim is not admissible yet", "sequence", claim.Sequence, "error", err)
+		if err := n.executor.SubmitClaim(claim); err != nil {
+			n.env.Logger.Debug("custody claim is not admissible yet", "sequence", claim.Sequence, "error", err)
 		}
 	}
-	node.runLocked(func() {
+	n.runLocked(func() {
 		for _, result := range output.Results {
-			node.recordResult(result)
-			node.enqueueEvent(consensus.SignResult{Result: result})
+			n.recordResult(result)
+			n.enqueueEvent(consensus.SignResult{Result: result})
 		}
 		if output.Record != nil {
-			node.signing.history, node.signing.hasRecord = node.signing.history.Merge(output.Record.History), true
-			node.checkProgress()
-			node.enqueueEvent(consensus.SignerRecord{Record: *output.Record})
+			n.signing.history, n.signing.hasRecord = n.signing.history.Merge(output.Record.History), true
+			n.checkProgress()
+			n.enqueueEvent(consensus.SignerRecord{Record: *output.Record})
 		}
 	})
 }
 
-func (node *node) recordResult(result protocol.SignResult) {
-	signing := &node.signing
+func (n *node) recordResult(result protocol.SignResult) {
+	signing := &n.signing
 	requestTime, found := signing.requestTimes[result.Requested]
 	if !found {
 		return
 	}
 	delete(signing.requestTimes, result.Requested)
-	latency, outcome := node.getUptime()-requestTime, platform.SignOutcomeRefused
+	latency, outcome := n.getUptime()-requestTime, platform.SignOutcomeRefused
 	switch {
 	case result.Outcome == protocol.OutcomeExpired:
 		outcome = platform.SignOutcomeUnanswered
@@ -116,12 +113,12 @@ func (node *node) recordResult(result protocol.SignResult) {
 	case result.Outcome == protocol.OutcomeSigned && result.Signed.Message == result.Requested:
 		outcome = platform.SignOutcomeSigned
 		signing.recentLatencies = append(signing.recentLatencies[max(0, len(signing.recentLatencies)+1-maxRecentLatencies):], latency)
-		node.metrics.signLatency.Observe(latency.Seconds())
+		n.metrics.signLatency.Observe(latency.Seconds())
 	default:
 		// Losing a slot to the key's other node is a refusal too, although it returns that node's vote.
 		signing.refused++
 	}
-	node.metrics.signRequests.WithLabelValues(signOutcomeLabels[outcome]).Inc()
-	node.env.Observer.ObserveSignRequest(result.Requested.Position, outcome, latency)
-	node.env.Logger.Debug("signing request ended", "request", result.Requested, "outcome", result.Outcome, "reason", result.Reason, "latency", latency)
+	n.metrics.signRequests.WithLabelValues(signOutcomeLabels[outcome]).Inc()
+	n.env.Observer.ObserveSignRequest(result.Requested.Position, outcome, latency)
+	n.env.Logger.Debug("signing request ended", "request", result.Requested, "outcome", result.Outcome, "reason", result.Reason, "latency", latency)
 }

@@ -4,45 +4,59 @@ import (
 	"slices"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/node/core"
 	"github.com/haltsafe/haltsafe/internal/rpc"
 	"github.com/haltsafe/haltsafe/internal/version"
 )
 
-func (node *node) newRPCBackend() rpc.Backend {
+func (n *node) newRPCBackend() rpc.Backend {
 	return rpc.Backend{
 		Node: rpc.NodeInfo{
-			ID: node.host.ID().String(), Moniker: node.config.Moniker, Version: version.Get(),
-			PeerAddress: node.host.ListenAddress(), PublicKey: node.publicKey,
+			ID: n.host.ID().String(), Moniker: n.config.Moniker, Version: version.Get(),
+			PeerAddress: n.host.ListenAddress(), PublicKey: n.publicKey,
 		},
-		Genesis:     node.genesis,
-		ReadGenesis: func() (*chain.Genesis, error) { return ReadGenesis(GenesisPath(node.home)) },
-		GetState:    node.executor.State, GetStatus: node.getStatus, GetPeers: node.host.Peers, AddEvidence: node.executor.SubmitEvidence,
-		Store: node.store, Mempool: node.mempool, Application: node.application, Metrics: node.metrics.registry, Logger: node.env.Logger,
+		Genesis:     n.genesis,
+		ReadGenesis: func() (*chain.Genesis, error) { return ReadGenesis(GenesisPath(n.home)) },
+		GetState:    n.executor.State, GetProgress: n.getProgress, GetStatus: n.getStatus,
+		GetPeers: n.host.Peers, AddEvidence: n.executor.SubmitEvidence,
+		Store: n.store, Mempool: n.mempool, Application: n.application, Metrics: n.metrics.registry, Logger: n.env.Logger,
 	}
 }
 
-func (node *node) getStatus() rpc.Status {
-	isHalted, mayBeStale := node.isHalted(), !node.freshness.isConfirmed.Load()
-	status := rpc.Status{
-		State: node.executor.State(), CatchingUp: node.syncer.IsCatchingUp() || mayBeStale && !isHalted, Halted: isHalted, MayBeStale: mayBeStale,
-		SinceCommit: node.getTimeSinceCommit(), Reachable: node.gossip.GetReachable(),
+func (n *node) getProgress() core.Status {
+	isHalted, mayBeStale := n.isHalted(), !n.freshness.isConfirmed.Load()
+	return core.Status{
+		IsCatchingUp: n.syncer.IsCatchingUp() || mayBeStale && !isHalted, IsHalted: isHalted, IsUnconfirmed: mayBeStale,
+		SinceCommit: n.getTimeSinceCommit(),
 	}
-	if node.signer != nil {
+}
+
+func (n *node) isCurrent() bool {
+	progress := n.getProgress()
+	return !progress.IsCatchingUp && !progress.MayBeIsolated && !progress.IsAtHaltHeight
+}
+
+func (n *node) getStatus() rpc.Status {
+	status := rpc.Status{Status: n.getProgress(), State: n.executor.State(), Reachable: n.gossip.GetReachable()}
+	if problem := n.syncer.GetProblem(); problem != "" {
+		status.Problems = append(status.Problems, problem)
+	}
+	if n.signer != nil {
 		status.Signer = &rpc.SignerStatus{}
-		for _, replica := range node.signer.GetStatus().Replicas {
+		for _, replica := range n.signer.GetStatus().Replicas {
 			status.Signer.Replicas = append(status.Signer.Replicas, rpc.ReplicaStatus{
 				Cluster: replica.Cluster, Name: replica.Name, Connected: replica.Connected, State: replica.State,
 			})
 		}
 	}
-	node.mutex.Lock()
-	defer node.mutex.Unlock()
-	if progress := node.machine.Status(); progress.Height == status.State.Height+1 {
-		status.Round, status.Step, status.Decided = progress.Round, progress.Step, node.height.decision != nil
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if progress := n.machine.Status(); progress.Height == status.State.Height+1 {
+		status.Round, status.Step, status.Decided = progress.Round, progress.Step, n.height.decision != nil
 		status.Prevotes, status.Precommits = progress.Prevotes, progress.Precommits
 	}
 	if signer := status.Signer; signer != nil {
-		signer.Latencies, signer.Refused, signer.Unanswered = slices.Clone(node.signing.recentLatencies), node.signing.refused, node.signing.unanswered
+		signer.Latencies, signer.Refused, signer.Unanswered = slices.Clone(n.signing.recentLatencies), n.signing.refused, n.signing.unanswered
 	}
 	return status
 }

@@ -1,6 +1,8 @@
 package rpc
 
 import (
+	"fmt"
+
 	abci "github.com/cometbft/cometbft/abci/types"
 	coretypes "github.com/cometbft/cometbft/rpc/core/types"
 	cmtversion "github.com/cometbft/cometbft/version"
@@ -15,8 +17,8 @@ type queryParams struct {
 	Prove  bool            `json:"prove"`
 }
 
-func (server *Server) getApplicationInfo(call *jsonrpc.Call, _ noParams) (*coretypes.ResultABCIInfo, error) {
-	response, err := server.backend.Application.Info(call, &abci.RequestInfo{
+func (s *Server) getApplicationInfo(call *jsonrpc.Call, _ noParams) (*coretypes.ResultABCIInfo, error) {
+	response, err := s.backend.Application.Info(call, &abci.RequestInfo{
 		Version: compatibleVersion, BlockVersion: cmtversion.BlockProtocol, P2PVersion: cmtversion.P2PProtocol, AbciVersion: cmtversion.ABCIVersion,
 	})
 	if err != nil {
@@ -25,16 +27,26 @@ func (server *Server) getApplicationInfo(call *jsonrpc.Call, _ noParams) (*coret
 	return &coretypes.ResultABCIInfo{Response: *response}, nil
 }
 
-func (server *Server) queryApplication(call *jsonrpc.Call, params queryParams) (*coretypes.ResultABCIQuery, error) {
-	response, err := server.backend.Application.Query(call, &abci.RequestQuery{Path: params.Path, Data: params.Data, Height: int64(params.Height), Prove: params.Prove})
+func (s *Server) queryApplication(call *jsonrpc.Call, params queryParams) (*coretypes.ResultABCIQuery, error) {
+	if params.Height == 0 || int64(params.Height) > s.getLatestHeight() {
+		if err := s.checkCaughtUp(); err != nil {
+			return nil, err
+		}
+	}
+	response, err := s.backend.Application.Query(call, &abci.RequestQuery{
+		Path: params.Path, Data: params.Data, Height: int64(params.Height), Prove: params.Prove,
+	})
 	if err != nil {
 		return nil, err
+	}
+	if params.Prove && response.IsOK() && len(response.GetProofOps().GetOps()) == 0 {
+		return nil, fmt.Errorf("the application has no proof for path %.80q; repeat the query without prove", params.Path)
 	}
 	return &coretypes.ResultABCIQuery{Response: *response}, nil
 }
 
-func (server *Server) checkTransaction(call *jsonrpc.Call, params transactionParams) (*coretypes.ResultCheckTx, error) {
-	response, err := server.backend.Application.CheckTx(call, &abci.RequestCheckTx{Tx: params.Transaction})
+func (s *Server) checkTransaction(call *jsonrpc.Call, params transactionParams) (*coretypes.ResultCheckTx, error) {
+	response, err := s.backend.Application.CheckTx(call, &abci.RequestCheckTx{Tx: params.Transaction})
 	if err != nil {
 		return nil, err
 	}

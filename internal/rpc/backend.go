@@ -10,6 +10,7 @@ import (
 
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/mempool"
+	"github.com/haltsafe/haltsafe/internal/node/core"
 	"github.com/haltsafe/haltsafe/internal/p2p"
 	"github.com/haltsafe/haltsafe/internal/rpc/rpcclient"
 	"github.com/haltsafe/haltsafe/internal/store"
@@ -21,8 +22,9 @@ type Backend struct {
 	// Genesis supplies validator names; its AppState may be dropped. ReadGenesis returns all of it.
 	Genesis     *chain.Genesis
 	ReadGenesis func() (*chain.Genesis, error)
-	// GetState returns Status.State, without the locks of consensus that GetStatus takes.
+	// GetState and GetProgress return parts of Status at a fraction of its cost.
 	GetState    func() *chain.State
+	GetProgress func() core.Status
 	GetStatus   func() Status
 	GetPeers    func() []p2p.Peer
 	AddEvidence func(*chain.Evidence) error
@@ -36,6 +38,8 @@ type Backend struct {
 // Mempool is the part of mempool.Mempool that clients reach.
 type Mempool interface {
 	SubmitBatch(ctx context.Context, transactions [][]byte) []mempool.Result
+	Replicate(ctx context.Context, transactions [][]byte) error
+	GetStatus(hash chain.Hash) mempool.Status
 	Size() (count int, bytes int64)
 	List(limit int) [][]byte
 }
@@ -60,12 +64,11 @@ type Status struct {
 	State *chain.State
 	Round int32
 	// Step is that of consensus in Round, and StepNone until the next height has started.
-	Step               chain.Step
-	Decided            bool
-	CatchingUp, Halted bool
-	// MayBeStale is set until the node knows that it did not start from an old disk, also during a halt.
-	MayBeStale  bool
-	SinceCommit time.Duration
+	Step    chain.Step
+	Decided bool
+	core.Status
+	// Problems are conditions that need the operator, each with its remedy.
+	Problems []string
 	// The bitmaps index State.Validators. Prevotes and Precommits belong to Round.
 	Reachable, Prevotes, Precommits chain.Bitmap
 	// Signer is nil on a node without a validator key.

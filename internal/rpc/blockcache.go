@@ -6,8 +6,10 @@ import (
 	"sync/atomic"
 
 	abci "github.com/cometbft/cometbft/abci/types"
+	cmtjson "github.com/cometbft/cometbft/libs/json"
 	lru "github.com/hashicorp/golang-lru/v2"
 
+	"github.com/haltsafe/haltsafe/internal/app/fastpath"
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/store"
 )
@@ -23,66 +25,102 @@ type blockCache struct {
 	store  *store.Store
 	blocks *lru.Cache[int64, func() (*blockView, error)]
 	metas  *lru.Cache[int64, *store.BlockMeta]
+	resultReader
+}
+
+// resultReader holds the optional interfaces of the application. Both are nil for an external one.
+type resultReader struct {
+	interpreter fastpath.ResultInterpreter
+	deriver     fastpath.EventDeriver
+}
+
+func (r resultReader) classifyCode(code uint32) fastpath.CodeClass {
+	if r.interpreter == nil {
+		return fastpath.ClassExecuted
+	}
+	return r.interpreter.ClassifyCode(code)
 }
 
 // blockView is a committed block with its results. Each function computes its value once.
 type blockView struct {
 	*chain.Block
-	id      chain.BlockID
+	id chain.BlockID
+	// results lacks the derived events. See getResult.
 	results *abci.ResponseFinalizeBlock
+	resultReader
 
 	getHashes      func() []chain.Hash
 	encodeBlock    func() (json.RawMessage, error)
 	encodeResponse func() (json.RawMessage, error)
+	encodeResults  func() (json.RawMessage, error)
 	getBlockEvents func() []*event
 
 	transactionEvents []atomic.Pointer[event]
-	encodedResults    sync.Map // *abci.ExecTxResult to []byte
 }
 
-func newBlockCache(blockStore *store.Store) *blockCache {
+// isFinal reports whether the result at index is the outcome of its transaction.
+func (v *blockView) isFinal(index int) bool {
+	return v.classifyCode(v.results.TxResults[index].Code).IsFinal()
+}
+
+// getResult returns the result at index with all of its events.
+func (v *blockView) getResult(index int) abci.ExecTxResult {
+	result := *v.results.TxResults[index]
+	if v.deriver != nil {
+		result.Events = append(v.deriver.DeriveEvents(v.Transactions[index], result.Code), result.Events...)
+	}
+	return result
+}
+
+func newBlockCache(blockStore *store.Store, application Application) *blockCache {
 	// New fails only for a size below 1.
 	blocks, _ := lru.New[int64, func() (*blockView, error)](cachedBlockCount)
 	metas, _ := lru.New[int64, *store.BlockMeta](cachedMetaCount)
-	return &blockCache{blockStore, blocks, metas}
+	cache := &blockCache{store: blockStore, blocks: blocks, metas: metas}
+	cache.interpreter, _ = application.(fastpath.ResultInterpreter)
+	cache.deriver, _ = application.(fastpath.EventDeriver)
+	return cache
 }
 
-func (cache *blockCache) loadMeta(height int64) (*store.BlockMeta, error) {
-	if meta, found := cache.metas.Get(height); found {
+func (c *blockCache) loadMeta(height int64) (*store.BlockMeta, error) {
+	if meta, found := c.metas.Get(height); found {
 		return meta, nil
 	}
-	meta, err := cache.store.LoadBlockMeta(height)
+	meta, err := c.store.LoadBlockMeta(height)
 	if err == nil {
-		cache.metas.Add(height, meta)
+		c.metas.Add(height, meta)
 	}
 	return meta, err
 }
 
-func (cache *blockCache) loadBlock(height int64) (*blockView, error) {
-	load := sync.OnceValues(func() (*blockView, error) { return cache.readBlock(height) })
-	if existing, found, _ := cache.blocks.PeekOrAdd(height, load); found {
+func (c *blockCache) loadBlock(height int64) (*blockView, error) {
+	load := sync.OnceValues(func() (*blockView, error) { return c.readBlock(height) })
+	if existing, found, _ := c.blocks.PeekOrAdd(height, load); found {
 		load = existing
 	}
 	view, err := load()
 	if err != nil {
-		cache.blocks.Remove(height)
+		c.blocks.Remove(height)
 	}
 	return view, err
 }
 
-func (cache *blockCache) readBlock(height int64) (*blockView, error) {
-	block, id, err := cache.store.LoadBlock(height)
+func (c *blockCache) readBlock(height int64) (*blockView, error) {
+	block, id, err := c.store.LoadBlock(height)
 	if err != nil {
 		return nil, err
 	}
-	view := &blockView{Block: block, id: id, transactionEvents: make([]atomic.Pointer[event], len(block.Transactions))}
-	if view.results, err = cache.store.LoadResults(height); err != nil {
+	view := &blockView{
+		Block: block, id: id, resultReader: c.resultReader,
+		transactionEvents: make([]atomic.Pointer[event], len(block.Transactions)),
+	}
+	if view.results, err = c.store.LoadResults(height); err != nil {
 		return nil, err
 	}
 	view.getHashes = sync.OnceValue(func() []chain.Hash { return chain.HashEachTransaction(block.Transactions) })
 	view.encodeBlock = sync.OnceValues(func() (json.RawMessage, error) {
 		// The previous state exists for the lowest retained block too; its validators do not.
-		previous, err := cache.store.LoadState(height - 1)
+		previous, err := c.store.LoadState(height - 1)
 		if err != nil {
 			return nil, err
 		}
@@ -94,6 +132,13 @@ func (cache *blockCache) readBlock(height int64) (*blockView, error) {
 			return nil, err
 		}
 		return encodeObject(member{"block_id", id.ToComet()}, member{"block", encoded})
+	})
+	view.encodeResults = sync.OnceValues(func() (json.RawMessage, error) {
+		var results []*abci.ExecTxResult
+		for index := range block.Transactions {
+			results = append(results, new(view.getResult(index)))
+		}
+		return cmtjson.Marshal(results)
 	})
 	view.getBlockEvents = sync.OnceValue(view.listBlockEvents)
 	return view, nil

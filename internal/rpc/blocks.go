@@ -40,123 +40,126 @@ type (
 	}
 )
 
-func (server *Server) loadRequestedBlock(requested *jsonrpc.Integer) (*blockView, error) {
-	height, err := server.resolveHeight(requested, server.getLatestHeight())
+func (s *Server) loadRequestedBlock(requested *jsonrpc.Integer) (*blockView, error) {
+	height, err := s.resolveHeight(requested, s.getLatestHeight())
 	if err != nil {
 		return nil, err
 	}
-	return server.blocks.loadBlock(height)
+	return s.blocks.loadBlock(height)
 }
 
-func (server *Server) loadRequestedMeta(requested *jsonrpc.Integer) (*store.BlockMeta, error) {
-	height, err := server.resolveHeight(requested, server.getLatestHeight())
+func (s *Server) loadRequestedMeta(requested *jsonrpc.Integer) (*store.BlockMeta, error) {
+	height, err := s.resolveHeight(requested, s.getLatestHeight())
 	if err != nil {
 		return nil, err
 	}
-	return server.blocks.loadMeta(height)
+	return s.blocks.loadMeta(height)
 }
 
 // findBlock returns nil for an unknown hash, which CometBFT answers with an empty result.
-func (server *Server) findBlock(hashBytes []byte) (*jsonrpc.Integer, error) {
+func (s *Server) findBlock(hashBytes []byte) (*jsonrpc.Integer, error) {
 	var hash chain.Hash
 	if err := chain.CopyExact("hash", hash[:], hashBytes); err != nil {
 		return nil, err
 	}
-	height, err := server.backend.Store.FindBlock(hash)
-	if errors.Is(err, store.ErrNotFound) || height > server.getLatestHeight() {
-		return nil, server.checkCaughtUp()
+	height, err := s.backend.Store.FindBlock(hash)
+	if errors.Is(err, store.ErrNotFound) || height > s.getLatestHeight() {
+		return nil, s.checkCaughtUp()
 	}
 	return new(jsonrpc.Integer(height)), err
 }
 
-func (server *Server) getBlock(_ *jsonrpc.Call, params heightParams) (json.RawMessage, error) {
-	view, err := server.loadRequestedBlock(params.Height)
+func (s *Server) getBlock(_ *jsonrpc.Call, params heightParams) (json.RawMessage, error) {
+	view, err := s.loadRequestedBlock(params.Height)
 	if err != nil {
 		return nil, err
 	}
 	return view.encodeResponse()
 }
 
-func (server *Server) getBlockByHash(call *jsonrpc.Call, params blockHashParams) (any, error) {
-	height, err := server.findBlock(params.Hash)
+func (s *Server) getBlockByHash(call *jsonrpc.Call, params blockHashParams) (any, error) {
+	height, err := s.findBlock(params.Hash)
 	if err != nil || height == nil {
 		return coretypes.ResultBlock{}, err
 	}
-	return server.getBlock(call, heightParams{height})
+	return s.getBlock(call, heightParams{height})
 }
 
-func (server *Server) getHeader(_ *jsonrpc.Call, params heightParams) (*coretypes.ResultHeader, error) {
-	meta, err := server.loadRequestedMeta(params.Height)
+func (s *Server) getHeader(_ *jsonrpc.Call, params heightParams) (*coretypes.ResultHeader, error) {
+	meta, err := s.loadRequestedMeta(params.Height)
 	if err != nil {
 		return nil, err
 	}
 	return &coretypes.ResultHeader{Header: &meta.Header}, nil
 }
 
-func (server *Server) getHeaderByHash(call *jsonrpc.Call, params headerHashParams) (*coretypes.ResultHeader, error) {
-	height, err := server.findBlock(params.Hash)
+func (s *Server) getHeaderByHash(call *jsonrpc.Call, params headerHashParams) (*coretypes.ResultHeader, error) {
+	height, err := s.findBlock(params.Hash)
 	if err != nil || height == nil {
 		return &coretypes.ResultHeader{}, err
 	}
-	return server.getHeader(call, heightParams{height})
+	return s.getHeader(call, heightParams{height})
 }
 
-func (server *Server) getBlockResults(_ *jsonrpc.Call, params heightParams) (json.RawMessage, error) {
-	height, err := server.resolveHeight(params.Height, server.getLatestHeight())
+func (s *Server) getBlockResults(_ *jsonrpc.Call, params heightParams) (json.RawMessage, error) {
+	view, err := s.loadRequestedBlock(params.Height)
 	if err != nil {
 		return nil, err
 	}
-	results, err := server.backend.Store.LoadResults(height)
-	if err != nil {
-		return nil, err
-	}
-	transactionResults, err := encodeTransactionResults(results.TxResults)
+	results := view.results
+	transactionResults, err := view.encodeResults()
 	if err != nil {
 		return nil, err
 	}
 	return encodeObject(
-		member{"height", height}, member{"txs_results", transactionResults}, member{"finalize_block_events", results.Events},
+		member{"height", view.Header.Height}, member{"txs_results", transactionResults},
+		member{"finalize_block_events", results.Events},
 		member{"validator_updates", results.ValidatorUpdates}, member{"consensus_param_updates", results.ConsensusParamUpdates},
 		member{"app_hash", results.AppHash})
 }
 
 // getCommit returns the commit that the next block records or, for the latest block, the one that this node saw.
-func (server *Server) getCommit(_ *jsonrpc.Call, params heightParams) (*coretypes.ResultCommit, error) {
-	meta, err := server.loadRequestedMeta(params.Height)
+func (s *Server) getCommit(_ *jsonrpc.Call, params heightParams) (*coretypes.ResultCommit, error) {
+	meta, err := s.loadRequestedMeta(params.Height)
 	if err != nil {
 		return nil, err
 	}
 	height := meta.Header.Height
-	validators, err := server.backend.Store.LoadValidators(height)
+	validators, err := s.backend.Store.LoadValidators(height)
 	if err != nil {
 		return nil, err
 	}
-	if height < server.getLatestHeight() {
-		next, err := server.blocks.loadMeta(height + 1)
+	if height < s.getLatestHeight() {
+		next, err := s.blocks.loadMeta(height + 1)
 		if err != nil {
 			return nil, err
 		}
 		return coretypes.NewResultCommit(&meta.Header, validators.ToCometCommit(next.LastCommit), true), nil
 	}
-	commit, err := server.backend.Store.LoadCommit(height)
+	commit, err := s.backend.Store.LoadCommit(height)
 	if err != nil {
 		return nil, err
 	}
 	return coretypes.NewResultCommit(&meta.Header, validators.ToCometCommit(commit), false), nil
 }
 
-func (server *Server) listBlockMetas(_ *jsonrpc.Call, params heightRangeParams) (*coretypes.ResultBlockchainInfo, error) {
+func (s *Server) listBlockMetas(_ *jsonrpc.Call, params heightRangeParams) (*coretypes.ResultBlockchainInfo, error) {
 	if params.MinHeight < 0 || params.MaxHeight < 0 {
 		return nil, errors.New("heights must be non-negative")
 	}
-	result := &coretypes.ResultBlockchainInfo{LastHeight: server.getLatestHeight()}
+	if params.MaxHeight == 0 || int64(params.MaxHeight) > s.getLatestHeight() {
+		if err := s.checkCaughtUp(); err != nil {
+			return nil, err
+		}
+	}
+	result := &coretypes.ResultBlockchainInfo{LastHeight: s.getLatestHeight()}
 	maxHeight := min(cmp.Or(int64(params.MaxHeight), result.LastHeight), result.LastHeight)
-	minHeight := max(int64(params.MinHeight), 1, server.backend.Store.Base(), maxHeight-maxBlockMetas+1)
+	minHeight := max(int64(params.MinHeight), 1, s.backend.Store.Base(), maxHeight-maxBlockMetas+1)
 	if minHeight > maxHeight {
 		return nil, fmt.Errorf("min height %d can't be greater than max height %d", minHeight, maxHeight)
 	}
 	for height := maxHeight; height >= minHeight; height-- {
-		meta, err := server.blocks.loadMeta(height)
+		meta, err := s.blocks.loadMeta(height)
 		if errors.Is(err, store.ErrPruned) && height < maxHeight {
 			break
 		}
@@ -169,21 +172,19 @@ func (server *Server) listBlockMetas(_ *jsonrpc.Call, params heightRangeParams) 
 	return result, nil
 }
 
-func (server *Server) getCompactBlock(call *jsonrpc.Call, params compactBlockParams) (*rpcclient.CompactBlock, error) {
+func (s *Server) getCompactBlock(call *jsonrpc.Call, params compactBlockParams) (*rpcclient.CompactBlock, error) {
 	if params.Height != nil {
 		height := int64(*params.Height)
-		if params.Wait && height > server.getLatestHeight() {
+		if params.Wait && height > s.getLatestHeight() {
 			ctx, cancel := context.WithTimeout(call, longPollTimeout)
 			defer cancel()
-			if err := call.Wait(func() { _ = server.waitForHeight(ctx, height) }); err != nil {
-				return nil, err
-			}
+			_ = call.Wait(func() error { return s.waitForHeight(ctx, height) }) // A timeout is reported below.
 		}
-		if latest := server.getLatestHeight(); height > latest {
-			return nil, errors.Join(fmt.Errorf("%w: requested %d, latest is %d", rpcclient.ErrNotCommitted, height, latest), server.checkLiveness())
+		if latest := s.getLatestHeight(); height > latest {
+			return nil, errors.Join(fmt.Errorf("%w: requested %d, latest is %d", rpcclient.ErrNotCommitted, height, latest), s.checkLiveness())
 		}
 	}
-	view, err := server.loadRequestedBlock(params.Height)
+	view, err := s.loadRequestedBlock(params.Height)
 	if err != nil {
 		return nil, err
 	}

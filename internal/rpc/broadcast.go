@@ -2,6 +2,7 @@ package rpc
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -13,6 +14,8 @@ import (
 	coretypes "github.com/cometbft/cometbft/rpc/core/types"
 	cmttypes "github.com/cometbft/cometbft/types"
 
+	"github.com/haltsafe/haltsafe/internal/app/fastpath"
+	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/mempool"
 	"github.com/haltsafe/haltsafe/internal/rpc/jsonrpc"
 	"github.com/haltsafe/haltsafe/internal/rpc/rpcclient"
@@ -21,8 +24,7 @@ import (
 // haltCheckInterval is how often a client that waits for a commit checks for a halt.
 const haltCheckInterval = 250 * time.Millisecond
 
-// errDuplicateTransaction has CometBFT's text, which wallets match.
-var errDuplicateTransaction = errors.New("tx already exists in cache")
+var errDuplicateTransaction = errors.New(rpcclient.DuplicateText)
 
 type (
 	transactionParams struct {
@@ -47,94 +49,187 @@ func (batch *transactionBatch) UnmarshalJSON(data []byte) error {
 	return json.Unmarshal(data, (*[][]byte)(batch))
 }
 
-func (server *Server) submitTransaction(ctx context.Context, transaction []byte) (*abci.ResponseCheckTx, error) {
-	result := server.backend.Mempool.SubmitBatch(ctx, [][]byte{transaction})[0]
-	if errors.Is(result.Err, mempool.ErrDuplicate) {
-		return nil, errDuplicateTransaction
+// submitBatch returns once the admitted transactions would survive the failure of this node.
+func (s *Server) submitBatch(call *jsonrpc.Call, transactions [][]byte) ([]mempool.Result, error) {
+	if s.backend.GetProgress().IsAtHaltHeight {
+		return nil, jsonrpc.NewServerError("%v, and accepts no transactions", s.checkLiveness())
 	}
-	return result.Response, result.Err
-}
-
-// broadcastTransaction serves broadcast_tx_async too: the check takes microseconds, and skipping
-// it would need an unbounded queue or lose refusals.
-func (server *Server) broadcastTransaction(call *jsonrpc.Call, params transactionParams) (*coretypes.ResultBroadcastTx, error) {
-	response, err := server.submitTransaction(call, params.Transaction)
-	if err != nil {
+	if err := s.checkCaughtUp(); err != nil {
 		return nil, err
 	}
+	results := s.backend.Mempool.SubmitBatch(call, transactions)
+	var pending [][]byte
+	for index, result := range results {
+		if result.IsPending() {
+			pending = append(pending, transactions[index])
+		}
+	}
+	if len(pending) == 0 {
+		return results, nil
+	}
+	if err := call.Wait(func() error { return s.backend.Mempool.Replicate(call, pending) }); err != nil {
+		for index, result := range results {
+			if result.IsPending() {
+				results[index] = mempool.Result{Err: fmt.Errorf("%w; the transaction may still commit", err)}
+			}
+		}
+	}
+	return results, nil
+}
+
+// submitTransaction also searches the blocks, if the transaction may have been submitted before.
+func (s *Server) submitTransaction(
+	call *jsonrpc.Call, transaction cmttypes.Tx,
+) (result mempool.Result, found searchResult, err error) {
+	results, err := s.submitBatch(call, [][]byte{transaction})
+	if err != nil {
+		return result, found, err
+	}
+	result = results[0]
+	isNonceUsed := result.Err == nil && s.blocks.classifyCode(result.Response.Code) == fastpath.ClassNonceUsed
+	// An external application may refuse a replay with any code.
+	mayBeReplay := result.Err == nil && !result.Response.IsOK() && s.blocks.interpreter == nil
+	isKnown := errors.Is(result.Err, mempool.ErrDuplicate) || errors.Is(result.Err, mempool.ErrCommitted)
+	if isUnavailable(result.Err) {
+		return result, found, jsonrpc.NewServerError("%v", result.Err)
+	}
+	if !isNonceUsed && !mayBeReplay && !isKnown {
+		return result, found, result.Err
+	}
+	found, err = s.searchAppliedBlocks(call, chain.Hash(transaction.Hash()))
+	switch {
+	case err != nil || found.view != nil:
+	case isNonceUsed && found.firstHeight > 1:
+		err = fmt.Errorf("the outcome of transaction %X is unknown: %s", transaction.Hash(), describePrunedNonce(found))
+	case errors.Is(result.Err, mempool.ErrCommitted):
+		err = fmt.Errorf("%w: %w", errDuplicateTransaction, result.Err)
+	}
+	return result, found, err
+}
+
+// isUnavailable reports whether a refusal depends only on this node's load or links.
+func isUnavailable(err error) bool {
+	causes := []error{mempool.ErrFull, mempool.ErrCongested, mempool.ErrBusy, mempool.ErrNoPeers, mempool.ErrNoBackup}
+	return slices.ContainsFunc(causes, func(cause error) bool { return errors.Is(err, cause) })
+}
+
+// broadcastTransaction serves broadcast_tx_async too: answering earlier would lose refusals.
+func (s *Server) broadcastTransaction(
+	call *jsonrpc.Call, params transactionParams,
+) (*coretypes.ResultBroadcastTx, error) {
+	result, found, err := s.submitTransaction(call, params.Transaction)
+	switch {
+	case err != nil:
+		return nil, err
+	case found.view != nil:
+		return nil, fmt.Errorf("%w: %s", errDuplicateTransaction, describeEarlierCommit(found))
+	case result.Err != nil:
+		return nil, errDuplicateTransaction
+	}
+	response := result.Response
 	return &coretypes.ResultBroadcastTx{
-		Code: response.Code, Data: response.Data, Log: response.Log, Codespace: response.Codespace, Hash: params.Transaction.Hash(),
+		Code: response.Code, Data: response.Data, Log: response.Log, Codespace: response.Codespace,
+		Hash: params.Transaction.Hash(),
 	}, nil
 }
 
-func (server *Server) broadcastBatch(call *jsonrpc.Call, params batchParams) (json.RawMessage, error) {
-	codes := make([]uint32, len(params.Transactions))
-	for index, result := range server.backend.Mempool.SubmitBatch(call, params.Transactions) {
+func describeEarlierCommit(found searchResult) string {
+	return fmt.Sprintf("%s %d with code %d",
+		rpcclient.AlreadyCommittedText, found.view.Header.Height, found.view.results.TxResults[found.index].Code)
+}
+
+func (s *Server) broadcastBatch(call *jsonrpc.Call, params batchParams) (json.RawMessage, error) {
+	results, err := s.submitBatch(call, params.Transactions)
+	if err != nil {
+		return nil, err
+	}
+	codes := make([]uint32, len(results))
+	for index, result := range results {
 		switch {
 		case result.Err == nil:
 			codes[index] = result.Response.Code
 		case errors.Is(result.Err, mempool.ErrTooLarge):
 			codes[index] = rpcclient.CodeTooLarge
-		case !errors.Is(result.Err, mempool.ErrDuplicate):
+		case isUnavailable(result.Err):
+			codes[index] = rpcclient.CodeUnavailable
+		case !result.IsPending() && !errors.Is(result.Err, mempool.ErrCommitted):
 			codes[index] = rpcclient.CodeRetry
 		}
 	}
-	return json.Marshal(rpcclient.BatchResult{Codes: codes})
+	return json.Marshal(rpcclient.BatchResult{Codes: codes, Height: s.getLatestHeight()})
 }
 
-func (server *Server) broadcastAndWait(call *jsonrpc.Call, params transactionParams) (*coretypes.ResultBroadcastTxCommit, error) {
-	height := server.getLatestHeight() + 1
-	response, err := server.submitTransaction(call, params.Transaction)
+// broadcastAndWait is idempotent: repeating it gives the same final result.
+func (s *Server) broadcastAndWait(
+	call *jsonrpc.Call, params transactionParams,
+) (*coretypes.ResultBroadcastTxCommit, error) {
+	firstHeight := s.getLatestHeight() + 1
+	submitted, found, err := s.submitTransaction(call, params.Transaction)
 	if err != nil {
 		return nil, fmt.Errorf("error on broadcastTxCommit: %w", err)
 	}
-	result := &coretypes.ResultBroadcastTxCommit{CheckTx: *response, Hash: params.Transaction.Hash()}
-	if !response.IsOK() {
-		return result, nil
-	}
-	ctx, cancel := context.WithTimeout(call, time.Duration(server.config.CommitTimeoutMs)*time.Millisecond)
-	defer cancel()
-	for ; ; height++ {
-		var waitErr error
-		if err := call.Wait(func() { waitErr = server.waitForHeightUnlessHalted(ctx, height) }); err != nil {
-			return nil, err
-		}
-		var view *blockView
-		if waitErr == nil {
-			view, waitErr = server.blocks.loadBlock(height)
-		}
-		if waitErr != nil {
-			return nil, fmt.Errorf("%w; transaction %v was accepted and may still commit", waitErr, result.Hash)
-		}
-		if index := slices.IndexFunc(view.Transactions, func(candidate []byte) bool { return bytes.Equal(candidate, params.Transaction) }); index >= 0 {
-			result.Height, result.TxResult = height, *view.results.TxResults[index]
+	result := &coretypes.ResultBroadcastTxCommit{Hash: params.Transaction.Hash()}
+	if found.view != nil {
+		result.CheckTx.Log = describeEarlierCommit(found)
+	} else {
+		result.CheckTx = *cmp.Or(submitted.Response, &abci.ResponseCheckTx{})
+		if !submitted.IsPending() {
 			return result, nil
+		}
+		found, err = s.waitForFinalResult(call, params.Transaction, firstHeight)
+		if err != nil {
+			return nil, fmt.Errorf("%w; transaction %v was accepted and may still commit", err, result.Hash)
+		}
+	}
+	result.Height, result.TxResult = found.view.Header.Height, found.view.getResult(found.index)
+	return result, nil
+}
+
+func (s *Server) waitForFinalResult(call *jsonrpc.Call, transaction cmttypes.Tx, height int64) (searchResult, error) {
+	ctx, cancel := context.WithTimeout(call, time.Duration(s.config.CommitTimeoutMs)*time.Millisecond)
+	defer cancel()
+	for hash := chain.Hash(transaction.Hash()); ; height++ {
+		if err := call.Wait(func() error { return s.waitForHeightUnlessHalted(ctx, height) }); err != nil {
+			return searchResult{}, err
+		}
+		view, err := s.blocks.loadBlock(height)
+		if err != nil {
+			return searchResult{}, err
+		}
+		for index, candidate := range view.Transactions {
+			if bytes.Equal(candidate, transaction) && view.isFinal(index) {
+				return searchResult{view: view, index: index}, nil
+			}
+		}
+		if status := s.backend.Mempool.GetStatus(hash); status.Drop != nil && status.Drop.Height <= height {
+			_, detail := describePending(status)
+			return searchResult{}, errors.New(detail)
 		}
 	}
 }
 
-func (server *Server) waitForHeightUnlessHalted(ctx context.Context, height int64) error {
+func (s *Server) waitForHeightUnlessHalted(ctx context.Context, height int64) error {
 	for ctx.Err() == nil {
 		intervalContext, cancel := context.WithTimeout(ctx, haltCheckInterval)
-		err := server.waitForHeight(intervalContext, height)
+		err := s.waitForHeight(intervalContext, height)
 		cancel()
 		if err == nil {
 			return nil
 		}
-		if err := server.checkLiveness(); err != nil {
+		if err := s.checkLiveness(); err != nil {
 			return err
 		}
 	}
-	return errors.New("timed out waiting for tx to be included in a block")
+	return fmt.Errorf("timed out waiting for tx to be included in a block, at height %d", height-1)
 }
 
-func (server *Server) countUnconfirmed(*jsonrpc.Call, noParams) (*coretypes.ResultUnconfirmedTxs, error) {
-	count, size := server.backend.Mempool.Size()
+func (s *Server) countUnconfirmed(*jsonrpc.Call, noParams) (*coretypes.ResultUnconfirmedTxs, error) {
+	count, size := s.backend.Mempool.Size()
 	return &coretypes.ResultUnconfirmedTxs{Count: count, Total: count, TotalBytes: size}, nil
 }
 
-func (server *Server) listUnconfirmed(_ *jsonrpc.Call, params limitParams) (*coretypes.ResultUnconfirmedTxs, error) {
-	transactions := cmttypes.ToTxs(server.backend.Mempool.List(resolvePageSize(params.Limit)))
-	count, size := server.backend.Mempool.Size()
+func (s *Server) listUnconfirmed(_ *jsonrpc.Call, params limitParams) (*coretypes.ResultUnconfirmedTxs, error) {
+	transactions := cmttypes.ToTxs(s.backend.Mempool.List(resolvePageSize(params.Limit)))
+	count, size := s.backend.Mempool.Size()
 	return &coretypes.ResultUnconfirmedTxs{Count: len(transactions), Total: count, TotalBytes: size, Txs: transactions}, nil
 }

@@ -33,18 +33,18 @@ func DefaultConfig() Config {
 }
 
 // Validate checks the range of each limit.
-func (config Config) Validate() error {
+func (c Config) Validate() error {
 	for _, limit := range []struct {
 		name           string
 		value, maximum int
 	}{
-		{"max_connections", config.MaxConnections, 1 << 20},
-		{"max_request_bytes", config.MaxRequestBytes, maxBufferedBytes / 2},
-		{"max_batch_requests", config.MaxBatchRequests, 10_000},
-		{"max_requests_per_second", config.MaxRequestsPerSecond, 10_000_000},
-		{"max_subscription_clients", config.MaxSubscriptionClients, 1 << 20},
-		{"max_subscriptions_per_client", config.MaxSubscriptionsPerClient, 10_000},
-		{"commit_timeout_ms", config.CommitTimeoutMs, 3_600_000},
+		{"max_connections", c.MaxConnections, 1 << 20},
+		{"max_request_bytes", c.MaxRequestBytes, maxBufferedBytes / 2},
+		{"max_batch_requests", c.MaxBatchRequests, 10_000},
+		{"max_requests_per_second", c.MaxRequestsPerSecond, 10_000_000},
+		{"max_subscription_clients", c.MaxSubscriptionClients, 1 << 20},
+		{"max_subscriptions_per_client", c.MaxSubscriptionsPerClient, 10_000},
+		{"commit_timeout_ms", c.CommitTimeoutMs, 3_600_000},
 	} {
 		if limit.value < 1 || limit.value > limit.maximum {
 			return fmt.Errorf("rpc.%s is %d, expected 1 to %d", limit.name, limit.value, limit.maximum)
@@ -53,10 +53,10 @@ func (config Config) Validate() error {
 	return nil
 }
 
-func (config Config) getTransportLimits() jsonrpc.Limits {
+func (c Config) getTransportLimits() jsonrpc.Limits {
 	return jsonrpc.Limits{
-		MaxConnections: config.MaxConnections, MaxRequestBytes: config.MaxRequestBytes, MaxBatchRequests: config.MaxBatchRequests,
-		MaxRequestsPerSecond: config.MaxRequestsPerSecond, MaxBufferedBytes: maxBufferedBytes,
+		MaxConnections: c.MaxConnections, MaxRequestBytes: c.MaxRequestBytes, MaxBatchRequests: c.MaxBatchRequests,
+		MaxRequestsPerSecond: c.MaxRequestsPerSecond, MaxBufferedBytes: maxBufferedBytes,
 		// The other half of the processors stays free for consensus.
 		WorkerCount: max(1, runtime.GOMAXPROCS(0)/2),
 	}

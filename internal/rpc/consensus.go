@@ -32,12 +32,12 @@ type (
 	}
 )
 
-func (server *Server) listValidators(_ *jsonrpc.Call, params validatorsParams) (*coretypes.ResultValidators, error) {
-	height, err := server.resolveHeight(params.Height, server.getLatestHeight()+1)
+func (s *Server) listValidators(_ *jsonrpc.Call, params validatorsParams) (*coretypes.ResultValidators, error) {
+	height, err := s.resolveHeight(params.Height, s.getLatestHeight()+1)
 	if err != nil {
 		return nil, err
 	}
-	validators, err := server.backend.Store.LoadValidators(height)
+	validators, err := s.backend.Store.LoadValidators(height)
 	if err != nil {
 		return nil, err
 	}
@@ -45,14 +45,14 @@ func (server *Server) listValidators(_ *jsonrpc.Call, params validatorsParams) (
 	return &coretypes.ResultValidators{BlockHeight: height, Validators: page, Count: len(page), Total: validators.Len()}, err
 }
 
-func (server *Server) getConsensusParams(_ *jsonrpc.Call, params heightParams) (*coretypes.ResultConsensusParams, error) {
-	state := server.backend.GetState()
-	height, err := server.resolveHeight(params.Height, state.Height+1)
+func (s *Server) getConsensusParams(_ *jsonrpc.Call, params heightParams) (*coretypes.ResultConsensusParams, error) {
+	state := s.backend.GetState()
+	height, err := s.resolveHeight(params.Height, state.Height+1)
 	return &coretypes.ResultConsensusParams{BlockHeight: height, ConsensusParams: *state.Params.ToComet()}, err
 }
 
-func (server *Server) getConsensusState(*jsonrpc.Call, noParams) (json.RawMessage, error) {
-	status := server.backend.GetStatus()
+func (s *Server) getConsensusState(*jsonrpc.Call, noParams) (json.RawMessage, error) {
+	status := s.backend.GetStatus()
 	validators, height := status.State.Validators, status.State.Height+1
 	votes := roundVotes{Round: status.Round}
 	votes.Prevotes, votes.PrevotesBitArray = describeVotes(status, status.Prevotes, "SIGNED_MSG_TYPE_PREVOTE(Prevote)")
@@ -99,7 +99,7 @@ func describeVotes(status Status, voters chain.Bitmap, voteType string) (votes [
 	return votes, fmt.Sprintf("BA{%d:%s} %d/%d = %.2f", validators.Len(), bits.String(), power, total, float64(power)/float64(total))
 }
 
-func (server *Server) broadcastEvidence(_ *jsonrpc.Call, params evidenceParams) (*coretypes.ResultBroadcastEvidence, error) {
+func (s *Server) broadcastEvidence(_ *jsonrpc.Call, params evidenceParams) (*coretypes.ResultBroadcastEvidence, error) {
 	var decoded cmttypes.Evidence
 	if err := cmtjson.Unmarshal(params.Evidence, &decoded); err != nil {
 		return nil, fmt.Errorf("decode evidence: %w", err)
@@ -111,7 +111,7 @@ func (server *Server) broadcastEvidence(_ *jsonrpc.Call, params evidenceParams) 
 	if err := evidence.ValidateBasic(); err != nil {
 		return nil, fmt.Errorf("evidence.ValidateBasic failed: %w", err)
 	}
-	if err := server.backend.AddEvidence(evidence); err != nil {
+	if err := s.backend.AddEvidence(evidence); err != nil {
 		return nil, fmt.Errorf("failed to add evidence: %w", err)
 	}
 	return &coretypes.ResultBroadcastEvidence{Hash: evidence.Hash()}, nil

@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"fmt"
 
-	abci "github.com/cometbft/cometbft/abci/types"
 	cmtjson "github.com/cometbft/cometbft/libs/json"
 	cmttypes "github.com/cometbft/cometbft/types"
 )
@@ -60,27 +59,6 @@ func listBlockMembers(block *cmttypes.Block) []member {
 		{"header", block.Header}, {"data", []member{{"txs", append(transactions, ']')}}},
 		{"evidence", block.Evidence}, {"last_commit", block.LastCommit},
 	}
-}
-
-// encodeTransactionResults encodes each distinct result once: the store shares equal ones.
-func encodeTransactionResults(results []*abci.ExecTxResult) (json.RawMessage, error) {
-	if len(results) == 0 {
-		return json.RawMessage("null"), nil
-	}
-	var buffer json.RawMessage
-	encodings, separator := map[*abci.ExecTxResult][]byte{}, byte('[')
-	for _, result := range results {
-		encoded, found := encodings[result]
-		if !found {
-			var err error
-			if encoded, err = cmtjson.Marshal(result); err != nil {
-				return nil, fmt.Errorf("encode transaction result: %w", err)
-			}
-			encodings[result] = encoded
-		}
-		buffer, separator = append(append(buffer, separator), encoded...), ','
-	}
-	return append(buffer, ']'), nil
 }
 
 func encodeTransactionEventData(height int64, index int, transaction, encodedResult []byte) []byte {

@@ -42,7 +42,7 @@ type eventFilter struct {
 	remaining *query.Query
 }
 
-func parseFilter(text string) (*eventFilter, error) {
+func (s *Server) parseFilter(text string) (*eventFilter, error) {
 	if len(text) > maxQueryLength {
 		return nil, fmt.Errorf("maximum query length exceeded: query has %d bytes, limit is %d", len(text), maxQueryLength)
 	}
@@ -54,11 +54,27 @@ func parseFilter(text string) (*eventFilter, error) {
 	if err != nil {
 		return nil, fmt.Errorf("failed to parse query: %w", err)
 	}
+	for _, condition := range conditions {
+		if err := s.checkCondition(condition); err != nil {
+			return nil, fmt.Errorf("query can never match: %w", err)
+		}
+	}
 	return filter, nil
 }
 
+func (s *Server) checkCondition(condition syntax.Condition) error {
+	engineKeys := []string{cmttypes.EventTypeKey, cmttypes.TxHashKey, cmttypes.TxHeightKey}
+	switch {
+	case s.blocks.interpreter == nil || slices.Contains(engineKeys, condition.Tag):
+		return nil
+	case condition.Op == syntax.TEq:
+		return s.blocks.interpreter.CheckEventCondition(condition.Tag, new(condition.Arg.Value()))
+	}
+	return s.blocks.interpreter.CheckEventCondition(condition.Tag, nil)
+}
+
 // extractCondition reports whether condition is now represented by a field of the filter.
-func (filter *eventFilter) extractCondition(condition syntax.Condition) bool {
+func (f *eventFilter) extractCondition(condition syntax.Condition) bool {
 	if condition.Op != syntax.TEq {
 		return false
 	}
@@ -66,32 +82,32 @@ func (filter *eventFilter) extractCondition(condition syntax.Condition) bool {
 	value := condition.Arg.Value()
 	height, heightErr := strconv.ParseInt(value, 10, 64)
 	switch {
-	case condition.Tag == cmttypes.EventTypeKey && filter.eventType == "" && value != "":
-		filter.eventType = value
-	case condition.Tag == cmttypes.TxHashKey && filter.transactionHash == nil && hash.UnmarshalText([]byte(value)) == nil:
-		filter.transactionHash = &hash
-	case condition.Tag == cmttypes.TxHeightKey && filter.transactionHeight == nil && heightErr == nil:
-		filter.transactionHeight = &height
+	case condition.Tag == cmttypes.EventTypeKey && f.eventType == "" && value != "":
+		f.eventType = value
+	case condition.Tag == cmttypes.TxHashKey && f.transactionHash == nil && hash.UnmarshalText([]byte(value)) == nil:
+		f.transactionHash = &hash
+	case condition.Tag == cmttypes.TxHeightKey && f.transactionHeight == nil && heightErr == nil:
+		f.transactionHeight = &height
 	default:
 		return false
 	}
 	return true
 }
 
-func (filter *eventFilter) matchesRemaining(candidate *event) bool {
-	isMatch, err := filter.remaining.Matches(candidate.attributes)
+func (f *eventFilter) matchesRemaining(candidate *event) bool {
+	isMatch, err := f.remaining.Matches(candidate.attributes)
 	return isMatch && err == nil
 }
 
-// selectTransactions returns the indexes of the block's transactions that match.
-func (filter *eventFilter) selectTransactions(view *blockView) []int {
-	if filter.eventType != "" && filter.eventType != cmttypes.EventTx || filter.transactionHeight != nil && *filter.transactionHeight != view.Header.Height {
+// selectTransactions returns the indexes of the block's transactions that match and have a final result.
+func (f *eventFilter) selectTransactions(view *blockView) []int {
+	if f.eventType != "" && f.eventType != cmttypes.EventTx || f.transactionHeight != nil && *f.transactionHeight != view.Header.Height {
 		return nil
 	}
 	var indexes []int
 	for index := range view.Transactions {
-		if (filter.transactionHash == nil || *filter.transactionHash == view.getHashes()[index]) &&
-			(filter.remaining == nil || filter.matchesRemaining(view.getTransactionEvent(index))) {
+		if view.isFinal(index) && (f.transactionHash == nil || *f.transactionHash == view.getHashes()[index]) &&
+			(f.remaining == nil || f.matchesRemaining(view.getTransactionEvent(index))) {
 			indexes = append(indexes, index)
 		}
 	}
@@ -99,16 +115,16 @@ func (filter *eventFilter) selectTransactions(view *blockView) []int {
 }
 
 // selectEvents returns the block's events that match, block events first.
-func (filter *eventFilter) selectEvents(view *blockView) []*event {
+func (f *eventFilter) selectEvents(view *blockView) []*event {
 	var selected []*event
-	if filter.transactionHash == nil && filter.transactionHeight == nil {
+	if f.transactionHash == nil && f.transactionHeight == nil {
 		for _, candidate := range view.getBlockEvents() {
-			if (filter.eventType == "" || filter.eventType == candidate.eventType) && filter.matchesRemaining(candidate) {
+			if (f.eventType == "" || f.eventType == candidate.eventType) && f.matchesRemaining(candidate) {
 				selected = append(selected, candidate)
 			}
 		}
 	}
-	for _, index := range filter.selectTransactions(view) {
+	for _, index := range f.selectTransactions(view) {
 		selected = append(selected, view.getTransactionEvent(index))
 	}
 	return selected
@@ -143,15 +159,15 @@ func deferEncoding(data cmttypes.TMEventData) func() ([]byte, error) {
 	return func() ([]byte, error) { return cmtjson.Marshal(data) }
 }
 
-func (view *blockView) listBlockEvents() []*event {
-	height, results := view.Header.Height, view.results
+func (v *blockView) listBlockEvents() []*event {
+	height, results := v.Header.Height, v.results
 	events := []*event{
-		newEvent(cmttypes.EventNewBlock, results.Events, view.encodeNewBlockData),
-		newEvent(cmttypes.EventNewBlockHeader, nil, deferEncoding(cmttypes.EventDataNewBlockHeader{Header: view.Header})),
+		newEvent(cmttypes.EventNewBlock, results.Events, v.encodeNewBlockData),
+		newEvent(cmttypes.EventNewBlockHeader, nil, deferEncoding(cmttypes.EventDataNewBlockHeader{Header: v.Header})),
 		newEvent(cmttypes.EventNewBlockEvents, results.Events,
-			deferEncoding(cmttypes.EventDataNewBlockEvents{Height: height, Events: results.Events, NumTxs: int64(len(view.Transactions))})),
+			deferEncoding(cmttypes.EventDataNewBlockEvents{Height: height, Events: results.Events, NumTxs: int64(len(v.Transactions))})),
 	}
-	for _, evidence := range view.Evidence {
+	for _, evidence := range v.Evidence {
 		events = append(events, newEvent(cmttypes.EventNewEvidence, nil, deferEncoding(cmttypes.EventDataNewEvidence{Height: height, Evidence: evidence})))
 	}
 	if len(results.ValidatorUpdates) > 0 {
@@ -166,53 +182,41 @@ func (view *blockView) listBlockEvents() []*event {
 	return events
 }
 
-func (view *blockView) encodeNewBlockData() ([]byte, error) {
-	block, err := view.encodeBlock()
+func (v *blockView) encodeNewBlockData() ([]byte, error) {
+	block, err := v.encodeBlock()
 	if err != nil {
 		return nil, err
 	}
-	transactionResults, err := encodeTransactionResults(view.results.TxResults)
+	transactionResults, err := v.encodeResults()
 	if err != nil {
 		return nil, err
 	}
 	return encodeObject(member{"type", "tendermint/event/NewBlock"}, member{"value", []member{
-		{"block", block}, {"block_id", view.id.ToComet()},
+		{"block", block}, {"block_id", v.id.ToComet()},
 		{"result_finalize_block", []member{
-			{"events", view.results.Events}, {"tx_results", transactionResults}, {"validator_updates", view.results.ValidatorUpdates},
-			{"consensus_param_updates", view.results.ConsensusParamUpdates}, {"app_hash", view.results.AppHash},
+			{"events", v.results.Events}, {"tx_results", transactionResults}, {"validator_updates", v.results.ValidatorUpdates},
+			{"consensus_param_updates", v.results.ConsensusParamUpdates}, {"app_hash", v.results.AppHash},
 		}},
 	}})
 }
 
 // getTransactionEvent builds the event on first use. Of concurrent callers, one's result is kept.
-func (view *blockView) getTransactionEvent(index int) *event {
-	slot := &view.transactionEvents[index]
+func (v *blockView) getTransactionEvent(index int) *event {
+	slot := &v.transactionEvents[index]
 	if slot.Load() == nil {
-		slot.CompareAndSwap(nil, view.newTransactionEvent(index))
+		slot.CompareAndSwap(nil, v.newTransactionEvent(index))
 	}
 	return slot.Load()
 }
 
-func (view *blockView) newTransactionEvent(index int) *event {
-	result := view.results.TxResults[index]
+func (v *blockView) newTransactionEvent(index int) *event {
+	result := v.getResult(index)
 	created := newEvent(cmttypes.EventTx, result.Events, func() ([]byte, error) {
-		encodedResult, err := view.encodeEventResult(result)
-		return encodeTransactionEventData(view.Header.Height, index, view.Transactions[index], encodedResult), err
+		// In events, CometBFT encodes the value, which omits empty fields, and not the pointer.
+		encodedResult, err := cmtjson.Marshal(result)
+		return encodeTransactionEventData(v.Header.Height, index, v.Transactions[index], encodedResult), err
 	})
-	created.addAttribute(cmttypes.TxHashKey, view.getHashes()[index].String())
-	created.addAttribute(cmttypes.TxHeightKey, strconv.FormatInt(view.Header.Height, 10))
+	created.addAttribute(cmttypes.TxHashKey, v.getHashes()[index].String())
+	created.addAttribute(cmttypes.TxHeightKey, strconv.FormatInt(v.Header.Height, 10))
 	return created
-}
-
-// encodeEventResult encodes each distinct result of the block once.
-func (view *blockView) encodeEventResult(result *abci.ExecTxResult) ([]byte, error) {
-	if encoded, found := view.encodedResults.Load(result); found {
-		return encoded.([]byte), nil
-	}
-	// In events, CometBFT encodes the value, which omits empty fields, and not the pointer.
-	encoded, err := cmtjson.Marshal(*result)
-	if err == nil {
-		view.encodedResults.Store(result, encoded)
-	}
-	return encoded, err
 }

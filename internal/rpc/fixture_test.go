@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	abci "github.com/cometbft/cometbft/abci/types"
 	cmthttp "github.com/cometbft/cometbft/rpc/client/http"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
@@ -26,6 +27,7 @@ import (
 	"github.com/haltsafe/haltsafe/internal/chain/chaintest"
 	"github.com/haltsafe/haltsafe/internal/execution"
 	"github.com/haltsafe/haltsafe/internal/mempool"
+	"github.com/haltsafe/haltsafe/internal/node/core"
 	"github.com/haltsafe/haltsafe/internal/p2p/p2ptest"
 	"github.com/haltsafe/haltsafe/internal/rpc/rpcclient"
 	"github.com/haltsafe/haltsafe/internal/store"
@@ -46,6 +48,8 @@ type testNode struct {
 	comet    *cmthttp.HTTP
 	client   *rpcclient.Client
 	nonce    uint64
+	// stopPeer stops the only peer, which holds the mempool's backups.
+	stopPeer func()
 
 	statusMutex sync.Mutex
 	status      Status
@@ -80,11 +84,14 @@ func startTestNode(t testing.TB, validatorCount int, edits ...func(*Config)) *te
 	require.NoError(t, err)
 	node.store, err = store.Open(fileSystem, "blocks")
 	require.NoError(t, err)
-	host := p2ptest.NewHosts(t, 1)[0]
-	node.mempool = mempool.New(host, mempool.Options{
-		Config: mempool.DefaultConfig(), Application: application, Logger: logger, GetUpcomingProposers: func(int) []chain.Address { return nil },
-	})
-	p2ptest.RunInBackground(t, host.Run)
+	hosts := p2ptest.NewHosts(t, 2)
+	host, mempoolOptions := hosts[0], mempool.Options{
+		Config: mempool.DefaultConfig(), Application: application, Logger: logger, IsCurrent: func() bool { return true },
+		GetUpcomingProposers: func(int) []chain.Address { return nil },
+	}
+	node.mempool = mempool.New(host, mempoolOptions)
+	mempool.New(hosts[1], mempoolOptions)
+	node.stopPeer = p2ptest.Start(t, hosts...)[1]
 	genesisHash, err := node.Genesis.Hash()
 	require.NoError(t, err)
 	readGenesis := func() (*chain.Genesis, error) { return node.Genesis, nil }
@@ -113,7 +120,8 @@ func startTestNode(t testing.TB, validatorCount int, edits ...func(*Config)) *te
 		Node:    NodeInfo{ID: host.ID().String(), Moniker: "test", Version: "v1", PublicKey: &node.Genesis.Validators[0].PublicKey},
 		Genesis: node.Genesis, ReadGenesis: readGenesis,
 		GetStatus: node.getStatus, GetState: func() *chain.State { return node.getStatus().State },
-		GetPeers: host.Peers, AddEvidence: node.executor.SubmitEvidence,
+		GetProgress: func() core.Status { return node.getStatus().Status },
+		GetPeers:    host.Peers, AddEvidence: node.executor.SubmitEvidence,
 		Store: node.store, Mempool: node.mempool, Application: application, Metrics: registry, Logger: logger,
 	})
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
@@ -192,4 +200,15 @@ func (node *testNode) sendRequest(path, body string) (httpStatus int, responseBo
 	_, err = io.Copy(&content, response.Body)
 	require.NoError(node.t, err)
 	return response.StatusCode, content.String()
+}
+
+// loadResultsWithEvents returns the stored results of block, with the events that the application derives.
+func (node *testNode) loadResultsWithEvents(block *chain.Block) *abci.ResponseFinalizeBlock {
+	response, err := node.store.LoadResults(block.Header.Height)
+	require.NoError(node.t, err)
+	for index, result := range response.TxResults {
+		response.TxResults[index] = new(*result)
+		response.TxResults[index].Events = new(app.Application).DeriveEvents(block.Transactions[index], result.Code)
+	}
+	return response
 }

@@ -37,19 +37,19 @@ type signingHistoryCache struct {
 }
 
 // loadCommits returns the commits of firstHeight to lastHeight, without a prefix that was pruned meanwhile.
-func (cache *signingHistoryCache) loadCommits(blockStore *store.Store, firstHeight, lastHeight int64) ([]recordedCommit, error) {
-	cache.mutex.Lock()
-	defer cache.mutex.Unlock()
-	if cache.commits == nil {
-		cache.commits = map[int64]recordedCommit{}
+func (c *signingHistoryCache) loadCommits(blockStore *store.Store, firstHeight, lastHeight int64) ([]recordedCommit, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.commits == nil {
+		c.commits = map[int64]recordedCommit{}
 	}
-	maps.DeleteFunc(cache.commits, func(height int64, _ recordedCommit) bool { return height <= lastHeight-maxHistoryBlocks })
+	maps.DeleteFunc(c.commits, func(height int64, _ recordedCommit) bool { return height <= lastHeight-maxHistoryBlocks })
 	var commits []recordedCommit
 	for height := firstHeight; height <= lastHeight; height++ {
-		commit, found := cache.commits[height]
+		commit, found := c.commits[height]
 		if !found {
 			var err error
-			commit, err = readRecordedCommit(blockStore, height, cache.commits[height-1].validators)
+			commit, err = readRecordedCommit(blockStore, height, c.commits[height-1].validators)
 			if errors.Is(err, store.ErrPruned) {
 				commits = nil
 				continue
@@ -57,7 +57,7 @@ func (cache *signingHistoryCache) loadCommits(blockStore *store.Store, firstHeig
 			if err != nil {
 				return nil, err
 			}
-			cache.commits[height] = commit
+			c.commits[height] = commit
 		}
 		commits = append(commits, commit)
 	}
@@ -79,13 +79,13 @@ func readRecordedCommit(blockStore *store.Store, height int64, previous *chain.V
 }
 
 // getSigningHistory lists the keys whose claim names the same signer cluster as this node's key.
-func (server *Server) getSigningHistory(_ *jsonrpc.Call, params historyParams) (*rpcclient.SigningHistory, error) {
+func (s *Server) getSigningHistory(_ *jsonrpc.Call, params historyParams) (*rpcclient.SigningHistory, error) {
 	blockCount := int64(cmp.Or(params.Blocks, defaultHistoryBlocks))
 	if blockCount < 1 || blockCount > maxHistoryBlocks {
 		return nil, fmt.Errorf("blocks is %d, expected 1 to %d", blockCount, maxHistoryBlocks)
 	}
-	state := server.backend.GetState()
-	commits, err := server.history.loadCommits(server.backend.Store, max(1, server.backend.Store.Base(), state.Height-blockCount), state.Height-1)
+	state := s.backend.GetState()
+	commits, err := s.history.loadCommits(s.backend.Store, max(1, s.backend.Store.Base(), state.Height-blockCount), state.Height-1)
 	if err != nil {
 		return nil, err
 	}
@@ -96,7 +96,7 @@ func (server *Server) getSigningHistory(_ *jsonrpc.Call, params historyParams) (
 		return ""
 	}
 	result := &rpcclient.SigningHistory{FirstHeight: state.Height - int64(len(commits)), Keys: []rpcclient.KeyHistory{}}
-	if key := server.backend.Node.PublicKey; key != nil && !params.All {
+	if key := s.backend.Node.PublicKey; key != nil && !params.All {
 		result.ClusterID = getClusterID(*key)
 	}
 	for _, validator := range listRecentValidators(state.Validators, commits) {
@@ -111,7 +111,7 @@ func (server *Server) getSigningHistory(_ *jsonrpc.Call, params historyParams) (
 				blocks[position] = '0'
 			}
 		}
-		result.Keys = append(result.Keys, rpcclient.KeyHistory{Validator: server.describeValidator(validator), Blocks: string(blocks)})
+		result.Keys = append(result.Keys, rpcclient.KeyHistory{Validator: s.describeValidator(validator), Blocks: string(blocks)})
 	}
 	return result, nil
 }

@@ -19,18 +19,21 @@ type (
 )
 
 // resolveHeight applies CometBFT's rules. Its light client matches the text of these errors.
-func (server *Server) resolveHeight(requested *jsonrpc.Integer, latest int64) (int64, error) {
+func (s *Server) resolveHeight(requested *jsonrpc.Integer, latest int64) (int64, error) {
 	height := latest
 	if requested != nil {
 		height = int64(*requested)
-	} else if err := server.checkCaughtUp(); err != nil {
+	} else if err := s.checkCaughtUp(); err != nil {
 		return 0, err
 	}
-	switch base := server.backend.Store.Base(); {
+	switch base := s.backend.Store.Base(); {
 	case requested == nil && latest == 0:
 		return 0, fmt.Errorf("height 1 must be less than or equal to the current blockchain height %d", latest)
 	case height <= 0:
 		return 0, fmt.Errorf("height must be greater than 0, but got %d", height)
+	case height > latest && s.backend.GetProgress().IsCatchingUp:
+		return 0, jsonrpc.NewServerError("node is catching up, so height %d must be less than or equal to the "+
+			"current blockchain height %d", height, latest)
 	case height > latest:
 		return 0, fmt.Errorf("height %d must be less than or equal to the current blockchain height %d", height, latest)
 	case height < base:

@@ -39,7 +39,7 @@ type Server struct {
 func NewServer(config Config, backend Backend) *Server {
 	server := &Server{
 		config: config, backend: backend, validatorNames: map[chain.Address]string{},
-		blocks: newBlockCache(backend.Store), genesis: &genesisDocuments{read: backend.ReadGenesis},
+		blocks: newBlockCache(backend.Store, backend.Application), genesis: &genesisDocuments{read: backend.ReadGenesis},
 	}
 	for _, validator := range backend.Genesis.Validators {
 		server.validatorNames[validator.PublicKey.Address()] = validator.Name
@@ -49,7 +49,7 @@ func NewServer(config Config, backend Backend) *Server {
 	return server
 }
 
-func (server *Server) listMethods() map[string]jsonrpc.Method {
+func (s *Server) listMethods() map[string]jsonrpc.Method {
 	markCheap := func(method jsonrpc.Method) jsonrpc.Method {
 		method.IsCheap = true
 		return method
@@ -59,72 +59,79 @@ func (server *Server) listMethods() map[string]jsonrpc.Method {
 		return method
 	}
 	return map[string]jsonrpc.Method{
-		"health":              markCheap(jsonrpc.NewMethod(server.getHealth)),
-		"status":              markCheap(jsonrpc.NewMethod(server.getStatus)),
-		"net_info":            jsonrpc.NewMethod(server.getNetworkInfo),
-		"genesis":             jsonrpc.NewMethod(server.genesis.getDocument),
-		"genesis_chunked":     jsonrpc.NewMethod(server.genesis.getChunk),
-		"block":               jsonrpc.NewMethod(server.getBlock),
-		"block_by_hash":       jsonrpc.NewMethod(server.getBlockByHash),
-		"block_results":       jsonrpc.NewMethod(server.getBlockResults),
-		"blockchain":          jsonrpc.NewMethod(server.listBlockMetas),
-		"header":              jsonrpc.NewMethod(server.getHeader),
-		"header_by_hash":      jsonrpc.NewMethod(server.getHeaderByHash),
-		"commit":              jsonrpc.NewMethod(server.getCommit),
-		"validators":          jsonrpc.NewMethod(server.listValidators),
-		"consensus_params":    jsonrpc.NewMethod(server.getConsensusParams),
-		"consensus_state":     jsonrpc.NewMethod(server.getConsensusState),
-		"tx":                  jsonrpc.NewMethod(server.getTransaction),
-		"tx_search":           jsonrpc.NewMethod(server.searchTransactions),
-		"check_tx":            requireCaughtUp(server, server.checkTransaction),
-		"unconfirmed_txs":     jsonrpc.NewMethod(server.listUnconfirmed),
-		"num_unconfirmed_txs": jsonrpc.NewMethod(server.countUnconfirmed),
-		"broadcast_tx_async":  requireCaughtUp(server, server.broadcastTransaction),
-		"broadcast_tx_sync":   requireCaughtUp(server, server.broadcastTransaction),
-		"broadcast_tx_commit": requireCaughtUp(server, server.broadcastAndWait),
-		"broadcast_evidence":  jsonrpc.NewMethod(server.broadcastEvidence),
-		"abci_info":           jsonrpc.NewMethod(server.getApplicationInfo),
-		"abci_query":          requireCaughtUp(server, server.queryApplication),
-		"subscribe":           requireWebSocket(jsonrpc.NewMethod(server.addSubscription)),
-		"unsubscribe":         requireWebSocket(jsonrpc.NewMethod(server.removeSubscription)),
-		"unsubscribe_all":     requireWebSocket(jsonrpc.NewMethod(server.removeAllSubscriptions)),
+		"health":              markCheap(jsonrpc.NewMethod(s.getHealth)),
+		"status":              markCheap(jsonrpc.NewMethod(s.getStatus)),
+		"net_info":            jsonrpc.NewMethod(s.getNetworkInfo),
+		"genesis":             jsonrpc.NewMethod(s.genesis.getDocument),
+		"genesis_chunked":     jsonrpc.NewMethod(s.genesis.getChunk),
+		"block":               jsonrpc.NewMethod(s.getBlock),
+		"block_by_hash":       jsonrpc.NewMethod(s.getBlockByHash),
+		"block_results":       jsonrpc.NewMethod(s.getBlockResults),
+		"blockchain":          jsonrpc.NewMethod(s.listBlockMetas),
+		"header":              jsonrpc.NewMethod(s.getHeader),
+		"header_by_hash":      jsonrpc.NewMethod(s.getHeaderByHash),
+		"commit":              jsonrpc.NewMethod(s.getCommit),
+		"validators":          jsonrpc.NewMethod(s.listValidators),
+		"consensus_params":    jsonrpc.NewMethod(s.getConsensusParams),
+		"consensus_state":     jsonrpc.NewMethod(s.getConsensusState),
+		"tx":                  jsonrpc.NewMethod(s.getTransaction),
+		"tx_search":           jsonrpc.NewMethod(s.searchTransactions),
+		"block_search":        jsonrpc.NewMethod(refuseBlockSearch),
+		"check_tx":            requireCaughtUp(s, s.checkTransaction),
+		"unconfirmed_txs":     jsonrpc.NewMethod(s.listUnconfirmed),
+		"num_unconfirmed_txs": jsonrpc.NewMethod(s.countUnconfirmed),
+		"broadcast_tx_async":  jsonrpc.NewMethod(s.broadcastTransaction),
+		"broadcast_tx_sync":   jsonrpc.NewMethod(s.broadcastTransaction),
+		"broadcast_tx_commit": jsonrpc.NewMethod(s.broadcastAndWait),
+		"broadcast_evidence":  jsonrpc.NewMethod(s.broadcastEvidence),
+		"abci_info":           requireCaughtUp(s, s.getApplicationInfo),
+		"abci_query":          jsonrpc.NewMethod(s.queryApplication),
+		"subscribe":           requireWebSocket(requireCaughtUp(s, s.addSubscription)),
+		"unsubscribe":         requireWebSocket(jsonrpc.NewMethod(s.removeSubscription)),
+		"unsubscribe_all":     requireWebSocket(jsonrpc.NewMethod(s.removeAllSubscriptions)),
 
-		"broadcast_tx_batch": requireCaughtUp(server, server.broadcastBatch),
-		"compact_block":      jsonrpc.NewMethod(server.getCompactBlock),
-		"signing_history":    jsonrpc.NewMethod(server.getSigningHistory),
+		"broadcast_tx_batch": jsonrpc.NewMethod(s.broadcastBatch),
+		"tx_status":          jsonrpc.NewMethod(s.getOutcome),
+		"compact_block":      jsonrpc.NewMethod(s.getCompactBlock),
+		"signing_history":    jsonrpc.NewMethod(s.getSigningHistory),
 	}
 }
 
 // Serve answers on listener until ctx ends. When it returns, no request uses the Backend any more.
-func (server *Server) Serve(ctx context.Context, listener net.Listener) error {
+func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET /healthz", func(writer http.ResponseWriter, _ *http.Request) { fmt.Fprintln(writer, "ok") })
-	mux.HandleFunc("GET /readyz", server.handleReadiness)
-	mux.HandleFunc("GET /genesis.json", server.genesis.handleDownload)
-	mux.Handle("GET /metrics", promhttp.HandlerFor(server.backend.Metrics, promhttp.HandlerOpts{MaxRequestsInFlight: maxConcurrentScrapes}))
+	mux.HandleFunc("GET /readyz", s.handleReadiness)
+	mux.HandleFunc("GET /genesis.json", s.genesis.handleDownload)
+	mux.Handle("GET /metrics", promhttp.HandlerFor(s.backend.Metrics, promhttp.HandlerOpts{MaxRequestsInFlight: maxConcurrentScrapes}))
 	mux.Handle("GET "+dashboard.Path, dashboard.NewHandler())
-	return server.transport.Serve(ctx, listener, mux)
+	return s.transport.Serve(ctx, listener, mux)
 }
 
 // NotifyCommit wakes subscribers and waiting clients. Call it once GetState reports the new
 // height. It never blocks.
-func (server *Server) NotifyCommit() {
-	close(*server.nextCommit.Swap(new(make(chan struct{}))))
+func (s *Server) NotifyCommit() {
+	close(*s.nextCommit.Swap(new(make(chan struct{}))))
 }
 
-func (server *Server) getLatestHeight() int64 {
-	return server.backend.GetState().Height
+func (s *Server) getLatestHeight() int64 {
+	return s.backend.GetState().Height
 }
 
 // checkCaughtUp refuses an answer that depends on the latest state while the node is, or may be, behind.
-func (server *Server) checkCaughtUp() error {
-	switch status := server.backend.GetStatus(); {
-	case status.CatchingUp:
-		return jsonrpc.NewServerError("node is catching up at height %d; retry later or ask another node", status.State.Height)
-	case status.MayBeStale:
-		return jsonrpc.NewServerError("since its start, too few validators have confirmed to this node that height %d is the latest; retry later or ask another node", status.State.Height)
+func (s *Server) checkCaughtUp() error {
+	var format string
+	switch progress := s.backend.GetProgress(); {
+	case progress.IsCatchingUp:
+		format = "node is catching up at height %d"
+	case progress.IsUnconfirmed:
+		format = "since its start, too few validators have confirmed to this node that height %d is the latest"
+	case progress.MayBeIsolated:
+		format = "this node may be isolated: too few validators confirm that height %d is the latest"
+	default:
+		return nil
 	}
-	return nil
+	return jsonrpc.NewServerError(format+"; retry later or ask another node", s.getLatestHeight())
 }
 
 // requireCaughtUp applies checkCaughtUp before handle.
@@ -138,10 +145,10 @@ func requireCaughtUp[Params, Result any](server *Server, handle func(*jsonrpc.Ca
 }
 
 // waitForHeight returns once height is committed, or with the error of ctx.
-func (server *Server) waitForHeight(ctx context.Context, height int64) error {
+func (s *Server) waitForHeight(ctx context.Context, height int64) error {
 	for {
-		nextCommit := *server.nextCommit.Load()
-		if server.getLatestHeight() >= height {
+		nextCommit := *s.nextCommit.Load()
+		if s.getLatestHeight() >= height {
 			return nil
 		}
 		select {

@@ -66,8 +66,7 @@ func encodeReference(t testing.TB, node *testNode, height int64) (block, results
 	require.NoError(t, err)
 	block, err = cmtjson.Marshal(&coretypes.ResultBlock{BlockID: id.ToComet(), Block: stored.ToComet(node.State.Validators)})
 	require.NoError(t, err)
-	response, err := node.store.LoadResults(height)
-	require.NoError(t, err)
+	response := node.loadResultsWithEvents(stored)
 	results, err = cmtjson.Marshal(&coretypes.ResultBlockResults{
 		Height: height, TxsResults: append(response.TxResults[:0:0], response.TxResults...), FinalizeBlockEvents: response.Events,
 		ValidatorUpdates: response.ValidatorUpdates, ConsensusParamUpdates: response.ConsensusParamUpdates, AppHash: response.AppHash,
@@ -104,7 +103,7 @@ func TestHeightAndPageErrorsFollowCometBFT(t *testing.T) {
 		"/genesis_chunked?chunk=1":              "there are 1 chunks, 1 is invalid",
 		"/tx?hash=0x00":                         "hash has 1 bytes, expected 32",
 		"/signing_history?blocks=301":           "expected 1 to 300",
-		"/tx_search?query=%22a.b%3D%27c%27%22":  "events are not indexed",
+		"/tx_search?query=%22fee.amount%3D1%22": "events are not indexed",
 		"/broadcast_evidence?evidence=%7B%7D":   "decode evidence",
 		"/broadcast_evidence?evidence=null":     "expected tendermint/DuplicateVoteEvidence",
 		"/block?height=99999999999999999999999": "is not a 64-bit integer",
@@ -161,7 +160,7 @@ func TestTransactionLifecycle(t *testing.T) {
 	search, err = node.comet.TxSearch(ctx, "tx.height=1", false, new(2), new(2), "desc")
 	require.NoError(t, err)
 	require.Equal(t, []int{5, 2, 1}, []int{search.TotalCount, int(search.Txs[0].Index), int(search.Txs[1].Index)})
-	search, err = node.comet.TxSearch(ctx, "tx.height=1 AND other.key='value'", false, nil, nil, "")
+	search, err = node.comet.TxSearch(ctx, "tx.height=1 AND transfer.amount=6", false, nil, nil, "")
 	require.NoError(t, err)
 	require.Empty(t, search.Txs)
 
@@ -203,7 +202,7 @@ func TestWaitingClientLearnsOfCommitOrHalt(t *testing.T) {
 	require.EqualValues(t, 2, committed.result.Height)
 
 	outcome = startCommitRequest(t, node)
-	node.editStatus(func(status *Status) { status.Halted, status.Reachable = true, chain.Bitmap{0b0101} })
+	node.editStatus(func(status *Status) { status.IsHalted, status.Reachable = true, chain.Bitmap{0b0101} })
 	require.ErrorContains(t, (<-outcome).err, "chain is halted at height 2: no commit for 0s, reachable voting power is 1998 of 3994 and a commit needs 2663")
 
 	status, err := node.client.GetStatus(t.Context())
@@ -226,7 +225,7 @@ func TestWaitingClientTimesOutOnLiveChain(t *testing.T) {
 func TestNodeThatIsCatchingUpGivesNoStaleAnswer(t *testing.T) {
 	node := startTestNode(t, 1)
 	node.commitEmptyBlocks(2)
-	node.editStatus(func(status *Status) { status.CatchingUp = true })
+	node.editStatus(func(status *Status) { status.IsCatchingUp = true })
 	for _, path := range []string{"/block", "/validators", "/abci_query?path=/supply", "/broadcast_tx_sync?tx=0x00", fmt.Sprintf("/tx?hash=0x%064x", 1), "/readyz"} {
 		httpStatus, body := node.sendRequest(path, "")
 		require.Equal(t, http.StatusServiceUnavailable, httpStatus, path)
@@ -281,7 +280,7 @@ func TestNodeInformation(t *testing.T) {
 	require.Equal(t, *node.Genesis, native)
 
 	for path, expected := range map[string]string{
-		"/": "block(height)", "/readyz": "ready", "/metrics": "go_goroutines", "/dashboard": "<title>Haltsafe", "/net_info": `"n_peers":"0"`, "/health": `"result":{}`,
+		"/": "block(height)", "/readyz": "ready", "/metrics": "go_goroutines", "/dashboard": "<title>Haltsafe", "/net_info": `"n_peers":"1"`, "/health": `"result":{}`,
 	} {
 		httpStatus, body := node.sendRequest(path, "")
 		require.Equal(t, http.StatusOK, httpStatus, path)

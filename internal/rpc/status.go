@@ -23,29 +23,31 @@ import (
 // compatibleVersion is reported as the node's version, from which clients choose their dialect.
 const compatibleVersion = "0.38.27+haltsafe"
 
-func (server *Server) getHealth(*jsonrpc.Call, noParams) (coretypes.ResultHealth, error) {
+func (s *Server) getHealth(*jsonrpc.Call, noParams) (coretypes.ResultHealth, error) {
 	return coretypes.ResultHealth{}, nil
 }
 
-func (server *Server) getStatus(*jsonrpc.Call, noParams) (*rpcclient.Status, error) {
-	node, status := server.backend.Node, server.backend.GetStatus()
+func (s *Server) getStatus(*jsonrpc.Call, noParams) (*rpcclient.Status, error) {
+	node, status := s.backend.Node, s.backend.GetStatus()
 	state := status.State
 	result := &rpcclient.Status{
 		NodeInfo: describeNode(state.ChainID, node.ID, node.PeerAddress, node.Moniker),
 		SyncInfo: coretypes.SyncInfo{
 			LatestBlockHash: state.LastBlockID.ToComet().Hash, LatestBlockHeight: state.Height,
-			LatestBlockTime: state.LastBlockID.Timestamp(), EarliestBlockTime: state.LastBlockID.Timestamp(), CatchingUp: status.CatchingUp,
+			LatestBlockTime: state.LastBlockID.Timestamp(), EarliestBlockTime: state.LastBlockID.Timestamp(),
+			CatchingUp: status.IsCatchingUp,
 		},
 		HaltsafeVersion: node.Version,
-		Liveness:        server.describeLiveness(status),
-		Signer:          describeSigner(status.Signer),
+		RulesVersion:    int32(state.Rules), RulesHeight: state.RulesHeight, Problems: status.Problems,
+		Liveness: s.describeLiveness(status),
+		Signer:   describeSigner(status.Signer),
 	}
 	// A store without blocks, at genesis or after a snapshot restore, leaves these fields empty.
-	latest, latestErr := server.blocks.loadMeta(state.Height)
+	latest, latestErr := s.blocks.loadMeta(state.Height)
 	if latestErr == nil {
 		result.SyncInfo.LatestAppHash, result.NodeInfo.ProtocolVersion.App = latest.Header.AppHash, latest.Header.Version.App
 	}
-	earliest, earliestErr := server.blocks.loadMeta(server.backend.Store.Base())
+	earliest, earliestErr := s.blocks.loadMeta(s.backend.Store.Base())
 	if earliestErr == nil {
 		result.SyncInfo.EarliestBlockHash, result.SyncInfo.EarliestAppHash = earliest.ID.Hash[:], earliest.Header.AppHash
 		result.SyncInfo.EarliestBlockHeight, result.SyncInfo.EarliestBlockTime = earliest.Header.Height, earliest.Header.Time
@@ -73,24 +75,25 @@ func describeNode(chainID, id, address, moniker string) cmtp2p.DefaultNodeInfo {
 	}
 }
 
-func (server *Server) describeLiveness(status Status) rpcclient.Liveness {
+func (s *Server) describeLiveness(status Status) rpcclient.Liveness {
 	validators := status.State.Validators
 	liveness := rpcclient.Liveness{
-		Halted: status.Halted, Height: status.State.Height, Round: status.Round,
+		Halted: status.IsHalted, MayBeIsolated: status.MayBeIsolated, AtHaltHeight: status.IsAtHaltHeight,
+		Height: status.State.Height, Round: status.Round,
 		SecondsSinceCommit: float64(status.SinceCommit.Milliseconds()) / 1000,
 		ReachablePower:     validators.SumPower(status.Reachable), TotalPower: validators.TotalPower(), QuorumPower: 2*validators.TotalPower()/3 + 1,
 		ValidatorCount: int32(validators.Len()), Missing: []rpcclient.Validator{},
 	}
 	for index := range validators.Len() {
 		if !status.Reachable.Has(index) {
-			liveness.Missing = append(liveness.Missing, server.describeValidator(validators.At(index)))
+			liveness.Missing = append(liveness.Missing, s.describeValidator(validators.At(index)))
 		}
 	}
 	return liveness
 }
 
-func (server *Server) describeValidator(validator chain.Validator) rpcclient.Validator {
-	return rpcclient.Validator{Address: validator.Address.String(), Name: server.validatorNames[validator.Address], VotingPower: validator.Power}
+func (s *Server) describeValidator(validator chain.Validator) rpcclient.Validator {
+	return rpcclient.Validator{Address: validator.Address.String(), Name: s.validatorNames[validator.Address], VotingPower: validator.Power}
 }
 
 func describeSigner(status *SignerStatus) *rpcclient.Signer {
@@ -108,22 +111,28 @@ func describeSigner(status *SignerStatus) *rpcclient.Signer {
 }
 
 // checkLiveness returns an error that explains a halt.
-func (server *Server) checkLiveness() error {
-	status := server.backend.GetStatus()
-	if !status.Halted {
+func (s *Server) checkLiveness() error {
+	if !s.backend.GetProgress().IsHalted {
 		return nil
 	}
-	liveness := server.describeLiveness(status)
-	return fmt.Errorf("chain is halted at height %d: no commit for %v, reachable voting power is %d of %d and a commit needs %d",
-		liveness.Height, status.SinceCommit.Round(time.Second), liveness.ReachablePower, liveness.TotalPower, liveness.QuorumPower)
+	status := s.backend.GetStatus()
+	if status.IsAtHaltHeight {
+		return fmt.Errorf("node has stopped at its halt_height %d", status.State.Height)
+	}
+	liveness, alternative := s.describeLiveness(status), ""
+	if status.MayBeIsolated {
+		alternative = ", or this node is isolated"
+	}
+	return fmt.Errorf("chain is halted at height %d%s: no commit for %v, reachable voting power is %d of %d and a "+
+		"commit needs %d", liveness.Height, alternative, status.SinceCommit.Round(time.Second),
+		liveness.ReachablePower, liveness.TotalPower, liveness.QuorumPower)
 }
 
-// handleReadiness fails while the node's answers may be behind the chain. A halt counts, because a
-// node cannot tell it from being cut off.
-func (server *Server) handleReadiness(writer http.ResponseWriter, _ *http.Request) {
-	status, err := server.backend.GetStatus(), server.checkLiveness()
-	if status.CatchingUp {
-		err = fmt.Errorf("node is catching up at height %d", status.State.Height)
+// handleReadiness fails unless the node follows a live chain.
+func (s *Server) handleReadiness(writer http.ResponseWriter, _ *http.Request) {
+	err := s.checkLiveness()
+	if s.backend.GetProgress().IsCatchingUp {
+		err = fmt.Errorf("node is catching up at height %d", s.getLatestHeight())
 	}
 	if err != nil {
 		http.Error(writer, err.Error(), http.StatusServiceUnavailable)
@@ -132,10 +141,10 @@ func (server *Server) handleReadiness(writer http.ResponseWriter, _ *http.Reques
 	fmt.Fprintln(writer, "ready")
 }
 
-func (server *Server) getNetworkInfo(*jsonrpc.Call, noParams) (*coretypes.ResultNetInfo, error) {
-	peers, chainID := server.backend.GetPeers(), server.backend.Genesis.ChainID
+func (s *Server) getNetworkInfo(*jsonrpc.Call, noParams) (*coretypes.ResultNetInfo, error) {
+	peers, chainID := s.backend.GetPeers(), s.backend.Genesis.ChainID
 	result := &coretypes.ResultNetInfo{
-		Listening: true, Listeners: []string{fmt.Sprintf("Listener(@%s)", server.backend.Node.PeerAddress)},
+		Listening: true, Listeners: []string{fmt.Sprintf("Listener(@%s)", s.backend.Node.PeerAddress)},
 		NPeers: len(peers), Peers: make([]coretypes.Peer, len(peers)),
 	}
 	for index, peer := range peers {

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/haltsafe/haltsafe/internal/platform/connlimit"
 	"github.com/haltsafe/haltsafe/internal/rpc/jsonrpc"
 )
 
@@ -34,32 +35,32 @@ type subscriptionTable struct {
 	clients map[*jsonrpc.Connection][]*subscription
 }
 
-func (table *subscriptionTable) add(added *subscription, config Config) error {
-	table.mutex.Lock()
-	defer table.mutex.Unlock()
-	existing := table.clients[added.connection]
+func (t *subscriptionTable) add(added *subscription, config Config) error {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	existing := t.clients[added.connection]
 	switch {
-	case len(existing) == 0 && len(table.clients) >= config.MaxSubscriptionClients:
+	case len(existing) == 0 && len(t.clients) >= config.MaxSubscriptionClients:
 		return fmt.Errorf("max_subscription_clients %d reached", config.MaxSubscriptionClients)
 	case len(existing) >= config.MaxSubscriptionsPerClient:
 		return fmt.Errorf("max_subscriptions_per_client %d reached", config.MaxSubscriptionsPerClient)
 	case slices.ContainsFunc(existing, func(other *subscription) bool { return other.queryText == added.queryText }):
 		return errors.New("already subscribed")
 	}
-	if table.clients == nil {
-		table.clients = map[*jsonrpc.Connection][]*subscription{}
+	if t.clients == nil {
+		t.clients = map[*jsonrpc.Connection][]*subscription{}
 	}
-	table.clients[added.connection] = append(existing, added)
+	t.clients[added.connection] = append(existing, added)
 	return nil
 }
 
 // remove cancels the subscriptions of connection that isSelected accepts.
-func (table *subscriptionTable) remove(connection *jsonrpc.Connection, isSelected func(*subscription) bool) error {
-	table.mutex.Lock()
-	defer table.mutex.Unlock()
+func (t *subscriptionTable) remove(connection *jsonrpc.Connection, isSelected func(*subscription) bool) error {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
 	err := errSubscriptionNotFound
 	var remaining []*subscription
-	for _, current := range table.clients[connection] {
+	for _, current := range t.clients[connection] {
 		if isSelected(current) {
 			current.cancel()
 			err = nil
@@ -67,14 +68,14 @@ func (table *subscriptionTable) remove(connection *jsonrpc.Connection, isSelecte
 			remaining = append(remaining, current)
 		}
 	}
-	if table.clients[connection] = remaining; len(remaining) == 0 {
-		delete(table.clients, connection)
+	if t.clients[connection] = remaining; len(remaining) == 0 {
+		delete(t.clients, connection)
 	}
 	return err
 }
 
-func (server *Server) addSubscription(call *jsonrpc.Call, params subscriptionParams) (struct{}, error) {
-	filter, err := parseFilter(params.Query)
+func (s *Server) addSubscription(call *jsonrpc.Call, params subscriptionParams) (struct{}, error) {
+	filter, err := s.parseFilter(params.Query)
 	if err != nil {
 		return struct{}{}, err
 	}
@@ -83,47 +84,48 @@ func (server *Server) addSubscription(call *jsonrpc.Call, params subscriptionPar
 	}
 	ctx, cancel := context.WithCancel(call.Context)
 	added := &subscription{connection: call.Connection, requestID: call.ID, queryText: params.Query, filter: filter, cancel: cancel}
-	if err := server.subscriptions.add(added, server.config); err != nil {
+	if err := s.subscriptions.add(added, s.config); err != nil {
 		cancel()
 		return struct{}{}, err
 	}
-	firstHeight := server.getLatestHeight() + 1
+	firstHeight := s.getLatestHeight() + 1
 	call.AfterReply = func() {
 		added.connection.Go(func(context.Context) {
-			if err := server.streamEvents(ctx, added, firstHeight); ctx.Err() == nil {
+			defer connlimit.MarkBusy(ctx)()
+			if err := s.streamEvents(ctx, added, firstHeight); ctx.Err() == nil {
 				added.connection.CloseWithError(added.requestID, jsonrpc.NewServerError("subscription was canceled (reason: %v)", err))
 			}
-			_ = server.subscriptions.remove(added.connection, func(other *subscription) bool { return other == added })
+			_ = s.subscriptions.remove(added.connection, func(other *subscription) bool { return other == added })
 		})
 	}
 	return struct{}{}, nil
 }
 
-func (server *Server) removeSubscription(call *jsonrpc.Call, params subscriptionParams) (struct{}, error) {
-	return struct{}{}, server.subscriptions.remove(call.Connection, func(other *subscription) bool { return other.queryText == params.Query })
+func (s *Server) removeSubscription(call *jsonrpc.Call, params subscriptionParams) (struct{}, error) {
+	return struct{}{}, s.subscriptions.remove(call.Connection, func(other *subscription) bool { return other.queryText == params.Query })
 }
 
-func (server *Server) removeAllSubscriptions(call *jsonrpc.Call, _ noParams) (struct{}, error) {
-	return struct{}{}, server.subscriptions.remove(call.Connection, func(*subscription) bool { return true })
+func (s *Server) removeAllSubscriptions(call *jsonrpc.Call, _ noParams) (struct{}, error) {
+	return struct{}{}, s.subscriptions.remove(call.Connection, func(*subscription) bool { return true })
 }
 
 // streamEvents sends the matching events of every block from height on, until an error.
-func (server *Server) streamEvents(ctx context.Context, current *subscription, height int64) error {
+func (s *Server) streamEvents(ctx context.Context, current *subscription, height int64) error {
 	queryText, err := json.Marshal(current.queryText)
 	if err != nil {
 		return err
 	}
 	prefix := fmt.Appendf(nil, `{"query":%s,`, queryText)
 	for ; ; height++ {
-		if err := server.waitForHeight(ctx, height); err != nil {
+		if err := s.waitForHeight(ctx, height); err != nil {
 			return err
 		}
-		if lag := server.getLatestHeight() - height; lag > maxSubscriptionLag {
+		if lag := s.getLatestHeight() - height; lag > maxSubscriptionLag {
 			return fmt.Errorf("slow client: next height %d is %d blocks behind, limit is %d", height, lag, maxSubscriptionLag)
 		}
 		var encodedEvents [][]byte
-		err := server.transport.RunOnWorker(ctx, "subscribe", func() error {
-			view, err := server.blocks.loadBlock(height)
+		err := s.transport.RunOnWorker(ctx, "subscribe", func() error {
+			view, err := s.blocks.loadBlock(height)
 			if err != nil {
 				return err
 			}

@@ -91,13 +91,18 @@ func TestTransactionEventEqualsCometBFTEncoding(t *testing.T) {
 	node := startTestNode(t, 1)
 	socket := node.subscribe("tx.height = 1")
 	block := node.commitBlock(append(node.signTransfers(1), []byte("invalid")))
-	results, err := node.store.LoadResults(1)
-	require.NoError(t, err)
+	results := node.loadResultsWithEvents(block)
 	for index, transaction := range block.Transactions {
+		attributes := map[string][]string{"tm.event": {"Tx"}, "tx.height": {"1"}, "tx.hash": {fmt.Sprintf("%X", cmttypes.Tx(transaction).Hash())}}
+		for _, event := range results.TxResults[index].Events {
+			for _, attribute := range event.Attributes {
+				attributes[event.Type+"."+attribute.Key] = []string{attribute.Value}
+			}
+		}
 		expected, err := cmtjson.Marshal(&coretypes.ResultEvent{
 			Query:  "tx.height = 1",
 			Data:   cmttypes.EventDataTx{TxResult: abci.TxResult{Height: 1, Index: uint32(index), Tx: transaction, Result: *results.TxResults[index]}},
-			Events: map[string][]string{"tm.event": {"Tx"}, "tx.height": {"1"}, "tx.hash": {fmt.Sprintf("%X", cmttypes.Tx(transaction).Hash())}},
+			Events: attributes,
 		})
 		require.NoError(t, err)
 		require.JSONEq(t, string(expected), string(socket.readResponse().Result))

@@ -1,7 +1,7 @@
 package rpc
 
 import (
-	"cmp"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
@@ -13,7 +13,6 @@ import (
 
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/rpc/jsonrpc"
-	"github.com/haltsafe/haltsafe/internal/store"
 )
 
 type (
@@ -28,75 +27,83 @@ type (
 		PerPage jsonrpc.Integer  `json:"per_page"`
 		OrderBy string           `json:"order_by"`
 	}
+	blockSearchParams struct {
+		Query   string           `json:"query"`
+		Page    *jsonrpc.Integer `json:"page"`
+		PerPage jsonrpc.Integer  `json:"per_page"`
+		OrderBy string           `json:"order_by"`
+	}
 )
 
-func (server *Server) findTransaction(hash chain.Hash) (view *blockView, index int, err error) {
-	height, index, err := server.backend.Store.FindTransaction(hash)
-	// The store has a block before the application's queries reflect it.
-	if errors.Is(err, store.ErrNotFound) || height > server.getLatestHeight() {
-		err = cmp.Or(server.checkCaughtUp(), store.ErrNotFound)
-	}
-	if err != nil {
-		return nil, 0, err
-	}
-	view, err = server.blocks.loadBlock(height)
-	return view, index, err
-}
+var errNoEventIndex = errors.New("events are not indexed; read block_results for each height, or subscribe")
 
-func (server *Server) getTransaction(_ *jsonrpc.Call, params transactionHashParams) (*coretypes.ResultTx, error) {
+func (s *Server) getTransaction(_ *jsonrpc.Call, params transactionHashParams) (*coretypes.ResultTx, error) {
 	var hash chain.Hash
 	if err := chain.CopyExact("hash", hash[:], params.Hash); err != nil {
 		return nil, err
 	}
-	view, index, err := server.findTransaction(hash)
-	if errors.Is(err, store.ErrNotFound) {
-		return nil, fmt.Errorf("tx (%v) not found", hash)
-	}
+	found, err := s.searchBlocks(hash)
 	if err != nil {
 		return nil, err
 	}
-	return view.describeTransactions([]int{index}, params.Prove)[0], nil
+	if found.view == nil {
+		_, detail := describePending(s.backend.Mempool.GetStatus(hash))
+		return nil, fmt.Errorf("tx (%v) not found in %s: %s", hash, found.formatHeights(), detail)
+	}
+	return found.view.describeTransactions([]int{found.index}, params.Prove)[0], nil
 }
 
 // searchTransactions has no event index, so the query must select one transaction or one block.
-func (server *Server) searchTransactions(_ *jsonrpc.Call, params searchParams) (*coretypes.ResultTxSearch, error) {
-	filter, err := parseFilter(params.Query)
+func (s *Server) searchTransactions(_ *jsonrpc.Call, params searchParams) (json.RawMessage, error) {
+	filter, err := s.parseFilter(params.Query)
 	if err != nil {
 		return nil, err
 	}
 	if !slices.Contains([]string{"", "asc", "desc"}, params.OrderBy) {
 		return nil, errors.New("expected order_by to be either `asc` or `desc` or empty")
 	}
-	var indexes []int
-	view, err := server.loadSearchedBlock(filter)
-	if err == nil {
-		indexes = filter.selectTransactions(view)
-	} else if !errors.Is(err, store.ErrNotFound) {
+	found, err := s.searchByFilter(filter)
+	if err != nil {
 		return nil, err
+	}
+	var indexes []int
+	if found.view != nil {
+		indexes = filter.selectTransactions(found.view)
 	}
 	if params.OrderBy == "desc" {
 		slices.Reverse(indexes)
 	}
 	page, err := selectPage(indexes, params.Page, params.PerPage)
-	return &coretypes.ResultTxSearch{Txs: view.describeTransactions(page, params.Prove), TotalCount: len(indexes)}, err
-}
-
-func (server *Server) loadSearchedBlock(filter *eventFilter) (*blockView, error) {
-	switch {
-	case filter.transactionHeight != nil && *filter.transactionHeight > server.getLatestHeight():
-		return nil, cmp.Or(server.checkCaughtUp(), store.ErrNotFound)
-	case filter.transactionHeight != nil:
-		return server.loadRequestedBlock((*jsonrpc.Integer)(filter.transactionHeight))
-	case filter.transactionHash != nil:
-		view, _, err := server.findTransaction(*filter.transactionHash)
-		return view, err
+	if err != nil {
+		return nil, err
 	}
-	return nil, errors.New("tx_search needs the condition tx.hash = 'HASH' or tx.height = HEIGHT: events are not indexed")
+	return encodeObject(
+		member{"txs", found.view.describeTransactions(page, params.Prove)}, member{"total_count", len(indexes)},
+		member{"first_height", found.firstHeight}, member{"last_height", found.lastHeight})
 }
 
-func (view *blockView) describeTransactions(indexes []int, prove bool) []*coretypes.ResultTx {
+func (s *Server) searchByFilter(filter *eventFilter) (found searchResult, err error) {
+	switch height := filter.transactionHeight; {
+	case height != nil:
+		found.firstHeight, found.lastHeight = *height, min(*height, s.getLatestHeight())
+		if found.lastHeight < *height {
+			return found, s.checkCaughtUp()
+		}
+		found.view, err = s.loadRequestedBlock((*jsonrpc.Integer)(height))
+		return found, err
+	case filter.transactionHash != nil:
+		return s.searchBlocks(*filter.transactionHash)
+	}
+	return found, fmt.Errorf("tx_search needs the condition tx.hash = 'HASH' or tx.height = HEIGHT: %w", errNoEventIndex)
+}
+
+func refuseBlockSearch(*jsonrpc.Call, blockSearchParams) (struct{}, error) {
+	return struct{}{}, fmt.Errorf("block_search is not supported: %w", errNoEventIndex)
+}
+
+func (v *blockView) describeTransactions(indexes []int, prove bool) []*coretypes.ResultTx {
 	getProofs := sync.OnceValue(func() []*merkle.Proof {
-		hashes := view.getHashes()
+		hashes := v.getHashes()
 		leaves := make([][]byte, len(hashes))
 		for index := range hashes {
 			leaves[index] = hashes[index][:]
@@ -106,12 +113,12 @@ func (view *blockView) describeTransactions(indexes []int, prove bool) []*corety
 	})
 	results := make([]*coretypes.ResultTx, len(indexes))
 	for position, index := range indexes {
-		transaction := cmttypes.Tx(view.Transactions[index])
+		transaction := cmttypes.Tx(v.Transactions[index])
 		results[position] = &coretypes.ResultTx{
-			Hash: transaction.Hash(), Height: view.Header.Height, Index: uint32(index), TxResult: *view.results.TxResults[index], Tx: transaction,
+			Hash: transaction.Hash(), Height: v.Header.Height, Index: uint32(index), TxResult: *v.results.TxResults[index], Tx: transaction,
 		}
 		if prove {
-			results[position].Proof = cmttypes.TxProof{RootHash: view.Header.DataHash, Data: transaction, Proof: *getProofs()[index]}
+			results[position].Proof = cmttypes.TxProof{RootHash: v.Header.DataHash, Data: transaction, Proof: *getProofs()[index]}
 		}
 	}
 	return results

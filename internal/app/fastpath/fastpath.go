@@ -23,6 +23,8 @@ type Admission struct {
 	Sender    Sender
 	Nonce     uint64
 	NextNonce uint64
+	// Fee, per byte, orders the transactions of different senders.
+	Fee uint64
 	// Cost is what the transaction takes from the sender's Balance. A mempool
 	// should refuse a transaction once a sender's pending costs exceed Balance.
 	Cost    uint64
@@ -36,8 +38,10 @@ type BatchChecker interface {
 	// any nonce at or above the sender's next one.
 	CheckTransactions(transactions [][]byte) []Admission
 	// GetNextNonces returns the next nonce of each sender. A pending
-	// transaction with a lower nonce can never succeed, so no recheck is needed.
+	// transaction with a lower nonce can never succeed.
 	GetNextNonces(senders []Sender) []uint64
+	// RecheckTransactions is CheckTransactions without the checks that need no state, such as signatures.
+	RecheckTransactions(transactions [][]byte) []Admission
 }
 
 // Preverifier overlaps signature verification with voting.

@@ -24,9 +24,12 @@ const (
 // Batch is the message of the transaction channel.
 type Batch struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The validators that a relay passes the transactions to. Empty: they are for the receiver.
-	Destinations  [][]byte `protobuf:"bytes,1,rep,name=destinations,proto3" json:"destinations,omitempty"`
-	Transactions  [][]byte `protobuf:"bytes,2,rep,name=transactions,proto3" json:"transactions,omitempty"`
+	// The validators that the transactions are for.
+	Destinations [][]byte `protobuf:"bytes,1,rep,name=destinations,proto3" json:"destinations,omitempty"`
+	Transactions [][]byte `protobuf:"bytes,2,rep,name=transactions,proto3" json:"transactions,omitempty"`
+	// If not zero, the receiver keeps the transactions in case the sender fails, and replies.
+	BackupId      uint64       `protobuf:"varint,3,opt,name=backup_id,json=backupId,proto3" json:"backup_id,omitempty"`
+	BackupReply   *BackupReply `protobuf:"bytes,4,opt,name=backup_reply,json=backupReply,proto3" json:"backup_reply,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -75,14 +78,85 @@ func (x *Batch) GetTransactions() [][]byte {
 	return nil
 }
 
+func (x *Batch) GetBackupId() uint64 {
+	if x != nil {
+		return x.BackupId
+	}
+	return 0
+}
+
+func (x *Batch) GetBackupReply() *BackupReply {
+	if x != nil {
+		return x.BackupReply
+	}
+	return nil
+}
+
+type BackupReply struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	BackupId      uint64                 `protobuf:"varint,1,opt,name=backup_id,json=backupId,proto3" json:"backup_id,omitempty"`
+	IsStored      bool                   `protobuf:"varint,2,opt,name=is_stored,json=isStored,proto3" json:"is_stored,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BackupReply) Reset() {
+	*x = BackupReply{}
+	mi := &file_internal_mempool_mempoolpb_mempool_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BackupReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BackupReply) ProtoMessage() {}
+
+func (x *BackupReply) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_mempool_mempoolpb_mempool_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BackupReply.ProtoReflect.Descriptor instead.
+func (*BackupReply) Descriptor() ([]byte, []int) {
+	return file_internal_mempool_mempoolpb_mempool_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *BackupReply) GetBackupId() uint64 {
+	if x != nil {
+		return x.BackupId
+	}
+	return 0
+}
+
+func (x *BackupReply) GetIsStored() bool {
+	if x != nil {
+		return x.IsStored
+	}
+	return false
+}
+
 var File_internal_mempool_mempoolpb_mempool_proto protoreflect.FileDescriptor
 
 const file_internal_mempool_mempoolpb_mempool_proto_rawDesc = "" +
 	"\n" +
-	"(internal/mempool/mempoolpb/mempool.proto\x12\x10haltsafe.mempool\"O\n" +
+	"(internal/mempool/mempoolpb/mempool.proto\x12\x10haltsafe.mempool\"\xae\x01\n" +
 	"\x05Batch\x12\"\n" +
 	"\fdestinations\x18\x01 \x03(\fR\fdestinations\x12\"\n" +
-	"\ftransactions\x18\x02 \x03(\fR\ftransactionsB9Z7github.com/haltsafe/haltsafe/internal/mempool/mempoolpbb\x06proto3"
+	"\ftransactions\x18\x02 \x03(\fR\ftransactions\x12\x1b\n" +
+	"\tbackup_id\x18\x03 \x01(\x04R\bbackupId\x12@\n" +
+	"\fbackup_reply\x18\x04 \x01(\v2\x1d.haltsafe.mempool.BackupReplyR\vbackupReply\"G\n" +
+	"\vBackupReply\x12\x1b\n" +
+	"\tbackup_id\x18\x01 \x01(\x04R\bbackupId\x12\x1b\n" +
+	"\tis_stored\x18\x02 \x01(\bR\bisStoredB9Z7github.com/haltsafe/haltsafe/internal/mempool/mempoolpbb\x06proto3"
 
 var (
 	file_internal_mempool_mempoolpb_mempool_proto_rawDescOnce sync.Once
@@ -96,16 +170,18 @@ func file_internal_mempool_mempoolpb_mempool_proto_rawDescGZIP() []byte {
 	return file_internal_mempool_mempoolpb_mempool_proto_rawDescData
 }
 
-var file_internal_mempool_mempoolpb_mempool_proto_msgTypes = make([]protoimpl.MessageInfo, 1)
+var file_internal_mempool_mempoolpb_mempool_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
 var file_internal_mempool_mempoolpb_mempool_proto_goTypes = []any{
-	(*Batch)(nil), // 0: haltsafe.mempool.Batch
+	(*Batch)(nil),       // 0: haltsafe.mempool.Batch
+	(*BackupReply)(nil), // 1: haltsafe.mempool.BackupReply
 }
 var file_internal_mempool_mempoolpb_mempool_proto_depIdxs = []int32{
-	0, // [0:0] is the sub-list for method output_type
-	0, // [0:0] is the sub-list for method input_type
-	0, // [0:0] is the sub-list for extension type_name
-	0, // [0:0] is the sub-list for extension extendee
-	0, // [0:0] is the sub-list for field type_name
+	1, // 0: haltsafe.mempool.Batch.backup_reply:type_name -> haltsafe.mempool.BackupReply
+	1, // [1:1] is the sub-list for method output_type
+	1, // [1:1] is the sub-list for method input_type
+	1, // [1:1] is the sub-list for extension type_name
+	1, // [1:1] is the sub-list for extension extendee
+	0, // [0:1] is the sub-list for field type_name
 }
 
 func init() { file_internal_mempool_mempoolpb_mempool_proto_init() }
@@ -119,7 +195,7 @@ func file_internal_mempool_mempoolpb_mempool_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_mempool_mempoolpb_mempool_proto_rawDesc), len(file_internal_mempool_mempoolpb_mempool_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   1,
+			NumMessages:   2,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -21,6 +21,8 @@ import (
 	"github.com/rs/cors"
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
+
+	"github.com/haltsafe/haltsafe/internal/platform/connlimit"
 )
 
 const (
@@ -67,47 +69,48 @@ func NewServer(methods map[string]Method, limits Limits, allowedOrigins []string
 
 // Serve answers on listener until ctx ends, and returns once no handler is running. It adds its
 // routes to mux, whose other handlers share the connection and rate limits.
-func (server *Server) Serve(ctx context.Context, listener net.Listener, mux *http.ServeMux) error {
-	mux.HandleFunc("/", server.handleHTTP)
-	mux.HandleFunc("/websocket", server.handleWebSocket)
+func (s *Server) Serve(ctx context.Context, listener net.Listener, mux *http.ServeMux) error {
+	mux.HandleFunc("/", s.handleHTTP)
+	mux.HandleFunc("/websocket", s.handleWebSocket)
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var handler http.Handler = http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		server.handlersMutex.RLock()
-		defer server.handlersMutex.RUnlock()
+		s.handlersMutex.RLock()
+		defer s.handlersMutex.RUnlock()
 		writer.Header().Set("X-Content-Type-Options", "nosniff")
-		if err := server.waitForRateLimit(request.Context()); err != nil || ctx.Err() != nil {
+		if err := s.waitForRateLimit(request.Context()); err != nil || ctx.Err() != nil {
 			writeError(writer, nullID, errors.Join(err, ctx.Err()))
 			return
 		}
 		mux.ServeHTTP(writer, request)
 	})
-	if server.origins != nil {
-		handler = server.origins.Handler(handler)
+	if s.origins != nil {
+		handler = s.origins.Handler(handler)
 	}
 	httpServer := &http.Server{
 		Handler: handler, MaxHeaderBytes: maxHeaderBytes,
 		ReadHeaderTimeout: transferTimeout, WriteTimeout: transferTimeout + maxQueueTime, IdleTimeout: idleTimeout,
 		BaseContext: func(net.Listener) context.Context { return ctx },
-		ErrorLog:    slog.NewLogLogger(server.logger.Handler(), slog.LevelWarn),
+		ConnContext: connlimit.AddToContext,
+		ErrorLog:    slog.NewLogLogger(s.logger.Handler(), slog.LevelWarn),
 	}
 	context.AfterFunc(ctx, func() { _ = httpServer.Close() })
-	err := httpServer.Serve(&limitedListener{Listener: listener, limit: server.limits.MaxConnections})
+	err := httpServer.Serve(connlimit.NewListener(listener, s.limits.MaxConnections, refuseConnection))
 	if ctx.Err() != nil {
 		err = nil
 	}
 	cancel()
-	server.handlersMutex.Lock()
-	defer server.handlersMutex.Unlock()
+	s.handlersMutex.Lock()
+	defer s.handlersMutex.Unlock()
 	return err
 }
 
-func (server *Server) handleHTTP(writer http.ResponseWriter, request *http.Request) {
-	memory := &reservation{server: server}
+func (s *Server) handleHTTP(writer http.ResponseWriter, request *http.Request) {
+	memory := &reservation{server: s}
 	defer memory.release()
 	controller := http.NewResponseController(writer)
 	_ = controller.SetReadDeadline(time.Now().Add(transferTimeout))
-	body, err := server.readMessage(request.Body, memory)
+	body, err := s.readMessage(request.Body, memory)
 	if err != nil {
 		writeError(writer, nullID, err)
 		return
@@ -116,11 +119,11 @@ func (server *Server) handleHTTP(writer http.ResponseWriter, request *http.Reque
 	_ = controller.SetReadDeadline(time.Time{})
 	switch name := strings.Trim(request.URL.Path, "/"); {
 	case name != "":
-		server.handleURIRequest(writer, request, memory, name, body)
+		s.handleURIRequest(writer, request, memory, name, body)
 	case len(body) == 0:
-		server.writeMethodList(writer)
+		s.writeMethodList(writer)
 	default:
-		answer, err := server.handleMessage(Call{Context: request.Context(), server: server}, memory, body)
+		answer, err := s.handleMessage(Call{Context: request.Context(), server: s}, memory, body)
 		if err != nil {
 			writeError(writer, nullID, err)
 			return
@@ -130,9 +133,9 @@ func (server *Server) handleHTTP(writer http.ResponseWriter, request *http.Reque
 }
 
 // handleURIRequest takes the parameters from the query string and from a form in the body.
-func (server *Server) handleURIRequest(writer http.ResponseWriter, request *http.Request, memory *reservation, name string, form []byte) {
-	call := &Call{Context: request.Context(), ID: uriRequestID, server: server}
-	result, err := server.execute(call, memory, name, func(target any) error {
+func (s *Server) handleURIRequest(writer http.ResponseWriter, request *http.Request, memory *reservation, name string, form []byte) {
+	call := &Call{Context: request.Context(), ID: uriRequestID, server: s}
+	result, err := s.execute(call, memory, name, func(target any) error {
 		if json.Valid(form) {
 			return errors.New("post a JSON-RPC request to the path /")
 		}
@@ -149,11 +152,11 @@ func (server *Server) handleURIRequest(writer http.ResponseWriter, request *http
 	WriteJSON(writer, http.StatusOK, encodeResponse(uriRequestID, nil, result)...)
 }
 
-func (server *Server) writeMethodList(writer http.ResponseWriter) {
+func (s *Server) writeMethodList(writer http.ResponseWriter) {
 	writer.Header().Set("Content-Type", "text/plain; charset=utf-8")
 	fmt.Fprint(writer, "Haltsafe RPC. The dashboard is at /dashboard/.\n\nMethods:\n")
-	for _, name := range slices.Sorted(maps.Keys(server.methods)) {
-		fmt.Fprintf(writer, "  %s(%s)\n", name, strings.Join(server.methods[name].parameterNames, ", "))
+	for _, name := range slices.Sorted(maps.Keys(s.methods)) {
+		fmt.Fprintf(writer, "  %s(%s)\n", name, strings.Join(s.methods[name].parameterNames, ", "))
 	}
 }
 

@@ -1,14 +1,13 @@
 package jsonrpc
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
-	"sync"
-	"sync/atomic"
 	"time"
 )
 
@@ -34,38 +33,38 @@ type Limits struct {
 	WorkerCount int
 }
 
-func (server *Server) acquireWorker(ctx context.Context) error {
-	if server.workers.TryAcquire(1) {
+func (s *Server) acquireWorker(ctx context.Context) error {
+	if s.workers.TryAcquire(1) {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, maxQueueTime)
 	defer cancel()
-	if server.workers.Acquire(ctx, 1) != nil {
+	if s.workers.Acquire(ctx, 1) != nil {
 		return NewServerError("server is overloaded: no worker was free for %v", maxQueueTime)
 	}
 	return nil
 }
 
 // RunOnWorker runs work that no request triggered, such as encoding events, within the CPU limit.
-func (server *Server) RunOnWorker(ctx context.Context, name string, work func() error) (err error) {
-	if err := server.workers.Acquire(ctx, 1); err != nil {
+func (s *Server) RunOnWorker(ctx context.Context, name string, work func() error) (err error) {
+	if err := s.workers.Acquire(ctx, 1); err != nil {
 		return err
 	}
-	defer server.workers.Release(1)
-	defer server.recoverPanic(name, &err)
+	defer s.workers.Release(1)
+	defer s.recoverPanic(name, &err)
 	return work()
 }
 
 // waitForRateLimit delays before it refuses: a refusal costs as much CPU as a cheap answer, and a
 // flooding client would repeat it at once.
-func (server *Server) waitForRateLimit(ctx context.Context) error {
-	if server.requestRate.Allow() {
+func (s *Server) waitForRateLimit(ctx context.Context) error {
+	if s.requestRate.Allow() {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, maxQueueTime)
 	defer cancel()
-	if server.requestRate.Wait(ctx) != nil {
-		return NewServerError("max_requests_per_second %d reached", server.limits.MaxRequestsPerSecond)
+	if s.requestRate.Wait(ctx) != nil {
+		return NewServerError("max_requests_per_second %d reached", s.limits.MaxRequestsPerSecond)
 	}
 	return nil
 }
@@ -91,8 +90,8 @@ func (memory *reservation) release() {
 }
 
 // readMessage charges memory as the bytes arrive, so a declared length alone reserves nothing.
-func (server *Server) readMessage(reader io.Reader, memory *reservation) ([]byte, error) {
-	limit := server.limits.MaxRequestBytes
+func (s *Server) readMessage(reader io.Reader, memory *reservation) ([]byte, error) {
+	limit := s.limits.MaxRequestBytes
 	message := make([]byte, 0, 1024)
 	for {
 		if len(message) == cap(message) {
@@ -115,44 +114,9 @@ func (server *Server) readMessage(reader io.Reader, memory *reservation) ([]byte
 	}
 }
 
-// limitedListener refuses connections beyond a limit instead of leaving them in the accept queue.
-type limitedListener struct {
-	net.Listener
-	limit     int
-	openCount atomic.Int64
-}
-
-func (listener *limitedListener) Accept() (net.Conn, error) {
-	for {
-		connection, err := listener.Listener.Accept()
-		if err != nil {
-			return nil, err
-		}
-		if listener.openCount.Load() < int64(listener.limit) {
-			listener.openCount.Add(1)
-			return &countedConnection{connection, sync.OnceFunc(func() { listener.openCount.Add(-1) })}, nil
-		}
-		// The reply fits in the socket buffer, so the write does not block.
-		body := fmt.Sprintf(`{"jsonrpc":"2.0","id":null,"error":{"code":-32000,"message":"Server error","data":"max_connections %d reached"}}`, listener.limit)
-		_, _ = fmt.Fprintf(connection, "HTTP/1.1 503 Service Unavailable\r\nConnection: close\r\nContent-Type: application/json\r\nContent-Length: %d\r\n\r\n%s", len(body), body)
-		_ = connection.Close()
-	}
-}
-
-type countedConnection struct {
-	net.Conn
-	release func()
-}
-
-func (connection *countedConnection) Close() error {
-	connection.release()
-	return connection.Conn.Close()
-}
-
-// CloseWrite lets net/http deliver a refusal to a client that is still sending its request.
-func (connection *countedConnection) CloseWrite() error {
-	if halfCloser, isSupported := connection.Conn.(interface{ CloseWrite() error }); isSupported {
-		return halfCloser.CloseWrite()
-	}
-	return nil
+// refuseConnection does not block, because the reply fits in the socket buffer.
+func refuseConnection(connection net.Conn, limit int) {
+	body := bytes.Join(encodeResponse(nullID, NewServerError("max_connections %d reached", limit)), nil)
+	_, _ = fmt.Fprintf(connection, "HTTP/1.1 503 Service Unavailable\r\nConnection: close\r\n"+
+		"Content-Type: application/json\r\nContent-Length: %d\r\n\r\n%s", len(body), body)
 }

@@ -4,6 +4,7 @@ package jsonrpc
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -12,6 +13,8 @@ import (
 	"runtime/debug"
 
 	cmtjson "github.com/cometbft/cometbft/libs/json"
+
+	"github.com/haltsafe/haltsafe/internal/platform/connlimit"
 )
 
 // Error is a JSON-RPC error. Codes and messages are CometBFT's; Data has the cause.
@@ -79,33 +82,33 @@ type Call struct {
 }
 
 // Wait runs the blocking function wait without occupying a worker or delaying the connection's
-// later messages.
-func (call *Call) Wait(wait func()) error {
-	call.releaseWorker()
-	if call.startNextMessage != nil {
-		call.startNextMessage()
+// later messages, and returns its error.
+func (c *Call) Wait(wait func() error) error {
+	c.releaseWorker()
+	if c.startNextMessage != nil {
+		c.startNextMessage()
 	}
-	wait()
+	waitErr := wait()
 	// The request is already admitted and may have had effects, so no queue timeout applies.
-	err := call.server.workers.Acquire(call, 1)
-	call.hasWorker = err == nil
-	return err
+	err := c.server.workers.Acquire(c, 1)
+	c.hasWorker = err == nil
+	return cmp.Or(waitErr, err)
 }
 
-func (call *Call) releaseWorker() {
-	if call.hasWorker {
-		call.hasWorker = false
-		call.server.workers.Release(1)
+func (c *Call) releaseWorker() {
+	if c.hasWorker {
+		c.hasWorker = false
+		c.server.workers.Release(1)
 	}
 }
 
 // parseMessage splits a message into its requests.
-func (server *Server) parseMessage(ctx context.Context, message []byte) (requests []request, isBatch bool, err error) {
+func (s *Server) parseMessage(ctx context.Context, message []byte) (requests []request, isBatch bool, err error) {
 	if len(message) > smallMessageBytes {
-		if err := server.acquireWorker(ctx); err != nil {
+		if err := s.acquireWorker(ctx); err != nil {
 			return nil, false, err
 		}
-		defer server.workers.Release(1)
+		defer s.workers.Release(1)
 	}
 	decoder := json.NewDecoder(bytes.NewReader(message))
 	if isBatch = bytes.HasPrefix(bytes.TrimSpace(message), []byte("[")); !isBatch {
@@ -114,7 +117,7 @@ func (server *Server) parseMessage(ctx context.Context, message []byte) (request
 	} else if _, err = decoder.Token(); err == nil {
 		// Decoding one at a time stops an oversized batch before it is allocated.
 		for err == nil && decoder.More() {
-			if len(requests) == server.limits.MaxBatchRequests {
+			if len(requests) == s.limits.MaxBatchRequests {
 				return nil, false, newInvalidRequestError(http.StatusBadRequest, "batch exceeds max_batch_requests %d", len(requests))
 			}
 			requests = append(requests, request{})
@@ -141,9 +144,9 @@ type reply struct {
 
 // handleMessage executes a request or a batch. Like CometBFT, it ignores requests without an ID.
 // Each request's Call is a copy of template.
-func (server *Server) handleMessage(template Call, memory *reservation, message []byte) (reply, error) {
+func (s *Server) handleMessage(template Call, memory *reservation, message []byte) (reply, error) {
 	var answer reply
-	requests, isBatch, err := server.parseMessage(template.Context, message)
+	requests, isBatch, err := s.parseMessage(template.Context, message)
 	if err != nil {
 		return answer, err
 	}
@@ -157,10 +160,10 @@ func (server *Server) handleMessage(template Call, memory *reservation, message 
 		var result []byte
 		var err error
 		if index > 0 { // The transport has counted the first request.
-			err = server.waitForRateLimit(call)
+			err = s.waitForRateLimit(call)
 		}
 		if err == nil {
-			result, err = server.execute(call, memory, current.Method, func(target any) error { return decodeJSONParams(current.Params, target) })
+			result, err = s.execute(call, memory, current.Method, func(target any) error { return decodeJSONParams(current.Params, target) })
 		}
 		if isBatch {
 			answer.parts, separator = append(answer.parts, []byte(separator)), ","
@@ -177,19 +180,20 @@ func (server *Server) handleMessage(template Call, memory *reservation, message 
 }
 
 // execute decodes the parameters, runs the method and encodes its result, all on one worker.
-func (server *Server) execute(call *Call, memory *reservation, name string, decodeParams func(target any) error) (result []byte, err error) {
-	method, found := server.methods[name]
+func (s *Server) execute(call *Call, memory *reservation, name string, decodeParams func(target any) error) (result []byte, err error) {
+	method, found := s.methods[name]
 	if !found || (method.NeedsWebSocket && call.Connection == nil) {
 		return nil, newMethodNotFoundError(name)
 	}
+	defer connlimit.MarkBusy(call)()
 	if !method.IsCheap {
-		if err := server.acquireWorker(call); err != nil {
+		if err := s.acquireWorker(call); err != nil {
 			return nil, err
 		}
 		call.hasWorker = true
 	}
 	defer call.releaseWorker()
-	defer server.recoverPanic(name, &err)
+	defer s.recoverPanic(name, &err)
 	value, err := method.invoke(call, decodeParams)
 	if err != nil {
 		return nil, err
@@ -203,9 +207,9 @@ func (server *Server) execute(call *Call, memory *reservation, name string, deco
 }
 
 // recoverPanic turns a panic into *err: a fault in serving one client must not stop a validator.
-func (server *Server) recoverPanic(name string, err *error) {
+func (s *Server) recoverPanic(name string, err *error) {
 	if cause := recover(); cause != nil {
-		server.logger.Error("RPC method panicked", "method", name, "cause", cause, "stack", string(debug.Stack()))
+		s.logger.Error("RPC method panicked", "method", name, "cause", cause, "stack", string(debug.Stack()))
 		*err = fmt.Errorf("method %s failed; see the node's log", name)
 	}
 }

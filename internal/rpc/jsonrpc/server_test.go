@@ -127,7 +127,12 @@ func TestFloodUsesOnlyItsWorkersAndIsThenRefused(t *testing.T) {
 			runningCount.Add(-1)
 			return true, nil
 		})
-		server.methods["poll"] = NewMethod(func(call *Call, _ struct{}) (bool, error) { return true, call.Wait(func() { time.Sleep(time.Minute) }) })
+		server.methods["poll"] = NewMethod(func(call *Call, _ struct{}) (bool, error) {
+			return true, call.Wait(func() error {
+				time.Sleep(time.Minute)
+				return nil
+			})
+		})
 		cheap := server.methods["echo"]
 		cheap.IsCheap = true
 		server.methods["cheap"] = cheap
@@ -172,12 +177,24 @@ func TestRateLimitDelaysAndThenRefuses(t *testing.T) {
 	})
 }
 
-func TestConnectionLimitCountsWebSockets(t *testing.T) {
+func waitForDisconnection(call *Call, _ struct{}) (bool, error) {
+	return true, call.Wait(func() error {
+		<-call.Done()
+		return nil
+	})
+}
+
+func TestConnectionLimitCountsBusyWebSockets(t *testing.T) {
 	limits := testLimits
 	limits.MaxConnections = 1
-	address := startListening(t, newTestServer(limits))
+	server := newTestServer(limits)
+	server.methods["poll"] = NewMethod(waitForDisconnection)
+	address := startListening(t, server)
 	socket, err := dialSocket(t, address, "")
 	require.NoError(t, err)
+	require.NoError(t, socket.WriteJSON(map[string]any{"id": 1, "method": "poll"}))
+	require.NoError(t, socket.WriteJSON(map[string]any{"id": 2, "method": "echo"}))
+	require.NoError(t, socket.ReadJSON(&struct{}{}))
 	refused, err := net.Dial("tcp", address)
 	require.NoError(t, err)
 	defer refused.Close()
@@ -215,7 +232,7 @@ func TestWebSocketChecksOriginAndSurvivesMalformedRequest(t *testing.T) {
 
 func TestWebSocketRunsMessagesInOrderExceptThoseThatWait(t *testing.T) {
 	server := newTestServer(testLimits)
-	server.methods["poll"] = NewMethod(func(call *Call, _ struct{}) (bool, error) { return true, call.Wait(func() { <-call.Done() }) })
+	server.methods["poll"] = NewMethod(waitForDisconnection)
 	socket, err := dialSocket(t, startListening(t, server), "")
 	require.NoError(t, err)
 	require.NoError(t, socket.WriteJSON(map[string]any{"id": -1, "method": "poll"}))

@@ -37,48 +37,48 @@ type Connection struct {
 }
 
 // Go runs task until the connection closes, which cancels its context and waits for it.
-func (connection *Connection) Go(task func(context.Context)) {
-	connection.tasks.Go(func() { task(connection.ctx) })
+func (c *Connection) Go(task func(context.Context)) {
+	c.tasks.Go(func() { task(c.ctx) })
 }
 
 // SendResults sends one response to request id per suffix, whose result is prefix and that suffix.
-func (connection *Connection) SendResults(ctx context.Context, id json.RawMessage, prefix []byte, suffixes [][]byte) error {
+func (c *Connection) SendResults(ctx context.Context, id json.RawMessage, prefix []byte, suffixes [][]byte) error {
 	if len(suffixes) == 0 {
 		return nil
 	}
 	parts := encodeResponse(id, nil, prefix, nil)
-	connection.writeMutex.Lock()
-	defer connection.writeMutex.Unlock()
+	c.writeMutex.Lock()
+	defer c.writeMutex.Unlock()
 	// Checked under the lock, so that no event follows the reply to an unsubscribe.
 	if err := ctx.Err(); err != nil {
 		return err
 	}
 	// One deadline for all, so that a client cannot keep them in memory by reading slowly.
-	_ = connection.socket.SetWriteDeadline(time.Now().Add(transferTimeout))
-	connection.batcher.BeginBatch()
+	_ = c.socket.SetWriteDeadline(time.Now().Add(transferTimeout))
+	c.batcher.BeginBatch()
 	var err error
 	for index := 0; err == nil && index < len(suffixes); index++ {
 		parts[len(parts)-2] = suffixes[index]
-		err = connection.writeMessage(parts)
+		err = c.writeMessage(parts)
 	}
-	return connection.closeOnError(errors.Join(err, connection.batcher.EndBatch()))
+	return c.closeOnError(errors.Join(err, c.batcher.EndBatch()))
 }
 
 // CloseWithError sends err as a response to request id and closes the connection.
-func (connection *Connection) CloseWithError(id json.RawMessage, err error) {
-	_ = connection.sendMessage(encodeResponse(id, err))
-	connection.cancel()
+func (c *Connection) CloseWithError(id json.RawMessage, err error) {
+	_ = c.sendMessage(encodeResponse(id, err))
+	c.cancel()
 }
 
-func (connection *Connection) sendMessage(parts [][]byte) error {
-	connection.writeMutex.Lock()
-	defer connection.writeMutex.Unlock()
-	_ = connection.socket.SetWriteDeadline(time.Now().Add(transferTimeout))
-	return connection.closeOnError(connection.writeMessage(parts))
+func (c *Connection) sendMessage(parts [][]byte) error {
+	c.writeMutex.Lock()
+	defer c.writeMutex.Unlock()
+	_ = c.socket.SetWriteDeadline(time.Now().Add(transferTimeout))
+	return c.closeOnError(c.writeMessage(parts))
 }
 
-func (connection *Connection) writeMessage(parts [][]byte) error {
-	writer, err := connection.socket.NextWriter(websocket.TextMessage)
+func (c *Connection) writeMessage(parts [][]byte) error {
+	writer, err := c.socket.NextWriter(websocket.TextMessage)
 	for index := 0; err == nil && index < len(parts); index++ {
 		_, err = writer.Write(parts[index])
 	}
@@ -88,15 +88,15 @@ func (connection *Connection) writeMessage(parts [][]byte) error {
 	return err
 }
 
-func (connection *Connection) closeOnError(err error) error {
+func (c *Connection) closeOnError(err error) error {
 	if err != nil {
-		connection.cancel()
+		c.cancel()
 	}
 	return err
 }
 
-func (connection *Connection) sendPings(ctx context.Context) {
-	defer connection.cancel()
+func (c *Connection) sendPings(ctx context.Context) {
+	defer c.cancel()
 	ticker := time.NewTicker(pingInterval)
 	defer ticker.Stop()
 	for {
@@ -104,7 +104,7 @@ func (connection *Connection) sendPings(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case <-ticker.C:
-			if connection.socket.WriteControl(websocket.PingMessage, nil, time.Now().Add(transferTimeout)) != nil {
+			if c.socket.WriteControl(websocket.PingMessage, nil, time.Now().Add(transferTimeout)) != nil {
 				return
 			}
 		}
@@ -122,9 +122,9 @@ func (hijacker batchingHijacker) Hijack() (_ net.Conn, buffers *bufio.ReadWriter
 	return hijacker.batcher, buffers, err
 }
 
-func (server *Server) handleWebSocket(writer http.ResponseWriter, request *http.Request) {
+func (s *Server) handleWebSocket(writer http.ResponseWriter, request *http.Request) {
 	batcher := &batchconn.Conn{}
-	socket, err := server.upgrader.Upgrade(batchingHijacker{writer, batcher}, request, nil)
+	socket, err := s.upgrader.Upgrade(batchingHijacker{writer, batcher}, request, nil)
 	if err != nil {
 		return // Upgrade has sent the error.
 	}
@@ -144,8 +144,8 @@ func (server *Server) handleWebSocket(writer http.ResponseWriter, request *http.
 		if err != nil {
 			return
 		}
-		memory := &reservation{server: server}
-		message, err := server.readWebSocketMessage(connection, reader, memory)
+		memory := &reservation{server: s}
+		message, err := s.readWebSocketMessage(connection, reader, memory)
 		if err != nil {
 			memory.release()
 			connection.CloseWithError(nullID, err)
@@ -158,7 +158,7 @@ func (server *Server) handleWebSocket(writer http.ResponseWriter, request *http.
 			defer startNextMessage()
 			defer func() { <-callSlots }()
 			defer memory.release()
-			answer, err := server.handleMessage(Call{Context: ctx, Connection: connection, server: server, startNextMessage: startNextMessage}, memory, message)
+			answer, err := s.handleMessage(Call{Context: ctx, Connection: connection, server: s, startNextMessage: startNextMessage}, memory, message)
 			if err != nil {
 				answer.parts = encodeResponse(nullID, err)
 			}
@@ -173,8 +173,8 @@ func (server *Server) handleWebSocket(writer http.ResponseWriter, request *http.
 	}
 }
 
-func (server *Server) readWebSocketMessage(connection *Connection, reader io.Reader, memory *reservation) ([]byte, error) {
+func (s *Server) readWebSocketMessage(connection *Connection, reader io.Reader, memory *reservation) ([]byte, error) {
 	_ = connection.socket.SetReadDeadline(time.Now().Add(transferTimeout))
-	message, err := server.readMessage(reader, memory)
-	return message, errors.Join(err, server.waitForRateLimit(connection.ctx))
+	message, err := s.readMessage(reader, memory)
+	return message, errors.Join(err, s.waitForRateLimit(connection.ctx))
 }

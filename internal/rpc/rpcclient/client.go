@@ -40,16 +40,16 @@ func New(address string) *Client {
 }
 
 // Close closes idle connections.
-func (client *Client) Close() { client.httpClient.CloseIdleConnections() }
+func (c *Client) Close() { c.httpClient.CloseIdleConnections() }
 
 // GetStatus calls status.
-func (client *Client) GetStatus(ctx context.Context) (*Status, error) {
-	return callMethod[Status](ctx, client, "status", nil)
+func (c *Client) GetStatus(ctx context.Context) (*Status, error) {
+	return callMethod[Status](ctx, c, "status", nil)
 }
 
 // BroadcastBatch submits transactions in order and returns BatchResult.Codes.
-func (client *Client) BroadcastBatch(ctx context.Context, transactions [][]byte) ([]uint32, error) {
-	result, err := callMethod[BatchResult](ctx, client, "broadcast_tx_batch", map[string]any{"txs": transactions})
+func (c *Client) BroadcastBatch(ctx context.Context, transactions [][]byte) ([]uint32, error) {
+	result, err := callMethod[BatchResult](ctx, c, "broadcast_tx_batch", map[string]any{"txs": transactions})
 	if err != nil {
 		return nil, err
 	}
@@ -61,8 +61,8 @@ func (client *Client) BroadcastBatch(ctx context.Context, transactions [][]byte)
 
 // GetCompactBlock returns the block at height, or ErrNotCommitted. With wait, the node first waits
 // up to five seconds for that height.
-func (client *Client) GetCompactBlock(ctx context.Context, height int64, wait bool) (*CompactBlock, error) {
-	block, err := callMethod[CompactBlock](ctx, client, "compact_block", map[string]any{"height": height, "wait": wait})
+func (c *Client) GetCompactBlock(ctx context.Context, height int64, wait bool) (*CompactBlock, error) {
+	block, err := callMethod[CompactBlock](ctx, c, "compact_block", map[string]any{"height": height, "wait": wait})
 	if err != nil && strings.Contains(err.Error(), ErrNotCommitted.Error()) {
 		return nil, fmt.Errorf("compact_block %d: %w", height, ErrNotCommitted)
 	}
@@ -70,8 +70,8 @@ func (client *Client) GetCompactBlock(ctx context.Context, height int64, wait bo
 }
 
 // Query calls abci_query at the latest height.
-func (client *Client) Query(ctx context.Context, path string, data []byte) (*abci.ResponseQuery, error) {
-	result, err := callMethod[coretypes.ResultABCIQuery](ctx, client, "abci_query", map[string]any{"path": path, "data": hex.EncodeToString(data)})
+func (c *Client) Query(ctx context.Context, path string, data []byte) (*abci.ResponseQuery, error) {
+	result, err := callMethod[coretypes.ResultABCIQuery](ctx, c, "abci_query", map[string]any{"path": path, "data": hex.EncodeToString(data)})
 	if err != nil {
 		return nil, err
 	}
@@ -80,8 +80,8 @@ func (client *Client) Query(ctx context.Context, path string, data []byte) (*abc
 
 // GetSigningHistory returns the last blockCount recorded commits of the keys in the node's signer
 // cluster, or of all validators.
-func (client *Client) GetSigningHistory(ctx context.Context, blockCount int, allValidators bool) (*SigningHistory, error) {
-	return callMethod[SigningHistory](ctx, client, "signing_history", map[string]any{"blocks": blockCount, "all": allValidators})
+func (c *Client) GetSigningHistory(ctx context.Context, blockCount int, allValidators bool) (*SigningHistory, error) {
+	return callMethod[SigningHistory](ctx, c, "signing_history", map[string]any{"blocks": blockCount, "all": allValidators})
 }
 
 func callMethod[Result any](ctx context.Context, client *Client, method string, params map[string]any) (*Result, error) {

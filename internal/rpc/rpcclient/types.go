@@ -16,6 +16,12 @@ const (
 	CodeRetry = 100
 	// CodeTooLarge is the broadcast_tx_batch code of a transaction above the mempool's size limit.
 	CodeTooLarge = 99
+	// CodeUnavailable is the broadcast_tx_batch code of a node that is cut off or overloaded: try another node.
+	CodeUnavailable = 101
+	// DuplicateText is CometBFT's error for a repeated broadcast, which wallets match.
+	DuplicateText = "tx already exists in cache"
+	// AlreadyCommittedText precedes the height in the answer to a repeated broadcast.
+	AlreadyCommittedText = "already committed at height"
 )
 
 // Status is the result of status: CometBFT's members, then Haltsafe's.
@@ -26,6 +32,11 @@ type Status struct {
 	// HaltsafeVersion is the node's release. NodeInfo.Version names the CometBFT API that it implements.
 	HaltsafeVersion string   `json:"haltsafe_version"`
 	Liveness        Liveness `json:"liveness"`
+	// RulesVersion is that of the next block. It is in force from RulesHeight on, or from genesis if that is 0.
+	RulesVersion int32 `json:"rules_version"`
+	RulesHeight  int64 `json:"rules_height"`
+	// Problems are conditions that need the operator, each with its remedy.
+	Problems []string `json:"problems,omitempty"`
 	// Signer is nil on a node without a validator key.
 	Signer *Signer `json:"signer,omitempty"`
 }
@@ -33,6 +44,10 @@ type Status struct {
 // Liveness is one node's view of whether the chain can commit.
 type Liveness struct {
 	Halted bool `json:"halted"`
+	// MayBeIsolated qualifies Halted: the validators that this node cannot reach could be committing.
+	MayBeIsolated bool `json:"may_be_isolated"`
+	// AtHaltHeight qualifies Halted: the node has stopped at its configured halt_height.
+	AtHaltHeight bool `json:"at_halt_height"`
 	// Height is that of the last committed block; Round belongs to the next height.
 	Height             int64   `json:"height"`
 	Round              int32   `json:"round"`
@@ -80,9 +95,10 @@ type Replica struct {
 
 // BatchResult is the result of broadcast_tx_batch.
 type BatchResult struct {
-	// Codes has one entry per transaction: 0 if it is in the mempool, CodeRetry, CodeTooLarge, or
-	// the application's CheckTx code.
-	Codes []uint32 `json:"codes"`
+	// Codes has one entry per transaction: 0 if it is in the mempool, CodeRetry, CodeUnavailable,
+	// CodeTooLarge, or the application's CheckTx code.
+	Codes  []uint32 `json:"codes"`
+	Height int64    `json:"height,string"`
 }
 
 // CompactBlock is the result of compact_block: which transactions a block holds and which failed.

@@ -1,0 +1,117 @@
+package mempool
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"maps"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+
+	"github.com/haltsafe/haltsafe/internal/chain"
+)
+
+const maxRememberedDrops = 100_000
+
+// DropReason says why a node stopped forwarding a transaction that it had accepted.
+type DropReason string
+
+// The reasons for a drop.
+const (
+	DropEvicted DropReason = "evicted"
+	DropExpired DropReason = "expired"
+	// DropInvalid means that the application refuses the transaction in the latest state.
+	DropInvalid DropReason = "invalid"
+	// DropNonceGap means that a lower nonce of the sender was dropped, or never arrived.
+	DropNonceGap DropReason = "nonce_gap"
+	// DropNonceUsed means that the nonce is used, and the node saw no block with the transaction.
+	DropNonceUsed DropReason = "nonce_used"
+)
+
+// DropReasons lists every DropReason.
+var DropReasons = []DropReason{DropEvicted, DropExpired, DropInvalid, DropNonceGap, DropNonceUsed}
+
+// Drop describes a dropped transaction. Another node may still hold and commit it.
+type Drop struct {
+	Reason DropReason
+	Detail string
+	Height int64
+}
+
+type dropLog struct {
+	recentDrops                *simplelru.LRU[chain.Hash, Drop]
+	dropCounts, unloggedCounts map[DropReason]uint64
+}
+
+func newDropLog() dropLog {
+	recent, _ := simplelru.NewLRU[chain.Hash, Drop](maxRememberedDrops, nil) // It fails only for a size below 1.
+	return dropLog{recentDrops: recent, dropCounts: map[DropReason]uint64{}, unloggedCounts: map[DropReason]uint64{}}
+}
+
+func hashTransaction(transaction []byte) chain.Hash { return sha256.Sum256(transaction) }
+
+func (m *Mempool) recordDrop(hash chain.Hash, reason DropReason, detail string) {
+	m.recentDrops.Add(hash, Drop{Reason: reason, Detail: detail, Height: m.height})
+	m.dropCounts[reason]++
+	m.unloggedCounts[reason]++
+}
+
+// dropEntry records only local entries. The origin of a forwarded one still holds it.
+func (m *Mempool) dropEntry(dropped *entry, reason DropReason, detail string) {
+	if dropped.isLocal {
+		m.recordDrop(dropped.hash, reason, detail)
+	}
+	m.removeEntry(dropped)
+}
+
+// dropWithSuccessors also drops the sender's later transactions, which would otherwise wait behind the gap.
+func (m *Mempool) dropWithSuccessors(dropped *entry, reason DropReason, detail string) {
+	owner := dropped.account
+	m.dropEntry(dropped, reason, detail)
+	if owner == nil {
+		return
+	}
+	successorDetail := fmt.Sprintf("the sender's transaction with nonce %d was dropped: %s", dropped.nonce, detail)
+	for nonce, successor := range owner.byNonce {
+		if nonce > dropped.nonce {
+			m.dropEntry(successor, DropNonceGap, successorDetail)
+		}
+	}
+}
+
+func (m *Mempool) logDrops() {
+	for reason, count := range m.unloggedCounts {
+		m.options.Logger.Warn("dropped accepted transactions", "reason", reason, "count", count, "height", m.height)
+	}
+	clear(m.unloggedCounts)
+}
+
+// CountDrops returns the number of accepted transactions that were dropped, by reason.
+func (m *Mempool) CountDrops() map[DropReason]uint64 {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return maps.Clone(m.dropCounts)
+}
+
+// Status is what a mempool knows about a transaction that it accepted. It is zero for any other.
+type Status struct {
+	// Transaction is set while it is pending, and must not be modified.
+	Transaction []byte
+	// MissingNonce is set while the transaction waits behind a nonce gap.
+	MissingNonce *uint64
+	Drop         *Drop
+}
+
+// GetStatus looks up a transaction by its SHA-256 hash.
+func (m *Mempool) GetStatus(hash chain.Hash) (status Status) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if pending := m.localByHash[hash]; pending != nil {
+		status.Transaction = pending.transaction
+		if pending.account != nil && !pending.isExecutable() {
+			status.MissingNonce = new(pending.account.gapNonce)
+		}
+	} else if drop, found := m.recentDrops.Peek(hash); found {
+		status.Drop = &drop
+	}
+	return status
+}

@@ -1,0 +1,152 @@
+package mempool
+
+import (
+	"fmt"
+	"math"
+
+	"github.com/haltsafe/haltsafe/internal/app/fastpath"
+)
+
+const (
+	// maxNonceGap bounds how far a client's nonce may be above its first absent one. It allows for
+	// requests that overtake each other.
+	maxNonceGap = 64
+	// maxGapTransactionBytes bounds a transaction behind a nonce gap, which may never pay its fee.
+	maxGapTransactionBytes = 4 << 10
+	// One sender, and all transactions behind nonce gaps together, may each take 1/shareDivisor of the local limits.
+	shareDivisor = 8
+
+	// The forwarded transactions are bounded by their number, and by the number of blocks that they would fill.
+	maxRemoteTransactions = 100_000
+	maxRemoteBlocks       = 3
+
+	// A node is congested once an executable transaction has waited for overdueBlocks, and its backlog
+	// would take more than maxBacklogBlocks to commit.
+	overdueBlocks    = 4
+	maxBacklogBlocks = 20
+	// minBacklogBytes is never congestion, so that a few delayed transactions cannot close an idle node.
+	minBacklogBytes = 128 << 10
+	// drainSmoothingBlocks is the time constant of congestion.drainBytes.
+	drainSmoothingBlocks = 4
+)
+
+// congestion is the estimate, renewed at each block, of which local transactions can commit soon.
+type congestion struct {
+	// drainBytes is the moving average of the local bytes that a block commits.
+	drainBytes float64
+	// refusedPriority is the highest fee per byte that is refused, or negative infinity.
+	refusedPriority float64
+	// gapUsage is an upper bound of the local entries behind a nonce gap.
+	gapUsage usage
+}
+
+func (m *Mempool) estimateCongestion(committedBytes int) {
+	m.drainBytes += (float64(committedBytes) - m.drainBytes) / drainSmoothingBlocks
+	m.refusedPriority = math.Inf(-1)
+	remainingBytes, isOverdue := maxBacklogBlocks*m.drainBytes, false
+	if float64(m.local.bytes) <= remainingBytes {
+		return
+	}
+	for ranked := range m.rankExecutable() {
+		if !ranked.isLocal {
+			continue
+		}
+		remainingBytes -= float64(len(ranked.transaction))
+		isOverdue = isOverdue || m.height-ranked.gapHeight >= overdueBlocks
+		if isOverdue && remainingBytes < -minBacklogBytes {
+			m.refusedPriority = ranked.priority
+			return
+		}
+	}
+}
+
+func (m *Mempool) getLimit(isLocal bool) usage {
+	if isLocal {
+		return usage{count: m.options.MaxTransactions, bytes: m.options.MaxBytes}
+	}
+	return usage{count: maxRemoteTransactions, bytes: maxRemoteBlocks * m.maxBlockBytes}
+}
+
+// checkSize applies the configured limit only to clients: a proposer takes what another node has accepted.
+func (m *Mempool) checkSize(transaction []byte, from source) error {
+	limit := min(maxBatchBytes, m.maxBlockBytes/2)
+	if from == sourceClient {
+		limit = min(limit, m.options.MaxTransactionBytes)
+	}
+	if len(transaction) > limit {
+		return fmt.Errorf("%w: %d bytes, limit is %d", ErrTooLarge, len(transaction), limit)
+	}
+	return nil
+}
+
+func checkAccount(owner *account, admission *fastpath.Admission) error {
+	switch {
+	case admission.Nonce < owner.nextNonce || owner.byNonce[admission.Nonce] != nil:
+		return fmt.Errorf("%w: nonce %d", ErrNonceTaken, admission.Nonce)
+	case admission.Cost > admission.Balance || owner.pendingCost > admission.Balance-admission.Cost:
+		return fmt.Errorf("%w: they cost %d, this one %d, and the balance is %d",
+			ErrBalanceCommitted, owner.pendingCost, admission.Cost, admission.Balance)
+	}
+	return nil
+}
+
+// checkSenderLimits applies to local entries. At a proposer, a gap is usually in the previous proposer's block.
+func (m *Mempool) checkSenderLimits(added *entry) error {
+	owner, limit := added.account, m.getLimit(true)
+	share := usage{count: limit.count / shareDivisor, bytes: limit.bytes / shareDivisor}
+	switch {
+	case owner == nil || added.nonce == owner.nextNonce:
+		return nil
+	case !(usage{len(owner.byNonce), owner.pendingBytes}).hasRoomFor(added, share):
+		return fmt.Errorf("%w: %d of %d transactions and %d of %d bytes",
+			ErrSenderLimit, len(owner.byNonce), share.count, owner.pendingBytes, share.bytes)
+	case added.nonce <= owner.gapNonce:
+		return nil
+	case added.nonce-owner.gapNonce > maxNonceGap || len(added.transaction) > maxGapTransactionBytes ||
+		!m.gapUsage.hasRoomFor(added, share):
+		return fmt.Errorf("%w: nonce is %d; submit nonce %d to this node first", ErrNonceGap, added.nonce, owner.gapNonce)
+	}
+	return nil
+}
+
+func (m *Mempool) checkCongestion(added *entry) error {
+	if added.feePerByte > m.refusedPriority {
+		return nil
+	}
+	if m.checker == nil {
+		return fmt.Errorf("%w: its backlog exceeds %d blocks", ErrCongested, maxBacklogBlocks)
+	}
+	return fmt.Errorf("%w: its backlog exceeds %d blocks; retry later, or with a fee of at least %.0f",
+		ErrCongested, maxBacklogBlocks, math.Round(m.refusedPriority*float64(len(added.transaction)))+1)
+}
+
+// reserveSpace applies the limits of the source to added, and evicts entries of lower priority if necessary.
+func (m *Mempool) reserveSpace(added *entry, from source) error {
+	isLocal, ranked := from != sourcePeer, rankedEntry{added, added.feePerByte}
+	if added.account != nil && added.nonce > added.account.gapNonce {
+		ranked.priority = gapPriority
+	}
+	if isLocal {
+		if err := m.checkSenderLimits(added); err != nil {
+			return err
+		}
+	}
+	if from == sourceClient {
+		if err := m.checkCongestion(added); err != nil {
+			return err
+		}
+	}
+	limit, used := m.getLimit(isLocal), m.getPartition(isLocal)
+	evicted, hasRoom := m.selectEvictions(ranked, isLocal, limit)
+	if !hasRoom {
+		return fmt.Errorf("%w: it holds %d of %d transactions and %d of %d bytes",
+			ErrFull, used.count, limit.count, used.bytes, limit.bytes)
+	}
+	for _, victim := range evicted {
+		m.dropEntry(victim, DropEvicted, "the mempool was full, and other transactions paid more per byte")
+	}
+	if isLocal && ranked.priority == gapPriority {
+		m.gapUsage.addEntry(added, 1)
+	}
+	return nil
+}

@@ -1,0 +1,126 @@
+package mempool
+
+import (
+	"container/heap"
+	"iter"
+	"math"
+)
+
+const (
+	// transactionOverheadBytes is what a transaction adds to a block besides its own bytes.
+	transactionOverheadBytes = 4
+	// gapPriority is the priority of an entry behind a nonce gap, below that of any fee.
+	gapPriority = -1
+)
+
+// rankedEntry has the lowest fee per byte of the entry and the transactions that must precede it.
+type rankedEntry struct {
+	*entry
+	priority float64
+}
+
+// entryHeap implements heap.Interface: highest fee per byte first, then oldest first.
+type entryHeap []*entry
+
+func (h entryHeap) Len() int               { return len(h) }
+func (h entryHeap) Swap(first, second int) { h[first], h[second] = h[second], h[first] }
+func (h *entryHeap) Push(added any)        { *h = append(*h, added.(*entry)) }
+
+func (h entryHeap) Less(first, second int) bool {
+	if h[first].feePerByte != h[second].feePerByte {
+		return h[first].feePerByte > h[second].feePerByte
+	}
+	return h[first].sequence < h[second].sequence
+}
+
+func (h *entryHeap) Pop() any {
+	last := (*h)[len(*h)-1]
+	*h = (*h)[:len(*h)-1]
+	return last
+}
+
+// rankExecutable yields the executable entries in the order of a block: by descending priority, and
+// each sender's by nonce. Without nonces and fees, that is the order of arrival.
+func (p *pool) rankExecutable() iter.Seq[rankedEntry] {
+	return func(yield func(rankedEntry) bool) {
+		var heads entryHeap
+		for _, candidate := range p.entries {
+			if candidate.isExecutable() && (candidate.account == nil || candidate.nonce == candidate.account.nextNonce) {
+				heads = append(heads, candidate)
+			}
+		}
+		heap.Init(&heads)
+		priority := math.Inf(1)
+		for len(heads) > 0 {
+			best := heap.Pop(&heads).(*entry)
+			priority = min(priority, best.feePerByte)
+			if owner := best.account; owner != nil && best.nonce+1 < owner.gapNonce {
+				heap.Push(&heads, owner.byNonce[best.nonce+1])
+			}
+			if !yield(rankedEntry{best, priority}) {
+				return
+			}
+		}
+	}
+}
+
+// selectForBlock lets the last transaction exceed targetBytes, so that a large one is never skipped.
+func (p *pool) selectForBlock(targetBytes, maxGas int64) (selected [][]byte) {
+	for ranked := range p.rankExecutable() {
+		if targetBytes <= 0 || ranked.gas > maxGas {
+			break
+		}
+		maxGas -= ranked.gas
+		targetBytes -= int64(len(ranked.transaction) + transactionOverheadBytes)
+		selected = append(selected, ranked.transaction)
+	}
+	return selected
+}
+
+func (p *pool) buildEvictionQueue(isLocal bool) []rankedEntry {
+	queue := []rankedEntry{}
+	for ranked := range p.rankExecutable() {
+		if ranked.isLocal == isLocal {
+			queue = append(queue, ranked)
+		}
+	}
+	for _, candidate := range p.entries {
+		if candidate.isLocal == isLocal && candidate.account != nil && !candidate.isExecutable() {
+			queue = append(queue, rankedEntry{candidate, gapPriority})
+		}
+	}
+	return queue
+}
+
+// selectEvictions returns entries of lower priority whose removal makes room for added, if there are enough.
+func (p *pool) selectEvictions(added rankedEntry, isLocal bool, limit usage) (evicted []*entry, hasRoom bool) {
+	part := p.getPartition(isLocal)
+	remaining := part.usage
+	if remaining.hasRoomFor(added.entry, limit) {
+		return nil, true
+	}
+	if part.evictionQueue == nil {
+		part.evictionQueue = p.buildEvictionQueue(isLocal)
+	}
+	for index := len(part.evictionQueue) - 1; index >= 0; index-- {
+		candidate := part.evictionQueue[index]
+		if candidate.priority >= added.priority {
+			break
+		}
+		// The queue is as old as the block: since then an entry may have left, or its gap may have closed.
+		if candidate.account == nil || candidate.isLocal != isLocal ||
+			candidate.priority == gapPriority && candidate.isExecutable() {
+			continue
+		}
+		if candidate.account == added.account && candidate.nonce < added.nonce {
+			break
+		}
+		evicted = append(evicted, candidate.entry)
+		remaining.addEntry(candidate.entry, -1)
+		if remaining.hasRoomFor(added.entry, limit) {
+			part.evictionQueue = part.evictionQueue[:index]
+			return evicted, true
+		}
+	}
+	return nil, false
+}

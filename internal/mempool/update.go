@@ -1,0 +1,132 @@
+package mempool
+
+import (
+	"fmt"
+	"hash/maphash"
+	"maps"
+	"math"
+	"slices"
+
+	abcitypes "github.com/cometbft/cometbft/abci/types"
+
+	"github.com/haltsafe/haltsafe/internal/chain"
+)
+
+const (
+	// A local transaction expires after localLifetimeBlocks, which takes lasting competition from higher
+	// fees, or after gapLifetimeBlocks behind a nonce gap.
+	localLifetimeBlocks = 600
+	gapLifetimeBlocks   = 60
+	// A forwarded transaction expires once this node's turn has passed. Its origin still has it.
+	remoteLifetimeBlocks = 4
+)
+
+// Update removes what the block of state has committed or made obsolete. Its cost is a map lookup per
+// committed transaction, and otherwise grows only with this node's own pool.
+func (m *Mempool) Update(state *chain.State, committed [][]byte) {
+	m.backups.removeCommitted(state.Height, committed, m.isStillValid)
+	index, isValidator := state.Validators.IndexOf(m.options.Validator)
+	m.hasOwnQuorum.Store(isValidator && state.Validators.HasQuorum(state.Validators.At(index).Power))
+
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.height = state.Height
+	m.maxBlockBytes = int(state.Params.MaxBlockBytes)
+	m.maxBlockGas = state.Params.ToComet().Block.MaxGas
+	if m.maxBlockGas < 0 {
+		m.maxBlockGas = math.MaxInt64
+	}
+	m.refreshNonces()
+	blockBytes, localBytes := m.removeCommitted(committed)
+	m.dropObsolete()
+	m.dropInvalid()
+	m.compactEntries()
+	m.logDrops()
+	m.estimateCongestion(localBytes)
+
+	forwardedHeight := m.height - targetProposerCount
+	if m.checker == nil {
+		m.recheckQueue = slices.Clone(m.entries)
+		sendSignal(m.recheckSignal)
+		// A proposer's CheckTx may refuse a transaction until it has seen all earlier ones.
+		forwardedHeight = m.height
+	}
+	m.requeueForwardedUpTo(forwardedHeight, computeResendBytes(state, blockBytes, localBytes))
+}
+
+// isStillValid reports whether a transaction of the last block could execute in a later one.
+func (m *Mempool) isStillValid(transaction []byte) bool {
+	return m.checker != nil && m.checker.RecheckTransactions([][]byte{transaction})[0].Code == abcitypes.CodeTypeOK
+}
+
+func (m *Mempool) refreshNonces() {
+	if len(m.accounts) == 0 {
+		return
+	}
+	senders := slices.Collect(maps.Keys(m.accounts))
+	for index, nextNonce := range m.checker.GetNextNonces(senders) {
+		m.advanceNonce(m.accounts[senders[index]], nextNonce)
+	}
+}
+
+// removeCommitted keeps a transaction whose nonce the block has not used, for example because the
+// proposer put it before its predecessor.
+func (m *Mempool) removeCommitted(committed [][]byte) (blockBytes, localBytes int) {
+	initialBytes := m.local.bytes
+	for _, transaction := range committed {
+		blockBytes += len(transaction)
+		if found := m.findEntry(transaction); found != nil && found.account == nil {
+			m.removeEntry(found)
+		}
+		if m.checker == nil {
+			m.committed.Add(maphash.Bytes(m.seed, transaction), struct{}{})
+		}
+	}
+	return blockBytes, initialBytes - m.local.bytes
+}
+
+func (m *Mempool) dropObsolete() {
+	m.gapUsage = usage{}
+	for _, pending := range m.entries {
+		switch age := m.height - pending.addedHeight; {
+		case pending.isRemoved:
+		case !pending.isLocal && age > remoteLifetimeBlocks:
+			m.removeEntry(pending)
+		case pending.isNonceUsed:
+			m.dropEntry(pending, DropNonceUsed, "the sender's next nonce is higher")
+		case pending.gas > m.maxBlockGas || m.checkSize(pending.transaction, sourcePeer) != nil:
+			m.dropWithSuccessors(pending, DropInvalid, "it exceeds the chain's new block limits")
+		case age > localLifetimeBlocks:
+			m.dropWithSuccessors(pending, DropExpired, fmt.Sprintf("not committed within %d blocks", localLifetimeBlocks))
+		case pending.isExecutable():
+			pending.executableHeight = m.height
+		case m.height-pending.executableHeight > gapLifetimeBlocks:
+			m.dropEntry(pending, DropNonceGap,
+				fmt.Sprintf("nonce %d did not arrive within %d blocks", pending.account.gapNonce, gapLifetimeBlocks))
+		case pending.isLocal:
+			pending.gapHeight = m.height
+			m.gapUsage.addEntry(pending, 1)
+		}
+	}
+}
+
+// dropInvalid rechecks each sender's next local transaction. No proposer accepts one that has become
+// invalid, and it would block the sender until it expired.
+func (m *Mempool) dropInvalid() {
+	var heads []*entry
+	var transactions [][]byte
+	for _, owner := range m.accounts {
+		if head := owner.byNonce[owner.nextNonce]; head != nil && head.isLocal {
+			heads = append(heads, head)
+			transactions = append(transactions, head.transaction)
+		}
+	}
+	if len(heads) == 0 {
+		return
+	}
+	for index, admission := range m.checker.RecheckTransactions(transactions) {
+		if admission.Code != abcitypes.CodeTypeOK {
+			m.dropWithSuccessors(heads[index], DropInvalid, fmt.Sprintf("code %d: %s", admission.Code, admission.Log))
+		}
+	}
+}
