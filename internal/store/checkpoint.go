@@ -15,19 +15,19 @@ type Checkpoint struct {
 	Commit *chain.VoteGroup
 }
 
-func (checkpoint Checkpoint) getHeight() int64 {
-	if checkpoint.State == nil {
+func (c Checkpoint) getHeight() int64 {
+	if c.State == nil {
 		return 0
 	}
-	return checkpoint.State.Height
+	return c.State.Height
 }
 
-func (checkpoint Checkpoint) encodeRecord(pending []blockReference) []byte {
-	wire := &storepb.Checkpoint{State: checkpoint.State.ToProto(), LastCommit: checkpoint.Commit.ToProto()}
+func (c Checkpoint) encodeRecord(version uint32, base int64, pending []blockReference) []byte {
+	wire := &storepb.Checkpoint{State: c.State.ToProto(), LastCommit: c.Commit.ToProto()}
 	for _, reference := range pending {
 		wire.PendingBlocks = append(wire.PendingBlocks, reference.toProto())
 	}
-	return encodeRecordPrefix(&storepb.Record{Checkpoint: wire}, nil)
+	return encodeRecord(version, &storepb.Record{Checkpoint: wire, Base: base}, nil)
 }
 
 func checkpointFromProto(wire *storepb.Checkpoint) (Checkpoint, error) {
@@ -44,8 +44,8 @@ type blockReference struct {
 	offset  int64
 }
 
-func (reference blockReference) toProto() *storepb.BlockReference {
-	return &storepb.BlockReference{Height: reference.height, Id: reference.id.ToProto(), Segment: reference.segment, Offset: reference.offset}
+func (r blockReference) toProto() *storepb.BlockReference {
+	return &storepb.BlockReference{Height: r.height, Id: r.id.ToProto(), Segment: r.segment, Offset: r.offset}
 }
 
 func blockReferenceFromProto(wire *storepb.BlockReference) (blockReference, error) {
@@ -56,16 +56,16 @@ func blockReferenceFromProto(wire *storepb.BlockReference) (blockReference, erro
 // SaveRestoreTarget durably records the checkpoint whose snapshot the application is about to
 // restore. The application and the store cannot switch atomically; after a crash between the two,
 // LoadRestoreTarget supplies the argument of the missing Reset.
-func (store *Store) SaveRestoreTarget(checkpoint Checkpoint) error {
-	return store.runWrite("save restore target", func() error {
-		return store.directory.writeFileDurably(store.directory.getPath(restoreName), checkpoint.encodeRecord(nil))
+func (s *Store) SaveRestoreTarget(checkpoint Checkpoint) error {
+	return s.runWrite("save restore target", func() error {
+		return s.directory.writeFileDurably(restoreName, checkpoint.encodeRecord(restoreFormatVersion, 0, nil))
 	})
 }
 
 // LoadRestoreTarget returns the checkpoint of the last SaveRestoreTarget since a Reset, or ErrNotFound.
-func (store *Store) LoadRestoreTarget() (Checkpoint, error) {
-	item, err := readRecordFromFile(store.directory.fs, store.directory.getPath(restoreName), 0)
-	if errors.Is(err, fs.ErrNotExist) {
+func (s *Store) LoadRestoreTarget() (Checkpoint, error) {
+	item, err := s.directory.readRecord(restoreName, restoreFormatVersion, 0)
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, errInvalidRecord) {
 		return Checkpoint{}, fmt.Errorf("restore target: %w", ErrNotFound)
 	}
 	if err != nil {

@@ -1,12 +1,13 @@
 package store
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
-	"io/fs"
+	"math"
 	"slices"
+	"strings"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -14,24 +15,68 @@ import (
 )
 
 const (
-	segmentNameFormat = "%012d-%016d.log"
-	indexNameFormat   = "%012d.index"
-	temporaryName     = "writing.tmp"
-	restoreName       = "restore"
-	lockName          = "lock"
+	temporaryName = "writing.tmp"
+	restoreName   = "restore"
+	lockName      = "lock"
 )
 
-// segment is one file of the log. It holds the commits from firstHeight up to the next segment's.
+// segment is a file with the commits from firstHeight to lastHeight. It is a part of the log, or a repair,
+// which overrides the log for its heights.
 type segment struct {
-	// sequence rises by one from segment to segment, and by two where a snapshot replaced the history.
+	name, indexName string
+	isRepair        bool
+	// sequence rises by one from segment to segment, and by two where the log skips heights.
 	sequence    uint64
 	firstHeight int64
+	lastHeight  atomic.Int64
 
 	mutex sync.Mutex
 	// index is nil until a read needs it.
 	index *segmentIndex
-	// baseHeight is the lowest height that stays complete once all earlier segments are removed. Zero is unknown.
-	baseHeight int64
+}
+
+func newSegment(sequence uint64, firstHeight int64) *segment {
+	item := &segment{
+		name: fmt.Sprintf("%012d-%016d.log", sequence, firstHeight), indexName: fmt.Sprintf("%012d.index", sequence),
+		sequence: sequence, firstHeight: firstHeight,
+	}
+	item.lastHeight.Store(math.MaxInt64)
+	return item
+}
+
+func newRepairSegment(sequence uint64, firstHeight, lastHeight int64) *segment {
+	prefix := fmt.Sprintf("repair-%012d-%016d-%016d", sequence, firstHeight, lastHeight)
+	item := &segment{
+		name: prefix + ".log", indexName: prefix + ".index", isRepair: true, sequence: sequence, firstHeight: firstHeight,
+	}
+	item.lastHeight.Store(lastHeight)
+	return item
+}
+
+// parseSegmentName returns nil for any other file.
+func parseSegmentName(name string) *segment {
+	var sequence uint64
+	var firstHeight, lastHeight int64
+	// The comparison below detects every mismatch.
+	_, _ = fmt.Sscanf(strings.TrimPrefix(name, "repair-"), "%d-%d-%d", &sequence, &firstHeight, &lastHeight)
+	for _, item := range []*segment{newSegment(sequence, firstHeight), newRepairSegment(sequence, firstHeight, lastHeight)} {
+		if item.name == name {
+			return item
+		}
+	}
+	return nil
+}
+
+// appendSegment ends the earlier segments below the first height of next. That can leave one with no
+// height, where the log was continued from before a damaged segment.
+func appendSegment(segments []*segment, next *segment) []*segment {
+	for _, earlier := range slices.Backward(segments) {
+		if earlier.lastHeight.Load() < next.firstHeight {
+			break
+		}
+		earlier.lastHeight.Store(next.firstHeight - 1)
+	}
+	return append(segments, next)
 }
 
 // directory names, creates and removes the store's files.
@@ -40,58 +85,25 @@ type directory struct {
 	path string
 }
 
-func (dir directory) getPath(name string) string { return dir.fs.PathJoin(dir.path, name) }
+func (d directory) getPath(name string) string { return d.fs.PathJoin(d.path, name) }
 
-func (dir directory) getSegmentPath(item *segment) string {
-	return dir.getPath(fmt.Sprintf(segmentNameFormat, item.sequence, item.firstHeight))
+func (d directory) removeFile(name string) error {
+	return durable.RemoveIfPresent(d.fs, d.getPath(name))
 }
 
-func (dir directory) getIndexPath(item *segment) string {
-	return dir.getPath(fmt.Sprintf(indexNameFormat, item.sequence))
-}
-
-// listSegments returns the newest run of consecutive segments. It removes the others, which an
-// interrupted snapshot restore or pruning left behind.
-func (dir directory) listSegments() ([]*segment, error) {
-	names, err := dir.fs.List(dir.path)
-	if err != nil {
-		return nil, err
-	}
-	var segments []*segment
-	for _, name := range names {
-		item := &segment{}
-		if _, err := fmt.Sscanf(name, "%d-%d.log", &item.sequence, &item.firstHeight); err == nil && dir.getSegmentPath(item) == dir.getPath(name) {
-			segments = append(segments, item)
-		}
-	}
-	slices.SortFunc(segments, func(a, b *segment) int { return cmp.Compare(a.sequence, b.sequence) })
-	start := max(0, len(segments)-1)
-	for start > 0 && segments[start-1].sequence+1 == segments[start].sequence {
-		start--
-	}
-	return segments[start:], dir.removeSegments(segments[:start])
-}
-
-func (dir directory) removeSegments(segments []*segment) error {
+func (d directory) removeSegments(segments []*segment) error {
 	for _, item := range segments {
-		if err := errors.Join(dir.removeIfPresent(dir.getIndexPath(item)), dir.removeIfPresent(dir.getSegmentPath(item))); err != nil {
+		if err := errors.Join(d.removeFile(item.indexName), d.removeFile(item.name)); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (dir directory) removeIfPresent(path string) error {
-	if err := dir.fs.Remove(path); !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	return nil
-}
-
-// writeFileDurably creates path so that a power loss leaves either all of content or no file.
+// writeFileDurably creates name so that a power loss leaves either all of content or no file.
 // It consumes content.
-func (dir directory) writeFileDurably(path string, content []byte) error {
-	file, err := dir.fs.Create(dir.getPath(temporaryName), vfs.WriteCategoryUnspecified)
+func (d directory) writeFileDurably(name string, content []byte) error {
+	file, err := d.fs.Create(d.getPath(temporaryName), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
@@ -101,8 +113,8 @@ func (dir directory) writeFileDurably(path string, content []byte) error {
 	if err = errors.Join(err, file.Close()); err != nil {
 		return err
 	}
-	if err := dir.fs.Rename(dir.getPath(temporaryName), path); err != nil {
+	if err := d.fs.Rename(d.getPath(temporaryName), d.getPath(name)); err != nil {
 		return err
 	}
-	return durable.SyncDirectory(dir.fs, dir.path)
+	return durable.SyncDirectory(d.fs, d.path)
 }

@@ -9,7 +9,7 @@ import (
 )
 
 // SetSegmentSize makes a short test cross many segments.
-func (store *Store) SetSegmentSize(size int64) { store.segmentSize = size }
+func (s *Store) SetSegmentSize(size int64) { s.segmentSize = size }
 
 // RepairChecksums returns a copy of content in which every complete record has a valid checksum.
 func RepairChecksums(content []byte) []byte {
@@ -26,8 +26,8 @@ func RepairChecksums(content []byte) []byte {
 }
 
 // ListPendingBlocks returns the IDs of the uncommitted blocks saved for height.
-func (store *Store) ListPendingBlocks(height int64) (ids []chain.BlockID) {
-	for _, reference := range store.pending {
+func (s *Store) ListPendingBlocks(height int64) (ids []chain.BlockID) {
+	for _, reference := range s.pending {
 		if reference.height == height {
 			ids = append(ids, reference.id)
 		}
@@ -36,4 +36,4 @@ func (store *Store) ListPendingBlocks(height int64) (ids []chain.BlockID) {
 }
 
 // CountSegments returns the number of segment files.
-func (store *Store) CountSegments() int { return len(store.segments) }
+func (s *Store) CountSegments() int { return len(s.segments) }

@@ -4,11 +4,13 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/platform/durable"
 	"github.com/haltsafe/haltsafe/internal/store/storepb"
 )
 
@@ -35,18 +37,20 @@ func getHashPrefix(hash chain.Hash) uint64 {
 
 func getBucket(entry uint64) int { return int(entry >> 56) }
 
-func (index *segmentIndex) withBlock(commitOffset int64, blockHash chain.Hash, transactionHashes []chain.Hash) *segmentIndex {
-	heightOffset := uint64(len(index.commitOffsets))
+func (i *segmentIndex) withBlock(commitOffset int64, blockHash chain.Hash, transactionHashes []chain.Hash) *segmentIndex {
+	heightOffset := uint64(len(i.commitOffsets))
 	entries := append(make([]uint64, 0, 1+len(transactionHashes)), getHashPrefix(blockHash)|heightOffset)
 	for _, hash := range transactionHashes {
 		entries = append(entries, getHashPrefix(hash)|heightOffset)
 	}
-	return &segmentIndex{commitOffsets: append(index.commitOffsets, commitOffset), blockEntries: append(index.blockEntries, entries)}
+	return &segmentIndex{
+		commitOffsets: append(i.commitOffsets, commitOffset), blockEntries: append(i.blockEntries, entries),
+	}
 }
 
 // writeIndexFile moves the entries of index to the segment's index file. The file is not synced: a
 // damaged one fails its checksums and is rebuilt. After an error the result is index itself.
-func (store *Store) writeIndexFile(item *segment, index *segmentIndex) (*segmentIndex, error) {
+func (s *Store) writeIndexFile(item *segment, index *segmentIndex) (*segmentIndex, error) {
 	var buckets [bucketCount][]byte
 	for _, entries := range index.blockEntries {
 		for _, entry := range entries {
@@ -57,10 +61,10 @@ func (store *Store) writeIndexFile(item *segment, index *segmentIndex) (*segment
 	var content []byte
 	for _, bucket := range buckets {
 		wire.BucketOffsets = append(wire.BucketOffsets, int64(len(content)))
-		content = append(append(content, encodeRecordPrefix(&storepb.Record{}, bucket)...), bucket...)
+		content = append(content, encodeRecord(indexFormatVersion, &storepb.Record{}, bucket)...)
 	}
-	prefix := encodeRecordPrefix(&storepb.Record{IndexDirectory: wire}, nil)
-	file, err := store.directory.fs.Create(store.directory.getIndexPath(item), vfs.WriteCategoryUnspecified)
+	prefix := encodeRecord(indexFormatVersion, &storepb.Record{IndexDirectory: wire}, nil)
+	file, err := s.directory.fs.Create(s.directory.getPath(item.indexName), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return index, err
 	}
@@ -79,60 +83,76 @@ func newFileIndex(wire *storepb.IndexDirectory, directorySize int64) *segmentInd
 	return index
 }
 
-// loadIndex returns the segment's index. A caller that found the index file damaged passes that index as damaged.
-func (store *Store) loadIndex(item *segment, damaged *segmentIndex) (*segmentIndex, error) {
+// loadIndex returns the segment's index, and records the heights that it lacks as damaged. A caller that
+// found the index file damaged passes that index as damaged.
+func (s *Store) loadIndex(item *segment, damaged *segmentIndex) (*segmentIndex, error) {
 	item.mutex.Lock()
 	defer item.mutex.Unlock()
-	if item.index == nil {
-		first, err := readRecordFromFile(store.directory.fs, store.directory.getIndexPath(item), 0)
-		if err == nil && len(first.GetIndexDirectory().GetBucketOffsets()) == bucketCount {
-			item.index = newFileIndex(first.GetIndexDirectory(), first.size)
-		}
-	}
 	if item.index != nil && item.index != damaged {
 		return item.index, nil
 	}
-	index, err := store.rebuildIndex(item)
-	if err != nil {
-		return nil, err
+	first, fileErr := s.directory.readRecord(item.indexName, indexFormatVersion, 0)
+	if damaged == nil && fileErr == nil && len(first.GetIndexDirectory().GetBucketOffsets()) == bucketCount {
+		item.index = newFileIndex(first.GetIndexDirectory(), first.size)
+	} else {
+		index, isComplete, err := s.rebuildIndex(item)
+		if err != nil {
+			return nil, err
+		}
+		item.index = index
+		if isComplete && !errors.Is(fileErr, errUnknownVersion) {
+			// If the file cannot be written, the entries stay in memory and the read still succeeds.
+			item.index, _ = s.writeIndexFile(item, index)
+		}
 	}
-	// If the file cannot be written, the entries stay in memory and the read still succeeds.
-	item.index, _ = store.writeIndexFile(item, index)
+	s.recordDamage(item, Damage{
+		FirstHeight: item.firstHeight + int64(len(item.index.commitOffsets)), LastHeight: item.lastHeight.Load(),
+		Cause: fmt.Errorf("%s is damaged, or the segment after it is missing", s.directory.getPath(item.name)),
+	})
 	return item.index, nil
 }
 
-func (store *Store) rebuildIndex(item *segment) (*segmentIndex, error) {
-	index := &segmentIndex{}
-	err := withRecordReader(store.directory.fs, store.directory.getSegmentPath(item), func(reader recordReader) error {
-		_, err := reader.scanRecords(func(offset int64, found record) error {
-			if found.GetCommit() == nil {
-				return nil
-			}
-			block, id, err := store.readCommittedBlock(found.GetCommit())
-			if errors.Is(err, ErrPruned) {
-				block, err = &chain.Block{}, nil
-			}
-			if err == nil {
-				index = index.withBlock(offset, id.Hash, chain.HashEachTransaction(block.Transactions))
-			}
+// rebuildIndex indexes the valid records at the start of a segment.
+func (s *Store) rebuildIndex(item *segment) (index *segmentIndex, isComplete bool, err error) {
+	index = &segmentIndex{}
+	nextIntactHeight := item.firstHeight
+	addRecord := func(offset int64, found record) error {
+		if found.GetCommit() == nil {
+			return nil
+		}
+		block, id, err := s.readCommittedBlock(commitRecord{found.GetCommit(), item})
+		switch {
+		case errors.Is(err, ErrPruned) || errors.Is(err, ErrDamaged):
+			block = &chain.Block{}
+		case err != nil:
 			return err
-		})
+		default:
+			nextIntactHeight++
+		}
+		index = index.withBlock(offset, id.Hash, chain.HashEachTransaction(block.Transactions))
+		return nil
+	}
+	err = durable.ReadFile(s.directory.fs, s.directory.getPath(item.name), func(file *io.SectionReader) error {
+		_, err := scanRecords(file, addRecord)
 		return err
 	})
-	return index, err
+	if isDamage(err) {
+		err = nil
+	}
+	return index, nextIntactHeight > item.lastHeight.Load(), err
 }
 
 // listCandidateHeights returns, in ascending order, the heights of the segment that may hold hash.
-func (store *Store) listCandidateHeights(item *segment, hash chain.Hash) ([]int64, error) {
+func (s *Store) listCandidateHeights(item *segment, hash chain.Hash) ([]int64, error) {
 	prefix := getHashPrefix(hash)
-	index, err := store.loadIndex(item, nil)
+	index, err := s.loadIndex(item, nil)
 	if err != nil {
 		return nil, err
 	}
-	entryLists, err := store.readEntries(item, index, prefix)
+	entryLists, err := s.readEntries(item, index, prefix)
 	if err != nil {
-		if index, err = store.loadIndex(item, index); err == nil {
-			entryLists, err = store.readEntries(item, index, prefix)
+		if index, err = s.loadIndex(item, index); err == nil {
+			entryLists, err = s.readEntries(item, index, prefix)
 		}
 	}
 	var heights []int64
@@ -147,11 +167,11 @@ func (store *Store) listCandidateHeights(item *segment, hash chain.Hash) ([]int6
 }
 
 // readEntries returns a superset of the entries that have prefix.
-func (store *Store) readEntries(item *segment, index *segmentIndex, prefix uint64) ([][]uint64, error) {
+func (s *Store) readEntries(item *segment, index *segmentIndex, prefix uint64) ([][]uint64, error) {
 	if index.bucketOffsets == nil {
 		return index.blockEntries, nil
 	}
-	bucket, err := readRecordFromFile(store.directory.fs, store.directory.getIndexPath(item), index.bucketOffsets[getBucket(prefix)])
+	bucket, err := s.directory.readRecord(item.indexName, indexFormatVersion, index.bucketOffsets[getBucket(prefix)])
 	if err != nil {
 		return nil, fmt.Errorf("read index bucket: %w", err)
 	}

@@ -9,10 +9,10 @@ import (
 )
 
 // FindBlock returns the height of the retained block with hash.
-func (store *Store) FindBlock(hash chain.Hash) (int64, error) {
+func (s *Store) FindBlock(hash chain.Hash) (int64, error) {
 	var foundHeight int64
-	err := store.visitCandidateHeights(hash, func(height int64) (bool, error) {
-		commit, err := store.LoadCommit(height)
+	err := s.visitCandidateHeights(hash, func(height int64) (bool, error) {
+		commit, err := s.LoadCommit(height)
 		if err == nil && commit.Block.Hash == hash {
 			foundHeight = height
 		}
@@ -26,10 +26,10 @@ func (store *Store) FindBlock(hash chain.Hash) (int64, error) {
 
 // FindTransaction locates the transaction with hash in the retained blocks. If several blocks
 // include it, the result is its successful execution, or else its latest one.
-func (store *Store) FindTransaction(hash chain.Hash) (foundHeight int64, foundIndex int, err error) {
-	err = store.visitCandidateHeights(hash, func(height int64) (bool, error) {
-		block, _, blockErr := store.LoadBlock(height)
-		results, resultsErr := store.LoadResults(height)
+func (s *Store) FindTransaction(hash chain.Hash) (foundHeight int64, foundIndex int, err error) {
+	err = s.visitCandidateHeights(hash, func(height int64) (bool, error) {
+		block, _, blockErr := s.LoadBlock(height)
+		results, resultsErr := s.LoadResults(height)
 		if err := errors.Join(blockErr, resultsErr); err != nil {
 			return false, err
 		}
@@ -63,10 +63,11 @@ type Location struct {
 }
 
 // FindTransactions returns every occurrence of the transaction with hash in the retained blocks, oldest first.
-func (store *Store) FindTransactions(hash chain.Hash) ([]Location, error) {
+// With ErrDamaged, it returns those in the blocks that could be read.
+func (s *Store) FindTransactions(hash chain.Hash) ([]Location, error) {
 	var locations []Location
-	err := store.visitCandidateHeights(hash, func(height int64) (bool, error) {
-		block, _, err := store.LoadBlock(height)
+	err := s.visitCandidateHeights(hash, func(height int64) (bool, error) {
+		block, _, err := s.LoadBlock(height)
 		if err != nil {
 			return false, err
 		}
@@ -81,21 +82,32 @@ func (store *Store) FindTransactions(hash chain.Hash) ([]Location, error) {
 	return locations, err
 }
 
-// visitCandidateHeights visits the retained heights that may hold hash, newest first, until visit returns true.
-func (store *Store) visitCandidateHeights(hash chain.Hash, visit func(height int64) (bool, error)) error {
-	store.mutex.RLock()
-	segments := store.segments
-	store.mutex.RUnlock()
-	for _, item := range slices.Backward(segments) {
-		heights, err := store.listCandidateHeights(item, hash)
-		if err = convertReadError(err); err != nil && !errors.Is(err, ErrPruned) {
+// visitCandidateHeights visits the retained heights that may hold hash, newest first, until visit returns
+// true. If it never does, and some heights could not be searched, the result is ErrDamaged.
+func (s *Store) visitCandidateHeights(hash chain.Hash, visit func(height int64) (bool, error)) error {
+	s.mutex.RLock()
+	segments, base := slices.Concat(s.segments, s.repairs), s.base
+	s.mutex.RUnlock()
+	var heights []int64
+	for _, item := range segments {
+		if item.lastHeight.Load() < max(base, item.firstHeight) {
+			continue
+		}
+		candidates, err := s.listCandidateHeights(item, hash)
+		if err != nil {
 			return err
 		}
-		for _, height := range slices.Backward(heights) {
-			if done, err := visit(height); done || (err != nil && !errors.Is(err, ErrNotFound)) {
-				return err
-			}
+		heights = append(heights, candidates...)
+	}
+	slices.Sort(heights)
+	for _, height := range slices.Backward(slices.Compact(heights)) {
+		done, err := visit(height)
+		if done || err != nil && !errors.Is(err, ErrNotFound) && !errors.Is(err, ErrDamaged) {
+			return err
 		}
+	}
+	if damage := s.ListDamage(); len(damage) > 0 {
+		return damage[0]
 	}
 	return nil
 }

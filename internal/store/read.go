@@ -1,9 +1,11 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
 	"sort"
 
 	abci "github.com/cometbft/cometbft/abci/types"
@@ -22,49 +24,49 @@ type BlockMeta struct {
 	LastCommit *chain.VoteGroup
 }
 
-// LoadEncodedBlock returns the pending or committed block with id.
-func (store *Store) LoadEncodedBlock(height int64, id chain.BlockID) ([]byte, error) {
-	reference, found := store.findPendingBlock(height, id)
-	if !found {
-		commit, err := store.readCommitRecord(height)
-		if err != nil {
-			return nil, err
-		}
-		if reference, err = blockReferenceFromProto(commit.GetBlock()); err != nil {
-			return nil, err
-		}
-		if reference.id != id {
-			return nil, fmt.Errorf("block %v of height %d: %w", id, height, ErrNotFound)
+// LoadEncodedBlock returns the pending or committed block with id. A damaged pending block is not found.
+func (s *Store) LoadEncodedBlock(height int64, id chain.BlockID) ([]byte, error) {
+	if reference, found := s.findPendingBlock(height, id); found {
+		if encoded, err := s.readBlock(s.findSegmentBySequence(reference.segment), reference); !isDamage(err) {
+			return encoded, err
 		}
 	}
-	return store.readBlock(reference)
-}
-
-// LoadBlock returns the committed block of height.
-func (store *Store) LoadBlock(height int64) (*chain.Block, chain.BlockID, error) {
-	commit, err := store.readCommitRecord(height)
-	if err != nil {
-		return nil, chain.BlockID{}, err
-	}
-	return store.readCommittedBlock(commit)
-}
-
-// LoadBlockSummary returns the committed block of height without its transactions.
-func (store *Store) LoadBlockSummary(height int64) (*chain.Block, chain.BlockID, error) {
-	commit, err := store.readCommitRecord(height)
-	if err != nil {
-		return nil, chain.BlockID{}, err
-	}
-	return decodeSummary(commit)
-}
-
-// LoadBlockMeta describes the committed block of height. It does not read the transactions.
-func (store *Store) LoadBlockMeta(height int64) (*BlockMeta, error) {
-	commit, err := store.readCommitRecord(height)
+	commit, err := s.readCommitRecord(height)
 	if err != nil {
 		return nil, err
 	}
-	summary, id, err := decodeSummary(commit)
+	if committedID, _ := chain.BlockIDFromProto(commit.GetBlock().GetId()); committedID != id {
+		return nil, fmt.Errorf("block %v of height %d: %w", id, height, ErrNotFound)
+	}
+	encoded, _, err := s.readEncodedBlock(commit)
+	return encoded, err
+}
+
+// LoadBlock returns the committed block of height.
+func (s *Store) LoadBlock(height int64) (*chain.Block, chain.BlockID, error) {
+	commit, err := s.readCommitRecord(height)
+	if err != nil {
+		return nil, chain.BlockID{}, err
+	}
+	return s.readCommittedBlock(commit)
+}
+
+// LoadBlockSummary returns the committed block of height without its transactions.
+func (s *Store) LoadBlockSummary(height int64) (*chain.Block, chain.BlockID, error) {
+	commit, err := s.readCommitRecord(height)
+	if err != nil {
+		return nil, chain.BlockID{}, err
+	}
+	return decodeSummary(commit.Commit)
+}
+
+// LoadBlockMeta describes the committed block of height. It does not read the transactions.
+func (s *Store) LoadBlockMeta(height int64) (*BlockMeta, error) {
+	commit, err := s.readCommitRecord(height)
+	if err != nil {
+		return nil, err
+	}
+	summary, id, err := decodeSummary(commit.Commit)
 	if err != nil {
 		return nil, err
 	}
@@ -75,11 +77,11 @@ func (store *Store) LoadBlockMeta(height int64) (*BlockMeta, error) {
 }
 
 // LoadCommit returns the commit on which this node applied height. The next block may record another one.
-func (store *Store) LoadCommit(height int64) (*chain.VoteGroup, error) {
-	if head := store.Head(); head.Commit != nil && head.Commit.Height == height {
+func (s *Store) LoadCommit(height int64) (*chain.VoteGroup, error) {
+	if head := s.Head(); head.Commit != nil && head.Commit.Height == height {
 		return head.Commit, nil
 	}
-	commit, err := store.readCommitRecord(height)
+	commit, err := s.readCommitRecord(height)
 	if err != nil {
 		return nil, err
 	}
@@ -87,82 +89,129 @@ func (store *Store) LoadCommit(height int64) (*chain.VoteGroup, error) {
 }
 
 // LoadResults returns the application's response for height. Equal transaction results may share a pointer.
-func (store *Store) LoadResults(height int64) (*abci.ResponseFinalizeBlock, error) {
-	commit, err := store.readCommitRecord(height)
+func (s *Store) LoadResults(height int64) (*abci.ResponseFinalizeBlock, error) {
+	commit, err := s.readCommitRecord(height)
 	if err != nil {
 		return nil, err
 	}
 	return resultsFromProto(commit.GetResults())
 }
 
-// findSegment returns the segment that holds the commit of height.
-func (store *Store) findSegment(height int64) (*segment, error) {
-	store.mutex.RLock()
-	defer store.mutex.RUnlock()
-	switch {
-	case height < store.base:
-		return nil, fmt.Errorf("height %d is below the lowest retained height %d: %w", height, store.base, ErrPruned)
-	case height > store.head.getHeight() || len(store.segments) == 0:
-		return nil, fmt.Errorf("height %d is above the committed height %d: %w", height, store.head.getHeight(), ErrNotFound)
-	}
-	return store.segments[sort.Search(len(store.segments), func(index int) bool { return store.segments[index].firstHeight > height })-1], nil
+// commitRecord is a commit with the segment that holds it.
+type commitRecord struct {
+	*storepb.Commit
+	source *segment
 }
 
-func (store *Store) readCommitRecord(height int64) (*storepb.Commit, error) {
-	item, err := store.findSegment(height)
+func (s *Store) checkRetained(height int64) error {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	switch {
+	case height < s.base:
+		return fmt.Errorf("height %d is below the lowest retained height %d: %w", height, s.base, ErrPruned)
+	case height > s.head.getHeight():
+		return fmt.Errorf("height %d is above the committed height %d: %w", height, s.head.getHeight(), ErrNotFound)
+	}
+	return nil
+}
+
+// findSegment returns the segment that is responsible for height, or nil.
+func (s *Store) findSegment(height int64) *segment {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	for _, item := range slices.Backward(s.repairs) {
+		if item.firstHeight <= height && height <= item.lastHeight.Load() {
+			return item
+		}
+	}
+	index := sort.Search(len(s.segments), func(index int) bool { return s.segments[index].lastHeight.Load() >= height })
+	if index == len(s.segments) || height < s.segments[index].firstHeight {
+		return nil
+	}
+	return s.segments[index]
+}
+
+func (s *Store) findSegmentBySequence(sequence uint64) *segment {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	index, found := sort.Find(len(s.segments), func(index int) int {
+		return cmp.Compare(sequence, s.segments[index].sequence)
+	})
+	if !found {
+		return nil
+	}
+	return s.segments[index]
+}
+
+// readSegmentRecord accepts a nil segment.
+func (s *Store) readSegmentRecord(item *segment, offset int64) (record, error) {
+	if item == nil {
+		return record{}, fmt.Errorf("segment in %s: %w", s.directory.path, fs.ErrNotExist)
+	}
+	return s.directory.readRecord(item.name, segmentFormatVersion, offset)
+}
+
+func (s *Store) readCommitRecord(height int64) (commitRecord, error) {
+	if err := s.checkRetained(height); err != nil {
+		return commitRecord{}, err
+	}
+	source := s.findSegment(height)
+	commit, err := s.readCommitFrom(source, height)
+	return commitRecord{commit, source}, s.handleReadError(source, height, err)
+}
+
+func (s *Store) readCommitFrom(item *segment, height int64) (*storepb.Commit, error) {
+	var offset int64
+	if item != nil {
+		index, err := s.loadIndex(item, nil)
+		if err != nil {
+			return nil, err
+		}
+		if height-item.firstHeight >= int64(len(index.commitOffsets)) {
+			return nil, fmt.Errorf("%w: %s ends before height %d", errInvalidRecord, item.name, height)
+		}
+		offset = index.commitOffsets[height-item.firstHeight]
+	}
+	found, err := s.readSegmentRecord(item, offset)
 	if err != nil {
 		return nil, err
 	}
-	return store.readCommitRecordFrom(item, height)
-}
-
-func (store *Store) readCommitRecordFrom(item *segment, height int64) (*storepb.Commit, error) {
-	index, err := store.loadIndex(item, nil)
-	if err != nil {
-		return nil, convertReadError(err)
-	}
-	path := store.directory.getSegmentPath(item)
-	if height-item.firstHeight >= int64(len(index.commitOffsets)) {
-		return nil, fmt.Errorf("%s is damaged before the commit of height %d", path, height)
-	}
-	found, err := readRecordFromFile(store.directory.fs, path, index.commitOffsets[height-item.firstHeight])
-	if err != nil {
-		return nil, convertReadError(err)
-	}
-	if foundHeight := found.GetCommit().GetBlock().GetHeight(); foundHeight != height {
-		return nil, fmt.Errorf("index of %s leads to height %d, expected %d", path, foundHeight, height)
+	if actual := found.GetCommit().GetBlock().GetHeight(); actual != height {
+		return nil, fmt.Errorf("%w: index of %s leads to height %d, expected %d", errInvalidRecord, item.name, actual, height)
 	}
 	return found.GetCommit(), nil
 }
 
-func (store *Store) readCommittedBlock(commit *storepb.Commit) (*chain.Block, chain.BlockID, error) {
+func (s *Store) readCommittedBlock(commit commitRecord) (*chain.Block, chain.BlockID, error) {
+	encoded, id, err := s.readEncodedBlock(commit)
+	if err != nil {
+		return nil, id, err
+	}
+	block, err := chain.DecodeBlock(encoded)
+	return block, id, err
+}
+
+func (s *Store) readEncodedBlock(commit commitRecord) ([]byte, chain.BlockID, error) {
 	reference, err := blockReferenceFromProto(commit.GetBlock())
 	if err != nil {
 		return nil, reference.id, err
 	}
-	encoded, err := store.readBlock(reference)
-	if err != nil {
-		return nil, reference.id, err
+	holder := commit.source
+	if !holder.isRepair {
+		holder = s.findSegmentBySequence(reference.segment)
 	}
-	block, err := chain.DecodeBlock(encoded)
-	return block, reference.id, err
+	encoded, err := s.readBlock(holder, reference)
+	return encoded, reference.id, s.handleReadError(commit.source, reference.height, err)
 }
 
-func (store *Store) readBlock(reference blockReference) ([]byte, error) {
-	store.mutex.RLock()
-	segments := store.segments
-	store.mutex.RUnlock()
-	position := reference.segment - segments[0].sequence
-	if position >= uint64(len(segments)) {
-		return nil, fmt.Errorf("block %d: %w", reference.height, ErrPruned)
-	}
-	path := store.directory.getSegmentPath(segments[position])
-	found, err := readRecordFromFile(store.directory.fs, path, reference.offset)
+func (s *Store) readBlock(holder *segment, reference blockReference) ([]byte, error) {
+	found, err := s.readSegmentRecord(holder, reference.offset)
 	if err != nil {
-		return nil, convertReadError(err)
+		return nil, err
 	}
 	if id, _ := chain.BlockIDFromProto(found.GetBlock().GetId()); id != reference.id {
-		return nil, fmt.Errorf("%s has block %v at offset %d, expected %v", path, id, reference.offset, reference.id)
+		return nil, fmt.Errorf("%w: %s has block %v at offset %d, expected %v",
+			errInvalidRecord, holder.name, id, reference.offset, reference.id)
 	}
 	return found.body, nil
 }
@@ -171,12 +220,4 @@ func decodeSummary(commit *storepb.Commit) (*chain.Block, chain.BlockID, error) 
 	summary, summaryErr := chain.DecodeBlock(commit.GetSummary())
 	id, idErr := chain.BlockIDFromProto(commit.GetBlock().GetId())
 	return summary, id, errors.Join(summaryErr, idErr)
-}
-
-// convertReadError reports a segment that was removed during the read as pruned.
-func convertReadError(err error) error {
-	if errors.Is(err, fs.ErrNotExist) {
-		return fmt.Errorf("%w: %w", ErrPruned, err)
-	}
-	return err
 }

@@ -7,16 +7,19 @@ import (
 	"hash/crc32"
 	"io"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/platform/durable"
 	"github.com/haltsafe/haltsafe/internal/store/storepb"
 )
 
 // A record is a header, a storepb.Record and a raw body. The header holds four little-endian 32-bit
-// values: the CRC-32C of everything after it, the format version and the two lengths.
+// values: the CRC-32C of everything after it, the format version and the two lengths. No version
+// may change this framing, so that an unknown version is never taken for damage.
 const (
-	formatVersion    = 1
+	segmentFormatVersion = 2
+	indexFormatVersion   = 1
+	restoreFormatVersion = 1
+
 	recordHeaderSize = 16
 	maxRecordSize    = 1 << 30
 )
@@ -24,7 +27,8 @@ const (
 var (
 	castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
 	// errInvalidRecord marks bytes that are not a complete record: the end of a file, a torn write or damage.
-	errInvalidRecord = errors.New("invalid record")
+	errInvalidRecord  = errors.New("invalid record")
+	errUnknownVersion = errors.New("unknown format version")
 )
 
 type record struct {
@@ -34,43 +38,41 @@ type record struct {
 }
 
 // encodeRecordPrefix returns the part of a record that precedes body, so that a block is written without a copy.
-func encodeRecordPrefix(fields *storepb.Record, body []byte) []byte {
+func encodeRecordPrefix(version uint32, fields *storepb.Record, body []byte) []byte {
 	prefix := append(make([]byte, recordHeaderSize), chain.MustMarshal(fields)...)
-	binary.LittleEndian.PutUint32(prefix[4:], formatVersion)
+	binary.LittleEndian.PutUint32(prefix[4:], version)
 	binary.LittleEndian.PutUint32(prefix[8:], uint32(len(prefix)-recordHeaderSize))
 	binary.LittleEndian.PutUint32(prefix[12:], uint32(len(body)))
 	binary.LittleEndian.PutUint32(prefix, crc32.Update(crc32.Checksum(prefix[4:], castagnoliTable), castagnoliTable, body))
 	return prefix
 }
 
-// recordReader reads the records of a file whose first size bytes no longer change.
-type recordReader struct {
-	file io.ReaderAt
-	size int64
+func encodeRecord(version uint32, fields *storepb.Record, body []byte) []byte {
+	return append(encodeRecordPrefix(version, fields, body), body...)
 }
 
-func (reader recordReader) readRecord(offset int64) (record, error) {
-	if offset < 0 || offset > reader.size-recordHeaderSize {
-		return record{}, fmt.Errorf("%w: offset %d leaves no header in %d bytes", errInvalidRecord, offset, reader.size)
+func readRecord(file *io.SectionReader, maxVersion uint32, offset int64) (record, error) {
+	if offset < 0 || offset > file.Size()-recordHeaderSize {
+		return record{}, fmt.Errorf("%w: offset %d leaves no header in %d bytes", errInvalidRecord, offset, file.Size())
 	}
 	var header [recordHeaderSize]byte
-	if count, err := reader.file.ReadAt(header[:], offset); count < len(header) {
+	if count, err := file.ReadAt(header[:], offset); count < len(header) {
 		return record{}, fmt.Errorf("read record header at offset %d: %w", offset, err)
 	}
 	fieldsSize := int64(binary.LittleEndian.Uint32(header[8:]))
 	size := recordHeaderSize + fieldsSize + int64(binary.LittleEndian.Uint32(header[12:]))
-	if size > min(maxRecordSize, reader.size-offset) {
+	if size > min(maxRecordSize, file.Size()-offset) {
 		return record{}, fmt.Errorf("%w: %d bytes at offset %d exceed the file", errInvalidRecord, size, offset)
 	}
 	payload := make([]byte, size-recordHeaderSize)
-	if count, err := reader.file.ReadAt(payload, offset+recordHeaderSize); count < len(payload) {
+	if count, err := file.ReadAt(payload, offset+recordHeaderSize); count < len(payload) {
 		return record{}, fmt.Errorf("read record at offset %d: %w", offset, err)
 	}
 	if crc32.Update(crc32.Checksum(header[4:], castagnoliTable), castagnoliTable, payload) != binary.LittleEndian.Uint32(header[:]) {
 		return record{}, fmt.Errorf("%w: checksum mismatch at offset %d", errInvalidRecord, offset)
 	}
-	if version := binary.LittleEndian.Uint32(header[4:]); version != formatVersion {
-		return record{}, fmt.Errorf("record at offset %d has format version %d, expected %d", offset, version, formatVersion)
+	if version := binary.LittleEndian.Uint32(header[4:]); version > maxVersion {
+		return record{}, fmt.Errorf("%w %d at offset %d, expected at most %d", errUnknownVersion, version, offset, maxVersion)
 	}
 	fields := &storepb.Record{}
 	if err := fields.UnmarshalVT(payload[:fieldsSize]); err != nil {
@@ -79,10 +81,10 @@ func (reader recordReader) readRecord(offset int64) (record, error) {
 	return record{Record: fields, body: payload[fieldsSize:], size: size}, nil
 }
 
-// scanRecords visits the valid records at the start of the file and returns the offset after the last one.
-func (reader recordReader) scanRecords(visit func(offset int64, item record) error) (int64, error) {
+// scanRecords visits the valid records at the start of a segment and returns the offset after the last one.
+func scanRecords(file *io.SectionReader, visit func(offset int64, item record) error) (int64, error) {
 	for offset := int64(0); ; {
-		item, err := reader.readRecord(offset)
+		item, err := readRecord(file, segmentFormatVersion, offset)
 		if errors.Is(err, errInvalidRecord) {
 			return offset, nil
 		}
@@ -96,26 +98,10 @@ func (reader recordReader) scanRecords(visit func(offset int64, item record) err
 	}
 }
 
-// withRecordReader opens path for one call of use. Readers hold no descriptors, so pruning never waits for them.
-func withRecordReader(fs vfs.FS, path string, use func(recordReader) error) error {
-	file, err := fs.Open(path)
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	info, err := file.Stat()
-	if err == nil {
-		err = use(recordReader{file: file, size: info.Size()})
-	}
-	if err != nil {
-		return fmt.Errorf("read %s: %w", path, err)
-	}
-	return nil
-}
-
-func readRecordFromFile(fs vfs.FS, path string, offset int64) (item record, err error) {
-	err = withRecordReader(fs, path, func(reader recordReader) error {
-		item, err = reader.readRecord(offset)
+// readRecord holds a descriptor only during the call, so pruning never waits for a reader.
+func (d directory) readRecord(name string, maxVersion uint32, offset int64) (item record, err error) {
+	err = durable.ReadFile(d.fs, d.getPath(name), func(file *io.SectionReader) error {
+		item, err = readRecord(file, maxVersion, offset)
 		return err
 	})
 	return item, err

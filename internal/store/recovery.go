@@ -1,88 +1,164 @@
 package store
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
+	"io"
+	"slices"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/platform/durable"
 	"github.com/haltsafe/haltsafe/internal/store/storepb"
 )
 
-// recoverLog rebuilds the head and the pending blocks from the last segment. The log ends at the
-// first invalid record: whatever followed it was either never synced or can be fetched from peers.
-// Appends go to a new segment, so that no old byte can ever follow a new record.
-func (store *Store) recoverLog() error {
-	var err error
-	if store.segments, err = store.directory.listSegments(); err != nil || len(store.segments) == 0 {
+// GetTruncation returns why the log may end below the last committed height, or nil. Invalid bytes come from
+// an interrupted write or from damage, and stay on disk until they are pruned.
+func (s *Store) GetTruncation() error { return s.truncation }
+
+// recoverLog rebuilds the head and the pending blocks from the last segment that starts with a valid
+// record. The log ends at that segment's first invalid record. Appends go to a new segment, so that no
+// old byte can ever follow a new record.
+func (s *Store) recoverLog() error {
+	if err := s.listFiles(); err != nil {
 		return err
 	}
-	last := store.getActiveSegment()
-	path := store.directory.getSegmentPath(last)
-	// A killed process leaves writes that are readable but not yet durable.
-	if store.file, err = store.directory.fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified); err != nil {
+	if err := s.loadLastLink(); err != nil || len(s.segments) == 0 {
 		return err
 	}
-	if err := store.file.SyncData(); err != nil {
-		return err
+	// Only a segment that has a successor has an index.
+	if _, err := s.directory.fs.Stat(s.directory.getPath(s.getActiveSegment().indexName)); err == nil {
+		s.truncation = fmt.Errorf("the segment after %s is missing", s.directory.getPath(s.getActiveSegment().name))
 	}
-	err = withRecordReader(store.directory.fs, path, func(reader recordReader) error {
-		_, err := reader.scanRecords(func(offset int64, item record) error { return store.replayRecord(last, offset, item) })
+	for _, item := range slices.Backward(s.segments) {
+		if err := s.recoverSegment(item); err != nil {
+			return err
+		}
+		if s.head.State != nil {
+			return errors.Join(s.rotateSegment(), s.detectMissingSegments())
+		}
+	}
+	return nil
+}
+
+func (s *Store) listFiles() error {
+	names, err := s.directory.fs.List(s.directory.path)
+	// Numbers are padded, so names sort by sequence.
+	slices.Sort(names)
+	for _, name := range names {
+		switch item := parseSegmentName(name); {
+		case item == nil:
+			if height, isLink := parseLinkName(name); isLink {
+				s.linkHeights = append(s.linkHeights, height)
+			}
+		case item.isRepair:
+			s.repairs = append(s.repairs, item)
+		default:
+			s.segments = appendSegment(s.segments, item)
+		}
+	}
+	return err
+}
+
+func (s *Store) recoverSegment(source *segment) error {
+	var content []byte
+	path := s.directory.getPath(source.name)
+	err := durable.ReadFile(s.directory.fs, path, func(file *io.SectionReader) error {
+		content = make([]byte, file.Size())
+		_, err := io.ReadFull(file, content)
 		return err
 	})
 	if err != nil {
 		return err
 	}
-	if store.head.State == nil {
-		return fmt.Errorf("first record of %s is damaged; empty the node's data directory to catch up from peers", path)
+	var base, syncedSize int64
+	file := io.NewSectionReader(bytes.NewReader(content), 0, int64(len(content)))
+	validSize, err := scanRecords(file, func(offset int64, item record) error {
+		base = max(base, item.GetBase())
+		syncedSize = max(syncedSize, min(item.GetSyncedSize(), offset))
+		return s.replayRecord(source, offset, item)
+	})
+	if err != nil {
+		return fmt.Errorf("read %s: %w", path, err)
 	}
-	if store.base, err = store.loadBaseHeight(store.segments[0]); err != nil {
-		return err
+	if validSize < max(1, file.Size()) {
+		s.truncation = errors.Join(s.truncation,
+			fmt.Errorf("%s has %d bytes, and no valid record at offset %d", path, file.Size(), validSize))
 	}
-	return store.rotateSegment()
+	if s.head.State == nil {
+		return nil
+	}
+	if base == 0 {
+		base = s.inferBase()
+	}
+	s.base = min(base, s.head.getHeight()+1)
+	return s.rewriteTail(source, syncedSize, content[syncedSize:validSize])
 }
 
-func (store *Store) replayRecord(source *segment, offset int64, item record) error {
+// rewriteTail makes bytes durable that an earlier process wrote. A sync alone would not: after a failed
+// one, the kernel keeps the pages readable but marks them clean.
+func (s *Store) rewriteTail(item *segment, offset int64, tail []byte) error {
+	if err := s.openFile(item); err != nil {
+		return err
+	}
+	if _, err := s.file.WriteAt(tail, offset); err != nil {
+		return err
+	}
+	return s.file.SyncData()
+}
+
+func (s *Store) replayRecord(source *segment, offset int64, item record) error {
 	var err error
 	switch {
 	case offset == 0:
-		store.head, err = checkpointFromProto(item.GetCheckpoint())
+		s.head, err = checkpointFromProto(item.GetCheckpoint())
 		for _, wire := range item.GetCheckpoint().GetPendingBlocks() {
-			err = errors.Join(err, store.replayPendingBlock(wire))
+			err = errors.Join(err, s.replayPendingBlock(wire))
 		}
 	case item.GetBlock() != nil:
-		item.Block.Segment, item.Block.Offset = source.sequence, offset
-		err = store.replayPendingBlock(item.GetBlock())
-	default:
-		if store.head.State, err = advanceState(store.head.State, item.GetCommit()); err != nil {
+		item.Block.Segment = source.sequence
+		item.Block.Offset = offset
+		err = s.replayPendingBlock(item.GetBlock())
+	case item.GetCommit() != nil:
+		s.head.State, err = advanceState(s.head.State, item.GetCommit())
+		if err != nil {
 			return err
 		}
-		store.head.Commit, err = chain.VoteGroupFromProto(item.GetCommit().GetCommit())
-		store.dropPendingBlocks()
+		s.head.Commit, err = chain.VoteGroupFromProto(item.GetCommit().GetCommit())
+		s.dropPendingBlocks()
 	}
 	return err
 }
 
-func (store *Store) replayPendingBlock(wire *storepb.BlockReference) error {
+func (s *Store) replayPendingBlock(wire *storepb.BlockReference) error {
 	reference, err := blockReferenceFromProto(wire)
-	store.pending = append(store.pending, reference)
+	s.addPendingBlock(reference)
 	return err
 }
 
-// loadBaseHeight returns segment.baseHeight. A block that was pending when the segment began lies in an earlier one.
-func (store *Store) loadBaseHeight(item *segment) (int64, error) {
-	item.mutex.Lock()
-	defer item.mutex.Unlock()
-	if item.baseHeight == 0 {
-		first, err := readRecordFromFile(store.directory.fs, store.directory.getSegmentPath(item), 0)
-		if err != nil {
-			return 0, err
-		}
-		item.baseHeight = item.firstHeight
-		for _, reference := range first.GetCheckpoint().GetPendingBlocks() {
-			item.baseHeight = max(item.baseHeight, reference.GetHeight()+1)
+// inferBase serves format version 1, which records no base. A block that was pending when the oldest
+// segment began lay in an earlier one.
+func (s *Store) inferBase() int64 {
+	base := s.segments[0].firstHeight
+	first, _ := s.readSegmentRecord(s.segments[0], 0) // A read of that height reports the error.
+	for _, reference := range first.GetCheckpoint().GetPendingBlocks() {
+		base = max(base, reference.GetHeight()+1)
+	}
+	return base
+}
+
+// detectMissingSegments records the damage that the file names reveal.
+func (s *Store) detectMissingSegments() error {
+	s.recordDamage(nil, Damage{
+		FirstHeight: s.base, LastHeight: min(s.segments[0].firstHeight-1, s.segments[0].lastHeight.Load()),
+		Cause: fmt.Errorf("the segment before %s is missing", s.directory.getPath(s.segments[0].name)),
+	})
+	for index, item := range s.segments[:len(s.segments)-1] {
+		if item.sequence+1 != s.segments[index+1].sequence && item.lastHeight.Load() >= s.base {
+			if _, err := s.loadIndex(item, nil); err != nil {
+				return err
+			}
 		}
 	}
-	return item.baseHeight, nil
+	return nil
 }

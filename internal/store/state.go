@@ -2,46 +2,50 @@ package store
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/store/storepb"
 )
 
 // LoadState returns the engine state after height, from Base-1 to Height.
-func (store *Store) LoadState(height int64) (*chain.State, error) {
-	if head := store.Head().State; head != nil && head.Height == height {
+func (s *Store) LoadState(height int64) (*chain.State, error) {
+	if head := s.Head().State; head != nil && head.Height == height {
 		return head, nil
 	}
-	item, err := store.findSegment(height + 1)
-	if err != nil {
+	base := s.Base()
+	if err := s.checkRetained(height + 1); err != nil {
 		return nil, err
 	}
-	startHeight := max(height-height%stateInterval, item.firstHeight-1)
-	state := store.stateCache.Load()
-	if state == nil || state.Height < startHeight || state.Height > height {
-		if state, err = store.readStoredState(item, startHeight); err != nil {
-			return nil, err
-		}
-	}
-	for state.Height < height {
-		commit, err := store.readCommitRecordFrom(item, state.Height+1)
+	var state *chain.State
+	var laterCommits []*storepb.Commit
+	for state == nil {
+		stored, commit, err := s.readStateOrCommit(height-int64(len(laterCommits)), base)
 		if err != nil {
 			return nil, err
 		}
-		if state, err = advanceState(state, commit); err != nil {
-			return nil, err
+		state = stored
+		if state == nil {
+			laterCommits = append(laterCommits, commit)
 		}
 	}
-	store.stateCache.Store(state)
+	for _, commit := range slices.Backward(laterCommits) {
+		next, err := advanceState(state, commit)
+		if err != nil {
+			return nil, err
+		}
+		state = next
+	}
+	s.stateCache.Store(state)
 	return state, nil
 }
 
 // LoadValidators returns the set that signs height, from Base-1 to Height+2.
-func (store *Store) LoadValidators(height int64) (*chain.ValidatorSet, error) {
+func (s *Store) LoadValidators(height int64) (*chain.ValidatorSet, error) {
 	if height < 1 {
 		return nil, fmt.Errorf("validators of height %d: %w", height, ErrNotFound)
 	}
-	if head := store.Head().State; head != nil {
+	if head := s.Head().State; head != nil {
 		switch height - head.Height {
 		case 1:
 			return head.Validators, nil
@@ -49,26 +53,34 @@ func (store *Store) LoadValidators(height int64) (*chain.ValidatorSet, error) {
 			return head.NextValidators, nil
 		}
 	}
-	state, err := store.LoadState(height)
+	state, err := s.LoadState(height)
 	if err != nil {
 		return nil, err
 	}
 	return state.LastValidators, nil
 }
 
-func (store *Store) readStoredState(item *segment, height int64) (*chain.State, error) {
-	if height < item.firstHeight {
-		first, err := readRecordFromFile(store.directory.fs, store.directory.getSegmentPath(item), 0)
+// readStateOrCommit returns the state of height if it is cached or stored, and else the commit that leads to it.
+// The height may be below base. Damage there counts at base, whose repair stores a state.
+func (s *Store) readStateOrCommit(height, base int64) (*chain.State, *storepb.Commit, error) {
+	if cached := s.stateCache.Load(); cached != nil && cached.Height == height {
+		return cached, nil, nil
+	}
+	if next := s.findSegment(height + 1); next != nil && next.firstHeight == height+1 {
+		first, err := s.readSegmentRecord(next, 0)
 		if err != nil {
-			return nil, convertReadError(err)
+			return nil, nil, s.handleReadError(next, max(base, height+1), err)
 		}
-		return chain.StateFromProto(first.GetCheckpoint().GetState())
+		state, err := chain.StateFromProto(first.GetCheckpoint().GetState())
+		return state, nil, err
 	}
-	commit, err := store.readCommitRecordFrom(item, height)
-	if err != nil {
-		return nil, err
+	source := s.findSegment(height)
+	commit, err := s.readCommitFrom(source, height)
+	if err != nil || commit.GetState() == nil {
+		return nil, commit, s.handleReadError(source, max(base, height), err)
 	}
-	return chain.StateFromProto(commit.GetState())
+	state, err := chain.StateFromProto(commit.GetState())
+	return state, nil, err
 }
 
 // advanceState repeats the engine's part of executing the block of commit.

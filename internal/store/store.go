@@ -22,7 +22,7 @@ const (
 	// defaultSegmentSize bounds what a restart reads, and how far disk use exceeds the retained window.
 	defaultSegmentSize = 16 << 20
 	// cachedTailSize is how much of the active segment stays in the page cache after a write. Older blocks
-	// are rarely read, and reusing their pages is cheaper than taking new ones (journal/block-store.md).
+	// are rarely read, and reusing their pages is cheaper than taking new ones (journal/block-s.md).
 	cachedTailSize = 2 << 20
 	// maxSegmentCommits keeps a height's offset in its segment within an index entry's 16 bits.
 	maxSegmentCommits = 4096
@@ -55,9 +55,17 @@ type Store struct {
 	// mutex guards the fields below, which change only while writeMutex is held as well.
 	mutex    sync.RWMutex
 	segments []*segment
-	pending  []blockReference
-	head     Checkpoint
-	base     int64
+	// repairs is in order of creation.
+	repairs     []*segment
+	pending     []blockReference
+	head        Checkpoint
+	base        int64
+	linkHeights []int64
+	lastLink    *Link
+	// damage is ordered and disjoint. Readers add to it, without writeMutex.
+	damage []Damage
+
+	truncation error
 
 	// stateCache holds the last derived state, so that reading consecutive heights derives each once.
 	stateCache atomic.Pointer[chain.State]
@@ -65,63 +73,69 @@ type Store struct {
 
 // Open reads the store in path, or creates an empty one, which accepts blocks only after Reset.
 func Open(fs vfs.FS, path string) (*Store, error) {
-	store := &Store{directory: directory{fs, path}, segmentSize: defaultSegmentSize, base: 1}
+	s := &Store{directory: directory{fs, path}, segmentSize: defaultSegmentSize, base: 1}
 	err := durable.CreateDirectory(fs, path)
 	if err != nil {
 		return nil, fmt.Errorf("create block store %s: %w", path, err)
 	}
-	if store.lock, err = fs.Lock(store.directory.getPath(lockName)); err != nil {
+	if s.lock, err = fs.Lock(s.directory.getPath(lockName)); err != nil {
 		return nil, fmt.Errorf("lock block store %s, which another node may be using: %w", path, err)
 	}
-	if err := store.recoverLog(); err != nil {
-		return nil, errors.Join(fmt.Errorf("open block store %s: %w", path, err), store.Close())
+	if err := s.recoverLog(); err != nil {
+		return nil, errors.Join(fmt.Errorf("open block store %s: %w", path, err), s.Close())
 	}
-	return store, nil
+	return s, nil
 }
 
 // Close makes all writes durable and releases the directory.
-func (store *Store) Close() error {
-	store.writeMutex.Lock()
-	defer store.writeMutex.Unlock()
-	if errors.Is(store.failure, errClosed) {
+func (s *Store) Close() error {
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
+	if errors.Is(s.failure, errClosed) {
 		return nil
 	}
 	var err error
-	if store.failure == nil {
-		err = store.syncLog()
+	if s.failure == nil {
+		err = s.syncLog()
 	}
-	store.failure = errClosed
-	return errors.Join(err, store.closeFile(), store.lock.Close())
+	s.failure = errClosed
+	return errors.Join(err, s.closeFile(), s.lock.Close())
 }
 
 // Head returns the latest state and commit. Its State is nil in a store that was never Reset.
-func (store *Store) Head() Checkpoint {
-	store.mutex.RLock()
-	defer store.mutex.RUnlock()
-	return store.head
+func (s *Store) Head() Checkpoint {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.head
 }
 
 // Height returns the last committed height. It is below Base while the store holds no block.
-func (store *Store) Height() int64 { return store.Head().getHeight() }
+func (s *Store) Height() int64 { return s.Head().getHeight() }
 
-// Base returns the lowest height whose block is available.
-func (store *Store) Base() int64 {
-	store.mutex.RLock()
-	defer store.mutex.RUnlock()
-	return store.base
+// Base returns the lowest height that has not been pruned.
+func (s *Store) Base() int64 {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.base
 }
 
-func (store *Store) findPendingBlock(height int64, id chain.BlockID) (blockReference, bool) {
-	store.mutex.RLock()
-	defer store.mutex.RUnlock()
-	index := slices.IndexFunc(store.pending, func(reference blockReference) bool { return reference.height == height && reference.id == id })
+func (s *Store) findPendingBlock(height int64, id chain.BlockID) (blockReference, bool) {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	index := slices.IndexFunc(s.pending, func(r blockReference) bool { return r.height == height && r.id == id })
 	if index < 0 {
 		return blockReference{}, false
 	}
-	return store.pending[index], true
+	return s.pending[index], true
+}
+
+// addPendingBlock replaces an earlier copy of the block. The caller holds mutex.
+func (s *Store) addPendingBlock(reference blockReference) {
+	isCopy := func(r blockReference) bool { return r.height == reference.height && r.id == reference.id }
+	s.pending = append(slices.DeleteFunc(s.pending, isCopy), reference)
 }
 
 // dropPendingBlocks forgets the pending blocks at or below the head. The caller holds mutex.
-func (store *Store) dropPendingBlocks() {
-	store.pending = slices.DeleteFunc(store.pending, func(reference blockReference) bool { return reference.height <= store.head.getHeight() })
+func (s *Store) dropPendingBlocks() {
+	s.pending = slices.DeleteFunc(s.pending, func(r blockReference) bool { return r.height <= s.head.getHeight() })
 }

@@ -261,7 +261,7 @@ func TestPruneBoundsDiskUseWhileReadersRun(t *testing.T) {
 	require.ErrorIs(t, err, store.ErrNotFound)
 }
 
-func TestRestartReadsOnlyFirstAndLastSegment(t *testing.T) {
+func TestRestartReadsOnlyLastSegment(t *testing.T) {
 	entries, fs := newHistory(t, 60), vfs.NewMem()
 	target := openStore(t, fs)
 	entries.commitThrough(t, target, 60)
@@ -274,7 +274,7 @@ func TestRestartReadsOnlyFirstAndLastSegment(t *testing.T) {
 		}
 		return nil
 	})))
-	require.Equal(t, map[string]bool{segments[0]: true, segments[len(segments)-1]: true}, readPaths)
+	require.Equal(t, map[string]bool{segments[len(segments)-1]: true}, readPaths)
 }
 
 func TestSurvivePowerLossAtEveryOperation(t *testing.T) {

@@ -22,7 +22,7 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// Exactly one field is set.
+// At most one of the first four fields is set.
 type Record struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Checkpoint *Checkpoint            `protobuf:"bytes,1,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
@@ -30,8 +30,12 @@ type Record struct {
 	Block          *BlockReference `protobuf:"bytes,2,opt,name=block,proto3" json:"block,omitempty"`
 	Commit         *Commit         `protobuf:"bytes,3,opt,name=commit,proto3" json:"commit,omitempty"`
 	IndexDirectory *IndexDirectory `protobuf:"bytes,4,opt,name=index_directory,json=indexDirectory,proto3" json:"index_directory,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// In segments from version 2: the lowest height that has not been pruned, and the number of
+	// bytes of the segment that were durable when the record was written.
+	Base          int64 `protobuf:"varint,5,opt,name=base,proto3" json:"base,omitempty"`
+	SyncedSize    int64 `protobuf:"varint,6,opt,name=synced_size,json=syncedSize,proto3" json:"synced_size,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Record) Reset() {
@@ -90,6 +94,20 @@ func (x *Record) GetIndexDirectory() *IndexDirectory {
 		return x.IndexDirectory
 	}
 	return nil
+}
+
+func (x *Record) GetBase() int64 {
+	if x != nil {
+		return x.Base
+	}
+	return 0
+}
+
+func (x *Record) GetSyncedSize() int64 {
+	if x != nil {
+		return x.SyncedSize
+	}
+	return 0
 }
 
 // The first record of a segment: all that a restart needs from earlier segments.
@@ -432,18 +450,91 @@ func (x *IndexDirectory) GetBucketOffsets() []int64 {
 	return nil
 }
 
+// The body of the only record of a link file.
+type Link struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// tendermint.types.Header
+	Header         []byte                `protobuf:"bytes,1,opt,name=header,proto3" json:"header,omitempty"`
+	Commit         *chainpb.VoteGroup    `protobuf:"bytes,2,opt,name=commit,proto3" json:"commit,omitempty"`
+	Validators     *chainpb.ValidatorSet `protobuf:"bytes,3,opt,name=validators,proto3" json:"validators,omitempty"`
+	NextValidators *chainpb.ValidatorSet `protobuf:"bytes,4,opt,name=next_validators,json=nextValidators,proto3" json:"next_validators,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *Link) Reset() {
+	*x = Link{}
+	mi := &file_internal_store_storepb_store_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Link) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Link) ProtoMessage() {}
+
+func (x *Link) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_store_storepb_store_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Link.ProtoReflect.Descriptor instead.
+func (*Link) Descriptor() ([]byte, []int) {
+	return file_internal_store_storepb_store_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Link) GetHeader() []byte {
+	if x != nil {
+		return x.Header
+	}
+	return nil
+}
+
+func (x *Link) GetCommit() *chainpb.VoteGroup {
+	if x != nil {
+		return x.Commit
+	}
+	return nil
+}
+
+func (x *Link) GetValidators() *chainpb.ValidatorSet {
+	if x != nil {
+		return x.Validators
+	}
+	return nil
+}
+
+func (x *Link) GetNextValidators() *chainpb.ValidatorSet {
+	if x != nil {
+		return x.NextValidators
+	}
+	return nil
+}
+
 var File_internal_store_storepb_store_proto protoreflect.FileDescriptor
 
 const file_internal_store_storepb_store_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/store/storepb/store.proto\x12\x0ehaltsafe.store\x1a\"internal/chain/chainpb/chain.proto\"\xf3\x01\n" +
+	"\"internal/store/storepb/store.proto\x12\x0ehaltsafe.store\x1a\"internal/chain/chainpb/chain.proto\"\xa8\x02\n" +
 	"\x06Record\x12:\n" +
 	"\n" +
 	"checkpoint\x18\x01 \x01(\v2\x1a.haltsafe.store.CheckpointR\n" +
 	"checkpoint\x124\n" +
 	"\x05block\x18\x02 \x01(\v2\x1e.haltsafe.store.BlockReferenceR\x05block\x12.\n" +
 	"\x06commit\x18\x03 \x01(\v2\x16.haltsafe.store.CommitR\x06commit\x12G\n" +
-	"\x0findex_directory\x18\x04 \x01(\v2\x1e.haltsafe.store.IndexDirectoryR\x0eindexDirectory\"\xbc\x01\n" +
+	"\x0findex_directory\x18\x04 \x01(\v2\x1e.haltsafe.store.IndexDirectoryR\x0eindexDirectory\x12\x12\n" +
+	"\x04base\x18\x05 \x01(\x03R\x04base\x12\x1f\n" +
+	"\vsynced_size\x18\x06 \x01(\x03R\n" +
+	"syncedSize\"\xbc\x01\n" +
 	"\n" +
 	"Checkpoint\x12+\n" +
 	"\x05state\x18\x01 \x01(\v2\x15.haltsafe.chain.StateR\x05state\x12:\n" +
@@ -470,7 +561,14 @@ const file_internal_store_storepb_store_proto_rawDesc = "" +
 	"\x0eresult_indexes\x18\x03 \x03(\rR\rresultIndexes\"^\n" +
 	"\x0eIndexDirectory\x12%\n" +
 	"\x0ecommit_offsets\x18\x01 \x03(\x03R\rcommitOffsets\x12%\n" +
-	"\x0ebucket_offsets\x18\x02 \x03(\x03R\rbucketOffsetsB5Z3github.com/haltsafe/haltsafe/internal/store/storepbb\x06proto3"
+	"\x0ebucket_offsets\x18\x02 \x03(\x03R\rbucketOffsets\"\xd6\x01\n" +
+	"\x04Link\x12\x16\n" +
+	"\x06header\x18\x01 \x01(\fR\x06header\x121\n" +
+	"\x06commit\x18\x02 \x01(\v2\x19.haltsafe.chain.VoteGroupR\x06commit\x12<\n" +
+	"\n" +
+	"validators\x18\x03 \x01(\v2\x1c.haltsafe.chain.ValidatorSetR\n" +
+	"validators\x12E\n" +
+	"\x0fnext_validators\x18\x04 \x01(\v2\x1c.haltsafe.chain.ValidatorSetR\x0enextValidatorsB5Z3github.com/haltsafe/haltsafe/internal/store/storepbb\x06proto3"
 
 var (
 	file_internal_store_storepb_store_proto_rawDescOnce sync.Once
@@ -484,36 +582,41 @@ func file_internal_store_storepb_store_proto_rawDescGZIP() []byte {
 	return file_internal_store_storepb_store_proto_rawDescData
 }
 
-var file_internal_store_storepb_store_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_internal_store_storepb_store_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_internal_store_storepb_store_proto_goTypes = []any{
-	(*Record)(nil),            // 0: haltsafe.store.Record
-	(*Checkpoint)(nil),        // 1: haltsafe.store.Checkpoint
-	(*BlockReference)(nil),    // 2: haltsafe.store.BlockReference
-	(*Commit)(nil),            // 3: haltsafe.store.Commit
-	(*Results)(nil),           // 4: haltsafe.store.Results
-	(*IndexDirectory)(nil),    // 5: haltsafe.store.IndexDirectory
-	(*chainpb.State)(nil),     // 6: haltsafe.chain.State
-	(*chainpb.VoteGroup)(nil), // 7: haltsafe.chain.VoteGroup
-	(*chainpb.BlockID)(nil),   // 8: haltsafe.chain.BlockID
+	(*Record)(nil),               // 0: haltsafe.store.Record
+	(*Checkpoint)(nil),           // 1: haltsafe.store.Checkpoint
+	(*BlockReference)(nil),       // 2: haltsafe.store.BlockReference
+	(*Commit)(nil),               // 3: haltsafe.store.Commit
+	(*Results)(nil),              // 4: haltsafe.store.Results
+	(*IndexDirectory)(nil),       // 5: haltsafe.store.IndexDirectory
+	(*Link)(nil),                 // 6: haltsafe.store.Link
+	(*chainpb.State)(nil),        // 7: haltsafe.chain.State
+	(*chainpb.VoteGroup)(nil),    // 8: haltsafe.chain.VoteGroup
+	(*chainpb.BlockID)(nil),      // 9: haltsafe.chain.BlockID
+	(*chainpb.ValidatorSet)(nil), // 10: haltsafe.chain.ValidatorSet
 }
 var file_internal_store_storepb_store_proto_depIdxs = []int32{
 	1,  // 0: haltsafe.store.Record.checkpoint:type_name -> haltsafe.store.Checkpoint
 	2,  // 1: haltsafe.store.Record.block:type_name -> haltsafe.store.BlockReference
 	3,  // 2: haltsafe.store.Record.commit:type_name -> haltsafe.store.Commit
 	5,  // 3: haltsafe.store.Record.index_directory:type_name -> haltsafe.store.IndexDirectory
-	6,  // 4: haltsafe.store.Checkpoint.state:type_name -> haltsafe.chain.State
-	7,  // 5: haltsafe.store.Checkpoint.last_commit:type_name -> haltsafe.chain.VoteGroup
+	7,  // 4: haltsafe.store.Checkpoint.state:type_name -> haltsafe.chain.State
+	8,  // 5: haltsafe.store.Checkpoint.last_commit:type_name -> haltsafe.chain.VoteGroup
 	2,  // 6: haltsafe.store.Checkpoint.pending_blocks:type_name -> haltsafe.store.BlockReference
-	8,  // 7: haltsafe.store.BlockReference.id:type_name -> haltsafe.chain.BlockID
+	9,  // 7: haltsafe.store.BlockReference.id:type_name -> haltsafe.chain.BlockID
 	2,  // 8: haltsafe.store.Commit.block:type_name -> haltsafe.store.BlockReference
-	7,  // 9: haltsafe.store.Commit.commit:type_name -> haltsafe.chain.VoteGroup
+	8,  // 9: haltsafe.store.Commit.commit:type_name -> haltsafe.chain.VoteGroup
 	4,  // 10: haltsafe.store.Commit.results:type_name -> haltsafe.store.Results
-	6,  // 11: haltsafe.store.Commit.state:type_name -> haltsafe.chain.State
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	7,  // 11: haltsafe.store.Commit.state:type_name -> haltsafe.chain.State
+	8,  // 12: haltsafe.store.Link.commit:type_name -> haltsafe.chain.VoteGroup
+	10, // 13: haltsafe.store.Link.validators:type_name -> haltsafe.chain.ValidatorSet
+	10, // 14: haltsafe.store.Link.next_validators:type_name -> haltsafe.chain.ValidatorSet
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_internal_store_storepb_store_proto_init() }
@@ -527,7 +630,7 @@ func file_internal_store_storepb_store_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_store_storepb_store_proto_rawDesc), len(file_internal_store_storepb_store_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,136 @@
+package store
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+	"syscall"
+
+	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/store/storepb"
+)
+
+// ErrDamaged means that a retained height cannot be read until it is repaired. It does not match ErrNotFound.
+var ErrDamaged = errors.New("block store is damaged")
+
+// Damage is a range of retained heights that cannot be read. As an error it matches ErrDamaged.
+type Damage struct {
+	FirstHeight, LastHeight int64
+	Cause                   error
+}
+
+func (d Damage) Error() string {
+	return fmt.Sprintf("%v: blocks %d to %d are missing or unreadable: %v", ErrDamaged, d.FirstHeight, d.LastHeight, d.Cause)
+}
+
+func (d Damage) Unwrap() error { return ErrDamaged }
+
+// isDamage distinguishes lost bytes from a passing failure, such as a lack of descriptors.
+func isDamage(err error) bool {
+	return errors.Is(err, errInvalidRecord) || errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.EIO)
+}
+
+// subtractHeights returns ranges without the heights from firstHeight to lastHeight.
+func subtractHeights(ranges []Damage, firstHeight, lastHeight int64) (remainder []Damage) {
+	for _, item := range ranges {
+		if item.FirstHeight < firstHeight {
+			remainder = append(remainder, Damage{item.FirstHeight, min(item.LastHeight, firstHeight-1), item.Cause})
+		}
+		if item.LastHeight > lastHeight {
+			remainder = append(remainder, Damage{max(item.FirstHeight, lastHeight+1), item.LastHeight, item.Cause})
+		}
+	}
+	return remainder
+}
+
+// ListDamage returns the damage found so far, in ascending order. It is found at Open, by reads and by CheckHeight.
+func (s *Store) ListDamage() []Damage {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return subtractHeights(s.damage, 0, s.base-1)
+}
+
+// recordDamage adds the heights of found that no repair newer than source, which may be nil, has replaced.
+func (s *Store) recordDamage(source *segment, found Damage) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	found.LastHeight = min(found.LastHeight, s.head.getHeight())
+	if found.FirstHeight > found.LastHeight {
+		return
+	}
+	ranges := []Damage{found}
+	for _, item := range s.repairs[slices.Index(s.repairs, source)+1:] {
+		ranges = subtractHeights(ranges, item.firstHeight, item.lastHeight.Load())
+	}
+	ranges = subtractHeights(append(s.damage, ranges...), 0, s.base-1)
+	slices.SortStableFunc(ranges, func(a, b Damage) int { return cmp.Compare(a.FirstHeight, b.FirstHeight) })
+	s.damage = nil
+	for _, item := range ranges {
+		if last := len(s.damage) - 1; last >= 0 && item.FirstHeight <= s.damage[last].LastHeight+1 {
+			s.damage[last].LastHeight = max(s.damage[last].LastHeight, item.LastHeight)
+		} else {
+			s.damage = append(s.damage, item)
+		}
+	}
+}
+
+// handleReadError records damage of height in source, unless it was pruned during the read.
+func (s *Store) handleReadError(source *segment, height int64, err error) error {
+	if !isDamage(err) {
+		return err
+	}
+	found := Damage{FirstHeight: height, LastHeight: height, Cause: err}
+	s.recordDamage(source, found)
+	return cmp.Or[error](s.checkRetained(height), found)
+}
+
+// CheckHeight reads every record of height, and returns about how many bytes they have.
+func (s *Store) CheckHeight(height int64) (int, error) {
+	commit, err := s.readCommitRecord(height)
+	if err != nil {
+		return 0, err
+	}
+	encoded, _, err := s.readEncodedBlock(commit)
+	if err == nil && commit.source.firstHeight == height {
+		_, err = s.readSegmentRecord(commit.source, 0)
+		err = s.handleReadError(commit.source, height, err)
+	}
+	return commit.SizeVT() + len(encoded), err
+}
+
+// Repair durably stores consecutive, verified entries of committed heights, which follow the state
+// before. They go to a file of their own, so the damaged segment stays as it is.
+func (s *Store) Repair(before *chain.State, entries []Entry) error {
+	firstHeight, lastHeight := before.Height+1, before.Height+int64(len(entries))
+	return s.runWrite(fmt.Sprintf("repair blocks %d to %d", firstHeight, lastHeight), func() error {
+		sequence := uint64(1)
+		if len(s.repairs) > 0 {
+			sequence += s.repairs[len(s.repairs)-1].sequence
+		}
+		item := newRepairSegment(sequence, firstHeight, lastHeight)
+		content := Checkpoint{State: before}.encodeRecord(segmentFormatVersion, 0, nil)
+		for _, entry := range entries {
+			reference := blockReference{height: entry.State.Height, id: entry.State.LastBlockID, offset: int64(len(content))}
+			commit, err := newCommitRecord(entry, reference)
+			if err != nil {
+				return err
+			}
+			block := &storepb.Record{Block: reference.toProto()}
+			content = append(content, encodeRecord(segmentFormatVersion, block, entry.Encoded)...)
+			content = append(content, encodeRecord(segmentFormatVersion, &storepb.Record{Commit: commit}, nil)...)
+		}
+		if err := s.directory.removeFile(item.indexName); err != nil {
+			return err
+		}
+		if err := s.directory.writeFileDurably(item.name, content); err != nil {
+			return err
+		}
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		s.repairs = append(s.repairs, item)
+		s.damage = subtractHeights(s.damage, firstHeight, lastHeight)
+		return nil
+	})
+}
