@@ -8,7 +8,6 @@ import (
 	"log"
 	"net"
 	"net/http"
-	"net/http/httputil"
 	"os"
 	"strings"
 	"time"
@@ -55,7 +54,8 @@ func Up(ctx context.Context, options Options) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, network.Stop()) }()
-	output.Printf("Starting %d validators as %d processes in %s", len(network.Manifest.Keys), len(network.ListRunningMembers()), network.Directory)
+	output.Printf("Starting %d validators as %d processes in %s", len(network.Manifest.Keys),
+		len(network.ListRunningMembers()), network.Directory)
 	if err := network.WaitUntilReady(ctx); ctx.Err() != nil {
 		return nil
 	} else if err != nil {
@@ -87,7 +87,10 @@ func serve(ctx context.Context, network *localnet.Network, rpcListener net.Liste
 	tasks, ctx := errgroup.WithContext(ctx)
 	control := &server{lifetime: ctx, network: network, rpcURL: rpcURL}
 	tasks.Go(func() error { return serveHTTP(ctx, controlListener, control.newHandler()) })
-	tasks.Go(func() error { return serveHTTP(ctx, rpcListener, newProxy(network)) })
+	proxy := newProxy(network.RankRunningNodes, func(text string) {
+		network.RecordEvent(history.Event{Description: text})
+	})
+	tasks.Go(func() error { return serveHTTP(ctx, rpcListener, proxy) })
 	tasks.Go(func() error { return network.RunLoad(ctx) })
 	printCommits(ctx, output, network, rpcURL)
 	return tasks.Wait()
@@ -100,19 +103,6 @@ func serveHTTP(ctx context.Context, listener net.Listener, handler http.Handler)
 		return err
 	}
 	return nil
-}
-
-// newProxy forwards each request to a running node, so that the RPC address survives faults.
-func newProxy(network *localnet.Network) http.Handler {
-	return &httputil.ReverseProxy{
-		Transport: &http.Transport{MaxIdleConnsPerHost: 64},
-		Rewrite: func(request *httputil.ProxyRequest) {
-			request.Out.URL.Scheme, request.Out.URL.Host, _ = strings.Cut(network.GetRPCURL(), "://")
-		},
-		ErrorHandler: func(response http.ResponseWriter, _ *http.Request, err error) {
-			http.Error(response, "no node of the localnet answered: "+err.Error(), http.StatusBadGateway)
-		},
-	}
 }
 
 func printInstructions(output *log.Logger, network *localnet.Network, rpcURL string) error {
@@ -152,12 +142,14 @@ func printCommits(ctx context.Context, output *log.Logger, network *localnet.Net
 		height = max(height, network.GetHeight()-maxCommitLag)
 		requestContext, cancel := context.WithTimeout(ctx, requestTimeout)
 		if block, err := rpc.GetCompactBlock(requestContext, height, true); err == nil {
-			output.Printf("%s  height %d  block %.6X  %d transactions", block.Time.Local().Format(time.TimeOnly), height, block.Hash, len(block.TransactionHashes)/32)
+			output.Printf("%s  height %d  block %.6X  %d transactions", block.Time.Local().Format(time.TimeOnly), height,
+				block.Hash, len(block.TransactionHashes)/32)
 			height++
 		} else if status, err := rpc.GetStatus(requestContext); err == nil && status.Liveness.Halted {
 			liveness := status.Liveness
 			output.Printf("%s  halted at height %d: power %d of %d is reachable, and a commit needs %d",
-				time.Now().Format(time.TimeOnly), liveness.Height, liveness.ReachablePower, liveness.TotalPower, liveness.QuorumPower)
+				time.Now().Format(time.TimeOnly), liveness.Height, liveness.ReachablePower, liveness.TotalPower,
+				liveness.QuorumPower)
 			time.Sleep(retryDelay)
 		} else {
 			time.Sleep(retryDelay)

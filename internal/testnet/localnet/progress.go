@@ -1,12 +1,14 @@
 package localnet
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
 	"strings"
 	"time"
 
+	"github.com/haltsafe/haltsafe/internal/testnet/layout"
 	"github.com/haltsafe/haltsafe/internal/testnet/supervisor"
 )
 
@@ -21,7 +23,9 @@ func (network *Network) GetHeight() int64 { return network.Table.DecidedHeight()
 
 // ListRunningMembers returns the processes that are neither stopped nor paused.
 func (network *Network) ListRunningMembers() []*Member {
-	return network.FilterMembers(func(member *Member) bool { return member.Supervised.GetStatus().State == supervisor.StateRunning })
+	return network.FilterMembers(func(member *Member) bool {
+		return member.Supervised.GetStatus().State == supervisor.StateRunning
+	})
 }
 
 // ListRunningNodes returns the nodes among ListRunningMembers.
