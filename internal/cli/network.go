@@ -50,7 +50,9 @@ func newNetworkGenerateCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		processes := manifest.Filter(func(process *layout.Process) bool { return options.Host == "" || process.Host == options.Host })
+		processes := manifest.Filter(func(process *layout.Process) bool {
+			return options.Host == "" || process.Host == options.Host
+		})
 		if *asJSON {
 			return printJSON(command, map[string]any{"chain_id": manifest.ChainID, "processes": processes})
 		}
@@ -78,8 +80,12 @@ func newNetworkRunCommand() *cobra.Command {
 	addRequiredFlag(command, &options.Network.Directory, "dir", "output directory of network generate")
 	addRequiredFlag(command, &options.Network.Host, "host", "name of this host in the hosts file")
 	addRequiredFlag(command, &startText, "start-at", "time 0, in RFC 3339 format or in Unix seconds")
-	addRequiredFlag(command, &options.Network.HistoryDirectory, "history-dir", "where processes record their history; choose a disk that the faults spare")
-	flags.StringVar(&options.HistoryPath, "history", "", "at the end, also write the history to this file (compressed if it ends in .gz)")
+	addRequiredFlag(command, &options.Network.HistoryDirectory, "history-dir",
+		"where processes record their history; choose a disk that the faults spare")
+	flags.StringVar(&options.HistoryPath, "history", "",
+		"at the end, also write the history to this file (compressed if it ends in .gz)")
+	flags.BoolVar(&options.CompactHistory, "compact", false,
+		"leave signature values out of the --history file; the checks need only the signed bytes")
 	flags.StringArrayVar(&options.Profile, "profile", nil, "profile the selected processes into DIR/profiles (repeatable)")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		start, err := parseStartTime(startText)

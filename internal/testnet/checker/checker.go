@@ -8,6 +8,7 @@ import (
 
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/testnet/history"
+	"github.com/haltsafe/haltsafe/internal/testnet/load"
 	"github.com/haltsafe/haltsafe/internal/testnet/scenario"
 )
 
@@ -21,7 +22,8 @@ type checker struct {
 	// commitTimes has the time at which any node first committed each height.
 	commitTimes map[int64]history.Time
 	// numbers maps keys to validator numbers.
-	numbers map[chain.PublicKey]int
+	numbers   map[chain.PublicKey]int
+	transfers load.Report
 }
 
 // Check reads the history in paths (files or directories) and evaluates it.
@@ -46,11 +48,15 @@ func Check(paths ...string) (*Report, error) {
 			checker.numbers[key] = index + 1
 		}
 	}
-	for _, check := range []func() []string{checker.checkSignatures, checker.checkForks, checker.checkStates, checker.checkTransfers} {
+	for _, check := range []func() []string{
+		checker.checkSignatures, checker.checkForks, checker.checkHosts, checker.checkStates, checker.checkTransfers,
+	} {
 		checker.addFailures(check())
 	}
 	if records.run != nil {
-		for _, check := range []func() []string{checker.checkQuorums, checker.checkCompleteness, checker.checkStakes, checker.checkProcesses} {
+		for _, check := range []func() []string{
+			checker.checkQuorums, checker.checkPrecommits, checker.checkAnswers, checker.checkStakes, checker.checkProcesses,
+		} {
 			checker.addFailures(check())
 		}
 		checker.checkExpectations()
@@ -60,28 +66,28 @@ func Check(paths ...string) (*Report, error) {
 	return checker.report, nil
 }
 
-func (checker *checker) addFailures(failures []string) {
+func (c *checker) addFailures(failures []string) {
 	if omittedCount := len(failures) - maxFailuresPerCheck; omittedCount > 0 {
 		failures = append(failures[:maxFailuresPerCheck], fmt.Sprintf("... and %d more of the same kind", omittedCount))
 	}
-	checker.report.Failures = append(checker.report.Failures, failures...)
+	c.report.Failures = append(c.report.Failures, failures...)
 }
 
-func (checker *checker) describeKey(key chain.PublicKey) string {
-	if number, found := checker.numbers[key]; found {
+func (c *checker) describeKey(key chain.PublicKey) string {
+	if number, found := c.numbers[key]; found {
 		return fmt.Sprintf("validator %d", number)
 	}
 	return "key " + key.String()
 }
 
 // toTime converts an offset from time 0.
-func (checker *checker) toTime(offset scenario.Seconds) history.Time {
-	return checker.run.Start.Add(offset.Duration())
+func (c *checker) toTime(offset scenario.Seconds) history.Time {
+	return c.run.Start.Add(offset.Duration())
 }
 
 // toSeconds returns the offset of instant from time 0, to the millisecond.
-func (checker *checker) toSeconds(instant history.Time) float64 {
-	return roundSeconds(instant.Sub(checker.run.Start))
+func (c *checker) toSeconds(instant history.Time) float64 {
+	return roundSeconds(instant.Sub(c.run.Start))
 }
 
 func roundSeconds(duration time.Duration) float64 { return float64(duration.Milliseconds()) / 1000 }

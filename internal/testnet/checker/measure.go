@@ -9,133 +9,119 @@ import (
 
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/testnet/history"
+	"github.com/haltsafe/haltsafe/internal/testnet/scenario"
 )
 
 const slowHeightCount = 5
 
-// measureRun fills in the figures of the report. They cover time 0 to the scenario's duration.
-func (checker *checker) measureRun() {
-	report, definition := checker.report, checker.run.Scenario
-	heights := checker.listHeights(checker.run.Start, checker.toTime(definition.Duration))
-	report.Scenario, report.Seed, report.Duration = definition.Name, definition.Seed, float64(definition.Duration)
-	report.BlockCount, report.SkipCount = len(heights), checker.skipCount
-	report.BlocksPerSecond = float64(len(heights)) / report.Duration
-	report.TransfersPerSecond = float64(checker.countSuccessfulTransfers(heights)) / report.Duration
-	checker.measureSignedShare(heights)
-	checker.measureSignRequests()
-	checker.measureHeights(heights)
-	checker.measureUsage()
-	checker.measureTraffic()
-	checker.listEvents()
-	report.Migrations = checker.listMigrations()
+// interval is the time after from, up to and including to.
+type interval struct{ from, to history.Time }
+
+func (i interval) contains(instant history.Time) bool { return instant > i.from && instant <= i.to }
+
+// measureRun fills in the figures and the details of the report. They cover time 0 to the scenario's duration.
+func (c *checker) measureRun() {
+	report, definition := c.report, c.run.Scenario
+	report.Scenario = definition.Name
+	report.Seed = definition.Seed
+	report.Duration = float64(definition.Duration)
+	whole := interval{c.run.Start, c.toTime(definition.Duration)}
+	report.Figures = c.measureInterval(whole)
+	heights := c.listHeights(whole.from, whole.to)
+	report.MissedBlocks = c.measureSignedShare(new(Figures), heights)
+	details := c.measureHeights(new(Figures), heights)
+	slices.SortStableFunc(details, func(a, b Height) int { return cmp.Compare(b.Interval, a.Interval) })
+	report.SlowestHeights = details[:min(len(details), slowHeightCount)]
+	for index, detail := range report.SlowestHeights {
+		report.SlowestHeights[index].Proposer = c.findProposer(detail.Height)
+	}
+	c.listEvents()
+	c.countMisbehavior()
+	report.Migrations = c.listMigrations()
 }
 
-func (checker *checker) measureSignedShare(heights []int64) {
-	report := checker.report
-	report.WorstKeySignedShare = 1
-	// The final block has no successor to record its commit. Nor does a block whose successor was decided but never executed.
-	heights = slices.DeleteFunc(slices.Clone(heights), func(height int64) bool {
-		return height == heights[len(heights)-1] || (height == heights[len(heights)-1]-1 && checker.blocks[height+1].Height == 0)
-	})
-	numbers := checker.run.Scenario.Operator.ListValidators()
-	if len(heights) == 0 && len(numbers) > 0 {
-		report.WorstKeySignedShare = 0
-		return
+func (c *checker) measureInterval(span interval) Figures {
+	heights, seconds := c.listHeights(span.from, span.to), span.to.Sub(span.from).Seconds()
+	figures := Figures{
+		BlockCount: len(heights), BlocksPerSecond: float64(len(heights)) / seconds,
+		TransfersPerSecond: float64(c.countSuccessfulTransfers(heights)) / seconds,
 	}
-	missedByHeight := map[int64]*MissedBlock{}
-	for _, number := range numbers {
-		key, missedCount, runLength := checker.run.Keys[number-1], 0, 0
-		for _, height := range heights {
-			commit := checker.commits[height][0]
-			index := slices.Index(checker.validators[commit.ValidatorsHash].Keys, key)
-			if checker.blocks[height+1].LastCommit.Has(index) {
-				runLength = 0
-				continue
-			}
-			missedCount, runLength = missedCount+1, runLength+1
-			report.LongestMissedRun = max(report.LongestMissedRun, runLength)
-			if missedByHeight[height] == nil {
-				missedByHeight[height] = &MissedBlock{Height: height, At: checker.toSeconds(checker.commitTimes[height])}
-			}
-			checker.addMissedKey(missedByHeight[height], number, commit)
-		}
-		report.WorstKeySignedShare = min(report.WorstKeySignedShare, 1-float64(missedCount)/float64(len(heights)))
-	}
-	for _, height := range slices.Sorted(maps.Keys(missedByHeight)) {
-		report.MissedBlocks = append(report.MissedBlocks, *missedByHeight[height])
-	}
+	c.measureSignedShare(&figures, heights)
+	c.measureHeights(&figures, heights)
+	c.measureSignRequests(&figures, span)
+	c.measureTransfers(&figures, span)
+	figures.OfferedPerSecond = float64(figures.Transactions.Submitted) / seconds
+	c.measureUsage(&figures, span)
+	c.measureTraffic(&figures, span)
+	return figures
 }
 
-// addMissedKey classifies a miss by what the key signed in the commit's round.
-func (checker *checker) addMissedKey(missed *MissedBlock, number int, commit history.Commit) {
-	position := chain.Position{Height: commit.Height, Round: commit.Round, Step: chain.StepPrecommit}
-	switch values := checker.signatures[slot{checker.run.Keys[number-1], position}]; {
-	case len(values) == 0:
-		missed.Unsigned = append(missed.Unsigned, number)
-	case values[0].block != commit.BlockHash:
-		missed.SignedNil = append(missed.SignedNil, number)
-	default:
-		missed.Omitted = append(missed.Omitted, number)
-		missed.OmittedDelay = max(missed.OmittedDelay, roundSeconds(values[0].time.Sub(checker.commitTimes[commit.Height])))
-		missed.NextProposer = checker.findProposer(commit.Height + 1)
-	}
-}
-
-// findProposer returns the validator number of a block's proposer, or 0.
-func (checker *checker) findProposer(height int64) int {
-	proposer := checker.blocks[height].Proposer
-	return 1 + slices.IndexFunc(checker.run.Keys, func(key chain.PublicKey) bool { return key.Address() == proposer })
-}
-
-func (checker *checker) measureSignRequests() {
+// measureTransfers covers the transfers that arrived in span, whenever they committed.
+func (c *checker) measureTransfers(figures *Figures, span interval) {
 	var latencies []time.Duration
-	for _, request := range checker.signRequests {
-		if request.Time < checker.run.Start || request.Time > checker.toTime(checker.run.Scenario.Duration) {
+	counts := &figures.Transactions
+	for _, outcome := range c.transfers.Outcomes {
+		if !span.contains(history.Time(outcome.ArrivalNs)) {
+			continue
+		}
+		latencies = append(latencies, outcome.Latency)
+		counts.Submitted++
+		if outcome.IsCommitted {
+			counts.Committed++
+		}
+	}
+	counts.Uncommitted = counts.Submitted - counts.Committed
+	for observedNs, sample := range c.transfers.Counts {
+		if span.contains(history.Time(observedNs)) {
+			counts.Refused += sample.Refused
+			counts.Unanswered += sample.Unanswered
+			counts.Resubmitted += sample.Resubmitted
+		}
+	}
+	figures.TransactionLatency = summarizeLatencies(latencies)
+}
+
+func (c *checker) measureSignRequests(figures *Figures, span interval) {
+	var latencies []time.Duration
+	for _, request := range c.signRequests {
+		if !span.contains(request.Time) {
 			continue
 		}
 		switch request.Outcome {
 		case history.OutcomeSigned:
 			latencies = append(latencies, request.Latency)
 		case history.OutcomeRefused:
-			checker.report.SignRefused++
+			figures.SignRefused++
 		default:
-			checker.report.SignUnanswered++
+			figures.SignUnanswered++
 		}
 	}
-	checker.report.SignLatency = summarizeLatencies(latencies)
+	figures.SignLatency = summarizeLatencies(latencies)
 }
 
-// measureHeights computes the commit latency over all nodes, and finds the slowest heights.
-func (checker *checker) measureHeights(heights []int64) {
-	proposalTimes := map[chain.Position]history.Time{}
-	for slot, values := range checker.signatures {
-		if slot.position.Step == chain.StepProposal {
-			proposalTimes[slot.position] = values[0].time
-		}
-	}
+// measureHeights computes the commit latency over all nodes, and describes each height.
+func (c *checker) measureHeights(figures *Figures, heights []int64) (details []Height) {
 	var latencies, intervals []time.Duration
-	var details []Height
 	for _, height := range heights {
 		var heightLatencies []time.Duration
-		for _, commit := range listFirstCommitsByNode(checker.commits[height]) {
-			if proposed, found := proposalTimes[chain.Position{Height: height, Round: commit.Round, Step: chain.StepProposal}]; found && !commit.CaughtUp {
+		for _, commit := range listFirstCommitsByNode(c.commits[height]) {
+			proposed, found := c.proposalTimes[chain.Position{Height: height, Round: commit.Round, Step: chain.StepProposal}]
+			if found && !commit.CaughtUp {
 				heightLatencies = append(heightLatencies, commit.Time.Sub(proposed))
 			}
 		}
-		interval := checker.commitTimes[height].Sub(cmp.Or(checker.commitTimes[height-1], checker.run.Start))
-		latencies, intervals = append(latencies, heightLatencies...), append(intervals, interval)
+		gap := c.commitTimes[height].Sub(cmp.Or(c.commitTimes[height-1], c.run.Start))
+		latencies = append(latencies, heightLatencies...)
+		intervals = append(intervals, gap)
 		details = append(details, Height{
-			Height: height, At: checker.toSeconds(checker.commitTimes[height]), Interval: roundSeconds(interval),
-			Round: checker.commits[height][0].Round, TransactionCount: checker.blocks[height].TransactionCount,
+			Height: height, At: c.toSeconds(c.commitTimes[height]), Interval: roundSeconds(gap),
+			Round: c.commits[height][0].Round, TransactionCount: c.blocks[height].TransactionCount,
 			CommitLatency: summarizeLatencies(heightLatencies),
 		})
 	}
-	checker.report.CommitLatency, checker.report.BlockInterval = summarizeLatencies(latencies), summarizeLatencies(intervals)
-	slices.SortStableFunc(details, func(first, second Height) int { return cmp.Compare(second.Interval, first.Interval) })
-	checker.report.SlowestHeights = details[:min(len(details), slowHeightCount)]
-	for index, detail := range checker.report.SlowestHeights {
-		checker.report.SlowestHeights[index].Proposer = checker.findProposer(detail.Height)
-	}
+	figures.CommitLatency = summarizeLatencies(latencies)
+	figures.BlockInterval = summarizeLatencies(intervals)
+	return details
 }
 
 // listFirstCommitsByNode leaves out the commits that a node repeats after a restore.
@@ -149,45 +135,80 @@ func listFirstCommitsByNode(commits []history.Commit) map[string]history.Commit 
 	return firstCommits
 }
 
-func (checker *checker) measureUsage() {
+func (c *checker) measureUsage(figures *Figures, span interval) {
 	const mebibyte = 1 << 20
-	report := checker.report
 	var nodeSeconds, signerSeconds, nodeBlocks float64
-	for _, usage := range checker.usages {
-		nodeSeconds, signerSeconds = nodeSeconds+usage.NodeCPUSeconds, signerSeconds+usage.SignerCPUSeconds
-		nodeBlocks += float64(usage.NodeCount * len(checker.listHeights(usage.From, usage.To)))
-		report.PeakNodeMiB = max(report.PeakNodeMiB, float64(usage.PeakNodeBytes)/mebibyte)
-		report.PeakSignerMiB = max(report.PeakSignerMiB, float64(usage.PeakSignerBytes)/mebibyte)
-		report.HostCPUShare += usage.HostCPUShare / float64(len(checker.usages))
-		report.BusiestHostCPUShare = max(report.BusiestHostCPUShare, usage.HostCPUShare)
+	nodeCounts, busySeconds, totalSeconds := map[string]int{}, map[string]float64{}, map[string]float64{}
+	for _, usage := range c.usages {
+		seconds := usage.To.Sub(usage.From).Seconds()
+		if !span.contains(usage.GetMidpoint()) || seconds <= 0 {
+			continue
+		}
+		nodeSeconds += usage.NodeCPUSeconds
+		signerSeconds += usage.SignerCPUSeconds
+		nodeCounts[usage.Host] = usage.NodeCount
+		busySeconds[usage.Host] += usage.HostCPUShare * seconds
+		totalSeconds[usage.Host] += seconds
+		figures.PeakNodeMiB = max(figures.PeakNodeMiB, float64(usage.PeakNodeBytes)/mebibyte)
+		figures.PeakSignerMiB = max(figures.PeakSignerMiB, float64(usage.PeakSignerBytes)/mebibyte)
 	}
+	var shares Distribution
+	for _, host := range slices.Sorted(maps.Keys(nodeCounts)) {
+		nodeBlocks += float64(nodeCounts[host] * figures.BlockCount)
+		shares.add(busySeconds[host]/totalSeconds[host], len(nodeCounts))
+	}
+	figures.HostCPUShare = shares.Mean
+	figures.BusiestHostCPUShare = shares.Max
 	if nodeBlocks > 0 {
-		report.CPUPerNodeBlock, report.SignerCPUPerNodeBlock = (nodeSeconds+signerSeconds)/nodeBlocks, signerSeconds/nodeBlocks
+		figures.CPUPerNodeBlock = (nodeSeconds + signerSeconds) / nodeBlocks
+		figures.SignerCPUPerNodeBlock = signerSeconds / nodeBlocks
 	}
 }
 
-func (checker *checker) measureTraffic() {
-	report := checker.report
-	blockCount := float64(max(report.BlockCount, 1))
-	for _, traffic := range checker.traffic {
-		report.MessagesPerNodeBlock.add(traffic.MessageCount/blockCount, len(checker.traffic))
-		report.BytesPerNodeBlock.add(traffic.ByteCount/blockCount, len(checker.traffic))
+func (c *checker) measureTraffic(figures *Figures, span interval) {
+	messageCounts, byteCounts := map[string]float64{}, map[string]float64{}
+	for _, traffic := range c.traffic {
+		if span.contains(traffic.Time) {
+			messageCounts[traffic.Node] += traffic.MessageCount
+			byteCounts[traffic.Node] += traffic.ByteCount
+		}
+	}
+	blockCount := float64(max(figures.BlockCount, 1))
+	for _, node := range slices.Sorted(maps.Keys(byteCounts)) {
+		if byteCounts[node] > byteCounts[figures.BusiestNode] {
+			figures.BusiestNode = node
+		}
+		figures.MessagesPerNodeBlock.add(messageCounts[node]/blockCount, len(byteCounts))
+		figures.BytesPerNodeBlock.add(byteCounts[node]/blockCount, len(byteCounts))
+	}
+}
+
+// countMisbehavior lists each behavior of the timeline, also one that never had an occasion.
+func (c *checker) countMisbehavior() {
+	c.report.Misbehavior = map[scenario.Behavior]int64{}
+	for _, event := range c.run.Scenario.Timeline {
+		if event.Do == scenario.Misbehave {
+			c.report.Misbehavior[event.Behavior] = 0
+		}
+	}
+	for _, record := range c.misbehaviors {
+		c.report.Misbehavior[record.Behavior] += record.Count
 	}
 }
 
 // listEvents lists each event once, however many hosts recorded it.
-func (checker *checker) listEvents() {
-	slices.SortStableFunc(checker.events, func(first, second history.Event) int { return cmp.Compare(first.Time, second.Time) })
+func (c *checker) listEvents() {
+	slices.SortStableFunc(c.events, func(first, second history.Event) int { return cmp.Compare(first.Time, second.Time) })
 	lastTimes := map[string]history.Time{}
-	for _, event := range checker.events {
-		if checker.run.MultiHost && event.Time.Sub(lastTimes[event.Description]) < 5*time.Second {
+	for _, event := range c.events {
+		if c.run.MultiHost && event.Time.Sub(lastTimes[event.Description]) < 5*time.Second {
 			continue
 		}
 		lastTimes[event.Description] = event.Time
-		entry := Event{At: checker.toSeconds(event.Time), Description: event.Description}
-		checker.report.Events = append(checker.report.Events, entry)
+		entry := Event{At: c.toSeconds(event.Time), Description: event.Description}
+		c.report.Events = append(c.report.Events, entry)
 		if event.TriggerTimedOut {
-			checker.report.TimedOutTriggers = append(checker.report.TimedOutTriggers, entry)
+			c.report.TimedOutTriggers = append(c.report.TimedOutTriggers, entry)
 		}
 	}
 }

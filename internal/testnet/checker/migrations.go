@@ -9,10 +9,11 @@ import (
 )
 
 // listMigrations returns the runs of the migration command in the order of their starts.
-func (checker *checker) listMigrations() (migrations []Migration) {
-	for _, record := range checker.migrations {
+func (c *checker) listMigrations() (migrations []Migration) {
+	for _, record := range c.migrations {
 		migrations = append(migrations, Migration{
-			Target: record.Target, At: checker.toSeconds(record.From), Duration: roundSeconds(record.To.Sub(record.From)), Finished: record.Finished,
+			Target: record.Target, At: c.toSeconds(record.From), Duration: roundSeconds(record.To.Sub(record.From)),
+			Finished: record.Finished,
 		})
 	}
 	slices.SortFunc(migrations, func(first, second Migration) int { return cmp.Compare(first.At, second.At) })
@@ -20,8 +21,8 @@ func (checker *checker) listMigrations() (migrations []Migration) {
 }
 
 // checkMigrated judges only the last migration that starts in the window, because it may resume an interrupted one.
-func (checker *checker) checkMigrated(window scenario.Expectation) (summary string, failures []string) {
-	for _, migration := range slices.Backward(checker.listMigrations()) {
+func (c *checker) checkMigrated(window scenario.Expectation) (summary string, failures []string) {
+	for _, migration := range slices.Backward(c.listMigrations()) {
 		if migration.At < float64(window.From) || migration.At > float64(window.To) {
 			continue
 		}

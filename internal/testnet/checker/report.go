@@ -18,21 +18,37 @@ type Report struct {
 	EquivocationCount     int           `json:"equivocations"`
 	Tombstoned            scenario.List `json:"tombstoned"`
 
+	// Misbehavior counts the misbehaving actions of each kind.
+	Misbehavior map[scenario.Behavior]int64 `json:"misbehavior"`
+
+	Figures
+	Resume []Resume `json:"resume_s"`
+
+	Windows          []Window      `json:"windows,omitempty"`
+	Migrations       []Migration   `json:"migrations,omitempty"`
+	TimedOutTriggers []Event       `json:"timed_out_triggers,omitempty"`
+	MissedBlocks     []MissedBlock `json:"missed_blocks,omitempty"`
+	SlowestHeights   []Height      `json:"slowest_heights,omitempty"`
+	Events           []Event       `json:"events,omitempty"`
+}
+
+// Figures are the measurements of a run, or of one window.
+type Figures struct {
 	WorstKeySignedShare float64 `json:"worst_key_signed_share"`
 	LongestMissedRun    int     `json:"longest_missed_run"`
 
 	BlockCount         int               `json:"blocks"`
 	BlocksPerSecond    float64           `json:"blocks_per_s"`
+	OfferedPerSecond   float64           `json:"offered_tx_per_s"`
 	TransfersPerSecond float64           `json:"tx_per_s"`
 	Transactions       TransactionCounts `json:"tx"`
 
-	SignLatency        Latency  `json:"sign_latency_ms"`
-	CommitLatency      Latency  `json:"commit_latency_ms"`
-	TransactionLatency Latency  `json:"tx_latency_ms"`
-	BlockInterval      Latency  `json:"block_interval_ms"`
-	SignRefused        int      `json:"sign_refused"`
-	SignUnanswered     int      `json:"sign_unanswered"`
-	Resume             []Resume `json:"resume_s"`
+	SignLatency        Latency `json:"sign_latency_ms"`
+	CommitLatency      Latency `json:"commit_latency_ms"`
+	TransactionLatency Latency `json:"tx_latency_ms"`
+	BlockInterval      Latency `json:"block_interval_ms"`
+	SignRefused        int     `json:"sign_refused"`
+	SignUnanswered     int     `json:"sign_unanswered"`
 
 	CPUPerNodeBlock       float64      `json:"cpu_s_per_node_block"`
 	SignerCPUPerNodeBlock float64      `json:"signer_cpu_s_per_node_block"`
@@ -42,13 +58,7 @@ type Report struct {
 	BusiestHostCPUShare   float64      `json:"busiest_host_cpu_share"`
 	MessagesPerNodeBlock  Distribution `json:"messages_per_node_block"`
 	BytesPerNodeBlock     Distribution `json:"bytes_per_node_block"`
-
-	Windows          []Window      `json:"windows,omitempty"`
-	Migrations       []Migration   `json:"migrations,omitempty"`
-	TimedOutTriggers []Event       `json:"timed_out_triggers,omitempty"`
-	MissedBlocks     []MissedBlock `json:"missed_blocks,omitempty"`
-	SlowestHeights   []Height      `json:"slowest_heights,omitempty"`
-	Events           []Event       `json:"events,omitempty"`
+	BusiestNode           string       `json:"busiest_node"`
 }
 
 // Latency summarizes Count durations, in milliseconds.
@@ -75,6 +85,7 @@ type TransactionCounts struct {
 	Submitted   int `json:"submitted"`
 	Committed   int `json:"committed"`
 	Refused     int `json:"refused"`
+	Unanswered  int `json:"unanswered"`
 	Resubmitted int `json:"resubmitted"`
 	Uncommitted int `json:"uncommitted"`
 }
@@ -90,6 +101,7 @@ type Window struct {
 	scenario.Expectation
 	Passed  bool   `json:"passed"`
 	Summary string `json:"summary"`
+	Figures
 }
 
 // Migration is one run of the migration command, which lasted for Duration seconds.

@@ -3,84 +3,104 @@ package checker
 import (
 	"fmt"
 	"io"
+	"maps"
+	"slices"
 	"strings"
 	"text/tabwriter"
+
+	"github.com/haltsafe/haltsafe/internal/testnet/scenario"
 )
 
 // maxMissedBlockLines bounds the text report. The JSON report lists every missed block.
 const maxMissedBlockLines = 20
 
 // WriteText writes the report for a terminal, with the verdict last.
-func (report *Report) WriteText(output io.Writer) error {
+func (r *Report) WriteText(output io.Writer) error {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
 	// The table keeps the first write error for Flush.
 	printLine := func(format string, arguments ...any) { _, _ = fmt.Fprintf(table, format+"\n", arguments...) }
-	if report.Duration > 0 {
-		printLine("\nScenario %q, seed %d, %v s", report.Scenario, report.Seed, report.Duration)
+	if r.Duration > 0 {
+		printLine("\nScenario %q, seed %d, %v s", r.Scenario, r.Seed, r.Duration)
 	}
-	printLine("  safety\t%d conflicting signatures among %d, %d forks", report.ConflictingSignatures, report.SignatureCount, report.Forks)
-	if report.Duration > 0 {
-		report.printFigures(printLine)
-		report.printDetails(printLine)
+	printLine("  safety\t%d conflicting signatures among %d, %d forks", r.ConflictingSignatures, r.SignatureCount, r.Forks)
+	if r.Duration > 0 {
+		r.printFigures(printLine)
+		r.printDetails(printLine)
 	}
-	if report.Passed {
+	if r.Passed {
 		printLine("\nPASSED")
 	} else {
-		printLine("\nFAILED\n  %s", strings.Join(report.Failures, "\n  "))
+		printLine("\nFAILED\n  %s", strings.Join(r.Failures, "\n  "))
 	}
 	return table.Flush()
 }
 
-func (report *Report) printFigures(printLine func(string, ...any)) {
-	if report.UnrecordedPrecommits > 0 {
-		printLine("  gaps\t%d precommits in commits have no signature record", report.UnrecordedPrecommits)
+func (r *Report) printFigures(printLine func(string, ...any)) {
+	if r.UnrecordedPrecommits > 0 {
+		printLine("  gaps\t%d precommits in commits have no signature record", r.UnrecordedPrecommits)
 	}
-	if report.EquivocationCount > 0 || len(report.Tombstoned) > 0 {
-		printLine("  equivocation\t%d slots; tombstoned validators: %v", report.EquivocationCount, report.Tombstoned)
+	if r.EquivocationCount > 0 || len(r.Tombstoned) > 0 {
+		printLine("  equivocation\t%d slots; tombstoned validators: %v", r.EquivocationCount, r.Tombstoned)
 	}
-	printLine("  worst key\t%.2f%% of blocks signed, longest missed run %d", 100*report.WorstKeySignedShare, report.LongestMissedRun)
-	printLine("  throughput\t%d blocks, %.2f blocks/s, %.0f transfers/s", report.BlockCount, report.BlocksPerSecond, report.TransfersPerSecond)
-	printLine("  sign latency\t%v; %d refused, %d unanswered, %d skips", report.SignLatency, report.SignRefused, report.SignUnanswered, report.SkipCount)
-	printLine("  block interval\t%v", report.BlockInterval)
-	printLine("  commit latency\t%v", report.CommitLatency)
-	printLine("  transfer latency\t%v; %d refusals, %d resubmitted, %d uncommitted", report.TransactionLatency,
-		report.Transactions.Refused, report.Transactions.Resubmitted, report.Transactions.Uncommitted)
-	for _, resume := range report.Resume {
-		printLine("  resume\tfirst commit %s, fourth %s", formatOptionalSeconds(resume.First), formatOptionalSeconds(resume.Fourth))
+	for _, behavior := range slices.Sorted(maps.Keys(r.Misbehavior)) {
+		printLine("  misbehavior\t%s: %d times", behavior, r.Misbehavior[behavior])
 	}
-	for _, migration := range report.Migrations {
+	printLine("  worst key\t%.2f%% of blocks signed, longest missed run %d", 100*r.WorstKeySignedShare, r.LongestMissedRun)
+	printLine("  throughput\t%d blocks, %.2f blocks/s, %.0f transfers/s", r.BlockCount, r.BlocksPerSecond,
+		r.TransfersPerSecond)
+	printLine("  sign latency\t%v; %d refused, %d unanswered, %d skips", r.SignLatency, r.SignRefused, r.SignUnanswered,
+		r.SkipCount)
+	printLine("  block interval\t%v", r.BlockInterval)
+	printLine("  commit latency\t%v", r.CommitLatency)
+	printLine("  transfer latency\t%v; %d refusals, %d unanswered, %d resubmitted, %d uncommitted",
+		r.TransactionLatency, r.Transactions.Refused, r.Transactions.Unanswered,
+		r.Transactions.Resubmitted, r.Transactions.Uncommitted)
+	for _, resume := range r.Resume {
+		printLine("  resume\tfirst commit %s, fourth %s", formatOptionalSeconds(resume.First),
+			formatOptionalSeconds(resume.Fourth))
+	}
+	for _, migration := range r.Migrations {
 		printLine("  migration\t%v", migration)
 	}
-	printLine("  CPU\t%.4f s per node and block, of which signers %.4f; host %.0f%%", report.CPUPerNodeBlock, report.SignerCPUPerNodeBlock, 100*report.HostCPUShare)
-	printLine("  memory\tlargest node %.0f MiB, largest signer %.0f MiB", report.PeakNodeMiB, report.PeakSignerMiB)
-	if report.MessagesPerNodeBlock.Max > 0 {
-		printLine("  sent per node and block\t%.0f writes (max %.0f), %.0f kB (max %.0f)", report.MessagesPerNodeBlock.Mean,
-			report.MessagesPerNodeBlock.Max, report.BytesPerNodeBlock.Mean/1000, report.BytesPerNodeBlock.Max/1000)
+	printLine("  CPU\t%.4f s per node and block, of which signers %.4f; host %.0f%%", r.CPUPerNodeBlock,
+		r.SignerCPUPerNodeBlock, 100*r.HostCPUShare)
+	printLine("  memory\tlargest node %.0f MiB, largest signer %.0f MiB", r.PeakNodeMiB, r.PeakSignerMiB)
+	if r.MessagesPerNodeBlock.Max > 0 {
+		printLine("  sent per node and block\t%.0f writes (max %.0f), %.0f kB (max %.0f, by %s)",
+			r.MessagesPerNodeBlock.Mean, r.MessagesPerNodeBlock.Max,
+			r.BytesPerNodeBlock.Mean/1000, r.BytesPerNodeBlock.Max/1000, r.BusiestNode)
 	}
 }
 
-func (report *Report) printDetails(printLine func(string, ...any)) {
+func (r *Report) printDetails(printLine func(string, ...any)) {
 	printSection := func(title string, lineCount int) {
 		if lineCount > 0 {
 			printLine("\n%s", title)
 		}
 	}
-	printSection("Windows", len(report.Windows))
-	for _, window := range report.Windows {
-		printLine("  %s\t%s\t%v-%v s\t%s", map[bool]string{true: "ok", false: "FAILED"}[window.Passed], window.Check, window.From, window.To, window.Summary)
+	printSection("Windows", len(r.Windows))
+	for _, window := range r.Windows {
+		printLine("  %s\t%s\t%v-%v s\t%s", map[bool]string{true: "ok", false: "FAILED"}[window.Passed], window.Check,
+			window.From, window.To, window.Summary)
+		if window.Check == scenario.CheckPace {
+			printLine("\t\t\t%.0f offered/s; p99 of commit %.0f ms, of transfer %.0f ms; worst key %.2f%%; busiest %.0f kB",
+				window.OfferedPerSecond, window.CommitLatency.P99, window.TransactionLatency.P99,
+				100*window.WorstKeySignedShare, window.BytesPerNodeBlock.Max/1000)
+		}
 	}
-	printSection("Triggers that timed out", len(report.TimedOutTriggers))
-	for _, event := range report.TimedOutTriggers {
+	printSection("Triggers that timed out", len(r.TimedOutTriggers))
+	for _, event := range r.TimedOutTriggers {
 		printLine("  %.1f s\t%s", event.At, event.Description)
 	}
-	printSection(fmt.Sprintf("Blocks that the operator's keys missed (%d)", len(report.MissedBlocks)), len(report.MissedBlocks))
-	for _, missed := range report.MissedBlocks[:min(len(report.MissedBlocks), maxMissedBlockLines)] {
+	printSection(fmt.Sprintf("Blocks that the operator's keys missed (%d)", len(r.MissedBlocks)), len(r.MissedBlocks))
+	for _, missed := range r.MissedBlocks[:min(len(r.MissedBlocks), maxMissedBlockLines)] {
 		printLine("  height %d\t%.1f s\t%s", missed.Height, missed.At, missed.describeCauses())
 	}
-	printSection("Slowest heights", len(report.SlowestHeights))
-	for _, height := range report.SlowestHeights {
+	printSection("Slowest heights", len(r.SlowestHeights))
+	for _, height := range r.SlowestHeights {
 		printLine("  height %d\t%.1f s\t%.2f s after the last\tround %d\tproposer %d\t%d transactions\tcommit latency %v",
-			height.Height, height.At, height.Interval, height.Round, height.Proposer, height.TransactionCount, height.CommitLatency)
+			height.Height, height.At, height.Interval, height.Round, height.Proposer, height.TransactionCount,
+			height.CommitLatency)
 	}
 }
 

@@ -72,13 +72,15 @@ func Run(ctx context.Context, encodedParameters string) error {
 	})
 }
 
-func newEnvironment(parameters Parameters, manifest *layout.Manifest, table *conditions.Table) (environment platform.Environment, err error) {
+func newEnvironment(
+	parameters Parameters, manifest *layout.Manifest, table *conditions.Table,
+) (environment platform.Environment, err error) {
 	process, faults := manifest.Processes[parameters.Index], table.GetProcess(parameters.Index)
 	environment = platform.NewProduction()
 	environment.Now = func() time.Time { return time.Now().Round(0).Add(time.Duration(faults.ClockOffset.Load())) }
 
 	diskConfig := disk.Config{Seed: manifest.Scenario.Seed<<20 + int64(process.Index), Faults: faults}
-	if model := manifest.Scenario.Disk; model != nil {
+	if model := manifest.Scenario.Disk; model != nil && len(manifest.Hosts) == 0 {
 		diskConfig.FlushP50, diskConfig.FlushP99 = model.FlushP50.Duration(), model.FlushP99.Duration()
 	}
 	if parameters.TracksWrites {
@@ -105,7 +107,8 @@ func newEnvironment(parameters Parameters, manifest *layout.Manifest, table *con
 	environment.Observer = newObserver(process, manifest.Keys, table, writer, parameters.RecordsBlocks)
 	if process.Role == layout.RoleOutsiderNode {
 		environment.Observer = &equivocatingObserver{
-			Observer: environment.Observer, directory: parameters.Directory, manifest: manifest, process: process, faults: faults, environment: environment,
+			Observer: environment.Observer, directory: parameters.Directory, manifest: manifest, process: process,
+			faults: faults, environment: environment,
 		}
 	}
 	return environment, nil

@@ -9,12 +9,15 @@ import (
 	"fmt"
 	"math/bits"
 	"os"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/haltsafe/haltsafe/internal/testnet/scenario"
 )
 
 // MaxLinkRules is the number of cuts and delays that can be in force at once.
@@ -40,6 +43,8 @@ type Process struct {
 	DialsClones atomic.Bool
 	// EquivocationCount is the number of equivocate events in force for an outsider's node.
 	EquivocationCount atomic.Int32
+	// Misbehaviors is indexed like scenario.Behaviors.
+	Misbehaviors [len(scenario.Behaviors)]Misbehavior
 	// sideA and sideB have one bit for each link rule that has the process on that side.
 	sideA, sideB atomic.Uint64
 
@@ -65,18 +70,29 @@ type Process struct {
 	claimHeights  [16]atomic.Int64
 }
 
+// Misbehavior is the state of one behavior of one node.
+type Misbehavior struct {
+	// EventCount is the number of misbehave events in force. The node adds to ActionCount each time that it acts on one.
+	EventCount, ActionCount atomic.Int64
+}
+
+// GetMisbehavior returns the entry of a valid behavior.
+func (p *Process) GetMisbehavior(behavior scenario.Behavior) *Misbehavior {
+	return &p.Misbehaviors[slices.Index(scenario.Behaviors[:], behavior)]
+}
+
 // RecordClaim notes that the validator's claim with the given sequence is in force from height on.
-func (process *Process) RecordClaim(sequence uint64, height int64) {
-	if int64(sequence) > process.claimSequence.Load() {
-		process.claimHeights[sequence%uint64(len(process.claimHeights))].Store(height)
-		StoreMaximum(&process.claimSequence, int64(sequence))
+func (p *Process) RecordClaim(sequence uint64, height int64) {
+	if int64(sequence) > p.claimSequence.Load() {
+		p.claimHeights[sequence%uint64(len(p.claimHeights))].Store(height)
+		StoreMaximum(&p.claimSequence, int64(sequence))
 	}
 }
 
 // GetClaimInForce returns the sequence of the validator's claim at a recent height, or 0 before its first.
-func (process *Process) GetClaimInForce(height int64) uint64 {
-	sequence := uint64(process.claimSequence.Load())
-	for sequence > 0 && process.claimHeights[sequence%uint64(len(process.claimHeights))].Load() > height {
+func (p *Process) GetClaimInForce(height int64) uint64 {
+	sequence := uint64(p.claimSequence.Load())
+	for sequence > 0 && p.claimHeights[sequence%uint64(len(p.claimHeights))].Load() > height {
 		sequence--
 	}
 	return sequence
@@ -150,19 +166,19 @@ func Open(file *os.File) (*Table, error) {
 }
 
 // File returns the descriptor that children inherit.
-func (table *Table) File() *os.File { return table.file }
+func (t *Table) File() *os.File { return t.file }
 
 // GetProcess returns the shared state of the process with the given index.
-func (table *Table) GetProcess(index int) *Process { return &table.processes[index] }
+func (t *Table) GetProcess(index int) *Process { return &t.processes[index] }
 
 // RecordedHeight is the highest height whose block details some node has written to the history.
-func (table *Table) RecordedHeight() *atomic.Int64 { return &table.header.recordedHeight }
+func (t *Table) RecordedHeight() *atomic.Int64 { return &t.header.recordedHeight }
 
 // DecidedHeight is the highest height that any node has decided.
-func (table *Table) DecidedHeight() *atomic.Int64 { return &table.header.decidedHeight }
+func (t *Table) DecidedHeight() *atomic.Int64 { return &t.header.decidedHeight }
 
 // ReleasedKeyCount counts the times that a migration's source has given up a key.
-func (table *Table) ReleasedKeyCount() *atomic.Int64 { return &table.header.releasedKeyCount }
+func (t *Table) ReleasedKeyCount() *atomic.Int64 { return &t.header.releasedKeyCount }
 
 // StoreMaximum sets target to value unless it is already higher.
 func StoreMaximum(target *atomic.Int64, value int64) {
@@ -182,29 +198,29 @@ type LinkRule struct {
 }
 
 // AddLinkRule puts rule in force atomically, and returns the function that removes it.
-func (table *Table) AddLinkRule(rule LinkRule) (remove func(), err error) {
-	table.ruleMutex.Lock()
-	defer table.ruleMutex.Unlock()
-	slot := bits.TrailingZeros64(^table.header.active.Load())
+func (t *Table) AddLinkRule(rule LinkRule) (remove func(), err error) {
+	t.ruleMutex.Lock()
+	defer t.ruleMutex.Unlock()
+	slot := bits.TrailingZeros64(^t.header.active.Load())
 	if slot == MaxLinkRules {
 		return nil, fmt.Errorf("%d cuts and delays are already in force, which is the limit", MaxLinkRules)
 	}
 	mask := uint64(1) << slot
-	for index := range table.processes {
-		table.processes[index].sideA.And(^mask)
-		table.processes[index].sideB.And(^mask)
+	for index := range t.processes {
+		t.processes[index].sideA.And(^mask)
+		t.processes[index].sideB.And(^mask)
 	}
 	for _, index := range rule.A {
-		table.processes[index].sideA.Or(mask)
+		t.processes[index].sideA.Or(mask)
 	}
 	for _, index := range rule.B {
-		table.processes[index].sideB.Or(mask)
+		t.processes[index].sideB.Or(mask)
 	}
-	setBits(&table.header.cut, mask, rule.Cut)
-	setBits(&table.header.oneWay, mask, rule.OneWay)
-	table.header.extraDelays[slot].Store(int64(rule.ExtraDelay))
-	table.header.active.Or(mask)
-	return sync.OnceFunc(func() { table.header.active.And(^mask) }), nil
+	setBits(&t.header.cut, mask, rule.Cut)
+	setBits(&t.header.oneWay, mask, rule.OneWay)
+	t.header.extraDelays[slot].Store(int64(rule.ExtraDelay))
+	t.header.active.Or(mask)
+	return sync.OnceFunc(func() { t.header.active.And(^mask) }), nil
 }
 
 func setBits(word *atomic.Uint64, mask uint64, value bool) {
@@ -216,17 +232,17 @@ func setBits(word *atomic.Uint64, mask uint64, value bool) {
 }
 
 // GetLinkState returns whether traffic from one process to another is dropped, and its extra delay.
-func (table *Table) GetLinkState(from, to int) (isCut bool, extraDelay time.Duration) {
-	sender, receiver := &table.processes[from], &table.processes[to]
-	rules := table.header.active.Load()
+func (t *Table) GetLinkState(from, to int) (isCut bool, extraDelay time.Duration) {
+	sender, receiver := &t.processes[from], &t.processes[to]
+	rules := t.header.active.Load()
 	if rules != 0 {
 		forward := sender.sideA.Load() & receiver.sideB.Load()
-		backward := sender.sideB.Load() & receiver.sideA.Load() &^ table.header.oneWay.Load()
+		backward := sender.sideB.Load() & receiver.sideA.Load() &^ t.header.oneWay.Load()
 		rules &= forward | backward
 	}
-	isCut = rules&table.header.cut.Load() != 0 || sender.PoweredOff.Load() || receiver.PoweredOff.Load()
+	isCut = rules&t.header.cut.Load() != 0 || sender.PoweredOff.Load() || receiver.PoweredOff.Load()
 	for ; rules != 0; rules &= rules - 1 {
-		extraDelay += time.Duration(table.header.extraDelays[bits.TrailingZeros64(rules)].Load())
+		extraDelay += time.Duration(t.header.extraDelays[bits.TrailingZeros64(rules)].Load())
 	}
 	return isCut, extraDelay
 }

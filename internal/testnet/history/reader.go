@@ -30,7 +30,8 @@ type Line struct {
 func ReadLines(paths []string, visit func(Line) error) error {
 	for _, root := range paths {
 		err := filepath.WalkDir(root, func(path string, entry fs.DirEntry, err error) error {
-			if err != nil || entry.IsDir() || (path != root && !strings.HasSuffix(strings.TrimSuffix(path, gzipExtension), Extension)) {
+			if err != nil || entry.IsDir() ||
+				(path != root && !strings.HasSuffix(strings.TrimSuffix(path, gzipExtension), Extension)) {
 				return err
 			}
 			return readFile(path, visit)
@@ -103,31 +104,18 @@ func AddHandler[R Record](handlers Handlers, handle func(R) error) {
 	}
 }
 
+// AddConsumer is AddHandler for a function that cannot fail.
+func AddConsumer[R Record](handlers Handlers, consume func(R)) {
+	AddHandler(handlers, func(record R) error {
+		consume(record)
+		return nil
+	})
+}
+
 // Dispatch passes line to its handler. It ignores other types, which the format allows.
 func (handlers Handlers) Dispatch(line Line) error {
 	if handle, found := handlers[line.Type]; found {
 		return handle(line.Text)
 	}
 	return nil
-}
-
-// Merge writes the records in paths to one file, compressed if its name ends in .gz.
-func Merge(paths []string, outputPath string) (err error) {
-	file, err := os.Create(outputPath)
-	if err != nil {
-		return err
-	}
-	defer func() { err = errors.Join(err, file.Close()) }()
-	var output io.Writer = file
-	if strings.HasSuffix(outputPath, gzipExtension) {
-		compressor := gzip.NewWriter(file)
-		defer func() { err = errors.Join(err, compressor.Close()) }()
-		output = compressor
-	}
-	buffered := bufio.NewWriter(output)
-	err = ReadLines(paths, func(line Line) error {
-		_, err := buffered.Write(append(line.Text, '\n'))
-		return err
-	})
-	return errors.Join(err, buffered.Flush())
 }

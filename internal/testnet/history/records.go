@@ -37,15 +37,29 @@ type Run struct {
 	Scenario *scenario.Scenario `json:"scenario"`
 	// Keys has validator n's key at index n-1.
 	Keys []chain.PublicKey `json:"keys"`
-	// MultiHost is set if the run spans machines, which may fail outside the timeline and take their history along.
+	// MultiHost is set if the run spans machines.
 	MultiHost bool `json:"multi_host,omitempty"`
+	// Hosts names the machines whose histories belong to the run. That of a localnet has an empty name.
+	Hosts []string `json:"hosts,omitempty"`
+}
+
+// Launch is written each time that a host starts its processes.
+type Launch struct {
+	Host string `json:"host"`
+	Time Time   `json:"time"`
+}
+
+// Inventory ends a host's history. RecordCounts has the number of Signature and Commit records of each process.
+type Inventory struct {
+	Host         string         `json:"host"`
+	RecordCounts map[string]int `json:"record_counts"`
 }
 
 // Signature is a vote or proposal signature, written before the signer hands it out.
 type Signature struct {
 	PublicKey chain.PublicKey `json:"pub_key"`
 	SignBytes []byte          `json:"sign_bytes"`
-	Signature chain.Signature `json:"signature"`
+	Signature chain.Signature `json:"signature,omitzero"`
 	Signer    string          `json:"signer"`
 	Time      Time            `json:"time"`
 }
@@ -156,6 +170,20 @@ type Status struct {
 	Error         string `json:"error,omitempty"`
 }
 
+// Answer is a node's answer to a state query, if its height differs from that of the answer before.
+type Answer struct {
+	Node   string `json:"node"`
+	Height int64  `json:"height"`
+	Time   Time   `json:"time"`
+}
+
+// Misbehavior counts the messages and blocks that a node has falsified, added or dropped since the last such record.
+type Misbehavior struct {
+	Node     string            `json:"node"`
+	Behavior scenario.Behavior `json:"behavior"`
+	Count    int64             `json:"count"`
+}
+
 // Stake is a validator's standing at the end of the run.
 type Stake struct {
 	PublicKey  chain.PublicKey `json:"pub_key"`
@@ -163,7 +191,7 @@ type Stake struct {
 	Tombstoned bool            `json:"tombstoned"`
 }
 
-// Usage is what one host's nodes and signers consumed between From and To. It ends that host's history.
+// Usage is what one host's nodes and signers consumed between From and To.
 type Usage struct {
 	Host             string  `json:"host,omitempty"`
 	From             Time    `json:"from"`
@@ -176,8 +204,12 @@ type Usage struct {
 	HostCPUShare     float64 `json:"host_cpu_share"`
 }
 
-// Traffic is what one node wrote to its peers' sockets during the run.
+// GetMidpoint returns the time that decides to which windows the usage belongs.
+func (u Usage) GetMidpoint() Time { return u.From + (u.To-u.From)/2 }
+
+// Traffic is what one node wrote to its peers' sockets in the interval of the Usage whose midpoint is Time.
 type Traffic struct {
+	Time         Time    `json:"time"`
 	Node         string  `json:"node"`
 	MessageCount float64 `json:"message_count"`
 	ByteCount    float64 `json:"byte_count"`
@@ -198,3 +230,7 @@ func (Status) GetType() string      { return "status" }
 func (Stake) GetType() string       { return "stake" }
 func (Usage) GetType() string       { return "usage" }
 func (Traffic) GetType() string     { return "traffic" }
+func (Launch) GetType() string      { return "launch" }
+func (Inventory) GetType() string   { return "inventory" }
+func (Answer) GetType() string      { return "answer" }
+func (Misbehavior) GetType() string { return "misbehavior" }

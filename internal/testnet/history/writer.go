@@ -33,14 +33,21 @@ func (writer *Writer) Append(records ...Record) error {
 	}
 	var lines []byte
 	for _, record := range records {
-		object, err := json.Marshal(record)
-		if err != nil {
-			return fmt.Errorf("encode %s record: %w", record.GetType(), err)
+		var err error
+		if lines, err = appendLine(lines, record); err != nil {
+			return err
 		}
-		lines = append(append(append(lines, `{"type":"`...), record.GetType()...), `",`...)
-		lines = append(append(lines, object[1:]...), '\n')
 	}
 	return writer.write(lines)
+}
+
+func appendLine(lines []byte, record Record) ([]byte, error) {
+	object, err := json.Marshal(record)
+	if err != nil {
+		return nil, fmt.Errorf("encode %s record: %w", record.GetType(), err)
+	}
+	lines = append(append(append(lines, `{"type":"`...), record.GetType()...), `",`...)
+	return append(append(lines, object[1:]...), '\n'), nil
 }
 
 // AppendObject appends a value that encodes its own "type" field.

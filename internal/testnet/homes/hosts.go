@@ -8,6 +8,8 @@ import (
 	"path/filepath"
 	"slices"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/haltsafe/haltsafe/internal/configfile"
 	"github.com/haltsafe/haltsafe/internal/testnet/layout"
 	"github.com/haltsafe/haltsafe/internal/testnet/scenario"
@@ -39,7 +41,8 @@ func validateHosts(hosts []layout.Host) error {
 	names, loadHostCount := map[string]bool{}, 0
 	for index, host := range hosts {
 		if host.Name == "" || host.Site == "" || names[host.Name] {
-			return fmt.Errorf("hosts[%d] has name %q and site %q, expected a unique name and a site", index, host.Name, host.Site)
+			return fmt.Errorf("hosts[%d] has name %q and site %q, expected a unique name and a site", index, host.Name,
+				host.Site)
 		}
 		names[host.Name] = true
 		for _, kind := range host.Runs {
@@ -72,7 +75,9 @@ func validateMultiHost(definition *scenario.Scenario) error {
 }
 
 // GenerateForHosts spreads a scenario's network over options.Hosts, and generates it in a new or empty directory.
-func GenerateForHosts(ctx context.Context, definition *scenario.Scenario, options Options) (manifest *layout.Manifest, err error) {
+func GenerateForHosts(
+	ctx context.Context, definition *scenario.Scenario, options Options,
+) (manifest *layout.Manifest, err error) {
 	if err := validateMultiHost(definition); err != nil {
 		return nil, err
 	}
@@ -96,5 +101,6 @@ func GenerateForHosts(ctx context.Context, definition *scenario.Scenario, option
 	}
 	options.Directory = layout.Directory(path)
 	manifest, _, err = Generate(ctx, options)
+	unix.Sync() // The files must survive a real power loss.
 	return manifest, err
 }

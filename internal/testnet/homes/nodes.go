@@ -36,9 +36,14 @@ func (generator *generator) deriveNodeKey(process *layout.Process) p2p.Key {
 func (generator *generator) writeNode(process *layout.Process, key p2p.Key, seeds []string) error {
 	config := node.DefaultConfig()
 	config.Moniker, config.Standby = process.Name, process.Role == layout.RoleStandby
-	config.P2P.Listen, config.P2P.Advertise, config.P2P.Seeds = layout.FormatListenAddress(process.Address, generator.ListenIP), process.Address, seeds
+	config.P2P.Listen, config.P2P.Advertise, config.P2P.Seeds = layout.FormatListenAddress(process.Address,
+		generator.ListenIP), process.Address, seeds
 	config.RPC.Listen = layout.FormatListenAddress(process.HTTPAddress, generator.ListenIP)
 	config.Storage.RetainBlocks = retainedBlockCount
+	if storage := generator.Layout.Scenario.Storage; storage != nil {
+		config.Storage.RetainBlocks = storage.RetainBlocks
+		config.Storage.CheckpointInterval = storage.CheckpointInterval
+	}
 	if generator.EditNode != nil {
 		generator.EditNode(process, &config)
 	}

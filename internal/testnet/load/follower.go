@@ -31,31 +31,31 @@ type follower struct {
 }
 
 // switchEndpoint returns false if ctx has ended.
-func (follower *follower) switchEndpoint(ctx context.Context) bool {
-	follower.endpoint = rand.IntN(len(follower.runner.clients))
+func (f *follower) switchEndpoint(ctx context.Context) bool {
+	f.endpoint = rand.IntN(len(f.runner.clients))
 	return platform.Sleep(ctx, failoverDelay)
 }
 
-func (follower *follower) findStartHeight(ctx context.Context) bool {
+func (f *follower) findStartHeight(ctx context.Context) bool {
 	for {
 		var isRunning bool
-		if follower.height, isRunning = follower.runner.probeEndpoint(ctx, follower.endpoint); isRunning {
+		if f.height, isRunning = f.runner.probeEndpoint(ctx, f.endpoint); isRunning {
 			return true
 		}
-		if !follower.switchEndpoint(ctx) {
+		if !f.switchEndpoint(ctx) {
 			return false
 		}
 	}
 }
 
-func (follower *follower) followBlocks(ctx context.Context) {
+func (f *follower) followBlocks(ctx context.Context) {
 	for {
-		succeeded, isRead := follower.readNextBlock(ctx)
+		succeeded, isRead := f.readNextBlock(ctx)
 		if !isRead {
 			return
 		}
 		select {
-		case follower.runner.committed <- succeeded:
+		case f.runner.committed <- succeeded:
 		case <-ctx.Done():
 			return
 		}
@@ -63,20 +63,20 @@ func (follower *follower) followBlocks(ctx context.Context) {
 }
 
 // readNextBlock records the next block. It returns false only if ctx has ended.
-func (follower *follower) readNextBlock(ctx context.Context) (succeeded []TransactionID, isRead bool) {
+func (f *follower) readNextBlock(ctx context.Context) (succeeded []TransactionID, isRead bool) {
 	for {
 		requestCtx, cancel := context.WithTimeout(ctx, blockTimeout)
-		block, err := follower.runner.clients[follower.endpoint].GetCompactBlock(requestCtx, follower.height+1, true)
+		block, err := f.runner.clients[f.endpoint].GetCompactBlock(requestCtx, f.height+1, true)
 		cancel()
 		if err != nil {
-			if !follower.switchEndpoint(ctx) {
+			if !f.switchEndpoint(ctx) {
 				return nil, false
 			}
 			continue
 		}
-		follower.height++
+		f.height++
 		record := Record{
-			Type: RecordBlock, Endpoint: follower.runner.config.Endpoints[follower.endpoint], Height: follower.height,
+			Type: RecordBlock, Endpoint: f.runner.config.Endpoints[f.endpoint], Height: f.height,
 			BlockHash: fmt.Sprintf("%X", block.Hash), ObservedNs: time.Now().UnixNano(),
 		}
 		isFailed := make(map[int]bool, len(block.Failures))
@@ -90,57 +90,62 @@ func (follower *follower) readNextBlock(ctx context.Context) (succeeded []Transa
 				record.Succeeded = append(record.Succeeded, TransactionID(hash))
 			}
 		}
-		follower.runner.emitRecord(record)
+		f.runner.emitRecord(record)
 		return record.Succeeded, true
 	}
 }
 
 // auditBalances records all balances from a few nodes that have reached the
 // last block read, then the blocks up to the heights of their answers.
-func (follower *follower) auditBalances(ctx context.Context) {
+func (f *follower) auditBalances(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, auditTimeout)
 	defer cancel()
 	// The node that reported the last block comes first: during a halt it may be the only one that has it.
-	endpoints := slices.DeleteFunc(rand.Perm(len(follower.runner.clients)), func(endpoint int) bool { return endpoint == follower.endpoint })
-	auditedCount, lastHeight, startedAt := 0, follower.height, time.Now()
-	for _, endpoint := range slices.Insert(endpoints, 0, follower.endpoint) {
+	endpoints := slices.DeleteFunc(rand.Perm(len(f.runner.clients)),
+		func(endpoint int) bool { return endpoint == f.endpoint })
+	auditedCount, lastHeight, startedAt := 0, f.height, time.Now()
+	for _, endpoint := range slices.Insert(endpoints, 0, f.endpoint) {
 		if auditedCount == auditedNodeCount || auditedCount > 0 && time.Since(startedAt) > maxAuditQueryDelay {
 			break
 		}
-		records, err := follower.queryBalances(ctx, endpoint)
+		records, err := f.queryBalances(ctx, endpoint)
 		if err != nil {
-			follower.runner.config.Logger.Debug("skipping node in the balance audit", "endpoint", follower.runner.config.Endpoints[endpoint], "error", err)
+			f.runner.config.Logger.Debug("skipping node in the balance audit", "endpoint", f.runner.config.Endpoints[endpoint],
+				"error", err)
 			continue
 		}
 		auditedCount++
 		for _, record := range records {
-			follower.runner.emitRecord(record)
+			f.runner.emitRecord(record)
 			if record.Height > lastHeight {
-				lastHeight, follower.endpoint = record.Height, endpoint
+				lastHeight, f.endpoint = record.Height, endpoint
 			}
 		}
 	}
-	for isRead := true; isRead && follower.height < lastHeight; {
-		_, isRead = follower.readNextBlock(ctx)
+	for isRead := true; isRead && f.height < lastHeight; {
+		_, isRead = f.readNextBlock(ctx)
 	}
 }
 
-func (follower *follower) queryBalances(ctx context.Context, endpoint int) (records []Record, err error) {
-	config := &follower.runner.config
+func (f *follower) queryBalances(ctx context.Context, endpoint int) (records []Record, err error) {
+	config := &f.runner.config
 	for first := 0; first < config.Traffic.Accounts; first += app.MaxQueriedAccounts {
 		addresses := config.Accounts.addresses[first:min(first+app.MaxQueriedAccounts, config.Traffic.Accounts)]
 		requestCtx, cancel := context.WithTimeout(ctx, requestTimeout)
-		response, err := follower.runner.clients[endpoint].Query(requestCtx, app.QueryAccounts, concatenateAddresses(addresses))
+		response, err := f.runner.clients[endpoint].Query(requestCtx, app.QueryAccounts, concatenateAddresses(addresses))
 		cancel()
 		switch {
 		case err != nil:
 			return nil, err
 		case response.IsErr():
 			return nil, fmt.Errorf("query %s: %s", app.QueryAccounts, response.Log)
-		case response.Height < follower.height:
-			return nil, fmt.Errorf("node is at height %d, expected at least %d", response.Height, follower.height)
+		case response.Height < f.height:
+			return nil, fmt.Errorf("node is at height %d, expected at least %d", response.Height, f.height)
 		}
-		records = append(records, Record{Type: RecordBalances, Endpoint: config.Endpoints[endpoint], Height: response.Height, FirstAccount: first, Values: response.Value})
+		records = append(records, Record{
+			Type: RecordBalances, Endpoint: config.Endpoints[endpoint], Height: response.Height, FirstAccount: first,
+			Values: response.Value,
+		})
 	}
 	return records, nil
 }

@@ -52,11 +52,13 @@ type generator struct {
 func newGenerator(config *Config) *generator {
 	traffic := &config.Traffic
 	return &generator{
-		config:           config,
-		domain:           transaction.NewDomain(config.ChainID),
-		wrongDomain:      transaction.NewDomain(config.ChainID + "-other"),
-		random:           rand.New(rand.NewPCG(uint64(config.Seed), 0)),
-		zipfWeights:      accumulateWeights(traffic.Accounts, func(rank int) float64 { return math.Pow(float64(rank+1), -traffic.Zipf) }),
+		config:      config,
+		domain:      transaction.NewDomain(config.ChainID),
+		wrongDomain: transaction.NewDomain(config.ChainID + "-other"),
+		random:      rand.New(rand.NewPCG(uint64(config.Seed), 0)),
+		zipfWeights: accumulateWeights(traffic.Accounts, func(rank int) float64 {
+			return math.Pow(float64(rank+1), -traffic.Zipf)
+		}),
 		sizeWeights:      accumulateWeights(len(traffic.Bytes), func(index int) float64 { return traffic.Bytes[index][1] }),
 		nextNonces:       make([]uint64, traffic.Accounts),
 		duplicatesByTick: map[int64][]arrival{},
@@ -73,13 +75,13 @@ func accumulateWeights(count int, getWeight func(int) float64) []float64 {
 }
 
 // getNextOffset returns the time of the next tick, from time 0.
-func (generator *generator) getNextOffset() time.Duration {
-	return time.Duration(generator.tick) * tickInterval
+func (g *generator) getNextOffset() time.Duration {
+	return time.Duration(g.tick) * tickInterval
 }
 
-func (generator *generator) getRate(offset time.Duration) float64 {
-	rate := generator.config.Traffic.PerSecond
-	for _, burst := range generator.config.Traffic.Bursts {
+func (g *generator) getRate(offset time.Duration) float64 {
+	rate := g.config.Traffic.PerSecond
+	for _, burst := range g.config.Traffic.Bursts {
 		if offset >= burst.At.Duration() && offset < (burst.At+burst.For).Duration() {
 			rate = burst.PerSecond
 		}
@@ -90,66 +92,66 @@ func (generator *generator) getRate(offset time.Duration) float64 {
 // generateTick returns the new transactions of the next tick, and the earlier
 // ones that are due again. Arrival times are the scheduled ones, so a late
 // generator shows as latency.
-func (generator *generator) generateTick(start time.Time) (arrivals, duplicates []arrival) {
-	traffic, offset := &generator.config.Traffic, generator.getNextOffset()
-	expectedCount := generator.getRate(offset) * tickInterval.Seconds()
+func (g *generator) generateTick(start time.Time) (arrivals, duplicates []arrival) {
+	traffic, offset := &g.config.Traffic, g.getNextOffset()
+	expectedCount := g.getRate(offset) * tickInterval.Seconds()
 	arrivalNs := start.Add(offset).UnixNano()
-	for generator.validCredit += expectedCount; generator.validCredit >= 1; generator.validCredit-- {
-		created := generator.createTransfer(arrivalNs, "")
+	for g.validCredit += expectedCount; g.validCredit >= 1; g.validCredit-- {
+		created := g.createTransfer(arrivalNs, "")
 		arrivals = append(arrivals, created)
-		for generator.duplicateCredit += traffic.Duplicate; generator.duplicateCredit >= 1; generator.duplicateCredit-- {
-			dueTick := generator.tick + generator.random.Int64N(int64(maxDuplicateDelay/tickInterval)+1)
-			generator.duplicatesByTick[dueTick] = append(generator.duplicatesByTick[dueTick], created)
+		for g.duplicateCredit += traffic.Duplicate; g.duplicateCredit >= 1; g.duplicateCredit-- {
+			dueTick := g.tick + g.random.Int64N(int64(maxDuplicateDelay/tickInterval)+1)
+			g.duplicatesByTick[dueTick] = append(g.duplicatesByTick[dueTick], created)
 		}
 	}
-	for generator.invalidCredit += expectedCount * traffic.Invalid; generator.invalidCredit >= 1; generator.invalidCredit-- {
-		arrivals = append(arrivals, generator.createTransfer(arrivalNs, defects[generator.invalidCount%len(defects)]))
-		generator.invalidCount++
+	for g.invalidCredit += expectedCount * traffic.Invalid; g.invalidCredit >= 1; g.invalidCredit-- {
+		arrivals = append(arrivals, g.createTransfer(arrivalNs, defects[g.invalidCount%len(defects)]))
+		g.invalidCount++
 	}
-	duplicates = generator.duplicatesByTick[generator.tick]
-	delete(generator.duplicatesByTick, generator.tick)
-	generator.tick++
+	duplicates = g.duplicatesByTick[g.tick]
+	delete(g.duplicatesByTick, g.tick)
+	g.tick++
 	return arrivals, duplicates
 }
 
-func (generator *generator) drawWeighted(weights []float64) int {
-	return sort.SearchFloat64s(weights, generator.random.Float64()*weights[len(weights)-1])
+func (g *generator) drawWeighted(weights []float64) int {
+	return sort.SearchFloat64s(weights, g.random.Float64()*weights[len(weights)-1])
 }
 
-func (generator *generator) drawAccount() int {
-	if hot := generator.config.Traffic.Hot; hot.Accounts > 0 && generator.random.Float64() < hot.Share {
-		return generator.random.IntN(hot.Accounts)
+func (g *generator) drawAccount() int {
+	if hot := g.config.Traffic.Hot; hot.Accounts > 0 && g.random.Float64() < hot.Share {
+		return g.random.IntN(hot.Accounts)
 	}
-	return generator.drawWeighted(generator.zipfWeights)
+	return g.drawWeighted(g.zipfWeights)
 }
 
-func (generator *generator) drawMemo() []byte {
+func (g *generator) drawMemo() []byte {
 	size := defaultSize
-	if len(generator.sizeWeights) > 0 {
-		size = int(generator.config.Traffic.Bytes[generator.drawWeighted(generator.sizeWeights)][0])
+	if len(g.sizeWeights) > 0 {
+		size = int(g.config.Traffic.Bytes[g.drawWeighted(g.sizeWeights)][0])
 	}
 	return memoPadding[:min(max(0, size-transaction.TransferSize), len(memoPadding))]
 }
 
 // createTransfer draws a transfer. An invalid one carries the sender's next
 // nonce without using it up, so its defect is its only fault.
-func (generator *generator) createTransfer(arrivalNs int64, defect Defect) (created arrival) {
+func (g *generator) createTransfer(arrivalNs int64, defect Defect) (created arrival) {
 	created.Transfer = Transfer{
-		ArrivalNs: arrivalNs, Sender: generator.drawAccount(), Recipient: generator.drawAccount(), Defect: defect,
-		Amount: 1 + generator.random.Uint64N(maxAmount), Fee: 1 + generator.random.Uint64N(maxFee),
+		ArrivalNs: arrivalNs, Sender: g.drawAccount(), Recipient: g.drawAccount(), Defect: defect,
+		Amount: 1 + g.random.Uint64N(maxAmount), Fee: 1 + g.random.Uint64N(maxFee),
 	}
-	memo, truncatedShare := generator.drawMemo(), generator.random.Float64()
-	created.Nonce = generator.nextNonces[created.Sender]
-	domain := generator.domain
+	memo, truncatedShare := g.drawMemo(), g.random.Float64()
+	created.Nonce = g.nextNonces[created.Sender]
+	domain := g.domain
 	switch defect {
 	case "":
-		generator.nextNonces[created.Sender]++
+		g.nextNonces[created.Sender]++
 	case DefectOverdraft:
 		created.Amount += app.MaxSupply / 2
 	case DefectWrongChain:
-		domain = generator.wrongDomain
+		domain = g.wrongDomain
 	}
-	accounts := generator.config.Accounts
+	accounts := g.config.Accounts
 	unsigned := transaction.Transaction{
 		Kind: transaction.KindTransfer, Nonce: created.Nonce, Fee: created.Fee,
 		Target: accounts.addresses[created.Recipient], Amount: created.Amount, Memo: memo,

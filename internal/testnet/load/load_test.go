@@ -40,7 +40,9 @@ func startApplication(t *testing.T, config *Config) *app.Application {
 	require.NoError(t, err)
 	genesis, err := json.Marshal(config.Accounts.NewGenesisState())
 	require.NoError(t, err)
-	_, err = application.InitChain(t.Context(), &abcitypes.RequestInitChain{ChainId: config.ChainID, AppStateBytes: genesis})
+	_, err = application.InitChain(t.Context(), &abcitypes.RequestInitChain{
+		ChainId: config.ChainID, AppStateBytes: genesis,
+	})
 	require.NoError(t, err)
 	return application
 }
@@ -113,7 +115,7 @@ func TestUncommittedTransferCountsWithItsAgeAtTheEnd(t *testing.T) {
 		{Type: RecordTransfers, Transfers: []Transfer{{ArrivalNs: 2e9}, {ID: TransactionID{1}, Defect: DefectOverdraft}}},
 		{Type: RecordSummary, ObservedNs: 9e9},
 	})
-	require.Equal(t, []time.Duration{7 * time.Second}, report.Latencies)
+	require.Equal(t, []Outcome{{ArrivalNs: 2e9, Latency: 7 * time.Second}}, report.Outcomes)
 }
 
 func TestRetryAndResubmitInOrder(t *testing.T) {
@@ -171,7 +173,9 @@ func (chain *fakeChain) commitBlock(transactions [][]byte) (codes []uint32) {
 		}
 	}
 	block := rpcclient.CompactBlock{Height: int64(len(chain.blocks) + 1)}
-	response, err := chain.application.FinalizeBlock(context.Background(), &abcitypes.RequestFinalizeBlock{Height: block.Height, Txs: included})
+	response, err := chain.application.FinalizeBlock(context.Background(), &abcitypes.RequestFinalizeBlock{
+		Height: block.Height, Txs: included,
+	})
 	assert.NoError(chain.t, err)
 	for index, result := range response.TxResults {
 		hash := sha256.Sum256(included[index])
@@ -205,7 +209,9 @@ func (chain *fakeChain) ServeHTTP(writer http.ResponseWriter, request *http.Requ
 	case "broadcast_tx_batch":
 		result = rpcclient.BatchResult{Codes: chain.commitBlock(call.Params.Txs)}
 	case "abci_query":
-		response, _ := chain.application.Query(request.Context(), &abcitypes.RequestQuery{Path: call.Params.Path, Data: call.Params.Data})
+		response, _ := chain.application.Query(request.Context(), &abcitypes.RequestQuery{
+			Path: call.Params.Path, Data: call.Params.Data,
+		})
 		result = coretypes.ResultABCIQuery{Response: *response}
 	case "compact_block":
 		if call.Params.Height > len(chain.blocks) {
@@ -219,7 +225,8 @@ func (chain *fakeChain) ServeHTTP(writer http.ResponseWriter, request *http.Requ
 // recordRun returns the history, after a JSON round trip, of a run in which one of three nodes is down.
 func recordRun(t *testing.T) (records []Record) {
 	config := newTestConfig()
-	server, stopped := httptest.NewServer(&fakeChain{t: t, application: startApplication(t, &config)}), httptest.NewServer(http.NotFoundHandler())
+	server, stopped := httptest.NewServer(&fakeChain{t: t, application: startApplication(t, &config)}),
+		httptest.NewServer(http.NotFoundHandler())
 	defer server.Close()
 	defer stopped.Close()
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
@@ -252,8 +259,8 @@ func TestCheckerPassesARunAndFindsPlantedFaults(t *testing.T) {
 	report := checkRecords(records)
 	require.Empty(t, report.Failures)
 	require.Greater(t, report.Committed, 300)
-	require.Len(t, report.Latencies, report.Submitted)
-	require.Positive(t, report.Unanswered)
+	require.GreaterOrEqual(t, len(report.Outcomes), report.Committed)
+	require.True(t, slices.ContainsFunc(records, func(record Record) bool { return record.Counts.Unanswered > 0 }))
 
 	findRecord := func(match func(Record) bool) int {
 		index := slices.IndexFunc(records, match)
@@ -262,15 +269,23 @@ func TestCheckerPassesARunAndFindsPlantedFaults(t *testing.T) {
 	}
 	block := findRecord(func(record Record) bool { return len(record.Succeeded) > 0 && len(record.Failed) > 0 })
 	balances := findRecord(func(record Record) bool { return record.Type == RecordBalances })
-	invalid := records[findRecord(func(record Record) bool { return slices.ContainsFunc(record.Transfers, isInvalid) })].Transfers
+	invalid := records[findRecord(func(record Record) bool {
+		return slices.ContainsFunc(record.Transfers,
+			isInvalid)
+	})].Transfers
 	for expected, plant := range map[string]func([]Record) []Record{
 		"applied twice": func(planted []Record) []Record {
 			planted[block].Succeeded = slices.Repeat(planted[block].Succeeded, 2)
 			return planted
 		},
 		"invalid transfer": func(planted []Record) []Record {
-			planted[block].Succeeded = append(slices.Clone(planted[block].Succeeded), invalid[slices.IndexFunc(invalid, isInvalid)].ID)
+			planted[block].Succeeded = append(slices.Clone(planted[block].Succeeded),
+				invalid[slices.IndexFunc(invalid, isInvalid)].ID)
 			return planted
+		},
+		"had reported code 5": func(planted []Record) []Record {
+			applied := planted[block]
+			return append(planted, Record{Type: RecordRejection, Height: applied.Height - 1, Failed: applied.Succeeded, Code: 5})
 		},
 		"was lost": func(planted []Record) []Record {
 			// The node's state lacks the last transfer of account 0.
@@ -296,7 +311,7 @@ func FuzzChecker(f *testing.F) {
 		var records []Record
 		if json.Unmarshal(encoded, &records) == nil {
 			report := checkRecords(records)
-			require.LessOrEqual(t, report.Committed, report.Submitted)
+			require.LessOrEqual(t, report.Committed, len(report.Outcomes))
 		}
 	})
 }

@@ -14,6 +14,8 @@ const (
 	RecordTransfers = recordPrefix + "transfers"
 	RecordBlock     = recordPrefix + "block"
 	RecordBalances  = recordPrefix + "balances"
+	RecordRejection = recordPrefix + "rejection"
+	RecordCounts    = recordPrefix + "counts"
 	RecordSummary   = recordPrefix + "summary"
 )
 
@@ -31,11 +33,11 @@ type Record struct {
 	// RecordTransfers: every distinct transaction, before its first submission.
 	Transfers []Transfer `json:"transfers,omitempty"`
 
-	// RecordBlock and RecordBalances: the node that answered, and the height of its answer.
+	// RecordBlock, RecordBalances and RecordRejection: the node that answered, and the height of its answer.
 	Endpoint string `json:"endpoint,omitempty"`
 	Height   int64  `json:"height,omitempty"`
 
-	// RecordBlock: when it was read. RecordSummary: when the load ended.
+	// RecordBlock: when it was read. RecordCounts: when counting began. RecordSummary: when the load ended.
 	ObservedNs int64 `json:"observed_ns,omitempty"`
 
 	// RecordBlock.
@@ -47,8 +49,12 @@ type Record struct {
 	FirstAccount int    `json:"first_account,omitempty"`
 	Values       []byte `json:"values,omitempty"`
 
-	// RecordSummary.
-	Counts *Counts `json:"counts,omitempty"`
+	// RecordRejection: the RPC method that reported the transfers in Failed as failed for good, and its code.
+	Method string `json:"method,omitempty"`
+	Code   uint32 `json:"code,omitempty"`
+
+	// RecordCounts.
+	Counts Counts `json:"counts,omitzero"`
 }
 
 // Counts are the submissions that did not simply succeed.

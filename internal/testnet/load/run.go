@@ -83,8 +83,8 @@ func Run(ctx context.Context, config Config) error {
 		return nil
 	}
 	runner.tasks.Go(func() { follower.followBlocks(ctx) })
-	counts := runner.sendTraffic(ctx, start)
-	runner.emitRecord(Record{Type: RecordSummary, Counts: &counts, ObservedNs: time.Now().UnixNano()})
+	runner.sendTraffic(ctx, start)
+	runner.emitRecord(Record{Type: RecordSummary, ObservedNs: time.Now().UnixNano()})
 	runner.tasks.Wait()
 	if config.Record != nil {
 		follower.auditBalances(context.WithoutCancel(ctx))
@@ -92,58 +92,62 @@ func Run(ctx context.Context, config Config) error {
 	return nil
 }
 
-func (runner *runner) emitRecord(record Record) {
-	if runner.config.Record != nil {
-		runner.recordMutex.Lock()
-		defer runner.recordMutex.Unlock()
-		runner.config.Record(record)
+func (r *runner) emitRecord(record Record) {
+	if r.config.Record != nil {
+		r.recordMutex.Lock()
+		defer r.recordMutex.Unlock()
+		r.config.Record(record)
 	}
 }
 
-func (runner *runner) sendTraffic(ctx context.Context, start time.Time) Counts {
-	generator := newGenerator(&runner.config)
-	dispatcher := newDispatcher(runner.config.Seed, runner.config.Traffic.Accounts, len(runner.clients))
+func (r *runner) sendTraffic(ctx context.Context, start time.Time) {
+	generator := newGenerator(&r.config)
+	dispatcher := newDispatcher(r.config.Seed, r.config.Traffic.Accounts, len(r.clients))
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	lastScanAt := start
 	for {
 		select {
 		case <-ctx.Done():
-			return dispatcher.counts
-		case ids := <-runner.committed:
+			return
+		case ids := <-r.committed:
 			for _, id := range ids {
 				dispatcher.markCommitted(id)
 			}
-		case endpoint := <-runner.recovered:
+		case endpoint := <-r.recovered:
 			dispatcher.markUp(endpoint)
-		case finished := <-runner.responses:
+		case finished := <-r.responses:
 			if ctx.Err() == nil {
 				dispatcher.handleResponse(time.Now(), finished)
-				runner.startRequest(ctx, dispatcher, finished.endpoint)
+				r.startRequest(ctx, dispatcher, finished.endpoint)
 			}
 		case <-timer.C:
 			now := time.Now()
-			runner.generateArrivals(generator, dispatcher, start, now)
+			r.generateArrivals(generator, dispatcher, start, now)
 			if now.Sub(lastScanAt) >= overdueScanInterval {
 				dispatcher.resubmitOverdue(now)
+				if dispatcher.counts != (Counts{}) {
+					r.emitRecord(Record{Type: RecordCounts, Counts: dispatcher.counts, ObservedNs: lastScanAt.UnixNano()})
+				}
+				dispatcher.counts = Counts{}
 				lastScanAt = now
 			}
-			for endpoint := range runner.clients {
-				runner.startRequest(ctx, dispatcher, endpoint)
+			for endpoint := range r.clients {
+				r.startRequest(ctx, dispatcher, endpoint)
 			}
 			timer.Reset(generator.getNextOffset() - time.Since(start))
 		}
 	}
 }
 
-func (runner *runner) startRequest(ctx context.Context, dispatcher *dispatcher, endpoint int) {
+func (r *runner) startRequest(ctx context.Context, dispatcher *dispatcher, endpoint int) {
 	if due := dispatcher.takeRequest(endpoint); due != nil {
-		runner.tasks.Go(func() { runner.sendRequest(ctx, due) })
+		r.tasks.Go(func() { r.sendRequest(ctx, due) })
 	}
 }
 
 // generateArrivals catches up with the schedule, by at most a second a call so that sending continues.
-func (runner *runner) generateArrivals(generator *generator, dispatcher *dispatcher, start, now time.Time) {
+func (r *runner) generateArrivals(generator *generator, dispatcher *dispatcher, start, now time.Time) {
 	var transfers []Transfer
 	for end := min(now.Sub(start), generator.getNextOffset()+time.Second); generator.getNextOffset() <= end; {
 		arrivals, duplicates := generator.generateTick(start)
@@ -156,37 +160,37 @@ func (runner *runner) generateArrivals(generator *generator, dispatcher *dispatc
 		}
 	}
 	if len(transfers) > 0 {
-		runner.emitRecord(Record{Type: RecordTransfers, Transfers: transfers})
+		r.emitRecord(Record{Type: RecordTransfers, Transfers: transfers})
 	}
 }
 
 // sendRequest performs one request. If that fails, it reports when the node is running again.
-func (runner *runner) sendRequest(ctx context.Context, due *request) {
+func (r *runner) sendRequest(ctx context.Context, due *request) {
 	transactions := make([][]byte, len(due.submissions))
 	for index, queued := range due.submissions {
 		transactions[index] = queued.encoded
 	}
 	requestCtx, cancel := context.WithTimeout(ctx, requestTimeout)
-	due.codes, due.err = runner.clients[due.endpoint].BroadcastBatch(requestCtx, transactions)
+	due.codes, due.err = r.clients[due.endpoint].BroadcastBatch(requestCtx, transactions)
 	cancel()
-	runner.responses <- due
+	r.responses <- due
 	if due.err == nil {
 		return
 	}
-	runner.config.Logger.Debug("load request failed", "endpoint", runner.config.Endpoints[due.endpoint], "error", due.err)
+	r.config.Logger.Debug("load request failed", "endpoint", r.config.Endpoints[due.endpoint], "error", due.err)
 	for platform.Sleep(ctx, probeInterval) {
-		if _, isRunning := runner.probeEndpoint(ctx, due.endpoint); isRunning {
-			runner.recovered <- due.endpoint
+		if _, isRunning := r.probeEndpoint(ctx, due.endpoint); isRunning {
+			r.recovered <- due.endpoint
 			return
 		}
 	}
 }
 
 // probeEndpoint returns a node's height, and whether it answers and has caught up.
-func (runner *runner) probeEndpoint(ctx context.Context, endpoint int) (height int64, isRunning bool) {
+func (r *runner) probeEndpoint(ctx context.Context, endpoint int) (height int64, isRunning bool) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	status, err := runner.clients[endpoint].GetStatus(ctx)
+	status, err := r.clients[endpoint].GetStatus(ctx)
 	if err != nil {
 		return 0, false
 	}

@@ -50,7 +50,8 @@ func (network *Network) startEvent(ctx context.Context, event scenario.Event) (e
 		return network.cutPower(members)
 	case scenario.Pause:
 		return applyToMembers(members,
-			ignoreResult(func(member *Member) { member.Supervised.Pause() }), ignoreResult(func(member *Member) { member.Supervised.Resume() }))
+			ignoreResult(func(member *Member) { member.Supervised.Pause() }),
+			ignoreResult(func(member *Member) { member.Supervised.Resume() }))
 	case scenario.Cut, scenario.Delay:
 		return network.addLinkRule(event)
 	case scenario.Throttle:
@@ -76,6 +77,10 @@ func (network *Network) startEvent(ctx context.Context, event scenario.Event) (e
 		return applyToMembers(members,
 			ignoreResult(func(member *Member) { member.Conditions.EquivocationCount.Add(1) }),
 			ignoreResult(func(member *Member) { member.Conditions.EquivocationCount.Add(-1) }))
+	case scenario.Misbehave:
+		return applyToMembers(members,
+			ignoreResult(func(member *Member) { member.Conditions.GetMisbehavior(event.Behavior).EventCount.Add(1) }),
+			ignoreResult(func(member *Member) { member.Conditions.GetMisbehavior(event.Behavior).EventCount.Add(-1) }))
 	case scenario.Migrate:
 		return network.startMigration(ctx, event)
 	case scenario.RepeatImport:
@@ -141,7 +146,9 @@ func (network *Network) addLinkRule(event scenario.Event) (endFunc, error) {
 	if err := errors.Join(errA, errB); err != nil {
 		return nil, err
 	}
-	rule := conditions.LinkRule{A: listIndexes(sideA), B: listIndexes(sideB), Cut: event.Do == scenario.Cut, OneWay: event.OneWay}
+	rule := conditions.LinkRule{
+		A: listIndexes(sideA), B: listIndexes(sideB), Cut: event.Do == scenario.Cut, OneWay: event.OneWay,
+	}
 	if event.Do == scenario.Delay {
 		if rule.ExtraDelay = event.ExtraRoundTrip.Duration(); !event.OneWay {
 			rule.ExtraDelay /= 2

@@ -63,6 +63,7 @@ func (network *Network) launch() (err error) {
 			return err
 		}
 		network.cleanups = append(network.cleanups, network.writer.Close)
+		network.Record(history.Launch{Host: network.options.Host, Time: history.GetCurrentTime()})
 	}
 	tracksWrites, err := network.listWriteTrackers()
 	if err != nil {
@@ -109,13 +110,16 @@ func (network *Network) newMember(process *layout.Process, tracksWrites bool) (*
 		Name: process.Name, Index: process.Index, Directory: directory, HistoryDirectory: network.options.HistoryDirectory,
 		RecordsBlocks: network.Manifest.RecordsBlocks(process.Host), TracksWrites: tracksWrites,
 	}.FormatArguments()
-	if err = errors.Join(err, os.MkdirAll(directory.GetUndoPath(process), 0o700), os.MkdirAll(directory.Join("logs"), 0o700)); err != nil {
+	if err = errors.Join(err, os.MkdirAll(directory.GetUndoPath(process), 0o700),
+		os.MkdirAll(directory.Join("logs"), 0o700)); err != nil {
 		return nil, err
 	}
 	if network.options.LogLevel != "" {
 		arguments = append(arguments, "--log-level", network.options.LogLevel)
 	}
-	member := &Member{Process: process, Home: directory.GetHome(process), Conditions: network.Table.GetProcess(process.Index)}
+	member := &Member{
+		Process: process, Home: directory.GetHome(process), Conditions: network.Table.GetProcess(process.Index),
+	}
 	if model := network.Manifest.Scenario.Network; model != nil && model.NodeRate != nil {
 		member.defaultRate = *model.NodeRate
 	}
@@ -148,28 +152,42 @@ func findLastError(logPath string) string {
 	}
 	lines := bytes.Split(bytes.TrimSpace(content), []byte("\n"))
 	for _, line := range slices.Backward(lines) {
-		if slices.ContainsFunc([]string{"error: ", "panic: ", "fatal error: "}, func(prefix string) bool { return bytes.HasPrefix(line, []byte(prefix)) }) {
+		if slices.ContainsFunc([]string{"error: ", "panic: ", "fatal error: "}, func(prefix string) bool {
+			return bytes.HasPrefix(line, []byte(prefix))
+		}) {
 			return string(line)
 		}
 	}
 	return string(lines[len(lines)-1])
 }
 
-// Record adds records to the history, if the network keeps one. Stop reports a failure to do so.
+// AppendHistory adds records to the history, if the network keeps one.
+func (network *Network) AppendHistory(records ...history.Record) error {
+	return network.writer.Append(records...)
+}
+
+// Record is AppendHistory for a running network. Stop reports its failure.
 func (network *Network) Record(records ...history.Record) {
-	if err := network.writer.Append(records...); err != nil {
+	if err := network.AppendHistory(records...); err != nil {
 		network.cancel(err)
 	}
 }
 
 // FilterMembers returns this machine's processes for which isIncluded holds.
 func (network *Network) FilterMembers(isIncluded func(*Member) bool) []*Member {
-	return slices.DeleteFunc(slices.Clone(network.members), func(member *Member) bool { return member == nil || !isIncluded(member) })
+	return slices.DeleteFunc(slices.Clone(network.members), func(member *Member) bool {
+		return member == nil || !isIncluded(member)
+	})
 }
 
 // ListMembers returns all of this machine's processes.
 func (network *Network) ListMembers() []*Member {
 	return network.FilterMembers(func(*Member) bool { return true })
+}
+
+// ListOriginalNodes returns this machine's nodes, without clones.
+func (network *Network) ListOriginalNodes() []*Member {
+	return network.FilterMembers(func(member *Member) bool { return member.IsNode() && !member.IsClone() })
 }
 
 // SelectMembers returns this machine's processes that match any of the selectors.

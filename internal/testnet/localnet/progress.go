@@ -33,24 +33,27 @@ func (network *Network) ListRunningNodes() []*Member {
 	return slices.DeleteFunc(network.ListRunningMembers(), func(member *Member) bool { return !member.IsNode() })
 }
 
-// GetRPCURL returns the URL of a running node that is as far as any, or "" if none runs.
-// It prefers the operator's nodes, whose dashboards show the signer cluster.
-func (network *Network) GetRPCURL() string {
-	var best *Member
-	bestScore, recentHeight := int64(-1), network.GetHeight()-2
+// RankRunningNodes returns the running nodes, those that are as far as any first.
+// Among equals it prefers the operator's, whose dashboards show the signer cluster.
+func (network *Network) RankRunningNodes() (nodes []*layout.Process) {
+	scores, recentHeight := map[*layout.Process]int64{}, max(network.GetHeight()-2, 1)
 	for _, member := range network.ListRunningNodes() {
-		score := 2 * max(min(member.Conditions.Height.Load(), recentHeight), 0)
+		nodes = append(nodes, member.Process)
+		scores[member.Process] = 2 * min(member.Conditions.Height.Load(), recentHeight)
 		if member.IsOperatorNode() {
-			score++
-		}
-		if score > bestScore {
-			best, bestScore = member, score
+			scores[member.Process]++
 		}
 	}
-	if best == nil {
-		return ""
+	slices.SortStableFunc(nodes, func(a, b *layout.Process) int { return cmp.Compare(scores[b], scores[a]) })
+	return nodes
+}
+
+// GetRPCURL returns the URL of the first of RankRunningNodes, or "" if none runs.
+func (network *Network) GetRPCURL() string {
+	if nodes := network.RankRunningNodes(); len(nodes) > 0 {
+		return nodes[0].GetURL()
 	}
-	return best.GetURL()
+	return ""
 }
 
 // WaitForHeight returns when some node has decided height.
@@ -84,7 +87,7 @@ func (network *Network) WaitUntilReady(ctx context.Context) error {
 func (network *Network) describeUnready() string {
 	var names []string
 	height := network.GetHeight()
-	for _, member := range network.FilterMembers(func(member *Member) bool { return member.IsNode() && !member.IsClone() }) {
+	for _, member := range network.ListOriginalNodes() {
 		if applied := member.Conditions.Height.Load(); applied < max(height-1, 1) {
 			names = append(names, fmt.Sprintf("%s is at height %d", member.Name, applied))
 		} else if member.Index == member.Validator-1 && member.Conditions.Precommit.Load() == 0 {
@@ -94,7 +97,8 @@ func (network *Network) describeUnready() string {
 	if len(names) == 0 {
 		return ""
 	}
-	return fmt.Sprintf("at height %d, %d nodes are not ready: %s", height, len(names), strings.Join(names[:min(len(names), maxListedNames)], ", "))
+	return fmt.Sprintf("at height %d, %d nodes are not ready: %s", height, len(names),
+		strings.Join(names[:min(len(names), maxListedNames)], ", "))
 }
 
 // waitUntil polls describeObstacle until it returns "".

@@ -3,7 +3,6 @@ package runner
 import (
 	"cmp"
 	"context"
-	"errors"
 	"math/rand/v2"
 	"sync"
 	"time"
@@ -28,28 +27,29 @@ const (
 )
 
 // sampleHaltedWindows records what every running node reports during each halted window.
-func (run *run) sampleHaltedWindows(ctx context.Context) {
+func (r *run) sampleHaltedWindows(ctx context.Context) {
 	var requests sync.WaitGroup
 	defer requests.Wait()
-	for _, window := range run.network.Manifest.Scenario.Expect {
+	for _, window := range r.network.Manifest.Scenario.Expect {
 		if window.Check != scenario.CheckHalted {
 			continue
 		}
 		requests.Go(func() {
-			from, to := run.start.Add(window.From.Duration()), run.start.Add(window.To.Duration())
-			for instant := from.Add(min(time.Second, to.Sub(from)/2)); instant.Before(to); instant = instant.Add(statusInterval) {
+			from, to := r.start.Add(window.From.Duration()), r.start.Add(window.To.Duration())
+			for instant := from.Add(min(time.Second,
+				to.Sub(from)/2)); instant.Before(to); instant = instant.Add(statusInterval) {
 				if sleepUntil(ctx, instant) != nil {
 					return
 				}
-				for _, member := range run.network.ListRunningNodes() {
-					requests.Go(func() { run.recordStatus(ctx, member) })
+				for _, member := range r.network.ListRunningNodes() {
+					requests.Go(func() { r.recordStatus(ctx, member) })
 				}
 			}
 		})
 	}
 }
 
-func (run *run) recordStatus(ctx context.Context, member *localnet.Member) {
+func (r *run) recordStatus(ctx context.Context, member *localnet.Member) {
 	before := member.Supervised.GetStatus()
 	record := history.Status{Node: member.Name, Uptime: before.Uptime, AppliedHeight: member.Conditions.Height.Load()}
 	requestContext, cancel := context.WithTimeout(ctx, requestTimeout)
@@ -58,25 +58,27 @@ func (run *run) recordStatus(ctx context.Context, member *localnet.Member) {
 	defer rpc.Close()
 	status, err := rpc.GetStatus(requestContext)
 	after := member.Supervised.GetStatus()
-	if ctx.Err() != nil || before.State != supervisor.StateRunning || after.Uptime < before.Uptime || after.PID != before.PID {
+	if ctx.Err() != nil || before.State != supervisor.StateRunning || after.Uptime < before.Uptime ||
+		after.PID != before.PID {
 		return // The run ended, or an event stopped or froze the node meanwhile.
 	}
 	if record.Time = history.GetCurrentTime(); err != nil {
 		record.Error = err.Error()
 	} else {
-		record.Height, record.Halted, record.CatchingUp = status.SyncInfo.LatestBlockHeight, status.Liveness.Halted, status.SyncInfo.CatchingUp
+		record.Height, record.Halted, record.CatchingUp = status.SyncInfo.LatestBlockHeight, status.Liveness.Halted,
+			status.SyncInfo.CatchingUp
 	}
-	run.network.Record(record)
+	r.network.Record(record)
 }
 
 // recordStakes records which validators were punished. If no node answers, the checker fails any equivocator.
-func (run *run) recordStakes(ctx context.Context) {
-	validators, err := run.queryValidators(ctx)
+func (r *run) recordStakes(ctx context.Context) {
+	validators, err := r.queryValidators(ctx)
 	if err != nil {
-		run.network.RecordEvent(history.Event{Description: "no node reported the final stakes: " + err.Error()})
+		r.network.RecordEvent(history.Event{Description: "no node reported the final stakes: " + err.Error()})
 		return
 	}
-	manifest, views := run.network.Manifest, map[string]app.ValidatorView{}
+	manifest, views := r.network.Manifest, map[string]app.ValidatorView{}
 	for _, validator := range validators {
 		views[validator.ConsensusAddress.String()] = validator
 	}
@@ -86,14 +88,14 @@ func (run *run) recordStakes(ctx context.Context) {
 			PublicKey: manifest.Keys[index], Tombstoned: view.Tombstoned,
 			Slashed: view.Stake < uint64(power)*app.NewGenesisState().Params.StakePerPower,
 		}
-		run.network.Record(stake)
+		r.network.Record(stake)
 	}
 }
 
 // queryValidators asks a node of this machine, and then a few others: the load's host may have none.
-func (run *run) queryValidators(ctx context.Context) (validators []app.ValidatorView, err error) {
-	nodes := run.network.Manifest.Filter((*layout.Process).IsNode)
-	url := cmp.Or(run.network.GetRPCURL(), nodes[0].GetURL())
+func (r *run) queryValidators(ctx context.Context) (validators []app.ValidatorView, err error) {
+	nodes := r.network.Manifest.Filter((*layout.Process).IsNode)
+	url := cmp.Or(r.network.GetRPCURL(), nodes[0].GetURL())
 	for range stakeQueryAttempts {
 		requestContext, cancel := context.WithTimeout(ctx, requestTimeout)
 		validators, err = client.New(url).GetValidators(requestContext)
@@ -103,41 +105,4 @@ func (run *run) queryValidators(ctx context.Context) (validators []app.Validator
 		url = nodes[rand.IntN(len(nodes))].GetURL()
 	}
 	return validators, err
-}
-
-// measureUsage records what this machine's processes consume until ctx ends.
-func (run *run) measureUsage(ctx context.Context) error {
-	before, hostBefore, errBefore := run.readUsage()
-	<-ctx.Done()
-	usage, host, err := run.readUsage()
-	usage.From = before.To
-	usage.NodeCPUSeconds -= before.NodeCPUSeconds
-	usage.SignerCPUSeconds -= before.SignerCPUSeconds
-	if host.Total > hostBefore.Total {
-		usage.HostCPUShare = (host.Busy - hostBefore.Busy) / (host.Total - hostBefore.Total)
-	}
-	if errors.Is(ctx.Err(), context.DeadlineExceeded) {
-		run.network.Record(usage)
-	}
-	return errors.Join(errBefore, err)
-}
-
-// readUsage returns the totals since the processes first started.
-func (run *run) readUsage() (history.Usage, supervisor.HostCPU, error) {
-	total := history.Usage{Host: run.options.Network.Host, To: history.GetCurrentTime()}
-	for _, member := range run.network.ListMembers() {
-		usage := member.Supervised.GetUsage()
-		if !member.IsNode() {
-			total.SignerCPUSeconds += usage.CPU.Seconds()
-			total.PeakSignerBytes = max(total.PeakSignerBytes, usage.PeakBytes)
-			continue
-		}
-		if !member.IsClone() {
-			total.NodeCount++
-		}
-		total.NodeCPUSeconds += usage.CPU.Seconds()
-		total.PeakNodeBytes = max(total.PeakNodeBytes, usage.PeakBytes)
-	}
-	host, err := supervisor.ReadHostCPU()
-	return total, host, err
 }

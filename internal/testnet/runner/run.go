@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
@@ -33,6 +34,8 @@ type Options struct {
 	Network localnet.Options
 	// HistoryPath, if set, receives the history as one file.
 	HistoryPath string
+	// CompactHistory selects history.MergeCompact for that file.
+	CompactHistory bool
 	// Profile selects the processes whose CPU is profiled from time 0 to the end.
 	Profile []string
 	// Progress receives a line for each event and every few seconds. It may be nil.
@@ -57,7 +60,8 @@ func newRun(options Options, startNetwork func(localnet.Options) (*localnet.Netw
 	// The history is written at the end, when an unusable path would cost the whole run.
 	if options.HistoryPath != "" {
 		if err := unix.Access(filepath.Dir(options.HistoryPath), unix.W_OK); err != nil {
-			return nil, errors.Join(fmt.Errorf("write to the directory of --history %s: %w", options.HistoryPath, err), run.network.Stop())
+			return nil, errors.Join(fmt.Errorf("write to the directory of --history %s: %w", options.HistoryPath, err),
+				run.network.Stop())
 		}
 	}
 	return run, nil
@@ -73,9 +77,11 @@ func RunLocal(ctx context.Context, options Options) (report *checker.Report, err
 	}
 	network := run.network
 	defer func() { err = errors.Join(err, network.Stop()) }()
-	run.progress.printLine("started %d processes in %s after %.1f s", len(network.ListRunningMembers()), network.Directory, time.Since(launchTime).Seconds())
+	run.progress.printLine("started %d processes in %s after %.1f s", len(network.ListRunningMembers()), network.Directory,
+		time.Since(launchTime).Seconds())
 	if err = run.waitForTimeZero(ctx); err == nil {
-		run.progress.printLine("every process can sign after %.1f s; time 0 is height %d", time.Since(launchTime).Seconds(), network.GetHeight())
+		run.progress.printLine("every process can sign after %.1f s; time 0 is height %d", time.Since(launchTime).Seconds(),
+			network.GetHeight())
 		err = run.execute(ctx, true)
 	}
 	if err = errors.Join(err, run.finishHistory()); err != nil {
@@ -96,7 +102,8 @@ func RunHost(ctx context.Context, options Options, start time.Time) (err error) 
 	if err != nil {
 		return err
 	}
-	run.progress.printLine("started %d processes; time 0 is in %.1f s", len(run.network.ListRunningMembers()), time.Until(start).Seconds())
+	run.progress.printLine("started %d processes; time 0 is in %.1f s", len(run.network.ListRunningMembers()),
+		time.Until(start).Seconds())
 	if host.Accepts(layout.RunsLoad) {
 		run.network.PrepareLoad()
 	}
@@ -109,52 +116,57 @@ func RunHost(ctx context.Context, options Options, start time.Time) (err error) 
 	return run.execute(ctx, host.Accepts(layout.RunsLoad))
 }
 
-func (run *run) waitForTimeZero(ctx context.Context) error {
+func (r *run) waitForTimeZero(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()
-	if err := run.network.WaitUntilReady(ctx); err != nil {
+	if err := r.network.WaitUntilReady(ctx); err != nil {
 		return err
 	}
-	if err := run.network.WaitForHeight(ctx, run.network.GetHeight()+1); err != nil {
+	if err := r.network.WaitForHeight(ctx, r.network.GetHeight()+1); err != nil {
 		return err
 	}
-	run.start = time.Now()
-	run.recordRun(history.Time(run.start.UnixNano()), true)
+	r.start = time.Now()
+	r.recordRun(history.Time(r.start.UnixNano()), true)
 	return nil
 }
 
 // recordRun sets time 0. Only the host of the load writes the run record, which lists every key.
-func (run *run) recordRun(start history.Time, runsLoad bool) {
-	manifest := run.network.Manifest
-	run.progress.setStart(run.start)
+func (r *run) recordRun(start history.Time, runsLoad bool) {
+	manifest := r.network.Manifest
+	r.progress.setStart(r.start)
 	if runsLoad {
-		run.network.Record(history.Run{
-			Version: history.Version, Start: start, Scenario: manifest.Scenario, Keys: manifest.Keys, MultiHost: len(manifest.Hosts) > 0,
+		hosts := []string{r.options.Network.Host}
+		for _, process := range manifest.Processes {
+			hosts = append(hosts, process.Host)
+		}
+		r.network.Record(history.Run{
+			Version: history.Version, Start: start, Scenario: manifest.Scenario, Keys: manifest.Keys,
+			MultiHost: len(manifest.Hosts) > 0, Hosts: slices.Compact(slices.Sorted(slices.Values(hosts))),
 		})
 	}
 }
 
 // execute runs from time 0 to the end of the scenario.
-func (run *run) execute(parent context.Context, runsLoad bool) error {
-	profiled, err := run.network.SelectMembers(run.options.Profile)
+func (r *run) execute(parent context.Context, runsLoad bool) error {
+	profiled, err := r.network.SelectMembers(r.options.Profile)
 	if err != nil {
 		return err
 	}
-	ctx, cancel := context.WithDeadline(parent, run.start.Add(run.network.Manifest.Scenario.Duration.Duration()))
+	ctx, cancel := context.WithDeadline(parent, r.start.Add(r.network.Manifest.Scenario.Duration.Duration()))
 	defer cancel()
 	var tasks sync.WaitGroup
 	var loadErr, usageErr error
 	if runsLoad {
-		tasks.Go(func() { loadErr = run.network.RunLoad(ctx) })
+		tasks.Go(func() { loadErr = r.network.RunLoad(ctx) })
 	}
-	tasks.Go(func() { usageErr = run.measureUsage(ctx) })
-	tasks.Go(func() { run.measureTraffic(ctx) })
-	tasks.Go(func() { run.sampleHaltedWindows(ctx) })
-	tasks.Go(func() { run.progress.printHeights(ctx, run.network) })
+	tasks.Go(func() { usageErr = r.measureConsumption(parent) })
+	tasks.Go(func() { r.sampleAnswers(ctx) })
+	tasks.Go(func() { r.sampleHaltedWindows(ctx) })
+	tasks.Go(func() { r.progress.printHeights(ctx, r.network) })
 	for _, member := range profiled {
 		member.Supervised.Signal(child.StartProfileSignal)
 	}
-	run.executeTimeline(ctx)
+	r.executeTimeline(ctx)
 	for _, member := range profiled {
 		member.Supervised.Signal(child.StopProfileSignal)
 	}
@@ -163,10 +175,10 @@ func (run *run) execute(parent context.Context, runsLoad bool) error {
 		time.Sleep(profileWriteTime)
 	}
 	if parent.Err() != nil {
-		return fmt.Errorf("interrupted at %.1f s", time.Since(run.start).Seconds())
+		return fmt.Errorf("interrupted at %.1f s", time.Since(r.start).Seconds())
 	}
 	if runsLoad {
-		run.recordStakes(parent)
+		r.recordStakes(parent)
 	} else {
 		// The load's final audit needs this host's nodes.
 		usageErr = errors.Join(usageErr, sleepUntil(parent, time.Now().Add(auditTime)))
@@ -175,12 +187,20 @@ func (run *run) execute(parent context.Context, runsLoad bool) error {
 }
 
 // finishHistory stops the processes, so that their files are complete, and merges those if asked to.
-func (run *run) finishHistory() error {
-	err := run.network.StopProcesses()
-	if run.options.HistoryPath == "" {
-		return err
+func (r *run) finishHistory() error {
+	stopErr, directory := r.network.StopProcesses(), r.network.GetHistoryDirectory()
+	inventory, err := history.TakeInventory(r.options.Network.Host, directory)
+	if err == nil && stopErr == nil {
+		err = r.network.AppendHistory(inventory)
 	}
-	return errors.Join(err, history.Merge([]string{run.network.GetHistoryDirectory()}, run.options.HistoryPath))
+	merge := history.Merge
+	if r.options.CompactHistory {
+		merge = history.MergeCompact
+	}
+	if r.options.HistoryPath != "" {
+		err = errors.Join(err, merge([]string{directory}, r.options.HistoryPath))
+	}
+	return errors.Join(stopErr, err)
 }
 
 func sleepUntil(ctx context.Context, instant time.Time) error {

@@ -51,15 +51,15 @@ func planSteps(events []scenario.Event, elapsed time.Duration) []step {
 }
 
 // executeTimeline applies the steps one at a time, until ctx ends.
-func (run *run) executeTimeline(ctx context.Context) {
-	steps := planSteps(run.network.Manifest.Scenario.ExpandTimeline(), time.Since(run.start))
+func (r *run) executeTimeline(ctx context.Context) {
+	steps := planSteps(r.network.Manifest.Scenario.ExpandTimeline(), time.Since(r.start))
 	var armed []*occurrence
 	for {
-		armed = run.startTriggered(ctx, armed)
+		armed = r.startTriggered(ctx, armed)
 		wakeTime := time.Now().Add(time.Hour)
 		if len(steps) > 0 && !isBlocked(steps[0], armed) {
-			if wakeTime = run.start.Add(steps[0].at.Duration()); time.Until(wakeTime) <= 0 && ctx.Err() == nil {
-				armed, steps = run.executeStep(ctx, steps[0], armed), steps[1:]
+			if wakeTime = r.start.Add(steps[0].at.Duration()); time.Until(wakeTime) <= 0 && ctx.Err() == nil {
+				armed, steps = r.executeStep(ctx, steps[0], armed), steps[1:]
 				continue
 			}
 		}
@@ -75,64 +75,67 @@ func (run *run) executeTimeline(ctx context.Context) {
 // isBlocked holds back a restore or a wipe while the event that stops its processes may still wait for its trigger.
 func isBlocked(next step, armed []*occurrence) bool {
 	action := next.occurrence.event.Do
-	return (action == scenario.Restore || action == scenario.Wipe) && slices.ContainsFunc(armed, func(waiting *occurrence) bool {
-		return waiting.event.Do == scenario.Kill || waiting.event.Do == scenario.PowerLoss
-	})
+	return (action == scenario.Restore || action == scenario.Wipe) &&
+		slices.ContainsFunc(armed, func(waiting *occurrence) bool {
+			return waiting.event.Do == scenario.Kill || waiting.event.Do == scenario.PowerLoss
+		})
 }
 
 // executeStep returns the occurrences that wait for a trigger afterwards.
-func (run *run) executeStep(ctx context.Context, next step, armed []*occurrence) []*occurrence {
+func (r *run) executeStep(ctx context.Context, next step, armed []*occurrence) []*occurrence {
 	occurrence := next.occurrence
 	switch {
 	case next.isEnd && slices.Contains(armed, occurrence):
 		occurrence.isOverdue = true
 	case next.isEnd:
-		run.endOccurrence(occurrence)
+		r.endOccurrence(occurrence)
 	case occurrence.event.On != "":
-		occurrence.hasFired, occurrence.deadline = run.armTrigger(occurrence.event.On), time.Now().Add(scenario.TriggerTimeout)
+		occurrence.hasFired, occurrence.deadline = r.armTrigger(occurrence.event.On), time.Now().Add(scenario.TriggerTimeout)
 		return append(armed, occurrence)
 	default:
-		run.startOccurrence(ctx, occurrence, false)
+		r.startOccurrence(ctx, occurrence, false)
 	}
 	return armed
 }
 
 // startTriggered starts the occurrences whose moment or timeout has come, and returns the others.
-func (run *run) startTriggered(ctx context.Context, armed []*occurrence) (waiting []*occurrence) {
+func (r *run) startTriggered(ctx context.Context, armed []*occurrence) (waiting []*occurrence) {
 	for _, occurrence := range armed {
 		hasFired := occurrence.hasFired()
 		if !hasFired && time.Now().Before(occurrence.deadline) {
 			waiting = append(waiting, occurrence)
 			continue
 		}
-		if run.startOccurrence(ctx, occurrence, !hasFired); occurrence.isOverdue {
-			run.endOccurrence(occurrence)
+		if r.startOccurrence(ctx, occurrence, !hasFired); occurrence.isOverdue {
+			r.endOccurrence(occurrence)
 		}
 	}
 	return waiting
 }
 
-func (run *run) startOccurrence(ctx context.Context, occurrence *occurrence, triggerTimedOut bool) {
-	record := history.Event{Time: history.GetCurrentTime(), Description: occurrence.event.String(), TriggerTimedOut: triggerTimedOut}
+func (r *run) startOccurrence(ctx context.Context, occurrence *occurrence, triggerTimedOut bool) {
+	record := history.Event{
+		Time: history.GetCurrentTime(), Description: occurrence.event.String(), TriggerTimedOut: triggerTimedOut,
+	}
 	if occurrence.event.On != "" {
 		record.Description += " on=" + string(occurrence.event.On)
 	}
 	var err error
-	occurrence.end, err = run.network.ApplyEvent(ctx, occurrence.event)
-	run.recordOutcome(record, err)
+	occurrence.end, err = r.network.ApplyEvent(ctx, occurrence.event)
+	r.recordOutcome(record, err)
 }
 
-func (run *run) endOccurrence(occurrence *occurrence) {
+func (r *run) endOccurrence(occurrence *occurrence) {
 	if occurrence.end != nil {
 		record := history.Event{Time: history.GetCurrentTime(), Description: "end of " + occurrence.event.String()}
-		run.recordOutcome(record, occurrence.end())
+		r.recordOutcome(record, occurrence.end())
 	}
 }
 
-func (run *run) recordOutcome(record history.Event, err error) {
+func (r *run) recordOutcome(record history.Event, err error) {
 	record.Duration = history.GetCurrentTime().Sub(record.Time)
 	if err != nil {
 		record.Error = err.Error()
 	}
-	run.network.RecordEvent(record)
+	r.network.RecordEvent(record)
 }

@@ -6,8 +6,8 @@ import (
 )
 
 // armTrigger returns a function that reports whether the trigger's next moment has come.
-func (run *run) armTrigger(trigger scenario.Trigger) (hasFired func() bool) {
-	table, definition := run.network.Table, run.network.Manifest.Scenario
+func (r *run) armTrigger(trigger scenario.Trigger) (hasFired func() bool) {
+	table, definition := r.network.Table, r.network.Manifest.Scenario
 	var readProgress func() int64
 	switch trigger {
 	case scenario.OnCommit:

@@ -28,6 +28,7 @@ const (
 	Wipe         Action = "wipe"
 	Clone        Action = "clone"
 	Equivocate   Action = "equivocate"
+	Misbehave    Action = "misbehave"
 	Migrate      Action = "migrate"
 	RepeatImport Action = "repeat_import"
 	Point        Action = "point"
@@ -68,6 +69,7 @@ type Event struct {
 	FlushTime      *Milliseconds      `json:"fsync_ms,omitempty"`
 	Rate           *MegabitsPerSecond `json:"mbit_s,omitempty"`
 	ID             string             `json:"id,omitempty"`
+	Behavior       Behavior           `json:"behavior,omitempty"`
 	Silent         bool               `json:"silent,omitempty"`
 	To             string             `json:"to,omitempty"`
 	Source         string             `json:"source,omitempty"`
@@ -90,6 +92,7 @@ var actionFields = map[Action]struct{ required, optional []string }{
 	Wipe:         {required: []string{"who"}},
 	Clone:        {required: []string{"who", "id", "to"}, optional: []string{"silent"}},
 	Equivocate:   {required: []string{"who"}},
+	Misbehave:    {required: []string{"who", "behavior"}},
 	Migrate:      {required: []string{"source", "target"}, optional: []string{"id", "tell"}},
 	RepeatImport: {optional: []string{"id", "source", "target"}},
 	Point:        {required: []string{"who", "target"}},
@@ -97,26 +100,28 @@ var actionFields = map[Action]struct{ required, optional []string }{
 }
 
 // listFields returns the action-specific fields that are set, as text keyed by name.
-func (event Event) listFields() map[string]string {
+func (e Event) listFields() map[string]string {
 	fields := map[string]string{}
-	for name, selectors := range map[string][]string{"who": event.Who, "a": event.A, "b": event.B, "tell": event.Tell} {
+	for name, selectors := range map[string][]string{"who": e.Who, "a": e.A, "b": e.B, "tell": e.Tell} {
 		if selectors != nil {
 			fields[name] = strings.Join(selectors, "+")
 		}
 	}
-	for name, text := range map[string]string{"id": event.ID, "to": event.To, "source": event.Source, "target": event.Target} {
+	for name, text := range map[string]string{
+		"id": e.ID, "to": e.To, "source": e.Source, "target": e.Target, "behavior": string(e.Behavior),
+	} {
 		if text != "" {
 			fields[name] = text
 		}
 	}
-	for name, isSet := range map[string]bool{"one_way": event.OneWay, "silent": event.Silent} {
+	for name, isSet := range map[string]bool{"one_way": e.OneWay, "silent": e.Silent} {
 		if isSet {
 			fields[name] = "true"
 		}
 	}
 	for name, number := range map[string]*float64{
-		"extra_rtt_ms": (*float64)(event.ExtraRoundTrip), "offset_s": (*float64)(event.Offset),
-		"fsync_ms": (*float64)(event.FlushTime), "mbit_s": (*float64)(event.Rate),
+		"extra_rtt_ms": (*float64)(e.ExtraRoundTrip), "offset_s": (*float64)(e.Offset),
+		"fsync_ms": (*float64)(e.FlushTime), "mbit_s": (*float64)(e.Rate),
 	} {
 		if number != nil {
 			fields[name] = fmt.Sprint(*number)
@@ -126,9 +131,9 @@ func (event Event) listFields() map[string]string {
 }
 
 // String describes the action and its arguments on one line.
-func (event Event) String() string {
-	fields, words := event.listFields(), []string{string(event.Do)}
-	for _, name := range slices.Concat(actionFields[event.Do].required, actionFields[event.Do].optional) {
+func (e Event) String() string {
+	fields, words := e.listFields(), []string{string(e.Do)}
+	for _, name := range slices.Concat(actionFields[e.Do].required, actionFields[e.Do].optional) {
 		if value, isSet := fields[name]; isSet {
 			words = append(words, name+"="+value)
 		}
@@ -137,7 +142,7 @@ func (event Event) String() string {
 }
 
 // ValidateEvent verifies the fields of one event against the scenario's network.
-func (scenario *Scenario) ValidateEvent(event Event) error {
+func (s *Scenario) ValidateEvent(event Event) error {
 	if err := event.validateFields(); err != nil {
 		return err
 	}
@@ -145,65 +150,67 @@ func (scenario *Scenario) ValidateEvent(event Event) error {
 		return err
 	}
 	for _, text := range slices.Concat(event.Who, event.A, event.B, event.Tell) {
-		if _, err := scenario.ParseSelector(text); err != nil {
+		if _, err := s.ParseSelector(text); err != nil {
 			return err
 		}
 	}
 	for _, cluster := range []string{event.Source, event.Target} {
-		if cluster != "" && !scenario.Operator.Signers.Contains(cluster) {
+		if cluster != "" && !s.Operator.Signers.Contains(cluster) {
 			return fmt.Errorf("cluster %q is not in operator.signers", cluster)
 		}
 	}
 	return nil
 }
 
-func (event Event) validateFields() error {
-	expected, isKnown := actionFields[event.Do]
+func (e Event) validateFields() error {
+	expected, isKnown := actionFields[e.Do]
 	if !isKnown {
-		return fmt.Errorf("unknown event %q, expected one of %v", event.Do, slices.Sorted(maps.Keys(actionFields)))
+		return fmt.Errorf("unknown event %q, expected one of %v", e.Do, slices.Sorted(maps.Keys(actionFields)))
 	}
-	fields := event.listFields()
+	fields := e.listFields()
 	for _, name := range expected.required {
 		if _, isSet := fields[name]; !isSet {
-			return fmt.Errorf("%s requires the field %q", event.Do, name)
+			return fmt.Errorf("%s requires the field %q", e.Do, name)
 		}
 	}
 	for _, name := range slices.Sorted(maps.Keys(fields)) {
 		if !slices.Contains(expected.required, name) && !slices.Contains(expected.optional, name) {
-			return fmt.Errorf("%s does not take the field %q", event.Do, name)
+			return fmt.Errorf("%s does not take the field %q", e.Do, name)
 		}
 	}
 	return nil
 }
 
-func (event Event) validateValues() error {
+func (e Event) validateValues() error {
 	triggers := []Trigger{OnPrevote, OnPrecommit, OnCommit, OnKeyReleased}
 	switch {
-	case event.On != "" && !slices.Contains(triggers, event.On):
-		return fmt.Errorf("unknown trigger %q, expected one of %v", event.On, triggers)
-	case event.Times > 1 && event.Every <= 0:
-		return fmt.Errorf("times is %d, which requires a positive every_s", event.Times)
-	case event.Times == 0 && event.Every != 0:
-		return fmt.Errorf("every_s is %v, which requires times", event.Every)
-	case event.Do == Migrate && event.Source == event.Target:
-		return fmt.Errorf("source and target are both %q", event.Source)
+	case e.On != "" && !slices.Contains(triggers, e.On):
+		return fmt.Errorf("unknown trigger %q, expected one of %v", e.On, triggers)
+	case e.Behavior != "" && !slices.Contains(Behaviors[:], e.Behavior):
+		return fmt.Errorf("unknown behavior %q, expected one of %v", e.Behavior, Behaviors)
+	case e.Times > 1 && e.Every <= 0:
+		return fmt.Errorf("times is %d, which requires a positive every_s", e.Times)
+	case e.Times == 0 && e.Every != 0:
+		return fmt.Errorf("every_s is %v, which requires times", e.Every)
+	case e.Do == Migrate && e.Source == e.Target:
+		return fmt.Errorf("source and target are both %q", e.Source)
 	}
 	return cmp.Or(
-		checkRange("at_s", event.At, 0, MaxDuration),
-		checkRange("every_s", event.Every, 0, MaxDuration),
-		checkRange("times", event.Times, 0, MaxRepetitions),
-		checkOptionalRange("for_s", event.For, 0, MaxDuration),
-		checkOptionalRange("extra_rtt_ms", event.ExtraRoundTrip, 0, maxLatency),
-		checkOptionalRange("fsync_ms", event.FlushTime, 0, maxLatency),
-		checkOptionalRange("mbit_s", event.Rate, minLinkRate, maxLinkRate),
-		checkOptionalRange("offset_s", event.Offset, -maxClockOffset, maxClockOffset),
+		checkRange("at_s", e.At, 0, MaxDuration),
+		checkRange("every_s", e.Every, 0, MaxDuration),
+		checkRange("times", e.Times, 0, MaxRepetitions),
+		checkOptionalRange("for_s", e.For, 0, MaxDuration),
+		checkOptionalRange("extra_rtt_ms", e.ExtraRoundTrip, 0, maxLatency),
+		checkOptionalRange("fsync_ms", e.FlushTime, 0, maxLatency),
+		checkOptionalRange("mbit_s", e.Rate, minLinkRate, maxLinkRate),
+		checkOptionalRange("offset_s", e.Offset, -maxClockOffset, maxClockOffset),
 	)
 }
 
 // ExpandTimeline returns one event per repetition, ordered by time and then by file order.
-func (scenario *Scenario) ExpandTimeline() []Event {
+func (s *Scenario) ExpandTimeline() []Event {
 	var events []Event
-	for _, event := range scenario.Timeline {
+	for _, event := range s.Timeline {
 		for repetition := range max(event.Times, 1) {
 			instance := event
 			instance.At += Seconds(repetition) * event.Every

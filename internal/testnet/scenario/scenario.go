@@ -45,6 +45,7 @@ type Scenario struct {
 	OutsiderSites []string      `json:"outsider_sites"`
 	Network       *Network      `json:"network,omitempty"`
 	Disk          *Disk         `json:"disk,omitempty"`
+	Storage       *Storage      `json:"storage,omitempty"`
 	Transactions  Transactions  `json:"tx"`
 	Timeline      []Event       `json:"timeline"`
 	Expect        []Expectation `json:"expect"`
@@ -76,6 +77,12 @@ type Disk struct {
 	FlushP99 Milliseconds `json:"fsync_p99_ms"`
 }
 
+// Storage replaces two settings of every node, so that a short run prunes blocks and syncs from snapshots.
+type Storage struct {
+	RetainBlocks       int64 `json:"retain_blocks"`
+	CheckpointInterval int64 `json:"checkpoint_interval"`
+}
+
 // Transactions describes the load.
 type Transactions struct {
 	PerSecond float64     `json:"per_s"`
@@ -104,10 +111,11 @@ type Burst struct {
 
 // The values of Expectation.Check.
 const (
-	CheckHalted   = "halted"
-	CheckLive     = "live"
-	CheckPace     = "pace"
-	CheckMigrated = "migrated"
+	CheckHalted    = "halted"
+	CheckLive      = "live"
+	CheckPace      = "pace"
+	CheckMigrated  = "migrated"
+	CheckRecovered = "recovered"
 )
 
 // Expectation is a check that applies to a time window.
@@ -118,29 +126,29 @@ type Expectation struct {
 }
 
 // ListPowers returns each validator's voting power; validator number n is at index n-1.
-func (scenario *Scenario) ListPowers() []int64 {
+func (s *Scenario) ListPowers() []int64 {
 	var powers []int64
-	for _, tier := range scenario.Stake {
+	for _, tier := range s.Stake {
 		powers = append(powers, slices.Repeat([]int64{tier[1]}, int(tier[0]))...)
 	}
 	return powers
 }
 
 // HasEvent reports whether the timeline contains an event with the given action.
-func (scenario *Scenario) HasEvent(action Action) bool {
-	return slices.ContainsFunc(scenario.Timeline, func(event Event) bool { return event.Do == action })
+func (s *Scenario) HasEvent(action Action) bool {
+	return slices.ContainsFunc(s.Timeline, func(event Event) bool { return event.Do == action })
 }
 
 // ListSites returns the sorted names of all sites at which a process or a clone runs.
-func (scenario *Scenario) ListSites() []string {
-	sites := slices.Clone(scenario.OutsiderSites)
-	if len(scenario.Operator.ListValidators()) > 0 {
+func (s *Scenario) ListSites() []string {
+	sites := slices.Clone(s.OutsiderSites)
+	if len(s.Operator.ListValidators()) > 0 {
 		sites = append(sites, SiteA, SiteB)
 	}
-	for _, cluster := range scenario.Operator.Signers {
+	for _, cluster := range s.Operator.Signers {
 		sites = append(sites, cluster.Sites...)
 	}
-	for _, event := range scenario.Timeline {
+	for _, event := range s.Timeline {
 		if event.To != "" {
 			sites = append(sites, event.To)
 		}

@@ -27,18 +27,18 @@ type Selector struct {
 }
 
 // ParseSelector parses text and verifies that the sites, cluster and validators that it names exist.
-func (scenario *Scenario) ParseSelector(text string) (Selector, error) {
+func (s *Scenario) ParseSelector(text string) (Selector, error) {
 	selector, err := parseSelectorSyntax(strings.TrimSpace(text))
 	if err != nil {
 		return Selector{}, fmt.Errorf("selector %q: %w", text, err)
 	}
-	if sites := scenario.ListSites(); selector.Site != "" && !slices.Contains(sites, selector.Site) {
+	if sites := s.ListSites(); selector.Site != "" && !slices.Contains(sites, selector.Site) {
 		return Selector{}, fmt.Errorf("selector %q: unknown site %q, expected one of %v", text, selector.Site, sites)
 	}
-	if selector.Cluster != "" && !scenario.Operator.Signers.Contains(selector.Cluster) {
+	if selector.Cluster != "" && !s.Operator.Signers.Contains(selector.Cluster) {
 		return Selector{}, fmt.Errorf("selector %q: cluster %q is not in operator.signers", text, selector.Cluster)
 	}
-	if count := len(scenario.ListPowers()); len(selector.Validators) > 0 && slices.Max(selector.Validators) > count {
+	if count := len(s.ListPowers()); len(selector.Validators) > 0 && slices.Max(selector.Validators) > count {
 		return Selector{}, fmt.Errorf("selector %q: the network has only %d validators", text, count)
 	}
 	return selector, nil

@@ -29,10 +29,10 @@ const (
 var namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9_.-]{0,39}$`)
 
 // Validate verifies every field, and the references between fields.
-func (scenario *Scenario) Validate() error {
+func (s *Scenario) Validate() error {
 	for _, validate := range []func() error{
-		scenario.validateStake, scenario.validateOperator, scenario.validateSites, scenario.validateDisk,
-		scenario.Transactions.validate, scenario.validateTimeline, scenario.validateExpectations,
+		s.validateStake, s.validateOperator, s.validateSites, s.validateDisk,
+		s.validateStorage, s.Transactions.validate, s.validateTimeline, s.validateExpectations,
 	} {
 		if err := validate(); err != nil {
 			return err
@@ -55,13 +55,14 @@ func checkOptionalRange[Number cmp.Ordered](name string, value *Number, minimum,
 	return checkRange(name, *value, minimum, maximum)
 }
 
-func (scenario *Scenario) validateStake() error {
+func (s *Scenario) validateStake() error {
 	var total int64
-	for index, tier := range scenario.Stake {
+	for index, tier := range s.Stake {
 		if len(tier) != 2 {
 			return fmt.Errorf("stake[%d] is %v, expected [count, power]", index, tier)
 		}
-		if err := cmp.Or(checkRange("count", tier[0], 0, MaxValidators), checkRange("power", tier[1], 1, maxPower)); err != nil {
+		if err := cmp.Or(checkRange("count", tier[0], 0, MaxValidators),
+			checkRange("power", tier[1], 1, maxPower)); err != nil {
 			return fmt.Errorf("stake[%d]: %w", index, err)
 		}
 		total += tier[0]
@@ -69,13 +70,13 @@ func (scenario *Scenario) validateStake() error {
 	return checkRange("the validator count in stake", total, 1, MaxValidators)
 }
 
-func (scenario *Scenario) validateOperator() error {
-	for site := range scenario.Operator.Primaries {
+func (s *Scenario) validateOperator() error {
+	for site := range s.Operator.Primaries {
 		if site != SiteA && site != SiteB {
 			return fmt.Errorf("operator.primaries has site %q, expected %s or %s", site, SiteA, SiteB)
 		}
 	}
-	validatorCount, numbers := len(scenario.ListPowers()), scenario.Operator.ListValidators()
+	validatorCount, numbers := len(s.ListPowers()), s.Operator.ListValidators()
 	for index, number := range numbers {
 		if number > validatorCount {
 			return fmt.Errorf("operator.primaries names validator %d, but stake defines only %d", number, validatorCount)
@@ -84,10 +85,10 @@ func (scenario *Scenario) validateOperator() error {
 			return fmt.Errorf("operator.primaries lists validator %d at both sites", number)
 		}
 	}
-	if len(numbers) > 0 && len(scenario.Operator.Signers) == 0 {
+	if len(numbers) > 0 && len(s.Operator.Signers) == 0 {
 		return errors.New("operator.signers is empty, expected at least one cluster")
 	}
-	for _, cluster := range scenario.Operator.Signers {
+	for _, cluster := range s.Operator.Signers {
 		if !namePattern.MatchString(cluster.Name) {
 			return fmt.Errorf("cluster name %q does not match %s", cluster.Name, namePattern)
 		}
@@ -95,28 +96,28 @@ func (scenario *Scenario) validateOperator() error {
 			return fmt.Errorf("operator.signers.%s is empty, expected at least one site", cluster.Name)
 		}
 	}
-	if len(numbers) < validatorCount && len(scenario.OutsiderSites) == 0 {
+	if len(numbers) < validatorCount && len(s.OutsiderSites) == 0 {
 		return fmt.Errorf("outsider_sites is empty, but %d validators are not the operator's", validatorCount-len(numbers))
 	}
 	return nil
 }
 
-func (scenario *Scenario) validateSites() error {
-	sites := scenario.ListSites()
+func (s *Scenario) validateSites() error {
+	sites := s.ListSites()
 	for _, site := range sites {
 		if !namePattern.MatchString(site) {
 			return fmt.Errorf("site name %q does not match %s", site, namePattern)
 		}
 	}
-	if scenario.Network == nil {
+	if s.Network == nil {
 		return nil
 	}
-	if err := scenario.Network.validate(); err != nil {
+	if err := s.Network.validate(); err != nil {
 		return err
 	}
 	for index, first := range sites {
 		for _, second := range sites[index+1:] {
-			if _, found := scenario.Network.GetRoundTrip(first, second); !found {
+			if _, found := s.Network.GetRoundTrip(first, second); !found {
 				return fmt.Errorf("network.rtt_ms has no entry %q", first+" "+second)
 			}
 		}
@@ -145,13 +146,23 @@ func (network *Network) validate() error {
 	)
 }
 
-func (scenario *Scenario) validateDisk() error {
-	if scenario.Disk == nil {
+func (s *Scenario) validateDisk() error {
+	if s.Disk == nil {
 		return nil
 	}
 	return cmp.Or(
-		checkRange("disk.fsync_p50_ms", scenario.Disk.FlushP50, 0, maxLatency),
-		checkRange("disk.fsync_p99_ms", scenario.Disk.FlushP99, scenario.Disk.FlushP50, maxLatency),
+		checkRange("disk.fsync_p50_ms", s.Disk.FlushP50, 0, maxLatency),
+		checkRange("disk.fsync_p99_ms", s.Disk.FlushP99, s.Disk.FlushP50, maxLatency),
+	)
+}
+
+func (s *Scenario) validateStorage() error {
+	if s.Storage == nil {
+		return nil
+	}
+	return cmp.Or(
+		checkRange("storage.retain_blocks", s.Storage.RetainBlocks, 1, int64(MaxDuration)),
+		checkRange("storage.checkpoint_interval", s.Storage.CheckpointInterval, 1, int64(MaxDuration)),
 	)
 }
 
@@ -187,13 +198,13 @@ func (transactions Transactions) validate() error {
 	)
 }
 
-func (scenario *Scenario) validateTimeline() error {
-	if err := checkRange("duration_s", scenario.Duration, 1, MaxDuration); err != nil {
+func (s *Scenario) validateTimeline() error {
+	if err := checkRange("duration_s", s.Duration, 1, MaxDuration); err != nil {
 		return err
 	}
-	for index, event := range scenario.Timeline {
-		if err := cmp.Or(scenario.ValidateEvent(event), checkRange("at_s", event.At, 0, scenario.Duration),
-			scenario.validateReference(event)); err != nil {
+	for index, event := range s.Timeline {
+		if err := cmp.Or(s.ValidateEvent(event), checkRange("at_s", event.At, 0, s.Duration),
+			s.validateReference(event)); err != nil {
 			return fmt.Errorf("timeline[%d]: %w", index, err)
 		}
 	}
@@ -201,9 +212,9 @@ func (scenario *Scenario) validateTimeline() error {
 }
 
 // validateReference verifies that the snapshot or migration that event names starts no later than event.
-func (scenario *Scenario) validateReference(event Event) error {
+func (s *Scenario) validateReference(event Event) error {
 	source, hasReference := map[Action]Action{Restore: Snapshot, Clone: Snapshot, RepeatImport: Migrate}[event.Do]
-	if !hasReference || slices.ContainsFunc(scenario.Timeline, func(other Event) bool {
+	if !hasReference || slices.ContainsFunc(s.Timeline, func(other Event) bool {
 		return other.Do == source && other.ID == event.ID && other.At <= event.At
 	}) {
 		return nil
@@ -211,15 +222,15 @@ func (scenario *Scenario) validateReference(event Event) error {
 	return fmt.Errorf("%s names id %q, but no earlier %s has that id", event.Do, event.ID, source)
 }
 
-func (scenario *Scenario) validateExpectations() error {
-	checks := []string{CheckHalted, CheckLive, CheckPace, CheckMigrated}
-	for index, expectation := range scenario.Expect {
+func (s *Scenario) validateExpectations() error {
+	checks := []string{CheckHalted, CheckLive, CheckPace, CheckRecovered, CheckMigrated}
+	for index, expectation := range s.Expect {
 		if !slices.Contains(checks, expectation.Check) {
 			return fmt.Errorf("expect[%d]: unknown check %q, expected one of %v", index, expectation.Check, checks)
 		}
-		if expectation.From < 0 || expectation.To <= expectation.From || expectation.To > scenario.Duration {
+		if expectation.From < 0 || expectation.To <= expectation.From || expectation.To > s.Duration {
 			return fmt.Errorf("expect[%d]: window is %v to %v s, expected 0 <= from_s < to_s <= duration_s (%v)",
-				index, expectation.From, expectation.To, scenario.Duration)
+				index, expectation.From, expectation.To, s.Duration)
 		}
 	}
 	return nil
