@@ -10,8 +10,8 @@ func newScenarioGenerateCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "generate",
 		Short: "Print a random scenario that stays inside the fault model",
-		Long: "Print a random scenario for 6 to 14 validators. Each episode applies faults for 16 s, after which the chain\n" +
-			"must be live for 35 s. In the last such window, no block can commit without the operator.",
+		Long: "Print a random scenario for 6 to 26 validators. Each episode applies faults for 24 s, after which the\n" +
+			"chain must be live for 35 s. By the end, every key must sign and every node must answer.",
 		Example: "  haltsafe scenario generate --seed 7 > random.json && haltsafe scenario run random.json",
 		Args:    cobra.NoArgs,
 	}
