@@ -1,0 +1,118 @@
+package rpc
+
+import (
+	"fmt"
+	"net"
+	"net/http"
+	"strings"
+	"testing"
+
+	cmtclient "github.com/cometbft/cometbft/rpc/client"
+	cmttypes "github.com/cometbft/cometbft/types"
+	"github.com/stretchr/testify/require"
+
+	"github.com/haltsafe/haltsafe/internal/app/transaction"
+)
+
+func TestTransactionBeforeItsPredecessorHasNoResultYet(t *testing.T) {
+	node := startTestNode(t, 1, func(config *Config) { config.CommitTimeoutMs = 120_000 })
+	first := node.signTransfers(1)[0]
+	outcome := startCommitRequest(t, node)
+	second := cmttypes.Tx(node.mempool.List(1)[0])
+	events := node.subscribe(fmt.Sprintf("tx.hash='%X'", second.Hash()))
+	node.commitBlock([][]byte{second, first})
+	_, lookupErr := node.comet.Tx(t.Context(), second.Hash(), false)
+	node.commitBlock([][]byte{second, second})
+
+	committed := <-outcome
+	require.NoError(t, committed.err)
+	require.Equal(t, []int64{2, 0}, []int64{committed.result.Height, int64(committed.result.TxResult.Code)})
+	require.ErrorContains(t, lookupErr, "not found in heights 1 to 1: it is in this node's mempool")
+	require.EqualValues(t, 2, events.readEvent().Data.(cmttypes.EventDataTx).Height)
+}
+
+func TestReplayOfPrunedTransactionIsNoFailure(t *testing.T) {
+	node, ctx := startTestNode(t, 1), t.Context()
+	transfers := node.signTransfers(1)
+	hash := cmttypes.Tx(transfers[0]).Hash()
+	node.commitBlock(transfers)
+	node.commitEmptyBlocks(3)
+	require.NoError(t, node.store.Prune(3))
+	_, err := node.comet.Tx(ctx, hash, false)
+	require.ErrorContains(t, err, "not found in heights 3 to 4")
+
+	node.commitBlock(transfers)
+	_, err = node.comet.Tx(ctx, hash, false)
+	require.ErrorContains(t, err, "not found in heights 3 to 5")
+	_, body := node.sendRequest(fmt.Sprintf("/tx_search?query=%%22tx.hash='%X'%%22", hash), "")
+	require.Contains(t, body, `{"txs":[],"total_count":"0","first_height":"3","last_height":"5"}`)
+	_, err = node.comet.BroadcastTxCommit(ctx, transfers[0])
+	require.ErrorContains(t, err, "is unknown: its nonce is used and it is not in heights 3 to 5")
+}
+
+func TestRepeatedBroadcastNamesTheCommit(t *testing.T) {
+	node := startTestNode(t, 1)
+	transfers := node.signTransfers(1)
+	node.commitBlock(transfers)
+	node.commitEmptyBlocks(1)
+	repeated, err := node.comet.BroadcastTxCommit(t.Context(), transfers[0])
+	require.NoError(t, err)
+	require.Equal(t, "already committed at height 1 with code 0", repeated.CheckTx.Log)
+	require.True(t, repeated.CheckTx.IsOK() && repeated.TxResult.IsOK() && repeated.Height == 1)
+	_, err = node.comet.BroadcastTxSync(t.Context(), transfers[0])
+	require.ErrorContains(t, err, "tx already exists in cache: already committed at height 1")
+}
+
+func TestSubscriptionIsRefusedWhileCatchingUp(t *testing.T) {
+	node := startTestNode(t, 1)
+	node.editStatus(func(status *Status) { status.IsCatchingUp = true })
+	require.Contains(t, node.dialSocket().callMethod("subscribe", "tm.event='Tx'"), "catching up at height 0")
+}
+
+func TestQueryWithoutProofIsAnError(t *testing.T) {
+	node := startTestNode(t, 1)
+	_, err := node.comet.ABCIQueryWithOptions(t.Context(), "/supply", nil, cmtclient.ABCIQueryOptions{Prove: true})
+	require.ErrorContains(t, err, "has no proof")
+}
+
+func TestEventConditionMatchesOrIsRefused(t *testing.T) {
+	node := startTestNode(t, 1)
+	socket := node.subscribe(fmt.Sprintf("transfer.recipient='%v'", transaction.Address{1}))
+	require.Contains(t, socket.callMethod("subscribe", "message.sender='A'"), `no event has the attribute "message.sender"`)
+	require.Contains(t, socket.callMethod("subscribe", "fee.sender='"+strings.Repeat("a", 40)+"'"), "uppercase")
+	transfers := node.signTransfers(1)
+	node.commitBlock(transfers)
+	require.Equal(t, transfers[0], socket.readEvent().Data.(cmttypes.EventDataTx).Tx)
+}
+
+func TestSearchByEventNamesTheAlternative(t *testing.T) {
+	node := startTestNode(t, 1)
+	_, blockErr := node.comet.BlockSearch(t.Context(), "slash.burned > 0", nil, nil, "")
+	_, transactionErr := node.comet.TxSearch(t.Context(), "transfer.amount > 0", false, nil, nil, "")
+	for _, err := range []error{blockErr, transactionErr} {
+		require.ErrorContains(t, err, "events are not indexed; read block_results")
+	}
+}
+
+func TestIdleClientsDisplaceNeitherHealthCheckNorSubscriber(t *testing.T) {
+	node := startTestNode(t, 1, func(config *Config) { config.MaxConnections = 8 })
+	subscriber := node.subscribe("tm.event='NewBlockHeader'")
+	node.commitEmptyBlocks(1)
+	subscriber.readEvent()
+	for range 7 {
+		node.dialSocket()
+	}
+	for _, sent := range []string{"", "GET /healthz HTTP/1.1\r\nHost: node\r\n\r\n", "POST / HTTP/1.1\r\nHost: node\r\nContent-Length: 9\r\n\r\n"} {
+		for range 20 {
+			idle, err := net.Dial("tcp", strings.TrimPrefix(node.url, "http://"))
+			require.NoError(t, err)
+			defer idle.Close()
+			_, _ = idle.Write([]byte(sent))
+		}
+		http.DefaultClient.CloseIdleConnections()
+		httpStatus, _ := node.sendRequest("/healthz", "")
+		require.Equal(t, http.StatusOK, httpStatus)
+	}
+	node.commitEmptyBlocks(1)
+	subscriber.readEvent()
+}
