@@ -21,7 +21,7 @@ func newSignerCommand() *cobra.Command {
 		Example: "  haltsafe signer status --home cluster/admin",
 	}
 	command.AddCommand(
-		newSignerInitCommand(), newSignerStartCommand(), newSignerStatusCommand(), newSignerAttachCommand(), newSignerDetachCommand(),
+		newSignerInitCommand(), newSignerStartCommand(), newSignerStatusCommand(), newSignerAttachCommand(), newSignerDetachCommand(), newSignerResumeCommand(),
 		newSignerCredentialCommand(), newSignerReplaceCommand(), newSignerRecoverCommand(), newSignerBackupCommand(), newSignerRestoreCommand(),
 	)
 	return command

@@ -14,9 +14,11 @@ func newSignerAttachCommand() *cobra.Command {
 		Use:   "attach",
 		Short: "Serve a key to an unmodified CometBFT node",
 		Long: "Makes one replica dial the node's priv_validator_laddr. Attach each node through the replica at its site.\n" +
-			"With --rpc, the cluster can resume signing by itself after all of its replicas have been down.",
-		Example: "  haltsafe signer attach --home cluster/admin --key hub --replica a --privval tcp://10.0.1.6:26659 --rpc http://10.0.1.6:26657",
-		Args:    cobra.NoArgs,
+			"Give --rpc: the key's lease comes from the chain's commits. With --reference-rpc, a cluster that restarts\n" +
+			"while the chain is halted resumes by itself; without, that takes `haltsafe signer resume`.",
+		Example: "  haltsafe signer attach --home cluster/admin --key hub --replica a \\\n" +
+			"    --privval tcp://10.0.1.6:26659 --rpc http://10.0.1.6:26657",
+		Args: cobra.NoArgs,
 	}
 	setAdminAction(command, func(cluster *admin.Admin, _ []string) error {
 		if err := cluster.Attach(command.Context(), spec); err != nil {
@@ -29,6 +31,8 @@ func newSignerAttachCommand() *cobra.Command {
 	addRequiredFlag(command, &spec.Replica, "replica", "key-holding replica that dials the node")
 	addRequiredFlag(command, &spec.Address, "privval", "the node's priv_validator_laddr: tcp://HOST:PORT or unix://PATH")
 	command.Flags().StringVar(&spec.RPCAddress, "rpc", "", "URL of the node's JSON-RPC server")
+	command.Flags().StringVar(&spec.ReferenceRPCAddress, "reference-rpc", "",
+		"URL of a JSON-RPC server of the chain that is outside your backups and your network")
 	return command
 }
 
@@ -44,5 +48,6 @@ func newSignerDetachCommand() *cobra.Command {
 	addRequiredFlag(command, &spec.Key, "key", "name of the key")
 	command.Flags().StringVar(&spec.Replica, "replica", "", "only the nodes that this replica dials")
 	command.Flags().StringVar(&spec.Address, "privval", "", "only the node at this address")
+	command.Flags().BoolVar(&spec.StopSigning, "stop-signing", false, "detach even the last node of a key that signs")
 	return command
 }

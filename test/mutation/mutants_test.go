@@ -49,17 +49,16 @@ var mutants = []mutant{
 	{"02 a replica starts unfenced", []edit{trustLog}, replication, "Counterexample02", conflictingRelease},
 	{"03 merge nothing that is in flight", []edit{
 		{"signer/replication/membership.go", "entry.State.held[peer.index], entry.State.refused[peer.index] = false, false", "_ = entry"},
-		{"signer/replication/membership.go", "		if key.Stock {\n			join.Machines", `
+		{"signer/replication/membership.go", "	join.Epoch = group.epoch", `
 		if entry := key.Find(key.Mark); entry != nil && !entry.State.held[replica.config.Index] {
 			join.History.Mark.Step--
 		}
-		if key.Stock {
-			join.Machines`},
+		join.Epoch = group.epoch`},
 	}, replication, "Counterexample03", assertion},
 	{"04 merge adopts the peers' messages", []edit{
-		{"signer/replication/membership.go", "		if key.Stock {\n			join.Machines", "join.Last = key.getLastVote()\nif key.Stock {\njoin.Machines"},
-		{"signer/replication/membership.go", "	group.isPeerProven = true\n", `
-	group.isPeerProven = true
+		{"signer/protocol/stock.go", "type StockJoin struct {", "type StockJoin struct {\nLast *Vote"},
+		{"signer/replication/membership.go", "	join.Epoch = group.epoch", "join.Last = key.getLastVote()"},
+		{"signer/replication/membership.go", "	group.epoch = first.Epoch\n", `
 	for _, vote := range []*protocol.Vote{first.Last, second.Last} {
 		if vote != nil && key.Find(vote.Position) == nil {
 			replica.acceptVote(key, group, &protocol.Proposition{Vote: *vote, ProofOfLockRound: -1})

@@ -60,7 +60,7 @@ func sendFrame(ctx context.Context, credential client.Credential, replica int, k
 	return nil, err
 }
 
-// requestVote returns nil only for a valid signature of exactly that message.
+// requestVote returns nil only for a valid signature of that slot and block. A stock key tags the timestamp.
 func requestVote(ctx context.Context, credential client.Credential, replica int, message chain.Message) error {
 	reply, err := sendFrame(ctx, credential, replica, transport.KindMessage, encodeRequest(credential.GetKeyID(), message))
 	switch {
@@ -68,7 +68,7 @@ func requestVote(ctx context.Context, credential client.Credential, replica int,
 		return err
 	case reply.Outcome != protocol.OutcomeSigned:
 		return fmt.Errorf("%v: %s", reply.Outcome, reply.Reason)
-	case reply.Signed.Message != message:
+	case reply.Signed.Position != message.Position || reply.Signed.Block.Hash != message.Block.Hash:
 		return fmt.Errorf("the slot holds %v", reply.Signed.Message)
 	case !reply.Signed.Verify(chainID, credential.PublicKey):
 		return errors.New("invalid signature")

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/haltsafe/haltsafe/internal/signer/chainwatch/rpctest"
 	"github.com/haltsafe/haltsafe/internal/signer/client"
 )
 
@@ -28,6 +29,15 @@ func TestExportRetiresKeyAndImportKeepsMark(t *testing.T) {
 	importKey := append([]string{"key", "import", "--chain-id", chainID, "--stock"}, source.getTransferFlags()...)
 	target.runAdmin(importKey...)
 	imported := target.issueCredential("node", "hub")
+	requireRefusal(t, imported, newPrevote(8, 1), "fenced")
+	halted := rpctest.NewChain(t, chainID, 1, rpctest.NewSigner(9), rpctest.NewValidator(imported.PublicKey, 1))
+	halted.AddBlocks(7)
+	target.runAdmin("signer", "attach", "--key", "hub", "--replica", "a", "--privval", "unix://"+target.Join("absent.sock"),
+		"--rpc", halted.StartServer(nil))
+	resume := []string{"signer", "resume", "--chain-id", chainID, "--height"}
+	target.requireAdminFailure("shows block 7", append(resume, "6")...)
+	target.requireAdminFailure("show block 7", append(resume, "70")...)
+	target.runAdmin(append(resume, "7")...)
 	requireSignature(t, imported, replicaB, newPrevote(8, 1))
 	target.runAdmin(importKey...)
 	requireRefusal(t, imported, newPrevote(7, 2), "closed|the slot holds")

@@ -1,10 +1,13 @@
 package admin
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
+	"github.com/haltsafe/haltsafe/internal/signer/chainwatch"
 	"github.com/haltsafe/haltsafe/internal/signer/privval"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 	"github.com/haltsafe/haltsafe/internal/signer/registry"
@@ -13,13 +16,36 @@ import (
 // AttachmentSpec says which replica serves which key to which stock CometBFT node.
 type AttachmentSpec struct {
 	Key, Replica string
-	// Address is the node's priv_validator_laddr, and RPCAddress its optional JSON-RPC URL.
+	// Address is the node's priv_validator_laddr, and RPCAddress its JSON-RPC URL.
 	Address, RPCAddress string
+	// ReferenceRPCAddress is the JSON-RPC URL of a node outside the operator's backups.
+	ReferenceRPCAddress string
+	// StopSigning allows Detach to remove the last connected node of a key that signs.
+	StopSigning bool
 }
 
-// Attach makes a replica dial a stock node. Repeating it replaces the RPC address.
+// normalizeAddresses gives each address of an attachment the one form that replicas use.
+func (s *AttachmentSpec) normalizeAddresses() (err error) {
+	for _, address := range []*string{&s.RPCAddress, &s.ReferenceRPCAddress} {
+		if *address == "" {
+			continue
+		}
+		parsed, err := chainwatch.ParseAddress(*address)
+		if err != nil {
+			return err
+		}
+		*address = parsed.String()
+	}
+	if s.RPCAddress != "" && s.RPCAddress == s.ReferenceRPCAddress {
+		return errors.New("the reference RPC is the node's own, expected one that is not restored or isolated with it")
+	}
+	s.Address, err = privval.NormalizeAddress(s.Address)
+	return err
+}
+
+// Attach makes a replica dial a stock node. Repeating it replaces the RPC addresses that it gives.
 func (a *Admin) Attach(ctx context.Context, spec AttachmentSpec) error {
-	if err := privval.ValidateAddress(spec.Address); err != nil {
+	if err := spec.normalizeAddresses(); err != nil {
 		return err
 	}
 	return a.applyChange(ctx, func(current *registry.Registry, next *change) error {
@@ -28,12 +54,7 @@ func (a *Admin) Attach(ctx context.Context, spec AttachmentSpec) error {
 			return err
 		}
 		index, err := current.Cluster.FindMember(spec.Replica)
-		attachment := registry.Attachment{
-			Key:        key.ID(),
-			Replica:    spec.Replica,
-			Address:    spec.Address,
-			RPCAddress: spec.RPCAddress,
-		}
+		attachment := registry.Attachment{Key: key.ID(), Replica: spec.Replica, Address: spec.Address}
 		existing, found := current.Attachments[attachment.GetID()]
 		switch {
 		case err != nil:
@@ -54,6 +75,12 @@ func (a *Admin) Attach(ctx context.Context, spec AttachmentSpec) error {
 			)
 		}
 		attachment.Revision = existing.Revision + 1
+		if existing.Removed {
+			existing = registry.Attachment{}
+		}
+		// Without an RPC the key's lease would expire.
+		attachment.RPCAddress = cmp.Or(spec.RPCAddress, existing.RPCAddress)
+		attachment.ReferenceRPCAddress = cmp.Or(spec.ReferenceRPCAddress, existing.ReferenceRPCAddress)
 		next.Attachments[attachment.GetID()] = attachment
 		return nil
 	})
@@ -61,20 +88,56 @@ func (a *Admin) Attach(ctx context.Context, spec AttachmentSpec) error {
 
 // Detach ends the attachments of spec.Key. Replica and Address, if set, narrow the choice.
 func (a *Admin) Detach(ctx context.Context, spec AttachmentSpec) error {
+	// An earlier release stored addresses as they were typed, so one that is now invalid can still be detached.
+	normalized, _ := privval.NormalizeAddress(spec.Address)
+	all := a.synchronize(ctx, allKeys)
 	return a.applyChange(ctx, func(current *registry.Registry, next *change) error {
 		key, err := current.FindKey(spec.Key)
 		if err != nil {
 			return err
 		}
 		next.removeAttachments(current, func(attachment registry.Attachment) bool {
-			return attachment.Key == key.ID() &&
-				(spec.Replica == "" || spec.Replica == attachment.Replica) && (spec.Address == "" || spec.Address == attachment.Address)
+			return attachment.Key == key.ID() && (spec.Replica == "" || spec.Replica == attachment.Replica) &&
+				(spec.Address == "" || spec.Address == attachment.Address || normalized == attachment.Address)
 		})
 		if len(next.Attachments) == 0 {
 			return fmt.Errorf("key %q has no attachment with replica %q and address %q", key.Name, spec.Replica, spec.Address)
 		}
-		return nil
+		if spec.StopSigning {
+			return nil
+		}
+		return checkDetachment(key, current.Cluster, all, next.Attachments)
 	})
+}
+
+// checkDetachment fails if a validator's key that signs would lose its last connected node, or its last RPC.
+func checkDetachment(
+	key registry.Key, cluster registry.Cluster, all replies, removed map[string]registry.Attachment,
+) error {
+	var losesNode, keepsNode, keepsRPC bool
+	for index, reply := range all {
+		if reply.status == nil {
+			continue
+		}
+		for _, node := range reply.status.Attachments {
+			id := registry.Attachment{Replica: cluster.Members[index].Name, Address: node.Address}.GetID()
+			if _, isRemoved := removed[id]; isRemoved {
+				losesNode = losesNode || node.Connected
+			} else if node.Key.ID() == key.ID() {
+				// A spare connection has no problem, and takes over.
+				keepsNode = keepsNode || node.Connected || node.Problem == ""
+				keepsRPC = keepsRPC || node.RPCAddress != ""
+			}
+		}
+	}
+	isSigning := slices.ContainsFunc(all.groupByKey()[key.ID()], func(status *protocol.KeyStatus) bool {
+		return status.Lease.IsCurrent && status.Lease.View.IsValidator
+	})
+	if isSigning && (losesNode && !keepsNode || keepsNode && !keepsRPC) {
+		return fmt.Errorf("key %q would lose its last connected node or RPC, and miss every block: "+
+			"attach another first, or add --stop-signing", key.Name)
+	}
+	return nil
 }
 
 func (c *change) removeAttachments(current *registry.Registry, matches func(registry.Attachment) bool) {

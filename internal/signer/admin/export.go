@@ -3,9 +3,11 @@ package admin
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/signer/interchange"
+	"github.com/haltsafe/haltsafe/internal/signer/lease"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 	"github.com/haltsafe/haltsafe/internal/signer/registry"
 )
@@ -49,13 +51,15 @@ func (a *Admin) exportKeys(ctx context.Context, keys []registry.Key, destination
 			return nil, fmt.Errorf("key %q has moved to cluster %v: take it from there", key.Name, key.Export.Destination)
 		}
 	}
+	var transfers map[protocol.KeyID]*lease.Transfer
 	if len(unretired) > 0 {
-		if err := a.retireKeys(ctx, unretired, destination); err != nil {
+		if transfers, err = a.retireKeys(ctx, unretired, destination); err != nil {
 			return nil, err
 		}
 	}
 	for index, key := range keys {
 		export := a.GetRegistry().Keys[key.ID()].Export
+		exports[index].transfer = transfers[key.ID()]
 		exports[index].Record = &interchange.Record{
 			PublicKey:  key.PublicKey,
 			History:    export.History,
@@ -65,9 +69,13 @@ func (a *Admin) exportKeys(ctx context.Context, keys []registry.Key, destination
 	return exports, nil
 }
 
-// retireKeys stops the keys on every replica, and then stores their final records in the registry.
-func (a *Admin) retireKeys(ctx context.Context, keys []registry.Key, destination chain.Hash) error {
-	exports := map[protocol.KeyID]*registry.Export{}
+// retireKeys stops the keys on every replica, and then stores their final records in the registry. It returns
+// the leases that this call took from the replicas. They are not stored, so no repetition can pass them on again.
+func (a *Admin) retireKeys(
+	ctx context.Context, keys []registry.Key, destination chain.Hash,
+) (map[protocol.KeyID]*lease.Transfer, error) {
+	exports, transfers := map[protocol.KeyID]*registry.Export{}, map[protocol.KeyID]*lease.Transfer{}
+	token := rand.Uint64() | 1
 	readRecords := func(commands []protocol.Command) error {
 		all := a.sendCommands(ctx, commands, selectKeys(keys...))
 		if err := all.joinErrors(); err != nil {
@@ -84,24 +92,33 @@ func (a *Admin) retireKeys(ctx context.Context, keys []registry.Key, destination
 				History:     record.History,
 				LastIssued:  record.LastIssued,
 			}
+			surrenders := make([]*lease.Surrender, len(all))
+			for _, status := range statuses[key.ID()] {
+				surrenders[status.Replica.Index] = status.Lease.Surrender
+			}
+			transfers[key.ID()] = lease.CombineSurrenders(token, surrenders)
 		}
 		return nil
 	}
 	// Whatever can refuse the export is checked while the keys still sign.
 	if err := readRecords(nil); err != nil {
-		return err
+		return nil, err
 	}
 	if err := a.editKeys(ctx, keys, activateKey); err != nil {
-		return err
+		return nil, err
 	}
 	commands := make([]protocol.Command, len(keys))
 	for index, key := range keys {
 		commands[index] = protocol.Command{Key: key.ID(), Retire: &protocol.Retire{}}
+		commands[index].SurrenderToken = token
 	}
 	if err := readRecords(commands); err != nil {
-		return fmt.Errorf("the keys may have stopped signing; repeat the command: %w", err)
+		return nil, fmt.Errorf("the keys may have stopped signing; repeat the command: %w", err)
 	}
-	return a.editKeys(ctx, keys, func(key *registry.Key) { key.Activated, key.Export = false, exports[key.ID()] })
+	return transfers, a.editKeys(ctx, keys, func(key *registry.Key) {
+		key.Activated = false
+		key.Export = exports[key.ID()]
+	})
 }
 
 // mergeRecords fails unless a majority has proved its record complete: a fenced one may be a restore.
@@ -109,7 +126,7 @@ func (a *Admin) retireKeys(ctx context.Context, keys []registry.Key, destination
 func mergeRecords(key registry.Key, statuses []*protocol.KeyStatus) (interchange.Record, error) {
 	record, completeCount := interchange.Record{PublicKey: key.PublicKey}, 0
 	for _, status := range statuses {
-		if status.Fence == nil || key.Stock && key.Activated && status.Retired {
+		if status.Fence == nil || status.IsRecordComplete || key.Stock && key.Activated && status.Retired {
 			completeCount++
 		}
 		record.History = record.History.Merge(status.History)

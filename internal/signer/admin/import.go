@@ -8,6 +8,7 @@ import (
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/signer/interchange"
 	"github.com/haltsafe/haltsafe/internal/signer/keystore"
+	"github.com/haltsafe/haltsafe/internal/signer/lease"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 	"github.com/haltsafe/haltsafe/internal/signer/registry"
 )
@@ -16,8 +17,10 @@ import (
 type KeyImport struct {
 	KeySpec
 	PrivateKey keystore.PrivateKey
-	// Record is nil if the key's history is unknown. The key then stays fenced until a proof completes.
+	// Record is nil if the key's history is unknown.
 	Record *interchange.Record
+	// transfer is the lease of a stock key that migrates.
+	transfer *lease.Transfer
 }
 
 // ImportKeys adds keys to a running cluster. It can be repeated, and never lowers a mark.
@@ -26,7 +29,7 @@ func (a *Admin) ImportKeys(ctx context.Context, imports []KeyImport) ([]registry
 }
 
 // importKeys with awaitsHistory keeps stock keys retired until their history arrives. Their previous
-// signer is still running, so no proof from the chain may unfence them.
+// signer is still running, so they must not claim a lease.
 func (a *Admin) importKeys(ctx context.Context, imports []KeyImport, awaitsHistory bool) ([]registry.Key, error) {
 	if err := a.waitForMajority(ctx); err != nil {
 		return nil, fmt.Errorf("an import needs running replicas: %w", err)
@@ -51,6 +54,7 @@ func (a *Admin) importKeys(ctx context.Context, imports []KeyImport, awaitsHisto
 			activated = append(activated, key)
 		}
 		commands[index] = protocol.Command{Key: key.ID(), Initialize: initialize}
+		commands[index].Transfer = imports[index].transfer
 		if awaitsHistory && key.Stock && !key.Activated {
 			commands[index] = protocol.Command{Key: key.ID(), Retire: &protocol.Retire{}}
 		}

@@ -4,6 +4,7 @@ package control
 import (
 	"time"
 
+	"github.com/haltsafe/haltsafe/internal/signer/chainwatch"
 	"github.com/haltsafe/haltsafe/internal/signer/home"
 	"github.com/haltsafe/haltsafe/internal/signer/pki"
 	"github.com/haltsafe/haltsafe/internal/signer/privval"
@@ -19,6 +20,8 @@ type Request struct {
 	Update *home.Update `json:"update,omitempty"`
 	// Credential is a new TLS credential for the replica, in PEM.
 	Credential string `json:"credential,omitempty"`
+	// InspectChain is the ID of a stock chain whose RPCs the replica asks for ChainReports.
+	InspectChain string `json:"inspect_chain,omitempty"`
 	// Commands are answered once they are durable.
 	Commands []protocol.Command `json:"commands,omitempty"`
 	Status   bool               `json:"status,omitempty"`
@@ -31,6 +34,8 @@ type Response struct {
 	Error  string         `json:"error,omitempty"`
 	Update *home.Update   `json:"update,omitempty"`
 	Status *ReplicaStatus `json:"status,omitempty"`
+
+	ChainReports []chainwatch.Report `json:"chain_reports,omitempty"`
 }
 
 // ReplicaStatus is what one replica knows about itself.

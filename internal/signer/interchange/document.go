@@ -54,9 +54,10 @@ type documentRound struct {
 // documentMessage without SignBytes is a floor: it closes its slot too.
 type documentMessage struct {
 	documentRound
-	Step          string     `json:"step"`
-	SignBytes     []byte     `json:"sign_bytes,omitempty"`
-	Signature     []byte     `json:"signature,omitempty"`
+	Step      string `json:"step"`
+	SignBytes []byte `json:"sign_bytes,omitempty"`
+	Signature []byte `json:"signature,omitempty"`
+	// ExtensionHash is ignored. Earlier releases wrote it.
 	ExtensionHash chain.Hash `json:"extension_hash,omitzero"`
 }
 
@@ -102,7 +103,7 @@ func newDocument(source Chain, records []Record) document {
 func newDocumentMessage(chainID string, record Record) documentMessage {
 	message := documentMessage{documentRound: newDocumentRound(record.Mark.Height, record.Mark.Round), Step: record.Mark.Step.String()}
 	if last := record.LastIssued; last != nil && last.Position == record.Mark && last.Step != chain.StepSkip {
-		message.SignBytes, message.ExtensionHash = last.SignBytes(chainID), last.ExtensionHash
+		message.SignBytes = last.SignBytes(chainID)
 		if record.Signature != nil {
 			message.Signature = record.Signature[:]
 		}
@@ -184,11 +185,7 @@ func (message documentMessage) toRecord(chainID string, publicKey chain.PublicKe
 	if err != nil {
 		return Record{}, err
 	}
-	record, err := newSignedRecord(position, message.SignBytes, message.Signature, chainID, publicKey)
-	if record.LastIssued != nil {
-		record.LastIssued.ExtensionHash = message.ExtensionHash
-	}
-	return record, err
+	return newSignedRecord(position, message.SignBytes, message.Signature, chainID, publicKey)
 }
 
 func (lock documentLock) toHistory() (protocol.History, error) {

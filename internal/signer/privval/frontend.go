@@ -11,7 +11,9 @@ import (
 	"sync"
 	"time"
 
+	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/platform"
+	"github.com/haltsafe/haltsafe/internal/signer/chainwatch"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 )
 
@@ -21,9 +23,7 @@ type Backend interface {
 	Connect(deliver func(*protocol.ReplicaFrame)) (send func(*protocol.NodeFrame), disconnect func())
 	// GetKeyStatus returns nil for an unknown key.
 	GetKeyStatus(key protocol.KeyID) *protocol.KeyStatus
-	HandleStockProof(key protocol.KeyID, proof protocol.StockProof)
-	// HandleStockCommit reports the height of a verified commit.
-	HandleStockCommit(key protocol.KeyID, height int64)
+	chainwatch.Observer
 }
 
 // Config configures a Frontend.
@@ -41,9 +41,9 @@ type Attachment struct {
 	Key protocol.Key `json:"key"`
 	// Address is the node's priv_validator_laddr.
 	Address string `json:"address"`
-	// RPCAddress is the node's JSON-RPC URL. Without one, the key stays fenced
-	// after a cold start of the whole cluster.
-	RPCAddress string `json:"rpc_address,omitempty"`
+	// RPCAddress is the node's JSON-RPC URL, and ReferenceRPCAddress that of a node outside the operator's backups.
+	RPCAddress          string `json:"rpc_address,omitempty"`
+	ReferenceRPCAddress string `json:"-"`
 }
 
 // AttachmentStatus is the state of one attachment.
@@ -53,60 +53,103 @@ type AttachmentStatus struct {
 	Connected bool `json:"connected"`
 	// Problem is the current connection or RPC error, if any.
 	Problem string `json:"problem,omitempty"`
+	Remedy  string `json:"remedy,omitempty"`
+	// NeedsRestart means that the key could now sign a vote that the chain may be waiting for, but that the node
+	// was refused or has given up. A node asks again only after a restart.
+	NeedsRestart bool `json:"needs_restart,omitempty"`
 }
 
-// Frontend keeps a connection to each attached node.
+// Frontend keeps a connection to each attached node, and follows each node's chain.
 type Frontend struct {
 	config  Config
 	changed chan struct{}
 
 	mutex    sync.Mutex
 	expected []Attachment
+	keys     []protocol.Key
 	links    map[Attachment]*link
+	chains   map[string]watchedChain
+}
+
+type watchedChain struct {
+	*chainwatch.Watcher
+	stop context.CancelFunc
 }
 
 // New returns a front end without attachments.
 func New(config Config) *Frontend {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
-	return &Frontend{config: config, changed: make(chan struct{}, 1), links: map[Attachment]*link{}}
+	return &Frontend{config: config, changed: make(chan struct{}, 1), chains: map[string]watchedChain{}}
 }
 
-// SetAttachments replaces the list of attachments. Unchanged ones keep their connection.
-func (frontend *Frontend) SetAttachments(attachments []Attachment) {
-	frontend.mutex.Lock()
-	frontend.expected = slices.Clone(attachments)
-	frontend.mutex.Unlock()
+// SetAttachments replaces this replica's attachments, and the cluster's stock keys. Unchanged attachments keep
+// their connection.
+func (f *Frontend) SetAttachments(attachments []Attachment, keys []protocol.Key) {
+	f.mutex.Lock()
+	f.expected = slices.Clone(attachments)
+	f.keys = keys
+	f.mutex.Unlock()
 	select {
-	case frontend.changed <- struct{}{}:
+	case f.changed <- struct{}{}:
 	default:
 	}
 }
 
 // Run serves the attachments until ctx ends.
-func (frontend *Frontend) Run(ctx context.Context) error {
+func (f *Frontend) Run(ctx context.Context) error {
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
 	for {
 		select {
 		case <-ctx.Done():
 			return nil
-		case <-frontend.changed:
-			frontend.reconcileLinks(ctx, &tasks)
+		case <-f.changed:
+			f.mutex.Lock()
+			f.reconcileChains(ctx, &tasks)
+			f.reconcileLinks(ctx, &tasks)
+			f.mutex.Unlock()
 		}
 	}
 }
 
-func (frontend *Frontend) reconcileLinks(ctx context.Context, tasks *sync.WaitGroup) {
-	frontend.mutex.Lock()
-	defer frontend.mutex.Unlock()
-	obsolete := frontend.links
-	frontend.links = make(map[Attachment]*link, len(frontend.expected))
-	for _, attachment := range frontend.expected {
-		existing := cmp.Or(obsolete[attachment], frontend.links[attachment])
-		if existing == nil {
-			existing = startLink(ctx, tasks, frontend.config, attachment)
+func (f *Frontend) reconcileChains(ctx context.Context, tasks *sync.WaitGroup) {
+	sources, keys := map[string][]chainwatch.Source{}, map[string][]chain.PublicKey{}
+	for _, attachment := range f.expected {
+		chainID := attachment.Key.ChainID
+		sources[chainID] = append(sources[chainID],
+			chainwatch.Source{Address: attachment.RPCAddress},
+			chainwatch.Source{Address: attachment.ReferenceRPCAddress, IsReference: true})
+		if _, found := f.chains[chainID]; !found {
+			watcher := chainwatch.NewWatcher(chainwatch.Config{
+				ChainID: chainID, Observer: f.config.Backend, Now: f.config.Now, Logger: f.config.Logger,
+			})
+			watcherCtx, stop := context.WithCancel(ctx)
+			f.chains[chainID] = watchedChain{watcher, stop}
+			tasks.Go(func() { watcher.Run(watcherCtx) })
 		}
-		frontend.links[attachment] = existing
+	}
+	for _, key := range f.keys {
+		keys[key.ChainID] = append(keys[key.ChainID], key.PublicKey)
+	}
+	isUnset := func(source chainwatch.Source) bool { return source.Address == "" }
+	for chainID, watched := range f.chains {
+		watched.SetSources(ctx, tasks, slices.DeleteFunc(sources[chainID], isUnset), keys[chainID])
+		if sources[chainID] == nil {
+			watched.stop()
+			delete(f.chains, chainID)
+		}
+	}
+}
+
+func (f *Frontend) reconcileLinks(ctx context.Context, tasks *sync.WaitGroup) {
+	obsolete := f.links
+	f.links = make(map[Attachment]*link, len(f.expected))
+	for _, attachment := range f.expected {
+		existing := cmp.Or(obsolete[attachment], f.links[attachment])
+		if existing == nil {
+			existing = startLink(ctx, tasks, f.config, attachment, f.chains[attachment.Key.ChainID].Watcher)
+		}
+		f.links[attachment] = existing
 		delete(obsolete, attachment)
 	}
 	for _, removed := range obsolete {
@@ -114,15 +157,26 @@ func (frontend *Frontend) reconcileLinks(ctx context.Context, tasks *sync.WaitGr
 	}
 }
 
+// InspectChain asks each RPC of a chain that this replica has.
+func (f *Frontend) InspectChain(ctx context.Context, chainID string) []chainwatch.Report {
+	f.mutex.Lock()
+	watched, found := f.chains[chainID]
+	f.mutex.Unlock()
+	if !found {
+		return nil
+	}
+	return watched.InspectSources(ctx)
+}
+
 // GetStatus returns the state of each attachment, in the order given to SetAttachments.
-func (frontend *Frontend) GetStatus() []AttachmentStatus {
-	frontend.mutex.Lock()
-	defer frontend.mutex.Unlock()
-	statuses := make([]AttachmentStatus, len(frontend.expected))
-	for index, attachment := range frontend.expected {
+func (f *Frontend) GetStatus() []AttachmentStatus {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	statuses := make([]AttachmentStatus, len(f.expected))
+	for index, attachment := range f.expected {
 		statuses[index].Attachment = attachment
-		if running := frontend.links[attachment]; running != nil {
-			statuses[index].Connected, statuses[index].Problem = running.getStatus()
+		if running := f.links[attachment]; running != nil {
+			statuses[index] = running.getStatus()
 		}
 	}
 	return statuses

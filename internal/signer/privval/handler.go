@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"time"
 
+	"github.com/cometbft/cometbft/crypto/ed25519"
 	"github.com/cometbft/cometbft/libs/protoio"
 	cryptoproto "github.com/cometbft/cometbft/proto/tendermint/crypto"
 	privvalproto "github.com/cometbft/cometbft/proto/tendermint/privval"
@@ -20,10 +21,15 @@ import (
 )
 
 const (
-	// The field of CometBFT v1's SignBytesResponse in Message, and that of its error.
-	rawResponseField = 10
-	rawErrorField    = 2
-	refusalCode      = 1
+	// Field numbers of CometBFT v1: two responses in Message, the error of SignBytesResponse, and the key of
+	// PubKeyResponse.
+	publicKeyResponseField = 2
+	rawResponseField       = 10
+	rawErrorField          = 2
+	publicKeyBytesField    = 3
+	publicKeyTypeField     = 4
+
+	refusalCode = 1
 )
 
 // handleRequest returns the length-prefixed response. A node does not retry
@@ -46,8 +52,11 @@ func handleRequest(ctx context.Context, requester *requester, logger *slog.Logge
 	case *privvalproto.Message_PingRequest:
 		response.Sum = &privvalproto.Message_PingResponse{PingResponse: &privvalproto.PingResponse{}}
 	case *privvalproto.Message_PubKeyRequest:
-		publicKey, err := getPublicKey(requester.key, body.PubKeyRequest.GetChainId())
-		response.Sum = &privvalproto.Message_PubKeyResponse{PubKeyResponse: &privvalproto.PubKeyResponse{PubKey: publicKey, Error: newRefusal(err)}}
+		refusal := newRefusal(checkChainID(requester.key, body.PubKeyRequest.GetChainId()))
+		if refusal == nil {
+			return encodePublicKey(requester.key.PublicKey)
+		}
+		response.Sum = &privvalproto.Message_PubKeyResponse{PubKeyResponse: &privvalproto.PubKeyResponse{Error: refusal}}
 	case *privvalproto.Message_SignVoteRequest:
 		vote, err := signVote(ctx, requester, body.SignVoteRequest)
 		response.Sum = &privvalproto.Message_SignedVoteResponse{SignedVoteResponse: &privvalproto.SignedVoteResponse{Vote: vote, Error: newRefusal(err)}}
@@ -67,10 +76,20 @@ func handleRequest(ctx context.Context, requester *requester, logger *slog.Logge
 // encodeRawRefusal builds a SignBytesResponse, for which v0.38 has no type.
 func encodeRawRefusal(refusal *privvalproto.RemoteSignerError) []byte {
 	encoded, _ := refusal.Marshal() // has no field that can fail
-	for _, field := range []protowire.Number{rawErrorField, rawResponseField} {
-		encoded = protowire.AppendBytes(protowire.AppendTag(nil, field, protowire.BytesType), encoded)
-	}
-	return protowire.AppendBytes(nil, encoded)
+	return protowire.AppendBytes(nil, appendField(nil, rawResponseField, appendField(nil, rawErrorField, encoded)))
+}
+
+// encodePublicKey builds a PubKeyResponse with the fields of both v0.38 and v1. Each ignores those of the other.
+func encodePublicKey(key chain.PublicKey) []byte {
+	publicKey := cryptoproto.PublicKey{Sum: &cryptoproto.PublicKey_Ed25519{Ed25519: key[:]}}
+	encoded, _ := (&privvalproto.PubKeyResponse{PubKey: publicKey}).Marshal() // has no field that can fail
+	encoded = appendField(encoded, publicKeyBytesField, key[:])
+	encoded = appendField(encoded, publicKeyTypeField, []byte(ed25519.KeyType))
+	return protowire.AppendBytes(nil, appendField(nil, publicKeyResponseField, encoded))
+}
+
+func appendField(encoded []byte, field protowire.Number, value []byte) []byte {
+	return protowire.AppendBytes(protowire.AppendTag(encoded, field, protowire.BytesType), value)
 }
 
 func checkChainID(key protocol.Key, chainID string) error {
@@ -78,13 +97,6 @@ func checkChainID(key protocol.Key, chainID string) error {
 		return fmt.Errorf("request is for chain %.80q, but the key belongs to chain %q", chainID, key.ChainID)
 	}
 	return nil
-}
-
-func getPublicKey(key protocol.Key, chainID string) (cryptoproto.PublicKey, error) {
-	if err := checkChainID(key, chainID); err != nil {
-		return cryptoproto.PublicKey{}, err
-	}
-	return cryptoproto.PublicKey{Sum: &cryptoproto.PublicKey_Ed25519{Ed25519: key.PublicKey[:]}}, nil
 }
 
 // completeMessage adds the block ID and timestamp, and validates the result.
@@ -125,6 +137,11 @@ func convertVote(key protocol.Key, request *privvalproto.SignVoteRequest) (messa
 	return message, nil, nil
 }
 
+func newClosedError(signed chain.Message) error {
+	return fmt.Errorf("%w: %v is signed for block %v at %v",
+		errSlotClosed, signed.Position, signed.Block, signed.Block.Timestamp())
+}
+
 // signVote returns the slot's one signature. If the slot holds the same vote
 // with another timestamp, the node gets that timestamp.
 func signVote(ctx context.Context, requester *requester, request *privvalproto.SignVoteRequest) (cmtproto.Vote, error) {
@@ -137,11 +154,8 @@ func signVote(ctx context.Context, requester *requester, request *privvalproto.S
 		return cmtproto.Vote{}, err
 	}
 	message.Block.Time = reply.Signed.Block.Time
-	switch {
-	case message != reply.Signed.Message:
-		return cmtproto.Vote{}, fmt.Errorf("%w: %v is signed for block %v", errSlotClosed, message.Position, reply.Signed.Block)
-	case extensionSignBytes != nil && reply.ExtensionSignature == nil:
-		return cmtproto.Vote{}, fmt.Errorf("%w: %v is signed with another vote extension", errSlotClosed, message.Position)
+	if message != reply.Signed.Message || extensionSignBytes != nil && reply.ExtensionSignature == nil {
+		return cmtproto.Vote{}, newClosedError(reply.Signed.Message)
 	}
 	// The node keeps its own copy of the extension, and reads at most 10 KiB.
 	signed := *request.Vote
@@ -167,7 +181,7 @@ func signProposal(ctx context.Context, requester *requester, request *privvalpro
 		return cmtproto.Proposal{}, err
 	}
 	if message != reply.Signed.Message {
-		return cmtproto.Proposal{}, fmt.Errorf("%w: %v is signed for block %v at %v", errSlotClosed, message.Position, reply.Signed.Block, reply.Signed.Block.Timestamp())
+		return cmtproto.Proposal{}, newClosedError(reply.Signed.Message)
 	}
 	proposal.Signature = reply.Signed.Signature[:]
 	return proposal, nil

@@ -17,33 +17,25 @@ import (
 	privvalproto "github.com/cometbft/cometbft/proto/tendermint/privval"
 
 	"github.com/haltsafe/haltsafe/internal/platform"
+	"github.com/haltsafe/haltsafe/internal/platform/dial"
+	"github.com/haltsafe/haltsafe/internal/signer/chainwatch"
 )
 
 const (
 	// redialInterval is well within the 3 s for which a starting node waits for its signer.
 	redialInterval = 200 * time.Millisecond
-	dialTimeout    = 2 * time.Second
 	// idleTimeout is several of the node's ping intervals.
 	idleTimeout = 15 * time.Second
 	// maxRequestSize holds a vote with the largest extension, 1 MiB.
 	maxRequestSize = 1<<20 + 4096
 )
 
-// ValidateAddress checks the form of a node's priv_validator_laddr.
-func ValidateAddress(address string) error {
-	scheme, target, _ := strings.Cut(address, "://")
-	if _, _, err := net.SplitHostPort(target); scheme == "tcp" && err == nil || scheme == "unix" && strings.HasPrefix(target, "/") {
-		return nil
-	}
-	return fmt.Errorf("privval address is %q, expected tcp://HOST:PORT or unix:///ABSOLUTE/PATH", address)
-}
-
 // link dials one node, again and again, and answers its requests.
 type link struct {
 	config     Config
 	attachment Attachment
 	logger     *slog.Logger
-	observer   *observer
+	requester  *requester
 	stop       context.CancelFunc
 
 	mutex       sync.Mutex
@@ -51,67 +43,81 @@ type link struct {
 	problem     string
 }
 
-func startLink(ctx context.Context, tasks *sync.WaitGroup, config Config, attachment Attachment) *link {
-	started := &link{config: config, attachment: attachment, logger: config.Logger.With("key", attachment.Key.PublicKey, "node", attachment.Address)}
+func startLink(
+	ctx context.Context, tasks *sync.WaitGroup, config Config, attachment Attachment, watcher *chainwatch.Watcher,
+) *link {
+	started := &link{
+		config: config, attachment: attachment, requester: newRequester(config, attachment, watcher),
+		logger: config.Logger.With("key", attachment.Key.PublicKey, "node", attachment.Address),
+	}
 	ctx, started.stop = context.WithCancel(ctx)
-	started.observer = newObserver(config, attachment, started.logger)
-	tasks.Go(func() { started.observer.run(ctx) })
 	tasks.Go(func() { started.run(ctx) })
 	return started
 }
 
-func (link *link) getStatus() (isConnected bool, problem string) {
-	link.mutex.Lock()
-	defer link.mutex.Unlock()
-	return link.isConnected, cmp.Or(link.problem, link.observer.getProblem())
+func (l *link) getStatus() AttachmentStatus {
+	l.mutex.Lock()
+	status := AttachmentStatus{Attachment: l.attachment, Connected: l.isConnected, Problem: l.problem}
+	l.mutex.Unlock()
+	watcher := l.requester.watcher
+	rpcProblem := cmp.Or(watcher.GetProblem(status.RPCAddress), watcher.GetProblem(status.ReferenceRPCAddress))
+	switch {
+	case status.Problem != "":
+		status.Remedy = "Check that the node runs, and listens on that priv_validator_laddr."
+	case status.Connected && l.requester.hasLostVote():
+		status.NeedsRestart = true
+		status.Problem = "it lacks a vote that the chain may be waiting for, and does not ask for it again"
+		status.Remedy = "Restart the node."
+	case rpcProblem != "":
+		status.Problem = rpcProblem
+		status.Remedy = "Check that RPC server, or repeat `haltsafe signer attach` with the right address."
+	}
+	return status
 }
 
 // setStatus logs only changes, because a stopped node is dialed five times a second.
-func (link *link) setStatus(isConnected bool, problem string) {
-	link.mutex.Lock()
-	defer link.mutex.Unlock()
+func (l *link) setStatus(isConnected bool, problem string) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
 	switch {
-	case isConnected && !link.isConnected:
-		link.logger.Info("stock node connected")
-	case problem != "" && problem != link.problem:
-		link.logger.Warn("stock node is not connected", "error", problem)
+	case isConnected && !l.isConnected:
+		l.logger.Info("stock node connected")
+	case problem != "" && problem != l.problem:
+		l.logger.Warn("stock node is not connected", "error", problem)
 	}
-	link.isConnected, link.problem = isConnected, problem
+	l.isConnected, l.problem = isConnected, problem
 }
 
-func (link *link) run(ctx context.Context) {
-	requester := newRequester(link.config, link.attachment, link.observer)
+func (l *link) run(ctx context.Context) {
 	for {
 		startedAt := time.Now()
-		err := link.serveConnection(ctx, requester)
+		err := l.serveConnection(ctx)
 		if ctx.Err() != nil {
 			return
 		}
-		link.setStatus(false, err.Error())
+		l.setStatus(false, err.Error())
 		platform.Sleep(ctx, redialInterval-time.Since(startedAt))
 	}
 }
 
-func (link *link) dial(ctx context.Context) (connection net.Conn, isEncrypted bool, err error) {
-	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
-	defer cancel()
-	if path, isUnix := strings.CutPrefix(link.attachment.Address, "unix://"); isUnix {
+func (l *link) dial(ctx context.Context) (connection net.Conn, isEncrypted bool, err error) {
+	if path, isUnix := strings.CutPrefix(l.attachment.Address, "unix://"); isUnix {
 		connection, err = new(net.Dialer).DialContext(ctx, "unix", path)
 		return connection, false, err
 	}
-	connection, err = link.config.Network.Dial(ctx, strings.TrimPrefix(link.attachment.Address, "tcp://"))
+	connection, err = dial.Connect(ctx, l.config.Network, strings.TrimPrefix(l.attachment.Address, "tcp://"))
 	return connection, true, err
 }
 
 // serveConnection returns the error that ended the connection. There is no
 // deadline before the first request: a node uses one signer at a time, and the
 // connection of a second replica waits in its accept queue as a ready spare.
-func (link *link) serveConnection(ctx context.Context, requester *requester) error {
-	socket, isEncrypted, err := link.dial(ctx)
+func (l *link) serveConnection(ctx context.Context) error {
+	socket, isEncrypted, err := l.dial(ctx)
 	if err != nil {
 		return err
 	}
-	link.setStatus(false, "")
+	l.setStatus(false, "")
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	context.AfterFunc(ctx, func() { _ = socket.Close() })
@@ -125,14 +131,15 @@ func (link *link) serveConnection(ctx context.Context, requester *requester) err
 	// Reading continues while a request waits, so that the node's timeout cancels it.
 	requests := make(chan *privvalproto.Message)
 	go func() { cancel(readRequests(ctx, connection, requests)) }()
-	defer requester.disconnect()
+	defer l.requester.disconnect()
 	for {
 		select {
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		case request := <-requests:
-			link.setStatus(true, "")
-			response := handleRequest(ctx, requester, link.logger, request)
+			l.setStatus(true, "")
+			l.requester.connect()
+			response := handleRequest(ctx, l.requester, l.logger, request)
 			if ctx.Err() != nil {
 				return context.Cause(ctx)
 			}

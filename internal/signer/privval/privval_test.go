@@ -3,12 +3,8 @@ package privval
 import (
 	"bytes"
 	"context"
-	"encoding/json"
-	"fmt"
 	"log/slog"
 	"net"
-	"net/http"
-	"net/http/httptest"
 	"sync"
 	"testing"
 	"time"
@@ -23,6 +19,9 @@ import (
 
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/platform"
+	"github.com/haltsafe/haltsafe/internal/signer/chainwatch"
+	"github.com/haltsafe/haltsafe/internal/signer/chainwatch/rpctest"
+	"github.com/haltsafe/haltsafe/internal/signer/lease"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 	"github.com/haltsafe/haltsafe/internal/signer/replication"
 )
@@ -90,17 +89,20 @@ func (backend *testBackend) GetKeyStatus(key protocol.KeyID) (status *protocol.K
 	return status
 }
 
-func (backend *testBackend) HandleStockProof(key protocol.KeyID, proof protocol.StockProof) {
-	backend.run(func(now time.Duration) { backend.replica.HandleStockProof(now, key, proof) })
+func (backend *testBackend) ObserveChain(chainID string, observation *lease.Observation) (awaitsHalt bool) {
+	backend.run(func(now time.Duration) { awaitsHalt = backend.replica.ObserveChain(now, chainID, observation) })
+	return awaitsHalt
 }
 
-func (backend *testBackend) HandleStockCommit(key protocol.KeyID, height int64) {
-	backend.run(func(time.Duration) { backend.replica.HandleStockCommit(key, height) })
+func (backend *testBackend) ObserveHalt(chainID string, height int64, shown map[chain.PublicKey]chain.Position) {
+	backend.run(func(now time.Duration) { backend.replica.ObserveHalt(now, chainID, height, shown) })
 }
 
 // startNodes returns the privval clients of CometBFT nodes that share the key.
-func startNodes(t *testing.T, count int, rpcAddress string) (nodes []*privval.SignerClient) {
-	frontend := New(Config{Replica: "a", Backend: newTestBackend(t), Network: platform.NewProduction().Network, Now: time.Now})
+func startNodes(t *testing.T, count int, rpcAddress string) (frontend *Frontend, nodes []*privval.SignerClient) {
+	backend := newTestBackend(t)
+	backend.replica.SetWatchedKeys(map[protocol.KeyID]bool{testKey.ID(): rpcAddress != ""})
+	frontend = New(Config{Replica: "a", Backend: backend, Network: platform.NewProduction().Network, Now: time.Now})
 	var attachments []Attachment
 	for range count {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
@@ -111,7 +113,7 @@ func startNodes(t *testing.T, count int, rpcAddress string) (nodes []*privval.Si
 		t.Cleanup(func() { _ = endpoint.Stop() })
 		nodes, attachments = append(nodes, node), append(attachments, Attachment{Key: testKey, Address: "tcp://" + listener.Addr().String(), RPCAddress: rpcAddress})
 	}
-	frontend.SetAttachments(attachments)
+	frontend.SetAttachments(attachments, []protocol.Key{testKey})
 	var running sync.WaitGroup
 	running.Go(func() { _ = frontend.Run(t.Context()) })
 	t.Cleanup(running.Wait)
@@ -122,7 +124,7 @@ func startNodes(t *testing.T, count int, rpcAddress string) (nodes []*privval.Si
 		require.Equal(t, testPrivateKey.PubKey(), publicKey)
 		require.True(t, frontend.GetStatus()[index].Connected)
 	}
-	return nodes
+	return frontend, nodes
 }
 
 func newBlockID(fill byte) cmtproto.BlockID {
@@ -135,13 +137,15 @@ func newPrecommit(height int64) *cmtproto.Vote {
 }
 
 func TestSecondNodeGetsTheSameSignatureAndTimestamp(t *testing.T) {
-	nodes := startNodes(t, 2, "")
+	_, nodes := startNodes(t, 2, "")
 	first, second := newPrecommit(5), newPrecommit(5)
 	second.Timestamp = testTime.Add(time.Second)
 	require.NoError(t, nodes[0].SignVote(testKey.ChainID, first))
 	require.NoError(t, nodes[1].SignVote(testKey.ChainID, second))
 	require.Equal(t, first, second)
-	require.True(t, testPrivateKey.PubKey().VerifySignature(cmttypes.VoteSignBytes(testKey.ChainID, newPrecommit(5)), first.Signature))
+	require.True(t, testPrivateKey.PubKey().VerifySignature(cmttypes.VoteSignBytes(testKey.ChainID, first), first.Signature))
+	require.Equal(t, newBlockID(1), first.BlockID)
+	require.Equal(t, testTime, first.Timestamp.Truncate(time.Millisecond))
 	require.True(t, testPrivateKey.PubKey().VerifySignature(cmttypes.VoteExtensionSignBytes(testKey.ChainID, newPrecommit(5)), first.ExtensionSignature))
 
 	nilVote := &cmtproto.Vote{Type: cmtproto.PrecommitType, Height: 6, Timestamp: testTime}
@@ -150,13 +154,12 @@ func TestSecondNodeGetsTheSameSignatureAndTimestamp(t *testing.T) {
 }
 
 func TestRefuseAndKeepSigning(t *testing.T) {
-	node := startNodes(t, 1, "")[0]
+	_, nodes := startNodes(t, 1, "")
+	node := nodes[0]
 	require.NoError(t, node.SignVote(testKey.ChainID, newPrecommit(5)))
 	for expected, edit := range map[string]func(*cmtproto.Vote){
 		"is signed for block":    func(vote *cmtproto.Vote) { vote.BlockID = newBlockID(2) },
-		"another vote extension": func(vote *cmtproto.Vote) { vote.Extension[0] = 1 },
 		"slot is closed":         func(vote *cmtproto.Vote) { vote.Height = 4 },
-		"too far":                func(vote *cmtproto.Vote) { vote.Height = 1_000_000_000 },
 		"this connection serves": func(vote *cmtproto.Vote) { vote.ValidatorAddress = make([]byte, 20) },
 		"has an extension":       func(vote *cmtproto.Vote) { vote.Height, vote.Type = 6, cmtproto.PrevoteType },
 		"vote type":              func(vote *cmtproto.Vote) { vote.Type = cmtproto.ProposalType },
@@ -177,24 +180,67 @@ func TestRefuseAndKeepSigning(t *testing.T) {
 	require.ErrorContains(t, node.SignProposal(testKey.ChainID, &proposal), "slot is closed")
 }
 
-// startStatusServer returns the URL of a node's RPC that reports height.
-func startStatusServer(t *testing.T, height int64) string {
-	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, httpRequest *http.Request) {
-		var request struct{ ID int }
-		_ = json.NewDecoder(httpRequest.Body).Decode(&request)
-		fmt.Fprintf(writer, `{"jsonrpc":"2.0","id":%d,"result":{"node_info":{"network":%q},"sync_info":{"latest_block_height":"%d"}}}`, request.ID, testKey.ChainID, height)
-	}))
-	t.Cleanup(server.Close)
-	return server.URL
+func newChain(t *testing.T, initialHeight int64) *rpctest.Chain {
+	return rpctest.NewChain(t, testKey.ChainID, initialHeight, rpctest.NewSigner(9), rpctest.NewValidator(testKey.PublicKey, 1))
 }
 
-func TestBoundFirstRequestByTheNodesHeight(t *testing.T) {
-	node := startNodes(t, 1, startStatusServer(t, 20_000_000))[0]
-	require.ErrorContains(t, node.SignVote(testKey.ChainID, newPrecommit(1_000_000_000)), "too far above height 20000000")
-	require.NoError(t, node.SignVote(testKey.ChainID, newPrecommit(20_000_001)))
+func TestRefuseHeightFarAboveTheChain(t *testing.T) {
+	for _, blockCount := range []int{0, 4} {
+		const initialHeight = 5_000_000
+		stock := newChain(t, initialHeight)
+		stock.AddBlocks(blockCount)
+		_, nodes := startNodes(t, 1, stock.StartServer(nil))
+		next := int64(initialHeight + blockCount)
+		require.NoError(t, nodes[0].SignVote(testKey.ChainID, newPrecommit(next)))
+		require.ErrorContains(t, nodes[0].SignVote(testKey.ChainID, newPrecommit(next+lease.Length)), "too far above")
+		require.NoError(t, nodes[0].SignVote(testKey.ChainID, newPrecommit(next+1)))
+	}
+}
 
-	newChainNode := startNodes(t, 1, startStatusServer(t, 0))[0]
-	require.NoError(t, newChainNode.SignVote(testKey.ChainID, newPrecommit(5_000_000)), "a chain's initial height is arbitrary")
+func TestCommittedPrecommitsRenewTheLease(t *testing.T) {
+	stock := newChain(t, 1)
+	_, nodes := startNodes(t, 1, stock.StartServer(nil))
+	for height := int64(1); height <= 3*lease.Length; height++ {
+		vote := &cmtproto.Vote{Type: cmtproto.PrecommitType, Height: height, Timestamp: testTime}
+		require.NoError(t, nodes[0].SignVote(testKey.ChainID, vote))
+		stock.AddBlock(vote.Timestamp)
+	}
+}
+
+func TestReportNodeThatPassedAStepWithoutItsVote(t *testing.T) {
+	stock := newChain(t, 1)
+	frontend, nodes := startNodes(t, 1, stock.StartServer(nil))
+	proposal := cmtproto.Proposal{Type: cmtproto.ProposalType, Height: 1, PolRound: -1, BlockID: newBlockID(3), Timestamp: testTime}
+	require.NoError(t, nodes[0].SignProposal(testKey.ChainID, &proposal))
+	needsRestart := func() bool {
+		frontend.InspectChain(t.Context(), testKey.ChainID)
+		return frontend.GetStatus()[0].NeedsRestart
+	}
+	require.False(t, needsRestart())
+	stock.SetPrevotes()
+	require.True(t, needsRestart())
+	stock.SetPrevotes(testKey.PublicKey)
+	require.False(t, needsRestart())
+}
+
+func TestNormalizeAddress(t *testing.T) {
+	for address, expected := range map[string]string{
+		"tcp://f88883b673fc69d7869cab098de3bafc2ff76eb8@node.example:26658": "tcp://node.example:26658",
+		"192.0.2.1:1234":             "tcp://192.0.2.1:1234",
+		" TCP://[2001:db8::1]:1234/": "tcp://[2001:db8::1]:1234",
+		"unix:///run/node.sock":      "unix:///run/node.sock",
+	} {
+		normalized, err := NormalizeAddress(address)
+		require.NoError(t, err)
+		require.Equal(t, expected, normalized)
+	}
+	for _, address := range []string{
+		"tcp://0.0.0.0:26659", "tcp://:26659", "tcp://node.example", "tcp://node.example:70000", "unix://node.sock",
+		"noise://id@node.example:26659", "",
+	} {
+		_, err := NormalizeAddress(address)
+		require.ErrorContains(t, err, "privval address")
+	}
 }
 
 // answerRequest returns nil if encoded is not a privval message.
@@ -204,7 +250,7 @@ func answerRequest(t testing.TB, encoded []byte) []byte {
 		return nil
 	}
 	config, attachment, logger := Config{Backend: newTestBackend(t)}, Attachment{Key: testKey}, slog.New(slog.DiscardHandler)
-	return handleRequest(context.Background(), newRequester(config, attachment, newObserver(config, attachment, logger)), logger, &request)
+	return handleRequest(context.Background(), newRequester(config, attachment, chainwatch.NewWatcher(chainwatch.Config{})), logger, &request)
 }
 
 func TestRefuseRawBytes(t *testing.T) {
@@ -212,18 +258,6 @@ func TestRefuseRawBytes(t *testing.T) {
 	require.EqualValues(t, rawResponseField<<3|2, response[1])
 	require.EqualValues(t, rawErrorField<<3|2, response[3])
 	require.Contains(t, string(response), "only votes and proposals are signed")
-}
-
-func TestFindHighestVote(t *testing.T) {
-	formatVote := func(address chain.Address, round int32, voteType cmtproto.SignedMsgType) string {
-		return `"` + (&cmttypes.Vote{Type: voteType, Height: 8, Round: round, ValidatorAddress: address[:]}).String() + `"`
-	}
-	own, other := chain.Address{1}, chain.Address{2}
-	state := `{"height_vote_set":[{"prevotes":["nil-Vote"],"precommits":[` + formatVote(own, 0, cmtproto.PrecommitType) + `]},` +
-		`{"prevotes":[` + formatVote(own, 9, cmtproto.PrevoteType) + `],"precommits":[` + formatVote(other, 9, cmtproto.PrecommitType) + `]}]}`
-	highest, err := findHighestVote([]byte(state), own, chain.Position{Height: 7})
-	require.NoError(t, err)
-	require.Equal(t, chain.Position{Height: 8, Round: 9, Step: chain.StepPrevote}, highest)
 }
 
 func FuzzHandleRequest(f *testing.F) {

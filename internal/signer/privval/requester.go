@@ -1,20 +1,24 @@
 package privval
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"hash/fnv"
+	"sync/atomic"
 	"time"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/signer/chainwatch"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
-	"github.com/haltsafe/haltsafe/internal/signer/replication"
 )
 
 const (
 	// resendInterval spaces the repetitions of a request that has no final answer.
 	resendInterval = 100 * time.Millisecond
+	// viewTimeout bounds, for each height, the wait for the chain's latest blocks before a refusal is passed on.
+	viewTimeout = time.Second
 	// maxQueuedReplies bounds the replies that wait for the requester. One that
 	// is dropped comes again after the next repetition.
 	maxQueuedReplies = 16
@@ -25,113 +29,139 @@ var errSlotClosed = errors.New("slot is closed")
 // requester asks the local replica for signatures on behalf of one node. It is
 // used by one goroutine, with one request in flight, as privval has.
 type requester struct {
-	backend  Backend
-	observer *observer
-	key      protocol.Key
+	backend    Backend
+	watcher    *chainwatch.Watcher
+	rpcAddress string
+	key        protocol.Key
 	// nodeID lets the replicas tell the active node from a passive one.
 	nodeID        uint64
 	replies       chan *protocol.VoteReply
 	lastRequestID uint64
-	hasSignature  bool
+	// lastHeight was first requested at lastHeightTime. heightPolled is closed when an RPC has been read since.
+	lastHeight     int64
+	lastHeightTime time.Time
+	heightPolled   <-chan struct{}
+	// refusedHeight is that of the node's last request, if it was a vote that the lease refused.
+	refusedHeight atomic.Int64
 
 	// These two are nil while no node is connected.
 	send            func(*protocol.NodeFrame)
 	closeConnection func()
 }
 
-func newRequester(config Config, attachment Attachment, observer *observer) *requester {
+func newRequester(config Config, attachment Attachment, watcher *chainwatch.Watcher) *requester {
 	hasher := fnv.New64a()
 	fmt.Fprint(hasher, config.Replica, " ", attachment.Address)
 	return &requester{
-		backend: config.Backend, observer: observer, key: attachment.Key, nodeID: hasher.Sum64() | 1,
+		backend: config.Backend, key: attachment.Key, nodeID: hasher.Sum64() | 1,
+		watcher: watcher, rpcAddress: cmp.Or(attachment.RPCAddress, attachment.ReferenceRPCAddress),
 		replies: make(chan *protocol.VoteReply, maxQueuedReplies),
 	}
 }
 
-func (requester *requester) connect() {
-	requester.send, requester.closeConnection = requester.backend.Connect(func(frame *protocol.ReplicaFrame) {
+// connect can be repeated.
+func (r *requester) connect() {
+	if r.send != nil {
+		return
+	}
+	r.send, r.closeConnection = r.backend.Connect(func(frame *protocol.ReplicaFrame) {
 		if frame.Vote != nil {
 			select {
-			case requester.replies <- frame.Vote:
+			case r.replies <- frame.Vote:
 			default:
 			}
 		}
 	})
-	requester.send(&protocol.NodeFrame{Key: requester.key.ID(), Control: &protocol.NodeControl{Hello: &protocol.Hello{}}})
+	r.send(&protocol.NodeFrame{Key: r.key.ID(), Control: &protocol.NodeControl{Hello: &protocol.Hello{}}})
 }
 
-func (requester *requester) disconnect() {
-	if requester.closeConnection != nil {
-		requester.closeConnection()
+func (r *requester) disconnect() {
+	if r.closeConnection != nil {
+		r.closeConnection()
 	}
-	requester.send, requester.closeConnection = nil, nil
+	r.send = nil
+	r.closeConnection = nil
 }
 
 // requestSignature waits for the slot's signature, which may be that of another
 // message, or for a permanent refusal. It waits out temporary conditions: the
 // node repeats a request that times out, but not one that is refused.
-func (requester *requester) requestSignature(ctx context.Context, message chain.Message, extensionSignBytes []byte) (*protocol.VoteReply, error) {
-	if !requester.hasSignature && message.Height > replication.MaxStockHeightJump {
-		if err := requester.observer.checkFirstHeight(ctx, message.Height); err != nil {
-			return nil, err
-		}
+func (r *requester) requestSignature(
+	ctx context.Context, message chain.Message, extensionSignBytes []byte,
+) (*protocol.VoteReply, error) {
+	r.connect()
+	r.refusedHeight.Store(0)
+	// The node has a new block, which renews the lease.
+	if message.Height != r.lastHeight {
+		r.lastHeight = message.Height
+		r.lastHeightTime = time.Now()
+		r.heightPolled = r.watcher.Refresh(r.rpcAddress)
 	}
-	if requester.send == nil {
-		requester.connect()
-	}
-	requester.lastRequestID++
-	frame := &protocol.NodeFrame{Key: requester.key.ID(), Requests: []protocol.VoteRequest{{
-		ID:                 requester.lastRequestID,
-		Proposition:        protocol.Proposition{Vote: protocol.Vote{Message: message}, ProofOfLockRound: -1, StockNode: requester.nodeID},
-		ExtensionSignBytes: extensionSignBytes,
-	}}}
-	requester.send(frame)
+	r.lastRequestID++
+	proposition := protocol.Proposition{Vote: protocol.Vote{Message: message}, ProofOfLockRound: -1, StockNode: r.nodeID}
+	frame := &protocol.NodeFrame{Key: r.key.ID(), Requests: []protocol.VoteRequest{
+		{ID: r.lastRequestID, Proposition: proposition, ExtensionSignBytes: extensionSignBytes},
+	}}
 	resend := time.NewTicker(resendInterval)
 	defer resend.Stop()
-	isHeightProven := false
 	for {
-		select {
-		case <-ctx.Done():
+		isViewCurrent := r.heightPolled == nil || time.Since(r.lastHeightTime) >= viewTimeout
+		r.send(frame)
+		if reply := r.awaitReply(ctx, resend.C, isViewCurrent); reply != nil {
+			return reply, r.checkReply(message.Position, reply)
+		}
+		if ctx.Err() != nil {
 			return nil, context.Cause(ctx)
-		case <-resend.C:
-			requester.send(frame)
-		case reply := <-requester.replies:
-			if reply.ID != requester.lastRequestID {
-				continue
-			}
-			switch {
-			case reply.Outcome == protocol.OutcomeSigned:
-				requester.hasSignature = true
-				return reply, nil
-			case reply.Outcome == protocol.OutcomeRefused && !isHeightProven:
-				// The request is valid, so it is too far ahead. After long downtime, the node can prove its height.
-				if err := requester.observer.proveHeight(ctx, message.Height); err != nil {
-					return nil, fmt.Errorf("%s; %w", reply.Reason, err)
-				}
-				isHeightProven = true
-			default:
-				if err := requester.checkRefusal(message.Position, reply); err != nil {
-					return nil, err
-				}
-			}
 		}
 	}
 }
 
-// checkRefusal returns nil if the request should be repeated.
-func (requester *requester) checkRefusal(position chain.Position, reply *protocol.VoteReply) error {
-	switch reply.Outcome {
-	case protocol.OutcomeContested:
-		return nil
-	case protocol.OutcomeFenced:
-		// A node makes no progress while it waits, so it could never show the commit that lifts the fence.
-		if requester.observer.isAwaitingCommit.Load() {
-			return fmt.Errorf("%v is not signed: the key is fenced until this node shows a new commit", position)
+// awaitReply returns a final reply, or nil when the request is to be repeated.
+func (r *requester) awaitReply(ctx context.Context, resend <-chan time.Time, isViewCurrent bool) *protocol.VoteReply {
+	// The end of a poll matters only after the lease's answer, which would otherwise be taken for a later one.
+	var polled <-chan struct{}
+	for {
+		select {
+		case <-ctx.Done():
+		case <-resend:
+			r.watcher.Refresh(r.rpcAddress)
+		case <-polled:
+			r.heightPolled = nil
+		case reply := <-r.replies:
+			switch {
+			case reply.ID != r.lastRequestID || reply.Outcome == protocol.OutcomeContested:
+			case reply.Outcome == protocol.OutcomeFenced || reply.Outcome == protocol.OutcomeRefused && !isViewCurrent:
+				polled = r.heightPolled
+			default:
+				return reply
+			}
+			continue
 		}
+		return nil
+	}
+}
+
+func (r *requester) checkReply(position chain.Position, reply *protocol.VoteReply) error {
+	switch reply.Outcome {
+	case protocol.OutcomeSigned:
 		return nil
 	case protocol.OutcomeClosed:
 		return fmt.Errorf("%w: %v: %s", errSlotClosed, position, reply.Reason)
-	default:
-		return fmt.Errorf("%v is refused (%v): %s", position, reply.Outcome, reply.Reason)
 	}
+	if position.Step != chain.StepProposal {
+		r.refusedHeight.Store(position.Height)
+	}
+	return fmt.Errorf("%v is refused: %s", position, reply.Reason)
+}
+
+// hasLostVote reports whether the key may sign the height that the chain is deciding, but the node was refused a vote
+// there, or gave one up after too many timeouts.
+func (r *requester) hasLostVote() bool {
+	refusedHeight, isMissing := r.refusedHeight.Load(), r.watcher.IsVoteMissing(r.rpcAddress, r.key.PublicKey)
+	if refusedHeight == 0 && !isMissing {
+		return false
+	}
+	status := r.backend.GetKeyStatus(r.key.ID())
+	return status != nil && status.Lease.IsCurrent && status.Lease.View.IsKnown &&
+		(isMissing || status.Lease.View.Height+1 == refusedHeight)
 }

@@ -20,7 +20,6 @@ type Command struct {
 	Retire      *Retire      `json:"retire,omitempty"`
 	Handover    *Handover    `json:"handover,omitempty"`
 	// TakeOver recovers from the loss of a majority: the cluster claims the key with the consensus key.
-	// For a stock key it asserts that replicas which have moved no longer run at their old location.
 	TakeOver     bool          `json:"take_over,omitempty"`
 	ConfirmMoved *ConfirmMoved `json:"confirm_moved,omitempty"`
 	StockCommand
@@ -39,8 +38,7 @@ type Initialize struct {
 	Generated bool `json:"generated,omitempty"`
 	// Members lists the running replicas by index. Only those processes treat the key as new.
 	Members []chain.ClaimMember `json:"members"`
-	// History is that of an imported key. A stock key with a history signs above it at once, so its
-	// previous signer must have stopped. Nil means unknown, which leaves the key fenced.
+	// History is that of an imported key, or nil if it is unknown.
 	History *History `json:"history,omitempty"`
 	// LastIssued is the signed message at History.Mark, if known. It may be requested again.
 	LastIssued *Vote `json:"last_issued,omitempty"`

@@ -53,7 +53,7 @@ func (decoder *decoder) decodeLock(wire *signerpb.Lock) Lock {
 }
 
 func (decoder *decoder) decodeProposition(wire *signerpb.Proposition) Proposition {
-	vote, err := VoteFromProto(wire.GetMessage(), wire.GetExtensionHash())
+	vote, err := VoteFromProto(wire.GetMessage())
 	decoder.recordError(err)
 	return Proposition{
 		Vote: vote, Sequence: wire.GetSequence(), ProofOfLockRound: wire.GetProofOfLockRound(), StockNode: wire.GetStockNode(),

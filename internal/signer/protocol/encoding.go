@@ -314,7 +314,7 @@ func (decoder *decoder) decodeVoteBody(wire *signerpb.PeerVoteBody) PeerVote {
 func (proposition *Proposition) toProto() *signerpb.Proposition {
 	needs := &proposition.Needs
 	return &signerpb.Proposition{
-		Message: proposition.ToProto(), ExtensionHash: proposition.EncodeExtensionHash(),
+		Message:  proposition.ToProto(),
 		Sequence: proposition.Sequence, ProofOfLockRound: proposition.ProofOfLockRound,
 		StockNode: proposition.StockNode, CommitHeight: needs[KindCommit].Height,
 		RoundCertificateHeight: needs[KindRound].Height, RoundCertificateRound: needs[KindRound].Round,
@@ -322,19 +322,9 @@ func (proposition *Proposition) toProto() *signerpb.Proposition {
 	}
 }
 
-// EncodeExtensionHash returns the wire field, which is empty for a vote without an extension.
-func (vote *Vote) EncodeExtensionHash() []byte {
-	if vote.ExtensionHash.IsZero() {
-		return nil
-	}
-	return vote.ExtensionHash[:]
-}
-
-// VoteFromProto checks and converts the two wire fields of a vote.
-func VoteFromProto(message *chainpb.Message, extensionHash []byte) (vote Vote, err error) {
-	if vote.Message, err = chain.MessageFromProto(message); err == nil && len(extensionHash) > 0 {
-		err = chain.CopyExact("extension hash", vote.ExtensionHash[:], extensionHash)
-	}
+// VoteFromProto checks and converts a wire message.
+func VoteFromProto(message *chainpb.Message) (vote Vote, err error) {
+	vote.Message, err = chain.MessageFromProto(message)
 	return vote, err
 }
 

@@ -63,7 +63,7 @@ type VoteRequest struct {
 	// ID is repeated in each reply. It must not be zero.
 	ID uint64
 	Proposition
-	// ExtensionSignBytes are signed together with a stock precommit. The replica derives ExtensionHash from them.
+	// ExtensionSignBytes are signed together with a stock precommit. They are not recorded.
 	ExtensionSignBytes []byte
 }
 
@@ -304,11 +304,9 @@ type Join struct {
 	Claims   chain.ClaimEntry `json:"claims,omitzero"`
 	Sequence uint64           `json:"sequence"`
 	// Table includes the sender's own incarnation.
-	Table      Table `json:"table"`
-	Member     bool  `json:"member,omitempty"`
-	Continuous bool  `json:"continuous,omitempty"`
-	// PeerProven reports that the sender became a member by a peer proof.
-	PeerProven bool              `json:"peer_proven,omitempty"`
+	Table      Table             `json:"table"`
+	Member     bool              `json:"member,omitempty"`
+	Continuous bool              `json:"continuous,omitempty"`
 	ReplyTo    chain.Incarnation `json:"reply_to,omitzero"`
 	// HolderAlive reports that the process which Table names at the receiver's index is sending frames.
 	HolderAlive bool `json:"holder_alive,omitempty"`

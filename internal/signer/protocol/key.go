@@ -146,6 +146,4 @@ func (history History) Merge(other History) History {
 // Vote is a message as the record holds it. Despite the name it may be a proposal.
 type Vote struct {
 	chain.Message
-	// ExtensionHash is the SHA-256 digest of the extension sign bytes of a stock precommit, or zero.
-	ExtensionHash chain.Hash `json:"extension_hash,omitzero"`
 }

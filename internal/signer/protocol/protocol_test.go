@@ -16,7 +16,7 @@ var (
 	message     = chain.Message{Position: chain.Position{Height: 7, Round: 2, Step: chain.StepPrecommit}, Block: lock.Block}
 	certificate = protocol.Certificate{Kind: protocol.KindPolka, Rank: protocol.Rank{Height: 7, Round: 2}, Encoded: []byte("polka")}
 	proposition = protocol.Proposition{
-		Vote: protocol.Vote{Message: message, ExtensionHash: chain.Hash{1}}, Sequence: 3, ProofOfLockRound: -1, StockNode: 4,
+		Vote: protocol.Vote{Message: message}, Sequence: 3, ProofOfLockRound: -1, StockNode: 4,
 		Needs: protocol.Ranks{{Height: 6}, {Height: 7, Round: 2}, {Height: 7, Round: 1}},
 	}
 )

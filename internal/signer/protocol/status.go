@@ -5,7 +5,7 @@ import "github.com/haltsafe/haltsafe/internal/chain"
 // Table holds, by replica index, the only incarnations whose acknowledgements count.
 type Table [MaxReplicas]chain.Incarnation
 
-// Machines holds, by replica index, the identities that may resume a stock key after a cold start.
+// Machines holds, by replica index, the identities on which the key has been unfenced.
 // A zero entry is unknown.
 type Machines [MaxReplicas]chain.Hash
 
@@ -67,7 +67,7 @@ type KeyStatus struct {
 	// Claims is the latest entry that a node or peer has reported. Groups has its previous and latest claim.
 	Claims chain.ClaimEntry `json:"claims,omitzero"`
 	Groups []GroupStatus    `json:"groups"`
-	// Nonce is what a halt proof or a stock proof must cover.
+	// Nonce is what a halt proof must cover.
 	Nonce uint64 `json:"nonce,string"`
 	// ProofIdentity is the identity that a request for attestations must bear together with Nonce.
 	ProofIdentity chain.Hash `json:"proof_identity,omitzero"`

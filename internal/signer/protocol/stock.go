@@ -1,41 +1,36 @@
 package protocol
 
-import "github.com/haltsafe/haltsafe/internal/chain"
+import "github.com/haltsafe/haltsafe/internal/signer/lease"
 
 // StockJoin is the part of a Join that only a stock key has.
 type StockJoin struct {
-	Nonce uint64 `json:"nonce,omitempty"`
-	// Last is the vote that the sender has accepted at its mark.
-	Last *Vote `json:"last,omitempty"`
+	// Epoch is the one of which the sender is a member. Members of different epochs do not sign together.
+	Epoch lease.Epoch `json:"epoch,omitempty"`
 }
 
 // StockPeerControl is the part of a PeerControl that only stock keys have.
 type StockPeerControl struct {
-	StockProofs []KeyStockProof `json:"stock_proofs,omitempty"`
+	Leases []KeyLease `json:"leases,omitempty"`
+}
+
+// KeyLease is the sender's state of one key's lease.
+type KeyLease struct {
+	Key KeyID `json:"key"`
+	lease.Message
 }
 
 // StockStatus is the part of a KeyStatus that only a stock key has.
 type StockStatus struct {
-	// PeerNonces are the nonces of the fenced peers.
-	PeerNonces []uint64 `json:"peer_nonces,omitempty"`
+	Lease lease.Status `json:"lease,omitzero"`
+	// IsRecordComplete means that this process has held a lease, or has imported the key with its history.
+	IsRecordComplete bool `json:"record_complete,omitempty"`
 }
 
 // StockCommand is the part of a Command that only a stock key has.
-type StockCommand struct{}
-
-// KeyStockProof is a stock proof with its key.
-type KeyStockProof struct {
-	Key KeyID `json:"key"`
-	StockProof
-}
-
-// StockProof unfences a stock key after a cold start. It rests on what the key's node shows over RPC.
-type StockProof struct {
-	// Nonces are KeyStatus.Nonce and PeerNonces, read before the observation began.
-	Nonces []uint64 `json:"nonces"`
-	// CommitHeight is the height of a verified commit that was formed after Nonces were read. It is
-	// zero if the chain is halted.
-	CommitHeight int64 `json:"commit_height,omitempty"`
-	// Observed is, on a halted chain, the highest position at which the node shows the key's signature.
-	Observed chain.Position `json:"observed,omitzero"`
+type StockCommand struct {
+	Resume *lease.Resume `json:"resume,omitempty"`
+	// Transfer goes with Initialize, and passes on the lease of a migration's source.
+	Transfer *lease.Transfer `json:"transfer,omitempty"`
+	// SurrenderToken goes with Retire, and is drawn for each attempt.
+	SurrenderToken uint64 `json:"surrender_token,omitempty,string"`
 }

@@ -81,7 +81,7 @@ func validateRequest(request *request) error {
 		return validateStockRequest(request)
 	}
 	switch {
-	case len(request.ExtensionSignBytes) > 0 || !request.ExtensionHash.IsZero():
+	case len(request.ExtensionSignBytes) > 0:
 		return fmt.Errorf("request %v has a vote extension, which only a stock key signs", request.Position)
 	case request.Block.IsNil() && request.Block.Time != 0:
 		return fmt.Errorf("nil vote %v has timestamp %d, expected 0", request.Position, request.Block.Time)
@@ -99,14 +99,12 @@ func (replica *Replica) processRequest(request *request) {
 		return
 	}
 	if entry := key.Find(request.Position); entry != nil {
+		key.noteStockRepeat(request, entry)
 		replica.awaitRelease(entry, request)
 		return
 	}
 	group := key.getGroupAt(request.Height)
 	if !group.canAccept(request.Sequence, request.Height) {
-		if key.Stock && replica.holdFencedStockRequest(request) {
-			return
-		}
 		replica.refuseRequest(request, protocol.VoteReply{Outcome: protocol.OutcomeFenced, Reason: replica.describeFencedRequest(key, group, request)})
 		return
 	}

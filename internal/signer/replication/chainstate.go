@@ -10,7 +10,7 @@ import (
 )
 
 // A mark only rises, so one request far above it would disable a key. These bound the jump that needs
-// no proof. A stock node sends no proofs, so its bound covers hours of downtime.
+// no proof.
 const (
 	MaxHeightJump = 64
 	MaxRoundJump  = 64

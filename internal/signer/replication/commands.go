@@ -53,8 +53,8 @@ func (replica *Replica) runCommand(command protocol.Command) error {
 	return errors.New("command has no operation")
 }
 
-// initializeKey records the origin of a key. For a key with a known past it only merges the history.
-func (replica *Replica) initializeKey(key *keyState, command *protocol.Initialize) error {
+// mergeImport raises the key's record to the history that command carries.
+func (replica *Replica) mergeImport(key *keyState, command *protocol.Initialize) error {
 	if len(command.Members) != replica.config.Count {
 		return fmt.Errorf("command lists %d members, expected %d", len(command.Members), replica.config.Count)
 	}
@@ -69,26 +69,20 @@ func (replica *Replica) initializeKey(key *keyState, command *protocol.Initializ
 		key.chain.raiseTop(key.Mark.Height, key.Mark.Round)
 	}
 	replica.saveKey(key)
-	isReturning := key.Stock && key.retiredBelow > 0
+	return nil
+}
+
+// initializeKey records the origin of a key. For a key with a known past it only merges the history.
+func (replica *Replica) initializeKey(key *keyState, command *protocol.Initialize) error {
 	// A replayed command names processes that no longer run.
-	if key.initialized && !isReturning || !replica.isListedProcess(command.Members) {
-		return nil
+	if err := replica.mergeImport(key, command); err != nil || key.initialized || !replica.isListedProcess(command.Members) {
+		return err
 	}
 	key.initialized, key.retiredBelow = true, 0
-	key.restored, key.imported = key.Stock && !command.Generated && command.History == nil, !key.Stock && !command.Generated
+	key.restored, key.imported = false, !command.Generated
 	replica.noteLogProcess(key)
-	if key.Stock {
-		for index, member := range command.Members {
-			key.machines[index] = member.Identity
-		}
-	}
-	if !key.restored && !key.imported && key.latest.claim == nil {
-		// Peers may have left the group a different number of times, so the table fills as they join.
-		members := command.Members
-		if isReturning {
-			members = make([]chain.ClaimMember, len(members))
-		}
-		replica.enterListedGroup(key, key.latest, members, true, "generated or imported with its history")
+	if !key.imported && key.latest.claim == nil {
+		replica.enterListedGroup(key, key.latest, command.Members, true, "generated")
 		replica.sendJoins(key)
 	}
 	return nil

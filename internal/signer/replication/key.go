@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/signer/lease"
 	"github.com/haltsafe/haltsafe/internal/signer/protection"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 )
@@ -64,6 +65,7 @@ type durableState struct {
 	genesisHash  chain.Hash
 	machines     protocol.Machines
 	migration    protocol.Migration
+	leaseStop    lease.Stop
 }
 
 // maxLogProcesses bounds the restarts between a migration's claim and the target's first vote that

@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/signer/lease"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol/signerpb"
 )
@@ -34,9 +35,9 @@ func (replica *Replica) encodeBatch(batch *batch) []byte {
 	wire.Votes, wire.Issued = make([]*signerpb.LogVote, len(votes)), make([]*signerpb.LogIssued, len(issued))
 	for index, vote := range batch.votes {
 		if index > 0 && vote.entry.Vote == batch.votes[index-1].entry.Vote {
-			votes[index].Message, votes[index].ExtensionHash = votes[index-1].Message, votes[index-1].ExtensionHash
+			votes[index].Message = votes[index-1].Message
 		} else {
-			votes[index].Message, votes[index].ExtensionHash = vote.entry.ToProto(), vote.entry.EncodeExtensionHash()
+			votes[index].Message = vote.entry.ToProto()
 		}
 		votes[index].Key, wire.Votes[index] = uint64(vote.key.id), &votes[index]
 	}
@@ -57,7 +58,7 @@ func (replica *Replica) encodeBatch(batch *batch) []byte {
 }
 
 func encodeVote(vote *protocol.Vote, isIssued bool) *signerpb.LogVote {
-	return &signerpb.LogVote{Message: vote.ToProto(), ExtensionHash: vote.EncodeExtensionHash(), Issued: isIssued}
+	return &signerpb.LogVote{Message: vote.ToProto(), Issued: isIssued}
 }
 
 func encodeKey(key *keyState) *signerpb.LogKey {
@@ -66,6 +67,7 @@ func encodeKey(key *keyState) *signerpb.LogKey {
 		BurnHeight: key.Burn.Height, BurnRound: key.Burn.Round, LockUnknown: key.Burn.LockUnknown,
 		Initialized: key.initialized, Restored: key.restored, Imported: key.imported, RetiredBelow: key.retiredBelow, GenesisHash: key.genesisHash[:],
 		LogProcesses: key.logProcesses, OwnClaimSequence: key.ownClaimSequence,
+		StopHeight: key.leaseStop.Height, StopClearedHeight: key.leaseStop.ClearedHeight,
 	}
 	if key.isMissingSignature() {
 		wire.Missing = key.missing.ToProto()
@@ -149,7 +151,7 @@ func (replica *Replica) replayBatch(wire *signerpb.LogBatch) error {
 }
 
 func (replica *Replica) replayVote(key *keyState, wire *signerpb.LogVote) error {
-	vote, err := protocol.VoteFromProto(wire.GetMessage(), wire.GetExtensionHash())
+	vote, err := protocol.VoteFromProto(wire.GetMessage())
 	if err != nil {
 		return err
 	}
@@ -168,6 +170,7 @@ func (replica *Replica) replayKey(wire *signerpb.LogKey) error {
 	key.durableState = durableState{
 		initialized: wire.GetInitialized(), restored: wire.GetRestored(), imported: wire.GetImported(), retiredBelow: wire.GetRetiredBelow(),
 		logProcesses: wire.GetLogProcesses(), ownClaimSequence: wire.GetOwnClaimSequence(),
+		leaseStop: lease.Stop{Height: wire.GetStopHeight(), ClearedHeight: wire.GetStopClearedHeight()},
 	}
 	mark, markErr := chain.PositionFromProto(wire.GetMark())
 	lock, lockErr := protocol.LockFromProto(wire.GetLock())

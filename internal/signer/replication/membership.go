@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/signer/lease"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 )
 
@@ -18,13 +19,14 @@ const (
 type group struct {
 	// claim is nil for a stock key, and before a validator's first claim.
 	claim *chain.Claim
+	// epoch is that of a stock key's member, and otherwise zero.
+	epoch lease.Epoch
 	// firstHeight is the lowest height at which the claim is known to be in force.
 	firstHeight int64
 	// isMember is false while fenced. wasMember is set once the process has been unfenced.
 	isMember, wasMember bool
 	// isContinuous means that the members' records hold every vote of the claim's heights.
 	isContinuous bool
-	isPeerProven bool
 	// table has this replica's incarnation, and for a member those of its peers, which only rise.
 	table protocol.Table
 	// confirmed marks the peers that are members and have this incarnation in their table.
@@ -87,9 +89,6 @@ func (replica *Replica) leaveGroup(key *keyState, left *group, reason string) {
 	*left = group{claim: left.claim, firstHeight: left.firstHeight, wasMember: true}
 	left.table[replica.config.Index] = incarnation
 	key.RemoveEntries(func(entry *entry) bool { return entry.State.group == left && !entry.Issued })
-	if key.Stock {
-		replica.handleStockFence(key)
-	}
 	replica.renewNonce(key)
 	replica.announceStatus(key)
 	replica.emitEvent(key, EventFenced, reason)
@@ -107,7 +106,7 @@ func (key *keyState) getListingClaim(group *group) *chain.Claim {
 // one process per index, so every other machine needs a new claim, even with both peers present.
 func (replica *Replica) isListedMachine(key *keyState, group *group, index int, identity chain.Hash) bool {
 	if key.Stock {
-		return key.machines[index].IsZero() || key.machines[index] == identity
+		return true
 	}
 	claim := key.getListingClaim(group)
 	if claim != nil && claim.ClusterID != replica.config.ClusterID {
@@ -149,7 +148,7 @@ func (replica *Replica) sendJoinsTo(peer *peer, key *keyState) {
 	for _, group := range key.getGroups() {
 		isSettled := group.confirmed[peer.index] && group.table[peer.index].Random == peer.process
 		isPast := group == key.previous && key.Mark.Height >= key.claims.EffectiveHeight
-		mayJoin := group.isMember || replica.isListed(key, group) || key.Stock && !key.isRetired(group)
+		mayJoin := group.isMember || replica.isListed(key, group)
 		// The reply carries the peer's record, which may hold the missing signature.
 		needsRepair := key.isMissingSignature() && (mayJoin || replica.isOmitted(key, group))
 		if mayJoin && !isSettled && !isPast || needsRepair {
@@ -163,7 +162,7 @@ func (replica *Replica) sendJoinsTo(peer *peer, key *keyState) {
 func (replica *Replica) sendJoin(peer *peer, key *keyState, group *group, replyTo chain.Incarnation) {
 	join := protocol.Join{
 		Key: key.id, Claims: key.claims, Sequence: group.getSequence(), Table: group.table, ReplyTo: replyTo,
-		Member: group.isMember, Continuous: group.isContinuous, PeerProven: group.isPeerProven,
+		Member: group.isMember, Continuous: group.isContinuous,
 		HolderAlive: peer.isAlive(group.table[peer.index].Random, replica.now), Missing: key.missing,
 	}
 	if replyTo != (chain.Incarnation{}) {
@@ -177,9 +176,7 @@ func (replica *Replica) sendJoin(peer *peer, key *keyState, group *group, replyT
 			replica.sendChainState(peer, key.chain)
 		}
 	}
-	if key.Stock {
-		replica.fillStockJoin(key, &join)
-	}
+	join.Epoch = group.epoch
 	control := replica.getControl(peer)
 	control.Joins = append(control.Joins, join)
 }
@@ -191,6 +188,11 @@ func (replica *Replica) handleJoin(peer *peer, identity chain.Hash, join *protoc
 	}
 	group, sender := key.findGroup(join.Sequence), join.Table[peer.index]
 	isRequest := join.ReplyTo == chain.Incarnation{}
+	// The record of another epoch's member may lack any vote of this one.
+	if group != nil && group.isMember && join.Epoch != group.epoch {
+		join = new(*join)
+		join.Member = false
+	}
 	replica.noteMissing(key, join.Missing)
 	replica.repairRecord(key, join.History, join.State)
 	switch {
@@ -207,7 +209,7 @@ func (replica *Replica) handleJoin(peer *peer, identity chain.Hash, join *protoc
 		if join.Missing != (chain.Position{}) && join.Missing.Compare(key.Mark) <= 0 {
 			replica.sendChainState(peer, key.chain)
 		}
-		replica.replyToJoin(peer, key, group, sender)
+		replica.sendJoin(peer, key, group, sender)
 	case join.ReplyTo != group.table[replica.config.Index]:
 	case group.isMember:
 		if join.Member {
@@ -217,22 +219,20 @@ func (replica *Replica) handleJoin(peer *peer, identity chain.Hash, join *protoc
 		group.replies[peer.index] = join
 		replica.tryPeerProof(key, group)
 	}
-	if key.Stock {
-		replica.handleStockJoin(peer, key, join)
-	}
 }
 
-func (replica *Replica) replyToJoin(peer *peer, key *keyState, group *group, sender chain.Incarnation) {
-	if key.Stock && group.isMember && key.machines[peer.index] == contestedMachine {
-		// The joiner's old machine must stay shut out even if this replica restarts.
-		replica.runWhenDurable(func() {
-			if key.isActive() {
-				replica.sendJoin(peer, key, group, sender)
-			}
-		})
-		return
+// admitMachine decides whether the sender of join may hold its index in the table. Until a claim lists machines, the
+// replicas keep the list.
+func (replica *Replica) admitMachine(key *keyState, group *group, peer *peer, identity chain.Hash, join *protocol.Join) bool {
+	isListed := replica.isListedMachine(key, group, peer.index, identity)
+	if key.Stock || !isListed || group.claim.IsBound() || !join.Member {
+		return isListed
 	}
-	replica.sendJoin(peer, key, group, sender)
+	if key.machines[peer.index] != identity {
+		key.machines[peer.index] = identity
+		replica.saveKey(key)
+	}
+	return true
 }
 
 // registerPeer takes the sender's incarnation into the table if it is above the one there, and in the same
@@ -240,7 +240,7 @@ func (replica *Replica) replyToJoin(peer *peer, key *keyState, group *group, sen
 func (replica *Replica) registerPeer(peer *peer, identity chain.Hash, key *keyState, group *group, join *protocol.Join) {
 	sender := join.Table[peer.index]
 	order := sender.Compare(group.table[peer.index])
-	if order < 0 || !replica.admitMachine(key, group, peer, identity, join, order == 0) {
+	if order < 0 || !replica.admitMachine(key, group, peer, identity, join) {
 		return
 	}
 	if order > 0 {
@@ -288,7 +288,7 @@ func (replica *Replica) tryPeerProof(key *keyState, group *group) {
 	hasRegistered := func(reply *protocol.Join) bool {
 		return reply != nil && reply.Member && reply.Table[replica.config.Index] == own
 	}
-	if !hasRegistered(first) || !hasRegistered(second) || key.isRetired(group) {
+	if !hasRegistered(first) || !hasRegistered(second) || first.Epoch != second.Epoch || key.isRetired(group) {
 		return
 	}
 	// Each peer must name the other. Otherwise one may be a superseded clone, whose record is stale.
@@ -301,10 +301,7 @@ func (replica *Replica) tryPeerProof(key *keyState, group *group) {
 	isPeerRestored, isPeerImported := first.Restored || second.Restored, first.Imported || second.Imported
 	key.imported = key.imported && isPeerRestored || (key.imported || key.restored) && isPeerImported
 	key.restored = key.restored && isPeerRestored
-	if key.Stock {
-		replica.inheritStockState(key, first, second)
-	}
-	group.isPeerProven = true
+	group.epoch = first.Epoch
 	replica.enterGroup(key, group, first.Continuous && second.Continuous, "peer proof")
 	replica.sendJoins(key)
 }

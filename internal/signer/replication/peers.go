@@ -62,6 +62,7 @@ func (replica *Replica) resynchronizePeer(peer *peer) {
 	clear(peer.certificates)
 	replica.getFrame(peer)
 	for _, key := range replica.activeKeys {
+		replica.repeatLease(peer, key)
 		replica.sendJoinsTo(peer, key)
 		replica.forwardOpenVotes(peer, key)
 	}
@@ -124,7 +125,7 @@ func (replica *Replica) handlePeerControl(peer *peer, process uint64, control *p
 			replica.handleJoin(peer, control.Identity, join)
 		}
 	}
-	replica.handleStockControl(peer, process, &control.StockPeerControl)
+	replica.handleStockControl(peer, control)
 }
 
 // getFrame returns the frame that the next Flush sends to peer.

@@ -47,8 +47,10 @@ func prepareSignatures(tasks []*SignatureTask, entry *entry, request *request) [
 	return tasks
 }
 
+// hasExtensionOf allows any extension with a precommit of the slot's block. An extension is not a vote: a restarted
+// node or a standby may bring another, and a chain that needs the precommit would halt without it.
 func (request *request) hasExtensionOf(entry *entry) bool {
-	return len(request.ExtensionSignBytes) > 0 && request.ExtensionHash == entry.ExtensionHash
+	return len(request.ExtensionSignBytes) > 0 && request.Block.Hash == entry.Block.Hash
 }
 
 // Reply is a frame for a node, whose signatures may not be computed yet.

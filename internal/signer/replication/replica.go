@@ -5,7 +5,7 @@
 // Invariants, for each key:
 //
 //   - Only a member of the group of the claim in force accepts a vote. Every process starts as a
-//     member of no group (membership.go, custody.go, stock.go).
+//     member of no group (membership.go, custody.go, stock_lease.go).
 //   - A replica accepts at most one vote per slot, and acknowledges it only once it is durable (accept.go).
 //   - A signature of a vote leaves only through release, once a majority holds that vote (release.go).
 package replication
@@ -171,6 +171,7 @@ func (replica *Replica) AddKey(now time.Duration, description protocol.Key, sign
 	replica.noteLogProcess(key)
 	replica.bindMachine(key)
 	replica.sendJoins(key)
+	replica.advanceLease(key)
 	return nil
 }
 
@@ -208,6 +209,7 @@ func (replica *Replica) HandleTick(now time.Duration) {
 		replica.getFrame(peer)
 	}
 	replica.repeatJoins()
+	replica.advanceLeases()
 }
 
 // Flush returns the output of all calls since the last one. Calling it once for many inputs gives one

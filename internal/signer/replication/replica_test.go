@@ -179,7 +179,7 @@ func TestRemovedKeyKeepsItsMark(t *testing.T) {
 	require.Contains(t, ask(a, newPrevote(6, 0, blockX)).getError(), "unknown key")
 	a.MustCompact = true
 	require.NoError(t, a.AddKey(world.Now, stockKey.Key, nil))
-	require.NoError(t, a.RunCommand(protocol.Command{Key: stockKey.ID(), TakeOver: true}))
+	require.NoError(t, a.RunCommand(protocol.Command{Key: stockKey.ID(), Retire: &protocol.Retire{}}))
 	require.Len(t, a.Disk, 1)
 	require.EqualValues(t, 5, getStatus(cluster.Restart(indexA, nil, "")).Mark.Height)
 }

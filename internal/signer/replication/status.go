@@ -168,7 +168,7 @@ func (replica *Replica) describeFence(key *keyState, group *group) *protocol.Fen
 	case key.isRetired(group):
 		return &protocol.Fence{Missing: "custody: the key has been retired here", Remedy: "sign with the cluster that it moved to, or move it back"}
 	case key.Stock:
-		return replica.describeStockFence(key, group)
+		return replica.describeStockFence(key)
 	}
 	return replica.describeNativeFence(key, group)
 }

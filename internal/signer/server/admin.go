@@ -61,6 +61,9 @@ func (s *server) handleRequest(ctx context.Context, request control.Request, res
 			return err
 		}
 	}
+	if request.InspectChain != "" {
+		response.ChainReports = s.privval.InspectChain(ctx, request.InspectChain)
+	}
 	err := s.runCommands(ctx, request.Commands)
 	if request.Status {
 		response.Status = s.getStatus(request.StatusKeys)

@@ -63,7 +63,7 @@ func (s *server) applyRegistry() error {
 			}
 		}
 	})
-	s.privval.SetAttachments(listAttachments(contents, contents.Cluster.Members[s.index].Name))
+	s.applyAttachments(contents)
 	return errors.Join(errs...)
 }
 

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/signer/lease"
 	"github.com/haltsafe/haltsafe/internal/signer/privval"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 	"github.com/haltsafe/haltsafe/internal/signer/registry"
@@ -17,7 +19,8 @@ func (b stockBackend) Connect(
 	deliver func(*protocol.ReplicaFrame),
 ) (send func(*protocol.NodeFrame), disconnect func()) {
 	node := b.server.openNodeLink(deliver)
-	return func(frame *protocol.NodeFrame) { b.server.handleNodeFrames(node, frame) }, func() { b.server.closeNodeLink(node) }
+	return func(frame *protocol.NodeFrame) { b.server.handleNodeFrames(node, frame) },
+		func() { b.server.closeNodeLink(node) }
 }
 
 func (b stockBackend) GetKeyStatus(key protocol.KeyID) (status *protocol.KeyStatus) {
@@ -25,24 +28,37 @@ func (b stockBackend) GetKeyStatus(key protocol.KeyID) (status *protocol.KeyStat
 	return status
 }
 
-func (b stockBackend) HandleStockProof(key protocol.KeyID, proof protocol.StockProof) {
-	b.server.applyChange(func(now time.Duration) { b.server.replica.HandleStockProof(now, key, proof) })
+func (b stockBackend) ObserveChain(chainID string, observation *lease.Observation) (awaitsHalt bool) {
+	b.server.applyChange(func(now time.Duration) { awaitsHalt = b.server.replica.ObserveChain(now, chainID, observation) })
+	return awaitsHalt
 }
 
-func (b stockBackend) HandleStockCommit(key protocol.KeyID, height int64) {
-	b.server.applyChange(func(time.Duration) { b.server.replica.HandleStockCommit(key, height) })
+func (b stockBackend) ObserveHalt(chainID string, height int64, shown map[chain.PublicKey]chain.Position) {
+	b.server.applyChange(func(now time.Duration) { b.server.replica.ObserveHalt(now, chainID, height, shown) })
 }
 
-func listAttachments(contents *registry.Registry, replica string) []privval.Attachment {
+// applyAttachments makes the replica and the front end follow the registry's stock nodes.
+func (s *server) applyAttachments(contents *registry.Registry) {
 	var attachments []privval.Attachment
+	var watchedKeys []protocol.Key
+	isWatched := map[protocol.KeyID]bool{}
 	for _, id := range slices.Sorted(maps.Keys(contents.Attachments)) {
 		entry := contents.Attachments[id]
-		if key, found := contents.Keys[entry.Key]; found && !key.Removed && !entry.Removed && entry.Replica == replica {
-			attachments = append(
-				attachments,
-				privval.Attachment{Key: key.ToProtocol(), Address: entry.Address, RPCAddress: entry.RPCAddress},
-			)
+		key, found := contents.Keys[entry.Key]
+		if !found || key.Removed || entry.Removed {
+			continue
+		}
+		if !isWatched[entry.Key] && (entry.RPCAddress != "" || entry.ReferenceRPCAddress != "") {
+			isWatched[entry.Key] = true
+			watchedKeys = append(watchedKeys, key.ToProtocol())
+		}
+		if entry.Replica == contents.Cluster.Members[s.index].Name {
+			attachments = append(attachments, privval.Attachment{
+				Key: key.ToProtocol(), Address: entry.Address,
+				RPCAddress: entry.RPCAddress, ReferenceRPCAddress: entry.ReferenceRPCAddress,
+			})
 		}
 	}
-	return attachments
+	s.applyChange(func(time.Duration) { s.replica.SetWatchedKeys(isWatched) })
+	s.privval.SetAttachments(attachments, watchedKeys)
 }

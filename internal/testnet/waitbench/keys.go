@@ -56,7 +56,17 @@ func newImportSuite(keyCount int) suite {
 		if err := bench.timeCommand(ctx, source, target.GetMigrationArguments()); err != nil {
 			return err
 		}
-		return bench.timeStatusAndRestart(ctx, target, keyCount)
+		// Without a chain, only a generated stock key becomes ready.
+		signing, err := bench.startCluster(ctx, "signing")
+		if err != nil {
+			return err
+		}
+		defer signing.Close()
+		generate := append([]string{"key", "generate", "--chain-id", homes.ChainID, "--stock"}, listKeyNames(keyCount)...)
+		if err := errors.Join(bench.timeCommand(ctx, signing, generate), signing.WaitUntilReady(ctx)); err != nil {
+			return err
+		}
+		return bench.timeStatusAndRestart(ctx, signing, keyCount)
 	}}
 }
 

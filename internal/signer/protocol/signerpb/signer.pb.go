@@ -162,7 +162,6 @@ func (x *Certificate) GetChainId() string {
 type Proposition struct {
 	state                  protoimpl.MessageState `protogen:"open.v1"`
 	Message                *chainpb.Message       `protobuf:"bytes,1,opt,name=message,proto3" json:"message,omitempty"`
-	ExtensionHash          []byte                 `protobuf:"bytes,2,opt,name=extension_hash,json=extensionHash,proto3" json:"extension_hash,omitempty"`
 	Sequence               uint64                 `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	ProofOfLockRound       int32                  `protobuf:"zigzag32,4,opt,name=proof_of_lock_round,json=proofOfLockRound,proto3" json:"proof_of_lock_round,omitempty"`
 	StockNode              uint64                 `protobuf:"fixed64,5,opt,name=stock_node,json=stockNode,proto3" json:"stock_node,omitempty"`
@@ -208,13 +207,6 @@ func (*Proposition) Descriptor() ([]byte, []int) {
 func (x *Proposition) GetMessage() *chainpb.Message {
 	if x != nil {
 		return x.Message
-	}
-	return nil
-}
-
-func (x *Proposition) GetExtensionHash() []byte {
-	if x != nil {
-		return x.ExtensionHash
 	}
 	return nil
 }
@@ -1029,7 +1021,6 @@ type LogVote struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Key           uint64                 `protobuf:"fixed64,1,opt,name=key,proto3" json:"key,omitempty"`
 	Message       *chainpb.Message       `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
-	ExtensionHash []byte                 `protobuf:"bytes,3,opt,name=extension_hash,json=extensionHash,proto3" json:"extension_hash,omitempty"`
 	Issued        bool                   `protobuf:"varint,4,opt,name=issued,proto3" json:"issued,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1075,13 +1066,6 @@ func (x *LogVote) GetKey() uint64 {
 func (x *LogVote) GetMessage() *chainpb.Message {
 	if x != nil {
 		return x.Message
-	}
-	return nil
-}
-
-func (x *LogVote) GetExtensionHash() []byte {
-	if x != nil {
-		return x.ExtensionHash
 	}
 	return nil
 }
@@ -1167,8 +1151,11 @@ type LogKey struct {
 	LogProcesses     []uint64          `protobuf:"fixed64,15,rep,packed,name=log_processes,json=logProcesses,proto3" json:"log_processes,omitempty"`
 	OwnClaimSequence uint64            `protobuf:"varint,16,opt,name=own_claim_sequence,json=ownClaimSequence,proto3" json:"own_claim_sequence,omitempty"`
 	Missing          *chainpb.Position `protobuf:"bytes,17,opt,name=missing,proto3" json:"missing,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// lease.Stop of a stock key
+	StopHeight        int64 `protobuf:"varint,40,opt,name=stop_height,json=stopHeight,proto3" json:"stop_height,omitempty"`
+	StopClearedHeight int64 `protobuf:"varint,41,opt,name=stop_cleared_height,json=stopClearedHeight,proto3" json:"stop_cleared_height,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *LogKey) Reset() {
@@ -1318,6 +1305,20 @@ func (x *LogKey) GetMissing() *chainpb.Position {
 		return x.Missing
 	}
 	return nil
+}
+
+func (x *LogKey) GetStopHeight() int64 {
+	if x != nil {
+		return x.StopHeight
+	}
+	return 0
+}
+
+func (x *LogKey) GetStopClearedHeight() int64 {
+	if x != nil {
+		return x.StopClearedHeight
+	}
+	return 0
 }
 
 type LogMemory struct {
@@ -1541,10 +1542,9 @@ const file_internal_signer_protocol_signerpb_signer_proto_rawDesc = "" +
 	"\x06height\x18\x02 \x01(\x03R\x06height\x12\x14\n" +
 	"\x05round\x18\x03 \x01(\x05R\x05round\x12\x18\n" +
 	"\aencoded\x18\x04 \x01(\fR\aencoded\x12\x19\n" +
-	"\bchain_id\x18\x05 \x01(\tR\achainId\"\xac\x03\n" +
+	"\bchain_id\x18\x05 \x01(\tR\achainId\"\x8b\x03\n" +
 	"\vProposition\x121\n" +
-	"\amessage\x18\x01 \x01(\v2\x17.haltsafe.chain.MessageR\amessage\x12%\n" +
-	"\x0eextension_hash\x18\x02 \x01(\fR\rextensionHash\x12\x1a\n" +
+	"\amessage\x18\x01 \x01(\v2\x17.haltsafe.chain.MessageR\amessage\x12\x1a\n" +
 	"\bsequence\x18\x03 \x01(\x04R\bsequence\x12-\n" +
 	"\x13proof_of_lock_round\x18\x04 \x01(\x11R\x10proofOfLockRound\x12\x1d\n" +
 	"\n" +
@@ -1555,7 +1555,7 @@ const file_internal_signer_protocol_signerpb_signer_proto_rawDesc = "" +
 	"\fpolka_height\x18\t \x01(\x03R\vpolkaHeight\x12\x1f\n" +
 	"\vpolka_round\x18\n" +
 	" \x01(\x05R\n" +
-	"polkaRound\"\x8f\x01\n" +
+	"polkaRoundJ\x04\b\x02\x10\x03\"\x8f\x01\n" +
 	"\vVoteRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12>\n" +
 	"\vproposition\x18\x02 \x01(\v2\x1c.haltsafe.signer.PropositionR\vproposition\x120\n" +
@@ -1622,15 +1622,14 @@ const file_internal_signer_protocol_signerpb_signer_proto_rawDesc = "" +
 	"\x0esilent_process\x18\f \x01(\x06R\rsilentProcess\"9\n" +
 	"\rPrimaryHeight\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x16\n" +
-	"\x06height\x18\x02 \x01(\x03R\x06height\"\x8d\x01\n" +
+	"\x06height\x18\x02 \x01(\x03R\x06height\"l\n" +
 	"\aLogVote\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x121\n" +
-	"\amessage\x18\x02 \x01(\v2\x17.haltsafe.chain.MessageR\amessage\x12%\n" +
-	"\x0eextension_hash\x18\x03 \x01(\fR\rextensionHash\x12\x16\n" +
-	"\x06issued\x18\x04 \x01(\bR\x06issued\"S\n" +
+	"\amessage\x18\x02 \x01(\v2\x17.haltsafe.chain.MessageR\amessage\x12\x16\n" +
+	"\x06issued\x18\x04 \x01(\bR\x06issuedJ\x04\b\x03\x10\x04\"S\n" +
 	"\tLogIssued\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x124\n" +
-	"\bposition\x18\x02 \x01(\v2\x18.haltsafe.chain.PositionR\bposition\"\xe9\x04\n" +
+	"\bposition\x18\x02 \x01(\v2\x18.haltsafe.chain.PositionR\bposition\"\xba\x05\n" +
 	"\x06LogKey\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12,\n" +
 	"\x04mark\x18\x02 \x01(\v2\x18.haltsafe.chain.PositionR\x04mark\x12)\n" +
@@ -1651,7 +1650,10 @@ const file_internal_signer_protocol_signerpb_signer_proto_rawDesc = "" +
 	"\tmigration\x18\x0e \x01(\fR\tmigration\x12#\n" +
 	"\rlog_processes\x18\x0f \x03(\x06R\flogProcesses\x12,\n" +
 	"\x12own_claim_sequence\x18\x10 \x01(\x04R\x10ownClaimSequence\x122\n" +
-	"\amissing\x18\x11 \x01(\v2\x18.haltsafe.chain.PositionR\amissing\">\n" +
+	"\amissing\x18\x11 \x01(\v2\x18.haltsafe.chain.PositionR\amissing\x12\x1f\n" +
+	"\vstop_height\x18( \x01(\x03R\n" +
+	"stopHeight\x12.\n" +
+	"\x13stop_cleared_height\x18) \x01(\x03R\x11stopClearedHeight\">\n" +
 	"\tLogMemory\x12\x19\n" +
 	"\bchain_id\x18\x01 \x01(\tR\achainId\x12\x16\n" +
 	"\x06memory\x18\x02 \x01(\fR\x06memory\"=\n" +

@@ -1,0 +1,120 @@
+package admin
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/haltsafe/haltsafe/internal/platform"
+	"github.com/haltsafe/haltsafe/internal/signer/chainwatch"
+	"github.com/haltsafe/haltsafe/internal/signer/control"
+	"github.com/haltsafe/haltsafe/internal/signer/lease"
+	"github.com/haltsafe/haltsafe/internal/signer/protocol"
+	"github.com/haltsafe/haltsafe/internal/signer/registry"
+)
+
+// ResumeSpec is an operator's statement about the keys of one stock chain.
+type ResumeSpec struct {
+	ChainID string
+	// Keys are names. Empty means every stock key of the chain.
+	Keys []string
+	// Height, if set, is the last block of the halted chain, or zero if it has none. Otherwise the statement is that
+	// no other signer has the keys any more.
+	Height *int64
+}
+
+// ResumeResult is the outcome of ResumeKeys.
+type ResumeResult struct {
+	Keys []string `json:"keys"`
+	// RestartNodes are the privval addresses of the nodes that have given up a vote at the halted height.
+	RestartNodes []string `json:"restart_nodes,omitempty"`
+}
+
+// ResumeKeys clears the stop of stock keys, or gives them a lease on a halted chain. It can be repeated.
+func (a *Admin) ResumeKeys(ctx context.Context, spec ResumeSpec) (result ResumeResult, err error) {
+	if spec.Height != nil && *spec.Height < 0 {
+		return result, fmt.Errorf("height is %d, expected 0 or more", *spec.Height)
+	}
+	keys, err := a.findResumableKeys(ctx, spec)
+	if err != nil {
+		return result, err
+	}
+	var shown chainwatch.Positions
+	if spec.Height != nil {
+		a.waitForEpochs(ctx, keys)
+		if shown, err = chainwatch.CheckHalt(a.inspectChain(ctx, spec.ChainID), *spec.Height); err != nil {
+			return result, err
+		}
+	}
+	commands := make([]protocol.Command, len(keys))
+	for index, key := range keys {
+		resume := &lease.Resume{}
+		if spec.Height != nil {
+			resume.Halt = &lease.Halt{Height: *spec.Height, Shown: shown[key.PublicKey]}
+		}
+		commands[index] = protocol.Command{Key: key.ID(), StockCommand: protocol.StockCommand{Resume: resume}}
+		result.Keys = append(result.Keys, key.Name)
+	}
+	all := a.sendCommands(ctx, commands, noKeys)
+	for _, reply := range all {
+		if reply.status == nil {
+			continue
+		}
+		for _, node := range reply.status.Attachments {
+			if node.NeedsRestart && node.Key.ChainID == spec.ChainID && !slices.Contains(result.RestartNodes, node.Address) {
+				result.RestartNodes = append(result.RestartNodes, node.Address)
+			}
+		}
+	}
+	return result, all.checkMajority()
+}
+
+func (a *Admin) findResumableKeys(ctx context.Context, spec ResumeSpec) ([]registry.Key, error) {
+	if err := a.waitForMajority(ctx); err != nil {
+		return nil, err
+	}
+	keys, err := a.findKeys(spec.Keys)
+	if err != nil {
+		return nil, err
+	}
+	statuses := a.readStatuses(ctx, keys...)
+	keys = slices.DeleteFunc(keys, func(key registry.Key) bool {
+		isHeld := slices.ContainsFunc(statuses[key.ID()], func(status *protocol.KeyStatus) bool { return !status.Retired })
+		return !key.Stock || key.ChainID != spec.ChainID || !isHeld
+	})
+	if len(keys) < max(1, len(spec.Keys)) {
+		return nil, fmt.Errorf("cluster %q holds no such stock key of chain %q: see `haltsafe key list`",
+			a.GetRegistry().Cluster.Name, spec.ChainID)
+	}
+	return keys, nil
+}
+
+// waitForEpochs gives replicas and nodes that have just started the time to agree on tags and to see the chain. The
+// replicas report what is still missing afterwards.
+func (a *Admin) waitForEpochs(ctx context.Context, keys []registry.Key) {
+	ctx, cancel := context.WithTimeout(ctx, majorityTimeout)
+	defer cancel()
+	for isWaiting := true; isWaiting; isWaiting = platform.Sleep(ctx, pollInterval) {
+		statuses := a.readStatuses(ctx, keys...)
+		keys = slices.DeleteFunc(slices.Clone(keys), func(key registry.Key) bool {
+			ready := slices.DeleteFunc(statuses[key.ID()], func(status *protocol.KeyStatus) bool {
+				return !status.Lease.View.IsKnown || !protocol.IsMajority(status.LiveMembers, status.Replica.Count)
+			})
+			return protocol.IsMajority(len(ready), len(a.GetRegistry().Cluster.Members))
+		})
+		if len(keys) == 0 {
+			return
+		}
+	}
+}
+
+// inspectChain has the replicas ask their RPCs, which the administrator's machine may be unable to reach.
+func (a *Admin) inspectChain(ctx context.Context, chainID string) []chainwatch.Report {
+	var reports [protocol.MaxReplicas][]chainwatch.Report
+	a.callEach(func(index int) (control.Response, error) {
+		response, err := a.callReplica(ctx, index, control.Request{InspectChain: chainID})
+		reports[index] = response.ChainReports
+		return response, err
+	})
+	return slices.Concat(reports[:]...)
+}

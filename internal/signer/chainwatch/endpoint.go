@@ -1,0 +1,123 @@
+package chainwatch
+
+import (
+	"context"
+	"time"
+
+	"github.com/haltsafe/haltsafe/internal/signer/lease"
+)
+
+const (
+	pollInterval = 500 * time.Millisecond
+	// referencePollInterval suits a public server.
+	referencePollInterval = 2 * time.Second
+)
+
+// Source is one RPC server of a chain.
+type Source struct {
+	Address string
+	// IsReference means that the server is outside the operator's backups, so that it can show a halt.
+	IsReference bool
+}
+
+// endpoint polls one source.
+type endpoint struct {
+	Source
+	// name is the address without its password.
+	name    string
+	rpc     *client
+	refresh chan struct{}
+	stop    context.CancelFunc
+	// genesis is kept while the server responds without a block. A corrected one takes a restart of the node.
+	genesis *genesis
+
+	// These are guarded by the watcher's mutex.
+	result        pollResult
+	nextPollEnded chan struct{}
+}
+
+// pollResult is zero before the first poll has ended.
+type pollResult struct {
+	observation *lease.Observation
+	err         error
+}
+
+func newEndpoint(source Source, chainID string) (*endpoint, error) {
+	address, err := ParseAddress(source.Address)
+	if err != nil {
+		return nil, err
+	}
+	rpc, err := newClient(address, chainID)
+	return &endpoint{
+		Source: source, name: address.Redacted(), rpc: rpc,
+		refresh: make(chan struct{}, 1), nextPollEnded: make(chan struct{}),
+	}, err
+}
+
+func (e *endpoint) run(ctx context.Context, watcher *Watcher) {
+	interval := pollInterval
+	if e.IsReference {
+		interval = referencePollInterval
+	}
+	for ctx.Err() == nil {
+		if trusted, ended := watcher.beginPoll(e); ended != nil {
+			verified, observation, err := e.pollChain(ctx, watcher.verifier, trusted)
+			if err != nil {
+				e.genesis = nil
+			}
+			if ctx.Err() == nil {
+				watcher.recordPoll(e, verified, pollResult{observation, err})
+			}
+			close(ended)
+		}
+		select {
+		case <-ctx.Done():
+		case <-e.refresh:
+		case <-time.After(interval):
+		}
+	}
+}
+
+// pollChain returns the highest verified tip also with an error. A server that is behind trusted does not lower the
+// observation.
+func (e *endpoint) pollChain(ctx context.Context, verifier *verifier, trusted *tip) (*tip, *lease.Observation, error) {
+	status, err := e.rpc.getStatus(ctx)
+	if err != nil {
+		return trusted, nil, err
+	}
+	if status.LatestHeight <= 0 {
+		observation, err := e.observeGenesis(ctx)
+		if err != nil || observation.Height >= trusted.getHeight() {
+			return trusted, observation, err
+		}
+	}
+	verified, err := verifier.advanceTip(ctx, e.rpc, trusted, status)
+	if err != nil {
+		return verified, nil, err
+	}
+	validators, err := verifier.getValidators(ctx, e.rpc, verified.getHeight()+1, verified.header.NextValidatorsHash)
+	if err != nil {
+		// A node that is catching up does not serve the next set.
+		validators = verified.validators
+	}
+	return verified, &lease.Observation{
+		Height: verified.getHeight(), HasBlocks: true, Commits: verified.commits,
+		Powers: validators.mapPowers(), TotalPower: validators.sumPower(),
+	}, nil
+}
+
+func (e *endpoint) observeGenesis(ctx context.Context) (observation *lease.Observation, err error) {
+	if e.genesis == nil {
+		if e.genesis, err = e.rpc.getGenesis(ctx); err != nil {
+			return nil, err
+		}
+	}
+	// Only this call shows a set that the application chose, and it works only for an initial height of 1.
+	validators, err := e.rpc.getValidators(ctx, e.genesis.initialHeight)
+	if err != nil {
+		validators = e.genesis.validators
+	}
+	return &lease.Observation{
+		Height: e.genesis.initialHeight - 1, Powers: validators.mapPowers(), TotalPower: validators.sumPower(),
+	}, nil
+}

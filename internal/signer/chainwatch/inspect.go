@@ -1,0 +1,170 @@
+package chainwatch
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	cmttypes "github.com/cometbft/cometbft/types"
+
+	"github.com/haltsafe/haltsafe/internal/chain"
+)
+
+const (
+	// consensusStateTimeout is short because a node that waits for a signature holds the mutex that the method needs.
+	consensusStateTimeout = 2 * time.Second
+	// fingerprintSize is the length of the address prefix in a vote's text form.
+	fingerprintSize = 6
+	// The numbers of two steps of CometBFT's consensus.
+	roundStepPrevote   = 4
+	roundStepPrecommit = 6
+)
+
+// Report is what one RPC shows of the end of a chain. Nothing in it is verified, so it may only restrict a key.
+type Report struct {
+	Address      string `json:"address"`
+	IsReference  bool   `json:"reference,omitempty"`
+	Height       int64  `json:"height"`
+	IsCatchingUp bool   `json:"catching_up,omitempty"`
+	// HasVotes means that the node has shown the votes that it holds for the next height.
+	HasVotes bool `json:"has_votes,omitempty"`
+	// DueVote is the last vote that a validator's node in this state has cast, or zero before the round's prevote.
+	DueVote chain.Position `json:"due_vote,omitzero"`
+	// Shown has the position of each key's highest vote.
+	Shown Positions `json:"shown,omitempty"`
+	Error string    `json:"error,omitempty"`
+}
+
+// Positions has one position for each key.
+type Positions map[chain.PublicKey]chain.Position
+
+func (p Positions) raise(key chain.PublicKey, position chain.Position) {
+	if position.Compare(p[key]) > 0 {
+		p[key] = position
+	}
+}
+
+// CheckHalt fails unless some RPC responds and none has a block above height. It returns the votes that they show.
+func CheckHalt(reports []Report, height int64) (Positions, error) {
+	shown, hasAnswer := Positions{}, false
+	errs := []error{errors.New("no RPC of the chain responds; start the node, and attach it with --rpc")}
+	for _, report := range reports {
+		if report.Height > height {
+			return nil, fmt.Errorf("RPC %s shows block %d, so the chain is not halted at height %d",
+				report.Address, report.Height, height)
+		}
+		for key, position := range report.Shown {
+			shown.raise(key, position)
+		}
+		hasAnswer = hasAnswer || report.Error == ""
+		errs = append(errs, fmt.Errorf("RPC %s: %s", report.Address, report.Error))
+	}
+	if !hasAnswer {
+		return nil, errors.Join(errs...)
+	}
+	return shown, nil
+}
+
+// InspectSources asks every source now.
+func (w *Watcher) InspectSources(ctx context.Context) []Report {
+	w.mutex.Lock()
+	keys, endpoints := w.keys, slices.Collect(maps.Values(w.endpoints))
+	w.mutex.Unlock()
+	reports := make([]Report, len(endpoints))
+	var calls sync.WaitGroup
+	for index, asked := range endpoints {
+		calls.Go(func() {
+			reports[index] = Report{Address: asked.name, IsReference: asked.IsReference, Shown: Positions{}}
+			if err := asked.rpc.fillReport(ctx, keys, &reports[index]); err != nil {
+				reports[index].Error = fmt.Sprintf("%.300v", err)
+			}
+		})
+	}
+	calls.Wait()
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.reports = reports
+	w.inspectionTime = time.Now()
+	return reports
+}
+
+func (c *client) fillReport(ctx context.Context, keys []chain.PublicKey, report *Report) error {
+	// The status comes last, so that it covers a block that was committed during the wait for the votes.
+	report.HasVotes = c.readRoundVotes(ctx, keys, report) == nil
+	status, err := c.getStatus(ctx)
+	if err != nil {
+		return err
+	}
+	report.Height, report.IsCatchingUp = status.LatestHeight, status.IsCatchingUp
+	if report.Height <= 0 {
+		return nil
+	}
+	signed, err := c.getSignedHeader(ctx, report.Height)
+	if err != nil {
+		return err
+	}
+	for _, key := range keys {
+		address := key.Address()
+		isOwn := func(entry cmttypes.CommitSig) bool { return bytes.Equal(entry.ValidatorAddress, address[:]) }
+		if slices.ContainsFunc(signed.Commit.Signatures, isOwn) {
+			report.Shown.raise(key, chain.Position{Height: report.Height, Round: signed.Commit.Round, Step: chain.StepPrecommit})
+		}
+	}
+	return nil
+}
+
+// readRoundVotes reads consensus_state, which has votes as "Vote{INDEX:ADDRESS HEIGHT/ROUND/...".
+func (c *client) readRoundVotes(ctx context.Context, keys []chain.PublicKey, report *Report) error {
+	ctx, cancel := context.WithTimeout(ctx, consensusStateTimeout)
+	defer cancel()
+	var result struct {
+		State struct {
+			Position string `json:"height/round/step"`
+			Rounds   []struct {
+				Prevotes   []string `json:"prevotes"`
+				Precommits []string `json:"precommits"`
+			} `json:"height_vote_set"`
+		} `json:"round_state"`
+	}
+	if err := c.call(ctx, "consensus_state", nil, &result); err != nil {
+		return err
+	}
+	keysByFingerprint := map[string]chain.PublicKey{}
+	for _, key := range keys {
+		address := key.Address()
+		keysByFingerprint[fmt.Sprintf("%X", address[:fingerprintSize])] = key
+	}
+	for _, round := range result.State.Rounds {
+		steps := map[chain.Step][]string{chain.StepPrevote: round.Prevotes, chain.StepPrecommit: round.Precommits}
+		for step, votes := range steps {
+			for _, vote := range votes {
+				_, text, _ := strings.Cut(vote, ":")
+				fingerprint, text, _ := strings.Cut(text, " ")
+				key, isOwn := keysByFingerprint[fingerprint]
+				if !isOwn {
+					continue
+				}
+				position := chain.Position{Step: step}
+				if _, err := fmt.Sscanf(text, "%d/%d/", &position.Height, &position.Round); err != nil {
+					return fmt.Errorf("parse vote %.200q of consensus_state: %w", vote, err)
+				}
+				report.Shown.raise(key, position)
+			}
+		}
+	}
+	due, step := chain.Position{Step: chain.StepPrevote}, 0
+	_, err := fmt.Sscanf(result.State.Position, "%d/%d/%d", &due.Height, &due.Round, &step)
+	if step >= roundStepPrecommit {
+		due.Step = chain.StepPrecommit
+	}
+	if step >= roundStepPrevote {
+		report.DueVote = due
+	}
+	return err
+}

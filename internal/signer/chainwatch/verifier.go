@@ -1,0 +1,131 @@
+package chainwatch
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	cmttypes "github.com/cometbft/cometbft/types"
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"github.com/haltsafe/haltsafe/internal/signer/lease"
+)
+
+const cacheSize = 2 * lease.WindowSize
+
+var errUntrusted = errors.New("too few trusted validators have signed it; if the chain was relaunched, " +
+	"or the RPC has pruned the blocks between, restart this replica")
+
+// tip is a verified header, with the canonical commits before it. It is immutable.
+type tip struct {
+	header     *cmttypes.Header
+	validators validatorSet
+	commits    []lease.Commit
+}
+
+func (t *tip) getHeight() int64 {
+	if t == nil {
+		return 0
+	}
+	return t.header.Height
+}
+
+// verifier is a light client without a trusting period, which a long halt would outlast. Its caches let the RPCs of
+// one chain share the work, without a slow one delaying the others.
+type verifier struct {
+	// sets are indexed by their hash, and signers by that of the header.
+	sets, signers *lru.Cache[string, validatorSet]
+	commitMutex   sync.Mutex
+}
+
+func newVerifier() *verifier {
+	sets, _ := lru.New[string, validatorSet](cacheSize) // fails only for a size below 1
+	signers, _ := lru.New[string, validatorSet](cacheSize)
+	return &verifier{sets: sets, signers: signers}
+}
+
+// advanceTip verifies the latest blocks of an RPC, and returns how far it got. Without a trusted tip, it trusts
+// the first header.
+func (v *verifier) advanceTip(ctx context.Context, rpc *client, trusted *tip, status syncInfo) (*tip, error) {
+	for trusted.getHeight() < status.LatestHeight {
+		lowest := max(trusted.getHeight()+1, status.EarliestHeight)
+		height := max(lowest, status.LatestHeight-lease.WindowSize)
+		next, err := v.verifyHeight(ctx, rpc, trusted, height)
+		for errors.Is(err, errUntrusted) && height > lowest {
+			height = lowest + (height-lowest)/2
+			next, err = v.verifyHeight(ctx, rpc, trusted, height)
+		}
+		if err != nil {
+			return trusted, err
+		}
+		trusted = next
+	}
+	return trusted, nil
+}
+
+func (v *verifier) verifyHeight(ctx context.Context, rpc *client, trusted *tip, height int64) (*tip, error) {
+	signed, err := rpc.getSignedHeader(ctx, height)
+	if err != nil {
+		return nil, err
+	}
+	validators, err := v.getValidators(ctx, rpc, height, signed.ValidatorsHash)
+	if err != nil {
+		return nil, err
+	}
+	signers, err := v.getSigners(signed, validators)
+	if err != nil {
+		return nil, err
+	}
+	next := &tip{header: signed.Header, validators: validators}
+	if trusted == nil {
+		return next, nil
+	}
+	isAdjacent := height == trusted.getHeight()+1
+	if !bytes.Equal(signed.ValidatorsHash, trusted.header.NextValidatorsHash) &&
+		3*trusted.validators.sumPowerOf(signers) <= trusted.validators.sumPower() {
+		return nil, fmt.Errorf("header %d does not follow from header %d: %w", height, trusted.getHeight(), errUntrusted)
+	}
+	// The first block of a chain that was relaunched at the next height holds no commit.
+	if !isAdjacent || signed.LastBlockID.IsZero() {
+		return next, nil
+	}
+	previous, err := rpc.getSignedHeader(ctx, height-1)
+	if err != nil {
+		return nil, err
+	}
+	commit, err := trusted.validators.readCommit(previous.Commit, signed.Header)
+	next.commits = append(slices.Clone(trusted.commits[max(0, len(trusted.commits)+1-lease.WindowSize):]), commit)
+	return next, err
+}
+
+func (v *verifier) getValidators(ctx context.Context, rpc *client, height int64, hash []byte) (validatorSet, error) {
+	if validators, found := v.sets.Get(string(hash)); found {
+		return validators, nil
+	}
+	validators, err := rpc.getValidators(ctx, height)
+	if err != nil {
+		return nil, err
+	}
+	if !validators.matchesHash(hash) {
+		return nil, fmt.Errorf("the validators of height %d do not have the hash %X", height, hash)
+	}
+	v.sets.Add(string(hash), validators)
+	return validators, nil
+}
+
+func (v *verifier) getSigners(signed *cmttypes.SignedHeader, validators validatorSet) (validatorSet, error) {
+	v.commitMutex.Lock()
+	defer v.commitMutex.Unlock()
+	hash := string(signed.Commit.BlockID.Hash)
+	if signers, found := v.signers.Get(hash); found {
+		return signers, nil
+	}
+	signers, err := validators.verifyCommit(signed.ChainID, signed.Commit)
+	if err == nil {
+		v.signers.Add(hash, signers)
+	}
+	return signers, err
+}

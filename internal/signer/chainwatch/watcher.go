@@ -1,0 +1,217 @@
+// Package chainwatch follows an unmodified CometBFT chain through its nodes' RPC servers. It verifies headers and
+// commits, and reports them to the lease.
+package chainwatch
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/platform"
+	"github.com/haltsafe/haltsafe/internal/signer/lease"
+)
+
+// haltTimeout is how long a chain must stay at one block to count as halted.
+const haltTimeout = 10 * time.Second
+
+// Observer is the local replica.
+type Observer interface {
+	// ObserveChain takes nil if no RPC responds. It reports whether a key has use for ObserveHalt.
+	ObserveChain(chainID string, observation *lease.Observation) (awaitsHalt bool)
+	ObserveHalt(chainID string, height int64, shown map[chain.PublicKey]chain.Position)
+}
+
+// Config configures a Watcher.
+type Config struct {
+	ChainID  string
+	Observer Observer
+	Now      func() time.Time
+	Logger   *slog.Logger
+}
+
+// Watcher follows one chain. It is safe for concurrent use.
+type Watcher struct {
+	config   Config
+	verifier *verifier
+
+	mutex     sync.Mutex
+	keys      []chain.PublicKey
+	endpoints map[Source]*endpoint
+	trusted   *tip
+	// published is the last observation. Its height was first seen at advanceTime.
+	published   *lease.Observation
+	advanceTime time.Time
+	// reports are those of the last inspection at that height.
+	reports        []Report
+	inspectionTime time.Time
+}
+
+// NewWatcher returns a watcher without sources.
+func NewWatcher(config Config) *Watcher {
+	return &Watcher{
+		config: config, verifier: newVerifier(), endpoints: map[Source]*endpoint{},
+	}
+}
+
+// SetSources replaces the RPC servers, which tasks poll until ctx ends, and the keys whose votes InspectSources reports.
+func (w *Watcher) SetSources(ctx context.Context, tasks *sync.WaitGroup, sources []Source, keys []chain.PublicKey) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.keys = keys
+	for source, running := range w.endpoints {
+		if !slices.Contains(sources, source) {
+			running.stop()
+			delete(w.endpoints, source)
+		}
+	}
+	for _, source := range sources {
+		if w.endpoints[source] != nil {
+			continue
+		}
+		added, err := newEndpoint(source, w.config.ChainID)
+		if err != nil {
+			w.config.Logger.Warn("cannot use an RPC address", "chain", w.config.ChainID, "error", err)
+			continue
+		}
+		endpointCtx, stop := context.WithCancel(ctx)
+		added.stop = stop
+		w.endpoints[source] = added
+		tasks.Go(func() { added.run(endpointCtx, w) })
+	}
+}
+
+// Run repeats the observation, for keys and epochs that are new, and looks for a halt, until ctx ends.
+func (w *Watcher) Run(ctx context.Context) {
+	defer w.config.Observer.ObserveChain(w.config.ChainID, nil)
+	for platform.Sleep(ctx, pollInterval) {
+		w.mutex.Lock()
+		awaitsHalt := w.publishObservation(w.findBestObservation())
+		isDue := w.published != nil && time.Since(w.advanceTime) >= haltTimeout &&
+			time.Since(w.inspectionTime) >= referencePollInterval
+		w.mutex.Unlock()
+		if !isDue {
+			continue
+		}
+		if reports := w.InspectSources(ctx); awaitsHalt {
+			w.reportHalt(reports)
+		}
+	}
+}
+
+// Refresh starts a poll of the source at address. The result, which is nil without such a source, is closed when
+// the observer has seen the outcome.
+func (w *Watcher) Refresh(address string) <-chan struct{} {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	polled := w.findEndpoint(address)
+	if polled == nil {
+		return nil
+	}
+	select {
+	case polled.refresh <- struct{}{}:
+	default:
+	}
+	return polled.nextPollEnded
+}
+
+// GetProblem returns the error of the last poll of address, or an empty string.
+func (w *Watcher) GetProblem(address string) string {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if polled := w.findEndpoint(address); polled != nil && polled.result.err != nil {
+		return fmt.Sprintf("RPC %s: %.300v", polled.name, polled.result.err)
+	}
+	return ""
+}
+
+// IsVoteMissing reports whether the chain is halted, and the node at address has passed a step without the key's vote.
+func (w *Watcher) IsVoteMissing(address string, key chain.PublicKey) bool {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	asked := w.findEndpoint(address)
+	return asked != nil && w.published != nil && w.published.Powers[key] > 0 &&
+		slices.ContainsFunc(w.reports, func(report Report) bool {
+			return report.Address == asked.name && report.DueVote.Height == w.published.Height+1 &&
+				report.DueVote.Compare(report.Shown[key]) > 0
+		})
+}
+
+func (w *Watcher) findEndpoint(address string) *endpoint {
+	if own := w.endpoints[Source{Address: address}]; own != nil {
+		return own
+	}
+	return w.endpoints[Source{Address: address, IsReference: true}]
+}
+
+// beginPoll returns the channel to close after the poll, or nil if a reference RPC is to supply the root of trust first.
+func (w *Watcher) beginPoll(polled *endpoint) (trusted *tip, ended chan struct{}) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	for _, other := range w.endpoints {
+		if w.trusted == nil && !polled.IsReference && other.IsReference && other.result == (pollResult{}) {
+			return nil, nil
+		}
+	}
+	ended = polled.nextPollEnded
+	polled.nextPollEnded = make(chan struct{})
+	return w.trusted, ended
+}
+
+func (w *Watcher) recordPoll(polled *endpoint, verified *tip, result pollResult) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if result.err != nil && polled.result.err == nil {
+		w.config.Logger.Warn("cannot follow the chain", "chain", w.config.ChainID, "rpc", polled.name, "error", result.err)
+	}
+	polled.result = result
+	if verified.getHeight() > w.trusted.getHeight() {
+		w.trusted = verified
+	}
+	if best := w.findBestObservation(); !isAtSameHeight(best, w.published) {
+		w.publishObservation(best)
+	}
+}
+
+func isAtSameHeight(first, second *lease.Observation) bool {
+	return first == second || first != nil && second != nil && first.Height == second.Height
+}
+
+// findBestObservation prefers any verified block to a genesis document, which nothing authenticates.
+func (w *Watcher) findBestObservation() (best *lease.Observation) {
+	for _, polled := range w.endpoints {
+		next := polled.result.observation
+		if next != nil && (best == nil || next.HasBlocks && !best.HasBlocks ||
+			next.HasBlocks == best.HasBlocks && next.Height > best.Height) {
+			best = next
+		}
+	}
+	return best
+}
+
+// publishObservation runs under the mutex, which keeps the observations in order.
+func (w *Watcher) publishObservation(observation *lease.Observation) (awaitsHalt bool) {
+	if observation != nil {
+		observation.Time = w.config.Now().UnixNano()
+	}
+	awaitsHalt = w.config.Observer.ObserveChain(w.config.ChainID, observation)
+	if !isAtSameHeight(observation, w.published) {
+		w.advanceTime = time.Now()
+		w.reports = nil
+	}
+	w.published = observation
+	return awaitsHalt
+}
+
+func (w *Watcher) reportHalt(reports []Report) {
+	for _, report := range reports {
+		if report.IsReference && report.HasVotes && !report.IsCatchingUp {
+			if shown, err := CheckHalt(reports, report.Height); err == nil {
+				w.config.Observer.ObserveHalt(w.config.ChainID, report.Height, shown)
+			}
+		}
+	}
+}

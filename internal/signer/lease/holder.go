@@ -1,0 +1,221 @@
+package lease
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/haltsafe/haltsafe/internal/chain"
+)
+
+const maxReplicas = chain.MaxClaimMembers
+
+// Message is one replica's whole state of a key's lease. It is sent to the peers whenever it changes.
+type Message struct {
+	// Founder is zero while the key is retired.
+	Founder     Founder `json:"founder,omitzero"`
+	Charter     Charter `json:"charter,omitzero"`
+	HasMajority bool    `json:"has_majority,omitempty"`
+	// Inherited is the epoch of a Transfer that the replica has received, and not used yet.
+	Inherited Epoch `json:"inherited,omitempty"`
+	Terms     Terms `json:"terms,omitzero"`
+	View      View  `json:"view,omitzero"`
+	// Log is zero once the epoch holds a lease, so that a vote does not change the message.
+	Log       LogSummary `json:"log,omitzero"`
+	Promotion Promotion  `json:"promotion,omitzero"`
+}
+
+// Replica is the state of the replica that a Holder belongs to.
+type Replica struct {
+	Index, Count int
+	Incarnation  chain.Incarnation
+	IsRetired    bool
+	// Epoch is zero while the replica is fenced.
+	Epoch Epoch
+	// HasMajority means that the replica can sign with a live member of its epoch, or alone.
+	HasMajority bool
+	// IsPeerAlive says, by index, whether the sender of the last Message still runs.
+	IsPeerAlive [maxReplicas]bool
+	// HasRPC means that an attachment of the key, on any replica, has an RPC address.
+	HasRPC bool
+	Log    LogSummary
+}
+
+// Holder is one replica's part in the lease of one key. Call SetReplica before any other method, and again whenever
+// the replica may have changed.
+type Holder struct {
+	Arbiter
+
+	// seed is distinct for each process and key.
+	seed    chain.Hash
+	replica Replica
+	peers   [maxReplicas]Message
+
+	// generation counts the epochs that this process has left.
+	generation uint64
+	charter    Charter
+	// waitStart is when the present wait to found or to leave an epoch began, or zero.
+	waitStart time.Duration
+	inherited Transfer
+	// usedTransfer keeps a repeated command from starting a second epoch under one transfer.
+	usedTransfer Epoch
+	surrender    *Surrender
+
+	terms    Terms
+	view     View
+	baseline baseline
+	// heldHeight is that of the last request, if it was held.
+	heldHeight int64
+}
+
+// NewHolder returns a holder without an epoch. stop comes from the log.
+func NewHolder(seed chain.Hash, stop Stop) *Holder {
+	return &Holder{seed: seed, terms: Terms{Stop: stop}}
+}
+
+// SetReplica follows the replica into or out of an epoch.
+func (h *Holder) SetReplica(replica Replica) {
+	h.replica = replica
+	if replica.Epoch != h.charter.Epoch {
+		h.changeEpoch(Charter{Epoch: replica.Epoch})
+	}
+}
+
+func (h *Holder) changeEpoch(charter Charter) {
+	if h.charter.Epoch != 0 {
+		h.generation++
+	}
+	h.charter = charter
+	h.waitStart = 0
+	h.baseline = baseline{}
+	h.terms = Terms{Stop: h.terms.Stop}
+	if charter.Epoch == 0 {
+		return
+	}
+	if h.inherited.Epoch != 0 && h.inherited.Epoch.getTag() == charter.Epoch.getTag() {
+		h.terms = h.terms.Merge(h.inherited.Terms)
+		h.usedTransfer = h.inherited.Epoch
+		h.inherited = Transfer{}
+	}
+	for index, message := range h.peers {
+		h.HandleMessage(index, message)
+	}
+}
+
+// HandleMessage takes the state of the peer at index.
+func (h *Holder) HandleMessage(index int, message Message) {
+	h.peers[index] = message
+	terms := Terms{Stop: message.Terms.Stop}
+	if h.charter.Epoch != 0 && message.Charter.Epoch == h.charter.Epoch {
+		terms = message.Terms
+	}
+	h.terms = h.terms.Merge(terms)
+	h.promoteNode(message.Promotion)
+}
+
+// GetMessage returns what the peers must know.
+func (h *Holder) GetMessage() Message {
+	if h.replica.IsRetired {
+		return Message{}
+	}
+	message := Message{
+		Founder: Founder{h.replica.Incarnation, h.generation}, Charter: h.charter, HasMajority: h.replica.HasMajority,
+		Inherited: h.inherited.Epoch, Terms: h.terms, View: h.view, Promotion: h.promotion,
+	}
+	if h.terms.Held.isEmpty() && !h.terms.isUnbounded() {
+		message.Log = h.replica.Log
+	}
+	return message
+}
+
+// GetPeerProcess returns the random number of the process that sent the last message from index, or zero.
+func (h *Holder) GetPeerProcess(index int) uint64 { return h.peers[index].Founder.Incarnation.Random }
+
+// listReplicas yields the message of this replica and of each live peer, by index, unless the key is retired there.
+func (h *Holder) listReplicas(yield func(int, Message) bool) {
+	for index, message := range h.peers[:h.replica.Count] {
+		if index == h.replica.Index {
+			message = h.GetMessage()
+		} else if !h.replica.IsPeerAlive[index] {
+			continue
+		}
+		if message.Founder != (Founder{}) && !yield(index, message) {
+			return
+		}
+	}
+}
+
+func (h *Holder) countReplicas(matches func(Message) bool) (count int) {
+	for _, message := range h.listReplicas {
+		if matches(message) {
+			count++
+		}
+	}
+	return count
+}
+
+func (h *Holder) isMajority(count int) bool { return 2*count > h.replica.Count }
+
+// getView returns the most advanced view of any live replica. A witness has no RPC of its own.
+func (h *Holder) getView() (best View) {
+	for _, message := range h.listReplicas {
+		if message.View.IsKnown && (!best.IsKnown || message.View.Height > best.Height) {
+			best = message.View
+		}
+	}
+	return best
+}
+
+// IsLeased reports whether the key may sign any message at height.
+func (h *Holder) IsLeased(height int64) bool {
+	return h.terms.Held.Contains(height) || h.terms.isUnbounded() && !h.replica.HasRPC
+}
+
+// Verdict is the kind of a Decision.
+type Verdict uint8
+
+// A node does not repeat a refused request, and makes no progress while one is held.
+const (
+	VerdictRefuse Verdict = iota
+	VerdictHold
+	VerdictSign
+)
+
+// Decision answers a request for a new signature.
+type Decision struct {
+	Verdict Verdict
+	// Message is the one to sign, with the tag in its timestamp.
+	Message chain.Message
+	Reason  string
+}
+
+// DecideRequest applies the lease to message. The replica must be in an epoch.
+func (h *Holder) DecideRequest(message chain.Message) Decision {
+	h.heldHeight = 0
+	if h.terms.Stop.IsActive() {
+		return Decision{Verdict: VerdictRefuse, Reason: describeStop(h.terms.Stop)}
+	}
+	if h.IsLeased(message.Height) || h.terms.isClaim(message) {
+		return Decision{Verdict: VerdictSign, Message: h.charter.Epoch.stampMessage(message)}
+	}
+	verdict := VerdictHold
+	var cause string
+	switch view := h.getView(); {
+	case !view.IsKnown:
+		cause = "no RPC shows the chain"
+	case message.Height-Length > view.Height:
+		verdict, cause = VerdictRefuse, fmt.Sprintf("that is too far above block %d, the chain's latest", view.Height)
+	case message.Height > view.Height+1:
+		cause = fmt.Sprintf("no RPC shows block %d yet", message.Height-1)
+	case h.terms.isUnbounded():
+		cause = "its first lease begins with the next answer of an RPC"
+	case message.Height == view.Height+1 && view.IsBlocked:
+		cause = "the chain cannot commit a claim without this cluster's keys"
+	default:
+		verdict, cause = VerdictRefuse, fmt.Sprintf("it claims one after %d commits without it", Length)
+	}
+	if verdict == VerdictHold {
+		h.heldHeight = message.Height
+	}
+	reason := fmt.Sprintf("the key is fenced: it has no lease for height %d, and %s", message.Height, cause)
+	return Decision{Verdict: verdict, Reason: reason}
+}

@@ -1,0 +1,108 @@
+package lease
+
+import "github.com/haltsafe/haltsafe/internal/chain"
+
+// Observation is what a replica's RPCs show of one chain.
+type Observation struct {
+	// Height is that of the latest verified header. Before the first block it is the initial height minus one.
+	Height    int64
+	HasBlocks bool
+	// Commits are the latest, in ascending order. Each matches the LastCommitHash of the verified header after it:
+	// any other commit of its height may omit a key that signed.
+	Commits []Commit
+	// Powers and TotalPower are those of Height+1. Before the first block they may be unknown, and are then empty.
+	Powers     map[chain.PublicKey]int64
+	TotalPower int64
+	// Time is the replica's wall clock, in Unix nanoseconds. It can only stop a key, never let it sign.
+	Time int64
+}
+
+// Commit is a canonical commit.
+type Commit struct {
+	Height int64
+	// Precommits has an entry for each ed25519 validator of Height.
+	Precommits map[chain.PublicKey]Precommit
+}
+
+// Precommit is one validator's entry in a commit.
+type Precommit struct {
+	// IsPresent is also set for a nil precommit.
+	IsPresent bool
+	// Timestamp is in Unix nanoseconds.
+	Timestamp int64
+}
+
+// View is one key's summary of an Observation. The zero value means that no RPC responds.
+type View struct {
+	IsKnown     bool  `json:"known"`
+	Height      int64 `json:"height"`
+	HasBlocks   bool  `json:"has_blocks,omitempty"`
+	IsValidator bool  `json:"validator,omitempty"`
+	// IsBlocked means that the chain cannot commit without keys of this cluster that have no lease.
+	IsBlocked bool `json:"blocked,omitempty"`
+}
+
+// GetStatedHeight returns Height as an RPC's status and an operator state it: zero before the first block.
+func (v View) GetStatedHeight() int64 {
+	if !v.HasBlocks {
+		return 0
+	}
+	return v.Height
+}
+
+// baseline is the first observation in an epoch.
+type baseline struct {
+	isSet        bool
+	height, time int64
+}
+
+// ObserveChain applies the commits of observation, which is nil if no RPC responds.
+func (h *Holder) ObserveChain(key chain.PublicKey, observation *Observation) {
+	if observation == nil {
+		h.view = View{}
+		return
+	}
+	h.view = View{
+		IsKnown: true, Height: observation.Height, HasBlocks: observation.HasBlocks,
+		IsValidator: observation.Powers[key] > 0 || observation.TotalPower == 0,
+	}
+	if h.charter.Epoch == 0 {
+		return
+	}
+	if !h.baseline.isSet {
+		h.baseline = baseline{isSet: true, height: observation.Height, time: observation.Time}
+	}
+	if h.terms.isUnbounded() {
+		h.terms.Held = newLeaseAfter(observation.Height)
+	}
+	for _, commit := range observation.Commits {
+		h.terms = h.terms.Merge(h.readCommit(commit.Height, commit.Precommits[key]))
+	}
+}
+
+// SetBlocked completes ObserveChain, once every key of the chain has seen the observation.
+func (h *Holder) SetBlocked(isBlocked bool) { h.view.IsBlocked = h.view.IsKnown && isBlocked }
+
+// readCommit returns what the key's entry in the commit of height proves.
+func (h *Holder) readCommit(height int64, precommit Precommit) Terms {
+	terms := Terms{Stop: h.terms.Stop}
+	switch {
+	case !precommit.IsPresent:
+		terms.Absent = Range{height, height}
+	case h.charter.Epoch.getTagDistance(precommit.Timestamp) == 0:
+		terms.TaggedHeight = height
+		if height > terms.Stop.Height {
+			terms.Held = newLeaseAfter(height)
+		}
+	case height > terms.Stop.ClearedHeight && h.isNewerThanEpoch(height, precommit.Timestamp):
+		terms.Stop.Height = height
+	}
+	return terms
+}
+
+// isNewerThanEpoch tells another signer's precommit from one of this cluster's earlier epochs. The height alone does
+// not, because a node that catches up shows old commits as new, and neither does the time, because clocks differ.
+func (h *Holder) isNewerThanEpoch(height, timestamp int64) bool {
+	return h.terms.IsGenerated || h.terms.TaggedHeight > 0 && height > h.terms.TaggedHeight ||
+		height > h.baseline.height+2 && timestamp > h.baseline.time
+}

@@ -1,0 +1,87 @@
+package lease
+
+import "fmt"
+
+// Status is one replica's state of a key's lease.
+type Status struct {
+	Epoch Epoch `json:"epoch,omitempty"`
+	Held  Range `json:"held,omitzero"`
+	// IsCurrent means that the key may sign the chain's next height.
+	IsCurrent bool `json:"current"`
+	Stop      Stop `json:"stop,omitzero"`
+	View      View `json:"chain,omitzero"`
+	// Surrender is set while the key is retired.
+	Surrender *Surrender `json:"surrender,omitempty"`
+}
+
+// GetStatus describes the lease.
+func (h *Holder) GetStatus() Status {
+	status := Status{Epoch: h.charter.Epoch, Held: h.terms.Held, Stop: h.terms.Stop, View: h.getView()}
+	height := status.View.Height + 1
+	if !status.View.IsKnown {
+		height = max(h.replica.Log.Mark.Height+1, h.terms.Held.First)
+	}
+	status.IsCurrent = h.IsLeased(max(height, h.heldHeight)) || h.terms.isUnbounded() && h.heldHeight == 0
+	if h.replica.IsRetired {
+		status.Surrender = h.surrender
+	}
+	return status
+}
+
+// Fence says what a key lacks, what supplies it, and the arguments of the haltsafe command that does so, if any.
+type Fence struct{ Missing, Remedy, Command string }
+
+func describeStop(stop Stop) string {
+	return fmt.Sprintf("the key is stopped, because another signer's precommit with it is in commit %d", stop.Height)
+}
+
+// DescribeFence returns nil if the lease keeps the key from no vote.
+func (h *Holder) DescribeFence(chainID string) *Fence {
+	const confirmHalt = "confirm with an explorer or another operator that this is its last block (your own node " +
+		"may be restored or isolated), and that no other copy of the key runs"
+	status := h.GetStatus()
+	if status.IsCurrent {
+		return nil
+	}
+	resume := "signer resume --chain-id " + chainID
+	height := status.View.GetStatedHeight()
+	resumeAtHeight := fmt.Sprintf("%s --height %d", resume, height)
+	switch {
+	case status.Stop.IsActive():
+		return &Fence{"sole custody: another signer has used this key", "Stop that signer for good", resume}
+	case status.Epoch == 0:
+		return &Fence{
+			Missing: "a peer proof, or a majority of replicas that agree on a tag",
+			Remedy:  "Start or reconnect the other replicas",
+		}
+	case !h.replica.HasRPC:
+		return &Fence{
+			Missing: "a lease, which needs the chain's commits",
+			Remedy:  "Attach a node with `haltsafe signer attach --rpc URL`",
+		}
+	case !status.View.IsKnown || h.heldHeight > status.View.Height+1:
+		return &Fence{
+			Missing: "a lease, and no RPC shows the chain's latest commits",
+			Remedy:  "Start the node, or correct its address with `haltsafe signer attach --rpc URL`",
+		}
+	case h.replica.Log.Mark.Height > status.View.Height+1:
+		return &Fence{
+			Missing: fmt.Sprintf("a lease, and the RPCs show block %d, below heights that the key has signed", height),
+			Remedy: "Let the node catch up. A chain that was reset under the same ID needs a new key, or an initial " +
+				"height above the key's mark",
+		}
+	case !status.View.IsValidator:
+		return nil
+	case status.View.IsBlocked:
+		return &Fence{
+			Missing: "a lease, and the chain is waiting for this cluster's keys",
+			Remedy:  fmt.Sprintf("The chain is at block %d: %s", height, confirmHalt),
+			Command: resumeAtHeight,
+		}
+	}
+	return &Fence{
+		Missing: fmt.Sprintf("a lease, which the key claims after %d commits without it", Length),
+		Remedy:  fmt.Sprintf("Wait for up to %d blocks. If the chain stays at block %d, %s", Length+4, height, confirmHalt),
+		Command: resumeAtHeight,
+	}
+}

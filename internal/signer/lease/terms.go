@@ -1,0 +1,119 @@
+// Package lease decides when a key of an unmodified CometBFT chain may sign. It performs no I/O.
+//
+// Such a chain has no custody claims, but a node adopts the timestamp that its signer returns, and a commit holds
+// one precommit per key. Each copy of a signer puts its own tag into its timestamps, so the commits record which
+// copy holds the key. docs/stock-cometbft.md states the rules, and spec/lease.pml models them.
+package lease
+
+import "github.com/haltsafe/haltsafe/internal/chain"
+
+const (
+	// Length is the number of heights that one committed precommit, or one resume, allows.
+	Length = 10
+	// WindowSize is the number of recent commits that an Observation needs for every decision.
+	WindowSize = Length + 1
+	// tagCount is one millisecond in nanoseconds: the most by which a tag delays a timestamp.
+	tagCount = 1_000_000
+)
+
+// Epoch names the replica processes that agreed on one tag, and their successors by peer proof. It is never
+// stored, so no restored or cloned disk can continue it. Zero is no epoch.
+type Epoch uint64
+
+func (e Epoch) getTag() int64 { return int64(e % tagCount) }
+
+// getTagDistance returns the nanoseconds from timestamp to the next one with the epoch's tag.
+func (e Epoch) getTagDistance(timestamp int64) int64 {
+	return (e.getTag() - timestamp%tagCount + tagCount) % tagCount
+}
+
+// stampMessage leaves a proposal unchanged, because a node takes only its signature from the response.
+func (e Epoch) stampMessage(message chain.Message) chain.Message {
+	if message.Step != chain.StepProposal {
+		message.Block.Time += e.getTagDistance(message.Block.Time)
+	}
+	return message
+}
+
+// Range is an inclusive range of heights. The zero value is empty.
+type Range struct {
+	First int64 `json:"first"`
+	Last  int64 `json:"last"`
+}
+
+func (r Range) isEmpty() bool { return r.Last == 0 }
+
+// Contains reports whether height, which is positive, is in the range.
+func (r Range) Contains(height int64) bool { return r.First <= height && height <= r.Last }
+
+// merge returns the union, or the higher range if a gap separates the two.
+func (r Range) merge(other Range) Range {
+	switch {
+	case r.isEmpty() || other.First > r.Last+1:
+		return other
+	case other.isEmpty() || r.First > other.Last+1:
+		return r
+	}
+	return Range{min(r.First, other.First), max(r.Last, other.Last)}
+}
+
+func newLeaseAfter(height int64) Range { return Range{height + 1, height + Length} }
+
+// Stop records that another signer has used the key. It outlives epochs and restarts.
+type Stop struct {
+	// Height is that of the last commit with another signer's precommit.
+	Height int64 `json:"height,omitempty"`
+	// ClearedHeight is the height up to which the operator has accounted for such precommits.
+	ClearedHeight int64 `json:"cleared_height,omitempty"`
+}
+
+// IsActive reports whether the key must not sign.
+func (s Stop) IsActive() bool { return s.Height > s.ClearedHeight }
+
+func (s Stop) merge(other Stop) Stop {
+	return Stop{max(s.Height, other.Height), max(s.ClearedHeight, other.ClearedHeight)}
+}
+
+// Terms is what the replicas of one epoch know about its right to sign.
+type Terms struct {
+	// Held has the heights at which the epoch may sign any message.
+	Held Range `json:"held,omitzero"`
+	// Absent is the latest run of commits that lack the key.
+	Absent Range `json:"absent,omitzero"`
+	// TaggedHeight is that of the last commit with the epoch's own precommit.
+	TaggedHeight int64 `json:"tagged_height,omitempty"`
+	// IsGenerated means that the epoch began with the key's generation.
+	IsGenerated bool `json:"generated,omitempty"`
+	Stop        Stop `json:"stop,omitzero"`
+	// Boundary is that of the last resume.
+	Boundary Boundary `json:"boundary,omitzero"`
+}
+
+// Merge combines what two replicas of one epoch know. A stop voids every lease from before it.
+func (t Terms) Merge(other Terms) Terms {
+	merged := Terms{
+		Absent:       t.Absent.merge(other.Absent),
+		TaggedHeight: max(t.TaggedHeight, other.TaggedHeight),
+		IsGenerated:  t.IsGenerated || other.IsGenerated,
+		Stop:         t.Stop.merge(other.Stop),
+		Boundary:     t.Boundary.merge(other.Boundary),
+	}
+	for _, terms := range []Terms{t, other} {
+		if terms.Stop.Height == merged.Stop.Height && !merged.Stop.IsActive() {
+			merged.Held = merged.Held.merge(terms.Held)
+		}
+	}
+	return merged
+}
+
+// isUnbounded reports whether a generated key's first lease still waits for the first height that an RPC shows.
+func (t Terms) isUnbounded() bool { return t.IsGenerated && t.Held.isEmpty() && t.Stop.Height == 0 }
+
+// isClaim reports whether message may be signed without a lease. The absent commits show that no copy holds a lease
+// for the height before it, and nobody claims that odd height, so no copy holds a lease for this one either. Other
+// claimants sign only the block that has the round's polka.
+func (t Terms) isClaim(message chain.Message) bool {
+	first, last := message.Height-Length-1, message.Height-2
+	return message.Step == chain.StepPrecommit && !message.Block.IsNil() && message.Height%2 == 0 &&
+		first > 0 && t.Absent.Contains(first) && t.Absent.Contains(last)
+}
