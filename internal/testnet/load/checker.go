@@ -72,6 +72,8 @@ func (c *Checker) Add(record Record) {
 			c.transfers[transfer.ID] = transfer
 		}
 	case RecordBlock:
+		record.Method = "compact_block"
+		c.rejections = append(c.rejections, record)
 		earlier, found := c.blocks[record.Height]
 		if !found {
 			c.blocks[record.Height], report.BlockHashes[record.Height] = record, record.BlockHash
@@ -139,8 +141,8 @@ func (c *Checker) checkRejections(appliedHeights map[TransactionID]int64) {
 	for _, rejection := range c.rejections {
 		for _, id := range rejection.Failed {
 			if height := appliedHeights[id]; height > rejection.Height {
-				c.addFailure("transfer %x applied at height %d, but %s of %s had reported code %d at height %d",
-					id, height, rejection.Method, rejection.Endpoint, rejection.Code, rejection.Height)
+				c.addFailure("transfer %x applied at height %d, but %s of %s had reported it as failed at height %d",
+					id, height, rejection.Method, rejection.Endpoint, rejection.Height)
 			}
 		}
 	}

@@ -11,7 +11,12 @@ import (
 
 const (
 	resubmitTimeout = 5 * time.Second
-	retryDelay      = 250 * time.Millisecond
+	// retryDelay doubles with each further refusal in a row, up to resubmitTimeout.
+	retryDelay = 250 * time.Millisecond
+	// retryBatchSize is the number of transfers with which a refused sender tries again. It doubles with each success.
+	retryBatchSize = 32
+	// maxRequestsPerNode is the number of connections that an rpcclient.Client keeps open.
+	maxRequestsPerNode = 8
 	// maxRequestBytes keeps a request's base64 below a node's default body limit.
 	maxRequestBytes = 512 << 10
 )
@@ -31,19 +36,23 @@ type sender struct {
 	// pending is in nonce order. Its first sentCount transfers have gone to the sender's node.
 	pending   []*submission
 	sentCount int
-	// retryTime is set while the sender waits after a refusal.
-	retryTime time.Time
+	// request is the sender's one request in flight to that node, which keeps its transfers in order.
+	request   *request
+	batchSize int
+	// retryTime is set while the sender waits after refusalCount refusals in a row. It then moves, if mustMove is set.
+	retryTime    time.Time
+	refusalCount int
+	mustMove     bool
 }
 
-// endpointQueue holds what is to be sent to one node. One request is in
-// flight at a time, which keeps each sender's transfers in order.
+// endpointQueue holds what is to be sent to one node.
 type endpointQueue struct {
 	// senders may hold one more than once, and some that have nothing to send here any more.
 	senders []*sender
 	// extras are the invalid transactions and the duplicates, which are sent once.
-	extras []*submission
-	isBusy bool
-	isDown bool
+	extras       []*submission
+	requestCount int
+	isDown       bool
 }
 
 // request is one broadcast_tx_batch call with its outcome.
@@ -135,7 +144,7 @@ func (d *dispatcher) addArrival(now time.Time, added arrival) {
 		return
 	}
 	if active == nil {
-		active = &sender{account: added.Sender}
+		active = &sender{account: added.Sender, batchSize: rpcclient.MaxBatchTransactions}
 		d.senders[added.Sender] = active
 	}
 	created := &submission{encoded: added.encoded, sender: active, submittedAt: now}
@@ -174,10 +183,18 @@ func (d *dispatcher) resubmitOverdue(now time.Time) {
 		if d.queues[d.accountEndpoints[account]].isDown || now.Sub(active.pending[0].submittedAt) >= resubmitTimeout {
 			d.moveSender(now, active)
 		} else if !active.retryTime.IsZero() && !now.Before(active.retryTime) {
-			active.retryTime = time.Time{}
-			d.enqueueSender(active)
+			d.resumeSender(now, active)
 		}
 	}
+}
+
+func (d *dispatcher) resumeSender(now time.Time, active *sender) {
+	if active.mustMove {
+		d.moveSender(now, active)
+		return
+	}
+	active.retryTime = time.Time{}
+	d.enqueueSender(active)
 }
 
 func (d *dispatcher) moveSender(now time.Time, active *sender) {
@@ -190,8 +207,10 @@ func (d *dispatcher) moveSender(now time.Time, active *sender) {
 	for _, overdue := range active.pending {
 		overdue.submittedAt = now
 	}
-	d.counts.Resubmitted += len(active.pending)
+	d.counts.Resubmitted += active.sentCount
 	active.sentCount = 0
+	active.request = nil
+	active.mustMove = false
 	active.retryTime = time.Time{}
 	d.enqueueSender(active)
 }
@@ -199,7 +218,7 @@ func (d *dispatcher) moveSender(now time.Time, active *sender) {
 // takeRequest returns all that can be sent to a node now, or nil.
 func (d *dispatcher) takeRequest(endpoint int) *request {
 	queue := &d.queues[endpoint]
-	if queue.isBusy || len(queue.senders)+len(queue.extras) == 0 {
+	if queue.requestCount == maxRequestsPerNode || len(queue.senders)+len(queue.extras) == 0 {
 		return nil
 	}
 	taken := &request{endpoint: endpoint}
@@ -207,46 +226,68 @@ func (d *dispatcher) takeRequest(endpoint int) *request {
 	for len(queue.senders) > 0 && !taken.isFull() {
 		next := queue.senders[0]
 		queue.senders = queue.senders[1:]
-		if !d.isSendingTo(next, endpoint) {
+		if int(d.accountEndpoints[next.account]) != endpoint || next.request != nil || !next.retryTime.IsZero() {
 			continue
 		}
-		next.sentCount += taken.addSubmissions(next.pending[next.sentCount:])
-		if next.sentCount < len(next.pending) {
-			d.enqueueSender(next)
+		unsent, previousCount := next.pending[next.sentCount:], len(taken.submissions)
+		for len(unsent) > 0 && unsent[0].isCommitted {
+			unsent = unsent[1:]
+			next.sentCount++
+		}
+		next.sentCount += taken.addSubmissions(unsent[:min(len(unsent), next.batchSize)])
+		if len(taken.submissions) > previousCount {
+			next.request = taken
 		}
 	}
 	if len(taken.submissions) == 0 {
 		return nil
 	}
-	queue.isBusy = true
+	queue.requestCount++
 	return taken
 }
 
-func (d *dispatcher) isSendingTo(active *sender, endpoint int) bool {
-	return int(d.accountEndpoints[active.account]) == endpoint && active.retryTime.IsZero()
-}
-
-// handleResponse makes the sender of a refused transfer wait, and then continue from that transfer.
-// After a failed request the node counts as down until markUp.
+// handleResponse lets each sender of the request continue. After a failed request the node counts as down until markUp.
 func (d *dispatcher) handleResponse(now time.Time, finished *request) {
+	queue := &d.queues[finished.endpoint]
+	queue.requestCount--
 	if finished.err != nil {
-		d.queues[finished.endpoint] = endpointQueue{isDown: true}
+		*queue = endpointQueue{requestCount: queue.requestCount, isDown: true}
 		d.counts.Unanswered += len(finished.submissions)
 		d.resubmitOverdue(now)
 		return
 	}
-	d.queues[finished.endpoint].isBusy = false
 	for index, code := range finished.codes {
-		answered := finished.submissions[index]
 		// A used nonce means that the transfer is committed, though its block has not been read yet.
-		if answered.sender == nil || code == transaction.CodeOK || code == transaction.CodeNonceUsed {
-			continue
+		if finished.submissions[index].sender != nil && code != transaction.CodeOK && code != transaction.CodeNonceUsed {
+			d.handleRefusal(now, finished, index)
 		}
-		d.counts.Refused++
-		if owner := answered.sender; !answered.isCommitted && d.isSendingTo(owner, finished.endpoint) {
-			owner.sentCount = min(owner.sentCount, slices.Index(owner.pending, answered))
-			owner.retryTime = now.Add(retryDelay)
+	}
+	for _, answered := range finished.submissions {
+		if owner := answered.sender; owner != nil && owner.request == finished {
+			owner.request = nil
+			owner.refusalCount = 0
+			owner.batchSize = min(2*owner.batchSize, rpcclient.MaxBatchTransactions)
+			d.enqueueSender(owner)
 		}
+	}
+}
+
+// handleRefusal makes a sender repeat its first refused transfer: through another node if its own is unavailable.
+func (d *dispatcher) handleRefusal(now time.Time, finished *request, index int) {
+	d.counts.Refused++
+	refused := finished.submissions[index]
+	owner := refused.sender
+	if refused.isCommitted || owner.request != finished {
+		return
+	}
+	owner.request = nil
+	owner.sentCount = slices.Index(owner.pending, refused)
+	owner.batchSize = retryBatchSize
+	owner.mustMove = finished.codes[index] == rpcclient.CodeUnavailable
+	owner.retryTime = now.Add(min(retryDelay<<min(owner.refusalCount, 8), resubmitTimeout))
+	owner.refusalCount++
+	if owner.mustMove && owner.refusalCount == 1 {
+		d.moveSender(now, owner)
 	}
 }
 

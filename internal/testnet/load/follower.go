@@ -6,9 +6,11 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/haltsafe/haltsafe/internal/app"
+	"github.com/haltsafe/haltsafe/internal/app/transaction"
 	"github.com/haltsafe/haltsafe/internal/platform"
 )
 
@@ -17,6 +19,8 @@ const (
 	// before another is asked. It must stay well below resubmitTimeout.
 	blockTimeout       = 1500 * time.Millisecond
 	failoverDelay      = 20 * time.Millisecond
+	candidateCount     = 16
+	candidateTimeout   = 500 * time.Millisecond
 	auditTimeout       = time.Minute
 	auditedNodeCount   = 3
 	maxAuditQueryDelay = 5 * time.Second
@@ -30,10 +34,28 @@ type follower struct {
 	height int64
 }
 
-// switchEndpoint returns false if ctx has ended.
+// switchEndpoint picks the first of a few random nodes to report a later block, which is a near one, or else any node.
+// It returns false if ctx has ended.
 func (f *follower) switchEndpoint(ctx context.Context) bool {
-	f.endpoint = rand.IntN(len(f.runner.clients))
-	return platform.Sleep(ctx, failoverDelay)
+	if !platform.Sleep(ctx, failoverDelay) {
+		return false
+	}
+	probeCtx, cancel := context.WithTimeout(ctx, candidateTimeout)
+	defer cancel()
+	candidates := rand.Perm(len(f.runner.clients))
+	f.endpoint = candidates[0]
+	var probes sync.WaitGroup
+	var first sync.Once
+	for _, candidate := range candidates[:min(len(candidates), candidateCount)] {
+		probes.Go(func() {
+			if height, isRunning := f.runner.probeEndpoint(probeCtx, candidate); isRunning && height > f.height {
+				first.Do(func() { f.endpoint = candidate })
+				cancel()
+			}
+		})
+	}
+	probes.Wait()
+	return ctx.Err() == nil
 }
 
 func (f *follower) findStartHeight(ctx context.Context) bool {
@@ -79,15 +101,16 @@ func (f *follower) readNextBlock(ctx context.Context) (succeeded []TransactionID
 			Type: RecordBlock, Endpoint: f.runner.config.Endpoints[f.endpoint], Height: f.height,
 			BlockHash: fmt.Sprintf("%X", block.Hash), ObservedNs: time.Now().UnixNano(),
 		}
-		isFailed := make(map[int]bool, len(block.Failures))
+		codes := make(map[int]uint32, len(block.Failures))
 		for _, failure := range block.Failures {
-			isFailed[failure.Index] = true
+			codes[failure.Index] = failure.Code
 		}
 		for index, hash := range slices.Collect(slices.Chunk(block.TransactionHashes, sha256.Size)) {
-			if isFailed[index] {
-				record.Failed = append(record.Failed, TransactionID(hash))
-			} else {
+			code, isFailed := codes[index]
+			if !isFailed {
 				record.Succeeded = append(record.Succeeded, TransactionID(hash))
+			} else if transaction.ClassifyCode(code).IsFinal() {
+				record.Failed = append(record.Failed, TransactionID(hash))
 			}
 		}
 		f.runner.emitRecord(record)

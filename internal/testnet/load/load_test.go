@@ -110,6 +110,40 @@ func TestSubmitEachArrivalAtOnceDespiteRefusalsOfOthers(t *testing.T) {
 	}
 }
 
+func TestSlowResponseDelaysOnlyItsOwnSenders(t *testing.T) {
+	now := time.Unix(0, 0)
+	dispatcher := newDispatcher(1, 2, 1)
+	dispatcher.addArrival(now, arrival{Transfer{Sender: 0}, []byte{0}})
+	slow := dispatcher.takeRequest(0)
+	dispatcher.addArrival(now, arrival{Transfer{Sender: 0}, []byte{1}})
+	dispatcher.addArrival(now, arrival{Transfer{Sender: 1}, []byte{2}})
+	require.Equal(t, dispatcher.senders[1].pending, dispatcher.takeRequest(0).submissions)
+	slow.codes = []uint32{0}
+	dispatcher.handleResponse(now, slow)
+	require.Equal(t, dispatcher.senders[0].pending[1:], dispatcher.takeRequest(0).submissions)
+}
+
+func TestSenderLeavesAnUnavailableNodeAtOnceAndThenBacksOff(t *testing.T) {
+	now := time.Unix(0, 0)
+	dispatcher := newDispatcher(1, 1, 3)
+	dispatcher.addArrival(now, arrival{encoded: []byte{0}})
+	var times []time.Duration
+	for previousEndpoint := -1; len(times) < 4; {
+		requests := takeRequests(dispatcher)
+		if len(requests) == 0 {
+			now = now.Add(retryDelay)
+			dispatcher.resubmitOverdue(now)
+			continue
+		}
+		require.NotEqual(t, previousEndpoint, requests[0].endpoint)
+		previousEndpoint = requests[0].endpoint
+		times = append(times, time.Duration(now.UnixNano()))
+		requests[0].codes = []uint32{rpcclient.CodeUnavailable}
+		dispatcher.handleResponse(now, requests[0])
+	}
+	require.Equal(t, []time.Duration{0, 0, 2 * retryDelay, 6 * retryDelay}, times)
+}
+
 func TestUncommittedTransferCountsWithItsAgeAtTheEnd(t *testing.T) {
 	report := checkRecords([]Record{
 		{Type: RecordTransfers, Transfers: []Transfer{{ArrivalNs: 2e9}, {ID: TransactionID{1}, Defect: DefectOverdraft}}},
@@ -283,9 +317,9 @@ func TestCheckerPassesARunAndFindsPlantedFaults(t *testing.T) {
 				invalid[slices.IndexFunc(invalid, isInvalid)].ID)
 			return planted
 		},
-		"had reported code 5": func(planted []Record) []Record {
+		"had reported it as failed": func(planted []Record) []Record {
 			applied := planted[block]
-			return append(planted, Record{Type: RecordRejection, Height: applied.Height - 1, Failed: applied.Succeeded, Code: 5})
+			return append(planted, Record{Type: RecordRejection, Height: applied.Height - 1, Failed: applied.Succeeded})
 		},
 		"was lost": func(planted []Record) []Record {
 			// The node's state lacks the last transfer of account 0.

@@ -40,7 +40,7 @@ type Record struct {
 	// RecordBlock: when it was read. RecordCounts: when counting began. RecordSummary: when the load ended.
 	ObservedNs int64 `json:"observed_ns,omitempty"`
 
-	// RecordBlock.
+	// RecordBlock. Failed leaves out the failures that are not final, such as a nonce gap.
 	BlockHash string          `json:"block_hash,omitempty"`
 	Succeeded []TransactionID `json:"succeeded,omitempty"`
 	Failed    []TransactionID `json:"failed,omitempty"`

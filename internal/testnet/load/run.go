@@ -12,6 +12,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/haltsafe/haltsafe/internal/platform"
 	"github.com/haltsafe/haltsafe/internal/rpc/rpcclient"
 	"github.com/haltsafe/haltsafe/internal/testnet/scenario"
@@ -48,6 +50,7 @@ type runner struct {
 	clients     []*rpcclient.Client
 	recordMutex sync.Mutex
 	tasks       sync.WaitGroup
+	watches     rate.Sometimes
 
 	responses chan *request
 	recovered chan int
@@ -67,7 +70,8 @@ func Run(ctx context.Context, config Config) error {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	runner := &runner{
 		config:    config,
-		responses: make(chan *request, len(config.Endpoints)),
+		watches:   rate.Sometimes{Interval: watchInterval},
+		responses: make(chan *request, maxRequestsPerNode*len(config.Endpoints)),
 		recovered: make(chan int, len(config.Endpoints)),
 		committed: make(chan []TransactionID),
 	}
@@ -118,8 +122,7 @@ func (r *runner) sendTraffic(ctx context.Context, start time.Time) {
 			dispatcher.markUp(endpoint)
 		case finished := <-r.responses:
 			if ctx.Err() == nil {
-				dispatcher.handleResponse(time.Now(), finished)
-				r.startRequest(ctx, dispatcher, finished.endpoint)
+				r.handleResponse(ctx, dispatcher, finished)
 			}
 		case <-timer.C:
 			now := time.Now()
@@ -137,6 +140,18 @@ func (r *runner) sendTraffic(ctx context.Context, start time.Time) {
 			}
 			timer.Reset(generator.getNextOffset() - time.Since(start))
 		}
+	}
+}
+
+func (r *runner) handleResponse(ctx context.Context, dispatcher *dispatcher, finished *request) {
+	if finished.err != nil && !dispatcher.queues[finished.endpoint].isDown {
+		r.config.Logger.Debug("load request failed", "endpoint", r.config.Endpoints[finished.endpoint], "error", finished.err)
+		r.tasks.Go(func() { r.waitForRecovery(ctx, finished.endpoint) })
+	}
+	dispatcher.handleResponse(time.Now(), finished)
+	r.startRequest(ctx, dispatcher, finished.endpoint)
+	if r.config.Record != nil {
+		r.inspectResponse(ctx, finished)
 	}
 }
 
@@ -164,7 +179,6 @@ func (r *runner) generateArrivals(generator *generator, dispatcher *dispatcher, 
 	}
 }
 
-// sendRequest performs one request. If that fails, it reports when the node is running again.
 func (r *runner) sendRequest(ctx context.Context, due *request) {
 	transactions := make([][]byte, len(due.submissions))
 	for index, queued := range due.submissions {
@@ -174,13 +188,12 @@ func (r *runner) sendRequest(ctx context.Context, due *request) {
 	due.codes, due.err = r.clients[due.endpoint].BroadcastBatch(requestCtx, transactions)
 	cancel()
 	r.responses <- due
-	if due.err == nil {
-		return
-	}
-	r.config.Logger.Debug("load request failed", "endpoint", r.config.Endpoints[due.endpoint], "error", due.err)
+}
+
+func (r *runner) waitForRecovery(ctx context.Context, endpoint int) {
 	for platform.Sleep(ctx, probeInterval) {
-		if _, isRunning := r.probeEndpoint(ctx, due.endpoint); isRunning {
-			r.recovered <- due.endpoint
+		if _, isRunning := r.probeEndpoint(ctx, endpoint); isRunning {
+			r.recovered <- endpoint
 			return
 		}
 	}
