@@ -85,7 +85,7 @@ func newNetworkRunCommand() *cobra.Command {
 	flags.StringVar(&options.HistoryPath, "history", "",
 		"at the end, also write the history to this file (compressed if it ends in .gz)")
 	flags.BoolVar(&options.CompactHistory, "compact", false,
-		"leave signature values out of the --history file; the checks need only the signed bytes")
+		"shrink the --history file to what the checks need, without the values of signatures")
 	flags.StringArrayVar(&options.Profile, "profile", nil, "profile the selected processes into DIR/profiles (repeatable)")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		start, err := parseStartTime(startText)

@@ -1,12 +1,16 @@
 package scenario_test
 
 import (
+	"context"
 	"os"
+	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
@@ -32,7 +36,9 @@ func TestHostsGenerateSeparatelyAndRunOneNetwork(t *testing.T) {
 	// The last window needs the operator's key, in the cluster that it has moved to.
 	definition := scenario.NewUniform(4, 1)
 	definition.Duration, definition.Transactions.PerSecond = 45, 20
-	definition.Operator.Signers = append(definition.Operator.Signers, scenario.Cluster{Name: "next", Sites: []string{"dc-b"}})
+	definition.Operator.Signers = append(definition.Operator.Signers, scenario.Cluster{
+		Name: "next", Sites: []string{"dc-b"},
+	})
 	definition.Timeline = []scenario.Event{
 		{At: 1, Do: scenario.Migrate, Source: "main", Target: "next", Tell: []string{"primary", "standby"}},
 		{At: 20, Do: scenario.PowerLoss, Who: []string{"signer:main", "validator:2"}},
@@ -43,7 +49,8 @@ func TestHostsGenerateSeparatelyAndRunOneNetwork(t *testing.T) {
 	genesisFiles := map[string]bool{}
 	for _, host := range hosts {
 		directory := layout.Directory(filepath.Join(root, host.Name))
-		_, err := runCommand(t, binary, "network", "generate", scenarioPath, hostsPath, "--host", host.Name, "--dir", string(directory))
+		_, err := runCommand(t, binary, "network", "generate", scenarioPath, hostsPath, "--host", host.Name, "--dir",
+			string(directory))
 		require.NoError(t, err)
 		content, err := os.ReadFile(directory.GetGenesisPath())
 		require.NoError(t, err)
@@ -53,11 +60,20 @@ func TestHostsGenerateSeparatelyAndRunOneNetwork(t *testing.T) {
 	require.NoDirExists(t, filepath.Join(root, "eu", "signers", "main", "a"))
 
 	var runs errgroup.Group
-	start := strconv.FormatInt(time.Now().Add(15*time.Second).Unix(), 10)
+	start := time.Now().Add(15 * time.Second)
 	for _, host := range hosts {
 		runs.Go(func() error {
-			_, err := runCommand(t, binary, "network", "run", "--host", host.Name, "--dir", filepath.Join(root, host.Name), "--start-at", start,
-				"--history-dir", filepath.Join(root, host.Name+"-history"), "--history", filepath.Join(collected, host.Name+".jsonl.gz"))
+			arguments := []string{
+				"network", "run", "--host", host.Name, "--dir", filepath.Join(root, host.Name),
+				"--start-at", strconv.FormatInt(start.Unix(), 10), "--history-dir", filepath.Join(root, host.Name+"-history"),
+				"--history", filepath.Join(collected, host.Name+".jsonl.gz"), "--compact=" + strconv.FormatBool(host.Name != "eu"),
+			}
+			if host.Name == "us" { // This host crashes outside the timeline, and runs the same command again.
+				ctx, cancel := context.WithDeadline(t.Context(), start.Add(15*time.Second))
+				defer cancel()
+				assert.ErrorContains(t, exec.CommandContext(ctx, binary, arguments...).Run(), "killed")
+			}
+			_, err := runCommand(t, binary, arguments...)
 			return err
 		})
 	}
@@ -67,4 +83,13 @@ func TestHostsGenerateSeparatelyAndRunOneNetwork(t *testing.T) {
 	require.Empty(t, report.Failures)
 	require.Zero(t, report.UnrecordedPrecommits)
 	require.Positive(t, report.Transactions.Committed)
+	require.Positive(t, report.Windows[0].BytesPerNodeBlock.Max)
+
+	paths, err := filepath.Glob(filepath.Join(collected, "*"))
+	require.NoError(t, err)
+	require.Len(t, paths, len(hosts))
+	for index, omitted := range paths {
+		arguments := slices.Concat([]string{"scenario", "check"}, paths[:index], paths[index+1:])
+		require.Regexp(t, "host .* is missing|lacks the run record", runForReport(t, binary, arguments...).Failures, omitted)
+	}
 }

@@ -202,6 +202,8 @@ func TestPlantedViolationFails(t *testing.T) {
 				Height: 7, Round: 1, BlockHash: chain.Hash{7}, Signers: chain.Bitmap{7}, Time: computeTime(8),
 			}),
 		},
+		{"compact commit without a quorum", "power 200 of 300",
+			addRecord(history.Commit{Height: 7, BlockHash: chain.Hash{7}, Power: 200, Time: computeTime(8)})},
 		{"unrecorded late precommit", "the next block counts", func(sample *sample) {
 			editRecords(sample, func(set *history.Validators) {
 				set.Keys = append(slices.Clone(set.Keys), chain.PublicKey{4})

@@ -88,6 +88,9 @@ func (c *checker) checkQuorums() (failures []string) {
 					signedPower += power
 				}
 			}
+			if commit.Signers == nil {
+				signedPower = commit.Power
+			}
 			if 3*signedPower <= 2*totalPower {
 				failures = append(failures, fmt.Sprintf("%s committed height %d with power %d of %d, expected more than two thirds",
 					commit.Node, height, signedPower, totalPower))

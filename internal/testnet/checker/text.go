@@ -82,7 +82,7 @@ func (r *Report) printDetails(printLine func(string, ...any)) {
 	for _, window := range r.Windows {
 		printLine("  %s\t%s\t%v-%v s\t%s", map[bool]string{true: "ok", false: "FAILED"}[window.Passed], window.Check,
 			window.From, window.To, window.Summary)
-		if window.Check == scenario.CheckPace {
+		if window.Check == scenario.CheckPace || window.Check == scenario.CheckLive {
 			printLine("\t\t\t%.0f offered/s; p99 of commit %.0f ms, of transfer %.0f ms; worst key %.2f%%; busiest %.0f kB",
 				window.OfferedPerSecond, window.CommitLatency.P99, window.TransactionLatency.P99,
 				100*window.WorstKeySignedShare, window.BytesPerNodeBlock.Max/1000)

@@ -32,8 +32,12 @@ type observer struct {
 	decided atomic.Pointer[chain.BlockID]
 }
 
-func newObserver(process *layout.Process, keys []chain.PublicKey, table *conditions.Table, writer *history.Writer, recordsBlocks bool) *observer {
-	observer := &observer{process: process, table: table, writer: writer, recordsBlocks: recordsBlocks, keyIndexes: map[chain.PublicKey]int{}}
+func newObserver(
+	process *layout.Process, keys []chain.PublicKey, table *conditions.Table, writer *history.Writer, recordsBlocks bool,
+) *observer {
+	observer := &observer{
+		process: process, table: table, writer: writer, recordsBlocks: recordsBlocks, keyIndexes: map[chain.PublicKey]int{},
+	}
 	for index, key := range keys {
 		observer.keyIndexes[key] = index
 	}
@@ -52,9 +56,13 @@ func (observer *observer) ObserveSignatures(signatures []platform.IssuedSignatur
 	records := make([]history.Record, len(signatures))
 	for index, issued := range signatures {
 		if message := issued.Message; message.Step == chain.StepSkip {
-			records[index] = history.Skip{PublicKey: issued.PublicKey, Height: message.Height, Round: message.Round, Signer: name, Time: now}
+			records[index] = history.Skip{
+				PublicKey: issued.PublicKey, Height: message.Height, Round: message.Round, Signer: name, Time: now,
+			}
 		} else {
-			records[index] = history.Signature{PublicKey: issued.PublicKey, SignBytes: issued.SignBytes, Signature: message.Signature, Signer: name, Time: now}
+			records[index] = history.Signature{
+				PublicKey: issued.PublicKey, SignBytes: issued.SignBytes, Signature: message.Signature, Signer: name, Time: now,
+			}
 		}
 	}
 	observer.record(records...)
@@ -73,10 +81,13 @@ func (observer *observer) ObserveKeyRelease(chain.PublicKey) {
 	observer.table.ReleasedKeyCount().Add(1)
 }
 
-func (observer *observer) ObserveSignRequest(position chain.Position, outcome platform.SignOutcome, latency time.Duration) {
+func (observer *observer) ObserveSignRequest(
+	position chain.Position, outcome platform.SignOutcome, latency time.Duration,
+) {
 	if observer.process.IsOperatorNode() {
 		observer.record(history.SignRequest{
-			Node: observer.process.Name, Position: position, Outcome: outcomeNames[outcome], Latency: latency, Time: history.GetCurrentTime(),
+			Node: observer.process.Name, Position: position, Outcome: outcomeNames[outcome], Latency: latency,
+			Time: history.GetCurrentTime(),
 		})
 	}
 }
@@ -88,17 +99,23 @@ func (observer *observer) ObserveDecision(commit *chain.VoteGroup, validators *c
 
 func (observer *observer) recordCommit(commit *chain.VoteGroup, validators *chain.ValidatorSet, caughtUp bool) {
 	now, hash := history.GetCurrentTime(), validators.Hash()
-	if recorded := observer.recordedSet.Load(); observer.lacksDetails(commit.Height) && (recorded == nil || *recorded != hash) {
+	if recorded := observer.recordedSet.Load(); observer.lacksDetails(commit.Height) &&
+		(recorded == nil || *recorded != hash) {
 		set := history.Validators{Hash: hash}
 		for index := range validators.Len() {
-			set.Keys, set.Powers = append(set.Keys, validators.At(index).PublicKey), append(set.Powers, validators.At(index).Power)
+			set.Keys, set.Powers = append(set.Keys, validators.At(index).PublicKey),
+				append(set.Powers, validators.At(index).Power)
 		}
 		observer.record(set)
 		observer.recordedSet.Store(&hash)
 	}
+	var power int64
+	for index := range commit.Signers.All() {
+		power += validators.At(index).Power
+	}
 	observer.record(history.Commit{
 		Node: observer.process.Name, Height: commit.Height, BlockHash: commit.Block.Hash, Round: commit.Round,
-		Signers: commit.Signers, ValidatorsHash: hash, Time: now, CaughtUp: caughtUp,
+		Signers: commit.Signers, ValidatorsHash: hash, Time: now, Power: power, CaughtUp: caughtUp,
 	})
 	conditions.StoreMaximum(observer.table.DecidedHeight(), commit.Height)
 }
@@ -122,13 +139,16 @@ func (observer *observer) ObserveBlock(applied platform.AppliedBlock) {
 		}
 		conditions.StoreMaximum(observer.table.RecordedHeight(), state.Height)
 	}
-	observer.record(history.State{Node: observer.process.Name, Height: state.Height, AppHash: fmt.Sprintf("%X", state.AppHash)})
+	observer.record(history.State{
+		Node: observer.process.Name, Height: state.Height, AppHash: fmt.Sprintf("%X", state.AppHash),
+	})
 	observer.table.GetProcess(observer.process.Index).Height.Store(state.Height)
 }
 
 func describeBlock(applied platform.AppliedBlock) history.Block {
 	block := history.Block{
-		Height: applied.State.Height, BlockHash: applied.Commit.Block.Hash, ValidatorsHash: applied.State.LastValidators.Hash(),
+		Height: applied.State.Height, BlockHash: applied.Commit.Block.Hash,
+		ValidatorsHash:   applied.State.LastValidators.Hash(),
 		TransactionCount: len(applied.Block.Transactions),
 	}
 	copy(block.Proposer[:], applied.Block.Header.ProposerAddress)

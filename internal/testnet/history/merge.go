@@ -27,15 +27,20 @@ func Merge(paths []string, outputPath string) error {
 	})
 }
 
-// MergeCompact is Merge without what no check needs: it keeps each signature's sign bytes but not its value,
-// and shortens application hashes and the most frequent times. It groups records by type, which compresses better.
-func MergeCompact(paths []string, outputPath string) error {
+// MergeCompact is Merge for a small file. It keeps each signature's sign bytes but not its value, each commit's power
+// but its signers only with keepsSigners, and the start of each application hash. Grouping by type compresses better.
+func MergeCompact(paths []string, outputPath string, keepsSigners bool) error {
 	groups, handlers := map[string][]byte{}, Handlers{}
 	addEditor(handlers, groups, func(record *Signature) {
 		clear(record.Signature[:])
 		record.Time -= record.Time % compactTimeUnit
 	})
-	addEditor(handlers, groups, func(record *Commit) { record.Time -= record.Time % compactTimeUnit })
+	addEditor(handlers, groups, func(record *Commit) {
+		record.Time -= record.Time % compactTimeUnit
+		if !keepsSigners {
+			record.Signers = nil
+		}
+	})
 	addEditor(handlers, groups, func(record *Answer) { record.Time -= record.Time % compactTimeUnit })
 	addEditor(handlers, groups, func(record *State) {
 		record.AppHash = record.AppHash[:min(len(record.AppHash), compactAppHashDigits)]

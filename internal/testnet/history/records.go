@@ -80,9 +80,11 @@ type Commit struct {
 	BlockHash chain.Hash `json:"block_hash"`
 	Round     int32      `json:"round"`
 	// Signers indexes the Validators record with ValidatorsHash.
-	Signers        chain.Bitmap `json:"signers"`
+	Signers        chain.Bitmap `json:"signers,omitempty"`
 	ValidatorsHash chain.Hash   `json:"validators_hash"`
 	Time           Time         `json:"time"`
+	// Power is that of the signers. The checker uses it only where a compact history has left Signers out.
+	Power int64 `json:"power"`
 	// CaughtUp is set if the node fetched the block after the fact, and recorded it after execution.
 	CaughtUp bool `json:"caught_up,omitempty"`
 }

@@ -193,12 +193,13 @@ func (r *run) finishHistory() error {
 	if err == nil && stopErr == nil {
 		err = r.network.AppendHistory(inventory)
 	}
-	merge := history.Merge
-	if r.options.CompactHistory {
-		merge = history.MergeCompact
-	}
-	if r.options.HistoryPath != "" {
-		err = errors.Join(err, merge([]string{directory}, r.options.HistoryPath))
+	switch path := r.options.HistoryPath; {
+	case path == "":
+	case r.options.CompactHistory:
+		keepsSigners := r.network.Manifest.RecordsBlocks(r.options.Network.Host)
+		err = errors.Join(err, history.MergeCompact([]string{directory}, path, keepsSigners))
+	default:
+		err = errors.Join(err, history.Merge([]string{directory}, path))
 	}
 	return errors.Join(stopErr, err)
 }
