@@ -2,6 +2,7 @@ package chain
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"time"
@@ -36,7 +37,7 @@ var ErrStaleEvidence = errors.New("stale evidence")
 
 // VerifyEvidence checks that evidence proves a double vote that is still punishable. It ignores the
 // fields that StampEvidence sets, and accepts offences of the undecided height, which only a later
-// block may include. It needs no history, so a node restored from a snapshot agrees with all others.
+// block may include. It reads no block, so a node restored from a snapshot agrees with all others.
 func (state *State) VerifyEvidence(evidence *Evidence) error {
 	if err := evidence.ValidateBasic(); err != nil {
 		return fmt.Errorf("malformed evidence: %w", err)
@@ -65,27 +66,40 @@ func (state *State) VerifyEvidence(evidence *Evidence) error {
 // It is the part of VerifyEvidence that depends on the height, and verifies no signature.
 func (state *State) CheckEvidenceSubject(evidence *Evidence) (EvidenceSubject, error) {
 	address, height := GetOffender(evidence), evidence.Height()
-	subject, found := state.findEvidenceSubject(address)
+	subject, found := state.findOffender(address, height)
 	switch {
 	case height > state.Height+1:
 		return subject, fmt.Errorf("evidence has height %d, expected at most %d", height, state.Height+1)
 	case state.isEvidenceExpired(height):
 		return subject, fmt.Errorf("%w: height %d is more than %d blocks old", ErrStaleEvidence, height, state.Params.MaxEvidenceAgeBlocks)
 	case !found:
-		return subject, fmt.Errorf("evidence names %v, which is not a current or recent validator", address)
+		return subject, fmt.Errorf("evidence names %v, which was not a validator at height %d", address, height)
 	case height <= subject.PunishedHeight:
 		return subject, fmt.Errorf("%w: %v was punished for offences up to height %d", ErrStaleEvidence, address, subject.PunishedHeight)
 	}
 	return subject, nil
 }
 
-// StampEvidence returns a copy of verified evidence with the powers and the time that the block
-// after state must state: the offender's latest power, the total power and the last block's time.
+// findOffender returns the subject with address, and with its power at height.
+func (state *State) findOffender(address Address, height int64) (subject EvidenceSubject, hadPower bool) {
+	subject, found := state.findEvidenceSubject(address)
+	if power, hasChanged := state.History.findPower(address, height); hasChanged {
+		subject.Power = power
+	} else if state.History != nil && state.Validators.GetPower(address) == 0 && height > subject.LastActiveHeight {
+		subject.Power = 0
+	}
+	return subject, found && subject.Power > 0
+}
+
+// StampEvidence returns a copy of verified evidence with the powers and the time that the block after
+// state must state: those of the offense, or under RulesV1 the latest ones.
 func (state *State) StampEvidence(evidence *Evidence) *Evidence {
-	subject, _ := state.findEvidenceSubject(GetOffender(evidence))
-	stamped := *evidence
-	stamped.ValidatorPower, stamped.TotalVotingPower = subject.Power, state.Validators.TotalPower()
-	stamped.Timestamp = state.LastBlockID.Timestamp()
+	height, stamped := evidence.Height(), *evidence
+	subject, _ := state.findOffender(GetOffender(evidence), height)
+	totalPower, _ := state.History.findPower(Address{}, height)
+	stamped.ValidatorPower = subject.Power
+	stamped.TotalVotingPower = cmp.Or(totalPower, state.Validators.TotalPower())
+	stamped.Timestamp = time.Unix(0, cmp.Or(state.History.findTime(height), state.LastBlockID.Time)).UTC()
 	return &stamped
 }
 

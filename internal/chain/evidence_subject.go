@@ -25,6 +25,9 @@ func compareSubjectAddress(subject EvidenceSubject, address Address) int {
 }
 
 func (state *State) isEvidenceExpired(height int64) bool {
+	if state.History != nil {
+		return height <= state.History.expiredHeight
+	}
 	return state.Height+1-height > state.Params.MaxEvidenceAgeBlocks
 }
 

@@ -2,6 +2,7 @@ package chain
 
 import (
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"math"
 	"time"
@@ -20,7 +21,7 @@ const (
 // blockBytesPerTransaction is about what a node spends on a transaction's hash, result and index entry.
 const blockBytesPerTransaction = 100
 
-// Params are the engine's parameters. The genesis file fixes them.
+// Params are the engine's parameters. The genesis file sets them, and an application may update them.
 type Params struct {
 	// BlockIntervalMs is the target time from one block's proposal to the next.
 	BlockIntervalMs int64 `json:"block_interval_ms"`
@@ -28,6 +29,8 @@ type Params struct {
 	MaxBlockBytes int64 `json:"max_block_bytes"`
 	// MaxEvidenceAgeBlocks is the number of blocks for which a double vote can be punished.
 	MaxEvidenceAgeBlocks int64 `json:"max_evidence_age_blocks"`
+	// updated is immutable, and nil until the application changes a parameter.
+	updated *cmttypes.ConsensusParams
 }
 
 // DefaultParams returns a block a second of at most 2 MiB.
@@ -63,13 +66,15 @@ func (params Params) Hash() Hash { return sha256.Sum256(MustMarshal(params.toPro
 
 func (params Params) toProto() *chainpb.Params {
 	return &chainpb.Params{
-		BlockIntervalMs: params.BlockIntervalMs, MaxBlockBytes: params.MaxBlockBytes, MaxEvidenceAgeBlocks: params.MaxEvidenceAgeBlocks,
+		BlockIntervalMs: params.BlockIntervalMs, MaxBlockBytes: params.MaxBlockBytes,
+		MaxEvidenceAgeBlocks: params.MaxEvidenceAgeBlocks, Updated: encodeUpdatedParams(params.updated),
 	}
 }
 
 func paramsFromProto(wire *chainpb.Params) (Params, error) {
-	params := Params{wire.GetBlockIntervalMs(), wire.GetMaxBlockBytes(), wire.GetMaxEvidenceAgeBlocks()}
-	return params, params.Validate()
+	updated, err := decodeUpdatedParams(wire.GetUpdated())
+	params := Params{wire.GetBlockIntervalMs(), wire.GetMaxBlockBytes(), wire.GetMaxEvidenceAgeBlocks(), updated}
+	return params, errors.Join(err, params.Validate())
 }
 
 // GetEvidencePeriod returns the shortest time for which a double vote stays punishable.
@@ -79,6 +84,9 @@ func (params Params) GetEvidencePeriod() time.Duration {
 
 // ToComet returns the parameters that ABCI applications and RPC clients see.
 func (params Params) ToComet() *cmttypes.ConsensusParams {
+	if params.updated != nil {
+		return new(*params.updated)
+	}
 	converted := cmttypes.DefaultConsensusParams()
 	converted.Block.MaxBytes = params.MaxBlockBytes
 	converted.Evidence.MaxAgeNumBlocks = params.MaxEvidenceAgeBlocks

@@ -36,6 +36,7 @@ type State struct {
 	Claims *ClaimTable
 	// EvidenceSubjects lists recent offenders and former validators, ordered by address.
 	EvidenceSubjects []EvidenceSubject
+	History          *History
 	AppHash          []byte
 	LastResultsHash  Hash
 }
@@ -61,6 +62,7 @@ func (state *State) setTrailingFields(wire *chainpb.State) *chainpb.State {
 	wire.AppHash, wire.LastResultsHash, wire.EvidenceSubjects = state.AppHash, state.LastResultsHash[:], evidenceSubjectsToProto(state.EvidenceSubjects)
 	wire.RulesVersion = state.Rules.Encode()
 	wire.RulesHeight = state.RulesHeight
+	wire.History = state.History.toProto()
 	return wire
 }
 
@@ -91,7 +93,7 @@ func StateFromProto(wire *chainpb.State) (*State, error) {
 	if err := state.Rules.Validate(); err != nil {
 		return nil, fmt.Errorf("state at height %d: %w", state.Height, err)
 	}
-	var errs [9]error
+	var errs [10]error
 	errs[0] = CopyExact("genesis hash", state.GenesisHash[:], wire.GetGenesisHash())
 	errs[1] = CopyExact("last results hash", state.LastResultsHash[:], wire.GetLastResultsHash())
 	state.Params, errs[2] = paramsFromProto(wire.GetParams())
@@ -100,6 +102,7 @@ func StateFromProto(wire *chainpb.State) (*State, error) {
 	state.NextValidators, errs[5] = ValidatorSetFromProto(wire.GetNextValidators())
 	state.Claims, errs[6] = ClaimTableFromProto(wire.GetClaims())
 	state.EvidenceSubjects, errs[8] = evidenceSubjectsFromProto(wire.GetEvidenceSubjects())
+	state.History, errs[9] = historyFromProto(wire.GetHistory())
 	if state.Height > 0 {
 		state.LastValidators, errs[7] = ValidatorSetFromProto(wire.GetLastValidators())
 	}

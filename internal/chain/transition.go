@@ -25,6 +25,10 @@ func (state *State) Advance(block *Block, id BlockID, response *abci.ResponseFin
 	if err == nil {
 		next.Claims, err = state.Claims.Apply(next.Height, block.Claims)
 	}
+	if err == nil && state.Rules >= RulesV2 {
+		next.History = state.advanceHistory(id.Time)
+		next.Params, err = state.Params.ApplyUpdate(response.ConsensusParamUpdates)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("advance state to height %d: %w", next.Height, err)
 	}

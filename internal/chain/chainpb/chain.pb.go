@@ -588,8 +588,10 @@ type Params struct {
 	BlockIntervalMs      int64                  `protobuf:"varint,1,opt,name=block_interval_ms,json=blockIntervalMs,proto3" json:"block_interval_ms,omitempty"`
 	MaxBlockBytes        int64                  `protobuf:"varint,2,opt,name=max_block_bytes,json=maxBlockBytes,proto3" json:"max_block_bytes,omitempty"`
 	MaxEvidenceAgeBlocks int64                  `protobuf:"varint,3,opt,name=max_evidence_age_blocks,json=maxEvidenceAgeBlocks,proto3" json:"max_evidence_age_blocks,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// tendermint.types.ConsensusParams, once the application has changed them.
+	Updated       []byte `protobuf:"bytes,4,opt,name=updated,proto3" json:"updated,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Params) Reset() {
@@ -643,6 +645,13 @@ func (x *Params) GetMaxEvidenceAgeBlocks() int64 {
 	return 0
 }
 
+func (x *Params) GetUpdated() []byte {
+	if x != nil {
+		return x.Updated
+	}
+	return nil
+}
+
 type State struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
 	Version          uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
@@ -659,8 +668,9 @@ type State struct {
 	LastResultsHash  []byte                 `protobuf:"bytes,12,opt,name=last_results_hash,json=lastResultsHash,proto3" json:"last_results_hash,omitempty"`
 	EvidenceSubjects []*EvidenceSubject     `protobuf:"bytes,13,rep,name=evidence_subjects,json=evidenceSubjects,proto3" json:"evidence_subjects,omitempty"`
 	// This message is hashed: a field that a later rules version adds must be absent under earlier ones.
-	RulesVersion  uint64 `protobuf:"varint,14,opt,name=rules_version,json=rulesVersion,proto3" json:"rules_version,omitempty"`
-	RulesHeight   int64  `protobuf:"varint,15,opt,name=rules_height,json=rulesHeight,proto3" json:"rules_height,omitempty"`
+	RulesVersion  uint64   `protobuf:"varint,14,opt,name=rules_version,json=rulesVersion,proto3" json:"rules_version,omitempty"`
+	RulesHeight   int64    `protobuf:"varint,15,opt,name=rules_height,json=rulesHeight,proto3" json:"rules_height,omitempty"`
+	History       *History `protobuf:"bytes,20,opt,name=history,proto3" json:"history,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -800,6 +810,126 @@ func (x *State) GetRulesHeight() int64 {
 	return 0
 }
 
+func (x *State) GetHistory() *History {
+	if x != nil {
+		return x.History
+	}
+	return nil
+}
+
+// A series is a list of pairs of a height and a value, each as the difference from the pair before it.
+type History struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ExpiredHeight int64                  `protobuf:"varint,1,opt,name=expired_height,json=expiredHeight,proto3" json:"expired_height,omitempty"`
+	Times         []int64                `protobuf:"zigzag64,2,rep,packed,name=times,proto3" json:"times,omitempty"`
+	Powers        []*PowerSeries         `protobuf:"bytes,3,rep,name=powers,proto3" json:"powers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *History) Reset() {
+	*x = History{}
+	mi := &file_internal_chain_chainpb_chain_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *History) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*History) ProtoMessage() {}
+
+func (x *History) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_chain_chainpb_chain_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use History.ProtoReflect.Descriptor instead.
+func (*History) Descriptor() ([]byte, []int) {
+	return file_internal_chain_chainpb_chain_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *History) GetExpiredHeight() int64 {
+	if x != nil {
+		return x.ExpiredHeight
+	}
+	return 0
+}
+
+func (x *History) GetTimes() []int64 {
+	if x != nil {
+		return x.Times
+	}
+	return nil
+}
+
+func (x *History) GetPowers() []*PowerSeries {
+	if x != nil {
+		return x.Powers
+	}
+	return nil
+}
+
+type PowerSeries struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Address       []byte                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
+	Steps         []int64                `protobuf:"zigzag64,2,rep,packed,name=steps,proto3" json:"steps,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PowerSeries) Reset() {
+	*x = PowerSeries{}
+	mi := &file_internal_chain_chainpb_chain_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PowerSeries) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PowerSeries) ProtoMessage() {}
+
+func (x *PowerSeries) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_chain_chainpb_chain_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PowerSeries.ProtoReflect.Descriptor instead.
+func (*PowerSeries) Descriptor() ([]byte, []int) {
+	return file_internal_chain_chainpb_chain_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *PowerSeries) GetAddress() []byte {
+	if x != nil {
+		return x.Address
+	}
+	return nil
+}
+
+func (x *PowerSeries) GetSteps() []int64 {
+	if x != nil {
+		return x.Steps
+	}
+	return nil
+}
+
 type EvidenceSubject struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
 	PublicKey        []byte                 `protobuf:"bytes,1,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"`
@@ -812,7 +942,7 @@ type EvidenceSubject struct {
 
 func (x *EvidenceSubject) Reset() {
 	*x = EvidenceSubject{}
-	mi := &file_internal_chain_chainpb_chain_proto_msgTypes[11]
+	mi := &file_internal_chain_chainpb_chain_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -824,7 +954,7 @@ func (x *EvidenceSubject) String() string {
 func (*EvidenceSubject) ProtoMessage() {}
 
 func (x *EvidenceSubject) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_chain_chainpb_chain_proto_msgTypes[11]
+	mi := &file_internal_chain_chainpb_chain_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -837,7 +967,7 @@ func (x *EvidenceSubject) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EvidenceSubject.ProtoReflect.Descriptor instead.
 func (*EvidenceSubject) Descriptor() ([]byte, []int) {
-	return file_internal_chain_chainpb_chain_proto_rawDescGZIP(), []int{11}
+	return file_internal_chain_chainpb_chain_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *EvidenceSubject) GetPublicKey() []byte {
@@ -918,11 +1048,12 @@ const file_internal_chain_chainpb_chain_proto_rawDesc = "" +
 	"\n" +
 	"validators\x18\x01 \x03(\v2\x19.haltsafe.chain.ValidatorR\n" +
 	"validators\x12%\n" +
-	"\x0eproposer_index\x18\x02 \x01(\rR\rproposerIndex\"\x93\x01\n" +
+	"\x0eproposer_index\x18\x02 \x01(\rR\rproposerIndex\"\xad\x01\n" +
 	"\x06Params\x12*\n" +
 	"\x11block_interval_ms\x18\x01 \x01(\x03R\x0fblockIntervalMs\x12&\n" +
 	"\x0fmax_block_bytes\x18\x02 \x01(\x03R\rmaxBlockBytes\x125\n" +
-	"\x17max_evidence_age_blocks\x18\x03 \x01(\x03R\x14maxEvidenceAgeBlocks\"\xc1\x05\n" +
+	"\x17max_evidence_age_blocks\x18\x03 \x01(\x03R\x14maxEvidenceAgeBlocks\x12\x18\n" +
+	"\aupdated\x18\x04 \x01(\fR\aupdated\"\xf4\x05\n" +
 	"\x05State\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x19\n" +
 	"\bchain_id\x18\x02 \x01(\tR\achainId\x12!\n" +
@@ -941,7 +1072,15 @@ const file_internal_chain_chainpb_chain_proto_rawDesc = "" +
 	"\x11last_results_hash\x18\f \x01(\fR\x0flastResultsHash\x12L\n" +
 	"\x11evidence_subjects\x18\r \x03(\v2\x1f.haltsafe.chain.EvidenceSubjectR\x10evidenceSubjects\x12#\n" +
 	"\rrules_version\x18\x0e \x01(\x04R\frulesVersion\x12!\n" +
-	"\frules_height\x18\x0f \x01(\x03R\vrulesHeight\"\x9d\x01\n" +
+	"\frules_height\x18\x0f \x01(\x03R\vrulesHeight\x121\n" +
+	"\ahistory\x18\x14 \x01(\v2\x17.haltsafe.chain.HistoryR\ahistory\"{\n" +
+	"\aHistory\x12%\n" +
+	"\x0eexpired_height\x18\x01 \x01(\x03R\rexpiredHeight\x12\x14\n" +
+	"\x05times\x18\x02 \x03(\x12R\x05times\x123\n" +
+	"\x06powers\x18\x03 \x03(\v2\x1b.haltsafe.chain.PowerSeriesR\x06powers\"=\n" +
+	"\vPowerSeries\x12\x18\n" +
+	"\aaddress\x18\x01 \x01(\fR\aaddress\x12\x14\n" +
+	"\x05steps\x18\x02 \x03(\x12R\x05steps\"\x9d\x01\n" +
 	"\x0fEvidenceSubject\x12\x1d\n" +
 	"\n" +
 	"public_key\x18\x01 \x01(\fR\tpublicKey\x12\x14\n" +
@@ -961,7 +1100,7 @@ func file_internal_chain_chainpb_chain_proto_rawDescGZIP() []byte {
 	return file_internal_chain_chainpb_chain_proto_rawDescData
 }
 
-var file_internal_chain_chainpb_chain_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_internal_chain_chainpb_chain_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_internal_chain_chainpb_chain_proto_goTypes = []any{
 	(*Position)(nil),        // 0: haltsafe.chain.Position
 	(*BlockID)(nil),         // 1: haltsafe.chain.BlockID
@@ -974,9 +1113,11 @@ var file_internal_chain_chainpb_chain_proto_goTypes = []any{
 	(*ValidatorSet)(nil),    // 8: haltsafe.chain.ValidatorSet
 	(*Params)(nil),          // 9: haltsafe.chain.Params
 	(*State)(nil),           // 10: haltsafe.chain.State
-	(*EvidenceSubject)(nil), // 11: haltsafe.chain.EvidenceSubject
-	(*Claim)(nil),           // 12: haltsafe.chain.Claim
-	(*ClaimTable)(nil),      // 13: haltsafe.chain.ClaimTable
+	(*History)(nil),         // 11: haltsafe.chain.History
+	(*PowerSeries)(nil),     // 12: haltsafe.chain.PowerSeries
+	(*EvidenceSubject)(nil), // 13: haltsafe.chain.EvidenceSubject
+	(*Claim)(nil),           // 14: haltsafe.chain.Claim
+	(*ClaimTable)(nil),      // 15: haltsafe.chain.ClaimTable
 }
 var file_internal_chain_chainpb_chain_proto_depIdxs = []int32{
 	1,  // 0: haltsafe.chain.Message.block:type_name -> haltsafe.chain.BlockID
@@ -984,20 +1125,22 @@ var file_internal_chain_chainpb_chain_proto_depIdxs = []int32{
 	2,  // 2: haltsafe.chain.VoteGroup.message:type_name -> haltsafe.chain.Message
 	4,  // 3: haltsafe.chain.Certificate.groups:type_name -> haltsafe.chain.VoteGroup
 	4,  // 4: haltsafe.chain.Block.last_commit:type_name -> haltsafe.chain.VoteGroup
-	12, // 5: haltsafe.chain.Block.claims:type_name -> haltsafe.chain.Claim
+	14, // 5: haltsafe.chain.Block.claims:type_name -> haltsafe.chain.Claim
 	7,  // 6: haltsafe.chain.ValidatorSet.validators:type_name -> haltsafe.chain.Validator
 	9,  // 7: haltsafe.chain.State.params:type_name -> haltsafe.chain.Params
 	1,  // 8: haltsafe.chain.State.last_block_id:type_name -> haltsafe.chain.BlockID
 	8,  // 9: haltsafe.chain.State.last_validators:type_name -> haltsafe.chain.ValidatorSet
 	8,  // 10: haltsafe.chain.State.validators:type_name -> haltsafe.chain.ValidatorSet
 	8,  // 11: haltsafe.chain.State.next_validators:type_name -> haltsafe.chain.ValidatorSet
-	13, // 12: haltsafe.chain.State.claims:type_name -> haltsafe.chain.ClaimTable
-	11, // 13: haltsafe.chain.State.evidence_subjects:type_name -> haltsafe.chain.EvidenceSubject
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	15, // 12: haltsafe.chain.State.claims:type_name -> haltsafe.chain.ClaimTable
+	13, // 13: haltsafe.chain.State.evidence_subjects:type_name -> haltsafe.chain.EvidenceSubject
+	11, // 14: haltsafe.chain.State.history:type_name -> haltsafe.chain.History
+	12, // 15: haltsafe.chain.History.powers:type_name -> haltsafe.chain.PowerSeries
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_internal_chain_chainpb_chain_proto_init() }
@@ -1012,7 +1155,7 @@ func file_internal_chain_chainpb_chain_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_chain_chainpb_chain_proto_rawDesc), len(file_internal_chain_chainpb_chain_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,100 @@
+package chain_test
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	abci "github.com/cometbft/cometbft/abci/types"
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+	cmttypes "github.com/cometbft/cometbft/types"
+	"github.com/stretchr/testify/require"
+
+	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/chain/chaintest"
+)
+
+// advanceOneSecond passes the next state through its encoding, as a snapshot does.
+func advanceOneSecond(t *testing.T, state *chain.State, response abci.ResponseFinalizeBlock) *chain.State {
+	id := chaintest.NewBlockID("block")
+	id.Time = state.LastBlockID.Time + int64(time.Second)
+	next, err := state.Advance(&chain.Block{}, id, &response, chain.Hash{})
+	require.NoError(t, err)
+	next, err = chain.StateFromProto(next.ToProto())
+	require.NoError(t, err)
+	return next
+}
+
+func newUnsignedEvidence(offender chain.Validator, height int64) *chain.Evidence {
+	return &chain.Evidence{VoteA: &cmttypes.Vote{Height: height, ValidatorAddress: offender.Address[:]}}
+}
+
+func TestStampEvidenceWithPowerAndTimeOfOffense(t *testing.T) {
+	const blockCount = 2000
+	for changeInterval, exactPowerAge := range map[int64]int64{150: blockCount, 1: 8} {
+		state, err := chaintest.NewChain(100, 300).Genesis.NewState()
+		require.NoError(t, err)
+		offender, states, random := state.Validators.At(1), []*chain.State{}, rand.New(rand.NewPCG(1, 2))
+		for height := range int64(blockCount) {
+			var response abci.ResponseFinalizeBlock
+			if height%changeInterval == 0 {
+				update := abci.Ed25519ValidatorUpdate(offender.PublicKey[:], 1+random.Int64N(1000))
+				response.ValidatorUpdates = append(response.ValidatorUpdates, update)
+			}
+			state = advanceOneSecond(t, state, response)
+			states = append(states, state)
+		}
+		for _, offense := range states {
+			stamped, age := state.StampEvidence(newUnsignedEvidence(offender, offense.Height)), state.Height-offense.Height
+			index, _ := offense.LastValidators.IndexOf(offender.Address)
+			power := offense.LastValidators.At(index).Power
+			require.LessOrEqual(t, stamped.ValidatorPower, power, "age %d", age)
+			if age < exactPowerAge {
+				require.Equal(t, power, stamped.ValidatorPower, "age %d", age)
+				require.Equal(t, offense.LastValidators.TotalPower(), stamped.TotalVotingPower, "age %d", age)
+			}
+			earliest, latest := offense.LastBlockID.Timestamp(), offense.LastBlockID.Timestamp()
+			if age >= 128 {
+				latest = latest.Add(time.Duration(age) * time.Second / 16)
+			}
+			require.WithinRange(t, stamped.Timestamp, earliest, latest, "age %d", age)
+		}
+		require.Less(t, state.ToProto().SizeVT(), 3000)
+	}
+}
+
+func TestRefuseEvidenceOfHeightWithoutPower(t *testing.T) {
+	state, err := chaintest.NewChain(100, 300).Genesis.NewState()
+	require.NoError(t, err)
+	offender := state.Validators.At(1)
+	for height := 1; height <= 8; height++ {
+		var response abci.ResponseFinalizeBlock
+		if power, isUpdated := map[int]int64{1: 0, 4: 50}[height]; isUpdated {
+			response.ValidatorUpdates = []abci.ValidatorUpdate{abci.Ed25519ValidatorUpdate(offender.PublicKey[:], power)}
+		}
+		state = advanceOneSecond(t, state, response)
+		for offenseHeight := int64(1); offenseHeight <= state.Height; offenseHeight++ {
+			_, err := state.CheckEvidenceSubject(newUnsignedEvidence(offender, offenseHeight))
+			require.Equal(t, offenseHeight < 3 || offenseHeight >= 6, err == nil, "heights %d and %d", offenseHeight, height)
+		}
+	}
+}
+
+func TestExpireEvidenceByUpdatedParameters(t *testing.T) {
+	state, err := chaintest.NewChain(100).Genesis.NewState()
+	require.NoError(t, err)
+	for _, phase := range []struct{ maxBlocks, maxSeconds, expectedExpiredHeight int64 }{
+		{5, 2, 15}, {5, 12, 27}, {1000, 1000, 28},
+	} {
+		update := &cmtproto.ConsensusParams{Evidence: &cmtproto.EvidenceParams{
+			MaxAgeNumBlocks: phase.maxBlocks, MaxAgeDuration: time.Duration(phase.maxSeconds) * time.Second,
+		}}
+		for range 20 {
+			state = advanceOneSecond(t, state, abci.ResponseFinalizeBlock{ConsensusParamUpdates: update})
+		}
+		_, err = state.CheckEvidenceSubject(newUnsignedEvidence(state.Validators.At(0), phase.expectedExpiredHeight))
+		require.ErrorIs(t, err, chain.ErrStaleEvidence)
+		_, err = state.CheckEvidenceSubject(newUnsignedEvidence(state.Validators.At(0), phase.expectedExpiredHeight+1))
+		require.NoError(t, err)
+	}
+}

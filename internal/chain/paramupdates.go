@@ -1,0 +1,66 @@
+package chain
+
+import (
+	"fmt"
+	"slices"
+
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+	cmttypes "github.com/cometbft/cometbft/types"
+)
+
+// ApplyUpdate returns the parameters after an application's update, which may be nil. It fails for one that
+// this engine cannot honor. A block size above MaxBlockBytesLimit is honored by building smaller blocks.
+func (params Params) ApplyUpdate(update *cmtproto.ConsensusParams) (Params, error) {
+	if update == nil {
+		return params, nil
+	}
+	current := params.ToComet()
+	updated := current.Update(update)
+	if wire := updated.ToProto(); wire.Equal(current.ToProto()) {
+		return params, nil
+	}
+	if err := checkUpdatedParams(updated); err != nil {
+		return params, fmt.Errorf("the application's update of the consensus parameters cannot be applied: %w", err)
+	}
+	params.updated = &updated
+	params.MaxEvidenceAgeBlocks = updated.Evidence.MaxAgeNumBlocks
+	params.MaxBlockBytes = MaxBlockBytesLimit
+	if updated.Block.MaxBytes != -1 {
+		params.MaxBlockBytes = min(updated.Block.MaxBytes, MaxBlockBytesLimit)
+	}
+	return params, nil
+}
+
+func checkUpdatedParams(updated cmttypes.ConsensusParams) error {
+	switch {
+	case updated.ABCI.VoteExtensionsEnableHeight != 0:
+		return fmt.Errorf("abci.vote_extensions_enable_height is %d, but vote extensions are not supported",
+			updated.ABCI.VoteExtensionsEnableHeight)
+	case updated.Block.MaxBytes != -1 && updated.Block.MaxBytes < MinBlockBytesLimit:
+		return fmt.Errorf("block.max_bytes is %d, expected -1 or at least %d", updated.Block.MaxBytes, MinBlockBytesLimit)
+	case !slices.Contains(updated.Validator.PubKeyTypes, cmttypes.ABCIPubKeyTypeEd25519):
+		return fmt.Errorf("validator.pub_key_types is %q, but only ed25519 is supported", updated.Validator.PubKeyTypes)
+	}
+	return updated.ValidateBasic()
+}
+
+func encodeUpdatedParams(updated *cmttypes.ConsensusParams) []byte {
+	if updated == nil {
+		return nil
+	}
+	wire := updated.ToProto()
+	encoded, err := wire.Marshal()
+	if err != nil {
+		panic(fmt.Sprintf("encode consensus parameters %v: %v", updated, err))
+	}
+	return encoded
+}
+
+func decodeUpdatedParams(encoded []byte) (*cmttypes.ConsensusParams, error) {
+	var wire cmtproto.ConsensusParams
+	if err := wire.Unmarshal(encoded); err != nil || len(encoded) == 0 {
+		return nil, err
+	}
+	updated := cmttypes.ConsensusParams{}.Update(&wire)
+	return &updated, checkUpdatedParams(updated)
+}
