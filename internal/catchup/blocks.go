@@ -19,19 +19,15 @@ const (
 	// The pipeline holds at most maxPipelineDepth blocks, and fewer if they could exceed maxPipelineBytes.
 	maxPipelineDepth = 16
 	maxPipelineBytes = 64 << 20
-	// A response that takes busyLatency has waited in a queue. Servers answer in arrival order, so a node's
-	// share of them is proportional to its pipeline depth. See journal/resume-after-halt.md.
-	busyLatency           = 300 * time.Millisecond
-	yieldingPipelineDepth = 3
 	// minSampledBlocks is the number of blocks from which the size of the backlog is estimated.
 	minSampledBlocks = 8
 	// The wait for the next header, which only saves signature checks, lasts as long as the block is old, within
 	// these bounds. An old block has a successor, and its checks would add to the load that makes the peers slow.
 	minLookaheadTimeout = time.Second
-	maxLookaheadTimeout = initialRequestTimeout
+	maxLookaheadTimeout = minHedgeDelay
 )
 
-var errNoPeer = errors.New("no usable peer has the block")
+var errCommitDeferred = errors.New("the last block may not commit yet")
 
 // fetchedBlock is a block whose bytes and header match the ID in its commit.
 type fetchedBlock struct {
@@ -44,7 +40,6 @@ type fetchedBlock struct {
 	transactionHashes []chain.Hash
 	// isVerified is set once commit is known to be valid.
 	isVerified bool
-	latency    time.Duration
 }
 
 // blockPipeline fetches the blocks after the node's height in parallel, each from the least loaded peer.
@@ -53,21 +48,19 @@ type blockPipeline struct {
 	fetches map[int64]*future[*fetchedBlock]
 
 	appliedCount, appliedBytes int64
-	// recentLatency is a maximum that decays with each block.
-	recentLatency time.Duration
 }
 
-// syncBlocks applies blocks until no peer supplies the next one.
-func (syncer *Syncer) syncBlocks(ctx context.Context) error {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	pipeline := &blockPipeline{Syncer: syncer, fetches: map[int64]*future[*fetchedBlock]{}, recentLatency: busyLatency}
-	startHeight, startTime := syncer.getHeight(), time.Now()
+// syncBlocks applies blocks until no peer supplies the next one. Blocks that it has fetched stay for the next call.
+func (p *blockPipeline) syncBlocks(ctx context.Context) error {
+	p.appliedCount = 0
+	p.appliedBytes = 0
+	startHeight, startTime := p.getHeight(), time.Now()
 	for {
-		err := pipeline.applyNextBlock(ctx)
-		if errors.Is(err, errNoPeer) {
-			if height := syncer.getHeight(); height > startHeight {
-				syncer.config.Logger.Info("caught up from blocks", "from_height", startHeight, "height", height, "duration", time.Since(startTime))
+		err := p.applyNextBlock(ctx)
+		if errors.Is(err, errNoPeer) || errors.Is(err, errCommitDeferred) {
+			if height := p.getHeight(); height > startHeight {
+				p.config.Logger.Info("caught up from blocks",
+					"from_height", startHeight, "height", height, "duration", time.Since(startTime))
 			}
 			return nil
 		}
@@ -78,43 +71,42 @@ func (syncer *Syncer) syncBlocks(ctx context.Context) error {
 }
 
 // applyNextBlock returns nil if the caller should continue, whether or not a block was applied.
-func (pipeline *blockPipeline) applyNextBlock(ctx context.Context) error {
-	state := pipeline.config.Executor.State()
+func (p *blockPipeline) applyNextBlock(ctx context.Context) error {
+	state := p.config.Executor.State()
 	height := state.Height + 1
-	pipeline.fillPipeline(ctx, state)
-	current, err := pipeline.waitForBlock(ctx, state.ChainID, state.Validators, height)
+	p.fillPipeline(ctx, state)
+	current, err := p.waitForBlock(ctx, state.ChainID, state.Validators, height)
 	if current == nil {
 		return err
 	}
-	if trusted := pipeline.config.TrustedHash; height == pipeline.config.TrustedHeight && current.commit.Block.Hash != trusted {
+	if trusted := p.config.TrustedHash; height == p.config.TrustedHeight && current.commit.Block.Hash != trusted {
 		return fmt.Errorf("peers committed block %v at trusted_height %d, but trusted_hash is %v", current.commit.Block.Hash, height, trusted)
 	}
-	pipeline.recordLatency(current.latency)
 	decision := execution.Decision{
 		Block: current.block, ID: current.commit.Block, Encoded: current.encoded, Commit: current.commit, TransactionHashes: current.transactionHashes,
 	}
-	blockAge := pipeline.config.Now().Sub(current.block.Header.Time)
+	blockAge := p.config.Now().Sub(current.block.Header.Time)
 	lookaheadContext, cancel := context.WithTimeout(ctx, min(max(blockAge, minLookaheadTimeout), maxLookaheadTimeout))
 	defer cancel()
-	if next, _ := pipeline.waitForBlock(lookaheadContext, state.ChainID, state.NextValidators, height+1); next != nil {
+	if next, _ := p.waitForBlock(lookaheadContext, state.ChainID, state.NextValidators, height+1); next != nil {
 		decision.CatchingUp = true
 		if execution.CheckResultCodes(current.resultCodes, &next.block.Header) {
 			decision.CertifiedCodes = current.resultCodes
 		}
 	}
-	pipeline.isCatchingUp.Store(decision.CatchingUp)
-	if !decision.CatchingUp && !pipeline.config.MayCommit(height) {
-		return errNoPeer
+	p.isCatchingUp.Store(decision.CatchingUp)
+	if !decision.CatchingUp && !p.config.MayCommit(height) {
+		return errCommitDeferred
 	}
-	delete(pipeline.fetches, height)
-	switch err := pipeline.config.Executor.ApplyBlock(ctx, decision); {
+	delete(p.fetches, height)
+	switch err := p.config.Executor.ApplyBlock(ctx, decision); {
 	case errors.Is(err, execution.ErrInvalidBlock):
-		pipeline.rejectPeer(current.peer, err)
+		p.rejectPeer(current.peer, err)
 	case err == nil:
-		pipeline.appliedCount++
-		pipeline.appliedBytes += int64(len(current.encoded))
-		if pipeline.appliedCount >= minSampledBlocks {
-			return pipeline.skipBacklog(ctx, pipeline.appliedBytes/pipeline.appliedCount)
+		p.appliedCount++
+		p.appliedBytes += int64(len(current.encoded))
+		if p.appliedCount >= minSampledBlocks {
+			return p.skipBacklog(ctx, p.appliedBytes/p.appliedCount)
 		}
 	case !errors.Is(err, execution.ErrStaleHeight):
 		return err
@@ -122,35 +114,28 @@ func (pipeline *blockPipeline) applyNextBlock(ctx context.Context) error {
 	return nil
 }
 
-func (pipeline *blockPipeline) fillPipeline(ctx context.Context, state *chain.State) {
-	maps.DeleteFunc(pipeline.fetches, func(height int64, _ *future[*fetchedBlock]) bool { return height <= state.Height })
-	_, peerCount := pipeline.peers.selectPeer(hasBlock(state.Height + 1))
-	depth := min(int64(peerCount*requestsPerPeer), pipeline.getMaxDepth(), maxPipelineBytes/state.Params.MaxBlockBytes)
-	for height := state.Height + 1; height <= min(state.Height+depth, pipeline.config.HaltHeight); height++ {
-		if pipeline.fetches[height] != nil {
-			continue
-		}
-		if _, holderCount := pipeline.peers.selectPeer(hasBlock(height)); holderCount > 0 {
-			pipeline.fetches[height] = startFuture(func() (*fetchedBlock, error) { return pipeline.fetchBlock(ctx, height) })
+func (p *blockPipeline) fillPipeline(ctx context.Context, state *chain.State) {
+	maps.DeleteFunc(p.fetches, func(height int64, _ *future[*fetchedBlock]) bool { return height <= state.Height })
+	depth := p.getPipelineDepth(hasBlock(state.Height+1), int(state.Params.MaxBlockBytes))
+	for height := state.Height + 1; height <= min(state.Height+int64(depth), p.config.HaltHeight); height++ {
+		if p.fetches[height] == nil && p.peers.countPeers(hasBlock(height)) > 0 {
+			p.fetches[height] = startFuture(func() (*fetchedBlock, error) {
+				return p.fetchBlock(ctx, hasBlock(height), height)
+			})
 		}
 	}
 }
 
-func (pipeline *blockPipeline) recordLatency(latency time.Duration) {
-	pipeline.recentLatency = max(latency, pipeline.recentLatency*7/8)
-}
-
-func (pipeline *blockPipeline) getMaxDepth() int64 {
-	if pipeline.config.Standby && pipeline.recentLatency >= busyLatency {
-		return yieldingPipelineDepth
-	}
-	return maxPipelineDepth
+// getPipelineDepth returns how many requests for itemBytes each may be outstanding at the peers that pass filter.
+func (s *Syncer) getPipelineDepth(filter peerFilter, itemBytes int) int {
+	window := s.client.congestion.getSize(s.config.Standby)
+	return min(s.peers.countPeers(filter)*requestsPerPeer, window, maxPipelineBytes/itemBytes)
 }
 
 // waitForBlock returns the block of height with a commit that validators signed. It returns neither
 // a block nor an error if the fetch must be repeated.
-func (pipeline *blockPipeline) waitForBlock(ctx context.Context, chainID string, validators *chain.ValidatorSet, height int64) (*fetchedBlock, error) {
-	fetch := pipeline.fetches[height]
+func (p *blockPipeline) waitForBlock(ctx context.Context, chainID string, validators *chain.ValidatorSet, height int64) (*fetchedBlock, error) {
+	fetch := p.fetches[height]
 	if fetch == nil {
 		return nil, errNoPeer
 	}
@@ -158,35 +143,36 @@ func (pipeline *blockPipeline) waitForBlock(ctx context.Context, chainID string,
 	if ctx.Err() != nil {
 		return nil, ctx.Err()
 	}
-	if err == nil && !fetched.isVerified && !pipeline.verifyByDescendant(chainID, validators, fetched) {
+	if err == nil && !fetched.isVerified && !p.verifyByDescendant(chainID, validators, fetched) {
 		if err = fetched.verifyCommit(chainID, validators); err != nil {
-			pipeline.rejectPeer(fetched.peer, fmt.Errorf("commit of height %d: %w", height, err))
+			p.rejectPeer(fetched.peer, fmt.Errorf("commit of height %d: %w", height, err))
 		}
 	}
 	if err != nil {
-		delete(pipeline.fetches, height)
+		delete(p.fetches, height)
 		return nil, nil //nolint:nilnil // See above.
 	}
 	return fetched, nil
 }
 
-func (fetched *fetchedBlock) verifyCommit(chainID string, validators *chain.ValidatorSet) error {
-	commit := validators.TrimToQuorum(fetched.commit)
-	if err := validators.VerifyCommit(chainID, fetched.block.Header.Height, commit); err != nil {
+func (b *fetchedBlock) verifyCommit(chainID string, validators *chain.ValidatorSet) error {
+	commit := validators.TrimToQuorum(b.commit)
+	if err := validators.VerifyCommit(chainID, b.block.Header.Height, commit); err != nil {
 		return err
 	}
-	fetched.commit, fetched.isVerified = commit, true
+	b.commit = commit
+	b.isVerified = true
 	return nil
 }
 
 // verifyByDescendant verifies one commit for a whole run of blocks that have already arrived: that of
 // the last one, which validators must have signed too. Each committed block holds the commit of its
 // parent, which its own quorum has verified.
-func (pipeline *blockPipeline) verifyByDescendant(chainID string, validators *chain.ValidatorSet, first *fetchedBlock) bool {
+func (p *blockPipeline) verifyByDescendant(chainID string, validators *chain.ValidatorSet, first *fetchedBlock) bool {
 	run, validatorsHash := []*fetchedBlock{first}, validators.Hash()
 	for {
 		parent := run[len(run)-1]
-		child := pipeline.fetches[parent.block.Header.Height+1].getValueIfReady()
+		child := p.fetches[parent.block.Header.Height+1].getValueIfReady()
 		if child == nil || child.block.LastCommit == nil || child.block.LastCommit.Block != parent.commit.Block ||
 			!bytes.Equal(child.block.Header.ValidatorsHash, validatorsHash[:]) {
 			break
@@ -197,24 +183,20 @@ func (pipeline *blockPipeline) verifyByDescendant(chainID string, validators *ch
 		return false
 	}
 	for index, parent := range run[:len(run)-1] {
-		parent.commit, parent.isVerified = run[index+1].block.LastCommit, true
+		parent.commit = run[index+1].block.LastCommit
+		parent.isVerified = true
 	}
 	return true
 }
 
-// fetchBlock makes one attempt. Every failure leaves its peer suspended, removed or known to lack the block.
-func (syncer *Syncer) fetchBlock(ctx context.Context, height int64) (*fetchedBlock, error) {
-	peer, holderCount := syncer.peers.selectPeer(hasBlock(height))
-	if holderCount == 0 {
-		return nil, errNoPeer
-	}
-	startTime := time.Now()
-	response, err := syncer.client.sendRequest(ctx, peer, &catchuppb.Request{Kind: catchuppb.Request_BLOCK, Height: height})
+// fetchBlock leaves each peer that fails suspended, removed or known to lack the block.
+func (s *Syncer) fetchBlock(ctx context.Context, filter peerFilter, height int64) (*fetchedBlock, error) {
+	answer, err := s.client.fetchFromAny(ctx, filter, &catchuppb.Request{Kind: catchuppb.Request_BLOCK, Height: height})
 	if err != nil {
-		syncer.config.Logger.Debug("block request failed", "peer", peer, "height", height, "error", err)
+		s.config.Logger.Debug("block request failed", "height", height, "error", err)
 		return nil, err
 	}
-	fetched, err := decodeCommittedBlock(response, height)
+	fetched, err := decodeCommittedBlock(answer.Response, height)
 	if err == nil {
 		// The parts hash covers every byte, and other encodings of the block could not be passed on as its parts.
 		if partsHash := gossip.ComputePartsHash(fetched.encoded); partsHash != fetched.commit.Block.PartsHash {
@@ -222,11 +204,11 @@ func (syncer *Syncer) fetchBlock(ctx context.Context, height int64) (*fetchedBlo
 		}
 	}
 	if err != nil {
-		syncer.rejectPeer(peer, err)
+		s.rejectPeer(answer.peer, err)
 		return nil, err
 	}
-	fetched.peer, fetched.transactionHashes = peer, chain.HashEachTransaction(fetched.block.Transactions)
-	fetched.latency = time.Since(startTime)
+	fetched.peer = answer.peer
+	fetched.transactionHashes = chain.HashEachTransaction(fetched.block.Transactions)
 	return fetched, nil
 }
 

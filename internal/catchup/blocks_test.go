@@ -128,17 +128,36 @@ func TestSkipSignatureChecksOfOldBlockDespiteSlowPeer(t *testing.T) {
 	require.EqualValues(t, 1, application.verifiedCount.Load(), "only the last block lacks a successor")
 }
 
-func TestOnlyStandbyYieldsBusyPeers(t *testing.T) {
-	for isStandby, expectedDepth := range map[bool]int64{false: maxPipelineDepth, true: yieldingPipelineDepth} {
-		pipeline := &blockPipeline{Syncer: &Syncer{config: Config{Standby: isStandby}}}
-		pipeline.recordLatency(2 * busyLatency)
-		pipeline.recordLatency(busyLatency / 2)
-		require.Equal(t, expectedDepth, pipeline.getMaxDepth())
+func TestAdaptWindowToLatency(t *testing.T) {
+	var window congestionWindow
+	for _, phase := range []struct {
+		latency                  time.Duration
+		primarySize, standbySize int
+	}{
+		{2 * busyLatency, maxPipelineDepth, minWindowSize},
+		{busyLatency / 2, maxPipelineDepth, maxPipelineDepth},
+		{10 * time.Second, minWindowSize, minWindowSize},
+	} {
 		for range 10 {
-			pipeline.recordLatency(busyLatency / 2)
+			window.recordLatency(phase.latency)
 		}
-		require.EqualValues(t, maxPipelineDepth, pipeline.getMaxDepth())
+		require.Equal(t, []int{phase.primarySize, phase.standbySize}, []int{window.getSize(false), window.getSize(true)})
+		require.Greater(t, window.getHedgeDelay(), phase.latency)
 	}
+}
+
+func TestWaitForCommitGateAndStopAtHaltHeight(t *testing.T) {
+	network, source := newSource(t, executiontest.Options{})
+	var refusalCount atomic.Int64
+	node := network.StartNode(t, executiontest.Options{})
+	syncer, peers := startFollower(t, node, func(config *Config) {
+		config.HaltHeight = 20
+		config.MayCommit = func(height int64) bool { return height < 20 || refusalCount.Add(1) > 1 }
+	}, source)
+	syncer.SetPeerHeight(peers[0].ID(), 30)
+	require.Eventually(t, func() bool { return syncer.getHeight() == 20 }, p2ptest.Timeout, time.Millisecond)
+	require.EqualValues(t, 2, refusalCount.Load())
+	require.EqualValues(t, 20, peers[0].Counters()[requestChannel].MessagesReceived, "each block is fetched once")
 }
 
 func TestStopOnChainThatContradictsTrustedHash(t *testing.T) {
@@ -169,9 +188,9 @@ func TestLimitQueuedRequestsPerPeer(t *testing.T) {
 func FuzzAnswerRequest(f *testing.F) {
 	_, source := newSource(f, executiontest.Options{CheckpointInterval: 4, RetainBlocks: 1})
 	server := newServer(newConfig(nil, source))
-	for kind := range catchuppb.Request_Kind(6) {
+	for kind := range catchuppb.Request_Kind(9) {
 		for _, height := range []int64{-1 << 63, 24, 1<<63 - 1} {
-			f.Add(chain.MustMarshal(&catchuppb.Request{Kind: kind, Height: height, SnapshotFormat: 1}))
+			f.Add(chain.MustMarshal(&catchuppb.Request{Kind: kind, Height: height, MaxHeight: height, SnapshotFormat: 2}))
 		}
 	}
 	f.Fuzz(func(t *testing.T, payload []byte) {

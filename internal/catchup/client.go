@@ -15,81 +15,127 @@ import (
 const (
 	// requestsPerPeer is the pipeline depth per peer. A server buffers that many responses for each client.
 	requestsPerPeer = 3
-	// The timeout doubles with each request that a peer leaves unanswered, so that a slow link still makes progress.
-	initialRequestTimeout = 4 * time.Second
+	// A request expires when its peer has delivered nothing for initialRequestTimeout. That doubles with each
+	// timeout of the peer, so that a slow link still makes progress.
+	initialRequestTimeout = 16 * time.Second
 	maxTimeoutDoublings   = 4
 )
 
-var errDisconnected = errors.New("peer is not connected")
+var (
+	errDisconnected = errors.New("peer is not connected")
+	errNoPeer       = errors.New("no usable peer has the data")
+)
 
 // client matches responses with requests.
 type client struct {
-	host  *p2p.Host
-	peers *peerTable
+	host       *p2p.Host
+	peers      *peerTable
+	congestion congestionWindow
 
 	mutex  sync.Mutex
 	lastID uint64
-	calls  map[uint64]call
+	calls  map[uint64]*call
 }
 
 type call struct {
-	peer p2p.ID
+	id        uint64
+	peer      p2p.ID
+	request   *catchuppb.Request
+	startTime time.Time
+	timeout   time.Duration
 	// result receives the response, or nil if the peer disconnects.
 	result chan *catchuppb.Response
 }
 
+// reply is a response that is no refusal.
+type reply struct {
+	*catchuppb.Response
+	peer    p2p.ID
+	latency time.Duration
+}
+
 func newClient(host *p2p.Host, peers *peerTable) *client {
-	return &client{host: host, peers: peers, calls: map[uint64]call{}}
+	return &client{host: host, peers: peers, calls: map[uint64]*call{}}
 }
 
 // sendRequest returns the peer's answer. A refusal and a timeout are errors, and suspend the peer briefly.
-func (client *client) sendRequest(ctx context.Context, peer p2p.ID, request *catchuppb.Request) (*catchuppb.Response, error) {
-	pending := call{peer: peer, result: make(chan *catchuppb.Response, 1)}
-	client.mutex.Lock()
-	client.lastID++
-	request.Version, request.Id = protocolVersion, client.lastID
-	client.calls[request.Id] = pending
-	client.mutex.Unlock()
-	timeout, startTime := initialRequestTimeout, time.Now()
-	client.peers.updatePeer(peer, func(status *peerStatus) {
-		status.load++
-		timeout <<= min(maxTimeoutDoublings, status.timeoutCount)
-	})
-	defer func() {
-		client.peers.updatePeer(peer, func(status *peerStatus) { status.load = max(0, status.load-1) })
-		client.mutex.Lock()
-		defer client.mutex.Unlock()
-		delete(client.calls, request.Id)
-	}()
-
-	if !client.host.Send(peer, requestChannel, chain.MustMarshal(request)) {
-		client.peers.removePeer(peer)
-		return nil, errDisconnected
-	}
-	select {
-	case <-ctx.Done():
-		return nil, ctx.Err()
-	case <-time.After(timeout):
-		client.peers.updatePeer(peer, func(status *peerStatus) { status.timeoutCount++ })
-		client.peers.suspend(peer, timeout)
-		return nil, fmt.Errorf("no response to %v request within %v", request.Kind, timeout)
-	case response := <-pending.result:
-		if response == nil {
-			return nil, errDisconnected
-		}
-		client.peers.updatePeer(peer, func(status *peerStatus) { status.recordResponse(response, time.Since(startTime)) })
-		if response.Refusal == "" {
-			return response, nil
-		}
-		// A peer that has pruned the height stays usable for a snapshot.
-		if request.Height >= response.Base {
-			client.peers.suspend(peer, shortSuspension)
-		}
-		return nil, fmt.Errorf("peer refused %v request: %.200q", request.Kind, response.Refusal)
-	}
+func (c *client) sendRequest(ctx context.Context, peer p2p.ID, request *catchuppb.Request) (*reply, error) {
+	return c.waitForReply(ctx, c.startCall(peer, request))
 }
 
-func (client *client) handleResponse(from p2p.ID, payload []byte) error {
+// startCall sends request. The caller must pass the result to waitForReply.
+func (c *client) startCall(peer p2p.ID, request *catchuppb.Request) *call {
+	pending := &call{
+		peer: peer, request: request, startTime: time.Now(), timeout: initialRequestTimeout,
+		result: make(chan *catchuppb.Response, 1),
+	}
+	c.peers.updatePeer(peer, func(status *peerStatus) {
+		status.load++
+		pending.timeout <<= min(maxTimeoutDoublings, status.timeoutCount)
+	})
+	c.mutex.Lock()
+	c.lastID++
+	pending.id = c.lastID
+	c.calls[pending.id] = pending
+	c.mutex.Unlock()
+	request.Version = protocolVersion
+	request.Id = pending.id
+	if !c.host.Send(peer, requestChannel, chain.MustMarshal(request)) {
+		c.peers.suspend(peer, shortSuspension)
+		c.failCalls(peer)
+	}
+	return pending
+}
+
+func (c *client) waitForReply(ctx context.Context, pending *call) (*reply, error) {
+	defer func() {
+		c.peers.updatePeer(pending.peer, func(status *peerStatus) { status.load = max(0, status.load-1) })
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		delete(c.calls, pending.id)
+	}()
+	for remaining := pending.timeout; remaining > 0; {
+		select {
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		case response := <-pending.result:
+			return c.acceptResponse(pending, response)
+		case <-time.After(remaining):
+			remaining = 0
+			c.peers.updatePeer(pending.peer, func(status *peerStatus) {
+				remaining = time.Until(status.deliveryTime.Add(pending.timeout))
+			})
+		}
+	}
+	c.recordTimeout(pending.peer)
+	c.peers.suspend(pending.peer, shortSuspension)
+	return nil, fmt.Errorf("no response to %v request within %v", pending.request.Kind, pending.timeout)
+}
+
+func (c *client) recordTimeout(peer p2p.ID) {
+	c.peers.updatePeer(peer, func(status *peerStatus) { status.timeoutCount++ })
+}
+
+func (c *client) acceptResponse(pending *call, response *catchuppb.Response) (*reply, error) {
+	if response == nil {
+		return nil, errDisconnected
+	}
+	latency := time.Since(pending.startTime)
+	c.peers.updatePeer(pending.peer, func(status *peerStatus) { status.recordResponse(response, latency) })
+	if response.Refusal != "" {
+		// A peer that has pruned the block stays usable for a snapshot.
+		if pending.request.Kind != catchuppb.Request_BLOCK || pending.request.Height >= response.Base {
+			c.peers.suspend(pending.peer, shortSuspension)
+		}
+		return nil, fmt.Errorf("peer refused %v request: %.200q", pending.request.Kind, response.Refusal)
+	}
+	if isDelivery(response) {
+		c.congestion.recordLatency(latency)
+	}
+	return &reply{response, pending.peer, latency}, nil
+}
+
+func (c *client) handleResponse(from p2p.ID, payload []byte) error {
 	response := &catchuppb.Response{}
 	if err := response.UnmarshalVTUnsafe(payload); err != nil {
 		return fmt.Errorf("decode catch-up response: %w", err)
@@ -97,22 +143,21 @@ func (client *client) handleResponse(from p2p.ID, payload []byte) error {
 	if response.Version != protocolVersion {
 		return fmt.Errorf("catch-up response has version %d, expected %d", response.Version, protocolVersion)
 	}
-	client.mutex.Lock()
-	defer client.mutex.Unlock()
-	if pending, found := client.calls[response.Id]; found && pending.peer == from {
-		delete(client.calls, response.Id)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if pending, found := c.calls[response.Id]; found && pending.peer == from {
+		delete(c.calls, response.Id)
 		pending.result <- response
 	}
 	return nil
 }
 
-func (client *client) handleDisconnection(peer p2p.ID) {
-	client.peers.removePeer(peer)
-	client.mutex.Lock()
-	defer client.mutex.Unlock()
-	for id, pending := range client.calls {
+func (c *client) failCalls(peer p2p.ID) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for id, pending := range c.calls {
 		if pending.peer == peer {
-			delete(client.calls, id)
+			delete(c.calls, id)
 			pending.result <- nil
 		}
 	}

@@ -19,21 +19,21 @@ func startFuture[Value any](produce func() (Value, error)) *future[Value] {
 	return result
 }
 
-func (result *future[Value]) waitForValue(ctx context.Context) (value Value, err error) {
+func (f *future[Value]) waitForValue(ctx context.Context) (value Value, err error) {
 	select {
-	case <-result.done:
-		return result.value, result.err
+	case <-f.done:
+		return f.value, f.err
 	case <-ctx.Done():
 		return value, ctx.Err()
 	}
 }
 
-// getValueIfReady returns the zero value unless result has succeeded. result may be nil.
-func (result *future[Value]) getValueIfReady() (value Value) {
-	if result != nil {
+// getValueIfReady returns the zero value unless f has succeeded. f may be nil.
+func (f *future[Value]) getValueIfReady() (value Value) {
+	if f != nil {
 		select {
-		case <-result.done:
-			return result.value
+		case <-f.done:
+			return f.value
 		default:
 		}
 	}

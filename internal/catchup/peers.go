@@ -1,7 +1,10 @@
 package catchup
 
 import (
+	"cmp"
+	"maps"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -18,19 +21,33 @@ const (
 )
 
 type peerStatus struct {
+	id p2p.ID
 	// base is zero until the peer has answered.
 	base, height   int64
 	suspendedUntil time.Time
 	// load counts outstanding requests, and timeoutCount the unanswered ones since the last prompt delivery.
 	load, timeoutCount int
+	// deliveryTime and latency describe the last response with a block or a chunk.
+	deliveryTime time.Time
+	latency      time.Duration
 }
 
 // recordResponse keeps the timeouts of a slow link, whose next request would otherwise expire again.
-func (status *peerStatus) recordResponse(response *catchuppb.Response, latency time.Duration) {
-	status.base, status.height = response.Base, max(status.height, response.Height)
-	if len(response.Block)+len(response.Chunk) > 0 && latency < initialRequestTimeout/2 {
-		status.timeoutCount = 0
+func (s *peerStatus) recordResponse(response *catchuppb.Response, latency time.Duration) {
+	s.base = response.Base
+	s.height = max(s.height, response.Height)
+	if !isDelivery(response) {
+		return
 	}
+	s.deliveryTime = time.Now()
+	s.latency = latency
+	if latency < promptLatency {
+		s.timeoutCount = 0
+	}
+}
+
+func isDelivery(response *catchuppb.Response) bool {
+	return len(response.Block)+len(response.Chunk) > 0
 }
 
 // peerTable holds what connected peers claim to have.
@@ -45,48 +62,48 @@ func newPeerTable() *peerTable {
 	return &peerTable{peers: map[p2p.ID]*peerStatus{}, heightSignal: make(chan struct{}, 1)}
 }
 
-func (table *peerTable) setHeight(peer p2p.ID, height int64) {
-	table.mutex.Lock()
-	defer table.mutex.Unlock()
-	if table.peers[peer] == nil {
-		table.peers[peer] = &peerStatus{}
+func (t *peerTable) setHeight(peer p2p.ID, height int64) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.peers[peer] == nil {
+		t.peers[peer] = &peerStatus{id: peer}
 	}
-	if status := table.peers[peer]; height > status.height {
+	if status := t.peers[peer]; height > status.height {
 		status.height = height
 		select {
-		case table.heightSignal <- struct{}{}:
+		case t.heightSignal <- struct{}{}:
 		default:
 		}
 	}
 }
 
-func (table *peerTable) updatePeer(peer p2p.ID, update func(*peerStatus)) {
-	table.mutex.Lock()
-	defer table.mutex.Unlock()
-	if status := table.peers[peer]; status != nil {
+func (t *peerTable) updatePeer(peer p2p.ID, update func(*peerStatus)) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if status := t.peers[peer]; status != nil {
 		update(status)
 	}
 }
 
-func (table *peerTable) removePeer(peer p2p.ID) {
-	table.mutex.Lock()
-	defer table.mutex.Unlock()
-	delete(table.peers, peer)
+func (t *peerTable) removePeer(peer p2p.ID) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	delete(t.peers, peer)
 }
 
-func (table *peerTable) suspend(peer p2p.ID, duration time.Duration) {
-	table.updatePeer(peer, func(status *peerStatus) {
+func (t *peerTable) suspend(peer p2p.ID, duration time.Duration) {
+	t.updatePeer(peer, func(status *peerStatus) {
 		if until := time.Now().Add(duration); until.After(status.suspendedUntil) {
 			status.suspendedUntil = until
 		}
 	})
 }
 
-func (table *peerTable) getMaxHeight() int64 {
-	table.mutex.Lock()
-	defer table.mutex.Unlock()
+func (t *peerTable) getMaxHeight() int64 {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
 	var height int64
-	for _, status := range table.peers {
+	for _, status := range t.peers {
 		height = max(height, status.height)
 	}
 	return height
@@ -103,26 +120,34 @@ func hasPruned(height int64) peerFilter {
 	return func(status *peerStatus) bool { return height < status.base && height < status.height }
 }
 
-// selectPeer returns a random one of the least loaded peers that pass filter, and how many do.
-func (table *peerTable) selectPeer(filter peerFilter) (selected p2p.ID, candidateCount int) {
-	table.mutex.Lock()
-	defer table.mutex.Unlock()
-	now, lowestRank := time.Now(), 0.0
-	for peer, status := range table.peers {
-		if !filter(status) || now.Before(status.suspendedUntil) {
-			continue
-		}
-		if rank := float64(status.load+timeoutPenalty*status.timeoutCount) + rand.Float64(); candidateCount == 0 || rank < lowestRank {
-			selected, lowestRank = peer, rank
-		}
-		candidateCount++
-	}
-	return selected, candidateCount
+func isAbove(height int64) peerFilter {
+	return func(status *peerStatus) bool { return status.height > height }
 }
 
+func isAnyPeer(*peerStatus) bool { return true }
+
+func (f peerFilter) without(excluded ...p2p.ID) peerFilter {
+	return func(status *peerStatus) bool { return f(status) && !slices.Contains(excluded, status.id) }
+}
+
+// listPeers returns the peers that pass filter and are not suspended, the least loaded and fastest first.
+// Equal ones are in random order.
+func (t *peerTable) listPeers(filter peerFilter) []p2p.ID {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	now, ranks := time.Now(), map[p2p.ID]float64{}
+	for peer, status := range t.peers {
+		if filter(status) && !now.Before(status.suspendedUntil) {
+			rank := status.load + timeoutPenalty*status.timeoutCount + int(status.latency/busyLatency)
+			ranks[peer] = float64(rank) + rand.Float64()
+		}
+	}
+	return slices.SortedFunc(maps.Keys(ranks), func(a, b p2p.ID) int { return cmp.Compare(ranks[a], ranks[b]) })
+}
+
+func (t *peerTable) countPeers(filter peerFilter) int { return len(t.listPeers(filter)) }
+
 // needsSnapshot reports whether every usable peer that is past height has pruned it.
-func (table *peerTable) needsSnapshot(height int64) bool {
-	_, holderCount := table.selectPeer(hasBlock(height))
-	_, prunedCount := table.selectPeer(hasPruned(height))
-	return holderCount == 0 && prunedCount > 0
+func (t *peerTable) needsSnapshot(height int64) bool {
+	return t.countPeers(hasBlock(height)) == 0 && t.countPeers(hasPruned(height)) > 0
 }

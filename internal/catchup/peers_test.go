@@ -18,8 +18,7 @@ func TestOnlyPromptDeliveryClearsTimeouts(t *testing.T) {
 	table.updatePeer(busy, func(status *peerStatus) { status.load = requestsPerPeer })
 	selectAfter := func(response *catchuppb.Response, latency time.Duration) p2p.ID {
 		table.updatePeer(recovered, func(status *peerStatus) { status.recordResponse(response, latency) })
-		selected, _ := table.selectPeer(hasBlock(5))
-		return selected
+		return table.listPeers(hasBlock(5))[0]
 	}
 	delivery := &catchuppb.Response{Block: []byte{1}}
 	require.Equal(t, busy, selectAfter(&catchuppb.Response{Refusal: "busy"}, time.Millisecond))

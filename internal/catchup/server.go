@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	abci "github.com/cometbft/cometbft/abci/types"
 
@@ -30,6 +31,8 @@ const (
 type server struct {
 	config Config
 	queue  chan queuedRequest
+	// leases belongs to the serving goroutine.
+	leases leaseTable
 
 	mutex        sync.Mutex
 	queuedCounts map[p2p.ID]int
@@ -41,10 +44,13 @@ type queuedRequest struct {
 }
 
 func newServer(config Config) *server {
-	return &server{config: config, queue: make(chan queuedRequest, maxQueuedRequests), queuedCounts: map[p2p.ID]int{}}
+	return &server{
+		config: config, queue: make(chan queuedRequest, maxQueuedRequests),
+		leases: leaseTable{}, queuedCounts: map[p2p.ID]int{},
+	}
 }
 
-func (server *server) handleRequest(from p2p.ID, payload []byte) error {
+func (s *server) handleRequest(from p2p.ID, payload []byte) error {
 	request := &catchuppb.Request{}
 	if err := request.UnmarshalVT(payload); err != nil {
 		return fmt.Errorf("decode catch-up request: %w", err)
@@ -52,102 +58,154 @@ func (server *server) handleRequest(from p2p.ID, payload []byte) error {
 	if request.Version != protocolVersion {
 		return fmt.Errorf("catch-up request has version %d, expected %d", request.Version, protocolVersion)
 	}
-	server.mutex.Lock()
-	defer server.mutex.Unlock()
-	if server.queuedCounts[from] == maxQueuedRequestsPerPeer || len(server.queue) == maxQueuedRequests {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.queuedCounts[from] == maxQueuedRequestsPerPeer || len(s.queue) == maxQueuedRequests {
 		refusal := fmt.Sprintf("busy: limits are %d queued requests per peer and %d in all", maxQueuedRequestsPerPeer, maxQueuedRequests)
-		server.sendResponse(from, request, &catchuppb.Response{Refusal: refusal})
+		s.sendResponse(from, request, &catchuppb.Response{Refusal: refusal})
 		return nil
 	}
-	server.queuedCounts[from]++
-	server.queue <- queuedRequest{from, request}
+	s.queuedCounts[from]++
+	s.queue <- queuedRequest{from, request}
 	return nil
 }
 
-func (server *server) serveRequests(ctx context.Context) error {
+func (s *server) serveRequests(ctx context.Context) error {
+	ticker := time.NewTicker(offerLeaseDuration)
+	defer ticker.Stop()
 	for {
+		s.applyLeases()
 		select {
+		case <-ticker.C:
 		case <-ctx.Done():
 			return ctx.Err()
-		case queued := <-server.queue:
-			server.mutex.Lock()
-			if server.queuedCounts[queued.peer]--; server.queuedCounts[queued.peer] == 0 {
-				delete(server.queuedCounts, queued.peer)
+		case queued := <-s.queue:
+			s.mutex.Lock()
+			s.queuedCounts[queued.peer]--
+			if s.queuedCounts[queued.peer] == 0 {
+				delete(s.queuedCounts, queued.peer)
 			}
-			server.mutex.Unlock()
-			server.sendResponse(queued.peer, queued.request, server.answerRequest(ctx, queued.request))
+			s.mutex.Unlock()
+			response := s.answerRequest(ctx, queued.request)
+			s.leases.recordExchange(time.Now(), queued.peer, queued.request, response)
+			s.sendResponse(queued.peer, queued.request, response)
 		}
 	}
 }
 
-func (server *server) sendResponse(to p2p.ID, request *catchuppb.Request, response *catchuppb.Response) {
-	response.Version, response.Id = protocolVersion, request.Id
-	response.Base, response.Height = server.config.Store.Base(), server.config.Store.Height()
-	server.config.Host.Send(to, responseChannel, chain.MustMarshal(response))
+func (s *server) sendResponse(to p2p.ID, request *catchuppb.Request, response *catchuppb.Response) {
+	response.Version = protocolVersion
+	response.Id = request.Id
+	response.Base = s.config.Store.Base()
+	response.Height = s.config.Store.Height()
+	// For this peer, damaged blocks are as good as pruned.
+	for _, damage := range s.config.Store.ListDamage() {
+		if response.Refusal != "" && damage.FirstHeight <= request.Height && request.Height <= damage.LastHeight {
+			response.Base = damage.LastHeight + 1
+		}
+	}
+	s.config.Host.Send(to, responseChannel, chain.MustMarshal(response))
 }
 
-func (server *server) answerRequest(ctx context.Context, request *catchuppb.Request) *catchuppb.Response {
+func (s *server) answerRequest(ctx context.Context, request *catchuppb.Request) *catchuppb.Response {
 	var response *catchuppb.Response
 	var err error
 	switch request.Kind {
 	case catchuppb.Request_BLOCK:
-		response, err = server.loadBlock(request.Height)
+		response, err = s.loadBlock(request.Height)
 	case catchuppb.Request_STATE_PROOF:
-		response, err = server.loadStateProof(request.Height)
+		response, err = s.loadStateProof(request.Height)
 	case catchuppb.Request_SNAPSHOT_LIST:
-		response, err = server.listSnapshots(ctx)
+		response, err = s.listSnapshots(ctx, request.Height, request.MaxHeight)
+	case catchuppb.Request_STATUS:
+		response = &catchuppb.Response{}
+	case catchuppb.Request_LINK:
+		response, err = s.loadLink(request.Height, request.MaxHeight)
+	case catchuppb.Request_RESULTS:
+		response, err = s.loadResults(request.Height)
 	case catchuppb.Request_SNAPSHOT_CHUNK:
-		response, err = server.loadChunk(ctx, request)
+		response, err = s.loadChunk(ctx, request)
 	default:
 		return &catchuppb.Response{Refusal: fmt.Sprintf("unknown request kind %d", request.Kind)}
 	}
 	switch {
+	case err == nil && response.SizeVT() > maxResponseBytes-maxRequestBytes:
+		return &catchuppb.Response{Refusal: fmt.Sprintf("response exceeds the limit of %d bytes", maxResponseBytes)}
 	case err == nil:
 		return response
-	case errors.Is(err, store.ErrNotFound):
+	case errors.Is(err, store.ErrNotFound) || errors.Is(err, store.ErrDamaged):
 		return &catchuppb.Response{Refusal: fmt.Sprintf("no such data at height %d", request.Height)}
 	default:
-		server.config.Logger.Warn("cannot serve a catch-up request", "kind", request.Kind, "height", request.Height, "error", err)
+		s.config.Logger.Warn("cannot serve a catch-up request", "kind", request.Kind, "height", request.Height, "error", err)
 		return &catchuppb.Response{Refusal: "internal error"}
 	}
 }
 
-func (server *server) loadBlock(height int64) (*catchuppb.Response, error) {
-	commit, err := server.config.Store.LoadCommit(height)
+func (s *server) loadBlock(height int64) (*catchuppb.Response, error) {
+	commit, err := s.config.Store.LoadCommit(height)
 	if err != nil {
 		return nil, err
 	}
-	results, err := server.config.Store.LoadResults(height)
+	results, err := s.config.Store.LoadResults(height)
 	if err != nil {
 		return nil, err
 	}
-	encoded, err := server.config.Store.LoadEncodedBlock(height, commit.Block)
+	encoded, err := s.config.Store.LoadEncodedBlock(height, commit.Block)
 	return &catchuppb.Response{Block: encoded, Commit: commit.ToProto(), ResultCodes: execution.GetResultCodes(results)}, err
 }
 
-func (server *server) loadStateProof(height int64) (*catchuppb.Response, error) {
-	nextBlock, _, err := server.config.Store.LoadBlockSummary(height + 1)
+func (s *server) loadStateProof(height int64) (*catchuppb.Response, error) {
+	nextBlock, _, err := s.config.Store.LoadBlockSummary(height + 1)
 	if err != nil {
 		return nil, err
 	}
 	encoded, encodeErr := nextBlock.Encode()
-	commit, commitErr := server.config.Store.LoadCommit(height + 1)
-	state, stateErr := server.config.Store.LoadState(height)
+	commit, commitErr := s.config.Store.LoadCommit(height + 1)
+	state, stateErr := s.config.Store.LoadState(height)
 	if err := errors.Join(encodeErr, commitErr, stateErr); err != nil {
 		return nil, err
 	}
 	return &catchuppb.Response{State: state.ToProto(), Block: encoded, Commit: commit.ToProto()}, nil
 }
 
+func (s *server) loadResults(height int64) (*catchuppb.Response, error) {
+	results, err := s.config.Store.LoadResults(height)
+	if err != nil {
+		return nil, err
+	}
+	encoded, err := results.Marshal()
+	return &catchuppb.Response{Results: encoded}, err
+}
+
+// loadLink follows the stored links, and ends with that of snapshotHeight, whose successors signed the state proof.
+func (s *server) loadLink(trustedHeight, snapshotHeight int64) (*catchuppb.Response, error) {
+	link, err := s.config.Store.LoadLinkAfter(trustedHeight)
+	if errors.Is(err, store.ErrNotFound) || err == nil && link.Header.Height > snapshotHeight+1 {
+		var next *chain.Block
+		next, _, err = s.config.Store.LoadBlockSummary(snapshotHeight + 1)
+		if err == nil {
+			link, err = s.config.Store.BuildLink(next)
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	encoded, err := link.Encode()
+	return &catchuppb.Response{Link: encoded}, err
+}
+
 // listSnapshots offers only the snapshots whose next block, which proves them, is in the store.
-func (server *server) listSnapshots(ctx context.Context) (*catchuppb.Response, error) {
-	list, err := server.config.Application.ListSnapshots(ctx, &abci.RequestListSnapshots{})
+func (s *server) listSnapshots(ctx context.Context, minHeight, maxHeight int64) (*catchuppb.Response, error) {
+	list, err := s.config.Application.ListSnapshots(ctx, &abci.RequestListSnapshots{})
 	if err != nil {
 		return nil, err
 	}
 	response := &catchuppb.Response{}
-	for _, snapshot := range slices.SortedFunc(slices.Values(list.Snapshots), func(a, b *abci.Snapshot) int { return cmp.Compare(b.Height, a.Height) }) {
-		if next := int64(snapshot.Height) + 1; next < server.config.Store.Base() || next > server.config.Store.Height() || len(response.Snapshots) == maxListedSnapshots {
+	minHeight, maxHeight = max(minHeight, s.config.Store.Base()-1), min(maxHeight, s.config.Store.Height()-1)
+	compareAge := func(a, b *abci.Snapshot) int { return cmp.Compare(b.Height, a.Height) }
+	for _, snapshot := range slices.SortedFunc(slices.Values(list.Snapshots), compareAge) {
+		height := int64(snapshot.Height)
+		if height < minHeight || height > maxHeight || len(response.Snapshots) == maxListedSnapshots {
 			continue
 		}
 		encoded, err := snapshot.Marshal()
@@ -159,8 +217,8 @@ func (server *server) listSnapshots(ctx context.Context) (*catchuppb.Response, e
 	return response, nil
 }
 
-func (server *server) loadChunk(ctx context.Context, request *catchuppb.Request) (*catchuppb.Response, error) {
-	loaded, err := server.config.Application.LoadSnapshotChunk(ctx, &abci.RequestLoadSnapshotChunk{
+func (s *server) loadChunk(ctx context.Context, request *catchuppb.Request) (*catchuppb.Response, error) {
+	loaded, err := s.config.Application.LoadSnapshotChunk(ctx, &abci.RequestLoadSnapshotChunk{
 		Height: uint64(request.Height), Format: request.SnapshotFormat, Chunk: request.ChunkIndex,
 	})
 	switch {

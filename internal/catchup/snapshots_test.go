@@ -24,7 +24,7 @@ func loadProofResponse(t testing.TB, source *executiontest.Node, height int64) *
 
 func TestRestoreSnapshotOnOldDiskAndRestart(t *testing.T) {
 	network := executiontest.NewNetwork(t, 100_000, 40, 30, 20, 10)
-	source, options := network.StartNode(t, pruningOptions), executiontest.Options{FS: vfs.NewMem()}
+	source, options := network.StartNode(t, pruningOptions), executiontest.Options{FS: vfs.NewMem(), RetainBlocks: 100}
 	node := network.StartNode(t, options)
 	require.NoError(t, node.ApplyBlock(t.Context(), source.CommitBlock(t, network.NewValidatorCreation("newcomer", 25))))
 	source.CommitTransferBlocks(t, 22, 3)
@@ -42,10 +42,22 @@ func TestRestoreSnapshotOnOldDiskAndRestart(t *testing.T) {
 	executiontest.RequireSameState(t, source.State(), restarted.State())
 }
 
+func TestKeepArchivedBlocksAcrossSnapshot(t *testing.T) {
+	network := executiontest.NewNetwork(t, 0, 10)
+	source, archive := network.StartNode(t, pruningOptions), network.StartNode(t, executiontest.Options{})
+	require.NoError(t, archive.ApplyBlock(t.Context(), source.CommitBlock(t)))
+	source.CommitTransferBlocks(t, 22, 0)
+	syncer, peers := startFollower(t, archive, nil, source)
+	waitForState(t, syncer, source, peers...)
+	_, _, err := archive.Store.LoadBlock(1)
+	require.NoError(t, err)
+	require.Contains(t, syncer.GetProblem(), "blocks 2 to")
+}
+
 func TestSkipOnlyLargeBacklog(t *testing.T) {
 	network, source := newSource(t, executiontest.Options{CheckpointInterval: 6})
 	for maxBacklogBytes, expectedBase := range map[int64]int64{0: 1, 1 << 20: 1, 8 << 10: 25} {
-		hosts, node := p2ptest.NewHosts(t, 2), network.StartNode(t, executiontest.Options{})
+		hosts, node := p2ptest.NewHosts(t, 2), network.StartNode(t, executiontest.Options{RetainBlocks: 100})
 		config := newConfig(hosts[0], node)
 		config.MaxBacklogBytes = maxBacklogBytes
 		syncer := startSyncer(t, config)
@@ -64,6 +76,7 @@ func TestRestoreSnapshotDespiteFaultyPeer(t *testing.T) {
 		catchuppb.Request_SNAPSHOT_CHUNK: func(response *catchuppb.Response) { response.Chunk[len(response.Chunk)-1] ^= 1 },
 	} {
 		t.Run(faultyKind.String(), func(t *testing.T) {
+			t.Parallel()
 			hosts := p2ptest.NewHosts(t, 3)
 			syncer := startSyncer(t, newConfig(hosts[0], network.StartNode(t, executiontest.Options{})))
 			var wasAsked atomic.Bool
@@ -121,23 +134,23 @@ func TestCheckTrustThresholds(t *testing.T) {
 		if test.isExpired {
 			now = now.Add(1)
 		}
-		require.Equal(t, test.expected, checkTrust(proof, trusted, now) == nil, "%+v", test)
+		require.Equal(t, test.expected, newTrustAnchor(trusted).checkTrust(proof.toLink(), now) == nil, "%+v", test)
 	}
 }
 
-func TestRequireTrustedBlockAfterValidatorsAreReplaced(t *testing.T) {
+func TestRequireTrustedBlockIfPeersHaveNoLinks(t *testing.T) {
 	network := executiontest.NewNetwork(t, 0, 10, 10, 10)
 	source := network.StartNode(t, pruningOptions)
 	source.CommitBlock(t, network.NewValidatorCreation("majority", 1000))
-	for range 22 {
-		decision := source.DecideBlock(t, source.ProposeBlock(t))
-		decision.Commit = source.State().Validators.TrimToQuorum(decision.Commit)
-		require.NoError(t, source.ApplyBlock(t.Context(), decision))
-		source.WaitForCheckpoint(t)
-	}
+	commitWithBareQuorum(t, source, 22)
 	hosts := p2ptest.NewHosts(t, 2)
 	syncer := New(newConfig(hosts[0], network.StartNode(t, executiontest.Options{})))
-	startSyncer(t, newConfig(hosts[1], source))
+	startEditingServer(t, hosts[1], source, func(request *catchuppb.Request, response *catchuppb.Response) bool {
+		if request.Kind == catchuppb.Request_LINK {
+			response.Refusal = "no such data"
+		}
+		return true
+	})
 	p2ptest.Start(t, hosts...)
 	_, err := syncer.fetchCheckpoint(t.Context(), hosts[1].ID(), 18)
 	require.ErrorIs(t, err, errUntrusted)
@@ -161,7 +174,8 @@ func FuzzDecodeStateProof(f *testing.F) {
 		if response.UnmarshalVTUnsafe(payload) != nil {
 			return
 		}
-		if proof, err := decodeStateProof(response, expected, 10); err == nil && checkTrust(proof, expected, time.Time{}) == nil {
+		proof, err := decodeStateProof(response, expected, 10)
+		if err == nil && newTrustAnchor(expected).checkTrust(proof.toLink(), time.Time{}) == nil {
 			executiontest.RequireSameState(t, expected, proof.state)
 		}
 	})

@@ -1,6 +1,6 @@
 // Package catchup brings a node with an old or empty disk to the network's height, from blocks or,
-// where those are pruned, from a verified snapshot. It also serves both to peers. It works beside
-// consensus: whichever obtains a block first applies it. docs/storage.md states the trust rule.
+// where those are pruned, from a verified snapshot. It also repairs damaged blocks, and serves peers.
+// It works beside consensus: whichever obtains a block first applies it. docs/storage.md states the trust rule.
 package catchup
 
 import (
@@ -10,6 +10,8 @@ import (
 	"fmt"
 	"log/slog"
 	"math"
+	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -23,7 +25,7 @@ import (
 )
 
 const (
-	protocolVersion             = 1
+	protocolVersion             = 2
 	requestChannel  p2p.Channel = 16
 	responseChannel p2p.Channel = 17
 	maxRequestBytes             = 64
@@ -89,70 +91,92 @@ func New(config Config) *Syncer {
 		MaxQueueBytes: (requestsPerPeer + 1) * max(int(config.Executor.State().Params.MaxBlockBytes), typicalChunkBytes),
 	}, syncer.client.handleResponse)
 	config.Host.OnPeerChange(func(peer p2p.Peer, connected bool) {
-		if !connected {
-			syncer.client.handleDisconnection(peer.ID)
+		if connected {
+			peers.setHeight(peer.ID, 0)
+			return
 		}
+		peers.removePeer(peer.ID)
+		syncer.client.failCalls(peer.ID)
 	})
 	return syncer
 }
 
 // SetPeerHeight records a peer's unverified claim to have committed height. It does not block.
-func (syncer *Syncer) SetPeerHeight(peer p2p.ID, height int64) { syncer.peers.setHeight(peer, height) }
+func (s *Syncer) SetPeerHeight(peer p2p.ID, height int64) { s.peers.setHeight(peer, height) }
 
-// IsCatchingUp reports whether the node holds proof of a commit that it has not applied yet.
-func (syncer *Syncer) IsCatchingUp() bool { return syncer.isCatchingUp.Load() }
+// IsCatchingUp reports whether the node holds proof of a commit that its application has not applied yet.
+func (s *Syncer) IsCatchingUp() bool { return s.isCatchingUp.Load() || s.getApplicationProblem() != "" }
 
-// GetProblem returns why the node cannot advance, with the remedy, or an empty string.
-func (syncer *Syncer) GetProblem() string {
-	problem, _ := syncer.problem.Load().(string)
-	return problem
+// GetProblem returns why the node cannot advance or lacks blocks, with the remedy, or an empty string.
+func (s *Syncer) GetProblem() string {
+	syncProblem, _ := s.problem.Load().(string)
+	problems := []string{s.getApplicationProblem(), syncProblem}
+	if damage := s.config.Store.ListDamage(); len(damage) > 0 {
+		problems = append(problems, fmt.Sprintf("blocks %d to %d are damaged or missing, until a peer supplies them",
+			damage[0].FirstHeight, damage[0].LastHeight))
+	}
+	return strings.Join(slices.DeleteFunc(problems, func(problem string) bool { return problem == "" }), "; ")
+}
+
+// setProblem logs problem unless it is the current one.
+func (s *Syncer) setProblem(problem string) {
+	if s.problem.Swap(problem) != problem && problem != "" {
+		s.config.Logger.Warn("cannot catch up", "height", s.getHeight(), "problem", problem)
+	}
 }
 
 // Run works until ctx ends. It returns an error only if the node cannot continue.
-func (syncer *Syncer) Run(ctx context.Context) error {
+func (s *Syncer) Run(ctx context.Context) error {
 	group, groupContext := errgroup.WithContext(ctx)
-	group.Go(func() error { return syncer.server.serveRequests(groupContext) })
-	group.Go(func() error { return syncer.followPeers(groupContext) })
+	group.Go(func() error { return s.server.serveRequests(groupContext) })
+	group.Go(func() error { return s.followPeers(groupContext) })
+	group.Go(func() error { return s.repairDamage(groupContext) })
+	group.Go(func() error { return s.scrubStore(groupContext) })
 	if err := group.Wait(); !errors.Is(err, ctx.Err()) {
 		return fmt.Errorf("catch-up: %w", err)
 	}
 	return nil
 }
 
-func (syncer *Syncer) getHeight() int64 { return syncer.config.Executor.State().Height }
+func (s *Syncer) getHeight() int64 { return s.config.Executor.State().Height }
 
-func (syncer *Syncer) followPeers(ctx context.Context) error {
-	for {
-		if err := syncer.waitUntilBehind(ctx); err != nil {
+func sleep(ctx context.Context, duration time.Duration) error {
+	select {
+	case <-ctx.Done():
+	case <-time.After(duration):
+	}
+	return ctx.Err()
+}
+
+func (s *Syncer) followPeers(ctx context.Context) error {
+	pipeline := &blockPipeline{Syncer: s, fetches: map[int64]*future[*fetchedBlock]{}}
+	err := s.resolveMismatch(ctx)
+	for err == nil {
+		if err := s.waitUntilBehind(ctx); err != nil {
 			return err
 		}
-		startHeight := syncer.getHeight()
-		err := syncer.syncBlocks(ctx)
-		if err == nil && syncer.peers.needsSnapshot(syncer.getHeight()+1) {
-			err = syncer.replacePrunedBlocks(ctx)
+		startHeight := s.getHeight()
+		err = pipeline.syncBlocks(ctx)
+		if err == nil && s.peers.needsSnapshot(s.getHeight()+1) {
+			err = s.replacePrunedBlocks(ctx, s.getHeight()+1)
 		}
-		syncer.isCatchingUp.Store(false)
-		if err != nil {
-			return err
-		}
-		if syncer.getHeight() == startHeight {
-			select {
-			case <-ctx.Done():
-			case <-time.After(retryInterval):
-			}
-		} else {
-			syncer.problem.Store("")
+		s.isCatchingUp.Store(false)
+		if s.getHeight() > startHeight {
+			s.setProblem("")
+		} else if err == nil {
+			err = sleep(ctx, retryInterval)
 		}
 	}
+	return err
 }
 
 // waitUntilBehind returns once a peer claims two more blocks, or one more for gossipGracePeriod.
-func (syncer *Syncer) waitUntilBehind(ctx context.Context) error {
+func (s *Syncer) waitUntilBehind(ctx context.Context) error {
 	var graceExpiry <-chan time.Time
 	var graceHeight int64
 	for ctx.Err() == nil {
-		height := syncer.getHeight()
-		switch lag := min(syncer.peers.getMaxHeight(), syncer.config.HaltHeight) - height; {
+		height := s.getHeight()
+		switch lag := min(s.peers.getMaxHeight(), s.config.HaltHeight) - height; {
 		case lag >= 2:
 			return nil
 		case lag < 1:
@@ -162,9 +186,9 @@ func (syncer *Syncer) waitUntilBehind(ctx context.Context) error {
 		}
 		select {
 		case <-ctx.Done():
-		case <-syncer.peers.heightSignal:
+		case <-s.peers.heightSignal:
 		case <-graceExpiry:
-			if syncer.getHeight() == graceHeight {
+			if s.getHeight() == graceHeight {
 				return nil
 			}
 		}
@@ -173,8 +197,8 @@ func (syncer *Syncer) waitUntilBehind(ctx context.Context) error {
 }
 
 // rejectPeer disconnects a peer that sent provably wrong data.
-func (syncer *Syncer) rejectPeer(peer p2p.ID, reason error) {
-	syncer.config.Logger.Warn("peer sent invalid catch-up data", "peer", peer, "error", reason)
-	syncer.peers.suspend(peer, longSuspension)
-	syncer.config.Host.Disconnect(peer, reason)
+func (s *Syncer) rejectPeer(peer p2p.ID, reason error) {
+	s.config.Logger.Warn("peer sent invalid catch-up data", "peer", peer, "error", reason)
+	s.peers.suspend(peer, longSuspension)
+	s.config.Host.Disconnect(peer, reason)
 }

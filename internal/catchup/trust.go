@@ -1,6 +1,7 @@
 package catchup
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"time"
@@ -8,10 +9,12 @@ import (
 	"github.com/haltsafe/haltsafe/internal/catchup/catchuppb"
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/execution"
+	"github.com/haltsafe/haltsafe/internal/store"
 )
 
-// errUntrusted means that a consistent state proof has too few signers in common with the trusted set.
-var errUntrusted = errors.New("validator set has changed too much to verify the snapshot; set trusted_height and trusted_hash in node.toml to a recent block")
+// errUntrusted means that a commit has too few signers in common with the trusted set.
+var errUntrusted = errors.New("validator set has changed too much to verify the snapshot; " +
+	"set catchup.trusted_height and trusted_hash in node.toml to a recent block")
 
 // stateProof is an engine state with the committed block after it, whose header authenticates all of the state.
 type stateProof struct {
@@ -44,21 +47,58 @@ func decodeStateProof(response *catchuppb.Response, own *chain.State, height int
 	return &stateProof{state: state, nextBlock: next.block, nextCommit: next.commit}, nil
 }
 
-// checkTrust accepts proof if enough of the validators of trusted signed it. While a double vote
-// since trusted is still punishable, more than 1/3 suffices, as in CometBFT's light client: one of
-// them is honest. Later it takes more than 2/3, the share that could also forge blocks for this node.
-func checkTrust(proof *stateProof, trusted *chain.State, now time.Time) error {
-	var signers chain.Bitmap
-	for index := range proof.nextCommit.Signers.All() {
-		if trustedIndex, found := trusted.NextValidators.IndexOf(proof.state.Validators.At(index).Address); found {
-			signers.Set(trustedIndex)
+// decodeLink checks that a link is of chainID, and that its own validators committed it.
+func decodeLink(encoded []byte, chainID string) (*store.Link, error) {
+	link, err := store.DecodeLink(encoded)
+	if err != nil {
+		return nil, err
+	}
+	header, validatorsHash, nextValidatorsHash := &link.Header, link.Validators.Hash(), link.NextValidators.Hash()
+	if !bytes.Equal(header.Hash(), link.Commit.Block.Hash[:]) || !bytes.Equal(header.ValidatorsHash, validatorsHash[:]) ||
+		!bytes.Equal(header.NextValidatorsHash, nextValidatorsHash[:]) {
+		return nil, fmt.Errorf("commit or validators of link %d do not match its header", header.Height)
+	}
+	return link, link.Validators.VerifyCommit(chainID, header.Height, link.Commit)
+}
+
+func (p *stateProof) toLink() *store.Link {
+	return &store.Link{
+		Header: p.nextBlock.Header, Commit: p.nextCommit,
+		Validators: p.state.Validators, NextValidators: p.state.NextValidators,
+	}
+}
+
+// trustAnchor is a block that the node trusts, with the validator sets that it knows to follow it.
+type trustAnchor struct {
+	height    int64
+	blockTime time.Time
+	sets      []*chain.ValidatorSet
+	// evidencePeriod is how long after blockTime a double vote is still punishable.
+	evidencePeriod time.Duration
+}
+
+func newTrustAnchor(state *chain.State) trustAnchor {
+	return trustAnchor{
+		height: state.Height, blockTime: state.LastBlockID.Timestamp(),
+		sets:           []*chain.ValidatorSet{state.Validators, state.NextValidators},
+		evidencePeriod: state.Params.GetEvidencePeriod(),
+	}
+}
+
+func (a trustAnchor) advanceTo(link *store.Link) trustAnchor {
+	return trustAnchor{link.Header.Height, link.Header.Time, []*chain.ValidatorSet{link.NextValidators}, a.evidencePeriod}
+}
+
+// checkTrust accepts link if enough trusted validators signed it. While a double vote since the anchor
+// is still punishable, more than 1/3 suffices, as in CometBFT's light client: one of them is honest.
+// Later it takes more than 2/3, the share that could also forge blocks for this node.
+func (a trustAnchor) checkTrust(link *store.Link, now time.Time) error {
+	isPunishable := now.Sub(a.blockTime) < a.evidencePeriod
+	for _, set := range a.sets {
+		power := execution.SumTrustedPower(set, link.Validators, link.Commit)
+		if set.HasQuorum(power) || isPunishable && set.ExceedsOneThird(power) {
+			return nil
 		}
 	}
-	validators, age := trusted.NextValidators, now.Sub(trusted.LastBlockID.Timestamp())
-	power := validators.SumPower(signers)
-	if validators.HasQuorum(power) || (validators.ExceedsOneThird(power) && age < trusted.Params.GetEvidencePeriod()) {
-		return nil
-	}
-	return fmt.Errorf("%w: signers hold power %d of %d in the set of height %d, which is %v old",
-		errUntrusted, power, validators.TotalPower(), trusted.Height+2, age.Round(time.Second))
+	return fmt.Errorf("%w (the last trusted block is %d)", errUntrusted, a.height)
 }

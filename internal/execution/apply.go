@@ -30,15 +30,18 @@ type Decision struct {
 
 // ApplyBlock executes a decided block, makes it durable and commits the application. It returns
 // ErrInvalidBlock, with no effect, if the block is not the one that the commit names.
-func (executor *Executor) ApplyBlock(ctx context.Context, decision Decision) error {
-	block, inspection := decision.Block, executor.inspections.getInspection(decision.Block)
+func (e *Executor) ApplyBlock(ctx context.Context, decision Decision) error {
+	if err := e.waitUntilReady(ctx); err != nil {
+		return err
+	}
+	block, inspection := decision.Block, e.inspections.getInspection(decision.Block)
 	hashes, hashErr := decision.TransactionHashes, error(nil)
 	if hashes == nil {
 		hashes, hashErr = inspection.getTransactionHashes()
 	}
-	executor.mutex.Lock()
-	defer executor.mutex.Unlock()
-	state, err := executor.getStateBefore(block.Header.Height)
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	state, err := e.getStateBefore(block.Header.Height)
 	if err != nil {
 		return err
 	}
@@ -49,21 +52,21 @@ func (executor *Executor) ApplyBlock(ctx context.Context, decision Decision) err
 		return fmt.Errorf("%w: commit is %v, expected height %d and block %v", ErrInvalidBlock, decision.Commit.Message, block.Header.Height, decision.ID)
 	}
 	if err := chain.GetNextRules(&block.Header).Validate(); err != nil && block.Hash() == decision.ID.Hash {
-		executor.failure = fmt.Errorf("committed block %d activates %w", block.Header.Height, err)
-		return executor.failure
+		e.failure = fmt.Errorf("committed block %d activates %w", block.Header.Height, err)
+		return e.failure
 	}
 	// The quorum that signed the header has verified the signatures inside the block.
 	if err := inspection.checkHeader(state, decision.ID); err != nil {
 		if hasDiverged(state, block, decision.ID) {
-			executor.failure = fmt.Errorf("this node's state at height %d differs from the network's: %w", state.Height, err)
-			return executor.failure
+			e.failure = fmt.Errorf("this node's state at height %d differs from the network's: %w", state.Height, err)
+			return e.failure
 		}
 		return fmt.Errorf("%w: %w", ErrInvalidBlock, err)
 	}
 	// Cancellation between FinalizeBlock and Commit would leave the application in mid-block.
-	if err := executor.commitBlock(context.WithoutCancel(ctx), state, decision, hashes); err != nil {
-		executor.failure = fmt.Errorf("apply block %d: %w", block.Header.Height, err)
-		return executor.failure
+	if err := e.commitBlock(context.WithoutCancel(ctx), state, decision, hashes); err != nil {
+		e.failure = fmt.Errorf("apply block %d: %w", block.Header.Height, err)
+		return e.failure
 	}
 	return nil
 }
@@ -77,8 +80,8 @@ func hasDiverged(state *chain.State, block *chain.Block, id chain.BlockID) bool 
 
 // commitBlock makes the block durable before the application's state is, so that the application is
 // never ahead of the store and a restart can always replay.
-func (executor *Executor) commitBlock(ctx context.Context, state *chain.State, decision Decision, hashes []chain.Hash) error {
-	response, err := executor.finalizeBlock(ctx, state, decision.Block, decision.ID, decision.CertifiedCodes)
+func (e *Executor) commitBlock(ctx context.Context, state *chain.State, decision Decision, hashes []chain.Hash) error {
+	response, err := e.finalizeBlock(ctx, state, decision.Block, decision.ID, decision.CertifiedCodes)
 	if err != nil {
 		return err
 	}
@@ -86,47 +89,47 @@ func (executor *Executor) commitBlock(ctx context.Context, state *chain.State, d
 	if err != nil {
 		return err
 	}
-	err = executor.config.Store.CommitBlock(store.Entry{
+	if err := e.saveLinks(state, decision.Block); err != nil {
+		return err
+	}
+	err = e.config.Store.CommitBlock(store.Entry{
 		Block: decision.Block, Encoded: decision.Encoded, Commit: decision.Commit, TransactionHashes: hashes, Results: response, State: next,
-		DeferSync: decision.CatchingUp && executor.hasCheckpointBarrier,
+		DeferSync: decision.CatchingUp && e.hasCheckpointBarrier,
 	})
 	if err != nil {
 		return err
 	}
-	unlockMempool := executor.config.LockMempool()
+	unlockMempool := e.config.LockMempool()
 	defer unlockMempool()
-	commitResponse, err := executor.config.Application.Commit(ctx, &abci.RequestCommit{})
+	commitResponse, err := e.config.Application.Commit(ctx, &abci.RequestCommit{})
 	if err != nil {
 		return fmt.Errorf("application's Commit: %w", err)
 	}
-	if window := executor.config.RetainBlocks; window > 0 {
-		err = executor.config.Store.Prune(min(commitResponse.RetainHeight, next.Height-window+1))
-	}
-	if err != nil {
+	if err := e.pruneBlocks(next.Height, commitResponse.RetainHeight); err != nil {
 		return err
 	}
-	executor.publishCommit(&Committed{
+	e.publishCommit(&Committed{
 		State: next, Commit: decision.Commit, ID: decision.ID, Block: decision.Block, Results: response,
 		PreviousState: state, TransactionHashes: hashes, CatchingUp: decision.CatchingUp,
 	})
 	return nil
 }
 
-func (executor *Executor) setApplicationRules(rules chain.RulesVersion) {
-	if application, supported := executor.config.Application.(fastpath.RulesFollower); supported {
+func (e *Executor) setApplicationRules(rules chain.RulesVersion) {
+	if application, supported := e.config.Application.(fastpath.RulesFollower); supported {
 		application.SetRulesVersion(rules)
 	}
 }
 
-func (executor *Executor) finalizeBlock(
+func (e *Executor) finalizeBlock(
 	ctx context.Context, state *chain.State, block *chain.Block, id chain.BlockID, certifiedCodes []uint32,
 ) (response *abci.ResponseFinalizeBlock, err error) {
-	executor.setApplicationRules(state.Rules)
+	e.setApplicationRules(state.Rules)
 	request := newFinalizeRequest(state, block, id)
-	if application, supported := executor.config.Application.(fastpath.CertifiedExecutor); supported && len(certifiedCodes) == len(request.Txs) {
+	if application, supported := e.config.Application.(fastpath.CertifiedExecutor); supported && len(certifiedCodes) == len(request.Txs) {
 		response, err = application.FinalizeCertifiedBlock(ctx, request, certifiedCodes)
 	} else {
-		response, err = executor.config.Application.FinalizeBlock(ctx, request)
+		response, err = e.config.Application.FinalizeBlock(ctx, request)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("FinalizeBlock: %w", err)

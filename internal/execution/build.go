@@ -35,10 +35,13 @@ type BuildRequest struct {
 
 // BuildBlock returns a valid block. Claims take their space first, so that no load can delay them,
 // then evidence, then as many of the transactions that PrepareProposal returns as fit.
-func (executor *Executor) BuildBlock(ctx context.Context, request BuildRequest) (*chain.Block, error) {
-	executor.mutex.Lock()
-	defer executor.mutex.Unlock()
-	state, err := executor.getStateBefore(request.Height)
+func (e *Executor) BuildBlock(ctx context.Context, request BuildRequest) (*chain.Block, error) {
+	if err := e.waitUntilReady(ctx); err != nil {
+		return nil, err
+	}
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	state, err := e.getStateBefore(request.Height)
 	if err != nil {
 		return nil, err
 	}
@@ -47,12 +50,12 @@ func (executor *Executor) BuildBlock(ctx context.Context, request BuildRequest) 
 	}
 	block := &chain.Block{LastCommit: request.LastCommit}
 	freeBytes := int(state.Params.MaxBlockBytes) - maxHeaderSize - len(state.AppHash) - request.LastCommit.ToProto().SizeVT()
-	block.Claims = takeFitting(executor.pool.listValidClaims(state), &freeBytes, func(claim *chain.Claim) int { return claim.ToProto().SizeVT() })
-	block.Evidence = takeFitting(executor.pool.listValidEvidence(state), &freeBytes, func(evidence *chain.Evidence) int { return len(evidence.Bytes()) })
+	block.Claims = takeFitting(e.pool.listValidClaims(state), &freeBytes, getClaimSize)
+	block.Evidence = takeFitting(limitEvidence(state, e.pool.listValidEvidence(state)), &freeBytes, getEvidenceSize)
 
 	blockTime := time.Unix(0, max(request.Now.UnixNano(), state.LastBlockID.Time+1)).UTC()
 	nextValidatorsHash := state.NextValidators.Hash()
-	response, err := executor.config.Application.PrepareProposal(ctx, &abci.RequestPrepareProposal{
+	response, err := e.config.Application.PrepareProposal(ctx, &abci.RequestPrepareProposal{
 		MaxTxBytes: int64(freeBytes), Txs: request.Transactions, Height: request.Height, Time: blockTime,
 		LocalLastCommit: newExtendedCommitInfo(state, block.LastCommit), Misbehavior: newMisbehavior(block),
 		NextValidatorsHash: nextValidatorsHash[:], ProposerAddress: request.Proposer[:],
@@ -65,6 +68,15 @@ func (executor *Executor) BuildBlock(ctx context.Context, request BuildRequest) 
 	_, dataHash := chain.HashTransactions(block.Transactions)
 	block.Header = NewHeader(state, block, dataHash, blockTime, request.Proposer[:])
 	return block, nil
+}
+
+func getClaimSize(claim *chain.Claim) int { return claim.ToProto().SizeVT() }
+
+func getEvidenceSize(evidence *chain.Evidence) int { return len(evidence.Bytes()) }
+
+// limitEvidence returns the longest prefix of list within the parameter evidence.max_bytes.
+func limitEvidence(state *chain.State, list []*chain.Evidence) []*chain.Evidence {
+	return takeFitting(list, new(int(state.Params.ToComet().Evidence.MaxBytes)), getEvidenceSize)
 }
 
 // takeFitting returns the longest prefix of items that fits in freeBytes, and subtracts its size.

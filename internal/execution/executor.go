@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 
 	abci "github.com/cometbft/cometbft/abci/types"
 
@@ -57,7 +58,8 @@ type Committed struct {
 }
 
 // Executor is safe for concurrent use. An error other than ErrInvalidBlock, ErrStaleHeight and
-// ErrSnapshotRejected from a block or snapshot method is fatal to the node.
+// ErrSnapshotRejected from a block or snapshot method is fatal to the node. While GetMismatch is not nil,
+// BuildBlock, ValidateBlock and ApplyBlock wait.
 type Executor struct {
 	config      Config
 	pool        *pool
@@ -65,13 +67,20 @@ type Executor struct {
 	// hasCheckpointBarrier is set if the application syncs the store before it makes its own state durable.
 	hasCheckpointBarrier bool
 
+	// mismatch is nil, and ready is closed, once the application holds the store's state.
+	mismatch atomic.Pointer[Mismatch]
+	ready    chan struct{}
+	// pinnedHeight, if not zero, is the lowest height that a peer still needs.
+	pinnedHeight atomic.Int64
+
 	// mutex serializes the application's consensus connection and every change of the state.
 	mutex sync.Mutex
 	// failure is set once the application and the store may disagree.
 	failure error
 }
 
-// Open initializes a new chain, or replays the blocks that the application has not made durable.
+// Open initializes a new chain, or replays the blocks that the application has not made durable. What it cannot
+// do without peers, it leaves to GetMismatch.
 func Open(ctx context.Context, config Config) (*Executor, error) {
 	if config.Logger == nil {
 		config.Logger = slog.New(slog.DiscardHandler)
@@ -79,30 +88,34 @@ func Open(ctx context.Context, config Config) (*Executor, error) {
 	if config.LockMempool == nil {
 		config.LockMempool = func() func() { return func() {} }
 	}
-	executor := &Executor{config: config, pool: newPool()}
+	executor := &Executor{config: config, pool: newPool(), ready: make(chan struct{})}
 	if application, supported := config.Application.(fastpath.Checkpointer); supported {
 		application.SetCheckpointBarrier(config.Store.Sync)
 		executor.hasCheckpointBarrier = true
 	}
-	if err := executor.runHandshake(ctx); err != nil {
-		return nil, fmt.Errorf("handshake with the application: %w", err)
+	if err := config.Store.GetTruncation(); err != nil {
+		config.Logger.Warn("block store ends in an interrupted write or in damage; later blocks are fetched from peers",
+			"height", config.Store.Height(), "error", err)
 	}
-	executor.config.ReadGenesis = nil // It may hold the whole genesis in memory.
+	// The built-in application can replace its state, so it need not wait to learn whether a snapshot will come.
+	if err := executor.runHandshake(ctx, executor.hasCheckpointBarrier); err != nil {
+		return nil, err
+	}
 	return executor, nil
 }
 
 // State returns the state after the last committed block. It does not wait for execution.
-func (executor *Executor) State() *chain.State { return executor.config.Store.Head().State }
+func (e *Executor) State() *chain.State { return e.config.Store.Head().State }
 
 // LastCommit returns the commit of the last block, or nil at genesis.
-func (executor *Executor) LastCommit() *chain.VoteGroup { return executor.config.Store.Head().Commit }
+func (e *Executor) LastCommit() *chain.VoteGroup { return e.config.Store.Head().Commit }
 
 // getStateBefore returns the current state if height is the next one. The caller holds mutex.
-func (executor *Executor) getStateBefore(height int64) (*chain.State, error) {
-	state := executor.State()
+func (e *Executor) getStateBefore(height int64) (*chain.State, error) {
+	state := e.State()
 	switch {
-	case executor.failure != nil:
-		return nil, executor.failure
+	case e.failure != nil:
+		return nil, e.failure
 	case height <= state.Height:
 		return nil, fmt.Errorf("%w: height %d, committed height %d", ErrStaleHeight, height, state.Height)
 	case height > state.Height+1:
@@ -111,10 +124,10 @@ func (executor *Executor) getStateBefore(height int64) (*chain.State, error) {
 	return state, nil
 }
 
-func (executor *Executor) publishCommit(committed *Committed) {
-	executor.inspections.dropThrough(committed.State.Height)
-	executor.pool.dropCommitted(committed.State)
-	if executor.config.OnCommit != nil {
-		executor.config.OnCommit(committed)
+func (e *Executor) publishCommit(committed *Committed) {
+	e.inspections.dropThrough(committed.State.Height)
+	e.pool.dropCommitted(committed.State)
+	if e.config.OnCommit != nil {
+		e.config.OnCommit(committed)
 	}
 }

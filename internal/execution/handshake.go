@@ -3,6 +3,7 @@ package execution
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -16,90 +17,158 @@ import (
 
 const resynchronizationAdvice = "check proxy_app, or empty the data of both the node and the application to catch up from peers"
 
-func (executor *Executor) queryApplicationInfo(ctx context.Context) (*abci.ResponseInfo, error) {
-	return executor.config.Application.Info(ctx, &abci.RequestInfo{
+func (e *Executor) queryApplicationInfo(ctx context.Context) (*abci.ResponseInfo, error) {
+	return e.config.Application.Info(ctx, &abci.RequestInfo{
 		Version: cmtversion.TMCoreSemVer, AbciVersion: cmtversion.ABCIVersion,
 		BlockVersion: cmtversion.BlockProtocol, P2PVersion: cmtversion.P2PProtocol,
 	})
 }
 
-// runHandshake brings the application to the store's height.
-func (executor *Executor) runHandshake(ctx context.Context) error {
-	blockStore := executor.config.Store
-	info, err := executor.queryApplicationInfo(ctx)
-	if err != nil {
-		return err
+// runHandshake brings the application to the store's height, or records why it cannot.
+func (e *Executor) runHandshake(ctx context.Context, mayInitialize bool) error {
+	info, err := e.queryApplicationInfo(ctx)
+	if err == nil {
+		err = e.alignApplication(ctx, info.LastBlockHeight, info.LastBlockAppHash, mayInitialize)
 	}
-	if head := executor.State(); head != nil && head.GenesisHash != executor.config.GenesisHash {
+	switch {
+	case err == nil:
+		e.markReady()
+	case errors.Is(err, ErrUninitialized) || errors.Is(err, ErrApplicationAhead) ||
+		errors.Is(err, store.ErrPruned) || errors.Is(err, store.ErrDamaged):
+		e.mismatch.Store(&Mismatch{ApplicationHeight: info.LastBlockHeight, Cause: err})
+	default:
+		e.failure = fmt.Errorf("handshake with the application: %w", err)
+	}
+	return e.failure
+}
+
+func (e *Executor) alignApplication(ctx context.Context, height int64, appHash []byte, mayInitialize bool) error {
+	blockStore, head := e.config.Store, e.State()
+	if head != nil && head.GenesisHash != e.config.GenesisHash {
 		return fmt.Errorf("data directory belongs to chain %q with genesis hash %v, but the genesis file has hash %v",
-			head.ChainID, head.GenesisHash, executor.config.GenesisHash)
+			head.ChainID, head.GenesisHash, e.config.GenesisHash)
 	}
-	height, appHash := info.LastBlockHeight, info.LastBlockAppHash
-	if height > blockStore.Height() {
-		target, err := blockStore.LoadRestoreTarget()
-		if err != nil || target.State.Height != height {
-			return fmt.Errorf("application is at height %d, above the block store at %d: %s", height, blockStore.Height(), resynchronizationAdvice)
+	if height < 0 {
+		return fmt.Errorf("application reports last_block_height %d, expected at least 0", height)
+	}
+	if head == nil && (height > 0 || !mayInitialize) {
+		// Until InitChain or a peer supplies a state, the genesis file's validators are the root of trust.
+		_, state, err := e.readGenesis()
+		if err != nil {
+			return err
 		}
-		if err := blockStore.Reset(target); err != nil {
+		if err := blockStore.Reset(store.Checkpoint{State: state}); err != nil {
+			return err
+		}
+	}
+	if height > blockStore.Height() {
+		if err := e.finishInterruptedRestore(height); err != nil {
 			return err
 		}
 	}
 	if height+1 < blockStore.Base() {
-		return fmt.Errorf("application is at height %d, but blocks below %d are pruned: %s", height, blockStore.Base(), resynchronizationAdvice)
+		return fmt.Errorf("blocks below %d: %w", blockStore.Base(), store.ErrPruned)
 	}
 	// ABCI repeats InitChain until the first commit. Only the built-in application has a checkpoint of height 0.
-	if hasGenesisCheckpoint := executor.hasCheckpointBarrier && len(appHash) > 0 && executor.State() != nil; height == 0 && !hasGenesisCheckpoint {
-		if appHash, err = executor.initializeChain(ctx); err != nil {
+	hasGenesisCheckpoint := e.hasCheckpointBarrier && len(appHash) > 0 && head != nil && len(head.AppHash) > 0
+	if height == 0 && !hasGenesisCheckpoint {
+		if !mayInitialize && blockStore.Height() == 0 {
+			return ErrUninitialized
+		}
+		var err error
+		if appHash, err = e.initializeChain(ctx); err != nil {
 			return fmt.Errorf("InitChain: %w", err)
 		}
 	}
-	return executor.replayBlocks(ctx, height, appHash)
+	return e.replayBlocks(ctx, height, appHash)
 }
 
-// initializeChain runs InitChain, stores the result in an empty store, and returns the application hash.
-func (executor *Executor) initializeChain(ctx context.Context) ([]byte, error) {
-	genesis, err := executor.config.ReadGenesis()
+// finishInterruptedRestore moves the store to a snapshot that the application restored before a crash.
+func (e *Executor) finishInterruptedRestore(height int64) error {
+	target, err := e.config.Store.LoadRestoreTarget()
+	switch {
+	case errors.Is(err, store.ErrNotFound) || err == nil && target.State.Height != height:
+		return fmt.Errorf("%w, which is at height %d", ErrApplicationAhead, e.config.Store.Height())
+	case err != nil:
+		return err
+	}
+	return e.moveStore(target, false)
+}
+
+func (e *Executor) readGenesis() (*chain.Genesis, *chain.State, error) {
+	genesis, err := e.config.ReadGenesis()
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	state, err := genesis.NewState()
+	if err == nil && state.GenesisHash != e.config.GenesisHash {
+		err = fmt.Errorf("genesis has hash %v, expected %v", state.GenesisHash, e.config.GenesisHash)
+	}
+	return genesis, state, err
+}
+
+// initializeChain runs InitChain, stores the result unless blocks follow it, and returns the application hash.
+func (e *Executor) initializeChain(ctx context.Context) ([]byte, error) {
+	genesis, state, err := e.readGenesis()
 	if err != nil {
 		return nil, err
 	}
-	if state.GenesisHash != executor.config.GenesisHash {
-		return nil, fmt.Errorf("genesis has hash %v, expected %v", state.GenesisHash, executor.config.GenesisHash)
-	}
-	executor.setApplicationRules(state.Rules)
+	e.setApplicationRules(state.Rules)
 	wireParams := state.Params.ToComet().ToProto()
-	response, err := executor.config.Application.InitChain(ctx, &abci.RequestInitChain{
+	response, err := e.config.Application.InitChain(ctx, &abci.RequestInitChain{
 		Time: genesis.Time, ChainId: genesis.ChainID, InitialHeight: 1, ConsensusParams: &wireParams,
 		Validators: cmttypes.TM2PB.ValidatorUpdates(state.Validators.ToComet()), AppStateBytes: genesis.AppState,
 	})
-	if err != nil {
+	if err != nil || e.config.Store.Height() > 0 {
+		return response.GetAppHash(), err
+	}
+	if err := applyInitChain(state, response); err != nil {
 		return nil, err
 	}
-	if executor.State() != nil {
+	stored := e.State()
+	// A second Reset would drop the proposed blocks of height 1, on which keys may be locked.
+	if stored != nil && IsSameState(stored, state) {
 		return response.AppHash, nil
 	}
-	state.AppHash = response.AppHash
-	if len(response.Validators) > 0 {
-		validators, err := chain.ValidatorsFromABCI(response.Validators)
-		if err != nil {
-			return nil, err
-		}
-		if state.Validators, err = chain.NewValidatorSet(validators); err != nil {
-			return nil, err
-		}
-		if state.NextValidators, err = state.Validators.Advance(nil); err != nil {
-			return nil, err
+	if err := e.config.Store.Reset(store.Checkpoint{State: state}); err != nil {
+		return nil, err
+	}
+	if isNodeRunning := e.GetMismatch() != nil; isNodeRunning {
+		assumed := *stored
+		assumed.AppHash = state.AppHash
+		if !IsSameState(&assumed, state) {
+			return nil, ErrGenesisReplaced
 		}
 	}
-	return response.AppHash, executor.config.Store.Reset(store.Checkpoint{State: state})
+	return response.AppHash, nil
+}
+
+func applyInitChain(state *chain.State, response *abci.ResponseInitChain) (err error) {
+	state.AppHash = response.AppHash
+	if state.Rules >= chain.RulesV2 {
+		state.Params, err = state.Params.ApplyUpdate(response.ConsensusParams)
+	}
+	if err != nil || len(response.Validators) == 0 {
+		return err
+	}
+	validators, err := chain.ValidatorsFromABCI(response.Validators)
+	if err == nil {
+		state.Validators, err = chain.NewValidatorSet(validators)
+	}
+	if err == nil {
+		state.NextValidators, err = state.Validators.Advance(nil)
+	}
+	return err
+}
+
+// IsSameState reports whether both states have the same encoding.
+func IsSameState(first, second *chain.State) bool {
+	return bytes.Equal(chain.MustMarshal(first.ToProto()), chain.MustMarshal(second.ToProto()))
 }
 
 // replayBlocks executes the stored blocks above appHeight, and compares the application hash at every height.
-func (executor *Executor) replayBlocks(ctx context.Context, appHeight int64, appHash []byte) error {
-	blockStore, startTime := executor.config.Store, time.Now()
+func (e *Executor) replayBlocks(ctx context.Context, appHeight int64, appHash []byte) error {
+	blockStore, startTime := e.config.Store, time.Now()
 	for height := appHeight; ; height++ {
 		state, err := blockStore.LoadState(height)
 		if err != nil {
@@ -109,31 +178,31 @@ func (executor *Executor) replayBlocks(ctx context.Context, appHeight int64, app
 			return fmt.Errorf("application hash at height %d is %X, expected %X: %s", height, appHash, state.AppHash, resynchronizationAdvice)
 		}
 		if height == blockStore.Height() {
-			executor.config.Logger.Info("application is at the stored height", "height", height, "replayed_blocks", height-appHeight, "duration", time.Since(startTime))
+			e.config.Logger.Info("application is at the stored height", "height", height, "replayed_blocks", height-appHeight, "duration", time.Since(startTime))
 			return nil
 		}
-		if appHash, err = executor.replayBlock(ctx, state); err != nil {
+		if appHash, err = e.replayBlock(ctx, state); err != nil {
 			return fmt.Errorf("replay block %d: %w", height+1, err)
 		}
 	}
 }
 
-func (executor *Executor) replayBlock(ctx context.Context, state *chain.State) ([]byte, error) {
+func (e *Executor) replayBlock(ctx context.Context, state *chain.State) ([]byte, error) {
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
-	block, id, err := executor.config.Store.LoadBlock(state.Height + 1)
+	block, id, err := e.config.Store.LoadBlock(state.Height + 1)
 	if err != nil {
 		return nil, err
 	}
-	results, err := executor.config.Store.LoadResults(state.Height + 1)
+	results, err := e.config.Store.LoadResults(state.Height + 1)
 	if err != nil {
 		return nil, err
 	}
-	response, err := executor.finalizeBlock(ctx, state, block, id, GetResultCodes(results))
+	response, err := e.finalizeBlock(ctx, state, block, id, GetResultCodes(results))
 	if err != nil {
 		return nil, err
 	}
-	_, err = executor.config.Application.Commit(ctx, &abci.RequestCommit{})
+	_, err = e.config.Application.Commit(ctx, &abci.RequestCommit{})
 	return response.AppHash, err
 }

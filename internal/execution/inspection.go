@@ -22,11 +22,11 @@ type inspection struct {
 }
 
 // checkHeader is CheckHeader, unless ValidateBlock has run it. The block's height determines state.
-func (inspection *inspection) checkHeader(state *chain.State, id chain.BlockID) error {
-	if inspection.validID != nil && *inspection.validID == id {
+func (i *inspection) checkHeader(state *chain.State, id chain.BlockID) error {
+	if i.validID != nil && *i.validID == id {
 		return nil
 	}
-	return CheckHeader(state, inspection.block, id)
+	return CheckHeader(state, i.block, id)
 }
 
 // inspectionCache is keyed by pointer: a header hash does not identify transactions that are still unchecked.
@@ -35,25 +35,25 @@ type inspectionCache struct {
 	entries []*inspection
 }
 
-func (cache *inspectionCache) getInspection(block *chain.Block) *inspection {
-	cache.mutex.Lock()
-	defer cache.mutex.Unlock()
-	index := slices.IndexFunc(cache.entries, func(entry *inspection) bool { return entry.block == block })
+func (c *inspectionCache) getInspection(block *chain.Block) *inspection {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	index := slices.IndexFunc(c.entries, func(entry *inspection) bool { return entry.block == block })
 	if index < 0 {
-		if len(cache.entries) == maxInspections {
-			cache.entries = slices.Delete(cache.entries, 0, 1)
+		if len(c.entries) == maxInspections {
+			c.entries = slices.Delete(c.entries, 0, 1)
 		}
-		index = len(cache.entries)
+		index = len(c.entries)
 		getHashes := sync.OnceValues(func() ([]chain.Hash, error) { return hashBlockTransactions(block) })
-		cache.entries = append(cache.entries, &inspection{block: block, getTransactionHashes: getHashes})
+		c.entries = append(c.entries, &inspection{block: block, getTransactionHashes: getHashes})
 	}
-	return cache.entries[index]
+	return c.entries[index]
 }
 
-func (cache *inspectionCache) dropThrough(height int64) {
-	cache.mutex.Lock()
-	defer cache.mutex.Unlock()
-	cache.entries = slices.DeleteFunc(cache.entries, func(entry *inspection) bool { return entry.block.Header.Height <= height })
+func (c *inspectionCache) dropThrough(height int64) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.entries = slices.DeleteFunc(c.entries, func(entry *inspection) bool { return entry.block.Header.Height <= height })
 }
 
 // hashBlockTransactions returns the hash of each transaction, and fails if they do not match the header.

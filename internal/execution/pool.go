@@ -34,20 +34,20 @@ func newPool() *pool {
 
 // SubmitClaim verifies claim, and offers it to proposers until it is committed or stale. It replaces
 // an earlier pooled claim for the same key.
-func (executor *Executor) SubmitClaim(claim *chain.Claim) error {
-	return executor.pool.addClaim(executor.State(), claim, true)
+func (e *Executor) SubmitClaim(claim *chain.Claim) error {
+	return e.pool.addClaim(e.State(), claim, true)
 }
 
 // SubmitEvidence verifies evidence, and offers it to proposers until it is committed or stale.
 // Evidence against a key that is already accused is dropped without an error.
-func (executor *Executor) SubmitEvidence(evidence *chain.Evidence) error {
-	return executor.pool.addEvidence(executor.State(), evidence, true)
+func (e *Executor) SubmitEvidence(evidence *chain.Evidence) error {
+	return e.pool.addEvidence(e.State(), evidence, true)
 }
 
-func (pool *pool) addClaim(state *chain.State, claim *chain.Claim, isLocal bool) error {
-	pool.mutex.Lock()
-	known := pool.claims[claim.Validator]
-	pool.mutex.Unlock()
+func (p *pool) addClaim(state *chain.State, claim *chain.Claim, isLocal bool) error {
+	p.mutex.Lock()
+	known := p.claims[claim.Validator]
+	p.mutex.Unlock()
 	isDuplicate := known.item != nil && bytes.Equal(chain.MustMarshal(known.item.ToProto()), chain.MustMarshal(claim.ToProto()))
 	// A peer's claim must not evict the one that this node is responsible for forwarding.
 	if (known.isLocal && !isLocal) || (isDuplicate && known.isLocal == isLocal) {
@@ -56,62 +56,62 @@ func (pool *pool) addClaim(state *chain.State, claim *chain.Claim, isLocal bool)
 	if err := errors.Join(claim.Validate(), state.CheckClaim(claim)); err != nil {
 		return err
 	}
-	pool.mutex.Lock()
-	defer pool.mutex.Unlock()
-	pool.claims[claim.Validator] = poolEntry[*chain.Claim]{claim, isLocal}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.claims[claim.Validator] = poolEntry[*chain.Claim]{claim, isLocal}
 	if isLocal {
-		pool.signalForward()
+		p.signalForward()
 	}
 	return nil
 }
 
-func (pool *pool) addEvidence(state *chain.State, evidence *chain.Evidence, isLocal bool) error {
+func (p *pool) addEvidence(state *chain.State, evidence *chain.Evidence, isLocal bool) error {
 	if err := state.VerifyEvidence(evidence); err != nil {
 		return err
 	}
-	pool.mutex.Lock()
-	defer pool.mutex.Unlock()
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
 	offender := chain.GetOffender(evidence)
-	if known, found := pool.evidence[offender]; !found || (isLocal && !known.isLocal) {
-		pool.evidence[offender] = poolEntry[*chain.Evidence]{evidence, isLocal}
+	if known, found := p.evidence[offender]; !found || (isLocal && !known.isLocal) {
+		p.evidence[offender] = poolEntry[*chain.Evidence]{evidence, isLocal}
 		if isLocal {
-			pool.signalForward()
+			p.signalForward()
 		}
 	}
 	return nil
 }
 
-func (pool *pool) hasEvidence(offender chain.Address) bool {
-	pool.mutex.Lock()
-	defer pool.mutex.Unlock()
-	_, found := pool.evidence[offender]
+func (p *pool) hasEvidence(offender chain.Address) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	_, found := p.evidence[offender]
 	return found
 }
 
-func (pool *pool) signalForward() {
+func (p *pool) signalForward() {
 	select {
-	case pool.forwardSignal <- struct{}{}:
+	case p.forwardSignal <- struct{}{}:
 	default:
 	}
 }
 
 // dropCommitted removes what state has made stale, and has the remainder forwarded to the new proposers.
-func (pool *pool) dropCommitted(state *chain.State) {
-	pool.mutex.Lock()
-	defer pool.mutex.Unlock()
-	maps.DeleteFunc(pool.claims, func(validator chain.PublicKey, entry poolEntry[*chain.Claim]) bool {
+func (p *pool) dropCommitted(state *chain.State) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	maps.DeleteFunc(p.claims, func(validator chain.PublicKey, entry poolEntry[*chain.Claim]) bool {
 		if latest := state.Claims.Get(validator).Latest; latest != nil {
 			return latest.Sequence >= entry.item.Sequence
 		}
 		_, isValidator := state.NextValidators.IndexOf(validator.Address())
 		return !isValidator
 	})
-	maps.DeleteFunc(pool.evidence, func(_ chain.Address, entry poolEntry[*chain.Evidence]) bool {
+	maps.DeleteFunc(p.evidence, func(_ chain.Address, entry poolEntry[*chain.Evidence]) bool {
 		_, err := state.CheckEvidenceSubject(entry.item)
 		return err != nil
 	})
-	if len(pool.claims)+len(pool.evidence) > 0 {
-		pool.signalForward()
+	if len(p.claims)+len(p.evidence) > 0 {
+		p.signalForward()
 	}
 }
 
@@ -128,17 +128,17 @@ func listItems[Key comparable, Item any](pool *pool, entries map[Key]poolEntry[I
 	return items
 }
 
-func (pool *pool) listValidClaims(state *chain.State) []*chain.Claim {
-	claims := listItems(pool, pool.claims, false, MaxBlockClaims)
+func (p *pool) listValidClaims(state *chain.State) []*chain.Claim {
+	claims := listItems(p, p.claims, false, MaxBlockClaims)
 	if state.CheckClaims(claims) == nil {
 		return claims
 	}
 	return slices.DeleteFunc(claims, func(claim *chain.Claim) bool { return state.CheckClaim(claim) != nil })
 }
 
-func (pool *pool) listValidEvidence(state *chain.State) []*chain.Evidence {
+func (p *pool) listValidEvidence(state *chain.State) []*chain.Evidence {
 	var valid []*chain.Evidence
-	for _, evidence := range listItems(pool, pool.evidence, false, MaxBlockEvidence) {
+	for _, evidence := range listItems(p, p.evidence, false, MaxBlockEvidence) {
 		if _, err := state.CheckEvidenceSubject(evidence); err == nil && evidence.Height() <= state.Height {
 			valid = append(valid, state.StampEvidence(evidence))
 		}

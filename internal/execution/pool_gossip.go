@@ -33,7 +33,7 @@ func NewPoolGossip(executor *Executor, send func(to chain.Address, payload []byt
 }
 
 // HandleMessage queues a peer's items for verification. It does not block.
-func (gossip *PoolGossip) HandleMessage(payload []byte) error {
+func (g *PoolGossip) HandleMessage(payload []byte) error {
 	var message executionpb.PoolMessage
 	if err := message.UnmarshalVT(payload); err != nil {
 		return fmt.Errorf("decode pool message: %w", err)
@@ -42,13 +42,13 @@ func (gossip *PoolGossip) HandleMessage(payload []byte) error {
 		return fmt.Errorf("pool message has version %d, %d claims and %d items of evidence, expected version %d and at most %d of each",
 			message.GetVersion(), len(message.GetClaims()), len(message.GetEvidence()), poolMessageVersion, maxPoolMessageItems)
 	}
-	pool := gossip.executor.pool
+	pool := g.executor.pool
 	for _, wire := range message.GetClaims() {
 		claim, err := chain.ClaimFromProto(wire)
 		if err != nil {
 			return err
 		}
-		gossip.enqueueItem(func(state *chain.State) error { return pool.addClaim(state, claim, false) })
+		g.enqueueItem(func(state *chain.State) error { return pool.addClaim(state, claim, false) })
 	}
 	for _, encoded := range message.GetEvidence() {
 		evidence, err := chain.DecodeEvidence(encoded)
@@ -57,39 +57,39 @@ func (gossip *PoolGossip) HandleMessage(payload []byte) error {
 		}
 		// Every node that saw the two votes reports them.
 		if !pool.hasEvidence(chain.GetOffender(evidence)) {
-			gossip.enqueueItem(func(state *chain.State) error { return pool.addEvidence(state, evidence, false) })
+			g.enqueueItem(func(state *chain.State) error { return pool.addEvidence(state, evidence, false) })
 		}
 	}
 	return nil
 }
 
-func (gossip *PoolGossip) enqueueItem(add func(*chain.State) error) {
+func (g *PoolGossip) enqueueItem(add func(*chain.State) error) {
 	select {
-	case gossip.received <- add:
+	case g.received <- add:
 	default:
-		gossip.executor.config.Logger.Debug("dropped a claim or evidence because the queue is full", "limit", maxQueuedPoolItems)
+		g.executor.config.Logger.Debug("dropped a claim or evidence because the queue is full", "limit", maxQueuedPoolItems)
 	}
 }
 
 // Run verifies received items and forwards local ones until ctx ends.
-func (gossip *PoolGossip) Run(ctx context.Context) error {
+func (g *PoolGossip) Run(ctx context.Context) error {
 	for {
 		select {
 		case <-ctx.Done():
 			return nil
-		case add := <-gossip.received:
+		case add := <-g.received:
 			// The sender may be at another height, so a refusal proves nothing against it.
-			if err := add(gossip.executor.State()); err != nil {
-				gossip.executor.config.Logger.Debug("refused a claim or evidence from a peer", "error", err)
+			if err := add(g.executor.State()); err != nil {
+				g.executor.config.Logger.Debug("refused a claim or evidence from a peer", "error", err)
 			}
-		case <-gossip.executor.pool.forwardSignal:
-			gossip.forwardLocalItems()
+		case <-g.executor.pool.forwardSignal:
+			g.forwardLocalItems()
 		}
 	}
 }
 
-func (gossip *PoolGossip) forwardLocalItems() {
-	pool, message := gossip.executor.pool, &executionpb.PoolMessage{Version: poolMessageVersion}
+func (g *PoolGossip) forwardLocalItems() {
+	pool, message := g.executor.pool, &executionpb.PoolMessage{Version: poolMessageVersion}
 	for _, claim := range listItems(pool, pool.claims, true, maxPoolMessageItems) {
 		message.Claims = append(message.Claims, claim.ToProto())
 	}
@@ -100,8 +100,8 @@ func (gossip *PoolGossip) forwardLocalItems() {
 		return
 	}
 	payload := chain.MustMarshal(message)
-	for _, proposer := range listUpcomingProposers(gossip.executor.State()) {
-		gossip.send(proposer, payload)
+	for _, proposer := range listUpcomingProposers(g.executor.State()) {
+		g.send(proposer, payload)
 	}
 }
 

@@ -60,13 +60,13 @@ func DialApplication(ctx context.Context, address string, logger *slog.Logger) (
 	return application, nil
 }
 
-func (application *RemoteApplication) listConnections() []*remoteConnection {
-	return []*remoteConnection{&application.consensus, &application.mempool, &application.query, &application.snapshot}
+func (a *RemoteApplication) listConnections() []*remoteConnection {
+	return []*remoteConnection{&a.consensus, &a.mempool, &a.query, &a.snapshot}
 }
 
 // Close ends all connections.
-func (application *RemoteApplication) Close() error {
-	for _, connection := range application.listConnections() {
+func (a *RemoteApplication) Close() error {
+	for _, connection := range a.listConnections() {
 		if connection.Client != nil {
 			// Stop fails only if the connection has already ended.
 			_ = connection.Stop()
@@ -102,71 +102,71 @@ func callRemote[Request, Response any](
 }
 
 // Info uses the query connection.
-func (application *RemoteApplication) Info(ctx context.Context, request *abci.RequestInfo) (*abci.ResponseInfo, error) {
-	return callRemote(ctx, application.query, abciclient.Client.Info, request)
+func (a *RemoteApplication) Info(ctx context.Context, request *abci.RequestInfo) (*abci.ResponseInfo, error) {
+	return callRemote(ctx, a.query, abciclient.Client.Info, request)
 }
 
 // Query uses the query connection.
-func (application *RemoteApplication) Query(ctx context.Context, request *abci.RequestQuery) (*abci.ResponseQuery, error) {
-	return callRemote(ctx, application.query, abciclient.Client.Query, request)
+func (a *RemoteApplication) Query(ctx context.Context, request *abci.RequestQuery) (*abci.ResponseQuery, error) {
+	return callRemote(ctx, a.query, abciclient.Client.Query, request)
 }
 
 // CheckTx uses the mempool connection.
-func (application *RemoteApplication) CheckTx(ctx context.Context, request *abci.RequestCheckTx) (*abci.ResponseCheckTx, error) {
-	return callRemote(ctx, application.mempool, abciclient.Client.CheckTx, request)
+func (a *RemoteApplication) CheckTx(ctx context.Context, request *abci.RequestCheckTx) (*abci.ResponseCheckTx, error) {
+	return callRemote(ctx, a.mempool, abciclient.Client.CheckTx, request)
 }
 
 // InitChain uses the consensus connection.
-func (application *RemoteApplication) InitChain(ctx context.Context, request *abci.RequestInitChain) (*abci.ResponseInitChain, error) {
-	return callRemote(ctx, application.consensus, abciclient.Client.InitChain, request)
+func (a *RemoteApplication) InitChain(ctx context.Context, request *abci.RequestInitChain) (*abci.ResponseInitChain, error) {
+	return callRemote(ctx, a.consensus, abciclient.Client.InitChain, request)
 }
 
 // PrepareProposal uses the consensus connection.
-func (application *RemoteApplication) PrepareProposal(ctx context.Context, request *abci.RequestPrepareProposal) (*abci.ResponsePrepareProposal, error) {
-	return callRemote(ctx, application.consensus, abciclient.Client.PrepareProposal, request)
+func (a *RemoteApplication) PrepareProposal(ctx context.Context, request *abci.RequestPrepareProposal) (*abci.ResponsePrepareProposal, error) {
+	return callRemote(ctx, a.consensus, abciclient.Client.PrepareProposal, request)
 }
 
 // ProcessProposal uses the consensus connection.
-func (application *RemoteApplication) ProcessProposal(ctx context.Context, request *abci.RequestProcessProposal) (*abci.ResponseProcessProposal, error) {
-	return callRemote(ctx, application.consensus, abciclient.Client.ProcessProposal, request)
+func (a *RemoteApplication) ProcessProposal(ctx context.Context, request *abci.RequestProcessProposal) (*abci.ResponseProcessProposal, error) {
+	return callRemote(ctx, a.consensus, abciclient.Client.ProcessProposal, request)
 }
 
 // FinalizeBlock uses the consensus connection.
-func (application *RemoteApplication) FinalizeBlock(ctx context.Context, request *abci.RequestFinalizeBlock) (*abci.ResponseFinalizeBlock, error) {
-	return callRemote(ctx, application.consensus, abciclient.Client.FinalizeBlock, request)
+func (a *RemoteApplication) FinalizeBlock(ctx context.Context, request *abci.RequestFinalizeBlock) (*abci.ResponseFinalizeBlock, error) {
+	return callRemote(ctx, a.consensus, abciclient.Client.FinalizeBlock, request)
 }
 
 // ExtendVote uses the consensus connection.
-func (application *RemoteApplication) ExtendVote(ctx context.Context, request *abci.RequestExtendVote) (*abci.ResponseExtendVote, error) {
-	return callRemote(ctx, application.consensus, abciclient.Client.ExtendVote, request)
+func (a *RemoteApplication) ExtendVote(ctx context.Context, request *abci.RequestExtendVote) (*abci.ResponseExtendVote, error) {
+	return callRemote(ctx, a.consensus, abciclient.Client.ExtendVote, request)
 }
 
 // VerifyVoteExtension uses the consensus connection.
-func (application *RemoteApplication) VerifyVoteExtension(ctx context.Context, request *abci.RequestVerifyVoteExtension) (*abci.ResponseVerifyVoteExtension, error) {
-	return callRemote(ctx, application.consensus, abciclient.Client.VerifyVoteExtension, request)
+func (a *RemoteApplication) VerifyVoteExtension(ctx context.Context, request *abci.RequestVerifyVoteExtension) (*abci.ResponseVerifyVoteExtension, error) {
+	return callRemote(ctx, a.consensus, abciclient.Client.VerifyVoteExtension, request)
 }
 
 // Commit uses the consensus connection.
-func (application *RemoteApplication) Commit(ctx context.Context, request *abci.RequestCommit) (*abci.ResponseCommit, error) {
-	return callRemote(ctx, application.consensus, abciclient.Client.Commit, request)
+func (a *RemoteApplication) Commit(ctx context.Context, request *abci.RequestCommit) (*abci.ResponseCommit, error) {
+	return callRemote(ctx, a.consensus, abciclient.Client.Commit, request)
 }
 
 // ListSnapshots uses the snapshot connection.
-func (application *RemoteApplication) ListSnapshots(ctx context.Context, request *abci.RequestListSnapshots) (*abci.ResponseListSnapshots, error) {
-	return callRemote(ctx, application.snapshot, abciclient.Client.ListSnapshots, request)
+func (a *RemoteApplication) ListSnapshots(ctx context.Context, request *abci.RequestListSnapshots) (*abci.ResponseListSnapshots, error) {
+	return callRemote(ctx, a.snapshot, abciclient.Client.ListSnapshots, request)
 }
 
 // OfferSnapshot uses the snapshot connection.
-func (application *RemoteApplication) OfferSnapshot(ctx context.Context, request *abci.RequestOfferSnapshot) (*abci.ResponseOfferSnapshot, error) {
-	return callRemote(ctx, application.snapshot, abciclient.Client.OfferSnapshot, request)
+func (a *RemoteApplication) OfferSnapshot(ctx context.Context, request *abci.RequestOfferSnapshot) (*abci.ResponseOfferSnapshot, error) {
+	return callRemote(ctx, a.snapshot, abciclient.Client.OfferSnapshot, request)
 }
 
 // LoadSnapshotChunk uses the snapshot connection.
-func (application *RemoteApplication) LoadSnapshotChunk(ctx context.Context, request *abci.RequestLoadSnapshotChunk) (*abci.ResponseLoadSnapshotChunk, error) {
-	return callRemote(ctx, application.snapshot, abciclient.Client.LoadSnapshotChunk, request)
+func (a *RemoteApplication) LoadSnapshotChunk(ctx context.Context, request *abci.RequestLoadSnapshotChunk) (*abci.ResponseLoadSnapshotChunk, error) {
+	return callRemote(ctx, a.snapshot, abciclient.Client.LoadSnapshotChunk, request)
 }
 
 // ApplySnapshotChunk uses the snapshot connection.
-func (application *RemoteApplication) ApplySnapshotChunk(ctx context.Context, request *abci.RequestApplySnapshotChunk) (*abci.ResponseApplySnapshotChunk, error) {
-	return callRemote(ctx, application.snapshot, abciclient.Client.ApplySnapshotChunk, request)
+func (a *RemoteApplication) ApplySnapshotChunk(ctx context.Context, request *abci.RequestApplySnapshotChunk) (*abci.ResponseApplySnapshotChunk, error) {
+	return callRemote(ctx, a.snapshot, abciclient.Client.ApplySnapshotChunk, request)
 }

@@ -6,8 +6,10 @@ import (
 	"log/slog"
 	"net"
 	"path/filepath"
+	"strconv"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cometbft/cometbft/abci/example/kvstore"
@@ -32,12 +34,31 @@ func loadNewestSnapshot(t *testing.T, source *executiontest.Node) execution.Snap
 	require.NoError(t, err)
 	return execution.Snapshot{
 		Checkpoint: store.Checkpoint{State: state, Commit: commit}, Description: description,
-		FetchChunk: func(ctx context.Context, index uint32) ([]byte, error) {
-			response, err := source.Application.LoadSnapshotChunk(ctx, &abci.RequestLoadSnapshotChunk{Height: description.Height, Format: description.Format, Chunk: index})
-			return response.GetChunk(), err
-		},
+		Source: &localSource{application: source.Application, description: description},
 	}
 }
+
+// localSource names its nth sender n. The first corruptSenderCount senders alter each chunk.
+type localSource struct {
+	application        abci.Application
+	description        *abci.Snapshot
+	corruptSenderCount int
+	rejected           []string
+}
+
+func (s *localSource) FetchChunk(ctx context.Context, index uint32) ([]byte, string, error) {
+	if len(s.rejected) == 3 {
+		return nil, "", errors.New("no sender is left")
+	}
+	response, err := s.application.LoadSnapshotChunk(ctx,
+		&abci.RequestLoadSnapshotChunk{Height: s.description.Height, Format: s.description.Format, Chunk: index})
+	if len(s.rejected) < s.corruptSenderCount {
+		response.Chunk[0] ^= 1
+	}
+	return response.GetChunk(), strconv.Itoa(len(s.rejected)), err
+}
+
+func (s *localSource) RejectSender(sender string) { s.rejected = append(s.rejected, sender) }
 
 // The run covers genesis, blocks with and without a sync, application checkpoints, pruning and a snapshot restore.
 func TestKeepReportedBlocksAfterPowerLossAtEveryOperation(t *testing.T) {
@@ -99,12 +120,7 @@ func TestKeepStateAfterRejectedSnapshot(t *testing.T) {
 	source, node := network.StartNode(t, executiontest.Options{CheckpointInterval: 2}), network.StartNode(t, executiontest.Options{})
 	decisions := source.CommitTransferBlocks(t, 3, 2)
 	snapshot := loadNewestSnapshot(t, source)
-	fetchChunk := snapshot.FetchChunk
-	snapshot.FetchChunk = func(ctx context.Context, index uint32) ([]byte, error) {
-		chunk, err := fetchChunk(ctx, index)
-		chunk[len(chunk)-1] ^= 1
-		return chunk, err
-	}
+	snapshot.Source.(*localSource).corruptSenderCount = 3
 	require.ErrorIs(t, node.RestoreSnapshot(t.Context(), snapshot), execution.ErrSnapshotRejected)
 	for _, decision := range decisions {
 		require.NoError(t, node.ApplyBlock(t.Context(), decision))
@@ -114,24 +130,26 @@ func TestKeepStateAfterRejectedSnapshot(t *testing.T) {
 
 func TestExplainMismatchBetweenStoreAndApplication(t *testing.T) {
 	network := executiontest.NewNetwork(t, 0, 10)
-	for expectedError, damage := range map[string]func(vfs.FS, *executiontest.Options){
-		"above the block store": func(fs vfs.FS, _ *executiontest.Options) { require.NoError(t, fs.RemoveAll("data/blocks")) },
-		"application hash at height 0": func(_ vfs.FS, options *executiontest.Options) {
-			options.WrapApplication = func(*app.Application) abci.Application { return kvstore.NewInMemoryApplication() }
-		},
-	} {
-		options := executiontest.Options{FS: vfs.NewMem(), CheckpointInterval: 2}
-		node := network.StartNode(t, options)
-		node.CommitTransferBlocks(t, 4, 0)
-		require.NoError(t, node.Close())
-		damage(options.FS, &options)
-		_, err := network.OpenNode(t, options)
-		require.ErrorContains(t, err, expectedError)
-	}
+	options := executiontest.Options{FS: vfs.NewMem(), CheckpointInterval: 2}
+	node := network.StartNode(t, options)
+	node.CommitTransferBlocks(t, 4, 0)
+	require.NoError(t, node.Close())
+	other := options
+	other.WrapApplication = func(*app.Application) abci.Application { return kvstore.NewInMemoryApplication() }
+	_, err := network.OpenNode(t, other)
+	require.ErrorContains(t, err, "application hash at height 0")
 
-	options := executiontest.Options{FS: vfs.NewMem()}
+	require.NoError(t, options.FS.RemoveAll("data/blocks"))
+	node = network.StartNode(t, options)
+	require.Contains(t, node.GetMismatch().String(), "above the block store")
+	ctx, cancel := context.WithTimeout(t.Context(), time.Millisecond)
+	defer cancel()
+	_, err = node.BuildBlock(ctx, execution.BuildRequest{Height: 1})
+	require.ErrorIs(t, err, context.DeadlineExceeded)
+
+	options = executiontest.Options{FS: vfs.NewMem()}
 	require.NoError(t, network.StartNode(t, options).Close())
-	_, err := executiontest.NewNetwork(t, 0, 11).OpenNode(t, options)
+	_, err = executiontest.NewNetwork(t, 0, 11).OpenNode(t, options)
 	require.ErrorContains(t, err, "data directory belongs to chain")
 }
 

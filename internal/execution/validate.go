@@ -13,15 +13,15 @@ import (
 )
 
 // PrepareBlock starts the application's signature checks for block, and returns at once.
-func (executor *Executor) PrepareBlock(block *chain.Block) {
-	preverifier, supported := executor.config.Application.(fastpath.Preverifier)
+func (e *Executor) PrepareBlock(block *chain.Block) {
+	preverifier, supported := e.config.Application.(fastpath.Preverifier)
 	if !supported {
 		return
 	}
 	go func() {
 		// The application files its verdicts under the header hash. Without this check a proposer
 		// could have them computed for transactions other than those that are later committed.
-		if _, err := executor.inspections.getInspection(block).getTransactionHashes(); err == nil {
+		if _, err := e.inspections.getInspection(block).getTransactionHashes(); err == nil {
 			preverifier.PreverifyBlock(block.Header.Hash(), block.Transactions)
 		}
 	}()
@@ -29,17 +29,20 @@ func (executor *Executor) PrepareBlock(block *chain.Block) {
 
 // ValidateBlock applies every validity rule but timeliness to a proposed block. verified, which may
 // be nil, holds precommits of the previous height whose signatures need no second check.
-func (executor *Executor) ValidateBlock(ctx context.Context, block *chain.Block, id chain.BlockID, encodedSize int, verified *chain.VoteGroup) error {
-	head := executor.State()
+func (e *Executor) ValidateBlock(ctx context.Context, block *chain.Block, id chain.BlockID, encodedSize int, verified *chain.VoteGroup) error {
+	if err := e.waitUntilReady(ctx); err != nil {
+		return err
+	}
+	head := e.State()
 	count, limit := len(block.Transactions), head.Params.GetMaxTransactionCount()
 	if head.Rules >= chain.RulesV2 && count > limit {
 		return fmt.Errorf("%w: it has %d transactions, limit is %d", ErrInvalidBlock, count, limit)
 	}
-	inspection := executor.inspections.getInspection(block)
+	inspection := e.inspections.getInspection(block)
 	_, hashErr := inspection.getTransactionHashes()
-	executor.mutex.Lock()
-	defer executor.mutex.Unlock()
-	state, err := executor.getStateBefore(block.Header.Height)
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	state, err := e.getStateBefore(block.Header.Height)
 	if err != nil {
 		return err
 	}
@@ -54,7 +57,7 @@ func (executor *Executor) ValidateBlock(ctx context.Context, block *chain.Block,
 	}
 	inspection.validID = &id
 	request := newFinalizeRequest(state, block, id)
-	response, err := executor.config.Application.ProcessProposal(ctx, &abci.RequestProcessProposal{
+	response, err := e.config.Application.ProcessProposal(ctx, &abci.RequestProcessProposal{
 		Txs: request.Txs, ProposedLastCommit: request.DecidedLastCommit, Misbehavior: request.Misbehavior, Hash: request.Hash,
 		Height: request.Height, Time: request.Time, NextValidatorsHash: request.NextValidatorsHash, ProposerAddress: request.ProposerAddress,
 	})
@@ -100,6 +103,9 @@ func selectUnverified(commit, verified *chain.VoteGroup) *chain.VoteGroup {
 }
 
 func validateEvidence(state *chain.State, list []*chain.Evidence) error {
+	if count := len(limitEvidence(state, list)); count < len(list) {
+		return fmt.Errorf("block has %d items of evidence, but evidence.max_bytes allows %d", len(list), count)
+	}
 	offenders := map[chain.Address]bool{}
 	for _, evidence := range list {
 		if err := state.VerifyEvidence(evidence); err != nil {

@@ -94,7 +94,7 @@ func RunWithHooks(ctx context.Context, home string, env platform.Environment, ho
 	if err != nil {
 		return err
 	}
-	return (&node{home: home, config: config, env: env, hooks: hooks}).run(ctx)
+	return runNode(ctx, home, config, env, hooks)
 }
 
 // RunWithConfig is Run with config in place of node.toml.
@@ -102,7 +102,18 @@ func RunWithConfig(ctx context.Context, home string, config Config, env platform
 	if err := config.Validate(); err != nil {
 		return err
 	}
-	return (&node{home: home, config: config, env: env}).run(ctx)
+	return runNode(ctx, home, config, env, Hooks{})
+}
+
+// runNode starts over if InitChain changes the validators or parameters that the components were built with.
+func runNode(ctx context.Context, home string, config Config, env platform.Environment, hooks Hooks) error {
+	for {
+		err := (&node{home: home, config: config, env: env, hooks: hooks}).run(ctx)
+		if !errors.Is(err, execution.ErrGenesisReplaced) {
+			return err
+		}
+		env.Logger.Info("starting again", "reason", execution.ErrGenesisReplaced)
+	}
 }
 
 func (n *node) run(ctx context.Context) (err error) {

@@ -24,38 +24,6 @@ func (s *Store) FindBlock(hash chain.Hash) (int64, error) {
 	return foundHeight, err
 }
 
-// FindTransaction locates the transaction with hash in the retained blocks. If several blocks
-// include it, the result is its successful execution, or else its latest one.
-func (s *Store) FindTransaction(hash chain.Hash) (foundHeight int64, foundIndex int, err error) {
-	err = s.visitCandidateHeights(hash, func(height int64) (bool, error) {
-		block, _, blockErr := s.LoadBlock(height)
-		results, resultsErr := s.LoadResults(height)
-		if err := errors.Join(blockErr, resultsErr); err != nil {
-			return false, err
-		}
-		if len(results.TxResults) != len(block.Transactions) {
-			return false, fmt.Errorf("height %d has %d transactions and %d results", height, len(block.Transactions), len(results.TxResults))
-		}
-		for index, candidate := range chain.HashEachTransaction(block.Transactions) {
-			if candidate != hash {
-				continue
-			}
-			succeeded := results.TxResults[index].IsOK()
-			if succeeded || foundHeight == 0 {
-				foundHeight, foundIndex = height, index
-			}
-			if succeeded {
-				return true, nil
-			}
-		}
-		return false, nil
-	})
-	if err == nil && foundHeight == 0 {
-		err = fmt.Errorf("transaction %v: %w", hash, ErrNotFound)
-	}
-	return foundHeight, foundIndex, err
-}
-
 // Location is one occurrence of a transaction.
 type Location struct {
 	Height int64

@@ -35,6 +35,8 @@ var (
 	ErrNotFound = errors.New("not found")
 	// ErrPruned means that the requested height is below Base. It also matches ErrNotFound.
 	ErrPruned = fmt.Errorf("%w: pruned", ErrNotFound)
+	// ErrWriteFailed means that the store accepts no more writes, so the node must stop.
+	ErrWriteFailed = errors.New("block store has failed")
 
 	errClosed = errors.New("store is closed")
 )

@@ -101,9 +101,9 @@ func (entries history) requireContent(t testing.TB, source *store.Store) {
 		foundHeight, err := source.FindBlock(expected.Block.Hash())
 		require.NoError(t, err)
 		require.Equal(t, height, foundHeight)
-		foundHeight, foundIndex, err := source.FindTransaction(expected.TransactionHashes[7])
+		locations, err := source.FindTransactions(expected.TransactionHashes[7])
 		require.NoError(t, err)
-		require.Equal(t, []int64{height, 7}, []int64{foundHeight, int64(foundIndex)})
+		require.Equal(t, []store.Location{{Height: height, Index: 7}}, locations)
 	}
 }
 
@@ -173,18 +173,19 @@ func TestLoadValidatorsFromBaseToTwoAboveHeight(t *testing.T) {
 	require.ErrorIs(t, err, store.ErrNotFound)
 }
 
-func TestFindTransactionPrefersSuccessfulExecution(t *testing.T) {
+func TestFindEveryOccurrenceOfTransaction(t *testing.T) {
 	entries, source := newHistory(t, 8), openStore(t, vfs.NewMem())
 	entries.commitThrough(t, source, 8)
 	repeated := entries[2].TransactionHashes[0]
-	height, index, err := source.FindTransaction(repeated)
+	locations, err := source.FindTransactions(repeated)
 	require.NoError(t, err)
-	require.Equal(t, []int{2, 0}, []int{int(height), index})
+	require.Equal(t, []store.Location{{Height: 2, Index: 0}, {Height: 5, Index: 20}}, locations)
 
 	sameIndexEntry := repeated
 	sameIndexEntry[31] ^= 1
-	_, _, err = source.FindTransaction(sameIndexEntry)
-	require.ErrorIs(t, err, store.ErrNotFound)
+	locations, err = source.FindTransactions(sameIndexEntry)
+	require.NoError(t, err)
+	require.Empty(t, locations)
 	_, err = source.FindBlock(repeated)
 	require.ErrorIs(t, err, store.ErrNotFound)
 }
@@ -238,7 +239,7 @@ func TestPruneBoundsDiskUseWhileReadersRun(t *testing.T) {
 			height := target.Base()
 			_, _, blockErr := target.LoadBlock(height)
 			_, stateErr := target.LoadState(height)
-			_, _, findErr := target.FindTransaction(entries[height].TransactionHashes[1])
+			_, findErr := target.FindTransactions(entries[height].TransactionHashes[1])
 			for _, err := range []error{blockErr, stateErr, findErr} {
 				if err != nil {
 					assert.ErrorIs(t, err, store.ErrNotFound)
@@ -257,8 +258,9 @@ func TestPruneBoundsDiskUseWhileReadersRun(t *testing.T) {
 	entries.requireContent(t, target)
 	_, _, err := target.LoadBlock(70)
 	require.ErrorIs(t, err, store.ErrPruned)
-	_, _, err = target.FindTransaction(entries[70].TransactionHashes[1])
-	require.ErrorIs(t, err, store.ErrNotFound)
+	locations, err := target.FindTransactions(entries[70].TransactionHashes[1])
+	require.NoError(t, err)
+	require.Empty(t, locations)
 }
 
 func TestRestartReadsOnlyLastSegment(t *testing.T) {
@@ -362,14 +364,6 @@ func TestNeverReturnDamagedBlock(t *testing.T) {
 	entries.requireContent(t, recovered)
 }
 
-func TestReportResultsThatDoNotMatchBlock(t *testing.T) {
-	entries, target := newHistory(t, 1), openStore(t, vfs.NewMem())
-	entries[1].Results.TxResults = nil
-	entries.commitThrough(t, target, 1)
-	_, _, err := target.FindTransaction(entries[1].TransactionHashes[0])
-	require.ErrorContains(t, err, "20 transactions and 0 results")
-}
-
 func TestRefuseSecondProcess(t *testing.T) {
 	fs := vfs.NewMem()
 	openStore(t, fs)
@@ -395,7 +389,7 @@ func FuzzOpen(f *testing.F) {
 		for height := range int64(4) {
 			_, _, _ = opened.LoadBlock(height)
 			_, _ = opened.LoadState(height)
-			_, _, _ = opened.FindTransaction(sha256.Sum256(entries[1].Block.Transactions[height]))
+			_, _ = opened.FindTransactions(sha256.Sum256(entries[1].Block.Transactions[height]))
 		}
 		require.NoError(t, opened.Close())
 	})
@@ -413,7 +407,7 @@ func BenchmarkFindUnknownTransaction(b *testing.B) {
 		entries.commitThrough(b, opened, blockCount)
 		b.Run(fmt.Sprintf("segments=%d", opened.CountSegments()), func(b *testing.B) {
 			for b.Loop() {
-				_, _, err := opened.FindTransaction([32]byte{1})
+				_, err := opened.FindTransactions([32]byte{1})
 				require.ErrorIs(b, err, store.ErrNotFound)
 			}
 		})

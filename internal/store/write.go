@@ -100,7 +100,7 @@ func (s *Store) runWrite(operation string, write func() error) error {
 	defer s.writeMutex.Unlock()
 	if s.failure == nil {
 		if err := write(); err != nil {
-			s.failure = fmt.Errorf("block store: %s: %w", operation, err)
+			s.failure = fmt.Errorf("%w: %s: %w", ErrWriteFailed, operation, err)
 		}
 	}
 	return s.failure

@@ -25,11 +25,17 @@ const (
 type Request_Kind int32
 
 const (
-	Request_UNSPECIFIED    Request_Kind = 0
-	Request_BLOCK          Request_Kind = 1
+	Request_UNSPECIFIED Request_Kind = 0
+	Request_BLOCK       Request_Kind = 1
+	// The snapshots from height to max_height.
 	Request_SNAPSHOT_LIST  Request_Kind = 2
 	Request_STATE_PROOF    Request_Kind = 3
 	Request_SNAPSHOT_CHUNK Request_Kind = 4
+	// Only the range of blocks.
+	Request_STATUS Request_Kind = 5
+	// The next link above height on the way to the state proof of max_height.
+	Request_LINK    Request_Kind = 6
+	Request_RESULTS Request_Kind = 7
 )
 
 // Enum value maps for Request_Kind.
@@ -40,6 +46,9 @@ var (
 		2: "SNAPSHOT_LIST",
 		3: "STATE_PROOF",
 		4: "SNAPSHOT_CHUNK",
+		5: "STATUS",
+		6: "LINK",
+		7: "RESULTS",
 	}
 	Request_Kind_value = map[string]int32{
 		"UNSPECIFIED":    0,
@@ -47,6 +56,9 @@ var (
 		"SNAPSHOT_LIST":  2,
 		"STATE_PROOF":    3,
 		"SNAPSHOT_CHUNK": 4,
+		"STATUS":         5,
+		"LINK":           6,
+		"RESULTS":        7,
 	}
 )
 
@@ -85,6 +97,7 @@ type Request struct {
 	Height         int64                  `protobuf:"varint,4,opt,name=height,proto3" json:"height,omitempty"`
 	SnapshotFormat uint32                 `protobuf:"varint,5,opt,name=snapshot_format,json=snapshotFormat,proto3" json:"snapshot_format,omitempty"`
 	ChunkIndex     uint32                 `protobuf:"varint,6,opt,name=chunk_index,json=chunkIndex,proto3" json:"chunk_index,omitempty"`
+	MaxHeight      int64                  `protobuf:"varint,7,opt,name=max_height,json=maxHeight,proto3" json:"max_height,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -161,6 +174,13 @@ func (x *Request) GetChunkIndex() uint32 {
 	return 0
 }
 
+func (x *Request) GetMaxHeight() int64 {
+	if x != nil {
+		return x.MaxHeight
+	}
+	return 0
+}
+
 type Response struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Version uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
@@ -177,8 +197,12 @@ type Response struct {
 	ResultCodes []uint32           `protobuf:"varint,8,rep,packed,name=result_codes,json=resultCodes,proto3" json:"result_codes,omitempty"`
 	State       *chainpb.State     `protobuf:"bytes,9,opt,name=state,proto3" json:"state,omitempty"`
 	// SNAPSHOT_LIST: tendermint.abci.Snapshot, newest first.
-	Snapshots     [][]byte `protobuf:"bytes,10,rep,name=snapshots,proto3" json:"snapshots,omitempty"`
-	Chunk         []byte   `protobuf:"bytes,11,opt,name=chunk,proto3" json:"chunk,omitempty"`
+	Snapshots [][]byte `protobuf:"bytes,10,rep,name=snapshots,proto3" json:"snapshots,omitempty"`
+	Chunk     []byte   `protobuf:"bytes,11,opt,name=chunk,proto3" json:"chunk,omitempty"`
+	// haltsafe.store.Link
+	Link []byte `protobuf:"bytes,12,opt,name=link,proto3" json:"link,omitempty"`
+	// tendermint.abci.ResponseFinalizeBlock
+	Results       []byte `protobuf:"bytes,13,opt,name=results,proto3" json:"results,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -290,11 +314,25 @@ func (x *Response) GetChunk() []byte {
 	return nil
 }
 
+func (x *Response) GetLink() []byte {
+	if x != nil {
+		return x.Link
+	}
+	return nil
+}
+
+func (x *Response) GetResults() []byte {
+	if x != nil {
+		return x.Results
+	}
+	return nil
+}
+
 var File_internal_catchup_catchuppb_catchup_proto protoreflect.FileDescriptor
 
 const file_internal_catchup_catchuppb_catchup_proto_rawDesc = "" +
 	"\n" +
-	"(internal/catchup/catchuppb/catchup.proto\x12\x10haltsafe.catchup\x1a\"internal/chain/chainpb/chain.proto\"\xa5\x02\n" +
+	"(internal/catchup/catchuppb/catchup.proto\x12\x10haltsafe.catchup\x1a\"internal/chain/chainpb/chain.proto\"\xe7\x02\n" +
 	"\aRequest\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x122\n" +
@@ -302,13 +340,19 @@ const file_internal_catchup_catchuppb_catchup_proto_rawDesc = "" +
 	"\x06height\x18\x04 \x01(\x03R\x06height\x12'\n" +
 	"\x0fsnapshot_format\x18\x05 \x01(\rR\x0esnapshotFormat\x12\x1f\n" +
 	"\vchunk_index\x18\x06 \x01(\rR\n" +
-	"chunkIndex\"Z\n" +
+	"chunkIndex\x12\x1d\n" +
+	"\n" +
+	"max_height\x18\a \x01(\x03R\tmaxHeight\"}\n" +
 	"\x04Kind\x12\x0f\n" +
 	"\vUNSPECIFIED\x10\x00\x12\t\n" +
 	"\x05BLOCK\x10\x01\x12\x11\n" +
 	"\rSNAPSHOT_LIST\x10\x02\x12\x0f\n" +
 	"\vSTATE_PROOF\x10\x03\x12\x12\n" +
-	"\x0eSNAPSHOT_CHUNK\x10\x04\"\xc7\x02\n" +
+	"\x0eSNAPSHOT_CHUNK\x10\x04\x12\n" +
+	"\n" +
+	"\x06STATUS\x10\x05\x12\b\n" +
+	"\x04LINK\x10\x06\x12\v\n" +
+	"\aRESULTS\x10\a\"\xf5\x02\n" +
 	"\bResponse\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x12\n" +
@@ -321,7 +365,9 @@ const file_internal_catchup_catchuppb_catchup_proto_rawDesc = "" +
 	"\x05state\x18\t \x01(\v2\x15.haltsafe.chain.StateR\x05state\x12\x1c\n" +
 	"\tsnapshots\x18\n" +
 	" \x03(\fR\tsnapshots\x12\x14\n" +
-	"\x05chunk\x18\v \x01(\fR\x05chunkB9Z7github.com/haltsafe/haltsafe/internal/catchup/catchuppbb\x06proto3"
+	"\x05chunk\x18\v \x01(\fR\x05chunk\x12\x12\n" +
+	"\x04link\x18\f \x01(\fR\x04link\x12\x18\n" +
+	"\aresults\x18\r \x01(\fR\aresultsB9Z7github.com/haltsafe/haltsafe/internal/catchup/catchuppbb\x06proto3"
 
 var (
 	file_internal_catchup_catchuppb_catchup_proto_rawDescOnce sync.Once

@@ -91,6 +91,9 @@ type Options struct {
 	RetainBlocks       int64
 	CheckpointInterval int64
 	OnCommit           func(*execution.Committed)
+	LockMempool        func() (unlock func())
+	// DeferInitChain leaves the InitChain of an external application to catch-up, as a node does.
+	DeferInitChain bool
 	// WrapApplication, if set, replaces the built-in application.
 	WrapApplication func(*app.Application) abci.Application
 }
@@ -128,8 +131,12 @@ func (network *Network) OpenNode(t testing.TB, options Options) (*Node, error) {
 	require.NoError(t, err)
 	node.Executor, err = execution.Open(t.Context(), execution.Config{
 		GenesisHash: genesisHash, ReadGenesis: func() (*chain.Genesis, error) { return network.Genesis, nil },
-		Store: node.Store, Application: node.Application, RetainBlocks: options.RetainBlocks, OnCommit: options.OnCommit,
+		Store: node.Store, Application: node.Application, RetainBlocks: options.RetainBlocks,
+		OnCommit: options.OnCommit, LockMempool: options.LockMempool,
 	})
+	if err == nil && !options.DeferInitChain && node.GetMismatch() != nil {
+		err = node.RepeatHandshake(t.Context())
+	}
 	if err != nil {
 		return nil, errors.Join(err, node.Close())
 	}

@@ -1,0 +1,95 @@
+package execution
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/haltsafe/haltsafe/internal/store"
+)
+
+var (
+	// ErrUninitialized means that InitChain is deferred, because an application that restores a snapshot must not get it.
+	ErrUninitialized = errors.New("InitChain has not run")
+	// ErrApplicationAhead means that the store has lost blocks that the application has committed.
+	ErrApplicationAhead = errors.New("it is above the block store")
+	// ErrGenesisReplaced means that a deferred InitChain changed the validators or parameters with which the node
+	// has started. The store has the new ones, so the node must be started again.
+	ErrGenesisReplaced = errors.New("the application replaced the validators or parameters of the genesis file")
+)
+
+// Mismatch describes an application that does not hold the store's state, and cannot get it without peers.
+type Mismatch struct {
+	ApplicationHeight int64
+	// Cause matches ErrUninitialized, ErrApplicationAhead, or the store's ErrPruned or ErrDamaged.
+	Cause error
+}
+
+func (m *Mismatch) String() string {
+	return fmt.Sprintf("application is at height %d: %v", m.ApplicationHeight, m.Cause)
+}
+
+// GetMismatch returns nil once the application holds the store's state, and from then on.
+func (e *Executor) GetMismatch() *Mismatch { return e.mismatch.Load() }
+
+func (e *Executor) isReady() bool {
+	select {
+	case <-e.ready:
+		return true
+	default:
+		return false
+	}
+}
+
+// markReady requires mutex.
+func (e *Executor) markReady() {
+	if !e.isReady() {
+		e.config.ReadGenesis = nil // It may hold the whole genesis in memory.
+		e.mismatch.Store(nil)
+		close(e.ready)
+	}
+}
+
+func (e *Executor) waitUntilReady(ctx context.Context) error {
+	select {
+	case <-e.ready:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// RepeatHandshake tries to end a mismatch by a deferred InitChain, or by a replay of repaired blocks.
+func (e *Executor) RepeatHandshake(ctx context.Context) error {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	return e.runHandshake(ctx, true)
+}
+
+// AdoptState ends ErrApplicationAhead with the verified checkpoint of the application's height.
+func (e *Executor) AdoptState(ctx context.Context, checkpoint store.Checkpoint) error {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	isWithinWindow := checkpoint.State.Height-e.config.Store.Height() < e.config.RetainBlocks
+	if err := e.moveStore(checkpoint, isWithinWindow); err != nil {
+		return err
+	}
+	if err := e.runHandshake(ctx, false); err != nil {
+		return err
+	}
+	e.publishCheckpoint(checkpoint)
+	return nil
+}
+
+// moveStore continues the store from a later checkpoint. An archive always keeps its blocks, and has the
+// skipped ones repaired.
+func (e *Executor) moveStore(checkpoint store.Checkpoint, keepsBlocks bool) error {
+	if e.config.Store.Height() > 0 && (keepsBlocks || e.config.RetainBlocks == 0) {
+		return e.config.Store.SkipTo(checkpoint)
+	}
+	return e.config.Store.Reset(checkpoint)
+}
+
+func (e *Executor) publishCheckpoint(checkpoint store.Checkpoint) {
+	e.publishCommit(&Committed{State: checkpoint.State, Commit: checkpoint.Commit, ID: checkpoint.State.LastBlockID})
+}

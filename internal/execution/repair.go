@@ -1,0 +1,51 @@
+package execution
+
+import (
+	"fmt"
+
+	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/store"
+)
+
+// RepairBlocks stores a peer's copy of committed heights: the state before them, and entries with a block, its
+// encoding, a commit that names both, and results. The copy is authentic if it leads to the node's own next
+// header or state, since each header covers the state before it. Otherwise the result is ErrInvalidBlock.
+func (e *Executor) RepairBlocks(before *chain.State, entries []store.Entry) error {
+	state := before
+	for index := range entries {
+		if err := completeEntry(state, &entries[index]); err != nil {
+			return fmt.Errorf("%w: height %d: %w", ErrInvalidBlock, state.Height+1, err)
+		}
+		state = entries[index].State
+	}
+	head := e.State()
+	isAuthentic := IsSameState(head, state)
+	if state.Height < head.Height {
+		next, id, err := e.config.Store.LoadBlockSummary(state.Height + 1)
+		if err != nil {
+			return err
+		}
+		isAuthentic = CheckHeader(state, next, id) == nil
+	}
+	if !isAuthentic {
+		return fmt.Errorf("%w: blocks %d to %d lead to a state other than this node's",
+			ErrInvalidBlock, before.Height+1, state.Height)
+	}
+	return e.config.Store.Repair(before, entries)
+}
+
+// completeEntry checks that entry follows state, and computes its remaining fields.
+func completeEntry(state *chain.State, entry *store.Entry) (err error) {
+	id, results := entry.Commit.Block, entry.Results.TxResults
+	if err := CheckHeader(state, entry.Block, id); err != nil {
+		return err
+	}
+	if err := state.Validators.VerifyCommit(state.ChainID, state.Height+1, entry.Commit); err != nil {
+		return err
+	}
+	entry.TransactionHashes, err = hashBlockTransactions(entry.Block)
+	if err == nil {
+		entry.State, err = state.Advance(entry.Block, id, entry.Results, computeResultsHash(results))
+	}
+	return err
+}
