@@ -16,6 +16,8 @@ type trackedBlock struct {
 	// isComplete means that the node has the content; isValid and isTimely are then known.
 	isComplete, isValid, isTimely bool
 	isStored, isRequested         bool
+	// isUnavailable means that the proposer's data has turned out to be no encoding of the block.
+	isUnavailable bool
 	// polka is the highest one for this block, or nil.
 	polka *chain.VoteGroup
 	// proposedAt is when its latest proposal was first seen.
@@ -85,6 +87,12 @@ func (m *Machine) markBlockValidated(event BlockValidated) {
 	if event.Height == m.height.number {
 		block := m.height.blocks.get(event.Block)
 		block.isComplete, block.isValid, block.isTimely = true, event.Valid, event.Timely
+	}
+}
+
+func (m *Machine) markBlockUnavailable(event BlockUnavailable) {
+	if event.Height == m.height.number {
+		m.height.blocks.get(event.Block).isUnavailable = true
 	}
 }
 

@@ -29,6 +29,8 @@ type UpdatePolka struct{ Polka *chain.VoteGroup }
 type BuildBlock struct {
 	Height int64
 	Round  int32
+	// UseEarliestTime asks for the time just after the previous block's, which every clock accepts.
+	UseEarliestTime bool
 }
 
 // Sign asks the signer for a signature. The caller retries until there is a SignResult.

@@ -45,6 +45,12 @@ type BlockValidated struct {
 	Valid, Timely bool
 }
 
+// BlockUnavailable reports that what the proposer has sent is not the block of its proposal.
+type BlockUnavailable struct {
+	Height int64
+	Block  chain.BlockID
+}
+
 // BlockStored reports that a valid block is durable.
 type BlockStored struct {
 	Height int64
@@ -63,13 +69,14 @@ type SignerRecord struct{ Record protocol.Record }
 // Reachability lists the validators that the network layer can reach. It only shortens timeouts.
 type Reachability struct{ Reachable chain.Bitmap }
 
-func (StartHeight) isEvent()    {}
-func (Proposal) isEvent()       {}
-func (Votes) isEvent()          {}
-func (BlockBuilt) isEvent()     {}
-func (BlockValidated) isEvent() {}
-func (BlockStored) isEvent()    {}
-func (Timer) isEvent()          {}
-func (SignResult) isEvent()     {}
-func (SignerRecord) isEvent()   {}
-func (Reachability) isEvent()   {}
+func (StartHeight) isEvent()      {}
+func (Proposal) isEvent()         {}
+func (Votes) isEvent()            {}
+func (BlockBuilt) isEvent()       {}
+func (BlockValidated) isEvent()   {}
+func (BlockUnavailable) isEvent() {}
+func (BlockStored) isEvent()      {}
+func (Timer) isEvent()            {}
+func (SignResult) isEvent()       {}
+func (SignerRecord) isEvent()     {}
+func (Reachability) isEvent()     {}

@@ -68,8 +68,10 @@ type heightState struct {
 	validPolka   *chain.VoteGroup
 	decision     *decision
 	timeoutSteps int
-	schedule     schedule
-	presence     presence
+	// refusedRoundCount counts the rounds in which others prevoted nil for a block that this node found timely.
+	refusedRoundCount int
+	schedule          schedule
+	presence          presence
 }
 
 type lock struct {
@@ -141,6 +143,8 @@ func (m *Machine) recordEvent(event Event) {
 		m.proposeBuiltBlock(event)
 	case BlockValidated:
 		m.markBlockValidated(event)
+	case BlockUnavailable:
+		m.markBlockUnavailable(event)
 	case BlockStored:
 		m.markBlockStored(event)
 	case Timer:

@@ -2,6 +2,10 @@ package consensus
 
 import "github.com/haltsafe/haltsafe/internal/chain"
 
+// maxRefusedRounds is the number of refused proposals after which a proposer suspects that the quorum needs a
+// validator whose clock is slow. Block time then lags until that ends, and the next block corrects it.
+const maxRefusedRounds = 2
+
 // proposerState is the progress of the node's own proposal in one round.
 type proposerState struct {
 	// hasStarted means that the node has asked for a new block or for a signature.
@@ -35,8 +39,18 @@ func (m *Machine) propose() {
 	if block != nil {
 		m.requestProposal(block)
 	} else {
-		m.emit(BuildBlock{Height: height.number, Round: round.number})
+		useEarliestTime := height.refusedRoundCount >= maxRefusedRounds
+		m.emit(BuildBlock{Height: height.number, Round: round.number, UseEarliestTime: useEarliestTime})
 	}
+}
+
+// isTimelyProposalRefused reports whether a block that this node's clock accepts got nil prevotes and no polka.
+func (m *Machine) isTimelyProposalRefused() bool {
+	if m.round.proposal == nil {
+		return false
+	}
+	block := m.height.blocks.get(m.round.proposal.Block)
+	return block.isValid && block.isTimely && block.polka == nil && m.round.votes.prevotes.nilPower > 0
 }
 
 func (m *Machine) proposeBuiltBlock(event BlockBuilt) {

@@ -86,14 +86,13 @@ func (m *Machine) choosePrevote() (chain.BlockID, bool) {
 		block := m.height.blocks.get(proposal.Block)
 		awaitsPolka := proposal.POLRound > block.getPolkaRound()
 		switch {
-		case !block.isComplete:
+		case !block.isComplete && !block.isUnavailable:
 			deadline += m.scaleTimeout(timeouts.Propose)
 		case !block.isValid:
 			return chain.BlockID{}, true
-		case m.isTimely(block) && m.isAllowedByLock(block):
+		case (block.isTimely || block.polka != nil) && m.isAllowedByLock(block):
+			// Only a polka overrules this node's clock: block time can never go back, so a wrong one would stay.
 			return block.id, true
-		case round.number > 0 && m.isAllowedByLock(block):
-			// This node's clock may be the wrong one, and the quorum may need its vote, so it waits for the others'.
 		case !awaitsPolka:
 			// The key's other node may have a better clock, or the polka that lifts the lock.
 			return chain.BlockID{}, m.hasReached(block.proposedAt.at + m.getHedge())
@@ -106,12 +105,6 @@ func (m *Machine) choosePrevote() (chain.BlockID, bool) {
 		return chain.BlockID{}, m.hasReached(round.startedAt + m.getHedge())
 	}
 	return chain.BlockID{}, m.hasExpired(deadline + m.getHedge())
-}
-
-// isTimely reports whether this node or some honest validator accepts the block's time.
-func (m *Machine) isTimely(block *trackedBlock) bool {
-	prevotes := m.round.votes.prevotes.findTally(block.id)
-	return block.isTimely || block.polka != nil || prevotes != nil && m.height.validators.ExceedsOneThird(prevotes.power)
 }
 
 // isAllowedByLock is the condition of lines 23 and 29. It accepts any known polka for the block,

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -56,23 +57,40 @@ func TestPrevoteNilForUnacceptableBlock(t *testing.T) {
 	}
 }
 
-func TestSlowClockFollowsOverOneThirdAfterRoundZero(t *testing.T) {
-	for voterCount, expected := range map[int]chain.BlockID{1: nilBlock, 2: blockX} {
-		node := newTestNode(t, nonProposer)
-		node.receiveProposal(0, blockY, noRound)
-		node.handle(BlockValidated{Height: 1, Block: blockY, Valid: true})
-		node.signRequest(0, chain.StepPrevote, nilBlock)
-		node.receiveVotes(0, chain.StepPrevote, nilBlock, 0, 1)
-		node.signRequest(0, chain.StepPrecommit, nilBlock)
-		node.failRound(0)
-
-		node.receiveProposal(1, blockX, noRound)
-		node.handle(BlockValidated{Height: 1, Block: blockX, Valid: true})
-		node.requireNoRequest()
-		node.receiveVotes(1, chain.StepPrevote, blockX, []int{0, 1}[:voterCount]...)
-		node.advanceClock(2 * timeouts.Propose)
-		node.signRequest(1, chain.StepPrevote, expected)
+func TestRefuseFutureBlockTimeThatHalfThePowerAccepts(t *testing.T) {
+	node := newTestNode(t, nonProposer)
+	for round, block := range []chain.BlockID{blockY, blockX} {
+		round := int32(round)
+		node.receiveProposal(round, block, noRound)
+		node.receiveVotes(round, chain.StepPrevote, block, 0, 1)
+		node.handle(BlockValidated{Height: 1, Block: block, Valid: true})
+		node.signRequest(round, chain.StepPrevote, nilBlock)
+		node.receiveVotes(round, chain.StepPrevote, nilBlock, 2)
+		node.signRequest(round, chain.StepPrecommit, nilBlock)
+		node.failRound(round)
 	}
+}
+
+func TestProposeEarliestTimeWhenQuorumNeedsSlowClock(t *testing.T) {
+	node := newTestNode(t, newTestNode(t, nonProposer).validators.ProposerAt(maxRefusedRounds))
+	others := slices.DeleteFunc([]int{0, 1, 2, 3}, func(index int) bool { return index == node.machine.height.ownIndex })
+	for round, block := range []chain.BlockID{blockY, blockX} {
+		round := int32(round)
+		node.receiveBlock(round, block, noRound)
+		node.signRequest(round, chain.StepPrevote, block)
+		node.receiveVotes(round, chain.StepPrevote, nilBlock, others[:2]...)
+		node.signRequest(round, chain.StepPrecommit, nilBlock)
+		node.receiveVotes(round, chain.StepPrecommit, nilBlock, others...)
+		node.advanceClock(timeouts.FailedRound)
+	}
+	require.True(t, takeEffect[BuildBlock](node).UseEarliestTime)
+}
+
+func TestPrevoteNilAtOnceForBadShards(t *testing.T) {
+	node := newTestNode(t, nonProposer)
+	node.receiveProposal(0, blockX, noRound)
+	node.handle(BlockUnavailable{Height: 1, Block: blockX})
+	node.signRequest(0, chain.StepPrevote, nilBlock)
 }
 
 func TestLockHoldsUntilLaterPolka(t *testing.T) {

@@ -84,6 +84,9 @@ func (m *Machine) startHeight(event StartHeight) {
 
 // advanceRound is line 67.
 func (m *Machine) advanceRound() {
+	if m.isTimelyProposalRefused() {
+		m.height.refusedRoundCount++
+	}
 	if m.round.hasExpiredTimeout {
 		m.height.timeoutSteps = min(m.height.timeoutSteps+1, maxTimeoutSteps)
 	}

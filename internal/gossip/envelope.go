@@ -5,6 +5,7 @@ import (
 
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/gossip/gossippb"
+	"github.com/haltsafe/haltsafe/internal/gossip/votestore"
 	"github.com/haltsafe/haltsafe/internal/p2p"
 )
 
@@ -15,30 +16,41 @@ const (
 	maxEnvelopeVotes = 4 * chain.MaxValidators
 )
 
-// sendEnvelope encodes envelope once and queues it for each recipient other than this node.
-func (g *Gossip) sendEnvelope(envelope *gossippb.Envelope, recipients ...p2p.ID) {
+func (g *Gossip) sendEnvelope(kind MessageKind, envelope *gossippb.Envelope, recipients ...p2p.ID) {
+	envelope.Height = g.current.Height
+	g.sendMessage(kind, voteChannel, envelope, recipients...)
+}
+
+func (g *Gossip) sendVotes(purpose gossippb.Purpose, groups []*chain.VoteGroup, recipients []p2p.ID) {
 	if len(recipients) == 0 {
 		return
 	}
-	envelope.Height, envelope.IsVoting, envelope.IsWitness = g.current.height, g.isVoting, g.isWitness
-	payload := chain.MustMarshal(envelope)
-	for _, recipient := range recipients {
-		g.host.Send(recipient, voteChannel, payload)
+	kind, envelope := KindForwardedVote, &gossippb.Envelope{Purpose: purpose}
+	if purpose == gossippb.Purpose_PURPOSE_AGGREGATE {
+		kind = KindOwnVote
+	}
+	appendVotes(envelope, groups...)
+	if len(envelope.Votes) > 0 {
+		g.sendEnvelope(kind, envelope, recipients...)
 	}
 }
 
-// appendVotes adds group to envelope, unless it is empty or the envelope is full.
-func appendVotes(envelope *gossippb.Envelope, group *chain.VoteGroup) {
-	voteCount := group.Len()
+// appendVotes adds the groups that are not empty to envelope, while they fit.
+func appendVotes(envelope *gossippb.Envelope, groups ...*chain.VoteGroup) {
+	voteCount := 0
 	for _, included := range envelope.Votes {
 		voteCount += len(included.Signatures) / len(chain.Signature{})
 	}
-	if group.Len() > 0 && len(envelope.Votes) < maxEnvelopeGroups && voteCount <= maxEnvelopeVotes {
-		envelope.Votes = append(envelope.Votes, group.ToProto())
+	for _, group := range groups {
+		if group.Len() > 0 && len(envelope.Votes) < maxEnvelopeGroups && voteCount+group.Len() <= maxEnvelopeVotes {
+			envelope.Votes = append(envelope.Votes, group.ToProto())
+			voteCount += group.Len()
+		}
 	}
 }
 
-func (g *Gossip) handleEnvelope(peer *peerState, payload []byte) error {
+// handleEnvelope runs outside the mutex, and holds it only between verifications.
+func (g *Gossip) handleEnvelope(peer *peerState, payload []byte) (err error) {
 	// The fields alias payload. Every conversion below copies what it keeps.
 	var envelope gossippb.Envelope
 	if err := envelope.UnmarshalVTUnsafe(payload); err != nil {
@@ -47,66 +59,70 @@ func (g *Gossip) handleEnvelope(peer *peerState, payload []byte) error {
 	if groupCount := max(len(envelope.Votes), len(envelope.Inventory.GetVotes())); groupCount > maxEnvelopeGroups {
 		return fmt.Errorf("envelope has %d vote groups, limit is %d", groupCount, maxEnvelopeGroups)
 	}
-	if len(envelope.Proposals) > maxProposalsPerRound {
-		return fmt.Errorf("envelope has %d proposals, limit is %d", len(envelope.Proposals), maxProposalsPerRound)
+	if count := len(envelope.Proposals); count > votestore.MaxProposalsPerRound {
+		return fmt.Errorf("envelope has %d proposals, limit is %d", count, votestore.MaxProposalsPerRound)
 	}
-	peer.height, peer.lag, peer.heardAt = envelope.Height, g.current.height-envelope.Height, g.now()
-	g.markSender(peer, &envelope)
-	if err := g.acceptContent(peer, &envelope); err != nil {
+	if err := g.receiveVotes(peer, &envelope); err != nil {
 		return err
 	}
-	g.checkConfirmation(peer)
-	// A peer one ahead is the normal state while this node executes the block that both have decided.
-	if peer.height > g.next.height || peer.height == g.next.height && g.current.commit == nil {
-		id, committedHeight := peer.ID, peer.height-1
-		g.events.pushOptional(0, func() { g.Handler.OnPeerHeight(id, committedHeight) })
+	needsVotes := envelope.Inventory != nil || envelope.CommitRequest != nil
+	if needsVotes {
+		g.runLocked(func() { g.requireRequestedVotes(&envelope) })
 	}
-	return g.answerRequests(peer, &envelope)
+	if needsVotes || len(envelope.Votes) > 0 {
+		g.verifyVotes()
+	}
+	if err := g.receiveProposals(peer, &envelope); err != nil {
+		return err
+	}
+	g.runLocked(func() {
+		g.observeSender(peer, &envelope)
+		err = g.answerRequests(peer, &envelope)
+	})
+	return err
 }
 
-func (g *Gossip) acceptContent(peer *peerState, envelope *gossippb.Envelope) error {
-	groups := make([]*chain.VoteGroup, len(envelope.Votes))
-	for index, wire := range envelope.Votes {
-		var err error
-		if groups[index], err = chain.VoteGroupFromProto(wire); err != nil {
-			return err
+func (g *Gossip) requireRequestedVotes(request *gossippb.Envelope) {
+	if state := g.getHeight(request.Height); state != nil && request.Inventory != nil && !state.IsDecided() {
+		state.RequireAllVotes()
+	}
+	if message, err := chain.MessageFromProto(request.CommitRequest.GetMessage()); err == nil {
+		if state := g.getHeight(message.Height); state != nil {
+			state.RequireCommit()
 		}
 	}
-	if err := g.acceptVotes(peer, groups, envelope.Purpose); err != nil {
-		return err
-	}
-	for _, wire := range envelope.Proposals {
-		if _, _, err := g.acceptProposal(wire); err != nil {
-			return err
-		}
+}
+
+func (g *Gossip) observeSender(peer *peerState, envelope *gossippb.Envelope) {
+	if g.peers[peer.ID] == peer {
+		g.detector.observeEnvelope(peer.ID, g.current.Height-envelope.Height, envelope.AnswersHeartbeat, g.now())
 	}
 	if envelope.AnswersInventory {
 		peer.inventorySentAt = 0
 	}
-	if envelope.Presence != nil {
-		peer.unansweredSince = 0
-		g.acceptPresence(peer, envelope.Presence)
+	// A peer one ahead is the normal state while this node executes the block that both have decided.
+	if envelope.Height > g.next.Height || envelope.Height == g.next.Height && !g.current.IsDecided() {
+		committedHeight := envelope.Height - 1
+		g.events.pushOptional(0, func() { g.Handler.OnPeerHeight(peer.ID, committedHeight) })
 	}
-	return nil
 }
 
 func (g *Gossip) answerRequests(peer *peerState, request *gossippb.Envelope) error {
-	reply := &gossippb.Envelope{}
 	if request.Heartbeat != nil {
-		g.answerHeartbeat(peer, request.Heartbeat, reply)
+		if request.Heartbeat.Subscribe {
+			g.router.addSubscriber(peer.ID)
+		}
+		g.sendEnvelope(KindOther, &gossippb.Envelope{AnswersHeartbeat: true}, peer.ID)
 	}
 	if request.Inventory != nil {
-		if err := g.answerInventory(peer, request.Inventory, reply); err != nil {
+		if err := g.answerInventory(peer.ID, request.Height, request.Inventory); err != nil {
 			return err
 		}
 	}
 	if request.CommitRequest != nil {
-		if err := g.answerCommitRequest(request.CommitRequest, reply); err != nil {
+		if err := g.answerCommitRequest(peer.ID, request.CommitRequest); err != nil {
 			return err
 		}
-	}
-	if reply.SizeVT() > 0 {
-		g.sendEnvelope(reply, peer.ID)
 	}
 	if request.BlockRequest != nil {
 		return g.answerBlockRequest(peer, request.BlockRequest)

@@ -3,7 +3,6 @@ package gossip
 import (
 	"context"
 	"math/bits"
-	"slices"
 	"time"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
@@ -64,7 +63,8 @@ func (g *Gossip) requestMissingBlocks() {
 		if block.isComplete || block.fetchAt == 0 || block.fetchAt > now {
 			continue
 		}
-		proposer, isProposed := state.findProposer(block.id, state.enteredRound)
+		proposal, isProposed := state.FindProposal(block.id)
+		isProposed = isProposed && proposal.Round >= state.GetRound()
 		if block.isInvalid || !isProposed && !block.isRequested {
 			block.fetchAt = 0
 			continue
@@ -73,38 +73,37 @@ func (g *Gossip) requestMissingBlocks() {
 		block.fetchAt = now + g.getRepairDelay()
 		recipients := selectRandom(g.host.Relays(), 1)
 		if block.attemptCount > 1 {
-			recipients = g.selectRandomPeers(min(block.attemptCount, maxFetchFanout))
+			recipients = g.router.selectRandomPeers(min(block.attemptCount, maxFetchFanout))
 		}
 		if isProposed && block.attemptCount%2 == 0 {
-			recipients = mergeRecipients(recipients[min(1, len(recipients)):], g.host.GetValidatorPeers(proposer))
+			recipients = mergeRecipients(recipients[min(1, len(recipients)):], g.host.GetValidatorPeers(state.GetProposer(proposal.Round).Address))
 		}
-		request := &gossippb.BlockRequest{Height: state.height, Id: block.id.ToProto()}
+		recipients = mergeRecipients(recipients, selectRandom(block.holders, 1))
+		request := &gossippb.BlockRequest{Height: state.Height, Id: block.id.ToProto()}
 		if block.parts != nil {
 			request.HeldShards = block.parts.held
 		}
-		g.sendEnvelope(&gossippb.Envelope{BlockRequest: request}, recipients...)
+		g.sendEnvelope(KindOther, &gossippb.Envelope{BlockRequest: request}, recipients...)
 	}
 	g.scheduleFetch()
 }
 
-// findProposer returns a validator that proposed id in firstRound or later.
-func (s *heightState) findProposer(id chain.BlockID, firstRound int32) (chain.Address, bool) {
-	for number, round := range s.rounds {
-		if number >= firstRound && slices.ContainsFunc(round.proposals, func(proposal *proposalState) bool { return proposal.Block == id }) {
-			return s.validators.At(s.validators.ProposerAt(number)).Address, true
-		}
+// expectBlock fetches a proposed block unless its shards arrive.
+func (g *Gossip) expectBlock(state *heightState, id chain.BlockID) {
+	if block := state.getOrCreateBlock(id); !block.isComplete && block.fetchAt == 0 {
+		block.fetchAt = g.now() + g.getRepairDelay()
+		g.scheduleFetch()
 	}
-	return chain.Address{}, false
 }
 
-// hasQuorumFor reports whether some round has a polka or a commit for id.
-func (s *heightState) hasQuorumFor(id chain.BlockID) bool {
-	for _, round := range s.rounds {
-		if slices.ContainsFunc(round.tallies, func(tally *tally) bool { return tally.Block == id && tally.quorum.isMet }) {
-			return true
-		}
+// addBlockHolder fetches at once from the first peer that has completed a block of which this node has nothing.
+func (g *Gossip) addBlockHolder(state *heightState, id chain.BlockID, peer p2p.ID) {
+	block := state.getOrCreateBlock(id)
+	block.holders = mergeRecipients(block.holders, []p2p.ID{peer})
+	if block.parts == nil && len(block.holders) == 1 {
+		block.fetchAt = g.now()
+		g.scheduleFetch()
 	}
-	return false
 }
 
 func (g *Gossip) answerBlockRequest(peer *peerState, request *gossippb.BlockRequest) error {
@@ -141,7 +140,7 @@ func (g *Gossip) sendMissingShards(load blockLoad, parts *Parts) {
 	for index := uint32(0); index < parts.Count && neededCount > 0; index++ {
 		if parts.has(index) && load.heldShards&(1<<index) == 0 {
 			shard := &gossippb.Shard{Height: load.height, Id: load.id.ToProto(), Manifest: parts.manifest, Index: index, Data: parts.shards[index]}
-			g.host.Send(load.peer, shardChannel, chain.MustMarshal(shard))
+			g.sendShard(KindForwardedBlock, shard, load.peer)
 			neededCount--
 		}
 	}
@@ -167,7 +166,7 @@ func (g *Gossip) finishLoad(load blockLoad, parts *Parts) {
 	state := g.getHeight(load.height)
 	if parts == nil || parts.Hash != load.id.PartsHash {
 		// Most nodes are connected to relays only, so a relay searches on their behalf.
-		if state == g.current && state.hasQuorumFor(load.id) {
+		if state == g.current && state.HasQuorumFor(load.id) {
 			g.requireBlock(state, load.id)
 		}
 		return

@@ -13,19 +13,24 @@ package gossip
 import (
 	"context"
 	"log/slog"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/gossip/votestore"
 	"github.com/haltsafe/haltsafe/internal/p2p"
+	"github.com/haltsafe/haltsafe/internal/platform"
 )
 
 const (
-	voteChannel    p2p.Channel = 1
-	shardChannel   p2p.Channel = 2
-	routingChannel p2p.Channel = 3
+	voteChannel      p2p.Channel = 1
+	shardChannel     p2p.Channel = 2
+	routingChannel   p2p.Channel = 3
+	statementChannel p2p.Channel = 5
 
 	maxEnvelopeBytes = 4 << 20
 )
@@ -41,11 +46,10 @@ type Handler interface {
 	OnVotes(group *chain.VoteGroup)
 	// OnConflict delivers two verified votes of one validator in one slot.
 	OnConflict(validatorIndex int, first, second chain.SignedMessage)
-	// OnRecovery delivers a payload of SendRecovery.
-	OnRecovery(payload []byte)
 	// OnPeerHeight reports that peer claims to have committed height, which this node has not.
 	OnPeerHeight(peer p2p.ID, height int64)
-	// OnReachability reports the reachable validators after each SetState and on each change.
+	// OnReachability reports the reachable validators after each SetState and on each change. Just after a start
+	// it reports nil, which means unknown.
 	OnReachability(height int64, reachable chain.Bitmap)
 	// LoadBlock returns a stored encoded block, or nil.
 	LoadBlock(height int64, id chain.BlockID) []byte
@@ -54,45 +58,88 @@ type Handler interface {
 // Options configures a Gossip.
 type Options struct {
 	ChainID string
-	// Validator is the consensus address that this node votes for, or zero.
-	Validator chain.Address
-	Handler   Handler
-	Logger    *slog.Logger
+	Handler Handler
+	// The following may be nil, and are called like the methods of Handler.
+	// OnStatements delivers verified statements of current and next validators.
+	OnStatements func([]Statement)
+	// OnRecoveryFrom delivers a payload of SendRecovery. origin has endorsed the node that sent it, or is zero.
+	OnRecoveryFrom func(origin chain.Address, payload []byte)
+	// OnBadBlock reports that the data which the proposer has sent is not the block id.
+	OnBadBlock func(height int64, id chain.BlockID)
+	Hooks      Hooks
+	Logger     *slog.Logger
+}
+
+// links is what the parts of Gossip share. It needs no lock.
+type links struct {
+	sender
+	chainID string
+	router  *router
+	// state is that of the last SetState, or nil.
+	state atomic.Pointer[chain.State]
+}
+
+// isMember reports whether validator is in the current or the next set.
+func isMember(state *chain.State, validator chain.Address) bool {
+	_, isCurrent := state.Validators.IndexOf(validator)
+	_, isNext := state.NextValidators.IndexOf(validator)
+	return isCurrent || isNext
 }
 
 // Gossip is one node's part in dissemination. Its methods are safe for concurrent use, do no I/O,
 // and never call the Handler on the caller's stack.
 type Gossip struct {
 	Options
-	host      *p2p.Host
-	startedAt time.Time
-	events    eventQueue
-	loads     chan blockLoad
+	*links
+	messenger  *messenger
+	statements *poller
+	topics     map[Topic]func([]byte) error
+	startedAt  time.Time
+	events     eventQueue
+	loads      chan blockLoad
 	// The timers are stopped while nothing waits for them, so an idle node wakes only for heartbeats.
-	heartbeatTimer, resendTimer, forwardTimer, fetchTimer *time.Timer
+	heartbeatTimer, resendTimer, forwardTimer, fetchTimer, verificationTimer *time.Timer
+	// verificationMutex keeps two goroutines from verifying the same votes. It is taken before mutex.
+	verificationMutex sync.Mutex
 
+	// mutex guards the fields below. No signature is verified while it is held.
 	mutex sync.Mutex
 	// The heights are nil before the first SetState, and previous also at genesis. The next height
 	// is tracked because a relay must serve it while still executing the current block.
 	previous, current, next *heightState
 	params                  chain.Params
 	peers                   map[p2p.ID]*peerState
+	// guardedPeers are the peers whose sentry this node is.
+	guardedPeers   map[p2p.ID]chain.Address
+	detector       *failureDetector
+	heartbeatCount uint64
 	aggregation
-	confirmation
-	heartbeats
 	pace
+	reachability
 	repair
-	presence
-	routing
+}
+
+// heightState holds the proposals, votes and blocks of one height.
+type heightState struct {
+	*votestore.Store
+	// blocks is in order of arrival.
+	blocks []*blockAssembly
+	// decidedAt is zero until a commit is verified.
+	decidedAt time.Duration
+	// latePrecommit is this node's own, if it followed the decision.
+	latePrecommit *chain.VoteGroup
 }
 
 // peerState is what this node knows of a connected peer.
 type peerState struct {
 	p2p.Peer
-	peerHeartbeats
-	peerRouting
-	// height is the height that the peer last said it was deciding, or zero.
-	height int64
+	challengeLimiter *rate.Limiter
+	// inventorySentAt is the time of an inventory without an answer, or zero. It requires the mutex.
+	inventorySentAt time.Duration
+}
+
+func newPeerState(peer p2p.Peer) *peerState {
+	return &peerState{Peer: peer, challengeLimiter: rate.NewLimiter(challengesPerSecond, 2*challengesPerSecond)}
 }
 
 // New registers the gossip channels with host, which must not be running yet.
@@ -101,12 +148,12 @@ func New(host *p2p.Host, options Options) *Gossip {
 	register := func(channel p2p.Channel, limits p2p.Limits, handle func(*peerState, []byte) error) {
 		limits.ReusePayload = true
 		host.Register(channel, limits, func(from p2p.ID, payload []byte) error {
-			gossip.mutex.Lock()
-			defer gossip.mutex.Unlock()
-			if peer := gossip.peers[from]; peer != nil && gossip.current != nil {
-				return handle(peer, payload)
+			var peer *peerState
+			gossip.runLocked(func() { peer = gossip.peers[from] })
+			if peer == nil {
+				return nil
 			}
-			return nil
+			return handle(peer, payload)
 		})
 	}
 	register(voteChannel, p2p.Limits{
@@ -116,20 +163,28 @@ func New(host *p2p.Host, options Options) *Gossip {
 		Name: "shards", Priority: p2p.PriorityNormal, MaxMessageBytes: maxShardMessageBytes, MaxQueueBytes: maxShardCount * maxShardMessageBytes,
 	}, gossip.handleShard)
 	register(routingChannel, p2p.Limits{
-		Name: "routed", Priority: p2p.PriorityNormal, MaxMessageBytes: MaxRoutedPayloadBytes + 128, MaxQueueBytes: 4 << 20,
-	}, gossip.handleRouted)
+		Name: "routed", Priority: p2p.PriorityNormal, MaxMessageBytes: MaxRoutedPayloadBytes + 512, MaxQueueBytes: 4 << 20,
+	}, gossip.messenger.handleMessage)
+	register(statementChannel, p2p.Limits{
+		Name: "statements", Priority: p2p.PriorityNormal, MaxMessageBytes: maxEnvelopeBytes, MaxQueueBytes: 1 << 20,
+	}, gossip.statements.handleMessage)
 	host.OnPeerChange(gossip.handlePeerChange)
 	return gossip
 }
 
 func newGossip(host *p2p.Host, options Options) *Gossip {
-	return &Gossip{
-		Options: options, host: host, startedAt: time.Now(), presence: presence{isVoting: true}, peers: map[p2p.ID]*peerState{},
+	g := &Gossip{
+		Options: options, startedAt: time.Now(), topics: map[Topic]func([]byte) error{},
+		links:  &links{sender: sender{host, options.Hooks}, chainID: options.ChainID, router: newRouter(host)},
 		events: eventQueue{queued: make(chan struct{}, 1)}, loads: make(chan blockLoad, maxQueuedLoads),
-		heartbeatTimer: time.NewTimer(0), resendTimer: newStoppedTimer(), forwardTimer: newStoppedTimer(), fetchTimer: newStoppedTimer(),
-		repair:  repair{answerLimiter: rate.NewLimiter(repairBytesPerSecond, repairBurstBytes)},
-		routing: newRouting(options.Handler), heartbeats: heartbeats{subscribers: map[p2p.ID]time.Duration{}},
+		heartbeatTimer: newStoppedTimer(), resendTimer: newStoppedTimer(), forwardTimer: newStoppedTimer(),
+		fetchTimer: newStoppedTimer(), verificationTimer: newStoppedTimer(),
+		peers: map[p2p.ID]*peerState{}, guardedPeers: map[p2p.ID]chain.Address{}, detector: newFailureDetector(),
+		repair: repair{answerLimiter: rate.NewLimiter(repairBytesPerSecond, repairBurstBytes)},
 	}
+	g.messenger = newMessenger(g.links, g.deliverRouted)
+	g.statements = newPoller(g.links, g.receiveStatements)
+	return g
 }
 
 func newStoppedTimer() *time.Timer {
@@ -147,21 +202,22 @@ func (g *Gossip) Run(ctx context.Context) error {
 	defer goroutines.Wait()
 	goroutines.Go(func() { g.events.dispatch(ctx) })
 	goroutines.Go(func() { g.serveStoredBlocks(ctx) })
+	goroutines.Go(func() { g.statements.run(ctx) })
 	for {
-		var action func()
 		select {
 		case <-ctx.Done():
 			return nil
 		case <-g.heartbeatTimer.C:
-			action = g.sendHeartbeats
+			g.runLocked(g.sendHeartbeats)
 		case <-g.resendTimer.C:
-			action = g.resendOwnVotes
-		case <-g.forwardTimer.C:
-			action = g.forwardCollectedVotes
+			g.runLocked(g.resendOwnVotes)
 		case <-g.fetchTimer.C:
-			action = g.requestMissingBlocks
+			g.runLocked(g.requestMissingBlocks)
+		case <-g.forwardTimer.C:
+			g.forwardCollectedVotes()
+		case <-g.verificationTimer.C:
+			g.verifyVotes()
 		}
-		g.runLocked(action)
 	}
 }
 
@@ -179,14 +235,19 @@ func (g *Gossip) handlePeerChange(peer p2p.Peer, connected bool) {
 	defer g.mutex.Unlock()
 	if !connected {
 		delete(g.peers, peer.ID)
-		delete(g.subscribers, peer.ID)
-		g.replaceFeeder(peer.ID)
+		delete(g.guardedPeers, peer.ID)
+		g.detector.removePeer(peer.ID)
+		if g.current != nil && slices.Contains(g.router.listUpstreamRelays(), peer.ID) {
+			g.sendHeartbeat(g.updateUpstreamRelays(), true)
+		}
 		return
 	}
-	state := &peerState{Peer: peer}
-	g.peers[peer.ID] = state
+	g.peers[peer.ID] = newPeerState(peer)
+	if peer.IsGuarded {
+		g.guardedPeers[peer.ID] = peer.Validator
+	}
 	if g.current != nil && peer.Outbound {
-		g.exchangeHeights(state)
+		g.exchangeHeights(peer.ID)
 	}
 }
 
@@ -194,23 +255,30 @@ func (g *Gossip) handlePeerChange(peer p2p.Peer, connected bool) {
 func (g *Gossip) SetState(state *chain.State, lastCommit *chain.VoteGroup) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	if g.current != nil && g.current.height > state.Height {
+	isFirst := g.current == nil
+	if !isFirst && g.current.Height > state.Height {
 		return
 	}
 	g.host.SetValidators(state.Validators)
+	g.state.Store(state)
 	g.params = state.Params
-	g.previous, g.current, g.next = g.getOrCreateHeight(state.Height, state.LastValidators),
-		g.getOrCreateHeight(state.Height+1, state.Validators), newHeightState(state.Height+2, state.NextValidators)
-	g.trackValidators(state.Validators, state.NextValidators)
-	g.confirmation = confirmation{}
+	current := g.getOrCreateHeight(state.Height+1, state.Validators)
+	g.previous = g.getOrCreateHeight(state.Height, state.LastValidators)
+	g.current = current
+	g.next = g.getOrCreateHeight(state.Height+2, state.NextValidators)
 	g.scheduleRepair()
 	if lastCommit != nil && g.previous != nil {
-		g.adoptCommit(g.previous, lastCommit)
+		g.previous.AdoptCommit(lastCommit)
+		g.flushUpdates(g.previous)
+		if !isFirst {
+			g.heightStartedAt = platform.ReadBootClock()
+			g.detector.observeSigners(state.LastValidators, lastCommit.Signers, g.heightStartedAt)
+		}
 	}
 	g.replayHeight(g.current)
 	g.updateReachability(true)
 	g.completeLastCommit()
-	if g.isStalled() || g.heartbeatCount == 0 {
+	if isFirst || g.isStalled() {
 		g.heartbeatTimer.Reset(0)
 	}
 }
@@ -218,17 +286,25 @@ func (g *Gossip) SetState(state *chain.State, lastCommit *chain.VoteGroup) {
 // SetRound records that consensus has entered round at the current height.
 func (g *Gossip) SetRound(round int32) {
 	g.runLocked(func() {
-		if round > g.current.enteredRound {
-			g.current.enterRound(round)
+		if round > g.current.GetRound() {
+			g.current.EnterRound(round)
 			g.completeLastCommit()
 		}
 	})
 }
 
+func (g *Gossip) iterateHeights(yield func(*heightState) bool) {
+	for _, state := range [...]*heightState{g.current, g.next, g.previous} {
+		if state != nil && !yield(state) {
+			return
+		}
+	}
+}
+
 // getHeight returns the tracked state of height, or nil.
 func (g *Gossip) getHeight(height int64) *heightState {
-	for _, state := range [...]*heightState{g.current, g.next, g.previous} {
-		if state != nil && state.height == height {
+	for state := range g.iterateHeights {
+		if state.Height == height {
 			return state
 		}
 	}
@@ -239,18 +315,17 @@ func (g *Gossip) getOrCreateHeight(height int64, validators *chain.ValidatorSet)
 	if state := g.getHeight(height); state != nil || validators == nil {
 		return state
 	}
-	return newHeightState(height, validators)
+	return &heightState{Store: votestore.New(g.ChainID, height, validators)}
 }
 
 // replayHeight delivers what arrived while state was the next height.
 func (g *Gossip) replayHeight(state *heightState) {
-	for _, round := range state.listRounds() {
-		for _, proposal := range round.proposals {
-			g.deliverProposal(state, proposal.SignedMessage)
-		}
-		for _, tally := range round.tallies {
-			g.deliverVotes(state, tally, tally.verified)
-		}
+	proposals, groups := state.ListMessages()
+	for _, proposal := range proposals {
+		g.deliverProposal(state, proposal)
+	}
+	for _, group := range groups {
+		g.deliverVotes(state, group)
 	}
 	for _, block := range state.blocks {
 		g.deliverBlock(state, block)

@@ -10,6 +10,8 @@ import (
 
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/chain/chaintest"
+	"github.com/haltsafe/haltsafe/internal/p2p"
+	"github.com/haltsafe/haltsafe/internal/p2p/p2ptest"
 )
 
 var testBlockID = chaintest.NewBlockID("block")
@@ -56,7 +58,7 @@ func TestDeliverExactQuorumOverLineOfLinks(t *testing.T) {
 func TestSpreadSkipOfProposerWithoutRepair(t *testing.T) {
 	network := startNetwork(t, 20)
 	for _, node := range network.nodes {
-		node.Gossip.runLocked(func() { node.stalledAt, node.stepTime = time.Hour, time.Hour })
+		node.Gossip.runLocked(node.disableRepair)
 	}
 	skip, proposer := newVote(1, 0, chain.StepSkip, chain.BlockID{}), network.State.Validators.ProposerAt(0)
 	network.publishVotes(skip, proposer)
@@ -127,19 +129,85 @@ func TestDetectEquivocationTowardDifferentPeers(t *testing.T) {
 	network.waitForQuorum(vote, listRange(0, 20), listRange(6, 20))
 }
 
-func TestTrackReachabilityThroughRelays(t *testing.T) {
-	network := startNetwork(t, 20)
-	waitForMissing := func(expected ...int) {
-		t.Helper()
-		network.waitUntil([]int{0, 17}, "reachability", func(_ int, node testNode) bool {
-			return slices.Equal(expected, slices.DeleteFunc(listRange(0, 20), node.GetReachable().Has))
+func (g *Gossip) disableRepair() {
+	g.stalledAt = time.Hour
+	g.overdueAt = time.Hour
+	g.stepTime = time.Hour
+}
+
+// Repair is off, so every message must take its regular route.
+func TestReachValidatorThroughItsSentry(t *testing.T) {
+	const nodeCount, sentry, guarded = 20, 18, 19
+	network, hosts := newNetwork(t, nodeCount, func(index int, options *p2p.Options) {
+		if index == guarded {
+			options.Private = true
+			options.PersistentPeers = options.Seeds[sentry:]
+			options.Seeds = nil
+		}
+	}, nil)
+	for _, node := range network.nodes {
+		node.Gossip.runLocked(node.disableRepair)
+	}
+	p2ptest.Start(t, hosts[:guarded]...)
+	p2ptest.RunInBackground(t, hosts[guarded].Run)
+	validator, everyone := hosts[guarded].GetValidator(), listRange(0, nodeCount)
+	network.waitUntil(listRange(0, p2p.MinRelayCount), "appointment", func(_ int, node testNode) bool {
+		return slices.Equal(node.host.GetValidatorPeers(validator), []p2p.ID{hosts[sentry].ID()})
+	})
+	network.waitUntil([]int{guarded}, "directed payload", func(_ int, node testNode) bool {
+		network.nodes[17].SendRecovery(validator, []byte("inward"))
+		return slices.Contains(node.recoveries, "inward")
+	})
+	network.waitUntil(everyone, "broadcast", func(_ int, node testNode) bool {
+		network.nodes[guarded].SendRecovery(chain.Address{}, []byte("outward"))
+		return slices.Contains(node.recoveries, "outward")
+	})
+	network.waitForStatements([]int{17, guarded}, everyone)
+
+	// Advance until the guarded validator proposes the next height, and another one the current.
+	state := network.State
+	for state.NextValidators.ProposerAt(0) != guarded {
+		state = advanceState(t, state)
+	}
+	spreadBlock := func(lastCommit *chain.VoteGroup) {
+		for _, node := range network.nodes {
+			node.SetState(state, lastCommit)
+			node.Gossip.runLocked(node.disableRepair)
+		}
+		encoded, parts, id := newTestBlock(100_000 + int(state.Height))
+		proposer := state.Validators.ProposerAt(0)
+		network.nodes[proposer].PublishProposal(signProposal(network.Chain, state, id), parts)
+		network.waitForBlock(id, encoded, slices.Delete(slices.Clone(everyone), proposer, proposer+1))
+	}
+	spreadBlock(nil)
+	vote, quorum := newVote(state.Height+1, 0, chain.StepPrecommit, testBlockID), listRange(6, nodeCount)
+	network.publishVotes(vote, quorum...)
+	network.waitForQuorum(vote, []int{0, guarded}, quorum)
+	commit := network.nodes[0].GetCommit(vote.Height)
+	state = advanceState(t, state)
+	spreadBlock(commit)
+	network.publishVotes(vote, listRange(0, 6)...)
+	network.waitUntil([]int{guarded}, "late precommits", func(_ int, node testNode) bool {
+		return node.GetCommit(vote.Height).Len() == nodeCount
+	})
+	require.Len(t, hosts[guarded].Peers(), 1)
+}
+
+func TestFloodProposalAndVotesOfOverdueHeight(t *testing.T) {
+	network := startNetwork(t, 7)
+	network.partition.Cut(func(first, second int) bool { return first > second+1 })
+	for _, node := range network.nodes {
+		node.Gossip.runLocked(func() {
+			node.disableRepair()
+			node.overdueAt = 0
 		})
 	}
-	network.nodes[3].SetVoting(false)
-	network.partition.Cut(func(first, _ int) bool { return first == 19 })
-	waitForMissing(3, 19)
-	network.partition.Cut(nil)
-	waitForMissing(3)
+	encoded, parts, id := newTestBlock(10)
+	network.nodes[0].PublishProposal(signProposal(network.Chain, network.State, id), parts)
+	network.waitForBlock(id, encoded, listRange(1, 7))
+	vote, voters := newVote(1, 0, chain.StepPrevote, id), []int{0, 1, 3, 5, 6}
+	network.publishVotes(vote, voters...)
+	network.waitForQuorum(vote, listRange(0, 7), voters)
 }
 
 func TestRouteRecoveryPayloads(t *testing.T) {
@@ -149,7 +217,7 @@ func TestRouteRecoveryPayloads(t *testing.T) {
 		return slices.Contains(node.recoveries, "everyone")
 	})
 	network.waitUntil([]int{19}, "directed payload", func(_ int, node testNode) bool {
-		network.nodes[18].SendRecovery(node.Validator, []byte("one"))
+		network.nodes[18].SendRecovery(node.host.GetValidator(), []byte("one"))
 		return slices.Contains(node.recoveries, "one")
 	})
 	network.waitUntil(listRange(0, 19), "no directed payload", func(_ int, node testNode) bool { return !slices.Contains(node.recoveries, "one") })

@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/sha256"
 	"fmt"
-	"log/slog"
 	"slices"
 	"testing"
 
@@ -15,6 +14,7 @@ import (
 	"github.com/haltsafe/haltsafe/internal/chain/chainpb"
 	"github.com/haltsafe/haltsafe/internal/chain/chaintest"
 	"github.com/haltsafe/haltsafe/internal/gossip/gossippb"
+	"github.com/haltsafe/haltsafe/internal/gossip/votestore"
 	"github.com/haltsafe/haltsafe/internal/p2p"
 	"github.com/haltsafe/haltsafe/internal/p2p/p2ptest"
 )
@@ -30,7 +30,7 @@ func newIsolatedNode(t testing.TB, testChain *chaintest.Chain) isolatedNode {
 	ctx, cancel := context.WithCancel(context.Background())
 	cancel()
 	require.NoError(t, host.Run(ctx))
-	gossip := New(host, Options{ChainID: chaintest.ChainID, Handler: recorder, Logger: slog.New(slog.DiscardHandler)})
+	gossip := New(host, recorder.newOptions())
 	gossip.SetState(testChain.State, nil)
 	return isolatedNode{testNode{gossip, recorder}, testChain}
 }
@@ -56,16 +56,17 @@ func (n isolatedNode) signVotes(message chain.Message, indexes ...int) *chain.Vo
 	return n.SignGroup(n.State.Validators, message, indexes...)
 }
 
+func (n isolatedNode) listStoredVotes() []*chain.VoteGroup {
+	_, groups := n.current.ListMessages()
+	return groups
+}
+
 func encodeVotes(groups ...*chain.VoteGroup) []byte {
 	envelope := &gossippb.Envelope{Height: 1}
 	for _, group := range groups {
 		envelope.Votes = append(envelope.Votes, group.ToProto())
 	}
 	return chain.MustMarshal(envelope)
-}
-
-func newShard(proposal chain.SignedMessage, parts *Parts, index int) *gossippb.Shard {
-	return &gossippb.Shard{Proposal: proposal.ToProto(), Manifest: parts.manifest, Index: uint32(index), Data: slices.Clone(parts.shards[index])}
 }
 
 func TestVerifyOnlyHeaviestVotesOfQuorum(t *testing.T) {
@@ -110,8 +111,7 @@ func TestBoundVotesOfEquivocatorButAcceptCommitThatNeedsOne(t *testing.T) {
 		require.NoError(t, node.receiveVotes(node.signVotes(newVote(1, int32(1000+variant), chain.StepPrevote, testBlockID), 3)))
 	}
 	require.Equal(t, []int{3}, node.conflicts)
-	require.Len(t, node.current.rounds, 1)
-	require.Len(t, node.current.rounds[0].tallies, maxVotesPerSlot)
+	require.Len(t, node.listStoredVotes(), 2)
 	commit := node.signVotes(newVote(1, 0, chain.StepPrecommit, testBlockID), 1, 2, 3)
 	require.NoError(t, node.receiveVotes(commit))
 	require.Equal(t, commit, node.GetCommit(1))
@@ -123,7 +123,7 @@ func TestRetainBoundedRoundsDuringHalt(t *testing.T) {
 		node.SetRound(round)
 		require.NoError(t, node.receiveVotes(node.signVotes(newVote(1, round, chain.StepPrevote, testBlockID))))
 	}
-	require.Len(t, node.current.rounds, maxRetainedPolkas+roundWindow+1)
+	require.Len(t, node.listStoredVotes(), 8+3+1, "8 old polkas, 3 rounds and the current one")
 }
 
 func TestHoldNextHeightUntilSetState(t *testing.T) {
@@ -149,7 +149,7 @@ func TestRestoreBlockFromAnyHalfOfShards(t *testing.T) {
 			node := newIsolatedNode(t, testChain)
 			for offset := range parts.getDataCount() {
 				require.Empty(t, node.blocks)
-				require.NoError(t, node.receiveShard(newShard(signProposal(testChain, testChain.State, id), parts, (first+offset)%int(parts.Count))))
+				require.NoError(t, node.receiveShard(newShard(signProposal(testChain, testChain.State, id), parts, uint32(first+offset)%parts.Count)))
 			}
 			require.True(t, slices.Equal(encoded, node.blocks[id]), "size %d from shard %d", size, first)
 		}
@@ -163,6 +163,7 @@ func TestDiscardBlockWithInconsistentParity(t *testing.T) {
 	id.PartsHash = sha256.Sum256(parts.manifest)
 	require.NoError(t, node.receiveShard(newShard(signProposal(node.Chain, node.State, id), parts, 0)))
 	require.Empty(t, node.blocks)
+	require.Equal(t, []chain.BlockID{id}, node.badBlocks)
 }
 
 func TestRefuseInvalidMessages(t *testing.T) {
@@ -177,6 +178,7 @@ func TestRefuseInvalidMessages(t *testing.T) {
 		"signature of validator":        func(shard *gossippb.Shard) { shard.Proposal.Message.Round = 1 },
 	} {
 		shard := newShard(proposal, parts, 0)
+		shard.Data = slices.Clone(shard.Data)
 		edit(shard)
 		require.ErrorContains(t, newIsolatedNode(t, testChain).receiveShard(shard), expected)
 	}
@@ -189,7 +191,7 @@ func TestRefuseInvalidMessages(t *testing.T) {
 	otherChain := chaintest.NewChain(1, 1, 1, 1)
 	otherChain.Genesis.ChainID = "other"
 	require.ErrorContains(t, node.receiveVotes(otherChain.SignGroup(otherChain.State.Validators, vote)), "is invalid")
-	require.ErrorContains(t, node.handleRouted(&peerState{}, chain.MustMarshal(&gossippb.Routed{Destination: []byte{1}})), "destination has 1 bytes")
+	require.ErrorContains(t, node.messenger.handleMessage(&peerState{}, chain.MustMarshal(&gossippb.Routed{Destination: []byte{1}})), "destination has 1 bytes")
 	require.Empty(t, node.signers)
 }
 
@@ -201,20 +203,21 @@ func FuzzPeerMessages(f *testing.F) {
 	summary := &gossippb.VoteSummary{Message: commit.Message.ToProto(), Signers: []byte{1}}
 	requests := chain.MustMarshal(&gossippb.Envelope{
 		Height: 1, Proposals: []*chainpb.SignedMessage{proposal.ToProto()}, Heartbeat: &gossippb.Heartbeat{Subscribe: true},
-		Presence: &gossippb.Presence{Ages: make([]byte, 4)}, Inventory: &gossippb.Inventory{Votes: []*gossippb.VoteSummary{summary}},
+		Inventory:     &gossippb.Inventory{Votes: []*gossippb.VoteSummary{summary}},
 		CommitRequest: summary, BlockRequest: &gossippb.BlockRequest{Height: 1, Id: id.ToProto()},
 	})
 	f.Add(encodeVotes(commit), requests, chain.MustMarshal(newShard(proposal, parts, 1)), chain.MustMarshal(&gossippb.Routed{Payload: []byte{1}}))
 	host := newIsolatedNode(f, testChain).host
 	f.Fuzz(func(t *testing.T, firstEnvelope, secondEnvelope, shard, routed []byte) {
 		recorder := newRecorder()
-		gossip := newGossip(host, Options{ChainID: chaintest.ChainID, Handler: recorder, Logger: slog.New(slog.DiscardHandler)})
+		gossip := newGossip(host, recorder.newOptions())
 		gossip.SetState(testChain.State, nil)
-		peer := &peerState{Peer: p2p.Peer{ID: p2p.ID{1}}}
+		peer := newPeerState(p2p.Peer{ID: p2p.ID{1}})
 		_ = gossip.handleEnvelope(peer, firstEnvelope)
 		_ = gossip.handleShard(peer, shard)
 		_ = gossip.handleEnvelope(peer, secondEnvelope)
-		_ = gossip.handleRouted(peer, routed)
+		_ = gossip.messenger.handleMessage(peer, routed)
+		_ = gossip.statements.handleMessage(peer, routed)
 		gossip.forwardCollectedVotes()
 		gossip.sendHeartbeats()
 		isolatedNode{testNode: testNode{gossip, recorder}}.dispatchEvents()
@@ -227,12 +230,8 @@ func FuzzPeerMessages(f *testing.F) {
 	})
 }
 
-func (n isolatedNode) getAnswer(t *testing.T, inventory *gossippb.Inventory) (messages []chain.Message) {
-	reply := &gossippb.Envelope{}
-	require.NoError(t, n.answerInventory(&peerState{height: 1}, inventory, reply))
-	for _, wire := range reply.Votes {
-		group, err := chain.VoteGroupFromProto(wire)
-		require.NoError(t, err)
+func (n isolatedNode) getAnswer(inventory votestore.Inventory) (messages []chain.Message) {
+	for _, group := range n.current.ListMissingVotes(inventory) {
 		messages = append(messages, group.Message)
 	}
 	return messages
@@ -244,12 +243,18 @@ func TestAnswerInventoryWithOnlyUsefulVotes(t *testing.T) {
 	open := newVote(1, 3, chain.StepPrevote, chain.BlockID{})
 	require.NoError(t, node.receiveVotes(node.signVotes(polka), node.signVotes(newVote(1, 1, chain.StepPrecommit, chain.BlockID{})),
 		node.signVotes(newVote(1, 2, chain.StepPrevote, chain.BlockID{})), node.signVotes(ending), node.signVotes(open, 0)))
-	require.Equal(t, []chain.Message{polka, ending, open}, node.getAnswer(t, &gossippb.Inventory{}))
-	require.Equal(t, []chain.Message{polka, open}, node.getAnswer(t, &gossippb.Inventory{Round: 3}))
-	require.Empty(t, node.getAnswer(t, node.buildInventory()))
+	require.Equal(t, []chain.Message{polka, ending, open}, node.getAnswer(votestore.Inventory{}))
+	require.Equal(t, []chain.Message{polka, open}, node.getAnswer(votestore.Inventory{Round: 3}))
+	require.Empty(t, node.getAnswer(node.current.BuildInventory(maxEnvelopeGroups)))
 
+	answerCount := 0
+	node.hooks.DropMessage = func(MessageKind) bool {
+		answerCount++
+		return true
+	}
 	node.answerLimiter = rate.NewLimiter(0, 0)
-	require.Empty(t, node.getAnswer(t, &gossippb.Inventory{}))
+	require.NoError(t, node.answerInventory(p2p.ID{1}, 1, &gossippb.Inventory{IsReply: true}))
+	require.Zero(t, answerCount)
 }
 
 func TestIgnoreRepublishedVote(t *testing.T) {
@@ -260,7 +265,7 @@ func TestIgnoreRepublishedVote(t *testing.T) {
 	require.Len(t, node.unconfirmed, 1)
 	node.SetRound(100)
 	node.PublishVotes(vote)
-	require.Empty(t, node.current.rounds)
+	require.Empty(t, node.listStoredVotes())
 }
 
 func TestSendEachNodeThreeQuartersOfShardsAcrossLanes(t *testing.T) {

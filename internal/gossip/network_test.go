@@ -19,18 +19,44 @@ import (
 
 // recorder is a Handler that keeps what it is given.
 type recorder struct {
-	mutex      sync.Mutex
-	proposals  []chain.SignedMessage
-	blocks     map[chain.BlockID][]byte
-	signers    map[chain.Message]chain.Bitmap
-	conflicts  []int
-	recoveries []string
-	peerHeight int64
-	stored     map[chain.BlockID][]byte
+	mutex            sync.Mutex
+	proposals        []chain.SignedMessage
+	blocks           map[chain.BlockID][]byte
+	signers          map[chain.Message]chain.Bitmap
+	conflicts        []int
+	recoveries       []string
+	peerHeight       int64
+	badBlocks        []chain.BlockID
+	latestStatements map[chain.Address]Statement
+	stored           map[chain.BlockID][]byte
 }
 
 func newRecorder() *recorder {
-	return &recorder{blocks: map[chain.BlockID][]byte{}, signers: map[chain.Message]chain.Bitmap{}, stored: map[chain.BlockID][]byte{}}
+	return &recorder{
+		blocks: map[chain.BlockID][]byte{}, signers: map[chain.Message]chain.Bitmap{}, stored: map[chain.BlockID][]byte{},
+		latestStatements: map[chain.Address]Statement{},
+	}
+}
+
+func (r *recorder) newOptions() Options {
+	return Options{
+		ChainID: chaintest.ChainID, Handler: r, OnRecoveryFrom: r.recordRecovery, OnStatements: r.recordStatements,
+		OnBadBlock: r.recordBadBlock, Logger: slog.New(slog.DiscardHandler),
+	}
+}
+
+func (r *recorder) recordBadBlock(_ int64, id chain.BlockID) {
+	r.runLocked(func() { r.badBlocks = append(r.badBlocks, id) })
+}
+
+func (r *recorder) recordStatements(statements []Statement) {
+	r.runLocked(func() {
+		for _, statement := range statements {
+			if statement.SignedAfter >= r.latestStatements[statement.Validator].SignedAfter {
+				r.latestStatements[statement.Validator] = statement
+			}
+		}
+	})
 }
 
 func (r *recorder) runLocked(action func()) {
@@ -61,7 +87,7 @@ func (r *recorder) OnConflict(validatorIndex int, first, second chain.SignedMess
 	}
 }
 
-func (r *recorder) OnRecovery(payload []byte) {
+func (r *recorder) recordRecovery(_ chain.Address, payload []byte) {
 	r.runLocked(func() { r.recoveries = append(r.recoveries, string(payload)) })
 }
 
@@ -91,22 +117,31 @@ type testNetwork struct {
 }
 
 func startNetwork(t *testing.T, nodeCount int) *testNetwork {
+	network, hosts := newNetwork(t, nodeCount, func(int, *p2p.Options) {}, nil)
+	p2ptest.Start(t, hosts...)
+	return network
+}
+
+// newNetwork returns hosts that are not running yet. Node IDs ascend with the validator index, so both rank alike.
+func newNetwork(
+	t *testing.T, nodeCount int, edit func(int, *p2p.Options), hooks map[int]Hooks,
+) (*testNetwork, []*p2p.Host) {
 	t.Parallel()
 	network := &testNetwork{Chain: chaintest.NewChain(slices.Repeat([]int64{1}, nodeCount)...), t: t}
-	hosts := p2ptest.NewHosts(t, nodeCount, network.partition.Install, func(index int, options *p2p.Options) {
-		options.Validator = network.State.Validators.At(index).Address
+	hosts := p2ptest.NewHosts(t, nodeCount, network.partition.Install, edit, func(index int, options *p2p.Options) {
+		p2ptest.Endorse(options, network.Keys[network.State.Validators.At(index).PublicKey])
 	})
 	for index, host := range hosts {
 		recorder := newRecorder()
-		node := testNode{New(host, Options{
-			ChainID: chaintest.ChainID, Validator: network.State.Validators.At(index).Address, Handler: recorder, Logger: slog.New(slog.DiscardHandler),
-		}), recorder}
+		options := recorder.newOptions()
+		options.Hooks = hooks[index]
+		node := testNode{New(host, options), recorder}
 		node.SetState(network.State, nil)
+		node.SetOwnStatement(Statement{PrecommitBound: int64(index) - 1, CanVote: true})
 		p2ptest.RunInBackground(t, node.Run)
 		network.nodes = append(network.nodes, node)
 	}
-	p2ptest.Start(t, hosts...)
-	return network
+	return network, hosts
 }
 
 func advanceState(t testing.TB, state *chain.State) *chain.State {

@@ -86,17 +86,17 @@ func allocateParts(blockBytes int) *Parts {
 }
 
 // SplitBlock erasure-codes an encoded block.
-func SplitBlock(encoded []byte) *Parts { return splitIntoBuffer(encoded, new([]byte)) }
+func SplitBlock(encoded []byte) *Parts { return splitIntoBuffer(encoded, new([]byte), nil) }
 
 // ComputePartsHash returns SplitBlock(encoded).Hash without allocating the shards.
 func ComputePartsHash(encoded []byte) chain.Hash {
 	buffer := splitPool.Get().(*[]byte)
 	defer splitPool.Put(buffer)
-	return splitIntoBuffer(encoded, buffer).Hash
+	return splitIntoBuffer(encoded, buffer, nil).Hash
 }
 
 // splitIntoBuffer returns parts whose shards are slices of *buffer, which it grows as needed.
-func splitIntoBuffer(encoded []byte, buffer *[]byte) *Parts {
+func splitIntoBuffer(encoded []byte, buffer *[]byte, editShards func([][]byte)) *Parts {
 	dataCount, shardBytes := computeLayout(len(encoded))
 	dataBytes := dataCount * shardBytes
 	*buffer = slices.Grow((*buffer)[:0], 2*dataBytes)[:2*dataBytes]
@@ -104,6 +104,9 @@ func splitIntoBuffer(encoded []byte, buffer *[]byte) *Parts {
 	clear(parts.data[copy(parts.data, encoded):])
 	if err := getCoders()[dataCount].Encode(parts.shards); err != nil {
 		panic(fmt.Sprintf("encode block of %d bytes: %v", len(encoded), err))
+	}
+	if editShards != nil {
+		editShards(parts.shards)
 	}
 	parts.manifest = binary.BigEndian.AppendUint32(nil, uint32(len(encoded)))
 	for _, shard := range parts.shards {

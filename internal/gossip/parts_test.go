@@ -11,7 +11,7 @@ func TestPartsHashIgnoresContentOfReusedBuffer(t *testing.T) {
 	for _, size := range []int{0, 1, 100_001, 600_003} {
 		encoded, parts, _ := newTestBlock(size)
 		buffer := slices.Repeat([]byte{0xFF}, 1<<20)
-		require.Equal(t, parts.Hash, splitIntoBuffer(encoded, &buffer).Hash, "size %d", size)
+		require.Equal(t, parts.Hash, splitIntoBuffer(encoded, &buffer, nil).Hash, "size %d", size)
 	}
 }
 

@@ -8,85 +8,96 @@ import (
 	"github.com/haltsafe/haltsafe/internal/gossip/gossippb"
 )
 
-// maxProposalsPerRound admits both sides of an equivocation. Any further block is fetched by its ID
-// if it gathers a polka.
-const maxProposalsPerRound = 2
-
-type proposalState struct {
-	chain.SignedMessage
-	// forwarded has, per lane count and lane, bit i set once shard i has been forwarded.
-	forwarded [maxLaneCount][maxLaneCount]uint32
-}
+// proposalFanout random peers get a proposal that is flooded.
+const proposalFanout = 3
 
 // PublishProposal spreads this node's proposal and its block. parts is nil if it lacks the block.
 // Neither is delivered to the Handler.
 func (g *Gossip) PublishProposal(proposal chain.SignedMessage, parts *Parts) {
 	g.runLocked(func() {
-		state := g.getHeight(proposal.Height)
-		if state == nil {
-			return
-		}
-		round := state.getOrCreateRound(proposal.Round)
-		if round.findProposal(proposal.Message) == nil && len(round.proposals) < maxProposalsPerRound {
-			round.proposals = append(round.proposals, &proposalState{SignedMessage: proposal})
-		}
-		envelope := &gossippb.Envelope{}
-		if lockRound := state.rounds[proposal.POLRound]; lockRound != nil && lockRound.findPolka() != nil {
-			polka := lockRound.findPolka()
-			appendVotes(envelope, state.validators.TrimToQuorum(polka.selectVerified(polka.verified)))
-		}
-		if parts == nil {
-			envelope.Proposals = []*chainpb.SignedMessage{proposal.ToProto()}
-		}
-		if envelope.SizeVT() > 0 {
-			g.sendEnvelope(envelope, g.host.Relays()...)
-		}
-		if parts != nil {
-			block := state.getOrCreateBlock(proposal.Block)
-			block.parts, block.isComplete = parts, true
-			g.distributeShards(proposal, parts)
+		if state := g.getHeight(proposal.Height); state != nil {
+			state.AddProposal(proposal)
+			g.publishProposal(state, proposal, parts)
 		}
 	})
 }
 
-func (s *roundState) findProposal(message chain.Message) *proposalState {
-	for _, proposal := range s.proposals {
-		if proposal.Message == message {
-			return proposal
+func (g *Gossip) publishProposal(state *heightState, proposal chain.SignedMessage, parts *Parts) {
+	envelope := &gossippb.Envelope{}
+	if polka := state.GetPolka(proposal.POLRound); polka != nil {
+		appendVotes(envelope, polka)
+	}
+	if parts == nil {
+		envelope.Proposals = []*chainpb.SignedMessage{proposal.ToProto()}
+	}
+	if envelope.SizeVT() > 0 {
+		g.sendEnvelope(KindOwnBlock, envelope, g.host.Relays()...)
+	}
+	if parts != nil {
+		block := state.getOrCreateBlock(proposal.Block)
+		block.parts = parts
+		block.isComplete = true
+		g.distributeShards(proposal, parts)
+		g.floodProposal(state, proposal, true)
+	}
+}
+
+// receiveProposals runs outside the mutex.
+func (g *Gossip) receiveProposals(peer *peerState, envelope *gossippb.Envelope) error {
+	for _, wire := range envelope.Proposals {
+		state, proposal, err := g.receiveProposal(wire)
+		if err != nil {
+			return err
+		}
+		if state != nil && envelope.HasBlocks {
+			g.runLocked(func() { g.addBlockHolder(state, proposal.Block, peer.ID) })
 		}
 	}
 	return nil
 }
 
-// acceptProposal verifies and stores a proposal. It returns nil if the proposal is not tracked.
-func (g *Gossip) acceptProposal(wire *chainpb.SignedMessage) (*heightState, *proposalState, error) {
+// receiveProposal verifies and stores a proposal, and returns the stored copy. The state is nil if the proposal is
+// not tracked. It runs outside the mutex.
+func (g *Gossip) receiveProposal(wire *chainpb.SignedMessage) (state *heightState, _ chain.SignedMessage, _ error) {
 	proposal, err := chain.SignedMessageFromProto(wire)
 	if err != nil {
-		return nil, nil, err
+		return nil, proposal, err
 	}
 	if proposal.Step != chain.StepProposal {
-		return nil, nil, fmt.Errorf("message %v is not a proposal", proposal.Position)
+		return nil, proposal, fmt.Errorf("message %v is not a proposal", proposal.Position)
 	}
-	state := g.getHeight(proposal.Height)
-	if state == nil || !state.admitsRound(proposal.Round) {
-		return nil, nil, nil
+	var isNew, isStored bool
+	g.runLocked(func() {
+		state = g.getHeight(proposal.Height)
+		isNew = state != nil && state.AdmitsProposal(proposal.Message)
+	})
+	if state == nil {
+		return nil, proposal, nil
 	}
-	round := state.getOrCreateRound(proposal.Round)
-	if known := round.findProposal(proposal.Message); known != nil || len(round.proposals) >= maxProposalsPerRound {
-		return state, known, nil
+	if isNew && !proposal.Verify(g.ChainID, state.GetProposer(proposal.Round).PublicKey) {
+		proposer := state.GetProposer(proposal.Round).Address
+		return nil, proposal, fmt.Errorf("signature of validator %v on %v is invalid", proposer, proposal.Message)
 	}
-	proposerIndex := state.validators.ProposerAt(proposal.Round)
-	if !proposal.Verify(g.ChainID, state.validators.At(proposerIndex).PublicKey) {
-		return nil, nil, newSignatureError(state, proposal.Message, proposerIndex)
+	g.runLocked(func() {
+		if isNew && state.AddProposal(proposal) {
+			g.deliverProposal(state, proposal)
+			g.expectBlock(state, proposal.Block)
+			g.floodProposal(state, proposal, false)
+		}
+		proposal, isStored = state.GetProposal(proposal.Message)
+	})
+	if !isStored {
+		return nil, proposal, nil
 	}
-	stored := &proposalState{SignedMessage: proposal}
-	round.proposals = append(round.proposals, stored)
-	g.deliverProposal(state, proposal)
-	if block := state.getOrCreateBlock(proposal.Block); !block.isComplete && block.fetchAt == 0 {
-		block.fetchAt = g.now() + g.getRepairDelay()
-		g.scheduleFetch()
+	return state, proposal, nil
+}
+
+// floodProposal passes on the proposal of an overdue height, so that it crosses any path before its round ends.
+func (g *Gossip) floodProposal(state *heightState, proposal chain.SignedMessage, hasBlock bool) {
+	if state == g.current && g.isOverdue() {
+		envelope := &gossippb.Envelope{Proposals: []*chainpb.SignedMessage{proposal.ToProto()}, HasBlocks: hasBlock}
+		g.sendEnvelope(KindForwardedBlock, envelope, g.router.listFloodRecipients(proposalFanout)...)
 	}
-	return state, stored, nil
 }
 
 func (g *Gossip) deliverProposal(state *heightState, proposal chain.SignedMessage) {

@@ -25,7 +25,7 @@ func (g *Gossip) selectProposers(validators *chain.ValidatorSet, round int32, co
 		if !slices.Contains(proposers, address) {
 			proposers = append(proposers, address)
 		}
-		if g.isReachable(address) {
+		if g.mayBeReachable(address) {
 			count--
 		}
 	}
@@ -36,13 +36,13 @@ func (g *Gossip) selectProposers(validators *chain.ValidatorSet, round int32, co
 func (g *Gossip) GetUpcomingProposers(count int) (proposers []chain.Address) {
 	g.runLocked(func() {
 		state := g.current
-		if round := state.rounds[state.enteredRound]; state.commit == nil && (round == nil || len(round.proposals) == 0) {
-			proposers = g.selectProposers(state.validators, state.enteredRound, 1)
+		if !state.IsDecided() && len(state.ListProposals(state.GetRound())) == 0 {
+			proposers = g.selectProposers(state.Validators, state.GetRound(), 1)
 			count--
-		} else if state.commit == nil && state.enteredRound > 0 {
-			proposers = g.selectProposers(state.validators, state.enteredRound+1, 1)
+		} else if !state.IsDecided() && state.GetRound() > 0 {
+			proposers = g.selectProposers(state.Validators, state.GetRound()+1, 1)
 		}
-		for _, address := range g.selectProposers(g.next.validators, 0, count) {
+		for _, address := range g.selectProposers(g.next.Validators, 0, count) {
 			if !slices.Contains(proposers, address) {
 				proposers = append(proposers, address)
 			}
@@ -53,17 +53,32 @@ func (g *Gossip) GetUpcomingProposers(count int) (proposers []chain.Address) {
 
 // listCommitCollectors returns the validators that may record the commit of state in their block.
 func (g *Gossip) listCommitCollectors(state *heightState) []chain.Address {
-	if following := g.getHeight(state.height + 1); following != nil {
-		return g.selectProposers(following.validators, following.enteredRound, commitCollectorCount)
+	if following := g.getHeight(state.Height + 1); following != nil {
+		return g.selectProposers(following.Validators, following.GetRound(), commitCollectorCount)
 	}
-	return g.selectProposers(state.validators, 1, commitCollectorCount)
+	return g.selectProposers(state.Validators, 1, commitCollectorCount)
 }
 
-func (g *Gossip) isProposerAfter(state *heightState) bool {
-	return slices.Contains(g.listCommitCollectors(state), g.Validator)
+// collectsCommit reports whether this node, or one whose sentry it is, may record the commit of state.
+func (g *Gossip) collectsCommit(state *heightState) bool {
+	return slices.Contains(g.listCommitCollectors(state), g.host.GetValidator()) ||
+		len(g.listGuardedCollectors(state)) > 0
 }
 
-func (g *Gossip) listProposerPeers(state *heightState) []p2p.ID {
+func (g *Gossip) listGuardedCollectors(state *heightState) (peers []p2p.ID) {
+	if len(g.guardedPeers) == 0 {
+		return nil
+	}
+	collectors := g.listCommitCollectors(state)
+	for id, validator := range g.guardedPeers {
+		if slices.Contains(collectors, validator) {
+			peers = append(peers, id)
+		}
+	}
+	return peers
+}
+
+func (g *Gossip) listCollectorPeers(state *heightState) []p2p.ID {
 	var peers []p2p.ID
 	for _, address := range g.listCommitCollectors(state) {
 		peers = append(peers, g.host.GetValidatorPeers(address)...)
@@ -74,9 +89,9 @@ func (g *Gossip) listProposerPeers(state *heightState) []p2p.ID {
 // completeLastCommit gives consensus the precommits of the previous height that this node holds,
 // if it is about to propose, and asks the relays for the rest.
 func (g *Gossip) completeLastCommit() {
-	if state := g.previous; state != nil && state.commit != nil && g.isProposerAfter(state) {
-		g.verifyCommit(state)
-		g.deliverVotes(state, state.commit, state.commit.verified)
+	if state := g.previous; state != nil && state.IsDecided() && g.collectsCommit(state) {
+		g.scheduleVerification()
+		g.deliverVotes(state, state.GetCommit())
 		g.requestLastCommit()
 	}
 }
@@ -85,22 +100,24 @@ func (g *Gossip) completeLastCommit() {
 // cut off, or before it was known to be the next proposer.
 func (g *Gossip) requestLastCommit() {
 	state := g.previous
-	if state == nil || state.commit == nil || g.current.commit != nil ||
-		state.commit.verified.Count() == state.validators.Len() || !g.isProposerAfter(state) {
+	if state == nil || !state.IsDecided() || g.current.IsDecided() || !g.collectsCommit(state) {
 		return
 	}
-	g.sendEnvelope(&gossippb.Envelope{CommitRequest: summarize(state.commit)}, g.host.Relays()...)
+	if commit := state.GetCommit(); commit.Len() < state.Validators.Len() {
+		request := &gossippb.VoteSummary{Message: commit.Message.ToProto(), Signers: commit.Signers}
+		g.sendEnvelope(KindOther, &gossippb.Envelope{CommitRequest: request}, g.host.Relays()...)
+	}
 }
 
-func (g *Gossip) answerCommitRequest(request *gossippb.VoteSummary, reply *gossippb.Envelope) error {
+func (g *Gossip) answerCommitRequest(peer p2p.ID, request *gossippb.VoteSummary) error {
 	message, err := chain.MessageFromProto(request.Message)
 	if err != nil {
 		return err
 	}
-	if state := g.getHeight(message.Height); state != nil {
-		if tally := state.findTally(message); tally != nil {
-			g.appendMissingVotes(state, tally, request.Signers, reply)
-		}
+	if state := g.getHeight(message.Height); state != nil && state.IsCommit(message) {
+		commit := state.GetCommit()
+		missing := commit.Select(commit.Signers.Without(request.Signers))
+		g.sendVotes(gossippb.Purpose_PURPOSE_REPAIR, []*chain.VoteGroup{missing}, []p2p.ID{peer})
 	}
 	return nil
 }

@@ -1,6 +1,7 @@
 package gossip
 
 import (
+	"cmp"
 	"encoding/binary"
 	"math/rand/v2"
 	"slices"
@@ -29,12 +30,16 @@ func selectRandom[Item any](items []Item, count int) []Item {
 	return selectConsecutive(items, uint64(rand.Uint32()), count)
 }
 
-func (g *Gossip) selectRandomPeers(count int) []p2p.ID {
-	var ids []p2p.ID
-	for _, peer := range selectRandom(g.host.Peers(), count) {
-		ids = append(ids, peer.ID)
-	}
-	return ids
+// rankByHash orders ids by a hash of each with seed, so nodes whose lists differ in part still mostly agree.
+func rankByHash(ids []p2p.ID, seed uint64) []p2p.ID {
+	seed = mixBits(seed)
+	return slices.SortedFunc(slices.Values(ids), func(first, second p2p.ID) int {
+		return cmp.Compare(mixBits(seed^hashID(first)), mixBits(seed^hashID(second)))
+	})
+}
+
+func excludeID(ids []p2p.ID, excluded p2p.ID) []p2p.ID {
+	return slices.DeleteFunc(slices.Clone(ids), func(id p2p.ID) bool { return id == excluded })
 }
 
 // hashID uses the end of an ID, since relays without stake are chosen by its beginning.

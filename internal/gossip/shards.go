@@ -33,6 +33,10 @@ type blockAssembly struct {
 	// fetchAt is when to ask peers for the missing shards, or zero.
 	fetchAt      time.Duration
 	attemptCount int
+	// holders have said that they hold the block.
+	holders []p2p.ID
+	// forwarded has, per round, lane count and lane, bit i set once shard i has been forwarded.
+	forwarded map[[3]uint32]uint32
 }
 
 func (s *heightState) findBlock(id chain.BlockID) *blockAssembly {
@@ -52,15 +56,29 @@ func (s *heightState) getOrCreateBlock(id chain.BlockID) *blockAssembly {
 		oldest := max(0, slices.IndexFunc(s.blocks, func(block *blockAssembly) bool { return block.isComplete || !block.isRequested }))
 		s.blocks = slices.Delete(s.blocks, oldest, oldest+1)
 	}
-	block := &blockAssembly{id: id}
+	block := &blockAssembly{id: id, forwarded: map[[3]uint32]uint32{}}
 	s.blocks = append(s.blocks, block)
 	return block
+}
+
+func newShard(proposal chain.SignedMessage, parts *Parts, index uint32) *gossippb.Shard {
+	return &gossippb.Shard{Proposal: proposal.ToProto(), Manifest: parts.manifest, Index: index, Data: parts.shards[index]}
+}
+
+func (g *Gossip) sendShard(kind MessageKind, shard *gossippb.Shard, recipients ...p2p.ID) {
+	if kind == KindForwardedBlock && g.Hooks.EditChunk != nil {
+		shard.Data = g.Hooks.EditChunk(slices.Clone(shard.Data))
+	}
+	g.sendMessage(kind, shardChannel, shard, recipients...)
 }
 
 // distributeShards is the first hop: each shard goes to one relay per lane.
 func (g *Gossip) distributeShards(proposal chain.SignedMessage, parts *Parts) {
 	relays := g.host.Relays()
-	if len(relays) == 0 {
+	if g.host.IsGuarded() || len(relays) == 0 {
+		for _, sentry := range relays {
+			g.SendProposalTo(sentry, proposal, parts)
+		}
 		return
 	}
 	copyCount, laneCount := max(int(parts.Count), min(minShardCopies, len(relays))), 1
@@ -70,12 +88,11 @@ func (g *Gossip) distributeShards(proposal chain.SignedMessage, parts *Parts) {
 	offset := int(uint64(proposal.Height) * minShardCopies % uint64(len(relays)))
 	for assignment := range copyCount * laneCount {
 		index := assignment / laneCount % int(parts.Count)
-		shard := &gossippb.Shard{
-			Proposal: proposal.ToProto(), Manifest: parts.manifest, Index: uint32(index), Data: parts.shards[index],
-			Lane: uint32(assignment % laneCount), LaneCount: uint32(laneCount),
-		}
+		shard := newShard(proposal, parts, uint32(index))
+		shard.Lane = uint32(assignment % laneCount)
+		shard.LaneCount = uint32(laneCount)
 		if relay := relays[(offset+assignment)%len(relays)]; relay != g.host.ID() {
-			g.host.Send(relay, shardChannel, chain.MustMarshal(shard))
+			g.sendShard(KindOwnBlock, shard, relay)
 		} else {
 			g.forwardShard(shard, parts.Count, relay)
 		}
@@ -86,12 +103,7 @@ func (g *Gossip) distributeShards(proposal chain.SignedMessage, parts *Parts) {
 func (g *Gossip) forwardShard(shard *gossippb.Shard, shardCount uint32, source p2p.ID) {
 	recipients := orderRecipients(g.host.Peers(), len(g.host.Relays()), shard, shardCount)
 	shard.Lane, shard.LaneCount = 0, 0
-	payload := chain.MustMarshal(shard)
-	for _, recipient := range recipients {
-		if recipient != source {
-			g.host.Send(recipient, shardChannel, payload)
-		}
-	}
+	g.sendShard(KindForwardedBlock, shard, excludeID(recipients, source)...)
 }
 
 // orderRecipients returns the peers that get shard, in the order of sending. The first relayCount
@@ -125,9 +137,27 @@ func (g *Gossip) handleShard(peer *peerState, payload []byte) error {
 	if shard.Index >= maxShardCount || shard.LaneCount > maxLaneCount || shard.Lane >= max(1, shard.LaneCount) {
 		return fmt.Errorf("shard %d in lane %d of %d is out of range", shard.Index, shard.Lane, shard.LaneCount)
 	}
-	state, proposal, block, err := g.locateShard(&shard)
-	if block == nil || block.isInvalid {
+	if shard.Proposal == nil {
+		id, err := chain.BlockIDFromProto(shard.Id)
+		g.runLocked(func() {
+			if state := g.getHeight(shard.Height); err == nil && state != nil {
+				err = g.acceptShard(peer, state, nil, state.findBlock(id), &shard)
+			}
+		})
 		return err
+	}
+	state, proposal, err := g.receiveProposal(shard.Proposal)
+	if state != nil {
+		g.runLocked(func() { err = g.acceptShard(peer, state, &proposal, state.getOrCreateBlock(proposal.Block), &shard) })
+	}
+	return err
+}
+
+func (g *Gossip) acceptShard(
+	peer *peerState, state *heightState, proposal *chain.SignedMessage, block *blockAssembly, shard *gossippb.Shard,
+) (err error) {
+	if block == nil || block.isInvalid {
+		return nil
 	}
 	if block.parts == nil {
 		if block.parts, err = newEmptyParts(block.id, shard.Manifest, g.params.MaxBlockBytes); err != nil {
@@ -135,7 +165,11 @@ func (g *Gossip) handleShard(peer *peerState, payload []byte) error {
 		}
 	}
 	isMissing := !block.isComplete && !block.parts.has(shard.Index)
-	mustForward := proposal != nil && shard.LaneCount > 0 && proposal.forwarded[shard.LaneCount-1][shard.Lane]&(1<<shard.Index) == 0
+	lane := [3]uint32{0, shard.LaneCount, shard.Lane}
+	if proposal != nil {
+		lane[0] = uint32(proposal.Round)
+	}
+	mustForward := proposal != nil && shard.LaneCount > 0 && block.forwarded[lane]&(1<<shard.Index) == 0
 	if !isMissing && !mustForward {
 		return nil
 	}
@@ -143,32 +177,27 @@ func (g *Gossip) handleShard(peer *peerState, payload []byte) error {
 		return err
 	}
 	if mustForward {
-		proposal.forwarded[shard.LaneCount-1][shard.Lane] |= 1 << shard.Index
+		block.forwarded[lane] |= 1 << shard.Index
 		// Only verified fields are passed on, or the next node would blame this one for the rest.
 		g.forwardShard(&gossippb.Shard{
 			Proposal: proposal.ToProto(), Manifest: block.parts.manifest, Index: shard.Index, Data: shard.Data, Lane: shard.Lane, LaneCount: shard.LaneCount,
 		}, block.parts.Count, peer.ID)
 	}
 	if isMissing {
-		g.storeShard(state, block, &shard)
+		g.storeShard(state, block, shard)
+		if latest, found := state.FindProposal(block.id); found && block.isComplete {
+			g.floodProposal(state, latest, true)
+			if peer.IsGuarded {
+				g.publishProposal(state, latest, SplitBlock(block.parts.getEncoded()))
+			}
+			for guarded := range g.guardedPeers {
+				if guarded != peer.ID {
+					g.SendProposalTo(guarded, latest, block.parts)
+				}
+			}
+		}
 	}
 	return nil
-}
-
-// locateShard returns the block that shard belongs to, or nil if this node has no use for it.
-func (g *Gossip) locateShard(shard *gossippb.Shard) (*heightState, *proposalState, *blockAssembly, error) {
-	if shard.Proposal != nil {
-		state, proposal, err := g.acceptProposal(shard.Proposal)
-		if proposal == nil {
-			return nil, nil, nil, err
-		}
-		return state, proposal, state.getOrCreateBlock(proposal.Block), nil
-	}
-	id, err := chain.BlockIDFromProto(shard.Id)
-	if state := g.getHeight(shard.Height); err == nil && state != nil {
-		return state, nil, state.findBlock(id), nil
-	}
-	return nil, nil, nil, err
 }
 
 func (g *Gossip) storeShard(state *heightState, block *blockAssembly, shard *gossippb.Shard) {
@@ -179,18 +208,21 @@ func (g *Gossip) storeShard(state *heightState, block *blockAssembly, shard *gos
 	}
 	block.fetchAt = 0
 	if err := block.parts.restore(); err != nil {
-		g.Logger.Warn("discarding proposed block", "height", state.height, "block", block.id, "reason", err)
+		g.Logger.Warn("discarding proposed block", "height", state.Height, "block", block.id, "reason", err)
 		block.parts, block.isInvalid = nil, true
 	} else {
 		block.isComplete = true
-		g.deliverBlock(state, block)
 	}
+	g.deliverBlock(state, block)
 	g.scheduleFetch()
 }
 
 func (g *Gossip) deliverBlock(state *heightState, block *blockAssembly) {
+	if state == g.current && block.isInvalid && g.OnBadBlock != nil {
+		g.events.push(func() { g.OnBadBlock(state.Height, block.id) })
+	}
 	if state == g.current && block.isComplete {
 		encoded := block.parts.getEncoded()
-		g.events.push(func() { g.Handler.OnBlock(state.height, block.id, encoded) })
+		g.events.push(func() { g.Handler.OnBlock(state.Height, block.id, encoded) })
 	}
 }

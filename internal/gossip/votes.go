@@ -1,188 +1,162 @@
 package gossip
 
 import (
-	"fmt"
-	"slices"
-
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/gossip/gossippb"
+	"github.com/haltsafe/haltsafe/internal/gossip/votestore"
 )
 
-// maxVotesPerSlot is enough to prove an equivocation. A further vote of that validator is stored
-// only with more than a third of the power for the same message, since a commit may depend on it.
-const maxVotesPerSlot = 2
-
-// acceptVotes stores the votes of an envelope and acts on the thresholds that they complete.
-func (g *Gossip) acceptVotes(peer *peerState, groups []*chain.VoteGroup, purpose gossippb.Purpose) error {
-	for len(groups) > 0 {
-		first := groups[0]
-		count := slices.IndexFunc(groups, func(group *chain.VoteGroup) bool { return group.Height != first.Height || group.Round != first.Round })
-		if count < 0 {
-			count = len(groups)
-		}
-		if state := g.getHeight(first.Height); state != nil {
-			if err := g.acceptRoundVotes(peer, state, groups[:count], purpose); err != nil {
-				return err
-			}
-		}
-		groups = groups[count:]
-	}
-	return nil
+var deliveries = map[gossippb.Purpose]votestore.Delivery{
+	gossippb.Purpose_PURPOSE_AGGREGATE: votestore.DeliveryCollected,
+	gossippb.Purpose_PURPOSE_BUNDLE:    votestore.DeliveryBundle,
 }
 
-// acceptRoundVotes handles groups that all belong to one round of state.
-func (g *Gossip) acceptRoundVotes(peer *peerState, state *heightState, groups []*chain.VoteGroup, purpose gossippb.Purpose) error {
-	var signers chain.Bitmap
-	for _, group := range groups {
-		signers.Merge(group.Signers)
-	}
-	if signers.CountBelow(state.validators.Len()) != signers.Count() {
-		return fmt.Errorf("votes %v name a validator outside the set of %d", groups[0].Position, state.validators.Len())
-	}
-	number, source := groups[0].Round, peer
-	if !state.admitsRound(number) {
-		if !state.validators.ExceedsOneThird(state.validators.SumPower(signers)) {
-			return nil
-		}
-		if err := state.validators.VerifyGroups(g.ChainID, groups...); err != nil {
-			return err
-		}
-		state.advanceWindow(number)
-		source = nil
-	}
-	round := state.getOrCreateRound(number)
-	for _, group := range groups {
-		tally, err := g.storeVotes(state, round, group, source)
+// receiveVotes stores the votes of an envelope. It runs outside the mutex.
+func (g *Gossip) receiveVotes(peer *peerState, envelope *gossippb.Envelope) error {
+	groupsByHeight := map[int64][]*chain.VoteGroup{}
+	for _, wire := range envelope.Votes {
+		group, err := chain.VoteGroupFromProto(wire)
 		if err != nil {
 			return err
 		}
-		if tally == nil {
-			continue
-		}
-		if source == nil {
-			g.deliverVotes(state, tally, group.Signers)
-		}
-		if purpose == gossippb.Purpose_PURPOSE_AGGREGATE {
-			tally.markCollected(group.Signers)
+		groupsByHeight[group.Height] = append(groupsByHeight[group.Height], group)
+	}
+	for height, groups := range groupsByHeight {
+		if err := g.storeVotes(peer, height, groups, deliveries[envelope.Purpose]); err != nil {
+			return err
 		}
 	}
-	g.evaluateRound(state, round, purpose)
 	return nil
 }
 
-// storeVotes adds group to its tally, which it returns unless no vote was admitted. A nil source
-// means that the votes are trusted.
-func (g *Gossip) storeVotes(state *heightState, round *roundState, group *chain.VoteGroup, source *peerState) (*tally, error) {
-	tally := round.findTally(group.Message)
-	var conflicting chain.Bitmap
-	for index, signature := range group.All() {
-		if tally != nil && tally.pending.Has(index) && (source == nil || tally.votes[index].signature != signature) {
-			// One of the two may be forged, and must not keep the other out.
-			g.verifyPending(state, round, tally, singleBit(index))
+func (g *Gossip) storeVotes(
+	peer *peerState, height int64, groups []*chain.VoteGroup, delivery votestore.Delivery,
+) (err error) {
+	var state *heightState
+	var suspects []*chain.VoteGroup
+	g.runLocked(func() {
+		state = g.getHeight(height)
+		if state != nil {
+			suspects, err = state.ListSuspectVotes(groups)
 		}
-		if tally != nil && tally.has(index) {
-			continue
-		}
-		rivals := round.listRivals(group.Message, index)
-		if len(rivals) > 0 {
-			for _, rival := range rivals {
-				g.verifyPending(state, round, rival, singleBit(index))
-			}
-			rivals = round.listRivals(group.Message, index)
-		}
-		if len(rivals) >= maxVotesPerSlot && !hasWideSupport(state, tally, group) {
-			continue
-		}
-		isVerified := source == nil
-		if tally == nil {
-			// The first vote is verified at once, so that only validators can create tallies.
-			vote := chain.SignedMessage{Message: group.Message, Signature: signature}
-			if !isVerified && !vote.Verify(g.ChainID, state.validators.At(index).PublicKey) {
-				return nil, newSignatureError(state, group.Message, index)
-			}
-			if !isVerified && len(rivals) >= maxVotesPerSlot {
-				if err := state.validators.VerifyGroups(g.ChainID, group); err != nil {
-					return nil, err
-				}
-			}
-			tally, isVerified = round.addTally(g.ChainID, group.Message, group.Len()), true
-		}
-		stored := storedVote{signature: signature}
-		if isVerified {
-			tally.verified.Set(index)
-		} else {
-			stored.source = &source.ID
-			tally.pending.Set(index)
-		}
-		tally.votes[index] = stored
-		round.addCandidate(state.validators, group.Message, index)
-		if isVerified && source != nil {
-			g.deliverVotes(state, tally, singleBit(index))
-		}
-		if len(rivals) > 0 {
-			conflicting.Set(index)
+	})
+	if state == nil || err != nil {
+		return err
+	}
+	// A sentry publishes the votes of its validators like its own.
+	mustPublish := peer.IsGuarded && delivery == votestore.DeliveryCollected
+	if mustPublish {
+		suspects = groups
+	}
+	if len(suspects) > 0 {
+		if err := state.Validators.VerifyGroups(g.ChainID, suspects...); err != nil {
+			return err
 		}
 	}
-	if len(conflicting) > 0 {
-		g.reportConflicts(state, round, tally, conflicting)
-	}
-	return tally, nil
+	g.runLocked(func() {
+		state.AddVerifiedVotes(suspects, delivery)
+		state.AddPendingVotes(peer.ID, groups, delivery)
+		for _, group := range groups {
+			if mustPublish && group.Round <= state.GetRound()+1 {
+				g.publishVotes(state, group)
+			}
+		}
+		g.flushUpdates(state)
+	})
+	return nil
 }
 
-func hasWideSupport(state *heightState, tally *tally, group *chain.VoteGroup) bool {
-	signers := group.Signers.Clone()
-	if tally != nil {
-		signers.Merge(tally.verified)
-	}
-	return state.validators.ExceedsOneThird(state.validators.SumPower(signers))
-}
-
-func (g *Gossip) reportConflicts(state *heightState, round *roundState, tally *tally, signers chain.Bitmap) {
-	g.verifyPending(state, round, tally, signers)
-	for index := range signers.Without(round.conflicts[tally.Step]).All() {
-		if rivals := round.listRivals(tally.Message, index); tally.verified.Has(index) && len(rivals) > 0 {
-			round.conflicts[tally.Step].Set(index)
-			first, second := rivals[0].getVote(index), tally.getVote(index)
-			g.events.push(func() { g.Handler.OnConflict(index, first, second) })
+// verifyVotes verifies, outside the mutex, the pending votes that are needed now.
+func (g *Gossip) verifyVotes() {
+	g.verificationMutex.Lock()
+	defer g.verificationMutex.Unlock()
+	for {
+		var state *heightState
+		var batch *votestore.Batch
+		g.runLocked(func() { state, batch = g.selectBatch() })
+		if batch == nil {
+			return
 		}
+		batch.Verify()
+		g.runLocked(func() {
+			state.ApplyBatch(batch)
+			g.flushUpdates(state)
+		})
 	}
 }
 
-// deliverVotes hands the verified votes among signers to consensus, if it can use them now.
-func (g *Gossip) deliverVotes(state *heightState, tally *tally, signers chain.Bitmap) {
-	if state != g.current && (state != g.previous || tally != state.commit) {
-		return
+// scheduleVerification is verifyVotes for callers that hold a lock.
+func (g *Gossip) scheduleVerification() { g.verificationTimer.Reset(0) }
+
+func (g *Gossip) selectBatch() (*heightState, *votestore.Batch) {
+	if g.floodsVotes() {
+		g.current.RequireAllVotes()
 	}
-	if group := tally.selectVerified(signers); group.Len() > 0 {
+	for state := range g.iterateHeights {
+		if state.IsDecided() && g.collectsCommit(state) {
+			state.RequireCommit()
+		}
+		if batch := state.SelectBatch(); batch != nil {
+			return state, batch
+		}
+	}
+	return nil, nil
+}
+
+// floodsVotes reports whether each new vote goes to all peers. Over slow links, that saves the round trips of repair.
+func (g *Gossip) floodsVotes() bool { return g.isOverdue() && g.router.hasFewPeers() }
+
+// flushUpdates acts on the votes that state has verified since the last call.
+func (g *Gossip) flushUpdates(state *heightState) {
+	updates := state.TakeUpdates()
+	if state.IsDecided() && state.decidedAt == 0 {
+		state.decidedAt = g.now()
+		if state == g.current {
+			g.statements.renewDemand() // The commit may wait for statements.
+		}
+	}
+	for _, forgery := range updates.Forgeries {
+		g.host.Disconnect(forgery.Source, forgery.Err)
+	}
+	for _, group := range updates.Votes {
+		g.deliverVotes(state, group)
+		if state.IsCommit(group.Message) {
+			g.sendVotes(gossippb.Purpose_PURPOSE_REPAIR, []*chain.VoteGroup{group}, g.listGuardedCollectors(state))
+		}
+	}
+	if len(updates.Votes) > 0 && state == g.current && g.floodsVotes() {
+		g.sendVotes(gossippb.Purpose_PURPOSE_REPAIR, updates.Votes, g.ListPeers())
+	}
+	for _, conflict := range updates.Conflicts {
+		g.events.push(func() { g.Handler.OnConflict(conflict.ValidatorIndex, conflict.First, conflict.Second) })
+	}
+	for _, bundle := range updates.Bundles {
+		g.sendVotes(gossippb.Purpose_PURPOSE_BUNDLE, bundle.Groups, g.router.listBundleRecipients(bundle.IsRelayed))
+		g.confirmOwnVotes()
+		if bundle.IsRelayed && state == g.current {
+			g.postponeRepair()
+		}
+	}
+	g.scheduleForwarding(state)
+}
+
+// deliverVotes hands verified votes to consensus, if it can use them now.
+func (g *Gossip) deliverVotes(state *heightState, group *chain.VoteGroup) {
+	if state == g.current || state == g.previous && state.IsCommit(group.Message) {
 		g.events.push(func() { g.Handler.OnVotes(group) })
 	}
 }
 
-// adoptCommit makes commit, which the node has verified, the commit of state.
-func (g *Gossip) adoptCommit(state *heightState, commit *chain.VoteGroup) {
-	state.advanceWindow(commit.Round)
-	round := state.getOrCreateRound(commit.Round)
-	state.commit, _ = g.storeVotes(state, round, commit, nil) // Trusted votes cause no error.
-	g.evaluateRound(state, round, gossippb.Purpose_PURPOSE_BUNDLE)
-}
-
-// GetCommit returns every known precommit for the decided block of the current or previous height,
-// verified, or nil if there is no decision.
+// GetCommit returns every known precommit for the decided block of the current or previous height, or nil if there
+// is no decision. It verifies signatures, so the caller should hold no lock.
 func (g *Gossip) GetCommit(height int64) (commit *chain.VoteGroup) {
-	g.runLocked(func() {
-		if state := g.getHeight(height); state != nil && state.commit != nil {
-			g.verifyCommit(state)
-			commit = state.commit.selectVerified(state.commit.verified)
-		}
-	})
+	var state *heightState
+	g.runLocked(func() { state = g.getHeight(height) })
+	if state == nil {
+		return nil
+	}
+	g.runLocked(state.RequireCommit)
+	g.verifyVotes()
+	g.runLocked(func() { commit = state.GetCommit() })
 	return commit
-}
-
-func singleBit(index int) (bitmap chain.Bitmap) {
-	bitmap.Set(index)
-	return bitmap
-}
-
-func newSignatureError(state *heightState, message chain.Message, index int) error {
-	return fmt.Errorf("signature of validator %v on %v is invalid", state.validators.At(index).Address, message)
 }

@@ -15,6 +15,8 @@ const maxLearnedAddresses = 1024
 type addressEntry struct {
 	Candidate
 	address string
+	// record is the latest that the node has signed, or nil.
+	record *p2ppb.AddressRecord
 	// sequence is that of the record that supplied address, and endorserSequence likewise.
 	sequence, endorserSequence int64
 	// isConfigured entries are never evicted.
@@ -28,6 +30,10 @@ type addressEntry struct {
 
 func (e *addressEntry) hasRecord() bool { return e.endorserSequence != 0 }
 
+func (e *addressEntry) isDormant(now time.Time) bool {
+	return e.failureCount > 0 && now.Sub(e.failingSince) > dormancyThreshold
+}
+
 // addressBook holds the known addresses.
 type addressBook struct {
 	getValidators func() *chain.ValidatorSet
@@ -40,6 +46,9 @@ type addressBook struct {
 	configured []*addressEntry
 	// nextReplacementAt paces the dials beyond the best ranked entries.
 	nextReplacementAt time.Time
+	seedDialedAt      time.Time
+	// hasUnsavedRecords is set by each new record.
+	hasUnsavedRecords bool
 }
 
 // rankEntries returns the entries in their order of preference as relays. It requires the mutex.
@@ -131,7 +140,11 @@ func (b *addressBook) addRecord(record *verifiedRecord) {
 		entry.address, entry.sequence, entry.failureCount = record.Address, record.Sequence, 0
 	}
 	if record.Sequence > entry.endorserSequence {
-		entry.Endorser, entry.endorserSequence, b.ranked = record.Endorser, record.Sequence, nil
+		entry.Endorser = record.Endorser
+		entry.endorserSequence = record.Sequence
+		entry.record = record.AddressRecord
+		b.ranked = nil
+		b.hasUnsavedRecords = true
 	}
 	if len(b.entries) <= len(b.configured)+maxLearnedAddresses {
 		return
@@ -159,5 +172,9 @@ func (b *addressBook) recordResult(id ID, succeeded bool) {
 	entry.failureCount++
 	if succeeded {
 		entry.failureCount = 0
+	}
+	if entry.IsFailing == succeeded {
+		entry.IsFailing = !succeeded
+		b.ranked = nil
 	}
 }

@@ -4,7 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
+
+	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/p2p/p2ppb"
 )
 
 // simultaneousDialWindow is how far apart two connections to one peer may be established and still
@@ -17,9 +21,10 @@ func (h *Host) admit(conn *connection) bool {
 	defer h.admissionMutex.Unlock()
 	h.mutex.Lock()
 	existing := h.connections[conn.ID]
-	refusal := h.checkAdmission(conn, existing)
+	evicted, refusal := h.checkAdmission(conn, existing)
 	if refusal == nil {
 		if existing != nil {
+			conn.inheritIncarnations(existing)
 			h.removeConnection(existing)
 		}
 		h.insertConnection(conn)
@@ -30,9 +35,17 @@ func (h *Host) admit(conn *connection) bool {
 	case errors.Is(refusal, errDuplicate):
 		conn.close(refusal)
 		return false
+	case errors.Is(refusal, errSharedKey):
+		h.warnings.Do(func() { h.logger.Warn("refused peer", "peer", conn.ID, "reason", refusal) })
+		existing.sendControl(&p2ppb.Control{HasIdentityConflict: true})
+		conn.sendControl(&p2ppb.Control{HasIdentityConflict: true})
+		conn.refuse(refusal)
+		return false
 	case refusal != nil:
 		conn.refuse(refusal)
 		return false
+	case evicted != nil:
+		evicted.refuse(h.newPeerLimitError())
 	case existing != nil:
 		existing.close(errReplaced)
 		h.notifyObservers(existing, false)
@@ -41,19 +54,48 @@ func (h *Host) admit(conn *connection) bool {
 		h.book.addRecord(conn.record)
 	}
 	h.book.recordResult(conn.ID, true)
+	if announcement := h.announcement.Load(); announcement != nil {
+		conn.send(h.channels[controlChannel], *announcement)
+	}
 	h.notifyObservers(conn, true)
 	return true
 }
 
-func (h *Host) checkAdmission(conn, existing *connection) error {
+// checkAdmission returns why conn is refused, or else a connection that must make room for it, if any.
+func (h *Host) checkAdmission(conn, existing *connection) (evicted *connection, refusal error) {
 	if bannedAt, isBanned := h.bans.Peek(conn.ID); isBanned && time.Since(bannedAt) < banDuration {
-		return fmt.Errorf("node sent invalid data less than %v ago", banDuration)
+		return nil, fmt.Errorf("node sent invalid data less than %v ago", banDuration)
 	}
-	if existing == nil {
-		if !conn.Outbound && !h.persistentPeers[conn.ID] && len(h.connections) >= h.maxPeers {
-			return fmt.Errorf("node has reached its limit of %d peers", h.maxPeers)
+	if existing != nil {
+		return nil, h.checkReplacement(conn, existing)
+	}
+	if conn.Outbound || h.persistentPeers[conn.ID] || len(h.connections) < h.maxPeers {
+		return nil, nil
+	}
+	// Node keys are free, so idle strangers must not keep validators out.
+	if h.isValidatorNode(conn) && len(h.byValidator[conn.Validator]) < maxRankedNodes {
+		for _, other := range h.sorted {
+			isProtected := h.isValidatorNode(other) && len(h.byValidator[other.Validator]) <= maxRankedNodes
+			if !isProtected && !other.Outbound && !h.persistentPeers[other.ID] && !other.isClosed() {
+				return other, nil
+			}
 		}
-		return nil
+	}
+	return nil, h.newPeerLimitError()
+}
+
+func (h *Host) isValidatorNode(conn *connection) bool {
+	return findValidatorIndex(h.validators.Load(), conn.Validator) < chain.MaxValidators
+}
+
+func (h *Host) newPeerLimitError() error {
+	return fmt.Errorf("node has reached its limit of %d peers", h.maxPeers)
+}
+
+func (h *Host) checkReplacement(conn, existing *connection) error {
+	// A process that was replaced by a restart cannot return.
+	if slices.Contains(existing.displacedIncarnations, conn.incarnation) && existing.isResponsive() {
+		return errSharedKey
 	}
 	// When two nodes dial each other at once, both keep the connection that the higher ID dialed.
 	// In every other case the peer has lost the existing connection, or it would not have dialed.

@@ -25,7 +25,8 @@ type Config struct {
 	Seeds []string `toml:"seeds"`
 	// PersistentPeers stay connected whether or not they are relays.
 	PersistentPeers []string `toml:"persistent_peers"`
-	// Private keeps the node's address out of peer exchange, so it never becomes a relay.
+	// Private keeps the node's address out of peer exchange, so it never becomes a relay. With persistent peers and
+	// no seeds, it selects sentry mode.
 	Private bool `toml:"private"`
 	// MaxPeers is the number of connections above which inbound ones are refused.
 	MaxPeers int `toml:"max_peers"`
@@ -33,6 +34,10 @@ type Config struct {
 
 // DefaultConfig listens on loopback and knows no other node.
 func DefaultConfig() Config { return Config{Listen: "127.0.0.1:26656", MaxPeers: 4096} }
+
+func (c Config) isSentryMode() bool {
+	return c.Private && len(c.Seeds) == 0 && len(c.PersistentPeers) > 0
+}
 
 // Validate checks the form of every address and the range of MaxPeers.
 func (c Config) Validate() error {

@@ -22,13 +22,19 @@ const (
 
 var plaintextPool = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, tlsRecordBytes) }}
 
-// Peer describes a connected node. Validator and Moniker are the peer's own unverified statements.
+// Peer describes a connected node.
 type Peer struct {
 	ID ID
-	// Address is the advertised host:port, or the socket's remote address for a private node.
-	Address     string
-	Validator   chain.Address
-	Moniker     string
+	// Address is the advertised host:port, the socket's remote address for a private node, and empty if IsGuarded.
+	Address string
+	// Validator has endorsed the peer, or is zero.
+	Validator chain.Address
+	// Moniker is the peer's own unverified statement.
+	Moniker string
+	// Version is the protocol version of the connection.
+	Version uint32
+	// IsGuarded is set if this node is the peer's sentry.
+	IsGuarded   bool
 	Outbound    bool
 	ConnectedAt time.Time
 }
@@ -42,6 +48,12 @@ type connection struct {
 	incarnation uint64
 	// record is nil for a private node.
 	record *verifiedRecord
+	// appointment is set if IsGuarded.
+	appointment *p2ppb.Appointment
+	// guardedValidators are those whose sentry the peer is. It requires the host's mutex.
+	guardedValidators []chain.Address
+	// displacedIncarnations are earlier processes with the peer's key whose connections were replaced.
+	displacedIncarnations []uint64
 
 	queue     sendQueue
 	queued    chan struct{}

@@ -3,13 +3,14 @@ package p2p
 import (
 	"context"
 	"time"
+
+	"github.com/haltsafe/haltsafe/internal/platform/dial"
 )
 
 // A node that gets no answer cannot tell a dead relay from an overloaded one, and every extra
 // handshake adds to the overload. So dials are few at a time, and replacements are paced. See
 // journal/topology.md.
 const (
-	dialTimeout = 2 * time.Second
 	// maxActiveDials bounds the dials that are likely to succeed, and maxDials all of them.
 	maxActiveDials = 8
 	maxDials       = 64
@@ -22,8 +23,12 @@ const (
 	// An unreachable node that would be a relay is dialed at relayRedialInterval, others less often.
 	relayRedialInterval = 400 * time.Millisecond
 	otherRedialInterval = 4 * time.Second
-	// addressExpiry is how long a learned address may fail while enough relays are connected.
-	addressExpiry = 10 * time.Minute
+	// An address that has failed for dormancyThreshold is dialed at dormantRedialInterval. It is never forgotten,
+	// since it may be the only link to the other side of a partition.
+	dormancyThreshold     = 10 * time.Minute
+	dormantRedialInterval = 10 * time.Second
+	// seedRedialInterval spaces the dials of seeds that are not needed as relays. They take turns.
+	seedRedialInterval = 10 * time.Second
 )
 
 type dialPhase uint8
@@ -63,8 +68,13 @@ func (h *Host) dialRelays(ctx context.Context) bool {
 	now, relayCount, usableCount := time.Now(), int(h.relayCount.Load()), 0
 	dialCount, activeCount := book.countDials(now)
 	mayReplace := len(h.Relays()) < minRelaysForRateLimit || !now.Before(book.nextReplacementAt)
+	var dueSeed *addressEntry
 	for rank, entry := range book.rankEntries() {
 		if usableCount >= relayCount && !entry.isPersistent {
+			isIdleSeed := entry.isConfigured && entry.phase == dialIdle && h.getConnection(entry.ID) == nil
+			if isIdleSeed && (dueSeed == nil || entry.attemptedAt.Before(dueSeed.attemptedAt)) {
+				dueSeed = entry
+			}
 			continue
 		}
 		if conn := h.getConnection(entry.ID); conn != nil || entry.ID == h.id {
@@ -77,25 +87,35 @@ func (h *Host) dialRelays(ctx context.Context) bool {
 		if isReplacement && rank >= 2*relayCount {
 			interval = otherRedialInterval
 		}
+		if entry.isDormant(now) && !entry.isPersistent {
+			interval = dormantRedialInterval
+		}
 		isDue := entry.phase == dialIdle && now.Sub(entry.attemptedAt) >= interval && (mayReplace || !isReplacement)
 		if isDue && dialCount < maxDials && activeCount < maxActiveDials {
-			entry.phase, entry.attemptedAt = dialConnecting, now
-			if dialCount++; entry.failureCount == 0 {
+			h.startDial(ctx, entry, isReplacement)
+			dialCount++
+			if entry.failureCount == 0 {
 				activeCount++
 			}
-			address, isRetry := entry.address, entry.failureCount > 0
-			h.goroutines.Go(func() { h.dial(ctx, entry, address, isReplacement, isRetry) })
 		}
 		if entry.isPromising(now) || entry.phase == dialIdle && entry.failureCount == 0 {
 			usableCount++
 		}
 	}
-	if len(h.Relays()) >= relayCount {
-		book.deleteEntries(func(entry *addressEntry) bool {
-			return !entry.isConfigured && entry.failureCount > 0 && now.Sub(entry.failingSince) > addressExpiry
-		})
+	// A seed that has lost its address book knows nobody, and a seed may know nodes that no relay knows.
+	if dueSeed != nil && now.Sub(book.seedDialedAt) >= seedRedialInterval {
+		book.seedDialedAt = now
+		h.startDial(ctx, dueSeed, false)
 	}
 	return activeCount > 0
+}
+
+// startDial requires the mutex of the address book.
+func (h *Host) startDial(ctx context.Context, entry *addressEntry, isReplacement bool) {
+	entry.phase = dialConnecting
+	entry.attemptedAt = time.Now()
+	address, isRetry := entry.address, entry.failureCount > 0
+	h.goroutines.Go(func() { h.dial(ctx, entry, address, isReplacement, isRetry) })
 }
 
 func (b *addressBook) setDialPhase(entry *addressEntry, phase dialPhase, isReplacement bool) {
@@ -108,9 +128,7 @@ func (b *addressBook) setDialPhase(entry *addressEntry, phase dialPhase, isRepla
 }
 
 func (h *Host) dial(ctx context.Context, entry *addressEntry, address string, isReplacement, isRetry bool) {
-	dialContext, cancel := context.WithTimeout(ctx, dialTimeout)
-	socket, err := h.network.Dial(dialContext, address)
-	cancel()
+	socket, err := dial.Connect(ctx, h.network, address)
 	var conn *connection
 	if err == nil {
 		h.book.setDialPhase(entry, dialHandshaking, isReplacement)

@@ -18,7 +18,7 @@ const (
 
 // requestExchange asks one random peer for addresses.
 func (h *Host) requestExchange(connections []*connection) {
-	if len(connections) > 0 {
+	if len(connections) > 0 && !h.isGuarded {
 		conn := connections[rand.IntN(len(connections))]
 		conn.exchangeRequested.Store(true)
 		conn.sendControl(&p2ppb.Control{ExchangeRequest: &p2ppb.ExchangeRequest{KnownDigest: h.exchangeDigest.Load()}})
@@ -28,6 +28,9 @@ func (h *Host) requestExchange(connections []*connection) {
 // answerExchange lists the best ranked among this node and its peers. Only connected nodes are
 // listed, so the address of a dead node stops spreading at once.
 func (h *Host) answerExchange(conn *connection, request *p2ppb.ExchangeRequest) {
+	if h.isGuarded {
+		return
+	}
 	var records []*p2ppb.AddressRecord
 	digest := fnv.New64a()
 	for _, record := range h.rankRecords(maxExchangeRecords, h.record, func(*connection) bool { return true }) {

@@ -19,8 +19,11 @@ import (
 )
 
 const (
-	// protocolVersion covers the transport and the messages of every channel.
-	protocolVersion  = 1
+	// The protocol version covers the transport and the messages of every channel. A release that raises
+	// maxProtocolVersion must still speak the one before, so that nodes upgrade one at a time.
+	minProtocolVersion = 2
+	maxProtocolVersion = 2
+
 	handshakeTimeout = 10 * time.Second
 	maxHelloBytes    = 2 << 10
 	maxMonikerBytes  = 128
@@ -52,24 +55,26 @@ func newTLSConfig(key Key) (*tls.Config, error) {
 	}, nil
 }
 
-// turnTakingConn gives up the turn while it waits for the network. With one handshake computing at a
+// semaphoreConn releases the semaphore while it waits for the network. With one handshake computing at a
 // time, a relay that a thousand nodes dial at once still serves its established connections.
-type turnTakingConn struct {
+type semaphoreConn struct {
 	net.Conn
-	turn chan struct{}
+	semaphore chan struct{}
 }
 
-func (c *turnTakingConn) Read(data []byte) (int, error) {
-	<-c.turn
-	defer func() { c.turn <- struct{}{} }()
+func (c *semaphoreConn) Read(data []byte) (int, error) {
+	<-c.semaphore
+	defer func() { c.semaphore <- struct{}{} }()
 	return c.Conn.Read(data)
 }
 
 // performHandshake authenticates socket and exchanges hellos. expected is nil for an inbound socket.
 // It closes socket on failure.
 func (h *Host) performHandshake(ctx context.Context, socket net.Conn, expected *ID) (*connection, error) {
-	turn := &turnTakingConn{Conn: socket, turn: h.handshakeTurn}
-	conn := &connection{host: h, socket: &batchconn.Conn{Conn: turn}, queued: make(chan struct{}, 1), closed: make(chan struct{})}
+	conn := &connection{
+		host: h, socket: &batchconn.Conn{Conn: &semaphoreConn{Conn: socket, semaphore: h.handshakeSemaphore}},
+		queued: make(chan struct{}, 1), closed: make(chan struct{}),
+	}
 	conn.Outbound, conn.Address = expected != nil, socket.RemoteAddr().String()
 	if conn.Outbound {
 		conn.secure = tls.Client(conn.socket, h.tlsConfig)
@@ -79,12 +84,12 @@ func (h *Host) performHandshake(ctx context.Context, socket net.Conn, expected *
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
 	stopAbort := context.AfterFunc(ctx, func() { _ = socket.Close() })
-	h.handshakeTurn <- struct{}{}
+	h.handshakeSemaphore <- struct{}{}
 	err := conn.authenticate(expected)
 	if err == nil {
 		err = conn.exchangeHellos()
 	}
-	<-h.handshakeTurn
+	<-h.handshakeSemaphore
 	conn.socket.Conn = socket
 	if !stopAbort() {
 		return nil, fmt.Errorf("handshake with %s: %w", conn.Address, ctx.Err())
@@ -111,6 +116,8 @@ func (c *connection) authenticate(expected *ID) error {
 		return fmt.Errorf("%w: node ID is %v, expected %v", errIncompatible, c.ID, *expected)
 	case c.ID == c.host.id:
 		return fmt.Errorf("%w: node ID %v is this node's own", errIncompatible, c.ID)
+	case c.host.isGuarded && !c.host.persistentPeers[c.ID]:
+		return fmt.Errorf("%w: node %v is none of this node's sentries", errIncompatible, c.ID)
 	}
 	return nil
 }
@@ -120,8 +127,9 @@ func (c *connection) exchangeHellos() error {
 	var frame bytes.Buffer
 	relayCount := c.host.relayCount.Load()
 	c.intervalScale = relayCount / MinRelayCount
+	extension := &p2ppb.Hello{RelayCount: uint32(relayCount), Appointment: c.host.appointSentry(c.ID)}
 	// Concatenating protobuf messages merges them.
-	hello := append(chain.MustMarshal(c.host.hello), chain.MustMarshal(&p2ppb.Hello{RelayCount: uint32(relayCount)})...)
+	hello := append(chain.MustMarshal(c.host.hello), chain.MustMarshal(extension)...)
 	_, _ = writeFrame(&frame, controlChannel, hello) // A bytes.Buffer does not fail.
 	if _, err := c.secure.Write(frame.Bytes()); err != nil {
 		return err
@@ -138,9 +146,11 @@ func (c *connection) acceptHello(payload []byte) error {
 		return err
 	}
 	own := c.host.hello
+	c.Version = min(hello.MaxVersion, own.MaxVersion)
 	switch {
-	case hello.Version != own.Version:
-		return fmt.Errorf("%w: protocol version is %d, expected %d", errIncompatible, hello.Version, own.Version)
+	case c.Version < max(hello.MinVersion, own.MinVersion):
+		return fmt.Errorf("%w: it speaks protocol versions %d to %d, and this node %d to %d: upgrade the older node",
+			errIncompatible, max(1, hello.MinVersion), hello.MaxVersion, own.MinVersion, own.MaxVersion)
 	case hello.ChainId != own.ChainId:
 		return fmt.Errorf("%w: chain ID is %.60q, expected %q", errIncompatible, hello.ChainId, own.ChainId)
 	case !bytes.Equal(hello.GenesisHash, own.GenesisHash):
@@ -148,23 +158,35 @@ func (c *connection) acceptHello(payload []byte) error {
 	case len(hello.Moniker) > maxMonikerBytes:
 		return fmt.Errorf("moniker has %d bytes, limit is %d", len(hello.Moniker), maxMonikerBytes)
 	}
-	if len(hello.Validator) > 0 {
-		if err := chain.CopyExact("validator address", c.Validator[:], hello.Validator); err != nil {
-			return err
-		}
-	}
-	if hello.Record != nil {
+	c.intervalScale = max(c.intervalScale, int32(min(hello.RelayCount, maxRelayCount))/MinRelayCount)
+	c.Moniker, c.incarnation = hello.Moniker, hello.Incarnation
+	return c.verifyIdentity(&hello)
+}
+
+// verifyIdentity sets the peer's validator from the proof that its kind of node presents.
+func (c *connection) verifyIdentity(hello *p2ppb.Hello) (err error) {
+	switch {
+	case hello.Record != nil:
 		if !bytes.Equal(hello.Record.Id, c.ID[:]) {
 			return fmt.Errorf("address record names node %.32x, expected %v", hello.Record.Id, c.ID)
 		}
 		// The record is passed on in peer exchange, where a bad one would be blamed on this node.
-		record, err := verifyRecord(own.ChainId, hello.Record)
+		c.record, err = verifyRecord(c.host.hello.ChainId, hello.Record)
 		if err != nil {
 			return err
 		}
-		c.record, c.Address = record, hello.Record.Address
+		c.Address = c.record.Address
+		c.Validator = c.record.Endorser
+	case hello.Appointment != nil:
+		if !bytes.Equal(hello.Appointment.Node, c.ID[:]) {
+			return fmt.Errorf("sentry appointment names node %.32x, expected %v", hello.Appointment.Node, c.ID)
+		}
+		c.Validator, err = c.host.verifyAppointment(hello.Appointment, c.host.id)
+		c.appointment = hello.Appointment
+		c.IsGuarded = true
+		c.Address = ""
+	default:
+		c.Validator, err = c.host.VerifyEndorsement(c.ID, hello.Endorsement)
 	}
-	c.intervalScale = max(c.intervalScale, int32(min(hello.RelayCount, maxRelayCount))/MinRelayCount)
-	c.Moniker, c.incarnation = hello.Moniker, hello.Incarnation
-	return nil
+	return err
 }

@@ -19,6 +19,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 	"golang.org/x/time/rate"
 
@@ -28,7 +29,6 @@ import (
 )
 
 const (
-	maxInboundHandshakes = 2048
 	// A peer that sent invalid data is refused for banDuration. Node keys are free, so a longer ban
 	// would stop no attacker, and would prolong the effect of a faulty but honest peer.
 	banDuration    = 5 * time.Second
@@ -48,11 +48,11 @@ type Options struct {
 	Key         Key
 	ChainID     string
 	GenesisHash chain.Hash
-	// Validator is the consensus address that this node votes for, or zero.
-	Validator chain.Address
-	Moniker   string
-	// Endorsement, if set, ranks this node as a relay by its validator's stake.
+	Moniker     string
+	// Endorsement, if set, proves to peers which validator this node votes for.
 	Endorsement *chain.Endorsement
+	// AddressBookPath, if set, is the file that keeps the learned addresses across restarts.
+	AddressBookPath string
 	// Validators, if set, applies until SetValidators is called.
 	Validators  *chain.ValidatorSet
 	Environment platform.Environment
@@ -63,7 +63,20 @@ type Host struct {
 	id    ID
 	hello *p2ppb.Hello
 	// record is nil on a private node.
-	record          *verifiedRecord
+	record *verifiedRecord
+	key    Key
+	// endorsement is the encoded Options.Endorsement, and validator its consensus address or zero.
+	endorsement []byte
+	validator   chain.Address
+	// isGuarded is set in sentry mode, in which the persistent peers are the node's sentries and its only peers.
+	isGuarded            bool
+	verifiedEndorsements *lru.Cache[string, chain.Address]
+	// announcement is the encoded Control that lists this node's appointments as a sentry, or nil.
+	announcement atomic.Pointer[[]byte]
+	// identityConflict is the last report that another process uses this node's key.
+	identityConflict atomic.Pointer[identityConflict]
+
+	bookFile        addressBookFile
 	tlsConfig       *tls.Config
 	network         platform.Network
 	listener        net.Listener
@@ -83,8 +96,9 @@ type Host struct {
 	peerTable
 	bans        *simplelru.LRU[ID, time.Time]
 	cachedPeers atomic.Pointer[[]Peer]
-	// handshakeTurn is held by the one handshake that may compute.
-	handshakeTurn chan struct{}
+	// handshakeSemaphore is held by the one handshake that may compute.
+	handshakeSemaphore chan struct{}
+	handshakes         handshakeTable
 
 	book            addressBook
 	changed         chan struct{}
@@ -108,18 +122,26 @@ func New(options Options) (*Host, error) {
 		return nil, fmt.Errorf("moniker has %d bytes, limit is %d", len(options.Moniker), maxMonikerBytes)
 	}
 	environment := options.Environment
+	maxHandshakes, maxPeers := computeConnectionLimits(readDescriptorLimit(), options.MaxPeers)
 	host := &Host{
-		id: options.Key.ID(), network: environment.Network, logger: environment.Logger, now: environment.Now,
-		startedAt: time.Now(), maxPeers: options.MaxPeers, persistentPeers: map[ID]bool{},
-		warnings: rate.Sometimes{First: 10, Interval: 5 * time.Second}, changed: make(chan struct{}, 1), handshakeTurn: make(chan struct{}, 1),
-		peerTable: peerTable{connections: map[ID]*connection{}, byValidator: map[chain.Address][]ID{}},
+		id: options.Key.ID(), key: options.Key, endorsement: options.Endorsement.Encode(),
+		network: environment.Network, logger: environment.Logger, now: environment.Now, startedAt: time.Now(),
+		isGuarded: options.isSentryMode(), maxPeers: maxPeers, persistentPeers: map[ID]bool{},
+		warnings: rate.Sometimes{First: 10, Interval: 5 * time.Second}, changed: make(chan struct{}, 1),
+		handshakeSemaphore: make(chan struct{}, 1), handshakes: handshakeTable{capacity: maxHandshakes},
+		peerTable: newPeerTable(), bookFile: addressBookFile{fileSystem: environment.FS, path: options.AddressBookPath},
 		hello: &p2ppb.Hello{
-			Version: protocolVersion, ChainId: options.ChainID, GenesisHash: options.GenesisHash[:],
-			Validator: options.Validator[:], Moniker: options.Moniker, Incarnation: rand.Uint64(),
+			MinVersion: minProtocolVersion, MaxVersion: maxProtocolVersion, ChainId: options.ChainID,
+			GenesisHash: options.GenesisHash[:], Moniker: options.Moniker, Incarnation: rand.Uint64(),
 		},
 	}
+	if maxPeers < options.MaxPeers {
+		host.logger.Info("the limit of open files lowers p2p.max_peers", "max_peers", maxPeers)
+	}
+	host.verifiedEndorsements, _ = lru.New[string, chain.Address](maxCachedEndorsements)
 	host.bans, _ = simplelru.NewLRU[ID, time.Time](maxBannedPeers, nil) // It fails only for a size below 1.
 	host.book.getValidators = host.validators.Load
+	host.book.seedDialedAt = host.startedAt
 	if host.relayCount.Store(MinRelayCount); options.Validators != nil {
 		host.SetValidators(options.Validators)
 	}
@@ -127,14 +149,24 @@ func New(options Options) (*Host, error) {
 	host.addConfiguredPeers(options.Seeds, false)
 	host.addConfiguredPeers(options.PersistentPeers, true)
 	var err error
+	host.validator, err = host.VerifyEndorsement(host.id, host.endorsement)
+	if err != nil {
+		return nil, fmt.Errorf("signer credential: %w", err)
+	}
+	if !host.isGuarded {
+		host.loadAddressBook()
+	}
 	if host.tlsConfig, err = newTLSConfig(options.Key); err != nil {
 		return nil, err
 	}
 	if host.listener, err = host.network.Listen(options.Listen); err != nil {
 		return nil, fmt.Errorf("listen for peers on %s: %w", options.Listen, err)
 	}
-	if !options.Private {
-		host.hello.Record = signRecord(options.ChainID, options.Key, cmp.Or(options.Advertise, host.ListenAddress()), host.now().UnixNano(), options.Endorsement)
+	if options.Private {
+		host.hello.Endorsement = host.endorsement
+	} else {
+		address := cmp.Or(options.Advertise, host.ListenAddress())
+		host.hello.Record = signRecord(options.ChainID, options.Key, address, host.now().UnixNano(), options.Endorsement)
 		if host.record, err = verifyRecord(options.ChainID, host.hello.Record); err != nil {
 			return nil, errors.Join(err, host.listener.Close())
 		}
@@ -202,7 +234,7 @@ func (h *Host) Run(ctx context.Context) error {
 	defer h.goroutines.Wait()
 	context.AfterFunc(ctx, func() { _ = h.listener.Close() })
 	h.goroutines.Go(func() { h.maintainTopology(ctx) })
-	handshakeSlots := make(chan struct{}, maxInboundHandshakes)
+	h.goroutines.Go(func() { h.persistAddressBook(ctx) })
 	for ctx.Err() == nil {
 		socket, err := h.listener.Accept()
 		if err != nil {
@@ -212,19 +244,15 @@ func (h *Host) Run(ctx context.Context) error {
 			}
 			continue
 		}
-		select {
-		case handshakeSlots <- struct{}{}:
-			h.goroutines.Go(func() { h.accept(ctx, socket, handshakeSlots) })
-		default:
-			_ = socket.Close()
-		}
+		handshake := h.handshakes.add(socket)
+		h.goroutines.Go(func() { h.accept(ctx, handshake) })
 	}
 	return nil
 }
 
-func (h *Host) accept(ctx context.Context, socket net.Conn, handshakeSlots <-chan struct{}) {
+func (h *Host) accept(ctx context.Context, socket *inboundSocket) {
 	conn, err := h.performHandshake(ctx, socket, nil)
-	<-handshakeSlots
+	h.handshakes.remove(socket)
 	if err != nil {
 		h.logHandshakeFailure(err)
 		return

@@ -84,6 +84,10 @@ func (c *connection) handleControl(payload []byte) error {
 	case control.Refusal != "":
 		c.host.logger.Warn("peer closed the connection", "peer", c.ID, "reason", fmt.Sprintf("%.*s", maxRefusalBytes, control.Refusal))
 		c.close(errRefused)
+	case control.HasIdentityConflict:
+		c.host.reportIdentityConflict(c)
+	case control.Appointments != nil:
+		return c.host.acceptAppointments(c, control.Appointments.Appointments)
 	case control.Ping != 0:
 		c.sendControl(&p2ppb.Control{Pong: control.Ping})
 	case control.Pong != 0:

@@ -16,31 +16,39 @@ type Candidate struct {
 	ID ID
 	// Endorser is the validator that has endorsed the node, or zero.
 	Endorser chain.Address
+	// IsFailing is set if the last dial failed. Retired nodes must not take the rank of their validator's live ones.
+	IsFailing bool
 }
 
 // RankCandidates returns items in their order of preference as relays: the nodes of validators by
 // descending power, and then the rest by ascending ID. IDs are free, so they decide nothing before stake.
 func RankCandidates[Item any](items []Item, validators *chain.ValidatorSet, getCandidate func(Item) Candidate) []Item {
 	type rankedItem struct {
-		item           Item
-		id             ID
+		item Item
+		Candidate
 		validatorIndex int
 	}
 	ranked := make([]rankedItem, len(items))
 	for index, item := range items {
 		candidate := getCandidate(item)
-		ranked[index] = rankedItem{item, candidate.ID, findValidatorIndex(validators, candidate.Endorser)}
+		ranked[index] = rankedItem{item, candidate, findValidatorIndex(validators, candidate.Endorser)}
 	}
 	compareRanks := func(first, second rankedItem) int {
 		if order := cmp.Compare(first.validatorIndex, second.validatorIndex); order != 0 {
 			return order
 		}
-		return first.id.Compare(second.id)
+		return first.ID.Compare(second.ID)
 	}
 	slices.SortFunc(ranked, compareRanks)
-	for index := len(ranked) - 1; index >= maxRankedNodes; index-- {
-		if ranked[index].validatorIndex == ranked[index-maxRankedNodes].validatorIndex {
-			ranked[index].validatorIndex = chain.MaxValidators
+	rankedCounts := make(map[int]int, len(ranked))
+	for _, isFailing := range []bool{false, true} {
+		for index := range ranked {
+			if entry := &ranked[index]; entry.IsFailing == isFailing {
+				rankedCounts[entry.validatorIndex]++
+				if rankedCounts[entry.validatorIndex] > maxRankedNodes {
+					entry.validatorIndex = chain.MaxValidators
+				}
+			}
 		}
 	}
 	slices.SortFunc(ranked, compareRanks)

@@ -52,8 +52,12 @@ func (h *Host) rankRecords(count int, own *verifiedRecord, filter func(*connecti
 		records = append(records, own)
 	}
 	for _, conn := range connections {
-		if conn.record != nil && filter(conn) {
+		switch {
+		case !filter(conn):
+		case conn.record != nil:
 			records = append(records, conn.record)
+		case h.isGuarded: // A sentry is this node's relay even if it is private.
+			records = append(records, &verifiedRecord{Candidate: Candidate{ID: conn.ID}})
 		}
 	}
 	ranked := RankCandidates(records, h.validators.Load(), func(record *verifiedRecord) Candidate { return record.Candidate })
@@ -128,6 +132,7 @@ func (h *Host) maintainTopology(ctx context.Context) {
 		case <-ticker.C:
 			tickCount++
 			h.checkConnections()
+			h.announceAppointments()
 			isSearching := tickCount < exchangePeriodTicks || len(h.Relays()) < int(h.relayCount.Load())
 			if isSearching && !isDialing || tickCount%exchangePeriodTicks == 0 {
 				h.requestExchange(h.listConnections())

@@ -75,26 +75,81 @@ func (Purpose) EnumDescriptor() ([]byte, []int) {
 	return file_internal_gossip_gossippb_gossip_proto_rawDescGZIP(), []int{0}
 }
 
+// Scope tells the receiver of a challenge whose statements to return.
+type Scope int32
+
+const (
+	// Its own, and those of the nodes whose sentry it is.
+	Scope_SCOPE_DIRECT Scope = 0
+	// Those of all its peers.
+	Scope_SCOPE_COLLECT Scope = 1
+	// Those that it gets from collectors.
+	Scope_SCOPE_DELEGATE Scope = 2
+	// Those of every node that the challenge reaches when each passes it on.
+	Scope_SCOPE_FLOOD Scope = 3
+)
+
+// Enum value maps for Scope.
+var (
+	Scope_name = map[int32]string{
+		0: "SCOPE_DIRECT",
+		1: "SCOPE_COLLECT",
+		2: "SCOPE_DELEGATE",
+		3: "SCOPE_FLOOD",
+	}
+	Scope_value = map[string]int32{
+		"SCOPE_DIRECT":   0,
+		"SCOPE_COLLECT":  1,
+		"SCOPE_DELEGATE": 2,
+		"SCOPE_FLOOD":    3,
+	}
+)
+
+func (x Scope) Enum() *Scope {
+	p := new(Scope)
+	*p = x
+	return p
+}
+
+func (x Scope) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Scope) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_gossip_gossippb_gossip_proto_enumTypes[1].Descriptor()
+}
+
+func (Scope) Type() protoreflect.EnumType {
+	return &file_internal_gossip_gossippb_gossip_proto_enumTypes[1]
+}
+
+func (x Scope) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Scope.Descriptor instead.
+func (Scope) EnumDescriptor() ([]byte, []int) {
+	return file_internal_gossip_gossippb_gossip_proto_rawDescGZIP(), []int{1}
+}
+
 // Envelope is the message of the vote channel. Every field but height is optional.
 type Envelope struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The height that the sender is deciding.
-	Height int64 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
-	// The sender's validator is able to vote.
-	IsVoting     bool                     `protobuf:"varint,2,opt,name=is_voting,json=isVoting,proto3" json:"is_voting,omitempty"`
+	Height       int64                    `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
 	Purpose      Purpose                  `protobuf:"varint,3,opt,name=purpose,proto3,enum=haltsafe.gossip.Purpose" json:"purpose,omitempty"`
 	Votes        []*chainpb.VoteGroup     `protobuf:"bytes,4,rep,name=votes,proto3" json:"votes,omitempty"`
 	Proposals    []*chainpb.SignedMessage `protobuf:"bytes,5,rep,name=proposals,proto3" json:"proposals,omitempty"`
 	Heartbeat    *Heartbeat               `protobuf:"bytes,6,opt,name=heartbeat,proto3" json:"heartbeat,omitempty"`
-	Presence     *Presence                `protobuf:"bytes,7,opt,name=presence,proto3" json:"presence,omitempty"`
 	Inventory    *Inventory               `protobuf:"bytes,8,opt,name=inventory,proto3" json:"inventory,omitempty"`
 	BlockRequest *BlockRequest            `protobuf:"bytes,9,opt,name=block_request,json=blockRequest,proto3" json:"block_request,omitempty"`
 	// Asks for the precommits that are missing from this commit.
 	CommitRequest *VoteSummary `protobuf:"bytes,10,opt,name=commit_request,json=commitRequest,proto3" json:"commit_request,omitempty"`
 	// This envelope answers an inventory, even if it holds nothing.
 	AnswersInventory bool `protobuf:"varint,11,opt,name=answers_inventory,json=answersInventory,proto3" json:"answers_inventory,omitempty"`
-	// The sender's signer shows that its key has precommitted no block at this height or above.
-	IsWitness     bool `protobuf:"varint,12,opt,name=is_witness,json=isWitness,proto3" json:"is_witness,omitempty"`
+	AnswersHeartbeat bool `protobuf:"varint,13,opt,name=answers_heartbeat,json=answersHeartbeat,proto3" json:"answers_heartbeat,omitempty"`
+	// The sender holds the blocks of the proposals.
+	HasBlocks     bool `protobuf:"varint,14,opt,name=has_blocks,json=hasBlocks,proto3" json:"has_blocks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -136,13 +191,6 @@ func (x *Envelope) GetHeight() int64 {
 	return 0
 }
 
-func (x *Envelope) GetIsVoting() bool {
-	if x != nil {
-		return x.IsVoting
-	}
-	return false
-}
-
 func (x *Envelope) GetPurpose() Purpose {
 	if x != nil {
 		return x.Purpose
@@ -167,13 +215,6 @@ func (x *Envelope) GetProposals() []*chainpb.SignedMessage {
 func (x *Envelope) GetHeartbeat() *Heartbeat {
 	if x != nil {
 		return x.Heartbeat
-	}
-	return nil
-}
-
-func (x *Envelope) GetPresence() *Presence {
-	if x != nil {
-		return x.Presence
 	}
 	return nil
 }
@@ -206,22 +247,25 @@ func (x *Envelope) GetAnswersInventory() bool {
 	return false
 }
 
-func (x *Envelope) GetIsWitness() bool {
+func (x *Envelope) GetAnswersHeartbeat() bool {
 	if x != nil {
-		return x.IsWitness
+		return x.AnswersHeartbeat
 	}
 	return false
 }
 
-// Heartbeat is answered with Presence.
+func (x *Envelope) GetHasBlocks() bool {
+	if x != nil {
+		return x.HasBlocks
+	}
+	return false
+}
+
+// Heartbeat is always answered, so that both sides learn the other's height.
 type Heartbeat struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The sender's monotonic clock in nanoseconds.
-	Clock int64 `protobuf:"varint,1,opt,name=clock,proto3" json:"clock,omitempty"`
 	// Asks for the receiver's bundles and broadcasts for the next few seconds.
-	Subscribe bool `protobuf:"varint,2,opt,name=subscribe,proto3" json:"subscribe,omitempty"`
-	// Asks for a heartbeat in return, so that both sides learn what the other has heard.
-	IsMutual      bool `protobuf:"varint,3,opt,name=is_mutual,json=isMutual,proto3" json:"is_mutual,omitempty"`
+	Subscribe     bool `protobuf:"varint,2,opt,name=subscribe,proto3" json:"subscribe,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -256,98 +300,11 @@ func (*Heartbeat) Descriptor() ([]byte, []int) {
 	return file_internal_gossip_gossippb_gossip_proto_rawDescGZIP(), []int{1}
 }
 
-func (x *Heartbeat) GetClock() int64 {
-	if x != nil {
-		return x.Clock
-	}
-	return 0
-}
-
 func (x *Heartbeat) GetSubscribe() bool {
 	if x != nil {
 		return x.Subscribe
 	}
 	return false
-}
-
-func (x *Heartbeat) GetIsMutual() bool {
-	if x != nil {
-		return x.IsMutual
-	}
-	return false
-}
-
-type Presence struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The clock of the heartbeat that this answers.
-	Clock int64 `protobuf:"varint,1,opt,name=clock,proto3" json:"clock,omitempty"`
-	// The first 8 bytes of the hash of the validator set that the ages index. Validators that join at
-	// the next height follow its members, and then 8 bytes of the next set's hash follow here.
-	ValidatorsHash []byte `protobuf:"bytes,2,opt,name=validators_hash,json=validatorsHash,proto3" json:"validators_hash,omitempty"`
-	// Per validator, the time since it was last heard of. A value of n means n*n/4 ms, and 255 unknown.
-	Ages []byte `protobuf:"bytes,3,opt,name=ages,proto3" json:"ages,omitempty"`
-	// The same for the time since it was last a witness. Only a stalled node sends it.
-	WitnessAges   []byte `protobuf:"bytes,4,opt,name=witness_ages,json=witnessAges,proto3" json:"witness_ages,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Presence) Reset() {
-	*x = Presence{}
-	mi := &file_internal_gossip_gossippb_gossip_proto_msgTypes[2]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Presence) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Presence) ProtoMessage() {}
-
-func (x *Presence) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_gossip_gossippb_gossip_proto_msgTypes[2]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Presence.ProtoReflect.Descriptor instead.
-func (*Presence) Descriptor() ([]byte, []int) {
-	return file_internal_gossip_gossippb_gossip_proto_rawDescGZIP(), []int{2}
-}
-
-func (x *Presence) GetClock() int64 {
-	if x != nil {
-		return x.Clock
-	}
-	return 0
-}
-
-func (x *Presence) GetValidatorsHash() []byte {
-	if x != nil {
-		return x.ValidatorsHash
-	}
-	return nil
-}
-
-func (x *Presence) GetAges() []byte {
-	if x != nil {
-		return x.Ages
-	}
-	return nil
-}
-
-func (x *Presence) GetWitnessAges() []byte {
-	if x != nil {
-		return x.WitnessAges
-	}
-	return nil
 }
 
 // Inventory lists what the sender holds at its height, and is answered with what it lacks.
@@ -364,7 +321,7 @@ type Inventory struct {
 
 func (x *Inventory) Reset() {
 	*x = Inventory{}
-	mi := &file_internal_gossip_gossippb_gossip_proto_msgTypes[3]
+	mi := &file_internal_gossip_gossippb_gossip_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -376,7 +333,7 @@ func (x *Inventory) String() string {
 func (*Inventory) ProtoMessage() {}
 
 func (x *Inventory) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_gossip_gossippb_gossip_proto_msgTypes[3]
+	mi := &file_internal_gossip_gossippb_gossip_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -389,7 +346,7 @@ func (x *Inventory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inventory.ProtoReflect.Descriptor instead.
 func (*Inventory) Descriptor() ([]byte, []int) {
-	return file_internal_gossip_gossippb_gossip_proto_rawDescGZIP(), []int{3}
+	return file_internal_gossip_gossippb_gossip_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Inventory) GetRound() int32 {
@@ -430,7 +387,7 @@ type VoteSummary struct {
 
 func (x *VoteSummary) Reset() {
 	*x = VoteSummary{}
-	mi := &file_internal_gossip_gossippb_gossip_proto_msgTypes[4]
+	mi := &file_internal_gossip_gossippb_gossip_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -442,7 +399,7 @@ func (x *VoteSummary) String() string {
 func (*VoteSummary) ProtoMessage() {}
 
 func (x *VoteSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_gossip_gossippb_gossip_proto_msgTypes[4]
+	mi := &file_internal_gossip_gossippb_gossip_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -455,7 +412,7 @@ func (x *VoteSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VoteSummary.ProtoReflect.Descriptor instead.
 func (*VoteSummary) Descriptor() ([]byte, []int) {
-	return file_internal_gossip_gossippb_gossip_proto_rawDescGZIP(), []int{4}
+	return file_internal_gossip_gossippb_gossip_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *VoteSummary) GetMessage() *chainpb.Message {
@@ -485,7 +442,7 @@ type BlockRequest struct {
 
 func (x *BlockRequest) Reset() {
 	*x = BlockRequest{}
-	mi := &file_internal_gossip_gossippb_gossip_proto_msgTypes[5]
+	mi := &file_internal_gossip_gossippb_gossip_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -497,7 +454,7 @@ func (x *BlockRequest) String() string {
 func (*BlockRequest) ProtoMessage() {}
 
 func (x *BlockRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_gossip_gossippb_gossip_proto_msgTypes[5]
+	mi := &file_internal_gossip_gossippb_gossip_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -510,7 +467,7 @@ func (x *BlockRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockRequest.ProtoReflect.Descriptor instead.
 func (*BlockRequest) Descriptor() ([]byte, []int) {
-	return file_internal_gossip_gossippb_gossip_proto_rawDescGZIP(), []int{5}
+	return file_internal_gossip_gossippb_gossip_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *BlockRequest) GetHeight() int64 {
@@ -554,7 +511,7 @@ type Shard struct {
 
 func (x *Shard) Reset() {
 	*x = Shard{}
-	mi := &file_internal_gossip_gossippb_gossip_proto_msgTypes[6]
+	mi := &file_internal_gossip_gossippb_gossip_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -566,7 +523,7 @@ func (x *Shard) String() string {
 func (*Shard) ProtoMessage() {}
 
 func (x *Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_gossip_gossippb_gossip_proto_msgTypes[6]
+	mi := &file_internal_gossip_gossippb_gossip_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -579,7 +536,7 @@ func (x *Shard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shard.ProtoReflect.Descriptor instead.
 func (*Shard) Descriptor() ([]byte, []int) {
-	return file_internal_gossip_gossippb_gossip_proto_rawDescGZIP(), []int{6}
+	return file_internal_gossip_gossippb_gossip_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Shard) GetProposal() *chainpb.SignedMessage {
@@ -641,21 +598,29 @@ func (x *Shard) GetData() []byte {
 // Routed is the message of the routing channel.
 type Routed struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Distinguishes a repeated message from a copy.
-	Nonce uint64 `protobuf:"fixed64,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
-	Topic uint32 `protobuf:"varint,2,opt,name=topic,proto3" json:"topic,omitempty"`
-	// A validator address, or empty for every node.
+	// Random per start of the origin. Within it, sequence counts the messages.
+	Incarnation uint64 `protobuf:"fixed64,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	Sequence    uint64 `protobuf:"varint,6,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	// The height that the origin is deciding.
+	Height int64  `protobuf:"varint,7,opt,name=height,proto3" json:"height,omitempty"`
+	Topic  uint32 `protobuf:"varint,2,opt,name=topic,proto3" json:"topic,omitempty"`
+	// A validator address, or the zero address for every node.
 	Destination []byte `protobuf:"bytes,3,opt,name=destination,proto3" json:"destination,omitempty"`
 	// How many more nodes may forward a message with a destination.
 	RemainingHops uint32 `protobuf:"varint,4,opt,name=remaining_hops,json=remainingHops,proto3" json:"remaining_hops,omitempty"`
 	Payload       []byte `protobuf:"bytes,5,opt,name=payload,proto3" json:"payload,omitempty"`
+	// The origin's node ID, and its encoded chain.Endorsement if it has one.
+	Origin      []byte `protobuf:"bytes,8,opt,name=origin,proto3" json:"origin,omitempty"`
+	Endorsement []byte `protobuf:"bytes,9,opt,name=endorsement,proto3" json:"endorsement,omitempty"`
+	// By the origin's node key, of every field but remaining_hops.
+	Signature     []byte `protobuf:"bytes,10,opt,name=signature,proto3" json:"signature,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Routed) Reset() {
 	*x = Routed{}
-	mi := &file_internal_gossip_gossippb_gossip_proto_msgTypes[7]
+	mi := &file_internal_gossip_gossippb_gossip_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -667,7 +632,7 @@ func (x *Routed) String() string {
 func (*Routed) ProtoMessage() {}
 
 func (x *Routed) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_gossip_gossippb_gossip_proto_msgTypes[7]
+	mi := &file_internal_gossip_gossippb_gossip_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -680,12 +645,26 @@ func (x *Routed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Routed.ProtoReflect.Descriptor instead.
 func (*Routed) Descriptor() ([]byte, []int) {
-	return file_internal_gossip_gossippb_gossip_proto_rawDescGZIP(), []int{7}
+	return file_internal_gossip_gossippb_gossip_proto_rawDescGZIP(), []int{6}
 }
 
-func (x *Routed) GetNonce() uint64 {
+func (x *Routed) GetIncarnation() uint64 {
 	if x != nil {
-		return x.Nonce
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *Routed) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *Routed) GetHeight() int64 {
+	if x != nil {
+		return x.Height
 	}
 	return 0
 }
@@ -718,35 +697,317 @@ func (x *Routed) GetPayload() []byte {
 	return nil
 }
 
+func (x *Routed) GetOrigin() []byte {
+	if x != nil {
+		return x.Origin
+	}
+	return nil
+}
+
+func (x *Routed) GetEndorsement() []byte {
+	if x != nil {
+		return x.Endorsement
+	}
+	return nil
+}
+
+func (x *Routed) GetSignature() []byte {
+	if x != nil {
+		return x.Signature
+	}
+	return nil
+}
+
+// StatementMessage is the message of the statement channel.
+type StatementMessage struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Challenge     *Challenge             `protobuf:"bytes,1,opt,name=challenge,proto3" json:"challenge,omitempty"`
+	Statements    *Statements            `protobuf:"bytes,2,opt,name=statements,proto3" json:"statements,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StatementMessage) Reset() {
+	*x = StatementMessage{}
+	mi := &file_internal_gossip_gossippb_gossip_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StatementMessage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StatementMessage) ProtoMessage() {}
+
+func (x *StatementMessage) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_gossip_gossippb_gossip_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StatementMessage.ProtoReflect.Descriptor instead.
+func (*StatementMessage) Descriptor() ([]byte, []int) {
+	return file_internal_gossip_gossippb_gossip_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *StatementMessage) GetChallenge() *Challenge {
+	if x != nil {
+		return x.Challenge
+	}
+	return nil
+}
+
+func (x *StatementMessage) GetStatements() *Statements {
+	if x != nil {
+		return x.Statements
+	}
+	return nil
+}
+
+type Challenge struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Nonce []byte                 `protobuf:"bytes,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	Scope Scope                  `protobuf:"varint,2,opt,name=scope,proto3,enum=haltsafe.gossip.Scope" json:"scope,omitempty"`
+	// The nodes whose endorsements the sender holds, each as the first 8 bytes of SHA-256(ID, validator address), sorted.
+	KnownNodes    []uint64 `protobuf:"fixed64,3,rep,packed,name=known_nodes,json=knownNodes,proto3" json:"known_nodes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Challenge) Reset() {
+	*x = Challenge{}
+	mi := &file_internal_gossip_gossippb_gossip_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Challenge) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Challenge) ProtoMessage() {}
+
+func (x *Challenge) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_gossip_gossippb_gossip_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Challenge.ProtoReflect.Descriptor instead.
+func (*Challenge) Descriptor() ([]byte, []int) {
+	return file_internal_gossip_gossippb_gossip_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Challenge) GetNonce() []byte {
+	if x != nil {
+		return x.Nonce
+	}
+	return nil
+}
+
+func (x *Challenge) GetScope() Scope {
+	if x != nil {
+		return x.Scope
+	}
+	return Scope_SCOPE_DIRECT
+}
+
+func (x *Challenge) GetKnownNodes() []uint64 {
+	if x != nil {
+		return x.KnownNodes
+	}
+	return nil
+}
+
+// Statements answers a challenge. One challenge may get many.
+type Statements struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Nonce []byte                 `protobuf:"bytes,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	// Hashing the nonce with each of these 32-byte siblings in turn gives the root that the statements sign.
+	Path          []byte       `protobuf:"bytes,2,opt,name=path,proto3" json:"path,omitempty"`
+	Statements    []*Statement `protobuf:"bytes,3,rep,name=statements,proto3" json:"statements,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Statements) Reset() {
+	*x = Statements{}
+	mi := &file_internal_gossip_gossippb_gossip_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Statements) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Statements) ProtoMessage() {}
+
+func (x *Statements) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_gossip_gossippb_gossip_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Statements.ProtoReflect.Descriptor instead.
+func (*Statements) Descriptor() ([]byte, []int) {
+	return file_internal_gossip_gossippb_gossip_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Statements) GetNonce() []byte {
+	if x != nil {
+		return x.Nonce
+	}
+	return nil
+}
+
+func (x *Statements) GetPath() []byte {
+	if x != nil {
+		return x.Path
+	}
+	return nil
+}
+
+func (x *Statements) GetStatements() []*Statement {
+	if x != nil {
+		return x.Statements
+	}
+	return nil
+}
+
+type Statement struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A known node's digest, or else its ID and encoded chain.Endorsement.
+	KnownNode      uint64 `protobuf:"fixed64,1,opt,name=known_node,json=knownNode,proto3" json:"known_node,omitempty"`
+	Node           []byte `protobuf:"bytes,2,opt,name=node,proto3" json:"node,omitempty"`
+	Endorsement    []byte `protobuf:"bytes,3,opt,name=endorsement,proto3" json:"endorsement,omitempty"`
+	Height         int64  `protobuf:"varint,4,opt,name=height,proto3" json:"height,omitempty"`
+	PrecommitBound int64  `protobuf:"zigzag64,5,opt,name=precommit_bound,json=precommitBound,proto3" json:"precommit_bound,omitempty"`
+	CanVote        bool   `protobuf:"varint,6,opt,name=can_vote,json=canVote,proto3" json:"can_vote,omitempty"`
+	Signature      []byte `protobuf:"bytes,7,opt,name=signature,proto3" json:"signature,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *Statement) Reset() {
+	*x = Statement{}
+	mi := &file_internal_gossip_gossippb_gossip_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Statement) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Statement) ProtoMessage() {}
+
+func (x *Statement) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_gossip_gossippb_gossip_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Statement.ProtoReflect.Descriptor instead.
+func (*Statement) Descriptor() ([]byte, []int) {
+	return file_internal_gossip_gossippb_gossip_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Statement) GetKnownNode() uint64 {
+	if x != nil {
+		return x.KnownNode
+	}
+	return 0
+}
+
+func (x *Statement) GetNode() []byte {
+	if x != nil {
+		return x.Node
+	}
+	return nil
+}
+
+func (x *Statement) GetEndorsement() []byte {
+	if x != nil {
+		return x.Endorsement
+	}
+	return nil
+}
+
+func (x *Statement) GetHeight() int64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
+func (x *Statement) GetPrecommitBound() int64 {
+	if x != nil {
+		return x.PrecommitBound
+	}
+	return 0
+}
+
+func (x *Statement) GetCanVote() bool {
+	if x != nil {
+		return x.CanVote
+	}
+	return false
+}
+
+func (x *Statement) GetSignature() []byte {
+	if x != nil {
+		return x.Signature
+	}
+	return nil
+}
+
 var File_internal_gossip_gossippb_gossip_proto protoreflect.FileDescriptor
 
 const file_internal_gossip_gossippb_gossip_proto_rawDesc = "" +
 	"\n" +
-	"%internal/gossip/gossippb/gossip.proto\x12\x0fhaltsafe.gossip\x1a\"internal/chain/chainpb/chain.proto\"\xe1\x04\n" +
+	"%internal/gossip/gossippb/gossip.proto\x12\x0fhaltsafe.gossip\x1a\"internal/chain/chainpb/chain.proto\"\xcc\x04\n" +
 	"\bEnvelope\x12\x16\n" +
-	"\x06height\x18\x01 \x01(\x03R\x06height\x12\x1b\n" +
-	"\tis_voting\x18\x02 \x01(\bR\bisVoting\x122\n" +
+	"\x06height\x18\x01 \x01(\x03R\x06height\x122\n" +
 	"\apurpose\x18\x03 \x01(\x0e2\x18.haltsafe.gossip.PurposeR\apurpose\x12/\n" +
 	"\x05votes\x18\x04 \x03(\v2\x19.haltsafe.chain.VoteGroupR\x05votes\x12;\n" +
 	"\tproposals\x18\x05 \x03(\v2\x1d.haltsafe.chain.SignedMessageR\tproposals\x128\n" +
-	"\theartbeat\x18\x06 \x01(\v2\x1a.haltsafe.gossip.HeartbeatR\theartbeat\x125\n" +
-	"\bpresence\x18\a \x01(\v2\x19.haltsafe.gossip.PresenceR\bpresence\x128\n" +
+	"\theartbeat\x18\x06 \x01(\v2\x1a.haltsafe.gossip.HeartbeatR\theartbeat\x128\n" +
 	"\tinventory\x18\b \x01(\v2\x1a.haltsafe.gossip.InventoryR\tinventory\x12B\n" +
 	"\rblock_request\x18\t \x01(\v2\x1d.haltsafe.gossip.BlockRequestR\fblockRequest\x12C\n" +
 	"\x0ecommit_request\x18\n" +
 	" \x01(\v2\x1c.haltsafe.gossip.VoteSummaryR\rcommitRequest\x12+\n" +
-	"\x11answers_inventory\x18\v \x01(\bR\x10answersInventory\x12\x1d\n" +
+	"\x11answers_inventory\x18\v \x01(\bR\x10answersInventory\x12+\n" +
+	"\x11answers_heartbeat\x18\r \x01(\bR\x10answersHeartbeat\x12\x1d\n" +
 	"\n" +
-	"is_witness\x18\f \x01(\bR\tisWitness\"\\\n" +
-	"\tHeartbeat\x12\x14\n" +
-	"\x05clock\x18\x01 \x01(\x03R\x05clock\x12\x1c\n" +
-	"\tsubscribe\x18\x02 \x01(\bR\tsubscribe\x12\x1b\n" +
-	"\tis_mutual\x18\x03 \x01(\bR\bisMutual\"\x80\x01\n" +
-	"\bPresence\x12\x14\n" +
-	"\x05clock\x18\x01 \x01(\x03R\x05clock\x12'\n" +
-	"\x0fvalidators_hash\x18\x02 \x01(\fR\x0evalidatorsHash\x12\x12\n" +
-	"\x04ages\x18\x03 \x01(\fR\x04ages\x12!\n" +
-	"\fwitness_ages\x18\x04 \x01(\fR\vwitnessAges\"\x93\x01\n" +
+	"has_blocks\x18\x0e \x01(\bR\thasBlocksJ\x04\b\x02\x10\x03J\x04\b\a\x10\bJ\x04\b\f\x10\r\")\n" +
+	"\tHeartbeat\x12\x1c\n" +
+	"\tsubscribe\x18\x02 \x01(\bR\tsubscribe\"\x93\x01\n" +
 	"\tInventory\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x05R\x05round\x12!\n" +
 	"\fhas_proposal\x18\x02 \x01(\bR\vhasProposal\x122\n" +
@@ -769,17 +1030,54 @@ const file_internal_gossip_gossippb_gossip_proto_rawDesc = "" +
 	"\x04lane\x18\x06 \x01(\rR\x04lane\x12\x1d\n" +
 	"\n" +
 	"lane_count\x18\a \x01(\rR\tlaneCount\x12\x12\n" +
-	"\x04data\x18\b \x01(\fR\x04data\"\x97\x01\n" +
-	"\x06Routed\x12\x14\n" +
-	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x14\n" +
+	"\x04data\x18\b \x01(\fR\x04data\"\xaf\x02\n" +
+	"\x06Routed\x12 \n" +
+	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x1a\n" +
+	"\bsequence\x18\x06 \x01(\x04R\bsequence\x12\x16\n" +
+	"\x06height\x18\a \x01(\x03R\x06height\x12\x14\n" +
 	"\x05topic\x18\x02 \x01(\rR\x05topic\x12 \n" +
 	"\vdestination\x18\x03 \x01(\fR\vdestination\x12%\n" +
 	"\x0eremaining_hops\x18\x04 \x01(\rR\rremainingHops\x12\x18\n" +
-	"\apayload\x18\x05 \x01(\fR\apayload*H\n" +
+	"\apayload\x18\x05 \x01(\fR\apayload\x12\x16\n" +
+	"\x06origin\x18\b \x01(\fR\x06origin\x12 \n" +
+	"\vendorsement\x18\t \x01(\fR\vendorsement\x12\x1c\n" +
+	"\tsignature\x18\n" +
+	" \x01(\fR\tsignature\"\x89\x01\n" +
+	"\x10StatementMessage\x128\n" +
+	"\tchallenge\x18\x01 \x01(\v2\x1a.haltsafe.gossip.ChallengeR\tchallenge\x12;\n" +
+	"\n" +
+	"statements\x18\x02 \x01(\v2\x1b.haltsafe.gossip.StatementsR\n" +
+	"statements\"p\n" +
+	"\tChallenge\x12\x14\n" +
+	"\x05nonce\x18\x01 \x01(\fR\x05nonce\x12,\n" +
+	"\x05scope\x18\x02 \x01(\x0e2\x16.haltsafe.gossip.ScopeR\x05scope\x12\x1f\n" +
+	"\vknown_nodes\x18\x03 \x03(\x06R\n" +
+	"knownNodes\"r\n" +
+	"\n" +
+	"Statements\x12\x14\n" +
+	"\x05nonce\x18\x01 \x01(\fR\x05nonce\x12\x12\n" +
+	"\x04path\x18\x02 \x01(\fR\x04path\x12:\n" +
+	"\n" +
+	"statements\x18\x03 \x03(\v2\x1a.haltsafe.gossip.StatementR\n" +
+	"statements\"\xda\x01\n" +
+	"\tStatement\x12\x1d\n" +
+	"\n" +
+	"known_node\x18\x01 \x01(\x06R\tknownNode\x12\x12\n" +
+	"\x04node\x18\x02 \x01(\fR\x04node\x12 \n" +
+	"\vendorsement\x18\x03 \x01(\fR\vendorsement\x12\x16\n" +
+	"\x06height\x18\x04 \x01(\x03R\x06height\x12'\n" +
+	"\x0fprecommit_bound\x18\x05 \x01(\x12R\x0eprecommitBound\x12\x19\n" +
+	"\bcan_vote\x18\x06 \x01(\bR\acanVote\x12\x1c\n" +
+	"\tsignature\x18\a \x01(\fR\tsignature*H\n" +
 	"\aPurpose\x12\x12\n" +
 	"\x0ePURPOSE_REPAIR\x10\x00\x12\x15\n" +
 	"\x11PURPOSE_AGGREGATE\x10\x01\x12\x12\n" +
-	"\x0ePURPOSE_BUNDLE\x10\x02B7Z5github.com/haltsafe/haltsafe/internal/gossip/gossippbb\x06proto3"
+	"\x0ePURPOSE_BUNDLE\x10\x02*Q\n" +
+	"\x05Scope\x12\x10\n" +
+	"\fSCOPE_DIRECT\x10\x00\x12\x11\n" +
+	"\rSCOPE_COLLECT\x10\x01\x12\x12\n" +
+	"\x0eSCOPE_DELEGATE\x10\x02\x12\x0f\n" +
+	"\vSCOPE_FLOOD\x10\x03B7Z5github.com/haltsafe/haltsafe/internal/gossip/gossippbb\x06proto3"
 
 var (
 	file_internal_gossip_gossippb_gossip_proto_rawDescOnce sync.Once
@@ -793,42 +1091,49 @@ func file_internal_gossip_gossippb_gossip_proto_rawDescGZIP() []byte {
 	return file_internal_gossip_gossippb_gossip_proto_rawDescData
 }
 
-var file_internal_gossip_gossippb_gossip_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_gossip_gossippb_gossip_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_internal_gossip_gossippb_gossip_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_internal_gossip_gossippb_gossip_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_internal_gossip_gossippb_gossip_proto_goTypes = []any{
 	(Purpose)(0),                  // 0: haltsafe.gossip.Purpose
-	(*Envelope)(nil),              // 1: haltsafe.gossip.Envelope
-	(*Heartbeat)(nil),             // 2: haltsafe.gossip.Heartbeat
-	(*Presence)(nil),              // 3: haltsafe.gossip.Presence
+	(Scope)(0),                    // 1: haltsafe.gossip.Scope
+	(*Envelope)(nil),              // 2: haltsafe.gossip.Envelope
+	(*Heartbeat)(nil),             // 3: haltsafe.gossip.Heartbeat
 	(*Inventory)(nil),             // 4: haltsafe.gossip.Inventory
 	(*VoteSummary)(nil),           // 5: haltsafe.gossip.VoteSummary
 	(*BlockRequest)(nil),          // 6: haltsafe.gossip.BlockRequest
 	(*Shard)(nil),                 // 7: haltsafe.gossip.Shard
 	(*Routed)(nil),                // 8: haltsafe.gossip.Routed
-	(*chainpb.VoteGroup)(nil),     // 9: haltsafe.chain.VoteGroup
-	(*chainpb.SignedMessage)(nil), // 10: haltsafe.chain.SignedMessage
-	(*chainpb.Message)(nil),       // 11: haltsafe.chain.Message
-	(*chainpb.BlockID)(nil),       // 12: haltsafe.chain.BlockID
+	(*StatementMessage)(nil),      // 9: haltsafe.gossip.StatementMessage
+	(*Challenge)(nil),             // 10: haltsafe.gossip.Challenge
+	(*Statements)(nil),            // 11: haltsafe.gossip.Statements
+	(*Statement)(nil),             // 12: haltsafe.gossip.Statement
+	(*chainpb.VoteGroup)(nil),     // 13: haltsafe.chain.VoteGroup
+	(*chainpb.SignedMessage)(nil), // 14: haltsafe.chain.SignedMessage
+	(*chainpb.Message)(nil),       // 15: haltsafe.chain.Message
+	(*chainpb.BlockID)(nil),       // 16: haltsafe.chain.BlockID
 }
 var file_internal_gossip_gossippb_gossip_proto_depIdxs = []int32{
 	0,  // 0: haltsafe.gossip.Envelope.purpose:type_name -> haltsafe.gossip.Purpose
-	9,  // 1: haltsafe.gossip.Envelope.votes:type_name -> haltsafe.chain.VoteGroup
-	10, // 2: haltsafe.gossip.Envelope.proposals:type_name -> haltsafe.chain.SignedMessage
-	2,  // 3: haltsafe.gossip.Envelope.heartbeat:type_name -> haltsafe.gossip.Heartbeat
-	3,  // 4: haltsafe.gossip.Envelope.presence:type_name -> haltsafe.gossip.Presence
-	4,  // 5: haltsafe.gossip.Envelope.inventory:type_name -> haltsafe.gossip.Inventory
-	6,  // 6: haltsafe.gossip.Envelope.block_request:type_name -> haltsafe.gossip.BlockRequest
-	5,  // 7: haltsafe.gossip.Envelope.commit_request:type_name -> haltsafe.gossip.VoteSummary
-	5,  // 8: haltsafe.gossip.Inventory.votes:type_name -> haltsafe.gossip.VoteSummary
-	11, // 9: haltsafe.gossip.VoteSummary.message:type_name -> haltsafe.chain.Message
-	12, // 10: haltsafe.gossip.BlockRequest.id:type_name -> haltsafe.chain.BlockID
-	10, // 11: haltsafe.gossip.Shard.proposal:type_name -> haltsafe.chain.SignedMessage
-	12, // 12: haltsafe.gossip.Shard.id:type_name -> haltsafe.chain.BlockID
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	13, // 1: haltsafe.gossip.Envelope.votes:type_name -> haltsafe.chain.VoteGroup
+	14, // 2: haltsafe.gossip.Envelope.proposals:type_name -> haltsafe.chain.SignedMessage
+	3,  // 3: haltsafe.gossip.Envelope.heartbeat:type_name -> haltsafe.gossip.Heartbeat
+	4,  // 4: haltsafe.gossip.Envelope.inventory:type_name -> haltsafe.gossip.Inventory
+	6,  // 5: haltsafe.gossip.Envelope.block_request:type_name -> haltsafe.gossip.BlockRequest
+	5,  // 6: haltsafe.gossip.Envelope.commit_request:type_name -> haltsafe.gossip.VoteSummary
+	5,  // 7: haltsafe.gossip.Inventory.votes:type_name -> haltsafe.gossip.VoteSummary
+	15, // 8: haltsafe.gossip.VoteSummary.message:type_name -> haltsafe.chain.Message
+	16, // 9: haltsafe.gossip.BlockRequest.id:type_name -> haltsafe.chain.BlockID
+	14, // 10: haltsafe.gossip.Shard.proposal:type_name -> haltsafe.chain.SignedMessage
+	16, // 11: haltsafe.gossip.Shard.id:type_name -> haltsafe.chain.BlockID
+	10, // 12: haltsafe.gossip.StatementMessage.challenge:type_name -> haltsafe.gossip.Challenge
+	11, // 13: haltsafe.gossip.StatementMessage.statements:type_name -> haltsafe.gossip.Statements
+	1,  // 14: haltsafe.gossip.Challenge.scope:type_name -> haltsafe.gossip.Scope
+	12, // 15: haltsafe.gossip.Statements.statements:type_name -> haltsafe.gossip.Statement
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_internal_gossip_gossippb_gossip_proto_init() }
@@ -841,8 +1146,8 @@ func file_internal_gossip_gossippb_gossip_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_gossip_gossippb_gossip_proto_rawDesc), len(file_internal_gossip_gossippb_gossip_proto_rawDesc)),
-			NumEnums:      1,
-			NumMessages:   8,
+			NumEnums:      2,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -23,19 +23,23 @@ const (
 
 // Hello is the first message in each direction after the TLS handshake.
 type Hello struct {
-	state       protoimpl.MessageState `protogen:"open.v1"`
-	Version     uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
-	ChainId     string                 `protobuf:"bytes,2,opt,name=chain_id,json=chainId,proto3" json:"chain_id,omitempty"`
-	GenesisHash []byte                 `protobuf:"bytes,3,opt,name=genesis_hash,json=genesisHash,proto3" json:"genesis_hash,omitempty"`
-	// The consensus address that the node votes for, or empty.
-	Validator []byte `protobuf:"bytes,4,opt,name=validator,proto3" json:"validator,omitempty"`
-	Moniker   string `protobuf:"bytes,5,opt,name=moniker,proto3" json:"moniker,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The sender speaks every protocol version from min_version to max_version. Both use the highest common one.
+	MaxVersion  uint32 `protobuf:"varint,1,opt,name=max_version,json=maxVersion,proto3" json:"max_version,omitempty"`
+	MinVersion  uint32 `protobuf:"varint,9,opt,name=min_version,json=minVersion,proto3" json:"min_version,omitempty"`
+	ChainId     string `protobuf:"bytes,2,opt,name=chain_id,json=chainId,proto3" json:"chain_id,omitempty"`
+	GenesisHash []byte `protobuf:"bytes,3,opt,name=genesis_hash,json=genesisHash,proto3" json:"genesis_hash,omitempty"`
+	Moniker     string `protobuf:"bytes,5,opt,name=moniker,proto3" json:"moniker,omitempty"`
 	// Random per process start.
 	Incarnation uint64 `protobuf:"fixed64,6,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	// Absent for a private node.
 	Record *AddressRecord `protobuf:"bytes,7,opt,name=record,proto3" json:"record,omitempty"`
 	// The size of the sender's relay set. The larger of the two scales the connection's keepalives.
-	RelayCount    uint32 `protobuf:"varint,8,opt,name=relay_count,json=relayCount,proto3" json:"relay_count,omitempty"`
+	RelayCount uint32 `protobuf:"varint,8,opt,name=relay_count,json=relayCount,proto3" json:"relay_count,omitempty"`
+	// An encoded chain.Endorsement, for a validator's node that has no record.
+	Endorsement []byte `protobuf:"bytes,10,opt,name=endorsement,proto3" json:"endorsement,omitempty"`
+	// Appoints the receiver as the sender's sentry.
+	Appointment   *Appointment `protobuf:"bytes,11,opt,name=appointment,proto3" json:"appointment,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -70,9 +74,16 @@ func (*Hello) Descriptor() ([]byte, []int) {
 	return file_internal_p2p_p2ppb_p2p_proto_rawDescGZIP(), []int{0}
 }
 
-func (x *Hello) GetVersion() uint32 {
+func (x *Hello) GetMaxVersion() uint32 {
 	if x != nil {
-		return x.Version
+		return x.MaxVersion
+	}
+	return 0
+}
+
+func (x *Hello) GetMinVersion() uint32 {
+	if x != nil {
+		return x.MinVersion
 	}
 	return 0
 }
@@ -87,13 +98,6 @@ func (x *Hello) GetChainId() string {
 func (x *Hello) GetGenesisHash() []byte {
 	if x != nil {
 		return x.GenesisHash
-	}
-	return nil
-}
-
-func (x *Hello) GetValidator() []byte {
-	if x != nil {
-		return x.Validator
 	}
 	return nil
 }
@@ -126,6 +130,126 @@ func (x *Hello) GetRelayCount() uint32 {
 	return 0
 }
 
+func (x *Hello) GetEndorsement() []byte {
+	if x != nil {
+		return x.Endorsement
+	}
+	return nil
+}
+
+func (x *Hello) GetAppointment() *Appointment {
+	if x != nil {
+		return x.Appointment
+	}
+	return nil
+}
+
+// Appointment is a validator node's signed statement that another node is its sentry.
+type Appointment struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Node        []byte                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	Endorsement []byte                 `protobuf:"bytes,2,opt,name=endorsement,proto3" json:"endorsement,omitempty"`
+	// By the node's key, of the sentry's ID.
+	Signature     []byte `protobuf:"bytes,3,opt,name=signature,proto3" json:"signature,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Appointment) Reset() {
+	*x = Appointment{}
+	mi := &file_internal_p2p_p2ppb_p2p_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Appointment) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Appointment) ProtoMessage() {}
+
+func (x *Appointment) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_p2p_p2ppb_p2p_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Appointment.ProtoReflect.Descriptor instead.
+func (*Appointment) Descriptor() ([]byte, []int) {
+	return file_internal_p2p_p2ppb_p2p_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Appointment) GetNode() []byte {
+	if x != nil {
+		return x.Node
+	}
+	return nil
+}
+
+func (x *Appointment) GetEndorsement() []byte {
+	if x != nil {
+		return x.Endorsement
+	}
+	return nil
+}
+
+func (x *Appointment) GetSignature() []byte {
+	if x != nil {
+		return x.Signature
+	}
+	return nil
+}
+
+type Appointments struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Appointments  []*Appointment         `protobuf:"bytes,1,rep,name=appointments,proto3" json:"appointments,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Appointments) Reset() {
+	*x = Appointments{}
+	mi := &file_internal_p2p_p2ppb_p2p_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Appointments) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Appointments) ProtoMessage() {}
+
+func (x *Appointments) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_p2p_p2ppb_p2p_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Appointments.ProtoReflect.Descriptor instead.
+func (*Appointments) Descriptor() ([]byte, []int) {
+	return file_internal_p2p_p2ppb_p2p_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Appointments) GetAppointments() []*Appointment {
+	if x != nil {
+		return x.Appointments
+	}
+	return nil
+}
+
 // AddressRecord is a node's signed statement of where it listens.
 type AddressRecord struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -143,7 +267,7 @@ type AddressRecord struct {
 
 func (x *AddressRecord) Reset() {
 	*x = AddressRecord{}
-	mi := &file_internal_p2p_p2ppb_p2p_proto_msgTypes[1]
+	mi := &file_internal_p2p_p2ppb_p2p_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -155,7 +279,7 @@ func (x *AddressRecord) String() string {
 func (*AddressRecord) ProtoMessage() {}
 
 func (x *AddressRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_p2p_p2ppb_p2p_proto_msgTypes[1]
+	mi := &file_internal_p2p_p2ppb_p2p_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -168,7 +292,7 @@ func (x *AddressRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddressRecord.ProtoReflect.Descriptor instead.
 func (*AddressRecord) Descriptor() ([]byte, []int) {
-	return file_internal_p2p_p2ppb_p2p_proto_rawDescGZIP(), []int{1}
+	return file_internal_p2p_p2ppb_p2p_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *AddressRecord) GetId() []byte {
@@ -216,13 +340,17 @@ type Control struct {
 	Refusal          string            `protobuf:"bytes,3,opt,name=refusal,proto3" json:"refusal,omitempty"`
 	ExchangeRequest  *ExchangeRequest  `protobuf:"bytes,4,opt,name=exchange_request,json=exchangeRequest,proto3" json:"exchange_request,omitempty"`
 	ExchangeResponse *ExchangeResponse `protobuf:"bytes,5,opt,name=exchange_response,json=exchangeResponse,proto3" json:"exchange_response,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Replaces the list of the validators whose sentry the sender is.
+	Appointments *Appointments `protobuf:"bytes,6,opt,name=appointments,proto3" json:"appointments,omitempty"`
+	// Another running process has connected to the sender with the receiver's node key.
+	HasIdentityConflict bool `protobuf:"varint,7,opt,name=has_identity_conflict,json=hasIdentityConflict,proto3" json:"has_identity_conflict,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Control) Reset() {
 	*x = Control{}
-	mi := &file_internal_p2p_p2ppb_p2p_proto_msgTypes[2]
+	mi := &file_internal_p2p_p2ppb_p2p_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -234,7 +362,7 @@ func (x *Control) String() string {
 func (*Control) ProtoMessage() {}
 
 func (x *Control) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_p2p_p2ppb_p2p_proto_msgTypes[2]
+	mi := &file_internal_p2p_p2ppb_p2p_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -247,7 +375,7 @@ func (x *Control) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Control.ProtoReflect.Descriptor instead.
 func (*Control) Descriptor() ([]byte, []int) {
-	return file_internal_p2p_p2ppb_p2p_proto_rawDescGZIP(), []int{2}
+	return file_internal_p2p_p2ppb_p2p_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Control) GetPing() int64 {
@@ -285,6 +413,20 @@ func (x *Control) GetExchangeResponse() *ExchangeResponse {
 	return nil
 }
 
+func (x *Control) GetAppointments() *Appointments {
+	if x != nil {
+		return x.Appointments
+	}
+	return nil
+}
+
+func (x *Control) GetHasIdentityConflict() bool {
+	if x != nil {
+		return x.HasIdentityConflict
+	}
+	return false
+}
+
 type ExchangeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The digest of the last response. A peer whose response would be the same sends none.
@@ -295,7 +437,7 @@ type ExchangeRequest struct {
 
 func (x *ExchangeRequest) Reset() {
 	*x = ExchangeRequest{}
-	mi := &file_internal_p2p_p2ppb_p2p_proto_msgTypes[3]
+	mi := &file_internal_p2p_p2ppb_p2p_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -307,7 +449,7 @@ func (x *ExchangeRequest) String() string {
 func (*ExchangeRequest) ProtoMessage() {}
 
 func (x *ExchangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_p2p_p2ppb_p2p_proto_msgTypes[3]
+	mi := &file_internal_p2p_p2ppb_p2p_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -320,7 +462,7 @@ func (x *ExchangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExchangeRequest.ProtoReflect.Descriptor instead.
 func (*ExchangeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_p2p_p2ppb_p2p_proto_rawDescGZIP(), []int{3}
+	return file_internal_p2p_p2ppb_p2p_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ExchangeRequest) GetKnownDigest() uint64 {
@@ -340,7 +482,7 @@ type ExchangeResponse struct {
 
 func (x *ExchangeResponse) Reset() {
 	*x = ExchangeResponse{}
-	mi := &file_internal_p2p_p2ppb_p2p_proto_msgTypes[4]
+	mi := &file_internal_p2p_p2ppb_p2p_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -352,7 +494,7 @@ func (x *ExchangeResponse) String() string {
 func (*ExchangeResponse) ProtoMessage() {}
 
 func (x *ExchangeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_p2p_p2ppb_p2p_proto_msgTypes[4]
+	mi := &file_internal_p2p_p2ppb_p2p_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -365,7 +507,7 @@ func (x *ExchangeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExchangeResponse.ProtoReflect.Descriptor instead.
 func (*ExchangeResponse) Descriptor() ([]byte, []int) {
-	return file_internal_p2p_p2ppb_p2p_proto_rawDescGZIP(), []int{4}
+	return file_internal_p2p_p2ppb_p2p_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ExchangeResponse) GetDigest() uint64 {
@@ -382,37 +524,106 @@ func (x *ExchangeResponse) GetRecords() []*AddressRecord {
 	return nil
 }
 
+// AddressBookFile is the stored form of the learned addresses.
+type AddressBookFile struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Version       uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	Records       []*AddressRecord       `protobuf:"bytes,2,rep,name=records,proto3" json:"records,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AddressBookFile) Reset() {
+	*x = AddressBookFile{}
+	mi := &file_internal_p2p_p2ppb_p2p_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AddressBookFile) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AddressBookFile) ProtoMessage() {}
+
+func (x *AddressBookFile) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_p2p_p2ppb_p2p_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AddressBookFile.ProtoReflect.Descriptor instead.
+func (*AddressBookFile) Descriptor() ([]byte, []int) {
+	return file_internal_p2p_p2ppb_p2p_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *AddressBookFile) GetVersion() uint32 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *AddressBookFile) GetRecords() []*AddressRecord {
+	if x != nil {
+		return x.Records
+	}
+	return nil
+}
+
 var File_internal_p2p_p2ppb_p2p_proto protoreflect.FileDescriptor
 
 const file_internal_p2p_p2ppb_p2p_proto_rawDesc = "" +
 	"\n" +
-	"\x1cinternal/p2p/p2ppb/p2p.proto\x12\fhaltsafe.p2p\"\x8f\x02\n" +
-	"\x05Hello\x12\x18\n" +
-	"\aversion\x18\x01 \x01(\rR\aversion\x12\x19\n" +
+	"\x1cinternal/p2p/p2ppb/p2p.proto\x12\fhaltsafe.p2p\"\xfe\x02\n" +
+	"\x05Hello\x12\x1f\n" +
+	"\vmax_version\x18\x01 \x01(\rR\n" +
+	"maxVersion\x12\x1f\n" +
+	"\vmin_version\x18\t \x01(\rR\n" +
+	"minVersion\x12\x19\n" +
 	"\bchain_id\x18\x02 \x01(\tR\achainId\x12!\n" +
-	"\fgenesis_hash\x18\x03 \x01(\fR\vgenesisHash\x12\x1c\n" +
-	"\tvalidator\x18\x04 \x01(\fR\tvalidator\x12\x18\n" +
+	"\fgenesis_hash\x18\x03 \x01(\fR\vgenesisHash\x12\x18\n" +
 	"\amoniker\x18\x05 \x01(\tR\amoniker\x12 \n" +
 	"\vincarnation\x18\x06 \x01(\x06R\vincarnation\x123\n" +
 	"\x06record\x18\a \x01(\v2\x1b.haltsafe.p2p.AddressRecordR\x06record\x12\x1f\n" +
 	"\vrelay_count\x18\b \x01(\rR\n" +
-	"relayCount\"\x95\x01\n" +
+	"relayCount\x12 \n" +
+	"\vendorsement\x18\n" +
+	" \x01(\fR\vendorsement\x12;\n" +
+	"\vappointment\x18\v \x01(\v2\x19.haltsafe.p2p.AppointmentR\vappointmentJ\x04\b\x04\x10\x05\"a\n" +
+	"\vAppointment\x12\x12\n" +
+	"\x04node\x18\x01 \x01(\fR\x04node\x12 \n" +
+	"\vendorsement\x18\x02 \x01(\fR\vendorsement\x12\x1c\n" +
+	"\tsignature\x18\x03 \x01(\fR\tsignature\"M\n" +
+	"\fAppointments\x12=\n" +
+	"\fappointments\x18\x01 \x03(\v2\x19.haltsafe.p2p.AppointmentR\fappointments\"\x95\x01\n" +
 	"\rAddressRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x1a\n" +
 	"\bsequence\x18\x03 \x01(\x03R\bsequence\x12\x1c\n" +
 	"\tsignature\x18\x04 \x01(\fR\tsignature\x12 \n" +
-	"\vendorsement\x18\x05 \x01(\fR\vendorsement\"\xe2\x01\n" +
+	"\vendorsement\x18\x05 \x01(\fR\vendorsement\"\xd6\x02\n" +
 	"\aControl\x12\x12\n" +
 	"\x04ping\x18\x01 \x01(\x03R\x04ping\x12\x12\n" +
 	"\x04pong\x18\x02 \x01(\x03R\x04pong\x12\x18\n" +
 	"\arefusal\x18\x03 \x01(\tR\arefusal\x12H\n" +
 	"\x10exchange_request\x18\x04 \x01(\v2\x1d.haltsafe.p2p.ExchangeRequestR\x0fexchangeRequest\x12K\n" +
-	"\x11exchange_response\x18\x05 \x01(\v2\x1e.haltsafe.p2p.ExchangeResponseR\x10exchangeResponse\"4\n" +
+	"\x11exchange_response\x18\x05 \x01(\v2\x1e.haltsafe.p2p.ExchangeResponseR\x10exchangeResponse\x12>\n" +
+	"\fappointments\x18\x06 \x01(\v2\x1a.haltsafe.p2p.AppointmentsR\fappointments\x122\n" +
+	"\x15has_identity_conflict\x18\a \x01(\bR\x13hasIdentityConflict\"4\n" +
 	"\x0fExchangeRequest\x12!\n" +
 	"\fknown_digest\x18\x01 \x01(\x06R\vknownDigest\"a\n" +
 	"\x10ExchangeResponse\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\x06R\x06digest\x125\n" +
+	"\arecords\x18\x02 \x03(\v2\x1b.haltsafe.p2p.AddressRecordR\arecords\"b\n" +
+	"\x0fAddressBookFile\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\rR\aversion\x125\n" +
 	"\arecords\x18\x02 \x03(\v2\x1b.haltsafe.p2p.AddressRecordR\arecordsB1Z/github.com/haltsafe/haltsafe/internal/p2p/p2ppbb\x06proto3"
 
 var (
@@ -427,24 +638,31 @@ func file_internal_p2p_p2ppb_p2p_proto_rawDescGZIP() []byte {
 	return file_internal_p2p_p2ppb_p2p_proto_rawDescData
 }
 
-var file_internal_p2p_p2ppb_p2p_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_internal_p2p_p2ppb_p2p_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_internal_p2p_p2ppb_p2p_proto_goTypes = []any{
 	(*Hello)(nil),            // 0: haltsafe.p2p.Hello
-	(*AddressRecord)(nil),    // 1: haltsafe.p2p.AddressRecord
-	(*Control)(nil),          // 2: haltsafe.p2p.Control
-	(*ExchangeRequest)(nil),  // 3: haltsafe.p2p.ExchangeRequest
-	(*ExchangeResponse)(nil), // 4: haltsafe.p2p.ExchangeResponse
+	(*Appointment)(nil),      // 1: haltsafe.p2p.Appointment
+	(*Appointments)(nil),     // 2: haltsafe.p2p.Appointments
+	(*AddressRecord)(nil),    // 3: haltsafe.p2p.AddressRecord
+	(*Control)(nil),          // 4: haltsafe.p2p.Control
+	(*ExchangeRequest)(nil),  // 5: haltsafe.p2p.ExchangeRequest
+	(*ExchangeResponse)(nil), // 6: haltsafe.p2p.ExchangeResponse
+	(*AddressBookFile)(nil),  // 7: haltsafe.p2p.AddressBookFile
 }
 var file_internal_p2p_p2ppb_p2p_proto_depIdxs = []int32{
-	1, // 0: haltsafe.p2p.Hello.record:type_name -> haltsafe.p2p.AddressRecord
-	3, // 1: haltsafe.p2p.Control.exchange_request:type_name -> haltsafe.p2p.ExchangeRequest
-	4, // 2: haltsafe.p2p.Control.exchange_response:type_name -> haltsafe.p2p.ExchangeResponse
-	1, // 3: haltsafe.p2p.ExchangeResponse.records:type_name -> haltsafe.p2p.AddressRecord
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	3, // 0: haltsafe.p2p.Hello.record:type_name -> haltsafe.p2p.AddressRecord
+	1, // 1: haltsafe.p2p.Hello.appointment:type_name -> haltsafe.p2p.Appointment
+	1, // 2: haltsafe.p2p.Appointments.appointments:type_name -> haltsafe.p2p.Appointment
+	5, // 3: haltsafe.p2p.Control.exchange_request:type_name -> haltsafe.p2p.ExchangeRequest
+	6, // 4: haltsafe.p2p.Control.exchange_response:type_name -> haltsafe.p2p.ExchangeResponse
+	2, // 5: haltsafe.p2p.Control.appointments:type_name -> haltsafe.p2p.Appointments
+	3, // 6: haltsafe.p2p.ExchangeResponse.records:type_name -> haltsafe.p2p.AddressRecord
+	3, // 7: haltsafe.p2p.AddressBookFile.records:type_name -> haltsafe.p2p.AddressRecord
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_internal_p2p_p2ppb_p2p_proto_init() }
@@ -458,7 +676,7 @@ func file_internal_p2p_p2ppb_p2p_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_p2p_p2ppb_p2p_proto_rawDesc), len(file_internal_p2p_p2ppb_p2p_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

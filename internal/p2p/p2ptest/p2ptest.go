@@ -3,6 +3,7 @@ package p2ptest
 
 import (
 	"context"
+
 	"crypto/sha256"
 	"fmt"
 	"log/slog"
@@ -10,9 +11,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/chain/chaintest"
 	"github.com/haltsafe/haltsafe/internal/p2p"
 	"github.com/haltsafe/haltsafe/internal/platform"
@@ -29,6 +32,18 @@ func DeriveKeys(t testing.TB, count int) []p2p.Key {
 	}
 	slices.SortFunc(keys, func(first, second p2p.Key) int { return first.ID().Compare(second.ID()) })
 	return keys
+}
+
+// Endorse makes the host of options a node of the validator with the consensus key validatorKey.
+func Endorse(options *p2p.Options, validatorKey ed25519.PrivateKey) {
+	credential, credentialKey := chaintest.NewKey("credential")
+	nodeSignBytes := chain.GetNodeSignBytes(options.ChainID, chain.PublicKey(options.Key.ID()))
+	credentialSignBytes := chain.GetCredentialSignBytes(options.ChainID, credential)
+	options.Endorsement = &chain.Endorsement{
+		Validator: chain.PublicKey(validatorKey[ed25519.SeedSize:]), Credential: credential,
+		CredentialSignature: chain.Signature(ed25519.Sign(validatorKey, credentialSignBytes)),
+		NodeSignature:       chain.Signature(ed25519.Sign(credentialKey, nodeSignBytes)),
+	}
 }
 
 // NewHosts returns count hosts in ascending ID that are not yet running. Each has the earlier ones

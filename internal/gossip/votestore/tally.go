@@ -1,16 +1,15 @@
-package gossip
+package votestore
 
 import (
 	"slices"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
-	"github.com/haltsafe/haltsafe/internal/p2p"
 )
 
 type storedVote struct {
 	signature chain.Signature
 	// source is the peer to blame if the signature is invalid.
-	source *p2p.ID
+	source *Source
 }
 
 // tally holds the votes for one message.
@@ -20,19 +19,34 @@ type tally struct {
 	votes     map[int]storedVote
 	// Each stored vote is in exactly one of verified and pending.
 	verified, pending chain.Bitmap
+	// required marks the votes to verify whatever the thresholds, and bundled those that came in a bundle.
+	required, bundled chain.Bitmap
 	// collected marks the votes that this node received as an aggregator, and unforwarded those of
-	// them that it has not passed on. published marks the votes of PublishVotes.
+	// them that it has not passed on. published marks the votes of AddOwnVotes.
 	collected, unforwarded, published chain.Bitmap
 	// quorum is met when the verified votes hold more than two thirds of the power.
 	quorum *threshold
 }
 
-func (t *tally) has(index int) bool { return t.verified.Has(index) || t.pending.Has(index) }
+func (t *tally) hasVote(index int) bool { return t.verified.Has(index) || t.pending.Has(index) }
 
-func (t *tally) markCollected(signers chain.Bitmap) {
-	t.unforwarded.Merge(signers.Without(t.collected))
-	t.collected.Merge(signers)
+func getVerified(t *tally) chain.Bitmap { return t.verified }
+
+func getPending(t *tally) chain.Bitmap { return t.pending }
+
+func getBundled(t *tally) chain.Bitmap { return t.bundled }
+
+func (t *tally) recordDelivery(signers chain.Bitmap, delivery Delivery) {
+	switch delivery {
+	case DeliveryCollected:
+		t.unforwarded.Merge(signers.Without(t.collected))
+		t.collected.Merge(signers)
+	case DeliveryBundle:
+		t.bundled.Merge(signers)
+	}
 }
+
+func (t *tally) listVerified() *chain.VoteGroup { return t.selectVerified(t.verified) }
 
 // selectVerified returns the verified votes among signers.
 func (t *tally) selectVerified(signers chain.Bitmap) *chain.VoteGroup {
@@ -72,7 +86,7 @@ func (t *threshold) isSatisfiedBy(validators *chain.ValidatorSet, power int64) b
 // roundState holds the proposals and votes of one round.
 type roundState struct {
 	number     int32
-	proposals  []*proposalState
+	proposals  []chain.SignedMessage
 	tallies    []*tally
 	thresholds []*threshold
 	// ended is met by a quorum of precommits and skips, which justifies the next round.
@@ -130,11 +144,25 @@ func (s *roundState) findPolka() *tally {
 func (s *roundState) listRivals(message chain.Message, index int) []*tally {
 	var rivals []*tally
 	for _, other := range s.tallies {
-		if other.Step == message.Step && other.has(index) && other.Message != message {
+		if other.Step == message.Step && other.hasVote(index) && other.Message != message {
 			rivals = append(rivals, other)
 		}
 	}
 	return rivals
+}
+
+func (s *roundState) listVerifiedRivals(message chain.Message, index int) []*tally {
+	return slices.DeleteFunc(s.listRivals(message, index), func(rival *tally) bool { return !rival.verified.Has(index) })
+}
+
+// mergeMatching returns the union of getSigners over the tallies that count toward threshold.
+func (s *roundState) mergeMatching(threshold *threshold, getSigners func(*tally) chain.Bitmap) (merged chain.Bitmap) {
+	for _, tally := range s.tallies {
+		if threshold.matches(tally.Message) {
+			merged.Merge(getSigners(tally))
+		}
+	}
+	return merged
 }
 
 // addCandidate counts a newly stored vote toward each threshold that it matches.
@@ -150,13 +178,8 @@ func (s *roundState) addCandidate(validators *chain.ValidatorSet, message chain.
 // recountCandidates is needed after a vote was removed.
 func (s *roundState) recountCandidates(validators *chain.ValidatorSet) {
 	for _, threshold := range s.thresholds {
-		threshold.candidates = nil
-		for _, tally := range s.tallies {
-			if threshold.matches(tally.Message) {
-				threshold.candidates.Merge(tally.verified)
-				threshold.candidates.Merge(tally.pending)
-			}
-		}
+		threshold.candidates = s.mergeMatching(threshold, getVerified)
+		threshold.candidates.Merge(s.mergeMatching(threshold, getPending))
 		threshold.candidatePower = validators.SumPower(threshold.candidates)
 	}
 }

@@ -1,0 +1,70 @@
+package gossip
+
+import (
+	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/p2p"
+)
+
+// MessageKind classifies an outgoing message for Hooks.
+type MessageKind uint8
+
+// The forwarded kinds include repair.
+const (
+	KindOther MessageKind = iota
+	KindOwnVote
+	KindForwardedVote
+	KindOwnBlock
+	KindForwardedBlock
+	KindForwardedRouted
+)
+
+// Hooks lets a test network make a node misbehave. `node start` sets none. Nil functions are skipped.
+type Hooks struct {
+	// DropMessage is asked before each send.
+	DropMessage func(kind MessageKind) bool
+	// EditShards changes the shards of an own block before its parts hash is computed.
+	EditShards func(shards [][]byte)
+	// EditChunk replaces a copy of the block data in each message that is forwarded or served.
+	EditChunk func(data []byte) []byte
+	// ClaimsAllReachable makes the node answer each challenge with every validator's last statement, as if it were new.
+	ClaimsAllReachable func() bool
+}
+
+// sender is the one way out to peers.
+type sender struct {
+	host  *p2p.Host
+	hooks Hooks
+}
+
+// sendMessage encodes message once and queues it for each recipient other than this node.
+func (s sender) sendMessage(
+	kind MessageKind, channel p2p.Channel, message interface{ MarshalVT() ([]byte, error) }, recipients ...p2p.ID,
+) {
+	if len(recipients) == 0 || s.hooks.DropMessage != nil && s.hooks.DropMessage(kind) {
+		return
+	}
+	payload := chain.MustMarshal(message)
+	for _, recipient := range recipients {
+		s.host.Send(recipient, channel, payload)
+	}
+}
+
+// SplitBlock is the function SplitBlock, with Hooks.EditShards applied.
+func (g *Gossip) SplitBlock(encoded []byte) *Parts {
+	return splitIntoBuffer(encoded, new([]byte), g.Hooks.EditShards)
+}
+
+// ListPeers returns the connected peers.
+func (g *Gossip) ListPeers() []p2p.ID { return g.router.listPeers(func(p2p.Peer) bool { return true }) }
+
+// SendVotesTo sends votes to one peer as this node's own, without storing them. Test networks equivocate with it.
+func (g *Gossip) SendVotesTo(peer p2p.ID, group *chain.VoteGroup) {
+	g.runLocked(func() { g.sendOwnVotes(group, []p2p.ID{peer}) })
+}
+
+// SendProposalTo is SendVotesTo for a proposal and its block.
+func (g *Gossip) SendProposalTo(peer p2p.ID, proposal chain.SignedMessage, parts *Parts) {
+	for index := range uint32(parts.getDataCount()) {
+		g.sendShard(KindOwnBlock, newShard(proposal, parts, index), peer)
+	}
+}

@@ -1,0 +1,238 @@
+package gossip
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/gossip/gossippb"
+	"github.com/haltsafe/haltsafe/internal/p2p"
+	"github.com/haltsafe/haltsafe/internal/platform"
+)
+
+const (
+	// answerDelay batches the verification and forwarding of statements.
+	answerDelay  = 40 * time.Millisecond
+	maxPathBytes = 64 * sha256.Size
+	// maxOutsiderStatements bounds, per poll, the statements of validators outside this node's sets. They are passed
+	// on for askers that are at another height.
+	maxOutsiderStatements = 256
+)
+
+// poll is a challenge that this node has sent. It passes each new, verified statement on to its requests.
+type poll struct {
+	nonce     chain.Hash
+	startedAt time.Duration
+	requests  []*request
+	// extension continues the path of every request to nonce.
+	extension []byte
+	// allowances holds the number of statements that each challenged peer may still send.
+	allowances map[p2p.ID]int
+	unverified []answer
+	// nodes lists, per validator, the nodes whose statements were accepted.
+	nodes         map[chain.Address][]*endorsedNode
+	outsiderCount int
+}
+
+// answer holds statements that sign the root to which path leads from a poll's nonce.
+type answer struct {
+	source     p2p.ID
+	path       []byte
+	statements []signedStatement
+}
+
+func (p *poll) needsStatement(state *chain.State, node *endorsedNode) bool {
+	accepted := p.nodes[node.validator]
+	return len(accepted) < maxNodesPerValidator &&
+		(p.outsiderCount < maxOutsiderStatements || isMember(state, node.validator)) &&
+		!slices.ContainsFunc(accepted, func(other *endorsedNode) bool { return other.id == node.id })
+}
+
+func (p *poller) handleStatements(from p2p.ID, wire *gossippb.Statements) error {
+	var nonce chain.Hash
+	if err := chain.CopyExact("nonce", nonce[:], wire.GetNonce()); err != nil {
+		return err
+	}
+	if len(wire.Path) > maxPathBytes || len(wire.Path)%sha256.Size != 0 {
+		return fmt.Errorf("statement path has %d bytes, expected up to %d in whole hashes", len(wire.Path), maxPathBytes)
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	answered := p.polls[nonce]
+	if answered == nil || len(wire.Statements) == 0 || answered.allowances[from] < len(wire.Statements) {
+		return nil
+	}
+	answered.allowances[from] -= len(wire.Statements)
+	received := answer{source: from, path: bytes.Clone(wire.Path)}
+	for _, statement := range wire.Statements {
+		decoded, err := p.directory.decodeStatement(statement)
+		if err != nil {
+			return err
+		}
+		if decoded.node != nil {
+			received.statements = append(received.statements, decoded)
+		}
+	}
+	p.queueAnswer(platform.ReadBootClock(), answered, received)
+	return nil
+}
+
+func (p *poller) queueAnswer(now time.Duration, answered *poll, received answer) {
+	answered.unverified = append(answered.unverified, received)
+	if p.answerAt == 0 {
+		p.answerAt = now + answerDelay
+		p.scheduleWakeUp(p.answerAt)
+	}
+}
+
+// statementCheck is one statement in verification.
+type statementCheck struct {
+	signedStatement
+	poll   *poll
+	source p2p.ID
+	path   []byte
+	root   chain.Hash
+	// isEndorsed is set if the directory has the node.
+	isEndorsed bool
+}
+
+func (c statementCheck) listSignatures(chainID string) []chain.SignatureCheck {
+	key := chain.PublicKey(c.node.id)
+	checks := []chain.SignatureCheck{{Key: key, SignBytes: c.getSignBytes(chainID, c.root), Signature: c.signature}}
+	if !c.isEndorsed {
+		endorsement, _ := chain.DecodeEndorsement(c.node.endorsement) // decodeStatement has checked it.
+		checks = append(checks, endorsement.ListChecks(chainID, key)...)
+	}
+	return checks
+}
+
+// verifyAnswers verifies the due statements outside the mutex, and passes on the valid ones.
+func (p *poller) verifyAnswers() {
+	for checks := p.takeChecks(); len(checks) > 0; checks = p.takeChecks() {
+		var signatureChecks []chain.SignatureCheck
+		ends := make([]int, len(checks))
+		for index, check := range checks {
+			signatureChecks = append(signatureChecks, check.listSignatures(p.chainID)...)
+			ends[index] = len(signatureChecks)
+		}
+		_, verdicts := chain.VerifyBatch(signatureChecks)
+		var valid []statementCheck
+		start := 0
+		for index, check := range checks {
+			if slices.Contains(verdicts[start:ends[index]], false) {
+				p.host.Disconnect(check.source, fmt.Errorf("statement of node %v has an invalid signature", check.node.id))
+			} else {
+				valid = append(valid, check)
+			}
+			start = ends[index]
+		}
+		if own := p.acceptStatements(valid); len(own) > 0 {
+			p.deliver(own)
+		}
+	}
+}
+
+// takeChecks takes one statement per poll and node. A copy stays queued, in case the first is forged.
+func (p *poller) takeChecks() (checks []statementCheck) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.answerAt == 0 || p.answerAt > platform.ReadBootClock() {
+		p.scheduleWakeUp(p.answerAt)
+		return nil
+	}
+	hasCopies, state := false, p.state.Load()
+	for _, answered := range p.polls {
+		answers := answered.unverified
+		answered.unverified = nil
+		isTaken := map[uint64]bool{}
+		for _, received := range answers {
+			root, copies := followPath(answered.nonce, received.path), answer{source: received.source, path: received.path}
+			for _, statement := range received.statements {
+				switch node := statement.node; {
+				case !answered.needsStatement(state, node):
+				case isTaken[node.digest]:
+					copies.statements = append(copies.statements, statement)
+				default:
+					isTaken[node.digest] = true
+					isEndorsed := p.directory.byDigest[node.digest] == node
+					checks = append(checks, statementCheck{statement, answered, received.source, received.path, root, isEndorsed})
+				}
+			}
+			if len(copies.statements) > 0 {
+				answered.unverified = append(answered.unverified, copies)
+				hasCopies = true
+			}
+		}
+	}
+	if !hasCopies {
+		p.answerAt = 0
+	}
+	return checks
+}
+
+// acceptStatements sends verified statements to the peers that wait for them, and returns those for this node.
+func (p *poller) acceptStatements(checks []statementCheck) (own []Statement) {
+	type groupKey struct {
+		poll *poll
+		path string
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	state, groups := p.state.Load(), map[groupKey][]signedStatement{}
+	for _, check := range checks {
+		validator := check.node.validator
+		if !check.poll.needsStatement(state, check.node) {
+			continue
+		}
+		check.poll.nodes[validator] = append(check.poll.nodes[validator], check.node)
+		if isMember(state, validator) {
+			p.directory.addNode(check.node)
+		} else {
+			check.poll.outsiderCount++
+		}
+		if p.hooks.ClaimsAllReachable != nil {
+			p.replayable[validator] = check.signedStatement
+		}
+		key := groupKey{check.poll, string(check.path)}
+		groups[key] = append(groups[key], check.signedStatement)
+	}
+	for key, statements := range groups {
+		for _, asked := range key.poll.requests {
+			if asked.peer == (p2p.ID{}) {
+				own = append(own, asked.recordStatements(state, statements)...)
+			} else {
+				p.sendStatements(asked, slices.Concat(key.poll.extension, []byte(key.path)), statements)
+			}
+		}
+	}
+	return own
+}
+
+// recordStatements returns the statements of current and next validators, dated by the own challenge r.
+func (r *request) recordStatements(state *chain.State, statements []signedStatement) (dated []Statement) {
+	for _, signed := range statements {
+		signed.Validator = signed.node.validator
+		signed.SignedAfter = r.drawnAt
+		if index, found := state.Validators.IndexOf(signed.Validator); found {
+			r.answered.Set(index)
+		}
+		if isMember(state, signed.Validator) {
+			dated = append(dated, signed.Statement)
+		}
+	}
+	return dated
+}
+
+func (p *poller) sendStatements(asked *request, path []byte, statements []signedStatement) {
+	if len(statements) == 0 {
+		return
+	}
+	wire := &gossippb.Statements{Nonce: asked.nonce[:], Path: slices.Concat(asked.path, path)}
+	for _, statement := range statements {
+		wire.Statements = append(wire.Statements, statement.toProto(asked.knownNodes))
+	}
+	p.sendMessage(KindOther, statementChannel, &gossippb.StatementMessage{Statements: wire}, asked.peer)
+}

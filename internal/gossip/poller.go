@@ -1,0 +1,346 @@
+package gossip
+
+import (
+	"context"
+	cryptorand "crypto/rand"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/gossip/gossippb"
+	"github.com/haltsafe/haltsafe/internal/p2p"
+	"github.com/haltsafe/haltsafe/internal/platform"
+)
+
+const (
+	// A node in demand challenges every challengeInterval. After urgentDuration it slows down to one
+	// challengeIntervalPerValidator for each validator, so that a long halt costs a constant rate of verification.
+	challengeInterval             = time.Second
+	challengeIntervalPerValidator = 2 * time.Millisecond
+	urgentDuration                = 5 * time.Second
+	// Challenges wait for batchDelay, or until batchInterval after the last poll, and then share one poll.
+	batchDelay    = 10 * time.Millisecond
+	batchInterval = 150 * time.Millisecond
+	// pollLifetime bounds the time for which a statement is accepted, over however slow a path.
+	pollLifetime = 16 * time.Second
+	// For floodDuration after a challenge that found no quorum, about floodOriginCount relays flood theirs.
+	floodDuration    = 30 * time.Second
+	floodOriginCount = 4
+	floodFanout      = 3
+
+	maxPolls            = 2048
+	maxBatchedRequests  = 1024
+	challengesPerSecond = 32
+	floodsPerSecond     = 8
+)
+
+// poller gathers statements that are provably recent: each signs the root of a hash tree that holds the asker's
+// nonce. A node challenges its upstream relays, they combine their challenges into one for a few collectors, and
+// those combine theirs into one for all validators. So a validator signs a few times a second however many nodes ask.
+type poller struct {
+	*links
+	deliver func([]Statement)
+	own     atomic.Pointer[Statement]
+	timer   *time.Timer
+
+	mutex     sync.Mutex
+	directory nodeDirectory
+	polls     map[chain.Hash]*poll
+	// batches holds the challenges of SCOPE_COLLECT and SCOPE_DELEGATE.
+	batches map[gossippb.Scope]*challengeBatch
+	// floodLimiters is keyed by the validator of the peer, so all other peers share one.
+	floodLimiters map[chain.Address]*rate.Limiter
+	// replayable holds each validator's last statement, for Hooks.ClaimsAllReachable only.
+	replayable map[chain.Address]signedStatement
+	// lastRequest is this node's latest own challenge in the current demand, or nil.
+	lastRequest *request
+	// The times are of platform.ReadBootClock. Zero means never.
+	demandSince, challengeAt, floodUntil, floodAt, answerAt, wakeAt time.Duration
+}
+
+// request is a challenge that waits for statements.
+type request struct {
+	// peer is zero for this node's own challenge, whose nonce was drawn at drawnAt.
+	peer       p2p.ID
+	drawnAt    time.Duration
+	nonce      chain.Hash
+	knownNodes []uint64
+	// path leads from nonce to that of the poll which serves the request.
+	path []byte
+	// answered marks the current validators that have answered an own challenge.
+	answered chain.Bitmap
+}
+
+type challengeBatch struct {
+	requests           []*request
+	startAt, startedAt time.Duration
+}
+
+func newPoller(links *links, deliver func([]Statement)) *poller {
+	return &poller{
+		links: links, deliver: deliver, timer: newStoppedTimer(), polls: map[chain.Hash]*poll{},
+		floodLimiters: map[chain.Address]*rate.Limiter{}, replayable: map[chain.Address]signedStatement{},
+		batches: map[gossippb.Scope]*challengeBatch{gossippb.Scope_SCOPE_COLLECT: {}, gossippb.Scope_SCOPE_DELEGATE: {}},
+	}
+}
+
+func (p *poller) canVote() bool {
+	own := p.own.Load()
+	return own != nil && own.CanVote
+}
+
+func (p *poller) run(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-p.timer.C:
+			p.startDuePolls()
+			p.verifyAnswers()
+		}
+	}
+}
+
+// scheduleWakeUp requires the mutex.
+func (p *poller) scheduleWakeUp(at time.Duration) {
+	if at != 0 && (p.wakeAt == 0 || at < p.wakeAt) {
+		p.wakeAt = at
+		p.timer.Reset(at - platform.ReadBootClock())
+	}
+}
+
+func (p *poller) setDemand(isActive bool) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	switch {
+	case !isActive:
+		p.challengeAt = 0
+		p.lastRequest = nil
+	case p.challengeAt == 0:
+		p.demandSince = platform.ReadBootClock()
+		p.challengeAt = p.demandSince
+		p.scheduleWakeUp(p.challengeAt)
+	}
+}
+
+// renewDemand challenges at once if there is demand, and the last challenge is not very recent.
+func (p *poller) renewDemand() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.challengeAt != 0 && p.lastRequest != nil {
+		p.demandSince = platform.ReadBootClock()
+		p.challengeAt = min(p.challengeAt, p.lastRequest.drawnAt+challengeInterval/2)
+		p.scheduleWakeUp(p.challengeAt)
+	}
+}
+
+func (p *poller) startDuePolls() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	now := platform.ReadBootClock()
+	p.wakeAt = 0
+	maps.DeleteFunc(p.polls, func(_ chain.Hash, expired *poll) bool { return now-expired.startedAt > pollLifetime })
+	if p.challengeAt != 0 && p.challengeAt <= now {
+		p.challengeValidators(now)
+	}
+	for scope, batch := range p.batches {
+		if len(batch.requests) > 0 && batch.startAt <= now {
+			started := p.startPoll(now, batch.requests)
+			if scope == gossippb.Scope_SCOPE_DELEGATE && p.takeFloodTurn(now) {
+				// The flood has a nonce of its own, so a peer that intercepts it cannot silence the collectors.
+				p.sendChallenges(p.extendPoll(now, started), gossippb.Scope_SCOPE_FLOOD)
+			}
+			p.sendChallenges(started, scope)
+			*batch = challengeBatch{startedAt: now}
+		}
+		p.scheduleWakeUp(batch.startAt)
+	}
+	p.scheduleWakeUp(p.challengeAt)
+	if len(p.polls) > 0 {
+		p.scheduleWakeUp(now + pollLifetime)
+	}
+}
+
+func (p *poller) challengeValidators(now time.Duration) {
+	p.challengeAt = now + challengeInterval
+	state := p.state.Load()
+	if state == nil || len(p.host.Peers()) == 0 {
+		p.challengeAt = now + batchInterval
+		return
+	}
+	validators := state.Validators
+	if now-p.demandSince > urgentDuration {
+		p.challengeAt = now + max(challengeInterval, time.Duration(validators.Len())*challengeIntervalPerValidator)
+	}
+	if p.lastRequest != nil && !validators.HasQuorum(validators.SumPower(p.lastRequest.answered)) {
+		p.floodUntil = now + floodDuration
+	}
+	p.lastRequest = &request{drawnAt: now, nonce: drawNonce()}
+	if p.router.isRelay() {
+		p.addToBatch(now, p.batches[gossippb.Scope_SCOPE_DELEGATE], p.lastRequest)
+		return
+	}
+	started := p.startPoll(now, []*request{p.lastRequest})
+	p.sendChallenge(started, gossippb.Scope_SCOPE_DELEGATE, p.router.listUpstreamRelays())
+}
+
+func (p *poller) addToBatch(now time.Duration, batch *challengeBatch, asked *request) {
+	if len(batch.requests) == 0 {
+		batch.startAt = max(now+batchDelay, batch.startedAt+batchInterval)
+		p.scheduleWakeUp(batch.startAt)
+	}
+	batch.requests = append(batch.requests, asked)
+}
+
+// takeFloodTurn reports whether this relay floods its next poll.
+func (p *poller) takeFloodTurn(now time.Duration) bool {
+	if now >= p.floodUntil || now < p.floodAt {
+		return false
+	}
+	p.floodAt = now + challengeInterval - batchInterval
+	return rand.IntN(len(p.host.Relays())+1) <= floodOriginCount
+}
+
+func drawNonce() (nonce chain.Hash) {
+	_, _ = cryptorand.Read(nonce[:]) // crypto/rand.Read never fails.
+	return nonce
+}
+
+// startPoll combines requests under a new nonce, which no peer can predict.
+func (p *poller) startPoll(now time.Duration, requests []*request) *poll {
+	nonces := []chain.Hash{drawNonce()}
+	for _, request := range requests {
+		nonces = append(nonces, request.nonce)
+	}
+	root, paths := combineNonces(nonces)
+	for index, request := range requests {
+		request.path = paths[1+index]
+	}
+	return p.addPoll(now, root, requests)
+}
+
+// extendPoll returns a second poll for the requests of first.
+func (p *poller) extendPoll(now time.Duration, first *poll) *poll {
+	sibling := drawNonce()
+	second := p.addPoll(now, followPath(first.nonce, sibling[:]), first.requests)
+	second.extension = sibling[:]
+	return second
+}
+
+// addPoll answers requests with this node's own statement first.
+func (p *poller) addPoll(now time.Duration, nonce chain.Hash, requests []*request) *poll {
+	added := &poll{
+		nonce: nonce, startedAt: now, requests: requests, allowances: map[p2p.ID]int{},
+		nodes: map[chain.Address][]*endorsedNode{},
+	}
+	p.polls[nonce] = added
+	if own := p.signStatement(nonce); own != nil {
+		p.queueAnswer(now, added, answer{source: p.host.ID(), statements: own})
+	}
+	return added
+}
+
+// signStatement returns this node's statement, or none.
+func (p *poller) signStatement(root chain.Hash) []signedStatement {
+	own := p.own.Load()
+	if own == nil || p.host.GetEndorsement() == nil {
+		return nil
+	}
+	node := newEndorsedNode(p.host.ID(), p.host.GetEndorsement(), p.host.GetValidator())
+	signed := signedStatement{Statement: *own, node: node}
+	signed.signature = p.host.Sign(signed.getSignBytes(p.chainID, root))
+	return []signedStatement{signed}
+}
+
+// sendChallenges does what scope asks of this node.
+func (p *poller) sendChallenges(started *poll, scope gossippb.Scope) {
+	switch {
+	case scope == gossippb.Scope_SCOPE_DIRECT:
+		p.sendChallenge(started, scope, p.router.listGuardedPeers())
+	case scope == gossippb.Scope_SCOPE_FLOOD:
+		p.sendChallenge(started, scope, p.router.listFloodRecipients(floodFanout))
+	case scope == gossippb.Scope_SCOPE_COLLECT || p.router.hasFewPeers():
+		p.sendChallenge(started, gossippb.Scope_SCOPE_DIRECT, p.router.listPeers(func(p2p.Peer) bool { return true }))
+	default:
+		collectors := p.router.listCollectors()
+		p.sendChallenge(started, gossippb.Scope_SCOPE_COLLECT, collectors)
+		if slices.Contains(collectors, p.host.ID()) {
+			p.sendChallenges(started, gossippb.Scope_SCOPE_COLLECT)
+		}
+	}
+}
+
+// sendChallenge skips the recipients that the poll has challenged before.
+func (p *poller) sendChallenge(started *poll, scope gossippb.Scope, recipients []p2p.ID) {
+	challenge := &gossippb.Challenge{Nonce: started.nonce[:], Scope: scope}
+	if scope == gossippb.Scope_SCOPE_COLLECT || scope == gossippb.Scope_SCOPE_DELEGATE {
+		challenge.KnownNodes = p.directory.listDigests()
+	}
+	var added []p2p.ID
+	for _, recipient := range recipients {
+		if _, isChallenged := started.allowances[recipient]; !isChallenged {
+			started.allowances[recipient] = maxNodesPerValidator*p.state.Load().Validators.Len() + maxOutsiderStatements
+			added = append(added, recipient)
+		}
+	}
+	p.sendMessage(KindOther, statementChannel, &gossippb.StatementMessage{Challenge: challenge}, added...)
+}
+
+func (p *poller) handleMessage(peer *peerState, payload []byte) error {
+	var message gossippb.StatementMessage
+	if err := message.UnmarshalVTUnsafe(payload); err != nil {
+		return err
+	}
+	if message.Challenge != nil {
+		return p.handleChallenge(peer, message.Challenge)
+	}
+	return p.handleStatements(peer.ID, message.Statements)
+}
+
+func (p *poller) handleChallenge(peer *peerState, challenge *gossippb.Challenge) error {
+	asked := &request{peer: peer.ID}
+	if err := chain.CopyExact("nonce", asked.nonce[:], challenge.Nonce); err != nil || !peer.challengeLimiter.Allow() {
+		return err
+	}
+	if len(challenge.KnownNodes) <= 2*maxNodesPerValidator*p.state.Load().Validators.Len() {
+		asked.knownNodes = challenge.KnownNodes
+	}
+	isLying := p.hooks.ClaimsAllReachable != nil && p.hooks.ClaimsAllReachable()
+	if challenge.Scope == gossippb.Scope_SCOPE_DIRECT && len(p.router.listGuardedPeers()) == 0 && !isLying {
+		p.sendStatements(asked, nil, p.signStatement(asked.nonce))
+		return nil
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	now := platform.ReadBootClock()
+	switch batch := p.batches[challenge.Scope]; {
+	case isLying:
+		p.sendStatements(asked, nil, slices.Collect(maps.Values(p.replayable)))
+	case batch != nil:
+		if len(batch.requests) < maxBatchedRequests || isMember(p.state.Load(), peer.Validator) {
+			p.addToBatch(now, batch, asked)
+		}
+	case p.polls[asked.nonce] != nil || len(p.polls) >= maxPolls:
+	case challenge.Scope == gossippb.Scope_SCOPE_FLOOD && p.allowFlood(peer.Validator):
+		p.sendChallenges(p.addPoll(now, asked.nonce, []*request{asked}), gossippb.Scope_SCOPE_FLOOD)
+	default:
+		p.sendChallenges(p.addPoll(now, asked.nonce, []*request{asked}), gossippb.Scope_SCOPE_DIRECT)
+	}
+	return nil
+}
+
+func (p *poller) allowFlood(validator chain.Address) bool {
+	if !isMember(p.state.Load(), validator) {
+		validator = chain.Address{}
+	}
+	if p.floodLimiters[validator] == nil {
+		p.floodLimiters[validator] = rate.NewLimiter(floodsPerSecond, 2*floodsPerSecond)
+	}
+	return p.floodLimiters[validator].Allow()
+}

@@ -1,0 +1,85 @@
+package gossip
+
+import (
+	"bytes"
+	"time"
+
+	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/platform"
+)
+
+const (
+	// A recorded commit is two block intervals old when the next one replaces it. If that one is late, statements
+	// arrive within reachabilityMargin.
+	reachabilityMargin = 1500 * time.Millisecond
+	// startupDuration is the time that a new process needs for its first statements.
+	startupDuration = 2500 * time.Millisecond
+)
+
+// reachability holds times of platform.ReadBootClock, so that they expire while the machine is suspended.
+type reachability struct {
+	reachable chain.Bitmap
+	// hasQuorum is false while this node may be the one that is cut off.
+	hasQuorum, isStarting bool
+	// heightStartedAt is zero at the first height of this process.
+	heightStartedAt time.Duration
+}
+
+// ObserveRecordedCommit takes the LastCommit field of the block that the following SetState applies, or nil. On a
+// live chain it shows who is reachable, at no cost.
+func (g *Gossip) ObserveRecordedCommit(commit *chain.VoteGroup) {
+	g.runLocked(func() {
+		if commit != nil && g.previous != nil && g.previous.Height == commit.Height && g.heightStartedAt != 0 {
+			g.detector.observeSigners(g.previous.Validators, commit.Signers, g.heightStartedAt)
+		}
+	})
+}
+
+func (g *Gossip) receiveStatements(statements []Statement) {
+	g.runLocked(func() {
+		for _, statement := range statements {
+			if statement.CanVote {
+				g.detector.observeValidator(statement.Validator, statement.SignedAfter)
+			}
+		}
+		g.updateReachability(false)
+	})
+	if g.OnStatements != nil {
+		g.events.pushOptional(len(statements)*eventOverheadBytes, func() { g.OnStatements(statements) })
+	}
+}
+
+func (g *Gossip) updateReachability(isNewHeight bool) {
+	now, validators := platform.ReadBootClock(), g.current.Validators
+	if g.statements.canVote() {
+		g.detector.observeValidator(g.host.GetValidator(), now)
+	}
+	timeout := 2*g.params.BlockInterval() + reachabilityMargin + g.getRepairDelay() - minRepairDelay
+	g.detector.expireValidators(now - timeout)
+	reachable, isStarting := g.detector.listReachable(validators), g.now() < startupDuration
+	if !isNewHeight && isStarting == g.isStarting && bytes.Equal(reachable, g.reachable) {
+		return
+	}
+	g.reachable = reachable
+	g.hasQuorum = validators.HasQuorum(validators.SumPower(reachable))
+	g.isStarting = isStarting
+	if isStarting {
+		reachable = nil
+	}
+	height := g.current.Height
+	g.events.push(func() { g.Handler.OnReachability(height, reachable) })
+}
+
+// mayBeReachable is false only for a validator that is missing from a reachable quorum.
+func (g *Gossip) mayBeReachable(validator chain.Address) bool {
+	index, isMember := g.current.Validators.IndexOf(validator)
+	return !isMember || !g.hasQuorum || g.reachable.Has(index)
+}
+
+// GetReachable returns the current validators that have signed a recent commit or statement. The bitmap must not be
+// modified.
+func (g *Gossip) GetReachable() chain.Bitmap {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return g.reachable
+}

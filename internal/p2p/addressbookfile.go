@@ -1,0 +1,112 @@
+package p2p
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/p2p/p2ppb"
+	"github.com/haltsafe/haltsafe/internal/platform"
+)
+
+const (
+	addressBookVersion = 1
+	maxStoredAddresses = 256
+	saveInterval       = 2 * time.Second
+)
+
+// addressBookFile lets a node rejoin through its earlier peers when its seeds are gone.
+type addressBookFile struct {
+	fileSystem vfs.FS
+	// path is empty if nothing is stored.
+	path    string
+	content []byte
+}
+
+func (f *addressBookFile) readRecords(chainID string) ([]*verifiedRecord, error) {
+	file, err := f.fileSystem.Open(f.path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	f.content, err = io.ReadAll(file)
+	var stored p2ppb.AddressBookFile
+	if err = errors.Join(err, stored.UnmarshalVT(f.content)); err != nil {
+		return nil, err
+	}
+	if stored.Version != addressBookVersion {
+		return nil, fmt.Errorf("format version is %d, expected %d", stored.Version, addressBookVersion)
+	}
+	return verifyRecords(chainID, stored.Records)
+}
+
+// writeRecords does not sync the directory: the previous version of the file is as useful as the new one.
+func (f *addressBookFile) writeRecords(records []*p2ppb.AddressRecord) error {
+	content := chain.MustMarshal(&p2ppb.AddressBookFile{Version: addressBookVersion, Records: records})
+	if bytes.Equal(content, f.content) {
+		return nil
+	}
+	temporaryPath := f.path + ".tmp"
+	file, err := f.fileSystem.Create(temporaryPath, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(bytes.Clone(content)) // A vfs.File may modify its argument.
+	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	f.content = content
+	return f.fileSystem.Rename(temporaryPath, f.path)
+}
+
+// loadAddressBook leaves an unreadable file as it is, and continues with the seeds.
+func (h *Host) loadAddressBook() {
+	if h.bookFile.path == "" {
+		return
+	}
+	records, err := h.bookFile.readRecords(h.hello.ChainId)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		h.logger.Warn("the address book is unreadable: delete it and restart to store peer addresses again",
+			"path", h.bookFile.path, "error", err)
+		h.bookFile.path = ""
+	}
+	for _, record := range records {
+		h.book.addRecord(record)
+		// The sequence is a wall clock, so a wrong one must not outlast a restart.
+		h.book.getOrInsert(record.ID).sequence = 0
+	}
+}
+
+// takeUnsavedRecords returns the best ranked records except that of ownID, or nil if none is new.
+func (b *addressBook) takeUnsavedRecords(ownID ID) (records []*p2ppb.AddressRecord) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if !b.hasUnsavedRecords {
+		return nil
+	}
+	b.hasUnsavedRecords = false
+	for _, entry := range b.rankEntries() {
+		if entry.record != nil && entry.ID != ownID && len(records) < maxStoredAddresses {
+			records = append(records, entry.record)
+		}
+	}
+	return records
+}
+
+func (h *Host) persistAddressBook(ctx context.Context) {
+	for isRunning := h.bookFile.path != ""; isRunning; {
+		isRunning = platform.Sleep(ctx, saveInterval)
+		if records := h.book.takeUnsavedRecords(h.id); records != nil {
+			if err := h.bookFile.writeRecords(records); err != nil {
+				h.logger.Warn("cannot store the address book", "path", h.bookFile.path, "error", err)
+			}
+		}
+	}
+}

@@ -1,0 +1,42 @@
+package p2p
+
+import (
+	"crypto/ed25519"
+	"fmt"
+
+	"github.com/haltsafe/haltsafe/internal/chain"
+)
+
+const maxCachedEndorsements = 4096
+
+// Sign signs with the node key. signBytes must start with a signing domain of the caller's own.
+func (h *Host) Sign(signBytes []byte) chain.Signature {
+	return chain.Signature(ed25519.Sign(h.key.private, signBytes))
+}
+
+// GetEndorsement returns this node's encoded chain.Endorsement, or nil. Do not modify it.
+func (h *Host) GetEndorsement() []byte { return h.endorsement }
+
+// GetValidator returns the validator that has endorsed this node, or zero.
+func (h *Host) GetValidator() chain.Address { return h.validator }
+
+// VerifyEndorsement returns the validator that encoded binds node to, or zero if encoded is empty.
+func (h *Host) VerifyEndorsement(node ID, encoded []byte) (chain.Address, error) {
+	if len(encoded) == 0 {
+		return chain.Address{}, nil
+	}
+	cacheKey := string(node[:]) + string(encoded)
+	if validator, found := h.verifiedEndorsements.Get(cacheKey); found {
+		return validator, nil
+	}
+	endorsement, err := chain.DecodeEndorsement(encoded)
+	if err != nil {
+		return chain.Address{}, err
+	}
+	validator := endorsement.Validator.Address()
+	if isValid, _ := chain.VerifyBatch(endorsement.ListChecks(h.hello.ChainId, chain.PublicKey(node))); !isValid {
+		return chain.Address{}, fmt.Errorf("endorsement of node %v by validator %v is invalid", node, validator)
+	}
+	h.verifiedEndorsements.Add(cacheKey, validator)
+	return validator, nil
+}
