@@ -32,6 +32,7 @@ func newIsolatedNode(t testing.TB, testChain *chaintest.Chain) isolatedNode {
 	require.NoError(t, host.Run(ctx))
 	gossip := New(host, recorder.newOptions())
 	gossip.SetState(testChain.State, nil)
+	gossip.disableRepair()
 	return isolatedNode{testNode{gossip, recorder}, testChain}
 }
 
@@ -96,7 +97,8 @@ func TestForgedVoteNeitherCountsNorHidesRealOne(t *testing.T) {
 		return chain.NewVoteGroup(index, chain.SignedMessage{Message: vote, Signature: chain.Signature{1}})
 	}
 	require.ErrorContains(t, node.receiveVotes(forge(0)), "is invalid")
-	require.NoError(t, node.receiveVotes(node.signVotes(vote, 0, 1, 2), forge(3)))
+	require.NoError(t, node.receiveVotes(node.signVotes(vote, 0, 1, 2)))
+	require.NoError(t, node.receiveVotes(forge(3)))
 	require.NoError(t, node.receiveVotes(node.signVotes(vote, 3), forge(4)))
 	require.Nil(t, node.GetCommit(1))
 	require.False(t, node.signers[vote].Has(4))

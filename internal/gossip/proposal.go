@@ -39,6 +39,9 @@ func (g *Gossip) publishProposal(state *heightState, proposal chain.SignedMessag
 		block.isComplete = true
 		g.distributeShards(proposal, parts)
 		g.floodProposal(state, proposal, true)
+		for guarded := range g.guardedPeers {
+			g.SendProposalTo(guarded, proposal, parts)
+		}
 	}
 }
 

@@ -95,12 +95,12 @@ func (d *nodeDirectory) decodeStatement(wire *gossippb.Statement) (signedStateme
 	if len(wire.Node) == 0 {
 		return decoded, err
 	}
-	decoded.node = &endorsedNode{endorsement: bytes.Clone(wire.Endorsement)}
+	var id p2p.ID
 	endorsement, decodeErr := chain.DecodeEndorsement(wire.Endorsement)
-	if err := errors.Join(err, decodeErr, chain.CopyExact("node ID", decoded.node.id[:], wire.Node)); err != nil {
+	if err := errors.Join(err, decodeErr, chain.CopyExact("node ID", id[:], wire.Node)); err != nil {
 		return decoded, err
 	}
-	decoded.node.validator = endorsement.Validator.Address()
+	decoded.node = newEndorsedNode(id, bytes.Clone(wire.Endorsement), endorsement.Validator.Address())
 	return decoded, nil
 }
 
