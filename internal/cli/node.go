@@ -72,8 +72,17 @@ func newNodeInitCommand() *cobra.Command {
 func newNodeStartCommand() *cobra.Command {
 	command := &cobra.Command{Use: "start", Short: "Run a node in the foreground", Example: "  haltsafe node start --home node1", Args: cobra.NoArgs}
 	home := addNodeHomeFlag(command)
+	haltHeight := command.Flags().Int64("halt-height", 0, "the last height to commit; overrides halt_height of node.toml")
+	requireDecimalFlags(command)
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		return node.Run(command.Context(), *home, platform.NewProduction())
+		config, err := node.LoadConfig(*home)
+		if err != nil {
+			return err
+		}
+		if command.Flags().Changed("halt-height") {
+			config.HaltHeight = *haltHeight
+		}
+		return node.RunWithConfig(command.Context(), *home, config, platform.NewProduction())
 	}
 	return command
 }

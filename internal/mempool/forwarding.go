@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"iter"
-	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -136,10 +135,12 @@ func (m *Mempool) takeQueued() (local [][]byte, outgoing map[route][][]byte) {
 func (m *Mempool) flushBatches() {
 	local, outgoing := m.takeQueued()
 	if len(local) > 0 {
+		// Only a relay is connected to both nodes of a proposer.
+		isRelay := slices.Contains(m.host.Relays(), m.host.ID())
 		var indirect []chain.Address
 		for _, proposer := range m.options.GetUpcomingProposers(targetProposerCount) {
 			peers := m.host.GetValidatorPeers(proposer)
-			if !slices.Contains(m.host.Relays(), m.host.ID()) || len(peers) == 0 && proposer != m.options.Validator {
+			if !isRelay || len(peers) == 0 && proposer != m.host.GetValidator() {
 				indirect = append(indirect, proposer)
 				continue
 			}
@@ -147,21 +148,13 @@ func (m *Mempool) flushBatches() {
 				outgoing[route{peer, proposer}] = append(outgoing[route{peer, proposer}], local...)
 			}
 		}
-		if hop, found := m.selectNextHop(); found && len(indirect) > 0 {
+		if hop, found := m.host.SelectNextHop(); found && len(indirect) > 0 {
 			m.sendBatches(hop, local, indirect[:min(len(indirect), maxDestinations)]...)
 		}
 	}
 	for target, transactions := range outgoing {
 		m.sendBatches(target.peer, transactions, target.destination)
 	}
-}
-
-func (m *Mempool) selectNextHop() (p2p.ID, bool) {
-	others := slices.DeleteFunc(slices.Clone(m.host.Relays()), func(id p2p.ID) bool { return id == m.host.ID() })
-	if len(others) == 0 {
-		return p2p.ID{}, false
-	}
-	return others[rand.IntN(len(others))], true
 }
 
 // splitBatches yields consecutive batches of at most maxBytes, or of one larger transaction.
@@ -223,12 +216,12 @@ func (m *Mempool) routeBatch(from p2p.ID, batch *mempoolpb.Batch, costBytes int)
 		if err := chain.CopyExact("destination", destination[:], encoded); err != nil {
 			return err
 		}
-		if destination == m.options.Validator && m.receivedBytes+costBytes <= maxTransitBytes {
+		if destination == m.host.GetValidator() && m.receivedBytes+costBytes <= maxTransitBytes {
 			m.received = append(m.received, batch.Transactions...)
 			m.receivedBytes += costBytes
 			sendSignal(m.receivedSignal)
 		}
-		for _, peer := range m.listForwardingPeers(destination, from) {
+		for _, peer := range m.host.GetForwardingPeers(destination, from) {
 			if m.outgoingBytes+costBytes <= maxTransitBytes {
 				target := route{peer, destination}
 				m.outgoing[target] = append(m.outgoing[target], batch.Transactions...)
@@ -236,13 +229,6 @@ func (m *Mempool) routeBatch(from p2p.ID, batch *mempoolpb.Batch, costBytes int)
 				m.scheduleFlush()
 			}
 		}
-	}
-	return nil
-}
-
-func (m *Mempool) listForwardingPeers(destination chain.Address, from p2p.ID) []p2p.ID {
-	if peers := m.host.GetValidatorPeers(destination); destination != (chain.Address{}) && !slices.Contains(peers, from) {
-		return peers
 	}
 	return nil
 }

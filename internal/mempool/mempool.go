@@ -48,8 +48,6 @@ type Application interface {
 type Options struct {
 	Config
 	Application Application
-	// Validator is the consensus address that this node proposes for, or zero.
-	Validator chain.Address
 	// GetUpcomingProposers returns the validators that are expected to build the next count blocks.
 	GetUpcomingProposers func(count int) []chain.Address
 	// IsCurrent reports whether the node follows the chain, so that it could take over a peer's transactions.

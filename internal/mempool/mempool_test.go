@@ -88,8 +88,10 @@ func newOptions(application Application) Options {
 
 // startMempool starts the mempool of a chain's only validator, which needs no peer.
 func startMempool(t testing.TB, options Options) *Mempool {
-	host := p2ptest.NewHosts(t, 1)[0]
-	options.Validator = singleValidator.At(0).Address
+	host := p2ptest.NewHosts(t, 1, func(_ int, options *p2p.Options) {
+		_, key := chaintest.NewKey("validator-1")
+		p2ptest.Endorse(options, key)
+	})[0]
 	mempool := New(host, options)
 	mempool.Update(newState(0), nil)
 	p2ptest.RunInBackground(t, mempool.Run)
@@ -175,13 +177,12 @@ func TestResendLessAfterLargeBlock(t *testing.T) {
 
 func TestForwardThroughRelayToProposersUntilCommitted(t *testing.T) {
 	// Nodes 16 to 19 are no relays, so no two of them have a link. 17 and 18 share a validator.
-	getValidator := func(index int) chain.Address { return chain.Address{byte(index + 1 - index/18)} }
-	hosts := p2ptest.NewHosts(t, 20, func(index int, options *p2p.Options) { options.Validator = getValidator(index) })
+	getValidator := func(index int) chain.Address { return getTestValidator(index - index/18) }
+	hosts := p2ptest.NewHosts(t, 20, func(index int, options *p2p.Options) { endorseTestValidator(index-index/18, options) })
 	var proposerIndex atomic.Int64
 	var mempools []*Mempool
 	for index, host := range hosts {
 		options := newOptions(&nonceApplication{})
-		options.Validator = getValidator(index)
 		options.GetUpcomingProposers = func(int) []chain.Address { return []chain.Address{getValidator(int(proposerIndex.Load()))} }
 		mempools = append(mempools, New(host, options))
 		p2ptest.RunInBackground(t, mempools[index].Run)

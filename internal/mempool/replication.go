@@ -125,7 +125,7 @@ func (m *Mempool) selectBackupPeer(asked []p2p.ID) (peer p2p.ID, found bool) {
 	found = m.replication.holders[peer]
 	m.replication.mutex.Unlock()
 	if !found || slices.Contains(asked, peer) {
-		peer, found = m.selectNextHop()
+		peer, found = m.host.SelectNextHop()
 	}
 	if found && !slices.Contains(asked, peer) && len(asked) < maxBackupPeers {
 		return peer, true

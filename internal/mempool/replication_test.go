@@ -11,18 +11,26 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/chain/chaintest"
 	"github.com/haltsafe/haltsafe/internal/p2p"
 	"github.com/haltsafe/haltsafe/internal/p2p/p2ptest"
 )
 
-func getTestValidator(index int) chain.Address { return chain.Address{byte(index + 1)} }
+func getTestValidator(index int) chain.Address {
+	key, _ := chaintest.NewKey(fmt.Sprint(index))
+	return key.Address()
+}
+
+func endorseTestValidator(index int, options *p2p.Options) {
+	_, key := chaintest.NewKey(fmt.Sprint(index))
+	p2ptest.Endorse(options, key)
+}
 
 // startMempools returns connected mempools, each with a function that ends its connections.
 func startMempools(t *testing.T, count int, edit func(index int, options *Options)) (mempools []*Mempool, stops []func()) {
-	hosts := p2ptest.NewHosts(t, count, func(index int, options *p2p.Options) { options.Validator = getTestValidator(index) })
+	hosts := p2ptest.NewHosts(t, count, endorseTestValidator)
 	for index, host := range hosts {
 		options := newOptions(&nonceApplication{})
-		options.Validator = getTestValidator(index)
 		edit(index, &options)
 		mempools = append(mempools, New(host, options))
 		p2ptest.RunInBackground(t, mempools[index].Run)

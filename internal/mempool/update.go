@@ -25,7 +25,7 @@ const (
 // committed transaction, and otherwise grows only with this node's own pool.
 func (m *Mempool) Update(state *chain.State, committed [][]byte) {
 	m.backups.removeCommitted(state.Height, committed, m.isStillValid)
-	index, isValidator := state.Validators.IndexOf(m.options.Validator)
+	index, isValidator := state.Validators.IndexOf(m.host.GetValidator())
 	m.hasOwnQuorum.Store(isValidator && state.Validators.HasQuorum(state.Validators.At(index).Power))
 
 	m.mutex.Lock()

@@ -9,6 +9,7 @@ import (
 	"github.com/haltsafe/haltsafe/internal/consensus"
 	"github.com/haltsafe/haltsafe/internal/execution"
 	"github.com/haltsafe/haltsafe/internal/gossip"
+	"github.com/haltsafe/haltsafe/internal/platform"
 	"github.com/haltsafe/haltsafe/internal/store"
 )
 
@@ -64,7 +65,7 @@ func (n *node) addCandidate(added *candidate) {
 	if len(n.height.blocks) >= maxCandidates && oldest != nil {
 		delete(n.height.blocks, oldest.id)
 	}
-	added.arrivalTime = n.getUptime()
+	added.arrivalTime = platform.ReadBootClock()
 	n.height.blocks[added.id] = added
 }
 
@@ -146,15 +147,19 @@ func (n *node) fetchBlock(id chain.BlockID) {
 	})
 }
 
-func (n *node) buildBlock(round int32) {
+func (n *node) buildBlock(request consensus.BuildBlock) {
 	height, sizeLimit, decidedCommit := n.height.getNumber(), n.height.blockSizeLimit, n.height.LastCommit
 	n.startTask(func() error {
 		lastCommit := n.gossip.GetCommit(height - 1)
 		if lastCommit == nil {
 			lastCommit = decidedCommit
 		}
+		now := n.env.Now()
+		if request.UseEarliestTime {
+			now = time.Unix(0, 0)
+		}
 		block, err := n.executor.BuildBlock(n.ctx, execution.BuildRequest{
-			Height: height, Now: n.env.Now(), Proposer: n.address, LastCommit: lastCommit,
+			Height: height, Now: now, Proposer: n.address, LastCommit: lastCommit,
 			Transactions: n.mempool.Reap(sizeLimit),
 		})
 		if err != nil {
@@ -169,14 +174,24 @@ func (n *node) buildBlock(round int32) {
 		if err != nil {
 			return err
 		}
-		parts := gossip.SplitBlock(encoded)
+		parts := n.gossip.SplitBlock(encoded)
 		built := &candidate{
 			id:      chain.BlockID{Hash: block.Hash(), PartsHash: parts.Hash, PartCount: parts.Count, Time: block.Header.Time.UnixNano()},
 			encoded: encoded, block: block, parts: parts, validated: true, valid: true,
 		}
+		// ABCI gives the proposer's application ProcessProposal too. The built-in one accepts its own blocks.
+		if n.config.ProxyApp != "" {
+			err = n.executor.ValidateBlock(n.ctx, block, built.id, len(encoded), lastCommit)
+		}
+		if errors.Is(err, execution.ErrInvalidBlock) {
+			n.env.Logger.Warn("refused this node's own block", "height", height, "error", err)
+			return nil
+		} else if err != nil {
+			return err
+		}
 		n.runAtHeight(height, func() {
 			n.addCandidate(built)
-			n.enqueueEvent(consensus.BlockBuilt{Height: height, Round: round, Block: built.id})
+			n.enqueueEvent(consensus.BlockBuilt{Height: height, Round: request.Round, Block: built.id})
 		})
 		return n.storeCandidate(height, built)
 	})

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/platform"
 )
 
 const (
@@ -37,7 +38,7 @@ func computeBlockSizeLimit(params chain.Params, last blockMeasurement) int64 {
 
 // measureBlock describes a block that has just been executed. It requires the mutex.
 func (n *node) measureBlock(id chain.BlockID) blockMeasurement {
-	held, now := n.height.blocks[id], n.getUptime()
+	held, now := n.height.blocks[id], platform.ReadBootClock()
 	if held == nil {
 		return blockMeasurement{}
 	}

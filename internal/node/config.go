@@ -21,10 +21,11 @@ const (
 
 // Config is the content of node.toml.
 type Config struct {
-	Version  int    `toml:"version"`
-	Moniker  string `toml:"moniker"   comment:"The name that peers and RPC clients see."`
-	Standby  bool   `toml:"standby"   comment:"Set on the second node of a key. It votes too, but yields proposals and nil votes to the primary."`
-	ProxyApp string `toml:"proxy_app" comment:"tcp:// or unix:// address of an external ABCI application. Empty runs the built-in one."`
+	Version    int    `toml:"version"`
+	Moniker    string `toml:"moniker"   comment:"The name that peers and RPC clients see."`
+	Standby    bool   `toml:"standby"   comment:"Set on the second node of a key. It votes too, but yields proposals and nil votes to the primary."`
+	ProxyApp   string `toml:"proxy_app" comment:"tcp:// or unix:// address of an external ABCI application. Empty runs the built-in one."`
+	HaltHeight int64  `toml:"halt_height" comment:"The last height to commit, for a coordinated upgrade. 0 means none."`
 
 	P2P     p2p.Config     `toml:"p2p"`
 	RPC     RPCConfig      `toml:"rpc"`
@@ -67,6 +68,8 @@ func (config Config) Validate() error {
 		return fmt.Errorf("version is %d, expected %d", config.Version, configVersion)
 	case len(config.Moniker) > maxMonikerLength:
 		return fmt.Errorf("moniker has %d bytes, limit is %d", len(config.Moniker), maxMonikerLength)
+	case config.HaltHeight < 0:
+		return fmt.Errorf("halt_height is %d, expected at least 0", config.HaltHeight)
 	case config.Storage.RetainBlocks < 0:
 		return fmt.Errorf("storage.retain_blocks is %d, expected at least 0", config.Storage.RetainBlocks)
 	case config.Storage.CheckpointInterval < 1:

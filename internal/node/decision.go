@@ -5,25 +5,26 @@ import (
 
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/execution"
+	"github.com/haltsafe/haltsafe/internal/platform"
 )
 
-// confirmDecision commits the decided block once a quorum is reachable, or some node is known to have
-// committed it. Precommits can be of any age: signers hand them back in the middle of an outage, and
-// the chain must stay halted then. Waiting costs nothing, because the next block needs that quorum too.
-// It requires the mutex.
-func (n *node) confirmDecision(commit *chain.VoteGroup) {
-	onConfirmed := func() { n.runAtHeight(commit.Height, func() { n.commitDecision(commit) }) }
-	if n.signing.history.Mark.Height > commit.Height || n.gossip.ConfirmCommit(onConfirmed) {
-		n.commitDecision(commit)
-		return
-	}
-	n.env.Logger.Info("deferring a commit until more than two thirds of the power is reachable", "commit", commit.Message)
+// mayCommit applies the commit gate to the last block of a catch-up. If it must wait, consensus starts
+// at its height, which the earlier blocks of the catch-up have skipped.
+func (n *node) mayCommit(int64) (isAllowed bool) {
+	n.runLocked(func() {
+		isAllowed = n.driver.MayCommit(platform.ReadBootClock(), n.executor.State())
+		if !isAllowed {
+			n.startLatestHeight()
+		}
+	})
+	return isAllowed
 }
 
 func (n *node) commitDecision(commit *chain.VoteGroup) {
 	n.env.Observer.ObserveDecision(commit, n.height.State.Validators)
 	n.env.Logger.Debug("decided", "commit", commit.Message)
 	n.height.decision = commit
+	n.decidedHeight = commit.Height
 	n.applyDecision()
 }
 

@@ -8,6 +8,8 @@ import (
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/consensus"
 	"github.com/haltsafe/haltsafe/internal/execution"
+	"github.com/haltsafe/haltsafe/internal/gossip"
+	"github.com/haltsafe/haltsafe/internal/node/core"
 	"github.com/haltsafe/haltsafe/internal/platform"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 )
@@ -32,12 +34,15 @@ func (n *node) startConsensus() {
 	if n.config.Standby {
 		config.Role = consensus.RoleStandby
 	}
-	n.startTime, n.freshness.wallStartTime, n.machine = time.Now(), n.env.Now(), consensus.NewMachine(config)
 	n.timer = time.AfterFunc(math.MaxInt64, func() { n.dispatchEvent(consensus.Timer{}) })
-	n.progressTimer = time.AfterFunc(math.MaxInt64, func() { n.runLocked(n.checkProgress) })
+	n.tickTimer = time.AfterFunc(math.MaxInt64, func() { n.runLocked(n.enqueueTick) })
 	view := n.loadView()
 	n.mempool.Update(view.State, nil)
-	n.runLocked(func() { n.startHeight(view) })
+	n.runLocked(func() {
+		n.driver = core.NewDriver(platform.ReadBootClock(), core.Config{Consensus: config, HaltHeight: n.config.HaltHeight})
+		n.latestView = view
+		n.startLatestHeight()
+	})
 }
 
 // loadView returns the view of the stored state. At genesis, or after a snapshot, it has no last block.
@@ -60,7 +65,7 @@ func newView(committed *execution.Committed) protocol.View {
 	return view
 }
 
-// runLocked runs action under the mutex, and then the machine on each event that was queued.
+// runLocked runs action under the mutex, and then the driver on each event that was queued.
 func (n *node) runLocked(action func()) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
@@ -69,7 +74,7 @@ func (n *node) runLocked(action func()) {
 	}
 	action()
 	for index := 0; index < len(n.queue); index++ {
-		for _, effect := range n.machine.Handle(n.getUptime(), n.queue[index]) {
+		for _, effect := range n.driver.Handle(platform.ReadBootClock(), n.queue[index]) {
 			n.runEffect(effect)
 		}
 	}
@@ -78,13 +83,13 @@ func (n *node) runLocked(action func()) {
 }
 
 // enqueueEvent requires the mutex.
-func (n *node) enqueueEvent(event consensus.Event) { n.queue = append(n.queue, event) }
+func (n *node) enqueueEvent(event core.Event) { n.queue = append(n.queue, event) }
 
-func (n *node) dispatchEvent(event consensus.Event) {
+func (n *node) dispatchEvent(event core.Event) {
 	n.runLocked(func() { n.enqueueEvent(event) })
 }
 
-func (n *node) runEffect(effect consensus.Effect) {
+func (n *node) runEffect(effect core.Effect) {
 	switch effect := effect.(type) {
 	case consensus.EnterRound:
 		n.height.Round = effect.Round
@@ -97,20 +102,31 @@ func (n *node) runEffect(effect consensus.Effect) {
 		n.height.Polka = effect.Polka
 		n.publishView()
 	case consensus.ScheduleTimer:
-		n.timer.Reset(effect.At - n.getUptime())
+		n.timer.Reset(effect.At - platform.ReadBootClock())
 	case consensus.Sign:
 		n.requestSignature(effect.Request)
 	case consensus.PublishVotes:
 		n.gossip.PublishVotes(effect.Group)
 		n.prepareBlock(effect.Group.Message)
 	case consensus.BuildBlock:
-		n.buildBlock(effect.Round)
+		n.buildBlock(effect)
 	case consensus.PublishProposal:
 		n.publishProposal(effect.Proposal)
 	case consensus.FetchBlock:
 		n.fetchBlock(effect.Block)
-	case consensus.Decide:
-		n.confirmDecision(effect.Commit)
+	case core.Commit:
+		n.commitDecision(effect.Commit)
+	case core.ReportDeferredCommit:
+		n.env.Logger.Info("deferring a commit until more than two thirds of the power is reachable",
+			"commit", effect.Commit.Message)
+	case core.ReportHalt:
+		n.logHalt(effect.IsHalted)
+	case core.SetOwnStatement:
+		n.gossip.SetOwnStatement(gossip.Statement(effect.Statement))
+	case core.SetStatementDemand:
+		n.gossip.SetStatementDemand(effect.IsActive)
+	case core.ScheduleTick:
+		n.tickTimer.Reset(effect.At - platform.ReadBootClock())
 	default:
 		panic(fmt.Sprintf("consensus effect %T has no handler", effect))
 	}
@@ -118,7 +134,6 @@ func (n *node) runEffect(effect consensus.Effect) {
 
 // handleCommit follows every applied block, whether consensus or catch-up applied it.
 func (n *node) handleCommit(committed *execution.Committed) {
-	n.commitTime.Store(int64(n.getUptime()))
 	var transactions [][]byte
 	if block := committed.Block; block != nil {
 		transactions = block.Transactions
@@ -129,26 +144,37 @@ func (n *node) handleCommit(committed *execution.Committed) {
 	}
 	n.mempool.Update(committed.State, transactions)
 	n.rpc.NotifyCommit()
-	if committed.CatchingUp {
-		if n.signer != nil {
-			n.signer.ObservePassedView(newView(committed))
-		}
-		return
+	view, isPassed := newView(committed), committed.CatchingUp && !n.isHaltHeight(committed.State.Height)
+	if !isPassed {
+		n.env.Logger.Info("committed", "height", committed.State.Height, "round", committed.Commit.Round,
+			"block", committed.ID, "transactions", len(transactions))
+	} else if n.signer != nil {
+		n.signer.ObservePassedView(view)
 	}
-	n.env.Logger.Info("committed", "height", committed.State.Height, "round", committed.Commit.Round, "block", committed.ID, "transactions", len(transactions))
-	n.runLocked(func() { n.startHeight(newView(committed)) })
+	n.runLocked(func() {
+		n.latestView = view
+		if !isPassed {
+			n.startLatestHeight()
+		}
+	})
 }
 
-func (n *node) startHeight(view protocol.View) {
-	state, lastCommit, recordedCommit := view.State, view.LastCommit, view.RecordedCommit
-	sizeLimit := computeBlockSizeLimit(state.Params, n.measureBlock(state.LastBlockID))
-	n.height = heightState{
-		View: view, blockSizeLimit: sizeLimit, startTime: n.getUptime(), blocks: map[chain.BlockID]*candidate{},
+// startLatestHeight moves consensus to the height after latestView, unless it is there. It requires the mutex.
+func (n *node) startLatestHeight() {
+	view, state := n.latestView, n.latestView.State
+	if state == n.height.State {
+		return
 	}
-	n.gossip.SetState(state, lastCommit)
-	n.checkProgress()
-	n.enqueueEvent(consensus.StartHeight{
-		Height: state.Height + 1, Validators: state.Validators, LastValidators: state.LastValidators,
-		LastCommit: lastCommit, RecordedCommit: recordedCommit, BlockInterval: state.Params.BlockInterval(),
+	n.height = heightState{
+		View: view, blockSizeLimit: computeBlockSizeLimit(state.Params, n.measureBlock(state.LastBlockID)),
+		startTime: platform.ReadBootClock(), blocks: map[chain.BlockID]*candidate{},
+	}
+	if n.isHaltHeight(state.Height) {
+		n.env.Logger.Warn("stopped at halt_height; RPC stays available", "height", state.Height)
+	}
+	n.gossip.ObserveRecordedCommit(view.RecordedCommit)
+	n.gossip.SetState(state, view.LastCommit)
+	n.enqueueEvent(core.StartHeight{
+		State: state, LastCommit: view.LastCommit, RecordedCommit: view.RecordedCommit, Condition: n.readCondition(),
 	})
 }

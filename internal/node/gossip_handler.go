@@ -6,6 +6,8 @@ import (
 
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/consensus"
+	"github.com/haltsafe/haltsafe/internal/gossip"
+	"github.com/haltsafe/haltsafe/internal/node/core"
 	"github.com/haltsafe/haltsafe/internal/p2p"
 	"github.com/haltsafe/haltsafe/internal/store"
 )
@@ -48,10 +50,22 @@ func (n *node) submitConflict(validatorIndex int, first, second chain.SignedMess
 	return n.executor.SubmitEvidence(evidence)
 }
 
-func (h gossipHandler) OnRecovery(payload []byte) {
+func (h gossipHandler) handleRecovery(_ chain.Address, payload []byte) {
 	if h.signer != nil {
 		h.signer.HandleRecovery(payload)
 	}
+}
+
+func (h gossipHandler) handleStatements(statements []gossip.Statement) {
+	event := core.Statements{Statements: make([]core.Statement, len(statements))}
+	for index, statement := range statements {
+		event.Statements[index] = core.Statement(statement)
+	}
+	h.dispatchEvent(event)
+}
+
+func (h gossipHandler) handleBadBlock(height int64, id chain.BlockID) {
+	h.dispatchEvent(consensus.BlockUnavailable{Height: height, Block: id})
 }
 
 func (h gossipHandler) OnPeerHeight(peer p2p.ID, height int64) {

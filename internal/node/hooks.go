@@ -8,6 +8,7 @@ type Hooks struct {
 	EditTransactions func(transactions [][]byte) [][]byte
 	// EditRecovery replaces each recovery payload that the signer session sends.
 	EditRecovery func(payload []byte) []byte
+	Gossip       gossip.Hooks
 	// OnStart is called once, before any component runs.
 	OnStart func(*gossip.Gossip)
 }

@@ -5,6 +5,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/haltsafe/haltsafe/internal/mempool"
 	"github.com/haltsafe/haltsafe/internal/platform"
 )
 
@@ -37,7 +38,7 @@ func newMetrics(node *node) *metrics {
 	}
 	addGauge("height", "Height of the last committed block.", func() float64 { return float64(node.executor.State().Height) })
 	addGauge("round", "Round of the next height.", func() float64 { return float64(node.getStatus().Round) })
-	addGauge("seconds_since_commit", "Time since the last commit, or since the start.", func() float64 { return node.getTimeSinceCommit().Seconds() })
+	addGauge("seconds_since_commit", "Time since the last commit.", func() float64 { return node.getProgress().SinceCommit.Seconds() })
 	addGauge("total_power", "Voting power of the next height.", func() float64 { return float64(node.executor.State().Validators.TotalPower()) })
 	addGauge("reachable_power", "Voting power that is reachable and able to vote.", func() float64 {
 		return float64(node.executor.State().Validators.SumPower(node.gossip.GetReachable()))
@@ -46,8 +47,20 @@ func newMetrics(node *node) *metrics {
 		count, _ := node.mempool.Size()
 		return float64(count)
 	})
-	addFlag("halted", "1 while the chain is halted.", node.isHalted)
-	addFlag("catching_up", "1 while the node applies old blocks or a snapshot.", node.syncer.IsCatchingUp)
+	addFlag("halted", "1 while the chain is halted.", func() bool { return node.getProgress().IsHalted })
+	addFlag("catching_up", "1 while the node is behind.", func() bool { return node.getProgress().IsCatchingUp })
+	addFlag("may_be_isolated", "1 during a halt that too little power confirms.", func() bool {
+		return node.getProgress().MayBeIsolated
+	})
+	addFlag("at_halt_height", "1 once the node has stopped at its halt_height.", func() bool {
+		return node.getProgress().IsAtHaltHeight
+	})
+	for _, reason := range mempool.DropReasons {
+		factory.NewCounterFunc(prometheus.CounterOpts{
+			Name: "mempool_dropped_total", Help: "Accepted transactions that this node has dropped.",
+			ConstLabels: prometheus.Labels{"reason": string(reason)},
+		}, func() float64 { return float64(node.mempool.CountDrops()[reason]) })
+	}
 	if node.signer != nil {
 		addFlag("signer_ready", "1 while a majority of the signer cluster can sign for the key.", func() bool { return node.signer.GetStatus().Ready })
 	}

@@ -9,7 +9,6 @@ import (
 	"io"
 	"path/filepath"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	abci "github.com/cometbft/cometbft/abci/types"
@@ -18,14 +17,15 @@ import (
 	"github.com/haltsafe/haltsafe/internal/app"
 	"github.com/haltsafe/haltsafe/internal/catchup"
 	"github.com/haltsafe/haltsafe/internal/chain"
-	"github.com/haltsafe/haltsafe/internal/consensus"
 	"github.com/haltsafe/haltsafe/internal/execution"
 	"github.com/haltsafe/haltsafe/internal/gossip"
 	"github.com/haltsafe/haltsafe/internal/mempool"
+	"github.com/haltsafe/haltsafe/internal/node/core"
 	"github.com/haltsafe/haltsafe/internal/p2p"
 	"github.com/haltsafe/haltsafe/internal/platform"
 	"github.com/haltsafe/haltsafe/internal/rpc"
 	"github.com/haltsafe/haltsafe/internal/signer/client"
+	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 	"github.com/haltsafe/haltsafe/internal/store"
 )
 
@@ -64,23 +64,21 @@ type node struct {
 	publicKey *chain.PublicKey
 	address   chain.Address
 
-	startTime time.Time
-	freshness freshness
-	// commitTime is the uptime at the last commit.
-	commitTime atomic.Int64
-
-	// mutex guards the fields below. Events run the machine on the goroutine that delivers them,
+	// mutex guards the fields below. Events run the driver on the goroutine that delivers them,
 	// which saves a thread wake-up per event. Nothing blocks while holding it.
 	mutex   sync.Mutex
 	stopped bool
-	machine *consensus.Machine
-	queue   []consensus.Event
-	timer   *time.Timer
-	height  heightState
-	signing signingState
-
-	progressTimer               *time.Timer
-	isCatchingUp, hasLoggedHalt bool
+	// driver is nil until genesis_time.
+	driver           *core.Driver
+	queue            []core.Event
+	timer, tickTimer *time.Timer
+	height           heightState
+	// latestView follows the last applied block. During catch-up it is ahead of height.
+	latestView protocol.View
+	// decidedHeight is the last height that consensus, as opposed to catch-up, has committed.
+	decidedHeight int64
+	signing       signingState
+	isCatchingUp  bool
 }
 
 // Run runs the node of home until ctx ends, which gives nil, or until a fatal error.
@@ -176,6 +174,9 @@ func (n *node) start(rpcContext context.Context) (err error) {
 	if err != nil {
 		return err
 	}
+	if height := n.executor.State().Height; n.config.HaltHeight != 0 && n.config.HaltHeight < height {
+		return fmt.Errorf("halt_height is %d, but the node has already committed height %d", n.config.HaltHeight, height)
+	}
 	if err := n.openSigner(); err != nil {
 		return err
 	}
@@ -194,7 +195,6 @@ func (n *node) start(rpcContext context.Context) (err error) {
 	if n.hooks.OnStart != nil {
 		n.hooks.OnStart(n.gossip)
 	}
-	n.startConsensus()
 	n.tasks.Go(func() error {
 		rpcContext, cancel := context.WithCancel(rpcContext)
 		defer cancel()
@@ -202,14 +202,21 @@ func (n *node) start(rpcContext context.Context) (err error) {
 		return n.rpc.Serve(rpcContext, listener)
 	})
 	services := []func(context.Context) error{
-		n.host.Run, n.gossip.Run, n.mempool.Run, n.syncer.Run, pool.Run,
+		n.gossip.Run, n.mempool.Run, n.syncer.Run, pool.Run,
 	}
 	if n.signer != nil {
 		services = append(services, n.signer.Run)
 	}
-	for _, run := range services {
-		n.tasks.Go(func() error { return run(n.ctx) })
-	}
+	n.tasks.Go(func() error { return n.host.Run(n.ctx) })
+	n.tasks.Go(func() error {
+		if n.waitForGenesisTime() {
+			n.startConsensus()
+			for _, run := range services {
+				n.tasks.Go(func() error { return run(n.ctx) })
+			}
+		}
+		return nil
+	})
 	n.env.Logger.Info("node started", "chain_id", n.genesis.ChainID, "height", n.executor.State().Height,
 		"peer_address", p2p.FormatAddress(n.host.ID(), n.host.ListenAddress()), "rpc", listener.Addr().String(), "has_key", n.signer != nil)
 	return nil
@@ -228,22 +235,31 @@ func (n *node) openNetwork() error {
 	var endorsement *chain.Endorsement
 	if n.signer != nil {
 		endorsement = n.signer.EndorseNode(chain.PublicKey(key.ID()))
+		if endorsement == nil {
+			return errors.New("the signer credential has no endorsement; replace it with `haltsafe signer credential issue`")
+		}
 	}
 	n.host, err = p2p.New(p2p.Options{
-		Config: n.config.P2P, Key: key, ChainID: state.ChainID, GenesisHash: state.GenesisHash, Validator: n.address,
-		Moniker: n.config.Moniker, Endorsement: endorsement, Validators: state.Validators, Environment: n.env,
+		Config: n.config.P2P, Key: key, ChainID: state.ChainID, GenesisHash: state.GenesisHash,
+		AddressBookPath: filepath.Join(n.home, "data", "peers"),
+		Moniker:         n.config.Moniker, Endorsement: endorsement, Validators: state.Validators, Environment: n.env,
 	})
 	if err != nil {
 		return err
 	}
-	n.gossip = gossip.New(n.host, gossip.Options{ChainID: state.ChainID, Validator: n.address, Handler: gossipHandler{n}, Logger: n.env.Logger})
+	handler := gossipHandler{n}
+	n.gossip = gossip.New(n.host, gossip.Options{
+		ChainID: state.ChainID, Handler: handler, OnStatements: handler.handleStatements, OnBadBlock: handler.handleBadBlock,
+		OnRecoveryFrom: handler.handleRecovery, Hooks: n.hooks.Gossip, Logger: n.env.Logger,
+	})
 	n.mempool = mempool.New(n.host, mempool.Options{
-		Config: n.config.Mempool, Application: n.application, Validator: n.address, Logger: n.env.Logger,
+		Config: n.config.Mempool, Application: n.application, Logger: n.env.Logger,
 		GetUpcomingProposers: n.gossip.GetUpcomingProposers, IsCurrent: n.isCurrent,
 	})
 	catchupConfig := catchup.Config{
 		Host: n.host, Executor: n.executor, Store: n.store, Application: n.application, Logger: n.env.Logger,
 		Now: n.env.Now, TrustedHeight: n.config.Catchup.TrustedHeight, TrustedHash: trustedHash, Standby: n.config.Standby,
+		MayCommit: n.mayCommit, HaltHeight: n.config.HaltHeight,
 	}
 	// An archive needs every block, and an external application's snapshot may be larger than the backlog.
 	if n.config.ProxyApp == "" && n.config.Storage.RetainBlocks != 0 {
@@ -252,6 +268,3 @@ func (n *node) openNetwork() error {
 	n.syncer = catchup.New(catchupConfig)
 	return nil
 }
-
-// getUptime returns the monotonic time of the consensus machine.
-func (n *node) getUptime() time.Duration { return time.Since(n.startTime) }

@@ -1,56 +1,101 @@
 package node
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
+	"github.com/haltsafe/haltsafe/internal/node/core"
+	"github.com/haltsafe/haltsafe/internal/platform"
 	"github.com/haltsafe/haltsafe/internal/signer/client"
 )
 
-const (
-	// A chain counts as halted after this many block intervals, plus haltMargin, without a commit.
-	haltIntervalCount = 3
-	haltMargin        = time.Second
-	// progressCheckInterval is the period of checkProgress while no height starts.
-	progressCheckInterval = 1200 * time.Millisecond
-)
+// clockCheckInterval is how soon the wait for genesis_time notices a corrected wall clock.
+const clockCheckInterval = time.Second
 
-func (n *node) getTimeSinceCommit() time.Duration {
-	return n.getUptime() - time.Duration(n.commitTime.Load())
+// waitForGenesisTime returns false if the node stops first.
+func (n *node) waitForGenesisTime() bool {
+	if problem := n.describeGenesisWait(); problem != "" {
+		n.env.Logger.Info(problem)
+	}
+	for n.getTimeUntilGenesis() > 0 {
+		if !platform.Sleep(n.ctx, min(n.getTimeUntilGenesis(), clockCheckInterval)) {
+			return false
+		}
+	}
+	return true
 }
 
-func (n *node) isHalted() bool {
-	return !n.syncer.IsCatchingUp() && n.getTimeSinceCommit() > haltIntervalCount*n.genesis.Params.BlockInterval()+haltMargin
+func (n *node) getTimeUntilGenesis() time.Duration {
+	if n.executor.State().Height > 0 {
+		return 0
+	}
+	return n.genesis.Time.Sub(n.env.Now())
 }
 
-// checkProgress tells peers whether to expect this node's votes, and the signer whether the node is
-// behind. It runs at each height, at each record of the signer and on a timer, and requires the mutex.
-func (n *node) checkProgress() {
-	n.progressTimer.Reset(progressCheckInterval)
-	if isCatchingUp := n.syncer.IsCatchingUp(); isCatchingUp != n.isCatchingUp {
-		n.isCatchingUp = isCatchingUp
+func (n *node) describeGenesisWait() string {
+	remaining := n.getTimeUntilGenesis()
+	if remaining <= 0 {
+		return ""
+	}
+	return fmt.Sprintf("waiting for genesis_time %s, which is %v ahead of this machine's clock",
+		n.genesis.Time.Format(time.RFC3339), remaining.Round(time.Second))
+}
+
+// readCondition also tells the signer session whether the node is behind. It requires the mutex.
+func (n *node) readCondition() core.Condition {
+	condition := core.Condition{IsCatchingUp: n.syncer.IsCatchingUp()}
+	if condition.IsCatchingUp != n.isCatchingUp {
+		n.isCatchingUp = condition.IsCatchingUp
 		n.publishView()
 	}
-	n.logHalt()
 	if n.signer != nil {
-		// A fenced key is absent from a live chain, but takes part in the halt proofs of a stalled one.
 		signer := n.signer.GetStatus()
-		isStalled := n.commitTime.Load() == 0 || n.getTimeSinceCommit() > 2*n.genesis.Params.BlockInterval()
-		isConnected := slices.ContainsFunc(signer.Replicas, func(replica client.ReplicaStatus) bool { return replica.Connected })
-		n.gossip.SetVoting(!n.isCatchingUp && (signer.Ready || isStalled && isConnected))
-		n.gossip.SetWitness(n.isWitness(signer.Ready))
+		condition.IsSignerReady = signer.Ready
+		condition.IsSignerConnected = slices.ContainsFunc(signer.Replicas, func(replica client.ReplicaStatus) bool {
+			return replica.Connected
+		})
 	}
-	n.checkFreshness()
+	return condition
 }
 
-func (n *node) logHalt() {
-	isHalted, state := n.isHalted(), n.height.State
-	switch {
-	case isHalted && !n.hasLoggedHalt:
+// enqueueTick requires the mutex.
+func (n *node) enqueueTick() { n.enqueueEvent(core.Tick{Condition: n.readCondition()}) }
+
+func (n *node) getProgress() core.Status {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if n.driver == nil {
+		return core.Status{IsCatchingUp: true, IsUnconfirmed: true}
+	}
+	progress := n.driver.GetStatus(platform.ReadBootClock())
+	// The driver learns of this only at its next tick.
+	if n.syncer.IsCatchingUp() && !progress.IsAtHaltHeight {
+		progress.IsCatchingUp = true
+		progress.IsHalted = false
+	}
+	// Only the block's time gives the age of a commit that this node did not decide.
+	if state := n.executor.State(); state.Height > n.decidedHeight {
+		progress.SinceCommit = max(progress.SinceCommit, n.env.Now().Sub(state.LastBlockID.Timestamp()))
+	}
+	return progress
+}
+
+func (n *node) isCurrent() bool {
+	progress := n.getProgress()
+	return !progress.IsCatchingUp && !progress.MayBeIsolated && !progress.IsAtHaltHeight
+}
+
+// logHalt requires the mutex.
+func (n *node) logHalt(isHalted bool) {
+	switch state := n.height.State; {
+	case n.isHaltHeight(state.Height):
+	case isHalted:
 		n.env.Logger.Warn("chain is halted", "height", state.Height,
 			"reachable_power", state.Validators.SumPower(n.gossip.GetReachable()), "total_power", state.Validators.TotalPower())
-	case !isHalted && n.hasLoggedHalt:
+	default:
 		n.env.Logger.Info("chain is no longer halted", "height", state.Height)
 	}
-	n.hasLoggedHalt = isHalted
 }
+
+func (n *node) isHaltHeight(height int64) bool { return height != 0 && height == n.config.HaltHeight }

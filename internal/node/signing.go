@@ -21,9 +21,6 @@ type signingState struct {
 	requestTimes        map[chain.Message]time.Duration
 	recentLatencies     []time.Duration
 	refused, unanswered uint64
-	// history merges the records that the signer has returned with this node's own precommit requests.
-	history   protocol.History
-	hasRecord bool
 }
 
 func (n *node) openSigner() error {
@@ -43,11 +40,7 @@ func (n *node) openSigner() error {
 }
 
 func (n *node) requestSignature(request protocol.SignRequest) {
-	n.signing.requestTimes[request.Message] = n.getUptime()
-	if vote := request.Message; vote.Step == chain.StepPrecommit && !vote.Block.IsNil() {
-		n.signing.history = n.signing.history.Merge(protocol.History{Lock: protocol.Lock{Height: vote.Height, Round: vote.Round, Block: vote.Block}})
-		n.gossip.SetWitness(false)
-	}
+	n.signing.requestTimes[request.Message] = platform.ReadBootClock()
 	n.signer.Sign(request)
 }
 
@@ -91,8 +84,7 @@ func (n *node) handleSignerOutput(output session.Output) {
 			n.enqueueEvent(consensus.SignResult{Result: result})
 		}
 		if output.Record != nil {
-			n.signing.history, n.signing.hasRecord = n.signing.history.Merge(output.Record.History), true
-			n.checkProgress()
+			n.enqueueTick()
 			n.enqueueEvent(consensus.SignerRecord{Record: *output.Record})
 		}
 	})
@@ -105,7 +97,7 @@ func (n *node) recordResult(result protocol.SignResult) {
 		return
 	}
 	delete(signing.requestTimes, result.Requested)
-	latency, outcome := n.getUptime()-requestTime, platform.SignOutcomeRefused
+	latency, outcome := platform.ReadBootClock()-requestTime, platform.SignOutcomeRefused
 	switch {
 	case result.Outcome == protocol.OutcomeExpired:
 		outcome = platform.SignOutcomeUnanswered

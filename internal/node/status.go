@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
-	"github.com/haltsafe/haltsafe/internal/node/core"
 	"github.com/haltsafe/haltsafe/internal/rpc"
 	"github.com/haltsafe/haltsafe/internal/version"
 )
@@ -23,24 +22,10 @@ func (n *node) newRPCBackend() rpc.Backend {
 	}
 }
 
-func (n *node) getProgress() core.Status {
-	isHalted, mayBeStale := n.isHalted(), !n.freshness.isConfirmed.Load()
-	return core.Status{
-		IsCatchingUp: n.syncer.IsCatchingUp() || mayBeStale && !isHalted, IsHalted: isHalted, IsUnconfirmed: mayBeStale,
-		SinceCommit: n.getTimeSinceCommit(),
-	}
-}
-
-func (n *node) isCurrent() bool {
-	progress := n.getProgress()
-	return !progress.IsCatchingUp && !progress.MayBeIsolated && !progress.IsAtHaltHeight
-}
-
 func (n *node) getStatus() rpc.Status {
 	status := rpc.Status{Status: n.getProgress(), State: n.executor.State(), Reachable: n.gossip.GetReachable()}
-	if problem := n.syncer.GetProblem(); problem != "" {
-		status.Problems = append(status.Problems, problem)
-	}
+	problems := []string{n.describeGenesisWait(), n.syncer.GetProblem(), n.host.GetIdentityConflict()}
+	status.Problems = slices.DeleteFunc(problems, func(problem string) bool { return problem == "" })
 	if n.signer != nil {
 		status.Signer = &rpc.SignerStatus{}
 		for _, replica := range n.signer.GetStatus().Replicas {
@@ -51,7 +36,10 @@ func (n *node) getStatus() rpc.Status {
 	}
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	if progress := n.machine.Status(); progress.Height == status.State.Height+1 {
+	if n.driver == nil {
+		return status
+	}
+	if progress := n.driver.GetConsensusStatus(); progress.Height == status.State.Height+1 {
 		status.Round, status.Step, status.Decided = progress.Round, progress.Step, n.height.decision != nil
 		status.Prevotes, status.Precommits = progress.Prevotes, progress.Precommits
 	}

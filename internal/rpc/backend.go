@@ -69,7 +69,7 @@ type Status struct {
 	core.Status
 	// Problems are conditions that need the operator, each with its remedy.
 	Problems []string
-	// The bitmaps index State.Validators. Prevotes and Precommits belong to Round.
+	// The bitmaps index State.Validators. Prevotes and Precommits belong to Round. Reachable is nil while unknown.
 	Reachable, Prevotes, Precommits chain.Bitmap
 	// Signer is nil on a node without a validator key.
 	Signer *SignerStatus

@@ -50,7 +50,7 @@ func (c *signingHistoryCache) loadCommits(blockStore *store.Store, firstHeight, 
 		if !found {
 			var err error
 			commit, err = readRecordedCommit(blockStore, height, c.commits[height-1].validators)
-			if errors.Is(err, store.ErrPruned) {
+			if errors.Is(err, store.ErrPruned) || errors.Is(err, store.ErrDamaged) {
 				commits = nil
 				continue
 			}

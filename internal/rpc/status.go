@@ -53,7 +53,7 @@ func (s *Server) getStatus(*jsonrpc.Call, noParams) (*rpcclient.Status, error) {
 		result.SyncInfo.EarliestBlockHeight, result.SyncInfo.EarliestBlockTime = earliest.Header.Height, earliest.Header.Time
 	}
 	for _, err := range []error{latestErr, earliestErr} {
-		if err != nil && !errors.Is(err, store.ErrNotFound) {
+		if err != nil && !errors.Is(err, store.ErrNotFound) && !errors.Is(err, store.ErrDamaged) {
 			return nil, err
 		}
 	}
@@ -85,7 +85,7 @@ func (s *Server) describeLiveness(status Status) rpcclient.Liveness {
 		ValidatorCount: int32(validators.Len()), Missing: []rpcclient.Validator{},
 	}
 	for index := range validators.Len() {
-		if !status.Reachable.Has(index) {
+		if status.Reachable != nil && !status.Reachable.Has(index) {
 			liveness.Missing = append(liveness.Missing, s.describeValidator(validators.At(index)))
 		}
 	}

@@ -13,8 +13,12 @@ import (
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 )
 
-// tickInterval is the period of ticks while the driver needs statements.
-const tickInterval = 500 * time.Millisecond
+const (
+	// tickInterval is the period of ticks while the driver needs statements.
+	tickInterval = 500 * time.Millisecond
+	// Statements confirm the node's height for the halt timeout plus statementMargin.
+	statementMargin = 4 * time.Second
+)
 
 // Config is the fixed configuration of a Driver.
 type Config struct {
@@ -250,15 +254,17 @@ type Status struct {
 
 // GetStatus takes constant time. It is correct even if no event has followed a pause of the process.
 func (d *Driver) GetStatus(now time.Duration) Status {
-	if d.isAtHaltHeight() {
-		return Status{IsHalted: true, IsAtHaltHeight: true, SinceCommit: now - d.halt.commitTime}
+	status := Status{IsHalted: true, IsAtHaltHeight: d.isAtHaltHeight(), SinceCommit: now - d.halt.commitTime}
+	if status.IsAtHaltHeight {
+		return status
 	}
-	isHalted, isUnconfirmed := d.isHalted(now), !d.freshness.isConfirmed
-	return Status{
-		IsCatchingUp: d.isBehind(now) || isUnconfirmed && !isHalted, IsHalted: isHalted, IsUnconfirmed: isUnconfirmed,
-		MayBeIsolated: isHalted && d.freshness.blockingTime <= max(d.halt.commitTime, now-2*d.halt.getTimeout()),
-		SinceCommit:   now - d.halt.commitTime,
-	}
+	// Commits alone prove nothing, since a lagging peer may be supplying old blocks.
+	isExpired := now-max(d.gate.quorumTime, d.freshness.blockingTime) > d.halt.getTimeout()+statementMargin
+	status.IsHalted = d.isHalted(now)
+	status.IsUnconfirmed = !d.freshness.isConfirmed
+	status.IsCatchingUp = d.isBehind(now) || !status.IsHalted && (status.IsUnconfirmed || isExpired)
+	status.MayBeIsolated = status.IsHalted && (isExpired || d.freshness.blockingTime <= d.halt.commitTime)
+	return status
 }
 
 // GetConsensusStatus returns the state of the machine.
