@@ -63,7 +63,11 @@ func TestAcceptedTransactionSurvivesSuccessiveFailures(t *testing.T) {
 	require.NoError(t, mempools[0].Replicate(t.Context(), toBytes("1 0 0")))
 	stops[0]()
 	holder := waitForHolder(t, mempools, 0)
-	require.Eventually(t, func() bool { return mempools[3-holder].backups.countBackups() == 1 }, p2ptest.Timeout, time.Millisecond)
+	require.Eventually(t, func() bool {
+// The first node may have sent it a backup too, between its two disconnections.
+third := mempools[3-holder]
+return third.backups.countBackups()+len(third.listLocal()) > 0
+}, p2ptest.Timeout, time.Millisecond)
 	stops[holder]()
 	last := mempools[waitForHolder(t, mempools, 0, holder)]
 	require.Eventually(t, func() bool { return len(last.host.Peers()) == 0 }, p2ptest.Timeout, time.Millisecond)
