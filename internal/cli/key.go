@@ -3,6 +3,7 @@ package cli
 import (
 	"errors"
 	"fmt"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -17,7 +18,10 @@ func newKeyCommand() *cobra.Command {
 		Short:   "Manage the consensus keys of a signer cluster",
 		Example: "  haltsafe key list --home cluster/admin",
 	}
-	command.AddCommand(newKeyGenerateCommand(), newKeyListCommand(), newKeyProveCommand(), newKeyImportCommand(), newKeyExportCommand(), newKeyMigrateCommand(), newKeyRemoveCommand())
+	command.AddCommand(
+		newKeyGenerateCommand(), newKeyListCommand(), newKeyProveCommand(), newKeyImportCommand(),
+		newKeyExportCommand(), newKeyMigrateCommand(), newKeyReuseCommand(), newKeyRemoveCommand(),
+	)
 	return command
 }
 
@@ -59,27 +63,65 @@ func newKeyListCommand() *cobra.Command {
 		Args:    cobra.NoArgs,
 	}
 	asJSON := addJSONFlag(command)
-	setAdminAction(command, func(cluster *admin.Admin, _ []string) error {
+	setReadOnlyAction(command, func(cluster *admin.Admin, _ []string) error {
 		return printConsensusKeys(command, cluster.GetRegistry().ListKeys(), *asJSON)
 	})
 	return command
 }
 
+func newKeyReuseCommand() *cobra.Command {
+	var spec admin.KeySpec
+	command := &cobra.Command{
+		Use:     "reuse NEW=EXISTING...",
+		Short:   "Use existing keys on another chain ID, with separate records",
+		Long:    "For a relaunch or a consumer chain. Each new entry starts like a key that is imported without a history.",
+		Example: "  haltsafe key reuse hub-5=hub-4 --home cluster/admin --chain-id cosmoshub-5 --stock",
+		Args:    cobra.MinimumNArgs(1),
+	}
+	asJSON := addJSONFlag(command)
+	setAdminAction(command, func(cluster *admin.Admin, arguments []string) error {
+		specs, sources := make([]admin.KeySpec, len(arguments)), make([]string, len(arguments))
+		for index, argument := range arguments {
+			name, source, found := strings.Cut(argument, "=")
+			if !found {
+				return fmt.Errorf("argument is %q, expected NEW=EXISTING", argument)
+			}
+			specs[index] = admin.KeySpec{Name: name, ChainID: spec.ChainID, Stock: spec.Stock}
+			sources[index] = source
+		}
+		keys, err := cluster.ReuseKeys(command.Context(), specs, sources)
+		if err != nil {
+			return err
+		}
+		return printConsensusKeys(command, keys, *asJSON)
+	})
+	addKeySpecFlags(command, &spec)
+	return command
+}
+
 func newKeyRemoveCommand() *cobra.Command {
 	var confirmed bool
+	var backupPath string
 	command := &cobra.Command{
-		Use:     "remove NAME",
-		Short:   "Delete a private key from every replica and from the admin home",
-		Example: "  haltsafe key remove validator-7 --home cluster/admin --yes",
-		Args:    cobra.ExactArgs(1),
+		Use:   "remove NAME...",
+		Short: "Delete private keys from every replica and from the admin home",
+		Long: "Refuses a key that a node uses through this cluster. A key that has signed, and has not migrated, must be in\n" +
+			"the file that --backup names. After a failure, repeat the command.",
+		Example: "  haltsafe key remove validator-7 validator-8 --home cluster/admin --yes",
+		Args:    cobra.MinimumNArgs(1),
 	}
 	setAdminAction(command, func(cluster *admin.Admin, names []string) error {
 		if !confirmed {
-			return errors.New("this destroys the private key unless it was exported, migrated or backed up; repeat with --yes")
+			return errors.New("this deletes the private keys from the whole cluster; repeat with --yes")
 		}
-		return cluster.RemoveKey(command.Context(), names[0])
+		absent, err := cluster.RemoveKeys(command.Context(), names, backupPath)
+		for _, replica := range absent {
+			fmt.Fprintf(command.OutOrStdout(), "Replica %s is down. Any copy there is deleted when it reconnects.\n", replica)
+		}
+		return err
 	})
 	command.Flags().BoolVar(&confirmed, "yes", false, "confirm the deletion")
+	command.Flags().StringVar(&backupPath, "backup", "", "a backup that holds the keys")
 	return command
 }
 

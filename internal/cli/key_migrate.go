@@ -24,6 +24,7 @@ func newKeyMigrateCommand() *cobra.Command {
 			"  haltsafe key migrate --home old/admin --to new/admin",
 	}
 	setKeyMoveAction(command, admin.PrepareMigration, admin.MigrateKeys)
+	cobra.CheckErr(command.MarkFlagRequired("to"))
 	return command
 }
 
@@ -45,7 +46,7 @@ func setKeyMoveAction(
 		if targetPassphraseFile != "" {
 			homeOptions.ReadSecret = func() (keystore.Secret, error) { return keystore.ReadSecretFile(targetPassphraseFile) }
 		}
-		target, err := admin.Open(targetHome, homeOptions)
+		target, err := admin.Open(cmp.Or(targetHome, sourceHome), homeOptions)
 		if err != nil {
 			return err
 		}
@@ -72,8 +73,8 @@ func setKeyMoveAction(
 		}
 		return err
 	}
-	addRequiredFlag(command, &sourceHome, "home", "admin home of the cluster that the keys leave")
-	addRequiredFlag(command, &targetHome, "to", "admin home of the cluster that receives them")
+	addRequiredFlag(command, &sourceHome, "home", "admin home of the cluster that the keys leave, or a key holder's home")
+	command.Flags().StringVar(&targetHome, "to", "", "admin home of the cluster that receives them")
 	command.Flags().StringVar(&targetPassphraseFile, "to-passphrase-file", "", "passphrase of the receiving cluster, if it differs")
 	command.Flags().StringVar(&credentialDirectory, "credentials", "", "write DIR/NODE/config/signers/CLUSTER.toml for every node of the keys")
 	command.Flags().BoolVar(&prepareOnly, "prepare", false, "only copy the keys, fenced, to the receiving cluster")

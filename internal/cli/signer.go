@@ -1,8 +1,13 @@
 package cli
 
 import (
+	"crypto/rand"
+	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
+	"regexp"
+	"slices"
 	"strings"
 	"sync"
 
@@ -10,6 +15,8 @@ import (
 
 	"github.com/haltsafe/haltsafe/internal/platform"
 	"github.com/haltsafe/haltsafe/internal/signer/admin"
+	"github.com/haltsafe/haltsafe/internal/signer/control"
+	"github.com/haltsafe/haltsafe/internal/signer/home"
 	"github.com/haltsafe/haltsafe/internal/signer/keystore"
 	"github.com/haltsafe/haltsafe/internal/signer/server"
 )
@@ -21,26 +28,48 @@ func newSignerCommand() *cobra.Command {
 		Example: "  haltsafe signer status --home cluster/admin",
 	}
 	command.AddCommand(
-		newSignerInitCommand(), newSignerStartCommand(), newSignerStatusCommand(), newSignerAttachCommand(), newSignerDetachCommand(), newSignerResumeCommand(),
-		newSignerCredentialCommand(), newSignerReplaceCommand(), newSignerRecoverCommand(), newSignerBackupCommand(), newSignerRestoreCommand(),
+		newSignerInitCommand(), newSignerStartCommand(), newSignerStatusCommand(), newSignerJournalCommand(),
+		newSignerCredentialCommand(), newSignerReplaceCommand(), newSignerRecoverCommand(), newSignerConfirmMovedCommand(),
+		newSignerBackupCommand(), newSignerRestoreCommand(), newSignerPassphraseCommand(), newSignerSetOperatorCommand(),
+		newSignerPinCommand(), newSignerGrowCommand(),
+		newSignerAttachCommand(), newSignerDetachCommand(), newSignerResumeCommand(),
 	)
 	return command
 }
 
+// urlPasswordPattern matches the user information of a URL.
+var urlPasswordPattern = regexp.MustCompile(`://[^/\s]*@`)
+
 // newSignerOptions asks for the passphrase at most once: twice over if confirm is set.
 func newSignerOptions(confirm bool) admin.Options {
+	commandLine := urlPasswordPattern.ReplaceAllString(strings.Join(os.Args[1:], " "), "://")
 	return admin.Options{
 		Environment: platform.NewProduction(),
 		ReadSecret:  sync.OnceValues(func() (keystore.Secret, error) { return keystore.ReadSecret(confirm) }),
+		Invocation:  control.Invocation{ID: rand.Text(), CommandLine: commandLine},
 	}
 }
 
+type adminAction func(cluster *admin.Admin, arguments []string) error
+
 // setAdminAction adds --home to command, and makes it run action on that admin home.
-func setAdminAction(command *cobra.Command, action func(cluster *admin.Admin, arguments []string) error) {
-	var adminHome string
-	addRequiredFlag(command, &adminHome, "home", "admin home of the cluster, DIR/admin")
+func setAdminAction(command *cobra.Command, action adminAction) {
+	setHomeAction(command, "admin home of the cluster, DIR/admin", newSignerOptions(false), action)
+}
+
+// setReadOnlyAction is setAdminAction for a command that an observer may run, and that the journal does not record.
+func setReadOnlyAction(command *cobra.Command, action adminAction) {
+	options := newSignerOptions(false)
+	options.IsReadOnly = true
+	options.Invocation = control.Invocation{}
+	setHomeAction(command, "any home of the cluster: DIR/admin, an observer's or a replica's", options, action)
+}
+
+func setHomeAction(command *cobra.Command, usage string, options admin.Options, action adminAction) {
+	var homePath string
+	addRequiredFlag(command, &homePath, "home", usage)
 	command.RunE = func(_ *cobra.Command, arguments []string) error {
-		cluster, err := admin.Open(adminHome, newSignerOptions(false))
+		cluster, err := admin.Open(homePath, options)
 		if err != nil {
 			return err
 		}
@@ -48,47 +77,86 @@ func setAdminAction(command *cobra.Command, action func(cluster *admin.Admin, ar
 	}
 }
 
+// addStopSigningFlag adds the flag without which a command refuses to stop a signing key.
+func addStopSigningFlag(command *cobra.Command) *bool {
+	return command.Flags().Bool("stop-signing", false, "proceed even if a key stops signing")
+}
+
+// addReplicaFlags adds --replica and --witness, and returns the function that parses them.
+func addReplicaFlags(command *cobra.Command) func() ([]admin.ReplicaSpec, error) {
+	holders := command.Flags().StringArray("replica", nil, "key-holding replica, as NAME=HOST:PORT; repeatable")
+	witnesses := command.Flags().StringArray("witness", nil, "keyless replica, as NAME=HOST:PORT")
+	return func() (specs []admin.ReplicaSpec, err error) {
+		for index, text := range slices.Concat(*holders, *witnesses) {
+			name, address, found := strings.Cut(text, "=")
+			if !found {
+				return nil, fmt.Errorf("replica is %q, expected NAME=HOST:PORT", text)
+			}
+			specs = append(specs, admin.ReplicaSpec{Name: name, Address: address, Witness: index >= len(*holders)})
+		}
+		return specs, nil
+	}
+}
+
 func newSignerInitCommand() *cobra.Command {
 	var directory string
 	var spec admin.ClusterSpec
-	var replicas, witnesses []string
 	command := &cobra.Command{
 		Use:   "init",
 		Short: "Write the home directories and certificates of a new cluster",
 		Long: "Writes DIR/NAME for each replica and DIR/admin. A cluster has one replica, or three, of which one may be a\n" +
-			"witness that holds no keys. The key passphrase comes from the file that " + keystore.PassphraseFileVariable + " names, or from a prompt.",
-		Example: "  haltsafe signer init --dir cluster --replica a=10.0.1.5:26680 --replica b=10.0.2.5:26680 --witness w=10.0.3.5:26680",
-		Args:    cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error {
-			for index, text := range append(replicas, witnesses...) {
-				name, address, found := strings.Cut(text, "=")
-				if !found {
-					return fmt.Errorf("replica is %q, expected NAME=HOST:PORT", text)
-				}
-				spec.Replicas = append(spec.Replicas, admin.ReplicaSpec{Name: name, Address: address, Witness: index >= len(replicas)})
-			}
-			cluster, err := admin.InitCluster(directory, spec, newSignerOptions(true))
-			if err != nil {
-				return err
-			}
-			output := command.OutOrStdout()
-			fmt.Fprintf(output, "Created cluster %s. Move each replica's home to its machine, and start it there:\n", cluster.GetRegistry().Cluster.Name)
-			for _, replica := range spec.Replicas {
-				fmt.Fprintf(output, "  haltsafe signer start --home %s\n", filepath.Join(directory, replica.Name))
-			}
-			fmt.Fprintf(output, "%s controls the cluster and its keys. Keep it private, and back it up.\n", filepath.Join(directory, admin.DirectoryName))
-			return nil
-		},
+			"witness that holds no keys. The key passphrase comes from the file that\n" +
+			keystore.PassphraseFileVariable + " names, or from a prompt.",
+		Example: "  haltsafe signer init --dir cluster \\\n" +
+			"    --replica a=10.0.1.5:26680 --replica b=10.0.2.5:26680 --witness w=10.0.3.5:26680",
+		Args: cobra.NoArgs,
+	}
+	parseReplicas := addReplicaFlags(command)
+	command.RunE = func(command *cobra.Command, _ []string) (err error) {
+		spec.Replicas, err = parseReplicas()
+		if err != nil {
+			return err
+		}
+		cluster, err := admin.InitCluster(directory, spec, newSignerOptions(true))
+		if err != nil {
+			return err
+		}
+		fmt.Fprintf(command.OutOrStdout(), "Created cluster %s. ", cluster.GetRegistry().Cluster.Name)
+		printStartCommands(command, directory, spec.Replicas)
+		fmt.Fprintf(command.OutOrStdout(), "%s controls the cluster and its keys. Keep it private, and back it up.\n",
+			filepath.Join(directory, admin.DirectoryName))
+		return nil
 	}
 	addRequiredFlag(command, &directory, "dir", "directory that receives the homes")
 	command.Flags().StringVar(&spec.Name, "name", "", "name of the cluster (default: derived from its ID)")
-	command.Flags().StringArrayVar(&replicas, "replica", nil, "key-holding replica, as NAME=HOST:PORT; repeatable")
-	command.Flags().StringArrayVar(&witnesses, "witness", nil, "keyless replica, as NAME=HOST:PORT")
+	command.Flags().StringVar(&spec.Operator, "operator", "", "name that all clusters of one operator must share")
+	return command
+}
+
+func printStartCommands(command *cobra.Command, directory string, replicas []admin.ReplicaSpec) {
+	fmt.Fprintln(command.OutOrStdout(), "Move each replica's home to its machine, and start it there:")
+	for _, replica := range replicas {
+		fmt.Fprintf(command.OutOrStdout(), "  haltsafe signer start --home %s\n", filepath.Join(directory, replica.Name))
+	}
+}
+
+func newSignerSetOperatorCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "set-operator NAME",
+		Short: "Name the operator of a cluster",
+		Long: "Clusters that could be restored together must have one operator name, because recovery from a halt counts\n" +
+			"their power together. Each key's next custody claim carries the name's hash.",
+		Example: "  haltsafe signer set-operator jisoo --home cluster/admin",
+		Args:    cobra.ExactArgs(1),
+	}
+	setAdminAction(command, func(cluster *admin.Admin, names []string) error {
+		return cluster.SetOperator(command.Context(), names[0])
+	})
 	return command
 }
 
 func newSignerStartCommand() *cobra.Command {
-	var replicaHome string
+	var replicaHome, backupPath string
 	var options server.Options
 	command := &cobra.Command{
 		Use:     "start",
@@ -98,10 +166,17 @@ func newSignerStartCommand() *cobra.Command {
 		RunE: func(command *cobra.Command, _ []string) error {
 			server.ConfigureRuntime()
 			options.ReadSecret = newSignerOptions(false).ReadSecret
+			if backupPath != "" {
+				err := home.RestoreBackup(backupPath, replicaHome, options.ReadSecret)
+				if err != nil && !errors.Is(err, home.ErrNotEmpty) {
+					return err
+				}
+			}
 			return server.Run(command.Context(), replicaHome, platform.NewProduction(), options)
 		},
 	}
 	addRequiredFlag(command, &replicaHome, "home", "home of the replica, DIR/NAME")
+	command.Flags().StringVar(&backupPath, "restore", "", "backup from which to create the home, if that is empty")
 	command.Flags().StringVar(&options.Listen, "listen", "", "address to bind, if others reach the replica through another address")
 	command.Flags().StringVar(&options.MetricsListen, "metrics-listen", "", "address of the HTTP server for /metrics, /healthz and /readyz")
 	return command

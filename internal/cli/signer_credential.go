@@ -19,7 +19,10 @@ func newSignerCredentialCommand() *cobra.Command {
 		Short:   "Issue, list, revoke and rotate certificates",
 		Example: "  haltsafe signer credential list --home cluster/admin",
 	}
-	command.AddCommand(newCredentialIssueCommand(), newCredentialListCommand(), newCredentialRevokeCommand(), newCredentialRotateCommand())
+	command.AddCommand(
+		newCredentialIssueCommand(), newCredentialObserverCommand(), newCredentialListCommand(),
+		newCredentialRevokeCommand(), newCredentialRotateCommand(),
+	)
 	return command
 }
 
@@ -100,7 +103,7 @@ func newCredentialListCommand() *cobra.Command {
 		Args:    cobra.NoArgs,
 	}
 	asJSON := addJSONFlag(command)
-	setAdminAction(command, func(cluster *admin.Admin, _ []string) error {
+	setReadOnlyAction(command, func(cluster *admin.Admin, _ []string) error {
 		var links []control.Link
 		for _, replica := range cluster.GetStatus(command.Context()).Replicas {
 			if replica.Reachable {
@@ -139,12 +142,13 @@ func newCredentialListCommand() *cobra.Command {
 func newCredentialRevokeCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:     "revoke SERIAL|NODE...",
-		Short:   "Revoke one certificate, or all certificates of a node",
+		Short:   "Revoke one certificate, or all certificates of a node or an observer",
 		Example: "  haltsafe signer credential revoke 5D1C0A9E44B7F203 --home cluster/admin",
 		Args:    cobra.MinimumNArgs(1),
 	}
+	mayStopSigning := addStopSigningFlag(command)
 	setAdminAction(command, func(cluster *admin.Admin, arguments []string) error {
-		return cluster.RevokeCredentials(command.Context(), arguments)
+		return cluster.RevokeCredentials(command.Context(), arguments, *mayStopSigning)
 	})
 	return command
 }
@@ -157,12 +161,29 @@ func newCredentialRotateCommand() *cobra.Command {
 		Example: "  haltsafe signer credential rotate a --home cluster/admin",
 		Args:    cobra.ExactArgs(1),
 	}
+	mayStopSigning := addStopSigningFlag(command)
 	setAdminAction(command, func(cluster *admin.Admin, arguments []string) error {
-		subject, err := cluster.RotateCredential(command.Context(), arguments[0])
+		subject, err := cluster.RotateCredential(command.Context(), arguments[0], *mayStopSigning)
 		if err == nil {
 			fmt.Fprintf(command.OutOrStdout(), "Installed the certificate of %v, and revoked the earlier ones.\n", subject)
 		}
 		return err
 	})
+	return command
+}
+
+func newCredentialObserverCommand() *cobra.Command {
+	var output string
+	command := &cobra.Command{
+		Use:     "observer NAME",
+		Short:   "Write a read-only home for on-call staff",
+		Long:    "It holds no consensus key, needs no passphrase, and runs only the status, journal and list commands.",
+		Example: "  haltsafe signer credential observer on-call --home cluster/admin --output on-call",
+		Args:    cobra.ExactArgs(1),
+	}
+	setAdminAction(command, func(cluster *admin.Admin, names []string) error {
+		return cluster.CreateObserverHome(names[0], output)
+	})
+	addRequiredFlag(command, &output, "output", "directory for the new home")
 	return command
 }

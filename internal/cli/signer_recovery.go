@@ -6,7 +6,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/haltsafe/haltsafe/internal/signer/admin"
-	"github.com/haltsafe/haltsafe/internal/signer/home"
 )
 
 func newSignerReplaceCommand() *cobra.Command {
@@ -16,7 +15,7 @@ func newSignerReplaceCommand() *cobra.Command {
 		Use:   "replace REPLICA",
 		Short: "Write a new home for a lost replica",
 		Long: "Revokes the lost replica's certificates and writes a home for its successor. Once started, the successor\n" +
-			"fetches the keys from its peers and joins by itself. Nodes learn a new address from the other replicas.",
+			"joins by itself. Nodes learn a new address from the other replicas. A replica that signing needs is refused.",
 		Example: "  haltsafe signer replace b --home cluster/admin --output new-b --address 10.0.2.9:26680",
 		Args:    cobra.ExactArgs(1),
 	}
@@ -37,49 +36,24 @@ func newSignerRecoverCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "recover [KEY...]",
 		Short: "Take over the keys of a cluster that has lost its majority",
-		Long: "Copies the keys from the lost cluster's admin home to a new, running cluster, which claims them on the chain.\n" +
-			"Returns when the new cluster signs, which needs a live chain and nodes with credentials for it. It can be repeated.",
+		Long: "Copies the keys from the lost cluster's admin home, or from a key holder's home, to a new, running cluster.\n" +
+			"That claims them on the chain, which needs nodes with credentials for it. Without --to, the cluster claims its\n" +
+			"own keys back. The command returns when they sign, and can be repeated.",
 		Example: "  haltsafe signer recover --home lost/admin --to new/admin --credentials nodes",
 	}
 	setKeyMoveAction(command, admin.PrepareRecovery, admin.RecoverKeys)
 	return command
 }
 
-func newSignerBackupCommand() *cobra.Command {
-	var homePath, output string
+func newSignerConfirmMovedCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:   "backup",
-		Short: "Save a home's configuration and encrypted keys",
-		Long: "Works on the admin home and on a running replica. The archive has no protection log, so a restored replica\n" +
-			"always starts fenced. It holds TLS private keys: store it as carefully as the home itself.",
-		Example: "  haltsafe signer backup --home cluster/admin --output admin.zip",
+		Use:   "confirm-moved",
+		Short: "State that the replicas' previous machines are dead",
+		Long: "Lets replicas with a new machine ID, path or listen address resume during a halt. Run it only when the status\n" +
+			"asks for it, and when no earlier copy of them can run again. They then count as restored.",
+		Example: "  haltsafe signer confirm-moved --home cluster/admin",
 		Args:    cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error {
-			source, err := home.Open(homePath, nil)
-			if err != nil {
-				return err
-			}
-			if err := source.WriteBackup(output); err != nil {
-				return err
-			}
-			fmt.Fprintf(command.OutOrStdout(), "Wrote %s. Restoring its keys needs the passphrase, which it does not contain.\n", output)
-			return nil
-		},
 	}
-	addRequiredFlag(command, &homePath, "home", "home of a replica, or the admin home")
-	addRequiredFlag(command, &output, "output", "archive to write; an existing file is replaced")
-	return command
-}
-
-func newSignerRestoreCommand() *cobra.Command {
-	var homePath string
-	command := &cobra.Command{
-		Use:     "restore ARCHIVE",
-		Short:   "Create a home from a backup",
-		Example: "  haltsafe signer restore a.zip --home cluster/a",
-		Args:    cobra.ExactArgs(1),
-		RunE:    func(_ *cobra.Command, arguments []string) error { return home.RestoreBackup(arguments[0], homePath) },
-	}
-	addRequiredFlag(command, &homePath, "home", "directory to create; it must be missing or empty")
+	setAdminAction(command, func(cluster *admin.Admin, _ []string) error { return cluster.ConfirmMoved(command.Context()) })
 	return command
 }

@@ -3,7 +3,6 @@ package cli
 import (
 	"context"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -23,14 +22,14 @@ func newSignerStatusCommand() *cobra.Command {
 		Args:    cobra.NoArgs,
 	}
 	asJSON := addJSONFlag(command)
-	setAdminAction(command, func(cluster *admin.Admin, _ []string) (err error) {
+	setReadOnlyAction(command, func(cluster *admin.Admin, _ []string) (err error) {
 		if wait > 0 {
 			ctx, cancel := context.WithTimeout(command.Context(), wait)
 			defer cancel()
 			err = cluster.WaitUntilReady(ctx)
 		}
 		status := cluster.GetStatus(command.Context())
-		if !slices.ContainsFunc(status.Replicas, func(replica admin.ReplicaReport) bool { return replica.Reachable }) {
+		if !status.HasAnswer() {
 			err = fmt.Errorf("no replica of cluster %q answers", status.Cluster)
 		}
 		if !*asJSON {

@@ -38,6 +38,10 @@ func ReadTOML(path string, value any) error {
 	if err != nil {
 		return err
 	}
+	// A truncated file must not stand for the defaults.
+	if len(bytes.TrimSpace(text)) == 0 {
+		return fmt.Errorf("%s is empty, expected TOML settings", path)
+	}
 	for {
 		err := toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(value)
 		if err == nil {

@@ -46,8 +46,8 @@ func TestExportRetiresKeyAndImportKeepsMark(t *testing.T) {
 	// The old state file must not unfence a cluster that has since lost its logs.
 	target.StopReplicas(replicaNames...)
 	for _, replica := range replicaNames {
-		target.run("signer", "backup", "--home", target.Join(replica), "--output", target.Join("backup.zip"))
-		target.run("signer", "restore", target.Join("backup.zip"), "--home", target.Join("restored", replica))
+		target.run("signer", "backup", "--home", target.Join(replica), "--output", target.Join(replica+".backup"))
+		target.run("signer", "restore", target.Join(replica+".backup"), "--home", target.Join("restored", replica))
 		target.startReplica(replica, target.Join("restored", replica))
 		target.waitForHTTP(replica, "/healthz", http.StatusOK)
 	}

@@ -3,13 +3,14 @@
 package admin
 
 import (
+	"context"
 	"crypto/rand"
 	"fmt"
 	"io"
 
 	"github.com/haltsafe/haltsafe/internal/platform"
+	"github.com/haltsafe/haltsafe/internal/signer/control"
 	"github.com/haltsafe/haltsafe/internal/signer/home"
-	"github.com/haltsafe/haltsafe/internal/signer/pki"
 	"github.com/haltsafe/haltsafe/internal/signer/registry"
 )
 
@@ -18,6 +19,10 @@ type Options struct {
 	Environment platform.Environment
 	// ReadSecret supplies the key passphrase. It is called only by operations that touch a private key.
 	ReadSecret home.SecretReader
+	// Invocation, if set, is recorded in the journals of the replicas.
+	Invocation control.Invocation
+	// IsReadOnly admits the home of an observer or a witness.
+	IsReadOnly bool
 }
 
 // Admin manages one cluster. Its methods are safe for concurrent use, unless ClusterSpec.Entropy is not.
@@ -27,21 +32,26 @@ type Admin struct {
 	entropy io.Reader
 }
 
-// Open reads the admin home at path.
+// Open reads the admin home at path. The home of a key holder serves too, except for issuing certificates.
 func Open(path string, options Options) (*Admin, error) {
 	adminHome, err := home.Open(path, options.ReadSecret)
 	if err != nil {
 		return nil, err
 	}
-	if subject := adminHome.GetCredential().Subject; subject.Role != pki.RoleAdmin {
-		return nil, fmt.Errorf(
-			"%s is the home of %v, expected the %q directory that `signer init` wrote beside it",
-			path,
-			subject,
-			DirectoryName,
-		)
+	if !adminHome.HoldsKeys() && !options.IsReadOnly {
+		return nil, fmt.Errorf("%s is the read-only home of %v, expected the %q directory that `signer init` wrote",
+			path, adminHome.GetCredential().Subject, DirectoryName)
 	}
 	return &Admin{options: options, home: adminHome, entropy: rand.Reader}, nil
+}
+
+// SetOperator names the operator in the cluster's future claims.
+func (a *Admin) SetOperator(ctx context.Context, name string) error {
+	return a.applyChange(ctx, func(_ *registry.Registry, next *change) error {
+		next.Cluster.Revision++
+		next.Cluster.Operator = name
+		return registry.ValidateName("operator", name)
+	})
 }
 
 // GetRegistry returns the admin home's copy of the registry, which the caller must not modify.

@@ -27,7 +27,10 @@ const (
 	pollInterval     = 100 * time.Millisecond
 )
 
-var errAnswered = errors.New("the replica has answered")
+var (
+	errAnswered  = errors.New("the replica has answered")
+	errLocalHome = errors.New("update this home")
+)
 
 // keySelection names the keys whose statuses a request asks for. Each takes up to 5 kB of JSON.
 type keySelection []protocol.KeyID
@@ -100,14 +103,9 @@ func (r replies) groupByKey() map[protocol.KeyID][]*protocol.KeyStatus {
 }
 
 // dialReplica tries again for as long as the replica is busy. Each such attempt has waited in its queue.
-func (a *Admin) dialReplica(ctx context.Context, index int) (*transport.Connection, error) {
+func (a *Admin) dialReplica(ctx context.Context, endpoint transport.Endpoint) (*transport.Connection, error) {
 	for {
-		connection, err := transport.Administration.Dial(
-			ctx,
-			a.options.Environment.Network,
-			a.home.GetCredential(),
-			a.GetRegistry().Cluster.Members[index].Endpoint,
-		)
+		connection, err := transport.Administration.Dial(ctx, a.options.Environment.Network, a.home.GetCredential(), endpoint)
 		if !errors.Is(err, transport.ErrBusy) {
 			return connection, err
 		}
@@ -122,15 +120,15 @@ func (a *Admin) callReplica(
 ) (response control.Response, err error) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	connection, err := a.dialReplica(ctx, index)
+	connection, err := a.dialReplica(ctx, a.GetRegistry().Cluster.Members[index].Endpoint)
 	if err != nil {
 		return response, err
 	}
-	if a.GetRegistry().Credentials[connection.Remote.Serial].Revoked {
-		err := fmt.Errorf("the certificate of %v is revoked", connection.Remote)
+	if err := a.GetRegistry().CheckCertificate(connection.Remote); err != nil {
 		connection.Close(err)
 		return response, err
 	}
+	request.Invocation = a.options.Invocation
 	connection.Send(transport.KindAdmin, protocol.EncodeJSON(request))
 	err = connection.Serve(ctx, func(frames []transport.Frame) error {
 		if err := json.Unmarshal(frames[0].Payload, &response); err != nil {
@@ -180,42 +178,49 @@ func (a *Admin) readStatuses(ctx context.Context, keys ...registry.Key) map[prot
 
 // synchronize exchanges the registry and missing private keys with every replica, and reads their statuses.
 func (a *Admin) synchronize(ctx context.Context, selection keySelection) replies {
-	return a.callEach(func(index int) (response control.Response, err error) {
-		err = a.exchangeUpdates(index, func(update home.Update) (home.Update, error) {
-			if response, err = a.callReplica(
-				ctx,
-				index,
-				control.Request{Update: &update, Status: true, StatusKeys: selection},
-			); err != nil {
-				return home.Update{}, err
-			}
-			if response.Update == nil || response.Status == nil {
-				return home.Update{}, errors.New("response lacks the registry or the status")
-			}
-			return *response.Update, nil
-		})
-		return response, err
+	return a.callEach(func(index int) (control.Response, error) { return a.synchronizeReplica(ctx, index, selection) })
+}
+
+func (a *Admin) synchronizeReplica(ctx context.Context, index int, selection keySelection) (control.Response, error) {
+	var response control.Response
+	err := a.exchangeUpdates(index, func(update home.Update) (received home.Update, err error) {
+		response, err = a.callReplica(ctx, index, control.Request{Update: &update, Status: true, StatusKeys: selection})
+		if err != nil {
+			return received, err
+		}
+		if response.Update == nil || response.Status == nil {
+			return received, errors.New("response lacks the registry or the status")
+		}
+		return *response.Update, nil
 	})
+	return response, err
 }
 
 // exchangeUpdates makes the admin home and the replica at index equal. The first exchange carries the
 // registries, and a second the private keys that either side then finds missing.
 func (a *Admin) exchangeUpdates(index int, exchange func(home.Update) (home.Update, error)) error {
-	replica := pki.Subject{Role: pki.RoleReplica, Name: a.GetRegistry().Cluster.Members[index].Name}
+	member := a.GetRegistry().Cluster.Members[index]
 	var requestedKeys []chain.PublicKey
 	for range 2 {
 		sent, err := a.home.NewUpdate(requestedKeys)
 		if err != nil {
-			return err
+			return fmt.Errorf("%w: %w", errLocalHome, err)
+		}
+		if member.Witness && a.home.HoldsKeys() {
+			sent.Signed = a.home.GetCredential().SignDocument(protocol.EncodeJSON(sent.Registry))
 		}
 		received, err := exchange(sent)
 		if err != nil {
 			return err
 		}
-		received = a.home.RestrictUpdate(received, replica)
+		received = a.home.RestrictUpdate(received, pki.Subject{Role: pki.RoleReplica, Name: member.Name})
 		changed, err := a.home.Merge(received)
-		if requestedKeys = received.MissingKeys; err != nil || !changed && len(requestedKeys) == 0 {
-			return err
+		if err != nil {
+			return fmt.Errorf("%w: %w", errLocalHome, err)
+		}
+		requestedKeys = received.MissingKeys
+		if !changed && len(requestedKeys) == 0 && len(a.home.ListMissingKeys()) == len(sent.MissingKeys) {
+			break
 		}
 	}
 	return nil
@@ -225,9 +230,11 @@ func (a *Admin) exchangeUpdates(index int, exchange func(home.Update) (home.Upda
 func (a *Admin) waitForMajority(ctx context.Context) error {
 	for started := time.Now(); ; {
 		all := a.synchronize(ctx, noKeys)
-		err, elapsed := all.checkMajority(), time.Since(started)
-		if all.joinErrors() == nil || err == nil && elapsed > stragglerTimeout || elapsed > majorityTimeout ||
-			!platform.Sleep(ctx, pollInterval) {
+		err, timeout := all.checkMajority(), majorityTimeout
+		if _, isRefused := errors.AsType[*transport.RefusalError](err); err == nil || isRefused || errors.Is(err, errLocalHome) {
+			timeout = stragglerTimeout
+		}
+		if all.joinErrors() == nil || time.Since(started) > timeout || !platform.Sleep(ctx, pollInterval) {
 			return err
 		}
 	}

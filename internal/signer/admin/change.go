@@ -2,8 +2,8 @@ package admin
 
 import (
 	"context"
-	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/haltsafe/haltsafe/internal/signer/home"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
@@ -18,6 +18,8 @@ type change struct {
 	// generatedKeys have never signed. Only the command that drew a key can know that, so this
 	// never travels with the registry.
 	generatedKeys []protocol.Key
+	// resumedKeys were drawn by a command that was interrupted, and so start like imported keys.
+	resumedKeys []protocol.Key
 }
 
 // applyChange lets edit fill a change from the cluster's current registry, and delivers it: to a
@@ -36,18 +38,24 @@ func (a *Admin) applyChange(ctx context.Context, edit func(current *registry.Reg
 	if err != nil {
 		return err
 	}
-	next := &change{Registry: a.GetRegistry().NewChange()}
+	next := a.newChange()
 	if err := edit(a.GetRegistry(), next); err != nil {
 		return err
 	}
 	if stopped == nil {
 		return a.publishChange(ctx, next)
 	}
+	// The logs come first: a record without a registry entry is harmless.
+	if err := stopped.recordGeneratedKeys(next.generatedKeys); err != nil {
+		return err
+	}
 	if err := a.mergeChange(next); err != nil {
 		return err
 	}
-	return errors.Join(stopped.recordGeneratedKeys(next.generatedKeys), a.synchronizeStopped(stopped))
+	return a.synchronizeStopped(stopped)
 }
+
+func (a *Admin) newChange() *change { return &change{Registry: a.GetRegistry().NewChange()} }
 
 func (a *Admin) mergeChange(next *change) error {
 	_, err := a.home.Merge(home.Update{Registry: next.Registry, Seeds: next.seeds})
@@ -59,19 +67,21 @@ func (a *Admin) publishChange(ctx context.Context, next *change) error {
 	if err := a.mergeChange(next); err != nil {
 		return err
 	}
-	all := a.synchronize(ctx, noKeys)
-	if err := all.checkMajority(); err != nil {
-		return fmt.Errorf("the change is stored in the admin home, and the next command delivers it again: %w", err)
+	// Some changes restart the replicas, which drops their answers.
+	if a.synchronize(ctx, noKeys).checkMajority() != nil {
+		if err := a.waitForMajority(ctx); err != nil {
+			return fmt.Errorf("the change is stored in the admin home, and the next command delivers it again: %w", err)
+		}
 	}
-	if len(next.generatedKeys) == 0 {
+	newKeys := slices.Concat(next.generatedKeys, next.resumedKeys)
+	if len(newKeys) == 0 {
 		return nil
 	}
-	commands := make([]protocol.Command, len(next.generatedKeys))
-	for index, key := range next.generatedKeys {
-		commands[index] = protocol.Command{
-			Key:        key.ID(),
-			Initialize: &protocol.Initialize{Generated: true, Members: all.listMembers()},
-		}
+	members := a.sendCommands(ctx, nil, noKeys).listMembers()
+	var commands []protocol.Command
+	for index, key := range newKeys {
+		initialize := &protocol.Initialize{Generated: index < len(next.generatedKeys), Members: members}
+		commands = append(commands, protocol.Command{Key: key.ID(), Initialize: initialize})
 	}
 	return a.sendCommands(ctx, commands, noKeys).checkMajority()
 }

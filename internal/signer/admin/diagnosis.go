@@ -9,22 +9,27 @@ import (
 	"time"
 
 	"github.com/haltsafe/haltsafe/internal/signer/control"
+	"github.com/haltsafe/haltsafe/internal/signer/privval"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 )
 
-// maxListedNameCount keeps a problem that affects hundreds of keys on one line.
-const maxListedNameCount = 4
+const (
+	// maxListedNameCount keeps a problem that affects hundreds of keys on one line.
+	maxListedNameCount = 4
+	// maxMarkLag is the number of heights by which the mark of a signing key may trail its nodes.
+	maxMarkLag = 5
+)
 
 // Severity ranks a problem.
 type Severity string
 
 // The severities, worst first.
 const (
-	// SeverityCritical means that a key cannot sign.
+	// SeverityCritical means that a key does not sign, or that nothing is known.
 	SeverityCritical Severity = "critical"
-	// SeverityWarning means that a replica is not doing its part.
+	// SeverityWarning means that a replica is not doing its part, or that a chain is halted.
 	SeverityWarning Severity = "warning"
-	// SeverityNotice is a condition outside the cluster.
+	// SeverityNotice is a condition that costs no block.
 	SeverityNotice Severity = "notice"
 )
 
@@ -35,113 +40,142 @@ type Problem struct {
 	Severity Severity `json:"severity"`
 	Summary  string   `json:"summary"`
 	Remedy   string   `json:"remedy"`
+	// Command, if set, is the shell command that the remedy calls for. Its words in capitals are placeholders.
+	Command string `json:"command,omitempty"`
+	// isExternal means that the cause lies with a node or a chain, and not with the replicas.
+	isExternal bool
 }
 
 // diagnoseProblems lists the problems of a cluster, worst first, with equal ones of many keys combined.
 func diagnoseProblems(status Status) []Problem {
-	problems := diagnoseReplicas(status.Replicas)
+	problems := diagnoseMajority(status)
+	for index := range status.Replicas {
+		problems = append(problems, diagnoseReplica(status, index)...)
+	}
+	var keyProblems []Problem
 	affectedKeys := map[Problem][]string{}
-	if slices.ContainsFunc(status.Replicas, func(replica ReplicaReport) bool { return replica.Reachable }) {
-		for _, key := range status.Keys {
-			for _, problem := range diagnoseKey(key) {
-				affectedKeys[problem] = append(affectedKeys[problem], key.Name)
+	for _, key := range status.Keys {
+		for _, problem := range diagnoseKey(key) {
+			if affectedKeys[problem] == nil && status.HasAnswer() {
+				keyProblems = append(keyProblems, problem)
 			}
+			affectedKeys[problem] = append(affectedKeys[problem], key.Name)
 		}
 	}
-	for _, problem := range slices.SortedFunc(maps.Keys(affectedKeys), func(a, b Problem) int { return cmp.Compare(a.Summary, b.Summary) }) {
-		problem.Summary = describeKeys(affectedKeys[problem]) + ": " + problem.Summary
+	for _, problem := range keyProblems {
+		problem.Summary = describeNames("key", affectedKeys[problem]) + ": " + problem.Summary
 		problems = append(problems, problem)
 	}
+	problems = append(problems, diagnoseAbsentNodes(status.Keys)...)
 	slices.SortStableFunc(problems, func(a, b Problem) int {
 		return slices.Index(severityOrder, a.Severity) - slices.Index(severityOrder, b.Severity)
 	})
 	return problems
 }
 
-func diagnoseReplicas(replicas []ReplicaReport) []Problem {
-	problems, reachableCount := []Problem{}, 0
-	for index, replica := range replicas {
-		if !replica.Reachable {
-			problems = append(problems, Problem{
-				SeverityWarning,
-				"cannot reach " + replica.Error,
-				fmt.Sprintf(
-					"Start it with `haltsafe signer start`, or check the route to %s. If its machine is lost, run `haltsafe signer replace %s`.",
-					replica.Address,
-					replica.Name,
-				),
-			})
-			continue
-		}
-		reachableCount++
-		if replica.PendingWrite > control.StalledWriteThreshold {
-			problems = append(problems, Problem{
-				SeverityWarning,
-				fmt.Sprintf(
-					"replica %s has been waiting %v for its disk",
-					replica.Name,
-					replica.PendingWrite.Round(time.Millisecond),
-				),
-				"Check the disk, or replace the replica.",
-			})
-		}
-		for peerIndex, peer := range replicas {
-			if peerIndex != index && peer.Reachable && !replica.PeersAlive[peerIndex] {
-				problems = append(
-					problems,
-					Problem{SeverityWarning, fmt.Sprintf("replica %s does not hear replica %s", replica.Name, peer.Name),
-						fmt.Sprintf("Check the route between %s and %s.", replica.Address, peer.Address)},
-				)
-			}
-		}
-		for _, attachment := range replica.Attachments {
-			if attachment.Problem != "" {
-				problems = append(
-					problems,
-					Problem{
-						SeverityNotice,
-						fmt.Sprintf("replica %s, stock node %s: %s", replica.Name, attachment.Address, attachment.Problem),
-						"Check that the node runs, with that priv_validator_laddr and RPC address.",
-					},
-				)
-			}
+func diagnoseMajority(status Status) []Problem {
+	runningCount, isRefused := 0, false
+	for index, replica := range status.Replicas {
+		isRefused = isRefused || replica.Refused
+		if status.isRunning(index) {
+			runningCount++
 		}
 	}
-	if !protocol.IsMajority(reachableCount, len(replicas)) {
-		problems = append(
-			problems,
-			Problem{
-				SeverityCritical,
-				fmt.Sprintf("%d of %d replicas answer, and signing needs a majority", reachableCount, len(replicas)),
-				"Bring a replica back. If a majority is lost for good, run `haltsafe signer recover`.",
-			},
-		)
+	problem := Problem{Severity: SeverityCritical}
+	switch {
+	case isRefused && !status.HasAnswer():
+		problem.Summary = "the replicas run, but refuse this home, so the state of the keys is unknown"
+		problem.Remedy = "Use the current admin home, or a key-holding replica's home. Signing needs neither."
+	case !status.HasAnswer():
+		problem.Summary = "no replica answers, so the state of the keys is unknown"
+		problem.Remedy = "Check the route from this machine, and start the replicas. " +
+			"If all are lost for good, move the keys to a new cluster with `haltsafe signer recover`."
+	case !protocol.IsMajority(runningCount, len(status.Replicas)):
+		problem.Summary = fmt.Sprintf("%d of %d replicas run, and signing needs a majority", runningCount, len(status.Replicas))
+		problem.Remedy = "Start or replace another replica."
+	default:
+		return []Problem{}
+	}
+	return []Problem{problem}
+}
+
+func diagnoseReplica(status Status, index int) (problems []Problem) {
+	replica := status.Replicas[index]
+	addWarning := func(summary, remedy string) {
+		problems = append(problems, Problem{Severity: SeverityWarning, Summary: summary, Remedy: remedy})
+	}
+	switch {
+	case replica.Refused:
+		addWarning(replica.Error, "The replica is running, and needs no repair.")
+	case !replica.Reachable && status.isRunning(index):
+		addWarning("cannot reach "+replica.Error, "Its peers hear it. Check the route from here to "+replica.Address+".")
+	case !replica.Reachable:
+		addWarning("cannot reach "+replica.Error, fmt.Sprintf("Start it with `haltsafe signer start`, or check the route "+
+			"to %s. If its machine is lost, run `haltsafe signer replace %s`.", replica.Address, replica.Name))
+	case replica.Error != "":
+		addWarning("cannot update "+replica.Error, "Repair that. The next command delivers the update again.")
+	}
+	if !replica.Reachable {
+		return problems
+	}
+	if replica.PendingWrite > control.StalledWriteThreshold {
+		addWarning(fmt.Sprintf("replica %s has been waiting %v for its disk",
+			replica.Name, replica.PendingWrite.Round(time.Millisecond)), "Check the disk, or replace the replica.")
+	}
+	for peerIndex, peer := range status.Replicas {
+		if peerIndex != index && peer.Reachable && !replica.PeersAlive[peerIndex] {
+			addWarning(fmt.Sprintf("replica %s does not hear replica %s", replica.Name, peer.Name),
+				fmt.Sprintf("Check the route between %s and %s.", replica.Address, peer.Address))
+		}
+	}
+	for _, attachment := range replica.Attachments {
+		if attachment.Problem != "" {
+			problems = append(problems, diagnoseAttachment(replica.Name, attachment))
+		}
 	}
 	return problems
 }
 
+func diagnoseAttachment(replica string, attachment privval.AttachmentStatus) Problem {
+	problem := Problem{
+		Severity: SeverityNotice, Remedy: attachment.Remedy, isExternal: true,
+		Summary: fmt.Sprintf("replica %s, stock node %s: %s", replica, attachment.Address, attachment.Problem),
+	}
+	if attachment.NeedsRestart {
+		problem.Severity = SeverityCritical
+	}
+	return problem
+}
+
 func diagnoseKey(key KeyReport) []Problem {
-	if key.Leaving {
-		return []Problem{
-			{
-				SeverityNotice,
-				"migration in progress",
-				"Keep this cluster running, and repeat `haltsafe key migrate` if it has not succeeded.",
-			},
-		}
+	switch {
+	case key.Leaving:
+		return []Problem{{
+			Severity: SeverityNotice, Summary: "migration in progress",
+			Remedy: "Keep this cluster running, and repeat `haltsafe key migrate` or `export` if it has not succeeded.",
+		}}
+	case key.Moved:
+		return []Problem{{
+			Severity: SeverityNotice, Summary: "in the custody of another signer",
+			Remedy: "If the key has left, run `haltsafe key remove`. If it is arriving, run `haltsafe key migrate`.",
+		}}
 	}
-	if key.Moved {
-		return []Problem{
-			{
-				SeverityNotice,
-				"in the custody of another signer",
-				"If the key has left, run `haltsafe key remove`. If it is arriving, run `haltsafe key migrate`.",
-			},
-		}
+	problems := diagnoseFences(key)
+	if problem := diagnoseNodes(key); problem.Summary != "" {
+		problems = append(problems, problem)
 	}
-	var problems []Problem
+	return problems
+}
+
+func diagnoseFences(key KeyReport) (problems []Problem) {
+	if !key.CanSign && len(key.Fences) == 0 {
+		return []Problem{{
+			Severity: SeverityCritical, Summary: "no key-holding replica answers for it",
+			Remedy: "Bring a key-holding replica back.",
+		}}
+	}
 	severity, consequence := SeverityWarning, "fenced on"
-	if !key.Signing {
+	if !key.CanSign {
 		severity, consequence = SeverityCritical, "not signing; fenced on"
 	}
 	replicasByFence := map[protocol.Fence][]string{}
@@ -149,56 +183,68 @@ func diagnoseKey(key KeyReport) []Problem {
 		replicasByFence[key.Fences[name]] = append(replicasByFence[key.Fences[name]], name)
 	}
 	for fence, names := range replicasByFence {
-		problems = append(
-			problems,
-			Problem{
-				severity,
-				fmt.Sprintf("%s %s; missing: %s", consequence, strings.Join(names, ", "), fence.Missing),
-				fence.Remedy,
-			},
-		)
+		problems = append(problems, Problem{
+			Severity: severity, Remedy: fence.Remedy, Command: fence.Command,
+			Summary: fmt.Sprintf("%s %s; missing: %s", consequence, strings.Join(names, ", "), fence.Missing),
+		})
 	}
-	switch {
-	case !key.Signing && len(problems) == 0:
-		problems = append(
-			problems,
-			Problem{SeverityCritical, "no key-holding replica answers for it", "Bring a key-holding replica back."},
-		)
-	case key.Halted:
-		problems = append(
-			problems,
-			Problem{
-				SeverityNotice,
-				"the chain is halted",
-				"Run `haltsafe node status` to see who is missing. Signing resumes by itself.",
-			},
-		)
-	case key.NodeCount == 0 && key.Stock:
-		problems = append(
-			problems,
-			Problem{SeverityNotice, "no node is connected", "Start the node, and run `haltsafe signer attach`."},
-		)
-	case key.NodeCount == 0:
-		problems = append(
-			problems,
-			Problem{
-				SeverityNotice,
-				"no node is connected",
-				"Start the node, with a credential from `haltsafe signer credential issue`.",
-			},
-		)
-	}
+	slices.SortFunc(problems, func(a, b Problem) int { return cmp.Compare(a.Summary, b.Summary) })
 	return problems
 }
 
-func describeKeys(names []string) string {
+// diagnoseNodes returns a problem without a summary if the key's nodes and chain are healthy, or unknown.
+func diagnoseNodes(key KeyReport) Problem {
+	problem := Problem{Severity: SeverityCritical, isExternal: true}
+	if key.Mark.Height == 0 {
+		problem.Severity = SeverityNotice
+	}
+	switch {
+	case key.Refusal != "" && (key.CanSign || key.NodeCount == 0):
+		problem.Severity = SeverityCritical
+		problem.Summary = "not signing; its node's requests are refused: " + key.Refusal
+		problem.Remedy = "Correct the node. If the chain has a new genesis file, run `haltsafe signer pin --genesis FILE`."
+	case !key.hasKeyHolder && key.NodeCount == 0:
+	case key.NodeCount == 0 && key.Stock:
+		problem.Summary = "no node is connected"
+		problem.Remedy = "Start the node, and run `haltsafe signer attach` unless it is attached to a running replica."
+	case key.NodeCount == 0:
+		problem.Summary = "no node is connected"
+		problem.Remedy = "Start the node, with a current credential from `haltsafe signer credential issue`."
+	case key.CanSign && key.Halted:
+		problem.Severity = SeverityWarning
+		problem.Summary = "the chain is halted"
+		problem.Remedy = "Ask a node whose votes are missing: `haltsafe node status`, or CometBFT's consensus_state."
+	case key.CanSign && !key.Signing:
+		problem.Summary = "not signing; its nodes request no votes"
+		problem.Remedy = "Check that the key is a validator and is not jailed, and that its nodes have caught up."
+	}
+	return problem
+}
+
+func diagnoseAbsentNodes(keys []KeyReport) []Problem {
+	var names []string
+	for _, key := range keys {
+		if key.Signing {
+			names = append(names, key.AbsentNodes...)
+		}
+	}
+	if len(names) == 0 {
+		return nil
+	}
+	return []Problem{{
+		Severity: SeverityNotice, Summary: describeNames("node", names) + ": not connected", isExternal: true,
+		Remedy: "Start each node. If it is gone for good, run `haltsafe signer credential revoke` with its name.",
+	}}
+}
+
+func describeNames(noun string, names []string) string {
 	switch {
 	case len(names) == 1:
-		return "key " + names[0]
+		return noun + " " + names[0]
 	case len(names) <= maxListedNameCount:
-		return "keys " + strings.Join(names, ", ")
+		return noun + "s " + strings.Join(names, ", ")
 	default:
-		return fmt.Sprintf("%d keys (%s, ...)", len(names), strings.Join(names[:maxListedNameCount], ", "))
+		return fmt.Sprintf("%d %ss (%s, ...)", len(names), noun, strings.Join(names[:maxListedNameCount], ", "))
 	}
 }
 
@@ -210,7 +256,7 @@ func DescribeWaiting(waiting map[string]string) string {
 	}
 	var parts []string
 	for _, reason := range slices.Sorted(maps.Keys(keysByReason)) {
-		parts = append(parts, describeKeys(keysByReason[reason])+": "+reason)
+		parts = append(parts, describeNames("key", keysByReason[reason])+": "+reason)
 	}
 	return strings.Join(parts, "; ")
 }

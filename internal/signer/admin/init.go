@@ -6,14 +6,13 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
 	"path/filepath"
+	"slices"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/haltsafe/haltsafe/internal/configfile"
 	"github.com/haltsafe/haltsafe/internal/signer/home"
-	"github.com/haltsafe/haltsafe/internal/signer/keystore"
 	"github.com/haltsafe/haltsafe/internal/signer/pki"
 	"github.com/haltsafe/haltsafe/internal/signer/registry"
 	"github.com/haltsafe/haltsafe/internal/signer/transport"
@@ -26,7 +25,9 @@ const DirectoryName = "admin"
 // ClusterSpec describes a new cluster.
 type ClusterSpec struct {
 	// Name defaults to one that is derived from the cluster ID.
-	Name     string
+	Name string
+	// Operator is the optional name that all clusters of one operator share.
+	Operator string
 	Replicas []ReplicaSpec
 	// Entropy supplies the cluster ID, and every key that the returned Admin draws. Nil means
 	// crypto/rand. A test network passes a seeded reader, so that all its hosts derive the same homes.
@@ -57,82 +58,75 @@ func InitCluster(directory string, spec ClusterSpec, options Options) (*Admin, e
 	for _, member := range cluster.Members {
 		subjects = append(subjects, pki.Subject{Role: pki.RoleReplica, Name: member.Name})
 	}
-	contents := (&registry.Registry{Cluster: cluster}).NewChange()
-	credentials := make([]*pki.Credential, len(subjects))
-	for index, subject := range subjects {
-		if entries, _ := os.ReadDir(filepath.Join(directory, subject.Name)); len(entries) > 0 {
-			return nil, fmt.Errorf(
-				"%s exists and is not empty: `signer init` only creates a new cluster",
-				filepath.Join(directory, subject.Name),
-			)
+	for _, subject := range subjects {
+		if err := home.CheckEmpty(filepath.Join(directory, subject.Name)); err != nil {
+			return nil, fmt.Errorf("%w: `signer init` only creates a new cluster", err)
 		}
-		if credentials[index], err = authority.Issue(subject, admin.entropy); err != nil {
-			return nil, err
-		}
-		contents.Credentials[credentials[index].Subject.Serial] = registry.Credential{Subject: credentials[index].Subject}
+	}
+	contents := &change{Registry: (&registry.Registry{Cluster: cluster}).NewChange()}
+	credentials, err := contents.addCertificates(authority, admin.entropy, subjects)
+	if err != nil {
+		return nil, err
 	}
 	// A mistyped passphrase must leave no home behind, not even the witness's.
-	secret, err := options.ReadSecret()
-	if err != nil {
+	readSecret := sync.OnceValues(options.ReadSecret)
+	if _, err := readSecret(); err != nil {
 		return nil, err
 	}
 	homes := make([]*home.Home, len(subjects))
 	var group errgroup.Group // Each home that holds keys stretches the passphrase.
 	for index, subject := range subjects {
+		path := filepath.Join(directory, subject.Name)
 		group.Go(func() (err error) {
-			homes[index], err = home.Create(
-				filepath.Join(directory, subject.Name),
-				credentials[index],
-				contents,
-				func() (keystore.Secret, error) { return secret, nil },
-			)
-			return err
+			homes[index], err = home.Create(path, credentials[index], contents.Registry, readSecret)
+			if err != nil {
+				return err
+			}
+			if subject.Role == pki.RoleAdmin {
+				return homes[index].WriteAuthority(authority)
+			}
+			return wal.Create(options.Environment.FS, homes[index].Join(home.DataDirectory), nil)
 		})
 	}
 	if err := group.Wait(); err != nil {
 		return nil, err
 	}
 	admin.home = homes[0]
-	if err := configfile.WriteFile(admin.home.Join(home.AuthorityFile), authority.EncodePEM(), 0o600); err != nil {
-		return nil, err
-	}
 	for index, replica := range spec.Replicas {
-		replicaHome := homes[index+1]
-		if err := admin.configureReplica(replicaHome, replica.MetricsListen); err != nil {
-			return nil, err
-		}
-		if err := wal.Create(options.Environment.FS, replicaHome.Join(home.DataDirectory), nil); err != nil {
+		if err := admin.configureReplica(homes[index+1], replica); err != nil {
 			return nil, err
 		}
 	}
-	return admin, nil
+	for _, created := range homes {
+		err = errors.Join(err, created.Complete())
+	}
+	return admin, err
 }
 
 func newCluster(spec ClusterSpec, entropy io.Reader) (registry.Cluster, error) {
-	cluster := registry.Cluster{Revision: 1}
+	cluster := registry.Cluster{Operator: spec.Operator}
 	if _, err := io.ReadFull(entropy, cluster.ID[:]); err != nil {
 		return cluster, fmt.Errorf("draw cluster ID: %w", err)
 	}
 	cluster.Name = cmp.Or(spec.Name, fmt.Sprintf("signer-%x", cluster.ID[:3]))
-	for _, replica := range spec.Replicas {
+	return addMembers(cluster, spec.Replicas)
+}
+
+// addMembers returns the next revision of cluster.
+func addMembers(cluster registry.Cluster, replicas []ReplicaSpec) (registry.Cluster, error) {
+	cluster.Revision++
+	for _, replica := range replicas {
 		if replica.Name == DirectoryName {
 			return cluster, fmt.Errorf("replica name %q is reserved for the admin home", DirectoryName)
 		}
-		cluster.Members = append(
-			cluster.Members,
-			registry.Member{
-				Endpoint: transport.Endpoint{Name: replica.Name, Address: replica.Address},
-				Witness:  replica.Witness,
-			},
-		)
+		endpoint := transport.Endpoint{Name: replica.Name, Address: replica.Address}
+		cluster.Members = append(slices.Clip(cluster.Members), registry.Member{Endpoint: endpoint, Witness: replica.Witness})
 	}
 	return cluster, cluster.Validate()
 }
 
-// configureReplica completes a new replica's home, but for the log.
-func (a *Admin) configureReplica(replicaHome *home.Home, metricsListen string) error {
-	return errors.Join(
-		replicaHome.WriteConfig(home.Config{MetricsListen: metricsListen}),
-		replicaHome.CreateReplicaKey(a.entropy),
-	)
+// configureReplica writes the files that only a replica has, but for the log.
+func (a *Admin) configureReplica(replicaHome *home.Home, spec ReplicaSpec) error {
+	config := home.Config{MetricsListen: spec.MetricsListen}
+	return errors.Join(replicaHome.WriteConfig(config), replicaHome.CreateReplicaKey(a.entropy))
 }

@@ -24,44 +24,62 @@ func (s KeySpec) newKey(seed []byte) registry.Key {
 }
 
 // GenerateKeys creates keys that are known never to have signed. The cluster may be running, or
-// stopped beside the admin home.
+// stopped beside the admin home. After an interruption, a repetition returns the keys that were already drawn.
 func (a *Admin) GenerateKeys(ctx context.Context, specs []KeySpec) ([]registry.Key, error) {
 	var keys []registry.Key
 	err := a.applyChange(ctx, func(current *registry.Registry, next *change) error {
-		names := map[string]bool{}
+		keysByName := map[string]registry.Key{}
 		for _, key := range current.ListKeys() {
-			names[key.Name] = true
+			keysByName[key.Name] = key
 		}
 		for _, spec := range specs {
-			if names[spec.Name] {
+			key, exists := keysByName[spec.Name]
+			if exists && (spec != KeySpec{key.Name, key.ChainID, key.Stock} || !key.Generating) {
 				return fmt.Errorf("cluster %q already has a key %q", current.Cluster.Name, spec.Name)
 			}
-			names[spec.Name] = true
-			seed := make([]byte, ed25519.SeedSize)
-			if _, err := io.ReadFull(a.entropy, seed); err != nil {
-				return fmt.Errorf("draw key %q: %w", spec.Name, err)
+			if exists {
+				next.resumedKeys = append(next.resumedKeys, key.ToProtocol())
+			} else {
+				seed := make([]byte, ed25519.SeedSize)
+				if _, err := io.ReadFull(a.entropy, seed); err != nil {
+					return fmt.Errorf("draw key %q: %w", spec.Name, err)
+				}
+				key = spec.newKey(seed)
+				key.Activated = true
+				key.Generating = true
+				next.setKey(current, key)
+				next.seeds = append(next.seeds, seed)
+				next.generatedKeys = append(next.generatedKeys, key.ToProtocol())
 			}
-			key := spec.newKey(seed)
-			key.Activated = true
-			next.setKey(current, key)
-			next.seeds, next.generatedKeys = append(next.seeds, seed), append(next.generatedKeys, key.ToProtocol())
+			keysByName[spec.Name] = registry.Key{}
 			keys = append(keys, key)
 		}
 		return nil
 	})
-	return keys, err
-}
-
-// RemoveKey deletes a private key from the admin home and from every replica. Its protection record stays.
-func (a *Admin) RemoveKey(ctx context.Context, name string) error {
-	return a.applyChange(ctx, func(current *registry.Registry, next *change) error {
-		key, err := current.FindKey(name)
-		if err != nil {
-			return err
+	if err != nil {
+		return nil, err
+	}
+	return keys, a.applyChange(ctx, func(current *registry.Registry, next *change) error {
+		for index := range keys {
+			keys[index].Generating = false
+			next.setKey(current, keys[index])
 		}
-		key.Removed = true
-		next.setKey(current, key)
-		next.removeAttachments(current, func(attachment registry.Attachment) bool { return attachment.Key == key.ID() })
 		return nil
 	})
+}
+
+// ReuseKeys adds the private key called sources[index] as specs[index], with a separate record.
+func (a *Admin) ReuseKeys(ctx context.Context, specs []KeySpec, sources []string) ([]registry.Key, error) {
+	keys, err := a.findKeys(sources)
+	if err != nil {
+		return nil, err
+	}
+	imports, err := a.readKeys(keys)
+	if err != nil {
+		return nil, err
+	}
+	for index := range imports {
+		imports[index].KeySpec = specs[index]
+	}
+	return a.ImportKeys(ctx, imports)
 }

@@ -42,7 +42,7 @@ func RecoverKeys(ctx context.Context, lost, target *Admin, options MigrateOption
 		waiting, statuses := map[string]string{}, target.readStatuses(ctx, keys...)
 		var commands []protocol.Command
 		for _, key := range keys {
-			if report := newKeyReport(key, target.GetRegistry().Cluster, statuses[key.ID()]); !report.Signing {
+			if report := newKeyReport(key, target.GetRegistry().Cluster, statuses[key.ID()]); !report.CanSign {
 				waiting[key.Name] = report.describeFence()
 				commands = append(commands, protocol.Command{Key: key.ID(), TakeOver: true})
 			}

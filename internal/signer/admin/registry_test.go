@@ -64,8 +64,10 @@ func TestOnlyKeyHoldersReceivePrivateKeys(t *testing.T) {
 	cluster.Revision, cluster.Members = cluster.Revision+1, slices.Clone(cluster.Members)
 	cluster.Members[witnessIndex].Witness = false
 	seedCount, err := countSentSeeds(admin, witnessIndex, request)
-	require.ErrorContains(t, err, "same replicas and witnesses")
+	require.NoError(t, err)
 	require.Zero(t, seedCount)
+	_, err = countSentSeeds(admin, holderIndex, request)
+	require.ErrorContains(t, err, "same replicas and witnesses")
 	require.True(t, admin.GetRegistry().Cluster.Members[witnessIndex].Witness)
 }
 

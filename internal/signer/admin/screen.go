@@ -17,7 +17,7 @@ import (
 
 // The row limits that keep the report on one screen.
 const (
-	maxKeyRowCount    = 10
+	maxKeyRowCount    = 9
 	maxMissedRowCount = 5
 )
 
@@ -28,60 +28,66 @@ func (s Status) WriteText(output io.Writer, listAll bool) {
 	if listAll {
 		keyLimit, missedLimit = -1, -1
 	}
-	fmt.Fprintf(output, "Cluster %s: %s\n", s.Cluster, s.describeVerdict())
-	writeTable(
-		output,
-		[]string{"REPLICA", "ADDRESS", "STATE", "PEER ROUND TRIP", "SYNC p50/p99", "SIGN p50/p99", "NODES", "VERSION"},
-		s.listReplicaRows(),
-		-1,
-	)
-	writeTable(
-		output,
-		[]string{"KEY", "CHAIN", "SIGNING", "RECORD", "MARK", "LOCK", "NODES", "FENCED ON"},
-		s.listKeyRows(),
-		keyLimit,
-	)
+	fmt.Fprintln(output, s.describeVerdict())
+	writeTable(output, replicaColumns, s.listReplicaRows(), -1)
+	if s.HasAnswer() {
+		writeTable(output, keyColumns, s.listKeyRows(), keyLimit)
+	}
 	writeTable(output, []string{"MISSED BLOCKS", "BY", "REASON"}, s.listMissedRows(), missedLimit)
 	for _, problem := range s.Problems {
-		fmt.Fprintf(
-			output,
-			"\n%s: %s\n  %s\n",
-			strings.ToUpper(string(problem.Severity)),
-			removeControlCharacters(problem.Summary),
-			removeControlCharacters(problem.Remedy),
-		)
+		fmt.Fprintf(output, "\n%s: %s\n  %s\n", strings.ToUpper(string(problem.Severity)),
+			removeControlCharacters(problem.Summary), removeControlCharacters(problem.Remedy))
+		if problem.Command != "" {
+			fmt.Fprintf(output, "  $ %s\n", removeControlCharacters(problem.Command))
+		}
 	}
 }
 
-func (s Status) describeVerdict() string {
-	signingCount, keyCount, leavingCount := 0, 0, 0
+var (
+	replicaColumns = []string{
+		"REPLICA", "ADDRESS", "STATE", "PEER ROUND TRIP", "SYNC p50/p99", "SIGN p50/p99", "NODES", "VERSION",
+	}
+	keyColumns = []string{"KEY", "CHAIN", "SIGNING", "RECORD", "MARK", "LOCK", "NODES", "FENCED ON"}
+)
+
+func (s Status) countKeys(matches func(KeyReport) bool) (count int) {
 	for _, key := range s.Keys {
-		if key.Signing {
-			signingCount++
-		}
-		if !key.Moved {
-			keyCount++
-		}
-		if key.Leaving {
-			leavingCount++
+		if matches(key) {
+			count++
 		}
 	}
-	verdict := fmt.Sprintf("%d of %d keys can sign.", signingCount, keyCount)
-	if leavingCount > 0 {
+	return count
+}
+
+func (s Status) describeVerdict() string {
+	if !s.HasAnswer() {
+		return fmt.Sprintf("Cluster %s: UNKNOWN. No replica has reported its keys.", s.Cluster)
+	}
+	state := "ready"
+	switch {
+	case len(s.Problems) > 0 && s.Problems[0].Severity == SeverityCritical:
+		state = "NOT SIGNING"
+	case !s.ReplicasReady:
+		state = "DEGRADED"
+	case !s.Ready:
+		state = "CHAIN HALTED"
+	}
+	keyCount := s.countKeys(func(key KeyReport) bool { return !key.Moved })
+	unfencedCount := s.countKeys(func(key KeyReport) bool { return key.CanSign })
+	verdict := fmt.Sprintf("%d of %d keys signing.\nCluster %s: %s. %d of %d keys can sign.",
+		s.countKeys(func(key KeyReport) bool { return key.Signing }), keyCount, s.Cluster, state, unfencedCount, keyCount)
+	if leavingCount := s.countKeys(func(key KeyReport) bool { return key.Leaving }); leavingCount > 0 {
 		verdict += fmt.Sprintf(" %d more are migrating to another cluster.", leavingCount)
 	}
 	switch {
-	case len(s.Problems) > 0 && s.Problems[0].Severity == SeverityCritical:
-		return "NOT SIGNING. " + verdict
-	case !s.Ready && !s.SurvivesFailure:
-		return "DEGRADED. " + verdict + " One more failure would stop signing."
-	case !s.Ready:
-		return "DEGRADED. " + verdict
-	case !s.SurvivesFailure:
-		return "ready. " + verdict + " One failure would stop signing."
-	default:
-		return "ready. " + verdict + " Signing survives the loss of any one replica."
+	case unfencedCount < keyCount:
+		return verdict
+	case s.SurvivesFailure:
+		return verdict + " Signing survives the loss of any one replica."
+	case s.ReplicasReady:
+		return verdict + " One failure would stop signing."
 	}
+	return verdict + " One more failure would stop signing."
 }
 
 func (s Status) listReplicaRows() (rows [][]string) {
@@ -138,15 +144,11 @@ func (s Status) listKeyRows() (rows [][]string) {
 		if key.Lock.Height > 0 {
 			lock = fmt.Sprintf("%d/%d %v", key.Lock.Height, key.Lock.Round, key.Lock.Block)
 		}
-		record := ""
-		if slices.ContainsFunc(s.Replicas, func(replica ReplicaReport) bool { return replica.Reachable }) {
-			record = key.State.String()
-		}
 		rows = append(rows, []string{
 			key.Name,
 			key.ChainID,
 			signing,
-			record,
+			key.State.String(),
 			mark,
 			lock,
 			fmt.Sprint(key.NodeCount),
@@ -166,11 +168,8 @@ func (s Status) listMissedRows() (rows [][]string) {
 	for _, missed := range slices.SortedFunc(maps.Keys(affectedKeys), func(a, b protocol.MissedBlocks) int {
 		return cmp.Or(cmp.Compare(b.LastHeight, a.LastHeight), cmp.Compare(b.FirstHeight, a.FirstHeight), cmp.Compare(a.Reason, b.Reason))
 	}) {
-		heights := fmt.Sprint(missed.FirstHeight)
-		if missed.LastHeight > missed.FirstHeight {
-			heights += fmt.Sprint("-", missed.LastHeight)
-		}
-		rows = append(rows, []string{heights, describeKeys(affectedKeys[missed]), missed.Reason})
+		heights := formatHeights(missed.FirstHeight, missed.LastHeight)
+		rows = append(rows, []string{heights, describeNames("key", affectedKeys[missed]), missed.Reason})
 	}
 	return rows
 }
@@ -218,4 +217,14 @@ func formatLatency(latency control.Latency) string {
 		return ""
 	}
 	return formatMilliseconds(latency.Median) + "/" + formatMilliseconds(latency.P99) + " ms"
+}
+
+func formatHeights(first, last int64) string {
+	switch {
+	case last == 0:
+		return ""
+	case last > first:
+		return fmt.Sprint(first, "-", last)
+	}
+	return fmt.Sprint(first)
 }

@@ -1,10 +1,11 @@
 package admin
 
 import (
-	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
@@ -12,6 +13,7 @@ import (
 	"github.com/haltsafe/haltsafe/internal/signer/control"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 	"github.com/haltsafe/haltsafe/internal/signer/registry"
+	"github.com/haltsafe/haltsafe/internal/signer/transport"
 )
 
 // statusTimeout keeps a frozen replica from delaying the report. A healthy one needs three round trips.
@@ -25,7 +27,9 @@ const (
 type Status struct {
 	Cluster   string     `json:"cluster"`
 	ClusterID chain.Hash `json:"cluster_id"`
-	// Ready means that every replica runs, hears its peers and is unfenced for every key that has not moved away.
+	// ReplicasReady means that every replica runs, hears its peers and is unfenced for every key that has not moved away.
+	ReplicasReady bool `json:"replicas_ready"`
+	// Ready adds that no chain is halted, and that every key which has ever signed still does.
 	Ready bool `json:"ready"`
 	// SurvivesFailure means that every such key would keep signing after the loss of any one more replica.
 	SurvivesFailure bool            `json:"survives_failure"`
@@ -37,32 +41,11 @@ type Status struct {
 // ReplicaReport is the state of one replica. ReplicaStatus is nil if it is unreachable.
 type ReplicaReport struct {
 	registry.Member
-	Reachable              bool   `json:"reachable"`
+	Reachable bool `json:"reachable"`
+	// Refused means that the replica runs, but rejects this home's connection.
+	Refused                bool   `json:"refused,omitempty"`
 	Error                  string `json:"error,omitempty"`
 	*control.ReplicaStatus `json:"status,omitempty"`
-}
-
-// KeyReport combines what the reachable replicas know about one key.
-type KeyReport struct {
-	registry.Key
-	Address chain.Address `json:"address"`
-	protocol.History
-	// State is the worst among the replicas.
-	State protocol.KeyState `json:"state"`
-	// Signing means that a key-holding replica is part of an unfenced majority.
-	Signing bool `json:"signing"`
-	// Moved means that the key has been exported, or that the chain names another cluster for it.
-	Moved bool `json:"moved,omitempty"`
-	// Leaving means that a moved key has been retired here, and that the chain does not name its next cluster yet.
-	Leaving bool `json:"leaving,omitempty"`
-	// SpareReplicaCount is how many more replicas can fail before the key stops signing.
-	SpareReplicaCount int `json:"spare_replicas"`
-	// NodeCount is the most nodes that one key-holding replica has for the key.
-	NodeCount int  `json:"node_count"`
-	Halted    bool `json:"halted,omitempty"`
-	// Fences are indexed by replica name.
-	Fences map[string]protocol.Fence `json:"fences,omitempty"`
-	Missed []protocol.MissedBlocks   `json:"missed,omitempty"`
 }
 
 // GetStatus asks every replica. It also delivers any registry change that a replica has missed.
@@ -73,21 +56,31 @@ func (a *Admin) GetStatus(ctx context.Context) Status {
 func (a *Admin) getStatusWithin(ctx context.Context, timeout time.Duration) Status {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	all := a.synchronize(ctx, allKeys)
-	if all.joinErrors() != nil && ctx.Err() == nil {
-		// The exchange also fails without a passphrase, which says nothing about the replica.
-		all = a.sendCommands(ctx, nil, allKeys)
+	all := a.callEach(func(index int) (control.Response, error) {
+		response, err := a.synchronizeReplica(ctx, index, allKeys)
+		if errors.Is(err, errLocalHome) {
+			// A missing passphrase or a read-only home says nothing about the replica.
+			return a.callReplica(ctx, index, control.Request{Status: true})
+		}
+		return response, err
+	})
+	status := newStatus(a.GetRegistry(), all)
+	for index, problem := range status.Problems {
+		if problem.Command != "" {
+			status.Problems[index].Command = fmt.Sprintf("haltsafe %s --home '%s'",
+				problem.Command, strings.ReplaceAll(a.home.Path, "'", `'\''`))
+		}
 	}
-	return newStatus(a.GetRegistry(), all)
+	return status
 }
 
-// WaitUntilReady polls until Status.Ready holds or ctx ends.
+// WaitUntilReady polls until Status.ReplicasReady holds or ctx ends.
 func (a *Admin) WaitUntilReady(ctx context.Context) error {
 	for timeout := statusTimeout; ; {
 		started := time.Now()
 		// The last poll must finish, or it would report every replica as unreachable.
 		status := a.getStatusWithin(context.WithoutCancel(ctx), timeout)
-		if status.Ready {
+		if status.ReplicasReady {
 			return nil
 		}
 		if time.Since(started) >= timeout {
@@ -106,94 +99,61 @@ func newStatus(contents *registry.Registry, all replies) Status {
 		SurvivesFailure: protocol.IsMajority(all.countReachable()-1, len(all)),
 	}
 	for index, reply := range all {
-		report := ReplicaReport{Member: cluster.Members[index], Reachable: reply.status != nil}
-		if reply.status != nil {
-			withoutKeys := *reply.status
-			withoutKeys.Keys, report.ReplicaStatus = nil, &withoutKeys
-		}
-		if reply.err != nil {
-			report.Error = reply.err.Error()
-		}
-		status.Replicas = append(status.Replicas, report)
+		status.Replicas = append(status.Replicas, newReplicaReport(cluster.Members[index], reply))
+	}
+	nodeNames, isConnected := contents.ListNodeNames(), map[string]bool{}
+	for _, link := range status.listNodeLinks() {
+		isConnected[link.Name] = true
 	}
 	for _, key := range contents.ListKeys() {
 		report := newKeyReport(key, cluster, statuses[key.ID()])
+		report.applyActivity(all)
+		report.AbsentNodes = slices.DeleteFunc(nodeNames[key.ID()], func(name string) bool { return isConnected[name] })
 		status.Keys = append(status.Keys, report)
 		status.SurvivesFailure = status.SurvivesFailure && (report.Moved || report.SpareReplicaCount > 0)
 	}
 	status.Problems = diagnoseProblems(status)
-	status.Ready = !slices.ContainsFunc(
-		status.Problems,
-		func(problem Problem) bool { return problem.Severity != SeverityNotice },
-	)
+	status.Ready = len(status.Problems) == 0 || status.Problems[0].Severity == SeverityNotice
+	status.ReplicasReady = !slices.ContainsFunc(status.Problems, func(problem Problem) bool {
+		return problem.Severity != SeverityNotice && !problem.isExternal
+	})
 	return status
 }
 
-func newKeyReport(key registry.Key, cluster registry.Cluster, statuses []*protocol.KeyStatus) KeyReport {
-	report := KeyReport{Key: key, Address: key.PublicKey.Address(), Fences: map[string]protocol.Fence{}}
-	holderCount, liveCount := 0, 0
-	for position, status := range statuses {
-		member := cluster.Members[status.Replica.Index]
-		report.History = report.Merge(status.History)
-		if position == 0 || status.State < report.State {
-			report.State = status.State
-		}
-		report.Halted = report.Halted || status.Halted
-		report.Missed = mergeMissedBlocks(report.Missed, status.Missed)
-		switch {
-		case status.Fence != nil:
-			report.Fences[member.Name] = *status.Fence
-		case !member.Witness && !status.HoldsKey:
-			report.Fences[member.Name] = protocol.Fence{
-				Missing: "the private key",
-				Remedy:  "Run `haltsafe signer status` with the key passphrase, which sends it from the admin home.",
-			}
-		case !member.Witness:
-			holderCount, liveCount = holderCount+1, max(liveCount, status.LiveMembers)
-		}
-		if !member.Witness {
-			report.NodeCount = max(report.NodeCount, status.NodeCount)
-		}
+func newReplicaReport(member registry.Member, reply reply) ReplicaReport {
+	report := ReplicaReport{Member: member, Reachable: reply.status != nil}
+	if reply.status != nil {
+		report.ReplicaStatus = new(*reply.status)
+		report.Keys = nil
+		report.Activity = nil
 	}
-	custody := readCustody(cluster.ID, statuses)
-	// Without a node the replicas know only the mark, which stays below the height at which the latest claim takes effect.
-	isGone := custody.isClaimedElsewhere && report.NodeCount == 0 && !custody.isArriving
-	if isGone {
-		holderCount = 0
+	if reply.err != nil {
+		report.Error = reply.err.Error()
+		_, report.Refused = errors.AsType[*transport.RefusalError](reply.err)
 	}
-	report.Signing = holderCount > 0
-	report.Moved = isGone || !report.Signing && (custody.isRetired || custody.isInForceElsewhere && !custody.isArriving)
-	report.Leaving = report.Moved && !isGone && !key.Stock && !custody.isInForceElsewhere
-	report.SpareReplicaCount = max(0, min(holderCount-1, liveCount-(len(cluster.Members)/2+1)))
 	return report
 }
 
-// mergeMissedBlocks gives each height one reason. A replica that was down has heard only some of them.
-func mergeMissedBlocks(known, more []protocol.MissedBlocks) (merged []protocol.MissedBlocks) {
-	runs := slices.Concat(known, more)
-	slices.SortStableFunc(runs, func(a, b protocol.MissedBlocks) int { return cmp.Compare(a.FirstHeight, b.FirstHeight) })
-	for _, run := range runs {
-		if len(merged) > 0 {
-			last := &merged[len(merged)-1]
-			if run.Reason == last.Reason && run.FirstHeight <= last.LastHeight+1 {
-				last.LastHeight = max(last.LastHeight, run.LastHeight)
-			}
-			run.FirstHeight = max(run.FirstHeight, last.LastHeight+1)
-		}
-		if run.FirstHeight <= run.LastHeight {
-			merged = append(merged, run)
-		}
-	}
-	return merged
+// HasAnswer reports whether any replica has sent its status.
+func (s Status) HasAnswer() bool {
+	return slices.ContainsFunc(s.Replicas, func(replica ReplicaReport) bool { return replica.Reachable })
 }
 
-func (r KeyReport) describeFence() string {
-	description := ""
-	for _, fence := range r.Fences {
-		description = max(description, fence.Missing)
+// isRunning reports whether this home or a peer hears the replica at index.
+func (s Status) isRunning(index int) bool {
+	replica := s.Replicas[index]
+	isLink := func(link control.Link) bool { return link.Name == replica.Name }
+	return replica.Reachable || replica.Refused || slices.ContainsFunc(s.Replicas, func(peer ReplicaReport) bool {
+		return peer.Reachable && peer.PeersAlive[index] && slices.ContainsFunc(peer.Peers, isLink)
+	})
+}
+
+// listNodeLinks returns the connections of nodes to key holders.
+func (s Status) listNodeLinks() (links []control.Link) {
+	for _, replica := range s.Replicas {
+		if replica.Reachable && !replica.Witness {
+			links = append(links, replica.Nodes...)
+		}
 	}
-	if description == "" {
-		return "a reachable key-holding replica"
-	}
-	return description
+	return links
 }

@@ -139,9 +139,9 @@ func TestReportMigratedKeyAfterItsNodesLeave(t *testing.T) {
 		EffectiveHeight: 59,
 	}}
 	report := newKeyReport(registry.Key{}, cluster, []*protocol.KeyStatus{source})
-	require.True(t, report.Signing && !report.Moved, "the source signs until the claim takes effect")
+	require.True(t, report.CanSign && !report.Moved, "the source signs until the claim takes effect")
 
 	source.NodeCount = 0
 	report = newKeyReport(registry.Key{}, cluster, []*protocol.KeyStatus{source})
-	require.True(t, report.Moved && !report.Signing)
+	require.True(t, report.Moved && !report.CanSign)
 }

@@ -136,6 +136,7 @@ func (client *Client) handleHello(ctx context.Context, now time.Duration, link *
 	if endpoints := cluster.ListEndpoints(); cluster.Revision > credential.Revision && !slices.Equal(endpoints, credential.Replicas) {
 		credential.Revision, credential.Replicas = cluster.Revision, endpoints
 		client.replaceLinks(ctx, now, link.path, credential)
+		client.goroutines.Go(func() { saveAddresses(link.path, cluster, client.environment.Logger) })
 	}
 }
 

@@ -4,8 +4,10 @@ package control
 import (
 	"time"
 
+	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/signer/chainwatch"
 	"github.com/haltsafe/haltsafe/internal/signer/home"
+	"github.com/haltsafe/haltsafe/internal/signer/journal"
 	"github.com/haltsafe/haltsafe/internal/signer/pki"
 	"github.com/haltsafe/haltsafe/internal/signer/privval"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
@@ -16,6 +18,7 @@ const StalledWriteThreshold = time.Second
 
 // Request holds any number of operations. The replica performs them in the order of the fields.
 type Request struct {
+	Invocation Invocation `json:"invocation,omitzero"`
 	// Update is merged into the replica's home. The response has the replica's own.
 	Update *home.Update `json:"update,omitempty"`
 	// Credential is a new TLS credential for the replica, in PEM.
@@ -27,13 +30,21 @@ type Request struct {
 	Status   bool               `json:"status,omitempty"`
 	// StatusKeys, unless it is nil, limits the status to these keys, and leaves out the connections.
 	StatusKeys []protocol.KeyID `json:"status_keys,omitzero"`
+	Journal    *journal.Query   `json:"journal,omitempty"`
+}
+
+// Invocation is one run of a command that may change something. All of its requests carry the same value.
+type Invocation struct {
+	ID          string `json:"id"`
+	CommandLine string `json:"command_line"`
 }
 
 // Response answers a Request. Error is set if any operation failed.
 type Response struct {
-	Error  string         `json:"error,omitempty"`
-	Update *home.Update   `json:"update,omitempty"`
-	Status *ReplicaStatus `json:"status,omitempty"`
+	Error   string          `json:"error,omitempty"`
+	Update  *home.Update    `json:"update,omitempty"`
+	Status  *ReplicaStatus  `json:"status,omitempty"`
+	Journal []journal.Entry `json:"journal,omitempty"`
 
 	ChainReports []chainwatch.Report `json:"chain_reports,omitempty"`
 }
@@ -43,18 +54,20 @@ type ReplicaStatus struct {
 	protocol.Status
 	Version string        `json:"version"`
 	Uptime  time.Duration `json:"uptime_ns"`
-	// Serial is that of the replica's certificate.
-	Serial string `json:"serial"`
-	// RestoreSign says why the log did not look intact when the process started.
-	RestoreSign string `json:"restore_sign,omitempty"`
+	// Serial and TLSKey are those of the replica's certificate.
+	Serial string          `json:"serial"`
+	TLSKey chain.PublicKey `json:"tls_key"`
+	// RestoreEvidence says why the log did not look intact when the process started.
+	RestoreEvidence string `json:"restore_sign,omitempty"`
 	// SyncLatency and SignLatency describe recent log writes, and recent requests from arrival to signature.
 	SyncLatency Latency `json:"sync_latency"`
 	SignLatency Latency `json:"sign_latency"`
 	// PendingWrite is the age of the log write in progress.
-	PendingWrite time.Duration              `json:"pending_write_ns,omitempty"`
-	Peers        []Link                     `json:"peers,omitempty"`
-	Nodes        []Link                     `json:"nodes,omitempty"`
-	Attachments  []privval.AttachmentStatus `json:"attachments,omitempty"`
+	PendingWrite time.Duration                  `json:"pending_write_ns,omitempty"`
+	Peers        []Link                         `json:"peers,omitempty"`
+	Nodes        []Link                         `json:"nodes,omitempty"`
+	Attachments  []privval.AttachmentStatus     `json:"attachments,omitempty"`
+	Activity     map[protocol.KeyID]KeyActivity `json:"activity,omitempty"`
 }
 
 // Latency summarizes recent durations. It is zero if there are none.
@@ -70,4 +83,11 @@ type Link struct {
 	pki.Subject
 	Address   string        `json:"address"`
 	RoundTrip time.Duration `json:"round_trip_ns"`
+}
+
+// KeyActivity describes a replica's latest replies for one key. The age of what never happened is the maximum.
+type KeyActivity struct {
+	SignatureAge time.Duration `json:"signature_age_ns"`
+	RefusalAge   time.Duration `json:"refusal_age_ns"`
+	Refusal      string        `json:"refusal,omitempty"`
 }

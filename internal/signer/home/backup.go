@@ -7,17 +7,22 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"maps"
 	"os"
 	"path"
-	"path/filepath"
 	"slices"
+	"strings"
 
+	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/configfile"
+	"github.com/haltsafe/haltsafe/internal/signer/keystore"
 )
 
 const (
-	// backupComment is the zip archive's comment, and carries the format version.
-	backupComment = "haltsafe-signer-backup/1"
+	// backupComment is the zip archive's comment, and carries the format version. Version 1 was not encrypted.
+	backupComment          = "haltsafe-signer-backup/2"
+	plaintextBackupComment = "haltsafe-signer-backup/1"
+	zipMagic               = "PK"
 	// maxBackupSize limits the extracted content. A home with 10,000 keys has under 30 MiB.
 	maxBackupSize = 256 << 20
 )
@@ -25,80 +30,170 @@ const (
 // backupDirectories leave out the log. An old log proves nothing, and a home without one always starts fenced.
 var backupDirectories = []string{path.Dir(RegistryFile), KeyDirectory}
 
-// WriteBackup saves the home's configuration and encrypted keys as a zip archive. The replica may be running.
+// Backup holds the content of each file of a backup, by its path inside the home.
+type Backup map[string][]byte
+
+// HasKey reports whether the backup holds the private key of publicKey.
+func (b Backup) HasKey(publicKey chain.PublicKey) bool {
+	return b[path.Join(KeyDirectory, getStoredName(publicKey)+keystore.KeyFileSuffix)] != nil
+}
+
+// WriteBackup saves the home's configuration and keys as a zip archive that is encrypted with the passphrase. The
+// replica may be running. It replaces an existing file only if that is a backup whose keys the new one has too.
 func (h *Home) WriteBackup(archivePath string) error {
-	unlock, err := h.lockConfiguration()
+	if err := h.verifyPrivateKeys(); err != nil {
+		return err
+	}
+	secret, err := h.readSecret()
 	if err != nil {
 		return err
 	}
+	backup, err := h.collectFiles()
+	if err != nil {
+		return err
+	}
+	if err := checkReplaceable(archivePath, backup, h.readSecret); err != nil {
+		return fmt.Errorf("refusing to replace %s, choose another --output: %w", archivePath, err)
+	}
+	content, err := backup.encode()
+	if err == nil {
+		content, err = secret.Encrypt(content)
+	}
+	if err != nil {
+		return err
+	}
+	return configfile.WriteFile(archivePath, content, 0o600)
+}
+
+// verifyPrivateKeys keeps a mistyped passphrase or a damaged key file from producing a useless backup.
+func (h *Home) verifyPrivateKeys() error {
+	if !h.HoldsKeys() {
+		return nil
+	}
+	if _, err := h.GetKeyStore(); err != nil {
+		return err
+	}
+	keys := h.GetRegistry().ListKeys()
+	h.PreloadPrivateKeys(keys)
+	for _, key := range keys {
+		if _, err := h.GetPrivateKey(key.PublicKey); err != nil {
+			return fmt.Errorf("read key %q, which `haltsafe signer status` fetches if its file is missing: %w", key.Name, err)
+		}
+	}
+	return nil
+}
+
+func checkReplaceable(archivePath string, replacement Backup, readSecret SecretReader) error {
+	// An empty file, as mktemp creates it, holds nothing.
+	if info, err := os.Stat(archivePath); errors.Is(err, fs.ErrNotExist) || err == nil && info.Size() == 0 {
+		return nil
+	}
+	existing, err := ReadBackup(archivePath, readSecret)
+	for name := range existing {
+		if address, isKey := strings.CutSuffix(path.Base(name), keystore.KeyFileSuffix); isKey && replacement[name] == nil {
+			return fmt.Errorf("it may hold the last copy of the key with address %s", address)
+		}
+	}
+	return err
+}
+
+func (h *Home) collectFiles() (Backup, error) {
+	unlock, err := h.lockConfiguration()
+	if err != nil {
+		return nil, err
+	}
 	defer unlock()
-	var content bytes.Buffer
-	archive := zip.NewWriter(&content)
+	backup := Backup{}
 	for _, directory := range backupDirectories {
 		entries, err := os.ReadDir(h.Join(directory))
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return err
+			return nil, err
 		}
 		for _, entry := range entries {
 			if entry.IsDir() || entry.Name()[0] == '.' {
 				continue
 			}
 			name := path.Join(directory, entry.Name())
-			if err := addFile(archive, name, h.Join(name)); err != nil {
-				return err
+			backup[name], err = os.ReadFile(h.Join(name))
+			if err != nil {
+				return nil, err
 			}
 		}
 	}
-	if err := errors.Join(archive.SetComment(backupComment), archive.Close()); err != nil {
-		return err
-	}
-	return configfile.WriteFile(archivePath, content.Bytes(), 0o600)
+	return backup, nil
 }
 
-func addFile(archive *zip.Writer, name, sourcePath string) error {
-	content, err := os.ReadFile(sourcePath)
-	if err != nil {
-		return err
+func (b Backup) encode() ([]byte, error) {
+	var content bytes.Buffer
+	archive := zip.NewWriter(&content)
+	for _, name := range slices.Sorted(maps.Keys(b)) {
+		header := &zip.FileHeader{Name: name, Method: zip.Deflate}
+		header.SetMode(0o600)
+		writer, err := archive.CreateHeader(header)
+		if err == nil {
+			_, err = writer.Write(b[name])
+		}
+		if err != nil {
+			return nil, err
+		}
 	}
-	header := &zip.FileHeader{Name: name, Method: zip.Deflate}
-	header.SetMode(0o600)
-	writer, err := archive.CreateHeader(header)
-	if err == nil {
-		_, err = writer.Write(content)
-	}
-	return err
+	err := errors.Join(archive.SetComment(backupComment), archive.Close())
+	return content.Bytes(), err
 }
 
-// RestoreBackup creates a home from the output of WriteBackup. homePath must be missing or empty.
-func RestoreBackup(archivePath, homePath string) error {
-	if err := checkEmpty(homePath); err != nil {
-		return err
-	}
+// ReadBackup decrypts the output of WriteBackup.
+func ReadBackup(archivePath string, readSecret SecretReader) (Backup, error) {
 	content, err := os.ReadFile(archivePath)
 	if err != nil {
+		return nil, err
+	}
+	if !bytes.HasPrefix(content, []byte(zipMagic)) {
+		secret, err := readSecret()
+		if err != nil {
+			return nil, err
+		}
+		content, err = secret.Decrypt(content)
+		if err != nil {
+			return nil, fmt.Errorf("decrypt backup %s: %w", archivePath, err)
+		}
+	}
+	backup, err := decodeBackup(content)
+	if err != nil {
+		return nil, fmt.Errorf("read backup %s: %w", archivePath, err)
+	}
+	return backup, nil
+}
+
+// RestoreBackup creates a home from the output of WriteBackup. homePath must pass CheckEmpty.
+func RestoreBackup(archivePath, homePath string, readSecret SecretReader) error {
+	if err := CheckEmpty(homePath); err != nil {
 		return err
 	}
-	files, err := decodeBackup(content)
+	backup, err := ReadBackup(archivePath, readSecret)
 	if err != nil {
-		return fmt.Errorf("read backup %s: %w", archivePath, err)
+		return err
 	}
-	for name, content := range files {
-		if err := configfile.WriteFile(filepath.Join(homePath, name), content, 0o600); err != nil {
+	if err := beginHome(homePath); err != nil {
+		return err
+	}
+	home := &Home{Path: homePath}
+	for name, content := range backup {
+		if err := configfile.WriteFile(home.Join(name), content, 0o600); err != nil {
 			return err
 		}
 	}
-	return nil
+	return home.Complete()
 }
 
-func decodeBackup(content []byte) (map[string][]byte, error) {
+func decodeBackup(content []byte) (Backup, error) {
 	archive, err := zip.NewReader(bytes.NewReader(content), int64(len(content)))
 	if err != nil {
 		return nil, err
 	}
-	if archive.Comment != backupComment {
+	if archive.Comment != backupComment && archive.Comment != plaintextBackupComment {
 		return nil, fmt.Errorf("archive has comment %.40q, expected %q", archive.Comment, backupComment)
 	}
-	files, remainingSize := map[string][]byte{}, uint64(maxBackupSize)
+	files, remainingSize := Backup{}, uint64(maxBackupSize)
 	for _, file := range archive.File {
 		if !fs.ValidPath(file.Name) || !slices.Contains(backupDirectories, path.Dir(file.Name)) {
 			return nil, fmt.Errorf("archive has file %q, expected only files in %q", file.Name, backupDirectories)

@@ -10,23 +10,32 @@ import (
 	"github.com/haltsafe/haltsafe/internal/configfile"
 )
 
-const configFormatVersion = 1
+const (
+	configFormatVersion = 1
+	defaultJournalMiB   = 512
+	maxJournalMiB       = 16 << 10
+)
 
 // Config holds the settings of one replica that the rest of its cluster need not know.
 type Config struct {
 	Version       int    `toml:"version"`
 	Listen        string `toml:"listen" comment:"Address to bind. Empty: the address at which the other replicas reach this one."`
 	MetricsListen string `toml:"metrics_listen" comment:"Address of the HTTP server for /metrics, /healthz and /readyz. Empty: none."`
+	JournalMiB    int64  `toml:"journal_mib,omitempty"`
 }
 
 // ReadConfig reads the replica's settings.
 func (h *Home) ReadConfig() (Config, error) {
-	config := Config{Version: configFormatVersion}
+	config := Config{Version: configFormatVersion, JournalMiB: defaultJournalMiB}
 	if err := configfile.ReadTOML(h.Join(ConfigFile), &config); err != nil {
 		return Config{}, err
 	}
 	if config.Version != configFormatVersion {
 		return Config{}, fmt.Errorf("%s has version %d, expected %d", h.Join(ConfigFile), config.Version, configFormatVersion)
+	}
+	if config.JournalMiB < 1 || config.JournalMiB > maxJournalMiB {
+		return Config{}, fmt.Errorf("%s has journal_mib %d, expected 1 to %d",
+			h.Join(ConfigFile), config.JournalMiB, maxJournalMiB)
 	}
 	return config, nil
 }

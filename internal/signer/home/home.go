@@ -3,10 +3,12 @@
 //	config/signer.toml     local settings (replicas)
 //	config/credential.pem  TLS certificate and key
 //	config/replica.key     key that signs custody claims (replicas)
-//	config/authority.pem   certificate authority (administrator)
+//	config/authority.age   certificate authority, encrypted (administrator)
 //	config/registry.json   this home's copy of the cluster's registry
+//	config/relayed.json    the registry as an administrator last signed it (witness)
 //	keys/                  encrypted consensus keys (not on a witness)
 //	data/                  protection log (replicas)
+//	journal/               signatures, missed blocks and commands (replicas)
 package home
 
 import (
@@ -30,13 +32,16 @@ import (
 
 // Paths inside a home directory.
 const (
-	ConfigFile     = "config/signer.toml"
-	CredentialFile = "config/credential.pem"
-	ReplicaKeyFile = "config/replica.key"
-	AuthorityFile  = "config/authority.pem"
-	RegistryFile   = "config/registry.json"
-	KeyDirectory   = "keys"
-	DataDirectory  = "data"
+	ConfigFile       = "config/signer.toml"
+	CredentialFile   = "config/credential.pem"
+	ReplicaKeyFile   = "config/replica.key"
+	RegistryFile     = "config/registry.json"
+	KeyDirectory     = "keys"
+	DataDirectory    = "data"
+	JournalDirectory = "journal"
+
+	authorityFile      = "config/authority.age"
+	signedRegistryFile = "config/relayed.json"
 )
 
 // SecretReader supplies the secret that unlocks a key store. It is called at most once per Home,
@@ -49,6 +54,7 @@ type Home struct {
 
 	credential   atomic.Pointer[pki.Credential]
 	registry     atomic.Pointer[registry.Registry]
+	readSecret   SecretReader
 	openKeyStore func() (*keystore.Store, error)
 	// privateKeys holds each keystore.PrivateKey that this process has read or written, by public key.
 	privateKeys sync.Map
@@ -56,7 +62,10 @@ type Home struct {
 
 // Open reads the home directory at path.
 func Open(path string, readSecret SecretReader) (*Home, error) {
-	home := &Home{Path: path}
+	if isIncomplete(path) {
+		return nil, fmt.Errorf("%s is incomplete: repeat the command that was writing it", path)
+	}
+	home := &Home{Path: path, readSecret: sync.OnceValues(readSecret)}
 	text, err := home.ReadPrivateFile(CredentialFile)
 	if errors.Is(err, os.ErrNotExist) {
 		return nil, fmt.Errorf("%s is not a signer home, which `haltsafe signer init` creates: %w", path, err)
@@ -70,7 +79,7 @@ func Open(path string, readSecret SecretReader) (*Home, error) {
 	}
 	home.credential.Store(credential)
 	home.openKeyStore = sync.OnceValues(func() (*keystore.Store, error) {
-		secret, err := readSecret()
+		secret, err := home.readSecret()
 		if err != nil {
 			return nil, err
 		}
@@ -79,57 +88,15 @@ func Open(path string, readSecret SecretReader) (*Home, error) {
 	return home, home.ReloadRegistry()
 }
 
-// Create writes the files that every home has. It creates a key store if the home holds keys.
-func Create(
-	path string,
-	credential *pki.Credential,
-	contents *registry.Registry,
-	readSecret SecretReader,
-) (*Home, error) {
-	if err := checkEmpty(path); err != nil {
-		return nil, err
-	}
-	home := &Home{Path: path}
-	home.credential.Store(credential)
-	home.registry.Store(contents)
-	if home.HoldsKeys() {
-		secret, err := readSecret()
-		if err != nil {
-			return nil, err
-		}
-		store, err := keystore.Create(home.Join(KeyDirectory), secret)
-		if err != nil {
-			return nil, err
-		}
-		home.openKeyStore = func() (*keystore.Store, error) { return store, nil }
-	}
-	if err := configfile.WriteJSON(home.Join(RegistryFile), contents, 0o600); err != nil {
-		return nil, err
-	}
-	return home, home.SetCredential(credential)
-}
-
-func checkEmpty(path string) error {
-	if entries, _ := os.ReadDir(path); len(entries) > 0 {
-		return fmt.Errorf("%s exists and is not empty", path)
-	}
-	return nil
-}
-
 // Join returns the path of name inside the home.
 func (h *Home) Join(name string) string { return filepath.Join(h.Path, filepath.FromSlash(name)) }
 
 // ReadPrivateFile reads a text file of the home, and refuses one that other users can access.
 func (h *Home) ReadPrivateFile(name string) ([]byte, error) {
-	path := h.Join(name)
-	info, err := os.Stat(path)
-	if err != nil {
+	if err := keystore.CheckPrivateMode(h.Join(name)); err != nil {
 		return nil, err
 	}
-	if mode := info.Mode().Perm(); mode&0o077 != 0 {
-		return nil, fmt.Errorf("%s has mode %04o, expected 0600: run `chmod 600 %s`", path, mode, path)
-	}
-	return configfile.ReadText(path)
+	return configfile.ReadText(h.Join(name))
 }
 
 // lockConfiguration serializes changes of the registry between goroutines and between processes.
@@ -175,14 +142,7 @@ func (h *Home) ReloadRegistry() error {
 
 // HoldsKeys reports whether the home belongs to an administrator or to a key-holding replica.
 func (h *Home) HoldsKeys() bool {
-	return mayHoldKeys(h.GetRegistry(), h.GetCredential().Subject)
-}
-
-// mayHoldKeys reports whether private keys may be sent to subject.
-func mayHoldKeys(contents *registry.Registry, subject pki.Subject) bool {
-	index, err := contents.Cluster.FindMember(subject.Name)
-	return subject.Role == pki.RoleAdmin ||
-		subject.Role == pki.RoleReplica && err == nil && !contents.Cluster.Members[index].Witness
+	return h.GetRegistry().MayHoldKeys(h.GetCredential().Subject)
 }
 
 // GetKeyStore unlocks the key store on first use.
@@ -224,3 +184,15 @@ func (h *Home) PreloadPrivateKeys(keys []registry.Key) {
 
 // getStoredName names a key in the key store by its address, because a key's name can be reused.
 func getStoredName(publicKey chain.PublicKey) string { return publicKey.Address().String() }
+
+// ChangeSecret makes secret the one that unlocks the key store. It succeeds if that is already so.
+func (h *Home) ChangeSecret(secret keystore.Secret) error {
+	store, err := h.GetKeyStore()
+	if errors.Is(err, keystore.ErrWrongSecret) {
+		store, err = keystore.Open(h.Join(KeyDirectory), secret)
+	}
+	if err != nil {
+		return err
+	}
+	return store.ChangeSecret(secret)
+}

@@ -4,13 +4,11 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"fmt"
-	"maps"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/configfile"
 	"github.com/haltsafe/haltsafe/internal/signer/keystore"
 	"github.com/haltsafe/haltsafe/internal/signer/pki"
-	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 	"github.com/haltsafe/haltsafe/internal/signer/registry"
 )
 
@@ -21,14 +19,27 @@ type Update struct {
 	Seeds [][]byte `json:"seeds,omitempty"`
 	// MissingKeys asks the receiver for private keys that the sender lacks.
 	MissingKeys []chain.PublicKey `json:"missing_keys,omitempty"`
+	// KeyAuthorization accompanies an administrator's MissingKeys.
+	KeyAuthorization []byte `json:"key_authorization,omitempty"`
+	// Signed is a registry that an administrator has signed. It travels to and from the witness.
+	Signed *pki.Document `json:"signed,omitempty"`
 }
 
 // NewUpdate returns the home's registry, the list of keys that it lacks, and those of requestedKeys
-// that it has. They must come from an administrator, or from an update that RestrictUpdate has returned.
+// that it has. They must come from an update that RestrictUpdate has returned.
 func (h *Home) NewUpdate(requestedKeys []chain.PublicKey) (Update, error) {
 	update := Update{Registry: h.GetRegistry(), MissingKeys: h.ListMissingKeys()}
 	if !h.HoldsKeys() {
-		return update, nil
+		signed, err := h.readSignedRegistry()
+		update.Signed = signed
+		return update, err
+	}
+	if subject := h.GetCredential().Subject; subject.Role == pki.RoleAdmin && len(update.MissingKeys) > 0 {
+		authority, err := h.OpenAuthority()
+		if err != nil {
+			return Update{}, err
+		}
+		update.KeyAuthorization = authority.AuthorizeKeyRequests(subject)
 	}
 	for _, publicKey := range requestedKeys {
 		key, err := h.GetPrivateKey(publicKey)
@@ -41,21 +52,6 @@ func (h *Home) NewUpdate(requestedKeys []chain.PublicKey) (Update, error) {
 		update.Seeds = append(update.Seeds, ed25519.PrivateKey(key).Seed())
 	}
 	return update, nil
-}
-
-// RestrictUpdate returns what may be believed of an update from sender. A witness runs at a less trusted site, so
-// it can neither request a private key nor have one deleted. It still passes on new keys and revocations.
-func (h *Home) RestrictUpdate(update Update, sender pki.Subject) Update {
-	if mayHoldKeys(h.GetRegistry(), sender) {
-		return update
-	}
-	if update.Registry == nil {
-		return Update{}
-	}
-	restricted := *update.Registry
-	restricted.Keys = maps.Clone(restricted.Keys)
-	maps.DeleteFunc(restricted.Keys, func(_ protocol.KeyID, key registry.Key) bool { return key.Removed })
-	return Update{Registry: &restricted}
 }
 
 // ListMissingKeys returns the registered keys that the home should hold and does not.
@@ -72,7 +68,8 @@ func (h *Home) ListMissingKeys() []chain.PublicKey {
 	return missing
 }
 
-// Merge durably applies update, and reports whether the registry or the set of private keys changed.
+// Merge durably applies update, and reports whether the registry or the set of private keys changed. It also
+// completes the deletions of an earlier call that failed.
 func (h *Home) Merge(update Update) (bool, error) {
 	if update.Registry == nil {
 		return false, errors.New("update has no registry")
@@ -82,28 +79,31 @@ func (h *Home) Merge(update Update) (bool, error) {
 		return false, err
 	}
 	defer unlock()
-	// Another command may have changed the file since this process read it.
+	// Another process may have changed the file since this one read it.
+	previous := h.GetRegistry()
 	if err := h.ReloadRegistry(); err != nil {
 		return false, err
 	}
-	merged, changed := h.GetRegistry().Merge(update.Registry)
-	if err := errors.Join(
-		h.GetRegistry().Cluster.CheckSameRoles(update.Registry.Cluster),
-		update.Registry.Validate(),
-		merged.Validate(),
-	); err != nil {
-		return false, err
+	current := h.GetRegistry()
+	_, wasReloaded := previous.Merge(current)
+	merged, hasNewEntries := current.Merge(update.Registry)
+	err = errors.Join(current.Cluster.CheckSameRoles(update.Registry.Cluster), update.Registry.Validate(), merged.Validate())
+	if err == nil {
+		err = h.storeSignedRegistry(update)
+	}
+	if err != nil {
+		return wasReloaded, err
 	}
 	// Keys are stored before the entries that name them, and deleted after.
-	stored, err := h.storeSeeds(merged, update.Seeds)
-	if err != nil || !changed {
-		return stored, err
+	hasNewKeys, err := h.storeSeeds(merged, update.Seeds)
+	if err == nil && hasNewEntries {
+		err = configfile.WriteJSON(h.Join(RegistryFile), merged, 0o600)
 	}
-	if err := configfile.WriteJSON(h.Join(RegistryFile), merged, 0o600); err != nil {
-		return stored, err
+	if err != nil {
+		return wasReloaded || hasNewKeys, err
 	}
 	h.registry.Store(merged)
-	return true, h.deleteRemovedKeys(merged)
+	return wasReloaded || hasNewKeys || hasNewEntries, h.deleteRemovedKeys(merged)
 }
 
 func (h *Home) storeSeeds(contents *registry.Registry, seeds [][]byte) (stored bool, err error) {
@@ -137,21 +137,12 @@ func (h *Home) storeSeeds(contents *registry.Registry, seeds [][]byte) (stored b
 
 func (h *Home) deleteRemovedKeys(contents *registry.Registry) error {
 	isRegistered := contents.ListPublicKeys()
+	var errs []error
 	for _, key := range contents.Keys {
-		publicKey := key.PublicKey
-		if isRegistered[publicKey] {
-			continue
-		}
-		h.privateKeys.Delete(publicKey)
-		if name := getStoredName(publicKey); keystore.HasKey(h.Join(KeyDirectory), name) {
-			store, err := h.GetKeyStore()
-			if err != nil {
-				return err
-			}
-			if err := store.DeleteKey(name); err != nil {
-				return err
-			}
+		if !isRegistered[key.PublicKey] {
+			h.privateKeys.Delete(key.PublicKey)
+			errs = append(errs, keystore.DeleteKey(h.Join(KeyDirectory), getStoredName(key.PublicKey)))
 		}
 	}
-	return nil
+	return errors.Join(errs...)
 }

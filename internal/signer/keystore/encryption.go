@@ -9,9 +9,10 @@ import (
 	"filippo.io/age"
 )
 
-func encryptBytes(plaintext []byte, recipients ...age.Recipient) ([]byte, error) {
+// Encrypt returns plaintext as an age file.
+func (s Secret) Encrypt(plaintext []byte) ([]byte, error) {
 	var ciphertext bytes.Buffer
-	writer, err := age.Encrypt(&ciphertext, recipients...)
+	writer, err := age.Encrypt(&ciphertext, s.recipient)
 	if err == nil {
 		_, err = writer.Write(plaintext)
 		err = errors.Join(err, writer.Close())
@@ -22,8 +23,9 @@ func encryptBytes(plaintext []byte, recipients ...age.Recipient) ([]byte, error)
 	return ciphertext.Bytes(), nil
 }
 
-func decryptBytes(ciphertext []byte, identity age.Identity) ([]byte, error) {
-	reader, err := age.Decrypt(bytes.NewReader(ciphertext), identity)
+// Decrypt reverses Encrypt.
+func (s Secret) Decrypt(ciphertext []byte) ([]byte, error) {
+	reader, err := age.Decrypt(bytes.NewReader(ciphertext), s.identity)
 	if _, isMismatch := errors.AsType[*age.NoIdentityMatchError](err); isMismatch {
 		return nil, ErrWrongSecret
 	}

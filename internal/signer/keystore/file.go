@@ -41,23 +41,29 @@ func linkPrivateFile(path string, content []byte) error {
 	return nil
 }
 
-// checkPrivateMode refuses a file or directory that other users can access.
-func checkPrivateMode(path string) error {
+// CheckPrivateMode refuses a file or directory that other users can access. It allows the group of a setgid
+// directory, which is how container platforms give a volume to a process.
+func CheckPrivateMode(path string) error {
 	info, err := os.Stat(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return fmt.Errorf("%s %w", path, ErrNotFound)
-	}
 	if err != nil {
 		return err
 	}
-	if mode := info.Mode().Perm(); mode&0o077 != 0 {
+	parent, err := os.Stat(filepath.Dir(path))
+	if err != nil {
+		return err
+	}
+	forbiddenBits := fs.FileMode(0o077)
+	if parent.Mode()&fs.ModeSetgid != 0 {
+		forbiddenBits = 0o007
+	}
+	if mode := info.Mode().Perm(); mode&forbiddenBits != 0 {
 		return fmt.Errorf("%s has mode %04o, which gives other users access: run chmod go= %s", path, mode, path)
 	}
 	return nil
 }
 
 func readPrivateFile(path string) ([]byte, error) {
-	if err := checkPrivateMode(path); err != nil {
+	if err := CheckPrivateMode(path); err != nil {
 		return nil, err
 	}
 	return os.ReadFile(path)

@@ -12,6 +12,7 @@ import (
 	"crypto/subtle"
 	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -23,12 +24,14 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/haltsafe/haltsafe/internal/configfile"
 	"github.com/haltsafe/haltsafe/internal/platform/durable"
 )
 
 const (
 	identityFileName = "identity.age"
-	keyFileSuffix    = ".key.age"
+	// KeyFileSuffix follows the name of a key.
+	KeyFileSuffix = ".key.age"
 	// keyHeaderFormat precedes the seed. It carries the format version, and the
 	// key's name so that a renamed file cannot stand in for another key.
 	keyHeaderFormat = "haltsafe-key/v1 ed25519 %s\n"
@@ -40,7 +43,7 @@ var (
 	// ErrExists reports an attempt to overwrite a store, a key or a secret file.
 	ErrExists = errors.New("already exists")
 	// ErrNotFound reports a missing store or key.
-	ErrNotFound = errors.New("does not exist")
+	ErrNotFound = fs.ErrNotExist
 	// ErrWrongSecret reports that the data was encrypted with another secret.
 	ErrWrongSecret = errors.New("wrong passphrase or identity")
 
@@ -72,7 +75,7 @@ func Create(directory string, secret Secret) (*Store, error) {
 	if err != nil {
 		return nil, fmt.Errorf("generate key store identity: %w", err)
 	}
-	ciphertext, err := encryptBytes([]byte(identity.String()+"\n"), secret.recipient)
+	ciphertext, err := secret.Encrypt([]byte(identity.String() + "\n"))
 	if err != nil {
 		return nil, err
 	}
@@ -90,7 +93,7 @@ func Create(directory string, secret Secret) (*Store, error) {
 
 // Open unlocks the store in directory.
 func Open(directory string, secret Secret) (*Store, error) {
-	if err := checkPrivateMode(directory); err != nil {
+	if err := CheckPrivateMode(directory); err != nil {
 		return nil, fmt.Errorf("open key store: %w", err)
 	}
 	// A process that was killed in PutKeys leaves files that count as stored from now on.
@@ -102,7 +105,7 @@ func Open(directory string, secret Secret) (*Store, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open key store: %w", err)
 	}
-	plaintext, err := decryptBytes(ciphertext, secret.identity)
+	plaintext, err := secret.Decrypt(ciphertext)
 	if _, isPassphrase := secret.identity.(*age.ScryptIdentity); isPassphrase {
 		// scrypt used 256 MiB, which would otherwise set the next heap target.
 		debug.FreeOSMemory()
@@ -139,7 +142,7 @@ func (s *Store) writeKey(name string, key PrivateKey) error {
 	}
 	plaintext := append(fmt.Appendf(nil, keyHeaderFormat, name), key[:ed25519.SeedSize]...)
 	defer clear(plaintext)
-	ciphertext, err := encryptBytes(plaintext, s.identity.Recipient())
+	ciphertext, err := s.GetSecret().Encrypt(plaintext)
 	if err != nil {
 		return err
 	}
@@ -162,7 +165,7 @@ func (s *Store) GetKey(name string) (PrivateKey, error) {
 	if err != nil {
 		return nil, err
 	}
-	plaintext, err := decryptBytes(ciphertext, s.identity)
+	plaintext, err := s.GetSecret().Decrypt(ciphertext)
 	if err != nil {
 		return nil, fmt.Errorf("decrypt %s: %w", path, err)
 	}
@@ -174,16 +177,32 @@ func (s *Store) GetKey(name string) (PrivateKey, error) {
 	return PrivateKey(ed25519.NewKeyFromSeed(seed)), nil
 }
 
-// DeleteKey durably removes the key called name, if it exists.
-func (s *Store) DeleteKey(name string) error {
-	path, err := s.getKeyPath(name)
+// GetSecret returns the secret with which the store encrypts its keys.
+func (s *Store) GetSecret() Secret { return Secret{s.identity, s.identity.Recipient()} }
+
+// ChangeSecret atomically makes secret the only one that opens the store.
+func (s *Store) ChangeSecret(secret Secret) error {
+	ciphertext, err := secret.Encrypt([]byte(s.identity.String() + "\n"))
 	if err != nil {
 		return err
 	}
-	if err := os.Remove(path); err != nil && !errors.Is(err, os.ErrNotExist) {
+	return configfile.WriteFile(filepath.Join(s.directory, identityFileName), ciphertext, 0o600)
+}
+
+// DeleteKey durably removes the key called name from the store in directory, if it exists.
+func DeleteKey(directory, name string) error {
+	path, err := (&Store{directory: directory}).getKeyPath(name)
+	if err != nil {
+		return err
+	}
+	// On a read-only file system, removing a file fails even if it is missing.
+	if _, err := os.Lstat(path); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	if err := os.Remove(path); err != nil {
 		return fmt.Errorf("delete key %q: %w", name, err)
 	}
-	return durable.SyncDirectory(vfs.Default, s.directory)
+	return durable.SyncDirectory(vfs.Default, directory)
 }
 
 func (s *Store) getKeyPath(name string) (string, error) {
@@ -193,7 +212,7 @@ func (s *Store) getKeyPath(name string) (string, error) {
 			name,
 		)
 	}
-	return filepath.Join(s.directory, name+keyFileSuffix), nil
+	return filepath.Join(s.directory, name+KeyFileSuffix), nil
 }
 
 // HasKey reports whether the store in directory has a key called name, without unlocking it.

@@ -46,8 +46,8 @@ func TestKeysSurviveReopen(t *testing.T) {
 	require.NoError(t, putKey(store, "first", makeKey(1)))
 	require.ErrorIs(t, putKey(store, "first", makeKey(2)), ErrExists)
 	require.NoError(t, putKey(store, "second", makeKey(2)))
-	require.NoError(t, store.DeleteKey("second"))
-	require.NoError(t, store.DeleteKey("second"))
+	require.NoError(t, DeleteKey(store.directory, "second"))
+	require.NoError(t, DeleteKey(store.directory, "second"))
 	require.True(t, HasKey(store.directory, "first"))
 	require.False(t, HasKey(store.directory, "second"))
 	_, err := Create(store.directory, secret)
@@ -106,12 +106,12 @@ func TestSecretFileVariants(t *testing.T) {
 func TestFilesAreEncryptedAndPrivate(t *testing.T) {
 	store, secret := createStore(t)
 	require.NoError(t, putKey(store, "validator", makeKey('k')))
-	keyPath := filepath.Join(store.directory, "validator"+keyFileSuffix)
+	keyPath := filepath.Join(store.directory, "validator"+KeyFileSuffix)
 	content, err := os.ReadFile(keyPath)
 	require.NoError(t, err)
 	require.NotContains(t, string(content), "kkkkkkkk")
 
-	require.NoError(t, os.Link(keyPath, filepath.Join(store.directory, "other"+keyFileSuffix)))
+	require.NoError(t, os.Link(keyPath, filepath.Join(store.directory, "other"+KeyFileSuffix)))
 	_, err = store.GetKey("other")
 	require.ErrorContains(t, err, `key named "other"`)
 
@@ -147,14 +147,14 @@ func TestSecretsAreRedacted(t *testing.T) {
 func TestDecryptNeedsTheIdentityAndIntactContent(t *testing.T) {
 	recipient, _ := createStore(t)
 	other, _ := createStore(t)
-	ciphertext, err := encryptBytes([]byte("bundle"), recipient.identity.Recipient())
+	ciphertext, err := recipient.GetSecret().Encrypt([]byte("bundle"))
 	require.NoError(t, err)
-	plaintext, err := decryptBytes(ciphertext, recipient.identity)
+	plaintext, err := recipient.GetSecret().Decrypt(ciphertext)
 	require.NoError(t, err)
 	require.Equal(t, "bundle", string(plaintext))
-	_, err = decryptBytes(ciphertext, other.identity)
+	_, err = other.GetSecret().Decrypt(ciphertext)
 	require.ErrorIs(t, err, ErrWrongSecret)
-	_, err = decryptBytes(ciphertext[:len(ciphertext)-1], recipient.identity)
+	_, err = recipient.GetSecret().Decrypt(ciphertext[:len(ciphertext)-1])
 	require.ErrorContains(t, err, "damaged")
 }
 

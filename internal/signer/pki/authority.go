@@ -13,6 +13,8 @@ import (
 	"io"
 	"math/big"
 	"time"
+
+	"github.com/haltsafe/haltsafe/internal/chain"
 )
 
 const serialSize = 8
@@ -25,6 +27,8 @@ var (
 
 // Authority is a cluster's certificate authority.
 type Authority struct {
+	// Approver, if set, adds its Approval to every certificate.
+	Approver    *Credential
 	certificate *x509.Certificate
 	key         ed25519.PrivateKey
 }
@@ -59,11 +63,16 @@ func (a *Authority) EncodePEM() []byte {
 	return encodePEM(a.key, a.certificate)
 }
 
-// Issue creates a credential for subject. It ignores subject.Serial and draws a new one.
+// Issue creates a credential for subject. It draws a new serial and TLS key.
 func (a *Authority) Issue(subject Subject, entropy io.Reader) (*Credential, error) {
 	template, key, err := newTemplate(entropy)
 	if err != nil {
 		return nil, err
+	}
+	subject.Serial = formatSerial(template)
+	subject.TLSKey = chain.PublicKey(key[ed25519.SeedSize:])
+	if a.Approver != nil {
+		subject.Approvals = a.Approver.approveSubject(subject)
 	}
 	subject.fillCertificate(template)
 	certificate, err := signCertificate(template, a.certificate, key, a.key)

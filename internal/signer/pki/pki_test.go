@@ -35,6 +35,7 @@ func TestCredentialKeepsItsSubjectThroughEditors(t *testing.T) {
 			Name:   "primary",
 			Keys:   []chain.PublicKey{{0xff, 0xfb, 0xef}},
 			Serial: credential.Subject.Serial,
+			TLSKey: credential.GetPublicKey(),
 		},
 		parsed.Subject,
 	)

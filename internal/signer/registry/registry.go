@@ -8,11 +8,13 @@ package registry
 import (
 	"bytes"
 	"cmp"
+	"crypto/sha256"
 	"encoding/json"
 	"fmt"
 	"maps"
 	"reflect"
 	"slices"
+	"strings"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/signer/pki"
@@ -30,6 +32,8 @@ type Registry struct {
 	Credentials map[string]Credential `json:"credentials,omitempty"`
 	// Attachments are indexed by Attachment.GetID.
 	Attachments map[string]Attachment `json:"attachments,omitempty"`
+	// TrustRoots are indexed by chain ID.
+	TrustRoots map[string]TrustRoot `json:"trust_roots,omitempty"`
 }
 
 // Cluster lists the replicas. Their order is their index in the replication protocol.
@@ -38,45 +42,14 @@ type Cluster struct {
 	Name     string     `json:"name"`
 	ID       chain.Hash `json:"id"`
 	Members  []Member   `json:"members"`
+	// Operator is the name that all clusters of one operator share. It may be empty.
+	Operator string `json:"operator,omitempty"`
 }
 
 // Member is one replica.
 type Member struct {
 	transport.Endpoint
 	Witness bool `json:"witness,omitempty"`
-}
-
-// Key is a consensus key. A removed key keeps its entry, so that a stale copy cannot bring it back.
-type Key struct {
-	Revision  uint64          `json:"revision"`
-	Name      string          `json:"name"`
-	PublicKey chain.PublicKey `json:"public_key"`
-	ChainID   string          `json:"chain_id"`
-	// Stock marks a key of a chain that runs unmodified CometBFT.
-	Stock bool `json:"stock,omitempty"`
-	// Activated means that the key was generated here, or that its history has been imported. From
-	// then on an import only raises the mark: an old state file must not unfence a restored cluster.
-	Activated bool `json:"activated,omitempty"`
-	// Export is set once a stock key has been retired and its final record read.
-	Export  *Export `json:"export,omitempty"`
-	Removed bool    `json:"removed,omitempty"`
-}
-
-// Export remembers where a stock key went. No chain records that, and the same history handed to a
-// second destination would give two signers.
-type Export struct {
-	// Destination is a cluster ID, or zero for a file.
-	Destination chain.Hash `json:"destination"`
-	// Delivered means that the destination cluster has imported the history.
-	Delivered  bool             `json:"delivered,omitempty"`
-	History    protocol.History `json:"history"`
-	LastIssued *protocol.Vote   `json:"last_issued,omitempty"`
-}
-
-// Credential is an issued certificate. A revocation is permanent.
-type Credential struct {
-	pki.Subject
-	Revoked bool `json:"revoked,omitempty"`
 }
 
 // Attachment tells one replica to serve a key to a stock CometBFT node.
@@ -116,55 +89,19 @@ func (c Cluster) ListEndpoints() []transport.Endpoint {
 	return endpoints
 }
 
-// ToProtocol returns the key as the signing protocol describes it.
-func (k Key) ToProtocol() protocol.Key {
-	return protocol.Key{ChainID: k.ChainID, PublicKey: k.PublicKey, Stock: k.Stock}
-}
-
-// ID returns the key's ID in the signing protocol.
-func (k Key) ID() protocol.KeyID { return k.ToProtocol().ID() }
-
-// ListKeys returns the keys that are not removed, ordered by name.
-func (r *Registry) ListKeys() []Key {
-	keys := slices.DeleteFunc(slices.Collect(maps.Values(r.Keys)), func(key Key) bool { return key.Removed })
-	slices.SortFunc(keys, func(a, b Key) int {
-		// Shorter names first, so that key-2 precedes key-10.
-		return cmp.Or(
-			cmp.Compare(len(a.Name), len(b.Name)),
-			cmp.Compare(a.Name, b.Name),
-			bytes.Compare(a.PublicKey[:], b.PublicKey[:]),
-		)
-	})
-	return keys
-}
-
-// FindKey returns the key called name, unless it is removed.
-func (r *Registry) FindKey(name string) (Key, error) {
-	var matches []Key
-	mayBePublicKey := len(name) == len(chain.PublicKey{}.String())
-	for _, key := range r.Keys {
-		if !key.Removed && (key.Name == name || mayBePublicKey && key.PublicKey.String() == name) {
-			matches = append(matches, key)
-		}
-	}
-	switch len(matches) {
-	case 0:
-		return Key{}, fmt.Errorf("cluster %q has no key %q", r.Cluster.Name, name)
-	case 1:
-		return matches[0], nil
-	default:
-		// Two copies of the admin home can choose one name, and one public key can serve several chains.
-		return Key{}, fmt.Errorf("cluster %q has %d keys that match %q, expected a unique name or public key",
-			r.Cluster.Name, len(matches), name)
-	}
-}
-
 // NewChange returns a registry with no entries, to be filled and then merged into this one.
 func (r *Registry) NewChange() *Registry {
 	return &Registry{
-		Version: FormatVersion, Cluster: r.Cluster,
-		Keys: map[protocol.KeyID]Key{}, Credentials: map[string]Credential{}, Attachments: map[string]Attachment{},
+		Version: FormatVersion, Cluster: r.Cluster, Keys: map[protocol.KeyID]Key{}, Credentials: map[string]Credential{},
+		Attachments: map[string]Attachment{}, TrustRoots: map[string]TrustRoot{},
 	}
+}
+
+// MayHoldKeys reports whether subject is an administrator or a key-holding replica.
+func (r *Registry) MayHoldKeys(subject pki.Subject) bool {
+	index, err := r.Cluster.FindMember(subject.Name)
+	return subject.Role == pki.RoleAdmin ||
+		subject.Role == pki.RoleReplica && err == nil && !r.Cluster.Members[index].Witness
 }
 
 // Merge returns the later version of every entry of both registries, and whether that differs from
@@ -172,23 +109,15 @@ func (r *Registry) NewChange() *Registry {
 func (r *Registry) Merge(other *Registry) (merged *Registry, changed bool) {
 	merged = r.NewChange()
 	if compareVersions(other.Cluster, r.Cluster, func(cluster Cluster) uint64 { return cluster.Revision }) > 0 {
-		merged.Cluster, changed = other.Cluster, true
+		merged.Cluster = other.Cluster
+		changed = true
 	}
 	changes := []bool{
 		changed,
 		mergeEntries(merged.Keys, r.Keys, other.Keys, func(key Key) uint64 { return key.Revision }),
-		mergeEntries(
-			merged.Attachments,
-			r.Attachments,
-			other.Attachments,
-			func(attachment Attachment) uint64 { return attachment.Revision },
-		),
-		mergeEntries(merged.Credentials, r.Credentials, other.Credentials, func(credential Credential) uint64 {
-			if credential.Revoked {
-				return 1
-			}
-			return 0
-		}),
+		mergeEntries(merged.Attachments, r.Attachments, other.Attachments, func(a Attachment) uint64 { return a.Revision }),
+		mergeEntries(merged.Credentials, r.Credentials, other.Credentials, Credential.getRevision),
+		mergeTrustRoots(merged.TrustRoots, r.TrustRoots, other.TrustRoots),
 	}
 	return merged, slices.Contains(changes, true)
 }
@@ -219,13 +148,10 @@ func compareVersions[Entry any](a, b Entry, getRevision func(Entry) uint64) int 
 	return bytes.Compare(encodedA, encodedB)
 }
 
-// ListPublicKeys returns the set of public keys whose private keys the cluster must hold.
-func (r *Registry) ListPublicKeys() map[chain.PublicKey]bool {
-	publicKeys := map[chain.PublicKey]bool{}
-	for _, key := range r.Keys {
-		if !key.Removed {
-			publicKeys[key.PublicKey] = true
-		}
+// GetOperatorID returns the hash of Operator that claims carry, or zero if it is empty.
+func (c Cluster) GetOperatorID() chain.Hash {
+	if c.Operator == "" {
+		return chain.Hash{}
 	}
-	return publicKeys
+	return sha256.Sum256([]byte("haltsafe/operator/1 " + strings.ToLower(c.Operator)))
 }

@@ -84,6 +84,9 @@ func (c Cluster) Validate() error {
 			holderCount, memberCount-holderCount)
 	}
 	errs := []error{ValidateName("cluster", c.Name)}
+	if c.Operator != "" {
+		errs = append(errs, ValidateName("operator", c.Operator))
+	}
 	for index, member := range c.Members {
 		errs = append(errs, ValidateName("replica", member.Name))
 		if err := ValidateAddress(member.Address); err != nil {
@@ -107,18 +110,17 @@ func (c Cluster) Validate() error {
 	return errors.Join(errs...)
 }
 
-// CheckSameRoles fails unless other differs from cluster at most in its revision and addresses. A replica that
-// could publish other roles could turn itself from a witness into a key holder.
+// CheckSameRoles fails unless other is the same cluster, and every replica that both list has the same role.
+// A cluster can grow, but a witness never becomes a key holder.
 func (c Cluster) CheckSameRoles(other Cluster) error {
 	hasSameRole := func(first, second Member) bool { return first.Name == second.Name && first.Witness == second.Witness }
-	if other.ID != c.ID || other.Name != c.Name || !slices.EqualFunc(other.Members, c.Members, hasSameRole) {
+	commonCount := min(len(c.Members), len(other.Members))
+	isShrinking := other.Revision > c.Revision && len(other.Members) < len(c.Members)
+	if other.ID != c.ID || other.Name != c.Name || isShrinking ||
+		!slices.EqualFunc(other.Members[:commonCount], c.Members[:commonCount], hasSameRole) {
 		return fmt.Errorf(
 			"update is for cluster %.80q with ID %v, expected %q with ID %v and the same replicas and witnesses",
-			other.Name,
-			other.ID,
-			c.Name,
-			c.ID,
-		)
+			other.Name, other.ID, c.Name, c.ID)
 	}
 	return nil
 }

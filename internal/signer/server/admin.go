@@ -5,10 +5,12 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/haltsafe/haltsafe/internal/signer/control"
+	"github.com/haltsafe/haltsafe/internal/signer/journal"
 	"github.com/haltsafe/haltsafe/internal/signer/pki"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 	"github.com/haltsafe/haltsafe/internal/signer/transport"
@@ -24,7 +26,7 @@ func (s *server) serveAdmin(ctx context.Context, connection *transport.Connectio
 	received := false
 	return connection.Serve(ctx, func(frames []transport.Frame) error {
 		if frames[0].Kind != transport.KindAdmin {
-			return newKindError(frames[0], pki.RoleAdmin)
+			return newKindError(frames[0], connection.Remote.Role)
 		}
 		if received || len(frames) > 1 {
 			return errors.New("an administrator's connection carries one request")
@@ -36,7 +38,7 @@ func (s *server) serveAdmin(ctx context.Context, connection *transport.Connectio
 		}
 		work.Go(func() {
 			var response control.Response
-			if err := s.handleRequest(ctx, request, &response); err != nil {
+			if err := s.handleRequest(ctx, connection.Remote, request, &response); err != nil {
 				response.Error = err.Error()
 			}
 			connection.Send(transport.KindAdmin, protocol.EncodeJSON(response))
@@ -45,12 +47,35 @@ func (s *server) serveAdmin(ctx context.Context, connection *transport.Connectio
 	})
 }
 
-func (s *server) handleRequest(ctx context.Context, request control.Request, response *control.Response) error {
+func (s *server) handleRequest(
+	ctx context.Context, sender pki.Subject, request control.Request, response *control.Response,
+) error {
+	// A key holder stands in for a lost admin home. It has the keys already, so it gains nothing by that.
+	if s.home.GetRegistry().MayHoldKeys(sender) {
+		s.recordInvocation(sender, request.Invocation)
+	} else if request.Credential != "" || len(request.Commands) > 0 {
+		return fmt.Errorf("%v may only read", sender)
+	}
+	err := s.applyRequest(ctx, sender, request, response)
+	if request.Status {
+		response.Status = s.getStatus(request.StatusKeys)
+	}
+	if err == nil && request.Journal != nil {
+		s.flushJournal()
+		response.Journal, err = s.journal.SearchEntries(ctx, *request.Journal)
+	}
+	return err
+}
+
+func (s *server) applyRequest(
+	ctx context.Context, sender pki.Subject, request control.Request, response *control.Response,
+) error {
 	if request.Update != nil {
-		if err := s.mergeUpdate(*request.Update); err != nil {
+		received := s.home.RestrictUpdate(*request.Update, sender)
+		if err := s.mergeUpdate(received); err != nil {
 			return err
 		}
-		update, err := s.home.NewUpdate(request.Update.MissingKeys)
+		update, err := s.home.NewUpdate(received.MissingKeys)
 		if err != nil {
 			return err
 		}
@@ -64,11 +89,23 @@ func (s *server) handleRequest(ctx context.Context, request control.Request, res
 	if request.InspectChain != "" {
 		response.ChainReports = s.privval.InspectChain(ctx, request.InspectChain)
 	}
-	err := s.runCommands(ctx, request.Commands)
-	if request.Status {
-		response.Status = s.getStatus(request.StatusKeys)
+	return s.runCommands(ctx, request.Commands)
+}
+
+// recordInvocation makes a command durable in the journal before its first request takes effect.
+func (s *server) recordInvocation(sender pki.Subject, invocation control.Invocation) {
+	const maxConcurrentInvocationCount = 16
+	s.mutex.Lock()
+	isNew := invocation.CommandLine != "" && !slices.Contains(s.invocations, invocation)
+	if isNew {
+		s.invocations = append(s.invocations[max(0, len(s.invocations)-maxConcurrentInvocationCount):], invocation)
 	}
-	return err
+	s.mutex.Unlock()
+	if isNew {
+		detail := fmt.Sprintf("%v ran: %s", sender, invocation.CommandLine)
+		s.addJournalEntry(0, journal.Event{Kind: journal.KindCommand, Detail: detail})
+		s.flushJournal()
+	}
 }
 
 func (s *server) replaceCredential(text string) error {
@@ -76,9 +113,8 @@ func (s *server) replaceCredential(text string) error {
 	if err != nil {
 		return err
 	}
-	if current := s.home.GetCredential().Subject; credential.Subject.Role != current.Role ||
-		credential.Subject.Name != current.Name {
-		return fmt.Errorf("new certificate is for %v, expected the successor of %v", credential.Subject, current)
+	if err := s.home.GetCredential().CheckSuccessor(credential); err != nil {
+		return err
 	}
 	s.Logger.Info("replacing the TLS certificate", "serial", credential.Subject.Serial)
 	return s.home.SetCredential(credential)

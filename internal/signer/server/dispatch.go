@@ -73,6 +73,15 @@ func (s *server) applyChangeAndFlush(change func(now time.Duration)) (replicatio
 	change(now)
 	s.unflushedCount = 0
 	output := s.replica.Flush()
+	if output.RestoreEvidence != "" {
+		s.requestRestart(&restartError{reason: output.RestoreEvidence, isRestore: true})
+	}
+	if reason := s.continuity.checkContinuity(); reason != nil {
+		s.requestRestart(reason)
+	}
+	if s.stopped {
+		return replication.Output{}, nil
+	}
 	for _, task := range output.Precompute {
 		s.idleCollector.recordRequest()
 		select {
@@ -180,5 +189,6 @@ func (s *server) reportEvent(event replication.Event) {
 		s.Observer.ObserveKeyRelease(key.PublicKey)
 	}
 	s.metrics.events.WithLabelValues(string(event.Kind)).Inc()
+	s.recordStateChange(event.Key, "%s: %s", event.Kind, event.Detail)
 	s.Logger.Info("key state changed", "key", key.Name, "event", event.Kind, "detail", event.Detail)
 }

@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus/promhttp"
-	"golang.org/x/net/netutil"
 
+	"github.com/haltsafe/haltsafe/internal/platform/connlimit"
 	"github.com/haltsafe/haltsafe/internal/signer/control"
 )
 
@@ -24,23 +24,23 @@ func (s *server) serveHTTP(ctx context.Context, address string) error {
 	if err != nil {
 		return fmt.Errorf("metrics server: %w", err)
 	}
+	listener = connlimit.NewListener(listener, maxHTTPConnectionCount, nil)
 	routes := http.NewServeMux()
 	routes.Handle("GET /metrics", promhttp.HandlerFor(s.metrics.registry, promhttp.HandlerOpts{}))
 	routes.Handle("GET /healthz", newCheckHandler(s.checkHealth))
 	routes.Handle("GET /readyz", newCheckHandler(s.checkReadiness))
 	httpServer := &http.Server{
-		Handler:      routes,
+		Handler: http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			defer connlimit.MarkBusy(request.Context())()
+			routes.ServeHTTP(writer, request)
+		}),
+		ConnContext:  connlimit.AddToContext,
 		ReadTimeout:  httpTimeout,
 		WriteTimeout: httpTimeout,
 		IdleTimeout:  time.Minute,
 	}
 	defer context.AfterFunc(ctx, func() { _ = httpServer.Close() })()
-	if err := httpServer.Serve(
-		netutil.LimitListener(listener, maxHTTPConnectionCount),
-	); !errors.Is(
-		err,
-		http.ErrServerClosed,
-	) {
+	if err := httpServer.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
 		return fmt.Errorf("metrics server: %w", err)
 	}
 	return nil

@@ -76,10 +76,10 @@ func (s *server) serveConnection(ctx context.Context, connection *transport.Conn
 		defer s.mutex.Unlock()
 		delete(s.connections, connection)
 	}()
-	switch connection.Remote.Role {
-	case pki.RoleNode:
+	switch role := connection.Remote.Role; {
+	case role == pki.RoleNode:
 		return s.serveNode(ctx, connection)
-	case pki.RoleReplica:
+	case role == pki.RoleReplica && connection.ServiceName == transport.Signing.Name:
 		return s.servePeer(ctx, connection)
 	default:
 		return s.serveAdmin(ctx, connection)
@@ -102,17 +102,10 @@ func (s *server) admitConnection(connection *transport.Connection) error {
 	if count >= limit {
 		return fmt.Errorf("replica has %d connections, limit for role %s is %d", count, connection.Remote.Role, limit)
 	}
-	if err := s.checkRevocation(connection.Remote); err != nil {
+	if err := s.home.GetRegistry().CheckCertificate(connection.Remote); err != nil {
 		return err
 	}
 	s.connections[connection] = struct{}{}
-	return nil
-}
-
-func (s *server) checkRevocation(subject pki.Subject) error {
-	if s.home.GetRegistry().Credentials[subject.Serial].Revoked {
-		return fmt.Errorf("the certificate of %v is revoked", subject)
-	}
 	return nil
 }
 

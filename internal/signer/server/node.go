@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/signer/journal"
 	"github.com/haltsafe/haltsafe/internal/signer/pki"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 	"github.com/haltsafe/haltsafe/internal/signer/replication"
@@ -60,15 +61,26 @@ func (s *server) handleNodeFrames(node *nodeLink, frames ...*protocol.NodeFrame)
 		}
 	}
 	node.mutex.Unlock()
+	verifiedFrames := make([]replication.VerifiedFrame, len(frames))
+	for index, frame := range frames {
+		verifiedFrames[index] = s.replica.VerifyNodeFrame(arrived, frame)
+		if frame.Control != nil && frame.Control.Missed != nil {
+			missed := frame.Control.Missed
+			s.addJournalEntry(frame.Key, journal.Event{
+				Kind: journal.KindMissed, FirstHeight: missed.FirstHeight, LastHeight: missed.LastHeight, Detail: missed.Reason,
+			})
+		}
+	}
 	s.applyChangeInBatch(func(now time.Duration) {
-		for _, frame := range frames {
-			s.replica.HandleNodeFrame(now, node.id, frame)
+		for _, frame := range verifiedFrames {
+			s.replica.HandleVerifiedFrame(now, node.id, frame)
 		}
 	})
 }
 
 // recordReply counts the outcome of a request, and the latency of a signature.
 func (s *server) recordReply(node *nodeLink, frame *protocol.ReplicaFrame) {
+	s.recordActivity(frame)
 	if frame.Vote == nil || frame.Vote.ID == 0 {
 		return
 	}
@@ -90,10 +102,12 @@ func (s *server) recordReply(node *nodeLink, frame *protocol.ReplicaFrame) {
 func (s *server) serveNode(ctx context.Context, connection *transport.Connection) error {
 	node := s.openNodeLink(func(frame *protocol.ReplicaFrame) { connection.Send(transport.KindMessage, frame.Encode()) })
 	defer s.closeNodeLink(node)
-	permitted := make(map[chain.PublicKey]bool, len(connection.Remote.Keys))
-	for _, key := range connection.Remote.Keys {
-		permitted[key] = true
-	}
+	usedKeys := map[protocol.KeyID]bool{}
+	defer func() {
+		for id := range usedKeys {
+			s.recordStateChange(id, "node %s disconnected", connection.Remote.Name)
+		}
+	}()
 	connection.Send(transport.KindHello, protocol.EncodeJSON(s.home.GetRegistry().Cluster))
 	return connection.Serve(ctx, func(frames []transport.Frame) error {
 		keys := *s.keys.Load()
@@ -116,8 +130,12 @@ func (s *server) serveNode(ctx context.Context, connection *transport.Connection
 				node.send(&protocol.ReplicaFrame{Key: message.Key, Control: &protocol.ReplicaControl{Error: err.Error()}})
 				continue
 			}
-			if !permitted[key.PublicKey] {
+			if !connection.Remote.MayUseKey(key.ChainID, key.PublicKey) {
 				return fmt.Errorf("%v is not authorized for the key with ID %v", connection.Remote, message.Key)
+			}
+			if !usedKeys[message.Key] {
+				usedKeys[message.Key] = true
+				s.recordStateChange(message.Key, "node %s connected", connection.Remote.Name)
 			}
 			messages = append(messages, message)
 		}
@@ -130,8 +148,9 @@ func (s *server) serveNode(ctx context.Context, connection *transport.Connection
 func (s *server) isAwaitingKey(subject pki.Subject, id protocol.KeyID) bool {
 	contents := s.home.GetRegistry()
 	if key, found := contents.Keys[id]; found {
-		return !key.Removed && slices.Contains(subject.Keys, key.PublicKey)
+		return !key.Removed && subject.MayUseKey(key.ChainID, key.PublicKey)
 	}
-	isRegistered := contents.ListPublicKeys()
-	return slices.ContainsFunc(subject.Keys, func(publicKey chain.PublicKey) bool { return !isRegistered[publicKey] })
+	return slices.ContainsFunc(subject.Keys, func(publicKey chain.PublicKey) bool {
+		return subject.ChainID == "" || protocol.NewKeyID(subject.ChainID, publicKey) == id
+	})
 }

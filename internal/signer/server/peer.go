@@ -58,7 +58,7 @@ func (s *server) sendToPeer(index int, frame *protocol.PeerFrame) {
 }
 
 func (s *server) servePeer(ctx context.Context, connection *transport.Connection) error {
-	cluster := s.home.GetRegistry().Cluster
+	cluster := s.configured.Cluster
 	index, err := cluster.FindMember(connection.Remote.Name)
 	if err == nil && index == s.index {
 		err = fmt.Errorf("both ends are replica %q", connection.Remote.Name)

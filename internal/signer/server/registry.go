@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -47,7 +48,12 @@ func (s *server) applyRegistry() error {
 		}
 	}
 	var errs []error
+	var connections []*transport.Connection
 	s.applyChange(func(now time.Duration) {
+		if reason := describeReconfiguration(s.configured, contents); reason != "" {
+			s.requestRestart(&restartError{reason: reason})
+			return
+		}
 		for id := range previous {
 			if _, found := keys[id]; !found {
 				s.replica.RemoveKey(id)
@@ -57,12 +63,13 @@ func (s *server) applyRegistry() error {
 			errs = append(errs, s.replica.AddKey(now, key.ToProtocol(), key.sign))
 		}
 		s.keys.Store(&keys)
-		for connection := range s.connections {
-			if err := s.checkRevocation(connection.Remote); err != nil {
-				connection.Refuse(err)
-			}
-		}
+		connections = slices.Collect(maps.Keys(s.connections))
 	})
+	for _, connection := range connections {
+		if err := contents.CheckCertificate(connection.Remote); err != nil {
+			connection.Refuse(err)
+		}
+	}
 	s.applyAttachments(contents)
 	return errors.Join(errs...)
 }
@@ -94,11 +101,9 @@ func (s *server) mergeUpdate(update home.Update) error {
 
 // encodeRegistry returns an update that holds no private key, and asks for the missing ones.
 func (s *server) encodeRegistry() []byte {
-	update := home.Update{Registry: s.home.GetRegistry()}
-	for _, key := range *s.keys.Load() {
-		if key.sign == nil && s.home.HoldsKeys() {
-			update.MissingKeys = append(update.MissingKeys, key.PublicKey)
-		}
+	update, err := s.home.NewUpdate(nil)
+	if err != nil {
+		s.Logger.Error("cannot relay the administrator's registry", "error", err)
 	}
 	return protocol.EncodeJSON(update)
 }
@@ -154,4 +159,17 @@ func (s *server) handlePeerUpdate(connection *transport.Connection, payload []by
 		connection.Send(transport.KindRegistry, protocol.EncodeJSON(reply))
 	}
 	return err
+}
+
+// describeReconfiguration names a change that a Replica reads only at its start, or returns "".
+func describeReconfiguration(configured, current *registry.Registry) string {
+	if len(current.Cluster.Members) != len(configured.Cluster.Members) {
+		return "the cluster has grown"
+	}
+	for chainID, root := range current.TrustRoots {
+		if root.Revision > configured.TrustRoots[chainID].Revision {
+			return fmt.Sprintf("the administrator has pinned a trust root for chain %q", chainID)
+		}
+	}
+	return ""
 }

@@ -9,9 +9,10 @@ package server
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
+	"encoding/binary"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"net"
 	"runtime"
 	"sync"
@@ -22,35 +23,35 @@ import (
 
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/platform"
+	"github.com/haltsafe/haltsafe/internal/signer/control"
 	"github.com/haltsafe/haltsafe/internal/signer/home"
-	"github.com/haltsafe/haltsafe/internal/signer/pki"
+	"github.com/haltsafe/haltsafe/internal/signer/journal"
 	"github.com/haltsafe/haltsafe/internal/signer/privval"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
+	"github.com/haltsafe/haltsafe/internal/signer/registry"
 	"github.com/haltsafe/haltsafe/internal/signer/replication"
 	"github.com/haltsafe/haltsafe/internal/signer/transport"
 	"github.com/haltsafe/haltsafe/internal/signer/wal"
 	"github.com/haltsafe/haltsafe/internal/version"
 )
 
-// Options override the replica's configuration file.
-type Options struct {
-	Listen        string
-	MetricsListen string
-	// ReadSecret unlocks the key store. A witness never calls it.
-	ReadSecret home.SecretReader
-}
-
 type server struct {
 	platform.Environment
-	home        *home.Home
-	index       int
-	process     uint64
-	started     time.Time
-	restoreSign string
-	metrics     *metrics
-	log         *logWriter
-	privval     *privval.Frontend
-	precompute  chan *replication.SignatureTask
+	home            *home.Home
+	index           int
+	process         uint64
+	started         time.Time
+	restoreEvidence string
+	// configured is the registry from which the Replica was built.
+	configured *registry.Registry
+	journal    *journal.Journal
+	activity   activityTracker
+	// restart receives the first reason to discard this server.
+	restart    chan *restartError
+	metrics    *metrics
+	log        *logWriter
+	privval    *privval.Frontend
+	precompute chan *replication.SignatureTask
 	// workers complete and send replies. They return no error.
 	workers       errgroup.Group
 	idleCollector *idleCollector
@@ -60,6 +61,7 @@ type server struct {
 	keys          atomic.Pointer[map[protocol.KeyID]loadedKey]
 
 	mutex          sync.Mutex
+	continuity     *continuityMonitor
 	unflushedCount int
 	replica        *replication.Replica
 	connections    map[*transport.Connection]struct{}
@@ -67,54 +69,69 @@ type server struct {
 	peers          [protocol.MaxReplicas][]peerLink
 	commands       map[uint64]chan<- error
 	// lastID numbers node connections and commands.
-	lastID   uint64
-	timer    *time.Timer
-	deadline time.Duration
-	stopped  bool
+	lastID uint64
+	// invocations are the latest commands that the journal has.
+	invocations []control.Invocation
+	timer       *time.Timer
+	deadline    time.Duration
+	stopped     bool
 }
 
-// Run serves the replica in homePath until ctx ends, and then returns nil. It returns an error if a
-// write to the log fails: the process must then exit, because the log's content is unknown.
-func Run(ctx context.Context, homePath string, environment platform.Environment, options Options) error {
-	replicaHome, err := home.Open(homePath, options.ReadSecret)
-	if err != nil {
-		return err
+func newServer(
+	replicaHome *home.Home, environment platform.Environment, continuity *continuityMonitor, restoreEvidence string,
+) *server {
+	// The kernel reseeds its generator after a memory snapshot, which that of math/rand would survive.
+	var nonce [8]byte
+	_, _ = rand.Read(nonce[:])
+	s := &server{
+		Environment: environment, home: replicaHome, started: time.Now(), restoreEvidence: restoreEvidence,
+		process:     binary.BigEndian.Uint64(nonce[:]) | 1,
+		continuity:  continuity,
+		activity:    activityTracker{keys: map[protocol.KeyID]*keyActivity{}},
+		restart:     make(chan *restartError, 1),
+		precompute:  make(chan *replication.SignatureTask, maxPrecomputeCount),
+		connections: map[*transport.Connection]struct{}{},
+		nodes:       map[replication.ConnectionID]*nodeLink{},
+		commands:    map[uint64]chan<- error{},
 	}
-	if subject := replicaHome.GetCredential().Subject; subject.Role != pki.RoleReplica {
-		return fmt.Errorf("%s is the home of %v, expected that of a replica", homePath, subject)
-	}
-	log, recovery, err := openLog(ctx, environment, replicaHome)
+	s.keys.Store(&map[protocol.KeyID]loadedKey{})
+	s.metrics = newMetrics(s)
+	s.workers.SetLimit(getWorkerLimit())
+	return s
+}
+
+// run serves one incarnation of the replica.
+func (s *server) run(ctx context.Context, options Options) error {
+	log, recovery, err := openLog(ctx, s.Environment, s.home)
 	if err != nil {
 		return err
 	}
 	defer log.Close()
-	server := &server{
-		Environment: environment,
-		home:        replicaHome,
-		process:     rand.Uint64() | 1,
-		started:     time.Now(),
-		connections: map[*transport.Connection]struct{}{},
-		precompute:  make(chan *replication.SignatureTask, maxPrecomputeCount),
-		nodes:       map[replication.ConnectionID]*nodeLink{},
-		commands:    map[uint64]chan<- error{},
-	}
-	server.metrics, server.log = newMetrics(server), newLogWriter(server, log)
-	server.idleCollector = newIdleCollector(collectGarbageIfDue)
-	defer server.idleCollector.timer.Stop()
-	server.workers.SetLimit(getWorkerLimit())
-	if options, err = server.resolveOptions(options); err != nil {
+	s.log = newLogWriter(s, log)
+	s.idleCollector = newIdleCollector(collectGarbageIfDue)
+	defer s.idleCollector.timer.Stop()
+	options, err = s.resolveOptions(options)
+	if err != nil {
 		return err
 	}
 	// Listening before the key store is unlocked makes callers wait for this replica instead of skipping it.
-	listener, err := environment.Network.Listen(options.Listen)
+	listener, err := s.Network.Listen(options.Listen)
 	if err != nil {
 		return fmt.Errorf("%w; pass --listen if this machine is reached through another address", err)
 	}
 	defer listener.Close()
-	if err := server.createReplica(recovery, options.Listen); err != nil {
+	if err := s.createReplica(recovery, options.Listen); err != nil {
 		return err
 	}
-	return server.serve(ctx, listener, options)
+	return s.serve(ctx, listener, options)
+}
+
+// requestRestart needs the mutex. The Replica gets no further input, and its pending output is dropped.
+func (s *server) requestRestart(reason *restartError) {
+	if !s.stopped {
+		s.stopped = true
+		s.restart <- reason
+	}
 }
 
 func (s *server) resolveOptions(options Options) (Options, error) {
@@ -128,7 +145,9 @@ func (s *server) resolveOptions(options Options) (Options, error) {
 	if err != nil {
 		return options, err
 	}
-	s.index, s.Logger = index, s.Logger.With("cluster", cluster.Name, "replica", name)
+	s.index = index
+	s.configured = s.home.GetRegistry()
+	s.journal = journal.New(s.home.Join(home.JournalDirectory), config.JournalMiB<<20)
 	options.Listen = cmp.Or(options.Listen, config.Listen, cluster.Members[index].Address)
 	options.MetricsListen = cmp.Or(options.MetricsListen, config.MetricsListen)
 	return options, nil
@@ -146,32 +165,28 @@ func (s *server) createReplica(recovery wal.Recovery, listen string) error {
 		}
 		s.home.PreloadPrivateKeys(s.home.GetRegistry().ListKeys())
 	}
-	cluster := s.home.GetRegistry().Cluster
+	cluster := s.configured.Cluster
 	config := replication.Config{
 		ClusterID: cluster.ID, Index: s.index, Count: len(cluster.Members), Identity: identity, Random: s.process,
 		ReplicaKey: chain.PublicKey(replicaKey[len(chain.PublicKey{}):]), SignAsReplica: newSigner(replicaKey),
+		OperatorID: cluster.GetOperatorID(), WallOrigin: s.Now().Add(-time.Since(s.started)),
 	}
 	for index, member := range cluster.Members {
 		config.Witnesses[index] = member.Witness
 	}
-	if recovery.Sign != wal.SignNone {
-		s.restoreSign = recovery.Detail
-		s.Logger.Warn(
-			"the log may have been restored, so its keys stay fenced until a proof completes",
-			"sign",
-			recovery.Sign,
-			"detail",
-			recovery.Detail,
-		)
+	s.restoreEvidence = cmp.Or(s.restoreEvidence, recovery.Detail)
+	if s.restoreEvidence != "" {
+		s.Logger.Warn("the log may have been restored, so its keys stay fenced until a proof completes",
+			"evidence", s.restoreEvidence)
+		s.recordStateChange(0, "the log may have been restored: %s", s.restoreEvidence)
 	}
 	var err error
-	if s.replica, err = replication.NewReplica(config, recovery.Records, string(recovery.Sign)); err != nil {
+	if s.replica, err = replication.NewReplica(config, recovery.Records, s.restoreEvidence); err != nil {
 		return err
 	}
 	s.privval = privval.New(privval.Config{
 		Replica: cluster.Members[s.index].Name, Backend: stockBackend{s}, Network: s.Network, Now: s.Now, Logger: s.Logger,
 	})
-	s.keys.Store(&map[protocol.KeyID]loadedKey{})
 	s.timer = time.AfterFunc(time.Hour, s.handleTimer)
 	return s.applyRegistry()
 }
@@ -181,10 +196,19 @@ func (s *server) serve(ctx context.Context, listener net.Listener, options Optio
 	group.Go(func() error { return s.log.run(groupContext) })
 	group.Go(func() error { return s.acceptConnections(groupContext, listener) })
 	group.Go(func() error { return s.privval.Run(groupContext) })
+	group.Go(func() error { s.runJournalWriter(groupContext); return nil })
+	group.Go(func() error {
+		select {
+		case reason := <-s.restart:
+			return reason
+		case <-groupContext.Done():
+			return nil
+		}
+	})
 	for range max(1, runtime.GOMAXPROCS(0)/2) {
 		group.Go(func() error { s.precomputeSignatures(groupContext); return nil })
 	}
-	for index := range s.home.GetRegistry().Cluster.Members {
+	for index := range s.configured.Cluster.Members {
 		if index != s.index {
 			group.Go(func() error { s.dialPeer(groupContext, index); return nil })
 		}
@@ -194,10 +218,13 @@ func (s *server) serve(ctx context.Context, listener net.Listener, options Optio
 	}
 	s.Logger.Info("signer started", "listen", options.Listen, "witness", !s.home.HoldsKeys(),
 		"key_count", len(*s.keys.Load()), "version", version.Get())
+	s.recordStateChange(0, "replica started with version %s", version.Get())
 	err := group.Wait()
 	s.mutex.Lock()
 	s.stopped = true
 	s.timer.Stop()
 	s.mutex.Unlock()
+	s.recordStateChange(0, "replica stopped: %v", cmp.Or(err, context.Cause(ctx)))
+	s.flushJournal()
 	return err
 }

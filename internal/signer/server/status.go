@@ -6,6 +6,7 @@ import (
 	"github.com/haltsafe/haltsafe/internal/signer/control"
 	"github.com/haltsafe/haltsafe/internal/signer/pki"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
+	"github.com/haltsafe/haltsafe/internal/signer/transport"
 	"github.com/haltsafe/haltsafe/internal/version"
 )
 
@@ -13,7 +14,8 @@ import (
 func (s *server) getStatus(keys []protocol.KeyID) *control.ReplicaStatus {
 	status := &control.ReplicaStatus{
 		Version: version.Get(), Uptime: time.Since(s.started), Serial: s.home.GetCredential().Subject.Serial,
-		RestoreSign: s.restoreSign, PendingWrite: s.log.getPendingWrite(),
+		RestoreEvidence: s.restoreEvidence, PendingWrite: s.log.getPendingWrite(),
+		TLSKey:      s.home.GetCredential().Subject.TLSKey,
 		Attachments: s.privval.GetStatus(),
 		SyncLatency: s.metrics.syncLatency.summarize(), SignLatency: s.metrics.signLatency.summarize(),
 	}
@@ -24,7 +26,11 @@ func (s *server) getStatus(keys []protocol.KeyID) *control.ReplicaStatus {
 		return status
 	}
 	status.Status = s.replica.GetStatus(time.Since(s.started))
+	status.Activity = s.activity.listActivities()
 	for connection := range s.connections {
+		if connection.ServiceName != transport.Signing.Name {
+			continue
+		}
 		link := control.Link{
 			Subject:   connection.Remote,
 			Address:   connection.RemoteAddress(),

@@ -10,16 +10,17 @@ import (
 	"time"
 
 	"github.com/haltsafe/haltsafe/internal/platform"
+	"github.com/haltsafe/haltsafe/internal/platform/dial"
 	"github.com/haltsafe/haltsafe/internal/signer/pki"
 )
 
 const (
-	// connectTimeout is short so that a fresh attempt, not the kernel's backoff, finds a healed link.
-	connectTimeout   = time.Second
 	handshakeTimeout = 5 * time.Second
 
-	minRedialDelay = 10 * time.Millisecond
-	maxRedialDelay = 200 * time.Millisecond
+	// An attempt that has lasted backoffResetTime is followed by minRedialDelay.
+	backoffResetTime = time.Second
+	minRedialDelay   = 10 * time.Millisecond
+	maxRedialDelay   = 200 * time.Millisecond
 	// maxRefusedRedialDelay is reached only by repeated refusals. The first may just mean that a
 	// certificate was rotated, and that the next attempt will succeed.
 	maxRefusedRedialDelay = time.Second
@@ -52,9 +53,7 @@ func Dial(
 func (s Service) Dial(
 	ctx context.Context, network platform.Network, credential *pki.Credential, endpoint Endpoint,
 ) (*Connection, error) {
-	connectContext, cancel := context.WithTimeout(ctx, connectTimeout)
-	defer cancel()
-	socket, err := network.Dial(connectContext, endpoint.Address)
+	socket, err := dial.Connect(ctx, network, endpoint.Address)
 	if err != nil {
 		return nil, err
 	}
@@ -122,7 +121,7 @@ func Redial(ctx context.Context, connect func() error) {
 		if _, refused := errors.AsType[*RefusalError](err); refused {
 			limit = maxRefusedRedialDelay
 		}
-		if delay = min(2*delay, limit); time.Since(started) >= connectTimeout {
+		if delay = min(2*delay, limit); time.Since(started) >= backoffResetTime {
 			delay = minRedialDelay
 		}
 		if errors.Is(err, ErrBusy) {

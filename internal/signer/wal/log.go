@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -53,11 +54,12 @@ type Log struct {
 	files      [2]vfs.File // nil if missing, until the first Compact
 	sizes      [2]int64
 
-	activeIndex int
-	lastBatch   batchID // before the first Compact, the highest generation on disk
-	offset      int64   // end of the last batch; 0 before the first Compact
-	needsRepair bool
-	failure     error
+	activeIndex   int
+	lastBatch     batchID // before the first Compact, the highest generation on disk
+	offset        int64   // end of the last batch; 0 before the first Compact
+	needsRepair   bool
+	lacksSentinel bool
+	failure       error
 
 	payload, sectors []byte // reused buffers
 }
@@ -83,6 +85,10 @@ func Open(fileSystem vfs.FS, directory string) (*Log, Recovery, error) {
 		return nil, Recovery{}, fmt.Errorf("create signer log directory: %w", err)
 	}
 	lock, err := fileSystem.Lock(fileSystem.PathJoin(directory, lockFileName))
+	// Creating the file fails with its path, and a held lock without one.
+	if _, isFileError := errors.AsType[*os.PathError](err); isFileError || errors.Is(err, syscall.ENOLCK) {
+		return nil, Recovery{}, fmt.Errorf("open signer log: %w", err)
+	}
 	if err != nil {
 		return nil, Recovery{}, fmt.Errorf("%w: directory %s: %w", ErrLocked, directory, err)
 	}
@@ -119,6 +125,11 @@ func (l *Log) Compact(snapshot [][]byte) error {
 	}
 	if l.needsRepair {
 		return l.recordFailure(l.repairFiles(snapshot))
+	}
+	if l.lacksSentinel {
+		if err := l.writeSentinel(); err != nil {
+			return l.recordFailure(err)
+		}
 	}
 	return l.recordFailure(l.writeSnapshot(snapshot))
 }

@@ -76,8 +76,11 @@ func (l *Log) recoverRecords() (Recovery, error) {
 		recovery.Sign, recovery.Detail = compareManifests(newest.manifest, current)
 		recovery.TornTail = isTorn
 	}
+	if recovery.Sign == SignNone {
+		recovery.Sign, recovery.Detail, err = l.detectOverwrite()
+	}
 	l.needsRepair = recovery.Sign != SignNone
-	return recovery, nil
+	return recovery, err
 }
 
 func (l *Log) readSectors(index int) ([]sector, error) {

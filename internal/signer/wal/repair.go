@@ -46,6 +46,9 @@ func (l *Log) repairFiles(snapshot [][]byte) error {
 	if err := l.clearInactiveFile(); err != nil {
 		return err
 	}
+	if err := l.writeSentinel(); err != nil {
+		return err
+	}
 	if err := l.fileSystem.Remove(l.getPath(repairMarkerName)); err != nil {
 		return fmt.Errorf("remove repair marker: %w", err)
 	}

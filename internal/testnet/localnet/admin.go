@@ -24,11 +24,7 @@ func (network *Network) issueCredentials(cluster string, nodes []*Member) ([]cli
 	if err != nil {
 		return nil, err
 	}
-	text, err := adminHome.ReadPrivateFile(home.AuthorityFile)
-	if err != nil {
-		return nil, err
-	}
-	authority, err := pki.ParseAuthority(text)
+	authority, err := adminHome.OpenAuthority()
 	if err != nil {
 		return nil, err
 	}

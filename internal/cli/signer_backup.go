@@ -1,0 +1,78 @@
+package cli
+
+import (
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/haltsafe/haltsafe/internal/signer/home"
+	"github.com/haltsafe/haltsafe/internal/signer/keystore"
+)
+
+// setLocalHomeAction adds --home to a command that works on the files of any home, and contacts no replica.
+func setLocalHomeAction(command *cobra.Command, action func(*home.Home) (message string, err error)) {
+	var homePath string
+	addRequiredFlag(command, &homePath, "home", "home of a replica, or the admin home")
+	command.Args = cobra.NoArgs
+	command.RunE = func(*cobra.Command, []string) error {
+		opened, err := home.Open(homePath, newSignerOptions(false).ReadSecret)
+		if err != nil {
+			return err
+		}
+		message, err := action(opened)
+		if err == nil {
+			fmt.Fprintln(command.OutOrStdout(), message)
+		}
+		return err
+	}
+}
+
+func newSignerBackupCommand() *cobra.Command {
+	var output string
+	command := &cobra.Command{
+		Use:   "backup",
+		Short: "Save a home's configuration and keys, encrypted with the passphrase",
+		Long: "Works on the admin home and on a running replica. The archive has no protection log, so a restored replica\n" +
+			"always starts fenced.",
+		Example: "  haltsafe signer backup --home cluster/admin --output admin.backup",
+	}
+	setLocalHomeAction(command, func(source *home.Home) (string, error) {
+		return "Wrote " + output + ". It is useless without the passphrase.", source.WriteBackup(output)
+	})
+	addRequiredFlag(command, &output, "output", "file to write; an earlier backup is replaced unless it has other keys")
+	return command
+}
+
+func newSignerRestoreCommand() *cobra.Command {
+	var homePath string
+	command := &cobra.Command{
+		Use:     "restore ARCHIVE",
+		Short:   "Create a home from a backup",
+		Example: "  haltsafe signer restore a.backup --home cluster/a",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(_ *cobra.Command, arguments []string) error {
+			return home.RestoreBackup(arguments[0], homePath, newSignerOptions(false).ReadSecret)
+		},
+	}
+	addRequiredFlag(command, &homePath, "home", "directory to create; it must be missing or empty")
+	return command
+}
+
+func newSignerPassphraseCommand() *cobra.Command {
+	var newPassphrasePath string
+	command := &cobra.Command{
+		Use:     "change-passphrase",
+		Short:   "Change the passphrase of one home",
+		Long:    "The replica may be running. It needs the new passphrase at its next start.",
+		Example: "  haltsafe signer change-passphrase --home cluster/admin --new-passphrase-file new-passphrase",
+	}
+	setLocalHomeAction(command, func(target *home.Home) (string, error) {
+		secret, err := keystore.ReadSecretFile(newPassphrasePath)
+		if err != nil {
+			return "", err
+		}
+		return "Changed the passphrase. Earlier backups still open with the old one.", target.ChangeSecret(secret)
+	})
+	addRequiredFlag(command, &newPassphrasePath, "new-passphrase-file", "file with the new passphrase")
+	return command
+}

@@ -1,0 +1,95 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"strings"
+
+	rpchttp "github.com/cometbft/cometbft/rpc/client/http"
+	"github.com/spf13/cobra"
+
+	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/node"
+	"github.com/haltsafe/haltsafe/internal/signer/admin"
+	"github.com/haltsafe/haltsafe/internal/signer/proof"
+)
+
+func newSignerPinCommand() *cobra.Command {
+	var genesisSource, chainID, nodeURL, headerHash string
+	var height int64
+	command := &cobra.Command{
+		Use:   "pin",
+		Short: "Set the genesis or header from which the replicas verify a chain",
+		Long: "Without a pin, a cluster trusts the first chain that a node shows it. Pin a corrected genesis file, or a\n" +
+			"recent header when the status asks for one. Take the header's hash from a source that you trust.",
+		Example: "  haltsafe signer pin --home cluster/admin --genesis genesis.json",
+		Args:    cobra.NoArgs,
+	}
+	mayStopSigning := addStopSigningFlag(command)
+	setAdminAction(command, func(cluster *admin.Admin, _ []string) error {
+		genesis, err := node.FetchGenesis(command.Context(), genesisSource)
+		if err != nil {
+			return err
+		}
+		if chainID != "" && chainID != genesis.ChainID {
+			return fmt.Errorf("%s has chain ID %q, expected %q", genesisSource, genesis.ChainID, chainID)
+		}
+		state, err := genesis.NewState()
+		if err != nil {
+			return err
+		}
+		root := proof.NewTrustRoot(state)
+		if nodeURL != "" {
+			root, err = fetchTrustRoot(command.Context(), state, nodeURL, height, headerHash)
+		}
+		if err == nil {
+			err = cluster.PinTrustRoot(command.Context(), genesis.ChainID, root, *mayStopSigning)
+		}
+		if err == nil {
+			fmt.Fprintf(command.OutOrStdout(), "The replicas verify chain %s with genesis hash %v from height %d.\n",
+				genesis.ChainID, root.GenesisHash, root.Height)
+		}
+		return err
+	})
+	addRequiredFlag(command, &genesisSource, "genesis", "path or URL of the genesis file")
+	command.Flags().StringVar(&chainID, "chain-id", "", "fail unless the genesis file has this chain ID")
+	command.Flags().StringVar(&nodeURL, "node", "", "RPC URL from which to fetch the header and its validators")
+	command.Flags().Int64Var(&height, "height", 0, "height of the header")
+	command.Flags().StringVar(&headerHash, "header-hash", "", "hash of the header")
+	command.MarkFlagsRequiredTogether("node", "height", "header-hash")
+	return command
+}
+
+// fetchTrustRoot trusts nothing from the node that headerHash does not cover.
+func fetchTrustRoot(
+	ctx context.Context, genesis *chain.State, nodeURL string, height int64, headerHash string,
+) (root proof.TrustRoot, err error) {
+	const timeoutSeconds, pageSize = 30, 100
+	rpc, err := rpchttp.NewWithTimeout(nodeURL, "/websocket", timeoutSeconds)
+	if err != nil {
+		return root, err
+	}
+	commit, err := rpc.Commit(ctx, &height)
+	if err != nil {
+		return root, err
+	}
+	if actual := commit.Hash().String(); !strings.EqualFold(actual, headerHash) || actual == "" {
+		return root, fmt.Errorf("header %d of %s has hash %s, expected %s", height, nodeURL, actual, headerHash)
+	}
+	var validators []chain.Validator
+	for page, isComplete := 1, false; !isComplete; page++ {
+		result, err := rpc.Validators(ctx, new(height+1), &page, new(pageSize))
+		if err != nil {
+			return root, err
+		}
+		for _, entry := range result.Validators {
+			validator := chain.Validator{Power: entry.VotingPower}
+			if err := chain.CopyExact("validator key", validator.PublicKey[:], entry.PubKey.Bytes()); err != nil {
+				return root, err
+			}
+			validators = append(validators, validator)
+		}
+		isComplete = page*pageSize >= result.Total
+	}
+	return proof.NewHeaderTrustRoot(genesis.GenesisHash, genesis.Params, commit.Header, validators)
+}

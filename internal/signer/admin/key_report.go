@@ -1,0 +1,154 @@
+package admin
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/signer/control"
+	"github.com/haltsafe/haltsafe/internal/signer/protocol"
+	"github.com/haltsafe/haltsafe/internal/signer/registry"
+)
+
+// A refusal counts for refusalLifetime, unless the key has signed within signatureLifetime or since.
+const (
+	refusalLifetime   = 30 * time.Second
+	signatureLifetime = 10 * time.Second
+)
+
+// KeyReport combines what the reachable replicas know about one key.
+type KeyReport struct {
+	registry.Key
+	Address chain.Address `json:"address"`
+	protocol.History
+	// State is the worst among the replicas.
+	State protocol.KeyState `json:"state"`
+	// CanSign means that a key-holding replica is part of an unfenced majority.
+	CanSign bool `json:"can_sign"`
+	// Signing adds that a node is connected, and obtains the votes of its chain's current heights.
+	Signing bool `json:"signing"`
+	// Moved means that the key has been exported, or that the chain names another cluster for it.
+	Moved bool `json:"moved,omitempty"`
+	// Leaving means that a moved key has been retired here, and that the chain does not name its next cluster yet.
+	Leaving bool `json:"leaving,omitempty"`
+	// SpareReplicaCount is how many more replicas can fail before the key stops signing.
+	SpareReplicaCount int `json:"spare_replicas"`
+	// NodeCount is the most nodes that one key-holding replica has for the key.
+	NodeCount int  `json:"node_count"`
+	Halted    bool `json:"halted,omitempty"`
+	// Fences are indexed by replica name.
+	Fences map[string]protocol.Fence `json:"fences,omitempty"`
+	Missed []protocol.MissedBlocks   `json:"missed,omitempty"`
+	// Refusal is the reason for which the key's recent requests have all failed.
+	Refusal string `json:"refusal,omitempty"`
+	// AbsentNodes have a credential for the key, and no connection.
+	AbsentNodes []string `json:"absent_nodes,omitempty"`
+
+	// hasKeyHolder means that a key-holding replica has answered.
+	hasKeyHolder bool
+}
+
+func newKeyReport(key registry.Key, cluster registry.Cluster, statuses []*protocol.KeyStatus) KeyReport {
+	report := KeyReport{Key: key, Address: key.PublicKey.Address(), Fences: map[string]protocol.Fence{}}
+	holderCount, liveCount, chainHeight, isWitnessUnfenced := 0, 0, int64(0), false
+	for position, status := range statuses {
+		member := cluster.Members[status.Replica.Index]
+		report.History = report.Merge(status.History)
+		if position == 0 || status.State < report.State {
+			report.State = status.State
+		}
+		report.Halted = report.Halted || status.Halted
+		report.Missed = mergeMissedBlocks(report.Missed, status.Missed)
+		switch {
+		case status.Fence != nil:
+			report.Fences[member.Name] = *status.Fence
+		case !member.Witness && !status.HoldsKey:
+			report.Fences[member.Name] = protocol.Fence{
+				Missing: "the private key",
+				Remedy:  "Run `haltsafe signer status` with the key passphrase, which sends it from the admin home.",
+			}
+		case !member.Witness:
+			holderCount++
+			liveCount = max(liveCount, status.LiveMembers)
+		default:
+			isWitnessUnfenced = true
+		}
+		chainHeight = max(chainHeight, status.Height)
+		// The witness's count stands in only while no key holder answers.
+		if !member.Witness || len(statuses) == 1 {
+			report.NodeCount = max(report.NodeCount, status.NodeCount)
+		}
+		report.hasKeyHolder = report.hasKeyHolder || !member.Witness
+	}
+	custody := readCustody(cluster.ID, statuses)
+	// Without a node the replicas know only the mark, which stays below the height at which the latest claim takes effect.
+	isGone := custody.isClaimedElsewhere && report.NodeCount == 0 && !custody.isArriving
+	if isGone {
+		holderCount = 0
+	}
+	// An unfenced witness signs together with a key holder, even if that is unreachable from here.
+	report.CanSign = holderCount > 0 || isWitnessUnfenced && !report.hasKeyHolder && !isGone
+	report.Signing = report.CanSign && report.NodeCount > 0 && chainHeight <= report.Mark.Height+maxMarkLag
+	report.Moved = isGone || !report.CanSign && (custody.isRetired || custody.isInForceElsewhere && !custody.isArriving)
+	report.Leaving = report.Moved && !isGone && !key.Stock && !custody.isInForceElsewhere
+	if key.Stock && report.Moved {
+		report.Leaving = key.Activated || key.Export != nil && !key.Export.Destination.IsZero() && !key.Export.Delivered
+	}
+	report.SpareReplicaCount = max(0, min(holderCount-1, liveCount-(len(cluster.Members)/2+1)))
+	return report
+}
+
+// mergeMissedBlocks gives each height one reason. A replica that was down has heard only some of them.
+func mergeMissedBlocks(known, more []protocol.MissedBlocks) (merged []protocol.MissedBlocks) {
+	runs := slices.Concat(known, more)
+	slices.SortStableFunc(runs, func(a, b protocol.MissedBlocks) int { return cmp.Compare(a.FirstHeight, b.FirstHeight) })
+	for _, run := range runs {
+		if len(merged) > 0 {
+			last := &merged[len(merged)-1]
+			if run.Reason == last.Reason && run.FirstHeight <= last.LastHeight+1 {
+				last.LastHeight = max(last.LastHeight, run.LastHeight)
+			}
+			run.FirstHeight = max(run.FirstHeight, last.LastHeight+1)
+		}
+		if run.FirstHeight <= run.LastHeight {
+			merged = append(merged, run)
+		}
+	}
+	return merged
+}
+
+func (r KeyReport) describeFence() string {
+	description := ""
+	for _, fence := range r.Fences {
+		description = max(description, fence.Missing)
+	}
+	if description == "" {
+		return "a reachable key-holding replica"
+	}
+	return description
+}
+
+// applyActivity considers the replies that the key has had from all replicas.
+func (r *KeyReport) applyActivity(all replies) {
+	latest := control.KeyActivity{SignatureAge: math.MaxInt64, RefusalAge: refusalLifetime}
+	for _, reply := range all {
+		if reply.status == nil {
+			continue
+		}
+		activity, found := reply.status.Activity[r.ID()]
+		if !found {
+			continue
+		}
+		latest.SignatureAge = min(latest.SignatureAge, activity.SignatureAge)
+		if activity.RefusalAge < latest.RefusalAge {
+			latest.RefusalAge = activity.RefusalAge
+			latest.Refusal = activity.Refusal
+		}
+	}
+	if latest.Refusal != "" && latest.SignatureAge > max(latest.RefusalAge, signatureLifetime) {
+		r.Refusal = latest.Refusal
+		r.Signing = false
+	}
+}

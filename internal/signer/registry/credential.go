@@ -1,0 +1,80 @@
+package registry
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/signer/pki"
+	"github.com/haltsafe/haltsafe/internal/signer/protocol"
+)
+
+// Credential is an issued certificate. A revocation is permanent.
+type Credential struct {
+	pki.Subject
+	Revoked bool `json:"revoked,omitempty"`
+}
+
+// IsPinned reports whether the entry identifies the certificate by its key, and not only by its serial.
+func (c Credential) IsPinned() bool { return c.TLSKey != chain.PublicKey{} }
+
+func (c Credential) getRevision() uint64 {
+	switch {
+	case c.Revoked:
+		return 2
+	case c.IsPinned():
+		return 1
+	}
+	return 0
+}
+
+// CheckCertificate decides whether a certificate that the cluster's authority has signed is valid. It must be
+// registered, or approved by an administrator that is: holding the authority's key is not enough.
+func (r *Registry) CheckCertificate(subject pki.Subject) error {
+	entry := r.Credentials[subject.Serial]
+	if entry.Revoked {
+		return fmt.Errorf("the certificate of %v is revoked", subject)
+	}
+	if entry.Equal(subject) {
+		return nil
+	}
+	for _, approver := range subject.ListApprovers() {
+		entry := r.Credentials[approver.Serial]
+		if entry.Revoked {
+			return fmt.Errorf("the certificate of %v was issued by %v, which is revoked", subject, approver)
+		}
+		if entry.Equal(approver) {
+			return nil
+		}
+	}
+	// A registry of version 1 pinned no key. The first rotation of its administrator does.
+	for _, entry := range r.Credentials {
+		if entry.Role == pki.RoleAdmin && !entry.Revoked && !entry.IsPinned() {
+			return nil
+		}
+	}
+	return fmt.Errorf("the certificate of %v is neither registered nor issued by a current administrator", subject)
+}
+
+// ListNodeNames returns, for each key, the sorted names of the nodes that hold an unrevoked credential for it.
+func (r *Registry) ListNodeNames() map[protocol.KeyID][]string {
+	holders := map[chain.PublicKey][]pki.Subject{}
+	for _, credential := range r.Credentials {
+		for _, publicKey := range credential.Keys {
+			if !credential.Revoked {
+				holders[publicKey] = append(holders[publicKey], credential.Subject)
+			}
+		}
+	}
+	names := map[protocol.KeyID][]string{}
+	for id, key := range r.Keys {
+		for _, holder := range holders[key.PublicKey] {
+			if holder.MayUseKey(key.ChainID, key.PublicKey) {
+				names[id] = append(names[id], holder.Name)
+			}
+		}
+		slices.Sort(names[id])
+		names[id] = slices.Compact(names[id])
+	}
+	return names
+}

@@ -1,0 +1,116 @@
+package server
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/platform"
+	"github.com/haltsafe/haltsafe/internal/signer/control"
+	"github.com/haltsafe/haltsafe/internal/signer/journal"
+	"github.com/haltsafe/haltsafe/internal/signer/protocol"
+)
+
+// journalFlushInterval bounds what a crash removes from the journal.
+const journalFlushInterval = 5 * time.Second
+
+// activityTracker remembers the latest signature and refusal of each key.
+type activityTracker struct {
+	mutex sync.Mutex
+	keys  map[protocol.KeyID]*keyActivity
+	// signedDetail describes signedMessage. The keys of a burst sign alike, so they share the text.
+	signedMessage chain.Message
+	signedDetail  string
+}
+
+type keyActivity struct {
+	signedTime, refusalTime time.Time
+	signedPosition          chain.Position
+	refusal                 string
+}
+
+func (t *activityTracker) getKey(id protocol.KeyID) *keyActivity {
+	if t.keys[id] == nil {
+		t.keys[id] = &keyActivity{}
+	}
+	return t.keys[id]
+}
+
+func (t *activityTracker) listActivities() map[protocol.KeyID]control.KeyActivity {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	activities := make(map[protocol.KeyID]control.KeyActivity, len(t.keys))
+	for id, key := range t.keys {
+		activities[id] = control.KeyActivity{
+			SignatureAge: time.Since(key.signedTime), RefusalAge: time.Since(key.refusalTime), Refusal: key.refusal,
+		}
+	}
+	return activities
+}
+
+// recordActivity notes a reply that has already been sent.
+func (s *server) recordActivity(frame *protocol.ReplicaFrame) {
+	switch vote := frame.Vote; {
+	case frame.Control != nil && frame.Control.Error != "":
+		s.recordRefusal(frame.Key, frame.Control.Error)
+	case vote == nil || vote.ID == 0:
+	case vote.Outcome == protocol.OutcomeSigned:
+		s.recordSignature(frame.Key, vote.Signed.Message)
+	case vote.Outcome == protocol.OutcomeRefused:
+		s.recordRefusal(frame.Key, vote.Reason)
+	}
+}
+
+func (s *server) recordSignature(id protocol.KeyID, message chain.Message) {
+	tracker := &s.activity
+	tracker.mutex.Lock()
+	defer tracker.mutex.Unlock()
+	key := tracker.getKey(id)
+	key.signedTime = time.Now()
+	if key.signedPosition == message.Position {
+		return
+	}
+	key.signedPosition = message.Position
+	if tracker.signedMessage != message {
+		tracker.signedMessage = message
+		tracker.signedDetail = message.String()
+	}
+	s.addJournalEntry(id, journal.Event{
+		Kind: journal.KindSigned, FirstHeight: message.Height, LastHeight: message.Height, Detail: tracker.signedDetail,
+	})
+}
+
+func (s *server) recordRefusal(id protocol.KeyID, reason string) {
+	s.activity.mutex.Lock()
+	defer s.activity.mutex.Unlock()
+	key := s.activity.getKey(id)
+	if key.refusal != reason || time.Since(key.refusalTime) > time.Minute {
+		s.addJournalEntry(id, journal.Event{Kind: journal.KindRefused, Detail: reason})
+	}
+	key.refusal = reason
+	key.refusalTime = time.Now()
+}
+
+// addJournalEntry takes ID zero for an event of the whole replica.
+func (s *server) addJournalEntry(id protocol.KeyID, event journal.Event) {
+	s.journal.AddEntry(journal.Entry{Time: s.Now(), Key: (*s.keys.Load())[id].Name, Event: event})
+}
+
+func (s *server) recordStateChange(id protocol.KeyID, format string, arguments ...any) {
+	s.addJournalEntry(id, journal.Event{Kind: journal.KindState, Detail: fmt.Sprintf(format, arguments...)})
+}
+
+func (s *server) runJournalWriter(ctx context.Context) {
+	for platform.Sleep(ctx, journalFlushInterval) {
+		s.flushJournal()
+	}
+}
+
+// flushJournal only logs a failure, because signing does not depend on the journal.
+func (s *server) flushJournal() {
+	if err := s.journal.Flush(); err != nil {
+		s.Logger.Error("cannot write the journal", "error", err)
+	}
+}
