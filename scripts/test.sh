@@ -6,4 +6,4 @@ go test -timeout 30m ./client/... ./internal/...
 # These packages start networks of real processes, so few run at once.
 go list ./test/... | grep -v /test/scenario$ | xargs go test -timeout 30m -p "$((1 + $(nproc) / 8))"
 # The scenarios have windows of wall time, so they get the machine to themselves.
-go test -timeout 30m -parallel "$((1 + $(nproc) / 6))" ./test/scenario
+go test -timeout 90m -parallel "$((1 + $(nproc) / 4))" ./test/scenario

@@ -25,12 +25,15 @@ func (state *state) executeBlock(request *abcitypes.RequestFinalizeBlock, static
 	response := &abcitypes.ResponseFinalizeBlock{TxResults: make([]*abcitypes.ExecTxResult, len(request.Txs))}
 	// Slashing comes first, so that no stake leaves in the block that carries the evidence.
 	state.slashOffenders(request.Misbehavior)
-	state.trackDowntime(request.DecidedLastCommit.Votes)
-	state.distributeRewards(request.DecidedLastCommit.Votes)
+	votes := state.mergeVotes(request.DecidedLastCommit.Votes)
+	state.trackDowntime(votes)
+	state.distributeRewards(votes)
 	response.Events = state.events.takeEvents()
 	for index, encoded := range request.Txs {
 		code := staticCodes[index]
-		if code == transaction.CodeOK {
+		if len(encoded) > 1 && !state.isKindActive(transaction.Kind(encoded[1])) {
+			code = transaction.CodeMalformed
+		} else if code == transaction.CodeOK {
 			code = state.executeTransaction(encoded)
 		}
 		response.TxResults[index] = sharedResults[code]
@@ -44,6 +47,10 @@ func (state *state) executeBlock(request *abcitypes.RequestFinalizeBlock, static
 	response.ValidatorUpdates = state.updateValidatorSet()
 	response.AppHash = state.computeHash()
 	return response
+}
+
+func (state *state) isKindActive(kind transaction.Kind) bool {
+	return state.Rules >= chain.RulesV2 || kind <= transaction.KindUnjail
 }
 
 // executeTransaction applies a transaction whose signature is valid. A failed
@@ -116,10 +123,11 @@ func (state *state) checkOperation(sender Address, balance uint64, decoded *tran
 // isUnspendable reports whether address is that of a consensus key that has never served as an account
 // key. A signer signs no transactions.
 func (state *state) isUnspendable(address Address) bool {
-	if _, isValidator := state.validators.Find(address[:]); !isValidator {
+	validatorAddress := state.resolveValidator(address)
+	if _, isValidator := state.validators.Find(validatorAddress[:]); !isValidator {
 		return false
 	}
-	record, _ := state.validators.Get(address)
+	record, _ := state.validators.Get(validatorAddress)
 	return record.Owner != address && state.getAccount(address).nonce() == 0
 }
 

@@ -22,12 +22,15 @@ type GenesisState struct {
 	Accounts      []GenesisAccount   `json:"accounts,omitempty"`
 	AccountGroups []AccountGroup     `json:"account_groups,omitempty"`
 	Validators    []GenesisValidator `json:"validators,omitempty"`
+	// Unbondings are in the order of their completion.
+	Unbondings []GenesisUnbonding `json:"unbondings,omitempty"`
 }
 
 // GenesisAccount is one funded account.
 type GenesisAccount struct {
 	Address Address `json:"address"`
 	Balance uint64  `json:"balance"`
+	Nonce   uint64  `json:"nonce,omitempty"`
 }
 
 // AccountGroup is a compact form for many accounts with the same balance.
@@ -44,6 +47,26 @@ type GenesisValidator struct {
 	Owner                 Address `json:"owner"`
 	CommissionBasisPoints uint16  `json:"commission_basis_points"`
 	Name                  string  `json:"name,omitempty"`
+	// PublicKey is needed only outside the genesis set.
+	PublicKey  *chain.PublicKey `json:"public_key,omitempty"`
+	Jailed     bool             `json:"jailed,omitempty"`
+	Tombstoned bool             `json:"tombstoned,omitempty"`
+	// Delegations defaults to one of the owner, for all of the validator's power.
+	Delegations []GenesisDelegation `json:"delegations,omitempty"`
+}
+
+// GenesisDelegation is one account's stake with a validator.
+type GenesisDelegation struct {
+	Delegator Address `json:"delegator"`
+	Stake     uint64  `json:"stake"`
+}
+
+// GenesisUnbonding is stake that began to unbond ElapsedBlocks before the genesis.
+type GenesisUnbonding struct {
+	Delegator     Address `json:"delegator"`
+	Validator     Address `json:"validator"`
+	Amount        uint64  `json:"amount"`
+	ElapsedBlocks int64   `json:"elapsed_blocks"`
 }
 
 // NewGenesisState returns the defaults, which apply to every omitted field.
@@ -76,7 +99,10 @@ func newGenesisState(request *abcitypes.RequestInitChain, rules chain.RulesVersi
 		Rules: rules, Domain: transaction.NewDomain(request.ChainId), Params: genesis.Params,
 		RewardReserve: genesis.RewardReserve,
 	}})
-	if err := errors.Join(created.addSupply(genesis.RewardReserve, 1), created.addGenesisAccounts(&genesis), created.addGenesisValidators(request.Validators, genesis.Validators)); err != nil {
+	if err := errors.Join(
+		created.addSupply(genesis.RewardReserve, 1), created.addGenesisAccounts(&genesis),
+		created.addGenesisValidators(request.Validators, genesis.Validators), created.addGenesisUnbondings(genesis.Unbondings),
+	); err != nil {
 		return nil, err
 	}
 	if maxPower := created.TotalSupply / genesis.Params.StakePerPower; maxPower > uint64(cmttypes.MaxTotalVotingPower) {
@@ -118,50 +144,9 @@ func (state *state) addGenesisAccounts(genesis *GenesisState) error {
 	if err := state.accounts.Load(records); err != nil {
 		return fmt.Errorf("accounts: %w", err)
 	}
-	return nil
-}
-
-func (state *state) addGenesisValidators(engineSet []abcitypes.ValidatorUpdate, entries []GenesisValidator) error {
-	if int64(len(engineSet)) > state.Params.MaxValidators {
-		return fmt.Errorf("genesis has %d validators, above max_validators %d", len(engineSet), state.Params.MaxValidators)
+	for _, account := range genesis.Accounts {
+		position, _ := state.accounts.Find(account.Address[:])
+		accountValue(state.accounts.Modify(position)).setNonce(account.Nonce)
 	}
-	descriptions := make(map[Address]GenesisValidator, len(entries))
-	for _, entry := range entries {
-		if _, isDuplicate := descriptions[entry.ConsensusAddress]; isDuplicate {
-			return fmt.Errorf("validators lists consensus_address %v twice", entry.ConsensusAddress)
-		}
-		descriptions[entry.ConsensusAddress] = entry
-	}
-	for _, member := range engineSet {
-		key := member.PubKey.GetEd25519()
-		if len(key) != 32 || member.Power <= 0 {
-			return fmt.Errorf("genesis validator %X with power %d needs an ed25519 key and positive power", key, member.Power)
-		}
-		address := transaction.DeriveAddress([32]byte(key))
-		if err := state.addGenesisValidator([32]byte(key), member.Power, descriptions[address]); err != nil {
-			return fmt.Errorf("validator %v: %w", address, err)
-		}
-		delete(descriptions, address)
-	}
-	for address := range descriptions {
-		return fmt.Errorf("validators lists consensus_address %v, which is not in the genesis validator set", address)
-	}
-	state.isPowerStale = false
-	return nil
-}
-
-func (state *state) addGenesisValidator(key [32]byte, power int64, description GenesisValidator) error {
-	name, nameErr := transaction.ParseName(description.Name)
-	if err := errors.Join(nameErr,
-		checkRange("commission_basis_points", uint64(description.CommissionBasisPoints), 0, transaction.BasisPointsPerUnit),
-		state.addSupply(state.Params.StakePerPower, uint64(power)),
-	); err != nil {
-		return err
-	}
-	address := transaction.DeriveAddress(key)
-	record := validator{ConsensusKey: key, Owner: description.Owner, Name: name}
-	record.CommissionBasisPoints, record.Power = description.CommissionBasisPoints, power
-	state.changeDelegation(delegationKey{description.Owner, address}, &record, state.Params.StakePerPower*uint64(power), 0)
-	state.validators.Put(address, record)
 	return nil
 }

@@ -44,7 +44,7 @@ func newTestGenesis() GenesisState {
 		DowntimeWindowBlocks: 10, MaxMissedBlocks: 4, JailBlocks: 3,
 	}}
 	for index := range testAccountCount {
-		genesis.Accounts = append(genesis.Accounts, GenesisAccount{getAddress(index), testBalance})
+		genesis.Accounts = append(genesis.Accounts, GenesisAccount{Address: getAddress(index), Balance: testBalance})
 	}
 	for index := range testValidatorCount {
 		genesis.Validators = append(genesis.Validators, GenesisValidator{ConsensusAddress: getAddress(index), Owner: getAddress(index), CommissionBasisPoints: 1000})

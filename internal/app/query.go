@@ -79,7 +79,7 @@ func (state *state) answerAddressQuery(path string, data []byte) ([]byte, error)
 		account := state.getAccount(address)
 		return json.Marshal(AccountView{Address: address, Balance: account.balance(), Nonce: account.nonce()})
 	case QueryValidator:
-		record, found := state.validators.Get(address)
+		address, record, found := state.getValidator(address[:])
 		if !found {
 			return nil, fmt.Errorf("no validator has consensus address %v", address)
 		}

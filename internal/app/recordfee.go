@@ -15,7 +15,8 @@ const (
 )
 
 func (state *state) countRecords() int {
-	return state.accounts.Len() + state.validators.Len() + state.delegations.Len() + state.unbondings.Len()
+	return state.accounts.Len() + state.validators.Len() + state.delegations.Len() + state.unbondings.Len() +
+		state.rotatedKeys.Len()
 }
 
 // updateExcessRecords runs at the end of a block, so that the price is constant within one.
@@ -63,6 +64,6 @@ func (state *state) createsRecord(sender Address, decoded *transaction.Transacti
 		existing, _ := state.delegations.Get(delegationKey{sender, decoded.Target})
 		return decoded.Amount < existing.Stake
 	default:
-		return decoded.Kind == transaction.KindCreateValidator
+		return decoded.Kind == transaction.KindCreateValidator || decoded.Kind == transaction.KindRotateKey
 	}
 }

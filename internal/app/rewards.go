@@ -15,10 +15,10 @@ func isPresent(vote *abcitypes.VoteInfo) bool {
 	return vote.BlockIdFlag == cmtproto.BlockIDFlagCommit || vote.BlockIdFlag == cmtproto.BlockIDFlagNil
 }
 
-// getValidator looks up an address from an ABCI request.
+// getValidator looks up the address of any present or former consensus key.
 func (state *state) getValidator(addressBytes []byte) (address Address, record validator, found bool) {
 	if len(addressBytes) == transaction.AddressSize {
-		address = Address(addressBytes)
+		address = state.resolveValidator(Address(addressBytes))
 		record, found = state.validators.Get(address)
 	}
 	return address, record, found
@@ -73,4 +73,10 @@ func (state *state) payReward(eventType string, key delegationKey, amount uint64
 	state.UnclaimedRewards -= amount
 	state.credit(recipient, amount)
 	state.events.addStakeMovement(eventType, AttributeRecipient, key, amount)
+}
+
+// payCommission pays the owner of target, which the caller stores.
+func (state *state) payCommission(address Address, target *validator) {
+	state.payReward("commission", delegationKey{target.Owner, address}, target.Commission)
+	target.Commission = 0
 }

@@ -10,7 +10,7 @@ import (
 	"github.com/haltsafe/haltsafe/internal/chain"
 )
 
-// validator is a record of the validator table, keyed by consensus address.
+// validator is a record of the validator table, keyed by the address of its first consensus key.
 type validator struct {
 	ConsensusKey [32]byte
 	Owner        Address
@@ -66,14 +66,14 @@ func matchValidator(encoded []byte, address Address) bool {
 // checkStaking returns the result code of a staking transaction without applying it.
 func (state *state) checkStaking(sender Address, decoded *transaction.Transaction) uint32 {
 	if decoded.Kind == transaction.KindCreateValidator {
-		return state.checkCreateValidator(sender, decoded)
+		return state.checkNewKey(sender, decoded)
 	}
 	target, found := state.validators.Get(decoded.Target)
 	if !found {
 		return transaction.CodeUnknownValidator
 	}
-	if decoded.Kind == transaction.KindUnjail {
-		return state.checkUnjail(sender, &target)
+	if decoded.Kind >= transaction.KindUnjail {
+		return state.checkOwnerOperation(sender, &target, decoded)
 	}
 	existing, isDelegator := state.delegations.Get(delegationKey{sender, decoded.Target})
 	switch {
@@ -91,11 +91,11 @@ func (state *state) checkStaking(sender Address, decoded *transaction.Transactio
 	return transaction.CodeOK
 }
 
-func (state *state) checkCreateValidator(sender Address, decoded *transaction.Transaction) uint32 {
-	if _, exists := state.validators.Get(transaction.DeriveAddress(decoded.ConsensusKey)); exists {
+func (state *state) checkNewKey(sender Address, decoded *transaction.Transaction) uint32 {
+	if _, exists := state.validators.Get(state.resolveValidator(transaction.DeriveAddress(decoded.ConsensusKey))); exists {
 		return transaction.CodeValidatorExists
 	}
-	if decoded.Amount < state.Params.StakePerPower {
+	if decoded.Kind == transaction.KindCreateValidator && decoded.Amount < state.Params.StakePerPower {
 		return transaction.CodeStakeTooLow
 	}
 	// Under ZIP-215 anybody can sign for a key of small order.
@@ -110,12 +110,19 @@ func (state *state) checkCreateValidator(sender Address, decoded *transaction.Tr
 	return transaction.CodeOK
 }
 
-func (state *state) checkUnjail(sender Address, target *validator) uint32 {
+func (state *state) checkOwnerOperation(sender Address, target *validator, decoded *transaction.Transaction) uint32 {
 	switch {
+	case !state.isKindActive(decoded.Kind):
+		return transaction.CodeMalformed
 	case sender != target.Owner:
 		return transaction.CodeNotOwner
 	case target.Tombstoned:
 		return transaction.CodeTombstoned
+	case decoded.Kind == transaction.KindRotateKey:
+		return state.checkNewKey(sender, decoded)
+	case decoded.Kind == transaction.KindSetOwner && state.isUnspendable(decoded.Owner):
+		return transaction.CodeRecipientIsValidator
+	case decoded.Kind != transaction.KindUnjail:
 	case !target.Jailed:
 		return transaction.CodeNotJailed
 	case state.Height < target.JailedUntilHeight:
@@ -138,14 +145,19 @@ func (state *state) applyStaking(sender Address, decoded *transaction.Transactio
 		state.changeDelegation(key, &target, decoded.Amount, 0)
 	case transaction.KindUndelegate:
 		state.changeDelegation(key, &target, 0, decoded.Amount)
-		state.unbondings.Put(state.NextUnbonding, unbonding{Key: key, Amount: decoded.Amount, StartHeight: state.Height})
-		state.NextUnbonding++
+		state.enqueueUnbonding(unbonding{Key: key, Amount: decoded.Amount, StartHeight: state.Height})
 	case transaction.KindWithdrawRewards:
 		state.changeDelegation(key, &target, 0, 0)
 		if sender == target.Owner {
-			state.payReward("commission", key, target.Commission)
-			target.Commission = 0
+			state.payCommission(key.Validator, &target)
 		}
+	case transaction.KindSetCommission:
+		target.CommissionBasisPoints = decoded.CommissionBasisPoints
+	case transaction.KindSetOwner:
+		state.payCommission(key.Validator, &target)
+		target.Owner = decoded.Owner
+	case transaction.KindRotateKey:
+		state.startRotation(key.Validator, &target, decoded.ConsensusKey)
 	case transaction.KindUnjail:
 		target.Jailed, target.JailedUntilHeight, state.isPowerStale = false, 0, true
 		if state.Rules >= chain.RulesV2 {
@@ -170,6 +182,11 @@ func (state *state) changeDelegation(key delegationKey, target *validator, added
 	}
 	target.Stake += added - removed
 	state.isPowerStale = state.isPowerStale || added != removed
+}
+
+func (state *state) enqueueUnbonding(entry unbonding) {
+	state.unbondings.Put(state.NextUnbonding, entry)
+	state.NextUnbonding++
 }
 
 // completeUnbondings returns the stake whose unbonding period has ended. The

@@ -180,8 +180,14 @@ func TestConserveSupplyAndStake(t *testing.T) {
 		var pending [][]byte
 		pendingCounts := map[int]uint64{}
 		addTransaction := func(t *rapid.T) {
-			sender, kind := index.Draw(t, "sender"), rapid.Uint8Range(1, uint8(transaction.KindUnjail)).Draw(t, "kind")
+			sender, kind := index.Draw(t, "sender"), rapid.Uint8Range(1, uint8(transaction.KindRotateKey)).Draw(t, "kind")
 			unsigned := newOperation(transaction.Kind(kind), index.Draw(t, "target"), amount.Draw(t, "amount"))
+			unsigned.Owner = getAddress(index.Draw(t, "owner"))
+			if unsigned.Kind == transaction.KindRotateKey {
+				keyIndex := rapid.IntRange(0, 30).Draw(t, "key")
+				unsigned.Target, unsigned.ConsensusKey = getAddress(sender), getPublicKey(keyIndex)
+				unsigned.PossessionProof = provePossession(keyIndex, sender)
+			}
 			unsigned.Nonce, unsigned.Fee = pendingCounts[sender], rapid.Uint64Max(1000*scale).Draw(t, "fee")
 			unsigned.CommissionBasisPoints = rapid.Uint16Max(10_000).Draw(t, "commission")
 			pending = append(pending, chain.sign(sender, unsigned))
@@ -204,7 +210,7 @@ func TestConserveSupplyAndStake(t *testing.T) {
 				codes := chain.finalizeBlock(pending...)
 				pending, pendingCounts = nil, map[int]uint64{}
 				requireInvariants(t, chain.state)
-				require.LessOrEqual(t, len(chain.powers[chain.height+2]), int(genesis.Params.MaxValidators))
+				require.LessOrEqual(t, len(chain.powers[chain.height+2])-chain.state.rotations.Len(), int(genesis.Params.MaxValidators))
 				// The follower restarts from its encoded state at every block.
 				response, err := follower.FinalizeCertifiedBlock(context.Background(), chain.last, codes)
 				require.NoError(t, err)

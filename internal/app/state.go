@@ -5,6 +5,7 @@ import (
 
 	"github.com/haltsafe/haltsafe/internal/app/table"
 	"github.com/haltsafe/haltsafe/internal/app/transaction"
+	"github.com/haltsafe/haltsafe/internal/chain"
 )
 
 // Address identifies an account or a validator.
@@ -19,6 +20,9 @@ type state struct {
 	unbondings  table.Typed[uint64, unbonding]
 	// missedBlocks holds, per validator, a count and a bitmap of absences.
 	missedBlocks *table.Table
+	// rotatedKeys maps the address of each later consensus key to its validator, which keeps the address of its first.
+	rotatedKeys table.Typed[Address, Address]
+	rotations   table.Typed[Address, rotation]
 
 	// isPowerStale is set within a block that changed a stake or a jail status.
 	isPowerStale bool
@@ -33,12 +37,20 @@ func newState(header stateHeader) *state {
 		validators:   table.NewTyped[Address, validator](),
 		delegations:  table.NewTyped[delegationKey, delegation](),
 		unbondings:   table.NewTyped[uint64, unbonding](),
+		rotatedKeys:  table.NewTyped[Address, Address](),
+		rotations:    table.NewTyped[Address, rotation](),
 		missedBlocks: table.New(transaction.AddressSize, missedCountSize+int(header.Params.DowntimeWindowBlocks+7)/8),
 	}
 }
 
 func (state *state) listTables() []*table.Table {
-	return []*table.Table{state.validators.Table, state.delegations.Table, state.unbondings.Table, state.missedBlocks, state.accounts}
+	tables := []*table.Table{
+		state.validators.Table, state.delegations.Table, state.unbondings.Table, state.missedBlocks, state.accounts,
+	}
+	if state.Rules >= chain.RulesV2 {
+		tables = append(tables, state.rotatedKeys.Table, state.rotations.Table)
+	}
+	return tables
 }
 
 // computeHash returns the application hash.

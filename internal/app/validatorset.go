@@ -12,18 +12,16 @@ import (
 // validatorUpdateDelay is the number of blocks until an update is in force.
 const validatorUpdateDelay = 2
 
-// updateValidatorSet gives power to the MaxValidators unjailed validators with
-// the most stake, and returns the changes.
-func (state *state) updateValidatorSet() []abcitypes.ValidatorUpdate {
-	if !state.isPowerStale {
-		return nil
-	}
-	state.isPowerStale = false
-	type candidate struct {
-		address Address
-		record  validator
-		power   int64
-	}
+// candidate is a validator with the power that its stake gives it.
+type candidate struct {
+	address Address
+	record  validator
+	power   int64
+}
+
+// rankCandidates gives power to the MaxValidators unjailed validators with the most stake. The result
+// also lists those that lose theirs.
+func (state *state) rankCandidates() []candidate {
 	var candidates []candidate
 	for address, record := range state.validators.Select(nil) {
 		power := int64(record.Stake / state.Params.StakePerPower)
@@ -35,6 +33,19 @@ func (state *state) updateValidatorSet() []abcitypes.ValidatorUpdate {
 		}
 	}
 	slices.SortStableFunc(candidates, func(a, b candidate) int { return cmp.Compare(b.power, a.power) })
+	for rank := int(state.Params.MaxValidators); rank < len(candidates); rank++ {
+		candidates[rank].power = 0
+	}
+	return candidates
+}
+
+// updateValidatorSet applies rankCandidates, and returns the changes.
+func (state *state) updateValidatorSet() []abcitypes.ValidatorUpdate {
+	if !state.isPowerStale {
+		return nil
+	}
+	state.isPowerStale = false
+	candidates := state.rankCandidates()
 	// An empty set would stop the chain for good, so the last one stays in force.
 	if len(candidates) == 0 || candidates[0].power == 0 {
 		if state.Rules >= chain.RulesV2 && state.FrozenHeight == 0 {
@@ -43,20 +54,13 @@ func (state *state) updateValidatorSet() []abcitypes.ValidatorUpdate {
 		return nil
 	}
 	state.unfreezeValidatorSet()
+	isTrialAllowed := min(len(candidates), int(state.Params.MaxValidators))+state.rotations.Len() <= chain.MaxValidators
 	var updates []abcitypes.ValidatorUpdate
-	for rank, entry := range candidates {
-		if int64(rank) >= state.Params.MaxValidators {
-			entry.power = 0
-		}
-		if entry.power == entry.record.Power {
-			continue
-		}
-		if state.Rules == chain.RulesV1 && entry.record.Power == 0 {
+	for _, entry := range candidates {
+		if state.Rules == chain.RulesV1 && entry.record.Power == 0 && entry.power > 0 {
 			state.missedBlocks.Delete(entry.address[:])
 		}
-		entry.record.Power = entry.power
-		state.validators.Put(entry.address, entry.record)
-		updates = append(updates, abcitypes.Ed25519ValidatorUpdate(entry.record.ConsensusKey[:], entry.power))
+		updates = append(updates, state.assignPower(entry.address, entry.record, entry.power, isTrialAllowed)...)
 	}
 	return updates
 }

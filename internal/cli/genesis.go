@@ -5,35 +5,39 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"os"
 	"strconv"
 	"strings"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	abci "github.com/cometbft/cometbft/abci/types"
-	cmttypes "github.com/cometbft/cometbft/types"
 	"github.com/spf13/cobra"
 
 	"github.com/haltsafe/haltsafe/internal/app"
 	"github.com/haltsafe/haltsafe/internal/chain"
-	"github.com/haltsafe/haltsafe/internal/node"
 )
 
 func newGenesisCommand() *cobra.Command {
 	const example = "  haltsafe genesis create genesis.json --chain-id demo-1 \\\n" +
 		"      --validator alice:PUBLIC_KEY:100:OWNER_ADDRESS --account OWNER_ADDRESS=1000000000"
-	create := &cobra.Command{Use: "create FILE", Short: "Write the genesis file of a new chain", Example: example, Args: cobra.ExactArgs(1)}
+	create := &cobra.Command{
+		Use: "create FILE [ENTRY_FILE...]", Short: "Write the genesis file of a new chain", Example: example,
+		Long: "Validators come from --validator, or from entries that their operators made with\n" +
+			"'haltsafe tx create-validator --sign-only'. An entry's stake is taken from its sender's --account.",
+		Args: cobra.MinimumNArgs(1),
+	}
 	chainID := create.Flags().String("chain-id", "", "the ID of the new chain")
 	validators := create.Flags().StringArray("validator", nil, "NAME:PUBLIC_KEY:POWER[:OWNER_ADDRESS], with the key from 'haltsafe key list' (repeatable)")
 	accounts := create.Flags().StringArray("account", nil, "ADDRESS=BALANCE (repeatable)")
 	isExternal := create.Flags().Bool("external-app", false, "leave app_state empty, for an external ABCI application")
 	create.MarkFlagsMutuallyExclusive("account", "external-app")
 	cobra.CheckErr(create.MarkFlagRequired("chain-id"))
-	cobra.CheckErr(create.MarkFlagRequired("validator"))
 	create.RunE = func(command *cobra.Command, arguments []string) (err error) {
-		if _, err := os.Stat(arguments[0]); err == nil {
-			return fmt.Errorf("%s already exists", arguments[0])
+		switch hasEntries := len(arguments) > 1; {
+		case !hasEntries && len(*validators) == 0:
+			return errors.New("expected --validator or entry files")
+		case hasEntries && *isExternal:
+			return errors.New("entry files are for the built-in application, not for --external-app")
 		}
 		genesis := chain.NewGenesis(*chainID, time.Now().UTC().Truncate(time.Second))
 		appState := app.NewGenesisState()
@@ -55,20 +59,21 @@ func newGenesisCommand() *cobra.Command {
 			if genesis.AppState, err = json.Marshal(appState); err != nil {
 				return err
 			}
-			if err := checkAppState(command.Context(), genesis); err != nil {
+			if err := applyGenesisEntries(command.Context(), genesis, arguments[1:]); err != nil {
 				return err
 			}
 		}
-		return node.WriteGenesis(arguments[0], genesis)
+		return writeNewGenesis(arguments[0], genesis)
 	}
 	command := &cobra.Command{Use: "genesis", Short: "Create the genesis file of a new chain", Example: example}
-	command.AddCommand(create)
+	command.AddCommand(create, newGenesisExportCommand())
 	return command
 }
 
-// checkAppState initializes the built-in application in memory, so that a genesis file which no node could start from is never written.
-func checkAppState(ctx context.Context, genesis *chain.Genesis) error {
-	state, err := genesis.NewState()
+// applyGenesisEntries runs genesis and then entries in the built-in application, in memory, so that a genesis file
+// which no node could start from is never written.
+func applyGenesisEntries(ctx context.Context, genesis *chain.Genesis, entryPaths []string) error {
+	entries, err := readGenesisEntries(entryPaths)
 	if err != nil {
 		return err
 	}
@@ -76,9 +81,14 @@ func checkAppState(ctx context.Context, genesis *chain.Genesis) error {
 	if err != nil {
 		return err
 	}
-	_, err = application.InitChain(ctx, &abci.RequestInitChain{
-		ChainId: genesis.ChainID, Validators: cmttypes.TM2PB.ValidatorUpdates(state.Validators.ToComet()), AppStateBytes: genesis.AppState,
-	})
+	request := &abci.RequestInitChain{ChainId: genesis.ChainID, AppStateBytes: genesis.AppState}
+	for _, validator := range genesis.Validators {
+		request.Validators = append(request.Validators, abci.Ed25519ValidatorUpdate(validator.PublicKey[:], validator.Power))
+	}
+	response, err := application.InitChain(ctx, request)
+	if err == nil && len(entries) > 0 {
+		err = application.ExportGenesis(genesis, app.ExportOptions{AppHash: response.AppHash, Entries: entries})
+	}
 	return errors.Join(err, application.Close())
 }
 

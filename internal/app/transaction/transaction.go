@@ -57,6 +57,10 @@ const (
 	KindUndelegate                      // Target (validator), Amount
 	KindWithdrawRewards                 // Target (validator)
 	KindUnjail                          // Target (validator)
+	// The following kinds need rules version 2.
+	KindSetCommission // Target (validator), CommissionBasisPoints
+	KindSetOwner      // Target (validator), Owner
+	KindRotateKey     // Target (validator), ConsensusKey, PossessionProof
 )
 
 var bodySizes = [...]int{
@@ -66,9 +70,12 @@ var bodySizes = [...]int{
 	KindUndelegate:      AddressSize + 8,
 	KindWithdrawRewards: AddressSize,
 	KindUnjail:          AddressSize,
+	KindSetCommission:   AddressSize + 2,
+	KindSetOwner:        2 * AddressSize,
+	KindRotateKey:       AddressSize + 32 + ed25519.SignatureSize,
 }
 
-func (kind Kind) isKnown() bool { return kind >= KindTransfer && kind <= KindUnjail }
+func (kind Kind) isKnown() bool { return kind >= KindTransfer && kind <= KindRotateKey }
 
 // Domain binds a signature to one chain and to this format.
 type Domain [sha256.Size]byte
@@ -112,6 +119,7 @@ type Transaction struct {
 	Fee       uint64
 
 	Target                Address
+	Owner                 Address
 	Amount                uint64
 	ConsensusKey          [32]byte
 	CommissionBasisPoints uint16
@@ -129,12 +137,12 @@ func (transaction *Transaction) Validate() error {
 		return fmt.Errorf("%w: unknown kind %d", ErrMalformed, transaction.Kind)
 	case len(transaction.Memo) > MaxMemoSize:
 		return fmt.Errorf("%w: memo has %d bytes, limit %d", ErrMalformed, len(transaction.Memo), MaxMemoSize)
-	case transaction.Kind != KindCreateValidator:
-		return nil
-	case transaction.PossessionProof == nil:
-		return fmt.Errorf("%w: a new validator has no proof of possession", ErrMalformed)
+	case (transaction.Kind == KindCreateValidator || transaction.Kind == KindRotateKey) && transaction.PossessionProof == nil:
+		return fmt.Errorf("%w: a new consensus key has no proof of possession", ErrMalformed)
 	case transaction.CommissionBasisPoints > BasisPointsPerUnit:
 		return fmt.Errorf("%w: commission is %d basis points, limit %d", ErrMalformed, transaction.CommissionBasisPoints, BasisPointsPerUnit)
+	case transaction.Kind != KindCreateValidator:
+		return nil
 	}
 	if _, err := ParseName(transaction.Name.String()); err != nil {
 		return fmt.Errorf("%w: %w", ErrMalformed, err)
@@ -168,6 +176,12 @@ func (transaction *Transaction) appendBody(buffer []byte) []byte {
 		buffer = binary.BigEndian.AppendUint64(buffer, transaction.Amount)
 		buffer = binary.BigEndian.AppendUint16(buffer, transaction.CommissionBasisPoints)
 		return append(append(buffer, transaction.Name[:]...), transaction.PossessionProof[:]...)
+	case KindSetCommission:
+		return binary.BigEndian.AppendUint16(append(buffer, transaction.Target[:]...), transaction.CommissionBasisPoints)
+	case KindSetOwner:
+		return slices.Concat(buffer, transaction.Target[:], transaction.Owner[:])
+	case KindRotateKey:
+		return slices.Concat(buffer, transaction.Target[:], transaction.ConsensusKey[:], transaction.PossessionProof[:])
 	case KindWithdrawRewards, KindUnjail:
 		return append(buffer, transaction.Target[:]...)
 	default:
@@ -206,6 +220,16 @@ func (transaction *Transaction) decodeBody(body []byte) {
 		transaction.CommissionBasisPoints = binary.BigEndian.Uint16(body[40:])
 		transaction.Name = Name(body[42:])
 		transaction.PossessionProof = (*[ed25519.SignatureSize]byte)(body[42+MaxNameSize:])
+	case KindSetCommission:
+		transaction.Target = Address(body)
+		transaction.CommissionBasisPoints = binary.BigEndian.Uint16(body[AddressSize:])
+	case KindSetOwner:
+		transaction.Target = Address(body)
+		transaction.Owner = Address(body[AddressSize:])
+	case KindRotateKey:
+		transaction.Target = Address(body)
+		transaction.ConsensusKey = [32]byte(body[AddressSize:])
+		transaction.PossessionProof = (*[ed25519.SignatureSize]byte)(body[AddressSize+32:])
 	case KindWithdrawRewards, KindUnjail:
 		transaction.Target = Address(body)
 	default:

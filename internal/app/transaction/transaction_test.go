@@ -48,7 +48,7 @@ func TestParseNameRejectsControlCharacters(t *testing.T) {
 
 // FuzzDecode checks that every accepted input is the only encoding of its value.
 func FuzzDecode(f *testing.F) {
-	for kind := KindTransfer; kind <= KindUnjail; kind++ {
+	for kind := KindTransfer; kind <= KindRotateKey; kind++ {
 		f.Add((&Transaction{Kind: kind, PossessionProof: &[64]byte{1}, Amount: 5, Name: Name{'a'}, Memo: []byte("memo")}).Sign(testDomain, testKey))
 	}
 	f.Fuzz(func(t *testing.T, encoded []byte) {

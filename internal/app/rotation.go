@@ -1,0 +1,115 @@
+package app
+
+import (
+	"slices"
+
+	abcitypes "github.com/cometbft/cometbft/abci/types"
+
+	"github.com/haltsafe/haltsafe/internal/app/transaction"
+)
+
+// trialPower is what a validator's next key gets of its power until it has signed a block.
+const trialPower = 1
+
+// rotation is a pending change of consensus key. The old key keeps voting until the new one has
+// appeared in a commit, so a key that cannot sign costs no block.
+type rotation struct {
+	NextKey [32]byte
+	// TrialKey has trialPower in the engine's set, or is zero. It lags NextKey until the end of a block.
+	TrialKey    [32]byte
+	IsConfirmed bool
+}
+
+// resolveValidator returns the address of the validator that has or had the key with keyAddress.
+func (state *state) resolveValidator(keyAddress Address) Address {
+	if position, found := state.rotatedKeys.Find(keyAddress[:]); found {
+		return Address(state.rotatedKeys.Value(position))
+	}
+	return keyAddress
+}
+
+// startRotation replaces any pending rotation. The caller stores target.
+func (state *state) startRotation(address Address, target *validator, nextKey [32]byte) {
+	state.rotatedKeys.Put(transaction.DeriveAddress(nextKey), address)
+	if target.Power == 0 {
+		target.ConsensusKey = nextKey
+		return
+	}
+	pending, _ := state.rotations.Get(address)
+	state.rotations.Put(address, rotation{NextKey: nextKey, TrialKey: pending.TrialKey})
+	state.isPowerStale = true
+}
+
+// mergeVotes returns one vote per validator, which is present if any of its keys is. It confirms
+// the rotations whose next key has signed.
+func (state *state) mergeVotes(votes []abcitypes.VoteInfo) []abcitypes.VoteInfo {
+	if state.rotatedKeys.Len() == 0 {
+		return votes
+	}
+	merged, indexes := make([]abcitypes.VoteInfo, 0, len(votes)), make(map[Address]int, len(votes))
+	for _, vote := range votes {
+		keyAddress := Address(vote.Validator.Address)
+		address := state.resolveValidator(keyAddress)
+		if address != keyAddress && isPresent(&vote) {
+			state.confirmRotation(address, keyAddress)
+		}
+		index, found := indexes[address]
+		if !found {
+			indexes[address] = len(merged)
+			vote.Validator.Address = address[:]
+			merged = append(merged, vote)
+			continue
+		}
+		merged[index].Validator.Power += vote.Validator.Power
+		if isPresent(&vote) {
+			merged[index].BlockIdFlag = vote.BlockIdFlag
+		}
+	}
+	return merged
+}
+
+func (state *state) confirmRotation(address, keyAddress Address) {
+	if pending, found := state.rotations.Get(address); found && transaction.DeriveAddress(pending.NextKey) == keyAddress {
+		pending.IsConfirmed = true
+		state.rotations.Put(address, pending)
+		state.isPowerStale = true
+	}
+}
+
+// assignPower gives a validator power, advances its rotation, and returns the changes by key.
+// Without isTrialAllowed, a rotation completes at once.
+func (state *state) assignPower(address Address, record validator, power int64, isTrialAllowed bool) []abcitypes.ValidatorUpdate {
+	pending, isRotating := state.rotations.Get(address)
+	if !isRotating && power == record.Power {
+		return nil
+	}
+	keys := slices.Compact([][32]byte{record.ConsensusKey, pending.TrialKey, pending.NextKey})
+	previousPowers := splitPower(record, pending)
+	record.Power = power
+	switch {
+	case !isRotating:
+	case isTrialAllowed && !pending.IsConfirmed && power > trialPower:
+		pending.TrialKey = pending.NextKey
+		state.rotations.Put(address, pending)
+	default:
+		record.ConsensusKey = pending.NextKey
+		pending = rotation{}
+		state.rotations.Remove(address)
+	}
+	state.validators.Put(address, record)
+	var updates []abcitypes.ValidatorUpdate
+	powers := splitPower(record, pending)
+	for _, key := range keys {
+		if powers[key] != previousPowers[key] {
+			updates = append(updates, abcitypes.Ed25519ValidatorUpdate(key[:], powers[key]))
+		}
+	}
+	return updates
+}
+
+func splitPower(record validator, pending rotation) map[[32]byte]int64 {
+	if pending.TrialKey == [32]byte{} {
+		return map[[32]byte]int64{record.ConsensusKey: record.Power}
+	}
+	return map[[32]byte]int64{record.ConsensusKey: record.Power - trialPower, pending.TrialKey: trialPower}
+}
