@@ -125,7 +125,6 @@ func offerSnapshot(
 	return offered.Result
 }
 
-// BenchmarkLargeState in package catchup transfers such a state.
 func TestAcceptSnapshotOfThirtyMillionAccounts(t *testing.T) {
 	chain := startChain(t, vfs.NewMem(), newTestGenesis())
 	large := chain.state.freeze().manifest

@@ -26,7 +26,12 @@ func (e *Executor) queryApplicationInfo(ctx context.Context) (*abci.ResponseInfo
 
 // runHandshake brings the application to the store's height, or records why it cannot.
 func (e *Executor) runHandshake(ctx context.Context, mayInitialize bool) error {
-	info, err := e.queryApplicationInfo(ctx)
+	var err error
+	info := &abci.ResponseInfo{}
+	// A deferred InitChain continues the handshake that reported height 0.
+	if mismatch := e.GetMismatch(); mismatch == nil || !errors.Is(mismatch.Cause, ErrUninitialized) {
+		info, err = e.queryApplicationInfo(ctx)
+	}
 	if err == nil {
 		err = e.alignApplication(ctx, info.LastBlockHeight, info.LastBlockAppHash, mayInitialize)
 	}

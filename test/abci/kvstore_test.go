@@ -1,6 +1,6 @@
 //go:build integration
 
-// Package abci_test runs a network whose application is CometBFT's unmodified abci-cli kvstore.
+// Package abci_test runs nodes with external applications, and compares their calls with CometBFT's.
 package abci_test
 
 import (
@@ -45,6 +45,7 @@ func startKVStore(t *testing.T, address string) (stop func()) {
 }
 
 func TestRunKVStoreAsExternalApplication(t *testing.T) {
+	t.Parallel()
 	socketDirectory := t.TempDir()
 	getAddress := func(validator int) string { return fmt.Sprintf("unix://%s/%d", socketDirectory, validator) }
 	stops := map[int]func(){}
