@@ -44,13 +44,11 @@ func newState(header stateHeader) *state {
 }
 
 func (state *state) listTables() []*table.Table {
-	tables := []*table.Table{
-		state.validators.Table, state.delegations.Table, state.unbondings.Table, state.missedBlocks, state.accounts,
-	}
+	tables := []*table.Table{state.validators.Table, state.delegations.Table, state.unbondings.Table, state.missedBlocks}
 	if state.Rules >= chain.RulesV2 {
 		tables = append(tables, state.rotatedKeys.Table, state.rotations.Table)
 	}
-	return tables
+	return append(tables, state.accounts)
 }
 
 // computeHash returns the application hash.
