@@ -15,10 +15,10 @@ type Message struct {
 	Founder     Founder `json:"founder,omitzero"`
 	Charter     Charter `json:"charter,omitzero"`
 	HasMajority bool    `json:"has_majority,omitempty"`
-	// Inherited is the epoch of a Transfer that the replica has received, and not used yet.
-	Inherited Epoch `json:"inherited,omitempty"`
-	Terms     Terms `json:"terms,omitzero"`
-	View      View  `json:"view,omitzero"`
+	// Pledge is the epoch of the Transfer that the replica has pledged to that of Charter.
+	Pledge Epoch `json:"pledge,omitempty"`
+	Terms  Terms `json:"terms,omitzero"`
+	View   View  `json:"view,omitzero"`
 	// Log is zero once the epoch holds a lease, so that a vote does not change the message.
 	Log       LogSummary `json:"log,omitzero"`
 	Promotion Promotion  `json:"promotion,omitzero"`
@@ -55,16 +55,18 @@ type Holder struct {
 	charter    Charter
 	// waitStart is when the present wait to found or to leave an epoch began, or zero.
 	waitStart time.Duration
-	inherited Transfer
-	// usedTransfer keeps a repeated command from starting a second epoch under one transfer.
-	usedTransfer Epoch
-	surrender    *Surrender
+	// immediateLeaveEnd is when the replica may again leave maxImmediateLeaveCount epochs without waiting.
+	immediateLeaveEnd time.Duration
+	inheritance       inheritance
+	surrender         *Surrender
 
 	terms    Terms
 	view     View
 	baseline baseline
 	// heldHeight is that of the last request, if it was held.
 	heldHeight int64
+	// unclaimedHeight is that of the last precommit that Terms.contradictsClaim refused.
+	unclaimedHeight int64
 }
 
 // NewHolder returns a holder without an epoch. stop comes from the log.
@@ -78,6 +80,7 @@ func (h *Holder) SetReplica(replica Replica) {
 	if replica.Epoch != h.charter.Epoch {
 		h.changeEpoch(Charter{Epoch: replica.Epoch})
 	}
+	h.advanceInheritance()
 }
 
 func (h *Holder) changeEpoch(charter Charter) {
@@ -90,11 +93,6 @@ func (h *Holder) changeEpoch(charter Charter) {
 	h.terms = Terms{Stop: h.terms.Stop}
 	if charter.Epoch == 0 {
 		return
-	}
-	if h.inherited.Epoch != 0 && h.inherited.Epoch.getTag() == charter.Epoch.getTag() {
-		h.terms = h.terms.Merge(h.inherited.Terms)
-		h.usedTransfer = h.inherited.Epoch
-		h.inherited = Transfer{}
 	}
 	for index, message := range h.peers {
 		h.HandleMessage(index, message)
@@ -119,7 +117,7 @@ func (h *Holder) GetMessage() Message {
 	}
 	message := Message{
 		Founder: Founder{h.replica.Incarnation, h.generation}, Charter: h.charter, HasMajority: h.replica.HasMajority,
-		Inherited: h.inherited.Epoch, Terms: h.terms, View: h.view, Promotion: h.promotion,
+		Pledge: h.getPledge(), Terms: h.terms, View: h.view, Promotion: h.promotion,
 	}
 	if h.terms.Held.isEmpty() && !h.terms.isUnbounded() {
 		message.Log = h.replica.Log
@@ -194,8 +192,12 @@ func (h *Holder) DecideRequest(message chain.Message) Decision {
 	if h.terms.Stop.IsActive() {
 		return Decision{Verdict: VerdictRefuse, Reason: describeStop(h.terms.Stop)}
 	}
+	if h.terms.contradictsClaim(message) {
+		h.unclaimedHeight = message.Height
+		return Decision{Verdict: VerdictRefuse, Reason: "a new key precommits nil here only once a commit has its tag"}
+	}
 	if h.IsLeased(message.Height) || h.terms.isClaim(message) {
-		return Decision{Verdict: VerdictSign, Message: h.charter.Epoch.stampMessage(message)}
+		return Decision{Verdict: VerdictSign, Message: h.getTagEpoch().stampMessage(message)}
 	}
 	verdict := VerdictHold
 	var cause string

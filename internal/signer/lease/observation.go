@@ -74,6 +74,9 @@ func (h *Holder) ObserveChain(key chain.PublicKey, observation *Observation) {
 	}
 	if h.terms.isUnbounded() {
 		h.terms.Held = newLeaseAfter(observation.Height)
+		if observation.HasBlocks {
+			h.terms.Unclaimed = Range{h.terms.Held.First, h.terms.Held.Last + 1}
+		}
 	}
 	for _, commit := range observation.Commits {
 		h.terms = h.terms.Merge(h.readCommit(commit.Height, commit.Precommits[key]))
@@ -89,7 +92,7 @@ func (h *Holder) readCommit(height int64, precommit Precommit) Terms {
 	switch {
 	case !precommit.IsPresent:
 		terms.Absent = Range{height, height}
-	case h.charter.Epoch.getTagDistance(precommit.Timestamp) == 0:
+	case h.getTagEpoch().getTagDistance(precommit.Timestamp) == 0:
 		terms.TaggedHeight = height
 		if height > terms.Stop.Height {
 			terms.Held = newLeaseAfter(height)

@@ -98,6 +98,7 @@ func (h *Holder) grantAfterHalt(halt Halt) error {
 	case !view.IsKnown:
 		return errors.New("no RPC shows the chain")
 	case h.IsLeased(view.Height + 1):
+		h.terms.ResumedHeight = max(h.terms.ResumedHeight, view.Height+1)
 		return nil
 	case halt.Height != view.GetStatedHeight():
 		return fmt.Errorf("the stated height is %d, but the RPCs show block %d", halt.Height, view.GetStatedHeight())
@@ -109,6 +110,8 @@ func (h *Holder) grantAfterHalt(halt Halt) error {
 	}
 	// The next commit may hold a precommit of an earlier epoch.
 	stop := h.terms.Stop.merge(Stop{ClearedHeight: view.Height + 1})
-	h.terms = h.terms.Merge(Terms{Held: newLeaseAfter(view.Height), Stop: stop, Boundary: boundary})
+	h.terms = h.terms.Merge(Terms{
+		Held: newLeaseAfter(view.Height), ResumedHeight: view.Height + 1, Stop: stop, Boundary: boundary,
+	})
 	return nil
 }

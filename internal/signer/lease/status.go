@@ -22,6 +22,9 @@ func (h *Holder) GetStatus() Status {
 		height = max(h.replica.Log.Mark.Height+1, h.terms.Held.First)
 	}
 	status.IsCurrent = h.IsLeased(max(height, h.heldHeight)) || h.terms.isUnbounded() && h.heldHeight == 0
+	if height == h.unclaimedHeight && h.terms.ResumedHeight < height {
+		status.IsCurrent = false
+	}
 	if h.replica.IsRetired {
 		status.Surrender = h.surrender
 	}

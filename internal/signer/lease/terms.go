@@ -82,9 +82,15 @@ type Terms struct {
 	Absent Range `json:"absent,omitzero"`
 	// TaggedHeight is that of the last commit with the epoch's own precommit.
 	TaggedHeight int64 `json:"tagged_height,omitempty"`
-	// IsGenerated means that the epoch began with the key's generation.
+	// InheritedTag, if not zero, is the epoch whose tag came with a Transfer.
+	InheritedTag Epoch `json:"inherited_tag,omitempty"`
+	// IsGenerated means that the tag began with the key's generation.
 	IsGenerated bool `json:"generated,omitempty"`
-	Stop        Stop `json:"stop,omitzero"`
+	// Unclaimed has the heights of a generated key's first lease at which another copy could claim, unless a
+	// resume has stated since, at ResumedHeight, that none runs.
+	Unclaimed     Range `json:"unclaimed,omitzero"`
+	ResumedHeight int64 `json:"resumed_height,omitempty"`
+	Stop          Stop  `json:"stop,omitzero"`
 	// Boundary is that of the last resume.
 	Boundary Boundary `json:"boundary,omitzero"`
 }
@@ -92,11 +98,13 @@ type Terms struct {
 // Merge combines what two replicas of one epoch know. A stop voids every lease from before it.
 func (t Terms) Merge(other Terms) Terms {
 	merged := Terms{
-		Absent:       t.Absent.merge(other.Absent),
-		TaggedHeight: max(t.TaggedHeight, other.TaggedHeight),
-		IsGenerated:  t.IsGenerated || other.IsGenerated,
-		Stop:         t.Stop.merge(other.Stop),
-		Boundary:     t.Boundary.merge(other.Boundary),
+		Absent:        t.Absent.merge(other.Absent),
+		TaggedHeight:  max(t.TaggedHeight, other.TaggedHeight),
+		IsGenerated:   t.IsGenerated || other.IsGenerated,
+		Unclaimed:     t.Unclaimed.merge(other.Unclaimed),
+		ResumedHeight: max(t.ResumedHeight, other.ResumedHeight),
+		Stop:          t.Stop.merge(other.Stop),
+		Boundary:      t.Boundary.merge(other.Boundary),
 	}
 	for _, terms := range []Terms{t, other} {
 		if terms.Stop.Height == merged.Stop.Height && !merged.Stop.IsActive() {
@@ -113,7 +121,17 @@ func (t Terms) isUnbounded() bool { return t.IsGenerated && t.Held.isEmpty() && 
 // for the height before it, and nobody claims that odd height, so no copy holds a lease for this one either. Other
 // claimants sign only the block that has the round's polka.
 func (t Terms) isClaim(message chain.Message) bool {
-	first, last := message.Height-Length-1, message.Height-2
-	return message.Step == chain.StepPrecommit && !message.Block.IsNil() && message.Height%2 == 0 &&
-		first > 0 && t.Absent.Contains(first) && t.Absent.Contains(last)
+	return isClaimSlot(message.Position) && !message.Block.IsNil() &&
+		t.Absent.Contains(message.Height-Length-1) && t.Absent.Contains(message.Height-2)
+}
+
+func isClaimSlot(position chain.Position) bool {
+	return position.Step == chain.StepPrecommit && position.Height%2 == 0 && position.Height > Length+1
+}
+
+// contradictsClaim reports whether message is the one vote that could conflict with another copy's claim. No commit
+// precedes a generated key's first lease, so nothing keeps a copy from claiming during it.
+func (t Terms) contradictsClaim(message chain.Message) bool {
+	isExcluded := t.ResumedHeight >= t.Unclaimed.First || t.TaggedHeight > 0 && t.TaggedHeight <= message.Height-2
+	return isClaimSlot(message.Position) && message.Block.IsNil() && t.Unclaimed.Contains(message.Height) && !isExcluded
 }

@@ -145,7 +145,8 @@ func (replica *Replica) handleStockControl(peer *peer, control *protocol.PeerCon
 	for _, message := range control.Leases {
 		if key := replica.findKey(message.Key); key != nil && key.Stock {
 			// The peer may have ignored the last message, because it did not have the key yet.
-			if replica.refreshHolder(key).GetPeerProcess(peer.index) != message.Founder.Incarnation.Random {
+			previous := replica.refreshHolder(key).GetPeerProcess(peer.index)
+			if !peer.isAlive(previous, replica.now) && message.Founder != (lease.Founder{}) {
 				replica.repeatLease(peer, key)
 			}
 			key.holder.HandleMessage(peer.index, message.Message)

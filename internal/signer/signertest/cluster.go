@@ -32,6 +32,8 @@ type World struct {
 	// IsHeld, if set, keeps matching frames in flight.
 	IsHeld    func(from, to *Process) bool
 	Processes []*Process
+	// CheckSignature, if set, replaces the check for double signatures.
+	CheckSignature func(chain.Message)
 
 	signed      map[slot]chain.Message
 	startCount  uint64

@@ -84,7 +84,9 @@ func (process *Process) distribute(output replication.Output) {
 }
 
 func (world *World) observe(key chain.PublicKey, signed chain.SignedMessage, _ []byte) {
-	if earlier, found := world.GetSigned(key, signed.Position); found {
+	if world.CheckSignature != nil {
+		world.CheckSignature(signed.Message)
+	} else if earlier, found := world.GetSigned(key, signed.Position); found {
 		require.Equal(world.T, earlier, signed.Message, "double signature")
 	}
 	world.signed[slot{key, signed.Position}] = signed.Message
