@@ -13,6 +13,7 @@ import (
 	"time"
 
 	rpchttp "github.com/cometbft/cometbft/rpc/client/http"
+	coretypes "github.com/cometbft/cometbft/rpc/core/types"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -23,6 +24,7 @@ import (
 	"github.com/haltsafe/haltsafe/internal/testnet/localnet"
 	"github.com/haltsafe/haltsafe/internal/testnet/scenario"
 	"github.com/haltsafe/haltsafe/internal/testnet/testnettest"
+	"github.com/haltsafe/haltsafe/test/shell"
 )
 
 const (
@@ -63,7 +65,12 @@ func TestRunKVStoreAsExternalApplication(t *testing.T) {
 		clients[member.Validator] = client
 	}
 	submitTransaction := func(validator int, transaction string) uint32 {
-		result, err := clients[validator].BroadcastTxSync(t.Context(), []byte(transaction))
+		var result *coretypes.ResultBroadcastTx
+		var err error
+		shell.WaitUntil(t, "the node knows that it is current", func() bool {
+			result, err = clients[validator].BroadcastTxSync(t.Context(), []byte(transaction))
+			return err == nil || !strings.Contains(err.Error(), "catching up")
+		})
 		require.NoError(t, err)
 		return result.Code
 	}
