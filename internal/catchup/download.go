@@ -46,7 +46,7 @@ func (s *Syncer) startDownload(ctx context.Context, source *offer) *download {
 		d.searchHolders(ctx, d.isHolder)
 		for sleep(ctx, holderSearchInterval) == nil {
 			if s.peers.countPeers(d.isHolder) < minHolderCount {
-				d.searchHolders(ctx, isAnyPeer)
+				d.searchHolders(ctx, d.isUnknown)
 			}
 		}
 	}()
@@ -76,6 +76,13 @@ func (d *download) isHolder(status *peerStatus) bool {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	return d.holders[status.id]
+}
+
+func (d *download) isUnknown(status *peerStatus) bool {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	_, isKnown := d.holders[status.id]
+	return !isKnown
 }
 
 func (d *download) RejectSender(sender string) {

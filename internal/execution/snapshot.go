@@ -57,7 +57,10 @@ func (e *Executor) RestoreSnapshot(ctx context.Context, snapshot Snapshot) error
 		return errors.New("peers have pruned block 1, and ABCI allows no snapshot after InitChain; " +
 			"restart the application and the node while those peers are reachable")
 	}
-	err := e.config.Store.SaveRestoreTarget(snapshot.Checkpoint)
+	var err error
+	if !isStored {
+		err = e.config.Store.SaveRestoreTarget(snapshot.Checkpoint)
+	}
 	if err == nil {
 		err = e.restoreApplication(ctx, snapshot)
 	}
