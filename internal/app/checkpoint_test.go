@@ -43,7 +43,8 @@ func TestRestartAfterPowerLossAtEveryOperation(t *testing.T) {
 	var durableHeight atomic.Int64
 	fs := errorfs.Wrap(memory, errorfs.InjectorFunc(func(errorfs.Op) error {
 		for _, percent := range []int{0, 50} {
-			crashes = append(crashes, crash{memory.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: percent, RNG: rand.New(rand.NewPCG(uint64(len(crashes)), 0))}), durableHeight.Load()})
+			crashes = append(crashes, crash{memory.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: percent,
+				RNG: rand.New(rand.NewPCG(uint64(len(crashes)), 0))}), durableHeight.Load()})
 		}
 		return nil
 	}))
@@ -100,7 +101,8 @@ func TestRestoreOnlyAnAuthenticSnapshot(t *testing.T) {
 			&abcitypes.RequestLoadSnapshotChunk{Height: snapshot.Height, Format: snapshot.Format, Chunk: index})
 		require.NoError(t, err)
 		for _, expected := range []abcitypes.ResponseApplySnapshotChunk{
-			{Result: abcitypes.ResponseApplySnapshotChunk_RETRY, RefetchChunks: []uint32{index}, RejectSenders: []string{"a"}},
+			{Result: abcitypes.ResponseApplySnapshotChunk_RETRY, RefetchChunks: []uint32{index},
+				RejectSenders: []string{"a"}},
 			{Result: abcitypes.ResponseApplySnapshotChunk_ACCEPT},
 		} {
 			require.Equal(t, hashes[7], target.appHash)
@@ -120,7 +122,8 @@ func TestRestoreOnlyAnAuthenticSnapshot(t *testing.T) {
 func offerSnapshot(
 	t testing.TB, target *Application, snapshot *abcitypes.Snapshot, appHash []byte,
 ) abcitypes.ResponseOfferSnapshot_Result {
-	offered, err := target.OfferSnapshot(t.Context(), &abcitypes.RequestOfferSnapshot{Snapshot: snapshot, AppHash: appHash})
+	offered, err := target.OfferSnapshot(t.Context(),
+		&abcitypes.RequestOfferSnapshot{Snapshot: snapshot, AppHash: appHash})
 	require.NoError(t, err)
 	return offered.Result
 }
@@ -132,7 +135,8 @@ func TestAcceptSnapshotOfThirtyMillionAccounts(t *testing.T) {
 	accounts, err := chain.state.accounts.ReadSummary(bytes.NewBuffer(append(encodedSize, make([]byte, 1<<20)...)))
 	require.NoError(t, err)
 	large.tables[len(large.tables)-1] = accounts
-	snapshot := &abcitypes.Snapshot{Format: snapshotFormat, Chunks: uint32(large.countChunks()), Metadata: large.encode()}
+	snapshot := &abcitypes.Snapshot{Format: snapshotFormat, Chunks: uint32(large.countChunks()),
+		Metadata: large.encode()}
 	result := offerSnapshot(t, chain.Application, snapshot, large.computeHash())
 	require.Equal(t, abcitypes.ResponseOfferSnapshot_ACCEPT, result)
 }

@@ -42,7 +42,8 @@ func BenchmarkLargeState(b *testing.B) {
 			for b.Loop() {
 				measureStep("commit", func() { _, err = application.Commit(b.Context(), nil) })
 				require.NoError(b, err)
-				measureStep("next-block", func() { creditAccounts(6000, func() int { return rand.IntN(accountCount) }) })
+				measureStep("next-block",
+					func() { creditAccounts(6000, func() int { return rand.IntN(accountCount) }) })
 				require.NoError(b, application.WaitForCheckpoint())
 			}
 			for name, duration := range slowest {

@@ -104,7 +104,9 @@ func (a *strictApplication) wrap(builtIn *app.Application) abci.Application {
 	return a
 }
 
-func (a *strictApplication) InitChain(ctx context.Context, request *abci.RequestInitChain) (*abci.ResponseInitChain, error) {
+func (a *strictApplication) InitChain(
+	ctx context.Context, request *abci.RequestInitChain,
+) (*abci.ResponseInitChain, error) {
 	a.isUsed.Store(true)
 	return a.Application.InitChain(ctx, request)
 }
@@ -146,9 +148,11 @@ func TestKeepSnapshotAndLaterBlocksForSlowPeer(t *testing.T) {
 	source.CommitTransferBlocks(t, 23, 0)
 	hasResumed := make(chan struct{})
 	application := &pausingApplication{onFirstChunk: func() { <-hasResumed }}
-	syncer, peers := startFollower(t, network.StartNode(t, executiontest.Options{WrapApplication: application.wrap}), nil, source)
+	syncer, peers := startFollower(t, network.StartNode(t, executiontest.Options{WrapApplication: application.wrap}),
+		nil, source)
 	syncer.SetPeerHeight(peers[0].ID(), 23)
-	require.Eventually(t, func() bool { return application.restoreCount.Load() == 1 }, p2ptest.Timeout, time.Millisecond)
+	require.Eventually(t, func() bool { return application.restoreCount.Load() == 1 }, p2ptest.Timeout,
+		time.Millisecond)
 	source.CommitTransferBlocks(t, 30, 0)
 	close(hasResumed)
 	waitForState(t, syncer, source, peers...)
@@ -169,12 +173,13 @@ func TestContinueRestoreAfterChunkFails(t *testing.T) {
 			node := network.StartNode(t, executiontest.Options{WrapApplication: application.wrap})
 			syncer := startSyncer(t, newConfig(hosts[0], node))
 			var hasFailed atomic.Bool
-			startEditingServer(t, hosts[1], source, func(request *catchuppb.Request, response *catchuppb.Response) bool {
-				if request.ChunkIndex == 1 && !hasFailed.Swap(true) {
-					fail(response)
-				}
-				return true
-			})
+			startEditingServer(t, hosts[1], source,
+				func(request *catchuppb.Request, response *catchuppb.Response) bool {
+					if request.ChunkIndex == 1 && !hasFailed.Swap(true) {
+						fail(response)
+					}
+					return true
+				})
 			p2ptest.Start(t, hosts...)
 			waitForState(t, syncer, source, hosts[1])
 			require.True(t, hasFailed.Load())
@@ -188,7 +193,8 @@ func TestRunInitChainOnlyBeforeFirstBlock(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			network, source := newSource(t, options)
-			node := network.StartNode(t, executiontest.Options{WrapApplication: new(strictApplication).wrap, DeferInitChain: true})
+			node := network.StartNode(t,
+				executiontest.Options{WrapApplication: new(strictApplication).wrap, DeferInitChain: true})
 			syncer, peers := startFollower(t, node, func(config *Config) {
 				config.MayCommit = func(height int64) bool { return height > 1 }
 			}, source)

@@ -18,9 +18,12 @@ func newDiskOptions(b *testing.B, retainBlocks int64) executiontest.Options {
 
 // BenchmarkReturn times a restart of a node with 110 blocks, and the catch-up of an empty one over loopback.
 func BenchmarkReturn(b *testing.B) {
-	for _, size := range []struct{ validatorCount, accountCount, transferCount int }{{4, 1000, 10}, {200, 100_000, 3000}, {1000, 1_000_000, 3000}} {
-		b.Run(fmt.Sprintf("validators=%d/accounts=%d/transfers=%d", size.validatorCount, size.accountCount, size.transferCount), func(b *testing.B) {
-			network := executiontest.NewNetwork(b, size.accountCount, slices.Repeat([]int64{10}, size.validatorCount)...)
+	for _, size := range []struct{ validatorCount, accountCount, transferCount int }{{4, 1000, 10},
+		{200, 100_000, 3000}, {1000, 1_000_000, 3000}} {
+		b.Run(fmt.Sprintf("validators=%d/accounts=%d/transfers=%d", size.validatorCount, size.accountCount,
+			size.transferCount), func(b *testing.B) {
+			network := executiontest.NewNetwork(b, size.accountCount,
+				slices.Repeat([]int64{10}, size.validatorCount)...)
 			options := newDiskOptions(b, 0)
 			source := network.StartNode(b, options)
 			source.CommitTransferBlocks(b, 110, size.transferCount)

@@ -80,10 +80,12 @@ func (p *blockPipeline) applyNextBlock(ctx context.Context) error {
 		return err
 	}
 	if trusted := p.config.TrustedHash; height == p.config.TrustedHeight && current.commit.Block.Hash != trusted {
-		return fmt.Errorf("peers committed block %v at trusted_height %d, but trusted_hash is %v", current.commit.Block.Hash, height, trusted)
+		return fmt.Errorf("peers committed block %v at trusted_height %d, but trusted_hash is %v",
+			current.commit.Block.Hash, height, trusted)
 	}
 	decision := execution.Decision{
-		Block: current.block, ID: current.commit.Block, Encoded: current.encoded, Commit: current.commit, TransactionHashes: current.transactionHashes,
+		Block: current.block, ID: current.commit.Block, Encoded: current.encoded, Commit: current.commit,
+		TransactionHashes: current.transactionHashes,
 	}
 	blockAge := p.config.Now().Sub(current.block.Header.Time)
 	lookaheadContext, cancel := context.WithTimeout(ctx, min(max(blockAge, minLookaheadTimeout), maxLookaheadTimeout))
@@ -134,7 +136,9 @@ func (s *Syncer) getPipelineDepth(filter peerFilter, itemBytes int) int {
 
 // waitForBlock returns the block of height with a commit that validators signed. It returns neither
 // a block nor an error if the fetch must be repeated.
-func (p *blockPipeline) waitForBlock(ctx context.Context, chainID string, validators *chain.ValidatorSet, height int64) (*fetchedBlock, error) {
+func (p *blockPipeline) waitForBlock(
+	ctx context.Context, chainID string, validators *chain.ValidatorSet, height int64,
+) (*fetchedBlock, error) {
 	fetch := p.fetches[height]
 	if fetch == nil {
 		return nil, errNoPeer
@@ -200,7 +204,8 @@ func (s *Syncer) fetchBlock(ctx context.Context, filter peerFilter, height int64
 	if err == nil {
 		// The parts hash covers every byte, and other encodings of the block could not be passed on as its parts.
 		if partsHash := gossip.ComputePartsHash(fetched.encoded); partsHash != fetched.commit.Block.PartsHash {
-			err = fmt.Errorf("block %d has parts hash %v, expected %v", height, partsHash, fetched.commit.Block.PartsHash)
+			err = fmt.Errorf("block %d has parts hash %v, expected %v", height, partsHash,
+				fetched.commit.Block.PartsHash)
 		}
 	}
 	if err != nil {
@@ -223,7 +228,8 @@ func decodeCommittedBlock(response *catchuppb.Response, height int64) (*fetchedB
 		return nil, err
 	}
 	if block.Header.Height != height || block.Hash() != commit.Block.Hash {
-		return nil, fmt.Errorf("block has height %d and hash %v, expected %d and %v", block.Header.Height, block.Hash(), height, commit.Block.Hash)
+		return nil, fmt.Errorf("block has height %d and hash %v, expected %d and %v", block.Header.Height, block.Hash(),
+			height, commit.Block.Hash)
 	}
 	return &fetchedBlock{block: block, encoded: response.Block, commit: commit, resultCodes: response.ResultCodes}, nil
 }

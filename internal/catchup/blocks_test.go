@@ -55,7 +55,11 @@ func TestSyncBlocksDespiteFaultyPeer(t *testing.T) {
 	network, source := newSource(t, executiontest.Options{})
 	for name, edit := range map[string]func(*catchuppb.Response) bool{
 		"transaction": func(response *catchuppb.Response) bool { response.Block[len(response.Block)-1] ^= 1; return true },
-		"encoding":    func(response *catchuppb.Response) bool { response.Block = append(response.Block, 8, 1); return true },
+		"encoding": func(response *catchuppb.Response) bool {
+			response.Block = append(response.Block, 8,
+				1)
+			return true
+		},
 		"signature":   func(response *catchuppb.Response) bool { response.Commit.Signatures[0] ^= 1; return true },
 		"no commit":   func(response *catchuppb.Response) bool { response.Commit = nil; return true },
 		"codes":       func(response *catchuppb.Response) bool { clear(response.ResultCodes); return true },
@@ -71,12 +75,13 @@ func TestSyncBlocksDespiteFaultyPeer(t *testing.T) {
 			hosts, node := p2ptest.NewHosts(t, 3), network.StartNode(t, executiontest.Options{})
 			syncer := startSyncer(t, newConfig(hosts[0], node))
 			var wasAsked atomic.Bool
-			startEditingServer(t, hosts[1], source, func(request *catchuppb.Request, response *catchuppb.Response) bool {
-				if request.Height == 1 {
-					wasAsked.Store(true)
-				}
-				return response.Refusal != "" || edit(response)
-			})
+			startEditingServer(t, hosts[1], source,
+				func(request *catchuppb.Request, response *catchuppb.Response) bool {
+					if request.Height == 1 {
+						wasAsked.Store(true)
+					}
+					return response.Refusal != "" || edit(response)
+				})
 			startSyncer(t, newConfig(hosts[2], source))
 			p2ptest.Start(t, hosts...)
 			require.Eventually(t, func() bool {
@@ -116,7 +121,8 @@ func TestSkipSignatureChecksOfOldBlockDespiteSlowPeer(t *testing.T) {
 	t.Parallel()
 	network, source := newSource(t, executiontest.Options{})
 	hosts, application := p2ptest.NewHosts(t, 2), &countingApplication{}
-	syncer := startSyncer(t, newConfig(hosts[0], network.StartNode(t, executiontest.Options{WrapApplication: application.wrap})))
+	syncer := startSyncer(t,
+		newConfig(hosts[0], network.StartNode(t, executiontest.Options{WrapApplication: application.wrap})))
 	startEditingServer(t, hosts[1], source, func(request *catchuppb.Request, _ *catchuppb.Response) bool {
 		if request.Height == source.State().Height {
 			time.Sleep(minLookaheadTimeout * 3 / 2)
@@ -141,7 +147,8 @@ func TestAdaptWindowToLatency(t *testing.T) {
 		for range 10 {
 			window.recordLatency(phase.latency)
 		}
-		require.Equal(t, []int{phase.primarySize, phase.standbySize}, []int{window.getSize(false), window.getSize(true)})
+		require.Equal(t, []int{phase.primarySize, phase.standbySize},
+			[]int{window.getSize(false), window.getSize(true)})
 		require.Greater(t, window.getHedgeDelay(), phase.latency)
 	}
 }
@@ -190,7 +197,8 @@ func FuzzAnswerRequest(f *testing.F) {
 	server := newServer(newConfig(nil, source))
 	for kind := range catchuppb.Request_Kind(9) {
 		for _, height := range []int64{-1 << 63, 24, 1<<63 - 1} {
-			f.Add(chain.MustMarshal(&catchuppb.Request{Kind: kind, Height: height, MaxHeight: height, SnapshotFormat: 2}))
+			f.Add(chain.MustMarshal(&catchuppb.Request{Kind: kind, Height: height, MaxHeight: height,
+				SnapshotFormat: 2}))
 		}
 	}
 	f.Fuzz(func(t *testing.T, payload []byte) {
@@ -209,11 +217,14 @@ func TestVerifyRunOfBlocksByItsLastCommit(t *testing.T) {
 		edit     func([]execution.Decision)
 		expected []bool
 	}{
-		"valid":               {func([]execution.Decision) {}, []bool{true, true, true, true}},
-		"forged first commit": {func(run []execution.Decision) { run[0].Commit.Signatures[0][0] ^= 1 }, []bool{true, true, true, true}},
-		"forged last commit":  {func(run []execution.Decision) { run[3].Commit.Signatures[0][0] ^= 1 }, make([]bool, 4)},
-		"other first block":   {func(run []execution.Decision) { run[0] = forkedFirst }, make([]bool, 4)},
-		"other parts hash":    {func(run []execution.Decision) { run[2].Commit.Block.PartsHash[0] ^= 1 }, make([]bool, 4)},
+		"valid": {func([]execution.Decision) {}, []bool{true, true, true, true}},
+		"forged first commit": {func(run []execution.Decision) { run[0].Commit.Signatures[0][0] ^= 1 },
+			[]bool{true, true, true, true}},
+		"forged last commit": {func(run []execution.Decision) { run[3].Commit.Signatures[0][0] ^= 1 },
+			make([]bool, 4)},
+		"other first block": {func(run []execution.Decision) { run[0] = forkedFirst }, make([]bool, 4)},
+		"other parts hash": {func(run []execution.Decision) { run[2].Commit.Block.PartsHash[0] ^= 1 },
+			make([]bool, 4)},
 	} {
 		run := slices.Clone(decisions)
 		for index := range run {

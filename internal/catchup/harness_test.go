@@ -20,8 +20,9 @@ import (
 
 func newConfig(host *p2p.Host, node *executiontest.Node) Config {
 	return Config{
-		Host: host, Executor: node.Executor, Store: node.Store, Application: node.Application, Logger: slog.New(slog.DiscardHandler),
-		Now: func() time.Time { return node.State().LastBlockID.Timestamp().Add(time.Hour) },
+		Host: host, Executor: node.Executor, Store: node.Store, Application: node.Application,
+		Logger: slog.New(slog.DiscardHandler),
+		Now:    func() time.Time { return node.State().LastBlockID.Timestamp().Add(time.Hour) },
 	}
 }
 
@@ -32,8 +33,10 @@ func startSyncer(t testing.TB, config Config) *Syncer {
 }
 
 // startEditingServer serves node's data after edit, and sends nothing if edit returns false.
-func startEditingServer(t testing.TB, host *p2p.Host, node *executiontest.Node, edit func(*catchuppb.Request, *catchuppb.Response) bool) {
-	honest, limits := newServer(newConfig(host, node)), p2p.Limits{MaxMessageBytes: maxResponseBytes, MaxQueueBytes: maxResponseBytes}
+func startEditingServer(t testing.TB, host *p2p.Host, node *executiontest.Node,
+	edit func(*catchuppb.Request, *catchuppb.Response) bool) {
+	honest, limits := newServer(newConfig(host, node)), p2p.Limits{MaxMessageBytes: maxResponseBytes,
+		MaxQueueBytes: maxResponseBytes}
 	host.Register(responseChannel, limits, nil)
 	host.Register(requestChannel, limits, func(from p2p.ID, payload []byte) error {
 		request := &catchuppb.Request{}
@@ -42,7 +45,8 @@ func startEditingServer(t testing.TB, host *p2p.Host, node *executiontest.Node, 
 		}
 		// The clone keeps edit away from the node's own state.
 		response := &catchuppb.Response{}
-		if err := response.UnmarshalVT(chain.MustMarshal(honest.answerRequest(context.Background(), request))); err != nil {
+		if err := response.UnmarshalVT(chain.MustMarshal(honest.answerRequest(context.Background(),
+			request))); err != nil {
 			return err
 		}
 		if edit(request, response) {
@@ -75,7 +79,9 @@ func (application *countingApplication) wrap(builtIn *app.Application) abci.Appl
 	return application
 }
 
-func (application *countingApplication) FinalizeBlock(ctx context.Context, request *abci.RequestFinalizeBlock) (*abci.ResponseFinalizeBlock, error) {
+func (application *countingApplication) FinalizeBlock(
+	ctx context.Context, request *abci.RequestFinalizeBlock,
+) (*abci.ResponseFinalizeBlock, error) {
 	application.verifiedCount.Add(1)
 	return application.Application.FinalizeBlock(ctx, request)
 }

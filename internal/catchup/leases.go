@@ -31,7 +31,9 @@ type lease struct {
 type leaseTable map[p2p.ID]lease
 
 // recordExchange starts, renews or advances the lease of peer.
-func (t leaseTable) recordExchange(now time.Time, peer p2p.ID, request *catchuppb.Request, response *catchuppb.Response) {
+func (t leaseTable) recordExchange(
+	now time.Time, peer p2p.ID, request *catchuppb.Request, response *catchuppb.Response,
+) {
 	var newest abci.Snapshot
 	switch held, isHeld := t[peer]; {
 	case len(response.Snapshots) > 0 && newest.Unmarshal(response.Snapshots[0]) == nil:
@@ -40,7 +42,8 @@ func (t leaseTable) recordExchange(now time.Time, peer p2p.ID, request *catchupp
 		t.pinSnapshot(peer, request.Height, now.Add(transferLeaseDuration))
 	case request.Kind == catchuppb.Request_BLOCK && isHeld && request.Height > held.height:
 		// Lower blocks of the peer's pipeline may have to be sent again.
-		t[peer] = lease{height: max(held.height, request.Height-maxPipelineDepth), expiry: now.Add(transferLeaseDuration)}
+		height := max(held.height, request.Height-maxPipelineDepth)
+		t[peer] = lease{height: height, expiry: now.Add(transferLeaseDuration)}
 	}
 }
 

@@ -80,7 +80,7 @@ func (s *Syncer) followApplication(ctx context.Context, height int64) error {
 	if _, isBuiltIn := s.config.Application.(fastpath.Checkpointer); isBuiltIn {
 		return s.restoreApplication(ctx)
 	}
-	s.setProblem(fmt.Sprintf("no peer proves block %d (%v); if none will, empty the data of the node and the application",
+	s.setProblem(fmt.Sprintf("no peer proves block %d (%v); if none will, empty the data of node and application",
 		height+1, err))
 	return nil
 }

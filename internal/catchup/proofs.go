@@ -31,7 +31,8 @@ func (s *Syncer) fetchCheckpoint(ctx context.Context, peer p2p.ID, height int64)
 		return store.Checkpoint{}, err
 	}
 	link := proof.toLink()
-	err = s.walkLinks(ctx, peer, anchor, height, func(a trustAnchor) error { return a.checkTrust(link, s.config.Now()) })
+	err = s.walkLinks(ctx, peer, anchor, height,
+		func(a trustAnchor) error { return a.checkTrust(link, s.config.Now()) })
 	if err == nil {
 		err = s.config.Store.SaveLink(link)
 	}
@@ -94,7 +95,8 @@ func (s *Syncer) fetchTrustAnchor(ctx context.Context, peer p2p.ID, height int64
 	}
 	proof, err := s.fetchStateProof(ctx, peer, trustedHeight-1)
 	if err != nil {
-		return anchor, fmt.Errorf("fetch the block of trusted_height %d, which peers must still hold: %w", trustedHeight, err)
+		return anchor, fmt.Errorf("fetch the block of trusted_height %d, which peers must still hold: %w",
+			trustedHeight, err)
 	}
 	if hash := proof.nextCommit.Block.Hash; hash != s.config.TrustedHash {
 		return anchor, fmt.Errorf("peer has block %v at trusted_height %d, but trusted_hash is %v",

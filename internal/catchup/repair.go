@@ -103,7 +103,8 @@ func (s *Syncer) repairLastBlocks(ctx context.Context, damage store.Damage) erro
 	}
 	switch err = s.config.Executor.RepairBlocks(proof.state, entries); {
 	case err == nil:
-		s.config.Logger.Info("repaired blocks", "first_height", firstHeight, "last_height", damage.LastHeight, "peer", peer)
+		s.config.Logger.Info("repaired blocks",
+			"first_height", firstHeight, "last_height", damage.LastHeight, "peer", peer)
 	case errors.Is(err, execution.ErrInvalidBlock):
 		s.rejectPeer(peer, err)
 	}
@@ -132,7 +133,9 @@ func (s *Syncer) fetchEntry(ctx context.Context, peer p2p.ID, height int64) (sto
 	return store.Entry{Block: fetched.block, Encoded: fetched.encoded, Commit: fetched.commit, Results: results}, nil
 }
 
-func (s *Syncer) fetchResults(ctx context.Context, filter peerFilter, height int64) (*abci.ResponseFinalizeBlock, error) {
+func (s *Syncer) fetchResults(
+	ctx context.Context, filter peerFilter, height int64,
+) (*abci.ResponseFinalizeBlock, error) {
 	request := &catchuppb.Request{Kind: catchuppb.Request_RESULTS, Height: height}
 	answer, err := s.client.fetchFromAny(ctx, filter, request)
 	if err != nil {

@@ -141,14 +141,15 @@ func TestRefuseForgedRepair(t *testing.T) {
 			c.removePath(c.getSegmentPath(1))
 			node := c.network.StartNode(t, c.options)
 			syncer := New(newConfig(hosts[0], node))
-			startEditingServer(t, hosts[1], c.source, func(request *catchuppb.Request, response *catchuppb.Response) bool {
-				var results abci.ResponseFinalizeBlock
-				if request.Height == 20 && len(response.Results) > 0 && results.Unmarshal(response.Results) == nil {
-					edit(&results)
-					response.Results, _ = results.Marshal()
-				}
-				return true
-			})
+			startEditingServer(t, hosts[1], c.source,
+				func(request *catchuppb.Request, response *catchuppb.Response) bool {
+					var results abci.ResponseFinalizeBlock
+					if request.Height == 20 && len(response.Results) > 0 && results.Unmarshal(response.Results) == nil {
+						edit(&results)
+						response.Results, _ = results.Marshal()
+					}
+					return true
+				})
 			startSyncer(t, newConfig(hosts[2], c.source))
 			p2ptest.Start(t, hosts...)
 			syncer.SetPeerHeight(hosts[1].ID(), 38)

@@ -61,7 +61,8 @@ func (s *server) handleRequest(from p2p.ID, payload []byte) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.queuedCounts[from] == maxQueuedRequestsPerPeer || len(s.queue) == maxQueuedRequests {
-		refusal := fmt.Sprintf("busy: limits are %d queued requests per peer and %d in all", maxQueuedRequestsPerPeer, maxQueuedRequests)
+		refusal := fmt.Sprintf("busy: limits are %d queued requests per peer and %d in all", maxQueuedRequestsPerPeer,
+			maxQueuedRequests)
 		s.sendResponse(from, request, &catchuppb.Response{Refusal: refusal})
 		return nil
 	}
@@ -136,7 +137,8 @@ func (s *server) answerRequest(ctx context.Context, request *catchuppb.Request) 
 	case errors.Is(err, store.ErrNotFound) || errors.Is(err, store.ErrDamaged):
 		return &catchuppb.Response{Refusal: fmt.Sprintf("no such data at height %d", request.Height)}
 	default:
-		s.config.Logger.Warn("cannot serve a catch-up request", "kind", request.Kind, "height", request.Height, "error", err)
+		s.config.Logger.Warn("cannot serve a catch-up request",
+			"kind", request.Kind, "height", request.Height, "error", err)
 		return &catchuppb.Response{Refusal: "internal error"}
 	}
 }
@@ -151,7 +153,8 @@ func (s *server) loadBlock(height int64) (*catchuppb.Response, error) {
 		return nil, err
 	}
 	encoded, err := s.config.Store.LoadEncodedBlock(height, commit.Block)
-	return &catchuppb.Response{Block: encoded, Commit: commit.ToProto(), ResultCodes: execution.GetResultCodes(results)}, err
+	return &catchuppb.Response{Block: encoded, Commit: commit.ToProto(),
+		ResultCodes: execution.GetResultCodes(results)}, err
 }
 
 func (s *server) loadStateProof(height int64) (*catchuppb.Response, error) {

@@ -83,19 +83,22 @@ func (s *Syncer) skipBacklog(ctx context.Context, blockBytes int64) error {
 func (s *Syncer) fetchOffers(ctx context.Context, filter peerFilter, minHeight, maxHeight int64) []*offer {
 	request := &catchuppb.Request{Kind: catchuppb.Request_SNAPSHOT_LIST, Height: minHeight, MaxHeight: maxHeight}
 	offers := map[string]*offer{}
-	for _, answer := range s.client.pollPeers(ctx, filter, request, func(r *reply) bool { return len(r.Snapshots) > 0 }) {
+	hasSnapshot := func(r *reply) bool { return len(r.Snapshots) > 0 }
+	for _, answer := range s.client.pollPeers(ctx, filter, request, hasSnapshot) {
 		for _, encoded := range answer.Snapshots[:min(len(answer.Snapshots), maxListedSnapshots)] {
 			listed := cmp.Or(offers[string(encoded)], &offer{description: &abci.Snapshot{}, encoded: string(encoded)})
 			err := listed.description.Unmarshal(encoded)
 			height := int64(listed.description.Height)
-			if err == nil && minHeight <= height && height <= maxHeight && !slices.Contains(listed.holders, answer.peer) {
+			isUsable := err == nil && minHeight <= height && height <= maxHeight
+			if isUsable && !slices.Contains(listed.holders, answer.peer) {
 				listed.holders = append(listed.holders, answer.peer)
 				offers[listed.encoded] = listed
 			}
 		}
 	}
 	return slices.SortedFunc(maps.Values(offers), func(a, b *offer) int {
-		return cmp.Or(min(2, len(b.holders))-min(2, len(a.holders)), cmp.Compare(b.description.Height, a.description.Height))
+		return cmp.Or(min(2, len(b.holders))-min(2, len(a.holders)),
+			cmp.Compare(b.description.Height, a.description.Height))
 	})
 }
 

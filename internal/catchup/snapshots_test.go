@@ -26,7 +26,8 @@ func TestRestoreSnapshotOnOldDiskAndRestart(t *testing.T) {
 	network := executiontest.NewNetwork(t, 100_000, 40, 30, 20, 10)
 	source, options := network.StartNode(t, pruningOptions), executiontest.Options{FS: vfs.NewMem(), RetainBlocks: 100}
 	node := network.StartNode(t, options)
-	require.NoError(t, node.ApplyBlock(t.Context(), source.CommitBlock(t, network.NewValidatorCreation("newcomer", 25))))
+	require.NoError(t,
+		node.ApplyBlock(t.Context(), source.CommitBlock(t, network.NewValidatorCreation("newcomer", 25))))
 	source.CommitTransferBlocks(t, 22, 3)
 
 	hosts := p2ptest.NewHosts(t, 2)
@@ -80,13 +81,14 @@ func TestRestoreSnapshotDespiteFaultyPeer(t *testing.T) {
 			hosts := p2ptest.NewHosts(t, 3)
 			syncer := startSyncer(t, newConfig(hosts[0], network.StartNode(t, executiontest.Options{})))
 			var wasAsked atomic.Bool
-			startEditingServer(t, hosts[1], source, func(request *catchuppb.Request, response *catchuppb.Response) bool {
-				if request.Kind == faultyKind {
-					edit(response)
-					wasAsked.Store(true)
-				}
-				return true
-			})
+			startEditingServer(t, hosts[1], source,
+				func(request *catchuppb.Request, response *catchuppb.Response) bool {
+					if request.Kind == faultyKind {
+						edit(response)
+						wasAsked.Store(true)
+					}
+					return true
+				})
 			startSyncer(t, newConfig(hosts[2], source))
 			p2ptest.Start(t, hosts...)
 			syncer.SetPeerHeight(hosts[1].ID(), source.State().Height)
@@ -126,7 +128,8 @@ func TestCheckTrustThresholds(t *testing.T) {
 	for _, test := range []struct {
 		signers             chain.Bitmap
 		isExpired, expected bool
-	}{{chain.Bitmap{0b0011}, false, false}, {chain.Bitmap{0b0111}, false, true}, {chain.Bitmap{0b0111}, true, false}, {chain.Bitmap{0b1111}, true, true}} {
+	}{{chain.Bitmap{0b0011}, false, false}, {chain.Bitmap{0b0111}, false, true}, {chain.Bitmap{0b0111}, true,
+		false}, {chain.Bitmap{0b1111}, true, true}} {
 		proof, err := decodeStateProof(loadProofResponse(t, source, 3), trusted, 3)
 		require.NoError(t, err)
 		proof.nextCommit = proof.nextCommit.Select(test.signers)

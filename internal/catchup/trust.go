@@ -54,7 +54,8 @@ func decodeLink(encoded []byte, chainID string) (*store.Link, error) {
 		return nil, err
 	}
 	header, validatorsHash, nextValidatorsHash := &link.Header, link.Validators.Hash(), link.NextValidators.Hash()
-	if !bytes.Equal(header.Hash(), link.Commit.Block.Hash[:]) || !bytes.Equal(header.ValidatorsHash, validatorsHash[:]) ||
+	if !bytes.Equal(header.Hash(), link.Commit.Block.Hash[:]) ||
+		!bytes.Equal(header.ValidatorsHash, validatorsHash[:]) ||
 		!bytes.Equal(header.NextValidatorsHash, nextValidatorsHash[:]) {
 		return nil, fmt.Errorf("commit or validators of link %d do not match its header", header.Height)
 	}
@@ -86,7 +87,8 @@ func newTrustAnchor(state *chain.State) trustAnchor {
 }
 
 func (a trustAnchor) advanceTo(link *store.Link) trustAnchor {
-	return trustAnchor{link.Header.Height, link.Header.Time, []*chain.ValidatorSet{link.NextValidators}, a.evidencePeriod}
+	return trustAnchor{link.Header.Height, link.Header.Time, []*chain.ValidatorSet{link.NextValidators},
+		a.evidencePeriod}
 }
 
 // checkTrust accepts link if enough trusted validators signed it. While a double vote since the anchor

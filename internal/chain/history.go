@@ -54,7 +54,9 @@ func (s series) withPower(added step) series {
 	if len(s) <= maxPowerSteps {
 		return s
 	}
-	getDistance := func(index int) int64 { return max(s[index].value-s[index+1].value, s[index+1].value-s[index].value) }
+	getDistance := func(index int) int64 {
+		return max(s[index].value-s[index+1].value, s[index+1].value-s[index].value)
+	}
 	closest := 0
 	for index := range maxPowerSteps - exactPowerSteps {
 		if getDistance(index) < getDistance(closest) {

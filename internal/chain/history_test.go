@@ -45,7 +45,8 @@ func TestStampEvidenceWithPowerAndTimeOfOffense(t *testing.T) {
 			states = append(states, state)
 		}
 		for _, offense := range states {
-			stamped, age := state.StampEvidence(newUnsignedEvidence(offender, offense.Height)), state.Height-offense.Height
+			stamped, age := state.StampEvidence(newUnsignedEvidence(offender,
+				offense.Height)), state.Height-offense.Height
 			index, _ := offense.LastValidators.IndexOf(offender.Address)
 			power := offense.LastValidators.At(index).Power
 			require.LessOrEqual(t, stamped.ValidatorPower, power, "age %d", age)
@@ -70,12 +71,14 @@ func TestRefuseEvidenceOfHeightWithoutPower(t *testing.T) {
 	for height := 1; height <= 8; height++ {
 		var response abci.ResponseFinalizeBlock
 		if power, isUpdated := map[int]int64{1: 0, 4: 50}[height]; isUpdated {
-			response.ValidatorUpdates = []abci.ValidatorUpdate{abci.Ed25519ValidatorUpdate(offender.PublicKey[:], power)}
+			response.ValidatorUpdates = []abci.ValidatorUpdate{abci.Ed25519ValidatorUpdate(offender.PublicKey[:],
+				power)}
 		}
 		state = advanceOneSecond(t, state, response)
 		for offenseHeight := int64(1); offenseHeight <= state.Height; offenseHeight++ {
 			_, err := state.CheckEvidenceSubject(newUnsignedEvidence(offender, offenseHeight))
-			require.Equal(t, offenseHeight < 3 || offenseHeight >= 6, err == nil, "heights %d and %d", offenseHeight, height)
+			require.Equal(t, offenseHeight < 3 || offenseHeight >= 6, err == nil, "heights %d and %d", offenseHeight,
+				height)
 		}
 	}
 }

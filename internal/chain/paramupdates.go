@@ -37,7 +37,8 @@ func checkUpdatedParams(updated cmttypes.ConsensusParams) error {
 		return fmt.Errorf("abci.vote_extensions_enable_height is %d, but vote extensions are not supported",
 			updated.ABCI.VoteExtensionsEnableHeight)
 	case updated.Block.MaxBytes != -1 && updated.Block.MaxBytes < MinBlockBytesLimit:
-		return fmt.Errorf("block.max_bytes is %d, expected -1 or at least %d", updated.Block.MaxBytes, MinBlockBytesLimit)
+		return fmt.Errorf("block.max_bytes is %d, expected -1 or at least %d", updated.Block.MaxBytes,
+			MinBlockBytesLimit)
 	case !slices.Contains(updated.Validator.PubKeyTypes, cmttypes.ABCIPubKeyTypeEd25519):
 		return fmt.Errorf("validator.pub_key_types is %q, but only ed25519 is supported", updated.Validator.PubKeyTypes)
 	}

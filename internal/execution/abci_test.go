@@ -31,7 +31,8 @@ func TestApplyParameterUpdateAndKeepItAcrossRestart(t *testing.T) {
 		3 << 20: 3 << 20, 21 << 20: chain.MaxBlockBytesLimit, -1: chain.MaxBlockBytesLimit,
 	} {
 		network := executiontest.NewNetwork(t, 0, 10)
-		options := newUpdatingOptions(cmtproto.ConsensusParams{Block: &cmtproto.BlockParams{MaxBytes: maxBytes, MaxGas: 7}})
+		options := newUpdatingOptions(cmtproto.ConsensusParams{Block: &cmtproto.BlockParams{MaxBytes: maxBytes,
+			MaxGas: 7}})
 		node := network.StartNode(t, options)
 		large := make([]byte, 5<<19)
 		require.Empty(t, node.CommitBlock(t, large).Block.Transactions)
@@ -97,7 +98,8 @@ func TestStopOnlyWhenApplicationAbortsRestore(t *testing.T) {
 	source := network.StartNode(t, executiontest.Options{CheckpointInterval: 2})
 	source.CommitTransferBlocks(t, 3, 0)
 	for result := range abci.ResponseApplySnapshotChunk_REJECT_SNAPSHOT + 1 {
-		node := network.StartNode(t, executiontest.Options{WrapApplication: observedApplication{chunkResult: result}.wrap})
+		node := network.StartNode(t,
+			executiontest.Options{WrapApplication: observedApplication{chunkResult: result}.wrap})
 		err := node.RestoreSnapshot(t.Context(), loadNewestSnapshot(t, source))
 		if result == abci.ResponseApplySnapshotChunk_ABORT {
 			require.ErrorContains(t, err, "returned ABORT")

@@ -180,10 +180,12 @@ func (e *Executor) replayBlocks(ctx context.Context, appHeight int64, appHash []
 			return err
 		}
 		if !bytes.Equal(appHash, state.AppHash) {
-			return fmt.Errorf("application hash at height %d is %X, expected %X: %s", height, appHash, state.AppHash, resynchronizationAdvice)
+			return fmt.Errorf("application hash at height %d is %X, expected %X: %s", height, appHash, state.AppHash,
+				resynchronizationAdvice)
 		}
 		if height == blockStore.Height() {
-			e.config.Logger.Info("application is at the stored height", "height", height, "replayed_blocks", height-appHeight, "duration", time.Since(startTime))
+			e.config.Logger.Info("application is at the stored height",
+				"height", height, "replayed_blocks", height-appHeight, "duration", time.Since(startTime))
 			return nil
 		}
 		if appHash, err = e.replayBlock(ctx, state); err != nil {

@@ -9,7 +9,7 @@ import (
 )
 
 var (
-	// ErrUninitialized means that InitChain is deferred, because an application that restores a snapshot must not get it.
+	// ErrUninitialized means that InitChain is deferred, because it must not precede a snapshot.
 	ErrUninitialized = errors.New("InitChain has not run")
 	// ErrApplicationAhead means that the store has lost blocks that the application has committed.
 	ErrApplicationAhead = errors.New("it is above the block store")

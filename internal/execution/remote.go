@@ -52,7 +52,8 @@ func DialApplication(ctx context.Context, address string, logger *slog.Logger) (
 			select {
 			case <-ctx.Done():
 				_ = application.Close()
-				return nil, fmt.Errorf("connect to the application at %s within %v: %w", address, applicationDialTimeout, err)
+				return nil, fmt.Errorf("connect to the application at %s within %v: %w", address,
+					applicationDialTimeout, err)
 			case <-time.After(applicationDialInterval):
 			}
 		}
@@ -77,7 +78,8 @@ func (a *RemoteApplication) Close() error {
 
 // callRemote adds what CometBFT's client lacks: it waits forever on a stopped connection, and ignores ctx while it waits.
 func callRemote[Request, Response any](
-	ctx context.Context, connection remoteConnection, method func(abciclient.Client, context.Context, Request) (*Response, error), request Request,
+	ctx context.Context, connection remoteConnection,
+	method func(abciclient.Client, context.Context, Request) (*Response, error), request Request,
 ) (*Response, error) {
 	var response *Response
 	done := make(chan error, 1)
@@ -117,32 +119,44 @@ func (a *RemoteApplication) CheckTx(ctx context.Context, request *abci.RequestCh
 }
 
 // InitChain uses the consensus connection.
-func (a *RemoteApplication) InitChain(ctx context.Context, request *abci.RequestInitChain) (*abci.ResponseInitChain, error) {
+func (a *RemoteApplication) InitChain(
+	ctx context.Context, request *abci.RequestInitChain,
+) (*abci.ResponseInitChain, error) {
 	return callRemote(ctx, a.consensus, abciclient.Client.InitChain, request)
 }
 
 // PrepareProposal uses the consensus connection.
-func (a *RemoteApplication) PrepareProposal(ctx context.Context, request *abci.RequestPrepareProposal) (*abci.ResponsePrepareProposal, error) {
+func (a *RemoteApplication) PrepareProposal(
+	ctx context.Context, request *abci.RequestPrepareProposal,
+) (*abci.ResponsePrepareProposal, error) {
 	return callRemote(ctx, a.consensus, abciclient.Client.PrepareProposal, request)
 }
 
 // ProcessProposal uses the consensus connection.
-func (a *RemoteApplication) ProcessProposal(ctx context.Context, request *abci.RequestProcessProposal) (*abci.ResponseProcessProposal, error) {
+func (a *RemoteApplication) ProcessProposal(
+	ctx context.Context, request *abci.RequestProcessProposal,
+) (*abci.ResponseProcessProposal, error) {
 	return callRemote(ctx, a.consensus, abciclient.Client.ProcessProposal, request)
 }
 
 // FinalizeBlock uses the consensus connection.
-func (a *RemoteApplication) FinalizeBlock(ctx context.Context, request *abci.RequestFinalizeBlock) (*abci.ResponseFinalizeBlock, error) {
+func (a *RemoteApplication) FinalizeBlock(
+	ctx context.Context, request *abci.RequestFinalizeBlock,
+) (*abci.ResponseFinalizeBlock, error) {
 	return callRemote(ctx, a.consensus, abciclient.Client.FinalizeBlock, request)
 }
 
 // ExtendVote uses the consensus connection.
-func (a *RemoteApplication) ExtendVote(ctx context.Context, request *abci.RequestExtendVote) (*abci.ResponseExtendVote, error) {
+func (a *RemoteApplication) ExtendVote(
+	ctx context.Context, request *abci.RequestExtendVote,
+) (*abci.ResponseExtendVote, error) {
 	return callRemote(ctx, a.consensus, abciclient.Client.ExtendVote, request)
 }
 
 // VerifyVoteExtension uses the consensus connection.
-func (a *RemoteApplication) VerifyVoteExtension(ctx context.Context, request *abci.RequestVerifyVoteExtension) (*abci.ResponseVerifyVoteExtension, error) {
+func (a *RemoteApplication) VerifyVoteExtension(
+	ctx context.Context, request *abci.RequestVerifyVoteExtension,
+) (*abci.ResponseVerifyVoteExtension, error) {
 	return callRemote(ctx, a.consensus, abciclient.Client.VerifyVoteExtension, request)
 }
 
@@ -152,21 +166,29 @@ func (a *RemoteApplication) Commit(ctx context.Context, request *abci.RequestCom
 }
 
 // ListSnapshots uses the snapshot connection.
-func (a *RemoteApplication) ListSnapshots(ctx context.Context, request *abci.RequestListSnapshots) (*abci.ResponseListSnapshots, error) {
+func (a *RemoteApplication) ListSnapshots(
+	ctx context.Context, request *abci.RequestListSnapshots,
+) (*abci.ResponseListSnapshots, error) {
 	return callRemote(ctx, a.snapshot, abciclient.Client.ListSnapshots, request)
 }
 
 // OfferSnapshot uses the snapshot connection.
-func (a *RemoteApplication) OfferSnapshot(ctx context.Context, request *abci.RequestOfferSnapshot) (*abci.ResponseOfferSnapshot, error) {
+func (a *RemoteApplication) OfferSnapshot(
+	ctx context.Context, request *abci.RequestOfferSnapshot,
+) (*abci.ResponseOfferSnapshot, error) {
 	return callRemote(ctx, a.snapshot, abciclient.Client.OfferSnapshot, request)
 }
 
 // LoadSnapshotChunk uses the snapshot connection.
-func (a *RemoteApplication) LoadSnapshotChunk(ctx context.Context, request *abci.RequestLoadSnapshotChunk) (*abci.ResponseLoadSnapshotChunk, error) {
+func (a *RemoteApplication) LoadSnapshotChunk(
+	ctx context.Context, request *abci.RequestLoadSnapshotChunk,
+) (*abci.ResponseLoadSnapshotChunk, error) {
 	return callRemote(ctx, a.snapshot, abciclient.Client.LoadSnapshotChunk, request)
 }
 
 // ApplySnapshotChunk uses the snapshot connection.
-func (a *RemoteApplication) ApplySnapshotChunk(ctx context.Context, request *abci.RequestApplySnapshotChunk) (*abci.ResponseApplySnapshotChunk, error) {
+func (a *RemoteApplication) ApplySnapshotChunk(
+	ctx context.Context, request *abci.RequestApplySnapshotChunk,
+) (*abci.ResponseApplySnapshotChunk, error) {
 	return callRemote(ctx, a.snapshot, abciclient.Client.ApplySnapshotChunk, request)
 }

@@ -117,7 +117,8 @@ func TestRestartFromGenesisCheckpoint(t *testing.T) {
 
 func TestKeepStateAfterRejectedSnapshot(t *testing.T) {
 	network := executiontest.NewNetwork(t, 0, 10)
-	source, node := network.StartNode(t, executiontest.Options{CheckpointInterval: 2}), network.StartNode(t, executiontest.Options{})
+	source, node := network.StartNode(t, executiontest.Options{CheckpointInterval: 2}), network.StartNode(t,
+		executiontest.Options{})
 	decisions := source.CommitTransferBlocks(t, 3, 2)
 	snapshot := loadNewestSnapshot(t, source)
 	snapshot.Source.(*localSource).corruptSenderCount = 3
@@ -166,7 +167,8 @@ func TestReplayIntoRestartedRemoteApplication(t *testing.T) {
 		node := network.StartNode(t, options)
 		if run == 0 {
 			// kvstore's PrepareProposal rewrites a colon.
-			require.Equal(t, [][]byte{[]byte("name=value")}, node.CommitBlock(t, []byte("name:value")).Block.Transactions)
+			require.Equal(t, [][]byte{[]byte("name=value")},
+				node.CommitBlock(t, []byte("name:value")).Block.Transactions)
 		}
 		node.CommitTransferBlocks(t, 2, 0)
 		response, err := remote.Query(t.Context(), &abci.RequestQuery{Data: []byte("name")})

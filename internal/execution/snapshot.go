@@ -21,7 +21,7 @@ var (
 	ErrSnapshotRejected = errors.New("snapshot was not restored")
 
 	errRetrySnapshot = fmt.Errorf("%w: ApplySnapshotChunk returned RETRY_SNAPSHOT", ErrSnapshotRejected)
-	errAborted       = errors.New("the application returned ABORT; see its log, empty its data, and restart it and the node")
+	errAborted       = errors.New("the application returned ABORT; see its log, and restart it with empty data")
 )
 
 // ChunkSource supplies the chunks of one snapshot.
@@ -159,7 +159,8 @@ func (e *Executor) applyChunksThrough(ctx context.Context, source ChunkSource, l
 			retryCount++
 		}
 		if retryCount > maxRetryCount {
-			return fmt.Errorf("%w: ApplySnapshotChunk %d asked for a retry %d times", ErrSnapshotRejected, index, retryCount)
+			return fmt.Errorf("%w: ApplySnapshotChunk %d asked for a retry %d times", ErrSnapshotRejected, index,
+				retryCount)
 		}
 		pending = slices.Compact(slices.Sorted(slices.Values(append(pending[1:], repeated...))))
 	}

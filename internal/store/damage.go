@@ -22,7 +22,8 @@ type Damage struct {
 }
 
 func (d Damage) Error() string {
-	return fmt.Sprintf("%v: blocks %d to %d are missing or unreadable: %v", ErrDamaged, d.FirstHeight, d.LastHeight, d.Cause)
+	return fmt.Sprintf("%v: blocks %d to %d are missing or unreadable: %v", ErrDamaged, d.FirstHeight, d.LastHeight,
+		d.Cause)
 }
 
 func (d Damage) Unwrap() error { return ErrDamaged }
@@ -112,7 +113,8 @@ func (s *Store) Repair(before *chain.State, entries []Entry) error {
 		item := newRepairSegment(sequence, firstHeight, lastHeight)
 		content := Checkpoint{State: before}.encodeRecord(segmentFormatVersion, 0, nil)
 		for _, entry := range entries {
-			reference := blockReference{height: entry.State.Height, id: entry.State.LastBlockID, offset: int64(len(content))}
+			reference := blockReference{height: entry.State.Height, id: entry.State.LastBlockID,
+				offset: int64(len(content))}
 			commit, err := newCommitRecord(entry, reference)
 			if err != nil {
 				return err

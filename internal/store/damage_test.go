@@ -24,7 +24,8 @@ func (entries history) repairDamage(t *testing.T, target *store.Store) {
 		}
 	}
 	for _, damage := range target.ListDamage() {
-		require.NoError(t, target.Repair(entries[damage.FirstHeight-1].State, entries[damage.FirstHeight:damage.LastHeight+1]))
+		require.NoError(t,
+			target.Repair(entries[damage.FirstHeight-1].State, entries[damage.FirstHeight:damage.LastHeight+1]))
 	}
 	require.Empty(t, target.ListDamage())
 }

@@ -47,7 +47,8 @@ func newSegment(sequence uint64, firstHeight int64) *segment {
 func newRepairSegment(sequence uint64, firstHeight, lastHeight int64) *segment {
 	prefix := fmt.Sprintf("repair-%012d-%016d-%016d", sequence, firstHeight, lastHeight)
 	item := &segment{
-		name: prefix + ".log", indexName: prefix + ".index", isRepair: true, sequence: sequence, firstHeight: firstHeight,
+		name: prefix + ".log", indexName: prefix + ".index",
+		isRepair: true, sequence: sequence, firstHeight: firstHeight,
 	}
 	item.lastHeight.Store(lastHeight)
 	return item
@@ -59,7 +60,8 @@ func parseSegmentName(name string) *segment {
 	var firstHeight, lastHeight int64
 	// The comparison below detects every mismatch.
 	_, _ = fmt.Sscanf(strings.TrimPrefix(name, "repair-"), "%d-%d-%d", &sequence, &firstHeight, &lastHeight)
-	for _, item := range []*segment{newSegment(sequence, firstHeight), newRepairSegment(sequence, firstHeight, lastHeight)} {
+	candidates := []*segment{newSegment(sequence, firstHeight), newRepairSegment(sequence, firstHeight, lastHeight)}
+	for _, item := range candidates {
 		if item.name == name {
 			return item
 		}

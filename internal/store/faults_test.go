@@ -63,7 +63,9 @@ type writebackFile struct {
 	fs *writebackFS
 }
 
-func (w *writebackFS) OpenReadWrite(name string, category vfs.DiskWriteCategory, _ ...vfs.OpenOption) (vfs.File, error) {
+func (w *writebackFS) OpenReadWrite(
+	name string, category vfs.DiskWriteCategory, _ ...vfs.OpenOption,
+) (vfs.File, error) {
 	file, err := w.FS.OpenReadWrite(name, category)
 	if strings.HasSuffix(name, "01.log") {
 		file = writebackFile{file, w}

@@ -37,7 +37,9 @@ func getHashPrefix(hash chain.Hash) uint64 {
 
 func getBucket(entry uint64) int { return int(entry >> 56) }
 
-func (i *segmentIndex) withBlock(commitOffset int64, blockHash chain.Hash, transactionHashes []chain.Hash) *segmentIndex {
+func (i *segmentIndex) withBlock(
+	commitOffset int64, blockHash chain.Hash, transactionHashes []chain.Hash,
+) *segmentIndex {
 	heightOffset := uint64(len(i.commitOffsets))
 	entries := append(make([]uint64, 0, 1+len(transactionHashes)), getHashPrefix(blockHash)|heightOffset)
 	for _, hash := range transactionHashes {

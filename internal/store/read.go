@@ -177,7 +177,8 @@ func (s *Store) readCommitFrom(item *segment, height int64) (*storepb.Commit, er
 		return nil, err
 	}
 	if actual := found.GetCommit().GetBlock().GetHeight(); actual != height {
-		return nil, fmt.Errorf("%w: index of %s leads to height %d, expected %d", errInvalidRecord, item.name, actual, height)
+		return nil, fmt.Errorf("%w: index of %s leads to height %d, expected %d", errInvalidRecord, item.name, actual,
+			height)
 	}
 	return found.GetCommit(), nil
 }

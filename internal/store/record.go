@@ -37,13 +37,17 @@ type record struct {
 	size int64
 }
 
+func computeChecksum(first, second []byte) uint32 {
+	return crc32.Update(crc32.Checksum(first, castagnoliTable), castagnoliTable, second)
+}
+
 // encodeRecordPrefix returns the part of a record that precedes body, so that a block is written without a copy.
 func encodeRecordPrefix(version uint32, fields *storepb.Record, body []byte) []byte {
 	prefix := append(make([]byte, recordHeaderSize), chain.MustMarshal(fields)...)
 	binary.LittleEndian.PutUint32(prefix[4:], version)
 	binary.LittleEndian.PutUint32(prefix[8:], uint32(len(prefix)-recordHeaderSize))
 	binary.LittleEndian.PutUint32(prefix[12:], uint32(len(body)))
-	binary.LittleEndian.PutUint32(prefix, crc32.Update(crc32.Checksum(prefix[4:], castagnoliTable), castagnoliTable, body))
+	binary.LittleEndian.PutUint32(prefix, computeChecksum(prefix[4:], body))
 	return prefix
 }
 
@@ -68,11 +72,12 @@ func readRecord(file *io.SectionReader, maxVersion uint32, offset int64) (record
 	if count, err := file.ReadAt(payload, offset+recordHeaderSize); count < len(payload) {
 		return record{}, fmt.Errorf("read record at offset %d: %w", offset, err)
 	}
-	if crc32.Update(crc32.Checksum(header[4:], castagnoliTable), castagnoliTable, payload) != binary.LittleEndian.Uint32(header[:]) {
+	if computeChecksum(header[4:], payload) != binary.LittleEndian.Uint32(header[:]) {
 		return record{}, fmt.Errorf("%w: checksum mismatch at offset %d", errInvalidRecord, offset)
 	}
 	if version := binary.LittleEndian.Uint32(header[4:]); version > maxVersion {
-		return record{}, fmt.Errorf("%w %d at offset %d, expected at most %d", errUnknownVersion, version, offset, maxVersion)
+		return record{}, fmt.Errorf("%w %d at offset %d, expected at most %d",
+			errUnknownVersion, version, offset, maxVersion)
 	}
 	fields := &storepb.Record{}
 	if err := fields.UnmarshalVT(payload[:fieldsSize]); err != nil {

@@ -10,6 +10,8 @@ import (
 	"github.com/haltsafe/haltsafe/internal/store/storepb"
 )
 
+var errSkipped = errors.New("the node continued from a later state")
+
 // Reset durably continues the log from checkpoint, the genesis state or that of a snapshot, and prunes
 // every block up to it.
 func (s *Store) Reset(checkpoint Checkpoint) error {
@@ -22,7 +24,7 @@ func (s *Store) SkipTo(checkpoint Checkpoint) error { return s.continueFrom(chec
 func (s *Store) continueFrom(checkpoint Checkpoint, base int64) error {
 	height := checkpoint.getHeight()
 	return s.runWrite(fmt.Sprintf("continue from height %d", height), func() error {
-		skipped := Damage{FirstHeight: s.head.getHeight() + 1, LastHeight: height, Cause: errors.New("they were skipped")}
+		skipped := Damage{FirstHeight: s.head.getHeight() + 1, LastHeight: height, Cause: errSkipped}
 		if err := s.startSegment(2, checkpoint, base, nil); err != nil {
 			return err
 		}

@@ -198,7 +198,8 @@ func TestWriteSavedBlockOnlyOnce(t *testing.T) {
 		require.NoError(t, target.SaveBlock(1, entries[1].State.LastBlockID, entries[1].Encoded))
 	}
 	entries.commitThrough(t, target, 1)
-	require.Equal(t, 1, strings.Count(string(readFile(t, fs, listFiles(t, fs, ".log")[0])), string(entries[1].Block.Transactions[0])))
+	require.Equal(t, 1,
+		strings.Count(string(readFile(t, fs, listFiles(t, fs, ".log")[0])), string(entries[1].Block.Transactions[0])))
 	require.Empty(t, target.ListPendingBlocks(1))
 }
 
@@ -209,7 +210,8 @@ func TestKeepPendingBlocksAcrossSegmentsRestartsAndPruning(t *testing.T) {
 	decidedID := entries[7].State.LastBlockID
 	require.NoError(t, target.SaveBlock(7, decidedID, entries[7].Encoded))
 	for round := range 5 {
-		require.NoError(t, target.SaveBlock(7, chaintest.NewBlockID(string(rune('a'+round))), make([]byte, 2*testSegmentSize)))
+		require.NoError(t,
+			target.SaveBlock(7, chaintest.NewBlockID(string(rune('a'+round))), make([]byte, 2*testSegmentSize)))
 		require.NoError(t, target.Prune(6))
 		require.NoError(t, target.Close())
 		target = openStore(t, fs)

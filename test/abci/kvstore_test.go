@@ -35,7 +35,8 @@ const (
 
 // startKVStore starts an application whose state is in memory only.
 func startKVStore(t *testing.T, address string) (stop func()) {
-	command := exec.CommandContext(t.Context(), filepath.Join("..", "..", ".tools", "bin", "abci-cli"), "kvstore", "--address", address)
+	command := exec.CommandContext(t.Context(), filepath.Join("..", "..", ".tools", "bin", "abci-cli"), "kvstore",
+		"--address", address)
 	command.Env = append(command.Environ(), "TMPDIR="+t.TempDir())
 	require.NoError(t, command.Start(), "test/abci/install.sh installs abci-cli")
 	stop = func() {
@@ -54,10 +55,14 @@ func TestRunKVStoreAsExternalApplication(t *testing.T) {
 	for validator := 1; validator <= validatorCount; validator++ {
 		stops[validator] = startKVStore(t, getAddress(validator))
 	}
-	network := testnettest.Start(t, localnet.Options{Scenario: scenario.NewUniform(validatorCount, 0), Edits: homes.Edits{
-		EditGenesis: func(genesis *chain.Genesis) { genesis.Params.BlockIntervalMs, genesis.AppState = 200, nil },
-		EditNode:    func(process *layout.Process, config *node.Config) { config.ProxyApp = getAddress(process.Validator) },
-	}})
+	network := testnettest.Start(t,
+		localnet.Options{Scenario: scenario.NewUniform(validatorCount, 0), Edits: homes.Edits{
+			EditGenesis: func(genesis *chain.Genesis) { genesis.Params.BlockIntervalMs, genesis.AppState = 200, nil },
+			EditNode: func(process *layout.Process,
+				config *node.Config) {
+				config.ProxyApp = getAddress(process.Validator)
+			},
+		}})
 	clients := map[int]*rpchttp.HTTP{}
 	for _, member := range network.ListRunningNodes() {
 		client, err := rpchttp.New(member.GetURL(), "/websocket")

@@ -75,7 +75,8 @@ func (r *recorder) addFact(format string, arguments ...any) {
 
 func (r *recorder) recordMisbehavior(method string, list []abci.Misbehavior) {
 	for _, item := range list {
-		r.addFact("%s: %v of %X at height %d, power %d of %d, %v after that block", method, item.Type, item.Validator.Address,
+		r.addFact("%s: %v of %X at height %d, power %d of %d, %v after that block", method, item.Type,
+			item.Validator.Address,
 			item.Height, item.Validator.Power, item.TotalVotingPower, item.Time.Sub(r.blockTimes[item.Height]))
 		r.addFact("%s has evidence", method)
 	}
@@ -129,7 +130,8 @@ func (r *recorder) FinalizeBlock(
 	r.addFact("FinalizeBlock: %d above the committed height", request.Height-r.height)
 	if request.Height <= snapshotHeight {
 		for index, vote := range request.DecidedLastCommit.Votes {
-			r.addFact("FinalizeBlock %d: vote %d, power %d, %v", request.Height, index, vote.Validator.Power, vote.BlockIdFlag)
+			r.addFact("FinalizeBlock %d: vote %d, power %d, %v", request.Height, index, vote.Validator.Power,
+				vote.BlockIdFlag)
 		}
 	}
 	response := &abci.ResponseFinalizeBlock{AppHash: computeAppHash(request.Height)}
@@ -138,7 +140,8 @@ func (r *recorder) FinalizeBlock(
 		response.TxResults = append(response.TxResults, &abci.ExecTxResult{GasWanted: transactionGas})
 	}
 	if power, found := offenderPowerUpdates[request.Height]; found {
-		response.ValidatorUpdates = abci.ValidatorUpdates{abci.Ed25519ValidatorUpdate(offenderKey.PubKey().Bytes(), power)}
+		response.ValidatorUpdates = abci.ValidatorUpdates{abci.Ed25519ValidatorUpdate(offenderKey.PubKey().Bytes(),
+			power)}
 	}
 	if request.Height == parameterHeight {
 		block := &cmtproto.BlockParams{MaxBytes: updatedMaxBytes, MaxGas: updatedMaxGas}
@@ -178,7 +181,8 @@ func (r *recorder) OfferSnapshot(
 	_ context.Context, request *abci.RequestOfferSnapshot,
 ) (*abci.ResponseOfferSnapshot, error) {
 	defer r.beginCall("OfferSnapshot")()
-	r.addFact("OfferSnapshot: %v, right hash %v", request.Snapshot, bytes.Equal(request.AppHash, computeAppHash(snapshotHeight)))
+	r.addFact("OfferSnapshot: %v, right hash %v", request.Snapshot,
+		bytes.Equal(request.AppHash, computeAppHash(snapshotHeight)))
 	return &abci.ResponseOfferSnapshot{Result: abci.ResponseOfferSnapshot_ACCEPT}, nil
 }
 

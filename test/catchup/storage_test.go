@@ -19,10 +19,11 @@ import (
 
 func startWithStorage(t *testing.T, storage node.StorageConfig) *localnet.Network {
 	t.Parallel()
-	return testnettest.Start(t, localnet.Options{Scenario: scenario.NewUniform(4, 0), LogLevel: "info", Edits: homes.Edits{
-		EditGenesis: func(genesis *chain.Genesis) { genesis.Params.BlockIntervalMs = 200 },
-		EditNode:    func(_ *layout.Process, config *node.Config) { config.Storage = storage },
-	}})
+	return testnettest.Start(t,
+		localnet.Options{Scenario: scenario.NewUniform(4, 0), LogLevel: "info", Edits: homes.Edits{
+			EditGenesis: func(genesis *chain.Genesis) { genesis.Params.BlockIntervalMs = 200 },
+			EditNode:    func(_ *layout.Process, config *node.Config) { config.Storage = storage },
+		}})
 }
 
 func TestResumeWithTwoWipedNodesAtCheckpointHeight(t *testing.T) {
