@@ -1,6 +1,9 @@
 package node
 
-import "github.com/haltsafe/haltsafe/internal/gossip"
+import (
+	"github.com/haltsafe/haltsafe/internal/execution"
+	"github.com/haltsafe/haltsafe/internal/gossip"
+)
 
 // Hooks lets a test network make a node misbehave. `node start` sets none. Nil functions are skipped.
 type Hooks struct {
@@ -10,5 +13,5 @@ type Hooks struct {
 	EditRecovery func(payload []byte) []byte
 	Gossip       gossip.Hooks
 	// OnStart is called once, before any component runs.
-	OnStart func(*gossip.Gossip)
+	OnStart func(*gossip.Gossip, *execution.Executor)
 }

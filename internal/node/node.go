@@ -193,7 +193,7 @@ func (n *node) start(rpcContext context.Context) (err error) {
 	}
 
 	if n.hooks.OnStart != nil {
-		n.hooks.OnStart(n.gossip)
+		n.hooks.OnStart(n.gossip, n.executor)
 	}
 	n.tasks.Go(func() error {
 		rpcContext, cancel := context.WithCancel(rpcContext)
