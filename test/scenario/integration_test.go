@@ -5,6 +5,7 @@ package scenario_test
 import (
 	"fmt"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -35,6 +36,17 @@ func TestSmallScenariosPass(t *testing.T) {
 			require.Positive(t, report.EquivocationCount)
 			require.Equal(t, scenario.List{1, 5, 9}, report.Tombstoned)
 		},
+		"liveness/equivocate-in-halt": func(t *testing.T, report *checker.Report) {
+			require.Positive(t, report.EquivocationCount)
+			require.Equal(t, scenario.List{2}, report.Tombstoned)
+		},
+		"misbehavior/false-reachability":   requireMisbehavior,
+		"misbehavior/withhold":             requireMisbehavior,
+		"misbehavior/bad-shards":           requireMisbehavior,
+		"misbehavior/invalid-transactions": requireMisbehavior,
+		"misbehavior/reorder-transactions": requireMisbehavior,
+
+		"stale-read": nil, "liveness/fast-clock-start": nil,
 		"quorum-boundary": nil, "power-loss": nil, "two-sites": nil, "clone": nil, "damaged-state": nil,
 		"migration": nil, "migration-interrupted": nil, "migration-halted": nil, "migration-source-crash": nil,
 	} {
@@ -49,6 +61,11 @@ func TestSmallScenariosPass(t *testing.T) {
 			}
 		})
 	}
+}
+
+// requireMisbehavior requires that the scenario's behavior really happened.
+func requireMisbehavior(t *testing.T, report *checker.Report) {
+	require.Positive(t, report.Misbehavior[scenario.Behavior(strings.ReplaceAll(report.Scenario, "-", "_"))])
 }
 
 // requireEqualHeightsOnEachSide requires that a commit that was in flight at the scenario's first event, a cut,

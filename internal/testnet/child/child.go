@@ -1,4 +1,4 @@
-// Package child runs an unmodified node or signer inside a test network's emulated environment.
+// Package child runs a node or signer inside a test network's emulated environment.
 package child
 
 import (
@@ -13,9 +13,11 @@ import (
 	"github.com/haltsafe/haltsafe/internal/node"
 	"github.com/haltsafe/haltsafe/internal/platform"
 	"github.com/haltsafe/haltsafe/internal/signer/server"
+	"github.com/haltsafe/haltsafe/internal/testnet/byzantine"
 	"github.com/haltsafe/haltsafe/internal/testnet/conditions"
 	"github.com/haltsafe/haltsafe/internal/testnet/disk"
 	"github.com/haltsafe/haltsafe/internal/testnet/history"
+	"github.com/haltsafe/haltsafe/internal/testnet/homes"
 	"github.com/haltsafe/haltsafe/internal/testnet/layout"
 	"github.com/haltsafe/haltsafe/internal/testnet/link"
 )
@@ -34,6 +36,8 @@ type Parameters struct {
 	RecordsBlocks bool `json:"records_blocks,omitempty"`
 	// TracksWrites is set if the process may lose unflushed writes.
 	TracksWrites bool `json:"tracks_writes,omitempty"`
+	// MayMisbehave is set if a misbehave or an equivocate event may name the node.
+	MayMisbehave bool `json:"may_misbehave,omitempty"`
 }
 
 // FormatArguments returns the command line that starts the child.
@@ -64,12 +68,28 @@ func Run(ctx context.Context, encodedParameters string) error {
 	}
 	home := parameters.Directory.GetHome(process)
 	if process.IsNode() {
-		return node.Run(ctx, home, environment)
+		var hooks node.Hooks
+		if parameters.MayMisbehave {
+			hooks = newByzantineHooks(ctx, manifest, process, table, environment.Observer)
+		}
+		return node.RunWithHooks(ctx, home, environment, hooks)
 	}
 	return server.Run(ctx, home, environment, server.Options{
 		Listen:     layout.FormatListenAddress(process.Address, manifest.ListenIP),
 		ReadSecret: parameters.Directory.ReadSecret,
 	})
+}
+
+func newByzantineHooks(ctx context.Context, manifest *layout.Manifest, process *layout.Process, table *conditions.Table,
+	observer platform.Observer,
+) node.Hooks {
+	config := byzantine.Config{
+		Conditions: table.GetProcess(process.Index), PublicKey: manifest.Keys[process.Validator-1], Observer: observer,
+	}
+	if process.Role == layout.RoleOutsiderNode {
+		config.PrivateKey = homes.DeriveConsensusKey(manifest.Layout, process.Validator)
+	}
+	return byzantine.NewHooks(ctx, config)
 }
 
 func newEnvironment(
@@ -105,12 +125,6 @@ func newEnvironment(
 		}
 	}
 	environment.Observer = newObserver(process, manifest.Keys, table, writer, parameters.RecordsBlocks)
-	if process.Role == layout.RoleOutsiderNode {
-		environment.Observer = &equivocatingObserver{
-			Observer: environment.Observer, directory: parameters.Directory, manifest: manifest, process: process,
-			faults: faults, environment: environment,
-		}
-	}
 	return environment, nil
 }
 

@@ -68,9 +68,10 @@ func Generate(ctx context.Context, options Options) (*layout.Manifest, *load.Acc
 	generator := &generator{Options: options}
 	for index, power := range definition.ListPowers() {
 		name := FormatKeyName(index + 1)
-		seed := generator.deriveSeed("consensus", name)
-		publicKey := chain.PublicKey(ed25519.NewKeyFromSeed(seed[:])[ed25519.SeedSize:])
-		generator.validators = append(generator.validators, chain.GenesisValidator{Name: name, PublicKey: publicKey, Power: power})
+		publicKey := chain.PublicKey(DeriveConsensusKey(options.Layout, index+1)[ed25519.SeedSize:])
+		generator.validators = append(generator.validators, chain.GenesisValidator{
+			Name: name, PublicKey: publicKey, Power: power,
+		})
 	}
 	var err error
 	if generator.secret, err = keystore.GenerateSecretFile(options.Directory.GetPassphrasePath()); err != nil {
@@ -86,7 +87,10 @@ func Generate(ctx context.Context, options Options) (*layout.Manifest, *load.Acc
 	if err := generator.writeNodes(); err != nil {
 		return nil, nil, err
 	}
-	manifest := &layout.Manifest{Version: layout.ManifestVersion, ChainID: ChainID, Layout: options.Layout, Hosts: options.Hosts, ListenIP: options.ListenIP}
+	manifest := &layout.Manifest{
+		Version: layout.ManifestVersion, ChainID: ChainID, Layout: options.Layout, Hosts: options.Hosts,
+		ListenIP: options.ListenIP,
+	}
 	for _, validator := range generator.validators {
 		manifest.Keys = append(manifest.Keys, validator.PublicKey)
 	}
@@ -95,6 +99,12 @@ func Generate(ctx context.Context, options Options) (*layout.Manifest, *load.Acc
 
 // FormatKeyName returns the name of a validator's key in its signer cluster.
 func FormatKeyName(number int) string { return fmt.Sprintf("validator-%d", number) }
+
+// DeriveConsensusKey returns the private key of the validator with the given number.
+func DeriveConsensusKey(network *layout.Layout, number int) ed25519.PrivateKey {
+	seed := (&generator{Options: Options{Layout: network}}).deriveSeed("consensus", FormatKeyName(number))
+	return ed25519.NewKeyFromSeed(seed[:])
+}
 
 // deriveSeed returns the secret for one purpose and name.
 func (generator *generator) deriveSeed(purpose, name string) [32]byte {

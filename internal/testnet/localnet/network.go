@@ -65,14 +65,10 @@ func (network *Network) launch() (err error) {
 		network.cleanups = append(network.cleanups, network.writer.Close)
 		network.Record(history.Launch{Host: network.options.Host, Time: history.GetCurrentTime()})
 	}
-	tracksWrites, err := network.listWriteTrackers()
-	if err != nil {
-		return err
-	}
 	network.members = make([]*Member, len(network.Manifest.Processes))
 	for _, process := range network.Manifest.Processes {
 		if process.Host == network.options.Host {
-			if network.members[process.Index], err = network.newMember(process, tracksWrites[process.Index]); err != nil {
+			if network.members[process.Index], err = network.newMember(process); err != nil {
 				return err
 			}
 		}
@@ -87,28 +83,22 @@ func (network *Network) launch() (err error) {
 	return nil
 }
 
-// listWriteTrackers marks the processes that may lose unflushed writes. The others skip the cost of tracking them.
-func (network *Network) listWriteTrackers() ([]bool, error) {
-	tracksWrites := slices.Repeat([]bool{!network.options.TimelineOnly}, len(network.Manifest.Processes))
-	for _, event := range network.Manifest.Scenario.Timeline {
-		if event.Do == scenario.PowerLoss || event.Do == scenario.DiskError {
-			processes, err := network.Manifest.Select(event.Who)
-			if err != nil {
-				return nil, err
-			}
-			for _, process := range processes {
-				tracksWrites[process.Index] = true
-			}
-		}
-	}
-	return tracksWrites, nil
+// mayReceiveEvent reports whether one of actions may be applied to process. Other processes skip the cost of preparing.
+func (network *Network) mayReceiveEvent(process *layout.Process, actions ...scenario.Action) bool {
+	alone := layout.Layout{Scenario: network.Manifest.Scenario, Processes: []*layout.Process{process}}
+	return !network.options.TimelineOnly || slices.ContainsFunc(alone.Scenario.Timeline, func(event scenario.Event) bool {
+		selected, _ := alone.Select(event.Who) // The scenario is valid, and so are its selectors.
+		return len(selected) > 0 && slices.Contains(actions, event.Do)
+	})
 }
 
-func (network *Network) newMember(process *layout.Process, tracksWrites bool) (*Member, error) {
+func (network *Network) newMember(process *layout.Process) (*Member, error) {
 	directory := network.Directory
 	arguments, err := child.Parameters{
 		Name: process.Name, Index: process.Index, Directory: directory, HistoryDirectory: network.options.HistoryDirectory,
-		RecordsBlocks: network.Manifest.RecordsBlocks(process.Host), TracksWrites: tracksWrites,
+		RecordsBlocks: network.Manifest.RecordsBlocks(process.Host),
+		TracksWrites:  network.mayReceiveEvent(process, scenario.PowerLoss, scenario.DiskError),
+		MayMisbehave:  network.mayReceiveEvent(process, scenario.Misbehave, scenario.Equivocate),
 	}.FormatArguments()
 	if err = errors.Join(err, os.MkdirAll(directory.GetUndoPath(process), 0o700),
 		os.MkdirAll(directory.Join("logs"), 0o700)); err != nil {

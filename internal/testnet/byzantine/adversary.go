@@ -1,0 +1,96 @@
+// Package byzantine makes a test network's node misbehave and equivocate, through the hooks of package node.
+package byzantine
+
+import (
+	"bytes"
+	"context"
+	"crypto/ed25519"
+	"sync/atomic"
+	"time"
+
+	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/execution"
+	"github.com/haltsafe/haltsafe/internal/gossip"
+	"github.com/haltsafe/haltsafe/internal/node"
+	"github.com/haltsafe/haltsafe/internal/platform"
+	"github.com/haltsafe/haltsafe/internal/testnet/conditions"
+	"github.com/haltsafe/haltsafe/internal/testnet/scenario"
+)
+
+const tickInterval = 20 * time.Millisecond
+
+// Config describes one node.
+type Config struct {
+	// Conditions says which events are in force, and counts the actions that they cause.
+	Conditions *conditions.Process
+	PublicKey  chain.PublicKey
+	// PrivateKey is nil for a node of the operator, which has a credential but no key.
+	PrivateKey ed25519.PrivateKey
+	// Observer records the signatures that are made with PrivateKey.
+	Observer platform.Observer
+}
+
+type adversary struct {
+	Config
+	// These are set before any component of the node runs.
+	gossip   *gossip.Gossip
+	executor *execution.Executor
+
+	invalidBlockCount atomic.Int64
+}
+
+// NewHooks returns the hooks of a node that is honest whenever no event is in force. They work until ctx ends.
+func NewHooks(ctx context.Context, config Config) node.Hooks {
+	a := &adversary{Config: config}
+	return node.Hooks{
+		EditTransactions: a.editTransactions,
+		Gossip: gossip.Hooks{
+			DropMessage: a.dropMessage, EditShards: a.corruptParity, EditChunk: a.corruptChunk,
+			ClaimsAllReachable: func() bool { return a.countIfActive(scenario.FalseReachability) },
+		},
+		OnStart: func(peers *gossip.Gossip, executor *execution.Executor) {
+			a.gossip = peers
+			a.executor = executor
+			go a.run(ctx)
+		},
+	}
+}
+
+func (a *adversary) run(ctx context.Context) {
+	equivocator := equivocator{adversary: a}
+	for platform.Sleep(ctx, tickInterval) {
+		if a.PrivateKey != nil && a.Conditions.EquivocationCount.Load() > 0 {
+			equivocator.handleTick()
+		}
+	}
+}
+
+// countIfActive reports whether the node follows behavior now. If so, the caller must act on it once.
+func (a *adversary) countIfActive(behavior scenario.Behavior) bool {
+	misbehavior := a.Conditions.GetMisbehavior(behavior)
+	if misbehavior.EventCount.Load() == 0 {
+		return false
+	}
+	misbehavior.ActionCount.Add(1)
+	return true
+}
+
+// dropMessage keeps the node's votes and heartbeats, so that it never looks absent.
+func (a *adversary) dropMessage(kind gossip.MessageKind) bool {
+	return kind != gossip.KindOwnVote && kind != gossip.KindOther && a.countIfActive(scenario.Withhold)
+}
+
+// corruptParity makes the last shard inconsistent with the others, under a parts hash that matches.
+func (a *adversary) corruptParity(shards [][]byte) {
+	if a.countIfActive(scenario.BadShards) {
+		shards[len(shards)-1][0] ^= 1
+	}
+}
+
+func (a *adversary) corruptChunk(data []byte) []byte {
+	if len(data) > 0 && a.countIfActive(scenario.BadShards) {
+		data = bytes.Clone(data)
+		data[0] ^= 1
+	}
+	return data
+}
