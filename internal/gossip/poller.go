@@ -29,15 +29,15 @@ const (
 	batchInterval = 150 * time.Millisecond
 	// pollLifetime bounds the time for which a statement is accepted, over however slow a path.
 	pollLifetime = 16 * time.Second
-	// For floodDuration after a challenge that found no quorum, about floodOriginCount relays flood theirs.
+	// For floodDuration after a challenge that found no quorum, the relays flood floodOriginCount polls a second in all.
 	floodDuration    = 30 * time.Second
-	floodOriginCount = 4
+	floodOriginCount = 8
 	floodFanout      = 3
 
 	maxPolls            = 2048
 	maxBatchedRequests  = 1024
-	challengesPerSecond = 32
-	floodsPerSecond     = 8
+	challengesPerSecond = 64
+	floodsPerSecond     = 16
 )
 
 // poller gathers statements that are provably recent: each signs the root of a hash tree that holds the asker's
@@ -61,7 +61,7 @@ type poller struct {
 	// lastRequest is this node's latest own challenge in the current demand, or nil.
 	lastRequest *request
 	// The times are of platform.ReadBootClock. Zero means never.
-	demandSince, challengeAt, floodUntil, floodAt, answerAt, wakeAt time.Duration
+	demandSince, challengeAt, floodUntil, answerAt, wakeAt time.Duration
 }
 
 // request is a challenge that waits for statements.
@@ -152,7 +152,7 @@ func (p *poller) startDuePolls() {
 	for scope, batch := range p.batches {
 		if len(batch.requests) > 0 && batch.startAt <= now {
 			started := p.startPoll(now, batch.requests)
-			if scope == gossippb.Scope_SCOPE_DELEGATE && p.takeFloodTurn(now) {
+			if scope == gossippb.Scope_SCOPE_DELEGATE && p.drawFloodTurn(now, now-batch.startedAt) {
 				// The flood has a nonce of its own, so a peer that intercepts it cannot silence the collectors.
 				p.sendChallenges(p.extendPoll(now, started), gossippb.Scope_SCOPE_FLOOD)
 			}
@@ -198,13 +198,10 @@ func (p *poller) addToBatch(now time.Duration, batch *challengeBatch, asked *req
 	batch.requests = append(batch.requests, asked)
 }
 
-// takeFloodTurn reports whether this relay floods its next poll.
-func (p *poller) takeFloodTurn(now time.Duration) bool {
-	if now >= p.floodUntil || now < p.floodAt {
-		return false
-	}
-	p.floodAt = now + challengeInterval - batchInterval
-	return rand.IntN(len(p.host.Relays())+1) <= floodOriginCount
+// drawFloodTurn reports whether this relay floods a poll that starts sinceLastPoll after its previous one.
+func (p *poller) drawFloodTurn(now, sinceLastPoll time.Duration) bool {
+	share := floodOriginCount * min(sinceLastPoll, challengeInterval)
+	return now < p.floodUntil && rand.N(challengeInterval*time.Duration(max(1, len(p.host.Relays())))) < share
 }
 
 func drawNonce() (nonce chain.Hash) {
