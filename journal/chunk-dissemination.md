@@ -1,0 +1,55 @@
+# Blocks on links of 100 Mbit/s
+
+## Problem
+
+The first design ([block-dissemination.md](block-dissemination.md)) was tuned on links with no bandwidth limit and no TCP window. On
+200 one-core machines in three continents, with 100 Mbit/s each and 0.1% loss, it lost to CometBFT. Each row is one run of about a minute.
+
+| Engine | Offered tx/s | Blocks/s | Committed tx/s |
+|---|---|---|---|
+| Haltsafe, 16 relays | 500; 1,500; 3,000 | 0.71; 0.15; 0.05 | 496; 545; 343 |
+| CometBFT v0.40.1, tuned, with an application that verifies nothing | 500; 1,500; 3,000 | 0.97; 0.90; 0.30 | 481; 1,433; 1,852 |
+
+There were two causes. Each relay had to upload 23 MB for a full block, which takes 1.8 s, and a slow block makes the next one larger.
+And TCP returns to a window of ten packets after every idle second, so over a 200 ms round trip a burst of 14 KB was answered in 203 ms,
+but a shard of 75 KB in 403 ms, or 867 ms with 1% loss.
+
+The roofline of a decision on that network is 165 to 300 ms, depending on the site: propagation, one copy of the block, and signing.
+
+## Options
+
+A prototype with sockets, coding and vote signatures, but no TLS, transactions, execution or disk, ran on the same machines with 600 KB blocks.
+
+| Design | Decision p50; p99, ms | Busiest node, MB a block | Objection |
+|---|---|---|---|
+| A grid: proposer, a column's root, its owner in each regional row, that row. Five connections to each distant peer | 523; 637 | 2.7 | Every node must be told the members, their regions and its link's rate |
+| The grid with one BBR connection | 587; 727 | 2.6 | A process cannot always select BBR |
+| The grid over UDP | 658; 764 | 3.0 | 60% more CPU, and a second transport to secure |
+| A full mesh, in which every node forwards an equal share | 519; 634 | 1.7 | 999 peers at 1,000 validators. Simulated, 0.32 blocks/s when the lightest 27% withhold |
+| Shares by stake over UDP, as in RaptorCast | 1,033; 1,199 | 7.5 | The largest validators saturate |
+
+We ran the prototype's simulator for 30 s with 260 nodes, to see which parts of the grid we could leave out.
+
+| Variant | Blocks/s | Decision p50; p99, ms | Busiest node, MB |
+|---|---|---|---|
+| The grid | 1.00 | 426; 535 | 2.6 |
+| One connection for each peer | 1.00 | 511; 688 | 2.7 |
+| The same, with votes through rotating aggregators as we had them | 1.00 | 571; 749 | 3.2 |
+| One connection, and the 27% with the most columns withhold | 0.88 | 1,161; 1,554 | 3.0 |
+| A rotating subset of relays | 1.00 | 765; 869 | 11.3 |
+
+## Design
+
+We kept the relays, their ranking and the vote aggregators, and took the grid's shape for blocks only. Nothing in it needs agreement.
+
+| Question | Answer | Rejected |
+|---|---|---|
+| Who is a chunk's root? | Whichever relay the proposer sends it to. There are up to 64 | A function of the validator set: it cannot avoid a dead, congested or withholding node |
+| Who gets it from the root? | Whoever has subscribed to its column, one of 16. Relays subscribe to all | Rows that every node computes alike |
+| What is a row? | A node's neighbors. It asks its nearest relay for nodes near that relay, and takes from each the column that its ID gives it | Configured regions; network coordinates |
+| Standbys, followers, nodes behind NAT | Subscribers like any other. A node that cannot be dialed has no children | |
+| Sentries | They pass every chunk to their validators, and choose the roots for them | |
+| Validator-set changes, differing views | A column without a working neighbor comes from the roots, and what is still missing is pulled | |
+| Chunk authentication | The proposer's node key signs the chunks' Merkle root. The restored block is checked against the unchanged block ID | The root in the block ID: it would make the coding a consensus rule again, with two codings to maintain |
+| TCP's window | A chunk fits nine packets, and any half of the chunks restores the block, so the first window of each connection suffices | Five connections: 85 ms faster in the simulator, for five times the sockets and handshakes |
+| The link's rate | Measured: a ping before and after each burst shows, by the receiver's clock, how much the uplink delayed it | A setting; an acknowledgement for each chunk, which doubles the messages |
