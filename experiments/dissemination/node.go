@@ -17,6 +17,7 @@ import (
 	"github.com/haltsafe/haltsafe/internal/chain/chaintest"
 	"github.com/haltsafe/haltsafe/internal/gossip"
 	"github.com/haltsafe/haltsafe/internal/p2p"
+	"github.com/haltsafe/haltsafe/internal/p2p/p2ptest"
 	"github.com/haltsafe/haltsafe/internal/platform"
 	"github.com/haltsafe/haltsafe/internal/testnet/link"
 )
@@ -55,7 +56,6 @@ func (*node) OnProposal(chain.SignedMessage)                           {}
 func (*node) OnBlock(int64, chain.BlockID, []byte)                     {}
 func (*node) OnVotes(*chain.VoteGroup)                                 {}
 func (*node) OnConflict(int, chain.SignedMessage, chain.SignedMessage) {}
-func (*node) OnRecovery([]byte)                                        {}
 func (*node) OnPeerHeight(p2p.ID, int64)                               {}
 func (*node) OnReachability(int64, chain.Bitmap)                       {}
 func (*node) LoadBlock(int64, chain.BlockID) []byte                    { return nil }
@@ -74,7 +74,7 @@ func listPowers(validatorCount int) (powers []int64) {
 func (node *node) createHost() error {
 	options := p2p.Options{
 		Config: p2p.DefaultConfig(), ChainID: chaintest.ChainID, Validators: node.state.Validators,
-		Validator: node.state.Validators.At(node.validatorIndex).Address, Environment: platform.NewProduction(),
+		Environment: platform.NewProduction(),
 	}
 	emulation := link.Config{Self: node.Index, RoundTrips: [][]time.Duration{{time.Millisecond, 88 * time.Millisecond}, {88 * time.Millisecond, time.Millisecond}}}
 	var addresses []string
@@ -86,10 +86,11 @@ func (node *node) createHost() error {
 		addresses = append(addresses, p2p.FormatAddress(key.ID(), hostPort))
 		emulation.Endpoints = append(emulation.Endpoints, link.Endpoint{IP: ip, Site: index % 3 % 2})
 	}
-	options.Seeds = slices.Sorted(slices.Values(addresses))[:min(len(addresses), 2*p2p.ComputeRelayCount(node.ValidatorCount))]
+	options.Seeds = addresses[:min(len(addresses), 2*p2p.ComputeRelayCount(node.ValidatorCount))]
 	if node.Design == "direct" {
-		options.Private, options.Seeds, options.PersistentPeers = true, nil, addresses[:node.Index]
+		options.Private, options.Seeds, options.PersistentPeers = true, addresses[:1], addresses[:node.Index]
 	}
+	p2ptest.Endorse(&options, node.Keys[node.state.Validators.At(node.validatorIndex).PublicKey])
 	var err error
 	if node.IsWideArea {
 		if options.Environment.Network, err = link.NewNetwork(emulation); err != nil {
@@ -102,7 +103,7 @@ func (node *node) createHost() error {
 
 func (node *node) startGossip(ctx context.Context, handler gossip.Handler) {
 	node.gossip = gossip.New(node.host, gossip.Options{
-		ChainID: chaintest.ChainID, Validator: node.state.Validators.At(node.validatorIndex).Address, Handler: handler, Logger: slog.Default(),
+		ChainID: chaintest.ChainID, Handler: handler, Logger: slog.Default(),
 	})
 	node.gossip.SetState(node.state, nil)
 	go node.gossip.Run(ctx) //nolint:errcheck // It returns nil.

@@ -93,7 +93,7 @@ type Gossip struct {
 	*links
 	messenger  *messenger
 	statements *poller
-	topics     map[Topic]func([]byte) error
+	topics     map[Topic]func(chain.Address, []byte) error
 	startedAt  time.Time
 	events     eventQueue
 	loads      chan blockLoad
@@ -174,7 +174,7 @@ func New(host *p2p.Host, options Options) *Gossip {
 
 func newGossip(host *p2p.Host, options Options) *Gossip {
 	g := &Gossip{
-		Options: options, startedAt: time.Now(), topics: map[Topic]func([]byte) error{},
+		Options: options, startedAt: time.Now(), topics: map[Topic]func(chain.Address, []byte) error{},
 		links:  &links{sender: sender{host, options.Hooks}, chainID: options.ChainID, router: newRouter(host)},
 		events: eventQueue{queued: make(chan struct{}, 1)}, loads: make(chan blockLoad, maxQueuedLoads),
 		heartbeatTimer: newStoppedTimer(), resendTimer: newStoppedTimer(), forwardTimer: newStoppedTimer(),

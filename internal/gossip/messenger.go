@@ -55,7 +55,7 @@ func newMessenger(links *links, deliver func(Topic, chain.Address, []byte)) *mes
 
 // RegisterTopic installs the receiver of a topic, which runs on the Handler's goroutine. Relays do not inspect
 // payloads, so an error is logged and blames no peer. It must precede the start of the host.
-func (g *Gossip) RegisterTopic(topic Topic, receive func(payload []byte) error) {
+func (g *Gossip) RegisterTopic(topic Topic, receive func(origin chain.Address, payload []byte) error) {
 	if topic == recoveryTopic || g.topics[topic] != nil {
 		panic(fmt.Sprintf("gossip topic %d is already registered", topic))
 	}
@@ -67,7 +67,7 @@ func (g *Gossip) deliverRouted(topic Topic, origin chain.Address, payload []byte
 		if topic == recoveryTopic && g.OnRecoveryFrom != nil {
 			g.OnRecoveryFrom(origin, payload)
 		} else if receive := g.topics[topic]; receive != nil {
-			if err := receive(payload); err != nil {
+			if err := receive(origin, payload); err != nil {
 				g.Logger.Debug("refused a routed payload", "topic", topic, "reason", err)
 			}
 		}

@@ -184,7 +184,7 @@ func (n *node) start(rpcContext context.Context) (err error) {
 		return err
 	}
 	pool := execution.NewPoolGossip(n.executor, func(to chain.Address, payload []byte) { n.gossip.SendToValidator(poolTopic, to, payload) })
-	n.gossip.RegisterTopic(poolTopic, pool.HandleMessage)
+	n.gossip.RegisterTopic(poolTopic, func(_ chain.Address, payload []byte) error { return pool.HandleMessage(payload) })
 	n.metrics = newMetrics(n)
 	n.rpc = rpc.NewServer(n.config.RPC.Config, n.newRPCBackend())
 	listener, err := n.env.Network.Listen(n.config.RPC.Listen)

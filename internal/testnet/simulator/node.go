@@ -183,7 +183,7 @@ func (node *nodeProcess) runEffect(effect consensus.Effect) {
 	case consensus.PublishProposal:
 		node.publishProposal(effect.Proposal)
 	case consensus.BuildBlock:
-		node.runLater(world.plan.maxWorkTime, func() { node.buildBlock(effect.Round) })
+		node.runLater(world.plan.maxWorkTime, func() { node.buildBlock(effect.Round, effect.UseEarliestTime) })
 	case consensus.FetchBlock:
 		node.fetchBlock(effect.Block)
 	case consensus.Decide:
@@ -235,7 +235,7 @@ func (node *nodeProcess) handleSessionOutput(output session.Output) {
 	}
 }
 
-func (node *nodeProcess) buildBlock(round int32) {
+func (node *nodeProcess) buildBlock(round int32, useEarliestTime bool) {
 	world, claims := node.world, node.claims
 	if world.plan.replaysClaims && world.drawPercent(30) {
 		claims = world.ledger.submittedClaims
@@ -244,7 +244,11 @@ func (node *nodeProcess) buildBlock(round int32) {
 	if node.gossip.lastCommit != nil {
 		lastCommit = node.gossip.lastCommit.Clone()
 	}
-	built := world.buildBlock(node.view.State, lastCommit, claims, node.getWallClock())
+	clock := node.getWallClock()
+	if useEarliestTime {
+		clock = time.Unix(0, 0)
+	}
+	built := world.buildBlock(node.view.State, lastCommit, claims, clock)
 	node.gossip.blocks = append(node.gossip.blocks, built)
 	node.enqueueEvent(consensus.BlockBuilt{Height: built.height, Round: round, Block: built.id})
 	node.storeBlock(built)
