@@ -16,7 +16,7 @@ func newLocalnetFaultCommand(client *control.Client) *cobra.Command {
 		Short: "Apply a scenario event to the running localnet, or end all faults",
 		Long: "Apply one event of the scenario format now. It lasts for --for, or until `localnet fault heal`.\n\n" +
 			"Events: kill, power_loss, pause, cut, delay, throttle, clock, slow_disk, disk_error,\n" +
-			"snapshot, restore, wipe, equivocate, heal;\n" +
+			"snapshot, restore, wipe, equivocate, misbehave, heal;\n" +
 			"with a second signer cluster, migrate, repeat_import and point; and clone, for a copy that the scenario's timeline names.\n" +
 			"Selectors: all, site:NAME, primary[:LIST], standby[:LIST], signer[:CLUSTER][@SITE], validator[:LIST], node[:LIST].",
 		Example: "  haltsafe localnet fault kill primary --for 10s\n  haltsafe localnet fault cut --a site:dc-a --b site:dc-b\n" +
@@ -33,6 +33,7 @@ func newLocalnetFaultCommand(client *control.Client) *cobra.Command {
 	flags.StringArrayVar(&event.A, "a", nil, "cut, delay: selector of one side (repeatable)")
 	flags.StringArrayVar(&event.B, "b", nil, "cut, delay: selector of the other side (repeatable)")
 	flags.BoolVar(&event.OneWay, "one-way", false, "cut, delay: only from --a to --b")
+	flags.StringVar((*string)(&event.Behavior), "behavior", "", fmt.Sprint("misbehave: one of ", scenario.Behaviors))
 	flags.StringVar(&event.ID, "id", "", "name of a snapshot or a migration")
 	flags.BoolVar(&event.Silent, "silent", false, "restore: keep the files' identity, as a block-device rollback does")
 	flags.StringVar(&event.To, "to", "", "clone: site of the copy")
@@ -65,7 +66,8 @@ func newLocalnetFaultCommand(client *control.Client) *cobra.Command {
 		if *asJSON {
 			return printJSON(command, status)
 		}
-		_, err = fmt.Fprintf(command.OutOrStdout(), "applied %v at height %d; faults in force: %d\n", event, status.Height, len(status.Faults))
+		_, err = fmt.Fprintf(command.OutOrStdout(), "applied %v at height %d; faults in force: %d\n", event, status.Height,
+			len(status.Faults))
 		return err
 	}
 	return command
