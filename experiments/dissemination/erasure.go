@@ -37,7 +37,7 @@ func (node *node) newErasureBlocks(ctx context.Context) design {
 	erasure := &erasureBlocks{node: node}
 	node.startGossip(ctx, erasure)
 	erasure.mempool = mempool.New(node.host, mempool.Options{
-		Config: mempool.DefaultConfig(), Application: erasure, Validator: node.host.GetValidator(),
+		Config: mempool.DefaultConfig(), Application: erasure,
 		GetUpcomingProposers: node.gossip.GetUpcomingProposers, Logger: slog.Default(),
 	})
 	erasure.mempool.Update(node.state, nil)

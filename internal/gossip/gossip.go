@@ -113,6 +113,7 @@ type Gossip struct {
 	guardedPeers   map[p2p.ID]chain.Address
 	detector       *failureDetector
 	heartbeatCount uint64
+	sizeWindow     sizeWindow
 	aggregation
 	pace
 	reachability
@@ -180,7 +181,8 @@ func newGossip(host *p2p.Host, options Options) *Gossip {
 		heartbeatTimer: newStoppedTimer(), resendTimer: newStoppedTimer(), forwardTimer: newStoppedTimer(),
 		fetchTimer: newStoppedTimer(), verificationTimer: newStoppedTimer(),
 		peers: map[p2p.ID]*peerState{}, guardedPeers: map[p2p.ID]chain.Address{}, detector: newFailureDetector(),
-		repair: repair{answerLimiter: rate.NewLimiter(repairBytesPerSecond, repairBurstBytes)},
+		sizeWindow: sizeWindow{limit: chain.MaxBlockBytesLimit},
+		repair:     repair{answerLimiter: rate.NewLimiter(repairBytesPerSecond, repairBurstBytes)},
 	}
 	g.messenger = newMessenger(g.links, g.deliverRouted)
 	g.statements = newPoller(g.links, g.receiveStatements)
@@ -267,6 +269,7 @@ func (g *Gossip) SetState(state *chain.State, lastCommit *chain.VoteGroup) {
 	g.current = current
 	g.next = g.getOrCreateHeight(state.Height+2, state.NextValidators)
 	g.scheduleRepair()
+	g.sizeWindow.startHeight(g.now(), g.params.BlockInterval(), g.previous.getBlockBytes(state.LastBlockID))
 	if lastCommit != nil && g.previous != nil {
 		g.previous.AdoptCommit(lastCommit)
 		g.flushUpdates(g.previous)

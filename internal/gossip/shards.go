@@ -48,6 +48,14 @@ func (s *heightState) findBlock(id chain.BlockID) *blockAssembly {
 	return nil
 }
 
+// getBlockBytes returns zero if the size is unknown. s may be nil.
+func (s *heightState) getBlockBytes(id chain.BlockID) int {
+	if s == nil || s.findBlock(id) == nil || s.findBlock(id).parts == nil {
+		return 0
+	}
+	return s.findBlock(id).parts.manifest.getBlockBytes()
+}
+
 func (s *heightState) getOrCreateBlock(id chain.BlockID) *blockAssembly {
 	if block := s.findBlock(id); block != nil {
 		return block
