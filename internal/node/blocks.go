@@ -160,7 +160,7 @@ func (n *node) buildBlock(request consensus.BuildBlock) {
 		}
 		block, err := n.executor.BuildBlock(n.ctx, execution.BuildRequest{
 			Height: height, Now: now, Proposer: n.address, LastCommit: lastCommit,
-			Transactions: n.mempool.Reap(sizeLimit),
+			Transactions: n.mempool.Reap(min(sizeLimit, n.gossip.GetBlockSizeLimit())),
 		})
 		if err != nil {
 			return err
