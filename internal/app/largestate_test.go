@@ -12,11 +12,12 @@ import (
 )
 
 // BenchmarkLargeState reports the slowest step of growing a state by 3,000 accounts a block, and then the slowest
-// Commit and block around checkpoints. Run it with -benchtime 3x.
+// Commit and block around checkpoints, and a restart. Run it with -benchtime 3x.
 func BenchmarkLargeState(b *testing.B) {
 	for _, accountCount := range []int{1_000_000, 30_000_000} {
 		b.Run(fmt.Sprint("accounts=", accountCount), func(b *testing.B) {
-			application, err := Open(Options{FS: vfs.Default, Directory: b.TempDir(), CheckpointInterval: 1})
+			options := Options{FS: vfs.Default, Directory: b.TempDir(), CheckpointInterval: 1}
+			application, err := Open(options)
 			require.NoError(b, err)
 			defer application.Close()
 			_, err = application.InitChain(b.Context(), newInitChainRequest(b, newTestGenesis()))
@@ -46,6 +47,8 @@ func BenchmarkLargeState(b *testing.B) {
 					func() { creditAccounts(6000, func() int { return rand.IntN(accountCount) }) })
 				require.NoError(b, application.WaitForCheckpoint())
 			}
+			measureStep("open", func() { _, err = Open(options) })
+			require.NoError(b, err)
 			for name, duration := range slowest {
 				b.ReportMetric(duration.Seconds()*1000, "max-"+name+"-ms")
 			}

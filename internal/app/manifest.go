@@ -95,15 +95,16 @@ type stateBuilder struct {
 }
 
 func newStateBuilder(m *manifest) *stateBuilder {
-	builder := &stateBuilder{manifest: m, state: newState(m.header)}
-	for index, stateTable := range builder.state.listTables() {
-		stateTable.Reserve(m.tables[index].Size)
-	}
-	return builder
+	return &stateBuilder{manifest: m, state: newState(m.header)}
 }
 
 func (b *stateBuilder) addChunk(chunk []byte) error {
-	tableIndex, _ := b.locateChunk(b.nextChunk)
+	tableIndex, indexInTable := b.locateChunk(b.nextChunk)
 	b.nextChunk++
-	return b.state.listTables()[tableIndex].Load(chunk)
+	target := b.state.listTables()[tableIndex]
+	if indexInTable == b.tables[tableIndex].CountChunks()-1 {
+		return target.Load(chunk)
+	}
+	target.Append(chunk)
+	return nil
 }

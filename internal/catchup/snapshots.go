@@ -103,10 +103,11 @@ func (s *Syncer) fetchOffers(ctx context.Context, filter peerFilter, minHeight, 
 }
 
 func (s *Syncer) restoreFirstOffer(ctx context.Context, offers []*offer) error {
-	err := errors.New("peers offer none")
+	// A later offer may fail only because the first failure has suspended its peers.
+	var firstErr error
 	for _, candidate := range offers {
 		startTime := time.Now()
-		switch err = s.restoreOffer(ctx, candidate); {
+		switch err := s.restoreOffer(ctx, candidate); {
 		case err == nil:
 			s.config.Logger.Info("restored a snapshot", "height", candidate.description.Height,
 				"chunks", candidate.description.Chunks, "duration", time.Since(startTime))
@@ -115,9 +116,11 @@ func (s *Syncer) restoreFirstOffer(ctx context.Context, offers []*offer) error {
 			return nil
 		case !errors.Is(err, execution.ErrSnapshotRejected) || isFatal(err):
 			return err
+		case firstErr == nil:
+			firstErr = err
 		}
 	}
-	return fmt.Errorf("%w: %w", errNoSnapshot, err)
+	return fmt.Errorf("%w: %w", errNoSnapshot, cmp.Or(firstErr, errors.New("peers offer none")))
 }
 
 func (s *Syncer) restoreOffer(ctx context.Context, candidate *offer) error {

@@ -2,7 +2,9 @@ package table
 
 import (
 	"bytes"
+	"fmt"
 	"hash/maphash"
+	"slices"
 )
 
 // The index is split into shards that grow separately, so one insert rehashes a thousandth of the keys at most.
@@ -57,28 +59,61 @@ func (t *Table) clearSlot(shardIndex, slot int) {
 	}
 }
 
-// growShard makes room for keyCount keys. The maximum load factor rises with shardIndex from 1/3 to 2/3,
-// because shards with equal limits would all grow within a few blocks.
-func (t *Table) growShard(shardIndex, keyCount int) {
-	previous := t.shards[shardIndex].slots
-	slotCount := len(previous)
-	for keyCount*3*shardCount > slotCount*(shardCount+shardIndex) {
+// hasRoom lets the maximum load factor rise with shardIndex from 1/3 to 2/3, because shards with equal
+// limits would all grow within a few blocks.
+func hasRoom(shardIndex, keyCount, slotCount int) bool {
+	return keyCount*3*shardCount <= slotCount*(shardCount+shardIndex)
+}
+
+// allocateSlots gives a shard empty slots for its keyCount.
+func (t *Table) allocateSlots(shardIndex int) []uint32 {
+	slotCount := 1
+	for !hasRoom(shardIndex, t.shards[shardIndex].keyCount, slotCount) {
 		slotCount *= 2
 	}
-	if slotCount == len(previous) {
+	t.shards[shardIndex].slots = make([]uint32, slotCount)
+	return t.shards[shardIndex].slots
+}
+
+func (t *Table) growShardIfFull(shardIndex int) {
+	previous := t.shards[shardIndex]
+	if hasRoom(shardIndex, previous.keyCount, len(previous.slots)) {
 		return
 	}
-	t.shards[shardIndex].slots = make([]uint32, slotCount)
-	for _, entry := range previous {
+	t.allocateSlots(shardIndex)
+	for _, entry := range previous.slots {
 		if entry != 0 {
 			t.storeEntry(entry)
 		}
 	}
 }
 
-// Reserve sizes the index for size bytes of records.
-func (t *Table) Reserve(size int) {
-	for shardIndex := range t.shards {
-		t.growShard(shardIndex, size/t.recordSize/shardCount)
+// rebuildIndex groups the keys by shard first, so that each shard is filled while it is in the cache.
+func (t *Table) rebuildIndex() error {
+	type hashedKey struct{ hash, position uint32 }
+	var groups [shardCount][]hashedKey
+	for shardIndex := range groups {
+		groups[shardIndex] = make([]hashedKey, 0, t.Len()/shardCount*9/8)
 	}
+	for position := range t.Len() {
+		shardIndex, hash := t.hashKey(t.Key(position))
+		groups[shardIndex] = append(groups[shardIndex], hashedKey{uint32(hash), uint32(position)})
+	}
+	var slotHashes []uint32
+	for shardIndex, group := range groups {
+		t.shards[shardIndex].keyCount = len(group)
+		slots := t.allocateSlots(shardIndex)
+		slotHashes = slices.Grow(slotHashes[:0], len(slots))[:len(slots)]
+		for _, item := range group {
+			slot := int(item.hash) & (len(slots) - 1)
+			for ; slots[slot] != 0; slot = (slot + 1) & (len(slots) - 1) {
+				if slotHashes[slot] == item.hash && bytes.Equal(t.Key(int(slots[slot])-1), t.Key(int(item.position))) {
+					return fmt.Errorf("key %X occurs twice", t.Key(int(item.position)))
+				}
+			}
+			slots[slot] = item.position + 1
+			slotHashes[slot] = item.hash
+		}
+	}
+	return nil
 }

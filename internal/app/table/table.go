@@ -5,7 +5,6 @@ package table
 import (
 	"fmt"
 	"hash/maphash"
-	"slices"
 )
 
 // Table holds records in insertion order; deleting one moves the last record
@@ -31,20 +30,25 @@ func New(keySize, valueSize int) *Table {
 	return t
 }
 
-// Load appends concatenated records. After an error the table must be discarded.
+// Append adds concatenated records without indexing them. Only Append and Load may follow.
+func (t *Table) Append(records []byte) {
+	offset, leafSize := t.records.size, t.records.nodeSize
+	t.records.resize(offset + len(records))
+	for len(records) > 0 {
+		t.tree.markDirty(offset / leafSize)
+		count := copy(t.records.modifyRange(offset, leafSize-offset%leafSize), records)
+		offset += count
+		records = records[count:]
+	}
+}
+
+// Load appends concatenated records, and indexes the whole table. After an error the table must be discarded.
 func (t *Table) Load(records []byte) error {
-	if len(records)%t.recordSize != 0 {
-		return fmt.Errorf("%d bytes are not a multiple of the record size %d", len(records), t.recordSize)
+	t.Append(records)
+	if t.records.size%t.recordSize != 0 {
+		return fmt.Errorf("%d bytes are not a multiple of the record size %d", t.records.size, t.recordSize)
 	}
-	t.Reserve(t.records.size + len(records))
-	for record := range slices.Chunk(records, t.recordSize) {
-		position := t.Len()
-		if t.Insert(record[:t.keySize]) != position {
-			return fmt.Errorf("key %X occurs twice", record[:t.keySize])
-		}
-		copy(t.modifyRecord(position), record)
-	}
-	return nil
+	return t.rebuildIndex()
 }
 
 // Len returns the number of records.
@@ -88,7 +92,7 @@ func (t *Table) Insert(key []byte) int {
 	clear(record[copy(record, key):])
 	owner.slots[slot] = uint32(position + 1)
 	owner.keyCount++
-	t.growShard(shardIndex, owner.keyCount)
+	t.growShardIfFull(shardIndex)
 	return position
 }
 
