@@ -38,7 +38,6 @@ linters:
             - "**/internal/signer/proof/**"
             - "**/internal/signer/safety/**"
             - "**/internal/signer/protocol/**"
-            - "**/internal/signer/protection/**"
             - "**/internal/signer/replication/**"
             - "**/internal/signer/session/**"
             - "**/internal/signer/migration/**"
@@ -52,7 +51,6 @@ linters:
             - github.com/haltsafe/haltsafe/internal/signer/proof
             - github.com/haltsafe/haltsafe/internal/signer/safety
             - github.com/haltsafe/haltsafe/internal/signer/migration
-            - github.com/haltsafe/haltsafe/internal/signer/protection
             - github.com/haltsafe/haltsafe/internal/signer/protocol
           deny:
             - {pkg: os, desc: pure packages do no I/O}

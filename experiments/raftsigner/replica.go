@@ -16,8 +16,8 @@ import (
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/platform"
 	"github.com/haltsafe/haltsafe/internal/signer/home"
-	"github.com/haltsafe/haltsafe/internal/signer/protection"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
+	"github.com/haltsafe/haltsafe/internal/signer/safety"
 	"github.com/haltsafe/haltsafe/internal/signer/server"
 	"github.com/haltsafe/haltsafe/internal/signer/transport"
 	"github.com/haltsafe/haltsafe/internal/signer/wal"
@@ -38,7 +38,7 @@ const (
 type key struct {
 	chainID    string
 	privateKey []byte
-	record     protection.Record[struct{}]
+	record     safety.Record
 	waiting    []request
 
 	// mutex guards the last signature, which the primary's and the standby's requests share.
@@ -243,8 +243,8 @@ func (replica *replica) applyEntries(entries []raftpb.Entry) error {
 			return err
 		}
 		key, vote := replica.keys[frame.Key], frame.Requests[0]
-		if key.record.Check(vote.Message, vote.ProofOfLockRound, false) == 0 {
-			key.record.Accept(vote.Vote).Issued = true
+		if key.record.Check(&vote.Proposition).IsAllowed() {
+			key.record.Add(&vote.Proposition)
 		}
 		key.answerRequests()
 	}
@@ -255,7 +255,7 @@ func (replica *replica) applyEntries(entries []raftpb.Entry) error {
 func (key *key) answerRequests() {
 	key.waiting = slices.DeleteFunc(key.waiting, func(received request) bool {
 		vote := received.frame.Requests[0]
-		if vote.Compare(key.record.Mark) > 0 {
+		if vote.Compare(key.record.GetState().Mark) > 0 {
 			return false
 		}
 		reply := &protocol.VoteReply{ID: vote.ID, Outcome: protocol.OutcomeClosed}

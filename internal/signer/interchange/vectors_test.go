@@ -12,8 +12,8 @@ import (
 
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/configfile"
-	"github.com/haltsafe/haltsafe/internal/signer/protection"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
+	"github.com/haltsafe/haltsafe/internal/signer/safety"
 )
 
 // vector has the shape of EIP-3076's test suite: imports, each followed by signing attempts.
@@ -59,12 +59,13 @@ func attemptSignature(record *Record, vote protocol.Vote, proofOfLockRound int32
 	if record.LastIssued != nil && *record.LastIssued == vote {
 		return true
 	}
-	rules := protection.Record[struct{}]{History: record.History}
-	if rules.Check(vote.Message, proofOfLockRound, false) != 0 {
+	rules := safety.NewRecord(record.History)
+	request := &protocol.Proposition{Vote: vote, ProofOfLockRound: proofOfLockRound}
+	if !rules.Check(request).IsAllowed() {
 		return false
 	}
-	rules.Accept(vote)
-	record.History, record.LastIssued = rules.History, &vote
+	rules.Add(request)
+	record.History, record.LastIssued = rules.GetState(), &vote
 	return true
 }
 

@@ -57,10 +57,11 @@ func PlanHandover(source, target []*protocol.KeyStatus, claims chain.ClaimEntry,
 			best = *handover
 		}
 	}
+	best.GenesisHash = findGenesisHash(slices.Concat(source, target))
 	step := Step{Waiting: "the claim to commit"}
 	if best.IsActive() && best.Supplement == nil {
 		if best.Supplement = findSupplement(source, &best); best.Supplement == nil {
-			step.Source = planRetirement(source, claims.Latest, &protocol.Retire{Claim: claim, AfterStored: best.Stored})
+			step.Source = planRetirement(source, claims.Latest, &protocol.Retire{Claim: claim, Receipt: best.Receipt})
 		}
 	}
 	if isHandoverComplete(target, claim) {
@@ -72,9 +73,12 @@ func PlanHandover(source, target []*protocol.KeyStatus, claims chain.ClaimEntry,
 	}
 	if !best.IsActive() {
 		if retirements := collectRetirements(source, claim, best.Stored); retirements == nil {
-			step.Source = planRetirement(source, claims.Latest, &protocol.Retire{Claim: claim, AfterStored: best.Stored})
+			step.Source = planRetirement(source, claims.Latest, &protocol.Retire{Claim: claim, Receipt: best.Receipt})
 		} else if best.Claim == nil || best.Stored {
-			best = protocol.Handover{Claims: claims, Claim: claim, Retirements: retirements, Stored: best.Stored}
+			best = protocol.Handover{
+				Claims: claims, Claim: claim, Retirements: retirements, Stored: best.Stored, Receipt: best.Receipt,
+				GenesisHash: best.GenesisHash,
+			}
 			best.Supplement = findSupplement(source, &best)
 		}
 	}
@@ -99,18 +103,12 @@ func planDelivery(target []*protocol.KeyStatus, handover *protocol.Handover) []O
 	}, protocol.Command{Handover: handover})
 }
 
+// rankHandover orders handovers by phase, and active ones by whether they have a supplement.
 func rankHandover(handover *protocol.Handover) int {
-	switch {
-	case handover == nil || handover.Claim == nil:
-		return 0
-	case handover.IsActive() && handover.Supplement != nil:
-		return 4
-	case handover.IsActive():
-		return 3
-	case handover.Stored:
-		return 2
+	if handover.IsActive() && handover.Supplement != nil {
+		return int(protocol.HandoverActive) + 1
 	}
-	return 1
+	return int(handover.GetPhase())
 }
 
 func hasRetiredFor(status *protocol.KeyStatus, claim *chain.Claim) bool {
@@ -121,7 +119,7 @@ func hasRetiredFor(status *protocol.KeyStatus, claim *chain.Claim) bool {
 func planRetirement(source []*protocol.KeyStatus, predecessor *chain.Claim, command *protocol.Retire) []Order {
 	for _, status := range source {
 		if hasRetiredFor(status, command.Claim) {
-			command.Seen = append(command.Seen, status.Migration.Retirement.Process)
+			command.Earlier = append(command.Earlier, *status.Migration.Retirement)
 		}
 	}
 	// A fenced replica may have been rolled back, so it retires only if the whole cluster can.
@@ -129,7 +127,7 @@ func planRetirement(source []*protocol.KeyStatus, predecessor *chain.Claim, comm
 		group := status.GetGroup(predecessor.GetSequence())
 		return group.Member && group.State != protocol.StateRestored
 	})
-	hasBegun := len(command.Seen) > 0 || isHalted(source) && (hasUnfencedMajority || len(source) == source[0].Replica.Count && canCompleteRetirement(source, predecessor))
+	hasBegun := len(command.Earlier) > 0 || isHalted(source) && (hasUnfencedMajority || len(source) == source[0].Replica.Count && canCompleteRetirement(source, predecessor))
 	return buildOrders(source, func(status *protocol.KeyStatus) bool {
 		return isInformed(status, predecessor) && (hasRetiredFor(status, command.Claim) || status.Halted && hasBegun)
 	}, protocol.Command{Retire: command})
@@ -138,13 +136,14 @@ func planRetirement(source []*protocol.KeyStatus, predecessor *chain.Claim, comm
 // canCompleteRetirement reports whether collectRetirements can succeed. A machine that predecessor does not list
 // refuses to retire, so beside restored replicas it would leave the key with neither cluster.
 func canCompleteRetirement(source []*protocol.KeyStatus, predecessor *chain.Claim) bool {
-	sequence := predecessor.GetSequence()
+	isListed := func(status *protocol.KeyStatus) bool {
+		return protocol.IsSameReplica(predecessor.GetMember(status.Replica.Index), status.Replica.Member)
+	}
 	return hasMajority(source, func(status *protocol.KeyStatus) bool {
-		return status.GetGroup(sequence).State != protocol.StateRestored
+		return isListed(status) && status.GetGroup(predecessor.Sequence).State != protocol.StateRestored
 	}) ||
 		!slices.ContainsFunc(source, func(status *protocol.KeyStatus) bool {
-			group := status.GetGroup(sequence)
-			return isInformed(status, predecessor) && !group.Listed && !group.Omitted && !status.Retired
+			return isInformed(status, predecessor) && !isListed(status)
 		})
 }
 
@@ -153,7 +152,10 @@ func canCompleteRetirement(source []*protocol.KeyStatus, predecessor *chain.Clai
 func collectRetirements(source []*protocol.KeyStatus, claim *chain.Claim, afterStored bool) []protocol.Retirement {
 	var retirements, chosen []protocol.Retirement
 	for _, status := range source {
-		if retirement := status.Migration.Retirement; hasRetiredFor(status, claim) && (retirement.AfterStored || !afterStored) {
+		// A retirement in a log of format version 1 is unsigned until it is repeated.
+		retirement := status.Migration.Retirement
+		if hasRetiredFor(status, claim) && retirement.Signature != (chain.Signature{}) &&
+			(retirement.AfterStored || !afterStored) {
 			retirements = append(retirements, *retirement)
 		}
 	}

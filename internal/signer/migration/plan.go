@@ -45,12 +45,19 @@ func hasNode(statuses []*protocol.KeyStatus) bool {
 
 // planReports tells the source's replicas that have no node what the target knows of the chain.
 func planReports(source, target []*protocol.KeyStatus) []Order {
-	report := &protocol.Report{Halted: isHalted(target)}
+	report := &protocol.Report{Halted: isHalted(target), GenesisHash: findGenesisHash(target)}
 	report.Claims, report.Height = findLatest(target)
 	return buildOrders(source, func(status *protocol.KeyStatus) bool {
 		return status.NodeCount == 0 &&
 			(status.Halted != report.Halted || status.Height < report.Height || status.Claims.Latest.GetSequence() < report.Claims.Latest.GetSequence())
 	}, protocol.Command{Report: report})
+}
+
+func findGenesisHash(statuses []*protocol.KeyStatus) (genesisHash chain.Hash) {
+	for _, status := range statuses {
+		genesisHash = cmp.Or(genesisHash, status.GenesisHash)
+	}
+	return genesisHash
 }
 
 // findLatest returns the latest claims and the greatest height that any replica knows.
@@ -186,7 +193,8 @@ func findSignedClaim(statuses []*protocol.KeyStatus, predecessor *chain.Claim) *
 		if status.Migration.Signed {
 			return claim
 		}
-		merged := &chain.Claim{Validator: claim.Validator, Sequence: claim.Sequence, ClusterID: claim.ClusterID, Members: claim.Members}
+		merged := new(*claim)
+		merged.Signatures = nil
 		for _, other := range statuses {
 			if other.Migration.Claim.HasSameContent(claim) {
 				merged = merged.WithSignatures(other.Migration.Claim.Signatures, predecessor)
@@ -211,9 +219,15 @@ func planSigning(source, target []*protocol.KeyStatus, predecessor *chain.Claim)
 	if !hasNode(target) && !isHalted(source) {
 		return Step{Waiting: "a node of the key to connect to the target; install its credential there"}
 	}
+	var rules chain.RulesVersion
+	for _, status := range slices.Concat(source, target) {
+		rules = max(rules, status.Rules)
+	}
+	identity := target[0].Replica
 	claim := &chain.Claim{
 		Validator: predecessor.Validator, Sequence: predecessor.Sequence + 1,
-		ClusterID: target[0].Replica.ClusterID, Members: protocol.ListMembers(target, nil),
+		ClusterID: identity.ClusterID, Members: protocol.ListMembers(target, nil),
+		OperatorID: chain.ChooseOperatorID(rules, predecessor, identity.ClusterID, identity.OperatorID),
 	}
 	isLacking := func(status *protocol.KeyStatus) bool { return !status.Migration.Claim.HasSameContent(claim) }
 	return Step{Source: buildOrders(source, isLacking, protocol.Command{SignClaim: claim}), Waiting: "the source to sign the claim"}

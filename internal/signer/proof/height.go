@@ -61,10 +61,8 @@ func (h *Height) Custody(key chain.PublicKey) Custody {
 // Commit returns the commit of the height below, or nil at height 1.
 func (h *Height) Commit() *chain.VoteGroup { return h.commit }
 
-// ChooseOperatorID is chain.ChooseOperatorID under the rules of this height.
-func (h *Height) ChooseOperatorID(predecessor *chain.Claim, clusterID, configured chain.Hash) chain.Hash {
-	return chain.ChooseOperatorID(h.rules, predecessor, clusterID, configured)
-}
+// Rules returns the rules version of this height.
+func (h *Height) Rules() chain.RulesVersion { return h.rules }
 
 // Encode returns the proof for another verifier.
 func (h *Height) Encode(isFull bool) []byte {

@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"errors"
 	"slices"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
@@ -48,12 +49,10 @@ type Initialize struct {
 type Retire struct {
 	// Claim is the fully signed migration claim.
 	Claim *chain.Claim `json:"claim,omitempty"`
-	// Seen lists the processes that have already retired.
-	Seen []uint64 `json:"seen,omitempty"`
+	// Earlier has the retirements so far.
+	Earlier []Retirement `json:"earlier,omitempty"`
 	// Receipt repeats Handover.Receipt.
 	Receipt *chain.ClaimSignature `json:"receipt,omitempty"`
-	// AfterStored asserts that more than two thirds of the validators have already stored Claim.
-	AfterStored bool `json:"after_stored,omitempty"`
 }
 
 // Retirement is a source replica's final state of a key that migrates during a halt.
@@ -96,15 +95,17 @@ func AreSimultaneous(retirements []Retirement) bool {
 
 // Handover is the bundle that gives the target of a migration the heights before its claim is in force.
 type Handover struct {
-	Claims chain.ClaimEntry `json:"claims"`
-	Claim  *chain.Claim     `json:"claim"`
+	// GenesisHash and Claims count only in an administrator's Command.
+	GenesisHash chain.Hash       `json:"genesis_hash,omitzero"`
+	Claims      chain.ClaimEntry `json:"claims"`
+	Claim       *chain.Claim     `json:"claim"`
 	// Retirements come from a majority of the source.
 	Retirements []Retirement `json:"retirements"`
 	// Supplement is the retirement of the third replica, which may follow later. It has the votes that
 	// Retirements lack if one of their replicas was rolled back silently.
 	Supplement *Retirement `json:"supplement,omitempty"`
-	// Stored asserts that more than two thirds of the validators have stored Claim. Uncontested adds
-	// that they did so without having attested to a halt proof of the source.
+	// Stored means that more than two thirds of the validators have stored Claim. Uncontested adds
+	// that they did so without having attested to a halt proof of the source. A replica sets both only from a proof.
 	Stored      bool `json:"stored,omitempty"`
 	Uncontested bool `json:"uncontested,omitempty"`
 	// Receipt is the statement of a target replica that it has verified Stored.
@@ -119,17 +120,33 @@ func (handover *Handover) ListRecords() []Retirement {
 	return append(slices.Clone(handover.Retirements), *handover.Supplement)
 }
 
-// IsActive reports whether no incarnation of the source can sign any more.
-func (handover *Handover) IsActive() bool {
-	if handover == nil {
-		return false
+// HandoverPhase is how far a handover has come.
+type HandoverPhase uint8
+
+// The phases, in order. In HandoverActive no incarnation of the source can sign any more.
+const (
+	HandoverNone HandoverPhase = iota
+	HandoverReceived
+	HandoverStored
+	HandoverActive
+)
+
+// GetPhase returns HandoverNone for nil.
+func (handover *Handover) GetPhase() HandoverPhase {
+	isBeforeStored := func(retirement Retirement) bool { return !retirement.AfterStored }
+	switch {
+	case handover == nil || len(handover.Retirements) == 0:
+		return HandoverNone
+	case handover.Uncontested || !slices.ContainsFunc(handover.Retirements, isBeforeStored):
+		return HandoverActive
+	case handover.Stored:
+		return HandoverStored
 	}
-	afterStored := len(handover.Retirements) > 0
-	for _, retirement := range handover.Retirements {
-		afterStored = afterStored && retirement.AfterStored
-	}
-	return handover.Uncontested || afterStored
+	return HandoverReceived
 }
+
+// IsActive reports whether the phase is HandoverActive.
+func (handover *Handover) IsActive() bool { return handover.GetPhase() == HandoverActive }
 
 // Migration is a replica's durable progress in moving one key.
 type Migration struct {
@@ -138,6 +155,14 @@ type Migration struct {
 	Signed     bool         `json:"signed,omitempty"`
 	Retirement *Retirement  `json:"retirement,omitempty"`
 	Handover   *Handover    `json:"handover,omitempty"`
+}
+
+// Validate checks the structure of a stored migration.
+func (migration *Migration) Validate() error {
+	if migration.Claim == nil || migration.Handover != nil && migration.Handover.Claim == nil {
+		return errors.New("stored migration has no claim")
+	}
+	return migration.Claim.Validate()
 }
 
 // HasBegunHandover reports whether the replica has retired for Claim, or has received its handover.

@@ -25,6 +25,8 @@ const (
 	MaxPeerFrameBytes = 32 << 20
 	// MaxFrameRequests bounds NodeFrame.Requests.
 	MaxFrameRequests = 64
+	// MaxFrameProofs bounds the height proofs and the certificates of a NodeFrame together.
+	MaxFrameProofs = 8
 	// MaxPeerFrameVotes bounds PeerFrame.Votes: 32 unissued votes for each of 10,000 keys.
 	MaxPeerFrameVotes = 320_000
 
@@ -45,9 +47,6 @@ func (frame *NodeFrame) Encode() []byte {
 			Kind: uint32(e.Kind), Height: e.Height, Nonce: e.Nonce, Round: e.Round, Encoded: e.Encoded,
 		}
 	}
-	for _, proof := range frame.Progress {
-		wire.Progress = append(wire.Progress, &signerpb.ProgressProof{Validators: proof.Validators.ToProto(), Votes: proof.Votes.ToProto()})
-	}
 	for index := range frame.Requests {
 		request := &frame.Requests[index]
 		wire.Requests = append(wire.Requests, &signerpb.VoteRequest{
@@ -63,8 +62,10 @@ func DecodeNodeFrame(encoded []byte) (*NodeFrame, error) {
 	if err := unmarshalVersioned(nodeFrameFormat, encoded, &wire, wire.UnmarshalVTUnsafe); err != nil {
 		return nil, err
 	}
-	if len(wire.Requests) > MaxFrameRequests || len(wire.Progress) > 2 {
-		return nil, fmt.Errorf("node frame has %d requests and %d progress proofs, limits are %d and 2", len(wire.Requests), len(wire.Progress), MaxFrameRequests)
+	proofCount := len(wire.HeightProofs) + len(wire.Certificates)
+	if len(wire.Requests) > MaxFrameRequests || proofCount > MaxFrameProofs {
+		return nil, fmt.Errorf("node frame has %d requests and %d proofs, limits are %d and %d",
+			len(wire.Requests), proofCount, MaxFrameRequests, MaxFrameProofs)
 	}
 	var decoder decoder
 	frame := &NodeFrame{
@@ -74,13 +75,6 @@ func DecodeNodeFrame(encoded []byte) (*NodeFrame, error) {
 	if e := wire.Evidence; e != nil {
 		kind := EvidenceKind(decoder.decodeEnum("evidence kind", e.Kind, uint32(EvidenceStorage)))
 		frame.Evidence = &Evidence{Kind: kind, Height: e.Height, Nonce: e.Nonce, Round: e.Round, Encoded: e.Encoded}
-	}
-	for _, proof := range wire.Progress {
-		validators, err := chain.ValidatorSetFromProto(proof.GetValidators())
-		decoder.recordError(err)
-		votes, err := chain.CertificateFromProto(proof.GetVotes())
-		decoder.recordError(err)
-		frame.Progress = append(frame.Progress, ProgressProof{Validators: validators, Votes: votes})
 	}
 	for _, request := range wire.Requests {
 		frame.Requests = append(frame.Requests, VoteRequest{
@@ -298,15 +292,16 @@ func findVoteBody(bodies []*PeerVote, vote *PeerVote) int {
 func (vote *PeerVote) bodyToProto() *signerpb.PeerVoteBody {
 	return &signerpb.PeerVoteBody{
 		Proposition: vote.toProto(), Counter: vote.Counter, ToCounter: vote.To.Counter, ToRandom: vote.To.Random,
-		Query: vote.Query, Durable: vote.Durable, Refusal: uint32(vote.Refusal), Lock: vote.Lock.ToProto(),
+		Query: vote.Query, Issued: vote.Issued,
+		Durable: vote.Durable, Refusal: uint32(vote.Refusal), Lock: vote.Lock.ToProto(),
 	}
 }
 
 func (decoder *decoder) decodeVoteBody(wire *signerpb.PeerVoteBody) PeerVote {
 	return PeerVote{
 		Proposition: decoder.decodeProposition(wire.GetProposition()), Counter: wire.GetCounter(),
-		To:      chain.Incarnation{Counter: wire.GetToCounter(), Random: wire.GetToRandom()},
-		Query:   wire.GetQuery(),
+		To:    chain.Incarnation{Counter: wire.GetToCounter(), Random: wire.GetToRandom()},
+		Query: wire.GetQuery(), Issued: wire.GetIssued(),
 		Durable: wire.GetDurable(), Refusal: decoder.decodeOutcome(wire.GetRefusal()), Lock: decoder.decodeLock(wire.GetLock()),
 	}
 }

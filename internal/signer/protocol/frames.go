@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"encoding/binary"
+	"encoding/json"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
 )
@@ -33,17 +34,11 @@ func (rank Rank) IsAbove(other Rank) bool {
 // Ranks holds one rank per CertificateKind. A zero rank is no certificate.
 type Ranks [CertificateKindCount]Rank
 
-// Certificate is an encoded chain.Certificate, which replicas store without reading it.
+// Certificate is an encoded chain.Certificate.
 type Certificate struct {
 	Kind CertificateKind
 	Rank
 	Encoded []byte
-}
-
-// ProgressProof shows that the chain has reached a round: verified votes of over a third of Validators.
-type ProgressProof struct {
-	Validators *chain.ValidatorSet
-	Votes      chain.Certificate
 }
 
 // Proposition is a vote with everything that a replica checks before accepting it.
@@ -88,7 +83,6 @@ type NodeFrame struct {
 	// HeightProofs are inputs of proof.VerifyHeight.
 	HeightProofs [][]byte
 	Evidence     *Evidence
-	Progress     []ProgressProof
 	Certificates []Certificate
 	Requests     []VoteRequest
 }
@@ -143,15 +137,10 @@ func (v Veto) SignBytes(key Key) []byte {
 
 // NodeControl holds a node's rare messages.
 type NodeControl struct {
-	Hello     *Hello        `json:"hello,omitempty"`
-	Report    *Report       `json:"report,omitempty"`
-	Missed    *MissedBlocks `json:"missed,omitempty"`
-	HaltProof *HaltProof    `json:"halt_proof,omitempty"`
-	LockProof *LockProof    `json:"lock_proof,omitempty"`
-	// Missing is the position of a signature of the key above the marks of a majority.
-	Missing   chain.Position    `json:"missing,omitzero"`
+	Hello     *Hello            `json:"hello,omitempty"`
+	Report    *Report           `json:"report,omitempty"`
+	Missed    *MissedBlocks     `json:"missed,omitempty"`
 	Read      *Read             `json:"read,omitempty"`
-	Attest    *Attestation      `json:"attest,omitempty"`
 	SignClaim *chain.Claim      `json:"sign_claim,omitempty"`
 	Challenge *ChallengeRequest `json:"challenge,omitempty"`
 	Veto      *Veto             `json:"veto,omitempty"`
@@ -168,22 +157,15 @@ type Hello struct {
 
 // Report is the part of a node's view that replicas need.
 type Report struct {
-	Height int64            `json:"height"`
-	Halted bool             `json:"halted,omitempty"`
-	Claims chain.ClaimEntry `json:"claims,omitzero"`
+	Height int64 `json:"height"`
+	Halted bool  `json:"halted,omitempty"`
+	// GenesisHash and Claims count only in an administrator's Command.
+	GenesisHash chain.Hash       `json:"genesis_hash,omitzero"`
+	Claims      chain.ClaimEntry `json:"claims,omitzero"`
 	// Progress describes an incomplete halt proof.
 	Progress string `json:"progress,omitempty"`
 	// Promised means that attesters withhold the halt proof, because they have stored the claim of a migration.
 	Promised bool `json:"promised,omitempty"`
-}
-
-// HaltProof reports that attestations which cover Nonce meet the thresholds at (Height, Round).
-type HaltProof struct {
-	Nonce  uint64 `json:"nonce"`
-	Height int64  `json:"height"`
-	Round  int32  `json:"round"`
-	// Sequences name the claims in force at Height and Height+1.
-	Sequences [2]uint64 `json:"sequences"`
 }
 
 // LockProof reports that attesters past the precommit of (Height, Round) hold no lock above Lock.
@@ -201,8 +183,6 @@ type Read struct {
 	// KnownVotes and KnownRanks name those that the node already has.
 	KnownVotes []chain.Position `json:"known_votes,omitempty"`
 	KnownRanks Ranks            `json:"known_ranks,omitzero"`
-	// Memory is stored first. The reply has the pending claims of the validators that it names.
-	Memory Memory `json:"memory,omitzero"`
 }
 
 // ReplicaFrame goes from a replica to a node.
@@ -221,9 +201,8 @@ type ReplicaControl struct {
 	// StatusVersion orders the statuses of one process.
 	StatusVersion uint64 `json:"status_version,omitempty"`
 	// Upload says when this node should send certificates.
-	Upload  UploadPolicy   `json:"upload,omitempty"`
-	ReadID  uint64         `json:"read_id,omitempty"`
-	Pending []PendingClaim `json:"pending,omitempty"`
+	Upload UploadPolicy `json:"upload,omitempty"`
+	ReadID uint64       `json:"read_id,omitempty"`
 	// NeedsHeight asks for the proof of that height, and with NeedsFullProof for its long form.
 	NeedsHeight    int64  `json:"needs_height,omitempty"`
 	NeedsFullProof bool   `json:"needs_full_proof,omitempty"`
@@ -283,7 +262,9 @@ type PeerVote struct {
 	To      chain.Incarnation
 	// Durable makes the message an acknowledgement.
 	Durable bool
-	// Query asks for an acknowledgement of a vote that the sender has not accepted, and the receiver must not either.
+	// Issued adds to an acknowledgement that a majority holds the vote.
+	Issued bool
+	// Query asks which vote the receiver holds at the position. The sender has accepted none.
 	Query   bool
 	Refusal Outcome
 	Lock    Lock
@@ -291,18 +272,52 @@ type PeerVote struct {
 
 // PeerControl holds the rare messages between replicas.
 type PeerControl struct {
-	Identity chain.Hash `json:"identity"`
+	Member     chain.ClaimMember `json:"member"`
+	TrustRoots []ChainTrustRoot  `json:"trust_roots,omitempty"`
 	// Memories accompany a reply to a fenced replica, by chain ID.
-	Memories map[string]Memory `json:"memories,omitempty"`
-	Joins    []Join            `json:"joins,omitempty"`
+	Memories       map[string]Memory `json:"memories,omitempty"`
+	Joins          []Join            `json:"joins,omitempty"`
+	RecordRequests []RecordRequest   `json:"record_requests,omitempty"`
+	RecordReplies  []RecordReply     `json:"record_replies,omitempty"`
 	StockPeerControl
+}
+
+// ChainTrustRoot is the JSON form of a proof.TrustRoot, with its chain.
+type ChainTrustRoot struct {
+	ChainID string          `json:"chain_id"`
+	Root    json.RawMessage `json:"root"`
+}
+
+// RecordRequest asks a peer to store the challenge with Digest, and then for its part of an attestation.
+type RecordRequest struct {
+	Key    KeyID      `json:"key"`
+	ID     uint64     `json:"id"`
+	Digest chain.Hash `json:"digest"`
+	// Sequences name the key's claims in force at the challenge's height and at the next.
+	Sequences [2]uint64 `json:"sequences"`
+	// GenesisHash and Content are left out if the peer probably has the challenge.
+	GenesisHash chain.Hash `json:"genesis_hash,omitzero"`
+	Content     *Memory    `json:"content,omitempty"`
+}
+
+// RecordReply answers a RecordRequest with the record of the replica at Index, unless NeedsContent is set.
+type RecordReply struct {
+	Key          KeyID  `json:"key"`
+	ID           uint64 `json:"id"`
+	NeedsContent bool   `json:"needs_content,omitempty"`
+	Index        int    `json:"index"`
+	History
+	// Groups has StateNone for a claim under which the replica does not keep the key's record.
+	Groups  [2]GroupStatus `json:"groups"`
+	Pending []PendingClaim `json:"pending,omitempty"`
 }
 
 // Join registers the sender's incarnation in a group. With ReplyTo set, it answers such a request.
 type Join struct {
-	Key      KeyID            `json:"key"`
-	Claims   chain.ClaimEntry `json:"claims,omitzero"`
-	Sequence uint64           `json:"sequence"`
+	Key         KeyID            `json:"key"`
+	Claims      chain.ClaimEntry `json:"claims,omitzero"`
+	GenesisHash chain.Hash       `json:"genesis_hash,omitzero"`
+	Sequence    uint64           `json:"sequence"`
 	// Table includes the sender's own incarnation.
 	Table      Table             `json:"table"`
 	Member     bool              `json:"member,omitempty"`
@@ -313,11 +328,8 @@ type Join struct {
 	// Missing is the position of a signature that the sender's record lacks.
 	Missing chain.Position `json:"missing,omitzero"`
 	// The remaining fields are the sender's record, in a reply.
-	State    KeyState `json:"state,omitempty"`
-	History  History  `json:"history,omitzero"`
-	Restored bool     `json:"restored,omitempty"`
-	Imported bool     `json:"imported,omitempty"`
-	Retired  bool     `json:"retired,omitempty"`
-	Machines Machines `json:"machines,omitzero"`
+	State      KeyState   `json:"state,omitempty"`
+	History    History    `json:"history,omitzero"`
+	Provenance Provenance `json:"provenance,omitempty"`
 	StockJoin
 }

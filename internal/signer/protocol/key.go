@@ -84,6 +84,20 @@ func (state *KeyState) UnmarshalText(text []byte) error {
 	return nil
 }
 
+// Provenance is what a replica knows about the past of its log of a key. A lower value is worse.
+type Provenance uint8
+
+const (
+	// ProvenanceUnknown is that of a key which the log does not have.
+	ProvenanceUnknown Provenance = iota
+	// ProvenanceRestored means that the log may have lost records.
+	ProvenanceRestored
+	// ProvenanceImported means that the log is undamaged, but that another signer may have signed more.
+	ProvenanceImported
+	// ProvenanceComplete means that the log holds all that this replica has accepted, unless it was restored unnoticed.
+	ProvenanceComplete
+)
+
 // Lock is the last non-nil precommit of a key. The zero value is no lock. A lock on no block comes from
 // merging two for one round, of which only one can have been signed: then every block needs a polka.
 type Lock struct {

@@ -34,7 +34,7 @@ const (
 	OutcomeBurned
 	// OutcomeClosed means that the slot is at or below the mark, or that replicas hold different messages for it.
 	OutcomeClosed
-	// OutcomeRefused means that the request is invalid or too far ahead.
+	// OutcomeRefused means that the request is invalid.
 	OutcomeRefused
 	// OutcomeExpired means that no replica answered before the chain moved on.
 	OutcomeExpired
@@ -44,13 +44,11 @@ const (
 	OutcomeContested
 	// OutcomeNeedsCertificates asks for the certificates that the request names.
 	OutcomeNeedsCertificates
-	// OutcomeNeedsProgressProof asks for a ProgressProof, because the request is far above the mark.
-	OutcomeNeedsProgressProof
 )
 
 var outcomeNames = []string{
 	"none", "signed", "locked", "nil_only", "burned", "closed", "refused", "expired",
-	"fenced", "contested", "needs_certificates", "needs_progress_proof",
+	"fenced", "contested", "needs_certificates",
 }
 
 func (outcome Outcome) String() string {

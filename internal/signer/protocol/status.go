@@ -62,9 +62,11 @@ type KeyStatus struct {
 	State      KeyState `json:"state"`
 	// Fence is nil if the replica is part of a reachable majority that can sign at Height.
 	Fence *Fence `json:"fence,omitempty"`
+	// LockWait is set while the key signs, but prevotes only nil.
+	LockWait *Fence `json:"lock_wait,omitempty"`
 	// LiveMembers counts this replica and the peers that it can sign with now.
 	LiveMembers int `json:"live_members"`
-	// Claims is the latest entry that a node or peer has reported. Groups has its previous and latest claim.
+	// Claims is the latest entry that this replica or a peer has verified. Groups has its previous and latest claim.
 	Claims chain.ClaimEntry `json:"claims,omitzero"`
 	Groups []GroupStatus    `json:"groups"`
 	// Nonce is what a halt proof must cover.
@@ -72,7 +74,13 @@ type KeyStatus struct {
 	// ProofIdentity is the identity that a request for attestations must bear together with Nonce.
 	ProofIdentity chain.Hash `json:"proof_identity,omitzero"`
 	// ProvenHeight is the highest height whose validators and claims the replica has verified.
-	ProvenHeight int64 `json:"proven_height,omitempty"`
+	ProvenHeight int64              `json:"proven_height,omitempty"`
+	GenesisHash  chain.Hash         `json:"genesis_hash,omitzero"`
+	Rules        chain.RulesVersion `json:"rules,omitempty"`
+	// OperatorID is the one that the key's next claim for this cluster must have.
+	OperatorID chain.Hash `json:"operator_id,omitzero"`
+	// FirstClaim is set on a key holder while the claim in force lists no machine.
+	FirstClaim *FirstClaim `json:"first_claim,omitempty"`
 	StockStatus
 	NodeCount int `json:"node_count"`
 	// Height is the highest that a node has reported or requested. Halted means that every node reports a halt.
@@ -108,6 +116,11 @@ type Status struct {
 	// PeersAlive reports, by replica index, whether a frame has arrived within the last second.
 	PeersAlive [MaxReplicas]bool `json:"peers_alive"`
 	Keys       []*KeyStatus      `json:"keys"`
+}
+
+// IsSameReplica reports whether two members differ at most in their incarnation.
+func IsSameReplica(first, second chain.ClaimMember) bool {
+	return first.ReplicaKey == second.ReplicaKey && first.Identity == second.Identity
 }
 
 // ListMembers returns the member list of a claim for the replicas of one cluster that reported

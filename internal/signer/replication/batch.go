@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
+	"github.com/haltsafe/haltsafe/internal/signer/safety"
 )
 
 // batch is one write to the log, for all keys. One is pending while at most one other is in flight,
@@ -16,12 +17,13 @@ type batch struct {
 	keys          []*keyState
 	certificates  []protocol.ChainCertificate
 	memories      []chainMemory
+	trustRoots    []*chainState
 	callbacks     []func()
 }
 
 type keyEntry struct {
 	key   *keyState
-	entry *entry
+	entry *safety.Entry
 }
 
 type chainMemory struct {
@@ -29,102 +31,114 @@ type chainMemory struct {
 	memory  protocol.Memory
 }
 
-func (batch *batch) addVote(key *keyState, entry *entry) {
-	batch.isRequired, batch.votes = true, append(batch.votes, keyEntry{key, entry})
+func (b *batch) addVote(key *keyState, entry *safety.Entry) {
+	b.isRequired = true
+	b.votes = append(b.votes, keyEntry{key, entry})
 }
 
 // addIssued forces no write. Losing the note only keeps a restarted replica from returning that signature.
-func (batch *batch) addIssued(key *keyState, entry *entry) {
-	batch.issued = append(batch.issued, keyEntry{key, entry})
+func (b *batch) addIssued(key *keyState, entry *safety.Entry) {
+	b.issued = append(b.issued, keyEntry{key, entry})
 }
 
-func (batch *batch) addCertificate(certificate protocol.ChainCertificate) {
-	batch.certificates = append(slices.DeleteFunc(batch.certificates, func(other protocol.ChainCertificate) bool {
+func (b *batch) addCertificate(certificate protocol.ChainCertificate) {
+	b.certificates = append(slices.DeleteFunc(b.certificates, func(other protocol.ChainCertificate) bool {
 		return other.Kind == certificate.Kind && other.ChainID == certificate.ChainID
 	}), certificate)
 }
 
-func (batch *batch) addMemory(chainID string, memory protocol.Memory) {
-	batch.isRequired, batch.memories = true, append(batch.memories, chainMemory{chainID, memory})
+func (b *batch) addMemory(chainID string, memory protocol.Memory) {
+	b.isRequired = true
+	b.memories = append(b.memories, chainMemory{chainID, memory})
+}
+
+func (b *batch) addTrustRoot(state *chainState) {
+	if !slices.Contains(b.trustRoots, state) {
+		b.trustRoots = append(b.trustRoots, state)
+	}
 }
 
 // saveKey queues the whole state of key for the log, and announces it to the key's nodes.
-func (replica *Replica) saveKey(key *keyState) {
+func (r *Replica) saveKey(key *keyState) {
 	if !key.isDirty {
 		key.isDirty = true
-		replica.pending.isRequired, replica.pending.keys = true, append(replica.pending.keys, key)
+		r.pending.isRequired = true
+		r.pending.keys = append(r.pending.keys, key)
 	}
-	replica.announceStatus(key)
+	r.announceStatus(key)
 }
 
 // runWhenDurable calls callback once every change so far is on disk.
-func (replica *Replica) runWhenDurable(callback func()) {
+func (r *Replica) runWhenDurable(callback func()) {
 	switch {
-	case replica.pending.isRequired:
-		replica.pending.callbacks = append(replica.pending.callbacks, callback)
-	case replica.inFlight != nil:
-		replica.inFlight.callbacks = append(replica.inFlight.callbacks, callback)
+	case r.pending.isRequired:
+		r.pending.callbacks = append(r.pending.callbacks, callback)
+	case r.inFlight != nil:
+		r.inFlight.callbacks = append(r.inFlight.callbacks, callback)
 	default:
 		callback()
 	}
 }
 
 // HasBatch reports whether a write is needed and none is in flight.
-func (replica *Replica) HasBatch() bool { return replica.inFlight == nil && replica.pending.isRequired }
+func (r *Replica) HasBatch() bool { return r.inFlight == nil && r.pending.isRequired }
 
 // HasVotePerKey reports whether the next write holds as many votes as there are keys, so that no more are expected.
-func (replica *Replica) HasVotePerKey() bool {
-	return len(replica.pending.votes) >= len(replica.activeKeys)
+func (r *Replica) HasVotePerKey() bool {
+	return len(r.pending.votes) >= len(r.activeKeys)
 }
 
 // TakeBatch returns the next log record, or nil unless HasBatch. Call HandleDurable once it is on disk.
 // After a failed write the process must exit.
-func (replica *Replica) TakeBatch() []byte {
-	if !replica.HasBatch() {
+func (r *Replica) TakeBatch() []byte {
+	if !r.HasBatch() {
 		return nil
 	}
-	return replica.encodeBatch(replica.startWrite())
+	return r.encodeBatch(r.startWrite())
 }
 
 // TakeSnapshot is TakeBatch, except that the record replaces all earlier ones, and that it returns nil
 // only while a write is in flight.
-func (replica *Replica) TakeSnapshot() []byte {
-	if replica.inFlight != nil {
+func (r *Replica) TakeSnapshot() []byte {
+	if r.inFlight != nil {
 		return nil
 	}
-	replica.startWrite()
+	r.startWrite()
 	snapshot := &batch{}
-	for _, id := range sortKeys(replica.records) {
-		snapshot.keys = append(snapshot.keys, replica.records[id])
+	for _, id := range sortKeys(r.records) {
+		snapshot.keys = append(snapshot.keys, r.records[id])
 	}
-	for _, id := range sortKeys(replica.chains) {
-		state := replica.chains[id]
+	for _, id := range sortKeys(r.chains) {
+		state := r.chains[id]
 		for _, certificate := range state.listCertificates() {
 			snapshot.addCertificate(protocol.ChainCertificate{ChainID: id, Certificate: certificate})
 		}
-		snapshot.addMemory(id, state.memory.export())
+		snapshot.addMemory(id, state.Export())
+		snapshot.addTrustRoot(state)
 	}
-	return replica.encodeBatch(snapshot)
+	return r.encodeBatch(snapshot)
 }
 
-func (replica *Replica) startWrite() *batch {
-	replica.inFlight, replica.pending = replica.pending, &batch{}
-	for _, key := range replica.inFlight.keys {
+func (r *Replica) startWrite() *batch {
+	r.inFlight = r.pending
+	r.pending = &batch{}
+	for _, key := range r.inFlight.keys {
 		key.isDirty = false
 	}
-	return replica.inFlight
+	return r.inFlight
 }
 
 // HandleDurable reports that the record from the last TakeBatch or TakeSnapshot is on disk.
-func (replica *Replica) HandleDurable(now time.Duration) {
-	replica.now = now
-	written := replica.inFlight
+func (r *Replica) HandleDurable(now time.Duration) {
+	r.now = now
+	written := r.inFlight
 	if written == nil {
 		panic("HandleDurable without a write in flight")
 	}
-	replica.inFlight, replica.hasWritten = nil, true
+	r.inFlight = nil
+	r.hasWritten = true
 	for _, vote := range written.votes {
-		replica.handleVoteDurable(vote.key, vote.entry)
+		r.handleVoteDurable(vote.key, vote.entry)
 	}
 	for _, callback := range written.callbacks {
 		callback()

@@ -1,108 +1,73 @@
 package replication
 
 import (
-	"errors"
-	"fmt"
+	"slices"
 	"time"
 
-	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/signer/proof"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
+	"github.com/haltsafe/haltsafe/internal/signer/safety"
 )
 
-// A mark only rises, so one request far above it would disable a key. These bound the jump that needs
-// no proof.
 const (
-	MaxHeightJump = 64
-	MaxRoundJump  = 64
+	// maxUploadRequests keys with a parked request are asked to upload, per uploadRequestInterval.
+	maxUploadRequests     = 3
+	uploadRequestInterval = 100 * time.Millisecond
 )
 
 // chainState is what the keys of one chain share.
 type chainState struct {
 	id string
+	safety.Chain
+	trustState
+	verifier *chainVerifier
+	// highest is the highest verified height, or nil. It replaced a lower one at advanceTime, unless that is zero.
+	highest     *proof.Height
+	advanceTime time.Duration
 	// certificates holds the highest of each kind, which makes all lower ones unnecessary.
 	certificates [protocol.CertificateKindCount]protocol.Certificate
-	// top is the highest round that a key has accepted or a proof has shown.
-	top    protocol.Rank
-	memory memory
+	// challenges has the latest that peers have relayed.
+	challenges []storedChallenge
 
 	lastSignBytes signBytesCache
 
-	// nodes are in the order of attachment. The first few upload certificates.
-	nodes []*attachment
-	// parked holds the requests that wait for a certificate. uploadRequestCount counts those told so since the last upload,
-	// and returns to zero at nextUploadRequest.
-	parked             []*request
-	uploadRequestCount int
-	nextUploadRequest  time.Duration
+	// nodes are in the order of attachment. uploaders are those that send certificates unasked.
+	nodes, uploaders []*attachment
+	// parkedKeys lists the keys with a request that waits for a certificate. uploadKeys are those that have been asked
+	// for one since the last upload, until nextUploadRequest.
+	parkedKeys, uploadKeys []*keyState
+	nextUploadRequest      time.Duration
 }
 
-func (replica *Replica) getChain(id string) *chainState {
-	state := replica.chains[id]
+func (r *Replica) getChain(id string) *chainState {
+	state := r.chains[id]
 	if state == nil {
-		state = &chainState{id: id, memory: newMemory()}
-		replica.chains[id] = state
+		state = &chainState{id: id, verifier: newChainVerifier(id)}
+		r.chains[id] = state
 	}
 	return state
 }
 
-func (state *chainState) raiseTop(height int64, round int32) {
-	if rank := (protocol.Rank{Height: height, Round: round}); rank.IsAbove(state.top) {
-		state.top = rank
+func (s *chainState) getRanks() (ranks protocol.Ranks) {
+	for kind := range s.certificates {
+		ranks[kind] = s.certificates[kind].Rank
 	}
+	return ranks
 }
 
-// isFarFuture reports whether a round needs a progress proof.
-func (state *chainState) isFarFuture(height int64, round int32) bool {
-	switch {
-	case height < state.top.Height:
-		return false
-	case height == state.top.Height:
-		return round-MaxRoundJump > state.top.Round
-	default:
-		return height-MaxHeightJump > state.top.Height || round > MaxRoundJump
-	}
-}
-
-// applyProgressProof raises top to the lowest round of the proof's votes.
-func (state *chainState) applyProgressProof(proof protocol.ProgressProof) error {
-	if len(proof.Votes) == 0 {
-		return errors.New("progress proof has no votes")
-	}
-	var signers chain.Bitmap
-	lowest := protocol.Rank{Height: proof.Votes[0].Height, Round: proof.Votes[0].Round}
-	for _, group := range proof.Votes {
-		signers.Merge(group.Signers)
-		if rank := (protocol.Rank{Height: group.Height, Round: group.Round}); lowest.IsAbove(rank) {
-			lowest = rank
-		}
-	}
-	if !lowest.IsAbove(state.top) {
-		return nil
-	}
-	if power := proof.Validators.SumPower(signers); !proof.Validators.ExceedsOneThird(power) {
-		return fmt.Errorf("progress proof holds power %d of %d, expected more than a third", power, proof.Validators.TotalPower())
-	}
-	if err := proof.Validators.VerifyGroups(state.id, proof.Votes...); err != nil {
-		return fmt.Errorf("progress proof: %w", err)
-	}
-	state.top = lowest
-	return nil
-}
-
-// hasCertificates reports whether the stored certificates are at or above needs. The commit of a
-// height replaces its other certificates.
-func (state *chainState) hasCertificates(needs *protocol.Ranks) bool {
+// hasCertificates reports whether the stored certificates are at or above needs. The commit of a height replaces its
+// other certificates.
+func (s *chainState) hasCertificates(needs *protocol.Ranks) bool {
 	for kind, need := range needs {
-		if need.IsAbove(state.certificates[kind].Rank) && need.Height > state.certificates[protocol.KindCommit].Height {
+		if need.IsAbove(s.certificates[kind].Rank) && need.Height > s.certificates[protocol.KindCommit].Height {
 			return false
 		}
 	}
 	return true
 }
 
-func (state *chainState) listCertificates() []protocol.Certificate {
-	var certificates []protocol.Certificate
-	for _, certificate := range state.certificates {
+func (s *chainState) listCertificates() (certificates []protocol.Certificate) {
+	for _, certificate := range s.certificates {
 		if certificate.Height > 0 {
 			certificates = append(certificates, certificate)
 		}
@@ -110,17 +75,100 @@ func (state *chainState) listCertificates() []protocol.Certificate {
 	return certificates
 }
 
-// storeCertificate keeps a certificate that is higher than the stored one. It forces no write: it
-// becomes durable at the latest with the first vote that needs it.
-func (replica *Replica) storeCertificate(state *chainState, certificate protocol.Certificate) {
-	if !certificate.IsAbove(state.certificates[certificate.Kind].Rank) {
-		return
+// storeCertificate keeps a certificate that this or another replica has verified, if it is above the stored one. It
+// forces no write: it becomes durable at the latest with the first vote that needs it.
+func (r *Replica) storeCertificate(state *chainState, certificate protocol.Certificate) {
+	if certificate.IsAbove(state.certificates[certificate.Kind].Rank) {
+		state.certificates[certificate.Kind] = certificate
+		r.pending.addCertificate(protocol.ChainCertificate{ChainID: state.id, Certificate: certificate})
 	}
-	state.certificates[certificate.Kind] = certificate
-	replica.pending.addCertificate(protocol.ChainCertificate{ChainID: state.id, Certificate: certificate})
-	parked := state.parked
-	state.parked, state.uploadRequestCount = nil, 0
-	for _, request := range parked {
-		replica.processRequest(request)
+}
+
+// applyProgress shows every key of the chain what a frame of one has proven.
+func (r *Replica) applyProgress(state *chainState, frame *VerifiedFrame) {
+	isNew := false
+	for _, height := range frame.heights {
+		if state.AddHeight(height) {
+			isNew = true
+			r.handleNewHeight(state, height)
+		}
 	}
+	for _, certificate := range frame.certificates {
+		isNew = state.AddCertificate(certificate) || isNew
+		r.storeCertificate(state, certificate.Stored())
+	}
+	if isNew {
+		r.retryParked(state)
+	}
+}
+
+func (r *Replica) handleNewHeight(state *chainState, height *proof.Height) {
+	var previousNumber int64
+	if state.highest != nil {
+		previousNumber = state.highest.Number()
+		state.advanceTime = r.now
+	}
+	state.highest = height
+	if commit := height.Commit(); commit != nil {
+		r.storeCertificate(state, proof.EncodeQuorum(commit))
+	}
+	r.advanceTrustRoot(state, height)
+	for _, key := range r.activeKeys {
+		if key.chain == state && !key.Stock {
+			r.mustApply(key, safety.HeightProven{Height: height})
+			if report, _ := key.getReport(); report != nil && report.Height > previousNumber {
+				r.announceStatus(key)
+			}
+		}
+	}
+}
+
+func (r *Replica) parkRequest(request *request) {
+	key, state := request.key, request.key.chain
+	isRepeat := slices.ContainsFunc(key.parked, request.isSameAs)
+	if !key.isParked {
+		key.isParked = true
+		state.parkedKeys = append(state.parkedKeys, key)
+	}
+	key.parked = addWaiter(key.parked, request)
+	if r.now >= state.nextUploadRequest {
+		state.uploadKeys = state.uploadKeys[:0]
+		state.nextUploadRequest = r.now + uploadRequestInterval
+	}
+	isAsked := len(state.uploadKeys) < maxUploadRequests && !slices.Contains(state.uploadKeys, key)
+	if isAsked {
+		state.uploadKeys = append(state.uploadKeys, key)
+	}
+	// The nodes that were asked may have died, or may withhold the certificate from the other keys.
+	switch {
+	case !isAsked && !isRepeat:
+	case request.Height > state.GetProvenHeight():
+		r.sendControl(request.connection, key.id, protocol.ReplicaControl{NeedsHeight: request.Height})
+	default:
+		r.refuseRequest(request, protocol.VoteReply{Outcome: protocol.OutcomeNeedsCertificates})
+	}
+}
+
+func (r *Replica) retryParked(state *chainState) {
+	keys := state.parkedKeys
+	state.parkedKeys = nil
+	state.uploadKeys = state.uploadKeys[:0]
+	for _, key := range keys {
+		parked := key.parked
+		key.parked = nil
+		key.isParked = false
+		for _, request := range parked {
+			r.processRequest(request)
+		}
+	}
+}
+
+// attachParked lets the requests for the slot of entry, which a peer has justified, wait for its signature.
+func (r *Replica) attachParked(key *keyState, entry *safety.Entry) {
+	key.parked = slices.DeleteFunc(key.parked, func(request *request) bool {
+		if request.Position == entry.Position {
+			r.awaitRelease(entry, request)
+		}
+		return request.Position == entry.Position
+	})
 }

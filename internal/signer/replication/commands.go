@@ -3,11 +3,18 @@ package replication
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/signer/proof"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
+	"github.com/haltsafe/haltsafe/internal/signer/safety"
 )
+
+// maxHandoverCertificateBytes admits a certificate of about 250 signers. Every status of the key repeats it, so a
+// larger one is left to the node to upload.
+const maxHandoverCertificateBytes = 16 << 10
 
 // CommandResult answers HandleCommand. With a nil Err, the command's effect is durable.
 type CommandResult struct {
@@ -16,108 +23,75 @@ type CommandResult struct {
 }
 
 // HandleCommand runs an administrator's command.
-func (replica *Replica) HandleCommand(now time.Duration, id uint64, command protocol.Command) {
-	replica.now = now
-	err := replica.runCommand(command)
-	replica.runWhenDurable(func() {
-		replica.output.CommandResults = append(replica.output.CommandResults, CommandResult{ID: id, Err: err})
+func (r *Replica) HandleCommand(now time.Duration, id uint64, command protocol.Command) {
+	r.now = now
+	err := r.runCommand(command)
+	r.runWhenDurable(func() {
+		r.output.CommandResults = append(r.output.CommandResults, CommandResult{ID: id, Err: err})
 	})
 }
 
-func (replica *Replica) runCommand(command protocol.Command) error {
-	key := replica.findKey(command.Key)
+func (r *Replica) runCommand(command protocol.Command) error {
+	key := r.findKey(command.Key)
 	switch {
 	case key == nil:
 		return fmt.Errorf("unknown key %v", command.Key)
+	case command.ConfirmMoved != nil:
+		return r.apply(key, safety.MoveConfirmed{Members: command.ConfirmMoved.Members})
 	case key.Stock:
-		return replica.runStockCommand(key, command)
+		return r.runStockCommand(key, command)
 	case command.Initialize != nil:
-		return replica.initializeKey(key, command.Initialize)
+		return r.apply(key, safety.Initialized{Initialize: command.Initialize})
 	case command.Report != nil:
 		key.relayedReport = command.Report
-		return replica.observeClaims(key, command.Report.Claims)
+		return r.followRelayedClaims(key, command.Report.GenesisHash, command.Report.Claims)
 	case command.SignClaim != nil:
-		return replica.signMigrationClaim(key, command.SignClaim)
+		return r.apply(key, safety.MigrationOrdered{Claim: command.SignClaim, Height: key.getHeight()})
 	case command.SubmitClaim != nil:
-		return replica.storeMigrationClaim(key, command.SubmitClaim)
-	case command.Retire != nil:
-		return replica.retireForMigration(key, command.Retire)
-	case command.Handover != nil:
-		return replica.receiveHandover(key, command.Handover)
+		return r.apply(key, safety.MigrationSigned{Claim: command.SubmitClaim})
 	case command.TakeOver:
-		key.takeOver, key.machines = !key.latest.isMember, protocol.Machines{}
-		replica.bindMachine(key)
-		replica.saveKey(key)
-		return nil
+		return r.apply(key, safety.TakeOverOrdered{})
+	case command.Handover != nil:
+		if err := r.followRelayedClaims(key, command.Handover.GenesisHash, command.Handover.Claims); err != nil {
+			return err
+		}
+	}
+	return r.runHandoverCommand(key, &command)
+}
+
+// followRelayedClaims takes what an administrator has read from another cluster, for a replica that has no node.
+func (r *Replica) followRelayedClaims(key *keyState, genesisHash chain.Hash, claims chain.ClaimEntry) error {
+	for _, claim := range []*chain.Claim{claims.Previous, claims.Latest} {
+		if claim != nil && (claim.Validator != key.PublicKey || claim.Validate() != nil) {
+			return fmt.Errorf("claim %d is malformed or not for key %v", claim.Sequence, key.PublicKey)
+		}
+	}
+	if !genesisHash.IsZero() {
+		r.raiseTrustRoot(key.chain, proof.TrustRoot{GenesisHash: genesisHash})
+	}
+	return r.apply(key, safety.ClaimsRelayed{GenesisHash: genesisHash, Claims: claims})
+}
+
+// runHandoverCommand runs the two commands that carry their own proofs, so that a node may relay them.
+func (r *Replica) runHandoverCommand(key *keyState, command *protocol.Command) error {
+	switch {
+	case command.Handover != nil:
+		return r.apply(key, safety.HandoverReceived{Handover: command.Handover})
+	case command.Retire != nil:
+		_, isHalted := key.getReport()
+		return r.apply(key, safety.RetirementRequested{
+			Retire: command.Retire, Height: key.getHeight(), IsHalted: isHalted, Certificates: key.listHandoverCertificates(),
+		})
 	}
 	return errors.New("command has no operation")
 }
 
-// mergeImport raises the key's record to the history that command carries.
-func (replica *Replica) mergeImport(key *keyState, command *protocol.Initialize) error {
-	if len(command.Members) != replica.config.Count {
-		return fmt.Errorf("command lists %d members, expected %d", len(command.Members), replica.config.Count)
-	}
-	if err := validateImport(command); err != nil {
-		return err
-	}
-	if history := command.History; history != nil {
-		if command.LastIssued != nil && history.Mark.Compare(key.Mark) > 0 {
-			key.Accept(*command.LastIssued).Issued = true
-		}
-		key.Merge(*history)
-		key.chain.raiseTop(key.Mark.Height, key.Mark.Round)
-	}
-	replica.saveKey(key)
-	return nil
-}
-
-// initializeKey records the origin of a key. For a key with a known past it only merges the history.
-func (replica *Replica) initializeKey(key *keyState, command *protocol.Initialize) error {
-	// A replayed command names processes that no longer run.
-	if err := replica.mergeImport(key, command); err != nil || key.initialized || !replica.isListedProcess(command.Members) {
-		return err
-	}
-	key.initialized, key.retiredBelow = true, 0
-	key.restored, key.imported = false, !command.Generated
-	replica.noteLogProcess(key)
-	if !key.imported && key.latest.claim == nil {
-		replica.enterListedGroup(key, key.latest, command.Members, true, "generated")
-		replica.sendJoins(key)
-	}
-	return nil
-}
-
-func validateImport(command *protocol.Initialize) error {
-	history, last := command.History, command.LastIssued
-	if history != nil {
-		if _, err := chain.PositionFromProto(history.Mark.ToProto()); err != nil {
-			return fmt.Errorf("imported mark: %w", err)
-		}
-		if err := history.Lock.Block.Validate(); err != nil {
-			return fmt.Errorf("imported lock: %w", err)
-		}
-	}
-	if last == nil {
-		return nil
-	}
-	if history == nil || last.Position != history.Mark {
-		return fmt.Errorf("last issued message %v is not at the imported mark", last.Message)
-	}
-	return last.Validate()
-}
-
-// retireClaim stops signing under the claim of last, and every earlier one.
-func (replica *Replica) retireClaim(key *keyState, last *group) {
-	if key.isRetired(last) {
-		return
-	}
-	key.retiredBelow = last.getSequence() + 1
-	for _, group := range key.getGroups() {
-		if key.isRetired(group) {
-			replica.leaveGroup(key, group, "the key was retired")
-		}
-	}
-	replica.saveKey(key)
-	replica.emitEvent(key, EventKeyReleased, "retired")
+// listHandoverCertificates returns those that justify the key's round and lock at its height.
+func (k *keyState) listHandoverCertificates() []protocol.Certificate {
+	state, height := k.GetHistory(), k.getHeight()
+	return slices.DeleteFunc(k.chain.listCertificates(), func(certificate protocol.Certificate) bool {
+		isNeeded := certificate.Kind == protocol.KindPolka && state.Lock.Height >= height ||
+			certificate.Kind == protocol.KindRound && state.Mark.Height >= height && state.Mark.Round > 0
+		return !isNeeded || len(certificate.Encoded) > maxHandoverCertificateBytes
+	})
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/signer/lease"
+	"github.com/haltsafe/haltsafe/internal/signer/proof"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol/signerpb"
 )
@@ -28,8 +29,8 @@ func sortKeys[Key cmp.Ordered, Value any](values map[Key]Value) []Key {
 	return slices.Sorted(maps.Keys(values))
 }
 
-func (replica *Replica) encodeBatch(batch *batch) []byte {
-	wire := &signerpb.LogBatch{Version: protocol.LogVersion, StartCount: replica.incarnation.Counter}
+func (r *Replica) encodeBatch(batch *batch) []byte {
+	wire := &signerpb.LogBatch{Version: protocol.LogVersion, StartCount: r.process.Member.Incarnation.Counter}
 	// The keys of a burst vote alike, so neighbors share one wire message.
 	votes, issued := make([]signerpb.LogVote, len(batch.votes)), make([]signerpb.LogIssued, len(batch.issued))
 	wire.Votes, wire.Issued = make([]*signerpb.LogVote, len(votes)), make([]*signerpb.LogIssued, len(issued))
@@ -51,69 +52,40 @@ func (replica *Replica) encodeBatch(batch *batch) []byte {
 	for _, certificate := range batch.certificates {
 		wire.Certificates = append(wire.Certificates, certificate.ToProto())
 	}
+	for _, state := range batch.trustRoots {
+		wire.TrustRoots = append(wire.TrustRoots, &signerpb.LogTrustRoot{ChainId: state.id, Root: protocol.EncodeJSON(state.root)})
+	}
 	for _, update := range batch.memories {
 		wire.Memories = append(wire.Memories, &signerpb.LogMemory{ChainId: update.chainID, Memory: protocol.EncodeJSON(update.memory)})
 	}
 	return chain.MustMarshal(wire)
 }
 
-func encodeVote(vote *protocol.Vote, isIssued bool) *signerpb.LogVote {
-	return &signerpb.LogVote{Message: vote.ToProto(), Issued: isIssued}
-}
-
 func encodeKey(key *keyState) *signerpb.LogKey {
-	wire := &signerpb.LogKey{
-		Key: uint64(key.id), Mark: key.Mark.ToProto(), Lock: key.Lock.ToProto(),
-		BurnHeight: key.Burn.Height, BurnRound: key.Burn.Round, LockUnknown: key.Burn.LockUnknown,
-		Initialized: key.initialized, Restored: key.restored, Imported: key.imported, RetiredBelow: key.retiredBelow, GenesisHash: key.genesisHash[:],
-		LogProcesses: key.logProcesses, OwnClaimSequence: key.ownClaimSequence,
-		StopHeight: key.leaseStop.Height, StopClearedHeight: key.leaseStop.ClearedHeight,
-	}
-	if key.isMissingSignature() {
-		wire.Missing = key.missing.ToProto()
-	}
-	for _, entry := range key.Entries {
-		if entry.Height == key.Mark.Height {
-			wire.Votes = append(wire.Votes, encodeVote(&entry.Vote, entry.Issued))
-		}
-	}
-	if last := key.lastUnissued; last != nil && last.Position == key.Mark && key.Find(key.Mark) == nil {
-		wire.Votes = append(wire.Votes, encodeVote(last, false))
-	}
-	if key.machines != (protocol.Machines{}) {
-		for index := range key.machines {
-			wire.Machines = append(wire.Machines, key.machines[index][:])
-		}
-	}
-	if key.migration != (protocol.Migration{}) {
-		wire.Migration = protocol.EncodeJSON(key.migration)
-	}
+	wire := key.ToProto()
+	wire.StopHeight = key.leaseStop.Height
+	wire.StopClearedHeight = key.leaseStop.ClearedHeight
 	return wire
 }
 
-// replayLog loads the log. Of the accepted votes it keeps only those known to be issued: a restored disk
-// may hold a vote that a later process, which never saw it, has replaced with another.
-func (replica *Replica) replayLog(records [][]byte) error {
+func (r *Replica) replayLog(records [][]byte) error {
 	for index, record := range records {
 		wire, err := protocol.DecodeLogBatch(record)
 		if err == nil {
-			err = replica.replayBatch(wire)
+			err = errors.Join(r.replayKeys(wire), r.replayChains(wire))
 		}
 		if err != nil {
 			return fmt.Errorf("log record %d: %w", index, err)
 		}
-	}
-	for _, key := range replica.records {
-		key.lastUnissued = key.getLastVote()
-		key.RemoveEntries(func(entry *entry) bool { return !entry.Issued })
+		incarnation := &r.process.Member.Incarnation
+		incarnation.Counter = max(incarnation.Counter, wire.StartCount)
 	}
 	return nil
 }
 
-func (replica *Replica) replayBatch(wire *signerpb.LogBatch) error {
-	replica.incarnation.Counter = max(replica.incarnation.Counter, wire.StartCount)
+func (r *Replica) replayKeys(wire *signerpb.LogBatch) error {
 	for _, vote := range wire.Votes {
-		if err := replica.replayVote(replica.getRecord(protocol.KeyID(vote.GetKey())), vote); err != nil {
+		if err := r.getRecord(protocol.KeyID(vote.GetKey())).ReplayVote(vote); err != nil {
 			return err
 		}
 	}
@@ -122,83 +94,42 @@ func (replica *Replica) replayBatch(wire *signerpb.LogBatch) error {
 		if err != nil {
 			return err
 		}
-		if entry := replica.getRecord(protocol.KeyID(issued.GetKey())).Find(position); entry != nil {
-			entry.Issued = true
-		}
+		r.getRecord(protocol.KeyID(issued.GetKey())).ReplayIssued(position)
 	}
-	for _, key := range wire.Keys {
-		if err := replica.replayKey(key); err != nil {
+	for _, state := range wire.Keys {
+		key := r.getRecord(protocol.KeyID(state.GetKey()))
+		if err := key.ReplayState(state); err != nil {
 			return err
 		}
+		key.leaseStop = lease.Stop{Height: state.GetStopHeight(), ClearedHeight: state.GetStopClearedHeight()}
+		key.durableRetirement = key.GetMigration().Retirement
 	}
+	return nil
+}
+
+func (r *Replica) replayChains(wire *signerpb.LogBatch) error {
 	for _, entry := range wire.Certificates {
 		certificate, err := protocol.CertificateFromProto(entry)
 		if err != nil {
 			return err
 		}
-		replica.getChain(certificate.ChainID).certificates[certificate.Kind] = certificate.Certificate
+		r.getChain(certificate.ChainID).certificates[certificate.Kind] = certificate.Certificate
 	}
 	for _, entry := range wire.Memories {
-		var memory protocol.Memory
-		if err := json.Unmarshal(entry.GetMemory(), &memory); err != nil {
+		var change protocol.Memory
+		if err := json.Unmarshal(entry.GetMemory(), &change); err != nil {
 			return err
 		}
-		if _, err := replica.getChain(entry.GetChainId()).memory.merge(memory); err != nil {
+		state := r.getChain(entry.GetChainId())
+		state.StoreChallenge(change)
+		state.TakeUnsaved()
+	}
+	for _, entry := range wire.TrustRoots {
+		var root proof.TrustRoot
+		if err := json.Unmarshal(entry.GetRoot(), &root); err != nil {
 			return err
 		}
-	}
-	return nil
-}
-
-func (replica *Replica) replayVote(key *keyState, wire *signerpb.LogVote) error {
-	vote, err := protocol.VoteFromProto(wire.GetMessage())
-	if err != nil {
-		return err
-	}
-	// A skip can be accepted again after its entry is gone.
-	key.RemoveEntries(func(entry *entry) bool { return entry.Position == vote.Position })
-	// A single replica is its own majority.
-	if entry := key.Accept(vote); wire.GetIssued() || replica.config.Count == 1 {
-		entry.Issued = true
-	}
-	return nil
-}
-
-func (replica *Replica) replayKey(wire *signerpb.LogKey) error {
-	key := replica.getRecord(protocol.KeyID(wire.GetKey()))
-	earlier := key.History
-	key.durableState = durableState{
-		initialized: wire.GetInitialized(), restored: wire.GetRestored(), imported: wire.GetImported(), retiredBelow: wire.GetRetiredBelow(),
-		logProcesses: wire.GetLogProcesses(), ownClaimSequence: wire.GetOwnClaimSequence(),
-		leaseStop: lease.Stop{Height: wire.GetStopHeight(), ClearedHeight: wire.GetStopClearedHeight()},
-	}
-	mark, markErr := chain.PositionFromProto(wire.GetMark())
-	lock, lockErr := protocol.LockFromProto(wire.GetLock())
-	missing, missingErr := chain.PositionFromProto(wire.GetMissing())
-	key.missing = missing
-	errs := []error{markErr, lockErr, missingErr}
-	if mark.Compare(earlier.Mark) < 0 {
-		errs = append(errs, fmt.Errorf("key %v has mark %v after mark %v", key.id, mark, earlier.Mark))
-	}
-	for _, vote := range wire.GetVotes() {
-		errs = append(errs, replica.replayVote(key, vote))
-	}
-	key.Merge(protocol.History{Mark: mark, Lock: lock, Burn: protocol.Burn{Height: wire.GetBurnHeight(), Round: wire.GetBurnRound(), LockUnknown: wire.GetLockUnknown()}})
-	if len(wire.GetGenesisHash()) > 0 {
-		errs = append(errs, chain.CopyExact("genesis hash", key.genesisHash[:], wire.GetGenesisHash()))
-	}
-	for index, machine := range wire.GetMachines()[:min(len(wire.GetMachines()), len(key.machines))] {
-		errs = append(errs, chain.CopyExact("machine identity", key.machines[index][:], machine))
-	}
-	if len(wire.GetMigration()) > 0 {
-		errs = append(errs, json.Unmarshal(wire.GetMigration(), &key.migration), validateMigration(key.migration))
-	}
-	return errors.Join(errs...)
-}
-
-func validateMigration(migration protocol.Migration) error {
-	if migration.Claim == nil || migration.Handover != nil && migration.Handover.Claim == nil {
-		return errors.New("stored migration has no claim")
+		r.getChain(entry.GetChainId()).root = root
 	}
 	return nil
 }

@@ -1,9 +1,11 @@
 package replication
 
 import (
-	"maps"
+	"cmp"
+	"slices"
 	"time"
 
+	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 )
 
@@ -11,38 +13,79 @@ const (
 	heartbeatInterval = 250 * time.Millisecond
 	// peerTimeout is the silence after which a process counts as dead. It affects only availability.
 	peerTimeout = time.Second
+	// maxPeerProcesses bounds the processes that are remembered per index. The one heard longest ago is dropped.
+	maxPeerProcesses = 16
 )
 
 // peer is the link to one other replica index, at which several processes may run.
 type peer struct {
-	index int
-	// lastFrames has the arrival time of the last frame of each live process. process sent the very last.
-	lastFrames map[uint64]time.Duration
-	process    uint64
-	// certificates has the ranks that the peer has probably received.
-	certificates map[*chainState]*protocol.Ranks
+	index     int
+	processes map[uint64]*peerProcess
+	// process sent the last frame.
+	process uint64
+	known   map[*chainState]*peerKnowledge
 	// spareVotes is an empty buffer for the next frame.
 	spareVotes []protocol.PeerVote
 }
 
+type peerProcess struct {
+	// member is zero until the first control message.
+	member                    chain.ClaimMember
+	aliveSince, lastFrameTime time.Duration
+	highestNumber             uint64
+	// isEvicted means that its silence has been applied to all keys.
+	isEvicted bool
+}
+
+// peerKnowledge is what a peer has probably received about one chain.
+type peerKnowledge struct {
+	ranks      protocol.Ranks
+	rootHeight int64
+	challenge  chain.Hash
+}
+
 func newPeer(index int) *peer {
-	return &peer{index: index, lastFrames: map[uint64]time.Duration{}, certificates: map[*chainState]*protocol.Ranks{}}
+	return &peer{index: index, processes: map[uint64]*peerProcess{}, known: map[*chainState]*peerKnowledge{}}
 }
 
-func (peer *peer) isAlive(process uint64, now time.Duration) bool {
-	arrival, found := peer.lastFrames[process]
-	return found && now-arrival < peerTimeout
+func (p *peer) isAlive(process uint64, now time.Duration) bool {
+	state := p.processes[process]
+	return state != nil && now-state.lastFrameTime < peerTimeout
 }
 
-func (peer *peer) getRanks(state *chainState) *protocol.Ranks {
-	if peer.certificates[state] == nil {
-		peer.certificates[state] = &protocol.Ranks{}
+func (p *peer) getProcess(process uint64) *peerProcess {
+	if p.processes[process] != nil {
+		return p.processes[process]
 	}
-	return peer.certificates[state]
+	if len(p.processes) == maxPeerProcesses {
+		delete(p.processes, slices.MinFunc(sortKeys(p.processes), func(a, b uint64) int {
+			return cmp.Compare(p.processes[a].lastFrameTime, p.processes[b].lastFrameTime)
+		}))
+	}
+	p.processes[process] = &peerProcess{}
+	return p.processes[process]
 }
 
-func (replica *Replica) findPeer(index int) *peer {
-	for _, peer := range replica.peers {
+func (p *peer) listMembers() (members []chain.ClaimMember) {
+	for _, process := range p.processes {
+		if process.member != (chain.ClaimMember{}) {
+			members = append(members, process.member)
+		}
+	}
+	return members
+}
+
+func (p *peer) getKnown(state *chainState) *peerKnowledge {
+	known := p.known[state]
+	if known == nil {
+		known = &peerKnowledge{}
+		p.known[state] = known
+	}
+	return known
+}
+
+func (r *Replica) findPeer(index int) *peer {
+	for _, peer := range r.peers {
 		if peer.index == index {
 			return peer
 		}
@@ -50,142 +93,188 @@ func (replica *Replica) findPeer(index int) *peer {
 	return nil
 }
 
+func (r *Replica) getOtherPeer(peer *peer) *peer {
+	if r.peers[0] == peer {
+		return r.peers[1]
+	}
+	return r.peers[0]
+}
+
 // HandlePeerConnected reports a new link to the replica at index. Earlier frames may have been lost.
-func (replica *Replica) HandlePeerConnected(now time.Duration, index int) {
-	replica.now = now
-	if peer := replica.findPeer(index); peer != nil {
-		replica.resynchronizePeer(peer)
+func (r *Replica) HandlePeerConnected(now time.Duration, index int) {
+	r.now = now
+	if peer := r.findPeer(index); peer != nil {
+		r.resynchronizePeer(peer)
 	}
 }
 
-func (replica *Replica) resynchronizePeer(peer *peer) {
-	clear(peer.certificates)
-	replica.getFrame(peer)
-	for _, key := range replica.activeKeys {
-		replica.repeatLease(peer, key)
-		replica.sendJoinsTo(peer, key)
-		replica.forwardOpenVotes(peer, key)
+func (r *Replica) resynchronizePeer(peer *peer) {
+	clear(peer.known)
+	r.sendHeartbeat(peer)
+	for _, key := range r.activeKeys {
+		r.repeatLease(peer, key)
+		r.sendJoinsTo(peer, key)
+		r.forwardOpenVotes(peer, key)
 	}
+}
+
+func (r *Replica) sendHeartbeat(peer *peer) {
+	r.getControl(peer)
+	r.getFrame(peer).SilentProcess = r.getOtherPeer(peer).getSilentProcess(r.now)
+	r.shareTrustRoots(peer)
 }
 
 // HandlePeerFrame handles a frame of the authenticated replica at index.
-func (replica *Replica) HandlePeerFrame(now time.Duration, index int, frame *protocol.PeerFrame) {
-	replica.now = now
-	peer := replica.findPeer(index)
+func (r *Replica) HandlePeerFrame(now time.Duration, index int, frame *protocol.PeerFrame) {
+	r.now = now
+	peer := r.findPeer(index)
 	if peer == nil || frame.Process == 0 {
 		return
 	}
-	isNew := !peer.isAlive(frame.Process, now)
-	peer.process, peer.lastFrames[frame.Process] = frame.Process, now
-	if isNew {
-		maps.DeleteFunc(peer.lastFrames, func(process uint64, _ time.Duration) bool { return !peer.isAlive(process, now) })
-		replica.resynchronizePeer(peer)
+	r.checkEcho(peer, frame.Echo)
+	if !r.admitFrame(peer, frame) {
+		return
 	}
+	r.handleSilenceReport(peer, frame.SilentProcess)
 	for _, certificate := range frame.Certificates {
-		state := replica.getChain(certificate.ChainID)
-		if known := &peer.getRanks(state)[certificate.Kind]; certificate.IsAbove(*known) {
+		state := r.getChain(certificate.ChainID)
+		if known := &peer.getKnown(state).ranks[certificate.Kind]; certificate.IsAbove(*known) {
 			*known = certificate.Rank
 		}
-		replica.storeCertificate(state, certificate.Certificate)
+		r.storeCertificate(state, certificate.Certificate)
 	}
 	if frame.Control != nil {
-		replica.handlePeerControl(peer, frame.Process, frame.Control)
+		r.handlePeerControl(peer, frame.Control)
 	}
 	for _, report := range frame.PrimaryHeights {
-		if key := replica.findKey(report.Key); key != nil && !key.chain.isFarFuture(report.Height, 0) {
+		if key := r.findKey(report.Key); key != nil {
 			key.primaryHeight = max(key.primaryHeight, report.Height)
 		}
 	}
 	for index := range frame.Votes {
-		replica.handlePeerVote(peer, frame.Process, &frame.Votes[index])
+		r.handlePeerVote(peer, frame.Process, &frame.Votes[index])
 	}
 }
 
+// admitFrame notes that the frame's process is alive, or answers a replayed frame with only the echo.
+func (r *Replica) admitFrame(peer *peer, frame *protocol.PeerFrame) bool {
+	wasAlive := peer.isAlive(frame.Process, r.now)
+	sender := peer.getProcess(frame.Process)
+	if sender.isReplayed(frame.Number) {
+		r.getFrame(peer).Echo = protocol.Echo{Process: frame.Process, Number: sender.highestNumber}
+		return false
+	}
+	peer.process = frame.Process
+	sender.lastFrameTime = r.now
+	sender.highestNumber = frame.Number
+	if !wasAlive {
+		sender.aliveSince = r.now
+		sender.isEvicted = false
+		r.resynchronizePeer(peer)
+		r.announceFirstClaims()
+	}
+	return true
+}
+
 // notePrimaryRequest also tells the other key holders, which a primary asks only when this one is late.
-func (replica *Replica) notePrimaryRequest(key *keyState, height int64) {
+func (r *Replica) notePrimaryRequest(key *keyState, height int64) {
 	if key.primaryHeight == height {
 		return
 	}
 	key.primaryHeight = height
-	for _, peer := range replica.peers {
-		if !replica.config.Witnesses[peer.index] {
-			frame := replica.getFrame(peer)
+	for _, peer := range r.peers {
+		if !r.config.Witnesses[peer.index] {
+			frame := r.getFrame(peer)
 			frame.PrimaryHeights = append(frame.PrimaryHeights, protocol.PrimaryHeight{Key: key.id, Height: height})
 		}
 	}
 }
 
-func (replica *Replica) handlePeerControl(peer *peer, process uint64, control *protocol.PeerControl) {
-	for _, chainID := range sortKeys(control.Memories) {
-		// The peer's memory has the same limits, and a full one refuses the next read.
-		_ = replica.mergeReplicaMemory(replica.getChain(chainID), control.Memories[chainID])
+func (r *Replica) handlePeerControl(peer *peer, control *protocol.PeerControl) {
+	if sender := peer.processes[peer.process]; sender.member != control.Member {
+		sender.member = control.Member
+		r.announceFirstClaims()
 	}
-	for index := range control.Joins {
-		if join := &control.Joins[index]; join.Table[peer.index].Random == process {
-			replica.handleJoin(peer, control.Identity, join)
+	for _, root := range control.TrustRoots {
+		r.handlePeerTrustRoot(root)
+	}
+	for _, chainID := range sortKeys(control.Memories) {
+		state := r.getChain(chainID)
+		state.MergeReplica(control.Memories[chainID])
+		r.saveAttesterState(state)
+	}
+	for _, join := range control.Joins {
+		r.handleJoin(peer, control.Member.Identity, join)
+	}
+	for _, request := range control.RecordRequests {
+		r.handleRecordRequest(peer, request)
+	}
+	for _, reply := range control.RecordReplies {
+		r.handleRecordReply(peer, reply)
+	}
+	r.handleStockControl(peer, control)
+}
+
+// announceFirstClaims runs when the machines that a pending first claim would list have changed.
+func (r *Replica) announceFirstClaims() {
+	for _, key := range r.activeKeys {
+		if !key.Stock && !key.GetGroupAt(key.getHeight()).GetClaim().IsBound() {
+			r.announceStatus(key)
 		}
 	}
-	replica.handleStockControl(peer, control)
 }
 
 // getFrame returns the frame that the next Flush sends to peer.
-func (replica *Replica) getFrame(peer *peer) *protocol.PeerFrame {
-	if replica.output.Peers[peer.index] == nil {
-		replica.output.Peers[peer.index] = &protocol.PeerFrame{Process: replica.config.Random, Votes: peer.spareVotes}
-		peer.spareVotes = nil
+func (r *Replica) getFrame(peer *peer) *protocol.PeerFrame {
+	if frame := r.output.Peers[peer.index]; frame != nil {
+		return frame
 	}
-	return replica.output.Peers[peer.index]
+	r.frameCount++
+	frame := &protocol.PeerFrame{Process: r.config.Random, Number: r.frameCount, Votes: peer.spareVotes}
+	if last := peer.processes[peer.process]; last != nil {
+		frame.Echo = protocol.Echo{Process: peer.process, Number: last.highestNumber}
+	}
+	peer.spareVotes = nil
+	r.output.Peers[peer.index] = frame
+	return frame
 }
 
-// RecycleFrame lets the next frame for the replica at index reuse the memory of one that Flush has
-// returned. It is optional. The caller must not use frame afterwards.
-func (replica *Replica) RecycleFrame(index int, frame *protocol.PeerFrame) {
-	replica.findPeer(index).spareVotes = frame.Votes[:0]
+// RecycleFrame lets the next frame for the replica at index reuse the memory of one that Flush has returned. It is
+// optional. The caller must not use frame afterwards.
+func (r *Replica) RecycleFrame(index int, frame *protocol.PeerFrame) {
+	r.findPeer(index).spareVotes = frame.Votes[:0]
 }
 
-func (replica *Replica) getControl(peer *peer) *protocol.PeerControl {
-	frame := replica.getFrame(peer)
+func (r *Replica) getControl(peer *peer) *protocol.PeerControl {
+	frame := r.getFrame(peer)
 	if frame.Control == nil {
-		frame.Control = &protocol.PeerControl{Identity: replica.config.Identity}
+		frame.Control = &protocol.PeerControl{Member: r.process.Member}
 	}
 	return frame.Control
 }
 
-// sendVote addresses vote to the peer's incarnation in the table, once that has registered this one.
-func (replica *Replica) sendVote(peer *peer, key *keyState, group *group, vote protocol.PeerVote) {
-	if !group.confirmed[peer.index] {
-		return
-	}
-	vote.Key, vote.Counter, vote.To = key.id, group.table[replica.config.Index].Counter, group.table[peer.index]
-	frame := replica.getFrame(peer)
-	frame.Votes = append(frame.Votes, vote)
-	if vote.Refusal == 0 && vote.Needs != (protocol.Ranks{}) {
-		replica.sendCertificates(peer, key.chain)
-	}
-}
-
 // sendCertificates adds those that the peer lacks to its frame: once per cluster, not once per key.
-func (replica *Replica) sendCertificates(peer *peer, state *chainState) {
-	known := peer.getRanks(state)
+func (r *Replica) sendCertificates(peer *peer, state *chainState) {
+	known := &peer.getKnown(state).ranks
 	for kind, certificate := range state.certificates {
 		if certificate.IsAbove(known[kind]) {
 			known[kind] = certificate.Rank
-			frame := replica.getFrame(peer)
+			frame := r.getFrame(peer)
 			frame.Certificates = append(frame.Certificates, protocol.ChainCertificate{ChainID: state.id, Certificate: certificate})
 		}
 	}
 }
 
-// sendChainState puts the chain's certificates and memory into the frame that carries a record, so
-// that a peer proof merges all of them or none.
-func (replica *Replica) sendChainState(peer *peer, state *chainState) {
-	control := replica.getControl(peer)
+// sendChainState puts the chain's certificates and attester state into the frame that carries a record, so that a peer
+// proof merges all of them or none.
+func (r *Replica) sendChainState(peer *peer, state *chainState) {
+	control := r.getControl(peer)
 	if _, found := control.Memories[state.id]; !found {
-		delete(peer.certificates, state)
+		peer.getKnown(state).ranks = protocol.Ranks{}
 		if control.Memories == nil {
 			control.Memories = map[string]protocol.Memory{}
 		}
-		control.Memories[state.id] = state.memory.export()
+		control.Memories[state.id] = state.Export()
 	}
-	replica.sendCertificates(peer, state)
+	r.sendCertificates(peer, state)
 }

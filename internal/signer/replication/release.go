@@ -6,6 +6,7 @@ import (
 
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
+	"github.com/haltsafe/haltsafe/internal/signer/safety"
 )
 
 // SignatureTask computes one signature at most once. Only a Reply made by releaseSignature can read it, so
@@ -30,8 +31,8 @@ type signBytesCache struct {
 }
 
 // prepareSignatures creates the tasks that the answer to request needs, and appends the new ones to tasks.
-func prepareSignatures(tasks []*SignatureTask, entry *entry, request *request) []*SignatureTask {
-	key, slot := request.key, &entry.State
+func prepareSignatures(tasks []*SignatureTask, entry *safety.Entry, request *request) []*SignatureTask {
+	key, slot := request.key, getSlot(entry)
 	if slot.task == nil {
 		cache := &key.chain.lastSignBytes
 		if message, chainID := entry.Message, key.ChainID; cache.getSignBytes == nil || cache.message != message {
@@ -49,8 +50,8 @@ func prepareSignatures(tasks []*SignatureTask, entry *entry, request *request) [
 
 // hasExtensionOf allows any extension with a precommit of the slot's block. An extension is not a vote: a restarted
 // node or a standby may bring another, and a chain that needs the precommit would halt without it.
-func (request *request) hasExtensionOf(entry *entry) bool {
-	return len(request.ExtensionSignBytes) > 0 && request.Block.Hash == entry.Block.Hash
+func (q *request) hasExtensionOf(entry *safety.Entry) bool {
+	return len(q.ExtensionSignBytes) > 0 && q.Block.Hash == entry.Block.Hash
 }
 
 // Reply is a frame for a node, whose signatures may not be computed yet.
@@ -82,20 +83,20 @@ func (reply Reply) Complete(observe func(key chain.PublicKey, signed chain.Signe
 	return reply.frame
 }
 
-// releaseSignature is the only function that lets a signature of a vote out. It answers the waiters of entry if
-// this replica and enough others to form a majority hold it durably, and reports whether they do. Two
-// majorities intersect, and a replica accepts one vote per slot, so a slot yields at most one message.
-func (replica *Replica) releaseSignature(key *keyState, entry *entry) bool {
-	slot := &entry.State
-	if !entry.Issued {
-		if !slot.held[replica.config.Index] || !protocol.IsMajority(countSet(slot.held), replica.config.Count) {
-			return false
-		}
-		entry.Issued = true
-		if len(replica.peers) > 0 {
-			replica.pending.addIssued(key, entry)
-		}
+// releaseSignature is the only function that lets a signature of a vote out. It answers the waiters of entry if its vote
+// is issued, and reports whether it is.
+func (r *Replica) releaseSignature(key *keyState, entry *safety.Entry) bool {
+	wasIssued := entry.IsIssued()
+	if !key.TryIssue(entry) {
+		return false
 	}
+	if !wasIssued && len(r.peers) > 0 {
+		r.pending.addIssued(key, entry)
+	}
+	if entry.Attachment == nil {
+		return true
+	}
+	slot := getSlot(entry)
 	for _, waiter := range slot.waiters {
 		prepareSignatures(nil, entry, waiter)
 		vote := &protocol.VoteReply{
@@ -105,7 +106,7 @@ func (replica *Replica) releaseSignature(key *keyState, entry *entry) bool {
 		if waiter.hasExtensionOf(entry) {
 			reply.extensionTask = waiter.extensionTask
 		}
-		replica.output.Replies = append(replica.output.Replies, reply)
+		r.output.Replies = append(r.output.Replies, reply)
 	}
 	slot.waiters = nil
 	return true
@@ -113,12 +114,13 @@ func (replica *Replica) releaseSignature(key *keyState, entry *entry) bool {
 
 // returnIssued sends a node the signatures at the mark's height that it lacks. A fenced replica may do so too,
 // because a vote that a majority once held is the only one that its slot will ever have.
-func (replica *Replica) returnIssued(node *attachment, known []chain.Position) {
+func (r *Replica) returnIssued(node *attachment, known []chain.Position) {
 	key := node.key
-	for _, entry := range key.Entries {
-		if entry.Issued && entry.Height == key.Mark.Height && key.signer != nil && !slices.Contains(known, entry.Position) {
-			entry.State.waiters = append(entry.State.waiters, &request{key: key, connection: node.connection})
-			replica.releaseSignature(key, entry)
+	for entry := range key.ListEntries() {
+		if entry.IsIssued() && entry.Height == key.GetMark().Height && key.signer != nil && !slices.Contains(known, entry.Position) {
+			slot := getSlot(entry)
+			slot.waiters = append(slot.waiters, &request{key: key, connection: node.connection})
+			r.releaseSignature(key, entry)
 		}
 	}
 }

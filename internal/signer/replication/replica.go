@@ -2,22 +2,24 @@
 // durability notices go in; frames, log records and signatures come out. It has no goroutine, clock
 // or I/O, so the server and the simulator run the same code.
 //
-// Invariants, for each key:
-//
-//   - Only a member of the group of the claim in force accepts a vote. Every process starts as a
-//     member of no group (membership.go, custody.go, stock_lease.go).
-//   - A replica accepts at most one vote per slot, and acknowledges it only once it is durable (accept.go).
-//   - A signature of a vote leaves only through release, once a majority holds that vote (release.go).
+// Package safety decides what may be signed. This package verifies what nodes send (verify.go), carries messages between
+// replicas, batches the log, and signs. A signature of a vote leaves only through releaseSignature.
 package replication
 
 import (
+	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/signer/proof"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
+	"github.com/haltsafe/haltsafe/internal/signer/safety"
 )
 
 // MaxKeys bounds the keys of one cluster.
@@ -45,14 +47,16 @@ type Config struct {
 	OperatorID chain.Hash
 	// WallOrigin is the wall-clock time at which the monotonic clock reads zero. It dates trust roots.
 	WallOrigin time.Time
+	// TrustRoots has the configured roots by chain ID. One with another genesis hash than the log's relaunches the chain.
+	TrustRoots map[string]proof.TrustRoot
 }
 
 // Replica is not safe for concurrent use. Every now is the time on one monotonic clock.
 type Replica struct {
-	config Config
-	// incarnation is the one that claims list, and the first that each group tries.
-	incarnation chain.Incarnation
-	now         time.Duration
+	config     Config
+	process    safety.Process
+	operatorID chain.Hash
+	now        time.Duration
 
 	// records has every key that the log knows. activeKeys lists those that AddKey has described.
 	records     map[protocol.KeyID]*keyState
@@ -60,6 +64,8 @@ type Replica struct {
 	chains      map[string]*chainState
 	connections map[ConnectionID][]*attachment
 	peers       []*peer
+	// verifiers maps the ID of each active key of a Haltsafe chain to its *keyVerifier.
+	verifiers sync.Map
 
 	pending, inFlight *batch
 	hasWritten        bool
@@ -68,6 +74,10 @@ type Replica struct {
 	nextJoinIndex int
 	// nextTakeover is the earliest time at which a passive stock node's request may be due, or zero.
 	nextTakeover time.Duration
+	// nextReadDeadline is the earliest of the majority reads, or zero.
+	nextReadDeadline       time.Duration
+	lastReadID, frameCount uint64
+	restoreEvidence        string
 
 	output        Output
 	changedKeys   []*keyState
@@ -91,15 +101,18 @@ type Output struct {
 }
 
 // EventKind classifies an Event.
-type EventKind string
+type EventKind = safety.NoticeKind
 
 // The kinds of event.
 const (
-	EventUnfenced    EventKind = "unfenced"
-	EventFenced      EventKind = "fenced"
-	EventRestored    EventKind = "restored"
-	EventRepaired    EventKind = "repaired"
-	EventKeyReleased EventKind = "key_released"
+	EventUnfenced    = safety.NoticeUnfenced
+	EventFenced      = safety.NoticeFenced
+	EventRestored    = safety.NoticeRestored
+	EventRepaired    = safety.NoticeRepaired
+	EventKeyReleased = safety.NoticeKeyReleased
+	EventVetoed      = safety.NoticeVetoed
+	// EventTrustRoot has no key. GetTrustRoots has changed.
+	EventTrustRoot EventKind = "trust_root"
 )
 
 // Event is a change in the custody of a key, for the log.
@@ -109,126 +122,153 @@ type Event struct {
 	Detail string
 }
 
-// NewReplica replays records, and starts with every key fenced. A restoreSign that is not empty marks
+// NewReplica replays records, and starts with every key fenced. A restoreEvidence that is not empty marks
 // every key as restored. The first write must come from TakeSnapshot, which makes that durable.
-func NewReplica(config Config, records [][]byte, restoreSign string) (*Replica, error) {
+func NewReplica(config Config, records [][]byte, restoreEvidence string) (*Replica, error) {
 	if config.Count != 1 && config.Count != protocol.MaxReplicas || config.Index < 0 || config.Index >= config.Count {
 		return nil, fmt.Errorf("replica has index %d of %d, expected a cluster of 1 or %d", config.Index, config.Count, protocol.MaxReplicas)
 	}
 	if config.Random == 0 || config.Identity.IsZero() || config.SignAsReplica == nil {
 		return nil, errors.New("replica configuration needs Random, Identity and SignAsReplica")
 	}
-	replica := &Replica{
-		config: config, incarnation: chain.Incarnation{Random: config.Random}, pending: &batch{isRequired: true},
+	r := &Replica{
+		config: config, process: newProcess(config), operatorID: config.OperatorID, pending: &batch{isRequired: true},
 		records: map[protocol.KeyID]*keyState{}, chains: map[string]*chainState{}, connections: map[ConnectionID][]*attachment{},
 	}
 	for index := range config.Count {
 		if index != config.Index {
-			replica.peers = append(replica.peers, newPeer(index))
+			r.peers = append(r.peers, newPeer(index))
 		}
 	}
-	if err := replica.replayLog(records); err != nil {
+	if err := r.replayLog(records); err != nil {
 		return nil, err
 	}
-	replica.incarnation.Counter++
-	for _, key := range replica.records {
-		if restoreSign != "" {
-			key.restored, key.logProcesses = true, nil
-		}
+	r.process.Member.Incarnation.Counter++
+	for _, key := range r.records {
+		key.FinishReplay(restoreEvidence != "")
 	}
-	return replica, nil
+	r.loadTrustRoots()
+	return r, nil
+}
+
+func newProcess(config Config) safety.Process {
+	// Random is public, so the seed also depends on the replica's private key.
+	seed := config.SignAsReplica(binary.BigEndian.AppendUint64(chain.NewSigningDomain("nonce-seed/1", ""), config.Random))
+	return safety.Process{
+		ClusterID: config.ClusterID, Index: config.Index, Count: config.Count, SignAsReplica: config.SignAsReplica,
+		Member: chain.ClaimMember{
+			ReplicaKey: config.ReplicaKey, Identity: config.Identity, Incarnation: chain.Incarnation{Random: config.Random},
+		},
+		NonceSeed: sha256.Sum256(seed[:]),
+	}
 }
 
 // AddKey makes a key usable. A key that the log does not know is restored, until a command says where
 // it comes from. With a nil signer the replica is a witness for the key.
-func (replica *Replica) AddKey(now time.Duration, description protocol.Key, signer Signer) error {
-	replica.now = now
+func (r *Replica) AddKey(now time.Duration, description protocol.Key, signer Signer) error {
+	r.now = now
 	if err := chain.ValidateChainID(description.ChainID); err != nil {
 		return err
 	}
-	key := replica.getRecord(description.ID())
+	key := r.getRecord(description.ID())
 	if key.isActive() {
 		if key.Key != description {
 			return fmt.Errorf("key %v is already present as %+v, not %+v", key.id, key.Key, description)
 		}
 		if signer != nil && key.signer == nil {
 			key.signer = signer
-			replica.announceStatus(key)
+			r.announceStatus(key)
 		}
 		return nil
 	}
-	if len(replica.activeKeys) == MaxKeys {
+	if len(r.activeKeys) == MaxKeys {
 		return fmt.Errorf("cluster has %d keys, which is the limit", MaxKeys)
 	}
-	key.Key, key.signer, key.chain = description, signer, replica.getChain(description.ChainID)
-	key.chain.raiseTop(key.Mark.Height, key.Mark.Round)
-	replica.activeKeys = append(replica.activeKeys, key)
-	// A key that was removed keeps its groups, so that no claim can admit this process twice.
-	if key.latest == nil {
-		replica.renewNonce(key)
-		key.latest = replica.newGroup(key, nil)
+	key.Key = description
+	key.signer = signer
+	key.chain = r.getChain(description.ChainID)
+	r.activeKeys = append(r.activeKeys, key)
+	// A log of format version 1 has no trust root, but each key that has been used names its genesis.
+	if genesisHash := key.GetGenesisHash(); !genesisHash.IsZero() && key.GetHistory() != (protocol.History{}) {
+		r.raiseTrustRoot(key.chain, proof.TrustRoot{GenesisHash: genesisHash})
 	}
-	replica.noteLogProcess(key)
-	replica.bindMachine(key)
-	replica.sendJoins(key)
-	replica.advanceLease(key)
+	key.Activate(description, &key.chain.Chain)
+	r.mustApply(key, safety.Started{})
+	if !key.Stock {
+		key.verifier = &keyVerifier{key: description, chain: key.chain.verifier}
+		key.publishRequester()
+		r.verifiers.Store(key.id, key.verifier)
+		if height := key.chain.highest; height != nil {
+			r.mustApply(key, safety.HeightProven{Height: height})
+		}
+	}
+	r.advanceLease(key)
 	return nil
 }
 
 // RemoveKey stops serving a key. Its record stays in the log, so adding it again lowers no mark.
-func (replica *Replica) RemoveKey(id protocol.KeyID) {
-	key := replica.findKey(id)
+func (r *Replica) RemoveKey(id protocol.KeyID) {
+	key := r.findKey(id)
 	if key == nil {
 		return
 	}
 	for _, node := range slices.Clone(key.nodes) {
-		replica.sendError(node.connection, id, fmt.Errorf("key %v has been removed", id))
-		replica.detachNode(node)
+		r.sendError(node.connection, id, fmt.Errorf("key %v has been removed", id))
+		r.detachNode(node)
 	}
-	for _, group := range key.getGroups() {
-		replica.leaveGroup(key, group, "the key was removed")
-	}
-	key.signer, key.chain = nil, nil
-	replica.activeKeys = slices.DeleteFunc(replica.activeKeys, func(other *keyState) bool { return other == key })
+	r.mustApply(key, safety.Fenced{Reason: "the key was removed"})
+	r.verifiers.Delete(id)
+	key.signer = nil
+	key.chain = nil
+	key.reads = nil
+	key.closedSlot = closedSlot{}
+	r.activeKeys = slices.DeleteFunc(r.activeKeys, func(other *keyState) bool { return other == key })
 }
 
 // HandleTick runs the timers that are due.
-func (replica *Replica) HandleTick(now time.Duration) {
-	replica.now = now
-	if replica.nextTakeover != 0 && now >= replica.nextTakeover {
-		replica.nextTakeover = 0
-		for _, key := range replica.activeKeys {
-			replica.retryDeferred(key)
+func (r *Replica) HandleTick(now time.Duration) {
+	r.now = now
+	if r.nextTakeover != 0 && now >= r.nextTakeover {
+		r.nextTakeover = 0
+		for _, key := range r.activeKeys {
+			r.retryDeferred(key)
 		}
 	}
-	if len(replica.peers) == 0 || now < replica.nextHeartbeat {
+	if r.nextReadDeadline != 0 && now >= r.nextReadDeadline {
+		r.expireReads()
+	}
+	if len(r.peers) == 0 || now < r.nextHeartbeat {
 		return
 	}
-	replica.nextHeartbeat = now + heartbeatInterval
-	for _, peer := range replica.peers {
-		replica.getFrame(peer)
+	r.nextHeartbeat = now + heartbeatInterval
+	for _, peer := range r.peers {
+		r.sendHeartbeat(peer)
 	}
-	replica.repeatJoins()
-	replica.advanceLeases()
+	r.repeatJoins()
+	r.advanceLeases()
 }
 
 // Flush returns the output of all calls since the last one. Calling it once for many inputs gives one
 // frame per peer for all of them.
-func (replica *Replica) Flush() Output {
-	replica.pushStatuses()
-	output := replica.output
-	replica.output = Output{}
-	output.Deadline = replica.nextTakeover
-	if len(replica.peers) > 0 && (output.Deadline == 0 || replica.nextHeartbeat < output.Deadline) {
-		output.Deadline = max(replica.nextHeartbeat, 1)
+func (r *Replica) Flush() Output {
+	r.pushStatuses()
+	output := r.output
+	r.output = Output{}
+	if r.restoreEvidence != "" {
+		return Output{RestoreEvidence: r.restoreEvidence}
+	}
+	output.Deadline = getEarliest(r.nextTakeover, r.nextReadDeadline)
+	if len(r.peers) > 0 {
+		output.Deadline = getEarliest(output.Deadline, max(r.nextHeartbeat, 1))
 	}
 	return output
 }
 
-func (replica *Replica) emitEvent(key *keyState, kind EventKind, detail string) {
-	replica.output.Events = append(replica.output.Events, Event{Key: key.id, Kind: kind, Detail: detail})
+func (r *Replica) emitEvent(key *keyState, kind EventKind, detail string) {
+	r.output.Events = append(r.output.Events, Event{Key: key.id, Kind: kind, Detail: detail})
 }
 
-func (replica *Replica) getMember() chain.ClaimMember {
-	return chain.ClaimMember{ReplicaKey: replica.config.ReplicaKey, Identity: replica.config.Identity, Incarnation: replica.incarnation}
+// getEarliest returns the earlier of two deadlines, of which zero is none.
+func getEarliest(first, second time.Duration) time.Duration {
+	return min(cmp.Or(first, second), cmp.Or(second, first))
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/signer/lease"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
+	"github.com/haltsafe/haltsafe/internal/signer/safety"
 )
 
 // validateStockRequest checks the extension. Its bytes are signed as they are, so
@@ -39,14 +40,14 @@ func validateStockRequest(request *request) error {
 
 // admitStockRequest applies the lease, and the choice of the active node, to a request that a member could accept.
 // With false it has answered or deferred the request.
-func (replica *Replica) admitStockRequest(request *request) bool {
-	switch decision := replica.refreshHolder(request.key).DecideRequest(request.Message); {
+func (r *Replica) admitStockRequest(request *request) bool {
+	switch decision := r.refreshHolder(request.key).DecideRequest(request.Message); {
 	case decision.Verdict == lease.VerdictHold:
-		replica.refuseRequest(request, protocol.VoteReply{Outcome: protocol.OutcomeFenced, Reason: decision.Reason})
+		r.refuseRequest(request, protocol.VoteReply{Outcome: protocol.OutcomeFenced, Reason: decision.Reason})
 	case decision.Verdict != lease.VerdictSign:
-		replica.refuseRequest(request, protocol.VoteReply{Outcome: protocol.OutcomeRefused, Reason: decision.Reason})
-	case replica.now < request.getTakeoverTime():
-		replica.deferRequest(request)
+		r.refuseRequest(request, protocol.VoteReply{Outcome: protocol.OutcomeRefused, Reason: decision.Reason})
+	case r.now < request.getTakeoverTime():
+		r.deferRequest(request)
 	default:
 		request.Message = decision.Message
 		return true
@@ -55,46 +56,46 @@ func (replica *Replica) admitStockRequest(request *request) bool {
 }
 
 // getTakeoverTime returns the time from which a stock request may be accepted.
-func (request *request) getTakeoverTime() time.Duration {
-	return request.key.holder.GetTakeoverTime(request.StockNode, request.Message, request.arrival)
+func (q *request) getTakeoverTime() time.Duration {
+	return q.key.holder.GetTakeoverTime(q.StockNode, q.Message, q.arrival)
 }
 
 // noteStockVote runs when a node's or a peer's vote has been accepted.
-func (replica *Replica) noteStockVote(key *keyState, proposition *protocol.Proposition) {
-	key.holder.NoteAccepted(replica.now, proposition.StockNode)
+func (r *Replica) noteStockVote(key *keyState, proposition *protocol.Proposition) {
+	key.holder.NoteAccepted(r.now, proposition.StockNode)
 }
 
 // noteStockRace runs when a peer holds another vote for a slot.
-func (key *keyState) noteStockRace(own, other *protocol.Proposition) {
-	if key.Stock {
-		key.holder.NoteSplit(own.StockNode, other.StockNode)
+func (k *keyState) noteStockRace(own, other *protocol.Proposition) {
+	if k.Stock {
+		k.holder.NoteSplit(own.StockNode, other.StockNode)
 	}
 }
 
 // noteStockRepeat runs when a request finds its slot taken.
-func (key *keyState) noteStockRepeat(request *request, entry *entry) {
-	if key.Stock {
-		key.holder.NoteRepeat(request.StockNode, request.Message, entry.Message)
+func (k *keyState) noteStockRepeat(request *request, entry *safety.Entry) {
+	if k.Stock {
+		k.holder.NoteRepeat(request.StockNode, request.Message, entry.Message)
 	}
 }
 
-func (replica *Replica) deferRequest(request *request) {
+func (r *Replica) deferRequest(request *request) {
 	key := request.key
 	if slices.ContainsFunc(key.deferred, request.isSameAs) {
 		return
 	}
 	key.deferred = append(key.deferred[max(0, len(key.deferred)-maxWaiters+1):], request)
-	if takeoverTime := request.getTakeoverTime(); replica.nextTakeover == 0 || takeoverTime < replica.nextTakeover {
-		replica.nextTakeover = takeoverTime
+	if takeoverTime := request.getTakeoverTime(); r.nextTakeover == 0 || takeoverTime < r.nextTakeover {
+		r.nextTakeover = takeoverTime
 	}
 }
 
 // retryDeferred answers the passive requests whose slot the active node has reached, accepts one whose
 // time has come, and defers the rest again.
-func (replica *Replica) retryDeferred(key *keyState) {
+func (r *Replica) retryDeferred(key *keyState) {
 	deferred := key.deferred
 	key.deferred = nil
 	for _, request := range deferred {
-		replica.processRequest(request)
+		r.processRequest(request)
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/signer/lease"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
+	"github.com/haltsafe/haltsafe/internal/signer/safety"
 )
 
 // leaseRepeatInterval spaces the repetitions of an unchanged lease message. A new link gets it at once.
@@ -36,125 +37,116 @@ type stockKeyState struct {
 }
 
 // refreshHolder returns the key's lease holder, after showing it the present state of the replica.
-func (replica *Replica) refreshHolder(key *keyState) *lease.Holder {
+func (r *Replica) refreshHolder(key *keyState) *lease.Holder {
 	if key.holder == nil {
-		key.holder = lease.NewHolder(sha256.Sum256(fmt.Append(nil, replica.config.Random, " ", key.id)), key.leaseStop)
-		key.hasPast = key.initialized
+		key.holder = lease.NewHolder(sha256.Sum256(fmt.Append(nil, r.config.Random, " ", key.id)), key.leaseStop)
+		key.hasPast = key.GetProvenance() != protocol.ProvenanceUnknown
 	}
-	group, index := key.latest, replica.config.Index
+	group, index := key.GetLatestGroup(), r.config.Index
 	state := lease.Replica{
-		Index: index, Count: replica.config.Count, Incarnation: group.table[index], Epoch: group.epoch,
-		IsRetired: key.isRetired(group), HasRPC: key.hasRPC,
-		HasMajority: protocol.IsMajority(replica.countLiveMembers(group), replica.config.Count),
+		Index: index, Count: r.config.Count, Incarnation: group.GetIncarnations()[index], Epoch: group.GetEpoch(),
+		IsRetired: key.IsRetired(group), HasRPC: key.hasRPC,
+		HasMajority: protocol.IsMajority(r.countLiveMembers(group), r.config.Count),
 		Log: lease.LogSummary{
-			Boundary: lease.Boundary{Mark: key.Mark},
-			IsIntact: !key.restored && key.machines[index] == replica.config.Identity,
+			Boundary: lease.Boundary{Mark: key.GetMark()},
+			IsIntact: key.GetProvenance() == protocol.ProvenanceComplete && key.GetMachines()[index] == r.config.Identity,
 		},
 	}
-	if last := key.getLastVote(); last != nil {
+	if last := key.GetLastVote(); last != nil {
 		state.Log.Last = last.Message
 	}
-	for _, peer := range replica.peers {
-		state.IsPeerAlive[peer.index] = peer.isAlive(key.holder.GetPeerProcess(peer.index), replica.now)
+	for _, peer := range r.peers {
+		state.IsPeerAlive[peer.index] = peer.isAlive(key.holder.GetPeerProcess(peer.index), r.now)
 	}
 	key.holder.SetReplica(state)
 	return key.holder
 }
 
 // advanceLease carries out what follows from any change of a stock key's holder, peers or membership.
-func (replica *Replica) advanceLease(key *keyState) {
+func (r *Replica) advanceLease(key *keyState) {
 	if !key.Stock {
 		return
 	}
 	for range 2 { // out of one epoch, and into the next
-		if charter, isChanged := replica.refreshHolder(key).AdvanceEpoch(replica.now); isChanged {
-			replica.followCharter(key, charter)
+		if charter, isChanged := r.refreshHolder(key).AdvanceEpoch(r.now); isChanged {
+			r.followCharter(key, charter)
 		}
 	}
-	message := replica.refreshHolder(key).GetMessage()
-	if message == key.sentLease && replica.now-key.sentLeaseTime < leaseRepeatInterval {
+	message := r.refreshHolder(key).GetMessage()
+	if message == key.sentLease && r.now-key.sentLeaseTime < leaseRepeatInterval {
 		return
 	}
-	replica.applyTerms(key, key.sentLease.Terms, message.Terms)
+	r.applyTerms(key, key.sentLease.Terms, message.Terms)
 	key.sentLease = message
-	key.sentLeaseTime = replica.now
-	for _, peer := range replica.peers {
-		replica.repeatLease(peer, key)
+	key.sentLeaseTime = r.now
+	for _, peer := range r.peers {
+		r.repeatLease(peer, key)
 	}
 }
 
-func (replica *Replica) advanceLeases() {
-	for _, key := range replica.activeKeys {
-		replica.advanceLease(key)
+func (r *Replica) advanceLeases() {
+	for _, key := range r.activeKeys {
+		r.advanceLease(key)
 	}
 }
 
-func (replica *Replica) repeatLease(peer *peer, key *keyState) {
+func (r *Replica) repeatLease(peer *peer, key *keyState) {
 	if key.Stock {
-		control := replica.getControl(peer)
+		control := r.getControl(peer)
 		control.Leases = append(control.Leases, protocol.KeyLease{Key: key.id, Message: key.sentLease})
 	}
 }
 
-func (replica *Replica) followCharter(key *keyState, charter lease.Charter) {
-	if charter.Epoch == 0 {
-		replica.leaveGroup(key, key.latest, "the replicas must agree on a new tag")
-	} else {
-		members := make([]chain.ClaimMember, replica.config.Count)
-		for index := range members {
-			members[index].Incarnation = charter.Founders[index].Incarnation
-		}
-		key.latest.epoch = charter.Epoch
-		replica.enterListedGroup(key, key.latest, members, true, "agreed on a tag; signing also needs a lease")
+func (r *Replica) followCharter(key *keyState, charter lease.Charter) {
+	if charter.Epoch != 0 {
+		r.mustApply(key, safety.EpochEntered{Charter: charter})
+		return
 	}
-	replica.sendJoins(key)
+	r.mustApply(key, safety.Fenced{Reason: "the replicas must agree on a new tag"})
+	r.sendJoins(key)
 }
 
 // applyTerms brings the record in line with terms.
-func (replica *Replica) applyTerms(key *keyState, previous, terms lease.Terms) {
+func (r *Replica) applyTerms(key *keyState, previous, terms lease.Terms) {
 	if terms.Stop != key.leaseStop {
 		if terms.Stop.IsActive() && !key.leaseStop.IsActive() {
-			replica.emitEvent(key, EventStopped, fmt.Sprintf("commit %d has another signer's precommit", terms.Stop.Height))
+			r.emitEvent(key, EventStopped, fmt.Sprintf("commit %d has another signer's precommit", terms.Stop.Height))
 		}
 		key.leaseStop = terms.Stop
-		replica.saveKey(key)
+		r.saveKey(key)
 	}
 	if terms.Boundary != previous.Boundary {
-		replica.applyBoundary(key, terms.Boundary)
+		r.applyBoundary(key, terms.Boundary)
 	}
 	if terms.Held.First > previous.Held.First {
-		key.machines[replica.config.Index] = replica.config.Identity
-		replica.saveKey(key)
-		replica.emitEvent(key, EventLeased, fmt.Sprintf("from height %d", terms.Held.First))
+		r.mustApply(key, safety.LeaseAcquired{})
+		r.emitEvent(key, EventLeased, fmt.Sprintf("from height %d", terms.Held.First))
 	}
 }
 
-// applyBoundary closes the slots of a resume, and accepts its last message unless this replica knows another.
-func (replica *Replica) applyBoundary(key *keyState, boundary lease.Boundary) {
-	own, last := key.getLastVote(), boundary.Last
-	isOpen := boundary.Mark.Compare(key.Mark) > 0 || own != nil && own.Message == last
-	if isOpen && last.Position == boundary.Mark && last.Validate() == nil && key.Find(last.Position) == nil {
-		replica.acceptVote(key, key.latest, &protocol.Proposition{Vote: protocol.Vote{Message: last}})
+func (r *Replica) applyBoundary(key *keyState, boundary lease.Boundary) {
+	if entry, effects := key.AcceptBoundary(boundary); entry != nil {
+		r.logVote(key, entry, effects)
+	} else {
+		r.applyEffects(key, effects)
 	}
-	key.Merge(protocol.History{Mark: boundary.Mark})
-	replica.saveKey(key)
 }
 
 // handleStockControl runs after the Joins of control, which may have changed the members.
-func (replica *Replica) handleStockControl(peer *peer, control *protocol.PeerControl) {
+func (r *Replica) handleStockControl(peer *peer, control *protocol.PeerControl) {
 	for _, message := range control.Leases {
-		if key := replica.findKey(message.Key); key != nil && key.Stock {
+		if key := r.findKey(message.Key); key != nil && key.Stock {
 			// The peer may have ignored the last message, because it did not have the key yet.
-			previous := replica.refreshHolder(key).GetPeerProcess(peer.index)
-			if !peer.isAlive(previous, replica.now) && message.Founder != (lease.Founder{}) {
-				replica.repeatLease(peer, key)
+			previous := r.refreshHolder(key).GetPeerProcess(peer.index)
+			if !peer.isAlive(previous, r.now) && message.Founder != (lease.Founder{}) {
+				r.repeatLease(peer, key)
 			}
 			key.holder.HandleMessage(peer.index, message.Message)
 		}
 	}
 	advance := func(id protocol.KeyID) {
-		if key := replica.findKey(id); key != nil {
-			replica.advanceLease(key)
+		if key := r.findKey(id); key != nil {
+			r.advanceLease(key)
 		}
 	}
 	for _, message := range control.Leases {
@@ -166,55 +158,55 @@ func (replica *Replica) handleStockControl(peer *peer, control *protocol.PeerCon
 }
 
 // SetWatchedKeys names the stock keys that have an attachment with an RPC address, on any replica.
-func (replica *Replica) SetWatchedKeys(isWatched map[protocol.KeyID]bool) {
-	for _, key := range replica.activeKeys {
+func (r *Replica) SetWatchedKeys(isWatched map[protocol.KeyID]bool) {
+	for _, key := range r.activeKeys {
 		key.hasRPC = isWatched[key.id]
 	}
 }
 
 // ObserveChain shows a stock chain to its watched keys. observation is nil if no RPC responds. The result says
 // whether ObserveHalt could give one of them a lease.
-func (replica *Replica) ObserveChain(now time.Duration, chainID string, observation *lease.Observation) (awaitsHalt bool) {
-	replica.now = now
-	keys := replica.listWatchedKeys(chainID)
+func (r *Replica) ObserveChain(now time.Duration, chainID string, observation *lease.Observation) (awaitsHalt bool) {
+	r.now = now
+	keys := r.listWatchedKeys(chainID)
 	var fencedPower int64
 	for _, key := range keys {
-		replica.refreshHolder(key).ObserveChain(key.PublicKey, observation)
+		r.refreshHolder(key).ObserveChain(key.PublicKey, observation)
 		if observation == nil {
 			continue
 		}
-		replica.noteMissedCommits(key, observation.Commits)
+		r.noteMissedCommits(key, observation.Commits)
 		if !key.holder.IsLeased(observation.Height + 1) {
 			fencedPower += observation.Powers[key.PublicKey]
 		}
 	}
 	for _, key := range keys {
 		key.holder.SetBlocked(observation != nil && 3*fencedPower >= observation.TotalPower)
-		replica.advanceLease(key)
+		r.advanceLease(key)
 		awaitsHalt = awaitsHalt || key.holder.MayObserveHalt()
 	}
 	return awaitsHalt
 }
 
 // ObserveHalt reports that a reference RPC has stayed at height, and each key's highest vote that any RPC shows.
-func (replica *Replica) ObserveHalt(now time.Duration, chainID string, height int64, shown map[chain.PublicKey]chain.Position) {
-	replica.now = now
-	for _, key := range replica.listWatchedKeys(chainID) {
-		replica.refreshHolder(key).ObserveHalt(lease.Halt{Height: height, Shown: shown[key.PublicKey]})
-		replica.advanceLease(key)
+func (r *Replica) ObserveHalt(now time.Duration, chainID string, height int64, shown map[chain.PublicKey]chain.Position) {
+	r.now = now
+	for _, key := range r.listWatchedKeys(chainID) {
+		r.refreshHolder(key).ObserveHalt(lease.Halt{Height: height, Shown: shown[key.PublicKey]})
+		r.advanceLease(key)
 	}
 }
 
-func (replica *Replica) listWatchedKeys(chainID string) (keys []*keyState) {
-	for _, key := range replica.activeKeys {
-		if key.Stock && key.hasRPC && key.ChainID == chainID && !key.isRetired(key.latest) {
+func (r *Replica) listWatchedKeys(chainID string) (keys []*keyState) {
+	for _, key := range r.activeKeys {
+		if key.Stock && key.hasRPC && key.ChainID == chainID && !key.IsRetired(key.GetLatestGroup()) {
 			keys = append(keys, key)
 		}
 	}
 	return keys
 }
 
-func (replica *Replica) noteMissedCommits(key *keyState, commits []lease.Commit) {
+func (r *Replica) noteMissedCommits(key *keyState, commits []lease.Commit) {
 	for _, commit := range commits {
 		if precommit, isValidator := commit.Precommits[key.PublicKey]; !isValidator || precommit.IsPresent {
 			continue
@@ -227,18 +219,17 @@ func (replica *Replica) noteMissedCommits(key *keyState, commits []lease.Commit)
 	}
 }
 
-func (replica *Replica) runStockCommand(key *keyState, command protocol.Command) error {
-	holder := replica.refreshHolder(key)
-	defer replica.advanceLease(key)
+func (r *Replica) runStockCommand(key *keyState, command protocol.Command) error {
+	holder := r.refreshHolder(key)
+	defer r.advanceLease(key)
 	switch {
 	case command.Initialize != nil:
-		return replica.initializeStockKey(key, command.Initialize, command.Transfer)
+		return r.initializeStockKey(key, command.Initialize, command.Transfer)
 	case command.Resume != nil:
 		return holder.ResumeKey(*command.Resume)
 	case command.Retire != nil:
-		holder.SurrenderLease(command.SurrenderToken, key.latest.table)
-		key.machines = protocol.Machines{}
-		replica.retireClaim(key, key.latest)
+		holder.SurrenderLease(command.SurrenderToken, key.GetLatestGroup().GetIncarnations())
+		r.mustApply(key, safety.LeaseSurrendered{})
 	case !command.TakeOver: // a stock key claims by itself
 		return errors.New("command has no operation for a stock key")
 	}
@@ -246,43 +237,41 @@ func (replica *Replica) runStockCommand(key *keyState, command protocol.Command)
 }
 
 // initializeStockKey only merges the history, unless the command lists this process: then the key is new or returns.
-func (replica *Replica) initializeStockKey(key *keyState, command *protocol.Initialize, transfer *lease.Transfer) error {
-	if err := replica.mergeImport(key, command); err != nil || !replica.isListedProcess(command.Members) {
+func (r *Replica) initializeStockKey(key *keyState, command *protocol.Initialize, transfer *lease.Transfer) error {
+	err := r.apply(key, safety.Initialized{Initialize: command})
+	if err != nil || !r.process.IsListedIn(command.Members) {
 		return err
 	}
 	if command.Generated && key.hasPast {
 		return nil
 	}
 	key.hasPast = true
-	key.retiredBelow = 0
 	key.isRecordComplete = command.Generated || command.History != nil
-	key.restored = !key.isRecordComplete
-	key.machines = protocol.Machines{}
 	if command.Generated {
 		transfer = new(lease.NewGeneratedTransfer(sha256.Sum256(fmt.Append(nil, key.id, command.Members))))
 	}
 	if transfer != nil {
-		replica.refreshHolder(key).InheritLease(*transfer)
+		r.refreshHolder(key).InheritLease(*transfer)
 	}
 	return nil
 }
 
-func (replica *Replica) fillStockStatus(key *keyState, status *protocol.KeyStatus) {
-	status.Lease = replica.refreshHolder(key).GetStatus()
+func (r *Replica) fillStockStatus(key *keyState, status *protocol.KeyStatus) {
+	status.Lease = r.refreshHolder(key).GetStatus()
 	hasHeldLease := status.Lease.IsCurrent || status.Lease.Held != lease.Range{}
 	status.IsRecordComplete = !status.Lease.Stop.IsActive() && (hasHeldLease || key.isRecordComplete)
-	if !hasHeldLease && key.restored {
+	if !hasHeldLease && key.GetProvenance() != protocol.ProvenanceComplete {
 		status.State = min(status.State, protocol.StateRestored)
 	} else if !hasHeldLease {
 		status.State = min(status.State, protocol.StateIntact)
 	}
 	if status.Fence == nil {
-		status.Fence = replica.describeStockFence(key)
+		status.Fence = r.describeStockFence(key)
 	}
 }
 
-func (replica *Replica) describeStockFence(key *keyState) *protocol.Fence {
-	fence := replica.refreshHolder(key).DescribeFence(key.ChainID)
+func (r *Replica) describeStockFence(key *keyState) *protocol.Fence {
+	fence := r.refreshHolder(key).DescribeFence(key.ChainID)
 	if fence == nil {
 		return nil
 	}

@@ -1,20 +1,166 @@
 package replication
 
 import (
+	"cmp"
+	"errors"
+	"sync"
+	"sync/atomic"
 	"time"
 
+	"github.com/haltsafe/haltsafe/internal/signer/proof"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
+	"github.com/haltsafe/haltsafe/internal/signer/safety"
 )
 
-// VerifiedFrame is a node's frame with the results of its signature checks.
-type VerifiedFrame struct{ frame *protocol.NodeFrame }
-
-// VerifyNodeFrame checks the signatures in frame. Unlike all other methods it is safe for concurrent use.
-func (replica *Replica) VerifyNodeFrame(_ time.Duration, frame *protocol.NodeFrame) VerifiedFrame {
-	return VerifiedFrame{frame}
+// keyVerifier is what VerifyNodeFrame knows about one key of a Haltsafe chain.
+type keyVerifier struct {
+	key   protocol.Key
+	chain *chainVerifier
+	// mutex gives the key's credentials one core between them.
+	mutex     sync.Mutex
+	requester atomic.Pointer[proof.Requester]
 }
 
-// HandleVerifiedFrame handles the result of VerifyNodeFrame for a connection that is authorized for the frame's key.
-func (replica *Replica) HandleVerifiedFrame(now time.Duration, connection ConnectionID, frame VerifiedFrame) {
-	replica.HandleNodeFrame(now, connection, frame.frame)
+// VerifiedFrame is a node's frame with the proofs in it that hold.
+type VerifiedFrame struct {
+	frame        *protocol.NodeFrame
+	heights      []*proof.Height
+	certificates []*proof.Certificate
+	// evidence is the event that follows from frame.Evidence, or nil.
+	evidence safety.Event
+	// read has the verified parts of frame.Control.Challenge, or is nil.
+	read *safety.MajorityRead
+	// neededHeight is one whose proof is missing, or zero.
+	neededHeight   int64
+	needsFullProof bool
+	err            error
+}
+
+// VerifyNodeFrame verifies the proofs in frame. Unlike all other methods it is safe for concurrent use, so that no vote
+// waits for another key's proofs.
+func (r *Replica) VerifyNodeFrame(now time.Duration, frame *protocol.NodeFrame) VerifiedFrame {
+	verified := VerifiedFrame{frame: frame}
+	hasChallenge := frame.Control != nil && frame.Control.Challenge != nil
+	if len(frame.HeightProofs)+len(frame.Certificates) == 0 && frame.Evidence == nil && !hasChallenge {
+		return verified
+	}
+	loaded, found := r.verifiers.Load(frame.Key)
+	if !found {
+		return verified
+	}
+	verifier := loaded.(*keyVerifier)
+	verifier.mutex.Lock()
+	defer verifier.mutex.Unlock()
+	verified.verifyHeights(verifier, r.config.WallOrigin.Add(now))
+	verified.verifyCertificates(verifier)
+	if frame.Evidence != nil {
+		verified.addError(verified.verifyEvidence(verifier, frame.Evidence))
+	}
+	if hasChallenge {
+		verified.addError(verified.verifyChallenge(verifier, frame.Control.Challenge))
+	}
+	return verified
+}
+
+func (f *VerifiedFrame) addError(err error) { f.err = errors.Join(f.err, err) }
+
+func (f *VerifiedFrame) verifyHeights(verifier *keyVerifier, now time.Time) {
+	for _, encoded := range f.frame.HeightProofs {
+		switch height, err := verifier.chain.verifyHeight(encoded, now); {
+		case errors.Is(err, proof.ErrNeedsFullProof):
+			f.neededHeight = proof.PeekHeight(encoded)
+			f.needsFullProof = true
+		case err != nil:
+			f.addError(err)
+		default:
+			f.heights = append(f.heights, height)
+		}
+	}
+}
+
+// requireHeight returns a verified height, or asks the node for it and returns nil.
+func (f *VerifiedFrame) requireHeight(verifier *keyVerifier, number int64) *proof.Height {
+	for _, height := range f.heights {
+		if height.Number() == number {
+			return height
+		}
+	}
+	height := verifier.chain.findHeight(number)
+	if height == nil {
+		f.neededHeight = cmp.Or(f.neededHeight, number)
+		return nil
+	}
+	// The frame that proved it may be handled after this one.
+	f.heights = append(f.heights, height)
+	return height
+}
+
+func (f *VerifiedFrame) verifyCertificates(verifier *keyVerifier) {
+	var requestedRound int32
+	for index := range f.frame.Requests {
+		requestedRound = f.frame.Requests[index].Round
+	}
+	for _, certificate := range f.frame.Certificates {
+		// The proof of the next height has a commit, which nearly always makes this height's certificates unnecessary.
+		if verifier.chain.findHeight(certificate.Height) == nil && verifier.chain.findHeight(certificate.Height+1) != nil {
+			continue
+		}
+		height := f.requireHeight(verifier, certificate.Height)
+		if height == nil {
+			continue
+		}
+		verified, err := verifier.chain.verifyCertificate(height, certificate, requestedRound)
+		if err != nil {
+			f.addError(err)
+			continue
+		}
+		f.certificates = append(f.certificates, verified)
+	}
+}
+
+func (f *VerifiedFrame) verifyEvidence(verifier *keyVerifier, evidence *protocol.Evidence) error {
+	height, requester := f.requireHeight(verifier, evidence.Height), *verifier.requester.Load()
+	switch {
+	case height == nil:
+	case evidence.Kind == protocol.EvidenceHalt && evidence.Nonce == requester.Nonce:
+		halt, err := proof.VerifyHalt(height, requester, evidence.Encoded)
+		if err != nil {
+			return err
+		}
+		f.certificates = append(f.certificates, halt.Certificates()...)
+		f.evidence = safety.HaltProven{Requester: requester, Halt: halt}
+	case evidence.Kind == protocol.EvidenceLock:
+		lock, err := proof.VerifyLock(height, evidence.Round, evidence.Encoded)
+		if err != nil {
+			return err
+		}
+		f.certificates = append(f.certificates, lock.Certificates()...)
+		f.evidence = safety.LockProven{Lock: lock}
+	case evidence.Kind == protocol.EvidenceStorage && requester.Handover != nil:
+		claim, err := proof.VerifyClaim(height.Custody(requester.Validator), requester.Handover)
+		if err != nil {
+			return err
+		}
+		storage, err := proof.VerifyStorage(height, claim, evidence.Encoded)
+		if err != nil {
+			return err
+		}
+		f.evidence = safety.StorageProven{Storage: storage}
+	}
+	return nil
+}
+
+func (f *VerifiedFrame) verifyChallenge(verifier *keyVerifier, request *protocol.ChallengeRequest) (err error) {
+	read := &safety.MajorityRead{Height: f.requireHeight(verifier, request.Height)}
+	if read.Height == nil {
+		return nil
+	}
+	read.Challenge, err = proof.VerifyChallenge(read.Height, request.Encoded)
+	if err == nil && request.Observed != nil {
+		read.Observed, err = proof.VerifySignature(verifier.key, *request.Observed)
+	}
+	if err == nil {
+		f.read = read
+	}
+	return err
 }

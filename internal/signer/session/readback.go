@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
-	"github.com/haltsafe/haltsafe/internal/signer/protection"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
+	"github.com/haltsafe/haltsafe/internal/signer/safety"
 )
 
 // readBack collects the key's record from the replicas. The signer is the node's write-ahead log.
@@ -39,7 +39,7 @@ func (readBack *readBack) newRead(id uint64) *protocol.Read {
 
 // noteSigned keeps a signature that the node has received as a result out of later reads.
 func (readBack *readBack) noteSigned(position chain.Position) {
-	readBack.signed = append(readBack.signed[max(0, len(readBack.signed)-protection.MaxEntries+1):], position)
+	readBack.signed = append(readBack.signed[max(0, len(readBack.signed)-safety.MaxEntries+1):], position)
 }
 
 func (readBack *readBack) addCertificates(certificates []protocol.Certificate) {
@@ -56,7 +56,7 @@ func (readBack *readBack) addIssued(signed chain.SignedMessage) {
 	})
 	if !found {
 		readBack.issued = slices.Insert(slices.Clone(readBack.issued), index, signed)
-		readBack.issued, readBack.isStale = readBack.issued[max(0, len(readBack.issued)-protection.MaxEntries):], true
+		readBack.issued, readBack.isStale = readBack.issued[max(0, len(readBack.issued)-safety.MaxEntries):], true
 	}
 }
 

@@ -327,58 +327,6 @@ func (x *VoteRequest) GetExtensionSignBytes() []byte {
 	return nil
 }
 
-type ProgressProof struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Validators    *chainpb.ValidatorSet  `protobuf:"bytes,1,opt,name=validators,proto3" json:"validators,omitempty"`
-	Votes         *chainpb.Certificate   `protobuf:"bytes,2,opt,name=votes,proto3" json:"votes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ProgressProof) Reset() {
-	*x = ProgressProof{}
-	mi := &file_internal_signer_protocol_signerpb_signer_proto_msgTypes[4]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ProgressProof) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ProgressProof) ProtoMessage() {}
-
-func (x *ProgressProof) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_signer_protocol_signerpb_signer_proto_msgTypes[4]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ProgressProof.ProtoReflect.Descriptor instead.
-func (*ProgressProof) Descriptor() ([]byte, []int) {
-	return file_internal_signer_protocol_signerpb_signer_proto_rawDescGZIP(), []int{4}
-}
-
-func (x *ProgressProof) GetValidators() *chainpb.ValidatorSet {
-	if x != nil {
-		return x.Validators
-	}
-	return nil
-}
-
-func (x *ProgressProof) GetVotes() *chainpb.Certificate {
-	if x != nil {
-		return x.Votes
-	}
-	return nil
-}
-
 type Evidence struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Kind          uint32                 `protobuf:"varint,1,opt,name=kind,proto3" json:"kind,omitempty"`
@@ -392,7 +340,7 @@ type Evidence struct {
 
 func (x *Evidence) Reset() {
 	*x = Evidence{}
-	mi := &file_internal_signer_protocol_signerpb_signer_proto_msgTypes[5]
+	mi := &file_internal_signer_protocol_signerpb_signer_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -404,7 +352,7 @@ func (x *Evidence) String() string {
 func (*Evidence) ProtoMessage() {}
 
 func (x *Evidence) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_signer_protocol_signerpb_signer_proto_msgTypes[5]
+	mi := &file_internal_signer_protocol_signerpb_signer_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -417,7 +365,7 @@ func (x *Evidence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Evidence.ProtoReflect.Descriptor instead.
 func (*Evidence) Descriptor() ([]byte, []int) {
-	return file_internal_signer_protocol_signerpb_signer_proto_rawDescGZIP(), []int{5}
+	return file_internal_signer_protocol_signerpb_signer_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Evidence) GetKind() uint32 {
@@ -460,7 +408,6 @@ type NodeFrame struct {
 	Version       uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	Key           uint64                 `protobuf:"fixed64,2,opt,name=key,proto3" json:"key,omitempty"`
 	Control       []byte                 `protobuf:"bytes,3,opt,name=control,proto3" json:"control,omitempty"`
-	Progress      []*ProgressProof       `protobuf:"bytes,4,rep,name=progress,proto3" json:"progress,omitempty"`
 	Certificates  []*Certificate         `protobuf:"bytes,5,rep,name=certificates,proto3" json:"certificates,omitempty"`
 	Requests      []*VoteRequest         `protobuf:"bytes,6,rep,name=requests,proto3" json:"requests,omitempty"`
 	HeightProofs  [][]byte               `protobuf:"bytes,7,rep,name=height_proofs,json=heightProofs,proto3" json:"height_proofs,omitempty"`
@@ -471,7 +418,7 @@ type NodeFrame struct {
 
 func (x *NodeFrame) Reset() {
 	*x = NodeFrame{}
-	mi := &file_internal_signer_protocol_signerpb_signer_proto_msgTypes[6]
+	mi := &file_internal_signer_protocol_signerpb_signer_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -483,7 +430,7 @@ func (x *NodeFrame) String() string {
 func (*NodeFrame) ProtoMessage() {}
 
 func (x *NodeFrame) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_signer_protocol_signerpb_signer_proto_msgTypes[6]
+	mi := &file_internal_signer_protocol_signerpb_signer_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -496,7 +443,7 @@ func (x *NodeFrame) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeFrame.ProtoReflect.Descriptor instead.
 func (*NodeFrame) Descriptor() ([]byte, []int) {
-	return file_internal_signer_protocol_signerpb_signer_proto_rawDescGZIP(), []int{6}
+	return file_internal_signer_protocol_signerpb_signer_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *NodeFrame) GetVersion() uint32 {
@@ -516,13 +463,6 @@ func (x *NodeFrame) GetKey() uint64 {
 func (x *NodeFrame) GetControl() []byte {
 	if x != nil {
 		return x.Control
-	}
-	return nil
-}
-
-func (x *NodeFrame) GetProgress() []*ProgressProof {
-	if x != nil {
-		return x.Progress
 	}
 	return nil
 }
@@ -571,7 +511,7 @@ type VoteReply struct {
 
 func (x *VoteReply) Reset() {
 	*x = VoteReply{}
-	mi := &file_internal_signer_protocol_signerpb_signer_proto_msgTypes[7]
+	mi := &file_internal_signer_protocol_signerpb_signer_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -583,7 +523,7 @@ func (x *VoteReply) String() string {
 func (*VoteReply) ProtoMessage() {}
 
 func (x *VoteReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_signer_protocol_signerpb_signer_proto_msgTypes[7]
+	mi := &file_internal_signer_protocol_signerpb_signer_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -596,7 +536,7 @@ func (x *VoteReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VoteReply.ProtoReflect.Descriptor instead.
 func (*VoteReply) Descriptor() ([]byte, []int) {
-	return file_internal_signer_protocol_signerpb_signer_proto_rawDescGZIP(), []int{7}
+	return file_internal_signer_protocol_signerpb_signer_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *VoteReply) GetId() uint64 {
@@ -668,7 +608,7 @@ type ReplicaFrame struct {
 
 func (x *ReplicaFrame) Reset() {
 	*x = ReplicaFrame{}
-	mi := &file_internal_signer_protocol_signerpb_signer_proto_msgTypes[8]
+	mi := &file_internal_signer_protocol_signerpb_signer_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -680,7 +620,7 @@ func (x *ReplicaFrame) String() string {
 func (*ReplicaFrame) ProtoMessage() {}
 
 func (x *ReplicaFrame) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_signer_protocol_signerpb_signer_proto_msgTypes[8]
+	mi := &file_internal_signer_protocol_signerpb_signer_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -693,7 +633,7 @@ func (x *ReplicaFrame) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaFrame.ProtoReflect.Descriptor instead.
 func (*ReplicaFrame) Descriptor() ([]byte, []int) {
-	return file_internal_signer_protocol_signerpb_signer_proto_rawDescGZIP(), []int{8}
+	return file_internal_signer_protocol_signerpb_signer_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ReplicaFrame) GetVersion() uint32 {
@@ -742,13 +682,14 @@ type PeerVoteBody struct {
 	Refusal       uint32                 `protobuf:"varint,6,opt,name=refusal,proto3" json:"refusal,omitempty"`
 	Lock          *Lock                  `protobuf:"bytes,7,opt,name=lock,proto3" json:"lock,omitempty"`
 	Query         bool                   `protobuf:"varint,8,opt,name=query,proto3" json:"query,omitempty"`
+	Issued        bool                   `protobuf:"varint,9,opt,name=issued,proto3" json:"issued,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PeerVoteBody) Reset() {
 	*x = PeerVoteBody{}
-	mi := &file_internal_signer_protocol_signerpb_signer_proto_msgTypes[9]
+	mi := &file_internal_signer_protocol_signerpb_signer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -760,7 +701,7 @@ func (x *PeerVoteBody) String() string {
 func (*PeerVoteBody) ProtoMessage() {}
 
 func (x *PeerVoteBody) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_signer_protocol_signerpb_signer_proto_msgTypes[9]
+	mi := &file_internal_signer_protocol_signerpb_signer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -773,7 +714,7 @@ func (x *PeerVoteBody) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerVoteBody.ProtoReflect.Descriptor instead.
 func (*PeerVoteBody) Descriptor() ([]byte, []int) {
-	return file_internal_signer_protocol_signerpb_signer_proto_rawDescGZIP(), []int{9}
+	return file_internal_signer_protocol_signerpb_signer_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *PeerVoteBody) GetProposition() *Proposition {
@@ -832,6 +773,13 @@ func (x *PeerVoteBody) GetQuery() bool {
 	return false
 }
 
+func (x *PeerVoteBody) GetIssued() bool {
+	if x != nil {
+		return x.Issued
+	}
+	return false
+}
+
 type PeerFrame struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	Version      uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
@@ -853,7 +801,7 @@ type PeerFrame struct {
 
 func (x *PeerFrame) Reset() {
 	*x = PeerFrame{}
-	mi := &file_internal_signer_protocol_signerpb_signer_proto_msgTypes[10]
+	mi := &file_internal_signer_protocol_signerpb_signer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -865,7 +813,7 @@ func (x *PeerFrame) String() string {
 func (*PeerFrame) ProtoMessage() {}
 
 func (x *PeerFrame) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_signer_protocol_signerpb_signer_proto_msgTypes[10]
+	mi := &file_internal_signer_protocol_signerpb_signer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -878,7 +826,7 @@ func (x *PeerFrame) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerFrame.ProtoReflect.Descriptor instead.
 func (*PeerFrame) Descriptor() ([]byte, []int) {
-	return file_internal_signer_protocol_signerpb_signer_proto_rawDescGZIP(), []int{10}
+	return file_internal_signer_protocol_signerpb_signer_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *PeerFrame) GetVersion() uint32 {
@@ -975,7 +923,7 @@ type PrimaryHeight struct {
 
 func (x *PrimaryHeight) Reset() {
 	*x = PrimaryHeight{}
-	mi := &file_internal_signer_protocol_signerpb_signer_proto_msgTypes[11]
+	mi := &file_internal_signer_protocol_signerpb_signer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -987,7 +935,7 @@ func (x *PrimaryHeight) String() string {
 func (*PrimaryHeight) ProtoMessage() {}
 
 func (x *PrimaryHeight) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_signer_protocol_signerpb_signer_proto_msgTypes[11]
+	mi := &file_internal_signer_protocol_signerpb_signer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1000,7 +948,7 @@ func (x *PrimaryHeight) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrimaryHeight.ProtoReflect.Descriptor instead.
 func (*PrimaryHeight) Descriptor() ([]byte, []int) {
-	return file_internal_signer_protocol_signerpb_signer_proto_rawDescGZIP(), []int{11}
+	return file_internal_signer_protocol_signerpb_signer_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *PrimaryHeight) GetKey() uint64 {
@@ -1028,7 +976,7 @@ type LogVote struct {
 
 func (x *LogVote) Reset() {
 	*x = LogVote{}
-	mi := &file_internal_signer_protocol_signerpb_signer_proto_msgTypes[12]
+	mi := &file_internal_signer_protocol_signerpb_signer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1040,7 +988,7 @@ func (x *LogVote) String() string {
 func (*LogVote) ProtoMessage() {}
 
 func (x *LogVote) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_signer_protocol_signerpb_signer_proto_msgTypes[12]
+	mi := &file_internal_signer_protocol_signerpb_signer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1053,7 +1001,7 @@ func (x *LogVote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogVote.ProtoReflect.Descriptor instead.
 func (*LogVote) Descriptor() ([]byte, []int) {
-	return file_internal_signer_protocol_signerpb_signer_proto_rawDescGZIP(), []int{12}
+	return file_internal_signer_protocol_signerpb_signer_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *LogVote) GetKey() uint64 {
@@ -1088,7 +1036,7 @@ type LogIssued struct {
 
 func (x *LogIssued) Reset() {
 	*x = LogIssued{}
-	mi := &file_internal_signer_protocol_signerpb_signer_proto_msgTypes[13]
+	mi := &file_internal_signer_protocol_signerpb_signer_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1100,7 +1048,7 @@ func (x *LogIssued) String() string {
 func (*LogIssued) ProtoMessage() {}
 
 func (x *LogIssued) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_signer_protocol_signerpb_signer_proto_msgTypes[13]
+	mi := &file_internal_signer_protocol_signerpb_signer_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1113,7 +1061,7 @@ func (x *LogIssued) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogIssued.ProtoReflect.Descriptor instead.
 func (*LogIssued) Descriptor() ([]byte, []int) {
-	return file_internal_signer_protocol_signerpb_signer_proto_rawDescGZIP(), []int{13}
+	return file_internal_signer_protocol_signerpb_signer_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *LogIssued) GetKey() uint64 {
@@ -1160,7 +1108,7 @@ type LogKey struct {
 
 func (x *LogKey) Reset() {
 	*x = LogKey{}
-	mi := &file_internal_signer_protocol_signerpb_signer_proto_msgTypes[14]
+	mi := &file_internal_signer_protocol_signerpb_signer_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1172,7 +1120,7 @@ func (x *LogKey) String() string {
 func (*LogKey) ProtoMessage() {}
 
 func (x *LogKey) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_signer_protocol_signerpb_signer_proto_msgTypes[14]
+	mi := &file_internal_signer_protocol_signerpb_signer_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1185,7 +1133,7 @@ func (x *LogKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogKey.ProtoReflect.Descriptor instead.
 func (*LogKey) Descriptor() ([]byte, []int) {
-	return file_internal_signer_protocol_signerpb_signer_proto_rawDescGZIP(), []int{14}
+	return file_internal_signer_protocol_signerpb_signer_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *LogKey) GetKey() uint64 {
@@ -1332,7 +1280,7 @@ type LogMemory struct {
 
 func (x *LogMemory) Reset() {
 	*x = LogMemory{}
-	mi := &file_internal_signer_protocol_signerpb_signer_proto_msgTypes[15]
+	mi := &file_internal_signer_protocol_signerpb_signer_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1344,7 +1292,7 @@ func (x *LogMemory) String() string {
 func (*LogMemory) ProtoMessage() {}
 
 func (x *LogMemory) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_signer_protocol_signerpb_signer_proto_msgTypes[15]
+	mi := &file_internal_signer_protocol_signerpb_signer_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1357,7 +1305,7 @@ func (x *LogMemory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogMemory.ProtoReflect.Descriptor instead.
 func (*LogMemory) Descriptor() ([]byte, []int) {
-	return file_internal_signer_protocol_signerpb_signer_proto_rawDescGZIP(), []int{15}
+	return file_internal_signer_protocol_signerpb_signer_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *LogMemory) GetChainId() string {
@@ -1385,7 +1333,7 @@ type LogTrustRoot struct {
 
 func (x *LogTrustRoot) Reset() {
 	*x = LogTrustRoot{}
-	mi := &file_internal_signer_protocol_signerpb_signer_proto_msgTypes[16]
+	mi := &file_internal_signer_protocol_signerpb_signer_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1397,7 +1345,7 @@ func (x *LogTrustRoot) String() string {
 func (*LogTrustRoot) ProtoMessage() {}
 
 func (x *LogTrustRoot) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_signer_protocol_signerpb_signer_proto_msgTypes[16]
+	mi := &file_internal_signer_protocol_signerpb_signer_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1410,7 +1358,7 @@ func (x *LogTrustRoot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogTrustRoot.ProtoReflect.Descriptor instead.
 func (*LogTrustRoot) Descriptor() ([]byte, []int) {
-	return file_internal_signer_protocol_signerpb_signer_proto_rawDescGZIP(), []int{16}
+	return file_internal_signer_protocol_signerpb_signer_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *LogTrustRoot) GetChainId() string {
@@ -1444,7 +1392,7 @@ type LogBatch struct {
 
 func (x *LogBatch) Reset() {
 	*x = LogBatch{}
-	mi := &file_internal_signer_protocol_signerpb_signer_proto_msgTypes[17]
+	mi := &file_internal_signer_protocol_signerpb_signer_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1456,7 +1404,7 @@ func (x *LogBatch) String() string {
 func (*LogBatch) ProtoMessage() {}
 
 func (x *LogBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_signer_protocol_signerpb_signer_proto_msgTypes[17]
+	mi := &file_internal_signer_protocol_signerpb_signer_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1469,7 +1417,7 @@ func (x *LogBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogBatch.ProtoReflect.Descriptor instead.
 func (*LogBatch) Descriptor() ([]byte, []int) {
-	return file_internal_signer_protocol_signerpb_signer_proto_rawDescGZIP(), []int{17}
+	return file_internal_signer_protocol_signerpb_signer_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *LogBatch) GetVersion() uint32 {
@@ -1559,23 +1507,17 @@ const file_internal_signer_protocol_signerpb_signer_proto_rawDesc = "" +
 	"\vVoteRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12>\n" +
 	"\vproposition\x18\x02 \x01(\v2\x1c.haltsafe.signer.PropositionR\vproposition\x120\n" +
-	"\x14extension_sign_bytes\x18\x03 \x01(\fR\x12extensionSignBytes\"\x80\x01\n" +
-	"\rProgressProof\x12<\n" +
-	"\n" +
-	"validators\x18\x01 \x01(\v2\x1c.haltsafe.chain.ValidatorSetR\n" +
-	"validators\x121\n" +
-	"\x05votes\x18\x02 \x01(\v2\x1b.haltsafe.chain.CertificateR\x05votes\"|\n" +
+	"\x14extension_sign_bytes\x18\x03 \x01(\fR\x12extensionSignBytes\"|\n" +
 	"\bEvidence\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\rR\x04kind\x12\x16\n" +
 	"\x06height\x18\x02 \x01(\x03R\x06height\x12\x14\n" +
 	"\x05nonce\x18\x03 \x01(\x06R\x05nonce\x12\x14\n" +
 	"\x05round\x18\x04 \x01(\x05R\x05round\x12\x18\n" +
-	"\aencoded\x18\x05 \x01(\fR\aencoded\"\xe5\x02\n" +
+	"\aencoded\x18\x05 \x01(\fR\aencoded\"\xa9\x02\n" +
 	"\tNodeFrame\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\x06R\x03key\x12\x18\n" +
-	"\acontrol\x18\x03 \x01(\fR\acontrol\x12:\n" +
-	"\bprogress\x18\x04 \x03(\v2\x1e.haltsafe.signer.ProgressProofR\bprogress\x12@\n" +
+	"\acontrol\x18\x03 \x01(\fR\acontrol\x12@\n" +
 	"\fcertificates\x18\x05 \x03(\v2\x1c.haltsafe.signer.CertificateR\fcertificates\x128\n" +
 	"\brequests\x18\x06 \x03(\v2\x1c.haltsafe.signer.VoteRequestR\brequests\x12#\n" +
 	"\rheight_proofs\x18\a \x03(\fR\fheightProofs\x125\n" +
@@ -1594,7 +1536,7 @@ const file_internal_signer_protocol_signerpb_signer_proto_rawDesc = "" +
 	"\x03key\x18\x02 \x01(\x06R\x03key\x12\x18\n" +
 	"\acontrol\x18\x03 \x01(\fR\acontrol\x12@\n" +
 	"\fcertificates\x18\x04 \x03(\v2\x1c.haltsafe.signer.CertificateR\fcertificates\x12.\n" +
-	"\x04vote\x18\x05 \x01(\v2\x1a.haltsafe.signer.VoteReplyR\x04vote\"\x99\x02\n" +
+	"\x04vote\x18\x05 \x01(\v2\x1a.haltsafe.signer.VoteReplyR\x04vote\"\xb1\x02\n" +
 	"\fPeerVoteBody\x12>\n" +
 	"\vproposition\x18\x01 \x01(\v2\x1c.haltsafe.signer.PropositionR\vproposition\x12\x18\n" +
 	"\acounter\x18\x02 \x01(\x04R\acounter\x12\x1d\n" +
@@ -1604,7 +1546,8 @@ const file_internal_signer_protocol_signerpb_signer_proto_rawDesc = "" +
 	"\adurable\x18\x05 \x01(\bR\adurable\x12\x18\n" +
 	"\arefusal\x18\x06 \x01(\rR\arefusal\x12)\n" +
 	"\x04lock\x18\a \x01(\v2\x15.haltsafe.signer.LockR\x04lock\x12\x14\n" +
-	"\x05query\x18\b \x01(\bR\x05query\"\xd5\x03\n" +
+	"\x05query\x18\b \x01(\bR\x05query\x12\x16\n" +
+	"\x06issued\x18\t \x01(\bR\x06issued\"\xd5\x03\n" +
 	"\tPeerFrame\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x18\n" +
 	"\aprocess\x18\x02 \x01(\x06R\aprocess\x12\x18\n" +
@@ -1684,69 +1627,63 @@ func file_internal_signer_protocol_signerpb_signer_proto_rawDescGZIP() []byte {
 	return file_internal_signer_protocol_signerpb_signer_proto_rawDescData
 }
 
-var file_internal_signer_protocol_signerpb_signer_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_internal_signer_protocol_signerpb_signer_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_internal_signer_protocol_signerpb_signer_proto_goTypes = []any{
 	(*Lock)(nil),                  // 0: haltsafe.signer.Lock
 	(*Certificate)(nil),           // 1: haltsafe.signer.Certificate
 	(*Proposition)(nil),           // 2: haltsafe.signer.Proposition
 	(*VoteRequest)(nil),           // 3: haltsafe.signer.VoteRequest
-	(*ProgressProof)(nil),         // 4: haltsafe.signer.ProgressProof
-	(*Evidence)(nil),              // 5: haltsafe.signer.Evidence
-	(*NodeFrame)(nil),             // 6: haltsafe.signer.NodeFrame
-	(*VoteReply)(nil),             // 7: haltsafe.signer.VoteReply
-	(*ReplicaFrame)(nil),          // 8: haltsafe.signer.ReplicaFrame
-	(*PeerVoteBody)(nil),          // 9: haltsafe.signer.PeerVoteBody
-	(*PeerFrame)(nil),             // 10: haltsafe.signer.PeerFrame
-	(*PrimaryHeight)(nil),         // 11: haltsafe.signer.PrimaryHeight
-	(*LogVote)(nil),               // 12: haltsafe.signer.LogVote
-	(*LogIssued)(nil),             // 13: haltsafe.signer.LogIssued
-	(*LogKey)(nil),                // 14: haltsafe.signer.LogKey
-	(*LogMemory)(nil),             // 15: haltsafe.signer.LogMemory
-	(*LogTrustRoot)(nil),          // 16: haltsafe.signer.LogTrustRoot
-	(*LogBatch)(nil),              // 17: haltsafe.signer.LogBatch
-	(*chainpb.BlockID)(nil),       // 18: haltsafe.chain.BlockID
-	(*chainpb.Message)(nil),       // 19: haltsafe.chain.Message
-	(*chainpb.ValidatorSet)(nil),  // 20: haltsafe.chain.ValidatorSet
-	(*chainpb.Certificate)(nil),   // 21: haltsafe.chain.Certificate
-	(*chainpb.SignedMessage)(nil), // 22: haltsafe.chain.SignedMessage
-	(*chainpb.Position)(nil),      // 23: haltsafe.chain.Position
+	(*Evidence)(nil),              // 4: haltsafe.signer.Evidence
+	(*NodeFrame)(nil),             // 5: haltsafe.signer.NodeFrame
+	(*VoteReply)(nil),             // 6: haltsafe.signer.VoteReply
+	(*ReplicaFrame)(nil),          // 7: haltsafe.signer.ReplicaFrame
+	(*PeerVoteBody)(nil),          // 8: haltsafe.signer.PeerVoteBody
+	(*PeerFrame)(nil),             // 9: haltsafe.signer.PeerFrame
+	(*PrimaryHeight)(nil),         // 10: haltsafe.signer.PrimaryHeight
+	(*LogVote)(nil),               // 11: haltsafe.signer.LogVote
+	(*LogIssued)(nil),             // 12: haltsafe.signer.LogIssued
+	(*LogKey)(nil),                // 13: haltsafe.signer.LogKey
+	(*LogMemory)(nil),             // 14: haltsafe.signer.LogMemory
+	(*LogTrustRoot)(nil),          // 15: haltsafe.signer.LogTrustRoot
+	(*LogBatch)(nil),              // 16: haltsafe.signer.LogBatch
+	(*chainpb.BlockID)(nil),       // 17: haltsafe.chain.BlockID
+	(*chainpb.Message)(nil),       // 18: haltsafe.chain.Message
+	(*chainpb.SignedMessage)(nil), // 19: haltsafe.chain.SignedMessage
+	(*chainpb.Position)(nil),      // 20: haltsafe.chain.Position
 }
 var file_internal_signer_protocol_signerpb_signer_proto_depIdxs = []int32{
-	18, // 0: haltsafe.signer.Lock.block:type_name -> haltsafe.chain.BlockID
-	19, // 1: haltsafe.signer.Proposition.message:type_name -> haltsafe.chain.Message
+	17, // 0: haltsafe.signer.Lock.block:type_name -> haltsafe.chain.BlockID
+	18, // 1: haltsafe.signer.Proposition.message:type_name -> haltsafe.chain.Message
 	2,  // 2: haltsafe.signer.VoteRequest.proposition:type_name -> haltsafe.signer.Proposition
-	20, // 3: haltsafe.signer.ProgressProof.validators:type_name -> haltsafe.chain.ValidatorSet
-	21, // 4: haltsafe.signer.ProgressProof.votes:type_name -> haltsafe.chain.Certificate
-	4,  // 5: haltsafe.signer.NodeFrame.progress:type_name -> haltsafe.signer.ProgressProof
-	1,  // 6: haltsafe.signer.NodeFrame.certificates:type_name -> haltsafe.signer.Certificate
-	3,  // 7: haltsafe.signer.NodeFrame.requests:type_name -> haltsafe.signer.VoteRequest
-	5,  // 8: haltsafe.signer.NodeFrame.evidence:type_name -> haltsafe.signer.Evidence
-	22, // 9: haltsafe.signer.VoteReply.signed:type_name -> haltsafe.chain.SignedMessage
-	0,  // 10: haltsafe.signer.VoteReply.lock:type_name -> haltsafe.signer.Lock
-	1,  // 11: haltsafe.signer.ReplicaFrame.certificates:type_name -> haltsafe.signer.Certificate
-	7,  // 12: haltsafe.signer.ReplicaFrame.vote:type_name -> haltsafe.signer.VoteReply
-	2,  // 13: haltsafe.signer.PeerVoteBody.proposition:type_name -> haltsafe.signer.Proposition
-	0,  // 14: haltsafe.signer.PeerVoteBody.lock:type_name -> haltsafe.signer.Lock
-	1,  // 15: haltsafe.signer.PeerFrame.certificates:type_name -> haltsafe.signer.Certificate
-	9,  // 16: haltsafe.signer.PeerFrame.bodies:type_name -> haltsafe.signer.PeerVoteBody
-	11, // 17: haltsafe.signer.PeerFrame.primary_heights:type_name -> haltsafe.signer.PrimaryHeight
-	19, // 18: haltsafe.signer.LogVote.message:type_name -> haltsafe.chain.Message
-	23, // 19: haltsafe.signer.LogIssued.position:type_name -> haltsafe.chain.Position
-	23, // 20: haltsafe.signer.LogKey.mark:type_name -> haltsafe.chain.Position
-	0,  // 21: haltsafe.signer.LogKey.lock:type_name -> haltsafe.signer.Lock
-	12, // 22: haltsafe.signer.LogKey.votes:type_name -> haltsafe.signer.LogVote
-	23, // 23: haltsafe.signer.LogKey.missing:type_name -> haltsafe.chain.Position
-	12, // 24: haltsafe.signer.LogBatch.votes:type_name -> haltsafe.signer.LogVote
-	13, // 25: haltsafe.signer.LogBatch.issued:type_name -> haltsafe.signer.LogIssued
-	14, // 26: haltsafe.signer.LogBatch.keys:type_name -> haltsafe.signer.LogKey
-	1,  // 27: haltsafe.signer.LogBatch.certificates:type_name -> haltsafe.signer.Certificate
-	15, // 28: haltsafe.signer.LogBatch.memories:type_name -> haltsafe.signer.LogMemory
-	16, // 29: haltsafe.signer.LogBatch.trust_roots:type_name -> haltsafe.signer.LogTrustRoot
-	30, // [30:30] is the sub-list for method output_type
-	30, // [30:30] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	1,  // 3: haltsafe.signer.NodeFrame.certificates:type_name -> haltsafe.signer.Certificate
+	3,  // 4: haltsafe.signer.NodeFrame.requests:type_name -> haltsafe.signer.VoteRequest
+	4,  // 5: haltsafe.signer.NodeFrame.evidence:type_name -> haltsafe.signer.Evidence
+	19, // 6: haltsafe.signer.VoteReply.signed:type_name -> haltsafe.chain.SignedMessage
+	0,  // 7: haltsafe.signer.VoteReply.lock:type_name -> haltsafe.signer.Lock
+	1,  // 8: haltsafe.signer.ReplicaFrame.certificates:type_name -> haltsafe.signer.Certificate
+	6,  // 9: haltsafe.signer.ReplicaFrame.vote:type_name -> haltsafe.signer.VoteReply
+	2,  // 10: haltsafe.signer.PeerVoteBody.proposition:type_name -> haltsafe.signer.Proposition
+	0,  // 11: haltsafe.signer.PeerVoteBody.lock:type_name -> haltsafe.signer.Lock
+	1,  // 12: haltsafe.signer.PeerFrame.certificates:type_name -> haltsafe.signer.Certificate
+	8,  // 13: haltsafe.signer.PeerFrame.bodies:type_name -> haltsafe.signer.PeerVoteBody
+	10, // 14: haltsafe.signer.PeerFrame.primary_heights:type_name -> haltsafe.signer.PrimaryHeight
+	18, // 15: haltsafe.signer.LogVote.message:type_name -> haltsafe.chain.Message
+	20, // 16: haltsafe.signer.LogIssued.position:type_name -> haltsafe.chain.Position
+	20, // 17: haltsafe.signer.LogKey.mark:type_name -> haltsafe.chain.Position
+	0,  // 18: haltsafe.signer.LogKey.lock:type_name -> haltsafe.signer.Lock
+	11, // 19: haltsafe.signer.LogKey.votes:type_name -> haltsafe.signer.LogVote
+	20, // 20: haltsafe.signer.LogKey.missing:type_name -> haltsafe.chain.Position
+	11, // 21: haltsafe.signer.LogBatch.votes:type_name -> haltsafe.signer.LogVote
+	12, // 22: haltsafe.signer.LogBatch.issued:type_name -> haltsafe.signer.LogIssued
+	13, // 23: haltsafe.signer.LogBatch.keys:type_name -> haltsafe.signer.LogKey
+	1,  // 24: haltsafe.signer.LogBatch.certificates:type_name -> haltsafe.signer.Certificate
+	14, // 25: haltsafe.signer.LogBatch.memories:type_name -> haltsafe.signer.LogMemory
+	15, // 26: haltsafe.signer.LogBatch.trust_roots:type_name -> haltsafe.signer.LogTrustRoot
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_internal_signer_protocol_signerpb_signer_proto_init() }
@@ -1760,7 +1697,7 @@ func file_internal_signer_protocol_signerpb_signer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_signer_protocol_signerpb_signer_proto_rawDesc), len(file_internal_signer_protocol_signerpb_signer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   18,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,174 @@
+package replication
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/haltsafe/haltsafe/internal/signer/protocol"
+	"github.com/haltsafe/haltsafe/internal/signer/safety"
+)
+
+const confirmMovedCommand = "signer confirm-moved"
+
+func (r *Replica) describeRefusal(request *request, outcome protocol.Outcome) protocol.VoteReply {
+	key := request.key
+	reply := protocol.VoteReply{Outcome: outcome, Lock: key.GetHistory().Lock}
+	switch group := key.GetGroupAt(request.Height); {
+	case outcome != protocol.OutcomeFenced:
+		reply.Reason = fmt.Sprintf("request %v is %v: the mark is %v", request.Message, outcome, key.GetMark())
+		if proven := key.chain.GetProvenHeight(); proven > request.Height {
+			reply.Reason += fmt.Sprintf(", and the chain has reached height %d", proven)
+		}
+	case group.GetSequence() != request.Sequence:
+		reply.Reason = fmt.Sprintf("request %v names claim %d, but the replica knows claim %d at that height",
+			request.Position, request.Sequence, group.GetSequence())
+	case request.Height < group.GetFirstHeight():
+		reply.Reason = fmt.Sprintf("request %v names claim %d, which is in force only from height %d",
+			request.Position, request.Sequence, group.GetFirstHeight())
+	default:
+		reply.Reason = "the key is fenced: missing " + r.describeFence(key, group).Missing
+	}
+	return reply
+}
+
+// describeFence says which proof is missing and what would supply it, or returns nil if the key can sign.
+func (r *Replica) describeFence(key *keyState, group *safety.Group) *protocol.Fence {
+	if fence := describeTrustFence(key); fence != nil {
+		return fence
+	}
+	switch {
+	case protocol.IsMajority(r.countLiveMembers(group), r.config.Count):
+		return nil
+	case group.IsMember():
+		return &protocol.Fence{Missing: "a second unfenced replica", Remedy: "start or reconnect another replica of this cluster"}
+	case key.IsRetired(group):
+		return &protocol.Fence{
+			Missing: "custody: the key has been retired here", Remedy: "sign with the cluster that it moved to, or move it back",
+		}
+	case key.Stock:
+		return r.describeStockFence(key)
+	}
+	return cmp.Or(describeCustodyFence(key, group), r.describeProofFence(key, group))
+}
+
+// describeTrustFence returns nil while a connected node of the key is at a height that the replica has verified.
+func describeTrustFence(key *keyState) *protocol.Fence {
+	proven := key.chain.GetProvenHeight()
+	isVerified := func(node *attachment) bool { return node.report != nil && node.report.Height <= proven }
+	pinCommand := "signer pin --chain-id " + key.ChainID
+	switch {
+	case key.trustError == nil:
+		return nil
+	case !errors.Is(key.trustError, errForeignGenesis):
+		return &protocol.Fence{
+			Missing: fmt.Sprintf("a trust root from which the node's chain follows (%.512s)", key.trustError),
+			Remedy:  "pin a recent header whose hash you have from a source that you trust",
+			Command: pinCommand + " --node URL --height HEIGHT --header-hash HASH",
+		}
+	case slices.ContainsFunc(key.nodes, isVerified):
+		return nil
+	}
+	return &protocol.Fence{
+		Missing: fmt.Sprintf("a node of the pinned chain (%.512s)", key.trustError),
+		Remedy:  "correct the node's genesis file or, if the pinned one was a draft, pin the final one",
+		Command: pinCommand + " --genesis FILE",
+	}
+}
+
+// describeCustodyFence covers the cases in which another cluster or process may hold the key. Otherwise it returns nil.
+func describeCustodyFence(key *keyState, group *safety.Group) *protocol.Fence {
+	_, isHalted := key.getReport()
+	switch phase := key.GetHandoverPhase(group); {
+	case key.GetLatestGroup().IsMember() && !isHalted:
+		return &protocol.Fence{
+			Missing: fmt.Sprintf("height %d, at which the committed claim takes effect", key.GetClaims().EffectiveHeight),
+			Remedy:  "the next two blocks",
+		}
+	case phase == protocol.HandoverReceived || phase == protocol.HandoverStored:
+		return &protocol.Fence{
+			Missing: "proof that the source of the migration cannot sign again",
+			Remedy:  "more than two thirds of the power must store the pending claim; keep the source running until then",
+		}
+	case key.IsForeign(group) && !key.IsTakingOver():
+		return &protocol.Fence{
+			Missing: fmt.Sprintf("custody: claim %d names cluster %v", group.GetSequence(), group.GetClaim().ClusterID),
+			Remedy: fmt.Sprintf("migrate the key to this cluster or, if the other cluster has lost its majority, "+
+				"take it over with `signer recover %v`", key.PublicKey.Address()),
+		}
+	case key.GetPredecessor() == safety.PredecessorRunning:
+		return &protocol.Fence{
+			Missing: "proof that this replica is no clone: a running process with its identity has vetoed it",
+			Remedy:  "stop this clone or, once the other process can never run again, confirm that",
+			Command: confirmMovedCommand,
+		}
+	case !isHalted:
+		return nil
+	case !key.MayUseHaltProof(group):
+		return &protocol.Fence{
+			Missing: "a custody claim that lists this machine, data directory and listen address, which a halted chain cannot commit",
+			Remedy:  "start the replica at its previous location or, if the old machine can never run again, confirm that",
+			Command: confirmMovedCommand,
+		}
+	case key.isPromised() && group.GetClaim().IsBound():
+		return &protocol.Fence{
+			Missing: "custody: validators have stored the claim of a migration during this halt",
+			Remedy:  "sign with the migration's target; if that is fenced too, repeat the migration",
+		}
+	case key.isPromised() && key.GetPredecessor() != safety.PredecessorDead || key.HasRivalFirstClaim(group):
+		return &protocol.Fence{
+			Missing: "custody: validators have stored a first claim of this key that lists other machines",
+			Remedy:  "sign with those machines or, if they can never run again, confirm that",
+			Command: confirmMovedCommand,
+		}
+	}
+	return nil
+}
+
+func (r *Replica) describeProofFence(key *keyState, group *safety.Group) *protocol.Fence {
+	fence := &protocol.Fence{
+		Missing: "a custody claim", Remedy: "about three blocks, with a majority of replicas connected to a caught-up node",
+	}
+	switch report, isHalted := key.getReport(); {
+	case report == nil:
+		fence.Missing = "a custody claim or a halt proof, which need a node"
+		fence.Remedy = "connect a node of this key"
+	case group.GetClaim() == nil && !key.isValidator():
+		fence.Missing = "a first custody claim, which only a validator can make"
+		fence.Remedy = "stake the key"
+	case isHalted:
+		fence.Missing = fmt.Sprintf("a halt proof at height %d", report.Height)
+		fence.Remedy = describeProgress(report)
+	}
+	if len(r.peers) > 0 {
+		fence.Remedy += "; a peer proof needs both other replicas unfenced and reachable"
+	}
+	return fence
+}
+
+func describeProgress(report *protocol.Report) string {
+	return fmt.Sprintf("%.512s", cmp.Or(report.Progress, "validators with more than two thirds of the power must answer"))
+}
+
+// describeLockWait returns nil unless the key prevotes only nil at its height.
+func describeLockWait(key *keyState) *protocol.Fence {
+	fenced := key.GetHistory().Burn
+	report, _ := key.getReport()
+	if report == nil || !fenced.LockUnknown || fenced.Height != key.getHeight() {
+		return nil
+	}
+	return &protocol.Fence{
+		Missing: fmt.Sprintf("a lock proof at height %d, without which the key prevotes only nil", fenced.Height),
+		Remedy:  describeProgress(report),
+	}
+}
+
+// isValidator returns true before the first proven height.
+func (k *keyState) isValidator() bool {
+	if k.chain.highest == nil {
+		return true
+	}
+	_, found := k.chain.highest.Validators().IndexOf(k.PublicKey.Address())
+	return found
+}

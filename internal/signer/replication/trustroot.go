@@ -1,0 +1,103 @@
+package replication
+
+import (
+	"encoding/json"
+	"fmt"
+	"time"
+
+	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/signer/proof"
+	"github.com/haltsafe/haltsafe/internal/signer/protocol"
+)
+
+const (
+	// rootRefreshHeights is the age at which a trust root is renewed although its validator set has not changed.
+	rootRefreshHeights = 1024
+	// rootEventInterval separates the events for one chain's trust root, each of which rewrites the configuration.
+	rootEventInterval = time.Minute
+)
+
+// trustState is a chain's trust root.
+type trustState struct {
+	root proof.TrustRoot
+	// rootValidators is the hash of the root's validator set, or zero if this process has not derived the root.
+	rootValidators chain.Hash
+	nextRootEvent  time.Duration
+}
+
+// GetTrustRoots returns, by chain ID, the roots from which a replica without a log could continue.
+func (r *Replica) GetTrustRoots() map[string]proof.TrustRoot {
+	roots := map[string]proof.TrustRoot{}
+	for id, state := range r.chains {
+		if !state.root.GenesisHash.IsZero() {
+			roots[id] = state.root
+		}
+	}
+	return roots
+}
+
+// loadTrustRoots combines the roots of the log with the configured ones. A configured root with another genesis hash
+// starts the chain anew.
+func (r *Replica) loadTrustRoots() {
+	for id, pinned := range r.config.TrustRoots {
+		if logged := r.getChain(id).root.GenesisHash; !logged.IsZero() && logged != pinned.GenesisHash {
+			delete(r.chains, id)
+		}
+		if state := r.getChain(id); pinned.Height >= state.root.Height {
+			state.root = pinned
+		}
+	}
+	for _, state := range r.chains {
+		state.BindGenesis(state.root.GenesisHash)
+		state.verifier.setRoot(state.root)
+	}
+}
+
+func (r *Replica) advanceTrustRoot(state *chainState, height *proof.Height) {
+	hash := height.Validators().Hash()
+	if hash != state.rootValidators || height.Number() >= state.root.Height+rootRefreshHeights {
+		state.rootValidators = hash
+		r.raiseTrustRoot(state, height.TrustRoot())
+	}
+}
+
+// raiseTrustRoot adopts the chain's first root, or a later one that this replica or a peer has derived from it.
+func (r *Replica) raiseTrustRoot(state *chainState, root proof.TrustRoot) {
+	isFirst := state.root.GenesisHash.IsZero()
+	if state.IsForeign(root.GenesisHash) || !isFirst && root.Height <= state.root.Height {
+		return
+	}
+	if state.root.Height == 0 || r.now >= state.nextRootEvent {
+		state.nextRootEvent = r.now + rootEventInterval
+		detail := fmt.Sprintf("chain %s has genesis hash %v and trusted height %d", state.id, root.GenesisHash, root.Height)
+		r.output.Events = append(r.output.Events, Event{Kind: EventTrustRoot, Detail: detail})
+		r.pending.isRequired = true
+	}
+	state.root = root
+	state.BindGenesis(root.GenesisHash)
+	state.verifier.setRoot(root)
+	r.pending.addTrustRoot(state)
+}
+
+// shareTrustRoots keeps the root of a peer recent, although a witness or an idle key holder sees few heights.
+func (r *Replica) shareTrustRoots(peer *peer) {
+	for _, id := range sortKeys(r.chains) {
+		state := r.chains[id]
+		if known := peer.getKnown(state); known.rootHeight < state.root.Height {
+			known.rootHeight = state.root.Height
+			control := r.getControl(peer)
+			control.TrustRoots = append(control.TrustRoots, protocol.ChainTrustRoot{ChainID: id, Root: protocol.EncodeJSON(state.root)})
+			// After a power loss, the nodes may need the commit in order to reach the root's height again.
+			if state.root.Height > 1 {
+				r.sendCertificates(peer, state)
+			}
+		}
+	}
+}
+
+func (r *Replica) handlePeerTrustRoot(shared protocol.ChainTrustRoot) {
+	var root proof.TrustRoot
+	if json.Unmarshal(shared.Root, &root) == nil {
+		r.raiseTrustRoot(r.getChain(shared.ChainID), root)
+	}
+}

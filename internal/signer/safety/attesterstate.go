@@ -1,0 +1,216 @@
+package safety
+
+import (
+	"bytes"
+	"maps"
+	"slices"
+
+	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/signer/proof"
+	"github.com/haltsafe/haltsafe/internal/signer/protocol"
+)
+
+const (
+	// maxPendingTargets is enough to show any third target that it is not the only claimant.
+	maxPendingTargets = 2
+	// maxCarriedClaims bounds the pending claims in a retirement. With more, the key arrives as restored.
+	maxCarriedClaims = 1024
+	// carriedRequestHeights is the age of the requests in a retirement. One matters until its key's next claim.
+	carriedRequestHeights = 16
+)
+
+// contestedTarget is compatible with no first claim: tags are odd.
+var contestedTarget = chain.Hash{7: 2}
+
+// AttesterState is what a replica has stored about the other validators of a chain. It orders the halt proofs of a
+// migration's source against the pending claim of its target, and rival first claims against each other, so that at
+// most one of them signs. Only keys that the chain knows get into it, which bounds its size. The zero value is empty.
+type AttesterState struct {
+	requestHeights map[chain.Address]int64
+	// pending has, by validator, one first claim or the migration claims of one sequence.
+	pending map[chain.Address][]protocol.PendingClaim
+	// unsaved has the changes that TakeUnsaved has not returned yet, in order.
+	unsaved []protocol.Memory
+}
+
+// StoreChallenge adds the content of a challenge that this replica or a peer has verified, claims before requests.
+func (s *AttesterState) StoreChallenge(update protocol.Memory) {
+	if s.pending == nil {
+		s.requestHeights = map[chain.Address]int64{}
+		s.pending = map[chain.Address][]protocol.PendingClaim{}
+	}
+	var added protocol.Memory
+	for _, claim := range update.Pending {
+		if s.storeClaim(&claim) {
+			added.Pending = append(added.Pending, claim)
+		}
+	}
+	for _, asked := range update.Asked {
+		newRequests := protocol.Asked{Height: asked.Height}
+		for _, address := range splitAddresses(asked.Validators) {
+			if asked.Height > s.requestHeights[address] {
+				s.requestHeights[address] = asked.Height
+				newRequests.Validators = append(newRequests.Validators, address[:]...)
+			}
+		}
+		if len(newRequests.Validators) > 0 {
+			added.Asked = append(added.Asked, newRequests)
+		}
+	}
+	if len(added.Asked)+len(added.Pending) > 0 {
+		s.unsaved = append(s.unsaved, added)
+	}
+}
+
+// storeClaim reports whether the state has changed, and then sets claim to what it holds.
+func (s *AttesterState) storeClaim(claim *protocol.PendingClaim) bool {
+	claims := s.pending[claim.Validator]
+	if len(claims) > 0 && claims[0].Sequence != claim.Sequence {
+		if claims[0].Sequence > claim.Sequence {
+			return false
+		}
+		claims = nil
+	}
+	index := slices.IndexFunc(claims, claim.IsSameClaim)
+	switch {
+	case index >= 0 && claim.AskedHeight > claims[index].AskedHeight:
+		claims[index] = *claim
+	case index >= 0 || len(claims) == maxPendingTargets:
+		return false
+	case claim.Sequence == 0 && len(claims) > 0:
+		return mergeFirstClaim(&claims[0], claim)
+	default:
+		claim.AskedHeight = max(claim.AskedHeight, s.requestHeights[claim.Validator])
+		s.pending[claim.Validator] = append(claims, *claim)
+	}
+	return true
+}
+
+// mergeFirstClaim adds the machines of claim to stored unless the two are rivals, and reports whether that changed it.
+func mergeFirstClaim(stored, claim *protocol.PendingClaim) bool {
+	if claim.Target != contestedTarget {
+		claim.Target, _ = protocol.MergeFirstTargets(stored.Target, claim.Target)
+	}
+	isChanged := stored.Target != claim.Target
+	stored.Target = claim.Target
+	return isChanged
+}
+
+// MergeReplica adds the state of another replica, whose majorities an earlier process at this index may have shared.
+func (s *AttesterState) MergeReplica(other protocol.Memory) {
+	update := protocol.Memory{Asked: other.Asked, Pending: slices.Clone(other.Pending)}
+	// A request there came before every claim that it lacks, even if this replica has stored such a claim already.
+	for _, asked := range other.Asked {
+		for _, claim := range s.FindClaims(protocol.Memory{Asked: []protocol.Asked{asked}}) {
+			if !slices.ContainsFunc(other.Pending, claim.IsSameClaim) {
+				claim.AskedHeight = asked.Height
+				update.Pending = append(update.Pending, claim)
+			}
+		}
+	}
+	s.StoreChallenge(update)
+	// Either of two rival first claims may have had a majority.
+	rivals := s.listUnstoredFirstClaims(other)
+	for index := range rivals {
+		rivals[index] = protocol.PendingClaim{Validator: rivals[index].Validator, Target: contestedTarget}
+	}
+	s.StoreChallenge(protocol.Memory{Pending: rivals})
+}
+
+// TakeUnsaved returns the changes for the log. Passing them to StoreChallenge in order repeats them.
+func (s *AttesterState) TakeUnsaved() []protocol.Memory {
+	unsaved := s.unsaved
+	s.unsaved = nil
+	return unsaved
+}
+
+// FindClaims returns the pending claims of the validators that query names.
+func (s *AttesterState) FindClaims(query protocol.Memory) (found []protocol.PendingClaim) {
+	for _, claim := range query.Pending {
+		found = append(found, s.pending[claim.Validator]...)
+	}
+	for _, asked := range query.Asked {
+		for _, address := range splitAddresses(asked.Validators) {
+			found = append(found, s.pending[address]...)
+		}
+	}
+	return found
+}
+
+// getFirstTarget returns the target of the validator's stored first claim, or zero.
+func (s *AttesterState) getFirstTarget(validator chain.Address) chain.Hash {
+	if claims := s.pending[validator]; len(claims) > 0 && claims[0].Sequence == 0 {
+		return claims[0].Target
+	}
+	return chain.Hash{}
+}
+
+func (s *AttesterState) listUnstoredFirstClaims(query protocol.Memory) (unstored []protocol.PendingClaim) {
+	for _, claim := range query.Pending {
+		_, isCompatible := protocol.MergeFirstTargets(s.getFirstTarget(claim.Validator), claim.Target)
+		if claim.Sequence == 0 && !isCompatible {
+			claim.AskedHeight = protocol.NotStored
+			unstored = append(unstored, claim)
+		}
+	}
+	return unstored
+}
+
+// listExceptions returns this replica's part of Attestation.Pending for a challenge that it has stored.
+func (s *AttesterState) listExceptions(challenge protocol.Memory) []protocol.PendingClaim {
+	isFirstClaim := func(claim protocol.PendingClaim) bool { return claim.Sequence == 0 }
+	return append(slices.DeleteFunc(s.FindClaims(challenge), isFirstClaim), s.listUnstoredFirstClaims(challenge)...)
+}
+
+// dropSettledClaims forgets the pending claims that a claim in force, already below height, has replaced.
+func (s *AttesterState) dropSettledClaims(height *proof.Height) {
+	validators := height.Validators()
+	maps.DeleteFunc(s.pending, func(address chain.Address, claims []protocol.PendingClaim) bool {
+		index, isValidator := validators.IndexOf(address)
+		if !isValidator {
+			return false
+		}
+		inForce := height.Claims(validators.At(index).PublicKey).GetInForce(height.Number() - 1)
+		return inForce.IsBound() && inForce.Sequence >= claims[0].Sequence
+	})
+}
+
+// Export returns the whole state in a deterministic order.
+func (s *AttesterState) Export() (exported protocol.Memory) {
+	for _, address := range sortAddresses(s.pending) {
+		exported.Pending = append(exported.Pending, s.pending[address]...)
+	}
+	byHeight := map[int64][]byte{}
+	for _, address := range sortAddresses(s.requestHeights) {
+		height := s.requestHeights[address]
+		byHeight[height] = append(byHeight[height], address[:]...)
+	}
+	for _, height := range slices.Sorted(maps.Keys(byHeight)) {
+		exported.Asked = append(exported.Asked, protocol.Asked{Height: height, Validators: byHeight[height]})
+	}
+	return exported
+}
+
+// exportRecent returns what a retirement at height carries, or false if that is too much.
+func (s *AttesterState) exportRecent(height int64) (recent protocol.Memory, isComplete bool) {
+	recent = s.Export()
+	if len(recent.Pending) > maxCarriedClaims {
+		return protocol.Memory{}, false
+	}
+	isOld := func(asked protocol.Asked) bool { return asked.Height < height-carriedRequestHeights }
+	recent.Asked = slices.DeleteFunc(recent.Asked, isOld)
+	return recent, true
+}
+
+func splitAddresses(packed []byte) []chain.Address {
+	const addressSize = len(chain.Address{})
+	addresses := make([]chain.Address, len(packed)/addressSize)
+	for index := range addresses {
+		addresses[index] = chain.Address(packed[index*addressSize:])
+	}
+	return addresses
+}
+
+func sortAddresses[Value any](values map[chain.Address]Value) []chain.Address {
+	return slices.SortedFunc(maps.Keys(values), func(a, b chain.Address) int { return bytes.Compare(a[:], b[:]) })
+}

@@ -1,0 +1,153 @@
+package safety
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/signer/proof"
+	"github.com/haltsafe/haltsafe/internal/signer/protocol"
+)
+
+// Predecessor is what a process knows about the one that held its index before. A halt proof fences the rounds that
+// the predecessor may have signed so far, so it is sound only if that one signs no more.
+type Predecessor uint8
+
+const (
+	// PredecessorUnknown allows a halt proof only on the machine that the claim lists, where one process runs at a time.
+	PredecessorUnknown Predecessor = iota
+	// PredecessorRunning means that it has vetoed this process.
+	PredecessorRunning
+	// PredecessorDead is the operator's statement.
+	PredecessorDead
+)
+
+// GetPredecessor returns what is known about the process that held this index before.
+func (k *KeyState) GetPredecessor() Predecessor { return k.predecessor }
+
+// MayUseHaltProof reports whether a halt proof can unfence the group.
+func (k *KeyState) MayUseHaltProof(group *Group) bool {
+	if k.predecessor == PredecessorDead {
+		return !k.IsRetired(group) && (!k.IsForeign(group) || k.isTakingOver)
+	}
+	return k.predecessor == PredecessorUnknown && k.isListed(group)
+}
+
+// GetRequester returns what a halt proof for this process must cover. It bears the identity of the machine that it
+// replaces, so that a process which still runs there can veto it.
+func (k *KeyState) GetRequester() proof.Requester {
+	requester := proof.Requester{
+		Validator: k.key.PublicKey, ClusterID: k.process.ClusterID, Index: k.process.Index,
+		Identity: k.process.Member.Identity, Nonce: k.nonce,
+	}
+	group := k.getCurrentGroup()
+	if k.predecessor == PredecessorDead && k.hasMoved(group) {
+		requester.Identity = k.getListedMachine(group, k.process.Index)
+	}
+	if k.GetHandoverPhase(group) != protocol.HandoverNone {
+		requester.Handover = k.migration.Claim
+	}
+	return requester
+}
+
+func (k *KeyState) getCurrentGroup() *Group { return k.GetGroupAt(k.provenHeight) }
+
+// HaltProven is a halt proof that was verified for Requester. It fences the rounds in which an earlier process may have
+// signed, and unfences the key. That process may also have locked.
+type HaltProven struct {
+	Requester proof.Requester
+	Halt      *proof.Halt
+}
+
+func (e HaltProven) apply(k *KeyState) error {
+	if e.Requester != k.GetRequester() {
+		return nil
+	}
+	height, round := e.Halt.Height(), e.Halt.Round()
+	for _, sequence := range e.Halt.Sequences() {
+		group := k.findGroup(sequence)
+		if group == nil || group.IsMember() || !k.MayUseHaltProof(group) {
+			continue
+		}
+		if !group.claim.IsBound() && !e.Halt.HasFirstClaim() && k.predecessor != PredecessorDead {
+			return errors.New("attesters have not stored a first claim that lists this machine")
+		}
+		k.record.merge(protocol.History{Burn: protocol.Burn{Height: height, Round: round + 1, LockUnknown: true}})
+		reason := fmt.Sprintf("halt proof at height %d, round %d", height, round)
+		k.enterGroup(group, MembershipResumed, protocol.Table{}, reason)
+	}
+	return nil
+}
+
+// LockProven adopts the proven lock, and allows non-nil prevotes again. The proof must cover every round in which an
+// earlier process can have locked: those before the last fenced one, which had no polka when the halt was attested.
+type LockProven struct{ Lock *proof.Lock }
+
+func (e LockProven) apply(k *KeyState) error {
+	proven, fenced := e.Lock.Proof(), &k.record.state.Burn
+	if fenced.LockUnknown && fenced.Height == proven.Height && proven.Round >= fenced.Round-1 {
+		k.record.merge(protocol.History{Lock: proven.Lock})
+		fenced.LockUnknown = false
+		k.save()
+	}
+	return nil
+}
+
+// MoveConfirmed is the operator's statement that the machines which Members replace will never run again.
+type MoveConfirmed struct{ Members []chain.ClaimMember }
+
+func (e MoveConfirmed) apply(k *KeyState) error {
+	if !k.process.IsListedIn(e.Members) {
+		return errors.New("command does not list this process, which has restarted since: repeat it")
+	}
+	if k.getCurrentGroup().IsMember() {
+		return nil
+	}
+	k.predecessor = PredecessorDead
+	// The old machine may have signed until now.
+	k.renewNonce()
+	k.effects.IsStatusChanged = true
+	return nil
+}
+
+// ListVetoes answers the requests in challenge that assume this process to be dead. Of two fenced processes with one
+// identity, the one with the higher nonce vetoes the other.
+func (k *KeyState) ListVetoes(challenge *proof.Challenge) (vetoes []protocol.Veto) {
+	group := k.getCurrentGroup()
+	for _, nonce := range challenge.ListNonces(k.key.PublicKey.Address(), k.GetRequester().Identity) {
+		if nonce != k.nonce && (group.IsMember() || k.MayUseHaltProof(group) && nonce < k.nonce) {
+			veto := protocol.Veto{Nonce: nonce, Process: k.process.Member.Incarnation.Random}
+			veto.Signature = k.process.SignAsReplica(veto.SignBytes(k.key))
+			vetoes = append(vetoes, veto)
+		}
+	}
+	return vetoes
+}
+
+// VetoReceived is a veto that a node has relayed. If it comes after the halt proof, it fences the key again.
+type VetoReceived struct{ protocol.Veto }
+
+func (e VetoReceived) apply(k *KeyState) error {
+	if e.Nonce != k.nonce {
+		return nil
+	}
+	listed := k.getListingClaim(k.getCurrentGroup()).GetMember(k.process.Index)
+	isSigner := func(member chain.ClaimMember) bool {
+		// The zero key has small order, so anyone can sign for it.
+		return member.ReplicaKey != chain.PublicKey{} && member.ReplicaKey.Verify(e.SignBytes(k.key), e.Signature)
+	}
+	if !slices.ContainsFunc([]chain.ClaimMember{k.process.Member, listed}, isSigner) {
+		return fmt.Errorf("veto of nonce %d is not signed by the key of replica %d", e.Nonce, k.process.Index)
+	}
+	k.predecessor = PredecessorRunning
+	k.renewNonce()
+	reason := fmt.Sprintf("process %016x is running with the identity that this replica claims", e.Process)
+	k.notify(NoticeVetoed, reason)
+	for _, group := range k.ListGroups() {
+		if group.membership == MembershipResumed {
+			k.leaveGroup(group, reason)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,67 @@
+package safety
+
+import (
+	"github.com/haltsafe/haltsafe/internal/signer/lease"
+	"github.com/haltsafe/haltsafe/internal/signer/protocol"
+)
+
+// A stock chain has no claims or attestations. Package lease decides which heights a cluster may sign there, and these
+// events carry its decisions to the one group of such a key.
+
+// EpochEntered unfences a stock key among the founders of an epoch.
+type EpochEntered struct{ Charter lease.Charter }
+
+func (e EpochEntered) apply(k *KeyState) error {
+	assertInvariant(k.key.Stock, "only a stock key has epochs")
+	var incarnations protocol.Table
+	for index := range k.process.Count {
+		incarnations[index] = e.Charter.Founders[index].Incarnation
+	}
+	k.enterGroup(k.latest, MembershipContinuous, incarnations, "agreed on a tag; signing also needs a lease")
+	k.latest.epoch = e.Charter.Epoch
+	return nil
+}
+
+// LeaseAcquired notes the machine on which a stock key signs.
+type LeaseAcquired struct{}
+
+func (LeaseAcquired) apply(k *KeyState) error {
+	k.machines[k.process.Index] = k.process.Member.Identity
+	k.save()
+	return nil
+}
+
+// LeaseSurrendered retires a stock key.
+type LeaseSurrendered struct{}
+
+func (LeaseSurrendered) apply(k *KeyState) error {
+	k.machines = protocol.Machines{}
+	k.retireGroups(k.latest)
+	return nil
+}
+
+// GetMachines returns the identities that the log holds.
+func (k *KeyState) GetMachines() protocol.Machines { return k.machines }
+
+// initializePrivvalKey handles a stock key that is new here, or that returns.
+func (k *KeyState) initializePrivvalKey(isComplete bool) {
+	k.retiredBelow = 0
+	k.machines = protocol.Machines{}
+	k.provenance = protocol.ProvenanceRestored
+	if isComplete {
+		k.provenance = protocol.ProvenanceComplete
+	}
+}
+
+// AcceptBoundary closes the slots of a resume. A stock node cannot skip a round, so it also accepts the last message,
+// unless this replica knows another. The entry is nil otherwise.
+func (k *KeyState) AcceptBoundary(boundary lease.Boundary) (entry *Entry, effects Effects) {
+	assertInvariant(k.key.Stock, "only a stock key resumes at a boundary")
+	own, last := k.GetLastVote(), boundary.Last
+	isOpen := boundary.Mark.Compare(k.GetMark()) > 0 || own != nil && own.Message == last
+	if isOpen && last.Position == boundary.Mark && last.Validate() == nil && k.record.Find(last.Position) == nil {
+		entry, _ = k.accept(&protocol.Proposition{Vote: protocol.Vote{Message: last}})
+	}
+	k.record.merge(protocol.History{Mark: boundary.Mark})
+	return entry, Effects{MustSave: true, IsStatusChanged: true}
+}

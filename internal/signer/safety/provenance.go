@@ -1,0 +1,145 @@
+package safety
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/signer/protocol"
+)
+
+// maxLogProcesses bounds the restarts between a migration's claim and the target's first vote that leave it intact.
+const maxLogProcesses = 64
+
+// GetProvenance returns what is known about the past of the log.
+func (k *KeyState) GetProvenance() protocol.Provenance { return k.provenance }
+
+// GetState returns how far the record covers the heights of the group's claim.
+func (k *KeyState) GetState(group *Group) protocol.KeyState {
+	state := k.getLogState(group)
+	if state == protocol.StateIntact && k.isMissingSignature() {
+		return protocol.StateRestored
+	}
+	return state
+}
+
+// getLogState is GetState without regard to a missing signature, which another record may supply.
+func (k *KeyState) getLogState(group *Group) protocol.KeyState {
+	// Before a chain's first block, an imported key has had nothing to sign.
+	isComplete := k.provenance == protocol.ProvenanceComplete ||
+		k.provenance == protocol.ProvenanceImported && k.provenHeight == 1
+	switch {
+	case group.membership == MembershipContinuous:
+		return protocol.StateContinuous
+	case k.isCustodian(group) && !k.hasMoved(group) && (isComplete || k.coversClaim(group.claim)):
+		return protocol.StateIntact
+	}
+	return protocol.StateRestored
+}
+
+// hasMoved reports whether another machine has held this replica's index in the group. The log is then a copy.
+func (k *KeyState) hasMoved(group *Group) bool {
+	index := k.process.Index
+	return !k.getListedMachine(group, index).IsZero() && !k.isListedMachine(group, index, k.process.Member.Identity)
+}
+
+// coversClaim reports whether claim lists a process that ran on this log since its import or restore. No earlier
+// process can have signed under that claim.
+func (k *KeyState) coversClaim(claim *chain.Claim) bool {
+	return slices.Contains(k.logProcesses, claim.GetMember(k.process.Index).Incarnation.Random)
+}
+
+func (k *KeyState) noteLogProcess() {
+	processes, own := k.logProcesses, k.process.Member.Incarnation.Random
+	if k.provenance != protocol.ProvenanceComplete && !slices.Contains(processes, own) {
+		k.logProcesses = append(processes[max(0, len(processes)+1-maxLogProcesses):], own)
+		k.save()
+	}
+}
+
+// bindMachine notes the first machine that runs on this log. A stock key does so when it gets a lease.
+func (k *KeyState) bindMachine() {
+	if own := &k.machines[k.process.Index]; !k.key.Stock && own.IsZero() {
+		*own = k.process.Member.Identity
+		k.save()
+	}
+}
+
+// Initialized states where a key comes from. For a key with a known past it only merges the history.
+type Initialized struct{ *protocol.Initialize }
+
+func (e Initialized) apply(k *KeyState) error {
+	if err := e.validate(k.process.Count); err != nil {
+		return err
+	}
+	if e.LastIssued != nil && e.LastIssued.Compare(k.GetMark()) > 0 {
+		k.record.addIssued(*e.LastIssued)
+	}
+	if e.History != nil {
+		k.record.merge(*e.History)
+	}
+	k.save()
+	switch {
+	case !k.process.IsListedIn(e.Members):
+		// A replayed command names processes that no longer run.
+	case k.key.Stock:
+		k.initializePrivvalKey(e.Generated || e.History != nil)
+	case k.provenance != protocol.ProvenanceUnknown:
+	case e.Generated:
+		k.provenance = protocol.ProvenanceComplete
+	default:
+		k.provenance = protocol.ProvenanceImported
+	}
+	return nil
+}
+
+func (e Initialized) validate(replicaCount int) error {
+	if len(e.Members) != replicaCount {
+		return fmt.Errorf("command lists %d members, expected %d", len(e.Members), replicaCount)
+	}
+	var history protocol.History
+	if e.History != nil {
+		history = *e.History
+	}
+	if _, err := chain.PositionFromProto(history.Mark.ToProto()); err != nil {
+		return fmt.Errorf("imported mark: %w", err)
+	}
+	if err := history.Lock.Block.Validate(); err != nil {
+		return fmt.Errorf("imported lock: %w", err)
+	}
+	if e.LastIssued == nil {
+		return nil
+	}
+	if e.LastIssued.Position != history.Mark {
+		return fmt.Errorf("last issued message %v is not at the imported mark", e.LastIssued.Message)
+	}
+	return e.LastIssued.Validate()
+}
+
+// A signature above the marks of two replicas shows that one of them was rolled back, but not which: the other may only
+// lag. Both count as restored until a record that holds the signature repairs them. If the whole cluster was rolled back
+// there is no such record, and only a claim ends the state.
+
+func (k *KeyState) isMissingSignature() bool { return k.missing != chain.Position{} }
+
+// noteMissing records that a majority lacked a signature at position, unless this record covers it.
+func (k *KeyState) noteMissing(position chain.Position) {
+	if position.Compare(k.GetMark()) > 0 && position.Compare(k.missing) > 0 {
+		k.missing = position
+		k.save()
+		k.notify(NoticeRestored, fmt.Sprintf("a signature at %v is above the marks of a majority", position))
+		k.effects.MustJoin = true
+	}
+}
+
+// repairRecord merges another replica's history, in state, if that covers the missing signature. This replica's own
+// mark proves nothing: after a halt proof it rises past signatures that the record never held.
+func (k *KeyState) repairRecord(history protocol.History, state protocol.KeyState) {
+	if !k.isMissingSignature() || state <= protocol.StateRestored || history.Mark.Compare(k.missing) < 0 {
+		return
+	}
+	k.record.merge(history)
+	k.notify(NoticeRepaired, fmt.Sprintf("another replica's record covers the signature at %v", k.missing))
+	k.missing = chain.Position{}
+	k.save()
+}
