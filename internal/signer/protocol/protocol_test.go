@@ -41,8 +41,11 @@ func fuzzDecoder[Frame frame](f *testing.F, decode func([]byte) (Frame, error), 
 
 func FuzzDecodeNodeFrame(f *testing.F) {
 	fuzzDecoder(f, protocol.DecodeNodeFrame, &protocol.NodeFrame{
-		Key: 1, Control: &protocol.NodeControl{LockProof: &protocol.LockProof{Height: 7, Lock: lock}}, Certificates: []protocol.Certificate{certificate},
-		Requests: []protocol.VoteRequest{{ID: 2, Proposition: proposition, ExtensionSignBytes: []byte("extension")}},
+		Key: 1, Control: &protocol.NodeControl{Veto: &protocol.Veto{Nonce: 7}},
+		HeightProofs: [][]byte{[]byte("height")},
+		Evidence:     &protocol.Evidence{Kind: protocol.EvidenceLock, Height: 7, Nonce: 8, Round: 1, Encoded: []byte("evidence")},
+		Certificates: []protocol.Certificate{certificate},
+		Requests:     []protocol.VoteRequest{{ID: 2, Proposition: proposition, ExtensionSignBytes: []byte("extension")}},
 	})
 }
 
@@ -59,10 +62,11 @@ func FuzzDecodeReplicaFrame(f *testing.F) {
 
 func FuzzDecodePeerFrame(f *testing.F) {
 	fuzzDecoder(f, protocol.DecodePeerFrame, &protocol.PeerFrame{
-		Process: 1, Certificates: []protocol.ChainCertificate{{ChainID: "chain", Certificate: certificate}},
-		Control: &protocol.PeerControl{Joins: []protocol.Join{{Key: 1 << 63, History: protocol.History{Lock: lock}}}},
+		Process: 1, Number: 2, Echo: protocol.Echo{Process: 3, Number: 4}, SilentProcess: 5,
+		Certificates: []protocol.ChainCertificate{{ChainID: "chain", Certificate: certificate}},
+		Control:      &protocol.PeerControl{Joins: []protocol.Join{{Key: 1 << 63, History: protocol.History{Lock: lock}}}},
 		Votes: []protocol.PeerVote{
-			{Key: 1, Proposition: proposition, Counter: 2, To: chain.Incarnation{Counter: 3, Random: 4}, Durable: true, Refusal: protocol.OutcomeBurned, Lock: lock},
+			{Key: 1, Proposition: proposition, Counter: 2, To: chain.Incarnation{Counter: 3, Random: 4}, Durable: true, Issued: true, Query: true, Refusal: protocol.OutcomeBurned, Lock: lock},
 		},
 		PrimaryHeights: []protocol.PrimaryHeight{{Key: 1, Height: 7}},
 	})

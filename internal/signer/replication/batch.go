@@ -53,6 +53,7 @@ func (b *batch) addMemory(chainID string, memory protocol.Memory) {
 }
 
 func (b *batch) addTrustRoot(state *chainState) {
+	b.isRequired = true
 	if !slices.Contains(b.trustRoots, state) {
 		b.trustRoots = append(b.trustRoots, state)
 	}

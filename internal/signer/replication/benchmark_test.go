@@ -31,7 +31,18 @@ func BenchmarkReplicatedVote(b *testing.B) {
 	b.ReportAllocs()
 	b.ResetTimer()
 	for burst := range (b.N + len(keys) - 1) / len(keys) {
-		requests := []protocol.VoteRequest{newVote(int64(burst/2+1), 0, chain.StepPrevote+chain.Step(burst%2), blockX)}
+		b.StopTimer()
+		proofs := justifyRequest(world, keys[0], newVote(int64(burst/2+3), 0, chain.StepPrevote+chain.Step(burst%2), blockX))
+		requests := proofs.Requests
+		proofs.Key = ids[0]
+		proofs.Requests = nil
+		for _, process := range holders {
+			verified := process.VerifyNodeFrame(world.Now, &proofs)
+			b.StartTimer()
+			process.HandleVerifiedFrame(world.Now, 0, verified)
+			b.StopTimer()
+		}
+		b.StartTimer()
 		for _, process := range holders {
 			for index, id := range ids {
 				process.HandleNodeFrame(world.Now, replication.ConnectionID(index), &protocol.NodeFrame{Key: id, Requests: requests})

@@ -36,6 +36,10 @@ func (r *Replica) queryClosedSlot(request *request) {
 		r.sendVote(peer, key, protocol.PeerVote{Proposition: request.Proposition, Query: true})
 	}
 	r.concludeQuery(key)
+	// A node of a Haltsafe chain must move on, and can still use a signature that follows.
+	if !key.Stock && len(key.closedSlot.waiters) > 0 {
+		r.refuseRequest(request, r.describeRefusal(request, protocol.OutcomeClosed))
+	}
 }
 
 // answerQuery also completes a vote that the querying replica's predecessor had given to this replica alone.
@@ -75,6 +79,15 @@ func (r *Replica) handleQueryAnswer(key *keyState, sender safety.Sender, vote *p
 		*answer = answerClosed
 	}
 	r.concludeQuery(key)
+}
+
+// concludeQueries ends those that wait for a peer which has died since.
+func (r *Replica) concludeQueries() {
+	for _, key := range r.activeKeys {
+		if len(key.closedSlot.waiters) > 0 {
+			r.concludeQuery(key)
+		}
+	}
 }
 
 // concludeQuery refuses the waiting requests once no further answer can issue a vote.

@@ -190,7 +190,10 @@ func TestCounterexample17FirstRequestsRace(t *testing.T) {
 	_, cluster := startCluster(t, 1, testKey)
 	second := newPrevote(1, 0, blockY)
 	second.ID = 2
-	result := sendFrame(cluster.Replicas[0], testKey, protocol.NodeFrame{Requests: []protocol.VoteRequest{newPrevote(1, 0, blockX), second}})
+	second.Sequence = 1
+	frame := justifyRequest(cluster.World, testKey, newPrevote(1, 0, blockX))
+	frame.Requests = append(frame.Requests, second)
+	result := sendFrame(cluster.Replicas[0], testKey, frame)
 	signed := slices.DeleteFunc(result.frames, func(frame *protocol.ReplicaFrame) bool {
 		return frame.Vote == nil || frame.Vote.Outcome != protocol.OutcomeSigned
 	})

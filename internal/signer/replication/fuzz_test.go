@@ -6,7 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
-	"github.com/haltsafe/haltsafe/internal/chain/chaintest"
+	"github.com/haltsafe/haltsafe/internal/signer/proof/prooftest"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 	"github.com/haltsafe/haltsafe/internal/signer/replication"
 )
@@ -31,26 +31,20 @@ func FuzzReplayLog(f *testing.F) {
 
 // FuzzHandleNodeFrame checks that no frame crashes a replica, reopens a signed slot or leaves a log that does not load.
 func FuzzHandleNodeFrame(f *testing.F) {
-	_, cluster := startCluster(f, 1, testKey)
-	status, testChain := getStatus(cluster.Replicas[0]), chaintest.NewChain(1)
-	claim := &chain.Claim{Validator: testKey.PublicKey, Sequence: 1, ClusterID: status.Replica.ClusterID, Members: []chain.ClaimMember{status.Replica.Member}}
-	claims := chain.ClaimEntry{Latest: claim, EffectiveHeight: 1}
-	memory := protocol.Memory{Asked: []protocol.Asked{{Height: 1, Validators: make([]byte, 20)}}, Pending: []protocol.PendingClaim{{Sequence: 1}}}
+	world, cluster := startCluster(f, 1, testKey)
+	claim, requester := newClaim(cluster, testKey), getRequester(cluster.Replicas[0])
+	challenge := prooftest.NewChallenge(requester)
 	for _, control := range []protocol.NodeControl{
-		{Report: &protocol.Report{Height: 1, Halted: true, Claims: claims}, Missed: &protocol.MissedBlocks{LastHeight: 1}},
-		{HaltProof: &protocol.HaltProof{Nonce: status.Nonce, Height: 1}, LockProof: &protocol.LockProof{Height: 1}, Missing: chain.Position{Height: 1, Step: chain.StepPrevote}},
-		{Read: &protocol.Read{ID: 1, Votes: true, Memory: memory}},
-		{Attest: &protocol.Attestation{}, SignClaim: claim},
+		{Report: &protocol.Report{Height: 1, Halted: true}, Missed: &protocol.MissedBlocks{LastHeight: 1}},
+		{Read: &protocol.Read{ID: 1, Votes: true}, Veto: &protocol.Veto{Nonce: requester.Nonce}},
+		{Challenge: newChallengeRequest(world, challenge), SignClaim: claim},
 		{Command: &protocol.Command{Retire: &protocol.Retire{Claim: claim}}},
-		{Command: &protocol.Command{Handover: &protocol.Handover{Claims: claims, Claim: claim, Retirements: []protocol.Retirement{{}}}}},
+		{Command: &protocol.Command{Handover: &protocol.Handover{Claim: claim, Retirements: []protocol.Retirement{{}}}}},
 	} {
 		f.Add((&protocol.NodeFrame{Control: &control}).Encode())
 	}
-	commit := testChain.SignGroup(testChain.State.Validators, newPrecommit(99, 0, blockX).Message)
-	f.Add((&protocol.NodeFrame{
-		Progress:     []protocol.ProgressProof{{Validators: testChain.State.Validators, Votes: chain.Certificate{commit}}},
-		Certificates: []protocol.Certificate{{Rank: protocol.Rank{Height: 1}}}, Requests: []protocol.VoteRequest{newPrevote(1, 0, blockY)},
-	}).Encode())
+	f.Add(new(newHaltFrame(world, challenge, requester.Nonce, 1)).Encode())
+	f.Add(new(justifyRequest(world, testKey, newPrecommit(2, 1, blockY))).Encode())
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		frame, err := protocol.DecodeNodeFrame(encoded)
 		if err != nil {
@@ -61,7 +55,7 @@ func FuzzHandleNodeFrame(f *testing.F) {
 		requireSigned(t, replica, newPrevote(1, 0, blockX))
 		connection := replica.Open(nil)
 		frame.Key = testKey.ID()
-		replica.Send(connection, &protocol.NodeFrame{Key: frame.Key, Control: &protocol.NodeControl{Hello: &protocol.Hello{GenesisHash: chain.Hash{1}}}})
+		replica.Send(connection, &protocol.NodeFrame{Key: frame.Key, Control: &protocol.NodeControl{Hello: newHello(cluster.World)}})
 		replica.Send(connection, frame)
 		ask(replica, newPrevote(1, 0, blockY))
 		ask(cluster.Restart(0, nil, ""), newPrevote(1, 0, blockY))

@@ -1,6 +1,7 @@
 package replication_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -8,6 +9,8 @@ import (
 
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/chain/chaintest"
+	"github.com/haltsafe/haltsafe/internal/signer/proof"
+	"github.com/haltsafe/haltsafe/internal/signer/proof/prooftest"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 	"github.com/haltsafe/haltsafe/internal/signer/signertest"
 )
@@ -23,16 +26,98 @@ var (
 	testKey  = signertest.NewKey("validator-1", false)
 	stockKey = signertest.NewKey("stock", true)
 	blockX   = chaintest.NewBlockID("X")
+	noBlock  = chain.BlockID{}
 	blockY   = chaintest.NewBlockID("Y")
 )
 
-// startCluster returns an unfenced cluster whose keys have signed nothing.
-func startCluster(t require.TestingT, count int, keys ...signertest.Key) (*signertest.World, *signertest.Cluster) {
+// newWorld returns a world with a chain of four equal validators, of which testKey is one. None has a claim.
+func newWorld(t require.TestingT) *signertest.World {
 	world := signertest.NewWorld(t)
+	world.Chain = prooftest.NewChain(chaintest.NewChain(1, 1, 1, 1))
+	return world
+}
+
+// startCluster returns an unfenced cluster whose keys have signed nothing. testKey has a claim from height 1, and any
+// other key of the Haltsafe chain from height 3.
+func startCluster(t require.TestingT, count int, keys ...signertest.Key) (*signertest.World, *signertest.Cluster) {
+	world := newWorld(t)
 	cluster := world.NewCluster("main", count, false, keys...)
 	world.Settle()
 	cluster.Initialize(protocol.Initialize{Generated: true})
+	var claims []*chain.Claim
+	for _, key := range keys {
+		switch {
+		case key.Key == testKey.Key:
+			world.Chain.Genesis.Validators[0].Claim = newClaim(cluster, key)
+			world.Chain = prooftest.NewChain(world.Chain.Chain)
+		case !key.Stock:
+			claims = append(claims, newClaim(cluster, key))
+		}
+	}
+	if len(claims) > 0 {
+		world.Chain.CommitBlock(claims)
+	}
+	showHeight(cluster.Replicas...)
 	return world, cluster
+}
+
+// newClaim returns the key's next claim, for the running replicas of cluster.
+func newClaim(cluster *signertest.Cluster, key signertest.Key) *chain.Claim {
+	statuses, predecessor := cluster.GetStatuses(key), cluster.World.Chain.State.Claims.Get(key.PublicKey).Latest
+	return &chain.Claim{
+		Validator: key.PublicKey, Sequence: predecessor.GetSequence() + 1, ClusterID: statuses[0].Replica.ClusterID,
+		Members:    protocol.ListMembers(statuses, predecessor),
+		OperatorID: chain.ChooseOperatorID(chain.NewestRules, predecessor, statuses[0].Replica.ClusterID, chain.Hash{}),
+	}
+}
+
+// commitClaim advances the chain to the height at which claim takes effect.
+func commitClaim(world *signertest.World, claim *chain.Claim) {
+	world.Chain.CommitBlock([]*chain.Claim{claim})
+	world.Chain.CommitBlock(nil)
+}
+
+func advanceChain(world *signertest.World, height int64) {
+	for world.Chain.GetHeight() < height {
+		world.Chain.CommitBlock(nil)
+	}
+}
+
+func newHeightFrame(world *signertest.World) protocol.NodeFrame {
+	return protocol.NodeFrame{HeightProofs: [][]byte{world.Chain.EncodeHeight(world.Chain.GetHeight())}}
+}
+
+// showHeight proves the chain's height to processes, and settles.
+func showHeight(processes ...*signertest.Process) {
+	world := processes[0].Cluster.World
+	for _, process := range processes {
+		require.Empty(world.T, sendFrame(process, process.Cluster.Keys[0], newHeightFrame(world)).getError())
+	}
+	world.Settle()
+}
+
+// justifyRequest advances the chain to the height of request, and returns its frame with all proofs that it needs.
+func justifyRequest(world *signertest.World, key signertest.Key, request protocol.VoteRequest) protocol.NodeFrame {
+	if key.Stock {
+		return protocol.NodeFrame{Requests: []protocol.VoteRequest{request}}
+	}
+	advanceChain(world, request.Height)
+	state := world.Chain.Views[request.Height-1].State
+	request.Sequence = state.Claims.Get(key.PublicKey).GetInForce(request.Height).GetSequence()
+	frame := protocol.NodeFrame{HeightProofs: [][]byte{world.Chain.EncodeHeight(request.Height)}, Requests: []protocol.VoteRequest{request}}
+	if request.Round > 0 {
+		skips := world.Chain.SignGroup(state.Validators, newSkip(request.Height, request.Round-1).Message)
+		frame.Certificates = append(frame.Certificates, proof.EncodeRoundOpening(request.Round, chain.Certificate{skips}))
+	}
+	polkaRound := request.ProofOfLockRound
+	if request.Step == chain.StepPrecommit {
+		polkaRound = request.Round
+	}
+	if polkaRound >= 0 && !request.Block.IsNil() {
+		polka := world.Chain.SignGroup(state.Validators, newPrevote(request.Height, polkaRound, request.Block).Message)
+		frame.Certificates = append(frame.Certificates, proof.EncodeQuorum(polka))
+	}
+	return frame
 }
 
 func startTrio(t *testing.T, key signertest.Key) (world *signertest.World, cluster *signertest.Cluster, a, b, w *signertest.Process) {
@@ -54,6 +139,10 @@ func newPrecommit(height int64, round int32, block chain.BlockID) protocol.VoteR
 	return newVote(height, round, chain.StepPrecommit, block)
 }
 
+func newSkip(height int64, round int32) protocol.VoteRequest {
+	return newVote(height, round, chain.StepSkip, noBlock)
+}
+
 // exchange collects the replies to one frame.
 type exchange struct{ frames []*protocol.ReplicaFrame }
 
@@ -72,7 +161,16 @@ func sendFrame(process *signertest.Process, key signertest.Key, frame protocol.N
 
 // ask sends a request for the cluster's first key, and settles.
 func ask(process *signertest.Process, request protocol.VoteRequest) *exchange {
-	result := sendFrame(process, process.Cluster.Keys[0], protocol.NodeFrame{Requests: []protocol.VoteRequest{request}})
+	world, key := process.Cluster.World, process.Cluster.Keys[0]
+	result := sendFrame(process, key, justifyRequest(world, key, request))
+	world.Settle()
+	return result
+}
+
+// askUnjustified sends a request of testKey under its first claim with only certificates, and settles.
+func askUnjustified(process *signertest.Process, request protocol.VoteRequest, certificates ...protocol.Certificate) *exchange {
+	request.Sequence = 1
+	result := sendFrame(process, testKey, protocol.NodeFrame{Certificates: certificates, Requests: []protocol.VoteRequest{request}})
 	process.Cluster.World.Settle()
 	return result
 }
@@ -95,6 +193,20 @@ func (result *exchange) getError() string {
 		}
 	}
 	return ""
+}
+
+// findControl returns the last control message that matches, or the zero one.
+func (result *exchange) findControl(matches func(*protocol.ReplicaControl) bool) protocol.ReplicaControl {
+	for _, frame := range slices.Backward(result.frames) {
+		if frame.Control != nil && matches(frame.Control) {
+			return *frame.Control
+		}
+	}
+	return protocol.ReplicaControl{}
+}
+
+func (result *exchange) getNeededHeight() int64 {
+	return result.findControl(func(control *protocol.ReplicaControl) bool { return control.NeedsHeight != 0 }).NeedsHeight
 }
 
 func requireOutcome(t *testing.T, expected protocol.Outcome, result *exchange) {
@@ -120,7 +232,22 @@ func getStatus(process *signertest.Process) *protocol.KeyStatus {
 	return process.GetKeyStatus(process.Cluster.World.Now, process.Cluster.Keys[0].ID())
 }
 
-func isMember(process *signertest.Process) bool { return getStatus(process).Groups[0].Member }
+// getLatestGroup returns the group of the latest claim that process knows.
+func getLatestGroup(process *signertest.Process) protocol.GroupStatus {
+	groups := getStatus(process).Groups
+	return groups[len(groups)-1]
+}
+
+func isMember(process *signertest.Process) bool { return getLatestGroup(process).Member }
+
+// restartAll restarts every replica from its own disk, and shows it the chain's height.
+func restartAll(cluster *signertest.Cluster, restoreEvidence string) []*signertest.Process {
+	for index := range cluster.Replicas {
+		cluster.Restart(index, nil, restoreEvidence)
+	}
+	showHeight(cluster.Replicas...)
+	return slices.Clone(cluster.Replicas)
+}
 
 // heal ends all holds, and leaves time for retries.
 func heal(world *signertest.World) {

@@ -245,6 +245,7 @@ func (r *Replica) HandleTick(now time.Duration) {
 		r.sendHeartbeat(peer)
 	}
 	r.repeatJoins()
+	r.concludeQueries()
 	r.advanceLeases()
 }
 

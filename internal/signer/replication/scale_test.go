@@ -21,11 +21,12 @@ func newKeys(count int) (keys []signertest.Key) {
 func TestOtherNodesAreAskedToUploadWhenFirstOnesStaySilent(t *testing.T) {
 	keys := newKeys(4)
 	world, cluster := startCluster(t, 3, keys...)
-	a, request := cluster.Replicas[indexA], newPrevote(2, 0, blockX)
-	request.Needs[protocol.KindCommit] = protocol.Rank{Height: 1}
-	frame := protocol.NodeFrame{Requests: []protocol.VoteRequest{request}}
+	a := cluster.Replicas[indexA]
+	frame := justifyRequest(world, keys[0], newPrecommit(3, 0, blockX))
+	frame.Certificates = nil
 	for _, key := range keys[:3] {
 		requireOutcome(t, protocol.OutcomeNeedsCertificates, sendFrame(a, key, frame))
+		require.Zero(t, sendFrame(a, key, frame).getReply(), "one key cannot use up the requests for all")
 	}
 	require.Zero(t, sendFrame(a, keys[3], frame).getReply())
 	world.Advance(100 * time.Millisecond)

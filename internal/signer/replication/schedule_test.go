@@ -40,7 +40,8 @@ func (schedule *schedule) runStep() {
 		}
 	case draw < 850:
 		request := newVote(schedule.position.Height, schedule.position.Round, schedule.position.Step, []chain.BlockID{blockX, blockY}[random.IntN(2)])
-		frame := &protocol.NodeFrame{Key: testKey.ID(), Requests: []protocol.VoteRequest{request}}
+		frame := new(justifyRequest(world, testKey, request))
+		frame.Key = testKey.ID()
 		if schedule.connections[process] == 0 {
 			schedule.connections[process], frame.Control = process.Open(nil), &protocol.NodeControl{Hello: &protocol.Hello{}}
 		}

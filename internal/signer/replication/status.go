@@ -118,7 +118,7 @@ func (k *keyState) isPromised() bool {
 func (k *keyState) getHeight() int64 {
 	switch report, _ := k.getReport(); report {
 	case nil:
-		return k.GetMark().Height
+		return max(k.chain.GetProvenHeight(), k.GetMark().Height, min(k.GetClaims().EffectiveHeight, 1))
 	case k.relayedReport:
 		return max(report.Height, k.GetMark().Height)
 	default:

@@ -71,7 +71,6 @@ func (r *Replica) raiseTrustRoot(state *chainState, root proof.TrustRoot) {
 		state.nextRootEvent = r.now + rootEventInterval
 		detail := fmt.Sprintf("chain %s has genesis hash %v and trusted height %d", state.id, root.GenesisHash, root.Height)
 		r.output.Events = append(r.output.Events, Event{Kind: EventTrustRoot, Detail: detail})
-		r.pending.isRequired = true
 	}
 	state.root = root
 	state.BindGenesis(root.GenesisHash)

@@ -148,14 +148,17 @@ func getLowMark(majority []protocol.RecordReply, offset int) chain.Position {
 	return slices.MinFunc(marks, chain.Position.Compare)
 }
 
-// combineStates returns the worst state of a majority. Two members that do not name each other include a superseded
-// clone, whose record says nothing.
+// combineStates returns the worst state of a majority. The record of a process that another has superseded says
+// nothing, and two continuous members that do not name each other include one.
 func combineStates(majority []protocol.RecordReply, offset int) protocol.KeyState {
 	first, last := majority[0].Groups[offset], majority[len(majority)-1].Groups[offset]
 	state := min(first.State, last.State)
 	for _, reply := range majority {
-		if state == protocol.StateContinuous && first.Table[reply.Index] != last.Table[reply.Index] {
-			return protocol.StateNone
+		own := reply.Groups[offset].Table[reply.Index]
+		for _, named := range []chain.Incarnation{first.Table[reply.Index], last.Table[reply.Index]} {
+			if named.Random != 0 && named.Compare(own) > 0 || state == protocol.StateContinuous && named != own {
+				return protocol.StateNone
+			}
 		}
 	}
 	return state

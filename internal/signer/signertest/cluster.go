@@ -13,6 +13,7 @@ import (
 
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/chain/chaintest"
+	"github.com/haltsafe/haltsafe/internal/signer/proof/prooftest"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 	"github.com/haltsafe/haltsafe/internal/signer/replication"
 )
@@ -34,6 +35,8 @@ type World struct {
 	Processes []*Process
 	// CheckSignature, if set, replaces the check for double signatures.
 	CheckSignature func(chain.Message)
+	// Chain is for tests that play the nodes themselves.
+	Chain *prooftest.Chain
 
 	signed      map[slot]chain.Message
 	startCount  uint64
@@ -73,6 +76,13 @@ func newSigner(privateKey ed25519.PrivateKey) replication.Signer {
 	return func(signBytes []byte) chain.Signature { return chain.Signature(ed25519.Sign(privateKey, signBytes)) }
 }
 
+// SetReplicaKey gives config the replica key that is derived from name.
+func SetReplicaKey(config *replication.Config, name string) {
+	publicKey, privateKey := chaintest.NewKey(name)
+	config.ReplicaKey = publicKey
+	config.SignAsReplica = newSigner(privateKey)
+}
+
 // Cluster is one signer cluster. In a cluster of three, index 2 is the witness.
 type Cluster struct {
 	World *World
@@ -80,6 +90,8 @@ type Cluster struct {
 	Keys  []Key
 	// Replicas has the latest process started at each index, clones excluded.
 	Replicas []*Process
+	// Configure, if set, changes the configuration of each process that starts.
+	Configure func(*replication.Config)
 }
 
 // NewCluster starts count replicas. With isGenerated their logs mark the keys as intact.
@@ -101,13 +113,17 @@ func (world *World) NewCluster(name string, count int, isGenerated bool, keys ..
 func (cluster *Cluster) Start(index int, machine string, disk [][]byte, restoreSign string) *Process {
 	world := cluster.World
 	world.startCount++
-	replicaKey, privateKey := chaintest.NewKey(fmt.Sprint(cluster.Name, index))
-	replica, err := replication.NewReplica(replication.Config{
+	config := replication.Config{
 		ClusterID: sha256.Sum256([]byte(cluster.Name)), Index: index, Count: len(cluster.Replicas), Witnesses: [3]bool{2: true},
-		ReplicaKey: replicaKey, SignAsReplica: newSigner(privateKey), Identity: sha256.Sum256(fmt.Append(nil, cluster.Name, index, machine)),
+		Identity: sha256.Sum256(fmt.Append(nil, cluster.Name, index, machine)),
 		// The multiplier keeps the order of the random parts unrelated to the order of the starts.
 		Random: world.startCount * 0x9E3779B97F4A7C15,
-	}, disk, restoreSign)
+	}
+	SetReplicaKey(&config, fmt.Sprint(cluster.Name, index))
+	if cluster.Configure != nil {
+		cluster.Configure(&config)
+	}
+	replica, err := replication.NewReplica(config, disk, restoreSign)
 	require.NoError(world.T, err)
 	for _, key := range cluster.Keys {
 		var signer replication.Signer

@@ -24,6 +24,8 @@ type Process struct {
 	// IsDiskStalled keeps a write in flight. MustCompact makes the next write a snapshot.
 	IsDiskStalled, MustCompact, IsStopped bool
 	Events                                []replication.Event
+	// RestoreEvidence repeats that of the last output.
+	RestoreEvidence string
 
 	// diskAfterWrite is what Disk becomes when the write in flight ends, and nil if there is none.
 	diskAfterWrite [][]byte
@@ -61,6 +63,7 @@ func (process *Process) Step() {
 func (process *Process) distribute(output replication.Output) {
 	world := process.Cluster.World
 	process.deadline = output.Deadline
+	process.RestoreEvidence = output.RestoreEvidence
 	process.Events, process.results = append(process.Events, output.Events...), append(process.results, output.CommandResults...)
 	for index, frame := range output.Peers {
 		if frame == nil {
