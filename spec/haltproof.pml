@@ -1,5 +1,5 @@
 /*
- * The halt proof (internal/signer/session: asker.go, attester.go, tally.go; replication/custody.go).
+ * The halt proof (internal/signer/proof: halt.go, attesters.go; internal/signer/safety).
  *
  * The property is that validator 0 never votes twice in one round. Its signer follows every rule. The
  * others vote in any round that has been opened, fenced or not, which includes all that the rules allow.
@@ -86,10 +86,8 @@ inline restart(validator, next_state) {
 
 /* The oldest backup is the worst: it helps every proof that a later one would. */
 inline roll_back(validator, next_state) {
-	/* Each set is kept only while it can change a guard, which merges states. */
-	rolled_back = rolled_back | (byzantine != 0) << validator;
+	rolled_back = rolled_back | 1 << validator;
 	silent = silent | (next_state == INTACT) << validator;
-	silent = (is_below_third(POWERS, silent) -> silent : EVERYBODY);
 	mark[validator] = 0;
 	burned_position = (validator == 0 -> 0 : burned_position);
 	restart(validator, next_state)
@@ -123,7 +121,8 @@ inline attest(validator, current_state, next_state) {
 #endif
 }
 
-#define may_roll_back(validator) ((validator == 0 || state[validator] == CONTINUOUS) && is_in_fault_model(POWERS, byzantine, rolled_back | 1 << validator) && is_in_fault_model(NEXT_POWERS, byzantine, rolled_back | 1 << validator))
+#define allows_rollback(powers, validator, next_state) is_in_fault_model(powers, byzantine, silent | (next_state == INTACT) << validator, rolled_back | 1 << validator)
+#define may_roll_back(validator, next_state) ((validator == 0 || state[validator] == CONTINUOUS) && allows_rollback(POWERS, validator, next_state) && allows_rollback(NEXT_POWERS, validator, next_state))
 #ifdef RESTORED_IS_VOLATILE
 #define get_restarted_state(validator) INTACT
 #else
@@ -142,8 +141,8 @@ end:
 	:: d_step { may_skip(2) -> sign(self, 2) }
 	:: d_step { may_skip(4) -> sign(self, 4) }
 	:: d_step { may_restart -> restart(self, get_restarted_state(self)) }
-	:: d_step { may_roll_back(self) -> roll_back(self, RESTORED) }
-	:: d_step { may_roll_back(self) -> roll_back(self, INTACT) }
+	:: d_step { may_roll_back(self, RESTORED) -> roll_back(self, RESTORED) }
+	:: d_step { may_roll_back(self, INTACT) -> roll_back(self, INTACT) }
 	:: d_step { proof_position > 0 && mark[self] <= proof_position -> attest(self, state[self], (has(migrating, self) -> NO_CUSTODY : state[self])) }
 	/* The target of the committed migration. */
 	:: d_step { proof_position > 0 && has(migrating, self) && highest[self] < NEXT_HEIGHT -> attest(self, NO_CUSTODY, CONTINUOUS) }
@@ -152,12 +151,11 @@ end:
 	od
 }
 
-#define meets_normal_threshold(powers, offset) has_continuous_third(powers, total[offset], continuous[offset])
-#define meets_grace_threshold(powers, offset) (has_intact_quorum(powers, total[offset], intact[offset]) && may_end_grace_period(powers, byzantine, silent))
-#ifdef ONE_VALIDATOR_SET
-#define holds_in_both_sets(condition) condition(POWERS, 0)
+#ifdef UNPROVEN_STEP
+/* A node gets one round signed beyond those that it can prove. */
+#define may_request(position) (may_open(position) || (position != NEXT_HEIGHT && may_open((position - 1))))
 #else
-#define holds_in_both_sets(condition) (condition(POWERS, 0) && condition(NEXT_POWERS, 1))
+#define may_request(position) may_open(position)
 #endif
 #ifdef NO_IDENTITY_CHECK
 #define is_listed true
@@ -171,21 +169,32 @@ inline begin_proof(position) {
 	total[1] = byzantine; intact[1] = byzantine; continuous[1] = byzantine
 }
 
-proctype asker() {
+proctype requester() {
 end:
 	do
 	/* A proof at round 2 would burn all that the model has of H. */
 	:: d_step { !is_member && proof_position == 0 -> begin_proof(1) }
 	:: d_step { !is_member && proof_position == 0 && may_open(2) -> begin_proof(2) }
-	:: d_step { is_listed && proof_position > 0 && (holds_in_both_sets(meets_normal_threshold) || holds_in_both_sets(meets_grace_threshold)) ->
-		is_member = true;
-		burned_position = get_maximum(burned_position, get_last_burned(proof_position));
-#ifndef NO_NONCE
-		proof_position = 0;
-		clear_attestations()
+	:: d_step { is_listed && proof_position > 0 ->
+		apply_thresholds(POWERS, total[0], intact[0], continuous[0]);
+#ifndef ONE_VALIDATOR_SET
+		if
+		:: meets_threshold -> apply_thresholds(NEXT_POWERS, total[1], intact[1], continuous[1])
+		:: else
+		fi;
 #endif
+		if
+		:: meets_threshold ->
+			is_member = true;
+			burned_position = get_maximum(burned_position, get_last_burned(proof_position));
+#ifndef NO_NONCE
+			proof_position = 0;
+			clear_attestations()
+#endif
+		:: else
+		fi
 	}
-	:: d_step { is_member && may_open(observed_position) && mark[0] < observed_position && !is_burned(observed_position) ->
+	:: d_step { is_member && may_request(observed_position) && mark[0] < observed_position && !is_burned(observed_position) ->
 #ifdef PROBE_RESTORED_KEY_VOTES
 		assert(state[0] != RESTORED);
 #endif
@@ -193,8 +202,8 @@ end:
 		sign(0, observed_position)
 	}
 #ifdef CLONES
-	:: d_step { original == NO_ORIGINAL && state[0] == CONTINUOUS && may_roll_back(0) -> original = OTHER_IDENTITY; original_mark = mark[0]; roll_back(0, INTACT) }
-	:: d_step { original == NO_ORIGINAL && state[0] == CONTINUOUS && may_roll_back(0) -> original = SAME_IDENTITY; original_mark = mark[0]; roll_back(0, INTACT) }
+	:: d_step { original == NO_ORIGINAL && state[0] == CONTINUOUS && may_roll_back(0, INTACT) -> original = OTHER_IDENTITY; original_mark = mark[0]; roll_back(0, INTACT) }
+	:: d_step { original == NO_ORIGINAL && state[0] == CONTINUOUS && may_roll_back(0, INTACT) -> original = SAME_IDENTITY; original_mark = mark[0]; roll_back(0, INTACT) }
 	:: d_step { original != NO_ORIGINAL && may_open(observed_position) && original_mark < observed_position ->
 		vote_in_observed_round();
 		original_mark = observed_position;
@@ -221,6 +230,6 @@ init {
 			:: else
 			fi
 		}
-		run asker()
+		run requester()
 	}
 }

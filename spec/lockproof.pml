@@ -1,6 +1,5 @@
 /*
- * The lock proof, with Tendermint's rounds at one height (internal/signer/session/asker.go: proveLock;
- * internal/signer/protection/record.go).
+ * The lock proof, with Tendermint's rounds at one height (internal/signer/proof/lock.go; internal/signer/safety).
  *
  * The property is the one that excludes a fork: if a block gets a quorum of precommits in some round, no
  * other block gets a polka in a later one. Every honest signer follows the rules.
@@ -44,15 +43,18 @@ byte burned_round[VALIDATORS];
 bool is_lock_unknown[VALIDATORS];
 byte restarted;
 byte continuous_mark[VALIDATORS]; /* the last precommit slot before the first restart that a lock proof can use */
-hidden byte is_forked, cursor, attesters, continuous_attesters;
+hidden byte is_forked, cursor, attesters, continuous_attesters, counted_total, counted_intact, counted_continuous;
 
 #define has_polka(round) has_quorum(POWERS, prevoters[round])
 
 /* A validator that is ever rolled back may give the most helpful attestation at any time, but not as
  * continuous. The arguments are the sets of those whose true record supports the proof. */
-#define get_intact(intact, continuous) (BYZANTINE | SILENT | ((intact) & ~VISIBLE) | (continuous))
-#define get_total(intact, continuous) (VISIBLE | get_intact(intact, continuous))
-#define meets_thresholds(intact, continuous) (has_continuous_third(POWERS, get_total(intact, continuous), BYZANTINE | (continuous)) || (has_intact_quorum(POWERS, get_total(intact, continuous), get_intact(intact, continuous)) && may_end_grace_period(POWERS, BYZANTINE, SILENT)))
+inline count_attesters(intact, continuous) {
+	counted_continuous = BYZANTINE | (continuous);
+	counted_intact = counted_continuous | SILENT | ((intact) & ~VISIBLE);
+	counted_total = counted_intact | VISIBLE;
+	apply_thresholds(POWERS, counted_total, counted_intact, counted_continuous)
+}
 
 inline raise_mark(slot) {
 	mark[self] = get_maximum(mark[self], slot);
@@ -66,7 +68,12 @@ inline raise_mark(slot) {
 #define has_polka_for(round, polka_round) (polka_round <= round && polka_round >= lock_round[self] && block[polka_round] == block[round] && has_polka(polka_round))
 #define is_allowed_by_lock(round) (lock_round[self] == 0 || block[lock_round[self]] == block[round] || has_polka_for(round, 1) || has_polka_for(round, 2) || has_polka_for(round, 3))
 #define may_prevote (!has_polka(round) && mark[self] < get_prevote_slot(round) && round > burned_round[self] && !is_lock_unknown[self] && is_allowed_by_lock(round))
-#define may_precommit (round < ROUNDS && mark[self] < get_precommit_slot(round) && round > burned_round[self] && has_polka(round))
+#ifdef UNVERIFIED_POLKA
+#define is_polka_proven true
+#else
+#define is_polka_proven has_polka(round)
+#endif
+#define may_precommit (round < ROUNDS && mark[self] < get_precommit_slot(round) && round > burned_round[self] && is_polka_proven)
 
 #define may_skip (round < ROUNDS && (mark[self] < get_precommit_slot(round) || (round == last_round && !has(closers, self))))
 
@@ -99,7 +106,6 @@ inline precommit_block() {
  * The restart and the proof, at round, are therefore one step. */
 #define is_at_or_below_round(validator) (mark[validator] <= get_precommit_slot(round))
 #define get_lagging select_validators(is_at_or_below_round)
-#define may_prove_halt (round + 1 < ROUNDS && meets_thresholds(get_lagging, get_lagging & ~restarted & ~(1 << self)))
 
 inline restart() {
 	restarted = restarted | 1 << self;
@@ -117,6 +123,15 @@ inline restart() {
 #else
 	is_lock_unknown[self] = true
 #endif
+}
+
+inline prove_halt() {
+	attesters = get_lagging;
+	count_attesters(attesters, attesters & ~restarted & ~(1 << self));
+	if
+	:: meets_threshold -> restart()
+	:: else
+	fi
 }
 
 /* An attestation for a lock proof can be of any age. The weakest is from the moment at which its author
@@ -137,8 +152,9 @@ inline prove_lock(polka_round) {
 	}
 	continuous_attesters = attesters & select_validators(is_past_when_continuous);
 	attesters = attesters & select_validators(is_past_when_intact);
+	count_attesters(attesters, continuous_attesters);
 	if
-	:: meets_thresholds(attesters, continuous_attesters) ->
+	:: meets_threshold ->
 		is_lock_unknown[self] = false;
 #ifndef NO_LOCK_ADOPTION
 		lock_round[self] = get_maximum(lock_round[self], polka_round)
@@ -155,7 +171,7 @@ end:
 	:: d_step { round <= last_round && may_precommit -> precommit_block() }
 	/* A nil precommit or a skip. */
 	:: d_step { round <= last_round && may_skip -> raise_mark(get_precommit_slot(round)) }
-	:: d_step { round <= last_round && has(RESTARTING, self) && may_prove_halt -> restart() }
+	:: d_step { round <= last_round && has(RESTARTING, self) && round + 1 < ROUNDS -> prove_halt() }
 	:: d_step { is_lock_unknown[self] && has_polka(round) -> prove_lock(round) }
 	:: d_step { is_lock_unknown[self] && round == 1 -> prove_lock(0) }
 	od
@@ -170,7 +186,7 @@ inline open_round(chosen) {
 init {
 	byte validator, round;
 	atomic {
-		assert(is_in_fault_model(POWERS, BYZANTINE, VISIBLE | SILENT));
+		assert(is_in_fault_model(POWERS, BYZANTINE, SILENT, VISIBLE | SILENT));
 		for (validator : 0 .. VALIDATORS - 1) {
 			for (round : 1 .. ROUNDS) {
 				if

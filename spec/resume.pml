@@ -1,10 +1,10 @@
 /*
- * Resuming after a power loss (internal/signer/session: asker.go, attester.go, readback.go;
+ * Resuming after a power loss (internal/signer/session: recovery, readback.go;
  * internal/consensus/signer.go).
  *
  * The validators run rounds of one height that commit nothing. At some moment every node loses its
- * memory, any signers restart or are restored, and any validators stay down, within row 3 of
- * docs/fault-model.md. From then on every message arrives. The property is that the others do not deadlock:
+ * memory, any signers restart or are restored, and any validators stay down, as long as the others
+ * meet a threshold. From then on every message arrives. The property is that the others do not deadlock:
  * when no step is left, they have closed the last round, and each is unfenced and knows its lock. Every step
  * makes progress, so no run is infinite.
  */
@@ -40,7 +40,9 @@ bool is_lock_unknown[VALIDATORS];
 #endif
 #define is_intact(validator) (state[validator] >= INTACT)
 #define is_continuous(validator) (state[validator] == CONTINUOUS)
-#define meets_thresholds(attesters) (has_continuous_third(POWERS, attesters, (attesters) & select_validators(is_continuous)) || has_intact_quorum(POWERS, attesters, (attesters) & select_validators(is_intact)))
+/* Bit n is set if the attesters with the mask n meet a threshold. The states do not change after the power loss. */
+int sufficient_sets;
+#define meets_thresholds(attesters) has(sufficient_sets, attesters)
 #define supports_halt_proof(validator) (may_attest(validator) && get_attested_mark(validator) <= get_precommit_slot(round))
 #define supports_lock_proof(validator) (may_attest(validator) && mark[validator] >= get_precommit_slot(burned_round[self] - 1))
 
@@ -117,8 +119,16 @@ init {
 			:: running = running & ~(1 << index); mark[index] = 0
 			fi
 		}
-		read_back();
-		kept = 0;
+		d_step {
+			read_back();
+			for (cursor : 1 .. EVERYBODY) {
+				kept = cursor & select_validators(is_intact);
+				index = cursor & select_validators(is_continuous);
+				apply_thresholds(POWERS, cursor, kept, index);
+				sufficient_sets = sufficient_sets | meets_threshold << cursor
+			}
+			kept = 0
+		}
 		/* A run outside the fault model ends here. */
 		if
 		:: !meets_thresholds(running) -> running = 0; goto end

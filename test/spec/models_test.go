@@ -77,10 +77,19 @@ func TestHandover(t *testing.T) {
 }
 
 func TestHaltProof(t *testing.T) {
-	// Validators 0 and 3 hold less than a third together. 2 and 3 hold more, and so does 1 alone.
-	const byzantine, changingSet = "POWERS=1522 BYZANTINE=3 ", "POWERS=1522 BYZANTINE=3 NEXT_POWERS=1162 MIGRATING=2 "
+	const (
+		// Validators 0 and 3 hold less than a third together. 2 and 3 hold more, and so does 1 alone.
+		byzantine   = "POWERS=1522 BYZANTINE=3 "
+		changingSet = byzantine + "NEXT_POWERS=1162 MIGRATING=2 "
+		twoClusters = "POWERS=2233 OPERATOR=3 "
+		sixTenths   = "POWERS=3331 OPERATOR=3 "
+		smallLiar   = "POWERS=3331 BYZANTINE=3 "
+	)
 	runChecks(t, "haltproof", []modelCheck{
-		{"any rollbacks", "POWERS=1333", holds},
+		{"four operators", "POWERS=1333", holds},
+		{"an operator of 40% with two clusters", twoClusters, holds},
+		{"an operator of 60%", sixTenths, holds},
+		{"30% restore and 10% lie", smallLiar, holds},
 		{"a Byzantine validator and clones", byzantine + "CLONES", holds},
 		{"the validator set and a custodian change", changingSet, holds},
 		{"a restored key can vote", byzantine + "PROBE_RESTORED_KEY_VOTES", "state[0]!=1"},
@@ -88,28 +97,50 @@ func TestHaltProof(t *testing.T) {
 		{"halt proof on another machine", byzantine + "CLONES NO_IDENTITY_CHECK", votedTwice},
 		{"grace path at a third", "POWERS=1333 GRACE_AT_ONE_THIRD", votedTwice},
 		{"restored is not durable", "POWERS=1333 RESTORED_IS_VOLATILE", votedTwice},
-		{"no continuous third", "POWERS=1333 NO_CONTINUOUS_THIRD", votedTwice},
-		{"no quorum in total", byzantine + "NO_TOTAL_QUORUM", votedTwice},
+		{"restored power counts fully", "POWERS=1333 RESTORED_COUNTS_FULLY", votedTwice},
+		{"a continuous third suffices", smallLiar + "CONTINUOUS_AT_ONE_THIRD", votedTwice},
+		{"an operator vouches for itself", twoClusters + "NO_LARGEST_OPERATOR", votedTwice},
+		{"clusters are not grouped by operator", twoClusters + "GROUP_BY_CLUSTER", votedTwice},
+		{"nine tenths suffice", sixTenths + "NINE_TENTHS_SUFFICE", votedTwice},
+		{"a node gets an unproven round signed", "POWERS=1333 UNPROVEN_STEP", votedTwice},
+		{"no quorum in total", "POWERS=1432 BYZANTINE=3 NO_TOTAL_QUORUM", votedTwice},
 		{"attestations outlive a restart", byzantine + "NO_NONCE", votedTwice},
 		{"the next round is not burned", byzantine + "NO_BURN_OF_NEXT_ROUND", votedTwice},
 		{"the next height is not burned", byzantine + "NO_BURN_OF_NEXT_HEIGHT", votedTwice},
-		{"a cluster without custody counts", byzantine + "COUNT_WITHOUT_CUSTODY", votedTwice},
+		{"a cluster without custody counts", "POWERS=1333 COUNT_WITHOUT_CUSTODY", votedTwice},
 		{"one validator set", changingSet + "ONE_VALIDATOR_SET", votedTwice},
 		{"one state for both heights", changingSet + "ONE_STATE_PER_KEY", votedTwice},
-		{"outside the fault model: rollbacks and Byzantine power reach a third", byzantine + "EXCEED_FAULT_MODEL", votedTwice},
-		{"outside the fault model: silent rollbacks reach a third unrevealed", "POWERS=1333 NO_GRACE_PERIOD", votedTwice},
+		{"outside the fault model", "POWERS=1333 EXCEED_FAULT_MODEL", votedTwice},
 	})
 }
 
 func TestLockProof(t *testing.T) {
+	const silentOperator = "OPERATOR=3 SILENT=3 "
 	runChecks(t, "lockproof", []modelCheck{
-		{"half of the power is rolled back silently", "SILENT=3", holds},
+		{"an operator with half of the power is rolled back silently", silentOperator, holds},
 		{"a Byzantine validator, a restore and restarts", "POWERS=1133 BYZANTINE=1 VISIBLE=2 RESTARTING=14", holds},
+		{"30% restore and 10% lie", "POWERS=1333 BYZANTINE=1 VISIBLE=2", holds},
 		{"a restored key can prevote", "VISIBLE=3 PROBE_RESTORED_KEY_PREVOTES", "restarted>>self"},
-		{"only a visibly restored key doubts its lock", "SILENT=3 TRUST_INTACT_LOCK", fork},
+		{"only a visibly restored key doubts its lock", silentOperator + "TRUST_INTACT_LOCK", fork},
+		{"an operator vouches for itself", silentOperator + "NO_LARGEST_OPERATOR", fork},
+		{"a continuous third suffices", "POWERS=1333 BYZANTINE=1 VISIBLE=2 CONTINUOUS_AT_ONE_THIRD", fork},
+		{"restored power counts fully", "VISIBLE=3 RESTORED_COUNTS_FULLY", fork},
 		{"attesters need not be past the round", "VISIBLE=3 NO_LOW_MARK", fork},
 		{"the key adopts no lock", "VISIBLE=3 NO_LOCK_ADOPTION", fork},
-		{"no continuous third", "VISIBLE=3 NO_CONTINUOUS_THIRD", fork},
+		{"a precommit needs no polka", "UNVERIFIED_POLKA", fork},
+	})
+}
+
+func TestFirstClaim(t *testing.T) {
+	runChecks(t, "firstclaim", []modelCheck{
+		{"one of two copies signs", "", holds},
+		{"a key without a copy starts", "SINGLE_COPY", holds},
+		{"a pending claim lets a copy sign", "PROBE_PENDING_CLAIM_SIGNS", "committed_copy!=0"},
+		{"a generated key needs no claim", "NO_FIRST_CLAIM", twoSignersAtHeight},
+		{"attesters keep the last claim", "LAST_CLAIM_WINS", twoSignersAtHeight},
+		{"a claim names only the cluster", "NO_MACHINE_IN_CLAIM", twoSignersAtHeight},
+		{"a node withholds the committed claim", "CLAIM_VERIFIED_ONCE", twoSignersAtHeight},
+		{"replicas that have not met are rivals", "SINGLE_COPY NO_MERGE", stall},
 	})
 }
 
