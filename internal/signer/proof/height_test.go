@@ -1,0 +1,248 @@
+package proof_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/chain/chaintest"
+	"github.com/haltsafe/haltsafe/internal/signer/proof"
+	"github.com/haltsafe/haltsafe/internal/signer/proof/proofpb"
+	"github.com/haltsafe/haltsafe/internal/signer/proof/prooftest"
+	"github.com/haltsafe/haltsafe/internal/signer/protocol"
+)
+
+func newChain(powers ...int64) *prooftest.Chain {
+	return prooftest.NewChain(chaintest.NewChain(powers...))
+}
+
+// verifyFromGenesis verifies encoded at the genesis time, with the genesis state as the root.
+func verifyFromGenesis(c *prooftest.Chain, encoded []byte, known ...*proof.Height) (*proof.Height, error) {
+	return proof.VerifyHeight(chaintest.ChainID, proof.NewTrustRoot(c.Views[0].State), known, encoded, c.Genesis.Time)
+}
+
+func verifyLatest(t testing.TB, c *prooftest.Chain, known ...*proof.Height) *proof.Height {
+	t.Helper()
+	height, err := verifyFromGenesis(c, c.EncodeHeight(c.GetHeight()), known...)
+	require.NoError(t, err)
+	return height
+}
+
+// newClaim returns the next claim of the validator at index, for a cluster of replicaCount. It has no signature.
+func newClaim(c *prooftest.Chain, index int, cluster string, replicaCount int) *chain.Claim {
+	key := c.State.Validators.At(index).PublicKey
+	claim := &chain.Claim{
+		Validator: key, Sequence: c.State.Claims.Get(key).Latest.GetSequence() + 1, ClusterID: newHash(cluster),
+	}
+	for replica := range replicaCount {
+		name := fmt.Sprint(cluster, replica)
+		claim.Members = append(claim.Members, chain.ClaimMember{ReplicaKey: addKey(c, name), Identity: newHash(name)})
+	}
+	return claim
+}
+
+func newHash(name string) chain.Hash { return chaintest.NewBlockID(name).Hash }
+
+func addKey(c *prooftest.Chain, name string) chain.PublicKey {
+	publicKey, privateKey := chaintest.NewKey(name)
+	c.Keys[publicKey] = privateKey
+	return publicKey
+}
+
+// replaceValidators removes the first count validators, adds a new one, and commits until a block of the new set.
+func replaceValidators(c *prooftest.Chain, count int, newPower int64) {
+	updates := []chain.Validator{{PublicKey: addKey(c, fmt.Sprint("new", c.GetHeight())), Power: newPower}}
+	for index := range count {
+		updates = append(updates, chain.Validator{PublicKey: c.State.Validators.At(index).PublicKey})
+	}
+	c.CommitBlock(nil, updates...)
+	c.CommitBlock(nil)
+	c.CommitBlock(nil)
+}
+
+func TestFollowerNeedsOnlyShortProofs(t *testing.T) {
+	c := newChain(1, 1, 1, 1)
+	height, claim := verifyLatest(t, c), newClaim(c, 0, "cluster", 1)
+	require.Nil(t, height.Commit())
+	c.CommitBlock([]*chain.Claim{claim})
+	replaceValidators(c, 4, 1)
+	for _, view := range c.Views[1:] {
+		encoded := proof.EncodeHeight(view, false)
+		next, err := verifyFromGenesis(c, encoded, height)
+		require.NoError(t, err)
+		require.Equal(t, view.State.Height+1, next.Number())
+		require.Equal(t, next.Number(), proof.PeekHeight(encoded))
+		require.Equal(t, view.State.Validators.Hash(), next.Validators().Hash())
+		require.Equal(t, view.State.Claims.Get(claim.Validator), next.Claims(claim.Validator))
+		require.Equal(t, view.LastCommit.Message, next.Commit().Message)
+		require.Equal(t, proof.NewTrustRoot(view.State), next.TrustRoot())
+		height = next
+	}
+	require.Zero(t, proof.PeekHeight([]byte{0x12, 1}))
+}
+
+func TestVerifierWithoutClaimTableAsksForFullProof(t *testing.T) {
+	c := newChain(1)
+	c.CommitBlock([]*chain.Claim{newClaim(c, 0, "cluster", 1)})
+	c.CommitBlock(nil)
+	height := verifyLatest(t, c)
+	_, err := verifyFromGenesis(c, height.Encode(false))
+	require.ErrorIs(t, err, proof.ErrNeedsFullProof)
+	_, err = verifyFromGenesis(c, height.Encode(true))
+	require.NoError(t, err)
+}
+
+func TestAlteredHeightProofIsRefused(t *testing.T) {
+	c := newChain(1, 1, 1, 1)
+	c.CommitBlock([]*chain.Claim{newClaim(c, 0, "first", 1)})
+	c.CommitBlock([]*chain.Claim{newClaim(c, 1, "second", 1)})
+	view := c.GetView()
+	signCommit := func(edit func(*chain.Message), indexes ...int) func(*proofpb.HeightProof) {
+		message := view.LastCommit.Message
+		edit(&message)
+		return func(wire *proofpb.HeightProof) {
+			wire.Commit = c.SignGroup(c.State.Validators, message, indexes...).ToProto()
+		}
+	}
+	for name, edit := range map[string]func(*proofpb.HeightProof){
+		"later height": func(wire *proofpb.HeightProof) { wire.Height++ },
+		"as genesis":   func(wire *proofpb.HeightProof) { wire.Height = 1 },
+		"withheld claim": func(w *proofpb.HeightProof) {
+			w.ConsensusFields = chain.EncodeConsensusFields(view.RecordedCommit, nil)
+		},
+		"older claim table":  func(wire *proofpb.HeightProof) { wire.Claims = c.Views[0].State.Claims.ToProto() },
+		"other state":        func(wire *proofpb.HeightProof) { wire.State = c.State.EncodeWithoutClaims() },
+		"invalid signature":  func(wire *proofpb.HeightProof) { wire.Commit.Signatures[0] ^= 1 },
+		"no commit":          func(wire *proofpb.HeightProof) { wire.Commit = nil },
+		"no header":          func(wire *proofpb.HeightProof) { wire.Header = nil },
+		"short claims hash":  func(wire *proofpb.HeightProof) { wire.ClaimsHash = wire.ClaimsHash[1:] },
+		"half of the power":  signCommit(func(*chain.Message) {}, 0, 1),
+		"polka for a commit": signCommit(func(message *chain.Message) { message.Step = chain.StepPrevote }),
+		"other block":        signCommit(func(message *chain.Message) { message.Block = chaintest.NewBlockID("other") }),
+	} {
+		var wire proofpb.HeightProof
+		require.NoError(t, wire.UnmarshalVT(c.EncodeHeight(3)))
+		edit(&wire)
+		// Without a root, only the proof's own consistency can refuse it.
+		_, err := proof.VerifyHeight(chaintest.ChainID, proof.TrustRoot{}, nil, chain.MustMarshal(&wire), c.Genesis.Time)
+		require.Error(t, err, name)
+	}
+}
+
+func TestInventedValidatorSetIsUntrusted(t *testing.T) {
+	c, forged := newChain(1, 1, 1, 1), newChain(1, 1, 1, 1)
+	replaceValidators(forged, 4, 1)
+	_, err := verifyFromGenesis(c, forged.EncodeHeight(4))
+	require.ErrorIs(t, err, proof.ErrUntrusted)
+
+	forgedGenesis := *c.State
+	forgedGenesis.Validators = forged.State.Validators
+	_, err = verifyFromGenesis(c, proof.EncodeHeight(protocol.View{State: &forgedGenesis}, true))
+	require.ErrorIs(t, err, proof.ErrUntrusted)
+}
+
+func TestSkippingAheadNeedsOneThirdThenTwoThirds(t *testing.T) {
+	for _, testCase := range []struct {
+		removedCount         int
+		isExpired, isTrusted bool
+	}{{3, false, true}, {4, false, false}, {1, true, true}, {2, true, false}} {
+		c := newChain(1, 1, 1, 1, 1, 1)
+		root, now := proof.NewTrustRoot(c.State), c.Genesis.Time.Add(c.State.Params.GetEvidencePeriod())
+		if !testCase.isExpired {
+			now = now.Add(-time.Nanosecond)
+		}
+		replaceValidators(c, testCase.removedCount, 100)
+		_, err := proof.VerifyHeight(chaintest.ChainID, root, nil, proof.EncodeHeight(c.GetView(), false), now)
+		require.ErrorIs(t, err, proof.ErrNeedsFullProof, "the new validator alone is a quorum")
+		_, err = proof.VerifyHeight(chaintest.ChainID, root, nil, c.EncodeHeight(4), now)
+		require.Equal(t, testCase.isTrusted, err == nil, "%+v: %v", testCase, err)
+	}
+}
+
+func TestFormerValidatorsCannotForgeAfterVerifierHasMovedOn(t *testing.T) {
+	c, forged := newChain(1, 1), newChain(1, 1)
+	known := []*proof.Height{verifyLatest(t, c)}
+	replaceValidators(c, 2, 1)
+	next, err := verifyFromGenesis(c, c.EncodeHeight(3))
+	require.NoError(t, err)
+	for range 5 {
+		forged.CommitBlock(nil)
+	}
+	for _, known := range [][]*proof.Height{{known[0], next}, {next, known[0]}} {
+		_, err = verifyFromGenesis(c, forged.EncodeHeight(6), known...)
+		require.ErrorIs(t, err, proof.ErrUntrusted)
+	}
+	// A trusted header and its parent need no signer in the trusted set.
+	_, err = proof.VerifyHeight(chaintest.ChainID, next.TrustRoot(), nil, c.EncodeHeight(3), c.Genesis.Time)
+	require.NoError(t, err)
+	_, err = verifyFromGenesis(c, c.EncodeHeight(2), next)
+	require.NoError(t, err)
+}
+
+func TestSecondHeaderOfTrustedHeightIsUntrusted(t *testing.T) {
+	c, forked := newChain(1), newChain(1)
+	c.CommitBlock(nil)
+	forked.CommitBlock([]*chain.Claim{newClaim(forked, 0, "cluster", 1)})
+	_, err := verifyFromGenesis(c, forked.EncodeHeight(2), verifyLatest(t, c))
+	require.ErrorIs(t, err, proof.ErrUntrusted)
+}
+
+func TestRootWithoutValidators(t *testing.T) {
+	c := newChain(1)
+	c.CommitBlock(nil)
+	verify := func(chainID string, root proof.TrustRoot, height int64) error {
+		_, err := proof.VerifyHeight(chainID, root, nil, c.EncodeHeight(height), c.Genesis.Time)
+		return err
+	}
+	for _, height := range []int64{1, 2} {
+		require.NoError(t, verify(chaintest.ChainID, proof.TrustRoot{}, height))
+		require.NoError(t, verify(chaintest.ChainID, proof.TrustRoot{GenesisHash: c.State.GenesisHash}, height))
+		require.Error(t, verify("other-chain", proof.TrustRoot{}, height))
+		require.ErrorIs(t, verify(chaintest.ChainID, proof.TrustRoot{GenesisHash: newHash("x")}, height), proof.ErrUntrusted)
+		require.ErrorIs(t, verify(chaintest.ChainID, proof.TrustRoot{Hash: newHash("x")}, height), proof.ErrUntrusted)
+	}
+}
+
+func TestHeaderTrustRootNeedsHeadersValidators(t *testing.T) {
+	c := newChain(1, 2)
+	c.CommitBlock(nil)
+	validators, header := []chain.Validator{c.State.Validators.At(1), c.State.Validators.At(0)}, &c.GetView().LastBlock.Header
+	root, err := proof.NewHeaderTrustRoot(c.State.GenesisHash, c.State.Params, header, validators)
+	require.NoError(t, err)
+	require.Equal(t, proof.NewTrustRoot(c.State), root)
+	_, err = proof.NewHeaderTrustRoot(c.State.GenesisHash, c.State.Params, header, validators[1:])
+	require.Error(t, err)
+}
+
+func FuzzVerifyHeight(f *testing.F) {
+	c := newChain(1, 1)
+	c.CommitBlock([]*chain.Claim{newClaim(c, 0, "cluster", 1)})
+	f.Add(c.EncodeHeight(1))
+	f.Add(c.EncodeHeight(2))
+	f.Fuzz(func(t *testing.T, encoded []byte) {
+		if height, err := verifyFromGenesis(c, encoded); err == nil {
+			require.Equal(t, proof.NewTrustRoot(c.Views[height.Number()-1].State), height.TrustRoot())
+		}
+	})
+}
+
+func BenchmarkVerifyHeight(b *testing.B) {
+	for _, validatorCount := range []int{200, 1000} {
+		b.Run(fmt.Sprint(validatorCount), func(b *testing.B) {
+			c := newChain(slices.Repeat([]int64{1}, validatorCount)...)
+			c.CommitBlock(nil)
+			known := []*proof.Height{verifyLatest(b, c)}
+			c.CommitBlock(nil)
+			encoded := proof.EncodeHeight(c.GetView(), false)
+			for b.Loop() {
+				_, err := proof.VerifyHeight(chaintest.ChainID, proof.TrustRoot{}, known, encoded, c.Genesis.Time)
+				require.NoError(b, err)
+			}
+			b.ReportMetric(float64(len(encoded)), "bytes")
+		})
+	}
+}
