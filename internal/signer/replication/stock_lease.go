@@ -238,12 +238,12 @@ func (r *Replica) runStockCommand(key *keyState, command protocol.Command) error
 
 // initializeStockKey only merges the history, unless the command lists this process: then the key is new or returns.
 func (r *Replica) initializeStockKey(key *keyState, command *protocol.Initialize, transfer *lease.Transfer) error {
+	if command.Generated && key.hasPast {
+		return nil
+	}
 	err := r.apply(key, safety.Initialized{Initialize: command})
 	if err != nil || !r.process.IsListedIn(command.Members) {
 		return err
-	}
-	if command.Generated && key.hasPast {
-		return nil
 	}
 	key.hasPast = true
 	key.isRecordComplete = command.Generated || command.History != nil

@@ -115,8 +115,10 @@ func (e MoveConfirmed) apply(k *KeyState) error {
 // identity, the one with the higher nonce vetoes the other.
 func (k *KeyState) ListVetoes(challenge *proof.Challenge) (vetoes []protocol.Veto) {
 	group := k.getCurrentGroup()
+	// A halt proof also unfences the claim of the next height, under which only this process may be a member.
+	isMember := group.IsMember() || k.latest.IsMember()
 	for _, nonce := range challenge.ListNonces(k.key.PublicKey.Address(), k.GetRequester().Identity) {
-		if nonce != k.nonce && (group.IsMember() || k.MayUseHaltProof(group) && nonce < k.nonce) {
+		if nonce != k.nonce && (isMember || k.MayUseHaltProof(group) && nonce < k.nonce) {
 			veto := protocol.Veto{Nonce: nonce, Process: k.process.Member.Incarnation.Random}
 			veto.Signature = k.process.SignAsReplica(veto.SignBytes(k.key))
 			vetoes = append(vetoes, veto)
