@@ -41,27 +41,28 @@ byte attesters[6] = BYZANTINE;
 #define is_unfenced(copy) (has_quorum(POWERS, attesters[2 * copy]) && has_quorum(POWERS, attesters[2 * copy + 1]))
 #endif
 
-inline attest(target) {
 #ifdef LAST_CLAIM_WINS
-	stored[self] = 0;
+#define get_stored(target) (is_compatible(stored[self], target) -> stored[self] : 0)
+#else
+#define get_stored(target) stored[self]
 #endif
-	if
-	:: is_compatible(stored[self], target) ->
-		stored[self] = stored[self] | target;
-		attesters[2 * copy] = attesters[2 * copy] | (get_machine(target, 0) != 0) << self;
-		attesters[2 * copy + 1] = attesters[2 * copy + 1] | (get_machine(target, 1) != 0) << self
-	:: else
-	fi
+#define is_new_at(target, index) (get_machine(target, index) != 0 && !has(attesters[2 * copy + index], self))
+#define may_store(target) (is_compatible(get_stored(target), target) && (is_new_at(target, 0) || is_new_at(target, 1)))
+
+inline store(target) {
+	stored[self] = get_stored(target) | target;
+	attesters[2 * copy] = attesters[2 * copy] | (get_machine(target, 0) != 0) << self;
+	attesters[2 * copy + 1] = attesters[2 * copy + 1] | (get_machine(target, 1) != 0) << self
 }
 
 /* Each replica's claim names its own machine, and both machines once they have met. */
 proctype attester(byte self; byte copy) {
-	if
-	:: d_step { attest(copy) }
-	:: d_step { attest((4 * copy)) }
-	:: skip
-	fi;
-	d_step { attest((5 * copy)) }
+end:
+	do
+	:: d_step { may_store(copy) -> store(copy) }
+	:: d_step { may_store((4 * copy)) -> store((4 * copy)) }
+	:: d_step { may_store((5 * copy)) -> store((5 * copy)) }
+	od
 }
 
 #define is_claim_in_force (committed_copy != 0 && observed_height >= effective_height)

@@ -119,6 +119,7 @@ init {
 			:: running = running & ~(1 << index); mark[index] = 0
 			fi
 		}
+		skip;
 		d_step {
 			read_back();
 			for (cursor : 1 .. EVERYBODY) {
@@ -129,6 +130,7 @@ init {
 			}
 			kept = 0
 		}
+		skip;
 		/* A run outside the fault model ends here. */
 		if
 		:: !meets_thresholds(running) -> running = 0; goto end
