@@ -50,9 +50,9 @@ func (n *node) submitConflict(validatorIndex int, first, second chain.SignedMess
 	return n.executor.SubmitEvidence(evidence)
 }
 
-func (h gossipHandler) handleRecovery(_ chain.Address, payload []byte) {
+func (h gossipHandler) handleRecovery(origin chain.Address, payload []byte) {
 	if h.signer != nil {
-		h.signer.HandleRecovery(payload)
+		h.signer.HandleRecovery(origin, payload)
 	}
 }
 

@@ -24,7 +24,9 @@ type signingState struct {
 }
 
 func (n *node) openSigner() error {
-	signer, err := client.New(n.home, n.env, client.Options{Standby: n.config.Standby, Deliver: n.handleSignerOutput})
+	signer, err := client.New(n.home, n.env, client.Options{
+		Standby: n.config.Standby, Deliver: n.handleSignerOutput, Hooks: n.hooks.Signer,
+	})
 	if errors.Is(err, client.ErrNoCredential) {
 		return nil
 	}

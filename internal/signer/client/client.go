@@ -27,6 +27,13 @@ type Options struct {
 	// Deliver receives results, records, claims and recovery messages, in order and one call at a
 	// time. It never runs on the stack of a Client method, and may call any of them.
 	Deliver func(session.Output)
+	Hooks   Hooks
+}
+
+// Hooks lets a test network make a node lie to its signer. Nil functions are skipped.
+type Hooks struct {
+	// EditFrame returns the frames that are sent in place of each one. It must not change the original.
+	EditFrame func(*protocol.NodeFrame) []*protocol.NodeFrame
 }
 
 // Client is safe for concurrent use. No method but Run waits for the network.
@@ -143,9 +150,9 @@ func (client *Client) Sign(request protocol.SignRequest) {
 	client.applyFromNode(func(now time.Duration) { client.session.Sign(now, request) })
 }
 
-// HandleRecovery passes on a recovery message from another validator.
-func (client *Client) HandleRecovery(payload []byte) {
-	client.applyFromNode(func(now time.Duration) { client.session.HandleRecovery(now, payload) })
+// HandleRecovery passes on a recovery message from a node of the validator origin, which is zero for any other sender.
+func (client *Client) HandleRecovery(origin chain.Address, payload []byte) {
+	client.applyFromNode(func(now time.Duration) { client.session.HandleRecovery(now, origin, payload) })
 }
 
 // ObserveSignature reports a signature of the node's own key that arrived from the network.
@@ -185,7 +192,7 @@ func (client *Client) applyChange(change func(now time.Duration)) bool {
 	output := client.session.Flush()
 	for _, frame := range output.Frames {
 		if link := client.links[frame.Endpoint]; link != nil && link.connection != nil {
-			link.connection.Send(transport.KindMessage, frame.Frame.Encode())
+			client.sendFrame(link.connection, frame.Frame)
 		}
 	}
 	for _, err := range output.Errors {
@@ -203,6 +210,16 @@ func (client *Client) applyChange(change func(now time.Duration)) bool {
 	}
 	client.undelivered = append(client.undelivered, output)
 	return true
+}
+
+func (client *Client) sendFrame(connection *transport.Connection, frame *protocol.NodeFrame) {
+	frames := []*protocol.NodeFrame{frame}
+	if edit := client.options.Hooks.EditFrame; edit != nil {
+		frames = edit(frame)
+	}
+	for _, frame := range frames {
+		connection.Send(transport.KindMessage, frame.Encode())
+	}
 }
 
 func (client *Client) deliverOutputs() {

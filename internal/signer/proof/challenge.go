@@ -117,13 +117,14 @@ func (c *Challenge) ListExceptions(stored []protocol.PendingClaim) (listed []pro
 func (c *Challenge) ListNonces(validator chain.Address, identity chain.Hash) (nonces []uint64) {
 	for _, request := range c.wire.Requests {
 		if bytes.Equal(request.GetValidator(), validator[:]) {
-			nonces = append(nonces, listNonces(request, identity)...)
+			nonces = append(nonces, ListNonces(request, identity)...)
 		}
 	}
 	return nonces
 }
 
-func listNonces(request *proofpb.AttestationRequest, identity chain.Hash) (nonces []uint64) {
+// ListNonces returns the nonces of request that bear identity.
+func ListNonces(request *proofpb.AttestationRequest, identity chain.Hash) (nonces []uint64) {
 	for index := range min(len(request.Nonces), len(request.IdentityTags)) {
 		if request.IdentityTags[index] == protocol.GetTag(identity) {
 			nonces = append(nonces, request.Nonces[index])

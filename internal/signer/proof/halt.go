@@ -157,7 +157,7 @@ func (r Requester) findRequest(challenge *proofpb.Challenge) (own ownRequest) {
 		if !bytes.Equal(request.GetValidator(), address[:]) || request.GetFromTarget() != (r.Handover != nil) {
 			continue
 		}
-		own.hasNonce = own.hasNonce || slices.Contains(listNonces(request, r.Identity), r.Nonce)
+		own.hasNonce = own.hasNonce || slices.Contains(ListNonces(request, r.Identity), r.Nonce)
 		for _, claim := range DecodeFirstClaims(request) {
 			if protocol.IsInFirstTarget(claim.Target, r.ClusterID, r.Index, r.Identity) {
 				own.firstTargets = append(own.firstTargets, claim.Target)

@@ -125,16 +125,3 @@ func PendingFromProto(wire *signerpb.PendingList) ([]PendingClaim, error) {
 	}
 	return pending, decoder.err
 }
-
-// Version is the format version of recovery payloads.
-const Version = 1
-
-// MaxRecoveryBytes bounds a recovery payload.
-const MaxRecoveryBytes = 256 << 10
-
-// DecodeRecovery checks the size and version of a recovery payload.
-func DecodeRecovery(encoded []byte) (*signerpb.Recovery, error) {
-	wire := &signerpb.Recovery{}
-	recoveryFormat := format{"recovery payload", Version, Version, MaxRecoveryBytes}
-	return wire, unmarshalVersioned(recoveryFormat, encoded, wire, wire.UnmarshalVT)
-}

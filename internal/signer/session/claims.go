@@ -2,11 +2,11 @@ package session
 
 import (
 	"cmp"
-	"slices"
 	"time"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
+	"github.com/haltsafe/haltsafe/internal/signer/session/base"
 )
 
 const (
@@ -19,83 +19,95 @@ const (
 	displacementBlockCount = 5
 )
 
+// claimDriver claims the key for the connected processes whenever they are not a continuous majority.
 type claimDriver struct {
-	// draft collects the replicas' signatures. neededSince is when a claim became necessary.
-	draft                *chain.Claim
-	neededSince          time.Duration
-	isNeeded             bool
-	nextSign, nextSubmit time.Duration
+	*base.Context
+	presence *presenceTracker
+	// attempt is nil while no claim is needed.
+	attempt    *claimAttempt
+	nextSubmit time.Duration
 }
 
-// advanceClaims claims the key for the connected processes whenever they are not a continuous majority.
-func (session *Session) advanceClaims() {
-	driver, claims := &session.claims, session.getClaims()
-	_, isValidator := session.view.State.NextValidators.IndexOf(session.address)
-	if !session.view.CaughtUp || claims.EffectiveHeight > session.getHeight() || claims.Latest == nil && !isValidator {
-		*driver = claimDriver{}
+type claimAttempt struct {
+	// draft collects the replicas' signatures.
+	draft           *chain.Claim
+	start, nextSign time.Duration
+}
+
+func (d *claimDriver) advanceClaim() {
+	claims := d.GetClaims()
+	_, isValidator := d.View.State.NextValidators.IndexOf(d.Address)
+	if !d.View.CaughtUp || claims.EffectiveHeight > d.GetHeight() || claims.Latest == nil && !isValidator {
+		d.attempt = nil
 		return
 	}
-	if claim := session.findMigrationClaim(); claim != nil {
-		session.submitClaim(claim)
+	if claim := d.findMigrationClaim(); claim != nil {
+		d.submitClaim(claim)
 		return
 	}
+	cluster, delay := d.findClaimant(claims.Latest)
 	// A claim signed during a halt could not commit yet, and would compete with that of a migration.
-	if claims.Latest != nil && (!session.hasAdvanced || session.isHalted()) {
-		*driver = claimDriver{}
+	if cluster == nil || claims.Latest != nil && (!d.HasAdvanced || d.IsHalted()) {
+		d.attempt = nil
 		return
 	}
-	cluster, delay := session.findClaimant(claims.Latest)
-	if cluster == nil {
-		*driver = claimDriver{}
-		return
+	if d.attempt == nil {
+		d.attempt = &claimAttempt{start: d.Now}
 	}
-	if !driver.isNeeded {
-		driver.isNeeded, driver.neededSince = true, session.now
-	}
-	if len(cluster) < cluster.getIdentity().Count {
+	if len(cluster) < cluster.GetIdentity().Count {
 		delay = claimDelay
 	}
-	if !session.hasReached(driver.neededSince + delay) {
-		return
+	if d.AwaitDeadline(d.attempt.start + delay) {
+		d.advanceDraft(cluster, claims.Latest)
 	}
+}
+
+func (d *claimDriver) advanceDraft(cluster base.Cluster, latest *chain.Claim) {
+	attempt := d.attempt
 	draft := &chain.Claim{
-		Validator: session.config.PublicKey, Sequence: claims.Latest.GetSequence() + 1,
-		ClusterID: cluster.getIdentity().ClusterID, Members: listClaimMembers(cluster, claims.Latest),
+		Validator: d.PublicKey, Sequence: latest.GetSequence() + 1, ClusterID: cluster.GetIdentity().ClusterID,
+		OperatorID: d.chooseOperatorID(cluster[0].Status, latest), Members: listClaimMembers(cluster, latest),
 	}
-	if !draft.HasSameContent(driver.draft) {
-		driver.draft, driver.nextSign, driver.nextSubmit = draft, 0, 0
+	if !draft.HasSameContent(attempt.draft) {
+		attempt.draft = draft
+		attempt.nextSign = 0
+		d.nextSubmit = 0
 	}
-	if driver.draft.IsFullySigned(claims.Latest) {
-		session.submitClaim(driver.draft)
-	} else if session.isDue(&driver.nextSign, claimRepeatInterval) {
+	if attempt.draft.IsFullySigned(latest) {
+		d.submitClaim(attempt.draft)
+	} else if d.TryRepeat(&attempt.nextSign, claimRepeatInterval) {
 		for _, endpoint := range cluster {
-			session.sendControl(endpoint, protocol.NodeControl{SignClaim: draft})
+			d.SendAtHeight(endpoint, d.GetHeight(), protocol.NodeFrame{Control: &protocol.NodeControl{SignClaim: draft}})
 		}
 	}
 }
 
-// listClaimMembers also names the machine of an absent replica that its peers know, so that a first claim does not omit it.
-func listClaimMembers(cluster cluster, predecessor *chain.Claim) []chain.ClaimMember {
-	members := protocol.ListMembers(cluster.getStatuses(), predecessor)
+func (d *claimDriver) chooseOperatorID(status *protocol.KeyStatus, latest *chain.Claim) chain.Hash {
+	return chain.ChooseOperatorID(d.View.State.Rules, latest, status.Replica.ClusterID, status.Replica.OperatorID)
+}
+
+// listClaimMembers also names the machine of an absent replica that its peers know, so that a first claim has it.
+func listClaimMembers(cluster base.Cluster, predecessor *chain.Claim) []chain.ClaimMember {
+	members := protocol.ListMembers(cluster.ListStatuses(), predecessor)
 	for index := range members {
 		for _, endpoint := range cluster {
-			members[index].Identity = cmp.Or(members[index].Identity, endpoint.status.Machines[index])
+			members[index].Identity = cmp.Or(members[index].Identity, endpoint.Status.Machines[index])
 		}
 	}
 	return members
 }
 
-func (session *Session) submitClaim(claim *chain.Claim) {
-	if session.isDue(&session.claims.nextSubmit, claimRepeatInterval) {
-		session.output.Claims = append(session.output.Claims, claim)
+func (d *claimDriver) submitClaim(claim *chain.Claim) {
+	if d.TryRepeat(&d.nextSubmit, claimRepeatInterval) {
+		d.Output.Claims = append(d.Output.Claims, claim)
 	}
 }
 
 // findMigrationClaim returns the signed, uncommitted claim that any replica holds for a migration, or nil.
-func (session *Session) findMigrationClaim() *chain.Claim {
-	next := session.getClaims().Latest.GetSequence() + 1
-	for _, endpoint := range session.endpoints {
-		if status := endpoint.status; status != nil && status.Migration.Signed && status.Migration.Claim.GetSequence() == next {
+func (d *claimDriver) findMigrationClaim() *chain.Claim {
+	next := d.GetClaims().Latest.GetSequence() + 1
+	for _, endpoint := range d.Endpoints {
+		if status := endpoint.Status; status != nil && status.Migration.Signed && status.Migration.Claim.GetSequence() == next {
 			return status.Migration.Claim
 		}
 	}
@@ -103,46 +115,57 @@ func (session *Session) findMigrationClaim() *chain.Claim {
 }
 
 // findClaimant returns the cluster that should succeed latest, or nil, and how long the need must last.
-func (session *Session) findClaimant(latest *chain.Claim) (cluster, time.Duration) {
+func (d *claimDriver) findClaimant(latest *chain.Claim) (base.Cluster, time.Duration) {
 	sequence := latest.GetSequence()
-	isMember := isMemberOf(sequence)
+	isMember := base.IsMemberOf(sequence)
 	isInformed := func(status *protocol.KeyStatus) bool { return status.Claims.Latest.GetSequence() == sequence }
-	var owner cluster
-	for _, cluster := range session.clusters {
-		switch isNamed := latest == nil || latest.ClusterID == cluster.getIdentity().ClusterID; {
-		case !cluster.hasMajority(isInformed):
-		case cluster.countMatching(func(status *protocol.KeyStatus) bool { return status.TakeOver }) > 0 && !cluster.hasMajority(isMember):
+	isTakingOver := func(status *protocol.KeyStatus) bool { return status.TakeOver }
+	var owner base.Cluster
+	for _, cluster := range d.Clusters {
+		switch isNamed := latest == nil || latest.ClusterID == cluster.GetIdentity().ClusterID; {
+		case !cluster.HasMajority(isInformed):
+		case cluster.CountMatching(isTakingOver) > 0 && !cluster.HasMajority(isMember):
 			return cluster, 0
-		case isNamed && (owner == nil || cluster.hasMajority(isMember)):
+		case isNamed && (owner == nil || cluster.HasMajority(isMember)):
 			owner = cluster
 		}
 	}
 	isContinuous := func(status *protocol.KeyStatus) bool {
 		return status.GetGroup(sequence).State == protocol.StateContinuous
 	}
-	switch {
+	isOutdated := func(status *protocol.KeyStatus) bool { return isReplaced(latest, status) }
+	switch absentCount := d.presence.absentCount; {
 	case owner == nil:
-	case !owner.hasMajority(isMember):
-		absentCount := session.presence.absentCount
-		if absentCount >= displacementBlockCount || absentCount > 0 && owner.hasMajority(isListedIn(sequence)) {
+	case !owner.HasMajority(isMember):
+		if absentCount > 0 && !latest.IsBound() {
+			return owner, 0
+		}
+		if absentCount >= displacementBlockCount || absentCount > 0 && owner.HasMajority(base.IsListedIn(sequence)) {
 			return owner, claimDelay
 		}
-	case !latest.IsBound() || !owner.hasMajority(isContinuous) && owner.countMatching(isMember) == len(owner):
+	case !latest.IsBound() || !owner.HasMajority(isContinuous) && owner.CountMatching(isMember) == len(owner):
 		return owner, 0
-	case !owner.hasMajority(isContinuous) || slices.ContainsFunc(owner, func(endpoint *endpoint) bool { return isReplacement(endpoint.status, latest) }):
+	case !owner.HasMajority(isContinuous) || owner.CountMatching(isOutdated) > 0 || d.hasNewOperator(owner, latest):
 		return owner, claimDelay
 	}
 	return nil, 0
 }
 
-// isReplacement reports whether claim lists another machine or replica key at the replica's index.
-func isReplacement(status *protocol.KeyStatus, claim *chain.Claim) bool {
+// isReplaced reports whether claim lists another machine or replica key at the replica's index.
+func isReplaced(claim *chain.Claim, status *protocol.KeyStatus) bool {
 	listed, running := claim.GetMember(status.Replica.Index), status.Replica.Member
 	return listed.Identity != running.Identity || listed.ReplicaKey != running.ReplicaKey
 }
 
-func (session *Session) handleSignedClaim(signed *chain.Claim) {
-	if driver := &session.claims; driver.draft.HasSameContent(signed) {
-		driver.draft = driver.draft.WithSignatures(signed.Signatures, session.getClaims().Latest)
+// hasNewOperator reports whether all connected replicas would name another operator than latest does.
+func (d *claimDriver) hasNewOperator(cluster base.Cluster, latest *chain.Claim) bool {
+	return cluster.CountMatching(func(status *protocol.KeyStatus) bool {
+		return d.chooseOperatorID(status, latest) == latest.OperatorID
+	}) == 0
+}
+
+func (d *claimDriver) addSignatures(signed *chain.Claim) {
+	if attempt := d.attempt; attempt != nil && attempt.draft.HasSameContent(signed) {
+		attempt.draft = attempt.draft.WithSignatures(signed.Signatures, d.GetClaims().Latest)
 	}
 }

@@ -12,9 +12,11 @@ import (
 
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/chain/chaintest"
+	"github.com/haltsafe/haltsafe/internal/signer/proof/proofpb"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
-	"github.com/haltsafe/haltsafe/internal/signer/protocol/signerpb"
 	"github.com/haltsafe/haltsafe/internal/signer/replication"
+	"github.com/haltsafe/haltsafe/internal/signer/session/recovery"
+	"github.com/haltsafe/haltsafe/internal/signer/session/recovery/recoverypb"
 	"github.com/haltsafe/haltsafe/internal/signer/signertest"
 )
 
@@ -116,7 +118,8 @@ func TestLockProofNeedsMajorityPastPrecommit(t *testing.T) {
 	network.Isolate(first.cluster.Replicas[0])
 	first.vote(0, chain.StepSkip, noBlock)
 	network.InFlight = nil
-	first.restart(first.cluster.Replicas[:2]...)
+	network.IsHeld = nil
+	first.restart(first.cluster.Restart(0, nil, ""), first.cluster.Replicas[1])
 
 	second.restartWithSigner("")
 	network.runUntilReady(second)
@@ -125,7 +128,6 @@ func TestLockProofNeedsMajorityPastPrecommit(t *testing.T) {
 	network.run(10 * time.Second)
 	require.True(t, second.record.Burn.LockUnknown)
 
-	network.IsHeld = nil
 	first.vote(0, chain.StepSkip, noBlock)
 	network.runUntil(func() bool { return !second.record.Burn.LockUnknown })
 }
@@ -133,15 +135,18 @@ func TestLockProofNeedsMajorityPastPrecommit(t *testing.T) {
 func TestHaltProofThresholds(t *testing.T) {
 	const continuous, intact, restored, down = "continuous", "", "copied", "down"
 	cases := []struct {
-		name    string
-		states  []string
-		resumes bool
+		name   string
+		states []string
+		// remedy is part of the status of a key that must not resume.
+		remedy string
 	}{
-		{"half continuous", []string{restored, restored, continuous, continuous}, true},
-		{"power loss everywhere, one stays down", []string{intact, intact, intact, down}, true},
-		{"one restored beside an intact quorum", []string{restored, intact, intact, continuous}, true},
-		{"no quorum", []string{intact, continuous, down, down}, false},
-		{"half intact", []string{intact, restored, restored, continuous}, false},
+		{"half continuous", []string{restored, restored, continuous, continuous}, ""},
+		{"power loss everywhere, one stays down", []string{intact, intact, intact, down}, ""},
+		{"one restored beside an intact quorum", []string{restored, intact, intact, continuous}, ""},
+		{"no quorum", []string{intact, continuous, down, down}, "25.0% more must return"},
+		{"half restored", []string{intact, restored, restored, continuous}, ""},
+		{"one restored, one stays down", []string{restored, intact, continuous, down}, "25.0% more must return"},
+		{"three quarters restored", []string{restored, restored, restored, continuous}, "no return of other validators"},
 	}
 	for _, testCase := range cases {
 		t.Run(testCase.name, func(t *testing.T) {
@@ -153,12 +158,13 @@ func TestHaltProofThresholds(t *testing.T) {
 					node.restartWithSigner(state)
 				}
 			}
-			if testCase.resumes {
+			if testCase.remedy == "" {
 				network.runUntilReady(slices.DeleteFunc(slices.Clone(network.nodes), func(node *node) bool { return node.isDown })...)
 				return
 			}
 			requireStaysFenced(t, first)
-			require.Contains(t, first.getStatus().Fence.Missing, "halt proof at height 5: attestations hold")
+			require.Contains(t, first.getStatus().Fence.Missing, "halt proof at height 5")
+			require.Contains(t, first.getStatus().Fence.Remedy, testCase.remedy)
 		})
 	}
 }
@@ -176,7 +182,7 @@ func TestHaltProofWaitsUntilNodeReachesAttestedRound(t *testing.T) {
 }
 
 // startLaggingNode has the other validators reach round 1 while the first node, restored with its signer, is still at genesis.
-func startLaggingNode(t *testing.T, editRecovery func(*signerpb.Recovery)) (*network, *node) {
+func startLaggingNode(t *testing.T, editRecovery func(*recoverypb.Payload)) (*network, *node) {
 	network := newNetwork(t, 4, 3)
 	network.runUntilReady(network.nodes...)
 	first := network.nodes[0]
@@ -199,7 +205,7 @@ func startLaggingNode(t *testing.T, editRecovery func(*signerpb.Recovery)) (*net
 
 func TestLaggingNodeProvesHaltOfHeightThatItPasses(t *testing.T) {
 	for _, isForged := range []bool{false, true} {
-		network, first := startLaggingNode(t, func(wire *signerpb.Recovery) {
+		network, first := startLaggingNode(t, func(wire *recoverypb.Payload) {
 			for _, entry := range wire.GetBundle().GetEntries() {
 				if isForged {
 					entry.Attestation.Signature[0] ^= 1
@@ -262,11 +268,11 @@ func TestCloneOnOtherMachineGetsNoHaltProof(t *testing.T) {
 	require.True(t, clone.GetStatus().Ready)
 }
 
-func TestOnlyOriginalLogProvesHaltBeforeFirstClaim(t *testing.T) {
+func TestOnlyOneCopyProvesHaltBeforeFirstClaim(t *testing.T) {
 	network := newNetwork(t, 4, 1)
 	first := network.nodes[0]
 	neverStarted := [][]byte{replication.EncodeNewKeys([]protocol.Key{first.key.Key})}
-	network.settle()
+	network.run(time.Second)
 	var clones []*node
 	for _, process := range []*signertest.Process{
 		first.cluster.Start(0, "image", first.cluster.Replicas[0].Disk, ""),
@@ -292,7 +298,7 @@ func TestMovedReplicaNeedsClaim(t *testing.T) {
 	first.restart(moved, cluster.Replicas[1], cluster.Replicas[2])
 	getMovedStatus := func() *protocol.KeyStatus { return moved.GetKeyStatus(network.Now, first.key.ID()) }
 	require.Equal(t, 5, network.commitBlocks(5))
-	require.Contains(t, getMovedStatus().Fence.Missing, "lists this machine")
+	require.Contains(t, getMovedStatus().Fence.Missing, "a custody claim")
 
 	original.Stop()
 	require.Equal(t, 6, network.commitBlocks(6))
@@ -333,16 +339,14 @@ func TestCollectorPublishesSlowAnswerAfterEarlyNextWave(t *testing.T) {
 		return 0
 	}
 	challengeCount, maxEntryCount := 0, 0
-	network.editRecovery = func(wire *signerpb.Recovery) {
+	network.editRecovery = func(wire *recoverypb.Payload) {
 		if maxEntryCount = max(maxEntryCount, len(wire.GetBundle().GetEntries())); wire.GetChallenge() != nil {
 			challengeCount++
 		}
 	}
-	ask := chain.MustMarshal(&signerpb.Recovery{
-		Version: protocol.Version, Height: network.getHeight(), Payload: &signerpb.Recovery_Ask{Ask: &signerpb.Ask{Validator: collector.address[:]}},
-	})
+	request := chain.MustMarshal(recovery.NewPayload(network.getHeight(), &proofpb.AttestationRequest{Validator: collector.address[:]}))
 	startWave := func(number int) time.Duration {
-		collector.enqueue(func() { collector.HandleRecovery(network.Now, ask) })
+		collector.enqueue(func() { collector.HandleRecovery(network.Now, collector.address, request) })
 		return network.runUntil(func() bool { return challengeCount == number })
 	}
 	startWave(1)
@@ -352,30 +356,30 @@ func TestCollectorPublishesSlowAnswerAfterEarlyNextWave(t *testing.T) {
 }
 
 func TestCollectorCannotForgeProof(t *testing.T) {
-	var oldBundle *signerpb.Bundle
-	edits := map[string]func(*signerpb.Bundle){
-		"raised states": func(bundle *signerpb.Bundle) {
+	var oldBundle *proofpb.Bundle
+	edits := map[string]func(*proofpb.Bundle){
+		"raised states": func(bundle *proofpb.Bundle) {
 			for _, entry := range bundle.Entries {
 				entry.Attestation.State, entry.Attestation.NextState = uint32(protocol.StateContinuous), uint32(protocol.StateContinuous)
 			}
 		},
-		"repeated entries":             func(bundle *signerpb.Bundle) { bundle.Entries = slices.Repeat(bundle.Entries, 4) },
-		"attestations to an old nonce": func(bundle *signerpb.Bundle) { bundle.Entries = oldBundle.Entries },
-		"old bundle": func(bundle *signerpb.Bundle) {
+		"repeated entries":             func(bundle *proofpb.Bundle) { bundle.Entries = slices.Repeat(bundle.Entries, 4) },
+		"attestations to an old nonce": func(bundle *proofpb.Bundle) { bundle.Entries = oldBundle.Entries },
+		"old bundle": func(bundle *proofpb.Bundle) {
 			bundle.Challenge, bundle.Entries = oldBundle.Challenge, oldBundle.Entries
 		},
 	}
 	for name, edit := range edits {
 		t.Run(name, func(t *testing.T) {
 			network, first := startLiveNetwork(t, 1)
-			network.editRecovery = func(wire *signerpb.Recovery) { oldBundle = cmp.Or(wire.GetBundle(), oldBundle) }
+			network.editRecovery = func(wire *recoverypb.Payload) { oldBundle = cmp.Or(wire.GetBundle(), oldBundle) }
 			network.run(4 * time.Second)
 			first.restartWithSigner("")
 			network.runUntilReady(first)
 			for _, node := range network.nodes[:3] {
 				node.restartWithSigner("copied")
 			}
-			network.editRecovery = func(wire *signerpb.Recovery) {
+			network.editRecovery = func(wire *recoverypb.Payload) {
 				if bundle := wire.GetBundle(); bundle != nil {
 					edit(bundle)
 				}
@@ -408,7 +412,7 @@ func TestAttestationUsesSeparateMajorityForEachHeight(t *testing.T) {
 	network.IsHeld = nil
 	first.restart(cluster.Replicas...)
 	network.commitBlocks(1)
-	network.Isolate(cluster.Restart(2, nil, ""))
+	cluster.Restart(2, nil, "")
 	first.restart(cluster.Replicas...)
 
 	network.nodes[3].isDown = true

@@ -1,56 +1,71 @@
 package session
 
 import (
+	"time"
+
 	"github.com/haltsafe/haltsafe/internal/signer/migration"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
+	"github.com/haltsafe/haltsafe/internal/signer/session/base"
 )
 
-// relayHandover finishes a migration in which the source has retired during a halt. From then on the
+// handoverRelay finishes a migration in which the source has retired during a halt. From then on the
 // key cannot sign until the target does, so the rest must not wait for the administrator.
-func (session *Session) relayHandover() {
-	claims := migration.GetEntryInForce(session.getClaims(), session.getHeight())
-	claim := migration.FindHandoverClaim(session.listStatuses(), claims.Latest)
-	if claim == nil || !session.isDue(&session.recovery.nextRelay, retryInterval) {
+type handoverRelay struct {
+	*base.Context
+	nextRelay, nextUpload time.Duration
+}
+
+func (r *handoverRelay) relayCommands() {
+	if !r.View.CaughtUp || r.IsLive() {
 		return
 	}
-	var source, target cluster
-	for _, cluster := range session.clusters {
-		switch cluster.getIdentity().ClusterID {
+	claims := migration.GetEntryInForce(r.GetClaims(), r.GetHeight())
+	claim := migration.FindHandoverClaim(r.ListStatuses(), claims.Latest)
+	if claim == nil || !r.TryRepeat(&r.nextRelay, base.RetryInterval) {
+		return
+	}
+	var source, target base.Cluster
+	for _, cluster := range r.Clusters {
+		switch cluster.GetIdentity().ClusterID {
 		case claims.Latest.ClusterID:
 			source = cluster
 		case claim.ClusterID:
 			target = cluster
 		}
 	}
-	step := migration.PlanHandover(source.getStatuses(), target.getStatuses(), claims, claim)
-	session.uploadPosition(target)
-	session.sendOrders(source, step.Source)
-	session.sendOrders(target, step.Target)
+	step := migration.PlanHandover(source.ListStatuses(), target.ListStatuses(), claims, claim)
+	r.uploadPosition(target)
+	r.sendCommands(source, step.Source)
+	r.sendCommands(target, step.Target)
 }
 
 // uploadPosition gives the target the certificates behind the mark and the lock that it inherits. After a power
 // loss its attestations count only if the nodes can reach that round again, and know that polka.
-func (session *Session) uploadPosition(target cluster) {
-	certificates := session.encodeCertificates(protocol.SignRequest{LastCommit: session.view.LastCommit, Polka: session.getHighestPolka()})
-	if round := session.signing.certificates[protocol.KindRound]; round.Height == session.getHeight() {
-		certificates = append(certificates, round)
+func (r *handoverRelay) uploadPosition(target base.Cluster) {
+	var certificates []protocol.Certificate
+	if polka := r.Certificates.LoadHighestPolka(); polka != nil {
+		certificates = append(certificates, r.Certificates.EncodeQuorum(polka))
 	}
-	isRepeatDue := session.isDue(&session.recovery.nextUpload, haltedPollInterval)
+	if votes := r.View.RoundCertificate; len(votes) > 0 {
+		certificates = append(certificates, r.Certificates.EncodeRoundOpening(r.View.Round, votes))
+	}
+	isRepeatDue := r.TryRepeat(&r.nextUpload, base.HaltedPollInterval)
 	for _, certificate := range certificates {
 		for _, endpoint := range target {
-			if uploaded := &endpoint.uploaded[certificate.Kind]; isRepeatDue || certificate.IsAbove(*uploaded) {
+			if uploaded := &endpoint.Uploaded[certificate.Kind]; isRepeatDue || certificate.IsAbove(*uploaded) {
 				*uploaded = certificate.Rank
-				session.sendFrame(endpoint, &protocol.NodeFrame{Certificates: []protocol.Certificate{certificate}})
+				r.SendAtHeight(endpoint, r.GetHeight(), protocol.NodeFrame{Certificates: []protocol.Certificate{certificate}})
 			}
 		}
 	}
 }
 
-func (session *Session) sendOrders(cluster cluster, orders []migration.Order) {
-	for _, order := range orders {
+func (r *handoverRelay) sendCommands(cluster base.Cluster, commands []migration.Order) {
+	for _, command := range commands {
 		for _, endpoint := range cluster {
-			if endpoint.status.Replica.Index == order.Index {
-				session.sendControl(endpoint, protocol.NodeControl{Command: &order.Command})
+			if endpoint.Status.Replica.Index == command.Index {
+				control := &protocol.NodeControl{Command: &command.Command}
+				r.SendAtHeight(endpoint, r.GetHeight(), protocol.NodeFrame{Control: control})
 			}
 		}
 	}

@@ -186,7 +186,9 @@ func TestTargetIgnoresMissingSignatureThatItsRecordCovers(t *testing.T) {
 	requireOutcome(t, protocol.OutcomeSigned, prevote)
 
 	first.restart(source.Replicas[0], source.Replicas[1], source.Restart(2, nil, ""))
-	first.sendControl(2, protocol.NodeControl{Missing: prevote.Signed.Position})
+	join := protocol.Join{Key: first.key.ID(), Missing: prevote.Signed.Position}
+	source.Replicas[2].HandlePeerFrame(network.Now, 0,
+		&protocol.PeerFrame{Process: 1, Number: 1, Control: &protocol.PeerControl{Joins: []protocol.Join{join}}})
 	first.connect(target.Replicas...)
 	network.runUntil(func() bool { return second.getStatus().Migration.Handover.Supplement != nil })
 	require.Equal(t, prevote.Signed.Position, second.getStatus().Migration.Handover.Supplement.Missing)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
+	"github.com/haltsafe/haltsafe/internal/signer/session/base"
 )
 
 const (
@@ -42,38 +43,34 @@ func (policy *HedgePolicy[Holder]) GetDelay() time.Duration {
 	return min(max(2*policy.recentLatency, MinHedgeDelay), MaxHedgeDelay)
 }
 
-// HandleRoundTrip reports the shortest round trip that has been measured to the replica at endpointID.
-func (session *Session) HandleRoundTrip(endpointID int, roundTrip time.Duration) {
-	if endpoint := session.findEndpoint(endpointID); endpoint != nil {
-		endpoint.roundTrip = roundTrip
-	}
-}
-
-func (session *Session) sendNewRequest(request *pendingRequest) {
-	preferred := session.signing.hedge.Preferred
+func (c *signClient) sendNewRequest(request *pendingRequest) {
+	preferred := c.hedge.Preferred
 	// A holder relies on its few uploaders for the certificates that all other requests wait for.
-	isUploader := slices.ContainsFunc(session.endpoints, func(endpoint *endpoint) bool {
-		return endpoint.upload == protocol.UploadAhead && endpoint.status.HoldsKey
+	isUploader := slices.ContainsFunc(c.Endpoints, func(endpoint *base.Endpoint) bool {
+		return endpoint.Upload == protocol.UploadAhead && endpoint.Status.HoldsKey
 	})
-	if isUploader || !slices.Contains(session.endpoints, preferred) || !canSign(preferred.status, request) {
-		session.askOtherHolders(request)
+	if isUploader || !slices.Contains(c.Endpoints, preferred) || !canSign(preferred.Status, request) {
+		c.askOtherHolders(request)
 		return
 	}
-	request.onlyAsked, request.hedgeTime = preferred, session.now+session.signing.hedge.GetDelay()
-	session.sendRequest(preferred, request, false)
+	request.onlyAsked = preferred
+	request.hedgeTime = c.Now + c.hedge.GetDelay()
+	c.sendRequest(preferred, request, false)
 }
 
 // hedgeRequest asks the other holders once the preferred one is late or disconnected.
-func (session *Session) hedgeRequest(request *pendingRequest) {
-	if request.onlyAsked != nil && (!slices.Contains(session.endpoints, request.onlyAsked) || session.hasReached(request.hedgeTime)) {
-		session.askOtherHolders(request)
+func (c *signClient) hedgeRequest(request *pendingRequest) {
+	asked := request.onlyAsked
+	if asked != nil && (!slices.Contains(c.Endpoints, asked) || c.AwaitDeadline(request.hedgeTime)) {
+		c.askOtherHolders(request)
 	}
 }
 
-func (session *Session) askOtherHolders(request *pendingRequest) {
-	for _, endpoint := range session.endpoints {
-		if endpoint != request.onlyAsked && endpoint.status != nil && endpoint.status.HoldsKey && !session.isForeign(endpoint.status, request) {
-			session.sendRequest(endpoint, request, false)
+func (c *signClient) askOtherHolders(request *pendingRequest) {
+	for _, endpoint := range c.Endpoints {
+		status := endpoint.Status
+		if endpoint != request.onlyAsked && status != nil && status.HoldsKey && !c.isForeign(status, request) {
+			c.sendRequest(endpoint, request, false)
 		}
 	}
 	request.onlyAsked = nil
@@ -81,7 +78,7 @@ func (session *Session) askOtherHolders(request *pendingRequest) {
 
 // isForeign reports whether a replica would refuse request because the key is another cluster's at that height.
 // During a migration, refusing every vote of every key would cost it nearly as much as signing them.
-func (session *Session) isForeign(status *protocol.KeyStatus, request *pendingRequest) bool {
-	claim := session.getClaims().GetInForce(request.Height)
+func (c *signClient) isForeign(status *protocol.KeyStatus, request *pendingRequest) bool {
+	claim := c.GetClaims().GetInForce(request.Height)
 	return !canSign(status, request) && claim.IsBound() && claim.ClusterID != status.Replica.ClusterID
 }

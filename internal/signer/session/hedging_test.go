@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/signer/proof"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 	"github.com/haltsafe/haltsafe/internal/signer/session"
 )
@@ -125,13 +126,15 @@ func TestOtherHolderLearnsWhetherPrimaryIsSilent(t *testing.T) {
 				Vote:     protocol.Vote{Message: chain.Message{Position: chain.Position{Height: height, Step: chain.StepPrevote}}},
 				Sequence: network.view.State.Claims.Get(primary.key.PublicKey).Latest.GetSequence(),
 			},
-		}}})
+		}}, HeightProofs: [][]byte{proof.EncodeHeight(network.view, true)}})
 		network.settle()
 		require.Equal(t, protocol.OutcomeSigned, reply.Outcome)
 		return reply.PrimarySilent
 	}
 	require.False(t, isPrimarySilentAt(network.getHeight()))
-	require.True(t, isPrimarySilentAt(network.getHeight()+1))
+	primary.isDown = true
+	network.commitBlocks(1)
+	require.True(t, isPrimarySilentAt(network.getHeight()))
 }
 
 func TestRepeatedRequestCarriesCertificatesOnlyOnDemand(t *testing.T) {
@@ -140,7 +143,7 @@ func TestRepeatedRequestCarriesCertificatesOnlyOnDemand(t *testing.T) {
 		last = network.addNode(last.cluster, last.cluster.Replicas...)
 	}
 	network.settle()
-	last.Sign(network.Now, protocol.SignRequest{Message: network.newMessage(0, chain.StepPrevote, blockX), LastCommit: network.view.LastCommit})
+	last.Sign(network.Now, protocol.SignRequest{Message: network.newMessage(1, chain.StepPrevote, blockX), RoundCertificate: network.openRound(1)})
 	// Every frame is lost, the uploads too.
 	for range 3 {
 		request := last.Flush().Frames[0]

@@ -12,7 +12,6 @@ import (
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/signer/migration"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
-	"github.com/haltsafe/haltsafe/internal/signer/replication"
 	"github.com/haltsafe/haltsafe/internal/signer/signertest"
 )
 
@@ -126,6 +125,7 @@ func TestHaltedMigrationCarriesRecordAndOutlivesSource(t *testing.T) {
 	requireOutcome(t, protocol.OutcomeLocked, second.vote(1, chain.StepPrevote, blockY))
 	requireOutcome(t, protocol.OutcomeSigned, second.vote(1, chain.StepPrevote, blockX))
 
+	handover.GenesisHash = network.view.State.GenesisHash
 	command := protocol.Command{Key: first.key.ID(), Handover: handover}
 	require.NoError(t, target.Replicas[0].RunCommand(command), "a repeated import")
 	require.EqualValues(t, 1, second.getStatus().Mark.Round)
@@ -139,7 +139,7 @@ func TestHaltedMigrationCarriesRecordAndOutlivesSource(t *testing.T) {
 func TestTargetProvesHaltFarAboveItsImportedMark(t *testing.T) {
 	network, first := startLiveNetwork(t, 1)
 	source, target := first.cluster, network.addTarget("target", 1, first)
-	network.commitBlocks(replication.MaxHeightJump + 2)
+	network.commitBlocks(66)
 	network.halt()
 	first.restartWithSigner("")
 	first.connect(target.Replicas...)
@@ -229,8 +229,8 @@ func TestRetirementsAtDifferentTimesAreNoMajority(t *testing.T) {
 	network.runMigrationStep(source, target, allOrders)
 	claim := migration.Plan(source.GetStatuses(first.key), target.GetStatuses(first.key)).Target[0].Command.SubmitClaim
 	first.isDown = true
-	retire := func(index int, seen ...uint64) protocol.Retirement {
-		require.NoError(t, source.Replicas[index].RunCommand(protocol.Command{Key: first.key.ID(), Retire: &protocol.Retire{Claim: claim, Seen: seen}}))
+	retire := func(index int, earlier ...protocol.Retirement) protocol.Retirement {
+		require.NoError(t, source.Replicas[index].RunCommand(protocol.Command{Key: first.key.ID(), Retire: &protocol.Retire{Claim: claim, Earlier: earlier}}))
 		return *source.GetStatuses(first.key)[index].Migration.Retirement
 	}
 	early := retire(0)
@@ -238,6 +238,7 @@ func TestRetirementsAtDifferentTimesAreNoMajority(t *testing.T) {
 	network.run(time.Second)
 	require.Nil(t, first.getStatus().Fence)
 
-	handover := &protocol.Handover{Claims: first.getStatus().Claims, Claim: claim, Retirements: []protocol.Retirement{early, retire(1, early.Process)}}
+	handover := &protocol.Handover{Claims: first.getStatus().Claims, Claim: claim, Retirements: []protocol.Retirement{early, retire(1, early)}}
+	handover.GenesisHash = network.view.State.GenesisHash
 	require.ErrorContains(t, target.Replicas[0].RunCommand(protocol.Command{Key: first.key.ID(), Handover: handover}), "confirm each other")
 }

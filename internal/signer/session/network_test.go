@@ -13,10 +13,12 @@ import (
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/chain/chaintest"
 	"github.com/haltsafe/haltsafe/internal/signer/migration"
+	"github.com/haltsafe/haltsafe/internal/signer/proof/prooftest"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
-	"github.com/haltsafe/haltsafe/internal/signer/protocol/signerpb"
 	"github.com/haltsafe/haltsafe/internal/signer/replication"
 	"github.com/haltsafe/haltsafe/internal/signer/session"
+	"github.com/haltsafe/haltsafe/internal/signer/session/recovery"
+	"github.com/haltsafe/haltsafe/internal/signer/session/recovery/recoverypb"
 	"github.com/haltsafe/haltsafe/internal/signer/signertest"
 )
 
@@ -33,7 +35,7 @@ type network struct {
 	claims map[chain.PublicKey]*chain.Claim
 	queue  []func()
 	// isRecoveryDropped and editRecovery, if set, filter and change recovery payloads.
-	editRecovery      func(*signerpb.Recovery)
+	editRecovery      func(*recoverypb.Payload)
 	isRecoveryDropped func(from, to *node) bool
 	// getRecoveryDelay, if set, delays each payload.
 	getRecoveryDelay             func(from *node) time.Duration
@@ -169,29 +171,29 @@ func (node *node) flush() {
 			network.claims[claim.Validator] = claim
 		}
 	}
-	for _, recovery := range output.Recovery {
+	for _, message := range output.Recovery {
 		if network.editRecovery != nil {
-			wire, err := protocol.DecodeRecovery(recovery.Payload)
+			wire, err := recovery.DecodePayload(message.Payload)
 			require.NoError(network.t, err)
 			network.editRecovery(wire)
-			recovery.Payload = chain.MustMarshal(wire)
+			message.Payload = chain.MustMarshal(wire)
 		}
-		isBroadcast := recovery.To == chain.Address{}
+		isBroadcast := message.To == chain.Address{}
 		if isBroadcast {
 			network.broadcastCount++
 		} else {
 			network.unicastCount++
 		}
 		for _, receiver := range network.nodes {
-			if (isBroadcast || receiver.address == recovery.To) && (network.isRecoveryDropped == nil || !network.isRecoveryDropped(node, receiver)) {
-				network.deliverRecovery(node, receiver, recovery.Payload)
+			if (isBroadcast || receiver.address == message.To) && (network.isRecoveryDropped == nil || !network.isRecoveryDropped(node, receiver)) {
+				network.deliverRecovery(node, receiver, message.Payload)
 			}
 		}
 	}
 }
 
 func (network *network) deliverRecovery(sender, receiver *node, payload []byte) {
-	deliver := func() { receiver.enqueue(func() { receiver.HandleRecovery(network.Now, payload) }) }
+	deliver := func() { receiver.enqueue(func() { receiver.HandleRecovery(network.Now, sender.address, payload) }) }
 	if network.getRecoveryDelay == nil {
 		deliver()
 		return
@@ -251,9 +253,28 @@ func (network *network) newMessage(round int32, step chain.Step, block chain.Blo
 	return chain.Message{Position: chain.Position{Height: network.getHeight(), Round: round, Step: step}, Block: block}
 }
 
-// sign returns the last result for request once all frames have been delivered, or the zero result.
+// openRound returns votes that open round at the current height, or nil for round 0.
+func (network *network) openRound(round int32) chain.Certificate {
+	if round == 0 {
+		return nil
+	}
+	return chain.Certificate{network.signByAll(round-1, chain.StepSkip, chain.BlockID{})}
+}
+
+func (network *network) signByAll(round int32, step chain.Step, block chain.BlockID) *chain.VoteGroup {
+	return network.chain.SignGroup(network.view.State.Validators, network.newMessage(round, step, block))
+}
+
+// sign returns the last result for request once all frames have been delivered, or the zero result. It adds the
+// certificates that request lacks.
 func (node *node) sign(request protocol.SignRequest) protocol.SignResult {
-	request.LastCommit = node.network.view.LastCommit
+	message := request.Message
+	if request.RoundCertificate == nil {
+		request.RoundCertificate = node.network.openRound(message.Round)
+	}
+	if request.Polka == nil && message.Step == chain.StepPrecommit && !message.Block.IsNil() {
+		request.Polka = node.network.signByAll(message.Round, chain.StepPrevote, message.Block)
+	}
 	node.results = nil
 	node.enqueue(func() { node.Sign(node.network.Now, request) })
 	node.network.settle()
@@ -284,6 +305,7 @@ func (network *network) setView(view protocol.View) {
 func (network *network) enterRound(round int32) {
 	view := network.view
 	view.Round = round
+	view.RoundCertificate = network.openRound(round)
 	network.setView(view)
 }
 
@@ -294,8 +316,8 @@ func (network *network) commitBlocks(count int) int {
 	signedCount := 0
 	for range count {
 		state := network.view.State
-		block := chaintest.NewBlockID(fmt.Sprint(state.Height))
-		block.Time = network.chain.Genesis.Time.Add(network.Now).UnixNano()
+		claims, blockTime := slices.Collect(maps.Values(network.claims)), network.chain.Genesis.Time.Add(network.Now)
+		content, block := prooftest.NewBlock(state, network.view.LastCommit, claims, blockTime, nil)
 		commit := &chain.VoteGroup{Message: network.newMessage(5, chain.StepPrecommit, block)}
 		for _, node := range network.nodes {
 			if result := node.vote(5, chain.StepPrecommit, block); result.Outcome == protocol.OutcomeSigned {
@@ -307,10 +329,13 @@ func (network *network) commitBlocks(count int) int {
 		if commit.Signers.Has(0) {
 			signedCount++
 		}
-		next, err := state.Advance(&chain.Block{Claims: slices.Collect(maps.Values(network.claims))}, block, &abci.ResponseFinalizeBlock{}, chain.Hash{})
+		next, err := state.Advance(content, block, &abci.ResponseFinalizeBlock{}, chain.Hash{})
 		require.NoError(network.t, err)
 		clear(network.claims)
-		network.setView(protocol.View{State: next, LastCommit: commit, RecordedCommit: network.view.LastCommit, CaughtUp: true})
+		network.setView(protocol.View{
+			State: next, PreviousState: state, LastBlock: content, LastCommit: commit,
+			RecordedCommit: network.view.LastCommit, CaughtUp: true,
+		})
 		network.run(time.Second)
 	}
 	return signedCount

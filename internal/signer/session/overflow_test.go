@@ -10,8 +10,9 @@ import (
 
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/chain/chainpb"
+	"github.com/haltsafe/haltsafe/internal/signer/proof"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
-	"github.com/haltsafe/haltsafe/internal/signer/protocol/signerpb"
+	"github.com/haltsafe/haltsafe/internal/signer/session/recovery/recoverypb"
 )
 
 // The collector adds one entry with an invalid signature, whose round would overflow the burn.
@@ -26,7 +27,7 @@ func TestForgedRoundDoesNotReopenPassedHeight(t *testing.T) {
 	haltedView := network.view
 	network.view = staleView
 	first.restartWithSigner("copied", backup...)
-	network.view, network.editRecovery = haltedView, func(wire *signerpb.Recovery) {
+	network.view, network.editRecovery = haltedView, func(wire *recoverypb.Payload) {
 		if bundle := wire.GetBundle(); len(bundle.GetEntries()) > 0 {
 			forged := proto.CloneOf(bundle.Entries[0])
 			forged.Attestation.HighMark = &chainpb.Position{Height: wire.Height, Round: math.MaxInt32}
@@ -40,8 +41,8 @@ func TestForgedRoundDoesNotReopenPassedHeight(t *testing.T) {
 	network.commitBlocks(2)
 	// Any other key of the cluster that votes at a later height has the same effect.
 	for _, link := range first.links {
-		progress := protocol.ProgressProof{Validators: network.view.State.LastValidators, Votes: chain.Certificate{network.view.LastCommit}}
-		link.process.Send(link.connection, &protocol.NodeFrame{Key: first.key.ID(), Progress: []protocol.ProgressProof{progress}})
+		heightProofs := [][]byte{proof.EncodeHeight(network.view, true)}
+		link.process.Send(link.connection, &protocol.NodeFrame{Key: first.key.ID(), HeightProofs: heightProofs})
 	}
 	network.settle()
 	first.isDown = false

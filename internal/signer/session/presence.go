@@ -1,65 +1,50 @@
 package session
 
 import (
-	"fmt"
-
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
+	"github.com/haltsafe/haltsafe/internal/signer/session/base"
 )
 
-// presence follows whether commits hold the key's precommit, and why not.
-type presence struct {
+// presenceTracker follows whether commits hold the key's precommit, and tells the replicas why not.
+type presenceTracker struct {
+	*base.Context
+	signer *signClient
 	// absentCount is the number of consecutive commits without it, under the latest claim.
 	absentCount int
-	// precommits has the results of recent heights, by height modulo its length.
-	precommits [4]protocol.SignResult
 }
 
-func (presence *presence) noteResult(result protocol.SignResult) {
-	if requested := result.Requested; requested.Step == chain.StepPrecommit && requested.Height > 0 {
-		presence.precommits[requested.Height%int64(len(presence.precommits))] = result
-	}
-}
-
-// trackPresence runs at each new height. previous, the state before, is nil at first.
-func (session *Session) trackPresence(previous *chain.State) {
-	view := session.view
-	_, isInLast := session.findOwnVote(view.State.LastValidators, view.LastCommit)
+// startHeight runs at each new height. previous, the state before, is nil at first.
+func (t *presenceTracker) startHeight(previous *chain.State) {
+	view := t.View
+	_, isInLast := t.findOwnVote(view.State.LastValidators, view.LastCommit)
 	// The last commit holds only as many votes as this node has verified, the recorded one all that the proposer had.
 	var isExpected, isRecorded bool
 	if recorded := view.RecordedCommit; recorded != nil && previous != nil && previous.Height == recorded.Height {
-		isExpected, isRecorded = session.findOwnVote(previous.LastValidators, recorded)
+		isExpected, isRecorded = t.findOwnVote(previous.LastValidators, recorded)
 	}
-	session.presence.absentCount++
-	if isInLast || isRecorded || !view.CaughtUp || view.State.Height < max(session.getClaims().EffectiveHeight, 1) {
-		session.presence.absentCount = 0
+	t.absentCount++
+	if isInLast || isRecorded || !view.CaughtUp || view.State.Height < max(t.GetClaims().EffectiveHeight, 1) {
+		t.absentCount = 0
 	}
 	if !isExpected || isRecorded || !view.CaughtUp {
 		return
 	}
-	missed := &protocol.MissedBlocks{FirstHeight: previous.Height, LastHeight: previous.Height, Reason: session.describeMiss(view.RecordedCommit)}
-	for _, endpoint := range session.endpoints {
-		if endpoint.status != nil {
-			session.sendControl(endpoint, protocol.NodeControl{Missed: missed})
+	missed := &protocol.MissedBlocks{
+		FirstHeight: previous.Height, LastHeight: previous.Height, Reason: t.signer.describeMiss(view.RecordedCommit),
+	}
+	for _, endpoint := range t.Endpoints {
+		if endpoint.Status != nil {
+			t.SendControl(endpoint, protocol.NodeControl{Missed: missed})
 		}
 	}
 }
 
-func (session *Session) describeMiss(commit *chain.VoteGroup) string {
-	for _, request := range session.signing.requests {
-		if request.Position == commit.Position && !request.isConcluded {
-			return session.describeSilence(request)
-		}
+// findOwnVote reports whether the key is in validators, and whether it has signed group. Either may be nil.
+func (t *presenceTracker) findOwnVote(validators *chain.ValidatorSet, group *chain.VoteGroup) (isMember, hasSigned bool) {
+	if validators == nil {
+		return false, false
 	}
-	switch result := session.presence.precommits[commit.Height%int64(len(session.presence.precommits))]; {
-	case result.Requested.Height != commit.Height:
-		return "the node asked for no precommit: it was behind, or lacked the block"
-	case result.Outcome == protocol.OutcomeExpired:
-		return result.Reason
-	case result.Outcome != protocol.OutcomeSigned:
-		return fmt.Sprintf("the signer refused the precommit: %v", result.Outcome)
-	case result.Signed.Message != commit.Message:
-		return "the key precommitted nil, or in another round"
-	}
-	return "the precommit was signed, but reached the next proposer too late"
+	index, isMember := validators.IndexOf(t.Address)
+	return isMember, isMember && group != nil && group.Signers.Has(index)
 }

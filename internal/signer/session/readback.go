@@ -1,147 +1,121 @@
 package session
 
 import (
-	"fmt"
 	"slices"
 	"time"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
-	"github.com/haltsafe/haltsafe/internal/signer/safety"
+	"github.com/haltsafe/haltsafe/internal/signer/session/base"
 )
 
-// readBack collects the key's record from the replicas. The signer is the node's write-ahead log.
-type readBack struct {
-	// hasReply is false until a replica has answered a read, and isStale says that an input has changed.
+// maxKnownVotes is the number of votes that a replica retains per key.
+const maxKnownVotes = 32
+
+// recordReader collects the key's record from the replicas. The signer is the node's write-ahead log.
+type recordReader struct {
+	*base.Context
+	// hasReply is false until a replica has answered a read, and isStale says that a status or a vote has arrived.
 	hasReply, isStale bool
 	// isForced reports the next record even if it equals the last.
 	isForced bool
 	issued   []chain.SignedMessage
 	signed   []chain.Position
-	// stored has the highest certificates read. verified has those that have been checked, with their ranks.
-	stored        [protocol.CertificateKindCount]protocol.Certificate
-	verified      [protocol.CertificateKindCount]chain.Certificate
-	verifiedRanks protocol.Ranks
-	last          *protocol.Record
-	nextPoll      time.Duration
+	// last is the latest record reported, and lastRanks are those of the certificates that were stored then.
+	last      *protocol.Record
+	lastRanks protocol.Ranks
+	nextPoll  time.Duration
 }
 
-func (readBack *readBack) newRead(id uint64) *protocol.Read {
-	read := &protocol.Read{ID: id, Votes: true, KnownVotes: slices.Clone(readBack.signed)}
-	for _, issued := range readBack.issued {
+func (r *recordReader) newRead(id uint64) *protocol.Read {
+	read := &protocol.Read{ID: id, Votes: true, KnownVotes: slices.Clone(r.signed), KnownRanks: r.Certificates.GetRanks()}
+	for _, issued := range r.issued {
 		read.KnownVotes = append(read.KnownVotes, issued.Position)
-	}
-	for kind, certificate := range readBack.stored {
-		read.KnownRanks[kind] = certificate.Rank
 	}
 	return read
 }
 
 // noteSigned keeps a signature that the node has received as a result out of later reads.
-func (readBack *readBack) noteSigned(position chain.Position) {
-	readBack.signed = append(readBack.signed[max(0, len(readBack.signed)-safety.MaxEntries+1):], position)
+func (r *recordReader) noteSigned(position chain.Position) {
+	r.signed = base.AppendBounded(r.signed, position, maxKnownVotes)
 }
 
-func (readBack *readBack) addCertificates(certificates []protocol.Certificate) {
-	for _, certificate := range certificates {
-		if certificate.IsAbove(readBack.stored[certificate.Kind].Rank) {
-			readBack.stored[certificate.Kind], readBack.isStale = certificate, true
-		}
-	}
-}
-
-func (readBack *readBack) addIssued(signed chain.SignedMessage) {
-	index, found := slices.BinarySearchFunc(readBack.issued, signed.Position, func(issued chain.SignedMessage, position chain.Position) int {
-		return issued.Compare(position)
-	})
+func (r *recordReader) addIssued(signed chain.SignedMessage) {
+	index, found := slices.BinarySearchFunc(r.issued, signed.Position, chain.SignedMessage.Compare)
 	if !found {
-		readBack.issued = slices.Insert(slices.Clone(readBack.issued), index, signed)
-		readBack.issued, readBack.isStale = readBack.issued[max(0, len(readBack.issued)-safety.MaxEntries):], true
+		r.issued = slices.Insert(slices.Clone(r.issued), index, signed)
+		r.issued = r.issued[max(0, len(r.issued)-maxKnownVotes):]
+		r.isStale = true
 	}
 }
 
-// handleNewHeight reports the record again when a node that was behind reaches the heights in it.
-func (readBack *readBack) handleNewHeight(session *Session) {
-	if readBack.last == nil {
+// startHeight reports the record again when a node that was behind reaches the heights in it.
+func (r *recordReader) startHeight() {
+	if r.last == nil {
 		return
 	}
-	height := max(readBack.last.Mark.Height, readBack.last.Burn.Height+1)
-	for _, certificate := range readBack.stored {
-		height = max(height, certificate.Height)
+	height := max(r.last.Mark.Height, r.last.Burn.Height+1)
+	for _, rank := range r.Certificates.GetRanks() {
+		height = max(height, rank.Height)
 	}
-	if height >= session.getHeight() {
-		readBack.isStale, readBack.isForced = true, true
-	}
+	r.isForced = r.isForced || height >= r.GetHeight()
 }
 
-func (session *Session) requestReadBack() {
-	for _, endpoint := range session.endpoints {
-		if endpoint.readID == 0 {
-			endpoint.readID, endpoint.nextRead = session.nextID(), 0
+// requestRecord has the next synchronization read every replica.
+func (r *recordReader) requestRecord() {
+	for _, endpoint := range r.Endpoints {
+		if endpoint.ReadID == 0 {
+			endpoint.ReadID = r.NewID()
+			endpoint.NextRead = 0
 		}
 	}
-	session.synchronizeEndpoints()
 }
 
-func (session *Session) advanceReadBack() {
-	readBack := &session.readBack
+func (r *recordReader) advanceRecord() {
 	// The key's other node may have died with the only copy of a certificate outside the signer.
-	if session.isHalted() && session.isDue(&readBack.nextPoll, haltedPollInterval) {
-		session.requestReadBack()
+	if r.IsHalted() && r.TryRepeat(&r.nextPoll, base.HaltedPollInterval) {
+		r.requestRecord()
 	}
-	if !readBack.hasReply || !readBack.isStale {
+	ranks := r.Certificates.GetRanks()
+	if !r.hasReply || !r.isStale && !r.isForced && ranks == r.lastRanks {
 		return
 	}
-	record := &protocol.Record{Issued: readBack.issued, RoundCertificate: session.getVerified(protocol.KindRound)}
-	for _, endpoint := range session.endpoints {
-		if endpoint.status != nil {
-			record.History = record.Merge(endpoint.status.History)
+	if record := r.buildRecord(); r.isForced || r.last == nil || !isSameRecord(r.last, record) {
+		r.last = record
+		r.Output.Record = record
+	}
+	r.isStale = false
+	r.isForced = false
+	r.lastRanks = ranks
+}
+
+func (r *recordReader) buildRecord() *protocol.Record {
+	record := &protocol.Record{Issued: r.issued, RoundCertificate: r.Certificates.LoadVerified(protocol.KindRound)}
+	for _, cluster := range r.Clusters {
+		for _, endpoint := range cluster {
+			history := endpoint.Status.History
+			if !isBinding(cluster, history.Lock) {
+				history.Lock = protocol.Lock{}
+			}
+			record.History = record.Merge(history)
 		}
 	}
-	if commit := session.getVerified(protocol.KindCommit); commit != nil {
+	if commit := r.Certificates.LoadVerified(protocol.KindCommit); commit != nil {
 		record.Commit = commit[0]
 	}
-	if polka := session.getVerified(protocol.KindPolka); polka != nil {
+	if polka := r.Certificates.LoadVerified(protocol.KindPolka); polka != nil {
 		record.Polka = polka[0]
 	}
-	if readBack.isForced || readBack.last == nil || !isSameRecord(readBack.last, record) {
-		readBack.last, session.output.Record = record, record
-	}
-	readBack.isStale, readBack.isForced = false, false
+	return record
+}
+
+// isBinding reports whether the node should adopt a replica's lock. A precommit that a majority has not accepted was
+// never signed, and the node that adopted its lock would refuse prevotes that the signer allows.
+func isBinding(cluster base.Cluster, lock protocol.Lock) bool {
+	return !cluster.HasMajority(func(status *protocol.KeyStatus) bool { return lock.IsAbove(status.Lock) })
 }
 
 func isSameRecord(first, second *protocol.Record) bool {
 	return first.History == second.History && first.Commit == second.Commit && first.Polka == second.Polka &&
 		slices.Equal(first.Issued, second.Issued) && slices.Equal(first.RoundCertificate, second.RoundCertificate)
-}
-
-// getVerified returns the stored certificate of kind if it is valid and of use at the current height, or nil.
-func (session *Session) getVerified(kind protocol.CertificateKind) chain.Certificate {
-	readBack := &session.readBack
-	stored := readBack.stored[kind]
-	if session.getValidators(stored.Height) == nil || kind != protocol.KindCommit && stored.Height != session.getHeight() {
-		return nil
-	}
-	if readBack.verifiedRanks[kind] != stored.Rank {
-		votes, err := session.resolveCertificate(stored)
-		if err != nil {
-			votes = nil
-			session.reportError(fmt.Errorf("stored certificate of kind %d at height %d, round %d: %w", kind, stored.Height, stored.Round, err))
-		}
-		readBack.verified[kind], readBack.verifiedRanks[kind] = votes, stored.Rank
-	}
-	return readBack.verified[kind]
-}
-
-// resolveCertificate prefers the node's own quorum of the same rank. A slow chain counts as halted, and
-// would otherwise verify each of its quorums again when the signer hands it back.
-func (session *Session) resolveCertificate(stored protocol.Certificate) (chain.Certificate, error) {
-	polkaPosition := chain.Position{Height: stored.Height, Round: stored.Round, Step: chain.StepPrevote}
-	switch commit, polka := session.view.LastCommit, session.view.Polka; {
-	case stored.Kind == protocol.KindCommit && commit != nil && commit.Height == stored.Height:
-		return chain.Certificate{commit}, nil
-	case stored.Kind == protocol.KindPolka && polka != nil && polka.Position == polkaPosition && !polka.Block.IsNil():
-		return chain.Certificate{polka}, nil
-	}
-	return session.verifyCertificate(stored)
 }

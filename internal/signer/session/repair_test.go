@@ -105,8 +105,8 @@ func startWithoutWitness(t *testing.T) (*network, *node) {
 func TestFirstClaimListsAbsentReplicaThatPeersKnow(t *testing.T) {
 	network, first := startWithoutWitness(t)
 	cluster := first.cluster
-	first.isDown = true
 	witness := cluster.Restart(2, nil, "")
+	first.connect(witness)
 	network.run(time.Second)
 	identity := witness.GetKeyStatus(network.Now, first.key.ID()).Replica.Member.Identity
 	witness.Stop()
@@ -155,7 +155,7 @@ func TestFencedCloneDoesNotDisplacePeerBeforeFirstClaim(t *testing.T) {
 	clone.Stop()
 	network.InFlight, network.IsHeld = nil, nil
 
-	cluster.Restart(2, nil, "")
+	first.connect(cluster.Restart(2, nil, ""))
 	network.run(5 * time.Second)
 	require.Nil(t, cluster.GetStatuses(first.key)[2].Fence)
 }

@@ -1,7 +1,7 @@
 // Package session is the node's side of the signer protocol, for one key: a state machine with no
 // goroutine, clock or I/O. It sends each request to the key-holding replicas and takes the first
-// signature, reads the record back, and drives the proofs that need the chain: custody claims and
-// the halt proof. Replicas trust it to verify chain data, but not to be up to date.
+// signature, reads the record back, and assembles the proofs that need the chain. Replicas verify
+// all of it, so a defect here can cost votes, but cannot cause a double signature.
 package session
 
 import (
@@ -12,55 +12,18 @@ import (
 
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
+	"github.com/haltsafe/haltsafe/internal/signer/session/base"
+	"github.com/haltsafe/haltsafe/internal/signer/session/recovery"
 )
 
-const (
-	// retryInterval separates repetitions of anything that has had no answer.
-	retryInterval = 250 * time.Millisecond
-	// haltedPollInterval separates the reports and read-backs during a halt.
-	haltedPollInterval = 2 * time.Second
-	// quietBlockCount block intervals without a commit, and at least minQuietPeriod, are a halt.
-	quietBlockCount = 3
-	minQuietPeriod  = time.Second
+type (
+	// Config describes the node.
+	Config = base.Config
+	// Output is what the node must send and apply.
+	Output = base.Output
+	// Recovery is a payload for the HandleRecovery of other nodes.
+	Recovery = base.Recovery
 )
-
-// Config describes the node.
-type Config struct {
-	PublicKey chain.PublicKey
-	ChainID   string
-	Standby   bool
-	// Random is drawn for each process.
-	Random uint64
-	// WallOrigin is the wall-clock time at which the monotonic clock reads zero. It only helps nodes to
-	// agree on a collector of attestations, and no safety depends on it.
-	WallOrigin time.Time
-}
-
-// Frame is a frame for the replica at Endpoint.
-type Frame struct {
-	Endpoint int
-	Frame    *protocol.NodeFrame
-}
-
-// Recovery is a payload for the HandleRecovery of a validator's nodes, or with a zero To of all nodes.
-type Recovery struct {
-	To      chain.Address
-	Payload []byte
-}
-
-// Output is what the node must send and apply.
-type Output struct {
-	Frames  []Frame
-	Results []protocol.SignResult
-	// Record is set when the read-back has changed.
-	Record *protocol.Record
-	// Claims go to the claim pool, and are repeated until they commit.
-	Claims   []*chain.Claim
-	Recovery []Recovery
-	Errors   []error
-	// Deadline is the time of the next HandleTick, or zero if none is due.
-	Deadline time.Duration
-}
 
 // Status describes the session.
 type Status struct {
@@ -69,195 +32,199 @@ type Status struct {
 	Endpoints map[int]*protocol.KeyStatus
 }
 
-// Session is not safe for concurrent use. Every now is the time on one monotonic clock.
+// Session passes each input to the part that handles it. It is not safe for concurrent use. Every now is the time
+// on one monotonic clock.
 type Session struct {
-	config  Config
-	key     protocol.KeyID
-	address chain.Address
-	now     time.Duration
-	lastID  uint64
-	output  Output
-
-	endpoints []*endpoint
-	// clusters groups the endpoints that have sent a status.
-	clusters []cluster
-
-	view protocol.View
-	// heightStart is when the view reached its height. hasAdvanced is false at the first height seen.
-	heightStart time.Duration
-	hasAdvanced bool
-	// highestSeen is the highest position at which the network has shown a signature of the key.
-	highestSeen chain.Position
-
-	signing    signing
-	readBack   readBack
-	presence   presence
-	claims     claimDriver
-	recovery   recovery
-	earlyAsker earlyAsker
+	context  *base.Context
+	signer   signClient
+	reader   recordReader
+	presence presenceTracker
+	claims   claimDriver
+	handover handoverRelay
+	recovery *recovery.Coordinator
 }
 
 // New returns a session that does nothing until it has a view.
 func New(config Config) *Session {
-	return &Session{config: config, key: protocol.NewKeyID(config.ChainID, config.PublicKey), address: config.PublicKey.Address()}
+	context := base.NewContext(config)
+	s := &Session{
+		context: context, reader: recordReader{Context: context}, handover: handoverRelay{Context: context},
+		recovery: recovery.NewCoordinator(context),
+	}
+	s.signer = signClient{Context: context, reader: &s.reader}
+	s.presence = presenceTracker{Context: context, signer: &s.signer}
+	s.claims = claimDriver{Context: context, presence: &s.presence}
+	return s
 }
 
 // SetView replaces the view. It must precede the requests of a new height.
-func (session *Session) SetView(now time.Duration, view protocol.View) {
-	session.now = now
-	previous := session.view
-	session.view = view
-	if previous.State == nil || previous.State.Height != view.State.Height {
-		session.heightStart, session.hasAdvanced = now, previous.State != nil
-		session.recovery = recovery{}
-		session.ObservePassedView(previous)
-		session.readBack.handleNewHeight(session)
-		session.trackPresence(previous.State)
-		session.refreshStatuses()
+func (s *Session) SetView(now time.Duration, view protocol.View) {
+	s.context.Now = now
+	previous := s.context.View
+	if s.context.SetView(view) {
+		s.recovery.StartHeight(previous)
+		s.reader.startHeight()
+		s.presence.startHeight(previous.State)
+		refreshStatuses(s.context)
 	}
-	session.observeGroup(view.State.LastValidators, view.LastCommit)
-	session.observeGroup(view.State.Validators, view.Polka)
-	session.synchronizeEndpoints()
+	s.observeGroup(view.State.LastValidators, view.LastCommit)
+	s.observeGroup(view.State.Validators, view.Polka)
+	s.synchronizeEndpoints()
 }
+
+// ObservePassedView reports a height that catch-up passes without a SetView.
+func (s *Session) ObservePassedView(view protocol.View) { s.recovery.ObservePassedView(view) }
 
 // ObserveSignature reports a verified signature of the key that the network has shown.
-func (session *Session) ObserveSignature(now time.Duration, signed chain.SignedMessage) {
-	session.now = now
-	if signed.Compare(session.highestSeen) > 0 {
-		session.highestSeen = signed.Position
+func (s *Session) ObserveSignature(now time.Duration, signed chain.SignedMessage) {
+	s.context.Now = now
+	recordSignature(s.context, signed)
+}
+
+func recordSignature(c *base.Context, signed chain.SignedMessage) {
+	if c.HighestSeen == nil || signed.Compare(c.HighestSeen.Position) > 0 {
+		c.HighestSeen = new(signed)
 	}
 }
 
-func (session *Session) observeGroup(validators *chain.ValidatorSet, group *chain.VoteGroup) {
-	if _, hasSigned := session.findOwnVote(validators, group); hasSigned {
-		session.ObserveSignature(session.now, chain.SignedMessage{Message: group.Message})
-	}
-}
-
-// findOwnVote reports whether the key is in validators, and whether it has signed group. Either may be nil.
-func (session *Session) findOwnVote(validators *chain.ValidatorSet, group *chain.VoteGroup) (isValidator, hasSigned bool) {
-	if validators == nil {
-		return false, false
-	}
-	index, isValidator := validators.IndexOf(session.address)
-	return isValidator, isValidator && group != nil && group.Signers.Has(index)
-}
-
-// HandleFrame handles a frame from the replica at endpoint.
-func (session *Session) HandleFrame(now time.Duration, endpointID int, frame *protocol.ReplicaFrame) {
-	session.now = now
-	endpoint := session.findEndpoint(endpointID)
-	if endpoint == nil || session.view.State == nil || frame.Key != session.key {
+func (s *Session) observeGroup(validators *chain.ValidatorSet, group *chain.VoteGroup) {
+	if validators == nil || group == nil {
 		return
 	}
-	session.readBack.addCertificates(frame.Certificates)
+	index, isValidator := validators.IndexOf(s.context.Address)
+	if vote, hasSigned := group.Get(index); isValidator && hasSigned {
+		recordSignature(s.context, vote)
+	}
+}
+
+// Sign asks for a signature. The session repeats the request across reconnections and fences.
+func (s *Session) Sign(now time.Duration, request protocol.SignRequest) {
+	s.context.Now = now
+	s.signer.requestSignature(request)
+}
+
+// HandleRecovery handles a payload from a node of the validator origin, which the network has authenticated. It is
+// zero for any other sender.
+func (s *Session) HandleRecovery(now time.Duration, origin chain.Address, payload []byte) {
+	s.context.Now = now
+	if s.context.View.State != nil {
+		s.recovery.HandlePayload(origin, payload)
+	}
+}
+
+// HandleConnected reports a new connection to a replica, which the caller names endpointID.
+func (s *Session) HandleConnected(now time.Duration, endpointID int) {
+	s.HandleDisconnected(now, endpointID)
+	s.context.Endpoints = append(s.context.Endpoints, &base.Endpoint{ID: endpointID, ReadID: s.context.NewID()})
+}
+
+// HandleDisconnected reports that the connection has ended.
+func (s *Session) HandleDisconnected(now time.Duration, endpointID int) {
+	s.context.Now = now
+	s.context.Endpoints = slices.DeleteFunc(s.context.Endpoints, func(e *base.Endpoint) bool { return e.ID == endpointID })
+	s.context.GroupEndpoints()
+}
+
+// HandleRoundTrip reports the shortest round trip that has been measured to the replica at endpointID.
+func (s *Session) HandleRoundTrip(endpointID int, roundTrip time.Duration) {
+	if endpoint := s.context.FindEndpoint(endpointID); endpoint != nil {
+		endpoint.RoundTrip = roundTrip
+	}
+}
+
+// HandleFrame handles a frame from the replica at endpointID.
+func (s *Session) HandleFrame(now time.Duration, endpointID int, frame *protocol.ReplicaFrame) {
+	s.context.Now = now
+	endpoint := s.context.FindEndpoint(endpointID)
+	if endpoint == nil || s.context.View.State == nil || frame.Key != s.context.KeyID {
+		return
+	}
+	s.context.Certificates.Add(frame.Certificates...)
 	if frame.Vote != nil {
-		session.handleVoteReply(endpoint, frame.Vote)
+		s.signer.handleReply(endpoint, frame.Vote)
 	}
-	control := frame.Control
-	if control == nil {
-		return
+	if frame.Control != nil {
+		s.handleControl(endpoint, frame.Control)
 	}
-	if control.Error != "" && control.Error != endpoint.lastError {
-		endpoint.lastError = control.Error
-		session.reportError(fmt.Errorf("signer endpoint %d: %w", endpoint.id, errors.New(control.Error)))
+}
+
+func (s *Session) handleControl(endpoint *base.Endpoint, control *protocol.ReplicaControl) {
+	if control.Error != "" && control.Error != endpoint.LastError {
+		endpoint.LastError = control.Error
+		s.context.ReportError(fmt.Errorf("signer endpoint %d: %w", endpoint.ID, errors.New(control.Error)))
 	}
 	if control.Status != nil {
-		session.handleStatus(endpoint, control)
+		s.handleStatus(endpoint, control)
 	}
-	if control.Attestation != nil {
-		session.handleSignedAttestation(control.Attestation)
+	if height := control.NeedsHeight; height > 0 && s.context.AnswerHeightRequest(endpoint, height, control.NeedsFullProof) {
+		s.signer.resendAtHeight(endpoint, height)
 	}
 	if control.Claim != nil {
-		session.handleSignedClaim(control.Claim)
+		s.claims.addSignatures(control.Claim)
+	}
+	s.recovery.HandleControl(control)
+}
+
+func (s *Session) handleStatus(endpoint *base.Endpoint, control *protocol.ReplicaControl) {
+	replica := control.Status.Replica
+	if replica.Count < 1 || replica.Count > protocol.MaxReplicas || replica.Index < 0 || replica.Index >= replica.Count {
+		s.context.ReportError(
+			fmt.Errorf("signer endpoint %d reports replica index %d of %d", endpoint.ID, replica.Index, replica.Count))
+		return
+	}
+	if previous := endpoint.Status; previous == nil || control.StatusVersion > endpoint.StatusVersion {
+		endpoint.Status = control.Status
+		endpoint.StatusVersion = control.StatusVersion
+		endpoint.Upload = control.Upload
+		s.context.GroupEndpoints()
+		s.context.UploadHeightAhead()
+		s.signer.resendUnblocked(endpoint, previous)
+		s.reader.isStale = true
+	}
+	if control.ReadID != 0 && control.ReadID == endpoint.ReadID {
+		endpoint.ReadID = 0
+		s.reader.hasReply = true
 	}
 }
 
 // HandleTick advances the clock. The next Flush runs the timers that are due.
-func (session *Session) HandleTick(now time.Duration) { session.now = now }
+func (s *Session) HandleTick(now time.Duration) { s.context.Now = now }
 
 // Flush runs whatever the calls since the last one have made possible, and returns the output.
-func (session *Session) Flush() Output {
-	if session.view.State != nil {
-		session.synchronizeEndpoints()
-		session.advanceRequests()
-		session.advanceReadBack()
-		session.advanceClaims()
-		session.provePassedHalt()
-		session.advanceRecovery()
+func (s *Session) Flush() Output {
+	if s.context.View.State != nil {
+		s.context.AwaitDeadline(s.context.GetHaltTime())
+		s.signer.advanceRequests()
+		s.recovery.Advance()
+		s.reader.advanceRecord()
+		s.synchronizeEndpoints()
+		s.claims.advanceClaim()
+		s.handover.relayCommands()
 	}
-	output := session.output
-	session.output = Output{}
+	output := s.context.Output
+	s.context.Output = Output{}
 	return output
 }
 
 // GetStatus returns the latest status of each connected replica.
-func (session *Session) GetStatus() Status {
+func (s *Session) GetStatus() Status {
 	status := Status{Endpoints: map[int]*protocol.KeyStatus{}}
-	for _, endpoint := range session.endpoints {
-		if endpoint.status != nil {
-			status.Endpoints[endpoint.id] = endpoint.status
+	for _, endpoint := range s.context.Endpoints {
+		if endpoint.Status != nil {
+			status.Endpoints[endpoint.ID] = endpoint.Status
 		}
 	}
-	status.Ready = slices.ContainsFunc(session.clusters, func(cluster cluster) bool {
-		return cluster.hasMajority(isMemberOf(session.getSequence(session.getHeight())))
+	status.Ready = slices.ContainsFunc(s.context.Clusters, func(cluster base.Cluster) bool {
+		return cluster.HasMajority(base.IsMemberOf(s.context.GetSequence(s.context.GetHeight())))
 	})
 	return status
 }
 
-func (session *Session) getHeight() int64 { return session.view.State.Height + 1 }
-
-func (session *Session) getClaims() chain.ClaimEntry {
-	return session.view.State.Claims.Get(session.config.PublicKey)
-}
-
-// getSequence names the claim in force at height, which must be within one of the current height.
-func (session *Session) getSequence(height int64) uint64 {
-	return session.getClaims().GetInForce(height).GetSequence()
-}
-
-func (session *Session) getQuietPeriod() time.Duration {
-	return max(quietBlockCount*session.view.State.Params.BlockInterval(), minQuietPeriod)
-}
-
-// isHalted reports whether the node has itself run for the quiet period without seeing a commit.
-func (session *Session) isHalted() bool {
-	return session.hasReached(session.heightStart+session.getQuietPeriod()) && session.view.CaughtUp
-}
-
-// isLive reports whether the node has just seen a new block. A node that has only started, or has
-// caught up with an old block, is neither live nor halted.
-func (session *Session) isLive() bool {
-	blockAge := session.config.WallOrigin.Add(session.now).Sub(session.view.State.LastBlockID.Timestamp())
-	return session.hasAdvanced && blockAge < session.getQuietPeriod() && !session.isHalted()
-}
-
-// hasReached reports whether deadline has come, and otherwise asks for a tick then.
-func (session *Session) hasReached(deadline time.Duration) bool {
-	if session.now >= deadline {
-		return true
+func (s *Session) synchronizeEndpoints() {
+	s.context.UploadHeightAhead()
+	report := protocol.Report{Height: s.context.GetHeight(), Halted: s.context.IsHalted()}
+	report.Progress, report.Promised = s.recovery.GetProgress()
+	for _, endpoint := range s.context.Endpoints {
+		synchronizeEndpoint(s.context, endpoint, report, &s.reader)
 	}
-	if session.output.Deadline == 0 || deadline < session.output.Deadline {
-		session.output.Deadline = deadline
-	}
-	return false
-}
-
-// isDue is a rate limiter: it reports whether *next has come, and if so moves it one interval ahead.
-func (session *Session) isDue(next *time.Duration, interval time.Duration) bool {
-	if !session.hasReached(*next) {
-		return false
-	}
-	*next = session.now + interval
-	session.hasReached(*next)
-	return true
-}
-
-func (session *Session) nextID() uint64 {
-	session.lastID++
-	return session.lastID
-}
-
-func (session *Session) reportError(err error) {
-	session.output.Errors = append(session.output.Errors, err)
 }

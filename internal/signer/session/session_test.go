@@ -8,8 +8,7 @@ import (
 
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
-	"github.com/haltsafe/haltsafe/internal/signer/protocol/signerpb"
-	"github.com/haltsafe/haltsafe/internal/signer/replication"
+	"github.com/haltsafe/haltsafe/internal/signer/session/recovery/recoverypb"
 )
 
 func TestRestartedNodeReadsBackVotesLockAndCertificates(t *testing.T) {
@@ -84,7 +83,7 @@ func TestFarFutureRequestIsRefusedAndSigningContinues(t *testing.T) {
 func TestRestoredClusterClaimsOnLiveChain(t *testing.T) {
 	network, first := startLiveNetwork(t, 3)
 	backup := first.backUpSigner()
-	network.commitBlocks(replication.MaxHeightJump + 2)
+	network.commitBlocks(66)
 	first.restartWithSigner("copied", backup...)
 	broadcastCount := network.broadcastCount
 	require.Equal(t, 2, network.commitBlocks(6), "one block to notice, one that the claim is too late for, and two until it is in force")
@@ -127,14 +126,14 @@ func TestNeedlessTakeOverDoesNotUndoLaterMigration(t *testing.T) {
 func FuzzHandleRecovery(f *testing.F) {
 	seeds := newNetwork(f, 2, 1)
 	seeds.nodes[1].isDown = true
-	seeds.editRecovery = func(wire *signerpb.Recovery) { f.Add(chain.MustMarshal(wire)) }
+	seeds.editRecovery = func(wire *recoverypb.Payload) { f.Add(chain.MustMarshal(wire)) }
 	seeds.run(3 * time.Second)
 	f.Fuzz(func(t *testing.T, payload []byte) {
 		network := newNetwork(t, 2, 1)
 		network.nodes[1].isDown = true
 		first := network.nodes[0]
 		network.run(200 * time.Millisecond)
-		first.enqueue(func() { first.HandleRecovery(network.Now, payload) })
+		first.enqueue(func() { first.HandleRecovery(network.Now, first.address, payload) })
 		network.run(500 * time.Millisecond)
 		require.False(t, first.GetStatus().Ready, "no payload replaces the second validator's attestation")
 	})

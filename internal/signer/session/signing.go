@@ -7,6 +7,8 @@ import (
 
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
+	"github.com/haltsafe/haltsafe/internal/signer/session/base"
+	"github.com/haltsafe/haltsafe/internal/signer/session/recovery"
 )
 
 const (
@@ -16,13 +18,14 @@ const (
 	contestTimeout = 300 * time.Millisecond
 )
 
-type signing struct {
+// signClient sends requests for signatures, and turns the replicas' replies into one result each.
+type signClient struct {
+	*base.Context
+	reader   *recordReader
 	requests []*pendingRequest
-	// certificates caches the last encoding of each kind.
-	certificates [protocol.CertificateKindCount]protocol.Certificate
-	// roundCertificate is the last one that a request has carried.
-	roundCertificate chain.Certificate
-	hedge            HedgePolicy[*endpoint]
+	hedge    HedgePolicy[*base.Endpoint]
+	// precommits has the results of recent heights, by height modulo its length.
+	precommits [4]protocol.SignResult
 }
 
 // pendingRequest lives until it has a signature or its height has passed.
@@ -31,86 +34,98 @@ type pendingRequest struct {
 	certificates      []protocol.Certificate
 	started, nextSend time.Duration
 	// onlyAsked is the one key holder that has the request until hedgeTime, and nil once all have it.
-	onlyAsked *endpoint
+	onlyAsked *base.Endpoint
 	hedgeTime time.Duration
 	// refusal is the most informative so far. It becomes the result at refusalDeadline.
 	refusal         protocol.VoteReply
 	refusalDeadline time.Duration
-	// refusedBy lists endpoints that have refused, and provenTo those that have had a progress proof.
-	refusedBy, provenTo []*endpoint
+	refusedBy       []*base.Endpoint
 	// resentTo lists the endpoints that have had a repeat since the last upload, which may have been lost.
-	resentTo []*endpoint
+	resentTo []*base.Endpoint
 	// isConcluded means that a refusal has been reported. A signature that still arrives is reported too.
 	isConcluded bool
 }
 
-// Sign asks for a signature. The session repeats the request across reconnections and fences.
-func (session *Session) Sign(now time.Duration, request protocol.SignRequest) {
-	session.now = now
+func (c *signClient) requestSignature(request protocol.SignRequest) {
 	message := request.Message
-	if err := session.checkRequest(message); err != nil {
-		session.reportResult(protocol.SignResult{Requested: message, Outcome: protocol.OutcomeRefused, Reason: err.Error()})
+	if err := c.checkRequest(message); err != nil {
+		c.reportResult(protocol.SignResult{Requested: message, Outcome: protocol.OutcomeRefused, Reason: err.Error()})
 		return
 	}
-	if len(session.signing.requests) == MaxPendingRequests {
-		session.expireRequest(session.signing.requests[0])
-		session.signing.requests = slices.Delete(session.signing.requests, 0, 1)
+	if len(c.requests) == MaxPendingRequests {
+		c.expireRequest(c.requests[0])
 	}
-	pending := &pendingRequest{started: now, nextSend: now + retryInterval, certificates: session.encodeCertificates(request)}
-	pending.ID = session.nextID()
-	pending.Proposition = protocol.Proposition{
-		Vote: protocol.Vote{Message: message}, Sequence: session.getSequence(message.Height), ProofOfLockRound: request.ProofOfLockRound,
+	pending := &pendingRequest{
+		started: c.Now, nextSend: c.Now + base.RetryInterval, certificates: c.encodeCertificates(request),
 	}
-	for _, certificate := range pending.certificates {
-		pending.Needs[certificate.Kind] = certificate.Rank
-	}
-	if message.Height == session.getHeight() && len(request.RoundCertificate) > 0 {
-		session.signing.roundCertificate = request.RoundCertificate
-	}
-	session.signing.requests = append(session.signing.requests, pending)
-	session.sendNewRequest(pending)
+	pending.ID = c.NewID()
+	pending.Message = message
+	pending.Sequence = c.GetSequence(message.Height)
+	pending.ProofOfLockRound = request.ProofOfLockRound
+	c.requests = base.AppendBounded(c.requests, pending, MaxPendingRequests)
+	c.sendNewRequest(pending)
 }
 
 // checkRequest refuses heights for which the view does not determine the claim in force.
-func (session *Session) checkRequest(message chain.Message) error {
-	if session.view.State == nil {
+func (c *signClient) checkRequest(message chain.Message) error {
+	if c.View.State == nil {
 		return fmt.Errorf("request %v precedes the first view", message.Position)
 	}
-	if height := session.getHeight(); message.Height < height-1 || message.Height > height+1 {
+	if height := c.GetHeight(); message.Height < height-1 || message.Height > height+1 {
 		return fmt.Errorf("request %v is not within one height of the node's height %d", message.Position, height)
 	}
 	return message.Validate()
 }
 
-func (session *Session) sendRequest(endpoint *endpoint, request *pendingRequest, isRepeat bool) {
-	frame := &protocol.NodeFrame{Requests: []protocol.VoteRequest{request.VoteRequest}}
+// encodeCertificates returns those that justify the request's vote. The last commit is part of the height's proof.
+func (c *signClient) encodeCertificates(request protocol.SignRequest) (certificates []protocol.Certificate) {
+	polka := request.Polka
+	isLatePrecommit := polka != nil && polka.Step == chain.StepPrecommit
+	if votes := request.RoundCertificate; len(votes) > 0 && !isLatePrecommit {
+		certificates = append(certificates, c.Certificates.EncodeRoundOpening(request.Message.Round, votes))
+	}
+	if polka != nil && !polka.Block.IsNil() {
+		certificates = append(certificates, c.Certificates.EncodeQuorum(polka))
+	}
+	return certificates
+}
+
+func (c *signClient) sendRequest(endpoint *base.Endpoint, request *pendingRequest, isUploadRequested bool) {
+	frame := protocol.NodeFrame{Requests: []protocol.VoteRequest{request.VoteRequest}}
 	for _, certificate := range request.certificates {
-		if uploaded := &endpoint.uploaded[certificate.Kind]; isRepeat || endpoint.upload != protocol.UploadOnDemand && certificate.IsAbove(*uploaded) {
+		uploaded := &endpoint.Uploaded[certificate.Kind]
+		if isUploadRequested || endpoint.Upload != protocol.UploadOnDemand && certificate.IsAbove(*uploaded) {
 			*uploaded = certificate.Rank
 			frame.Certificates = append(frame.Certificates, certificate)
 		}
 	}
-	if slices.Contains(request.provenTo, endpoint) {
-		frame.Progress = session.buildProgressProofs()
-	}
-	session.sendFrame(endpoint, frame)
+	c.SendFrame(endpoint, frame)
 }
 
 // resendRequest repeats an upload only if the replica then asks for it. Repeated certificates would make a slow
 // replica slower still.
-func (session *Session) resendRequest(endpoint *endpoint, request *pendingRequest) {
+func (c *signClient) resendRequest(endpoint *base.Endpoint, request *pendingRequest) {
 	if !slices.Contains(request.resentTo, endpoint) {
 		request.resentTo = append(request.resentTo, endpoint)
 	}
-	session.sendRequest(endpoint, request, false)
+	c.sendRequest(endpoint, request, false)
 }
 
 // resendUnblocked repeats the requests that a replica's new status may let through.
-func (session *Session) resendUnblocked(endpoint *endpoint, previous *protocol.KeyStatus) {
-	for _, request := range session.signing.requests {
-		wasBlocked := previous == nil || !canSign(previous, request) || previous.Burn != endpoint.status.Burn
-		if wasBlocked && !request.isConcluded && canSign(endpoint.status, request) {
-			session.resendRequest(endpoint, request)
+func (c *signClient) resendUnblocked(endpoint *base.Endpoint, previous *protocol.KeyStatus) {
+	for _, request := range c.requests {
+		wasBlocked := !canSign(previous, request) || previous.Burn != endpoint.Status.Burn
+		if wasBlocked && !request.isConcluded && canSign(endpoint.Status, request) {
+			c.resendRequest(endpoint, request)
+		}
+	}
+}
+
+// resendAtHeight repeats the requests whose certificates a replica could not verify without the proof of height.
+func (c *signClient) resendAtHeight(endpoint *base.Endpoint, height int64) {
+	for _, request := range c.requests {
+		if request.Height == height && !request.isConcluded && canSign(endpoint.Status, request) {
+			c.sendRequest(endpoint, request, true)
 		}
 	}
 }
@@ -119,26 +134,28 @@ func canSign(status *protocol.KeyStatus, request *pendingRequest) bool {
 	return status != nil && status.HoldsKey && status.GetGroup(request.Sequence).Member
 }
 
-func (session *Session) handleVoteReply(endpoint *endpoint, reply *protocol.VoteReply) {
+func (c *signClient) handleReply(endpoint *base.Endpoint, reply *protocol.VoteReply) {
 	if reply.ID == 0 && reply.Outcome == protocol.OutcomeSigned {
-		session.readBack.addIssued(reply.Signed)
+		c.reader.addIssued(reply.Signed)
 		return
 	}
-	index := slices.IndexFunc(session.signing.requests, func(request *pendingRequest) bool { return request.ID == reply.ID })
+	index := slices.IndexFunc(c.requests, func(request *pendingRequest) bool { return request.ID == reply.ID })
 	if index < 0 {
 		return
 	}
-	request := session.signing.requests[index]
+	request := c.requests[index]
 	if reply.Outcome != protocol.OutcomeNeedsCertificates {
-		request.hedgeTime = session.now
+		request.hedgeTime = c.Now
 	}
 	switch reply.Outcome {
 	case protocol.OutcomeSigned:
-		session.signing.hedge.RecordSignature(endpoint, endpoint.roundTrip, session.now-request.started)
-		session.signing.requests = slices.Delete(session.signing.requests, index, index+1)
-		session.readBack.noteSigned(request.Position)
-		session.ObserveSignature(session.now, reply.Signed)
-		session.reportResult(protocol.SignResult{Requested: request.Message, Outcome: reply.Outcome, Signed: reply.Signed, PrimarySilent: reply.PrimarySilent})
+		c.hedge.RecordSignature(endpoint, endpoint.RoundTrip, c.Now-request.started)
+		c.requests = slices.Delete(c.requests, index, index+1)
+		c.reader.noteSigned(request.Position)
+		recordSignature(c.Context, reply.Signed)
+		c.reportResult(protocol.SignResult{
+			Requested: request.Message, Outcome: reply.Outcome, Signed: reply.Signed, PrimarySilent: reply.PrimarySilent,
+		})
 	case protocol.OutcomeFenced:
 	case protocol.OutcomeNeedsCertificates:
 		index := slices.Index(request.resentTo, endpoint)
@@ -146,118 +163,138 @@ func (session *Session) handleVoteReply(endpoint *endpoint, reply *protocol.Vote
 			request.resentTo = slices.Delete(request.resentTo, index, index+1)
 		}
 		if index >= 0 || lacksUpload(endpoint, request) {
-			session.sendRequest(endpoint, request, true)
+			c.sendRequest(endpoint, request, true)
 		}
-	case protocol.OutcomeNeedsProgressProof:
-		if !slices.Contains(request.provenTo, endpoint) {
-			request.provenTo = append(request.provenTo, endpoint)
-			session.sendRequest(endpoint, request, true)
-			return
-		}
-		// The reply may also answer a copy that was sent before the proof, so it is not final.
-		session.noteRefusal(request, protocol.VoteReply{Outcome: protocol.OutcomeRefused, Reason: reply.Reason})
 	case protocol.OutcomeContested:
-		session.noteRefusal(request, protocol.VoteReply{Outcome: reply.Cause, Lock: reply.Lock, Reason: "replicas have accepted different messages"})
+		const reason = "replicas have accepted different messages"
+		c.noteRefusal(request, protocol.VoteReply{Outcome: reply.Cause, Lock: reply.Lock, Reason: reason})
 	default:
 		if !slices.Contains(request.refusedBy, endpoint) {
 			request.refusedBy = append(request.refusedBy, endpoint)
 		}
-		session.noteRefusal(request, *reply)
+		c.noteRefusal(request, *reply)
 	}
 }
 
-func lacksUpload(endpoint *endpoint, request *pendingRequest) bool {
+func lacksUpload(endpoint *base.Endpoint, request *pendingRequest) bool {
 	return slices.ContainsFunc(request.certificates, func(certificate protocol.Certificate) bool {
-		return certificate.IsAbove(endpoint.uploaded[certificate.Kind])
+		return certificate.IsAbove(endpoint.Uploaded[certificate.Kind])
 	})
 }
 
 // refusalPriority lists the refusals from the least to the most informative.
 var refusalPriority = []protocol.Outcome{
-	protocol.OutcomeRefused, protocol.OutcomeNilOnly, protocol.OutcomeClosed, protocol.OutcomeBurned, protocol.OutcomeLocked,
+	protocol.OutcomeRefused, protocol.OutcomeNilOnly, protocol.OutcomeClosed, protocol.OutcomeBurned,
+	protocol.OutcomeLocked,
 }
 
-func (session *Session) noteRefusal(request *pendingRequest, reply protocol.VoteReply) {
+func (c *signClient) noteRefusal(request *pendingRequest, reply protocol.VoteReply) {
 	if slices.Index(refusalPriority, reply.Outcome) <= slices.Index(refusalPriority, request.refusal.Outcome) {
 		return
 	}
-	request.refusal, request.refusalDeadline = reply, session.now+contestTimeout
+	request.refusal = reply
+	request.refusalDeadline = c.Now + contestTimeout
 	// The attestations that lift the restriction are on their way, and a nil prevote would waste the round.
 	if reply.Outcome == protocol.OutcomeNilOnly {
-		request.refusalDeadline = session.now + 3*session.getWavePeriod()
+		request.refusalDeadline = c.Now + 3*recovery.GetCollectionPeriod(c.View.State)
 	}
 }
 
-func (session *Session) isRefusedByAll(request *pendingRequest) bool {
+func (c *signClient) isRefusedByAll(request *pendingRequest) bool {
 	return len(request.refusedBy) > 0 && request.refusal.Outcome != protocol.OutcomeNilOnly &&
-		!slices.ContainsFunc(session.endpoints, func(endpoint *endpoint) bool {
-			return canSign(endpoint.status, request) && !slices.Contains(request.refusedBy, endpoint)
+		!slices.ContainsFunc(c.Endpoints, func(endpoint *base.Endpoint) bool {
+			return canSign(endpoint.Status, request) && !slices.Contains(request.refusedBy, endpoint)
 		})
 }
 
-func (session *Session) advanceRequests() {
-	session.signing.requests = slices.DeleteFunc(session.signing.requests, func(request *pendingRequest) bool {
-		isPast := request.Height < session.view.State.Height
+func (c *signClient) advanceRequests() {
+	c.requests = slices.DeleteFunc(c.requests, func(request *pendingRequest) bool {
+		isPast := request.Height < c.View.State.Height
 		if isPast {
-			session.expireRequest(request)
+			c.expireRequest(request)
 		}
 		return isPast
 	})
-	for _, request := range session.signing.requests {
-		session.hedgeRequest(request)
+	for _, request := range c.requests {
+		c.hedgeRequest(request)
 		switch {
 		case request.isConcluded:
-		case request.refusal.Outcome != 0 && (session.isRefusedByAll(request) || session.hasReached(request.refusalDeadline)):
-			session.reportRefusal(request)
+		case request.refusal.Outcome != 0 && (c.isRefusedByAll(request) || c.AwaitDeadline(request.refusalDeadline)):
+			c.reportRefusal(request)
 		default:
-			session.repeatRequest(request)
+			c.repeatRequest(request)
 		}
 	}
-	session.uploadCommitAhead()
 }
 
-func (session *Session) repeatRequest(request *pendingRequest) {
-	canAnswer := func(endpoint *endpoint) bool { return canSign(endpoint.status, request) }
-	if !slices.ContainsFunc(session.endpoints, canAnswer) || !session.isDue(&request.nextSend, retryInterval) {
+func (c *signClient) repeatRequest(request *pendingRequest) {
+	canAnswer := func(endpoint *base.Endpoint) bool { return canSign(endpoint.Status, request) }
+	if !slices.ContainsFunc(c.Endpoints, canAnswer) || !c.TryRepeat(&request.nextSend, base.RetryInterval) {
 		return
 	}
-	for _, endpoint := range session.endpoints {
+	for _, endpoint := range c.Endpoints {
 		if canAnswer(endpoint) {
-			session.resendRequest(endpoint, request)
+			c.resendRequest(endpoint, request)
 		}
 	}
 }
 
-func (session *Session) reportRefusal(request *pendingRequest) {
+func (c *signClient) reportRefusal(request *pendingRequest) {
 	request.isConcluded = true
-	result := protocol.SignResult{Requested: request.Message, Outcome: request.refusal.Outcome, Reason: request.refusal.Reason}
+	refusal := request.refusal
+	result := protocol.SignResult{Requested: request.Message, Outcome: refusal.Outcome, Reason: refusal.Reason}
 	if result.Outcome == protocol.OutcomeLocked {
-		result.Lock = request.refusal.Lock
+		result.Lock = refusal.Lock
 	}
-	session.reportResult(result)
+	c.reportResult(result)
 	// Another node of the key is ahead, and has left its votes and certificates with the signer.
 	if result.Outcome == protocol.OutcomeClosed || result.Outcome == protocol.OutcomeLocked {
-		session.requestReadBack()
+		c.reader.requestRecord()
 	}
 }
 
-func (session *Session) expireRequest(request *pendingRequest) {
+func (c *signClient) expireRequest(request *pendingRequest) {
 	if !request.isConcluded {
-		session.reportResult(protocol.SignResult{Requested: request.Message, Outcome: protocol.OutcomeExpired, Reason: session.describeSilence(request)})
+		c.reportResult(protocol.SignResult{
+			Requested: request.Message, Outcome: protocol.OutcomeExpired, Reason: c.describeSilence(request),
+		})
 	}
 }
 
-func (session *Session) describeSilence(request *pendingRequest) string {
-	if !slices.ContainsFunc(session.clusters, cluster.isReachable) {
+func (c *signClient) describeSilence(request *pendingRequest) string {
+	isUnfenced := func(cluster base.Cluster) bool { return cluster.HasMajority(base.IsMemberOf(request.Sequence)) }
+	switch {
+	case !slices.ContainsFunc(c.Clusters, base.Cluster.IsReachable):
 		return "the node reached no majority of replicas"
-	}
-	if !slices.ContainsFunc(session.clusters, func(cluster cluster) bool { return cluster.hasMajority(isMemberOf(request.Sequence)) }) {
+	case !slices.ContainsFunc(c.Clusters, isUnfenced):
 		return "the key was fenced"
 	}
 	return "no majority of replicas made the vote durable in time"
 }
 
-func (session *Session) reportResult(result protocol.SignResult) {
-	session.output.Results = append(session.output.Results, result)
-	session.presence.noteResult(result)
+func (c *signClient) reportResult(result protocol.SignResult) {
+	c.Output.Results = append(c.Output.Results, result)
+	if requested := result.Requested; requested.Step == chain.StepPrecommit && requested.Height > 0 {
+		c.precommits[requested.Height%int64(len(c.precommits))] = result
+	}
+}
+
+// describeMiss says why commit lacks the key's precommit.
+func (c *signClient) describeMiss(commit *chain.VoteGroup) string {
+	for _, request := range c.requests {
+		if request.Position == commit.Position && !request.isConcluded {
+			return c.describeSilence(request)
+		}
+	}
+	switch result := c.precommits[commit.Height%int64(len(c.precommits))]; {
+	case result.Requested.Height != commit.Height:
+		return "the node asked for no precommit: it was behind, or lacked the block"
+	case result.Outcome == protocol.OutcomeExpired:
+		return result.Reason
+	case result.Outcome != protocol.OutcomeSigned:
+		return fmt.Sprintf("the signer refused the precommit: %v", result.Outcome)
+	case result.Signed.Message != commit.Message:
+		return "the key precommitted nil, or in another round"
+	}
+	return "the precommit was signed, but reached the next proposer too late"
 }

@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/platform"
 	"github.com/haltsafe/haltsafe/internal/signer/admin"
 	"github.com/haltsafe/haltsafe/internal/signer/control"
@@ -112,7 +113,7 @@ func (deployment *deployment) initCluster(sites *topology) (*admin.Admin, error)
 	})
 }
 
-// generateKeysOnline waits for the replicas first. A key that they find in their logs at start would need a chain to unfence it.
+// generateKeysOnline waits for the replicas first.
 func (deployment *deployment) generateKeysOnline(ctx context.Context, cluster *admin.Admin, specs []admin.KeySpec) ([]registry.Key, error) {
 	if err := cluster.WaitUntilReady(ctx); err != nil {
 		return nil, err
@@ -129,7 +130,27 @@ func (deployment *deployment) generateKeysOnline(ctx context.Context, cluster *a
 		}
 		return busiest
 	}
-	return keys, cluster.WaitUntilReady(ctx)
+	return keys, nil
+}
+
+// listClaims returns claims of keys for the running replicas. An experiment has no status, and checks no claim.
+func (deployment *deployment) listClaims(ctx context.Context, cluster *admin.Admin, keys []registry.Key) ([]*chain.Claim, error) {
+	if deployment.options.IsExperiment {
+		return nil, nil
+	}
+	status := cluster.GetStatus(ctx)
+	members := make([]chain.ClaimMember, replicaCount)
+	for _, replica := range status.Replicas {
+		if !replica.Reachable {
+			return nil, fmt.Errorf("replica %s is unreachable: %s", replica.Name, replica.Error)
+		}
+		members[replica.Replica.Index] = replica.Replica.Member
+	}
+	claims := make([]*chain.Claim, len(keys))
+	for index, key := range keys {
+		claims[index] = &chain.Claim{Validator: key.PublicKey, Sequence: 1, ClusterID: status.ClusterID, Members: members}
+	}
+	return claims, nil
 }
 
 func (deployment *deployment) connectNativeNodes(ctx context.Context, cluster *admin.Admin, keys []registry.Key, networks []platform.Network, setup Setup) error {
@@ -141,6 +162,11 @@ func (deployment *deployment) connectNativeNodes(ctx context.Context, cluster *a
 	if err != nil {
 		return err
 	}
+	claims, err := deployment.listClaims(ctx, cluster, keys)
+	if err != nil {
+		return err
+	}
+	deployment.chain = newBenchChain(claims)
 	lifetime, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	deployment.addCleanup(cancel)
 	var group errgroup.Group
@@ -149,8 +175,12 @@ func (deployment *deployment) connectNativeNodes(ctx context.Context, cluster *a
 		nodes := make([]node, len(networks))
 		deployment.validators = append(deployment.validators, validator{credential.PublicKey, chainID, nodes})
 		for site, network := range networks {
-			// Saturating keys run at different heights, so they cannot share certificates.
-			native := newNativeNode(credential, !setup.Saturates, index < uploaderCount/len(networks))
+			isUploader := index < uploaderCount/len(networks)
+			// One certificate serves all votes of saturating keys.
+			native := newNativeNode(credential, deployment.chain, isUploader && !setup.Saturates)
+			if isUploader {
+				deployment.chain.uploaders = append(deployment.chain.uploaders, native)
+			}
 			nodes[site], native.asksAll = native, deployment.options.IsExperiment
 			for holderIndex := range holderCount {
 				group.Go(func() error { return native.connect(ctx, lifetime, network, holderIndex) })
@@ -161,6 +191,9 @@ func (deployment *deployment) connectNativeNodes(ctx context.Context, cluster *a
 }
 
 func (deployment *deployment) attachStockNodes(ctx context.Context, cluster *admin.Admin, keys []registry.Key, nodeCount int) error {
+	if err := cluster.WaitUntilReady(ctx); err != nil {
+		return err
+	}
 	deployment.isActivePassive = true
 	for _, key := range keys {
 		stock := validator{chainID: chainID}

@@ -45,6 +45,8 @@ type deployment struct {
 	validators []validator
 	processes  []*supervisor.Process
 	table      *conditions.Table
+	// chain is nil unless the nodes are Haltsafe's.
+	chain *benchChain
 	// isActivePassive means that a key is served as soon as one of its nodes is.
 	isActivePassive bool
 	// readSyncLatency, if set, describes the log writes of the replica that has made the most.

@@ -74,8 +74,13 @@ func (deployment *deployment) startNodes() (queues []chan burst) {
 }
 
 // runBurst returns one answer per node or, if the nodes are active and passive, the best of each key.
-func (deployment *deployment) runBurst(queues []chan burst, number int) []answer {
-	next := burst{newVote(number), time.Now(), make(chan answer, len(queues))}
+func (deployment *deployment) runBurst(queues []chan burst, number int, pause time.Duration) []answer {
+	vote := newVote(number)
+	if deployment.chain != nil {
+		vote = deployment.chain.prepareVote(vote.Step)
+	}
+	time.Sleep(pause)
+	next := burst{vote, time.Now(), make(chan answer, len(queues))}
 	for _, queue := range queues {
 		select {
 		case <-queue:
@@ -115,14 +120,13 @@ func (deployment *deployment) warmUp(ctx context.Context, queues []chan burst) (
 	number := 0
 	for successCount := 0; successCount < warmupBurstCount; number++ {
 		successCount++
-		for _, answer := range deployment.runBurst(queues, number) {
+		for _, answer := range deployment.runBurst(queues, number, burstPause) {
 			if answer.err != nil && ctx.Err() != nil {
 				return 0, fmt.Errorf("signer does not sign: %w", answer.err)
 			} else if answer.err != nil {
 				successCount = 0
 			}
 		}
-		time.Sleep(burstPause)
 	}
 	return number, nil
 }
@@ -130,15 +134,13 @@ func (deployment *deployment) warmUp(ctx context.Context, queues []chan burst) (
 // measureBursts runs bursts for the duration. With a fault they follow each other at once, and the
 // fault begins after a third of the time.
 func (deployment *deployment) measureBursts(ctx context.Context, setup Setup, queues []chan burst, number int) (answers []answer, burstCount int) {
-	duration := deployment.options.Duration
+	duration, pause := deployment.options.Duration, burstPause
 	if setup.Fault != "" {
+		pause = 0
 		defer time.AfterFunc(duration/3, func() { deployment.injectFault(setup) }).Stop()
 	}
 	for started := time.Now(); time.Since(started) < duration && ctx.Err() == nil; burstCount++ {
-		answers = append(answers, deployment.runBurst(queues, number+burstCount)...)
-		if setup.Fault == "" {
-			time.Sleep(burstPause)
-		}
+		answers = append(answers, deployment.runBurst(queues, number+burstCount, pause)...)
 	}
 	return answers, burstCount
 }
@@ -156,6 +158,10 @@ func (deployment *deployment) injectFault(setup Setup) {
 
 // measureSaturation lets each key request its next vote as soon as it has the last.
 func (deployment *deployment) measureSaturation(ctx context.Context, firstNumber int) []answer {
+	getVote := newVote
+	if deployment.chain != nil {
+		getVote = deployment.chain.prepareSaturation()
+	}
 	ctx, cancel := context.WithTimeout(ctx, deployment.options.Duration)
 	defer cancel()
 	var isOver atomic.Bool
@@ -166,7 +172,7 @@ func (deployment *deployment) measureSaturation(ctx context.Context, firstNumber
 		keys.Go(func() {
 			validator := &deployment.validators[index]
 			for number := firstNumber; !isOver.Load(); number++ {
-				answers[index] = append(answers[index], requestVote(validator, validator.nodes[0], newVote(number), time.Now()))
+				answers[index] = append(answers[index], requestVote(validator, validator.nodes[0], getVote(number), time.Now()))
 			}
 		})
 	}

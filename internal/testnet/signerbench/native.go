@@ -9,34 +9,28 @@ import (
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/platform"
 	"github.com/haltsafe/haltsafe/internal/signer/client"
+	"github.com/haltsafe/haltsafe/internal/signer/proof"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 	"github.com/haltsafe/haltsafe/internal/signer/session"
 	"github.com/haltsafe/haltsafe/internal/signer/transport"
 )
 
-const (
-	// certificateSize is that of the signatures of 200 validators.
-	certificateSize = 200 * len(chain.Signature{})
-	// uploaderCount is the number of nodes that send each certificate, as in a real cluster.
-	uploaderCount = 4
-)
+// uploaderCount is the number of nodes that send each proof unasked, as in a real cluster.
+const uploaderCount = 4
 
-var (
-	errUnanswered = errors.New("no answer")
-	// Replicas store certificates without reading them, so the content does not matter.
-	certificateContent = make([]byte, certificateSize)
-)
+var errUnanswered = errors.New("no answer")
 
-// nativeNode asks the key holders as a session.Session does, but follows no chain.
+// nativeNode asks the key holders as a session.Session does.
 type nativeNode struct {
-	credential                             client.Credential
-	key                                    protocol.KeyID
-	needsCertificates, uploadsCertificates bool
-	replies                                chan holderReply
-	timer                                  *time.Timer
-	lastID                                 uint64
-	holders                                [holderCount]*transport.Connection
-	hedge                                  session.HedgePolicy[*transport.Connection]
+	credential          client.Credential
+	key                 protocol.KeyID
+	chain               *benchChain
+	uploadsCertificates bool
+	replies             chan holderReply
+	timer               *time.Timer
+	lastID              uint64
+	holders             [holderCount]*transport.Connection
+	hedge               session.HedgePolicy[*transport.Connection]
 	// asksAll makes every request go to both holders at once.
 	asksAll bool
 }
@@ -47,9 +41,9 @@ type holderReply struct {
 	vote   *protocol.VoteReply
 }
 
-func newNativeNode(credential client.Credential, needsCertificates, uploadsCertificates bool) *nativeNode {
+func newNativeNode(credential client.Credential, benchChain *benchChain, uploadsCertificates bool) *nativeNode {
 	return &nativeNode{
-		credential: credential, key: credential.GetKeyID(), needsCertificates: needsCertificates, uploadsCertificates: uploadsCertificates,
+		credential: credential, key: credential.GetKeyID(), chain: benchChain, uploadsCertificates: uploadsCertificates,
 		replies: make(chan holderReply, 16), timer: time.NewTimer(requestTimeout),
 	}
 }
@@ -80,25 +74,28 @@ func (node *nativeNode) connect(ctx, lifetime context.Context, network platform.
 			if frame.Vote != nil {
 				deliver(frame.Vote)
 			}
+			if control := frame.Control; control != nil && control.NeedsHeight > 0 {
+				node.uploadHeight(proof.EncodeHeight(node.chain.justification.Load().view, control.NeedsFullProof), connection)
+			}
 		})
 		deliver(nil)
 	}()
 	return nil
 }
 
-func (node *nativeNode) newFrame(message chain.Message, uploadsCertificates bool) *protocol.NodeFrame {
-	request := protocol.VoteRequest{ID: node.lastID, Proposition: protocol.Proposition{Vote: protocol.Vote{Message: message}, ProofOfLockRound: -1}}
-	frame := &protocol.NodeFrame{Key: node.key}
-	if node.needsCertificates {
-		certificate := protocol.Certificate{Kind: protocol.KindCommit, Rank: protocol.Rank{Height: message.Height - 1}, Encoded: certificateContent}
-		if message.Step == chain.StepPrecommit {
-			certificate.Kind, certificate.Height = protocol.KindPolka, message.Height
-		}
-		if request.Needs[certificate.Kind] = certificate.Rank; uploadsCertificates && certificate.Height > 0 {
-			frame.Certificates = []protocol.Certificate{certificate}
-		}
+func (node *nativeNode) uploadHeight(encoded []byte, holders ...*transport.Connection) {
+	frame := (&protocol.NodeFrame{Key: node.key, HeightProofs: [][]byte{encoded}}).Encode()
+	for _, holder := range holders {
+		holder.Send(transport.KindMessage, frame)
 	}
-	frame.Requests = []protocol.VoteRequest{request}
+}
+
+func (node *nativeNode) newFrame(message chain.Message, uploadsCertificates bool) *protocol.NodeFrame {
+	request := protocol.Proposition{Vote: protocol.Vote{Message: message}, Sequence: 1, ProofOfLockRound: -1}
+	frame := &protocol.NodeFrame{Key: node.key, Requests: []protocol.VoteRequest{{ID: node.lastID, Proposition: request}}}
+	if uploadsCertificates {
+		frame.Certificates = node.chain.justification.Load().certificates
+	}
 	return frame
 }
 

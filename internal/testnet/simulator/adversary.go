@@ -1,16 +1,15 @@
 package simulator
 
 import (
-	"crypto/sha256"
-	"encoding/binary"
-	"math"
 	"slices"
 	"time"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
-	"github.com/haltsafe/haltsafe/internal/signer/protocol"
-	"github.com/haltsafe/haltsafe/internal/signer/protocol/signerpb"
+	"github.com/haltsafe/haltsafe/internal/signer/proof"
+	"github.com/haltsafe/haltsafe/internal/signer/proof/proofpb"
 	"github.com/haltsafe/haltsafe/internal/signer/session"
+	"github.com/haltsafe/haltsafe/internal/signer/session/recovery"
+	"github.com/haltsafe/haltsafe/internal/testnet/forgery"
 )
 
 // adversary is a Byzantine validator. It has the bare key, sees every honest signature at once,
@@ -29,6 +28,9 @@ func (world *world) addAdversary(validator *validator) {
 	created := &adversary{host: world.newHost(validator.name, siteEurope), world: world, validator: validator, sent: map[chain.Message]bool{}}
 	created.isUp = true
 	world.adversaries = append(world.adversaries, created)
+	if world.drawPercent(20) {
+		world.schedule(0, created.floodChallenges)
+	}
 }
 
 // markOnce reports whether the adversary is active and has not acted on message before.
@@ -59,10 +61,14 @@ func (adversary *adversary) sendVote(message chain.Message, isRecipient func(*no
 
 // echoVote agrees with every honest vote, toward its author and a random part of the others.
 func (adversary *adversary) echoVote(author *validator, message chain.Message) {
-	if world := adversary.world; message.Step != chain.StepProposal && adversary.markOnce(message) {
-		percent := drawElement(world.scheduler, []int{0, 30, 70, 100})
-		adversary.sendVote(message, func(node *nodeProcess) bool { return node.validator == author || world.drawPercent(percent) })
+	if message.Step == chain.StepProposal || adversary.isSilent {
+		return
 	}
+	world, percent := adversary.world, 0
+	if adversary.markOnce(message) {
+		percent = drawElement(world.scheduler, []int{0, 30, 70, 100})
+	}
+	adversary.sendVote(message, func(node *nodeProcess) bool { return node.validator == author || world.drawPercent(percent) })
 }
 
 // attackRound acts when the first honest node enters a round.
@@ -98,31 +104,30 @@ func (adversary *adversary) attackRound(entered *nodeProcess, round int32) {
 	})
 }
 
-// handleRecovery answers each challenge with the attestation that helps any proof most: continuous,
-// at the start of the height, past every precommit, and without a lock.
+// handleRecovery answers each challenge with a false attestation.
 func (adversary *adversary) handleRecovery(payload []byte) {
 	world, validator := adversary.world, adversary.validator
-	wire, err := protocol.DecodeRecovery(payload)
+	wire, err := recovery.DecodePayload(payload)
 	world.requireNoError("decode recovery payload", err)
 	state := world.ledger.states[wire.Height-1]
 	// A collector passes on only attestations that it has verified, so this shows that the lie is well formed.
-	if index, isValidator := state.Validators.IndexOf(validator.address); isValidator &&
-		slices.ContainsFunc(wire.GetBundle().GetEntries(), func(entry *signerpb.BundleEntry) bool { return int(entry.ValidatorIndex) == index }) {
+	index, isValidator := state.Validators.IndexOf(validator.address)
+	isOwn := func(entry *proofpb.BundleEntry) bool { return int(entry.AttesterIndex) == index }
+	if isValidator && slices.ContainsFunc(wire.GetBundle().GetEntries(), isOwn) {
 		world.count(counterFalseAttestations)
 	}
-	challenge := wire.GetChallenge()
-	if challenge == nil || adversary.isSilent {
-		return
+	if challenge := wire.GetChallenge(); challenge != nil && !adversary.isSilent {
+		answer := forgery.NewFalseAnswer(state, proof.HashChallenge(wire.Height, challenge), validator.privateKey)
+		world.sendRecovery(&adversary.host, validator.address, session.Recovery{To: chain.Address(challenge.Collector), Payload: answer})
 	}
-	attestation := &protocol.Attestation{
-		Challenge: sha256.Sum256(append(binary.BigEndian.AppendUint64(nil, uint64(wire.Height)), chain.MustMarshal(challenge)...)),
-		HighMark:  chain.Position{Height: wire.Height}, LowMark: chain.Position{Height: wire.Height, Round: math.MaxInt32},
-		LockRound: -1, States: [2]protocol.KeyState{protocol.StateContinuous, protocol.StateContinuous},
+}
+
+// floodChallenges poses as a collector that never publishes a bundle, at the highest rate that gossip lets through.
+func (adversary *adversary) floodChallenges() {
+	world, address := adversary.world, adversary.validator.address
+	if !adversary.isSilent {
+		challenge := forgery.NewChallenge(world.ledger.getLatestState(), address, world.random)
+		world.sendRecovery(&adversary.host, address, session.Recovery{Payload: challenge})
 	}
-	attestation.Signature = validator.sign(attestation.SignBytes(chainID, state.GenesisHash))
-	answer := &signerpb.Answer{Validator: validator.address[:], ChallengeDigest: attestation.Challenge[:], Attestation: attestation.ToProto()}
-	world.sendRecovery(&adversary.host, session.Recovery{
-		To:      chain.Address(challenge.Collector),
-		Payload: chain.MustMarshal(&signerpb.Recovery{Version: wire.Version, Height: wire.Height, Payload: &signerpb.Recovery_Answer{Answer: answer}}),
-	})
+	world.schedule(100*time.Millisecond, adversary.floodChallenges)
 }

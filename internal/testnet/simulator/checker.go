@@ -7,6 +7,7 @@ import (
 
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
+	"github.com/haltsafe/haltsafe/internal/testnet/forgery"
 )
 
 // FailureKind names the property that a run violated.
@@ -18,14 +19,12 @@ const (
 	failureBrokenLock      FailureKind = "broken lock"
 	failureTwoSigners      FailureKind = "two signers"
 	failureNotDurable      FailureKind = "release before durability"
+	failureCommitInHalt    FailureKind = "commit during a halt"
 	failureInvariant       FailureKind = "invariant"
 	failureStall           FailureKind = "stall"
 	failureMissedBlock     FailureKind = "missed block"
 	failurePanic           FailureKind = "panic"
 )
-
-// durabilityCheckPercent is the share of releases for which the checker recovers the cluster's disks.
-const durabilityCheckPercent = 1
 
 var digestTable = crc64.MakeTable(crc64.ECMA)
 
@@ -58,10 +57,6 @@ type issuedMessages struct {
 	// provenLockHeights are those at which a majority with a rolled-back replica proved a halt. The key then takes its
 	// lock from the other validators, which drops one that nobody can have committed on.
 	provenLockHeights map[int64]bool
-	// beforeSilentRollback is recent as it was at the last silent rollback.
-	beforeSilentRollback []chain.Message
-	// hiddenSlots are those that an attestation has missed because of a silent rollback.
-	hiddenSlots []chain.Position
 }
 
 // checker judges from released signatures and decisions alone, which no fault can erase.
@@ -72,6 +67,8 @@ type checker struct {
 	closers map[chain.Position]chain.Bitmap
 	// committable has, by height, the block that a quorum has precommitted.
 	committable map[int64]chain.BlockID
+	// committedHeight is the highest that has passed a node's commit gate.
+	committedHeight int64
 	// digest covers every release and its time, to compare two runs.
 	digest uint64
 }
@@ -98,9 +95,9 @@ func (world *world) checkRelease(process *replicaProcess, validator *validator, 
 	issued, checker := &validator.issued, &world.checker
 	if earlier, found := issued.bySlot[message.Position]; found {
 		if earlier != message {
-			world.endIfOutsideModel(validator, message.Position)
 			world.failf(failureDoubleSignature, "%s released %v for %s, after %v", process.name, message, validator.name, earlier)
 		}
+		world.checkDurability(process.cluster, validator, message)
 		return
 	}
 	if issued.bySlot == nil {
@@ -120,9 +117,7 @@ func (world *world) checkRelease(process *replicaProcess, validator *validator, 
 	if process.cluster.exposure < exposureVisibleRollback && !validator.issued.provenLockHeights[message.Height] {
 		world.checkLock(validator, message)
 	}
-	if isRolledBackNever := process.cluster.exposure == exposureNone || process.cluster.exposure == exposureCrash; isRolledBackNever && world.drawPercent(durabilityCheckPercent) {
-		world.checkDurability(process.cluster, validator, message)
-	}
+	world.checkDurability(process.cluster, validator, message)
 	world.recordVote(validator, message)
 	if world.onRelease != nil {
 		world.onRelease(validator, message)
@@ -163,23 +158,6 @@ func (world *world) checkLock(validator *validator, message chain.Message) {
 	votes[message.Height] = append(votes[message.Height], message)
 }
 
-// checkDurability recovers what a power loss at this instant would leave. A skip cannot conflict, so it needs no record.
-func (world *world) checkDurability(cluster *cluster, validator *validator, message chain.Message) {
-	if message.Step == chain.StepSkip {
-		return
-	}
-	world.count(counterDurabilityChecks)
-	durableCount := 0
-	for _, process := range cluster.replicas {
-		if process.openReplica(process.disk, 1).GetKeyStatus(0, validator.keyID).Mark.Compare(message.Position) >= 0 {
-			durableCount++
-		}
-	}
-	if !protocol.IsMajority(durableCount, len(cluster.replicas)) {
-		world.failf(failureNotDurable, "%v of %s is durable on %d of %d replicas", message, validator.name, durableCount, len(cluster.replicas))
-	}
-}
-
 // noteHaltProof records the height of a halt proof in a cluster whose one exposed replica has been rolled back.
 func (process *replicaProcess) noteHaltProof(validator *validator) {
 	if cluster, issued := process.cluster, &validator.issued; cluster.exposure == exposureCrashAndOneReplica && cluster.wasRolledBack {
@@ -215,6 +193,9 @@ func (world *world) checkCustody(validator *validator) {
 
 func (world *world) recordVote(validator *validator, message chain.Message) {
 	index, isValidator := world.ledger.states[message.Height-1].Validators.IndexOf(validator.address)
+	if !isValidator && message.Block == forgery.InventedBlock {
+		return // A lying node may waste its key's votes.
+	}
 	if !isValidator {
 		world.failf(failureInvariant, "%s signed %v, and is no validator at that height", validator.name, message)
 	}

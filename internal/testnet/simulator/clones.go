@@ -18,7 +18,7 @@ func (world *world) cloneReplica(original *replicaProcess, moment time.Duration)
 	name := fmt.Sprintf("%s-clone%d", original.name, len(world.processes))
 	clone := world.addReplica(cluster, original.index, name, site(world.random.IntN(int(siteCount))), original.replicaKey, disk)
 	clone.peers = slices.Clone(original.peers)
-	if world.plan.staysLive && world.drawPercent(70) {
+	if world.drawPercent(world.plan.sameIdentityPercent) {
 		clone.identity = original.identity
 	}
 	cluster.clones = append(cluster.clones, clone)
@@ -90,7 +90,7 @@ func (world *world) restartClaimedClones() (hasRestarted bool) {
 	state := world.ledger.getLatestState()
 	for _, validator := range world.validators {
 		claim, cluster := state.Claims.Get(validator.publicKey).Latest, validator.cluster
-		if cluster == nil || validator.operator.staysDown {
+		if cluster == nil || validator.operator.staysDown || cluster.hasConfirmedMove {
 			continue
 		}
 		listed := slices.DeleteFunc(slices.Clone(cluster.removedClones), func(clone *replicaProcess) bool {

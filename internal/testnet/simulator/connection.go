@@ -7,6 +7,7 @@ import (
 
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 	"github.com/haltsafe/haltsafe/internal/signer/replication"
+	"github.com/haltsafe/haltsafe/internal/testnet/forgery"
 )
 
 const (
@@ -90,9 +91,6 @@ func (connection *connection) breakOff(mode stopMode) {
 
 func (connection *connection) sendToReplica(frame *protocol.NodeFrame) {
 	node, process := connection.node, connection.process
-	if frame.Control != nil && frame.Control.Attest != nil {
-		node.noteAttestation(process.cluster, frame.Control.Attest)
-	}
 	frame = transcodeFrame(node.world, &node.host, &process.host, frame, protocol.DecodeNodeFrame)
 	node.world.send(&node.host, &process.host, func() {
 		if slices.Contains(process.connections, connection) {
@@ -104,6 +102,9 @@ func (connection *connection) sendToReplica(frame *protocol.NodeFrame) {
 
 func (connection *connection) sendToNode(frame *protocol.ReplicaFrame) {
 	node, process := connection.node, connection.process
+	if control := frame.Control; control != nil && control.Claim != nil && forgery.ListsForgedReplica(control.Claim) {
+		node.world.failf(failureInvariant, "%s signed a claim that lists a replica key of %s", process.name, node.name)
+	}
 	frame = transcodeFrame(node.world, &process.host, &node.host, frame, protocol.DecodeReplicaFrame)
 	node.world.send(&process.host, &node.host, func() {
 		if connection.isOpenAtNode() {

@@ -89,6 +89,8 @@ func TestCounterexample07HaltProofOnLiveChain(t *testing.T) {
 	runScript(t, func(world *world) {
 		world.startNetwork(newExposedPlan(exposureSilentRollback, false, 1, 1000))
 		cluster := world.clusters[0]
+		world.counters[counterHaltProofs] = 0
+		world.counters[counterRecoveryMessages] = 0
 		clone := world.startClusterClone(cluster, world.now)[0]
 		clone.stop(stopKill)
 		clone.identity = cluster.replicas[0].identity
@@ -179,8 +181,8 @@ func TestCounterexample08SignerStoresOnlyOwnVotes(t *testing.T) {
 				return false
 			}
 			world.waitUntil(t, "a lock in round 1", hasSigned(second, height, 1, chain.StepPrecommit))
-			require.Zero(t, first.nodes[0].machine.Status().LockedRound)
-			require.EqualValues(t, 1, second.nodes[0].machine.Status().LockedRound)
+			require.Zero(t, first.nodes[0].driver.GetConsensusStatus().LockedRound)
+			require.EqualValues(t, 1, second.nodes[0].driver.GetConsensusStatus().LockedRound)
 			losePower(world, lost)
 		})
 	})

@@ -29,6 +29,7 @@ const (
 	counterByzantineMessages
 	counterFalseAttestations
 	counterValidatorSetChanges
+	counterForgedFrames
 
 	counterLaterRoundCommits
 	counterRoundSkips
@@ -48,6 +49,11 @@ const (
 	counterMigrations
 	counterReturnMigrations
 	counterHandovers
+	counterVetoes
+	counterIntendedWaits
+	counterDeferredCommits
+	// counterPins and any later counter may stay at zero in thousands of seeds.
+	counterPins
 	counterCount
 )
 
@@ -62,7 +68,8 @@ var counterNames = [counterCount]string{
 	counterNilOnlyRefusals: "nil_only_refusals", counterClosedRefusals: "closed_refusals", counterLostRaces: "lost_races",
 	counterPeerProofs: "peer_proofs", counterHaltProofs: "halt_proofs", counterClaims: "claims", counterSupersededReplicas: "superseded_replicas",
 	counterRepairedRecords: "repaired_records", counterRecoveryMessages: "recovery_messages", counterMigrations: "migrations", counterHandovers: "halt_handovers",
-	counterReturnMigrations: "return_migrations",
+	counterReturnMigrations: "return_migrations", counterForgedFrames: "forged_frames", counterVetoes: "vetoes",
+	counterIntendedWaits: "intended_waits", counterDeferredCommits: "deferred_commits", counterPins: "pins",
 }
 
 // proofCounters maps the start of an unfenced event's detail to its counter.
@@ -93,6 +100,9 @@ func (world *world) observeSignerEvent(process *replicaProcess, event replicatio
 	if event.Kind == replication.EventFenced && strings.Contains(event.Detail, "incarnation") {
 		world.count(counterSupersededReplicas)
 	}
+	if event.Kind == replication.EventVetoed {
+		world.count(counterVetoes)
+	}
 	if event.Kind == replication.EventRepaired {
 		world.count(counterRepairedRecords)
 	}
@@ -118,7 +128,7 @@ func (world *world) observeSignResult(node *nodeProcess, result protocol.SignRes
 
 func (world *world) observeRecord(node *nodeProcess, record *protocol.Record) {
 	world.tracef(node.name, "reads back %v with %d votes", record.History, len(record.Issued))
-	if status := node.machine.Status(); record.Lock.Height == status.Height && record.Lock.Round > status.LockedRound {
+	if status := node.driver.GetConsensusStatus(); record.Lock.Height == status.Height && record.Lock.Round > status.LockedRound {
 		world.count(counterLocksAdopted)
 	}
 }

@@ -46,6 +46,8 @@ var faultKinds = append([]func(*faultInjector){
 	(*faultInjector).withholdMessages,
 	(*faultInjector).withholdMessages,
 	(*faultInjector).repeatImport,
+	(*faultInjector).startLying,
+	(*faultInjector).startLying,
 }, clusterFaultKinds...)
 
 // injectFaults runs random faults of the given kinds for duration, and then ends them all.
@@ -152,6 +154,9 @@ func (injector *faultInjector) stopReplica(process *replicaProcess, mode stopMod
 		return false
 	}
 	process.stop(mode)
+	if rollsBack && exposure == exposureSilentRollback && process.cluster.exposure.isOfOneReplica() {
+		exposure = process.limitRollback()
+	}
 	if rollsBack && exposure >= exposureVisibleRollback {
 		sign := drawElement(injector.scheduler, []wal.RestoreSign{wal.SignCopied, wal.SignDamaged, wal.SignEmpty})
 		if exposure == exposureSilentRollback && injector.drawPercent(75) {
@@ -323,7 +328,13 @@ func (injector *faultInjector) startClone() {
 
 // startMigration moves the keys of a cluster that is not itself part of an unfinished migration.
 func (injector *faultInjector) startMigration() {
-	source := injector.drawCluster()
+	source, state := injector.drawCluster(), injector.ledger.getLatestState()
+	// The command waits for the first claims.
+	if slices.ContainsFunc(source.validators, func(validator *validator) bool {
+		return state.Claims.Get(validator.publicKey).GetInForce(state.Height) == nil
+	}) {
+		return
+	}
 	if source.validators[0].cluster != source || len(injector.migrations) >= 3 || slices.ContainsFunc(injector.migrations, func(driver *migrationDriver) bool {
 		return driver.target == source && !driver.isCommitted
 	}) {

@@ -185,7 +185,7 @@ func (node *nodeProcess) publishClaim(claim *chain.Claim) {
 	}
 }
 
-func (world *world) sendRecovery(from *host, recovery session.Recovery) {
+func (world *world) sendRecovery(from *host, origin chain.Address, recovery session.Recovery) {
 	if recovery.To == (chain.Address{}) {
 		for _, adversary := range world.adversaries {
 			adversary.handleRecovery(recovery.Payload)
@@ -194,7 +194,7 @@ func (world *world) sendRecovery(from *host, recovery session.Recovery) {
 	for _, peer := range world.nodes {
 		if &peer.host != from && (recovery.To == chain.Address{} || recovery.To == peer.validator.address) {
 			world.count(counterRecoveryMessages)
-			world.sendToNode(from, peer, func(peer *nodeProcess) { peer.session.HandleRecovery(peer.getUptime(), recovery.Payload) })
+			world.sendToNode(from, peer, func(peer *nodeProcess) { peer.session.HandleRecovery(peer.getUptime(), origin, recovery.Payload) })
 		}
 	}
 }

@@ -1,7 +1,6 @@
 package simulator
 
 import (
-	"crypto/sha256"
 	"encoding/binary"
 	"slices"
 	"time"
@@ -9,6 +8,8 @@ import (
 	abci "github.com/cometbft/cometbft/abci/types"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/signer/proof/prooftest"
+	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 )
 
 const chainID = "simulation"
@@ -22,6 +23,8 @@ type block struct {
 	claims     []*chain.Claim
 	lastCommit *chain.VoteGroup
 	isValid    bool
+	// summary has the header that replicas verify.
+	summary *chain.Block
 }
 
 // ledger is the chain as an outside observer knows it. A node reads from it only what it has
@@ -53,17 +56,16 @@ func (world *world) createGenesis() {
 
 // buildBlock returns a new block after state, with those candidate claims that the chain admits.
 func (world *world) buildBlock(state *chain.State, lastCommit *chain.VoteGroup, candidates []*chain.Claim, clock time.Time) *block {
-	hash := chain.Hash(sha256.Sum256(binary.BigEndian.AppendUint64(nil, uint64(len(world.ledger.built)))))
-	built := &block{
-		id:     chain.BlockID{Hash: hash, PartsHash: hash, PartCount: 1, Time: max(clock.UnixNano(), state.LastBlockID.Time+1)},
-		height: state.Height + 1, lastCommit: lastCommit, isValid: true,
-	}
+	built := &block{height: state.Height + 1, lastCommit: lastCommit, isValid: true}
 	for _, claim := range candidates {
 		isDuplicate := slices.ContainsFunc(built.claims, func(other *chain.Claim) bool { return other.Validator == claim.Validator })
 		if !isDuplicate && state.CheckClaim(claim) == nil {
 			built.claims = append(built.claims, claim)
 		}
 	}
+	blockTime := time.Unix(0, max(clock.UnixNano(), state.LastBlockID.Time+1)).UTC()
+	content := binary.BigEndian.AppendUint64(nil, uint64(len(world.ledger.built)))
+	built.summary, built.id = prooftest.NewBlock(state, lastCommit, built.claims, blockTime, content)
 	world.ledger.built[built.id] = built
 	return built
 }
@@ -83,11 +85,20 @@ func (world *world) appendBlock(decided *block) {
 			}
 		}
 	}
-	state, err := previous.Advance(&chain.Block{Claims: decided.claims}, decided.id, response, chain.Hash{})
+	state, err := previous.Advance(decided.summary, decided.id, response, chain.Hash{})
 	world.requireNoError("apply block", err)
 	world.ledger.states, world.ledger.blocks = append(world.ledger.states, state), append(world.ledger.blocks, decided)
 	for _, claim := range decided.claims {
 		world.count(counterClaims)
 		world.tracef("ledger", "height %d has claim %d of %s", decided.height, claim.Sequence, world.validatorsByKey[claim.Validator].name)
+	}
+}
+
+// newView returns the view of a node that has just applied the block of commit.
+func (ledger *ledger) newView(commit *chain.VoteGroup) protocol.View {
+	applied := ledger.blocks[commit.Height]
+	return protocol.View{
+		State: ledger.states[commit.Height], PreviousState: ledger.states[commit.Height-1], LastBlock: applied.summary,
+		LastCommit: commit, RecordedCommit: applied.lastCommit,
 	}
 }

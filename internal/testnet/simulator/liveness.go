@@ -22,7 +22,7 @@ func (world *world) heal() {
 	world.cuts, world.isWithheld, world.onRelease = nil, nil, nil
 	world.lossPercent, world.duplicatePercent, world.delayPercent, world.lockProbePercent = 0, 0, 0, 0
 	for _, adversary := range world.adversaries {
-		adversary.isSilent = world.drawPercent(50)
+		adversary.isSilent = !world.hasEverybodyReturned && world.drawPercent(50)
 	}
 	for _, cluster := range world.clusters {
 		world.removeClones(cluster)
@@ -33,6 +33,7 @@ func (world *world) heal() {
 	}
 	for _, node := range world.nodes {
 		node.correctClock()
+		node.liesUntil = 0
 		for _, driver := range world.migrations {
 			if replicas := driver.target.replicas; driver.validator == node.validator && !slices.Contains(node.routes, replicas[0]) {
 				node.addRoutes(replicas)
@@ -56,7 +57,7 @@ func (world *world) healProcess(process process) {
 func (world *world) requireProgress() time.Duration {
 	height, start := world.ledger.getHeight(), max(world.now, world.healedAt)
 	if !world.runUntil(start-world.now+resumeTimeout, func() bool { return world.ledger.getHeight() > height }) {
-		if world.restartClaimedClones() {
+		if world.restartClaimedClones() || world.confirmClonesAreDead() || world.returnAbsentPower() {
 			return world.requireProgress()
 		}
 		world.failf(failureStall, "height %d did not commit within %v\n%s", height+1, resumeTimeout, world.describe())
@@ -66,6 +67,7 @@ func (world *world) requireProgress() time.Duration {
 
 // requireRecovery fails unless the chain resumes, and then every honest key that has returned signs again.
 func (world *world) requireRecovery() {
+	world.schedulePins()
 	world.resumeTime = world.requireProgress()
 	for range 2 {
 		world.requireProgress()
@@ -114,13 +116,13 @@ func (world *world) describe() string {
 		}
 		switch process := process.(type) {
 		case *nodeProcess:
-			status := process.machine.Status()
+			status := process.driver.GetConsensusStatus()
 			fmt.Fprintf(&text, "  %s: %d/%d/%v, locked round %d\n", process.name, status.Height, status.Round, status.Step, status.LockedRound)
 		case *replicaProcess:
 			for _, validator := range process.cluster.validators {
 				status := process.getKeyStatus(validator)
-				fmt.Fprintf(&text, "  %s %s: %v, mark %v, burn %v, claim %d, fence %v\n",
-					process.name, validator.name, status.State, status.Mark, status.Burn, status.Claims.Latest.GetSequence(), status.Fence)
+				fmt.Fprintf(&text, "  %s %s: %v, mark %v, burn %v, claim %d, fence %v, lock wait %v\n",
+					process.name, validator.name, status.State, status.Mark, status.Burn, status.Claims.Latest.GetSequence(), status.Fence, status.LockWait)
 			}
 		}
 	}

@@ -33,7 +33,8 @@ type migrationDriver struct {
 // migrateCluster moves every key of source to a new cluster. Only the nodes for which isTold holds
 // get the new addresses now.
 func (world *world) migrateCluster(source *cluster, replicaCount int, isTold func(*nodeProcess) bool) *cluster {
-	target := world.addCluster(fmt.Sprintf("%s+%d", source.name, len(world.clusters)), replicaCount, source.exposure, source.replicas[0].site, replicaDisk{sign: wal.SignEmpty})
+	disk := replicaDisk{sign: wal.SignEmpty, trustRoot: source.replicas[0].disk.trustRoot}
+	target := world.addCluster(fmt.Sprintf("%s+%d", source.name, len(world.clusters)), replicaCount, source.exposure, source.replicas[0].site, disk)
 	target.validators = source.validators
 	for _, process := range target.replicas {
 		// The administrator goes on only once the import is durable.

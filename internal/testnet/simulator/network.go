@@ -55,22 +55,34 @@ func (network *network) canExchange(client, server *host) bool {
 }
 
 func (network *network) send(from, to *host, deliver func()) {
+	delay := getDelay(from, to)
+	network.sendAfter(delay+network.drawDuration(0, delay/10), from, to, deliver)
+}
+
+// sendInOrder is send without jitter, so that only a fault reorders messages. Replicas drop a frame that was overtaken.
+func (network *network) sendInOrder(from, to *host, deliver func()) {
+	network.sendAfter(getDelay(from, to), from, to, deliver)
+}
+
+func getDelay(from, to *host) time.Duration {
+	return time.Duration(roundTripMs[from.site][to.site]) * time.Millisecond / 2
+}
+
+func (network *network) sendAfter(delay time.Duration, from, to *host, deliver func()) {
 	if !network.isLinkOpen(from, to) || network.drawPercent(network.lossPercent) {
 		return
 	}
-	network.scheduleOn(to, network.drawDelay(from, to), deliver)
+	network.scheduleOn(to, delay+network.drawExtraDelay(), deliver)
 	if network.drawPercent(network.duplicatePercent) {
-		network.scheduleOn(to, network.drawDelay(from, to), deliver)
+		network.scheduleOn(to, delay+network.drawExtraDelay(), deliver)
 	}
 }
 
-func (network *network) drawDelay(from, to *host) time.Duration {
-	delay := time.Duration(roundTripMs[from.site][to.site]) * time.Millisecond / 2
-	delay += network.drawDuration(0, delay/10)
-	if network.drawPercent(network.delayPercent) {
-		delay += network.drawDuration(0, network.maxDelay)
+func (network *network) drawExtraDelay() time.Duration {
+	if !network.drawPercent(network.delayPercent) {
+		return 0
 	}
-	return delay
+	return network.drawDuration(0, network.maxDelay)
 }
 
 // addCut drops traffic from one set of hosts to another, and returns the function that ends that.

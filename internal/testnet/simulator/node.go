@@ -6,6 +6,7 @@ import (
 
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/consensus"
+	"github.com/haltsafe/haltsafe/internal/node/core"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 	"github.com/haltsafe/haltsafe/internal/signer/session"
 )
@@ -20,7 +21,7 @@ type nodeDisk struct {
 	pending []*block
 }
 
-// nodeProcess runs the production machine and session as internal/node does.
+// nodeProcess runs the production driver and session as internal/node does.
 type nodeProcess struct {
 	host
 	world     *world
@@ -29,6 +30,7 @@ type nodeProcess struct {
 	// isClone marks a node that was started with a cloned cluster.
 	isClone     bool
 	clockOffset time.Duration
+	liesUntil   time.Duration
 	disk        nodeDisk
 	diskHistory history[nodeDisk]
 	// routes[e] is the replica that answers at endpoint e.
@@ -38,12 +40,14 @@ type nodeProcess struct {
 
 // nodeMemory is lost when the node stops.
 type nodeMemory struct {
-	machine                    *consensus.Machine
+	driver                     *core.Driver
+	ownStatement               core.Statement
+	tickTimer, statementTimer  *timer
 	session                    *session.Session
 	startedAt                  time.Duration
 	machineTimer, sessionTimer *timer
 	connections                map[int]*connection
-	events                     []consensus.Event
+	events                     []core.Event
 	view                       protocol.View
 	gossip                     gossipStore
 	claims                     []*chain.Claim
@@ -72,7 +76,8 @@ func (node *nodeProcess) start() {
 		config.Role = consensus.RoleStandby
 	}
 	node.nodeMemory = nodeMemory{
-		machine: consensus.NewMachine(config), startedAt: world.now - time.Millisecond,
+		driver: core.NewDriver(time.Millisecond, core.Config{Consensus: config}), startedAt: world.now - time.Millisecond,
+		tickTimer: &timer{}, statementTimer: &timer{},
 		machineTimer: &timer{}, sessionTimer: &timer{}, connections: map[int]*connection{},
 		session: session.New(session.Config{
 			PublicKey: node.validator.publicKey, ChainID: chainID, Standby: node.isStandby, Random: world.random.Uint64(), WallOrigin: node.getWallClock(),
@@ -102,23 +107,23 @@ func (node *nodeProcess) stop(mode stopMode) {
 }
 
 func (node *nodeProcess) startHeight() {
-	height, ledger := len(node.disk.commits), &node.world.ledger
-	state := ledger.states[height]
-	node.view, node.decision = protocol.View{State: state, CaughtUp: true}, nil
-	if height > 0 {
-		node.view.LastCommit, node.view.RecordedCommit = node.disk.commits[height-1], ledger.blocks[height].lastCommit
+	node.view = protocol.View{State: node.world.ledger.states[0]}
+	if height := len(node.disk.commits); height > 0 {
+		node.view = node.world.ledger.newView(node.disk.commits[height-1])
 	}
+	node.view.CaughtUp = true
+	node.decision = nil
+	state := node.view.State
 	node.claims = slices.DeleteFunc(node.claims, func(claim *chain.Claim) bool {
 		return claim.Sequence <= state.Claims.Get(claim.Validator).Latest.GetSequence()
 	})
-	node.enqueueEvent(consensus.StartHeight{
-		Height: state.Height + 1, Validators: state.Validators, LastValidators: state.LastValidators,
-		LastCommit: node.view.LastCommit, RecordedCommit: node.view.RecordedCommit, BlockInterval: state.Params.BlockInterval(),
+	node.enqueueEvent(core.StartHeight{
+		State: state, LastCommit: node.view.LastCommit, RecordedCommit: node.view.RecordedCommit, Condition: node.getCondition(),
 	})
 	node.resetGossip()
 }
 
-func (node *nodeProcess) enqueueEvent(event consensus.Event) {
+func (node *nodeProcess) enqueueEvent(event core.Event) {
 	node.events = append(node.events, event)
 }
 
@@ -133,11 +138,11 @@ func (node *nodeProcess) runLater(maxDelay time.Duration, action func()) {
 	})
 }
 
-// flush runs the machine and the session until neither has input left.
+// flush runs the driver and the session until neither has input left.
 func (node *nodeProcess) flush() {
 	for isFirstPass := true; isFirstPass || len(node.events) > 0; isFirstPass = false {
 		for index := 0; index < len(node.events); index++ {
-			for _, effect := range node.machine.Handle(node.getUptime(), node.events[index]) {
+			for _, effect := range node.driver.Handle(node.getUptime(), node.events[index]) {
 				node.runEffect(effect)
 			}
 		}
@@ -146,7 +151,7 @@ func (node *nodeProcess) flush() {
 	}
 }
 
-func (node *nodeProcess) runEffect(effect consensus.Effect) {
+func (node *nodeProcess) runEffect(effect core.Effect) {
 	world := node.world
 	switch effect := effect.(type) {
 	case consensus.EnterRound:
@@ -157,6 +162,7 @@ func (node *nodeProcess) runEffect(effect consensus.Effect) {
 			world.count(counterRoundSkips)
 		}
 		node.view.Round = effect.Round
+		node.view.RoundCertificate = effect.Certificate
 		node.session.SetView(node.getUptime(), node.view)
 		node.pruneGossip()
 		if effect.Round > 0 && world.drawPercent(world.lockProbePercent) {
@@ -183,11 +189,21 @@ func (node *nodeProcess) runEffect(effect consensus.Effect) {
 	case consensus.PublishProposal:
 		node.publishProposal(effect.Proposal)
 	case consensus.BuildBlock:
-		node.runLater(world.plan.maxWorkTime, func() { node.buildBlock(effect.Round, effect.UseEarliestTime) })
+		node.runLater(world.plan.maxWorkTime, func() { node.buildBlock(effect) })
 	case consensus.FetchBlock:
 		node.fetchBlock(effect.Block)
-	case consensus.Decide:
+	case core.ScheduleTick:
+		world.setTimer(&node.host, node.tickTimer, node.startedAt+effect.At, node.handleTick)
+	case core.SetOwnStatement:
+		node.ownStatement = effect.Statement
+	case core.SetStatementDemand:
+		node.setStatementDemand(effect.IsActive)
+	case core.ReportDeferredCommit:
+		world.count(counterDeferredCommits)
 		world.checkDecision(node, effect.Commit)
+	case core.Commit:
+		world.checkDecision(node, effect.Commit)
+		world.checkCommitGate(node)
 		node.decision = effect.Commit
 		node.applyDecision()
 	}
@@ -207,7 +223,9 @@ func (node *nodeProcess) handleSessionOutput(output session.Output) {
 	world := node.world
 	for _, frame := range output.Frames {
 		if connection := node.connections[frame.Endpoint]; connection != nil {
-			connection.sendToReplica(frame.Frame)
+			for _, edited := range node.editFrame(frame.Frame, frame.Endpoint) {
+				connection.sendToReplica(edited)
+			}
 		}
 	}
 	for _, result := range output.Results {
@@ -222,7 +240,7 @@ func (node *nodeProcess) handleSessionOutput(output session.Output) {
 		node.publishClaim(claim)
 	}
 	for _, recovery := range output.Recovery {
-		world.sendRecovery(&node.host, recovery)
+		world.sendRecovery(&node.host, node.validator.address, recovery)
 	}
 	for _, err := range output.Errors {
 		world.tracef(node.name, "session error: %v", err)
@@ -235,7 +253,7 @@ func (node *nodeProcess) handleSessionOutput(output session.Output) {
 	}
 }
 
-func (node *nodeProcess) buildBlock(round int32, useEarliestTime bool) {
+func (node *nodeProcess) buildBlock(request consensus.BuildBlock) {
 	world, claims := node.world, node.claims
 	if world.plan.replaysClaims && world.drawPercent(30) {
 		claims = world.ledger.submittedClaims
@@ -245,12 +263,12 @@ func (node *nodeProcess) buildBlock(round int32, useEarliestTime bool) {
 		lastCommit = node.gossip.lastCommit.Clone()
 	}
 	clock := node.getWallClock()
-	if useEarliestTime {
+	if request.UseEarliestTime {
 		clock = time.Unix(0, 0)
 	}
 	built := world.buildBlock(node.view.State, lastCommit, claims, clock)
 	node.gossip.blocks = append(node.gossip.blocks, built)
-	node.enqueueEvent(consensus.BlockBuilt{Height: built.height, Round: round, Block: built.id})
+	node.enqueueEvent(consensus.BlockBuilt{Height: built.height, Round: request.Round, Block: built.id})
 	node.storeBlock(built)
 }
 
@@ -304,7 +322,7 @@ func (node *nodeProcess) applyDecision() {
 
 func (node *nodeProcess) applyCommits(commits ...*chain.VoteGroup) {
 	for _, passed := range commits[:len(commits)-1] {
-		node.session.ObservePassedView(protocol.View{State: node.world.ledger.states[passed.Height], LastCommit: passed})
+		node.session.ObservePassedView(node.world.ledger.newView(passed))
 	}
 	node.disk.commits = slices.Concat(node.disk.commits, commits)
 	node.startHeight()

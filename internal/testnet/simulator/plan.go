@@ -38,6 +38,16 @@ type operatorPlan struct {
 	exposure         exposure
 	// A Byzantine operator has no signer. One that stays down is not restarted when the faults end.
 	isByzantine, staysDown bool
+	// joinsFirstOperator makes this a further cluster of the operator of validator 0.
+	joinsFirstOperator bool
+}
+
+// getID is equal for the clusters of one operator.
+func (o operatorPlan) getID() int {
+	if o.joinsFirstOperator {
+		return 0
+	}
+	return o.validatorIndexes[0]
 }
 
 // epoch is a validator set. The block at updateHeight announces it; a power of zero is no member.
@@ -50,13 +60,17 @@ type epoch struct {
 type plan struct {
 	epochs    []epoch
 	operators []operatorPlan
-	// generatesKeysOnline skips the halt proof that a cold start needs at genesis.
+	// generatesKeysOnline adds the keys to running replicas, and not to their first log.
 	generatesKeysOnline bool
+	// pinsGenesis gives every replica a trust root. Without one it trusts its first node, so no node may lie.
+	pinsGenesis bool
 	// staysLive confines the faults to the first operator's clusters.
-	staysLive     bool
-	encodesFrames bool
-	batchesInput  bool
-	replaysClaims bool
+	staysLive bool
+	// sameIdentityPercent is the share of clones that have the identity of their original.
+	sameIdentityPercent int
+	encodesFrames       bool
+	batchesInput        bool
+	replaysClaims       bool
 	// maxWorkTime bounds each step of handling a block, and maxSyncTime a replica's flush.
 	maxWorkTime, maxSyncTime time.Duration
 }
@@ -76,56 +90,6 @@ func (plan *plan) addSingleOperators() *plan {
 	return plan
 }
 
-// sumPower returns the power of the selected operators in epoch, and the total.
-func (plan *plan) sumPower(epoch epoch, isSelected func(operatorPlan) bool) (power, total int64) {
-	for _, operator := range plan.operators {
-		for _, index := range operator.validatorIndexes {
-			total += epoch.powers[index]
-			if isSelected(operator) {
-				power += epoch.powers[index]
-			}
-		}
-	}
-	return power, total
-}
-
-func (plan *plan) isAlwaysBelowOneThird(isSelected func(operatorPlan) bool) bool {
-	return !slices.ContainsFunc(plan.epochs, func(epoch epoch) bool {
-		power, total := plan.sumPower(epoch, isSelected)
-		return 3*power >= total
-	})
-}
-
-func (plan *plan) isAlwaysAboveOneThird(isSelected func(operatorPlan) bool) bool {
-	return !slices.ContainsFunc(plan.epochs, func(epoch epoch) bool {
-		power, total := plan.sumPower(epoch, isSelected)
-		return 3*power <= total
-	})
-}
-
-// isMostStateKept reports whether more than 2/3 are honest, return, and keep their signers' state.
-// Safety and liveness then hold for any schedule (rows 1 to 3 of the fault model).
-func (plan *plan) isMostStateKept() bool {
-	return plan.isAlwaysBelowOneThird(func(operator operatorPlan) bool {
-		return operator.isByzantine || operator.staysDown || operator.exposure >= exposureVisibleRollback
-	})
-}
-
-// isSilenceTolerable reports whether a replica may be rolled back silently while its peers crash. With a lagging
-// peer it then looks like an intact majority, which the fault model allows only below 1/3.
-func (plan *plan) isSilenceTolerable() bool {
-	return plan.isAlwaysBelowOneThird(func(operator operatorPlan) bool {
-		return operator.isByzantine || operator.exposure >= exposureCrashAndOneReplica
-	})
-}
-
-// isMassRestoreSurvivable is the other case of row 3: nobody is Byzantine, more than 1/3 stay
-// continuous, and silent rollbacks stay below 1/3.
-func (plan *plan) isMassRestoreSurvivable() bool {
-	return plan.isAlwaysAboveOneThird(func(operator operatorPlan) bool { return operator.exposure == exposureNone }) &&
-		plan.isAlwaysBelowOneThird(func(operator operatorPlan) bool { return operator.exposure == exposureSilentRollback })
-}
-
 // drawPlan returns a random network in which no operator is exposed to anything yet.
 func (scheduler *scheduler) drawPlan(validatorCount int, changesValidators bool) *plan {
 	if validatorCount == 0 {
@@ -138,6 +102,7 @@ func (scheduler *scheduler) drawPlan(validatorCount int, changesValidators bool)
 	}
 	plan := newPlan(powers...)
 	plan.generatesKeysOnline, plan.batchesInput, plan.replaysClaims = scheduler.drawPercent(60), scheduler.drawPercent(30), scheduler.drawPercent(30)
+	plan.pinsGenesis = scheduler.drawPercent(70)
 	plan.encodesFrames = scheduler.drawPercent(5)
 	plan.maxWorkTime = scheduler.drawMilliseconds(5, 20, 20, 300)
 	plan.maxSyncTime = scheduler.drawMilliseconds(1, 1, 10, 60)
@@ -156,6 +121,7 @@ func (scheduler *scheduler) drawPlan(validatorCount int, changesValidators bool)
 	}
 	for index := 0; index < validatorCount; index++ {
 		operator := operatorPlan{validatorIndexes: []int{index}, replicaCount: 1, hasStandby: scheduler.drawPercent(10)}
+		operator.joinsFirstOperator = index > 0 && scheduler.drawPercent(15)
 		if index == 0 || scheduler.drawPercent(15) {
 			operator.replicaCount, operator.hasStandby = 3, scheduler.drawPercent(75)
 		}

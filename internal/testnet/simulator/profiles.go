@@ -1,6 +1,7 @@
 package simulator
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -19,22 +20,24 @@ type profile struct {
 
 // profileMix is indexed by the seed, so that any range of 20 seeds has the same shares.
 var profileMix = slices.Concat(
-	slices.Repeat([]profile{{"mixed", runMixed}}, 7),
+	slices.Repeat([]profile{{"mixed", runMixed}}, 6),
 	slices.Repeat([]profile{{"replication", runReplication}}, 3),
-	slices.Repeat([]profile{{"live-chain", runLiveChain}}, 2),
+	slices.Repeat([]profile{{"live-chain", runLiveChain}}, 1),
 	slices.Repeat([]profile{{"halt-migration", runHaltMigration}}, 2),
-	slices.Repeat([]profile{{"mass-restore", runMassRestore}}, 3),
+	slices.Repeat([]profile{{"mass-restore", runMassRestore}}, 2),
+	slices.Repeat([]profile{{"stale-quorum", runStaleQuorum}}, 2),
+	slices.Repeat([]profile{{"halt-clone", runHaltClone}}, 1),
 	slices.Repeat([]profile{{"mass-return", runMassReturn}}, 1),
 	slices.Repeat([]profile{{"failover", runFailover}}, 2),
 )
 
-// runMixed allows every fault, with Byzantine, lost and rolled-back validators below 1/3 together.
+// runMixed allows every fault, up to the bounds of the fault model.
 func runMixed(world *world, validatorCount int) {
 	plan := world.drawPlan(validatorCount, world.drawPercent(25))
-	world.exposeOperators(plan, plan.isMostStateKept, []func(*operatorPlan){
+	world.exposeOperators(plan, plan.isInFaultModel, []func(*operatorPlan){
 		exposeTo(exposureOneReplica), exposeTo(exposureCrashAndOneReplica), exposeTo(exposureCrash), exposeTo(exposureCrash), exposeTo(exposureCrash), exposeTo(exposureCrash),
 		exposeTo(exposureVisibleRollback), exposeTo(exposureSilentRollback), exposeTo(exposureSilentRollback),
-		func(operator *operatorPlan) { operator.isByzantine = true },
+		makeByzantine,
 		func(operator *operatorPlan) { operator.exposure, operator.staysDown = exposureCrash, true },
 	})
 	world.build(plan)
@@ -60,6 +63,7 @@ func runReplication(world *world, _ int) {
 func runLiveChain(world *world, _ int) {
 	plan := world.drawPlan(1, false)
 	plan.epochs[0].powers, plan.staysLive = []int64{1, 1000}, true
+	plan.sameIdentityPercent = 70
 	plan.operators[0].exposure = drawElement(world.scheduler, []exposure{exposureOneReplica, exposureSilentRollback})
 	world.build(plan.addSingleOperators())
 	world.waitUntilContinuous()
@@ -126,10 +130,10 @@ func runHaltMigration(world *world, _ int) {
 	world.requireRecovery()
 }
 
-// runMassRestore rolls back up to two thirds of the power, while more than a third stays continuous.
+// runMassRestore rolls back as much power as the fault model allows, while the rest stays continuous.
 func runMassRestore(world *world, validatorCount int) {
 	plan := world.drawPlan(validatorCount, world.drawPercent(15))
-	world.exposeOperators(plan, plan.isMassRestoreSurvivable, []func(*operatorPlan){
+	world.exposeOperators(plan, plan.isInFaultModel, []func(*operatorPlan){
 		exposeTo(exposureVisibleRollback), exposeTo(exposureVisibleRollback), exposeTo(exposureSilentRollback),
 	})
 	world.build(plan)
@@ -143,7 +147,7 @@ func runMassRestore(world *world, validatorCount int) {
 func runMassReturn(world *world, validatorCount int) {
 	plan := world.drawPlan(validatorCount, false)
 	world.exposeOperators(plan, func() bool {
-		return plan.isAlwaysAboveOneThird(func(operator operatorPlan) bool { return operator.exposure == exposureNone })
+		return plan.isAlwaysBelow(2, func(operator operatorPlan) bool { return operator.exposure != exposureNone })
 	}, []func(*operatorPlan){exposeTo(exposureSilentRollback)})
 	world.build(plan)
 	for range 1 + world.random.IntN(2) {
@@ -164,6 +168,78 @@ func runMassReturn(world *world, validatorCount int) {
 		world.heal()
 		world.requireRecovery()
 	}
+}
+
+func makeByzantine(operator *operatorPlan) {
+	operator.isByzantine = true
+	operator.joinsFirstOperator = false
+}
+
+// runStaleQuorum arranges the schedule that the thresholds exist for, which independent faults rarely reach. Some
+// validators fall behind. Others are then rolled back to that time, and those that could tell are cut off.
+func runStaleQuorum(world *world, validatorCount int) {
+	plan := world.drawPlan(cmp.Or(validatorCount, 4+world.random.IntN(4)), false)
+	world.exposeOperators(plan, plan.isInFaultModel, []func(*operatorPlan){
+		exposeTo(exposureVisibleRollback), exposeTo(exposureSilentRollback), exposeTo(exposureSilentRollback), makeByzantine,
+	})
+	world.build(plan)
+	world.runFor(world.drawDuration(keyCreationTime, 15*time.Second))
+	isLagging := map[int]bool{}
+	for _, index := range world.random.Perm(len(plan.operators)) {
+		first := plan.operators[index].validatorIndexes[0]
+		isLagging[first] = plan.operators[index].exposure == exposureNone && !plan.operators[index].isByzantine
+		isLagging[first] = isLagging[first] && plan.isAlwaysBelow(1, func(o operatorPlan) bool { return isLagging[o.validatorIndexes[0]] })
+	}
+	moment := world.now
+	lagging, ahead := world.selectProcesses(func(p process) bool { return isLagging[getOperator(p).validatorIndexes[0]] })
+	endPartition := world.addPartition(listHosts(lagging), listHosts(ahead))
+	world.runFor(world.drawDuration(0, 8*time.Second))
+	endPartition()
+	stale, informed := world.selectProcesses(func(p process) bool {
+		return getOperator(p).exposure != exposureNone || slices.Contains(lagging, p)
+	})
+	world.addPartition(listHosts(stale), listHosts(informed))
+	for _, process := range stale {
+		world.rollBackIfExposed(process, moment)
+	}
+	for _, process := range stale {
+		process.start()
+	}
+	world.injectFaults(world.drawDuration(8*time.Second, 15*time.Second), []func(*faultInjector){(*faultInjector).startLying})
+	world.requireRecovery()
+}
+
+func (world *world) rollBackIfExposed(exposed process, moment time.Duration) {
+	exposure := getOperator(exposed).exposure
+	if exposure == exposureNone {
+		return
+	}
+	exposed.stop(stopPowerLoss)
+	switch exposed := exposed.(type) {
+	case *nodeProcess:
+		exposed.rollBack(moment)
+	case *replicaProcess:
+		exposed.rollBack(moment, map[bool]wal.RestoreSign{true: wal.SignNone, false: wal.SignCopied}[exposure == exposureSilentRollback])
+	}
+}
+
+// runHaltClone starts a clone with its original's identity around a halt. No fault keeps the veto from arriving.
+func runHaltClone(world *world, _ int) {
+	plan := world.drawPlan(1, false)
+	plan.epochs[0].powers = []int64{3, 3, 2, 2}
+	plan.operators[0].exposure = exposureSilentRollback
+	plan.sameIdentityPercent = 100
+	world.build(plan.addSingleOperators())
+	world.waitUntilContinuous()
+	world.schedule(world.drawDuration(0, 6*time.Second), func() {
+		world.startClusterClone(world.clusters[0], world.drawDuration(keyCreationTime, world.now))
+	})
+	world.runFor(world.drawDuration(0, 3*time.Second))
+	for _, validator := range world.validators[2:] {
+		world.pauseHost(&validator.nodes[0].host, world.drawDuration(3*time.Second, 8*time.Second))
+	}
+	world.injectFaults(15*time.Second, []func(*faultInjector){(*faultInjector).withholdMessages})
+	world.requireRecovery()
 }
 
 // waitUntilContinuous runs the chain past its last validator-set change, until every replica of

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/signer/proof"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 	"github.com/haltsafe/haltsafe/internal/signer/replication"
 	"github.com/haltsafe/haltsafe/internal/signer/wal"
@@ -18,6 +19,8 @@ const compactionRecordCount = 64
 type replicaDisk struct {
 	records [][]byte
 	sign    wal.RestoreSign
+	// trustRoot is the one in the configuration, which outlives an emptied log.
+	trustRoot proof.TrustRoot
 }
 
 // cluster is the signer of one or more keys.
@@ -26,10 +29,13 @@ type cluster struct {
 	id       chain.Hash
 	exposure exposure
 	// exposedIndex is the replica that may be rolled back or cloned, if only one may.
-	exposedIndex  int
-	wasRolledBack bool
-	validators    []*validator
-	replicas      []*replicaProcess
+	exposedIndex                    int
+	wasRolledBack, hasConfirmedMove bool
+	// operatorID is zero in the target of a migration, which inherits it.
+	operatorID   chain.Hash
+	durableMarks map[durableKey]chain.Position
+	validators   []*validator
+	replicas     []*replicaProcess
 	// clones run beside replicas, until the faults end.
 	clones, removedClones []*replicaProcess
 }
@@ -74,6 +80,10 @@ func (process *replicaProcess) openReplica(disk replicaDisk, random uint64) *rep
 	config := replication.Config{
 		ClusterID: cluster.id, Index: process.index, Count: len(cluster.replicas),
 		ReplicaKey: process.replicaKey.publicKey, SignAsReplica: process.replicaKey.sign, Identity: process.identity, Random: random,
+		OperatorID: cluster.operatorID, WallOrigin: genesisTime.Add(process.world.now),
+	}
+	if !disk.trustRoot.GenesisHash.IsZero() {
+		config.TrustRoots = map[string]proof.TrustRoot{chainID: disk.trustRoot}
 	}
 	config.Witnesses[siteWitness] = len(cluster.replicas) > int(siteWitness)
 	replica, err := replication.NewReplica(config, disk.records, string(disk.sign))
@@ -99,7 +109,7 @@ func (process *replicaProcess) start() {
 	world := process.world
 	world.markStarted(&process.host)
 	// Recovery flushes what it reads.
-	process.disk = process.pageCache
+	process.flushPageCache()
 	process.replicaMemory = replicaMemory{
 		replica: process.openReplica(process.pageCache, world.random.Uint64()|1), startedAt: world.now - time.Millisecond, timer: &timer{},
 	}
@@ -133,7 +143,7 @@ func (process *replicaProcess) stop(mode stopMode) {
 	}
 	if mode == stopPowerLoss {
 		if process.world.drawPercent(25) {
-			process.disk = process.pageCache
+			process.flushPageCache()
 		}
 		process.pageCache = process.disk
 	}
@@ -159,7 +169,13 @@ func (process *replicaProcess) flush() {
 	output := process.replica.Flush()
 	process.startWrite()
 	for _, event := range output.Events {
+		if event.Kind == replication.EventTrustRoot {
+			process.pageCache.trustRoot = process.replica.GetTrustRoots()[chainID]
+		}
 		world.observeSignerEvent(process, event)
+	}
+	if output.RestoreEvidence != "" {
+		world.failf(failureInvariant, "%s was never reverted, but reports: %s", process.name, output.RestoreEvidence)
 	}
 	for index, frame := range output.Peers {
 		if frame != nil {
@@ -197,7 +213,7 @@ func (process *replicaProcess) handleTimer() {
 
 func (process *replicaProcess) sendToPeer(peer *replicaProcess, frame *protocol.PeerFrame) {
 	frame = transcodeFrame(process.world, &process.host, &peer.host, frame, protocol.DecodePeerFrame)
-	process.world.send(&process.host, &peer.host, func() {
+	process.world.sendInOrder(&process.host, &peer.host, func() {
 		peer.replica.HandlePeerFrame(peer.getUptime(), process.index, frame)
 		peer.requestFlush()
 	})
@@ -209,7 +225,8 @@ func (process *replicaProcess) startWrite() {
 		return
 	case !process.hasCompacted || (len(process.pageCache.records) >= compactionRecordCount && process.replica.HasBatch()):
 		process.hasCompacted = true
-		process.pageCache = replicaDisk{records: append(make([][]byte, 0, compactionRecordCount), process.replica.TakeSnapshot())}
+		process.pageCache.records = append(make([][]byte, 0, compactionRecordCount), process.replica.TakeSnapshot())
+		process.pageCache.sign = wal.SignNone
 	case process.replica.HasBatch():
 		// Every run compacts first, so this appends to an array that no snapshot extends.
 		process.pageCache.records = append(process.pageCache.records, process.replica.TakeBatch())
@@ -228,8 +245,16 @@ func (process *replicaProcess) startWrite() {
 	})
 }
 
+func (process *replicaProcess) flushPageCache() {
+	process.disk = process.pageCache
+	if records := process.disk.records; len(records) > 0 {
+		process.noteDurable(records[len(records)-1])
+	}
+}
+
 func (process *replicaProcess) finishWrite() {
-	process.isWriting, process.disk = false, process.pageCache
+	process.isWriting = false
+	process.flushPageCache()
 	process.diskHistory.add(process.world.now, process.disk)
 	process.replica.HandleDurable(process.getUptime())
 }

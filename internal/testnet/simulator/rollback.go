@@ -12,8 +12,6 @@ func (process *replicaProcess) getExposure() exposure {
 	switch cluster := process.cluster; {
 	case !cluster.exposure.isOfOneReplica():
 		return cluster.exposure
-	case process.index == cluster.exposedIndex && cluster.exposure == exposureCrashAndOneReplica && !process.world.plan.isSilenceTolerable():
-		return exposureVisibleRollback
 	case process.index == cluster.exposedIndex:
 		return exposureSilentRollback
 	case cluster.exposure == exposureOneReplica:
@@ -23,15 +21,32 @@ func (process *replicaProcess) getExposure() exposure {
 	}
 }
 
+// limitRollback returns the worst that may happen now to the one exposed replica of a cluster. Together with a peer that
+// lacks what it loses, it forms a rolled-back majority, and its keys then count toward the bounds of the fault model.
+func (process *replicaProcess) limitRollback() exposure {
+	switch plan := process.world.plan; {
+	case plan.isSafe(exposureSilentRollback) || !slices.ContainsFunc(process.cluster.replicas, process.isAheadOf):
+		return exposureSilentRollback
+	case plan.isSafe(exposureVisibleRollback):
+		return exposureVisibleRollback
+	}
+	return exposureCrash
+}
+
+// isAheadOf reports whether this replica's index has ever stored a mark that the disk of peer lacks.
+func (process *replicaProcess) isAheadOf(peer *replicaProcess) bool {
+	marks := process.cluster.durableMarks
+	return slices.ContainsFunc(process.cluster.validators, func(validator *validator) bool {
+		return marks[durableKey{process.index, validator.keyID}].Compare(marks[durableKey{peer.index, validator.keyID}]) > 0
+	})
+}
+
 // rollBack replaces the disk of a stopped replica by its state at moment. A sign is what the log
 // notices when it is opened; wal.SignNone makes the rollback silent.
 func (process *replicaProcess) rollBack(moment time.Duration, sign wal.RestoreSign) {
 	world, disk := process.world, process.diskHistory.getAt(moment)
 	switch sign {
 	case wal.SignNone:
-		for _, validator := range process.cluster.validators {
-			validator.issued.beforeSilentRollback = validator.issued.recent
-		}
 		world.count(counterSilentRollbacks)
 	case wal.SignEmpty:
 		disk.records = nil

@@ -12,8 +12,8 @@ type host struct {
 	site site
 	isUp bool
 	// generation increases with every start and stop.
-	generation  int
-	pausedUntil time.Duration
+	generation             int
+	pausedUntil, stoppedAt time.Duration
 }
 
 type task struct {

@@ -1,4 +1,4 @@
-// Package simulator runs the production consensus machine, signer session and replica against a
+// Package simulator runs the production node driver, signer session and replica against a
 // virtual clock, network and disk. A seed determines the network, the faults and every delay, so a
 // failing seed replays exactly. Safety is checked at every signature and decision, and liveness
 // after the faults end. docs/simulator.md lists what is real and what is modelled.
@@ -27,7 +27,6 @@ type Result struct {
 	Profile string   `json:"profile"`
 	Failure *Failure `json:"failure,omitempty"`
 
-	isOutsideModel            bool
 	simulatedTime, resumeTime time.Duration
 	counters                  [counterCount]int64
 	// digest is equal in two runs only if they released the same signatures at the same times.
@@ -53,8 +52,6 @@ func runWorld(seed uint64, options Options, script func(*world)) (result Result)
 		result = Result{Seed: seed, simulatedTime: world.now, resumeTime: world.resumeTime, counters: world.counters, digest: world.checker.digest}
 		switch cause := recover().(type) {
 		case nil:
-		case outsideModel:
-			result.isOutsideModel = true
 		case *Failure:
 			result.Failure = cause
 		default:

@@ -26,7 +26,6 @@ func runScript(t *testing.T, script func(*world)) {
 		if result.Failure != nil {
 			t.Fatalf("seed %d: %v", seed, result.Failure)
 		}
-		require.False(t, result.isOutsideModel, "seed %d: double signature", seed)
 	}
 }
 
@@ -74,7 +73,6 @@ func TestQuickSeeds(t *testing.T) {
 		t.Errorf("seed %d (%s): %v", result.Seed, result.Profile, result.Failure)
 	}
 	require.EqualValues(t, quickSeedCount, report.SeedCount)
-	require.Empty(t, report.SeedsOutsideModel)
 	require.Empty(t, report.ListUncovered())
 }
 

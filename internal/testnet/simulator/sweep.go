@@ -19,9 +19,7 @@ type Report struct {
 	FailureCount   uint64              `json:"failure_count"`
 	FailuresByKind map[FailureKind]int `json:"failures_by_kind"`
 	Failures       []Result            `json:"failures"`
-	// SeedsOutsideModel ended in a double signature that the fault model does not exclude.
-	SeedsOutsideModel []uint64 `json:"seeds_outside_model,omitempty"`
-	SimulatedHours    float64  `json:"simulated_hours"`
+	SimulatedHours float64             `json:"simulated_hours"`
 	// MaxResumeS is the longest time from the end of the faults to the next commit.
 	MaxResumeS float64 `json:"max_resume_s"`
 	// Coverage counts how often each fault and each protocol path occurred.
@@ -63,9 +61,6 @@ func (report *Report) add(result Result) {
 	for counter, value := range result.counters {
 		report.Coverage[counterNames[counter]] += value
 	}
-	if result.isOutsideModel {
-		report.SeedsOutsideModel = append(report.SeedsOutsideModel, result.Seed)
-	}
 	if result.Failure != nil {
 		report.FailureCount++
 		report.FailuresByKind[result.Failure.Kind]++
@@ -77,5 +72,5 @@ func (report *Report) add(result Result) {
 
 // ListUncovered returns the names of the counters that stayed at zero.
 func (report *Report) ListUncovered() []string {
-	return slices.DeleteFunc(slices.Clone(counterNames[:]), func(name string) bool { return report.Coverage[name] > 0 })
+	return slices.DeleteFunc(slices.Clone(counterNames[:counterPins]), func(name string) bool { return report.Coverage[name] > 0 })
 }

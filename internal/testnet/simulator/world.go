@@ -9,9 +9,11 @@ import (
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/signer/proof"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 	"github.com/haltsafe/haltsafe/internal/signer/replication"
 	"github.com/haltsafe/haltsafe/internal/signer/wal"
+	"github.com/haltsafe/haltsafe/internal/signer/migration"
 )
 
 type stopMode uint8
@@ -66,6 +68,8 @@ type validator struct {
 	cluster *cluster
 	nodes   []*nodeProcess
 	issued  issuedMessages
+	// sentProofs has the frames that a lying node may replay.
+	sentProofs []*protocol.NodeFrame
 }
 
 func (validator *validator) getKey() protocol.Key {
@@ -87,6 +91,7 @@ type world struct {
 	lastID          uint64
 	// healedAt is when the last fault ended, and resumeTime how long the next commit took.
 	healedAt, resumeTime time.Duration
+	hasEverybodyReturned bool
 
 	// isWithheld, if set, keeps proposals and votes from a node, in broadcasts and in repair.
 	isWithheld func(to *nodeProcess, message chain.Message) bool
@@ -152,8 +157,14 @@ func (world *world) buildOperator(operator *operatorPlan) {
 		}
 		disk = replicaDisk{records: [][]byte{replication.EncodeNewKeys(keys)}}
 	}
+	if world.plan.pinsGenesis {
+		disk.trustRoot = proof.NewTrustRoot(world.ledger.states[0])
+	}
 	cluster := world.addCluster(fmt.Sprintf("s%d", operator.validatorIndexes[0]), operator.replicaCount, operator.exposure, primarySite, disk)
 	cluster.validators = validators
+	if operator.joinsFirstOperator {
+		cluster.operatorID = sha256.Sum256([]byte("s0"))
+	}
 	for _, validator := range validators {
 		validator.cluster = cluster
 		world.addNode(validator, validator.name, primarySite, cluster.replicas)
@@ -166,6 +177,7 @@ func (world *world) buildOperator(operator *operatorPlan) {
 // addCluster creates stopped replicas. A single replica is at singleSite.
 func (world *world) addCluster(name string, replicaCount int, exposure exposure, singleSite site, disk replicaDisk) *cluster {
 	created := &cluster{name: name, id: sha256.Sum256([]byte(name)), exposure: exposure, exposedIndex: world.random.IntN(replicaCount)}
+	created.durableMarks = map[durableKey]chain.Position{}
 	for index := range replicaCount {
 		replicaName, replicaSite := name+string("abw"[index]), site(index)
 		if replicaCount == 1 {
@@ -203,11 +215,13 @@ func (world *world) newHost(name string, site site) host {
 	return host{id: len(world.processes) + len(world.adversaries), name: name, site: site}
 }
 
-// initializeKey is the administrator's command for a generated or an imported key. Every replica is up.
+// initializeKey is the administrator's command for a generated or a migrating key. Every replica is up.
 func (cluster *cluster) initializeKey(validator *validator, isGenerated bool) {
-	initialize := &protocol.Initialize{Generated: isGenerated}
-	for _, process := range cluster.replicas {
-		initialize.Members = append(initialize.Members, process.replica.GetStatus(process.getUptime()).Replica.Member)
+	initialize := &protocol.Initialize{Generated: isGenerated, Members: cluster.listMembers()}
+	if !isGenerated {
+		state := cluster.replicas[0].world.ledger.getLatestState()
+		inForce := migration.GetEntryInForce(state.Claims.Get(validator.publicKey), state.Height)
+		initialize.History = &protocol.History{Mark: chain.Position{Height: inForce.EffectiveHeight}}
 	}
 	for _, process := range cluster.replicas {
 		process.handleCommand(protocol.Command{Key: validator.keyID, Initialize: initialize})
@@ -222,6 +236,7 @@ func (world *world) markStarted(started *host) {
 
 func (world *world) markStopped(stopped *host, mode stopMode) {
 	stopped.isUp = false
+	stopped.stoppedAt = world.now
 	stopped.generation++
 	if mode == stopPowerLoss {
 		world.count(counterPowerLosses)

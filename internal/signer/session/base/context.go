@@ -1,0 +1,164 @@
+// Package base holds what the parts of a signer session share: the clock, the node's view of the chain, the connections
+// to replicas, and the output.
+package base
+
+import (
+	"time"
+
+	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/signer/protocol"
+)
+
+const (
+	// RetryInterval separates repetitions of anything that has had no answer.
+	RetryInterval = 250 * time.Millisecond
+	// HaltedPollInterval separates the reports and read-backs during a halt.
+	HaltedPollInterval = 2 * time.Second
+	// quietBlockCount block intervals without a commit, and at least minQuietPeriod, are a halt.
+	quietBlockCount = 3
+	minQuietPeriod  = time.Second
+)
+
+// Config describes the node.
+type Config struct {
+	PublicKey chain.PublicKey
+	ChainID   string
+	Standby   bool
+	// Random is drawn for each process.
+	Random uint64
+	// WallOrigin is the wall-clock time at which the monotonic clock reads zero. It only helps nodes to
+	// agree on a collector of attestations, and no safety depends on it.
+	WallOrigin time.Time
+}
+
+// Frame is a frame for the replica at Endpoint.
+type Frame struct {
+	Endpoint int
+	Frame    *protocol.NodeFrame
+}
+
+// Recovery is a payload for the nodes of a validator, or with a zero To for all nodes.
+type Recovery struct {
+	To      chain.Address
+	Payload []byte
+}
+
+// Output is what the node must send and apply.
+type Output struct {
+	Frames  []Frame
+	Results []protocol.SignResult
+	// Record is set when the read-back has changed.
+	Record *protocol.Record
+	// Claims go to the claim pool, and are repeated until they commit.
+	Claims   []*chain.Claim
+	Recovery []Recovery
+	Errors   []error
+	// Deadline is the time of the next HandleTick, or zero if none is due.
+	Deadline time.Duration
+}
+
+// Context is the shared state of one session.
+type Context struct {
+	Config
+	KeyID   protocol.KeyID
+	Address chain.Address
+	Now     time.Duration
+	Output  Output
+
+	View protocol.View
+	// HasAdvanced is false at the first height seen.
+	HasAdvanced bool
+	// HighestSeen is the key's highest signature that the network has shown, or nil.
+	HighestSeen *chain.SignedMessage
+
+	Endpoints []*Endpoint
+	// Clusters groups the endpoints that have sent a status.
+	Clusters     []Cluster
+	Certificates CertificateStore
+
+	heightStart time.Duration
+	heights     []*heightProof
+	lastID      uint64
+}
+
+// NewContext returns a context without a view.
+func NewContext(config Config) *Context {
+	c := &Context{
+		Config: config, KeyID: protocol.NewKeyID(config.ChainID, config.PublicKey), Address: config.PublicKey.Address(),
+	}
+	c.Certificates.context = c
+	return c
+}
+
+// SetView replaces the view, and reports whether its height is new.
+func (c *Context) SetView(view protocol.View) bool {
+	previous := c.View.State
+	c.View = view
+	c.RetainView(view)
+	if previous != nil && previous.Height == view.State.Height {
+		return false
+	}
+	c.heightStart = c.Now
+	c.HasAdvanced = previous != nil
+	return true
+}
+
+// GetHeight returns the height that the node is deciding.
+func (c *Context) GetHeight() int64 { return c.View.State.Height + 1 }
+
+// GetClaims returns the chain's entry for the key.
+func (c *Context) GetClaims() chain.ClaimEntry { return c.View.State.Claims.Get(c.PublicKey) }
+
+// GetSequence names the claim in force at height, which must be within one of the current height.
+func (c *Context) GetSequence(height int64) uint64 {
+	return c.GetClaims().GetInForce(height).GetSequence()
+}
+
+// GetQuietPeriod returns the time without a commit after which the chain counts as halted.
+func (c *Context) GetQuietPeriod() time.Duration {
+	return max(quietBlockCount*c.View.State.Params.BlockInterval(), minQuietPeriod)
+}
+
+// GetHaltTime returns when the quiet period of the current height ends.
+func (c *Context) GetHaltTime() time.Duration { return c.heightStart + c.GetQuietPeriod() }
+
+// IsHalted reports whether the node has itself run for the quiet period without seeing a commit.
+func (c *Context) IsHalted() bool { return c.Now >= c.GetHaltTime() && c.View.CaughtUp }
+
+// IsLive reports whether the node has just seen a new block. A node that has only started, or has
+// caught up with an old block, is neither live nor halted.
+func (c *Context) IsLive() bool {
+	blockAge := c.WallOrigin.Add(c.Now).Sub(c.View.State.LastBlockID.Timestamp())
+	return c.HasAdvanced && blockAge < c.GetQuietPeriod() && !c.IsHalted()
+}
+
+// AwaitDeadline reports whether deadline has come, and otherwise schedules a tick for it.
+func (c *Context) AwaitDeadline(deadline time.Duration) bool {
+	if c.Now >= deadline {
+		return true
+	}
+	if c.Output.Deadline == 0 || deadline < c.Output.Deadline {
+		c.Output.Deadline = deadline
+	}
+	return false
+}
+
+// TryRepeat is a rate limiter: it reports whether *next has come, and if so moves it one interval ahead. It
+// schedules a tick for *next either way.
+func (c *Context) TryRepeat(next *time.Duration, interval time.Duration) bool {
+	isDue := c.Now >= *next
+	if isDue {
+		*next = c.Now + interval
+	}
+	c.AwaitDeadline(*next)
+	return isDue
+}
+
+// NewID returns a number above zero that the session has not used.
+func (c *Context) NewID() uint64 {
+	c.lastID++
+	return c.lastID
+}
+
+// ReportError adds err to the output.
+func (c *Context) ReportError(err error) { c.Output.Errors = append(c.Output.Errors, err) }

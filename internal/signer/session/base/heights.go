@@ -1,0 +1,138 @@
+package base
+
+import (
+	"slices"
+	"time"
+
+	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/signer/proof"
+	"github.com/haltsafe/haltsafe/internal/signer/protocol"
+)
+
+// A replica acts at a height only once it has verified that height's proof. A proof is large and serves all keys, so
+// a few nodes upload it ahead, and the others only when the replica asks.
+
+const (
+	// maxRetainedHeights covers the current height, the one below for a late precommit, and a halt that has passed.
+	maxRetainedHeights = 4
+	// maxDependentFrames bounds the frames that are repeated after a proof. The oldest is dropped.
+	maxDependentFrames = 4
+)
+
+// heightProof encodes the two forms of a view's proof on demand.
+type heightProof struct {
+	view        protocol.View
+	short, full []byte
+}
+
+func (p *heightProof) encode(isFull bool) []byte {
+	encoded := &p.short
+	if isFull {
+		encoded = &p.full
+	}
+	if *encoded == nil {
+		*encoded = proof.EncodeHeight(p.view, isFull)
+	}
+	return *encoded
+}
+
+// heightUploads is the state of one endpoint.
+type heightUploads struct {
+	// aheadHeight is the last that was uploaded unasked.
+	aheadHeight int64
+	// answered is the replica's last request, whose repetitions are ignored until nextAnswer.
+	answered   heightRequest
+	nextAnswer time.Duration
+	// dependentFrames need the proof of dependentHeight, which the replica may lack.
+	dependentHeight int64
+	dependentFrames []protocol.NodeFrame
+}
+
+type heightRequest struct {
+	height int64
+	isFull bool
+}
+
+// RetainView keeps what the proof of the view's height needs.
+func (c *Context) RetainView(view protocol.View) {
+	block := view.LastBlock
+	if c.findHeight(view.State.Height+1) != nil || view.State.Height > 0 && (block == nil || view.PreviousState == nil) {
+		return
+	}
+	if block != nil {
+		view.LastBlock = &chain.Block{Header: block.Header, LastCommit: block.LastCommit, Claims: block.Claims}
+	}
+	c.heights = AppendBounded(c.heights, &heightProof{view: view}, maxRetainedHeights)
+}
+
+func (c *Context) findHeight(height int64) *heightProof {
+	for _, retained := range c.heights {
+		if retained.view.State.Height+1 == height {
+			return retained
+		}
+	}
+	return nil
+}
+
+func (c *Context) sendHeightProof(endpoint *Endpoint, request heightRequest) bool {
+	retained := c.findHeight(request.height)
+	if retained != nil {
+		c.SendFrame(endpoint, protocol.NodeFrame{HeightProofs: [][]byte{retained.encode(request.isFull)}})
+	}
+	return retained != nil
+}
+
+// UploadHeightAhead takes the verification of the current height off the critical path of all keys.
+func (c *Context) UploadHeightAhead() {
+	height := c.GetHeight()
+	for _, endpoint := range c.Endpoints {
+		status, uploads := endpoint.Status, &endpoint.heights
+		if status == nil || endpoint.Upload == protocol.UploadOnDemand {
+			continue
+		}
+		known := max(status.ProvenHeight, uploads.aheadHeight)
+		if known < height && c.sendHeightProof(endpoint, heightRequest{height, known == 0}) {
+			uploads.aheadHeight = height
+		}
+	}
+}
+
+// SendAtHeight sends a frame that needs the proof of height, and repeats it if the replica asks for that proof.
+func (c *Context) SendAtHeight(endpoint *Endpoint, height int64, frame protocol.NodeFrame) {
+	c.SendFrame(endpoint, frame)
+	if endpoint.Status != nil && endpoint.Status.ProvenHeight == height {
+		return
+	}
+	uploads := &endpoint.heights
+	if uploads.dependentHeight != height {
+		uploads.dependentHeight = height
+		uploads.dependentFrames = nil
+	}
+	uploads.dependentFrames = AppendBounded(uploads.dependentFrames, frame, maxDependentFrames)
+}
+
+// AnswerHeightRequest sends the proof that a replica lacks, and the frames that needed it. It reports whether it did.
+func (c *Context) AnswerHeightRequest(endpoint *Endpoint, height int64, isFull bool) bool {
+	uploads, request := &endpoint.heights, heightRequest{height, isFull}
+	isRepeat := c.Now < uploads.nextAnswer && uploads.answered.height == height && (uploads.answered.isFull || !isFull)
+	if isRepeat || !c.sendHeightProof(endpoint, request) {
+		return false
+	}
+	uploads.answered = request
+	uploads.nextAnswer = c.Now + RetryInterval/2
+	if uploads.dependentHeight == height {
+		for _, frame := range uploads.dependentFrames {
+			c.SendFrame(endpoint, frame)
+		}
+		// If the full proof does not help, another repetition would only bring another request.
+		if isFull {
+			uploads.dependentFrames = nil
+		}
+	}
+	return true
+}
+
+// AppendBounded appends element, and drops the oldest elements beyond limit.
+func AppendBounded[Element any](elements []Element, element Element, limit int) []Element {
+	return append(slices.Delete(elements, 0, max(0, len(elements)+1-limit)), element)
+}

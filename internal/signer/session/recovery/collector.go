@@ -1,0 +1,157 @@
+package recovery
+
+import (
+	"bytes"
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/signer/proof"
+	"github.com/haltsafe/haltsafe/internal/signer/proof/proofpb"
+	"github.com/haltsafe/haltsafe/internal/signer/protocol"
+	"github.com/haltsafe/haltsafe/internal/signer/session/base"
+)
+
+const (
+	// gatherDelay lets the requests of validators that start together share a challenge.
+	gatherDelay = 50 * time.Millisecond
+	// maxOpenAttempts is the number of challenges for which late answers still count.
+	maxOpenAttempts = 4
+	// maxRequestNonces and maxRequestFirstClaims bound one validator's request. The oldest is dropped.
+	maxRequestNonces      = 2 * protocol.MaxReplicas
+	maxRequestFirstClaims = 4
+	// framingBytes is at least the size of a protobuf tag and length.
+	framingBytes = 8
+)
+
+// collector batches requests into challenges, and attestations into bundles.
+type collector struct {
+	*roles
+	requests    map[requestKey]*queuedRequest
+	nextAttempt time.Duration
+	attempts    []*collectionAttempt
+}
+
+// requestKey keeps a validator's own requests apart from those that another collector has forwarded, or invented.
+type requestKey struct {
+	validator                 chain.Address
+	isFromTarget, isForwarded bool
+}
+
+type queuedRequest struct {
+	*proofpb.AttestationRequest
+	// order puts own requests before forwarded ones, and each kind in the order of arrival.
+	order uint64
+}
+
+func (c *collector) handleRequest(origin chain.Address, request *proofpb.AttestationRequest) {
+	key := requestKey{isFromTarget: request.FromTarget}
+	err := chain.CopyExact("requester address", key.validator[:], request.Validator)
+	if _, isAttester := c.attesters.FindIndex(key.validator); err != nil || !isAttester ||
+		len(request.Nonces) > maxRequestNonces || len(request.Nonces) != len(request.IdentityTags) ||
+		len(request.FirstClaims) > maxRequestFirstClaims {
+		return
+	}
+	if len(c.requests) == 0 {
+		c.requests = map[requestKey]*queuedRequest{}
+		// A worse candidate waits longer, so that it can hear a better one first.
+		delay := gatherDelay + time.Duration(min(c.election.getRank(c.Address), 8))*c.period/8
+		// Both nodes of the key receive the request. The standby collects only if the primary does not.
+		if c.Standby {
+			delay += c.period
+		}
+		c.nextAttempt = max(c.nextAttempt, c.Now+delay)
+	}
+	key.isForwarded = key.validator != origin
+	if c.requests[key] == nil {
+		queued := &queuedRequest{
+			&proofpb.AttestationRequest{Validator: request.Validator, FromTarget: request.FromTarget}, c.NewID(),
+		}
+		if key.isForwarded {
+			queued.order |= 1 << 63
+		}
+		c.requests[key] = queued
+	}
+	mergeRequest(c.requests[key].AttestationRequest, request)
+}
+
+// mergeRequest adds the well-formed content of added to merged. The two nodes of a key may reach different replicas.
+func mergeRequest(merged, added *proofpb.AttestationRequest) {
+	for index, nonce := range added.Nonces {
+		if !slices.Contains(merged.Nonces, nonce) {
+			merged.Nonces = base.AppendBounded(merged.Nonces, nonce, maxRequestNonces)
+			merged.IdentityTags = base.AppendBounded(merged.IdentityTags, added.IdentityTags[index], maxRequestNonces)
+		}
+	}
+	for _, claim := range proof.DecodeFirstClaims(added) {
+		addFirstClaim(merged, claim)
+	}
+	if added.MigrationClaim != nil {
+		if claim, err := chain.ClaimFromProto(added.MigrationClaim); err == nil {
+			merged.MigrationClaim = claim.ToProto()
+		}
+	}
+}
+
+func addFirstClaim(request *proofpb.AttestationRequest, claim protocol.FirstClaim) {
+	if !slices.Contains(proof.DecodeFirstClaims(request), claim) {
+		request.FirstClaims = base.AppendBounded(request.FirstClaims, proof.EncodeFirstClaim(claim), maxRequestFirstClaims)
+	}
+}
+
+// observeChallenge makes a standby drop the requests that its primary is serving.
+func (c *collector) observeChallenge(challenge *proofpb.Challenge) {
+	isOwn := func(attempt *collectionAttempt) bool { return attempt.challenge == challenge }
+	if c.Standby && bytes.Equal(challenge.Collector, c.Address[:]) && !slices.ContainsFunc(c.attempts, isOwn) {
+		clear(c.requests)
+	}
+}
+
+func (c *collector) advanceAttempts() {
+	for _, attempt := range c.attempts {
+		c.advanceAttempt(attempt)
+	}
+	if len(c.requests) == 0 || !c.TryRepeat(&c.nextAttempt, c.period) {
+		return
+	}
+	keys := slices.SortedFunc(maps.Keys(c.requests), func(first, second requestKey) int {
+		return cmp.Compare(c.requests[first].order, c.requests[second].order)
+	})
+	better, found := c.election.findBetterCollector()
+	if !found {
+		c.startAttempt(keys)
+		return
+	}
+	for _, key := range keys {
+		c.send(better, c.requests[key].AttestationRequest)
+	}
+	clear(c.requests)
+}
+
+// startAttempt broadcasts a challenge with the requests of keys. Those that do not fit wait for the next.
+func (c *collector) startAttempt(keys []requestKey) {
+	polka := c.Certificates.LoadHighestPolka()
+	challenge := &proofpb.Challenge{
+		Collector: c.Address[:], Salt: c.Random + c.NewID(), PolkaRound: base.GetPolkaRound(polka),
+	}
+	size, included := challenge.SizeVT(), map[requestKey]bool{}
+	for _, key := range keys {
+		request := c.requests[key].AttestationRequest
+		if own := (requestKey{key.validator, key.isFromTarget, false}); !included[own] {
+			size += request.SizeVT() + framingBytes
+			if size > proof.MaxChallengeBytes {
+				break
+			}
+			included[own] = true
+			challenge.Requests = append(challenge.Requests, request)
+		}
+		delete(c.requests, key)
+	}
+	c.attempts = base.AppendBounded(c.attempts, &collectionAttempt{
+		challenge: challenge, digest: proof.HashChallenge(c.GetHeight(), challenge), start: c.Now, deadline: c.nextAttempt,
+		answers: map[int]bestAnswers{}, polka: polka,
+	}, maxOpenAttempts)
+	c.send(chain.Address{}, challenge)
+}

@@ -1,0 +1,186 @@
+// Package recovery gathers the attestations that a fenced replica needs during a halt. So that n validators that all
+// need a proof cost 2n unicasts and two broadcasts, and not n broadcasts of n answers, a node has three roles:
+//
+//  1. Each requester sends its replicas' nonces to one collector.
+//  2. The collector broadcasts one challenge with all of them.
+//  3. Each attester has its replicas answer the challenge, and sends the collector that attestation.
+//  4. The collector broadcasts the bundle, from which each requester assembles evidence for its replicas.
+//
+// Replicas verify the evidence, so any role can delay a proof, but none can forge one.
+package recovery
+
+import (
+	"bytes"
+	"time"
+
+	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/chain/chainpb"
+	"github.com/haltsafe/haltsafe/internal/signer/proof"
+	"github.com/haltsafe/haltsafe/internal/signer/protocol"
+	"github.com/haltsafe/haltsafe/internal/signer/session/base"
+	"github.com/haltsafe/haltsafe/internal/signer/session/recovery/recoverypb"
+)
+
+// GetCollectionPeriod returns the time between two challenges of one collector.
+func GetCollectionPeriod(state *chain.State) time.Duration {
+	return 300*time.Millisecond + time.Duration(state.Validators.Len())*time.Millisecond
+}
+
+// Coordinator admits recovery messages, and passes each to its role.
+type Coordinator struct {
+	context   *base.Context
+	admission admission
+	vetoes    vetoRelay
+	early     earlyRequester
+	// roles is nil until the current height needs one.
+	roles *roles
+}
+
+// roles is the state of one height.
+type roles struct {
+	*base.Context
+	attesters *proof.AttesterSet
+	period    time.Duration
+	// send delivers a message to a validator, or with a zero address to all, this node included.
+	send      func(to chain.Address, message any)
+	election  election
+	requester requester
+	collector collector
+	attester  attester
+}
+
+// NewCoordinator returns a coordinator that needs a view before any other call.
+func NewCoordinator(context *base.Context) *Coordinator {
+	return &Coordinator{context: context, vetoes: vetoRelay{Context: context}, early: earlyRequester{Context: context}}
+}
+
+func (c *Coordinator) loadRoles() *roles {
+	if c.roles == nil {
+		state := c.context.View.State
+		r := &roles{Context: c.context, attesters: proof.NewAttesterSet(state), period: GetCollectionPeriod(state)}
+		r.send = c.sendMessage
+		r.election.roles = r
+		r.requester = requester{roles: r, prover: newProver(c.context, r.attesters, &c.context.View)}
+		r.collector.roles = r
+		r.attester.roles = r
+		c.roles = r
+	}
+	c.roles.election.updateTerm()
+	return c.roles
+}
+
+// StartHeight runs when the view has left the height of previous, which is zero at first.
+func (c *Coordinator) StartHeight(previous protocol.View) {
+	c.roles = nil
+	if previous.State != nil {
+		c.early.observeView(previous)
+	}
+	c.early.observeCommit(c.context.View.LastCommit)
+}
+
+// ObservePassedView reports a height that catch-up passes.
+func (c *Coordinator) ObservePassedView(view protocol.View) {
+	if current := c.context.View; current.State != nil && current.State.Height+1 == view.State.Height {
+		c.early.observeView(current)
+	}
+	c.early.observeCommit(view.LastCommit)
+	c.early.observeView(view)
+}
+
+// GetProgress says what an incomplete proof lacks, and whether attesters withhold it because of a pending claim.
+func (c *Coordinator) GetProgress() (progress string, isBlockedByPendingClaim bool) {
+	if c.roles == nil {
+		return "", false
+	}
+	return c.roles.requester.prover.progress, c.roles.requester.prover.isBlockedByPendingClaim
+}
+
+// HandlePayload handles a payload from a node of the validator origin, which is zero for any other sender.
+func (c *Coordinator) HandlePayload(origin chain.Address, encoded []byte) {
+	if origin == (chain.Address{}) {
+		return
+	}
+	if payload, err := DecodePayload(encoded); err == nil {
+		c.handleMessage(origin, payload, encoded)
+	}
+}
+
+func (c *Coordinator) handleMessage(origin chain.Address, payload *recoverypb.Payload, encoded []byte) {
+	r, challenge := c.loadRoles(), payload.GetChallenge()
+	_, isAttester := r.attesters.FindIndex(origin)
+	switch {
+	case !isAttester || challenge != nil && !bytes.Equal(challenge.Collector, origin[:]):
+		return
+	case (challenge != nil || payload.GetBundle() != nil) && !c.admission.admitBroadcast(r, origin, encoded):
+		return
+	case challenge != nil:
+		c.vetoes.inspectChallenge(challenge)
+	case payload.GetVeto() != nil && origin == r.Address:
+		c.vetoes.deliverVeto(payload.GetVeto())
+	}
+	switch {
+	case r.IsLive():
+		// A node on a live chain takes no part, so that fenced keys there use claims.
+	case payload.Height > r.GetHeight():
+		c.early.handlePayload(origin, payload)
+	case payload.Height < r.GetHeight():
+	case challenge != nil:
+		r.election.noteCollector(origin)
+		r.collector.observeChallenge(challenge)
+		r.attester.handleChallenge(challenge)
+	case payload.GetRequest() != nil:
+		r.collector.handleRequest(origin, payload.GetRequest())
+	case payload.GetAnswer() != nil:
+		r.collector.handleAnswer(origin, payload.GetAnswer())
+	case payload.GetBundle() != nil:
+		r.requester.handleBundle(origin, payload.GetBundle())
+	}
+}
+
+func (c *Coordinator) sendMessage(to chain.Address, message any) {
+	payload := NewPayload(c.context.GetHeight(), message)
+	encoded := queuePayload(c.context, to, payload)
+	if to == (chain.Address{}) || to == c.context.Address {
+		c.handleMessage(c.context.Address, payload, encoded)
+	}
+}
+
+func queuePayload(context *base.Context, to chain.Address, payload *recoverypb.Payload) []byte {
+	encoded := chain.MustMarshal(payload)
+	context.Output.Recovery = append(context.Output.Recovery, base.Recovery{To: to, Payload: encoded})
+	return encoded
+}
+
+// HandleControl handles the attestation and the vetoes of a replica.
+func (c *Coordinator) HandleControl(control *protocol.ReplicaControl) {
+	if control.Attestation != nil && c.roles != nil {
+		c.roles.attester.sendAnswer(control.Attestation)
+	}
+	for _, veto := range control.Vetoes {
+		c.vetoes.addVeto(veto)
+	}
+}
+
+// Advance runs whatever is due.
+func (c *Coordinator) Advance() {
+	c.vetoes.repeatVetoes()
+	c.early.provePassedHalt()
+	if c.context.View.CaughtUp && !c.context.IsLive() {
+		r := c.loadRoles()
+		r.requester.advanceProofs(&c.early)
+		r.collector.advanceAttempts()
+	}
+}
+
+// decodePolka returns the valid polka of the height after state in wire if it is above known, and otherwise known.
+func decodePolka(state *chain.State, wire *chainpb.VoteGroup, known *chain.VoteGroup) *chain.VoteGroup {
+	if wire == nil {
+		return known
+	}
+	polka, err := chain.VoteGroupFromProto(wire)
+	if err != nil || polka.Round <= base.GetPolkaRound(known) || polka.Height != state.Height+1 ||
+		polka.Step != chain.StepPrevote || polka.Block.IsNil() || state.Validators.VerifyQuorum(state.ChainID, polka) != nil {
+		return known
+	}
+	return polka
+}

@@ -1,0 +1,92 @@
+package recovery
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"sort"
+	"strings"
+
+	"github.com/haltsafe/haltsafe/internal/signer/proof"
+	"github.com/haltsafe/haltsafe/internal/signer/protocol"
+)
+
+// maxNamedValidators bounds the absent validators that a status names.
+const maxNamedValidators = 4
+
+// describeProgress says how much more power must attest, and whose, in the first of tallies that falls short.
+func describeProgress(tallies ...proof.Tally) string {
+	for offset, tally := range tallies {
+		powers := tally.SumPowers()
+		if powers.GetVerdict() != proof.Insufficient {
+			continue
+		}
+		format := func(power int64) string { return fmt.Sprintf("%.1f%%", 100*float64(power)/float64(powers.Total)) }
+		attested := fmt.Sprintf("attestations hold %s of the %spower (%s continuous, %s intact, %s restored or just started)",
+			format(powers.SumAttested()), []string{"", "next height's "}[offset],
+			format(powers.Continuous), format(powers.Intact), format(powers.Restored))
+		absent := listAbsent(tally)
+		missingPower, suffices := computeMissingPower(tally, absent)
+		if !suffices {
+			return attested + "; no return of other validators can make up for that much restored power"
+		}
+		var names []string
+		for _, member := range absent[:min(len(absent), maxNamedValidators)] {
+			names = append(names, fmt.Sprintf("%v (%s)", member.Address, format(member.Power)))
+		}
+		if len(absent) > maxNamedValidators {
+			names = append(names, fmt.Sprintf("%d more", len(absent)-maxNamedValidators))
+		}
+		return fmt.Sprintf("%s; %s more must return, from validators %s",
+			attested, format(missingPower), strings.Join(names, ", "))
+	}
+	return "attestations suffice once the absent validators have had the grace period to answer"
+}
+
+// listAbsent returns the members that have not attested, heaviest first. Those of the operator with the most
+// attesters come last, because they can raise the threshold by as much as they add.
+func listAbsent(tally proof.Tally) proof.Tally {
+	var largest uint64
+	restarted := map[uint64]int64{}
+	for _, member := range tally {
+		if member.State == protocol.StateIntact || member.State == protocol.StateRestored {
+			restarted[member.Operator] += member.Power
+		}
+		if restarted[member.Operator] > restarted[largest] {
+			largest = member.Operator
+		}
+	}
+	var others, ofLargest proof.Tally
+	for _, member := range tally {
+		if member.State == protocol.StateNone && member.Operator != largest {
+			others = append(others, member)
+		} else if member.State == protocol.StateNone {
+			ofLargest = append(ofLargest, member)
+		}
+	}
+	return append(others, ofLargest...)
+}
+
+// computeMissingPower returns the least power of absent, taken in order, that completes the proof if it returns intact.
+func computeMissingPower(tally, absent proof.Tally) (power int64, suffices bool) {
+	powers := tally.SumPowers()
+	present := slices.DeleteFunc(slices.Clone(tally), func(m proof.Member) bool { return m.State == protocol.StateNone })
+	absentPower := powers.Total - powers.SumAttested()
+	// The status shows a tenth of a percent.
+	step := max(powers.Total/1000, 1)
+	stepCount := int(absentPower/step) + 1
+	index := sort.Search(stepCount+1, func(index int) bool {
+		future, remaining := slices.Clip(present), int64(index)*step
+		for _, member := range absent {
+			returned := member
+			returned.State = protocol.StateIntact
+			returned.Operator = cmp.Or(member.Operator, protocol.GetTag([32]byte(member.PublicKey)))
+			returned.Power = min(remaining, member.Power)
+			member.Power -= returned.Power
+			remaining -= returned.Power
+			future = append(future, returned, member)
+		}
+		return future.SumPowers().GetVerdict() != proof.Insufficient
+	})
+	return min(int64(index)*step, absentPower), index <= stepCount
+}

@@ -1,0 +1,87 @@
+package recovery
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/signer/proof"
+	"github.com/haltsafe/haltsafe/internal/signer/proof/proofpb"
+	"github.com/haltsafe/haltsafe/internal/signer/protocol"
+	"github.com/haltsafe/haltsafe/internal/signer/session/base"
+	"github.com/haltsafe/haltsafe/internal/signer/session/recovery/recoverypb"
+)
+
+const (
+	// vetoSendCount is how often a veto is sent. A clone that has its proof causes no further challenge, so nothing
+	// else would replace a lost veto.
+	vetoSendCount = 4
+	maxOpenVetoes = 4 * protocol.MaxReplicas
+)
+
+// vetoRelay shows the replicas the requests of their possible clones, and carries their vetoes to the key's other
+// nodes. It does so at any height, and on a live chain too.
+type vetoRelay struct {
+	*base.Context
+	vetoes []*openVeto
+}
+
+type openVeto struct {
+	protocol.Veto
+	sendCount int
+	nextSend  time.Duration
+}
+
+func (r *vetoRelay) inspectChallenge(challenge *proofpb.Challenge) {
+	own := &proofpb.Challenge{}
+	for _, request := range challenge.Requests {
+		if bytes.Equal(request.GetValidator(), r.Address[:]) {
+			own.Requests = append(own.Requests, request)
+		}
+	}
+	for _, endpoint := range r.Endpoints {
+		isOfClone := func(request *proofpb.AttestationRequest) bool { return bearsIdentity(request, endpoint.Status) }
+		if endpoint.Status != nil && slices.ContainsFunc(own.Requests, isOfClone) {
+			request := &protocol.ChallengeRequest{Height: r.GetHeight(), Encoded: chain.MustMarshal(own), VetoOnly: true}
+			r.SendAtHeight(endpoint, r.GetHeight(), protocol.NodeFrame{Control: &protocol.NodeControl{Challenge: request}})
+		}
+	}
+}
+
+// bearsIdentity reports whether request has the replica's identity with another nonce than the replica's.
+func bearsIdentity(request *proofpb.AttestationRequest, status *protocol.KeyStatus) bool {
+	return slices.ContainsFunc(proof.ListNonces(request, status.Replica.Member.Identity), func(nonce uint64) bool {
+		return nonce != status.Nonce
+	})
+}
+
+func (r *vetoRelay) addVeto(veto protocol.Veto) {
+	if !slices.ContainsFunc(r.vetoes, func(open *openVeto) bool { return open.Veto == veto }) {
+		r.vetoes = base.AppendBounded(r.vetoes, &openVeto{Veto: veto}, maxOpenVetoes)
+	}
+}
+
+func (r *vetoRelay) repeatVetoes() {
+	for _, veto := range r.vetoes {
+		if r.TryRepeat(&veto.nextSend, base.RetryInterval) {
+			veto.sendCount++
+			wire := &recoverypb.Veto{Nonce: veto.Nonce, Process: veto.Process, Signature: veto.Signature[:]}
+			queuePayload(r.Context, r.Address, NewPayload(r.GetHeight(), wire))
+			r.deliverVeto(wire)
+		}
+	}
+	r.vetoes = slices.DeleteFunc(r.vetoes, func(veto *openVeto) bool { return veto.sendCount == vetoSendCount })
+}
+
+func (r *vetoRelay) deliverVeto(wire *recoverypb.Veto) {
+	veto := &protocol.Veto{Nonce: wire.Nonce, Process: wire.Process}
+	if chain.CopyExact("veto signature", veto.Signature[:], wire.Signature) != nil {
+		return
+	}
+	for _, endpoint := range r.Endpoints {
+		if endpoint.Status != nil && endpoint.Status.Nonce == veto.Nonce {
+			r.SendControl(endpoint, protocol.NodeControl{Veto: veto})
+		}
+	}
+}

@@ -1,0 +1,101 @@
+package simulator
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/signer/proof"
+	"github.com/haltsafe/haltsafe/internal/signer/protocol"
+)
+
+// After the faults, the simulated operators do only what a status tells them to, and only after a fault that explains it.
+
+const statusPollInterval = 2 * time.Second
+
+// showsFence reports whether the status of any key on process has a fence or a lock wait that matches.
+func (p *replicaProcess) showsFence(matches func(*protocol.Fence) bool) bool {
+	return p.isUp && slices.ContainsFunc(p.cluster.validators, func(validator *validator) bool {
+		status := p.getKeyStatus(validator)
+		return status.Fence != nil && matches(status.Fence) || status.LockWait != nil && matches(status.LockWait)
+	})
+}
+
+func (p *replicaProcess) namesCommand(command string) bool {
+	return p.showsFence(func(fence *protocol.Fence) bool { return strings.HasPrefix(fence.Command, command) })
+}
+
+// schedulePins gives a new trust root to each replica that asks for one, if the validator set has changed.
+func (w *world) schedulePins() {
+	if len(w.plan.epochs) == 1 {
+		return
+	}
+	w.schedule(statusPollInterval, func() {
+		state := w.ledger.getLatestState()
+		for _, cluster := range w.clusters {
+			for _, process := range cluster.replicas {
+				if process.pageCache.trustRoot.Height <= state.Height && process.namesCommand("signer pin") {
+					w.count(counterPins)
+					process.stop(stopKill)
+					process.pageCache.trustRoot = proof.NewTrustRoot(state)
+					process.start()
+				}
+			}
+		}
+		w.schedulePins()
+	})
+}
+
+// returnAbsentPower starts the validators that stayed away if the thresholds need them, and reports whether it did.
+func (w *world) returnAbsentPower() bool {
+	if w.hasEverybodyReturned || !w.isWaitIntended() {
+		return false
+	}
+	asksForPower := func(fence *protocol.Fence) bool { return strings.Contains(fence.Remedy, "more must return") }
+	if !slices.ContainsFunc(w.processes, func(candidate process) bool {
+		replica, isReplica := candidate.(*replicaProcess)
+		return isReplica && replica.showsFence(asksForPower)
+	}) {
+		return false
+	}
+	w.count(counterIntendedWaits)
+	w.hasEverybodyReturned = true
+	for index := range w.plan.operators {
+		w.plan.operators[index].staysDown = false
+	}
+	w.heal()
+	return true
+}
+
+// confirmClonesAreDead runs the command that a replica asks for after a clone has vetoed or displaced it, and
+// reports whether any did.
+func (w *world) confirmClonesAreDead() (hasConfirmed bool) {
+	for _, cluster := range w.clusters {
+		isAsking := func(process *replicaProcess) bool { return process.namesCommand("signer confirm-moved") }
+		if len(cluster.removedClones) == 0 || cluster.hasConfirmedMove || !slices.ContainsFunc(cluster.replicas, isAsking) {
+			continue
+		}
+		cluster.confirmMove()
+		hasConfirmed = true
+	}
+	return hasConfirmed
+}
+
+func (c *cluster) confirmMove() {
+	c.hasConfirmedMove = true
+	statement := &protocol.ConfirmMoved{Members: c.listMembers()}
+	for _, process := range c.replicas {
+		for _, validator := range c.validators {
+			process.handleCommand(protocol.Command{Key: validator.keyID, ConfirmMoved: statement})
+		}
+	}
+}
+
+// listMembers requires that every replica is up.
+func (c *cluster) listMembers() (members []chain.ClaimMember) {
+	for _, process := range c.replicas {
+		members = append(members, process.replica.GetStatus(process.getUptime()).Replica.Member)
+	}
+	return members
+}
