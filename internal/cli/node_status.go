@@ -45,6 +45,7 @@ func newNodeStatusCommand() *cobra.Command {
 			return printJSON(command, map[string]any{
 				"chain_id": status.NodeInfo.Network, "moniker": status.NodeInfo.Moniker,
 				"catching_up": status.SyncInfo.CatchingUp, "liveness": status.Liveness, "signer": status.Signer,
+				"problems": status.Problems, "rules_version": status.RulesVersion, "rules_height": status.RulesHeight,
 			})
 		}
 		_, err = io.WriteString(command.OutOrStdout(), formatNodeStatus(status))
@@ -58,12 +59,20 @@ func formatNodeStatus(status *rpcclient.Status) string {
 	switch {
 	case status.SyncInfo.CatchingUp:
 		state = "catching up"
+	case liveness.AtHaltHeight:
+		state = "stopped by this node's halt_height"
+	case liveness.MayBeIsolated:
+		state = "halted, or this node may be isolated,"
 	case liveness.Halted:
 		state = "halted"
 	}
 	var text strings.Builder
 	fmt.Fprintf(&text, "%s is %s at height %d (round %d, last commit %.1f s ago)\n",
 		status.NodeInfo.Network, state, liveness.Height, liveness.Round, liveness.SecondsSinceCommit)
+	for _, problem := range status.Problems {
+		fmt.Fprintf(&text, "problem: %s\n", problem)
+	}
+	fmt.Fprintf(&text, "rules: version %d\n", status.RulesVersion)
 	fmt.Fprintf(&text, "reachable power: %d of %d; a commit needs %d\n", liveness.ReachablePower, liveness.TotalPower, liveness.QuorumPower)
 	for index, validator := range liveness.Missing {
 		if index == maxListedMissing {

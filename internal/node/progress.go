@@ -69,8 +69,9 @@ func (n *node) getProgress() core.Status {
 		return core.Status{IsCatchingUp: true, IsUnconfirmed: true}
 	}
 	progress := n.driver.GetStatus(platform.ReadBootClock())
-	// The driver learns of this only at its next tick.
-	if n.syncer.IsCatchingUp() && !progress.IsAtHaltHeight {
+	// The driver learns of a catch-up only at its next tick, and never of one that cannot be verified
+	// because the validators that it knows have left.
+	if n.syncer.IsCatchingUp() && !progress.IsAtHaltHeight || progress.MayBeIsolated && n.syncer.GetProblem() != "" {
 		progress.IsCatchingUp = true
 		progress.IsHalted = false
 	}

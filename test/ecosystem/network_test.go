@@ -22,6 +22,7 @@ import (
 	"github.com/haltsafe/haltsafe/internal/testnet/localnet"
 	"github.com/haltsafe/haltsafe/internal/testnet/scenario"
 	"github.com/haltsafe/haltsafe/internal/testnet/testnettest"
+	"github.com/haltsafe/haltsafe/test/shell"
 )
 
 // testTimeout is generous enough for a loaded two-core machine.
@@ -31,6 +32,7 @@ const testTimeout = 4 * time.Minute
 type testNetwork struct {
 	*localnet.Network
 	ctx        context.Context
+	executable string
 	owner      *client.Key
 	validators []client.Address
 	urls       []string
@@ -41,13 +43,28 @@ type testNetwork struct {
 // startNetwork takes [validator count, power] tiers.
 func startNetwork(t *testing.T, stake ...[]int64) *testNetwork {
 	t.Helper()
-	network, plan := &testNetwork{owner: client.GenerateKey()}, scenario.NewUniform(1, 0)
+	plan := scenario.NewUniform(1, 0)
 	plan.Stake = stake
+	return startNetworkWith(t, plan, networkEdits{})
+}
+
+// networkEdits run after the defaults. Each may be nil.
+type networkEdits struct {
+	editNode    func(*layout.Process, *node.Config)
+	editGenesis func(*chain.Genesis, *app.GenesisState)
+}
+
+func startNetworkWith(t *testing.T, plan *scenario.Scenario, edits networkEdits) *testNetwork {
+	t.Helper()
+	network := &testNetwork{owner: client.GenerateKey(), executable: testnettest.BuildBinary(t)}
 	network.Network = testnettest.Start(t, localnet.Options{
-		Scenario: plan,
+		Scenario: plan, Executable: network.executable,
 		Edits: homes.Edits{
-			EditNode: func(_ *layout.Process, config *node.Config) {
+			EditNode: func(process *layout.Process, config *node.Config) {
 				config.RPC.CommitTimeoutMs = int(testTimeout.Milliseconds())
+				if edits.editNode != nil {
+					edits.editNode(process, config)
+				}
 			},
 			EditGenesis: func(genesis *chain.Genesis) {
 				state, err := app.ParseGenesisState(genesis.AppState)
@@ -57,6 +74,9 @@ func startNetwork(t *testing.T, stake ...[]int64) *testNetwork {
 					address := client.Address(validator.PublicKey.Address())
 					network.validators = append(network.validators, address)
 					state.Validators = append(state.Validators, app.GenesisValidator{ConsensusAddress: address, Owner: network.owner.Address()})
+				}
+				if edits.editGenesis != nil {
+					edits.editGenesis(genesis, &state)
 				}
 				genesis.AppState, err = json.Marshal(state)
 				require.NoError(t, err)
@@ -77,6 +97,9 @@ func startNetwork(t *testing.T, stake ...[]int64) *testNetwork {
 	network.wallet = client.New(network.urls[0])
 	network.comet, err = cmthttp.New(network.urls[0], "/websocket")
 	require.NoError(t, err)
+	for _, url := range network.urls {
+		network.waitForStatus(t, url, func(status *rpcclient.Status) bool { return !status.SyncInfo.CatchingUp && !isHalted(status) })
+	}
 	return network
 }
 
@@ -107,4 +130,30 @@ func (network *testNetwork) waitForHeight(t *testing.T, height int64) {
 		}
 		require.NoError(t, err)
 	}
+}
+
+func (network *testNetwork) getURL(t *testing.T, selector string) string {
+	members, err := network.SelectMembers([]string{selector})
+	require.NoError(t, err)
+	return members[0].GetURL()
+}
+
+func (network *testNetwork) startEvent(t *testing.T, event scenario.Event) (end func()) {
+	endEvent, err := network.ApplyEvent(network.ctx, event)
+	require.NoError(t, err)
+	return func() { require.NoError(t, endEvent()) }
+}
+
+func isHalted(status *rpcclient.Status) bool { return status.Liveness.Halted }
+
+func (network *testNetwork) waitForStatus(t *testing.T, url string, matches func(*rpcclient.Status) bool) (status *rpcclient.Status) {
+	t.Helper()
+	observer := rpcclient.New(url)
+	defer observer.Close()
+	shell.WaitUntil(t, url+" has the expected status", func() bool {
+		var err error
+		status, err = observer.GetStatus(network.ctx)
+		return err == nil && matches(status)
+	})
+	return status
 }
