@@ -15,6 +15,7 @@ import (
 
 const (
 	nodeStatusTimeout = 10 * time.Second
+	historyBlockCount = 60
 	maxListedMissing  = 10
 )
 
@@ -37,18 +38,26 @@ func newNodeStatusCommand() *cobra.Command {
 		}
 		ctx, cancel := context.WithTimeout(command.Context(), nodeStatusTimeout)
 		defer cancel()
-		status, err := rpcclient.New(*address).GetStatus(ctx)
+		source := rpcclient.New(*address)
+		status, err := source.GetStatus(ctx)
 		if err != nil {
 			return err
+		}
+		history := &rpcclient.SigningHistory{}
+		if status.Signer != nil && !status.SyncInfo.CatchingUp && !status.Liveness.MayBeIsolated {
+			if history, err = source.GetSigningHistory(ctx, historyBlockCount, false); err != nil {
+				return err
+			}
 		}
 		if *asJSON {
 			return printJSON(command, map[string]any{
 				"chain_id": status.NodeInfo.Network, "moniker": status.NodeInfo.Moniker,
 				"catching_up": status.SyncInfo.CatchingUp, "liveness": status.Liveness, "signer": status.Signer,
 				"problems": status.Problems, "rules_version": status.RulesVersion, "rules_height": status.RulesHeight,
+				"own_key_count": history.OwnKeyCount, "signing_key_count": history.SigningKeyCount, "keys": history.Keys,
 			})
 		}
-		_, err = io.WriteString(command.OutOrStdout(), formatNodeStatus(status))
+		_, err = io.WriteString(command.OutOrStdout(), formatKeys(history)+formatNodeStatus(status))
 		return err
 	}
 	return command
@@ -74,18 +83,52 @@ func formatNodeStatus(status *rpcclient.Status) string {
 	}
 	fmt.Fprintf(&text, "rules: version %d\n", status.RulesVersion)
 	fmt.Fprintf(&text, "reachable power: %d of %d; a commit needs %d\n", liveness.ReachablePower, liveness.TotalPower, liveness.QuorumPower)
-	for index, validator := range liveness.Missing {
-		if index == maxListedMissing {
-			fmt.Fprintf(&text, "missing: %d more, listed by --json\n", len(liveness.Missing)-index)
-			break
-		}
-		fmt.Fprintf(&text, "missing: %s %q, power %d\n", validator.Address, validator.Name, validator.VotingPower)
-	}
+	text.WriteString(formatValidators("missing", liveness.Missing) + formatValidators("not voting", liveness.NotVoting))
 	if status.Signer == nil {
 		return text.String() + "signer: none; this node does not vote\n"
 	}
 	for _, replica := range status.Signer.Replicas {
-		fmt.Fprintf(&text, "signer replica %s/%s: %s\n", replica.Cluster, replica.Name, replica.State)
+		fmt.Fprintf(&text, "signer replica %s/%s: %s\n", replica.Cluster, replica.Name,
+			rpcclient.DescribeReplicaState(replica.State))
 	}
 	return text.String()
+}
+
+func formatValidators(label string, validators []rpcclient.Validator) (text string) {
+	for index, validator := range validators {
+		if index == maxListedMissing {
+			return text + fmt.Sprintf("%s: %d more, listed by --json\n", label, len(validators)-index)
+		}
+		text += fmt.Sprintf("%s: %s %q, power %d\n", label, validator.Address, validator.Name, validator.VotingPower)
+	}
+	return text
+}
+
+// formatKeys quotes the text that comes from other nodes.
+func formatKeys(history *rpcclient.SigningHistory) string {
+	if history.OwnKeyCount == 0 {
+		return ""
+	}
+	text := fmt.Sprintf("%d of %d keys signing\n", history.SigningKeyCount, history.OwnKeyCount)
+	for _, key := range history.Keys {
+		var details string
+		if key.Problem != "" {
+			details += fmt.Sprintf("  not signing: %q\n", key.Problem)
+		}
+		for _, node := range key.Nodes {
+			if node.IsDown {
+				details += fmt.Sprintf("  %s node is down\n", node.GetRole())
+			}
+		}
+		for _, run := range key.Missed {
+			details += fmt.Sprintf("  missed %d to %d: %q\n", run.FirstHeight, run.LastHeight, run.Reason)
+		}
+		if len(key.Missed) > 0 && key.BlocksUntilJail > 0 {
+			details += fmt.Sprintf("  jailed after %d more missed blocks\n", key.BlocksUntilJail)
+		}
+		if details != "" {
+			text += fmt.Sprintf("key %s %q\n%s", key.Validator.Address, key.Validator.Name, details)
+		}
+	}
+	return text
 }

@@ -5,6 +5,7 @@ import (
 	"encoding/base64"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -25,8 +26,11 @@ func newTxCommand() *cobra.Command {
 	return command
 }
 
-// newOperationCommand returns a command that signs and sends the transaction that build makes from its arguments.
-func newOperationCommand(use, short, exampleArguments string, build func(arguments []string) (client.Transaction, error)) *cobra.Command {
+// newOperationCommand returns a command that signs and sends the transaction that build makes from its
+// arguments. If use ends with "...", it builds one transaction per argument.
+func newOperationCommand(
+	use, short, exampleArguments string, build func(arguments []string) (client.Transaction, error),
+) *cobra.Command {
 	words := strings.Fields(use)
 	command := &cobra.Command{
 		Use:     use,
@@ -34,49 +38,108 @@ func newOperationCommand(use, short, exampleArguments string, build func(argumen
 		Example: fmt.Sprintf("  haltsafe tx %s %s --key-file account.json", words[0], exampleArguments),
 		Args:    cobra.ExactArgs(len(words) - 1),
 	}
-	submit, getKeyPath := addSubmitFlags(command), addKeyFileFlag(command)
+	if strings.HasSuffix(use, "...") {
+		command.Args = cobra.MinimumNArgs(1)
+	}
+	sender, getKeyPath := &operationSender{submitFlags: addSubmitFlags(command), command: command}, addKeyFileFlag(command)
 	flags := command.Flags()
-	fee := flags.Uint64("fee", 0, "the fee (default: the chain's minimum)")
-	nonce := flags.Uint64("nonce", 0, "the nonce (default: the account's next committed one)")
+	flags.Uint64Var(&sender.fee, "fee", 0, "the fee (default: the lowest that the chain accepts)")
+	flags.Uint64Var(&sender.nonce, "nonce", 0, "the nonce (default: the account's next committed one)")
+	flags.StringVar(&sender.chainID, "chain-id", "", "the chain to sign for (default: the node's)")
+	flags.BoolVar(&sender.signOnly, "sign-only", false,
+		"print the signed transaction in base64 and do not send it; needs no node with --chain-id, --nonce and --fee")
 	memo := flags.String("memo", "", "text stored with the transaction")
-	chainID := flags.String("chain-id", "", "the chain to sign for (default: the node's)")
-	signOnly := flags.Bool("sign-only", false, "print the signed transaction in base64 and do not send it; needs no node with --chain-id, --nonce and --fee")
-	command.RunE = func(command *cobra.Command, arguments []string) error {
-		unsigned, err := build(arguments)
-		if err != nil {
-			return err
-		}
-		key, err := loadAccountKey(getKeyPath)
-		if err != nil {
-			return err
-		}
-		unsigned.Memo = []byte(*memo)
-		var signed []byte
-		err = submit.node.callNode(command, func(ctx context.Context, node *client.Client) (err error) {
-			if *chainID == "" {
-				*chainID, err = node.GetChainID(ctx)
+	command.RunE = func(_ *cobra.Command, arguments []string) (err error) {
+		var operations []client.Transaction
+		for operands := range slices.Chunk(arguments, len(words)-1) {
+			unsigned, err := build(operands)
+			if err != nil {
+				return err
 			}
-			unsigned.Nonce = *nonce
-			if err == nil && !flags.Changed("nonce") {
-				err = node.Prepare(ctx, key.Address(), &unsigned)
-			}
-			unsigned.Fee = *fee
-			if err == nil && flags.Changed("fee") {
-				signed, err = key.Sign(*chainID, unsigned)
-			} else if err == nil {
-				signed, err = node.SignWithLowestFee(ctx, key, *chainID, unsigned)
-			}
-			return err
-		})
-		if err != nil {
+			unsigned.Memo = []byte(*memo)
+			operations = append(operations, unsigned)
+		}
+		if sender.key, err = loadAccountKey(getKeyPath); err != nil {
 			return err
 		}
-		if *signOnly {
-			return printResult(command, *submit.node.asJSON, map[string][]byte{"transaction": signed}, base64.StdEncoding.EncodeToString(signed)+"\n")
+		if err := sender.node.callNode(command, sender.fetchDefaults); err != nil {
+			return err
 		}
-		return submit.sendTransaction(command, signed)
+		return sender.sendOperations(operations)
 	}
 	return command
+}
+
+// operationSender signs operations with consecutive nonces.
+type operationSender struct {
+	submitFlags
+	command    *cobra.Command
+	key        *client.Key
+	chainID    string
+	nonce, fee uint64
+	signOnly   bool
+}
+
+func (s *operationSender) fetchDefaults(ctx context.Context, node *client.Client) (err error) {
+	if s.chainID == "" {
+		s.chainID, err = node.GetChainID(ctx)
+	}
+	if err != nil || s.command.Flags().Changed("nonce") {
+		return err
+	}
+	account, err := node.GetAccount(ctx, s.key.Address())
+	s.nonce = account.Nonce
+	return err
+}
+
+func (s *operationSender) signOperation(unsigned client.Transaction) (signed []byte, err error) {
+	unsigned.Nonce = s.nonce
+	unsigned.Fee = s.fee
+	if s.command.Flags().Changed("fee") {
+		return s.key.Sign(s.chainID, unsigned)
+	}
+	err = s.node.callNode(s.command, func(ctx context.Context, node *client.Client) error {
+		signed, err = node.SignWithLowestFee(ctx, s.key, s.chainID, unsigned)
+		return err
+	})
+	return signed, err
+}
+
+// sendOperations broadcasts all operations before it waits for any. A refused one passes its nonce on.
+func (s *operationSender) sendOperations(operations []client.Transaction) error {
+	var accepted [][]byte
+	var errs []error
+	for _, unsigned := range operations {
+		signed, err := s.signOperation(unsigned)
+		switch {
+		case err != nil:
+		case s.signOnly:
+			text := base64.StdEncoding.EncodeToString(signed) + "\n"
+			err = printResult(s.command, *s.node.asJSON, map[string][]byte{"transaction": signed}, text)
+		case len(operations) == 1:
+			return s.sendTransaction(s.command, signed)
+		default:
+			err = s.node.callNode(s.command, func(ctx context.Context, node *client.Client) error {
+				if receipt, err := node.Broadcast(ctx, signed); err != nil {
+					return printReceipt(s.command, *s.node.asJSON, receipt, signed, err)
+				}
+				accepted = append(accepted, signed)
+				return nil
+			})
+		}
+		if err == nil {
+			s.nonce++
+			continue
+		}
+		errs = append(errs, fmt.Errorf("%v: %w", unsigned.Target, err))
+		if _, isRefused := errors.AsType[*client.RejectionError](err); !isRefused {
+			break
+		}
+	}
+	for _, signed := range accepted {
+		errs = append(errs, s.sendTransaction(s.command, signed))
+	}
+	return errors.Join(errs...)
 }
 
 func newBroadcastCommand() *cobra.Command {

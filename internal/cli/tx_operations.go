@@ -25,8 +25,8 @@ func newOperationCommands() []*cobra.Command {
 		newCreateValidatorCommand(),
 		newAmountCommand("delegate VALIDATOR AMOUNT", "Stake tokens with a validator", client.NewDelegate),
 		newAmountCommand("undelegate VALIDATOR AMOUNT", "Start unbonding staked tokens", client.NewUndelegate),
-		newTargetCommand("withdraw-rewards VALIDATOR", "Collect a delegation's rewards and the owner's commission", client.NewWithdrawRewards),
-		newTargetCommand("unjail VALIDATOR", "Return a validator that was jailed for downtime to the set", client.NewUnjail),
+		newTargetCommand("withdraw-rewards VALIDATOR...", "Collect a delegation's rewards and the owner's commission", client.NewWithdrawRewards),
+		newTargetCommand("unjail VALIDATOR...", "Return a validator that was jailed for downtime to the set", client.NewUnjail),
 	}
 }
 
@@ -63,7 +63,7 @@ func newCreateValidatorCommand() *cobra.Command {
 		})
 	addRequiredFlag(command, &proofText, "proof", "the output of 'haltsafe key prove' for this key and the sender's address")
 	command.Flags().StringVar(&name, "name", "", "the display name, at most 32 bytes")
-	command.Flags().StringVar(&commission, "commission", "10%", "the owner's share of the rewards; cannot be changed")
+	command.Flags().StringVar(&commission, "commission", "10%", "the owner's share of the rewards")
 	return command
 }
 

@@ -64,10 +64,10 @@ func TestAcceptedTransactionSurvivesSuccessiveFailures(t *testing.T) {
 	stops[0]()
 	holder := waitForHolder(t, mempools, 0)
 	require.Eventually(t, func() bool {
-// The first node may have sent it a backup too, between its two disconnections.
-third := mempools[3-holder]
-return third.backups.countBackups()+len(third.listLocal()) > 0
-}, p2ptest.Timeout, time.Millisecond)
+		// The first node may have sent it a backup too, between its two disconnections.
+		third := mempools[3-holder]
+		return third.backups.countBackups()+len(third.listLocal()) > 0
+	}, p2ptest.Timeout, time.Millisecond)
 	stops[holder]()
 	last := mempools[waitForHolder(t, mempools, 0, holder)]
 	require.Eventually(t, func() bool { return len(last.host.Peers()) == 0 }, p2ptest.Timeout, time.Millisecond)

@@ -153,6 +153,7 @@ func (n *node) handleCommit(committed *execution.Committed) {
 	}
 	n.runLocked(func() {
 		n.latestView = view
+		n.recordParticipation(committed)
 		if !isPassed {
 			n.startLatestHeight()
 		}

@@ -1,6 +1,8 @@
 package node
 
 import (
+	"strconv"
+
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -14,10 +16,10 @@ var signOutcomeLabels = map[platform.SignOutcome]string{
 }
 
 type metrics struct {
-	registry     *prometheus.Registry
-	transactions prometheus.Counter
-	signRequests *prometheus.CounterVec
-	signLatency  prometheus.Histogram
+	registry                   *prometheus.Registry
+	transactions, missedBlocks prometheus.Counter
+	signRequests               *prometheus.CounterVec
+	signLatency                prometheus.Histogram
 }
 
 // newMetrics computes gauges when they are scraped, so that they cost nothing per block.
@@ -63,13 +65,36 @@ func newMetrics(node *node) *metrics {
 	}
 	if node.signer != nil {
 		addFlag("signer_ready", "1 while a majority of the signer cluster can sign for the key.", func() bool { return node.signer.GetStatus().Ready })
+		factory.NewGauge(prometheus.GaugeOpts{
+			Name: "key_info", Help: "1, with the address of the node's key.",
+			ConstLabels: prometheus.Labels{"address": node.address.String(), "standby": strconv.FormatBool(node.config.Standby)},
+		}).Set(1)
+		addFlag("key_jailed", "1 while the key is jailed.", func() bool {
+			isJailed, _ := node.getJailStatus()
+			return isJailed
+		})
+		addGauge("key_downtime_ratio", "Missed blocks in the downtime window, over the number that jails.", func() float64 {
+			_, usedShare := node.getJailStatus()
+			return usedShare
+		})
 	}
 	return &metrics{
 		registry:     registry,
 		transactions: factory.NewCounter(prometheus.CounterOpts{Name: "transactions_total", Help: "Transactions in applied blocks."}),
+		missedBlocks: factory.NewCounter(prometheus.CounterOpts{
+			Name: "key_missed_blocks_total", Help: "Recorded commits without the key's precommit, while this node was current.",
+		}),
 		signRequests: factory.NewCounterVec(prometheus.CounterOpts{Name: "sign_requests_total", Help: "Signing requests by outcome."}, []string{"outcome"}),
 		signLatency: factory.NewHistogram(prometheus.HistogramOpts{
 			Name: "sign_latency_seconds", Help: "Time from a request to its signature.", Buckets: prometheus.ExponentialBuckets(0.0005, 2, 14),
 		}),
 	}
+}
+
+func (n *node) getJailStatus() (isJailed bool, usedShare float64) {
+	isJailed, usedShare, err := n.rpc.GetJailStatus(n.ctx, *n.publicKey)
+	if err != nil {
+		n.env.Logger.Warn("cannot read the key's jail status", "error", err)
+	}
+	return isJailed, usedShare
 }

@@ -20,6 +20,7 @@ import (
 	"github.com/haltsafe/haltsafe/internal/execution"
 	"github.com/haltsafe/haltsafe/internal/gossip"
 	"github.com/haltsafe/haltsafe/internal/mempool"
+	"github.com/haltsafe/haltsafe/internal/monitor"
 	"github.com/haltsafe/haltsafe/internal/node/core"
 	"github.com/haltsafe/haltsafe/internal/p2p"
 	"github.com/haltsafe/haltsafe/internal/platform"
@@ -29,8 +30,11 @@ import (
 	"github.com/haltsafe/haltsafe/internal/store"
 )
 
-// poolTopic carries custody claims and evidence to the next proposers.
-const poolTopic gossip.Topic = 1
+const (
+	// poolTopic carries custody claims and evidence to the next proposers.
+	poolTopic    gossip.Topic = 1
+	monitorTopic gossip.Topic = 2
+)
 
 const handoverTimeout = 5 * time.Second
 
@@ -58,6 +62,7 @@ type node struct {
 	mempool     *mempool.Mempool
 	syncer      *catchup.Syncer
 	rpc         *rpc.Server
+	monitor     *monitor.Collector
 	metrics     *metrics
 	// signer and publicKey are nil, and address is zero, on a node without a key.
 	signer    *client.Client
@@ -185,6 +190,16 @@ func (n *node) start(rpcContext context.Context) (err error) {
 	}
 	pool := execution.NewPoolGossip(n.executor, func(to chain.Address, payload []byte) { n.gossip.SendToValidator(poolTopic, to, payload) })
 	n.gossip.RegisterTopic(poolTopic, func(_ chain.Address, payload []byte) error { return pool.HandleMessage(payload) })
+	n.monitor = monitor.NewCollector(monitor.Config{
+		Send:        func(to chain.Address, payload []byte) { n.gossip.SendToValidator(monitorTopic, to, payload) },
+		BuildReport: n.buildReport,
+	})
+	n.gossip.RegisterTopic(monitorTopic, func(origin chain.Address, payload []byte) error {
+		if n.signer == nil {
+			return errors.New("a node without a key has no report")
+		}
+		return n.monitor.HandleMessage(origin, payload)
+	})
 	n.metrics = newMetrics(n)
 	n.rpc = rpc.NewServer(n.config.RPC.Config, n.newRPCBackend())
 	listener, err := n.env.Network.Listen(n.config.RPC.Listen)

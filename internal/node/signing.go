@@ -7,6 +7,7 @@ import (
 
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/consensus"
+	"github.com/haltsafe/haltsafe/internal/monitor"
 	"github.com/haltsafe/haltsafe/internal/platform"
 	"github.com/haltsafe/haltsafe/internal/signer/client"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
@@ -21,6 +22,7 @@ type signingState struct {
 	requestTimes        map[chain.Message]time.Duration
 	recentLatencies     []time.Duration
 	refused, unanswered uint64
+	misses              monitor.MissLog
 }
 
 func (n *node) openSigner() error {
@@ -43,6 +45,7 @@ func (n *node) openSigner() error {
 
 func (n *node) requestSignature(request protocol.SignRequest) {
 	n.signing.requestTimes[request.Message] = platform.ReadBootClock()
+	n.signing.misses.ObserveRequest(request.Message)
 	n.signer.Sign(request)
 }
 
@@ -94,6 +97,7 @@ func (n *node) handleSignerOutput(output session.Output) {
 
 func (n *node) recordResult(result protocol.SignResult) {
 	signing := &n.signing
+	signing.misses.ObserveResult(result)
 	requestTime, found := signing.requestTimes[result.Requested]
 	if !found {
 		return

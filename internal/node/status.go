@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/platform"
 	"github.com/haltsafe/haltsafe/internal/rpc"
 	"github.com/haltsafe/haltsafe/internal/version"
 )
@@ -17,7 +18,7 @@ func (n *node) newRPCBackend() rpc.Backend {
 		Genesis:     n.genesis,
 		ReadGenesis: func() (*chain.Genesis, error) { return ReadGenesis(GenesisPath(n.home)) },
 		GetState:    n.executor.State, GetProgress: n.getProgress, GetStatus: n.getStatus,
-		GetPeers: n.host.Peers, AddEvidence: n.executor.SubmitEvidence,
+		GetPeers: n.host.Peers, AddEvidence: n.executor.SubmitEvidence, Monitor: n.monitor,
 		Store: n.store, Mempool: n.mempool, Application: n.application, Metrics: n.metrics.registry, Logger: n.env.Logger,
 	}
 }
@@ -39,6 +40,7 @@ func (n *node) getStatus() rpc.Status {
 	if n.driver == nil {
 		return status
 	}
+	status.ReadySigners = n.driver.ListReadySigners(platform.ReadBootClock(), status.State.Validators)
 	if progress := n.driver.GetConsensusStatus(); progress.Height == status.State.Height+1 {
 		status.Round, status.Step, status.Decided = progress.Round, progress.Step, n.height.decision != nil
 		status.Prevotes, status.Precommits = progress.Prevotes, progress.Precommits

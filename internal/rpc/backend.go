@@ -10,6 +10,7 @@ import (
 
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/mempool"
+	"github.com/haltsafe/haltsafe/internal/monitor"
 	"github.com/haltsafe/haltsafe/internal/node/core"
 	"github.com/haltsafe/haltsafe/internal/p2p"
 	"github.com/haltsafe/haltsafe/internal/rpc/rpcclient"
@@ -31,6 +32,7 @@ type Backend struct {
 	Store       *store.Store
 	Mempool     Mempool
 	Application Application
+	Monitor     *monitor.Collector
 	Metrics     prometheus.Gatherer
 	Logger      *slog.Logger
 }
@@ -71,6 +73,8 @@ type Status struct {
 	Problems []string
 	// The bitmaps index State.Validators. Prevotes and Precommits belong to Round. Reachable is nil while unknown.
 	Reachable, Prevotes, Precommits chain.Bitmap
+	// ReadySigners have lately stated that their signer is ready. It is current only during a halt.
+	ReadySigners chain.Bitmap
 	// Signer is nil on a node without a validator key.
 	Signer *SignerStatus
 }

@@ -27,6 +27,7 @@ import (
 	"github.com/haltsafe/haltsafe/internal/chain/chaintest"
 	"github.com/haltsafe/haltsafe/internal/execution"
 	"github.com/haltsafe/haltsafe/internal/mempool"
+	"github.com/haltsafe/haltsafe/internal/monitor"
 	"github.com/haltsafe/haltsafe/internal/node/core"
 	"github.com/haltsafe/haltsafe/internal/p2p/p2ptest"
 	"github.com/haltsafe/haltsafe/internal/rpc/rpcclient"
@@ -121,6 +122,7 @@ func startTestNode(t testing.TB, validatorCount int, edits ...func(*Config)) *te
 		Genesis: node.Genesis, ReadGenesis: readGenesis,
 		GetStatus: node.getStatus, GetState: func() *chain.State { return node.getStatus().State },
 		GetProgress: func() core.Status { return node.getStatus().Status },
+		Monitor:     monitor.NewCollector(monitor.Config{Send: func(chain.Address, []byte) {}}),
 		GetPeers:    host.Peers, AddEvidence: node.executor.SubmitEvidence,
 		Store: node.store, Mempool: node.mempool, Application: application, Metrics: registry, Logger: logger,
 	})

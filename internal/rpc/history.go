@@ -6,9 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"slices"
 	"sync"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/platform"
 	"github.com/haltsafe/haltsafe/internal/rpc/jsonrpc"
 	"github.com/haltsafe/haltsafe/internal/rpc/rpcclient"
 	"github.com/haltsafe/haltsafe/internal/store"
@@ -78,42 +80,70 @@ func readRecordedCommit(blockStore *store.Store, height int64, previous *chain.V
 	return recordedCommit{validators, next.LastCommit.Signers}, err
 }
 
-// getSigningHistory lists the keys whose claim names the same signer cluster as this node's key.
-func (s *Server) getSigningHistory(_ *jsonrpc.Call, params historyParams) (*rpcclient.SigningHistory, error) {
+// getSigningHistory lists the operator's keys, and those that nobody has claimed, which may be its too.
+func (s *Server) getSigningHistory(call *jsonrpc.Call, params historyParams) (*rpcclient.SigningHistory, error) {
 	blockCount := int64(cmp.Or(params.Blocks, defaultHistoryBlocks))
 	if blockCount < 1 || blockCount > maxHistoryBlocks {
 		return nil, fmt.Errorf("blocks is %d, expected 1 to %d", blockCount, maxHistoryBlocks)
 	}
-	state := s.backend.GetState()
-	commits, err := s.history.loadCommits(s.backend.Store, max(1, s.backend.Store.Base(), state.Height-blockCount), state.Height-1)
-	if err != nil {
+	status := s.backend.GetStatus()
+	state := status.State
+	commits, commitsErr := s.history.loadCommits(
+		s.backend.Store, max(1, s.backend.Store.Base(), state.Height-blockCount), state.Height-1)
+	staking, stakingErr := s.loadStakingTable(call)
+	if err := errors.Join(commitsErr, stakingErr); err != nil {
 		return nil, err
 	}
-	getClusterID := func(key chain.PublicKey) string {
-		if claim := state.Claims.Get(key).Latest; claim != nil {
-			return claim.ClusterID.String()
-		}
-		return ""
+	validators := staking.appendJailed(listRecentValidators(state.Validators, commits))
+	ownKeys := s.findOwnKeys(state, staking, validators)
+	if delay := s.backend.Monitor.RequestReports(ownKeys); delay > 0 && len(ownKeys) > 0 {
+		_ = call.Wait(func() error {
+			platform.Sleep(call, delay)
+			return nil
+		})
 	}
+
 	result := &rpcclient.SigningHistory{FirstHeight: state.Height - int64(len(commits)), Keys: []rpcclient.KeyHistory{}}
 	if key := s.backend.Node.PublicKey; key != nil && !params.All {
-		result.ClusterID = getClusterID(*key)
+		result.ClusterID = getClusterID(state, *key)
 	}
-	for _, validator := range listRecentValidators(state.Validators, commits) {
-		if result.ClusterID != "" && getClusterID(validator.PublicKey) != result.ClusterID {
+	for _, validator := range validators {
+		claim, record := state.Claims.Get(validator.PublicKey).Latest, staking.byKey[validator.PublicKey]
+		key := rpcclient.KeyHistory{
+			Validator: s.describeValidator(validator), IsOwn: slices.Contains(ownKeys, validator.Address),
+			BlocksUntilJail: staking.countBlocksUntilJail(validator.PublicKey),
+		}
+		if result.ClusterID != "" && !key.IsOwn && (claim != nil || validator.Power == 0) {
 			continue
 		}
-		blocks := bytes.Repeat([]byte{'-'}, len(commits))
-		for position, commit := range commits {
-			if index, found := commit.validators.IndexOf(validator.Address); found && commit.signers.Has(index) {
-				blocks[position] = '1'
-			} else if found {
-				blocks[position] = '0'
-			}
+		key.Validator.Name = cmp.Or(key.Validator.Name, record.Name)
+		key.Blocks = formatSignedBlocks(commits, validator.Address)
+		key.IsSigning = isSigning(status, validator.Address, key.Blocks)
+		if key.IsOwn {
+			s.describeNodes(&key, claim, validator.Address, result.FirstHeight)
 		}
-		result.Keys = append(result.Keys, rpcclient.KeyHistory{Validator: s.describeValidator(validator), Blocks: string(blocks)})
+		key.Problem = describeKeyProblem(&key, record, claim != nil)
+		if key.IsOwn && (validator.Power > 0 || record.Jailed && !record.Tombstoned) {
+			result.OwnKeyCount++
+		}
+		if key.IsOwn && key.IsSigning {
+			result.SigningKeyCount++
+		}
+		result.Keys = append(result.Keys, key)
 	}
 	return result, nil
+}
+
+func formatSignedBlocks(commits []recordedCommit, address chain.Address) string {
+	blocks := bytes.Repeat([]byte{'-'}, len(commits))
+	for offset, commit := range commits {
+		if index, found := commit.validators.IndexOf(address); found && commit.signers.Has(index) {
+			blocks[offset] = '1'
+		} else if found {
+			blocks[offset] = '0'
+		}
+	}
+	return string(blocks)
 }
 
 // listRecentValidators returns the current set, then with power 0 those who left it during commits.

@@ -87,6 +87,8 @@ func (s *Server) describeLiveness(status Status) rpcclient.Liveness {
 	for index := range validators.Len() {
 		if status.Reachable != nil && !status.Reachable.Has(index) {
 			liveness.Missing = append(liveness.Missing, s.describeValidator(validators.At(index)))
+		} else if status.IsHalted && status.Reachable.Has(index) && !status.ReadySigners.Has(index) {
+			liveness.NotVoting = append(liveness.NotVoting, s.describeValidator(validators.At(index)))
 		}
 	}
 	return liveness

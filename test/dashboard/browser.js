@@ -21,6 +21,21 @@ await page.goto(process.argv[2]);
 const commands = {
   waitForText: (selector, text) => page.locator(selector, { hasText: text }).first().waitFor(),
   waitForCount: (selector, count) => page.locator(`${selector}:nth-child(${count}):last-child`).waitFor(),
+  usePhoneViewport: () => page.setViewportSize({ width: 360, height: 640 }),
+  requireInView: async (selector) => {
+    const { y, height } = await page.locator(selector).first().boundingBox();
+    const pageWidth = await page.evaluate(() => document.documentElement.scrollWidth);
+    const viewport = page.viewportSize();
+    if (y < 0 || y + height > viewport.height || pageWidth > viewport.width) throw new Error(`${selector} is at ${y}; the page is ${pageWidth} wide`);
+  },
+  waitForChange: async (selector) => page.locator(selector, { hasNotText: await page.innerText(selector) }).waitFor(),
+  requireStableSelection: async (selector) => {
+    const getSelectedText = () => page.evaluate(() => String(getSelection()));
+    await page.locator(selector).first().selectText();
+    const selected = await getSelectedText();
+    for (let refreshCount = 0; refreshCount < 2; refreshCount++) await commands.waitForChange("#commit-age");
+    if (!selected || selected !== await getSelectedText()) throw new Error(`the selection ${selected} was lost`);
+  },
   click: (selector) => page.click(selector),
   saveScreenshot: (path) => page.screenshot({ path, fullPage: true }),
 };

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -190,6 +191,11 @@ func TestExchangeGuideThroughFailoverHaltAndRestore(t *testing.T) {
 
 	network.wallet = client.New(urls[1])
 	network.sendTransaction(t, client.NewWithdrawRewards(network.validators[0]))
+	user.Export("HALTSAFE_ACCOUNT_KEY_FILE", "hot.json")
+	output, err := user.Try(fmt.Sprintf(`for validator in %[2]v %[4]v; do haltsafe tx delegate $validator 5000 --node %[1]s >&2; done
+		haltsafe tx withdraw-rewards %v %v %v --node %[1]s`, urls[1], network.validators[0], network.validators[1], network.validators[2]))
+	require.ErrorContains(t, err, network.validators[1].String()+": transaction refused with code 17")
+	require.Equal(t, 2, strings.Count(output, "committed at height"))
 	endEquivocation := network.startEvent(t, equivocation)
 	shell.WaitUntil(t, "the validator is slashed and its unbonding is paid", func() bool {
 		validator, validatorErr := network.wallet.GetValidator(network.ctx, network.validators[5])

@@ -53,7 +53,8 @@ func TestIsolatedNodeCallsCommittedTransferUnknown(t *testing.T) {
 	require.Regexp(t, `(?s)balance +500\n.*at height \d+`, user.Run(fmt.Sprintf("haltsafe query account %v --node $CONNECTED", recipient)))
 }
 
-// While validator 4 is paused, validators with 80% of the power leave, and validator 3 prunes its blocks.
+// While validator 4 is paused, validators with 80% of the power leave, and validator 3 prunes its blocks
+// and loses the proofs of that change.
 func TestNodeThatCannotSyncRefusesAndNamesTheRemedy(t *testing.T) {
 	t.Parallel()
 	plan := scenario.NewUniform(1, 0)
@@ -62,7 +63,6 @@ func TestNodeThatCannotSyncRefusesAndNamesTheRemedy(t *testing.T) {
 		editGenesis: shortenBlockInterval,
 		editNode: func(_ *layout.Process, config *node.Config) {
 			config.Storage = node.StorageConfig{RetainBlocks: 5, CheckpointInterval: 5}
-			config.Catchup = node.CatchupConfig{TrustedHeight: 1e6, TrustedHash: chain.Hash{1}.String()}
 		},
 	})
 	pausedURL := network.urls[0]
@@ -73,6 +73,11 @@ func TestNodeThatCannotSyncRefusesAndNamesTheRemedy(t *testing.T) {
 	}
 	require.NoError(t, network.WaitForHeight(network.ctx, network.GetHeight()+40))
 	network.startEvent(t, scenario.Event{Do: scenario.Kill, Who: []string{"validator:1-2"}})
+	restart := network.startEvent(t, scenario.Event{Do: scenario.Kill, Who: []string{"node:3"}})
+	peers, err := network.SelectMembers([]string{"node:3"})
+	require.NoError(t, err)
+	shell.New(t, network.executable).Run("rm " + peers[0].Home + "/data/blocks/*.link")
+	restart()
 	resume()
 	status := network.waitForStatus(t, pausedURL, func(status *rpcclient.Status) bool {
 		_, err := client.New(pausedURL).GetAccount(network.ctx, network.owner.Address())

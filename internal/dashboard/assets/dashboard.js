@@ -30,6 +30,19 @@ function createElement(tag, properties, ...children) {
   return element;
 }
 
+// updateChildren changes only the DOM nodes that differ, which keeps the user's selection and focus.
+function updateChildren(parent, children) {
+  children.forEach((child, index) => {
+    const existing = parent.childNodes[index];
+    if (!existing) parent.append(child);
+    else if (existing.cloneNode().isEqualNode(child.cloneNode())) updateChildren(existing, [...child.childNodes]);
+    else existing.replaceWith(child);
+  });
+  while (parent.childNodes.length > children.length) parent.lastChild.remove();
+}
+
+const createItem = (title, detail) => createElement("li", {}, createElement("strong", {}, title), " ", detail);
+
 // callBatch returns one JSON-RPC response per method, in order.
 async function callBatch(calls) {
   const response = await fetch("../", {
@@ -45,25 +58,29 @@ async function callBatch(calls) {
 
 function renderState(state, title, detail) {
   document.body.dataset.state = state;
-  document.title = `${title} · Haltsafe`;
   setTexts({ state: title, "state-detail": detail });
 }
 
-function renderSummary({ node_info: node, sync_info: sync, haltsafe_version: version, liveness }) {
+function renderSummary({ node_info: node, sync_info: sync, haltsafe_version: version, liveness, problems = [] }) {
   const hasQuorum = BigInt(liveness.reachable_power) >= BigInt(liveness.quorum_power);
+  const height = formatInteger(liveness.height);
   if (sync.catching_up) {
     renderState("catching-up", "Catching up", "This node is behind the chain and votes once it has caught up.");
   } else if (!liveness.halted) {
     renderState("live", "Live", "Blocks are committing.");
+  } else if (liveness.at_halt_height) {
+    renderState("halted", `Stopped at halt height ${height}`, "Restart the node without halt_height to continue.");
+  } else if (liveness.may_be_isolated) {
+    renderState("isolated", "This node may be isolated", `It reaches too few validators to tell whether the chain is past height ${height}.`);
   } else {
-    renderState("halted", `Halted at height ${formatInteger(liveness.height)}`, hasQuorum
-      ? "Enough power is reachable, but it is not voting. Run haltsafe signer status."
+    renderState("halted", `Halted at height ${height}`, hasQuorum
+      ? "Enough power is reachable, but too little of it is voting."
       : "Too little voting power is reachable. Commits resume by themselves when it returns.");
   }
   setTexts({
+    problems: problems.join("; "),
     "chain-id": node.network, moniker: node.moniker || node.id.slice(0, 12), version,
     height: formatInteger(liveness.height), round: String(liveness.round),
-    "commit-age": `${formatSeconds(liveness.seconds_since_commit)} ago`,
   });
 }
 
@@ -78,7 +95,10 @@ function renderRates(blockMetas, isHalted) {
   });
 }
 
-function renderPower({ reachable_power: reachable, total_power: total, quorum_power: quorum, validator_count: count, missing }) {
+function renderPower(liveness) {
+  const { total_power: total, quorum_power: quorum, validator_count: count, not_voting: notVoting = [] } = liveness;
+  const reachable = notVoting.reduce((power, validator) => power - BigInt(validator.voting_power), BigInt(liveness.reachable_power));
+  const missing = [...liveness.missing, ...notVoting];
   const margin = BigInt(reachable) - BigInt(quorum);
   const percent = (100 * Number(reachable)) / Number(total);
   getElement("power").classList.toggle("below-quorum", margin < 0n);
@@ -93,9 +113,10 @@ function renderPower({ reachable_power: reachable, total_power: total, quorum_po
   });
   getElement("nobody-missing").hidden = missing.length > 0;
   missing.sort((first, second) => second.voting_power - first.voting_power || compareNames(getName(first), getName(second)));
-  getElement("missing").replaceChildren(...missing.map((validator) => createElement("tr", {},
+  updateChildren(getElement("missing"), missing.map((validator) => createElement("tr", {},
     createElement("td", {}, validator.name || "–"),
     createElement("td", { title: validator.address }, validator.address.slice(0, 12)),
+    createElement("td", {}, notVoting.includes(validator) ? "signer not ready" : "unreachable"),
     createElement("td", { className: "number" }, formatInteger(validator.voting_power)))));
 }
 
@@ -108,10 +129,10 @@ function renderSigner(signer) {
     "latency-p50": formatLatency("p50"), "latency-p99": formatLatency("p99"),
     refused: formatInteger(signer.refused), unanswered: formatInteger(signer.unanswered),
   });
-  getElement("replicas").replaceChildren(...(signer.replicas ?? []).map(({ cluster, name, connected, state }) => createElement("li",
+  updateChildren(getElement("replicas"), (signer.replicas ?? []).map(({ cluster, name, connected, state }) => createElement("li",
     { className: !connected ? "" : state === "ready" ? "ready" : "not-ready" },
     createElement("span", {}, `Replica ${cluster}/${name}`),
-    createElement("span", {}, connected ? state : "unreachable"))));
+    createElement("span", {}, connected ? state.replace(/^fenced: /, "waiting for ") : "unreachable"))));
 }
 
 function createKeyRow({ validator, blocks, signedCount, dueCount }, firstHeight) {
@@ -128,9 +149,39 @@ function createKeyRow({ validator, blocks, signedCount, dueCount }, firstHeight)
     createElement("span", { className: "number" }, dueCount ? formatShare(signedCount, dueCount) : "–"));
 }
 
+// renderKeys lists each cause once, with the keys that it affects. A node that is not current cannot judge them.
+function renderKeys(history, { sync_info: sync, liveness }) {
+  getElement("keys").hidden = !history?.own_key_count || sync.catching_up || liveness.may_be_isolated;
+  if (getElement("keys").hidden) return;
+  const keys = history.keys.filter((key) => key.own).sort((first, second) => compareNames(getName(first.validator), getName(second.validator)));
+  const nodes = keys.flatMap((key) => key.nodes.map((node) => ({ ...node, key })));
+  const findings = keys.filter((key) => key.problem).map((key) => ({ cause: `Not signing: ${key.problem}.`, name: getName(key.validator) }));
+  for (const { key, standby, moniker, down, problem } of nodes) {
+    const role = standby ? "Standby" : "Primary";
+    const name = getName(key.validator) + (moniker ? ` (${moniker})` : "");
+    if (down) findings.push({ cause: `${role} node down:`, name });
+    else if (problem && problem !== key.problem) findings.push({ cause: `${role} node cannot vote: ${problem}.`, name });
+  }
+  getElement("keys").classList.toggle("failing", history.signing_key_count < history.own_key_count);
+  getElement("keys").classList.toggle("degraded", findings.length > 0);
+  setTexts({
+    "key-count": `${history.signing_key_count} of ${history.own_key_count} keys signing`,
+    "node-count": `${nodes.filter((node) => !node.down).length} of ${nodes.length} nodes running`,
+  });
+  updateChildren(getElement("attention"), [...Map.groupBy(findings, ({ cause }) => cause)]
+    .map(([cause, group]) => createItem(cause, group.map(({ name }) => name).join(", "))));
+}
+
+function renderMisses(keys) {
+  const formatRun = ({ first_height: first, last_height: last, reason }) => `${first}${last === first ? "" : ` to ${last}`}: ${reason}.`;
+  updateChildren(getElement("misses"), keys.filter((key) => key.missed).map(({ validator, missed, blocks_until_jail: distance }) =>
+    createItem(getName(validator), `missed ${missed.map(formatRun).join(" ")}` +
+      (distance ? ` Jailed after ${formatInteger(distance)} more missed blocks.` : ""))));
+}
+
 function renderGrid({ result: history, error }) {
   if (error) {
-    setTexts({ "grid-summary": `unavailable: ${error.data}`, grid: "" });
+    setTexts({ "grid-summary": "unavailable until the node can read its recent blocks", grid: "", misses: "" });
     return;
   }
   const keys = history.keys
@@ -138,27 +189,39 @@ function renderGrid({ result: history, error }) {
     .sort((first, second) => compareNames(getName(first.validator), getName(second.validator)));
   const firstHeight = Number(history.first_height);
   const [worst] = keys.filter((key) => key.dueCount).sort((first, second) => first.signedCount / first.dueCount - second.signedCount / second.dueCount);
-  const scope = history.cluster_id ? `${keys.length} ${keys.length === 1 ? "key" : "keys"} of this signer cluster` : `${keys.length} validators`;
+  const ownCount = keys.filter((key) => key.own).length;
+  const scope = !history.cluster_id ? `${keys.length} validators` : `${ownCount} ${ownCount === 1 ? "key" : "keys"} of this signer cluster` +
+    (keys.length > ownCount ? `, and ${keys.length - ownCount} for which no node has ever run` : "");
   setTexts({
     "grid-summary": !worst ? scope : `${scope} · heights ${formatInteger(firstHeight)} to ${formatInteger(firstHeight + worst.blocks.length - 1)}` +
       ` · worst key ${formatShare(worst.signedCount, worst.dueCount)}`,
   });
-  getElement("grid").replaceChildren(...keys.map((key) => createKeyRow(key, firstHeight)));
+  updateChildren(getElement("grid"), keys.map((key) => createKeyRow(key, firstHeight)));
+  renderMisses(keys);
 }
 
+let lastCommitTimeMs;
+
 async function refreshPage() {
-  try {
-    const [{ result: status }, blocks, history] = await callBatch({
-      status: {}, blockchain: {}, signing_history: { blocks: GRID_BLOCK_COUNT, all: getElement("show-all").checked },
-    });
+  const responses = await callBatch({
+    status: {}, blockchain: {}, signing_history: { blocks: GRID_BLOCK_COUNT, all: getElement("show-all").checked },
+  }).catch(() => null);
+  if (responses) {
+    const [{ result: status }, blocks, history] = responses;
+    lastCommitTimeMs = Date.now() - 1000 * status.liveness.seconds_since_commit;
+    renderKeys(history.result, status);
     renderSummary(status);
     renderRates(blocks.result?.block_metas ?? [], status.liveness.halted);
     renderPower(status.liveness);
     renderSigner(status.signer);
     renderGrid(history);
-  } catch (error) {
-    renderState("disconnected", "Node unreachable", `The figures shown are stale. Retrying. (${error.message})`);
+  } else {
+    getElement("keys").hidden = true;
+    renderState("disconnected", "Node unreachable", "The node does not answer. The figures are from its last answer. Retrying.");
   }
+  if (lastCommitTimeMs) setTexts({ "commit-age": `${formatSeconds((Date.now() - lastCommitTimeMs) / 1000)} ago` });
+  const headlines = getElement("keys").hidden ? ["state"] : ["key-count", "state"];
+  document.title = [...headlines.map((id) => getElement(id).textContent), "Haltsafe"].join(" · ");
 }
 
 getElement("grid").style.setProperty("--cell-width", `${100 / GRID_BLOCK_COUNT}%`);

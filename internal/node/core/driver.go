@@ -269,3 +269,13 @@ func (d *Driver) GetStatus(now time.Duration) Status {
 
 // GetConsensusStatus returns the state of the machine.
 func (d *Driver) GetConsensusStatus() consensus.Status { return d.machine.Status() }
+
+// ListReadySigners returns the members of validators that have lately stated that their signer is ready.
+func (d *Driver) ListReadySigners(now time.Duration, validators *chain.ValidatorSet) (ready chain.Bitmap) {
+	for index := range validators.Len() {
+		if now-d.statements.getSummary(validators.At(index).Address).lastReadyTime <= statementMargin {
+			ready.Set(index)
+		}
+	}
+	return ready
+}

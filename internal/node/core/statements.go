@@ -31,11 +31,13 @@ type Statement struct {
 
 // statementSummary merges the statements of one validator, which may run several nodes.
 type statementSummary struct {
-	lastSeenTime, lastVotingTime time.Duration
-	maxHeight, minPrecommitBound int64
+	lastSeenTime, lastVotingTime, lastReadyTime time.Duration
+	maxHeight, minPrecommitBound                int64
 }
 
-var emptySummary = statementSummary{lastSeenTime: never, lastVotingTime: never, minPrecommitBound: math.MaxInt64}
+var emptySummary = statementSummary{
+	lastSeenTime: never, lastVotingTime: never, lastReadyTime: never, minPrecommitBound: math.MaxInt64,
+}
 
 // statementTable holds the statements that were signed after the node's start.
 type statementTable map[chain.Address]statementSummary
@@ -55,6 +57,7 @@ func (t statementTable) addStatement(statement Statement) {
 		summary.lastVotingTime = max(summary.lastVotingTime, statement.SignedAfter)
 	}
 	if statement.PrecommitBound >= 0 {
+		summary.lastReadyTime = max(summary.lastReadyTime, statement.SignedAfter)
 		summary.minPrecommitBound = min(summary.minPrecommitBound, max(statement.PrecommitBound, statement.Height))
 	}
 	t[statement.Validator] = summary

@@ -59,6 +59,8 @@ type Liveness struct {
 	ValidatorCount int32 `json:"validator_count"`
 	// Missing lists the unreachable validators by descending power.
 	Missing []Validator `json:"missing"`
+	// NotVoting lists, during a halt, the reachable validators whose signer is not ready.
+	NotVoting []Validator `json:"not_voting,omitempty"`
 }
 
 // Validator identifies a validator. Name comes from the genesis file and may be empty.
@@ -117,19 +119,4 @@ type CompactBlock struct {
 type Failure struct {
 	Index int    `json:"index"`
 	Code  uint32 `json:"code"`
-}
-
-// SigningHistory is the result of signing_history.
-type SigningHistory struct {
-	// ClusterID is the signer cluster whose keys are listed, or empty if all validators are.
-	ClusterID   string       `json:"cluster_id"`
-	FirstHeight int64        `json:"first_height"`
-	Keys        []KeyHistory `json:"keys"`
-}
-
-// KeyHistory is one key's presence in the recorded commits from FirstHeight on.
-type KeyHistory struct {
-	Validator Validator `json:"validator"`
-	// Blocks has one character per height: '1' signed, '0' missed, '-' not in the validator set.
-	Blocks string `json:"blocks"`
 }

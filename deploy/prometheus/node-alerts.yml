@@ -1,0 +1,34 @@
+# Alert rules for nodes that Prometheus scrapes under the job name "haltsafe-node". Each rule raises one
+# alert however many nodes it concerns; `haltsafe node status` lists them. docs/node.md lists the metrics.
+groups:
+  - name: haltsafe-node
+    rules:
+      - alert: NodeDown
+        expr: count(up{job="haltsafe-node"} == 0)
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} nodes do not answer."
+      - alert: NodeBehind
+        expr: count(haltsafe_node_catching_up + haltsafe_node_may_be_isolated > 0)
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} nodes are catching up or may be isolated."
+      - alert: NodeDropsTransactions
+        expr: sum(increase(haltsafe_node_mempool_dropped_total{reason=~"evicted|expired"}[5m])) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: Nodes have dropped about {{ $value | humanize }} accepted transactions in five minutes.
+      - alert: KeyNearJail
+        expr: >
+          count(max by (address) (haltsafe_node_key_info and on (instance)
+          (haltsafe_node_key_downtime_ratio > 0.5 unless haltsafe_node_key_jailed == 1)))
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} keys have missed over half of the blocks that would jail them."
+      - alert: KeyJailed
+        expr: count(max by (address) (haltsafe_node_key_info and on (instance) haltsafe_node_key_jailed == 1))
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} keys are jailed."

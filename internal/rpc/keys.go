@@ -1,0 +1,170 @@
+package rpc
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"slices"
+	"strings"
+
+	abci "github.com/cometbft/cometbft/abci/types"
+
+	"github.com/haltsafe/haltsafe/internal/app"
+	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/rpc/rpcclient"
+)
+
+// signingWindowBlocks is the number of consecutive missed blocks from which a key counts as not signing.
+const signingWindowBlocks = 2
+
+// stakingTable is the built-in application's view of the validators. It is empty for an external one.
+type stakingTable struct {
+	validators []app.ValidatorView
+	byKey      map[chain.PublicKey]app.ValidatorView
+	params     app.Params
+}
+
+func (s *Server) loadStakingTable(ctx context.Context) (table stakingTable, err error) {
+	if s.blocks.interpreter == nil {
+		return table, nil
+	}
+	for path, target := range map[string]any{app.QueryValidators: &table.validators, app.QueryParams: &table.params} {
+		response, err := s.backend.Application.Query(ctx, &abci.RequestQuery{Path: path})
+		if err == nil {
+			err = json.Unmarshal(response.Value, target)
+		}
+		if err != nil {
+			return table, fmt.Errorf("query %s: %w", path, err)
+		}
+	}
+	table.byKey = map[chain.PublicKey]app.ValidatorView{}
+	for _, validator := range table.validators {
+		table.byKey[chain.PublicKey(validator.ConsensusKey)] = validator
+	}
+	return table, nil
+}
+
+func (t stakingTable) countBlocksUntilJail(key chain.PublicKey) int64 {
+	if validator, found := t.byKey[key]; found && !validator.Jailed {
+		return t.params.MaxMissedBlocks + 1 - validator.MissedBlockCount
+	}
+	return 0
+}
+
+// GetJailStatus reports whether key is jailed, and the share of max_missed_blocks that it has used.
+func (s *Server) GetJailStatus(ctx context.Context, key chain.PublicKey) (isJailed bool, usedShare float64, err error) {
+	table, err := s.loadStakingTable(ctx)
+	validator := table.byKey[key]
+	return validator.Jailed, float64(validator.MissedBlockCount) / float64(table.params.MaxMissedBlocks+1), err
+}
+
+// appendJailed adds the jailed validators that listed lacks.
+func (t stakingTable) appendJailed(listed []chain.Validator) []chain.Validator {
+	for _, validator := range t.validators {
+		key := chain.PublicKey(validator.ConsensusKey)
+		hasKey := func(other chain.Validator) bool { return other.PublicKey == key }
+		if validator.Jailed && !slices.ContainsFunc(listed, hasKey) {
+			listed = append(listed, chain.Validator{PublicKey: key, Address: key.Address()})
+		}
+	}
+	return listed
+}
+
+func getClusterID(state *chain.State, key chain.PublicKey) string {
+	if claim := state.Claims.Get(key).Latest; claim != nil {
+		return claim.ClusterID.String()
+	}
+	return ""
+}
+
+// findOwnKeys returns the keys that the cluster of this node's key has claimed. A key has no claim
+// until one of its nodes has run, and is then recognized by its owner.
+func (s *Server) findOwnKeys(state *chain.State, staking stakingTable, listed []chain.Validator) (own []chain.Address) {
+	nodeKey := s.backend.Node.PublicKey
+	if nodeKey == nil {
+		return nil
+	}
+	clusterID, owners := getClusterID(state, *nodeKey), map[app.Address]bool{}
+	var unclaimed []chain.Validator
+	for _, validator := range listed {
+		switch claimant := getClusterID(state, validator.PublicKey); {
+		case validator.PublicKey == *nodeKey || claimant == clusterID && claimant != "":
+			own = append(own, validator.Address)
+			owners[staking.byKey[validator.PublicKey].Owner] = true
+		case claimant == "":
+			unclaimed = append(unclaimed, validator)
+		}
+	}
+	for _, validator := range unclaimed {
+		if owner := staking.byKey[validator.PublicKey].Owner; owners[owner] && owner != (app.Address{}) {
+			own = append(own, validator.Address)
+		}
+	}
+	return own
+}
+
+// describeNodes adds the roles that never answered, and explains the missed blocks of key. A signer
+// with several replicas implies a standby.
+func (s *Server) describeNodes(key *rpcclient.KeyHistory, claim *chain.Claim, address chain.Address, firstHeight int64) {
+	key.Nodes = s.backend.Monitor.ListNodes(address)
+	hasRole := func(isStandby bool) bool {
+		return slices.ContainsFunc(key.Nodes, func(node rpcclient.NodeReport) bool { return node.IsStandby == isStandby })
+	}
+	if !hasRole(false) {
+		key.Nodes = slices.Insert(key.Nodes, 0, rpcclient.NodeReport{IsDown: true})
+	}
+	if !hasRole(true) && claim != nil && len(claim.Members) > 1 {
+		key.Nodes = append(key.Nodes, rpcclient.NodeReport{IsStandby: true, IsDown: true})
+	}
+	var reported []rpcclient.MissedBlocks
+	for index := range key.Nodes {
+		reported = append(reported, key.Nodes[index].Missed...)
+		key.Nodes[index].Missed = nil
+	}
+	for offset, block := range key.Blocks {
+		if block != '0' {
+			continue
+		}
+		height, reason := firstHeight+int64(offset), "no running node of the key has a record of this height"
+		index := slices.IndexFunc(reported, func(run rpcclient.MissedBlocks) bool {
+			return run.FirstHeight <= height && height <= run.LastHeight
+		})
+		if index >= 0 {
+			reason = reported[index].Reason
+		}
+		key.Missed = rpcclient.AppendMissedBlock(key.Missed, height, reason)
+	}
+}
+
+// isSigning relies on statements during a halt, when no commit is recorded.
+func isSigning(status Status, address chain.Address, blocks string) bool {
+	index, isActive := status.State.Validators.IndexOf(address)
+	if status.IsHalted || len(blocks) == 0 {
+		return isActive && status.ReadySigners.Has(index)
+	}
+	return isActive && slices.Contains([]byte(blocks[max(0, len(blocks)-signingWindowBlocks):]), '1')
+}
+
+func describeKeyProblem(key *rpcclient.KeyHistory, validator app.ValidatorView, isClaimed bool) string {
+	runningIndex := slices.IndexFunc(key.Nodes, func(node rpcclient.NodeReport) bool { return !node.IsDown })
+	switch {
+	case validator.Tombstoned:
+		return "tombstoned for conflicting votes"
+	case validator.Jailed:
+		return fmt.Sprintf("jailed; its owner can unjail it from height %d", validator.JailedUntilHeight)
+	case key.IsSigning:
+		return ""
+	case key.Validator.VotingPower == 0:
+		return "not in the validator set"
+	case runningIndex >= 0 && strings.HasSuffix(key.Blocks, "0"):
+		return cmp.Or(key.Nodes[runningIndex].Problem, key.Missed[len(key.Missed)-1].Reason)
+	case runningIndex >= 0:
+		return cmp.Or(key.Nodes[runningIndex].Problem, "it has not voted yet")
+	case !isClaimed:
+		return "no node has ever run for this key"
+	case key.IsOwn:
+		return "none of its nodes answers"
+	}
+	return "not voting"
+}
