@@ -95,11 +95,21 @@ func LoadKey(path string, getIdentity func() (age.Identity, error)) (*Key, error
 		}
 	}
 	if len(file.Seed) != ed25519.SeedSize {
-		return nil, fmt.Errorf("key file %s has a seed of %d bytes, expected %d", path, len(file.Seed), ed25519.SeedSize)
+		return nil, fmt.Errorf(
+			"key file %s has a seed of %d bytes, expected %d",
+			path,
+			len(file.Seed),
+			ed25519.SeedSize,
+		)
 	}
 	key := NewKeyFromSeed([ed25519.SeedSize]byte(file.Seed))
 	if key.Address() != file.Address {
-		return nil, fmt.Errorf("key file %s holds the key of %v, expected that of its address %v", path, key.Address(), file.Address)
+		return nil, fmt.Errorf(
+			"key file %s holds the key of %v, expected that of its address %v",
+			path,
+			key.Address(),
+			file.Address,
+		)
 	}
 	return key, nil
 }

@@ -19,14 +19,31 @@ func NewTransfer(recipient Address, amount uint64) Transaction {
 // NewCreateValidator registers a consensus public key as a validator that the
 // sender owns, and delegates amount to it. possessionProof is the signature that
 // `haltsafe key prove` prints for the sender's address.
-func NewCreateValidator(consensusKey, possessionProof []byte, name string, commissionBasisPoints uint16, amount uint64) (Transaction, error) {
-	created := Transaction{Kind: transaction.KindCreateValidator, CommissionBasisPoints: commissionBasisPoints, Amount: amount}
+func NewCreateValidator(
+	consensusKey, possessionProof []byte,
+	name string,
+	commissionBasisPoints uint16,
+	amount uint64,
+) (Transaction, error) {
+	created := Transaction{
+		Kind:                  transaction.KindCreateValidator,
+		CommissionBasisPoints: commissionBasisPoints,
+		Amount:                amount,
+	}
 	if len(consensusKey) != len(created.ConsensusKey) {
-		return created, fmt.Errorf("consensus key has %d bytes, expected %d", len(consensusKey), len(created.ConsensusKey))
+		return created, fmt.Errorf(
+			"consensus key has %d bytes, expected %d",
+			len(consensusKey),
+			len(created.ConsensusKey),
+		)
 	}
 	copy(created.ConsensusKey[:], consensusKey)
 	if len(possessionProof) != ed25519.SignatureSize {
-		return created, fmt.Errorf("proof of possession has %d bytes, expected %d", len(possessionProof), ed25519.SignatureSize)
+		return created, fmt.Errorf(
+			"proof of possession has %d bytes, expected %d",
+			len(possessionProof),
+			ed25519.SignatureSize,
+		)
 	}
 	created.PossessionProof = new([ed25519.SignatureSize]byte(possessionProof))
 	var err error

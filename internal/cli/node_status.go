@@ -21,8 +21,10 @@ const (
 
 func newNodeStatusCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use: "status", Short: "Show whether the chain is live or halted, and who is missing",
-		Example: "  haltsafe node status --node 127.0.0.1:26657\n  haltsafe node status --home node1 --json", Args: cobra.NoArgs,
+		Use:     "status",
+		Short:   "Show whether the chain is live or halted, and who is missing",
+		Example: "  haltsafe node status --node 127.0.0.1:26657\n  haltsafe node status --home node1 --json",
+		Args:    cobra.NoArgs,
 	}
 	address := addNodeAddressFlag(command)
 	home := command.Flags().String("home", "", "take the RPC address from this node's configuration")
@@ -51,10 +53,17 @@ func newNodeStatusCommand() *cobra.Command {
 		}
 		if *asJSON {
 			return printJSON(command, map[string]any{
-				"chain_id": status.NodeInfo.Network, "moniker": status.NodeInfo.Moniker,
-				"catching_up": status.SyncInfo.CatchingUp, "liveness": status.Liveness, "signer": status.Signer,
-				"problems": status.Problems, "rules_version": status.RulesVersion, "rules_height": status.RulesHeight,
-				"own_key_count": history.OwnKeyCount, "signing_key_count": history.SigningKeyCount, "keys": history.Keys,
+				"chain_id":          status.NodeInfo.Network,
+				"moniker":           status.NodeInfo.Moniker,
+				"catching_up":       status.SyncInfo.CatchingUp,
+				"liveness":          status.Liveness,
+				"signer":            status.Signer,
+				"problems":          status.Problems,
+				"rules_version":     status.RulesVersion,
+				"rules_height":      status.RulesHeight,
+				"own_key_count":     history.OwnKeyCount,
+				"signing_key_count": history.SigningKeyCount,
+				"keys":              history.Keys,
 			})
 		}
 		_, err = io.WriteString(command.OutOrStdout(), formatKeys(history)+formatNodeStatus(status))
@@ -82,7 +91,13 @@ func formatNodeStatus(status *rpcclient.Status) string {
 		fmt.Fprintf(&text, "problem: %s\n", problem)
 	}
 	fmt.Fprintf(&text, "rules: version %d\n", status.RulesVersion)
-	fmt.Fprintf(&text, "reachable power: %d of %d; a commit needs %d\n", liveness.ReachablePower, liveness.TotalPower, liveness.QuorumPower)
+	fmt.Fprintf(
+		&text,
+		"reachable power: %d of %d; a commit needs %d\n",
+		liveness.ReachablePower,
+		liveness.TotalPower,
+		liveness.QuorumPower,
+	)
 	text.WriteString(formatValidators("missing", liveness.Missing) + formatValidators("not voting", liveness.NotVoting))
 	if status.Signer == nil {
 		return text.String() + "signer: none; this node does not vote\n"

@@ -39,7 +39,11 @@ func (flags nodeFlags) callNode(command *cobra.Command, run func(context.Context
 }
 
 func newQueryCommand() *cobra.Command {
-	command := &cobra.Command{Use: "query", Short: "Read accounts, validators and transactions", Example: "  haltsafe query account " + exampleAddress}
+	command := &cobra.Command{
+		Use:     "query",
+		Short:   "Read accounts, validators and transactions",
+		Example: "  haltsafe query account " + exampleAddress,
+	}
 	account := newStateQuery("account ADDRESS", "Show an account's balance and next nonce", formatAccount)
 	account.Aliases = []string{"balance"}
 	command.AddCommand(

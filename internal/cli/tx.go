@@ -41,7 +41,12 @@ func newOperationCommand(
 	if strings.HasSuffix(use, "...") {
 		command.Args = cobra.MinimumNArgs(1)
 	}
-	sender, getKeyPath := &operationSender{submitFlags: addSubmitFlags(command), command: command}, addKeyFileFlag(command)
+	sender, getKeyPath := &operationSender{
+		submitFlags: addSubmitFlags(command),
+		command:     command,
+	}, addKeyFileFlag(
+		command,
+	)
 	flags := command.Flags()
 	flags.Uint64Var(&sender.fee, "fee", 0, "the fee (default: the lowest that the chain accepts)")
 	flags.Uint64Var(&sender.nonce, "nonce", 0, "the nonce (default: the account's next committed one)")
@@ -166,7 +171,14 @@ type submitFlags struct {
 }
 
 func addSubmitFlags(command *cobra.Command) submitFlags {
-	return submitFlags{addNodeFlags(command), command.Flags().Bool("no-wait", false, "return once the node has accepted the transaction, before it is committed")}
+	return submitFlags{
+		addNodeFlags(command),
+		command.Flags().Bool(
+			"no-wait",
+			false,
+			"return once the node has accepted the transaction, before it is committed",
+		),
+	}
 }
 
 func (flags submitFlags) sendTransaction(command *cobra.Command, signed []byte) error {
@@ -184,7 +196,9 @@ func (flags submitFlags) sendTransaction(command *cobra.Command, signed []byte) 
 func printReceipt(command *cobra.Command, asJSON bool, receipt client.Receipt, signed []byte, resultErr error) error {
 	retry := "\nDo not sign it again with another nonce, which could pay twice."
 	if signed != nil {
-		retry += " To get its result, run at any node:\n  haltsafe tx broadcast " + base64.StdEncoding.EncodeToString(signed)
+		retry += " To get its result, run at any node:\n  haltsafe tx broadcast " + base64.StdEncoding.EncodeToString(
+			signed,
+		)
 	}
 	status, text := "committed", ""
 	rejection, isRejected := errors.AsType[*client.RejectionError](resultErr)

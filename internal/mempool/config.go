@@ -21,9 +21,17 @@ func (config Config) Validate() error {
 	case config.MaxTransactions < 1:
 		return fmt.Errorf("mempool.max_transactions is %d, expected at least 1", config.MaxTransactions)
 	case config.MaxTransactionBytes < 1 || config.MaxTransactionBytes > maxBatchBytes:
-		return fmt.Errorf("mempool.max_transaction_bytes is %d, expected 1 to %d", config.MaxTransactionBytes, maxBatchBytes)
+		return fmt.Errorf(
+			"mempool.max_transaction_bytes is %d, expected 1 to %d",
+			config.MaxTransactionBytes,
+			maxBatchBytes,
+		)
 	case config.MaxBytes < config.MaxTransactionBytes:
-		return fmt.Errorf("mempool.max_bytes is %d, expected at least max_transaction_bytes (%d)", config.MaxBytes, config.MaxTransactionBytes)
+		return fmt.Errorf(
+			"mempool.max_bytes is %d, expected at least max_transaction_bytes (%d)",
+			config.MaxBytes,
+			config.MaxTransactionBytes,
+		)
 	}
 	return nil
 }

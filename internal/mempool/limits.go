@@ -104,7 +104,12 @@ func (m *Mempool) checkSenderLimits(added *entry) error {
 		return nil
 	case added.nonce-owner.gapNonce > maxNonceGap || len(added.transaction) > maxGapTransactionBytes ||
 		!m.gapUsage.hasRoomFor(added, share):
-		return fmt.Errorf("%w: nonce is %d; submit nonce %d to this node first", ErrNonceGap, added.nonce, owner.gapNonce)
+		return fmt.Errorf(
+			"%w: nonce is %d; submit nonce %d to this node first",
+			ErrNonceGap,
+			added.nonce,
+			owner.gapNonce,
+		)
 	}
 	return nil
 }

@@ -76,7 +76,9 @@ type pool struct {
 
 func newPool() pool {
 	return pool{
-		byTransaction: map[string]*entry{}, localByHash: map[chain.Hash]*entry{}, accounts: map[fastpath.Sender]*account{},
+		byTransaction: map[string]*entry{},
+		localByHash:   map[chain.Hash]*entry{},
+		accounts:      map[fastpath.Sender]*account{},
 	}
 }
 

@@ -45,7 +45,8 @@ func (p *pool) rankExecutable() iter.Seq[rankedEntry] {
 	return func(yield func(rankedEntry) bool) {
 		var heads entryHeap
 		for _, candidate := range p.entries {
-			if candidate.isExecutable() && (candidate.account == nil || candidate.nonce == candidate.account.nextNonce) {
+			if candidate.isExecutable() &&
+				(candidate.account == nil || candidate.nonce == candidate.account.nextNonce) {
 				heads = append(heads, candidate)
 			}
 		}

@@ -97,7 +97,11 @@ func (m *Mempool) dropObsolete() {
 		case pending.gas > m.maxBlockGas || m.checkSize(pending.transaction, sourcePeer) != nil:
 			m.dropWithSuccessors(pending, DropInvalid, "it exceeds the chain's new block limits")
 		case age > localLifetimeBlocks:
-			m.dropWithSuccessors(pending, DropExpired, fmt.Sprintf("not committed within %d blocks", localLifetimeBlocks))
+			m.dropWithSuccessors(
+				pending,
+				DropExpired,
+				fmt.Sprintf("not committed within %d blocks", localLifetimeBlocks),
+			)
 		case pending.isExecutable():
 			pending.executableHeight = m.height
 		case m.height-pending.executableHeight > gapLifetimeBlocks:

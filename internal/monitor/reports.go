@@ -74,7 +74,8 @@ func (c *Collector) HandleMessage(origin chain.Address, payload []byte) error {
 	if known, isPolled := c.nodes[origin]; isPolled {
 		// A replacement with a new ID also supersedes a silent node of its role.
 		known = slices.DeleteFunc(known, func(other receivedReport) bool {
-			return other.ID == received.ID || other.IsStandby == received.IsStandby && other.arrivalTime.Before(c.previousPollTime)
+			return other.ID == received.ID ||
+				other.IsStandby == received.IsStandby && other.arrivalTime.Before(c.previousPollTime)
 		})
 		c.nodes[origin] = append(known[max(0, len(known)+1-maxNodesPerKey):], received)
 	}
@@ -89,7 +90,10 @@ func (c *Collector) RequestReports(keys []chain.Address) time.Duration {
 	if isDue {
 		c.previousPollTime = c.pollTime
 		c.pollTime = time.Now()
-		maps.DeleteFunc(c.nodes, func(key chain.Address, _ []receivedReport) bool { return !slices.Contains(keys, key) })
+		maps.DeleteFunc(
+			c.nodes,
+			func(key chain.Address, _ []receivedReport) bool { return !slices.Contains(keys, key) },
+		)
 		for _, key := range keys {
 			c.nodes[key] = slices.Clip(c.nodes[key])
 		}

@@ -55,8 +55,11 @@ type CatchupConfig struct {
 // DefaultConfig returns the configuration of a node that listens on loopback.
 func DefaultConfig() Config {
 	return Config{
-		Version: configVersion, Moniker: "node",
-		P2P: p2p.DefaultConfig(), RPC: RPCConfig{Listen: "127.0.0.1:26657", Config: rpc.DefaultConfig()}, Mempool: mempool.DefaultConfig(),
+		Version: configVersion,
+		Moniker: "node",
+		P2P:     p2p.DefaultConfig(),
+		RPC:     RPCConfig{Listen: "127.0.0.1:26657", Config: rpc.DefaultConfig()},
+		Mempool: mempool.DefaultConfig(),
 		Storage: StorageConfig{RetainBlocks: 3600, CheckpointInterval: app.DefaultCheckpointInterval},
 	}
 }
@@ -88,7 +91,10 @@ func (config CatchupConfig) parseTrustedHash() (chain.Hash, error) {
 		return hash, nil
 	}
 	if config.TrustedHeight < 1 {
-		return hash, fmt.Errorf("catchup.trusted_height is %d, expected the height of catchup.trusted_hash", config.TrustedHeight)
+		return hash, fmt.Errorf(
+			"catchup.trusted_height is %d, expected the height of catchup.trusted_hash",
+			config.TrustedHeight,
+		)
 	}
 	if err := hash.UnmarshalText([]byte(config.TrustedHash)); err != nil {
 		return hash, fmt.Errorf("catchup.trusted_hash: %w", err)

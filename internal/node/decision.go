@@ -45,8 +45,15 @@ func (n *node) applyDecision() {
 	n.height.applying = true
 	n.startTask(func() error {
 		if held.block == nil {
-			return fmt.Errorf("the network committed block %v at height %d, which this version cannot decode", held.id, commit.Height)
+			return fmt.Errorf(
+				"the network committed block %v at height %d, which this version cannot decode",
+				held.id,
+				commit.Height,
+			)
 		}
-		return n.executor.ApplyBlock(n.ctx, execution.Decision{Block: held.block, ID: held.id, Encoded: held.encoded, Commit: commit})
+		return n.executor.ApplyBlock(
+			n.ctx,
+			execution.Decision{Block: held.block, ID: held.id, Encoded: held.encoded, Commit: commit},
+		)
 	})
 }

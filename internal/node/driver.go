@@ -39,7 +39,10 @@ func (n *node) startConsensus() {
 	view := n.loadView()
 	n.mempool.Update(view.State, nil)
 	n.runLocked(func() {
-		n.driver = core.NewDriver(platform.ReadBootClock(), core.Config{Consensus: config, HaltHeight: n.config.HaltHeight})
+		n.driver = core.NewDriver(
+			platform.ReadBootClock(),
+			core.Config{Consensus: config, HaltHeight: n.config.HaltHeight},
+		)
 		n.latestView = view
 		n.startLatestHeight()
 	})
@@ -97,7 +100,15 @@ func (n *node) runEffect(effect core.Effect) {
 		n.gossip.SetRound(effect.Round)
 		n.mempool.SetRound(effect.Round)
 		n.publishView()
-		n.env.Logger.Debug("entered round", "height", effect.Height, "round", effect.Round, "is_proposer", effect.IsProposer)
+		n.env.Logger.Debug(
+			"entered round",
+			"height",
+			effect.Height,
+			"round",
+			effect.Round,
+			"is_proposer",
+			effect.IsProposer,
+		)
 	case consensus.UpdatePolka:
 		n.height.Polka = effect.Polka
 		n.publishView()
@@ -138,7 +149,10 @@ func (n *node) handleCommit(committed *execution.Committed) {
 	if block := committed.Block; block != nil {
 		transactions = block.Transactions
 		n.env.Observer.ObserveBlock(platform.AppliedBlock{
-			Block: block, Commit: committed.Commit, ResultCodes: execution.GetResultCodes(committed.Results), State: committed.State,
+			Block:       block,
+			Commit:      committed.Commit,
+			ResultCodes: execution.GetResultCodes(committed.Results),
+			State:       committed.State,
 		})
 		n.metrics.transactions.Add(float64(len(transactions)))
 	}

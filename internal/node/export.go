@@ -31,7 +31,10 @@ func ExportGenesis(
 		return nil, 0, err
 	}
 	if chainID == summary.Genesis.ChainID {
-		return nil, 0, fmt.Errorf("chain ID %q is the old one: votes of the two chains would be evidence of double signing", chainID)
+		return nil, 0, fmt.Errorf(
+			"chain ID %q is the old one: votes of the two chains would be evidence of double signing",
+			chainID,
+		)
 	}
 	if n.store, err = store.Open(env.FS, filepath.Join(home, "data", "blocks")); err != nil {
 		return nil, 0, err

@@ -26,7 +26,8 @@ func loadGenesisSummary(home string) (*genesisSummary, func() (*chain.Genesis, e
 		return nil, nil, err
 	}
 	path, cached := filepath.Join(home, "data", "genesis-summary.json"), &genesisSummary{}
-	if configfile.ReadJSON(path, cached) == nil && cached.FileSize == info.Size() && cached.ModificationTime == info.ModTime().UnixNano() {
+	if configfile.ReadJSON(path, cached) == nil && cached.FileSize == info.Size() &&
+		cached.ModificationTime == info.ModTime().UnixNano() {
 		return cached, func() (*chain.Genesis, error) { return ReadGenesis(GenesisPath(home)) }, nil
 	}
 	genesis, err := ReadGenesis(GenesisPath(home))
@@ -37,7 +38,12 @@ func loadGenesisSummary(home string) (*genesisSummary, func() (*chain.Genesis, e
 	if err != nil {
 		return nil, nil, err
 	}
-	summary := &genesisSummary{FileSize: info.Size(), ModificationTime: info.ModTime().UnixNano(), Hash: state.GenesisHash, Genesis: *genesis}
+	summary := &genesisSummary{
+		FileSize:         info.Size(),
+		ModificationTime: info.ModTime().UnixNano(),
+		Hash:             state.GenesisHash,
+		Genesis:          *genesis,
+	}
 	summary.Genesis.AppState = nil
 	return summary, func() (*chain.Genesis, error) { return genesis, nil }, configfile.WriteJSON(path, summary, 0o644)
 }

@@ -12,7 +12,9 @@ import (
 )
 
 var signOutcomeLabels = map[platform.SignOutcome]string{
-	platform.SignOutcomeSigned: "signed", platform.SignOutcomeRefused: "refused", platform.SignOutcomeUnanswered: "unanswered",
+	platform.SignOutcomeSigned:     "signed",
+	platform.SignOutcomeRefused:    "refused",
+	platform.SignOutcomeUnanswered: "unanswered",
 }
 
 type metrics struct {
@@ -25,7 +27,11 @@ type metrics struct {
 // newMetrics computes gauges when they are scraped, so that they cost nothing per block.
 func newMetrics(node *node) *metrics {
 	registry := prometheus.NewRegistry()
-	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), node.host.Collector())
+	registry.MustRegister(
+		collectors.NewGoCollector(),
+		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),
+		node.host.Collector(),
+	)
 	factory := promauto.With(prometheus.WrapRegistererWithPrefix("haltsafe_node_", registry))
 	addGauge := func(name, help string, getValue func() float64) {
 		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, getValue)
@@ -38,10 +44,22 @@ func newMetrics(node *node) *metrics {
 			return 0
 		})
 	}
-	addGauge("height", "Height of the last committed block.", func() float64 { return float64(node.executor.State().Height) })
+	addGauge(
+		"height",
+		"Height of the last committed block.",
+		func() float64 { return float64(node.executor.State().Height) },
+	)
 	addGauge("round", "Round of the next height.", func() float64 { return float64(node.getStatus().Round) })
-	addGauge("seconds_since_commit", "Time since the last commit.", func() float64 { return node.getProgress().SinceCommit.Seconds() })
-	addGauge("total_power", "Voting power of the next height.", func() float64 { return float64(node.executor.State().Validators.TotalPower()) })
+	addGauge(
+		"seconds_since_commit",
+		"Time since the last commit.",
+		func() float64 { return node.getProgress().SinceCommit.Seconds() },
+	)
+	addGauge(
+		"total_power",
+		"Voting power of the next height.",
+		func() float64 { return float64(node.executor.State().Validators.TotalPower()) },
+	)
 	addGauge("reachable_power", "Voting power that is reachable and able to vote.", func() float64 {
 		return float64(node.executor.State().Validators.SumPower(node.gossip.GetReachable()))
 	})
@@ -64,29 +82,49 @@ func newMetrics(node *node) *metrics {
 		}, func() float64 { return float64(node.mempool.CountDrops()[reason]) })
 	}
 	if node.signer != nil {
-		addFlag("signer_ready", "1 while a majority of the signer cluster can sign for the key.", func() bool { return node.signer.GetStatus().Ready })
+		addFlag(
+			"signer_ready",
+			"1 while a majority of the signer cluster can sign for the key.",
+			func() bool { return node.signer.GetStatus().Ready },
+		)
 		factory.NewGauge(prometheus.GaugeOpts{
-			Name: "key_info", Help: "1, with the address of the node's key.",
-			ConstLabels: prometheus.Labels{"address": node.address.String(), "standby": strconv.FormatBool(node.config.Standby)},
+			Name: "key_info",
+			Help: "1, with the address of the node's key.",
+			ConstLabels: prometheus.Labels{
+				"address": node.address.String(),
+				"standby": strconv.FormatBool(node.config.Standby),
+			},
 		}).Set(1)
 		addFlag("key_jailed", "1 while the key is jailed.", func() bool {
 			isJailed, _ := node.getJailStatus()
 			return isJailed
 		})
-		addGauge("key_downtime_ratio", "Missed blocks in the downtime window, over the number that jails.", func() float64 {
-			_, usedShare := node.getJailStatus()
-			return usedShare
-		})
+		addGauge(
+			"key_downtime_ratio",
+			"Missed blocks in the downtime window, over the number that jails.",
+			func() float64 {
+				_, usedShare := node.getJailStatus()
+				return usedShare
+			},
+		)
 	}
 	return &metrics{
-		registry:     registry,
-		transactions: factory.NewCounter(prometheus.CounterOpts{Name: "transactions_total", Help: "Transactions in applied blocks."}),
+		registry: registry,
+		transactions: factory.NewCounter(
+			prometheus.CounterOpts{Name: "transactions_total", Help: "Transactions in applied blocks."},
+		),
 		missedBlocks: factory.NewCounter(prometheus.CounterOpts{
-			Name: "key_missed_blocks_total", Help: "Recorded commits without the key's precommit, while this node was current.",
+			Name: "key_missed_blocks_total",
+			Help: "Recorded commits without the key's precommit, while this node was current.",
 		}),
-		signRequests: factory.NewCounterVec(prometheus.CounterOpts{Name: "sign_requests_total", Help: "Signing requests by outcome."}, []string{"outcome"}),
+		signRequests: factory.NewCounterVec(
+			prometheus.CounterOpts{Name: "sign_requests_total", Help: "Signing requests by outcome."},
+			[]string{"outcome"},
+		),
 		signLatency: factory.NewHistogram(prometheus.HistogramOpts{
-			Name: "sign_latency_seconds", Help: "Time from a request to its signature.", Buckets: prometheus.ExponentialBuckets(0.0005, 2, 14),
+			Name:    "sign_latency_seconds",
+			Help:    "Time from a request to its signature.",
+			Buckets: prometheus.ExponentialBuckets(0.0005, 2, 14),
 		}),
 	}
 }

@@ -92,8 +92,15 @@ func (n *node) logHalt(isHalted bool) {
 	switch state := n.height.State; {
 	case n.isHaltHeight(state.Height):
 	case isHalted:
-		n.env.Logger.Warn("chain is halted", "height", state.Height,
-			"reachable_power", state.Validators.SumPower(n.gossip.GetReachable()), "total_power", state.Validators.TotalPower())
+		n.env.Logger.Warn(
+			"chain is halted",
+			"height",
+			state.Height,
+			"reachable_power",
+			state.Validators.SumPower(n.gossip.GetReachable()),
+			"total_power",
+			state.Validators.TotalPower(),
+		)
 	default:
 		n.env.Logger.Info("chain is no longer halted", "height", state.Height)
 	}

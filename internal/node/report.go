@@ -10,7 +10,10 @@ import (
 
 func (n *node) buildReport() rpcclient.NodeReport {
 	report := rpcclient.NodeReport{
-		ID: n.host.ID().String(), Moniker: n.config.Moniker, IsStandby: n.config.Standby, Problem: n.describeSignerProblem(),
+		ID:        n.host.ID().String(),
+		Moniker:   n.config.Moniker,
+		IsStandby: n.config.Standby,
+		Problem:   n.describeSignerProblem(),
 	}
 	if n.getProgress().IsCatchingUp {
 		report.Problem = "the node is catching up"

@@ -17,9 +17,17 @@ func (n *node) newRPCBackend() rpc.Backend {
 		},
 		Genesis:     n.genesis,
 		ReadGenesis: func() (*chain.Genesis, error) { return ReadGenesis(GenesisPath(n.home)) },
-		GetState:    n.executor.State, GetProgress: n.getProgress, GetStatus: n.getStatus,
-		GetPeers: n.host.Peers, AddEvidence: n.executor.SubmitEvidence, Monitor: n.monitor,
-		Store: n.store, Mempool: n.mempool, Application: n.application, Metrics: n.metrics.registry, Logger: n.env.Logger,
+		GetState:    n.executor.State,
+		GetProgress: n.getProgress,
+		GetStatus:   n.getStatus,
+		GetPeers:    n.host.Peers,
+		AddEvidence: n.executor.SubmitEvidence,
+		Monitor:     n.monitor,
+		Store:       n.store,
+		Mempool:     n.mempool,
+		Application: n.application,
+		Metrics:     n.metrics.registry,
+		Logger:      n.env.Logger,
 	}
 }
 
@@ -46,7 +54,9 @@ func (n *node) getStatus() rpc.Status {
 		status.Prevotes, status.Precommits = progress.Prevotes, progress.Precommits
 	}
 	if signer := status.Signer; signer != nil {
-		signer.Latencies, signer.Refused, signer.Unanswered = slices.Clone(n.signing.recentLatencies), n.signing.refused, n.signing.unanswered
+		signer.Latencies, signer.Refused, signer.Unanswered = slices.Clone(
+			n.signing.recentLatencies,
+		), n.signing.refused, n.signing.unanswered
 	}
 	return status
 }

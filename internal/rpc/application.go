@@ -19,7 +19,10 @@ type queryParams struct {
 
 func (s *Server) getApplicationInfo(call *jsonrpc.Call, _ noParams) (*coretypes.ResultABCIInfo, error) {
 	response, err := s.backend.Application.Info(call, &abci.RequestInfo{
-		Version: compatibleVersion, BlockVersion: cmtversion.BlockProtocol, P2PVersion: cmtversion.P2PProtocol, AbciVersion: cmtversion.ABCIVersion,
+		Version:      compatibleVersion,
+		BlockVersion: cmtversion.BlockProtocol,
+		P2PVersion:   cmtversion.P2PProtocol,
+		AbciVersion:  cmtversion.ABCIVersion,
 	})
 	if err != nil {
 		return nil, err
@@ -40,7 +43,10 @@ func (s *Server) queryApplication(call *jsonrpc.Call, params queryParams) (*core
 		return nil, err
 	}
 	if params.Prove && response.IsOK() && len(response.GetProofOps().GetOps()) == 0 {
-		return nil, fmt.Errorf("the application has no proof for path %.80q; repeat the query without prove", params.Path)
+		return nil, fmt.Errorf(
+			"the application has no proof for path %.80q; repeat the query without prove",
+			params.Path,
+		)
 	}
 	return &coretypes.ResultABCIQuery{Response: *response}, nil
 }

@@ -112,10 +112,16 @@ func (s *Server) getBlockResults(_ *jsonrpc.Call, params heightParams) (json.Raw
 		return nil, err
 	}
 	return encodeObject(
-		member{"height", view.Header.Height}, member{"txs_results", transactionResults},
+		member{"height", view.Header.Height},
+		member{"txs_results", transactionResults},
 		member{"finalize_block_events", results.Events},
-		member{"validator_updates", results.ValidatorUpdates}, member{"consensus_param_updates", results.ConsensusParamUpdates},
-		member{"app_hash", results.AppHash})
+		member{
+			"validator_updates",
+			results.ValidatorUpdates,
+		},
+		member{"consensus_param_updates", results.ConsensusParamUpdates},
+		member{"app_hash", results.AppHash},
+	)
 }
 
 // getCommit returns the commit that the next block records or, for the latest block, the one that this node saw.
@@ -166,8 +172,15 @@ func (s *Server) listBlockMetas(_ *jsonrpc.Call, params heightRangeParams) (*cor
 		if err != nil {
 			return nil, err
 		}
-		result.BlockMetas = append(result.BlockMetas,
-			&cmttypes.BlockMeta{BlockID: meta.ID.ToComet(), BlockSize: meta.Size, Header: meta.Header, NumTxs: meta.TransactionCount})
+		result.BlockMetas = append(
+			result.BlockMetas,
+			&cmttypes.BlockMeta{
+				BlockID:   meta.ID.ToComet(),
+				BlockSize: meta.Size,
+				Header:    meta.Header,
+				NumTxs:    meta.TransactionCount,
+			},
+		)
 	}
 	return result, nil
 }
@@ -181,7 +194,10 @@ func (s *Server) getCompactBlock(call *jsonrpc.Call, params compactBlockParams) 
 			_ = call.Wait(func() error { return s.waitForHeight(ctx, height) }) // A timeout is reported below.
 		}
 		if latest := s.getLatestHeight(); height > latest {
-			return nil, errors.Join(fmt.Errorf("%w: requested %d, latest is %d", rpcclient.ErrNotCommitted, height, latest), s.checkLiveness())
+			return nil, errors.Join(
+				fmt.Errorf("%w: requested %d, latest is %d", rpcclient.ErrNotCommitted, height, latest),
+				s.checkLiveness(),
+			)
 		}
 	}
 	view, err := s.loadRequestedBlock(params.Height)

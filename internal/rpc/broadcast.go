@@ -231,5 +231,10 @@ func (s *Server) countUnconfirmed(*jsonrpc.Call, noParams) (*coretypes.ResultUnc
 func (s *Server) listUnconfirmed(_ *jsonrpc.Call, params limitParams) (*coretypes.ResultUnconfirmedTxs, error) {
 	transactions := cmttypes.ToTxs(s.backend.Mempool.List(resolvePageSize(params.Limit)))
 	count, size := s.backend.Mempool.Size()
-	return &coretypes.ResultUnconfirmedTxs{Count: len(transactions), Total: count, TotalBytes: size, Txs: transactions}, nil
+	return &coretypes.ResultUnconfirmedTxs{
+		Count:      len(transactions),
+		Total:      count,
+		TotalBytes: size,
+		Txs:        transactions,
+	}, nil
 }

@@ -42,7 +42,12 @@ func (s *Server) listValidators(_ *jsonrpc.Call, params validatorsParams) (*core
 		return nil, err
 	}
 	page, err := selectPage(validators.ToComet().Validators, params.Page, params.PerPage)
-	return &coretypes.ResultValidators{BlockHeight: height, Validators: page, Count: len(page), Total: validators.Len()}, err
+	return &coretypes.ResultValidators{
+		BlockHeight: height,
+		Validators:  page,
+		Count:       len(page),
+		Total:       validators.Len(),
+	}, err
 }
 
 func (s *Server) getConsensusParams(_ *jsonrpc.Call, params heightParams) (*coretypes.ResultConsensusParams, error) {
@@ -56,7 +61,11 @@ func (s *Server) getConsensusState(*jsonrpc.Call, noParams) (json.RawMessage, er
 	validators, height := status.State.Validators, status.State.Height+1
 	votes := roundVotes{Round: status.Round}
 	votes.Prevotes, votes.PrevotesBitArray = describeVotes(status, status.Prevotes, "SIGNED_MSG_TYPE_PREVOTE(Prevote)")
-	votes.Precommits, votes.PrecommitsBitArray = describeVotes(status, status.Precommits, "SIGNED_MSG_TYPE_PRECOMMIT(Precommit)")
+	votes.Precommits, votes.PrecommitsBitArray = describeVotes(
+		status,
+		status.Precommits,
+		"SIGNED_MSG_TYPE_PRECOMMIT(Precommit)",
+	)
 	// Monitors index this list by round, so earlier rounds have empty entries.
 	rounds := make([]roundVotes, status.Round+1)
 	for round := range rounds {
@@ -90,13 +99,27 @@ func describeVotes(status Status, voters chain.Bitmap, voteType string) (votes [
 		vote, bit := "nil-Vote", '_'
 		if voters.Has(index) {
 			address := validators.At(index).Address
-			vote, bit = fmt.Sprintf("Vote{%d:%X %d/%02d/%s}", index, address[:6], status.State.Height+1, status.Round, voteType), 'x'
+			vote, bit = fmt.Sprintf(
+				"Vote{%d:%X %d/%02d/%s}",
+				index,
+				address[:6],
+				status.State.Height+1,
+				status.Round,
+				voteType,
+			), 'x'
 		}
 		votes = append(votes, vote)
 		bits.WriteRune(bit)
 	}
 	power, total := validators.SumPower(voters), validators.TotalPower()
-	return votes, fmt.Sprintf("BA{%d:%s} %d/%d = %.2f", validators.Len(), bits.String(), power, total, float64(power)/float64(total))
+	return votes, fmt.Sprintf(
+		"BA{%d:%s} %d/%d = %.2f",
+		validators.Len(),
+		bits.String(),
+		power,
+		total,
+		float64(power)/float64(total),
+	)
 }
 
 func (s *Server) broadcastEvidence(_ *jsonrpc.Call, params evidenceParams) (*coretypes.ResultBroadcastEvidence, error) {

@@ -44,7 +44,11 @@ type eventFilter struct {
 
 func (s *Server) parseFilter(text string) (*eventFilter, error) {
 	if len(text) > maxQueryLength {
-		return nil, fmt.Errorf("maximum query length exceeded: query has %d bytes, limit is %d", len(text), maxQueryLength)
+		return nil, fmt.Errorf(
+			"maximum query length exceeded: query has %d bytes, limit is %d",
+			len(text),
+			maxQueryLength,
+		)
 	}
 	filter := &eventFilter{}
 	conditions, err := syntax.Parse(text)
@@ -101,7 +105,8 @@ func (f *eventFilter) matchesRemaining(candidate *event) bool {
 
 // selectTransactions returns the indexes of the block's transactions that match and have a final result.
 func (f *eventFilter) selectTransactions(view *blockView) []int {
-	if f.eventType != "" && f.eventType != cmttypes.EventTx || f.transactionHeight != nil && *f.transactionHeight != view.Header.Height {
+	if f.eventType != "" && f.eventType != cmttypes.EventTx ||
+		f.transactionHeight != nil && *f.transactionHeight != view.Header.Height {
 		return nil
 	}
 	var indexes []int
@@ -164,11 +169,27 @@ func (v *blockView) listBlockEvents() []*event {
 	events := []*event{
 		newEvent(cmttypes.EventNewBlock, results.Events, v.encodeNewBlockData),
 		newEvent(cmttypes.EventNewBlockHeader, nil, deferEncoding(cmttypes.EventDataNewBlockHeader{Header: v.Header})),
-		newEvent(cmttypes.EventNewBlockEvents, results.Events,
-			deferEncoding(cmttypes.EventDataNewBlockEvents{Height: height, Events: results.Events, NumTxs: int64(len(v.Transactions))})),
+		newEvent(
+			cmttypes.EventNewBlockEvents,
+			results.Events,
+			deferEncoding(
+				cmttypes.EventDataNewBlockEvents{
+					Height: height,
+					Events: results.Events,
+					NumTxs: int64(len(v.Transactions)),
+				},
+			),
+		),
 	}
 	for _, evidence := range v.Evidence {
-		events = append(events, newEvent(cmttypes.EventNewEvidence, nil, deferEncoding(cmttypes.EventDataNewEvidence{Height: height, Evidence: evidence})))
+		events = append(
+			events,
+			newEvent(
+				cmttypes.EventNewEvidence,
+				nil,
+				deferEncoding(cmttypes.EventDataNewEvidence{Height: height, Evidence: evidence}),
+			),
+		)
 	}
 	if len(results.ValidatorUpdates) > 0 {
 		events = append(events, newEvent(cmttypes.EventValidatorSetUpdates, nil, func() ([]byte, error) {
@@ -191,13 +212,26 @@ func (v *blockView) encodeNewBlockData() ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	return encodeObject(member{"type", "tendermint/event/NewBlock"}, member{"value", []member{
-		{"block", block}, {"block_id", v.id.ToComet()},
-		{"result_finalize_block", []member{
-			{"events", v.results.Events}, {"tx_results", transactionResults}, {"validator_updates", v.results.ValidatorUpdates},
-			{"consensus_param_updates", v.results.ConsensusParamUpdates}, {"app_hash", v.results.AppHash},
-		}},
-	}})
+	return encodeObject(member{"type", "tendermint/event/NewBlock"}, member{
+		"value",
+		[]member{
+			{"block", block},
+			{"block_id", v.id.ToComet()},
+			{
+				"result_finalize_block",
+				[]member{
+					{
+						"events",
+						v.results.Events,
+					},
+					{"tx_results", transactionResults},
+					{"validator_updates", v.results.ValidatorUpdates},
+					{"consensus_param_updates", v.results.ConsensusParamUpdates},
+					{"app_hash", v.results.AppHash},
+				},
+			},
+		},
+	})
 }
 
 // getTransactionEvent builds the event on first use. Of concurrent callers, one's result is kept.

@@ -31,7 +31,10 @@ type genesisDocuments struct {
 	comet, native []byte
 }
 
-func (documents *genesisDocuments) loadEncoding(cached *[]byte, encode func(*chain.Genesis) ([]byte, error)) ([]byte, error) {
+func (documents *genesisDocuments) loadEncoding(
+	cached *[]byte,
+	encode func(*chain.Genesis) ([]byte, error),
+) ([]byte, error) {
 	documents.mutex.Lock()
 	defer documents.mutex.Unlock()
 	if *cached == nil {
@@ -48,11 +51,23 @@ func (documents *genesisDocuments) loadEncoding(cached *[]byte, encode func(*cha
 
 func encodeCometGenesis(genesis *chain.Genesis) ([]byte, error) {
 	document := cmttypes.GenesisDoc{
-		GenesisTime: genesis.Time, ChainID: genesis.ChainID, InitialHeight: 1, ConsensusParams: genesis.Params.ToComet(), AppState: genesis.AppState,
+		GenesisTime:     genesis.Time,
+		ChainID:         genesis.ChainID,
+		InitialHeight:   1,
+		ConsensusParams: genesis.Params.ToComet(),
+		AppState:        genesis.AppState,
 	}
 	for _, validator := range genesis.Validators {
 		key := cmted25519.PubKey(validator.PublicKey[:])
-		document.Validators = append(document.Validators, cmttypes.GenesisValidator{Address: key.Address(), PubKey: key, Power: validator.Power, Name: validator.Name})
+		document.Validators = append(
+			document.Validators,
+			cmttypes.GenesisValidator{
+				Address: key.Address(),
+				PubKey:  key,
+				Power:   validator.Power,
+				Name:    validator.Name,
+			},
+		)
 	}
 	return cmtjson.Marshal(document)
 }
@@ -68,7 +83,10 @@ func (documents *genesisDocuments) getDocument(*jsonrpc.Call, noParams) (json.Ra
 	return encodeObject(member{"genesis", json.RawMessage(encoded)})
 }
 
-func (documents *genesisDocuments) getChunk(_ *jsonrpc.Call, params chunkParams) (*coretypes.ResultGenesisChunk, error) {
+func (documents *genesisDocuments) getChunk(
+	_ *jsonrpc.Call,
+	params chunkParams,
+) (*coretypes.ResultGenesisChunk, error) {
 	encoded, err := documents.loadEncoding(&documents.comet, encodeCometGenesis)
 	if err != nil {
 		return nil, err
@@ -84,7 +102,10 @@ func (documents *genesisDocuments) getChunk(_ *jsonrpc.Call, params chunkParams)
 
 // handleDownload serves the genesis in Haltsafe's own format, from which a new node starts.
 func (documents *genesisDocuments) handleDownload(writer http.ResponseWriter, _ *http.Request) {
-	encoded, err := documents.loadEncoding(&documents.native, func(genesis *chain.Genesis) ([]byte, error) { return json.Marshal(genesis) })
+	encoded, err := documents.loadEncoding(
+		&documents.native,
+		func(genesis *chain.Genesis) ([]byte, error) { return json.Marshal(genesis) },
+	)
 	if err != nil {
 		http.Error(writer, err.Error(), http.StatusInternalServerError)
 		return

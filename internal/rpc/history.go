@@ -39,13 +39,19 @@ type signingHistoryCache struct {
 }
 
 // loadCommits returns the commits of firstHeight to lastHeight, without a prefix that was pruned meanwhile.
-func (c *signingHistoryCache) loadCommits(blockStore *store.Store, firstHeight, lastHeight int64) ([]recordedCommit, error) {
+func (c *signingHistoryCache) loadCommits(
+	blockStore *store.Store,
+	firstHeight, lastHeight int64,
+) ([]recordedCommit, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.commits == nil {
 		c.commits = map[int64]recordedCommit{}
 	}
-	maps.DeleteFunc(c.commits, func(height int64, _ recordedCommit) bool { return height <= lastHeight-maxHistoryBlocks })
+	maps.DeleteFunc(
+		c.commits,
+		func(height int64, _ recordedCommit) bool { return height <= lastHeight-maxHistoryBlocks },
+	)
 	var commits []recordedCommit
 	for height := firstHeight; height <= lastHeight; height++ {
 		commit, found := c.commits[height]

@@ -106,10 +106,18 @@ func (s *Server) findOwnKeys(state *chain.State, staking stakingTable, listed []
 
 // describeNodes adds the roles that never answered, and explains the missed blocks of key. A signer
 // with several replicas implies a standby.
-func (s *Server) describeNodes(key *rpcclient.KeyHistory, claim *chain.Claim, address chain.Address, firstHeight int64) {
+func (s *Server) describeNodes(
+	key *rpcclient.KeyHistory,
+	claim *chain.Claim,
+	address chain.Address,
+	firstHeight int64,
+) {
 	key.Nodes = s.backend.Monitor.ListNodes(address)
 	hasRole := func(isStandby bool) bool {
-		return slices.ContainsFunc(key.Nodes, func(node rpcclient.NodeReport) bool { return node.IsStandby == isStandby })
+		return slices.ContainsFunc(
+			key.Nodes,
+			func(node rpcclient.NodeReport) bool { return node.IsStandby == isStandby },
+		)
 	}
 	if !hasRole(false) {
 		key.Nodes = slices.Insert(key.Nodes, 0, rpcclient.NodeReport{IsDown: true})

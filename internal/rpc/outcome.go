@@ -134,12 +134,19 @@ func describePrunedNonce(found searchResult) string {
 func describePending(status mempool.Status) (rpcclient.OutcomeStatus, string) {
 	switch drop := status.Drop; {
 	case status.MissingNonce != nil:
-		return rpcclient.StatusPending, fmt.Sprintf("it waits in this node's mempool for nonce %d", *status.MissingNonce)
+		return rpcclient.StatusPending, fmt.Sprintf(
+			"it waits in this node's mempool for nonce %d",
+			*status.MissingNonce,
+		)
 	case status.Transaction != nil:
 		return rpcclient.StatusPending, "it is in this node's mempool"
 	case drop != nil:
-		return rpcclient.StatusDropped, fmt.Sprintf("this node dropped it at height %d (%s: %s), but another may hold it",
-			drop.Height, drop.Reason, drop.Detail)
+		return rpcclient.StatusDropped, fmt.Sprintf(
+			"this node dropped it at height %d (%s: %s), but another may hold it",
+			drop.Height,
+			drop.Reason,
+			drop.Detail,
+		)
 	}
 	return rpcclient.StatusUnknown, "it may be at another height, or in another node's mempool"
 }

@@ -38,14 +38,25 @@ type Server struct {
 // NewServer returns a server for a validated config.
 func NewServer(config Config, backend Backend) *Server {
 	server := &Server{
-		config: config, backend: backend, validatorNames: map[chain.Address]string{},
-		blocks: newBlockCache(backend.Store, backend.Application), genesis: &genesisDocuments{read: backend.ReadGenesis},
+		config:         config,
+		backend:        backend,
+		validatorNames: map[chain.Address]string{},
+		blocks: newBlockCache(
+			backend.Store,
+			backend.Application,
+		),
+		genesis: &genesisDocuments{read: backend.ReadGenesis},
 	}
 	for _, validator := range backend.Genesis.Validators {
 		server.validatorNames[validator.PublicKey.Address()] = validator.Name
 	}
 	server.nextCommit.Store(new(make(chan struct{})))
-	server.transport = jsonrpc.NewServer(server.listMethods(), config.getTransportLimits(), config.AllowedOrigins, backend.Logger)
+	server.transport = jsonrpc.NewServer(
+		server.listMethods(),
+		config.getTransportLimits(),
+		config.AllowedOrigins,
+		backend.Logger,
+	)
 	return server
 }
 
@@ -103,7 +114,10 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	mux.HandleFunc("GET /healthz", func(writer http.ResponseWriter, _ *http.Request) { fmt.Fprintln(writer, "ok") })
 	mux.HandleFunc("GET /readyz", s.handleReadiness)
 	mux.HandleFunc("GET /genesis.json", s.genesis.handleDownload)
-	mux.Handle("GET /metrics", promhttp.HandlerFor(s.backend.Metrics, promhttp.HandlerOpts{MaxRequestsInFlight: maxConcurrentScrapes}))
+	mux.Handle(
+		"GET /metrics",
+		promhttp.HandlerFor(s.backend.Metrics, promhttp.HandlerOpts{MaxRequestsInFlight: maxConcurrentScrapes}),
+	)
 	mux.Handle("GET "+dashboard.Path, dashboard.NewHandler())
 	return s.transport.Serve(ctx, listener, mux)
 }
@@ -135,7 +149,10 @@ func (s *Server) checkCaughtUp() error {
 }
 
 // requireCaughtUp applies checkCaughtUp before handle.
-func requireCaughtUp[Params, Result any](server *Server, handle func(*jsonrpc.Call, Params) (Result, error)) jsonrpc.Method {
+func requireCaughtUp[Params, Result any](
+	server *Server,
+	handle func(*jsonrpc.Call, Params) (Result, error),
+) jsonrpc.Method {
 	return jsonrpc.NewMethod(func(call *jsonrpc.Call, params Params) (result Result, err error) {
 		if err := server.checkCaughtUp(); err != nil {
 			return result, err

@@ -70,19 +70,33 @@ func (s *Server) getStatus(*jsonrpc.Call, noParams) (*rpcclient.Status, error) {
 func describeNode(chainID, id, address, moniker string) cmtp2p.DefaultNodeInfo {
 	return cmtp2p.DefaultNodeInfo{
 		ProtocolVersion: cmtp2p.ProtocolVersion{P2P: cmtversion.P2PProtocol, Block: cmtversion.BlockProtocol},
-		DefaultNodeID:   cmtp2p.ID(id), ListenAddr: address, Network: chainID, Version: compatibleVersion, Moniker: moniker,
-		Other: cmtp2p.DefaultNodeInfoOther{TxIndex: "on"},
+		DefaultNodeID: cmtp2p.ID(
+			id,
+		),
+		ListenAddr: address,
+		Network:    chainID,
+		Version:    compatibleVersion,
+		Moniker:    moniker,
+		Other:      cmtp2p.DefaultNodeInfoOther{TxIndex: "on"},
 	}
 }
 
 func (s *Server) describeLiveness(status Status) rpcclient.Liveness {
 	validators := status.State.Validators
 	liveness := rpcclient.Liveness{
-		Halted: status.IsHalted, MayBeIsolated: status.MayBeIsolated, AtHaltHeight: status.IsAtHaltHeight,
-		Height: status.State.Height, Round: status.Round,
+		Halted:             status.IsHalted,
+		MayBeIsolated:      status.MayBeIsolated,
+		AtHaltHeight:       status.IsAtHaltHeight,
+		Height:             status.State.Height,
+		Round:              status.Round,
 		SecondsSinceCommit: float64(status.SinceCommit.Milliseconds()) / 1000,
-		ReachablePower:     validators.SumPower(status.Reachable), TotalPower: validators.TotalPower(), QuorumPower: 2*validators.TotalPower()/3 + 1,
-		ValidatorCount: int32(validators.Len()), Missing: []rpcclient.Validator{},
+		ReachablePower: validators.SumPower(
+			status.Reachable,
+		),
+		TotalPower:     validators.TotalPower(),
+		QuorumPower:    2*validators.TotalPower()/3 + 1,
+		ValidatorCount: int32(validators.Len()),
+		Missing:        []rpcclient.Validator{},
 	}
 	for index := range validators.Len() {
 		if status.Reachable != nil && !status.Reachable.Has(index) {
@@ -95,7 +109,11 @@ func (s *Server) describeLiveness(status Status) rpcclient.Liveness {
 }
 
 func (s *Server) describeValidator(validator chain.Validator) rpcclient.Validator {
-	return rpcclient.Validator{Address: validator.Address.String(), Name: s.validatorNames[validator.Address], VotingPower: validator.Power}
+	return rpcclient.Validator{
+		Address:     validator.Address.String(),
+		Name:        s.validatorNames[validator.Address],
+		VotingPower: validator.Power,
+	}
 }
 
 func describeSigner(status *SignerStatus) *rpcclient.Signer {
@@ -107,7 +125,12 @@ func describeSigner(status *SignerStatus) *rpcclient.Signer {
 		getPercentileMs := func(percent int) float64 {
 			return float64(sorted[(len(sorted)*percent+99)/100-1].Microseconds()) / 1000
 		}
-		signer.LatencyMs = &rpcclient.Latency{P50: getPercentileMs(50), P99: getPercentileMs(99), Max: getPercentileMs(100), SampleCount: int32(len(sorted))}
+		signer.LatencyMs = &rpcclient.Latency{
+			P50:         getPercentileMs(50),
+			P99:         getPercentileMs(99),
+			Max:         getPercentileMs(100),
+			SampleCount: int32(len(sorted)),
+		}
 	}
 	return signer
 }
@@ -152,7 +175,14 @@ func (s *Server) getNetworkInfo(*jsonrpc.Call, noParams) (*coretypes.ResultNetIn
 	for index, peer := range peers {
 		host, _, _ := net.SplitHostPort(peer.Address)
 		result.Peers[index] = coretypes.Peer{
-			NodeInfo: describeNode(chainID, peer.ID.String(), peer.Address, peer.Moniker), IsOutbound: peer.Outbound, RemoteIP: host,
+			NodeInfo: describeNode(
+				chainID,
+				peer.ID.String(),
+				peer.Address,
+				peer.Moniker,
+			),
+			IsOutbound:       peer.Outbound,
+			RemoteIP:         host,
 			ConnectionStatus: cmtp2p.ConnectionStatus{Duration: time.Since(peer.ConnectedAt)},
 		}
 	}

@@ -80,10 +80,20 @@ func (s *Server) addSubscription(call *jsonrpc.Call, params subscriptionParams) 
 		return struct{}{}, err
 	}
 	if filter.eventType != "" && !slices.Contains(publishedEventTypes, filter.eventType) {
-		return struct{}{}, fmt.Errorf("tm.event %q is not published, expected one of %v", filter.eventType, publishedEventTypes)
+		return struct{}{}, fmt.Errorf(
+			"tm.event %q is not published, expected one of %v",
+			filter.eventType,
+			publishedEventTypes,
+		)
 	}
 	ctx, cancel := context.WithCancel(call.Context)
-	added := &subscription{connection: call.Connection, requestID: call.ID, queryText: params.Query, filter: filter, cancel: cancel}
+	added := &subscription{
+		connection: call.Connection,
+		requestID:  call.ID,
+		queryText:  params.Query,
+		filter:     filter,
+		cancel:     cancel,
+	}
 	if err := s.subscriptions.add(added, s.config); err != nil {
 		cancel()
 		return struct{}{}, err
@@ -93,7 +103,10 @@ func (s *Server) addSubscription(call *jsonrpc.Call, params subscriptionParams) 
 		added.connection.Go(func(context.Context) {
 			defer connlimit.MarkBusy(ctx)()
 			if err := s.streamEvents(ctx, added, firstHeight); ctx.Err() == nil {
-				added.connection.CloseWithError(added.requestID, jsonrpc.NewServerError("subscription was canceled (reason: %v)", err))
+				added.connection.CloseWithError(
+					added.requestID,
+					jsonrpc.NewServerError("subscription was canceled (reason: %v)", err),
+				)
 			}
 			_ = s.subscriptions.remove(added.connection, func(other *subscription) bool { return other == added })
 		})
@@ -102,7 +115,10 @@ func (s *Server) addSubscription(call *jsonrpc.Call, params subscriptionParams) 
 }
 
 func (s *Server) removeSubscription(call *jsonrpc.Call, params subscriptionParams) (struct{}, error) {
-	return struct{}{}, s.subscriptions.remove(call.Connection, func(other *subscription) bool { return other.queryText == params.Query })
+	return struct{}{}, s.subscriptions.remove(
+		call.Connection,
+		func(other *subscription) bool { return other.queryText == params.Query },
+	)
 }
 
 func (s *Server) removeAllSubscriptions(call *jsonrpc.Call, _ noParams) (struct{}, error) {
@@ -121,7 +137,12 @@ func (s *Server) streamEvents(ctx context.Context, current *subscription, height
 			return err
 		}
 		if lag := s.getLatestHeight() - height; lag > maxSubscriptionLag {
-			return fmt.Errorf("slow client: next height %d is %d blocks behind, limit is %d", height, lag, maxSubscriptionLag)
+			return fmt.Errorf(
+				"slow client: next height %d is %d blocks behind, limit is %d",
+				height,
+				lag,
+				maxSubscriptionLag,
+			)
 		}
 		var encodedEvents [][]byte
 		err := s.transport.RunOnWorker(ctx, "subscribe", func() error {

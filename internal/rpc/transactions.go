@@ -94,7 +94,10 @@ func (s *Server) searchByFilter(filter *eventFilter) (found searchResult, err er
 	case filter.transactionHash != nil:
 		return s.searchBlocks(*filter.transactionHash)
 	}
-	return found, fmt.Errorf("tx_search needs the condition tx.hash = 'HASH' or tx.height = HEIGHT: %w", errNoEventIndex)
+	return found, fmt.Errorf(
+		"tx_search needs the condition tx.hash = 'HASH' or tx.height = HEIGHT: %w",
+		errNoEventIndex,
+	)
 }
 
 func refuseBlockSearch(*jsonrpc.Call, blockSearchParams) (struct{}, error) {
@@ -115,10 +118,18 @@ func (v *blockView) describeTransactions(indexes []int, prove bool) []*coretypes
 	for position, index := range indexes {
 		transaction := cmttypes.Tx(v.Transactions[index])
 		results[position] = &coretypes.ResultTx{
-			Hash: transaction.Hash(), Height: v.Header.Height, Index: uint32(index), TxResult: *v.results.TxResults[index], Tx: transaction,
+			Hash:     transaction.Hash(),
+			Height:   v.Header.Height,
+			Index:    uint32(index),
+			TxResult: *v.results.TxResults[index],
+			Tx:       transaction,
 		}
 		if prove {
-			results[position].Proof = cmttypes.TxProof{RootHash: v.Header.DataHash, Data: transaction, Proof: *getProofs()[index]}
+			results[position].Proof = cmttypes.TxProof{
+				RootHash: v.Header.DataHash,
+				Data:     transaction,
+				Proof:    *getProofs()[index],
+			}
 		}
 	}
 	return results

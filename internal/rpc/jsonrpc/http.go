@@ -133,7 +133,13 @@ func (s *Server) handleHTTP(writer http.ResponseWriter, request *http.Request) {
 }
 
 // handleURIRequest takes the parameters from the query string and from a form in the body.
-func (s *Server) handleURIRequest(writer http.ResponseWriter, request *http.Request, memory *reservation, name string, form []byte) {
+func (s *Server) handleURIRequest(
+	writer http.ResponseWriter,
+	request *http.Request,
+	memory *reservation,
+	name string,
+	form []byte,
+) {
 	call := &Call{Context: request.Context(), ID: uriRequestID, server: s}
 	result, err := s.execute(call, memory, name, func(target any) error {
 		if json.Valid(form) {

@@ -105,7 +105,11 @@ func (s *Server) readMessage(reader io.Reader, memory *reservation) ([]byte, err
 		message = message[:len(message)+count]
 		switch {
 		case len(message) > limit:
-			return nil, newInvalidRequestError(http.StatusRequestEntityTooLarge, "request exceeds max_request_bytes %d", limit)
+			return nil, newInvalidRequestError(
+				http.StatusRequestEntityTooLarge,
+				"request exceeds max_request_bytes %d",
+				limit,
+			)
 		case errors.Is(err, io.EOF):
 			return message, nil
 		case err != nil:

@@ -118,7 +118,11 @@ func (s *Server) parseMessage(ctx context.Context, message []byte) (requests []r
 		// Decoding one at a time stops an oversized batch before it is allocated.
 		for err == nil && decoder.More() {
 			if len(requests) == s.limits.MaxBatchRequests {
-				return nil, false, newInvalidRequestError(http.StatusBadRequest, "batch exceeds max_batch_requests %d", len(requests))
+				return nil, false, newInvalidRequestError(
+					http.StatusBadRequest,
+					"batch exceeds max_batch_requests %d",
+					len(requests),
+				)
 			}
 			requests = append(requests, request{})
 			err = decoder.Decode(&requests[len(requests)-1])
@@ -163,7 +167,12 @@ func (s *Server) handleMessage(template Call, memory *reservation, message []byt
 			err = s.waitForRateLimit(call)
 		}
 		if err == nil {
-			result, err = s.execute(call, memory, current.Method, func(target any) error { return decodeJSONParams(current.Params, target) })
+			result, err = s.execute(
+				call,
+				memory,
+				current.Method,
+				func(target any) error { return decodeJSONParams(current.Params, target) },
+			)
 		}
 		if isBatch {
 			answer.parts, separator = append(answer.parts, []byte(separator)), ","
@@ -180,7 +189,12 @@ func (s *Server) handleMessage(template Call, memory *reservation, message []byt
 }
 
 // execute decodes the parameters, runs the method and encodes its result, all on one worker.
-func (s *Server) execute(call *Call, memory *reservation, name string, decodeParams func(target any) error) (result []byte, err error) {
+func (s *Server) execute(
+	call *Call,
+	memory *reservation,
+	name string,
+	decodeParams func(target any) error,
+) (result []byte, err error) {
 	method, found := s.methods[name]
 	if !found || (method.NeedsWebSocket && call.Connection == nil) {
 		return nil, newMethodNotFoundError(name)

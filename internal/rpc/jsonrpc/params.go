@@ -107,7 +107,8 @@ func decodeURIParams(values url.Values, target any) error {
 // Anything else is JSON. In addition, a string needs no quotes.
 func decodeURIValue(text string, field reflect.Value) error {
 	isString := field.Kind() == reflect.String
-	isBytes := field.Kind() == reflect.Slice && field.Type().Elem().Kind() == reflect.Uint8 && field.Type() != reflect.TypeFor[json.RawMessage]()
+	isBytes := field.Kind() == reflect.Slice && field.Type().Elem().Kind() == reflect.Uint8 &&
+		field.Type() != reflect.TypeFor[json.RawMessage]()
 	if !isString && !isBytes {
 		return json.Unmarshal([]byte(text), field.Addr().Interface())
 	}

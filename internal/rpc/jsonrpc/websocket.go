@@ -158,7 +158,11 @@ func (s *Server) handleWebSocket(writer http.ResponseWriter, request *http.Reque
 			defer startNextMessage()
 			defer func() { <-callSlots }()
 			defer memory.release()
-			answer, err := s.handleMessage(Call{Context: ctx, Connection: connection, server: s, startNextMessage: startNextMessage}, memory, message)
+			answer, err := s.handleMessage(
+				Call{Context: ctx, Connection: connection, server: s, startNextMessage: startNextMessage},
+				memory,
+				message,
+			)
 			if err != nil {
 				answer.parts = encodeResponse(nullID, err)
 			}

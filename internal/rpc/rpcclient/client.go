@@ -54,7 +54,11 @@ func (c *Client) BroadcastBatch(ctx context.Context, transactions [][]byte) ([]u
 		return nil, err
 	}
 	if len(result.Codes) != len(transactions) {
-		return nil, fmt.Errorf("broadcast_tx_batch returned %d codes, expected %d", len(result.Codes), len(transactions))
+		return nil, fmt.Errorf(
+			"broadcast_tx_batch returned %d codes, expected %d",
+			len(result.Codes),
+			len(transactions),
+		)
 	}
 	return result.Codes, nil
 }
@@ -71,7 +75,12 @@ func (c *Client) GetCompactBlock(ctx context.Context, height int64, wait bool) (
 
 // Query calls abci_query at the latest height.
 func (c *Client) Query(ctx context.Context, path string, data []byte) (*abci.ResponseQuery, error) {
-	result, err := callMethod[coretypes.ResultABCIQuery](ctx, c, "abci_query", map[string]any{"path": path, "data": hex.EncodeToString(data)})
+	result, err := callMethod[coretypes.ResultABCIQuery](
+		ctx,
+		c,
+		"abci_query",
+		map[string]any{"path": path, "data": hex.EncodeToString(data)},
+	)
 	if err != nil {
 		return nil, err
 	}
@@ -81,10 +90,20 @@ func (c *Client) Query(ctx context.Context, path string, data []byte) (*abci.Res
 // GetSigningHistory returns the last blockCount recorded commits of the keys in the node's signer
 // cluster, or of all validators.
 func (c *Client) GetSigningHistory(ctx context.Context, blockCount int, allValidators bool) (*SigningHistory, error) {
-	return callMethod[SigningHistory](ctx, c, "signing_history", map[string]any{"blocks": blockCount, "all": allValidators})
+	return callMethod[SigningHistory](
+		ctx,
+		c,
+		"signing_history",
+		map[string]any{"blocks": blockCount, "all": allValidators},
+	)
 }
 
-func callMethod[Result any](ctx context.Context, client *Client, method string, params map[string]any) (*Result, error) {
+func callMethod[Result any](
+	ctx context.Context,
+	client *Client,
+	method string,
+	params map[string]any,
+) (*Result, error) {
 	body, err := json.Marshal(map[string]any{"jsonrpc": "2.0", "id": 1, "method": method, "params": params})
 	if err != nil {
 		return nil, fmt.Errorf("encode %s request: %w", method, err)
@@ -107,7 +126,13 @@ func callMethod[Result any](ctx context.Context, client *Client, method string, 
 		err = json.Unmarshal(body, &envelope)
 	}
 	if err != nil {
-		return nil, fmt.Errorf("read %s response with HTTP status %d from %s: %w", method, response.StatusCode, client.url, err)
+		return nil, fmt.Errorf(
+			"read %s response with HTTP status %d from %s: %w",
+			method,
+			response.StatusCode,
+			client.url,
+			err,
+		)
 	}
 	if envelope.Error != nil {
 		return nil, fmt.Errorf("call %s: %w", method, envelope.Error)
