@@ -29,6 +29,19 @@ func TestRestartedNodeReadsBackVotesLockAndCertificates(t *testing.T) {
 	require.Equal(t, network.view.LastCommit.Message, first.record.Commit.Message)
 }
 
+func TestLockOfMinorityIsNotReadBack(t *testing.T) {
+	network, first := startLiveNetwork(t, 3)
+	isolated := first.cluster.Replicas[0]
+	first.restart(isolated)
+	network.Isolate(isolated)
+	require.Zero(t, first.vote(0, chain.StepPrecommit, blockX).Outcome)
+	require.Equal(t, blockX, first.getStatus().Lock.Block)
+
+	first.restart(first.cluster.Replicas...)
+	network.run(3 * time.Second)
+	require.NotEqual(t, blockX, first.record.Lock.Block)
+}
+
 func TestSplitSlotIsReportedAsClosed(t *testing.T) {
 	network, primary := startLiveNetwork(t, 3)
 	a, b := primary.cluster.Replicas[0], primary.cluster.Replicas[1]

@@ -44,6 +44,7 @@ func (ledger *ledger) getLatestState() *chain.State { return ledger.states[ledge
 
 func (world *world) createGenesis() {
 	genesis := chain.NewGenesis(chainID, genesisTime)
+	genesis.RulesVersion = world.plan.rules
 	for index, power := range world.plan.epochs[0].powers {
 		if power > 0 {
 			genesis.Validators = append(genesis.Validators, chain.GenesisValidator{PublicKey: world.validators[index].publicKey, Power: power})

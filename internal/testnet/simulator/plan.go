@@ -3,6 +3,8 @@ package simulator
 import (
 	"slices"
 	"time"
+
+	"github.com/haltsafe/haltsafe/internal/chain"
 )
 
 // exposure is the worst that may happen to a cluster's replicas. Pauses, slow disks and network
@@ -60,6 +62,7 @@ type epoch struct {
 type plan struct {
 	epochs    []epoch
 	operators []operatorPlan
+	rules     chain.RulesVersion
 	// generatesKeysOnline adds the keys to running replicas, and not to their first log.
 	generatesKeysOnline bool
 	// pinsGenesis gives every replica a trust root. Without one it trusts its first node, so no node may lie.
@@ -77,7 +80,7 @@ type plan struct {
 
 // newPlan returns the plan of a quiet network with the given powers, and no operators yet.
 func newPlan(powers ...int64) *plan {
-	return &plan{epochs: []epoch{{powers: powers}}, maxWorkTime: 20 * time.Millisecond, maxSyncTime: time.Millisecond}
+	return &plan{epochs: []epoch{{powers: powers}}, rules: chain.NewestRules, maxWorkTime: 20 * time.Millisecond, maxSyncTime: time.Millisecond}
 }
 
 // addSingleOperators gives each validator that has no operator its own node and one-replica signer.
@@ -130,6 +133,11 @@ func (scheduler *scheduler) drawPlan(validatorCount int, changesValidators bool)
 			operator.validatorIndexes = append(operator.validatorIndexes, index)
 		}
 		plan.operators = append(plan.operators, operator)
+	}
+	// Claims under the first rules have no operator ID, so there an operator's keys must never be in two clusters.
+	hasSeveralKeys := func(o operatorPlan) bool { return o.joinsFirstOperator || len(o.validatorIndexes) > 1 }
+	if !slices.ContainsFunc(plan.operators, hasSeveralKeys) && scheduler.drawPercent(20) {
+		plan.rules = chain.RulesV1
 	}
 	return plan
 }

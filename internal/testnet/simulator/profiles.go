@@ -260,7 +260,8 @@ func (world *world) isEveryKeyContinuous() bool {
 		return false
 	}
 	for _, validator := range world.validators {
-		if _, isValidator := state.Validators.IndexOf(validator.address); isValidator && slices.ContainsFunc(validator.cluster.replicas, func(process *replicaProcess) bool {
+		_, isValidator := state.Validators.IndexOf(validator.address)
+		if isValidator && !validator.operator.isByzantine && slices.ContainsFunc(validator.cluster.replicas, func(process *replicaProcess) bool {
 			status := process.getKeyStatus(validator)
 			return status.State != protocol.StateContinuous || status.Fence != nil || status.Claims.Latest == nil || status.Claims.EffectiveHeight > state.Height
 		}) {

@@ -113,6 +113,13 @@ func TestCheckerDetectsPlantedViolations(t *testing.T) {
 			world.checker.voters[commit.Message] = commit.Signers
 			world.checkDecision(node, commit)
 		},
+		failureCommitInHalt: func(world *world) {
+			node := &nodeProcess{}
+			node.view.State = world.ledger.getLatestState()
+			world.nodes[0].stop(stopKill)
+			world.runFor(2 * maxCommitDelay)
+			world.checkCommitGate(node)
+		},
 		failureStall: func(world *world) {
 			world.nodes[0].stop(stopKill)
 			world.requireProgress()

@@ -15,7 +15,7 @@ import (
 const maxNamedValidators = 4
 
 // describeProgress says how much more power must attest, and whose, in the first of tallies that falls short.
-func describeProgress(tallies ...proof.Tally) string {
+func describeProgress(view *protocol.View, tallies ...proof.Tally) string {
 	for offset, tally := range tallies {
 		powers := tally.SumPowers()
 		if powers.GetVerdict() != proof.Insufficient {
@@ -32,7 +32,11 @@ func describeProgress(tallies ...proof.Tally) string {
 		}
 		var names []string
 		for _, member := range absent[:min(len(absent), maxNamedValidators)] {
-			names = append(names, fmt.Sprintf("%v (%s)", member.Address, format(member.Power)))
+			detail := format(member.Power)
+			if index, found := view.State.Validators.IndexOf(member.Address); found && view.Reachable.Has(index) {
+				detail += ", connected but not attesting"
+			}
+			names = append(names, fmt.Sprintf("%v (%s)", member.Address, detail))
 		}
 		if len(absent) > maxNamedValidators {
 			names = append(names, fmt.Sprintf("%d more", len(absent)-maxNamedValidators))

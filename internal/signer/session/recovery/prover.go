@@ -166,7 +166,7 @@ func (p *prover) proveHalt(endpoint *base.Endpoint, handover *protocol.Handover)
 	entries, verdict := p.selectEntries(counts, p.attesters.JudgeHalt)
 	if !p.awaitGrace(verdict) {
 		isBlocked := func(entry proof.Entry) bool { return p.attesters.IsBlockedByPendingClaim(entry, requester) }
-		p.progress = describeProgress(p.attesters.CountEntries(entries, 0), p.attesters.CountEntries(entries, 1))
+		p.progress = describeProgress(p.view, p.attesters.CountEntries(entries, 0), p.attesters.CountEntries(entries, 1))
 		p.isBlockedByPendingClaim = p.isBlockedByPendingClaim || len(p.selectBest(isBlocked)) > 0
 		return false
 	}
@@ -200,7 +200,7 @@ func (p *prover) proveLock(nilOnly []*base.Endpoint) bool {
 	counts := p.attesters.NewLockFilter(evidence.Round, base.GetPolkaRound(polka))
 	entries, verdict := p.selectEntries(counts, p.attesters.JudgeLock)
 	if !p.awaitGrace(verdict) {
-		p.progress = describeProgress(p.attesters.CountEntries(entries, 0))
+		p.progress = describeProgress(p.view, p.attesters.CountEntries(entries, 0))
 		return false
 	}
 	var certificate protocol.Certificate
