@@ -51,6 +51,7 @@ linters:
             - github.com/haltsafe/haltsafe/internal/signer/proof
             - github.com/haltsafe/haltsafe/internal/signer/safety
             - github.com/haltsafe/haltsafe/internal/signer/migration
+            - github.com/haltsafe/haltsafe/internal/signer/session
             - github.com/haltsafe/haltsafe/internal/signer/protocol
           deny:
             - {pkg: os, desc: pure packages do no I/O}
