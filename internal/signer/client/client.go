@@ -100,121 +100,121 @@ func New(home string, environment platform.Environment, options Options) (*Clien
 	return client, nil
 }
 
-func (client *Client) checkKey(path string, credential Credential) error {
-	if credential.PublicKey != client.publicKey || credential.ChainID != client.chainID {
+func (c *Client) checkKey(path string, credential Credential) error {
+	if credential.PublicKey != c.publicKey || credential.ChainID != c.chainID {
 		return fmt.Errorf("%s is for key %v on chain %q, but this node uses key %v on chain %q",
-			path, credential.PublicKey, credential.ChainID, client.publicKey, client.chainID)
+			path, credential.PublicKey, credential.ChainID, c.publicKey, c.chainID)
 	}
 	return nil
 }
 
 // Run keeps the connections open until ctx ends, and then returns nil.
-func (client *Client) Run(ctx context.Context) error {
+func (c *Client) Run(ctx context.Context) error {
 	ticker := time.NewTicker(reloadInterval)
 	defer ticker.Stop()
 	for ctx.Err() == nil {
-		client.reloadCredentials(ctx)
+		c.reloadCredentials(ctx)
 		select {
 		case <-ctx.Done():
 		case <-ticker.C:
 		}
 	}
-	client.mutex.Lock()
-	client.stopped = true
-	client.timer.Stop()
-	client.mutex.Unlock()
-	client.goroutines.Wait()
+	c.mutex.Lock()
+	c.stopped = true
+	c.timer.Stop()
+	c.mutex.Unlock()
+	c.goroutines.Wait()
 	return nil
 }
 
 // PublicKey returns the node's consensus key.
-func (client *Client) PublicKey() chain.PublicKey { return client.publicKey }
+func (c *Client) PublicKey() chain.PublicKey { return c.publicKey }
 
 // ChainID returns the chain that the credentials name.
-func (client *Client) ChainID() string { return client.chainID }
+func (c *Client) ChainID() string { return c.chainID }
 
 // SetView tells the session what the node knows. Nothing is signed before the first call.
-func (client *Client) SetView(view protocol.View) {
-	client.applyFromNode(func(now time.Duration) { client.session.SetView(now, view) })
+func (c *Client) SetView(view protocol.View) {
+	c.applyFromNode(func(now time.Duration) { c.session.SetView(now, view) })
 }
 
 // ObservePassedView reports a height that catch-up passes without a SetView.
-func (client *Client) ObservePassedView(view protocol.View) {
-	client.mutex.Lock()
-	defer client.mutex.Unlock()
-	client.session.ObservePassedView(view)
+func (c *Client) ObservePassedView(view protocol.View) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.session.ObservePassedView(view)
 }
 
 // Sign asks for a signature. The session repeats the request until it has a result.
-func (client *Client) Sign(request protocol.SignRequest) {
-	client.applyFromNode(func(now time.Duration) { client.session.Sign(now, request) })
+func (c *Client) Sign(request protocol.SignRequest) {
+	c.applyFromNode(func(now time.Duration) { c.session.Sign(now, request) })
 }
 
 // HandleRecovery passes on a recovery message from a node of the validator origin, which is zero for any other sender.
-func (client *Client) HandleRecovery(origin chain.Address, payload []byte) {
-	client.applyFromNode(func(now time.Duration) { client.session.HandleRecovery(now, origin, payload) })
+func (c *Client) HandleRecovery(origin chain.Address, payload []byte) {
+	c.applyFromNode(func(now time.Duration) { c.session.HandleRecovery(now, origin, payload) })
 }
 
 // ObserveSignature reports a signature of the node's own key that arrived from the network.
-func (client *Client) ObserveSignature(signed chain.SignedMessage) {
-	client.applyFromNode(func(now time.Duration) { client.session.ObserveSignature(now, signed) })
+func (c *Client) ObserveSignature(signed chain.SignedMessage) {
+	c.applyFromNode(func(now time.Duration) { c.session.ObserveSignature(now, signed) })
 }
 
-func (client *Client) handleTimer() {
-	client.applyAndDeliver(func(now time.Duration) {
-		client.deadline = 0
-		client.session.HandleTick(now)
+func (c *Client) handleTimer() {
+	c.applyAndDeliver(func(now time.Duration) {
+		c.deadline = 0
+		c.session.HandleTick(now)
 	})
 }
 
 // applyFromNode delivers on another goroutine, because the caller may be the one that Deliver waits for.
-func (client *Client) applyFromNode(change func(now time.Duration)) {
-	if client.applyChange(change) {
-		go client.deliverOutputs()
+func (c *Client) applyFromNode(change func(now time.Duration)) {
+	if c.applyChange(change) {
+		go c.deliverOutputs()
 	}
 }
 
-func (client *Client) applyAndDeliver(change func(now time.Duration)) {
-	if client.applyChange(change) {
-		client.deliverOutputs()
+func (c *Client) applyAndDeliver(change func(now time.Duration)) {
+	if c.applyChange(change) {
+		c.deliverOutputs()
 	}
 }
 
 // applyChange runs change under the lock, sends the session's frames, and reports whether it queued an output.
-func (client *Client) applyChange(change func(now time.Duration)) bool {
-	client.mutex.Lock()
-	defer client.mutex.Unlock()
-	if client.stopped {
+func (c *Client) applyChange(change func(now time.Duration)) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.stopped {
 		return false
 	}
-	now := time.Since(client.started)
+	now := time.Since(c.started)
 	change(now)
-	output := client.session.Flush()
+	output := c.session.Flush()
 	for _, frame := range output.Frames {
-		if link := client.links[frame.Endpoint]; link != nil && link.connection != nil {
-			client.sendFrame(link.connection, frame.Frame)
+		if link := c.links[frame.Endpoint]; link != nil && link.connection != nil {
+			c.sendFrame(link.connection, frame.Frame)
 		}
 	}
 	for _, err := range output.Errors {
-		client.environment.Logger.Warn("signer session error", "error", err)
+		c.environment.Logger.Warn("signer session error", "error", err)
 	}
-	if output.Deadline != client.deadline {
-		if client.deadline = output.Deadline; output.Deadline == 0 {
-			client.timer.Stop()
+	if output.Deadline != c.deadline {
+		if c.deadline = output.Deadline; output.Deadline == 0 {
+			c.timer.Stop()
 		} else {
-			client.timer.Reset(output.Deadline - now)
+			c.timer.Reset(output.Deadline - now)
 		}
 	}
 	if len(output.Results)+len(output.Claims)+len(output.Recovery) == 0 && output.Record == nil {
 		return false
 	}
-	client.undelivered = append(client.undelivered, output)
+	c.undelivered = append(c.undelivered, output)
 	return true
 }
 
-func (client *Client) sendFrame(connection *transport.Connection, frame *protocol.NodeFrame) {
+func (c *Client) sendFrame(connection *transport.Connection, frame *protocol.NodeFrame) {
 	frames := []*protocol.NodeFrame{frame}
-	if edit := client.options.Hooks.EditFrame; edit != nil {
+	if edit := c.options.Hooks.EditFrame; edit != nil {
 		frames = edit(frame)
 	}
 	for _, frame := range frames {
@@ -222,14 +222,14 @@ func (client *Client) sendFrame(connection *transport.Connection, frame *protoco
 	}
 }
 
-func (client *Client) deliverOutputs() {
-	client.deliveryMutex.Lock()
-	defer client.deliveryMutex.Unlock()
-	client.mutex.Lock()
-	outputs := client.undelivered
-	client.undelivered = nil
-	client.mutex.Unlock()
+func (c *Client) deliverOutputs() {
+	c.deliveryMutex.Lock()
+	defer c.deliveryMutex.Unlock()
+	c.mutex.Lock()
+	outputs := c.undelivered
+	c.undelivered = nil
+	c.mutex.Unlock()
 	for _, output := range outputs {
-		client.options.Deliver(output)
+		c.options.Deliver(output)
 	}
 }

@@ -60,42 +60,42 @@ func ReadCredential(path string) (Credential, error) {
 }
 
 // ParseCertificate checks every field, and returns the TLS credential.
-func (credential Credential) ParseCertificate() (*pki.Credential, error) {
-	if credential.Version != credentialFormatVersion {
-		return nil, fmt.Errorf("credential has version %d, expected %d", credential.Version, credentialFormatVersion)
+func (c Credential) ParseCertificate() (*pki.Credential, error) {
+	if c.Version != credentialFormatVersion {
+		return nil, fmt.Errorf("credential has version %d, expected %d", c.Version, credentialFormatVersion)
 	}
-	if err := errors.Join(registry.ValidateName("cluster", credential.Cluster), chain.ValidateChainID(credential.ChainID)); err != nil {
+	if err := errors.Join(registry.ValidateName("cluster", c.Cluster), chain.ValidateChainID(c.ChainID)); err != nil {
 		return nil, err
 	}
-	if count := len(credential.Replicas); count == 0 || count > protocol.MaxReplicas {
+	if count := len(c.Replicas); count == 0 || count > protocol.MaxReplicas {
 		return nil, fmt.Errorf("credential lists %d replicas, expected 1 to %d", count, protocol.MaxReplicas)
 	}
-	for _, replica := range credential.Replicas {
+	for _, replica := range c.Replicas {
 		if err := registry.ValidateAddress(replica.Address); err != nil {
 			return nil, fmt.Errorf("replica %q: %w", replica.Name, err)
 		}
 	}
-	certificate, err := pki.ParseCredential([]byte(credential.PEM))
+	certificate, err := pki.ParseCredential([]byte(c.PEM))
 	if err != nil {
 		return nil, err
 	}
-	if !slices.Contains(certificate.Subject.Keys, credential.PublicKey) {
-		return nil, fmt.Errorf("certificate of %v is not for key %v", certificate.Subject, credential.PublicKey)
+	if !slices.Contains(certificate.Subject.Keys, c.PublicKey) {
+		return nil, fmt.Errorf("certificate of %v is not for key %v", certificate.Subject, c.PublicKey)
 	}
 	return certificate, nil
 }
 
 // GetKeyID returns the ID of the credential's key.
-func (credential Credential) GetKeyID() protocol.KeyID {
-	return protocol.NewKeyID(credential.ChainID, credential.PublicKey)
+func (c Credential) GetKeyID() protocol.KeyID {
+	return protocol.NewKeyID(c.ChainID, c.PublicKey)
 }
 
 // Write atomically replaces the file at path.
-func (credential Credential) Write(path string) error {
-	return configfile.WriteTOML(path, credential, 0o600)
+func (c Credential) Write(path string) error {
+	return configfile.WriteTOML(path, c, 0o600)
 }
 
 // Install writes the credential into a node's home. A running node uses it within a second.
-func (credential Credential) Install(nodeHome string) error {
-	return credential.Write(CredentialPath(nodeHome, credential.Cluster))
+func (c Credential) Install(nodeHome string) error {
+	return c.Write(CredentialPath(nodeHome, c.Cluster))
 }

@@ -33,9 +33,9 @@ type dialer struct {
 }
 
 // replaceLinks makes the links of the file at path match credential.
-func (client *Client) replaceLinks(ctx context.Context, now time.Duration, path string, credential Credential) {
+func (c *Client) replaceLinks(ctx context.Context, now time.Duration, path string, credential Credential) {
 	existing := map[string]*link{}
-	for _, link := range client.links {
+	for _, link := range c.links {
 		if link.path == path {
 			existing[link.name] = link
 		}
@@ -44,9 +44,9 @@ func (client *Client) replaceLinks(ctx context.Context, now time.Duration, path 
 		target := existing[replica.Name]
 		delete(existing, replica.Name)
 		if target == nil {
-			target = &link{endpoint: client.nextEndpoint, path: path, name: replica.Name}
-			client.links[target.endpoint] = target
-			client.nextEndpoint++
+			target = &link{endpoint: c.nextEndpoint, path: path, name: replica.Name}
+			c.links[target.endpoint] = target
+			c.nextEndpoint++
 		} else if target.current.connected {
 			target.previous = target.current
 		} else {
@@ -55,65 +55,65 @@ func (client *Client) replaceLinks(ctx context.Context, now time.Duration, path 
 		dialContext, cancel := context.WithCancel(ctx)
 		next := &dialer{credential: credential, replica: replica, cancel: cancel}
 		target.current = next
-		client.goroutines.Go(func() {
-			transport.Redial(dialContext, func() error { return client.connect(ctx, dialContext, target, next) })
+		c.goroutines.Go(func() {
+			transport.Redial(dialContext, func() error { return c.connect(ctx, dialContext, target, next) })
 		})
 	}
 	for _, removed := range existing {
 		removed.current.cancel()
 		removed.cancelPrevious()
-		client.detachConnection(now, removed)
-		delete(client.links, removed.endpoint)
+		c.detachConnection(now, removed)
+		delete(c.links, removed.endpoint)
 	}
 }
 
-func (link *link) cancelPrevious() {
-	if link.previous != nil {
-		link.previous.cancel()
-		link.previous = nil
+func (l *link) cancelPrevious() {
+	if l.previous != nil {
+		l.previous.cancel()
+		l.previous = nil
 	}
 }
 
-func (client *Client) detachConnection(now time.Duration, link *link) {
+func (c *Client) detachConnection(now time.Duration, link *link) {
 	if link.connection != nil {
 		link.connection = nil
-		client.session.HandleDisconnected(now, link.endpoint)
+		c.session.HandleDisconnected(now, link.endpoint)
 	}
 }
 
 // connect serves one connection until it ends. runContext is that of Run.
-func (client *Client) connect(runContext, ctx context.Context, link *link, dialer *dialer) error {
-	connection, err := Dial(ctx, client.environment.Network, dialer.credential, dialer.replica)
+func (c *Client) connect(runContext, ctx context.Context, link *link, dialer *dialer) error {
+	connection, err := Dial(ctx, c.environment.Network, dialer.credential, dialer.replica)
 	if err == nil {
 		err = connection.Serve(ctx, func(frames []transport.Frame) error {
 			clusters, messages, err := decodeFrames(frames)
-			client.applyAndDeliver(func(now time.Duration) {
+			c.applyAndDeliver(func(now time.Duration) {
 				for _, cluster := range clusters {
 					if ctx.Err() == nil && link.current == dialer {
-						client.handleHello(runContext, now, link, connection, cluster)
+						c.handleHello(runContext, now, link, connection, cluster)
 					}
 				}
 				if link.connection != connection {
 					return
 				}
-				client.session.HandleRoundTrip(link.endpoint, connection.MinRoundTrip())
+				c.session.HandleRoundTrip(link.endpoint, connection.MinRoundTrip())
 				for _, message := range messages {
-					client.session.HandleFrame(now, link.endpoint, message)
+					c.session.HandleFrame(now, link.endpoint, message)
 				}
 			})
 			return err
 		})
 	}
-	client.applyAndDeliver(func(now time.Duration) {
+	c.applyAndDeliver(func(now time.Duration) {
 		dialer.connected = false
 		if link.connection == connection {
-			client.detachConnection(now, link)
+			c.detachConnection(now, link)
 		}
 		if link.previous == dialer {
 			link.cancelPrevious()
 		}
 		if ctx.Err() == nil && link.lastError == "" {
-			client.environment.Logger.Warn("signer replica is unreachable", "cluster", dialer.credential.Cluster, "replica", link.name, "error", err)
+			c.environment.Logger.Warn("signer replica is unreachable", "cluster", dialer.credential.Cluster, "replica", link.name, "error", err)
 		}
 		if ctx.Err() == nil {
 			link.lastError = err.Error()
@@ -124,19 +124,19 @@ func (client *Client) connect(runContext, ctx context.Context, link *link, diale
 
 // handleHello adopts a connection once the replica has accepted its certificate, and follows a
 // change of the cluster's addresses.
-func (client *Client) handleHello(ctx context.Context, now time.Duration, link *link, connection *transport.Connection, cluster registry.Cluster) {
+func (c *Client) handleHello(ctx context.Context, now time.Duration, link *link, connection *transport.Connection, cluster registry.Cluster) {
 	if link.connection != connection {
 		link.cancelPrevious()
-		client.detachConnection(now, link)
+		c.detachConnection(now, link)
 		link.connection, link.current.connected, link.lastError = connection, true, ""
-		client.session.HandleConnected(now, link.endpoint)
-		client.environment.Logger.Info("connected to signer replica", "cluster", cluster.Name, "replica", link.name)
+		c.session.HandleConnected(now, link.endpoint)
+		c.environment.Logger.Info("connected to signer replica", "cluster", cluster.Name, "replica", link.name)
 	}
 	credential := link.current.credential
 	if endpoints := cluster.ListEndpoints(); cluster.Revision > credential.Revision && !slices.Equal(endpoints, credential.Replicas) {
 		credential.Revision, credential.Replicas = cluster.Revision, endpoints
-		client.replaceLinks(ctx, now, link.path, credential)
-		client.goroutines.Go(func() { saveAddresses(link.path, cluster, client.environment.Logger) })
+		c.replaceLinks(ctx, now, link.path, credential)
+		c.goroutines.Go(func() { saveAddresses(link.path, cluster, c.environment.Logger) })
 	}
 }
 

@@ -38,30 +38,30 @@ func listCredentialFiles(directory string) (map[string]fileVersion, error) {
 }
 
 // reloadCredentials follows added, changed and deleted files. An invalid file changes nothing.
-func (client *Client) reloadCredentials(ctx context.Context) {
-	files, err := listCredentialFiles(client.directory)
+func (c *Client) reloadCredentials(ctx context.Context) {
+	files, err := listCredentialFiles(c.directory)
 	if err != nil {
-		client.environment.Logger.Error("cannot list signer credentials", "error", err)
+		c.environment.Logger.Error("cannot list signer credentials", "error", err)
 		return
 	}
 	for path, version := range files {
-		if client.files[path] == version {
+		if c.files[path] == version {
 			continue
 		}
 		credential, err := ReadCredential(path)
 		if err == nil {
-			err = client.checkKey(path, credential)
+			err = c.checkKey(path, credential)
 		}
 		if err != nil {
-			client.environment.Logger.Error("ignoring signer credential", "error", err)
+			c.environment.Logger.Error("ignoring signer credential", "error", err)
 			continue
 		}
-		client.applyAndDeliver(func(now time.Duration) { client.replaceLinks(ctx, now, path, credential) })
+		c.applyAndDeliver(func(now time.Duration) { c.replaceLinks(ctx, now, path, credential) })
 	}
-	for path := range client.files {
+	for path := range c.files {
 		if _, found := files[path]; !found {
-			client.applyAndDeliver(func(now time.Duration) { client.replaceLinks(ctx, now, path, Credential{}) })
+			c.applyAndDeliver(func(now time.Duration) { c.replaceLinks(ctx, now, path, Credential{}) })
 		}
 	}
-	client.files = files
+	c.files = files
 }

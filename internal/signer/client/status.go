@@ -25,13 +25,13 @@ type ReplicaStatus struct {
 }
 
 // GetStatus returns the state of every link.
-func (client *Client) GetStatus() Status {
-	client.mutex.Lock()
-	defer client.mutex.Unlock()
-	sessionStatus := client.session.GetStatus()
+func (c *Client) GetStatus() Status {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	sessionStatus := c.session.GetStatus()
 	status := Status{Ready: sessionStatus.Ready}
-	for _, endpoint := range slices.Sorted(maps.Keys(client.links)) {
-		link := client.links[endpoint]
+	for _, endpoint := range slices.Sorted(maps.Keys(c.links)) {
+		link := c.links[endpoint]
 		replica := ReplicaStatus{
 			Cluster: link.current.credential.Cluster, Name: link.name, Address: link.current.replica.Address,
 			State: "unreachable", Error: link.lastError,

@@ -12,9 +12,9 @@ import (
 	"github.com/haltsafe/haltsafe/internal/signer/signertest"
 )
 
-func (network *network) runMigrationUntilDone(source, target *signertest.Cluster) {
-	network.t.Helper()
-	network.runUntil(func() bool { return network.runMigrationStep(source, target, allOrders).Done })
+func (n *network) runMigrationUntilDone(source, target *signertest.Cluster) {
+	n.t.Helper()
+	n.runUntil(func() bool { return n.runMigrationStep(source, target, allOrders).Done })
 }
 
 // A rolled-back and a lagging replica retire first. The target must not wait for W, but must take its record.

@@ -29,18 +29,18 @@ type HedgePolicy[Holder comparable] struct {
 
 // RecordSignature reports the first signature for a request. roundTrip is the shortest that has been
 // measured to holder, or zero.
-func (policy *HedgePolicy[Holder]) RecordSignature(holder Holder, roundTrip, latency time.Duration) {
-	if holder != policy.Preferred {
-		*policy = HedgePolicy[Holder]{}
+func (p *HedgePolicy[Holder]) RecordSignature(holder Holder, roundTrip, latency time.Duration) {
+	if holder != p.Preferred {
+		*p = HedgePolicy[Holder]{}
 	}
 	if roundTrip > 0 && roundTrip <= MaxLocalRoundTrip {
-		policy.Preferred, policy.recentLatency = holder, max(min(latency, MaxHedgeDelay), policy.recentLatency*7/8)
+		p.Preferred, p.recentLatency = holder, max(min(latency, MaxHedgeDelay), p.recentLatency*7/8)
 	}
 }
 
 // GetDelay returns how long the preferred holder has before the others get the request too.
-func (policy *HedgePolicy[Holder]) GetDelay() time.Duration {
-	return min(max(2*policy.recentLatency, MinHedgeDelay), MaxHedgeDelay)
+func (p *HedgePolicy[Holder]) GetDelay() time.Duration {
+	return min(max(2*p.recentLatency, MinHedgeDelay), MaxHedgeDelay)
 }
 
 func (c *signClient) sendNewRequest(request *pendingRequest) {

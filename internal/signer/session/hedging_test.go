@@ -27,8 +27,8 @@ func startLocalNode(t *testing.T, roundTrip time.Duration) (*network, *node) {
 }
 
 // flushRequests returns the endpoints to which the session sends a request, and drops its frames.
-func (node *node) flushRequests() (endpoints []int) {
-	for _, frame := range node.Flush().Frames {
+func (n *node) flushRequests() (endpoints []int) {
+	for _, frame := range n.Flush().Frames {
 		if len(frame.Frame.Requests) > 0 {
 			endpoints = append(endpoints, frame.Endpoint)
 		}
@@ -36,9 +36,9 @@ func (node *node) flushRequests() (endpoints []int) {
 	return endpoints
 }
 
-func (node *node) requestPrecommit(round int32) (endpoints []int) {
-	node.Sign(node.network.Now, protocol.SignRequest{Message: node.network.newMessage(round, chain.StepPrecommit, noBlock)})
-	return node.flushRequests()
+func (n *node) requestPrecommit(round int32) (endpoints []int) {
+	n.Sign(n.network.Now, protocol.SignRequest{Message: n.network.newMessage(round, chain.StepPrecommit, noBlock)})
+	return n.flushRequests()
 }
 
 func TestOnlyLocalHolderIsAskedUntilHedgeDelay(t *testing.T) {

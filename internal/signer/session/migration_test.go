@@ -18,21 +18,21 @@ import (
 const allOrders = math.MaxInt
 
 // halt stops the last two of four validators, until resume.
-func (network *network) halt() {
-	network.nodes[2].isDown, network.nodes[3].isDown = true, true
-	network.run(4 * time.Second)
+func (n *network) halt() {
+	n.nodes[2].isDown, n.nodes[3].isDown = true, true
+	n.run(4 * time.Second)
 }
 
-func (network *network) resume() {
-	for _, node := range network.nodes[2:4] {
+func (n *network) resume() {
+	for _, node := range n.nodes[2:4] {
 		node.restart(node.cluster.Replicas...)
 	}
 }
 
 // runMigrationUntilHandover stops once the target holds the source's record.
-func (network *network) runMigrationUntilHandover(source, target *signertest.Cluster) *protocol.Handover {
+func (n *network) runMigrationUntilHandover(source, target *signertest.Cluster) *protocol.Handover {
 	getHandover := func() *protocol.Handover { return target.GetStatuses(target.Keys[0])[0].Migration.Handover }
-	network.runUntil(func() bool { return network.runMigrationStep(source, target, allOrders).Done || getHandover() != nil })
+	n.runUntil(func() bool { return n.runMigrationStep(source, target, allOrders).Done || getHandover() != nil })
 	return getHandover()
 }
 

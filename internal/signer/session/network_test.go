@@ -89,80 +89,80 @@ func startLiveNetwork(t *testing.T, replicaCount int) (*network, *node) {
 	return network, network.nodes[0]
 }
 
-func (network *network) addNode(cluster *signertest.Cluster, processes ...*signertest.Process) *node {
-	added := &node{network: network, key: cluster.Keys[0], address: cluster.Keys[0].PublicKey.Address(), cluster: cluster}
-	network.nodes = append(network.nodes, added)
+func (n *network) addNode(cluster *signertest.Cluster, processes ...*signertest.Process) *node {
+	added := &node{network: n, key: cluster.Keys[0], address: cluster.Keys[0].PublicKey.Address(), cluster: cluster}
+	n.nodes = append(n.nodes, added)
 	added.restart(processes...)
 	return added
 }
 
 // restart replaces the session with one that is connected to processes.
-func (node *node) restart(processes ...*signertest.Process) {
-	network := node.network
-	for _, link := range node.links {
+func (n *node) restart(processes ...*signertest.Process) {
+	network := n.network
+	for _, link := range n.links {
 		link.process.CloseConnection(link.connection)
 	}
-	node.Session = session.New(session.Config{
-		PublicKey: node.key.PublicKey, ChainID: chaintest.ChainID, Random: uint64(network.Now), WallOrigin: network.chain.Genesis.Time,
+	n.Session = session.New(session.Config{
+		PublicKey: n.key.PublicKey, ChainID: chaintest.ChainID, Random: uint64(network.Now), WallOrigin: network.chain.Genesis.Time,
 	})
-	node.links, node.isDown, node.record = nil, false, nil
-	node.SetView(network.Now, network.view)
-	node.connect(processes...)
+	n.links, n.isDown, n.record = nil, false, nil
+	n.SetView(network.Now, network.view)
+	n.connect(processes...)
 }
 
-func (node *node) connect(processes ...*signertest.Process) {
-	network, current := node.network, node.Session
+func (n *node) connect(processes ...*signertest.Process) {
+	network, current := n.network, n.Session
 	for _, process := range processes {
-		endpoint := len(node.links)
-		node.links = append(node.links, link{process, process.Open(func(frame *protocol.ReplicaFrame) {
-			node.enqueue(func() { current.HandleFrame(network.Now, endpoint, frame) })
+		endpoint := len(n.links)
+		n.links = append(n.links, link{process, process.Open(func(frame *protocol.ReplicaFrame) {
+			n.enqueue(func() { current.HandleFrame(network.Now, endpoint, frame) })
 		})})
-		node.HandleConnected(network.Now, endpoint)
+		n.HandleConnected(network.Now, endpoint)
 	}
-	node.flush()
+	n.flush()
 }
 
 // sendControl delivers a frame on the node's connection to endpoint, after those that its session has sent.
-func (node *node) sendControl(endpoint int, control protocol.NodeControl) {
-	node.network.settle()
-	link := node.links[endpoint]
-	link.process.Send(link.connection, &protocol.NodeFrame{Key: node.key.ID(), Control: &control})
+func (n *node) sendControl(endpoint int, control protocol.NodeControl) {
+	n.network.settle()
+	link := n.links[endpoint]
+	link.process.Send(link.connection, &protocol.NodeFrame{Key: n.key.ID(), Control: &control})
 }
 
 // restartWithSigner restarts the node and all its replicas, from disks if given.
-func (node *node) restartWithSigner(restoreSign string, disks ...[][]byte) {
+func (n *node) restartWithSigner(restoreSign string, disks ...[][]byte) {
 	disks = append(disks, nil, nil, nil)
-	for index := range node.cluster.Replicas {
-		node.cluster.Restart(index, disks[index], restoreSign)
+	for index := range n.cluster.Replicas {
+		n.cluster.Restart(index, disks[index], restoreSign)
 	}
-	node.restart(node.cluster.Replicas...)
+	n.restart(n.cluster.Replicas...)
 }
 
-func (node *node) backUpSigner() [][][]byte {
+func (n *node) backUpSigner() [][][]byte {
 	var disks [][][]byte
-	for _, process := range node.cluster.Replicas {
+	for _, process := range n.cluster.Replicas {
 		disks = append(disks, process.Disk)
 	}
 	return disks
 }
 
-func (node *node) enqueue(handle func()) {
-	node.network.queue = append(node.network.queue, func() {
-		if !node.isDown {
+func (n *node) enqueue(handle func()) {
+	n.network.queue = append(n.network.queue, func() {
+		if !n.isDown {
 			handle()
-			node.flush()
+			n.flush()
 		}
 	})
 }
 
-func (node *node) flush() {
-	network, output := node.network, node.Flush()
-	node.deadline, node.results = output.Deadline, append(node.results, output.Results...)
+func (n *node) flush() {
+	network, output := n.network, n.Flush()
+	n.deadline, n.results = output.Deadline, append(n.results, output.Results...)
 	if output.Record != nil {
-		node.record = output.Record
+		n.record = output.Record
 	}
 	for _, frame := range output.Frames {
-		link := node.links[frame.Endpoint]
+		link := n.links[frame.Endpoint]
 		network.queue = append(network.queue, func() { link.process.Send(link.connection, frame.Frame) })
 	}
 	for _, claim := range output.Claims {
@@ -185,108 +185,108 @@ func (node *node) flush() {
 			network.unicastCount++
 		}
 		for _, receiver := range network.nodes {
-			if (isBroadcast || receiver.address == message.To) && (network.isRecoveryDropped == nil || !network.isRecoveryDropped(node, receiver)) {
-				network.deliverRecovery(node, receiver, message.Payload)
+			if (isBroadcast || receiver.address == message.To) && (network.isRecoveryDropped == nil || !network.isRecoveryDropped(n, receiver)) {
+				network.deliverRecovery(n, receiver, message.Payload)
 			}
 		}
 	}
 }
 
-func (network *network) deliverRecovery(sender, receiver *node, payload []byte) {
-	deliver := func() { receiver.enqueue(func() { receiver.HandleRecovery(network.Now, sender.address, payload) }) }
-	if network.getRecoveryDelay == nil {
+func (n *network) deliverRecovery(sender, receiver *node, payload []byte) {
+	deliver := func() { receiver.enqueue(func() { receiver.HandleRecovery(n.Now, sender.address, payload) }) }
+	if n.getRecoveryDelay == nil {
 		deliver()
 		return
 	}
-	arrival := network.Now + network.getRecoveryDelay(sender).Truncate(tickInterval) + tickInterval
-	network.delayed[arrival] = append(network.delayed[arrival], deliver)
+	arrival := n.Now + n.getRecoveryDelay(sender).Truncate(tickInterval) + tickInterval
+	n.delayed[arrival] = append(n.delayed[arrival], deliver)
 }
 
-func (network *network) settle() {
-	for network.Settle(); len(network.queue) > 0; network.Settle() {
-		queue := network.queue
-		network.queue = nil
+func (n *network) settle() {
+	for n.Settle(); len(n.queue) > 0; n.Settle() {
+		queue := n.queue
+		n.queue = nil
 		for _, handle := range queue {
 			handle()
 		}
 	}
 }
 
-func (network *network) run(duration time.Duration) {
-	for end := network.Now + duration; network.Now < end; {
-		network.Now += tickInterval
-		for _, deliver := range network.delayed[network.Now] {
+func (n *network) run(duration time.Duration) {
+	for end := n.Now + duration; n.Now < end; {
+		n.Now += tickInterval
+		for _, deliver := range n.delayed[n.Now] {
 			deliver()
 		}
-		for _, node := range network.nodes {
-			if node.deadline != 0 && node.deadline <= network.Now {
-				node.enqueue(func() { node.HandleTick(network.Now) })
+		for _, node := range n.nodes {
+			if node.deadline != 0 && node.deadline <= n.Now {
+				node.enqueue(func() { node.HandleTick(n.Now) })
 			}
 		}
-		network.settle()
+		n.settle()
 	}
 }
 
 // runUntil returns the simulated time that condition took.
-func (network *network) runUntil(condition func() bool) time.Duration {
-	network.t.Helper()
-	start := network.Now
+func (n *network) runUntil(condition func() bool) time.Duration {
+	n.t.Helper()
+	start := n.Now
 	for !condition() {
-		require.Less(network.t, network.Now-start, 30*time.Second, "the condition is still false")
-		network.run(tickInterval)
+		require.Less(n.t, n.Now-start, 30*time.Second, "the condition is still false")
+		n.run(tickInterval)
 	}
-	return network.Now - start
+	return n.Now - start
 }
 
-func (network *network) runUntilReady(nodes ...*node) time.Duration {
-	network.t.Helper()
-	return network.runUntil(func() bool {
+func (n *network) runUntilReady(nodes ...*node) time.Duration {
+	n.t.Helper()
+	return n.runUntil(func() bool {
 		return !slices.ContainsFunc(nodes, func(node *node) bool { return !node.GetStatus().Ready })
 	})
 }
 
-func (node *node) getStatus() *protocol.KeyStatus { return node.cluster.GetStatuses(node.key)[0] }
+func (n *node) getStatus() *protocol.KeyStatus { return n.cluster.GetStatuses(n.key)[0] }
 
-func (network *network) getHeight() int64 { return network.view.State.Height + 1 }
+func (n *network) getHeight() int64 { return n.view.State.Height + 1 }
 
-func (network *network) newMessage(round int32, step chain.Step, block chain.BlockID) chain.Message {
-	return chain.Message{Position: chain.Position{Height: network.getHeight(), Round: round, Step: step}, Block: block}
+func (n *network) newMessage(round int32, step chain.Step, block chain.BlockID) chain.Message {
+	return chain.Message{Position: chain.Position{Height: n.getHeight(), Round: round, Step: step}, Block: block}
 }
 
 // openRound returns votes that open round at the current height, or nil for round 0.
-func (network *network) openRound(round int32) chain.Certificate {
+func (n *network) openRound(round int32) chain.Certificate {
 	if round == 0 {
 		return nil
 	}
-	return chain.Certificate{network.signByAll(round-1, chain.StepSkip, chain.BlockID{})}
+	return chain.Certificate{n.signByAll(round-1, chain.StepSkip, chain.BlockID{})}
 }
 
-func (network *network) signByAll(round int32, step chain.Step, block chain.BlockID) *chain.VoteGroup {
-	return network.chain.SignGroup(network.view.State.Validators, network.newMessage(round, step, block))
+func (n *network) signByAll(round int32, step chain.Step, block chain.BlockID) *chain.VoteGroup {
+	return n.chain.SignGroup(n.view.State.Validators, n.newMessage(round, step, block))
 }
 
 // sign returns the last result for request once all frames have been delivered, or the zero result. It adds the
 // certificates that request lacks.
-func (node *node) sign(request protocol.SignRequest) protocol.SignResult {
+func (n *node) sign(request protocol.SignRequest) protocol.SignResult {
 	message := request.Message
 	if request.RoundCertificate == nil {
-		request.RoundCertificate = node.network.openRound(message.Round)
+		request.RoundCertificate = n.network.openRound(message.Round)
 	}
 	if request.Polka == nil && message.Step == chain.StepPrecommit && !message.Block.IsNil() {
-		request.Polka = node.network.signByAll(message.Round, chain.StepPrevote, message.Block)
+		request.Polka = n.network.signByAll(message.Round, chain.StepPrevote, message.Block)
 	}
-	node.results = nil
-	node.enqueue(func() { node.Sign(node.network.Now, request) })
-	node.network.settle()
-	return node.findResult(request.Message)
+	n.results = nil
+	n.enqueue(func() { n.Sign(n.network.Now, request) })
+	n.network.settle()
+	return n.findResult(request.Message)
 }
 
-func (node *node) vote(round int32, step chain.Step, block chain.BlockID) protocol.SignResult {
-	return node.sign(protocol.SignRequest{Message: node.network.newMessage(round, step, block), ProofOfLockRound: -1})
+func (n *node) vote(round int32, step chain.Step, block chain.BlockID) protocol.SignResult {
+	return n.sign(protocol.SignRequest{Message: n.network.newMessage(round, step, block), ProofOfLockRound: -1})
 }
 
-func (node *node) findResult(message chain.Message) protocol.SignResult {
-	for _, result := range slices.Backward(node.results) {
+func (n *node) findResult(message chain.Message) protocol.SignResult {
+	for _, result := range slices.Backward(n.results) {
 		if result.Requested == message {
 			return result
 		}
@@ -294,73 +294,73 @@ func (node *node) findResult(message chain.Message) protocol.SignResult {
 	return protocol.SignResult{}
 }
 
-func (network *network) setView(view protocol.View) {
-	network.view = view
-	for _, node := range network.nodes {
-		node.enqueue(func() { node.SetView(network.Now, view) })
+func (n *network) setView(view protocol.View) {
+	n.view = view
+	for _, node := range n.nodes {
+		node.enqueue(func() { node.SetView(n.Now, view) })
 	}
-	network.settle()
+	n.settle()
 }
 
-func (network *network) enterRound(round int32) {
-	view := network.view
+func (n *network) enterRound(round int32) {
+	view := n.view
 	view.Round = round
-	view.RoundCertificate = network.openRound(round)
-	network.setView(view)
+	view.RoundCertificate = n.openRound(round)
+	n.setView(view)
 }
 
 // commitBlocks has every running node precommit a block in round 5, which no test burns, and commits it
 // with the pooled claims. It returns the number of blocks that the first validator's key has signed.
-func (network *network) commitBlocks(count int) int {
-	network.t.Helper()
+func (n *network) commitBlocks(count int) int {
+	n.t.Helper()
 	signedCount := 0
 	for range count {
-		state := network.view.State
-		claims, blockTime := slices.Collect(maps.Values(network.claims)), network.chain.Genesis.Time.Add(network.Now)
-		content, block := prooftest.NewBlock(state, network.view.LastCommit, claims, blockTime, nil)
-		commit := &chain.VoteGroup{Message: network.newMessage(5, chain.StepPrecommit, block)}
-		for _, node := range network.nodes {
+		state := n.view.State
+		claims, blockTime := slices.Collect(maps.Values(n.claims)), n.chain.Genesis.Time.Add(n.Now)
+		content, block := prooftest.NewBlock(state, n.view.LastCommit, claims, blockTime, nil)
+		commit := &chain.VoteGroup{Message: n.newMessage(5, chain.StepPrecommit, block)}
+		for _, node := range n.nodes {
 			if result := node.vote(5, chain.StepPrecommit, block); result.Outcome == protocol.OutcomeSigned {
 				index, _ := state.Validators.IndexOf(node.address)
 				commit.Add(index, result.Signed.Signature)
 			}
 		}
-		require.NoError(network.t, state.Validators.VerifyQuorum(state.ChainID, commit))
+		require.NoError(n.t, state.Validators.VerifyQuorum(state.ChainID, commit))
 		if commit.Signers.Has(0) {
 			signedCount++
 		}
 		next, err := state.Advance(content, block, &abci.ResponseFinalizeBlock{}, chain.Hash{})
-		require.NoError(network.t, err)
-		clear(network.claims)
-		network.setView(protocol.View{
+		require.NoError(n.t, err)
+		clear(n.claims)
+		n.setView(protocol.View{
 			State: next, PreviousState: state, LastBlock: content, LastCommit: commit,
-			RecordedCommit: network.view.LastCommit, CaughtUp: true,
+			RecordedCommit: n.view.LastCommit, CaughtUp: true,
 		})
-		network.run(time.Second)
+		n.run(time.Second)
 	}
 	return signedCount
 }
 
 // addTarget starts a cluster that has imported the key of node.
-func (network *network) addTarget(name string, replicaCount int, node *node) *signertest.Cluster {
-	target := network.NewCluster(name, replicaCount, false, node.key)
+func (n *network) addTarget(name string, replicaCount int, node *node) *signertest.Cluster {
+	target := n.NewCluster(name, replicaCount, false, node.key)
 	target.Initialize(protocol.Initialize{History: &node.getStatus().History})
 	return target
 }
 
 // runMigrationStep plans once, and runs at most orderLimit orders.
-func (network *network) runMigrationStep(source, target *signertest.Cluster, orderLimit int) migration.Step {
-	network.t.Helper()
+func (n *network) runMigrationStep(source, target *signertest.Cluster, orderLimit int) migration.Step {
+	n.t.Helper()
 	step := migration.Plan(source.GetStatuses(source.Keys[0]), target.GetStatuses(target.Keys[0]))
-	require.NoError(network.t, step.Err)
+	require.NoError(n.t, step.Err)
 	orders := slices.Concat(step.Target, step.Source)
 	for index, order := range orders[:min(len(orders), orderLimit)] {
 		cluster := target
 		if index >= len(step.Target) {
 			cluster = source
 		}
-		require.NoError(network.t, cluster.Replicas[order.Index].RunCommand(order.Command))
+		require.NoError(n.t, cluster.Replicas[order.Index].RunCommand(order.Command))
 	}
-	network.settle()
+	n.settle()
 	return step
 }

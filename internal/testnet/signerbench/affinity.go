@@ -11,8 +11,8 @@ import (
 )
 
 // divideCores applies Options.SignerCoreCount until the deployment stops.
-func (deployment *deployment) divideCores() error {
-	count := deployment.options.SignerCoreCount
+func (d *deployment) divideCores() error {
+	count := d.options.SignerCoreCount
 	if count == 0 {
 		return nil
 	}
@@ -30,9 +30,9 @@ func (deployment *deployment) divideCores() error {
 			ownCores.Clear(core)
 		}
 	}
-	deployment.addCleanup(func() { _ = pinProcess(os.Getpid(), available) })
+	d.addCleanup(func() { _ = pinProcess(os.Getpid(), available) })
 	errs := []error{pinProcess(os.Getpid(), ownCores)}
-	for _, process := range deployment.processes {
+	for _, process := range d.processes {
 		errs = append(errs, pinProcess(process.GetStatus().PID, signerCores))
 	}
 	return errors.Join(errs...)

@@ -111,36 +111,36 @@ func Measure(ctx context.Context, options Options, setup Setup) (Result, error) 
 	return result, ctx.Err()
 }
 
-func (deployment *deployment) start(ctx context.Context, setup Setup) error {
+func (d *deployment) start(ctx context.Context, setup Setup) error {
 	ctx, cancel := context.WithTimeout(ctx, setupTimeout)
 	defer cancel()
 	switch setup.Signer {
 	case SignerMockPV, SignerFilePV:
-		return deployment.startCometSigner(ctx, setup)
+		return d.startCometSigner(ctx, setup)
 	case SignerHorcrux:
-		return deployment.startHorcrux(ctx, setup)
+		return d.startHorcrux(ctx, setup)
 	default:
-		return deployment.startCluster(ctx, setup)
+		return d.startCluster(ctx, setup)
 	}
 }
 
-func (deployment *deployment) measure(ctx context.Context, setup Setup) (Result, error) {
-	if err := deployment.start(ctx, setup); err != nil {
+func (d *deployment) measure(ctx context.Context, setup Setup) (Result, error) {
+	if err := d.start(ctx, setup); err != nil {
 		return Result{}, err
 	}
-	if err := deployment.divideCores(); err != nil {
+	if err := d.divideCores(); err != nil {
 		return Result{}, err
 	}
-	queues := deployment.startNodes()
-	number, err := deployment.warmUp(ctx, queues)
+	queues := d.startNodes()
+	number, err := d.warmUp(ctx, queues)
 	if err != nil {
 		return Result{}, err
 	}
-	countsSyncs := deployment.readSyncLatency != nil && setup.Fault == "" && !setup.Saturates
+	countsSyncs := d.readSyncLatency != nil && setup.Fault == "" && !setup.Saturates
 	var answers []answer
 	var burstCount, earlierSyncCount int
 	if countsSyncs {
-		earlierSyncCount = deployment.readSyncLatency(ctx).Count
+		earlierSyncCount = d.readSyncLatency(ctx).Count
 	}
 	// This process stands for many nodes on their own machines, whose collectors would not pause together.
 	runtime.GC()
@@ -148,27 +148,27 @@ func (deployment *deployment) measure(ctx context.Context, setup Setup) (Result,
 	if !setup.Saturates {
 		defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(min(burstThreadCount, runtime.GOMAXPROCS(0))))
 	}
-	earlierCPU, _ := deployment.readUsage()
+	earlierCPU, _ := d.readUsage()
 	started := time.Now()
 	if setup.Saturates {
-		answers = deployment.measureSaturation(ctx, number)
+		answers = d.measureSaturation(ctx, number)
 	} else {
-		answers, burstCount = deployment.measureBursts(ctx, setup, queues, number)
+		answers, burstCount = d.measureBursts(ctx, setup, queues, number)
 	}
 	elapsed := time.Since(started)
-	cpu, peakBytes := deployment.readUsage()
+	cpu, peakBytes := d.readUsage()
 	result := summarizeAnswers(answers)
 	result.Setup, result.SignaturesPerSecond, result.PeakMiB = setup, float64(result.SignedCount)/elapsed.Seconds(), float64(peakBytes)/(1<<20)
 	result.CPUPerSignature = float64((cpu - earlierCPU).Microseconds()) / float64(max(1, result.SignedCount))
 	if countsSyncs {
-		syncs := deployment.readSyncLatency(ctx)
+		syncs := d.readSyncLatency(ctx)
 		result.SyncsPerBurst, result.SyncP99 = float64(syncs.Count-earlierSyncCount)/float64(max(1, burstCount)), syncs.P99.Seconds()*1000
 	}
 	return result, verifyAnswers(answers)
 }
 
-func (deployment *deployment) readUsage() (cpu time.Duration, peakBytes int64) {
-	for _, process := range deployment.processes {
+func (d *deployment) readUsage() (cpu time.Duration, peakBytes int64) {
+	for _, process := range d.processes {
 		usage := process.GetUsage()
 		cpu, peakBytes = cpu+usage.CPU, max(peakBytes, usage.PeakBytes)
 	}

@@ -48,13 +48,13 @@ type topology struct {
 	RoundTrip time.Duration
 }
 
-func (topology *topology) newNetwork(self int) (*link.Network, error) {
+func (t *topology) newNetwork(self int) (*link.Network, error) {
 	config := link.Config{Self: self}
-	for index, address := range topology.Addresses {
+	for index, address := range t.Addresses {
 		config.Endpoints = append(config.Endpoints, link.Endpoint{IP: address, Site: index % replicaCount})
 	}
 	for site := range replicaCount {
-		row := []time.Duration{topology.RoundTrip, topology.RoundTrip, topology.RoundTrip}
+		row := []time.Duration{t.RoundTrip, t.RoundTrip, t.RoundTrip}
 		row[site] = 0
 		config.RoundTrips = append(config.RoundTrips, row)
 	}

@@ -29,12 +29,12 @@ var replicaNames = [replicaCount]string{"a", "b", "w"}
 
 // startCluster starts two key holders and a witness, each at its own site. Primaries are beside
 // replica a, and standbys beside replica b.
-func (deployment *deployment) startCluster(ctx context.Context, setup Setup) error {
-	sites, networks, err := deployment.createSites(setup.RoundTrip)
+func (d *deployment) startCluster(ctx context.Context, setup Setup) error {
+	sites, networks, err := d.createSites(setup.RoundTrip)
 	if err != nil {
 		return err
 	}
-	cluster, err := deployment.initCluster(sites)
+	cluster, err := d.initCluster(sites)
 	if err != nil {
 		return err
 	}
@@ -43,7 +43,7 @@ func (deployment *deployment) startCluster(ctx context.Context, setup Setup) err
 		specs[index] = admin.KeySpec{Name: fmt.Sprint("key-", index), ChainID: chainID, Stock: setup.Signer == SignerPrivval}
 	}
 	var keys []registry.Key
-	if deployment.options.IsExperiment {
+	if d.options.IsExperiment {
 		if keys, err = cluster.GenerateKeys(ctx, specs); err != nil {
 			return err
 		}
@@ -53,29 +53,29 @@ func (deployment *deployment) startCluster(ctx context.Context, setup Setup) err
 		if setup.RoundTrip > 0 {
 			parameters.Topology = sites
 		}
-		deployment.table.GetProcess(index).FlushTime.Store(int64(setup.SyncTime))
-		if err := deployment.startChild(parameters); err != nil {
+		d.table.GetProcess(index).FlushTime.Store(int64(setup.SyncTime))
+		if err := d.startChild(parameters); err != nil {
 			return err
 		}
 	}
-	if !deployment.options.IsExperiment {
-		if keys, err = deployment.generateKeysOnline(ctx, cluster, specs); err != nil {
+	if !d.options.IsExperiment {
+		if keys, err = d.generateKeysOnline(ctx, cluster, specs); err != nil {
 			return err
 		}
 	}
 	if setup.Signer == SignerPrivval {
-		return deployment.attachStockNodes(ctx, cluster, keys, setup.NodeCount)
+		return d.attachStockNodes(ctx, cluster, keys, setup.NodeCount)
 	}
-	return deployment.connectNativeNodes(ctx, cluster, keys, networks[:setup.NodeCount], setup)
+	return d.connectNativeNodes(ctx, cluster, keys, networks[:setup.NodeCount], setup)
 }
 
 // createSites returns the addresses, and the network of the nodes at each key holder's site.
-func (deployment *deployment) createSites(roundTrip time.Duration) (*topology, []platform.Network, error) {
+func (d *deployment) createSites(roundTrip time.Duration) (*topology, []platform.Network, error) {
 	subnet, err := link.ReserveSubnet()
 	if err != nil {
 		return nil, nil, err
 	}
-	deployment.addCleanup(func() { _ = subnet.Close() })
+	d.addCleanup(func() { _ = subnet.Close() })
 	sites := &topology{RoundTrip: roundTrip, Addresses: make([]netip.Addr, replicaCount+holderCount)}
 	for index := range sites.Addresses {
 		sites.Addresses[index] = subnet.GetAddress(index)
@@ -90,13 +90,13 @@ func (deployment *deployment) createSites(roundTrip time.Duration) (*topology, [
 			return nil, nil, err
 		}
 		networks[site] = network
-		deployment.addCleanup(func() { _ = network.Close() })
+		d.addCleanup(func() { _ = network.Close() })
 	}
 	return sites, networks, nil
 }
 
-func (deployment *deployment) initCluster(sites *topology) (*admin.Admin, error) {
-	secret, err := keystore.GenerateSecretFile(getSecretPath(deployment.directory))
+func (d *deployment) initCluster(sites *topology) (*admin.Admin, error) {
+	secret, err := keystore.GenerateSecretFile(getSecretPath(d.directory))
 	if err != nil {
 		return nil, err
 	}
@@ -108,13 +108,13 @@ func (deployment *deployment) initCluster(sites *topology) (*admin.Admin, error)
 		}
 		spec.Replicas = append(spec.Replicas, admin.ReplicaSpec{Name: name, Address: address, Witness: index >= holderCount})
 	}
-	return admin.InitCluster(deployment.directory, spec, admin.Options{
+	return admin.InitCluster(d.directory, spec, admin.Options{
 		Environment: platform.NewProduction(), ReadSecret: func() (keystore.Secret, error) { return secret, nil },
 	})
 }
 
 // generateKeysOnline waits for the replicas first.
-func (deployment *deployment) generateKeysOnline(ctx context.Context, cluster *admin.Admin, specs []admin.KeySpec) ([]registry.Key, error) {
+func (d *deployment) generateKeysOnline(ctx context.Context, cluster *admin.Admin, specs []admin.KeySpec) ([]registry.Key, error) {
 	if err := cluster.WaitUntilReady(ctx); err != nil {
 		return nil, err
 	}
@@ -122,7 +122,7 @@ func (deployment *deployment) generateKeysOnline(ctx context.Context, cluster *a
 	if err != nil {
 		return nil, err
 	}
-	deployment.readSyncLatency = func(ctx context.Context) (busiest control.Latency) {
+	d.readSyncLatency = func(ctx context.Context) (busiest control.Latency) {
 		for _, replica := range cluster.GetStatus(ctx).Replicas {
 			if replica.Reachable && replica.SyncLatency.Count > busiest.Count {
 				busiest = replica.SyncLatency
@@ -134,8 +134,8 @@ func (deployment *deployment) generateKeysOnline(ctx context.Context, cluster *a
 }
 
 // listClaims returns claims of keys for the running replicas. An experiment has no status, and checks no claim.
-func (deployment *deployment) listClaims(ctx context.Context, cluster *admin.Admin, keys []registry.Key) ([]*chain.Claim, error) {
-	if deployment.options.IsExperiment {
+func (d *deployment) listClaims(ctx context.Context, cluster *admin.Admin, keys []registry.Key) ([]*chain.Claim, error) {
+	if d.options.IsExperiment {
 		return nil, nil
 	}
 	status := cluster.GetStatus(ctx)
@@ -153,7 +153,7 @@ func (deployment *deployment) listClaims(ctx context.Context, cluster *admin.Adm
 	return claims, nil
 }
 
-func (deployment *deployment) connectNativeNodes(ctx context.Context, cluster *admin.Admin, keys []registry.Key, networks []platform.Network, setup Setup) error {
+func (d *deployment) connectNativeNodes(ctx context.Context, cluster *admin.Admin, keys []registry.Key, networks []platform.Network, setup Setup) error {
 	specs := make([]admin.NodeSpec, len(keys))
 	for index, key := range keys {
 		specs[index] = admin.NodeSpec{Name: key.Name, Key: key.Name}
@@ -162,26 +162,26 @@ func (deployment *deployment) connectNativeNodes(ctx context.Context, cluster *a
 	if err != nil {
 		return err
 	}
-	claims, err := deployment.listClaims(ctx, cluster, keys)
+	claims, err := d.listClaims(ctx, cluster, keys)
 	if err != nil {
 		return err
 	}
-	deployment.chain = newBenchChain(claims)
+	d.chain = newBenchChain(claims)
 	lifetime, cancel := context.WithCancel(context.WithoutCancel(ctx))
-	deployment.addCleanup(cancel)
+	d.addCleanup(cancel)
 	var group errgroup.Group
 	group.SetLimit(setupParallelism)
 	for index, credential := range credentials {
 		nodes := make([]node, len(networks))
-		deployment.validators = append(deployment.validators, validator{credential.PublicKey, chainID, nodes})
+		d.validators = append(d.validators, validator{credential.PublicKey, chainID, nodes})
 		for site, network := range networks {
 			isUploader := index < uploaderCount/len(networks)
 			// One certificate serves all votes of saturating keys.
-			native := newNativeNode(credential, deployment.chain, isUploader && !setup.Saturates)
+			native := newNativeNode(credential, d.chain, isUploader && !setup.Saturates)
 			if isUploader {
-				deployment.chain.uploaders = append(deployment.chain.uploaders, native)
+				d.chain.uploaders = append(d.chain.uploaders, native)
 			}
-			nodes[site], native.asksAll = native, deployment.options.IsExperiment
+			nodes[site], native.asksAll = native, d.options.IsExperiment
 			for holderIndex := range holderCount {
 				group.Go(func() error { return native.connect(ctx, lifetime, network, holderIndex) })
 			}
@@ -190,15 +190,15 @@ func (deployment *deployment) connectNativeNodes(ctx context.Context, cluster *a
 	return group.Wait()
 }
 
-func (deployment *deployment) attachStockNodes(ctx context.Context, cluster *admin.Admin, keys []registry.Key, nodeCount int) error {
+func (d *deployment) attachStockNodes(ctx context.Context, cluster *admin.Admin, keys []registry.Key, nodeCount int) error {
 	if err := cluster.WaitUntilReady(ctx); err != nil {
 		return err
 	}
-	deployment.isActivePassive = true
+	d.isActivePassive = true
 	for _, key := range keys {
 		stock := validator{chainID: chainID}
 		for _, replica := range replicaNames[:nodeCount] {
-			listener, err := deployment.listenAsStockNode(chainID)
+			listener, err := d.listenAsStockNode(chainID)
 			if err != nil {
 				return err
 			}
@@ -207,7 +207,7 @@ func (deployment *deployment) attachStockNodes(ctx context.Context, cluster *adm
 				return err
 			}
 		}
-		deployment.validators = append(deployment.validators, stock)
+		d.validators = append(d.validators, stock)
 	}
-	return deployment.readStockKeys(ctx)
+	return d.readStockKeys(ctx)
 }

@@ -69,35 +69,35 @@ func newDeployment(options Options) (*deployment, error) {
 	return &deployment{options: options, directory: directory, table: table}, nil
 }
 
-func (deployment *deployment) addCleanup(cleanup func()) {
-	deployment.cleanups = append(deployment.cleanups, cleanup)
+func (d *deployment) addCleanup(cleanup func()) {
+	d.cleanups = append(d.cleanups, cleanup)
 }
 
-func (deployment *deployment) stop() {
-	deployment.stopStockNodes()
-	for _, process := range deployment.processes {
+func (d *deployment) stop() {
+	d.stopStockNodes()
+	for _, process := range d.processes {
 		process.Stop()
 	}
-	for _, cleanup := range slices.Backward(deployment.cleanups) {
+	for _, cleanup := range slices.Backward(d.cleanups) {
 		cleanup()
 	}
-	_ = deployment.table.File().Close()
-	_ = os.RemoveAll(deployment.directory)
+	_ = d.table.File().Close()
+	_ = os.RemoveAll(d.directory)
 }
 
-func (deployment *deployment) getLogPath() string { return filepath.Join(deployment.directory, "log") }
+func (d *deployment) getLogPath() string { return filepath.Join(d.directory, "log") }
 
-func (deployment *deployment) startProcess(executable string, arguments ...string) error {
+func (d *deployment) startProcess(executable string, arguments ...string) error {
 	process := supervisor.NewProcess(supervisor.Command{
-		Executable: executable, Arguments: arguments, Files: []*os.File{deployment.table.File()}, LogPath: deployment.getLogPath(),
-		OnExit: func(reason error) { deployment.exitReason.CompareAndSwap(nil, &reason) },
+		Executable: executable, Arguments: arguments, Files: []*os.File{d.table.File()}, LogPath: d.getLogPath(),
+		OnExit: func(reason error) { d.exitReason.CompareAndSwap(nil, &reason) },
 	})
-	deployment.processes = append(deployment.processes, process)
+	d.processes = append(d.processes, process)
 	return process.Start()
 }
 
-func (deployment *deployment) startChild(parameters childParameters) error {
-	parameters.Directory = deployment.directory
+func (d *deployment) startChild(parameters childParameters) error {
+	parameters.Directory = d.directory
 	encoded, err := json.Marshal(parameters)
 	if err != nil {
 		return err
@@ -106,7 +106,7 @@ func (deployment *deployment) startChild(parameters childParameters) error {
 	if err != nil {
 		return err
 	}
-	return deployment.startProcess(executable, append(slices.Clone(deployment.options.ChildArguments), string(encoded))...)
+	return d.startProcess(executable, append(slices.Clone(d.options.ChildArguments), string(encoded))...)
 }
 
 // findFreeAddress returns a port of host on which nothing listens at the moment.

@@ -19,21 +19,21 @@ var horcruxLeaderPattern = regexp.MustCompile(`Current leader: (\d)`)
 
 // startHorcrux starts three cosigners with a threshold of two. Horcrux has one key per chain ID, so
 // each key gets its own. The first nodes are attached to the first cosigner, which is made the leader.
-func (deployment *deployment) startHorcrux(ctx context.Context, setup Setup) error {
-	deployment.isActivePassive = true
+func (d *deployment) startHorcrux(ctx context.Context, setup Setup) error {
+	d.isActivePassive = true
 	runHorcrux := func(arguments ...string) ([]byte, error) {
-		output, err := exec.CommandContext(ctx, deployment.options.HorcruxPath, arguments...).CombinedOutput()
+		output, err := exec.CommandContext(ctx, d.options.HorcruxPath, arguments...).CombinedOutput()
 		if err != nil {
 			return nil, fmt.Errorf("horcrux %v: %w: %s", arguments[:2], err, output)
 		}
 		return output, nil
 	}
-	getHome := func(index int) string { return filepath.Join(deployment.directory, fmt.Sprint("cosigner_", index+1)) }
-	shardArguments := []string{"--shards", "3", "--out", deployment.directory, "--home", getHome(0)}
+	getHome := func(index int) string { return filepath.Join(d.directory, fmt.Sprint("cosigner_", index+1)) }
+	shardArguments := []string{"--shards", "3", "--out", d.directory, "--home", getHome(0)}
 	commands := [][]string{append([]string{"create-ecies-shards"}, shardArguments...)}
 	configs := make([][]string, replicaCount)
 	for index := range setup.KeyCount {
-		validator, keyPath := validator{chainID: fmt.Sprint(chainID, "-", index)}, filepath.Join(deployment.directory, fmt.Sprint("key-", index))
+		validator, keyPath := validator{chainID: fmt.Sprint(chainID, "-", index)}, filepath.Join(d.directory, fmt.Sprint("key-", index))
 		_, privateKey, err := ed25519.GenerateKey(nil)
 		if err == nil {
 			err = interchange.WriteKey(interchange.FormatCometBFT, keyPath, privateKey)
@@ -43,15 +43,15 @@ func (deployment *deployment) startHorcrux(ctx context.Context, setup Setup) err
 		}
 		commands = append(commands, append([]string{"create-ed25519-shards", "--chain-id", validator.chainID, "--key-file", keyPath, "--threshold", "2"}, shardArguments...))
 		for site := range setup.NodeCount {
-			listener, err := deployment.listenAsStockNode(validator.chainID)
+			listener, err := d.listenAsStockNode(validator.chainID)
 			if err != nil {
 				return err
 			}
 			validator.nodes, configs[site] = append(validator.nodes, listener), append(configs[site], "--node", "tcp://"+listener.address)
 		}
-		deployment.validators = append(deployment.validators, validator)
+		d.validators = append(d.validators, validator)
 	}
-	addresses, err := deployment.createCosignerLinks(setup.RoundTrip)
+	addresses, err := d.createCosignerLinks(setup.RoundTrip)
 	if err != nil {
 		return err
 	}
@@ -67,14 +67,14 @@ func (deployment *deployment) startHorcrux(ctx context.Context, setup Setup) err
 		}
 	}
 	for index := range replicaCount {
-		if err := deployment.startProcess(deployment.options.HorcruxPath, "start", "--home", getHome(index)); err != nil {
+		if err := d.startProcess(d.options.HorcruxPath, "start", "--home", getHome(index)); err != nil {
 			return err
 		}
 	}
 	for ; ; time.Sleep(500 * time.Millisecond) {
 		output, err := runHorcrux("leader", "--home", getHome(0))
 		if match := horcruxLeaderPattern.FindSubmatch(output); match != nil && string(match[1]) == "1" {
-			return deployment.readStockKeys(ctx)
+			return d.readStockKeys(ctx)
 		} else if ctx.Err() != nil {
 			return fmt.Errorf("cosigner 1 has not become the leader: %s %w", output, err)
 		}
@@ -83,8 +83,8 @@ func (deployment *deployment) startHorcrux(ctx context.Context, setup Setup) err
 }
 
 // createCosignerLinks returns the address of each cosigner as each one sees it: through a proxy that adds the round trip.
-func (deployment *deployment) createCosignerLinks(roundTrip time.Duration) (addresses [replicaCount][replicaCount]string, err error) {
-	sites, networks, err := deployment.createSites(roundTrip)
+func (d *deployment) createCosignerLinks(roundTrip time.Duration) (addresses [replicaCount][replicaCount]string, err error) {
+	sites, networks, err := d.createSites(roundTrip)
 	if err != nil {
 		return addresses, err
 	}
@@ -97,8 +97,8 @@ func (deployment *deployment) createCosignerLinks(roundTrip time.Duration) (addr
 		proxied := own
 		if roundTrip > 0 {
 			// The emulation delays only traffic between its own endpoints, so the proxy has two hops.
-			if proxied, err = deployment.startProxy(networks[1], sites.Addresses[replicaCount+1].String(), direct, own); err == nil {
-				proxied, err = deployment.startProxy(direct, "127.0.0.1", networks[0], proxied)
+			if proxied, err = d.startProxy(networks[1], sites.Addresses[replicaCount+1].String(), direct, own); err == nil {
+				proxied, err = d.startProxy(direct, "127.0.0.1", networks[0], proxied)
 			}
 		}
 		if err != nil {
@@ -113,7 +113,7 @@ func (deployment *deployment) createCosignerLinks(roundTrip time.Duration) (addr
 }
 
 // startProxy forwards the connections to a free port of host to target, and returns that port's address.
-func (deployment *deployment) startProxy(incoming platform.Network, host string, outgoing platform.Network, target string) (string, error) {
+func (d *deployment) startProxy(incoming platform.Network, host string, outgoing platform.Network, target string) (string, error) {
 	address, err := findFreeAddress(host)
 	if err != nil {
 		return "", err
@@ -122,7 +122,7 @@ func (deployment *deployment) startProxy(incoming platform.Network, host string,
 	if err != nil {
 		return "", err
 	}
-	deployment.addCleanup(func() { _ = listener.Close() })
+	d.addCleanup(func() { _ = listener.Close() })
 	forward := func(destination, source net.Conn) {
 		defer destination.Close()
 		_, _ = io.Copy(destination, source)

@@ -56,13 +56,13 @@ type burst struct {
 }
 
 // startNodes gives each node a goroutine. A node that is still waiting skips to the latest burst, as a real one would catch up.
-func (deployment *deployment) startNodes() (queues []chan burst) {
-	for index := range deployment.validators {
-		validator := &deployment.validators[index]
+func (d *deployment) startNodes() (queues []chan burst) {
+	for index := range d.validators {
+		validator := &d.validators[index]
 		for _, source := range validator.nodes {
 			queue := make(chan burst, 1)
 			queues = append(queues, queue)
-			deployment.addCleanup(func() { close(queue) })
+			d.addCleanup(func() { close(queue) })
 			go func() {
 				for next := range queue {
 					next.answers <- requestVote(validator, source, next.message, next.started)
@@ -74,10 +74,10 @@ func (deployment *deployment) startNodes() (queues []chan burst) {
 }
 
 // runBurst returns one answer per node or, if the nodes are active and passive, the best of each key.
-func (deployment *deployment) runBurst(queues []chan burst, number int, pause time.Duration) []answer {
+func (d *deployment) runBurst(queues []chan burst, number int, pause time.Duration) []answer {
 	vote := newVote(number)
-	if deployment.chain != nil {
-		vote = deployment.chain.prepareVote(vote.Step)
+	if d.chain != nil {
+		vote = d.chain.prepareVote(vote.Step)
 	}
 	time.Sleep(pause)
 	next := burst{vote, time.Now(), make(chan answer, len(queues))}
@@ -89,8 +89,8 @@ func (deployment *deployment) runBurst(queues []chan burst, number int, pause ti
 		queue <- next
 	}
 	expectedCount, timeout := len(queues), time.After(requestTimeout+time.Second)
-	if deployment.isActivePassive {
-		expectedCount = len(deployment.validators)
+	if d.isActivePassive {
+		expectedCount = len(d.validators)
 	}
 	answers, failureCounts, isServed := make([]answer, 0, expectedCount), map[*validator]int{}, map[*validator]bool{}
 	for len(answers) < expectedCount {
@@ -98,7 +98,7 @@ func (deployment *deployment) runBurst(queues []chan burst, number int, pause ti
 		case <-timeout:
 			return append(answers, slices.Repeat([]answer{{err: errUnanswered}}, expectedCount-len(answers))...)
 		case received := <-next.answers:
-			if deployment.isActivePassive {
+			if d.isActivePassive {
 				if received.err != nil {
 					failureCounts[received.validator]++
 				}
@@ -114,13 +114,13 @@ func (deployment *deployment) runBurst(queues []chan burst, number int, pause ti
 }
 
 // warmUp returns the number of the next vote, once several bursts in a row have been signed in full.
-func (deployment *deployment) warmUp(ctx context.Context, queues []chan burst) (int, error) {
+func (d *deployment) warmUp(ctx context.Context, queues []chan burst) (int, error) {
 	ctx, cancel := context.WithTimeout(ctx, setupTimeout)
 	defer cancel()
 	number := 0
 	for successCount := 0; successCount < warmupBurstCount; number++ {
 		successCount++
-		for _, answer := range deployment.runBurst(queues, number, burstPause) {
+		for _, answer := range d.runBurst(queues, number, burstPause) {
 			if answer.err != nil && ctx.Err() != nil {
 				return 0, fmt.Errorf("signer does not sign: %w", answer.err)
 			} else if answer.err != nil {
@@ -133,44 +133,44 @@ func (deployment *deployment) warmUp(ctx context.Context, queues []chan burst) (
 
 // measureBursts runs bursts for the duration. With a fault they follow each other at once, and the
 // fault begins after a third of the time.
-func (deployment *deployment) measureBursts(ctx context.Context, setup Setup, queues []chan burst, number int) (answers []answer, burstCount int) {
-	duration, pause := deployment.options.Duration, burstPause
+func (d *deployment) measureBursts(ctx context.Context, setup Setup, queues []chan burst, number int) (answers []answer, burstCount int) {
+	duration, pause := d.options.Duration, burstPause
 	if setup.Fault != "" {
 		pause = 0
-		defer time.AfterFunc(duration/3, func() { deployment.injectFault(setup) }).Stop()
+		defer time.AfterFunc(duration/3, func() { d.injectFault(setup) }).Stop()
 	}
 	for started := time.Now(); time.Since(started) < duration && ctx.Err() == nil; burstCount++ {
-		answers = append(answers, deployment.runBurst(queues, number+burstCount, pause)...)
+		answers = append(answers, d.runBurst(queues, number+burstCount, pause)...)
 	}
 	return answers, burstCount
 }
 
-func (deployment *deployment) injectFault(setup Setup) {
+func (d *deployment) injectFault(setup Setup) {
 	switch setup.Fault {
 	case FaultKill:
-		deployment.processes[setup.FaultIndex].Stop()
+		d.processes[setup.FaultIndex].Stop()
 	case FaultFreeze:
-		deployment.processes[setup.FaultIndex].Pause()
+		d.processes[setup.FaultIndex].Pause()
 	case FaultStallDisk:
-		deployment.table.GetProcess(setup.FaultIndex).FlushTime.Store(int64(stalledSyncTime))
+		d.table.GetProcess(setup.FaultIndex).FlushTime.Store(int64(stalledSyncTime))
 	}
 }
 
 // measureSaturation lets each key request its next vote as soon as it has the last.
-func (deployment *deployment) measureSaturation(ctx context.Context, firstNumber int) []answer {
+func (d *deployment) measureSaturation(ctx context.Context, firstNumber int) []answer {
 	getVote := newVote
-	if deployment.chain != nil {
-		getVote = deployment.chain.prepareSaturation()
+	if d.chain != nil {
+		getVote = d.chain.prepareSaturation()
 	}
-	ctx, cancel := context.WithTimeout(ctx, deployment.options.Duration)
+	ctx, cancel := context.WithTimeout(ctx, d.options.Duration)
 	defer cancel()
 	var isOver atomic.Bool
 	context.AfterFunc(ctx, func() { isOver.Store(true) })
-	answers := make([][]answer, len(deployment.validators))
+	answers := make([][]answer, len(d.validators))
 	var keys sync.WaitGroup
 	for index := range answers {
 		keys.Go(func() {
-			validator := &deployment.validators[index]
+			validator := &d.validators[index]
 			for number := firstNumber; !isOver.Load(); number++ {
 				answers[index] = append(answers[index], requestVote(validator, validator.nodes[0], getVote(number), time.Now()))
 			}

@@ -49,22 +49,22 @@ func newNativeNode(credential client.Credential, benchChain *benchChain, uploads
 }
 
 // connect dials the key holder at index until ctx ends. The connection lasts until lifetime does.
-func (node *nativeNode) connect(ctx, lifetime context.Context, network platform.Network, index int) error {
-	connection, err := client.Dial(ctx, network, node.credential, node.credential.Replicas[index])
+func (n *nativeNode) connect(ctx, lifetime context.Context, network platform.Network, index int) error {
+	connection, err := client.Dial(ctx, network, n.credential, n.credential.Replicas[index])
 	for err != nil && ctx.Err() == nil {
 		time.Sleep(100 * time.Millisecond)
-		connection, err = client.Dial(ctx, network, node.credential, node.credential.Replicas[index])
+		connection, err = client.Dial(ctx, network, n.credential, n.credential.Replicas[index])
 	}
 	if err != nil {
 		return err
 	}
-	node.holders[index] = connection
-	connection.Send(transport.KindMessage, (&protocol.NodeFrame{Key: node.key, Control: &protocol.NodeControl{Hello: &protocol.Hello{}}}).Encode())
+	n.holders[index] = connection
+	connection.Send(transport.KindMessage, (&protocol.NodeFrame{Key: n.key, Control: &protocol.NodeControl{Hello: &protocol.Hello{}}}).Encode())
 	// A context of its own keeps the nodes from contending for the lock of one channel.
 	lifetime, cancel := context.WithCancel(lifetime)
 	deliver := func(vote *protocol.VoteReply) {
 		select {
-		case node.replies <- holderReply{connection, vote}:
+		case n.replies <- holderReply{connection, vote}:
 		case <-lifetime.Done():
 		}
 	}
@@ -75,7 +75,7 @@ func (node *nativeNode) connect(ctx, lifetime context.Context, network platform.
 				deliver(frame.Vote)
 			}
 			if control := frame.Control; control != nil && control.NeedsHeight > 0 {
-				node.uploadHeight(proof.EncodeHeight(node.chain.justification.Load().view, control.NeedsFullProof), connection)
+				n.uploadHeight(proof.EncodeHeight(n.chain.justification.Load().view, control.NeedsFullProof), connection)
 			}
 		})
 		deliver(nil)
@@ -83,60 +83,60 @@ func (node *nativeNode) connect(ctx, lifetime context.Context, network platform.
 	return nil
 }
 
-func (node *nativeNode) uploadHeight(encoded []byte, holders ...*transport.Connection) {
-	frame := (&protocol.NodeFrame{Key: node.key, HeightProofs: [][]byte{encoded}}).Encode()
+func (n *nativeNode) uploadHeight(encoded []byte, holders ...*transport.Connection) {
+	frame := (&protocol.NodeFrame{Key: n.key, HeightProofs: [][]byte{encoded}}).Encode()
 	for _, holder := range holders {
 		holder.Send(transport.KindMessage, frame)
 	}
 }
 
-func (node *nativeNode) newFrame(message chain.Message, uploadsCertificates bool) *protocol.NodeFrame {
+func (n *nativeNode) newFrame(message chain.Message, uploadsCertificates bool) *protocol.NodeFrame {
 	request := protocol.Proposition{Vote: protocol.Vote{Message: message}, Sequence: 1, ProofOfLockRound: -1}
-	frame := &protocol.NodeFrame{Key: node.key, Requests: []protocol.VoteRequest{{ID: node.lastID, Proposition: request}}}
+	frame := &protocol.NodeFrame{Key: n.key, Requests: []protocol.VoteRequest{{ID: n.lastID, Proposition: request}}}
 	if uploadsCertificates {
-		frame.Certificates = node.chain.justification.Load().certificates
+		frame.Certificates = n.chain.justification.Load().certificates
 	}
 	return frame
 }
 
-func (node *nativeNode) signVote(message chain.Message) (chain.SignedMessage, error) {
-	node.lastID++
-	encoded := node.newFrame(message, node.uploadsCertificates).Encode()
+func (n *nativeNode) signVote(message chain.Message) (chain.SignedMessage, error) {
+	n.lastID++
+	encoded := n.newFrame(message, n.uploadsCertificates).Encode()
 	var onlyAsked *transport.Connection
 	askOtherHolders := func() {
-		for _, holder := range node.holders {
+		for _, holder := range n.holders {
 			if holder != onlyAsked {
 				holder.Send(transport.KindMessage, encoded)
 			}
 		}
 		onlyAsked = nil
-		node.timer.Reset(requestTimeout)
+		n.timer.Reset(requestTimeout)
 	}
 	started := time.Now()
-	if node.hedge.Preferred == nil || node.uploadsCertificates || node.asksAll {
+	if n.hedge.Preferred == nil || n.uploadsCertificates || n.asksAll {
 		askOtherHolders()
 	} else {
-		onlyAsked = node.hedge.Preferred
+		onlyAsked = n.hedge.Preferred
 		onlyAsked.Send(transport.KindMessage, encoded)
-		node.timer.Reset(node.hedge.GetDelay())
+		n.timer.Reset(n.hedge.GetDelay())
 	}
-	defer node.timer.Stop()
+	defer n.timer.Stop()
 	for refusalCount := 0; ; {
 		select {
-		case <-node.timer.C:
+		case <-n.timer.C:
 			if onlyAsked == nil {
 				return chain.SignedMessage{}, errUnanswered
 			}
-		case reply := <-node.replies:
+		case reply := <-n.replies:
 			switch vote := reply.vote; {
 			case vote == nil:
-			case vote.ID != node.lastID:
+			case vote.ID != n.lastID:
 				continue
 			case vote.Outcome == protocol.OutcomeNeedsCertificates:
-				reply.holder.Send(transport.KindMessage, node.newFrame(message, true).Encode())
+				reply.holder.Send(transport.KindMessage, n.newFrame(message, true).Encode())
 				continue
 			case vote.Outcome == protocol.OutcomeSigned:
-				node.hedge.RecordSignature(reply.holder, reply.holder.MinRoundTrip(), time.Since(started))
+				n.hedge.RecordSignature(reply.holder, reply.holder.MinRoundTrip(), time.Since(started))
 				return vote.Signed, nil
 			case vote.Outcome != protocol.OutcomeContested:
 				if refusalCount++; refusalCount == holderCount {

@@ -25,7 +25,7 @@ type stockNode struct {
 	validatorAddress []byte
 }
 
-func (deployment *deployment) listenAsStockNode(chainID string) (*stockNode, error) {
+func (d *deployment) listenAsStockNode(chainID string) (*stockNode, error) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		return nil, err
@@ -35,25 +35,25 @@ func (deployment *deployment) listenAsStockNode(chainID string) (*stockNode, err
 	if err != nil {
 		return nil, errors.Join(err, listener.Close())
 	}
-	deployment.stockEndpoints = append(deployment.stockEndpoints, endpoint)
+	d.stockEndpoints = append(d.stockEndpoints, endpoint)
 	return &stockNode{address: listener.Addr().String(), chainID: chainID, client: client}, nil
 }
 
 // stopStockNodes must end before the next measurement begins: a CometBFT endpoint that is stopped during a
 // request spins on a thread until that request times out.
-func (deployment *deployment) stopStockNodes() {
+func (d *deployment) stopStockNodes() {
 	var group sync.WaitGroup
-	for _, endpoint := range deployment.stockEndpoints {
+	for _, endpoint := range d.stockEndpoints {
 		group.Go(func() { _ = endpoint.Stop() })
 	}
 	group.Wait()
 }
 
 // readStockKeys waits until every node has a signer, and takes each public key from it.
-func (deployment *deployment) readStockKeys(ctx context.Context) error {
+func (d *deployment) readStockKeys(ctx context.Context) error {
 	var group errgroup.Group
-	for index := range deployment.validators {
-		validator := &deployment.validators[index]
+	for index := range d.validators {
+		validator := &d.validators[index]
 		group.Go(func() error {
 			for _, listener := range validator.nodes {
 				key, err := listener.(*stockNode).client.GetPubKey()
@@ -71,16 +71,16 @@ func (deployment *deployment) readStockKeys(ctx context.Context) error {
 	return group.Wait()
 }
 
-func (node *stockNode) signVote(message chain.Message) (chain.SignedMessage, error) {
+func (n *stockNode) signVote(message chain.Message) (chain.SignedMessage, error) {
 	blockID := message.Block.ToComet()
 	vote := &cmtproto.Vote{
 		Type: cmtproto.PrevoteType, Height: message.Height, BlockID: blockID.ToProto(), Timestamp: time.Now(),
-		ValidatorAddress: node.validatorAddress,
+		ValidatorAddress: n.validatorAddress,
 	}
 	if message.Step == chain.StepPrecommit {
 		vote.Type = cmtproto.PrecommitType
 	}
-	if err := node.client.SignVote(node.chainID, vote); err != nil {
+	if err := n.client.SignVote(n.chainID, vote); err != nil {
 		if _, isRefusal := errors.AsType[*privval.RemoteSignerError](err); !isRefusal {
 			err = errors.Join(errUnanswered, err)
 		}
@@ -92,18 +92,18 @@ func (node *stockNode) signVote(message chain.Message) (chain.SignedMessage, err
 }
 
 // startCometSigner starts one process that serves every key with FilePV or MockPV.
-func (deployment *deployment) startCometSigner(ctx context.Context, setup Setup) error {
+func (d *deployment) startCometSigner(ctx context.Context, setup Setup) error {
 	parameters := childParameters{WritesState: setup.Signer == SignerFilePV}
 	for range setup.KeyCount {
-		listener, err := deployment.listenAsStockNode(chainID)
+		listener, err := d.listenAsStockNode(chainID)
 		if err != nil {
 			return err
 		}
 		parameters.NodeAddresses = append(parameters.NodeAddresses, listener.address)
-		deployment.validators = append(deployment.validators, validator{chainID: chainID, nodes: []node{listener}})
+		d.validators = append(d.validators, validator{chainID: chainID, nodes: []node{listener}})
 	}
-	if err := deployment.startChild(parameters); err != nil {
+	if err := d.startChild(parameters); err != nil {
 		return err
 	}
-	return deployment.readStockKeys(ctx)
+	return d.readStockKeys(ctx)
 }

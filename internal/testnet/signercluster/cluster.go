@@ -57,78 +57,78 @@ func Init(ctx context.Context, options Options) (*Cluster, error) {
 }
 
 // Close kills the replicas and releases their addresses.
-func (cluster *Cluster) Close() error {
-	cluster.StopReplicas(ReplicaNames...)
-	return cluster.subnet.Close()
+func (c *Cluster) Close() error {
+	c.StopReplicas(ReplicaNames...)
+	return c.subnet.Close()
 }
 
 // AssignNewHost gives replica an unused loopback address.
-func (cluster *Cluster) AssignNewHost(replica string) {
-	cluster.hosts[replica] = cluster.subnet.GetAddress(cluster.hostCount).String()
-	cluster.hostCount++
+func (c *Cluster) AssignNewHost(replica string) {
+	c.hosts[replica] = c.subnet.GetAddress(c.hostCount).String()
+	c.hostCount++
 }
 
 // GetAddress returns the address at which replica listens.
-func (cluster *Cluster) GetAddress(replica string) string {
-	return net.JoinHostPort(cluster.hosts[replica], replicaPort)
+func (c *Cluster) GetAddress(replica string) string {
+	return net.JoinHostPort(c.hosts[replica], replicaPort)
 }
 
 // GetMetricsAddress returns the address of replica's HTTP server.
-func (cluster *Cluster) GetMetricsAddress(replica string) string {
-	return net.JoinHostPort(cluster.hosts[replica], metricsPort)
+func (c *Cluster) GetMetricsAddress(replica string) string {
+	return net.JoinHostPort(c.hosts[replica], metricsPort)
 }
 
 // Join returns a path below Directory.
-func (cluster *Cluster) Join(names ...string) string {
-	return filepath.Join(append([]string{cluster.Directory}, names...)...)
+func (c *Cluster) Join(names ...string) string {
+	return filepath.Join(append([]string{c.Directory}, names...)...)
 }
 
 // GetLogPath returns the file that receives replica's output.
-func (cluster *Cluster) GetLogPath(replica string) string { return cluster.Join(replica + ".log") }
+func (c *Cluster) GetLogPath(replica string) string { return c.Join(replica + ".log") }
 
-func (cluster *Cluster) getEnvironment() string {
-	return keystore.PassphraseFileVariable + "=" + cluster.PassphraseFile
+func (c *Cluster) getEnvironment() string {
+	return keystore.PassphraseFileVariable + "=" + c.PassphraseFile
 }
 
 // StartAll starts every replica, and waits until they are ready.
-func (cluster *Cluster) StartAll(ctx context.Context) error {
+func (c *Cluster) StartAll(ctx context.Context) error {
 	for _, replica := range ReplicaNames {
-		if err := cluster.StartReplica(replica, cluster.Join(replica)); err != nil {
+		if err := c.StartReplica(replica, c.Join(replica)); err != nil {
 			return err
 		}
 	}
-	return cluster.WaitUntilReady(ctx)
+	return c.WaitUntilReady(ctx)
 }
 
 // StartReplica runs `signer start` for replica, from home.
-func (cluster *Cluster) StartReplica(replica, home string) error {
+func (c *Cluster) StartReplica(replica, home string) error {
 	process := supervisor.NewProcess(supervisor.Command{
-		Executable: cluster.Executable, Environment: []string{cluster.getEnvironment()}, LogPath: cluster.GetLogPath(replica),
-		Arguments: []string{"signer", "start", "--home", home, "--metrics-listen", cluster.GetMetricsAddress(replica)},
+		Executable: c.Executable, Environment: []string{c.getEnvironment()}, LogPath: c.GetLogPath(replica),
+		Arguments: []string{"signer", "start", "--home", home, "--metrics-listen", c.GetMetricsAddress(replica)},
 	})
-	cluster.processes[replica] = append(cluster.processes[replica], process)
+	c.processes[replica] = append(c.processes[replica], process)
 	return process.Start()
 }
 
 // StopReplicas kills every process of replicas.
-func (cluster *Cluster) StopReplicas(replicas ...string) {
+func (c *Cluster) StopReplicas(replicas ...string) {
 	for _, replica := range replicas {
-		for _, process := range cluster.processes[replica] {
+		for _, process := range c.processes[replica] {
 			process.Stop()
 		}
 	}
 }
 
 // WaitUntilReady runs `signer status --wait`.
-func (cluster *Cluster) WaitUntilReady(ctx context.Context) error {
-	_, err := cluster.RunAdminCommand(ctx, "signer", "status", "--wait", readyTimeout.String())
+func (c *Cluster) WaitUntilReady(ctx context.Context) error {
+	_, err := c.RunAdminCommand(ctx, "signer", "status", "--wait", readyTimeout.String())
 	return err
 }
 
 // RunCommand runs haltsafe with the cluster's passphrase, and returns its standard output.
-func (cluster *Cluster) RunCommand(ctx context.Context, arguments ...string) (output string, err error) {
-	command := exec.CommandContext(ctx, cluster.Executable, arguments...)
-	command.Env = append(os.Environ(), cluster.getEnvironment())
+func (c *Cluster) RunCommand(ctx context.Context, arguments ...string) (output string, err error) {
+	command := exec.CommandContext(ctx, c.Executable, arguments...)
+	command.Env = append(os.Environ(), c.getEnvironment())
 	var diagnostics strings.Builder
 	command.Stderr = &diagnostics
 	content, err := command.Output()
@@ -139,11 +139,11 @@ func (cluster *Cluster) RunCommand(ctx context.Context, arguments ...string) (ou
 }
 
 // RunAdminCommand is RunCommand with the cluster's admin home.
-func (cluster *Cluster) RunAdminCommand(ctx context.Context, arguments ...string) (output string, err error) {
-	return cluster.RunCommand(ctx, append(arguments, "--home", cluster.Join("admin"))...)
+func (c *Cluster) RunAdminCommand(ctx context.Context, arguments ...string) (output string, err error) {
+	return c.RunCommand(ctx, append(arguments, "--home", c.Join("admin"))...)
 }
 
 // GetMigrationArguments returns the admin command that moves all keys of another cluster to this one.
-func (cluster *Cluster) GetMigrationArguments() []string {
-	return []string{"key", "migrate", "--to", cluster.Join("admin"), "--to-passphrase-file", cluster.PassphraseFile}
+func (c *Cluster) GetMigrationArguments() []string {
+	return []string{"key", "migrate", "--to", c.Join("admin"), "--to-passphrase-file", c.PassphraseFile}
 }

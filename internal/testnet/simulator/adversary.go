@@ -24,66 +24,66 @@ type adversary struct {
 	sent map[chain.Message]bool
 }
 
-func (world *world) addAdversary(validator *validator) {
-	created := &adversary{host: world.newHost(validator.name, siteEurope), world: world, validator: validator, sent: map[chain.Message]bool{}}
+func (w *world) addAdversary(validator *validator) {
+	created := &adversary{host: w.newHost(validator.name, siteEurope), world: w, validator: validator, sent: map[chain.Message]bool{}}
 	created.isUp = true
-	world.adversaries = append(world.adversaries, created)
-	if world.drawPercent(20) {
-		world.schedule(0, created.floodChallenges)
+	w.adversaries = append(w.adversaries, created)
+	if w.drawPercent(20) {
+		w.schedule(0, created.floodChallenges)
 	}
 }
 
 // markOnce reports whether the adversary is active and has not acted on message before.
-func (adversary *adversary) markOnce(message chain.Message) bool {
-	isFirst := !adversary.isSilent && !adversary.sent[message]
-	adversary.sent[message] = true
+func (a *adversary) markOnce(message chain.Message) bool {
+	isFirst := !a.isSilent && !a.sent[message]
+	a.sent[message] = true
 	return isFirst
 }
 
-func (adversary *adversary) signMessage(message chain.Message) chain.SignedMessage {
-	adversary.world.count(counterByzantineMessages)
-	return chain.SignedMessage{Message: message, Signature: adversary.validator.sign(message.SignBytes(chainID))}
+func (a *adversary) signMessage(message chain.Message) chain.SignedMessage {
+	a.world.count(counterByzantineMessages)
+	return chain.SignedMessage{Message: message, Signature: a.validator.sign(message.SignBytes(chainID))}
 }
 
-func (adversary *adversary) sendVote(message chain.Message, isRecipient func(*nodeProcess) bool) {
-	world := adversary.world
-	index, isValidator := world.ledger.states[message.Height-1].Validators.IndexOf(adversary.validator.address)
+func (a *adversary) sendVote(message chain.Message, isRecipient func(*nodeProcess) bool) {
+	world := a.world
+	index, isValidator := world.ledger.states[message.Height-1].Validators.IndexOf(a.validator.address)
 	if !isValidator {
 		return
 	}
-	group := chain.NewVoteGroup(index, adversary.signMessage(message))
+	group := chain.NewVoteGroup(index, a.signMessage(message))
 	for _, node := range world.nodes {
 		if isRecipient(node) {
-			world.sendMessage(&adversary.host, node, message, func(node *nodeProcess) { node.receiveVotes(group) })
+			world.sendMessage(&a.host, node, message, func(node *nodeProcess) { node.receiveVotes(group) })
 		}
 	}
 }
 
 // echoVote agrees with every honest vote, toward its author and a random part of the others.
-func (adversary *adversary) echoVote(author *validator, message chain.Message) {
-	if message.Step == chain.StepProposal || adversary.isSilent {
+func (a *adversary) echoVote(author *validator, message chain.Message) {
+	if message.Step == chain.StepProposal || a.isSilent {
 		return
 	}
-	world, percent := adversary.world, 0
-	if adversary.markOnce(message) {
+	world, percent := a.world, 0
+	if a.markOnce(message) {
 		percent = drawElement(world.scheduler, []int{0, 30, 70, 100})
 	}
-	adversary.sendVote(message, func(node *nodeProcess) bool { return node.validator == author || world.drawPercent(percent) })
+	a.sendVote(message, func(node *nodeProcess) bool { return node.validator == author || world.drawPercent(percent) })
 }
 
 // attackRound acts when the first honest node enters a round.
-func (adversary *adversary) attackRound(entered *nodeProcess, round int32) {
-	world, state := adversary.world, entered.view.State
+func (a *adversary) attackRound(entered *nodeProcess, round int32) {
+	world, state := a.world, entered.view.State
 	position := chain.Position{Height: state.Height + 1, Round: round}
-	if !adversary.markOnce(chain.Message{Position: position}) {
+	if !a.markOnce(chain.Message{Position: position}) {
 		return
 	}
 	if world.drawPercent(20) {
 		// A vote in a later round must not move anybody there.
 		future := chain.Position{Height: position.Height, Round: round + 1 + world.random.Int32N(5), Step: chain.StepPrevote + chain.Step(world.random.IntN(3))}
-		adversary.sendVote(chain.Message{Position: future}, func(*nodeProcess) bool { return true })
+		a.sendVote(chain.Message{Position: future}, func(*nodeProcess) bool { return true })
 	}
-	if state.Validators.At(state.Validators.ProposerAt(round)).PublicKey != adversary.validator.publicKey {
+	if state.Validators.At(state.Validators.ProposerAt(round)).PublicKey != a.validator.publicKey {
 		return
 	}
 	position.Step = chain.StepProposal
@@ -91,7 +91,7 @@ func (adversary *adversary) attackRound(entered *nodeProcess, round int32) {
 	for range 1 + world.random.IntN(2) {
 		content := world.buildBlock(state, entered.view.LastCommit, world.ledger.submittedClaims, genesisTime.Add(world.now))
 		content.isValid = world.drawPercent(85)
-		proposal := adversary.signMessage(chain.Message{Position: position, Block: content.id, POLRound: world.random.Int32N(round+1) - 1})
+		proposal := a.signMessage(chain.Message{Position: position, Block: content.id, POLRound: world.random.Int32N(round+1) - 1})
 		if world.drawPercent(10) {
 			content = nil
 		}
@@ -99,14 +99,14 @@ func (adversary *adversary) attackRound(entered *nodeProcess, round int32) {
 	}
 	world.schedule(world.drawDuration(0, time.Second), func() {
 		for _, node := range world.nodes {
-			world.sendMessage(&adversary.host, node, chain.Message{Position: position}, drawElement(world.scheduler, deliveries))
+			world.sendMessage(&a.host, node, chain.Message{Position: position}, drawElement(world.scheduler, deliveries))
 		}
 	})
 }
 
 // handleRecovery answers each challenge with a false attestation.
-func (adversary *adversary) handleRecovery(payload []byte) {
-	world, validator := adversary.world, adversary.validator
+func (a *adversary) handleRecovery(payload []byte) {
+	world, validator := a.world, a.validator
 	wire, err := recovery.DecodePayload(payload)
 	world.requireNoError("decode recovery payload", err)
 	state := world.ledger.states[wire.Height-1]
@@ -116,18 +116,18 @@ func (adversary *adversary) handleRecovery(payload []byte) {
 	if isValidator && slices.ContainsFunc(wire.GetBundle().GetEntries(), isOwn) {
 		world.count(counterFalseAttestations)
 	}
-	if challenge := wire.GetChallenge(); challenge != nil && !adversary.isSilent {
+	if challenge := wire.GetChallenge(); challenge != nil && !a.isSilent {
 		answer := forgery.NewFalseAnswer(state, proof.HashChallenge(wire.Height, challenge), validator.privateKey)
-		world.sendRecovery(&adversary.host, validator.address, session.Recovery{To: chain.Address(challenge.Collector), Payload: answer})
+		world.sendRecovery(&a.host, validator.address, session.Recovery{To: chain.Address(challenge.Collector), Payload: answer})
 	}
 }
 
 // floodChallenges poses as a collector that never publishes a bundle, at the highest rate that gossip lets through.
-func (adversary *adversary) floodChallenges() {
-	world, address := adversary.world, adversary.validator.address
-	if !adversary.isSilent {
+func (a *adversary) floodChallenges() {
+	world, address := a.world, a.validator.address
+	if !a.isSilent {
 		challenge := forgery.NewChallenge(world.ledger.getLatestState(), address, world.random)
-		world.sendRecovery(&adversary.host, address, session.Recovery{Payload: challenge})
+		world.sendRecovery(&a.host, address, session.Recovery{Payload: challenge})
 	}
-	world.schedule(100*time.Millisecond, adversary.floodChallenges)
+	world.schedule(100*time.Millisecond, a.floodChallenges)
 }

@@ -34,16 +34,16 @@ type Failure struct {
 	Message string      `json:"message"`
 }
 
-func (failure *Failure) Error() string { return fmt.Sprintf("%s: %s", failure.Kind, failure.Message) }
+func (f *Failure) Error() string { return fmt.Sprintf("%s: %s", f.Kind, f.Message) }
 
 // failf ends the run. runWorld recovers the panic.
-func (world *world) failf(kind FailureKind, format string, arguments ...any) {
-	panic(&Failure{Kind: kind, Message: fmt.Sprintf("at %v: ", world.now) + fmt.Sprintf(format, arguments...)})
+func (w *world) failf(kind FailureKind, format string, arguments ...any) {
+	panic(&Failure{Kind: kind, Message: fmt.Sprintf("at %v: ", w.now) + fmt.Sprintf(format, arguments...)})
 }
 
-func (world *world) requireNoError(action string, err error) {
+func (w *world) requireNoError(action string, err error) {
 	if err != nil {
-		world.failf(failureInvariant, "%s: %v", action, err)
+		w.failf(failureInvariant, "%s: %v", action, err)
 	}
 }
 
@@ -74,10 +74,10 @@ type checker struct {
 }
 
 // hasQuorum reports whether signers, with every Byzantine validator, hold more than 2/3 at height.
-func (world *world) hasQuorum(height int64, signers chain.Bitmap) bool {
-	validators := world.ledger.states[height-1].Validators
+func (w *world) hasQuorum(height int64, signers chain.Bitmap) bool {
+	validators := w.ledger.states[height-1].Validators
 	power := validators.SumPower(signers)
-	for _, adversary := range world.adversaries {
+	for _, adversary := range w.adversaries {
 		if index, isValidator := validators.IndexOf(adversary.validator.address); isValidator {
 			power += validators.At(index).Power
 		}
@@ -85,59 +85,59 @@ func (world *world) hasQuorum(height int64, signers chain.Bitmap) bool {
 	return validators.HasQuorum(power)
 }
 
-func (world *world) hasPolka(height int64, round int32, block chain.BlockID) bool {
+func (w *world) hasPolka(height int64, round int32, block chain.BlockID) bool {
 	prevote := chain.Message{Position: chain.Position{Height: height, Round: round, Step: chain.StepPrevote}, Block: block}
-	return world.hasQuorum(height, world.checker.voters[prevote])
+	return w.hasQuorum(height, w.checker.voters[prevote])
 }
 
 // checkRelease sees every signature at the moment when it leaves a replica.
-func (world *world) checkRelease(process *replicaProcess, validator *validator, message chain.Message) {
-	issued, checker := &validator.issued, &world.checker
+func (w *world) checkRelease(process *replicaProcess, validator *validator, message chain.Message) {
+	issued, checker := &validator.issued, &w.checker
 	if earlier, found := issued.bySlot[message.Position]; found {
 		if earlier != message {
-			world.failf(failureDoubleSignature, "%s released %v for %s, after %v", process.name, message, validator.name, earlier)
+			w.failf(failureDoubleSignature, "%s released %v for %s, after %v", process.name, message, validator.name, earlier)
 		}
-		world.checkDurability(process.cluster, validator, message)
+		w.checkDurability(process.cluster, validator, message)
 		return
 	}
 	if issued.bySlot == nil {
 		issued.bySlot, issued.blockVotes = map[chain.Position]chain.Message{}, map[int64][]chain.Message{}
 	}
 	issued.bySlot[message.Position], issued.recent = message, append(issued.recent, message)
-	world.count(counterSignatures)
+	w.count(counterSignatures)
 	if message.Step == chain.StepSkip {
-		world.count(counterSkips)
+		w.count(counterSkips)
 	}
-	checker.digest = crc64.Update(checker.digest^uint64(world.now), digestTable, message.Block.Hash[:])
-	if world.trace != nil {
-		world.tracef(process.name, "releases %v for %s", message, validator.name)
+	checker.digest = crc64.Update(checker.digest^uint64(w.now), digestTable, message.Block.Hash[:])
+	if w.trace != nil {
+		w.tracef(process.name, "releases %v for %s", message, validator.name)
 	}
 
-	world.checkJustification(validator, message)
+	w.checkJustification(validator, message)
 	if process.cluster.exposure < exposureVisibleRollback && !validator.issued.provenLockHeights[message.Height] {
-		world.checkLock(validator, message)
+		w.checkLock(validator, message)
 	}
-	world.checkDurability(process.cluster, validator, message)
-	world.recordVote(validator, message)
-	if world.onRelease != nil {
-		world.onRelease(validator, message)
+	w.checkDurability(process.cluster, validator, message)
+	w.recordVote(validator, message)
+	if w.onRelease != nil {
+		w.onRelease(validator, message)
 	}
 }
 
 // checkJustification checks the round invariant, on which the halt proof rests, and that a lock has its polka.
-func (world *world) checkJustification(validator *validator, message chain.Message) {
+func (w *world) checkJustification(validator *validator, message chain.Message) {
 	switch {
-	case message.Height > world.ledger.getHeight()+1:
-		world.failf(failureInvariant, "%s signed %v before height %d was committed", validator.name, message, message.Height-1)
-	case message.Round > 0 && !world.hasQuorum(message.Height, world.checker.closers[chain.Position{Height: message.Height, Round: message.Round - 1}]):
-		world.failf(failureInvariant, "%s signed %v without a quorum of precommits and skips in the round before", validator.name, message)
-	case message.Step == chain.StepPrecommit && !message.Block.IsNil() && !world.hasPolka(message.Height, message.Round, message.Block):
-		world.failf(failureInvariant, "%s signed %v without a polka", validator.name, message)
+	case message.Height > w.ledger.getHeight()+1:
+		w.failf(failureInvariant, "%s signed %v before height %d was committed", validator.name, message, message.Height-1)
+	case message.Round > 0 && !w.hasQuorum(message.Height, w.checker.closers[chain.Position{Height: message.Height, Round: message.Round - 1}]):
+		w.failf(failureInvariant, "%s signed %v without a quorum of precommits and skips in the round before", validator.name, message)
+	case message.Step == chain.StepPrecommit && !message.Block.IsNil() && !w.hasPolka(message.Height, message.Round, message.Block):
+		w.failf(failureInvariant, "%s signed %v without a polka", validator.name, message)
 	}
 }
 
 // checkLock applies Tendermint's lock rule to every pair of the key's votes, in either order of release.
-func (world *world) checkLock(validator *validator, message chain.Message) {
+func (w *world) checkLock(validator *validator, message chain.Message) {
 	if message.Block.IsNil() || message.Step == chain.StepProposal {
 		return
 	}
@@ -149,32 +149,32 @@ func (world *world) checkLock(validator *validator, message chain.Message) {
 		}
 		isAllowed := other.Step == message.Step || prevote.Round <= precommit.Round || prevote.Block == precommit.Block
 		for round := precommit.Round; round < prevote.Round && !isAllowed; round++ {
-			isAllowed = world.hasPolka(message.Height, round, prevote.Block)
+			isAllowed = w.hasPolka(message.Height, round, prevote.Block)
 		}
 		if !isAllowed {
-			world.failf(failureBrokenLock, "%s signed %v and %v with no polka in between", validator.name, precommit, prevote)
+			w.failf(failureBrokenLock, "%s signed %v and %v with no polka in between", validator.name, precommit, prevote)
 		}
 	}
 	votes[message.Height] = append(votes[message.Height], message)
 }
 
 // noteHaltProof records the height of a halt proof in a cluster whose one exposed replica has been rolled back.
-func (process *replicaProcess) noteHaltProof(validator *validator) {
-	if cluster, issued := process.cluster, &validator.issued; cluster.exposure == exposureCrashAndOneReplica && cluster.wasRolledBack {
+func (p *replicaProcess) noteHaltProof(validator *validator) {
+	if cluster, issued := p.cluster, &validator.issued; cluster.exposure == exposureCrashAndOneReplica && cluster.wasRolledBack {
 		if issued.provenLockHeights == nil {
 			issued.provenLockHeights = map[int64]bool{}
 		}
-		issued.provenLockHeights[process.getKeyStatus(validator).Burn.Height] = true
+		issued.provenLockHeights[p.getKeyStatus(validator).Burn.Height] = true
 	}
 }
 
 // checkCustody requires that at most one cluster can sign the current height. Two that can are a double signature
 // which only waits for two different requests.
-func (world *world) checkCustody(validator *validator) {
-	state := world.ledger.getLatestState()
+func (w *world) checkCustody(validator *validator) {
+	state := w.ledger.getLatestState()
 	sequence := state.Claims.Get(validator.publicKey).GetInForce(state.Height + 1).GetSequence()
 	var holder *cluster
-	for _, cluster := range world.clusters {
+	for _, cluster := range w.clusters {
 		memberCount := 0
 		for _, process := range cluster.replicas {
 			if process.isUp && slices.Contains(cluster.validators, validator) && process.getKeyStatus(validator).GetGroup(sequence).Member {
@@ -185,32 +185,32 @@ func (world *world) checkCustody(validator *validator) {
 			continue
 		}
 		if holder != nil {
-			world.failf(failureTwoSigners, "%s and %s can both sign for %s under claim %d", holder.name, cluster.name, validator.name, sequence)
+			w.failf(failureTwoSigners, "%s and %s can both sign for %s under claim %d", holder.name, cluster.name, validator.name, sequence)
 		}
 		holder = cluster
 	}
 }
 
-func (world *world) recordVote(validator *validator, message chain.Message) {
-	index, isValidator := world.ledger.states[message.Height-1].Validators.IndexOf(validator.address)
+func (w *world) recordVote(validator *validator, message chain.Message) {
+	index, isValidator := w.ledger.states[message.Height-1].Validators.IndexOf(validator.address)
 	if !isValidator && message.Block == forgery.InventedBlock {
 		return // A lying node may waste its key's votes.
 	}
 	if !isValidator {
-		world.failf(failureInvariant, "%s signed %v, and is no validator at that height", validator.name, message)
+		w.failf(failureInvariant, "%s signed %v, and is no validator at that height", validator.name, message)
 	}
-	addToBitmap(world.checker.voters, message, index)
+	addToBitmap(w.checker.voters, message, index)
 	if message.Step >= chain.StepPrecommit {
-		addToBitmap(world.checker.closers, chain.Position{Height: message.Height, Round: message.Round}, index)
+		addToBitmap(w.checker.closers, chain.Position{Height: message.Height, Round: message.Round}, index)
 	}
-	if message.Step == chain.StepPrecommit && !message.Block.IsNil() && world.hasQuorum(message.Height, world.checker.voters[message]) {
+	if message.Step == chain.StepPrecommit && !message.Block.IsNil() && w.hasQuorum(message.Height, w.checker.voters[message]) {
 		// Whoever collects these signatures has a commit, even if no node ever does.
-		if earlier, found := world.checker.committable[message.Height]; found && earlier != message.Block {
-			world.failf(failureFork, "a quorum has signed %v, after another signed %v", message, earlier)
+		if earlier, found := w.checker.committable[message.Height]; found && earlier != message.Block {
+			w.failf(failureFork, "a quorum has signed %v, after another signed %v", message, earlier)
 		}
-		world.checker.committable[message.Height] = message.Block
+		w.checker.committable[message.Height] = message.Block
 	}
-	for _, adversary := range world.adversaries {
+	for _, adversary := range w.adversaries {
 		adversary.echoVote(validator, message)
 	}
 }
@@ -222,23 +222,23 @@ func addToBitmap[Key comparable](bitmaps map[Key]chain.Bitmap, key Key, index in
 }
 
 // checkDecision sees every decision, including those that a restore erases later.
-func (world *world) checkDecision(node *nodeProcess, commit *chain.VoteGroup) {
-	ledger, validators := &world.ledger, node.view.State.Validators
+func (w *world) checkDecision(node *nodeProcess, commit *chain.VoteGroup) {
+	ledger, validators := &w.ledger, node.view.State.Validators
 	decided := ledger.built[commit.Block]
 	switch {
 	case commit.Height != node.getHeight() || commit.Step != chain.StepPrecommit || !validators.HasQuorum(validators.SumPower(commit.Signers)) ||
-		!world.hasQuorum(commit.Height, world.checker.voters[commit.Message]):
-		world.failf(failureInvariant, "%s decided %v without a quorum of precommits", node.name, commit.Message)
+		!w.hasQuorum(commit.Height, w.checker.voters[commit.Message]):
+		w.failf(failureInvariant, "%s decided %v without a quorum of precommits", node.name, commit.Message)
 	case decided == nil || !decided.isValid || decided.height != commit.Height:
-		world.failf(failureInvariant, "%s decided %v, which is no valid block", node.name, commit.Message)
+		w.failf(failureInvariant, "%s decided %v, which is no valid block", node.name, commit.Message)
 	case commit.Height > ledger.getHeight():
-		world.tracef(node.name, "is the first to decide %v", commit.Message)
-		world.count(counterCommits)
+		w.tracef(node.name, "is the first to decide %v", commit.Message)
+		w.count(counterCommits)
 		if commit.Round > 0 {
-			world.count(counterLaterRoundCommits)
+			w.count(counterLaterRoundCommits)
 		}
-		world.appendBlock(decided)
+		w.appendBlock(decided)
 	case ledger.blocks[commit.Height] != decided:
-		world.failf(failureFork, "%s decided %v, and another node %v", node.name, commit.Message, ledger.blocks[commit.Height].id)
+		w.failf(failureFork, "%s decided %v, and another node %v", node.name, commit.Message, ledger.blocks[commit.Height].id)
 	}
 }

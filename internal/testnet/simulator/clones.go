@@ -10,32 +10,32 @@ import (
 )
 
 // cloneReplica returns a stopped copy of original, with its disk as of moment.
-func (world *world) cloneReplica(original *replicaProcess, moment time.Duration) *replicaProcess {
+func (w *world) cloneReplica(original *replicaProcess, moment time.Duration) *replicaProcess {
 	cluster, disk := original.cluster, original.diskHistory.getAt(moment)
-	if world.drawPercent(30) {
+	if w.drawPercent(30) {
 		disk.sign = wal.SignCopied
 	}
-	name := fmt.Sprintf("%s-clone%d", original.name, len(world.processes))
-	clone := world.addReplica(cluster, original.index, name, site(world.random.IntN(int(siteCount))), original.replicaKey, disk)
+	name := fmt.Sprintf("%s-clone%d", original.name, len(w.processes))
+	clone := w.addReplica(cluster, original.index, name, site(w.random.IntN(int(siteCount))), original.replicaKey, disk)
 	clone.peers = slices.Clone(original.peers)
-	if world.drawPercent(world.plan.sameIdentityPercent) {
+	if w.drawPercent(w.plan.sameIdentityPercent) {
 		clone.identity = original.identity
 	}
 	cluster.clones = append(cluster.clones, clone)
-	world.count(counterClones)
+	w.count(counterClones)
 	return clone
 }
 
 // startReplicaClone runs a copy of one replica. Each peer and node reaches the copy or the original.
-func (world *world) startReplicaClone(original *replicaProcess, moment time.Duration) {
-	clone := world.cloneReplica(original, moment)
+func (w *world) startReplicaClone(original *replicaProcess, moment time.Duration) {
+	clone := w.cloneReplica(original, moment)
 	for _, peer := range original.cluster.replicas {
-		if peer != original && world.drawPercent(60) {
+		if peer != original && w.drawPercent(60) {
 			peer.peers[original.index] = clone
 		}
 	}
-	for _, node := range world.nodes {
-		if world.drawPercent(50) {
+	for _, node := range w.nodes {
+		if w.drawPercent(50) {
 			node.reroute(original, clone)
 		}
 	}
@@ -43,10 +43,10 @@ func (world *world) startReplicaClone(original *replicaProcess, moment time.Dura
 }
 
 // startClusterClone runs a copy of a whole cluster, with a copy of each key's first node.
-func (world *world) startClusterClone(cluster *cluster, moment time.Duration) []*replicaProcess {
+func (w *world) startClusterClone(cluster *cluster, moment time.Duration) []*replicaProcess {
 	var clones []*replicaProcess
 	for _, original := range cluster.replicas {
-		clones = append(clones, world.cloneReplica(original, moment))
+		clones = append(clones, w.cloneReplica(original, moment))
 	}
 	for _, clone := range clones {
 		clone.peers = clones
@@ -55,23 +55,23 @@ func (world *world) startClusterClone(cluster *cluster, moment time.Duration) []
 		clone.start()
 	}
 	for _, validator := range cluster.validators {
-		node := world.addNode(validator, fmt.Sprintf("%s-clone%d", validator.name, len(world.processes)), clones[0].site, clones)
-		node.isClone, node.isStandby, node.disk = true, world.drawPercent(50), validator.nodes[0].diskHistory.getAt(moment)
+		node := w.addNode(validator, fmt.Sprintf("%s-clone%d", validator.name, len(w.processes)), clones[0].site, clones)
+		node.isClone, node.isStandby, node.disk = true, w.drawPercent(50), validator.nodes[0].diskHistory.getAt(moment)
 		node.start()
 	}
 	return clones
 }
 
 // removeClones stops the cluster's cloned replicas, and gives their addresses back to the originals.
-func (world *world) removeClones(cluster *cluster) {
+func (w *world) removeClones(cluster *cluster) {
 	for _, clone := range cluster.clones {
-		world.replaceProcess(clone, cluster.replicas[clone.index])
+		w.replaceProcess(clone, cluster.replicas[clone.index])
 	}
 	cluster.clones, cluster.removedClones = nil, append(cluster.removedClones, cluster.clones...)
 }
 
 // replaceProcess stops a replica, and has every peer and node that reached it use replacement.
-func (world *world) replaceProcess(stopped, replacement *replicaProcess) {
+func (w *world) replaceProcess(stopped, replacement *replicaProcess) {
 	stopped.stop(stopKill)
 	for _, peer := range stopped.cluster.replicas {
 		if peer.peers[stopped.index] == stopped {
@@ -79,16 +79,16 @@ func (world *world) replaceProcess(stopped, replacement *replicaProcess) {
 			peer.announceLink(replacement)
 		}
 	}
-	for _, node := range world.nodes {
+	for _, node := range w.nodes {
 		node.reroute(stopped, replacement)
 	}
 }
 
 // restartClaimedClones brings back the clones without which a key's claim has no majority, and reports whether there were
 // any. Stopping them took that key's signer away, and the fault model's remedy during a halt is to start them again.
-func (world *world) restartClaimedClones() (hasRestarted bool) {
-	state := world.ledger.getLatestState()
-	for _, validator := range world.validators {
+func (w *world) restartClaimedClones() (hasRestarted bool) {
+	state := w.ledger.getLatestState()
+	for _, validator := range w.validators {
 		claim, cluster := state.Claims.Get(validator.publicKey).Latest, validator.cluster
 		if cluster == nil || validator.operator.staysDown || cluster.hasConfirmedMove {
 			continue
@@ -106,7 +106,7 @@ func (world *world) restartClaimedClones() (hasRestarted bool) {
 			continue
 		}
 		for _, clone := range listed {
-			world.replaceProcess(cluster.replicas[clone.index], clone)
+			w.replaceProcess(cluster.replicas[clone.index], clone)
 			cluster.replicas[clone.index] = clone
 		}
 		for _, process := range cluster.replicas {

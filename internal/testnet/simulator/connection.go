@@ -24,91 +24,91 @@ type connection struct {
 	process  *replicaProcess
 }
 
-func (node *nodeProcess) connectLater(endpoint int, delay time.Duration) {
-	world := node.world
-	world.scheduleOn(&node.host, delay+world.drawDuration(time.Millisecond, 20*time.Millisecond), func() {
-		process := node.routes[endpoint]
-		if !world.canExchange(&node.host, &process.host) {
-			node.connectLater(endpoint, reconnectInterval)
+func (n *nodeProcess) connectLater(endpoint int, delay time.Duration) {
+	world := n.world
+	world.scheduleOn(&n.host, delay+world.drawDuration(time.Millisecond, 20*time.Millisecond), func() {
+		process := n.routes[endpoint]
+		if !world.canExchange(&n.host, &process.host) {
+			n.connectLater(endpoint, reconnectInterval)
 			return
 		}
 		world.lastID++
-		opened := &connection{id: replication.ConnectionID(world.lastID), node: node, endpoint: endpoint, process: process}
-		node.connections[endpoint], process.connections = opened, append(process.connections, opened)
-		node.session.HandleConnected(node.getUptime(), endpoint)
-		node.session.HandleRoundTrip(endpoint, time.Duration(roundTripMs[node.site][process.site])*time.Millisecond)
-		node.flush()
+		opened := &connection{id: replication.ConnectionID(world.lastID), node: n, endpoint: endpoint, process: process}
+		n.connections[endpoint], process.connections = opened, append(process.connections, opened)
+		n.session.HandleConnected(n.getUptime(), endpoint)
+		n.session.HandleRoundTrip(endpoint, time.Duration(roundTripMs[n.site][process.site])*time.Millisecond)
+		n.flush()
 	})
 }
 
 // addRoutes gives the node the addresses of another cluster.
-func (node *nodeProcess) addRoutes(processes []*replicaProcess) {
+func (n *nodeProcess) addRoutes(processes []*replicaProcess) {
 	for _, process := range processes {
-		node.routes = append(node.routes, process)
-		if node.isUp {
-			node.connectLater(len(node.routes)-1, 0)
+		n.routes = append(n.routes, process)
+		if n.isUp {
+			n.connectLater(len(n.routes)-1, 0)
 		}
 	}
 }
 
 // reroute makes target answer at the endpoint that led to source.
-func (node *nodeProcess) reroute(source, target *replicaProcess) {
-	if endpoint := slices.Index(node.routes, source); endpoint >= 0 {
-		node.routes[endpoint] = target
-		if open := node.connections[endpoint]; open != nil {
+func (n *nodeProcess) reroute(source, target *replicaProcess) {
+	if endpoint := slices.Index(n.routes, source); endpoint >= 0 {
+		n.routes[endpoint] = target
+		if open := n.connections[endpoint]; open != nil {
 			open.breakOff(stopKill)
 		}
 	}
 }
 
-func (connection *connection) isOpenAtNode() bool {
-	return connection.node.connections[connection.endpoint] == connection
+func (c *connection) isOpenAtNode() bool {
+	return c.node.connections[c.endpoint] == c
 }
 
 // breakOff closes both ends: at once, or after a silence.
-func (connection *connection) breakOff(mode stopMode) {
-	node, process, world := connection.node, connection.process, connection.node.world
+func (c *connection) breakOff(mode stopMode) {
+	node, process, world := c.node, c.process, c.node.world
 	maxDelay := 10 * time.Millisecond
 	if mode == stopPowerLoss {
 		maxDelay = maxSilence
 	}
 	world.scheduleOn(&node.host, world.drawDuration(0, maxDelay), func() {
-		if connection.isOpenAtNode() {
-			delete(node.connections, connection.endpoint)
-			node.session.HandleDisconnected(node.getUptime(), connection.endpoint)
-			node.connectLater(connection.endpoint, 0)
+		if c.isOpenAtNode() {
+			delete(node.connections, c.endpoint)
+			node.session.HandleDisconnected(node.getUptime(), c.endpoint)
+			node.connectLater(c.endpoint, 0)
 			node.flush()
 		}
 	})
 	world.scheduleOn(&process.host, world.drawDuration(0, maxDelay), func() {
-		if index := slices.Index(process.connections, connection); index >= 0 {
+		if index := slices.Index(process.connections, c); index >= 0 {
 			process.connections = slices.Delete(process.connections, index, index+1)
-			process.replica.CloseConnection(connection.id)
+			process.replica.CloseConnection(c.id)
 			process.requestFlush()
 		}
 	})
 }
 
-func (connection *connection) sendToReplica(frame *protocol.NodeFrame) {
-	node, process := connection.node, connection.process
+func (c *connection) sendToReplica(frame *protocol.NodeFrame) {
+	node, process := c.node, c.process
 	frame = transcodeFrame(node.world, &node.host, &process.host, frame, protocol.DecodeNodeFrame)
 	node.world.send(&node.host, &process.host, func() {
-		if slices.Contains(process.connections, connection) {
-			process.replica.HandleNodeFrame(process.getUptime(), connection.id, frame)
+		if slices.Contains(process.connections, c) {
+			process.replica.HandleNodeFrame(process.getUptime(), c.id, frame)
 			process.requestFlush()
 		}
 	})
 }
 
-func (connection *connection) sendToNode(frame *protocol.ReplicaFrame) {
-	node, process := connection.node, connection.process
+func (c *connection) sendToNode(frame *protocol.ReplicaFrame) {
+	node, process := c.node, c.process
 	if control := frame.Control; control != nil && control.Claim != nil && forgery.ListsForgedReplica(control.Claim) {
 		node.world.failf(failureInvariant, "%s signed a claim that lists a replica key of %s", process.name, node.name)
 	}
 	frame = transcodeFrame(node.world, &process.host, &node.host, frame, protocol.DecodeReplicaFrame)
 	node.world.send(&process.host, &node.host, func() {
-		if connection.isOpenAtNode() {
-			node.session.HandleFrame(node.getUptime(), connection.endpoint, frame)
+		if c.isOpenAtNode() {
+			node.session.HandleFrame(node.getUptime(), c.endpoint, frame)
 			node.flush()
 		}
 	})

@@ -16,46 +16,46 @@ import (
 
 // startNextHeight runs until every node has started a height whose block is not yet due. It
 // returns that height and the validators in the order in which they propose its rounds.
-func (world *world) startNextHeight(t *testing.T) (int64, []*validator) {
-	world.requireProgress()
-	height := world.ledger.getHeight() + 1
-	world.waitUntil(t, "the next height", func() bool {
-		return !slices.ContainsFunc(world.nodes, func(node *nodeProcess) bool { return node.getHeight() < height })
+func (w *world) startNextHeight(t *testing.T) (int64, []*validator) {
+	w.requireProgress()
+	height := w.ledger.getHeight() + 1
+	w.waitUntil(t, "the next height", func() bool {
+		return !slices.ContainsFunc(w.nodes, func(node *nodeProcess) bool { return node.getHeight() < height })
 	})
-	set := world.ledger.getLatestState().Validators
+	set := w.ledger.getLatestState().Validators
 	var proposers []*validator
 	for round := range int32(set.Len()) {
-		proposers = append(proposers, world.validatorsByKey[set.At(set.ProposerAt(round)).PublicKey])
+		proposers = append(proposers, w.validatorsByKey[set.At(set.ProposerAt(round)).PublicKey])
 	}
 	return height, proposers
 }
 
-func (world *world) isolate(validators ...*validator) {
-	inside := world.listProcesses(validators...)
-	_, outside := world.selectProcesses(func(process process) bool { return slices.Contains(inside, process) })
-	world.addPartition(listHosts(inside), listHosts(outside))
+func (w *world) isolate(validators ...*validator) {
+	inside := w.listProcesses(validators...)
+	_, outside := w.selectProcesses(func(process process) bool { return slices.Contains(inside, process) })
+	w.addPartition(listHosts(inside), listHosts(outside))
 }
 
 // commitAtOneNode lets three of four validators precommit the block of round 0, and only decider see
 // that commit. outsider sees nothing of the round, and neither does any standby.
-func (world *world) commitAtOneNode(t *testing.T, height int64, decider, outsider *validator) {
-	world.isWithheld = func(to *nodeProcess, message chain.Message) bool {
+func (w *world) commitAtOneNode(t *testing.T, height int64, decider, outsider *validator) {
+	w.isWithheld = func(to *nodeProcess, message chain.Message) bool {
 		return to.validator == outsider || to.isStandby || (message.Step == chain.StepPrecommit && to.validator != decider) || message.Height > height
 	}
-	world.waitUntil(t, "a commit", func() bool { return world.ledger.getHeight() == height })
-	world.isolate(decider)
+	w.waitUntil(t, "a commit", func() bool { return w.ledger.getHeight() == height })
+	w.isolate(decider)
 }
 
 // withholdCommittedBlock keeps that block's proposal, polka and precommits from spreading any further.
-func (world *world) withholdCommittedBlock(height int64) {
-	committed := world.ledger.blocks[height].id
-	world.isWithheld = func(_ *nodeProcess, message chain.Message) bool {
+func (w *world) withholdCommittedBlock(height int64) {
+	committed := w.ledger.blocks[height].id
+	w.isWithheld = func(_ *nodeProcess, message chain.Message) bool {
 		return message.Round == 0 && message.Block == committed && message.Step != chain.StepPrecommit
 	}
 }
 
-func (validator *validator) rollBackSigner(moment time.Duration, sign wal.RestoreSign) {
-	for _, process := range validator.cluster.replicas {
+func (v *validator) rollBackSigner(moment time.Duration, sign wal.RestoreSign) {
+	for _, process := range v.cluster.replicas {
 		process.rollBack(moment, sign)
 	}
 }
@@ -212,33 +212,33 @@ func TestCounterexample09OnlyVisibleRestoreDoubtsLock(t *testing.T) {
 
 // meetAtStalePosition rolls two validators back to the position of a third that has been cut off, and
 // hides the only one that could tell. Together they hold 70%.
-func (world *world) meetAtStalePosition(t *testing.T, signOfSmall wal.RestoreSign, restartsAgain bool) {
-	world.startNetwork(newExposedPlan(exposureSilentRollback, false, 1, 3, 3, 3))
-	small, restored, lagging, informed := world.validators[0], world.validators[1], world.validators[2], world.validators[3]
-	world.startNextHeight(t)
-	moment := world.now
-	world.isolate(lagging)
+func (w *world) meetAtStalePosition(t *testing.T, signOfSmall wal.RestoreSign, restartsAgain bool) {
+	w.startNetwork(newExposedPlan(exposureSilentRollback, false, 1, 3, 3, 3))
+	small, restored, lagging, informed := w.validators[0], w.validators[1], w.validators[2], w.validators[3]
+	w.startNextHeight(t)
+	moment := w.now
+	w.isolate(lagging)
 	for range 5 {
-		world.requireProgress()
+		w.requireProgress()
 	}
-	world.stopValidators(stopPowerLoss, small, restored)
+	w.stopValidators(stopPowerLoss, small, restored)
 	small.rollBackSigner(moment, signOfSmall)
 	restored.rollBackSigner(moment, wal.SignCopied)
 	small.nodes[0].disk, restored.nodes[0].disk = lagging.nodes[0].disk, lagging.nodes[0].disk
-	world.cuts = nil
-	world.isolate(informed)
-	world.startValidators(small, restored)
+	w.cuts = nil
+	w.isolate(informed)
+	w.startValidators(small, restored)
 	if restartsAgain {
-		world.runFor(time.Second)
-		world.stopValidators(stopKill, small, restored)
-		world.startValidators(small, restored)
+		w.runFor(time.Second)
+		w.stopValidators(stopKill, small, restored)
+		w.startValidators(small, restored)
 	}
-	world.runFor(20 * time.Second)
+	w.runFor(20 * time.Second)
 	small.cluster.probeReplicas()
-	world.runFor(time.Second)
+	w.runFor(time.Second)
 	require.NotNil(t, small.cluster.replicas[0].getKeyStatus(small).Fence)
-	world.heal()
-	world.requireRecovery()
+	w.heal()
+	w.requireRecovery()
 }
 
 // One silent rollback lifts the intact share above 1/3, at a stale position.
@@ -275,10 +275,10 @@ func TestCounterexample12FencedKeysAttest(t *testing.T) {
 	})
 }
 
-func (world *world) migrateAndWait(t *testing.T, validator *validator) *migrationDriver {
-	world.migrateCluster(validator.cluster, 1, func(*nodeProcess) bool { return true })
-	driver := world.migrations[len(world.migrations)-1]
-	world.waitUntil(t, "the end of the migration", func() bool { return world.counters[counterMigrations] > 0 })
+func (w *world) migrateAndWait(t *testing.T, validator *validator) *migrationDriver {
+	w.migrateCluster(validator.cluster, 1, func(*nodeProcess) bool { return true })
+	driver := w.migrations[len(w.migrations)-1]
+	w.waitUntil(t, "the end of the migration", func() bool { return w.counters[counterMigrations] > 0 })
 	return driver
 }
 

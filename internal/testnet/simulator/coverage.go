@@ -82,53 +82,53 @@ var refusalCounters = map[protocol.Outcome]counter{
 	protocol.OutcomeNilOnly: counterNilOnlyRefusals, protocol.OutcomeClosed: counterClosedRefusals,
 }
 
-func (world *world) count(counter counter) { world.counters[counter]++ }
+func (w *world) count(counter counter) { w.counters[counter]++ }
 
-func (world *world) observeSignerEvent(process *replicaProcess, event replication.Event) {
+func (w *world) observeSignerEvent(process *replicaProcess, event replication.Event) {
 	for _, validator := range process.cluster.validators {
 		if validator.keyID != event.Key {
 			continue
 		}
-		world.tracef(process.name, "%s is %s: %s", validator.name, event.Kind, event.Detail)
+		w.tracef(process.name, "%s is %s: %s", validator.name, event.Kind, event.Detail)
 		if event.Kind == replication.EventUnfenced && strings.HasPrefix(event.Detail, "halt proof") {
 			process.noteHaltProof(validator)
 		}
-		if event.Kind == replication.EventUnfenced && len(world.migrations) > 0 {
-			world.checkCustody(validator)
+		if event.Kind == replication.EventUnfenced && len(w.migrations) > 0 {
+			w.checkCustody(validator)
 		}
 	}
 	if event.Kind == replication.EventFenced && strings.Contains(event.Detail, "incarnation") {
-		world.count(counterSupersededReplicas)
+		w.count(counterSupersededReplicas)
 	}
 	if event.Kind == replication.EventVetoed {
-		world.count(counterVetoes)
+		w.count(counterVetoes)
 	}
 	if event.Kind == replication.EventRepaired {
-		world.count(counterRepairedRecords)
+		w.count(counterRepairedRecords)
 	}
 	for _, proof := range proofCounters {
 		if event.Kind == replication.EventUnfenced && strings.HasPrefix(event.Detail, proof.prefix) {
-			world.count(proof.counter)
+			w.count(proof.counter)
 		}
 	}
 }
 
-func (world *world) observeSignResult(node *nodeProcess, result protocol.SignResult) {
+func (w *world) observeSignResult(node *nodeProcess, result protocol.SignResult) {
 	if result.Outcome == protocol.OutcomeSigned {
 		if result.Signed.Message != result.Requested {
-			world.count(counterLostRaces)
+			w.count(counterLostRaces)
 		}
 		return
 	}
-	world.tracef(node.name, "is refused %v: %v %s", result.Requested, result.Outcome, result.Reason)
+	w.tracef(node.name, "is refused %v: %v %s", result.Requested, result.Outcome, result.Reason)
 	if counter, isCounted := refusalCounters[result.Outcome]; isCounted {
-		world.count(counter)
+		w.count(counter)
 	}
 }
 
-func (world *world) observeRecord(node *nodeProcess, record *protocol.Record) {
-	world.tracef(node.name, "reads back %v with %d votes", record.History, len(record.Issued))
+func (w *world) observeRecord(node *nodeProcess, record *protocol.Record) {
+	w.tracef(node.name, "reads back %v with %d votes", record.History, len(record.Issued))
 	if status := node.driver.GetConsensusStatus(); record.Lock.Height == status.Height && record.Lock.Round > status.LockedRound {
-		world.count(counterLocksAdopted)
+		w.count(counterLocksAdopted)
 	}
 }

@@ -52,20 +52,20 @@ func isNodeProcess(candidate process) bool {
 	return isNode
 }
 
-func (world *world) listAt(site site) []process {
-	selected, _ := world.selectProcesses(func(process process) bool { return process.getHost().site == site })
+func (w *world) listAt(site site) []process {
+	selected, _ := w.selectProcesses(func(process process) bool { return process.getHost().site == site })
 	return selected
 }
 
 // stopAt stops the selected processes of a site, and returns the function that restarts them.
-func (world *world) stopAt(site site, mode stopMode, isSelected func(process) bool) func() {
-	for _, process := range world.listAt(site) {
+func (w *world) stopAt(site site, mode stopMode, isSelected func(process) bool) func() {
+	for _, process := range w.listAt(site) {
 		if isSelected(process) {
 			process.stop(mode)
 		}
 	}
 	return func() {
-		for _, process := range world.listAt(site) {
+		for _, process := range w.listAt(site) {
 			process.start()
 		}
 	}
@@ -103,11 +103,11 @@ func runFailover(world *world, _ int) {
 }
 
 // requireEveryBlockSigned fails if the recorded commit of a height from firstHeight on lacks a key of cluster.
-func (world *world) requireEveryBlockSigned(cluster *cluster, firstHeight int64) {
-	for _, block := range world.ledger.blocks[firstHeight+1:] {
+func (w *world) requireEveryBlockSigned(cluster *cluster, firstHeight int64) {
+	for _, block := range w.ledger.blocks[firstHeight+1:] {
 		for _, validator := range cluster.validators {
-			if index, _ := world.ledger.states[block.height-1].LastValidators.IndexOf(validator.address); !block.lastCommit.Signers.Has(index) {
-				world.failf(failureMissedBlock, "the recorded commit %v lacks %s", block.lastCommit.Message, validator.name)
+			if index, _ := w.ledger.states[block.height-1].LastValidators.IndexOf(validator.address); !block.lastCommit.Signers.Has(index) {
+				w.failf(failureMissedBlock, "the recorded commit %v lacks %s", block.lastCommit.Message, validator.name)
 			}
 		}
 	}

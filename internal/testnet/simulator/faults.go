@@ -51,104 +51,104 @@ var faultKinds = append([]func(*faultInjector){
 }, clusterFaultKinds...)
 
 // injectFaults runs random faults of the given kinds for duration, and then ends them all.
-func (world *world) injectFaults(duration time.Duration, kinds []func(*faultInjector)) {
+func (w *world) injectFaults(duration time.Duration, kinds []func(*faultInjector)) {
 	injector := &faultInjector{
-		world: world, kinds: kinds, earliestRollback: keyCreationTime,
-		meanGap: world.drawMilliseconds(150, 500, 1000, 2500),
+		world: w, kinds: kinds, earliestRollback: keyCreationTime,
+		meanGap: w.drawMilliseconds(150, 500, 1000, 2500),
 	}
 	injector.scheduleFault()
-	if world.drawPercent(70) {
+	if w.drawPercent(70) {
 		injector.scheduleProbe()
-		world.lockProbePercent = 50
+		w.lockProbePercent = 50
 	}
-	world.runFor(duration)
+	w.runFor(duration)
 	injector.hasEnded = true
-	world.heal()
+	w.heal()
 }
 
-func (scheduler *scheduler) drawFaultKinds() []func(*faultInjector) {
+func (s *scheduler) drawFaultKinds() []func(*faultInjector) {
 	var kinds []func(*faultInjector)
-	for range 2 + scheduler.random.IntN(8) {
-		kinds = append(kinds, drawElement(scheduler, faultKinds))
+	for range 2 + s.random.IntN(8) {
+		kinds = append(kinds, drawElement(s, faultKinds))
 	}
 	return kinds
 }
 
 // scheduleUntilEnd is schedule for an action that must not run after the faults have ended.
-func (injector *faultInjector) scheduleUntilEnd(delay time.Duration, action func()) {
-	injector.schedule(delay, func() {
-		if !injector.hasEnded {
+func (f *faultInjector) scheduleUntilEnd(delay time.Duration, action func()) {
+	f.schedule(delay, func() {
+		if !f.hasEnded {
 			action()
 		}
 	})
 }
 
-func (injector *faultInjector) scheduleFault() {
-	injector.scheduleUntilEnd(injector.drawDuration(0, 2*injector.meanGap), func() {
-		kind := drawElement(injector.scheduler, injector.kinds)
-		if injector.drawPercent(40) {
+func (f *faultInjector) scheduleFault() {
+	f.scheduleUntilEnd(f.drawDuration(0, 2*f.meanGap), func() {
+		kind := drawElement(f.scheduler, f.kinds)
+		if f.drawPercent(40) {
 			// The machines are idle most of the time. A fault right at a signature finds writes and votes in flight.
-			step := chain.StepProposal + chain.Step(injector.random.IntN(3))
-			injector.triggerOnRelease(func(_ *validator, message chain.Message) bool { return message.Step == step }, func() {
-				injector.scheduleUntilEnd(injector.drawDuration(0, 20*time.Millisecond), func() { kind(injector) })
+			step := chain.StepProposal + chain.Step(f.random.IntN(3))
+			f.triggerOnRelease(func(_ *validator, message chain.Message) bool { return message.Step == step }, func() {
+				f.scheduleUntilEnd(f.drawDuration(0, 20*time.Millisecond), func() { kind(f) })
 			})
 		} else {
-			kind(injector)
+			kind(f)
 		}
-		injector.scheduleFault()
+		f.scheduleFault()
 	})
 }
 
 // triggerOnRelease runs action right after the next signature that matches.
-func (world *world) triggerOnRelease(matches func(*validator, chain.Message) bool, action func()) {
-	world.onRelease = func(validator *validator, message chain.Message) {
+func (w *world) triggerOnRelease(matches func(*validator, chain.Message) bool, action func()) {
+	w.onRelease = func(validator *validator, message chain.Message) {
 		if matches(validator, message) {
-			world.onRelease = nil
-			world.schedule(0, action)
+			w.onRelease = nil
+			w.schedule(0, action)
 		}
 	}
 }
 
-func (injector *faultInjector) scheduleProbe() {
-	injector.scheduleUntilEnd(injector.drawDuration(0, 600*time.Millisecond), func() {
-		injector.drawCluster().probeReplicas()
-		injector.scheduleProbe()
+func (f *faultInjector) scheduleProbe() {
+	f.scheduleUntilEnd(f.drawDuration(0, 600*time.Millisecond), func() {
+		f.drawCluster().probeReplicas()
+		f.scheduleProbe()
 	})
 }
 
 // drawOutage mixes outages shorter than a round trip with ones that halt the chain.
-func (injector *faultInjector) drawOutage() time.Duration {
-	return injector.drawDuration(0, injector.drawMilliseconds(10, 200, 3000, 12000))
+func (f *faultInjector) drawOutage() time.Duration {
+	return f.drawDuration(0, f.drawMilliseconds(10, 200, 3000, 12000))
 }
 
-func (injector *faultInjector) drawPastMoment() time.Duration {
-	maxAge := drawElement(injector.scheduler, []time.Duration{100 * time.Millisecond, 2 * time.Second, injector.now})
-	return max(injector.now-injector.drawDuration(0, maxAge), injector.earliestRollback)
+func (f *faultInjector) drawPastMoment() time.Duration {
+	maxAge := drawElement(f.scheduler, []time.Duration{100 * time.Millisecond, 2 * time.Second, f.now})
+	return max(f.now-f.drawDuration(0, maxAge), f.earliestRollback)
 }
 
 // stopProcesses stops those that may stop, rolls some of them back to one moment, and restarts them.
-func (injector *faultInjector) stopProcesses(processes []process) {
-	mode, outage, moment := stopMode(injector.random.IntN(2)), injector.drawOutage(), injector.drawPastMoment()
-	rollbackPercent := drawElement(injector.scheduler, []int{0, 50, 100, 100})
-	restartSpread := drawElement(injector.scheduler, []time.Duration{0, 50 * time.Millisecond, 3 * time.Second})
+func (f *faultInjector) stopProcesses(processes []process) {
+	mode, outage, moment := stopMode(f.random.IntN(2)), f.drawOutage(), f.drawPastMoment()
+	rollbackPercent := drawElement(f.scheduler, []int{0, 50, 100, 100})
+	restartSpread := drawElement(f.scheduler, []time.Duration{0, 50 * time.Millisecond, 3 * time.Second})
 	for _, process := range processes {
 		switch process := process.(type) {
 		case *nodeProcess:
 			process.stop(mode)
-			if injector.drawPercent(rollbackPercent / 2) {
+			if f.drawPercent(rollbackPercent / 2) {
 				process.rollBack(moment)
 			}
 		case *replicaProcess:
-			if !injector.stopReplica(process, mode, injector.drawPercent(rollbackPercent), moment) {
+			if !f.stopReplica(process, mode, f.drawPercent(rollbackPercent), moment) {
 				continue
 			}
 		}
-		injector.scheduleUntilEnd(outage+injector.drawDuration(0, restartSpread), process.start)
+		f.scheduleUntilEnd(outage+f.drawDuration(0, restartSpread), process.start)
 	}
 }
 
 // stopReplica does as much as the replica's exposure allows, and reports whether it stopped.
-func (injector *faultInjector) stopReplica(process *replicaProcess, mode stopMode, rollsBack bool, moment time.Duration) bool {
+func (f *faultInjector) stopReplica(process *replicaProcess, mode stopMode, rollsBack bool, moment time.Duration) bool {
 	exposure := process.getExposure()
 	if exposure == exposureNone {
 		return false
@@ -158,8 +158,8 @@ func (injector *faultInjector) stopReplica(process *replicaProcess, mode stopMod
 		exposure = process.limitRollback()
 	}
 	if rollsBack && exposure >= exposureVisibleRollback {
-		sign := drawElement(injector.scheduler, []wal.RestoreSign{wal.SignCopied, wal.SignDamaged, wal.SignEmpty})
-		if exposure == exposureSilentRollback && injector.drawPercent(75) {
+		sign := drawElement(f.scheduler, []wal.RestoreSign{wal.SignCopied, wal.SignDamaged, wal.SignEmpty})
+		if exposure == exposureSilentRollback && f.drawPercent(75) {
 			sign = wal.SignNone
 		}
 		process.rollBack(moment, sign)
@@ -167,196 +167,196 @@ func (injector *faultInjector) stopReplica(process *replicaProcess, mode stopMod
 	return true
 }
 
-func (injector *faultInjector) stopSelected(isSelected func(process) bool) {
-	selected, _ := injector.selectProcesses(isSelected)
-	injector.stopProcesses(selected)
+func (f *faultInjector) stopSelected(isSelected func(process) bool) {
+	selected, _ := f.selectProcesses(isSelected)
+	f.stopProcesses(selected)
 }
 
-func (injector *faultInjector) stopOneProcess() {
-	injector.stopProcesses([]process{drawElement(injector.scheduler, injector.processes)})
+func (f *faultInjector) stopOneProcess() {
+	f.stopProcesses([]process{drawElement(f.scheduler, f.processes)})
 }
 
 // drawCluster prefers the first operator, which has three replicas or a migration in most plans.
-func (injector *faultInjector) drawCluster() *cluster {
-	clusters := injector.clusters
-	if injector.plan.staysLive || injector.drawPercent(40) {
+func (f *faultInjector) drawCluster() *cluster {
+	clusters := f.clusters
+	if f.plan.staysLive || f.drawPercent(40) {
 		clusters = slices.DeleteFunc(slices.Clone(clusters), func(cluster *cluster) bool { return cluster.validators[0] != clusters[0].validators[0] })
 	}
-	return drawElement(injector.scheduler, clusters)
+	return drawElement(f.scheduler, clusters)
 }
 
-func (injector *faultInjector) stopCluster() {
+func (f *faultInjector) stopCluster() {
 	var processes []process
-	for _, replica := range injector.drawCluster().replicas {
+	for _, replica := range f.drawCluster().replicas {
 		processes = append(processes, replica)
 	}
-	injector.stopProcesses(processes)
+	f.stopProcesses(processes)
 }
 
-func (injector *faultInjector) drawReplica(cluster *cluster) *replicaProcess {
-	if cluster.exposure == exposureOneReplica || cluster.exposure == exposureCrashAndOneReplica && injector.drawPercent(50) {
+func (f *faultInjector) drawReplica(cluster *cluster) *replicaProcess {
+	if cluster.exposure == exposureOneReplica || cluster.exposure == exposureCrashAndOneReplica && f.drawPercent(50) {
 		return cluster.replicas[cluster.exposedIndex]
 	}
-	return drawElement(injector.scheduler, cluster.replicas)
+	return drawElement(f.scheduler, cluster.replicas)
 }
 
-func (injector *faultInjector) stopOneReplica() {
-	injector.stopProcesses([]process{injector.drawReplica(injector.drawCluster())})
+func (f *faultInjector) stopOneReplica() {
+	f.stopProcesses([]process{f.drawReplica(f.drawCluster())})
 }
 
-func (injector *faultInjector) stopSite() {
-	site := drawElement(injector.scheduler, injector.processes).getHost().site
-	injector.stopSelected(func(process process) bool { return process.getHost().site == site })
+func (f *faultInjector) stopSite() {
+	site := drawElement(f.scheduler, f.processes).getHost().site
+	f.stopSelected(func(process process) bool { return process.getHost().site == site })
 }
 
 // drawOperators returns a test for the processes of a random set of operators.
-func (injector *faultInjector) drawOperators() func(process) bool {
-	percent, selected := drawElement(injector.scheduler, []int{30, 50, 100}), map[*operatorPlan]bool{}
-	for index := range injector.plan.operators {
-		selected[&injector.plan.operators[index]] = injector.drawPercent(percent)
+func (f *faultInjector) drawOperators() func(process) bool {
+	percent, selected := drawElement(f.scheduler, []int{30, 50, 100}), map[*operatorPlan]bool{}
+	for index := range f.plan.operators {
+		selected[&f.plan.operators[index]] = f.drawPercent(percent)
 	}
 	return func(process process) bool { return selected[getOperator(process)] }
 }
 
-func (injector *faultInjector) stopOperators() { injector.stopSelected(injector.drawOperators()) }
+func (f *faultInjector) stopOperators() { f.stopSelected(f.drawOperators()) }
 
-func (injector *faultInjector) pauseProcess() {
-	injector.pauseHost(drawElement(injector.scheduler, injector.processes).getHost(), injector.drawOutage())
+func (f *faultInjector) pauseProcess() {
+	f.pauseHost(drawElement(f.scheduler, f.processes).getHost(), f.drawOutage())
 }
 
-func (world *world) pauseHost(paused *host, duration time.Duration) {
-	paused.pausedUntil = max(paused.pausedUntil, world.now+duration)
-	world.count(counterPauses)
-	world.tracef(paused.name, "is paused for %v", duration)
+func (w *world) pauseHost(paused *host, duration time.Duration) {
+	paused.pausedUntil = max(paused.pausedUntil, w.now+duration)
+	w.count(counterPauses)
+	w.tracef(paused.name, "is paused for %v", duration)
 }
 
-func (injector *faultInjector) slowDisk() {
-	process := drawElement(injector.scheduler, injector.drawCluster().replicas)
-	process.syncDelay = injector.drawDuration(0, time.Second)
-	injector.tracef(process.name, "flushes in %v", process.syncDelay)
-	injector.schedule(injector.drawOutage(), func() { process.syncDelay = 0 })
+func (f *faultInjector) slowDisk() {
+	process := drawElement(f.scheduler, f.drawCluster().replicas)
+	process.syncDelay = f.drawDuration(0, time.Second)
+	f.tracef(process.name, "flushes in %v", process.syncDelay)
+	f.schedule(f.drawOutage(), func() { process.syncDelay = 0 })
 }
 
 // stepClock never sets a clock more than a minute ahead: the chain would have to wait for that time.
-func (injector *faultInjector) stepClock() {
-	node := drawElement(injector.scheduler, injector.nodes)
-	node.clockOffset = drawElement(injector.scheduler, []time.Duration{-time.Hour, -5 * time.Second, 30 * time.Second})
-	injector.tracef(node.name, "has a clock offset of %v", node.clockOffset)
-	injector.schedule(injector.drawOutage(), node.correctClock)
+func (f *faultInjector) stepClock() {
+	node := drawElement(f.scheduler, f.nodes)
+	node.clockOffset = drawElement(f.scheduler, []time.Duration{-time.Hour, -5 * time.Second, 30 * time.Second})
+	f.tracef(node.name, "has a clock offset of %v", node.clockOffset)
+	f.schedule(f.drawOutage(), node.correctClock)
 }
 
 // correctClock leaves a clock that is too slow to accept any block as it is: the chain must resume with it.
-func (node *nodeProcess) correctClock() {
-	if node.clockOffset > -time.Minute {
-		node.clockOffset = 0
+func (n *nodeProcess) correctClock() {
+	if n.clockOffset > -time.Minute {
+		n.clockOffset = 0
 	}
 }
 
-func (injector *faultInjector) cutForOutage(from, to []process) {
-	addCut, arrow := injector.addPartition, "<->"
-	if injector.drawPercent(25) {
-		addCut, arrow = injector.addCut, "->"
+func (f *faultInjector) cutForOutage(from, to []process) {
+	addCut, arrow := f.addPartition, "<->"
+	if f.drawPercent(25) {
+		addCut, arrow = f.addCut, "->"
 	}
-	outage := injector.drawOutage()
-	injector.count(counterPartitions)
-	injector.tracef("network", "cuts %v %s %v for %v", listHosts(from), arrow, listHosts(to), outage)
-	injector.schedule(outage, addCut(listHosts(from), listHosts(to)))
+	outage := f.drawOutage()
+	f.count(counterPartitions)
+	f.tracef("network", "cuts %v %s %v for %v", listHosts(from), arrow, listHosts(to), outage)
+	f.schedule(outage, addCut(listHosts(from), listHosts(to)))
 }
 
-func (injector *faultInjector) partitionOperators() {
-	injector.cutForOutage(injector.selectProcesses(injector.drawOperators()))
+func (f *faultInjector) partitionOperators() {
+	f.cutForOutage(f.selectProcesses(f.drawOperators()))
 }
 
-func (injector *faultInjector) partitionProcesses() {
-	percent := drawElement(injector.scheduler, []int{15, 50})
-	injector.cutForOutage(injector.selectProcesses(func(process) bool { return injector.drawPercent(percent) }))
+func (f *faultInjector) partitionProcesses() {
+	percent := drawElement(f.scheduler, []int{15, 50})
+	f.cutForOutage(f.selectProcesses(func(process) bool { return f.drawPercent(percent) }))
 }
 
 // cutInsideCluster separates one replica from one peer, or from all other processes.
-func (injector *faultInjector) cutInsideCluster() {
-	replicas := injector.drawCluster().replicas
-	isolated := drawElement(injector.scheduler, replicas)
-	selected, others := injector.selectProcesses(func(process process) bool { return process == isolated })
-	if injector.drawPercent(50) {
-		others = []process{drawElement(injector.scheduler, replicas)}
+func (f *faultInjector) cutInsideCluster() {
+	replicas := f.drawCluster().replicas
+	isolated := drawElement(f.scheduler, replicas)
+	selected, others := f.selectProcesses(func(process process) bool { return process == isolated })
+	if f.drawPercent(50) {
+		others = []process{drawElement(f.scheduler, replicas)}
 	}
-	injector.cutForOutage(selected, others)
+	f.cutForOutage(selected, others)
 }
 
-func (injector *faultInjector) degradeNetwork() {
+func (f *faultInjector) degradeNetwork() {
 	percents := []int{0, 2, 10, 30}
-	injector.lossPercent, injector.duplicatePercent = drawElement(injector.scheduler, percents), drawElement(injector.scheduler, percents)
-	injector.delayPercent, injector.maxDelay = drawElement(injector.scheduler, percents), injector.drawOutage()/2
-	injector.tracef("network", "loses %d%%, duplicates %d%%, delays %d%% by up to %v",
-		injector.lossPercent, injector.duplicatePercent, injector.delayPercent, injector.maxDelay)
+	f.lossPercent, f.duplicatePercent = drawElement(f.scheduler, percents), drawElement(f.scheduler, percents)
+	f.delayPercent, f.maxDelay = drawElement(f.scheduler, percents), f.drawOutage()/2
+	f.tracef("network", "loses %d%%, duplicates %d%%, delays %d%% by up to %v",
+		f.lossPercent, f.duplicatePercent, f.delayPercent, f.maxDelay)
 }
 
-func (injector *faultInjector) resetConnections() {
-	for _, connection := range drawElement(injector.scheduler, injector.drawCluster().replicas).connections {
-		connection.breakOff(stopMode(injector.random.IntN(2)))
+func (f *faultInjector) resetConnections() {
+	for _, connection := range drawElement(f.scheduler, f.drawCluster().replicas).connections {
+		connection.breakOff(stopMode(f.random.IntN(2)))
 	}
 }
 
 // withholdMessages hides whole steps of rounds from random nodes, which splits locks and views. Unlike
 // a loss, it also defeats repair; its choice changes every few seconds so that rounds keep ending.
-func (injector *faultInjector) withholdMessages() {
-	salt, percent := injector.random.Uint64(), drawElement(injector.scheduler, []uint64{15, 30, 50})
-	injector.tracef("network", "withholds %d%% of the steps", percent)
-	injector.isWithheld = func(to *nodeProcess, message chain.Message) bool {
-		key := []byte{byte(to.id), byte(message.Height), byte(message.Round), byte(message.Step), message.Block.Hash[0], byte(injector.now / (4 * time.Second))}
+func (f *faultInjector) withholdMessages() {
+	salt, percent := f.random.Uint64(), drawElement(f.scheduler, []uint64{15, 30, 50})
+	f.tracef("network", "withholds %d%% of the steps", percent)
+	f.isWithheld = func(to *nodeProcess, message chain.Message) bool {
+		key := []byte{byte(to.id), byte(message.Height), byte(message.Round), byte(message.Step), message.Block.Hash[0], byte(f.now / (4 * time.Second))}
 		return crc64.Update(salt, digestTable, key)%100 < percent
 	}
 }
 
-func (injector *faultInjector) startClone() {
-	exposed := slices.DeleteFunc(slices.Clone(injector.clusters), func(cluster *cluster) bool {
+func (f *faultInjector) startClone() {
+	exposed := slices.DeleteFunc(slices.Clone(f.clusters), func(cluster *cluster) bool {
 		return len(cluster.clones) >= maxClones || (!cluster.exposure.isOfOneReplica() && cluster.exposure != exposureSilentRollback)
 	})
 	if len(exposed) == 0 {
 		return
 	}
-	cluster := drawElement(injector.scheduler, exposed)
+	cluster := drawElement(f.scheduler, exposed)
 	switch {
 	case cluster.exposure.isOfOneReplica():
-		injector.startReplicaClone(cluster.replicas[cluster.exposedIndex], injector.drawPastMoment())
-	case len(cluster.replicas) > 1 && injector.drawPercent(40):
-		injector.startReplicaClone(injector.drawReplica(cluster), injector.drawPastMoment())
+		f.startReplicaClone(cluster.replicas[cluster.exposedIndex], f.drawPastMoment())
+	case len(cluster.replicas) > 1 && f.drawPercent(40):
+		f.startReplicaClone(f.drawReplica(cluster), f.drawPastMoment())
 	default:
-		injector.startClusterClone(cluster, injector.drawPastMoment())
+		f.startClusterClone(cluster, f.drawPastMoment())
 	}
 }
 
 // startMigration moves the keys of a cluster that is not itself part of an unfinished migration.
-func (injector *faultInjector) startMigration() {
-	source, state := injector.drawCluster(), injector.ledger.getLatestState()
+func (f *faultInjector) startMigration() {
+	source, state := f.drawCluster(), f.ledger.getLatestState()
 	// The command waits for the first claims.
 	if slices.ContainsFunc(source.validators, func(validator *validator) bool {
 		return state.Claims.Get(validator.publicKey).GetInForce(state.Height) == nil
 	}) {
 		return
 	}
-	if source.validators[0].cluster != source || len(injector.migrations) >= 3 || slices.ContainsFunc(injector.migrations, func(driver *migrationDriver) bool {
+	if source.validators[0].cluster != source || len(f.migrations) >= 3 || slices.ContainsFunc(f.migrations, func(driver *migrationDriver) bool {
 		return driver.target == source && !driver.isCommitted
 	}) {
 		return
 	}
-	isTold := func(*nodeProcess) bool { return injector.drawPercent(80) }
-	if former := injector.findFormerCluster(source); former != nil && injector.drawPercent(50) {
-		injector.count(counterReturnMigrations)
-		injector.migrateKeys(source, former, isTold)
+	isTold := func(*nodeProcess) bool { return f.drawPercent(80) }
+	if former := f.findFormerCluster(source); former != nil && f.drawPercent(50) {
+		f.count(counterReturnMigrations)
+		f.migrateKeys(source, former, isTold)
 		return
 	}
-	replicaCount := drawElement(injector.scheduler, []int{1, 3})
+	replicaCount := drawElement(f.scheduler, []int{1, 3})
 	if source.exposure.isOfOneReplica() {
 		replicaCount = 3
 	}
-	injector.migrateCluster(source, replicaCount, isTold)
+	f.migrateCluster(source, replicaCount, isTold)
 }
 
 // findFormerCluster returns the cluster from which the keys have finished moving to current, if all of it is running.
-func (world *world) findFormerCluster(current *cluster) *cluster {
+func (w *world) findFormerCluster(current *cluster) *cluster {
 	var former *cluster
-	for _, driver := range world.migrations {
+	for _, driver := range w.migrations {
 		if driver.validator.cluster == current && !driver.hasEnded {
 			return nil
 		}
@@ -370,10 +370,10 @@ func (world *world) findFormerCluster(current *cluster) *cluster {
 	return former
 }
 
-func (injector *faultInjector) repeatImport() {
-	for _, driver := range injector.migrations {
+func (f *faultInjector) repeatImport() {
+	for _, driver := range f.migrations {
 		if len(driver.bundles) > 0 {
-			driver.target.importBundle(drawElement(injector.scheduler, driver.bundles))
+			driver.target.importBundle(drawElement(f.scheduler, driver.bundles))
 		}
 	}
 }

@@ -31,13 +31,13 @@ type gossipStore struct {
 	nextHeight []func()
 }
 
-func (node *nodeProcess) resetGossip() {
-	previous := node.gossip
-	node.gossip = gossipStore{}
-	if commit := node.view.LastCommit; commit != nil {
-		node.gossip.lastCommit = commit.Clone()
+func (n *nodeProcess) resetGossip() {
+	previous := n.gossip
+	n.gossip = gossipStore{}
+	if commit := n.view.LastCommit; commit != nil {
+		n.gossip.lastCommit = commit.Clone()
 		if late := previous.findVotes(commit.Message); late != nil {
-			node.storeVotes(late)
+			n.storeVotes(late)
 		}
 	}
 	for _, deliver := range previous.nextHeight {
@@ -45,11 +45,11 @@ func (node *nodeProcess) resetGossip() {
 	}
 }
 
-func (store *gossipStore) findVotes(message chain.Message) *chain.VoteGroup {
-	if store.lastCommit != nil && store.lastCommit.Message == message {
-		return store.lastCommit
+func (s *gossipStore) findVotes(message chain.Message) *chain.VoteGroup {
+	if s.lastCommit != nil && s.lastCommit.Message == message {
+		return s.lastCommit
 	}
-	for _, group := range store.votes {
+	for _, group := range s.votes {
 		if group.Position == message.Position && group.Block == message.Block {
 			return group
 		}
@@ -57,25 +57,25 @@ func (store *gossipStore) findVotes(message chain.Message) *chain.VoteGroup {
 	return nil
 }
 
-func (node *nodeProcess) isObsolete(group *chain.VoteGroup) bool {
-	validators := node.view.State.Validators
-	return group.Round < node.view.Round-gossipRounds && (group.Block.IsNil() || !validators.HasQuorum(validators.SumPower(group.Signers)))
+func (n *nodeProcess) isObsolete(group *chain.VoteGroup) bool {
+	validators := n.view.State.Validators
+	return group.Round < n.view.Round-gossipRounds && (group.Block.IsNil() || !validators.HasQuorum(validators.SumPower(group.Signers)))
 }
 
-func (node *nodeProcess) pruneGossip() {
-	store := &node.gossip
-	store.votes = slices.DeleteFunc(store.votes, node.isObsolete)
-	store.proposals = slices.DeleteFunc(store.proposals, func(proposal chain.SignedMessage) bool { return proposal.Round < node.view.Round })
+func (n *nodeProcess) pruneGossip() {
+	store := &n.gossip
+	store.votes = slices.DeleteFunc(store.votes, n.isObsolete)
+	store.proposals = slices.DeleteFunc(store.proposals, func(proposal chain.SignedMessage) bool { return proposal.Round < n.view.Round })
 }
 
 // storeVotes adds votes of the current height or of the last commit, and reports whether any was new.
-func (node *nodeProcess) storeVotes(group *chain.VoteGroup) bool {
-	held := node.gossip.findVotes(group.Message)
+func (n *nodeProcess) storeVotes(group *chain.VoteGroup) bool {
+	held := n.gossip.findVotes(group.Message)
 	if held == nil {
-		if group.Height != node.getHeight() || node.isObsolete(group) {
+		if group.Height != n.getHeight() || n.isObsolete(group) {
 			return false
 		}
-		node.gossip.votes = append(node.gossip.votes, group.Clone())
+		n.gossip.votes = append(n.gossip.votes, group.Clone())
 		return true
 	}
 	isChanged := false
@@ -85,204 +85,204 @@ func (node *nodeProcess) storeVotes(group *chain.VoteGroup) bool {
 	return isChanged
 }
 
-func (node *nodeProcess) receiveVotes(group *chain.VoteGroup) {
-	if group.Height == node.getHeight()+1 {
-		node.gossip.nextHeight = append(node.gossip.nextHeight, func() { node.receiveVotes(group) })
+func (n *nodeProcess) receiveVotes(group *chain.VoteGroup) {
+	if group.Height == n.getHeight()+1 {
+		n.gossip.nextHeight = append(n.gossip.nextHeight, func() { n.receiveVotes(group) })
 		return
 	}
-	if !node.storeVotes(group) {
+	if !n.storeVotes(group) {
 		return
 	}
-	if index, isValidator := node.view.State.Validators.IndexOf(node.validator.address); isValidator && group.Height == node.getHeight() {
+	if index, isValidator := n.view.State.Validators.IndexOf(n.validator.address); isValidator && group.Height == n.getHeight() {
 		if vote, hasVoted := group.Get(index); hasVoted {
-			node.session.ObserveSignature(node.getUptime(), vote)
+			n.session.ObserveSignature(n.getUptime(), vote)
 		}
 	}
-	node.enqueueEvent(consensus.Votes{Group: group})
+	n.enqueueEvent(consensus.Votes{Group: group})
 }
 
-func (node *nodeProcess) receiveProposal(proposal chain.SignedMessage, content *block) {
-	store := &node.gossip
-	if proposal.Height == node.getHeight()+1 {
-		store.nextHeight = append(store.nextHeight, func() { node.receiveProposal(proposal, content) })
+func (n *nodeProcess) receiveProposal(proposal chain.SignedMessage, content *block) {
+	store := &n.gossip
+	if proposal.Height == n.getHeight()+1 {
+		store.nextHeight = append(store.nextHeight, func() { n.receiveProposal(proposal, content) })
 	}
-	if proposal.Height != node.getHeight() || slices.Contains(store.proposals, proposal) {
+	if proposal.Height != n.getHeight() || slices.Contains(store.proposals, proposal) {
 		return
 	}
 	store.proposals = append(store.proposals, proposal)
-	node.enqueueEvent(consensus.Proposal{Proposal: proposal})
+	n.enqueueEvent(consensus.Proposal{Proposal: proposal})
 	if content != nil {
-		node.receiveBlock(content)
+		n.receiveBlock(content)
 	} else {
-		node.fetchBlock(proposal.Block)
+		n.fetchBlock(proposal.Block)
 	}
 }
 
-func (node *nodeProcess) receiveBlock(content *block) {
-	if store := &node.gossip; content.height == node.getHeight() && !slices.Contains(store.blocks, content) {
+func (n *nodeProcess) receiveBlock(content *block) {
+	if store := &n.gossip; content.height == n.getHeight() && !slices.Contains(store.blocks, content) {
 		store.blocks = append(store.blocks, content)
 		store.missingBlocks = slices.DeleteFunc(store.missingBlocks, func(id chain.BlockID) bool { return id == content.id })
-		node.validateBlock(content)
+		n.validateBlock(content)
 	}
 }
 
-func (node *nodeProcess) receiveClaim(claim *chain.Claim) {
-	if !slices.Contains(node.claims, claim) {
-		node.claims = append(node.claims, claim)
+func (n *nodeProcess) receiveClaim(claim *chain.Claim) {
+	if !slices.Contains(n.claims, claim) {
+		n.claims = append(n.claims, claim)
 	}
 }
 
-func (world *world) sendToNode(from *host, to *nodeProcess, receive func(*nodeProcess)) {
-	world.send(from, &to.host, func() {
+func (w *world) sendToNode(from *host, to *nodeProcess, receive func(*nodeProcess)) {
+	w.send(from, &to.host, func() {
 		receive(to)
 		to.flush()
 	})
 }
 
 // sendMessage is sendToNode for a proposal or vote, which the adversary may withhold.
-func (world *world) sendMessage(from *host, to *nodeProcess, message chain.Message, receive func(*nodeProcess)) {
-	if world.isWithheld == nil || !world.isWithheld(to, message) {
-		world.sendToNode(from, to, receive)
+func (w *world) sendMessage(from *host, to *nodeProcess, message chain.Message, receive func(*nodeProcess)) {
+	if w.isWithheld == nil || !w.isWithheld(to, message) {
+		w.sendToNode(from, to, receive)
 	}
 }
 
-func (node *nodeProcess) broadcastMessage(message chain.Message, receive func(*nodeProcess)) {
-	for _, peer := range node.world.nodes {
-		if peer != node {
-			node.world.sendMessage(&node.host, peer, message, receive)
+func (n *nodeProcess) broadcastMessage(message chain.Message, receive func(*nodeProcess)) {
+	for _, peer := range n.world.nodes {
+		if peer != n {
+			n.world.sendMessage(&n.host, peer, message, receive)
 		}
 	}
 }
 
-func (node *nodeProcess) publishVotes(group *chain.VoteGroup) {
-	if node.storeVotes(group) {
-		node.broadcastMessage(group.Message, func(peer *nodeProcess) { peer.receiveVotes(group) })
+func (n *nodeProcess) publishVotes(group *chain.VoteGroup) {
+	if n.storeVotes(group) {
+		n.broadcastMessage(group.Message, func(peer *nodeProcess) { peer.receiveVotes(group) })
 	}
 }
 
-func (node *nodeProcess) publishProposal(proposal chain.SignedMessage) {
-	if !slices.Contains(node.gossip.proposals, proposal) {
-		node.gossip.proposals = append(node.gossip.proposals, proposal)
+func (n *nodeProcess) publishProposal(proposal chain.SignedMessage) {
+	if !slices.Contains(n.gossip.proposals, proposal) {
+		n.gossip.proposals = append(n.gossip.proposals, proposal)
 	}
-	content := node.findBlock(proposal.Block)
+	content := n.findBlock(proposal.Block)
 	if content == nil {
-		node.world.failf(failureInvariant, "%s publishes %v without holding its block", node.name, proposal.Message)
+		n.world.failf(failureInvariant, "%s publishes %v without holding its block", n.name, proposal.Message)
 	}
-	node.broadcastMessage(proposal.Message, func(peer *nodeProcess) { peer.receiveProposal(proposal, content) })
+	n.broadcastMessage(proposal.Message, func(peer *nodeProcess) { peer.receiveProposal(proposal, content) })
 }
 
-func (node *nodeProcess) publishClaim(claim *chain.Claim) {
-	world := node.world
+func (n *nodeProcess) publishClaim(claim *chain.Claim) {
+	world := n.world
 	if !slices.Contains(world.ledger.submittedClaims, claim) {
 		world.ledger.submittedClaims = append(world.ledger.submittedClaims, claim)
-		world.tracef(node.name, "submits claim %d", claim.Sequence)
+		world.tracef(n.name, "submits claim %d", claim.Sequence)
 	}
-	node.receiveClaim(claim)
+	n.receiveClaim(claim)
 	for _, peer := range world.nodes {
-		if peer != node {
-			world.send(&node.host, &peer.host, func() { peer.receiveClaim(claim) })
+		if peer != n {
+			world.send(&n.host, &peer.host, func() { peer.receiveClaim(claim) })
 		}
 	}
 }
 
-func (world *world) sendRecovery(from *host, origin chain.Address, recovery session.Recovery) {
+func (w *world) sendRecovery(from *host, origin chain.Address, recovery session.Recovery) {
 	if recovery.To == (chain.Address{}) {
-		for _, adversary := range world.adversaries {
+		for _, adversary := range w.adversaries {
 			adversary.handleRecovery(recovery.Payload)
 		}
 	}
-	for _, peer := range world.nodes {
+	for _, peer := range w.nodes {
 		if &peer.host != from && (recovery.To == chain.Address{} || recovery.To == peer.validator.address) {
-			world.count(counterRecoveryMessages)
-			world.sendToNode(from, peer, func(peer *nodeProcess) { peer.session.HandleRecovery(peer.getUptime(), origin, recovery.Payload) })
+			w.count(counterRecoveryMessages)
+			w.sendToNode(from, peer, func(peer *nodeProcess) { peer.session.HandleRecovery(peer.getUptime(), origin, recovery.Payload) })
 		}
 	}
 }
 
-func (node *nodeProcess) scheduleRepair() {
-	world := node.world
-	world.scheduleOn(&node.host, world.drawDuration(repairInterval/2, repairInterval*3/2), func() {
-		node.updateReachability()
+func (n *nodeProcess) scheduleRepair() {
+	world := n.world
+	world.scheduleOn(&n.host, world.drawDuration(repairInterval/2, repairInterval*3/2), func() {
+		n.updateReachability()
 		first := world.random.IntN(len(world.nodes))
 		for offset := range min(len(world.nodes), repairPeerCount) {
-			if peer := world.nodes[(first+offset)%len(world.nodes)]; peer != node && world.canExchange(&node.host, &peer.host) {
-				node.repairFrom(peer)
+			if peer := world.nodes[(first+offset)%len(world.nodes)]; peer != n && world.canExchange(&n.host, &peer.host) {
+				n.repairFrom(peer)
 			}
 		}
-		node.flush()
-		node.scheduleRepair()
+		n.flush()
+		n.scheduleRepair()
 	})
 }
 
-func (node *nodeProcess) updateReachability() {
+func (n *nodeProcess) updateReachability() {
 	var reachable chain.Bitmap
 	markReachable := func(validator *validator) {
-		if index, isValidator := node.view.State.Validators.IndexOf(validator.address); isValidator {
+		if index, isValidator := n.view.State.Validators.IndexOf(validator.address); isValidator {
 			reachable.Set(index)
 		}
 	}
-	for _, peer := range node.world.nodes {
-		if node.world.isLinkOpen(&peer.host, &node.host) {
+	for _, peer := range n.world.nodes {
+		if n.world.isLinkOpen(&peer.host, &n.host) {
 			markReachable(peer.validator)
 		}
 	}
-	for _, adversary := range node.world.adversaries {
+	for _, adversary := range n.world.adversaries {
 		markReachable(adversary.validator)
 	}
-	if !bytes.Equal(reachable, node.view.Reachable) {
-		node.view.Reachable = reachable
-		node.session.SetView(node.getUptime(), node.view)
-		node.enqueueEvent(consensus.Reachability{Reachable: reachable})
+	if !bytes.Equal(reachable, n.view.Reachable) {
+		n.view.Reachable = reachable
+		n.session.SetView(n.getUptime(), n.view)
+		n.enqueueEvent(consensus.Reachability{Reachable: reachable})
 	}
 }
 
 // repairFrom makes peer send what it has and node lacks.
-func (node *nodeProcess) repairFrom(peer *nodeProcess) {
-	world, height := node.world, node.getHeight()
+func (n *nodeProcess) repairFrom(peer *nodeProcess) {
+	world, height := n.world, n.getHeight()
 	sendMissingVotes := func(group *chain.VoteGroup) {
-		if held := node.gossip.findVotes(group.Message); held == nil || len(group.Signers.Without(held.Signers)) > 0 {
+		if held := n.gossip.findVotes(group.Message); held == nil || len(group.Signers.Without(held.Signers)) > 0 {
 			copied := group.Clone()
-			world.sendMessage(&peer.host, node, group.Message, func(node *nodeProcess) { node.receiveVotes(copied) })
+			world.sendMessage(&peer.host, n, group.Message, func(node *nodeProcess) { node.receiveVotes(copied) })
 		}
 	}
 	switch lead := peer.getHeight() - height; {
 	case lead < 0:
 		return
 	case lead > 1:
-		node.syncBlocksFrom(peer)
+		n.syncBlocksFrom(peer)
 		return
 	case lead == 1:
 		sendMissingVotes(peer.gossip.lastCommit)
 	default:
-		if commit := peer.gossip.lastCommit; commit != nil && commit.Message == node.gossip.lastCommit.Message {
+		if commit := peer.gossip.lastCommit; commit != nil && commit.Message == n.gossip.lastCommit.Message {
 			sendMissingVotes(commit)
 		}
 		for _, group := range peer.gossip.votes {
-			if !node.isObsolete(group) {
+			if !n.isObsolete(group) {
 				sendMissingVotes(group)
 			}
 		}
 		for _, proposal := range peer.gossip.proposals {
-			if proposal.Round >= node.view.Round && !slices.Contains(node.gossip.proposals, proposal) {
+			if proposal.Round >= n.view.Round && !slices.Contains(n.gossip.proposals, proposal) {
 				content := peer.findBlock(proposal.Block)
-				world.sendMessage(&peer.host, node, proposal.Message, func(node *nodeProcess) { node.receiveProposal(proposal, content) })
+				world.sendMessage(&peer.host, n, proposal.Message, func(node *nodeProcess) { node.receiveProposal(proposal, content) })
 			}
 		}
 		for _, claim := range peer.claims {
-			node.receiveClaim(claim)
+			n.receiveClaim(claim)
 		}
 	}
-	for _, id := range node.gossip.missingBlocks {
+	for _, id := range n.gossip.missingBlocks {
 		if content := peer.findBlock(id); content != nil {
-			world.sendToNode(&peer.host, node, func(node *nodeProcess) { node.receiveBlock(content) })
+			world.sendToNode(&peer.host, n, func(node *nodeProcess) { node.receiveBlock(content) })
 		}
 	}
 }
 
 // syncBlocksFrom models internal/catchup.
-func (node *nodeProcess) syncBlocksFrom(peer *nodeProcess) {
+func (n *nodeProcess) syncBlocksFrom(peer *nodeProcess) {
 	commits := peer.disk.commits
-	node.world.sendMessage(&peer.host, node, commits[node.getHeight()-1].Message, func(node *nodeProcess) {
+	n.world.sendMessage(&peer.host, n, commits[n.getHeight()-1].Message, func(node *nodeProcess) {
 		if appliedCount := len(node.disk.commits); appliedCount < len(commits) {
 			node.view.CaughtUp = false
 			node.session.SetView(node.getUptime(), node.view)

@@ -11,12 +11,12 @@ type history[Disk any] struct {
 	disks []Disk
 }
 
-func (history *history[Disk]) add(now time.Duration, disk Disk) {
-	history.times, history.disks = append(history.times, now), append(history.disks, disk)
+func (h *history[Disk]) add(now time.Duration, disk Disk) {
+	h.times, h.disks = append(h.times, now), append(h.disks, disk)
 }
 
 // getAt returns the state at moment, or the first state if there was none yet.
-func (history *history[Disk]) getAt(moment time.Duration) Disk {
-	laterIndex := sort.Search(len(history.times), func(index int) bool { return history.times[index] > moment })
-	return history.disks[max(laterIndex-1, 0)]
+func (h *history[Disk]) getAt(moment time.Duration) Disk {
+	laterIndex := sort.Search(len(h.times), func(index int) bool { return h.times[index] > moment })
+	return h.disks[max(laterIndex-1, 0)]
 }

@@ -38,25 +38,25 @@ type ledger struct {
 	submittedClaims []*chain.Claim
 }
 
-func (ledger *ledger) getHeight() int64 { return int64(len(ledger.states) - 1) }
+func (l *ledger) getHeight() int64 { return int64(len(l.states) - 1) }
 
-func (ledger *ledger) getLatestState() *chain.State { return ledger.states[ledger.getHeight()] }
+func (l *ledger) getLatestState() *chain.State { return l.states[l.getHeight()] }
 
-func (world *world) createGenesis() {
+func (w *world) createGenesis() {
 	genesis := chain.NewGenesis(chainID, genesisTime)
-	genesis.RulesVersion = world.plan.rules
-	for index, power := range world.plan.epochs[0].powers {
+	genesis.RulesVersion = w.plan.rules
+	for index, power := range w.plan.epochs[0].powers {
 		if power > 0 {
-			genesis.Validators = append(genesis.Validators, chain.GenesisValidator{PublicKey: world.validators[index].publicKey, Power: power})
+			genesis.Validators = append(genesis.Validators, chain.GenesisValidator{PublicKey: w.validators[index].publicKey, Power: power})
 		}
 	}
 	state, err := genesis.NewState()
-	world.requireNoError("create genesis", err)
-	world.ledger = ledger{states: []*chain.State{state}, blocks: []*block{nil}, built: map[chain.BlockID]*block{}}
+	w.requireNoError("create genesis", err)
+	w.ledger = ledger{states: []*chain.State{state}, blocks: []*block{nil}, built: map[chain.BlockID]*block{}}
 }
 
 // buildBlock returns a new block after state, with those candidate claims that the chain admits.
-func (world *world) buildBlock(state *chain.State, lastCommit *chain.VoteGroup, candidates []*chain.Claim, clock time.Time) *block {
+func (w *world) buildBlock(state *chain.State, lastCommit *chain.VoteGroup, candidates []*chain.Claim, clock time.Time) *block {
 	built := &block{height: state.Height + 1, lastCommit: lastCommit, isValid: true}
 	for _, claim := range candidates {
 		isDuplicate := slices.ContainsFunc(built.claims, func(other *chain.Claim) bool { return other.Validator == claim.Validator })
@@ -65,41 +65,41 @@ func (world *world) buildBlock(state *chain.State, lastCommit *chain.VoteGroup, 
 		}
 	}
 	blockTime := time.Unix(0, max(clock.UnixNano(), state.LastBlockID.Time+1)).UTC()
-	content := binary.BigEndian.AppendUint64(nil, uint64(len(world.ledger.built)))
+	content := binary.BigEndian.AppendUint64(nil, uint64(len(w.ledger.built)))
 	built.summary, built.id = prooftest.NewBlock(state, lastCommit, built.claims, blockTime, content)
-	world.ledger.built[built.id] = built
+	w.ledger.built[built.id] = built
 	return built
 }
 
 // appendBlock extends the ledger by the first decision of a height.
-func (world *world) appendBlock(decided *block) {
-	previous := world.ledger.getLatestState()
+func (w *world) appendBlock(decided *block) {
+	previous := w.ledger.getLatestState()
 	response := &abci.ResponseFinalizeBlock{}
-	for index, epoch := range world.plan.epochs {
+	for index, epoch := range w.plan.epochs {
 		if index == 0 || epoch.updateHeight != decided.height {
 			continue
 		}
-		world.count(counterValidatorSetChanges)
+		w.count(counterValidatorSetChanges)
 		for validatorIndex, power := range epoch.powers {
-			if power != world.plan.epochs[index-1].powers[validatorIndex] {
-				response.ValidatorUpdates = append(response.ValidatorUpdates, abci.Ed25519ValidatorUpdate(world.validators[validatorIndex].publicKey[:], power))
+			if power != w.plan.epochs[index-1].powers[validatorIndex] {
+				response.ValidatorUpdates = append(response.ValidatorUpdates, abci.Ed25519ValidatorUpdate(w.validators[validatorIndex].publicKey[:], power))
 			}
 		}
 	}
 	state, err := previous.Advance(decided.summary, decided.id, response, chain.Hash{})
-	world.requireNoError("apply block", err)
-	world.ledger.states, world.ledger.blocks = append(world.ledger.states, state), append(world.ledger.blocks, decided)
+	w.requireNoError("apply block", err)
+	w.ledger.states, w.ledger.blocks = append(w.ledger.states, state), append(w.ledger.blocks, decided)
 	for _, claim := range decided.claims {
-		world.count(counterClaims)
-		world.tracef("ledger", "height %d has claim %d of %s", decided.height, claim.Sequence, world.validatorsByKey[claim.Validator].name)
+		w.count(counterClaims)
+		w.tracef("ledger", "height %d has claim %d of %s", decided.height, claim.Sequence, w.validatorsByKey[claim.Validator].name)
 	}
 }
 
 // newView returns the view of a node that has just applied the block of commit.
-func (ledger *ledger) newView(commit *chain.VoteGroup) protocol.View {
-	applied := ledger.blocks[commit.Height]
+func (l *ledger) newView(commit *chain.VoteGroup) protocol.View {
+	applied := l.blocks[commit.Height]
 	return protocol.View{
-		State: ledger.states[commit.Height], PreviousState: ledger.states[commit.Height-1], LastBlock: applied.summary,
+		State: l.states[commit.Height], PreviousState: l.states[commit.Height-1], LastBlock: applied.summary,
 		LastCommit: commit, RecordedCommit: applied.lastCommit,
 	}
 }

@@ -17,89 +17,89 @@ const (
 )
 
 // heal ends every fault. Operators that stay down stop for good, and Byzantine validators may fall silent.
-func (world *world) heal() {
-	world.tracef("network", "heals")
-	world.cuts, world.isWithheld, world.onRelease = nil, nil, nil
-	world.lossPercent, world.duplicatePercent, world.delayPercent, world.lockProbePercent = 0, 0, 0, 0
-	for _, adversary := range world.adversaries {
-		adversary.isSilent = !world.hasEverybodyReturned && world.drawPercent(50)
+func (w *world) heal() {
+	w.tracef("network", "heals")
+	w.cuts, w.isWithheld, w.onRelease = nil, nil, nil
+	w.lossPercent, w.duplicatePercent, w.delayPercent, w.lockProbePercent = 0, 0, 0, 0
+	for _, adversary := range w.adversaries {
+		adversary.isSilent = !w.hasEverybodyReturned && w.drawPercent(50)
 	}
-	for _, cluster := range world.clusters {
-		world.removeClones(cluster)
+	for _, cluster := range w.clusters {
+		w.removeClones(cluster)
 		for _, process := range cluster.replicas {
 			process.syncDelay = 0
-			world.healProcess(process)
+			w.healProcess(process)
 		}
 	}
-	for _, node := range world.nodes {
+	for _, node := range w.nodes {
 		node.correctClock()
 		node.liesUntil = 0
-		for _, driver := range world.migrations {
+		for _, driver := range w.migrations {
 			if replicas := driver.target.replicas; driver.validator == node.validator && !slices.Contains(node.routes, replicas[0]) {
 				node.addRoutes(replicas)
 			}
 		}
-		world.healProcess(node)
+		w.healProcess(node)
 	}
 }
 
-func (world *world) healProcess(process process) {
+func (w *world) healProcess(process process) {
 	if getOperator(process).staysDown {
 		process.stop(stopPowerLoss)
 		return
 	}
 	process.start()
 	// A pause ends by itself, so the time until then does not count against the deadline.
-	world.healedAt = max(world.healedAt, world.now, process.getHost().pausedUntil)
+	w.healedAt = max(w.healedAt, w.now, process.getHost().pausedUntil)
 }
 
 // requireProgress fails unless a new height commits in time, and returns how long that took.
-func (world *world) requireProgress() time.Duration {
-	height, start := world.ledger.getHeight(), max(world.now, world.healedAt)
-	if !world.runUntil(start-world.now+resumeTimeout, func() bool { return world.ledger.getHeight() > height }) {
-		if world.restartClaimedClones() || world.confirmClonesAreDead() || world.returnAbsentPower() {
-			return world.requireProgress()
+func (w *world) requireProgress() time.Duration {
+	height, start := w.ledger.getHeight(), max(w.now, w.healedAt)
+	if !w.runUntil(start-w.now+resumeTimeout, func() bool { return w.ledger.getHeight() > height }) {
+		if w.restartClaimedClones() || w.confirmClonesAreDead() || w.returnAbsentPower() {
+			return w.requireProgress()
 		}
-		world.failf(failureStall, "height %d did not commit within %v\n%s", height+1, resumeTimeout, world.describe())
+		w.failf(failureStall, "height %d did not commit within %v\n%s", height+1, resumeTimeout, w.describe())
 	}
-	return max(world.now-start, 0)
+	return max(w.now-start, 0)
 }
 
 // requireRecovery fails unless the chain resumes, and then every honest key that has returned signs again.
-func (world *world) requireRecovery() {
-	world.schedulePins()
-	world.resumeTime = world.requireProgress()
+func (w *world) requireRecovery() {
+	w.schedulePins()
+	w.resumeTime = w.requireProgress()
 	for range 2 {
-		world.requireProgress()
+		w.requireProgress()
 	}
-	firstHeight, deadline := world.ledger.getHeight()+1, world.now+recoveryTimeout
-	for missing := world.findUnrecovered(firstHeight); missing != ""; missing = world.findUnrecovered(firstHeight) {
-		if world.now > deadline {
-			world.failf(failureStall, "%s within %v\n%s", missing, recoveryTimeout, world.describe())
+	firstHeight, deadline := w.ledger.getHeight()+1, w.now+recoveryTimeout
+	for missing := w.findUnrecovered(firstHeight); missing != ""; missing = w.findUnrecovered(firstHeight) {
+		if w.now > deadline {
+			w.failf(failureStall, "%s within %v\n%s", missing, recoveryTimeout, w.describe())
 		}
-		world.requireProgress()
+		w.requireProgress()
 	}
-	for _, cluster := range world.clusters {
+	for _, cluster := range w.clusters {
 		cluster.probeReplicas()
 	}
-	world.runFor(100 * time.Millisecond)
+	w.runFor(100 * time.Millisecond)
 }
 
 // findUnrecovered describes a key that has not precommitted a block from firstHeight on, or is still
 // migrating. It returns "" if there is none.
-func (world *world) findUnrecovered(firstHeight int64) string {
+func (w *world) findUnrecovered(firstHeight int64) string {
 	isActive := func(validator *validator) bool {
-		_, isValidator := world.ledger.getLatestState().Validators.IndexOf(validator.address)
+		_, isValidator := w.ledger.getLatestState().Validators.IndexOf(validator.address)
 		return isValidator && !validator.operator.isByzantine && !validator.operator.staysDown
 	}
-	for _, validator := range world.validators {
+	for _, validator := range w.validators {
 		if isActive(validator) && !slices.ContainsFunc(validator.issued.recent, func(message chain.Message) bool {
 			return message.Height >= firstHeight && message.Step == chain.StepPrecommit && !message.Block.IsNil()
 		}) {
 			return validator.name + " did not precommit a block"
 		}
 	}
-	for _, driver := range world.migrations {
+	for _, driver := range w.migrations {
 		if !driver.isCommitted && isActive(driver.validator) {
 			return fmt.Sprintf("the migration of %s (%s) did not end", driver.validator.name, driver.waitingFor)
 		}
@@ -108,9 +108,9 @@ func (world *world) findUnrecovered(firstHeight int64) string {
 }
 
 // describe lists the state of every running process, for the report of a stall.
-func (world *world) describe() string {
+func (w *world) describe() string {
 	var text strings.Builder
-	for _, process := range world.processes {
+	for _, process := range w.processes {
 		if !process.getHost().isUp {
 			continue
 		}

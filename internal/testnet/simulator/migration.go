@@ -32,9 +32,9 @@ type migrationDriver struct {
 
 // migrateCluster moves every key of source to a new cluster. Only the nodes for which isTold holds
 // get the new addresses now.
-func (world *world) migrateCluster(source *cluster, replicaCount int, isTold func(*nodeProcess) bool) *cluster {
+func (w *world) migrateCluster(source *cluster, replicaCount int, isTold func(*nodeProcess) bool) *cluster {
 	disk := replicaDisk{sign: wal.SignEmpty, trustRoot: source.replicas[0].disk.trustRoot}
-	target := world.addCluster(fmt.Sprintf("%s+%d", source.name, len(world.clusters)), replicaCount, source.exposure, source.replicas[0].site, disk)
+	target := w.addCluster(fmt.Sprintf("%s+%d", source.name, len(w.clusters)), replicaCount, source.exposure, source.replicas[0].site, disk)
 	target.validators = source.validators
 	for _, process := range target.replicas {
 		// The administrator goes on only once the import is durable.
@@ -42,12 +42,12 @@ func (world *world) migrateCluster(source *cluster, replicaCount int, isTold fun
 		defer func() { process.flushesInstantly = false }()
 		process.start()
 	}
-	world.migrateKeys(source, target, isTold)
+	w.migrateKeys(source, target, isTold)
 	return target
 }
 
 // migrateKeys moves every key of source to target, which may have held them before.
-func (world *world) migrateKeys(source, target *cluster, isTold func(*nodeProcess) bool) {
+func (w *world) migrateKeys(source, target *cluster, isTold func(*nodeProcess) bool) {
 	for _, validator := range source.validators {
 		validator.cluster = target
 		target.initializeKey(validator, false)
@@ -56,71 +56,71 @@ func (world *world) migrateKeys(source, target *cluster, isTold func(*nodeProces
 				node.addRoutes(target.replicas)
 			}
 		}
-		driver := &migrationDriver{world: world, validator: validator, source: source, target: target}
-		world.migrations = append(world.migrations, driver)
-		world.schedule(migrationPollInterval, driver.poll)
+		driver := &migrationDriver{world: w, validator: validator, source: source, target: target}
+		w.migrations = append(w.migrations, driver)
+		w.schedule(migrationPollInterval, driver.poll)
 	}
 }
 
-func (driver *migrationDriver) poll() {
-	world := driver.world
-	step := migration.Plan(driver.readStatuses(driver.source), driver.readStatuses(driver.target))
+func (d *migrationDriver) poll() {
+	world := d.world
+	step := migration.Plan(d.readStatuses(d.source), d.readStatuses(d.target))
 	if step.Done {
 		world.count(counterMigrations)
-		world.tracef(driver.validator.name, "has migrated to %s", driver.target.name)
-		driver.awaitCommit(world.ledger.getLatestState().Claims.Get(driver.validator.publicKey).Latest)
+		world.tracef(d.validator.name, "has migrated to %s", d.target.name)
+		d.awaitCommit(world.ledger.getLatestState().Claims.Get(d.validator.publicKey).Latest)
 		return
 	}
 	if step.Err != nil {
 		step.Waiting = step.Err.Error()
 	}
-	if step.Waiting != driver.waitingFor {
-		driver.waitingFor = step.Waiting
-		world.tracef(driver.validator.name, "migration waits: %s", step.Waiting)
+	if step.Waiting != d.waitingFor {
+		d.waitingFor = step.Waiting
+		world.tracef(d.validator.name, "migration waits: %s", step.Waiting)
 	}
-	driver.sendOrders(driver.source, step.Source)
-	driver.sendOrders(driver.target, step.Target)
-	world.schedule(migrationPollInterval, driver.poll)
+	d.sendOrders(d.source, step.Source)
+	d.sendOrders(d.target, step.Target)
+	world.schedule(migrationPollInterval, d.poll)
 }
 
 // awaitCommit follows a success that was reported during a halt, until the claim is in force. The administrator
 // repeats the command if a claim that a clone or a lost run of the source had signed commits instead, or if both
 // clusters have been rolled back, since nothing else holds the handover.
-func (driver *migrationDriver) awaitCommit(predecessor *chain.Claim) {
-	world := driver.world
-	entry := world.ledger.getLatestState().Claims.Get(driver.validator.publicKey)
-	driver.isCommitted = driver.isCommitted || entry.Latest.ClusterID == driver.target.id
+func (d *migrationDriver) awaitCommit(predecessor *chain.Claim) {
+	world := d.world
+	entry := world.ledger.getLatestState().Claims.Get(d.validator.publicKey)
+	d.isCommitted = d.isCommitted || entry.Latest.ClusterID == d.target.id
 	switch {
-	case driver.isCommitted && (entry.EffectiveHeight < world.ledger.getHeight() || entry.Previous != nil && entry.Previous.ClusterID == driver.target.id):
-		driver.hasEnded = true
-	case driver.isRolledBack.source && driver.isRolledBack.target:
-		driver.isRolledBack.target = false
-		driver.poll()
-	case driver.isCommitted || entry.Latest.Sequence == predecessor.Sequence:
-		world.schedule(migrationPollInterval, func() { driver.awaitCommit(predecessor) })
-	case driver.source.exposure == exposureNone || driver.source.exposure == exposureCrash:
-		world.failf(failureInvariant, "claim %d undid the migration of %s after it was reported as done", entry.Latest.Sequence, driver.validator.name)
+	case d.isCommitted && (entry.EffectiveHeight < world.ledger.getHeight() || entry.Previous != nil && entry.Previous.ClusterID == d.target.id):
+		d.hasEnded = true
+	case d.isRolledBack.source && d.isRolledBack.target:
+		d.isRolledBack.target = false
+		d.poll()
+	case d.isCommitted || entry.Latest.Sequence == predecessor.Sequence:
+		world.schedule(migrationPollInterval, func() { d.awaitCommit(predecessor) })
+	case d.source.exposure == exposureNone || d.source.exposure == exposureCrash:
+		world.failf(failureInvariant, "claim %d undid the migration of %s after it was reported as done", entry.Latest.Sequence, d.validator.name)
 	default:
-		driver.poll()
+		d.poll()
 	}
 }
 
-func (driver *migrationDriver) readStatuses(cluster *cluster) []*protocol.KeyStatus {
+func (d *migrationDriver) readStatuses(cluster *cluster) []*protocol.KeyStatus {
 	var statuses []*protocol.KeyStatus
 	for _, process := range cluster.replicas {
-		if world := driver.world; process.isUp && process.pausedUntil <= world.now && !world.drawPercent(world.lossPercent) {
-			status := process.getKeyStatus(driver.validator)
+		if world := d.world; process.isUp && process.pausedUntil <= world.now && !world.drawPercent(world.lossPercent) {
+			status := process.getKeyStatus(d.validator)
 			statuses = append(statuses, status)
-			if handover := status.Migration.Handover; handover != nil && cluster == driver.target && !slices.Contains(driver.bundles, handover) {
-				driver.bundles = append(driver.bundles, handover)
+			if handover := status.Migration.Handover; handover != nil && cluster == d.target && !slices.Contains(d.bundles, handover) {
+				d.bundles = append(d.bundles, handover)
 			}
 		}
 	}
 	return statuses
 }
 
-func (driver *migrationDriver) sendOrders(cluster *cluster, orders []migration.Order) {
-	world := driver.world
+func (d *migrationDriver) sendOrders(cluster *cluster, orders []migration.Order) {
+	world := d.world
 	for _, order := range orders {
 		if process := cluster.replicas[order.Index]; !world.drawPercent(world.lossPercent) {
 			world.scheduleOn(&process.host, world.drawDuration(time.Millisecond, 50*time.Millisecond), func() { process.handleCommand(order.Command) })
@@ -128,9 +128,9 @@ func (driver *migrationDriver) sendOrders(cluster *cluster, orders []migration.O
 	}
 }
 
-func (world *world) noteRollback(cluster *cluster) {
+func (w *world) noteRollback(cluster *cluster) {
 	cluster.wasRolledBack = true
-	for _, driver := range world.migrations {
+	for _, driver := range w.migrations {
 		if !cluster.exposure.isOfOneReplica() {
 			driver.isRolledBack.source = driver.isRolledBack.source || cluster == driver.source
 			driver.isRolledBack.target = driver.isRolledBack.target || cluster == driver.target
@@ -139,8 +139,8 @@ func (world *world) noteRollback(cluster *cluster) {
 }
 
 // importBundle feeds a saved bundle to every running replica of cluster.
-func (cluster *cluster) importBundle(bundle *protocol.Handover) {
-	for _, process := range cluster.replicas {
+func (c *cluster) importBundle(bundle *protocol.Handover) {
+	for _, process := range c.replicas {
 		if process.isUp {
 			process.handleCommand(protocol.Command{Key: protocol.NewKeyID(chainID, bundle.Claim.Validator), Handover: bundle})
 		}

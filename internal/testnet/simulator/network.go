@@ -40,8 +40,8 @@ type network struct {
 	maxDelay                                    time.Duration
 }
 
-func (network *network) isLinkOpen(from, to *host) bool {
-	for _, cut := range network.cuts {
+func (n *network) isLinkOpen(from, to *host) bool {
+	for _, cut := range n.cuts {
 		if cut.from.Has(from.id) && cut.to.Has(to.id) {
 			return false
 		}
@@ -50,43 +50,43 @@ func (network *network) isLinkOpen(from, to *host) bool {
 }
 
 // canExchange reports whether a request of client would get an answer now.
-func (network *network) canExchange(client, server *host) bool {
-	return network.isLinkOpen(client, server) && network.isLinkOpen(server, client) && server.pausedUntil <= network.now
+func (n *network) canExchange(client, server *host) bool {
+	return n.isLinkOpen(client, server) && n.isLinkOpen(server, client) && server.pausedUntil <= n.now
 }
 
-func (network *network) send(from, to *host, deliver func()) {
+func (n *network) send(from, to *host, deliver func()) {
 	delay := getDelay(from, to)
-	network.sendAfter(delay+network.drawDuration(0, delay/10), from, to, deliver)
+	n.sendAfter(delay+n.drawDuration(0, delay/10), from, to, deliver)
 }
 
 // sendInOrder is send without jitter, so that only a fault reorders messages. Replicas drop a frame that was overtaken.
-func (network *network) sendInOrder(from, to *host, deliver func()) {
-	network.sendAfter(getDelay(from, to), from, to, deliver)
+func (n *network) sendInOrder(from, to *host, deliver func()) {
+	n.sendAfter(getDelay(from, to), from, to, deliver)
 }
 
 func getDelay(from, to *host) time.Duration {
 	return time.Duration(roundTripMs[from.site][to.site]) * time.Millisecond / 2
 }
 
-func (network *network) sendAfter(delay time.Duration, from, to *host, deliver func()) {
-	if !network.isLinkOpen(from, to) || network.drawPercent(network.lossPercent) {
+func (n *network) sendAfter(delay time.Duration, from, to *host, deliver func()) {
+	if !n.isLinkOpen(from, to) || n.drawPercent(n.lossPercent) {
 		return
 	}
-	network.scheduleOn(to, delay+network.drawExtraDelay(), deliver)
-	if network.drawPercent(network.duplicatePercent) {
-		network.scheduleOn(to, delay+network.drawExtraDelay(), deliver)
+	n.scheduleOn(to, delay+n.drawExtraDelay(), deliver)
+	if n.drawPercent(n.duplicatePercent) {
+		n.scheduleOn(to, delay+n.drawExtraDelay(), deliver)
 	}
 }
 
-func (network *network) drawExtraDelay() time.Duration {
-	if !network.drawPercent(network.delayPercent) {
+func (n *network) drawExtraDelay() time.Duration {
+	if !n.drawPercent(n.delayPercent) {
 		return 0
 	}
-	return network.drawDuration(0, network.maxDelay)
+	return n.drawDuration(0, n.maxDelay)
 }
 
 // addCut drops traffic from one set of hosts to another, and returns the function that ends that.
-func (network *network) addCut(from, to []*host) func() {
+func (n *network) addCut(from, to []*host) func() {
 	added := &cut{}
 	for _, member := range from {
 		added.from.Set(member.id)
@@ -94,15 +94,15 @@ func (network *network) addCut(from, to []*host) func() {
 	for _, member := range to {
 		added.to.Set(member.id)
 	}
-	network.cuts = append(network.cuts, added)
+	n.cuts = append(n.cuts, added)
 	return func() {
-		network.cuts = slices.DeleteFunc(network.cuts, func(candidate *cut) bool { return candidate == added })
+		n.cuts = slices.DeleteFunc(n.cuts, func(candidate *cut) bool { return candidate == added })
 	}
 }
 
 // addPartition is addCut in both directions.
-func (network *network) addPartition(first, second []*host) func() {
-	healForward, healBackward := network.addCut(first, second), network.addCut(second, first)
+func (n *network) addPartition(first, second []*host) func() {
+	healForward, healBackward := n.addCut(first, second), n.addCut(second, first)
 	return func() {
 		healForward()
 		healBackward()

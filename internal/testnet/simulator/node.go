@@ -56,274 +56,274 @@ type nodeMemory struct {
 }
 
 // getUptime is the node's monotonic clock.
-func (node *nodeProcess) getUptime() time.Duration { return node.world.now - node.startedAt }
+func (n *nodeProcess) getUptime() time.Duration { return n.world.now - n.startedAt }
 
-func (node *nodeProcess) getWallClock() time.Time {
-	return genesisTime.Add(node.world.now + node.clockOffset)
+func (n *nodeProcess) getWallClock() time.Time {
+	return genesisTime.Add(n.world.now + n.clockOffset)
 }
 
 // getHeight returns the height that the node is deciding.
-func (node *nodeProcess) getHeight() int64 { return node.view.State.Height + 1 }
+func (n *nodeProcess) getHeight() int64 { return n.view.State.Height + 1 }
 
-func (node *nodeProcess) start() {
-	if node.isUp {
+func (n *nodeProcess) start() {
+	if n.isUp {
 		return
 	}
-	world := node.world
-	world.markStarted(&node.host)
-	config := consensus.Config{PublicKey: &node.validator.publicKey, Timeouts: consensus.DefaultTimeouts()}
-	if node.isStandby {
+	world := n.world
+	world.markStarted(&n.host)
+	config := consensus.Config{PublicKey: &n.validator.publicKey, Timeouts: consensus.DefaultTimeouts()}
+	if n.isStandby {
 		config.Role = consensus.RoleStandby
 	}
-	node.nodeMemory = nodeMemory{
+	n.nodeMemory = nodeMemory{
 		driver: core.NewDriver(time.Millisecond, core.Config{Consensus: config}), startedAt: world.now - time.Millisecond,
 		tickTimer: &timer{}, statementTimer: &timer{},
 		machineTimer: &timer{}, sessionTimer: &timer{}, connections: map[int]*connection{},
 		session: session.New(session.Config{
-			PublicKey: node.validator.publicKey, ChainID: chainID, Standby: node.isStandby, Random: world.random.Uint64(), WallOrigin: node.getWallClock(),
+			PublicKey: n.validator.publicKey, ChainID: chainID, Standby: n.isStandby, Random: world.random.Uint64(), WallOrigin: n.getWallClock(),
 		}),
 	}
-	node.startHeight()
-	for endpoint := range node.routes {
-		node.connectLater(endpoint, 0)
+	n.startHeight()
+	for endpoint := range n.routes {
+		n.connectLater(endpoint, 0)
 	}
-	node.scheduleRepair()
-	node.flush()
+	n.scheduleRepair()
+	n.flush()
 }
 
-func (node *nodeProcess) stop(mode stopMode) {
-	if node.isUp {
-		node.world.markStopped(&node.host, mode)
-		for endpoint := range node.routes {
-			if connection := node.connections[endpoint]; connection != nil {
+func (n *nodeProcess) stop(mode stopMode) {
+	if n.isUp {
+		n.world.markStopped(&n.host, mode)
+		for endpoint := range n.routes {
+			if connection := n.connections[endpoint]; connection != nil {
 				connection.breakOff(mode)
 			}
 		}
-		node.nodeMemory = nodeMemory{}
+		n.nodeMemory = nodeMemory{}
 	}
 	if mode == stopPowerLoss {
-		node.disk.commits = node.disk.commits[:node.disk.syncedCount]
+		n.disk.commits = n.disk.commits[:n.disk.syncedCount]
 	}
 }
 
-func (node *nodeProcess) startHeight() {
-	node.view = protocol.View{State: node.world.ledger.states[0]}
-	if height := len(node.disk.commits); height > 0 {
-		node.view = node.world.ledger.newView(node.disk.commits[height-1])
+func (n *nodeProcess) startHeight() {
+	n.view = protocol.View{State: n.world.ledger.states[0]}
+	if height := len(n.disk.commits); height > 0 {
+		n.view = n.world.ledger.newView(n.disk.commits[height-1])
 	}
-	node.view.CaughtUp = true
-	node.decision = nil
-	state := node.view.State
-	node.claims = slices.DeleteFunc(node.claims, func(claim *chain.Claim) bool {
+	n.view.CaughtUp = true
+	n.decision = nil
+	state := n.view.State
+	n.claims = slices.DeleteFunc(n.claims, func(claim *chain.Claim) bool {
 		return claim.Sequence <= state.Claims.Get(claim.Validator).Latest.GetSequence()
 	})
-	node.enqueueEvent(core.StartHeight{
-		State: state, LastCommit: node.view.LastCommit, RecordedCommit: node.view.RecordedCommit, Condition: node.getCondition(),
+	n.enqueueEvent(core.StartHeight{
+		State: state, LastCommit: n.view.LastCommit, RecordedCommit: n.view.RecordedCommit, Condition: n.getCondition(),
 	})
-	node.resetGossip()
+	n.resetGossip()
 }
 
-func (node *nodeProcess) enqueueEvent(event core.Event) {
-	node.events = append(node.events, event)
+func (n *nodeProcess) enqueueEvent(event core.Event) {
+	n.events = append(n.events, event)
 }
 
 // runLater runs action after a delay of up to maxDelay, if the node is still at the same height.
-func (node *nodeProcess) runLater(maxDelay time.Duration, action func()) {
-	state := node.view.State
-	node.world.scheduleOn(&node.host, node.world.drawDuration(maxDelay/10, maxDelay), func() {
-		if node.view.State == state {
+func (n *nodeProcess) runLater(maxDelay time.Duration, action func()) {
+	state := n.view.State
+	n.world.scheduleOn(&n.host, n.world.drawDuration(maxDelay/10, maxDelay), func() {
+		if n.view.State == state {
 			action()
-			node.flush()
+			n.flush()
 		}
 	})
 }
 
 // flush runs the driver and the session until neither has input left.
-func (node *nodeProcess) flush() {
-	for isFirstPass := true; isFirstPass || len(node.events) > 0; isFirstPass = false {
-		for index := 0; index < len(node.events); index++ {
-			for _, effect := range node.driver.Handle(node.getUptime(), node.events[index]) {
-				node.runEffect(effect)
+func (n *nodeProcess) flush() {
+	for isFirstPass := true; isFirstPass || len(n.events) > 0; isFirstPass = false {
+		for index := 0; index < len(n.events); index++ {
+			for _, effect := range n.driver.Handle(n.getUptime(), n.events[index]) {
+				n.runEffect(effect)
 			}
 		}
-		node.events = node.events[:0]
-		node.handleSessionOutput(node.session.Flush())
+		n.events = n.events[:0]
+		n.handleSessionOutput(n.session.Flush())
 	}
 }
 
-func (node *nodeProcess) runEffect(effect core.Effect) {
-	world := node.world
+func (n *nodeProcess) runEffect(effect core.Effect) {
+	world := n.world
 	switch effect := effect.(type) {
 	case consensus.EnterRound:
 		if world.trace != nil {
-			world.tracef(node.name, "enters %d/%d", effect.Height, effect.Round)
+			world.tracef(n.name, "enters %d/%d", effect.Height, effect.Round)
 		}
-		if effect.Round > node.view.Round+1 {
+		if effect.Round > n.view.Round+1 {
 			world.count(counterRoundSkips)
 		}
-		node.view.Round = effect.Round
-		node.view.RoundCertificate = effect.Certificate
-		node.session.SetView(node.getUptime(), node.view)
-		node.pruneGossip()
+		n.view.Round = effect.Round
+		n.view.RoundCertificate = effect.Certificate
+		n.session.SetView(n.getUptime(), n.view)
+		n.pruneGossip()
 		if effect.Round > 0 && world.drawPercent(world.lockProbePercent) {
-			node.probeLock(effect.Round, effect.Certificate)
+			n.probeLock(effect.Round, effect.Certificate)
 		}
 		for _, adversary := range world.adversaries {
-			adversary.attackRound(node, effect.Round)
+			adversary.attackRound(n, effect.Round)
 		}
 	case consensus.UpdatePolka:
-		node.view.Polka = effect.Polka
-		node.session.SetView(node.getUptime(), node.view)
+		n.view.Polka = effect.Polka
+		n.session.SetView(n.getUptime(), n.view)
 	case consensus.ScheduleTimer:
-		world.setTimer(&node.host, node.machineTimer, node.startedAt+effect.At, node.handleMachineTimer)
+		world.setTimer(&n.host, n.machineTimer, n.startedAt+effect.At, n.handleMachineTimer)
 	case consensus.Sign:
 		if world.trace != nil {
-			world.tracef(node.name, "requests %v", effect.Request.Message)
+			world.tracef(n.name, "requests %v", effect.Request.Message)
 		}
 		if polka := effect.Request.Polka; polka != nil && polka.Step == chain.StepPrecommit {
 			world.count(counterLatePrecommits)
 		}
-		node.session.Sign(node.getUptime(), effect.Request)
+		n.session.Sign(n.getUptime(), effect.Request)
 	case consensus.PublishVotes:
-		node.publishVotes(effect.Group)
+		n.publishVotes(effect.Group)
 	case consensus.PublishProposal:
-		node.publishProposal(effect.Proposal)
+		n.publishProposal(effect.Proposal)
 	case consensus.BuildBlock:
-		node.runLater(world.plan.maxWorkTime, func() { node.buildBlock(effect) })
+		n.runLater(world.plan.maxWorkTime, func() { n.buildBlock(effect) })
 	case consensus.FetchBlock:
-		node.fetchBlock(effect.Block)
+		n.fetchBlock(effect.Block)
 	case core.ScheduleTick:
-		world.setTimer(&node.host, node.tickTimer, node.startedAt+effect.At, node.handleTick)
+		world.setTimer(&n.host, n.tickTimer, n.startedAt+effect.At, n.handleTick)
 	case core.SetOwnStatement:
-		node.ownStatement = effect.Statement
+		n.ownStatement = effect.Statement
 	case core.SetStatementDemand:
-		node.setStatementDemand(effect.IsActive)
+		n.setStatementDemand(effect.IsActive)
 	case core.ReportDeferredCommit:
 		world.count(counterDeferredCommits)
-		world.checkDecision(node, effect.Commit)
+		world.checkDecision(n, effect.Commit)
 	case core.Commit:
-		world.checkDecision(node, effect.Commit)
-		world.checkCommitGate(node)
-		node.decision = effect.Commit
-		node.applyDecision()
+		world.checkDecision(n, effect.Commit)
+		world.checkCommitGate(n)
+		n.decision = effect.Commit
+		n.applyDecision()
 	}
 }
 
-func (node *nodeProcess) handleMachineTimer() {
-	node.enqueueEvent(consensus.Timer{})
-	node.flush()
+func (n *nodeProcess) handleMachineTimer() {
+	n.enqueueEvent(consensus.Timer{})
+	n.flush()
 }
 
-func (node *nodeProcess) handleSessionTimer() {
-	node.session.HandleTick(node.getUptime())
-	node.flush()
+func (n *nodeProcess) handleSessionTimer() {
+	n.session.HandleTick(n.getUptime())
+	n.flush()
 }
 
-func (node *nodeProcess) handleSessionOutput(output session.Output) {
-	world := node.world
+func (n *nodeProcess) handleSessionOutput(output session.Output) {
+	world := n.world
 	for _, frame := range output.Frames {
-		if connection := node.connections[frame.Endpoint]; connection != nil {
-			for _, edited := range node.editFrame(frame.Frame, frame.Endpoint) {
+		if connection := n.connections[frame.Endpoint]; connection != nil {
+			for _, edited := range n.editFrame(frame.Frame, frame.Endpoint) {
 				connection.sendToReplica(edited)
 			}
 		}
 	}
 	for _, result := range output.Results {
-		world.observeSignResult(node, result)
-		node.enqueueEvent(consensus.SignResult{Result: result})
+		world.observeSignResult(n, result)
+		n.enqueueEvent(consensus.SignResult{Result: result})
 	}
 	if record := output.Record; record != nil {
-		world.observeRecord(node, record)
-		node.enqueueEvent(consensus.SignerRecord{Record: *record})
+		world.observeRecord(n, record)
+		n.enqueueEvent(consensus.SignerRecord{Record: *record})
 	}
 	for _, claim := range output.Claims {
-		node.publishClaim(claim)
+		n.publishClaim(claim)
 	}
 	for _, recovery := range output.Recovery {
-		world.sendRecovery(&node.host, node.validator.address, recovery)
+		world.sendRecovery(&n.host, n.validator.address, recovery)
 	}
 	for _, err := range output.Errors {
-		world.tracef(node.name, "session error: %v", err)
+		world.tracef(n.name, "session error: %v", err)
 	}
 	if output.Deadline != 0 {
-		output.Deadline += node.startedAt
+		output.Deadline += n.startedAt
 	}
-	if output.Deadline != node.sessionTimer.deadline {
-		world.setTimer(&node.host, node.sessionTimer, output.Deadline, node.handleSessionTimer)
+	if output.Deadline != n.sessionTimer.deadline {
+		world.setTimer(&n.host, n.sessionTimer, output.Deadline, n.handleSessionTimer)
 	}
 }
 
-func (node *nodeProcess) buildBlock(request consensus.BuildBlock) {
-	world, claims := node.world, node.claims
+func (n *nodeProcess) buildBlock(request consensus.BuildBlock) {
+	world, claims := n.world, n.claims
 	if world.plan.replaysClaims && world.drawPercent(30) {
 		claims = world.ledger.submittedClaims
 	}
 	var lastCommit *chain.VoteGroup
-	if node.gossip.lastCommit != nil {
-		lastCommit = node.gossip.lastCommit.Clone()
+	if n.gossip.lastCommit != nil {
+		lastCommit = n.gossip.lastCommit.Clone()
 	}
-	clock := node.getWallClock()
+	clock := n.getWallClock()
 	if request.UseEarliestTime {
 		clock = time.Unix(0, 0)
 	}
-	built := world.buildBlock(node.view.State, lastCommit, claims, clock)
-	node.gossip.blocks = append(node.gossip.blocks, built)
-	node.enqueueEvent(consensus.BlockBuilt{Height: built.height, Round: request.Round, Block: built.id})
-	node.storeBlock(built)
+	built := world.buildBlock(n.view.State, lastCommit, claims, clock)
+	n.gossip.blocks = append(n.gossip.blocks, built)
+	n.enqueueEvent(consensus.BlockBuilt{Height: built.height, Round: request.Round, Block: built.id})
+	n.storeBlock(built)
 }
 
-func (node *nodeProcess) fetchBlock(id chain.BlockID) {
-	if held := node.findBlock(id); held != nil {
-		node.validateBlock(held)
-	} else if !slices.Contains(node.gossip.missingBlocks, id) {
-		node.gossip.missingBlocks = append(node.gossip.missingBlocks, id)
+func (n *nodeProcess) fetchBlock(id chain.BlockID) {
+	if held := n.findBlock(id); held != nil {
+		n.validateBlock(held)
+	} else if !slices.Contains(n.gossip.missingBlocks, id) {
+		n.gossip.missingBlocks = append(n.gossip.missingBlocks, id)
 	}
 }
 
 // findBlock returns a block from the node's memory or disk, or nil.
-func (node *nodeProcess) findBlock(id chain.BlockID) *block {
-	found := node.world.ledger.built[id]
-	if found == nil || slices.Contains(node.gossip.blocks, found) || slices.Contains(node.disk.pending, found) ||
-		(found.height <= int64(len(node.disk.commits)) && node.world.ledger.blocks[found.height] == found) {
+func (n *nodeProcess) findBlock(id chain.BlockID) *block {
+	found := n.world.ledger.built[id]
+	if found == nil || slices.Contains(n.gossip.blocks, found) || slices.Contains(n.disk.pending, found) ||
+		(found.height <= int64(len(n.disk.commits)) && n.world.ledger.blocks[found.height] == found) {
 		return found
 	}
 	return nil
 }
 
-func (node *nodeProcess) validateBlock(held *block) {
-	node.runLater(node.world.plan.maxWorkTime, func() {
-		isTimely := held.id.Time == node.view.State.LastBlockID.Time+1 || held.id.Timestamp().Before(node.getWallClock().Add(time.Minute))
-		node.enqueueEvent(consensus.BlockValidated{Height: held.height, Block: held.id, Valid: held.isValid, Timely: isTimely})
+func (n *nodeProcess) validateBlock(held *block) {
+	n.runLater(n.world.plan.maxWorkTime, func() {
+		isTimely := held.id.Time == n.view.State.LastBlockID.Time+1 || held.id.Timestamp().Before(n.getWallClock().Add(time.Minute))
+		n.enqueueEvent(consensus.BlockValidated{Height: held.height, Block: held.id, Valid: held.isValid, Timely: isTimely})
 		if held.isValid {
-			node.storeBlock(held)
+			n.storeBlock(held)
 		}
-		node.applyDecision()
+		n.applyDecision()
 	})
 }
 
-func (node *nodeProcess) storeBlock(held *block) {
-	node.runLater(node.world.plan.maxWorkTime, func() {
-		disk := &node.disk
+func (n *nodeProcess) storeBlock(held *block) {
+	n.runLater(n.world.plan.maxWorkTime, func() {
+		disk := &n.disk
 		disk.syncedCount = len(disk.commits)
 		disk.pending = append(slices.DeleteFunc(slices.Clone(disk.pending), func(other *block) bool {
 			return other == held || other.height < held.height
 		}), held)
-		node.diskHistory.add(node.world.now, *disk)
-		node.enqueueEvent(consensus.BlockStored{Height: held.height, Block: held.id})
+		n.diskHistory.add(n.world.now, *disk)
+		n.enqueueEvent(consensus.BlockStored{Height: held.height, Block: held.id})
 	})
 }
 
-func (node *nodeProcess) applyDecision() {
-	if commit := node.decision; commit != nil && node.findBlock(commit.Block) != nil {
-		node.decision = nil
-		node.runLater(node.world.plan.maxWorkTime, func() { node.applyCommits(commit) })
+func (n *nodeProcess) applyDecision() {
+	if commit := n.decision; commit != nil && n.findBlock(commit.Block) != nil {
+		n.decision = nil
+		n.runLater(n.world.plan.maxWorkTime, func() { n.applyCommits(commit) })
 	}
 }
 
-func (node *nodeProcess) applyCommits(commits ...*chain.VoteGroup) {
+func (n *nodeProcess) applyCommits(commits ...*chain.VoteGroup) {
 	for _, passed := range commits[:len(commits)-1] {
-		node.session.ObservePassedView(node.world.ledger.newView(passed))
+		n.session.ObservePassedView(n.world.ledger.newView(passed))
 	}
-	node.disk.commits = slices.Concat(node.disk.commits, commits)
-	node.startHeight()
+	n.disk.commits = slices.Concat(n.disk.commits, commits)
+	n.startHeight()
 }

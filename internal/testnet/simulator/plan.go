@@ -28,8 +28,8 @@ const (
 
 var exposureNames = []string{"none", "one-replica", "crash", "crash-and-one-replica", "visible-rollback", "silent-rollback"}
 
-func (exposure exposure) isOfOneReplica() bool {
-	return exposure == exposureOneReplica || exposure == exposureCrashAndOneReplica
+func (e exposure) isOfOneReplica() bool {
+	return e == exposureOneReplica || e == exposureCrashAndOneReplica
 }
 
 // operatorPlan describes validators that share a signer cluster.
@@ -84,51 +84,51 @@ func newPlan(powers ...int64) *plan {
 }
 
 // addSingleOperators gives each validator that has no operator its own node and one-replica signer.
-func (plan *plan) addSingleOperators() *plan {
-	for index := range plan.epochs[0].powers {
-		if !slices.ContainsFunc(plan.operators, func(operator operatorPlan) bool { return slices.Contains(operator.validatorIndexes, index) }) {
-			plan.operators = append(plan.operators, operatorPlan{validatorIndexes: []int{index}, replicaCount: 1})
+func (p *plan) addSingleOperators() *plan {
+	for index := range p.epochs[0].powers {
+		if !slices.ContainsFunc(p.operators, func(operator operatorPlan) bool { return slices.Contains(operator.validatorIndexes, index) }) {
+			p.operators = append(p.operators, operatorPlan{validatorIndexes: []int{index}, replicaCount: 1})
 		}
 	}
-	return plan
+	return p
 }
 
 // drawPlan returns a random network in which no operator is exposed to anything yet.
-func (scheduler *scheduler) drawPlan(validatorCount int, changesValidators bool) *plan {
+func (s *scheduler) drawPlan(validatorCount int, changesValidators bool) *plan {
 	if validatorCount == 0 {
-		validatorCount = drawElement(scheduler, []int{1, 2, 3, 4, 4, 4, 4, 4, 4, 4, 5, 5, 5, 5, 6, 6, 7, 7})
+		validatorCount = drawElement(s, []int{1, 2, 3, 4, 4, 4, 4, 4, 4, 4, 5, 5, 5, 5, 6, 6, 7, 7})
 	}
-	maxPower := drawElement(scheduler, []int64{1, 1, 3, 10})
+	maxPower := drawElement(s, []int64{1, 1, 3, 10})
 	powers := make([]int64, validatorCount)
 	for index := range powers {
-		powers[index] = 1 + scheduler.random.Int64N(maxPower)
+		powers[index] = 1 + s.random.Int64N(maxPower)
 	}
 	plan := newPlan(powers...)
-	plan.generatesKeysOnline, plan.batchesInput, plan.replaysClaims = scheduler.drawPercent(60), scheduler.drawPercent(30), scheduler.drawPercent(30)
-	plan.pinsGenesis = scheduler.drawPercent(70)
-	plan.encodesFrames = scheduler.drawPercent(5)
-	plan.maxWorkTime = scheduler.drawMilliseconds(5, 20, 20, 300)
-	plan.maxSyncTime = scheduler.drawMilliseconds(1, 1, 10, 60)
+	plan.generatesKeysOnline, plan.batchesInput, plan.replaysClaims = s.drawPercent(60), s.drawPercent(30), s.drawPercent(30)
+	plan.pinsGenesis = s.drawPercent(70)
+	plan.encodesFrames = s.drawPercent(5)
+	plan.maxWorkTime = s.drawMilliseconds(5, 20, 20, 300)
+	plan.maxSyncTime = s.drawMilliseconds(1, 1, 10, 60)
 	for updateHeight := int64(0); changesValidators && validatorCount > 1 && len(plan.epochs) < 4; {
-		updateHeight += 1 + scheduler.random.Int64N(6)
+		updateHeight += 1 + s.random.Int64N(6)
 		powers = slices.Clone(powers)
 		// Validator 0 never leaves, so that the set is never empty.
-		powers[1+scheduler.random.IntN(validatorCount-1)] = scheduler.random.Int64N(maxPower + 2)
+		powers[1+s.random.IntN(validatorCount-1)] = s.random.Int64N(maxPower + 2)
 		plan.epochs = append(plan.epochs, epoch{updateHeight: updateHeight, powers: powers})
 	}
-	if len(plan.epochs) > 1 && scheduler.drawPercent(50) {
+	if len(plan.epochs) > 1 && s.drawPercent(50) {
 		// In reverse, a validator that would have left joins.
 		for first, last := 0, len(plan.epochs)-1; first < last; first, last = first+1, last-1 {
 			plan.epochs[first].powers, plan.epochs[last].powers = plan.epochs[last].powers, plan.epochs[first].powers
 		}
 	}
 	for index := 0; index < validatorCount; index++ {
-		operator := operatorPlan{validatorIndexes: []int{index}, replicaCount: 1, hasStandby: scheduler.drawPercent(10)}
-		operator.joinsFirstOperator = index > 0 && scheduler.drawPercent(15)
-		if index == 0 || scheduler.drawPercent(15) {
-			operator.replicaCount, operator.hasStandby = 3, scheduler.drawPercent(75)
+		operator := operatorPlan{validatorIndexes: []int{index}, replicaCount: 1, hasStandby: s.drawPercent(10)}
+		operator.joinsFirstOperator = index > 0 && s.drawPercent(15)
+		if index == 0 || s.drawPercent(15) {
+			operator.replicaCount, operator.hasStandby = 3, s.drawPercent(75)
 		}
-		if index+1 < validatorCount && scheduler.drawPercent(15) {
+		if index+1 < validatorCount && s.drawPercent(15) {
 			index++
 			operator.validatorIndexes = append(operator.validatorIndexes, index)
 		}
@@ -136,19 +136,19 @@ func (scheduler *scheduler) drawPlan(validatorCount int, changesValidators bool)
 	}
 	// Claims under the first rules have no operator ID, so there an operator's keys must never be in two clusters.
 	hasSeveralKeys := func(o operatorPlan) bool { return o.joinsFirstOperator || len(o.validatorIndexes) > 1 }
-	if !slices.ContainsFunc(plan.operators, hasSeveralKeys) && scheduler.drawPercent(20) {
+	if !slices.ContainsFunc(plan.operators, hasSeveralKeys) && s.drawPercent(20) {
 		plan.rules = chain.RulesV1
 	}
 	return plan
 }
 
 // exposeOperators tries one random change per operator, and keeps those that stay in the fault model.
-func (scheduler *scheduler) exposeOperators(plan *plan, isInFaultModel func() bool, changes []func(*operatorPlan)) {
-	for _, index := range scheduler.random.Perm(len(plan.operators)) {
+func (s *scheduler) exposeOperators(plan *plan, isInFaultModel func() bool, changes []func(*operatorPlan)) {
+	for _, index := range s.random.Perm(len(plan.operators)) {
 		operator := &plan.operators[index]
 		unchanged := *operator
 		for range 3 {
-			drawElement(scheduler, changes)(operator)
+			drawElement(s, changes)(operator)
 			if isInFaultModel() && (!operator.exposure.isOfOneReplica() || operator.replicaCount > 1) {
 				break
 			}

@@ -16,8 +16,8 @@ var unknownBlock = chain.BlockID{Hash: chain.Hash{1}, PartsHash: chain.Hash{1}, 
 
 // probeReplicas plays a stale node that asks for different votes in slots that each key has signed.
 // Without it, a replica that has forgotten a signature is rarely asked again.
-func (cluster *cluster) probeReplicas() {
-	for _, validator := range cluster.validators {
+func (c *cluster) probeReplicas() {
+	for _, validator := range c.validators {
 		var messages []chain.Message
 		for recent := validator.issued.recent; len(recent) > 0 && len(messages) < probeDepth; recent = recent[:len(recent)-1] {
 			if conflicting, exists := newConflictingMessage(recent[len(recent)-1]); exists {
@@ -25,14 +25,14 @@ func (cluster *cluster) probeReplicas() {
 			}
 		}
 		slices.SortFunc(messages, func(first, second chain.Message) int { return first.Compare(second.Position) })
-		cluster.sendProbe(validator, messages)
+		c.sendProbe(validator, messages)
 	}
 }
 
 // probeLock plays a node that has entered round without knowing that its key is locked. A real node
 // usually reads the lock back first, which leaves the signer's own lock rule untested.
-func (node *nodeProcess) probeLock(round int32, certificate chain.Certificate) {
-	validator, height := node.validator, node.getHeight()
+func (n *nodeProcess) probeLock(round int32, certificate chain.Certificate) {
+	validator, height := n.validator, n.getHeight()
 	if validator.cluster.exposure < exposureVisibleRollback && slices.ContainsFunc(validator.issued.blockVotes[height], func(vote chain.Message) bool {
 		return vote.Step == chain.StepPrecommit && vote.Round < round
 	}) {
@@ -43,18 +43,18 @@ func (node *nodeProcess) probeLock(round int32, certificate chain.Certificate) {
 	}
 }
 
-func (cluster *cluster) sendProbe(validator *validator, messages []chain.Message, certificates ...protocol.Certificate) {
-	for _, process := range slices.Concat(cluster.replicas, cluster.clones) {
-		if !cluster.isWitness(process.index) {
+func (c *cluster) sendProbe(validator *validator, messages []chain.Message, certificates ...protocol.Certificate) {
+	for _, process := range slices.Concat(c.replicas, c.clones) {
+		if !c.isWitness(process.index) {
 			process.world.scheduleOn(&process.host, 0, func() { process.handleProbe(validator, messages, certificates) })
 		}
 	}
 }
 
-func (process *replicaProcess) handleProbe(validator *validator, messages []chain.Message, certificates []protocol.Certificate) {
+func (p *replicaProcess) handleProbe(validator *validator, messages []chain.Message, certificates []protocol.Certificate) {
 	// A node that has reached a height knows the claims up to it. Like the probe of a scenario, this
 	// one names the oldest claim that the chain still lists for any earlier height.
-	world := process.world
+	world := p.world
 	claims := world.ledger.getLatestState().Claims.Get(validator.publicKey)
 	frame := &protocol.NodeFrame{Key: validator.keyID, Control: &protocol.NodeControl{Hello: &protocol.Hello{}}, Certificates: certificates}
 	for index, message := range messages {
@@ -63,14 +63,14 @@ func (process *replicaProcess) handleProbe(validator *validator, messages []chai
 		}})
 	}
 	world.count(counterProbes)
-	world.tracef(process.name, "is probed for %s with %v", validator.name, messages)
+	world.tracef(p.name, "is probed for %s with %v", validator.name, messages)
 	world.lastID++
 	connection := replication.ConnectionID(world.lastID)
-	process.replica.HandleNodeFrame(process.getUptime(), connection, frame)
-	process.requestFlush()
-	world.scheduleOn(&process.host, maxSilence, func() {
-		process.replica.CloseConnection(connection)
-		process.requestFlush()
+	p.replica.HandleNodeFrame(p.getUptime(), connection, frame)
+	p.requestFlush()
+	world.scheduleOn(&p.host, maxSilence, func() {
+		p.replica.CloseConnection(connection)
+		p.requestFlush()
 	})
 }
 

@@ -209,7 +209,7 @@ func runStaleQuorum(world *world, validatorCount int) {
 	world.requireRecovery()
 }
 
-func (world *world) rollBackIfExposed(exposed process, moment time.Duration) {
+func (w *world) rollBackIfExposed(exposed process, moment time.Duration) {
 	exposure := getOperator(exposed).exposure
 	if exposure == exposureNone {
 		return
@@ -244,22 +244,22 @@ func runHaltClone(world *world, _ int) {
 
 // waitUntilContinuous runs the chain past its last validator-set change, until every replica of
 // every validator is continuous.
-func (world *world) waitUntilContinuous() {
-	deadline := world.now + recoveryTimeout
-	for !world.isEveryKeyContinuous() {
-		if world.now > deadline {
-			world.failf(failureStall, "some key did not become continuous within %v\n%s", recoveryTimeout, world.describe())
+func (w *world) waitUntilContinuous() {
+	deadline := w.now + recoveryTimeout
+	for !w.isEveryKeyContinuous() {
+		if w.now > deadline {
+			w.failf(failureStall, "some key did not become continuous within %v\n%s", recoveryTimeout, w.describe())
 		}
-		world.requireProgress()
+		w.requireProgress()
 	}
 }
 
-func (world *world) isEveryKeyContinuous() bool {
-	state := world.ledger.getLatestState()
-	if state.Height < world.plan.epochs[len(world.plan.epochs)-1].updateHeight+2 {
+func (w *world) isEveryKeyContinuous() bool {
+	state := w.ledger.getLatestState()
+	if state.Height < w.plan.epochs[len(w.plan.epochs)-1].updateHeight+2 {
 		return false
 	}
-	for _, validator := range world.validators {
+	for _, validator := range w.validators {
 		_, isValidator := state.Validators.IndexOf(validator.address)
 		if isValidator && !validator.operator.isByzantine && slices.ContainsFunc(validator.cluster.replicas, func(process *replicaProcess) bool {
 			status := process.getKeyStatus(validator)

@@ -40,7 +40,7 @@ type cluster struct {
 	clones, removedClones []*replicaProcess
 }
 
-func (cluster *cluster) isWitness(index int) bool { return index == int(siteWitness) }
+func (c *cluster) isWitness(index int) bool { return index == int(siteWitness) }
 
 // replicaProcess runs the production replica as internal/signer/server does.
 type replicaProcess struct {
@@ -70,201 +70,201 @@ type replicaMemory struct {
 	isFlushQueued           bool
 }
 
-func (process *replicaProcess) getUptime() time.Duration {
-	return process.world.now - process.startedAt
+func (p *replicaProcess) getUptime() time.Duration {
+	return p.world.now - p.startedAt
 }
 
 // openReplica recovers a replica from disk. It is also how the checker reads a disk.
-func (process *replicaProcess) openReplica(disk replicaDisk, random uint64) *replication.Replica {
-	cluster := process.cluster
+func (p *replicaProcess) openReplica(disk replicaDisk, random uint64) *replication.Replica {
+	cluster := p.cluster
 	config := replication.Config{
-		ClusterID: cluster.id, Index: process.index, Count: len(cluster.replicas),
-		ReplicaKey: process.replicaKey.publicKey, SignAsReplica: process.replicaKey.sign, Identity: process.identity, Random: random,
-		OperatorID: cluster.operatorID, WallOrigin: genesisTime.Add(process.world.now),
+		ClusterID: cluster.id, Index: p.index, Count: len(cluster.replicas),
+		ReplicaKey: p.replicaKey.publicKey, SignAsReplica: p.replicaKey.sign, Identity: p.identity, Random: random,
+		OperatorID: cluster.operatorID, WallOrigin: genesisTime.Add(p.world.now),
 	}
 	if !disk.trustRoot.GenesisHash.IsZero() {
 		config.TrustRoots = map[string]proof.TrustRoot{chainID: disk.trustRoot}
 	}
 	config.Witnesses[siteWitness] = len(cluster.replicas) > int(siteWitness)
 	replica, err := replication.NewReplica(config, disk.records, string(disk.sign))
-	process.world.requireNoError("recover "+process.name, err)
+	p.world.requireNoError("recover "+p.name, err)
 	for _, validator := range cluster.validators {
-		process.addKey(replica, time.Millisecond, validator)
+		p.addKey(replica, time.Millisecond, validator)
 	}
 	return replica
 }
 
-func (process *replicaProcess) addKey(replica *replication.Replica, now time.Duration, validator *validator) {
+func (p *replicaProcess) addKey(replica *replication.Replica, now time.Duration, validator *validator) {
 	var signer replication.Signer
-	if !process.cluster.isWitness(process.index) {
+	if !p.cluster.isWitness(p.index) {
 		signer = validator.sign
 	}
-	process.world.requireNoError("add key", replica.AddKey(now, validator.getKey(), signer))
+	p.world.requireNoError("add key", replica.AddKey(now, validator.getKey(), signer))
 }
 
-func (process *replicaProcess) start() {
-	if process.isUp {
+func (p *replicaProcess) start() {
+	if p.isUp {
 		return
 	}
-	world := process.world
-	world.markStarted(&process.host)
+	world := p.world
+	world.markStarted(&p.host)
 	// Recovery flushes what it reads.
-	process.flushPageCache()
-	process.replicaMemory = replicaMemory{
-		replica: process.openReplica(process.pageCache, world.random.Uint64()|1), startedAt: world.now - time.Millisecond, timer: &timer{},
+	p.flushPageCache()
+	p.replicaMemory = replicaMemory{
+		replica: p.openReplica(p.pageCache, world.random.Uint64()|1), startedAt: world.now - time.Millisecond, timer: &timer{},
 	}
-	for index, peer := range process.peers {
-		if index != process.index {
-			process.announceLink(peer)
-			peer.announceLink(process)
+	for index, peer := range p.peers {
+		if index != p.index {
+			p.announceLink(peer)
+			peer.announceLink(p)
 		}
 	}
-	process.flush()
+	p.flush()
 }
 
 // announceLink reports a new outgoing connection, if peer is the process at that address.
-func (process *replicaProcess) announceLink(peer *replicaProcess) {
-	world := process.world
-	if process.peers[peer.index] == peer && world.canExchange(&process.host, &peer.host) {
-		world.scheduleOn(&process.host, world.drawDuration(time.Millisecond, 30*time.Millisecond), func() {
-			process.replica.HandlePeerConnected(process.getUptime(), peer.index)
-			process.requestFlush()
+func (p *replicaProcess) announceLink(peer *replicaProcess) {
+	world := p.world
+	if p.peers[peer.index] == peer && world.canExchange(&p.host, &peer.host) {
+		world.scheduleOn(&p.host, world.drawDuration(time.Millisecond, 30*time.Millisecond), func() {
+			p.replica.HandlePeerConnected(p.getUptime(), peer.index)
+			p.requestFlush()
 		})
 	}
 }
 
-func (process *replicaProcess) stop(mode stopMode) {
-	if process.isUp {
-		process.world.markStopped(&process.host, mode)
-		for _, connection := range process.connections {
+func (p *replicaProcess) stop(mode stopMode) {
+	if p.isUp {
+		p.world.markStopped(&p.host, mode)
+		for _, connection := range p.connections {
 			connection.breakOff(mode)
 		}
-		process.replicaMemory = replicaMemory{}
+		p.replicaMemory = replicaMemory{}
 	}
 	if mode == stopPowerLoss {
-		if process.world.drawPercent(25) {
-			process.flushPageCache()
+		if p.world.drawPercent(25) {
+			p.flushPageCache()
 		}
-		process.pageCache = process.disk
+		p.pageCache = p.disk
 	}
 }
 
 // requestFlush flushes now, or after a moment in which further input joins the batch.
-func (process *replicaProcess) requestFlush() {
-	switch world := process.world; {
-	case !world.plan.batchesInput || process.flushesInstantly:
-		process.flush()
-	case !process.isFlushQueued:
-		process.isFlushQueued = true
-		world.scheduleOn(&process.host, world.drawDuration(0, time.Millisecond), func() {
-			process.isFlushQueued = false
-			process.flush()
+func (p *replicaProcess) requestFlush() {
+	switch world := p.world; {
+	case !world.plan.batchesInput || p.flushesInstantly:
+		p.flush()
+	case !p.isFlushQueued:
+		p.isFlushQueued = true
+		world.scheduleOn(&p.host, world.drawDuration(0, time.Millisecond), func() {
+			p.isFlushQueued = false
+			p.flush()
 		})
 	}
 }
 
-func (process *replicaProcess) flush() {
-	world := process.world
-	process.startWrite()
-	output := process.replica.Flush()
-	process.startWrite()
+func (p *replicaProcess) flush() {
+	world := p.world
+	p.startWrite()
+	output := p.replica.Flush()
+	p.startWrite()
 	for _, event := range output.Events {
 		if event.Kind == replication.EventTrustRoot {
-			process.pageCache.trustRoot = process.replica.GetTrustRoots()[chainID]
+			p.pageCache.trustRoot = p.replica.GetTrustRoots()[chainID]
 		}
-		world.observeSignerEvent(process, event)
+		world.observeSignerEvent(p, event)
 	}
 	if output.RestoreEvidence != "" {
-		world.failf(failureInvariant, "%s was never reverted, but reports: %s", process.name, output.RestoreEvidence)
+		world.failf(failureInvariant, "%s was never reverted, but reports: %s", p.name, output.RestoreEvidence)
 	}
 	for index, frame := range output.Peers {
 		if frame != nil {
-			process.sendToPeer(process.peers[index], frame)
+			p.sendToPeer(p.peers[index], frame)
 		}
 	}
 	for _, reply := range output.Replies {
 		frame := reply.Complete(func(key chain.PublicKey, signed chain.SignedMessage, _ []byte) {
-			world.checkRelease(process, world.validatorsByKey[key], signed.Message)
+			world.checkRelease(p, world.validatorsByKey[key], signed.Message)
 		})
 		if frame.Vote != nil && frame.Vote.Outcome == protocol.OutcomeLocked {
 			world.count(counterLockRefusals)
 		}
-		if index := slices.IndexFunc(process.connections, func(open *connection) bool { return open.id == reply.Connection }); index >= 0 {
-			process.connections[index].sendToNode(frame)
+		if index := slices.IndexFunc(p.connections, func(open *connection) bool { return open.id == reply.Connection }); index >= 0 {
+			p.connections[index].sendToNode(frame)
 		}
 	}
 	for _, result := range output.CommandResults {
 		if result.Err != nil {
-			world.tracef(process.name, "command failed: %v", result.Err)
+			world.tracef(p.name, "command failed: %v", result.Err)
 		}
 	}
 	if output.Deadline != 0 {
-		output.Deadline += process.startedAt
+		output.Deadline += p.startedAt
 	}
-	if output.Deadline != process.timer.deadline {
-		world.setTimer(&process.host, process.timer, output.Deadline, process.handleTimer)
+	if output.Deadline != p.timer.deadline {
+		world.setTimer(&p.host, p.timer, output.Deadline, p.handleTimer)
 	}
 }
 
-func (process *replicaProcess) handleTimer() {
-	process.replica.HandleTick(process.getUptime())
-	process.flush()
+func (p *replicaProcess) handleTimer() {
+	p.replica.HandleTick(p.getUptime())
+	p.flush()
 }
 
-func (process *replicaProcess) sendToPeer(peer *replicaProcess, frame *protocol.PeerFrame) {
-	frame = transcodeFrame(process.world, &process.host, &peer.host, frame, protocol.DecodePeerFrame)
-	process.world.sendInOrder(&process.host, &peer.host, func() {
-		peer.replica.HandlePeerFrame(peer.getUptime(), process.index, frame)
+func (p *replicaProcess) sendToPeer(peer *replicaProcess, frame *protocol.PeerFrame) {
+	frame = transcodeFrame(p.world, &p.host, &peer.host, frame, protocol.DecodePeerFrame)
+	p.world.sendInOrder(&p.host, &peer.host, func() {
+		peer.replica.HandlePeerFrame(peer.getUptime(), p.index, frame)
 		peer.requestFlush()
 	})
 }
 
-func (process *replicaProcess) startWrite() {
+func (p *replicaProcess) startWrite() {
 	switch {
-	case process.isWriting:
+	case p.isWriting:
 		return
-	case !process.hasCompacted || (len(process.pageCache.records) >= compactionRecordCount && process.replica.HasBatch()):
-		process.hasCompacted = true
-		process.pageCache.records = append(make([][]byte, 0, compactionRecordCount), process.replica.TakeSnapshot())
-		process.pageCache.sign = wal.SignNone
-	case process.replica.HasBatch():
+	case !p.hasCompacted || (len(p.pageCache.records) >= compactionRecordCount && p.replica.HasBatch()):
+		p.hasCompacted = true
+		p.pageCache.records = append(make([][]byte, 0, compactionRecordCount), p.replica.TakeSnapshot())
+		p.pageCache.sign = wal.SignNone
+	case p.replica.HasBatch():
 		// Every run compacts first, so this appends to an array that no snapshot extends.
-		process.pageCache.records = append(process.pageCache.records, process.replica.TakeBatch())
+		p.pageCache.records = append(p.pageCache.records, p.replica.TakeBatch())
 	default:
 		return
 	}
-	if process.flushesInstantly {
-		process.finishWrite()
+	if p.flushesInstantly {
+		p.finishWrite()
 		return
 	}
-	process.isWriting = true
-	world := process.world
-	world.scheduleOn(&process.host, process.syncDelay+world.drawDuration(100*time.Microsecond, world.plan.maxSyncTime), func() {
-		process.finishWrite()
-		process.requestFlush()
+	p.isWriting = true
+	world := p.world
+	world.scheduleOn(&p.host, p.syncDelay+world.drawDuration(100*time.Microsecond, world.plan.maxSyncTime), func() {
+		p.finishWrite()
+		p.requestFlush()
 	})
 }
 
-func (process *replicaProcess) flushPageCache() {
-	process.disk = process.pageCache
-	if records := process.disk.records; len(records) > 0 {
-		process.noteDurable(records[len(records)-1])
+func (p *replicaProcess) flushPageCache() {
+	p.disk = p.pageCache
+	if records := p.disk.records; len(records) > 0 {
+		p.noteDurable(records[len(records)-1])
 	}
 }
 
-func (process *replicaProcess) finishWrite() {
-	process.isWriting = false
-	process.flushPageCache()
-	process.diskHistory.add(process.world.now, process.disk)
-	process.replica.HandleDurable(process.getUptime())
+func (p *replicaProcess) finishWrite() {
+	p.isWriting = false
+	p.flushPageCache()
+	p.diskHistory.add(p.world.now, p.disk)
+	p.replica.HandleDurable(p.getUptime())
 }
 
-func (process *replicaProcess) getKeyStatus(validator *validator) *protocol.KeyStatus {
-	return process.replica.GetKeyStatus(process.getUptime(), validator.keyID)
+func (p *replicaProcess) getKeyStatus(validator *validator) *protocol.KeyStatus {
+	return p.replica.GetKeyStatus(p.getUptime(), validator.keyID)
 }
 
-func (process *replicaProcess) handleCommand(command protocol.Command) {
-	process.world.lastID++
-	process.replica.HandleCommand(process.getUptime(), process.world.lastID, command)
-	process.requestFlush()
+func (p *replicaProcess) handleCommand(command protocol.Command) {
+	p.world.lastID++
+	p.replica.HandleCommand(p.getUptime(), p.world.lastID, command)
+	p.requestFlush()
 }

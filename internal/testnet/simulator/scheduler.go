@@ -25,8 +25,8 @@ type task struct {
 	run        func()
 }
 
-func (first *task) isBefore(second *task) bool {
-	return first.at < second.at || (first.at == second.at && first.sequence < second.sequence)
+func (f *task) isBefore(second *task) bool {
+	return f.at < second.at || (f.at == second.at && f.sequence < second.sequence)
 }
 
 // scheduler is the virtual clock, with the only source of randomness.
@@ -40,35 +40,35 @@ type scheduler struct {
 }
 
 // scheduleOn runs action on owner after delay, unless owner has stopped by then.
-func (scheduler *scheduler) scheduleOn(owner *host, delay time.Duration, action func()) {
-	next := task{at: scheduler.now + max(delay, 0), host: owner, run: action}
+func (s *scheduler) scheduleOn(owner *host, delay time.Duration, action func()) {
+	next := task{at: s.now + max(delay, 0), host: owner, run: action}
 	if owner != nil {
 		next.generation = owner.generation
 	}
-	scheduler.pushTask(next)
+	s.pushTask(next)
 }
 
-func (scheduler *scheduler) schedule(delay time.Duration, action func()) {
-	scheduler.scheduleOn(nil, delay, action)
+func (s *scheduler) schedule(delay time.Duration, action func()) {
+	s.scheduleOn(nil, delay, action)
 }
 
-func (scheduler *scheduler) pushTask(next task) {
-	scheduler.sequence++
-	next.sequence = scheduler.sequence
-	scheduler.queue = append(scheduler.queue, next)
-	queue, index := scheduler.queue, len(scheduler.queue)-1
+func (s *scheduler) pushTask(next task) {
+	s.sequence++
+	next.sequence = s.sequence
+	s.queue = append(s.queue, next)
+	queue, index := s.queue, len(s.queue)-1
 	for parent := (index - 1) / 2; index > 0 && next.isBefore(&queue[parent]); index, parent = parent, (parent-1)/2 {
 		queue[index] = queue[parent]
 	}
 	queue[index] = next
 }
 
-func (scheduler *scheduler) popTask() task {
-	queue := scheduler.queue
+func (s *scheduler) popTask() task {
+	queue := s.queue
 	first, last := queue[0], queue[len(queue)-1]
 	queue[len(queue)-1] = task{}
 	queue = queue[:len(queue)-1]
-	scheduler.queue = queue
+	s.queue = queue
 	index := 0
 	for child := 1; child < len(queue); index, child = child, 2*child+1 {
 		if child+1 < len(queue) && queue[child+1].isBefore(&queue[child]) {
@@ -86,42 +86,42 @@ func (scheduler *scheduler) popTask() task {
 }
 
 // runUntil runs tasks until isDone holds, and returns false if timeout passes first. isDone may be nil.
-func (scheduler *scheduler) runUntil(timeout time.Duration, isDone func() bool) bool {
-	deadline := scheduler.now + timeout
+func (s *scheduler) runUntil(timeout time.Duration, isDone func() bool) bool {
+	deadline := s.now + timeout
 	for isDone == nil || !isDone() {
-		if len(scheduler.queue) == 0 || scheduler.queue[0].at > deadline {
-			scheduler.now = deadline
+		if len(s.queue) == 0 || s.queue[0].at > deadline {
+			s.now = deadline
 			return false
 		}
-		next := scheduler.popTask()
-		scheduler.now = next.at
+		next := s.popTask()
+		s.now = next.at
 		switch owner := next.host; {
 		case owner != nil && (!owner.isUp || owner.generation != next.generation):
-		case owner != nil && owner.pausedUntil > scheduler.now:
+		case owner != nil && owner.pausedUntil > s.now:
 			next.at = owner.pausedUntil
-			scheduler.pushTask(next)
+			s.pushTask(next)
 		default:
-			scheduler.taskCount++
+			s.taskCount++
 			next.run()
 		}
 	}
 	return true
 }
 
-func (scheduler *scheduler) runFor(duration time.Duration) { scheduler.runUntil(duration, nil) }
+func (s *scheduler) runFor(duration time.Duration) { s.runUntil(duration, nil) }
 
 // drawPercent returns true with the given probability.
-func (scheduler *scheduler) drawPercent(percent int) bool {
-	return percent > 0 && scheduler.random.IntN(100) < percent
+func (s *scheduler) drawPercent(percent int) bool {
+	return percent > 0 && s.random.IntN(100) < percent
 }
 
 // drawDuration returns a uniform duration from low to high.
-func (scheduler *scheduler) drawDuration(low, high time.Duration) time.Duration {
-	return low + time.Duration(scheduler.random.Int64N(int64(high-low)+1))
+func (s *scheduler) drawDuration(low, high time.Duration) time.Duration {
+	return low + time.Duration(s.random.Int64N(int64(high-low)+1))
 }
 
-func (scheduler *scheduler) drawMilliseconds(choices ...int) time.Duration {
-	return time.Duration(drawElement(scheduler, choices)) * time.Millisecond
+func (s *scheduler) drawMilliseconds(choices ...int) time.Duration {
+	return time.Duration(drawElement(s, choices)) * time.Millisecond
 }
 
 func drawElement[T any](scheduler *scheduler, elements []T) T {
@@ -132,25 +132,25 @@ func drawElement[T any](scheduler *scheduler, elements []T) T {
 type timer struct{ deadline, queuedAt time.Duration }
 
 // setTimer calls fire on owner at deadline, or never if deadline is zero.
-func (scheduler *scheduler) setTimer(owner *host, timer *timer, deadline time.Duration, fire func()) {
+func (s *scheduler) setTimer(owner *host, timer *timer, deadline time.Duration, fire func()) {
 	timer.deadline = deadline
 	if deadline == 0 || (timer.queuedAt != 0 && timer.queuedAt <= deadline) {
 		return
 	}
 	timer.queuedAt = deadline
 	// The minimum delay lets time pass even if a machine keeps asking for a deadline that is over.
-	scheduler.scheduleOn(owner, max(deadline-scheduler.now, 100*time.Microsecond), func() {
+	s.scheduleOn(owner, max(deadline-s.now, 100*time.Microsecond), func() {
 		if timer.queuedAt != deadline {
 			return
 		}
 		timer.queuedAt = 0
-		if timer.deadline != 0 && timer.deadline <= scheduler.now {
+		if timer.deadline != 0 && timer.deadline <= s.now {
 			timer.deadline = 0
 			fire()
 		} else {
-			scheduler.setTimer(owner, timer, timer.deadline, fire)
+			s.setTimer(owner, timer, timer.deadline, fire)
 		}
 	})
 }
 
-func (host *host) String() string { return host.name }
+func (h *host) String() string { return h.name }

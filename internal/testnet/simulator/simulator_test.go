@@ -30,15 +30,15 @@ func runScript(t *testing.T, script func(*world)) {
 }
 
 // startNetwork builds plan and runs it until every key is continuous.
-func (world *world) startNetwork(plan *plan) {
+func (w *world) startNetwork(plan *plan) {
 	plan.generatesKeysOnline = true
-	world.build(plan.addSingleOperators())
-	world.waitUntilContinuous()
+	w.build(plan.addSingleOperators())
+	w.waitUntilContinuous()
 }
 
 // listProcesses returns the nodes and replicas of validators.
-func (world *world) listProcesses(validators ...*validator) []process {
-	selected, _ := world.selectProcesses(func(process process) bool {
+func (w *world) listProcesses(validators ...*validator) []process {
+	selected, _ := w.selectProcesses(func(process process) bool {
 		for _, validator := range validators {
 			if getOperator(process) == validator.operator {
 				return true
@@ -49,22 +49,22 @@ func (world *world) listProcesses(validators ...*validator) []process {
 	return selected
 }
 
-func (world *world) stopValidators(mode stopMode, validators ...*validator) {
-	for _, process := range world.listProcesses(validators...) {
+func (w *world) stopValidators(mode stopMode, validators ...*validator) {
+	for _, process := range w.listProcesses(validators...) {
 		process.stop(mode)
 	}
 }
 
-func (world *world) startValidators(validators ...*validator) {
-	for _, process := range world.listProcesses(validators...) {
+func (w *world) startValidators(validators ...*validator) {
+	for _, process := range w.listProcesses(validators...) {
 		process.start()
 	}
 }
 
 // waitUntil fails the test, and not the run, if the schedule cannot be arranged.
-func (world *world) waitUntil(t *testing.T, description string, isDone func() bool) {
+func (w *world) waitUntil(t *testing.T, description string, isDone func() bool) {
 	t.Helper()
-	require.True(t, world.runUntil(time.Minute, isDone), "schedule did not reach: %s\n%s", description, world.describe())
+	require.True(t, w.runUntil(time.Minute, isDone), "schedule did not reach: %s\n%s", description, w.describe())
 }
 
 func TestQuickSeeds(t *testing.T) {

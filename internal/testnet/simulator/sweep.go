@@ -54,23 +54,23 @@ func Sweep(ctx context.Context, firstSeed, seedCount uint64, workerCount int, op
 	return report
 }
 
-func (report *Report) add(result Result) {
-	report.SeedCount++
-	report.SimulatedHours += result.simulatedTime.Hours()
-	report.MaxResumeS = max(report.MaxResumeS, result.resumeTime.Seconds())
+func (r *Report) add(result Result) {
+	r.SeedCount++
+	r.SimulatedHours += result.simulatedTime.Hours()
+	r.MaxResumeS = max(r.MaxResumeS, result.resumeTime.Seconds())
 	for counter, value := range result.counters {
-		report.Coverage[counterNames[counter]] += value
+		r.Coverage[counterNames[counter]] += value
 	}
 	if result.Failure != nil {
-		report.FailureCount++
-		report.FailuresByKind[result.Failure.Kind]++
-		report.Failures = append(report.Failures, result)
-		slices.SortFunc(report.Failures, func(first, second Result) int { return cmp.Compare(first.Seed, second.Seed) })
-		report.Failures = report.Failures[:min(len(report.Failures), MaxReportedFailures)]
+		r.FailureCount++
+		r.FailuresByKind[result.Failure.Kind]++
+		r.Failures = append(r.Failures, result)
+		slices.SortFunc(r.Failures, func(first, second Result) int { return cmp.Compare(first.Seed, second.Seed) })
+		r.Failures = r.Failures[:min(len(r.Failures), MaxReportedFailures)]
 	}
 }
 
 // ListUncovered returns the names of the counters that stayed at zero.
-func (report *Report) ListUncovered() []string {
-	return slices.DeleteFunc(slices.Clone(counterNames[:counterPins]), func(name string) bool { return report.Coverage[name] > 0 })
+func (r *Report) ListUncovered() []string {
+	return slices.DeleteFunc(slices.Clone(counterNames[:counterPins]), func(name string) bool { return r.Coverage[name] > 0 })
 }

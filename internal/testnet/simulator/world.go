@@ -9,11 +9,11 @@ import (
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/signer/migration"
 	"github.com/haltsafe/haltsafe/internal/signer/proof"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 	"github.com/haltsafe/haltsafe/internal/signer/replication"
 	"github.com/haltsafe/haltsafe/internal/signer/wal"
-	"github.com/haltsafe/haltsafe/internal/signer/migration"
 )
 
 type stopMode uint8
@@ -33,7 +33,7 @@ type process interface {
 	stop(stopMode)
 }
 
-func (host *host) getHost() *host { return host }
+func (h *host) getHost() *host { return h }
 
 type keyPair struct {
 	publicKey  chain.PublicKey
@@ -48,11 +48,11 @@ func newKeyPair(name string) *keyPair {
 	return &keyPair{publicKey: chain.PublicKey(privateKey[ed25519.SeedSize:]), privateKey: privateKey, signatures: map[string]chain.Signature{}}
 }
 
-func (key *keyPair) sign(signBytes []byte) chain.Signature {
-	signature, found := key.signatures[string(signBytes)]
+func (k *keyPair) sign(signBytes []byte) chain.Signature {
+	signature, found := k.signatures[string(signBytes)]
 	if !found {
-		signature = chain.Signature(ed25519.Sign(key.privateKey, signBytes))
-		key.signatures[string(signBytes)] = signature
+		signature = chain.Signature(ed25519.Sign(k.privateKey, signBytes))
+		k.signatures[string(signBytes)] = signature
 	}
 	return signature
 }
@@ -72,8 +72,8 @@ type validator struct {
 	sentProofs []*protocol.NodeFrame
 }
 
-func (validator *validator) getKey() protocol.Key {
-	return protocol.Key{ChainID: chainID, PublicKey: validator.publicKey}
+func (v *validator) getKey() protocol.Key {
+	return protocol.Key{ChainID: chainID, PublicKey: v.publicKey}
 }
 
 // world is one simulated network.
@@ -107,25 +107,25 @@ type world struct {
 }
 
 // build creates and starts everything in plan.
-func (world *world) build(plan *plan) {
-	world.plan, world.validatorsByKey = plan, map[chain.PublicKey]*validator{}
-	world.checker = checker{voters: map[chain.Message]chain.Bitmap{}, closers: map[chain.Position]chain.Bitmap{}, committable: map[int64]chain.BlockID{}}
+func (w *world) build(plan *plan) {
+	w.plan, w.validatorsByKey = plan, map[chain.PublicKey]*validator{}
+	w.checker = checker{voters: map[chain.Message]chain.Bitmap{}, closers: map[chain.Position]chain.Bitmap{}, committable: map[int64]chain.BlockID{}}
 	for index := range plan.epochs[0].powers {
 		created := &validator{name: fmt.Sprintf("v%d", index)}
 		created.keyPair = newKeyPair(created.name)
 		created.address, created.keyID = created.publicKey.Address(), created.getKey().ID()
-		world.validators, world.validatorsByKey[created.publicKey] = append(world.validators, created), created
+		w.validators, w.validatorsByKey[created.publicKey] = append(w.validators, created), created
 	}
-	world.createGenesis()
+	w.createGenesis()
 	for index := range plan.operators {
-		world.buildOperator(&plan.operators[index])
+		w.buildOperator(&plan.operators[index])
 	}
-	world.tracef("plan", "%+v", *plan)
-	for _, process := range world.processes {
+	w.tracef("plan", "%+v", *plan)
+	for _, process := range w.processes {
 		process.start()
 	}
 	if plan.generatesKeysOnline {
-		for _, cluster := range world.clusters {
+		for _, cluster := range w.clusters {
 			for _, validator := range cluster.validators {
 				cluster.initializeKey(validator, true)
 			}
@@ -133,123 +133,123 @@ func (world *world) build(plan *plan) {
 	}
 }
 
-func (world *world) buildOperator(operator *operatorPlan) {
+func (w *world) buildOperator(operator *operatorPlan) {
 	var validators []*validator
 	for _, index := range operator.validatorIndexes {
-		world.validators[index].operator = operator
-		validators = append(validators, world.validators[index])
+		w.validators[index].operator = operator
+		validators = append(validators, w.validators[index])
 	}
 	if operator.isByzantine {
 		for _, validator := range validators {
-			world.addAdversary(validator)
+			w.addAdversary(validator)
 		}
 		return
 	}
 	primarySite := siteA
 	if operator.replicaCount == 1 {
-		primarySite = drawElement(world.scheduler, []site{siteEurope, siteEurope, siteAmerica})
+		primarySite = drawElement(w.scheduler, []site{siteEurope, siteEurope, siteAmerica})
 	}
 	disk := replicaDisk{sign: wal.SignEmpty}
-	if !world.plan.generatesKeysOnline {
+	if !w.plan.generatesKeysOnline {
 		var keys []protocol.Key
 		for _, validator := range validators {
 			keys = append(keys, validator.getKey())
 		}
 		disk = replicaDisk{records: [][]byte{replication.EncodeNewKeys(keys)}}
 	}
-	if world.plan.pinsGenesis {
-		disk.trustRoot = proof.NewTrustRoot(world.ledger.states[0])
+	if w.plan.pinsGenesis {
+		disk.trustRoot = proof.NewTrustRoot(w.ledger.states[0])
 	}
-	cluster := world.addCluster(fmt.Sprintf("s%d", operator.validatorIndexes[0]), operator.replicaCount, operator.exposure, primarySite, disk)
+	cluster := w.addCluster(fmt.Sprintf("s%d", operator.validatorIndexes[0]), operator.replicaCount, operator.exposure, primarySite, disk)
 	cluster.validators = validators
 	if operator.joinsFirstOperator {
 		cluster.operatorID = sha256.Sum256([]byte("s0"))
 	}
 	for _, validator := range validators {
 		validator.cluster = cluster
-		world.addNode(validator, validator.name, primarySite, cluster.replicas)
+		w.addNode(validator, validator.name, primarySite, cluster.replicas)
 		if operator.hasStandby {
-			world.addNode(validator, validator.name+"-standby", siteB, cluster.replicas).isStandby = true
+			w.addNode(validator, validator.name+"-standby", siteB, cluster.replicas).isStandby = true
 		}
 	}
 }
 
 // addCluster creates stopped replicas. A single replica is at singleSite.
-func (world *world) addCluster(name string, replicaCount int, exposure exposure, singleSite site, disk replicaDisk) *cluster {
-	created := &cluster{name: name, id: sha256.Sum256([]byte(name)), exposure: exposure, exposedIndex: world.random.IntN(replicaCount)}
+func (w *world) addCluster(name string, replicaCount int, exposure exposure, singleSite site, disk replicaDisk) *cluster {
+	created := &cluster{name: name, id: sha256.Sum256([]byte(name)), exposure: exposure, exposedIndex: w.random.IntN(replicaCount)}
 	created.durableMarks = map[durableKey]chain.Position{}
 	for index := range replicaCount {
 		replicaName, replicaSite := name+string("abw"[index]), site(index)
 		if replicaCount == 1 {
 			replicaSite = singleSite
 		}
-		created.replicas = append(created.replicas, world.addReplica(created, index, replicaName, replicaSite, newKeyPair(replicaName), disk))
+		created.replicas = append(created.replicas, w.addReplica(created, index, replicaName, replicaSite, newKeyPair(replicaName), disk))
 	}
 	for _, process := range created.replicas {
 		process.peers = append(process.peers, created.replicas...)
 	}
-	world.clusters = append(world.clusters, created)
-	world.tracef(name, "has exposure %s", exposureNames[exposure])
+	w.clusters = append(w.clusters, created)
+	w.tracef(name, "has exposure %s", exposureNames[exposure])
 	return created
 }
 
-func (world *world) addReplica(cluster *cluster, index int, name string, site site, key *keyPair, disk replicaDisk) *replicaProcess {
+func (w *world) addReplica(cluster *cluster, index int, name string, site site, key *keyPair, disk replicaDisk) *replicaProcess {
 	created := &replicaProcess{
-		host: world.newHost(name, site), world: world, cluster: cluster, index: index, replicaKey: key,
+		host: w.newHost(name, site), world: w, cluster: cluster, index: index, replicaKey: key,
 		identity: sha256.Sum256([]byte("machine " + name)), disk: disk, pageCache: disk,
 	}
-	created.diskHistory.add(world.now, disk)
-	world.processes = append(world.processes, created)
+	created.diskHistory.add(w.now, disk)
+	w.processes = append(w.processes, created)
 	return created
 }
 
-func (world *world) addNode(validator *validator, name string, site site, routes []*replicaProcess) *nodeProcess {
-	created := &nodeProcess{host: world.newHost(name, site), world: world, validator: validator}
-	created.diskHistory.add(world.now, created.disk)
+func (w *world) addNode(validator *validator, name string, site site, routes []*replicaProcess) *nodeProcess {
+	created := &nodeProcess{host: w.newHost(name, site), world: w, validator: validator}
+	created.diskHistory.add(w.now, created.disk)
 	created.addRoutes(routes)
-	validator.nodes, world.nodes, world.processes = append(validator.nodes, created), append(world.nodes, created), append(world.processes, created)
+	validator.nodes, w.nodes, w.processes = append(validator.nodes, created), append(w.nodes, created), append(w.processes, created)
 	return created
 }
 
-func (world *world) newHost(name string, site site) host {
-	return host{id: len(world.processes) + len(world.adversaries), name: name, site: site}
+func (w *world) newHost(name string, site site) host {
+	return host{id: len(w.processes) + len(w.adversaries), name: name, site: site}
 }
 
 // initializeKey is the administrator's command for a generated or a migrating key. Every replica is up.
-func (cluster *cluster) initializeKey(validator *validator, isGenerated bool) {
-	initialize := &protocol.Initialize{Generated: isGenerated, Members: cluster.listMembers()}
+func (c *cluster) initializeKey(validator *validator, isGenerated bool) {
+	initialize := &protocol.Initialize{Generated: isGenerated, Members: c.listMembers()}
 	if !isGenerated {
-		state := cluster.replicas[0].world.ledger.getLatestState()
+		state := c.replicas[0].world.ledger.getLatestState()
 		inForce := migration.GetEntryInForce(state.Claims.Get(validator.publicKey), state.Height)
 		initialize.History = &protocol.History{Mark: chain.Position{Height: inForce.EffectiveHeight}}
 	}
-	for _, process := range cluster.replicas {
+	for _, process := range c.replicas {
 		process.handleCommand(protocol.Command{Key: validator.keyID, Initialize: initialize})
 	}
 }
 
-func (world *world) markStarted(started *host) {
+func (w *world) markStarted(started *host) {
 	started.isUp, started.pausedUntil = true, 0
 	started.generation++
-	world.tracef(started.name, "starts")
+	w.tracef(started.name, "starts")
 }
 
-func (world *world) markStopped(stopped *host, mode stopMode) {
+func (w *world) markStopped(stopped *host, mode stopMode) {
 	stopped.isUp = false
-	stopped.stoppedAt = world.now
+	stopped.stoppedAt = w.now
 	stopped.generation++
 	if mode == stopPowerLoss {
-		world.count(counterPowerLosses)
-		world.tracef(stopped.name, "loses power")
+		w.count(counterPowerLosses)
+		w.tracef(stopped.name, "loses power")
 	} else {
-		world.count(counterCrashes)
-		world.tracef(stopped.name, "is killed")
+		w.count(counterCrashes)
+		w.tracef(stopped.name, "is killed")
 	}
 }
 
-func (world *world) tracef(source, format string, arguments ...any) {
-	if world.trace != nil {
-		fmt.Fprintf(world.trace, "%10.4f %-12s %s\n", float64(world.now)/float64(time.Second), source, fmt.Sprintf(format, arguments...))
+func (w *world) tracef(source, format string, arguments ...any) {
+	if w.trace != nil {
+		fmt.Fprintf(w.trace, "%10.4f %-12s %s\n", float64(w.now)/float64(time.Second), source, fmt.Sprintf(format, arguments...))
 	}
 }
 
@@ -262,8 +262,8 @@ func listHosts[Process process](processes []Process) []*host {
 }
 
 // selectProcesses returns the processes for which isSelected holds, and the rest.
-func (world *world) selectProcesses(isSelected func(process) bool) (selected, others []process) {
-	for _, process := range world.processes {
+func (w *world) selectProcesses(isSelected func(process) bool) (selected, others []process) {
+	for _, process := range w.processes {
 		if isSelected(process) {
 			selected = append(selected, process)
 		} else {
