@@ -83,7 +83,8 @@ func New(home string, environment platform.Environment, options Options) (*Clien
 			return nil, err
 		}
 		if client.chainID == "" {
-			client.publicKey, client.chainID = credential.PublicKey, credential.ChainID
+			client.publicKey = credential.PublicKey
+			client.chainID = credential.ChainID
 		}
 		if err := client.checkKey(path, credential); err != nil {
 			return nil, err

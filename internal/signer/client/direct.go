@@ -9,7 +9,9 @@ import (
 )
 
 // Dial opens a connection to one replica with a node's credential.
-func Dial(ctx context.Context, network platform.Network, credential Credential, replica transport.Endpoint) (*transport.Connection, error) {
+func Dial(
+	ctx context.Context, network platform.Network, credential Credential, replica transport.Endpoint,
+) (*transport.Connection, error) {
 	certificate, err := credential.ParseCertificate()
 	if err != nil {
 		return nil, err

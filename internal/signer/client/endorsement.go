@@ -9,7 +9,8 @@ import (
 
 // Endorse signs the key of certificate, which must be the credential's, with its consensus key.
 func (c *Credential) Endorse(certificate *pki.Credential, consensusKey []byte) {
-	signature := chain.Signature(ed25519.Sign(consensusKey, chain.GetCredentialSignBytes(c.ChainID, certificate.GetPublicKey())))
+	signature := chain.Signature(ed25519.Sign(consensusKey,
+		chain.GetCredentialSignBytes(c.ChainID, certificate.GetPublicKey())))
 	c.Endorsement = &signature
 }
 
@@ -23,6 +24,7 @@ func (c *Client) EndorseNode(nodeKey chain.PublicKey) *chain.Endorsement {
 	}
 	return &chain.Endorsement{
 		Validator: credential.PublicKey, Credential: certificate.GetPublicKey(),
-		CredentialSignature: *credential.Endorsement, NodeSignature: certificate.SignNodeKey(credential.ChainID, nodeKey),
+		CredentialSignature: *credential.Endorsement,
+		NodeSignature:       certificate.SignNodeKey(credential.ChainID, nodeKey),
 	}
 }

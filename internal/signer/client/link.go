@@ -113,7 +113,8 @@ func (c *Client) connect(runContext, ctx context.Context, link *link, dialer *di
 			link.cancelPrevious()
 		}
 		if ctx.Err() == nil && link.lastError == "" {
-			c.environment.Logger.Warn("signer replica is unreachable", "cluster", dialer.credential.Cluster, "replica", link.name, "error", err)
+			c.environment.Logger.Warn("signer replica is unreachable", "cluster", dialer.credential.Cluster, "replica",
+				link.name, "error", err)
 		}
 		if ctx.Err() == nil {
 			link.lastError = err.Error()
@@ -124,23 +125,31 @@ func (c *Client) connect(runContext, ctx context.Context, link *link, dialer *di
 
 // handleHello adopts a connection once the replica has accepted its certificate, and follows a
 // change of the cluster's addresses.
-func (c *Client) handleHello(ctx context.Context, now time.Duration, link *link, connection *transport.Connection, cluster registry.Cluster) {
+func (c *Client) handleHello(
+	ctx context.Context, now time.Duration, link *link, connection *transport.Connection, cluster registry.Cluster,
+) {
 	if link.connection != connection {
 		link.cancelPrevious()
 		c.detachConnection(now, link)
-		link.connection, link.current.connected, link.lastError = connection, true, ""
+		link.connection = connection
+		link.current.connected = true
+		link.lastError = ""
 		c.session.HandleConnected(now, link.endpoint)
 		c.environment.Logger.Info("connected to signer replica", "cluster", cluster.Name, "replica", link.name)
 	}
 	credential := link.current.credential
-	if endpoints := cluster.ListEndpoints(); cluster.Revision > credential.Revision && !slices.Equal(endpoints, credential.Replicas) {
-		credential.Revision, credential.Replicas = cluster.Revision, endpoints
+	if endpoints := cluster.ListEndpoints(); cluster.Revision > credential.Revision &&
+		!slices.Equal(endpoints, credential.Replicas) {
+		credential.Revision = cluster.Revision
+		credential.Replicas = endpoints
 		c.replaceLinks(ctx, now, link.path, credential)
 		c.goroutines.Go(func() { saveAddresses(link.path, cluster, c.environment.Logger) })
 	}
 }
 
-func decodeFrames(frames []transport.Frame) (clusters []registry.Cluster, messages []*protocol.ReplicaFrame, err error) {
+func decodeFrames(
+	frames []transport.Frame,
+) (clusters []registry.Cluster, messages []*protocol.ReplicaFrame, err error) {
 	for _, frame := range frames {
 		switch frame.Kind {
 		case transport.KindHello:

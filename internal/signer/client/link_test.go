@@ -11,7 +11,8 @@ import (
 
 func FuzzDecodeFrames(f *testing.F) {
 	f.Add(uint8(transport.KindHello), []byte(`{"name":"main","members":[{"name":"a","address":"127.0.0.1:1"}]}`))
-	f.Add(uint8(transport.KindMessage), (&protocol.ReplicaFrame{Key: 1, Vote: &protocol.VoteReply{ID: 1, Outcome: protocol.OutcomeClosed}}).Encode())
+	f.Add(uint8(transport.KindMessage),
+		(&protocol.ReplicaFrame{Key: 1, Vote: &protocol.VoteReply{ID: 1, Outcome: protocol.OutcomeClosed}}).Encode())
 	f.Add(uint8(transport.KindAdmin), []byte(`{}`))
 	f.Fuzz(func(t *testing.T, kind uint8, payload []byte) {
 		clusters, messages, err := decodeFrames([]transport.Frame{{Kind: transport.Kind(kind), Payload: payload}})

@@ -37,7 +37,8 @@ func (c *Client) GetStatus() Status {
 			State: "unreachable", Error: link.lastError,
 		}
 		if link.connection != nil {
-			replica.Connected, replica.RoundTrip = true, link.connection.RoundTrip()
+			replica.Connected = true
+			replica.RoundTrip = link.connection.RoundTrip()
 			switch key := sessionStatus.Endpoints[endpoint]; {
 			case key == nil:
 				replica.State = "connecting"

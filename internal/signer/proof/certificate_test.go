@@ -29,7 +29,9 @@ func TestVerifyCertificate(t *testing.T) {
 	}
 	polka := c.SignVotes(2, chain.StepPrevote, blockX)
 	relabel := func(kind protocol.CertificateKind, round int32, votes ...*chain.VoteGroup) protocol.Certificate {
-		return protocol.Certificate{Kind: kind, Rank: protocol.Rank{Height: 2, Round: round}, Encoded: open(votes...).Encoded}
+		return protocol.Certificate{
+			Kind: kind, Rank: protocol.Rank{Height: 2, Round: round}, Encoded: open(votes...).Encoded,
+		}
 	}
 	forged, skips := polka.Clone(), c.SignVotes(1, chain.StepSkip, noBlock, 0, 1, 2)
 	forged.Signatures[5][0] ^= 1
@@ -46,14 +48,16 @@ func TestVerifyCertificate(t *testing.T) {
 		require.Equal(t, certificate, verified.Stored(), name)
 	}
 	for name, certificate := range map[string]protocol.Certificate{
-		"other height":                  oldPolka,
-		"invalid signature":             proof.EncodeQuorum(forged),
-		"two thirds":                    proof.EncodeQuorum(c.SignVotes(2, chain.StepPrevote, blockX, 0, 1, 2, 3)),
-		"nil polka":                     proof.EncodeQuorum(c.SignVotes(2, chain.StepPrevote, noBlock)),
-		"polka of a later round":        relabel(protocol.KindPolka, 3, polka),
-		"polka as a commit":             relabel(protocol.KindCommit, 0, c.SignVotes(0, chain.StepPrevote, blockX)),
-		"two groups as a polka":         relabel(protocol.KindPolka, 2, polka, polka),
-		"garbage":                       {Kind: protocol.KindPolka, Rank: protocol.Rank{Height: 2}, Encoded: []byte("garbage")},
+		"other height":           oldPolka,
+		"invalid signature":      proof.EncodeQuorum(forged),
+		"two thirds":             proof.EncodeQuorum(c.SignVotes(2, chain.StepPrevote, blockX, 0, 1, 2, 3)),
+		"nil polka":              proof.EncodeQuorum(c.SignVotes(2, chain.StepPrevote, noBlock)),
+		"polka of a later round": relabel(protocol.KindPolka, 3, polka),
+		"polka as a commit":      relabel(protocol.KindCommit, 0, c.SignVotes(0, chain.StepPrevote, blockX)),
+		"two groups as a polka":  relabel(protocol.KindPolka, 2, polka, polka),
+		"garbage": {
+			Kind: protocol.KindPolka, Rank: protocol.Rank{Height: 2}, Encoded: []byte("garbage"),
+		},
 		"closers counted twice":         open(skips, c.SignVotes(1, chain.StepPrecommit, blockX, 1, 2, 3)),
 		"prevotes of the round before":  open(c.SignVotes(1, chain.StepPrevote, blockX)),
 		"skips of an earlier round":     open(c.SignVotes(0, chain.StepSkip, noBlock)),

@@ -50,7 +50,9 @@ func VerifyChallenge(height *Height, encoded []byte) (*Challenge, error) {
 			challenge.firstClaims = append(challenge.firstClaims, pending)
 			if isKnown && !height.Claims(key).GetInForce(height.number).IsBound() {
 				signBytes := claim.SignBytes(height.chainID, height.genesisHash)
-				checks = append(checks, chain.SignatureCheck{Key: key, SignBytes: signBytes, Signature: claim.Signature})
+				checks = append(checks, chain.SignatureCheck{
+					Key: key, SignBytes: signBytes, Signature: claim.Signature,
+				})
 				candidates = append(candidates, pending)
 			}
 		}

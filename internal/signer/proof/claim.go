@@ -52,7 +52,9 @@ func VerifyClaim(custody Custody, claim *chain.Claim) (*Claim, error) {
 	signBytes := claim.SignBytes(custody.ChainID, custody.GenesisHash)
 	checks := make([]chain.SignatureCheck, len(claim.Signatures))
 	for index, signature := range claim.Signatures {
-		checks[index] = chain.SignatureCheck{Key: signature.Signer, SignBytes: signBytes, Signature: signature.Signature}
+		checks[index] = chain.SignatureCheck{
+			Key: signature.Signer, SignBytes: signBytes, Signature: signature.Signature,
+		}
 	}
 	if !claim.IsFullySigned(verified.predecessor) || slices.Contains(custody.signatures.verifyBatch(checks), false) {
 		return nil, fmt.Errorf("claim %d of validator %v lacks valid signatures by its consensus key or by a majority "+
@@ -85,7 +87,8 @@ func VerifyStorage(height *Height, claim *Claim, encoded []byte) (*Storage, erro
 	}
 	entries := decoded.selectValid(NewStorageFilter(claim.claim))
 	if decoded.attesters.JudgeQuorum(entries) == Insufficient {
-		return nil, fmt.Errorf("storage of claim %d at height %d: %w", claim.claim.Sequence, height.number, ErrInsufficient)
+		return nil, fmt.Errorf("storage of claim %d at height %d: %w", claim.claim.Sequence, height.number,
+			ErrInsufficient)
 	}
 	return &Storage{claim: claim.claim, attesters: decoded.attesters, entries: entries}, nil
 }

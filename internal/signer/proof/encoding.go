@@ -53,7 +53,8 @@ func BuildBundle(challenge *proofpb.Challenge, entries []Entry) *proofpb.Bundle 
 			bundle.Pending = append(bundle.Pending, protocol.PendingToProto(entry.Pending))
 		}
 		bundle.Entries = append(bundle.Entries, &proofpb.BundleEntry{
-			AttesterIndex: uint32(entry.AttesterIndex), Attestation: entry.ToProto(), PendingIndex: uint32(pendingIndex),
+			AttesterIndex: uint32(entry.AttesterIndex), Attestation: entry.ToProto(),
+			PendingIndex: uint32(pendingIndex),
 		})
 	}
 	return bundle

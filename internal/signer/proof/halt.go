@@ -67,13 +67,16 @@ func VerifyHalt(height *Height, requester Requester, encoded []byte) (*Halt, err
 	attesters, claims := decoded.attesters, height.Claims(requester.Validator)
 	entries := decoded.selectValid(attesters.NewHaltFilter(requester, provenRound))
 	storing := SelectEntries(entries, NewFirstClaimFilter(requester))
-	halt := &Halt{height: height.number, nonce: requester.Nonce, hasFirstClaim: attesters.JudgeHalt(storing) != Insufficient}
+	halt := &Halt{
+		height: height.number, nonce: requester.Nonce, hasFirstClaim: attesters.JudgeHalt(storing) != Insufficient,
+	}
 	if halt.hasFirstClaim {
 		entries = storing
 	}
 	halt.outcome = outcome{attesters.JudgeHalt(entries), opening}
 	if halt.verdict == Insufficient {
-		return nil, fmt.Errorf("halt proof of height %d for nonce %d: %w", height.number, requester.Nonce, ErrInsufficient)
+		return nil, fmt.Errorf("halt proof of height %d for nonce %d: %w", height.number, requester.Nonce,
+			ErrInsufficient)
 	}
 	for offset := range halt.sequences {
 		halt.sequences[offset] = claims.GetInForce(height.number + int64(offset)).GetSequence()
@@ -90,7 +93,8 @@ func VerifyHalt(height *Height, requester Requester, encoded []byte) (*Halt, err
 func (s *AttesterSet) NewHaltFilter(requester Requester, round int32) func(Entry) bool {
 	findRequest := requester.newRequestFinder()
 	return func(entry Entry) bool {
-		return findRequest(entry.Source).hasNonce && s.IsAtOrBelow(entry, round) && !s.IsBlockedByPendingClaim(entry, requester)
+		return findRequest(entry.Source).hasNonce && s.IsAtOrBelow(entry, round) &&
+			!s.IsBlockedByPendingClaim(entry, requester)
 	}
 }
 
@@ -99,7 +103,8 @@ func NewFirstClaimFilter(requester Requester) func(Entry) bool {
 	address, findRequest := requester.Validator.Address(), requester.newRequestFinder()
 	return func(entry Entry) bool {
 		return slices.ContainsFunc(findRequest(entry.Source).firstTargets, func(target chain.Hash) bool {
-			return !slices.ContainsFunc(entry.Pending, protocol.PendingClaim{Validator: address, Target: target}.IsSameClaim)
+			return !slices.ContainsFunc(entry.Pending,
+				protocol.PendingClaim{Validator: address, Target: target}.IsSameClaim)
 		})
 	}
 }
@@ -116,9 +121,10 @@ func (s *AttesterSet) IsBlockedByPendingClaim(entry Entry, requester Requester) 
 		return false
 	}
 	sequence := s.claims.Get(requester.Validator).GetInForce(s.height).GetSequence() + 1
-	return slices.ContainsFunc(entry.findPending(requester.Validator, sequence), func(claim protocol.PendingClaim) bool {
-		return requester.Handover == nil || claim.Target != protocol.HashTarget(requester.Handover)
-	})
+	return slices.ContainsFunc(entry.findPending(requester.Validator, sequence),
+		func(claim protocol.PendingClaim) bool {
+			return requester.Handover == nil || claim.Target != protocol.HashTarget(requester.Handover)
+		})
 }
 
 func (e Entry) findPending(validator chain.PublicKey, sequence uint64) (found []protocol.PendingClaim) {

@@ -26,7 +26,9 @@ type haltedChain struct {
 }
 
 // newHaltedChain lets editClaim, which may be nil, change each claim. updates apply to the set of height 4.
-func newHaltedChain(t testing.TB, powers []int64, editClaim func(int, *chain.Claim), updates ...chain.Validator) *haltedChain {
+func newHaltedChain(
+	t testing.TB, powers []int64, editClaim func(int, *chain.Claim), updates ...chain.Validator,
+) *haltedChain {
 	c := newChain(powers...)
 	var claims []*chain.Claim
 	for index := range powers {
@@ -38,7 +40,8 @@ func newHaltedChain(t testing.TB, powers []int64, editClaim func(int, *chain.Cla
 	c.CommitBlock(claims)
 	c.CommitBlock(nil, updates...)
 	requester := proof.Requester{
-		Validator: claims[0].Validator, ClusterID: claims[0].ClusterID, Identity: claims[0].Members[0].Identity, Nonce: 7,
+		Validator: claims[0].Validator, ClusterID: claims[0].ClusterID, Identity: claims[0].Members[0].Identity,
+		Nonce: 7,
 	}
 	return &haltedChain{c, verifyLatest(t, c), requester, prooftest.NewChallenge(requester)}
 }
@@ -46,7 +49,9 @@ func newHaltedChain(t testing.TB, powers []int64, editClaim func(int, *chain.Cla
 func newChainOfFour(t testing.TB) *haltedChain { return newHaltedChain(t, []int64{1, 1, 1, 1}, nil) }
 
 func (c *haltedChain) newAttestation(state protocol.KeyState, round int32) protocol.Attestation {
-	return prooftest.NewAttestation(state, chain.Position{Height: c.GetHeight(), Round: round, Step: chain.StepPrecommit})
+	return prooftest.NewAttestation(state, chain.Position{
+		Height: c.GetHeight(), Round: round, Step: chain.StepPrecommit,
+	})
 }
 
 func (c *haltedChain) attest(state protocol.KeyState, round int32, indexes ...int) []proof.Entry {
@@ -64,7 +69,8 @@ func (c *haltedChain) sign(key chain.PublicKey, signBytes []byte) chain.Signatur
 func TestHaltProofHasHighestProvenRound(t *testing.T) {
 	c := newChainOfFour(t)
 	below := c.Attest(c.challenge, prooftest.NewAttestation(continuous, chain.Position{Height: 2, Round: 4}), 2)
-	entries := slices.Concat(c.attest(continuous, 2, 0), c.attest(continuous, 1, 1), below, c.attest(continuous, 900, 3))
+	entries := slices.Concat(c.attest(continuous, 2, 0), c.attest(continuous, 1, 1), below,
+		c.attest(continuous, 900, 3))
 	halt, err := c.verifyHalt(c.OpenRound(5), entries)
 	require.NoError(t, err)
 	require.EqualValues(t, []any{int64(3), int32(2), uint64(7), [2]uint64{1, 1}, false, false},
@@ -100,20 +106,25 @@ func TestForgedHaltProofIsRefused(t *testing.T) {
 	for _, entry := range raised {
 		entry.States = [2]protocol.KeyState{continuous, continuous}
 	}
-	blocked.Pending = []protocol.PendingClaim{{Validator: c.requester.Validator.Address(), Sequence: 2, Target: newHash("x")}}
+	blocked.Pending = []protocol.PendingClaim{
+		{Validator: c.requester.Validator.Address(), Sequence: 2, Target: newHash("x")},
+	}
 	outside := c.attest(continuous, 0, 0, 1, 2)
 	outside[2].AttesterIndex = 8
 	for name, entries := range map[string][]proof.Entry{
-		"other nonce":              attestRequest(func(r *proof.Requester) { r.Nonce++ }),
-		"other identity":           attestRequest(func(r *proof.Requester) { r.Identity = newHash("x") }),
-		"other validator":          attestRequest(func(r *proof.Requester) { r.Validator[0]++ }),
-		"as a migration's target":  attestRequest(func(r *proof.Requester) { r.Handover = newClaim(c.Chain, 0, "x", 1) }),
+		"other nonce":     attestRequest(func(r *proof.Requester) { r.Nonce++ }),
+		"other identity":  attestRequest(func(r *proof.Requester) { r.Identity = newHash("x") }),
+		"other validator": attestRequest(func(r *proof.Requester) { r.Validator[0]++ }),
+		"as a migration's target": attestRequest(func(r *proof.Requester) {
+			r.Handover = newClaim(c.Chain, 0, "x", 1)
+		}),
 		"raised states":            raised,
 		"attesters in both sets":   c.attest(continuous, 0, 0, 1, 4, 5),
 		"attester outside the set": outside,
 		"too many":                 slices.Repeat(c.attest(continuous, 0), 3),
-		"marks at the next height": c.Attest(c.challenge, prooftest.NewAttestation(continuous, chain.Position{Height: 4})),
-		"pending claim":            c.Attest(c.challenge, blocked),
+		"marks at the next height": c.Attest(c.challenge,
+			prooftest.NewAttestation(continuous, chain.Position{Height: 4})),
+		"pending claim": c.Attest(c.challenge, blocked),
 	} {
 		_, err := c.verifyHalt(noCertificate, entries)
 		require.Error(t, err, name)
@@ -154,7 +165,8 @@ func TestHaltProofNeedsThresholdInNextValidatorSet(t *testing.T) {
 
 	hidden := *c.State
 	hidden.NextValidators = hidden.Validators
-	_, err = proof.VerifyHalt(c.height, c.requester, proof.NewAttesterSet(&hidden).EncodeEvidence(current, noCertificate))
+	_, err = proof.VerifyHalt(c.height, c.requester,
+		proof.NewAttesterSet(&hidden).EncodeEvidence(current, noCertificate))
 	require.ErrorIs(t, err, proof.ErrInsufficient, "the node hides the change of the set")
 }
 
@@ -190,14 +202,19 @@ func TestOnlyStoredFirstClaimCounts(t *testing.T) {
 	c := &haltedChain{Chain: newChain(1, 1, 1, 1)}
 	c.height = verifyLatest(t, c.Chain)
 	original := proof.Requester{
-		Validator: c.State.Validators.At(0).PublicKey, ClusterID: newHash("cluster"), Index: 1, Identity: newHash("original"),
+		Validator: c.State.Validators.At(0).PublicKey, ClusterID: newHash("cluster"), Index: 1,
+		Identity: newHash("original"),
 	}
 	copied, forged, unlisted := original, original, original
-	copied.Identity, unlisted.Index, forged.Validator = newHash("copy"), 2, c.State.Validators.At(1).PublicKey
+	copied.Identity = newHash("copy")
+	unlisted.Index = 2
+	forged.Validator = c.State.Validators.At(1).PublicKey
 	requesters := []proof.Requester{original, copied, forged}
 	c.challenge = prooftest.NewChallenge(requesters...)
 	for index, requester := range requesters {
-		claim := protocol.FirstClaim{Target: protocol.NewFirstTarget(requester.ClusterID, protocol.Machines{1: requester.Identity})}
+		claim := protocol.FirstClaim{
+			Target: protocol.NewFirstTarget(requester.ClusterID, protocol.Machines{1: requester.Identity}),
+		}
 		claim.Signature = c.sign(original.Validator, claim.SignBytes(c.State.ChainID, c.State.GenesisHash))
 		c.challenge.Requests[index].FirstClaims = []*proofpb.FirstClaim{proof.EncodeFirstClaim(claim), {}}
 	}
@@ -226,7 +243,8 @@ func TestLockProof(t *testing.T) {
 	setLock := func(attestation *protocol.Attestation) { attestation.LockRound = 0 }
 	lock, err := verify(c.NewPolka(0, blockX), setLock)
 	require.NoError(t, err)
-	require.Equal(t, protocol.LockProof{Height: 3, Round: 2, Lock: protocol.Lock{Height: 3, Block: blockX}}, lock.Proof())
+	require.Equal(t, protocol.LockProof{Height: 3, Round: 2, Lock: protocol.Lock{Height: 3, Block: blockX}},
+		lock.Proof())
 	require.Equal(t, c.NewPolka(0, blockX), lock.Certificates()[0].Stored())
 
 	lock, err = verify(c.NewPolka(1, blockX), func(*protocol.Attestation) {})
@@ -234,8 +252,10 @@ func TestLockProof(t *testing.T) {
 	require.Zero(t, lock.Proof().Lock, "nobody has locked on the polka")
 
 	for name, edit := range map[string]func(*protocol.Attestation){
-		"withheld polka":          setLock,
-		"precommit still open":    func(attestation *protocol.Attestation) { attestation.LowMark.Step = chain.StepPrevote },
+		"withheld polka": setLock,
+		"precommit still open": func(attestation *protocol.Attestation) {
+			attestation.LowMark.Step = chain.StepPrevote
+		},
 		"lock of the next height": func(attestation *protocol.Attestation) { attestation.HighMark.Height++ },
 	} {
 		_, err = verify(noCertificate, edit)

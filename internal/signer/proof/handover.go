@@ -42,7 +42,8 @@ func VerifyHandover(custody Custody, handover *protocol.Handover) (*Handover, er
 	}
 	count, replicaCount := len(handover.Retirements), len(claim.predecessor.Members)
 	if !protocol.IsMajority(count, replicaCount) || !protocol.AreSimultaneous(handover.Retirements) {
-		return nil, fmt.Errorf("handover has retirements of %d replicas of %d, expected a majority that confirm each other",
+		return nil, fmt.Errorf(
+			"handover has retirements of %d replicas of %d, expected a majority that confirm each other",
 			count, replicaCount)
 	}
 	claims := custody.Claims

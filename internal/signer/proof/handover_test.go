@@ -68,9 +68,11 @@ func TestVerifyHandover(t *testing.T) {
 	majority := []protocol.Retirement{first, second}
 	own := c.signClaim(newClaim(c.Chain, 0, "a", 3), 0, 1)
 	for name, handover := range map[string]protocol.Handover{
-		"unsigned claim":     {Claim: newClaim(c.Chain, 0, "target", 1), Retirements: majority},
-		"other target":       {Claim: c.signClaim(newClaim(c.Chain, 0, "rival", 1), 0, 1), Retirements: majority},
-		"same cluster":       {Claim: own, Retirements: []protocol.Retirement{c.retire(own, 0, 1), c.retire(own, 1, 0)}},
+		"unsigned claim": {Claim: newClaim(c.Chain, 0, "target", 1), Retirements: majority},
+		"other target":   {Claim: c.signClaim(newClaim(c.Chain, 0, "rival", 1), 0, 1), Retirements: majority},
+		"same cluster": {
+			Claim: own, Retirements: []protocol.Retirement{c.retire(own, 0, 1), c.retire(own, 1, 0)},
+		},
 		"minority":           {Claim: claim, Retirements: majority[:1], Supplement: &second},
 		"one replica twice":  {Claim: claim, Retirements: []protocol.Retirement{first, first}},
 		"not simultaneous":   {Claim: claim, Retirements: []protocol.Retirement{first, c.retire(claim, 1)}},
@@ -154,8 +156,10 @@ func TestChallengeYieldsOnlyKnownKeysAndAuthorizedClaims(t *testing.T) {
 	require.NoError(t, err)
 	address := c.requester.Validator.Address()
 	require.Equal(t, protocol.Memory{
-		Asked:   []protocol.Asked{{Height: 3, Validators: address[:]}},
-		Pending: []protocol.PendingClaim{{Validator: address, Sequence: 2, Target: protocol.HashTarget(target.Handover)}},
+		Asked: []protocol.Asked{{Height: 3, Validators: address[:]}},
+		Pending: []protocol.PendingClaim{
+			{Validator: address, Sequence: 2, Target: protocol.HashTarget(target.Handover)},
+		},
 	}, challenge.Memory())
 	require.Equal(t, challenge.Memory().Pending, challenge.ListExceptions(challenge.Memory().Pending))
 	require.Equal(t, proof.HashChallenge(3, wire), challenge.Digest())

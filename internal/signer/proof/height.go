@@ -126,7 +126,8 @@ func (h *Height) verifyGenesis(wire *proofpb.HeightProof, trusted *anchor) error
 		return err
 	}
 	if state.Height != 0 || state.ChainID != h.chainID {
-		return fmt.Errorf("state has height %d and chain ID %.100q, expected 0 and %q", state.Height, state.ChainID, h.chainID)
+		return fmt.Errorf("state has height %d and chain ID %.100q, expected 0 and %q", state.Height, state.ChainID,
+			h.chainID)
 	}
 	h.anchor = anchor{
 		genesisHash: state.GenesisHash, number: 1, hash: hashGenesisState(state),
@@ -193,7 +194,8 @@ func openHeader(wire *proofpb.HeightProof) (*cmttypes.Header, *chainpb.State, er
 	}
 	computed := chain.HashConsensusEncodings(claimsHash, wire.ConsensusFields, wire.State)
 	if !bytes.Equal(computed[:], header.ConsensusHash) {
-		return nil, nil, fmt.Errorf("state and claims have consensus hash %v, expected %v", computed, header.ConsensusHash)
+		return nil, nil, fmt.Errorf("state and claims have consensus hash %v, expected %v", computed,
+			header.ConsensusHash)
 	}
 	return &header, state, nil
 }

@@ -122,13 +122,16 @@ func TestAlteredHeightProofIsRefused(t *testing.T) {
 		"short claims hash":  func(wire *proofpb.HeightProof) { wire.ClaimsHash = wire.ClaimsHash[1:] },
 		"half of the power":  signCommit(func(*chain.Message) {}, 0, 1),
 		"polka for a commit": signCommit(func(message *chain.Message) { message.Step = chain.StepPrevote }),
-		"other block":        signCommit(func(message *chain.Message) { message.Block = chaintest.NewBlockID("other") }),
+		"other block": signCommit(func(message *chain.Message) {
+			message.Block = chaintest.NewBlockID("other")
+		}),
 	} {
 		var wire proofpb.HeightProof
 		require.NoError(t, wire.UnmarshalVT(c.EncodeHeight(3)))
 		edit(&wire)
 		// Without a root, only the proof's own consistency can refuse it.
-		_, err := proof.VerifyHeight(chaintest.ChainID, proof.TrustRoot{}, nil, chain.MustMarshal(&wire), c.Genesis.Time)
+		_, err := proof.VerifyHeight(chaintest.ChainID, proof.TrustRoot{}, nil, chain.MustMarshal(&wire),
+			c.Genesis.Time)
 		require.Error(t, err, name)
 	}
 }
@@ -202,7 +205,8 @@ func TestRootWithoutValidators(t *testing.T) {
 		require.NoError(t, verify(chaintest.ChainID, proof.TrustRoot{}, height))
 		require.NoError(t, verify(chaintest.ChainID, proof.TrustRoot{GenesisHash: c.State.GenesisHash}, height))
 		require.Error(t, verify("other-chain", proof.TrustRoot{}, height))
-		require.ErrorIs(t, verify(chaintest.ChainID, proof.TrustRoot{GenesisHash: newHash("x")}, height), proof.ErrUntrusted)
+		require.ErrorIs(t, verify(chaintest.ChainID, proof.TrustRoot{GenesisHash: newHash("x")}, height),
+			proof.ErrUntrusted)
 		require.ErrorIs(t, verify(chaintest.ChainID, proof.TrustRoot{Hash: newHash("x")}, height), proof.ErrUntrusted)
 	}
 }
@@ -210,7 +214,8 @@ func TestRootWithoutValidators(t *testing.T) {
 func TestHeaderTrustRootNeedsHeadersValidators(t *testing.T) {
 	c := newChain(1, 2)
 	c.CommitBlock(nil)
-	validators, header := []chain.Validator{c.State.Validators.At(1), c.State.Validators.At(0)}, &c.GetView().LastBlock.Header
+	validators, header := []chain.Validator{c.State.Validators.At(1), c.State.Validators.At(0)},
+		&c.GetView().LastBlock.Header
 	root, err := proof.NewHeaderTrustRoot(c.State.GenesisHash, c.State.Params, header, validators)
 	require.NoError(t, err)
 	require.Equal(t, proof.NewTrustRoot(c.State), root)

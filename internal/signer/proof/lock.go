@@ -54,6 +54,7 @@ func VerifyLock(height *Height, round int32, encoded []byte) (*Lock, error) {
 func (s *AttesterSet) NewLockFilter(round, polkaRound int32) func(Entry) bool {
 	precommit := chain.Position{Height: s.height, Round: round, Step: chain.StepPrecommit}
 	return func(entry Entry) bool {
-		return entry.LowMark.Compare(precommit) >= 0 && entry.HighMark.Height == s.height && entry.LockRound <= polkaRound
+		return entry.LowMark.Compare(precommit) >= 0 && entry.HighMark.Height == s.height &&
+			entry.LockRound <= polkaRound
 	}
 }

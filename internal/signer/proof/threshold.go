@@ -77,7 +77,8 @@ func (t Tally) SumPowers() Powers {
 		all[member.State] += member.Power
 	}
 	powers := Powers{
-		Continuous: all[protocol.StateContinuous], Intact: all[protocol.StateIntact], Restored: all[protocol.StateRestored],
+		Continuous: all[protocol.StateContinuous], Intact: all[protocol.StateIntact],
+		Restored: all[protocol.StateRestored],
 	}
 	powers.Total = powers.SumAttested() + all[protocol.StateNone]
 	for _, sums := range operators {

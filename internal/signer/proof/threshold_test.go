@@ -30,15 +30,23 @@ func TestThresholds(t *testing.T) {
 		expected proof.Verdict
 		tally    proof.Tally
 	}{
-		"half continuous":         {holds, proof.Tally{m(2, 150, continuous), m(3, 51, restored), m(4, 99, absent)}},
-		"half continuous of 2/3":  {fails, proof.Tally{m(2, 150, continuous), m(3, 50, restored), m(4, 100, absent)}},
-		"under half continuous":   {fails, proof.Tally{m(2, 149, continuous), m(3, 52, restored), m(4, 99, absent)}},
-		"over 2/3 intact":         {waits, proof.Tally{m(1, 100, intact), m(2, 51, intact), m(3, 50, intact), m(4, 99, absent)}},
-		"2/3 intact":              {fails, proof.Tally{m(1, 90, intact), m(2, 60, intact), m(3, 50, intact), m(4, 100, absent)}},
-		"40% operator and 1/3":    {fails, proof.Tally{m(1, 120, intact), m(2, 100, intact), m(3, 80, absent)}},
-		"40% operator and more":   {waits, proof.Tally{m(1, 120, intact), m(2, 101, intact), m(3, 79, absent)}},
-		"40% in two keys":         {fails, proof.Tally{m(1, 60, intact), m(1, 60, intact), m(2, 90, intact), m(3, 90, absent)}},
-		"60% half restored":       {fails, proof.Tally{m(1, 90, intact), m(1, 90, restored), m(2, 90, intact), m(3, 30, absent)}},
+		"half continuous":        {holds, proof.Tally{m(2, 150, continuous), m(3, 51, restored), m(4, 99, absent)}},
+		"half continuous of 2/3": {fails, proof.Tally{m(2, 150, continuous), m(3, 50, restored), m(4, 100, absent)}},
+		"under half continuous":  {fails, proof.Tally{m(2, 149, continuous), m(3, 52, restored), m(4, 99, absent)}},
+		"over 2/3 intact": {
+			waits, proof.Tally{m(1, 100, intact), m(2, 51, intact), m(3, 50, intact), m(4, 99, absent)},
+		},
+		"2/3 intact": {
+			fails, proof.Tally{m(1, 90, intact), m(2, 60, intact), m(3, 50, intact), m(4, 100, absent)},
+		},
+		"40% operator and 1/3":  {fails, proof.Tally{m(1, 120, intact), m(2, 100, intact), m(3, 80, absent)}},
+		"40% operator and more": {waits, proof.Tally{m(1, 120, intact), m(2, 101, intact), m(3, 79, absent)}},
+		"40% in two keys": {
+			fails, proof.Tally{m(1, 60, intact), m(1, 60, intact), m(2, 90, intact), m(3, 90, absent)},
+		},
+		"60% half restored": {
+			fails, proof.Tally{m(1, 90, intact), m(1, 90, restored), m(2, 90, intact), m(3, 30, absent)},
+		},
 		"only its own key absent": {waits, proof.Tally{m(1, 210, intact), m(2, 30, intact), m(1, 60, absent)}},
 		"under 2/3 restored":      {holds, proof.Tally{m(1, 199, restored), m(2, 101, intact)}},
 		"2/3 restored":            {fails, proof.Tally{m(1, 200, restored), m(2, 100, continuous)}},

@@ -29,7 +29,8 @@ func (n *network) floodColdStart(nodes []*node, origins, collectors []chain.Addr
 func TestUnauthenticatedChallengesHaveNoEffect(t *testing.T) {
 	quiet, flooded := newNetwork(t, 7, 1), newNetwork(t, 7, 1)
 	first, second, stranger := flooded.nodes[0].address, flooded.nodes[1].address, chain.Address{1}
-	origins, collectors := []chain.Address{{}, stranger, stranger, second}, []chain.Address{first, stranger, first, first}
+	origins, collectors := []chain.Address{{}, stranger, stranger, second},
+		[]chain.Address{first, stranger, first, first}
 
 	require.Equal(t, quiet.runUntilReady(quiet.nodes...), flooded.floodColdStart(flooded.nodes, origins, collectors))
 	require.Equal(t, quiet.unicastCount, flooded.unicastCount)

@@ -77,7 +77,9 @@ func (d *claimDriver) advanceDraft(cluster base.Cluster, latest *chain.Claim) {
 		d.submitClaim(attempt.draft)
 	} else if d.TryRepeat(&attempt.nextSign, claimRepeatInterval) {
 		for _, endpoint := range cluster {
-			d.SendAtHeight(endpoint, d.GetHeight(), protocol.NodeFrame{Control: &protocol.NodeControl{SignClaim: draft}})
+			d.SendAtHeight(endpoint, d.GetHeight(), protocol.NodeFrame{
+				Control: &protocol.NodeControl{SignClaim: draft},
+			})
 		}
 	}
 }
@@ -107,7 +109,8 @@ func (d *claimDriver) submitClaim(claim *chain.Claim) {
 func (d *claimDriver) findMigrationClaim() *chain.Claim {
 	next := d.GetClaims().Latest.GetSequence() + 1
 	for _, endpoint := range d.Endpoints {
-		if status := endpoint.Status; status != nil && status.Migration.Signed && status.Migration.Claim.GetSequence() == next {
+		if status := endpoint.Status; status != nil && status.Migration.Signed &&
+			status.Migration.Claim.GetSequence() == next {
 			return status.Migration.Claim
 		}
 	}

@@ -49,7 +49,8 @@ func TestGenesisBurnsThenRecoversLock(t *testing.T) {
 	for _, node := range network.nodes {
 		requireOutcome(t, protocol.OutcomeSigned, node.vote(0, chain.StepSkip, noBlock))
 	}
-	require.Zero(t, first.findResult(network.newMessage(2, chain.StepPrevote, blockX)).Outcome, "the prevote waits for the lock proof")
+	require.Zero(t, first.findResult(network.newMessage(2, chain.StepPrevote, blockX)).Outcome,
+		"the prevote waits for the lock proof")
 	network.run(time.Second)
 	requireOutcome(t, protocol.OutcomeSigned, first.findResult(network.newMessage(2, chain.StepPrevote, blockX)))
 	require.False(t, first.record.Burn.LockUnknown)
@@ -62,7 +63,8 @@ func TestRecoveryTrafficIsLinear(t *testing.T) {
 	const validatorCount = 100
 	network := newNetwork(t, validatorCount, 1)
 	elapsed := network.runUntilReady(network.nodes...)
-	t.Logf("%d validators: %v, %d unicasts, %d broadcasts", validatorCount, elapsed, network.unicastCount, network.broadcastCount)
+	t.Logf("%d validators: %v, %d unicasts, %d broadcasts", validatorCount, elapsed, network.unicastCount,
+		network.broadcastCount)
 	require.Less(t, elapsed, 5*time.Second)
 	require.Less(t, network.unicastCount, 30*validatorCount)
 	require.Less(t, network.broadcastCount, 30)
@@ -86,7 +88,8 @@ func TestRecoveryConvergesOnCongestedNetwork(t *testing.T) {
 		return !slices.ContainsFunc(network.nodes, func(node *node) bool { return node.record.Burn.LockUnknown })
 	})
 	t.Logf("%v, %d unicasts, %d broadcasts", elapsed, network.unicastCount, network.broadcastCount)
-	require.Less(t, float64(network.broadcastCount)/elapsed.Seconds(), 2/(300*time.Millisecond).Seconds(), "no more than one collector's rate")
+	require.Less(t, float64(network.broadcastCount)/elapsed.Seconds(), 2/(300*time.Millisecond).Seconds(),
+		"no more than one collector's rate")
 }
 
 func TestRestoredSignerAdoptsLockOfOthers(t *testing.T) {
@@ -94,7 +97,9 @@ func TestRestoredSignerAdoptsLockOfOthers(t *testing.T) {
 	backup := first.backUpSigner()
 	polka := network.chain.SignGroup(network.view.State.Validators, network.newMessage(0, chain.StepPrevote, blockX))
 	for _, node := range network.nodes {
-		requireOutcome(t, protocol.OutcomeSigned, node.sign(protocol.SignRequest{Message: network.newMessage(0, chain.StepPrecommit, blockX), Polka: polka}))
+		requireOutcome(t, protocol.OutcomeSigned, node.sign(protocol.SignRequest{
+			Message: network.newMessage(0, chain.StepPrecommit, blockX), Polka: polka,
+		}))
 	}
 	first.restartWithSigner("", backup...)
 	network.runUntil(func() bool {
@@ -146,7 +151,10 @@ func TestHaltProofThresholds(t *testing.T) {
 		{"no quorum", []string{intact, continuous, down, down}, "25.0% more must return"},
 		{"half restored", []string{intact, restored, restored, continuous}, ""},
 		{"one restored, one stays down", []string{restored, intact, continuous, down}, "25.0% more must return"},
-		{"three quarters restored", []string{restored, restored, restored, continuous}, "no return of other validators"},
+		{
+			"three quarters restored", []string{restored, restored, restored, continuous},
+			"no return of other validators",
+		},
 	}
 	for _, testCase := range cases {
 		t.Run(testCase.name, func(t *testing.T) {
@@ -159,7 +167,9 @@ func TestHaltProofThresholds(t *testing.T) {
 				}
 			}
 			if testCase.remedy == "" {
-				network.runUntilReady(slices.DeleteFunc(slices.Clone(network.nodes), func(node *node) bool { return node.isDown })...)
+				network.runUntilReady(slices.DeleteFunc(slices.Clone(network.nodes), func(node *node) bool {
+					return node.isDown
+				})...)
 				return
 			}
 			requireStaysFenced(t, first)
@@ -181,7 +191,8 @@ func TestHaltProofWaitsUntilNodeReachesAttestedRound(t *testing.T) {
 	require.EqualValues(t, 4, first.record.Burn.Round)
 }
 
-// startLaggingNode has the other validators reach round 1 while the first node, restored with its signer, is still at genesis.
+// startLaggingNode has the other validators reach round 1 while the first node, restored with its signer,
+// is still at genesis.
 func startLaggingNode(t *testing.T, editRecovery func(*recoverypb.Payload)) (*network, *node) {
 	network := newNetwork(t, 4, 3)
 	network.runUntilReady(network.nodes...)
@@ -192,7 +203,8 @@ func startLaggingNode(t *testing.T, editRecovery func(*recoverypb.Payload)) (*ne
 	haltedView := network.view
 	network.view = staleView
 	first.restartWithSigner("", backup...)
-	network.view, network.editRecovery = haltedView, editRecovery
+	network.view = haltedView
+	network.editRecovery = editRecovery
 	network.nodes[1].restartWithSigner("")
 	network.run(3 * time.Second)
 	for _, node := range network.nodes[2:] {
@@ -212,7 +224,8 @@ func TestLaggingNodeProvesHaltOfHeightThatItPasses(t *testing.T) {
 				}
 			}
 		})
-		first.isDown, network.editRecovery = true, nil
+		first.isDown = true
+		network.editRecovery = nil
 		network.enterRound(1)
 		network.runUntilReady(network.nodes[1])
 		haltedView := network.view
@@ -344,7 +357,8 @@ func TestCollectorPublishesSlowAnswerAfterEarlyNextWave(t *testing.T) {
 			challengeCount++
 		}
 	}
-	request := chain.MustMarshal(recovery.NewPayload(network.getHeight(), &proofpb.AttestationRequest{Validator: collector.address[:]}))
+	request := chain.MustMarshal(recovery.NewPayload(network.getHeight(),
+		&proofpb.AttestationRequest{Validator: collector.address[:]}))
 	startWave := func(number int) time.Duration {
 		collector.enqueue(func() { collector.HandleRecovery(network.Now, collector.address, request) })
 		return network.runUntil(func() bool { return challengeCount == number })
@@ -360,13 +374,17 @@ func TestCollectorCannotForgeProof(t *testing.T) {
 	edits := map[string]func(*proofpb.Bundle){
 		"raised states": func(bundle *proofpb.Bundle) {
 			for _, entry := range bundle.Entries {
-				entry.Attestation.State, entry.Attestation.NextState = uint32(protocol.StateContinuous), uint32(protocol.StateContinuous)
+				entry.Attestation.State = uint32(protocol.StateContinuous)
+				entry.Attestation.NextState = uint32(protocol.StateContinuous)
 			}
 		},
-		"repeated entries":             func(bundle *proofpb.Bundle) { bundle.Entries = slices.Repeat(bundle.Entries, 4) },
+		"repeated entries": func(bundle *proofpb.Bundle) {
+			bundle.Entries = slices.Repeat(bundle.Entries, 4)
+		},
 		"attestations to an old nonce": func(bundle *proofpb.Bundle) { bundle.Entries = oldBundle.Entries },
 		"old bundle": func(bundle *proofpb.Bundle) {
-			bundle.Challenge, bundle.Entries = oldBundle.Challenge, oldBundle.Entries
+			bundle.Challenge = oldBundle.Challenge
+			bundle.Entries = oldBundle.Entries
 		},
 	}
 	for name, edit := range edits {

@@ -54,7 +54,9 @@ func (r *handoverRelay) uploadPosition(target base.Cluster) {
 		for _, endpoint := range target {
 			if uploaded := &endpoint.Uploaded[certificate.Kind]; isRepeatDue || certificate.IsAbove(*uploaded) {
 				*uploaded = certificate.Rank
-				r.SendAtHeight(endpoint, r.GetHeight(), protocol.NodeFrame{Certificates: []protocol.Certificate{certificate}})
+				r.SendAtHeight(endpoint, r.GetHeight(), protocol.NodeFrame{
+					Certificates: []protocol.Certificate{certificate},
+				})
 			}
 		}
 	}

@@ -25,7 +25,9 @@ func TestThirdRetirementSupplementsStaleHandover(t *testing.T) {
 	network.halt()
 	network.runMigrationStep(source, target, allOrders)
 	claim := migration.Plan(source.GetStatuses(first.key), target.GetStatuses(first.key)).Target[0].Command.SubmitClaim
-	require.NoError(t, source.Replicas[0].RunCommand(protocol.Command{Key: first.key.ID(), Retire: &protocol.Retire{Claim: claim}}))
+	require.NoError(t, source.Replicas[0].RunCommand(protocol.Command{
+		Key: first.key.ID(), Retire: &protocol.Retire{Claim: claim},
+	}))
 	network.runMigrationUntilHandover(source, target)
 	second := network.addNode(target, target.Replicas...)
 	second.ObserveSignature(network.Now, signed)
@@ -79,18 +81,25 @@ func TestRepeatedMigrationResumesAfterRollbackOfBothClusters(t *testing.T) {
 			network.halt()
 			network.runMigrationUntilHandover(source, target)
 			network.resume()
-			network.runUntil(func() bool { network.runMigrationStep(source, target, allOrders); return second.GetStatus().Ready })
+			network.runUntil(func() bool {
+				network.runMigrationStep(source, target, allOrders)
+				return second.GetStatus().Ready
+			})
 			if committed != "none" {
 				network.run(time.Second)
 				network.commitBlocks(1)
-				require.Equal(t, committed == "own", first.getStatus().Claims.Latest.ClusterID == first.getStatus().Replica.ClusterID)
+				require.Equal(t, committed == "own",
+					first.getStatus().Claims.Latest.ClusterID == first.getStatus().Replica.ClusterID)
 			}
 			first.restartWithSigner("copied", backup...)
 			second.restartWithSigner("empty", [][]byte{})
 			requireStaysFenced(t, first)
 			require.Contains(t, first.getStatus().Fence.Remedy, "repeat the migration")
 
-			network.runUntil(func() bool { network.runMigrationStep(source, target, allOrders); return second.GetStatus().Ready })
+			network.runUntil(func() bool {
+				network.runMigrationStep(source, target, allOrders)
+				return second.GetStatus().Ready
+			})
 			require.False(t, first.GetStatus().Ready)
 		})
 	}
@@ -116,15 +125,21 @@ func TestMigrationWaitsForOwnClaimAfterStaleRequest(t *testing.T) {
 		}
 	})
 	source.Replicas[0].Send(connection, &protocol.NodeFrame{Key: first.key.ID(), Control: &protocol.NodeControl{
-		Hello:     &protocol.Hello{GenesisHash: genesis.State.GenesisHash},
-		SignClaim: &chain.Claim{Validator: first.key.PublicKey, Sequence: 1, ClusterID: status.Replica.ClusterID, Members: []chain.ClaimMember{status.Replica.Member}},
+		Hello: &protocol.Hello{GenesisHash: genesis.State.GenesisHash},
+		SignClaim: &chain.Claim{
+			Validator: first.key.PublicKey, Sequence: 1, ClusterID: status.Replica.ClusterID,
+			Members: []chain.ClaimMember{status.Replica.Member},
+		},
 	}})
 	require.NotNil(t, signed)
 
 	first.restart(source.Replicas...)
 	target := network.addTarget("target", 1, first)
 	second := network.addNode(target, target.Replicas...)
-	network.runUntil(func() bool { network.runMigrationStep(source, target, allOrders); return second.GetStatus().Ready })
+	network.runUntil(func() bool {
+		network.runMigrationStep(source, target, allOrders)
+		return second.GetStatus().Ready
+	})
 	require.Contains(t, network.runMigrationStep(source, target, allOrders).Waiting, "the source must keep running")
 	require.False(t, network.runMigrationStep(source, target, allOrders).Done)
 }
@@ -171,7 +186,9 @@ func TestSourceRetiresAfterReorderedHaltReports(t *testing.T) {
 	claims := first.getStatus().Claims
 	require.Equal(t, claims.EffectiveHeight, network.getHeight())
 	network.halt()
-	first.sendControl(0, protocol.NodeControl{Report: &protocol.Report{Height: network.getHeight() - 1, Halted: true, Claims: claims}})
+	first.sendControl(0, protocol.NodeControl{
+		Report: &protocol.Report{Height: network.getHeight() - 1, Halted: true, Claims: claims},
+	})
 	require.NotNil(t, network.runMigrationUntilHandover(first.cluster, network.addTarget("target", 1, first)))
 }
 
@@ -203,7 +220,8 @@ func TestHandoverUploadsRoundCertificateUnderRankOfItsRequest(t *testing.T) {
 	signPrevote := func(round int32, certified chain.Message) chain.Certificate {
 		certificate := chain.Certificate{network.chain.SignGroup(network.view.State.Validators, certified)}
 		requireOutcome(t, protocol.OutcomeSigned, first.sign(protocol.SignRequest{
-			Message: network.newMessage(round, chain.StepPrevote, noBlock), ProofOfLockRound: -1, RoundCertificate: certificate,
+			Message: network.newMessage(round, chain.StepPrevote, noBlock), ProofOfLockRound: -1,
+			RoundCertificate: certificate,
 		}))
 		return certificate
 	}

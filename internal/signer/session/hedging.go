@@ -34,7 +34,8 @@ func (p *HedgePolicy[Holder]) RecordSignature(holder Holder, roundTrip, latency 
 		*p = HedgePolicy[Holder]{}
 	}
 	if roundTrip > 0 && roundTrip <= MaxLocalRoundTrip {
-		p.Preferred, p.recentLatency = holder, max(min(latency, MaxHedgeDelay), p.recentLatency*7/8)
+		p.Preferred = holder
+		p.recentLatency = max(min(latency, MaxHedgeDelay), p.recentLatency*7/8)
 	}
 }
 

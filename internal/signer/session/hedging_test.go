@@ -121,12 +121,15 @@ func TestOtherHolderLearnsWhetherPrimaryIsSilent(t *testing.T) {
 				reply = frame.Vote
 			}
 		})
-		holder.Send(connection, &protocol.NodeFrame{Key: key, Control: &protocol.NodeControl{Hello: &protocol.Hello{}}, Requests: []protocol.VoteRequest{{
-			ID: 1, Proposition: protocol.Proposition{
-				Vote:     protocol.Vote{Message: chain.Message{Position: chain.Position{Height: height, Step: chain.StepPrevote}}},
-				Sequence: network.view.State.Claims.Get(primary.key.PublicKey).Latest.GetSequence(),
-			},
-		}}, HeightProofs: [][]byte{proof.EncodeHeight(network.view, true)}})
+		holder.Send(connection, &protocol.NodeFrame{Key: key, Control: &protocol.NodeControl{Hello: &protocol.Hello{}},
+			Requests: []protocol.VoteRequest{{
+				ID: 1, Proposition: protocol.Proposition{
+					Vote: protocol.Vote{
+						Message: chain.Message{Position: chain.Position{Height: height, Step: chain.StepPrevote}},
+					},
+					Sequence: network.view.State.Claims.Get(primary.key.PublicKey).Latest.GetSequence(),
+				},
+			}}, HeightProofs: [][]byte{proof.EncodeHeight(network.view, true)}})
 		network.settle()
 		require.Equal(t, protocol.OutcomeSigned, reply.Outcome)
 		return reply.PrimarySilent
@@ -143,13 +146,17 @@ func TestRepeatedRequestCarriesCertificatesOnlyOnDemand(t *testing.T) {
 		last = network.addNode(last.cluster, last.cluster.Replicas...)
 	}
 	network.settle()
-	last.Sign(network.Now, protocol.SignRequest{Message: network.newMessage(1, chain.StepPrevote, blockX), RoundCertificate: network.openRound(1)})
+	last.Sign(network.Now, protocol.SignRequest{
+		Message: network.newMessage(1, chain.StepPrevote, blockX), RoundCertificate: network.openRound(1),
+	})
 	// Every frame is lost, the uploads too.
 	for range 3 {
 		request := last.Flush().Frames[0]
 		require.Empty(t, request.Frame.Certificates)
 		last.HandleFrame(network.Now, request.Endpoint, &protocol.ReplicaFrame{
-			Key: request.Frame.Key, Vote: &protocol.VoteReply{ID: request.Frame.Requests[0].ID, Outcome: protocol.OutcomeNeedsCertificates},
+			Key: request.Frame.Key, Vote: &protocol.VoteReply{
+				ID: request.Frame.Requests[0].ID, Outcome: protocol.OutcomeNeedsCertificates,
+			},
 		})
 		require.Len(t, last.Flush().Frames[0].Frame.Certificates, 1)
 		network.Now += 250 * time.Millisecond

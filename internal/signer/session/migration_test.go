@@ -19,7 +19,8 @@ const allOrders = math.MaxInt
 
 // halt stops the last two of four validators, until resume.
 func (n *network) halt() {
-	n.nodes[2].isDown, n.nodes[3].isDown = true, true
+	n.nodes[2].isDown = true
+	n.nodes[3].isDown = true
 	n.run(4 * time.Second)
 }
 
@@ -59,10 +60,11 @@ func TestMigrationResumesAfterCrashAtEveryOrder(t *testing.T) {
 	for _, isHalted := range []bool{false, true} {
 		for _, crashesSource := range []bool{false, true} {
 			for orderCount := range 13 {
-				t.Run(fmt.Sprintf("halted=%v,source=%v,orders=%d", isHalted, crashesSource, orderCount), func(t *testing.T) {
-					t.Parallel()
-					runInterruptedMigration(t, isHalted, crashesSource, orderCount)
-				})
+				t.Run(fmt.Sprintf("halted=%v,source=%v,orders=%d", isHalted, crashesSource, orderCount),
+					func(t *testing.T) {
+						t.Parallel()
+						runInterruptedMigration(t, isHalted, crashesSource, orderCount)
+					})
 			}
 		}
 	}
@@ -129,7 +131,8 @@ func TestHaltedMigrationCarriesRecordAndOutlivesSource(t *testing.T) {
 	command := protocol.Command{Key: first.key.ID(), Handover: handover}
 	require.NoError(t, target.Replicas[0].RunCommand(command), "a repeated import")
 	require.EqualValues(t, 1, second.getStatus().Mark.Round)
-	require.ErrorContains(t, network.addTarget("third", 1, first).Replicas[0].RunCommand(command), "handover is for cluster")
+	require.ErrorContains(t, network.addTarget("third", 1, first).Replicas[0].RunCommand(command),
+		"handover is for cluster")
 
 	network.enterRound(1)
 	first.restartWithSigner("", backup...)
@@ -155,7 +158,10 @@ func TestHaltedMigrationFromSourceWithoutNodes(t *testing.T) {
 		source, target := first.cluster, network.addTarget("target", 1, first)
 		if isClaimCommitted {
 			first.connect(target.Replicas...)
-			network.runUntil(func() bool { network.runMigrationStep(source, target, allOrders); return len(network.claims) > 0 })
+			network.runUntil(func() bool {
+				network.runMigrationStep(source, target, allOrders)
+				return len(network.claims) > 0
+			})
 			network.commitBlocks(1)
 		}
 		first.restart(target.Replicas...)
@@ -230,7 +236,9 @@ func TestRetirementsAtDifferentTimesAreNoMajority(t *testing.T) {
 	claim := migration.Plan(source.GetStatuses(first.key), target.GetStatuses(first.key)).Target[0].Command.SubmitClaim
 	first.isDown = true
 	retire := func(index int, earlier ...protocol.Retirement) protocol.Retirement {
-		require.NoError(t, source.Replicas[index].RunCommand(protocol.Command{Key: first.key.ID(), Retire: &protocol.Retire{Claim: claim, Earlier: earlier}}))
+		require.NoError(t, source.Replicas[index].RunCommand(protocol.Command{
+			Key: first.key.ID(), Retire: &protocol.Retire{Claim: claim, Earlier: earlier},
+		}))
 		return *source.GetStatuses(first.key)[index].Migration.Retirement
 	}
 	early := retire(0)
@@ -238,7 +246,10 @@ func TestRetirementsAtDifferentTimesAreNoMajority(t *testing.T) {
 	network.run(time.Second)
 	require.Nil(t, first.getStatus().Fence)
 
-	handover := &protocol.Handover{Claims: first.getStatus().Claims, Claim: claim, Retirements: []protocol.Retirement{early, retire(1, early)}}
+	handover := &protocol.Handover{
+		Claims: first.getStatus().Claims, Claim: claim, Retirements: []protocol.Retirement{early, retire(1, early)},
+	}
 	handover.GenesisHash = network.view.State.GenesisHash
-	require.ErrorContains(t, target.Replicas[0].RunCommand(protocol.Command{Key: first.key.ID(), Handover: handover}), "confirm each other")
+	require.ErrorContains(t, target.Replicas[0].RunCommand(protocol.Command{Key: first.key.ID(), Handover: handover}),
+		"confirm each other")
 }

@@ -65,12 +65,15 @@ type link struct {
 func newNetwork(t testing.TB, validatorCount, replicaCount int) *network {
 	testChain := chaintest.NewChain(slices.Repeat([]int64{1}, validatorCount)...)
 	network := &network{
-		World: signertest.NewWorld(t), t: t, chain: testChain, view: protocol.View{State: testChain.State, CaughtUp: true},
+		World: signertest.NewWorld(t), t: t, chain: testChain,
+		view:   protocol.View{State: testChain.State, CaughtUp: true},
 		claims: map[chain.PublicKey]*chain.Claim{}, delayed: map[time.Duration][]func(){},
 	}
 	for index := range validatorCount {
 		publicKey := testChain.State.Validators.At(index).PublicKey
-		key := signertest.Key{Key: protocol.Key{ChainID: chaintest.ChainID, PublicKey: publicKey}, PrivateKey: testChain.Keys[publicKey]}
+		key := signertest.Key{
+			Key: protocol.Key{ChainID: chaintest.ChainID, PublicKey: publicKey}, PrivateKey: testChain.Keys[publicKey],
+		}
 		cluster := network.NewCluster(fmt.Sprint("cluster", index), replicaCount, true, key)
 		network.addNode(cluster, cluster.Replicas...)
 		replicaCount = 1
@@ -103,9 +106,12 @@ func (n *node) restart(processes ...*signertest.Process) {
 		link.process.CloseConnection(link.connection)
 	}
 	n.Session = session.New(session.Config{
-		PublicKey: n.key.PublicKey, ChainID: chaintest.ChainID, Random: uint64(network.Now), WallOrigin: network.chain.Genesis.Time,
+		PublicKey: n.key.PublicKey, ChainID: chaintest.ChainID, Random: uint64(network.Now),
+		WallOrigin: network.chain.Genesis.Time,
 	})
-	n.links, n.isDown, n.record = nil, false, nil
+	n.links = nil
+	n.isDown = false
+	n.record = nil
 	n.SetView(network.Now, network.view)
 	n.connect(processes...)
 }
@@ -157,7 +163,8 @@ func (n *node) enqueue(handle func()) {
 
 func (n *node) flush() {
 	network, output := n.network, n.Flush()
-	n.deadline, n.results = output.Deadline, append(n.results, output.Results...)
+	n.deadline = output.Deadline
+	n.results = append(n.results, output.Results...)
 	if output.Record != nil {
 		n.record = output.Record
 	}
@@ -185,7 +192,8 @@ func (n *node) flush() {
 			network.unicastCount++
 		}
 		for _, receiver := range network.nodes {
-			if (isBroadcast || receiver.address == message.To) && (network.isRecoveryDropped == nil || !network.isRecoveryDropped(n, receiver)) {
+			if (isBroadcast || receiver.address == message.To) &&
+				(network.isRecoveryDropped == nil || !network.isRecoveryDropped(n, receiver)) {
 				network.deliverRecovery(n, receiver, message.Payload)
 			}
 		}

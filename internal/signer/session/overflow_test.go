@@ -36,7 +36,8 @@ func TestForgedRoundDoesNotReopenPassedHeight(t *testing.T) {
 	}
 	network.nodes[1].restartWithSigner("")
 	network.run(6 * time.Second)
-	first.isDown, network.editRecovery = true, nil
+	first.isDown = true
+	network.editRecovery = nil
 	network.runUntilReady(network.nodes[1])
 	network.commitBlocks(2)
 	// Any other key of the cluster that votes at a later height has the same effect.
@@ -52,5 +53,6 @@ func TestForgedRoundDoesNotReopenPassedHeight(t *testing.T) {
 	// The key's other node is still at the halted height.
 	network.view = haltedView
 	first.restart(first.cluster.Replicas...)
-	require.NotEqual(t, protocol.OutcomeSigned, first.vote(0, chain.StepPrevote, noBlock).Outcome, "burn is %+v", first.getStatus().Burn)
+	require.NotEqual(t, protocol.OutcomeSigned, first.vote(0, chain.StepPrevote, noBlock).Outcome, "burn is %+v",
+		first.getStatus().Burn)
 }

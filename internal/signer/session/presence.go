@@ -41,7 +41,9 @@ func (t *presenceTracker) startHeight(previous *chain.State) {
 }
 
 // findOwnVote reports whether the key is in validators, and whether it has signed group. Either may be nil.
-func (t *presenceTracker) findOwnVote(validators *chain.ValidatorSet, group *chain.VoteGroup) (isMember, hasSigned bool) {
+func (t *presenceTracker) findOwnVote(
+	validators *chain.ValidatorSet, group *chain.VoteGroup,
+) (isMember, hasSigned bool) {
 	if validators == nil {
 		return false, false
 	}

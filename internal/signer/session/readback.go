@@ -28,7 +28,9 @@ type recordReader struct {
 }
 
 func (r *recordReader) newRead(id uint64) *protocol.Read {
-	read := &protocol.Read{ID: id, Votes: true, KnownVotes: slices.Clone(r.signed), KnownRanks: r.Certificates.GetRanks()}
+	read := &protocol.Read{
+		ID: id, Votes: true, KnownVotes: slices.Clone(r.signed), KnownRanks: r.Certificates.GetRanks(),
+	}
 	for _, issued := range r.issued {
 		read.KnownVotes = append(read.KnownVotes, issued.Position)
 	}

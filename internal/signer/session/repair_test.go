@@ -153,7 +153,8 @@ func TestFencedCloneDoesNotDisplacePeerBeforeFirstClaim(t *testing.T) {
 	network.Isolate(cluster.Replicas[1])
 	network.run(time.Second)
 	clone.Stop()
-	network.InFlight, network.IsHeld = nil, nil
+	network.InFlight = nil
+	network.IsHeld = nil
 
 	first.connect(cluster.Restart(2, nil, ""))
 	network.run(5 * time.Second)

@@ -14,7 +14,8 @@ func TestRestoredSourceKeepsKeyIfThirdReplicaCannotRetire(t *testing.T) {
 	original := source.Replicas[0]
 	original.Stop()
 	source.Replicas[0] = source.Start(0, "elsewhere", original.Disk, "copied")
-	first.restart(source.Replicas[0], source.Restart(1, nil, "copied"), source.Restart(2, nil, "copied"), target.Replicas[0])
+	first.restart(source.Replicas[0], source.Restart(1, nil, "copied"), source.Restart(2, nil, "copied"),
+		target.Replicas[0])
 	network.runUntilReady(first)
 	for range 10 {
 		network.runMigrationStep(source, target, allOrders)

@@ -121,7 +121,9 @@ func (s *Session) HandleConnected(now time.Duration, endpointID int) {
 // HandleDisconnected reports that the connection has ended.
 func (s *Session) HandleDisconnected(now time.Duration, endpointID int) {
 	s.context.Now = now
-	s.context.Endpoints = slices.DeleteFunc(s.context.Endpoints, func(e *base.Endpoint) bool { return e.ID == endpointID })
+	s.context.Endpoints = slices.DeleteFunc(s.context.Endpoints, func(e *base.Endpoint) bool {
+		return e.ID == endpointID
+	})
 	s.context.GroupEndpoints()
 }
 
@@ -156,7 +158,8 @@ func (s *Session) handleControl(endpoint *base.Endpoint, control *protocol.Repli
 	if control.Status != nil {
 		s.handleStatus(endpoint, control)
 	}
-	if height := control.NeedsHeight; height > 0 && s.context.AnswerHeightRequest(endpoint, height, control.NeedsFullProof) {
+	if height := control.NeedsHeight; height > 0 &&
+		s.context.AnswerHeightRequest(endpoint, height, control.NeedsFullProof) {
 		s.signer.resendAtHeight(endpoint, height)
 	}
 	if control.Claim != nil {
@@ -167,7 +170,8 @@ func (s *Session) handleControl(endpoint *base.Endpoint, control *protocol.Repli
 
 func (s *Session) handleStatus(endpoint *base.Endpoint, control *protocol.ReplicaControl) {
 	replica := control.Status.Replica
-	if replica.Count < 1 || replica.Count > protocol.MaxReplicas || replica.Index < 0 || replica.Index >= replica.Count {
+	if replica.Count < 1 || replica.Count > protocol.MaxReplicas || replica.Index < 0 ||
+		replica.Index >= replica.Count {
 		s.context.ReportError(
 			fmt.Errorf("signer endpoint %d reports replica index %d of %d", endpoint.ID, replica.Index, replica.Count))
 		return

@@ -17,7 +17,9 @@ func TestRestartedNodeReadsBackVotesLockAndCertificates(t *testing.T) {
 	skips := chain.Certificate{network.chain.SignGroup(validators, network.newMessage(0, chain.StepSkip, noBlock))}
 	polka := network.chain.SignGroup(validators, network.newMessage(1, chain.StepPrevote, blockX))
 	prevote := first.sign(protocol.SignRequest{Message: polka.Message, ProofOfLockRound: -1, RoundCertificate: skips})
-	precommit := first.sign(protocol.SignRequest{Message: network.newMessage(1, chain.StepPrecommit, blockX), RoundCertificate: skips, Polka: polka})
+	precommit := first.sign(protocol.SignRequest{
+		Message: network.newMessage(1, chain.StepPrecommit, blockX), RoundCertificate: skips, Polka: polka,
+	})
 
 	first.restartWithSigner("")
 	network.settle()
@@ -61,14 +63,17 @@ func TestLostForwardIsRepeated(t *testing.T) {
 	network, first := startLiveNetwork(t, 3)
 	network.Connect()
 	require.Zero(t, first.vote(0, chain.StepPrevote, blockX).Outcome)
-	network.InFlight, network.IsHeld = nil, nil
+	network.InFlight = nil
+	network.IsHeld = nil
 	network.run(300 * time.Millisecond)
 	requireOutcome(t, protocol.OutcomeSigned, first.findResult(network.newMessage(0, chain.StepPrevote, blockX)))
 }
 
 func TestSteadyStateSendsOneFramePerVoteAndKeyHolder(t *testing.T) {
 	network, first := startLiveNetwork(t, 3)
-	first.Sign(network.Now, protocol.SignRequest{Message: network.newMessage(0, chain.StepPrevote, blockX), LastCommit: network.view.LastCommit})
+	first.Sign(network.Now, protocol.SignRequest{
+		Message: network.newMessage(0, chain.StepPrevote, blockX), LastCommit: network.view.LastCommit,
+	})
 	require.Len(t, first.Flush().Frames, 2)
 }
 
@@ -80,7 +85,9 @@ func TestOnlyFourNodesUploadUnasked(t *testing.T) {
 	}
 	network.settle()
 	polka := network.chain.SignGroup(network.view.State.Validators, network.newMessage(0, chain.StepPrevote, blockX))
-	request := protocol.SignRequest{Message: network.newMessage(0, chain.StepPrecommit, blockX), LastCommit: network.view.LastCommit, Polka: polka}
+	request := protocol.SignRequest{
+		Message: network.newMessage(0, chain.StepPrecommit, blockX), LastCommit: network.view.LastCommit, Polka: polka,
+	}
 	last.Sign(network.Now, request)
 	require.Empty(t, last.Flush().Frames[0].Frame.Certificates)
 	requireOutcome(t, protocol.OutcomeSigned, last.sign(request))
@@ -88,7 +95,9 @@ func TestOnlyFourNodesUploadUnasked(t *testing.T) {
 
 func TestFarFutureRequestIsRefusedAndSigningContinues(t *testing.T) {
 	_, first := startLiveNetwork(t, 1)
-	request := protocol.SignRequest{Message: chain.Message{Position: chain.Position{Height: 1e9, Step: chain.StepPrevote}}}
+	request := protocol.SignRequest{
+		Message: chain.Message{Position: chain.Position{Height: 1e9, Step: chain.StepPrevote}},
+	}
 	requireOutcome(t, protocol.OutcomeRefused, first.sign(request))
 	requireOutcome(t, protocol.OutcomeSigned, first.vote(0, chain.StepPrevote, blockX))
 }
@@ -99,13 +108,15 @@ func TestRestoredClusterClaimsOnLiveChain(t *testing.T) {
 	network.commitBlocks(66)
 	first.restartWithSigner("copied", backup...)
 	broadcastCount := network.broadcastCount
-	require.Equal(t, 2, network.commitBlocks(6), "one block to notice, one that the claim is too late for, and two until it is in force")
+	require.Equal(t, 2, network.commitBlocks(6),
+		"one block to notice, one that the claim is too late for, and two until it is in force")
 	require.Equal(t, broadcastCount, network.broadcastCount, "a live chain gives no attestations")
 
 	status := first.getStatus()
 	require.Equal(t, protocol.StateContinuous, status.State)
 	require.Equal(t, "the key was fenced", status.Missed[len(status.Missed)-1].Reason)
-	require.Equal(t, protocol.StateIntact, first.cluster.Restart(0, nil, "").GetKeyStatus(network.Now, first.key.ID()).State)
+	require.Equal(t, protocol.StateIntact,
+		first.cluster.Restart(0, nil, "").GetKeyStatus(network.Now, first.key.ID()).State)
 }
 
 func TestTakeOverAfterLossOfMajority(t *testing.T) {
@@ -164,7 +175,9 @@ func TestReadBackReusesQuorumsThatTheNodeHolds(t *testing.T) {
 
 	skips := chain.Certificate{network.chain.SignGroup(validators, network.newMessage(0, chain.StepSkip, noBlock))}
 	laterPolka := network.chain.SignGroup(validators, network.newMessage(1, chain.StepPrevote, blockY))
-	first.sign(protocol.SignRequest{Message: network.newMessage(1, chain.StepPrecommit, blockY), RoundCertificate: skips, Polka: laterPolka})
+	first.sign(protocol.SignRequest{
+		Message: network.newMessage(1, chain.StepPrecommit, blockY), RoundCertificate: skips, Polka: laterPolka,
+	})
 	network.run(6 * time.Second)
 	require.Equal(t, validators.TrimToQuorum(laterPolka), first.record.Polka)
 }

@@ -154,7 +154,8 @@ func (c *signClient) handleReply(endpoint *base.Endpoint, reply *protocol.VoteRe
 		c.reader.noteSigned(request.Position)
 		recordSignature(c.Context, reply.Signed)
 		c.reportResult(protocol.SignResult{
-			Requested: request.Message, Outcome: reply.Outcome, Signed: reply.Signed, PrimarySilent: reply.PrimarySilent,
+			Requested: request.Message, Outcome: reply.Outcome, Signed: reply.Signed,
+			PrimarySilent: reply.PrimarySilent,
 		})
 	case protocol.OutcomeFenced:
 	case protocol.OutcomeNeedsCertificates:

@@ -210,7 +210,9 @@ func (f *forger) newOwnClaim(clusterID chain.Hash) *chain.Claim {
 
 // ListsForgedReplica reports whether claim has a replica key of a lying node.
 func ListsForgedReplica(claim *chain.Claim) bool {
-	return slices.ContainsFunc(claim.Members, func(member chain.ClaimMember) bool { return member.ReplicaKey == ownKey })
+	return slices.ContainsFunc(claim.Members, func(member chain.ClaimMember) bool {
+		return member.ReplicaKey == ownKey
+	})
 }
 
 func (f *forger) listOwnReplicas() protocol.NodeFrame {

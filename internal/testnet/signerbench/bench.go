@@ -158,11 +158,14 @@ func (d *deployment) measure(ctx context.Context, setup Setup) (Result, error) {
 	elapsed := time.Since(started)
 	cpu, peakBytes := d.readUsage()
 	result := summarizeAnswers(answers)
-	result.Setup, result.SignaturesPerSecond, result.PeakMiB = setup, float64(result.SignedCount)/elapsed.Seconds(), float64(peakBytes)/(1<<20)
+	result.Setup = setup
+	result.SignaturesPerSecond = float64(result.SignedCount) / elapsed.Seconds()
+	result.PeakMiB = float64(peakBytes) / (1 << 20)
 	result.CPUPerSignature = float64((cpu - earlierCPU).Microseconds()) / float64(max(1, result.SignedCount))
 	if countsSyncs {
 		syncs := d.readSyncLatency(ctx)
-		result.SyncsPerBurst, result.SyncP99 = float64(syncs.Count-earlierSyncCount)/float64(max(1, burstCount)), syncs.P99.Seconds()*1000
+		result.SyncsPerBurst = float64(syncs.Count-earlierSyncCount) / float64(max(1, burstCount))
+		result.SyncP99 = syncs.P99.Seconds() * 1000
 	}
 	return result, verifyAnswers(answers)
 }
@@ -189,7 +192,9 @@ func summarizeAnswers(answers []answer) (result Result) {
 	}
 	if result.SignedCount = len(latencies); result.SignedCount > 0 {
 		slices.Sort(latencies)
-		result.Median, result.P99, result.Maximum = latencies[len(latencies)/2], latencies[len(latencies)*99/100], slices.Max(latencies)
+		result.Median = latencies[len(latencies)/2]
+		result.P99 = latencies[len(latencies)*99/100]
+		result.Maximum = slices.Max(latencies)
 	}
 	return result
 }

@@ -26,7 +26,9 @@ import (
 const tableDescriptor = 3
 
 // ReplicaRunner has the signature of server.Run. An experiment supplies another design in its place.
-type ReplicaRunner func(ctx context.Context, home string, environment platform.Environment, options server.Options) error
+type ReplicaRunner func(
+	ctx context.Context, home string, environment platform.Environment, options server.Options,
+) error
 
 // childParameters describe a signer process: a replica, or with NodeAddresses one of CometBFT's signers.
 type childParameters struct {
@@ -86,9 +88,12 @@ func RunChild(ctx context.Context, encodedParameters string, runReplica ReplicaR
 			return err
 		}
 	}
-	return runReplica(ctx, filepath.Join(parameters.Directory, replicaNames[parameters.Index]), environment, server.Options{
-		ReadSecret: func() (keystore.Secret, error) { return keystore.ReadSecretFile(getSecretPath(parameters.Directory)) },
-	})
+	return runReplica(ctx, filepath.Join(parameters.Directory, replicaNames[parameters.Index]), environment,
+		server.Options{
+			ReadSecret: func() (keystore.Secret, error) {
+				return keystore.ReadSecretFile(getSecretPath(parameters.Directory))
+			},
+		})
 }
 
 // runCometSigners serves one key to each node with CometBFT's own signer server.
@@ -100,7 +105,8 @@ func runCometSigners(ctx context.Context, parameters childParameters) error {
 			prefix := filepath.Join(parameters.Directory, fmt.Sprint(index))
 			signer = privval.NewFilePV(key, prefix+"-key.json", prefix+"-state.json")
 		}
-		endpoint := privval.NewSignerDialerEndpoint(cmtlog.NewNopLogger(), privval.DialTCPFn(address, setupTimeout, ed25519.GenPrivKey()))
+		endpoint := privval.NewSignerDialerEndpoint(cmtlog.NewNopLogger(),
+			privval.DialTCPFn(address, setupTimeout, ed25519.GenPrivKey()))
 		if err := privval.NewSignerServer(endpoint, chainID, signer).Start(); err != nil {
 			return err
 		}

@@ -40,7 +40,9 @@ func (d *deployment) startCluster(ctx context.Context, setup Setup) error {
 	}
 	specs := make([]admin.KeySpec, setup.KeyCount)
 	for index := range specs {
-		specs[index] = admin.KeySpec{Name: fmt.Sprint("key-", index), ChainID: chainID, Stock: setup.Signer == SignerPrivval}
+		specs[index] = admin.KeySpec{
+			Name: fmt.Sprint("key-", index), ChainID: chainID, Stock: setup.Signer == SignerPrivval,
+		}
 	}
 	var keys []registry.Key
 	if d.options.IsExperiment {
@@ -106,7 +108,9 @@ func (d *deployment) initCluster(sites *topology) (*admin.Admin, error) {
 		if err != nil {
 			return nil, err
 		}
-		spec.Replicas = append(spec.Replicas, admin.ReplicaSpec{Name: name, Address: address, Witness: index >= holderCount})
+		spec.Replicas = append(spec.Replicas, admin.ReplicaSpec{
+			Name: name, Address: address, Witness: index >= holderCount,
+		})
 	}
 	return admin.InitCluster(d.directory, spec, admin.Options{
 		Environment: platform.NewProduction(), ReadSecret: func() (keystore.Secret, error) { return secret, nil },
@@ -114,7 +118,9 @@ func (d *deployment) initCluster(sites *topology) (*admin.Admin, error) {
 }
 
 // generateKeysOnline waits for the replicas first.
-func (d *deployment) generateKeysOnline(ctx context.Context, cluster *admin.Admin, specs []admin.KeySpec) ([]registry.Key, error) {
+func (d *deployment) generateKeysOnline(
+	ctx context.Context, cluster *admin.Admin, specs []admin.KeySpec,
+) ([]registry.Key, error) {
 	if err := cluster.WaitUntilReady(ctx); err != nil {
 		return nil, err
 	}
@@ -134,7 +140,9 @@ func (d *deployment) generateKeysOnline(ctx context.Context, cluster *admin.Admi
 }
 
 // listClaims returns claims of keys for the running replicas. An experiment has no status, and checks no claim.
-func (d *deployment) listClaims(ctx context.Context, cluster *admin.Admin, keys []registry.Key) ([]*chain.Claim, error) {
+func (d *deployment) listClaims(
+	ctx context.Context, cluster *admin.Admin, keys []registry.Key,
+) ([]*chain.Claim, error) {
 	if d.options.IsExperiment {
 		return nil, nil
 	}
@@ -148,12 +156,16 @@ func (d *deployment) listClaims(ctx context.Context, cluster *admin.Admin, keys 
 	}
 	claims := make([]*chain.Claim, len(keys))
 	for index, key := range keys {
-		claims[index] = &chain.Claim{Validator: key.PublicKey, Sequence: 1, ClusterID: status.ClusterID, Members: members}
+		claims[index] = &chain.Claim{
+			Validator: key.PublicKey, Sequence: 1, ClusterID: status.ClusterID, Members: members,
+		}
 	}
 	return claims, nil
 }
 
-func (d *deployment) connectNativeNodes(ctx context.Context, cluster *admin.Admin, keys []registry.Key, networks []platform.Network, setup Setup) error {
+func (d *deployment) connectNativeNodes(
+	ctx context.Context, cluster *admin.Admin, keys []registry.Key, networks []platform.Network, setup Setup,
+) error {
 	specs := make([]admin.NodeSpec, len(keys))
 	for index, key := range keys {
 		specs[index] = admin.NodeSpec{Name: key.Name, Key: key.Name}
@@ -181,7 +193,8 @@ func (d *deployment) connectNativeNodes(ctx context.Context, cluster *admin.Admi
 			if isUploader {
 				d.chain.uploaders = append(d.chain.uploaders, native)
 			}
-			nodes[site], native.asksAll = native, d.options.IsExperiment
+			nodes[site] = native
+			native.asksAll = d.options.IsExperiment
 			for holderIndex := range holderCount {
 				group.Go(func() error { return native.connect(ctx, lifetime, network, holderIndex) })
 			}
@@ -190,7 +203,9 @@ func (d *deployment) connectNativeNodes(ctx context.Context, cluster *admin.Admi
 	return group.Wait()
 }
 
-func (d *deployment) attachStockNodes(ctx context.Context, cluster *admin.Admin, keys []registry.Key, nodeCount int) error {
+func (d *deployment) attachStockNodes(
+	ctx context.Context, cluster *admin.Admin, keys []registry.Key, nodeCount int,
+) error {
 	if err := cluster.WaitUntilReady(ctx); err != nil {
 		return err
 	}
@@ -203,7 +218,8 @@ func (d *deployment) attachStockNodes(ctx context.Context, cluster *admin.Admin,
 				return err
 			}
 			stock.nodes = append(stock.nodes, listener)
-			if err := cluster.Attach(ctx, admin.AttachmentSpec{Key: key.Name, Replica: replica, Address: "tcp://" + listener.address}); err != nil {
+			spec := admin.AttachmentSpec{Key: key.Name, Replica: replica, Address: "tcp://" + listener.address}
+			if err := cluster.Attach(ctx, spec); err != nil {
 				return err
 			}
 		}

@@ -33,7 +33,8 @@ func (d *deployment) startHorcrux(ctx context.Context, setup Setup) error {
 	commands := [][]string{append([]string{"create-ecies-shards"}, shardArguments...)}
 	configs := make([][]string, replicaCount)
 	for index := range setup.KeyCount {
-		validator, keyPath := validator{chainID: fmt.Sprint(chainID, "-", index)}, filepath.Join(d.directory, fmt.Sprint("key-", index))
+		validator, keyPath := validator{chainID: fmt.Sprint(chainID, "-", index)},
+			filepath.Join(d.directory, fmt.Sprint("key-", index))
 		_, privateKey, err := ed25519.GenerateKey(nil)
 		if err == nil {
 			err = interchange.WriteKey(interchange.FormatCometBFT, keyPath, privateKey)
@@ -41,13 +42,16 @@ func (d *deployment) startHorcrux(ctx context.Context, setup Setup) error {
 		if err != nil {
 			return err
 		}
-		commands = append(commands, append([]string{"create-ed25519-shards", "--chain-id", validator.chainID, "--key-file", keyPath, "--threshold", "2"}, shardArguments...))
+		commands = append(commands,
+			append([]string{"create-ed25519-shards", "--chain-id", validator.chainID, "--key-file", keyPath,
+				"--threshold", "2"}, shardArguments...))
 		for site := range setup.NodeCount {
 			listener, err := d.listenAsStockNode(validator.chainID)
 			if err != nil {
 				return err
 			}
-			validator.nodes, configs[site] = append(validator.nodes, listener), append(configs[site], "--node", "tcp://"+listener.address)
+			validator.nodes = append(validator.nodes, listener)
+			configs[site] = append(configs[site], "--node", "tcp://"+listener.address)
 		}
 		d.validators = append(d.validators, validator)
 	}
@@ -59,7 +63,8 @@ func (d *deployment) startHorcrux(ctx context.Context, setup Setup) error {
 		for _, address := range addresses[index] {
 			config = append(config, "--cosigner", "tcp://"+address)
 		}
-		commands = append(commands, append([]string{"config", "init", "--home", getHome(index), "--threshold", "2"}, config...))
+		commands = append(commands,
+			append([]string{"config", "init", "--home", getHome(index), "--threshold", "2"}, config...))
 	}
 	for _, arguments := range commands {
 		if _, err := runHorcrux(arguments...); err != nil {
@@ -82,8 +87,11 @@ func (d *deployment) startHorcrux(ctx context.Context, setup Setup) error {
 	}
 }
 
-// createCosignerLinks returns the address of each cosigner as each one sees it: through a proxy that adds the round trip.
-func (d *deployment) createCosignerLinks(roundTrip time.Duration) (addresses [replicaCount][replicaCount]string, err error) {
+// createCosignerLinks returns the address of each cosigner as each one sees it: through a proxy that adds
+// the round trip.
+func (d *deployment) createCosignerLinks(
+	roundTrip time.Duration,
+) (addresses [replicaCount][replicaCount]string, err error) {
 	sites, networks, err := d.createSites(roundTrip)
 	if err != nil {
 		return addresses, err
@@ -97,7 +105,8 @@ func (d *deployment) createCosignerLinks(roundTrip time.Duration) (addresses [re
 		proxied := own
 		if roundTrip > 0 {
 			// The emulation delays only traffic between its own endpoints, so the proxy has two hops.
-			if proxied, err = d.startProxy(networks[1], sites.Addresses[replicaCount+1].String(), direct, own); err == nil {
+			proxied, err = d.startProxy(networks[1], sites.Addresses[replicaCount+1].String(), direct, own)
+			if err == nil {
 				proxied, err = d.startProxy(direct, "127.0.0.1", networks[0], proxied)
 			}
 		}
@@ -113,7 +122,9 @@ func (d *deployment) createCosignerLinks(roundTrip time.Duration) (addresses [re
 }
 
 // startProxy forwards the connections to a free port of host to target, and returns that port's address.
-func (d *deployment) startProxy(incoming platform.Network, host string, outgoing platform.Network, target string) (string, error) {
+func (d *deployment) startProxy(
+	incoming platform.Network, host string, outgoing platform.Network, target string,
+) (string, error) {
 	address, err := findFreeAddress(host)
 	if err != nil {
 		return "", err

@@ -55,7 +55,8 @@ type burst struct {
 	answers chan answer
 }
 
-// startNodes gives each node a goroutine. A node that is still waiting skips to the latest burst, as a real one would catch up.
+// startNodes gives each node a goroutine. A node that is still waiting skips to the latest burst, as a real
+// one would catch up.
 func (d *deployment) startNodes() (queues []chan burst) {
 	for index := range d.validators {
 		validator := &d.validators[index]
@@ -102,7 +103,8 @@ func (d *deployment) runBurst(queues []chan burst, number int, pause time.Durati
 				if received.err != nil {
 					failureCounts[received.validator]++
 				}
-				if isServed[received.validator] || received.err != nil && failureCounts[received.validator] < len(received.validator.nodes) {
+				if isServed[received.validator] ||
+					received.err != nil && failureCounts[received.validator] < len(received.validator.nodes) {
 					continue
 				}
 				isServed[received.validator] = true
@@ -133,7 +135,9 @@ func (d *deployment) warmUp(ctx context.Context, queues []chan burst) (int, erro
 
 // measureBursts runs bursts for the duration. With a fault they follow each other at once, and the
 // fault begins after a third of the time.
-func (d *deployment) measureBursts(ctx context.Context, setup Setup, queues []chan burst, number int) (answers []answer, burstCount int) {
+func (d *deployment) measureBursts(
+	ctx context.Context, setup Setup, queues []chan burst, number int,
+) (answers []answer, burstCount int) {
 	duration, pause := d.options.Duration, burstPause
 	if setup.Fault != "" {
 		pause = 0
@@ -172,7 +176,8 @@ func (d *deployment) measureSaturation(ctx context.Context, firstNumber int) []a
 		keys.Go(func() {
 			validator := &d.validators[index]
 			for number := firstNumber; !isOver.Load(); number++ {
-				answers[index] = append(answers[index], requestVote(validator, validator.nodes[0], getVote(number), time.Now()))
+				answers[index] = append(answers[index],
+					requestVote(validator, validator.nodes[0], getVote(number), time.Now()))
 			}
 		})
 	}
@@ -191,7 +196,9 @@ func verifyAnswers(answers []answer) error {
 				if answer.err == nil {
 					answer.requested.Block.Time = answer.signed.Block.Time
 					checks = append(checks, chain.SignatureCheck{
-						Key: answer.validator.publicKey, SignBytes: answer.requested.SignBytes(answer.validator.chainID), Signature: answer.signed.Signature,
+						Key:       answer.validator.publicKey,
+						SignBytes: answer.requested.SignBytes(answer.validator.chainID),
+						Signature: answer.signed.Signature,
 					})
 				}
 			}

@@ -28,7 +28,9 @@ func IsolateNetwork(ctx context.Context, run func() error) error {
 		return err
 	}
 	command := exec.CommandContext(ctx, executable, os.Args[1:]...)
-	command.Env, command.Stdout, command.Stderr = append(os.Environ(), namespaceVariable+"=1"), os.Stdout, os.Stderr
+	command.Env = append(os.Environ(), namespaceVariable+"=1")
+	command.Stdout = os.Stdout
+	command.Stderr = os.Stderr
 	command.Cancel = func() error { return command.Process.Signal(syscall.SIGTERM) }
 	command.SysProcAttr = &syscall.SysProcAttr{Cloneflags: syscall.CLONE_NEWNET}
 	if os.Geteuid() != 0 {

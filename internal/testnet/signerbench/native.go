@@ -59,7 +59,8 @@ func (n *nativeNode) connect(ctx, lifetime context.Context, network platform.Net
 		return err
 	}
 	n.holders[index] = connection
-	connection.Send(transport.KindMessage, (&protocol.NodeFrame{Key: n.key, Control: &protocol.NodeControl{Hello: &protocol.Hello{}}}).Encode())
+	connection.Send(transport.KindMessage,
+		(&protocol.NodeFrame{Key: n.key, Control: &protocol.NodeControl{Hello: &protocol.Hello{}}}).Encode())
 	// A context of its own keeps the nodes from contending for the lock of one channel.
 	lifetime, cancel := context.WithCancel(lifetime)
 	deliver := func(vote *protocol.VoteReply) {
@@ -75,7 +76,8 @@ func (n *nativeNode) connect(ctx, lifetime context.Context, network platform.Net
 				deliver(frame.Vote)
 			}
 			if control := frame.Control; control != nil && control.NeedsHeight > 0 {
-				n.uploadHeight(proof.EncodeHeight(n.chain.justification.Load().view, control.NeedsFullProof), connection)
+				n.uploadHeight(proof.EncodeHeight(n.chain.justification.Load().view, control.NeedsFullProof),
+					connection)
 			}
 		})
 		deliver(nil)

@@ -30,7 +30,8 @@ func (d *deployment) listenAsStockNode(chainID string) (*stockNode, error) {
 	if err != nil {
 		return nil, err
 	}
-	endpoint := privval.NewSignerListenerEndpoint(cmtlog.NewNopLogger(), privval.NewTCPListener(listener, ed25519.GenPrivKey()))
+	endpoint := privval.NewSignerListenerEndpoint(cmtlog.NewNopLogger(),
+		privval.NewTCPListener(listener, ed25519.GenPrivKey()))
 	client, err := privval.NewSignerClient(endpoint, chainID)
 	if err != nil {
 		return nil, errors.Join(err, listener.Close())
@@ -63,7 +64,8 @@ func (d *deployment) readStockKeys(ctx context.Context) error {
 				if err != nil {
 					return fmt.Errorf("read public key: %w", err)
 				}
-				validator.publicKey, listener.(*stockNode).validatorAddress = chain.PublicKey(key.Bytes()), key.Address()
+				validator.publicKey, listener.(*stockNode).validatorAddress = chain.PublicKey(key.Bytes()),
+					key.Address()
 			}
 			return nil
 		})

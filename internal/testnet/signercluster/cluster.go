@@ -45,11 +45,14 @@ func Init(ctx context.Context, options Options) (*Cluster, error) {
 	if err != nil {
 		return nil, err
 	}
-	cluster := &Cluster{Options: options, subnet: subnet, hosts: map[string]string{}, processes: map[string][]*supervisor.Process{}}
+	cluster := &Cluster{
+		Options: options, subnet: subnet, hosts: map[string]string{}, processes: map[string][]*supervisor.Process{},
+	}
 	for _, replica := range ReplicaNames {
 		cluster.AssignNewHost(replica)
 	}
-	if _, err := cluster.RunCommand(ctx, "signer", "init", "--dir", options.Directory, "--name", options.Name, "--replica", "a="+cluster.GetAddress("a"),
+	if _, err := cluster.RunCommand(ctx, "signer", "init", "--dir", options.Directory, "--name", options.Name,
+		"--replica", "a="+cluster.GetAddress("a"),
 		"--replica", "b="+cluster.GetAddress("b"), "--witness", "w="+cluster.GetAddress("w")); err != nil {
 		return nil, errors.Join(err, cluster.Close())
 	}

@@ -25,7 +25,9 @@ type adversary struct {
 }
 
 func (w *world) addAdversary(validator *validator) {
-	created := &adversary{host: w.newHost(validator.name, siteEurope), world: w, validator: validator, sent: map[chain.Message]bool{}}
+	created := &adversary{
+		host: w.newHost(validator.name, siteEurope), world: w, validator: validator, sent: map[chain.Message]bool{},
+	}
 	created.isUp = true
 	w.adversaries = append(w.adversaries, created)
 	if w.drawPercent(20) {
@@ -80,7 +82,10 @@ func (a *adversary) attackRound(entered *nodeProcess, round int32) {
 	}
 	if world.drawPercent(20) {
 		// A vote in a later round must not move anybody there.
-		future := chain.Position{Height: position.Height, Round: round + 1 + world.random.Int32N(5), Step: chain.StepPrevote + chain.Step(world.random.IntN(3))}
+		future := chain.Position{
+			Height: position.Height, Round: round + 1 + world.random.Int32N(5),
+			Step: chain.StepPrevote + chain.Step(world.random.IntN(3)),
+		}
 		a.sendVote(chain.Message{Position: future}, func(*nodeProcess) bool { return true })
 	}
 	if state.Validators.At(state.Validators.ProposerAt(round)).PublicKey != a.validator.publicKey {
@@ -89,9 +94,12 @@ func (a *adversary) attackRound(entered *nodeProcess, round int32) {
 	position.Step = chain.StepProposal
 	var deliveries []func(*nodeProcess)
 	for range 1 + world.random.IntN(2) {
-		content := world.buildBlock(state, entered.view.LastCommit, world.ledger.submittedClaims, genesisTime.Add(world.now))
+		content := world.buildBlock(state, entered.view.LastCommit, world.ledger.submittedClaims,
+			genesisTime.Add(world.now))
 		content.isValid = world.drawPercent(85)
-		proposal := a.signMessage(chain.Message{Position: position, Block: content.id, POLRound: world.random.Int32N(round+1) - 1})
+		proposal := a.signMessage(chain.Message{
+			Position: position, Block: content.id, POLRound: world.random.Int32N(round+1) - 1,
+		})
 		if world.drawPercent(10) {
 			content = nil
 		}
@@ -99,7 +107,8 @@ func (a *adversary) attackRound(entered *nodeProcess, round int32) {
 	}
 	world.schedule(world.drawDuration(0, time.Second), func() {
 		for _, node := range world.nodes {
-			world.sendMessage(&a.host, node, chain.Message{Position: position}, drawElement(world.scheduler, deliveries))
+			world.sendMessage(&a.host, node, chain.Message{Position: position},
+				drawElement(world.scheduler, deliveries))
 		}
 	})
 }
@@ -118,7 +127,9 @@ func (a *adversary) handleRecovery(payload []byte) {
 	}
 	if challenge := wire.GetChallenge(); challenge != nil && !a.isSilent {
 		answer := forgery.NewFalseAnswer(state, proof.HashChallenge(wire.Height, challenge), validator.privateKey)
-		world.sendRecovery(&a.host, validator.address, session.Recovery{To: chain.Address(challenge.Collector), Payload: answer})
+		world.sendRecovery(&a.host, validator.address, session.Recovery{
+			To: chain.Address(challenge.Collector), Payload: answer,
+		})
 	}
 }
 

@@ -86,7 +86,9 @@ func (w *world) hasQuorum(height int64, signers chain.Bitmap) bool {
 }
 
 func (w *world) hasPolka(height int64, round int32, block chain.BlockID) bool {
-	prevote := chain.Message{Position: chain.Position{Height: height, Round: round, Step: chain.StepPrevote}, Block: block}
+	prevote := chain.Message{
+		Position: chain.Position{Height: height, Round: round, Step: chain.StepPrevote}, Block: block,
+	}
 	return w.hasQuorum(height, w.checker.voters[prevote])
 }
 
@@ -95,15 +97,18 @@ func (w *world) checkRelease(process *replicaProcess, validator *validator, mess
 	issued, checker := &validator.issued, &w.checker
 	if earlier, found := issued.bySlot[message.Position]; found {
 		if earlier != message {
-			w.failf(failureDoubleSignature, "%s released %v for %s, after %v", process.name, message, validator.name, earlier)
+			w.failf(failureDoubleSignature, "%s released %v for %s, after %v", process.name, message, validator.name,
+				earlier)
 		}
 		w.checkDurability(process.cluster, validator, message)
 		return
 	}
 	if issued.bySlot == nil {
-		issued.bySlot, issued.blockVotes = map[chain.Position]chain.Message{}, map[int64][]chain.Message{}
+		issued.bySlot = map[chain.Position]chain.Message{}
+		issued.blockVotes = map[int64][]chain.Message{}
 	}
-	issued.bySlot[message.Position], issued.recent = message, append(issued.recent, message)
+	issued.bySlot[message.Position] = message
+	issued.recent = append(issued.recent, message)
 	w.count(counterSignatures)
 	if message.Step == chain.StepSkip {
 		w.count(counterSkips)
@@ -128,10 +133,14 @@ func (w *world) checkRelease(process *replicaProcess, validator *validator, mess
 func (w *world) checkJustification(validator *validator, message chain.Message) {
 	switch {
 	case message.Height > w.ledger.getHeight()+1:
-		w.failf(failureInvariant, "%s signed %v before height %d was committed", validator.name, message, message.Height-1)
-	case message.Round > 0 && !w.hasQuorum(message.Height, w.checker.closers[chain.Position{Height: message.Height, Round: message.Round - 1}]):
-		w.failf(failureInvariant, "%s signed %v without a quorum of precommits and skips in the round before", validator.name, message)
-	case message.Step == chain.StepPrecommit && !message.Block.IsNil() && !w.hasPolka(message.Height, message.Round, message.Block):
+		w.failf(failureInvariant, "%s signed %v before height %d was committed", validator.name, message,
+			message.Height-1)
+	case message.Round > 0 && !w.hasQuorum(message.Height,
+		w.checker.closers[chain.Position{Height: message.Height, Round: message.Round - 1}]):
+		w.failf(failureInvariant, "%s signed %v without a quorum of precommits and skips in the round before",
+			validator.name, message)
+	case message.Step == chain.StepPrecommit && !message.Block.IsNil() &&
+		!w.hasPolka(message.Height, message.Round, message.Block):
 		w.failf(failureInvariant, "%s signed %v without a polka", validator.name, message)
 	}
 }
@@ -152,7 +161,8 @@ func (w *world) checkLock(validator *validator, message chain.Message) {
 			isAllowed = w.hasPolka(message.Height, round, prevote.Block)
 		}
 		if !isAllowed {
-			w.failf(failureBrokenLock, "%s signed %v and %v with no polka in between", validator.name, precommit, prevote)
+			w.failf(failureBrokenLock, "%s signed %v and %v with no polka in between", validator.name, precommit,
+				prevote)
 		}
 	}
 	votes[message.Height] = append(votes[message.Height], message)
@@ -160,7 +170,8 @@ func (w *world) checkLock(validator *validator, message chain.Message) {
 
 // noteHaltProof records the height of a halt proof in a cluster whose one exposed replica has been rolled back.
 func (p *replicaProcess) noteHaltProof(validator *validator) {
-	if cluster, issued := p.cluster, &validator.issued; cluster.exposure == exposureCrashAndOneReplica && cluster.wasRolledBack {
+	if cluster, issued := p.cluster, &validator.issued; cluster.exposure == exposureCrashAndOneReplica &&
+		cluster.wasRolledBack {
 		if issued.provenLockHeights == nil {
 			issued.provenLockHeights = map[int64]bool{}
 		}
@@ -177,7 +188,8 @@ func (w *world) checkCustody(validator *validator) {
 	for _, cluster := range w.clusters {
 		memberCount := 0
 		for _, process := range cluster.replicas {
-			if process.isUp && slices.Contains(cluster.validators, validator) && process.getKeyStatus(validator).GetGroup(sequence).Member {
+			if process.isUp && slices.Contains(cluster.validators, validator) &&
+				process.getKeyStatus(validator).GetGroup(sequence).Member {
 				memberCount++
 			}
 		}
@@ -185,7 +197,8 @@ func (w *world) checkCustody(validator *validator) {
 			continue
 		}
 		if holder != nil {
-			w.failf(failureTwoSigners, "%s and %s can both sign for %s under claim %d", holder.name, cluster.name, validator.name, sequence)
+			w.failf(failureTwoSigners, "%s and %s can both sign for %s under claim %d", holder.name, cluster.name,
+				validator.name, sequence)
 		}
 		holder = cluster
 	}
@@ -203,7 +216,8 @@ func (w *world) recordVote(validator *validator, message chain.Message) {
 	if message.Step >= chain.StepPrecommit {
 		addToBitmap(w.checker.closers, chain.Position{Height: message.Height, Round: message.Round}, index)
 	}
-	if message.Step == chain.StepPrecommit && !message.Block.IsNil() && w.hasQuorum(message.Height, w.checker.voters[message]) {
+	if message.Step == chain.StepPrecommit && !message.Block.IsNil() &&
+		w.hasQuorum(message.Height, w.checker.voters[message]) {
 		// Whoever collects these signatures has a commit, even if no node ever does.
 		if earlier, found := w.checker.committable[message.Height]; found && earlier != message.Block {
 			w.failf(failureFork, "a quorum has signed %v, after another signed %v", message, earlier)
@@ -226,7 +240,8 @@ func (w *world) checkDecision(node *nodeProcess, commit *chain.VoteGroup) {
 	ledger, validators := &w.ledger, node.view.State.Validators
 	decided := ledger.built[commit.Block]
 	switch {
-	case commit.Height != node.getHeight() || commit.Step != chain.StepPrecommit || !validators.HasQuorum(validators.SumPower(commit.Signers)) ||
+	case commit.Height != node.getHeight() || commit.Step != chain.StepPrecommit ||
+		!validators.HasQuorum(validators.SumPower(commit.Signers)) ||
 		!w.hasQuorum(commit.Height, w.checker.voters[commit.Message]):
 		w.failf(failureInvariant, "%s decided %v without a quorum of precommits", node.name, commit.Message)
 	case decided == nil || !decided.isValid || decided.height != commit.Height:
@@ -239,6 +254,7 @@ func (w *world) checkDecision(node *nodeProcess, commit *chain.VoteGroup) {
 		}
 		w.appendBlock(decided)
 	case ledger.blocks[commit.Height] != decided:
-		w.failf(failureFork, "%s decided %v, and another node %v", node.name, commit.Message, ledger.blocks[commit.Height].id)
+		w.failf(failureFork, "%s decided %v, and another node %v", node.name, commit.Message,
+			ledger.blocks[commit.Height].id)
 	}
 }

@@ -55,8 +55,11 @@ func (w *world) startClusterClone(cluster *cluster, moment time.Duration) []*rep
 		clone.start()
 	}
 	for _, validator := range cluster.validators {
-		node := w.addNode(validator, fmt.Sprintf("%s-clone%d", validator.name, len(w.processes)), clones[0].site, clones)
-		node.isClone, node.isStandby, node.disk = true, w.drawPercent(50), validator.nodes[0].diskHistory.getAt(moment)
+		node := w.addNode(validator, fmt.Sprintf("%s-clone%d", validator.name, len(w.processes)), clones[0].site,
+			clones)
+		node.isClone = true
+		node.isStandby = w.drawPercent(50)
+		node.disk = validator.nodes[0].diskHistory.getAt(moment)
 		node.start()
 	}
 	return clones
@@ -84,8 +87,9 @@ func (w *world) replaceProcess(stopped, replacement *replicaProcess) {
 	}
 }
 
-// restartClaimedClones brings back the clones without which a key's claim has no majority, and reports whether there were
-// any. Stopping them took that key's signer away, and the fault model's remedy during a halt is to start them again.
+// restartClaimedClones brings back the clones without which a key's claim has no majority, and reports whether there
+// were any. Stopping them took that key's signer away, and the fault model's remedy during a halt is to start them
+// again.
 func (w *world) restartClaimedClones() (hasRestarted bool) {
 	state := w.ledger.getLatestState()
 	for _, validator := range w.validators {
@@ -94,7 +98,8 @@ func (w *world) restartClaimedClones() (hasRestarted bool) {
 			continue
 		}
 		listed := slices.DeleteFunc(slices.Clone(cluster.removedClones), func(clone *replicaProcess) bool {
-			return claim.GetMember(clone.index).Identity != clone.identity || cluster.replicas[clone.index].identity == clone.identity
+			return claim.GetMember(clone.index).Identity != clone.identity ||
+				cluster.replicas[clone.index].identity == clone.identity
 		})
 		originalCount := 0
 		for _, original := range cluster.replicas {

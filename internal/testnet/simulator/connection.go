@@ -34,7 +34,8 @@ func (n *nodeProcess) connectLater(endpoint int, delay time.Duration) {
 		}
 		world.lastID++
 		opened := &connection{id: replication.ConnectionID(world.lastID), node: n, endpoint: endpoint, process: process}
-		n.connections[endpoint], process.connections = opened, append(process.connections, opened)
+		n.connections[endpoint] = opened
+		process.connections = append(process.connections, opened)
 		n.session.HandleConnected(n.getUptime(), endpoint)
 		n.session.HandleRoundTrip(endpoint, time.Duration(roundTripMs[n.site][process.site])*time.Millisecond)
 		n.flush()
@@ -115,7 +116,9 @@ func (c *connection) sendToNode(frame *protocol.ReplicaFrame) {
 }
 
 // transcodeFrame passes frame through its wire format, in the runs whose plan pays for that.
-func transcodeFrame[Frame interface{ Encode() []byte }](world *world, from, to *host, frame Frame, decode func([]byte) (Frame, error)) Frame {
+func transcodeFrame[Frame interface{ Encode() []byte }](
+	world *world, from, to *host, frame Frame, decode func([]byte) (Frame, error),
+) Frame {
 	if world.tracesFrames {
 		text, err := json.Marshal(frame)
 		world.requireNoError("format frame", err)

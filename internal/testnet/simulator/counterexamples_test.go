@@ -40,7 +40,8 @@ func (w *world) isolate(validators ...*validator) {
 // that commit. outsider sees nothing of the round, and neither does any standby.
 func (w *world) commitAtOneNode(t *testing.T, height int64, decider, outsider *validator) {
 	w.isWithheld = func(to *nodeProcess, message chain.Message) bool {
-		return to.validator == outsider || to.isStandby || (message.Step == chain.StepPrecommit && to.validator != decider) || message.Height > height
+		return to.validator == outsider || to.isStandby ||
+			(message.Step == chain.StepPrecommit && to.validator != decider) || message.Height > height
 	}
 	w.waitUntil(t, "a commit", func() bool { return w.ledger.getHeight() == height })
 	w.isolate(decider)
@@ -63,7 +64,8 @@ func (v *validator) rollBackSigner(moment time.Duration, sign wal.RestoreSign) {
 func newExposedPlan(exposure exposure, hasStandby bool, powers ...int64) *plan {
 	plan := newPlan(powers...).addSingleOperators()
 	for index := range plan.operators {
-		plan.operators[index].exposure, plan.operators[index].hasStandby = exposure, hasStandby
+		plan.operators[index].exposure = exposure
+		plan.operators[index].hasStandby = hasStandby
 	}
 	return plan
 }
@@ -143,7 +145,8 @@ func TestCounterexample08SignerStoresOnlyOwnVotes(t *testing.T) {
 			height, proposers := world.startNextHeight(t)
 			ahead, lost := proposers[2], proposers[3]
 			world.isWithheld = func(to *nodeProcess, message chain.Message) bool {
-				return message.Step == chain.StepProposal || (message.Step == chain.StepPrecommit && to.validator != ahead) || message.Round > 0
+				return message.Step == chain.StepProposal ||
+					(message.Step == chain.StepPrecommit && to.validator != ahead) || message.Round > 0
 			}
 			world.waitUntil(t, "a vote in the next round", hasSigned(ahead, height, 1, chain.StepPrevote))
 			losePower(world, lost)
@@ -158,7 +161,8 @@ func TestCounterexample08SignerStoresOnlyOwnVotes(t *testing.T) {
 			lagging, ahead, lost := proposers[1], proposers[2], proposers[3]
 			world.isolate(lagging)
 			world.isWithheld = func(to *nodeProcess, message chain.Message) bool {
-				return message.Step == chain.StepProposal || (message.Step == chain.StepPrecommit && to.validator != ahead) || message.Round > 0
+				return message.Step == chain.StepProposal ||
+					(message.Step == chain.StepPrecommit && to.validator != ahead) || message.Round > 0
 			}
 			world.waitUntil(t, "a vote in the next round", hasSigned(ahead, height, 1, chain.StepPrevote))
 			require.False(t, hasSigned(lagging, height, 0, chain.StepPrecommit)())
@@ -195,7 +199,8 @@ func TestCounterexample09OnlyVisibleRestoreDoubtsLock(t *testing.T) {
 		height, proposers := world.startNextHeight(t)
 		moment := world.now
 		world.isWithheld = func(to *nodeProcess, message chain.Message) bool {
-			return message.Round == 0 && !message.Block.IsNil() && (to.validator == proposers[1] || message.Step == chain.StepPrecommit)
+			return message.Round == 0 && !message.Block.IsNil() &&
+				(to.validator == proposers[1] || message.Step == chain.StepPrecommit)
 		}
 		world.waitUntil(t, "a quorum of precommits", func() bool { return !world.checker.committable[height].IsNil() })
 		locked := world.checker.committable[height]
@@ -203,7 +208,9 @@ func TestCounterexample09OnlyVisibleRestoreDoubtsLock(t *testing.T) {
 		for _, validator := range proposers[2:] {
 			validator.rollBackSigner(moment, wal.SignNone)
 		}
-		world.isWithheld = func(_ *nodeProcess, message chain.Message) bool { return message.Round == 0 && message.Block == locked }
+		world.isWithheld = func(_ *nodeProcess, message chain.Message) bool {
+			return message.Round == 0 && message.Block == locked
+		}
 		world.startValidators(proposers[2:]...)
 		world.requireProgress()
 		require.Equal(t, locked, world.ledger.blocks[height].id)
@@ -224,7 +231,8 @@ func (w *world) meetAtStalePosition(t *testing.T, signOfSmall wal.RestoreSign, r
 	w.stopValidators(stopPowerLoss, small, restored)
 	small.rollBackSigner(moment, signOfSmall)
 	restored.rollBackSigner(moment, wal.SignCopied)
-	small.nodes[0].disk, restored.nodes[0].disk = lagging.nodes[0].disk, lagging.nodes[0].disk
+	small.nodes[0].disk = lagging.nodes[0].disk
+	restored.nodes[0].disk = lagging.nodes[0].disk
 	w.cuts = nil
 	w.isolate(informed)
 	w.startValidators(small, restored)
@@ -267,7 +275,9 @@ func TestCounterexample12FencedKeysAttest(t *testing.T) {
 			world.stopValidators(stopPowerLoss, first, second, lost)
 			world.runFor(5 * time.Second)
 			world.startValidators(first, second)
-			world.waitUntil(t, "the first halt proof", func() bool { return first.cluster.replicas[0].getKeyStatus(first).Fence == nil })
+			world.waitUntil(t, "the first halt proof", func() bool {
+				return first.cluster.replicas[0].getKeyStatus(first).Fence == nil
+			})
 			second.cluster.replicas[0].stop(stopKill)
 			world.heal()
 			world.requireRecovery()
@@ -337,7 +347,9 @@ func TestCounterexample14MigrationOnlyCopiesRecord(t *testing.T) {
 			third.initializeKey(driver.validator, false)
 			third.importBundle(driver.bundles[len(driver.bundles)-1])
 			restoreSource(world, driver, backup, func() {
-				world.isWithheld = func(_ *nodeProcess, message chain.Message) bool { return message.Step == chain.StepProposal }
+				world.isWithheld = func(_ *nodeProcess, message chain.Message) bool {
+					return message.Step == chain.StepProposal
+				}
 				world.waitUntil(t, "round 5", func() bool { return driver.validator.nodes[0].view.Round == 5 })
 				third.probeReplicas()
 			})
@@ -361,7 +373,9 @@ func TestCounterexample14MigrationOnlyCopiesRecord(t *testing.T) {
 				node.start()
 			}
 			restoreSource(world, driver, backup, func() {
-				world.isWithheld = func(_ *nodeProcess, message chain.Message) bool { return message.Step == chain.StepProposal }
+				world.isWithheld = func(_ *nodeProcess, message chain.Message) bool {
+					return message.Step == chain.StepProposal
+				}
 				world.waitUntil(t, "round 5", func() bool { return primary.view.Round == 5 })
 			})
 		})

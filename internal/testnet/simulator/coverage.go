@@ -58,18 +58,46 @@ const (
 )
 
 var counterNames = [counterCount]string{
-	counterTasks: "tasks", counterSignatures: "signatures", counterCommits: "commits", counterDurabilityChecks: "durability_checks",
-	counterCrashes: "crashes", counterPowerLosses: "power_losses", counterPauses: "pauses", counterPartitions: "partitions",
-	counterNodeRestores: "node_restores", counterVisibleRollbacks: "visible_rollbacks", counterSilentRollbacks: "silent_rollbacks",
-	counterClones: "clones", counterFailovers: "failovers", counterProbes: "probes", counterByzantineMessages: "byzantine_messages",
+	counterTasks:               "tasks",
+	counterSignatures:          "signatures",
+	counterCommits:             "commits",
+	counterDurabilityChecks:    "durability_checks",
+	counterCrashes:             "crashes",
+	counterPowerLosses:         "power_losses",
+	counterPauses:              "pauses",
+	counterPartitions:          "partitions",
+	counterNodeRestores:        "node_restores",
+	counterVisibleRollbacks:    "visible_rollbacks",
+	counterSilentRollbacks:     "silent_rollbacks",
+	counterClones:              "clones",
+	counterFailovers:           "failovers",
+	counterProbes:              "probes",
+	counterByzantineMessages:   "byzantine_messages",
 	counterFalseAttestations:   "false_attestations",
-	counterValidatorSetChanges: "validator_set_changes", counterLaterRoundCommits: "later_round_commits", counterRoundSkips: "round_skips",
-	counterSkips: "skips", counterLatePrecommits: "late_precommits", counterLocksAdopted: "locks_adopted", counterLockRefusals: "lock_refusals",
-	counterNilOnlyRefusals: "nil_only_refusals", counterClosedRefusals: "closed_refusals", counterLostRaces: "lost_races",
-	counterPeerProofs: "peer_proofs", counterHaltProofs: "halt_proofs", counterClaims: "claims", counterSupersededReplicas: "superseded_replicas",
-	counterRepairedRecords: "repaired_records", counterRecoveryMessages: "recovery_messages", counterMigrations: "migrations", counterHandovers: "halt_handovers",
-	counterReturnMigrations: "return_migrations", counterForgedFrames: "forged_frames", counterVetoes: "vetoes",
-	counterIntendedWaits: "intended_waits", counterDeferredCommits: "deferred_commits", counterPins: "pins",
+	counterValidatorSetChanges: "validator_set_changes",
+	counterLaterRoundCommits:   "later_round_commits",
+	counterRoundSkips:          "round_skips",
+	counterSkips:               "skips",
+	counterLatePrecommits:      "late_precommits",
+	counterLocksAdopted:        "locks_adopted",
+	counterLockRefusals:        "lock_refusals",
+	counterNilOnlyRefusals:     "nil_only_refusals",
+	counterClosedRefusals:      "closed_refusals",
+	counterLostRaces:           "lost_races",
+	counterPeerProofs:          "peer_proofs",
+	counterHaltProofs:          "halt_proofs",
+	counterClaims:              "claims",
+	counterSupersededReplicas:  "superseded_replicas",
+	counterRepairedRecords:     "repaired_records",
+	counterRecoveryMessages:    "recovery_messages",
+	counterMigrations:          "migrations",
+	counterHandovers:           "halt_handovers",
+	counterReturnMigrations:    "return_migrations",
+	counterForgedFrames:        "forged_frames",
+	counterVetoes:              "vetoes",
+	counterIntendedWaits:       "intended_waits",
+	counterDeferredCommits:     "deferred_commits",
+	counterPins:                "pins",
 }
 
 // proofCounters maps the start of an unfenced event's detail to its counter.
@@ -128,7 +156,8 @@ func (w *world) observeSignResult(node *nodeProcess, result protocol.SignResult)
 
 func (w *world) observeRecord(node *nodeProcess, record *protocol.Record) {
 	w.tracef(node.name, "reads back %v with %d votes", record.History, len(record.Issued))
-	if status := node.driver.GetConsensusStatus(); record.Lock.Height == status.Height && record.Lock.Round > status.LockedRound {
+	if status := node.driver.GetConsensusStatus(); record.Lock.Height == status.Height &&
+		record.Lock.Round > status.LockedRound {
 		w.count(counterLocksAdopted)
 	}
 }

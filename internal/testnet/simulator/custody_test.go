@@ -14,12 +14,14 @@ import (
 func TestClusterWithoutCustodyCompletesNoHaltProof(t *testing.T) {
 	runScript(t, func(world *world) {
 		plan := newExposedPlan(exposureVisibleRollback, false, 4, 30, 29, 31, 6)
-		plan.operators[4].isByzantine, plan.generatesKeysOnline = true, true
+		plan.operators[4].isByzantine = true
+		plan.generatesKeysOnline = true
 		world.build(plan)
 		for range 5 {
 			world.requireProgress()
 		}
-		restored, migrating, lagging, informed := world.validators[0], world.validators[1], world.validators[2], world.validators[3]
+		restored, migrating, lagging, informed := world.validators[0], world.validators[1], world.validators[2],
+			world.validators[3]
 		world.startNextHeight(t)
 		moment := world.now
 		world.isolate(lagging)
@@ -29,7 +31,8 @@ func TestClusterWithoutCustodyCompletesNoHaltProof(t *testing.T) {
 		world.stopValidators(stopPowerLoss, restored, informed)
 		restored.rollBackSigner(moment, wal.SignCopied)
 		migrating.nodes[0].stop(stopKill)
-		restored.nodes[0].disk, migrating.nodes[0].disk = lagging.nodes[0].disk, lagging.nodes[0].disk
+		restored.nodes[0].disk = lagging.nodes[0].disk
+		migrating.nodes[0].disk = lagging.nodes[0].disk
 		world.cuts = nil
 		world.addPartition(listHosts(migrating.cluster.replicas), listHosts(world.nodes))
 		world.migrateCluster(migrating.cluster, 1, func(*nodeProcess) bool { return true })

@@ -37,7 +37,8 @@ func (p *replicaProcess) noteDurable(record []byte) {
 // checkDurability requires that the slot of message is closed on the disks of a majority.
 func (w *world) checkDurability(cluster *cluster, validator *validator, message chain.Message) {
 	w.count(counterDurabilityChecks)
-	replays := (cluster.exposure == exposureNone || cluster.exposure == exposureCrash) && w.drawPercent(replayCheckPercent)
+	replays := (cluster.exposure == exposureNone || cluster.exposure == exposureCrash) &&
+		w.drawPercent(replayCheckPercent)
 	durableCount := 0
 	for index, process := range cluster.replicas {
 		mark := cluster.durableMarks[durableKey{index, validator.keyID}]

@@ -75,8 +75,11 @@ func (w *world) stopAt(site site, mode stopMode, isSelected func(process) bool) 
 // failovers one at a time, and none of its keys may miss a block.
 func runFailover(world *world, _ int) {
 	plan := newPlan(2, 1, 3, 2, 2)
-	plan.operators = []operatorPlan{{validatorIndexes: []int{0, 1}, replicaCount: 3, hasStandby: true, exposure: exposureOneReplica}}
-	plan.generatesKeysOnline, plan.batchesInput = world.drawPercent(80), world.drawPercent(30)
+	plan.operators = []operatorPlan{
+		{validatorIndexes: []int{0, 1}, replicaCount: 3, hasStandby: true, exposure: exposureOneReplica},
+	}
+	plan.generatesKeysOnline = world.drawPercent(80)
+	plan.batchesInput = world.drawPercent(30)
 	plan.maxWorkTime = world.drawMilliseconds(5, 50, 200)
 	world.build(plan.addSingleOperators())
 	world.waitUntilContinuous()
@@ -87,7 +90,8 @@ func runFailover(world *world, _ int) {
 			return validator.cluster == cluster && message.Step == step
 		}, func() { hasStarted = true })
 		world.runUntil(resumeTimeout, func() bool { return hasStarted })
-		world.runFor(world.drawDuration(0, drawElement(world.scheduler, []time.Duration{0, 20 * time.Millisecond, time.Second})))
+		world.runFor(world.drawDuration(0,
+			drawElement(world.scheduler, []time.Duration{0, 20 * time.Millisecond, time.Second})))
 
 		index, duration := world.random.IntN(len(failovers)), world.drawDuration(time.Second, 8*time.Second)
 		world.count(counterFailovers)
@@ -106,7 +110,8 @@ func runFailover(world *world, _ int) {
 func (w *world) requireEveryBlockSigned(cluster *cluster, firstHeight int64) {
 	for _, block := range w.ledger.blocks[firstHeight+1:] {
 		for _, validator := range cluster.validators {
-			if index, _ := w.ledger.states[block.height-1].LastValidators.IndexOf(validator.address); !block.lastCommit.Signers.Has(index) {
+			index, _ := w.ledger.states[block.height-1].LastValidators.IndexOf(validator.address)
+			if !block.lastCommit.Signers.Has(index) {
 				w.failf(failureMissedBlock, "the recorded commit %v lacks %s", block.lastCommit.Message, validator.name)
 			}
 		}

@@ -54,7 +54,8 @@ func (p *plan) isSafe(oneReplicaExposure exposure) bool {
 		visible, _ := p.sumPower(epoch, func(o operatorPlan) bool { return getExposure(o) == exposureVisibleRollback })
 		restoring, _ := p.sumPower(epoch, func(o operatorPlan) bool { return slices.Contains(restoringIDs, o.getID()) })
 		isRow3 := byzantine == 0 && len(restoringIDs) == 1 && 3*restoring < 2*total
-		isRow4 := 3*(byzantine+silent+visible) <= total || 6*byzantine <= total && 6*(byzantine+silent)+3*visible <= 2*total
+		isRow4 := 3*(byzantine+silent+visible) <= total ||
+			6*byzantine <= total && 6*(byzantine+silent)+3*visible <= 2*total
 		return !isRow3 && !isRow4 && byzantine+silent > 0
 	})
 }
@@ -101,7 +102,8 @@ func (w *world) meetsThreshold(validators *chain.ValidatorSet) bool {
 		}
 	}
 	total := validators.TotalPower()
-	return 3*online > 2*total && 2*continuous >= total || 3*(weight+2*continuous) > 2*total+max(2*total, 3*largestWeight)
+	return 3*online > 2*total && 2*continuous >= total ||
+		3*(weight+2*continuous) > 2*total+max(2*total, 3*largestWeight)
 }
 
 // getWorstState returns the worst state that the key has a reason to attest.

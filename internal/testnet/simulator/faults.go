@@ -180,7 +180,9 @@ func (f *faultInjector) stopOneProcess() {
 func (f *faultInjector) drawCluster() *cluster {
 	clusters := f.clusters
 	if f.plan.staysLive || f.drawPercent(40) {
-		clusters = slices.DeleteFunc(slices.Clone(clusters), func(cluster *cluster) bool { return cluster.validators[0] != clusters[0].validators[0] })
+		clusters = slices.DeleteFunc(slices.Clone(clusters), func(cluster *cluster) bool {
+			return cluster.validators[0] != clusters[0].validators[0]
+		})
 	}
 	return drawElement(f.scheduler, clusters)
 }
@@ -285,8 +287,10 @@ func (f *faultInjector) cutInsideCluster() {
 
 func (f *faultInjector) degradeNetwork() {
 	percents := []int{0, 2, 10, 30}
-	f.lossPercent, f.duplicatePercent = drawElement(f.scheduler, percents), drawElement(f.scheduler, percents)
-	f.delayPercent, f.maxDelay = drawElement(f.scheduler, percents), f.drawOutage()/2
+	f.lossPercent = drawElement(f.scheduler, percents)
+	f.duplicatePercent = drawElement(f.scheduler, percents)
+	f.delayPercent = drawElement(f.scheduler, percents)
+	f.maxDelay = f.drawOutage() / 2
 	f.tracef("network", "loses %d%%, duplicates %d%%, delays %d%% by up to %v",
 		f.lossPercent, f.duplicatePercent, f.delayPercent, f.maxDelay)
 }
@@ -303,14 +307,18 @@ func (f *faultInjector) withholdMessages() {
 	salt, percent := f.random.Uint64(), drawElement(f.scheduler, []uint64{15, 30, 50})
 	f.tracef("network", "withholds %d%% of the steps", percent)
 	f.isWithheld = func(to *nodeProcess, message chain.Message) bool {
-		key := []byte{byte(to.id), byte(message.Height), byte(message.Round), byte(message.Step), message.Block.Hash[0], byte(f.now / (4 * time.Second))}
+		key := []byte{
+			byte(to.id), byte(message.Height), byte(message.Round), byte(message.Step), message.Block.Hash[0],
+			byte(f.now / (4 * time.Second)),
+		}
 		return crc64.Update(salt, digestTable, key)%100 < percent
 	}
 }
 
 func (f *faultInjector) startClone() {
 	exposed := slices.DeleteFunc(slices.Clone(f.clusters), func(cluster *cluster) bool {
-		return len(cluster.clones) >= maxClones || (!cluster.exposure.isOfOneReplica() && cluster.exposure != exposureSilentRollback)
+		return len(cluster.clones) >= maxClones ||
+			(!cluster.exposure.isOfOneReplica() && cluster.exposure != exposureSilentRollback)
 	})
 	if len(exposed) == 0 {
 		return
@@ -335,9 +343,10 @@ func (f *faultInjector) startMigration() {
 	}) {
 		return
 	}
-	if source.validators[0].cluster != source || len(f.migrations) >= 3 || slices.ContainsFunc(f.migrations, func(driver *migrationDriver) bool {
-		return driver.target == source && !driver.isCommitted
-	}) {
+	if source.validators[0].cluster != source || len(f.migrations) >= 3 ||
+		slices.ContainsFunc(f.migrations, func(driver *migrationDriver) bool {
+			return driver.target == source && !driver.isCommitted
+		}) {
 		return
 	}
 	isTold := func(*nodeProcess) bool { return f.drawPercent(80) }
@@ -364,7 +373,8 @@ func (w *world) findFormerCluster(current *cluster) *cluster {
 			former = driver.source
 		}
 	}
-	if former == nil || len(former.clones) > 0 || slices.ContainsFunc(former.replicas, func(process *replicaProcess) bool { return !process.isUp }) {
+	if former == nil || len(former.clones) > 0 ||
+		slices.ContainsFunc(former.replicas, func(process *replicaProcess) bool { return !process.isUp }) {
 		return nil
 	}
 	return former

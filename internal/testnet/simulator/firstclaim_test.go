@@ -54,7 +54,8 @@ func TestMovedKeyJoinsThroughPendingFirstClaim(t *testing.T) {
 	}
 }
 
-// Both copies run, each with a node. If the attesters split between them, stopping one and confirming that ends the halt.
+// Both copies run, each with a node. If the attesters split between them, stopping one and confirming that
+// ends the halt.
 func TestTwoCopiesOfNewKeyNeverBothSign(t *testing.T) {
 	runScript(t, func(w *world) {
 		cluster := w.startWithNewKey(1)

@@ -59,13 +59,16 @@ func (s *gossipStore) findVotes(message chain.Message) *chain.VoteGroup {
 
 func (n *nodeProcess) isObsolete(group *chain.VoteGroup) bool {
 	validators := n.view.State.Validators
-	return group.Round < n.view.Round-gossipRounds && (group.Block.IsNil() || !validators.HasQuorum(validators.SumPower(group.Signers)))
+	return group.Round < n.view.Round-gossipRounds &&
+		(group.Block.IsNil() || !validators.HasQuorum(validators.SumPower(group.Signers)))
 }
 
 func (n *nodeProcess) pruneGossip() {
 	store := &n.gossip
 	store.votes = slices.DeleteFunc(store.votes, n.isObsolete)
-	store.proposals = slices.DeleteFunc(store.proposals, func(proposal chain.SignedMessage) bool { return proposal.Round < n.view.Round })
+	store.proposals = slices.DeleteFunc(store.proposals, func(proposal chain.SignedMessage) bool {
+		return proposal.Round < n.view.Round
+	})
 }
 
 // storeVotes adds votes of the current height or of the last commit, and reports whether any was new.
@@ -93,7 +96,8 @@ func (n *nodeProcess) receiveVotes(group *chain.VoteGroup) {
 	if !n.storeVotes(group) {
 		return
 	}
-	if index, isValidator := n.view.State.Validators.IndexOf(n.validator.address); isValidator && group.Height == n.getHeight() {
+	if index, isValidator := n.view.State.Validators.IndexOf(n.validator.address); isValidator &&
+		group.Height == n.getHeight() {
 		if vote, hasVoted := group.Get(index); hasVoted {
 			n.session.ObserveSignature(n.getUptime(), vote)
 		}
@@ -121,7 +125,9 @@ func (n *nodeProcess) receiveProposal(proposal chain.SignedMessage, content *blo
 func (n *nodeProcess) receiveBlock(content *block) {
 	if store := &n.gossip; content.height == n.getHeight() && !slices.Contains(store.blocks, content) {
 		store.blocks = append(store.blocks, content)
-		store.missingBlocks = slices.DeleteFunc(store.missingBlocks, func(id chain.BlockID) bool { return id == content.id })
+		store.missingBlocks = slices.DeleteFunc(store.missingBlocks, func(id chain.BlockID) bool {
+			return id == content.id
+		})
 		n.validateBlock(content)
 	}
 }
@@ -194,7 +200,9 @@ func (w *world) sendRecovery(from *host, origin chain.Address, recovery session.
 	for _, peer := range w.nodes {
 		if &peer.host != from && (recovery.To == chain.Address{} || recovery.To == peer.validator.address) {
 			w.count(counterRecoveryMessages)
-			w.sendToNode(from, peer, func(peer *nodeProcess) { peer.session.HandleRecovery(peer.getUptime(), origin, recovery.Payload) })
+			w.sendToNode(from, peer, func(peer *nodeProcess) {
+				peer.session.HandleRecovery(peer.getUptime(), origin, recovery.Payload)
+			})
 		}
 	}
 }
@@ -205,7 +213,8 @@ func (n *nodeProcess) scheduleRepair() {
 		n.updateReachability()
 		first := world.random.IntN(len(world.nodes))
 		for offset := range min(len(world.nodes), repairPeerCount) {
-			if peer := world.nodes[(first+offset)%len(world.nodes)]; peer != n && world.canExchange(&n.host, &peer.host) {
+			if peer := world.nodes[(first+offset)%len(world.nodes)]; peer != n &&
+				world.canExchange(&n.host, &peer.host) {
 				n.repairFrom(peer)
 			}
 		}
@@ -265,7 +274,9 @@ func (n *nodeProcess) repairFrom(peer *nodeProcess) {
 		for _, proposal := range peer.gossip.proposals {
 			if proposal.Round >= n.view.Round && !slices.Contains(n.gossip.proposals, proposal) {
 				content := peer.findBlock(proposal.Block)
-				world.sendMessage(&peer.host, n, proposal.Message, func(node *nodeProcess) { node.receiveProposal(proposal, content) })
+				world.sendMessage(&peer.host, n, proposal.Message, func(node *nodeProcess) {
+					node.receiveProposal(proposal, content)
+				})
 			}
 		}
 		for _, claim := range peer.claims {

@@ -98,11 +98,12 @@ func TestHiddenRollbackIsRefused(t *testing.T) {
 	}
 }
 
-// No other validator can tell an operator that alone is a quorum. Its survivors hold exactly what they hold after the loss
-// of one site, from which they must resume.
+// No other validator can tell an operator that alone is a quorum. Its survivors hold exactly what they hold after the
+// loss of one site, from which they must resume.
 func TestHiddenRollbackOfWholeQuorumEqualsLossOfSite(t *testing.T) {
 	for _, restartsWitness := range []bool{false, true} {
-		afterLoss, hasResumed, failure := hiddenRollback{powers: []int64{1}, restartsWitness: restartsWitness, isSiteLost: true}.run()
+		afterLoss, hasResumed, failure := hiddenRollback{powers: []int64{1}, restartsWitness: restartsWitness,
+			isSiteLost: true}.run()
 		require.Nil(t, failure)
 		require.True(t, hasResumed)
 		afterRollback, _, failure := hiddenRollback{powers: []int64{1}, restartsWitness: restartsWitness}.run()

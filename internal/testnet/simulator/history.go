@@ -12,7 +12,8 @@ type history[Disk any] struct {
 }
 
 func (h *history[Disk]) add(now time.Duration, disk Disk) {
-	h.times, h.disks = append(h.times, now), append(h.disks, disk)
+	h.times = append(h.times, now)
+	h.disks = append(h.disks, disk)
 }
 
 // getAt returns the state at moment, or the first state if there was none yet.

@@ -47,7 +47,9 @@ func (w *world) createGenesis() {
 	genesis.RulesVersion = w.plan.rules
 	for index, power := range w.plan.epochs[0].powers {
 		if power > 0 {
-			genesis.Validators = append(genesis.Validators, chain.GenesisValidator{PublicKey: w.validators[index].publicKey, Power: power})
+			genesis.Validators = append(genesis.Validators, chain.GenesisValidator{
+				PublicKey: w.validators[index].publicKey, Power: power,
+			})
 		}
 	}
 	state, err := genesis.NewState()
@@ -56,10 +58,14 @@ func (w *world) createGenesis() {
 }
 
 // buildBlock returns a new block after state, with those candidate claims that the chain admits.
-func (w *world) buildBlock(state *chain.State, lastCommit *chain.VoteGroup, candidates []*chain.Claim, clock time.Time) *block {
+func (w *world) buildBlock(
+	state *chain.State, lastCommit *chain.VoteGroup, candidates []*chain.Claim, clock time.Time,
+) *block {
 	built := &block{height: state.Height + 1, lastCommit: lastCommit, isValid: true}
 	for _, claim := range candidates {
-		isDuplicate := slices.ContainsFunc(built.claims, func(other *chain.Claim) bool { return other.Validator == claim.Validator })
+		isDuplicate := slices.ContainsFunc(built.claims, func(other *chain.Claim) bool {
+			return other.Validator == claim.Validator
+		})
 		if !isDuplicate && state.CheckClaim(claim) == nil {
 			built.claims = append(built.claims, claim)
 		}
@@ -82,16 +88,19 @@ func (w *world) appendBlock(decided *block) {
 		w.count(counterValidatorSetChanges)
 		for validatorIndex, power := range epoch.powers {
 			if power != w.plan.epochs[index-1].powers[validatorIndex] {
-				response.ValidatorUpdates = append(response.ValidatorUpdates, abci.Ed25519ValidatorUpdate(w.validators[validatorIndex].publicKey[:], power))
+				response.ValidatorUpdates = append(response.ValidatorUpdates,
+					abci.Ed25519ValidatorUpdate(w.validators[validatorIndex].publicKey[:], power))
 			}
 		}
 	}
 	state, err := previous.Advance(decided.summary, decided.id, response, chain.Hash{})
 	w.requireNoError("apply block", err)
-	w.ledger.states, w.ledger.blocks = append(w.ledger.states, state), append(w.ledger.blocks, decided)
+	w.ledger.states = append(w.ledger.states, state)
+	w.ledger.blocks = append(w.ledger.blocks, decided)
 	for _, claim := range decided.claims {
 		w.count(counterClaims)
-		w.tracef("ledger", "height %d has claim %d of %s", decided.height, claim.Sequence, w.validatorsByKey[claim.Validator].name)
+		w.tracef("ledger", "height %d has claim %d of %s", decided.height, claim.Sequence,
+			w.validatorsByKey[claim.Validator].name)
 	}
 }
 

@@ -24,7 +24,8 @@ func (f *faultInjector) startLying() {
 // proofs of any earlier time, denies that the chain is live, and hides the signatures that it has seen.
 func (n *nodeProcess) editFrame(honest *protocol.NodeFrame, endpoint int) []*protocol.NodeFrame {
 	w, validator := n.world, n.validator
-	if honest.Evidence != nil || len(honest.HeightProofs) > 0 || honest.Control != nil && honest.Control.Command != nil {
+	if honest.Evidence != nil || len(honest.HeightProofs) > 0 ||
+		honest.Control != nil && honest.Control.Command != nil {
 		validator.sentProofs = append(validator.sentProofs, honest)
 	}
 	if w.now >= n.liesUntil {

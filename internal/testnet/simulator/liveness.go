@@ -19,8 +19,13 @@ const (
 // heal ends every fault. Operators that stay down stop for good, and Byzantine validators may fall silent.
 func (w *world) heal() {
 	w.tracef("network", "heals")
-	w.cuts, w.isWithheld, w.onRelease = nil, nil, nil
-	w.lossPercent, w.duplicatePercent, w.delayPercent, w.lockProbePercent = 0, 0, 0, 0
+	w.cuts = nil
+	w.isWithheld = nil
+	w.onRelease = nil
+	w.lossPercent = 0
+	w.duplicatePercent = 0
+	w.delayPercent = 0
+	w.lockProbePercent = 0
 	for _, adversary := range w.adversaries {
 		adversary.isSilent = !w.hasEverybodyReturned && w.drawPercent(50)
 	}
@@ -35,7 +40,8 @@ func (w *world) heal() {
 		node.correctClock()
 		node.liesUntil = 0
 		for _, driver := range w.migrations {
-			if replicas := driver.target.replicas; driver.validator == node.validator && !slices.Contains(node.routes, replicas[0]) {
+			if replicas := driver.target.replicas; driver.validator == node.validator &&
+				!slices.Contains(node.routes, replicas[0]) {
 				node.addRoutes(replicas)
 			}
 		}
@@ -117,12 +123,14 @@ func (w *world) describe() string {
 		switch process := process.(type) {
 		case *nodeProcess:
 			status := process.driver.GetConsensusStatus()
-			fmt.Fprintf(&text, "  %s: %d/%d/%v, locked round %d\n", process.name, status.Height, status.Round, status.Step, status.LockedRound)
+			fmt.Fprintf(&text, "  %s: %d/%d/%v, locked round %d\n", process.name, status.Height, status.Round,
+				status.Step, status.LockedRound)
 		case *replicaProcess:
 			for _, validator := range process.cluster.validators {
 				status := process.getKeyStatus(validator)
 				fmt.Fprintf(&text, "  %s %s: %v, mark %v, burn %v, claim %d, fence %v, lock wait %v\n",
-					process.name, validator.name, status.State, status.Mark, status.Burn, status.Claims.Latest.GetSequence(), status.Fence, status.LockWait)
+					process.name, validator.name, status.State, status.Mark, status.Burn,
+					status.Claims.Latest.GetSequence(), status.Fence, status.LockWait)
 			}
 		}
 	}

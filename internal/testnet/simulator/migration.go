@@ -34,7 +34,8 @@ type migrationDriver struct {
 // get the new addresses now.
 func (w *world) migrateCluster(source *cluster, replicaCount int, isTold func(*nodeProcess) bool) *cluster {
 	disk := replicaDisk{sign: wal.SignEmpty, trustRoot: source.replicas[0].disk.trustRoot}
-	target := w.addCluster(fmt.Sprintf("%s+%d", source.name, len(w.clusters)), replicaCount, source.exposure, source.replicas[0].site, disk)
+	target := w.addCluster(fmt.Sprintf("%s+%d", source.name, len(w.clusters)), replicaCount, source.exposure,
+		source.replicas[0].site, disk)
 	target.validators = source.validators
 	for _, process := range target.replicas {
 		// The administrator goes on only once the import is durable.
@@ -91,7 +92,8 @@ func (d *migrationDriver) awaitCommit(predecessor *chain.Claim) {
 	entry := world.ledger.getLatestState().Claims.Get(d.validator.publicKey)
 	d.isCommitted = d.isCommitted || entry.Latest.ClusterID == d.target.id
 	switch {
-	case d.isCommitted && (entry.EffectiveHeight < world.ledger.getHeight() || entry.Previous != nil && entry.Previous.ClusterID == d.target.id):
+	case d.isCommitted && (entry.EffectiveHeight < world.ledger.getHeight() ||
+		entry.Previous != nil && entry.Previous.ClusterID == d.target.id):
 		d.hasEnded = true
 	case d.isRolledBack.source && d.isRolledBack.target:
 		d.isRolledBack.target = false
@@ -99,7 +101,8 @@ func (d *migrationDriver) awaitCommit(predecessor *chain.Claim) {
 	case d.isCommitted || entry.Latest.Sequence == predecessor.Sequence:
 		world.schedule(migrationPollInterval, func() { d.awaitCommit(predecessor) })
 	case d.source.exposure == exposureNone || d.source.exposure == exposureCrash:
-		world.failf(failureInvariant, "claim %d undid the migration of %s after it was reported as done", entry.Latest.Sequence, d.validator.name)
+		world.failf(failureInvariant, "claim %d undid the migration of %s after it was reported as done",
+			entry.Latest.Sequence, d.validator.name)
 	default:
 		d.poll()
 	}
@@ -111,7 +114,8 @@ func (d *migrationDriver) readStatuses(cluster *cluster) []*protocol.KeyStatus {
 		if world := d.world; process.isUp && process.pausedUntil <= world.now && !world.drawPercent(world.lossPercent) {
 			status := process.getKeyStatus(d.validator)
 			statuses = append(statuses, status)
-			if handover := status.Migration.Handover; handover != nil && cluster == d.target && !slices.Contains(d.bundles, handover) {
+			if handover := status.Migration.Handover; handover != nil && cluster == d.target &&
+				!slices.Contains(d.bundles, handover) {
 				d.bundles = append(d.bundles, handover)
 			}
 		}
@@ -123,7 +127,9 @@ func (d *migrationDriver) sendOrders(cluster *cluster, orders []migration.Order)
 	world := d.world
 	for _, order := range orders {
 		if process := cluster.replicas[order.Index]; !world.drawPercent(world.lossPercent) {
-			world.scheduleOn(&process.host, world.drawDuration(time.Millisecond, 50*time.Millisecond), func() { process.handleCommand(order.Command) })
+			world.scheduleOn(&process.host, world.drawDuration(time.Millisecond, 50*time.Millisecond), func() {
+				process.handleCommand(order.Command)
+			})
 		}
 	}
 }
@@ -142,7 +148,9 @@ func (w *world) noteRollback(cluster *cluster) {
 func (c *cluster) importBundle(bundle *protocol.Handover) {
 	for _, process := range c.replicas {
 		if process.isUp {
-			process.handleCommand(protocol.Command{Key: protocol.NewKeyID(chainID, bundle.Claim.Validator), Handover: bundle})
+			process.handleCommand(protocol.Command{
+				Key: protocol.NewKeyID(chainID, bundle.Claim.Validator), Handover: bundle,
+			})
 		}
 	}
 }

@@ -76,11 +76,13 @@ func (n *nodeProcess) start() {
 		config.Role = consensus.RoleStandby
 	}
 	n.nodeMemory = nodeMemory{
-		driver: core.NewDriver(time.Millisecond, core.Config{Consensus: config}), startedAt: world.now - time.Millisecond,
+		driver:    core.NewDriver(time.Millisecond, core.Config{Consensus: config}),
+		startedAt: world.now - time.Millisecond,
 		tickTimer: &timer{}, statementTimer: &timer{},
 		machineTimer: &timer{}, sessionTimer: &timer{}, connections: map[int]*connection{},
 		session: session.New(session.Config{
-			PublicKey: n.validator.publicKey, ChainID: chainID, Standby: n.isStandby, Random: world.random.Uint64(), WallOrigin: n.getWallClock(),
+			PublicKey: n.validator.publicKey, ChainID: chainID, Standby: n.isStandby, Random: world.random.Uint64(),
+			WallOrigin: n.getWallClock(),
 		}),
 	}
 	n.startHeight()
@@ -292,8 +294,11 @@ func (n *nodeProcess) findBlock(id chain.BlockID) *block {
 
 func (n *nodeProcess) validateBlock(held *block) {
 	n.runLater(n.world.plan.maxWorkTime, func() {
-		isTimely := held.id.Time == n.view.State.LastBlockID.Time+1 || held.id.Timestamp().Before(n.getWallClock().Add(time.Minute))
-		n.enqueueEvent(consensus.BlockValidated{Height: held.height, Block: held.id, Valid: held.isValid, Timely: isTimely})
+		isTimely := held.id.Time == n.view.State.LastBlockID.Time+1 ||
+			held.id.Timestamp().Before(n.getWallClock().Add(time.Minute))
+		n.enqueueEvent(consensus.BlockValidated{
+			Height: held.height, Block: held.id, Valid: held.isValid, Timely: isTimely,
+		})
 		if held.isValid {
 			n.storeBlock(held)
 		}

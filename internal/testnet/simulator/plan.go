@@ -26,7 +26,9 @@ const (
 	exposureSilentRollback
 )
 
-var exposureNames = []string{"none", "one-replica", "crash", "crash-and-one-replica", "visible-rollback", "silent-rollback"}
+var exposureNames = []string{
+	"none", "one-replica", "crash", "crash-and-one-replica", "visible-rollback", "silent-rollback",
+}
 
 func (e exposure) isOfOneReplica() bool {
 	return e == exposureOneReplica || e == exposureCrashAndOneReplica
@@ -80,13 +82,18 @@ type plan struct {
 
 // newPlan returns the plan of a quiet network with the given powers, and no operators yet.
 func newPlan(powers ...int64) *plan {
-	return &plan{epochs: []epoch{{powers: powers}}, rules: chain.NewestRules, maxWorkTime: 20 * time.Millisecond, maxSyncTime: time.Millisecond}
+	return &plan{
+		epochs: []epoch{{powers: powers}}, rules: chain.NewestRules, maxWorkTime: 20 * time.Millisecond,
+		maxSyncTime: time.Millisecond,
+	}
 }
 
 // addSingleOperators gives each validator that has no operator its own node and one-replica signer.
 func (p *plan) addSingleOperators() *plan {
 	for index := range p.epochs[0].powers {
-		if !slices.ContainsFunc(p.operators, func(operator operatorPlan) bool { return slices.Contains(operator.validatorIndexes, index) }) {
+		if !slices.ContainsFunc(p.operators, func(operator operatorPlan) bool {
+			return slices.Contains(operator.validatorIndexes, index)
+		}) {
 			p.operators = append(p.operators, operatorPlan{validatorIndexes: []int{index}, replicaCount: 1})
 		}
 	}
@@ -104,7 +111,9 @@ func (s *scheduler) drawPlan(validatorCount int, changesValidators bool) *plan {
 		powers[index] = 1 + s.random.Int64N(maxPower)
 	}
 	plan := newPlan(powers...)
-	plan.generatesKeysOnline, plan.batchesInput, plan.replaysClaims = s.drawPercent(60), s.drawPercent(30), s.drawPercent(30)
+	plan.generatesKeysOnline = s.drawPercent(60)
+	plan.batchesInput = s.drawPercent(30)
+	plan.replaysClaims = s.drawPercent(30)
 	plan.pinsGenesis = s.drawPercent(70)
 	plan.encodesFrames = s.drawPercent(5)
 	plan.maxWorkTime = s.drawMilliseconds(5, 20, 20, 300)
@@ -126,7 +135,8 @@ func (s *scheduler) drawPlan(validatorCount int, changesValidators bool) *plan {
 		operator := operatorPlan{validatorIndexes: []int{index}, replicaCount: 1, hasStandby: s.drawPercent(10)}
 		operator.joinsFirstOperator = index > 0 && s.drawPercent(15)
 		if index == 0 || s.drawPercent(15) {
-			operator.replicaCount, operator.hasStandby = 3, s.drawPercent(75)
+			operator.replicaCount = 3
+			operator.hasStandby = s.drawPercent(75)
 		}
 		if index+1 < validatorCount && s.drawPercent(15) {
 			index++

@@ -19,8 +19,11 @@ var unknownBlock = chain.BlockID{Hash: chain.Hash{1}, PartsHash: chain.Hash{1}, 
 func (c *cluster) probeReplicas() {
 	for _, validator := range c.validators {
 		var messages []chain.Message
-		for recent := validator.issued.recent; len(recent) > 0 && len(messages) < probeDepth; recent = recent[:len(recent)-1] {
-			if conflicting, exists := newConflictingMessage(recent[len(recent)-1]); exists {
+		for _, signed := range slices.Backward(validator.issued.recent) {
+			if len(messages) == probeDepth {
+				break
+			}
+			if conflicting, exists := newConflictingMessage(signed); exists {
 				messages = append(messages, conflicting)
 			}
 		}
@@ -33,12 +36,16 @@ func (c *cluster) probeReplicas() {
 // usually reads the lock back first, which leaves the signer's own lock rule untested.
 func (n *nodeProcess) probeLock(round int32, certificate chain.Certificate) {
 	validator, height := n.validator, n.getHeight()
-	if validator.cluster.exposure < exposureVisibleRollback && slices.ContainsFunc(validator.issued.blockVotes[height], func(vote chain.Message) bool {
-		return vote.Step == chain.StepPrecommit && vote.Round < round
-	}) {
-		prevote := chain.Message{Position: chain.Position{Height: height, Round: round, Step: chain.StepPrevote}, Block: unknownBlock}
+	if validator.cluster.exposure < exposureVisibleRollback &&
+		slices.ContainsFunc(validator.issued.blockVotes[height], func(vote chain.Message) bool {
+			return vote.Step == chain.StepPrecommit && vote.Round < round
+		}) {
+		prevote := chain.Message{
+			Position: chain.Position{Height: height, Round: round, Step: chain.StepPrevote}, Block: unknownBlock,
+		}
 		validator.cluster.sendProbe(validator, []chain.Message{prevote}, protocol.Certificate{
-			Kind: protocol.KindRound, Rank: protocol.Rank{Height: height, Round: round}, Encoded: chain.MustMarshal(certificate.ToProto()),
+			Kind: protocol.KindRound, Rank: protocol.Rank{Height: height, Round: round},
+			Encoded: chain.MustMarshal(certificate.ToProto()),
 		})
 	}
 }
@@ -46,21 +53,29 @@ func (n *nodeProcess) probeLock(round int32, certificate chain.Certificate) {
 func (c *cluster) sendProbe(validator *validator, messages []chain.Message, certificates ...protocol.Certificate) {
 	for _, process := range slices.Concat(c.replicas, c.clones) {
 		if !c.isWitness(process.index) {
-			process.world.scheduleOn(&process.host, 0, func() { process.handleProbe(validator, messages, certificates) })
+			process.world.scheduleOn(&process.host, 0, func() {
+				process.handleProbe(validator, messages, certificates)
+			})
 		}
 	}
 }
 
-func (p *replicaProcess) handleProbe(validator *validator, messages []chain.Message, certificates []protocol.Certificate) {
+func (p *replicaProcess) handleProbe(
+	validator *validator, messages []chain.Message, certificates []protocol.Certificate,
+) {
 	// A node that has reached a height knows the claims up to it. Like the probe of a scenario, this
 	// one names the oldest claim that the chain still lists for any earlier height.
 	world := p.world
 	claims := world.ledger.getLatestState().Claims.Get(validator.publicKey)
-	frame := &protocol.NodeFrame{Key: validator.keyID, Control: &protocol.NodeControl{Hello: &protocol.Hello{}}, Certificates: certificates}
+	frame := &protocol.NodeFrame{
+		Key: validator.keyID, Control: &protocol.NodeControl{Hello: &protocol.Hello{}}, Certificates: certificates,
+	}
 	for index, message := range messages {
-		frame.Requests = append(frame.Requests, protocol.VoteRequest{ID: uint64(index + 1), Proposition: protocol.Proposition{
-			Vote: protocol.Vote{Message: message}, Sequence: claims.GetInForce(message.Height).GetSequence(), ProofOfLockRound: -1,
-		}})
+		frame.Requests = append(frame.Requests,
+			protocol.VoteRequest{ID: uint64(index + 1), Proposition: protocol.Proposition{
+				Vote: protocol.Vote{Message: message}, Sequence: claims.GetInForce(message.Height).GetSequence(),
+				ProofOfLockRound: -1,
+			}})
 	}
 	world.count(counterProbes)
 	world.tracef(p.name, "is probed for %s with %v", validator.name, messages)

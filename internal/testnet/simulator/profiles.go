@@ -35,7 +35,8 @@ var profileMix = slices.Concat(
 func runMixed(world *world, validatorCount int) {
 	plan := world.drawPlan(validatorCount, world.drawPercent(25))
 	world.exposeOperators(plan, plan.isInFaultModel, []func(*operatorPlan){
-		exposeTo(exposureOneReplica), exposeTo(exposureCrashAndOneReplica), exposeTo(exposureCrash), exposeTo(exposureCrash), exposeTo(exposureCrash), exposeTo(exposureCrash),
+		exposeTo(exposureOneReplica), exposeTo(exposureCrashAndOneReplica), exposeTo(exposureCrash),
+		exposeTo(exposureCrash), exposeTo(exposureCrash), exposeTo(exposureCrash),
 		exposeTo(exposureVisibleRollback), exposeTo(exposureSilentRollback), exposeTo(exposureSilentRollback),
 		makeByzantine,
 		func(operator *operatorPlan) { operator.exposure, operator.staysDown = exposureCrash, true },
@@ -50,11 +51,14 @@ func runMixed(world *world, validatorCount int) {
 func runReplication(world *world, _ int) {
 	plan := world.drawPlan(1+world.random.IntN(2), false)
 	plan.operators[0].hasStandby = true
-	plan.operators[0].exposure = drawElement(world.scheduler, []exposure{exposureOneReplica, exposureOneReplica, exposureCrash, exposureCrashAndOneReplica})
+	plan.operators[0].exposure = drawElement(world.scheduler, []exposure{
+		exposureOneReplica, exposureOneReplica, exposureCrash, exposureCrashAndOneReplica,
+	})
 	world.build(plan)
 	world.runFor(world.drawDuration(keyCreationTime, 3*time.Second))
 	world.injectFaults(world.drawDuration(5*time.Second, 20*time.Second), append(world.drawFaultKinds(),
-		(*faultInjector).stopOneReplica, (*faultInjector).stopOneReplica, (*faultInjector).cutInsideCluster, (*faultInjector).cutInsideCluster))
+		(*faultInjector).stopOneReplica, (*faultInjector).stopOneReplica, (*faultInjector).cutInsideCluster,
+		(*faultInjector).cutInsideCluster))
 	world.requireRecovery()
 }
 
@@ -62,12 +66,15 @@ func runReplication(world *world, _ int) {
 // so its clones may even have the identity of their originals.
 func runLiveChain(world *world, _ int) {
 	plan := world.drawPlan(1, false)
-	plan.epochs[0].powers, plan.staysLive = []int64{1, 1000}, true
+	plan.epochs[0].powers = []int64{1, 1000}
+	plan.staysLive = true
 	plan.sameIdentityPercent = 70
 	plan.operators[0].exposure = drawElement(world.scheduler, []exposure{exposureOneReplica, exposureSilentRollback})
 	world.build(plan.addSingleOperators())
 	world.waitUntilContinuous()
-	kinds := []func(*faultInjector){(*faultInjector).startClone, (*faultInjector).stopOneReplica, (*faultInjector).cutInsideCluster}
+	kinds := []func(*faultInjector){
+		(*faultInjector).startClone, (*faultInjector).stopOneReplica, (*faultInjector).cutInsideCluster,
+	}
 	for range world.random.IntN(5) {
 		kinds = append(kinds, drawElement(world.scheduler, clusterFaultKinds))
 	}
@@ -81,7 +88,8 @@ func runHaltMigration(world *world, _ int) {
 	plan := world.drawPlan(4, false)
 	plan.epochs[0].powers = []int64{1, 1, 1, 1}
 	exposures := drawElement(world.scheduler, [][2]exposure{
-		{exposureCrash, exposureCrash}, {exposureVisibleRollback, exposureNone}, {exposureSilentRollback, exposureNone}, {exposureNone, exposureNone},
+		{exposureCrash, exposureCrash}, {exposureVisibleRollback, exposureNone}, {exposureSilentRollback, exposureNone},
+		{exposureNone, exposureNone},
 		{exposureCrashAndOneReplica, exposureCrash},
 	})
 	drawReplicaCount := func() int {
@@ -91,20 +99,26 @@ func runHaltMigration(world *world, _ int) {
 		return 1 + 2*world.random.IntN(2)
 	}
 	plan.operators = []operatorPlan{
-		{validatorIndexes: []int{0}, replicaCount: drawReplicaCount(), hasStandby: world.drawPercent(50), exposure: exposures[0]},
+		{
+			validatorIndexes: []int{0}, replicaCount: drawReplicaCount(), hasStandby: world.drawPercent(50),
+			exposure: exposures[0],
+		},
 		{validatorIndexes: []int{1}, replicaCount: 1, exposure: exposureCrash, staysDown: true},
 		{validatorIndexes: []int{2}, replicaCount: 1, exposure: exposures[1]},
 		{validatorIndexes: []int{3}, replicaCount: 1, exposure: exposures[1]},
 	}
 	if world.drawPercent(30) {
 		// Attesters then store the pending claim on one majority, and may read another.
-		plan.operators[2].replicaCount, plan.operators[3].replicaCount = 3, 3
+		plan.operators[2].replicaCount = 3
+		plan.operators[3].replicaCount = 3
 	}
 	world.build(plan)
 	world.waitUntilContinuous()
 	source, former := world.clusters[0], (*cluster)(nil)
 	if world.drawPercent(25) {
-		former, source = source, world.migrateCluster(source, drawReplicaCount(), func(*nodeProcess) bool { return true })
+		former, source = source, world.migrateCluster(source, drawReplicaCount(), func(*nodeProcess) bool {
+			return true
+		})
 		for world.findFormerCluster(source) == nil {
 			world.requireProgress()
 		}
@@ -138,7 +152,8 @@ func runMassRestore(world *world, validatorCount int) {
 	})
 	world.build(plan)
 	world.waitUntilContinuous()
-	world.injectFaults(world.drawDuration(5*time.Second, 30*time.Second), append(world.drawFaultKinds(), (*faultInjector).stopOperators))
+	world.injectFaults(world.drawDuration(5*time.Second, 30*time.Second),
+		append(world.drawFaultKinds(), (*faultInjector).stopOperators))
 	world.requireRecovery()
 }
 
@@ -153,8 +168,11 @@ func runMassReturn(world *world, validatorCount int) {
 	for range 1 + world.random.IntN(2) {
 		world.waitUntilContinuous()
 		world.runFor(world.drawDuration(0, 2*time.Second))
-		moment, sign := world.drawDuration(keyCreationTime, world.now), drawElement(world.scheduler, []wal.RestoreSign{wal.SignNone, wal.SignCopied})
-		stopped, _ := world.selectProcesses(func(process process) bool { return getOperator(process).exposure != exposureNone })
+		moment, sign := world.drawDuration(keyCreationTime, world.now),
+			drawElement(world.scheduler, []wal.RestoreSign{wal.SignNone, wal.SignCopied})
+		stopped, _ := world.selectProcesses(func(process process) bool {
+			return getOperator(process).exposure != exposureNone
+		})
 		restoresSigners := world.drawPercent(75)
 		for _, process := range stopped {
 			process.stop(stopPowerLoss)
@@ -180,7 +198,8 @@ func makeByzantine(operator *operatorPlan) {
 func runStaleQuorum(world *world, validatorCount int) {
 	plan := world.drawPlan(cmp.Or(validatorCount, 4+world.random.IntN(4)), false)
 	world.exposeOperators(plan, plan.isInFaultModel, []func(*operatorPlan){
-		exposeTo(exposureVisibleRollback), exposeTo(exposureSilentRollback), exposeTo(exposureSilentRollback), makeByzantine,
+		exposeTo(exposureVisibleRollback), exposeTo(exposureSilentRollback), exposeTo(exposureSilentRollback),
+		makeByzantine,
 	})
 	world.build(plan)
 	world.runFor(world.drawDuration(keyCreationTime, 15*time.Second))
@@ -188,10 +207,14 @@ func runStaleQuorum(world *world, validatorCount int) {
 	for _, index := range world.random.Perm(len(plan.operators)) {
 		first := plan.operators[index].validatorIndexes[0]
 		isLagging[first] = plan.operators[index].exposure == exposureNone && !plan.operators[index].isByzantine
-		isLagging[first] = isLagging[first] && plan.isAlwaysBelow(1, func(o operatorPlan) bool { return isLagging[o.validatorIndexes[0]] })
+		isLagging[first] = isLagging[first] && plan.isAlwaysBelow(1, func(o operatorPlan) bool {
+			return isLagging[o.validatorIndexes[0]]
+		})
 	}
 	moment := world.now
-	lagging, ahead := world.selectProcesses(func(p process) bool { return isLagging[getOperator(p).validatorIndexes[0]] })
+	lagging, ahead := world.selectProcesses(func(p process) bool {
+		return isLagging[getOperator(p).validatorIndexes[0]]
+	})
 	endPartition := world.addPartition(listHosts(lagging), listHosts(ahead))
 	world.runFor(world.drawDuration(0, 8*time.Second))
 	endPartition()
@@ -205,7 +228,8 @@ func runStaleQuorum(world *world, validatorCount int) {
 	for _, process := range stale {
 		process.start()
 	}
-	world.injectFaults(world.drawDuration(8*time.Second, 15*time.Second), []func(*faultInjector){(*faultInjector).startLying})
+	world.injectFaults(world.drawDuration(8*time.Second, 15*time.Second),
+		[]func(*faultInjector){(*faultInjector).startLying})
 	world.requireRecovery()
 }
 
@@ -219,7 +243,8 @@ func (w *world) rollBackIfExposed(exposed process, moment time.Duration) {
 	case *nodeProcess:
 		exposed.rollBack(moment)
 	case *replicaProcess:
-		exposed.rollBack(moment, map[bool]wal.RestoreSign{true: wal.SignNone, false: wal.SignCopied}[exposure == exposureSilentRollback])
+		exposed.rollBack(moment, map[bool]wal.RestoreSign{true: wal.SignNone,
+			false: wal.SignCopied}[exposure == exposureSilentRollback])
 	}
 }
 
@@ -261,10 +286,12 @@ func (w *world) isEveryKeyContinuous() bool {
 	}
 	for _, validator := range w.validators {
 		_, isValidator := state.Validators.IndexOf(validator.address)
-		if isValidator && !validator.operator.isByzantine && slices.ContainsFunc(validator.cluster.replicas, func(process *replicaProcess) bool {
-			status := process.getKeyStatus(validator)
-			return status.State != protocol.StateContinuous || status.Fence != nil || status.Claims.Latest == nil || status.Claims.EffectiveHeight > state.Height
-		}) {
+		if isValidator && !validator.operator.isByzantine &&
+			slices.ContainsFunc(validator.cluster.replicas, func(process *replicaProcess) bool {
+				status := process.getKeyStatus(validator)
+				return status.State != protocol.StateContinuous || status.Fence != nil || status.Claims.Latest == nil ||
+					status.Claims.EffectiveHeight > state.Height
+			}) {
 			return false
 		}
 	}

@@ -10,7 +10,8 @@ import (
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 )
 
-// After the faults, the simulated operators do only what a status tells them to, and only after a fault that explains it.
+// After the faults, the simulated operators do only what a status tells them to, and only after a fault
+// that explains it.
 
 const statusPollInterval = 2 * time.Second
 
@@ -73,7 +74,8 @@ func (w *world) returnAbsentPower() bool {
 func (w *world) confirmClonesAreDead() (hasConfirmed bool) {
 	for _, cluster := range w.clusters {
 		isAsking := func(process *replicaProcess) bool { return process.namesCommand("signer confirm-moved") }
-		if len(cluster.removedClones) == 0 || cluster.hasConfirmedMove || !slices.ContainsFunc(cluster.replicas, isAsking) {
+		if len(cluster.removedClones) == 0 || cluster.hasConfirmedMove ||
+			!slices.ContainsFunc(cluster.replicas, isAsking) {
 			continue
 		}
 		cluster.confirmMove()

@@ -111,7 +111,8 @@ func (p *replicaProcess) start() {
 	// Recovery flushes what it reads.
 	p.flushPageCache()
 	p.replicaMemory = replicaMemory{
-		replica: p.openReplica(p.pageCache, world.random.Uint64()|1), startedAt: world.now - time.Millisecond, timer: &timer{},
+		replica: p.openReplica(p.pageCache, world.random.Uint64()|1), startedAt: world.now - time.Millisecond,
+		timer: &timer{},
 	}
 	for index, peer := range p.peers {
 		if index != p.index {
@@ -189,7 +190,9 @@ func (p *replicaProcess) flush() {
 		if frame.Vote != nil && frame.Vote.Outcome == protocol.OutcomeLocked {
 			world.count(counterLockRefusals)
 		}
-		if index := slices.IndexFunc(p.connections, func(open *connection) bool { return open.id == reply.Connection }); index >= 0 {
+		if index := slices.IndexFunc(p.connections, func(open *connection) bool {
+			return open.id == reply.Connection
+		}); index >= 0 {
 			p.connections[index].sendToNode(frame)
 		}
 	}

@@ -21,8 +21,9 @@ func (p *replicaProcess) getExposure() exposure {
 	}
 }
 
-// limitRollback returns the worst that may happen now to the one exposed replica of a cluster. Together with a peer that
-// lacks what it loses, it forms a rolled-back majority, and its keys then count toward the bounds of the fault model.
+// limitRollback returns the worst that may happen now to the one exposed replica of a cluster. Together with a peer
+// that lacks what it loses, it forms a rolled-back majority, and its keys then count toward the bounds of the fault
+// model.
 func (p *replicaProcess) limitRollback() exposure {
 	switch plan := p.world.plan; {
 	case plan.isSafe(exposureSilentRollback) || !slices.ContainsFunc(p.cluster.replicas, p.isAheadOf):
@@ -56,14 +57,16 @@ func (p *replicaProcess) rollBack(moment time.Duration, sign wal.RestoreSign) {
 		world.count(counterVisibleRollbacks)
 	}
 	world.noteRollback(p.cluster)
-	p.disk, p.pageCache = disk, disk
+	p.disk = disk
+	p.pageCache = disk
 	p.diskHistory.add(world.now, disk)
 	world.tracef(p.name, "is rolled back to %v, sign %q", moment, sign)
 }
 
 // restoreCluster restarts every replica from one past moment, with or without a sign.
 func (w *world) restoreCluster(cluster *cluster) {
-	moment, sign := w.drawDuration(keyCreationTime, w.now), drawElement(w.scheduler, []wal.RestoreSign{wal.SignNone, wal.SignCopied, wal.SignEmpty})
+	moment, sign := w.drawDuration(keyCreationTime, w.now),
+		drawElement(w.scheduler, []wal.RestoreSign{wal.SignNone, wal.SignCopied, wal.SignEmpty})
 	for _, process := range cluster.replicas {
 		process.stop(stopPowerLoss)
 		process.rollBack(moment, sign)
@@ -79,7 +82,8 @@ func (n *nodeProcess) rollBack(moment time.Duration) {
 	pendingElsewhere := slices.Clone(disk.pending)
 	for _, other := range world.nodes {
 		if other != n && !other.isClone && !other.validator.operator.staysDown {
-			syncedElsewhere, pendingElsewhere = max(syncedElsewhere, other.disk.syncedCount), append(pendingElsewhere, other.disk.pending...)
+			syncedElsewhere, pendingElsewhere = max(syncedElsewhere, other.disk.syncedCount),
+				append(pendingElsewhere, other.disk.pending...)
 		}
 	}
 	if syncedElsewhere < n.disk.syncedCount || slices.ContainsFunc(n.disk.pending, func(held *block) bool {

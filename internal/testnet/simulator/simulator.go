@@ -49,13 +49,18 @@ func runWorld(seed uint64, options Options, script func(*world)) (result Result)
 	}
 	defer func() {
 		world.counters[counterTasks] = world.taskCount
-		result = Result{Seed: seed, simulatedTime: world.now, resumeTime: world.resumeTime, counters: world.counters, digest: world.checker.digest}
+		result = Result{
+			Seed: seed, simulatedTime: world.now, resumeTime: world.resumeTime, counters: world.counters,
+			digest: world.checker.digest,
+		}
 		switch cause := recover().(type) {
 		case nil:
 		case *Failure:
 			result.Failure = cause
 		default:
-			result.Failure = &Failure{Kind: failurePanic, Message: fmt.Sprintf("at %v: %v\n%s", world.now, cause, debug.Stack())}
+			result.Failure = &Failure{
+				Kind: failurePanic, Message: fmt.Sprintf("at %v: %v\n%s", world.now, cause, debug.Stack()),
+			}
 		}
 	}()
 	script(world)

@@ -91,25 +91,32 @@ func TestSeedReplaysExactly(t *testing.T) {
 
 func TestCheckerDetectsPlantedViolations(t *testing.T) {
 	newVote := func(world *world, round int32, step chain.Step, block chain.BlockID) chain.Message {
-		return chain.Message{Position: chain.Position{Height: world.ledger.getHeight(), Round: round, Step: step}, Block: block}
+		return chain.Message{
+			Position: chain.Position{Height: world.ledger.getHeight(), Round: round, Step: step}, Block: block,
+		}
 	}
 	for kind, plant := range map[FailureKind]func(*world){
 		failureDoubleSignature: func(world *world) {
-			world.checkRelease(world.clusters[0].replicas[0], world.validators[0], newVote(world, 0, chain.StepPrecommit, chain.BlockID{}))
+			world.checkRelease(world.clusters[0].replicas[0], world.validators[0],
+				newVote(world, 0, chain.StepPrecommit, chain.BlockID{}))
 		},
 		failureBrokenLock: func(world *world) {
 			world.checkLock(world.validators[0], newVote(world, 1, chain.StepPrevote, unknownBlock))
 		},
 		failureInvariant: func(world *world) {
-			world.checkRelease(world.clusters[0].replicas[0], world.validators[0], newVote(world, 9, chain.StepSkip, chain.BlockID{}))
+			world.checkRelease(world.clusters[0].replicas[0], world.validators[0],
+				newVote(world, 9, chain.StepSkip, chain.BlockID{}))
 		},
 		failureNotDurable: func(world *world) {
-			world.checkDurability(world.clusters[0], world.validators[0], newVote(world, 1, chain.StepPrevote, unknownBlock))
+			world.checkDurability(world.clusters[0], world.validators[0],
+				newVote(world, 1, chain.StepPrevote, unknownBlock))
 		},
 		failureFork: func(world *world) {
 			node := world.nodes[0]
 			other := world.buildBlock(node.view.State, nil, nil, genesisTime)
-			commit := &chain.VoteGroup{Message: newVote(world, 1, chain.StepPrecommit, other.id), Signers: chain.Bitmap{1}}
+			commit := &chain.VoteGroup{
+				Message: newVote(world, 1, chain.StepPrecommit, other.id), Signers: chain.Bitmap{1},
+			}
 			world.checker.voters[commit.Message] = commit.Signers
 			world.checkDecision(node, commit)
 		},
@@ -152,7 +159,9 @@ func TestExactlyTwoThirdsCommitNothing(t *testing.T) {
 func measureResumption(t *testing.T, roundCount int32) (duration time.Duration, taskCount int64) {
 	failure := runWorld(0, Options{}, func(world *world) {
 		world.startNetwork(newPlan(1, 1, 1, 1))
-		world.isWithheld = func(_ *nodeProcess, message chain.Message) bool { return message.Step == chain.StepProposal }
+		world.isWithheld = func(_ *nodeProcess, message chain.Message) bool {
+			return message.Step == chain.StepProposal
+		}
 		require.True(t, world.runUntil(24*time.Hour, func() bool { return world.nodes[0].view.Round == roundCount }))
 		world.stopValidators(stopPowerLoss, world.validators...)
 		world.heal()
@@ -167,7 +176,8 @@ func measureResumption(t *testing.T, roundCount int32) (duration time.Duration, 
 func TestThousandFailedRoundsResumeAsFastAsOne(t *testing.T) {
 	shortDuration, shortTaskCount := measureResumption(t, 1)
 	longDuration, longTaskCount := measureResumption(t, 1000)
-	t.Logf("after 1 round: %v, %d tasks; after 1000: %v, %d tasks", shortDuration, shortTaskCount, longDuration, longTaskCount)
+	t.Logf("after 1 round: %v, %d tasks; after 1000: %v, %d tasks", shortDuration, shortTaskCount, longDuration,
+		longTaskCount)
 	require.Less(t, longDuration, shortDuration+time.Second)
 	require.Less(t, longTaskCount, shortTaskCount*3/2)
 }

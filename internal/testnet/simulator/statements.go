@@ -26,7 +26,9 @@ func (n *nodeProcess) pollStatements() {
 	}
 	for _, adversary := range w.adversaries {
 		if !adversary.isSilent {
-			statement := core.Statement{Validator: adversary.validator.address, Height: n.getHeight() + 1, CanVote: true}
+			statement := core.Statement{
+				Validator: adversary.validator.address, Height: n.getHeight() + 1, CanVote: true,
+			}
 			statements = append(statements, statement)
 		}
 	}
@@ -80,5 +82,6 @@ func (w *world) checkCommitGate(node *nodeProcess) {
 			return
 		}
 	}
-	w.failf(failureCommitInHalt, "%s committed height %d while a third of the power was down", node.name, state.Height+1)
+	w.failf(failureCommitInHalt, "%s committed height %d while a third of the power was down", node.name,
+		state.Height+1)
 }

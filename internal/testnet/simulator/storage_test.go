@@ -30,8 +30,12 @@ func TestClaimOnOneReplicaIsNotStored(t *testing.T) {
 		world.runFor(10 * time.Second)
 		world.addPartition([]*host{&targetNode.host}, []*host{&source.host})
 
-		target := world.migrateCluster(source.cluster, 1, func(node *nodeProcess) bool { return node == targetNode }).replicas[0]
-		world.waitUntil(t, "the handover", func() bool { return target.getKeyStatus(migrating).Migration.Handover != nil })
+		target := world.migrateCluster(source.cluster, 1, func(node *nodeProcess) bool {
+			return node == targetNode
+		}).replicas[0]
+		world.waitUntil(t, "the handover", func() bool {
+			return target.getKeyStatus(migrating).Migration.Handover != nil
+		})
 		reconnectA, reconnectB := disconnect(siteA), disconnect(siteB)
 		world.runFor(time.Second)
 		world.addCut([]*host{&targetNode.host}, listHosts(world.nodes))

@@ -28,8 +28,12 @@ type Report struct {
 
 // Sweep runs seedCount seeds from firstSeed on workerCount goroutines, until ctx ends. It calls
 // observe, which may be nil, after each seed and never concurrently.
-func Sweep(ctx context.Context, firstSeed, seedCount uint64, workerCount int, options Options, observe func(Result, *Report)) *Report {
-	report := &Report{FirstSeed: firstSeed, FailuresByKind: map[FailureKind]int{}, Failures: []Result{}, Coverage: map[string]int64{}}
+func Sweep(
+	ctx context.Context, firstSeed, seedCount uint64, workerCount int, options Options, observe func(Result, *Report),
+) *Report {
+	report := &Report{
+		FirstSeed: firstSeed, FailuresByKind: map[FailureKind]int{}, Failures: []Result{}, Coverage: map[string]int64{},
+	}
 	var startedCount atomic.Uint64
 	var mutex sync.Mutex
 	var workers sync.WaitGroup
@@ -72,5 +76,7 @@ func (r *Report) add(result Result) {
 
 // ListUncovered returns the names of the counters that stayed at zero.
 func (r *Report) ListUncovered() []string {
-	return slices.DeleteFunc(slices.Clone(counterNames[:counterPins]), func(name string) bool { return r.Coverage[name] > 0 })
+	return slices.DeleteFunc(slices.Clone(counterNames[:counterPins]), func(name string) bool {
+		return r.Coverage[name] > 0
+	})
 }

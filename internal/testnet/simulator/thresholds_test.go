@@ -121,7 +121,9 @@ func TestHaltEndsAtThreshold(t *testing.T) {
 	}
 	late := newGroup(roleLate, 1)
 	for name, online := range map[string][][]participant{
-		"35% restored, 32% restarted":   {newGroup(roleRestored, 300, 50), newGroup(roleRestarted, 320), {{power: 330}}},
+		"35% restored, 32% restarted": {
+			newGroup(roleRestored, 300, 50), newGroup(roleRestarted, 320), {{power: 330}},
+		},
 		"36% restored, 56% restarted":   {newGroup(roleRestored, 180, 180), newGroup(roleRestarted, 280, 280)},
 		"30% restored, 66% restarted":   {newGroup(roleRestored, 300), newGroup(roleRestarted, 330, 330)},
 		"cold start":                    {newGroup(roleRestarted, 333, 333), late},
@@ -145,7 +147,8 @@ func TestHaltEndsAtThreshold(t *testing.T) {
 				if len(byRole[roleLate]) > 0 {
 					remedy := w.requireRefusal(t)
 					require.Contains(t, remedy, byRole[roleLate][0].address.String()+" (0.1%)")
-					// Without a quorum the commit gate can hold nodes at different heights, where they cannot attest to each other.
+					// Without a quorum the commit gate can hold nodes at different heights, where they
+					// cannot attest to each other.
 					require.True(t, absent.power >= 333 || strings.Contains(remedy, " 0.1% more must return"), remedy)
 				}
 				w.heal()

@@ -45,7 +45,10 @@ type keyPair struct {
 func newKeyPair(name string) *keyPair {
 	seed := sha256.Sum256([]byte(name))
 	privateKey := ed25519.NewKeyFromSeed(seed[:])
-	return &keyPair{publicKey: chain.PublicKey(privateKey[ed25519.SeedSize:]), privateKey: privateKey, signatures: map[string]chain.Signature{}}
+	return &keyPair{
+		publicKey: chain.PublicKey(privateKey[ed25519.SeedSize:]), privateKey: privateKey,
+		signatures: map[string]chain.Signature{},
+	}
 }
 
 func (k *keyPair) sign(signBytes []byte) chain.Signature {
@@ -108,13 +111,19 @@ type world struct {
 
 // build creates and starts everything in plan.
 func (w *world) build(plan *plan) {
-	w.plan, w.validatorsByKey = plan, map[chain.PublicKey]*validator{}
-	w.checker = checker{voters: map[chain.Message]chain.Bitmap{}, closers: map[chain.Position]chain.Bitmap{}, committable: map[int64]chain.BlockID{}}
+	w.plan = plan
+	w.validatorsByKey = map[chain.PublicKey]*validator{}
+	w.checker = checker{
+		voters: map[chain.Message]chain.Bitmap{}, closers: map[chain.Position]chain.Bitmap{},
+		committable: map[int64]chain.BlockID{},
+	}
 	for index := range plan.epochs[0].powers {
 		created := &validator{name: fmt.Sprintf("v%d", index)}
 		created.keyPair = newKeyPair(created.name)
-		created.address, created.keyID = created.publicKey.Address(), created.getKey().ID()
-		w.validators, w.validatorsByKey[created.publicKey] = append(w.validators, created), created
+		created.address = created.publicKey.Address()
+		created.keyID = created.getKey().ID()
+		w.validators = append(w.validators, created)
+		w.validatorsByKey[created.publicKey] = created
 	}
 	w.createGenesis()
 	for index := range plan.operators {
@@ -160,7 +169,8 @@ func (w *world) buildOperator(operator *operatorPlan) {
 	if w.plan.pinsGenesis {
 		disk.trustRoot = proof.NewTrustRoot(w.ledger.states[0])
 	}
-	cluster := w.addCluster(fmt.Sprintf("s%d", operator.validatorIndexes[0]), operator.replicaCount, operator.exposure, primarySite, disk)
+	cluster := w.addCluster(fmt.Sprintf("s%d", operator.validatorIndexes[0]), operator.replicaCount, operator.exposure,
+		primarySite, disk)
 	cluster.validators = validators
 	if operator.joinsFirstOperator {
 		cluster.operatorID = sha256.Sum256([]byte("s0"))
@@ -175,15 +185,20 @@ func (w *world) buildOperator(operator *operatorPlan) {
 }
 
 // addCluster creates stopped replicas. A single replica is at singleSite.
-func (w *world) addCluster(name string, replicaCount int, exposure exposure, singleSite site, disk replicaDisk) *cluster {
-	created := &cluster{name: name, id: sha256.Sum256([]byte(name)), exposure: exposure, exposedIndex: w.random.IntN(replicaCount)}
+func (w *world) addCluster(
+	name string, replicaCount int, exposure exposure, singleSite site, disk replicaDisk,
+) *cluster {
+	created := &cluster{
+		name: name, id: sha256.Sum256([]byte(name)), exposure: exposure, exposedIndex: w.random.IntN(replicaCount),
+	}
 	created.durableMarks = map[durableKey]chain.Position{}
 	for index := range replicaCount {
 		replicaName, replicaSite := name+string("abw"[index]), site(index)
 		if replicaCount == 1 {
 			replicaSite = singleSite
 		}
-		created.replicas = append(created.replicas, w.addReplica(created, index, replicaName, replicaSite, newKeyPair(replicaName), disk))
+		created.replicas = append(created.replicas,
+			w.addReplica(created, index, replicaName, replicaSite, newKeyPair(replicaName), disk))
 	}
 	for _, process := range created.replicas {
 		process.peers = append(process.peers, created.replicas...)
@@ -193,7 +208,9 @@ func (w *world) addCluster(name string, replicaCount int, exposure exposure, sin
 	return created
 }
 
-func (w *world) addReplica(cluster *cluster, index int, name string, site site, key *keyPair, disk replicaDisk) *replicaProcess {
+func (w *world) addReplica(
+	cluster *cluster, index int, name string, site site, key *keyPair, disk replicaDisk,
+) *replicaProcess {
 	created := &replicaProcess{
 		host: w.newHost(name, site), world: w, cluster: cluster, index: index, replicaKey: key,
 		identity: sha256.Sum256([]byte("machine " + name)), disk: disk, pageCache: disk,
@@ -207,7 +224,9 @@ func (w *world) addNode(validator *validator, name string, site site, routes []*
 	created := &nodeProcess{host: w.newHost(name, site), world: w, validator: validator}
 	created.diskHistory.add(w.now, created.disk)
 	created.addRoutes(routes)
-	validator.nodes, w.nodes, w.processes = append(validator.nodes, created), append(w.nodes, created), append(w.processes, created)
+	validator.nodes = append(validator.nodes, created)
+	w.nodes = append(w.nodes, created)
+	w.processes = append(w.processes, created)
 	return created
 }
 
@@ -229,7 +248,8 @@ func (c *cluster) initializeKey(validator *validator, isGenerated bool) {
 }
 
 func (w *world) markStarted(started *host) {
-	started.isUp, started.pausedUntil = true, 0
+	started.isUp = true
+	started.pausedUntil = 0
 	started.generation++
 	w.tracef(started.name, "starts")
 }
@@ -249,7 +269,8 @@ func (w *world) markStopped(stopped *host, mode stopMode) {
 
 func (w *world) tracef(source, format string, arguments ...any) {
 	if w.trace != nil {
-		fmt.Fprintf(w.trace, "%10.4f %-12s %s\n", float64(w.now)/float64(time.Second), source, fmt.Sprintf(format, arguments...))
+		fmt.Fprintf(w.trace, "%10.4f %-12s %s\n", float64(w.now)/float64(time.Second), source,
+			fmt.Sprintf(format, arguments...))
 	}
 }
 

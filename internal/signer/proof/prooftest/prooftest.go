@@ -99,8 +99,9 @@ func NewChallenge(requesters ...proof.Requester) *proofpb.Challenge {
 	for _, requester := range requesters {
 		address := requester.Validator.Address()
 		challenge.Requests = append(challenge.Requests, &proofpb.AttestationRequest{
-			Validator: address[:], Nonces: []uint64{requester.Nonce}, IdentityTags: []uint64{protocol.GetTag(requester.Identity)},
-			FromTarget: requester.Handover != nil, MigrationClaim: requester.Handover.ToProto(),
+			Validator: address[:], Nonces: []uint64{requester.Nonce},
+			IdentityTags: []uint64{protocol.GetTag(requester.Identity)},
+			FromTarget:   requester.Handover != nil, MigrationClaim: requester.Handover.ToProto(),
 		})
 	}
 	return challenge
@@ -108,7 +109,9 @@ func NewChallenge(requesters ...proof.Requester) *proofpb.Challenge {
 
 // NewAttestation returns an unsigned attestation with one mark, one state for both heights, and no lock.
 func NewAttestation(state protocol.KeyState, mark chain.Position) protocol.Attestation {
-	return protocol.Attestation{HighMark: mark, LowMark: mark, LockRound: -1, States: [2]protocol.KeyState{state, state}}
+	return protocol.Attestation{
+		HighMark: mark, LowMark: mark, LockRound: -1, States: [2]protocol.KeyState{state, state},
+	}
 }
 
 // Attest signs content as an answer to challenge by the attesters at indexes, or by all validators if there are none.

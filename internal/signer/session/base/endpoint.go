@@ -70,7 +70,8 @@ func IsMemberOf(sequence uint64) func(*protocol.KeyStatus) bool {
 	return func(status *protocol.KeyStatus) bool { return status.GetGroup(sequence).Member }
 }
 
-// IsListedIn returns the test of whether a replica is unfenced under the claim with sequence, or a proof could make it so.
+// IsListedIn returns the test of whether a replica is unfenced under the claim with sequence, or a proof
+// could make it so.
 func IsListedIn(sequence uint64) func(*protocol.KeyStatus) bool {
 	return func(status *protocol.KeyStatus) bool {
 		group := status.GetGroup(sequence)

@@ -56,7 +56,8 @@ type heightRequest struct {
 // RetainView keeps what the proof of the view's height needs.
 func (c *Context) RetainView(view protocol.View) {
 	block := view.LastBlock
-	if c.findHeight(view.State.Height+1) != nil || view.State.Height > 0 && (block == nil || view.PreviousState == nil) {
+	if c.findHeight(view.State.Height+1) != nil ||
+		view.State.Height > 0 && (block == nil || view.PreviousState == nil) {
 		return
 	}
 	if block != nil {

@@ -126,7 +126,8 @@ func (c *collector) advanceAttempt(attempt *collectionAttempt) {
 	entries := c.listAnswers(attempt)
 	level, isLatest := c.rateAnswers(entries), attempt == c.attempts[len(c.attempts)-1]
 	if level == levelComplete && isLatest {
-		// The network is not congested, and the requests that missed this attempt lose more rounds the longer they wait.
+		// The network is not congested, and the requests that missed this attempt lose more rounds the
+		// longer they wait.
 		c.nextAttempt = min(c.nextAttempt, attempt.start+c.period/2)
 	}
 	// A later attempt has taken the requests, and may complete without the same slow answers.

@@ -47,7 +47,9 @@ func (a *attester) handleChallenge(challenge *proofpb.Challenge) {
 }
 
 func (a *attester) sendAnswer(attestation *protocol.Attestation) {
-	index := slices.IndexFunc(a.challenges, func(open *openChallenge) bool { return open.digest == attestation.Challenge })
+	index := slices.IndexFunc(a.challenges, func(open *openChallenge) bool {
+		return open.digest == attestation.Challenge
+	})
 	if index < 0 || slices.Contains(a.challenges[index].answers, attestation.Signature) {
 		return
 	}

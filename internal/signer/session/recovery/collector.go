@@ -97,7 +97,8 @@ func mergeRequest(merged, added *proofpb.AttestationRequest) {
 
 func addFirstClaim(request *proofpb.AttestationRequest, claim protocol.FirstClaim) {
 	if !slices.Contains(proof.DecodeFirstClaims(request), claim) {
-		request.FirstClaims = base.AppendBounded(request.FirstClaims, proof.EncodeFirstClaim(claim), maxRequestFirstClaims)
+		request.FirstClaims = base.AppendBounded(request.FirstClaims, proof.EncodeFirstClaim(claim),
+			maxRequestFirstClaims)
 	}
 }
 
@@ -150,8 +151,9 @@ func (c *collector) startAttempt(keys []requestKey) {
 		delete(c.requests, key)
 	}
 	c.attempts = base.AppendBounded(c.attempts, &collectionAttempt{
-		challenge: challenge, digest: proof.HashChallenge(c.GetHeight(), challenge), start: c.Now, deadline: c.nextAttempt,
-		answers: map[int]bestAnswers{}, polka: polka,
+		challenge: challenge, digest: proof.HashChallenge(c.GetHeight(), challenge), start: c.Now,
+		deadline: c.nextAttempt,
+		answers:  map[int]bestAnswers{}, polka: polka,
 	}, maxOpenAttempts)
 	c.send(chain.Address{}, challenge)
 }

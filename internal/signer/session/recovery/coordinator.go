@@ -179,7 +179,8 @@ func decodePolka(state *chain.State, wire *chainpb.VoteGroup, known *chain.VoteG
 	}
 	polka, err := chain.VoteGroupFromProto(wire)
 	if err != nil || polka.Round <= base.GetPolkaRound(known) || polka.Height != state.Height+1 ||
-		polka.Step != chain.StepPrevote || polka.Block.IsNil() || state.Validators.VerifyQuorum(state.ChainID, polka) != nil {
+		polka.Step != chain.StepPrevote || polka.Block.IsNil() ||
+		state.Validators.VerifyQuorum(state.ChainID, polka) != nil {
 		return known
 	}
 	return polka

@@ -93,7 +93,8 @@ func (e *earlyRequester) takeBundles(height int64) (taken []earlyBundle) {
 // observeView sees a height that the node is leaving.
 func (e *earlyRequester) observeView(view protocol.View) {
 	isOfView := func(stored earlyBundle) bool { return stored.rank.Height == view.State.Height+1 }
-	if known := e.passedView.State; slices.ContainsFunc(e.bundles, isOfView) && (known == nil || known.Height < view.State.Height) {
+	if known := e.passedView.State; slices.ContainsFunc(e.bundles, isOfView) &&
+		(known == nil || known.Height < view.State.Height) {
 		e.passedView = view
 	}
 }

@@ -88,7 +88,8 @@ func (e *election) isWithholding(collector chain.Address) bool {
 // isPreferred reports whether requesters would follow collector.
 func (e *election) isPreferred(collector chain.Address) bool {
 	rank := e.getRank(collector)
-	return rank < len(e.candidates) && (rank <= e.activeRank || e.Now >= e.activeDeadline) && !e.isWithholding(collector)
+	return rank < len(e.candidates) && (rank <= e.activeRank || e.Now >= e.activeDeadline) &&
+		!e.isWithholding(collector)
 }
 
 // noteCollector records that a challenge of collector has been heard.

@@ -22,7 +22,8 @@ func describeProgress(view *protocol.View, tallies ...proof.Tally) string {
 			continue
 		}
 		format := func(power int64) string { return fmt.Sprintf("%.1f%%", 100*float64(power)/float64(powers.Total)) }
-		attested := fmt.Sprintf("attestations hold %s of the %spower (%s continuous, %s intact, %s restored or just started)",
+		attested := fmt.Sprintf(
+			"attestations hold %s of the %spower (%s continuous, %s intact, %s restored or just started)",
 			format(powers.SumAttested()), []string{"", "next height's "}[offset],
 			format(powers.Continuous), format(powers.Intact), format(powers.Restored))
 		absent := listAbsent(tally)
@@ -74,7 +75,9 @@ func listAbsent(tally proof.Tally) proof.Tally {
 // computeMissingPower returns the least power of absent, taken in order, that completes the proof if it returns intact.
 func computeMissingPower(tally, absent proof.Tally) (power int64, suffices bool) {
 	powers := tally.SumPowers()
-	present := slices.DeleteFunc(slices.Clone(tally), func(m proof.Member) bool { return m.State == protocol.StateNone })
+	present := slices.DeleteFunc(slices.Clone(tally), func(m proof.Member) bool {
+		return m.State == protocol.StateNone
+	})
 	absentPower := powers.Total - powers.SumAttested()
 	// The status shows a tenth of a percent.
 	step := max(powers.Total/1000, 1)

@@ -66,7 +66,8 @@ func newProver(context *base.Context, attesters *proof.AttesterSet, view *protoc
 }
 
 func (p *prover) addBundle(origin chain.Address, bundle *proofpb.Bundle) {
-	if bundle.Challenge == nil || p.forgers[origin] || len(bundle.Entries) > len(bestAnswers{}.attestations)*p.attesters.Len() {
+	if bundle.Challenge == nil || p.forgers[origin] ||
+		len(bundle.Entries) > len(bestAnswers{}.attestations)*p.attesters.Len() {
 		return
 	}
 	p.bundles = base.AppendBounded(p.bundles, storedBundle{origin, p.attesters.DecodeBundle(bundle)}, maxBundles)
@@ -80,7 +81,8 @@ func (p *prover) selectEntries(
 	counts func(proof.Entry) bool, judge func([]proof.Entry) proof.Verdict,
 ) ([]proof.Entry, proof.Verdict) {
 	entries := p.selectBest(counts)
-	if verdict := judge(entries); verdict == proof.Insufficient || len(p.attesters.SelectValid(entries)) == len(entries) {
+	if verdict := judge(entries); verdict == proof.Insufficient ||
+		len(p.attesters.SelectValid(entries)) == len(entries) {
 		return entries, verdict
 	}
 	for index, bundle := range p.bundles {
@@ -166,7 +168,8 @@ func (p *prover) proveHalt(endpoint *base.Endpoint, handover *protocol.Handover)
 	entries, verdict := p.selectEntries(counts, p.attesters.JudgeHalt)
 	if !p.awaitGrace(verdict) {
 		isBlocked := func(entry proof.Entry) bool { return p.attesters.IsBlockedByPendingClaim(entry, requester) }
-		p.progress = describeProgress(p.view, p.attesters.CountEntries(entries, 0), p.attesters.CountEntries(entries, 1))
+		p.progress = describeProgress(p.view, p.attesters.CountEntries(entries, 0),
+			p.attesters.CountEntries(entries, 1))
 		p.isBlockedByPendingClaim = p.isBlockedByPendingClaim || len(p.selectBest(isBlocked)) > 0
 		return false
 	}
@@ -214,7 +217,8 @@ func (p *prover) proveLock(nilOnly []*base.Endpoint) bool {
 	return true
 }
 
-// proveStorage shows that a quorum has stored the target's claim. It prefers a quorum that makes the source unnecessary.
+// proveStorage shows that a quorum has stored the target's claim. It prefers a quorum that makes the source
+// unnecessary.
 func (p *prover) proveStorage(missing missingProofs) bool {
 	claim, retiredHeight := missing.handover.Claim, p.view.State.Height+1
 	for _, retirement := range missing.handover.Retirements {

@@ -43,8 +43,12 @@ func (r *vetoRelay) inspectChallenge(challenge *proofpb.Challenge) {
 	for _, endpoint := range r.Endpoints {
 		isOfClone := func(request *proofpb.AttestationRequest) bool { return bearsIdentity(request, endpoint.Status) }
 		if endpoint.Status != nil && slices.ContainsFunc(own.Requests, isOfClone) {
-			request := &protocol.ChallengeRequest{Height: r.GetHeight(), Encoded: chain.MustMarshal(own), VetoOnly: true}
-			r.SendAtHeight(endpoint, r.GetHeight(), protocol.NodeFrame{Control: &protocol.NodeControl{Challenge: request}})
+			request := &protocol.ChallengeRequest{
+				Height: r.GetHeight(), Encoded: chain.MustMarshal(own), VetoOnly: true,
+			}
+			r.SendAtHeight(endpoint, r.GetHeight(), protocol.NodeFrame{
+				Control: &protocol.NodeControl{Challenge: request},
+			})
 		}
 	}
 }
