@@ -5,7 +5,6 @@ package scenario_test
 import (
 	"fmt"
 	"path/filepath"
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -40,14 +39,21 @@ func TestSmallScenariosPass(t *testing.T) {
 			require.Positive(t, report.EquivocationCount)
 			require.Equal(t, scenario.List{2}, report.Tombstoned)
 		},
-		"misbehavior/false-reachability":   requireMisbehavior,
-		"misbehavior/withhold":             requireMisbehavior,
-		"misbehavior/bad-shards":           requireMisbehavior,
-		"misbehavior/invalid-transactions": requireMisbehavior,
-		"misbehavior/reorder-transactions": requireMisbehavior,
+		"misbehavior/false-reachability":       requireMisbehavior,
+		"misbehavior/false-attestation":        requireMisbehavior,
+		"misbehavior/flood-challenges":         requireMisbehavior,
+		"misbehavior/forge-proofs":             requireMisbehavior,
+		"recovery/restore-with-false-attester": requireMisbehavior,
+		"misbehavior/withhold":                 requireMisbehavior,
+		"misbehavior/bad-shards":               requireMisbehavior,
+		"misbehavior/invalid-transactions":     requireMisbehavior,
+		"misbehavior/reorder-transactions":     requireMisbehavior,
 
-		"stale-read": nil, "liveness/fast-clock-start": nil,
-		"quorum-boundary": nil, "power-loss": nil, "two-sites": nil, "clone": nil, "damaged-state": nil,
+		"stale-read": nil, "liveness/fast-clock-start": nil, "liveness/probe-lock": nil,
+		"recovery/everyone-restarts-in-halt": nil, "recovery/large-operator-rollback": nil,
+		"recovery/one-lost-one-wiped": nil, "recovery/restore-and-restart": nil, "recovery/restore-in-cold-start": nil,
+		"adverse/interrupted-recovery": nil,
+		"quorum-boundary":              nil, "power-loss": nil, "two-sites": nil, "clone": nil, "damaged-state": nil,
 		"migration": nil, "migration-interrupted": nil, "migration-halted": nil, "migration-source-crash": nil,
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -65,7 +71,10 @@ func TestSmallScenariosPass(t *testing.T) {
 
 // requireMisbehavior requires that the scenario's behavior really happened.
 func requireMisbehavior(t *testing.T, report *checker.Report) {
-	require.Positive(t, report.Misbehavior[scenario.Behavior(strings.ReplaceAll(report.Scenario, "-", "_"))])
+	require.Len(t, report.Misbehavior, 1)
+	for behavior, count := range report.Misbehavior {
+		require.Positive(t, count, behavior)
+	}
 }
 
 // requireEqualHeightsOnEachSide requires that a commit that was in flight at the scenario's first event, a cut,

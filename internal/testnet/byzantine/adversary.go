@@ -13,6 +13,7 @@ import (
 	"github.com/haltsafe/haltsafe/internal/gossip"
 	"github.com/haltsafe/haltsafe/internal/node"
 	"github.com/haltsafe/haltsafe/internal/platform"
+	"github.com/haltsafe/haltsafe/internal/signer/client"
 	"github.com/haltsafe/haltsafe/internal/testnet/conditions"
 	"github.com/haltsafe/haltsafe/internal/testnet/scenario"
 )
@@ -28,6 +29,7 @@ type Config struct {
 	PrivateKey ed25519.PrivateKey
 	// Observer records the signatures that are made with PrivateKey.
 	Observer platform.Observer
+	Seed     int64
 }
 
 type adversary struct {
@@ -37,6 +39,7 @@ type adversary struct {
 	executor *execution.Executor
 
 	invalidBlockCount atomic.Int64
+	drawCount         atomic.Uint64
 }
 
 // NewHooks returns the hooks of a node that is honest whenever no event is in force. They work until ctx ends.
@@ -44,6 +47,8 @@ func NewHooks(ctx context.Context, config Config) node.Hooks {
 	a := &adversary{Config: config}
 	return node.Hooks{
 		EditTransactions: a.editTransactions,
+		EditRecovery:     a.falsifyAttestation,
+		Signer:           client.Hooks{EditFrame: a.forgeProofs},
 		Gossip: gossip.Hooks{
 			DropMessage: a.dropMessage, EditShards: a.corruptParity, EditChunk: a.corruptChunk,
 			ClaimsAllReachable: func() bool { return a.countIfActive(scenario.FalseReachability) },
@@ -59,6 +64,7 @@ func NewHooks(ctx context.Context, config Config) node.Hooks {
 func (a *adversary) run(ctx context.Context) {
 	equivocator := equivocator{adversary: a}
 	for platform.Sleep(ctx, tickInterval) {
+		a.floodChallenges()
 		if a.PrivateKey != nil && a.Conditions.EquivocationCount.Load() > 0 {
 			equivocator.handleTick()
 		}

@@ -85,6 +85,7 @@ func newByzantineHooks(ctx context.Context, manifest *layout.Manifest, process *
 ) node.Hooks {
 	config := byzantine.Config{
 		Conditions: table.GetProcess(process.Index), PublicKey: manifest.Keys[process.Validator-1], Observer: observer,
+		Seed: manifest.Scenario.Seed<<20 + int64(process.Index),
 	}
 	if process.Role == layout.RoleOutsiderNode {
 		config.PrivateKey = homes.DeriveConsensusKey(manifest.Layout, process.Validator)
