@@ -33,7 +33,7 @@ func TestRemovedRuleIsDetected(t *testing.T) {
 	for _, mutant := range mutants {
 		t.Run(mutant.name, func(t *testing.T) {
 			command := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-count=1", "-failfast",
-				"-overlay", writeOverlay(t, root, mutant.edits), "-run", mutant.run, "./"+mutant.packagePath)
+				"-overlay", writeOverlay(t, applyEdits(t, root, mutant.edits)), "-run", mutant.run, "./"+mutant.packagePath)
 			command.Dir = root
 			output, err := command.CombinedOutput()
 			require.Error(t, err, "the mutant survived")
@@ -43,19 +43,30 @@ func TestRemovedRuleIsDetected(t *testing.T) {
 	}
 }
 
-// writeOverlay returns the path of a file for go build's -overlay flag.
-func writeOverlay(t *testing.T, root string, edits []edit) string {
-	directory, replacements := t.TempDir(), map[string]string{}
-	for index, edit := range edits {
+// applyEdits returns the changed files by path.
+func applyEdits(t *testing.T, root string, edits []edit) map[string][]byte {
+	files := map[string][]byte{}
+	for _, edit := range edits {
 		path := filepath.Join(root, edit.file)
-		sourcePath, isEdited := replacements[path]
-		if !isEdited {
-			sourcePath, replacements[path] = path, filepath.Join(directory, fmt.Sprintf("%d.go", index))
+		if files[path] == nil {
+			source, err := os.ReadFile(path)
+			require.NoError(t, err)
+			files[path] = source
 		}
-		source, err := os.ReadFile(sourcePath)
-		require.NoError(t, err)
-		require.Equal(t, 1, strings.Count(string(source), edit.original), "occurrences of %q in %s; if the rule has moved, update the mutant", edit.original, edit.file)
-		require.NoError(t, os.WriteFile(replacements[path], []byte(strings.Replace(string(source), edit.original, edit.replacement, 1)), 0o600))
+		source := string(files[path])
+		require.Equal(t, 1, strings.Count(source, edit.original),
+			"occurrences of %q in %s; if the rule has moved, update the mutant", edit.original, edit.file)
+		files[path] = []byte(strings.Replace(source, edit.original, edit.replacement, 1))
+	}
+	return files
+}
+
+// writeOverlay returns the path of a file for go build's -overlay flag, which replaces files.
+func writeOverlay(t *testing.T, files map[string][]byte) string {
+	directory, replacements := t.TempDir(), map[string]string{}
+	for path, content := range files {
+		replacements[path] = filepath.Join(directory, fmt.Sprintf("%d.go", len(replacements)))
+		require.NoError(t, os.WriteFile(replacements[path], content, 0o600))
 	}
 	overlay, err := json.Marshal(map[string]any{"Replace": replacements})
 	require.NoError(t, err)

@@ -23,6 +23,8 @@ func BenchmarkReplicatedVote(b *testing.B) {
 	}
 	world, cluster := startCluster(b, 3, keys...)
 	holders := cluster.Replicas[:indexW]
+	advanceChain(world, 3)
+	showHeight(holders...)
 	for _, process := range holders {
 		for index, id := range ids {
 			process.Send(replication.ConnectionID(index), &protocol.NodeFrame{Key: id, Control: &protocol.NodeControl{Hello: &protocol.Hello{}}})

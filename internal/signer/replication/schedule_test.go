@@ -23,6 +23,8 @@ type schedule struct {
 	cluster     *signertest.Cluster
 	backups     [3][][][]byte
 	connections map[*signertest.Process]replication.ConnectionID
+	// frames caches the requests with their proofs. Every schedule has the same chain.
+	frames map[chain.Message]protocol.NodeFrame
 	// position is the slot that requests compete for.
 	position chain.Position
 }
@@ -40,7 +42,10 @@ func (schedule *schedule) runStep() {
 		}
 	case draw < 850:
 		request := newVote(schedule.position.Height, schedule.position.Round, schedule.position.Step, []chain.BlockID{blockX, blockY}[random.IntN(2)])
-		frame := new(justifyRequest(world, testKey, request))
+		if schedule.frames[request.Message].Requests == nil {
+			schedule.frames[request.Message] = justifyRequest(world, testKey, request)
+		}
+		frame := new(schedule.frames[request.Message])
 		frame.Key = testKey.ID()
 		if schedule.connections[process] == 0 {
 			schedule.connections[process], frame.Control = process.Open(nil), &protocol.NodeControl{Hello: &protocol.Hello{}}
@@ -91,11 +96,11 @@ func (schedule *schedule) replace(process *signertest.Process) {
 }
 
 func TestRandomSchedulesKeepOneMessagePerSlotAndTheLock(t *testing.T) {
-	signedCount := 0
+	signedCount, frames := 0, map[chain.Message]protocol.NodeFrame{}
 	rapid.Check(t, func(t *rapid.T) {
 		world, cluster := startCluster(t, 3, testKey)
 		schedule := &schedule{
-			random: rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0)), world: world, cluster: cluster,
+			random: rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0)), world: world, cluster: cluster, frames: frames,
 			position: chain.Position{Height: 1, Step: chain.StepPrevote}, connections: map[*signertest.Process]replication.ConnectionID{},
 		}
 		for range 1500 {

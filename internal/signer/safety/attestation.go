@@ -14,7 +14,7 @@ import (
 func (k *KeyState) DescribeGroup(group *Group) protocol.GroupStatus {
 	return protocol.GroupStatus{
 		Sequence: group.GetSequence(), State: k.GetState(group), Member: group.IsMember(), Table: group.incarnations,
-		Listed: k.MayUseHaltProof(group), Omitted: k.isOmitted(group) && !k.IsRetired(group) && !group.IsMember(),
+		Listed: k.MayUseHaltProof(group), Omitted: k.isOmitted(group) && !group.IsMember(),
 	}
 }
 

@@ -114,7 +114,7 @@ func (k *KeyState) isListed(group *Group) bool {
 // when the cluster first claimed the key. It cannot sign under that claim, so its record lacks none of its votes.
 func (k *KeyState) isOmitted(group *Group) bool {
 	claim := k.getListingClaim(group)
-	return claim.IsBound() && !k.IsForeign(group) && len(claim.Members) == k.process.Count &&
+	return claim.IsBound() && !k.IsForeign(group) && !k.IsRetired(group) && len(claim.Members) == k.process.Count &&
 		claim.Members[k.process.Index].Identity.IsZero()
 }
 
@@ -122,7 +122,7 @@ func (k *KeyState) isOmitted(group *Group) bool {
 // that has only imported the key, a retired source or a clone, knows neither how far the key has signed nor what it has
 // stored as an attester.
 func (k *KeyState) isCustodian(group *Group) bool {
-	return group.IsMember() || k.MayUseHaltProof(group) || k.isOmitted(group) && !k.IsRetired(group)
+	return group.IsMember() || k.MayUseHaltProof(group) || k.isOmitted(group)
 }
 
 // TakeOverOrdered lets the cluster claim the key with the consensus key, after the loss of a majority.

@@ -51,7 +51,7 @@ func (k *KeyState) coversClaim(claim *chain.Claim) bool {
 
 func (k *KeyState) noteLogProcess() {
 	processes, own := k.logProcesses, k.process.Member.Incarnation.Random
-	if k.provenance != protocol.ProvenanceComplete && !slices.Contains(processes, own) {
+	if k.provenance != protocol.ProvenanceComplete {
 		k.logProcesses = append(processes[max(0, len(processes)+1-maxLogProcesses):], own)
 		k.save()
 	}

@@ -62,6 +62,9 @@ func TestFencedRounds(t *testing.T) {
 		{"round 0 of the next height", newMessage(6, 0, chain.StepPrevote, noBlock), -1, protocol.OutcomeBurned},
 		{"round 1 of the next height", newMessage(6, 1, chain.StepPrevote, blockX), -1, 0},
 	})
+	runChecks(t, safety.NewRecord(protocol.History{Burn: protocol.Burn{Height: 5, Round: 3}}), []checkCase{
+		{"prevote with a known lock", newMessage(5, 4, chain.StepPrevote, blockX), -1, 0},
+	})
 }
 
 func TestEntriesAreBoundedAndTheirSlotsStayClosed(t *testing.T) {

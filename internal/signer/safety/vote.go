@@ -42,7 +42,8 @@ func (k *KeyState) AcceptForwarded(request *protocol.Proposition) (*Entry, Effec
 func (k *KeyState) accept(request *protocol.Proposition) (*Entry, Effects) {
 	entry := k.record.Add(request)
 	entry.group = k.GetGroupAt(request.Height)
-	if entry.group.membership != MembershipContinuous || k.provenance == protocol.ProvenanceComplete && !k.isMissingSignature() {
+	isComplete := k.provenance == protocol.ProvenanceComplete && !k.isMissingSignature()
+	if isComplete || entry.group.membership != MembershipContinuous {
 		return entry, Effects{}
 	}
 	// The high-water mark has reached heights of which the record is complete.

@@ -1,0 +1,121 @@
+package safety_test
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/signer/protocol"
+	"github.com/haltsafe/haltsafe/internal/signer/protocol/signerpb"
+	"github.com/haltsafe/haltsafe/internal/signer/safety"
+)
+
+// Another process may have taken this one's index since it left.
+func TestClaimAdmitsProcessOnlyOnce(t *testing.T) {
+	f := newClaimedFixture(t, ownCluster, runningMembers)
+	f.applyEvent(safety.Fenced{})
+	f.Activate(f.key, f.shared)
+	f.proveHeight()
+	f.commitBlock(f.newClaim(2, otherCluster, otherMembers))
+	require.False(t, f.GetGroupAt(4).IsMember())
+}
+
+func TestRelayedEntryMayLackPreviousClaim(t *testing.T) {
+	f := newClaimedFixture(t, otherCluster, otherMembers)
+	f.applyEvent(safety.ClaimsRelayed{Claims: chain.ClaimEntry{Latest: f.newClaim(3, ownCluster, runningMembers), EffectiveHeight: 9}})
+	require.True(t, f.GetGroupAt(9).IsMember() && !f.GetGroupAt(8).IsMember())
+	require.NotNil(t, newFixture(t).GetGroupAt(-1))
+}
+
+func TestStatusIsAnnouncedWhenClaimTakesEffect(t *testing.T) {
+	f := newFixture(t)
+	require.True(t, f.commitClaim(f.newClaim(1, ownCluster, runningMembers)).IsStatusChanged)
+	require.Zero(t, f.commitBlock())
+}
+
+func TestCompleteLogNeedsNoListOfProcesses(t *testing.T) {
+	require.Empty(t, newFixture(t).ToProto().LogProcesses)
+	f := newClaimedFixture(t, ownCluster, runningMembers)
+	f.commitClaim(f.newClaim(2, ownCluster, runningMembers))
+	f.restartProcess(func(stored *signerpb.LogKey) { stored.LogProcesses = []uint64{runningMembers[0].Incarnation.Random} })
+	require.Zero(t, f.GetMark(), "claims close no slot of a complete log")
+}
+
+func TestOnlyCustodianIsIntact(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		cluster      chain.Hash
+		members      []chain.ClaimMember
+		retiredBelow uint64
+	}{
+		"same machine in another cluster": {otherCluster, restartedMembers, 0},
+		"omitted by another cluster":      {otherCluster, omittingMembers, 0},
+		"retired":                         {ownCluster, restartedMembers, 2},
+		"omitted and retired":             {ownCluster, omittingMembers, 2},
+	} {
+		f := newClaimedFixture(t, testCase.cluster, testCase.members)
+		f.restartProcess(func(stored *signerpb.LogKey) { stored.RetiredBelow = testCase.retiredBelow })
+		group := f.describeLatest()
+		require.False(t, group.Listed || group.Omitted, name)
+		require.Equal(t, protocol.StateRestored, group.State, name)
+	}
+}
+
+func TestRequesterBearsOldIdentityOnlyAfterConfirmedMove(t *testing.T) {
+	moved, omitted := newClaimedFixture(t, ownCluster, movedMembers), newClaimedFixture(t, ownCluster, omittingMembers)
+	require.Equal(t, runningMembers[0].Identity, moved.GetRequester().Identity)
+	omitted.applyEvent(safety.MoveConfirmed{Members: runningMembers})
+	require.Equal(t, runningMembers[0].Identity, omitted.GetRequester().Identity)
+	omitted.applyEvent(omitted.newHaltProof())
+	require.True(t, omitted.describeLatest().Listed, "the statement outlasts the halt proof")
+	require.False(t, omitted.describeLatest().Omitted, "it now accepts votes")
+}
+
+func TestHaltProofUnfencesOnlyGroupsOfItsHeights(t *testing.T) {
+	f := newClaimedFixture(t, ownCluster, restartedMembers)
+	stale := f.newHaltProof()
+	f.commitClaim(f.newClaim(2, ownCluster, restartedMembers))
+	f.applyEvent(safety.TakeOverOrdered{})
+	f.applyEvent(stale)
+	require.True(t, f.GetGroupAt(3).IsMember() && f.IsTakingOver())
+	f.commitClaim(f.newClaim(3, ownCluster, restartedMembers))
+	f.applyEvent(stale)
+	require.False(t, f.describeLatest().Member)
+}
+
+func TestUnfencingUnderPreviousClaimOrdersNoTakeOver(t *testing.T) {
+	f := newClaimedFixture(t, ownCluster, restartedMembers)
+	f.commitBlock(f.newClaim(2, otherCluster, otherMembers))
+	f.applyEvent(f.newHaltProof())
+	require.True(t, f.GetGroupAt(4).IsMember() && !f.IsTakingOver())
+}
+
+func TestFirstClaimMayListMachineOfAbsentPeer(t *testing.T) {
+	members := slices.Clone(runningMembers)
+	members[2] = chain.ClaimMember{Identity: chain.Hash{7}}
+	stored := &signerpb.LogKey{Machines: [][]byte{members[0].Identity[:], members[1].Identity[:], members[2].Identity[:]}}
+	f := newFixture(t)
+	f.startProcess(members[0], stored)
+	proposal := safety.ClaimProposed{Claim: f.newClaim(1, ownCluster, members), Peers: [3][]chain.ClaimMember{1: {members[1]}}}
+	require.True(t, f.applyEvent(proposal).MustSave)
+	require.False(t, f.applyEvent(proposal).MustSave, "a node cannot force writes")
+
+	f.commitClaim(f.newClaim(1, ownCluster, []chain.ClaimMember{members[0], members[1], {}}))
+	proposal.Claim = f.newClaim(2, ownCluster, members)
+	f.requireRefused(proposal, "a replica 2 that")
+}
+
+func TestClaimNeedsKnownGenesis(t *testing.T) {
+	state := safety.NewKeyState(&safety.Process{}, 1)
+	state.Activate(protocol.Key{}, &safety.Chain{})
+	_, err := state.Apply(safety.ClaimProposed{Claim: &chain.Claim{}})
+	require.ErrorContains(t, err, "no node has shown")
+}
+
+func TestHomeThatMovedBeforeFirstClaimMayProveHaltAsRestored(t *testing.T) {
+	f := newFixture(t)
+	f.startProcess(movedMembers[0], f.ToProto())
+	require.True(t, f.describeLatest().Listed)
+	require.Equal(t, protocol.StateRestored, f.describeLatest().State)
+}
