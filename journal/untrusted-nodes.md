@@ -1,0 +1,77 @@
+# Replicas that trust no node
+
+## Problem
+
+The first release kept keys away from nodes, and then believed whatever a node said. Small tests against that code showed:
+
+| One frame of a node | Result |
+|---|---|
+| A halt proof, which was four numbers | A restarted replica is unfenced |
+| A progress proof with a validator set of its own | The mark rises to 2^50 |
+| A precommit with no polka | The lock moves |
+| A request one height and round ahead | Signed, above what a later halt proof fences |
+| A certificate of one byte | Stored, and read back by every key |
+| 42,000 addresses to remember | No key of the cluster attests again |
+
+## Where verification runs
+
+| Option | Why not |
+|---|---|
+| In the accept loop | Every key's vote waits about 2 ms for each certificate |
+| Jobs that the replica emits and a pool completes | A connection's later frames overtake its proofs, so the replica needs a queue per connection |
+| **In the connection's goroutine, before the lock** | Chosen. Order and backpressure come free, and the simulator calls both halves in a row |
+
+Keys share results through a cache by kind and rank. A plain single flight would let one credential hold every other behind a large invalid
+proof. So a key waits for another's attempt once, and only if that proof is at most twice the size of its own.
+
+Only verified types reach the justification check. Certificates from peers and from the log are stored for read-back and justify nothing, which
+also keeps the unverified ones of old logs harmless. A forwarded vote is accepted on the peer's word, so a witness verifies nothing per vote.
+
+`BenchmarkReplicatedVote` (three state machines with their encodings, no cryptography), alternated on a machine under a load of about 50:
+
+| | µs per vote | Allocations |
+|---|---|---|
+| Before | 18.8, 19.3, 18.8 | 15 |
+| After | 18.3, 20.2, 19.8 | 19 |
+
+## Attestations
+
+The node used to read a majority and compose the attestation. Replicas could sign their parts for the node to relay, at three more signatures and
+verifications per key and challenge. They already have authenticated links, so the key holder reads over those. The challenge's content crosses a
+link once for all keys, because at genesis it has a claim of every validator.
+
+## Holes that the plan did not list
+
+All were found by reading, while moving the code.
+
+| Hole | Fix |
+|---|---|
+| The next nonce was a hash of public values. A node could have it attested while the previous process still signed | The seed includes a signature by the replica key |
+| A node composed claims, and could list replica keys of its own. With one it could forge the retirement that hides a vote | A replica signs only keys that it has heard or that the predecessor lists. Checking only a majority of them fails: two claims in a row add two keys |
+| The list of retired processes and "after storage" were a node's word | Signed retirements, and a receipt by the target |
+| Three requests of one key used up the upload requests of all | One per key and interval; a repeated request is always answered |
+| Before the first claim, a peer proof admitted any machine at an index never seen | Only a machine that both peers have seen unfenced |
+| A superseded process counted as intact once it had noticed | A majority in which one names a later process at the other's index attests nothing |
+
+The replica does not check the grace period. A lying node can wait it out and withhold the same answers, so the check could never matter.
+
+## Vetoes
+
+The first draft signed vetoes with the consensus key. A witness could then not veto, and a cloned witness with one restarted holder is a second
+majority. A clone has the replica key too, so that signs them.
+
+A veto that expires would resume the clone at the original's next partition. It lasts until a restart, a claim or the operator's statement. Two
+fenced twins would veto each other, so only the higher nonce does. After `signer confirm-moved` the request bears the *old* identity, which lets a
+machine that was wrongly declared dead object.
+
+## Memory snapshots
+
+The planned rule was silence: a replica that neither peer has heard needs a peer proof. A fast revert beats any bound, so frames are also numbered.
+A peer drops a number that it has seen and echoes its highest, and the reverted process stops. Merely leaving its groups would not do: a claim
+that it has not seen yet may list it. Each signal has a test that the other does not pass. The cost of the first: if a replica is cut off for 2 s and a
+peer dies before it returns, the key waits for a claim.
+
+## Closed slots
+
+A restarted holder could repeat the last vote of its own log. That disk may come from a history in which the slot went to another vote, so it asks
+its peers. If only one holds the vote, that one forwards it to the other first.
