@@ -5,6 +5,7 @@ package mutation_test
 const (
 	simulator   = "testnet/simulator"
 	replication = "signer/replication"
+	safety      = "signer/safety"
 
 	doubleSignature = ": double signature: "
 	twoSigners      = ": two signers: "
@@ -17,117 +18,127 @@ const (
 )
 
 var (
-	noSignerLockRule = edit{"signer/protection/record.go", "case violatesLock(", "case false && violatesLock("}
+	noSignerLockRule = edit{safety + "/record.go", "case lock.Height == request.Height &&", "case false &&"}
 	noLockAdoption   = []edit{
-		{"consensus/signer.go", "if lock.Height == machine.height.number {", "if false {"},
+		{"consensus/signer.go", "if lock.Height == m.height.number {", "if false {"},
 		{"consensus/signer.go", "if signed.Height == height.number && signed.Step == chain.StepPrecommit {", "if false {"},
 	}
 	trustListedMachine = edit{
-		"signer/replication/membership.go", "claim.ClusterID == replica.config.ClusterID && replica.isListedProcess(claim.Members) {",
-		"claim.ClusterID == replica.config.ClusterID && claim.GetMember(replica.config.Index).Identity == replica.config.Identity {",
+		safety + "/key.go", "members[p.Index] == p.Member", "members[p.Index].Identity == p.Member.Identity",
 	}
-	trustLog = edit{
-		"signer/replication/replica.go", "key.latest = replica.newGroup(key, nil)",
-		"key.latest = replica.newGroup(key, nil); key.latest.isMember = key.initialized",
-	}
-	fixedLeader    = edit{"signer/replication/accept.go", "if key.signer == nil {", "if key.signer == nil || replica.config.Index != 0 {"}
-	signFromMemory = edit{
-		"signer/replication/accept.go", "entry.State = slot{group: group, proposition: *proposition}",
-		"entry.State = slot{group: group, proposition: *proposition}; entry.State.held[replica.config.Index] = true",
-	}
+	fixedLeader    = edit{replication + "/accept.go", "if key.signer == nil {", "if r.config.Index != 0 {"}
+	signFromMemory = insertAfter(safety+"/vote.go", "entry := k.record.Add(request)", "k.NoteDurable(entry)")
 )
 
-func withoutReadBack(field string) edit {
-	return edit{"consensus/signer.go", "machine.signer.record = &record", "record." + field + " = nil; machine.signer.record = &record"}
+func insertAfter(file, statement, added string) edit {
+	return edit{file, statement, statement + "; " + added}
 }
 
-// The numbers are those of the TestCounterexample tests. spec/README.md maps each to its tests, mutants and models.
+// skipStatement disables the statement that follows text.
+func skipStatement(file, text string) edit { return edit{file, text + "\n", text + "\n//"} }
+
+func withoutReadBack(field string) edit {
+	return insertAfter("consensus/signer.go", ".signer.record = &record", "record."+field+" = nil")
+}
+
+// These mutants do more than force a condition of the safety core, or show that the simulator detects one that does.
+// The numbers are those of the TestCounterexample tests.
 var mutants = []mutant{
 	{"01 a mark without a lock", append([]edit{noSignerLockRule}, noLockAdoption...), simulator, "Counterexample01", ": broken lock: "},
-	{"01 a replica without a lock", []edit{noSignerLockRule}, replication, "Counterexample01", assertion},
 	{"02 trust the disk at start", []edit{trustListedMachine}, simulator, "QuickSeeds", doubleSignature},
-	{"02 a replica starts unfenced", []edit{trustLog}, replication, "Counterexample02", conflictingRelease},
-	{"03 merge nothing that is in flight", []edit{
-		{"signer/replication/membership.go", "entry.State.held[peer.index], entry.State.refused[peer.index] = false, false", "_ = entry"},
-		{"signer/replication/membership.go", "	join.Epoch = group.epoch", `
-		if entry := key.Find(key.Mark); entry != nil && !entry.State.held[replica.config.Index] {
-			join.History.Mark.Step--
-		}
-		join.Epoch = group.epoch`},
-	}, replication, "Counterexample03", assertion},
+	{"02 a replica starts unfenced", []edit{trustListedMachine}, replication, "Counterexample02", conflictingRelease},
+	{"03 keep the acknowledgements of a replaced peer", []edit{skipStatement(safety+"/membership.go", "if entry.group == group {")},
+		replication, "Counterexample03", assertion},
+	{"03 merge nothing that is in flight", []edit{insertAfter(safety+"/membership.go", "join.Provenance = k.provenance", `
+	if entry := k.record.Find(join.History.Mark); entry != nil && !entry.isHeld[k.process.Index] {
+		join.History.Mark.Step--
+	}`)}, replication, "Counterexample03", assertion},
 	{"04 merge adopts the peers' messages", []edit{
-		{"signer/protocol/stock.go", "type StockJoin struct {", "type StockJoin struct {\nLast *Vote"},
-		{"signer/replication/membership.go", "	join.Epoch = group.epoch", "join.Last = key.getLastVote()"},
-		{"signer/replication/membership.go", "	group.epoch = first.Epoch\n", `
+		{"signer/protocol/frames.go", "type Join struct {", "type Join struct {\nLast *Vote"},
+		insertAfter(safety+"/membership.go", "join.Provenance = k.provenance", "join.Last = k.GetLastVote()"),
+		insertAfter(safety+"/membership.go", "group.epoch = first.Epoch", `
 	for _, vote := range []*protocol.Vote{first.Last, second.Last} {
-		if vote != nil && key.Find(vote.Position) == nil {
-			replica.acceptVote(key, group, &protocol.Proposition{Vote: *vote, ProofOfLockRound: -1})
+		if vote != nil && k.record.Find(vote.Position) == nil {
+			k.NoteDurable(k.record.Add(&protocol.Proposition{Vote: *vote}))
 		}
-	}
-`},
+	}`),
 	}, replication, "Counterexample04", assertion},
 	{"05 unordered incarnations", []edit{
-		{"signer/replication/membership.go", "if order < 0 || !replica.admitMachine", "if !replica.admitMachine"},
-		{"signer/replication/membership.go", "if order > 0 {", "if order != 0 {"},
+		{safety + "/membership.go", "|| order < 0 ", ""}, {safety + "/membership.go", "if order > 0 {", "if order != 0 {"},
 	}, replication, "Counterexample05", conflictingRelease},
-	{"06 no cross-check of incarnation tables", []edit{{
-		"signer/replication/membership.go", "if first.Table[secondIndex] != second.Table[secondIndex] || second.Table[firstIndex] != first.Table[firstIndex] {", "if false {",
-	}}, replication, "Counterexample06", assertion},
+	{"06 no cross-check of incarnations", []edit{{safety + "/membership.go", "if first.Table != second.Table ||", "if"}},
+		replication, "Counterexample06", assertion},
 	{"07 halt proof on a live chain", []edit{
-		{"signer/session/attester.go", "if !session.isHalted() {", "if false {"},
-	}, simulator, "Counterexample07", doubleSignature},
+		{safety + "/attestation.go", "!read.IsHalted ||", ""}, {safety + "/halt.go", "if e.Nonce != k.nonce {", "if true {"},
+	}, simulator, "Counterexample07", assertion},
 	{"08 no commit in the record", []edit{withoutReadBack("Commit")}, simulator, "Counterexample08/commit", stall},
 	{"08 no round certificate in the record", []edit{withoutReadBack("RoundCertificate")}, simulator, "Counterexample08/round_with", stall},
 	{"08 no polka in the record", []edit{withoutReadBack("Polka")}, simulator, "Counterexample08/polka", stall},
 	{"09 an intact key trusts its lock", []edit{{
-		"signer/replication/custody.go", "key.ApplyHaltProof(proof.Height, proof.Round)", "key.ApplyHaltProof(proof.Height, proof.Round); key.Burn.LockUnknown = key.restored",
+		safety + "/halt.go", "LockUnknown: true", "LockUnknown: k.provenance != protocol.ProvenanceComplete",
 	}}, simulator, "Counterexample09", fork},
 	{"10 grace path at a third", []edit{{
-		"signer/session/tally.go", "set.validators.HasQuorum(set.intact)", "set.validators.HasQuorum(set.total) && set.validators.ExceedsOneThird(set.intact)",
+		"signer/proof/threshold.go", "return 3*weight > ", "return 3*p.SumAttested() > 2*p.Total && 3*(p.Continuous+p.Intact) > p.Total || 3*weight > ",
 	}}, simulator, "Counterexample10", fork},
-	{"11 restored is not durable", []edit{{"signer/replication/log.go", "Restored: key.restored,", ""}}, simulator, "Counterexample11", fork},
+	{"11 restored is not durable", []edit{{safety + "/log.go", "case wire.GetRestored():", "case false:"}}, simulator, "Counterexample11", fork},
 	{"12 fenced keys cannot attest", []edit{{
-		"signer/replication/custody.go", "if key.Stock || key.signer == nil {", "if key.Stock || key.signer == nil || !key.latest.isMember {",
+		replication + "/attest.go", "if request.VetoOnly ||", "if !key.GetLatestGroup().IsMember() ||",
 	}}, simulator, "Counterexample12/at_genesis", stall},
-	{"12 burns are attested", []edit{{
-		"signer/session/attester.go", "	if history.Lock.Height == height {", `
-	if history.Burn.Height == height {
-		attestation.HighMark = chain.Position{Height: height + 1, Step: chain.StepSkip}
+	{"12 fenced rounds are attested", []edit{{
+		safety + "/attestation.go", "	// A claim that one replica of a majority lacks", `
+	if history.Burn.Height == read.Height.Number() {
+		attestation.HighMark = chain.Position{Height: read.Height.Number() + 1, Step: chain.StepSkip}
 	}
-	if history.Lock.Height == height {`,
+	//`,
 	}}, simulator, "Counterexample12/one_after_another", stall},
 	{"13 claims without a sequence number", []edit{{"chain/claimtable.go", "claim.Sequence != expected {", "false {"}}, simulator, "Counterexample13", stall},
 	{"14 migration only copies the record", []edit{{
-		"signer/replication/membership.go", "	if claim != nil && claim.ClusterID != replica.config.ClusterID {", "if true {\nreturn true\n}\nif claim != nil {",
-	}}, simulator, "Counterexample14/after_a_live_migration", twoSigners},
-	{"14 attesters forget a pending claim", []edit{{"signer/session/asker.go", "if isPromised ||", "if false && isPromised ||"}},
+		safety + "/custody.go", "isListed(group *Group) bool {", "isListed(group *Group) bool {\nreturn true",
+	}, {safety + "/halt.go", "if e.Nonce != k.nonce {", "if true {"}}, simulator, "Counterexample14/after_a_live_migration", twoSigners},
+	{"14 attesters forget a pending claim", []edit{{"signer/proof/halt.go", "if len(entry.Pending) == 0 {", "if true {"}},
 		simulator, "Counterexample14/with_a_node", twoSigners},
 	{"15 a leader, in the simulator", []edit{fixedLeader}, simulator, "QuickSeeds", missedBlock},
 	{"15 a leader", []edit{fixedLeader}, replication, "Counterexample15", assertion},
 	{"16 sign from memory, in the simulator", []edit{signFromMemory}, simulator, "QuickSeeds", ": release before durability: "},
 	{"16 sign from memory", []edit{signFromMemory}, replication, "Counterexample16", assertion},
 	{"17 the first requests each load the record", []edit{{
-		"signer/replication/nodes.go", "	for index := range frame.Requests {\n", `
-	stored := *node.key
+		replication + "/nodes.go", "	for index := range frame.Requests {\n", `
+	stored := *node.key.KeyState
 	for index := range frame.Requests {
-		if stored.Mark.Height == 0 {
-			node.key = new(stored)
-		}
+		node.key = new(*node.key)
+		node.key.KeyState = new(stored)
 `,
 	}}, replication, "Counterexample17", conflictingRelease},
-	{"a cluster without custody attests", []edit{{
-		"signer/session/attester.go", "return !isCustodian(reply.KeyStatus, sequence) })", "return false })",
-	}}, simulator, "ClusterWithoutCustody", doubleSignature},
+	{"25 certificates are stored unverified", []edit{insertAfter(replication+"/chainstate.go", "isNew := false", `
+	for _, certificate := range frame.frame.Certificates {
+		r.storeCertificate(state, certificate)
+	}`)}, replication, "Counterexample25", assertion},
+	{"a cluster without custody attests", []edit{{safety + "/attestation.go", " && k.mayAttest(group)", ""}},
+		replication, "OnlyAfterTakeOver", assertion},
 	{"a claim on one replica counts as stored", []edit{{
-		"signer/session/attester.go", "attestation.Pending[index].AskedHeight = protocol.NotStored", "_ = index",
-	}}, simulator, "ClaimOnOneReplica", twoSigners},
-	{"a merge ignores an earlier ask", []edit{{
-		"signer/replication/memory.go", "if !slices.ContainsFunc(other.Pending, claim.IsSameClaim) {", "if false {",
-	}}, replication, "PeerProofKeepsAskBeforeClaim", assertion},
+		safety + "/attestation.go", "attestation.Pending[index].AskedHeight = protocol.NotStored", "_ = index",
+	}}, replication, "CountsOnlyOnMajority", assertion},
+	{"no new nonce after leaving a group", []edit{{safety + "/group.go", "k.renewNonce()", ""}}, replication, "FromBeforeLeaving", assertion},
+	{"no new nonce after a handover", []edit{{safety + "/migration.go", "k.renewNonce()", ""}}, replication, "FromBeforeActivation", assertion},
+	{"no new nonce after a move", []edit{skipStatement(safety+"/halt.go", "may have signed until now.")}, replication, "MovedReplicas", assertion},
+	{"no mark against stale claims", []edit{skipStatement(safety+"/custody.go", "from before them.")}, replication, "CompletedLog", assertion},
+	{"a peer proof ignores a restored peer", []edit{{safety + "/membership.go", "min(first.Provenance,", "max(first.Provenance,"}},
+		replication, "InheritsWorseProvenance", assertion},
+	{"a retirement is reported before it is durable", []edit{{replication + "/status.go", "status.Migration.Retirement = key.durableRetirement", ""}},
+		replication, "OnlyOnceDurable", assertion},
+	{"a read is answered before it is durable", []edit{{
+		replication + "/nodes.go", "r.runWhenDurable(func() { r.sendFrame(node.connection, frame) })", "r.sendFrame(node.connection, frame)",
+	}}, replication, "WaitForDurability", assertion},
+	{"a record is attested before it is durable", []edit{{replication + "/attest.go", "r.runWhenDurable(func() { handle(reply) })", "handle(reply)"}},
+		replication, "WaitForDurability", assertion},
+	{"frames of a reverted process count", []edit{{replication + "/revert.go", "number <= p.highestNumber", "false"}},
+		replication, "RevertedReplica", assertion},
+	{"a silent replica stays a member", []edit{{replication + "/revert.go", "if silentProcess == 0 ||", "if true ||"}},
+		replication, "NoPeerHeard", conflictingRelease},
 	{"no lock rule in the signer", []edit{noSignerLockRule}, simulator, "QuickSeeds", ": broken lock: "},
-	{"no burned rounds", []edit{{"signer/protection/record.go", "case record.Burn.Covers(message.Height, message.Round):", "case false:"}},
+	{"no fenced rounds", []edit{{safety + "/record.go", ".Covers(message.Height, message.Round):", ".Height < 0:"}},
 		simulator, "QuickSeeds", doubleSignature},
 	{"skips end no round", []edit{{"consensus/tally.go", "if group.Step != chain.StepPrevote {", "if group.Step == chain.StepPrecommit {"}},
 		simulator, "Counterexample12/at_genesis", stall},
-	{"no late precommit", []edit{{"consensus/rules.go", "machine.precommitDecidedBlock()", ""}}, simulator, "QuickSeeds", missedBlock},
+	{"no late precommit", []edit{{"consensus/rules.go", "m.precommitDecidedBlock()", ""}}, simulator, "QuickSeeds", missedBlock},
 }

@@ -32,6 +32,7 @@ func TestRemovedRuleIsDetected(t *testing.T) {
 	require.NoError(t, err)
 	for _, mutant := range mutants {
 		t.Run(mutant.name, func(t *testing.T) {
+			t.Parallel()
 			command := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-count=1", "-failfast",
 				"-overlay", writeOverlay(t, applyEdits(t, root, mutant.edits)), "-run", mutant.run, "./"+mutant.packagePath)
 			command.Dir = root

@@ -113,11 +113,11 @@ type Handover struct {
 }
 
 // ListRecords returns Retirements and Supplement.
-func (handover *Handover) ListRecords() []Retirement {
-	if handover.Supplement == nil {
-		return handover.Retirements
+func (h *Handover) ListRecords() []Retirement {
+	if h.Supplement == nil {
+		return h.Retirements
 	}
-	return append(slices.Clone(handover.Retirements), *handover.Supplement)
+	return append(slices.Clone(h.Retirements), *h.Supplement)
 }
 
 // HandoverPhase is how far a handover has come.
@@ -132,21 +132,21 @@ const (
 )
 
 // GetPhase returns HandoverNone for nil.
-func (handover *Handover) GetPhase() HandoverPhase {
+func (h *Handover) GetPhase() HandoverPhase {
 	isBeforeStored := func(retirement Retirement) bool { return !retirement.AfterStored }
 	switch {
-	case handover == nil || len(handover.Retirements) == 0:
+	case h == nil || len(h.Retirements) == 0:
 		return HandoverNone
-	case handover.Uncontested || !slices.ContainsFunc(handover.Retirements, isBeforeStored):
+	case h.Uncontested || !slices.ContainsFunc(h.Retirements, isBeforeStored):
 		return HandoverActive
-	case handover.Stored:
+	case h.Stored:
 		return HandoverStored
 	}
 	return HandoverReceived
 }
 
 // IsActive reports whether the phase is HandoverActive.
-func (handover *Handover) IsActive() bool { return handover.GetPhase() == HandoverActive }
+func (h *Handover) IsActive() bool { return h.GetPhase() == HandoverActive }
 
 // Migration is a replica's durable progress in moving one key.
 type Migration struct {
@@ -158,14 +158,14 @@ type Migration struct {
 }
 
 // Validate checks the structure of a stored migration.
-func (migration *Migration) Validate() error {
-	if migration.Claim == nil || migration.Handover != nil && migration.Handover.Claim == nil {
+func (m *Migration) Validate() error {
+	if m.Claim == nil || m.Handover != nil && m.Handover.Claim == nil {
 		return errors.New("stored migration has no claim")
 	}
-	return migration.Claim.Validate()
+	return m.Claim.Validate()
 }
 
 // HasBegunHandover reports whether the replica has retired for Claim, or has received its handover.
-func (migration Migration) HasBegunHandover() bool {
-	return migration.Retirement != nil || migration.Handover != nil
+func (m Migration) HasBegunHandover() bool {
+	return m.Retirement != nil || m.Handover != nil
 }

@@ -11,9 +11,9 @@ import (
 // decoder converts wire fields and keeps the first error.
 type decoder struct{ err error }
 
-func (decoder *decoder) recordError(err error) {
-	if decoder.err == nil {
-		decoder.err = err
+func (d *decoder) recordError(err error) {
+	if d.err == nil {
+		d.err = err
 	}
 }
 
@@ -24,37 +24,37 @@ func finishDecoding[Frame any](decoder *decoder, name string, frame *Frame) (*Fr
 	return frame, nil
 }
 
-func (decoder *decoder) copyExact(field string, destination, source []byte) {
-	decoder.recordError(chain.CopyExact(field, destination, source))
+func (d *decoder) copyExact(field string, destination, source []byte) {
+	d.recordError(chain.CopyExact(field, destination, source))
 }
 
-func (decoder *decoder) decodeEnum(field string, value, maximum uint32) uint32 {
+func (d *decoder) decodeEnum(field string, value, maximum uint32) uint32 {
 	if value > maximum {
-		decoder.recordError(fmt.Errorf("%s is %d, expected at most %d", field, value, maximum))
+		d.recordError(fmt.Errorf("%s is %d, expected at most %d", field, value, maximum))
 		return 0
 	}
 	return value
 }
 
-func (decoder *decoder) decodeOutcome(value uint32) Outcome {
-	return Outcome(decoder.decodeEnum("outcome", value, uint32(len(outcomeNames)-1)))
+func (d *decoder) decodeOutcome(value uint32) Outcome {
+	return Outcome(d.decodeEnum("outcome", value, uint32(len(outcomeNames)-1)))
 }
 
-func (decoder *decoder) decodePosition(wire *chainpb.Position) chain.Position {
+func (d *decoder) decodePosition(wire *chainpb.Position) chain.Position {
 	position, err := chain.PositionFromProto(wire)
-	decoder.recordError(err)
+	d.recordError(err)
 	return position
 }
 
-func (decoder *decoder) decodeLock(wire *signerpb.Lock) Lock {
+func (d *decoder) decodeLock(wire *signerpb.Lock) Lock {
 	lock, err := LockFromProto(wire)
-	decoder.recordError(err)
+	d.recordError(err)
 	return lock
 }
 
-func (decoder *decoder) decodeProposition(wire *signerpb.Proposition) Proposition {
+func (d *decoder) decodeProposition(wire *signerpb.Proposition) Proposition {
 	vote, err := VoteFromProto(wire.GetMessage())
-	decoder.recordError(err)
+	d.recordError(err)
 	return Proposition{
 		Vote: vote, Sequence: wire.GetSequence(), ProofOfLockRound: wire.GetProofOfLockRound(), StockNode: wire.GetStockNode(),
 		Needs: Ranks{
@@ -65,11 +65,11 @@ func (decoder *decoder) decodeProposition(wire *signerpb.Proposition) Propositio
 	}
 }
 
-func (decoder *decoder) decodeCertificates(wire []*signerpb.Certificate) []Certificate {
+func (d *decoder) decodeCertificates(wire []*signerpb.Certificate) []Certificate {
 	var certificates []Certificate
 	for _, entry := range wire {
 		certificate, err := CertificateFromProto(entry)
-		decoder.recordError(err)
+		d.recordError(err)
 		certificates = append(certificates, certificate.Certificate)
 	}
 	return certificates

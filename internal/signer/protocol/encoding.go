@@ -37,18 +37,18 @@ const (
 )
 
 // Encode returns the frame's wire form.
-func (frame *NodeFrame) Encode() []byte {
+func (f *NodeFrame) Encode() []byte {
 	wire := &signerpb.NodeFrame{
-		Version: FrameVersion, Key: uint64(frame.Key), Control: encodeControl(frame.Control), Certificates: certificatesToProto(frame.Certificates),
+		Version: FrameVersion, Key: uint64(f.Key), Control: encodeControl(f.Control), Certificates: certificatesToProto(f.Certificates),
 	}
-	wire.HeightProofs = frame.HeightProofs
-	if e := frame.Evidence; e != nil {
+	wire.HeightProofs = f.HeightProofs
+	if e := f.Evidence; e != nil {
 		wire.Evidence = &signerpb.Evidence{
 			Kind: uint32(e.Kind), Height: e.Height, Nonce: e.Nonce, Round: e.Round, Encoded: e.Encoded,
 		}
 	}
-	for index := range frame.Requests {
-		request := &frame.Requests[index]
+	for index := range f.Requests {
+		request := &f.Requests[index]
 		wire.Requests = append(wire.Requests, &signerpb.VoteRequest{
 			Id: request.ID, Proposition: request.toProto(), ExtensionSignBytes: request.ExtensionSignBytes,
 		})
@@ -85,11 +85,11 @@ func DecodeNodeFrame(encoded []byte) (*NodeFrame, error) {
 }
 
 // Encode returns the frame's wire form.
-func (frame *ReplicaFrame) Encode() []byte {
+func (f *ReplicaFrame) Encode() []byte {
 	wire := &signerpb.ReplicaFrame{
-		Version: FrameVersion, Key: uint64(frame.Key), Control: encodeControl(frame.Control), Certificates: certificatesToProto(frame.Certificates),
+		Version: FrameVersion, Key: uint64(f.Key), Control: encodeControl(f.Control), Certificates: certificatesToProto(f.Certificates),
 	}
-	if vote := frame.Vote; vote != nil {
+	if vote := f.Vote; vote != nil {
 		wire.Vote = &signerpb.VoteReply{
 			Id: vote.ID, Outcome: uint32(vote.Outcome), Cause: uint32(vote.Cause), Lock: vote.Lock.ToProto(),
 			Reason: vote.Reason, PrimarySilent: vote.PrimarySilent,
@@ -133,21 +133,21 @@ func DecodeReplicaFrame(encoded []byte) (*ReplicaFrame, error) {
 }
 
 // Encode returns the frame's wire form.
-func (frame *PeerFrame) Encode() []byte {
+func (f *PeerFrame) Encode() []byte {
 	wire := &signerpb.PeerFrame{
-		Version: FrameVersion, Process: frame.Process, Control: encodeControl(frame.Control),
-		Number: frame.Number, EchoProcess: frame.Echo.Process, EchoNumber: frame.Echo.Number, SilentProcess: frame.SilentProcess,
-		Keys: make([]uint64, len(frame.Votes)), BodyIndexes: make([]uint32, len(frame.Votes)),
+		Version: FrameVersion, Process: f.Process, Control: encodeControl(f.Control),
+		Number: f.Number, EchoProcess: f.Echo.Process, EchoNumber: f.Echo.Number, SilentProcess: f.SilentProcess,
+		Keys: make([]uint64, len(f.Votes)), BodyIndexes: make([]uint32, len(f.Votes)),
 	}
-	for _, certificate := range frame.Certificates {
+	for _, certificate := range f.Certificates {
 		wire.Certificates = append(wire.Certificates, certificate.ToProto())
 	}
-	for _, report := range frame.PrimaryHeights {
+	for _, report := range f.PrimaryHeights {
 		wire.PrimaryHeights = append(wire.PrimaryHeights, &signerpb.PrimaryHeight{Key: uint64(report.Key), Height: report.Height})
 	}
 	bodies := make([]*PeerVote, 0, bodySearchCount)
-	for index := range frame.Votes {
-		vote := &frame.Votes[index]
+	for index := range f.Votes {
+		vote := &f.Votes[index]
 		bodyIndex := findVoteBody(bodies, vote)
 		if bodyIndex == len(bodies) {
 			bodies, wire.Bodies = append(bodies, vote), append(wire.Bodies, vote.bodyToProto())
@@ -166,14 +166,14 @@ func DecodePeerFrame(encoded []byte) (*PeerFrame, error) {
 type PeerDecoder struct{ votes []PeerVote }
 
 // Reset invalidates the votes of all frames that have been decoded so far.
-func (buffer *PeerDecoder) Reset() {
-	if buffer.votes = buffer.votes[:0]; cap(buffer.votes) > maxRetainedVoteCount {
-		buffer.votes = nil
+func (d *PeerDecoder) Reset() {
+	if d.votes = d.votes[:0]; cap(d.votes) > maxRetainedVoteCount {
+		d.votes = nil
 	}
 }
 
 // DecodeFrame is DecodePeerFrame, except that the frame's Votes are valid only until Reset.
-func (buffer *PeerDecoder) DecodeFrame(encoded []byte) (*PeerFrame, error) {
+func (d *PeerDecoder) DecodeFrame(encoded []byte) (*PeerFrame, error) {
 	var wire signerpb.PeerFrame
 	if err := unmarshalVersioned(peerFrameFormat, encoded, &wire, wire.UnmarshalVTUnsafe); err != nil {
 		return nil, err
@@ -194,9 +194,9 @@ func (buffer *PeerDecoder) DecodeFrame(encoded []byte) (*PeerFrame, error) {
 	if count := len(wire.Keys); count > MaxPeerFrameVotes || count != len(wire.BodyIndexes) {
 		return nil, fmt.Errorf("peer frame has %d keys and %d body indexes, expected equal numbers up to %d", count, len(wire.BodyIndexes), MaxPeerFrameVotes)
 	} else if count > 0 {
-		start := len(buffer.votes)
-		buffer.votes = slices.Grow(buffer.votes, count)[:start+count]
-		frame.Votes = slices.Clip(buffer.votes[start:])
+		start := len(d.votes)
+		d.votes = slices.Grow(d.votes, count)[:start+count]
+		frame.Votes = slices.Clip(d.votes[start:])
 	}
 	// Bodies are in the order of their first use. firstUses has that vote's index for each.
 	firstUses := make([]int, 0, len(wire.Bodies))
@@ -289,29 +289,29 @@ func findVoteBody(bodies []*PeerVote, vote *PeerVote) int {
 	return len(bodies)
 }
 
-func (vote *PeerVote) bodyToProto() *signerpb.PeerVoteBody {
+func (v *PeerVote) bodyToProto() *signerpb.PeerVoteBody {
 	return &signerpb.PeerVoteBody{
-		Proposition: vote.toProto(), Counter: vote.Counter, ToCounter: vote.To.Counter, ToRandom: vote.To.Random,
-		Query: vote.Query, Issued: vote.Issued,
-		Durable: vote.Durable, Refusal: uint32(vote.Refusal), Lock: vote.Lock.ToProto(),
+		Proposition: v.toProto(), Counter: v.Counter, ToCounter: v.To.Counter, ToRandom: v.To.Random,
+		Query: v.Query, Issued: v.Issued,
+		Durable: v.Durable, Refusal: uint32(v.Refusal), Lock: v.Lock.ToProto(),
 	}
 }
 
-func (decoder *decoder) decodeVoteBody(wire *signerpb.PeerVoteBody) PeerVote {
+func (d *decoder) decodeVoteBody(wire *signerpb.PeerVoteBody) PeerVote {
 	return PeerVote{
-		Proposition: decoder.decodeProposition(wire.GetProposition()), Counter: wire.GetCounter(),
+		Proposition: d.decodeProposition(wire.GetProposition()), Counter: wire.GetCounter(),
 		To:    chain.Incarnation{Counter: wire.GetToCounter(), Random: wire.GetToRandom()},
 		Query: wire.GetQuery(), Issued: wire.GetIssued(),
-		Durable: wire.GetDurable(), Refusal: decoder.decodeOutcome(wire.GetRefusal()), Lock: decoder.decodeLock(wire.GetLock()),
+		Durable: wire.GetDurable(), Refusal: d.decodeOutcome(wire.GetRefusal()), Lock: d.decodeLock(wire.GetLock()),
 	}
 }
 
-func (proposition *Proposition) toProto() *signerpb.Proposition {
-	needs := &proposition.Needs
+func (p *Proposition) toProto() *signerpb.Proposition {
+	needs := &p.Needs
 	return &signerpb.Proposition{
-		Message:  proposition.ToProto(),
-		Sequence: proposition.Sequence, ProofOfLockRound: proposition.ProofOfLockRound,
-		StockNode: proposition.StockNode, CommitHeight: needs[KindCommit].Height,
+		Message:  p.ToProto(),
+		Sequence: p.Sequence, ProofOfLockRound: p.ProofOfLockRound,
+		StockNode: p.StockNode, CommitHeight: needs[KindCommit].Height,
 		RoundCertificateHeight: needs[KindRound].Height, RoundCertificateRound: needs[KindRound].Round,
 		PolkaHeight: needs[KindPolka].Height, PolkaRound: needs[KindPolka].Round,
 	}
@@ -324,11 +324,11 @@ func VoteFromProto(message *chainpb.Message) (vote Vote, err error) {
 }
 
 // ToProto converts the lock to its wire form, which is nil for no lock.
-func (lock Lock) ToProto() *signerpb.Lock {
-	if lock == (Lock{}) {
+func (l Lock) ToProto() *signerpb.Lock {
+	if l == (Lock{}) {
 		return nil
 	}
-	return &signerpb.Lock{Height: lock.Height, Round: lock.Round, Block: lock.Block.ToProto()}
+	return &signerpb.Lock{Height: l.Height, Round: l.Round, Block: l.Block.ToProto()}
 }
 
 // LockFromProto checks and converts a wire lock. Nil gives no lock.
@@ -341,9 +341,9 @@ func LockFromProto(wire *signerpb.Lock) (Lock, error) {
 }
 
 // ToProto converts the certificate to its wire form.
-func (certificate ChainCertificate) ToProto() *signerpb.Certificate {
+func (c ChainCertificate) ToProto() *signerpb.Certificate {
 	return &signerpb.Certificate{
-		Kind: uint32(certificate.Kind), Height: certificate.Height, Round: certificate.Round, Encoded: certificate.Encoded, ChainId: certificate.ChainID,
+		Kind: uint32(c.Kind), Height: c.Height, Round: c.Round, Encoded: c.Encoded, ChainId: c.ChainID,
 	}
 }
 

@@ -27,8 +27,8 @@ type Rank struct {
 }
 
 // IsAbove reports whether rank is later than other.
-func (rank Rank) IsAbove(other Rank) bool {
-	return CompareRounds(rank.Height, rank.Round, other.Height, other.Round) > 0
+func (r Rank) IsAbove(other Rank) bool {
+	return CompareRounds(r.Height, r.Round, other.Height, other.Round) > 0
 }
 
 // Ranks holds one rank per CertificateKind. A zero rank is no certificate.

@@ -51,7 +51,7 @@ type Key struct {
 }
 
 // ID returns the key's ID.
-func (key Key) ID() KeyID { return NewKeyID(key.ChainID, key.PublicKey) }
+func (k Key) ID() KeyID { return NewKeyID(k.ChainID, k.PublicKey) }
 
 // KeyState says how far a replica's record of a key can be trusted. A lower value is worse.
 type KeyState uint8
@@ -69,18 +69,18 @@ const (
 
 var keyStateNames = []string{"none", "restored", "intact", "continuous"}
 
-func (state KeyState) String() string { return keyStateNames[min(state, StateContinuous)] }
+func (s KeyState) String() string { return keyStateNames[min(s, StateContinuous)] }
 
 // MarshalText implements encoding.TextMarshaler.
-func (state KeyState) MarshalText() ([]byte, error) { return []byte(state.String()), nil }
+func (s KeyState) MarshalText() ([]byte, error) { return []byte(s.String()), nil }
 
 // UnmarshalText implements encoding.TextUnmarshaler.
-func (state *KeyState) UnmarshalText(text []byte) error {
+func (s *KeyState) UnmarshalText(text []byte) error {
 	index := slices.Index(keyStateNames, string(text))
 	if index < 0 {
 		return fmt.Errorf("key state is %.40q, expected one of %v", text, keyStateNames)
 	}
-	*state = KeyState(index)
+	*s = KeyState(index)
 	return nil
 }
 
@@ -107,8 +107,8 @@ type Lock struct {
 }
 
 // IsAbove reports whether lock was taken in a later round than other.
-func (lock Lock) IsAbove(other Lock) bool {
-	return CompareRounds(lock.Height, lock.Round, other.Height, other.Round) > 0
+func (l Lock) IsAbove(other Lock) bool {
+	return CompareRounds(l.Height, l.Round, other.Height, other.Round) > 0
 }
 
 // Burn is the result of a halt proof: the rounds in which an earlier incarnation may have signed.
@@ -121,8 +121,8 @@ type Burn struct {
 }
 
 // Covers reports whether the key may sign only a skip in the round.
-func (burn Burn) Covers(height int64, round int32) bool {
-	return burn.Height > 0 && (CompareRounds(height, round, burn.Height, burn.Round) <= 0 || height == burn.Height+1 && round == 0)
+func (b Burn) Covers(height int64, round int32) bool {
+	return b.Height > 0 && (CompareRounds(height, round, b.Height, b.Round) <= 0 || height == b.Height+1 && round == 0)
 }
 
 // CompareRounds orders two (height, round) pairs.
@@ -138,23 +138,23 @@ type History struct {
 }
 
 // Merge returns the history that is as strict as both.
-func (history History) Merge(other History) History {
-	if other.Mark.Compare(history.Mark) > 0 {
-		history.Mark = other.Mark
+func (h History) Merge(other History) History {
+	if other.Mark.Compare(h.Mark) > 0 {
+		h.Mark = other.Mark
 	}
-	if other.Lock.IsAbove(history.Lock) {
-		history.Lock = other.Lock
-	} else if !history.Lock.IsAbove(other.Lock) && other.Lock.Block != history.Lock.Block {
-		history.Lock.Block = chain.BlockID{}
+	if other.Lock.IsAbove(h.Lock) {
+		h.Lock = other.Lock
+	} else if !h.Lock.IsAbove(other.Lock) && other.Lock.Block != h.Lock.Block {
+		h.Lock.Block = chain.BlockID{}
 	}
 	switch {
-	case other.Burn.Height > history.Burn.Height:
-		history.Burn = other.Burn
-	case other.Burn.Height == history.Burn.Height:
-		history.Burn.Round = max(history.Burn.Round, other.Burn.Round)
-		history.Burn.LockUnknown = history.Burn.LockUnknown || other.Burn.LockUnknown
+	case other.Burn.Height > h.Burn.Height:
+		h.Burn = other.Burn
+	case other.Burn.Height == h.Burn.Height:
+		h.Burn.Round = max(h.Burn.Round, other.Burn.Round)
+		h.Burn.LockUnknown = h.Burn.LockUnknown || other.Burn.LockUnknown
 	}
-	return history
+	return h
 }
 
 // Vote is a message as the record holds it. Despite the name it may be a proposal.

@@ -51,11 +51,11 @@ var outcomeNames = []string{
 	"fenced", "contested", "needs_certificates",
 }
 
-func (outcome Outcome) String() string {
-	if int(outcome) >= len(outcomeNames) {
-		return fmt.Sprintf("outcome %d", uint8(outcome))
+func (o Outcome) String() string {
+	if int(o) >= len(outcomeNames) {
+		return fmt.Sprintf("outcome %d", uint8(o))
 	}
-	return outcomeNames[outcome]
+	return outcomeNames[o]
 }
 
 // SignResult answers a SignRequest. An OutcomeSigned can follow an earlier refusal of the same request.

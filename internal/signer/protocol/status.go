@@ -101,8 +101,8 @@ type KeyStatus struct {
 }
 
 // GetGroup returns the group of the claim with sequence. An unknown claim gives a fenced group with StateNone.
-func (status *KeyStatus) GetGroup(sequence uint64) GroupStatus {
-	for _, group := range status.Groups {
+func (s *KeyStatus) GetGroup(sequence uint64) GroupStatus {
+	for _, group := range s.Groups {
 		if group.Sequence == sequence {
 			return group
 		}

@@ -176,9 +176,9 @@ func askUnjustified(process *signertest.Process, request protocol.VoteRequest, c
 }
 
 // getReply returns the last vote reply so far, or the zero reply.
-func (result *exchange) getReply() protocol.VoteReply {
+func (e *exchange) getReply() protocol.VoteReply {
 	var reply protocol.VoteReply
-	for _, frame := range result.frames {
+	for _, frame := range e.frames {
 		if frame.Vote != nil {
 			reply = *frame.Vote
 		}
@@ -186,8 +186,8 @@ func (result *exchange) getReply() protocol.VoteReply {
 	return reply
 }
 
-func (result *exchange) getError() string {
-	for _, frame := range result.frames {
+func (e *exchange) getError() string {
+	for _, frame := range e.frames {
 		if frame.Control != nil && frame.Control.Error != "" {
 			return frame.Control.Error
 		}
@@ -196,8 +196,8 @@ func (result *exchange) getError() string {
 }
 
 // findControl returns the last control message that matches, or the zero one.
-func (result *exchange) findControl(matches func(*protocol.ReplicaControl) bool) protocol.ReplicaControl {
-	for _, frame := range slices.Backward(result.frames) {
+func (e *exchange) findControl(matches func(*protocol.ReplicaControl) bool) protocol.ReplicaControl {
+	for _, frame := range slices.Backward(e.frames) {
 		if frame.Control != nil && matches(frame.Control) {
 			return *frame.Control
 		}
@@ -205,8 +205,8 @@ func (result *exchange) findControl(matches func(*protocol.ReplicaControl) bool)
 	return protocol.ReplicaControl{}
 }
 
-func (result *exchange) getNeededHeight() int64 {
-	return result.findControl(func(control *protocol.ReplicaControl) bool { return control.NeedsHeight != 0 }).NeedsHeight
+func (e *exchange) getNeededHeight() int64 {
+	return e.findControl(func(control *protocol.ReplicaControl) bool { return control.NeedsHeight != 0 }).NeedsHeight
 }
 
 func requireOutcome(t *testing.T, expected protocol.Outcome, result *exchange) {

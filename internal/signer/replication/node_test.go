@@ -90,12 +90,12 @@ func (n *testNode) sendChallenge(challenge *proofpb.Challenge) *exchange {
 	return n.sendControl(protocol.NodeControl{Challenge: newChallengeRequest(n.process.Cluster.World, challenge)})
 }
 
-func (result *exchange) getAttestation() *protocol.Attestation {
-	return result.findControl(func(control *protocol.ReplicaControl) bool { return control.Attestation != nil }).Attestation
+func (e *exchange) getAttestation() *protocol.Attestation {
+	return e.findControl(func(control *protocol.ReplicaControl) bool { return control.Attestation != nil }).Attestation
 }
 
-func (result *exchange) getVetoes() []protocol.Veto {
-	return result.findControl(func(control *protocol.ReplicaControl) bool { return control.Vetoes != nil }).Vetoes
+func (e *exchange) getVetoes() []protocol.Veto {
+	return e.findControl(func(control *protocol.ReplicaControl) bool { return control.Vetoes != nil }).Vetoes
 }
 
 // newHaltFrame returns evidence that every validator is continuous, in round of the chain's height, and holds pending.

@@ -20,8 +20,8 @@ type SignatureTask struct {
 }
 
 // Compute is safe to call from any goroutine.
-func (task *SignatureTask) Compute() {
-	task.once.Do(func() { task.signature = task.signer(task.getSignBytes()) })
+func (t *SignatureTask) Compute() {
+	t.once.Do(func() { t.signature = t.signer(t.getSignBytes()) })
 }
 
 // signBytesCache lets the keys of one chain, which mostly sign the same message, encode it once.
@@ -65,22 +65,22 @@ type Reply struct {
 
 // Complete returns the frame. It is safe to call from any goroutine, once. If the frame carries a
 // signature, observe, which may be nil, sees it first.
-func (reply Reply) Complete(observe func(key chain.PublicKey, signed chain.SignedMessage, signBytes []byte)) *protocol.ReplicaFrame {
-	task := reply.task
+func (r Reply) Complete(observe func(key chain.PublicKey, signed chain.SignedMessage, signBytes []byte)) *protocol.ReplicaFrame {
+	task := r.task
 	if task == nil {
-		return reply.frame
+		return r.frame
 	}
 	task.Compute()
-	vote := reply.frame.Vote
+	vote := r.frame.Vote
 	vote.Signed.Signature = task.signature
-	if extensionTask := reply.extensionTask; extensionTask != nil {
+	if extensionTask := r.extensionTask; extensionTask != nil {
 		extensionTask.Compute()
 		vote.ExtensionSignature = &extensionTask.signature
 	}
 	if observe != nil {
-		observe(reply.publicKey, vote.Signed, task.getSignBytes())
+		observe(r.publicKey, vote.Signed, task.getSignBytes())
 	}
-	return reply.frame
+	return r.frame
 }
 
 // releaseSignature is the only function that lets a signature of a vote out. It answers the waiters of entry if its vote

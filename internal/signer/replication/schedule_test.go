@@ -29,8 +29,8 @@ type schedule struct {
 	position chain.Position
 }
 
-func (schedule *schedule) runStep() {
-	world, random := schedule.world, schedule.random
+func (s *schedule) runStep() {
+	world, random := s.world, s.random
 	process := world.Processes[random.IntN(len(world.Processes))]
 	switch draw := random.IntN(1000); {
 	case draw < 750 && len(world.InFlight) > 0:
@@ -41,18 +41,18 @@ func (schedule *schedule) runStep() {
 			world.Deliver(index)
 		}
 	case draw < 850:
-		request := newVote(schedule.position.Height, schedule.position.Round, schedule.position.Step, []chain.BlockID{blockX, blockY}[random.IntN(2)])
-		if schedule.frames[request.Message].Requests == nil {
-			schedule.frames[request.Message] = justifyRequest(world, testKey, request)
+		request := newVote(s.position.Height, s.position.Round, s.position.Step, []chain.BlockID{blockX, blockY}[random.IntN(2)])
+		if s.frames[request.Message].Requests == nil {
+			s.frames[request.Message] = justifyRequest(world, testKey, request)
 		}
-		frame := new(schedule.frames[request.Message])
+		frame := new(s.frames[request.Message])
 		frame.Key = testKey.ID()
-		if schedule.connections[process] == 0 {
-			schedule.connections[process], frame.Control = process.Open(nil), &protocol.NodeControl{Hello: &protocol.Hello{}}
+		if s.connections[process] == 0 {
+			s.connections[process], frame.Control = process.Open(nil), &protocol.NodeControl{Hello: &protocol.Hello{}}
 		}
-		process.Send(schedule.connections[process], frame)
+		process.Send(s.connections[process], frame)
 	case draw < 865:
-		schedule.advancePosition()
+		s.advancePosition()
 	case draw < 910:
 		world.Now += 100 * time.Millisecond
 		process.HandleTick(world.Now)
@@ -61,14 +61,14 @@ func (schedule *schedule) runStep() {
 		process.IsDiskStalled, process.MustCompact = random.IntN(4) == 0, process.MustCompact || random.IntN(4) == 0
 		process.Step()
 	case draw < 990:
-		schedule.backups[process.Index] = append(schedule.backups[process.Index], process.Disk)
+		s.backups[process.Index] = append(s.backups[process.Index], process.Disk)
 	default:
-		schedule.replace(process)
+		s.replace(process)
 	}
 }
 
-func (schedule *schedule) advancePosition() {
-	switch position := &schedule.position; {
+func (s *schedule) advancePosition() {
+	switch position := &s.position; {
 	case position.Step == chain.StepPrevote:
 		position.Step = chain.StepPrecommit
 	case position.Round < 2:
@@ -80,17 +80,17 @@ func (schedule *schedule) advancePosition() {
 
 // replace starts a process from a backup of process, and usually stops the old one. It waits until the
 // peers are unfenced, because two fenced replicas need a node's proof.
-func (schedule *schedule) replace(process *signertest.Process) {
-	processes := schedule.world.Processes
+func (s *schedule) replace(process *signertest.Process) {
+	processes := s.world.Processes
 	if len(processes) > 4 || slices.ContainsFunc(processes, func(other *signertest.Process) bool { return !isMember(other) && other.Index != process.Index }) {
 		return
 	}
-	backups := append(schedule.backups[process.Index], process.Disk)
-	if schedule.random.IntN(3) > 0 {
+	backups := append(s.backups[process.Index], process.Disk)
+	if s.random.IntN(3) > 0 {
 		process.Stop()
 	}
-	schedule.cluster.Start(process.Index, process.Machine, backups[schedule.random.IntN(len(backups))], "").Step()
-	if other := processes[schedule.random.IntN(len(processes))]; other.Index == process.Index {
+	s.cluster.Start(process.Index, process.Machine, backups[s.random.IntN(len(backups))], "").Step()
+	if other := processes[s.random.IntN(len(processes))]; other.Index == process.Index {
 		other.Stop()
 	}
 }

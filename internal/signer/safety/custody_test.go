@@ -1,12 +1,15 @@
 package safety_test
 
 import (
+	"math"
 	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/signer/proof"
+	"github.com/haltsafe/haltsafe/internal/signer/proof/prooftest"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol/signerpb"
 	"github.com/haltsafe/haltsafe/internal/signer/safety"
@@ -118,4 +121,16 @@ func TestHomeThatMovedBeforeFirstClaimMayProveHaltAsRestored(t *testing.T) {
 	f.startProcess(movedMembers[0], f.ToProto())
 	require.True(t, f.describeLatest().Listed)
 	require.Equal(t, protocol.StateRestored, f.describeLatest().State)
+}
+
+func TestReplicaOfNextClaimVetoesItsClone(t *testing.T) {
+	for nonce, members := range map[uint64][]chain.ClaimMember{math.MaxUint64: runningMembers, 0: restartedMembers} {
+		f := newClaimedFixture(t, otherCluster, otherMembers)
+		f.commitBlock(f.newClaim(2, ownCluster, members))
+		clone := f.GetRequester()
+		clone.Nonce = nonce
+		challenge, err := proof.VerifyChallenge(f.height, chain.MustMarshal(prooftest.NewChallenge(clone)))
+		require.NoError(t, err)
+		require.Len(t, f.ListVetoes(challenge), 1)
+	}
 }

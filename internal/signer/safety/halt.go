@@ -114,11 +114,11 @@ func (e MoveConfirmed) apply(k *KeyState) error {
 // ListVetoes answers the requests in challenge that assume this process to be dead. Of two fenced processes with one
 // identity, the one with the higher nonce vetoes the other.
 func (k *KeyState) ListVetoes(challenge *proof.Challenge) (vetoes []protocol.Veto) {
-	group := k.getCurrentGroup()
-	// A halt proof also unfences the claim of the next height, under which only this process may be a member.
-	isMember := group.IsMember() || k.latest.IsMember()
+	// A halt proof also unfences the claim of the next height.
+	groups := []*Group{k.getCurrentGroup(), k.latest}
+	isMember, isRival := slices.ContainsFunc(groups, (*Group).IsMember), slices.ContainsFunc(groups, k.MayUseHaltProof)
 	for _, nonce := range challenge.ListNonces(k.key.PublicKey.Address(), k.GetRequester().Identity) {
-		if nonce != k.nonce && (isMember || k.MayUseHaltProof(group) && nonce < k.nonce) {
+		if nonce != k.nonce && (isMember || isRival && nonce < k.nonce) {
 			veto := protocol.Veto{Nonce: nonce, Process: k.process.Member.Incarnation.Random}
 			veto.Signature = k.process.SignAsReplica(veto.SignBytes(k.key))
 			vetoes = append(vetoes, veto)

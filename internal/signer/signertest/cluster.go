@@ -55,8 +55,8 @@ func NewWorld(t require.TestingT) *World {
 }
 
 // GetSigned returns the message that key has signed at position.
-func (world *World) GetSigned(key chain.PublicKey, position chain.Position) (chain.Message, bool) {
-	message, found := world.signed[slot{key, position}]
+func (w *World) GetSigned(key chain.PublicKey, position chain.Position) (chain.Message, bool) {
+	message, found := w.signed[slot{key, position}]
 	return message, found
 }
 
@@ -95,8 +95,8 @@ type Cluster struct {
 }
 
 // NewCluster starts count replicas. With isGenerated their logs mark the keys as intact.
-func (world *World) NewCluster(name string, count int, isGenerated bool, keys ...Key) *Cluster {
-	cluster := &Cluster{World: world, Name: name, Keys: keys, Replicas: make([]*Process, count)}
+func (w *World) NewCluster(name string, count int, isGenerated bool, keys ...Key) *Cluster {
+	cluster := &Cluster{World: w, Name: name, Keys: keys, Replicas: make([]*Process, count)}
 	var generated []protocol.Key
 	for _, key := range keys {
 		if isGenerated {
@@ -110,22 +110,22 @@ func (world *World) NewCluster(name string, count int, isGenerated bool, keys ..
 }
 
 // Start runs a process on machine, from a copy of disk.
-func (cluster *Cluster) Start(index int, machine string, disk [][]byte, restoreSign string) *Process {
-	world := cluster.World
+func (c *Cluster) Start(index int, machine string, disk [][]byte, restoreSign string) *Process {
+	world := c.World
 	world.startCount++
 	config := replication.Config{
-		ClusterID: sha256.Sum256([]byte(cluster.Name)), Index: index, Count: len(cluster.Replicas), Witnesses: [3]bool{2: true},
-		Identity: sha256.Sum256(fmt.Append(nil, cluster.Name, index, machine)),
+		ClusterID: sha256.Sum256([]byte(c.Name)), Index: index, Count: len(c.Replicas), Witnesses: [3]bool{2: true},
+		Identity: sha256.Sum256(fmt.Append(nil, c.Name, index, machine)),
 		// The multiplier keeps the order of the random parts unrelated to the order of the starts.
 		Random: world.startCount * 0x9E3779B97F4A7C15,
 	}
-	SetReplicaKey(&config, fmt.Sprint(cluster.Name, index))
-	if cluster.Configure != nil {
-		cluster.Configure(&config)
+	SetReplicaKey(&config, fmt.Sprint(c.Name, index))
+	if c.Configure != nil {
+		c.Configure(&config)
 	}
 	replica, err := replication.NewReplica(config, disk, restoreSign)
 	require.NoError(world.T, err)
-	for _, key := range cluster.Keys {
+	for _, key := range c.Keys {
 		var signer replication.Signer
 		if index < 2 {
 			signer = newSigner(key.PrivateKey)
@@ -133,7 +133,7 @@ func (cluster *Cluster) Start(index int, machine string, disk [][]byte, restoreS
 		require.NoError(world.T, replica.AddKey(world.Now, key.Key, signer))
 	}
 	process := &Process{
-		Replica: replica, Cluster: cluster, Index: index, Machine: machine, Disk: slices.Clone(disk), MustCompact: true,
+		Replica: replica, Cluster: c, Index: index, Machine: machine, Disk: slices.Clone(disk), MustCompact: true,
 		receivers: map[replication.ConnectionID]func(*protocol.ReplicaFrame){}, deadline: world.Now,
 	}
 	world.Processes = append(world.Processes, process)
@@ -141,87 +141,87 @@ func (cluster *Cluster) Start(index int, machine string, disk [][]byte, restoreS
 }
 
 // Restart replaces the replica at index with a process that has disk, or with nil its own.
-func (cluster *Cluster) Restart(index int, disk [][]byte, restoreSign string) *Process {
-	old := cluster.Replicas[index]
+func (c *Cluster) Restart(index int, disk [][]byte, restoreSign string) *Process {
+	old := c.Replicas[index]
 	old.Stop()
 	if disk == nil {
 		disk = old.Disk
 	}
-	cluster.Replicas[index] = cluster.Start(index, old.Machine, disk, restoreSign)
-	return cluster.Replicas[index]
+	c.Replicas[index] = c.Start(index, old.Machine, disk, restoreSign)
+	return c.Replicas[index]
 }
 
 // Initialize sends command, with the running members, to every replica for every key.
-func (cluster *Cluster) Initialize(command protocol.Initialize) {
-	command.Members = protocol.ListMembers(cluster.GetStatuses(cluster.Keys[0]), nil)
-	for _, process := range cluster.Replicas {
-		for _, key := range cluster.Keys {
+func (c *Cluster) Initialize(command protocol.Initialize) {
+	command.Members = protocol.ListMembers(c.GetStatuses(c.Keys[0]), nil)
+	for _, process := range c.Replicas {
+		for _, key := range c.Keys {
 			if !process.IsStopped {
-				require.NoError(cluster.World.T, process.RunCommand(protocol.Command{Key: key.ID(), Initialize: &command}))
+				require.NoError(c.World.T, process.RunCommand(protocol.Command{Key: key.ID(), Initialize: &command}))
 			}
 		}
 	}
-	cluster.World.Settle()
+	c.World.Settle()
 }
 
 // GetStatuses returns the status of key on each running replica.
-func (cluster *Cluster) GetStatuses(key Key) []*protocol.KeyStatus {
+func (c *Cluster) GetStatuses(key Key) []*protocol.KeyStatus {
 	var statuses []*protocol.KeyStatus
-	for _, process := range cluster.Replicas {
+	for _, process := range c.Replicas {
 		if !process.IsStopped {
-			statuses = append(statuses, process.GetKeyStatus(cluster.World.Now, key.ID()))
+			statuses = append(statuses, process.GetKeyStatus(c.World.Now, key.ID()))
 		}
 	}
 	return statuses
 }
 
 // Deliver removes the frame at index from InFlight, and hands it to its receiver.
-func (world *World) Deliver(index int) {
-	envelope := world.InFlight[index]
-	world.InFlight = slices.Delete(world.InFlight, index, index+1)
+func (w *World) Deliver(index int) {
+	envelope := w.InFlight[index]
+	w.InFlight = slices.Delete(w.InFlight, index, index+1)
 	if !envelope.To.IsStopped {
-		envelope.To.HandlePeerFrame(world.Now, envelope.From.Index, envelope.Frame)
+		envelope.To.HandlePeerFrame(w.Now, envelope.From.Index, envelope.Frame)
 		envelope.To.Step()
 	}
 }
 
 // Settle runs, without advancing the clock, until only held frames and stalled writes remain.
-func (world *World) Settle() {
-	for _, process := range world.Processes {
-		if process.deadline != 0 && process.deadline <= world.Now && !process.IsStopped {
-			process.HandleTick(world.Now)
+func (w *World) Settle() {
+	for _, process := range w.Processes {
+		if process.deadline != 0 && process.deadline <= w.Now && !process.IsStopped {
+			process.HandleTick(w.Now)
 			process.Step()
 		}
 	}
 	for {
-		index := slices.IndexFunc(world.InFlight, func(envelope Envelope) bool {
-			return world.IsHeld == nil || !world.IsHeld(envelope.From, envelope.To)
+		index := slices.IndexFunc(w.InFlight, func(envelope Envelope) bool {
+			return w.IsHeld == nil || !w.IsHeld(envelope.From, envelope.To)
 		})
 		if index < 0 {
 			return
 		}
-		world.Deliver(index)
+		w.Deliver(index)
 	}
 }
 
 // Advance moves the clock forward in small steps, and settles after each.
-func (world *World) Advance(duration time.Duration) {
-	for end := world.Now + duration; world.Now < end; {
-		world.Now += 50 * time.Millisecond
-		world.Settle()
+func (w *World) Advance(duration time.Duration) {
+	for end := w.Now + duration; w.Now < end; {
+		w.Now += 50 * time.Millisecond
+		w.Settle()
 	}
 }
 
 // Isolate holds every frame from or to processes.
-func (world *World) Isolate(processes ...*Process) {
-	world.IsHeld = func(from, to *Process) bool {
+func (w *World) Isolate(processes ...*Process) {
+	w.IsHeld = func(from, to *Process) bool {
 		return slices.Contains(processes, from) || slices.Contains(processes, to)
 	}
 }
 
 // Connect holds every frame except those between the two processes of a pair.
-func (world *World) Connect(pairs ...[2]*Process) {
-	world.IsHeld = func(from, to *Process) bool {
+func (w *World) Connect(pairs ...[2]*Process) {
+	w.IsHeld = func(from, to *Process) bool {
 		return !slices.Contains(pairs, [2]*Process{from, to}) && !slices.Contains(pairs, [2]*Process{to, from})
 	}
 }

@@ -35,36 +35,36 @@ type Process struct {
 }
 
 // Stop ends the process and loses its write in flight. Its frames stay in flight.
-func (process *Process) Stop() {
-	process.IsStopped = true
-	world := process.Cluster.World
-	world.Processes = slices.DeleteFunc(slices.Clone(world.Processes), func(other *Process) bool { return other == process })
+func (p *Process) Stop() {
+	p.IsStopped = true
+	world := p.Cluster.World
+	world.Processes = slices.DeleteFunc(slices.Clone(world.Processes), func(other *Process) bool { return other == p })
 }
 
 // Step performs the process's writes and distributes its output.
-func (process *Process) Step() {
-	world := process.Cluster.World
-	for !process.IsStopped {
-		if process.HasBatch() && process.MustCompact {
-			process.diskAfterWrite, process.MustCompact = [][]byte{process.TakeSnapshot()}, false
-		} else if batch := process.TakeBatch(); batch != nil {
-			process.diskAfterWrite = append(slices.Clip(process.Disk), batch)
+func (p *Process) Step() {
+	world := p.Cluster.World
+	for !p.IsStopped {
+		if p.HasBatch() && p.MustCompact {
+			p.diskAfterWrite, p.MustCompact = [][]byte{p.TakeSnapshot()}, false
+		} else if batch := p.TakeBatch(); batch != nil {
+			p.diskAfterWrite = append(slices.Clip(p.Disk), batch)
 		}
-		process.distribute(process.Flush())
-		if process.diskAfterWrite == nil || process.IsDiskStalled {
+		p.distribute(p.Flush())
+		if p.diskAfterWrite == nil || p.IsDiskStalled {
 			return
 		}
-		process.Disk, process.diskAfterWrite = process.diskAfterWrite, nil
-		process.WriteCount++
-		process.HandleDurable(world.Now)
+		p.Disk, p.diskAfterWrite = p.diskAfterWrite, nil
+		p.WriteCount++
+		p.HandleDurable(world.Now)
 	}
 }
 
-func (process *Process) distribute(output replication.Output) {
-	world := process.Cluster.World
-	process.deadline = output.Deadline
-	process.RestoreEvidence = output.RestoreEvidence
-	process.Events, process.results = append(process.Events, output.Events...), append(process.results, output.CommandResults...)
+func (p *Process) distribute(output replication.Output) {
+	world := p.Cluster.World
+	p.deadline = output.Deadline
+	p.RestoreEvidence = output.RestoreEvidence
+	p.Events, p.results = append(p.Events, output.Events...), append(p.results, output.CommandResults...)
 	for index, frame := range output.Peers {
 		if frame == nil {
 			continue
@@ -72,55 +72,55 @@ func (process *Process) distribute(output replication.Output) {
 		decoded, err := protocol.DecodePeerFrame(frame.Encode())
 		require.NoError(world.T, err)
 		for _, peer := range world.Processes {
-			if peer.Cluster == process.Cluster && peer.Index == index {
-				world.InFlight = append(world.InFlight, Envelope{process, peer, decoded})
+			if peer.Cluster == p.Cluster && peer.Index == index {
+				world.InFlight = append(world.InFlight, Envelope{p, peer, decoded})
 			}
 		}
 	}
 	for _, reply := range output.Replies {
 		frame, err := protocol.DecodeReplicaFrame(reply.Complete(world.observe).Encode())
 		require.NoError(world.T, err)
-		if receive := process.receivers[reply.Connection]; receive != nil {
+		if receive := p.receivers[reply.Connection]; receive != nil {
 			receive(frame)
 		}
 	}
 }
 
-func (world *World) observe(key chain.PublicKey, signed chain.SignedMessage, _ []byte) {
-	if world.CheckSignature != nil {
-		world.CheckSignature(signed.Message)
-	} else if earlier, found := world.GetSigned(key, signed.Position); found {
-		require.Equal(world.T, earlier, signed.Message, "double signature")
+func (w *World) observe(key chain.PublicKey, signed chain.SignedMessage, _ []byte) {
+	if w.CheckSignature != nil {
+		w.CheckSignature(signed.Message)
+	} else if earlier, found := w.GetSigned(key, signed.Position); found {
+		require.Equal(w.T, earlier, signed.Message, "double signature")
 	}
-	world.signed[slot{key, signed.Position}] = signed.Message
+	w.signed[slot{key, signed.Position}] = signed.Message
 }
 
 // Open connects a node. receive must not call the process.
-func (process *Process) Open(receive func(*protocol.ReplicaFrame)) replication.ConnectionID {
-	world := process.Cluster.World
+func (p *Process) Open(receive func(*protocol.ReplicaFrame)) replication.ConnectionID {
+	world := p.Cluster.World
 	world.connections++
-	process.receivers[world.connections] = receive
+	p.receivers[world.connections] = receive
 	return world.connections
 }
 
 // Send handles a node's frame, and steps the process.
-func (process *Process) Send(connection replication.ConnectionID, frame *protocol.NodeFrame) {
-	world := process.Cluster.World
+func (p *Process) Send(connection replication.ConnectionID, frame *protocol.NodeFrame) {
+	world := p.Cluster.World
 	decoded, err := protocol.DecodeNodeFrame(frame.Encode())
 	require.NoError(world.T, err)
-	if !process.IsStopped {
-		process.HandleNodeFrame(world.Now, connection, decoded)
-		process.Step()
+	if !p.IsStopped {
+		p.HandleNodeFrame(world.Now, connection, decoded)
+		p.Step()
 	}
 }
 
 // RunCommand returns the command's result.
-func (process *Process) RunCommand(command protocol.Command) error {
-	process.results = nil
-	process.HandleCommand(process.Cluster.World.Now, 1, command)
-	process.Step()
-	if len(process.results) == 0 {
+func (p *Process) RunCommand(command protocol.Command) error {
+	p.results = nil
+	p.HandleCommand(p.Cluster.World.Now, 1, command)
+	p.Step()
+	if len(p.results) == 0 {
 		return errors.New("command has no result, because the disk is stalled")
 	}
-	return process.results[0].Err
+	return p.results[0].Err
 }
