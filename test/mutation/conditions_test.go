@@ -35,7 +35,15 @@ type unitTest struct {
 func (u *unitTest) newCommand(t *testing.T, variable string) *exec.Cmd {
 	command := exec.CommandContext(t.Context(), u.binary, "-test.timeout=1m", "-test.run=^"+u.name+"$")
 	command.Dir = u.directory
-	command.Env = append(os.Environ(), variable, "GOMAXPROCS=2", "RAPID_NOFAILFILE=true", "RAPID_SEED=1", "RAPID_CHECKS=20", "RAPID_SHRINKTIME=0s")
+	command.Env = append(
+		os.Environ(),
+		variable,
+		"GOMAXPROCS=2",
+		"RAPID_NOFAILFILE=true",
+		"RAPID_SEED=1",
+		"RAPID_CHECKS=20",
+		"RAPID_SHRINKTIME=0s",
+	)
 	return command
 }
 
@@ -83,7 +91,18 @@ func readSurvivors(t *testing.T) []string {
 func buildTests(t *testing.T, root, overlayPath string) (tests []*unitTest) {
 	for _, packagePath := range testedPackages {
 		binary, directory := filepath.Join(t.TempDir(), "test"), filepath.Join(root, packagePath)
-		build := exec.CommandContext(t.Context(), "go", "test", "-c", "-vet=off", "-overlay", overlayPath, "-o", binary, directory)
+		build := exec.CommandContext(
+			t.Context(),
+			"go",
+			"test",
+			"-c",
+			"-vet=off",
+			"-overlay",
+			overlayPath,
+			"-o",
+			binary,
+			directory,
+		)
 		output, err := build.CombinedOutput()
 		require.NoError(t, err, string(output))
 		output, err = exec.CommandContext(t.Context(), binary, "-test.list=^Test").Output()

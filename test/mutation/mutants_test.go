@@ -44,11 +44,22 @@ func withoutReadBack(field string) edit {
 // These mutants do more than force a condition of the safety core, or show that the simulator detects one that does.
 // The numbers are those of the TestCounterexample tests.
 var mutants = []mutant{
-	{"01 a mark without a lock", append([]edit{noSignerLockRule}, noLockAdoption...), simulator, "Counterexample01", ": broken lock: "},
+	{
+		"01 a mark without a lock",
+		append([]edit{noSignerLockRule}, noLockAdoption...),
+		simulator,
+		"Counterexample01",
+		": broken lock: ",
+	},
 	{"02 trust the disk at start", []edit{trustListedMachine}, simulator, "QuickSeeds", doubleSignature},
 	{"02 a replica starts unfenced", []edit{trustListedMachine}, replication, "Counterexample02", conflictingRelease},
-	{"03 keep the acknowledgements of a replaced peer", []edit{skipStatement(safety+"/membership.go", "if entry.group == group {")},
-		replication, "Counterexample03", assertion},
+	{
+		"03 keep the acknowledgements of a replaced peer",
+		[]edit{skipStatement(safety+"/membership.go", "if entry.group == group {")},
+		replication,
+		"Counterexample03",
+		assertion,
+	},
 	{"03 merge nothing that is in flight", []edit{insertAfter(safety+"/membership.go", "join.Provenance = k.provenance", `
 	if entry := k.record.Find(join.History.Mark); entry != nil && !entry.isHeld[k.process.Index] {
 		join.History.Mark.Step--
@@ -72,15 +83,37 @@ var mutants = []mutant{
 		{safety + "/attestation.go", "!read.IsHalted ||", ""}, {safety + "/halt.go", "if e.Nonce != k.nonce {", "if true {"},
 	}, simulator, "Counterexample07", assertion},
 	{"08 no commit in the record", []edit{withoutReadBack("Commit")}, simulator, "Counterexample08/commit", stall},
-	{"08 no round certificate in the record", []edit{withoutReadBack("RoundCertificate")}, simulator, "Counterexample08/round_with", stall},
+	{
+		"08 no round certificate in the record",
+		[]edit{withoutReadBack("RoundCertificate")},
+		simulator,
+		"Counterexample08/round_with",
+		stall,
+	},
 	{"08 no polka in the record", []edit{withoutReadBack("Polka")}, simulator, "Counterexample08/polka", stall},
 	{"09 an intact key trusts its lock", []edit{{
 		safety + "/halt.go", "LockUnknown: true", "LockUnknown: k.provenance != protocol.ProvenanceComplete",
 	}}, simulator, "Counterexample09", fork},
-	{"10 grace path at a third", []edit{{
-		"signer/proof/threshold.go", "return 3*weight > ", "return 3*p.SumAttested() > 2*p.Total && 3*(p.Continuous+p.Intact) > p.Total || 3*weight > ",
-	}}, simulator, "Counterexample10", fork},
-	{"11 restored is not durable", []edit{{safety + "/log.go", "case wire.GetRestored():", "case false:"}}, simulator, "Counterexample11", fork},
+	{
+		"10 grace path at a third",
+		[]edit{
+			{
+				"signer/proof/threshold.go",
+				"return 3*weight > ",
+				"return 3*p.SumAttested() > 2*p.Total && 3*(p.Continuous+p.Intact) > p.Total || 3*weight > ",
+			},
+		},
+		simulator,
+		"Counterexample10",
+		fork,
+	},
+	{
+		"11 restored is not durable",
+		[]edit{{safety + "/log.go", "case wire.GetRestored():", "case false:"}},
+		simulator,
+		"Counterexample11",
+		fork,
+	},
 	{"12 fenced keys cannot attest", []edit{{
 		replication + "/attest.go", "if request.VetoOnly ||", "if !key.GetLatestGroup().IsMember() ||",
 	}}, simulator, "Counterexample12/at_genesis", stall},
@@ -91,15 +124,28 @@ var mutants = []mutant{
 	}
 	//`,
 	}}, simulator, "Counterexample12/one_after_another", stall},
-	{"13 claims without a sequence number", []edit{{"chain/claimtable.go", "claim.Sequence != expected {", "false {"}}, simulator, "Counterexample13", stall},
+	{
+		"13 claims without a sequence number",
+		[]edit{{"chain/claimtable.go", "claim.Sequence != expected {", "false {"}},
+		simulator,
+		"Counterexample13",
+		stall,
+	},
 	{"14 migration only copies the record", []edit{{
 		safety + "/custody.go", "isListed(group *Group) bool {", "isListed(group *Group) bool {\nreturn true",
-	}, {safety + "/halt.go", "if e.Nonce != k.nonce {", "if true {"}}, simulator, "Counterexample14/after_a_live_migration", twoSigners},
+	}, {safety + "/halt.go", "if e.Nonce != k.nonce {", "if true {"}},
+		simulator, "Counterexample14/after_a_live_migration", twoSigners},
 	{"14 attesters forget a pending claim", []edit{{"signer/proof/halt.go", "if len(entry.Pending) == 0 {", "if true {"}},
 		simulator, "Counterexample14/with_a_node", twoSigners},
 	{"15 a leader, in the simulator", []edit{fixedLeader}, simulator, "QuickSeeds", missedBlock},
 	{"15 a leader", []edit{fixedLeader}, replication, "Counterexample15", assertion},
-	{"16 sign from memory, in the simulator", []edit{signFromMemory}, simulator, "QuickSeeds", ": release before durability: "},
+	{
+		"16 sign from memory, in the simulator",
+		[]edit{signFromMemory},
+		simulator,
+		"QuickSeeds",
+		": release before durability: ",
+	},
 	{"16 sign from memory", []edit{signFromMemory}, replication, "Counterexample16", assertion},
 	{"17 the first requests each load the record", []edit{{
 		replication + "/nodes.go", "	for index := range frame.Requests {\n", `
@@ -118,19 +164,68 @@ var mutants = []mutant{
 	{"a claim on one replica counts as stored", []edit{{
 		safety + "/attestation.go", "attestation.Pending[index].AskedHeight = protocol.NotStored", "_ = index",
 	}}, replication, "CountsOnlyOnMajority", assertion},
-	{"no new nonce after leaving a group", []edit{{safety + "/group.go", "k.renewNonce()", ""}}, replication, "FromBeforeLeaving", assertion},
-	{"no new nonce after a handover", []edit{{safety + "/migration.go", "k.renewNonce()", ""}}, replication, "FromBeforeActivation", assertion},
-	{"no new nonce after a move", []edit{skipStatement(safety+"/halt.go", "may have signed until now.")}, replication, "MovedReplicas", assertion},
-	{"no mark against stale claims", []edit{skipStatement(safety+"/custody.go", "from before them.")}, replication, "CompletedLog", assertion},
-	{"a peer proof ignores a restored peer", []edit{{safety + "/membership.go", "min(first.Provenance,", "max(first.Provenance,"}},
-		replication, "InheritsWorseProvenance", assertion},
-	{"a retirement is reported before it is durable", []edit{{replication + "/status.go", "status.Migration.Retirement = key.durableRetirement", ""}},
-		replication, "OnlyOnceDurable", assertion},
-	{"a read is answered before it is durable", []edit{{
-		replication + "/nodes.go", "r.runWhenDurable(func() { r.sendFrame(node.connection, frame) })", "r.sendFrame(node.connection, frame)",
-	}}, replication, "WaitForDurability", assertion},
-	{"a record is attested before it is durable", []edit{{replication + "/attest.go", "r.runWhenDurable(func() { handle(reply) })", "handle(reply)"}},
-		replication, "WaitForDurability", assertion},
+	{
+		"no new nonce after leaving a group",
+		[]edit{{safety + "/group.go", "k.renewNonce()", ""}},
+		replication,
+		"FromBeforeLeaving",
+		assertion,
+	},
+	{
+		"no new nonce after a handover",
+		[]edit{{safety + "/migration.go", "k.renewNonce()", ""}},
+		replication,
+		"FromBeforeActivation",
+		assertion,
+	},
+	{
+		"no new nonce after a move",
+		[]edit{skipStatement(safety+"/halt.go", "may have signed until now.")},
+		replication,
+		"MovedReplicas",
+		assertion,
+	},
+	{
+		"no mark against stale claims",
+		[]edit{skipStatement(safety+"/custody.go", "from before them.")},
+		replication,
+		"CompletedLog",
+		assertion,
+	},
+	{
+		"a peer proof ignores a restored peer",
+		[]edit{{safety + "/membership.go", "min(first.Provenance,", "max(first.Provenance,"}},
+		replication,
+		"InheritsWorseProvenance",
+		assertion,
+	},
+	{
+		"a retirement is reported before it is durable",
+		[]edit{{replication + "/status.go", "status.Migration.Retirement = key.durableRetirement", ""}},
+		replication,
+		"OnlyOnceDurable",
+		assertion,
+	},
+	{
+		"a read is answered before it is durable",
+		[]edit{
+			{
+				replication + "/nodes.go",
+				"r.runWhenDurable(func() { r.sendFrame(node.connection, frame) })",
+				"r.sendFrame(node.connection, frame)",
+			},
+		},
+		replication,
+		"WaitForDurability",
+		assertion,
+	},
+	{
+		"a record is attested before it is durable",
+		[]edit{{replication + "/attest.go", "r.runWhenDurable(func() { handle(reply) })", "handle(reply)"}},
+		replication,
+		"WaitForDurability",
+		assertion,
+	},
 	{"frames of a reverted process count", []edit{{replication + "/revert.go", "number <= p.highestNumber", "false"}},
 		replication, "RevertedReplica", assertion},
 	{"a silent replica stays a member", []edit{{replication + "/revert.go", "if silentProcess == 0 ||", "if true ||"}},
@@ -138,7 +233,18 @@ var mutants = []mutant{
 	{"no lock rule in the signer", []edit{noSignerLockRule}, simulator, "QuickSeeds", ": broken lock: "},
 	{"no fenced rounds", []edit{{safety + "/record.go", ".Covers(message.Height, message.Round):", ".Height < 0:"}},
 		simulator, "QuickSeeds", doubleSignature},
-	{"skips end no round", []edit{{"consensus/tally.go", "if group.Step != chain.StepPrevote {", "if group.Step == chain.StepPrecommit {"}},
-		simulator, "Counterexample12/at_genesis", stall},
-	{"no late precommit", []edit{{"consensus/rules.go", "m.precommitDecidedBlock()", ""}}, simulator, "QuickSeeds", missedBlock},
+	{
+		"skips end no round",
+		[]edit{{"consensus/tally.go", "if group.Step != chain.StepPrevote {", "if group.Step == chain.StepPrecommit {"}},
+		simulator,
+		"Counterexample12/at_genesis",
+		stall,
+	},
+	{
+		"no late precommit",
+		[]edit{{"consensus/rules.go", "m.precommitDecidedBlock()", ""}},
+		simulator,
+		"QuickSeeds",
+		missedBlock,
+	},
 }

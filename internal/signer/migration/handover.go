@@ -29,17 +29,22 @@ func FindHandoverClaim(statuses []*protocol.KeyStatus, predecessor *chain.Claim)
 	return best
 }
 
-// isHandoverComplete reports whether a majority of the target signs under a handover for claim. Until then it may need a supplement.
+// isHandoverComplete reports whether a majority of the target signs under a handover for claim. Until then it may need
+// a supplement.
 func isHandoverComplete(target []*protocol.KeyStatus, claim *chain.Claim) bool {
 	return hasMajority(target, func(status *protocol.KeyStatus) bool {
-		return status.Migration.Handover.IsActive() && status.Migration.Claim.HasSameContent(claim) && status.GetGroup(claim.Sequence-1).Member
+		return status.Migration.Handover.IsActive() && status.Migration.Claim.HasSameContent(claim) &&
+			status.GetGroup(claim.Sequence-1).Member
 	})
 }
 
 // findSupplement returns the retirement of the source replica that handover lacks, or nil.
 func findSupplement(source []*protocol.KeyStatus, handover *protocol.Handover) *protocol.Retirement {
 	for _, status := range source {
-		isIncluded := slices.ContainsFunc(handover.Retirements, func(retirement protocol.Retirement) bool { return retirement.Index == status.Replica.Index })
+		isIncluded := slices.ContainsFunc(
+			handover.Retirements,
+			func(retirement protocol.Retirement) bool { return retirement.Index == status.Replica.Index },
+		)
 		if !isIncluded && hasRetiredFor(status, handover.Claim) {
 			return status.Migration.Retirement
 		}
@@ -53,7 +58,8 @@ func findSupplement(source []*protocol.KeyStatus, handover *protocol.Handover) *
 func PlanHandover(source, target []*protocol.KeyStatus, claims chain.ClaimEntry, claim *chain.Claim) Step {
 	var best protocol.Handover
 	for _, status := range target {
-		if handover := status.Migration.Handover; handover != nil && handover.Claim.HasSameContent(claim) && rankHandover(handover) > rankHandover(&best) {
+		if handover := status.Migration.Handover; handover != nil && handover.Claim.HasSameContent(claim) &&
+			rankHandover(handover) > rankHandover(&best) {
 			best = *handover
 		}
 	}
@@ -66,7 +72,10 @@ func PlanHandover(source, target []*protocol.KeyStatus, claims chain.ClaimEntry,
 	}
 	if isHandoverComplete(target, claim) {
 		// If the source's own claim commits first, the source is needed again.
-		step.Done = !slices.ContainsFunc(best.Retirements, func(retirement protocol.Retirement) bool { return retirement.HasOwnClaim })
+		step.Done = !slices.ContainsFunc(
+			best.Retirements,
+			func(retirement protocol.Retirement) bool { return retirement.HasOwnClaim },
+		)
 		step.Waiting = "the claim to commit; the target signs already, and the source must keep running until then"
 		step.Target = planDelivery(target, &best)
 		return step
@@ -89,7 +98,8 @@ func PlanHandover(source, target []*protocol.KeyStatus, claims chain.ClaimEntry,
 	case best.IsActive():
 		step.Waiting = "the target to complete a halt proof; its `signer status` names what is missing"
 	case best.Stored:
-		step.Waiting = "a majority of the source to confirm its retirement, because the key has asked for a halt proof during this halt"
+		step.Waiting = "a majority of the source to confirm its retirement, " +
+			"because the key has asked for a halt proof during this halt"
 	default:
 		step.Waiting = "more than two thirds of the voting power to store the claim"
 	}
@@ -99,7 +109,8 @@ func PlanHandover(source, target []*protocol.KeyStatus, claims chain.ClaimEntry,
 
 func planDelivery(target []*protocol.KeyStatus, handover *protocol.Handover) []Order {
 	return buildOrders(target, func(status *protocol.KeyStatus) bool {
-		return !status.Migration.Claim.HasSameContent(handover.Claim) || rankHandover(status.Migration.Handover) < rankHandover(handover)
+		return !status.Migration.Claim.HasSameContent(handover.Claim) ||
+			rankHandover(status.Migration.Handover) < rankHandover(handover)
 	}, protocol.Command{Handover: handover})
 }
 
@@ -115,7 +126,8 @@ func hasRetiredFor(status *protocol.KeyStatus, claim *chain.Claim) bool {
 	return status.Migration.Retirement != nil && status.Migration.Claim.HasSameContent(claim)
 }
 
-// planRetirement takes two passes: each replica retires, and then confirms that it has outlived the others' retirements.
+// planRetirement takes two passes: each replica retires, and then confirms that it has outlived the others'
+// retirements.
 func planRetirement(source []*protocol.KeyStatus, predecessor *chain.Claim, command *protocol.Retire) []Order {
 	for _, status := range source {
 		if hasRetiredFor(status, command.Claim) {
@@ -127,7 +139,9 @@ func planRetirement(source []*protocol.KeyStatus, predecessor *chain.Claim, comm
 		group := status.GetGroup(predecessor.GetSequence())
 		return group.Member && group.State != protocol.StateRestored
 	})
-	hasBegun := len(command.Earlier) > 0 || isHalted(source) && (hasUnfencedMajority || len(source) == source[0].Replica.Count && canCompleteRetirement(source, predecessor))
+	hasBegun := len(command.Earlier) > 0 ||
+		isHalted(source) &&
+			(hasUnfencedMajority || len(source) == source[0].Replica.Count && canCompleteRetirement(source, predecessor))
 	return buildOrders(source, func(status *protocol.KeyStatus) bool {
 		return isInformed(status, predecessor) && (hasRetiredFor(status, command.Claim) || status.Halted && hasBegun)
 	}, protocol.Command{Retire: command})

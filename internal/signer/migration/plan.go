@@ -40,7 +40,10 @@ func Plan(source, target []*protocol.KeyStatus) Step {
 }
 
 func hasNode(statuses []*protocol.KeyStatus) bool {
-	return slices.ContainsFunc(statuses, func(status *protocol.KeyStatus) bool { return status.HoldsKey && status.NodeCount > 0 })
+	return slices.ContainsFunc(
+		statuses,
+		func(status *protocol.KeyStatus) bool { return status.HoldsKey && status.NodeCount > 0 },
+	)
 }
 
 // planReports tells the source's replicas that have no node what the target knows of the chain.
@@ -49,7 +52,8 @@ func planReports(source, target []*protocol.KeyStatus) []Order {
 	report.Claims, report.Height = findLatest(target)
 	return buildOrders(source, func(status *protocol.KeyStatus) bool {
 		return status.NodeCount == 0 &&
-			(status.Halted != report.Halted || status.Height < report.Height || status.Claims.Latest.GetSequence() < report.Claims.Latest.GetSequence())
+			(status.Halted != report.Halted || status.Height < report.Height ||
+				status.Claims.Latest.GetSequence() < report.Claims.Latest.GetSequence())
 	}, protocol.Command{Report: report})
 }
 
@@ -86,14 +90,25 @@ func planStep(source, target []*protocol.KeyStatus) Step {
 	// The claims may come from a stale node, and name a target that held the key long ago. So it must also sign.
 	case latest.ClusterID == targetID && isUnfenced(target, claims.GetInForce(height)):
 		return Step{Done: true}
-	case latest.ClusterID == targetID && (height >= claims.EffectiveHeight || claims.Previous == nil || claims.Previous.ClusterID == targetID):
+	case latest.ClusterID == targetID &&
+		(height >= claims.EffectiveHeight || claims.Previous == nil || claims.Previous.ClusterID == targetID):
 		return Step{Waiting: "the target to sign under its claim; its `signer status` names what is missing"}
 	case height < claims.EffectiveHeight:
 		step := planLastHeight(source, target, claims, GetEntryInForce(claims, height))
-		step.Done, step.Waiting = false, fmt.Sprintf("height %d, at which claim %d takes effect", claims.EffectiveHeight, latest.Sequence)
+		step.Done, step.Waiting = false, fmt.Sprintf(
+			"height %d, at which claim %d takes effect",
+			claims.EffectiveHeight,
+			latest.Sequence,
+		)
 		return step
 	case len(source) > 0 && latest.ClusterID != source[0].Replica.ClusterID:
-		return Step{Err: fmt.Errorf("claim %d names cluster %v, which is neither the source nor the target", latest.Sequence, latest.ClusterID)}
+		return Step{
+			Err: fmt.Errorf(
+				"claim %d names cluster %v, which is neither the source nor the target",
+				latest.Sequence,
+				latest.ClusterID,
+			),
+		}
 	}
 	claim := cmp.Or(FindHandoverClaim(all, claims.Latest), findSignedClaim(all, claims.Latest))
 	switch {
@@ -135,7 +150,10 @@ func planLastHeight(source, target []*protocol.KeyStatus, claims, inForce chain.
 
 // isUnfenced reports whether a majority of a cluster are members of the claim's group.
 func isUnfenced(statuses []*protocol.KeyStatus, claim *chain.Claim) bool {
-	return hasMajority(statuses, func(status *protocol.KeyStatus) bool { return status.GetGroup(claim.GetSequence()).Member })
+	return hasMajority(
+		statuses,
+		func(status *protocol.KeyStatus) bool { return status.GetGroup(claim.GetSequence()).Member },
+	)
 }
 
 // isInformed reports whether the replica knows claim.
@@ -170,7 +188,11 @@ func isHalted(statuses []*protocol.KeyStatus) bool {
 	return hasMajority(statuses, func(status *protocol.KeyStatus) bool { return status.Halted })
 }
 
-func buildOrders(statuses []*protocol.KeyStatus, needsCommand func(*protocol.KeyStatus) bool, command protocol.Command) []Order {
+func buildOrders(
+	statuses []*protocol.KeyStatus,
+	needsCommand func(*protocol.KeyStatus) bool,
+	command protocol.Command,
+) []Order {
 	var orders []Order
 	for _, status := range statuses {
 		if needsCommand(status) {
@@ -208,12 +230,16 @@ func findSignedClaim(statuses []*protocol.KeyStatus, predecessor *chain.Claim) *
 }
 
 func planSigning(source, target []*protocol.KeyStatus, predecessor *chain.Claim) Step {
-	source = slices.DeleteFunc(slices.Clone(source), func(status *protocol.KeyStatus) bool { return !isInformed(status, predecessor) })
+	source = slices.DeleteFunc(
+		slices.Clone(source),
+		func(status *protocol.KeyStatus) bool { return !isInformed(status, predecessor) },
+	)
 	if !isMajority(source) {
 		return Step{Waiting: "a majority of the source's replicas, and a node of the key connected to either cluster"}
 	}
 	// A replica that the claim does not list cannot take part in a halt proof.
-	if len(target) < target[0].Replica.Count || slices.ContainsFunc(target, func(status *protocol.KeyStatus) bool { return status.Starting }) {
+	if len(target) < target[0].Replica.Count ||
+		slices.ContainsFunc(target, func(status *protocol.KeyStatus) bool { return status.Starting }) {
 		return Step{Waiting: "every replica of the target, with the key imported"}
 	}
 	if !hasNode(target) && !isHalted(source) {
@@ -230,5 +256,8 @@ func planSigning(source, target []*protocol.KeyStatus, predecessor *chain.Claim)
 		OperatorID: chain.ChooseOperatorID(rules, predecessor, identity.ClusterID, identity.OperatorID),
 	}
 	isLacking := func(status *protocol.KeyStatus) bool { return !status.Migration.Claim.HasSameContent(claim) }
-	return Step{Source: buildOrders(source, isLacking, protocol.Command{SignClaim: claim}), Waiting: "the source to sign the claim"}
+	return Step{
+		Source:  buildOrders(source, isLacking, protocol.Command{SignClaim: claim}),
+		Waiting: "the source to sign the claim",
+	}
 }

@@ -96,22 +96,33 @@ func TestMalformedEvidenceIsRefusedWithItsCause(t *testing.T) {
 	c := newChainOfFour(t)
 	claim, err := proof.VerifyClaim(c.getCustody(), c.newMigrationClaim())
 	require.NoError(t, err)
-	encoded := append(chain.MustMarshal(&proofpb.Evidence{NextValidators: c.State.Validators.ToProto()}), truncatedMessage...)
+	encoded := append(
+		chain.MustMarshal(&proofpb.Evidence{NextValidators: c.State.Validators.ToProto()}),
+		truncatedMessage...)
 	_, haltErr := proof.VerifyHalt(c.height, c.requester, encoded)
 	_, lockErr := proof.VerifyLock(c.height, 0, encoded)
 	_, storageErr := proof.VerifyStorage(c.height, claim, encoded)
 	_, challengeErr := proof.VerifyChallenge(c.height, truncatedMessage)
-	_, certificateErr := proof.VerifyCertificate(c.height, protocol.Certificate{Rank: protocol.Rank{Height: 3}, Encoded: truncatedMessage})
+	_, certificateErr := proof.VerifyCertificate(
+		c.height,
+		protocol.Certificate{Rank: protocol.Rank{Height: 3}, Encoded: truncatedMessage},
+	)
 	for _, err := range []error{haltErr, lockErr, storageErr, challengeErr, certificateErr} {
 		require.ErrorIs(t, err, io.ErrUnexpectedEOF)
 	}
 
-	_, err = c.verifyHalt(protocol.Certificate{Kind: protocol.KindRound, Encoded: truncatedMessage}, c.attest(continuous, 0))
+	_, err = c.verifyHalt(
+		protocol.Certificate{Kind: protocol.KindRound, Encoded: truncatedMessage},
+		c.attest(continuous, 0),
+	)
 	require.ErrorIs(t, err, io.ErrUnexpectedEOF)
 	emptyGroup := chain.MustMarshal(&chainpb.Certificate{Groups: []*chainpb.VoteGroup{{}}})
 	_, err = proof.VerifyCertificate(c.height, protocol.Certificate{Rank: protocol.Rank{Height: 3}, Encoded: emptyGroup})
 	require.ErrorContains(t, err, "certificate group 0")
-	_, err = proof.VerifyChallenge(c.height, chain.MustMarshal(&proofpb.Challenge{Requests: []*proofpb.AttestationRequest{{}}}))
+	_, err = proof.VerifyChallenge(
+		c.height,
+		chain.MustMarshal(&proofpb.Challenge{Requests: []*proofpb.AttestationRequest{{}}}),
+	)
 	require.ErrorContains(t, err, "requester address")
 	require.Empty(t, proof.DecodeFirstClaims(&proofpb.AttestationRequest{
 		FirstClaims: []*proofpb.FirstClaim{{Target: make([]byte, 32)}, {Signature: make([]byte, 64)}},
@@ -122,7 +133,10 @@ func TestMalformedEntriesOfBundleAreLeftOut(t *testing.T) {
 	c := newChainOfFour(t)
 	oversized := c.newAttestation(continuous, 0)
 	oversized.Pending = make([]protocol.PendingClaim, proof.MaxPendingClaims+1)
-	bundle := proof.BuildBundle(c.challenge, append(c.attest(continuous, 0, 0, 1, 2), c.Attest(c.challenge, oversized, 3)...))
+	bundle := proof.BuildBundle(
+		c.challenge,
+		append(c.attest(continuous, 0, 0, 1, 2), c.Attest(c.challenge, oversized, 3)...),
+	)
 	require.Len(t, bundle.Pending, 2, "equal lists are shared")
 	bundle.Entries[0].PendingIndex = 2
 	bundle.Entries[1].Attestation.Signature = nil
@@ -144,14 +158,21 @@ func TestAttestersCountInTheirOwnSetWithTheirBestState(t *testing.T) {
 		require.Equal(t, expected, index)
 	}
 	tally := attesters.CountEntries(append(c.attest(continuous, 0, 1, 2), c.attest(protocol.StateRestored, 0, 1)...), 0)
-	require.Equal(t, []protocol.KeyState{protocol.StateNone, continuous}, []protocol.KeyState{tally[0].State, tally[1].State})
+	require.Equal(
+		t,
+		[]protocol.KeyState{protocol.StateNone, continuous},
+		[]protocol.KeyState{tally[0].State, tally[1].State},
+	)
 }
 
 func TestEvidenceCombinesAnswersToSeveralChallenges(t *testing.T) {
 	c := newChainOfFour(t)
 	second := prooftest.NewChallenge(c.requester)
 	second.Salt++
-	encoded := c.EncodeEvidence(append(c.attest(continuous, 0, 0, 1), c.Attest(second, c.newAttestation(continuous, 0), 2)...), noCertificate)
+	encoded := c.EncodeEvidence(
+		append(c.attest(continuous, 0, 0, 1), c.Attest(second, c.newAttestation(continuous, 0), 2)...),
+		noCertificate,
+	)
 	_, err := proof.VerifyHalt(c.height, c.requester, encoded)
 	require.NoError(t, err)
 	var wire proofpb.Evidence
@@ -175,7 +196,9 @@ func TestChallengeYieldsNoClaimThatCannotTakeEffect(t *testing.T) {
 	}))
 	first.Signature = c.sign(c.requester.Validator, first.SignBytes(c.State.ChainID, c.State.GenesisHash))
 	require.Zero(t, verifyRequest(c, &proofpb.AttestationRequest{
-		Validator: address[:], FirstClaims: []*proofpb.FirstClaim{proof.EncodeFirstClaim(first)}, MigrationClaim: &chainpb.Claim{},
+		Validator:      address[:],
+		FirstClaims:    []*proofpb.FirstClaim{proof.EncodeFirstClaim(first)},
+		MigrationClaim: &chainpb.Claim{},
 	}))
 
 	unbound := newHaltedChain(t, []int64{1}, func(_ int, claim *chain.Claim) {
@@ -193,11 +216,17 @@ func TestChallengeYieldsNoClaimThatCannotTakeEffect(t *testing.T) {
 
 func TestAttestersOfRivalFirstClaimDoNotShortenGrace(t *testing.T) {
 	c := newChainOfFour(t)
-	first := protocol.FirstClaim{Target: protocol.NewFirstTarget(c.requester.ClusterID, protocol.Machines{c.requester.Identity})}
+	first := protocol.FirstClaim{
+		Target: protocol.NewFirstTarget(c.requester.ClusterID, protocol.Machines{c.requester.Identity}),
+	}
 	c.challenge.Requests[0].FirstClaims = []*proofpb.FirstClaim{proof.EncodeFirstClaim(first)}
 	refusing := c.newAttestation(continuous, 0)
 	refusing.Pending = []protocol.PendingClaim{{Validator: c.requester.Validator.Address(), Target: first.Target}}
-	halt, err := c.verifyHalt(noCertificate, c.attest(protocol.StateIntact, 0, 0, 1, 2), c.Attest(c.challenge, refusing, 3))
+	halt, err := c.verifyHalt(
+		noCertificate,
+		c.attest(protocol.StateIntact, 0, 0, 1, 2),
+		c.Attest(c.challenge, refusing, 3),
+	)
 	require.NoError(t, err)
 	require.True(t, halt.HasFirstClaim() && halt.NeedsGrace())
 }

@@ -56,7 +56,10 @@ func (d *decoder) decodeProposition(wire *signerpb.Proposition) Proposition {
 	vote, err := VoteFromProto(wire.GetMessage())
 	d.recordError(err)
 	return Proposition{
-		Vote: vote, Sequence: wire.GetSequence(), ProofOfLockRound: wire.GetProofOfLockRound(), StockNode: wire.GetStockNode(),
+		Vote:             vote,
+		Sequence:         wire.GetSequence(),
+		ProofOfLockRound: wire.GetProofOfLockRound(),
+		StockNode:        wire.GetStockNode(),
 		Needs: Ranks{
 			KindCommit: {Height: wire.GetCommitHeight()},
 			KindRound:  {wire.GetRoundCertificateHeight(), wire.GetRoundCertificateRound()},

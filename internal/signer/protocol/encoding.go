@@ -39,7 +39,10 @@ const (
 // Encode returns the frame's wire form.
 func (f *NodeFrame) Encode() []byte {
 	wire := &signerpb.NodeFrame{
-		Version: FrameVersion, Key: uint64(f.Key), Control: encodeControl(f.Control), Certificates: certificatesToProto(f.Certificates),
+		Version:      FrameVersion,
+		Key:          uint64(f.Key),
+		Control:      encodeControl(f.Control),
+		Certificates: certificatesToProto(f.Certificates),
 	}
 	wire.HeightProofs = f.HeightProofs
 	if e := f.Evidence; e != nil {
@@ -69,7 +72,11 @@ func DecodeNodeFrame(encoded []byte) (*NodeFrame, error) {
 	}
 	var decoder decoder
 	frame := &NodeFrame{
-		Key: KeyID(wire.Key), Control: decodeControl[NodeControl](&decoder, wire.Control), Certificates: decoder.decodeCertificates(wire.Certificates),
+		Key: KeyID(
+			wire.Key,
+		),
+		Control:      decodeControl[NodeControl](&decoder, wire.Control),
+		Certificates: decoder.decodeCertificates(wire.Certificates),
 	}
 	frame.HeightProofs = wire.HeightProofs
 	if e := wire.Evidence; e != nil {
@@ -78,7 +85,9 @@ func DecodeNodeFrame(encoded []byte) (*NodeFrame, error) {
 	}
 	for _, request := range wire.Requests {
 		frame.Requests = append(frame.Requests, VoteRequest{
-			ID: request.GetId(), Proposition: decoder.decodeProposition(request.GetProposition()), ExtensionSignBytes: request.GetExtensionSignBytes(),
+			ID:                 request.GetId(),
+			Proposition:        decoder.decodeProposition(request.GetProposition()),
+			ExtensionSignBytes: request.GetExtensionSignBytes(),
 		})
 	}
 	return finishDecoding(&decoder, "node frame", frame)
@@ -87,7 +96,10 @@ func DecodeNodeFrame(encoded []byte) (*NodeFrame, error) {
 // Encode returns the frame's wire form.
 func (f *ReplicaFrame) Encode() []byte {
 	wire := &signerpb.ReplicaFrame{
-		Version: FrameVersion, Key: uint64(f.Key), Control: encodeControl(f.Control), Certificates: certificatesToProto(f.Certificates),
+		Version:      FrameVersion,
+		Key:          uint64(f.Key),
+		Control:      encodeControl(f.Control),
+		Certificates: certificatesToProto(f.Certificates),
 	}
 	if vote := f.Vote; vote != nil {
 		wire.Vote = &signerpb.VoteReply{
@@ -112,12 +124,20 @@ func DecodeReplicaFrame(encoded []byte) (*ReplicaFrame, error) {
 	}
 	var decoder decoder
 	frame := &ReplicaFrame{
-		Key: KeyID(wire.Key), Control: decodeControl[ReplicaControl](&decoder, wire.Control), Certificates: decoder.decodeCertificates(wire.Certificates),
+		Key: KeyID(
+			wire.Key,
+		),
+		Control:      decodeControl[ReplicaControl](&decoder, wire.Control),
+		Certificates: decoder.decodeCertificates(wire.Certificates),
 	}
 	if vote := wire.Vote; vote != nil {
 		frame.Vote = &VoteReply{
-			ID: vote.Id, Outcome: decoder.decodeOutcome(vote.Outcome), Cause: decoder.decodeOutcome(vote.Cause), Lock: decoder.decodeLock(vote.Lock),
-			Reason: vote.Reason, PrimarySilent: vote.PrimarySilent,
+			ID:            vote.Id,
+			Outcome:       decoder.decodeOutcome(vote.Outcome),
+			Cause:         decoder.decodeOutcome(vote.Cause),
+			Lock:          decoder.decodeLock(vote.Lock),
+			Reason:        vote.Reason,
+			PrimarySilent: vote.PrimarySilent,
 		}
 		if frame.Vote.Outcome == OutcomeSigned {
 			signed, err := chain.SignedMessageFromProto(vote.Signed)
@@ -143,7 +163,10 @@ func (f *PeerFrame) Encode() []byte {
 		wire.Certificates = append(wire.Certificates, certificate.ToProto())
 	}
 	for _, report := range f.PrimaryHeights {
-		wire.PrimaryHeights = append(wire.PrimaryHeights, &signerpb.PrimaryHeight{Key: uint64(report.Key), Height: report.Height})
+		wire.PrimaryHeights = append(
+			wire.PrimaryHeights,
+			&signerpb.PrimaryHeight{Key: uint64(report.Key), Height: report.Height},
+		)
 	}
 	bodies := make([]*PeerVote, 0, bodySearchCount)
 	for index := range f.Votes {
@@ -192,7 +215,12 @@ func (d *PeerDecoder) DecodeFrame(encoded []byte) (*PeerFrame, error) {
 		frame.PrimaryHeights = append(frame.PrimaryHeights, PrimaryHeight{KeyID(report.GetKey()), report.GetHeight()})
 	}
 	if count := len(wire.Keys); count > MaxPeerFrameVotes || count != len(wire.BodyIndexes) {
-		return nil, fmt.Errorf("peer frame has %d keys and %d body indexes, expected equal numbers up to %d", count, len(wire.BodyIndexes), MaxPeerFrameVotes)
+		return nil, fmt.Errorf(
+			"peer frame has %d keys and %d body indexes, expected equal numbers up to %d",
+			count,
+			len(wire.BodyIndexes),
+			MaxPeerFrameVotes,
+		)
 	} else if count > 0 {
 		start := len(d.votes)
 		d.votes = slices.Grow(d.votes, count)[:start+count]
@@ -207,7 +235,13 @@ func (d *PeerDecoder) DecodeFrame(encoded []byte) (*PeerFrame, error) {
 		case int64(bodyIndex) == int64(len(firstUses)) && len(firstUses) < len(wire.Bodies):
 			frame.Votes[index], firstUses = decoder.decodeVoteBody(wire.Bodies[bodyIndex]), append(firstUses, index)
 		default:
-			return nil, fmt.Errorf("peer vote %d has body index %d, after %d of %d bodies", index, bodyIndex, len(firstUses), len(wire.Bodies))
+			return nil, fmt.Errorf(
+				"peer vote %d has body index %d, after %d of %d bodies",
+				index,
+				bodyIndex,
+				len(firstUses),
+				len(wire.Bodies),
+			)
 		}
 		frame.Votes[index].Key = KeyID(wire.Keys[index])
 	}
@@ -351,7 +385,10 @@ func (c ChainCertificate) ToProto() *signerpb.Certificate {
 func CertificateFromProto(wire *signerpb.Certificate) (ChainCertificate, error) {
 	var decoder decoder
 	kind := CertificateKind(decoder.decodeEnum("certificate kind", wire.GetKind(), uint32(CertificateKindCount-1)))
-	return ChainCertificate{strings.Clone(wire.GetChainId()), Certificate{kind, Rank{wire.GetHeight(), wire.GetRound()}, wire.GetEncoded()}}, decoder.err
+	return ChainCertificate{
+		strings.Clone(wire.GetChainId()),
+		Certificate{kind, Rank{wire.GetHeight(), wire.GetRound()}, wire.GetEncoded()},
+	}, decoder.err
 }
 
 func certificatesToProto(certificates []Certificate) []*signerpb.Certificate {

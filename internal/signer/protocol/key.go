@@ -57,7 +57,8 @@ func (k Key) ID() KeyID { return NewKeyID(k.ChainID, k.PublicKey) }
 type KeyState uint8
 
 const (
-	// StateNone is attested by a cluster that does not hold the key at a height. Its record says nothing about that height.
+	// StateNone is attested by a cluster that does not hold the key at a height. Its record says nothing about that
+	// height.
 	StateNone KeyState = iota
 	// StateRestored means that the record may lack signatures.
 	StateRestored

@@ -12,9 +12,16 @@ import (
 )
 
 var (
-	lock        = protocol.Lock{Height: 7, Round: 1, Block: chaintest.NewBlockID("X")}
-	message     = chain.Message{Position: chain.Position{Height: 7, Round: 2, Step: chain.StepPrecommit}, Block: lock.Block}
-	certificate = protocol.Certificate{Kind: protocol.KindPolka, Rank: protocol.Rank{Height: 7, Round: 2}, Encoded: []byte("polka")}
+	lock    = protocol.Lock{Height: 7, Round: 1, Block: chaintest.NewBlockID("X")}
+	message = chain.Message{
+		Position: chain.Position{Height: 7, Round: 2, Step: chain.StepPrecommit},
+		Block:    lock.Block,
+	}
+	certificate = protocol.Certificate{
+		Kind:    protocol.KindPolka,
+		Rank:    protocol.Rank{Height: 7, Round: 2},
+		Encoded: []byte("polka"),
+	}
 	proposition = protocol.Proposition{
 		Vote: protocol.Vote{Message: message}, Sequence: 3, ProofOfLockRound: -1, StockNode: 4,
 		Needs: protocol.Ranks{{Height: 6}, {Height: 7, Round: 2}, {Height: 7, Round: 1}},
@@ -41,9 +48,16 @@ func fuzzDecoder[Frame frame](f *testing.F, decode func([]byte) (Frame, error), 
 
 func FuzzDecodeNodeFrame(f *testing.F) {
 	fuzzDecoder(f, protocol.DecodeNodeFrame, &protocol.NodeFrame{
-		Key: 1, Control: &protocol.NodeControl{Veto: &protocol.Veto{Nonce: 7}},
+		Key:          1,
+		Control:      &protocol.NodeControl{Veto: &protocol.Veto{Nonce: 7}},
 		HeightProofs: [][]byte{[]byte("height")},
-		Evidence:     &protocol.Evidence{Kind: protocol.EvidenceLock, Height: 7, Nonce: 8, Round: 1, Encoded: []byte("evidence")},
+		Evidence: &protocol.Evidence{
+			Kind:    protocol.EvidenceLock,
+			Height:  7,
+			Nonce:   8,
+			Round:   1,
+			Encoded: []byte("evidence"),
+		},
 		Certificates: []protocol.Certificate{certificate},
 		Requests:     []protocol.VoteRequest{{ID: 2, Proposition: proposition, ExtensionSignBytes: []byte("extension")}},
 	})
@@ -51,11 +65,22 @@ func FuzzDecodeNodeFrame(f *testing.F) {
 
 func FuzzDecodeReplicaFrame(f *testing.F) {
 	fuzzDecoder(f, protocol.DecodeReplicaFrame, &protocol.ReplicaFrame{
-		Key: 1, Certificates: []protocol.Certificate{certificate},
-		Control: &protocol.ReplicaControl{Status: &protocol.KeyStatus{State: protocol.StateIntact, LastIssued: &proposition.Vote, Nonce: 1 << 63}},
+		Key:          1,
+		Certificates: []protocol.Certificate{certificate},
+		Control: &protocol.ReplicaControl{
+			Status: &protocol.KeyStatus{State: protocol.StateIntact, LastIssued: &proposition.Vote, Nonce: 1 << 63},
+		},
 		Vote: &protocol.VoteReply{
-			ID: 2, Outcome: protocol.OutcomeSigned, Signed: chain.SignedMessage{Message: message, Signature: chain.Signature{1}},
-			ExtensionSignature: &chain.Signature{2}, Cause: protocol.OutcomeLocked, Lock: lock, Reason: "reason", PrimarySilent: true,
+			ID:      2,
+			Outcome: protocol.OutcomeSigned,
+			Signed:  chain.SignedMessage{Message: message, Signature: chain.Signature{1}},
+			ExtensionSignature: &chain.Signature{
+				2,
+			},
+			Cause:         protocol.OutcomeLocked,
+			Lock:          lock,
+			Reason:        "reason",
+			PrimarySilent: true,
 		},
 	})
 }
@@ -66,7 +91,17 @@ func FuzzDecodePeerFrame(f *testing.F) {
 		Certificates: []protocol.ChainCertificate{{ChainID: "chain", Certificate: certificate}},
 		Control:      &protocol.PeerControl{Joins: []protocol.Join{{Key: 1 << 63, History: protocol.History{Lock: lock}}}},
 		Votes: []protocol.PeerVote{
-			{Key: 1, Proposition: proposition, Counter: 2, To: chain.Incarnation{Counter: 3, Random: 4}, Durable: true, Issued: true, Query: true, Refusal: protocol.OutcomeBurned, Lock: lock},
+			{
+				Key:         1,
+				Proposition: proposition,
+				Counter:     2,
+				To:          chain.Incarnation{Counter: 3, Random: 4},
+				Durable:     true,
+				Issued:      true,
+				Query:       true,
+				Refusal:     protocol.OutcomeBurned,
+				Lock:        lock,
+			},
 		},
 		PrimaryHeights: []protocol.PrimaryHeight{{Key: 1, Height: 7}},
 	})
@@ -78,7 +113,11 @@ func TestMergeIsCommutativeAndLosesNoRestriction(t *testing.T) {
 		return protocol.History{
 			Mark: chain.Position{Height: height.Draw(t, "mark height"), Round: round.Draw(t, "mark round")},
 			Lock: protocol.Lock{Height: height.Draw(t, "lock height"), Round: round.Draw(t, "lock round")},
-			Burn: protocol.Burn{Height: height.Draw(t, "burn height"), Round: round.Draw(t, "burn round"), LockUnknown: rapid.Bool().Draw(t, "lock unknown")},
+			Burn: protocol.Burn{
+				Height:      height.Draw(t, "burn height"),
+				Round:       round.Draw(t, "burn round"),
+				LockUnknown: rapid.Bool().Draw(t, "lock unknown"),
+			},
 		}
 	})
 	rapid.Check(t, func(t *rapid.T) {

@@ -92,7 +92,10 @@ func validateRequest(request *request) error {
 func (r *Replica) processRequest(request *request) {
 	key := request.key
 	if key.signer == nil {
-		r.refuseRequest(request, protocol.VoteReply{Outcome: protocol.OutcomeFenced, Reason: "this replica does not hold the key"})
+		r.refuseRequest(
+			request,
+			protocol.VoteReply{Outcome: protocol.OutcomeFenced, Reason: "this replica does not hold the key"},
+		)
 		return
 	}
 	if entry := key.FindEntry(request.Position); entry != nil {

@@ -80,7 +80,12 @@ func (r *Replica) startRead(key *keyState, read *majorityRead) {
 		r.requestRecord(peer, read, known.challenge != read.request.Digest)
 		known.challenge = read.request.Digest
 	}
-	r.readRecord(key, read.request, read.Challenge.Memory(), func(reply protocol.RecordReply) { r.addReply(key, read, reply) })
+	r.readRecord(
+		key,
+		read.request,
+		read.Challenge.Memory(),
+		func(reply protocol.RecordReply) { r.addReply(key, read, reply) },
+	)
 }
 
 func (r *Replica) requestRecord(peer *peer, read *majorityRead, withContent bool) {

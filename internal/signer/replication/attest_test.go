@@ -45,7 +45,13 @@ func TestAttestationComesFromMajorityRead(t *testing.T) {
 
 	world.Isolate(b)
 	attestation := attest(a)
-	require.True(t, testKey.PublicKey.Verify(attestation.SignBytes(testKey.ChainID, world.Chain.State.GenesisHash), attestation.Signature))
+	require.True(
+		t,
+		testKey.PublicKey.Verify(
+			attestation.SignBytes(testKey.ChainID, world.Chain.State.GenesisHash),
+			attestation.Signature,
+		),
+	)
 	require.Equal(t, inBothSets(protocol.StateContinuous), attestation.States)
 	require.Equal(t, precommit.Position, attestation.HighMark)
 	require.EqualValues(t, 1, attestation.LockRound)
@@ -169,7 +175,10 @@ func TestUnknownValidatorsTakeNoAttesterState(t *testing.T) {
 		for index := range requesters {
 			requesters[index] = proof.Requester{Validator: chain.PublicKey{byte(batch), byte(index), byte(index >> 8)}, Nonce: 1}
 		}
-		control := &protocol.NodeControl{Hello: newHello(world), Challenge: newChallengeRequest(world, prooftest.NewChallenge(requesters...))}
+		control := &protocol.NodeControl{
+			Hello:     newHello(world),
+			Challenge: newChallengeRequest(world, prooftest.NewChallenge(requesters...)),
+		}
 		require.Empty(t, sendFrame(replica, other, protocol.NodeFrame{Control: control}).getError())
 	}
 	require.Equal(t, writeCount, replica.WriteCount)
@@ -221,7 +230,9 @@ func (f attesterFixture) wipeReplica(index int) {
 // newMigrationChallenge returns the request of a new cluster, to which the consensus key has moved testKey.
 func newMigrationChallenge(world *signertest.World, name string) *proofpb.Challenge {
 	claim := newClaim(world.NewCluster(name, 1, false, testKey), testKey)
-	return prooftest.NewChallenge(proof.Requester{Validator: testKey.PublicKey, Handover: signWithConsensusKey(world, claim)})
+	return prooftest.NewChallenge(
+		proof.Requester{Validator: testKey.PublicKey, Handover: signWithConsensusKey(world, claim)},
+	)
 }
 
 func signWithConsensusKey(world *signertest.World, claim *chain.Claim) *chain.Claim {

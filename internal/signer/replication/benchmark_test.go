@@ -27,7 +27,10 @@ func BenchmarkReplicatedVote(b *testing.B) {
 	showHeight(holders...)
 	for _, process := range holders {
 		for index, id := range ids {
-			process.Send(replication.ConnectionID(index), &protocol.NodeFrame{Key: id, Control: &protocol.NodeControl{Hello: &protocol.Hello{}}})
+			process.Send(
+				replication.ConnectionID(index),
+				&protocol.NodeFrame{Key: id, Control: &protocol.NodeControl{Hello: &protocol.Hello{}}},
+			)
 		}
 	}
 	b.ReportAllocs()
@@ -47,7 +50,11 @@ func BenchmarkReplicatedVote(b *testing.B) {
 		b.StartTimer()
 		for _, process := range holders {
 			for index, id := range ids {
-				process.HandleNodeFrame(world.Now, replication.ConnectionID(index), &protocol.NodeFrame{Key: id, Requests: requests})
+				process.HandleNodeFrame(
+					world.Now,
+					replication.ConnectionID(index),
+					&protocol.NodeFrame{Key: id, Requests: requests},
+				)
 			}
 		}
 		require.Equal(b, len(holders)*len(keys), exchangeFrames(b, cluster))

@@ -51,7 +51,8 @@ func (r *Replica) signOwnClaim(node *attachment, claim *chain.Claim) error {
 // they are no majority.
 func (r *Replica) signFirstClaim(key *keyState, group *safety.Group) *protocol.FirstClaim {
 	genesisHash := key.chain.GetGenesisHash()
-	if key.Stock || key.signer == nil || genesisHash.IsZero() || group.GetClaim().IsBound() || !key.MayUseHaltProof(group) {
+	if key.Stock || key.signer == nil || genesisHash.IsZero() || group.GetClaim().IsBound() ||
+		!key.MayUseHaltProof(group) {
 		return nil
 	}
 	var machines protocol.Machines
@@ -66,7 +67,11 @@ func (r *Replica) signFirstClaim(key *keyState, group *safety.Group) *protocol.F
 	if !protocol.IsMajority(machineCount, r.config.Count) {
 		return nil
 	}
-	if target := protocol.NewFirstTarget(r.config.ClusterID, machines); key.firstClaim == nil || key.firstClaim.Target != target {
+	if target := protocol.NewFirstTarget(
+		r.config.ClusterID,
+		machines,
+	); key.firstClaim == nil ||
+		key.firstClaim.Target != target {
 		key.firstClaim = &protocol.FirstClaim{Target: target}
 		key.firstClaim.Signature = key.signer(key.firstClaim.SignBytes(key.ChainID, genesisHash))
 	}

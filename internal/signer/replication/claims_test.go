@@ -15,7 +15,9 @@ import (
 // signClaim returns the claim with the signatures of process, or nil and the error.
 func signClaim(process *signertest.Process, claim *chain.Claim) (*chain.Claim, string) {
 	result := connectNode(process).sendControl(protocol.NodeControl{SignClaim: claim})
-	return result.findControl(func(control *protocol.ReplicaControl) bool { return control.Claim != nil }).Claim, result.getError()
+	return result.findControl(
+		func(control *protocol.ReplicaControl) bool { return control.Claim != nil },
+	).Claim, result.getError()
 }
 
 // requireValidClaim checks that the chain would commit signed, with those of its signatures that count.
@@ -23,7 +25,10 @@ func requireValidClaim(t *testing.T, world *signertest.World, signed *chain.Clai
 	t.Helper()
 	unsigned, state := *signed, world.Chain.State
 	unsigned.Signatures = nil
-	require.NoError(t, state.CheckClaim(unsigned.WithSignatures(signed.Signatures, state.Claims.Get(signed.Validator).Latest)))
+	require.NoError(
+		t,
+		state.CheckClaim(unsigned.WithSignatures(signed.Signatures, state.Claims.Get(signed.Validator).Latest)),
+	)
 }
 
 func TestClaimCoversOnlyItsOwnHeights(t *testing.T) {
@@ -97,7 +102,9 @@ func TestReplicaRefusesClaimThatNodeHasAltered(t *testing.T) {
 
 func TestTwoReplacedReplicasClaimWithConsensusKey(t *testing.T) {
 	world, cluster, _, _, _ := startTrio(t, testKey)
-	cluster.Configure = func(config *replication.Config) { signertest.SetReplicaKey(config, fmt.Sprint("new", config.Index)) }
+	cluster.Configure = func(config *replication.Config) {
+		signertest.SetReplicaKey(config, fmt.Sprint("new", config.Index))
+	}
 	for _, process := range cluster.Replicas[:indexW] {
 		process.Disk = nil
 		moveReplica(process)
@@ -171,7 +178,9 @@ func TestRestoredLogBecomesCompleteUnderItsOwnClaim(t *testing.T) {
 	requireSigned(t, replica, newPrevote(3, 0, blockX))
 	require.Equal(t, protocol.StateIntact, getStatus(cluster.Restart(0, nil, "")).State)
 
-	for evidence, expected := range map[string]protocol.KeyState{"": protocol.StateIntact, "copied": protocol.StateRestored} {
+	for evidence, expected := range map[string]protocol.KeyState{
+		"": protocol.StateIntact, "copied": protocol.StateRestored,
+	} {
 		require.Equal(t, expected, connectNode(cluster.Restart(0, unused, evidence)).status.State)
 	}
 }
@@ -189,7 +198,9 @@ func TestCompletedLogAttestsNoMarkBelowItsClaims(t *testing.T) {
 }
 
 func TestPeerProofInheritsWorseProvenanceOfPeers(t *testing.T) {
-	for evidence, expected := range map[string]protocol.KeyState{"": protocol.StateIntact, "copied": protocol.StateRestored} {
+	for evidence, expected := range map[string]protocol.KeyState{
+		"": protocol.StateIntact, "copied": protocol.StateRestored,
+	} {
 		for _, index := range []int{indexB, indexW} {
 			world, cluster, a, _, _ := startTrio(t, testKey)
 			a.Stop()
@@ -220,8 +231,10 @@ func TestImportIsValidatedAndNeverLowersMark(t *testing.T) {
 	for expected, command := range map[string]protocol.Initialize{
 		"0 members":       {},
 		"imported mark: ": {Members: members, History: &protocol.History{Mark: chain.Position{Height: -1}}},
-		"imported lock":   {Members: members, History: &protocol.History{Lock: protocol.Lock{Block: chain.BlockID{Hash: blockX.Hash}}}},
-		"is not at":       {Members: members, LastIssued: &last},
+		"imported lock": {
+			Members: members, History: &protocol.History{Lock: protocol.Lock{Block: chain.BlockID{Hash: blockX.Hash}}},
+		},
+		"is not at": {Members: members, LastIssued: &last},
 	} {
 		require.ErrorContains(t, replica.RunCommand(protocol.Command{Key: testKey.ID(), Initialize: &command}), expected)
 	}

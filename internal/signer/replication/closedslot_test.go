@@ -25,7 +25,11 @@ func TestRestartedReplicaReleasesVoteThatPeersHold(t *testing.T) {
 			repeated := ask(a, newPrevote(1, 0, blockY))
 			require.Equal(t, first.getReply().Signed, repeated.getReply().Signed)
 			for _, frame := range repeated.frames {
-				require.True(t, !key.Stock || frame.Vote == nil || frame.Vote.Outcome == protocol.OutcomeSigned, "a stock node takes the first answer")
+				require.True(
+					t,
+					!key.Stock || frame.Vote == nil || frame.Vote.Outcome == protocol.OutcomeSigned,
+					"a stock node takes the first answer",
+				)
 			}
 		}
 	}

@@ -71,12 +71,13 @@ func TestCounterexample03InFlightWriteClosesSlot(t *testing.T) {
 	world, cluster, a, b, w := startTrio(t, testKey)
 	b.IsDiskStalled = true
 	world.Isolate(b)
-	ask(b, newPrevote(1, 0, blockY))
+	result := ask(b, newPrevote(1, 0, blockY))
 	world.InFlight = nil
 	w = cluster.Restart(indexW, w.Disk, "")
 	world.Connect([2]*signertest.Process{a, w}, [2]*signertest.Process{b, w})
 	world.Advance(time.Second)
 	require.Equal(t, newPrevote(1, 0, blockY).Position, getStatus(w).Mark)
+	requireOutcome(t, protocol.OutcomeContested, result)
 }
 
 func TestCounterexample04MergeAdoptsMessages(t *testing.T) {
@@ -109,7 +110,10 @@ func TestCounterexample05UnorderedIncarnations(t *testing.T) {
 	// B hears the first clone first, and W the second.
 	world.Connect([2]*signertest.Process{first, b}, [2]*signertest.Process{second, w})
 	world.Settle()
-	world.InFlight = slices.DeleteFunc(world.InFlight, func(envelope signertest.Envelope) bool { return isClone(envelope.To) })
+	world.InFlight = slices.DeleteFunc(
+		world.InFlight,
+		func(envelope signertest.Envelope) bool { return isClone(envelope.To) },
+	)
 	world.Connect([2]*signertest.Process{second, b}, [2]*signertest.Process{first, w})
 	world.Settle()
 	world.InFlight = nil
@@ -124,7 +128,11 @@ func requireOnePerSlot(t *testing.T, world *signertest.World, first, second [2]*
 	t.Helper()
 	world.Connect(first, second)
 	outcomes := []protocol.Outcome{
-		ask(first[0], newPrevote(9, 0, blockX)).getReply().Outcome, ask(second[0], newPrevote(9, 0, blockY)).getReply().Outcome,
+		ask(
+			first[0],
+			newPrevote(9, 0, blockX),
+		).getReply().Outcome,
+		ask(second[0], newPrevote(9, 0, blockY)).getReply().Outcome,
 	}
 	require.NotEqual(t, []protocol.Outcome{protocol.OutcomeSigned, protocol.OutcomeSigned}, outcomes)
 }
@@ -172,7 +180,13 @@ func TestCounterexample16NoSignatureFromMemory(t *testing.T) {
 		for _, index := range stalledIndexes {
 			cluster.Replicas[index].IsDiskStalled = true
 		}
-		first, repeated := ask(cluster.Replicas[indexA], newPrevote(1, 0, blockX)), ask(cluster.Replicas[indexA], newPrevote(1, 0, blockX))
+		first, repeated := ask(
+			cluster.Replicas[indexA],
+			newPrevote(1, 0, blockX),
+		), ask(
+			cluster.Replicas[indexA],
+			newPrevote(1, 0, blockX),
+		)
 		world.Advance(time.Second)
 		requireUnsigned(t, first)
 		requireUnsigned(t, repeated)
@@ -265,7 +279,10 @@ func TestSupersededProcessDropsOpenVotes(t *testing.T) {
 	world.Connect([2]*signertest.Process{clone, w})
 	requireSigned(t, clone, newPrevote(1, 0, blockY))
 	clone.Stop()
-	world.InFlight = slices.DeleteFunc(world.InFlight, func(envelope signertest.Envelope) bool { return envelope.From != a })
+	world.InFlight = slices.DeleteFunc(
+		world.InFlight,
+		func(envelope signertest.Envelope) bool { return envelope.From != a },
+	)
 
 	heal(world)
 	heal(world)

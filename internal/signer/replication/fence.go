@@ -42,7 +42,10 @@ func (r *Replica) describeFence(key *keyState, group *safety.Group) *protocol.Fe
 	case protocol.IsMajority(r.countLiveMembers(group), r.config.Count):
 		return nil
 	case group.IsMember():
-		return &protocol.Fence{Missing: "a second unfenced replica", Remedy: "start or reconnect another replica of this cluster"}
+		return &protocol.Fence{
+			Missing: "a second unfenced replica",
+			Remedy:  "start or reconnect another replica of this cluster",
+		}
 	case key.IsRetired(group):
 		return &protocol.Fence{
 			Missing: "custody: the key has been retired here", Remedy: "sign with the cluster that it moved to, or move it back",
@@ -107,7 +110,8 @@ func describeCustodyFence(key *keyState, group *safety.Group) *protocol.Fence {
 		return nil
 	case !key.MayUseHaltProof(group):
 		return &protocol.Fence{
-			Missing: "a custody claim that lists this machine, data directory and listen address, which a halted chain cannot commit",
+			Missing: "a custody claim that lists this machine, data directory and listen address, " +
+				"which a halted chain cannot commit",
 			Remedy:  "start the replica at its previous location or, if the old machine can never run again, confirm that",
 			Command: confirmMovedCommand,
 		}

@@ -18,7 +18,12 @@ func FuzzReplayLog(f *testing.F) {
 	for _, record := range cluster.Replicas[indexA].Disk {
 		f.Add(record)
 	}
-	config := replication.Config{Count: 1, Random: 1, Identity: chain.Hash{1}, SignAsReplica: func([]byte) chain.Signature { return chain.Signature{} }}
+	config := replication.Config{
+		Count:         1,
+		Random:        1,
+		Identity:      chain.Hash{1},
+		SignAsReplica: func([]byte) chain.Signature { return chain.Signature{} },
+	}
 	f.Fuzz(func(t *testing.T, record []byte) {
 		replica, err := replication.NewReplica(config, [][]byte{record}, "")
 		if err != nil {
@@ -55,7 +60,10 @@ func FuzzHandleNodeFrame(f *testing.F) {
 		requireSigned(t, replica, newPrevote(1, 0, blockX))
 		connection := replica.Open(nil)
 		frame.Key = testKey.ID()
-		replica.Send(connection, &protocol.NodeFrame{Key: frame.Key, Control: &protocol.NodeControl{Hello: newHello(cluster.World)}})
+		replica.Send(
+			connection,
+			&protocol.NodeFrame{Key: frame.Key, Control: &protocol.NodeControl{Hello: newHello(cluster.World)}},
+		)
 		replica.Send(connection, frame)
 		ask(replica, newPrevote(1, 0, blockY))
 		ask(cluster.Restart(0, nil, ""), newPrevote(1, 0, blockY))

@@ -54,7 +54,12 @@ func TestHaltProofFencesRoundsAndLockProofRestoresLock(t *testing.T) {
 	node.sendFrame(newLockFrame(world, 3, blockX))
 	proveHalt(9, replica)
 	expected := protocol.History{
-		Mark: newSkip(2, 3).Position, Lock: protocol.Lock{Height: 2, Round: 2, Block: blockY}, Burn: protocol.Burn{Height: 2, Round: 3},
+		Mark: newSkip(
+			2,
+			3,
+		).Position,
+		Lock: protocol.Lock{Height: 2, Round: 2, Block: blockY},
+		Burn: protocol.Burn{Height: 2, Round: 3},
 	}
 	require.Equal(t, expected, getStatus(replica).History, "proofs that are not needed change nothing")
 	require.Equal(t, protocol.StateIntact, getStatus(replica).State)
@@ -169,7 +174,11 @@ func TestOneOfTwoFencedClonesIsVetoed(t *testing.T) {
 func TestForgedVetoIsRefused(t *testing.T) {
 	node := connectNode(newWorld(t).NewCluster("main", 1, true, testKey).Replicas[0])
 	// The zero signature is valid for the zero key, which is what a missing claim lists.
-	require.Contains(t, node.sendControl(protocol.NodeControl{Veto: &protocol.Veto{Nonce: node.status.Nonce}}).getError(), "not signed")
+	require.Contains(
+		t,
+		node.sendControl(protocol.NodeControl{Veto: &protocol.Veto{Nonce: node.status.Nonce}}).getError(),
+		"not signed",
+	)
 	require.True(t, getLatestGroup(node.process).Listed)
 }
 
@@ -244,7 +253,9 @@ func TestOneCopySignsBeforeFirstClaim(t *testing.T) {
 		original, duplicate := cluster.Replicas[0], startCopy(cluster, cluster.Replicas[0].Disk)
 		requestProof := func(process *signertest.Process) {
 			node, challenge := connectNode(process), newChallenge(process)
-			node.sendFrame(newHaltFrame(world, challenge, node.status.Nonce, 0, attester.sendChallenge(challenge).getAttestation().Pending...))
+			node.sendFrame(
+				newHaltFrame(world, challenge, node.status.Nonce, 0, attester.sendChallenge(challenge).getAttestation().Pending...),
+			)
 		}
 		requireOutcome(t, protocol.OutcomeFenced, ask(original, newPrevote(1, 2, noBlock)))
 		requestProof(original)

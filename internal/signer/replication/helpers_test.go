@@ -104,7 +104,10 @@ func justifyRequest(world *signertest.World, key signertest.Key, request protoco
 	advanceChain(world, request.Height)
 	state := world.Chain.Views[request.Height-1].State
 	request.Sequence = state.Claims.Get(key.PublicKey).GetInForce(request.Height).GetSequence()
-	frame := protocol.NodeFrame{HeightProofs: [][]byte{world.Chain.EncodeHeight(request.Height)}, Requests: []protocol.VoteRequest{request}}
+	frame := protocol.NodeFrame{
+		HeightProofs: [][]byte{world.Chain.EncodeHeight(request.Height)},
+		Requests:     []protocol.VoteRequest{request},
+	}
 	if request.Round > 0 {
 		skips := world.Chain.SignGroup(state.Validators, newSkip(request.Height, request.Round-1).Message)
 		frame.Certificates = append(frame.Certificates, proof.EncodeRoundOpening(request.Round, chain.Certificate{skips}))
@@ -120,7 +123,10 @@ func justifyRequest(world *signertest.World, key signertest.Key, request protoco
 	return frame
 }
 
-func startTrio(t *testing.T, key signertest.Key) (world *signertest.World, cluster *signertest.Cluster, a, b, w *signertest.Process) {
+func startTrio(
+	t *testing.T,
+	key signertest.Key,
+) (world *signertest.World, cluster *signertest.Cluster, a, b, w *signertest.Process) {
 	t.Helper()
 	world, cluster = startCluster(t, 3, key)
 	return world, cluster, cluster.Replicas[indexA], cluster.Replicas[indexB], cluster.Replicas[indexW]
@@ -128,7 +134,10 @@ func startTrio(t *testing.T, key signertest.Key) (world *signertest.World, clust
 
 func newVote(height int64, round int32, step chain.Step, block chain.BlockID) protocol.VoteRequest {
 	message := chain.Message{Position: chain.Position{Height: height, Round: round, Step: step}, Block: block}
-	return protocol.VoteRequest{ID: 1, Proposition: protocol.Proposition{Vote: protocol.Vote{Message: message}, ProofOfLockRound: -1}}
+	return protocol.VoteRequest{
+		ID:          1,
+		Proposition: protocol.Proposition{Vote: protocol.Vote{Message: message}, ProofOfLockRound: -1},
+	}
 }
 
 func newPrevote(height int64, round int32, block chain.BlockID) protocol.VoteRequest {
@@ -168,9 +177,17 @@ func ask(process *signertest.Process, request protocol.VoteRequest) *exchange {
 }
 
 // askUnjustified sends a request of testKey under its first claim with only certificates, and settles.
-func askUnjustified(process *signertest.Process, request protocol.VoteRequest, certificates ...protocol.Certificate) *exchange {
+func askUnjustified(
+	process *signertest.Process,
+	request protocol.VoteRequest,
+	certificates ...protocol.Certificate,
+) *exchange {
 	request.Sequence = 1
-	result := sendFrame(process, testKey, protocol.NodeFrame{Certificates: certificates, Requests: []protocol.VoteRequest{request}})
+	result := sendFrame(
+		process,
+		testKey,
+		protocol.NodeFrame{Certificates: certificates, Requests: []protocol.VoteRequest{request}},
+	)
 	process.Cluster.World.Settle()
 	return result
 }

@@ -35,7 +35,10 @@ func TestForgedValidatorSetRaisesNoMark(t *testing.T) {
 	world, cluster, a, b, _ := startTrio(t, testKey)
 	request := newPrevote(50, 0, blockX)
 	request.Sequence = 1
-	frame := protocol.NodeFrame{HeightProofs: [][]byte{newForgedChain(world, 50).EncodeHeight(50)}, Requests: []protocol.VoteRequest{request}}
+	frame := protocol.NodeFrame{
+		HeightProofs: [][]byte{newForgedChain(world, 50).EncodeHeight(50)},
+		Requests:     []protocol.VoteRequest{request},
+	}
 	restarted := cluster.Restart(indexA, a.Disk, "")
 	require.Contains(t, sendFrame(restarted, testKey, frame).getError(), "trust root", "the log has the root")
 	heal(world)
@@ -53,7 +56,9 @@ func TestCounterexample22PrecommitWithoutPolka(t *testing.T) {
 	world, _, a, _, _ := startTrio(t, testKey)
 	requireSigned(t, a, newPrecommit(1, 0, blockX))
 	tooSmall := proof.EncodeQuorum(world.Chain.SignVotes(1, chain.StepPrevote, blockY, 0, 1))
-	for _, polka := range []protocol.Certificate{tooSmall, world.Chain.NewPolka(1, blockX), world.Chain.NewPolka(3, blockY)} {
+	for _, polka := range []protocol.Certificate{
+		tooSmall, world.Chain.NewPolka(1, blockX), world.Chain.NewPolka(3, blockY),
+	} {
 		requireUnsigned(t, askUnjustified(a, newPrecommit(1, 1, blockY), world.Chain.OpenRound(2), polka))
 	}
 	prevote := newPrevote(1, 2, blockY)
@@ -110,7 +115,11 @@ func TestCounterexample25UnverifiedCertificates(t *testing.T) {
 	requireSigned(t, a, newPrecommit(2, 0, blockX))
 	for _, process := range cluster.Replicas {
 		result := connectNode(process).sendControl(protocol.NodeControl{Read: &protocol.Read{ID: 1, Votes: true}})
-		require.Equal(t, []protocol.Certificate{proof.EncodeQuorum(world.Chain.GetView().LastCommit), polka}, findRead(t, result).Certificates)
+		require.Equal(
+			t,
+			[]protocol.Certificate{proof.EncodeQuorum(world.Chain.GetView().LastCommit), polka},
+			findRead(t, result).Certificates,
+		)
 	}
 }
 
@@ -140,16 +149,25 @@ func TestShortHeightProofAsksForFullOne(t *testing.T) {
 	short := protocol.NodeFrame{HeightProofs: [][]byte{proof.EncodeHeight(world.Chain.GetView(), false)}}
 	require.Zero(t, sendFrame(cluster.Replicas[0], testKey, short).getNeededHeight())
 	result := sendFrame(cluster.Restart(0, nil, ""), testKey, short)
-	require.EqualValues(t, 3, result.findControl(func(control *protocol.ReplicaControl) bool { return control.NeedsFullProof }).NeedsHeight)
+	require.EqualValues(
+		t,
+		3,
+		result.findControl(func(control *protocol.ReplicaControl) bool { return control.NeedsFullProof }).NeedsHeight,
+	)
 }
 
 func TestNodeCannotReportClaimsOrHeights(t *testing.T) {
 	world, cluster := startCluster(t, 1, testKey)
 	restarted := cluster.Restart(0, nil, "")
-	claims := chain.ClaimEntry{Previous: world.Chain.Genesis.Validators[0].Claim, Latest: newClaim(cluster, testKey), EffectiveHeight: 1}
+	claims := chain.ClaimEntry{
+		Previous:        world.Chain.Genesis.Validators[0].Claim,
+		Latest:          newClaim(cluster, testKey),
+		EffectiveHeight: 1,
+	}
 	report := &protocol.Report{Height: 99, Claims: claims}
 	result := connectNode(restarted).sendControl(protocol.NodeControl{
-		Report: report, Command: &protocol.Command{Report: report, TakeOver: true, Handover: &protocol.Handover{Claims: claims}},
+		Report:  report,
+		Command: &protocol.Command{Report: report, TakeOver: true, Handover: &protocol.Handover{Claims: claims}},
 	})
 	require.EqualValues(t, 99, result.getNeededHeight())
 	require.False(t, isMember(restarted) || getStatus(restarted).TakeOver)

@@ -53,10 +53,16 @@ func (r *Replica) encodeBatch(batch *batch) []byte {
 		wire.Certificates = append(wire.Certificates, certificate.ToProto())
 	}
 	for _, state := range batch.trustRoots {
-		wire.TrustRoots = append(wire.TrustRoots, &signerpb.LogTrustRoot{ChainId: state.id, Root: protocol.EncodeJSON(state.root)})
+		wire.TrustRoots = append(
+			wire.TrustRoots,
+			&signerpb.LogTrustRoot{ChainId: state.id, Root: protocol.EncodeJSON(state.root)},
+		)
 	}
 	for _, update := range batch.memories {
-		wire.Memories = append(wire.Memories, &signerpb.LogMemory{ChainId: update.chainID, Memory: protocol.EncodeJSON(update.memory)})
+		wire.Memories = append(
+			wire.Memories,
+			&signerpb.LogMemory{ChainId: update.chainID, Memory: protocol.EncodeJSON(update.memory)},
+		)
 	}
 	return chain.MustMarshal(wire)
 }

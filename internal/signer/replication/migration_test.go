@@ -57,7 +57,10 @@ func (f *migrationFixture) deliverHandover(handover *protocol.Handover) {
 // newStorageFrame shows that all validators have stored the claim, after a request of the source at requestHeight.
 func (f *migrationFixture) newStorageFrame(requestHeight int64) protocol.NodeFrame {
 	frame := newHaltFrame(f.world, prooftest.NewChallenge(), 0, 0, protocol.PendingClaim{
-		Validator: testKey.PublicKey.Address(), Sequence: f.claim.Sequence, Target: protocol.HashTarget(f.claim), AskedHeight: requestHeight,
+		Validator:   testKey.PublicKey.Address(),
+		Sequence:    f.claim.Sequence,
+		Target:      protocol.HashTarget(f.claim),
+		AskedHeight: requestHeight,
 	})
 	frame.Evidence.Kind = protocol.EvidenceStorage
 	return frame
@@ -135,11 +138,15 @@ func TestTargetInheritsStateOfSource(t *testing.T) {
 		isMember bool
 		expected protocol.KeyState
 	}{
-		"restarted source":   {func(f *migrationFixture) { restartAll(f.source, "") }, false, protocol.StateIntact},
-		"restored source":    {func(f *migrationFixture) { restartAll(f.source, "copied") }, false, protocol.StateRestored},
-		"resumed source":     {func(f *migrationFixture) { proveHalt(1, restartAll(f.source, "")...) }, true, protocol.StateIntact},
-		"one fenced replica": {func(f *migrationFixture) { proveHalt(1, restartAll(f.source, "")[indexB]) }, false, protocol.StateIntact},
-		"restored target":    {func(f *migrationFixture) { restartAll(f.target, "copied") }, false, protocol.StateRestored},
+		"restarted source": {func(f *migrationFixture) { restartAll(f.source, "") }, false, protocol.StateIntact},
+		"restored source":  {func(f *migrationFixture) { restartAll(f.source, "copied") }, false, protocol.StateRestored},
+		"resumed source": {
+			func(f *migrationFixture) { proveHalt(1, restartAll(f.source, "")...) }, true, protocol.StateIntact,
+		},
+		"one fenced replica": {
+			func(f *migrationFixture) { proveHalt(1, restartAll(f.source, "")[indexB]) }, false, protocol.StateIntact,
+		},
+		"restored target": {func(f *migrationFixture) { restartAll(f.target, "copied") }, false, protocol.StateRestored},
 		"target restored before the claim": {func(f *migrationFixture) {
 			restartAll(f.target, "copied")
 			f.claim = signWithConsensusKey(f.world, newClaim(f.target, testKey))
@@ -176,10 +183,16 @@ func TestNodeCannotForgeRetirement(t *testing.T) {
 	a, b := f.source.Replicas[indexA], f.source.Replicas[indexB]
 	retire := protocol.Command{Retire: &protocol.Retire{Claim: f.claim}}
 	own := signWithConsensusKey(f.world, newClaim(f.source, testKey))
-	for expected, claim := range map[string]*chain.Claim{"lacks valid signatures": newClaim(f.target, testKey), "another cluster": own} {
+	for expected, claim := range map[string]*chain.Claim{
+		"lacks valid signatures": newClaim(f.target, testKey), "another cluster": own,
+	} {
 		require.Contains(t, relayCommand(a, protocol.Command{Retire: &protocol.Retire{Claim: claim}}), expected)
 	}
-	require.Contains(t, relayCommand(f.source.Start(indexA, "elsewhere", a.Disk, ""), retire), "does not list this machine")
+	require.Contains(
+		t,
+		relayCommand(f.source.Start(indexA, "elsewhere", a.Disk, ""), retire),
+		"does not list this machine",
+	)
 	live := connectNode(b)
 	live.sendReport(protocol.Report{})
 	require.Contains(t, live.sendControl(protocol.NodeControl{Command: &retire}).getError(), "no halt")
@@ -190,7 +203,11 @@ func TestNodeCannotForgeRetirement(t *testing.T) {
 	require.Empty(t, getStatus(a).Migration.Retirement.Seen)
 
 	stranger := f.world.NewCluster("stranger", 1, false, testKey).Replicas[0]
-	require.Contains(t, relayCommand(stranger, protocol.Command{Handover: f.retireReplicas(nil, indexA, indexW)}), "is for cluster")
+	require.Contains(
+		t,
+		relayCommand(stranger, protocol.Command{Handover: f.retireReplicas(nil, indexA, indexW)}),
+		"is for cluster",
+	)
 }
 
 func TestSourceSignsOneMigration(t *testing.T) {
@@ -201,7 +218,11 @@ func TestSourceSignsOneMigration(t *testing.T) {
 		return process.RunCommand(command)
 	}
 	require.ErrorContains(t, run(f.target.Replicas[0], protocol.Command{SignClaim: rival}), "does not name this cluster")
-	require.ErrorContains(t, run(connectNode(f.target.Replicas[0]).process, protocol.Command{SignClaim: rival}), "does not name this cluster")
+	require.ErrorContains(
+		t,
+		run(connectNode(f.target.Replicas[0]).process, protocol.Command{SignClaim: rival}),
+		"does not name this cluster",
+	)
 	require.ErrorContains(t, run(a, protocol.Command{SignClaim: &chain.Claim{Sequence: 9}}), "sequence 9")
 	require.ErrorContains(t, run(a, protocol.Command{SubmitClaim: &chain.Claim{}}), "is for key")
 	require.NoError(t, run(a, protocol.Command{SignClaim: rival}))
@@ -215,7 +236,11 @@ func TestSourceSignsOneMigration(t *testing.T) {
 	heal(f.world)
 	require.ErrorContains(t, run(a, protocol.Command{SignClaim: rival}), "already signed")
 	require.ErrorContains(t, run(a, protocol.Command{SubmitClaim: rival}), "already signed")
-	require.Contains(t, relayCommand(a, protocol.Command{Retire: &protocol.Retire{Claim: signWithConsensusKey(f.world, rival)}}), "already signed")
+	require.Contains(
+		t,
+		relayCommand(a, protocol.Command{Retire: &protocol.Retire{Claim: signWithConsensusKey(f.world, rival)}}),
+		"already signed",
+	)
 	_, refusal := signClaim(a, newClaim(f.source, testKey))
 	require.Contains(t, refusal, "migrating")
 

@@ -132,8 +132,13 @@ func newLockFrame(world *signertest.World, round int32, block chain.BlockID) pro
 	attestation.LockRound = round
 	frame := newHeightFrame(world)
 	frame.Evidence = &protocol.Evidence{
-		Kind: protocol.EvidenceLock, Height: height, Round: round,
-		Encoded: world.Chain.EncodeEvidence(world.Chain.Attest(prooftest.NewChallenge(), attestation), world.Chain.NewPolka(round, block)),
+		Kind:   protocol.EvidenceLock,
+		Height: height,
+		Round:  round,
+		Encoded: world.Chain.EncodeEvidence(
+			world.Chain.Attest(prooftest.NewChallenge(), attestation),
+			world.Chain.NewPolka(round, block),
+		),
 	}
 	return frame
 }

@@ -230,9 +230,12 @@ func (r *Replica) handleRead(node *attachment, read *protocol.Read) {
 	frame := r.newStatusFrame(node, r.buildKeyStatus(node.key))
 	frame.Control.ReadID = read.ID
 	if read.Votes {
-		frame.Certificates = slices.DeleteFunc(node.key.chain.listCertificates(), func(certificate protocol.Certificate) bool {
-			return !certificate.IsAbove(read.KnownRanks[certificate.Kind])
-		})
+		frame.Certificates = slices.DeleteFunc(
+			node.key.chain.listCertificates(),
+			func(certificate protocol.Certificate) bool {
+				return !certificate.IsAbove(read.KnownRanks[certificate.Kind])
+			},
+		)
 		r.returnIssued(node, read.KnownVotes)
 	}
 	r.runWhenDurable(func() { r.sendFrame(node.connection, frame) })

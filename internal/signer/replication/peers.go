@@ -260,7 +260,10 @@ func (r *Replica) sendCertificates(peer *peer, state *chainState) {
 		if certificate.IsAbove(known[kind]) {
 			known[kind] = certificate.Rank
 			frame := r.getFrame(peer)
-			frame.Certificates = append(frame.Certificates, protocol.ChainCertificate{ChainID: state.id, Certificate: certificate})
+			frame.Certificates = append(
+				frame.Certificates,
+				protocol.ChainCertificate{ChainID: state.id, Certificate: certificate},
+			)
 		}
 	}
 }

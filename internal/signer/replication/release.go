@@ -65,7 +65,9 @@ type Reply struct {
 
 // Complete returns the frame. It is safe to call from any goroutine, once. If the frame carries a
 // signature, observe, which may be nil, sees it first.
-func (r Reply) Complete(observe func(key chain.PublicKey, signed chain.SignedMessage, signBytes []byte)) *protocol.ReplicaFrame {
+func (r Reply) Complete(
+	observe func(key chain.PublicKey, signed chain.SignedMessage, signBytes []byte),
+) *protocol.ReplicaFrame {
 	task := r.task
 	if task == nil {
 		return r.frame
@@ -83,8 +85,8 @@ func (r Reply) Complete(observe func(key chain.PublicKey, signed chain.SignedMes
 	return r.frame
 }
 
-// releaseSignature is the only function that lets a signature of a vote out. It answers the waiters of entry if its vote
-// is issued, and reports whether it is.
+// releaseSignature is the only function that lets a signature of a vote out. It answers the waiters of entry if its
+// vote is issued, and reports whether it is.
 func (r *Replica) releaseSignature(key *keyState, entry *safety.Entry) bool {
 	wasIssued := entry.IsIssued()
 	if !key.TryIssue(entry) {
@@ -100,9 +102,17 @@ func (r *Replica) releaseSignature(key *keyState, entry *safety.Entry) bool {
 	for _, waiter := range slot.waiters {
 		prepareSignatures(nil, entry, waiter)
 		vote := &protocol.VoteReply{
-			ID: waiter.ID, Outcome: protocol.OutcomeSigned, Signed: chain.SignedMessage{Message: entry.Message}, PrimarySilent: key.primaryHeight < entry.Height-1,
+			ID:            waiter.ID,
+			Outcome:       protocol.OutcomeSigned,
+			Signed:        chain.SignedMessage{Message: entry.Message},
+			PrimarySilent: key.primaryHeight < entry.Height-1,
 		}
-		reply := Reply{Connection: waiter.connection, frame: &protocol.ReplicaFrame{Key: key.id, Vote: vote}, publicKey: key.PublicKey, task: slot.task}
+		reply := Reply{
+			Connection: waiter.connection,
+			frame:      &protocol.ReplicaFrame{Key: key.id, Vote: vote},
+			publicKey:  key.PublicKey,
+			task:       slot.task,
+		}
 		if waiter.hasExtensionOf(entry) {
 			reply.extensionTask = waiter.extensionTask
 		}
@@ -117,7 +127,8 @@ func (r *Replica) releaseSignature(key *keyState, entry *safety.Entry) bool {
 func (r *Replica) returnIssued(node *attachment, known []chain.Position) {
 	key := node.key
 	for entry := range key.ListEntries() {
-		if entry.IsIssued() && entry.Height == key.GetMark().Height && key.signer != nil && !slices.Contains(known, entry.Position) {
+		if entry.IsIssued() && entry.Height == key.GetMark().Height && key.signer != nil &&
+			!slices.Contains(known, entry.Position) {
 			slot := getSlot(entry)
 			slot.waiters = append(slot.waiters, &request{key: key, connection: node.connection})
 			r.releaseSignature(key, entry)

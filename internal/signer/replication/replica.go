@@ -2,8 +2,8 @@
 // durability notices go in; frames, log records and signatures come out. It has no goroutine, clock
 // or I/O, so the server and the simulator run the same code.
 //
-// Package safety decides what may be signed. This package verifies what nodes send (verify.go), carries messages between
-// replicas, batches the log, and signs. A signature of a vote leaves only through releaseSignature.
+// Package safety decides what may be signed. This package verifies what nodes send (verify.go), carries messages
+// between replicas, batches the log, and signs. A signature of a vote leaves only through releaseSignature.
 package replication
 
 import (
@@ -126,14 +126,24 @@ type Event struct {
 // every key as restored. The first write must come from TakeSnapshot, which makes that durable.
 func NewReplica(config Config, records [][]byte, restoreEvidence string) (*Replica, error) {
 	if config.Count != 1 && config.Count != protocol.MaxReplicas || config.Index < 0 || config.Index >= config.Count {
-		return nil, fmt.Errorf("replica has index %d of %d, expected a cluster of 1 or %d", config.Index, config.Count, protocol.MaxReplicas)
+		return nil, fmt.Errorf(
+			"replica has index %d of %d, expected a cluster of 1 or %d",
+			config.Index,
+			config.Count,
+			protocol.MaxReplicas,
+		)
 	}
 	if config.Random == 0 || config.Identity.IsZero() || config.SignAsReplica == nil {
 		return nil, errors.New("replica configuration needs Random, Identity and SignAsReplica")
 	}
 	r := &Replica{
-		config: config, process: newProcess(config), operatorID: config.OperatorID, pending: &batch{isRequired: true},
-		records: map[protocol.KeyID]*keyState{}, chains: map[string]*chainState{}, connections: map[ConnectionID][]*attachment{},
+		config:      config,
+		process:     newProcess(config),
+		operatorID:  config.OperatorID,
+		pending:     &batch{isRequired: true},
+		records:     map[protocol.KeyID]*keyState{},
+		chains:      map[string]*chainState{},
+		connections: map[ConnectionID][]*attachment{},
 	}
 	for index := range config.Count {
 		if index != config.Index {

@@ -64,7 +64,11 @@ func TestBurstNeedsTwoFlushesAndOneCopyOfEachCertificate(t *testing.T) {
 	}
 	read := &protocol.NodeControl{Hello: &protocol.Hello{}, Read: &protocol.Read{ID: 1, Votes: true}}
 	witness := cluster.Restart(indexW, nil, "")
-	require.Equal(t, []protocol.Certificate{commit}, findRead(t, sendFrame(witness, keys[0], protocol.NodeFrame{Control: read})).Certificates)
+	require.Equal(
+		t,
+		[]protocol.Certificate{commit},
+		findRead(t, sendFrame(witness, keys[0], protocol.NodeFrame{Control: read})).Certificates,
+	)
 }
 
 func findRead(t *testing.T, result *exchange) *protocol.ReplicaFrame {
@@ -112,8 +116,18 @@ func TestFencedReplicaReturnsOnlyIssuedVotes(t *testing.T) {
 		ask(a, newPrecommit(1, 0, blockX))
 
 		a = cluster.Restart(indexA, nil, "")
-		require.Equal(t, protocol.History{Mark: newPrecommit(1, 0, blockX).Position, Lock: protocol.Lock{Height: 1, Block: blockX}}, getStatus(a).History)
-		result := sendFrame(a, testKey, protocol.NodeFrame{Control: &protocol.NodeControl{Hello: &protocol.Hello{}, Read: &protocol.Read{ID: 1, Votes: true}}})
+		require.Equal(
+			t,
+			protocol.History{Mark: newPrecommit(1, 0, blockX).Position, Lock: protocol.Lock{Height: 1, Block: blockX}},
+			getStatus(a).History,
+		)
+		result := sendFrame(
+			a,
+			testKey,
+			protocol.NodeFrame{
+				Control: &protocol.NodeControl{Hello: &protocol.Hello{}, Read: &protocol.Read{ID: 1, Votes: true}},
+			},
+		)
 		require.Equal(t, newPrevote(1, 0, blockX).Message, result.getReply().Signed.Message)
 		requireOutcome(t, protocol.OutcomeFenced, ask(a, newPrecommit(1, 0, blockX)))
 	}
@@ -122,14 +136,36 @@ func TestFencedReplicaReturnsOnlyIssuedVotes(t *testing.T) {
 func TestInvalidRequestsAreRefused(t *testing.T) {
 	_, cluster := startCluster(t, 1, testKey)
 	replica := cluster.Replicas[0]
-	withExtension, withFutureProof, withOtherClaim := newPrecommit(1, 0, blockX), newPrevote(1, 0, blockX), newPrevote(1, 0, blockX)
+	withExtension, withFutureProof, withOtherClaim := newPrecommit(
+		1,
+		0,
+		blockX,
+	), newPrevote(
+		1,
+		0,
+		blockX,
+	), newPrevote(
+		1,
+		0,
+		blockX,
+	)
 	withExtension.ExtensionSignBytes, withFutureProof.ProofOfLockRound, withOtherClaim.Sequence = []byte("raw"), 1, 2
-	for _, request := range []protocol.VoteRequest{withExtension, withFutureProof, newPrevote(1, 0, chain.BlockID{Time: 1})} {
+	for _, request := range []protocol.VoteRequest{
+		withExtension, withFutureProof, newPrevote(1, 0, chain.BlockID{Time: 1}),
+	} {
 		requireOutcome(t, protocol.OutcomeRefused, ask(replica, request))
 	}
-	requireOutcome(t, protocol.OutcomeFenced, sendFrame(replica, testKey, protocol.NodeFrame{Requests: []protocol.VoteRequest{withOtherClaim}}))
+	requireOutcome(
+		t,
+		protocol.OutcomeFenced,
+		sendFrame(replica, testKey, protocol.NodeFrame{Requests: []protocol.VoteRequest{withOtherClaim}}),
+	)
 	require.Contains(t, sendFrame(replica, stockKey, protocol.NodeFrame{}).getError(), "unknown key")
-	require.Contains(t, sendFrame(replica, testKey, protocol.NodeFrame{Control: &protocol.NodeControl{}}).getError(), "no hello")
+	require.Contains(
+		t,
+		sendFrame(replica, testKey, protocol.NodeFrame{Control: &protocol.NodeControl{}}).getError(),
+		"no hello",
+	)
 }
 
 func TestRemovedKeyKeepsItsMark(t *testing.T) {
@@ -164,7 +200,12 @@ func TestWipedReplicaRejoinsWithBurnsAndState(t *testing.T) {
 	world, cluster, a, b, _ := startTrio(t, testKey)
 	history := protocol.History{Burn: protocol.Burn{Height: 3, Round: 1, LockUnknown: true}}
 	members := protocol.ListMembers(cluster.GetStatuses(testKey), nil)
-	require.NoError(t, b.RunCommand(protocol.Command{Key: testKey.ID(), Initialize: &protocol.Initialize{Members: members, History: &history}}))
+	require.NoError(
+		t,
+		b.RunCommand(
+			protocol.Command{Key: testKey.ID(), Initialize: &protocol.Initialize{Members: members, History: &history}},
+		),
+	)
 	a = cluster.Restart(a.Index, [][]byte{}, "empty")
 	require.NotNil(t, getStatus(a).Fence)
 	world.Advance(50 * time.Millisecond)

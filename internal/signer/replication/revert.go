@@ -17,8 +17,12 @@ const revertSilence = 2 * time.Second
 // checkEcho stops this process if the peer has seen a frame that it has not sent yet.
 func (r *Replica) checkEcho(peer *peer, echo protocol.Echo) {
 	if echo.Process == r.config.Random && echo.Number > r.frameCount {
-		r.restoreEvidence = fmt.Sprintf("replica %d has received frame %d of this process, which has sent %d: its memory was reverted",
-			peer.index, echo.Number, r.frameCount)
+		r.restoreEvidence = fmt.Sprintf(
+			"replica %d has received frame %d of this process, which has sent %d: its memory was reverted",
+			peer.index,
+			echo.Number,
+			r.frameCount,
+		)
 	}
 }
 
@@ -37,7 +41,8 @@ func (p *peer) getSilentProcess(now time.Duration) uint64 {
 // heard it, while they heard each other.
 func (r *Replica) handleSilenceReport(reporter *peer, silentProcess uint64) {
 	silent := r.getOtherPeer(reporter)
-	if silentProcess == 0 || silentProcess != silent.getSilentProcess(r.now) || silent.processes[silentProcess].isEvicted ||
+	if silentProcess == 0 || silentProcess != silent.getSilentProcess(r.now) ||
+		silent.processes[silentProcess].isEvicted ||
 		r.now-reporter.processes[reporter.process].aliveSince < revertSilence {
 		return
 	}

@@ -41,7 +41,12 @@ func (s *schedule) runStep() {
 			world.Deliver(index)
 		}
 	case draw < 850:
-		request := newVote(s.position.Height, s.position.Round, s.position.Step, []chain.BlockID{blockX, blockY}[random.IntN(2)])
+		request := newVote(
+			s.position.Height,
+			s.position.Round,
+			s.position.Step,
+			[]chain.BlockID{blockX, blockY}[random.IntN(2)],
+		)
 		if s.frames[request.Message].Requests == nil {
 			s.frames[request.Message] = justifyRequest(world, testKey, request)
 		}
@@ -82,7 +87,11 @@ func (s *schedule) advancePosition() {
 // peers are unfenced, because two fenced replicas need a node's proof.
 func (s *schedule) replace(process *signertest.Process) {
 	processes := s.world.Processes
-	if len(processes) > 4 || slices.ContainsFunc(processes, func(other *signertest.Process) bool { return !isMember(other) && other.Index != process.Index }) {
+	if len(processes) > 4 ||
+		slices.ContainsFunc(
+			processes,
+			func(other *signertest.Process) bool { return !isMember(other) && other.Index != process.Index },
+		) {
 		return
 	}
 	backups := append(s.backups[process.Index], process.Disk)
@@ -100,8 +109,15 @@ func TestRandomSchedulesKeepOneMessagePerSlotAndTheLock(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		world, cluster := startCluster(t, 3, testKey)
 		schedule := &schedule{
-			random: rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0)), world: world, cluster: cluster, frames: frames,
-			position: chain.Position{Height: 1, Step: chain.StepPrevote}, connections: map[*signertest.Process]replication.ConnectionID{},
+			random:  rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0)),
+			world:   world,
+			cluster: cluster,
+			frames:  frames,
+			position: chain.Position{
+				Height: 1,
+				Step:   chain.StepPrevote,
+			},
+			connections: map[*signertest.Process]replication.ConnectionID{},
 		}
 		for range 1500 {
 			schedule.runStep()
@@ -114,7 +130,11 @@ func TestRandomSchedulesKeepOneMessagePerSlotAndTheLock(t *testing.T) {
 					signedCount++
 				}
 				// A precommit that was accepted but not issued also moves a replica's lock, so only round 0 is decisive.
-				if precommit, found := world.GetSigned(testKey.PublicKey, newPrecommit(height, round, blockX).Position); found && round == 0 {
+				if precommit, found := world.GetSigned(
+					testKey.PublicKey,
+					newPrecommit(height, round, blockX).Position,
+				); found &&
+					round == 0 {
 					lock = precommit.Block
 				} else {
 					lock = chain.BlockID{}

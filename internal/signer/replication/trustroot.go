@@ -85,7 +85,10 @@ func (r *Replica) shareTrustRoots(peer *peer) {
 		if known := peer.getKnown(state); known.rootHeight < state.root.Height {
 			known.rootHeight = state.root.Height
 			control := r.getControl(peer)
-			control.TrustRoots = append(control.TrustRoots, protocol.ChainTrustRoot{ChainID: id, Root: protocol.EncodeJSON(state.root)})
+			control.TrustRoots = append(
+				control.TrustRoots,
+				protocol.ChainTrustRoot{ChainID: id, Root: protocol.EncodeJSON(state.root)},
+			)
 			// After a power loss, the nodes may need the commit in order to reach the root's height again.
 			if state.root.Height > 1 {
 				r.sendCertificates(peer, state)

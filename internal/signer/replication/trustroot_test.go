@@ -68,7 +68,12 @@ func TestTrustRootFollowsValidatorSet(t *testing.T) {
 	heal(world)
 	advanceChain(world, 9)
 	world.Connect()
-	require.EqualValues(t, 9, connectNode(cluster.Restart(indexW, nil, "")).status.ProvenHeight, "its peer has shared the root")
+	require.EqualValues(
+		t,
+		9,
+		connectNode(cluster.Restart(indexW, nil, "")).status.ProvenHeight,
+		"its peer has shared the root",
+	)
 
 	require.Contains(t, connectNode(cluster.Restart(indexW, backup, "")).status.Fence.Command, "--header-hash")
 	pinChain(cluster)

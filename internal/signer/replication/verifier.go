@@ -11,7 +11,8 @@ import (
 )
 
 const (
-	// maxCachedHeights and maxCachedCertificates bound a chainVerifier. It drops the lowest height and the oldest certificate.
+	// maxCachedHeights and maxCachedCertificates bound a chainVerifier. It drops the lowest height and the oldest
+	// certificate.
 	maxCachedHeights      = 8
 	maxCachedCertificates = 16
 )
@@ -145,6 +146,9 @@ func (v *chainVerifier) verifyCertificate(
 	if id.kind == protocol.KindCommit {
 		id.Round = verified.Message().Round
 	}
-	v.certificates = append(v.certificates[max(0, len(v.certificates)-maxCachedCertificates+1):], cachedCertificate{id, verified})
+	v.certificates = append(
+		v.certificates[max(0, len(v.certificates)-maxCachedCertificates+1):],
+		cachedCertificate{id, verified},
+	)
 	return verified, nil
 }

@@ -25,7 +25,12 @@ func (f *fixture) newRead() *safety.MajorityRead {
 	own := f.readRecord(f.GetLatestGroup().GetSequence(), protocol.Memory{})
 	peer := own
 	peer.Index = 1
-	return &safety.MajorityRead{Height: f.height, Challenge: challenge, IsHalted: true, Replies: []protocol.RecordReply{own, peer}}
+	return &safety.MajorityRead{
+		Height:    f.height,
+		Challenge: challenge,
+		IsHalted:  true,
+		Replies:   []protocol.RecordReply{own, peer},
+	}
 }
 
 func TestRivalFirstClaimSilencesOnlyFencedReplicaWithoutClaim(t *testing.T) {
@@ -64,8 +69,10 @@ func TestMajorityWithSupersededProcessAttestsNothing(t *testing.T) {
 		expected protocol.KeyState
 	}{
 		"member that the peer never registered": {runningMembers, chain.Incarnation{Random: 1}, protocol.StateNone},
-		"fenced, with a clone":                  {restartedMembers, chain.Incarnation{Counter: 2, Random: 1}, protocol.StateNone},
-		"fenced after its silence":              {restartedMembers, chain.Incarnation{Counter: 2}, protocol.StateIntact},
+		"fenced, with a clone": {
+			restartedMembers, chain.Incarnation{Counter: 2, Random: 1}, protocol.StateNone,
+		},
+		"fenced after its silence": {restartedMembers, chain.Incarnation{Counter: 2}, protocol.StateIntact},
 	} {
 		f := newClaimedFixture(t, ownCluster, testCase.members)
 		read := f.newRead()
@@ -94,7 +101,10 @@ func TestOnlySignatureThatRecordShouldHoldRevealsRollback(t *testing.T) {
 	} {
 		f := newClaimedFixture(t, testCase.previousCluster, restartedMembers)
 		f.commitClaim(f.newClaim(2, ownCluster, testCase.members))
-		observed, err := proof.VerifySignature(f.key, f.testChain.Sign(f.height.Validators(), 0, chain.Message{Position: atHeight(testCase.height)}))
+		observed, err := proof.VerifySignature(
+			f.key,
+			f.testChain.Sign(f.height.Validators(), 0, chain.Message{Position: atHeight(testCase.height)}),
+		)
 		require.NoError(t, err)
 		read := f.newRead()
 		read.Observed = observed

@@ -49,7 +49,12 @@ func TestAttesterStateLogsExactlyItsChanges(t *testing.T) {
 		require.Equal(t, state.Export(), replayed.Export())
 	}
 	state.MergeReplica(replayed.Export())
-	require.Equal(t, newPending(3, chain.Hash{2}).Pending, state.Export().Pending, "both stored the claim before the request")
+	require.Equal(
+		t,
+		newPending(3, chain.Hash{2}).Pending,
+		state.Export().Pending,
+		"both stored the claim before the request",
+	)
 }
 
 func TestCompatibleFirstClaimsMerge(t *testing.T) {

@@ -27,7 +27,9 @@ func TestClaimAdmitsProcessOnlyOnce(t *testing.T) {
 
 func TestRelayedEntryMayLackPreviousClaim(t *testing.T) {
 	f := newClaimedFixture(t, otherCluster, otherMembers)
-	f.applyEvent(safety.ClaimsRelayed{Claims: chain.ClaimEntry{Latest: f.newClaim(3, ownCluster, runningMembers), EffectiveHeight: 9}})
+	f.applyEvent(
+		safety.ClaimsRelayed{Claims: chain.ClaimEntry{Latest: f.newClaim(3, ownCluster, runningMembers), EffectiveHeight: 9}},
+	)
 	require.True(t, f.GetGroupAt(9).IsMember() && !f.GetGroupAt(8).IsMember())
 	require.NotNil(t, newFixture(t).GetGroupAt(-1))
 }
@@ -42,7 +44,9 @@ func TestCompleteLogNeedsNoListOfProcesses(t *testing.T) {
 	require.Empty(t, newFixture(t).ToProto().LogProcesses)
 	f := newClaimedFixture(t, ownCluster, runningMembers)
 	f.commitClaim(f.newClaim(2, ownCluster, runningMembers))
-	f.restartProcess(func(stored *signerpb.LogKey) { stored.LogProcesses = []uint64{runningMembers[0].Incarnation.Random} })
+	f.restartProcess(
+		func(stored *signerpb.LogKey) { stored.LogProcesses = []uint64{runningMembers[0].Incarnation.Random} },
+	)
 	require.Zero(t, f.GetMark(), "claims close no slot of a complete log")
 }
 
@@ -100,7 +104,10 @@ func TestFirstClaimMayListMachineOfAbsentPeer(t *testing.T) {
 	stored := &signerpb.LogKey{Machines: [][]byte{members[0].Identity[:], members[1].Identity[:], members[2].Identity[:]}}
 	f := newFixture(t)
 	f.startProcess(members[0], stored)
-	proposal := safety.ClaimProposed{Claim: f.newClaim(1, ownCluster, members), Peers: [3][]chain.ClaimMember{1: {members[1]}}}
+	proposal := safety.ClaimProposed{
+		Claim: f.newClaim(1, ownCluster, members),
+		Peers: [3][]chain.ClaimMember{1: {members[1]}},
+	}
 	require.True(t, f.applyEvent(proposal).MustSave)
 	require.False(t, f.applyEvent(proposal).MustSave, "a node cannot force writes")
 

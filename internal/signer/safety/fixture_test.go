@@ -26,15 +26,19 @@ var (
 	runningMembers = []chain.ClaimMember{newMember("a"), newMember("b"), newMember("w")}
 	otherMembers   = []chain.ClaimMember{newMember("x"), newMember("y"), newMember("z")}
 	// Under a claim with one of these lists, the own replica has restarted, has moved, or was absent.
-	restartedMembers = replaceOwnMember(chain.ClaimMember{ReplicaKey: runningMembers[0].ReplicaKey, Identity: runningMembers[0].Identity})
-	movedMembers     = replaceOwnMember(newMember("old"))
-	omittingMembers  = replaceOwnMember(chain.ClaimMember{})
+	restartedMembers = replaceOwnMember(
+		chain.ClaimMember{ReplicaKey: runningMembers[0].ReplicaKey, Identity: runningMembers[0].Identity},
+	)
+	movedMembers    = replaceOwnMember(newMember("old"))
+	omittingMembers = replaceOwnMember(chain.ClaimMember{})
 )
 
 func newMember(name string) chain.ClaimMember {
 	replicaKey, _ := chaintest.NewKey(name)
 	return chain.ClaimMember{
-		ReplicaKey: replicaKey, Identity: sha256.Sum256([]byte(name)), Incarnation: chain.Incarnation{Counter: 1, Random: uint64(name[0])},
+		ReplicaKey:  replicaKey,
+		Identity:    sha256.Sum256([]byte(name)),
+		Incarnation: chain.Incarnation{Counter: 1, Random: uint64(name[0])},
 	}
 }
 
@@ -63,7 +67,9 @@ type fixture struct {
 // newFixture returns a fenced key with a complete log, on a chain at height 1.
 func newFixture(t *testing.T) *fixture {
 	f := &fixture{
-		t: t, key: protocol.Key{ChainID: chaintest.ChainID, PublicKey: publicKey}, testChain: prooftest.NewChain(chaintest.NewChain(1)),
+		t:         t,
+		key:       protocol.Key{ChainID: chaintest.ChainID, PublicKey: publicKey},
+		testChain: prooftest.NewChain(chaintest.NewChain(1)),
 	}
 	f.startProcess(runningMembers[0], &signerpb.LogKey{Initialized: true})
 	return f
@@ -78,7 +84,10 @@ func newClaimedFixture(t *testing.T, cluster chain.Hash, members []chain.ClaimMe
 
 func (f *fixture) startProcess(member chain.ClaimMember, stored *signerpb.LogKey) {
 	f.KeyState = safety.NewKeyState(&safety.Process{
-		ClusterID: ownCluster, Count: 3, Member: member, SignAsReplica: func(signBytes []byte) chain.Signature { return signAs("a", signBytes) },
+		ClusterID:     ownCluster,
+		Count:         3,
+		Member:        member,
+		SignAsReplica: func(signBytes []byte) chain.Signature { return signAs("a", signBytes) },
 	}, f.key.ID())
 	require.NoError(f.t, f.ReplayState(stored))
 	f.FinishReplay(false)
@@ -115,7 +124,13 @@ func (f *fixture) requireRefused(event safety.Event, reason string) {
 
 func (f *fixture) proveHeight() safety.Effects {
 	var err error
-	f.height, err = proof.VerifyHeight(f.key.ChainID, proof.TrustRoot{}, nil, f.testChain.EncodeHeight(f.testChain.GetHeight()), time.Time{})
+	f.height, err = proof.VerifyHeight(
+		f.key.ChainID,
+		proof.TrustRoot{},
+		nil,
+		f.testChain.EncodeHeight(f.testChain.GetHeight()),
+		time.Time{},
+	)
 	require.NoError(f.t, err)
 	f.shared.AddHeight(f.height)
 	return f.applyEvent(safety.HeightProven{Height: f.height})
@@ -164,7 +179,11 @@ func (f *fixture) noteMissing(position chain.Position) {
 
 func (f *fixture) newRequest(height int64, round int32, step chain.Step, block chain.BlockID) *protocol.Proposition {
 	return &protocol.Proposition{
-		Vote: protocol.Vote{Message: newMessage(height, round, step, block)}, Sequence: f.GetGroupAt(height).GetSequence(), ProofOfLockRound: -1,
+		Vote: protocol.Vote{
+			Message: newMessage(height, round, step, block),
+		},
+		Sequence:         f.GetGroupAt(height).GetSequence(),
+		ProofOfLockRound: -1,
 	}
 }
 
@@ -191,7 +210,10 @@ func (f *fixture) describeLatest() protocol.GroupStatus { return f.DescribeGroup
 func (f *fixture) newEvidence(pending ...protocol.PendingClaim) []byte {
 	content := prooftest.NewAttestation(protocol.StateContinuous, chain.Position{})
 	content.Pending = pending
-	return f.testChain.EncodeEvidence(f.testChain.Attest(prooftest.NewChallenge(f.GetRequester()), content), protocol.Certificate{})
+	return f.testChain.EncodeEvidence(
+		f.testChain.Attest(prooftest.NewChallenge(f.GetRequester()), content),
+		protocol.Certificate{},
+	)
 }
 
 func (f *fixture) newHaltProof() safety.HaltProven {

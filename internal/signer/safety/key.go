@@ -136,8 +136,10 @@ func (k *KeyState) Apply(event Event) (Effects, error) {
 	after := k.record.state
 	assertInvariant(after.Mark.Compare(before.Mark) >= 0, "the high-water mark never falls")
 	assertInvariant(!before.Lock.IsAbove(after.Lock), "the lock never moves to an earlier round")
-	assertInvariant(protocol.CompareRounds(after.Burn.Height, after.Burn.Round, before.Burn.Height, before.Burn.Round) >= 0,
-		"a fenced round stays fenced")
+	assertInvariant(
+		protocol.CompareRounds(after.Burn.Height, after.Burn.Round, before.Burn.Height, before.Burn.Round) >= 0,
+		"a fenced round stays fenced",
+	)
 	assertInvariant(k.latest.GetSequence() >= sequence, "the claim sequence never falls")
 	effects := k.effects
 	k.effects = Effects{}

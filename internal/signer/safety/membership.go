@@ -169,7 +169,8 @@ func (e PeerSilent) apply(k *KeyState) error {
 	thirdIndex := k.getThirdIndex(e.Index)
 	for _, group := range k.ListGroups() {
 		silent := group.incarnations[e.Index]
-		if silent.Random == e.Process && group.isConfirmed[thirdIndex] && group.incarnations[thirdIndex].Random == e.ThirdProcess {
+		if silent.Random == e.Process && group.isConfirmed[thirdIndex] &&
+			group.incarnations[thirdIndex].Random == e.ThirdProcess {
 			k.replacePeer(group, e.Index, chain.Incarnation{Counter: silent.Counter + 1})
 		}
 	}

@@ -104,7 +104,9 @@ func TestPeerProofNeedsTwoMembersOfOneEpoch(t *testing.T) {
 func TestPeerProofInheritsImportedState(t *testing.T) {
 	f := newClaimedFixture(t, ownCluster, runningMembers)
 	f.restartProcess(func(stored *signerpb.LogKey) { stored.Restored = true })
-	for index, provenance := range map[int]protocol.Provenance{1: protocol.ProvenanceImported, 2: protocol.ProvenanceComplete} {
+	for index, provenance := range map[int]protocol.Provenance{
+		1: protocol.ProvenanceImported, 2: protocol.ProvenanceComplete,
+	} {
 		reply := f.newReply(index)
 		reply.Provenance = provenance
 		f.applyEvent(reply)

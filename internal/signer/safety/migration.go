@@ -60,7 +60,8 @@ func (k *KeyState) checkSameMigration(claim *chain.Claim) error {
 	return nil
 }
 
-// MigrationSigned is a fully signed claim from an administrator, at the source or the target. Nodes submit it from there.
+// MigrationSigned is a fully signed claim from an administrator, at the source or the target. Nodes submit it from
+// there.
 type MigrationSigned struct{ Claim *chain.Claim }
 
 func (e MigrationSigned) apply(k *KeyState) error {
@@ -73,7 +74,8 @@ func (e MigrationSigned) apply(k *KeyState) error {
 	}
 	if stored := k.migration.Claim; k.hasSignedMigration(claim.Sequence) {
 		// An interrupted command can leave two claims for one target, which list different processes of it.
-		isAlternative := stored.Sequence == claim.Sequence && stored.ClusterID == claim.ClusterID && !stored.HasSameContent(claim)
+		isAlternative := stored.Sequence == claim.Sequence && stored.ClusterID == claim.ClusterID &&
+			!stored.HasSameContent(claim)
 		if !isAlternative || k.migration.HasBegunHandover() {
 			return k.checkSameMigration(claim)
 		}
@@ -86,9 +88,9 @@ func (e MigrationSigned) apply(k *KeyState) error {
 	return nil
 }
 
-// adoptHandoverClaim stores claim, and reports whether it has replaced another with the same sequence and machines, for
-// which a handover had begun. Such claims arise when a rolled-back cluster repeats a migration, and attesters treat them
-// as one.
+// adoptHandoverClaim stores claim, and reports whether it has replaced another with the same sequence and machines,
+// for which a handover had begun. Such claims arise when a rolled-back cluster repeats a migration, and attesters
+// treat them as one.
 func (k *KeyState) adoptHandoverClaim(claim *chain.Claim) (hasReplaced bool, err error) {
 	stored := k.migration.Claim
 	hasReplaced = k.migration.HasBegunHandover() && k.migration.Handover.GetPhase() != protocol.HandoverActive &&
@@ -123,7 +125,8 @@ func (e RetirementRequested) apply(k *KeyState) error {
 	// The group is the previous one if the chain has committed one more block since the handover began.
 	group := k.findGroup(e.Claim.Sequence - 1)
 	// A clone's retirement says nothing about the original.
-	if !protocol.IsSameReplica(group.claim.GetMember(k.process.Index), k.process.Member) || k.predecessor == PredecessorRunning {
+	if !protocol.IsSameReplica(group.claim.GetMember(k.process.Index), k.process.Member) ||
+		k.predecessor == PredecessorRunning {
 		return fmt.Errorf("claim %d does not list this machine", group.GetSequence())
 	}
 	retirement, err := e.buildRetirement(k, group)
@@ -228,7 +231,8 @@ type StorageProven struct{ Storage *proof.Storage }
 
 func (e StorageProven) apply(k *KeyState) error {
 	phase := k.migration.Handover.GetPhase()
-	if phase == protocol.HandoverNone || phase == protocol.HandoverActive || !k.migration.Claim.HasSameContent(e.Storage.Claim()) {
+	if phase == protocol.HandoverNone || phase == protocol.HandoverActive ||
+		!k.migration.Claim.HasSameContent(e.Storage.Claim()) {
 		return nil
 	}
 	handover := new(*k.migration.Handover)

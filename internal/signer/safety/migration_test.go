@@ -26,7 +26,12 @@ func (f *fixture) retireFor(claim *chain.Claim, earlier ...protocol.Retirement) 
 }
 
 // signRetirement returns retirement as that of the replica with name, at index.
-func (f *fixture) signRetirement(name string, index int, claim *chain.Claim, retirement protocol.Retirement) protocol.Retirement {
+func (f *fixture) signRetirement(
+	name string,
+	index int,
+	claim *chain.Claim,
+	retirement protocol.Retirement,
+) protocol.Retirement {
 	retirement.Index = index
 	retirement.Process = uint64(index + 1)
 	retirement.Seen = []uint64{1, 2}
@@ -75,7 +80,9 @@ func TestSignedClaimChangesOnlyForSameClusterBeforeHandover(t *testing.T) {
 }
 
 func TestRetirementAfterRestartIsAtBestIntact(t *testing.T) {
-	for isRestored, expected := range map[bool]protocol.KeyState{false: protocol.StateIntact, true: protocol.StateRestored} {
+	for isRestored, expected := range map[bool]protocol.KeyState{
+		false: protocol.StateIntact, true: protocol.StateRestored,
+	} {
 		f := newClaimedFixture(t, ownCluster, runningMembers)
 		claim := f.newClaim(2, otherCluster, otherMembers)
 		f.retireFor(claim, f.signRetirement("b", 1, claim, protocol.Retirement{}))
@@ -115,7 +122,9 @@ func TestRetirementCarriesRecentAttesterState(t *testing.T) {
 	}
 	f := newClaimedFixture(t, ownCluster, runningMembers)
 	for index := range 2000 {
-		f.shared.StoreChallenge(protocol.Memory{Pending: []protocol.PendingClaim{{Validator: chain.Address{byte(index), byte(index >> 8)}}}})
+		f.shared.StoreChallenge(
+			protocol.Memory{Pending: []protocol.PendingClaim{{Validator: chain.Address{byte(index), byte(index >> 8)}}}},
+		)
 	}
 	require.Equal(t, protocol.StateRestored, f.retireFor(f.newClaim(2, otherCluster, otherMembers)).State)
 }

@@ -116,9 +116,9 @@ func (e Initialized) validate(replicaCount int) error {
 	return e.LastIssued.Validate()
 }
 
-// A signature above the marks of two replicas shows that one of them was rolled back, but not which: the other may only
-// lag. Both count as restored until a record that holds the signature repairs them. If the whole cluster was rolled back
-// there is no such record, and only a claim ends the state.
+// A signature above the marks of two replicas shows that one of them was rolled back, but not which: the other may
+// only lag. Both count as restored until a record that holds the signature repairs them. If the whole cluster was
+// rolled back there is no such record, and only a claim ends the state.
 
 func (k *KeyState) isMissingSignature() bool { return k.missing != chain.Position{} }
 

@@ -27,7 +27,9 @@ type checkCase struct {
 func runChecks(t *testing.T, record *safety.Record, cases []checkCase) {
 	t.Helper()
 	for _, testCase := range cases {
-		decision := record.Check(&protocol.Proposition{Vote: protocol.Vote{Message: testCase.message}, ProofOfLockRound: testCase.proofOfLockRound})
+		decision := record.Check(
+			&protocol.Proposition{Vote: protocol.Vote{Message: testCase.message}, ProofOfLockRound: testCase.proofOfLockRound},
+		)
 		require.Equal(t, testCase.expected.String(), decision.Refusal.String(), testCase.name)
 		require.Equal(t, testCase.expected == 0, decision.IsAllowed(), testCase.name)
 	}

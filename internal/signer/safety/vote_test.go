@@ -92,7 +92,11 @@ func TestLastUnissuedVoteSurvivesRestartsUntilMarkRises(t *testing.T) {
 	f.restartProcess(nil)
 	f.restartProcess(nil)
 	require.Equal(t, &entry.Vote, f.GetLastVote())
-	f.applyEvent(safety.Initialized{Initialize: &protocol.Initialize{Members: runningMembers, History: &protocol.History{Mark: atHeight(4)}}})
+	f.applyEvent(
+		safety.Initialized{
+			Initialize: &protocol.Initialize{Members: runningMembers, History: &protocol.History{Mark: atHeight(4)}},
+		},
+	)
 	require.Nil(t, f.GetLastVote())
 }
 
