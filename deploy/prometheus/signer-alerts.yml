@@ -1,58 +1,106 @@
-# Alert rules for signer replicas that Prometheus scrapes under the job name "haltsafe-signer".
-# `haltsafe signer status` explains each condition. docs/signer-metrics.md lists the metrics.
+# Alert rules for signer replicas that Prometheus scrapes under the job name "haltsafe-signer". With several clusters,
+# give the targets of each a "cluster" label. One cause raises one alert, however many keys it affects.
+# `haltsafe signer status` names the keys and the remedy. docs/signer-metrics.md lists the metrics.
 groups:
   - name: haltsafe-signer
     rules:
-      - alert: SignerKeyCannotSign
-        expr: min by (address, key) (haltsafe_signer_key_fenced) == 1
+      - record: cluster:haltsafe_signer_no_majority
+        expr: avg by (cluster) (up{job="haltsafe-signer"}) <= 0.5
+      # One series for each key that has signed or has a node, and is still in a cluster that has its majority.
+      - record: key:haltsafe_signer_in_service
+        expr: >
+          max by (cluster, key) (haltsafe_signer_key_mark_height + haltsafe_signer_key_nodes) > 0
+          unless on (cluster, key) haltsafe_signer_key_moved == 1
+          unless on (cluster) cluster:haltsafe_signer_no_majority
+
+      - alert: SignerHasNoMajority
+        expr: cluster:haltsafe_signer_no_majority
         for: 15s
         labels: {severity: critical}
         annotations:
-          summary: Key {{ $labels.key }} is fenced on every replica.
-      - alert: SignerKeyNotAdvancing
-        expr: >
-          max by (address, key) (changes(haltsafe_signer_key_mark_height[1m])) == 0
-          unless max by (address, key) (haltsafe_signer_key_chain_halted) == 1
-        for: 1m
+          summary: Most replicas of cluster {{ $labels.cluster }} are down, so none of its keys signs.
+      - alert: SignerKeysUsedElsewhere
+        expr: count by (cluster) (key:haltsafe_signer_in_service and on (cluster, key) haltsafe_signer_key_stopped == 1)
         labels: {severity: critical}
         annotations:
-          summary: Key {{ $labels.key }} has signed no new height for two minutes.
-      - alert: SignerKeyHasNoNode
-        expr: max by (address, key) (haltsafe_signer_key_nodes) == 0
+          summary: "{{ $value }} keys have stopped because another signer has used them."
+      - alert: SignerKeysHaveNoNode
+        expr: count by (cluster) (key:haltsafe_signer_in_service unless on (cluster, key) haltsafe_signer_key_nodes > 0)
         for: 30s
         labels: {severity: critical}
         annotations:
-          summary: No node is connected for key {{ $labels.key }}.
+          summary: No node is connected for {{ $value }} keys.
+      - alert: SignerKeysFenced
+        expr: >
+          count by (cluster) (key:haltsafe_signer_in_service and on (cluster, key) haltsafe_signer_key_nodes > 0
+          unless on (cluster, key) haltsafe_signer_key_fenced == 0
+          unless on (cluster, key) haltsafe_signer_key_stopped == 1)
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} keys are fenced on every replica."
+
+      # Each rule from here on is silent while an alert above it explains the same symptom.
       - alert: SignerChainHalted
-        expr: max(haltsafe_signer_key_chain_halted) == 1
+        expr: >
+          max by (cluster) (haltsafe_signer_key_chain_halted) == 1
+          unless on (cluster) ALERTS{alertname=~"SignerHasNoMajority|SignerKeys(UsedElsewhere|Fenced)"}
         for: 30s
         labels: {severity: critical}
         annotations:
           summary: The nodes of at least one key report that their chain is halted.
+      - alert: SignerKeysNotAdvancing
+        expr: >
+          count by (cluster) (key:haltsafe_signer_in_service
+          and on (cluster, key) haltsafe_signer_key_mark_height * haltsafe_signer_key_nodes > 0
+          and on (cluster, key) haltsafe_signer_key_fenced == 0
+          unless on (cluster, key) haltsafe_signer_key_chain_halted == 1
+          unless on (cluster, key) changes(haltsafe_signer_key_mark_height[1m]) > 0)
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} keys have signed no new height for two minutes. They may be jailed."
       - alert: SignerReplicaDown
-        expr: up{job="haltsafe-signer"} == 0
+        expr: up{job="haltsafe-signer"} == 0 unless on (cluster) cluster:haltsafe_signer_no_majority
         for: 1m
         labels: {severity: warning}
         annotations:
-          summary: Replica {{ $labels.instance }} does not answer.
+          summary: Replica {{ $labels.instance }} does not answer. One more failure would stop signing.
       - alert: SignerPeerUnreachable
-        expr: haltsafe_signer_peer_up == 0
+        expr: >
+          count by (cluster) (haltsafe_signer_peer_up == 0)
+          unless on (cluster) ALERTS{alertname=~"Signer(HasNoMajority|KeysFenced|ReplicaDown)"}
         for: 1m
         labels: {severity: warning}
         annotations:
-          summary: Replica {{ $labels.instance }} does not hear replica {{ $labels.peer }}.
+          summary: All replicas of cluster {{ $labels.cluster }} run, but some do not hear each other.
       - alert: SignerHasNoSpareReplica
         expr: >
-          count(max by (address) (haltsafe_signer_key_spare_replicas and on (instance) haltsafe_signer_peer_up) == 0) > 0
+          count by (cluster) (key:haltsafe_signer_in_service and on (cluster) haltsafe_signer_peer_up
+          and on (cluster, key) haltsafe_signer_key_fenced == 0
+          unless on (cluster, key) haltsafe_signer_key_spare_replicas > 0)
+          unless on (cluster) ALERTS{alertname=~"Signer(ReplicaDown|PeerUnreachable)"}
         for: 5m
         labels: {severity: warning}
         annotations:
           summary: One more replica failure would stop {{ $value }} keys.
-      - alert: SignerKeyMissedBlocks
-        expr: max by (address, key) (delta(haltsafe_signer_key_last_missed_height[5m])) > 0
+      - alert: SignerNodesDown
+        expr: >
+          count by (cluster) (
+          max by (cluster, key, node) (haltsafe_signer_node_connected or haltsafe_signer_privval_connected) == 0
+          and on (cluster, key) key:haltsafe_signer_in_service and on (cluster, key) haltsafe_signer_key_nodes > 0)
+        for: 2m
         labels: {severity: warning}
         annotations:
-          summary: Key {{ $labels.key }} has missed a block in the last five minutes.
+          summary: "{{ $value }} nodes are not connected. Their keys sign through another node."
+      - alert: SignerKeysMissedBlocks
+        expr: >
+          count by (cluster) (max by (cluster, key) (delta(haltsafe_signer_key_last_missed_height[5m])) > 0)
+          unless on (cluster) ALERTS{alertname=~"Signer.*", severity="critical"}
+        for: 30s
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} keys have missed a block in the last five minutes."
       - alert: SignerDiskSlow
         expr: >
           haltsafe_signer_log_pending_write_seconds > 1

@@ -102,9 +102,10 @@ func (c *cluster) waitUntilReady() {
 	require.NoError(c.t, c.WaitUntilReady(c.t.Context()))
 }
 
-func (c *cluster) generateKey(name string, flags ...string) client.Credential {
+// generateKey makes a stock key, which signs without a chain.
+func (c *cluster) generateKey(name string) client.Credential {
 	c.t.Helper()
-	c.runAdmin(append([]string{"key", "generate", name, "--chain-id", chainID}, flags...)...)
+	c.runAdmin("key", "generate", name, "--chain-id", chainID, "--stock")
 	return c.issueCredential("node-"+name, name)
 }
 

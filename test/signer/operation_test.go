@@ -124,7 +124,7 @@ func TestRestoredReplicaRejoinsWithCurrentMark(t *testing.T) {
 func TestReplacementJoinsAtNewAddress(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, "main")
-	original := c.generateKey("hub", "--stock")
+	original := c.generateKey("hub")
 	node := startClient(t, original)
 	requireSignature(t, original, replicaB, newPrevote(1, 1))
 	c.StopReplicas("b")
@@ -174,17 +174,17 @@ func (c *cluster) waitForHTTP(replica, path string, expectedStatus int) (body st
 func TestAlertRulesAndManualMatchExportedMetrics(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, "main")
-	requireSignature(t, c.generateKey("hub", "--stock"), replicaA, newPrevote(42, 1))
+	requireSignature(t, c.generateKey("hub"), replicaA, newPrevote(42, 1))
 	c.runAdmin("signer", "attach", "--key", "hub", "--replica", "a", "--privval", "unix://"+c.Join("absent.sock"))
 	c.waitForHTTP("a", "/readyz", http.StatusOK)
 	metrics := c.waitForHTTP("a", "/metrics", http.StatusOK)
 	require.Regexp(t, `haltsafe_signer_key_mark_height\{.*key="hub"\} 42\n`, metrics)
 
-	namePattern := regexp.MustCompile(`haltsafe_signer_[a-z_]+`)
+	namePattern := regexp.MustCompile(`[^:](haltsafe_signer_[a-z_]+)`)
 	rules, err := os.ReadFile("../../deploy/prometheus/signer-alerts.yml")
 	require.NoError(t, err)
-	for _, name := range namePattern.FindAllString(string(rules), -1) {
-		require.Regexp(t, "(?m)^"+name+"[ {]", metrics)
+	for _, match := range namePattern.FindAllStringSubmatch(string(rules), -1) {
+		require.Regexp(t, "(?m)^"+match[1]+"[ {]", metrics)
 	}
 	manual, err := os.ReadFile("../../docs/signer-metrics.md")
 	require.NoError(t, err)

@@ -58,7 +58,8 @@ func TestInvalidRequestsAreRefusedAndSigningContinues(t *testing.T) {
 		height++
 		requireSignature(t, own, replicaA, newPrevote(height, 1))
 	}
-	requireRefusal(t, own, newPrevote(1_000_000_000, 1), "too far above height")
+	c.runAdmin("key", "generate", "native", "--chain-id", chainID)
+	requireRefusal(t, c.issueCredential("node", "native"), newPrevote(1_000_000_000, 1), "needs_|fenced")
 	requireRefusal(t, own, newPrevote(height, 2), "the slot holds")
 	requireSignature(t, own, replicaB, newPrevote(height+1, 1))
 }
@@ -69,7 +70,7 @@ func TestKeysAreEncryptedAndAbsentFromWitness(t *testing.T) {
 	require.NoError(t, os.WriteFile(passphraseFile, []byte("correct horse\r\n"), 0o600))
 	c := initCluster(t, "main", passphraseFile)
 	c.startAll()
-	requireSignature(t, c.generateKey("hub", "--stock"), replicaA, newPrevote(5, 1))
+	requireSignature(t, c.generateKey("hub"), replicaA, newPrevote(5, 1))
 
 	exported := filepath.Join(t.TempDir(), "key")
 	c.runAdmin("key", "export", "hub", "--format", "tmkms", "--key-file", exported, "--state-file", exported+".json")

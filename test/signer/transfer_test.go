@@ -17,7 +17,7 @@ func (c *cluster) getTransferFlags() []string {
 func TestExportRetiresKeyAndImportKeepsMark(t *testing.T) {
 	t.Parallel()
 	source, target := startCluster(t, "source"), startCluster(t, "target")
-	original := source.generateKey("hub", "--stock")
+	original := source.generateKey("hub")
 	requireSignature(t, original, replicaA, newPrevote(7, 1))
 	export := append([]string{"key", "export"}, source.getTransferFlags()...)
 	for range 2 {
@@ -58,7 +58,7 @@ func TestExportRetiresKeyAndImportKeepsMark(t *testing.T) {
 func TestStockMigrationNeverGivesTwoSigners(t *testing.T) {
 	t.Parallel()
 	first, second, third := startCluster(t, "first"), startCluster(t, "second"), startCluster(t, "third")
-	credentials := map[*cluster]client.Credential{first: first.generateKey("hub", "--stock")}
+	credentials := map[*cluster]client.Credential{first: first.generateKey("hub")}
 	height := int64(0)
 	requireOnlySigner := func(expected *cluster) {
 		t.Helper()

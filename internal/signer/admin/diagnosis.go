@@ -159,6 +159,9 @@ func diagnoseKey(key KeyReport) []Problem {
 			Severity: SeverityNotice, Summary: "in the custody of another signer",
 			Remedy: "If the key has left, run `haltsafe key remove`. If it is arriving, run `haltsafe key migrate`.",
 		}}
+	case key.isUnused() && !key.Stock:
+		// Its first claim needs a node, so the fence is no fault of the replicas.
+		return []Problem{diagnoseNodes(key)}
 	}
 	problems := diagnoseFences(key)
 	if problem := diagnoseNodes(key); problem.Summary != "" {
@@ -210,6 +213,10 @@ func diagnoseNodes(key KeyReport) Problem {
 	case key.NodeCount == 0:
 		problem.Summary = "no node is connected"
 		problem.Remedy = "Start the node, with a current credential from `haltsafe signer credential issue`."
+	case key.CanSign && key.LockWait != nil:
+		problem.Severity = SeverityWarning
+		problem.Summary = "the chain is halted; missing: " + key.LockWait.Missing
+		problem.Remedy = key.LockWait.Remedy
 	case key.CanSign && key.Halted:
 		problem.Severity = SeverityWarning
 		problem.Summary = "the chain is halted"

@@ -41,6 +41,8 @@ type KeyReport struct {
 	// Fences are indexed by replica name.
 	Fences map[string]protocol.Fence `json:"fences,omitempty"`
 	Missed []protocol.MissedBlocks   `json:"missed,omitempty"`
+	// LockWait is set while the key prevotes only nil, because it may have lost its lock.
+	LockWait *protocol.Fence `json:"lock_wait,omitempty"`
 	// Refusal is the reason for which the key's recent requests have all failed.
 	Refusal string `json:"refusal,omitempty"`
 	// AbsentNodes have a credential for the key, and no connection.
@@ -59,6 +61,7 @@ func newKeyReport(key registry.Key, cluster registry.Cluster, statuses []*protoc
 		if position == 0 || status.State < report.State {
 			report.State = status.State
 		}
+		report.LockWait = cmp.Or(report.LockWait, status.LockWait)
 		report.Halted = report.Halted || status.Halted
 		report.Missed = mergeMissedBlocks(report.Missed, status.Missed)
 		switch {
@@ -151,4 +154,9 @@ func (r *KeyReport) applyActivity(all replies) {
 		r.Refusal = latest.Refusal
 		r.Signing = false
 	}
+}
+
+// isUnused reports whether the key has no node, and a record that is empty and shows no sign of a restore.
+func (r KeyReport) isUnused() bool {
+	return r.hasKeyHolder && r.NodeCount == 0 && r.Mark.Height == 0 && r.State >= protocol.StateIntact
 }

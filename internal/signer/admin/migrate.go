@@ -5,9 +5,13 @@ import (
 	"fmt"
 	"maps"
 	"sync"
+	"time"
 
+	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/configfile"
 	"github.com/haltsafe/haltsafe/internal/platform"
+	"github.com/haltsafe/haltsafe/internal/signer/interchange"
+	"github.com/haltsafe/haltsafe/internal/signer/migration"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 	"github.com/haltsafe/haltsafe/internal/signer/registry"
 )
@@ -59,7 +63,50 @@ func copyKeys(
 	if err != nil {
 		return nil, err
 	}
+	if isSourceRunning {
+		if err := source.addClaimRecords(ctx, keys, imports, target.GetRegistry()); err != nil {
+			return nil, err
+		}
+	}
+	roots := target.newChange()
+	for _, key := range keys {
+		if root, found := source.GetRegistry().TrustRoots[key.ChainID]; found {
+			roots.TrustRoots[key.ChainID] = registry.TrustRoot{TrustRoot: root.TrustRoot}
+		}
+	}
+	if err := target.mergeChange(roots); err != nil {
+		return nil, err
+	}
 	return target.importKeys(ctx, imports, isSourceRunning)
+}
+
+// addClaimRecords closes, for each native key, the heights before its claim in force. A target without that mark
+// would compete with the source for the key's first claim.
+func (a *Admin) addClaimRecords(
+	ctx context.Context, keys []registry.Key, imports []KeyImport, target *registry.Registry,
+) error {
+	for started := time.Now(); ; {
+		statuses := a.readStatuses(ctx, keys...)
+		var unclaimed []string
+		for index, key := range keys {
+			for _, status := range statuses[key.ID()] {
+				if entry := migration.GetEntryInForce(status.Claims, status.Height); entry.Latest.IsBound() {
+					history := protocol.History{Mark: chain.Position{Height: entry.EffectiveHeight}}
+					imports[index].Record = &interchange.Record{PublicKey: key.PublicKey, History: history}
+				}
+			}
+			if !key.Stock && imports[index].Record == nil && !target.Keys[key.ID()].Activated {
+				unclaimed = append(unclaimed, key.Name)
+			}
+		}
+		if len(unclaimed) == 0 {
+			return nil
+		}
+		if time.Since(started) > majorityTimeout || !platform.Sleep(ctx, pollInterval) {
+			return fmt.Errorf("%s: the source knows no custody claim in force, so nothing was changed; "+
+				"a key can migrate once it is a validator and its replicas and a node run", describeNames("key", unclaimed))
+		}
+	}
 }
 
 // MigrateKeys moves keys to the target and returns when it signs for all of them. It keeps no state

@@ -1,6 +1,8 @@
 package admin
 
 import (
+	"context"
+	"net"
 	"path/filepath"
 	"slices"
 	"testing"
@@ -16,18 +18,24 @@ import (
 
 const holderIndex, witnessIndex = 0, 2
 
+type refusingNetwork struct{ platform.Network }
+
+func (refusingNetwork) Dial(context.Context, string) (net.Conn, error) { return nil, net.ErrClosed }
+
 // newAdminWithKey returns the admin home of a cluster that never runs.
 func newAdminWithKey(t *testing.T) (*Admin, registry.Key) {
 	secret, err := keystore.GenerateSecretFile(filepath.Join(t.TempDir(), "secret"))
 	require.NoError(t, err)
+	environment := platform.NewProduction()
+	environment.Network = refusingNetwork{}
 	admin, err := InitCluster(t.TempDir(), ClusterSpec{Replicas: []ReplicaSpec{
 		{
 			Name:    "a",
-			Address: "a.invalid:1",
+			Address: "127.0.0.1:1",
 		},
-		{Name: "b", Address: "b.invalid:1"},
-		{Name: "w", Address: "w.invalid:1", Witness: true},
-	}}, Options{Environment: platform.NewProduction(), ReadSecret: func() (keystore.Secret, error) { return secret, nil }})
+		{Name: "b", Address: "127.0.0.1:2"},
+		{Name: "w", Address: "127.0.0.1:3", Witness: true},
+	}}, Options{Environment: environment, ReadSecret: func() (keystore.Secret, error) { return secret, nil }})
 	require.NoError(t, err)
 	key, err := addKey(admin, "demo-1", 1)
 	require.NoError(t, err)

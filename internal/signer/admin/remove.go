@@ -66,7 +66,7 @@ func (r KeyReport) checkRemovable(hasCopy bool) error {
 	case !r.Moved && r.NodeCount > 0:
 		return fmt.Errorf("key %q is in use by %d nodes of this cluster: migrate it, or stop them first",
 			r.Name, r.NodeCount)
-	case hasCopy || isInAnotherCluster || r.CanSign && r.Mark.Height == 0:
+	case hasCopy || isInAnotherCluster || r.isUnused():
 		return nil
 	}
 	return fmt.Errorf("this cluster may have the last copy of key %q: run `haltsafe signer backup`, and repeat "+

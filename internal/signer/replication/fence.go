@@ -68,7 +68,7 @@ func describeTrustFence(key *keyState) *protocol.Fence {
 		return &protocol.Fence{
 			Missing: fmt.Sprintf("a trust root from which the node's chain follows (%.512s)", key.trustError),
 			Remedy:  "pin a recent header whose hash you have from a source that you trust",
-			Command: pinCommand + " --node URL --height HEIGHT --header-hash HASH",
+			Command: pinCommand + " --genesis FILE --node URL --height HEIGHT --header-hash HASH",
 		}
 	case slices.ContainsFunc(key.nodes, isVerified):
 		return nil

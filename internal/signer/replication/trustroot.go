@@ -36,6 +36,11 @@ func (r *Replica) GetTrustRoots() map[string]proof.TrustRoot {
 	return roots
 }
 
+// RaiseTrustRoot adopts an administrator's root if the chain has none, or a lower one with the same genesis hash.
+func (r *Replica) RaiseTrustRoot(chainID string, root proof.TrustRoot) {
+	r.raiseTrustRoot(r.getChain(chainID), root)
+}
+
 // loadTrustRoots combines the roots of the log with the configured ones. A configured root with another genesis hash
 // starts the chain anew.
 func (r *Replica) loadTrustRoots() {

@@ -103,9 +103,38 @@ func (s *server) recordStateChange(id protocol.KeyID, format string, arguments .
 }
 
 func (s *server) runJournalWriter(ctx context.Context) {
+	recordedHeights := map[protocol.KeyID]int64{}
 	for platform.Sleep(ctx, journalFlushInterval) {
+		for id, key := range *s.keys.Load() {
+			if key.Stock {
+				recordedHeights[id] = s.recordStockMisses(id, recordedHeights[id])
+			}
+		}
 		s.flushJournal()
 	}
+}
+
+// recordStockMisses adds the missed blocks above recordedHeight, which the replica has read from the chain, and
+// returns the last.
+func (s *server) recordStockMisses(id protocol.KeyID, recordedHeight int64) int64 {
+	status := stockBackend{s}.GetKeyStatus(id)
+	if status == nil {
+		return recordedHeight
+	}
+	for _, missed := range status.Missed {
+		if missed.LastHeight > recordedHeight {
+			missed.FirstHeight = max(missed.FirstHeight, recordedHeight+1)
+			s.recordMiss(id, missed)
+			recordedHeight = missed.LastHeight
+		}
+	}
+	return recordedHeight
+}
+
+func (s *server) recordMiss(id protocol.KeyID, missed protocol.MissedBlocks) {
+	s.addJournalEntry(id, journal.Event{
+		Kind: journal.KindMissed, FirstHeight: missed.FirstHeight, LastHeight: missed.LastHeight, Detail: missed.Reason,
+	})
 }
 
 // flushJournal only logs a failure, because signing does not depend on the journal.

@@ -62,51 +62,51 @@ func (c statusCollector) Collect(output chan<- prometheus.Metric) {
 	for _, attachment := range status.Attachments {
 		setAttached(convertBool(attachment.Connected), keys[attachment.Key.ID()].Name, attachment.Address)
 	}
+	isConnected := map[string]bool{}
+	for _, link := range status.Nodes {
+		isConnected[link.Name] = true
+	}
+	setConnected := newGauge("node_connected", "1 if a node with a credential for the key is connected.", "key", "node")
+	for id, names := range server.home.GetRegistry().ListNodeNames() {
+		for _, name := range names {
+			if key, found := keys[id]; found {
+				setConnected(convertBool(isConnected[name]), key.Name, name)
+			}
+		}
+	}
 }
 
 var keyGauges = []struct {
 	name, help string
 	getValue   func(*protocol.KeyStatus) float64
 }{
-	{
-		"key_fenced",
-		"1 if this replica cannot take part in signing for the key.",
-		func(key *protocol.KeyStatus) float64 { return convertBool(key.Fence != nil) },
-	},
-	{"key_spare_replicas", "Replicas that can fail before the key stops signing.", func(key *protocol.KeyStatus) float64 {
-		return float64(max(0, key.LiveMembers-(key.Replica.Count/2+1)))
-	}},
-	{
-		"key_mark_height",
-		"Height of the key's high-water mark.",
-		func(key *protocol.KeyStatus) float64 { return float64(key.Mark.Height) },
-	},
-	{
-		"key_mark_round",
-		"Round of the key's high-water mark.",
-		func(key *protocol.KeyStatus) float64 { return float64(key.Mark.Round) },
-	},
-	{
-		"key_nodes",
-		"Nodes that are connected for the key.",
-		func(key *protocol.KeyStatus) float64 { return float64(key.NodeCount) },
-	},
-	{
-		"key_chain_halted",
-		"1 if every node of the key reports a halt.",
-		func(key *protocol.KeyStatus) float64 { return convertBool(key.Halted) },
-	},
-	{
-		"key_last_missed_height",
-		"Latest height whose commit lacks the key's precommit, or 0.",
+	{"key_fenced", "1 if this replica cannot take part in signing for the key.",
+		func(key *protocol.KeyStatus) float64 { return convertBool(key.Fence != nil) }},
+	{"key_moved", "1 if the key has been retired here, or the chain names another cluster for it.",
+		func(key *protocol.KeyStatus) float64 {
+			claim := key.Claims.Latest
+			return convertBool(key.Retired || claim != nil && claim.ClusterID != key.Replica.ClusterID)
+		}},
+	{"key_stopped", "1 if a stock key has stopped because another signer has used it.",
+		func(key *protocol.KeyStatus) float64 { return convertBool(key.Lease.Stop.IsActive()) }},
+	{"key_spare_replicas", "Replicas that can fail before the key stops signing.",
+		func(key *protocol.KeyStatus) float64 { return float64(max(0, key.LiveMembers-(key.Replica.Count/2+1))) }},
+	{"key_mark_height", "Height of the key's high-water mark.",
+		func(key *protocol.KeyStatus) float64 { return float64(key.Mark.Height) }},
+	{"key_mark_round", "Round of the key's high-water mark.",
+		func(key *protocol.KeyStatus) float64 { return float64(key.Mark.Round) }},
+	{"key_nodes", "Nodes that are connected for the key.",
+		func(key *protocol.KeyStatus) float64 { return float64(key.NodeCount) }},
+	{"key_chain_halted", "1 if every node of the key reports a halt.",
+		func(key *protocol.KeyStatus) float64 { return convertBool(key.Halted) }},
+	{"key_last_missed_height", "Latest height whose commit lacks the key's precommit, or 0.",
 		func(key *protocol.KeyStatus) float64 {
 			var height int64
 			for _, missed := range key.Missed {
 				height = max(height, missed.LastHeight)
 			}
 			return float64(height)
-		},
-	},
+		}},
 }
 
 func convertBool(condition bool) float64 {

@@ -188,6 +188,12 @@ func (s *server) reportEvent(event replication.Event) {
 	if event.Kind == replication.EventKeyReleased {
 		s.Observer.ObserveKeyRelease(key.PublicKey)
 	}
+	if event.Kind == replication.EventTrustRoot {
+		select {
+		case s.trustRootChanged <- struct{}{}:
+		default:
+		}
+	}
 	s.metrics.events.WithLabelValues(string(event.Kind)).Inc()
 	s.recordStateChange(event.Key, "%s: %s", event.Kind, event.Detail)
 	s.Logger.Info("key state changed", "key", key.Name, "event", event.Kind, "detail", event.Detail)

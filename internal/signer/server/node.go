@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
-	"github.com/haltsafe/haltsafe/internal/signer/journal"
 	"github.com/haltsafe/haltsafe/internal/signer/pki"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 	"github.com/haltsafe/haltsafe/internal/signer/replication"
@@ -65,10 +64,7 @@ func (s *server) handleNodeFrames(node *nodeLink, frames ...*protocol.NodeFrame)
 	for index, frame := range frames {
 		verifiedFrames[index] = s.replica.VerifyNodeFrame(arrived, frame)
 		if frame.Control != nil && frame.Control.Missed != nil {
-			missed := frame.Control.Missed
-			s.addJournalEntry(frame.Key, journal.Event{
-				Kind: journal.KindMissed, FirstHeight: missed.FirstHeight, LastHeight: missed.LastHeight, Detail: missed.Reason,
-			})
+			s.recordMiss(frame.Key, *frame.Control.Missed)
 		}
 	}
 	s.applyChangeInBatch(func(now time.Duration) {

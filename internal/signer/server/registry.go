@@ -50,10 +50,15 @@ func (s *server) applyRegistry() error {
 	var errs []error
 	var connections []*transport.Connection
 	s.applyChange(func(now time.Duration) {
-		if reason := describeReconfiguration(s.configured, contents); reason != "" {
-			s.requestRestart(&restartError{reason: reason})
+		if len(contents.Cluster.Members) != len(s.configured.Cluster.Members) {
+			s.requestRestart(&restartError{reason: "the cluster has grown"})
 			return
 		}
+		if chainID := s.applyTrustRoots(contents); chainID != "" {
+			s.requestRestart(&restartError{reason: fmt.Sprintf("chain %q has a new genesis", chainID)})
+			return
+		}
+		s.replica.SetOperatorID(contents.Cluster.GetOperatorID())
 		for id := range previous {
 			if _, found := keys[id]; !found {
 				s.replica.RemoveKey(id)
@@ -159,17 +164,4 @@ func (s *server) handlePeerUpdate(connection *transport.Connection, payload []by
 		connection.Send(transport.KindRegistry, protocol.EncodeJSON(reply))
 	}
 	return err
-}
-
-// describeReconfiguration names a change that a Replica reads only at its start, or returns "".
-func describeReconfiguration(configured, current *registry.Registry) string {
-	if len(current.Cluster.Members) != len(configured.Cluster.Members) {
-		return "the cluster has grown"
-	}
-	for chainID, root := range current.TrustRoots {
-		if root.Revision > configured.TrustRoots[chainID].Revision {
-			return fmt.Sprintf("the administrator has pinned a trust root for chain %q", chainID)
-		}
-	}
-	return ""
 }

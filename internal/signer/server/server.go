@@ -27,6 +27,7 @@ import (
 	"github.com/haltsafe/haltsafe/internal/signer/home"
 	"github.com/haltsafe/haltsafe/internal/signer/journal"
 	"github.com/haltsafe/haltsafe/internal/signer/privval"
+	"github.com/haltsafe/haltsafe/internal/signer/proof"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 	"github.com/haltsafe/haltsafe/internal/signer/registry"
 	"github.com/haltsafe/haltsafe/internal/signer/replication"
@@ -47,11 +48,12 @@ type server struct {
 	journal    *journal.Journal
 	activity   activityTracker
 	// restart receives the first reason to discard this server.
-	restart    chan *restartError
-	metrics    *metrics
-	log        *logWriter
-	privval    *privval.Frontend
-	precompute chan *replication.SignatureTask
+	restart          chan *restartError
+	trustRootChanged chan struct{}
+	metrics          *metrics
+	log              *logWriter
+	privval          *privval.Frontend
+	precompute       chan *replication.SignatureTask
 	// workers complete and send replies. They return no error.
 	workers       errgroup.Group
 	idleCollector *idleCollector
@@ -85,14 +87,15 @@ func newServer(
 	_, _ = rand.Read(nonce[:])
 	s := &server{
 		Environment: environment, home: replicaHome, started: time.Now(), restoreEvidence: restoreEvidence,
-		process:     binary.BigEndian.Uint64(nonce[:]) | 1,
-		continuity:  continuity,
-		activity:    activityTracker{keys: map[protocol.KeyID]*keyActivity{}},
-		restart:     make(chan *restartError, 1),
-		precompute:  make(chan *replication.SignatureTask, maxPrecomputeCount),
-		connections: map[*transport.Connection]struct{}{},
-		nodes:       map[replication.ConnectionID]*nodeLink{},
-		commands:    map[uint64]chan<- error{},
+		process:          binary.BigEndian.Uint64(nonce[:]) | 1,
+		continuity:       continuity,
+		activity:         activityTracker{keys: map[protocol.KeyID]*keyActivity{}},
+		restart:          make(chan *restartError, 1),
+		trustRootChanged: make(chan struct{}, 1),
+		precompute:       make(chan *replication.SignatureTask, maxPrecomputeCount),
+		connections:      map[*transport.Connection]struct{}{},
+		nodes:            map[replication.ConnectionID]*nodeLink{},
+		commands:         map[uint64]chan<- error{},
 	}
 	s.keys.Store(&map[protocol.KeyID]loadedKey{})
 	s.metrics = newMetrics(s)
@@ -171,6 +174,10 @@ func (s *server) createReplica(recovery wal.Recovery, listen string) error {
 		ReplicaKey: chain.PublicKey(replicaKey[len(chain.PublicKey{}):]), SignAsReplica: newSigner(replicaKey),
 		OperatorID: cluster.GetOperatorID(), WallOrigin: s.Now().Add(-time.Since(s.started)),
 	}
+	config.TrustRoots = map[string]proof.TrustRoot{}
+	for chainID, root := range s.configured.TrustRoots {
+		config.TrustRoots[chainID] = root.TrustRoot
+	}
 	for index, member := range cluster.Members {
 		config.Witnesses[index] = member.Witness
 	}
@@ -196,6 +203,7 @@ func (s *server) serve(ctx context.Context, listener net.Listener, options Optio
 	group.Go(func() error { return s.log.run(groupContext) })
 	group.Go(func() error { return s.acceptConnections(groupContext, listener) })
 	group.Go(func() error { return s.privval.Run(groupContext) })
+	group.Go(func() error { s.runTrustRootWriter(groupContext); return nil })
 	group.Go(func() error { s.runJournalWriter(groupContext); return nil })
 	group.Go(func() error {
 		select {

@@ -1,0 +1,44 @@
+package server
+
+import (
+	"context"
+
+	"github.com/haltsafe/haltsafe/internal/signer/home"
+	"github.com/haltsafe/haltsafe/internal/signer/registry"
+)
+
+// applyTrustRoots needs the mutex. It returns the ID of a chain for which the administrator has pinned another
+// genesis, which takes a restart, or "".
+func (s *server) applyTrustRoots(contents *registry.Registry) (relaunchedChainID string) {
+	current := s.replica.GetTrustRoots()
+	for chainID, root := range contents.TrustRoots {
+		if known, found := current[chainID]; found && known.GenesisHash != root.GenesisHash {
+			return chainID
+		}
+		s.replica.RaiseTrustRoot(chainID, root.TrustRoot)
+	}
+	return ""
+}
+
+// runTrustRootWriter copies the Replica's roots to the registry, and so to the admin home and into backups. A
+// restored replica then need not take one from a node.
+func (s *server) runTrustRootWriter(ctx context.Context) {
+	for {
+		s.mutex.Lock()
+		roots := s.replica.GetTrustRoots()
+		s.mutex.Unlock()
+		current := s.home.GetRegistry()
+		next := current.NewChange()
+		for chainID, root := range roots {
+			next.TrustRoots[chainID] = registry.TrustRoot{Revision: current.TrustRoots[chainID].Revision, TrustRoot: root}
+		}
+		if err := s.mergeUpdate(home.Update{Registry: next}); err != nil {
+			s.Logger.Error("cannot update the registry", "error", err)
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-s.trustRootChanged:
+		}
+	}
+}

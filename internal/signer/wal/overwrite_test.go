@@ -1,0 +1,57 @@
+package wal
+
+import (
+	"errors"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"syscall"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+)
+
+func reopenLog(t *testing.T, directory string) RestoreSign {
+	log, recovery, err := Open(vfs.Default, directory)
+	require.NoError(t, err)
+	require.NoError(t, errors.Join(log.Compact(nil), log.Append([][]byte{[]byte("vote")}), log.Close()))
+	return recovery.Sign
+}
+
+func TestCopyOverExistingFilesCountsAsRestore(t *testing.T) {
+	for script, expected := range map[string]RestoreSign{
+		"cp -a backup/. data/":     SignCopied,
+		"cp -p backup/log.* data/": SignCopied,
+		"cp -r backup/. data/":     SignCopied,
+		"cp -a data copy":          SignNone,
+		"cp -al data links":        SignNone,
+		"mv data x && mv x data":   SignNone,
+	} {
+		t.Run(script, func(t *testing.T) {
+			t.Parallel()
+			root := t.TempDir()
+			runScript := func(script string) {
+				// File times advance once per kernel tick.
+				command := exec.CommandContext(t.Context(), "sh", "-ec", "sleep 0.05; "+script)
+				command.Dir = root
+				require.NoError(t, command.Run())
+			}
+			directory := filepath.Join(root, "data")
+			require.NoError(t, Create(vfs.Default, directory, nil))
+			runScript("cp -a data backup")
+			require.Equal(t, SignNone, reopenLog(t, directory))
+			runScript(script)
+			require.Equal(t, expected, reopenLog(t, directory))
+			require.Equal(t, SignNone, reopenLog(t, directory))
+		})
+	}
+}
+
+func TestUnwritableLockFileIsNotReportedAsLocked(t *testing.T) {
+	directory := t.TempDir()
+	require.NoError(t, os.Mkdir(filepath.Join(directory, lockFileName), 0o700))
+	_, _, err := Open(vfs.Default, directory)
+	require.ErrorIs(t, err, syscall.EISDIR)
+	require.NotErrorIs(t, err, ErrLocked)
+}

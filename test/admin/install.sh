@@ -1,0 +1,12 @@
+#!/usr/bin/env bash
+# Unpacks Debian's Prometheus into .tools/prometheus. Installing the package would start a service.
+set -euo pipefail
+target="$(dirname "$0")/../../.tools/prometheus"
+if [[ ! -x "$target/usr/bin/prometheus" ]]; then
+  mkdir -p "$target"
+  cd "$target"
+  apt-get update -qq
+  apt-get download -qq prometheus
+  dpkg-deb --extract prometheus_*.deb .
+  rm prometheus_*.deb
+fi

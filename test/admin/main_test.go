@@ -1,0 +1,100 @@
+//go:build integration
+
+// Package admin_test administers signer clusters through the command line while real nodes sign with them.
+package admin_test
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"log"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/haltsafe/haltsafe/internal/platform"
+	"github.com/haltsafe/haltsafe/internal/signer/keystore"
+	"github.com/haltsafe/haltsafe/internal/signer/server"
+)
+
+const (
+	// binaryVariable names a haltsafe binary to test instead of this tree's.
+	binaryVariable = "HALTSAFE_TEST_BINARY"
+	// recordingReplicaArgument makes the test binary run a replica that records its signatures.
+	recordingReplicaArgument = "recording-replica"
+	signatureFile            = "signatures.jsonl"
+	vmClockFile              = "vmclock"
+)
+
+var executable = os.Getenv(binaryVariable)
+
+func TestMain(m *testing.M) {
+	if len(os.Args) == 3 && os.Args[1] == recordingReplicaArgument {
+		log.Fatal(runRecordingReplica(os.Args[2]))
+	}
+	if executable == "" {
+		directory, err := os.MkdirTemp("", "haltsafe-admin-test-")
+		if err != nil {
+			log.Fatal(err)
+		}
+		defer os.RemoveAll(directory)
+		executable = filepath.Join(directory, "haltsafe")
+		if output, err := exec.Command("go", "build", "-o", executable, "../../cmd/haltsafe").CombinedOutput(); err != nil {
+			log.Panicf("go build: %v: %s", err, output)
+		}
+	}
+	m.Run()
+}
+
+// signatureRecorder appends each signature to a file before it leaves the process, so that a kill loses none.
+type signatureRecorder struct {
+	platform.NopObserver
+	file *os.File
+}
+
+func (r signatureRecorder) ObserveSignatures(signatures []platform.IssuedSignature) {
+	for _, signature := range signatures {
+		if err := json.NewEncoder(r.file).Encode(signature); err != nil {
+			panic(err)
+		}
+	}
+}
+
+func runRecordingReplica(home string) error {
+	file, err := os.OpenFile(fmt.Sprint(signatureFile, os.Getpid()), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	if err != nil {
+		return err
+	}
+	environment := platform.NewProduction()
+	environment.Observer = signatureRecorder{file: file}
+	return server.Run(context.Background(), home, environment, server.Options{
+		ReadSecret: func() (keystore.Secret, error) { return keystore.ReadSecret(false) }, VMClockPath: vmClockFile,
+	})
+}
+
+// requireNoDoubleSignature compares the sign bytes of everything that the recording replicas have released.
+func (d *deployment) requireNoDoubleSignature() {
+	paths, err := filepath.Glob(d.Join(signatureFile + "*"))
+	require.NoError(d.t, err)
+	signed := map[string]platform.IssuedSignature{}
+	for _, path := range paths {
+		content, err := os.ReadFile(path)
+		require.NoError(d.t, err)
+		// The signature of a torn last line never left its process.
+		for line := range bytes.Lines(content[:bytes.LastIndexByte(content, '\n')+1]) {
+			var signature platform.IssuedSignature
+			require.NoError(d.t, json.Unmarshal(line, &signature))
+			slot := fmt.Sprint(signature.PublicKey, signature.Message.Position)
+			if earlier, found := signed[slot]; found {
+				require.Equal(d.t, earlier.SignBytes, signature.SignBytes,
+					"double signature: %v and %v", earlier.Message, signature.Message)
+			}
+			signed[slot] = signature
+		}
+	}
+	require.NotEmpty(d.t, signed)
+}

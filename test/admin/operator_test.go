@@ -1,0 +1,116 @@
+//go:build integration
+
+package admin_test
+
+import (
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/haltsafe/haltsafe/internal/signer/admin"
+)
+
+const (
+	// remedyDelay is how long a problem must last before the operator acts on it, and again.
+	remedyDelay = 2 * time.Second
+	// haltDelay is how long the outsider's height must stay the same before the operator calls the chain halted.
+	haltDelay     = 5 * time.Second
+	repairTimeout = 3 * time.Minute
+)
+
+var (
+	replicaPattern = regexp.MustCompile(`cannot reach replica (\w+)`)
+	heightPattern  = regexp.MustCompile(`--height (\d+)`)
+)
+
+// followStatus does what the cluster's status prints, and nothing else, until that is ready and the chain has a new
+// precommit of the key. reviveReplica, if set, stands in for starting a replica, whose machine may be lost.
+func (d *deployment) followStatus(cluster string, reviveReplica func(name string)) {
+	d.t.Helper()
+	if reviveReplica == nil {
+		reviveReplica = func(name string) { d.start(name) }
+	}
+	hasPrecommit, getHaltedHeight := d.watchPrecommits(), d.watchHalt()
+	problemTimes := map[admin.Problem]time.Time{}
+	script := "haltsafe signer status --home " + cluster + "/admin"
+	for started := time.Now(); time.Since(started) < repairTimeout; time.Sleep(250 * time.Millisecond) {
+		output, _ := d.Try(script + " --json")
+		var status admin.Status
+		require.NoError(d.t, json.Unmarshal([]byte(output), &status))
+		if hasPrecommit() && status.Ready && status.Keys[0].Signing {
+			return
+		}
+		previousTimes, haltedHeight := problemTimes, getHaltedHeight()
+		problemTimes = map[admin.Problem]time.Time{}
+		for _, problem := range status.Problems {
+			problemTimes[problem] = cmp.Or(previousTimes[problem], time.Now())
+			height := heightPattern.FindStringSubmatch(problem.Command)
+			// The remedy says to confirm a stated height on a node outside the operator's own.
+			if time.Since(problemTimes[problem]) > remedyDelay && (height == nil || height[1] == haltedHeight) {
+				d.applyRemedy(cluster, problem, reviveReplica)
+				delete(problemTimes, problem)
+			}
+		}
+	}
+	screen, _ := d.Try(script)
+	require.FailNow(d.t, "following the status did not end with the key signing", screen)
+}
+
+// watchHalt returns a function that returns the outsider's height if that has not changed for haltDelay, or else "".
+func (d *deployment) watchHalt() func() string {
+	height, changed := int64(-1), time.Now()
+	return func() string {
+		status, err := d.rpc.Status(d.t.Context())
+		if err == nil && status.SyncInfo.LatestBlockHeight != height {
+			height = status.SyncInfo.LatestBlockHeight
+			changed = time.Now()
+		}
+		if err != nil || time.Since(changed) < haltDelay {
+			return ""
+		}
+		return fmt.Sprint(height)
+	}
+}
+
+func (d *deployment) applyRemedy(cluster string, problem admin.Problem, reviveReplica func(name string)) {
+	nodes := slices.DeleteFunc(slices.Clone(operatorNodes), func(name string) bool {
+		return strings.Contains(problem.Summary, "stock node") && !strings.Contains(problem.Summary, d.processes[name].host+":")
+	})
+	switch remedy := problem.Remedy; {
+	case problem.Command != "":
+		d.tryLogged("timeout 30 " + problem.Command)
+	case strings.HasPrefix(remedy, "Start it with"):
+		reviveReplica(cluster + "/" + replicaPattern.FindStringSubmatch(problem.Summary)[1])
+	case strings.HasPrefix(remedy, "Restart the node"):
+		d.stop(nodes...)
+		d.start(nodes...)
+	case strings.Contains(remedy, "with a current credential"):
+		d.tryLogged("haltsafe signer credential issue primary standby --key validator --node-home 'nodes/{name}' --home " +
+			cluster + "/admin")
+		d.start(nodes...)
+	case strings.HasPrefix(remedy, "Start the node"), strings.HasPrefix(remedy, "Check that the node runs"):
+		d.start(nodes...)
+	default:
+		return
+	}
+	d.logf("followed: %s: %s", problem.Summary, problem.Remedy)
+}
+
+func (d *deployment) logf(format string, arguments ...any) {
+	d.t.Helper()
+	d.t.Logf("%s %.600s", time.Now().Format("15:04:05.000"), fmt.Sprintf(format, arguments...))
+}
+
+// tryLogged runs a script that may be refused, and reports whether it succeeded.
+func (d *deployment) tryLogged(script string) bool {
+	d.t.Helper()
+	_, err := d.Try(script)
+	d.logf("%v", cmp.Or[any](err, script))
+	return err == nil
+}

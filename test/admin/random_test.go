@@ -1,0 +1,212 @@
+//go:build integration
+
+package admin_test
+
+import (
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+var (
+	firstSeed    = flag.Uint64("first-seed", 0, "first seed of TestRandomAdministration")
+	seedCount    = flag.Uint64("seeds", 4, "number of seeds; four in a row cover both kinds of node and of power")
+	episodeCount = flag.Int("episodes", 2, "number of fault sequences per seed, each followed by a repair")
+)
+
+// TestRandomAdministration applies random commands, kills and restores. Nothing may sign twice, and doing what the
+// status prints must always end with the key signing. A seed fixes the sequence, but not the processes' timing.
+func TestRandomAdministration(t *testing.T) {
+	t.Parallel()
+	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			run := &randomRun{
+				deployment: newDeployment(t), random: rand.New(rand.NewPCG(seed, 0)),
+				cluster: "main", isLost: map[string]bool{},
+			}
+			run.isStock = seed%2 == 1
+			run.isRecording = true
+			run.startCluster("main", replicaNames...)
+			run.configureChain([]int{minorPower, blockingPower}[seed/2%2])
+			run.start("outsider", "primary", "standby")
+			defer run.requireNoDoubleSignature()
+			run.followStatus("main", nil)
+			run.saveReplicas()
+			for range *episodeCount {
+				run.runEpisode()
+			}
+		})
+	}
+}
+
+type randomRun struct {
+	*deployment
+	random *rand.Rand
+	// cluster is the one that has the key, and formerCluster the one that had it before, or "".
+	cluster, formerCluster string
+	// isLost marks the replicas whose machines are gone.
+	isLost map[string]bool
+}
+
+func (r *randomRun) runEpisode() {
+	// These need a healthy cluster.
+	switch r.random.IntN(6) {
+	case 0:
+		r.migrateKey()
+	case 1:
+		r.saveReplicas()
+	case 2:
+		r.start(operatorNodes...)
+	}
+	for range 2 + r.random.IntN(5) {
+		r.applyFault()
+		time.Sleep(time.Duration(r.random.IntN(800)) * time.Millisecond)
+	}
+	r.followStatus(r.cluster, r.reviveReplica)
+	r.logf("the key signs")
+}
+
+func (r *randomRun) choose(values ...string) string { return values[r.random.IntN(len(values))] }
+
+func (r *randomRun) listReplicas(cluster string) (names []string) {
+	for _, replica := range replicaNames {
+		if name := cluster + "/" + replica; !r.isLost[name] {
+			names = append(names, name)
+		}
+	}
+	return names
+}
+
+func (r *randomRun) applyFault() {
+	replica, node := r.choose(replicaNames...), r.choose(operatorNodes...)
+	name, home := r.cluster+"/"+replica, " --home "+r.cluster+"/admin"
+	victims := r.listReplicas(r.cluster)
+	if r.random.IntN(3) > 0 {
+		victims = slices.DeleteFunc(victims, func(other string) bool { return other != name })
+	}
+	fault := r.choose("kill", "restart", "restart", "restore", "restore", "move", "lose", "replace", "kill node",
+		"restart node", "rotate", "reissue", "mistake", "restore admin", "revive former")
+	r.logf("fault %q: replica %s, victims %v, node %s", fault, name, victims, node)
+	switch fault {
+	case "kill":
+		r.stop(victims...)
+	case "restart":
+		r.stop(victims...)
+		r.start(victims...)
+	case "restore":
+		r.restoreReplicas(victims)
+	case "move":
+		r.moveReplicas(victims)
+	case "lose":
+		if len(r.listReplicas(r.cluster)) > 1 {
+			r.stop(name)
+			r.isLost[name] = true
+			r.Run("rm -rf " + r.processes[name].home)
+		}
+	case "replace":
+		r.tryReplacement(name, r.random.IntN(2) == 0)
+	case "kill node":
+		r.stop(node)
+	case "restart node":
+		r.stop(node)
+		r.start(node)
+	case "rotate":
+		r.runInterrupted("haltsafe signer credential rotate " + r.choose(replica, "admin") + home)
+	case "reissue":
+		r.runInterrupted("haltsafe signer credential issue " + node + " --key validator --node-home nodes/" + node + home)
+	case "mistake":
+		r.tryLogged("timeout 3 haltsafe signer credential revoke " + node + home)
+		require.False(r.t, r.tryLogged("timeout 3 haltsafe key remove validator --yes"+home), "the key was destroyed")
+	case "restore admin":
+		r.runf("haltsafe signer backup --output %s.backup %s; rm -r %[1]s/admin; haltsafe signer restore %[1]s.backup %s",
+			r.cluster, home)
+	case "revive former":
+		if r.formerCluster != "" {
+			r.reviveFormerCluster()
+		}
+	}
+}
+
+// runInterrupted kills a command at a random time, and then repeats it.
+func (r *randomRun) runInterrupted(script string) bool {
+	_, _ = r.Try(fmt.Sprintf("timeout --signal KILL 0.%03d %s", 20+r.random.IntN(200), script))
+	return r.tryLogged("timeout 5 " + script)
+}
+
+// saveReplicas takes a backup and a copy of the data directory of each running replica.
+func (r *randomRun) saveReplicas() {
+	for _, name := range r.listReplicas(r.cluster) {
+		r.runf("haltsafe signer backup --home %s --output %s.backup; rm -rf %[2]s.data; cp -a %[1]s/data %[2]s.data",
+			r.processes[name].home, name)
+	}
+}
+
+func (r *randomRun) restoreReplicas(names []string) {
+	script := r.choose(
+		"rm -rf %s; haltsafe signer restore %s.backup --home %[1]s",
+		"rm -rf %s/data; cp -a %s.data %[1]s/data",
+		"mkdir -p %s/data; cp -a %s.data/. %[1]s/data",
+		// Writing only the log files leaves no evidence, like the rollback of a block device.
+		"mkdir -p %s/data; cp %s.data/log.? %[1]s/data",
+	)
+	r.stop(names...)
+	for _, name := range names {
+		require.True(r.t, r.tryLogged(fmt.Sprintf(script, r.processes[name].home, name)))
+	}
+	r.start(names...)
+}
+
+func (r *randomRun) moveReplicas(names []string) {
+	r.stop(names...)
+	for _, name := range names {
+		r.runf("mv %s %[1]s-moved", r.processes[name].home)
+		r.processes[name].home += "-moved"
+	}
+	r.start(names...)
+}
+
+func (r *randomRun) tryReplacement(name string, movesAddress bool) {
+	script, successor := r.planReplacement(name, movesAddress)
+	if r.tryLogged(script) {
+		r.stop(name)
+		r.processes[name] = successor
+		r.isLost[name] = false
+	}
+}
+
+// reviveReplica starts a replica or, if its machine is lost or it runs to no avail, replaces it.
+func (r *randomRun) reviveReplica(name string) {
+	if r.isLost[name] || r.processes[name].kill != nil {
+		r.tryReplacement(name, false)
+	}
+	if !r.isLost[name] {
+		r.start(name)
+	}
+}
+
+func (r *randomRun) migrateKey() {
+	target := fmt.Sprint("cluster-", r.hostCount)
+	r.startCluster(target, replicaNames...)
+	script := fmt.Sprintf("haltsafe key migrate --home %s/admin --to %s/admin --timeout 2m", r.cluster, target)
+	r.Run(script + " --prepare --credentials nodes")
+	if !r.runInterrupted(script) {
+		r.Run(script)
+	}
+	r.formerCluster = r.cluster
+	r.cluster = target
+	r.stop(r.listReplicas(r.formerCluster)...)
+	r.saveReplicas()
+}
+
+// reviveFormerCluster runs the source of the last migration for a while, from backups that predate it.
+func (r *randomRun) reviveFormerCluster() {
+	names := r.listReplicas(r.formerCluster)
+	r.restoreReplicas(names)
+	time.Sleep(time.Duration(1+r.random.IntN(5)) * time.Second)
+	r.stop(names...)
+}
