@@ -73,7 +73,6 @@ func newNodeStartCommand() *cobra.Command {
 	command := &cobra.Command{Use: "start", Short: "Run a node in the foreground", Example: "  haltsafe node start --home node1", Args: cobra.NoArgs}
 	home := addNodeHomeFlag(command)
 	haltHeight := command.Flags().Int64("halt-height", 0, "the last height to commit; overrides halt_height of node.toml")
-	requireDecimalFlags(command)
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		config, err := node.LoadConfig(*home)
 		if err != nil {

@@ -46,6 +46,7 @@ func newRootCommand() *cobra.Command {
 	)
 	root.SetFlagErrorFunc(addUsageHint)
 	configureArgumentChecks(root)
+	requireDecimalFlags(root)
 	return root
 }
 

@@ -22,7 +22,6 @@ func newTxCommand() *cobra.Command {
 	command.AddCommand(newKeygenCommand(), newAddressCommand(), newBroadcastCommand())
 	command.AddCommand(newOperationCommands()...)
 	command.AddCommand(newOwnerCommands()...)
-	requireDecimalFlags(command)
 	return command
 }
 
