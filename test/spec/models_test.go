@@ -144,6 +144,20 @@ func TestFirstClaim(t *testing.T) {
 	})
 }
 
+func TestVeto(t *testing.T) {
+	runChecks(t, "veto", []modelCheck{
+		{"at most one of two processes signs", "", holds},
+		{"one of two fenced processes can sign", "PROBE_CLONE_SIGNS", "self!=1"},
+		{"no veto", "NO_VETO", twoSignersAtHeight},
+		{"no veto on a live chain", "NO_VETO_ON_LIVE_CHAIN", twoSignersAtHeight},
+		{"a fenced process never vetoes", "FENCED_DOES_NOT_VETO", twoSignersAtHeight},
+		{"a member of only the next claim does not veto", "ONLY_CURRENT_MEMBER_VETOES", twoSignersAtHeight},
+		{"a clone misses the earlier challenge", "NO_COUNTER_REQUEST", twoSignersAtHeight},
+		{"a veto after the proof is ignored", "VETO_DOES_NOT_REFENCE", twoSignersAtHeight},
+		{"outside the fault model", "VETO_AFTER_BURNED_ROUNDS", twoSignersAtHeight},
+	})
+}
+
 func TestResume(t *testing.T) {
 	runChecks(t, "resume", []modelCheck{
 		{"no deadlock", "", holds},

@@ -39,6 +39,14 @@ func decodeEvidence(height *Height, encoded []byte) (*evidence, error) {
 	if count, limit := len(decoded.entries), decoded.attesters.Len(); count > limit {
 		return nil, fmt.Errorf("evidence has %d attestations, limit is %d", count, limit)
 	}
+	// The node chooses the next set, and with it that limit. The current validators come first, and must vouch for the
+	// set before any further signature costs the other keys time.
+	if limit := 2 * height.validators.Len(); len(decoded.entries) > limit {
+		tally := decoded.attesters.CountEntries(decoded.attesters.SelectValid(decoded.entries[:limit]), 0)
+		if !height.validators.ExceedsOneThird(tally.SumPowers().SumAttested()) {
+			return nil, fmt.Errorf("the first %d attestations do not prove the next validator set", limit)
+		}
+	}
 	return decoded, nil
 }
 

@@ -170,6 +170,21 @@ func TestHaltProofNeedsThresholdInNextValidatorSet(t *testing.T) {
 	require.ErrorIs(t, err, proof.ErrInsufficient, "the node hides the change of the set")
 }
 
+func TestLargeNextValidatorSetIsProvenFirst(t *testing.T) {
+	var joiners []chain.Validator
+	for _, name := range []string{"x", "y"} {
+		joiners = append(joiners, chain.Validator{PublicKey: addKey(newChain(1), name), Power: 10})
+	}
+	c := newHaltedChain(t, []int64{1}, nil, joiners...)
+	addKey(c.Chain, "x")
+	addKey(c.Chain, "y")
+	current, next := c.attest(continuous, 0, 0), c.attest(continuous, 0, 1, 2)
+	_, err := c.verifyHalt(noCertificate, current, next)
+	require.NoError(t, err)
+	_, err = c.verifyHalt(noCertificate, next, current)
+	require.ErrorContains(t, err, "do not prove the next validator set")
+}
+
 func TestClustersOfOneOperatorCannotVouchForEachOther(t *testing.T) {
 	for _, isShared := range []bool{false, true} {
 		c := newHaltedChain(t, []int64{30, 30, 20, 20}, func(index int, claim *chain.Claim) {

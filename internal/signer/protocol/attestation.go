@@ -50,6 +50,9 @@ type Memory struct {
 	Pending []PendingClaim `json:"pending,omitempty"`
 }
 
+// IsZero gives empty and nil slices one JSON encoding, which the signature of a Retirement covers.
+func (m Memory) IsZero() bool { return len(m.Asked)+len(m.Pending) == 0 }
+
 // Attestation is a validator's statement about a majority read of its replicas, made after it saw a challenge.
 type Attestation struct {
 	// Challenge is the digest of the challenge, which covers the height and the nonces.

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -177,6 +178,18 @@ func TestHaltProofThresholds(t *testing.T) {
 			require.Contains(t, first.getStatus().Fence.Remedy, testCase.remedy)
 		})
 	}
+}
+
+func TestRestartedQuorumWaitsForGracePeriod(t *testing.T) {
+	network, first := startLiveNetwork(t, 1)
+	network.nodes[3].isDown = true
+	for _, node := range network.nodes[:3] {
+		node.restartWithSigner("")
+	}
+	network.runUntil(func() bool {
+		return first.GetStatus().Ready || strings.Contains(first.getStatus().Fence.Remedy, "grace period")
+	})
+	require.Greater(t, network.runUntilReady(first), 2*time.Second)
 }
 
 func TestHaltProofWaitsUntilNodeReachesAttestedRound(t *testing.T) {

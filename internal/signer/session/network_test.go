@@ -37,6 +37,7 @@ type network struct {
 	// isRecoveryDropped and editRecovery, if set, filter and change recovery payloads.
 	editRecovery      func(*recoverypb.Payload)
 	isRecoveryDropped func(from, to *node) bool
+	isPayloadDropped  func(to *node, payload *recoverypb.Payload) bool
 	// getRecoveryDelay, if set, delays each payload.
 	getRecoveryDelay             func(from *node) time.Duration
 	delayed                      map[time.Duration][]func()
@@ -201,6 +202,11 @@ func (n *node) flush() {
 }
 
 func (n *network) deliverRecovery(sender, receiver *node, payload []byte) {
+	if n.isPayloadDropped != nil {
+		if wire, err := recovery.DecodePayload(payload); err == nil && n.isPayloadDropped(receiver, wire) {
+			return
+		}
+	}
 	deliver := func() { receiver.enqueue(func() { receiver.HandleRecovery(n.Now, sender.address, payload) }) }
 	if n.getRecoveryDelay == nil {
 		deliver()

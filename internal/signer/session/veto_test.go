@@ -1,12 +1,17 @@
 package session_test
 
 import (
+	"slices"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/signer/proof/proofpb"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
+	"github.com/haltsafe/haltsafe/internal/signer/session/recovery/recoverypb"
 )
 
 func TestOriginalVetoesCloneWithItsIdentity(t *testing.T) {
@@ -17,4 +22,29 @@ func TestOriginalVetoesCloneWithItsIdentity(t *testing.T) {
 	requireStaysFenced(t, clone)
 	require.Contains(t, clone.GetStatus().Endpoints[0].Fence.Command, "signer confirm-moved")
 	requireOutcome(t, protocol.OutcomeSigned, first.vote(0, chain.StepPrevote, blockX))
+}
+
+// The clone starts during the grace period of its original, and hears none of the challenges with its nonce.
+func TestOneOfTwoFencedProcessesIsVetoed(t *testing.T) {
+	// The number of restarts varies the order of the nonces.
+	for restartCount := range 4 {
+		network, first := startLiveNetwork(t, 1)
+		network.run(5 * time.Second)
+		for range restartCount + 1 {
+			for _, node := range network.nodes[:3] {
+				node.restartWithSigner("")
+			}
+		}
+		network.nodes[3].isDown = true
+		network.runUntil(func() bool { return strings.Contains(first.getStatus().Fence.Remedy, "grace period") })
+		original, nonce := first.cluster.Replicas[0], first.getStatus().Nonce
+		network.isPayloadDropped = func(to *node, payload *recoverypb.Payload) bool {
+			hasNonce := func(request *proofpb.AttestationRequest) bool { return slices.Contains(request.Nonces, nonce) }
+			return to == network.nodes[4] && slices.ContainsFunc(payload.GetChallenge().GetRequests(), hasNonce)
+		}
+		clone := network.addNode(first.cluster, first.cluster.Start(0, original.Machine, original.Disk, ""))
+
+		network.run(20 * time.Second)
+		require.NotEqual(t, first.GetStatus().Ready, clone.GetStatus().Ready)
+	}
 }

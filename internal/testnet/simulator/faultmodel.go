@@ -84,6 +84,10 @@ func (w *world) meetsThreshold(validators *chain.ValidatorSet) bool {
 		id := validator.operator.getID()
 		switch w.getWorstState(validator) {
 		case protocol.StateNone:
+			// Only a claim tells the others whose key is absent.
+			if w.ledger.getLatestState().Claims.Get(validator.publicKey).Latest == nil {
+				id = -1
+			}
 			absentIDs[id] = true
 			continue
 		case protocol.StateRestored:

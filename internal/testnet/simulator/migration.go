@@ -1,6 +1,7 @@
 package simulator
 
 import (
+	"encoding/json"
 	"fmt"
 	"slices"
 	"time"
@@ -128,7 +129,7 @@ func (d *migrationDriver) sendOrders(cluster *cluster, orders []migration.Order)
 	for _, order := range orders {
 		if process := cluster.replicas[order.Index]; !world.drawPercent(world.lossPercent) {
 			world.scheduleOn(&process.host, world.drawDuration(time.Millisecond, 50*time.Millisecond), func() {
-				process.handleCommand(order.Command)
+				process.handleCommand(world.transcodeCommand(order.Command))
 			})
 		}
 	}
@@ -153,4 +154,10 @@ func (c *cluster) importBundle(bundle *protocol.Handover) {
 			})
 		}
 	}
+}
+
+// transcodeCommand returns command as a replica decodes it from the administrator's connection.
+func (w *world) transcodeCommand(command protocol.Command) (decoded protocol.Command) {
+	w.requireNoError("decode command", json.Unmarshal(protocol.EncodeJSON(command), &decoded))
+	return decoded
 }

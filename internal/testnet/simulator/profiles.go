@@ -114,6 +114,11 @@ func runHaltMigration(world *world, _ int) {
 	}
 	world.build(plan)
 	world.waitUntilContinuous()
+	if world.drawPercent(20) {
+		// The requests for attestations at genesis are then too old for a retirement to carry them.
+		world.runFor(20 * time.Second)
+		plan.encodesFrames = true
+	}
 	source, former := world.clusters[0], (*cluster)(nil)
 	if world.drawPercent(25) {
 		former, source = source, world.migrateCluster(source, drawReplicaCount(), func(*nodeProcess) bool {

@@ -114,7 +114,9 @@ func (c *Coordinator) handleMessage(origin chain.Address, payload *recoverypb.Pa
 	case (challenge != nil || payload.GetBundle() != nil) && !c.admission.admitBroadcast(r, origin, encoded):
 		return
 	case challenge != nil:
-		c.vetoes.inspectChallenge(challenge)
+		c.vetoes.handleChallenge(challenge)
+	case payload.GetRequest() != nil && origin == r.Address:
+		c.vetoes.inspectRequests(payload.GetRequest())
 	case payload.GetVeto() != nil && origin == r.Address:
 		c.vetoes.deliverVeto(payload.GetVeto())
 	}

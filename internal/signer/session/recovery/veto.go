@@ -33,9 +33,24 @@ type openVeto struct {
 	nextSend  time.Duration
 }
 
-func (r *vetoRelay) inspectChallenge(challenge *proofpb.Challenge) {
+// handleChallenge also shows a clone the requests of the fenced replicas here. Their own challenge may have passed
+// before the clone started, and the clone vetoes them if it has the higher nonce.
+func (r *vetoRelay) handleChallenge(challenge *proofpb.Challenge) {
+	own := &proofpb.AttestationRequest{Validator: r.Address[:]}
+	for _, status := range r.inspectRequests(challenge.Requests...) {
+		if status.Fence != nil {
+			addNonce(own, status)
+		}
+	}
+	if len(own.Nonces) > 0 {
+		queuePayload(r.Context, r.Address, NewPayload(r.GetHeight(), own))
+	}
+}
+
+// inspectRequests shows requests to the replicas whose identity they bear, and returns the statuses of those.
+func (r *vetoRelay) inspectRequests(requests ...*proofpb.AttestationRequest) (cloned []*protocol.KeyStatus) {
 	own := &proofpb.Challenge{}
-	for _, request := range challenge.Requests {
+	for _, request := range requests {
 		if bytes.Equal(request.GetValidator(), r.Address[:]) {
 			own.Requests = append(own.Requests, request)
 		}
@@ -49,8 +64,10 @@ func (r *vetoRelay) inspectChallenge(challenge *proofpb.Challenge) {
 			r.SendAtHeight(endpoint, r.GetHeight(), protocol.NodeFrame{
 				Control: &protocol.NodeControl{Challenge: request},
 			})
+			cloned = append(cloned, endpoint.Status)
 		}
 	}
+	return cloned
 }
 
 // bearsIdentity reports whether request has the replica's identity with another nonce than the replica's.
