@@ -21,9 +21,6 @@ import (
 const (
 	// defaultSegmentSize bounds what a restart reads, and how far disk use exceeds the retained window.
 	defaultSegmentSize = 16 << 20
-	// cachedTailSize is how much of the active segment stays in the page cache after a write. Older blocks
-	// are rarely read, and reusing their pages is cheaper than taking new ones (journal/block-s.md).
-	cachedTailSize = 2 << 20
 	// maxSegmentCommits keeps a height's offset in its segment within an index entry's 16 bits.
 	maxSegmentCommits = 4096
 	// stateInterval is the number of heights between stored states. Those in between are derived.

@@ -62,7 +62,6 @@ func (s *Store) CommitBlock(entry Entry) error {
 		if err != nil {
 			return err
 		}
-		evictPrefix(s.file, s.syncedSize-cachedTailSize)
 		active := s.getActiveSegment()
 		active.mutex.Lock()
 		active.index = active.index.withBlock(offset, reference.id.Hash, entry.TransactionHashes)

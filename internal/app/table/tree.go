@@ -4,7 +4,9 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"math/bits"
+	"runtime"
 	"slices"
+	"sort"
 )
 
 // A leaf or an inner node of at most 247 bytes fills four SHA-256 blocks with
@@ -15,6 +17,8 @@ const (
 	hashSize    = sha256.Size
 )
 
+const prefetchCount = 32
+
 // tree is a Merkle tree whose leaves are the nodes of the records.
 // Leaves and inner nodes need no distinguishing prefix: the root includes the
 // total length, which fixes the shape of the tree.
@@ -23,6 +27,7 @@ type tree struct {
 	levels []*pagedBytes
 	// dirtyLeaves is a bitmap, which yields the leaves sorted and deduplicated.
 	dirtyLeaves []uint64
+	dirtyNodes  []int
 }
 
 func (t *tree) markDirty(leaf int) {
@@ -32,14 +37,15 @@ func (t *tree) markDirty(leaf int) {
 	t.dirtyLeaves[leaf/64] |= 1 << (leaf % 64)
 }
 
-func (t *tree) takeDirtyLeaves() (leaves []int) {
+func (t *tree) takeDirtyLeaves() []int {
+	t.dirtyNodes = t.dirtyNodes[:0]
 	for wordIndex, word := range t.dirtyLeaves {
 		for ; word != 0; word &= word - 1 {
-			leaves = append(leaves, wordIndex*64+bits.TrailingZeros64(word))
+			t.dirtyNodes = append(t.dirtyNodes, wordIndex*64+bits.TrailingZeros64(word))
 		}
 	}
 	clear(t.dirtyLeaves)
-	return leaves
+	return t.dirtyNodes
 }
 
 // update rehashes the dirty leaves and their ancestors.
@@ -60,10 +66,11 @@ func (t *tree) update(records *pagedBytes) {
 func updateLevel(hashes, children *pagedBytes, dirty []int) (parents []int) {
 	nodeCount := children.countNodes()
 	hashes.resize(nodeCount * hashSize)
+	dirty = dirty[:sort.SearchInts(dirty, nodeCount)]
 	parents = dirty[:0]
-	for _, node := range dirty {
-		if node >= nodeCount {
-			break
+	for index, node := range dirty {
+		if index%prefetchCount == 0 {
+			prefetchNodes(children, dirty[index:min(index+prefetchCount, len(dirty))])
 		}
 		hash := sha256.Sum256(children.getNode(node))
 		copy(hashes.modifyRange(node*hashSize, hashSize), hash[:])
@@ -72,6 +79,20 @@ func updateLevel(hashes, children *pagedBytes, dirty []int) (parents []int) {
 		}
 	}
 	return parents
+}
+
+// prefetchNodes reads each cache line of nodes, so that their cache misses overlap.
+func prefetchNodes(source *pagedBytes, nodes []int) {
+	var contents [prefetchCount][]byte
+	for index, node := range nodes {
+		contents[index] = source.getNode(node)
+	}
+	var sum byte
+	for _, content := range contents[:len(nodes)] {
+		last := len(content) - 1
+		sum += content[0] + content[last/4] + content[last/2] + content[last*3/4] + content[last]
+	}
+	runtime.KeepAlive(sum)
 }
 
 // copyLevel returns the hashes of level, or those of the top level if the tree is lower.
