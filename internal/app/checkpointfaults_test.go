@@ -79,7 +79,7 @@ func TestRefuseUnreadableCheckpointAndChangeNothing(t *testing.T) {
 	}
 }
 
-func TestFallBackFromDamagedCheckpointAndKeepItUntilReplaced(t *testing.T) {
+func TestFallBackFromDamagedCheckpoint(t *testing.T) {
 	for _, offset := range []int64{0, 100, 900} {
 		fs := vfs.NewMem()
 		chain := startChain(t, fs, newTestGenesis())
