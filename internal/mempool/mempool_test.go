@@ -196,7 +196,9 @@ func TestForwardThroughRelayToProposersUntilCommitted(t *testing.T) {
 	waitForReap(t, mempools[18], "1 0 0", "1 1 0")
 	require.Empty(t, mempools[19].List(10))
 
-	// A client resubmits through node 17, which takes over from the origins.
+	// A client resubmits through node 17, which takes over from the origins. It forwards at once, which
+	// must not reach node 18 again.
+	proposerIndex.Store(5)
 	results := mempools[17].SubmitBatch(t.Context(), toBytes("1 0 0", "1 1 0"))
 	require.ErrorIs(t, results[1].Err, ErrDuplicate)
 	proposerIndex.Store(19)

@@ -1,7 +1,6 @@
 package node
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"net"
@@ -104,13 +103,9 @@ func (config CatchupConfig) parseTrustedHash() (chain.Hash, error) {
 
 // LoadConfig reads and validates the node.toml of home. Missing keys take their defaults.
 func LoadConfig(home string) (Config, error) {
-	config, keys := DefaultConfig(), map[string]any{}
+	config := DefaultConfig()
 	if err := configfile.ReadTOML(ConfigPath(home), &config); err != nil {
 		return Config{}, err
-	}
-	if err := configfile.ReadTOML(ConfigPath(home), &keys); err != nil || len(keys) == 0 {
-		return Config{}, cmp.Or(err, fmt.Errorf("%s is empty; restore it, or write `version = %d` to use the defaults",
-			ConfigPath(home), configVersion))
 	}
 	if err := config.Validate(); err != nil {
 		return Config{}, fmt.Errorf("%s: %w", ConfigPath(home), err)

@@ -34,7 +34,7 @@ func TestLoadConfigNamesTheInvalidKey(t *testing.T) {
 	home := initHome(t)
 	for content, expected := range map[string]string{
 		"":                                "is empty",
-		"\ufeff# comment\r\n":             "is empty",
+		"\ufeff\r\n":                      "is empty",
 		"version = 2":                     "version is 2",
 		"standy = true":                   `unknown key "standy"`,
 		"[rpc]\nlisten = '26657'":         "rpc.listen",

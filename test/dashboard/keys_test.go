@@ -6,6 +6,8 @@ import (
 	"encoding/json"
 	"io"
 	"net/http"
+	"os"
+	"regexp"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -101,4 +103,9 @@ func TestDashboardAndMetricsShowJail(t *testing.T) {
 	metrics, err := io.ReadAll(response.Body)
 	require.NoError(t, err)
 	require.Contains(t, string(metrics), "haltsafe_node_key_jailed 1\n")
+	rules, err := os.ReadFile("../../deploy/prometheus/node-alerts.yml")
+	require.NoError(t, err)
+	for _, name := range regexp.MustCompile(`haltsafe_node_\w+`).FindAllString(string(rules), -1) {
+		require.Contains(t, string(metrics), "# TYPE "+name+" ")
+	}
 }
