@@ -186,6 +186,7 @@ func TestRestartedQuorumWaitsForGracePeriod(t *testing.T) {
 	for _, node := range network.nodes[:3] {
 		node.restartWithSigner("")
 	}
+	network.passQuietPeriod()
 	network.runUntil(func() bool {
 		return first.GetStatus().Ready || strings.Contains(first.getStatus().Fence.Remedy, "grace period")
 	})

@@ -378,3 +378,10 @@ func (n *network) runMigrationStep(source, target *signertest.Cluster, orderLimi
 	n.settle()
 	return step
 }
+
+// passQuietPeriod lets every node notice the halt before any recovery message arrives.
+func (n *network) passQuietPeriod() {
+	n.isRecoveryDropped = func(_, _ *node) bool { return true }
+	n.run(5 * time.Second)
+	n.isRecoveryDropped = nil
+}

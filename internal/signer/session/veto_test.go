@@ -29,13 +29,13 @@ func TestOneOfTwoFencedProcessesIsVetoed(t *testing.T) {
 	// The number of restarts varies the order of the nonces.
 	for restartCount := range 4 {
 		network, first := startLiveNetwork(t, 1)
-		network.run(5 * time.Second)
 		for range restartCount + 1 {
 			for _, node := range network.nodes[:3] {
 				node.restartWithSigner("")
 			}
 		}
 		network.nodes[3].isDown = true
+		network.passQuietPeriod()
 		network.runUntil(func() bool { return strings.Contains(first.getStatus().Fence.Remedy, "grace period") })
 		original, nonce := first.cluster.Replicas[0], first.getStatus().Nonce
 		network.isPayloadDropped = func(to *node, payload *recoverypb.Payload) bool {

@@ -31,7 +31,7 @@ type prover struct {
 	polka      *chain.VoteGroup
 	// forgers have published an attestation with an invalid signature, which no honest collector does.
 	forgers map[chain.Address]bool
-	// graceEnd is the end of the grace period, and zero until the threshold that needs one has been met.
+	// graceEnd is the end of the grace period, and zero until a quorum has answered.
 	graceEnd   time.Duration
 	deliveries map[deliveryKey]*delivery
 
@@ -121,10 +121,14 @@ func (p *prover) awaitGrace(verdict proof.Verdict) bool {
 	if verdict != proof.SufficientAfterGrace {
 		return verdict == proof.Sufficient
 	}
+	p.startGrace()
+	return p.context.Now >= p.graceEnd
+}
+
+func (p *prover) startGrace() {
 	if p.graceEnd == 0 {
 		p.graceEnd = p.context.Now + p.context.GetQuietPeriod()
 	}
-	return p.context.Now >= p.graceEnd
 }
 
 // sendProofs sends every proof that the bundles complete, and reports whether none is left.
@@ -166,6 +170,10 @@ func (p *prover) proveHalt(endpoint *base.Endpoint, handover *protocol.Handover)
 	}
 	counts := p.attesters.NewHaltFilter(requester, opening.Round)
 	entries, verdict := p.selectEntries(counts, p.attesters.JudgeHalt)
+	// Validators that are ahead reveal it by gossip, so the grace period may overlap the attesters' quiet period.
+	if p.attesters.JudgeQuorum(entries) == proof.Sufficient {
+		p.startGrace()
+	}
 	if !p.awaitGrace(verdict) {
 		isBlocked := func(entry proof.Entry) bool { return p.attesters.IsBlockedByPendingClaim(entry, requester) }
 		p.progress = describeProgress(p.view, p.attesters.CountEntries(entries, 0),
