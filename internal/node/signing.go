@@ -54,6 +54,10 @@ func (n *node) publishView() {
 	if n.signer == nil {
 		return
 	}
+	// A replica trusts the first validator set that it sees, and a deferred InitChain may still replace this one.
+	if n.height.State.Height == 0 && n.executor.GetMismatch() != nil {
+		return
+	}
 	n.height.CaughtUp = !n.isCatchingUp
 	n.signer.SetView(n.height.View)
 }

@@ -25,6 +25,7 @@ func TestOriginalVetoesCloneWithItsIdentity(t *testing.T) {
 }
 
 // The clone starts during the grace period of its original, and hears none of the challenges with its nonce.
+// The original hears those of the clone only while it is fenced.
 func TestOneOfTwoFencedProcessesIsVetoed(t *testing.T) {
 	// The number of restarts varies the order of the nonces.
 	for restartCount := range 4 {
@@ -40,6 +41,9 @@ func TestOneOfTwoFencedProcessesIsVetoed(t *testing.T) {
 		original, nonce := first.cluster.Replicas[0], first.getStatus().Nonce
 		network.isPayloadDropped = func(to *node, payload *recoverypb.Payload) bool {
 			hasNonce := func(request *proofpb.AttestationRequest) bool { return slices.Contains(request.Nonces, nonce) }
+			if to == first {
+				return first.GetStatus().Ready && payload.GetVeto() == nil
+			}
 			return to == network.nodes[4] && slices.ContainsFunc(payload.GetChallenge().GetRequests(), hasNonce)
 		}
 		clone := network.addNode(first.cluster, first.cluster.Start(0, original.Machine, original.Disk, ""))
