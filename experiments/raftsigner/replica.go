@@ -243,8 +243,8 @@ func (replica *replica) applyEntries(entries []raftpb.Entry) error {
 			return err
 		}
 		key, vote := replica.keys[frame.Key], frame.Requests[0]
-		if key.record.Check(&vote.Proposition).IsAllowed() {
-			key.record.Add(&vote.Proposition)
+		if key.record.Check(&vote.AcceptRequest).IsAllowed() {
+			key.record.Add(&vote.AcceptRequest)
 		}
 		key.answerRequests()
 	}
@@ -255,11 +255,11 @@ func (replica *replica) applyEntries(entries []raftpb.Entry) error {
 func (key *key) answerRequests() {
 	key.waiting = slices.DeleteFunc(key.waiting, func(received request) bool {
 		vote := received.frame.Requests[0]
-		if vote.Compare(key.record.GetState().Mark) > 0 {
+		if vote.Compare(key.record.GetState().HighWaterMark) > 0 {
 			return false
 		}
 		reply := &protocol.VoteReply{ID: vote.ID, Outcome: protocol.OutcomeClosed}
-		if entry := key.record.Find(vote.Position); entry != nil && entry.Vote == vote.Vote {
+		if entry := key.record.Find(vote.Position); entry != nil && entry.SignPayload == vote.SignPayload {
 			reply.Outcome, reply.Signed = protocol.OutcomeSigned, chain.SignedMessage{Message: vote.Message, Signature: received.sign()}
 		}
 		received.connection.Send(transport.KindMessage, (&protocol.ReplicaFrame{Key: received.frame.Key, Vote: reply}).Encode())

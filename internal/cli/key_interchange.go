@@ -117,7 +117,7 @@ func newKeyExportCommand() *cobra.Command {
 			err = interchange.WriteKey(format, keyPath, exported.PrivateKey)
 		}
 		if key.Stock {
-			fmt.Fprintf(command.OutOrStdout(), "Key %s is retired at mark %v: this cluster no longer signs with it.\n", key.Name, exported.Record.Mark)
+			fmt.Fprintf(command.OutOrStdout(), "Key %s is retired at mark %v: this cluster no longer signs with it.\n", key.Name, exported.Record.HighWaterMark)
 		}
 		return err
 	})

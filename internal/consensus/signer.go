@@ -18,16 +18,16 @@ type signerState struct {
 // signed at a later height.
 func (m *Machine) canVote() bool {
 	record := m.signer.record
-	return m.height.ownIndex != noValidator && record != nil && record.Mark.Height <= m.height.number
+	return m.height.ownIndex != noValidator && record != nil && record.HighWaterMark.Height <= m.height.number
 }
 
 func (m *Machine) isRoundBurned() bool {
-	return m.round.isBurned || m.signer.record.Burn.Covers(m.height.number, m.round.number)
+	return m.round.isBurned || m.signer.record.FencedRounds.Covers(m.height.number, m.round.number)
 }
 
 func (m *Machine) isMarkInLaterRound() bool {
 	record := m.signer.record
-	return record != nil && record.Mark.Height == m.height.number && record.Mark.Round > m.round.number
+	return record != nil && record.HighWaterMark.Height == m.height.number && record.HighWaterMark.Round > m.round.number
 }
 
 // newRequest returns a request for the current round, with the certificates that led to it.
@@ -96,7 +96,7 @@ func (m *Machine) precommitDecidedBlock() {
 	commit := decided.commit
 	// A mark at or just above the slot is no reason to stay silent: the key's other node may have had
 	// the precommit signed and died before spreading it.
-	if m.signer.highestRequest.Compare(commit.Position) >= 0 || record.Mark.Height > commit.Height+1 || record.Burn.Covers(commit.Height, commit.Round) {
+	if m.signer.highestRequest.Compare(commit.Position) >= 0 || record.HighWaterMark.Height > commit.Height+1 || record.FencedRounds.Covers(commit.Height, commit.Round) {
 		return
 	}
 	request := protocol.SignRequest{Message: commit.Message, ProofOfLockRound: noRound, LastCommit: decided.lastCommit, Polka: commit}
@@ -124,7 +124,7 @@ func (m *Machine) handleSignResult(result protocol.SignResult) {
 	}
 	needsNil := result.Outcome == protocol.OutcomeLocked || result.Outcome == protocol.OutcomeNilOnly
 	switch {
-	case result.Outcome == protocol.OutcomeBurned:
+	case result.Outcome == protocol.OutcomeFencedRound:
 		round.isBurned = true
 	case requested.Step != round.step || requested.Step == chain.StepProposal:
 	case needsNil && requested.Step == chain.StepPrevote && !requested.Block.IsNil():

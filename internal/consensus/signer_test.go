@@ -19,7 +19,7 @@ func TestNothingIsSignedBeforeReadBack(t *testing.T) {
 	node.receiveBlock(0, blockX, noRound)
 	node.advanceClock(time.Minute)
 	node.requireNoRequest()
-	node.handle(SignerRecord{Record: protocol.Record{History: protocol.History{Mark: chain.Position{Height: 2}}}})
+	node.handle(SignerRecord{Record: protocol.Record{ProtectionState: protocol.ProtectionState{HighWaterMark: chain.Position{Height: 2}}}})
 	node.requireNoRequest()
 	node.handle(SignerRecord{})
 	node.signRequest(0, chain.StepPrevote, blockX)
@@ -31,8 +31,8 @@ func TestRestartResumesFromRecord(t *testing.T) {
 	certificate := chain.Certificate{node.newVotes(999, chain.StepPrecommit, nilBlock, 0, 1), node.newVotes(999, chain.StepSkip, nilBlock, 2)}
 	polka := node.newVotes(7, chain.StepPrevote, blockX, 0, 1, 2)
 	node.handle(SignerRecord{Record: protocol.Record{
-		History: protocol.History{Mark: prevote.Position, Lock: protocol.Lock{Height: 1, Round: 7, Block: blockX}},
-		Issued:  []chain.SignedMessage{prevote}, RoundCertificate: certificate, Polka: polka,
+		ProtectionState: protocol.ProtectionState{HighWaterMark: prevote.Position, Lock: protocol.Lock{Height: 1, Round: 7, Block: blockX}},
+		Issued:          []chain.SignedMessage{prevote}, RoundCertificate: certificate, Polka: polka,
 	}})
 
 	require.Equal(t, Status{
@@ -52,7 +52,7 @@ func TestRestartResumesFromRecord(t *testing.T) {
 func TestCommitInRecordDecides(t *testing.T) {
 	node := newTestNode(t, nonProposer)
 	commit := node.newVotes(3, chain.StepPrecommit, blockX, 0, 1, 2)
-	node.handle(SignerRecord{Record: protocol.Record{History: protocol.History{Mark: chain.Position{Height: 2}}, Commit: commit}})
+	node.handle(SignerRecord{Record: protocol.Record{ProtectionState: protocol.ProtectionState{HighWaterMark: chain.Position{Height: 2}}, Commit: commit}})
 	require.Equal(t, commit, takeEffect[Decide](node).Commit)
 }
 
@@ -100,7 +100,7 @@ func TestWinnersProposalIsPublishedWithItsBlock(t *testing.T) {
 
 func TestBurnedRoundsAreSkippedOnEntry(t *testing.T) {
 	node := newTestNode(t, nonProposer)
-	node.handle(SignerRecord{Record: protocol.Record{History: protocol.History{Burn: protocol.Burn{Height: 1, Round: 1}}}})
+	node.handle(SignerRecord{Record: protocol.Record{ProtectionState: protocol.ProtectionState{FencedRounds: protocol.FencedRounds{Height: 1, Round: 1}}}})
 	for round := range int32(2) {
 		node.signRequest(round, chain.StepSkip, nilBlock)
 		node.failRound(round)
@@ -157,7 +157,7 @@ func TestLatePrecommitPrecedesNextHeight(t *testing.T) {
 func TestLatePrecommitRecoversSignatureOfDeadTwin(t *testing.T) {
 	node := newTestNode(t, nonProposer)
 	commit := node.newVotes(0, chain.StepPrecommit, blockX, 0, 1, 2)
-	node.handle(SignerRecord{Record: protocol.Record{History: protocol.History{Mark: commit.Position}}})
+	node.handle(SignerRecord{Record: protocol.Record{ProtectionState: protocol.ProtectionState{HighWaterMark: commit.Position}}})
 	node.handle(Votes{Group: commit})
 	node.signRequest(0, chain.StepPrecommit, blockX)
 	require.Equal(t, commit.Message, takeEffect[PublishVotes](node).Group.Message)

@@ -61,24 +61,29 @@ var mutants = []mutant{
 		assertion,
 	},
 	{"03 merge nothing that is in flight", []edit{insertAfter(safety+"/membership.go", "join.Provenance = k.provenance", `
-	if entry := k.record.Find(join.History.Mark); entry != nil && !entry.isHeld[k.process.Index] {
-		join.History.Mark.Step--
+	if entry := k.record.Find(join.ProtectionState.HighWaterMark); entry != nil && !entry.isHeld[k.process.Index] {
+		join.ProtectionState.HighWaterMark.Step--
 	}`)}, replication, "Counterexample03", assertion},
 	{"04 merge adopts the peers' messages", []edit{
-		{"signer/protocol/frames.go", "type Join struct {", "type Join struct {\nLast *Vote"},
+		{"signer/protocol/frames.go", "type Join struct {", "type Join struct {\nLast *SignPayload"},
 		insertAfter(safety+"/membership.go", "join.Provenance = k.provenance", "join.Last = k.GetLastVote()"),
 		insertAfter(safety+"/membership.go", "group.epoch = first.Epoch", `
-	for _, vote := range []*protocol.Vote{first.Last, second.Last} {
+	for _, vote := range []*protocol.SignPayload{first.Last, second.Last} {
 		if vote != nil && k.record.Find(vote.Position) == nil {
-			k.NoteDurable(k.record.Add(&protocol.Proposition{Vote: *vote}))
+			k.NoteDurable(k.record.Add(&protocol.AcceptRequest{SignPayload: *vote}))
 		}
 	}`),
 	}, replication, "Counterexample04", assertion},
 	{"05 unordered incarnations", []edit{
 		{safety + "/membership.go", "|| order < 0 ", ""}, {safety + "/membership.go", "if order > 0 {", "if order != 0 {"},
 	}, replication, "Counterexample05", conflictingRelease},
-	{"06 no cross-check of incarnations", []edit{{safety + "/membership.go", "if first.Table != second.Table ||", "if"}},
-		replication, "Counterexample06", assertion},
+	{
+		"06 no cross-check of incarnations",
+		[]edit{{safety + "/membership.go", "if first.Incarnations != second.Incarnations ||", "if"}},
+		replication,
+		"Counterexample06",
+		assertion,
+	},
 	{"07 halt proof on a live chain", []edit{
 		{safety + "/attestation.go", "!read.IsHalted ||", ""}, {safety + "/halt.go", "if e.Nonce != k.nonce {", "if true {"},
 	}, simulator, "Counterexample07", assertion},
@@ -119,7 +124,7 @@ var mutants = []mutant{
 	}}, simulator, "Counterexample12/at_genesis", stall},
 	{"12 fenced rounds are attested", []edit{{
 		safety + "/attestation.go", "	// A claim that one replica of a majority lacks", `
-	if history.Burn.Height == read.Height.Number() {
+	if history.FencedRounds.Height == read.Height.Number() {
 		attestation.HighMark = chain.Position{Height: read.Height.Number() + 1, Step: chain.StepSkip}
 	}
 	//`,
@@ -234,8 +239,13 @@ var mutants = []mutant{
 		"signer/session", "WaitsForGracePeriod", assertion},
 	{"a fenced process hides from its clone", []edit{{"signer/session/recovery/veto.go", "status.Fence != nil", "false"}},
 		"signer/session", "TwoFencedProcesses", assertion},
-	{"a lock of a minority is read back", []edit{{"signer/session/readback.go", "!isBinding(cluster, history.Lock)", "false"}},
-		"signer/session", "LockOfMinority", assertion},
+	{
+		"a lock of a minority is read back",
+		[]edit{{"signer/session/readback.go", "!isBinding(cluster, history.Lock)", "false"}},
+		"signer/session",
+		"LockOfMinority",
+		assertion,
+	},
 	{"no lock rule in the signer", []edit{noSignerLockRule}, simulator, "QuickSeeds", ": broken lock: "},
 	{"no fenced rounds", []edit{{safety + "/record.go", ".Covers(message.Height, message.Round):", ".Height < 0:"}},
 		simulator, "QuickSeeds", doubleSignature},

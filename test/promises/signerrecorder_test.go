@@ -74,8 +74,8 @@ func (recorder *signerRecorder) listFrames() []protocol.NodeFrame {
 		}
 		for sequence := range recorder.lastSequence + 1 {
 			for _, message := range messages {
-				proposition := protocol.Proposition{Vote: protocol.Vote{Message: message}, Sequence: sequence, ProofOfLockRound: -1}
-				frames = append(frames, protocol.NodeFrame{Requests: []protocol.VoteRequest{{ID: uint64(len(frames)), Proposition: proposition}}})
+				proposition := protocol.AcceptRequest{SignPayload: protocol.SignPayload{Message: message}, Sequence: sequence, ProofOfLockRound: -1}
+				frames = append(frames, protocol.NodeFrame{Requests: []protocol.VoteRequest{{ID: uint64(len(frames)), AcceptRequest: proposition}}})
 			}
 		}
 	})
@@ -85,7 +85,7 @@ func (recorder *signerRecorder) listFrames() []protocol.NodeFrame {
 func (recorder *signerRecorder) addAnswer(replicaName string, frame *protocol.ReplicaFrame) {
 	if frame.Control != nil && frame.Control.Status != nil {
 		recorder.lastSequence = max(recorder.lastSequence, frame.Control.Status.Claims.Latest.GetSequence())
-		recorder.record.marks[string(recorder.credential.PublicKey[:])][replicaName] = frame.Control.Status.Mark
+		recorder.record.marks[string(recorder.credential.PublicKey[:])][replicaName] = frame.Control.Status.HighWaterMark
 	}
 	record, reply := recorder.record, frame.Vote
 	switch {

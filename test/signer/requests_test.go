@@ -33,7 +33,7 @@ func newPrevote(height int64, block byte) chain.Message {
 func encodeRequest(key protocol.KeyID, message chain.Message) []byte {
 	return (&protocol.NodeFrame{
 		Key: key, Control: &protocol.NodeControl{Hello: &protocol.Hello{}},
-		Requests: []protocol.VoteRequest{{ID: 1, Proposition: protocol.Proposition{Vote: protocol.Vote{Message: message}, ProofOfLockRound: -1}}},
+		Requests: []protocol.VoteRequest{{ID: 1, AcceptRequest: protocol.AcceptRequest{SignPayload: protocol.SignPayload{Message: message}, ProofOfLockRound: -1}}},
 	}).Encode()
 }
 

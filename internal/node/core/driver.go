@@ -59,12 +59,12 @@ type keyRecord struct {
 }
 
 func (k *keyRecord) mergeRecord(record protocol.Record) {
-	history := record.History
+	history := record.ProtectionState
 	k.isKnown = true
-	k.markHeight = max(k.markHeight, history.Mark.Height)
+	k.markHeight = max(k.markHeight, history.HighWaterMark.Height)
 	k.precommitHeight = max(k.precommitHeight, history.Lock.Height)
-	if history.Burn.LockUnknown {
-		k.precommitHeight = max(k.precommitHeight, history.Burn.Height)
+	if history.FencedRounds.LockUnknown {
+		k.precommitHeight = max(k.precommitHeight, history.FencedRounds.Height)
 	}
 }
 

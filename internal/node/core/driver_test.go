@@ -206,7 +206,7 @@ func TestOwnBoundComesFromTheSigner(t *testing.T) {
 	require.EqualValues(t, firstHeight+1, n.ownStatement.PrecommitBound)
 	n.advanceTime(5 * time.Second)
 	require.EqualValues(t, firstHeight, n.ownStatement.PrecommitBound)
-	record.Mark.Height = 40
+	record.HighWaterMark.Height = 40
 	n.handleEvent(consensus.SignerRecord{Record: record})
 	require.EqualValues(t, 40, n.ownStatement.PrecommitBound)
 	n.receiveStatements(4, 0, newStatementAt(firstHeight))

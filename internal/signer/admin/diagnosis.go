@@ -91,7 +91,11 @@ func diagnoseMajority(status Status) []Problem {
 		problem.Remedy = "Check the route from this machine, and start the replicas. " +
 			"If all are lost for good, move the keys to a new cluster with `haltsafe signer recover`."
 	case !protocol.IsMajority(runningCount, len(status.Replicas)):
-		problem.Summary = fmt.Sprintf("%d of %d replicas run, and signing needs a majority", runningCount, len(status.Replicas))
+		problem.Summary = fmt.Sprintf(
+			"%d of %d replicas run, and signing needs a majority",
+			runningCount,
+			len(status.Replicas),
+		)
 		problem.Remedy = "Start or replace another replica."
 	default:
 		return []Problem{}
@@ -198,7 +202,7 @@ func diagnoseFences(key KeyReport) (problems []Problem) {
 // diagnoseNodes returns a problem without a summary if the key's nodes and chain are healthy, or unknown.
 func diagnoseNodes(key KeyReport) Problem {
 	problem := Problem{Severity: SeverityCritical, isExternal: true}
-	if key.Mark.Height == 0 {
+	if key.HighWaterMark.Height == 0 {
 		problem.Severity = SeverityNotice
 	}
 	switch {

@@ -61,9 +61,9 @@ func (a *Admin) exportKeys(ctx context.Context, keys []registry.Key, destination
 		export := a.GetRegistry().Keys[key.ID()].Export
 		exports[index].transfer = transfers[key.ID()]
 		exports[index].Record = &interchange.Record{
-			PublicKey:  key.PublicKey,
-			History:    export.History,
-			LastIssued: export.LastIssued,
+			PublicKey:       key.PublicKey,
+			ProtectionState: export.History,
+			LastIssued:      export.LastIssued,
 		}
 	}
 	return exports, nil
@@ -89,7 +89,7 @@ func (a *Admin) retireKeys(
 			}
 			exports[key.ID()] = &registry.Export{
 				Destination: destination,
-				History:     record.History,
+				History:     record.ProtectionState,
 				LastIssued:  record.LastIssued,
 			}
 			surrenders := make([]*lease.Surrender, len(all))
@@ -129,7 +129,7 @@ func mergeRecords(key registry.Key, statuses []*protocol.KeyStatus) (interchange
 		if status.Fence == nil || status.IsRecordComplete || key.Stock && key.Activated && status.Retired {
 			completeCount++
 		}
-		record.History = record.History.Merge(status.History)
+		record.ProtectionState = record.ProtectionState.Merge(status.ProtectionState)
 	}
 	if len(statuses) == 0 || !protocol.IsMajority(completeCount, statuses[0].Replica.Count) {
 		return record, fmt.Errorf(
@@ -139,7 +139,7 @@ func mergeRecords(key registry.Key, statuses []*protocol.KeyStatus) (interchange
 		)
 	}
 	for _, status := range statuses {
-		if status.LastIssued != nil && status.LastIssued.Position == record.Mark {
+		if status.LastIssued != nil && status.LastIssued.Position == record.HighWaterMark {
 			record.LastIssued = status.LastIssued
 		}
 	}

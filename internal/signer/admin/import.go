@@ -50,7 +50,7 @@ func (a *Admin) importKeys(ctx context.Context, imports []KeyImport, awaitsHisto
 			initialize.Members = members
 		}
 		if record := imports[index].Record; record != nil {
-			initialize.History, initialize.LastIssued = &record.History, record.LastIssued
+			initialize.History, initialize.LastIssued = &record.ProtectionState, record.LastIssued
 			activated = append(activated, key)
 		}
 		commands[index] = protocol.Command{Key: key.ID(), Initialize: initialize}

@@ -22,7 +22,7 @@ const (
 type KeyReport struct {
 	registry.Key
 	Address chain.Address `json:"address"`
-	protocol.History
+	protocol.ProtectionState
 	// State is the worst among the replicas.
 	State protocol.KeyState `json:"state"`
 	// CanSign means that a key-holding replica is part of an unfenced majority.
@@ -57,7 +57,7 @@ func newKeyReport(key registry.Key, cluster registry.Cluster, statuses []*protoc
 	holderCount, liveCount, chainHeight, isWitnessUnfenced := 0, 0, int64(0), false
 	for position, status := range statuses {
 		member := cluster.Members[status.Replica.Index]
-		report.History = report.Merge(status.History)
+		report.ProtectionState = report.Merge(status.ProtectionState)
 		if position == 0 || status.State < report.State {
 			report.State = status.State
 		}
@@ -93,7 +93,7 @@ func newKeyReport(key registry.Key, cluster registry.Cluster, statuses []*protoc
 	}
 	// An unfenced witness signs together with a key holder, even if that is unreachable from here.
 	report.CanSign = holderCount > 0 || isWitnessUnfenced && !report.hasKeyHolder && !isGone
-	report.Signing = report.CanSign && report.NodeCount > 0 && chainHeight <= report.Mark.Height+maxMarkLag
+	report.Signing = report.CanSign && report.NodeCount > 0 && chainHeight <= report.HighWaterMark.Height+maxMarkLag
 	report.Moved = isGone || !report.CanSign && (custody.isRetired || custody.isInForceElsewhere && !custody.isArriving)
 	report.Leaving = report.Moved && !isGone && !key.Stock && !custody.isInForceElsewhere
 	if key.Stock && report.Moved {
@@ -158,5 +158,5 @@ func (r *KeyReport) applyActivity(all replies) {
 
 // isUnused reports whether the key has no node, and a record that is empty and shows no sign of a restore.
 func (r KeyReport) isUnused() bool {
-	return r.hasKeyHolder && r.NodeCount == 0 && r.Mark.Height == 0 && r.State >= protocol.StateIntact
+	return r.hasKeyHolder && r.NodeCount == 0 && r.HighWaterMark.Height == 0 && r.State >= protocol.StateIntact
 }

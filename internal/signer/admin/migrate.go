@@ -91,8 +91,8 @@ func (a *Admin) addClaimRecords(
 		for index, key := range keys {
 			for _, status := range statuses[key.ID()] {
 				if entry := migration.GetEntryInForce(status.Claims, status.Height); entry.Latest.IsBound() {
-					history := protocol.History{Mark: chain.Position{Height: entry.EffectiveHeight}}
-					imports[index].Record = &interchange.Record{PublicKey: key.PublicKey, History: history}
+					history := protocol.ProtectionState{HighWaterMark: chain.Position{Height: entry.EffectiveHeight}}
+					imports[index].Record = &interchange.Record{PublicKey: key.PublicKey, ProtectionState: history}
 				}
 			}
 			if !key.Stock && imports[index].Record == nil && !target.Keys[key.ID()].Activated {

@@ -81,7 +81,7 @@ func (d *migrationDriver) planSteps(ctx context.Context, keys []registry.Key) []
 		isLive := d.observeProgress(now, key.ChainID, sourceStatuses[key.ID()])
 		steps[index].Source = slices.DeleteFunc(
 			steps[index].Source,
-			func(order migration.Order) bool { return isLive && order.Command.Retire != nil },
+			func(order migration.ReplicaCommand) bool { return isLive && order.Command.Retire != nil },
 		)
 	}
 	return steps
@@ -92,8 +92,12 @@ func (d *migrationDriver) planSteps(ctx context.Context, keys []registry.Key) []
 func (d *migrationDriver) observeProgress(now time.Time, chainID string, statuses []*protocol.KeyStatus) (isLive bool) {
 	progress := d.progress[chainID]
 	for _, status := range statuses {
-		if status.Mark.Height > progress.height {
-			progress = chainProgress{height: status.Mark.Height, firstTime: cmp.Or(progress.firstTime, now), raisedTime: now}
+		if status.HighWaterMark.Height > progress.height {
+			progress = chainProgress{
+				height:     status.HighWaterMark.Height,
+				firstTime:  cmp.Or(progress.firstTime, now),
+				raisedTime: now,
+			}
 		}
 	}
 	d.progress[chainID] = progress
@@ -103,7 +107,7 @@ func (d *migrationDriver) observeProgress(now time.Time, chainID string, statuse
 // advanceKeys plans and sends one step for every key.
 func (d *migrationDriver) advanceKeys(ctx context.Context) error {
 	d.unfinished, d.waiting, d.sampledPollCount = nil, map[string]string{}, 0
-	var sourceOrders, targetOrders []migration.Order
+	var sourceOrders, targetOrders []migration.ReplicaCommand
 	for index, step := range d.planSteps(ctx, d.keys) {
 		key := d.keys[index]
 		if step.Err != nil {
@@ -125,8 +129,8 @@ func (d *migrationDriver) advanceKeys(ctx context.Context) error {
 }
 
 // saveBundle writes the handover among orders, if there is one.
-func (d *migrationDriver) saveBundle(key registry.Key, orders []migration.Order) error {
-	index := slices.IndexFunc(orders, func(order migration.Order) bool { return order.Command.Handover != nil })
+func (d *migrationDriver) saveBundle(key registry.Key, orders []migration.ReplicaCommand) error {
+	index := slices.IndexFunc(orders, func(order migration.ReplicaCommand) bool { return order.Command.Handover != nil })
 	if index < 0 || d.bundleDirectory == "" {
 		return nil
 	}
@@ -137,7 +141,7 @@ func (d *migrationDriver) saveBundle(key registry.Key, orders []migration.Order)
 	)
 }
 
-func (a *Admin) sendOrders(ctx context.Context, orders []migration.Order) error {
+func (a *Admin) sendOrders(ctx context.Context, orders []migration.ReplicaCommand) error {
 	return a.callEach(func(index int) (control.Response, error) {
 		var request control.Request
 		for _, order := range orders {

@@ -16,7 +16,7 @@ func TestRetirementIsDelayedOnlyAfterNewHeight(t *testing.T) {
 		return driver.observeProgress(
 			start.Add(elapsed),
 			chainID,
-			[]*protocol.KeyStatus{{History: protocol.History{Mark: chain.Position{Height: height}}}},
+			[]*protocol.KeyStatus{{ProtectionState: protocol.ProtectionState{HighWaterMark: chain.Position{Height: height}}}},
 		)
 	}
 	require.False(t, observeHeight(0, "first", 7))

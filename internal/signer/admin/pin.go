@@ -22,10 +22,10 @@ func (a *Admin) PinTrustRoot(ctx context.Context, chainID string, root proof.Tru
 			return nil
 		}
 		for _, key := range a.GetStatus(ctx).Keys {
-			if key.ChainID == chainID && !key.Moved && key.Mark.Height > 1 {
+			if key.ChainID == chainID && !key.Moved && key.HighWaterMark.Height > 1 {
 				return fmt.Errorf("key %q has signed up to height %d of chain %q with genesis hash %v, and can never sign "+
 					"those heights again; relaunch under a new chain ID with `haltsafe key reuse`, or generate new keys "+
-					"and repeat with --stop-signing", key.Name, key.Mark.Height, chainID, existing.GenesisHash)
+					"and repeat with --stop-signing", key.Name, key.HighWaterMark.Height, chainID, existing.GenesisHash)
 			}
 		}
 		return nil

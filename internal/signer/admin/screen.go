@@ -138,8 +138,8 @@ func (s Status) listKeyRows() (rows [][]string) {
 		} else if key.Moved {
 			signing = "elsewhere"
 		}
-		if key.Mark.Height > 0 {
-			mark = key.Mark.String()
+		if key.HighWaterMark.Height > 0 {
+			mark = key.HighWaterMark.String()
 		}
 		if key.Lock.Height > 0 {
 			lock = fmt.Sprintf("%d/%d %v", key.Lock.Height, key.Lock.Round, key.Lock.Block)

@@ -83,16 +83,25 @@ func newDocumentRound(height int64, round int32) documentRound {
 }
 
 func newDocument(source Chain, records []Record) document {
-	created := document{documentMetadata{newInteger(int32(documentVersion)), source.ID, source.GenesisHash}, []documentKey{}}
+	created := document{
+		documentMetadata{newInteger(int32(documentVersion)), source.ID, source.GenesisHash},
+		[]documentKey{},
+	}
 	for _, record := range records {
 		entry := documentKey{PublicKey: record.PublicKey, SignedMessages: []documentMessage{}}
-		if record.Mark.Height > 0 {
+		if record.HighWaterMark.Height > 0 {
 			entry.SignedMessages = append(entry.SignedMessages, newDocumentMessage(source.ID, record))
 		}
 		if lock := record.Lock; lock.Height > 0 {
-			entry.Lock = &documentLock{newDocumentRound(lock.Height, lock.Round), lock.Block.Hash, lock.Block.PartsHash, newInteger(lock.Block.PartCount), newInteger(lock.Block.Time)}
+			entry.Lock = &documentLock{
+				newDocumentRound(lock.Height, lock.Round),
+				lock.Block.Hash,
+				lock.Block.PartsHash,
+				newInteger(lock.Block.PartCount),
+				newInteger(lock.Block.Time),
+			}
 		}
-		if burn := record.Burn; burn.Height > 0 {
+		if burn := record.FencedRounds; burn.Height > 0 {
 			entry.Burn = &documentBurn{newDocumentRound(burn.Height, burn.Round), burn.LockUnknown}
 		}
 		created.Data = append(created.Data, entry)
@@ -101,8 +110,11 @@ func newDocument(source Chain, records []Record) document {
 }
 
 func newDocumentMessage(chainID string, record Record) documentMessage {
-	message := documentMessage{documentRound: newDocumentRound(record.Mark.Height, record.Mark.Round), Step: record.Mark.Step.String()}
-	if last := record.LastIssued; last != nil && last.Position == record.Mark && last.Step != chain.StepSkip {
+	message := documentMessage{
+		documentRound: newDocumentRound(record.HighWaterMark.Height, record.HighWaterMark.Round),
+		Step:          record.HighWaterMark.Step.String(),
+	}
+	if last := record.LastIssued; last != nil && last.Position == record.HighWaterMark && last.Step != chain.StepSkip {
 		message.SignBytes = last.SignBytes(chainID)
 		if record.Signature != nil {
 			message.Signature = record.Signature[:]
@@ -120,7 +132,11 @@ func decodeDocument(text []byte, expected Chain, publicKey chain.PublicKey) (Rec
 		} `json:"metadata"`
 	}
 	if json.Unmarshal(text, &versioned) == nil && versioned.Metadata.Version.String() != strconv.Itoa(documentVersion) {
-		return Record{}, fmt.Errorf("metadata.interchange_format_version is %.40q, expected \"%d\"", versioned.Metadata.Version, documentVersion)
+		return Record{}, fmt.Errorf(
+			"metadata.interchange_format_version is %.40q, expected \"%d\"",
+			versioned.Metadata.Version,
+			documentVersion,
+		)
 	}
 	var decoded document
 	if err := configfile.DecodeJSON(text, &decoded); err != nil {
@@ -156,7 +172,7 @@ func (entry documentKey) toRecord(chainID string) (merged Record, err error) {
 		}
 		merged = merged.Merge(record)
 	}
-	var history protocol.History
+	var history protocol.ProtectionState
 	if entry.Lock != nil {
 		if history, err = entry.Lock.toHistory(); err != nil {
 			return merged, fmt.Errorf("lock: %w", err)
@@ -167,9 +183,13 @@ func (entry documentKey) toRecord(chainID string) (merged Record, err error) {
 		if err != nil {
 			return merged, fmt.Errorf("burn: %w", err)
 		}
-		history.Burn = protocol.Burn{Height: position.Height, Round: position.Round, LockUnknown: entry.Burn.LockUnknown}
+		history.FencedRounds = protocol.FencedRounds{
+			Height:      position.Height,
+			Round:       position.Round,
+			LockUnknown: entry.Burn.LockUnknown,
+		}
 	}
-	merged.History = merged.History.Merge(history)
+	merged.ProtectionState = merged.ProtectionState.Merge(history)
 	return merged, nil
 }
 
@@ -188,7 +208,7 @@ func (message documentMessage) toRecord(chainID string, publicKey chain.PublicKe
 	return newSignedRecord(position, message.SignBytes, message.Signature, chainID, publicKey)
 }
 
-func (lock documentLock) toHistory() (protocol.History, error) {
+func (lock documentLock) toHistory() (protocol.ProtectionState, error) {
 	position, positionErr := lock.parsePosition(chain.StepPrecommit)
 	partCount, countErr := parseInteger("part_count", lock.PartCount.Number, math.MaxUint32)
 	timeNs, timeErr := parseInteger("time_ns", lock.TimeNs.Number, math.MaxInt64)
@@ -197,7 +217,7 @@ func (lock documentLock) toHistory() (protocol.History, error) {
 	if block.IsNil() {
 		err = errors.Join(err, errors.New(`field "block_hash" is missing or zero`))
 	}
-	return protocol.History{Lock: protocol.Lock{Height: position.Height, Round: position.Round, Block: block}}, err
+	return protocol.ProtectionState{Lock: protocol.Lock{Height: position.Height, Round: position.Round, Block: block}}, err
 }
 
 // checkDocumentKeys fails if path exists and lists a key that is not in records.

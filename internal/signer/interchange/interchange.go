@@ -52,8 +52,8 @@ type Chain struct {
 // except that LastIssued, the message at Mark, may be signed again.
 type Record struct {
 	PublicKey chain.PublicKey
-	protocol.History
-	LastIssued *protocol.Vote
+	protocol.ProtectionState
+	LastIssued *protocol.SignPayload
 	// Signature is that of LastIssued, if it is known.
 	Signature *chain.Signature
 }
@@ -62,7 +62,7 @@ type Record struct {
 // stays repeatable only if both records name it.
 func (record Record) Merge(other Record) Record {
 	merged := record
-	switch order := other.Mark.Compare(record.Mark); {
+	switch order := other.HighWaterMark.Compare(record.HighWaterMark); {
 	case order > 0:
 		merged.LastIssued, merged.Signature = other.LastIssued, other.Signature
 	case order < 0:
@@ -71,7 +71,7 @@ func (record Record) Merge(other Record) Record {
 	case merged.Signature == nil:
 		merged.Signature = other.Signature
 	}
-	merged.History = record.History.Merge(other.History)
+	merged.ProtectionState = record.ProtectionState.Merge(other.ProtectionState)
 	return merged
 }
 
@@ -93,8 +93,13 @@ func ReadRecord(format Format, paths []string, expected Chain, publicKey chain.P
 		}
 		merged = merged.Merge(record)
 	}
-	if merged.Mark.Height == 0 && merged.Burn.Height == 0 {
-		return Record{}, fmt.Errorf("%w for key %v in %v: a file at height 0 may have been reset", ErrNoHistory, publicKey, paths)
+	if merged.HighWaterMark.Height == 0 && merged.FencedRounds.Height == 0 {
+		return Record{}, fmt.Errorf(
+			"%w for key %v in %v: a file at height 0 may have been reset",
+			ErrNoHistory,
+			publicKey,
+			paths,
+		)
 	}
 	return merged, nil
 }
@@ -131,7 +136,11 @@ func WriteRecords(format Format, path string, source Chain, records ...Record) e
 	case format == FormatTmkms:
 		content = newTmkmsState(records[0])
 	default:
-		return fmt.Errorf("format %s cannot be written: export as %s, then run `horcrux state import`", format, FormatCometBFT)
+		return fmt.Errorf(
+			"format %s cannot be written: export as %s, then run `horcrux state import`",
+			format,
+			FormatCometBFT,
+		)
 	}
 	for _, record := range records {
 		if err := checkReplacement(format, path, source, record); err != nil {
@@ -149,15 +158,15 @@ func checkReplacement(format Format, path string, source Chain, record Record) e
 	if err != nil {
 		return fmt.Errorf("refusing to replace %s: %w", path, err)
 	}
-	written := record.Mark
+	written := record.HighWaterMark
 	switch format {
 	case FormatCometBFT:
-		written = getClosedPosition(record.History)
+		written = getClosedPosition(record.ProtectionState)
 	case FormatTmkms:
-		written = getNextPosition(getClosedPosition(record.History))
+		written = getNextPosition(getClosedPosition(record.ProtectionState))
 	}
-	if existing.Mark.Compare(written) > 0 {
-		return fmt.Errorf("refusing to replace %s: its mark %v is above %v", path, existing.Mark, written)
+	if existing.HighWaterMark.Compare(written) > 0 {
+		return fmt.Errorf("refusing to replace %s: its mark %v is above %v", path, existing.HighWaterMark, written)
 	}
 	return nil
 }

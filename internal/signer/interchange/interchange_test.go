@@ -63,21 +63,27 @@ func TestReadTheSameVoteFromEveryFormat(t *testing.T) {
 	} {
 		record, err := readSample(t, format, content)
 		require.NoError(t, err)
-		require.Equal(t, sampleMark, record.Mark, content)
+		require.Equal(t, sampleMark, record.HighWaterMark, content)
 		require.Equal(t, format == FormatCometBFT, record.LastIssued != nil, content)
 	}
 }
 
 func TestTakeTheMaximumOfAllFiles(t *testing.T) {
-	record, err := readSample(t, FormatHorcrux, `{"height":"41","round":"7","step":3}`, sampleHorcrux, `{"height":"0","round":"0","step":0}`)
+	record, err := readSample(
+		t,
+		FormatHorcrux,
+		`{"height":"41","round":"7","step":3}`,
+		sampleHorcrux,
+		`{"height":"0","round":"0","step":0}`,
+	)
 	require.NoError(t, err)
-	require.Equal(t, sampleMark, record.Mark)
+	require.Equal(t, sampleMark, record.HighWaterMark)
 }
 
 func TestOldTmkmsStepClosesTheRound(t *testing.T) {
 	record, err := readSample(t, FormatTmkms, `{"height":"42","round":"1","step":6,"block_id":null}`)
 	require.NoError(t, err)
-	require.Equal(t, chain.StepPrecommit, record.Mark.Step)
+	require.Equal(t, chain.StepPrecommit, record.HighWaterMark.Step)
 }
 
 func TestRefuseAmbiguousState(t *testing.T) {
@@ -99,7 +105,12 @@ func TestRefuseAmbiguousState(t *testing.T) {
 		_, err := readSample(t, test.format, test.content)
 		require.ErrorContains(t, err, test.expected)
 	}
-	_, err := ReadRecord(FormatTmkms, []string{writeFile(t, "other-1_priv_validator_state.json", sampleTmkms)}, sampleChain, samplePublicKey)
+	_, err := ReadRecord(
+		FormatTmkms,
+		[]string{writeFile(t, "other-1_priv_validator_state.json", sampleTmkms)},
+		sampleChain,
+		samplePublicKey,
+	)
 	require.ErrorContains(t, err, `chain "other-1"`)
 }
 
@@ -117,7 +128,13 @@ func TestFilePVRespectsExportedState(t *testing.T) {
 		} else {
 			require.Equal(t, record.Signature[:], repeated.Signature)
 		}
-		require.NoError(t, filePV.SignVote(sampleChain.ID, &cmtproto.Vote{Type: cmtproto.PrecommitType, Height: 42, Round: 1, Timestamp: time.Now()}))
+		require.NoError(
+			t,
+			filePV.SignVote(
+				sampleChain.ID,
+				&cmtproto.Vote{Type: cmtproto.PrecommitType, Height: 42, Round: 1, Timestamp: time.Now()},
+			),
+		)
 
 		require.ErrorContains(t, WriteRecords(FormatCometBFT, statePath, sampleChain, record), "is above")
 		returned, err := ReadRecord(FormatCometBFT, []string{statePath}, sampleChain, samplePublicKey)
@@ -127,15 +144,15 @@ func TestFilePVRespectsExportedState(t *testing.T) {
 }
 
 func TestExportToTmkmsPastTheLastStep(t *testing.T) {
-	for expected, history := range map[string]protocol.History{
-		`{"height":"42","round":"1","step":2,"block_id":null}`: {Mark: sampleMark},
-		`{"height":"42","round":"2","step":0,"block_id":null}`: {Mark: chain.Position{Height: 42, Round: 1, Step: chain.StepSkip}},
-		`{"height":"43","round":"0","step":0,"block_id":null}`: {Mark: chain.Position{Height: 42, Round: math.MaxInt32, Step: chain.StepPrecommit}},
-		`{"height":"51","round":"1","step":0,"block_id":null}`: {Mark: sampleMark, Burn: protocol.Burn{Height: 50, Round: 3}},
+	for expected, history := range map[string]protocol.ProtectionState{
+		`{"height":"42","round":"1","step":2,"block_id":null}`: {HighWaterMark: sampleMark},
+		`{"height":"42","round":"2","step":0,"block_id":null}`: {HighWaterMark: chain.Position{Height: 42, Round: 1, Step: chain.StepSkip}},
+		`{"height":"43","round":"0","step":0,"block_id":null}`: {HighWaterMark: chain.Position{Height: 42, Round: math.MaxInt32, Step: chain.StepPrecommit}},
+		`{"height":"51","round":"1","step":0,"block_id":null}`: {HighWaterMark: sampleMark, FencedRounds: protocol.FencedRounds{Height: 50, Round: 3}},
 	} {
 		path := filepath.Join(t.TempDir(), "state.json")
 		for range 2 {
-			require.NoError(t, WriteRecords(FormatTmkms, path, sampleChain, Record{History: history}))
+			require.NoError(t, WriteRecords(FormatTmkms, path, sampleChain, Record{ProtectionState: history}))
 		}
 		written, err := os.ReadFile(path)
 		require.NoError(t, err)
@@ -171,7 +188,11 @@ func FuzzDecodeRecord(f *testing.F) {
 	f.Fuzz(func(t *testing.T, text []byte) {
 		for _, format := range formats {
 			if record, err := decodeRecord(format, text, sampleChain, samplePublicKey); err == nil {
-				require.True(t, record.Mark.Compare(chain.Position{}) >= 0 && (record.LastIssued == nil || record.LastIssued.Position == record.Mark))
+				require.True(
+					t,
+					record.HighWaterMark.Compare(chain.Position{}) >= 0 &&
+						(record.LastIssued == nil || record.LastIssued.Position == record.HighWaterMark),
+				)
 			}
 		}
 	})

@@ -45,10 +45,11 @@ func (fields roundFields) parseNumberedPosition(step json.Number) (chain.Positio
 
 // getClosedPosition returns the highest slot that history closes, for formats
 // that have neither skips nor burns.
-func getClosedPosition(history protocol.History) chain.Position {
-	position := history.Mark
+func getClosedPosition(history protocol.ProtectionState) chain.Position {
+	position := history.HighWaterMark
 	position.Step = min(position.Step, chain.StepPrecommit)
-	if burned := (chain.Position{Height: history.Burn.Height + 1, Step: chain.StepPrecommit}); history.Burn.Height > 0 && burned.Compare(position) > 0 {
+	if burned := (chain.Position{Height: history.FencedRounds.Height + 1, Step: chain.StepPrecommit}); history.FencedRounds.Height > 0 &&
+		burned.Compare(position) > 0 {
 		return burned
 	}
 	return position

@@ -24,7 +24,9 @@ func decodeSignBytes(signBytes []byte, chainID string, position chain.Position) 
 	if position.Step == chain.StepProposal {
 		var proposal cmtproto.CanonicalProposal
 		err = protoio.UnmarshalDelimited(signBytes, &proposal)
-		blockID, timestamp, signedChainID, message.POLRound = proposal.BlockID, proposal.Timestamp, proposal.ChainID, int32(proposal.POLRound)
+		blockID, timestamp, signedChainID, message.POLRound = proposal.BlockID, proposal.Timestamp, proposal.ChainID, int32(
+			proposal.POLRound,
+		)
 	} else {
 		var vote cmtproto.CanonicalVote
 		err = protoio.UnmarshalDelimited(signBytes, &vote)
@@ -37,7 +39,13 @@ func decodeSignBytes(signBytes []byte, chainID string, position chain.Position) 
 		return message, fmt.Errorf("sign bytes are for chain %.80q, expected %q", signedChainID, chainID)
 	}
 	parts := blockID.GetPartSetHeader()
-	message.Block, err = chain.BlockIDFromComet(cmttypes.BlockID{Hash: blockID.GetHash(), PartSetHeader: cmttypes.PartSetHeader{Total: parts.Total, Hash: parts.Hash}}, timestamp)
+	message.Block, err = chain.BlockIDFromComet(
+		cmttypes.BlockID{
+			Hash:          blockID.GetHash(),
+			PartSetHeader: cmttypes.PartSetHeader{Total: parts.Total, Hash: parts.Hash},
+		},
+		timestamp,
+	)
 	if err = errors.Join(err, message.Validate()); err != nil {
 		return message, fmt.Errorf("sign bytes: %w", err)
 	}
@@ -49,8 +57,13 @@ func decodeSignBytes(signBytes []byte, chainID string, position chain.Position) 
 
 // newSignedRecord returns the record of one message. signBytes and signature
 // may be empty; without the former, nothing is repeatable.
-func newSignedRecord(position chain.Position, signBytes, signature []byte, chainID string, publicKey chain.PublicKey) (Record, error) {
-	record := Record{History: protocol.History{Mark: position}}
+func newSignedRecord(
+	position chain.Position,
+	signBytes, signature []byte,
+	chainID string,
+	publicKey chain.PublicKey,
+) (Record, error) {
+	record := Record{ProtectionState: protocol.ProtectionState{HighWaterMark: position}}
 	if len(signBytes) == 0 {
 		return record, nil
 	}
@@ -58,7 +71,7 @@ func newSignedRecord(position chain.Position, signBytes, signature []byte, chain
 	if err != nil {
 		return record, err
 	}
-	record.LastIssued = &protocol.Vote{Message: message}
+	record.LastIssued = &protocol.SignPayload{Message: message}
 	if message.Step == chain.StepPrecommit && !message.Block.IsNil() {
 		record.Lock = protocol.Lock{Height: message.Height, Round: message.Round, Block: message.Block}
 	}
@@ -66,8 +79,13 @@ func newSignedRecord(position chain.Position, signBytes, signature []byte, chain
 		return record, nil
 	}
 	record.Signature = new(chain.Signature)
-	if chain.CopyExact("signature", record.Signature[:], signature) != nil || !publicKey.Verify(signBytes, *record.Signature) {
-		return record, fmt.Errorf("the signature at %v was not made by key %v: the file is damaged or belongs to another key", position, publicKey)
+	if chain.CopyExact("signature", record.Signature[:], signature) != nil ||
+		!publicKey.Verify(signBytes, *record.Signature) {
+		return record, fmt.Errorf(
+			"the signature at %v was not made by key %v: the file is damaged or belongs to another key",
+			position,
+			publicKey,
+		)
 	}
 	return record, nil
 }

@@ -41,7 +41,7 @@ func decodeCometState(text []byte, chainID string, publicKey chain.PublicKey) (R
 // newCometState omits the sign bytes unless it has their signature, without
 // which FilePV panics. FilePV then refuses every message at the mark.
 func newCometState(chainID string, record Record) any {
-	position := getClosedPosition(record.History)
+	position := getClosedPosition(record.ProtectionState)
 	state := struct {
 		Height    int64             `json:"height,string"`
 		Round     int32             `json:"round"`
@@ -68,13 +68,13 @@ func decodeTmkmsState(text []byte) (Record, error) {
 	step, stepErr := parseInteger("step", state.Step, math.MaxInt8)
 	// tmkms counts from 0. Releases 0.5 and 0.6 wrote larger numbers, which close the round.
 	position, err := state.parsePosition(min(chain.Step(step)+1, chain.StepPrecommit))
-	return Record{History: protocol.History{Mark: position}}, errors.Join(err, stepErr)
+	return Record{ProtectionState: protocol.ProtectionState{HighWaterMark: position}}, errors.Join(err, stepErr)
 }
 
 // newTmkmsState writes the slot after the mark, because tmkms signs its stored
 // position again with a new timestamp.
 func newTmkmsState(record Record) any {
-	position := getNextPosition(getClosedPosition(record.History))
+	position := getNextPosition(getClosedPosition(record.ProtectionState))
 	return struct {
 		Height  int64      `json:"height,string"`
 		Round   int32      `json:"round,string"`
@@ -110,15 +110,23 @@ func decodeHorcruxState(text []byte, chainID string) (Record, error) {
 		}
 	}
 	record, err := newSignedRecord(position, signBytes, nil, chainID, chain.PublicKey{})
-	return Record{History: record.History}, err
+	return Record{ProtectionState: record.ProtectionState}, err
 }
 
 // checkFileName compares the chain ID that tmkms and Horcrux put in a file's
 // name. For tmkms, that is the only record of it.
 func checkFileName(format Format, path, chainID string) error {
 	for _, suffix := range []string{"_priv_validator_state.json", "_share_sign_state.json"} {
-		if prefix, hasSuffix := strings.CutSuffix(filepath.Base(path), suffix); hasSuffix && format != FormatCometBFT && !strings.HasSuffix(prefix, chainID) {
-			return fmt.Errorf("the file name is that of chain %q, expected %q; rename the file if it does belong to %[2]q", prefix, chainID)
+		if prefix, hasSuffix := strings.CutSuffix(
+			filepath.Base(path),
+			suffix,
+		); hasSuffix && format != FormatCometBFT &&
+			!strings.HasSuffix(prefix, chainID) {
+			return fmt.Errorf(
+				"the file name is that of chain %q, expected %q; rename the file if it does belong to %[2]q",
+				prefix,
+				chainID,
+			)
 		}
 	}
 	return nil

@@ -55,17 +55,17 @@ func requireSchema(t *testing.T, encoded []byte) {
 }
 
 // attemptSignature applies the signer's protection rules to an imported record.
-func attemptSignature(record *Record, vote protocol.Vote, proofOfLockRound int32) bool {
+func attemptSignature(record *Record, vote protocol.SignPayload, proofOfLockRound int32) bool {
 	if record.LastIssued != nil && *record.LastIssued == vote {
 		return true
 	}
-	rules := safety.NewRecord(record.History)
-	request := &protocol.Proposition{Vote: vote, ProofOfLockRound: proofOfLockRound}
+	rules := safety.NewRecord(record.ProtectionState)
+	request := &protocol.AcceptRequest{SignPayload: vote, ProofOfLockRound: proofOfLockRound}
 	if !rules.Check(request).IsAllowed() {
 		return false
 	}
 	rules.Add(request)
-	record.History, record.LastIssued = rules.GetState(), &vote
+	record.ProtectionState, record.LastIssued = rules.GetState(), &vote
 	return true
 }
 
@@ -74,7 +74,12 @@ func TestVectors(t *testing.T) {
 		t.Run(vector.Name, func(t *testing.T) {
 			source, record := Chain{vector.ChainID, vector.GenesisHash}, Record{PublicKey: vector.PublicKey}
 			for stepIndex, step := range vector.Steps {
-				imported, err := ReadRecord(FormatHaltsafe, []string{writeFile(t, "import.json", string(step.Interchange))}, source, vector.PublicKey)
+				imported, err := ReadRecord(
+					FormatHaltsafe,
+					[]string{writeFile(t, "import.json", string(step.Interchange))},
+					source,
+					vector.PublicKey,
+				)
 				require.Equal(t, step.ShouldSucceed, err == nil, "step %d: %v", stepIndex, err)
 				if err == nil {
 					requireSchema(t, step.Interchange)
@@ -87,10 +92,17 @@ func TestVectors(t *testing.T) {
 					if attempt.ProofOfLockRound != nil {
 						proofOfLockRound = *attempt.ProofOfLockRound
 					}
-					require.Equal(t, attempt.ShouldSucceed, attemptSignature(&record, *requested.LastIssued, proofOfLockRound), "step %d, attempt %d", stepIndex, attemptIndex)
+					require.Equal(
+						t,
+						attempt.ShouldSucceed,
+						attemptSignature(&record, *requested.LastIssued, proofOfLockRound),
+						"step %d, attempt %d",
+						stepIndex,
+						attemptIndex,
+					)
 				}
 			}
-			if record.Mark.Height > 0 {
+			if record.HighWaterMark.Height > 0 {
 				requireRoundTrip(t, source, record)
 			}
 		})
@@ -107,5 +119,9 @@ func requireRoundTrip(t *testing.T, source Chain, record Record) {
 	require.NoError(t, err)
 	require.Equal(t, record, imported)
 	require.ErrorContains(t, WriteRecords(FormatHaltsafe, path, source, Record{PublicKey: record.PublicKey}), "is above")
-	require.ErrorContains(t, WriteRecords(FormatHaltsafe, path, source, Record{PublicKey: chain.PublicKey{1}}), "holds the record of key")
+	require.ErrorContains(
+		t,
+		WriteRecords(FormatHaltsafe, path, source, Record{PublicKey: chain.PublicKey{1}}),
+		"holds the record of key",
+	)
 }

@@ -107,8 +107,8 @@ func PlanHandover(source, target []*protocol.KeyStatus, claims chain.ClaimEntry,
 	return step
 }
 
-func planDelivery(target []*protocol.KeyStatus, handover *protocol.Handover) []Order {
-	return buildOrders(target, func(status *protocol.KeyStatus) bool {
+func planDelivery(target []*protocol.KeyStatus, handover *protocol.Handover) []ReplicaCommand {
+	return buildCommands(target, func(status *protocol.KeyStatus) bool {
 		return !status.Migration.Claim.HasSameContent(handover.Claim) ||
 			rankHandover(status.Migration.Handover) < rankHandover(handover)
 	}, protocol.Command{Handover: handover})
@@ -128,7 +128,7 @@ func hasRetiredFor(status *protocol.KeyStatus, claim *chain.Claim) bool {
 
 // planRetirement takes two passes: each replica retires, and then confirms that it has outlived the others'
 // retirements.
-func planRetirement(source []*protocol.KeyStatus, predecessor *chain.Claim, command *protocol.Retire) []Order {
+func planRetirement(source []*protocol.KeyStatus, predecessor *chain.Claim, command *protocol.Retire) []ReplicaCommand {
 	for _, status := range source {
 		if hasRetiredFor(status, command.Claim) {
 			command.Earlier = append(command.Earlier, *status.Migration.Retirement)
@@ -142,7 +142,7 @@ func planRetirement(source []*protocol.KeyStatus, predecessor *chain.Claim, comm
 	hasBegun := len(command.Earlier) > 0 ||
 		isHalted(source) &&
 			(hasUnfencedMajority || len(source) == source[0].Replica.Count && canCompleteRetirement(source, predecessor))
-	return buildOrders(source, func(status *protocol.KeyStatus) bool {
+	return buildCommands(source, func(status *protocol.KeyStatus) bool {
 		return isInformed(status, predecessor) && (hasRetiredFor(status, command.Claim) || status.Halted && hasBegun)
 	}, protocol.Command{Retire: command})
 }

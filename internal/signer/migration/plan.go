@@ -14,15 +14,15 @@ import (
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 )
 
-// Order is a command for the replica at Index.
-type Order struct {
+// ReplicaCommand is a command for the replica at Index.
+type ReplicaCommand struct {
 	Index   int
 	Command protocol.Command
 }
 
 // Step is what to do next. Unless Done or Err is set, send the orders, read the statuses and plan again.
 type Step struct {
-	Source, Target []Order
+	Source, Target []ReplicaCommand
 	// Done means that the target signs, and that the source may be stopped.
 	Done bool
 	// Waiting says what the migration is waiting for.
@@ -47,10 +47,10 @@ func hasNode(statuses []*protocol.KeyStatus) bool {
 }
 
 // planReports tells the source's replicas that have no node what the target knows of the chain.
-func planReports(source, target []*protocol.KeyStatus) []Order {
+func planReports(source, target []*protocol.KeyStatus) []ReplicaCommand {
 	report := &protocol.Report{Halted: isHalted(target), GenesisHash: findGenesisHash(target)}
 	report.Claims, report.Height = findLatest(target)
-	return buildOrders(source, func(status *protocol.KeyStatus) bool {
+	return buildCommands(source, func(status *protocol.KeyStatus) bool {
 		return status.NodeCount == 0 &&
 			(status.Halted != report.Halted || status.Height < report.Height ||
 				status.Claims.Latest.GetSequence() < report.Claims.Latest.GetSequence())
@@ -123,8 +123,8 @@ func planStep(source, target []*protocol.KeyStatus) Step {
 		isBusy := status.Migration.HasBegunHandover() && status.Migration.Claim.Sequence == claim.Sequence
 		return !isBusy && (!status.Migration.Signed || !status.Migration.Claim.HasSameContent(claim))
 	}
-	step.Target = append(buildOrders(target, isLacking, protocol.Command{SubmitClaim: claim}), step.Target...)
-	step.Source = append(buildOrders(source, isLacking, protocol.Command{SubmitClaim: claim}), step.Source...)
+	step.Target = append(buildCommands(target, isLacking, protocol.Command{SubmitClaim: claim}), step.Target...)
+	step.Source = append(buildCommands(source, isLacking, protocol.Command{SubmitClaim: claim}), step.Source...)
 	return step
 }
 
@@ -133,7 +133,10 @@ func planLastHeight(source, target []*protocol.KeyStatus, claims, inForce chain.
 	all, targetID := slices.Concat(source, target), target[0].Replica.ClusterID
 	claim := FindHandoverClaim(all, inForce.Latest)
 	// A source cannot sign it without nodes, or if both clusters have lost a handover that the attesters remember.
-	isPromised := slices.ContainsFunc(source, func(status *protocol.KeyStatus) bool { return status.Promised })
+	isPromised := slices.ContainsFunc(
+		source,
+		func(status *protocol.KeyStatus) bool { return status.BlockedByPendingClaim },
+	)
 	if claim == nil && inForce.Latest != nil && isHalted(source) && (!hasNode(source) || isPromised) {
 		if claim = claims.Latest; claim.ClusterID != targetID {
 			claim = findSignedClaim(all, inForce.Latest)
@@ -188,16 +191,16 @@ func isHalted(statuses []*protocol.KeyStatus) bool {
 	return hasMajority(statuses, func(status *protocol.KeyStatus) bool { return status.Halted })
 }
 
-func buildOrders(
+func buildCommands(
 	statuses []*protocol.KeyStatus,
 	needsCommand func(*protocol.KeyStatus) bool,
 	command protocol.Command,
-) []Order {
-	var orders []Order
+) []ReplicaCommand {
+	var orders []ReplicaCommand
 	for _, status := range statuses {
 		if needsCommand(status) {
 			command.Key = status.Key.ID()
-			orders = append(orders, Order{Index: status.Replica.Index, Command: command})
+			orders = append(orders, ReplicaCommand{Index: status.Replica.Index, Command: command})
 		}
 	}
 	return orders
@@ -257,7 +260,7 @@ func planSigning(source, target []*protocol.KeyStatus, predecessor *chain.Claim)
 	}
 	isLacking := func(status *protocol.KeyStatus) bool { return !status.Migration.Claim.HasSameContent(claim) }
 	return Step{
-		Source:  buildOrders(source, isLacking, protocol.Command{SignClaim: claim}),
+		Source:  buildCommands(source, isLacking, protocol.Command{SignClaim: claim}),
 		Waiting: "the source to sign the claim",
 	}
 }

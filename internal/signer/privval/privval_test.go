@@ -28,8 +28,12 @@ import (
 
 var (
 	testPrivateKey = ed25519.GenPrivKeyFromSecret([]byte("privval"))
-	testKey        = protocol.Key{ChainID: "stock-1", PublicKey: chain.PublicKey(testPrivateKey.PubKey().Bytes()), Stock: true}
-	testTime       = time.Unix(1_700_000_000, 0).UTC()
+	testKey        = protocol.Key{
+		ChainID:   "stock-1",
+		PublicKey: chain.PublicKey(testPrivateKey.PubKey().Bytes()),
+		Stock:     true,
+	}
+	testTime = time.Unix(1_700_000_000, 0).UTC()
 )
 
 // testBackend is a real cluster of one replica, whose writes are durable at once.
@@ -45,7 +49,14 @@ func newTestBackend(t testing.TB) *testBackend {
 		signature, _ := testPrivateKey.Sign(signBytes)
 		return chain.Signature(signature)
 	}
-	config := replication.Config{ClusterID: chain.Hash{1}, Count: 1, ReplicaKey: testKey.PublicKey, SignAsReplica: sign, Identity: chain.Hash{2}, Random: 1}
+	config := replication.Config{
+		ClusterID:     chain.Hash{1},
+		Count:         1,
+		ReplicaKey:    testKey.PublicKey,
+		SignAsReplica: sign,
+		Identity:      chain.Hash{2},
+		ProcessNonce:  1,
+	}
 	replica, err := replication.NewReplica(config, nil, "")
 	require.NoError(t, err)
 	require.NoError(t, replica.AddKey(0, testKey, sign))
@@ -53,7 +64,17 @@ func newTestBackend(t testing.TB) *testBackend {
 	replica.HandleDurable(0)
 	backend := &testBackend{replica: replica, start: time.Now()}
 	backend.run(func(now time.Duration) {
-		replica.HandleCommand(now, 1, protocol.Command{Key: testKey.ID(), Initialize: &protocol.Initialize{Generated: true, Members: []chain.ClaimMember{replica.GetStatus(now).Replica.Member}}})
+		replica.HandleCommand(
+			now,
+			1,
+			protocol.Command{
+				Key: testKey.ID(),
+				Initialize: &protocol.Initialize{
+					Generated: true,
+					Members:   []chain.ClaimMember{replica.GetStatus(now).Replica.Member},
+				},
+			},
+		)
 	})
 	return backend
 }
@@ -107,11 +128,20 @@ func startNodes(t *testing.T, count int, rpcAddress string) (frontend *Frontend,
 	for range count {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
 		require.NoError(t, err)
-		endpoint := privval.NewSignerListenerEndpoint(cmtlog.NewNopLogger(), privval.NewTCPListener(listener, ed25519.GenPrivKey()))
+		endpoint := privval.NewSignerListenerEndpoint(
+			cmtlog.NewNopLogger(),
+			privval.NewTCPListener(listener, ed25519.GenPrivKey()),
+		)
 		node, err := privval.NewSignerClient(endpoint, testKey.ChainID)
 		require.NoError(t, err)
 		t.Cleanup(func() { _ = endpoint.Stop() })
-		nodes, attachments = append(nodes, node), append(attachments, Attachment{Key: testKey, Address: "tcp://" + listener.Addr().String(), RPCAddress: rpcAddress})
+		nodes, attachments = append(
+			nodes,
+			node,
+		), append(
+			attachments,
+			Attachment{Key: testKey, Address: "tcp://" + listener.Addr().String(), RPCAddress: rpcAddress},
+		)
 	}
 	frontend.SetAttachments(attachments, []protocol.Key{testKey})
 	var running sync.WaitGroup
@@ -133,7 +163,13 @@ func newBlockID(fill byte) cmtproto.BlockID {
 }
 
 func newPrecommit(height int64) *cmtproto.Vote {
-	return &cmtproto.Vote{Type: cmtproto.PrecommitType, Height: height, BlockID: newBlockID(1), Timestamp: testTime, Extension: make([]byte, 1<<20)}
+	return &cmtproto.Vote{
+		Type:      cmtproto.PrecommitType,
+		Height:    height,
+		BlockID:   newBlockID(1),
+		Timestamp: testTime,
+		Extension: make([]byte, 1<<20),
+	}
 }
 
 func TestSecondNodeGetsTheSameSignatureAndTimestamp(t *testing.T) {
@@ -143,10 +179,19 @@ func TestSecondNodeGetsTheSameSignatureAndTimestamp(t *testing.T) {
 	require.NoError(t, nodes[0].SignVote(testKey.ChainID, first))
 	require.NoError(t, nodes[1].SignVote(testKey.ChainID, second))
 	require.Equal(t, first, second)
-	require.True(t, testPrivateKey.PubKey().VerifySignature(cmttypes.VoteSignBytes(testKey.ChainID, first), first.Signature))
+	require.True(
+		t,
+		testPrivateKey.PubKey().VerifySignature(cmttypes.VoteSignBytes(testKey.ChainID, first), first.Signature),
+	)
 	require.Equal(t, newBlockID(1), first.BlockID)
 	require.Equal(t, testTime, first.Timestamp.Truncate(time.Millisecond))
-	require.True(t, testPrivateKey.PubKey().VerifySignature(cmttypes.VoteExtensionSignBytes(testKey.ChainID, newPrecommit(5)), first.ExtensionSignature))
+	require.True(
+		t,
+		testPrivateKey.PubKey().VerifySignature(
+			cmttypes.VoteExtensionSignBytes(testKey.ChainID, newPrecommit(5)),
+			first.ExtensionSignature,
+		),
+	)
 
 	nilVote := &cmtproto.Vote{Type: cmtproto.PrecommitType, Height: 6, Timestamp: testTime}
 	require.NoError(t, nodes[1].SignVote(testKey.ChainID, nilVote), "the second node takes over from a silent one")
@@ -171,17 +216,32 @@ func TestRefuseAndKeepSigning(t *testing.T) {
 	}
 	require.ErrorContains(t, node.SignVote("other-1", newPrecommit(6)), `chain "other-1"`)
 
-	proposal := cmtproto.Proposal{Type: cmtproto.ProposalType, Height: 6, PolRound: -1, BlockID: newBlockID(3), Timestamp: testTime}
+	proposal := cmtproto.Proposal{
+		Type:      cmtproto.ProposalType,
+		Height:    6,
+		PolRound:  -1,
+		BlockID:   newBlockID(3),
+		Timestamp: testTime,
+	}
 	for range 2 {
 		require.NoError(t, node.SignProposal(testKey.ChainID, &proposal))
-		require.True(t, testPrivateKey.PubKey().VerifySignature(cmttypes.ProposalSignBytes(testKey.ChainID, &proposal), proposal.Signature))
+		require.True(
+			t,
+			testPrivateKey.PubKey().VerifySignature(cmttypes.ProposalSignBytes(testKey.ChainID, &proposal), proposal.Signature),
+		)
 	}
 	proposal.Timestamp = testTime.Add(time.Second)
 	require.ErrorContains(t, node.SignProposal(testKey.ChainID, &proposal), "slot is closed")
 }
 
 func newChain(t *testing.T, initialHeight int64) *rpctest.Chain {
-	return rpctest.NewChain(t, testKey.ChainID, initialHeight, rpctest.NewSigner(9), rpctest.NewValidator(testKey.PublicKey, 1))
+	return rpctest.NewChain(
+		t,
+		testKey.ChainID,
+		initialHeight,
+		rpctest.NewSigner(9),
+		rpctest.NewValidator(testKey.PublicKey, 1),
+	)
 }
 
 func TestRefuseHeightFarAboveTheChain(t *testing.T) {
@@ -210,7 +270,13 @@ func TestCommittedPrecommitsRenewTheLease(t *testing.T) {
 func TestReportNodeThatPassedAStepWithoutItsVote(t *testing.T) {
 	stock := newChain(t, 1)
 	frontend, nodes := startNodes(t, 1, stock.StartServer(nil))
-	proposal := cmtproto.Proposal{Type: cmtproto.ProposalType, Height: 1, PolRound: -1, BlockID: newBlockID(3), Timestamp: testTime}
+	proposal := cmtproto.Proposal{
+		Type:      cmtproto.ProposalType,
+		Height:    1,
+		PolRound:  -1,
+		BlockID:   newBlockID(3),
+		Timestamp: testTime,
+	}
 	require.NoError(t, nodes[0].SignProposal(testKey.ChainID, &proposal))
 	needsRestart := func() bool {
 		frontend.InspectChain(t.Context(), testKey.ChainID)
@@ -249,8 +315,19 @@ func answerRequest(t testing.TB, encoded []byte) []byte {
 	if request.Unmarshal(encoded) != nil {
 		return nil
 	}
-	config, attachment, logger := Config{Backend: newTestBackend(t)}, Attachment{Key: testKey}, slog.New(slog.DiscardHandler)
-	return handleRequest(context.Background(), newRequester(config, attachment, chainwatch.NewWatcher(chainwatch.Config{})), logger, &request)
+	config, attachment, logger := Config{
+		Backend: newTestBackend(t),
+	}, Attachment{
+		Key: testKey,
+	}, slog.New(
+		slog.DiscardHandler,
+	)
+	return handleRequest(
+		context.Background(),
+		newRequester(config, attachment, chainwatch.NewWatcher(chainwatch.Config{})),
+		logger,
+		&request,
+	)
 }
 
 func TestRefuseRawBytes(t *testing.T) {

@@ -98,9 +98,13 @@ func (r *requester) requestSignature(
 		r.heightPolled = r.watcher.Refresh(r.rpcAddress)
 	}
 	r.lastRequestID++
-	proposition := protocol.Proposition{Vote: protocol.Vote{Message: message}, ProofOfLockRound: -1, StockNode: r.nodeID}
+	proposition := protocol.AcceptRequest{
+		SignPayload:      protocol.SignPayload{Message: message},
+		ProofOfLockRound: -1,
+		StockNode:        r.nodeID,
+	}
 	frame := &protocol.NodeFrame{Key: r.key.ID(), Requests: []protocol.VoteRequest{
-		{ID: r.lastRequestID, Proposition: proposition, ExtensionSignBytes: extensionSignBytes},
+		{ID: r.lastRequestID, AcceptRequest: proposition, ExtensionSignBytes: extensionSignBytes},
 	}}
 	resend := time.NewTicker(resendInterval)
 	defer resend.Stop()

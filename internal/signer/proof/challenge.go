@@ -20,7 +20,7 @@ const (
 type Challenge struct {
 	wire   proofpb.Challenge
 	digest chain.Hash
-	memory protocol.Memory
+	memory protocol.AttesterRecord
 	// firstClaims has every well-formed one, valid or not.
 	firstClaims []protocol.PendingClaim
 }
@@ -90,8 +90,8 @@ func (c *Challenge) addMigrationClaim(height *Height, request *proofpb.Attestati
 // Digest returns the value of Attestation.Challenge.
 func (c *Challenge) Digest() chain.Hash { return c.digest }
 
-// Memory returns what a majority of replicas must store before they attest.
-func (c *Challenge) Memory() protocol.Memory { return c.memory }
+// Record returns what a majority of replicas must store before they attest.
+func (c *Challenge) Record() protocol.AttesterRecord { return c.memory }
 
 // ListExceptions returns what one replica adds to Attestation.Pending, given the claims that it holds for the
 // validators in Memory. At genesis every validator has a first claim, so an attestation names only those first claims

@@ -235,10 +235,10 @@ func TestOnlyStoredFirstClaimCounts(t *testing.T) {
 	}
 	challenge, err := proof.VerifyChallenge(c.height, chain.MustMarshal(c.challenge))
 	require.NoError(t, err)
-	require.Len(t, challenge.Memory().Pending, 2, "the third is signed by another validator's key")
+	require.Len(t, challenge.Record().Pending, 2, "the third is signed by another validator's key")
 
 	attestation := c.newAttestation(intact, 0)
-	attestation.Pending = challenge.ListExceptions(challenge.Memory().Pending[:1])
+	attestation.Pending = challenge.ListExceptions(challenge.Record().Pending[:1])
 	require.Len(t, attestation.Pending, 2)
 	for _, c.requester = range append(requesters, unlisted) {
 		halt, err := c.verifyHalt(noCertificate, c.Attest(c.challenge, attestation))

@@ -30,7 +30,7 @@ func (c *haltedChain) newMigrationClaim() *chain.Claim {
 
 func (c *haltedChain) retire(claim *chain.Claim, index int, seen ...uint64) protocol.Retirement {
 	retirement := protocol.Retirement{Index: index, Process: uint64(index), Seen: seen}
-	retirement.Mark = chain.Position{Height: 3}
+	retirement.HighWaterMark = chain.Position{Height: 3}
 	signer := c.getCustody().Claims.GetInForce(c.GetHeight()).Members[index].ReplicaKey
 	retirement.Signature = c.sign(signer, proof.GetRetirementSignBytes(c.getCustody(), claim, retirement))
 	return retirement
@@ -64,7 +64,7 @@ func TestVerifyHandover(t *testing.T) {
 	c := newChainOfFour(t)
 	claim := c.newMigrationClaim()
 	first, second, lowered := c.retire(claim, 0, 1), c.retire(claim, 1, 0), c.retire(claim, 2, 0)
-	lowered.Mark.Height--
+	lowered.HighWaterMark.Height--
 	majority := []protocol.Retirement{first, second}
 	own := c.signClaim(newClaim(c.Chain, 0, "a", 3), 0, 1)
 	for name, handover := range map[string]protocol.Handover{
@@ -155,13 +155,13 @@ func TestChallengeYieldsOnlyKnownKeysAndAuthorizedClaims(t *testing.T) {
 	challenge, err := proof.VerifyChallenge(c.height, chain.MustMarshal(wire))
 	require.NoError(t, err)
 	address := c.requester.Validator.Address()
-	require.Equal(t, protocol.Memory{
+	require.Equal(t, protocol.AttesterRecord{
 		Asked: []protocol.Asked{{Height: 3, Validators: address[:]}},
 		Pending: []protocol.PendingClaim{
 			{Validator: address, Sequence: 2, Target: protocol.HashTarget(target.Handover)},
 		},
-	}, challenge.Memory())
-	require.Equal(t, challenge.Memory().Pending, challenge.ListExceptions(challenge.Memory().Pending))
+	}, challenge.Record())
+	require.Equal(t, challenge.Record().Pending, challenge.ListExceptions(challenge.Record().Pending))
 	require.Equal(t, proof.HashChallenge(3, wire), challenge.Digest())
 	require.Len(t, challenge.ListNonces(address, c.requester.Identity), 4)
 	require.Empty(t, challenge.ListNonces(address, newHash("other")))

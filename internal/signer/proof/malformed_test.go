@@ -182,11 +182,11 @@ func TestEvidenceCombinesAnswersToSeveralChallenges(t *testing.T) {
 }
 
 func TestChallengeYieldsNoClaimThatCannotTakeEffect(t *testing.T) {
-	verifyRequest := func(c *haltedChain, request *proofpb.AttestationRequest) protocol.Memory {
+	verifyRequest := func(c *haltedChain, request *proofpb.AttestationRequest) protocol.AttesterRecord {
 		encoded := chain.MustMarshal(&proofpb.Challenge{Requests: []*proofpb.AttestationRequest{request}})
 		challenge, err := proof.VerifyChallenge(verifyLatest(t, c.Chain), encoded)
 		require.NoError(t, err)
-		return challenge.Memory()
+		return challenge.Record()
 	}
 	c, first := newChainOfFour(t), protocol.FirstClaim{}
 	address := c.requester.Validator.Address()

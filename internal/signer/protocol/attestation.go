@@ -44,14 +44,14 @@ type Asked struct {
 	Validators []byte `json:"validators"`
 }
 
-// Memory is what a cluster remembers, as an attester, about the other validators of one chain.
-type Memory struct {
+// AttesterRecord is what a cluster remembers, as an attester, about the other validators of one chain.
+type AttesterRecord struct {
 	Asked   []Asked        `json:"asked,omitempty"`
 	Pending []PendingClaim `json:"pending,omitempty"`
 }
 
 // IsZero gives empty and nil slices one JSON encoding, which the signature of a Retirement covers.
-func (m Memory) IsZero() bool { return len(m.Asked)+len(m.Pending) == 0 }
+func (m AttesterRecord) IsZero() bool { return len(m.Asked)+len(m.Pending) == 0 }
 
 // Attestation is a validator's statement about a majority read of its replicas, made after it saw a challenge.
 type Attestation struct {
@@ -91,7 +91,11 @@ func (attestation *Attestation) ToProto() *signerpb.Attestation {
 }
 
 // AttestationFromProto checks the structure of a wire attestation and converts it.
-func AttestationFromProto(wire *signerpb.Attestation, challenge chain.Hash, pending []PendingClaim) (*Attestation, error) {
+func AttestationFromProto(
+	wire *signerpb.Attestation,
+	challenge chain.Hash,
+	pending []PendingClaim,
+) (*Attestation, error) {
 	var decoder decoder
 	attestation := &Attestation{
 		Challenge: challenge, Pending: pending, LockRound: wire.GetLockRound(), Operator: wire.GetOperator(),

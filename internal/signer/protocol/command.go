@@ -40,9 +40,9 @@ type Initialize struct {
 	// Members lists the running replicas by index. Only those processes treat the key as new.
 	Members []chain.ClaimMember `json:"members"`
 	// History is that of an imported key, or nil if it is unknown.
-	History *History `json:"history,omitempty"`
-	// LastIssued is the signed message at History.Mark, if known. It may be requested again.
-	LastIssued *Vote `json:"last_issued,omitempty"`
+	History *ProtectionState `json:"history,omitempty"`
+	// LastIssued is the signed message at History.HighWaterMark, if known. It may be requested again.
+	LastIssued *SignPayload `json:"last_issued,omitempty"`
 }
 
 // Retire stops a replica from signing under the claim in force, for good. A stock key needs no claim.
@@ -61,14 +61,14 @@ type Retirement struct {
 	// Process made the statement, and was still running after those in Seen had retired.
 	Process uint64   `json:"process"`
 	Seen    []uint64 `json:"seen,omitempty"`
-	History
+	ProtectionState
 	State KeyState `json:"state"`
 	// Missing is the position of a signature that History lacks. State disregards it.
 	Missing chain.Position `json:"missing,omitzero"`
 	// Member reports whether the replica was unfenced, so that its history is complete.
 	Member bool `json:"member,omitempty"`
 	// Memory holds what the key has seen and promised as an attester, which binds the target too.
-	Memory Memory `json:"memory,omitzero"`
+	Memory AttesterRecord `json:"memory,omitzero"`
 	// Certificates prove the round of the mark and the lock, if those are recent and the certificates small enough.
 	Certificates []Certificate `json:"certificates,omitempty"`
 	// HasOwnClaim reports that the replica has signed a claim for its own cluster, which may commit instead.

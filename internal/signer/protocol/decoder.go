@@ -52,11 +52,11 @@ func (d *decoder) decodeLock(wire *signerpb.Lock) Lock {
 	return lock
 }
 
-func (d *decoder) decodeProposition(wire *signerpb.Proposition) Proposition {
-	vote, err := VoteFromProto(wire.GetMessage())
+func (d *decoder) decodeProposition(wire *signerpb.Proposition) AcceptRequest {
+	vote, err := SignPayloadFromProto(wire.GetMessage())
 	d.recordError(err)
-	return Proposition{
-		Vote:             vote,
+	return AcceptRequest{
+		SignPayload:      vote,
 		Sequence:         wire.GetSequence(),
 		ProofOfLockRound: wire.GetProofOfLockRound(),
 		StockNode:        wire.GetStockNode(),

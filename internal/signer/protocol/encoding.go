@@ -86,7 +86,7 @@ func DecodeNodeFrame(encoded []byte) (*NodeFrame, error) {
 	for _, request := range wire.Requests {
 		frame.Requests = append(frame.Requests, VoteRequest{
 			ID:                 request.GetId(),
-			Proposition:        decoder.decodeProposition(request.GetProposition()),
+			AcceptRequest:      decoder.decodeProposition(request.GetProposition()),
 			ExtensionSignBytes: request.GetExtensionSignBytes(),
 		})
 	}
@@ -333,14 +333,14 @@ func (v *PeerVote) bodyToProto() *signerpb.PeerVoteBody {
 
 func (d *decoder) decodeVoteBody(wire *signerpb.PeerVoteBody) PeerVote {
 	return PeerVote{
-		Proposition: d.decodeProposition(wire.GetProposition()), Counter: wire.GetCounter(),
+		AcceptRequest: d.decodeProposition(wire.GetProposition()), Counter: wire.GetCounter(),
 		To:    chain.Incarnation{Counter: wire.GetToCounter(), Random: wire.GetToRandom()},
 		Query: wire.GetQuery(), Issued: wire.GetIssued(),
 		Durable: wire.GetDurable(), Refusal: d.decodeOutcome(wire.GetRefusal()), Lock: d.decodeLock(wire.GetLock()),
 	}
 }
 
-func (p *Proposition) toProto() *signerpb.Proposition {
+func (p *AcceptRequest) toProto() *signerpb.Proposition {
 	needs := &p.Needs
 	return &signerpb.Proposition{
 		Message:  p.ToProto(),
@@ -351,8 +351,8 @@ func (p *Proposition) toProto() *signerpb.Proposition {
 	}
 }
 
-// VoteFromProto checks and converts a wire message.
-func VoteFromProto(message *chainpb.Message) (vote Vote, err error) {
+// SignPayloadFromProto checks and converts a wire message.
+func SignPayloadFromProto(message *chainpb.Message) (vote SignPayload, err error) {
 	vote.Message, err = chain.MessageFromProto(message)
 	return vote, err
 }

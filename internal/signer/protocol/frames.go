@@ -41,9 +41,9 @@ type Certificate struct {
 	Encoded []byte
 }
 
-// Proposition is a vote with everything that a replica checks before accepting it.
-type Proposition struct {
-	Vote
+// AcceptRequest is a vote with everything that a replica checks before accepting it.
+type AcceptRequest struct {
+	SignPayload
 	// Sequence names the claim in force at the vote's height.
 	Sequence         uint64
 	ProofOfLockRound int32
@@ -57,7 +57,7 @@ type Proposition struct {
 type VoteRequest struct {
 	// ID is repeated in each reply. It must not be zero.
 	ID uint64
-	Proposition
+	AcceptRequest
 	// ExtensionSignBytes are signed together with a stock precommit. They are not recorded.
 	ExtensionSignBytes []byte
 }
@@ -164,8 +164,8 @@ type Report struct {
 	Claims      chain.ClaimEntry `json:"claims,omitzero"`
 	// Progress describes an incomplete halt proof.
 	Progress string `json:"progress,omitempty"`
-	// Promised means that attesters withhold the halt proof, because they have stored the claim of a migration.
-	Promised bool `json:"promised,omitempty"`
+	// BlockedByPendingClaim means that attesters withhold the halt proof, because they have stored the claim of a migration.
+	BlockedByPendingClaim bool `json:"promised,omitempty"`
 }
 
 // LockProof reports that attesters past the precommit of (Height, Round) hold no lock above Lock.
@@ -256,7 +256,7 @@ type ChainCertificate struct {
 // PeerVote says that the sender has accepted a vote, or with Refusal that it has not.
 type PeerVote struct {
 	Key KeyID
-	Proposition
+	AcceptRequest
 	// Counter completes the sender's incarnation, and To is the receiver's.
 	Counter uint64
 	To      chain.Incarnation
@@ -274,11 +274,11 @@ type PeerVote struct {
 type PeerControl struct {
 	Member     chain.ClaimMember `json:"member"`
 	TrustRoots []ChainTrustRoot  `json:"trust_roots,omitempty"`
-	// Memories accompany a reply to a fenced replica, by chain ID.
-	Memories       map[string]Memory `json:"memories,omitempty"`
-	Joins          []Join            `json:"joins,omitempty"`
-	RecordRequests []RecordRequest   `json:"record_requests,omitempty"`
-	RecordReplies  []RecordReply     `json:"record_replies,omitempty"`
+	// AttesterStates accompany a reply to a fenced replica, by chain ID.
+	AttesterStates map[string]AttesterRecord `json:"memories,omitempty"`
+	Joins          []Join                    `json:"joins,omitempty"`
+	RecordRequests []RecordRequest           `json:"record_requests,omitempty"`
+	RecordReplies  []RecordReply             `json:"record_replies,omitempty"`
 	StockPeerControl
 }
 
@@ -296,8 +296,8 @@ type RecordRequest struct {
 	// Sequences name the key's claims in force at the challenge's height and at the next.
 	Sequences [2]uint64 `json:"sequences"`
 	// GenesisHash and Content are left out if the peer probably has the challenge.
-	GenesisHash chain.Hash `json:"genesis_hash,omitzero"`
-	Content     *Memory    `json:"content,omitempty"`
+	GenesisHash chain.Hash      `json:"genesis_hash,omitzero"`
+	Content     *AttesterRecord `json:"content,omitempty"`
 }
 
 // RecordReply answers a RecordRequest with the record of the replica at Index, unless NeedsContent is set.
@@ -306,7 +306,7 @@ type RecordReply struct {
 	ID           uint64 `json:"id"`
 	NeedsContent bool   `json:"needs_content,omitempty"`
 	Index        int    `json:"index"`
-	History
+	ProtectionState
 	// Groups has StateNone for a claim under which the replica does not keep the key's record.
 	Groups  [2]GroupStatus `json:"groups"`
 	Pending []PendingClaim `json:"pending,omitempty"`
@@ -318,18 +318,18 @@ type Join struct {
 	Claims      chain.ClaimEntry `json:"claims,omitzero"`
 	GenesisHash chain.Hash       `json:"genesis_hash,omitzero"`
 	Sequence    uint64           `json:"sequence"`
-	// Table includes the sender's own incarnation.
-	Table      Table             `json:"table"`
-	Member     bool              `json:"member,omitempty"`
-	Continuous bool              `json:"continuous,omitempty"`
-	ReplyTo    chain.Incarnation `json:"reply_to,omitzero"`
+	// Incarnations includes the sender's own incarnation.
+	Incarnations IncarnationVector `json:"table"`
+	Member       bool              `json:"member,omitempty"`
+	Continuous   bool              `json:"continuous,omitempty"`
+	ReplyTo      chain.Incarnation `json:"reply_to,omitzero"`
 	// HolderAlive reports that the process which Table names at the receiver's index is sending frames.
 	HolderAlive bool `json:"holder_alive,omitempty"`
 	// Missing is the position of a signature that the sender's record lacks.
 	Missing chain.Position `json:"missing,omitzero"`
 	// The remaining fields are the sender's record, in a reply.
-	State      KeyState   `json:"state,omitempty"`
-	History    History    `json:"history,omitzero"`
-	Provenance Provenance `json:"provenance,omitempty"`
+	State           KeyState        `json:"state,omitempty"`
+	ProtectionState ProtectionState `json:"history,omitzero"`
+	Provenance      Provenance      `json:"provenance,omitempty"`
 	StockJoin
 }

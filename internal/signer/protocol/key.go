@@ -112,9 +112,9 @@ func (l Lock) IsAbove(other Lock) bool {
 	return CompareRounds(l.Height, l.Round, other.Height, other.Round) > 0
 }
 
-// Burn is the result of a halt proof: the rounds in which an earlier incarnation may have signed.
+// FencedRounds is the result of a halt proof: the rounds in which an earlier incarnation may have signed.
 // They are every round up to (Height, Round), and round 0 of Height+1. The zero value burns nothing.
-type Burn struct {
+type FencedRounds struct {
 	Height int64 `json:"height"`
 	Round  int32 `json:"round"`
 	// LockUnknown restricts the key to nil prevotes at Height.
@@ -122,7 +122,7 @@ type Burn struct {
 }
 
 // Covers reports whether the key may sign only a skip in the round.
-func (b Burn) Covers(height int64, round int32) bool {
+func (b FencedRounds) Covers(height int64, round int32) bool {
 	return b.Height > 0 && (CompareRounds(height, round, b.Height, b.Round) <= 0 || height == b.Height+1 && round == 0)
 }
 
@@ -131,17 +131,17 @@ func CompareRounds(height int64, round int32, otherHeight int64, otherRound int3
 	return chain.Position{Height: height, Round: round}.Compare(chain.Position{Height: otherHeight, Round: otherRound})
 }
 
-// History is the part of a key's record that can be merged: it closes slots and accepts no message.
-type History struct {
-	Mark chain.Position `json:"mark"`
-	Lock Lock           `json:"lock,omitzero"`
-	Burn Burn           `json:"burn,omitzero"`
+// ProtectionState is the part of a key's record that can be merged: it closes slots and accepts no message.
+type ProtectionState struct {
+	HighWaterMark chain.Position `json:"mark"`
+	Lock          Lock           `json:"lock,omitzero"`
+	FencedRounds  FencedRounds   `json:"burn,omitzero"`
 }
 
 // Merge returns the history that is as strict as both.
-func (h History) Merge(other History) History {
-	if other.Mark.Compare(h.Mark) > 0 {
-		h.Mark = other.Mark
+func (h ProtectionState) Merge(other ProtectionState) ProtectionState {
+	if other.HighWaterMark.Compare(h.HighWaterMark) > 0 {
+		h.HighWaterMark = other.HighWaterMark
 	}
 	if other.Lock.IsAbove(h.Lock) {
 		h.Lock = other.Lock
@@ -149,16 +149,16 @@ func (h History) Merge(other History) History {
 		h.Lock.Block = chain.BlockID{}
 	}
 	switch {
-	case other.Burn.Height > h.Burn.Height:
-		h.Burn = other.Burn
-	case other.Burn.Height == h.Burn.Height:
-		h.Burn.Round = max(h.Burn.Round, other.Burn.Round)
-		h.Burn.LockUnknown = h.Burn.LockUnknown || other.Burn.LockUnknown
+	case other.FencedRounds.Height > h.FencedRounds.Height:
+		h.FencedRounds = other.FencedRounds
+	case other.FencedRounds.Height == h.FencedRounds.Height:
+		h.FencedRounds.Round = max(h.FencedRounds.Round, other.FencedRounds.Round)
+		h.FencedRounds.LockUnknown = h.FencedRounds.LockUnknown || other.FencedRounds.LockUnknown
 	}
 	return h
 }
 
-// Vote is a message as the record holds it. Despite the name it may be a proposal.
-type Vote struct {
+// SignPayload is a message as the record holds it. Despite the name it may be a proposal.
+type SignPayload struct {
 	chain.Message
 }

@@ -22,8 +22,8 @@ var (
 		Rank:    protocol.Rank{Height: 7, Round: 2},
 		Encoded: []byte("polka"),
 	}
-	proposition = protocol.Proposition{
-		Vote: protocol.Vote{Message: message}, Sequence: 3, ProofOfLockRound: -1, StockNode: 4,
+	proposition = protocol.AcceptRequest{
+		SignPayload: protocol.SignPayload{Message: message}, Sequence: 3, ProofOfLockRound: -1, StockNode: 4,
 		Needs: protocol.Ranks{{Height: 6}, {Height: 7, Round: 2}, {Height: 7, Round: 1}},
 	}
 )
@@ -59,7 +59,7 @@ func FuzzDecodeNodeFrame(f *testing.F) {
 			Encoded: []byte("evidence"),
 		},
 		Certificates: []protocol.Certificate{certificate},
-		Requests:     []protocol.VoteRequest{{ID: 2, Proposition: proposition, ExtensionSignBytes: []byte("extension")}},
+		Requests:     []protocol.VoteRequest{{ID: 2, AcceptRequest: proposition, ExtensionSignBytes: []byte("extension")}},
 	})
 }
 
@@ -68,7 +68,7 @@ func FuzzDecodeReplicaFrame(f *testing.F) {
 		Key:          1,
 		Certificates: []protocol.Certificate{certificate},
 		Control: &protocol.ReplicaControl{
-			Status: &protocol.KeyStatus{State: protocol.StateIntact, LastIssued: &proposition.Vote, Nonce: 1 << 63},
+			Status: &protocol.KeyStatus{State: protocol.StateIntact, LastIssued: &proposition.SignPayload, Nonce: 1 << 63},
 		},
 		Vote: &protocol.VoteReply{
 			ID:      2,
@@ -87,20 +87,25 @@ func FuzzDecodeReplicaFrame(f *testing.F) {
 
 func FuzzDecodePeerFrame(f *testing.F) {
 	fuzzDecoder(f, protocol.DecodePeerFrame, &protocol.PeerFrame{
-		Process: 1, Number: 2, Echo: protocol.Echo{Process: 3, Number: 4}, SilentProcess: 5,
-		Certificates: []protocol.ChainCertificate{{ChainID: "chain", Certificate: certificate}},
-		Control:      &protocol.PeerControl{Joins: []protocol.Join{{Key: 1 << 63, History: protocol.History{Lock: lock}}}},
+		Process:       1,
+		Number:        2,
+		Echo:          protocol.Echo{Process: 3, Number: 4},
+		SilentProcess: 5,
+		Certificates:  []protocol.ChainCertificate{{ChainID: "chain", Certificate: certificate}},
+		Control: &protocol.PeerControl{
+			Joins: []protocol.Join{{Key: 1 << 63, ProtectionState: protocol.ProtectionState{Lock: lock}}},
+		},
 		Votes: []protocol.PeerVote{
 			{
-				Key:         1,
-				Proposition: proposition,
-				Counter:     2,
-				To:          chain.Incarnation{Counter: 3, Random: 4},
-				Durable:     true,
-				Issued:      true,
-				Query:       true,
-				Refusal:     protocol.OutcomeBurned,
-				Lock:        lock,
+				Key:           1,
+				AcceptRequest: proposition,
+				Counter:       2,
+				To:            chain.Incarnation{Counter: 3, Random: 4},
+				Durable:       true,
+				Issued:        true,
+				Query:         true,
+				Refusal:       protocol.OutcomeFencedRound,
+				Lock:          lock,
 			},
 		},
 		PrimaryHeights: []protocol.PrimaryHeight{{Key: 1, Height: 7}},
@@ -109,11 +114,11 @@ func FuzzDecodePeerFrame(f *testing.F) {
 
 func TestMergeIsCommutativeAndLosesNoRestriction(t *testing.T) {
 	height, round := rapid.Int64Range(0, 3), rapid.Int32Range(0, 2)
-	history := rapid.Custom(func(t *rapid.T) protocol.History {
-		return protocol.History{
-			Mark: chain.Position{Height: height.Draw(t, "mark height"), Round: round.Draw(t, "mark round")},
-			Lock: protocol.Lock{Height: height.Draw(t, "lock height"), Round: round.Draw(t, "lock round")},
-			Burn: protocol.Burn{
+	history := rapid.Custom(func(t *rapid.T) protocol.ProtectionState {
+		return protocol.ProtectionState{
+			HighWaterMark: chain.Position{Height: height.Draw(t, "mark height"), Round: round.Draw(t, "mark round")},
+			Lock:          protocol.Lock{Height: height.Draw(t, "lock height"), Round: round.Draw(t, "lock round")},
+			FencedRounds: protocol.FencedRounds{
 				Height:      height.Draw(t, "burn height"),
 				Round:       round.Draw(t, "burn round"),
 				LockUnknown: rapid.Bool().Draw(t, "lock unknown"),
@@ -125,10 +130,10 @@ func TestMergeIsCommutativeAndLosesNoRestriction(t *testing.T) {
 		merged := first.Merge(second)
 		require.Equal(t, merged, second.Merge(first))
 		require.Equal(t, merged, merged.Merge(first))
-		require.GreaterOrEqual(t, merged.Mark.Compare(first.Mark), 0)
+		require.GreaterOrEqual(t, merged.HighWaterMark.Compare(first.HighWaterMark), 0)
 		require.False(t, first.Lock.IsAbove(merged.Lock))
-		if height, round := height.Draw(t, "height"), round.Draw(t, "round"); first.Burn.Covers(height, round) {
-			require.True(t, merged.Burn.Covers(height, round))
+		if height, round := height.Draw(t, "height"), round.Draw(t, "round"); first.FencedRounds.Covers(height, round) {
+			require.True(t, merged.FencedRounds.Covers(height, round))
 		}
 	})
 }

@@ -30,8 +30,8 @@ const (
 	OutcomeLocked
 	// OutcomeNilOnly refuses a non-nil prevote of a key that may have lost its lock.
 	OutcomeNilOnly
-	// OutcomeBurned refuses everything but a skip in this round.
-	OutcomeBurned
+	// OutcomeFencedRound refuses everything but a skip in this round.
+	OutcomeFencedRound
 	// OutcomeClosed means that the slot is at or below the mark, or that replicas hold different messages for it.
 	OutcomeClosed
 	// OutcomeRefused means that the request is invalid.
@@ -76,7 +76,7 @@ type SignResult struct {
 // cluster, so they can belong to any height; each has been verified if its height is the view's
 // (or the previous one, for a commit), and is left out otherwise.
 type Record struct {
-	History
+	ProtectionState
 	// Issued holds the key's latest signatures, in ascending position.
 	Issued []chain.SignedMessage
 	// Commit is the commit of the view's height or of the previous one.

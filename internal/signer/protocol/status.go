@@ -2,8 +2,8 @@ package protocol
 
 import "github.com/haltsafe/haltsafe/internal/chain"
 
-// Table holds, by replica index, the only incarnations whose acknowledgements count.
-type Table [MaxReplicas]chain.Incarnation
+// IncarnationVector holds, by replica index, the only incarnations whose acknowledgements count.
+type IncarnationVector [MaxReplicas]chain.Incarnation
 
 // Machines holds, by replica index, the identities on which the key has been unfenced.
 // A zero entry is unknown.
@@ -30,8 +30,8 @@ type GroupStatus struct {
 	// Listed reports whether the claim lists this machine, so that a peer proof or a halt proof applies.
 	Listed bool `json:"listed"`
 	// Omitted means that the claim lists no machine at this replica's index, which therefore accepts no vote under it.
-	Omitted bool  `json:"omitted,omitempty"`
-	Table   Table `json:"table"`
+	Omitted      bool              `json:"omitted,omitempty"`
+	Incarnations IncarnationVector `json:"table"`
 }
 
 // Fence explains why a key cannot sign on a replica.
@@ -56,10 +56,10 @@ type KeyStatus struct {
 	Replica ReplicaIdentity `json:"replica"`
 	// HoldsKey is false on a witness.
 	HoldsKey bool `json:"holds_key"`
-	History
+	ProtectionState
 	// LastIssued is the message at the mark, if it is known to have been signed.
-	LastIssued *Vote    `json:"last_issued,omitempty"`
-	State      KeyState `json:"state"`
+	LastIssued *SignPayload `json:"last_issued,omitempty"`
+	State      KeyState     `json:"state"`
 	// Fence is nil if the replica is part of a reachable majority that can sign at Height.
 	Fence *Fence `json:"fence,omitempty"`
 	// LockWait is set while the key signs, but prevotes only nil.
@@ -86,8 +86,8 @@ type KeyStatus struct {
 	// Height is the highest that a node has reported or requested. Halted means that every node reports a halt.
 	Height int64 `json:"height"`
 	Halted bool  `json:"halted,omitempty"`
-	// Promised repeats Report.Promised.
-	Promised bool `json:"promised,omitempty"`
+	// BlockedByPendingClaim repeats Report.BlockedByPendingClaim.
+	BlockedByPendingClaim bool `json:"promised,omitempty"`
 	// Machines are the identities that this replica has seen unfenced, until a claim lists machines.
 	Machines Machines `json:"machines,omitzero"`
 	// Starting means that the log does not hold this process yet.

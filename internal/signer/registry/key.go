@@ -40,9 +40,9 @@ type Export struct {
 	// Destination is a cluster ID, or zero for a file.
 	Destination chain.Hash `json:"destination"`
 	// Delivered means that the destination cluster has imported the history.
-	Delivered  bool             `json:"delivered,omitempty"`
-	History    protocol.History `json:"history"`
-	LastIssued *protocol.Vote   `json:"last_issued,omitempty"`
+	Delivered  bool                     `json:"delivered,omitempty"`
+	History    protocol.ProtectionState `json:"history"`
+	LastIssued *protocol.SignPayload    `json:"last_issued,omitempty"`
 }
 
 // ToProtocol returns the key as the signing protocol describes it.

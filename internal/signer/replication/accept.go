@@ -41,7 +41,7 @@ func addWaiter(waiters []*request, added *request) []*request {
 // slot is a key holder's state of an entry that a node has asked for.
 type slot struct {
 	// refusedBy has the incarnations of the peers that will not accept the vote.
-	refusedBy protocol.Table
+	refusedBy protocol.IncarnationVector
 	// nextForward is the time from which another request forwards the vote again.
 	nextForward time.Duration
 	waiters     []*request
@@ -103,16 +103,16 @@ func (r *Replica) processRequest(request *request) {
 		r.awaitRelease(entry, request)
 		return
 	}
-	switch decision := key.CheckRequest(&request.Proposition); {
+	switch decision := key.CheckRequest(&request.AcceptRequest); {
 	case decision.Refusal == protocol.OutcomeNeedsCertificates:
 		r.parkRequest(request)
-	case decision.Refusal == protocol.OutcomeClosed && request.Compare(key.GetMark()) <= 0:
+	case decision.Refusal == protocol.OutcomeClosed && request.Compare(key.GetHighWaterMark()) <= 0:
 		r.queryClosedSlot(request)
 	case !decision.IsAllowed():
 		r.refuseRequest(request, r.describeRefusal(request, decision.Refusal))
 	case !key.Stock || r.admitStockRequest(request):
 		request.Needs = key.chain.getRanks()
-		entry, effects := key.AcceptRequest(&request.Proposition)
+		entry, effects := key.AcceptRequest(&request.AcceptRequest)
 		r.logVote(key, entry, effects)
 		r.awaitRelease(entry, request)
 		r.retryDeferred(key)
@@ -122,7 +122,7 @@ func (r *Replica) processRequest(request *request) {
 // logVote queues an entry that has just been accepted for the log.
 func (r *Replica) logVote(key *keyState, entry *safety.Entry, effects safety.Effects) {
 	if key.Stock {
-		r.noteStockVote(key, &entry.Proposition)
+		r.noteStockVote(key, &entry.AcceptRequest)
 	}
 	r.pending.addVote(key, entry)
 	r.applyEffects(key, effects)
@@ -166,7 +166,7 @@ func (r *Replica) isLost(key *keyState, entry *safety.Entry) bool {
 	refusalCount := countRefusals(key, entry)
 	// A stock node sends no skip, and blocks until it has an answer.
 	return protocol.IsMajority(refusalCount, r.config.Count) ||
-		key.Stock && refusalCount > 0 && key.GetMark().Compare(entry.Position) > 0
+		key.Stock && refusalCount > 0 && key.GetHighWaterMark().Compare(entry.Position) > 0
 }
 
 func (r *Replica) refuseLost(entry *safety.Entry, request *request) {

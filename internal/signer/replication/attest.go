@@ -31,7 +31,7 @@ type majorityRead struct {
 
 type storedChallenge struct {
 	digest  chain.Hash
-	content protocol.Memory
+	content protocol.AttesterRecord
 }
 
 func (r *Replica) handleChallenge(node *attachment, request *protocol.ChallengeRequest, verified *safety.MajorityRead) {
@@ -68,7 +68,11 @@ func (r *Replica) isQuiet(state *chainState) bool {
 
 func (r *Replica) startRead(key *keyState, read *majorityRead) {
 	r.lastReadID++
-	read.request = protocol.RecordRequest{Key: key.id, ID: r.config.Random + r.lastReadID, Digest: read.Challenge.Digest()}
+	read.request = protocol.RecordRequest{
+		Key:    key.id,
+		ID:     r.config.ProcessNonce + r.lastReadID,
+		Digest: read.Challenge.Digest(),
+	}
 	for offset := range read.request.Sequences {
 		claim := read.Height.Claims(key.PublicKey).GetInForce(read.Height.Number() + int64(offset))
 		read.request.Sequences[offset] = claim.GetSequence()
@@ -83,7 +87,7 @@ func (r *Replica) startRead(key *keyState, read *majorityRead) {
 	r.readRecord(
 		key,
 		read.request,
-		read.Challenge.Memory(),
+		read.Challenge.Record(),
 		func(reply protocol.RecordReply) { r.addReply(key, read, reply) },
 	)
 }
@@ -92,7 +96,7 @@ func (r *Replica) requestRecord(peer *peer, read *majorityRead, withContent bool
 	request := read.request
 	if withContent {
 		request.GenesisHash = read.Height.GenesisHash()
-		request.Content = new(read.Challenge.Memory())
+		request.Content = new(read.Challenge.Record())
 	}
 	control := r.getControl(peer)
 	control.RecordRequests = append(control.RecordRequests, request)
@@ -100,7 +104,7 @@ func (r *Replica) requestRecord(peer *peer, read *majorityRead, withContent bool
 
 // readRecord stores the content of a challenge, and passes on the record as it is now, once all of it is durable.
 func (r *Replica) readRecord(
-	key *keyState, request protocol.RecordRequest, content protocol.Memory, handle func(protocol.RecordReply),
+	key *keyState, request protocol.RecordRequest, content protocol.AttesterRecord, handle func(protocol.RecordReply),
 ) {
 	key.chain.StoreChallenge(content)
 	r.saveAttesterState(key.chain)

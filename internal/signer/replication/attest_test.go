@@ -90,7 +90,7 @@ func TestAttestationAndReadWaitForDurability(t *testing.T) {
 	require.Nil(t, result.getAttestation())
 	replica.IsDiskStalled = false
 	replica.Step()
-	require.Equal(t, findRead(t, result).Control.Status.Mark, result.getAttestation().HighMark)
+	require.Equal(t, findRead(t, result).Control.Status.HighWaterMark, result.getAttestation().HighMark)
 }
 
 func TestSupersededCloneDoesNotAttest(t *testing.T) {
@@ -161,7 +161,7 @@ func TestObservedSignatureRevealsRollback(t *testing.T) {
 	heal(world)
 	for _, process := range []*signertest.Process{b, cluster.Restart(indexA, nil, "")} {
 		require.Equal(t, protocol.StateIntact, getStatus(process).State)
-		require.Equal(t, signed.Position, getStatus(process).Mark)
+		require.Equal(t, signed.Position, getStatus(process).HighWaterMark)
 	}
 }
 

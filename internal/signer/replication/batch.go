@@ -28,7 +28,7 @@ type keyEntry struct {
 
 type chainMemory struct {
 	chainID string
-	memory  protocol.Memory
+	memory  protocol.AttesterRecord
 }
 
 func (b *batch) addVote(key *keyState, entry *safety.Entry) {
@@ -47,7 +47,7 @@ func (b *batch) addCertificate(certificate protocol.ChainCertificate) {
 	}), certificate)
 }
 
-func (b *batch) addMemory(chainID string, memory protocol.Memory) {
+func (b *batch) addMemory(chainID string, memory protocol.AttesterRecord) {
 	b.isRequired = true
 	b.memories = append(b.memories, chainMemory{chainID, memory})
 }

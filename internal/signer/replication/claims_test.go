@@ -194,7 +194,7 @@ func TestCompletedLogAttestsNoMarkBelowItsClaims(t *testing.T) {
 	showHeight(replica)
 	status := getStatus(cluster.Restart(0, nil, ""))
 	require.Equal(t, protocol.StateIntact, status.State)
-	require.EqualValues(t, 3, status.Mark.Height)
+	require.EqualValues(t, 3, status.HighWaterMark.Height)
 }
 
 func TestPeerProofInheritsWorseProvenanceOfPeers(t *testing.T) {
@@ -227,12 +227,12 @@ func TestImportedKeyIsIntactOnlyBeforeFirstBlock(t *testing.T) {
 func TestImportIsValidatedAndNeverLowersMark(t *testing.T) {
 	_, cluster := startCluster(t, 1, testKey)
 	replica, members := cluster.Replicas[0], protocol.ListMembers(cluster.GetStatuses(testKey), nil)
-	last := newPrevote(2, 0, blockX).Vote
+	last := newPrevote(2, 0, blockX).SignPayload
 	for expected, command := range map[string]protocol.Initialize{
 		"0 members":       {},
-		"imported mark: ": {Members: members, History: &protocol.History{Mark: chain.Position{Height: -1}}},
+		"imported mark: ": {Members: members, History: &protocol.ProtectionState{HighWaterMark: chain.Position{Height: -1}}},
 		"imported lock": {
-			Members: members, History: &protocol.History{Lock: protocol.Lock{Block: chain.BlockID{Hash: blockX.Hash}}},
+			Members: members, History: &protocol.ProtectionState{Lock: protocol.Lock{Block: chain.BlockID{Hash: blockX.Hash}}},
 		},
 		"is not at": {Members: members, LastIssued: &last},
 	} {
@@ -240,7 +240,9 @@ func TestImportIsValidatedAndNeverLowersMark(t *testing.T) {
 	}
 	for _, block := range []chain.BlockID{blockX, blockY} {
 		last.Block = block
-		cluster.Initialize(protocol.Initialize{History: &protocol.History{Mark: last.Position}, LastIssued: &last})
+		cluster.Initialize(
+			protocol.Initialize{History: &protocol.ProtectionState{HighWaterMark: last.Position}, LastIssued: &last},
+		)
 	}
 	require.Equal(t, blockX, ask(cluster.Restart(0, nil, ""), newPrevote(2, 0, blockY)).getReply().Signed.Block)
 }

@@ -33,7 +33,7 @@ func (r *Replica) queryClosedSlot(request *request) {
 	key.closedSlot = closedSlot{position: request.Position, waiters: addWaiter(key.closedSlot.waiters, request)}
 	key.BeginQuery(request.Position)
 	for _, peer := range r.peers {
-		r.sendVote(peer, key, protocol.PeerVote{Proposition: request.Proposition, Query: true})
+		r.sendVote(peer, key, protocol.PeerVote{AcceptRequest: request.AcceptRequest, Query: true})
 	}
 	r.concludeQuery(key)
 	// A node of a Haltsafe chain must move on, and can still use a signature that follows.
@@ -44,9 +44,9 @@ func (r *Replica) queryClosedSlot(request *request) {
 
 // answerQuery also completes a vote that the querying replica's predecessor had given to this replica alone.
 func (r *Replica) answerQuery(peer *peer, key *keyState, entry *safety.Entry, query *protocol.PeerVote) {
-	answer := protocol.PeerVote{Proposition: query.Proposition}
+	answer := protocol.PeerVote{AcceptRequest: query.AcceptRequest}
 	switch {
-	case entry == nil && query.Compare(key.GetMark()) > 0:
+	case entry == nil && query.Compare(key.GetHighWaterMark()) > 0:
 		answer.Refusal = protocol.OutcomeExpired
 	case entry == nil:
 		answer.Refusal = protocol.OutcomeClosed
@@ -55,7 +55,7 @@ func (r *Replica) answerQuery(peer *peer, key *keyState, entry *safety.Entry, qu
 		if !entry.IsIssued() && !entry.IsHeldBy(r.config.Index) {
 			return // The acknowledgement follows the write.
 		}
-		answer.Vote = entry.Vote
+		answer.SignPayload = entry.SignPayload
 		answer.Durable = true
 		answer.Issued = entry.IsIssued()
 	}

@@ -88,10 +88,10 @@ func (r *Replica) runHandoverCommand(key *keyState, command *protocol.Command) e
 
 // listHandoverCertificates returns those that justify the key's round and lock at its height.
 func (k *keyState) listHandoverCertificates() []protocol.Certificate {
-	state, height := k.GetHistory(), k.getHeight()
+	state, height := k.GetProtectionState(), k.getHeight()
 	return slices.DeleteFunc(k.chain.listCertificates(), func(certificate protocol.Certificate) bool {
 		isNeeded := certificate.Kind == protocol.KindPolka && state.Lock.Height >= height ||
-			certificate.Kind == protocol.KindRound && state.Mark.Height >= height && state.Mark.Round > 0
+			certificate.Kind == protocol.KindRound && state.HighWaterMark.Height >= height && state.HighWaterMark.Round > 0
 		return !isNeeded || len(certificate.Encoded) > maxHandoverCertificateBytes
 	})
 }

@@ -76,7 +76,7 @@ func TestCounterexample03InFlightWriteClosesSlot(t *testing.T) {
 	w = cluster.Restart(indexW, w.Disk, "")
 	world.Connect([2]*signertest.Process{a, w}, [2]*signertest.Process{b, w})
 	world.Advance(time.Second)
-	require.Equal(t, newPrevote(1, 0, blockY).Position, getStatus(w).Mark)
+	require.Equal(t, newPrevote(1, 0, blockY).Position, getStatus(w).HighWaterMark)
 	requireOutcome(t, protocol.OutcomeContested, result)
 }
 

@@ -14,10 +14,10 @@ const confirmMovedCommand = "signer confirm-moved"
 
 func (r *Replica) describeRefusal(request *request, outcome protocol.Outcome) protocol.VoteReply {
 	key := request.key
-	reply := protocol.VoteReply{Outcome: outcome, Lock: key.GetHistory().Lock}
+	reply := protocol.VoteReply{Outcome: outcome, Lock: key.GetProtectionState().Lock}
 	switch group := key.GetGroupAt(request.Height); {
 	case outcome != protocol.OutcomeFenced:
-		reply.Reason = fmt.Sprintf("request %v is %v: the mark is %v", request.Message, outcome, key.GetMark())
+		reply.Reason = fmt.Sprintf("request %v is %v: the mark is %v", request.Message, outcome, key.GetHighWaterMark())
 		if proven := key.chain.GetProvenHeight(); proven > request.Height {
 			reply.Reason += fmt.Sprintf(", and the chain has reached height %d", proven)
 		}
@@ -115,12 +115,12 @@ func describeCustodyFence(key *keyState, group *safety.Group) *protocol.Fence {
 			Remedy:  "start the replica at its previous location or, if the old machine can never run again, confirm that",
 			Command: confirmMovedCommand,
 		}
-	case key.isPromised() && group.GetClaim().IsBound():
+	case key.isBlockedByPendingClaim() && group.GetClaim().IsBound():
 		return &protocol.Fence{
 			Missing: "custody: validators have stored the claim of a migration during this halt",
 			Remedy:  "sign with the migration's target; if that is fenced too, repeat the migration",
 		}
-	case key.isPromised() && key.GetPredecessor() != safety.PredecessorDead || key.HasRivalFirstClaim(group):
+	case key.isBlockedByPendingClaim() && key.GetPredecessor() != safety.PredecessorDead || key.HasRivalFirstClaim(group):
 		return &protocol.Fence{
 			Missing: "custody: validators have stored a first claim of this key that lists other machines",
 			Remedy:  "sign with those machines or, if they can never run again, confirm that",
@@ -157,7 +157,7 @@ func describeProgress(report *protocol.Report) string {
 
 // describeLockWait returns nil unless the key prevotes only nil at its height.
 func describeLockWait(key *keyState) *protocol.Fence {
-	fenced := key.GetHistory().Burn
+	fenced := key.GetProtectionState().FencedRounds
 	report, _ := key.getReport()
 	if report == nil || !fenced.LockUnknown || fenced.Height != key.getHeight() {
 		return nil

@@ -20,7 +20,7 @@ func FuzzReplayLog(f *testing.F) {
 	}
 	config := replication.Config{
 		Count:         1,
-		Random:        1,
+		ProcessNonce:  1,
 		Identity:      chain.Hash{1},
 		SignAsReplica: func([]byte) chain.Signature { return chain.Signature{} },
 	}

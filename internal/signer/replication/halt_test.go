@@ -42,7 +42,7 @@ func TestHaltProofFencesRoundsAndLockProofRestoresLock(t *testing.T) {
 	early := newLockFrame(world, 2, blockX)
 	advanceChain(world, 2)
 	proveHalt(2, replica)
-	requireOutcome(t, protocol.OutcomeBurned, ask(replica, newPrevote(2, 3, noBlock)))
+	requireOutcome(t, protocol.OutcomeFencedRound, ask(replica, newPrevote(2, 3, noBlock)))
 	requireSigned(t, replica, newSkip(2, 3))
 	node.sendFrame(early)
 	node.sendFrame(newLockFrame(world, 1, blockX))
@@ -53,17 +53,17 @@ func TestHaltProofFencesRoundsAndLockProofRestoresLock(t *testing.T) {
 	require.Nil(t, node.status.LockWait)
 	node.sendFrame(newLockFrame(world, 3, blockX))
 	proveHalt(9, replica)
-	expected := protocol.History{
-		Mark: newSkip(
+	expected := protocol.ProtectionState{
+		HighWaterMark: newSkip(
 			2,
 			3,
 		).Position,
-		Lock: protocol.Lock{Height: 2, Round: 2, Block: blockY},
-		Burn: protocol.Burn{Height: 2, Round: 3},
+		Lock:         protocol.Lock{Height: 2, Round: 2, Block: blockY},
+		FencedRounds: protocol.FencedRounds{Height: 2, Round: 3},
 	}
-	require.Equal(t, expected, getStatus(replica).History, "proofs that are not needed change nothing")
+	require.Equal(t, expected, getStatus(replica).ProtectionState, "proofs that are not needed change nothing")
 	require.Equal(t, protocol.StateIntact, getStatus(replica).State)
-	require.Equal(t, expected, getStatus(cluster.Restart(0, nil, "")).History)
+	require.Equal(t, expected, getStatus(cluster.Restart(0, nil, "")).ProtectionState)
 }
 
 func TestForgedHaltProofIsRefused(t *testing.T) {

@@ -135,8 +135,8 @@ func startTrio(
 func newVote(height int64, round int32, step chain.Step, block chain.BlockID) protocol.VoteRequest {
 	message := chain.Message{Position: chain.Position{Height: height, Round: round, Step: step}, Block: block}
 	return protocol.VoteRequest{
-		ID:          1,
-		Proposition: protocol.Proposition{Vote: protocol.Vote{Message: message}, ProofOfLockRound: -1},
+		ID:            1,
+		AcceptRequest: protocol.AcceptRequest{SignPayload: protocol.SignPayload{Message: message}, ProofOfLockRound: -1},
 	}
 }
 

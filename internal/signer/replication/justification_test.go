@@ -47,7 +47,7 @@ func TestForgedValidatorSetRaisesNoMark(t *testing.T) {
 	for _, process := range []*signertest.Process{b, wiped} {
 		result := sendFrame(process, testKey, frame)
 		require.Contains(t, result.getError(), "trust root")
-		require.Zero(t, getStatus(process).Mark)
+		require.Zero(t, getStatus(process).HighWaterMark)
 	}
 	requireSigned(t, b, newPrevote(2, 0, blockX))
 }
@@ -92,7 +92,7 @@ func TestCounterexample24UnprovenStepAhead(t *testing.T) {
 	for _, request := range []protocol.VoteRequest{newSkip(1, 1), newPrevote(2, 0, blockX), newPrevote(2, 1, blockX)} {
 		waiting = append(waiting, askUnjustified(a, request))
 	}
-	require.Zero(t, getStatus(a).Mark)
+	require.Zero(t, getStatus(a).HighWaterMark)
 
 	advanceChain(world, 2)
 	showHeight(a)

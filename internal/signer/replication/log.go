@@ -35,7 +35,7 @@ func (r *Replica) encodeBatch(batch *batch) []byte {
 	votes, issued := make([]signerpb.LogVote, len(batch.votes)), make([]signerpb.LogIssued, len(batch.issued))
 	wire.Votes, wire.Issued = make([]*signerpb.LogVote, len(votes)), make([]*signerpb.LogIssued, len(issued))
 	for index, vote := range batch.votes {
-		if index > 0 && vote.entry.Vote == batch.votes[index-1].entry.Vote {
+		if index > 0 && vote.entry.SignPayload == batch.votes[index-1].entry.SignPayload {
 			votes[index].Message = votes[index-1].Message
 		} else {
 			votes[index].Message = vote.entry.ToProto()
@@ -122,7 +122,7 @@ func (r *Replica) replayChains(wire *signerpb.LogBatch) error {
 		r.getChain(certificate.ChainID).certificates[certificate.Kind] = certificate.Certificate
 	}
 	for _, entry := range wire.Memories {
-		var change protocol.Memory
+		var change protocol.AttesterRecord
 		if err := json.Unmarshal(entry.GetMemory(), &change); err != nil {
 			return err
 		}

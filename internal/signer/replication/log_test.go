@@ -32,11 +32,11 @@ func TestLogOfVersion1OpensWhole(t *testing.T) {
 
 		precommit := newPrecommit(2, 2, blockX)
 		status := getStatus(replica)
-		require.Equal(t, protocol.History{
-			Mark: precommit.Position, Lock: protocol.Lock{Height: 2, Round: 2, Block: blockX},
-			Burn: protocol.Burn{Height: 2, Round: 1, LockUnknown: true},
-		}, status.History)
-		require.Equal(t, &precommit.Vote, status.LastIssued)
+		require.Equal(t, protocol.ProtectionState{
+			HighWaterMark: precommit.Position, Lock: protocol.Lock{Height: 2, Round: 2, Block: blockX},
+			FencedRounds: protocol.FencedRounds{Height: 2, Round: 1, LockUnknown: true},
+		}, status.ProtectionState)
+		require.Equal(t, &precommit.SignPayload, status.LastIssued)
 		require.Equal(t, protocol.StateIntact, status.State)
 		require.Equal(t, chain.Hash{9}, status.Migration.Claim.ClusterID)
 		stock := replica.GetKeyStatus(0, stockKey.ID())
@@ -57,7 +57,7 @@ func TestLogOfVersion1OpensWhole(t *testing.T) {
 
 func TestDamagedLogIsRefused(t *testing.T) {
 	invalid, low := &chainpb.Position{Height: -1}, &chainpb.Position{Height: 1}
-	config := replication.Config{Count: 1, Random: 1, Identity: chain.Hash{1}}
+	config := replication.Config{Count: 1, ProcessNonce: 1, Identity: chain.Hash{1}}
 	signertest.SetReplicaKey(&config, "replica")
 	for expected, batch := range map[string]*signerpb.LogBatch{
 		"format version 3": {Version: protocol.LogVersion + 1},

@@ -40,7 +40,7 @@ func (r *Replica) sendJoinsTo(peer *peer, key *keyState) {
 }
 
 func (r *Replica) sendJoin(peer *peer, join protocol.Join) {
-	join.HolderAlive = peer.isAlive(join.Table[peer.index].Random, r.now)
+	join.HolderAlive = peer.isAlive(join.Incarnations[peer.index].Random, r.now)
 	control := r.getControl(peer)
 	control.Joins = append(control.Joins, join)
 }

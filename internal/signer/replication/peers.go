@@ -198,9 +198,9 @@ func (r *Replica) handlePeerControl(peer *peer, control *protocol.PeerControl) {
 	for _, root := range control.TrustRoots {
 		r.handlePeerTrustRoot(root)
 	}
-	for _, chainID := range sortKeys(control.Memories) {
+	for _, chainID := range sortKeys(control.AttesterStates) {
 		state := r.getChain(chainID)
-		state.MergeReplica(control.Memories[chainID])
+		state.MergeReplica(control.AttesterStates[chainID])
 		r.saveAttesterState(state)
 	}
 	for _, join := range control.Joins {
@@ -230,7 +230,7 @@ func (r *Replica) getFrame(peer *peer) *protocol.PeerFrame {
 		return frame
 	}
 	r.frameCount++
-	frame := &protocol.PeerFrame{Process: r.config.Random, Number: r.frameCount, Votes: peer.spareVotes}
+	frame := &protocol.PeerFrame{Process: r.config.ProcessNonce, Number: r.frameCount, Votes: peer.spareVotes}
 	if last := peer.processes[peer.process]; last != nil {
 		frame.Echo = protocol.Echo{Process: peer.process, Number: last.highestNumber}
 	}
@@ -272,12 +272,12 @@ func (r *Replica) sendCertificates(peer *peer, state *chainState) {
 // proof merges all of them or none.
 func (r *Replica) sendChainState(peer *peer, state *chainState) {
 	control := r.getControl(peer)
-	if _, found := control.Memories[state.id]; !found {
+	if _, found := control.AttesterStates[state.id]; !found {
 		peer.getKnown(state).ranks = protocol.Ranks{}
-		if control.Memories == nil {
-			control.Memories = map[string]protocol.Memory{}
+		if control.AttesterStates == nil {
+			control.AttesterStates = map[string]protocol.AttesterRecord{}
 		}
-		control.Memories[state.id] = state.Export()
+		control.AttesterStates[state.id] = state.Export()
 	}
 	r.sendCertificates(peer, state)
 }

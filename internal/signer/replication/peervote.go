@@ -9,7 +9,7 @@ import (
 // forwardEntry asks a peer to accept and acknowledge entry, unless it has.
 func (r *Replica) forwardEntry(peer *peer, key *keyState, entry *safety.Entry) {
 	if !entry.IsIssued() && !entry.IsHeldBy(peer.index) {
-		r.sendVote(peer, key, protocol.PeerVote{Proposition: entry.Proposition})
+		r.sendVote(peer, key, protocol.PeerVote{AcceptRequest: entry.AcceptRequest})
 	}
 }
 
@@ -23,9 +23,9 @@ func (r *Replica) forwardOpenVotes(peer *peer, key *keyState) {
 }
 
 // acknowledgeVote tells a key-holding peer that this replica holds the vote of request durably.
-func (r *Replica) acknowledgeVote(peer *peer, key *keyState, request *protocol.Proposition) {
+func (r *Replica) acknowledgeVote(peer *peer, key *keyState, request *protocol.AcceptRequest) {
 	if !r.config.Witnesses[peer.index] {
-		r.sendVote(peer, key, protocol.PeerVote{Proposition: *request, Durable: true})
+		r.sendVote(peer, key, protocol.PeerVote{AcceptRequest: *request, Durable: true})
 	}
 }
 
@@ -35,7 +35,7 @@ func (r *Replica) handleVoteDurable(key *keyState, entry *safety.Entry) {
 		return
 	}
 	for _, peer := range r.peers {
-		r.acknowledgeVote(peer, key, &entry.Proposition)
+		r.acknowledgeVote(peer, key, &entry.AcceptRequest)
 	}
 	r.releaseSignature(key, entry)
 }
@@ -59,25 +59,25 @@ func (r *Replica) handlePeerVote(peer *peer, process uint64, vote *protocol.Peer
 	case entry == nil && key.closedSlot.position == vote.Position && (vote.Durable || vote.Refusal != 0):
 		r.handleQueryAnswer(key, sender, vote)
 	case vote.Refusal != 0:
-		if entry != nil && entry.Vote == vote.Vote {
+		if entry != nil && entry.SignPayload == vote.SignPayload {
 			r.handleRefusal(key, entry, sender, vote.Refusal, vote.Lock)
 		}
 	case entry == nil:
 		r.acceptForwarded(key, sender, vote)
-	case entry.Vote != vote.Vote:
-		key.noteStockRace(&entry.Proposition, &vote.Proposition)
+	case entry.SignPayload != vote.SignPayload:
+		key.noteStockRace(&entry.AcceptRequest, &vote.AcceptRequest)
 		r.handleRefusal(key, entry, sender, protocol.OutcomeClosed, protocol.Lock{})
 		r.refuseVote(key, sender, vote, protocol.OutcomeClosed)
 	case vote.Durable:
 		key.NoteAcknowledged(sender, vote, entry)
 		r.releaseSignature(key, entry)
 	case entry.IsIssued() || entry.IsHeldBy(r.config.Index):
-		r.acknowledgeVote(peer, key, &vote.Proposition)
+		r.acknowledgeVote(peer, key, &vote.AcceptRequest)
 	}
 }
 
 func (r *Replica) acceptForwarded(key *keyState, sender safety.Sender, vote *protocol.PeerVote) {
-	if decision := key.CheckForwarded(&vote.Proposition); !decision.IsAllowed() {
+	if decision := key.CheckForwarded(&vote.AcceptRequest); !decision.IsAllowed() {
 		r.refuseVote(key, sender, vote, decision.Refusal)
 		return
 	}
@@ -85,7 +85,7 @@ func (r *Replica) acceptForwarded(key *keyState, sender safety.Sender, vote *pro
 		r.refuseVote(key, sender, vote, protocol.OutcomeNeedsCertificates)
 		return
 	}
-	entry, effects := key.AcceptForwarded(&vote.Proposition)
+	entry, effects := key.AcceptForwarded(&vote.AcceptRequest)
 	r.logVote(key, entry, effects)
 	if vote.Durable {
 		key.NoteAcknowledged(sender, vote, entry)
@@ -96,7 +96,7 @@ func (r *Replica) acceptForwarded(key *keyState, sender safety.Sender, vote *pro
 
 func (r *Replica) refuseVote(key *keyState, sender safety.Sender, vote *protocol.PeerVote, refusal protocol.Outcome) {
 	if !vote.Durable {
-		reply := protocol.PeerVote{Proposition: vote.Proposition, Refusal: refusal, Lock: key.GetHistory().Lock}
+		reply := protocol.PeerVote{AcceptRequest: vote.AcceptRequest, Refusal: refusal, Lock: key.GetProtectionState().Lock}
 		r.sendVote(r.findPeer(sender.Index), key, reply)
 	}
 }

@@ -127,7 +127,7 @@ func (r *Replica) releaseSignature(key *keyState, entry *safety.Entry) bool {
 func (r *Replica) returnIssued(node *attachment, known []chain.Position) {
 	key := node.key
 	for entry := range key.ListEntries() {
-		if entry.IsIssued() && entry.Height == key.GetMark().Height && key.signer != nil &&
+		if entry.IsIssued() && entry.Height == key.GetHighWaterMark().Height && key.signer != nil &&
 			!slices.Contains(known, entry.Position) {
 			slot := getSlot(entry)
 			slot.waiters = append(slot.waiters, &request{key: key, connection: node.connection})

@@ -41,8 +41,8 @@ type Config struct {
 	// Identity hashes the machine, the data directory and the listen address. At most one process
 	// with a given identity may run during a halt.
 	Identity chain.Hash
-	// Random is drawn for each process, and is not zero.
-	Random uint64
+	// ProcessNonce is drawn for each process, and is not zero.
+	ProcessNonce uint64
 	// OperatorID is shared by all clusters of one operator. With zero, a claim keeps that of its predecessor.
 	OperatorID chain.Hash
 	// WallOrigin is the wall-clock time at which the monotonic clock reads zero. It dates trust roots.
@@ -133,7 +133,7 @@ func NewReplica(config Config, records [][]byte, restoreEvidence string) (*Repli
 			protocol.MaxReplicas,
 		)
 	}
-	if config.Random == 0 || config.Identity.IsZero() || config.SignAsReplica == nil {
+	if config.ProcessNonce == 0 || config.Identity.IsZero() || config.SignAsReplica == nil {
 		return nil, errors.New("replica configuration needs Random, Identity and SignAsReplica")
 	}
 	r := &Replica{
@@ -163,11 +163,15 @@ func NewReplica(config Config, records [][]byte, restoreEvidence string) (*Repli
 
 func newProcess(config Config) safety.Process {
 	// Random is public, so the seed also depends on the replica's private key.
-	seed := config.SignAsReplica(binary.BigEndian.AppendUint64(chain.NewSigningDomain("nonce-seed/1", ""), config.Random))
+	seed := config.SignAsReplica(
+		binary.BigEndian.AppendUint64(chain.NewSigningDomain("nonce-seed/1", ""), config.ProcessNonce),
+	)
 	return safety.Process{
 		ClusterID: config.ClusterID, Index: config.Index, Count: config.Count, SignAsReplica: config.SignAsReplica,
 		Member: chain.ClaimMember{
-			ReplicaKey: config.ReplicaKey, Identity: config.Identity, Incarnation: chain.Incarnation{Random: config.Random},
+			ReplicaKey:  config.ReplicaKey,
+			Identity:    config.Identity,
+			Incarnation: chain.Incarnation{Random: config.ProcessNonce},
 		},
 		NonceSeed: sha256.Sum256(seed[:]),
 	}
@@ -199,7 +203,8 @@ func (r *Replica) AddKey(now time.Duration, description protocol.Key, signer Sig
 	key.chain = r.getChain(description.ChainID)
 	r.activeKeys = append(r.activeKeys, key)
 	// A log of format version 1 has no trust root, but each key that has been used names its genesis.
-	if genesisHash := key.GetGenesisHash(); !genesisHash.IsZero() && key.GetHistory() != (protocol.History{}) {
+	if genesisHash := key.GetGenesisHash(); !genesisHash.IsZero() &&
+		key.GetProtectionState() != (protocol.ProtectionState{}) {
 		r.raiseTrustRoot(key.chain, proof.TrustRoot{GenesisHash: genesisHash})
 	}
 	key.Activate(description, &key.chain.Chain)

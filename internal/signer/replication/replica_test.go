@@ -104,7 +104,7 @@ func TestLostCertificateIsSentAgainAfterRelease(t *testing.T) {
 		world.IsHeld = nil
 		world.Settle()
 	}
-	require.Equal(t, request.Position, getStatus(w).Mark)
+	require.Equal(t, request.Position, getStatus(w).HighWaterMark)
 }
 
 func TestFencedReplicaReturnsOnlyIssuedVotes(t *testing.T) {
@@ -118,8 +118,11 @@ func TestFencedReplicaReturnsOnlyIssuedVotes(t *testing.T) {
 		a = cluster.Restart(indexA, nil, "")
 		require.Equal(
 			t,
-			protocol.History{Mark: newPrecommit(1, 0, blockX).Position, Lock: protocol.Lock{Height: 1, Block: blockX}},
-			getStatus(a).History,
+			protocol.ProtectionState{
+				HighWaterMark: newPrecommit(1, 0, blockX).Position,
+				Lock:          protocol.Lock{Height: 1, Block: blockX},
+			},
+			getStatus(a).ProtectionState,
 		)
 		result := sendFrame(
 			a,
@@ -177,7 +180,7 @@ func TestRemovedKeyKeepsItsMark(t *testing.T) {
 	require.NoError(t, a.AddKey(world.Now, stockKey.Key, nil))
 	require.NoError(t, a.RunCommand(protocol.Command{Key: stockKey.ID(), Retire: &protocol.Retire{}}))
 	require.Len(t, a.Disk, 1)
-	require.EqualValues(t, 5, getStatus(cluster.Restart(indexA, nil, "")).Mark.Height)
+	require.EqualValues(t, 5, getStatus(cluster.Restart(indexA, nil, "")).HighWaterMark.Height)
 }
 
 func TestKeyWithoutHistoryIsNeverNew(t *testing.T) {
@@ -198,7 +201,7 @@ func TestKeyWithoutHistoryIsNeverNew(t *testing.T) {
 
 func TestWipedReplicaRejoinsWithBurnsAndState(t *testing.T) {
 	world, cluster, a, b, _ := startTrio(t, testKey)
-	history := protocol.History{Burn: protocol.Burn{Height: 3, Round: 1, LockUnknown: true}}
+	history := protocol.ProtectionState{FencedRounds: protocol.FencedRounds{Height: 3, Round: 1, LockUnknown: true}}
 	members := protocol.ListMembers(cluster.GetStatuses(testKey), nil)
 	require.NoError(
 		t,
@@ -211,7 +214,7 @@ func TestWipedReplicaRejoinsWithBurnsAndState(t *testing.T) {
 	world.Advance(50 * time.Millisecond)
 	status := getStatus(a)
 	require.Nil(t, status.Fence)
-	require.Equal(t, history, status.History)
+	require.Equal(t, history, status.ProtectionState)
 	require.Equal(t, protocol.StateContinuous, status.State)
 	require.Equal(t, 3, status.LiveMembers)
 }

@@ -16,7 +16,7 @@ const revertSilence = 2 * time.Second
 
 // checkEcho stops this process if the peer has seen a frame that it has not sent yet.
 func (r *Replica) checkEcho(peer *peer, echo protocol.Echo) {
-	if echo.Process == r.config.Random && echo.Number > r.frameCount {
+	if echo.Process == r.config.ProcessNonce && echo.Number > r.frameCount {
 		r.restoreEvidence = fmt.Sprintf(
 			"replica %d has received frame %d of this process, which has sent %d: its memory was reverted",
 			peer.index,

@@ -32,7 +32,7 @@ func TestRevertedReplicaIsDetectedByLaggingPeer(t *testing.T) {
 		world.Connect([2]*signertest.Process{a, lagging})
 		requireUnsigned(t, ask(a, newPrevote(1, 0, blockY)))
 		require.Contains(t, a.RestoreEvidence, "reverted")
-		require.Zero(t, getStatus(lagging).Mark)
+		require.Zero(t, getStatus(lagging).HighWaterMark)
 	}
 }
 

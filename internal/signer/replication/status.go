@@ -61,12 +61,12 @@ func (r *Replica) buildKeyStatus(key *keyState) *protocol.KeyStatus {
 	_, isHalted := key.getReport()
 	status := &protocol.KeyStatus{
 		Key: key.Key, Replica: r.getIdentity(), HoldsKey: key.signer != nil, Starting: !r.hasWritten,
-		History: key.GetHistory(), State: key.GetState(current), LiveMembers: r.countLiveMembers(current),
+		ProtectionState: key.GetProtectionState(), State: key.GetState(current), LiveMembers: r.countLiveMembers(current),
 		Fence: r.describeFence(key, current), LockWait: describeLockWait(key),
 		GenesisHash: key.chain.GetGenesisHash(), ProvenHeight: key.chain.GetProvenHeight(), Rules: key.chain.getRules(),
 		Claims: key.GetClaims(), OperatorID: r.chooseOperatorID(key), FirstClaim: r.signFirstClaim(key, current),
 		Nonce: requester.Nonce, ProofIdentity: requester.Identity,
-		Height: height, Halted: isHalted, Promised: key.isPromised(),
+		Height: height, Halted: isHalted, BlockedByPendingClaim: key.isBlockedByPendingClaim(),
 		Retired: key.IsRetired(current), TakeOver: key.IsTakingOver(), Migration: key.GetMigration(),
 	}
 	if !key.Stock && !status.Claims.Latest.IsBound() {
@@ -75,7 +75,7 @@ func (r *Replica) buildKeyStatus(key *keyState) *protocol.KeyStatus {
 	if status.Migration.Retirement != nil {
 		status.Migration.Retirement = key.durableRetirement
 	}
-	if entry := key.FindEntry(key.GetMark()); entry != nil && entry.IsIssued() {
+	if entry := key.FindEntry(key.GetHighWaterMark()); entry != nil && entry.IsIssued() {
 		status.LastIssued = key.GetLastVote()
 	}
 	for _, node := range key.nodes {
@@ -110,19 +110,22 @@ func (k *keyState) getReport() (highest *protocol.Report, isHalted bool) {
 	return highest, isHalted
 }
 
-func (k *keyState) isPromised() bool {
-	return slices.ContainsFunc(k.nodes, func(node *attachment) bool { return node.report != nil && node.report.Promised })
+func (k *keyState) isBlockedByPendingClaim() bool {
+	return slices.ContainsFunc(
+		k.nodes,
+		func(node *attachment) bool { return node.report != nil && node.report.BlockedByPendingClaim },
+	)
 }
 
 // getHeight returns the height of the key's most advanced node, as far as it is proven.
 func (k *keyState) getHeight() int64 {
 	switch report, _ := k.getReport(); report {
 	case nil:
-		return max(k.chain.GetProvenHeight(), k.GetMark().Height, min(k.GetClaims().EffectiveHeight, 1))
+		return max(k.chain.GetProvenHeight(), k.GetHighWaterMark().Height, min(k.GetClaims().EffectiveHeight, 1))
 	case k.relayedReport:
-		return max(report.Height, k.GetMark().Height)
+		return max(report.Height, k.GetHighWaterMark().Height)
 	default:
-		return max(min(report.Height, k.chain.GetProvenHeight()), k.GetMark().Height)
+		return max(min(report.Height, k.chain.GetProvenHeight()), k.GetHighWaterMark().Height)
 	}
 }
 

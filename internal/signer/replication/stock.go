@@ -61,12 +61,12 @@ func (q *request) getTakeoverTime() time.Duration {
 }
 
 // noteStockVote runs when a node's or a peer's vote has been accepted.
-func (r *Replica) noteStockVote(key *keyState, proposition *protocol.Proposition) {
+func (r *Replica) noteStockVote(key *keyState, proposition *protocol.AcceptRequest) {
 	key.holder.NoteAccepted(r.now, proposition.StockNode)
 }
 
 // noteStockRace runs when a peer holds another vote for a slot.
-func (k *keyState) noteStockRace(own, other *protocol.Proposition) {
+func (k *keyState) noteStockRace(own, other *protocol.AcceptRequest) {
 	if k.Stock {
 		k.holder.NoteSplit(own.StockNode, other.StockNode)
 	}

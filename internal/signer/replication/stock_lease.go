@@ -39,7 +39,7 @@ type stockKeyState struct {
 // refreshHolder returns the key's lease holder, after showing it the present state of the replica.
 func (r *Replica) refreshHolder(key *keyState) *lease.Holder {
 	if key.holder == nil {
-		key.holder = lease.NewHolder(sha256.Sum256(fmt.Append(nil, r.config.Random, " ", key.id)), key.leaseStop)
+		key.holder = lease.NewHolder(sha256.Sum256(fmt.Append(nil, r.config.ProcessNonce, " ", key.id)), key.leaseStop)
 		key.hasPast = key.GetProvenance() != protocol.ProvenanceUnknown
 	}
 	group, index := key.GetLatestGroup(), r.config.Index
@@ -48,7 +48,7 @@ func (r *Replica) refreshHolder(key *keyState) *lease.Holder {
 		IsRetired: key.IsRetired(group), HasRPC: key.hasRPC,
 		HasMajority: protocol.IsMajority(r.countLiveMembers(group), r.config.Count),
 		Log: lease.LogSummary{
-			Boundary: lease.Boundary{Mark: key.GetMark()},
+			Boundary: lease.Boundary{Mark: key.GetHighWaterMark()},
 			IsIntact: key.GetProvenance() == protocol.ProvenanceComplete && key.GetMachines()[index] == r.config.Identity,
 		},
 	}
@@ -189,7 +189,12 @@ func (r *Replica) ObserveChain(now time.Duration, chainID string, observation *l
 }
 
 // ObserveHalt reports that a reference RPC has stayed at height, and each key's highest vote that any RPC shows.
-func (r *Replica) ObserveHalt(now time.Duration, chainID string, height int64, shown map[chain.PublicKey]chain.Position) {
+func (r *Replica) ObserveHalt(
+	now time.Duration,
+	chainID string,
+	height int64,
+	shown map[chain.PublicKey]chain.Position,
+) {
 	r.now = now
 	for _, key := range r.listWatchedKeys(chainID) {
 		r.refreshHolder(key).ObserveHalt(lease.Halt{Height: height, Shown: shown[key.PublicKey]})

@@ -36,7 +36,7 @@ func TestPinningFinalGenesisRelaunchesKey(t *testing.T) {
 	node := connectNode(replicas[indexA])
 	read := findRead(t, node.sendControl(protocol.NodeControl{Read: &protocol.Read{ID: 1, Votes: true}}))
 	require.Empty(t, read.Certificates)
-	require.Equal(t, protocol.History{Mark: precommit.Position}, read.Control.Status.History)
+	require.Equal(t, protocol.ProtectionState{HighWaterMark: precommit.Position}, read.Control.Status.ProtectionState)
 	require.Equal(t, protocol.StateIntact, read.Control.Status.State)
 	proveHalt(0, replicas[:indexW]...)
 	requireSigned(t, replicas[indexA], newPrevote(2, 1, blockY))

@@ -13,16 +13,16 @@ import (
 // DescribeGroup returns the status of group.
 func (k *KeyState) DescribeGroup(group *Group) protocol.GroupStatus {
 	return protocol.GroupStatus{
-		Sequence: group.GetSequence(), State: k.GetState(group), Member: group.IsMember(), Table: group.incarnations,
+		Sequence: group.GetSequence(), State: k.GetState(group), Member: group.IsMember(), Incarnations: group.incarnations,
 		Listed: k.MayUseHaltProof(group), Omitted: k.isOmitted(group) && !group.IsMember(),
 	}
 }
 
 // ReadRecord returns this replica's part of a majority read, for a challenge that the chain's AttesterState has stored.
 // The caller uses it only once every change so far is durable.
-func (k *KeyState) ReadRecord(request protocol.RecordRequest, challenge protocol.Memory) protocol.RecordReply {
+func (k *KeyState) ReadRecord(request protocol.RecordRequest, challenge protocol.AttesterRecord) protocol.RecordReply {
 	reply := protocol.RecordReply{
-		Key: k.id, ID: request.ID, Index: k.process.Index, History: k.record.state,
+		Key: k.id, ID: request.ID, Index: k.process.Index, ProtectionState: k.record.state,
 		Pending: k.chain.listExceptions(challenge),
 	}
 	for offset, sequence := range request.Sequences {
@@ -97,14 +97,14 @@ func (k *KeyState) combineReplies(read *MajorityRead) *protocol.Attestation {
 		return nil
 	}
 	// The third replica holds what a silent rollback has taken from one of the other two.
-	var history protocol.History
-	pending := read.Challenge.ListExceptions(k.chain.FindClaims(read.Challenge.Memory()))
+	var history protocol.ProtectionState
+	pending := read.Challenge.ListExceptions(k.chain.FindClaims(read.Challenge.Record()))
 	for _, reply := range read.Replies {
-		history = history.Merge(reply.History)
+		history = history.Merge(reply.ProtectionState)
 		pending = append(pending, reply.Pending...)
 	}
 	attestation := &protocol.Attestation{
-		Challenge: read.Challenge.Digest(), HighMark: history.Mark, LowMark: getLowMark(current, 0), LockRound: -1,
+		Challenge: read.Challenge.Digest(), HighMark: history.HighWaterMark, LowMark: getLowMark(current, 0), LockRound: -1,
 		States: [2]protocol.KeyState{combineStates(current, 0), combineStates(next, 1)}, Pending: mergePending(pending),
 	}
 	// A claim that one replica of a majority lacks binds this attestation, but a later read may miss it.
@@ -139,7 +139,7 @@ func getLowMark(majority []protocol.RecordReply, offset int) chain.Position {
 	var marks []chain.Position
 	for _, reply := range majority {
 		if !reply.Groups[offset].Omitted {
-			marks = append(marks, reply.Mark)
+			marks = append(marks, reply.HighWaterMark)
 		}
 	}
 	if len(marks) == 0 {
@@ -154,8 +154,8 @@ func combineStates(majority []protocol.RecordReply, offset int) protocol.KeyStat
 	first, last := majority[0].Groups[offset], majority[len(majority)-1].Groups[offset]
 	state := min(first.State, last.State)
 	for _, reply := range majority {
-		own := reply.Groups[offset].Table[reply.Index]
-		for _, named := range []chain.Incarnation{first.Table[reply.Index], last.Table[reply.Index]} {
+		own := reply.Groups[offset].Incarnations[reply.Index]
+		for _, named := range []chain.Incarnation{first.Incarnations[reply.Index], last.Incarnations[reply.Index]} {
 			if named.Random != 0 && named.Compare(own) > 0 || state == protocol.StateContinuous && named != own {
 				return protocol.StateNone
 			}

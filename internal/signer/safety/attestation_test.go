@@ -13,7 +13,7 @@ import (
 )
 
 // readRecord returns the own reply for the claim with sequence.
-func (f *fixture) readRecord(sequence uint64, challenge protocol.Memory) protocol.RecordReply {
+func (f *fixture) readRecord(sequence uint64, challenge protocol.AttesterRecord) protocol.RecordReply {
 	f.shared.StoreChallenge(challenge)
 	return f.ReadRecord(protocol.RecordRequest{Sequences: [2]uint64{sequence, sequence}}, challenge)
 }
@@ -22,7 +22,7 @@ func (f *fixture) readRecord(sequence uint64, challenge protocol.Memory) protoco
 func (f *fixture) newRead() *safety.MajorityRead {
 	challenge, err := proof.VerifyChallenge(f.height, nil)
 	require.NoError(f.t, err)
-	own := f.readRecord(f.GetLatestGroup().GetSequence(), protocol.Memory{})
+	own := f.readRecord(f.GetLatestGroup().GetSequence(), protocol.AttesterRecord{})
 	peer := own
 	peer.Index = 1
 	return &safety.MajorityRead{
@@ -76,7 +76,7 @@ func TestMajorityWithSupersededProcessAttestsNothing(t *testing.T) {
 	} {
 		f := newClaimedFixture(t, ownCluster, testCase.members)
 		read := f.newRead()
-		read.Replies[1].Groups[0].Table[0] = testCase.named
+		read.Replies[1].Groups[0].Incarnations[0] = testCase.named
 		require.Equal(t, testCase.expected, f.ComposeAttestation(read).States[0], name)
 	}
 }

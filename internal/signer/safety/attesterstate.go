@@ -30,16 +30,16 @@ type AttesterState struct {
 	// pending has, by validator, one first claim or the migration claims of one sequence.
 	pending map[chain.Address][]protocol.PendingClaim
 	// unsaved has the changes that TakeUnsaved has not returned yet, in order.
-	unsaved []protocol.Memory
+	unsaved []protocol.AttesterRecord
 }
 
 // StoreChallenge adds the content of a challenge that this replica or a peer has verified, claims before requests.
-func (s *AttesterState) StoreChallenge(update protocol.Memory) {
+func (s *AttesterState) StoreChallenge(update protocol.AttesterRecord) {
 	if s.pending == nil {
 		s.requestHeights = map[chain.Address]int64{}
 		s.pending = map[chain.Address][]protocol.PendingClaim{}
 	}
-	var added protocol.Memory
+	var added protocol.AttesterRecord
 	for _, claim := range update.Pending {
 		if s.storeClaim(&claim) {
 			added.Pending = append(added.Pending, claim)
@@ -97,11 +97,11 @@ func mergeFirstClaim(stored, claim *protocol.PendingClaim) bool {
 }
 
 // MergeReplica adds the state of another replica, whose majorities an earlier process at this index may have shared.
-func (s *AttesterState) MergeReplica(other protocol.Memory) {
-	update := protocol.Memory{Asked: other.Asked, Pending: slices.Clone(other.Pending)}
+func (s *AttesterState) MergeReplica(other protocol.AttesterRecord) {
+	update := protocol.AttesterRecord{Asked: other.Asked, Pending: slices.Clone(other.Pending)}
 	// A request there came before every claim that it lacks, even if this replica has stored such a claim already.
 	for _, asked := range other.Asked {
-		for _, claim := range s.FindClaims(protocol.Memory{Asked: []protocol.Asked{asked}}) {
+		for _, claim := range s.FindClaims(protocol.AttesterRecord{Asked: []protocol.Asked{asked}}) {
 			if !slices.ContainsFunc(other.Pending, claim.IsSameClaim) {
 				claim.AskedHeight = asked.Height
 				update.Pending = append(update.Pending, claim)
@@ -114,18 +114,18 @@ func (s *AttesterState) MergeReplica(other protocol.Memory) {
 	for index := range rivals {
 		rivals[index] = protocol.PendingClaim{Validator: rivals[index].Validator, Target: contestedTarget}
 	}
-	s.StoreChallenge(protocol.Memory{Pending: rivals})
+	s.StoreChallenge(protocol.AttesterRecord{Pending: rivals})
 }
 
 // TakeUnsaved returns the changes for the log. Passing them to StoreChallenge in order repeats them.
-func (s *AttesterState) TakeUnsaved() []protocol.Memory {
+func (s *AttesterState) TakeUnsaved() []protocol.AttesterRecord {
 	unsaved := s.unsaved
 	s.unsaved = nil
 	return unsaved
 }
 
 // FindClaims returns the pending claims of the validators that query names.
-func (s *AttesterState) FindClaims(query protocol.Memory) (found []protocol.PendingClaim) {
+func (s *AttesterState) FindClaims(query protocol.AttesterRecord) (found []protocol.PendingClaim) {
 	for _, claim := range query.Pending {
 		found = append(found, s.pending[claim.Validator]...)
 	}
@@ -145,7 +145,7 @@ func (s *AttesterState) getFirstTarget(validator chain.Address) chain.Hash {
 	return chain.Hash{}
 }
 
-func (s *AttesterState) listUnstoredFirstClaims(query protocol.Memory) (unstored []protocol.PendingClaim) {
+func (s *AttesterState) listUnstoredFirstClaims(query protocol.AttesterRecord) (unstored []protocol.PendingClaim) {
 	for _, claim := range query.Pending {
 		_, isCompatible := protocol.MergeFirstTargets(s.getFirstTarget(claim.Validator), claim.Target)
 		if claim.Sequence == 0 && !isCompatible {
@@ -157,7 +157,7 @@ func (s *AttesterState) listUnstoredFirstClaims(query protocol.Memory) (unstored
 }
 
 // listExceptions returns this replica's part of Attestation.Pending for a challenge that it has stored.
-func (s *AttesterState) listExceptions(challenge protocol.Memory) []protocol.PendingClaim {
+func (s *AttesterState) listExceptions(challenge protocol.AttesterRecord) []protocol.PendingClaim {
 	isFirstClaim := func(claim protocol.PendingClaim) bool { return claim.Sequence == 0 }
 	return append(slices.DeleteFunc(s.FindClaims(challenge), isFirstClaim), s.listUnstoredFirstClaims(challenge)...)
 }
@@ -176,7 +176,7 @@ func (s *AttesterState) dropSettledClaims(height *proof.Height) {
 }
 
 // Export returns the whole state in a deterministic order.
-func (s *AttesterState) Export() (exported protocol.Memory) {
+func (s *AttesterState) Export() (exported protocol.AttesterRecord) {
 	for _, address := range sortAddresses(s.pending) {
 		exported.Pending = append(exported.Pending, s.pending[address]...)
 	}
@@ -192,10 +192,10 @@ func (s *AttesterState) Export() (exported protocol.Memory) {
 }
 
 // exportRecent returns what a retirement at height carries, or false if that is too much.
-func (s *AttesterState) exportRecent(height int64) (recent protocol.Memory, isComplete bool) {
+func (s *AttesterState) exportRecent(height int64) (recent protocol.AttesterRecord, isComplete bool) {
 	recent = s.Export()
 	if len(recent.Pending) > maxCarriedClaims {
-		return protocol.Memory{}, false
+		return protocol.AttesterRecord{}, false
 	}
 	isOld := func(asked protocol.Asked) bool { return asked.Height < height-carriedRequestHeights }
 	recent.Asked = slices.DeleteFunc(recent.Asked, isOld)

@@ -12,22 +12,24 @@ import (
 
 var address = publicKey.Address()
 
-func newRequests(height int64) protocol.Memory {
-	return protocol.Memory{Asked: []protocol.Asked{{Height: height, Validators: address[:]}}}
+func newRequests(height int64) protocol.AttesterRecord {
+	return protocol.AttesterRecord{Asked: []protocol.Asked{{Height: height, Validators: address[:]}}}
 }
 
-func newPending(sequence uint64, target chain.Hash) protocol.Memory {
-	return protocol.Memory{Pending: []protocol.PendingClaim{{Validator: address, Sequence: sequence, Target: target}}}
+func newPending(sequence uint64, target chain.Hash) protocol.AttesterRecord {
+	return protocol.AttesterRecord{
+		Pending: []protocol.PendingClaim{{Validator: address, Sequence: sequence, Target: target}},
+	}
 }
 
-func newFirstClaim(machines protocol.Machines) protocol.Memory {
+func newFirstClaim(machines protocol.Machines) protocol.AttesterRecord {
 	return newPending(0, protocol.NewFirstTarget(ownCluster, machines))
 }
 
 func TestAttesterStateLogsExactlyItsChanges(t *testing.T) {
 	var state, replayed safety.AttesterState
 	for index, step := range []struct {
-		update    protocol.Memory
+		update    protocol.AttesterRecord
 		isChanged bool
 	}{
 		{newFirstClaim(protocol.Machines{{1}, {2}}), true},
@@ -66,7 +68,7 @@ func TestCompatibleFirstClaimsMerge(t *testing.T) {
 
 func TestPendingClaimIsDroppedOnlyOnceSettled(t *testing.T) {
 	f, stranger := newFixture(t), protocol.PendingClaim{Sequence: 1}
-	f.shared.StoreChallenge(protocol.Memory{Pending: []protocol.PendingClaim{stranger}})
+	f.shared.StoreChallenge(protocol.AttesterRecord{Pending: []protocol.PendingClaim{stranger}})
 	f.shared.StoreChallenge(newPending(2, chain.Hash{1}))
 	for sequence := range uint64(2) {
 		f.commitClaim(f.newClaim(sequence+1, ownCluster, runningMembers))

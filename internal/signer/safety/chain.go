@@ -103,7 +103,7 @@ func (p *heightProgress) addQuorum(votes chain.Message) (isNew bool) {
 
 // checkJustification requires a proof of the request's height and round, on which halt proofs rely, and of any polka
 // that moves or overrides the lock.
-func (c *Chain) checkJustification(request *protocol.Proposition) Decision {
+func (c *Chain) checkJustification(request *protocol.AcceptRequest) Decision {
 	if request.Height < c.previous.height {
 		return refuse(protocol.OutcomeClosed)
 	}
@@ -118,7 +118,7 @@ func (c *Chain) checkJustification(request *protocol.Proposition) Decision {
 }
 
 // getPolkaRound returns the round of the polka that request relies on, or a negative number.
-func getPolkaRound(request *protocol.Proposition) int32 {
+func getPolkaRound(request *protocol.AcceptRequest) int32 {
 	switch {
 	case request.Block.IsNil() || request.Step == chain.StepProposal:
 		return -1

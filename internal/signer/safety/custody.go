@@ -58,7 +58,7 @@ func (k *KeyState) followClaims(claims chain.ClaimEntry) {
 	if k.provenance != protocol.ProvenanceComplete && k.coversClaim(claims.Previous) {
 		k.provenance = protocol.ProvenanceComplete
 		// A stale node can prove older claims after a restart, and must not get an intact mark from before them.
-		k.record.merge(protocol.History{Mark: chain.Position{Height: commitHeight}})
+		k.record.merge(protocol.ProtectionState{HighWaterMark: chain.Position{Height: commitHeight}})
 		k.save()
 	}
 	if claim := k.migration.Claim; claim != nil && claim.Sequence < claims.Latest.Sequence {

@@ -47,7 +47,7 @@ func TestCompleteLogNeedsNoListOfProcesses(t *testing.T) {
 	f.restartProcess(
 		func(stored *signerpb.LogKey) { stored.LogProcesses = []uint64{runningMembers[0].Incarnation.Random} },
 	)
-	require.Zero(t, f.GetMark(), "claims close no slot of a complete log")
+	require.Zero(t, f.GetHighWaterMark(), "claims close no slot of a complete log")
 }
 
 func TestOnlyCustodianIsIntact(t *testing.T) {

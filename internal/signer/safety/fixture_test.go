@@ -159,15 +159,20 @@ func (f *fixture) newClaim(sequence uint64, cluster chain.Hash, members []chain.
 func (f *fixture) newJoin(index int) safety.JoinReceived {
 	group := f.GetLatestGroup()
 	join := protocol.Join{
-		Sequence: group.GetSequence(), Member: true,
-		Table: protocol.Table{group.GetIncarnations()[0], runningMembers[1].Incarnation, runningMembers[2].Incarnation},
+		Sequence: group.GetSequence(),
+		Member:   true,
+		Incarnations: protocol.IncarnationVector{
+			group.GetIncarnations()[0],
+			runningMembers[1].Incarnation,
+			runningMembers[2].Incarnation,
+		},
 	}
 	return safety.JoinReceived{Index: index, Identity: runningMembers[index].Identity, Join: join}
 }
 
 func (f *fixture) newReply(index int) safety.JoinReceived {
 	reply := f.newJoin(index)
-	reply.ReplyTo = reply.Table[0]
+	reply.ReplyTo = reply.Incarnations[0]
 	return reply
 }
 
@@ -177,9 +182,9 @@ func (f *fixture) noteMissing(position chain.Position) {
 	f.applyEvent(join)
 }
 
-func (f *fixture) newRequest(height int64, round int32, step chain.Step, block chain.BlockID) *protocol.Proposition {
-	return &protocol.Proposition{
-		Vote: protocol.Vote{
+func (f *fixture) newRequest(height int64, round int32, step chain.Step, block chain.BlockID) *protocol.AcceptRequest {
+	return &protocol.AcceptRequest{
+		SignPayload: protocol.SignPayload{
 			Message: newMessage(height, round, step, block),
 		},
 		Sequence:         f.GetGroupAt(height).GetSequence(),
@@ -193,14 +198,14 @@ func (f *fixture) acceptPrevote(height int64) (*safety.Entry, safety.Effects) {
 
 var senderB = safety.Sender{Index: 1, Incarnation: runningMembers[1].Incarnation}
 
-func newAcknowledgement(request *protocol.Proposition) *protocol.PeerVote {
-	return &protocol.PeerVote{Proposition: *request, To: runningMembers[0].Incarnation, Durable: true}
+func newAcknowledgement(request *protocol.AcceptRequest) *protocol.PeerVote {
+	return &protocol.PeerVote{AcceptRequest: *request, To: runningMembers[0].Incarnation, Durable: true}
 }
 
 func (f *fixture) issuePrevote(height int64) {
 	entry, _ := f.acceptPrevote(height)
 	f.NoteDurable(entry)
-	f.NoteAcknowledged(senderB, newAcknowledgement(&entry.Proposition), entry)
+	f.NoteAcknowledged(senderB, newAcknowledgement(&entry.AcceptRequest), entry)
 	require.True(f.t, f.TryIssue(entry))
 }
 

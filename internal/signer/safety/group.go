@@ -31,7 +31,7 @@ type Group struct {
 	// epoch is that of a stock key's member, and otherwise zero.
 	epoch lease.Epoch
 	// incarnations has this replica's, and for a member those of its peers, which only rise.
-	incarnations protocol.Table
+	incarnations protocol.IncarnationVector
 	// isConfirmed marks the peers that are members and have registered this incarnation.
 	isConfirmed [protocol.MaxReplicas]bool
 	// replies has each peer's latest answer to this incarnation, while it is fenced.
@@ -51,7 +51,7 @@ func (g *Group) GetFirstHeight() int64 { return g.firstHeight }
 func (g *Group) GetEpoch() lease.Epoch { return g.epoch }
 
 // GetIncarnations returns the only incarnations whose acknowledgements count.
-func (g *Group) GetIncarnations() protocol.Table { return g.incarnations }
+func (g *Group) GetIncarnations() protocol.IncarnationVector { return g.incarnations }
 
 // IsMember reports whether the process is unfenced under the claim.
 func (g *Group) IsMember() bool { return g.membership >= MembershipResumed }
@@ -60,7 +60,7 @@ func (g *Group) IsMember() bool { return g.membership >= MembershipResumed }
 func (g *Group) IsConfirmed(index int) bool { return g.isConfirmed[index] }
 
 // canAccept refuses the heights of older claims: a process that a claim lists has no record of them.
-func (g *Group) canAccept(request *protocol.Proposition) bool {
+func (g *Group) canAccept(request *protocol.AcceptRequest) bool {
 	return g.IsMember() && g.GetSequence() == request.Sequence && request.Height >= g.firstHeight
 }
 
@@ -103,7 +103,12 @@ func (k *KeyState) newGroup(claim *chain.Claim, firstHeight int64) *Group {
 func (k *KeyState) IsRetired(group *Group) bool { return group.GetSequence() < k.retiredBelow }
 
 // enterGroup unfences the key under the group's claim, beside the peers in incarnations. Those may be unknown.
-func (k *KeyState) enterGroup(group *Group, membership Membership, incarnations protocol.Table, reason string) {
+func (k *KeyState) enterGroup(
+	group *Group,
+	membership Membership,
+	incarnations protocol.IncarnationVector,
+	reason string,
+) {
 	if k.IsRetired(group) {
 		return
 	}
@@ -120,7 +125,7 @@ func (k *KeyState) enterGroup(group *Group, membership Membership, incarnations 
 	k.effects.MustJoin = true
 }
 
-func listIncarnations(members []chain.ClaimMember) (incarnations protocol.Table) {
+func listIncarnations(members []chain.ClaimMember) (incarnations protocol.IncarnationVector) {
 	for index, member := range members {
 		incarnations[index] = member.Incarnation
 	}

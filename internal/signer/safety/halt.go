@@ -73,9 +73,11 @@ func (e HaltProven) apply(k *KeyState) error {
 		if !group.claim.IsBound() && !e.Halt.HasFirstClaim() && k.predecessor != PredecessorDead {
 			return errors.New("attesters have not stored a first claim that lists this machine")
 		}
-		k.record.merge(protocol.History{Burn: protocol.Burn{Height: height, Round: round + 1, LockUnknown: true}})
+		k.record.merge(
+			protocol.ProtectionState{FencedRounds: protocol.FencedRounds{Height: height, Round: round + 1, LockUnknown: true}},
+		)
 		reason := fmt.Sprintf("halt proof at height %d, round %d", height, round)
-		k.enterGroup(group, MembershipResumed, protocol.Table{}, reason)
+		k.enterGroup(group, MembershipResumed, protocol.IncarnationVector{}, reason)
 	}
 	return nil
 }
@@ -85,9 +87,9 @@ func (e HaltProven) apply(k *KeyState) error {
 type LockProven struct{ Lock *proof.Lock }
 
 func (e LockProven) apply(k *KeyState) error {
-	proven, fenced := e.Lock.Proof(), &k.record.state.Burn
+	proven, fenced := e.Lock.Proof(), &k.record.state.FencedRounds
 	if fenced.LockUnknown && fenced.Height == proven.Height && proven.Round >= fenced.Round-1 {
-		k.record.merge(protocol.History{Lock: proven.Lock})
+		k.record.merge(protocol.ProtectionState{Lock: proven.Lock})
 		fenced.LockUnknown = false
 		k.save()
 	}

@@ -70,7 +70,7 @@ type durableState struct {
 	record Record
 	// lastUnissued is the vote at the high-water mark if an earlier process accepted it. It must not be acknowledged
 	// again: the disk may come from a history in which the slot went to another vote.
-	lastUnissued *protocol.Vote
+	lastUnissued *protocol.SignPayload
 	provenance   protocol.Provenance
 	// missing is the position of a signature that a majority with this replica lacked, or zero.
 	missing chain.Position
@@ -134,10 +134,15 @@ func (k *KeyState) Apply(event Event) (Effects, error) {
 	before, sequence := k.record.state, k.latest.GetSequence()
 	err := event.apply(k)
 	after := k.record.state
-	assertInvariant(after.Mark.Compare(before.Mark) >= 0, "the high-water mark never falls")
+	assertInvariant(after.HighWaterMark.Compare(before.HighWaterMark) >= 0, "the high-water mark never falls")
 	assertInvariant(!before.Lock.IsAbove(after.Lock), "the lock never moves to an earlier round")
 	assertInvariant(
-		protocol.CompareRounds(after.Burn.Height, after.Burn.Round, before.Burn.Height, before.Burn.Round) >= 0,
+		protocol.CompareRounds(
+			after.FencedRounds.Height,
+			after.FencedRounds.Round,
+			before.FencedRounds.Height,
+			before.FencedRounds.Round,
+		) >= 0,
 		"a fenced round stays fenced",
 	)
 	assertInvariant(k.latest.GetSequence() >= sequence, "the claim sequence never falls")
@@ -215,11 +220,11 @@ func (k *KeyState) renewNonce() {
 	k.nonce = binary.BigEndian.Uint64(digest[:]) | 1
 }
 
-// GetHistory returns the high-water mark, the lock and the fenced rounds.
-func (k *KeyState) GetHistory() protocol.History { return k.record.state }
+// GetProtectionState returns the high-water mark, the lock and the fenced rounds.
+func (k *KeyState) GetProtectionState() protocol.ProtectionState { return k.record.state }
 
-// GetMark returns the high-water mark.
-func (k *KeyState) GetMark() chain.Position { return k.record.state.Mark }
+// GetHighWaterMark returns the high-water mark.
+func (k *KeyState) GetHighWaterMark() chain.Position { return k.record.state.HighWaterMark }
 
 // FindEntry returns the entry at position, or nil.
 func (k *KeyState) FindEntry(position chain.Position) *Entry { return k.record.Find(position) }
@@ -228,11 +233,11 @@ func (k *KeyState) FindEntry(position chain.Position) *Entry { return k.record.F
 func (k *KeyState) ListEntries() iter.Seq[*Entry] { return slices.Values(k.record.entries) }
 
 // GetLastVote returns the vote that this or an earlier process has accepted at the high-water mark, or nil.
-func (k *KeyState) GetLastVote() *protocol.Vote {
-	if entry := k.record.Find(k.GetMark()); entry != nil {
-		return new(entry.Vote)
+func (k *KeyState) GetLastVote() *protocol.SignPayload {
+	if entry := k.record.Find(k.GetHighWaterMark()); entry != nil {
+		return new(entry.SignPayload)
 	}
-	if k.lastUnissued != nil && k.lastUnissued.Position == k.GetMark() {
+	if k.lastUnissued != nil && k.lastUnissued.Position == k.GetHighWaterMark() {
 		return k.lastUnissued
 	}
 	return nil

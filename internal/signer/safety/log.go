@@ -15,18 +15,27 @@ import (
 func (k *KeyState) ToProto() *signerpb.LogKey {
 	state, genesisHash := k.record.state, k.GetGenesisHash()
 	wire := &signerpb.LogKey{
-		Key: uint64(k.id), Mark: state.Mark.ToProto(), Lock: state.Lock.ToProto(), Missing: k.missing.ToProto(),
-		BurnHeight: state.Burn.Height, BurnRound: state.Burn.Round, LockUnknown: state.Burn.LockUnknown,
-		Initialized: k.provenance != protocol.ProvenanceUnknown, Restored: k.provenance <= protocol.ProvenanceRestored,
-		Imported: k.provenance == protocol.ProvenanceImported, RetiredBelow: k.retiredBelow, GenesisHash: genesisHash[:],
-		LogProcesses: k.logProcesses, OwnClaimSequence: k.ownClaimSequence,
+		Key:              uint64(k.id),
+		Mark:             state.HighWaterMark.ToProto(),
+		Lock:             state.Lock.ToProto(),
+		Missing:          k.missing.ToProto(),
+		BurnHeight:       state.FencedRounds.Height,
+		BurnRound:        state.FencedRounds.Round,
+		LockUnknown:      state.FencedRounds.LockUnknown,
+		Initialized:      k.provenance != protocol.ProvenanceUnknown,
+		Restored:         k.provenance <= protocol.ProvenanceRestored,
+		Imported:         k.provenance == protocol.ProvenanceImported,
+		RetiredBelow:     k.retiredBelow,
+		GenesisHash:      genesisHash[:],
+		LogProcesses:     k.logProcesses,
+		OwnClaimSequence: k.ownClaimSequence,
 	}
 	for _, entry := range k.record.entries {
-		if entry.Height == state.Mark.Height {
+		if entry.Height == state.HighWaterMark.Height {
 			wire.Votes = append(wire.Votes, &signerpb.LogVote{Message: entry.ToProto(), Issued: entry.isIssued})
 		}
 	}
-	if last := k.GetLastVote(); last != nil && k.record.Find(state.Mark) == nil {
+	if last := k.GetLastVote(); last != nil && k.record.Find(state.HighWaterMark) == nil {
 		wire.Votes = append(wire.Votes, &signerpb.LogVote{Message: last.ToProto()})
 	}
 	for index := range k.machines {
@@ -49,13 +58,13 @@ func (k *KeyState) GetGenesisHash() chain.Hash {
 // ReplayVote repeats the acceptance of a vote in the log.
 func (k *KeyState) ReplayVote(wire *signerpb.LogVote) error {
 	k.assertReplaying()
-	vote, err := protocol.VoteFromProto(wire.GetMessage())
+	vote, err := protocol.SignPayloadFromProto(wire.GetMessage())
 	if err != nil {
 		return err
 	}
 	// A skip can be accepted again after its entry is gone.
 	k.record.removeEntries(func(entry *Entry) bool { return entry.Position == vote.Position })
-	entry := k.record.Add(&protocol.Proposition{Vote: vote})
+	entry := k.record.Add(&protocol.AcceptRequest{SignPayload: vote})
 	// A single replica is its own majority.
 	entry.isIssued = wire.GetIssued() || k.process.Count == 1
 	return nil
@@ -72,7 +81,7 @@ func (k *KeyState) ReplayIssued(position chain.Position) {
 // ReplayState replaces the durable state with the result of ToProto.
 func (k *KeyState) ReplayState(wire *signerpb.LogKey) error {
 	k.assertReplaying()
-	earlierMark := k.GetMark()
+	earlierMark := k.GetHighWaterMark()
 	mark, markErr := chain.PositionFromProto(wire.GetMark())
 	lock, lockErr := protocol.LockFromProto(wire.GetLock())
 	missing, missingErr := chain.PositionFromProto(wire.GetMissing())
@@ -87,8 +96,12 @@ func (k *KeyState) ReplayState(wire *signerpb.LogKey) error {
 	for _, vote := range wire.GetVotes() {
 		errs = append(errs, k.ReplayVote(vote))
 	}
-	fenced := protocol.Burn{Height: wire.GetBurnHeight(), Round: wire.GetBurnRound(), LockUnknown: wire.GetLockUnknown()}
-	k.record.merge(protocol.History{Mark: mark, Lock: lock, Burn: fenced})
+	fenced := protocol.FencedRounds{
+		Height:      wire.GetBurnHeight(),
+		Round:       wire.GetBurnRound(),
+		LockUnknown: wire.GetLockUnknown(),
+	}
+	k.record.merge(protocol.ProtectionState{HighWaterMark: mark, Lock: lock, FencedRounds: fenced})
 	if len(wire.GetGenesisHash()) > 0 {
 		errs = append(errs, chain.CopyExact("genesis hash", k.genesisHash[:], wire.GetGenesisHash()))
 	}

@@ -10,7 +10,7 @@ import (
 func (k *KeyState) ListJoinRequests(peerIndex int, peerProcess uint64) (joins []protocol.Join) {
 	for _, group := range k.ListGroups() {
 		isSettled := group.isConfirmed[peerIndex] && group.incarnations[peerIndex].Random == peerProcess
-		isPast := group != k.latest && k.GetMark().Height >= k.latest.firstHeight
+		isPast := group != k.latest && k.GetHighWaterMark().Height >= k.latest.firstHeight
 		mayJoin := group.IsMember() || k.isListed(group)
 		// The reply carries the peer's record, which may hold the missing signature.
 		needsRepair := k.isMissingSignature() && k.isCustodian(group)
@@ -24,7 +24,7 @@ func (k *KeyState) ListJoinRequests(peerIndex int, peerProcess uint64) (joins []
 func (k *KeyState) newJoin(group *Group) protocol.Join {
 	return protocol.Join{
 		Key: k.id, GenesisHash: k.chain.genesisHash, Claims: k.claims, Sequence: group.GetSequence(),
-		Table: group.incarnations, Member: group.IsMember(), Continuous: group.membership == MembershipContinuous,
+		Incarnations: group.incarnations, Member: group.IsMember(), Continuous: group.membership == MembershipContinuous,
 		Missing: k.missing, StockJoin: protocol.StockJoin{Epoch: group.epoch},
 	}
 }
@@ -39,7 +39,7 @@ func (k *KeyState) NewJoinReply(group *Group, replyTo chain.Incarnation) protoco
 	}
 	join.ReplyTo = replyTo
 	join.State = k.GetState(group)
-	join.History = k.record.state
+	join.ProtectionState = k.record.state
 	join.Provenance = k.provenance
 	return join
 }
@@ -56,7 +56,7 @@ func (e JoinReceived) apply(k *KeyState) error {
 		return err
 	}
 	k.noteMissing(e.Missing)
-	k.repairRecord(e.History, e.State)
+	k.repairRecord(e.ProtectionState, e.State)
 	group, ownIndex := k.findGroup(e.Sequence), k.process.Index
 	isRequest := e.ReplyTo == chain.Incarnation{}
 	if group == nil {
@@ -69,13 +69,13 @@ func (e JoinReceived) apply(k *KeyState) error {
 		e.Member = false
 	}
 	switch {
-	case e.Member && e.Table[ownIndex].Compare(group.incarnations[ownIndex]) > 0:
+	case e.Member && e.Incarnations[ownIndex].Compare(group.incarnations[ownIndex]) > 0:
 		k.handleSuperseded(group, &e.Join)
 	case isRequest:
 		k.registerPeer(group, &e)
-		k.effects.Joins = append(k.effects.Joins, k.NewJoinReply(group, e.Table[e.Index]))
+		k.effects.Joins = append(k.effects.Joins, k.NewJoinReply(group, e.Incarnations[e.Index]))
 		k.effects.SharesChainState = group.IsMember() && !group.isConfirmed[e.Index] ||
-			e.Missing != chain.Position{} && e.Missing.Compare(k.GetMark()) <= 0
+			e.Missing != chain.Position{} && e.Missing.Compare(k.GetHighWaterMark()) <= 0
 	case e.ReplyTo != group.incarnations[ownIndex]:
 	case !group.IsMember():
 		group.replies[e.Index] = &e.Join
@@ -91,7 +91,7 @@ func (e JoinReceived) apply(k *KeyState) error {
 
 // registerPeer makes a member take the sender's incarnation, if it is above the one that it holds.
 func (k *KeyState) registerPeer(group *Group, join *JoinReceived) {
-	sender, ownIndex := join.Table[join.Index], k.process.Index
+	sender, ownIndex := join.Incarnations[join.Index], k.process.Index
 	order := sender.Compare(group.incarnations[join.Index])
 	// A member has a proof of its own. A halt proof relies on one machine per index, so no other gets a peer proof.
 	if !group.IsMember() || order < 0 || !join.Member && !k.isListedMachine(group, join.Index, join.Identity) {
@@ -100,7 +100,7 @@ func (k *KeyState) registerPeer(group *Group, join *JoinReceived) {
 	if order > 0 {
 		k.replacePeer(group, join.Index, sender)
 	}
-	if !join.Member || group.isConfirmed[join.Index] || join.Table[ownIndex] != group.incarnations[ownIndex] {
+	if !join.Member || group.isConfirmed[join.Index] || join.Incarnations[ownIndex] != group.incarnations[ownIndex] {
 		return
 	}
 	group.isConfirmed[join.Index] = true
@@ -113,7 +113,7 @@ func (k *KeyState) registerPeer(group *Group, join *JoinReceived) {
 func (k *KeyState) replacePeer(group *Group, index int, incarnation chain.Incarnation) {
 	group.incarnations[index] = incarnation
 	group.isConfirmed[index] = false
-	k.query.held[index] = protocol.Vote{}
+	k.query.held[index] = protocol.SignPayload{}
 	for _, entry := range k.record.entries {
 		if entry.group == group {
 			entry.isHeld[index] = false
@@ -131,7 +131,7 @@ func (k *KeyState) handleSuperseded(group *Group, join *protocol.Join) {
 		*own = superseded
 		return
 	}
-	own.Counter = join.Table[k.process.Index].Counter + 1
+	own.Counter = join.Incarnations[k.process.Index].Counter + 1
 	k.effects.MustJoin = true
 }
 
@@ -142,17 +142,18 @@ func (k *KeyState) tryPeerProof(group *Group, firstIndex int) {
 		return
 	}
 	// Each peer must also name the other. Otherwise one may be a superseded clone, whose record is stale.
-	if first.Table != second.Table || first.Table[k.process.Index] != group.incarnations[k.process.Index] {
+	if first.Incarnations != second.Incarnations ||
+		first.Incarnations[k.process.Index] != group.incarnations[k.process.Index] {
 		return
 	}
-	k.record.merge(first.History.Merge(second.History))
+	k.record.merge(first.ProtectionState.Merge(second.ProtectionState))
 	// The merge only adds to this replica's own record, so a peer cannot make that worse.
 	k.provenance = max(k.provenance, min(first.Provenance, second.Provenance))
 	membership := MembershipResumed
 	if first.Continuous && second.Continuous {
 		membership = MembershipContinuous
 	}
-	k.enterGroup(group, membership, first.Table, "peer proof")
+	k.enterGroup(group, membership, first.Incarnations, "peer proof")
 	group.epoch = first.Epoch
 }
 

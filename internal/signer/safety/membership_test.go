@@ -55,8 +55,8 @@ func TestChainStateGoesOnlyWithRecordThatPeerMayMerge(t *testing.T) {
 
 func TestPeerIsConfirmedOnlyAsCurrentMember(t *testing.T) {
 	for name, change := range map[string]func(*safety.JoinReceived){
-		"earlier incarnation":      func(join *safety.JoinReceived) { join.Table[1].Counter-- },
-		"has not registered us":    func(join *safety.JoinReceived) { join.Table[0].Counter-- },
+		"earlier incarnation":      func(join *safety.JoinReceived) { join.Incarnations[1].Counter-- },
+		"has not registered us":    func(join *safety.JoinReceived) { join.Incarnations[0].Counter-- },
 		"fenced":                   func(join *safety.JoinReceived) { join.Member = false },
 		"another epoch":            func(join *safety.JoinReceived) { join.Epoch++ },
 		"reply to another process": func(join *safety.JoinReceived) { join.ReplyTo.Random = 999 },
@@ -73,8 +73,8 @@ func TestFencedPeersReplyChangesNoIncarnation(t *testing.T) {
 	f := newClaimedFixture(t, ownCluster, runningMembers)
 	expected, reply := f.describeLatest(), f.newReply(1)
 	reply.Member = false
-	reply.Table[0].Counter++
-	reply.Table[1].Counter++
+	reply.Incarnations[0].Counter++
+	reply.Incarnations[1].Counter++
 	f.applyEvent(reply)
 	require.Equal(t, expected, f.describeLatest())
 
@@ -118,10 +118,10 @@ func TestGroupsAreIndependent(t *testing.T) {
 	f := newClaimedFixture(t, ownCluster, runningMembers)
 	f.commitBlock(f.newClaim(2, ownCluster, runningMembers))
 	entry, _ := f.acceptPrevote(5)
-	f.NoteAcknowledged(senderB, newAcknowledgement(&entry.Proposition), entry)
+	f.NoteAcknowledged(senderB, newAcknowledgement(&entry.AcceptRequest), entry)
 	join := f.newJoin(1)
 	join.Sequence = 1
-	join.Table[1].Counter++
+	join.Incarnations[1].Counter++
 	f.applyEvent(join)
 	f.retireFor(f.newClaim(2, otherCluster, otherMembers))
 	require.True(t, f.NoteDurable(entry) && f.TryIssue(entry))
@@ -139,7 +139,7 @@ func TestMissingSignatureIsRepairedOnlyByRecordThatHasIt(t *testing.T) {
 	} {
 		reply := f.newReply(1)
 		reply.State = testCase.peerState
-		reply.History.Mark = atHeight(testCase.height)
+		reply.ProtectionState.HighWaterMark = atHeight(testCase.height)
 		f.applyEvent(reply)
 		require.Equal(t, testCase.expected, f.describeLatest().State)
 	}

@@ -164,7 +164,7 @@ func (e RetirementRequested) listRetiredProcesses(custody proof.Custody, claim *
 
 func (e RetirementRequested) buildRetirement(k *KeyState, group *Group) (protocol.Retirement, error) {
 	retirement := protocol.Retirement{
-		Index: k.process.Index, Process: k.process.Member.Incarnation.Random, History: k.record.state,
+		Index: k.process.Index, Process: k.process.Member.Incarnation.Random, ProtectionState: k.record.state,
 		Missing: k.missing, State: k.getLogState(group), Member: group.IsMember(), Height: e.Height,
 		HasOwnClaim: k.ownClaimSequence == e.Claim.Sequence, Certificates: e.Certificates,
 	}
@@ -285,9 +285,9 @@ func (k *KeyState) mergeRetirements(retirements []protocol.Retirement) {
 	for _, retirement := range retirements {
 		k.chain.MergeReplica(retirement.Memory)
 		k.effects.Certificates = append(k.effects.Certificates, retirement.Certificates...)
-		k.record.merge(retirement.History)
+		k.record.merge(retirement.ProtectionState)
 		if retirement.Missing == (chain.Position{}) {
-			k.repairRecord(retirement.History, retirement.State)
+			k.repairRecord(retirement.ProtectionState, retirement.State)
 		}
 	}
 	k.save()

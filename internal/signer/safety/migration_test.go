@@ -107,7 +107,7 @@ func TestSourceWhoseOwnClaimWonRetiresAnew(t *testing.T) {
 	f.commitBlock()
 	f.acceptPrevote(5)
 	retirement := f.retireFor(next)
-	require.Equal(t, atHeight(5), retirement.Mark)
+	require.Equal(t, atHeight(5), retirement.HighWaterMark)
 	require.Equal(t, protocol.StateContinuous, retirement.State)
 }
 
@@ -123,7 +123,7 @@ func TestRetirementCarriesRecentAttesterState(t *testing.T) {
 	f := newClaimedFixture(t, ownCluster, runningMembers)
 	for index := range 2000 {
 		f.shared.StoreChallenge(
-			protocol.Memory{Pending: []protocol.PendingClaim{{Validator: chain.Address{byte(index), byte(index >> 8)}}}},
+			protocol.AttesterRecord{Pending: []protocol.PendingClaim{{Validator: chain.Address{byte(index), byte(index >> 8)}}}},
 		)
 	}
 	require.Equal(t, protocol.StateRestored, f.retireFor(f.newClaim(2, otherCluster, otherMembers)).State)
@@ -161,7 +161,7 @@ func TestHandoverAdmitsNoFormerMember(t *testing.T) {
 func TestSupplementRepairsHandoverOfRolledBackSource(t *testing.T) {
 	f := newClaimedFixture(t, otherCluster, otherMembers)
 	claim, retirement := f.newClaim(2, ownCluster, restartedMembers), finalRetirement
-	retirement.Mark = atHeight(3)
+	retirement.HighWaterMark = atHeight(3)
 	supplement := f.signRetirement("z", 2, claim, retirement)
 	retirement.Missing = atHeight(2)
 	handover := f.newHandover(claim, retirement)

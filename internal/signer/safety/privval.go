@@ -13,7 +13,7 @@ type EpochEntered struct{ Charter lease.Charter }
 
 func (e EpochEntered) apply(k *KeyState) error {
 	assertInvariant(k.key.Stock, "only a stock key has epochs")
-	var incarnations protocol.Table
+	var incarnations protocol.IncarnationVector
 	for index := range k.process.Count {
 		incarnations[index] = e.Charter.Founders[index].Incarnation
 	}
@@ -58,10 +58,10 @@ func (k *KeyState) initializePrivvalKey(isComplete bool) {
 func (k *KeyState) AcceptBoundary(boundary lease.Boundary) (entry *Entry, effects Effects) {
 	assertInvariant(k.key.Stock, "only a stock key resumes at a boundary")
 	own, last := k.GetLastVote(), boundary.Last
-	isOpen := boundary.Mark.Compare(k.GetMark()) > 0 || own != nil && own.Message == last
+	isOpen := boundary.Mark.Compare(k.GetHighWaterMark()) > 0 || own != nil && own.Message == last
 	if isOpen && last.Position == boundary.Mark && last.Validate() == nil && k.record.Find(last.Position) == nil {
-		entry, _ = k.accept(&protocol.Proposition{Vote: protocol.Vote{Message: last}})
+		entry, _ = k.accept(&protocol.AcceptRequest{SignPayload: protocol.SignPayload{Message: last}})
 	}
-	k.record.merge(protocol.History{Mark: boundary.Mark})
+	k.record.merge(protocol.ProtectionState{HighWaterMark: boundary.Mark})
 	return entry, Effects{MustSave: true, IsStatusChanged: true}
 }

@@ -31,14 +31,14 @@ func TestStockKeyHasNoLockRuleAndNoListedMachines(t *testing.T) {
 	require.True(t, f.CheckRequest(f.newRequest(1, 1, chain.StepPrevote, blockY)).IsAllowed())
 	moved := f.newJoin(1)
 	moved.Member = false
-	moved.Table[1].Counter++
-	require.Equal(t, moved.Table, f.applyEvent(moved).Joins[0].Table)
+	moved.Incarnations[1].Counter++
+	require.Equal(t, moved.Incarnations, f.applyEvent(moved).Joins[0].Incarnations)
 }
 
 func TestReturningStockKeyIsCompleteOnlyWithItsHistory(t *testing.T) {
 	for command, expected := range map[*protocol.Initialize]protocol.Provenance{
 		{}: protocol.ProvenanceRestored, {Generated: true}: protocol.ProvenanceComplete,
-		{History: &protocol.History{}}: protocol.ProvenanceComplete,
+		{History: &protocol.ProtectionState{}}: protocol.ProvenanceComplete,
 	} {
 		f := newStockFixture(t)
 		require.NotZero(t, f.applyEvent(safety.LeaseSurrendered{}))
@@ -65,7 +65,7 @@ func TestBoundaryReopensOnlyVoteThatNoOtherContradicts(t *testing.T) {
 		for _, isAccepted := range []bool{expected, false} {
 			entry, _ := f.AcceptBoundary(boundary)
 			require.Equal(t, isAccepted, entry != nil)
-			require.Equal(t, boundary.Mark, f.GetMark())
+			require.Equal(t, boundary.Mark, f.GetHighWaterMark())
 		}
 	}
 }

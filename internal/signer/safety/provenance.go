@@ -72,7 +72,7 @@ func (e Initialized) apply(k *KeyState) error {
 	if err := e.validate(k.process.Count); err != nil {
 		return err
 	}
-	if e.LastIssued != nil && e.LastIssued.Compare(k.GetMark()) > 0 {
+	if e.LastIssued != nil && e.LastIssued.Compare(k.GetHighWaterMark()) > 0 {
 		k.record.addIssued(*e.LastIssued)
 	}
 	if e.History != nil {
@@ -97,11 +97,11 @@ func (e Initialized) validate(replicaCount int) error {
 	if len(e.Members) != replicaCount {
 		return fmt.Errorf("command lists %d members, expected %d", len(e.Members), replicaCount)
 	}
-	var history protocol.History
+	var history protocol.ProtectionState
 	if e.History != nil {
 		history = *e.History
 	}
-	if _, err := chain.PositionFromProto(history.Mark.ToProto()); err != nil {
+	if _, err := chain.PositionFromProto(history.HighWaterMark.ToProto()); err != nil {
 		return fmt.Errorf("imported mark: %w", err)
 	}
 	if err := history.Lock.Block.Validate(); err != nil {
@@ -110,7 +110,7 @@ func (e Initialized) validate(replicaCount int) error {
 	if e.LastIssued == nil {
 		return nil
 	}
-	if e.LastIssued.Position != history.Mark {
+	if e.LastIssued.Position != history.HighWaterMark {
 		return fmt.Errorf("last issued message %v is not at the imported mark", e.LastIssued.Message)
 	}
 	return e.LastIssued.Validate()
@@ -124,7 +124,7 @@ func (k *KeyState) isMissingSignature() bool { return k.missing != chain.Positio
 
 // noteMissing records that a majority lacked a signature at position, unless this record covers it.
 func (k *KeyState) noteMissing(position chain.Position) {
-	if position.Compare(k.GetMark()) > 0 && position.Compare(k.missing) > 0 {
+	if position.Compare(k.GetHighWaterMark()) > 0 && position.Compare(k.missing) > 0 {
 		k.missing = position
 		k.save()
 		k.notify(NoticeRestored, fmt.Sprintf("a signature at %v is above the marks of a majority", position))
@@ -134,8 +134,8 @@ func (k *KeyState) noteMissing(position chain.Position) {
 
 // repairRecord merges another replica's history, in state, if that covers the missing signature. This replica's own
 // mark proves nothing: after a halt proof it rises past signatures that the record never held.
-func (k *KeyState) repairRecord(history protocol.History, state protocol.KeyState) {
-	if !k.isMissingSignature() || state <= protocol.StateRestored || history.Mark.Compare(k.missing) < 0 {
+func (k *KeyState) repairRecord(history protocol.ProtectionState, state protocol.KeyState) {
+	if !k.isMissingSignature() || state <= protocol.StateRestored || history.HighWaterMark.Compare(k.missing) < 0 {
 		return
 	}
 	k.record.merge(history)

@@ -13,7 +13,7 @@ const MaxEntries = 32
 // Entry is a vote that this replica has accepted, or knows to be issued.
 type Entry struct {
 	// Proposition must not be changed.
-	protocol.Proposition
+	protocol.AcceptRequest
 	// Attachment belongs to the caller.
 	Attachment any
 
@@ -33,16 +33,16 @@ func (e *Entry) IsHeldBy(index int) bool { return e.isHeld[index] }
 // Record holds the rules that one replica applies to one key by itself: the high-water mark, the lock and the fenced
 // rounds. The zero value has signed nothing.
 type Record struct {
-	state protocol.History
+	state protocol.ProtectionState
 	// entries are in the order of acceptance, with at most one per position.
 	entries []*Entry
 }
 
 // NewRecord returns a record with state and no entry.
-func NewRecord(state protocol.History) *Record { return &Record{state: state} }
+func NewRecord(state protocol.ProtectionState) *Record { return &Record{state: state} }
 
 // GetState returns the high-water mark, the lock and the fenced rounds.
-func (r *Record) GetState() protocol.History { return r.state }
+func (r *Record) GetState() protocol.ProtectionState { return r.state }
 
 // Find returns the entry at position, or nil.
 func (r *Record) Find(position chain.Position) *Entry {
@@ -55,7 +55,7 @@ func (r *Record) Find(position chain.Position) *Entry {
 }
 
 // Check decides on a request whose position has no entry.
-func (r *Record) Check(request *protocol.Proposition) Decision {
+func (r *Record) Check(request *protocol.AcceptRequest) Decision {
 	if decision := r.checkSlot(request.Message); !decision.isAllowed {
 		return decision
 	}
@@ -66,9 +66,9 @@ func (r *Record) checkSlot(message chain.Message) Decision {
 	switch {
 	case message.Step == chain.StepSkip:
 		// A skip has no content, so it conflicts with nothing, and a closed round may still need it.
-	case r.state.Burn.Covers(message.Height, message.Round):
-		return refuse(protocol.OutcomeBurned)
-	case message.Compare(r.state.Mark) <= 0:
+	case r.state.FencedRounds.Covers(message.Height, message.Round):
+		return refuse(protocol.OutcomeFencedRound)
+	case message.Compare(r.state.HighWaterMark) <= 0:
 		return refuse(protocol.OutcomeClosed)
 	}
 	return allowed
@@ -76,10 +76,10 @@ func (r *Record) checkSlot(message chain.Message) Decision {
 
 // checkLock is Tendermint's rule: a locked key prevotes another block only with a polka for it from the lock's round
 // or later.
-func (r *Record) checkLock(request *protocol.Proposition) Decision {
+func (r *Record) checkLock(request *protocol.AcceptRequest) Decision {
 	switch lock := r.state.Lock; {
 	case request.Step != chain.StepPrevote || request.Block.IsNil():
-	case r.state.Burn.LockUnknown && r.state.Burn.Height == request.Height:
+	case r.state.FencedRounds.LockUnknown && r.state.FencedRounds.Height == request.Height:
 		return refuse(protocol.OutcomeNilOnly)
 	case lock.Height == request.Height && lock.Block != request.Block && request.ProofOfLockRound < lock.Round:
 		return refuse(protocol.OutcomeLocked)
@@ -88,9 +88,9 @@ func (r *Record) checkLock(request *protocol.Proposition) Decision {
 }
 
 // Add appends an entry for a position that has none, and raises the high-water mark and the lock.
-func (r *Record) Add(request *protocol.Proposition) *Entry {
+func (r *Record) Add(request *protocol.AcceptRequest) *Entry {
 	assertInvariant(r.Find(request.Position) == nil, "a slot has at most one entry")
-	update := protocol.History{Mark: request.Position}
+	update := protocol.ProtectionState{HighWaterMark: request.Position}
 	if request.Step == chain.StepPrecommit && !request.Block.IsNil() {
 		update.Lock = protocol.Lock{Height: request.Height, Round: request.Round, Block: request.Block}
 	}
@@ -100,13 +100,13 @@ func (r *Record) Add(request *protocol.Proposition) *Entry {
 	if len(r.entries) == MaxEntries {
 		r.entries = slices.Delete(r.entries, 0, 1)
 	}
-	entry := &Entry{Proposition: *request}
+	entry := &Entry{AcceptRequest: *request}
 	r.entries = append(r.entries, entry)
 	return entry
 }
 
-func (r *Record) addIssued(vote protocol.Vote) *Entry {
-	entry := r.Add(&protocol.Proposition{Vote: vote})
+func (r *Record) addIssued(vote protocol.SignPayload) *Entry {
+	entry := r.Add(&protocol.AcceptRequest{SignPayload: vote})
 	entry.isIssued = true
 	return entry
 }
@@ -118,7 +118,7 @@ func (r *Record) removeEntries(matches func(*Entry) bool) {
 
 // merge raises the record to other. It accepts no message: two peers can hold votes that are each legal, but that
 // together break the lock rule.
-func (r *Record) merge(other protocol.History) { r.state = r.state.Merge(other) }
+func (r *Record) merge(other protocol.ProtectionState) { r.state = r.state.Merge(other) }
 
 // Decision is the result of a check. The zero value allows nothing.
 type Decision struct {

@@ -28,7 +28,10 @@ func runChecks(t *testing.T, record *safety.Record, cases []checkCase) {
 	t.Helper()
 	for _, testCase := range cases {
 		decision := record.Check(
-			&protocol.Proposition{Vote: protocol.Vote{Message: testCase.message}, ProofOfLockRound: testCase.proofOfLockRound},
+			&protocol.AcceptRequest{
+				SignPayload:      protocol.SignPayload{Message: testCase.message},
+				ProofOfLockRound: testCase.proofOfLockRound,
+			},
 		)
 		require.Equal(t, testCase.expected.String(), decision.Refusal.String(), testCase.name)
 		require.Equal(t, testCase.expected == 0, decision.IsAllowed(), testCase.name)
@@ -37,8 +40,12 @@ func runChecks(t *testing.T, record *safety.Record, cases []checkCase) {
 
 func TestMarkAndLock(t *testing.T) {
 	var record safety.Record
-	record.Add(&protocol.Proposition{Vote: protocol.Vote{Message: newMessage(5, 2, chain.StepPrecommit, blockX)}})
-	record.Add(&protocol.Proposition{Vote: protocol.Vote{Message: newMessage(5, 3, chain.StepPrecommit, noBlock)}})
+	record.Add(
+		&protocol.AcceptRequest{SignPayload: protocol.SignPayload{Message: newMessage(5, 2, chain.StepPrecommit, blockX)}},
+	)
+	record.Add(
+		&protocol.AcceptRequest{SignPayload: protocol.SignPayload{Message: newMessage(5, 3, chain.StepPrecommit, noBlock)}},
+	)
 	runChecks(t, &record, []checkCase{
 		{"below the mark", newMessage(5, 3, chain.StepPrevote, blockX), -1, protocol.OutcomeClosed},
 		{"skip below the mark", newMessage(5, 1, chain.StepSkip, noBlock), -1, 0},
@@ -54,25 +61,35 @@ func TestMarkAndLock(t *testing.T) {
 }
 
 func TestFencedRounds(t *testing.T) {
-	record := safety.NewRecord(protocol.History{Burn: protocol.Burn{Height: 5, Round: 3, LockUnknown: true}})
+	record := safety.NewRecord(
+		protocol.ProtectionState{FencedRounds: protocol.FencedRounds{Height: 5, Round: 3, LockUnknown: true}},
+	)
 	runChecks(t, record, []checkCase{
-		{"earlier height", newMessage(4, 9, chain.StepPrecommit, blockX), -1, protocol.OutcomeBurned},
-		{"next round", newMessage(5, 3, chain.StepPrecommit, noBlock), -1, protocol.OutcomeBurned},
+		{"earlier height", newMessage(4, 9, chain.StepPrecommit, blockX), -1, protocol.OutcomeFencedRound},
+		{"next round", newMessage(5, 3, chain.StepPrecommit, noBlock), -1, protocol.OutcomeFencedRound},
 		{"skip", newMessage(5, 3, chain.StepSkip, noBlock), -1, 0},
 		{"prevote", newMessage(5, 4, chain.StepPrevote, blockX), 3, protocol.OutcomeNilOnly},
 		{"nil prevote", newMessage(5, 4, chain.StepPrevote, noBlock), -1, 0},
-		{"round 0 of the next height", newMessage(6, 0, chain.StepPrevote, noBlock), -1, protocol.OutcomeBurned},
+		{"round 0 of the next height", newMessage(6, 0, chain.StepPrevote, noBlock), -1, protocol.OutcomeFencedRound},
 		{"round 1 of the next height", newMessage(6, 1, chain.StepPrevote, blockX), -1, 0},
 	})
-	runChecks(t, safety.NewRecord(protocol.History{Burn: protocol.Burn{Height: 5, Round: 3}}), []checkCase{
-		{"prevote with a known lock", newMessage(5, 4, chain.StepPrevote, blockX), -1, 0},
-	})
+	runChecks(
+		t,
+		safety.NewRecord(protocol.ProtectionState{FencedRounds: protocol.FencedRounds{Height: 5, Round: 3}}),
+		[]checkCase{
+			{"prevote with a known lock", newMessage(5, 4, chain.StepPrevote, blockX), -1, 0},
+		},
+	)
 }
 
 func TestEntriesAreBoundedAndTheirSlotsStayClosed(t *testing.T) {
 	var record safety.Record
 	for round := range int32(1000) {
-		record.Add(&protocol.Proposition{Vote: protocol.Vote{Message: newMessage(1, round, chain.StepPrevote, noBlock)}})
+		record.Add(
+			&protocol.AcceptRequest{
+				SignPayload: protocol.SignPayload{Message: newMessage(1, round, chain.StepPrevote, noBlock)},
+			},
+		)
 	}
 	oldest := newMessage(1, 1000-safety.MaxEntries, chain.StepPrevote, blockX)
 	require.NotNil(t, record.Find(oldest.Position))

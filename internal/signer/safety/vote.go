@@ -6,7 +6,7 @@ import (
 )
 
 // CheckRequest decides on a node's request for a position that has no entry.
-func (k *KeyState) CheckRequest(request *protocol.Proposition) Decision {
+func (k *KeyState) CheckRequest(request *protocol.AcceptRequest) Decision {
 	decision := k.CheckForwarded(request)
 	// A stock node sends no proofs. Its lease takes their place.
 	if !decision.isAllowed || k.key.Stock {
@@ -16,7 +16,7 @@ func (k *KeyState) CheckRequest(request *protocol.Proposition) Decision {
 }
 
 // CheckForwarded is CheckRequest for a request whose justification a peer has verified.
-func (k *KeyState) CheckForwarded(request *protocol.Proposition) Decision {
+func (k *KeyState) CheckForwarded(request *protocol.AcceptRequest) Decision {
 	if !k.GetGroupAt(request.Height).canAccept(request) {
 		return refuse(protocol.OutcomeFenced)
 	}
@@ -28,18 +28,18 @@ func (k *KeyState) CheckForwarded(request *protocol.Proposition) Decision {
 }
 
 // AcceptRequest records a request that CheckRequest allows. The caller writes the entry to the log.
-func (k *KeyState) AcceptRequest(request *protocol.Proposition) (*Entry, Effects) {
+func (k *KeyState) AcceptRequest(request *protocol.AcceptRequest) (*Entry, Effects) {
 	assertInvariant(k.CheckRequest(request).isAllowed, "only an allowed request is accepted")
 	return k.accept(request)
 }
 
 // AcceptForwarded is AcceptRequest for a request that CheckForwarded allows.
-func (k *KeyState) AcceptForwarded(request *protocol.Proposition) (*Entry, Effects) {
+func (k *KeyState) AcceptForwarded(request *protocol.AcceptRequest) (*Entry, Effects) {
 	assertInvariant(k.CheckForwarded(request).isAllowed, "only an allowed request is accepted")
 	return k.accept(request)
 }
 
-func (k *KeyState) accept(request *protocol.Proposition) (*Entry, Effects) {
+func (k *KeyState) accept(request *protocol.AcceptRequest) (*Entry, Effects) {
 	entry := k.record.Add(request)
 	entry.group = k.GetGroupAt(request.Height)
 	isComplete := k.provenance == protocol.ProvenanceComplete && !k.isMissingSignature()
@@ -69,13 +69,13 @@ type Sender struct {
 // shuts out a clone, and whatever a dead process still has in flight.
 func (k *KeyState) IsWithinGroup(sender Sender, vote *protocol.PeerVote) bool {
 	group := k.GetGroupAt(vote.Height)
-	return group.canAccept(&vote.Proposition) &&
+	return group.canAccept(&vote.AcceptRequest) &&
 		group.incarnations[sender.Index] == sender.Incarnation && group.incarnations[k.process.Index] == vote.To
 }
 
 // NoteAcknowledged records that sender holds the vote of entry durably.
 func (k *KeyState) NoteAcknowledged(sender Sender, vote *protocol.PeerVote, entry *Entry) {
-	assertInvariant(k.IsWithinGroup(sender, vote) && vote.Durable && entry.Vote == vote.Vote,
+	assertInvariant(k.IsWithinGroup(sender, vote) && vote.Durable && entry.SignPayload == vote.SignPayload,
 		"only an acknowledgement of the same vote, within the group, counts")
 	entry.isHeld[sender.Index] = true
 }
@@ -97,7 +97,7 @@ func (k *KeyState) TryIssue(entry *Entry) bool {
 // slotQuery collects what the peers hold in one slot that is closed here.
 type slotQuery struct {
 	position chain.Position
-	held     [protocol.MaxReplicas]protocol.Vote
+	held     [protocol.MaxReplicas]protocol.SignPayload
 }
 
 // BeginQuery starts to collect the peers' acknowledgements for a closed slot, in place of any other.
@@ -110,11 +110,11 @@ func (k *KeyState) NoteQueryAnswer(sender Sender, vote *protocol.PeerVote) *Entr
 	if k.query.position != vote.Position {
 		return nil
 	}
-	k.query.held[sender.Index] = vote.Vote
-	if !vote.Issued && k.query.held[k.getThirdIndex(sender.Index)] != vote.Vote {
+	k.query.held[sender.Index] = vote.SignPayload
+	if !vote.Issued && k.query.held[k.getThirdIndex(sender.Index)] != vote.SignPayload {
 		return nil
 	}
-	return k.record.addIssued(vote.Vote)
+	return k.record.addIssued(vote.SignPayload)
 }
 
 // getThirdIndex returns the index that is neither this replica's nor peerIndex. The three add up to 3.

@@ -30,7 +30,7 @@ func TestRecordDropsOnlyOldIssuedEntries(t *testing.T) {
 	f.acceptPrevote(6)
 	require.Nil(t, f.FindEntry(atHeight(3)))
 	require.NotNil(t, f.FindEntry(atHeight(4)))
-	require.Zero(t, f.GetHistory().Lock, "a prevote does not lock")
+	require.Zero(t, f.GetProtectionState().Lock, "a prevote does not lock")
 	require.Len(t, f.ToProto().Votes, 1)
 }
 
@@ -91,10 +91,13 @@ func TestLastUnissuedVoteSurvivesRestartsUntilMarkRises(t *testing.T) {
 	entry, _ := f.acceptPrevote(3)
 	f.restartProcess(nil)
 	f.restartProcess(nil)
-	require.Equal(t, &entry.Vote, f.GetLastVote())
+	require.Equal(t, &entry.SignPayload, f.GetLastVote())
 	f.applyEvent(
 		safety.Initialized{
-			Initialize: &protocol.Initialize{Members: runningMembers, History: &protocol.History{Mark: atHeight(4)}},
+			Initialize: &protocol.Initialize{
+				Members: runningMembers,
+				History: &protocol.ProtectionState{HighWaterMark: atHeight(4)},
+			},
 		},
 	)
 	require.Nil(t, f.GetLastVote())

@@ -170,7 +170,7 @@ func (s *server) createReplica(recovery wal.Recovery, listen string) error {
 	}
 	cluster := s.configured.Cluster
 	config := replication.Config{
-		ClusterID: cluster.ID, Index: s.index, Count: len(cluster.Members), Identity: identity, Random: s.process,
+		ClusterID: cluster.ID, Index: s.index, Count: len(cluster.Members), Identity: identity, ProcessNonce: s.process,
 		ReplicaKey: chain.PublicKey(replicaKey[len(chain.PublicKey{}):]), SignAsReplica: newSigner(replicaKey),
 		OperatorID: cluster.GetOperatorID(), WallOrigin: s.Now().Add(-time.Since(s.started)),
 	}

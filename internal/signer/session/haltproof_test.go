@@ -43,8 +43,8 @@ func TestGenesisBurnsThenRecoversLock(t *testing.T) {
 	first := network.nodes[0]
 	first.vote(0, chain.StepPrevote, blockX)
 	require.Less(t, network.runUntilReady(network.nodes...), 4*time.Second)
-	requireOutcome(t, protocol.OutcomeBurned, first.findResult(network.newMessage(0, chain.StepPrevote, blockX)))
-	require.Equal(t, protocol.Burn{Height: 1, Round: 1, LockUnknown: true}, first.record.Burn)
+	requireOutcome(t, protocol.OutcomeFencedRound, first.findResult(network.newMessage(0, chain.StepPrevote, blockX)))
+	require.Equal(t, protocol.FencedRounds{Height: 1, Round: 1, LockUnknown: true}, first.record.FencedRounds)
 
 	first.vote(2, chain.StepPrevote, blockX)
 	for _, node := range network.nodes {
@@ -54,10 +54,10 @@ func TestGenesisBurnsThenRecoversLock(t *testing.T) {
 		"the prevote waits for the lock proof")
 	network.run(time.Second)
 	requireOutcome(t, protocol.OutcomeSigned, first.findResult(network.newMessage(2, chain.StepPrevote, blockX)))
-	require.False(t, first.record.Burn.LockUnknown)
+	require.False(t, first.record.FencedRounds.LockUnknown)
 
 	network.commitBlocks(1)
-	requireOutcome(t, protocol.OutcomeBurned, first.vote(0, chain.StepPrevote, blockX))
+	requireOutcome(t, protocol.OutcomeFencedRound, first.vote(0, chain.StepPrevote, blockX))
 }
 
 func TestRecoveryTrafficIsLinear(t *testing.T) {
@@ -86,7 +86,7 @@ func TestRecoveryConvergesOnCongestedNetwork(t *testing.T) {
 		node.vote(0, chain.StepSkip, noBlock)
 	}
 	elapsed += network.runUntil(func() bool {
-		return !slices.ContainsFunc(network.nodes, func(node *node) bool { return node.record.Burn.LockUnknown })
+		return !slices.ContainsFunc(network.nodes, func(node *node) bool { return node.record.FencedRounds.LockUnknown })
 	})
 	t.Logf("%v, %d unicasts, %d broadcasts", elapsed, network.unicastCount, network.broadcastCount)
 	require.Less(t, float64(network.broadcastCount)/elapsed.Seconds(), 2/(300*time.Millisecond).Seconds(),
@@ -104,11 +104,12 @@ func TestRestoredSignerAdoptsLockOfOthers(t *testing.T) {
 	}
 	first.restartWithSigner("", backup...)
 	network.runUntil(func() bool {
-		return first.record != nil && first.record.Burn.Height == network.getHeight() && !first.record.Burn.LockUnknown
+		return first.record != nil && first.record.FencedRounds.Height == network.getHeight() &&
+			!first.record.FencedRounds.LockUnknown
 	})
 
 	require.Equal(t, polka.Message, first.record.Polka.Message)
-	requireOutcome(t, protocol.OutcomeBurned, first.vote(0, chain.StepPrecommit, noBlock))
+	requireOutcome(t, protocol.OutcomeFencedRound, first.vote(0, chain.StepPrecommit, noBlock))
 	result := first.vote(2, chain.StepPrevote, blockY)
 	requireOutcome(t, protocol.OutcomeLocked, result)
 	require.Equal(t, protocol.Lock{Height: network.getHeight(), Block: blockX}, result.Lock)
@@ -132,10 +133,10 @@ func TestLockProofNeedsMajorityPastPrecommit(t *testing.T) {
 	second.vote(0, chain.StepSkip, noBlock)
 	network.nodes[2].vote(0, chain.StepSkip, noBlock)
 	network.run(10 * time.Second)
-	require.True(t, second.record.Burn.LockUnknown)
+	require.True(t, second.record.FencedRounds.LockUnknown)
 
 	first.vote(0, chain.StepSkip, noBlock)
-	network.runUntil(func() bool { return !second.record.Burn.LockUnknown })
+	network.runUntil(func() bool { return !second.record.FencedRounds.LockUnknown })
 }
 
 func TestHaltProofThresholds(t *testing.T) {
@@ -202,7 +203,7 @@ func TestHaltProofWaitsUntilNodeReachesAttestedRound(t *testing.T) {
 	requireStaysFenced(t, first)
 	network.enterRound(3)
 	network.runUntilReady(first)
-	require.EqualValues(t, 4, first.record.Burn.Round)
+	require.EqualValues(t, 4, first.record.FencedRounds.Round)
 }
 
 // startLaggingNode has the other validators reach round 1 while the first node, restored with its signer,
@@ -249,7 +250,7 @@ func TestLaggingNodeProvesHaltOfHeightThatItPasses(t *testing.T) {
 		network.setView(network.view)
 		require.Equal(t, !isForged, first.GetStatus().Ready)
 		if !isForged {
-			requireOutcome(t, protocol.OutcomeBurned, first.vote(0, chain.StepPrevote, blockX))
+			requireOutcome(t, protocol.OutcomeFencedRound, first.vote(0, chain.StepPrevote, blockX))
 			require.Equal(t, 4, network.commitBlocks(4))
 		}
 	}
@@ -259,8 +260,8 @@ func TestLaggingNodeBurnsOnlyRoundsAttestedBeforeCatchUp(t *testing.T) {
 	network, first := startLaggingNode(t, nil)
 	network.enterRound(1)
 	network.runUntilReady(first)
-	require.Equal(t, network.getHeight(), first.record.Burn.Height)
-	require.EqualValues(t, 1, first.record.Burn.Round)
+	require.Equal(t, network.getHeight(), first.record.FencedRounds.Height)
+	require.EqualValues(t, 1, first.record.FencedRounds.Round)
 }
 
 // Nodes that have just started cannot know that the chain is halted, so their attestations complete no proof.
@@ -342,7 +343,7 @@ func TestRestartedReplicaPairsWithContinuousOneDuringHalt(t *testing.T) {
 
 	first.connect(cluster.Restart(2, nil, ""))
 	network.run(time.Second)
-	require.Equal(t, first.record.Burn, cluster.GetStatuses(first.key)[2].Burn)
+	require.Equal(t, first.record.FencedRounds, cluster.GetStatuses(first.key)[2].FencedRounds)
 	require.Nil(t, cluster.GetStatuses(first.key)[2].Fence)
 }
 

@@ -62,7 +62,7 @@ func (r *handoverRelay) uploadPosition(target base.Cluster) {
 	}
 }
 
-func (r *handoverRelay) sendCommands(cluster base.Cluster, commands []migration.Order) {
+func (r *handoverRelay) sendCommands(cluster base.Cluster, commands []migration.ReplicaCommand) {
 	for _, command := range commands {
 		for _, endpoint := range cluster {
 			if endpoint.Status.Replica.Index == command.Index {

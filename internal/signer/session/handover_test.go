@@ -34,7 +34,7 @@ func TestThirdRetirementSupplementsStaleHandover(t *testing.T) {
 	network.resume()
 	network.runMigrationUntilDone(source, target)
 	network.runUntilReady(second)
-	require.Negative(t, second.getStatus().Mark.Compare(signed.Position))
+	require.Negative(t, second.getStatus().HighWaterMark.Compare(signed.Position))
 	requireStates(t, protocol.StateRestored, target.GetStatuses(first.key))
 
 	second.connect(source.Replicas[0], source.Replicas[1], source.Restart(2, nil, ""))

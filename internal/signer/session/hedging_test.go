@@ -123,8 +123,8 @@ func TestOtherHolderLearnsWhetherPrimaryIsSilent(t *testing.T) {
 		})
 		holder.Send(connection, &protocol.NodeFrame{Key: key, Control: &protocol.NodeControl{Hello: &protocol.Hello{}},
 			Requests: []protocol.VoteRequest{{
-				ID: 1, Proposition: protocol.Proposition{
-					Vote: protocol.Vote{
+				ID: 1, AcceptRequest: protocol.AcceptRequest{
+					SignPayload: protocol.SignPayload{
 						Message: chain.Message{Position: chain.Position{Height: height, Step: chain.StepPrevote}},
 					},
 					Sequence: network.view.State.Claims.Get(primary.key.PublicKey).Latest.GetSequence(),

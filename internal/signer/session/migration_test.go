@@ -130,7 +130,7 @@ func TestHaltedMigrationCarriesRecordAndOutlivesSource(t *testing.T) {
 	handover.GenesisHash = network.view.State.GenesisHash
 	command := protocol.Command{Key: first.key.ID(), Handover: handover}
 	require.NoError(t, target.Replicas[0].RunCommand(command), "a repeated import")
-	require.EqualValues(t, 1, second.getStatus().Mark.Round)
+	require.EqualValues(t, 1, second.getStatus().HighWaterMark.Round)
 	require.ErrorContains(t, network.addTarget("third", 1, first).Replicas[0].RunCommand(command),
 		"handover is for cluster")
 
@@ -191,7 +191,7 @@ func TestTargetWaitsForSourceThatProvedHaltAfterExport(t *testing.T) {
 	second.connect(source.Replicas...)
 	network.runUntil(func() bool { return second.getStatus().Fence == nil })
 	require.True(t, first.getStatus().Retired)
-	require.EqualValues(t, 2, second.getStatus().Mark.Round)
+	require.EqualValues(t, 2, second.getStatus().HighWaterMark.Round)
 }
 
 // The claim has committed, but the chain halts again one height before it is in force.

@@ -358,7 +358,7 @@ func (n *network) commitBlocks(count int) int {
 // addTarget starts a cluster that has imported the key of node.
 func (n *network) addTarget(name string, replicaCount int, node *node) *signertest.Cluster {
 	target := n.NewCluster(name, replicaCount, false, node.key)
-	target.Initialize(protocol.Initialize{History: &node.getStatus().History})
+	target.Initialize(protocol.Initialize{History: &node.getStatus().ProtectionState})
 	return target
 }
 

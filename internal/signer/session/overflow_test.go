@@ -54,5 +54,5 @@ func TestForgedRoundDoesNotReopenPassedHeight(t *testing.T) {
 	network.view = haltedView
 	first.restart(first.cluster.Replicas...)
 	require.NotEqual(t, protocol.OutcomeSigned, first.vote(0, chain.StepPrevote, noBlock).Outcome, "burn is %+v",
-		first.getStatus().Burn)
+		first.getStatus().FencedRounds)
 }

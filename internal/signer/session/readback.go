@@ -56,7 +56,7 @@ func (r *recordReader) startHeight() {
 	if r.last == nil {
 		return
 	}
-	height := max(r.last.Mark.Height, r.last.Burn.Height+1)
+	height := max(r.last.HighWaterMark.Height, r.last.FencedRounds.Height+1)
 	for _, rank := range r.Certificates.GetRanks() {
 		height = max(height, rank.Height)
 	}
@@ -95,11 +95,11 @@ func (r *recordReader) buildRecord() *protocol.Record {
 	record := &protocol.Record{Issued: r.issued, RoundCertificate: r.Certificates.LoadVerified(protocol.KindRound)}
 	for _, cluster := range r.Clusters {
 		for _, endpoint := range cluster {
-			history := endpoint.Status.History
+			history := endpoint.Status.ProtectionState
 			if !isBinding(cluster, history.Lock) {
 				history.Lock = protocol.Lock{}
 			}
-			record.History = record.Merge(history)
+			record.ProtectionState = record.Merge(history)
 		}
 	}
 	if commit := r.Certificates.LoadVerified(protocol.KindCommit); commit != nil {
@@ -118,6 +118,7 @@ func isBinding(cluster base.Cluster, lock protocol.Lock) bool {
 }
 
 func isSameRecord(first, second *protocol.Record) bool {
-	return first.History == second.History && first.Commit == second.Commit && first.Polka == second.Polka &&
-		slices.Equal(first.Issued, second.Issued) && slices.Equal(first.RoundCertificate, second.RoundCertificate)
+	return first.ProtectionState == second.ProtectionState && first.Commit == second.Commit && first.Polka == second.Polka &&
+		slices.Equal(first.Issued, second.Issued) &&
+		slices.Equal(first.RoundCertificate, second.RoundCertificate)
 }

@@ -76,7 +76,7 @@ func TestReplicaOmittedFromFirstClaimCompletesMajority(t *testing.T) {
 	first.restart(cluster.Restart(0, [][]byte{}, "empty"), cluster.Replicas[1], cluster.Replicas[2])
 	network.runUntilReady(first)
 	requireOutcome(t, protocol.OutcomeSigned, first.vote(0, chain.StepSkip, noBlock))
-	network.runUntil(func() bool { return !first.getStatus().Burn.LockUnknown })
+	network.runUntil(func() bool { return !first.getStatus().FencedRounds.LockUnknown })
 	require.NotNil(t, cluster.GetStatuses(first.key)[2].Fence, "the omitted replica must not sign")
 }
 

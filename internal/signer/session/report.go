@@ -45,14 +45,15 @@ func scheduleReport(c *base.Context, endpoint *base.Endpoint, report *protocol.R
 	hasClaimChanged := endpoint.ReportedSequence != claims.Latest.GetSequence() ||
 		sent.Height < claims.EffectiveHeight && report.Height >= claims.EffectiveHeight
 	if hasClaimChanged || sent.Halted != report.Halted || sent.Progress != report.Progress ||
-		sent.Promised != report.Promised {
+		sent.BlockedByPendingClaim != report.BlockedByPendingClaim {
 		endpoint.NextReport = c.Now + reportRetryInterval
 		return true
 	}
 	if status.Claims.Latest.GetSequence() < claims.Latest.GetSequence() || status.Halted && !report.Halted {
 		return c.TryRepeat(&endpoint.NextReport, reportRetryInterval)
 	}
-	isStale := report.Halted && (!status.Halted || status.Height < report.Height) || report.Promised && !status.Promised
+	isStale := report.Halted && (!status.Halted || status.Height < report.Height) ||
+		report.BlockedByPendingClaim && !status.BlockedByPendingClaim
 	return isStale && c.TryRepeat(&endpoint.NextReport, base.HaltedPollInterval)
 }
 

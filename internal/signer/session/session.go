@@ -227,7 +227,7 @@ func (s *Session) GetStatus() Status {
 func (s *Session) synchronizeEndpoints() {
 	s.context.UploadHeightAhead()
 	report := protocol.Report{Height: s.context.GetHeight(), Halted: s.context.IsHalted()}
-	report.Progress, report.Promised = s.recovery.GetProgress()
+	report.Progress, report.BlockedByPendingClaim = s.recovery.GetProgress()
 	for _, endpoint := range s.context.Endpoints {
 		synchronizeEndpoint(s.context, endpoint, report, &s.reader)
 	}

@@ -114,7 +114,7 @@ func (c *signClient) resendRequest(endpoint *base.Endpoint, request *pendingRequ
 // resendUnblocked repeats the requests that a replica's new status may let through.
 func (c *signClient) resendUnblocked(endpoint *base.Endpoint, previous *protocol.KeyStatus) {
 	for _, request := range c.requests {
-		wasBlocked := !canSign(previous, request) || previous.Burn != endpoint.Status.Burn
+		wasBlocked := !canSign(previous, request) || previous.FencedRounds != endpoint.Status.FencedRounds
 		if wasBlocked && !request.isConcluded && canSign(endpoint.Status, request) {
 			c.resendRequest(endpoint, request)
 		}
@@ -185,7 +185,7 @@ func lacksUpload(endpoint *base.Endpoint, request *pendingRequest) bool {
 
 // refusalPriority lists the refusals from the least to the most informative.
 var refusalPriority = []protocol.Outcome{
-	protocol.OutcomeRefused, protocol.OutcomeNilOnly, protocol.OutcomeClosed, protocol.OutcomeBurned,
+	protocol.OutcomeRefused, protocol.OutcomeNilOnly, protocol.OutcomeClosed, protocol.OutcomeFencedRound,
 	protocol.OutcomeLocked,
 }
 

@@ -117,7 +117,7 @@ func (c *Cluster) Start(index int, machine string, disk [][]byte, restoreSign st
 		ClusterID: sha256.Sum256([]byte(c.Name)), Index: index, Count: len(c.Replicas), Witnesses: [3]bool{2: true},
 		Identity: sha256.Sum256(fmt.Append(nil, c.Name, index, machine)),
 		// The multiplier keeps the order of the random parts unrelated to the order of the starts.
-		Random: world.startCount * 0x9E3779B97F4A7C15,
+		ProcessNonce: world.startCount * 0x9E3779B97F4A7C15,
 	}
 	SetReplicaKey(&config, fmt.Sprint(c.Name, index))
 	if c.Configure != nil {

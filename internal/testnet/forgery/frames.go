@@ -228,7 +228,7 @@ func (f *forger) inventHandover() protocol.NodeFrame {
 		handover.Uncontested = true
 		handover.Retirements = slices.Clone(handover.Retirements)
 		for index := range f.random.IntN(len(handover.Retirements) + 1) {
-			handover.Retirements[index].History = protocol.History{}
+			handover.Retirements[index].ProtectionState = protocol.ProtectionState{}
 			handover.Retirements[index].AfterStored = true
 		}
 		command = &protocol.Command{Handover: &handover}

@@ -106,8 +106,8 @@ func (network *Network) probeCluster(ctx context.Context, asker *Member, credent
 	for index, message := range requests {
 		// Like any node that has reached the height, the probe names the claim that the chain has in force there.
 		sequence := network.Table.GetProcess(asker.Validator - 1).GetClaimInForce(message.Height)
-		proposition := protocol.Proposition{Vote: protocol.Vote{Message: message}, Sequence: sequence, ProofOfLockRound: -1}
-		frames = append(frames, protocol.NodeFrame{Requests: []protocol.VoteRequest{{ID: uint64(index + 1), Proposition: proposition}}})
+		proposition := protocol.AcceptRequest{SignPayload: protocol.SignPayload{Message: message}, Sequence: sequence, ProofOfLockRound: -1}
+		frames = append(frames, protocol.NodeFrame{Requests: []protocol.VoteRequest{{ID: uint64(index + 1), AcceptRequest: proposition}}})
 	}
 	var replicas sync.WaitGroup
 	answers := make([][]*protocol.VoteReply, len(credential.Replicas))

@@ -93,8 +93,8 @@ func (n *nativeNode) uploadHeight(encoded []byte, holders ...*transport.Connecti
 }
 
 func (n *nativeNode) newFrame(message chain.Message, uploadsCertificates bool) *protocol.NodeFrame {
-	request := protocol.Proposition{Vote: protocol.Vote{Message: message}, Sequence: 1, ProofOfLockRound: -1}
-	frame := &protocol.NodeFrame{Key: n.key, Requests: []protocol.VoteRequest{{ID: n.lastID, Proposition: request}}}
+	request := protocol.AcceptRequest{SignPayload: protocol.SignPayload{Message: message}, Sequence: 1, ProofOfLockRound: -1}
+	frame := &protocol.NodeFrame{Key: n.key, Requests: []protocol.VoteRequest{{ID: n.lastID, AcceptRequest: request}}}
 	if uploadsCertificates {
 		frame.Certificates = n.chain.justification.Load().certificates
 	}

@@ -175,7 +175,7 @@ func (p *replicaProcess) noteHaltProof(validator *validator) {
 		if issued.provenLockHeights == nil {
 			issued.provenLockHeights = map[int64]bool{}
 		}
-		issued.provenLockHeights[p.getKeyStatus(validator).Burn.Height] = true
+		issued.provenLockHeights[p.getKeyStatus(validator).FencedRounds.Height] = true
 	}
 }
 

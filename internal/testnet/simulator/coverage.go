@@ -155,7 +155,7 @@ func (w *world) observeSignResult(node *nodeProcess, result protocol.SignResult)
 }
 
 func (w *world) observeRecord(node *nodeProcess, record *protocol.Record) {
-	w.tracef(node.name, "reads back %v with %d votes", record.History, len(record.Issued))
+	w.tracef(node.name, "reads back %v with %d votes", record.ProtectionState, len(record.Issued))
 	if status := node.driver.GetConsensusStatus(); record.Lock.Height == status.Height &&
 		record.Lock.Round > status.LockedRound {
 		w.count(counterLocksAdopted)

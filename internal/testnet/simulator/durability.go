@@ -43,7 +43,7 @@ func (w *world) checkDurability(cluster *cluster, validator *validator, message 
 	for index, process := range cluster.replicas {
 		mark := cluster.durableMarks[durableKey{index, validator.keyID}]
 		if replays {
-			mark = process.readHistory(process.disk, validator).Mark
+			mark = process.readHistory(process.disk, validator).HighWaterMark
 		}
 		if mark.Compare(message.Position) >= 0 {
 			durableCount++
@@ -56,6 +56,6 @@ func (w *world) checkDurability(cluster *cluster, validator *validator, message 
 }
 
 // readHistory returns what a start from disk would know about the key.
-func (p *replicaProcess) readHistory(disk replicaDisk, validator *validator) protocol.History {
-	return p.openReplica(disk, 1).GetKeyStatus(0, validator.keyID).History
+func (p *replicaProcess) readHistory(disk replicaDisk, validator *validator) protocol.ProtectionState {
+	return p.openReplica(disk, 1).GetKeyStatus(0, validator.keyID).ProtectionState
 }

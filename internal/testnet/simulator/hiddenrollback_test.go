@@ -25,7 +25,7 @@ type hiddenRollback struct {
 // survivorState is all that the survivors hold when they meet. Nothing else reaches them afterwards.
 type survivorState struct {
 	disk          replicaDisk
-	witness       protocol.History
+	witness       protocol.ProtectionState
 	standbyHeight int
 }
 
@@ -63,7 +63,7 @@ func (h hiddenRollback) run() (survivors survivorState, hasResumed bool, failure
 		if !h.isSiteLost {
 			b.rollBack(moment, h.sign)
 		}
-		survivors = survivorState{b.disk, witness.getKeyStatus(key).History, len(standby.disk.commits)}
+		survivors = survivorState{b.disk, witness.getKeyStatus(key).ProtectionState, len(standby.disk.commits)}
 		// The restart ends the standby's connection to a.
 		standby.stop(stopKill)
 		if h.restartsWitness {

@@ -129,7 +129,7 @@ func (w *world) describe() string {
 			for _, validator := range process.cluster.validators {
 				status := process.getKeyStatus(validator)
 				fmt.Fprintf(&text, "  %s %s: %v, mark %v, burn %v, claim %d, fence %v, lock wait %v\n",
-					process.name, validator.name, status.State, status.Mark, status.Burn,
+					process.name, validator.name, status.State, status.HighWaterMark, status.FencedRounds,
 					status.Claims.Latest.GetSequence(), status.Fence, status.LockWait)
 			}
 		}

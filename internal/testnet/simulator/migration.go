@@ -124,7 +124,7 @@ func (d *migrationDriver) readStatuses(cluster *cluster) []*protocol.KeyStatus {
 	return statuses
 }
 
-func (d *migrationDriver) sendOrders(cluster *cluster, orders []migration.Order) {
+func (d *migrationDriver) sendOrders(cluster *cluster, orders []migration.ReplicaCommand) {
 	world := d.world
 	for _, order := range orders {
 		if process := cluster.replicas[order.Index]; !world.drawPercent(world.lossPercent) {

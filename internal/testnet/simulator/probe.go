@@ -72,8 +72,8 @@ func (p *replicaProcess) handleProbe(
 	}
 	for index, message := range messages {
 		frame.Requests = append(frame.Requests,
-			protocol.VoteRequest{ID: uint64(index + 1), Proposition: protocol.Proposition{
-				Vote: protocol.Vote{Message: message}, Sequence: claims.GetInForce(message.Height).GetSequence(),
+			protocol.VoteRequest{ID: uint64(index + 1), AcceptRequest: protocol.AcceptRequest{
+				SignPayload: protocol.SignPayload{Message: message}, Sequence: claims.GetInForce(message.Height).GetSequence(),
 				ProofOfLockRound: -1,
 			}})
 	}

@@ -79,7 +79,7 @@ func (p *replicaProcess) openReplica(disk replicaDisk, random uint64) *replicati
 	cluster := p.cluster
 	config := replication.Config{
 		ClusterID: cluster.id, Index: p.index, Count: len(cluster.replicas),
-		ReplicaKey: p.replicaKey.publicKey, SignAsReplica: p.replicaKey.sign, Identity: p.identity, Random: random,
+		ReplicaKey: p.replicaKey.publicKey, SignAsReplica: p.replicaKey.sign, Identity: p.identity, ProcessNonce: random,
 		OperatorID: cluster.operatorID, WallOrigin: genesisTime.Add(p.world.now),
 	}
 	if !disk.trustRoot.GenesisHash.IsZero() {

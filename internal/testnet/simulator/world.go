@@ -240,7 +240,7 @@ func (c *cluster) initializeKey(validator *validator, isGenerated bool) {
 	if !isGenerated {
 		state := c.replicas[0].world.ledger.getLatestState()
 		inForce := migration.GetEntryInForce(state.Claims.Get(validator.publicKey), state.Height)
-		initialize.History = &protocol.History{Mark: chain.Position{Height: inForce.EffectiveHeight}}
+		initialize.History = &protocol.ProtectionState{HighWaterMark: chain.Position{Height: inForce.EffectiveHeight}}
 	}
 	for _, process := range c.replicas {
 		process.handleCommand(protocol.Command{Key: validator.keyID, Initialize: initialize})

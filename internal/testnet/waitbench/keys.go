@@ -98,13 +98,13 @@ func (bench *bench) timeCommand(ctx context.Context, cluster *signercluster.Clus
 }
 
 func (bench *bench) timeImport(ctx context.Context, cluster *signercluster.Cluster, names []string) error {
-	history := protocol.History{Mark: chain.Position{Height: 7, Step: chain.StepPrevote}}
+	history := protocol.ProtectionState{HighWaterMark: chain.Position{Height: 7, Step: chain.StepPrevote}}
 	for _, name := range names {
 		publicKey, privateKey, err := ed25519.GenerateKey(nil)
 		if err != nil {
 			return err
 		}
-		path, record := filepath.Join(bench.directory, name), interchange.Record{PublicKey: chain.PublicKey(publicKey), History: history}
+		path, record := filepath.Join(bench.directory, name), interchange.Record{PublicKey: chain.PublicKey(publicKey), ProtectionState: history}
 		if err := errors.Join(interchange.WriteKey(interchange.FormatTmkms, path+".key", privateKey),
 			interchange.WriteRecords(interchange.FormatTmkms, path+".json", interchange.Chain{ID: homes.ChainID}, record)); err != nil {
 			return err

@@ -202,7 +202,7 @@ func (p *prover) proveHalt(endpoint *base.Endpoint, handover *protocol.Handover)
 func (p *prover) proveLock(nilOnly []*base.Endpoint) bool {
 	evidence := protocol.Evidence{Kind: protocol.EvidenceLock}
 	for _, endpoint := range nilOnly {
-		evidence.Round = max(evidence.Round, endpoint.Status.Burn.Round-1)
+		evidence.Round = max(evidence.Round, endpoint.Status.FencedRounds.Round-1)
 	}
 	polka := p.context.Certificates.LoadHighestPolka()
 	if base.GetPolkaRound(p.polka) > base.GetPolkaRound(polka) {

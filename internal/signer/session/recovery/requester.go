@@ -72,7 +72,7 @@ func findMissingProofs(c *base.Context, state *chain.State) (found []missingProo
 			if needsHaltProof(current) || needsHaltProof(next) {
 				missing.fenced = append(missing.fenced, endpoint)
 			}
-			if status.Burn.LockUnknown && status.Burn.Height == height {
+			if status.FencedRounds.LockUnknown && status.FencedRounds.Height == height {
 				missing.nilOnly = append(missing.nilOnly, endpoint)
 			}
 			handover := status.Migration.Handover
