@@ -31,10 +31,10 @@ func newBenchChainCommand() *cobra.Command {
 	runCount := command.Flags().Int("runs", 3, "the number of runs of each engine")
 	var peer cometbench.Options
 	command.Flags().StringVar(&peer.Executable, "cometbft", "", "path of a CometBFT binary, v0.38 or later")
-	command.Flags().IntVar(&peer.TransactionsPerBlock, "cometbft-tx-per-block", 0, "give CometBFT this many transactions a block, instead of a rate that may overload it")
+	command.Flags().IntVar(&peer.TransactionsPerBlock, "cometbft-tx-per-block", 0,
+		"give CometBFT this many transactions a block, instead of a rate that may overload it")
 	onlyPeer := command.Flags().Bool("only-cometbft", false, "do not run Haltsafe")
 	var options runner.Options
-	addCPUPrioritiesFlag(command, &options.Network)
 	overrides, asJSON := addScenarioOverrideFlags(command), addJSONFlag(command)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		definition, err := overrides.readScenario(arguments[0])
@@ -43,7 +43,8 @@ func newBenchChainCommand() *cobra.Command {
 		}
 		switch {
 		case *runCount < 1 || peer.TransactionsPerBlock < 0:
-			return fmt.Errorf("--runs is %d and --cometbft-tx-per-block is %d, expected positive numbers", *runCount, peer.TransactionsPerBlock)
+			return fmt.Errorf("--runs is %d and --cometbft-tx-per-block is %d, expected positive numbers", *runCount,
+				peer.TransactionsPerBlock)
 		case peer.Executable != "":
 			if err := cometbench.CheckScenario(definition); err != nil {
 				return err
@@ -51,7 +52,8 @@ func newBenchChainCommand() *cobra.Command {
 		case *onlyPeer || peer.TransactionsPerBlock > 0:
 			return errors.New("--only-cometbft and --cometbft-tx-per-block need --cometbft")
 		}
-		options.Network.Scenario, options.Network.LogLevel, options.Progress = definition, getLogLevel(command), command.ErrOrStderr()
+		options.Network.Scenario, options.Network.LogLevel, options.Progress = definition, getLogLevel(command),
+			command.ErrOrStderr()
 		var results chainBenchResults
 		var failures []string
 		for range *runCount {
@@ -89,12 +91,16 @@ func printChainBenchTable(command *cobra.Command, results chainBenchResults) err
 	text.WriteString("engine\tblocks/s\ttx/s\trefused tx\tCPU s/node/block\tpeak MiB\tdecision p99 ms\tworst key\tsigning refused\tunanswered" +
 		"\tpeak signer MiB\tmigration s\tresume: first/fourth s\n")
 	for _, report := range results.Haltsafe {
-		fmt.Fprintf(&text, "haltsafe\t%.2f\t%.0f\t%d\t%.3f\t%.0f\t%.0f\t%.2f%%\t%d\t%d\t%.0f\t%s\t%s\n", report.BlocksPerSecond, report.TransfersPerSecond,
-			report.Transactions.Refused, report.CPUPerNodeBlock, report.PeakNodeMiB, report.CommitLatency.P99, 100*report.WorstKeySignedShare,
-			report.SignRefused, report.SignUnanswered, report.PeakSignerMiB, formatMigrations(report.Migrations), formatResumes(report.Resume))
+		fmt.Fprintf(&text, "haltsafe\t%.2f\t%.0f\t%d\t%.3f\t%.0f\t%.0f\t%.2f%%\t%d\t%d\t%.0f\t%s\t%s\n",
+			report.BlocksPerSecond, report.TransfersPerSecond,
+			report.Transactions.Refused, report.CPUPerNodeBlock, report.PeakNodeMiB, report.CommitLatency.P99,
+			100*report.WorstKeySignedShare,
+			report.SignRefused, report.SignUnanswered, report.PeakSignerMiB, formatMigrations(report.Migrations),
+			formatResumes(report.Resume))
 	}
 	for _, result := range results.CometBFT {
-		fmt.Fprintf(&text, "cometbft\t%.2f\t%.0f\t%d\t%.3f\t%.0f\t-\t-\t-\t-\t-\t-\t%s\n", result.BlocksPerSecond, result.TransactionsPerSecond,
+		fmt.Fprintf(&text, "cometbft\t%.2f\t%.0f\t%d\t%.3f\t%.0f\t-\t-\t-\t-\t-\t-\t%s\n", result.BlocksPerSecond,
+			result.TransactionsPerSecond,
 			result.RefusedCount, result.CPUPerNodeBlock, result.PeakNodeMiB, formatResumes(result.Resume))
 	}
 	table := newTable(command)

@@ -6,7 +6,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/haltsafe/haltsafe/internal/testnet/checker"
-	"github.com/haltsafe/haltsafe/internal/testnet/localnet"
 	"github.com/haltsafe/haltsafe/internal/testnet/runner"
 	"github.com/haltsafe/haltsafe/internal/testnet/scenario"
 )
@@ -16,7 +15,8 @@ func newScenarioCommand() *cobra.Command {
 		Use: "scenario", Short: "Rehearse failures on a network of real processes",
 		Example: "  haltsafe scenario run scenarios/smoke.json",
 	}
-	command.AddCommand(newScenarioRunCommand(), newScenarioCheckCommand(), newScenarioValidateCommand(), newScenarioGenerateCommand())
+	command.AddCommand(newScenarioRunCommand(), newScenarioCheckCommand(), newScenarioValidateCommand(),
+		newScenarioGenerateCommand())
 	return command
 }
 
@@ -31,18 +31,20 @@ func newScenarioRunCommand() *cobra.Command {
 		Args: cobra.ExactArgs(1),
 	}
 	flags := command.Flags()
-	flags.StringVar(&options.HistoryPath, "history", "", "write the history to this file as JSON Lines (compressed if it ends in .gz)")
+	flags.StringVar(&options.HistoryPath, "history", "",
+		"write the history to this file as JSON Lines (compressed if it ends in .gz)")
 	flags.StringVar(&options.Network.Directory, "dir", "", "directory of the network's files (default: a temporary one)")
 	flags.BoolVar(&options.Network.Keep, "keep", false, "keep the directory, with its logs and profiles")
-	flags.StringArrayVar(&options.Profile, "profile", nil, "profile the selected processes into DIR/profiles; implies --keep (repeatable)")
-	addCPUPrioritiesFlag(command, &options.Network)
+	flags.StringArrayVar(&options.Profile, "profile", nil,
+		"profile the selected processes into DIR/profiles; implies --keep (repeatable)")
 	overrides, asJSON := addScenarioOverrideFlags(command), addJSONFlag(command)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		definition, err := overrides.readScenario(arguments[0])
 		if err != nil {
 			return err
 		}
-		options.Network.Scenario, options.Network.LogLevel, options.Progress = definition, getLogLevel(command), command.ErrOrStderr()
+		options.Network.Scenario, options.Network.LogLevel, options.Progress = definition, getLogLevel(command),
+			command.ErrOrStderr()
 		options.Network.Keep = options.Network.Keep || len(options.Profile) > 0
 		report, err := runner.RunLocal(command.Context(), options)
 		if err != nil {
@@ -86,8 +88,10 @@ func newScenarioValidateCommand() *cobra.Command {
 		if *asJSON {
 			return printJSON(command, definition)
 		}
-		_, err = fmt.Fprintf(command.OutOrStdout(), "%q is valid: %d validators, %d of them the operator's, %d events in %v s\n", definition.Name,
-			len(definition.ListPowers()), len(definition.Operator.ListValidators()), len(definition.ExpandTimeline()), definition.Duration)
+		_, err = fmt.Fprintf(command.OutOrStdout(),
+			"%q is valid: %d validators, %d of them the operator's, %d events in %v s\n", definition.Name,
+			len(definition.ListPowers()), len(definition.Operator.ListValidators()), len(definition.ExpandTimeline()),
+			definition.Duration)
 		return err
 	}
 	return command
@@ -104,9 +108,4 @@ func printScenarioReport(command *cobra.Command, report *checker.Report, asJSON 
 		return fmt.Errorf("the run failed; the first failure is: %s", report.Failures[0])
 	}
 	return err
-}
-
-func addCPUPrioritiesFlag(command *cobra.Command, options *localnet.Options) {
-	command.Flags().BoolVar(&options.CPUPriorities, "cpu-priorities", false,
-		"on a host with far too few cores, run all processes but the relays and the operator's signer replicas at a lower priority")
 }

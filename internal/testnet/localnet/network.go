@@ -114,12 +114,22 @@ func (network *Network) newMember(process *layout.Process) (*Member, error) {
 		member.defaultRate = *model.NodeRate
 	}
 	member.setThrottles(nil)
-	member.Supervised = supervisor.NewProcess(limitCPU(supervisor.Command{
+	member.Supervised = supervisor.NewProcess(supervisor.Command{
 		Executable: network.options.Executable, Arguments: arguments, LogPath: directory.GetLogPath(process),
-		Files:  []*os.File{network.Table.File()},
-		OnExit: func(reason error) { network.handleExit(member, reason) },
-	}, process, runtime.NumCPU(), network.options.CPUPriorities))
+		Files:       []*os.File{network.Table.File()},
+		OnExit:      func(reason error) { network.handleExit(member, reason) },
+		Environment: []string{fmt.Sprintf("GOMAXPROCS=%d", network.computeThreadCount())},
+	})
 	return member, nil
+}
+
+// computeThreadCount gives each child a node's share of the cores. With hundreds of processes, more would only spin.
+func (network *Network) computeThreadCount() int {
+	const minThreadCount = 2
+	nodes := network.Manifest.Filter(func(process *layout.Process) bool {
+		return process.IsNode() && process.Host == network.options.Host
+	})
+	return min(max(runtime.NumCPU()/max(len(nodes), 1), minThreadCount), runtime.NumCPU())
 }
 
 func (network *Network) handleExit(member *Member, reason error) {

@@ -35,10 +35,6 @@ type Options struct {
 	HistoryDirectory string
 	// TimelineOnly promises that no event but those of the scenario's timeline will be applied.
 	TimelineOnly bool
-	// CPUPriorities runs all processes but the seeds and the operator's replicas at nice +10 on one thread. With it,
-	// 1,000 validators start on 32 cores. It is off because it makes a scenario easier, and favors other programs
-	// on the host. Turn it on for more than about 30 processes per core (journal/thousand-validators.md).
-	CPUPriorities bool
 	// Host selects the processes of one machine, for Open.
 	Host string
 	// Edits change the generated files, for tests.
