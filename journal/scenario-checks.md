@@ -30,7 +30,8 @@ precommit of the previous height, so no commit was waiting during the halt. The 
 
 **Failures that apply later.** Reading result codes from blocks is cheap and complete, but trusts the product's own list of
 which codes are final. Sending everything through `broadcast_tx_commit` is independent, but holds 3,000 connections open. The
-load does the first for all transfers and the second for ten a second.
+load does the first for all transfers and the second for ten a second. A node patched to report every failure as final
+failed `reorder-transactions.json` at height 5.
 
 **Answers that go back.** Each host queries its own nodes, one request at a time, so the order needs no clock. Status heights
 are not checked: a restored node must report its true, lower height. On their first run, against a node that still judged

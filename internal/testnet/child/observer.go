@@ -45,14 +45,14 @@ func newObserver(
 }
 
 // record ends the process if it cannot write, because a signature must not leave unrecorded.
-func (observer *observer) record(records ...history.Record) {
-	if err := observer.writer.Append(records...); err != nil {
-		panic(fmt.Sprintf("write history of %s: %v", observer.process.Name, err))
+func (o *observer) record(records ...history.Record) {
+	if err := o.writer.Append(records...); err != nil {
+		panic(fmt.Sprintf("write history of %s: %v", o.process.Name, err))
 	}
 }
 
-func (observer *observer) ObserveSignatures(signatures []platform.IssuedSignature) {
-	now, name := history.GetCurrentTime(), observer.process.Name
+func (o *observer) ObserveSignatures(signatures []platform.IssuedSignature) {
+	now, name := history.GetCurrentTime(), o.process.Name
 	records := make([]history.Record, len(signatures))
 	for index, issued := range signatures {
 		if message := issued.Message; message.Step == chain.StepSkip {
@@ -65,84 +65,84 @@ func (observer *observer) ObserveSignatures(signatures []platform.IssuedSignatur
 			}
 		}
 	}
-	observer.record(records...)
+	o.record(records...)
 	for _, issued := range signatures {
-		index, found := observer.keyIndexes[issued.PublicKey]
+		index, found := o.keyIndexes[issued.PublicKey]
 		round := conditions.PackRound(issued.Message.Height, issued.Message.Round)
 		if found && issued.Message.Step == chain.StepPrevote {
-			conditions.StoreMaximum(&observer.table.GetProcess(index).Prevote, round)
+			conditions.StoreMaximum(&o.table.GetProcess(index).Prevote, round)
 		} else if found && issued.Message.Step == chain.StepPrecommit {
-			conditions.StoreMaximum(&observer.table.GetProcess(index).Precommit, round)
+			conditions.StoreMaximum(&o.table.GetProcess(index).Precommit, round)
 		}
 	}
 }
 
-func (observer *observer) ObserveKeyRelease(chain.PublicKey) {
-	observer.table.ReleasedKeyCount().Add(1)
+func (o *observer) ObserveKeyRelease(chain.PublicKey) {
+	o.table.ReleasedKeyCount().Add(1)
 }
 
-func (observer *observer) ObserveSignRequest(
+func (o *observer) ObserveSignRequest(
 	position chain.Position, outcome platform.SignOutcome, latency time.Duration,
 ) {
-	if observer.process.IsOperatorNode() {
-		observer.record(history.SignRequest{
-			Node: observer.process.Name, Position: position, Outcome: outcomeNames[outcome], Latency: latency,
+	if o.process.IsOperatorNode() {
+		o.record(history.SignRequest{
+			Node: o.process.Name, Position: position, Outcome: outcomeNames[outcome], Latency: latency,
 			Time: history.GetCurrentTime(),
 		})
 	}
 }
 
-func (observer *observer) ObserveDecision(commit *chain.VoteGroup, validators *chain.ValidatorSet) {
-	observer.recordCommit(commit, validators, false)
-	observer.decided.Store(&commit.Block)
+func (o *observer) ObserveDecision(commit *chain.VoteGroup, validators *chain.ValidatorSet) {
+	o.recordCommit(commit, validators, false)
+	o.decided.Store(&commit.Block)
 }
 
-func (observer *observer) recordCommit(commit *chain.VoteGroup, validators *chain.ValidatorSet, caughtUp bool) {
+func (o *observer) recordCommit(commit *chain.VoteGroup, validators *chain.ValidatorSet, caughtUp bool) {
 	now, hash := history.GetCurrentTime(), validators.Hash()
-	if recorded := observer.recordedSet.Load(); observer.lacksDetails(commit.Height) &&
+	if recorded := o.recordedSet.Load(); o.lacksDetails(commit.Height) &&
 		(recorded == nil || *recorded != hash) {
 		set := history.Validators{Hash: hash}
 		for index := range validators.Len() {
 			set.Keys, set.Powers = append(set.Keys, validators.At(index).PublicKey),
 				append(set.Powers, validators.At(index).Power)
 		}
-		observer.record(set)
-		observer.recordedSet.Store(&hash)
+		o.record(set)
+		o.recordedSet.Store(&hash)
 	}
 	var power int64
 	for index := range commit.Signers.All() {
 		power += validators.At(index).Power
 	}
-	observer.record(history.Commit{
-		Node: observer.process.Name, Height: commit.Height, BlockHash: commit.Block.Hash, Round: commit.Round,
+	o.record(history.Commit{
+		Node: o.process.Name, Height: commit.Height, BlockHash: commit.Block.Hash, Round: commit.Round,
 		Signers: commit.Signers, ValidatorsHash: hash, Time: now, Power: power, CaughtUp: caughtUp,
 	})
-	conditions.StoreMaximum(observer.table.DecidedHeight(), commit.Height)
+	conditions.StoreMaximum(o.table.DecidedHeight(), commit.Height)
 }
 
 // lacksDetails reports whether no node on this machine has recorded the block at height yet.
-func (observer *observer) lacksDetails(height int64) bool {
-	return observer.recordsBlocks && observer.table.RecordedHeight().Load() < height
+func (o *observer) lacksDetails(height int64) bool {
+	return o.recordsBlocks && o.table.RecordedHeight().Load() < height
 }
 
-func (observer *observer) ObserveBlock(applied platform.AppliedBlock) {
+func (o *observer) ObserveBlock(applied platform.AppliedBlock) {
 	state := applied.State
-	if decided := observer.decided.Load(); decided == nil || *decided != applied.Commit.Block {
-		observer.recordCommit(applied.Commit, state.LastValidators, true)
+	if decided := o.decided.Load(); decided == nil || *decided != applied.Commit.Block {
+		o.recordCommit(applied.Commit, state.LastValidators, true)
 	}
-	if applied.Block != nil && observer.lacksDetails(state.Height) {
-		observer.record(describeBlock(applied))
+	if applied.Block != nil && o.lacksDetails(state.Height) {
+		o.record(describeBlock(applied))
 		for _, claim := range applied.Block.Claims {
-			if index, found := observer.keyIndexes[claim.Validator]; found {
-				observer.table.GetProcess(index).RecordClaim(claim.Sequence, state.Height+chain.ClaimDelay)
+			if index, found := o.keyIndexes[claim.Validator]; found {
+				o.table.GetProcess(index).RecordClaim(claim.Sequence, state.Height+chain.ClaimDelay)
 			}
 		}
-		conditions.StoreMaximum(observer.table.RecordedHeight(), state.Height)
+		conditions.StoreMaximum(o.table.RecordedHeight(), state.Height)
 	}
-	observer.record(history.State{
-		Node: observer.process.Name, Height: state.Height, AppHash: fmt.Sprintf("%X", state.AppHash),
+	o.record(history.State{
+		Node: o.process.Name, Height: state.Height, AppHash: fmt.Sprintf("%X", state.AppHash),
 	})
-	observer.table.GetProcess(observer.process.Index).Height.Store(state.Height)
+	o.table.GetProcess(o.process.Index).Height.Store(state.Height)
 }
 
 func describeBlock(applied platform.AppliedBlock) history.Block {

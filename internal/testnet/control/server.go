@@ -63,12 +63,12 @@ type server struct {
 	faults []*fault
 }
 
-func (server *server) newHandler() http.Handler {
+func (s *server) newHandler() http.Handler {
 	router := http.NewServeMux()
 	for pattern, apply := range map[string]func(body []byte) error{
 		"GET /v1/status":    func([]byte) error { return nil },
-		"POST /v1/faults":   server.startFault,
-		"DELETE /v1/faults": func([]byte) error { return server.endFaults(func(*fault) bool { return true }) },
+		"POST /v1/faults":   s.startFault,
+		"DELETE /v1/faults": func([]byte) error { return s.endFaults(func(*fault) bool { return true }) },
 	} {
 		router.HandleFunc(pattern, func(response http.ResponseWriter, request *http.Request) {
 			body, err := io.ReadAll(http.MaxBytesReader(response, request.Body, maxRequestBytes))
@@ -79,75 +79,79 @@ func (server *server) newHandler() http.Handler {
 				http.Error(response, err.Error(), http.StatusBadRequest)
 				return
 			}
-			_ = json.NewEncoder(response).Encode(server.getStatus()) // Fails only if the client has left.
+			_ = json.NewEncoder(response).Encode(s.getStatus()) // Fails only if the client has left.
 		})
 	}
 	return router
 }
 
-func (server *server) getStatus() Status {
-	network := server.network
+func (s *server) getStatus() Status {
+	network := s.network
 	status := Status{
-		ChainID: network.Manifest.ChainID, Directory: string(network.Directory), RPCURL: server.rpcURL, Height: network.GetHeight(),
-		FaucetKeyFile: network.Directory.GetFaucetKeyPath(), PassphraseFile: network.Directory.GetPassphrasePath(), Faults: []string{},
+		ChainID: network.Manifest.ChainID, Directory: string(network.Directory), RPCURL: s.rpcURL,
+		Height:        network.GetHeight(),
+		FaucetKeyFile: network.Directory.GetFaucetKeyPath(), PassphraseFile: network.Directory.GetPassphrasePath(),
+		Faults: []string{},
 	}
 	for _, member := range network.ListMembers() {
 		process := member.Supervised.GetStatus()
 		status.Processes = append(status.Processes, ProcessStatus{
-			Process: member.Process, State: process.State, PID: process.PID, Height: member.Conditions.Height.Load(), Home: member.Home,
+			Process: member.Process, State: process.State, PID: process.PID, Height: member.Conditions.Height.Load(),
+			Home: member.Home,
 		})
 	}
-	server.mutex.Lock()
-	defer server.mutex.Unlock()
-	for _, fault := range server.faults {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, fault := range s.faults {
 		status.Faults = append(status.Faults, fault.description)
 	}
 	return status
 }
 
-func (server *server) startFault(body []byte) error {
+func (s *server) startFault(body []byte) error {
 	var event scenario.Event
 	if err := configfile.DecodeJSON(body, &event); err != nil {
 		return err
 	}
-	if members, err := server.network.SelectMembers(event.Who); err == nil && len(event.Who) > 0 && len(members) == 0 {
-		return fmt.Errorf("%v selects no process; the operator's validators are selected by primary, standby and signer", event.Who)
+	if members, err := s.network.SelectMembers(event.Who); err == nil && len(event.Who) > 0 && len(members) == 0 {
+		return fmt.Errorf("%v selects no process; the operator's validators are selected by primary, standby and signer",
+			event.Who)
 	}
-	end, err := server.network.ApplyEvent(server.lifetime, event)
+	end, err := s.network.ApplyEvent(s.lifetime, event)
 	if err != nil {
 		if end != nil {
 			err = errors.Join(err, end())
 		}
 		return err
 	}
-	server.network.RecordEvent(history.Event{Description: event.String()})
+	s.network.RecordEvent(history.Event{Description: event.String()})
 	if end == nil {
 		return nil
 	}
 	started := &fault{description: event.String(), end: end}
-	server.mutex.Lock()
-	defer server.mutex.Unlock()
-	server.faults = append(server.faults, started)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.faults = append(s.faults, started)
 	if event.For != nil {
 		time.AfterFunc(event.For.Duration(), func() {
-			_ = server.endFaults(func(other *fault) bool { return other == started }) // endFaults records its errors.
+			_ = s.endFaults(func(other *fault) bool { return other == started }) // endFaults records its errors.
 		})
 	}
 	return nil
 }
 
-func (server *server) endFaults(isSelected func(*fault) bool) (err error) {
-	server.mutex.Lock()
-	defer server.mutex.Unlock()
-	server.faults = slices.DeleteFunc(server.faults, func(fault *fault) bool {
-		if !isSelected(fault) || server.lifetime.Err() != nil {
+func (s *server) endFaults(isSelected func(*fault) bool) (err error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.faults = slices.DeleteFunc(s.faults, func(fault *fault) bool {
+		if !isSelected(fault) || s.lifetime.Err() != nil {
 			return false
 		}
 		record := history.Event{Description: "end of " + fault.description}
 		if endErr := fault.end(); endErr != nil {
 			record.Error, err = endErr.Error(), errors.Join(err, endErr)
 		}
-		server.network.RecordEvent(record)
+		s.network.RecordEvent(record)
 		return true
 	})
 	return err

@@ -27,8 +27,8 @@ func NewWriter(directory, processName string) (*Writer, error) {
 }
 
 // Append hands records to the kernel in one write, after which they survive a kill of the process.
-func (writer *Writer) Append(records ...Record) error {
-	if writer == nil {
+func (w *Writer) Append(records ...Record) error {
+	if w == nil {
 		return nil
 	}
 	var lines []byte
@@ -38,7 +38,7 @@ func (writer *Writer) Append(records ...Record) error {
 			return err
 		}
 	}
-	return writer.write(lines)
+	return w.write(lines)
 }
 
 func appendLine(lines []byte, record Record) ([]byte, error) {
@@ -51,28 +51,28 @@ func appendLine(lines []byte, record Record) ([]byte, error) {
 }
 
 // AppendObject appends a value that encodes its own "type" field.
-func (writer *Writer) AppendObject(value any) error {
-	if writer == nil {
+func (w *Writer) AppendObject(value any) error {
+	if w == nil {
 		return nil
 	}
 	line, err := json.Marshal(value)
 	if err != nil {
 		return fmt.Errorf("encode history record: %w", err)
 	}
-	return writer.write(append(line, '\n'))
+	return w.write(append(line, '\n'))
 }
 
-func (writer *Writer) write(lines []byte) error {
-	writer.mutex.Lock()
-	defer writer.mutex.Unlock()
-	_, err := writer.file.Write(lines)
+func (w *Writer) write(lines []byte) error {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	_, err := w.file.Write(lines)
 	return err
 }
 
 // Close closes the file.
-func (writer *Writer) Close() error {
-	if writer == nil {
+func (w *Writer) Close() error {
+	if w == nil {
 		return nil
 	}
-	return writer.file.Close()
+	return w.file.Close()
 }

@@ -45,32 +45,32 @@ type sendBuffer struct {
 	offset, size int
 }
 
-func (buffer *sendBuffer) write(data []byte) error {
+func (b *sendBuffer) write(data []byte) error {
 	for len(data) > 0 {
-		if len(buffer.chunks) == 0 || len(buffer.chunks[len(buffer.chunks)-1]) == chunkSize {
+		if len(b.chunks) == 0 || len(b.chunks[len(b.chunks)-1]) == chunkSize {
 			chunk, err := acquireChunk()
 			if err != nil {
 				return err
 			}
-			buffer.chunks = append(buffer.chunks, chunk)
+			b.chunks = append(b.chunks, chunk)
 		}
-		last := &buffer.chunks[len(buffer.chunks)-1]
+		last := &b.chunks[len(b.chunks)-1]
 		count := min(len(data), chunkSize-len(*last))
-		*last, data, buffer.size = append(*last, data[:count]...), data[count:], buffer.size+count
+		*last, data, b.size = append(*last, data[:count]...), data[count:], b.size+count
 	}
 	return nil
 }
 
 // drain passes up to limit bytes to send, and stops at a short write. It returns the number consumed.
-func (buffer *sendBuffer) drain(limit int, send func([]byte) (int, error)) (total int, err error) {
+func (b *sendBuffer) drain(limit int, send func([]byte) (int, error)) (total int, err error) {
 	for total < limit {
-		pending := buffer.chunks[0][buffer.offset:]
+		pending := b.chunks[0][b.offset:]
 		pending = pending[:min(len(pending), limit-total)]
 		count, err := send(pending)
-		total, buffer.offset, buffer.size = total+count, buffer.offset+count, buffer.size-count
-		if buffer.offset == len(buffer.chunks[0]) {
-			releaseChunk(buffer.chunks[0])
-			buffer.chunks, buffer.offset = append(buffer.chunks[:0], buffer.chunks[1:]...), 0
+		total, b.offset, b.size = total+count, b.offset+count, b.size-count
+		if b.offset == len(b.chunks[0]) {
+			releaseChunk(b.chunks[0])
+			b.chunks, b.offset = append(b.chunks[:0], b.chunks[1:]...), 0
 		}
 		if err != nil || count < len(pending) {
 			return total, err
@@ -79,9 +79,9 @@ func (buffer *sendBuffer) drain(limit int, send func([]byte) (int, error)) (tota
 	return total, nil
 }
 
-func (buffer *sendBuffer) discard() {
-	for _, chunk := range buffer.chunks {
+func (b *sendBuffer) discard() {
+	for _, chunk := range b.chunks {
 		releaseChunk(chunk)
 	}
-	*buffer = sendBuffer{}
+	*b = sendBuffer{}
 }

@@ -24,29 +24,29 @@ type progress struct {
 	start  time.Time
 }
 
-func (progress *progress) setStart(start time.Time) {
-	progress.mutex.Lock()
-	defer progress.mutex.Unlock()
-	progress.start = start
+func (p *progress) setStart(start time.Time) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.start = start
 }
 
-func (progress *progress) printLine(format string, arguments ...any) {
-	progress.printLineAt(time.Now(), fmt.Sprintf(format, arguments...))
+func (p *progress) printLine(format string, arguments ...any) {
+	p.printLineAt(time.Now(), fmt.Sprintf(format, arguments...))
 }
 
-func (progress *progress) printLineAt(instant time.Time, text string) {
-	progress.mutex.Lock()
-	defer progress.mutex.Unlock()
-	if progress.output == nil {
+func (p *progress) printLineAt(instant time.Time, text string) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.output == nil {
 		return
 	}
-	if !progress.start.IsZero() {
-		text = fmt.Sprintf("%6.1f s  %s", instant.Sub(progress.start).Seconds(), text)
+	if !p.start.IsZero() {
+		text = fmt.Sprintf("%6.1f s  %s", instant.Sub(p.start).Seconds(), text)
 	}
-	_, _ = fmt.Fprintln(progress.output, text) // A closed terminal must not fail the run.
+	_, _ = fmt.Fprintln(p.output, text) // A closed terminal must not fail the run.
 }
 
-func (progress *progress) printEvent(event history.Event) {
+func (p *progress) printEvent(event history.Event) {
 	text := event.Description
 	if event.TriggerTimedOut {
 		text += " (trigger timed out)"
@@ -57,10 +57,10 @@ func (progress *progress) printEvent(event history.Event) {
 	if event.Error != "" {
 		text += " FAILED: " + event.Error
 	}
-	progress.printLineAt(time.Unix(0, int64(event.Time)), text)
+	p.printLineAt(time.Unix(0, int64(event.Time)), text)
 }
 
-func (progress *progress) printHeights(ctx context.Context, network *localnet.Network) {
+func (p *progress) printHeights(ctx context.Context, network *localnet.Network) {
 	ticker := time.NewTicker(progressInterval)
 	defer ticker.Stop()
 	for previous := network.GetHeight(); ; {
@@ -75,7 +75,7 @@ func (progress *progress) printHeights(ctx context.Context, network *localnet.Ne
 				behindCount++
 			}
 		}
-		progress.printLine("  height %d (+%d), %d nodes running, %d behind", height, height-previous, len(nodes), behindCount)
+		p.printLine("  height %d (+%d), %d nodes running, %d behind", height, height-previous, len(nodes), behindCount)
 		previous = height
 	}
 }

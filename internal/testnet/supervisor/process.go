@@ -57,70 +57,70 @@ func NewProcess(command Command) *Process {
 }
 
 // Stop adds a stop hold, kills the process without warning, and waits for its exit.
-func (process *Process) Stop() {
-	process.mutex.Lock()
-	defer process.mutex.Unlock()
-	process.stopHolds++
-	if process.current == nil {
+func (p *Process) Stop() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.stopHolds++
+	if p.current == nil {
 		return
 	}
-	process.pastUsage.PeakBytes = process.readUsage().PeakBytes
-	process.sendSignal(syscall.SIGKILL)
-	<-process.current.exited
-	process.forgetInstance()
+	p.pastUsage.PeakBytes = p.readUsage().PeakBytes
+	p.sendSignal(syscall.SIGKILL)
+	<-p.current.exited
+	p.forgetInstance()
 }
 
 // Start removes a stop hold, and starts the process if that was the last one.
-func (process *Process) Start() error {
-	process.mutex.Lock()
-	defer process.mutex.Unlock()
-	process.stopHolds--
-	return process.startIfAllowed()
+func (p *Process) Start() error {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.stopHolds--
+	return p.startIfAllowed()
 }
 
 // Pause adds a pause hold, and returns once all of the process's threads are frozen.
-func (process *Process) Pause() {
-	process.mutex.Lock()
-	defer process.mutex.Unlock()
-	process.pauseHolds++
-	if process.current != nil {
-		process.sendSignal(syscall.SIGSTOP)
-		process.current.waitUntilFrozen()
+func (p *Process) Pause() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.pauseHolds++
+	if p.current != nil {
+		p.sendSignal(syscall.SIGSTOP)
+		p.current.waitUntilFrozen()
 	}
 }
 
 // Resume removes a pause hold.
-func (process *Process) Resume() {
-	process.mutex.Lock()
-	defer process.mutex.Unlock()
-	if process.pauseHolds--; process.pauseHolds == 0 {
-		process.sendSignal(syscall.SIGCONT)
-		process.runningSince = time.Now()
+func (p *Process) Resume() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.pauseHolds--; p.pauseHolds == 0 {
+		p.sendSignal(syscall.SIGCONT)
+		p.runningSince = time.Now()
 	}
 }
 
 // SuspendRestarts leaves the process down if it exits, until ResumeRestarts.
-func (process *Process) SuspendRestarts() {
-	process.mutex.Lock()
-	defer process.mutex.Unlock()
-	process.restartHolds++
+func (p *Process) SuspendRestarts() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.restartHolds++
 }
 
 // ResumeRestarts undoes SuspendRestarts, and starts the process if it has exited meanwhile.
-func (process *Process) ResumeRestarts() error {
-	process.mutex.Lock()
-	defer process.mutex.Unlock()
-	if process.restartHolds--; process.restartHolds > 0 {
+func (p *Process) ResumeRestarts() error {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.restartHolds--; p.restartHolds > 0 {
 		return nil
 	}
-	return process.startIfAllowed()
+	return p.startIfAllowed()
 }
 
 // Signal sends a signal to the process, if it is up.
-func (process *Process) Signal(signal syscall.Signal) {
-	process.mutex.Lock()
-	defer process.mutex.Unlock()
-	process.sendSignal(signal)
+func (p *Process) Signal(signal syscall.Signal) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.sendSignal(signal)
 }
 
 // State is the condition of a process.
@@ -142,83 +142,83 @@ type Status struct {
 }
 
 // GetStatus returns the current status.
-func (process *Process) GetStatus() Status {
-	process.mutex.Lock()
-	defer process.mutex.Unlock()
+func (p *Process) GetStatus() Status {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
 	switch {
-	case process.current == nil:
+	case p.current == nil:
 		return Status{State: StateStopped}
-	case process.pauseHolds > 0:
-		return Status{State: StatePaused, PID: process.current.process.Pid}
+	case p.pauseHolds > 0:
+		return Status{State: StatePaused, PID: p.current.process.Pid}
 	default:
-		return Status{State: StateRunning, PID: process.current.process.Pid, Uptime: time.Since(process.runningSince)}
+		return Status{State: StateRunning, PID: p.current.process.Pid, Uptime: time.Since(p.runningSince)}
 	}
 }
 
-func (process *Process) sendSignal(signal syscall.Signal) {
-	if process.current != nil {
-		_ = process.current.process.Signal(signal) // Fails only if the process has exited, which handleExit reports.
+func (p *Process) sendSignal(signal syscall.Signal) {
+	if p.current != nil {
+		_ = p.current.process.Signal(signal) // Fails only if the process has exited, which handleExit reports.
 	}
 }
 
-func (process *Process) startIfAllowed() error {
-	if process.stopHolds > 0 || process.current != nil {
+func (p *Process) startIfAllowed() error {
+	if p.stopHolds > 0 || p.current != nil {
 		return nil
 	}
-	logFile, err := os.OpenFile(process.command.LogPath, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	logFile, err := os.OpenFile(p.command.LogPath, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	if err != nil {
 		return err
 	}
 	defer logFile.Close()
-	command := exec.Command(process.command.Executable, process.command.Arguments...)
-	command.Env = append(os.Environ(), process.command.Environment...)
-	command.Stdout, command.Stderr, command.ExtraFiles = logFile, logFile, process.command.Files
+	command := exec.Command(p.command.Executable, p.command.Arguments...)
+	command.Env = append(os.Environ(), p.command.Environment...)
+	command.Stdout, command.Stderr, command.ExtraFiles = logFile, logFile, p.command.Files
 	// The child dies with the supervisor, and its own process group keeps the terminal's signals from it.
 	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setpgid: true}
 	if err := command.Start(); err != nil {
-		return fmt.Errorf("start %s %v: %w", process.command.Executable, process.command.Arguments, err)
+		return fmt.Errorf("start %s %v: %w", p.command.Executable, p.command.Arguments, err)
 	}
 	started := &instance{process: command.Process, exited: make(chan struct{})}
-	process.current, process.runningSince = started, time.Now()
-	if process.pauseHolds > 0 {
-		process.sendSignal(syscall.SIGSTOP)
+	p.current, p.runningSince = started, time.Now()
+	if p.pauseHolds > 0 {
+		p.sendSignal(syscall.SIGSTOP)
 	}
 	go func() {
 		err := command.Wait()
 		started.state = command.ProcessState
 		close(started.exited)
-		process.handleExit(started, err)
+		p.handleExit(started, err)
 	}()
 	return nil
 }
 
-func (process *Process) handleExit(ended *instance, reason error) {
-	process.mutex.Lock()
-	defer process.mutex.Unlock()
-	if process.current != ended {
+func (p *Process) handleExit(ended *instance, reason error) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.current != ended {
 		return
 	}
-	process.forgetInstance()
+	p.forgetInstance()
 	if reason == nil {
 		reason = errors.New("exit status 0")
 	}
-	process.command.OnExit(reason)
+	p.command.OnExit(reason)
 	time.AfterFunc(restartDelay, func() {
-		process.mutex.Lock()
-		defer process.mutex.Unlock()
-		if process.restartHolds > 0 {
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
+		if p.restartHolds > 0 {
 			return
 		}
-		if err := process.startIfAllowed(); err != nil {
-			process.command.OnExit(err)
+		if err := p.startIfAllowed(); err != nil {
+			p.command.OnExit(err)
 		}
 	})
 }
 
 // forgetInstance accounts for the current instance, which has exited.
-func (process *Process) forgetInstance() {
-	if state := process.current.state; state != nil {
-		process.pastUsage.CPU += state.UserTime() + state.SystemTime()
+func (p *Process) forgetInstance() {
+	if state := p.current.state; state != nil {
+		p.pastUsage.CPU += state.UserTime() + state.SystemTime()
 	}
-	process.current = nil
+	p.current = nil
 }

@@ -16,20 +16,20 @@ type Usage struct {
 }
 
 // GetUsage returns the usage so far.
-func (process *Process) GetUsage() Usage {
-	process.mutex.Lock()
-	defer process.mutex.Unlock()
-	return process.readUsage()
+func (p *Process) GetUsage() Usage {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.readUsage()
 }
 
 // readUsage takes the peak from /proc, because the one in rusage includes the supervisor's own from before exec.
 // A process whose /proc entry is unreadable has just exited, and forgetInstance will add its CPU time.
-func (process *Process) readUsage() Usage {
-	usage := process.pastUsage
-	if process.current == nil {
+func (p *Process) readUsage() Usage {
+	usage := p.pastUsage
+	if p.current == nil {
 		return usage
 	}
-	entry, err := procfs.NewProc(process.current.process.Pid)
+	entry, err := procfs.NewProc(p.current.process.Pid)
 	if err != nil {
 		return usage
 	}
