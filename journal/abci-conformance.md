@@ -17,7 +17,8 @@ It must not precede a snapshot, but a new node does not know whether it will nee
 | When a peer has block 1 or a quorum is reachable | Chosen |
 
 The node runs on the genesis file's validators until then. If `InitChain` replaces them, the node starts over in the same process, which
-was simpler than changing a set within a height in consensus, gossip and the signer. Placeholder validators never form a quorum, hence a
+was simpler than changing a set within a height in consensus, gossip and the signer. The signer gets no view until then: at first it did, and
+its replicas kept the replaced set as their root of trust, so the chain never started. Placeholder validators never form a quorum, hence a
 30 s timeout. A wiped node that is isolated for that long and then needs a snapshot stops, and asks for a restart of both processes.
 
 ## Power and time of an offense

@@ -29,6 +29,11 @@ link, and a node that stopped meanwhile trusts nobody who still signs. A link is
 
 Data of 229d78f has no links before the upgrade, so `trusted_hash` remains for that, and against long-range forks.
 
+## Archives
+
+A new archive took a snapshot within a second, before it knew of the one peer with all blocks. It now asks its peers for their ranges for
+10 s first. Never taking a snapshot would leave a wiped validator with `retain_blocks = 0` out for good.
+
 ## Timeouts
 
 A request used to be dropped after 4 s, and its late response with it, so a congested link paid for data and threw it away. Now a slow

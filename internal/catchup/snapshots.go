@@ -41,6 +41,14 @@ type offer struct {
 
 // replacePrunedBlocks restores a snapshot at or above minHeight, or reports why it cannot.
 func (s *Syncer) replacePrunedBlocks(ctx context.Context, minHeight int64) error {
+	if s.prunedHeight != minHeight {
+		s.prunedHeight = minHeight
+		s.snapshotTime = time.Now().Add(s.config.SnapshotDelay)
+	}
+	if time.Now().Before(s.snapshotTime) {
+		s.client.refreshPeers(ctx)
+		return nil
+	}
 	err := s.restoreFirstOffer(ctx, s.fetchOffers(ctx, isAbove(minHeight), minHeight, s.config.HaltHeight))
 	if !errors.Is(err, errNoSnapshot) {
 		return err

@@ -55,6 +55,20 @@ func TestKeepArchivedBlocksAcrossSnapshot(t *testing.T) {
 	require.Contains(t, syncer.GetProblem(), "blocks 2 to")
 }
 
+func TestArchiveFindsPeerWithBlocksBeforeItRestoresSnapshot(t *testing.T) {
+	network := executiontest.NewNetwork(t, 0, 10)
+	pruned, complete := network.StartNode(t, pruningOptions), network.StartNode(t, executiontest.Options{})
+	for _, decision := range pruned.CommitTransferBlocks(t, 23, 0) {
+		require.NoError(t, complete.ApplyBlock(t.Context(), decision))
+	}
+	archive := network.StartNode(t, executiontest.Options{})
+	delaySnapshot := func(config *Config) { config.SnapshotDelay = p2ptest.Timeout }
+	syncer, peers := startFollower(t, archive, delaySnapshot, pruned, complete)
+	// Gossip reports only the peer that has pruned.
+	waitForState(t, syncer, pruned, peers[0])
+	require.EqualValues(t, 1, archive.Store.Base())
+}
+
 func TestSkipOnlyLargeBacklog(t *testing.T) {
 	network, source := newSource(t, executiontest.Options{CheckpointInterval: 6})
 	for maxBacklogBytes, expectedBase := range map[int64]int64{0: 1, 1 << 20: 1, 8 << 10: 25} {

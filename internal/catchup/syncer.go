@@ -40,6 +40,9 @@ const (
 // DefaultMaxBacklogBytes takes about two seconds to execute, and ten to download at 100 Mbit/s.
 const DefaultMaxBacklogBytes = 128 << 20
 
+// ArchiveSnapshotDelay is ample for connecting to the known peers, and short of the 30 s in which a halt must end.
+const ArchiveSnapshotDelay = 10 * time.Second
+
 // Config holds what a Syncer works on.
 type Config struct {
 	Host        *p2p.Host
@@ -55,6 +58,8 @@ type Config struct {
 	// MaxBacklogBytes, if not zero, lets the node restore a snapshot although peers still hold the next
 	// block, when that saves more than this many bytes of blocks. The node then lacks those blocks.
 	MaxBacklogBytes int64
+	// SnapshotDelay is how long the node waits for a peer with the next block, once all others have pruned it.
+	SnapshotDelay time.Duration
 	// Standby makes the node yield busy peers to other nodes, since its key's primary may be catching up too.
 	Standby bool
 	// HaltHeight, if not zero, is the last height to fetch.
@@ -73,6 +78,9 @@ type Syncer struct {
 	problem      atomic.Value
 	// nextSkipTime is the earliest time of the next attempt to skip a backlog.
 	nextSkipTime time.Time
+	// snapshotTime is the earliest time at which a snapshot may replace the block of prunedHeight.
+	prunedHeight int64
+	snapshotTime time.Time
 }
 
 // New registers the catch-up channels, so it must precede the host's Run.

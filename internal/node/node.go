@@ -81,9 +81,10 @@ type node struct {
 	// latestView follows the last applied block. During catch-up it is ahead of height.
 	latestView protocol.View
 	// decidedHeight is the last height that consensus, as opposed to catch-up, has committed.
-	decidedHeight int64
-	signing       signingState
-	isCatchingUp  bool
+	decidedHeight  int64
+	signing        signingState
+	isCatchingUp   bool
+	isViewWithheld bool
 }
 
 // Run runs the node of home until ctx ends, which gives nil, or until a fatal error.
@@ -277,7 +278,9 @@ func (n *node) openNetwork() error {
 		MayCommit: n.mayCommit, HaltHeight: n.config.HaltHeight,
 	}
 	// An archive needs every block, and an external application's snapshot may be larger than the backlog.
-	if n.config.ProxyApp == "" && n.config.Storage.RetainBlocks != 0 {
+	if n.config.Storage.RetainBlocks == 0 {
+		catchupConfig.SnapshotDelay = catchup.ArchiveSnapshotDelay
+	} else if n.config.ProxyApp == "" {
 		catchupConfig.MaxBacklogBytes = catchup.DefaultMaxBacklogBytes
 	}
 	n.syncer = catchup.New(catchupConfig)

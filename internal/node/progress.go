@@ -45,7 +45,7 @@ func (n *node) describeGenesisWait() string {
 // readCondition also tells the signer session whether the node is behind. It requires the mutex.
 func (n *node) readCondition() core.Condition {
 	condition := core.Condition{IsCatchingUp: n.syncer.IsCatchingUp()}
-	if condition.IsCatchingUp != n.isCatchingUp {
+	if condition.IsCatchingUp != n.isCatchingUp || n.isViewWithheld {
 		n.isCatchingUp = condition.IsCatchingUp
 		n.publishView()
 	}

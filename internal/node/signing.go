@@ -51,7 +51,9 @@ func (n *node) requestSignature(request protocol.SignRequest) {
 
 // publishView tells the signer session where the chain stands. It requires the mutex.
 func (n *node) publishView() {
-	if n.signer == nil {
+	// Replicas trust the first validator set that they see, and a deferred InitChain may still replace it.
+	n.isViewWithheld = n.executor.GetMismatch() != nil && n.height.State.Height == 0
+	if n.signer == nil || n.isViewWithheld {
 		return
 	}
 	// A replica trusts the first validator set that it sees, and a deferred InitChain may still replace this one.
