@@ -300,3 +300,20 @@ func TestPeerProofBeforeFirstClaimAdmitsOnlyKnownMachine(t *testing.T) {
 	require.False(t, isMember(w))
 	require.Equal(t, protocol.StateRestored, getStatus(w).State)
 }
+
+func TestTakeOverDuringHaltEndsOnlyWithOwnClaim(t *testing.T) {
+	world, source := startCluster(t, 1, testKey)
+	source.Replicas[0].Stop()
+	target := world.NewCluster("target", 1, false, testKey)
+	replica := connectNode(target.Replicas[0]).process
+	require.NoError(t, replica.RunCommand(protocol.Command{Key: testKey.ID(), TakeOver: true}))
+	confirmMoved(t, target)
+	proveHalt(0, replica)
+	require.True(t, isMember(replica) && getStatus(replica).TakeOver)
+
+	signed, _ := signClaim(replica, newClaim(target, testKey))
+	requireValidClaim(t, world, signed)
+	commitClaim(world, signed)
+	requireSigned(t, replica, newPrevote(3, 0, blockX))
+	require.False(t, getStatus(replica).TakeOver)
+}

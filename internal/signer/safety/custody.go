@@ -130,10 +130,13 @@ func (k *KeyState) isCustodian(group *Group) bool {
 type TakeOverOrdered struct{}
 
 func (TakeOverOrdered) apply(k *KeyState) error {
-	k.isTakingOver = !k.latest.IsMember()
+	k.isTakingOver = !k.hasOwnClaim()
 	k.effects.IsStatusChanged = true
 	return nil
 }
+
+// hasOwnClaim reports whether a take-over is unnecessary. A halt proof under another cluster's claim does not end one.
+func (k *KeyState) hasOwnClaim() bool { return k.latest.IsMember() && !k.IsForeign(k.latest) }
 
 // IsTakingOver reports whether a TakeOverOrdered is in effect.
 func (k *KeyState) IsTakingOver() bool { return k.isTakingOver }

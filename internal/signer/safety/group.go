@@ -116,7 +116,7 @@ func (k *KeyState) enterGroup(
 	group.incarnations = incarnations
 	group.membership = membership
 	k.provenance = max(k.provenance, protocol.ProvenanceRestored)
-	k.isTakingOver = k.isTakingOver && group != k.latest
+	k.isTakingOver = k.isTakingOver && !k.hasOwnClaim()
 	if membership == MembershipContinuous {
 		k.predecessor = PredecessorUnknown
 	}
