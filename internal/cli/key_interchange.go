@@ -1,14 +1,12 @@
 package cli
 
 import (
-	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"strings"
 
 	"github.com/spf13/cobra"
 
-	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/signer/admin"
 	"github.com/haltsafe/haltsafe/internal/signer/interchange"
 )
@@ -18,10 +16,9 @@ const namePlaceholder = "{name}"
 
 // keyFiles are the files in which another signer keeps a key.
 type keyFiles struct {
-	format  string
-	keyPath string
-	// statePaths has several entries for Horcrux.
-	statePaths []string
+	format string
+	// These have several entries for Horcrux.
+	keyPaths, statePaths []string
 }
 
 func newKeyImportCommand() *cobra.Command {
@@ -31,8 +28,9 @@ func newKeyImportCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "import NAME...",
 		Short: "Import keys, with their signing history, from another signer",
-		Long: "Stop the other signer for good first. An import never lowers a mark, and can be repeated. A key without a\n" +
-			"history stays fenced until the chain proves that it is safe. In a path, " + namePlaceholder + " stands for each NAME.",
+		Long: "Stop the other signer for good first. An import never lowers a mark, and can be repeated. The key\n" +
+			"signs once its chain shows that no other signer does; `haltsafe signer status` names the next step.\n" +
+			"In a path, " + namePlaceholder + " stands for each NAME.",
 		Example: "  haltsafe key import hub --home cluster/admin --chain-id cosmoshub-4 --stock --format cometbft \\\n" +
 			"    --key-file config/priv_validator_key.json --state-file data/priv_validator_state.json",
 		Args: cobra.MinimumNArgs(1),
@@ -58,8 +56,11 @@ func newKeyImportCommand() *cobra.Command {
 	})
 	addKeySpecFlags(command, &spec)
 	addRequiredFlag(command, &files.format, "format", "cometbft, tmkms, horcrux or haltsafe")
-	addRequiredFlag(command, &files.keyPath, "key-file", "priv_validator_key.json, or a tmkms softsign key")
-	command.Flags().StringArrayVar(&files.statePaths, "state-file", nil, "state file; for Horcrux, repeat it for both files of every cosigner")
+	command.Flags().StringArrayVar(&files.keyPaths, "key-file", nil,
+		"priv_validator_key.json or a tmkms softsign key; for Horcrux, repeat it for at least a threshold of shards")
+	command.MarkFlagsOneRequired("key-file")
+	command.Flags().StringArrayVar(&files.statePaths, "state-file", nil,
+		"state file; for Horcrux, repeat it for both files of every cosigner")
 	command.Flags().BoolVar(&withoutHistory, "no-history", false, "the history is unknown")
 	command.MarkFlagsOneRequired("state-file", "no-history")
 	command.MarkFlagsMutuallyExclusive("state-file", "no-history")
@@ -72,17 +73,22 @@ func (files keyFiles) readImport(spec admin.KeySpec) (admin.KeyImport, error) {
 	if err != nil {
 		return imported, err
 	}
-	imported.PrivateKey, err = interchange.ReadKey(format, strings.ReplaceAll(files.keyPath, namePlaceholder, spec.Name))
+	keyPaths := expandPaths(files.keyPaths, spec.Name)
+	imported.PrivateKey, err = interchange.ReadKey(format, keyPaths[0], keyPaths[1:]...)
 	if err != nil || len(files.statePaths) == 0 {
 		return imported, err
 	}
-	var paths []string
-	for _, path := range files.statePaths {
-		paths = append(paths, strings.ReplaceAll(path, namePlaceholder, spec.Name))
-	}
-	record, err := interchange.ReadRecord(format, paths, interchange.Chain{ID: spec.ChainID}, chain.PublicKey(imported.PrivateKey[ed25519.SeedSize:]))
+	record, err := interchange.ReadRecord(format, expandPaths(files.statePaths, spec.Name),
+		interchange.Chain{ID: spec.ChainID}, imported.PrivateKey.GetPublicKey())
 	imported.Record = &record
 	return imported, err
+}
+
+func expandPaths(patterns []string, name string) (paths []string) {
+	for _, pattern := range patterns {
+		paths = append(paths, strings.ReplaceAll(pattern, namePlaceholder, name))
+	}
+	return paths
 }
 
 func newKeyExportCommand() *cobra.Command {
@@ -107,12 +113,15 @@ func newKeyExportCommand() *cobra.Command {
 		case !key.Stock && (keyPath != "" || format != interchange.FormatHaltsafe):
 			return fmt.Errorf("key %q is for a Haltsafe chain: move it with `haltsafe key migrate`, or export only its record with --format haltsafe", key.Name)
 		}
-		exported, err := cluster.ExportKey(command.Context(), names[0])
+		source := interchange.Chain{ID: key.ChainID}
+		exported, err := cluster.ExportKey(command.Context(), names[0], func(current admin.KeyImport) error {
+			return interchange.CheckDestinations(format, statePath, keyPath, source, *current.Record, current.PrivateKey)
+		})
 		if err != nil {
 			return err
 		}
 		// The state comes first, so that the key never lies beside an older one.
-		err = interchange.WriteRecords(format, statePath, interchange.Chain{ID: key.ChainID}, *exported.Record)
+		err = interchange.WriteRecords(format, statePath, source, *exported.Record)
 		if err == nil && keyPath != "" {
 			err = interchange.WriteKey(format, keyPath, exported.PrivateKey)
 		}

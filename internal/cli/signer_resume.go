@@ -33,6 +33,8 @@ func newSignerResumeCommand() *cobra.Command {
 			return err
 		case *asJSON:
 			return printJSON(command, result)
+		case spec.Height == nil && spec.TrustRPC:
+			fmt.Fprintf(output, "The cluster trusts the next validators that an RPC of chain %s shows.\n", spec.ChainID)
 		case spec.Height == nil:
 			fmt.Fprintf(output, "Not stopped: %s. Without a lease, a key claims one on the live chain.\n", names)
 		default:
@@ -45,6 +47,8 @@ func newSignerResumeCommand() *cobra.Command {
 	})
 	addRequiredFlag(command, &spec.ChainID, "chain-id", "ID of the chain")
 	command.Flags().StringArrayVar(&spec.Keys, "key", nil, "only this key; may be repeated (default: all of the chain)")
+	command.Flags().BoolVar(&spec.TrustRPC, "trust-rpc", false,
+		"trust the validators that the RPC shows now, when they do not follow from those that the cluster knows")
 	command.Flags().Func("height", "`height` of the halted chain's last block, or 0 for none", func(text string) error {
 		height, err := strconv.ParseInt(text, 10, 64)
 		spec.Height = &height

@@ -8,6 +8,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"math/rand/v2"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -32,11 +33,13 @@ const (
 	extensionSize = 20 << 10
 )
 
-// extendingApplication gives every precommit a vote extension.
+var replicaNames = []string{"a", "b", "w"}
+
+// extendingApplication gives every precommit a vote extension, which differs between calls as an oracle's does.
 type extendingApplication struct{ *kvstore.Application }
 
-func (extendingApplication) ExtendVote(_ context.Context, request *abcitypes.RequestExtendVote) (*abcitypes.ResponseExtendVote, error) {
-	return &abcitypes.ResponseExtendVote{VoteExtension: bytes.Repeat([]byte{byte(request.Height)}, extensionSize)}, nil
+func (extendingApplication) ExtendVote(_ context.Context, _ *abcitypes.RequestExtendVote) (*abcitypes.ResponseExtendVote, error) {
+	return &abcitypes.ResponseExtendVote{VoteExtension: bytes.Repeat([]byte{byte(rand.Int())}, extensionSize)}, nil
 }
 
 type node struct {
@@ -51,10 +54,13 @@ func (node *node) getRPCURL() string { return "http://" + node.host + ":26657" }
 
 type network struct {
 	*shell.Shell
-	t             *testing.T
+	t *testing.T
+	// hasExtensions means that the nodes speak the ABCI of extendingApplication. Those of v1.0 sign empty extensions.
 	hasExtensions bool
 	nodes         []*node
 	killReplica   map[string]func()
+	// signatures has those that nodes have logged, by slot.
+	signatures map[string]loggedSignature
 }
 
 // newNetwork initializes nodeCount homes, and starts a cluster of three replicas.
@@ -62,92 +68,116 @@ func newNetwork(t *testing.T, executable, version string, nodeCount int) *networ
 	cometbft, err := filepath.Abs(filepath.Join("..", "..", ".tools", "cometbft", version, "cometbft"))
 	require.NoError(t, err)
 	require.FileExists(t, cometbft, "run test/stock/install.sh")
-	network := &network{Shell: shell.New(t, executable), t: t, hasExtensions: !strings.HasPrefix(version, "v0.37."), killReplica: map[string]func(){}}
+	n := &network{
+		Shell: shell.New(t, executable), t: t, hasExtensions: version > "v0.38" && version < "v1",
+		killReplica: map[string]func(){}, signatures: map[string]loggedSignature{},
+	}
 	for name, value := range map[string]string{
 		"COMETBFT": cometbft, "CHAIN_ID": chainID, "CMT_CONSENSUS_TIMEOUT_COMMIT": "300ms", "CMT_CONSENSUS_TIMEOUT_PROPOSE": "1s",
 		"CMT_P2P_ALLOW_DUPLICATE_IP": "true", "CMT_P2P_ADDR_BOOK_STRICT": "false",
+		"CMT_P2P_FLUSH_THROTTLE_TIMEOUT": "10ms", "CMT_CONSENSUS_PEER_GOSSIP_SLEEP_DURATION": "20ms",
 	} {
-		network.Export(name, value)
+		n.Export(name, value)
 	}
 	for index := range nodeCount {
-		added := &node{home: network.Join(fmt.Sprint("node", index)), host: network.GetHost(index + 1)}
-		network.Run("$COMETBFT init --home " + added.home)
-		added.peerAddress = network.Run("$COMETBFT show-node-id --home "+added.home) + "@" + added.host + ":26656"
+		added := &node{home: n.Join(fmt.Sprint("node", index)), host: n.GetHost(index + 1)}
+		n.Run("$COMETBFT init --home " + added.home)
+		added.peerAddress = n.Run("$COMETBFT show-node-id --home "+added.home) + "@" + added.host + ":26656"
 		added.client, err = rpchttp.NewWithTimeout(added.getRPCURL(), "/websocket", 5)
 		require.NoError(t, err)
-		network.nodes = append(network.nodes, added)
+		n.nodes = append(n.nodes, added)
 	}
-	network.Run(fmt.Sprintf("haltsafe signer init --dir cluster --replica a=%s:26680 --replica b=%[1]s:26681 --witness w=%[1]s:26682", network.GetHost(0)))
-	network.startReplicas("a", "b", "w")
-	network.Run("haltsafe signer status --home cluster/admin --wait 60s")
-	return network
+	n.startCluster("cluster")
+	return n
 }
 
-func (network *network) startReplicas(names ...string) {
+// startCluster creates and starts three replicas in directory.
+func (n *network) startCluster(directory string) {
+	n.Run(fmt.Sprintf("haltsafe signer init --dir %s --name %[1]s --replica a=%[2]s0 --replica b=%[2]s1 --witness w=%[2]s2",
+		directory, fmt.Sprintf("%s:%d", n.GetHost(0), 2668+len(n.killReplica))))
+	n.startReplicasOf(directory, replicaNames...)
+	n.Run("haltsafe signer status --wait 60s --home " + directory + "/admin")
+}
+
+func (n *network) startReplicasOf(directory string, names ...string) {
 	for _, name := range names {
-		network.killReplica[name] = network.Start("replica-"+name, "haltsafe signer start --home cluster/"+name)
+		home := directory + "/" + name
+		n.killReplica[home] = n.Start(directory+"-"+name, "haltsafe signer start --home "+home)
 	}
 }
 
-func (network *network) killReplicas(names ...string) {
+func (n *network) startReplicas(names ...string) { n.startReplicasOf("cluster", names...) }
+
+func (n *network) killReplicas(names ...string) {
 	for _, name := range names {
-		network.killReplica[name]()
+		n.killReplica["cluster/"+name]()
 	}
 }
 
-// writeGenesis edits the file that this CometBFT version generates.
-func (network *network) writeGenesis(keys []chain.PublicKey, powers ...int) {
-	var genesis map[string]any
-	require.NoError(network.t, configfile.ReadJSON(filepath.Join(network.nodes[0].home, "config", "genesis.json"), &genesis))
-	var validators []any
+type object = map[string]any
+
+// editGenesis changes the file that this CometBFT version generates, and gives it to every node.
+func (n *network) editGenesis(edit func(genesis object)) {
+	var genesis object
+	require.NoError(n.t, configfile.ReadJSON(filepath.Join(n.nodes[0].home, "config", "genesis.json"), &genesis))
+	edit(genesis)
+	for _, node := range n.nodes {
+		require.NoError(n.t, configfile.WriteJSON(filepath.Join(node.home, "config", "genesis.json"), genesis, 0o600))
+	}
+}
+
+func (n *network) writeGenesis(keys []chain.PublicKey, powers ...int) {
+	var validators []object
 	for index, key := range keys {
-		validators = append(validators, map[string]any{"pub_key": map[string]any{"type": "tendermint/PubKeyEd25519", "value": key}, "power": strconv.Itoa(powers[index])})
+		publicKey := object{"type": "tendermint/PubKeyEd25519", "value": key}
+		validators = append(validators, object{"pub_key": publicKey, "power": strconv.Itoa(powers[index])})
 	}
-	genesis["chain_id"], genesis["validators"] = chainID, validators
-	if network.hasExtensions {
-		genesis["consensus_params"].(map[string]any)["abci"] = map[string]string{"vote_extensions_enable_height": "1"}
-	}
-	for _, node := range network.nodes {
-		require.NoError(network.t, configfile.WriteJSON(filepath.Join(node.home, "config", "genesis.json"), genesis, 0o600))
-	}
+	n.editGenesis(func(genesis object) {
+		genesis["chain_id"], genesis["validators"] = chainID, validators
+		for _, section := range []string{"abci", "feature"} { // of v0.38 and of v1.0
+			if settings, found := genesis["consensus_params"].(object)[section].(object); found {
+				settings["vote_extensions_enable_height"] = "1"
+			}
+		}
+	})
 }
 
-func (network *network) getFileKey(node *node) chain.PublicKey {
+func (n *network) getFileKey(node *node) chain.PublicKey {
 	var key struct{ Value chain.PublicKey }
-	require.NoError(network.t, json.Unmarshal([]byte(network.Run("$COMETBFT show-validator --home "+node.home)), &key))
+	require.NoError(n.t, json.Unmarshal([]byte(n.Run("$COMETBFT show-validator --home "+node.home)), &key))
 	return key.Value
 }
 
-func (network *network) startNode(started *node) {
+func (n *network) startNode(started *node) {
 	var peers []string
-	for _, peer := range network.nodes {
+	for _, peer := range n.nodes {
 		if peer != started {
 			peers = append(peers, peer.peerAddress)
 		}
 	}
 	application, stopApplication := "kvstore", func() {}
-	if network.hasExtensions {
+	if n.hasExtensions {
 		application = "unix://" + filepath.Join(started.home, "abci.sock")
 		server := abciserver.NewSocketServer(application, extendingApplication{kvstore.NewInMemoryApplication()})
-		require.NoError(network.t, server.Start())
+		require.NoError(n.t, server.Start())
 		stopApplication = func() { _ = server.Stop() }
-		network.t.Cleanup(stopApplication)
+		n.t.Cleanup(stopApplication)
 	}
-	commandLine := fmt.Sprintf("$COMETBFT start --home %s --proxy_app %s --p2p.laddr tcp://%s:26656 --rpc.laddr tcp://%[3]s:26657 --p2p.persistent_peers %s",
+	commandLine := fmt.Sprintf("$COMETBFT start --home %s --proxy_app %s --p2p.laddr tcp://%s:26656 --rpc.laddr tcp://%[3]s:26657 --p2p.persistent_peers=%s",
 		started.home, application, started.host, strings.Join(peers, ","))
 	if started.privvalAddress != "" {
 		commandLine += " --priv_validator_laddr " + started.privvalAddress
 	}
-	kill := network.Start(filepath.Base(started.home), commandLine)
+	kill := n.Start(filepath.Base(started.home), commandLine)
 	started.kill = func() {
 		kill()
 		stopApplication()
 	}
 }
 
-func (network *network) getHeight() (height int64) {
-	for _, node := range network.nodes {
-		if status, err := node.client.Status(network.t.Context()); err == nil {
+func (n *network) getHeight() (height int64) {
+	for _, node := range n.nodes {
+		if status, err := node.client.Status(n.t.Context()); err == nil {
 			height = max(height, status.SyncInfo.LatestBlockHeight)
 		}
 	}
@@ -156,12 +186,19 @@ func (network *network) getHeight() (height int64) {
 
 // waitForSignatures waits until each key has a precommit in the commit of a
 // height that had not begun at the call. It reads them from the last node.
-func (network *network) waitForSignatures(description string, keys ...chain.PublicKey) {
-	network.t.Helper()
-	height, missing := network.getHeight()+3, slices.Clone(keys)
-	shell.WaitUntil(network.t, description, func() bool {
+func (n *network) waitForSignatures(description string, keys ...chain.PublicKey) {
+	n.t.Helper()
+	shell.WaitUntil(n.t, description, n.newSignatureCondition(keys))
+}
+
+func (n *network) newSignatureCondition(keys []chain.PublicKey) func() bool {
+	height, missing := n.getHeight()+3, slices.Clone(keys)
+	return func() bool {
+		if status, err := n.nodes[len(n.nodes)-1].client.Status(n.t.Context()); err == nil {
+			height = max(height, status.SyncInfo.EarliestBlockHeight)
+		}
 		for len(missing) > 0 {
-			commit, err := network.nodes[len(network.nodes)-1].client.Commit(network.t.Context(), &height)
+			commit, err := n.nodes[len(n.nodes)-1].client.Commit(n.t.Context(), &height)
 			if err != nil || !commit.CanonicalCommit {
 				return false
 			}
@@ -173,5 +210,5 @@ func (network *network) waitForSignatures(description string, keys ...chain.Publ
 			height++
 		}
 		return true
-	})
+	}
 }

@@ -7,23 +7,27 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
 
 	consensusproto "github.com/cometbft/cometbft/proto/tendermint/consensus"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/stretchr/testify/require"
 )
 
+type loggedSignature struct {
+	signature []byte
+	requester *node
+}
+
 // walHeaderSize is a record's checksum and length.
 const walHeaderSize = 8
 
 // readOwnMessages returns what a node has had signed. It logs each such message before it sends it.
-func (network *network) readOwnMessages(node *node) (messages []consensusproto.Message) {
+func (n *network) readOwnMessages(node *node) (messages []consensusproto.Message) {
 	paths, err := filepath.Glob(filepath.Join(node.home, "data", "cs.wal", "wal.[0-9]*"))
-	require.NoError(network.t, err)
+	require.NoError(n.t, err)
 	for _, path := range append(paths, filepath.Join(node.home, "data", "cs.wal", "wal")) {
 		log, err := os.ReadFile(path)
-		require.NoError(network.t, err)
+		require.NoError(n.t, err)
 		for len(log) >= walHeaderSize {
 			end := walHeaderSize + int(binary.BigEndian.Uint32(log[4:]))
 			var record consensusproto.TimedWALMessage
@@ -39,18 +43,18 @@ func (network *network) readOwnMessages(node *node) (messages []consensusproto.M
 	return messages
 }
 
-// requireOneSignaturePerSlot stops the nodes and compares their logs. ed25519 is
-// deterministic, so another timestamp or extension is another signature. It
+// requireOneSignaturePerSlot stops the nodes and compares their logs, with those of earlier calls too. ed25519 is
+// deterministic, so another timestamp is another signature. It
 // returns the number of slots for which several nodes got the signature.
-func (network *network) requireOneSignaturePerSlot() (sharedCount int) {
-	signatures, requesters, extensionCount := map[string][]byte{}, map[string]*node{}, 0
-	for _, node := range network.nodes {
+func (n *network) requireOneSignaturePerSlot() (sharedCount int) {
+	signatures, extensionCount := n.signatures, 0
+	for _, node := range n.nodes {
 		node.kill()
-		for _, message := range network.readOwnMessages(node) {
+		for _, message := range n.readOwnMessages(node) {
 			var slot string
 			var signature []byte
 			if vote := message.GetVote().GetVote(); vote != nil {
-				slot, signature = fmt.Sprintf("%d/%d/%v by %X", vote.Height, vote.Round, vote.Type, vote.ValidatorAddress), slices.Concat(vote.Signature, vote.ExtensionSignature)
+				slot, signature = fmt.Sprintf("%d/%d/%v by %X", vote.Height, vote.Round, vote.Type, vote.ValidatorAddress), vote.Signature
 				if vote.Type == cmtproto.PrecommitType && len(vote.Extension) == extensionSize {
 					extensionCount++
 				}
@@ -60,16 +64,16 @@ func (network *network) requireOneSignaturePerSlot() (sharedCount int) {
 				continue
 			}
 			if earlier, found := signatures[slot]; found {
-				require.Equal(network.t, earlier, signature, "two signatures in slot %s", slot)
-				if requesters[slot] != node {
+				require.Equal(n.t, earlier.signature, signature, "two signatures in slot %s", slot)
+				if earlier.requester != node {
 					sharedCount++
 				}
 			}
-			signatures[slot], requesters[slot] = signature, node
+			signatures[slot] = loggedSignature{signature, node}
 		}
 	}
-	network.t.Logf("%d slots, %d of them shared, %d extensions", len(signatures), sharedCount, extensionCount)
-	require.NotEmpty(network.t, signatures)
-	require.Equal(network.t, network.hasExtensions, extensionCount > 0)
+	n.t.Logf("%d slots, %d of them shared, %d extensions", len(signatures), sharedCount, extensionCount)
+	require.NotEmpty(n.t, signatures)
+	require.Equal(n.t, n.hasExtensions, extensionCount > 0)
 	return sharedCount
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/haltsafe/haltsafe/internal/signer/home"
+	"github.com/haltsafe/haltsafe/internal/signer/lease"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 	"github.com/haltsafe/haltsafe/internal/signer/registry"
 )
@@ -64,6 +65,11 @@ func (a *Admin) mergeChange(next *change) error {
 
 // publishChange delivers next to a majority of the running replicas. The rest learn it from their peers.
 func (a *Admin) publishChange(ctx context.Context, next *change) error {
+	for _, key := range next.generatedKeys {
+		if key.Stock {
+			next.ClaimFloors[key.ID()] = lease.ClaimFloor{IsPending: true}
+		}
+	}
 	if err := a.mergeChange(next); err != nil {
 		return err
 	}

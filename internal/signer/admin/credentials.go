@@ -10,6 +10,7 @@ import (
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/signer/client"
 	"github.com/haltsafe/haltsafe/internal/signer/home"
+	"github.com/haltsafe/haltsafe/internal/signer/keystore"
 	"github.com/haltsafe/haltsafe/internal/signer/pki"
 	"github.com/haltsafe/haltsafe/internal/signer/registry"
 )
@@ -71,7 +72,10 @@ func (a *Admin) IssueNodeCredentials(nodes []NodeSpec) ([]client.Credential, err
 	credentials := make([]client.Credential, len(nodes))
 	for index, certificate := range certificates {
 		credentials[index] = client.NewCredential(contents.Cluster, keys[index], certificate)
-		credentials[index].Endorse(certificate, privateKeys[index])
+		// Only a stock key can lack a seed, and its nodes are not Haltsafe peers.
+		if keystore.PrivateKey(privateKeys[index]).HasSeed() {
+			credentials[index].Endorse(certificate, privateKeys[index])
+		}
 	}
 	return credentials, a.mergeChange(next)
 }

@@ -15,7 +15,8 @@ import (
 // ExportKey retires a stock key on every replica, and only then returns it with its final record.
 // Repeating it returns the same record. A key of a Haltsafe chain moves only by migration: it keeps
 // signing, and the result has its current record but no private key.
-func (a *Admin) ExportKey(ctx context.Context, name string) (KeyImport, error) {
+// checkDestination sees a stock key and its current record while the key still signs.
+func (a *Admin) ExportKey(ctx context.Context, name string, checkDestination func(KeyImport) error) (KeyImport, error) {
 	if err := a.waitForMajority(ctx); err != nil {
 		return KeyImport{}, err
 	}
@@ -26,6 +27,16 @@ func (a *Admin) ExportKey(ctx context.Context, name string) (KeyImport, error) {
 	if !key.Stock {
 		record, err := mergeRecords(key, a.readStatuses(ctx, key)[key.ID()])
 		return KeyImport{KeySpec: KeySpec{Name: key.Name, ChainID: key.ChainID}, Record: &record}, err
+	}
+	current, err := a.readKeys([]registry.Key{key})
+	if err != nil {
+		return KeyImport{}, err
+	}
+	// The retirement checks whether the record is complete.
+	record, _ := mergeRecords(key, a.readStatuses(ctx, key)[key.ID()])
+	current[0].Record = &record
+	if err := checkDestination(current[0]); err != nil {
+		return KeyImport{}, err
 	}
 	exports, err := a.exportKeys(ctx, []registry.Key{key}, chain.Hash{})
 	if err != nil {

@@ -2,7 +2,6 @@ package admin
 
 import (
 	"context"
-	"crypto/ed25519"
 	"fmt"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
@@ -73,10 +72,11 @@ func planImport(current *registry.Registry, imports []KeyImport) ([]registry.Key
 	}
 	keys, next := make([]registry.Key, len(imports)), &change{Registry: current.NewChange()}
 	for index, imported := range imports {
-		seed := ed25519.PrivateKey(imported.PrivateKey).Seed()
-		key := imported.newKey(seed)
+		key := imported.newKey(imported.PrivateKey.GetPublicKey())
 		existing, found := current.Keys[key.ID()]
 		switch owner, taken := owners[key.Name]; {
+		case !key.Stock && !imported.PrivateKey.HasSeed():
+			return nil, nil, fmt.Errorf("key %q was combined from shards, and can sign only with --stock", key.Name)
 		case taken && owner != key.ID():
 			return nil, nil, fmt.Errorf("cluster %q already has another key called %q", current.Cluster.Name, key.Name)
 		case !found || existing.Removed:
@@ -93,7 +93,9 @@ func planImport(current *registry.Registry, imports []KeyImport) ([]registry.Key
 		default:
 			key = existing
 		}
-		keys[index], owners[key.Name], next.seeds = key, key.ID(), append(next.seeds, seed)
+		keys[index] = key
+		owners[key.Name] = key.ID()
+		next.seeds = append(next.seeds, imported.PrivateKey.GetSecret())
 	}
 	return keys, next, nil
 }

@@ -18,8 +18,7 @@ type KeySpec struct {
 	Stock bool
 }
 
-func (s KeySpec) newKey(seed []byte) registry.Key {
-	publicKey := chain.PublicKey(ed25519.NewKeyFromSeed(seed)[ed25519.SeedSize:])
+func (s KeySpec) newKey(publicKey chain.PublicKey) registry.Key {
 	return registry.Key{Name: s.Name, ChainID: s.ChainID, Stock: s.Stock, PublicKey: publicKey}
 }
 
@@ -44,7 +43,7 @@ func (a *Admin) GenerateKeys(ctx context.Context, specs []KeySpec) ([]registry.K
 				if _, err := io.ReadFull(a.entropy, seed); err != nil {
 					return fmt.Errorf("draw key %q: %w", spec.Name, err)
 				}
-				key = spec.newKey(seed)
+				key = spec.newKey(chain.PublicKey(ed25519.NewKeyFromSeed(seed)[ed25519.SeedSize:]))
 				key.Activated = true
 				key.Generating = true
 				next.setKey(current, key)

@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"crypto/ed25519"
 	"net"
 	"path/filepath"
 	"slices"
@@ -44,7 +45,7 @@ func newAdminWithKey(t *testing.T) (*Admin, registry.Key) {
 
 func addKey(admin *Admin, chainID string, seedByte byte) (registry.Key, error) {
 	seed := slices.Repeat([]byte{seedByte}, 32)
-	key := KeySpec{Name: "key", ChainID: chainID}.newKey(seed)
+	key := KeySpec{Name: "key", ChainID: chainID}.newKey(chain.PublicKey(ed25519.NewKeyFromSeed(seed)[ed25519.SeedSize:]))
 	next := &change{Registry: admin.GetRegistry().NewChange(), seeds: [][]byte{seed}}
 	next.setKey(admin.GetRegistry(), key)
 	return key, admin.mergeChange(next)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/haltsafe/haltsafe/internal/platform"
 	"github.com/haltsafe/haltsafe/internal/signer/chainwatch"
@@ -13,14 +14,19 @@ import (
 	"github.com/haltsafe/haltsafe/internal/signer/registry"
 )
 
+// catchUpTimeout is how long a resume waits for a node to reach the stated height.
+const catchUpTimeout = 8 * time.Second
+
 // ResumeSpec is an operator's statement about the keys of one stock chain.
 type ResumeSpec struct {
 	ChainID string
-	// Keys are names. Empty means every stock key of the chain.
+	// Keys are names. Empty means every stock key of the chain, or with Height those that have an RPC.
 	Keys []string
 	// Height, if set, is the last block of the halted chain, or zero if it has none. Otherwise the statement is that
 	// no other signer has the keys any more.
 	Height *int64
+	// TrustRPC discards the validators that the cluster trusts for the chain, and so accepts those that an RPC shows.
+	TrustRPC bool
 }
 
 // ResumeResult is the outcome of ResumeKeys.
@@ -39,13 +45,40 @@ func (a *Admin) ResumeKeys(ctx context.Context, spec ResumeSpec) (result ResumeR
 	if err != nil {
 		return result, err
 	}
-	var shown chainwatch.Positions
-	if spec.Height != nil {
-		a.waitForEpochs(ctx, keys)
-		if shown, err = chainwatch.CheckHalt(a.inspectChain(ctx, spec.ChainID), *spec.Height); err != nil {
+	if spec.TrustRPC {
+		next := a.newChange()
+		next.StockRoots[spec.ChainID] = chainwatch.TrustRoot{Revision: a.GetRegistry().StockRoots[spec.ChainID].Revision + 1}
+		if err := a.publishChange(ctx, next); err != nil || spec.Height == nil {
 			return result, err
 		}
 	}
+	if spec.Height == nil {
+		return a.sendResume(ctx, spec, keys, nil)
+	}
+	if len(spec.Keys) == 0 {
+		isWatched := a.GetRegistry().FindWatchedKeys()
+		keys = slices.DeleteFunc(keys, func(key registry.Key) bool { return !isWatched[key.ID()] })
+	}
+	a.waitForEpochs(ctx, keys)
+	// A height above that of the RPCs is refused, but frees the held nodes, which can then reach it.
+	for start, wasBehind := time.Now(), false; ; {
+		reports := a.inspectChain(ctx, spec.ChainID)
+		shown, err := chainwatch.CheckHalt(reports, *spec.Height)
+		if err != nil {
+			return result, err
+		}
+		isAtHeight := func(report chainwatch.Report) bool { return report.Height == *spec.Height }
+		wasBehind = wasBehind || !slices.ContainsFunc(reports, isAtHeight)
+		result, err = a.sendResume(ctx, spec, keys, shown)
+		if err == nil || !wasBehind || time.Since(start) > catchUpTimeout || !platform.Sleep(ctx, pollInterval) {
+			return result, err
+		}
+	}
+}
+
+func (a *Admin) sendResume(
+	ctx context.Context, spec ResumeSpec, keys []registry.Key, shown chainwatch.Positions,
+) (result ResumeResult, err error) {
 	commands := make([]protocol.Command, len(keys))
 	for index, key := range keys {
 		resume := &lease.Resume{}
@@ -66,7 +99,24 @@ func (a *Admin) ResumeKeys(ctx context.Context, spec ResumeSpec) (result ResumeR
 			}
 		}
 	}
-	return result, all.checkMajority()
+	if err := all.checkMajority(); err != nil {
+		return result, err
+	}
+	return result, a.raiseClaimFloors(ctx, keys, spec.Height)
+}
+
+// raiseClaimFloors covers the lease after height, if any, and ends a pending floor whose first lease is not in use.
+func (a *Admin) raiseClaimFloors(ctx context.Context, keys []registry.Key, height *int64) error {
+	next, statuses := a.newChange(), a.readStatuses(ctx, keys...)
+	isSigning := func(status *protocol.KeyStatus) bool { return status.Lease.IsCurrent }
+	for _, key := range keys {
+		if height != nil {
+			next.ClaimFloors[key.ID()] = lease.NewClaimFloor(*height + lease.Length)
+		} else if !slices.ContainsFunc(statuses[key.ID()], isSigning) {
+			next.ClaimFloors[key.ID()] = lease.NewClaimFloor(0)
+		}
+	}
+	return a.publishChange(ctx, next)
 }
 
 func (a *Admin) findResumableKeys(ctx context.Context, spec ResumeSpec) ([]registry.Key, error) {

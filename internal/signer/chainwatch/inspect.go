@@ -76,6 +76,7 @@ func (w *Watcher) InspectSources(ctx context.Context) []Report {
 	w.mutex.Lock()
 	keys, endpoints := w.keys, slices.Collect(maps.Values(w.endpoints))
 	w.mutex.Unlock()
+	startTime := time.Now()
 	reports := make([]Report, len(endpoints))
 	var calls sync.WaitGroup
 	for index, asked := range endpoints {
@@ -90,7 +91,7 @@ func (w *Watcher) InspectSources(ctx context.Context) []Report {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	w.reports = reports
-	w.inspectionTime = time.Now()
+	w.inspectionTime = startTime
 	return reports
 }
 

@@ -66,6 +66,12 @@ func (s validatorSet) validate() error {
 	return nil
 }
 
+func (s validatorSet) isEqual(other validatorSet) bool {
+	return slices.EqualFunc(s, other, func(first, second validator) bool {
+		return first.Power == second.Power && bytes.Equal(first.Key.Value, second.Key.Value)
+	})
+}
+
 func (s validatorSet) sumPower() (total int64) {
 	for _, member := range s {
 		total += member.Power

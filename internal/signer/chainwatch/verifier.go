@@ -16,21 +16,32 @@ import (
 
 const cacheSize = 2 * lease.WindowSize
 
-var errUntrusted = errors.New("too few trusted validators have signed it; if the chain was relaunched, " +
-	"or the RPC has pruned the blocks between, restart this replica")
+var errUntrusted = errors.New("too few trusted validators have signed it; if the chain was relaunched, or the " +
+	"blocks between are pruned, run `haltsafe signer resume --trust-rpc`")
 
 // tip is a verified header, with the canonical commits before it. It is immutable.
 type tip struct {
+	height int64
+	// header is nil in a tip that is only the stored trust root.
 	header     *cmttypes.Header
 	validators validatorSet
 	commits    []lease.Commit
+	// revision is that of the trust root from which the tip was verified.
+	revision uint64
 }
 
+// getHeight returns the height of the verified header, or zero.
 func (t *tip) getHeight() int64 {
-	if t == nil {
+	if t == nil || t.header == nil {
 		return 0
 	}
-	return t.header.Height
+	return t.height
+}
+
+// isTrusted reports whether the tip vouches for a header that signers have committed.
+func (t *tip) isTrusted(header *cmttypes.Header, signers validatorSet) bool {
+	return len(t.validators) == 0 || t.header != nil && bytes.Equal(header.ValidatorsHash, t.header.NextValidatorsHash) ||
+		3*t.validators.sumPowerOf(signers) > t.validators.sumPower()
 }
 
 // verifier is a light client without a trusting period, which a long halt would outlast. Its caches let the RPCs of
@@ -47,13 +58,13 @@ func newVerifier() *verifier {
 	return &verifier{sets: sets, signers: signers}
 }
 
-// advanceTip verifies the latest blocks of an RPC, and returns how far it got. Without a trusted tip, it trusts
-// the first header.
+// advanceTip verifies the latest blocks of an RPC, and returns how far it got.
 func (v *verifier) advanceTip(ctx context.Context, rpc *client, trusted *tip, status syncInfo) (*tip, error) {
 	for trusted.getHeight() < status.LatestHeight {
 		lowest := max(trusted.getHeight()+1, status.EarliestHeight)
 		height := max(lowest, status.LatestHeight-lease.WindowSize)
 		next, err := v.verifyHeight(ctx, rpc, trusted, height)
+		lowest = max(lowest, trusted.height)
 		for errors.Is(err, errUntrusted) && height > lowest {
 			height = lowest + (height-lowest)/2
 			next, err = v.verifyHeight(ctx, rpc, trusted, height)
@@ -79,17 +90,12 @@ func (v *verifier) verifyHeight(ctx context.Context, rpc *client, trusted *tip, 
 	if err != nil {
 		return nil, err
 	}
-	next := &tip{header: signed.Header, validators: validators}
-	if trusted == nil {
-		return next, nil
+	if !trusted.isTrusted(signed.Header, signers) {
+		return nil, fmt.Errorf("header %d does not follow from header %d: %w", height, trusted.height, errUntrusted)
 	}
-	isAdjacent := height == trusted.getHeight()+1
-	if !bytes.Equal(signed.ValidatorsHash, trusted.header.NextValidatorsHash) &&
-		3*trusted.validators.sumPowerOf(signers) <= trusted.validators.sumPower() {
-		return nil, fmt.Errorf("header %d does not follow from header %d: %w", height, trusted.getHeight(), errUntrusted)
-	}
+	next := &tip{height: height, header: signed.Header, validators: validators, revision: trusted.revision}
 	// The first block of a chain that was relaunched at the next height holds no commit.
-	if !isAdjacent || signed.LastBlockID.IsZero() {
+	if trusted.header == nil || height != trusted.height+1 || signed.LastBlockID.IsZero() {
 		return next, nil
 	}
 	previous, err := rpc.getSignedHeader(ctx, height-1)

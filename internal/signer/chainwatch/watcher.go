@@ -3,6 +3,7 @@
 package chainwatch
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -23,6 +24,8 @@ type Observer interface {
 	// ObserveChain takes nil if no RPC responds. It reports whether a key has use for ObserveHalt.
 	ObserveChain(chainID string, observation *lease.Observation) (awaitsHalt bool)
 	ObserveHalt(chainID string, height int64, shown map[chain.PublicKey]chain.Position)
+	// SaveProgress is called regularly, with root if a new one is to be stored. It may wait for the disk.
+	SaveProgress(chainID string, root *TrustRoot)
 }
 
 // Config configures a Watcher.
@@ -38,14 +41,16 @@ type Watcher struct {
 	config   Config
 	verifier *verifier
 
-	mutex     sync.Mutex
-	keys      []chain.PublicKey
-	endpoints map[Source]*endpoint
-	trusted   *tip
+	mutex        sync.Mutex
+	keys         []chain.PublicKey
+	endpoints    map[Source]*endpoint
+	root         TrustRoot
+	rootSaveTime time.Time
+	trusted      *tip
 	// published is the last observation. Its height was first seen at advanceTime.
 	published   *lease.Observation
 	advanceTime time.Time
-	// reports are those of the last inspection at that height.
+	// reports are those of the last inspection at that height, which began at inspectionTime.
 	reports        []Report
 	inspectionTime time.Time
 }
@@ -88,6 +93,7 @@ func (w *Watcher) SetSources(ctx context.Context, tasks *sync.WaitGroup, sources
 func (w *Watcher) Run(ctx context.Context) {
 	defer w.config.Observer.ObserveChain(w.config.ChainID, nil)
 	for platform.Sleep(ctx, pollInterval) {
+		w.config.Observer.SaveProgress(w.config.ChainID, w.takeNewTrustRoot())
 		w.mutex.Lock()
 		awaitsHalt := w.publishObservation(w.findBestObservation())
 		isDue := w.published != nil && time.Since(w.advanceTime) >= haltTimeout &&
@@ -129,11 +135,12 @@ func (w *Watcher) GetProblem(address string) string {
 }
 
 // IsVoteMissing reports whether the chain is halted, and the node at address has passed a step without the key's vote.
-func (w *Watcher) IsVoteMissing(address string, key chain.PublicKey) bool {
+// Only an inspection that began after since counts.
+func (w *Watcher) IsVoteMissing(address string, key chain.PublicKey, since time.Time) bool {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	asked := w.findEndpoint(address)
-	return asked != nil && w.published != nil && w.published.Powers[key] > 0 &&
+	return asked != nil && w.published != nil && w.published.Powers[key] > 0 && w.inspectionTime.After(since) &&
 		slices.ContainsFunc(w.reports, func(report Report) bool {
 			return report.Address == asked.name && report.DueVote.Height == w.published.Height+1 &&
 				report.DueVote.Compare(report.Shown[key]) > 0
@@ -151,19 +158,23 @@ func (w *Watcher) findEndpoint(address string) *endpoint {
 func (w *Watcher) beginPoll(polled *endpoint) (trusted *tip, ended chan struct{}) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
+	hasNoRoot := w.trusted == nil && len(w.root.Validators) == 0
 	for _, other := range w.endpoints {
-		if w.trusted == nil && !polled.IsReference && other.IsReference && other.result == (pollResult{}) {
+		if hasNoRoot && !polled.IsReference && other.IsReference && other.result == (pollResult{}) {
 			return nil, nil
 		}
 	}
 	ended = polled.nextPollEnded
 	polled.nextPollEnded = make(chan struct{})
-	return w.trusted, ended
+	return cmp.Or(w.trusted, &tip{height: w.root.Height, validators: w.root.Validators, revision: w.root.Revision}), ended
 }
 
 func (w *Watcher) recordPoll(polled *endpoint, verified *tip, result pollResult) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
+	if verified.revision != w.root.Revision {
+		return
+	}
 	if result.err != nil && polled.result.err == nil {
 		w.config.Logger.Warn("cannot follow the chain", "chain", w.config.ChainID, "rpc", polled.name, "error", result.err)
 	}

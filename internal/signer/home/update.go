@@ -1,9 +1,7 @@
 package home
 
 import (
-	"crypto/ed25519"
 	"errors"
-	"fmt"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/configfile"
@@ -49,7 +47,7 @@ func (h *Home) NewUpdate(requestedKeys []chain.PublicKey) (Update, error) {
 		if err != nil {
 			return Update{}, err
 		}
-		update.Seeds = append(update.Seeds, ed25519.PrivateKey(key).Seed())
+		update.Seeds = append(update.Seeds, key.GetSecret())
 	}
 	return update, nil
 }
@@ -109,14 +107,14 @@ func (h *Home) Merge(update Update) (bool, error) {
 func (h *Home) storeSeeds(contents *registry.Registry, seeds [][]byte) (stored bool, err error) {
 	missing, isRegistered := map[string]keystore.PrivateKey{}, contents.ListPublicKeys()
 	for _, seed := range seeds {
-		if len(seed) != ed25519.SeedSize {
-			return false, fmt.Errorf("private key seed has %d bytes, expected %d", len(seed), ed25519.SeedSize)
+		privateKey, err := keystore.NewPrivateKey(seed)
+		if err != nil {
+			return false, err
 		}
-		privateKey := ed25519.NewKeyFromSeed(seed)
-		publicKey := chain.PublicKey(privateKey[ed25519.SeedSize:])
+		publicKey := privateKey.GetPublicKey()
 		name := getStoredName(publicKey)
 		if isRegistered[publicKey] && !keystore.HasKey(h.Join(KeyDirectory), name) {
-			missing[name] = keystore.PrivateKey(privateKey)
+			missing[name] = privateKey
 		}
 	}
 	if len(missing) == 0 {
@@ -130,7 +128,7 @@ func (h *Home) storeSeeds(contents *registry.Registry, seeds [][]byte) (stored b
 		return true, err // Some of the keys may have been stored.
 	}
 	for _, key := range missing {
-		h.privateKeys.Store(chain.PublicKey(key[ed25519.SeedSize:]), key)
+		h.privateKeys.Store(key.GetPublicKey(), key)
 	}
 	return true, nil
 }

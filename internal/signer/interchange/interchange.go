@@ -122,32 +122,37 @@ func decodeRecord(format Format, text []byte, expected Chain, publicKey chain.Pu
 // WriteRecords writes records to path with mode 0600. Only FormatHaltsafe holds
 // more than one. It replaces an existing file only if that lowers no mark.
 func WriteRecords(format Format, path string, source Chain, records ...Record) error {
+	content, err := prepareRecords(format, path, source, records)
+	if err != nil {
+		return err
+	}
+	return configfile.WriteJSON(path, content, 0o600)
+}
+
+func prepareRecords(format Format, path string, source Chain, records []Record) (any, error) {
 	var content any
 	switch {
 	case format == FormatHaltsafe:
 		if err := checkDocumentKeys(path, records); err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return fmt.Errorf("refusing to replace %s: %w", path, err)
+			return nil, fmt.Errorf("refusing to replace %s: %w", path, err)
 		}
 		content = newDocument(source, records)
 	case len(records) != 1:
-		return fmt.Errorf("a %s state file holds one key, not %d", format, len(records))
+		return nil, fmt.Errorf("a %s state file holds one key, not %d", format, len(records))
 	case format == FormatCometBFT:
 		content = newCometState(source.ID, records[0])
 	case format == FormatTmkms:
 		content = newTmkmsState(records[0])
 	default:
-		return fmt.Errorf(
-			"format %s cannot be written: export as %s, then run `horcrux state import`",
-			format,
-			FormatCometBFT,
-		)
+		return nil, fmt.Errorf("format %s cannot be written: export as %s, then run `horcrux state import`",
+			format, FormatCometBFT)
 	}
 	for _, record := range records {
 		if err := checkReplacement(format, path, source, record); err != nil {
-			return err
+			return nil, err
 		}
 	}
-	return configfile.WriteJSON(path, content, 0o600)
+	return content, nil
 }
 
 func checkReplacement(format Format, path string, source Chain, record Record) error {

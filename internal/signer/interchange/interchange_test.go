@@ -169,13 +169,49 @@ func TestKeyFiles(t *testing.T) {
 		require.ErrorIs(t, WriteKey(format, path, ed25519.NewKeyFromSeed(make([]byte, 32))), fs.ErrExist)
 		privateKey, err := ReadKey(format, path)
 		require.NoError(t, err)
-		require.Equal(t, samplePrivateKey, privateKey)
+		require.EqualValues(t, samplePrivateKey, privateKey)
 	}
 	privateKey, err := ReadKey(FormatTmkms, writeFile(t, "key", "AQEBAQEBAQEBAQEBAQEBAQEBAQEBAQEBAQEBAQEBAQE=\r\n"))
 	require.NoError(t, err)
-	require.Equal(t, samplePrivateKey, privateKey)
+	require.EqualValues(t, samplePrivateKey, privateKey)
 	_, err = ReadKey(FormatTmkms, writeFile(t, "key", base64.StdEncoding.EncodeToString(bytes.Repeat([]byte{1}, 64))))
 	require.ErrorContains(t, err, "expanded key")
+}
+
+func TestReadFilesAsTmkmsNamesThem(t *testing.T) {
+	for name, isAccepted := range map[string]bool{
+		"demo-1-consensus.json": true, "demo_priv_validator_state.json": true, "priv_validator_state.json": true,
+		"demo-2-consensus.json": false,
+	} {
+		_, err := ReadRecord(FormatTmkms, []string{writeFile(t, name, sampleTmkms)}, sampleChain, samplePublicKey)
+		require.Equal(t, isAccepted, err == nil, name)
+	}
+	path := filepath.Join(t.TempDir(), "priv_validator_key.json")
+	require.NoError(t, WriteKey(FormatCometBFT, path, samplePrivateKey))
+	privateKey, err := ReadKey(FormatTmkms, path)
+	require.NoError(t, err)
+	require.EqualValues(t, samplePrivateKey, privateKey)
+}
+
+// Horcrux 3.3.2 made these shards of the sample key, with a threshold of two. The last has Horcrux 2's field names.
+func TestCombineHorcruxShards(t *testing.T) {
+	const publicKey = `"CiCKiOPddAnxlf1S2y08ul1yymcJvx2UEhvzdIgBtA9vXA=="`
+	var paths []string
+	for _, content := range []string{
+		`{"pubKey":` + publicKey + `,"privateShard":"Z1DU8BcFMEFqTbe5Z221B9VGcixB5/iBqAihZi3ThQw=","id":1}`,
+		`{"pubKey":` + publicKey + `,"privateShard":"BLD8E1hif2aZOPZjmcyt3/tyzVUwSKBNtU/LDNLnFwo=","id":2}`,
+		`{"pub_key":` + publicKey + `,"secret_share":"oQ8lN5i/zovIIzUOyyumtyKfKH8fqUcZwpb1snb8qQc=","id":3,"rsa_pubs":[]}`,
+	} {
+		paths = append(paths, writeFile(t, "demo-1_shard.json", content))
+	}
+	for index, path := range paths {
+		key, err := ReadKey(FormatHorcrux, path, paths[(index+1)%len(paths)])
+		require.NoError(t, err)
+		require.True(t, samplePublicKey.Verify([]byte("vote"), key.Sign([]byte("vote"))))
+		require.ErrorContains(t, WriteKey(FormatCometBFT, filepath.Join(t.TempDir(), "key"), key), "combined from shards")
+		_, err = ReadKey(FormatHorcrux, path, path)
+		require.ErrorContains(t, err, "as many as the threshold")
+	}
 }
 
 func FuzzDecodeRecord(f *testing.F) {

@@ -8,11 +8,14 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"os"
+	"path/filepath"
 
 	cmted25519 "github.com/cometbft/cometbft/crypto/ed25519"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/configfile"
+	"github.com/haltsafe/haltsafe/internal/signer/keystore"
 )
 
 // cometKeyFile is priv_validator_key.json.
@@ -27,12 +30,15 @@ type typedKey struct {
 	Value []byte `json:"value"`
 }
 
-// ReadKey returns the 64-byte private key in a tmkms softsign file or, for
-// every other format, in priv_validator_key.json. Errors never quote the file.
-func ReadKey(format Format, path string) ([]byte, error) {
+// ReadKey returns the private key in priv_validator_key.json, in a tmkms softsign file, or in several Horcrux shards.
+// Errors never quote a file.
+func ReadKey(format Format, path string, otherShards ...string) (keystore.PrivateKey, error) {
 	text, err := configfile.ReadText(path)
 	if err != nil {
 		return nil, err
+	}
+	if _, isShard := decodeShard(text); isShard || len(otherShards) > 0 {
+		return readShards(append([]string{path}, otherShards...))
 	}
 	privateKey, err := decodeKey(format, text)
 	if err != nil {
@@ -42,7 +48,8 @@ func ReadKey(format Format, path string) ([]byte, error) {
 }
 
 func decodeKey(format Format, text []byte) ([]byte, error) {
-	if format == FormatTmkms {
+	// With key_format = "json", tmkms reads CometBFT's file.
+	if format == FormatTmkms && !bytes.Contains(text, []byte("{")) {
 		secret, err := base64.StdEncoding.DecodeString(string(bytes.TrimSpace(text)))
 		if err != nil {
 			return nil, errors.New("the content is not one line of base64")
@@ -56,7 +63,7 @@ func decodeKey(format Format, text []byte) ([]byte, error) {
 	case json.Unmarshal(text, &file) != nil:
 		return nil, errors.New("address is not 40 hexadecimal digits, or pub_key or priv_key is not an object with a base64 value")
 	case len(file.PrivateKey.Value) == 0:
-		return nil, errors.New("priv_key.value is missing; a Horcrux shard cannot be imported, use the original priv_validator_key.json")
+		return nil, errors.New("priv_key.value is missing")
 	case file.PrivateKey.Type != cmted25519.PrivKeyName:
 		return nil, fmt.Errorf("priv_key.type is not %s", cmted25519.PrivKeyName)
 	}
@@ -81,14 +88,45 @@ func expandSecret(secret []byte) ([]byte, error) {
 	return nil, fmt.Errorf("the %d secret bytes are not an ed25519 seed, alone or with its public key; an expanded key has no seed and cannot be imported", len(secret))
 }
 
-// WriteKey writes a 64-byte private key, unencrypted, with mode 0600, as
+func checkKeyDestination(format Format, path string, privateKey keystore.PrivateKey) error {
+	if !privateKey.HasSeed() {
+		return errors.New("the key was combined from shards, and no key file can hold it: export only its state")
+	}
+	if existing, err := ReadKey(format, path); !errors.Is(err, fs.ErrNotExist) && !bytes.Equal(existing, privateKey) {
+		return fmt.Errorf("write key to %s: %w and does not hold this key", path, fs.ErrExist)
+	}
+	return nil
+}
+
+// CheckDestinations fails if WriteRecords to statePath would, or WriteKey to keyPath, unless that is empty.
+func CheckDestinations(
+	format Format, statePath, keyPath string, source Chain, record Record, privateKey keystore.PrivateKey,
+) error {
+	_, err := prepareRecords(format, statePath, source, []Record{record})
+	err = errors.Join(err, checkWritable(statePath))
+	if keyPath == "" {
+		return err
+	}
+	if filepath.Clean(keyPath) == filepath.Clean(statePath) {
+		return fmt.Errorf("the key file and the state file are both %s", keyPath)
+	}
+	return errors.Join(err, checkKeyDestination(format, keyPath, privateKey), checkWritable(keyPath))
+}
+
+func checkWritable(path string) error {
+	probe, err := os.CreateTemp(filepath.Dir(path), ".tmp-*")
+	if err != nil {
+		return fmt.Errorf("cannot write %s: %w", path, errors.Unwrap(err))
+	}
+	return errors.Join(probe.Close(), os.Remove(probe.Name()))
+}
+
+// WriteKey writes a private key, unencrypted, with mode 0600, as
 // ReadKey reads it. An existing file must already hold the same key.
 func WriteKey(format Format, path string, privateKey []byte) error {
-	switch existing, err := ReadKey(format, path); {
-	case err == nil && bytes.Equal(existing, privateKey):
-		return nil
-	case !errors.Is(err, fs.ErrNotExist):
-		return fmt.Errorf("write key to %s: %w and does not hold this key", path, fs.ErrExist)
+	err := checkKeyDestination(format, path, privateKey)
+	if _, statErr := os.Stat(path); err != nil || statErr == nil {
+		return err
 	}
 	if format == FormatTmkms {
 		// tmkms reads 64 bytes as an expanded key, so it gets the seed alone.

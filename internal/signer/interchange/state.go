@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"math"
 	"path/filepath"
+	"regexp"
 	"strings"
 
 	cmtbytes "github.com/cometbft/cometbft/libs/bytes"
@@ -113,21 +114,21 @@ func decodeHorcruxState(text []byte, chainID string) (Record, error) {
 	return Record{ProtectionState: record.ProtectionState}, err
 }
 
+// stateFileNamePattern matches the names of Horcrux, of tmkms's default and example, and of `tmkms init`.
+var stateFileNamePattern = regexp.MustCompile(`^(.+)(_priv_validator_state|_share_sign_state|-consensus)\.json$`)
+
 // checkFileName compares the chain ID that tmkms and Horcrux put in a file's
 // name. For tmkms, that is the only record of it.
 func checkFileName(format Format, path, chainID string) error {
-	for _, suffix := range []string{"_priv_validator_state.json", "_share_sign_state.json"} {
-		if prefix, hasSuffix := strings.CutSuffix(
-			filepath.Base(path),
-			suffix,
-		); hasSuffix && format != FormatCometBFT &&
-			!strings.HasSuffix(prefix, chainID) {
-			return fmt.Errorf(
-				"the file name is that of chain %q, expected %q; rename the file if it does belong to %[2]q",
-				prefix,
-				chainID,
-			)
-		}
+	match := stateFileNamePattern.FindStringSubmatch(filepath.Base(path))
+	if match == nil || format == FormatCometBFT {
+		return nil
 	}
-	return nil
+	// tmkms's example leaves out the revision: cosmoshub for cosmoshub-4.
+	name := match[1]
+	if strings.HasSuffix(name, chainID) || strings.HasPrefix(chainID, name+"-") || strings.HasPrefix(chainID, name+"_") {
+		return nil
+	}
+	return fmt.Errorf("the file name is that of chain %q, expected %q; rename the file if it does belong to %[2]q",
+		name, chainID)
 }

@@ -13,7 +13,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"log/slog"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -32,9 +31,9 @@ const (
 	identityFileName = "identity.age"
 	// KeyFileSuffix follows the name of a key.
 	KeyFileSuffix = ".key.age"
-	// keyHeaderFormat precedes the seed. It carries the format version, and the
+	// keyHeaderFormat precedes the secret. It carries the format version, the kind of secret, and the
 	// key's name so that a renamed file cannot stand in for another key.
-	keyHeaderFormat = "haltsafe-key/v1 ed25519 %s\n"
+	keyHeaderFormat = "haltsafe-key/v1 %s %s\n"
 	// maxConcurrentWrites lets the syncs of many key files share a journal commit.
 	maxConcurrentWrites = 32
 )
@@ -49,19 +48,6 @@ var (
 
 	namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,127}$`)
 )
-
-// PrivateKey is a 64-byte ed25519 private key that redacts itself when it is
-// formatted, logged or marshaled.
-type PrivateKey []byte
-
-// Format keeps the key out of formatted output.
-func (PrivateKey) Format(state fmt.State, _ rune) { _, _ = state.Write([]byte(redactedText)) }
-
-// LogValue keeps the key out of logs.
-func (PrivateKey) LogValue() slog.Value { return slog.StringValue(redactedText) }
-
-// MarshalText keeps the key out of JSON and TOML.
-func (PrivateKey) MarshalText() ([]byte, error) { return []byte(redactedText), nil }
 
 // Store is an unlocked key directory. It is safe for concurrent use.
 type Store struct {
@@ -136,11 +122,11 @@ func (s *Store) writeKey(name string, key PrivateKey) error {
 	if err != nil {
 		return err
 	}
-	if len(key) != ed25519.PrivateKeySize ||
-		subtle.ConstantTimeCompare(key, ed25519.NewKeyFromSeed(key[:ed25519.SeedSize])) != 1 {
-		return fmt.Errorf("key %q is not a 32-byte ed25519 seed followed by its public key", name)
+	if derived, err := NewPrivateKey(key[:max(0, len(key)-ed25519.PublicKeySize)]); err != nil ||
+		subtle.ConstantTimeCompare(key, derived) != 1 {
+		return fmt.Errorf("key %q is not an ed25519 seed or expanded key followed by its public key", name)
 	}
-	plaintext := append(fmt.Appendf(nil, keyHeaderFormat, name), key[:ed25519.SeedSize]...)
+	plaintext := append(formatKeyHeader(name, key.HasSeed()), key.GetSecret()...)
 	defer clear(plaintext)
 	ciphertext, err := s.GetSecret().Encrypt(plaintext)
 	if err != nil {
@@ -170,11 +156,19 @@ func (s *Store) GetKey(name string) (PrivateKey, error) {
 		return nil, fmt.Errorf("decrypt %s: %w", path, err)
 	}
 	defer clear(plaintext)
-	seed, hasHeader := bytes.CutPrefix(plaintext, fmt.Appendf(nil, keyHeaderFormat, name))
-	if !hasHeader || len(seed) != ed25519.SeedSize {
-		return nil, fmt.Errorf("%s does not hold a version 1 key named %q", path, name)
+	for _, hasSeed := range []bool{true, false} {
+		if secret, hasHeader := bytes.CutPrefix(plaintext, formatKeyHeader(name, hasSeed)); hasHeader {
+			return NewPrivateKey(secret)
+		}
 	}
-	return PrivateKey(ed25519.NewKeyFromSeed(seed)), nil
+	return nil, fmt.Errorf("%s does not hold a version 1 key named %q", path, name)
+}
+
+func formatKeyHeader(name string, hasSeed bool) []byte {
+	if hasSeed {
+		return fmt.Appendf(nil, keyHeaderFormat, "ed25519", name)
+	}
+	return fmt.Appendf(nil, keyHeaderFormat, "ed25519-expanded", name)
 }
 
 // GetSecret returns the secret with which the store encrypts its keys.

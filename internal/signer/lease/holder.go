@@ -7,7 +7,11 @@ import (
 	"github.com/haltsafe/haltsafe/internal/chain"
 )
 
-const maxReplicas = chain.MaxClaimMembers
+const (
+	maxReplicas = chain.MaxClaimMembers
+	// maxHeightJump bounds how far one request can raise the mark of a key whose lease has no end.
+	maxHeightJump = 10_000
+)
 
 // Message is one replica's whole state of a key's lease. It is sent to the peers whenever it changes.
 type Message struct {
@@ -36,8 +40,9 @@ type Replica struct {
 	// IsPeerAlive says, by index, whether the sender of the last Message still runs.
 	IsPeerAlive [maxReplicas]bool
 	// HasRPC means that an attachment of the key, on any replica, has an RPC address.
-	HasRPC bool
-	Log    LogSummary
+	HasRPC     bool
+	ClaimFloor ClaimFloor
+	Log        LogSummary
 }
 
 // Holder is one replica's part in the lease of one key. Call SetReplica before any other method, and again whenever
@@ -65,8 +70,8 @@ type Holder struct {
 	baseline baseline
 	// heldHeight is that of the last request, if it was held.
 	heldHeight int64
-	// unclaimedHeight is that of the last precommit that Terms.contradictsClaim refused.
-	unclaimedHeight int64
+	// statedHeight is that of the last resume, even a refused one. A node that is held below it could not catch up.
+	statedHeight int64
 }
 
 // NewHolder returns a holder without an epoch. stop comes from the log.
@@ -90,6 +95,9 @@ func (h *Holder) changeEpoch(charter Charter) {
 	h.charter = charter
 	h.waitStart = 0
 	h.baseline = baseline{}
+	h.statedHeight = 0
+	// Until the next observation: a request that is held can still be refused, but not the reverse.
+	h.SetBlocked(true)
 	h.terms = Terms{Stop: h.terms.Stop}
 	if charter.Epoch == 0 {
 		return
@@ -159,6 +167,7 @@ func (h *Holder) getView() (best View) {
 		if message.View.IsKnown && (!best.IsKnown || message.View.Height > best.Height) {
 			best = message.View
 		}
+		best.IsBlocked = best.IsBlocked || message.View.IsBlocked && message.View.Height == best.Height
 	}
 	return best
 }
@@ -192,11 +201,12 @@ func (h *Holder) DecideRequest(message chain.Message) Decision {
 	if h.terms.Stop.IsActive() {
 		return Decision{Verdict: VerdictRefuse, Reason: describeStop(h.terms.Stop)}
 	}
-	if h.terms.contradictsClaim(message) {
-		h.unclaimedHeight = message.Height
-		return Decision{Verdict: VerdictRefuse, Reason: "a new key precommits nil here only once a commit has its tag"}
+	mark := h.replica.Log.Mark
+	if h.terms.isUnbounded() && !h.replica.HasRPC && mark.Height > 0 && message.Height-maxHeightJump > mark.Height {
+		reason := fmt.Sprintf("height %d is too far above the mark %v for a key without an RPC", message.Height, mark)
+		return Decision{Verdict: VerdictRefuse, Reason: reason}
 	}
-	if h.IsLeased(message.Height) || h.terms.isClaim(message) {
+	if h.IsLeased(message.Height) || h.terms.isClaim(message) && h.replica.ClaimFloor.allows(message.Height) {
 		return Decision{Verdict: VerdictSign, Message: h.getTagEpoch().stampMessage(message)}
 	}
 	verdict := VerdictHold
@@ -210,7 +220,7 @@ func (h *Holder) DecideRequest(message chain.Message) Decision {
 		cause = fmt.Sprintf("no RPC shows block %d yet", message.Height-1)
 	case h.terms.isUnbounded():
 		cause = "its first lease begins with the next answer of an RPC"
-	case message.Height == view.Height+1 && view.IsBlocked:
+	case message.Height == view.Height+1 && view.IsBlocked && message.Height > h.statedHeight:
 		cause = "the chain cannot commit a claim without this cluster's keys"
 	default:
 		verdict, cause = VerdictRefuse, fmt.Sprintf("it claims one after %d commits without it", Length)

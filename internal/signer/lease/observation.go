@@ -74,9 +74,7 @@ func (h *Holder) ObserveChain(key chain.PublicKey, observation *Observation) {
 	}
 	if h.terms.isUnbounded() {
 		h.terms.Held = newLeaseAfter(observation.Height)
-		if observation.HasBlocks {
-			h.terms.Unclaimed = Range{h.terms.Held.First, h.terms.Held.Last + 1}
-		}
+		h.terms.FirstLeaseEnd = h.terms.Held.Last
 	}
 	for _, commit := range observation.Commits {
 		h.terms = h.terms.Merge(h.readCommit(commit.Height, commit.Precommits[key]))

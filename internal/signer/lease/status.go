@@ -10,21 +10,23 @@ type Status struct {
 	IsCurrent bool `json:"current"`
 	Stop      Stop `json:"stop,omitzero"`
 	View      View `json:"chain,omitzero"`
+	// FirstLeaseEnd is set once the first lease of a generated key has an end, for its ClaimFloor.
+	FirstLeaseEnd int64 `json:"first_lease_end,omitempty"`
 	// Surrender is set while the key is retired.
 	Surrender *Surrender `json:"surrender,omitempty"`
 }
 
 // GetStatus describes the lease.
 func (h *Holder) GetStatus() Status {
-	status := Status{Epoch: h.charter.Epoch, Held: h.terms.Held, Stop: h.terms.Stop, View: h.getView()}
+	status := Status{
+		Epoch: h.charter.Epoch, Held: h.terms.Held, Stop: h.terms.Stop, View: h.getView(),
+		FirstLeaseEnd: h.terms.FirstLeaseEnd,
+	}
 	height := status.View.Height + 1
 	if !status.View.IsKnown {
 		height = max(h.replica.Log.Mark.Height+1, h.terms.Held.First)
 	}
 	status.IsCurrent = h.IsLeased(max(height, h.heldHeight)) || h.terms.isUnbounded() && h.heldHeight == 0
-	if height == h.unclaimedHeight && h.terms.ResumedHeight < height {
-		status.IsCurrent = false
-	}
 	if h.replica.IsRetired {
 		status.Surrender = h.surrender
 	}
@@ -41,7 +43,7 @@ func describeStop(stop Stop) string {
 // DescribeFence returns nil if the lease keeps the key from no vote.
 func (h *Holder) DescribeFence(chainID string) *Fence {
 	const confirmHalt = "confirm with an explorer or another operator that this is its last block (your own node " +
-		"may be restored or isolated), and that no other copy of the key runs"
+		"may be restored or isolated; give the true height), and that no other copy of the key runs"
 	status := h.GetStatus()
 	if status.IsCurrent {
 		return nil
@@ -81,10 +83,17 @@ func (h *Holder) DescribeFence(chainID string) *Fence {
 			Remedy:  fmt.Sprintf("The chain is at block %d: %s", height, confirmHalt),
 			Command: resumeAtHeight,
 		}
+	case h.replica.ClaimFloor.IsPending:
+		return &Fence{
+			Missing: "a lease, and the replicas that generated the key may still hold one without an end",
+			Remedy:  "Make sure that no other copy of the key runs",
+			Command: resume,
+		}
 	}
 	return &Fence{
 		Missing: fmt.Sprintf("a lease, which the key claims after %d commits without it", Length),
-		Remedy:  fmt.Sprintf("Wait for up to %d blocks. If the chain stays at block %d, %s", Length+4, height, confirmHalt),
+		Remedy: fmt.Sprintf("That takes up to %d blocks if the node precommits blocks in time; check its peers otherwise. "+
+			"If the chain stays at block %d, %s", Length+4, height, confirmHalt),
 		Command: resumeAtHeight,
 	}
 }

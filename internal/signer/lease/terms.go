@@ -5,7 +5,11 @@
 // copy holds the key. docs/stock-cometbft.md states the rules, and spec/lease.pml models them.
 package lease
 
-import "github.com/haltsafe/haltsafe/internal/chain"
+import (
+	"cmp"
+
+	"github.com/haltsafe/haltsafe/internal/chain"
+)
 
 const (
 	// Length is the number of heights that one committed precommit, or one resume, allows.
@@ -86,10 +90,8 @@ type Terms struct {
 	InheritedTag Epoch `json:"inherited_tag,omitempty"`
 	// IsGenerated means that the tag began with the key's generation.
 	IsGenerated bool `json:"generated,omitempty"`
-	// Unclaimed has the heights of a generated key's first lease at which another copy could claim, unless a
-	// resume has stated since, at ResumedHeight, that none runs.
-	Unclaimed     Range `json:"unclaimed,omitzero"`
-	ResumedHeight int64 `json:"resumed_height,omitempty"`
+	// FirstLeaseEnd is the last height of a generated key's first lease, or zero until an RPC has shown the chain.
+	FirstLeaseEnd int64 `json:"first_lease_end,omitempty"`
 	Stop          Stop  `json:"stop,omitzero"`
 	// Boundary is that of the last resume.
 	Boundary Boundary `json:"boundary,omitzero"`
@@ -100,14 +102,15 @@ func (t Terms) Merge(other Terms) Terms {
 	merged := Terms{
 		Absent:        t.Absent.merge(other.Absent),
 		TaggedHeight:  max(t.TaggedHeight, other.TaggedHeight),
+		InheritedTag:  max(t.InheritedTag, other.InheritedTag),
 		IsGenerated:   t.IsGenerated || other.IsGenerated,
-		Unclaimed:     t.Unclaimed.merge(other.Unclaimed),
-		ResumedHeight: max(t.ResumedHeight, other.ResumedHeight),
+		FirstLeaseEnd: min(cmp.Or(t.FirstLeaseEnd, other.FirstLeaseEnd), cmp.Or(other.FirstLeaseEnd, t.FirstLeaseEnd)),
 		Stop:          t.Stop.merge(other.Stop),
 		Boundary:      t.Boundary.merge(other.Boundary),
 	}
 	for _, terms := range []Terms{t, other} {
-		if terms.Stop.Height == merged.Stop.Height && !merged.Stop.IsActive() {
+		isSecondFirstLease := terms.FirstLeaseEnd > merged.FirstLeaseEnd && terms.Held.Last == terms.FirstLeaseEnd
+		if terms.Stop.Height == merged.Stop.Height && !merged.Stop.IsActive() && !isSecondFirstLease {
 			merged.Held = merged.Held.merge(terms.Held)
 		}
 	}
@@ -115,23 +118,29 @@ func (t Terms) Merge(other Terms) Terms {
 }
 
 // isUnbounded reports whether a generated key's first lease still waits for the first height that an RPC shows.
-func (t Terms) isUnbounded() bool { return t.IsGenerated && t.Held.isEmpty() && t.Stop.Height == 0 }
+func (t Terms) isUnbounded() bool { return t.IsGenerated && t.FirstLeaseEnd == 0 && t.Stop.Height == 0 }
 
 // isClaim reports whether message may be signed without a lease. The absent commits show that no copy holds a lease
 // for the height before it, and nobody claims that odd height, so no copy holds a lease for this one either. Other
 // claimants sign only the block that has the round's polka.
 func (t Terms) isClaim(message chain.Message) bool {
-	return isClaimSlot(message.Position) && !message.Block.IsNil() &&
-		t.Absent.Contains(message.Height-Length-1) && t.Absent.Contains(message.Height-2)
+	return message.Step == chain.StepPrecommit && !message.Block.IsNil() && message.Height%2 == 0 &&
+		message.Height > Length+1 && t.Absent.Contains(message.Height-Length-1) && t.Absent.Contains(message.Height-2)
 }
 
-func isClaimSlot(position chain.Position) bool {
-	return position.Step == chain.StepPrecommit && position.Height%2 == 0 && position.Height > Length+1
+// ClaimFloor keeps the copies of a key from claiming within a lease that no commit shows: a generated key's first,
+// or that of a resume. It is part of the configuration, and so of every backup. The zero value allows any claim.
+type ClaimFloor struct {
+	// IsPending means that the key was generated, and that the end of its first lease is not known.
+	IsPending bool `json:"pending,omitempty"`
+	// Height is the lowest at which the key may claim.
+	Height int64 `json:"height,omitempty"`
 }
 
-// contradictsClaim reports whether message is the one vote that could conflict with another copy's claim. No commit
-// precedes a generated key's first lease, so nothing keeps a copy from claiming during it.
-func (t Terms) contradictsClaim(message chain.Message) bool {
-	isExcluded := t.ResumedHeight >= t.Unclaimed.First || t.TaggedHeight > 0 && t.TaggedHeight <= message.Height-2
-	return isClaimSlot(message.Position) && message.Block.IsNil() && t.Unclaimed.Contains(message.Height) && !isExcluded
-}
+// NewClaimFloor returns the floor for a lease that ends at lastHeight, whose precommit there would extend it.
+func NewClaimFloor(lastHeight int64) ClaimFloor { return ClaimFloor{Height: lastHeight + 2} }
+
+// GetRank orders the floors of one key. A pending one is the earliest.
+func (f ClaimFloor) GetRank() uint64 { return uint64(f.Height) }
+
+func (f ClaimFloor) allows(height int64) bool { return !f.IsPending && height >= f.Height }

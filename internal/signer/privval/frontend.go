@@ -23,6 +23,7 @@ type Backend interface {
 	Connect(deliver func(*protocol.ReplicaFrame)) (send func(*protocol.NodeFrame), disconnect func())
 	// GetKeyStatus returns nil for an unknown key.
 	GetKeyStatus(key protocol.KeyID) *protocol.KeyStatus
+	GetTrustRoot(chainID string) chainwatch.TrustRoot
 	chainwatch.Observer
 }
 
@@ -133,6 +134,7 @@ func (f *Frontend) reconcileChains(ctx context.Context, tasks *sync.WaitGroup) {
 	}
 	isUnset := func(source chainwatch.Source) bool { return source.Address == "" }
 	for chainID, watched := range f.chains {
+		watched.SetTrustRoot(f.config.Backend.GetTrustRoot(chainID))
 		watched.SetSources(ctx, tasks, slices.DeleteFunc(sources[chainID], isUnset), keys[chainID])
 		if sources[chainID] == nil {
 			watched.stop()

@@ -119,6 +119,10 @@ func (backend *testBackend) ObserveHalt(chainID string, height int64, shown map[
 	backend.run(func(now time.Duration) { backend.replica.ObserveHalt(now, chainID, height, shown) })
 }
 
+func (*testBackend) GetTrustRoot(string) chainwatch.TrustRoot { return chainwatch.TrustRoot{} }
+
+func (*testBackend) SaveProgress(string, *chainwatch.TrustRoot) {}
+
 // startNodes returns the privval clients of CometBFT nodes that share the key.
 func startNodes(t *testing.T, count int, rpcAddress string) (frontend *Frontend, nodes []*privval.SignerClient) {
 	backend := newTestBackend(t)
@@ -205,6 +209,7 @@ func TestRefuseAndKeepSigning(t *testing.T) {
 	for expected, edit := range map[string]func(*cmtproto.Vote){
 		"is signed for block":    func(vote *cmtproto.Vote) { vote.BlockID = newBlockID(2) },
 		"slot is closed":         func(vote *cmtproto.Vote) { vote.Height = 4 },
+		"too far":                func(vote *cmtproto.Vote) { vote.Height = 1_000_000_000 },
 		"this connection serves": func(vote *cmtproto.Vote) { vote.ValidatorAddress = make([]byte, 20) },
 		"has an extension":       func(vote *cmtproto.Vote) { vote.Height, vote.Type = 6, cmtproto.PrevoteType },
 		"vote type":              func(vote *cmtproto.Vote) { vote.Type = cmtproto.ProposalType },

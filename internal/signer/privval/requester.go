@@ -41,12 +41,19 @@ type requester struct {
 	lastHeight     int64
 	lastHeightTime time.Time
 	heightPolled   <-chan struct{}
-	// refusedHeight is that of the node's last request, if it was a vote that the lease refused.
-	refusedHeight atomic.Int64
+	// lastAnswer is read by other goroutines.
+	lastAnswer atomic.Pointer[answer]
 
 	// These two are nil while no node is connected.
 	send            func(*protocol.NodeFrame)
 	closeConnection func()
+}
+
+// answer is the end of a node's request for a signature, or the start of its connection.
+type answer struct {
+	time time.Time
+	// refusedHeight is that of a vote that the lease refused, or zero.
+	refusedHeight int64
 }
 
 func newRequester(config Config, attachment Attachment, watcher *chainwatch.Watcher) *requester {
@@ -64,6 +71,7 @@ func (r *requester) connect() {
 	if r.send != nil {
 		return
 	}
+	r.lastAnswer.Store(&answer{time: time.Now()})
 	r.send, r.closeConnection = r.backend.Connect(func(frame *protocol.ReplicaFrame) {
 		if frame.Vote != nil {
 			select {
@@ -90,7 +98,7 @@ func (r *requester) requestSignature(
 	ctx context.Context, message chain.Message, extensionSignBytes []byte,
 ) (*protocol.VoteReply, error) {
 	r.connect()
-	r.refusedHeight.Store(0)
+	r.lastAnswer.Store(nil)
 	// The node has a new block, which renews the lease.
 	if message.Height != r.lastHeight {
 		r.lastHeight = message.Height
@@ -146,14 +154,16 @@ func (r *requester) awaitReply(ctx context.Context, resend <-chan time.Time, isV
 }
 
 func (r *requester) checkReply(position chain.Position, reply *protocol.VoteReply) error {
+	last := &answer{time: time.Now()}
+	if reply.Outcome == protocol.OutcomeRefused && position.Step != chain.StepProposal {
+		last.refusedHeight = position.Height
+	}
+	r.lastAnswer.Store(last)
 	switch reply.Outcome {
 	case protocol.OutcomeSigned:
 		return nil
 	case protocol.OutcomeClosed:
 		return fmt.Errorf("%w: %v: %s", errSlotClosed, position, reply.Reason)
-	}
-	if position.Step != chain.StepProposal {
-		r.refusedHeight.Store(position.Height)
 	}
 	return fmt.Errorf("%v is refused: %s", position, reply.Reason)
 }
@@ -161,11 +171,15 @@ func (r *requester) checkReply(position chain.Position, reply *protocol.VoteRepl
 // hasLostVote reports whether the key may sign the height that the chain is deciding, but the node was refused a vote
 // there, or gave one up after too many timeouts.
 func (r *requester) hasLostVote() bool {
-	refusedHeight, isMissing := r.refusedHeight.Load(), r.watcher.IsVoteMissing(r.rpcAddress, r.key.PublicKey)
-	if refusedHeight == 0 && !isMissing {
+	last := r.lastAnswer.Load()
+	if last == nil {
+		return false
+	}
+	isMissing := r.watcher.IsVoteMissing(r.rpcAddress, r.key.PublicKey, last.time)
+	if last.refusedHeight == 0 && !isMissing {
 		return false
 	}
 	status := r.backend.GetKeyStatus(r.key.ID())
 	return status != nil && status.Lease.IsCurrent && status.Lease.View.IsKnown &&
-		(isMissing || status.Lease.View.Height+1 == refusedHeight)
+		(isMissing || status.Lease.View.Height+1 == last.refusedHeight)
 }

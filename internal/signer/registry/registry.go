@@ -17,6 +17,8 @@ import (
 	"strings"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/signer/chainwatch"
+	"github.com/haltsafe/haltsafe/internal/signer/lease"
 	"github.com/haltsafe/haltsafe/internal/signer/pki"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 	"github.com/haltsafe/haltsafe/internal/signer/transport"
@@ -34,6 +36,9 @@ type Registry struct {
 	Attachments map[string]Attachment `json:"attachments,omitempty"`
 	// TrustRoots are indexed by chain ID.
 	TrustRoots map[string]TrustRoot `json:"trust_roots,omitempty"`
+	// StockRoots are those of stock chains.
+	StockRoots  map[string]chainwatch.TrustRoot     `json:"stock_roots,omitempty"`
+	ClaimFloors map[protocol.KeyID]lease.ClaimFloor `json:"claim_floors,omitempty"`
 }
 
 // Cluster lists the replicas. Their order is their index in the replication protocol.
@@ -94,6 +99,7 @@ func (r *Registry) NewChange() *Registry {
 	return &Registry{
 		Version: FormatVersion, Cluster: r.Cluster, Keys: map[protocol.KeyID]Key{}, Credentials: map[string]Credential{},
 		Attachments: map[string]Attachment{}, TrustRoots: map[string]TrustRoot{},
+		StockRoots: map[string]chainwatch.TrustRoot{}, ClaimFloors: map[protocol.KeyID]lease.ClaimFloor{},
 	}
 }
 
@@ -118,6 +124,8 @@ func (r *Registry) Merge(other *Registry) (merged *Registry, changed bool) {
 		mergeEntries(merged.Attachments, r.Attachments, other.Attachments, func(a Attachment) uint64 { return a.Revision }),
 		mergeEntries(merged.Credentials, r.Credentials, other.Credentials, Credential.getRevision),
 		mergeTrustRoots(merged.TrustRoots, r.TrustRoots, other.TrustRoots),
+		mergeEntries(merged.StockRoots, r.StockRoots, other.StockRoots, chainwatch.TrustRoot.GetRank),
+		mergeEntries(merged.ClaimFloors, r.ClaimFloors, other.ClaimFloors, lease.ClaimFloor.GetRank),
 	}
 	return merged, slices.Contains(changes, true)
 }

@@ -107,7 +107,9 @@ func (r *Replica) processRequest(request *request) {
 	case decision.Refusal == protocol.OutcomeNeedsCertificates:
 		r.parkRequest(request)
 	case decision.Refusal == protocol.OutcomeClosed && request.Compare(key.GetHighWaterMark()) <= 0:
-		r.queryClosedSlot(request)
+		if !r.holdUntilResume(request) {
+			r.queryClosedSlot(request)
+		}
 	case !decision.IsAllowed():
 		r.refuseRequest(request, r.describeRefusal(request, decision.Refusal))
 	case !key.Stock || r.admitStockRequest(request):

@@ -55,6 +55,18 @@ func (r *Replica) admitStockRequest(request *request) bool {
 	return false
 }
 
+// holdUntilResume keeps a stock node asking for a slot at the mark's height, which a resume can open again.
+func (r *Replica) holdUntilResume(request *request) bool {
+	if !request.key.Stock || request.Height != request.key.GetHighWaterMark().Height {
+		return false
+	}
+	decision := r.refreshHolder(request.key).DecideRequest(request.Message)
+	if decision.Verdict == lease.VerdictHold {
+		r.refuseRequest(request, protocol.VoteReply{Outcome: protocol.OutcomeFenced, Reason: decision.Reason})
+	}
+	return decision.Verdict == lease.VerdictHold
+}
+
 // getTakeoverTime returns the time from which a stock request may be accepted.
 func (q *request) getTakeoverTime() time.Duration {
 	return q.key.holder.GetTakeoverTime(q.StockNode, q.Message, q.arrival)

@@ -28,6 +28,7 @@ type stockKeyState struct {
 	sentLease     lease.Message
 	sentLeaseTime time.Duration
 	hasRPC        bool
+	claimFloor    lease.ClaimFloor
 	// hasPast means that the log or an earlier command knew the key, which therefore is not new.
 	hasPast bool
 	// isRecordComplete means that this process has generated the key, or imported it with its history.
@@ -45,15 +46,18 @@ func (r *Replica) refreshHolder(key *keyState) *lease.Holder {
 	group, index := key.GetLatestGroup(), r.config.Index
 	state := lease.Replica{
 		Index: index, Count: r.config.Count, Incarnation: group.GetIncarnations()[index], Epoch: group.GetEpoch(),
-		IsRetired: key.IsRetired(group), HasRPC: key.hasRPC,
+		IsRetired: key.IsRetired(group), HasRPC: key.hasRPC, ClaimFloor: key.claimFloor,
 		HasMajority: protocol.IsMajority(r.countLiveMembers(group), r.config.Count),
 		Log: lease.LogSummary{
 			Boundary: lease.Boundary{Mark: key.GetHighWaterMark()},
 			IsIntact: key.GetProvenance() == protocol.ProvenanceComplete && key.GetMachines()[index] == r.config.Identity,
 		},
 	}
-	if last := key.GetLastVote(); last != nil {
-		state.Log.Last = last.Message
+	// Only a resume reads them, so a key that signs need not copy them for each vote.
+	if !key.holder.IsLeased(state.Log.Mark.Height + 1) {
+		for index, vote := range key.ListRecentVotes() {
+			state.Log.Votes[index] = vote.Message
+		}
 	}
 	for _, peer := range r.peers {
 		state.IsPeerAlive[peer.index] = peer.isAlive(key.holder.GetPeerProcess(peer.index), r.now)
@@ -125,11 +129,11 @@ func (r *Replica) applyTerms(key *keyState, previous, terms lease.Terms) {
 }
 
 func (r *Replica) applyBoundary(key *keyState, boundary lease.Boundary) {
-	if entry, effects := key.AcceptBoundary(boundary); entry != nil {
-		r.logVote(key, entry, effects)
-	} else {
-		r.applyEffects(key, effects)
+	entries, effects := key.AcceptBoundary(boundary)
+	for _, entry := range entries {
+		r.logVote(key, entry, safety.Effects{})
 	}
+	r.applyEffects(key, effects)
 }
 
 // handleStockControl runs after the Joins of control, which may have changed the members.
@@ -164,6 +168,13 @@ func (r *Replica) SetWatchedKeys(isWatched map[protocol.KeyID]bool) {
 	}
 }
 
+// SetClaimFloors gives the floors that the configuration holds.
+func (r *Replica) SetClaimFloors(floors map[protocol.KeyID]lease.ClaimFloor) {
+	for _, key := range r.activeKeys {
+		key.claimFloor = floors[key.id]
+	}
+}
+
 // ObserveChain shows a stock chain to its watched keys. observation is nil if no RPC responds. The result says
 // whether ObserveHalt could give one of them a lease.
 func (r *Replica) ObserveChain(now time.Duration, chainID string, observation *lease.Observation) (awaitsHalt bool) {
@@ -176,7 +187,7 @@ func (r *Replica) ObserveChain(now time.Duration, chainID string, observation *l
 			continue
 		}
 		r.noteMissedCommits(key, observation.Commits)
-		if !key.holder.IsLeased(observation.Height + 1) {
+		if !key.holder.IsLeased(observation.Height+1) || !key.sentLease.HasMajority {
 			fencedPower += observation.Powers[key.PublicKey]
 		}
 	}
@@ -190,10 +201,7 @@ func (r *Replica) ObserveChain(now time.Duration, chainID string, observation *l
 
 // ObserveHalt reports that a reference RPC has stayed at height, and each key's highest vote that any RPC shows.
 func (r *Replica) ObserveHalt(
-	now time.Duration,
-	chainID string,
-	height int64,
-	shown map[chain.PublicKey]chain.Position,
+	now time.Duration, chainID string, height int64, shown map[chain.PublicKey]chain.Position,
 ) {
 	r.now = now
 	for _, key := range r.listWatchedKeys(chainID) {

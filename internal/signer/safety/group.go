@@ -142,7 +142,7 @@ func (k *KeyState) leaveGroup(group *Group, reason string) {
 	incarnation.Counter++
 	*group = Group{claim: group.claim, firstHeight: group.firstHeight, membership: MembershipLeft}
 	group.incarnations[k.process.Index] = incarnation
-	k.record.removeEntries(func(entry *Entry) bool { return entry.group == group && !entry.isIssued })
+	k.dropUnissued(group)
 	k.renewNonce()
 	k.notify(NoticeFenced, reason)
 }

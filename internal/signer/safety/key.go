@@ -68,9 +68,9 @@ type KeyState struct {
 // durableState is the part of KeyState that the log holds.
 type durableState struct {
 	record Record
-	// lastUnissued is the vote at the high-water mark if an earlier process accepted it. It must not be acknowledged
-	// again: the disk may come from a history in which the slot went to another vote.
-	lastUnissued *protocol.SignPayload
+	// droppedVotes are the latest that an earlier incarnation accepted, and did not see issued. Only a resume may accept
+	// them again: the disk may come from a history in which their slots went to other votes.
+	droppedVotes []protocol.SignPayload
 	provenance   protocol.Provenance
 	// missing is the position of a signature that a majority with this replica lacked, or zero.
 	missing chain.Position
@@ -232,13 +232,10 @@ func (k *KeyState) FindEntry(position chain.Position) *Entry { return k.record.F
 // ListEntries yields the entries in the order of acceptance.
 func (k *KeyState) ListEntries() iter.Seq[*Entry] { return slices.Values(k.record.entries) }
 
-// GetLastVote returns the vote that this or an earlier process has accepted at the high-water mark, or nil.
+// GetLastVote returns the vote that the record holds at the high-water mark, or nil.
 func (k *KeyState) GetLastVote() *protocol.SignPayload {
 	if entry := k.record.Find(k.GetHighWaterMark()); entry != nil {
 		return new(entry.SignPayload)
-	}
-	if k.lastUnissued != nil && k.lastUnissued.Position == k.GetHighWaterMark() {
-		return k.lastUnissued
 	}
 	return nil
 }

@@ -30,13 +30,13 @@ func (k *KeyState) ToProto() *signerpb.LogKey {
 		LogProcesses:     k.logProcesses,
 		OwnClaimSequence: k.ownClaimSequence,
 	}
+	for _, vote := range k.droppedVotes {
+		wire.Votes = append(wire.Votes, &signerpb.LogVote{Message: vote.ToProto()})
+	}
 	for _, entry := range k.record.entries {
 		if entry.Height == state.HighWaterMark.Height {
 			wire.Votes = append(wire.Votes, &signerpb.LogVote{Message: entry.ToProto(), Issued: entry.isIssued})
 		}
-	}
-	if last := k.GetLastVote(); last != nil && k.record.Find(state.HighWaterMark) == nil {
-		wire.Votes = append(wire.Votes, &signerpb.LogVote{Message: last.ToProto()})
 	}
 	for index := range k.machines {
 		wire.Machines = append(wire.Machines, k.machines[index][:])
@@ -130,8 +130,7 @@ func decodeProvenance(wire *signerpb.LogKey) protocol.Provenance {
 // which never saw it, has replaced with another.
 func (k *KeyState) FinishReplay(hasRestoreEvidence bool) {
 	k.assertReplaying()
-	k.lastUnissued = k.GetLastVote()
-	k.record.removeEntries(func(entry *Entry) bool { return !entry.isIssued })
+	k.dropUnissued(nil)
 	if hasRestoreEvidence {
 		k.provenance = min(k.provenance, protocol.ProvenanceRestored)
 		k.logProcesses = nil

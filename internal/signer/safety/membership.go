@@ -132,7 +132,8 @@ func (k *KeyState) handleSuperseded(group *Group, join *protocol.Join) {
 		return
 	}
 	own.Counter = join.Incarnations[k.process.Index].Counter + 1
-	k.effects.MustJoin = true
+	// Two fenced clones would outbid each other without pause, so a further bid waits for the heartbeat.
+	k.effects.MustJoin = !join.HolderAlive || superseded == k.process.Member.Incarnation
 }
 
 // tryPeerProof unfences the key if both peers are members that have registered this incarnation.

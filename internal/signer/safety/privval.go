@@ -1,6 +1,8 @@
 package safety
 
 import (
+	"slices"
+
 	"github.com/haltsafe/haltsafe/internal/signer/lease"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 )
@@ -53,15 +55,43 @@ func (k *KeyState) initializePrivvalKey(isComplete bool) {
 	}
 }
 
-// AcceptBoundary closes the slots of a resume. A stock node cannot skip a round, so it also accepts the last message,
-// unless this replica knows another. The entry is nil otherwise.
-func (k *KeyState) AcceptBoundary(boundary lease.Boundary) (entry *Entry, effects Effects) {
+// dropUnissued removes the open votes of group, which is nil for those of the log.
+func (k *KeyState) dropUnissued(group *Group) {
+	k.record.removeEntries(func(entry *Entry) bool {
+		isDropped := entry.group == group && !entry.isIssued
+		if isDropped {
+			k.droppedVotes = append(k.droppedVotes, entry.SignPayload)
+		}
+		return isDropped
+	})
+	k.droppedVotes = selectRecentVotes(k.droppedVotes)
+}
+
+// ListRecentVotes returns the latest votes that this or an earlier incarnation has accepted, in ascending position.
+func (k *KeyState) ListRecentVotes() []protocol.SignPayload {
+	votes := slices.Clone(k.droppedVotes)
+	for _, entry := range k.record.entries {
+		votes = append(votes, entry.SignPayload)
+	}
+	return selectRecentVotes(votes)
+}
+
+func selectRecentVotes(votes []protocol.SignPayload) []protocol.SignPayload {
+	slices.SortFunc(votes, func(first, second protocol.SignPayload) int { return first.Compare(second.Position) })
+	votes = slices.Compact(votes)
+	return votes[max(0, len(votes)-lease.RecentVoteCount):]
+}
+
+// AcceptBoundary closes the slots of a resume. A stock node cannot skip a vote, so it also accepts the boundary's
+// messages in the slots that have no entry.
+func (k *KeyState) AcceptBoundary(boundary lease.Boundary) (entries []*Entry, effects Effects) {
 	assertInvariant(k.key.Stock, "only a stock key resumes at a boundary")
-	own, last := k.GetLastVote(), boundary.Last
-	isOpen := boundary.Mark.Compare(k.GetHighWaterMark()) > 0 || own != nil && own.Message == last
-	if isOpen && last.Position == boundary.Mark && last.Validate() == nil && k.record.Find(last.Position) == nil {
-		entry, _ = k.accept(&protocol.AcceptRequest{SignPayload: protocol.SignPayload{Message: last}})
+	for _, message := range boundary.Votes {
+		if message.Validate() == nil && k.record.Find(message.Position) == nil {
+			entry, _ := k.accept(&protocol.AcceptRequest{SignPayload: protocol.SignPayload{Message: message}})
+			entries = append(entries, entry)
+		}
 	}
 	k.record.merge(protocol.ProtectionState{HighWaterMark: boundary.Mark})
-	return entry, Effects{MustSave: true, IsStatusChanged: true}
+	return entries, Effects{MustSave: true, IsStatusChanged: true}
 }

@@ -50,22 +50,24 @@ func TestReturningStockKeyIsCompleteOnlyWithItsHistory(t *testing.T) {
 	}
 }
 
-func TestBoundaryReopensOnlyVoteThatNoOtherContradicts(t *testing.T) {
-	own, later := newMessage(3, 0, chain.StepPrevote, blockX), newMessage(4, 0, chain.StepPrevote, blockY)
-	for boundary, expected := range map[lease.Boundary]bool{
-		{Mark: own.Position, Last: own}:                                                    true,
-		{Mark: later.Position, Last: later}:                                                true,
-		{Mark: own.Position, Last: newMessage(3, 0, chain.StepPrevote, blockY)}:            false,
-		{Mark: atHeight(5), Last: later}:                                                   false,
-		{Mark: later.Position, Last: chain.Message{Position: later.Position, POLRound: 1}}: false,
-	} {
-		f := newStockFixture(t)
-		f.acceptPrevote(3)
-		f.restartProcess(nil)
-		for _, isAccepted := range []bool{expected, false} {
-			entry, _ := f.AcceptBoundary(boundary)
-			require.Equal(t, isAccepted, entry != nil)
-			require.Equal(t, boundary.Mark, f.GetHighWaterMark())
-		}
+func TestBoundaryReopensDroppedVotesOnce(t *testing.T) {
+	f := newStockFixture(t)
+	for height := range int64(lease.RecentVoteCount + 1) {
+		f.acceptPrevote(height + 1)
+	}
+	f.applyEvent(safety.Fenced{})
+	expected := f.ListRecentVotes()
+	require.Len(t, expected, lease.RecentVoteCount)
+	f.restartProcess(nil)
+	f.restartProcess(nil)
+	require.Equal(t, expected, f.ListRecentVotes())
+
+	boundary := lease.Boundary{Mark: atHeight(9)}
+	boundary.Votes[0] = expected[1].Message
+	for _, acceptedCount := range []int{1, 0} {
+		entries, _ := f.AcceptBoundary(boundary)
+		require.Len(t, entries, acceptedCount)
+		require.Equal(t, boundary.Mark, f.GetHighWaterMark())
+		require.Equal(t, expected, f.ListRecentVotes())
 	}
 }

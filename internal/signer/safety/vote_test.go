@@ -86,12 +86,12 @@ func TestVoteUnderClaimEndsMissingSignature(t *testing.T) {
 	require.Equal(t, protocol.StateIntact, f.describeLatest().State)
 }
 
-func TestLastUnissuedVoteSurvivesRestartsUntilMarkRises(t *testing.T) {
+func TestLastUnissuedVoteSurvivesRestarts(t *testing.T) {
 	f := newClaimedFixture(t, ownCluster, runningMembers)
 	entry, _ := f.acceptPrevote(3)
 	f.restartProcess(nil)
 	f.restartProcess(nil)
-	require.Equal(t, &entry.SignPayload, f.GetLastVote())
+	require.Contains(t, f.ListRecentVotes(), entry.SignPayload)
 	f.applyEvent(
 		safety.Initialized{
 			Initialize: &protocol.Initialize{

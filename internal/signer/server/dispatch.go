@@ -6,8 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
-
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/platform"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
@@ -28,10 +26,6 @@ const (
 type routedReply struct {
 	replication.Reply
 	node *nodeLink
-}
-
-func newSigner(privateKey []byte) replication.Signer {
-	return func(signBytes []byte) chain.Signature { return chain.Signature(ed25519.Sign(privateKey, signBytes)) }
 }
 
 func getWorkerLimit() int { return 4 * runtime.GOMAXPROCS(0) }

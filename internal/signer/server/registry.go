@@ -38,7 +38,7 @@ func (s *server) applyRegistry() error {
 		key := loadedKey{entry, known.sign}
 		if key.sign == nil && s.home.HoldsKeys() {
 			if privateKey, err := s.home.GetPrivateKey(entry.PublicKey); err == nil {
-				key.sign = newSigner(privateKey)
+				key.sign = privateKey.Sign
 			} else if !errors.Is(err, keystore.ErrNotFound) {
 				return err
 			}

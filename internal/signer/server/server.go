@@ -26,6 +26,7 @@ import (
 	"github.com/haltsafe/haltsafe/internal/signer/control"
 	"github.com/haltsafe/haltsafe/internal/signer/home"
 	"github.com/haltsafe/haltsafe/internal/signer/journal"
+	"github.com/haltsafe/haltsafe/internal/signer/keystore"
 	"github.com/haltsafe/haltsafe/internal/signer/privval"
 	"github.com/haltsafe/haltsafe/internal/signer/proof"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
@@ -171,8 +172,9 @@ func (s *server) createReplica(recovery wal.Recovery, listen string) error {
 	cluster := s.configured.Cluster
 	config := replication.Config{
 		ClusterID: cluster.ID, Index: s.index, Count: len(cluster.Members), Identity: identity, ProcessNonce: s.process,
-		ReplicaKey: chain.PublicKey(replicaKey[len(chain.PublicKey{}):]), SignAsReplica: newSigner(replicaKey),
-		OperatorID: cluster.GetOperatorID(), WallOrigin: s.Now().Add(-time.Since(s.started)),
+		ReplicaKey:    chain.PublicKey(replicaKey[len(chain.PublicKey{}):]),
+		SignAsReplica: keystore.PrivateKey(replicaKey).Sign,
+		OperatorID:    cluster.GetOperatorID(), WallOrigin: s.Now().Add(-time.Since(s.started)),
 	}
 	config.TrustRoots = map[string]proof.TrustRoot{}
 	for chainID, root := range s.configured.TrustRoots {

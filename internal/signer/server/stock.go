@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/signer/chainwatch"
+	"github.com/haltsafe/haltsafe/internal/signer/home"
 	"github.com/haltsafe/haltsafe/internal/signer/lease"
 	"github.com/haltsafe/haltsafe/internal/signer/privval"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
@@ -37,20 +39,46 @@ func (b stockBackend) ObserveHalt(chainID string, height int64, shown map[chain.
 	b.server.applyChange(func(now time.Duration) { b.server.replica.ObserveHalt(now, chainID, height, shown) })
 }
 
+func (b stockBackend) GetTrustRoot(chainID string) chainwatch.TrustRoot {
+	return b.server.home.GetRegistry().StockRoots[chainID]
+}
+
+func (b stockBackend) SaveProgress(chainID string, root *chainwatch.TrustRoot) {
+	contents := b.server.home.GetRegistry()
+	change := contents.NewChange()
+	if root != nil {
+		change.StockRoots[chainID] = *root
+	}
+	isWatched := contents.FindWatchedKeys()
+	for id, floor := range contents.ClaimFloors {
+		if !floor.IsPending || !isWatched[id] {
+			continue
+		}
+		if status := b.GetKeyStatus(id); status != nil && status.Lease.FirstLeaseEnd > 0 {
+			change.ClaimFloors[id] = lease.NewClaimFloor(status.Lease.FirstLeaseEnd)
+		}
+	}
+	if len(change.StockRoots)+len(change.ClaimFloors) == 0 {
+		return
+	}
+	if err := b.server.mergeUpdate(home.Update{Registry: change}); err != nil {
+		b.server.Logger.Error("cannot store what the chain has shown", "chain", chainID, "error", err)
+	}
+}
+
 // applyAttachments makes the replica and the front end follow the registry's stock nodes.
 func (s *server) applyAttachments(contents *registry.Registry) {
 	var attachments []privval.Attachment
 	var watchedKeys []protocol.Key
-	isWatched := map[protocol.KeyID]bool{}
+	isWatched := contents.FindWatchedKeys()
+	for id := range isWatched {
+		watchedKeys = append(watchedKeys, contents.Keys[id].ToProtocol())
+	}
 	for _, id := range slices.Sorted(maps.Keys(contents.Attachments)) {
 		entry := contents.Attachments[id]
 		key, found := contents.Keys[entry.Key]
 		if !found || key.Removed || entry.Removed {
 			continue
-		}
-		if !isWatched[entry.Key] && (entry.RPCAddress != "" || entry.ReferenceRPCAddress != "") {
-			isWatched[entry.Key] = true
-			watchedKeys = append(watchedKeys, key.ToProtocol())
 		}
 		if entry.Replica == contents.Cluster.Members[s.index].Name {
 			attachments = append(attachments, privval.Attachment{

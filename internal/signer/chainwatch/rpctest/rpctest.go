@@ -142,7 +142,7 @@ func (c *Chain) AddBlock(timestamp time.Time) {
 }
 
 // StartServer returns the URL of a new server on the loopback interface. edit, if not nil, changes each JSON result.
-func (c *Chain) StartServer(edit func(method string, height int64, result string) string) string {
+func (c *Chain) StartServer(edit func(result string) string) string {
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, httpRequest *http.Request) {
 		var request struct {
 			ID     int
@@ -159,7 +159,7 @@ func (c *Chain) StartServer(edit func(method string, height int64, result string
 			return
 		}
 		if edit != nil {
-			result = []byte(edit(request.Method, request.Params.Height, string(result)))
+			result = []byte(edit(string(result)))
 		}
 		fmt.Fprintf(writer, `{"jsonrpc":"2.0","id":%d,"result":%s}`, request.ID, result)
 	}))

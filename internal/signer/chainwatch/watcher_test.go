@@ -1,0 +1,156 @@
+package chainwatch_test
+
+import (
+	"log/slog"
+	"regexp"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/cometbft/cometbft/crypto/secp256k1"
+	"github.com/stretchr/testify/require"
+
+	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/signer/chainwatch"
+	"github.com/haltsafe/haltsafe/internal/signer/chainwatch/rpctest"
+	"github.com/haltsafe/haltsafe/internal/signer/lease"
+)
+
+const chainID = "stock-1"
+
+var (
+	ownKey       = chain.PublicKey{1}
+	ownValidator = rpctest.NewValidator(ownKey, 1)
+	ownTimestamp = time.Unix(1_700_000_000, 123_456).UTC()
+)
+
+type recorder struct {
+	*chainwatch.Watcher
+	address string
+	roots   chan chainwatch.TrustRoot
+
+	mutex sync.Mutex
+	last  *lease.Observation
+}
+
+func (r *recorder) ObserveChain(_ string, observation *lease.Observation) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.last = observation
+	return false
+}
+
+func (*recorder) ObserveHalt(string, int64, map[chain.PublicKey]chain.Position) {}
+
+func (r *recorder) SaveProgress(_ string, root *chainwatch.TrustRoot) {
+	if root != nil {
+		r.roots <- *root
+	}
+}
+
+func startWatcher(t *testing.T, address string, root chainwatch.TrustRoot) *recorder {
+	started := &recorder{address: address, roots: make(chan chainwatch.TrustRoot, 2)}
+	started.Watcher = chainwatch.NewWatcher(chainwatch.Config{
+		ChainID: chainID, Observer: started, Now: time.Now, Logger: slog.New(slog.DiscardHandler),
+	})
+	started.SetTrustRoot(root)
+	var tasks sync.WaitGroup
+	started.SetSources(t.Context(), &tasks, []chainwatch.Source{{Address: address}}, []chain.PublicKey{ownKey})
+	tasks.Go(func() { started.Run(t.Context()) })
+	t.Cleanup(tasks.Wait)
+	return started
+}
+
+func (r *recorder) pollChain() (*lease.Observation, string) {
+	<-r.Refresh(r.address)
+	problem := r.GetProblem(r.address)
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.last, problem
+}
+
+func (r *recorder) requireHeight(t *testing.T, expected int64) *lease.Observation {
+	t.Helper()
+	observation, problem := r.pollChain()
+	require.Empty(t, problem)
+	require.Equal(t, expected, observation.Height)
+	return observation
+}
+
+func TestFollowValidatorsOfAnyKeyType(t *testing.T) {
+	unknown, secpKey := rpctest.NewSigner(400), secp256k1.GenPrivKey()
+	unknown.HasUnknownType = true
+	validators := []rpctest.Validator{unknown, {PublicKey: secpKey.PubKey(), PrivateKey: secpKey, Power: 400}}
+	for range 120 {
+		validators = append(validators, rpctest.NewSigner(1))
+	}
+	stock := rpctest.NewChain(t, chainID, 1, append(validators, ownValidator)...)
+	stock.AddBlocks(20)
+	stock.AddBlock(ownTimestamp)
+	stock.AddBlock(ownTimestamp)
+
+	observation := startWatcher(t, stock.StartServer(nil), chainwatch.TrustRoot{}).requireHeight(t, 22)
+	require.EqualValues(t, 921, observation.TotalPower)
+	require.Len(t, observation.Commits, lease.WindowSize)
+	absent, present := observation.Commits[lease.WindowSize-2], observation.Commits[lease.WindowSize-1]
+	require.EqualValues(t, 21, present.Height, "the commit of the latest block is not canonical yet")
+	require.Equal(t, lease.Precommit{IsPresent: true, Timestamp: ownTimestamp.UnixNano()}, present.Precommits[ownKey])
+	require.False(t, absent.Precommits[ownKey].IsPresent)
+}
+
+func TestRejectAlteredResults(t *testing.T) {
+	for expected, alteration := range map[string][2]string{
+		"is not the one that block 2 holds": {`"block_id_flag":3`, `"block_id_flag":1`},
+		"valid signatures of power 0":       {`"round":0`, `"round":1`},
+		"does not belong to a header":       {`"app_hash":""`, `"app_hash":"00"`},
+		"do not have the hash":              {`tendermint/PubKeyEd25519`, `example/PubKeyUnverified`},
+		`serves chain "other-1"`:            {`"network":"[^"]*"`, `"network":"other-1"`},
+	} {
+		stock := rpctest.NewChain(t, chainID, 1, rpctest.NewSigner(9), ownValidator)
+		stock.AddBlock(ownTimestamp)
+		stock.AddBlocks(1)
+		address := stock.StartServer(func(result string) string {
+			return regexp.MustCompile(alteration[0]).ReplaceAllString(result, alteration[1])
+		})
+		observation, problem := startWatcher(t, address, chainwatch.TrustRoot{}).pollChain()
+		require.Nil(t, observation)
+		require.Contains(t, problem, expected)
+	}
+}
+
+func TestStoredRootRejectsAnotherChainAndSurvivesTurnover(t *testing.T) {
+	stock := rpctest.NewChain(t, chainID, 1, rpctest.NewSigner(9))
+	stock.AddBlocks(3)
+	root := <-startWatcher(t, stock.StartServer(nil), chainwatch.TrustRoot{}).roots
+	for range 3 {
+		stock.SetValidators(rpctest.NewSigner(9))
+		stock.AddBlocks(30)
+	}
+	startWatcher(t, stock.StartServer(nil), root).requireHeight(t, 93)
+
+	unrelated := rpctest.NewChain(t, chainID, 1_000_000, rpctest.NewSigner(9))
+	unrelated.AddBlocks(20)
+	restarted := startWatcher(t, unrelated.StartServer(nil), root)
+	observation, problem := restarted.pollChain()
+	require.Nil(t, observation)
+	require.Contains(t, problem, "--trust-rpc")
+	restarted.SetTrustRoot(chainwatch.TrustRoot{Revision: 1})
+	restarted.requireHeight(t, 1_000_019)
+}
+
+func TestCheckHaltReadsVotesAndLaterBlocks(t *testing.T) {
+	stock := rpctest.NewChain(t, chainID, 1, rpctest.NewSigner(9), ownValidator)
+	stock.AddBlock(ownTimestamp)
+	watcher := startWatcher(t, strings.Replace(stock.StartServer(nil), "http", "tcp", 1), chainwatch.TrustRoot{})
+	for _, expected := range []chain.Position{{Height: 1, Step: chain.StepPrecommit}, {Height: 2, Step: chain.StepPrevote}} {
+		shown, err := chainwatch.CheckHalt(watcher.InspectSources(t.Context()), 1)
+		require.NoError(t, err)
+		require.Equal(t, chainwatch.Positions{ownKey: expected}, shown)
+		stock.SetPrevotes(ownKey, chain.PublicKey{2})
+	}
+	_, err := chainwatch.CheckHalt(watcher.InspectSources(t.Context()), 0)
+	require.ErrorContains(t, err, "shows block 1")
+	_, err = chainwatch.CheckHalt([]chainwatch.Report{{Error: "connection refused"}}, 1)
+	require.ErrorContains(t, err, "no RPC of the chain responds")
+}

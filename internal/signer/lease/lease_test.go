@@ -1,0 +1,266 @@
+package lease_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/signer/lease"
+	"github.com/haltsafe/haltsafe/internal/signer/protocol"
+	"github.com/haltsafe/haltsafe/internal/signer/signertest"
+)
+
+var nilBlock chain.BlockID
+
+func TestColdStartClaimsWithinFourteenBlocks(t *testing.T) {
+	for _, blockCount := range []int{4, 5} {
+		n := newNetwork(t, smallPower)
+		cluster := n.startGenerated(blockCount)
+		cluster = n.restartCluster(cluster, copyDisks(cluster), "")
+		n.followChain(1, cluster)
+		require.Contains(t, n.getStatus(cluster).Fence.Missing, "claims after 10 commits")
+		require.InDelta(t, 13, 1+n.followChain(30, cluster), 1)
+		require.Nil(t, n.getStatus(cluster).Fence)
+		require.Equal(t, "the key had no lease", n.getStatus(cluster).Missed[0].Reason)
+	}
+}
+
+func TestPeerProofAndMigrationPassTheLeaseOn(t *testing.T) {
+	n := newNetwork(t, largePower)
+	source := n.startGenerated(15)
+	for index := range source.Replicas {
+		source.Restart(index, nil, "")
+		n.Advance(time.Second)
+		require.Zero(t, n.followChain(1, source))
+	}
+	target, second := n.NewCluster("target", 3, false, testKey), n.NewCluster("second", 1, false, testKey)
+	require.NotNil(t, n.migrateKey(source, target, 1))
+	require.Nil(t, n.migrateKey(source, second, 2), "a lease is passed on once")
+	require.Zero(t, n.followChain(30, target))
+	require.NotEqual(t, protocol.OutcomeSigned, n.voteAt(second.Replicas[0], n.height+1, nilBlock)[0])
+}
+
+func TestRestoredSourceOfMigrationStaysFenced(t *testing.T) {
+	n := newNetwork(t, smallPower)
+	source, target := n.startGenerated(3), n.NewCluster("target", 3, false, testKey)
+	backup := copyDisks(source)
+	n.migrateKey(source, target, 1)
+	source = n.restartCluster(source, backup, "copied")
+	for range 30 {
+		require.Equal(t, bothRefused, n.voteAt(source.Replicas[0], n.height+1, nilBlock))
+		require.Zero(t, n.followChain(1, target))
+	}
+}
+
+func TestAnotherSignerStopsTheKeyUntilResume(t *testing.T) {
+	n := newNetwork(t, smallPower)
+	cluster := n.startImported("main")
+	for range 6 {
+		require.Equal(t, bothRefused, n.voteAt(cluster.Replicas[0], n.height+1, polkaBlock))
+		n.Advance(time.Second)
+		n.commitBlock(int64(n.Now))
+	}
+	cluster = n.restartCluster(cluster, copyDisks(cluster), "")
+	require.Equal(t, 30, n.followChain(30, cluster), "the other signer may only be pausing")
+	require.Empty(t, n.signed)
+	require.Equal(t, "signer resume --chain-id "+testKey.ChainID, n.getStatus(cluster).Fence.Command)
+	require.ErrorContains(t, n.resumeKey(cluster, &lease.Halt{Height: n.height}), "stop that signer")
+
+	require.NoError(t, n.resumeKey(cluster, nil))
+	require.InDelta(t, 3, n.followChain(10, cluster), 1)
+}
+
+func TestRolledBackSignerAndNodeSignNothingAgain(t *testing.T) {
+	for name, setup := range map[string]struct {
+		power       int64
+		clockOffset time.Duration
+		expected    [2]protocol.Outcome
+	}{
+		"its absence halts the chain": {largePower, 0, bothHeld},
+		"behind an isolated sentry":   {smallPower, 0, bothRefused},
+		"block time is ahead":         {smallPower, 58 * time.Second, bothRefused},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := newNetwork(t, setup.power)
+			n.clockOffset = setup.clockOffset
+			cluster := n.startGenerated(3)
+			backup := copyDisks(cluster)
+			n.followChain(20, cluster)
+			cluster = n.restartCluster(cluster, backup, "")
+			for height := int64(4); height <= n.height; height++ {
+				n.showChain(cluster.Replicas[0], height-1)
+				if setup.clockOffset == 0 {
+					n.Advance(time.Minute)
+				}
+				require.Equal(t, setup.expected, n.voteAt(cluster.Replicas[0], height, otherBlock))
+			}
+		})
+	}
+}
+
+func TestCounterexample26TwoCopiesWaitTogether(t *testing.T) {
+	n := newNetwork(t, smallPower)
+	loser, winner := n.startImported("first"), n.startImported("second")
+	require.Equal(t, 30, n.followChain(30, loser, winner))
+	require.Equal(t, bothSigned, n.voteAt(winner.Replicas[0], n.height+1, polkaBlock))
+	require.Equal(t, bothRefused, n.voteAt(loser.Replicas[0], n.height+1, nilBlock))
+}
+
+func TestCounterexample26OldNodeVotesAsItCatchesUp(t *testing.T) {
+	n := newNetwork(t, smallPower)
+	paused := n.startGenerated(3)
+	require.Less(t, n.followChain(20, n.startImported("new")), 15)
+	for height := int64(4); height <= n.height; height++ {
+		outcomes := n.voteAt(paused.Replicas[0], height, nilBlock)
+		require.Equal(t, height <= 3+lease.Length, outcomes == bothSigned, "height %d", height)
+	}
+}
+
+func TestCounterexample27PrevoteBeforeTheRestore(t *testing.T) {
+	n := newNetwork(t, largePower)
+	cluster := n.startGenerated(3)
+	backup, prevote := copyDisks(cluster), chain.Position{Height: 4, Step: chain.StepPrevote}
+	n.sendVote(cluster.Replicas[0], prevote, otherBlock)
+	n.Settle()
+	cluster = n.restartCluster(cluster, backup, "copied")
+	n.showChain(cluster.Replicas[0], 3)
+	require.NoError(t, n.resumeKey(cluster, &lease.Halt{Height: 3, Shown: prevote}))
+	// The round is not burned: the chain needs its precommit.
+	expected := [2]protocol.Outcome{protocol.OutcomeClosed, protocol.OutcomeSigned}
+	require.Equal(t, expected, n.voteAt(cluster.Replicas[0], 4, nilBlock))
+}
+
+func TestStatusCommandResumesHaltedChain(t *testing.T) {
+	for name, restart := range map[string]func(*network, *signertest.Cluster) *signertest.Cluster{
+		"one log is empty": func(n *network, cluster *signertest.Cluster) *signertest.Cluster {
+			return n.restartCluster(cluster, append(copyDisks(cluster)[:2], disk{}), "")
+		},
+		"all logs are copies": func(n *network, cluster *signertest.Cluster) *signertest.Cluster {
+			return n.restartCluster(cluster, copyDisks(cluster), "copied")
+		},
+		"one replica restarts after another is lost": func(n *network, cluster *signertest.Cluster) *signertest.Cluster {
+			cluster.Replicas[2].Stop()
+			cluster.Restart(0, nil, "")
+			n.Advance(10 * time.Second)
+			return cluster
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := newNetwork(t, largePower)
+			cluster := n.startGenerated(3)
+			// One replica records a prevote that is never released, and that the chain needs.
+			n.Isolate(cluster.Replicas[0])
+			n.sendVote(cluster.Replicas[0], chain.Position{Height: 4, Step: chain.StepPrevote}, polkaBlock)
+			n.IsHeld, n.InFlight = nil, nil
+			cluster = restart(n, cluster)
+
+			require.Equal(t, bothHeld, n.voteAt(cluster.Replicas[0], 4, polkaBlock))
+			require.Equal(t, "signer resume --chain-id "+testKey.ChainID+" --height 3", n.getStatus(cluster).Fence.Command)
+			require.ErrorContains(t, n.resumeKey(cluster, &lease.Halt{Height: 2}), "show block 3")
+			require.NoError(t, n.resumeKey(cluster, &lease.Halt{Height: 3}))
+			require.Zero(t, n.followChain(30, cluster))
+		})
+	}
+}
+
+func TestResumeReopensEveryVoteOfTheRound(t *testing.T) {
+	n := newNetwork(t, largePower)
+	cluster := n.startGenerated(3)
+	n.Isolate(cluster.Replicas[0])
+	n.voteAt(cluster.Replicas[0], 4, polkaBlock)
+	n.InFlight = nil
+	cluster.Restart(1, nil, "")
+	cluster.Restart(2, disk{}, "")
+	n.Advance(time.Second)
+	n.IsHeld = nil
+	n.Advance(2 * time.Second)
+	require.Equal(t, bothHeld, n.voteAt(cluster.Replicas[0], 4, polkaBlock))
+	require.NoError(t, n.resumeKey(cluster, &lease.Halt{Height: 3}))
+	require.Zero(t, n.followChain(2, cluster))
+}
+
+func TestResumeDoesNotReopenVoteThatLostItsSlot(t *testing.T) {
+	n := newNetwork(t, largePower)
+	cluster, prevote := n.startGenerated(3), chain.Position{Height: 4, Step: chain.StepPrevote}
+	n.Isolate(cluster.Replicas[0])
+	n.sendVote(cluster.Replicas[0], prevote, polkaBlock)
+	n.sendVote(cluster.Replicas[1], prevote, otherBlock)
+	n.Settle()
+	require.Len(t, n.signed[prevote], 1)
+	n.IsHeld, n.InFlight = nil, nil
+	cluster = n.restartCluster(cluster, append(copyDisks(cluster)[:2], disk{}), "")
+	n.showChain(cluster.Replicas[0], 3)
+	require.NoError(t, n.resumeKey(cluster, &lease.Halt{Height: 3}))
+	require.Equal(t, protocol.OutcomeSigned, n.voteAt(cluster.Replicas[0], 4, polkaBlock)[1])
+	require.Len(t, n.signed[prevote], 1)
+}
+
+func TestResumeOnRestoredLogsFreesLaggingNodeAndSignsNoProposal(t *testing.T) {
+	n := newNetwork(t, largePower)
+	cluster := n.startGenerated(3)
+	backup := copyDisks(cluster)
+	n.followChain(2, cluster)
+	cluster = n.restartCluster(cluster, backup, "copied")
+	require.Equal(t, bothHeld, n.voteAt(cluster.Replicas[0], 5, nilBlock))
+	require.ErrorContains(t, n.resumeKey(cluster, &lease.Halt{Height: 5}), "show block 4")
+	require.Equal(t, bothRefused, n.voteAt(cluster.Replicas[0], 5, nilBlock))
+
+	n.showChain(cluster.Replicas[0], 5)
+	require.NoError(t, n.resumeKey(cluster, &lease.Halt{Height: 5}))
+	outcome := n.sendVote(cluster.Replicas[0], chain.Position{Height: 6, Step: chain.StepProposal}, polkaBlock)
+	n.Settle()
+	require.Equal(t, protocol.OutcomeClosed, *outcome)
+	require.Zero(t, n.followChain(2, cluster))
+}
+
+func TestReferenceResumesOnlyIntactLogs(t *testing.T) {
+	precommit := chain.Position{Height: 3, Step: chain.StepPrecommit}
+	for name, setup := range map[string]struct {
+		restoreSign string
+		shown       chain.Position
+		expected    [2]protocol.Outcome
+	}{
+		"intact":      {"", precommit, bothSigned},
+		"restored":    {"copied", precommit, bothHeld},
+		"rolled back": {"", chain.Position{Height: 4, Step: chain.StepPrevote}, bothHeld},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := newNetwork(t, largePower)
+			cluster := n.startGenerated(3)
+			replica := n.restartCluster(cluster, copyDisks(cluster), setup.restoreSign).Replicas[0]
+			n.showChain(replica, 3)
+			replica.ObserveHalt(n.Now, testKey.ChainID, 3, map[chain.PublicKey]chain.Position{testKey.PublicKey: setup.shown})
+			require.Equal(t, setup.expected, n.voteAt(replica, 4, polkaBlock))
+		})
+	}
+}
+
+func TestCopyDoesNotClaimWithinFirstLease(t *testing.T) {
+	for _, floor := range []lease.ClaimFloor{{IsPending: true}, lease.NewClaimFloor(15 + lease.Length)} {
+		n := newNetwork(t, smallPower)
+		n.claimFloor = floor
+		n.followChain(15)
+		original := n.startGenerated(0)
+		copied := n.startCopy(original, copyDisks(original), "")
+		for range lease.Length {
+			require.Equal(t, bothRefused, n.voteAt(copied.Replicas[0], n.height+1, polkaBlock))
+			require.Equal(t, bothSigned, n.voteAt(original.Replicas[0], n.height+1, nilBlock))
+			n.commitBlock(0)
+		}
+	}
+}
+
+func TestCloneOfOneReplicaDoesNotDisplaceTheCluster(t *testing.T) {
+	n := newNetwork(t, largePower)
+	cluster := n.startGenerated(3)
+	a, w := cluster.Replicas[0], cluster.Replicas[2]
+	clone, b := cluster.Start(0, "elsewhere", a.Disk, ""), cluster.Restart(1, nil, "")
+	n.Connect([2]*signertest.Process{clone, b}, [2]*signertest.Process{a, w})
+	n.Advance(10 * time.Second)
+	for range 15 {
+		require.NotEqual(t, protocol.OutcomeSigned, n.voteAt(b, n.height+1, nilBlock)[0])
+		require.Zero(t, n.followChain(1, cluster))
+	}
+}

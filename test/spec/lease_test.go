@@ -1,0 +1,24 @@
+//go:build integration
+
+package spec_test
+
+import "testing"
+
+func TestLease(t *testing.T) {
+	const doubleVote = "!(is_double_vote)"
+	runChecks(t, "lease", []modelCheck{
+		{"no double vote", "", holds},
+		{"a copy can claim the lease", "PROBE_THIRD_COPY_SIGNS", "copy==3"},
+		{"unfence after commits that lack the key", "UNFENCE_AFTER_ABSENCE", doubleVote},
+		{"the tag is stored", "STORED_TAG", doubleVote},
+		{"one absent commit fewer", "SHORT_ABSENCE", doubleVote},
+		{"a commit that no header holds", "ANY_COMMIT", doubleVote},
+		{"claims at odd heights", "CLAIM_AT_ANY_HEIGHT", doubleVote},
+		{"a claim may be nil", "CLAIM_NIL", doubleVote},
+		{"claims within a first lease", "NO_CLAIM_FLOOR", doubleVote},
+		{"resume above the votes that an RPC shows", "HALT", holds},
+		{"the height of the halt suffices", "HALT RESUME_FROM_HEIGHT", doubleVote},
+		{"a vote that no RPC shows", "HALT VOTE_NOT_SHOWN", doubleVote},
+		{"burn the rounds of the halt", "HALT BURN_ROUNDS", "!(is_stalled)"},
+	})
+}

@@ -1,0 +1,162 @@
+//go:build integration
+
+package stock
+
+import (
+	"encoding/json"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/test/shell"
+)
+
+// custodyTests each get two nodes.
+var custodyTests = map[string]func(*network){
+	"RestoredSourceOfMigration":     restoreSourceOfMigration,
+	"ImportBesideRunningSigner":     importBesideRunningSigner,
+	"ImportIntoTwoClusters":         importIntoTwoClusters,
+	"RollbackOfLargeValidator":      func(n *network) { rollBackBehindStaleNode(n, 40, 5*time.Second) },
+	"RollbackBehindIsolatedSentry":  func(n *network) { rollBackBehindStaleNode(n, 10, 35*time.Second) },
+	"ColdStartsDuringHalt":          coldStartDuringHalt,
+	"RefusedVoteDuringHalt":         refuseVoteDuringHalt,
+	"LaunchWithKeyOfAnotherChainID": launchWithKeyOfAnotherChainID,
+}
+
+func restoreSourceOfMigration(n *network) {
+	keys, standby := n.startTwoValidators(1, 3), n.startProbe()
+	n.attachValidator("cluster", "b", standby.address, "--rpc "+n.nodes[1].getRPCURL())
+	n.Run("for r in a b w; do haltsafe signer backup --home cluster/$r --output $r.zip; done")
+	n.startCluster("next")
+	n.Run("haltsafe key migrate --home cluster/admin --to next/admin")
+	n.waitForSignatures("the target signs", keys...)
+	n.Run("haltsafe signer detach --home next/admin --key validator --replica b")
+
+	n.killReplicas(replicaNames...)
+	n.Run("for r in a b w; do rm -r cluster/$r; haltsafe signer restore $r.zip --home cluster/$r; done")
+	n.startReplicas(replicaNames...)
+	standby.requireFencedOnLiveChain()
+	n.waitForSignatures("the target still signs", keys...)
+}
+
+func importBesideRunningSigner(n *network) {
+	old, standby := n.nodes[0], n.startProbe()
+	keys := []chain.PublicKey{n.importFileKey("cluster"), n.getFileKey(n.nodes[1])}
+	n.writeGenesis(keys, 1, 1)
+	n.startNode(old)
+	n.startNode(n.nodes[1])
+	n.waitForSignatures("the key file signs", keys...)
+	n.attachValidator("cluster", "b", standby.address, "--rpc "+old.getRPCURL())
+	standby.requireFencedOnLiveChain()
+	n.waitForStatus("another signer has used this key")
+
+	old.kill()
+	n.Run("haltsafe signer detach --home cluster/admin --key validator")
+	n.Run("haltsafe key import validator --home cluster/admin --chain-id $CHAIN_ID --stock --format cometbft " +
+		"--key-file node0/config/priv_validator_key.json --state-file node0/data/priv_validator_state.json")
+	n.startAttachedNode(old)
+	n.followStatus("the signer takes over", keys...)
+	n.requireOneSignaturePerSlot()
+}
+
+func importIntoTwoClusters(n *network) {
+	keys := []chain.PublicKey{n.importFileKey("cluster"), n.getFileKey(n.nodes[1])}
+	n.writeGenesis(keys, 1, 3)
+	n.startCluster("next")
+	n.importFileKey("next")
+	second := n.startProbe()
+	n.attachValidator("next", "a", second.address, "--rpc "+n.nodes[1].getRPCURL())
+	n.startNode(n.nodes[1])
+	n.startAttachedNode(n.nodes[0])
+	second.requireFencedOnLiveChain()
+	n.waitForSignatures("one cluster signs", keys...)
+}
+
+// rollBackBehindStaleNode shows a rolled-back cluster, for duration, a chain that seems halted where it left off.
+func rollBackBehindStaleNode(n *network, power int, duration time.Duration) {
+	keys := n.startTwoValidators(power, 100-power)
+	height := n.getHeight() - 1
+	n.Run("cp -r cluster snapshot")
+	signedHeight := n.getHeight() + 2
+	n.waitForSignatures("the snapshot is stale", keys...)
+	n.nodes[0].kill()
+	n.killReplicas(replicaNames...)
+	n.Run("for r in a b w; do cp -r snapshot/$r/data/. cluster/$r/data; done")
+	n.startReplicas(replicaNames...)
+
+	restored := n.startProbe()
+	n.attachValidator("cluster", "b", restored.address, "--rpc "+n.startStaleRPC(n.nodes[1], height))
+	restored.waitForSigner()
+	for start := time.Now(); time.Since(start) < duration; time.Sleep(100 * time.Millisecond) {
+		restored.requireNoNilPrevote(signedHeight)
+	}
+	n.attachValidator("cluster", "b", restored.address, "--reference-rpc "+n.nodes[1].getRPCURL())
+	_, err := n.Try(fmt.Sprint("haltsafe signer resume --home cluster/admin --chain-id $CHAIN_ID --height ", height))
+	require.ErrorContains(n.t, err, "is not halted")
+}
+
+func coldStartDuringHalt(n *network) {
+	keys := n.startTwoValidators(2, 3)
+	for description, damage := range map[string]string{
+		"the witness's log is empty": "truncate -s 0 cluster/w/data/log.*",
+		"every replica is a copy":    "mv cluster original && cp -a original cluster",
+	} {
+		n.killReplicas(replicaNames...)
+		n.Run(damage)
+		n.startReplicas(replicaNames...)
+		n.followStatus("the chain resumes although "+description, keys...)
+	}
+	n.attachValidator("cluster", "a", n.nodes[0].privvalAddress, "--reference-rpc "+n.nodes[1].getRPCURL())
+	n.killReplicas(replicaNames...)
+	n.startReplicas(replicaNames...)
+	n.waitForSignatures("the reference RPC resumes the chain", keys...)
+	n.requireOneSignaturePerSlot()
+}
+
+// refuseVoteDuringHalt has a chain that needs a key with a quarter of the power, because another quarter is absent.
+func refuseVoteDuringHalt(n *network) {
+	keys := []chain.PublicKey{n.importFileKey("cluster"), n.getFileKey(n.nodes[1])}
+	n.writeGenesis(append(keys, n.generateKey("absent")), 1, 2, 1)
+	n.startAttachedNode(n.nodes[0])
+	n.startNode(n.nodes[1])
+	shell.WaitUntil(n.t, "the node is refused its prevote", func() bool {
+		return strings.Contains(n.Run("cat logs/*-node0"), "failed signing vote")
+	})
+	n.waitForStatus("--height 0")
+	output := n.Run("haltsafe signer resume --home cluster/admin --chain-id $CHAIN_ID --height 0")
+	require.Contains(n.t, output, "Restart the node at "+n.nodes[0].privvalAddress)
+	require.Positive(n.t, n.followStatus("the restarted node votes", keys...))
+}
+
+func launchWithKeyOfAnotherChainID(n *network) {
+	n.Run(`echo '{"height": "100", "round": 0, "step": 3}' > state.json
+		haltsafe key import earlier --home cluster/admin --chain-id stock-0 --stock --format cometbft \
+			--key-file node0/config/priv_validator_key.json --state-file state.json`)
+	key := n.importFileKey("cluster")
+	n.writeGenesis([]chain.PublicKey{key}, 1)
+	n.startAttachedNode(n.nodes[0])
+	n.startNode(n.nodes[1])
+	n.followStatus("the chain starts", key)
+}
+
+// claimBesideOtherKeyType reads the signer's status, because this test's RPC client cannot decode the other key.
+func claimBesideOtherKeyType(n *network) {
+	n.hasExtensions = false // the application cannot decode it either
+	placeholder := n.getFileKey(n.nodes[1])
+	n.writeGenesis([]chain.PublicKey{n.importFileKey("cluster"), placeholder}, 1, 3)
+	n.Run(`echo '{"priv_key": {"type": "tendermint/PrivKeySecp256k1eth",
+		"value": "AQEBAQEBAQEBAQEBAQEBAQEBAQEBAQEBAQEBAQEBAQE="}}' > node1/config/priv_validator_key.json`)
+	n.editGenesis(func(genesis object) {
+		genesis["validators"].([]any)[1].(object)["pub_key"] = json.RawMessage(n.Run("$COMETBFT show-validator --home node1"))
+		genesis["consensus_params"].(object)["validator"] = object{"pub_key_types": []string{"ed25519", "secp256k1eth"}}
+	})
+	n.startAttachedNode(n.nodes[0])
+	n.startNode(n.nodes[1])
+	shell.WaitUntil(n.t, "the key has claimed a lease", func() bool {
+		_, status := n.getStatus()
+		return status.Ready && status.Keys[0].HighWaterMark.Height > 0
+	})
+}
