@@ -105,7 +105,7 @@ func newKeyRemoveCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "remove NAME...",
 		Short: "Delete private keys from every replica and from the admin home",
-		Long: "Refuses a key that a node uses through this cluster. A key that has signed, and has not migrated, must be in\n" +
+		Long: "Refuses a key that a node is using here. A key that has signed, and has not migrated, must be in\n" +
 			"the file that --backup names. After a failure, repeat the command.",
 		Example: "  haltsafe key remove validator-7 validator-8 --home cluster/admin --yes",
 		Args:    cobra.MinimumNArgs(1),

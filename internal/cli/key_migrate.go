@@ -61,7 +61,12 @@ func setKeyMoveAction(
 			keys, err = prepare(ctx, source, target, options)
 		}
 		if err == nil && credentialDirectory != "" {
-			err = installNodeCredentials(command, target, source.ListNodes(keys), func(node string) string { return filepath.Join(credentialDirectory, node) })
+			err = installNodeCredentials(
+				command,
+				target,
+				source.ListNodes(keys),
+				func(node string) string { return filepath.Join(credentialDirectory, node) },
+			)
 		}
 		outcome := "holds"
 		if err == nil && !prepareOnly {
@@ -69,14 +74,23 @@ func setKeyMoveAction(
 		}
 		if err == nil {
 			keyCount := cmp.Or(len(names), len(source.GetRegistry().ListKeys()))
-			fmt.Fprintf(command.OutOrStdout(), "Cluster %s %s %d keys of cluster %s.\n", target.GetRegistry().Cluster.Name, outcome, keyCount, source.GetRegistry().Cluster.Name)
+			fmt.Fprintf(
+				command.OutOrStdout(),
+				"Cluster %s %s %d keys of cluster %s.\n",
+				target.GetRegistry().Cluster.Name,
+				outcome,
+				keyCount,
+				source.GetRegistry().Cluster.Name,
+			)
 		}
 		return err
 	}
 	addRequiredFlag(command, &sourceHome, "home", "admin home of the cluster that the keys leave, or a key holder's home")
 	command.Flags().StringVar(&targetHome, "to", "", "admin home of the cluster that receives them")
-	command.Flags().StringVar(&targetPassphraseFile, "to-passphrase-file", "", "passphrase of the receiving cluster, if it differs")
-	command.Flags().StringVar(&credentialDirectory, "credentials", "", "write DIR/NODE/config/signers/CLUSTER.toml for every node of the keys")
+	command.Flags().
+		StringVar(&targetPassphraseFile, "to-passphrase-file", "", "passphrase of the receiving cluster, if it differs")
+	command.Flags().
+		StringVar(&credentialDirectory, "credentials", "", "write DIR/NODE/config/signers/CLUSTER.toml for every node of the keys")
 	command.Flags().BoolVar(&prepareOnly, "prepare", false, "only copy the keys, fenced, to the receiving cluster")
 	command.Flags().DurationVar(&timeout, "timeout", 10*time.Minute, "give up after this long")
 }

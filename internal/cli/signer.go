@@ -177,7 +177,9 @@ func newSignerStartCommand() *cobra.Command {
 	}
 	addRequiredFlag(command, &replicaHome, "home", "home of the replica, DIR/NAME")
 	command.Flags().StringVar(&backupPath, "restore", "", "backup from which to create the home, if that is empty")
-	command.Flags().StringVar(&options.Listen, "listen", "", "address to bind, if others reach the replica through another address")
-	command.Flags().StringVar(&options.MetricsListen, "metrics-listen", "", "address of the HTTP server for /metrics, /healthz and /readyz")
+	command.Flags().
+		StringVar(&options.Listen, "listen", "", "address to bind, if others reach the replica through another address")
+	command.Flags().
+		StringVar(&options.MetricsListen, "metrics-listen", "", "address of the HTTP server for /metrics, /healthz and /readyz")
 	return command
 }

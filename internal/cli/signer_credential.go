@@ -41,13 +41,23 @@ func newCredentialIssueCommand() *cobra.Command {
 	}
 	setAdminAction(command, func(cluster *admin.Admin, arguments []string) error {
 		if len(arguments) > 1 && !strings.Contains(nodeHome, namePlaceholder) {
-			return fmt.Errorf("--node-home is %q for %d nodes, expected a path with %s", nodeHome, len(arguments), namePlaceholder)
+			return fmt.Errorf(
+				"--node-home is %q for %d nodes, expected a path with %s",
+				nodeHome,
+				len(arguments),
+				namePlaceholder,
+			)
 		}
 		nodes, err := parseNodeSpecs(arguments, key)
 		if err != nil {
 			return err
 		}
-		return installNodeCredentials(command, cluster, nodes, func(node string) string { return strings.ReplaceAll(nodeHome, namePlaceholder, node) })
+		return installNodeCredentials(
+			command,
+			cluster,
+			nodes,
+			func(node string) string { return strings.ReplaceAll(nodeHome, namePlaceholder, node) },
+		)
 	})
 	command.Flags().StringVar(&key, "key", "", "name of the key, for each NODE without =KEY")
 	addRequiredFlag(command, &nodeHome, "node-home", "home directory of the node")
@@ -72,7 +82,12 @@ func parseNodeSpecs(arguments []string, defaultKey string) ([]admin.NodeSpec, er
 	return nodes, nil
 }
 
-func installNodeCredentials(command *cobra.Command, cluster *admin.Admin, nodes []admin.NodeSpec, getNodeHome func(node string) string) error {
+func installNodeCredentials(
+	command *cobra.Command,
+	cluster *admin.Admin,
+	nodes []admin.NodeSpec,
+	getNodeHome func(node string) string,
+) error {
 	credentials, err := cluster.IssueNodeCredentials(nodes)
 	if err != nil {
 		return err
@@ -86,7 +101,12 @@ func installNodeCredentials(command *cobra.Command, cluster *admin.Admin, nodes 
 		if err != nil {
 			return err
 		}
-		fmt.Fprintf(command.OutOrStdout(), "Wrote %s for %v.\n", client.CredentialPath(nodeHome, credential.Cluster), certificate.Subject)
+		fmt.Fprintf(
+			command.OutOrStdout(),
+			"Wrote %s for %v.\n",
+			client.CredentialPath(nodeHome, credential.Cluster),
+			certificate.Subject,
+		)
 	}
 	return nil
 }
@@ -112,7 +132,13 @@ func newCredentialListCommand() *cobra.Command {
 		}
 		var rows []row
 		for _, credential := range cluster.ListCredentials() {
-			rows = append(rows, row{credential, slices.ContainsFunc(links, func(link control.Link) bool { return link.Serial == credential.Serial })})
+			rows = append(
+				rows,
+				row{
+					credential,
+					slices.ContainsFunc(links, func(link control.Link) bool { return link.Serial == credential.Serial }),
+				},
+			)
 		}
 		if *asJSON {
 			return printJSON(command, map[string]any{"credentials": rows})

@@ -24,7 +24,11 @@ func newSignerReplaceCommand() *cobra.Command {
 		if err := cluster.ReplaceReplica(command.Context(), spec, output); err != nil {
 			return err
 		}
-		fmt.Fprintf(command.OutOrStdout(), "Move %s to the new machine, and run there:\n  haltsafe signer start --home %[1]s\n", output)
+		fmt.Fprintf(
+			command.OutOrStdout(),
+			"Move %s to the new machine, and run there:\n  haltsafe signer start --home %[1]s\n",
+			output,
+		)
 		return nil
 	})
 	addRequiredFlag(command, &output, "output", "directory for the new home")
@@ -36,7 +40,7 @@ func newSignerRecoverCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "recover [KEY...]",
 		Short: "Take over the keys of a cluster that has lost its majority",
-		Long: "Copies the keys from the lost cluster's admin home, or from a key holder's home, to a new, running cluster.\n" +
+		Long: "Copies the keys from the lost cluster's admin home, or a key holder's home, to a new, running cluster.\n" +
 			"That claims them on the chain, which needs nodes with credentials for it. Without --to, the cluster claims its\n" +
 			"own keys back. The command returns when they sign, and can be repeated.",
 		Example: "  haltsafe signer recover --home lost/admin --to new/admin --credentials nodes",
@@ -49,11 +53,14 @@ func newSignerConfirmMovedCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "confirm-moved",
 		Short: "State that the replicas' previous machines are dead",
-		Long: "Lets replicas with a new machine ID, path or listen address resume during a halt. Run it only when the status\n" +
+		Long: "Lets replicas with a new machine ID, path or address resume during a halt. Run it only when the status\n" +
 			"asks for it, and when no earlier copy of them can run again. They then count as restored.",
 		Example: "  haltsafe signer confirm-moved --home cluster/admin",
 		Args:    cobra.NoArgs,
 	}
-	setAdminAction(command, func(cluster *admin.Admin, _ []string) error { return cluster.ConfirmMoved(command.Context()) })
+	setAdminAction(
+		command,
+		func(cluster *admin.Admin, _ []string) error { return cluster.ConfirmMoved(command.Context()) },
+	)
 	return command
 }

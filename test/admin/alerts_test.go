@@ -43,7 +43,10 @@ func (d *deployment) startPrometheus() string {
 	require.NoError(d.t, os.WriteFile(d.Join("rules.yml"), rules, 0o600))
 	require.NoError(d.t, os.WriteFile(d.Join("prometheus.yml"), config, 0o600))
 	address := d.allocateHost() + ":9090"
-	d.Start("prometheus", prometheus+" --config.file prometheus.yml --storage.tsdb.path tsdb --web.listen-address "+address)
+	d.Start(
+		"prometheus",
+		prometheus+" --config.file prometheus.yml --storage.tsdb.path tsdb --web.listen-address "+address,
+	)
 	waitForHTTP(d.t, "http://"+address+"/-/ready")
 	return "http://" + address
 }

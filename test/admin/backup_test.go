@@ -29,7 +29,10 @@ func TestBackupIsUselessWithoutPassphrase(t *testing.T) {
 		require.NoDirExists(t, d.Join("restored"))
 	}
 	d.requireFailure("HALTSAFE_PASSPHRASE_FILE=wrong haltsafe signer backup --home $ADMIN --output x", "wrong passphrase")
-	d.requireFailure("HALTSAFE_PASSPHRASE_FILE= haltsafe signer credential rotate admin --home $ADMIN", "no key passphrase")
+	d.requireFailure(
+		"HALTSAFE_PASSPHRASE_FILE= haltsafe signer credential rotate admin --home $ADMIN",
+		"no key passphrase",
+	)
 	require.Regexp(t, "^age-encryption.org/v1", d.Run("cat admin.backup"))
 }
 
@@ -39,7 +42,11 @@ func TestBackupKeepsLastCopyOfRemovedKey(t *testing.T) {
 	d.Run(backup + "; " + backup + "; haltsafe key remove validator --yes --home $ADMIN")
 	d.requireFailure(backup, "last copy of the key with address "+d.publicKey.Address().String())
 	d.requireFailure("haltsafe signer backup --home $ADMIN --output passphrase", "refusing to replace")
-	require.Contains(t, d.Run("haltsafe signer restore admin.backup --home old; haltsafe key list --home old"), "validator")
+	require.Contains(
+		t,
+		d.Run("haltsafe signer restore admin.backup --home old; haltsafe key list --home old"),
+		"validator",
+	)
 }
 
 func TestRemovingKeyThatHasSignedNeedsBackup(t *testing.T) {

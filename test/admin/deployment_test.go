@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -60,11 +61,18 @@ type deployment struct {
 	hostCount int
 	publicKey chain.PublicKey
 	rpc       *rpchttp.HTTP
+	// lostLogs are the replicas that have lost their log since the key last signed. blindHeights are those at which a
+	// stock chain was then resumed with a majority of the logs lost.
+	lostLogs     map[string]bool
+	blindHeights map[int64]bool
 }
 
 func newDeployment(t *testing.T) *deployment {
 	t.Parallel()
-	d := &deployment{Shell: shell.New(t, executable), t: t, processes: map[string]*process{}}
+	d := &deployment{
+		Shell: shell.New(t, executable), t: t,
+		processes: map[string]*process{}, lostLogs: map[string]bool{}, blindHeights: map[int64]bool{},
+	}
 	d.Export("ADMIN", "main/admin")
 	d.Export("NEW_ADMIN", "next/admin")
 	d.Export("NODES", "nodes")
@@ -255,7 +263,7 @@ func (d *deployment) attachNode(node, replica string) {
 }
 
 // watchPrecommits returns a function that reports whether the chain has committed a precommit of the key for a height
-// that had not begun at this call.
+// that had not begun at its first call.
 func (d *deployment) watchPrecommits() func() bool {
 	var height int64
 	return func() bool {
@@ -263,19 +271,22 @@ func (d *deployment) watchPrecommits() func() bool {
 		if err != nil {
 			return false
 		}
-		for height = cmp.Or(height, status.SyncInfo.LatestBlockHeight+3); height < status.SyncInfo.LatestBlockHeight; height++ {
-			commit, err := d.rpc.Commit(d.t.Context(), &height)
-			if err != nil {
-				return false
-			}
-			for _, vote := range commit.Commit.Signatures {
-				if vote.BlockIDFlag == cmttypes.BlockIDFlagCommit && chain.Address(vote.ValidatorAddress) == d.publicKey.Address() {
-					return true
-				}
+		latest := status.SyncInfo.LatestBlockHeight
+		for height = cmp.Or(height, latest+3); height < latest; height++ {
+			if found, err := d.hasPrecommit(height); found || err != nil {
+				return found
 			}
 		}
 		return false
 	}
+}
+
+func (d *deployment) hasPrecommit(height int64) (bool, error) {
+	commit, err := d.rpc.Commit(d.t.Context(), &height)
+	return err == nil && slices.ContainsFunc(commit.Commit.Signatures, func(vote cmttypes.CommitSig) bool {
+		return vote.BlockIDFlag == cmttypes.BlockIDFlagCommit &&
+			chain.Address(vote.ValidatorAddress) == d.publicKey.Address()
+	}), err
 }
 
 func (d *deployment) waitForPrecommit() {

@@ -60,7 +60,8 @@ func TestTrustRootSurvivesRestoreAndFollowsHeaderPin(t *testing.T) {
 	d := startDeployment(t, minorPower)
 	commit, err := d.rpc.Commit(t.Context(), new(int64(2)))
 	require.NoError(t, err)
-	pin := "haltsafe signer pin --home $ADMIN --genesis genesis.json --height 2 --node " + d.rpc.Remote() + " --header-hash "
+	pin := "haltsafe signer pin --home $ADMIN --genesis genesis.json --height 2 " +
+		"--node " + d.rpc.Remote() + " --header-hash "
 	d.requireFailure(pin+strings.Repeat("0", 64), "has hash "+commit.Hash().String())
 	d.waitForOutput("haltsafe signer status --home $ADMIN; cat $ADMIN/config/registry.json", "genesis_hash")
 	require.Contains(t, d.Run(pin+commit.Hash().String()), "from height 3")

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -38,28 +39,36 @@ func (d *deployment) followStatus(cluster string, reviveReplica func(name string
 	}
 	hasPrecommit, getHaltedHeight := d.watchPrecommits(), d.watchHalt()
 	problemTimes := map[admin.Problem]time.Time{}
-	script := "haltsafe signer status --home " + cluster + "/admin"
 	for started := time.Now(); time.Since(started) < repairTimeout; time.Sleep(250 * time.Millisecond) {
-		output, _ := d.Try(script + " --json")
-		var status admin.Status
-		require.NoError(d.t, json.Unmarshal([]byte(output), &status))
+		status := d.getStatus(cluster)
 		if hasPrecommit() && status.Ready && status.Keys[0].Signing {
+			clear(d.lostLogs)
 			return
 		}
 		previousTimes, haltedHeight := problemTimes, getHaltedHeight()
 		problemTimes = map[admin.Problem]time.Time{}
 		for _, problem := range status.Problems {
 			problemTimes[problem] = cmp.Or(previousTimes[problem], time.Now())
-			height := heightPattern.FindStringSubmatch(problem.Command)
-			// The remedy says to confirm a stated height on a node outside the operator's own.
-			if time.Since(problemTimes[problem]) > remedyDelay && (height == nil || height[1] == haltedHeight) {
+			if time.Since(problemTimes[problem]) > remedyDelay && isConfirmed(problem, haltedHeight) {
 				d.applyRemedy(cluster, problem, reviveReplica)
 				delete(problemTimes, problem)
 			}
 		}
 	}
-	screen, _ := d.Try(script)
+	screen, _ := d.Try("haltsafe signer status --home " + cluster + "/admin")
 	require.FailNow(d.t, "following the status did not end with the key signing", screen)
+}
+
+func (d *deployment) getStatus(cluster string) (status admin.Status) {
+	output, _ := d.Try("haltsafe signer status --json --home " + cluster + "/admin")
+	require.NoError(d.t, json.Unmarshal([]byte(output), &status))
+	return status
+}
+
+// isConfirmed does what a remedy with a height asks for: it checks that height on a node outside the operator's own.
+func isConfirmed(problem admin.Problem, haltedHeight string) bool {
+	height := heightPattern.FindStringSubmatch(problem.Command)
+	return height == nil || height[1] == haltedHeight
 }
 
 // watchHalt returns a function that returns the outsider's height if that has not changed for haltDelay, or else "".
@@ -80,11 +89,17 @@ func (d *deployment) watchHalt() func() string {
 
 func (d *deployment) applyRemedy(cluster string, problem admin.Problem, reviveReplica func(name string)) {
 	nodes := slices.DeleteFunc(slices.Clone(operatorNodes), func(name string) bool {
-		return strings.Contains(problem.Summary, "stock node") && !strings.Contains(problem.Summary, d.processes[name].host+":")
+		return strings.Contains(problem.Summary, "stock node") &&
+			!strings.Contains(problem.Summary, d.processes[name].host+":")
 	})
 	switch remedy := problem.Remedy; {
 	case problem.Command != "":
 		d.tryLogged("timeout 30 " + problem.Command)
+		if match := heightPattern.FindStringSubmatch(problem.Command); match != nil && len(d.lostLogs) > 1 {
+			height, err := strconv.ParseInt(match[1], 10, 64)
+			require.NoError(d.t, err)
+			d.blindHeights[height+1] = true
+		}
 	case strings.HasPrefix(remedy, "Start it with"):
 		reviveReplica(cluster + "/" + replicaPattern.FindStringSubmatch(problem.Summary)[1])
 	case strings.HasPrefix(remedy, "Restart the node"):

@@ -7,10 +7,13 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/haltsafe/haltsafe/test/shell"
 )
 
 var (
@@ -55,13 +58,15 @@ type randomRun struct {
 
 func (r *randomRun) runEpisode() {
 	// These need a healthy cluster.
-	switch r.random.IntN(6) {
+	switch r.random.IntN(7) {
 	case 0:
 		r.migrateKey()
 	case 1:
 		r.saveReplicas()
 	case 2:
 		r.start(operatorNodes...)
+	case 3:
+		r.recoverKey()
 	}
 	for range 2 + r.random.IntN(5) {
 		r.applyFault()
@@ -90,7 +95,7 @@ func (r *randomRun) applyFault() {
 		victims = slices.DeleteFunc(victims, func(other string) bool { return other != name })
 	}
 	fault := r.choose("kill", "restart", "restart", "restore", "restore", "move", "lose", "replace", "kill node",
-		"restart node", "rotate", "reissue", "mistake", "restore admin", "revive former")
+		"restart node", "wipe node", "rotate", "reissue", "mistake", "restore admin", "revive former")
 	r.logf("fault %q: replica %s, victims %v, node %s", fault, name, victims, node)
 	switch fault {
 	case "kill":
@@ -114,6 +119,10 @@ func (r *randomRun) applyFault() {
 		r.stop(node)
 	case "restart node":
 		r.stop(node)
+		r.start(node)
+	case "wipe node":
+		r.stop(node)
+		r.runf("find nodes/%s/data -mindepth 1 ! -name priv_validator_state.json -delete", node)
 		r.start(node)
 	case "rotate":
 		r.runInterrupted("haltsafe signer credential rotate " + r.choose(replica, "admin") + home)
@@ -157,6 +166,9 @@ func (r *randomRun) restoreReplicas(names []string) {
 	r.stop(names...)
 	for _, name := range names {
 		require.True(r.t, r.tryLogged(fmt.Sprintf(script, r.processes[name].home, name)))
+		if strings.HasPrefix(name, r.cluster+"/") {
+			r.lostLogs[name] = true
+		}
 	}
 	r.start(names...)
 }
@@ -176,6 +188,7 @@ func (r *randomRun) tryReplacement(name string, movesAddress bool) {
 		r.stop(name)
 		r.processes[name] = successor
 		r.isLost[name] = false
+		r.lostLogs[name] = true
 	}
 }
 
@@ -189,14 +202,51 @@ func (r *randomRun) reviveReplica(name string) {
 	}
 }
 
+// migrateKey interrupts a migration, perhaps restarts replicas of either cluster, and repeats it.
 func (r *randomRun) migrateKey() {
-	target := fmt.Sprint("cluster-", r.hostCount)
-	r.startCluster(target, replicaNames...)
-	script := fmt.Sprintf("haltsafe key migrate --home %s/admin --to %s/admin --timeout 2m", r.cluster, target)
+	target, script := r.prepareMove("key migrate")
 	r.Run(script + " --prepare --credentials nodes")
-	if !r.runInterrupted(script) {
-		r.Run(script)
+	r.tryLogged(fmt.Sprintf("timeout --signal KILL 0.%03d %s", 20+r.random.IntN(900), script))
+	victims := slices.DeleteFunc(r.listReplicas(r.choose(r.cluster, target)), func(string) bool {
+		return r.random.IntN(2) == 0
+	})
+	r.logf("restart %v during the migration", victims)
+	r.stop(victims...)
+	r.start(victims...)
+	r.completeMove(target, script)
+}
+
+// recoverKey moves the key out of a cluster that is wholly down.
+func (r *randomRun) recoverKey() {
+	for _, name := range r.listReplicas(r.cluster) {
+		r.stop(name)
+		r.lostLogs[name] = true
 	}
+	target, script := r.prepareMove("signer recover")
+	r.Run(script + " --prepare --credentials nodes")
+	r.completeMove(target, script)
+}
+
+func (r *randomRun) prepareMove(command string) (target, script string) {
+	target = fmt.Sprint("cluster-", r.hostCount)
+	r.startCluster(target, replicaNames...)
+	return target, fmt.Sprintf("haltsafe %s --home %s/admin --to %s/admin --timeout 20s", command, r.cluster, target)
+}
+
+// completeMove repeats script until it succeeds. In between, it runs the commands that either cluster's status prints.
+func (r *randomRun) completeMove(target, script string) {
+	getHaltedHeight := r.watchHalt()
+	shell.WaitUntil(r.t, "the key has moved", func() bool {
+		haltedHeight := getHaltedHeight()
+		for _, cluster := range []string{r.cluster, target} {
+			for _, problem := range r.getStatus(cluster).Problems {
+				if problem.Command != "" && haltedHeight != "" && isConfirmed(problem, haltedHeight) {
+					r.applyRemedy(cluster, problem, nil)
+				}
+			}
+		}
+		return r.tryLogged(script)
+	})
 	r.formerCluster = r.cluster
 	r.cluster = target
 	r.stop(r.listReplicas(r.formerCluster)...)

@@ -43,7 +43,8 @@ func TestCommandsThatWouldStopSigningChangeNothing(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			d := startDeployment(t, minorPower)
 			d.stop("main/b")
-			const listState = "haltsafe key list --home $ADMIN; ls . main/*/keys; grep -c 'serial\\|revoked' main/*/config/registry.json"
+			const listState = "haltsafe key list --home $ADMIN; ls . main/*/keys; " +
+				"grep -c 'serial\\|revoked' main/*/config/registry.json"
 			before := d.Run(listState)
 			_, err := d.Try("haltsafe " + test.arguments + " --home $ADMIN")
 			require.Equal(t, before, d.Run(listState))

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/haltsafe/haltsafe/internal/signer/admin"
+	"github.com/haltsafe/haltsafe/test/shell"
 )
 
 func TestStatusWithRevokedCertificateClaimsNothing(t *testing.T) {
@@ -63,8 +64,36 @@ func TestRunbookExplainsMissedBlockToObserverAfterRestart(t *testing.T) {
 	output := d.runRunbook("Why did a key miss a block", 0)
 	require.Contains(t, output, missed.Detail)
 	require.Regexp(t, `(?s)a,b,w .*ran: signer set-operator jisoo.*replica started`, output)
-	require.Regexp(t, `validator +signed +\d+ +\d+/0/precommit [0-9A-F]{12}`, d.Run("haltsafe signer journal --home on-call"))
+	require.Regexp(
+		t,
+		`validator +signed +\d+ +\d+/0/precommit [0-9A-F]{12}`,
+		d.Run("haltsafe signer journal --home on-call"),
+	)
 
 	d.Run("haltsafe signer credential revoke on-call --home main/admin")
 	d.requireFailure("haltsafe signer journal --home on-call", "is revoked")
+}
+
+func TestStatusListsEveryBlockMissedInOutage(t *testing.T) {
+	d := startDeployment(t, minorPower)
+	getHeight := func() int64 {
+		status, err := d.rpc.Status(t.Context())
+		require.NoError(t, err)
+		return status.SyncInfo.LatestBlockHeight
+	}
+	for _, victims := range [][]string{{"main/a", "main/b", "main/w"}, operatorNodes} {
+		d.stop(victims...)
+		first := getHeight() + 3
+		last := first + 10
+		shell.WaitUntil(t, "the chain has advanced", func() bool { return getHeight() > last })
+		d.start(victims...)
+		shell.WaitUntil(t, "the status lists all missed blocks", func() bool {
+			var count int64
+			for _, run := range d.getStatus("main").Keys[0].Missed {
+				count += max(0, min(run.LastHeight, last)-max(run.FirstHeight, first)+1)
+			}
+			return count == last-first+1
+		})
+		d.waitForPrecommit()
+	}
 }

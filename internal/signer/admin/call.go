@@ -231,7 +231,10 @@ func (a *Admin) waitForMajority(ctx context.Context) error {
 	for started := time.Now(); ; {
 		all := a.synchronize(ctx, noKeys)
 		err, timeout := all.checkMajority(), majorityTimeout
-		if _, isRefused := errors.AsType[*transport.RefusalError](err); err == nil || isRefused || errors.Is(err, errLocalHome) {
+		if _, isRefused := errors.AsType[*transport.RefusalError](
+			err,
+		); err == nil || isRefused ||
+			errors.Is(err, errLocalHome) {
 			timeout = stragglerTimeout
 		}
 		if all.joinErrors() == nil || time.Since(started) > timeout || !platform.Sleep(ctx, pollInterval) {

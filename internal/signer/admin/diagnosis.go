@@ -161,7 +161,8 @@ func diagnoseKey(key KeyReport) []Problem {
 	case key.Moved:
 		return []Problem{{
 			Severity: SeverityNotice, Summary: "in the custody of another signer",
-			Remedy: "If the key has left, run `haltsafe key remove`. If it is arriving, run `haltsafe key migrate`.",
+			Remedy: "If the key has left, run `haltsafe key remove`. " +
+				"If it is arriving, run `haltsafe key migrate` or `haltsafe signer recover`.",
 		}}
 	case key.isUnused() && !key.Stock:
 		// Its first claim needs a node, so the fence is no fault of the replicas.

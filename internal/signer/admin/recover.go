@@ -42,9 +42,19 @@ func RecoverKeys(ctx context.Context, lost, target *Admin, options MigrateOption
 		waiting, statuses := map[string]string{}, target.readStatuses(ctx, keys...)
 		var commands []protocol.Command
 		for _, key := range keys {
-			if report := newKeyReport(key, target.GetRegistry().Cluster, statuses[key.ID()]); !report.CanSign {
+			cluster := target.GetRegistry().Cluster
+			report := newKeyReport(key, cluster, statuses[key.ID()])
+			hasClaim := slices.ContainsFunc(statuses[key.ID()], func(status *protocol.KeyStatus) bool {
+				claim := status.Claims.GetInForce(status.Height)
+				return claim != nil && claim.ClusterID == cluster.ID
+			})
+			switch {
+			case !report.CanSign:
 				waiting[key.Name] = report.describeFence()
 				commands = append(commands, protocol.Command{Key: key.ID(), TakeOver: true})
+			case !key.Stock && !hasClaim:
+				// A restart before that would forget the command.
+				waiting[key.Name] = "the block at which this cluster's claim takes effect"
 			}
 		}
 		if len(commands) > 0 {

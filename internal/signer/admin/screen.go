@@ -129,7 +129,8 @@ func (s Status) listKeyRows() (rows [][]string) {
 			true,
 		)
 	}
-	for _, key := range slices.SortedStableFunc(slices.Values(s.Keys), func(a, b KeyReport) int { return rank(a) - rank(b) }) {
+	compareRanks := func(a, b KeyReport) int { return rank(a) - rank(b) }
+	for _, key := range slices.SortedStableFunc(slices.Values(s.Keys), compareRanks) {
 		signing, mark, lock := "NO", "", ""
 		if key.Signing {
 			signing = "yes"
@@ -166,7 +167,8 @@ func (s Status) listMissedRows() (rows [][]string) {
 		}
 	}
 	for _, missed := range slices.SortedFunc(maps.Keys(affectedKeys), func(a, b protocol.MissedBlocks) int {
-		return cmp.Or(cmp.Compare(b.LastHeight, a.LastHeight), cmp.Compare(b.FirstHeight, a.FirstHeight), cmp.Compare(a.Reason, b.Reason))
+		return cmp.Or(cmp.Compare(b.LastHeight, a.LastHeight), cmp.Compare(b.FirstHeight, a.FirstHeight),
+			cmp.Compare(a.Reason, b.Reason))
 	}) {
 		heights := formatHeights(missed.FirstHeight, missed.LastHeight)
 		rows = append(rows, []string{heights, describeNames("key", affectedKeys[missed]), missed.Reason})

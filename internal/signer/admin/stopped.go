@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -42,7 +43,7 @@ func (a *Admin) lockStoppedReplicas(ctx context.Context) (stoppedReplicas, error
 			break
 		}
 		// Writing to a log that shows a restore would erase the sign before a replica has recorded it.
-		if recovery.Sign != wal.SignNone {
+		if recovery.Sign != wal.SignNone || slices.ContainsFunc(recovery.Records, isUnreadable) {
 			_ = log.Close()
 			break
 		}
@@ -86,4 +87,9 @@ func (r stoppedReplicas) recordGeneratedKeys(keys []protocol.Key) error {
 		errs = append(errs, replica.log.Compact(append(replica.records, replication.EncodeNewKeys(keys))))
 	}
 	return errors.Join(errs...)
+}
+
+func isUnreadable(record []byte) bool {
+	_, err := protocol.DecodeLogBatch(record)
+	return err != nil
 }

@@ -85,7 +85,11 @@ func (h *Home) Merge(update Update) (bool, error) {
 	current := h.GetRegistry()
 	_, wasReloaded := previous.Merge(current)
 	merged, hasNewEntries := current.Merge(update.Registry)
-	err = errors.Join(current.Cluster.CheckSameRoles(update.Registry.Cluster), update.Registry.Validate(), merged.Validate())
+	err = errors.Join(
+		current.Cluster.CheckSameRoles(update.Registry.Cluster),
+		update.Registry.Validate(),
+		merged.Validate(),
+	)
 	if err == nil {
 		err = h.storeSignedRegistry(update)
 	}

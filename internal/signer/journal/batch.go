@@ -39,7 +39,10 @@ func encodeBatch(records []record, compressor *gzip.Writer) ([]byte, error) {
 	encodedHeader, err := json.Marshal(header)
 	err = errors.Join(err, json.NewEncoder(compressor).Encode(records), compressor.Close())
 	// The line break comes first, so that it ends a torn predecessor.
-	return base64.StdEncoding.AppendEncode(slices.Concat([]byte("\n"), encodedHeader, []byte("\t")), compressed.Bytes()), err
+	return base64.StdEncoding.AppendEncode(
+		slices.Concat([]byte("\n"), encodedHeader, []byte("\t")),
+		compressed.Bytes(),
+	), err
 }
 
 // searchBatch returns nothing for a line that is torn or damaged.

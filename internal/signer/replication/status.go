@@ -7,11 +7,8 @@ import (
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 )
 
-const (
-	// maxMissedRuns bounds the runs of missed blocks that a key remembers, and maxReasonBytes their text.
-	maxMissedRuns  = 32
-	maxReasonBytes = 512
-)
+// maxReasonBytes bounds the reason of a missed block.
+const maxReasonBytes = 512
 
 // GetStatus describes the replica and its keys, in the order in which they were added.
 func (r *Replica) GetStatus(now time.Duration) protocol.Status {
@@ -132,15 +129,5 @@ func (k *keyState) getHeight() int64 {
 // addMissed extends the list of missed blocks. Both nodes of a key report them, and the first reason stays.
 func (k *keyState) addMissed(run protocol.MissedBlocks) {
 	run.Reason = run.Reason[:min(len(run.Reason), maxReasonBytes)]
-	if len(k.missed) > 0 {
-		last := &k.missed[len(k.missed)-1]
-		if run.FirstHeight = max(run.FirstHeight, last.LastHeight+1); run.FirstHeight > run.LastHeight {
-			return
-		}
-		if run.FirstHeight == last.LastHeight+1 && run.Reason == last.Reason {
-			last.LastHeight = run.LastHeight
-			return
-		}
-	}
-	k.missed = append(k.missed[max(0, len(k.missed)-maxMissedRuns+1):], run)
+	k.missed = protocol.AppendMissedBlocks(k.missed, run)
 }

@@ -29,6 +29,7 @@ type keyActivity struct {
 	signedTime, refusalTime time.Time
 	signedPosition          chain.Position
 	refusal                 string
+	missedHeight            int64
 }
 
 func (t *activityTracker) getKey(id protocol.KeyID) *keyActivity {
@@ -103,35 +104,35 @@ func (s *server) recordStateChange(id protocol.KeyID, format string, arguments .
 }
 
 func (s *server) runJournalWriter(ctx context.Context) {
-	recordedHeights := map[protocol.KeyID]int64{}
 	for platform.Sleep(ctx, journalFlushInterval) {
 		for id, key := range *s.keys.Load() {
 			if key.Stock {
-				recordedHeights[id] = s.recordStockMisses(id, recordedHeights[id])
+				s.recordStockMisses(id)
 			}
 		}
 		s.flushJournal()
 	}
 }
 
-// recordStockMisses adds the missed blocks above recordedHeight, which the replica has read from the chain, and
-// returns the last.
-func (s *server) recordStockMisses(id protocol.KeyID, recordedHeight int64) int64 {
-	status := stockBackend{s}.GetKeyStatus(id)
-	if status == nil {
-		return recordedHeight
-	}
-	for _, missed := range status.Missed {
-		if missed.LastHeight > recordedHeight {
-			missed.FirstHeight = max(missed.FirstHeight, recordedHeight+1)
+// recordStockMisses adds the missed blocks that the replica has read from a stock chain.
+func (s *server) recordStockMisses(id protocol.KeyID) {
+	if status := (stockBackend{s}).GetKeyStatus(id); status != nil {
+		for _, missed := range status.Missed {
 			s.recordMiss(id, missed)
-			recordedHeight = missed.LastHeight
 		}
 	}
-	return recordedHeight
 }
 
+// recordMiss skips the heights that this process has already recorded.
 func (s *server) recordMiss(id protocol.KeyID, missed protocol.MissedBlocks) {
+	s.activity.mutex.Lock()
+	defer s.activity.mutex.Unlock()
+	key := s.activity.getKey(id)
+	if missed.LastHeight <= key.missedHeight {
+		return
+	}
+	missed.FirstHeight = max(missed.FirstHeight, key.missedHeight+1)
+	key.missedHeight = missed.LastHeight
 	s.addJournalEntry(id, journal.Event{
 		Kind: journal.KindMissed, FirstHeight: missed.FirstHeight, LastHeight: missed.LastHeight, Detail: missed.Reason,
 	})

@@ -35,7 +35,12 @@ func Run(ctx context.Context, homePath string, environment platform.Environment,
 	if subject.Role != pki.RoleReplica {
 		return fmt.Errorf("%s is the home of %v, expected that of a replica", homePath, subject)
 	}
-	environment.Logger = environment.Logger.With("cluster", replicaHome.GetRegistry().Cluster.Name, "replica", subject.Name)
+	environment.Logger = environment.Logger.With(
+		"cluster",
+		replicaHome.GetRegistry().Cluster.Name,
+		"replica",
+		subject.Name,
+	)
 	vmClockPage, err := mapVMClock(cmp.Or(options.VMClockPath, DefaultVMClockPath))
 	if err == nil {
 		defer func() { _ = unix.Munmap(vmClockPage) }()

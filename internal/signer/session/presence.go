@@ -12,6 +12,8 @@ type presenceTracker struct {
 	signer *signClient
 	// absentCount is the number of consecutive commits without it, under the latest claim.
 	absentCount int
+	// missed is kept for the replicas that are not connected, which is the usual cause.
+	missed []protocol.MissedBlocks
 }
 
 // startHeight runs at each new height. previous, the state before, is nil at first.
@@ -27,17 +29,35 @@ func (t *presenceTracker) startHeight(previous *chain.State) {
 	if isInLast || isRecorded || !view.CaughtUp || view.State.Height < max(t.GetClaims().EffectiveHeight, 1) {
 		t.absentCount = 0
 	}
-	if !isExpected || isRecorded || !view.CaughtUp {
-		return
+	if isExpected && !isRecorded && view.CaughtUp {
+		t.addMiss(previous.Height, t.signer.describeMiss(view.RecordedCommit))
 	}
-	missed := &protocol.MissedBlocks{
-		FirstHeight: previous.Height, LastHeight: previous.Height, Reason: t.signer.describeMiss(view.RecordedCommit),
-	}
+	t.observePassedView(view)
 	for _, endpoint := range t.Endpoints {
-		if endpoint.Status != nil {
-			t.SendControl(endpoint, protocol.NodeControl{Missed: missed})
+		for _, run := range t.missed {
+			if endpoint.Status != nil && run.LastHeight > endpoint.ReportedMissHeight {
+				run.FirstHeight = max(run.FirstHeight, endpoint.ReportedMissHeight+1)
+				t.SendControl(endpoint, protocol.NodeControl{Missed: &run})
+				endpoint.ReportedMissHeight = run.LastHeight
+			}
 		}
 	}
+}
+
+// observePassedView notes a miss at a height in which this node took no part.
+func (t *presenceTracker) observePassedView(view protocol.View) {
+	if view.RecordedCommit == nil || view.PreviousState == nil {
+		return
+	}
+	isExpected, isRecorded := t.findOwnVote(view.PreviousState.LastValidators, view.RecordedCommit)
+	if isExpected && !isRecorded {
+		t.addMiss(view.RecordedCommit.Height, "the node was down or catching up")
+	}
+}
+
+func (t *presenceTracker) addMiss(height int64, reason string) {
+	run := protocol.MissedBlocks{FirstHeight: height, LastHeight: height, Reason: reason}
+	t.missed = protocol.AppendMissedBlocks(t.missed, run)
 }
 
 // findOwnVote reports whether the key is in validators, and whether it has signed group. Either may be nil.

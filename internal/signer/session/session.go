@@ -73,7 +73,10 @@ func (s *Session) SetView(now time.Duration, view protocol.View) {
 }
 
 // ObservePassedView reports a height that catch-up passes without a SetView.
-func (s *Session) ObservePassedView(view protocol.View) { s.recovery.ObservePassedView(view) }
+func (s *Session) ObservePassedView(view protocol.View) {
+	s.recovery.ObservePassedView(view)
+	s.presence.observePassedView(view)
+}
 
 // ObserveSignature reports a verified signature of the key that the network has shown.
 func (s *Session) ObserveSignature(now time.Duration, signed chain.SignedMessage) {

@@ -24,6 +24,8 @@ type Endpoint struct {
 	Report                protocol.Report
 	ReportedSequence      uint64
 	NextHello, NextReport time.Duration
+	// ReportedMissHeight is the last missed block that has been sent.
+	ReportedMissHeight int64
 	// ReadID names the outstanding read-back, and is zero if there is none.
 	ReadID   uint64
 	NextRead time.Duration
