@@ -21,6 +21,7 @@ const (
 // runScript requires that script violates nothing, under several seeds.
 func runScript(t *testing.T, script func(*world)) {
 	t.Helper()
+	t.Parallel()
 	for seed := range uint64(scriptSeedCount) {
 		result := runWorld(seed, Options{}, script)
 		if result.Failure != nil {

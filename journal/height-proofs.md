@@ -1,0 +1,32 @@
+# Proving a height to a replica
+
+## Problem
+
+A replica must know the validator set and the key's claim at every height that it signs, from a node that may lie. A claim that is verified once
+is not enough: a node can withhold the next one from the old cluster.
+
+## What travels
+
+| Option | Result |
+|---|---|
+| CometBFT's `light` package | It refuses even an adjacent header after the trusting period, so a long halt would stop signing. Not built |
+| A Merkle path per key, and validator sets only when they change | The header's `ConsensusHash` covers one encoding of the engine state, whose proposer priorities change with every block. Splitting it changes the hashes of existing chains. Not built |
+| **Header, commit and that encoding, once per cluster. The claim table follows from the previous one and the block's claims** | Chosen. The whole table travels only when the replica asks |
+
+`BenchmarkVerifyHeight`, on one core of a busy machine: 33 KB and 3.9 ms at 200 validators, 163 KB and 20 ms at 1,000. The plan had
+expected 1.9 and 8.7 ms, for the commit's signatures alone. Nodes upload the proof as soon as they commit, so it is verified during the block interval.
+
+## Verified types
+
+`proof.Height`, `Certificate`, `Halt`, `Lock`, `Claim` and `Handover` have only unexported fields, and the safety core takes nothing else. The
+session selects attestations with the same filters that the replica applies, so the two cannot disagree on what counts.
+
+No header names the validators of the next height. Each attestation therefore signs that set's hash, and is invalid for any other set.
+
+## What went wrong
+
+| Defect | How it showed | Fix |
+|---|---|---|
+| A retirement is signed as JSON. Once all remembered requests were over 16 heights old, an empty slice encoded as `"memory":{}`, and after decoding as nothing | Generated scenarios: a migration during a late halt stalled with all power online. 6,500 simulator seeds had passed, because their chains were short and commands crossed no encoder. The first guess, that a retired key attests from neither cluster, was wrong | One encoding for both. The simulator now encodes migration commands, and ages a fifth of its halted migrations |
+| A node showed the genesis file's validators before a deferred `InitChain` replaced them, and the replica trusted those | The ABCI conformance test got no first block | No view before `InitChain` |
+| The node chooses the next validator set, and so could have 10,000 signatures verified under a lock that all keys share | Reading | The current validators must vouch for a larger set first |

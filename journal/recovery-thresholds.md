@@ -1,0 +1,73 @@
+# Thresholds, first claims and budgets
+
+## Problem
+
+The first release unfenced a key on more than 1/3 continuous, or more than 2/3 intact. That was too weak and too strict at once.
+
+| Scenario | First release | Now |
+|---|---|---|
+| `large-operator-rollback` | 17 double signatures, 9 forked heights | Refuses, and resumes when the absent return |
+| `restore-and-restart`, `everyone-restarts-in-halt`, `restore-in-cold-start`, `one-lost-one-wiped` | Halted with 92 to 100% online | Resumes |
+
+## Thresholds
+
+A proof is wrong only if the absent, the rolled back and the liars form a quorum. Each rejected option is a define that fails in `haltproof.pml`.
+
+| Option | Counterexample |
+|---|---|
+| A continuous third suffices | 30% restore, 10% lie, 30% lag |
+| Restored power counts fully | 40% restore, 30% lag |
+| Restored power counts for nothing | Safe, but the stalls above |
+| No term for the largest operator | It rolls back 40% silently, and vouches for itself |
+| That term by cluster | The same with two clusters of 20% |
+| Nine tenths always suffice | 60% roll back, 30% lag |
+
+The price: after a power loss everywhere, a chain with an operator of 40% needs 73.4% online. `TestHaltEndsAtThreshold` checks the boundaries to 0.1%.
+
+The grace period first began when the second threshold was met, which attesters allow only after their own quiet period. It now begins when
+a quorum has answered at all, since validators that are ahead show that by gossip. In `bare-quorum-slow-links` the halt proof took 14.4 s
+before and 10.3 s after, one run each. Safety inside the fault model depends on neither.
+
+## First claims
+
+A generated key used to sign without a claim, on the machine that made it. A home that was moved and then given 37.5% halted the chain for
+good: power applies one height before the first claim can.
+
+| Option | Objection |
+|---|---|
+| Claims in the genesis file or the staking transaction | They bind the machine before the move |
+| Any copy may prove a halt | Two copies sign (`NO_FIRST_CLAIM`) |
+| Attesters store the first claim that they see | Replicas of one cluster that have not met are rivals, and stall (`NO_MERGE`) |
+| **The same, merging claims that differ only in unknown machines** | Chosen |
+
+At genesis every key has such a claim, and listing them in every attestation would be quadratic. An attestation lists only those that it has *not* stored.
+
+## Budgets
+
+A node without a key could delay a cold start beyond a minute with 1,000 challenges a second. Gossip now authenticates the origin, and the session drops everything
+from others than validators: `TestUnauthenticatedChallengesHaveNoEffect` gets the same time and message count with and without the flood.
+
+A validator has six broadcasts per period, and all but the best-ranked collector share 24. A budget alone was not enough: a well-ranked
+validator that sends challenges and never a bundle would be followed for its whole term. Requesters now pass over it after eight periods. With two of
+seven validators flooding, every honest key is unfenced after about 7 s.
+
+## The veto
+
+Two holes, both in rules that had been reasoned about only:
+
+| Found by | Schedule | Fix |
+|---|---|---|
+| The simulator, in its first 100 seeds with such clones | The original is a member only of the next height's claim, so it does not veto. The clone's proof covers that height too | Either membership vetoes |
+| `veto.pml`, at depth 20 | Both are fenced, and only the higher nonce vetoes. The lower had asked before the higher started, so neither is vetoed | A fenced process answers its clone's challenge with its own request |
+
+Letting the lower nonce yield by itself was rejected: a collector can invent such a request, while only a replica can sign a veto.
+
+## The simulator
+
+- Its list of seeds outside the model is gone. Plans are drawn inside the bounds, before the run.
+- Seeds 848668, 663948 and 559828 each had an operator with all the power. The schedule is scripted now. At 40% and 66% it is refused. At 100% the
+  survivors' disk and records equal those after the loss of a site, from which they must resume, and the test asserts that equality.
+- An intended wait is not just accepted. A second implementation of the thresholds must agree, the status must ask for power, and the chain must resume once it returns.
+- That implementation was wrong in 2 of 5,000 seeds. It knew the operator of an absent key without a claim, which no validator can know.
+- Two scripts, for a cluster without custody and for a claim on one replica, passed with their rule removed once reads had moved into the cluster. Replica tests replace them.
+- A seed costs about 250 ms, up from 60. Verifying signatures is 40% of that.
