@@ -18,7 +18,7 @@ type Handover struct {
 // Claim returns the claim that names the target.
 func (h *Handover) Claim() *Claim { return h.claim }
 
-// Get returns a copy with only the verified fields. Stored and Uncontested follow from VerifyStorage.
+// Get returns a copy with only the verified fields. Stored follows from VerifyStorage or VerifyReceipt.
 func (h *Handover) Get() *protocol.Handover { return new(h.handover) }
 
 // VerifyHandover verifies the claim of handover, and that the replicas of its predecessor signed the retirements.
@@ -30,11 +30,14 @@ func VerifyHandover(custody Custody, handover *protocol.Handover) (*Handover, er
 	if !claim.isMigration() {
 		return nil, fmt.Errorf("claim %d does not move the key to another cluster", claim.claim.Sequence)
 	}
-	var retired chain.Bitmap
 	for _, retirement := range handover.ListRecords() {
 		if err := VerifyRetirement(custody, claim, retirement); err != nil {
 			return nil, err
 		}
+	}
+	// The supplement may come from a handover by another majority, and so repeat a replica.
+	var retired chain.Bitmap
+	for _, retirement := range handover.Retirements {
 		if retired.Has(retirement.Index) {
 			return nil, fmt.Errorf("handover has two retirements of replica %d", retirement.Index)
 		}
@@ -51,9 +54,14 @@ func VerifyHandover(custody Custody, handover *protocol.Handover) (*Handover, er
 		// A claim commits only while its predecessor is in force.
 		claims = chain.ClaimEntry{Latest: claim.predecessor, EffectiveHeight: claims.EffectiveHeight - chain.ClaimDelay}
 	}
-	return &Handover{claim: claim, handover: protocol.Handover{
+	verified := protocol.Handover{
 		Claims: claims, Claim: claim.claim, Retirements: handover.Retirements, Supplement: handover.Supplement,
-	}}, nil
+	}
+	if verifyTargetSignature(claim, GetUncontestedSignBytes(custody, handover), handover.UncontestedReceipt) == nil {
+		verified.Uncontested = true
+		verified.UncontestedReceipt = handover.UncontestedReceipt
+	}
+	return &Handover{claim: claim, handover: verified}, nil
 }
 
 // VerifyRetirement verifies that a replica of the predecessor of claim has retired in its favor.
@@ -81,12 +89,22 @@ func GetReceiptSignBytes(custody Custody, claim *chain.Claim) []byte {
 
 // VerifyReceipt verifies that a replica that claim lists has seen more than 2/3 store it.
 func VerifyReceipt(custody Custody, claim *Claim, receipt *chain.ClaimSignature) error {
+	return verifyTargetSignature(claim, GetReceiptSignBytes(custody, claim.claim), receipt)
+}
+
+// GetUncontestedSignBytes returns what a target replica signs once a Storage shows handover to be uncontested.
+func GetUncontestedSignBytes(custody Custody, handover *protocol.Handover) []byte {
+	// The signatures of the retirements cover the claim.
+	return append(chain.NewSigningDomain("uncontested/1", custody.ChainID), protocol.EncodeJSON(handover.Retirements)...)
+}
+
+func verifyTargetSignature(claim *Claim, signBytes []byte, receipt *chain.ClaimSignature) error {
 	if receipt == nil {
 		return errors.New("receipt is missing")
 	}
 	isSigner := func(member chain.ClaimMember) bool { return member.ReplicaKey == receipt.Signer }
 	if !slices.ContainsFunc(claim.claim.Members, isSigner) ||
-		!isSignedByReplica(receipt.Signer, GetReceiptSignBytes(custody, claim.claim), receipt.Signature) {
+		!isSignedByReplica(receipt.Signer, signBytes, receipt.Signature) {
 		return fmt.Errorf("receipt for claim %d is not signed by a replica that it lists", claim.claim.Sequence)
 	}
 	return nil

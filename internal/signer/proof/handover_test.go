@@ -89,6 +89,10 @@ func TestVerifyHandover(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, expected, verified.Get())
 
+	_, err = proof.VerifyHandover(c.getCustody(),
+		&protocol.Handover{Claim: claim, Retirements: majority, Supplement: &first})
+	require.NoError(t, err, "a supplement may repeat a replica")
+
 	// Once committed, the claim needs no signatures, and the last height of its predecessor can still be handed over.
 	c.CommitBlock([]*chain.Claim{claim})
 	c.height = verifyLatest(t, c.Chain)

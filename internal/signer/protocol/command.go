@@ -110,6 +110,8 @@ type Handover struct {
 	Uncontested bool `json:"uncontested,omitempty"`
 	// Receipt is the statement of a target replica that it has verified Stored.
 	Receipt *chain.ClaimSignature `json:"receipt,omitempty"`
+	// UncontestedReceipt says the same of Uncontested, which attesters may be unable to show a second time.
+	UncontestedReceipt *chain.ClaimSignature `json:"uncontested_receipt,omitempty"`
 }
 
 // ListRecords returns Retirements and Supplement.

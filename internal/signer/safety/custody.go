@@ -22,6 +22,7 @@ func (e HeightProven) apply(k *KeyState) error {
 		k.effects.IsStatusChanged = true // The claim in force may have changed.
 	}
 	k.provenHeight = e.Height.Number()
+	k.closeRetiredHeights()
 	return nil
 }
 

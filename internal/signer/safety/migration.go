@@ -190,6 +190,16 @@ func (e RetirementRequested) buildRetirement(k *KeyState, group *Group) (protoco
 	return retirement, nil
 }
 
+// closeRetiredHeights raises the mark above the heights that a target has signed under a handover, once they have
+// passed. If this cluster's own claim has won, those signatures would otherwise look like a rollback of its log.
+func (k *KeyState) closeRetiredHeights() {
+	first := chain.Position{Height: k.latest.firstHeight}
+	if k.migration.Retirement != nil && k.provenHeight >= first.Height && first.Compare(k.GetHighWaterMark()) > 0 {
+		k.record.merge(protocol.ProtectionState{HighWaterMark: first})
+		k.save()
+	}
+}
+
 // HandoverReceived merges the source's final record at the target. It may come from a node. The target signs only once
 // the handover is active, that is, once no restored source can complete a halt proof.
 type HandoverReceived struct{ Handover *protocol.Handover }
@@ -242,6 +252,9 @@ func (e StorageProven) apply(k *KeyState) error {
 	}
 	handover.Stored = true
 	handover.Uncontested = e.Storage.IsUncontested(retiredHeight)
+	if handover.Uncontested {
+		handover.UncontestedReceipt = new(k.signAsReplica(proof.GetUncontestedSignBytes(k.getCustody(), handover)))
+	}
 	handover.Receipt = new(k.signAsReplica(proof.GetReceiptSignBytes(k.getCustody(), handover.Claim)))
 	k.storeHandover(handover)
 	return nil

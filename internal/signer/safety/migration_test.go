@@ -104,7 +104,10 @@ func TestSourceWhoseOwnClaimWonRetiresAnew(t *testing.T) {
 	f.commitBlock(own)
 	next := f.newClaim(3, otherCluster, otherMembers)
 	f.requireRefused(f.newRetirementRequest(next), "no halt under claim 2")
+	require.Less(t, f.GetHighWaterMark().Height, int64(5))
 	f.commitBlock()
+	require.Equal(t, chain.Position{Height: 5}, f.GetHighWaterMark(), "the target has signed the heights below")
+	require.Zero(t, f.applyEvent(safety.HeightProven{Height: f.height}))
 	f.acceptPrevote(5)
 	retirement := f.retireFor(next)
 	require.Equal(t, atHeight(5), retirement.HighWaterMark)
@@ -171,4 +174,21 @@ func TestSupplementRepairsHandoverOfRolledBackSource(t *testing.T) {
 	f.applyEvent(handover)
 	require.Equal(t, protocol.StateIntact, f.describeLatest().State)
 	require.Zero(t, f.applyEvent(handover))
+}
+
+func TestReceiptCarriesUncontestedHandoverToOtherReplica(t *testing.T) {
+	for _, isContested := range []bool{false, true} {
+		first, second := newClaimedFixture(t, otherCluster, otherMembers), newClaimedFixture(t, otherCluster, otherMembers)
+		claim, requestHeight := first.newClaim(2, ownCluster, runningMembers), int64(0)
+		if isContested {
+			requestHeight = first.height.Number()
+		}
+		first.applyEvent(first.newHandover(claim, protocol.Retirement{Height: first.height.Number()}))
+		first.applyEvent(first.newStorageProof(claim, requestHeight))
+		relayed := *first.GetMigration().Handover
+		relayed.Uncontested = true
+		second.applyEvent(safety.HandoverReceived{Handover: &relayed})
+		require.Equal(t, !isContested, second.GetMigration().Handover.IsActive())
+		require.Zero(t, second.GetHighWaterMark())
+	}
 }

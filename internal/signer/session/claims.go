@@ -127,7 +127,7 @@ func (d *claimDriver) findClaimant(latest *chain.Claim) (base.Cluster, time.Dura
 	for _, cluster := range d.Clusters {
 		switch isNamed := latest == nil || latest.ClusterID == cluster.GetIdentity().ClusterID; {
 		case !cluster.HasMajority(isInformed):
-		case cluster.CountMatching(isTakingOver) > 0 && !cluster.HasMajority(isMember):
+		case cluster.CountMatching(isTakingOver) > 0 && (!isNamed || !cluster.HasMajority(isMember)):
 			return cluster, 0
 		case isNamed && (owner == nil || cluster.HasMajority(isMember)):
 			owner = cluster

@@ -230,8 +230,10 @@ func (s *Session) GetStatus() Status {
 func (s *Session) synchronizeEndpoints() {
 	s.context.UploadHeightAhead()
 	report := protocol.Report{Height: s.context.GetHeight(), Halted: s.context.IsHalted()}
-	report.Progress, report.BlockedByPendingClaim = s.recovery.GetProgress()
 	for _, endpoint := range s.context.Endpoints {
+		progress := s.recovery.GetProgress(endpoint)
+		report.Progress = progress.Description
+		report.BlockedByPendingClaim = progress.IsBlockedByPendingClaim
 		synchronizeEndpoint(s.context, endpoint, report, &s.reader)
 	}
 }

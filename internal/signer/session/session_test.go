@@ -135,6 +135,23 @@ func TestTakeOverAfterLossOfMajority(t *testing.T) {
 	require.False(t, first.getStatus().TakeOver)
 }
 
+func TestTakeOverDuringHaltEndsWithOwnClaim(t *testing.T) {
+	network, first := startLiveNetwork(t, 3)
+	first.cluster = network.NewCluster("replacement", 3, false, first.key)
+	first.restart(first.cluster.Replicas...)
+	network.run(5 * time.Second)
+	statement := &protocol.ConfirmMoved{Members: protocol.ListMembers(first.cluster.GetStatuses(first.key), nil)}
+	for _, process := range first.cluster.Replicas {
+		require.NoError(t, process.RunCommand(protocol.Command{Key: first.key.ID(), TakeOver: true}))
+		require.NoError(t, process.RunCommand(protocol.Command{Key: first.key.ID(), ConfirmMoved: statement}))
+	}
+	network.runUntilReady(first)
+
+	require.Equal(t, 6, network.commitBlocks(6))
+	claim := network.view.State.Claims.Get(first.key.PublicKey).Latest
+	require.Equal(t, first.getStatus().Replica.ClusterID, claim.ClusterID)
+}
+
 func TestNeedlessTakeOverDoesNotUndoLaterMigration(t *testing.T) {
 	network, first := startLiveNetwork(t, 1)
 	source, target := first.cluster, network.addTarget("target", 1, first)

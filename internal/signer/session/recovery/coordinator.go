@@ -87,12 +87,12 @@ func (c *Coordinator) ObservePassedView(view protocol.View) {
 	c.early.observeView(view)
 }
 
-// GetProgress says what an incomplete proof lacks, and whether attesters withhold it because of a pending claim.
-func (c *Coordinator) GetProgress() (progress string, isBlockedByPendingClaim bool) {
+// GetProgress returns that of the proof which the replica at endpoint needs.
+func (c *Coordinator) GetProgress(endpoint *base.Endpoint) Progress {
 	if c.roles == nil {
-		return "", false
+		return Progress{}
 	}
-	return c.roles.requester.prover.progress, c.roles.requester.prover.isBlockedByPendingClaim
+	return c.roles.requester.prover.progress[endpoint]
 }
 
 // HandlePayload handles a payload from a node of the validator origin, which is zero for any other sender.

@@ -36,9 +36,14 @@ type prover struct {
 	deliveries map[deliveryKey]*delivery
 
 	// The remaining fields are results of the last sendProofs.
-	hasEvidence             bool
-	progress                string
-	isBlockedByPendingClaim bool
+	hasEvidence bool
+	progress    map[*base.Endpoint]Progress
+}
+
+// Progress says what an incomplete proof lacks.
+type Progress struct {
+	Description             string
+	IsBlockedByPendingClaim bool
 }
 
 type storedBundle struct {
@@ -134,8 +139,7 @@ func (p *prover) startGrace() {
 // sendProofs sends every proof that the bundles complete, and reports whether none is left.
 func (p *prover) sendProofs(missing []missingProofs) bool {
 	p.hasEvidence = false
-	p.progress = ""
-	p.isBlockedByPendingClaim = false
+	p.progress = map[*base.Endpoint]Progress{}
 	maps.DeleteFunc(p.deliveries, func(key deliveryKey, _ *delivery) bool {
 		return !slices.Contains(p.context.Endpoints, key.endpoint)
 	})
@@ -176,9 +180,8 @@ func (p *prover) proveHalt(endpoint *base.Endpoint, handover *protocol.Handover)
 	}
 	if !p.awaitGrace(verdict) {
 		isBlocked := func(entry proof.Entry) bool { return p.attesters.IsBlockedByPendingClaim(entry, requester) }
-		p.progress = describeProgress(p.view, p.attesters.CountEntries(entries, 0),
-			p.attesters.CountEntries(entries, 1))
-		p.isBlockedByPendingClaim = p.isBlockedByPendingClaim || len(p.selectBest(isBlocked)) > 0
+		current, next := p.attesters.CountEntries(entries, 0), p.attesters.CountEntries(entries, 1)
+		p.progress[endpoint] = Progress{describeProgress(p.view, current, next), len(p.selectBest(isBlocked)) > 0}
 		return false
 	}
 	isComplete := true
@@ -191,8 +194,7 @@ func (p *prover) proveHalt(endpoint *base.Endpoint, handover *protocol.Handover)
 		if isComplete {
 			entries = storing
 		} else if verdict == proof.Insufficient {
-			p.progress = "too few validators have stored a first claim that lists this machine"
-			p.isBlockedByPendingClaim = true
+			p.progress[endpoint] = Progress{"too few validators have stored a first claim that lists this machine", true}
 		}
 	}
 	p.sendEvidence(endpoint, protocol.Evidence{Kind: protocol.EvidenceHalt, Nonce: status.Nonce}, entries, opening)
@@ -211,7 +213,10 @@ func (p *prover) proveLock(nilOnly []*base.Endpoint) bool {
 	counts := p.attesters.NewLockFilter(evidence.Round, base.GetPolkaRound(polka))
 	entries, verdict := p.selectEntries(counts, p.attesters.JudgeLock)
 	if !p.awaitGrace(verdict) {
-		p.progress = describeProgress(p.view, p.attesters.CountEntries(entries, 0))
+		description := describeProgress(p.view, p.attesters.CountEntries(entries, 0))
+		for _, endpoint := range nilOnly {
+			p.progress[endpoint] = Progress{Description: description}
+		}
 		return false
 	}
 	var certificate protocol.Certificate
