@@ -38,7 +38,10 @@ var replicaNames = []string{"a", "b", "w"}
 // extendingApplication gives every precommit a vote extension, which differs between calls as an oracle's does.
 type extendingApplication struct{ *kvstore.Application }
 
-func (extendingApplication) ExtendVote(_ context.Context, _ *abcitypes.RequestExtendVote) (*abcitypes.ResponseExtendVote, error) {
+func (extendingApplication) ExtendVote(
+	_ context.Context,
+	_ *abcitypes.RequestExtendVote,
+) (*abcitypes.ResponseExtendVote, error) {
 	return &abcitypes.ResponseExtendVote{VoteExtension: bytes.Repeat([]byte{byte(rand.Int())}, extensionSize)}, nil
 }
 
@@ -93,8 +96,10 @@ func newNetwork(t *testing.T, executable, version string, nodeCount int) *networ
 
 // startCluster creates and starts three replicas in directory.
 func (n *network) startCluster(directory string) {
-	n.Run(fmt.Sprintf("haltsafe signer init --dir %s --name %[1]s --replica a=%[2]s0 --replica b=%[2]s1 --witness w=%[2]s2",
-		directory, fmt.Sprintf("%s:%d", n.GetHost(0), 2668+len(n.killReplica))))
+	n.Run(
+		fmt.Sprintf("haltsafe signer init --dir %s --name %[1]s --replica a=%[2]s0 --replica b=%[2]s1 --witness w=%[2]s2",
+			directory, fmt.Sprintf("%s:%d", n.GetHost(0), 2668+len(n.killReplica))),
+	)
 	n.startReplicasOf(directory, replicaNames...)
 	n.Run("haltsafe signer status --wait 60s --home " + directory + "/admin")
 }
@@ -163,8 +168,13 @@ func (n *network) startNode(started *node) {
 		stopApplication = func() { _ = server.Stop() }
 		n.t.Cleanup(stopApplication)
 	}
-	commandLine := fmt.Sprintf("$COMETBFT start --home %s --proxy_app %s --p2p.laddr tcp://%s:26656 --rpc.laddr tcp://%[3]s:26657 --p2p.persistent_peers=%s",
-		started.home, application, started.host, strings.Join(peers, ","))
+	commandLine := fmt.Sprintf(
+		"$COMETBFT start --home %s --proxy_app %s --p2p.laddr tcp://%s:26656 --rpc.laddr tcp://%[3]s:26657 --p2p.persistent_peers=%s",
+		started.home,
+		application,
+		started.host,
+		strings.Join(peers, ","),
+	)
 	if started.privvalAddress != "" {
 		commandLine += " --priv_validator_laddr " + started.privvalAddress
 	}
@@ -204,7 +214,8 @@ func (n *network) newSignatureCondition(keys []chain.PublicKey) func() bool {
 			}
 			for _, signature := range commit.Commit.Signatures {
 				missing = slices.DeleteFunc(missing, func(key chain.PublicKey) bool {
-					return signature.BlockIDFlag == cmttypes.BlockIDFlagCommit && key.Address() == chain.Address(signature.ValidatorAddress)
+					return signature.BlockIDFlag == cmttypes.BlockIDFlagCommit &&
+						key.Address() == chain.Address(signature.ValidatorAddress)
 				})
 			}
 			height++

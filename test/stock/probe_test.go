@@ -32,7 +32,10 @@ type probe struct {
 func (n *network) startProbe() *probe {
 	listener, err := net.Listen("tcp", n.GetHost(0)+":0")
 	require.NoError(n.t, err)
-	endpoint := privval.NewSignerListenerEndpoint(cmtlog.NewNopLogger(), privval.NewTCPListener(listener, ed25519.GenPrivKey()))
+	endpoint := privval.NewSignerListenerEndpoint(
+		cmtlog.NewNopLogger(),
+		privval.NewTCPListener(listener, ed25519.GenPrivKey()),
+	)
 	client, err := privval.NewSignerClient(endpoint, chainID)
 	require.NoError(n.t, err)
 	n.t.Cleanup(func() { _ = endpoint.Stop() })

@@ -54,12 +54,22 @@ func (n *network) requireOneSignaturePerSlot() (sharedCount int) {
 			var slot string
 			var signature []byte
 			if vote := message.GetVote().GetVote(); vote != nil {
-				slot, signature = fmt.Sprintf("%d/%d/%v by %X", vote.Height, vote.Round, vote.Type, vote.ValidatorAddress), vote.Signature
+				slot, signature = fmt.Sprintf(
+					"%d/%d/%v by %X",
+					vote.Height,
+					vote.Round,
+					vote.Type,
+					vote.ValidatorAddress,
+				), vote.Signature
 				if vote.Type == cmtproto.PrecommitType && len(vote.Extension) == extensionSize {
 					extensionCount++
 				}
 			} else if proposal := message.GetProposal(); proposal != nil {
-				slot, signature = fmt.Sprintf("%d/%d/proposal", proposal.Proposal.Height, proposal.Proposal.Round), proposal.Proposal.Signature
+				slot, signature = fmt.Sprintf(
+					"%d/%d/proposal",
+					proposal.Proposal.Height,
+					proposal.Proposal.Round,
+				), proposal.Proposal.Signature
 			} else {
 				continue
 			}

@@ -52,7 +52,15 @@ func runFailover(n *network) {
 			replicas, node.privvalAddress = replicas[index%2:][:1], "tcp://"+node.host+":26659"
 		}
 		for _, replica := range replicas {
-			n.Run(fmt.Sprintf("haltsafe signer attach --home cluster/admin --key key%d --replica %s --privval %s --rpc %s", index/2, replica, node.privvalAddress, node.getRPCURL()))
+			n.Run(
+				fmt.Sprintf(
+					"haltsafe signer attach --home cluster/admin --key key%d --replica %s --privval %s --rpc %s",
+					index/2,
+					replica,
+					node.privvalAddress,
+					node.getRPCURL(),
+				),
+			)
 		}
 	}
 	for _, node := range n.nodes {

@@ -156,7 +156,10 @@ func isEncodable(entry cmttypes.CommitSig) bool { return entry.Timestamp.UTC().Y
 
 // readCommit requires that commit is the one whose hash the next header holds.
 func (s validatorSet) readCommit(commit *cmttypes.Commit, next *cmttypes.Header) (lease.Commit, error) {
-	isMalformed := slices.ContainsFunc(commit.Signatures, func(entry cmttypes.CommitSig) bool { return !isEncodable(entry) })
+	isMalformed := slices.ContainsFunc(
+		commit.Signatures,
+		func(entry cmttypes.CommitSig) bool { return !isEncodable(entry) },
+	)
 	if isMalformed || len(commit.Signatures) != len(s) || !bytes.Equal(commit.Hash(), next.LastCommitHash) {
 		return lease.Commit{}, fmt.Errorf("commit %d is not the one that block %d holds", commit.Height, next.Height)
 	}

@@ -62,7 +62,8 @@ func NewWatcher(config Config) *Watcher {
 	}
 }
 
-// SetSources replaces the RPC servers, which tasks poll until ctx ends, and the keys whose votes InspectSources reports.
+// SetSources replaces the RPC servers, which tasks poll until ctx ends, and the keys whose votes InspectSources
+// reports.
 func (w *Watcher) SetSources(ctx context.Context, tasks *sync.WaitGroup, sources []Source, keys []chain.PublicKey) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
@@ -154,7 +155,8 @@ func (w *Watcher) findEndpoint(address string) *endpoint {
 	return w.endpoints[Source{Address: address, IsReference: true}]
 }
 
-// beginPoll returns the channel to close after the poll, or nil if a reference RPC is to supply the root of trust first.
+// beginPoll returns the channel to close after the poll, or nil if a reference RPC is to supply the root of trust
+// first.
 func (w *Watcher) beginPoll(polled *endpoint) (trusted *tip, ended chan struct{}) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()

@@ -61,7 +61,9 @@ func decodeKey(format Format, text []byte) ([]byte, error) {
 	case !json.Valid(text):
 		return nil, errors.New("the content is not valid JSON")
 	case json.Unmarshal(text, &file) != nil:
-		return nil, errors.New("address is not 40 hexadecimal digits, or pub_key or priv_key is not an object with a base64 value")
+		return nil, errors.New(
+			"address is not 40 hexadecimal digits, or pub_key or priv_key is not an object with a base64 value",
+		)
 	case len(file.PrivateKey.Value) == 0:
 		return nil, errors.New("priv_key.value is missing")
 	case file.PrivateKey.Type != cmted25519.PrivKeyName:
@@ -72,7 +74,8 @@ func decodeKey(format Format, text []byte) ([]byte, error) {
 		return nil, err
 	}
 	publicKey := chain.PublicKey(privateKey[ed25519.SeedSize:])
-	if len(file.PublicKey.Value) > 0 && !bytes.Equal(file.PublicKey.Value, publicKey[:]) || file.Address != (chain.Address{}) && file.Address != publicKey.Address() {
+	if len(file.PublicKey.Value) > 0 && !bytes.Equal(file.PublicKey.Value, publicKey[:]) ||
+		file.Address != (chain.Address{}) && file.Address != publicKey.Address() {
 		return nil, fmt.Errorf("pub_key or address does not match priv_key, whose public key is %v", publicKey)
 	}
 	return privateKey, nil
@@ -85,7 +88,10 @@ func expandSecret(secret []byte) ([]byte, error) {
 			return privateKey, nil
 		}
 	}
-	return nil, fmt.Errorf("the %d secret bytes are not an ed25519 seed, alone or with its public key; an expanded key has no seed and cannot be imported", len(secret))
+	return nil, fmt.Errorf(
+		"the %d secret bytes are not an ed25519 seed, alone or with its public key; an expanded key has no seed and cannot be imported",
+		len(secret),
+	)
 }
 
 func checkKeyDestination(format Format, path string, privateKey keystore.PrivateKey) error {
@@ -133,5 +139,13 @@ func WriteKey(format Format, path string, privateKey []byte) error {
 		return configfile.WriteFile(path, base64.StdEncoding.AppendEncode(nil, privateKey[:ed25519.SeedSize]), 0o600)
 	}
 	publicKey := chain.PublicKey(privateKey[ed25519.SeedSize:])
-	return configfile.WriteJSON(path, cometKeyFile{publicKey.Address(), typedKey{cmted25519.PubKeyName, publicKey[:]}, typedKey{cmted25519.PrivKeyName, privateKey}}, 0o600)
+	return configfile.WriteJSON(
+		path,
+		cometKeyFile{
+			publicKey.Address(),
+			typedKey{cmted25519.PubKeyName, publicKey[:]},
+			typedKey{cmted25519.PrivKeyName, privateKey},
+		},
+		0o600,
+	)
 }

@@ -33,7 +33,12 @@ func decodeShard(text []byte) (decoded shard, isShard bool) {
 	encoded := slices.Concat(file.Value, file.OldValue)
 	// Horcrux does not always reduce a shard, so it is read as a wide integer. That fails unless it has 32 bytes.
 	value, valueErr := edwards25519.NewScalar().SetUniformBytes(append(encoded, make([]byte, 32)...))
-	return shard{file.ID, value, slices.Concat(file.PublicKey, file.OldPublicKey)}, err == nil && valueErr == nil && file.ID > 0
+	return shard{
+			file.ID,
+			value,
+			slices.Concat(file.PublicKey, file.OldPublicKey),
+		}, err == nil && valueErr == nil &&
+			file.ID > 0
 }
 
 // readShards combines at least a threshold of one key's Horcrux shards.
@@ -46,7 +51,10 @@ func readShards(paths []string) (keystore.PrivateKey, error) {
 		}
 		decoded, isShard := decodeShard(text)
 		if !isShard {
-			return nil, fmt.Errorf("%s is not a Horcrux shard with id, pubKey and privateShard; only shards can be combined", path)
+			return nil, fmt.Errorf(
+				"%s is not a Horcrux shard with id, pubKey and privateShard; only shards can be combined",
+				path,
+			)
 		}
 		if !slices.ContainsFunc(shards, func(other shard) bool { return other.id == decoded.id }) {
 			shards = append(shards, decoded)

@@ -15,13 +15,13 @@ import (
 var nilBlock chain.BlockID
 
 func TestColdStartClaimsWithinFourteenBlocks(t *testing.T) {
-	for _, blockCount := range []int{4, 5} {
+	for blockCount, missedCount := range map[int]int{4: 13, 5: 14} {
 		n := newNetwork(t, smallPower)
 		cluster := n.startGenerated(blockCount)
 		cluster = n.restartCluster(cluster, copyDisks(cluster), "")
 		n.followChain(1, cluster)
 		require.Contains(t, n.getStatus(cluster).Fence.Missing, "claims after 10 commits")
-		require.InDelta(t, 13, 1+n.followChain(30, cluster), 1)
+		require.Equal(t, missedCount, 1+n.followChain(30, cluster))
 		require.Nil(t, n.getStatus(cluster).Fence)
 		require.Equal(t, "the key had no lease", n.getStatus(cluster).Missed[0].Reason)
 	}

@@ -140,7 +140,11 @@ func (n *network) showChain(process *signertest.Process, height int64) {
 }
 
 // sendVote returns the outcome, which is updated with each reply.
-func (n *network) sendVote(process *signertest.Process, position chain.Position, block chain.BlockID) *protocol.Outcome {
+func (n *network) sendVote(
+	process *signertest.Process,
+	position chain.Position,
+	block chain.BlockID,
+) *protocol.Outcome {
 	outcome := new(protocol.Outcome)
 	connection := process.Open(func(frame *protocol.ReplicaFrame) {
 		if frame.Vote != nil {
@@ -154,14 +158,20 @@ func (n *network) sendVote(process *signertest.Process, position chain.Position,
 		request.POLRound = -1
 	}
 	process.Send(connection, &protocol.NodeFrame{
-		Key: testKey.ID(), Control: &protocol.NodeControl{Hello: &protocol.Hello{}}, Requests: []protocol.VoteRequest{request},
+		Key:      testKey.ID(),
+		Control:  &protocol.NodeControl{Hello: &protocol.Hello{}},
+		Requests: []protocol.VoteRequest{request},
 	})
 	process.CloseConnection(connection)
 	return outcome
 }
 
 // voteAt is a node of process that has reached height. It returns the outcomes of its prevote and its precommit.
-func (n *network) voteAt(process *signertest.Process, height int64, block chain.BlockID) (outcomes [2]protocol.Outcome) {
+func (n *network) voteAt(
+	process *signertest.Process,
+	height int64,
+	block chain.BlockID,
+) (outcomes [2]protocol.Outcome) {
 	n.showChain(process, height-1)
 	for index, step := range []chain.Step{chain.StepPrevote, chain.StepPrecommit} {
 		outcome := n.sendVote(process, chain.Position{Height: height, Step: step}, block)
@@ -217,7 +227,10 @@ func (n *network) migrateKey(source, target *signertest.Cluster, token uint64) *
 		surrenders = append(surrenders, status.Lease.Surrender)
 	}
 	members := protocol.ListMembers(target.GetStatuses(testKey), nil)
-	initialize := protocol.Command{Key: testKey.ID(), Initialize: &protocol.Initialize{Members: members, History: &history}}
+	initialize := protocol.Command{
+		Key:        testKey.ID(),
+		Initialize: &protocol.Initialize{Members: members, History: &history},
+	}
 	initialize.Transfer = lease.CombineSurrenders(token, surrenders)
 	for _, replica := range target.Replicas {
 		require.NoError(n.t, replica.RunCommand(initialize))

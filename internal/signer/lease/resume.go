@@ -45,7 +45,8 @@ func (s LogSummary) excludesRival(vote chain.Message) bool {
 		return slices.Contains(s.Votes[:], vote)
 	}
 	// A mark can come from a peer proof. The log then speaks only for the slots after a vote of its own.
-	return s.Mark.Compare(vote.Position) < 0 || s.IsIntact && s.Votes[0].Height > 0 && s.Votes[0].Compare(vote.Position) < 0
+	return s.Mark.Compare(vote.Position) < 0 ||
+		s.IsIntact && s.Votes[0].Height > 0 && s.Votes[0].Compare(vote.Position) < 0
 }
 
 // Resume is an operator's statement about a key.

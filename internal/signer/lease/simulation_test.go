@@ -90,7 +90,10 @@ func TestSimulation(t *testing.T) {
 }
 
 func (s *simulation) listKeyHolders() []*signertest.Process {
-	return slices.DeleteFunc(slices.Clone(s.Processes), func(process *signertest.Process) bool { return process.Index == 2 })
+	return slices.DeleteFunc(
+		slices.Clone(s.Processes),
+		func(process *signertest.Process) bool { return process.Index == 2 },
+	)
 }
 
 // advanceChain has some nodes vote in time. The proposer includes any one of the key's precommits, or none.
@@ -223,7 +226,10 @@ func TestGeneratedKeyGetsItsLeaseInAnyOrder(t *testing.T) {
 		}
 		for pending := random.Perm(3); len(pending)+len(n.InFlight) > 0; {
 			if len(n.InFlight) == 0 || len(pending) > 0 && random.IntN(8) == 0 {
-				require.NoError(t, cluster.Replicas[pending[0]].RunCommand(protocol.Command{Key: testKey.ID(), Initialize: initialize}))
+				require.NoError(
+					t,
+					cluster.Replicas[pending[0]].RunCommand(protocol.Command{Key: testKey.ID(), Initialize: initialize}),
+				)
 				pending = pending[1:]
 				continue
 			}

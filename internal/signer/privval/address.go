@@ -21,7 +21,10 @@ func NormalizeAddress(address string) (string, error) {
 	parsed, err := url.Parse(strings.TrimSuffix(text, "/"))
 	if err == nil && parsed.Scheme == "tcp" && parsed.Path == "" {
 		if host := parsed.Hostname(); host == "" || net.ParseIP(host).IsUnspecified() {
-			return "", fmt.Errorf("privval address %q names no host; give the one at which the replica reaches the node", address)
+			return "", fmt.Errorf(
+				"privval address %q names no host; give the one at which the replica reaches the node",
+				address,
+			)
 		}
 		if port, err := strconv.ParseUint(parsed.Port(), 10, 16); err == nil && port > 0 {
 			return "tcp://" + parsed.Host, nil

@@ -34,7 +34,12 @@ const (
 
 // handleRequest returns the length-prefixed response. A node does not retry
 // after an error response, so only permanent refusals get one.
-func handleRequest(ctx context.Context, requester *requester, logger *slog.Logger, request *privvalproto.Message) []byte {
+func handleRequest(
+	ctx context.Context,
+	requester *requester,
+	logger *slog.Logger,
+	request *privvalproto.Message,
+) []byte {
 	newRefusal := func(err error) *privvalproto.RemoteSignerError {
 		if err == nil {
 			return nil
@@ -59,12 +64,20 @@ func handleRequest(ctx context.Context, requester *requester, logger *slog.Logge
 		response.Sum = &privvalproto.Message_PubKeyResponse{PubKeyResponse: &privvalproto.PubKeyResponse{Error: refusal}}
 	case *privvalproto.Message_SignVoteRequest:
 		vote, err := signVote(ctx, requester, body.SignVoteRequest)
-		response.Sum = &privvalproto.Message_SignedVoteResponse{SignedVoteResponse: &privvalproto.SignedVoteResponse{Vote: vote, Error: newRefusal(err)}}
+		response.Sum = &privvalproto.Message_SignedVoteResponse{
+			SignedVoteResponse: &privvalproto.SignedVoteResponse{Vote: vote, Error: newRefusal(err)},
+		}
 	case *privvalproto.Message_SignProposalRequest:
 		proposal, err := signProposal(ctx, requester, body.SignProposalRequest)
-		response.Sum = &privvalproto.Message_SignedProposalResponse{SignedProposalResponse: &privvalproto.SignedProposalResponse{Proposal: proposal, Error: newRefusal(err)}}
+		response.Sum = &privvalproto.Message_SignedProposalResponse{
+			SignedProposalResponse: &privvalproto.SignedProposalResponse{Proposal: proposal, Error: newRefusal(err)},
+		}
 	default:
-		return encodeRawRefusal(newRefusal(errors.New("only votes and proposals are signed: raw bytes could be a vote that bypasses the protection record")))
+		return encodeRawRefusal(
+			newRefusal(
+				errors.New("only votes and proposals are signed: raw bytes could be a vote that bypasses the protection record"),
+			),
+		)
 	}
 	encoded, err := protoio.MarshalDelimited(&response)
 	if err != nil {
@@ -111,7 +124,10 @@ func completeMessage(message *chain.Message, wireID *cmtproto.BlockID, timestamp
 	return message.Validate()
 }
 
-func convertVote(key protocol.Key, request *privvalproto.SignVoteRequest) (message chain.Message, extensionSignBytes []byte, err error) {
+func convertVote(
+	key protocol.Key,
+	request *privvalproto.SignVoteRequest,
+) (message chain.Message, extensionSignBytes []byte, err error) {
 	vote, address := request.GetVote(), key.PublicKey.Address()
 	message.Height, message.Round = vote.GetHeight(), vote.GetRound()
 	switch vote.GetType() {
@@ -122,12 +138,19 @@ func convertVote(key protocol.Key, request *privvalproto.SignVoteRequest) (messa
 	default:
 		return message, nil, fmt.Errorf("vote type is %v, expected a prevote or precommit", vote.GetType())
 	}
-	if err := errors.Join(checkChainID(key, request.ChainId), completeMessage(&message, &vote.BlockID, vote.Timestamp)); err != nil {
+	if err := errors.Join(
+		checkChainID(key, request.ChainId),
+		completeMessage(&message, &vote.BlockID, vote.Timestamp),
+	); err != nil {
 		return message, nil, err
 	}
 	switch {
 	case len(vote.ValidatorAddress) > 0 && !bytes.Equal(vote.ValidatorAddress, address[:]):
-		return message, nil, fmt.Errorf("vote is for validator %.20X, but this connection serves %v", vote.ValidatorAddress, address)
+		return message, nil, fmt.Errorf(
+			"vote is for validator %.20X, but this connection serves %v",
+			vote.ValidatorAddress,
+			address,
+		)
 	case message.Step == chain.StepPrecommit && !message.Block.IsNil():
 		// Also when it is empty: the request does not say whether extensions are enabled.
 		return message, cmttypes.VoteExtensionSignBytes(key.ChainID, vote), nil
@@ -167,13 +190,27 @@ func signVote(ctx context.Context, requester *requester, request *privvalproto.S
 }
 
 // signProposal needs an exact match: a node takes only the signature from the response.
-func signProposal(ctx context.Context, requester *requester, request *privvalproto.SignProposalRequest) (cmtproto.Proposal, error) {
+func signProposal(
+	ctx context.Context,
+	requester *requester,
+	request *privvalproto.SignProposalRequest,
+) (cmtproto.Proposal, error) {
 	if request.GetProposal().GetType() != cmtproto.ProposalType {
-		return cmtproto.Proposal{}, fmt.Errorf("proposal type is %v, expected %v", request.GetProposal().GetType(), cmtproto.ProposalType)
+		return cmtproto.Proposal{}, fmt.Errorf(
+			"proposal type is %v, expected %v",
+			request.GetProposal().GetType(),
+			cmtproto.ProposalType,
+		)
 	}
 	proposal := *request.Proposal
-	message := chain.Message{Position: chain.Position{Height: proposal.Height, Round: proposal.Round, Step: chain.StepProposal}, POLRound: proposal.PolRound}
-	if err := errors.Join(checkChainID(requester.key, request.ChainId), completeMessage(&message, &proposal.BlockID, proposal.Timestamp)); err != nil {
+	message := chain.Message{
+		Position: chain.Position{Height: proposal.Height, Round: proposal.Round, Step: chain.StepProposal},
+		POLRound: proposal.PolRound,
+	}
+	if err := errors.Join(
+		checkChainID(requester.key, request.ChainId),
+		completeMessage(&message, &proposal.BlockID, proposal.Timestamp),
+	); err != nil {
 		return cmtproto.Proposal{}, err
 	}
 	reply, err := requester.requestSignature(ctx, message, nil)

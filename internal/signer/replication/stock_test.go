@@ -119,3 +119,31 @@ func TestRepeatedPrecommitHasItsOwnExtensionSigned(t *testing.T) {
 	requireOutcome(t, protocol.OutcomeRefused, ask(a, disguised))
 	requireOutcome(t, protocol.OutcomeRefused, ask(a, withExtension(newStockVote(2, chain.StepPrevote, 1), "")))
 }
+
+func TestFencedClonesOutbidEachOtherOncePerHeartbeat(t *testing.T) {
+	world, cluster, a, b, _ := startTrio(t, testKey)
+	a.Stop()
+	b.Stop()
+	for range 2 {
+		cluster.Start(indexA, a.Machine, a.Disk, "")
+	}
+	frameCount := 0
+	world.IsHeld = func(_, _ *signertest.Process) bool {
+		frameCount++
+		require.Less(t, frameCount, 1000)
+		return false
+	}
+	world.Advance(time.Second)
+}
+
+func TestRestoredReplicaOutbidsItsPredecessorAtOnce(t *testing.T) {
+	world, cluster, a, _, _ := startTrio(t, testKey)
+	backup := a.Disk
+	for range 3 {
+		cluster.Restart(indexA, nil, "")
+		world.Settle()
+	}
+	restored := cluster.Restart(indexA, backup, "")
+	world.Settle()
+	require.True(t, isMember(restored))
+}

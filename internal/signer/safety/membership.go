@@ -133,7 +133,7 @@ func (k *KeyState) handleSuperseded(group *Group, join *protocol.Join) {
 	}
 	own.Counter = join.Incarnations[k.process.Index].Counter + 1
 	// Two fenced clones would outbid each other without pause, so a further bid waits for the heartbeat.
-	k.effects.MustJoin = !join.HolderAlive || superseded == k.process.Member.Incarnation
+	k.effects.MustJoin = superseded == k.process.Member.Incarnation
 }
 
 // tryPeerProof unfences the key if both peers are members that have registered this incarnation.

@@ -50,6 +50,16 @@ func TestReturningStockKeyIsCompleteOnlyWithItsHistory(t *testing.T) {
 	}
 }
 
+func TestIssuedVoteIsLoggedOnce(t *testing.T) {
+	f := newStockFixture(t)
+	last := protocol.SignPayload{Message: newMessage(3, 0, chain.StepPrevote, blockX)}
+	f.applyEvent(safety.Initialized{Initialize: &protocol.Initialize{
+		Members: runningMembers, History: &protocol.ProtectionState{HighWaterMark: last.Position}, LastIssued: &last,
+	}})
+	f.restartProcess(nil)
+	require.Len(t, f.ToProto().GetVotes(), 1)
+}
+
 func TestBoundaryReopensDroppedVotesOnce(t *testing.T) {
 	f := newStockFixture(t)
 	for height := range int64(lease.RecentVoteCount + 1) {

@@ -109,7 +109,8 @@ func (c *Chain) AddBlocks(count int) {
 	}
 }
 
-// AddBlock commits a block. Unless timestamp is zero, the validators without a private key have a nil precommit with it.
+// AddBlock commits a block. Unless timestamp is zero, the validators without a private key have a nil precommit with
+// it.
 func (c *Chain) AddBlock(timestamp time.Time) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -127,7 +128,11 @@ func (c *Chain) AddBlock(timestamp time.Time) {
 		commit.Signatures = append(commit.Signatures, cmttypes.NewCommitSigAbsent())
 		entry, address := &commit.Signatures[index], member.PublicKey.Address()
 		if member.PrivateKey != nil {
-			*entry = cmttypes.CommitSig{BlockIDFlag: cmttypes.BlockIDFlagCommit, ValidatorAddress: address, Timestamp: header.Time}
+			*entry = cmttypes.CommitSig{
+				BlockIDFlag:      cmttypes.BlockIDFlagCommit,
+				ValidatorAddress: address,
+				Timestamp:        header.Time,
+			}
 			signature, err := member.PrivateKey.Sign(commit.VoteSignBytes(c.id, int32(index)))
 			require.NoError(c.t, err)
 			entry.Signature = signature
