@@ -57,6 +57,12 @@ type BlockStored struct {
 	Block  chain.BlockID
 }
 
+// RoleOverride replaces Config.Role while one of a key's nodes is congested. Without IsSet it restores it.
+type RoleOverride struct {
+	Role  Role
+	IsSet bool
+}
+
 // Timer answers ScheduleTimer.
 type Timer struct{}
 
@@ -76,6 +82,7 @@ func (BlockBuilt) isEvent()       {}
 func (BlockValidated) isEvent()   {}
 func (BlockUnavailable) isEvent() {}
 func (BlockStored) isEvent()      {}
+func (RoleOverride) isEvent()     {}
 func (Timer) isEvent()            {}
 func (SignResult) isEvent()       {}
 func (SignerRecord) isEvent()     {}

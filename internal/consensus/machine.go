@@ -40,9 +40,13 @@ type Config struct {
 
 // Machine runs consensus for one node. It is not safe for concurrent use.
 type Machine struct {
-	config     Config
-	ownAddress chain.Address
-	signer     signerState
+	config       Config
+	ownAddress   chain.Address
+	signer       signerState
+	roleOverride RoleOverride
+	reputation   reputation
+	// roundTime is a moving average of how long the deciding rounds have lasted.
+	roundTime time.Duration
 	// previous is the decision of the height below the current one, or nil.
 	previous *decision
 	height   heightState
@@ -56,6 +60,7 @@ type Machine struct {
 // heightState is reset by StartHeight.
 type heightState struct {
 	number     int64
+	startedAt  time.Duration
 	validators *chain.ValidatorSet
 	// ownIndex is the index of the node's key in validators, or noValidator.
 	ownIndex int
@@ -100,6 +105,8 @@ type roundState struct {
 // NewMachine returns a machine that waits for StartHeight.
 func NewMachine(config Config) *Machine {
 	machine := &Machine{config: config, height: heightState{ownIndex: noValidator, lock: lock{round: noRound}}}
+	machine.reputation = reputation{}
+	machine.roundTime = config.Timeouts.Propose
 	if config.PublicKey != nil {
 		machine.ownAddress = config.PublicKey.Address()
 	}
@@ -147,6 +154,8 @@ func (m *Machine) recordEvent(event Event) {
 		m.markBlockUnavailable(event)
 	case BlockStored:
 		m.markBlockStored(event)
+	case RoleOverride:
+		m.roleOverride = event
 	case Timer:
 		m.timerSet = instant{}
 	case SignResult:

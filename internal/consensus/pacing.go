@@ -2,9 +2,12 @@ package consensus
 
 import "time"
 
-// maxLagPercent is how late a proposal may be, in percent of the block interval, before the
-// schedule moves. Below that the next interval makes up for it.
-const maxLagPercent = 40
+const (
+	// The following blocks make up for a proposal that is up to maxLagIntervals late. A later one ends a halt, and
+	// leaves them only remainingLagPercent of an interval, so that no burst of blocks follows.
+	maxLagIntervals     = 4
+	remainingLagPercent = 40
+)
 
 // schedule says when the block of a height is due, on this node's monotonic clock.
 type schedule struct {
@@ -19,20 +22,23 @@ type schedule struct {
 // A node that did not see the proposal is behind, and does not wait.
 func (s *schedule) follow(previous schedule, proposedAt instant) {
 	if proposedAt.isSet {
-		earliest := proposedAt.at - s.interval*maxLagPercent/100
-		s.dueAt = min(max(previous.dueAt, earliest), proposedAt.at) + s.interval
+		lastDueAt := min(previous.dueAt, proposedAt.at)
+		if proposedAt.at-lastDueAt > maxLagIntervals*s.interval {
+			lastDueAt = proposedAt.at - s.interval*remainingLagPercent/100
+		}
+		s.dueAt = lastDueAt + s.interval
 		s.lead = proposedAt.at + s.interval - s.dueAt
 	}
 }
 
 // getLatePrecommitDeadline returns the time until which a proposer waits for the rest of the previous
-// commit. The long window applies once per outage, because the next recorded commit lacks the validator too.
+// commit. The long window applies only to regular signers, so one that is often late cannot slow the chain.
 func (m *Machine) getLatePrecommitDeadline() time.Duration {
 	previous, presence := m.previous, &m.height.presence
 	switch {
 	case previous == nil || previous.finished.power == previous.validators.TotalPower():
 		return m.round.startedAt
-	case presence.hasRecorded && presence.recorded.Without(previous.finished.members).Count() == 0:
+	case presence.hasRecorded && presence.listRegularSigners().Without(previous.finished.members).Count() == 0:
 		return previous.decidedAt + min(m.config.Timeouts.LatePrecommit, m.height.schedule.interval)
 	default:
 		// This node may be the one that is cut off. A standby that has the whole commit must propose first.

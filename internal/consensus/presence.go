@@ -1,6 +1,17 @@
 package consensus
 
-import "github.com/haltsafe/haltsafe/internal/chain"
+import (
+	"time"
+
+	"github.com/haltsafe/haltsafe/internal/chain"
+)
+
+const (
+	// A regular signer is in each of the last regularCommitCount recorded commits.
+	regularCommitCount = 8
+	// A height that has lasted haltDuration longer than a block interval has ended a halt.
+	haltDuration = 5 * time.Second
+)
 
 // presence is the evidence of which validators take part. A wrong guess costs a round: it leads to
 // a nil prevote, which leaves the precommit slot open.
@@ -10,6 +21,8 @@ type presence struct {
 	// recorded lists the signers of the commit in the previous block.
 	recorded    chain.Bitmap
 	hasRecorded bool
+	// history holds recorded and its predecessors, the latest last.
+	history []chain.Bitmap
 	// reachable is the network layer's hint, or nil.
 	reachable chain.Bitmap
 }
@@ -31,9 +44,40 @@ func (m *Machine) inheritPresence(event StartHeight) presence {
 	}
 	inherited := presence{lastVoters: finished.presence.voters, reachable: finished.presence.reachable}
 	if event.RecordedCommit != nil && m.previous != nil && m.previous.validators.Hash() == event.Validators.Hash() {
-		inherited.recorded, inherited.hasRecorded = event.RecordedCommit.Signers, true
+		history := finished.presence.history
+		inherited.recorded = event.RecordedCommit.Signers
+		inherited.hasRecorded = true
+		inherited.history = append(history[max(0, len(history)+1-regularCommitCount):], inherited.recorded)
 	}
 	return inherited
+}
+
+func (p *presence) listRegularSigners() chain.Bitmap {
+	regular := p.recorded
+	for _, signers := range p.history {
+		regular = regular.Without(regular.Without(signers))
+	}
+	return regular
+}
+
+// isRoundHopeless reports whether, at the end of a halt, the reachable validators cannot commit in this round. A skip
+// then ends it in one step and without timeouts. On a live chain a wrong guess would cost the key a block, so there
+// the node prevotes nil instead.
+func (m *Machine) isRoundHopeless() bool {
+	height, votes := &m.height, m.round.votes
+	if height.presence.reachable == nil || m.now-height.startedAt < height.schedule.interval+haltDuration ||
+		m.getHedge() > 0 {
+		return false
+	}
+	proposer := height.validators.ProposerAt(m.round.number)
+	if m.round.proposal == nil && votes.prevotes.leader == nil && !height.presence.reachable.Has(proposer) &&
+		m.isProposerAbsent() {
+		return true
+	}
+	present := height.presence.reachable.Clone()
+	present.Merge(height.presence.voters)
+	undecidedPower := height.validators.SumPower(present.Without(votes.prevoteOrSkip.members))
+	return !height.validators.HasQuorum(votes.prevotes.getLeaderPower() + undecidedPower)
 }
 
 // isProposerAbsent reports whether the round's proposal is not worth waiting for. The nodes then
@@ -44,6 +88,8 @@ func (m *Machine) isProposerAbsent() bool {
 	switch {
 	case m.round.votes.skips.voters.Has(proposer):
 		// A skip closes the proposal's slot.
+		return true
+	case proposer != height.ownIndex && m.isProposerDistrusted():
 		return true
 	case proposer == height.ownIndex || m.hasVotedRecently(proposer):
 		return false

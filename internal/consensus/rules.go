@@ -41,7 +41,7 @@ func (m *Machine) observeRound() {
 // applyVotingRule casts at most one vote, and reports whether it did.
 //
 //	step       condition                                             vote
-//	any        the round is burned                                   skip
+//	any        the round is burned, or hopeless after a halt         skip
 //	proposal   valid proposal that the lock allows (lines 22-33)     prevote the block
 //	proposal   no polka is possible, absent proposer, timeout (57)   prevote nil
 //	prevote    polka, and the block is durable (36)                  lock, precommit the block
@@ -49,7 +49,7 @@ func (m *Machine) observeRound() {
 //	any        the last vote was not signed, and no progress         skip
 func (m *Machine) applyVotingRule() bool {
 	round := &m.round
-	if round.step < chain.StepSkip && m.isRoundBurned() {
+	if round.step < chain.StepSkip && m.isRoundBurned() || round.step < chain.StepPrecommit && m.isRoundHopeless() {
 		m.requestSkip()
 		return true
 	}
@@ -76,18 +76,21 @@ func (m *Machine) applyVotingRule() bool {
 
 // choosePrevote returns the value to prevote, or false if it is too early to choose.
 func (m *Machine) choosePrevote() (chain.BlockID, bool) {
-	round, timeouts := &m.round, m.config.Timeouts
+	round := &m.round
 	if id, hasPolka := round.votes.getPolkaBlock(); hasPolka && m.height.blocks.get(id).isValid {
 		// The polka is complete without this vote, which only opens the precommit step.
 		return m.filterByLock(id), true
 	}
-	deadline := max(round.startedAt, m.height.schedule.dueAt) + m.scaleTimeout(timeouts.Propose)
+	deadline := max(round.startedAt, m.height.schedule.dueAt) + m.getProposeTimeout()
 	if proposal := round.proposal; proposal != nil {
 		block := m.height.blocks.get(proposal.Block)
 		awaitsPolka := proposal.POLRound > block.getPolkaRound()
 		switch {
 		case !block.isComplete && !block.isUnavailable:
-			deadline += m.scaleTimeout(timeouts.Propose)
+			deadline = max(deadline, block.proposedAt.at+m.getProposeTimeout())
+			if m.height.timeoutSteps >= shortTimeoutSteps {
+				deadline += m.getProposeTimeout()
+			}
 		case !block.isValid:
 			return chain.BlockID{}, true
 		case (block.isTimely || block.polka != nil) && m.isAllowedByLock(block):
@@ -104,7 +107,7 @@ func (m *Machine) choosePrevote() (chain.BlockID, bool) {
 	if round.proposal == nil && m.isProposerAbsent() {
 		return chain.BlockID{}, m.hasReached(round.startedAt + m.getHedge())
 	}
-	return chain.BlockID{}, m.hasExpired(deadline + m.getHedge())
+	return chain.BlockID{}, m.expireTimeout(deadline + m.getHedge())
 }
 
 // isAllowedByLock is the condition of lines 23 and 29. It accepts any known polka for the block,
@@ -147,7 +150,7 @@ func (m *Machine) choosePrecommit() (chain.BlockID, bool) {
 	if !round.anyQuorumAt.isSet {
 		return chain.BlockID{}, false
 	}
-	return chain.BlockID{}, m.hasExpired(max(round.anyQuorumAt.at, round.stepStartedAt) + m.scaleTimeout(timeout) + m.getHedge())
+	return chain.BlockID{}, m.expireTimeout(max(round.anyQuorumAt.at, round.stepStartedAt) + m.scaleTimeout(timeout) + m.getHedge())
 }
 
 // isStalledByOwnVote reports whether the node's last vote has no signature, and the quorum that it
@@ -179,6 +182,6 @@ func (m *Machine) isRoundOver() bool {
 	case !round.votes.canReachCommit():
 		return m.hasReached(round.closingQuorumAt.at + m.scaleTimeout(timeouts.FailedRound))
 	default:
-		return m.hasExpired(round.closingQuorumAt.at + m.scaleTimeout(timeouts.Vote))
+		return m.expireTimeout(round.closingQuorumAt.at + m.scaleTimeout(timeouts.Vote))
 	}
 }

@@ -2,13 +2,18 @@ package consensus
 
 import "time"
 
-// maxTimeoutSteps bounds the growth of timeouts: each step adds half of the base value.
-const maxTimeoutSteps = 4
+const (
+	// maxTimeoutSteps bounds the growth of timeouts: each step adds half of the base value.
+	maxTimeoutSteps = 4
+	// shortTimeoutSteps rounds of a height may expire on the short propose timeout.
+	shortTimeoutSteps = 3
+)
 
 // Timeouts are the machine's delays. None of them affects safety.
 type Timeouts struct {
-	// Propose is the wait for a proposal after the block is due, and again for its block.
-	Propose time.Duration
+	// Propose is the wait for a proposal after the block is due, and again for its block. In the first rounds of a
+	// height it shrinks, down to MinPropose, to what recent rounds have needed.
+	Propose, MinPropose time.Duration
 	// Vote is the wait, after a quorum of mixed votes, for those that could still complete a polka or a commit.
 	Vote time.Duration
 	// FailedRound is the wait in a round that cannot commit, for a polka that another node may have locked on.
@@ -30,6 +35,7 @@ type Timeouts struct {
 func DefaultTimeouts() Timeouts {
 	return Timeouts{
 		Propose:           2 * time.Second,
+		MinPropose:        800 * time.Millisecond,
 		Vote:              time.Second,
 		FailedRound:       200 * time.Millisecond,
 		Hedge:             250 * time.Millisecond,
@@ -63,8 +69,8 @@ func (m *Machine) hasReached(deadline time.Duration) bool {
 	return false
 }
 
-// hasExpired is hasReached for a timeout that makes the following rounds of this height wait longer.
-func (m *Machine) hasExpired(deadline time.Duration) bool {
+// expireTimeout is hasReached, and also makes the following rounds of this height wait longer.
+func (m *Machine) expireTimeout(deadline time.Duration) bool {
 	expired := m.hasReached(deadline)
 	m.round.hasExpiredTimeout = m.round.hasExpiredTimeout || expired
 	return expired
@@ -76,9 +82,33 @@ func (m *Machine) scaleTimeout(base time.Duration) time.Duration {
 	return base + base*time.Duration(m.height.timeoutSteps)/2
 }
 
+// getProposeTimeout is short while a height has had few timeouts, so that a proposer that is slow or withholds its
+// block costs little. A network that has become slower needs the full timeout once, and then raises roundTime.
+func (m *Machine) getProposeTimeout() time.Duration {
+	timeouts := m.config.Timeouts
+	if m.height.timeoutSteps < shortTimeoutSteps {
+		return min(timeouts.Propose, max(timeouts.MinPropose, m.roundTime*5/4))
+	}
+	return m.scaleTimeout(timeouts.Propose)
+}
+
+// recordRoundTime follows an increase faster than a decrease.
+func (m *Machine) recordRoundTime() {
+	sample := min(m.now-max(m.round.startedAt, m.height.schedule.dueAt), 2*m.config.Timeouts.Propose)
+	if sample > m.roundTime {
+		m.roundTime += (sample - m.roundTime) / 2
+	} else {
+		m.roundTime += (sample - m.roundTime) / 4
+	}
+}
+
 // getHedge returns the delay that lets the primary's proposal or vote reach the signer first.
 func (m *Machine) getHedge() time.Duration {
-	if m.config.Role != RoleStandby || m.signer.isPrimarySilent {
+	role := m.config.Role
+	if m.roleOverride.IsSet {
+		role = m.roleOverride.Role
+	}
+	if role != RoleStandby || m.signer.isPrimarySilent {
 		return 0
 	}
 	return m.config.Timeouts.Hedge

@@ -36,6 +36,8 @@ func (d *decision) addLateVotes(group *chain.VoteGroup) {
 // so the node does not wait for the block itself.
 func (m *Machine) decide(commit *chain.VoteGroup) {
 	m.fetchBlock(commit.Block)
+	m.recordRoundTime()
+	m.reputation.recordSuccess(m.getProposerAddress(commit.Round))
 	m.recordDecision(commit)
 	m.emit(Decide{Commit: commit})
 }
@@ -60,7 +62,7 @@ func (m *Machine) startHeight(event StartHeight) {
 		return
 	}
 	next := heightState{
-		number: event.Height, validators: event.Validators, ownIndex: m.findOwnIndex(event.Validators),
+		startedAt: m.now, number: event.Height, validators: event.Validators, ownIndex: m.findOwnIndex(event.Validators),
 		votes: map[int32]*roundVotes{}, lock: lock{round: noRound}, schedule: schedule{interval: event.BlockInterval, dueAt: m.now},
 	}
 	switch finished := &m.height; {
@@ -78,6 +80,7 @@ func (m *Machine) startHeight(event StartHeight) {
 		m.previous.addLateVotes(event.LastCommit)
 	}
 	m.height = next
+	m.reputation.removeFormerValidators(event.Validators)
 	m.enterRound(0, nil, nil)
 	m.applyRecord()
 }
@@ -86,6 +89,9 @@ func (m *Machine) startHeight(event StartHeight) {
 func (m *Machine) advanceRound() {
 	if m.isTimelyProposalRefused() {
 		m.height.refusedRoundCount++
+	}
+	if m.round.hasExpiredTimeout && m.round.votes.hasNilPolka() {
+		m.reputation.recordFailure(m.getProposerAddress(m.round.number))
 	}
 	if m.round.hasExpiredTimeout {
 		m.height.timeoutSteps = min(m.height.timeoutSteps+1, maxTimeoutSteps)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/chain/chainpb"
 	"github.com/haltsafe/haltsafe/internal/gossip/gossippb"
 	"github.com/haltsafe/haltsafe/internal/gossip/votestore"
 	"github.com/haltsafe/haltsafe/internal/p2p"
@@ -13,16 +14,17 @@ import (
 const (
 	// maxResendCount attempts with further aggregators follow the first. Inventories do the rest.
 	maxResendCount = 3
-	// forwardDelay batches the votes that an aggregator passes on outside bundles.
-	forwardDelay = 30 * time.Millisecond
+	// An aggregator batches votes for forwardDelay, or for lateForwardDelay if no quorum depends on them.
+	forwardDelay     = 20 * time.Millisecond
+	lateForwardDelay = 40 * time.Millisecond
 	// maxUnconfirmedGroups bounds the votes that are being resent. A sentry resends those of all its validators.
 	maxUnconfirmedGroups = 512
 )
 
 type aggregation struct {
 	unconfirmed []*ownVotes
-	// isForwardingScheduled is set while forwardTimer runs.
-	isForwardingScheduled bool
+	// forwardAt is when forwardTimer fires, or zero.
+	forwardAt time.Duration
 }
 
 // ownVotes are votes that this node published and whose step has no quorum yet.
@@ -47,7 +49,8 @@ func (g *Gossip) PublishVotes(group *chain.VoteGroup) {
 }
 
 func (g *Gossip) publishVotes(state *heightState, group *chain.VoteGroup) {
-	recipients, delivery := g.router.listAggregators(group.Position, 0), votestore.DeliveryRepair
+	recipients := g.router.listAggregators(state.Validators.Len(), group.Position, 0)
+	delivery := votestore.DeliveryForwarded
 	if slices.Contains(recipients, g.host.ID()) {
 		delivery = votestore.DeliveryCollected
 	}
@@ -57,16 +60,18 @@ func (g *Gossip) publishVotes(state *heightState, group *chain.VoteGroup) {
 	if !state.AddOwnVotes(group, delivery) || isRedundant || group.Len() > 1 {
 		return
 	}
-	if state.IsCommit(group.Message) {
-		// No missing quorum will reveal that a late precommit was lost, so it takes more paths.
-		nearest := selectConsecutive(g.router.listUpstreamRelays(), 0, 1)
-		recipients = mergeRecipients(recipients, nearest, g.listCollectorPeers(state))
-		state.latePrecommit = group
+	var direct []p2p.ID
+	if group.Step == chain.StepPrecommit && !group.Block.IsNil() {
+		// No missing quorum will reveal that a precommit was lost, so it takes more paths.
+		direct = g.listCollectorPeers(state)
+		state.ownPrecommit = group
 	}
-	if g.floodsVotes() {
-		recipients = g.ListPeers()
+	if g.router.hasFewPeers() { // It costs little here to save the hop through an aggregator.
+		direct = g.ListPeers()
 	}
 	g.sendOwnVotes(group, recipients)
+	direct = slices.DeleteFunc(direct, func(id p2p.ID) bool { return slices.Contains(recipients, id) })
+	g.sendEnvelope(KindOwnVote, &gossippb.Envelope{Votes: []*chainpb.VoteGroup{group.ToProto()}}, direct...)
 	if state.IsStepOpen(group.Position) && len(g.unconfirmed) < maxUnconfirmedGroups {
 		own := &ownVotes{group: group, publishedAt: g.now(), resendAt: g.now() + g.getRepairDelay()}
 		g.unconfirmed = append(g.unconfirmed, own)
@@ -75,7 +80,7 @@ func (g *Gossip) publishVotes(state *heightState, group *chain.VoteGroup) {
 }
 
 func (g *Gossip) sendOwnVotes(group *chain.VoteGroup, recipients []p2p.ID) {
-	g.sendVotes(gossippb.Purpose_PURPOSE_AGGREGATE, []*chain.VoteGroup{group}, recipients)
+	g.sendVotes(KindOwnVote, []*chain.VoteGroup{group}, recipients)
 }
 
 // confirmOwnVotes stops resending the votes whose step is over, and schedules the rest.
@@ -112,7 +117,7 @@ func (g *Gossip) resendOwnVotes() {
 		if own.resendAt <= now {
 			own.attemptCount++
 			own.resendAt = now + g.getRepairDelay()
-			aggregators = g.router.listAggregators(own.group.Position, own.attemptCount)
+			aggregators = g.router.listAggregators(g.current.Validators.Len(), own.group.Position, own.attemptCount)
 			g.sendOwnVotes(own.group, aggregators)
 		}
 	}
@@ -121,15 +126,19 @@ func (g *Gossip) resendOwnVotes() {
 }
 
 func (g *Gossip) scheduleForwarding(state *heightState) {
-	if !g.isForwardingScheduled && state.HasUnforwardedVotes() {
-		g.isForwardingScheduled = true
-		g.forwardTimer.Reset(forwardDelay)
+	hasAny, hasEarly := state.HasUnforwardedVotes()
+	delay := lateForwardDelay
+	if hasEarly {
+		delay = max(forwardDelay, g.stepTime/8)
+	}
+	if hasAny && (g.forwardAt == 0 || g.now()+delay < g.forwardAt) {
+		g.forwardAt = g.now() + delay
+		g.forwardTimer.Reset(delay)
 	}
 }
 
-// forwardCollectedVotes passes on the collected votes that no bundle is sure to carry. Precommits of
-// the decided block go to the next proposers, who record them. Minority votes go to the other
-// aggregators, so that the two halves of an equivocation meet. It runs outside the mutex.
+// forwardCollectedVotes passes on what this node has collected as an aggregator: to all relays, each of which forms
+// its own quorum, and precommits also to the next proposers, who record them. It runs outside the mutex.
 func (g *Gossip) forwardCollectedVotes() {
 	g.runLocked(func() {
 		for state := range g.iterateHeights {
@@ -138,14 +147,17 @@ func (g *Gossip) forwardCollectedVotes() {
 	})
 	g.verifyVotes()
 	g.runLocked(func() {
-		g.isForwardingScheduled = false
+		g.forwardAt = 0
 		for state := range g.iterateHeights {
 			for _, group := range state.TakeUnforwardedVotes() {
-				recipients := g.router.listAggregators(group.Position, 0)
-				if state.IsCommit(group.Message) {
-					recipients = g.listCollectorPeers(state)
+				var recipients []p2p.ID
+				if !group.IsLate {
+					recipients = g.host.Relays()
 				}
-				g.sendVotes(gossippb.Purpose_PURPOSE_REPAIR, []*chain.VoteGroup{group}, recipients)
+				if group.Step == chain.StepPrecommit {
+					recipients = mergeRecipients(recipients, g.listCollectorPeers(state))
+				}
+				g.sendVotes(KindForwardedVote, []*chain.VoteGroup{group.VoteGroup}, recipients)
 			}
 			g.scheduleForwarding(state)
 		}

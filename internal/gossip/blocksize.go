@@ -10,6 +10,9 @@ const (
 	// minSizeWindow crosses any link in one round trip.
 	minSizeWindow    = 8 << 10
 	sizeWindowGrowth = 8
+	// A block may take one part in uplinkShareDivisor of what the uplink carries in a block interval.
+	uplinkShareDivisor  = 3
+	congestedBlockBytes = 128 << 10
 	// A height is slow after slowHeightIntervals block intervals plus slowHeightMargin.
 	slowHeightIntervals = 3
 	slowHeightMargin    = 3 * time.Second
@@ -45,6 +48,14 @@ func (w *sizeWindow) getLimit(now, interval time.Duration) int64 {
 // GetBlockSizeLimit returns the transaction bytes that a block which this node proposes now can be expected to
 // spread in time.
 func (g *Gossip) GetBlockSizeLimit() (limit int64) {
-	g.runLocked(func() { limit = g.sizeWindow.getLimit(g.now(), g.params.BlockInterval()) })
+	g.runLocked(func() {
+		interval := g.params.BlockInterval()
+		// Once the data chunks have left, the block can be restored.
+		uplinkLimit := max(minSizeWindow, int64(g.host.GetUplinkRate()*interval.Seconds()/uplinkShareDivisor))
+		limit = min(g.sizeWindow.getLimit(g.now(), interval), uplinkLimit)
+		if g.congestion.isCongested {
+			limit = min(limit, congestedBlockBytes)
+		}
+	})
 	return limit
 }

@@ -21,14 +21,11 @@ func (g *Gossip) sendEnvelope(kind MessageKind, envelope *gossippb.Envelope, rec
 	g.sendMessage(kind, voteChannel, envelope, recipients...)
 }
 
-func (g *Gossip) sendVotes(purpose gossippb.Purpose, groups []*chain.VoteGroup, recipients []p2p.ID) {
+func (g *Gossip) sendVotes(kind MessageKind, groups []*chain.VoteGroup, recipients []p2p.ID) {
 	if len(recipients) == 0 {
 		return
 	}
-	kind, envelope := KindForwardedVote, &gossippb.Envelope{Purpose: purpose}
-	if purpose == gossippb.Purpose_PURPOSE_AGGREGATE {
-		kind = KindOwnVote
-	}
+	envelope := &gossippb.Envelope{HasOwnVotes: kind == KindOwnVote}
 	appendVotes(envelope, groups...)
 	if len(envelope.Votes) > 0 {
 		g.sendEnvelope(kind, envelope, recipients...)
@@ -95,7 +92,10 @@ func (g *Gossip) requireRequestedVotes(request *gossippb.Envelope) {
 
 func (g *Gossip) observeSender(peer *peerState, envelope *gossippb.Envelope) {
 	if g.peers[peer.ID] == peer {
-		g.detector.observeEnvelope(peer.ID, g.current.Height-envelope.Height, envelope.AnswersHeartbeat, g.now())
+		g.detector.observeEnvelope(peer.ID, g.current.Height-envelope.Height, g.now())
+	}
+	if envelope.Subscription != nil {
+		g.acceptSubscription(peer, envelope.Subscription)
 	}
 	if envelope.AnswersInventory {
 		peer.inventorySentAt = 0
@@ -110,9 +110,9 @@ func (g *Gossip) observeSender(peer *peerState, envelope *gossippb.Envelope) {
 func (g *Gossip) answerRequests(peer *peerState, request *gossippb.Envelope) error {
 	if request.Heartbeat != nil {
 		if request.Heartbeat.Subscribe {
-			g.router.addSubscriber(peer.ID)
+			g.router.addSubscriber(peer.ID, request.Heartbeat.IsBackup)
 		}
-		g.sendEnvelope(KindOther, &gossippb.Envelope{AnswersHeartbeat: true}, peer.ID)
+		g.sendEnvelope(KindOther, &gossippb.Envelope{}, peer.ID)
 	}
 	if request.Inventory != nil {
 		if err := g.answerInventory(peer.ID, request.Height, request.Inventory); err != nil {

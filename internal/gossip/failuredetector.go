@@ -9,8 +9,9 @@ import (
 )
 
 const (
-	// A peer that leaves a heartbeat unanswered for answerTimeout is avoided for suspicionDuration.
-	answerTimeout     = 900 * time.Millisecond
+	// A peer that leaves a heartbeat unanswered for answerTimeout is avoided until it is heard. One that was
+	// behind is avoided for suspicionDuration.
+	answerTimeout     = 700 * time.Millisecond
 	suspicionDuration = 5 * time.Second
 )
 
@@ -69,18 +70,19 @@ func (d *failureDetector) listReachable(validators *chain.ValidatorSet) chain.Bi
 }
 
 func (d *failureDetector) observeHeartbeat(peer p2p.ID, now time.Duration) {
-	if record := d.peers[peer]; record.unansweredSince == 0 || now-record.unansweredSince > suspicionDuration {
+	if record := d.peers[peer]; record.unansweredSince == 0 {
 		record.unansweredSince = now
 		d.peers[peer] = record
 	}
 }
 
-func (d *failureDetector) observeEnvelope(peer p2p.ID, lag int64, answersHeartbeat bool, now time.Duration) {
-	record := peerRecord{lag: lag, heardAt: now}
-	if !answersHeartbeat {
-		record.unansweredSince = d.peers[peer].unansweredSince
-	}
-	d.peers[peer] = record
+func (d *failureDetector) observeEnvelope(peer p2p.ID, lag int64, now time.Duration) {
+	d.peers[peer] = peerRecord{lag: lag, heardAt: now}
+}
+
+// isQuiet reports whether nothing was heard from peer since the given time, and no heartbeat awaits its answer.
+func (d *failureDetector) isQuiet(peer p2p.ID, since time.Duration) bool {
+	return d.peers[peer].heardAt < since && d.peers[peer].unansweredSince == 0
 }
 
 func (d *failureDetector) removePeer(peer p2p.ID) { delete(d.peers, peer) }
@@ -89,7 +91,7 @@ func (d *failureDetector) getHealth(peer p2p.ID, now, repairDelay time.Duration)
 	record := d.peers[peer]
 	silence := now - record.unansweredSince
 	switch {
-	case record.unansweredSince > 0 && silence > max(answerTimeout, repairDelay) && silence <= suspicionDuration:
+	case record.unansweredSince > 0 && silence > max(answerTimeout, repairDelay):
 		return peerSilent
 	case record.lag > 1 && now-record.heardAt <= suspicionDuration:
 		return peerLagging

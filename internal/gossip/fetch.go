@@ -1,27 +1,39 @@
 package gossip
 
 import (
+	"bytes"
 	"context"
-	"math/bits"
+	"math/rand/v2"
 	"time"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/gossip/blockfetch"
 	"github.com/haltsafe/haltsafe/internal/gossip/gossippb"
 	"github.com/haltsafe/haltsafe/internal/p2p"
 )
 
 const (
-	// maxFetchFanout bounds the peers of one request. The first asks one, and each retry one more.
-	maxFetchFanout = 4
+	// minFetchDelay is how long a block may get no new chunk before the rest is requested.
+	minFetchDelay = 250 * time.Millisecond
+	// A request goes to one peer for each chunksPerRequest missing chunks, and at most to maxFetchFanout.
+	chunksPerRequest = 4
+	maxFetchFanout   = 4
+	// maxReassignedChunks is how many lost chunks a proposer gives to each relay that asks for them.
+	maxReassignedChunks = 2
+	// These bound the chunks in one node's answers. The burst covers the largest block.
+	servedBytesPerSecond = 4 << 20
+	servedBurstBytes     = chain.MaxBlockBytesLimit
 	// maxQueuedLoads bounds the requests that wait for the block store. Further ones are dropped.
 	maxQueuedLoads = 64
 )
 
-type blockLoad struct {
-	peer       p2p.ID
-	height     int64
-	id         chain.BlockID
-	heldShards uint32
+type blockRequest struct {
+	peer   p2p.ID
+	height int64
+	id     chain.BlockID
+	root   []byte
+	held   chain.Bitmap
+	count  int
 }
 
 // FetchBlock requests a block of the current height from peers until Handler.OnBlock delivers it.
@@ -29,120 +41,130 @@ func (g *Gossip) FetchBlock(height int64, id chain.BlockID) {
 	g.runLocked(func() {
 		if state := g.getHeight(height); state != nil {
 			g.requireBlock(state, id)
-			g.deliverBlock(state, state.findBlock(id))
+			g.deliverBlock(state, state.FindBlock(id))
 		}
 	})
 }
 
+// requireBlock waits on a live chain, where votes may overtake the first chunk.
 func (g *Gossip) requireBlock(state *heightState, id chain.BlockID) {
-	block := state.getOrCreateBlock(id)
-	block.isRequested = true
-	if !block.isComplete && !block.isInvalid && block.fetchAt == 0 {
-		block.fetchAt = g.now()
-		g.scheduleFetch()
+	deadline := g.now()
+	if !g.isOverdue() {
+		deadline += minFetchDelay / 2
 	}
+	state.TrackBlock(id).Require(deadline)
+	g.scheduleFetch()
+}
+
+// getFetchDelay is longer on a slow network or a congested link, where chunks are late rather than lost.
+func (g *Gossip) getFetchDelay() time.Duration {
+	if g.congestion.isCongested {
+		return max(2*minFetchDelay, g.getRepairDelay()/2)
+	}
+	return max(minFetchDelay, g.getRepairDelay()/2)
 }
 
 func (g *Gossip) scheduleFetch() {
-	var earliest time.Duration
-	for _, block := range g.current.blocks {
-		if !block.isComplete && block.fetchAt > 0 && (earliest == 0 || block.fetchAt < earliest) {
-			earliest = block.fetchAt
-		}
-	}
-	if earliest == 0 {
+	if requestTime := g.current.GetNextRequestTime(); requestTime != 0 {
+		g.fetchTimer.Reset(requestTime - g.now())
+	} else {
 		g.fetchTimer.Stop()
-		return
 	}
-	g.fetchTimer.Reset(earliest - g.now())
 }
 
 func (g *Gossip) requestMissingBlocks() {
-	state, now := g.current, g.now()
-	for _, block := range state.blocks {
-		if block.isComplete || block.fetchAt == 0 || block.fetchAt > now {
-			continue
+	state := g.current
+	isProposed := func(id chain.BlockID) bool {
+		proposal, found := state.FindProposal(id)
+		return found && proposal.Round >= state.GetRound()
+	}
+	for _, request := range state.TakeDueRequests(g.now(), g.getFetchDelay(), isProposed) {
+		fanout := min(maxFetchFanout, 1+request.MissingCount/chunksPerRequest)
+		if request.Root.IsZero() {
+			fanout = 1
 		}
-		proposal, isProposed := state.FindProposal(block.id)
-		isProposed = isProposed && proposal.Round >= state.GetRound()
-		if block.isInvalid || !isProposed && !block.isRequested {
-			block.fetchAt = 0
-			continue
+		// Answers overlap, so they add up to more than is missing.
+		count := min(request.MissingCount, request.MissingCount*3/2/fanout+1)
+		recipients := g.selectBlockSources(state, request, fanout)
+		for _, recipient := range recipients {
+			request.AddAskedPeer(recipient)
 		}
-		block.attemptCount++
-		block.fetchAt = now + g.getRepairDelay()
-		recipients := selectRandom(g.host.Relays(), 1)
-		if block.attemptCount > 1 {
-			recipients = g.router.selectRandomPeers(min(block.attemptCount, maxFetchFanout))
-		}
-		if isProposed && block.attemptCount%2 == 0 {
-			recipients = mergeRecipients(recipients[min(1, len(recipients)):], g.host.GetValidatorPeers(state.GetProposer(proposal.Round).Address))
-		}
-		recipients = mergeRecipients(recipients, selectRandom(block.holders, 1))
-		request := &gossippb.BlockRequest{Height: state.Height, Id: block.id.ToProto()}
-		if block.parts != nil {
-			request.HeldShards = block.parts.held
-		}
-		g.sendEnvelope(KindOther, &gossippb.Envelope{BlockRequest: request}, recipients...)
+		g.sendEnvelope(KindOther, &gossippb.Envelope{BlockRequest: &gossippb.BlockRequest{
+			Height: state.Height, Id: request.ID.ToProto(), Root: request.Root[:], Held: request.Held, Count: uint32(count),
+		}}, recipients...)
 	}
 	g.scheduleFetch()
 }
 
-// expectBlock fetches a proposed block unless its shards arrive.
-func (g *Gossip) expectBlock(state *heightState, id chain.BlockID) {
-	if block := state.getOrCreateBlock(id); !block.isComplete && block.fetchAt == 0 {
-		block.fetchAt = g.now() + g.getRepairDelay()
-		g.scheduleFetch()
+// selectBlockSources prefers known holders, then near relays, and widens the search with each attempt.
+func (g *Gossip) selectBlockSources(state *heightState, request blockfetch.Request, count int) (sources []p2p.ID) {
+	for _, holder := range selectRandom(request.Holders, count) {
+		sources = append(sources, holder)
 	}
+	sources = append(sources, g.router.selectNearRelays(count-len(sources))...)
+	if request.AttemptCount > 1 {
+		sources = append(sources, g.router.selectRandomPeers(min(request.AttemptCount/2, maxFetchFanout))...)
+	}
+	// Relays all lack the same chunks if roots have dropped them, so they ask the proposer first.
+	asksProposer := request.AttemptCount%3 == 0 || g.router.isRelay() && !request.Root.IsZero()
+	if proposal, found := state.FindProposal(request.ID); found && asksProposer {
+		sources = append(sources, g.host.GetValidatorPeers(state.GetProposer(proposal.Round).Address)...)
+	}
+	return mergeRecipients(sources)
 }
 
-// addBlockHolder fetches at once from the first peer that has completed a block of which this node has nothing.
-func (g *Gossip) addBlockHolder(state *heightState, id chain.BlockID, peer p2p.ID) {
-	block := state.getOrCreateBlock(id)
-	block.holders = mergeRecipients(block.holders, []p2p.ID{peer})
-	if block.parts == nil && len(block.holders) == 1 {
-		block.fetchAt = g.now()
-		g.scheduleFetch()
-	}
-}
-
-func (g *Gossip) answerBlockRequest(peer *peerState, request *gossippb.BlockRequest) error {
-	id, err := chain.BlockIDFromProto(request.Id)
-	if err != nil || id.IsNil() {
+func (g *Gossip) answerBlockRequest(peer *peerState, wire *gossippb.BlockRequest) error {
+	id, err := chain.BlockIDFromProto(wire.Id)
+	if err != nil || id.IsNil() || g.serveLimiter.Tokens() <= 0 {
 		return err
 	}
-	load := blockLoad{peer.ID, request.Height, id, request.HeldShards}
-	if !g.sendCachedShards(load) {
+	held := wire.Held[:min(len(wire.Held), blockfetch.MaxChunkCount/8)]
+	request := blockRequest{peer.ID, wire.Height, id, bytes.Clone(wire.Root), bytes.Clone(held), int(wire.Count)}
+	if !g.serveCachedBlock(request) {
 		select {
-		case g.loads <- load:
+		case g.loads <- request:
 		default:
 		}
 	}
 	return nil
 }
 
-// sendCachedShards answers from memory, and reports whether the block is complete there.
-func (g *Gossip) sendCachedShards(load blockLoad) bool {
-	state := g.getHeight(load.height)
-	if state == nil {
+// serveCachedBlock answers from memory, and reports whether the block is complete there.
+func (g *Gossip) serveCachedBlock(request blockRequest) bool {
+	state := g.getHeight(request.height)
+	if state == nil || state.FindBlock(request.id) == nil {
 		return false
 	}
-	block := state.findBlock(load.id)
-	if block != nil && block.parts != nil {
-		g.sendMissingShards(load, block.parts)
+	block := state.FindBlock(request.id)
+	if assembly := block.GetServableAssembly(); assembly != nil {
+		g.serveChunks(chunkTarget{state, block, assembly}, request)
 	}
-	return block != nil && block.isComplete
+	return block.Encoded != nil
 }
 
-// sendMissingShards sends as many shards as the peer needs to reach half of them.
-func (g *Gossip) sendMissingShards(load blockLoad, parts *Parts) {
-	neededCount := parts.getDataCount() - bits.OnesCount32(load.heldShards)
-	for index := uint32(0); index < parts.Count && neededCount > 0; index++ {
-		if parts.has(index) && load.heldShards&(1<<index) == 0 {
-			shard := &gossippb.Shard{Height: load.height, Id: load.id.ToProto(), Manifest: parts.manifest, Index: index, Data: parts.shards[index]}
-			g.sendShard(KindForwardedBlock, shard, load.peer)
-			neededCount--
+func (g *Gossip) serveChunks(target chunkTarget, request blockRequest) {
+	assembly, id := target.assembly, g.host.ID()
+	if !bytes.Equal(request.root, assembly.Root[:]) {
+		request.held = nil
+	}
+	// A relay that asks is alive, so its proposer makes it the new root of some chunks that have not arrived.
+	if bytes.HasPrefix(assembly.Origin, id[:]) && g.host.IsRelay(request.peer) && !g.router.hasFewPeers() &&
+		!target.state.HasQuorumFor(request.id) {
+		excluded := request.held.Clone()
+		excluded.Merge(assembly.Rooted)
+		reassigned := assembly.ListChunks(excluded, 0, maxReassignedChunks)
+		for _, chunk := range reassigned {
+			assembly.Rooted.Set(chunk.Index)
+			g.sendChunk(KindOwnBlock, target.newMessage(chunk, gossippb.Hop_HOP_TO_ROOT), request.peer)
 		}
+		if len(reassigned) > 0 {
+			return
+		}
+	}
+	count := min(request.count, assembly.CountDataChunks()-request.held.Count())
+	for _, chunk := range assembly.ListChunks(request.held, rand.IntN(blockfetch.MaxChunkCount), count) {
+		g.serveLimiter.ReserveN(time.Now(), len(chunk.Data))
+		g.sendChunk(KindForwardedBlock, target.newMessage(chunk, gossippb.Hop_HOP_REPAIR), request.peer)
 	}
 }
 
@@ -152,31 +174,32 @@ func (g *Gossip) serveStoredBlocks(ctx context.Context) {
 		select {
 		case <-ctx.Done():
 			return
-		case load := <-g.loads:
+		case request := <-g.loads:
 			var parts *Parts
-			if encoded := g.Handler.LoadBlock(load.height, load.id); encoded != nil {
+			if encoded := g.Handler.LoadBlock(request.height, request.id); encoded != nil {
 				parts = SplitBlock(encoded)
 			}
-			g.runLocked(func() { g.finishLoad(load, parts) })
+			g.runLocked(func() { g.finishLoad(request, parts) })
 		}
 	}
 }
 
-func (g *Gossip) finishLoad(load blockLoad, parts *Parts) {
-	state := g.getHeight(load.height)
-	if parts == nil || parts.Hash != load.id.PartsHash {
-		// Most nodes are connected to relays only, so a relay searches on their behalf.
-		if state == g.current && state.HasQuorumFor(load.id) {
-			g.requireBlock(state, load.id)
+func (g *Gossip) finishLoad(request blockRequest, parts *Parts) {
+	state := g.getHeight(request.height)
+	if parts == nil || parts.Hash != request.id.PartsHash {
+		// Most nodes are connected to few others, so a relay searches on their behalf.
+		if state == g.current && state.HasQuorumFor(request.id) {
+			g.requireBlock(state, request.id)
 		}
 		return
 	}
-	g.sendMissingShards(load, parts)
-	if state == nil {
-		return
+	if state == nil { // This node has moved on, so the block is served without being kept.
+		state = g.getOrCreateHeight(request.height, g.current.Validators)
 	}
-	if block := state.getOrCreateBlock(load.id); !block.isComplete {
-		block.parts, block.isComplete = parts, true
+	block := state.TrackBlock(request.id)
+	if block.Encoded == nil {
+		block.AddLocalCopy(parts.encoded, parts.header, parts.chunks)
 		g.deliverBlock(state, block)
 	}
+	g.serveChunks(chunkTarget{state, block, block.GetServableAssembly()}, request)
 }

@@ -1,10 +1,12 @@
 // Package gossip spreads proposals, blocks and votes over the relays of package p2p.
 //
-// A proposer sends one erasure-coded shard of its block to each relay, which forwards it to every
-// node. A voter sends its vote to a few aggregators, which rotate among the relays. An aggregator
-// that completes a threshold sends the bundle to all relays, and each relay passes it to the nodes
-// that subscribe to it. None of this is reliable: a node whose round stalls exchanges inventories
-// with its peers, which delivers every vote over any path that exists.
+// A proposer sends each erasure-coded chunk of its block to one relay, from which it reaches every node through a grid
+// of subscriptions. A voter sends its vote to a few aggregators, which pass it to all relays, and each relay sends the
+// votes that meet a threshold to its subscribers. None of this is reliable: a node that lacks something asks its peers,
+// which delivers every vote and block over any path that exists.
+//
+// Packages votestore and blockfetch hold the data, router and grid.go choose the recipients, and failureDetector judges
+// peers. Gossip connects them to the clock and the network.
 //
 // A node sends only votes that it has verified, so an invalid signature always convicts the peer
 // that it came from.
@@ -21,6 +23,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/gossip/blockfetch"
 	"github.com/haltsafe/haltsafe/internal/gossip/votestore"
 	"github.com/haltsafe/haltsafe/internal/p2p"
 	"github.com/haltsafe/haltsafe/internal/platform"
@@ -28,7 +31,7 @@ import (
 
 const (
 	voteChannel      p2p.Channel = 1
-	shardChannel     p2p.Channel = 2
+	chunkChannel     p2p.Channel = 2
 	routingChannel   p2p.Channel = 3
 	statementChannel p2p.Channel = 5
 
@@ -66,8 +69,10 @@ type Options struct {
 	OnRecoveryFrom func(origin chain.Address, payload []byte)
 	// OnBadBlock reports that the data which the proposer has sent is not the block id.
 	OnBadBlock func(height int64, id chain.BlockID)
-	Hooks      Hooks
-	Logger     *slog.Logger
+	// OnPreference reports a change of the node that should propose for this validator.
+	OnPreference func(Preference)
+	Hooks        Hooks
+	Logger       *slog.Logger
 }
 
 // links is what the parts of Gossip share. It needs no lock.
@@ -91,12 +96,13 @@ func isMember(state *chain.State, validator chain.Address) bool {
 type Gossip struct {
 	Options
 	*links
-	messenger  *messenger
-	statements *poller
-	topics     map[Topic]func(chain.Address, []byte) error
-	startedAt  time.Time
-	events     eventQueue
-	loads      chan blockLoad
+	messenger   *messenger
+	statements  *poller
+	topics      map[Topic]func(chain.Address, []byte) error
+	isCongested atomic.Bool
+	startedAt   time.Time
+	events      eventQueue
+	loads       chan blockRequest
 	// The timers are stopped while nothing waits for them, so an idle node wakes only for heartbeats.
 	heartbeatTimer, resendTimer, forwardTimer, fetchTimer, verificationTimer *time.Timer
 	// verificationMutex keeps two goroutines from verifying the same votes. It is taken before mutex.
@@ -114,6 +120,12 @@ type Gossip struct {
 	detector       *failureDetector
 	heartbeatCount uint64
 	sizeWindow     sizeWindow
+	// children get this node's column. rootChunkCount counts the chunks that came from roots.
+	children       []p2p.ID
+	rootChunkCount uint64
+	congestion     congestionDetector
+	siblings       siblings
+	serveLimiter   *rate.Limiter
 	aggregation
 	pace
 	reachability
@@ -123,17 +135,17 @@ type Gossip struct {
 // heightState holds the proposals, votes and blocks of one height.
 type heightState struct {
 	*votestore.Store
-	// blocks is in order of arrival.
-	blocks []*blockAssembly
+	blockfetch.Fetcher
 	// decidedAt is zero until a commit is verified.
 	decidedAt time.Duration
-	// latePrecommit is this node's own, if it followed the decision.
-	latePrecommit *chain.VoteGroup
+	// ownPrecommit is this node's latest for a block, or nil.
+	ownPrecommit *chain.VoteGroup
 }
 
 // peerState is what this node knows of a connected peer.
 type peerState struct {
 	p2p.Peer
+	gridPeer
 	challengeLimiter *rate.Limiter
 	// inventorySentAt is the time of an inventory without an answer, or zero. It requires the mutex.
 	inventorySentAt time.Duration
@@ -160,9 +172,10 @@ func New(host *p2p.Host, options Options) *Gossip {
 	register(voteChannel, p2p.Limits{
 		Name: "votes", Priority: p2p.PriorityHigh, MaxMessageBytes: maxEnvelopeBytes, MaxQueueBytes: 1 << 20,
 	}, gossip.handleEnvelope)
-	register(shardChannel, p2p.Limits{
-		Name: "shards", Priority: p2p.PriorityNormal, MaxMessageBytes: maxShardMessageBytes, MaxQueueBytes: maxShardCount * maxShardMessageBytes,
-	}, gossip.handleShard)
+	register(chunkChannel, p2p.Limits{
+		Name: "shards", Priority: p2p.PriorityNormal, MaxMessageBytes: maxChunkMessageBytes,
+		MaxQueueBytes: blockfetch.MaxChunkCount * maxChunkMessageBytes,
+	}, gossip.handleChunk)
 	register(routingChannel, p2p.Limits{
 		Name: "routed", Priority: p2p.PriorityNormal, MaxMessageBytes: MaxRoutedPayloadBytes + 512, MaxQueueBytes: 4 << 20,
 	}, gossip.messenger.handleMessage)
@@ -177,13 +190,15 @@ func newGossip(host *p2p.Host, options Options) *Gossip {
 	g := &Gossip{
 		Options: options, startedAt: time.Now(), topics: map[Topic]func(chain.Address, []byte) error{},
 		links:  &links{sender: sender{host, options.Hooks}, chainID: options.ChainID, router: newRouter(host)},
-		events: eventQueue{queued: make(chan struct{}, 1)}, loads: make(chan blockLoad, maxQueuedLoads),
+		events: eventQueue{queued: make(chan struct{}, 1)}, loads: make(chan blockRequest, maxQueuedLoads),
 		heartbeatTimer: newStoppedTimer(), resendTimer: newStoppedTimer(), forwardTimer: newStoppedTimer(),
 		fetchTimer: newStoppedTimer(), verificationTimer: newStoppedTimer(),
 		peers: map[p2p.ID]*peerState{}, guardedPeers: map[p2p.ID]chain.Address{}, detector: newFailureDetector(),
 		sizeWindow: sizeWindow{limit: chain.MaxBlockBytesLimit},
 		repair:     repair{answerLimiter: rate.NewLimiter(repairBytesPerSecond, repairBurstBytes)},
 	}
+	g.serveLimiter = rate.NewLimiter(servedBytesPerSecond, servedBurstBytes)
+	g.RegisterTopic(siblingTopic, g.receiveSiblingReport)
 	g.messenger = newMessenger(g.links, g.deliverRouted)
 	g.statements = newPoller(g.links, g.receiveStatements)
 	return g
@@ -239,17 +254,22 @@ func (g *Gossip) handlePeerChange(peer p2p.Peer, connected bool) {
 		delete(g.peers, peer.ID)
 		delete(g.guardedPeers, peer.ID)
 		g.detector.removePeer(peer.ID)
+		g.children = excludeID(g.children, peer.ID)
 		if g.current != nil && slices.Contains(g.router.listUpstreamRelays(), peer.ID) {
-			g.sendHeartbeat(g.updateUpstreamRelays(), true)
+			g.subscribeTo(g.updateUpstreamRelays())
 		}
 		return
 	}
 	g.peers[peer.ID] = newPeerState(peer)
+	g.peers[peer.ID].lastRootChunk = g.rootChunkCount
 	if peer.IsGuarded {
 		g.guardedPeers[peer.ID] = peer.Validator
 	}
 	if g.current != nil && peer.Outbound {
 		g.exchangeHeights(peer.ID)
+	}
+	if g.current != nil && g.router.hasFewPeers() {
+		g.updateRoutes()
 	}
 }
 
@@ -269,13 +289,14 @@ func (g *Gossip) SetState(state *chain.State, lastCommit *chain.VoteGroup) {
 	g.current = current
 	g.next = g.getOrCreateHeight(state.Height+2, state.NextValidators)
 	g.scheduleRepair()
-	g.sizeWindow.startHeight(g.now(), g.params.BlockInterval(), g.previous.getBlockBytes(state.LastBlockID))
+	g.sizeWindow.startHeight(g.now(), g.params.BlockInterval(), g.judgeBlock(state.LastBlockID))
+	g.updateRoutes()
 	if lastCommit != nil && g.previous != nil {
 		g.previous.AdoptCommit(lastCommit)
 		g.flushUpdates(g.previous)
 		if !isFirst {
-			g.heightStartedAt = platform.ReadBootClock()
-			g.detector.observeSigners(state.LastValidators, lastCommit.Signers, g.heightStartedAt)
+			g.observeCommit(state.LastValidators, lastCommit)
+			g.statements.haltedAt.Store(int64(platform.ReadBootClock() + 3*g.params.BlockInterval()))
 		}
 	}
 	g.replayHeight(g.current)
@@ -330,7 +351,7 @@ func (g *Gossip) replayHeight(state *heightState) {
 	for _, group := range groups {
 		g.deliverVotes(state, group)
 	}
-	for _, block := range state.blocks {
+	for _, block := range state.ListBlocks() {
 		g.deliverBlock(state, block)
 	}
 	g.scheduleFetch()

@@ -23,18 +23,18 @@ func (n *testNetwork) waitForBlock(id chain.BlockID, encoded []byte, indexes []i
 
 func TestSpreadBlockAndVotesWhileRelaysAreSilent(t *testing.T) {
 	network := startNetwork(t, 24)
-	// The first 7 relays in the order of the precommits include every aggregator, and are 29% of the nodes.
+	// The first 7 relays in the order of the precommits other than the proposer are 29% of the nodes.
 	position, relays := chain.Position{Height: 1, Step: chain.StepPrecommit}, network.nodes[0].host.Relays()
-	silent := slices.Concat(selectAggregators(relays, position, 0), selectAggregators(relays, position, 1)[:3])
+	silent := excludeID(rankAggregators(relays, position), network.nodes[0].host.ID())[:7]
 	isSilent := func(index int) bool { return slices.Contains(silent, network.nodes[index].host.ID()) }
 	network.partition.Cut(func(first, _ int) bool { return isSilent(first) })
 	live := slices.DeleteFunc(listRange(0, 24), isSilent)
 
 	encoded, parts, id := newTestBlock(600_000)
 	proposal := signProposal(network.Chain, network.State, id)
-	network.nodes[23].PublishProposal(proposal, parts)
-	network.waitForBlock(id, encoded, live[:len(live)-1])
-	network.waitUntil(live[:len(live)-1], "proposal", func(_ int, node testNode) bool {
+	network.nodes[0].PublishProposal(proposal, parts)
+	network.waitForBlock(id, encoded, live[1:])
+	network.waitUntil(live[1:], "proposal", func(_ int, node testNode) bool {
 		return slices.Equal(node.proposals, []chain.SignedMessage{proposal})
 	})
 	for _, step := range []chain.Step{chain.StepPrevote, chain.StepPrecommit} {
@@ -122,9 +122,7 @@ func TestDetectEquivocationTowardDifferentPeers(t *testing.T) {
 	vote, rival := newVote(1, 0, chain.StepPrevote, testBlockID), newVote(1, 0, chain.StepPrevote, chain.BlockID{})
 	network.publishVotes(vote, listRange(6, 20)...)
 	network.nodes[5].PublishVotes(network.SignGroup(network.State.Validators, rival, 19))
-	relays := network.nodes[0].host.Relays()
-	aggregator := slices.Index(relays, selectAggregators(relays, vote.Position, 0)[0])
-	network.waitUntil([]int{aggregator}, "conflict", func(_ int, node testNode) bool { return slices.Equal(node.conflicts, []int{19}) })
+	network.waitUntil([]int{0}, "conflict", func(_ int, node testNode) bool { return slices.Equal(node.conflicts, []int{19}) })
 	// The quorum needs the equivocator's first vote, also at the node that saw the second one first.
 	network.waitForQuorum(vote, listRange(0, 20), listRange(6, 20))
 }

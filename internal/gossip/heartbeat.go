@@ -28,29 +28,56 @@ func (g *Gossip) sendHeartbeats() {
 		}
 		g.sendInventory(candidates, count)
 	}
-	g.sendHeartbeat(due, true)
+	g.subscribeTo(due)
+	// Relays that fail together, as with a data center, are all found once one of them is.
+	if len(added) > 0 {
+		g.probeRelays()
+	}
+	g.updateRoutes()
+	g.reportCongestion()
 	g.requestLastCommit()
 	g.updateReachability(false)
 }
 
 func (g *Gossip) updateUpstreamRelays() (added []p2p.ID) {
 	now, repairDelay := g.now(), g.getRepairDelay()
-	return g.router.updateUpstreamRelays(func(id p2p.ID) peerHealth { return g.detector.getHealth(id, now, repairDelay) })
+	return g.router.updateUpstreamRelays(func(id p2p.ID) peerHealth {
+		health := g.detector.getHealth(id, now, repairDelay)
+		if peer := g.peers[id]; peer != nil && (peer.received.isCongested || g.isWithholding(peer)) {
+			return max(health, peerLagging)
+		}
+		return health
+	})
 }
 
-func (g *Gossip) sendHeartbeat(recipients []p2p.ID, subscribe bool) {
+// probeRelays finds out which relays are alive. Those that were heard lately, or are being probed, need no heartbeat.
+func (g *Gossip) probeRelays() {
+	since := g.now() - heartbeatInterval
+	g.sendHeartbeat(&gossippb.Heartbeat{}, slices.DeleteFunc(slices.Clone(g.host.Relays()), func(id p2p.ID) bool {
+		return !g.detector.isQuiet(id, since)
+	})...)
+}
+
+func (g *Gossip) subscribeTo(relays []p2p.ID) {
+	for _, relay := range relays {
+		isBackup := relay != g.router.listUpstreamRelays()[0] || g.router.isRelay()
+		g.sendHeartbeat(&gossippb.Heartbeat{Subscribe: true, IsBackup: isBackup}, relay)
+	}
+}
+
+func (g *Gossip) sendHeartbeat(heartbeat *gossippb.Heartbeat, recipients ...p2p.ID) {
 	for _, recipient := range recipients {
 		if g.peers[recipient] != nil {
 			g.detector.observeHeartbeat(recipient, g.now())
 		}
 	}
-	g.sendEnvelope(KindOther, &gossippb.Envelope{Heartbeat: &gossippb.Heartbeat{Subscribe: subscribe}}, recipients...)
+	g.sendEnvelope(KindOther, &gossippb.Envelope{Heartbeat: heartbeat}, recipients...)
 }
 
 // exchangeHeights runs for a new outbound connection, so that catch-up and repair need not wait for a timer.
 func (g *Gossip) exchangeHeights(peer p2p.ID) {
 	if len(g.router.listUpstreamRelays()) == upstreamCount {
-		g.sendHeartbeat([]p2p.ID{peer}, false)
+		g.sendHeartbeat(&gossippb.Heartbeat{}, peer)
 		return
 	}
 	added := g.updateUpstreamRelays()
@@ -58,8 +85,8 @@ func (g *Gossip) exchangeHeights(peer p2p.ID) {
 		g.sendInventory(added, 1)
 	}
 	// A late precommit is sent only once, and this node may have had no relay then.
-	if g.previous != nil && g.previous.latePrecommit != nil {
-		g.sendOwnVotes(g.previous.latePrecommit, added)
+	if g.previous != nil && g.previous.ownPrecommit != nil {
+		g.sendOwnVotes(g.previous.ownPrecommit, added)
 	}
-	g.sendHeartbeat(added, true)
+	g.subscribeTo(added)
 }

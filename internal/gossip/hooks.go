@@ -2,6 +2,7 @@ package gossip
 
 import (
 	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/gossip/gossippb"
 	"github.com/haltsafe/haltsafe/internal/p2p"
 )
 
@@ -51,7 +52,7 @@ func (s sender) sendMessage(
 
 // SplitBlock is the function SplitBlock, with Hooks.EditShards applied.
 func (g *Gossip) SplitBlock(encoded []byte) *Parts {
-	return splitIntoBuffer(encoded, new([]byte), g.Hooks.EditShards)
+	return splitBlock(encoded, g.Hooks.EditShards)
 }
 
 // ListPeers returns the connected peers.
@@ -64,7 +65,11 @@ func (g *Gossip) SendVotesTo(peer p2p.ID, group *chain.VoteGroup) {
 
 // SendProposalTo is SendVotesTo for a proposal and its block.
 func (g *Gossip) SendProposalTo(peer p2p.ID, proposal chain.SignedMessage, parts *Parts) {
-	for index := range uint32(parts.getDataCount()) {
-		g.sendShard(KindOwnBlock, newShard(proposal, parts, index), peer)
+	origin := g.signHeader(proposal.Message, parts.header)
+	for _, chunk := range parts.chunks[:parts.header.CountDataChunks()] {
+		message := newChunkMessage(parts.header, chunk, gossippb.Hop_HOP_REPAIR)
+		message.Proposal = proposal.ToProto()
+		message.Origin = origin
+		g.sendChunk(KindOwnBlock, message, peer)
 	}
 }

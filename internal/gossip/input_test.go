@@ -2,7 +2,7 @@ package gossip
 
 import (
 	"context"
-	"crypto/sha256"
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -25,8 +25,8 @@ type isolatedNode struct {
 	*chaintest.Chain
 }
 
-func newIsolatedNode(t testing.TB, testChain *chaintest.Chain) isolatedNode {
-	host, recorder := p2ptest.NewHosts(t, 1)[0], newRecorder()
+func newIsolatedNode(t testing.TB, testChain *chaintest.Chain, edits ...func(int, *p2p.Options)) isolatedNode {
+	host, recorder := p2ptest.NewHosts(t, 1, edits...)[0], newRecorder()
 	ctx, cancel := context.WithCancel(context.Background())
 	cancel()
 	require.NoError(t, host.Run(ctx))
@@ -48,9 +48,30 @@ func (n isolatedNode) receiveVotes(groups ...*chain.VoteGroup) error {
 	return n.handleEnvelope(&peerState{}, encodeVotes(groups...))
 }
 
-func (n isolatedNode) receiveShard(shard *gossippb.Shard) error {
+func (n isolatedNode) receiveChunks(messages ...*gossippb.Chunk) (err error) {
 	defer n.dispatchEvents()
-	return n.handleShard(&peerState{}, chain.MustMarshal(shard))
+	for _, message := range messages {
+		err = errors.Join(err, n.handleChunk(&peerState{}, chain.MustMarshal(message)))
+	}
+	return err
+}
+
+// newChunkMessages returns every chunk of parts, from a node of the proposer of the block after state.
+func newChunkMessages(
+	t testing.TB, testChain *chaintest.Chain, state *chain.State, id chain.BlockID, parts *Parts,
+) (messages []*gossippb.Chunk) {
+	proposal, proposer := signProposal(testChain, state, id), state.Validators.At(state.Validators.ProposerAt(0))
+	sender := newIsolatedNode(t, testChain, func(_ int, options *p2p.Options) {
+		p2ptest.Endorse(options, testChain.Keys[proposer.PublicKey])
+	})
+	for _, chunk := range parts.chunks {
+		message := newChunkMessage(parts.header, chunk, gossippb.Hop_HOP_FROM_ROOT)
+		message.Proposal = proposal.ToProto()
+		message.Origin = sender.signHeader(proposal.Message, parts.header)
+		message.Data = slices.Clone(message.Data)
+		messages = append(messages, message)
+	}
+	return messages
 }
 
 func (n isolatedNode) signVotes(message chain.Message, indexes ...int) *chain.VoteGroup {
@@ -133,7 +154,7 @@ func TestHoldNextHeightUntilSetState(t *testing.T) {
 	next := advanceState(t, node.State)
 	encoded, parts, id := newTestBlock(10)
 	proposal, vote := signProposal(node.Chain, next, id), newVote(2, 0, chain.StepPrevote, id)
-	require.NoError(t, node.receiveShard(newShard(proposal, parts, 1)))
+	require.NoError(t, node.receiveChunks(newChunkMessages(t, node.Chain, next, id, parts)[1]))
 	require.NoError(t, node.receiveVotes(node.signVotes(vote)))
 	require.Zero(t, len(node.proposals)+len(node.blocks)+len(node.signers))
 	node.SetState(next, node.signVotes(newVote(1, 0, chain.StepPrecommit, testBlockID)))
@@ -143,27 +164,26 @@ func TestHoldNextHeightUntilSetState(t *testing.T) {
 	require.Equal(t, 2, node.signers[vote].Count())
 }
 
-func TestRestoreBlockFromAnyHalfOfShards(t *testing.T) {
+func TestRestoreBlockFromAnyHalfOfChunks(t *testing.T) {
 	testChain := chaintest.NewChain(1)
-	for _, size := range []int{1, targetShardBytes, targetShardBytes + 1, 100_003, 600_000} {
+	for _, size := range []int{1, 12_000, 12_001, 100_003, 600_000, 2_000_000} {
 		encoded, parts, id := newTestBlock(size)
-		for first := range int(parts.Count) {
-			node := newIsolatedNode(t, testChain)
-			for offset := range parts.getDataCount() {
-				require.Empty(t, node.blocks)
-				require.NoError(t, node.receiveShard(newShard(signProposal(testChain, testChain.State, id), parts, uint32(first+offset)%parts.Count)))
-			}
-			require.True(t, slices.Equal(encoded, node.blocks[id]), "size %d from shard %d", size, first)
+		messages, dataCount := newChunkMessages(t, testChain, testChain.State, id, parts), parts.header.CountDataChunks()
+		for first := 0; first < len(messages); first += 1 + len(messages)/8 {
+			node, selected := newIsolatedNode(t, testChain), selectConsecutive(messages, uint64(first), dataCount)
+			require.NoError(t, node.receiveChunks(selected[1:]...))
+			require.Empty(t, node.blocks)
+			require.NoError(t, node.receiveChunks(selected[0]))
+			require.True(t, slices.Equal(encoded, node.blocks[id]), "size %d from chunk %d", size, first)
 		}
 	}
 }
 
-func TestDiscardBlockWithInconsistentParity(t *testing.T) {
+func TestReportBlockWhoseChunksDoNotMatchItsID(t *testing.T) {
 	node := newIsolatedNode(t, chaintest.NewChain(1))
 	_, parts, id := newTestBlock(1000)
-	parts.manifest[len(parts.manifest)-1] ^= 1
-	id.PartsHash = sha256.Sum256(parts.manifest)
-	require.NoError(t, node.receiveShard(newShard(signProposal(node.Chain, node.State, id), parts, 0)))
+	id.PartsHash = hashShards(parts.encoded, func(shards [][]byte) { shards[1][0] ^= 1 })
+	require.NoError(t, node.receiveChunks(newChunkMessages(t, node.Chain, node.State, id, parts)...))
 	require.Empty(t, node.blocks)
 	require.Equal(t, []chain.BlockID{id}, node.badBlocks)
 }
@@ -171,25 +191,26 @@ func TestDiscardBlockWithInconsistentParity(t *testing.T) {
 func TestRefuseInvalidMessages(t *testing.T) {
 	testChain := chaintest.NewChain(1, 1, 1, 1)
 	_, parts, id := newTestBlock(100_000)
-	proposal := signProposal(testChain, testChain.State, id)
-	for expected, edit := range map[string]func(*gossippb.Shard){
-		"shard 0 with 25000 bytes does not match": func(shard *gossippb.Shard) { shard.Data[5] ^= 1 },
-		"shard 9 with":                  func(shard *gossippb.Shard) { shard.Index = 9 },
-		"does not match the parts hash": func(shard *gossippb.Shard) { shard.Manifest = shard.Manifest[1:] },
-		"is out of range":               func(shard *gossippb.Shard) { shard.LaneCount = 99 },
-		"signature of validator":        func(shard *gossippb.Shard) { shard.Proposal.Message.Round = 1 },
+	foreignOrigin := newChunkMessages(t, testChain, advanceState(t, testChain.State), id, parts)[0].Origin
+	for expected, edit := range map[string]func(*gossippb.Chunk){
+		"chunk 0 with 11112 bytes does not match": func(message *gossippb.Chunk) { message.Data[5] ^= 1 },
+		"chunk 9 with":           func(message *gossippb.Chunk) { message.Index = 9 },
+		"not signed by a node":   func(message *gossippb.Chunk) { message.BlockBytes++ },
+		"a node of its proposer": func(message *gossippb.Chunk) { message.Origin = foreignOrigin },
+		"is out of range":        func(message *gossippb.Chunk) { message.Index = 999 },
+		"signature of validator": func(message *gossippb.Chunk) { message.Proposal.Message.Round = 1 },
 	} {
-		shard := newShard(proposal, parts, 0)
-		shard.Data = slices.Clone(shard.Data)
-		edit(shard)
-		require.ErrorContains(t, newIsolatedNode(t, testChain).receiveShard(shard), expected)
+		message := newChunkMessages(t, testChain, testChain.State, id, parts)[0]
+		edit(message)
+		require.ErrorContains(t, newIsolatedNode(t, testChain).receiveChunks(message), expected)
 	}
 
 	node, vote := newIsolatedNode(t, testChain), newVote(1, 0, chain.StepPrevote, id)
 	require.ErrorContains(t, node.receiveVotes(chain.NewVoteGroup(4, chain.SignedMessage{Message: vote})), "outside the set of 4")
 	require.ErrorContains(t, node.receiveVotes(slices.Repeat([]*chain.VoteGroup{node.signVotes(vote, 0)}, 257)...), "limit is 256")
 	_, largeParts, largeID := newTestBlock(int(testChain.State.Params.MaxBlockBytes) + 1)
-	require.ErrorContains(t, node.receiveShard(newShard(signProposal(testChain, testChain.State, largeID), largeParts, 0)), "has 2097153 bytes")
+	require.NoError(t, node.receiveChunks(newChunkMessages(t, testChain, testChain.State, largeID, largeParts)...))
+	require.Empty(t, node.blocks)
 	otherChain := chaintest.NewChain(1, 1, 1, 1)
 	otherChain.Genesis.ChainID = "other"
 	require.ErrorContains(t, node.receiveVotes(otherChain.SignGroup(otherChain.State.Validators, vote)), "is invalid")
@@ -208,7 +229,7 @@ func FuzzPeerMessages(f *testing.F) {
 		Inventory:     &gossippb.Inventory{Votes: []*gossippb.VoteSummary{summary}},
 		CommitRequest: summary, BlockRequest: &gossippb.BlockRequest{Height: 1, Id: id.ToProto()},
 	})
-	f.Add(encodeVotes(commit), requests, chain.MustMarshal(newShard(proposal, parts, 1)), chain.MustMarshal(&gossippb.Routed{Payload: []byte{1}}))
+	f.Add(encodeVotes(commit), requests, chain.MustMarshal(newChunkMessages(f, testChain, testChain.State, id, parts)[1]), chain.MustMarshal(&gossippb.Routed{Payload: []byte{1}}))
 	host := newIsolatedNode(f, testChain).host
 	f.Fuzz(func(t *testing.T, firstEnvelope, secondEnvelope, shard, routed []byte) {
 		recorder := newRecorder()
@@ -216,7 +237,7 @@ func FuzzPeerMessages(f *testing.F) {
 		gossip.SetState(testChain.State, nil)
 		peer := newPeerState(p2p.Peer{ID: p2p.ID{1}})
 		_ = gossip.handleEnvelope(peer, firstEnvelope)
-		_ = gossip.handleShard(peer, shard)
+		_ = gossip.handleChunk(peer, shard)
 		_ = gossip.handleEnvelope(peer, secondEnvelope)
 		_ = gossip.messenger.handleMessage(peer, routed)
 		_ = gossip.statements.handleMessage(peer, routed)
@@ -270,29 +291,6 @@ func TestIgnoreRepublishedVote(t *testing.T) {
 	require.Empty(t, node.listStoredVotes())
 }
 
-func TestSendEachNodeThreeQuartersOfShardsAcrossLanes(t *testing.T) {
-	var peers []p2p.Peer
-	for _, key := range p2ptest.DeriveKeys(t, 300) {
-		peers = append(peers, p2p.Peer{ID: key.ID()})
-	}
-	for laneCount, expectedCount := range map[uint32]int{1: 16, 4: 12} {
-		counts := map[p2p.ID]int{}
-		for assignment := range laneCount * maxShardCount {
-			shard := &gossippb.Shard{Index: assignment / laneCount, Lane: assignment % laneCount, LaneCount: laneCount}
-			for _, id := range orderRecipients(peers, 64, shard, maxShardCount) {
-				counts[id]++
-			}
-		}
-		for rank, peer := range peers {
-			if rank < 64 {
-				require.Equal(t, maxShardCount, counts[peer.ID])
-			} else {
-				require.Equal(t, expectedCount, counts[peer.ID])
-			}
-		}
-	}
-}
-
 func TestAgreeOnAggregatorsWhenOneRelayDiffers(t *testing.T) {
 	var relays []p2p.ID
 	for _, key := range p2ptest.DeriveKeys(t, p2p.MinRelayCount) {
@@ -300,7 +298,8 @@ func TestAgreeOnAggregatorsWhenOneRelayDiffers(t *testing.T) {
 	}
 	for height := range int64(100) {
 		position := chain.Position{Height: height, Step: chain.StepPrevote}
-		union := mergeRecipients(selectAggregators(relays, position, 0), selectAggregators(relays[1:], position, 0))
-		require.LessOrEqual(t, len(union), aggregatorCount+1)
+		union := mergeRecipients(rankAggregators(relays, position)[:minAggregatorCount],
+			rankAggregators(relays[1:], position)[:minAggregatorCount])
+		require.LessOrEqual(t, len(union), minAggregatorCount+1)
 	}
 }

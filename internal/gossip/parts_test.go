@@ -10,8 +10,8 @@ import (
 func TestPartsHashIgnoresContentOfReusedBuffer(t *testing.T) {
 	for _, size := range []int{0, 1, 100_001, 600_003} {
 		encoded, parts, _ := newTestBlock(size)
-		buffer := slices.Repeat([]byte{0xFF}, 1<<20)
-		require.Equal(t, parts.Hash, splitIntoBuffer(encoded, &buffer, nil).Hash, "size %d", size)
+		ComputePartsHash(slices.Repeat([]byte{0xFF}, 1<<20))
+		require.Equal(t, parts.Hash, ComputePartsHash(encoded), "size %d", size)
 	}
 }
 

@@ -14,8 +14,6 @@ import (
 )
 
 const (
-	// answerDelay batches the verification and forwarding of statements.
-	answerDelay  = 40 * time.Millisecond
 	maxPathBytes = 64 * sha256.Size
 	// maxOutsiderStatements bounds, per poll, the statements of validators outside this node's sets. They are passed
 	// on for askers that are at another height.
@@ -42,6 +40,10 @@ type answer struct {
 	source     p2p.ID
 	path       []byte
 	statements []signedStatement
+}
+
+func (p *poll) isPartial() bool {
+	return !slices.ContainsFunc(p.requests, func(asked *request) bool { return !asked.isPartial })
 }
 
 func (p *poll) needsStatement(state *chain.State, node *endorsedNode) bool {
@@ -83,7 +85,7 @@ func (p *poller) handleStatements(from p2p.ID, wire *gossippb.Statements) error 
 func (p *poller) queueAnswer(now time.Duration, answered *poll, received answer) {
 	answered.unverified = append(answered.unverified, received)
 	if p.answerAt == 0 {
-		p.answerAt = now + answerDelay
+		p.answerAt = now + p.getBatchInterval(true)/4
 		p.scheduleWakeUp(p.answerAt)
 	}
 }
@@ -129,8 +131,8 @@ func (p *poller) verifyAnswers() {
 			}
 			start = ends[index]
 		}
-		if own := p.acceptStatements(valid); len(own) > 0 {
-			p.deliver(own)
+		for asked, own := range p.acceptStatements(valid) {
+			p.deliver(own, asked.isPartial)
 		}
 	}
 }
@@ -174,7 +176,7 @@ func (p *poller) takeChecks() (checks []statementCheck) {
 }
 
 // acceptStatements sends verified statements to the peers that wait for them, and returns those for this node.
-func (p *poller) acceptStatements(checks []statementCheck) (own []Statement) {
+func (p *poller) acceptStatements(checks []statementCheck) map[*request][]Statement {
 	type groupKey struct {
 		poll *poll
 		path string
@@ -199,10 +201,11 @@ func (p *poller) acceptStatements(checks []statementCheck) (own []Statement) {
 		key := groupKey{check.poll, string(check.path)}
 		groups[key] = append(groups[key], check.signedStatement)
 	}
+	own := map[*request][]Statement{}
 	for key, statements := range groups {
 		for _, asked := range key.poll.requests {
 			if asked.peer == (p2p.ID{}) {
-				own = append(own, asked.recordStatements(state, statements)...)
+				own[asked] = append(own[asked], asked.recordStatements(state, statements)...)
 			} else {
 				p.sendStatements(asked, slices.Concat(key.poll.extension, []byte(key.path)), statements)
 			}

@@ -19,20 +19,24 @@ import (
 )
 
 const (
-	// A node in demand challenges every challengeInterval. After urgentDuration it slows down to one
-	// challengeIntervalPerValidator for each validator, so that a long halt costs a constant rate of verification.
-	challengeInterval             = time.Second
-	challengeIntervalPerValidator = 2 * time.Millisecond
-	urgentDuration                = 5 * time.Second
-	// Challenges wait for batchDelay, or until batchInterval after the last poll, and then share one poll.
-	batchDelay    = 10 * time.Millisecond
-	batchInterval = 150 * time.Millisecond
+	// A node in demand challenges every challengeInterval, or every intervalPerStatement for each statement that it
+	// expects. That bounds the load which a slow chain adds to itself.
+	challengeInterval    = time.Second
+	intervalPerStatement = 12 * time.Millisecond
+	maxChallengeInterval = 6 * time.Second
+	// A partial poll asks the heaviest connected validators, up to partialPollPercent of the power.
+	partialPollPercent = 75
+	// Challenges wait for batchDelay, or until getBatchInterval after the last poll, and then share one poll.
+	batchDelay       = 10 * time.Millisecond
+	minBatchInterval = 150 * time.Millisecond
 	// pollLifetime bounds the time for which a statement is accepted, over however slow a path.
 	pollLifetime = 16 * time.Second
-	// For floodDuration after a challenge that found no quorum, the relays flood floodOriginCount polls a second in all.
-	floodDuration    = 30 * time.Second
-	floodOriginCount = 8
-	floodFanout      = 3
+	// A node that has had no quorum for floodThreshold floods polls: all relays together one per interval. A small network
+	// can afford smallNetworkFloods, and keeps that up for floodDuration.
+	floodThreshold     = 3 * time.Second
+	floodDuration      = 30 * time.Second
+	smallNetworkFloods = 8
+	floodFanout        = 3
 
 	maxPolls            = 2048
 	maxBatchedRequests  = 1024
@@ -45,23 +49,28 @@ const (
 // those combine theirs into one for all validators. So a validator signs a few times a second however many nodes ask.
 type poller struct {
 	*links
-	deliver func([]Statement)
+	deliver func(statements []Statement, isPartial bool)
 	own     atomic.Pointer[Statement]
 	timer   *time.Timer
+	// haltedAt is when the current height starts to need the statement of every validator.
+	haltedAt atomic.Int64
 
 	mutex     sync.Mutex
 	directory nodeDirectory
 	polls     map[chain.Hash]*poll
 	// batches holds the challenges of SCOPE_COLLECT and SCOPE_DELEGATE.
-	batches map[gossippb.Scope]*challengeBatch
+	batches map[batchKey]*challengeBatch
 	// floodLimiters is keyed by the validator of the peer, so all other peers share one.
 	floodLimiters map[chain.Address]*rate.Limiter
 	// replayable holds each validator's last statement, for Hooks.ClaimsAllReachable only.
 	replayable map[chain.Address]signedStatement
 	// lastRequest is this node's latest own challenge in the current demand, or nil.
 	lastRequest *request
+	// isRenewed is set from a decision until the next challenge, which then needs only a quorum.
+	isRenewed bool
 	// The times are of platform.ReadBootClock. Zero means never.
-	demandSince, challengeAt, floodUntil, answerAt, wakeAt time.Duration
+	// quorumAt is when a quorum last answered, or the demand began.
+	quorumAt, challengeAt, floodUntil, answerAt, wakeAt time.Duration
 }
 
 // request is a challenge that waits for statements.
@@ -71,10 +80,16 @@ type request struct {
 	drawnAt    time.Duration
 	nonce      chain.Hash
 	knownNodes []uint64
+	isPartial  bool
 	// path leads from nonce to that of the poll which serves the request.
 	path []byte
 	// answered marks the current validators that have answered an own challenge.
 	answered chain.Bitmap
+}
+
+type batchKey struct {
+	scope     gossippb.Scope
+	isPartial bool
 }
 
 type challengeBatch struct {
@@ -82,11 +97,14 @@ type challengeBatch struct {
 	startAt, startedAt time.Duration
 }
 
-func newPoller(links *links, deliver func([]Statement)) *poller {
+func newPoller(links *links, deliver func([]Statement, bool)) *poller {
 	return &poller{
 		links: links, deliver: deliver, timer: newStoppedTimer(), polls: map[chain.Hash]*poll{},
 		floodLimiters: map[chain.Address]*rate.Limiter{}, replayable: map[chain.Address]signedStatement{},
-		batches: map[gossippb.Scope]*challengeBatch{gossippb.Scope_SCOPE_COLLECT: {}, gossippb.Scope_SCOPE_DELEGATE: {}},
+		batches: map[batchKey]*challengeBatch{
+			{gossippb.Scope_SCOPE_COLLECT, false}: {}, {gossippb.Scope_SCOPE_DELEGATE, false}: {},
+			{gossippb.Scope_SCOPE_COLLECT, true}: {}, {gossippb.Scope_SCOPE_DELEGATE, true}: {},
+		},
 	}
 }
 
@@ -123,8 +141,8 @@ func (p *poller) setDemand(isActive bool) {
 		p.challengeAt = 0
 		p.lastRequest = nil
 	case p.challengeAt == 0:
-		p.demandSince = platform.ReadBootClock()
-		p.challengeAt = p.demandSince
+		p.quorumAt = platform.ReadBootClock()
+		p.challengeAt = p.quorumAt
 		p.scheduleWakeUp(p.challengeAt)
 	}
 }
@@ -134,7 +152,7 @@ func (p *poller) renewDemand() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if p.challengeAt != 0 && p.lastRequest != nil {
-		p.demandSince = platform.ReadBootClock()
+		p.isRenewed = true
 		p.challengeAt = min(p.challengeAt, p.lastRequest.drawnAt+challengeInterval/2)
 		p.scheduleWakeUp(p.challengeAt)
 	}
@@ -149,14 +167,14 @@ func (p *poller) startDuePolls() {
 	if p.challengeAt != 0 && p.challengeAt <= now {
 		p.challengeValidators(now)
 	}
-	for scope, batch := range p.batches {
+	for key, batch := range p.batches {
 		if len(batch.requests) > 0 && batch.startAt <= now {
 			started := p.startPoll(now, batch.requests)
-			if scope == gossippb.Scope_SCOPE_DELEGATE && p.drawFloodTurn(now, now-batch.startedAt) {
+			if key.scope == gossippb.Scope_SCOPE_DELEGATE && p.drawFloodTurn(now, now-batch.startedAt) {
 				// The flood has a nonce of its own, so a peer that intercepts it cannot silence the collectors.
 				p.sendChallenges(p.extendPoll(now, started), gossippb.Scope_SCOPE_FLOOD)
 			}
-			p.sendChallenges(started, scope)
+			p.sendChallenges(started, key.scope)
 			*batch = challengeBatch{startedAt: now}
 		}
 		p.scheduleWakeUp(batch.startAt)
@@ -168,31 +186,68 @@ func (p *poller) startDuePolls() {
 }
 
 func (p *poller) challengeValidators(now time.Duration) {
-	p.challengeAt = now + challengeInterval
 	state := p.state.Load()
 	if state == nil || len(p.host.Peers()) == 0 {
-		p.challengeAt = now + batchInterval
+		p.challengeAt = now + minBatchInterval
 		return
 	}
-	validators := state.Validators
-	if now-p.demandSince > urgentDuration {
-		p.challengeAt = now + max(challengeInterval, time.Duration(validators.Len())*challengeIntervalPerValidator)
-	}
-	if p.lastRequest != nil && !validators.HasQuorum(validators.SumPower(p.lastRequest.answered)) {
+	hasFailed := p.lastRequest != nil && p.quorumAt < p.lastRequest.drawnAt
+	isPartial := p.isRenewed || now < time.Duration(p.haltedAt.Load()) && (!hasFailed || now-p.quorumAt < floodThreshold/2)
+	p.isRenewed = false
+	p.challengeAt = now + computeChallengeInterval(state.Validators, isPartial)
+	if p.router.hasFewPeers() && now-p.quorumAt >= challengeInterval {
 		p.floodUntil = now + floodDuration
+	} else if now-p.quorumAt >= floodThreshold && hasFailed {
+		p.floodUntil = p.challengeAt
 	}
-	p.lastRequest = &request{drawnAt: now, nonce: drawNonce()}
+	p.lastRequest = &request{drawnAt: now, nonce: drawNonce(), isPartial: isPartial && !p.router.hasFewPeers()}
 	if p.router.isRelay() {
-		p.addToBatch(now, p.batches[gossippb.Scope_SCOPE_DELEGATE], p.lastRequest)
+		p.addToBatch(now, gossippb.Scope_SCOPE_DELEGATE, p.lastRequest)
 		return
 	}
 	started := p.startPoll(now, []*request{p.lastRequest})
-	p.sendChallenge(started, gossippb.Scope_SCOPE_DELEGATE, p.router.listUpstreamRelays())
+	relays := p.router.listUpstreamRelays()
+	if !hasFailed {
+		relays = relays[:min(1, len(relays))]
+	}
+	p.sendChallenge(started, gossippb.Scope_SCOPE_DELEGATE, relays)
 }
 
-func (p *poller) addToBatch(now time.Duration, batch *challengeBatch, asked *request) {
+func computeChallengeInterval(validators *chain.ValidatorSet, isPartial bool) time.Duration {
+	count, power := 0, int64(0)
+	for count < validators.Len() && (!isPartial || !validators.HasQuorum(power)) {
+		power += validators.At(count).Power
+		count++
+	}
+	return min(maxChallengeInterval, max(challengeInterval, time.Duration(count)*intervalPerStatement))
+}
+
+func (p *poller) getBatchInterval(isPartial bool) time.Duration {
+	return minBatchInterval + (computeChallengeInterval(p.state.Load().Validators, isPartial)-challengeInterval)/3
+}
+
+// listPolledPeers returns the peers whose statements a collector asks for.
+func (p *poller) listPolledPeers(isPartial bool) (peers []p2p.ID) {
+	if !isPartial {
+		return p.router.listPeers(func(p2p.Peer) bool { return true })
+	}
+	validators, power := p.state.Load().Validators, int64(0)
+	for index := range validators.Len() {
+		if validators.HasQuorum(power) && power >= validators.TotalPower()/100*partialPollPercent {
+			break
+		}
+		if nodes := p.host.GetValidatorPeers(validators.At(index).Address); len(nodes) > 0 {
+			peers = append(peers, nodes...)
+			power += validators.At(index).Power
+		}
+	}
+	return peers
+}
+
+func (p *poller) addToBatch(now time.Duration, scope gossippb.Scope, asked *request) {
+	batch := p.batches[batchKey{scope, asked.isPartial}]
 	if len(batch.requests) == 0 {
-		batch.startAt = max(now+batchDelay, batch.startedAt+batchInterval)
+		batch.startAt = max(now+batchDelay, batch.startedAt+p.getBatchInterval(asked.isPartial))
 		p.scheduleWakeUp(batch.startAt)
 	}
 	batch.requests = append(batch.requests, asked)
@@ -200,8 +255,12 @@ func (p *poller) addToBatch(now time.Duration, batch *challengeBatch, asked *req
 
 // drawFloodTurn reports whether this relay floods a poll that starts sinceLastPoll after its previous one.
 func (p *poller) drawFloodTurn(now, sinceLastPoll time.Duration) bool {
-	share := floodOriginCount * min(sinceLastPoll, challengeInterval)
-	return now < p.floodUntil && rand.N(challengeInterval*time.Duration(max(1, len(p.host.Relays())))) < share
+	interval := computeChallengeInterval(p.state.Load().Validators, false)
+	share := min(sinceLastPoll, interval)
+	if p.router.hasFewPeers() {
+		share *= smallNetworkFloods
+	}
+	return now < p.floodUntil && rand.N(interval*time.Duration(max(1, len(p.host.Relays())))) < share
 }
 
 func drawNonce() (nonce chain.Hash) {
@@ -263,7 +322,7 @@ func (p *poller) sendChallenges(started *poll, scope gossippb.Scope) {
 	case scope == gossippb.Scope_SCOPE_FLOOD:
 		p.sendChallenge(started, scope, p.router.listFloodRecipients(floodFanout))
 	case scope == gossippb.Scope_SCOPE_COLLECT || p.router.hasFewPeers():
-		p.sendChallenge(started, gossippb.Scope_SCOPE_DIRECT, p.router.listPeers(func(p2p.Peer) bool { return true }))
+		p.sendChallenge(started, gossippb.Scope_SCOPE_DIRECT, p.listPolledPeers(started.isPartial()))
 	default:
 		collectors := p.router.listCollectors()
 		p.sendChallenge(started, gossippb.Scope_SCOPE_COLLECT, collectors)
@@ -275,7 +334,7 @@ func (p *poller) sendChallenges(started *poll, scope gossippb.Scope) {
 
 // sendChallenge skips the recipients that the poll has challenged before.
 func (p *poller) sendChallenge(started *poll, scope gossippb.Scope, recipients []p2p.ID) {
-	challenge := &gossippb.Challenge{Nonce: started.nonce[:], Scope: scope}
+	challenge := &gossippb.Challenge{Nonce: started.nonce[:], Scope: scope, IsPartial: started.isPartial()}
 	if scope == gossippb.Scope_SCOPE_COLLECT || scope == gossippb.Scope_SCOPE_DELEGATE {
 		challenge.KnownNodes = p.directory.listDigests()
 	}
@@ -301,7 +360,7 @@ func (p *poller) handleMessage(peer *peerState, payload []byte) error {
 }
 
 func (p *poller) handleChallenge(peer *peerState, challenge *gossippb.Challenge) error {
-	asked := &request{peer: peer.ID}
+	asked := &request{peer: peer.ID, isPartial: challenge.IsPartial}
 	if err := chain.CopyExact("nonce", asked.nonce[:], challenge.Nonce); err != nil || !peer.challengeLimiter.Allow() {
 		return err
 	}
@@ -316,12 +375,12 @@ func (p *poller) handleChallenge(peer *peerState, challenge *gossippb.Challenge)
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	now := platform.ReadBootClock()
-	switch batch := p.batches[challenge.Scope]; {
+	switch batch := p.batches[batchKey{challenge.Scope, asked.isPartial}]; {
 	case isLying:
 		p.sendStatements(asked, nil, slices.Collect(maps.Values(p.replayable)))
 	case batch != nil:
 		if len(batch.requests) < maxBatchedRequests || isMember(p.state.Load(), peer.Validator) {
-			p.addToBatch(now, batch, asked)
+			p.addToBatch(now, challenge.Scope, asked)
 		}
 	case p.polls[asked.nonce] != nil || len(p.polls) >= maxPolls:
 	case challenge.Scope == gossippb.Scope_SCOPE_FLOOD && p.allowFlood(peer.Validator):

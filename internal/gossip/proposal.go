@@ -34,14 +34,13 @@ func (g *Gossip) publishProposal(state *heightState, proposal chain.SignedMessag
 		g.sendEnvelope(KindOwnBlock, envelope, g.host.Relays()...)
 	}
 	if parts != nil {
-		block := state.getOrCreateBlock(proposal.Block)
-		block.parts = parts
-		block.isComplete = true
-		g.distributeShards(proposal, parts)
-		g.floodProposal(state, proposal, true)
-		for guarded := range g.guardedPeers {
-			g.SendProposalTo(guarded, proposal, parts)
+		block := state.TrackBlock(proposal.Block)
+		// The key's other node may have spread this very proposal already.
+		if !block.AddLocalCopy(parts.encoded, parts.header, parts.chunks).IsSignedFor(proposal.Round) {
+			assembly := block.AddSignedHeader(parts.header, proposal, g.signHeader(proposal.Message, parts.header))
+			g.distributeChunks(chunkTarget{state, block, assembly}, parts.chunks)
 		}
+		g.floodProposal(state, proposal, true)
 	}
 }
 
@@ -53,7 +52,10 @@ func (g *Gossip) receiveProposals(peer *peerState, envelope *gossippb.Envelope) 
 			return err
 		}
 		if state != nil && envelope.HasBlocks {
-			g.runLocked(func() { g.addBlockHolder(state, proposal.Block, peer.ID) })
+			g.runLocked(func() {
+				state.TrackBlock(proposal.Block).AddHolder(peer.ID, g.now())
+				g.scheduleFetch()
+			})
 		}
 	}
 	return nil
@@ -84,10 +86,14 @@ func (g *Gossip) receiveProposal(wire *chainpb.SignedMessage) (state *heightStat
 	g.runLocked(func() {
 		if isNew && state.AddProposal(proposal) {
 			g.deliverProposal(state, proposal)
-			g.expectBlock(state, proposal.Block)
+			state.TrackBlock(proposal.Block).Expect(g.now() + g.getFetchDelay())
+			g.scheduleFetch()
 			g.floodProposal(state, proposal, false)
 		}
-		proposal, isStored = state.GetProposal(proposal.Message)
+		if stored, found := state.GetProposal(proposal.Message); found {
+			proposal = stored
+			isStored = true
+		}
 	})
 	if !isStored {
 		return nil, proposal, nil

@@ -10,7 +10,8 @@ import (
 
 const (
 	// commitCollectorCount upcoming proposers receive the late precommits of a commit.
-	commitCollectorCount = 2
+	commitCollectorCount   = 2
+	maxRequestedPrecommits = 2048
 	// maxProposerLookahead bounds the search for reachable proposers.
 	maxProposerLookahead = 16
 )
@@ -93,6 +94,7 @@ func (g *Gossip) completeLastCommit() {
 		g.scheduleVerification()
 		g.deliverVotes(state, state.GetCommit())
 		g.requestLastCommit()
+		g.probeRelays()
 	}
 }
 
@@ -105,7 +107,9 @@ func (g *Gossip) requestLastCommit() {
 	}
 	if commit := state.GetCommit(); commit.Len() < state.Validators.Len() {
 		request := &gossippb.VoteSummary{Message: commit.Message.ToProto(), Signers: commit.Signers}
-		g.sendEnvelope(KindOther, &gossippb.Envelope{CommitRequest: request}, g.host.Relays()...)
+		// Each relay may answer with all of them, so the more are missing, the fewer are asked.
+		relayCount := max(1, maxRequestedPrecommits/(state.Validators.Len()-commit.Len()))
+		g.sendEnvelope(KindOther, &gossippb.Envelope{CommitRequest: request}, selectRandom(g.host.Relays(), relayCount)...)
 	}
 }
 
@@ -117,7 +121,7 @@ func (g *Gossip) answerCommitRequest(peer p2p.ID, request *gossippb.VoteSummary)
 	if state := g.getHeight(message.Height); state != nil && state.IsCommit(message) {
 		commit := state.GetCommit()
 		missing := commit.Select(commit.Signers.Without(request.Signers))
-		g.sendVotes(gossippb.Purpose_PURPOSE_REPAIR, []*chain.VoteGroup{missing}, []p2p.ID{peer})
+		g.sendVotes(KindForwardedVote, []*chain.VoteGroup{missing}, []p2p.ID{peer})
 	}
 	return nil
 }

@@ -21,24 +21,28 @@ type reachability struct {
 	reachable chain.Bitmap
 	// hasQuorum is false while this node may be the one that is cut off.
 	hasQuorum, isStarting bool
-	// heightStartedAt is zero at the first height of this process.
-	heightStartedAt time.Duration
 }
 
 // ObserveRecordedCommit takes the LastCommit field of the block that the following SetState applies, or nil. On a
 // live chain it shows who is reachable, at no cost.
 func (g *Gossip) ObserveRecordedCommit(commit *chain.VoteGroup) {
 	g.runLocked(func() {
-		if commit != nil && g.previous != nil && g.previous.Height == commit.Height && g.heightStartedAt != 0 {
-			g.detector.observeSigners(g.previous.Validators, commit.Signers, g.heightStartedAt)
+		if commit != nil && g.previous != nil && g.previous.Height == commit.Height {
+			g.observeCommit(g.previous.Validators, commit)
 		}
 	})
 }
 
-func (g *Gossip) receiveStatements(statements []Statement) {
+// observeCommit dates every commit alike, or the quorum that decided would outlast the other signers.
+func (g *Gossip) observeCommit(validators *chain.ValidatorSet, commit *chain.VoteGroup) {
+	g.detector.observeSigners(validators, commit.Signers, platform.ReadBootClock()-g.params.BlockInterval())
+}
+
+// receiveStatements takes no reachability from a partial poll, since those who were not asked would look absent.
+func (g *Gossip) receiveStatements(statements []Statement, isPartial bool) {
 	g.runLocked(func() {
 		for _, statement := range statements {
-			if statement.CanVote {
+			if statement.CanVote && !isPartial {
 				g.detector.observeValidator(statement.Validator, statement.SignedAfter)
 			}
 		}
@@ -55,6 +59,7 @@ func (g *Gossip) updateReachability(isNewHeight bool) {
 		g.detector.observeValidator(g.host.GetValidator(), now)
 	}
 	timeout := 2*g.params.BlockInterval() + reachabilityMargin + g.getRepairDelay() - minRepairDelay
+	timeout += 2 * (computeChallengeInterval(validators, false) - challengeInterval)
 	g.detector.expireValidators(now - timeout)
 	reachable, isStarting := g.detector.listReachable(validators), g.now() < startupDuration
 	if !isNewHeight && isStarting == g.isStarting && bytes.Equal(reachable, g.reachable) {

@@ -11,9 +11,13 @@ import (
 )
 
 const (
-	// aggregatorCount relays collect each step's votes. If 30% of the nodes fall silent at once,
-	// under 1% of the steps lose them all before the silence is detected.
-	aggregatorCount = 4
+	// One relay for each votesPerAggregator validators collects a step's votes. A voter uses the
+	// nearest of them, for latency, and randomAggregatorCount others, which rarely fail together with it.
+	votesPerAggregator    = 32
+	minAggregatorCount    = 4
+	randomAggregatorCount = 2
+	// A backup subscriber gets only bundles of up to maxBackupVotes, which fit one TCP window.
+	maxBackupVotes = 160
 	// upstreamCount relays send their bundles to each node.
 	upstreamCount        = 2
 	subscriptionDuration = 4 * time.Second
@@ -22,7 +26,7 @@ const (
 	// A node with up to maxFloodedPeers peers can afford to send to all of them.
 	maxFloodedPeers = 16
 	// One relay in relaysPerCollector collects statements, for collectorTerm at a time.
-	relaysPerCollector = 8
+	relaysPerCollector = 16
 	collectorTerm      = 2 * time.Second
 )
 
@@ -33,15 +37,62 @@ type router struct {
 	mutex sync.Mutex
 	// upstreamRelays are those that this node subscribes to. The slice is replaced and never modified.
 	upstreamRelays []p2p.ID
-	// subscribers holds the expiry of each peer's subscription.
-	subscribers map[p2p.ID]time.Time
+	subscribers    map[p2p.ID]subscriber
+	// usableRelays is nil, or the relays that are not known to be faulty. The slice is replaced and never modified.
+	usableRelays []p2p.ID
+}
+
+type subscriber struct {
+	expiry   time.Time
+	isBackup bool
 }
 
 func newRouter(host *p2p.Host) *router {
-	return &router{host: host, subscribers: map[p2p.ID]time.Time{}}
+	return &router{host: host, subscribers: map[p2p.ID]subscriber{}}
 }
 
-func (r *router) isRelay() bool { return slices.Contains(r.host.Relays(), r.host.ID()) }
+func (r *router) isRelay() bool { return r.host.IsRelay(r.host.ID()) }
+
+func (r *router) setUsableRelays(relays []p2p.ID) {
+	r.host.SetPreferredHops(relays)
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.usableRelays = relays
+}
+
+// preferUsable returns those of relays that are usable, or all if too few are.
+func (r *router) preferUsable(relays []p2p.ID, minCount int) []p2p.ID {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	usable := slices.DeleteFunc(slices.Clone(relays), func(id p2p.ID) bool {
+		_, isUsable := slices.BinarySearchFunc(r.usableRelays, id, p2p.ID.Compare)
+		return !isUsable
+	})
+	if len(usable) < minCount {
+		return slices.Clone(relays)
+	}
+	return usable
+}
+
+// sortByDistance keeps the order of equally near peers. This node is the nearest.
+func (r *router) sortByDistance(ids []p2p.ID) []p2p.ID {
+	slices.SortStableFunc(ids, func(first, second p2p.ID) int {
+		return cmp.Compare(r.getDistance(first), r.getDistance(second))
+	})
+	return ids
+}
+
+func (r *router) getDistance(id p2p.ID) time.Duration {
+	if id == r.host.ID() {
+		return -1
+	}
+	return r.host.GetRoundTrip(id) / proximityResolution
+}
+
+func (r *router) selectNearRelays(count int) []p2p.ID {
+	relays := r.preferUsable(excludeID(r.host.Relays(), r.host.ID()), 1)
+	return selectConsecutive(r.sortByDistance(shuffleIDs(relays)), 0, count)
+}
 
 func (r *router) listPeers(matches func(p2p.Peer) bool) (ids []p2p.ID) {
 	for _, peer := range r.host.Peers() {
@@ -64,15 +115,25 @@ func (r *router) selectRandomPeers(count int) (ids []p2p.ID) {
 	return ids
 }
 
-// selectAggregators returns the relays that collect position's votes in the given attempt.
-func selectAggregators(relays []p2p.ID, position chain.Position, attempt int) []p2p.ID {
+// rankAggregators orders relays by a hash of position. Voters need not agree on aggregators, since any relay passes on
+// the votes that it is given, but it saves messages when they do.
+func rankAggregators(relays []p2p.ID, position chain.Position) []p2p.ID {
 	// Skips count together with precommits, so they share aggregators.
-	seed := uint64(position.Height)<<24 ^ uint64(position.Round)<<2 ^ uint64(min(position.Step, chain.StepPrecommit))
-	return selectConsecutive(rankByHash(relays, seed), uint64(attempt)*aggregatorCount, aggregatorCount)
+	step := min(position.Step, chain.StepPrecommit)
+	return rankByHash(relays, uint64(position.Height)<<24^uint64(position.Round)<<2^uint64(step))
 }
 
-func (r *router) listAggregators(position chain.Position, attempt int) []p2p.ID {
-	return selectAggregators(r.host.Relays(), position, attempt)
+// listAggregators returns the relays to which this node sends its vote at position in the given attempt.
+func (r *router) listAggregators(validatorCount int, position chain.Position, attempt int) []p2p.ID {
+	ranked := rankAggregators(r.host.Relays(), position)
+	count := max(minAggregatorCount, min(validatorCount/votesPerAggregator, len(ranked)/3))
+	candidates := selectConsecutive(ranked, uint64(attempt*count), count)
+	candidates = shuffleIDs(r.preferUsable(candidates, 1+randomAggregatorCount))
+	if len(candidates) == 0 {
+		return nil
+	}
+	nearest := r.sortByDistance(slices.Clone(candidates))[0]
+	return append(selectConsecutive(excludeID(candidates, nearest), 0, randomAggregatorCount), nearest)
 }
 
 // listCollectors returns the relays that collect statements for this node. The wall clock only makes most relays
@@ -84,12 +145,13 @@ func (r *router) listCollectors() []p2p.ID {
 	return selectRandom(collectors, upstreamCount)
 }
 
-// listBundleRecipients returns the subscribers and, for a bundle that this relay has formed, all relays.
-func (r *router) listBundleRecipients(isRelayed bool) []p2p.ID {
-	if !isRelayed && r.isRelay() {
-		return mergeRecipients(r.host.Relays(), r.listSubscribers())
+// listBundleRecipients returns the subscribers. A large bundle is not worth a second copy, and a relay forms its own.
+func (r *router) listBundleRecipients(bundle []*chain.VoteGroup) []p2p.ID {
+	voteCount := 0
+	for _, group := range bundle {
+		voteCount += group.Len()
 	}
-	return r.listSubscribers()
+	return r.selectSubscribers(voteCount <= maxBackupVotes)
 }
 
 func (r *router) hasFewPeers() bool { return len(r.host.Peers()) <= maxFloodedPeers }
@@ -115,21 +177,23 @@ func (r *router) listDetours(from p2p.ID) []p2p.ID {
 	return selectRandom(excludeID(excludeID(r.host.Relays(), from), r.host.ID()), count)
 }
 
-func (r *router) addSubscriber(peer p2p.ID) {
+func (r *router) addSubscriber(peer p2p.ID, isBackup bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.subscribers[peer] = time.Now().Add(subscriptionDuration)
+	r.subscribers[peer] = subscriber{time.Now().Add(subscriptionDuration), isBackup}
 }
 
-func (r *router) listSubscribers() []p2p.ID {
+func (r *router) listSubscribers() []p2p.ID { return r.selectSubscribers(true) }
+
+func (r *router) selectSubscribers(includesBackups bool) []p2p.ID {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	now, subscribers := time.Now(), make([]p2p.ID, 0, len(r.subscribers))
-	for id, expiry := range r.subscribers {
-		if expiry.After(now) {
-			subscribers = append(subscribers, id)
-		} else {
+	for id, entry := range r.subscribers {
+		if !entry.expiry.After(now) {
 			delete(r.subscribers, id)
+		} else if includesBackups || !entry.isBackup {
+			subscribers = append(subscribers, id)
 		}
 	}
 	return subscribers
@@ -152,7 +216,7 @@ func (r *router) updateUpstreamRelays(getHealth func(p2p.ID) peerHealth) (added 
 			if order := cmp.Compare(getHealth(first), getHealth(second)); order != 0 || len(chosen) > 0 {
 				return order
 			}
-			return cmp.Compare(r.host.GetRoundTrip(first)/proximityResolution, r.host.GetRoundTrip(second)/proximityResolution)
+			return cmp.Compare(r.getDistance(first), r.getDistance(second))
 		})
 		chosen = append(chosen, best)
 		candidates = excludeID(candidates, best)
@@ -160,6 +224,9 @@ func (r *router) updateUpstreamRelays(getHealth func(p2p.ID) peerHealth) (added 
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	added = slices.DeleteFunc(slices.Clone(chosen), func(id p2p.ID) bool { return slices.Contains(r.upstreamRelays, id) })
+	if len(chosen) > 0 && len(r.upstreamRelays) > 0 && chosen[0] != r.upstreamRelays[0] {
+		added = chosen // Both must learn which is the backup.
+	}
 	r.upstreamRelays = chosen
 	return added
 }

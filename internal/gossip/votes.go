@@ -6,11 +6,6 @@ import (
 	"github.com/haltsafe/haltsafe/internal/gossip/votestore"
 )
 
-var deliveries = map[gossippb.Purpose]votestore.Delivery{
-	gossippb.Purpose_PURPOSE_AGGREGATE: votestore.DeliveryCollected,
-	gossippb.Purpose_PURPOSE_BUNDLE:    votestore.DeliveryBundle,
-}
-
 // receiveVotes stores the votes of an envelope. It runs outside the mutex.
 func (g *Gossip) receiveVotes(peer *peerState, envelope *gossippb.Envelope) error {
 	groupsByHeight := map[int64][]*chain.VoteGroup{}
@@ -21,8 +16,12 @@ func (g *Gossip) receiveVotes(peer *peerState, envelope *gossippb.Envelope) erro
 		}
 		groupsByHeight[group.Height] = append(groupsByHeight[group.Height], group)
 	}
+	delivery := votestore.DeliveryForwarded
+	if envelope.HasOwnVotes {
+		delivery = votestore.DeliveryCollected
+	}
 	for height, groups := range groupsByHeight {
-		if err := g.storeVotes(peer, height, groups, deliveries[envelope.Purpose]); err != nil {
+		if err := g.storeVotes(peer, height, groups, delivery); err != nil {
 			return err
 		}
 	}
@@ -121,19 +120,19 @@ func (g *Gossip) flushUpdates(state *heightState) {
 	for _, group := range updates.Votes {
 		g.deliverVotes(state, group)
 		if state.IsCommit(group.Message) {
-			g.sendVotes(gossippb.Purpose_PURPOSE_REPAIR, []*chain.VoteGroup{group}, g.listGuardedCollectors(state))
+			g.sendVotes(KindForwardedVote, []*chain.VoteGroup{group}, g.listGuardedCollectors(state))
 		}
 	}
 	if len(updates.Votes) > 0 && state == g.current && g.floodsVotes() {
-		g.sendVotes(gossippb.Purpose_PURPOSE_REPAIR, updates.Votes, g.ListPeers())
+		g.sendVotes(KindForwardedVote, updates.Votes, g.ListPeers())
 	}
 	for _, conflict := range updates.Conflicts {
 		g.events.push(func() { g.Handler.OnConflict(conflict.ValidatorIndex, conflict.First, conflict.Second) })
 	}
 	for _, bundle := range updates.Bundles {
-		g.sendVotes(gossippb.Purpose_PURPOSE_BUNDLE, bundle.Groups, g.router.listBundleRecipients(bundle.IsRelayed))
+		g.sendVotes(KindForwardedVote, bundle, g.router.listBundleRecipients(bundle))
 		g.confirmOwnVotes()
-		if bundle.IsRelayed && state == g.current {
+		if state == g.current {
 			g.postponeRepair()
 		}
 	}

@@ -68,6 +68,14 @@ func (h gossipHandler) handleBadBlock(height int64, id chain.BlockID) {
 	h.dispatchEvent(consensus.BlockUnavailable{Height: height, Block: id})
 }
 
+func (h gossipHandler) handlePreference(preference gossip.Preference) {
+	override := consensus.RoleOverride{IsSet: preference != gossip.PreferConfigured}
+	if preference == gossip.PreferOtherNode {
+		override.Role = consensus.RoleStandby
+	}
+	h.dispatchEvent(override)
+}
+
 func (h gossipHandler) OnPeerHeight(peer p2p.ID, height int64) {
 	h.syncer.SetPeerHeight(peer, height)
 }

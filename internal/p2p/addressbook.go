@@ -21,6 +21,8 @@ type addressEntry struct {
 	sequence, endorserSequence int64
 	// isConfigured entries are never evicted.
 	isConfigured, isPersistent bool
+	// isNeighbor entries stay connected until a failure.
+	isNeighbor bool
 
 	phase        dialPhase
 	failureCount int
@@ -150,7 +152,7 @@ func (b *addressBook) addRecord(record *verifiedRecord) {
 		return
 	}
 	for _, evicted := range slices.Backward(b.rankEntries()) {
-		if !evicted.isConfigured {
+		if !evicted.isConfigured && !evicted.isNeighbor {
 			b.deleteEntries(func(entry *addressEntry) bool { return entry == evicted })
 			return
 		}
@@ -173,6 +175,7 @@ func (b *addressBook) recordResult(id ID, succeeded bool) {
 	if succeeded {
 		entry.failureCount = 0
 	}
+	entry.isNeighbor = entry.isNeighbor && succeeded
 	if entry.IsFailing == succeeded {
 		entry.IsFailing = !succeeded
 		b.ranked = nil

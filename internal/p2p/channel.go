@@ -12,8 +12,7 @@ const controlChannel Channel = 0
 
 const channelCount = 32
 
-// Priority orders the channels of one connection. A message waits for at most one frame of a
-// lower priority, in addition to what the socket has already buffered.
+// Priority orders the channels. PriorityHigh is sent at once, and the others as fast as the uplink carries them.
 type Priority uint8
 
 // The priorities, highest first.

@@ -50,7 +50,7 @@ func TestSaveAndLoadKey(t *testing.T) {
 }
 
 func TestComputeRelayCount(t *testing.T) {
-	for validatorCount, expected := range map[int]int{4: 16, 240: 16, 241: 32, 500: 48, 1000: 64, 10_000: 64} {
+	for validatorCount, expected := range map[int]int{4: 16, 31: 16, 32: 32, 63: 48, 200: 64, 10_000: 64} {
 		require.Equal(t, expected, ComputeRelayCount(validatorCount))
 	}
 }

@@ -66,6 +66,8 @@ type connection struct {
 	// roundTrip is the lowest measured round-trip time in nanoseconds, or zero.
 	roundTrip         atomic.Int64
 	exchangeRequested atomic.Bool
+	// requestedColumns is that of a neighbor request without an answer.
+	requestedColumns atomic.Uint32
 }
 
 func (c *connection) send(entry *registration, payload []byte) bool {
@@ -75,11 +77,17 @@ func (c *connection) send(entry *registration, payload []byte) bool {
 	}
 	entry.messagesSent.Add(1)
 	entry.bytesSent.Add(uint64(len(payload)))
+	c.host.pacer.schedule(c, entry.Priority, len(payload))
+	return true
+}
+
+// releaseFrames lets the write goroutine send count more frames of priority.
+func (c *connection) releaseFrames(priority Priority, count int) {
+	c.queue.release(priority, count)
 	select {
 	case c.queued <- struct{}{}:
 	default:
 	}
-	return true
 }
 
 func (c *connection) sendControl(control *p2ppb.Control) {

@@ -70,7 +70,8 @@ func (h *Host) dialRelays(ctx context.Context) bool {
 	mayReplace := len(h.Relays()) < minRelaysForRateLimit || !now.Before(book.nextReplacementAt)
 	var dueSeed *addressEntry
 	for rank, entry := range book.rankEntries() {
-		if usableCount >= relayCount && !entry.isPersistent {
+		isPinned := entry.isPersistent || entry.isNeighbor
+		if usableCount >= relayCount && !isPinned {
 			isIdleSeed := entry.isConfigured && entry.phase == dialIdle && h.getConnection(entry.ID) == nil
 			if isIdleSeed && (dueSeed == nil || entry.attemptedAt.Before(dueSeed.attemptedAt)) {
 				dueSeed = entry
@@ -83,7 +84,7 @@ func (h *Host) dialRelays(ctx context.Context) bool {
 			}
 			continue
 		}
-		isReplacement, interval := rank >= relayCount && !entry.isPersistent, relayRedialInterval*time.Duration(relayCount/MinRelayCount)
+		isReplacement, interval := rank >= relayCount && !isPinned, relayRedialInterval*time.Duration(h.getIntervalScale())
 		if isReplacement && rank >= 2*relayCount {
 			interval = otherRedialInterval
 		}

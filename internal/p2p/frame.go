@@ -13,7 +13,8 @@ import (
 // and the next min(left, maxFrameBytes) of them. Frames of different channels interleave.
 const (
 	frameHeaderBytes = 5
-	maxFrameBytes    = 128 << 10
+	// maxFrameBytes fills one TLS record.
+	maxFrameBytes = tlsRecordBytes - frameHeaderBytes
 	// maxPreallocationBytes bounds the memory that a peer can reserve by announcing a message.
 	maxPreallocationBytes = 1 << 20
 	// smallMessageBytes covers votes and heartbeats. A relay handles hundreds of them at once, and
@@ -25,6 +26,8 @@ const (
 var errInvalidData = errors.New("invalid data")
 
 var framePool = sync.Pool{New: func() any { return new([maxFrameBytes]byte) }}
+
+func countFrames(messageBytes int) int { return max(1, (messageBytes+maxFrameBytes-1)/maxFrameBytes) }
 
 // writeFrame writes the first frame of remainder and returns the number of payload bytes in it.
 func writeFrame(writer io.Writer, channel Channel, remainder []byte) (int, error) {

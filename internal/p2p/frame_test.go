@@ -27,6 +27,7 @@ func TestInterleaveUrgentMessageWithLargeOne(t *testing.T) {
 	var queue sendQueue
 	var stream bytes.Buffer
 	require.True(t, queue.push(channels[2], large))
+	queue.release(PriorityLow, countFrames(len(large)))
 	for frameCount := 0; ; frameCount++ {
 		message, found := queue.popFrame()
 		if !found {
@@ -36,6 +37,7 @@ func TestInterleaveUrgentMessageWithLargeOne(t *testing.T) {
 		require.NoError(t, err)
 		if frameCount == 0 {
 			require.True(t, queue.push(channels[1], []byte("vote")))
+			queue.release(PriorityHigh, 1)
 		}
 	}
 	require.Zero(t, queue.queuedBytes)
@@ -57,6 +59,7 @@ func TestDropMessageAtFullQueue(t *testing.T) {
 	require.True(t, queue.push(channels[1], make([]byte, 100)))
 	require.False(t, queue.push(channels[1], make([]byte, 100)))
 	require.True(t, queue.push(channels[2], make([]byte, 100)), "each channel has its own limit")
+	queue.release(PriorityHigh, 1)
 	queue.popFrame()
 	require.True(t, queue.push(channels[1], make([]byte, 100)))
 }

@@ -125,9 +125,8 @@ func (c *connection) authenticate(expected *ID) error {
 // exchangeHellos sends this node's hello before judging the peer's, so both sides can name a mismatch.
 func (c *connection) exchangeHellos() error {
 	var frame bytes.Buffer
-	relayCount := c.host.relayCount.Load()
-	c.intervalScale = relayCount / MinRelayCount
-	extension := &p2ppb.Hello{RelayCount: uint32(relayCount), Appointment: c.host.appointSentry(c.ID)}
+	c.intervalScale = c.host.getIntervalScale()
+	extension := &p2ppb.Hello{IntervalScale: uint32(c.intervalScale), Appointment: c.host.appointSentry(c.ID)}
 	// Concatenating protobuf messages merges them.
 	hello := append(chain.MustMarshal(c.host.hello), chain.MustMarshal(extension)...)
 	_, _ = writeFrame(&frame, controlChannel, hello) // A bytes.Buffer does not fail.
@@ -158,7 +157,7 @@ func (c *connection) acceptHello(payload []byte) error {
 	case len(hello.Moniker) > maxMonikerBytes:
 		return fmt.Errorf("moniker has %d bytes, limit is %d", len(hello.Moniker), maxMonikerBytes)
 	}
-	c.intervalScale = max(c.intervalScale, int32(min(hello.RelayCount, maxRelayCount))/MinRelayCount)
+	c.intervalScale = max(c.intervalScale, int32(min(hello.IntervalScale, maxIntervalScale)))
 	c.Moniker, c.incarnation = hello.Moniker, hello.Incarnation
 	return c.verifyIdentity(&hello)
 }

@@ -3,7 +3,7 @@
 //
 // The topology is not a full mesh. The reachable nodes of the largest validators are the relays, and
 // every node keeps a connection to each relay. Any two nodes are then two hops apart, over as many
-// disjoint paths as there are relays.
+// disjoint paths as there are relays. The other nodes also connect to a few neighbors in their region.
 package p2p
 
 import (
@@ -90,6 +90,10 @@ type Host struct {
 	goroutines      sync.WaitGroup
 	warnings        rate.Sometimes
 
+	pacer         *pacer
+	nearestPeers  atomic.Pointer[[]*connection]
+	preferredHops atomic.Pointer[[]ID]
+
 	// admissionMutex orders the changes of connections with their notifications.
 	admissionMutex sync.Mutex
 	mutex          sync.RWMutex
@@ -140,6 +144,7 @@ func New(options Options) (*Host, error) {
 	}
 	host.verifiedEndorsements, _ = lru.New[string, chain.Address](maxCachedEndorsements)
 	host.bans, _ = simplelru.NewLRU[ID, time.Time](maxBannedPeers, nil) // It fails only for a size below 1.
+	host.pacer = newPacer(host)
 	host.book.getValidators = host.validators.Load
 	host.book.seedDialedAt = host.startedAt
 	if host.relayCount.Store(MinRelayCount); options.Validators != nil {
@@ -187,6 +192,8 @@ func (h *Host) addConfiguredPeers(addresses []string, isPersistent bool) {
 
 // ID returns this node's ID.
 func (h *Host) ID() ID { return h.id }
+
+func (h *Host) getUptime() time.Duration { return time.Since(h.startedAt) }
 
 // ListenAddress returns the bound host:port.
 func (h *Host) ListenAddress() string { return h.listener.Addr().String() }

@@ -81,7 +81,7 @@ func TestDeliverMessagesInOrder(t *testing.T) {
 	registry.MustRegister(hosts[1].Collector())
 	families, err := registry.Gather()
 	require.NoError(t, err)
-	require.Len(t, families, 5)
+	require.Len(t, families, 6)
 }
 
 func TestRefuseIncompatiblePeer(t *testing.T) {

@@ -30,17 +30,18 @@ var (
 	inboundLimits  = livenessLimits{keepalive: 3, unresponsive: 10, timeout: 16}
 )
 
-// The first measurement of a round-trip time competes with other handshakes, so a second follows soon.
+// The first measurement of a round-trip time competes with other handshakes, so two more follow soon.
 const (
 	firstPingTick   = 2
-	secondPingTick  = 16
+	secondPingTick  = 12
+	thirdPingTick   = 40
 	pingPeriodTicks = 128
 )
 
 var errSilent = errors.New("peer is silent")
 
 type liveness struct {
-	// intervalScale grows with the relay set, so that a node's keepalive rate does not.
+	// intervalScale grows with the network, which bounds a relay's rate of keepalives.
 	intervalScale          int32
 	idleTicks, silentTicks atomic.Int32
 	// ageTicks and surplusTicks belong to the maintenance goroutine.
@@ -60,16 +61,17 @@ func (c *connection) isResponsive() bool {
 }
 
 // checkLiveness advances the connection by one tick.
-func (c *connection) checkLiveness(isRelay bool) {
+func (c *connection) checkLiveness() {
 	limits := c.getLivenessLimits()
 	c.ageTicks++
 	isIdle := c.idleTicks.Add(1) >= limits.keepalive
-	isPingDue := c.ageTicks%(pingPeriodTicks*uint(c.intervalScale)) == firstPingTick || c.ageTicks == secondPingTick
+	isPingDue := c.ageTicks%(pingPeriodTicks*uint(c.intervalScale)) == firstPingTick ||
+		c.ageTicks == secondPingTick || c.ageTicks == thirdPingTick
 	switch {
 	case c.silentTicks.Add(1) >= limits.timeout:
 		c.close(fmt.Errorf("%w for %v", errSilent, time.Duration(limits.timeout)*tickInterval))
-	case isRelay && isPingDue:
-		c.sendControl(&p2ppb.Control{Ping: int64(time.Since(c.host.startedAt))})
+	case isPingDue:
+		c.sendControl(&p2ppb.Control{Ping: int64(c.host.getUptime())})
 	case isIdle:
 		c.sendControl(&p2ppb.Control{})
 	}
@@ -89,12 +91,21 @@ func (c *connection) handleControl(payload []byte) error {
 	case control.Appointments != nil:
 		return c.host.acceptAppointments(c, control.Appointments.Appointments)
 	case control.Ping != 0:
-		c.sendControl(&p2ppb.Control{Pong: control.Ping})
+		c.sendControl(&p2ppb.Control{Pong: control.Ping, PongClock: int64(c.host.getUptime())})
 	case control.Pong != 0:
-		elapsed := max(1, int64(time.Since(c.host.startedAt))-control.Pong)
+		now := c.host.getUptime()
+		elapsed := max(1, int64(now)-control.Pong)
 		if lowest := c.roundTrip.Load(); lowest == 0 || elapsed < lowest {
 			c.roundTrip.Store(elapsed)
 		}
+		c.host.pacer.recordPong(pong{
+			peer: c.ID, sentAt: time.Duration(control.Pong), arrivedAt: time.Duration(control.PongClock), answeredAt: now,
+			minRoundTrip: c.getDistance(),
+		})
+	case control.NeighborRequest != 0:
+		c.host.answerNeighborRequest(c, control.NeighborRequest)
+	case len(control.Neighbors) > 0:
+		return c.host.acceptNeighbors(c, control.Neighbors)
 	case control.ExchangeRequest != nil:
 		c.host.answerExchange(c, control.ExchangeRequest)
 	case control.ExchangeResponse != nil:
@@ -103,7 +114,7 @@ func (c *connection) handleControl(payload []byte) error {
 	return nil
 }
 
-// GetRoundTrip returns the lowest round-trip time measured to a relay, or zero if there is none.
+// GetRoundTrip returns the lowest round-trip time measured to a peer, or zero if there is none.
 func (h *Host) GetRoundTrip(id ID) time.Duration {
 	if conn := h.getConnection(id); conn != nil {
 		return time.Duration(conn.roundTrip.Load())

@@ -120,11 +120,18 @@ func (h *Host) GetForwardingPeers(validator chain.Address, from ID) []ID {
 	return excludeID(slices.Concat(nodes, sentries), from)
 }
 
+// SetPreferredHops restricts SelectNextHop to relays, if there are several. The slice must not be modified afterwards.
+func (h *Host) SetPreferredHops(relays []ID) { h.preferredHops.Store(&relays) }
+
 // SelectNextHop returns the relay through which to reach a validator that is no peer: the nearest of a few random
 // ones, so that a relay that drops messages loses few of them.
 func (h *Host) SelectNextHop() (nextHop ID, found bool) {
 	const sampleCount = 3
-	relays, lowest := excludeID(h.Relays(), h.id), time.Duration(math.MaxInt64)
+	relays, lowest := h.Relays(), time.Duration(math.MaxInt64)
+	if preferred := h.preferredHops.Load(); preferred != nil && len(*preferred) > 1 {
+		relays = *preferred
+	}
+	relays = excludeID(relays, h.id)
 	for range min(sampleCount, len(relays)) {
 		relay := relays[rand.IntN(len(relays))]
 		if roundTrip := h.GetRoundTrip(relay); roundTrip < lowest {

@@ -19,6 +19,14 @@ type sendQueue struct {
 	mutex       sync.Mutex
 	messages    [PriorityLow + 1][]queuedMessage
 	queuedBytes [channelCount]int
+	// releasedFrames counts, per priority, the frames that the pacer has released and popFrame has not returned.
+	releasedFrames [PriorityLow + 1]int
+}
+
+func (q *sendQueue) release(priority Priority, frameCount int) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.releasedFrames[priority] += frameCount
 }
 
 // push reports whether the message fitted in its channel's limit.
@@ -34,14 +42,15 @@ func (q *sendQueue) push(entry *registration, payload []byte) bool {
 	return true
 }
 
-// popFrame returns the message of the highest priority and removes its next frame from the queue.
+// popFrame returns the released message of the highest priority, and removes its next frame from the queue.
 func (q *sendQueue) popFrame() (message queuedMessage, found bool) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	for priority, messages := range q.messages {
-		if len(messages) == 0 {
+		if q.releasedFrames[priority] == 0 {
 			continue
 		}
+		q.releasedFrames[priority]--
 		message = messages[0]
 		if len(message.remainder) > maxFrameBytes {
 			messages[0].remainder = message.remainder[maxFrameBytes:]

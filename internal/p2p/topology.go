@@ -10,10 +10,12 @@ import (
 )
 
 const (
-	// MinRelayCount is the number of relays for each validatorsPerRelayGroup validators.
-	MinRelayCount           = 16
-	validatorsPerRelayGroup = 240
-	maxRelayCount           = 4 * MinRelayCount
+	// MinRelayCount is the size of the smallest relay set, and the step by which it grows.
+	MinRelayCount = 16
+	maxRelayCount = 4 * MinRelayCount
+	// Keepalive and redial intervals grow by one step for each linksPerIntervalStep links from relays to validators.
+	linksPerIntervalStep = 6000
+	maxIntervalScale     = 4
 
 	// surplusTimeoutTicks is how long a replacement relay stays connected after it is no longer needed.
 	surplusTimeoutTicks = 20
@@ -23,8 +25,21 @@ var errSurplus = errors.New("peer is no longer a relay")
 
 // ComputeRelayCount returns the size of the relay set, which every node derives from the chain's state.
 func ComputeRelayCount(validatorCount int) int {
-	groupCount := max(1, (validatorCount+validatorsPerRelayGroup-1)/validatorsPerRelayGroup)
-	return min(maxRelayCount, groupCount*MinRelayCount)
+	return min(maxRelayCount, max(1, validatorCount/MinRelayCount)*MinRelayCount)
+}
+
+func (h *Host) getIntervalScale() int32 {
+	validators := h.validators.Load()
+	if validators == nil {
+		return 1
+	}
+	return min(maxIntervalScale, max(1, int32(validators.Len())*h.relayCount.Load()/linksPerIntervalStep))
+}
+
+// IsRelay reports whether id is among Relays.
+func (h *Host) IsRelay(id ID) bool {
+	_, isRelay := slices.BinarySearchFunc(h.Relays(), id, ID.Compare)
+	return isRelay
 }
 
 // SetValidators sizes and ranks the relay set, with effect from the next tick.
@@ -133,6 +148,10 @@ func (h *Host) maintainTopology(ctx context.Context) {
 			tickCount++
 			h.checkConnections()
 			h.announceAppointments()
+			h.updateNearestPeers()
+			if tickCount%neighborSearchTicks == int(h.id[0])%neighborSearchTicks {
+				h.requestNeighbors()
+			}
 			isSearching := tickCount < exchangePeriodTicks || len(h.Relays()) < int(h.relayCount.Load())
 			if isSearching && !isDialing || tickCount%exchangePeriodTicks == 0 {
 				h.requestExchange(h.listConnections())
@@ -145,10 +164,9 @@ func (h *Host) checkConnections() {
 	relays, connections := h.Relays(), h.listConnections()
 	isFull := len(relays) >= int(h.relayCount.Load())
 	for _, conn := range connections {
-		_, isRelay := slices.BinarySearchFunc(relays, conn.ID, ID.Compare)
-		conn.checkLiveness(isRelay)
+		conn.checkLiveness()
 		conn.surplusTicks++
-		if isRelay || !isFull || !conn.Outbound || h.persistentPeers[conn.ID] {
+		if h.IsRelay(conn.ID) || !isFull || !conn.Outbound || h.persistentPeers[conn.ID] || h.book.hasNeighbor(conn.ID) {
 			conn.surplusTicks = 0
 		} else if conn.surplusTicks >= surplusTimeoutTicks {
 			conn.close(errSurplus)

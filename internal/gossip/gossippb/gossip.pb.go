@@ -22,56 +22,58 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// Purpose tells a relay what to do with the votes of an envelope.
-type Purpose int32
+// Hop is a chunk's position on its route.
+type Hop int32
 
 const (
-	// Store them.
-	Purpose_PURPOSE_REPAIR Purpose = 0
-	// They are the sender's own. Collect them, and pass late precommits to the next proposers.
-	Purpose_PURPOSE_AGGREGATE Purpose = 1
-	// They complete a threshold, and every relay has been sent them.
-	Purpose_PURPOSE_BUNDLE Purpose = 2
+	// It answers a BlockRequest.
+	Hop_HOP_REPAIR    Hop = 0
+	Hop_HOP_TO_ROOT   Hop = 1
+	Hop_HOP_FROM_ROOT Hop = 2
+	// From a parent to a child, or from a sentry to its validator.
+	Hop_HOP_FORWARDED Hop = 3
 )
 
-// Enum value maps for Purpose.
+// Enum value maps for Hop.
 var (
-	Purpose_name = map[int32]string{
-		0: "PURPOSE_REPAIR",
-		1: "PURPOSE_AGGREGATE",
-		2: "PURPOSE_BUNDLE",
+	Hop_name = map[int32]string{
+		0: "HOP_REPAIR",
+		1: "HOP_TO_ROOT",
+		2: "HOP_FROM_ROOT",
+		3: "HOP_FORWARDED",
 	}
-	Purpose_value = map[string]int32{
-		"PURPOSE_REPAIR":    0,
-		"PURPOSE_AGGREGATE": 1,
-		"PURPOSE_BUNDLE":    2,
+	Hop_value = map[string]int32{
+		"HOP_REPAIR":    0,
+		"HOP_TO_ROOT":   1,
+		"HOP_FROM_ROOT": 2,
+		"HOP_FORWARDED": 3,
 	}
 )
 
-func (x Purpose) Enum() *Purpose {
-	p := new(Purpose)
+func (x Hop) Enum() *Hop {
+	p := new(Hop)
 	*p = x
 	return p
 }
 
-func (x Purpose) String() string {
+func (x Hop) String() string {
 	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
 }
 
-func (Purpose) Descriptor() protoreflect.EnumDescriptor {
+func (Hop) Descriptor() protoreflect.EnumDescriptor {
 	return file_internal_gossip_gossippb_gossip_proto_enumTypes[0].Descriptor()
 }
 
-func (Purpose) Type() protoreflect.EnumType {
+func (Hop) Type() protoreflect.EnumType {
 	return &file_internal_gossip_gossippb_gossip_proto_enumTypes[0]
 }
 
-func (x Purpose) Number() protoreflect.EnumNumber {
+func (x Hop) Number() protoreflect.EnumNumber {
 	return protoreflect.EnumNumber(x)
 }
 
-// Deprecated: Use Purpose.Descriptor instead.
-func (Purpose) EnumDescriptor() ([]byte, []int) {
+// Deprecated: Use Hop.Descriptor instead.
+func (Hop) EnumDescriptor() ([]byte, []int) {
 	return file_internal_gossip_gossippb_gossip_proto_rawDescGZIP(), []int{0}
 }
 
@@ -136,8 +138,9 @@ func (Scope) EnumDescriptor() ([]byte, []int) {
 type Envelope struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The height that the sender is deciding.
-	Height       int64                    `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
-	Purpose      Purpose                  `protobuf:"varint,3,opt,name=purpose,proto3,enum=haltsafe.gossip.Purpose" json:"purpose,omitempty"`
+	Height int64 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
+	// The votes are the sender's own, for the receiver to pass on as an aggregator.
+	HasOwnVotes  bool                     `protobuf:"varint,3,opt,name=has_own_votes,json=hasOwnVotes,proto3" json:"has_own_votes,omitempty"`
 	Votes        []*chainpb.VoteGroup     `protobuf:"bytes,4,rep,name=votes,proto3" json:"votes,omitempty"`
 	Proposals    []*chainpb.SignedMessage `protobuf:"bytes,5,rep,name=proposals,proto3" json:"proposals,omitempty"`
 	Heartbeat    *Heartbeat               `protobuf:"bytes,6,opt,name=heartbeat,proto3" json:"heartbeat,omitempty"`
@@ -147,9 +150,9 @@ type Envelope struct {
 	CommitRequest *VoteSummary `protobuf:"bytes,10,opt,name=commit_request,json=commitRequest,proto3" json:"commit_request,omitempty"`
 	// This envelope answers an inventory, even if it holds nothing.
 	AnswersInventory bool `protobuf:"varint,11,opt,name=answers_inventory,json=answersInventory,proto3" json:"answers_inventory,omitempty"`
-	AnswersHeartbeat bool `protobuf:"varint,13,opt,name=answers_heartbeat,json=answersHeartbeat,proto3" json:"answers_heartbeat,omitempty"`
 	// The sender holds the blocks of the proposals.
-	HasBlocks     bool `protobuf:"varint,14,opt,name=has_blocks,json=hasBlocks,proto3" json:"has_blocks,omitempty"`
+	HasBlocks     bool          `protobuf:"varint,14,opt,name=has_blocks,json=hasBlocks,proto3" json:"has_blocks,omitempty"`
+	Subscription  *Subscription `protobuf:"bytes,15,opt,name=subscription,proto3" json:"subscription,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -191,11 +194,11 @@ func (x *Envelope) GetHeight() int64 {
 	return 0
 }
 
-func (x *Envelope) GetPurpose() Purpose {
+func (x *Envelope) GetHasOwnVotes() bool {
 	if x != nil {
-		return x.Purpose
+		return x.HasOwnVotes
 	}
-	return Purpose_PURPOSE_REPAIR
+	return false
 }
 
 func (x *Envelope) GetVotes() []*chainpb.VoteGroup {
@@ -247,16 +250,80 @@ func (x *Envelope) GetAnswersInventory() bool {
 	return false
 }
 
-func (x *Envelope) GetAnswersHeartbeat() bool {
+func (x *Envelope) GetHasBlocks() bool {
 	if x != nil {
-		return x.AnswersHeartbeat
+		return x.HasBlocks
 	}
 	return false
 }
 
-func (x *Envelope) GetHasBlocks() bool {
+func (x *Envelope) GetSubscription() *Subscription {
 	if x != nil {
-		return x.HasBlocks
+		return x.Subscription
+	}
+	return nil
+}
+
+// Subscription replaces the chunks that the sender asks of the receiver.
+type Subscription struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Bit i asks for the chunks of column i whose root the receiver is.
+	RootColumns uint32 `protobuf:"varint,1,opt,name=root_columns,json=rootColumns,proto3" json:"root_columns,omitempty"`
+	// Asks for every chunk of the receiver's own column.
+	IsChild bool `protobuf:"varint,2,opt,name=is_child,json=isChild,proto3" json:"is_child,omitempty"`
+	// The sender should be given nothing to forward.
+	IsCongested   bool `protobuf:"varint,3,opt,name=is_congested,json=isCongested,proto3" json:"is_congested,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Subscription) Reset() {
+	*x = Subscription{}
+	mi := &file_internal_gossip_gossippb_gossip_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Subscription) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Subscription) ProtoMessage() {}
+
+func (x *Subscription) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_gossip_gossippb_gossip_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Subscription.ProtoReflect.Descriptor instead.
+func (*Subscription) Descriptor() ([]byte, []int) {
+	return file_internal_gossip_gossippb_gossip_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Subscription) GetRootColumns() uint32 {
+	if x != nil {
+		return x.RootColumns
+	}
+	return 0
+}
+
+func (x *Subscription) GetIsChild() bool {
+	if x != nil {
+		return x.IsChild
+	}
+	return false
+}
+
+func (x *Subscription) GetIsCongested() bool {
+	if x != nil {
+		return x.IsCongested
 	}
 	return false
 }
@@ -265,14 +332,16 @@ func (x *Envelope) GetHasBlocks() bool {
 type Heartbeat struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Asks for the receiver's bundles and broadcasts for the next few seconds.
-	Subscribe     bool `protobuf:"varint,2,opt,name=subscribe,proto3" json:"subscribe,omitempty"`
+	Subscribe bool `protobuf:"varint,2,opt,name=subscribe,proto3" json:"subscribe,omitempty"`
+	// Another relay is the sender's first choice, so it does not need large bundles.
+	IsBackup      bool `protobuf:"varint,3,opt,name=is_backup,json=isBackup,proto3" json:"is_backup,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Heartbeat) Reset() {
 	*x = Heartbeat{}
-	mi := &file_internal_gossip_gossippb_gossip_proto_msgTypes[1]
+	mi := &file_internal_gossip_gossippb_gossip_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -284,7 +353,7 @@ func (x *Heartbeat) String() string {
 func (*Heartbeat) ProtoMessage() {}
 
 func (x *Heartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_gossip_gossippb_gossip_proto_msgTypes[1]
+	mi := &file_internal_gossip_gossippb_gossip_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -297,12 +366,19 @@ func (x *Heartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Heartbeat.ProtoReflect.Descriptor instead.
 func (*Heartbeat) Descriptor() ([]byte, []int) {
-	return file_internal_gossip_gossippb_gossip_proto_rawDescGZIP(), []int{1}
+	return file_internal_gossip_gossippb_gossip_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Heartbeat) GetSubscribe() bool {
 	if x != nil {
 		return x.Subscribe
+	}
+	return false
+}
+
+func (x *Heartbeat) GetIsBackup() bool {
+	if x != nil {
+		return x.IsBackup
 	}
 	return false
 }
@@ -321,7 +397,7 @@ type Inventory struct {
 
 func (x *Inventory) Reset() {
 	*x = Inventory{}
-	mi := &file_internal_gossip_gossippb_gossip_proto_msgTypes[2]
+	mi := &file_internal_gossip_gossippb_gossip_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -333,7 +409,7 @@ func (x *Inventory) String() string {
 func (*Inventory) ProtoMessage() {}
 
 func (x *Inventory) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_gossip_gossippb_gossip_proto_msgTypes[2]
+	mi := &file_internal_gossip_gossippb_gossip_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -346,7 +422,7 @@ func (x *Inventory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inventory.ProtoReflect.Descriptor instead.
 func (*Inventory) Descriptor() ([]byte, []int) {
-	return file_internal_gossip_gossippb_gossip_proto_rawDescGZIP(), []int{2}
+	return file_internal_gossip_gossippb_gossip_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Inventory) GetRound() int32 {
@@ -387,7 +463,7 @@ type VoteSummary struct {
 
 func (x *VoteSummary) Reset() {
 	*x = VoteSummary{}
-	mi := &file_internal_gossip_gossippb_gossip_proto_msgTypes[3]
+	mi := &file_internal_gossip_gossippb_gossip_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -399,7 +475,7 @@ func (x *VoteSummary) String() string {
 func (*VoteSummary) ProtoMessage() {}
 
 func (x *VoteSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_gossip_gossippb_gossip_proto_msgTypes[3]
+	mi := &file_internal_gossip_gossippb_gossip_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -412,7 +488,7 @@ func (x *VoteSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VoteSummary.ProtoReflect.Descriptor instead.
 func (*VoteSummary) Descriptor() ([]byte, []int) {
-	return file_internal_gossip_gossippb_gossip_proto_rawDescGZIP(), []int{3}
+	return file_internal_gossip_gossippb_gossip_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *VoteSummary) GetMessage() *chainpb.Message {
@@ -429,20 +505,23 @@ func (x *VoteSummary) GetSigners() []byte {
 	return nil
 }
 
-// BlockRequest is answered with shards.
+// BlockRequest is answered with chunks.
 type BlockRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Height int64                  `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
 	Id     *chainpb.BlockID       `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
-	// Bit i is set if the sender holds shard i.
-	HeldShards    uint32 `protobuf:"varint,3,opt,name=held_shards,json=heldShards,proto3" json:"held_shards,omitempty"`
+	// The root of the chunks that the sender holds, and a bitmap of them.
+	Root []byte `protobuf:"bytes,3,opt,name=root,proto3" json:"root,omitempty"`
+	Held []byte `protobuf:"bytes,4,opt,name=held,proto3" json:"held,omitempty"`
+	// The most chunks to send.
+	Count         uint32 `protobuf:"varint,5,opt,name=count,proto3" json:"count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *BlockRequest) Reset() {
 	*x = BlockRequest{}
-	mi := &file_internal_gossip_gossippb_gossip_proto_msgTypes[4]
+	mi := &file_internal_gossip_gossippb_gossip_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -454,7 +533,7 @@ func (x *BlockRequest) String() string {
 func (*BlockRequest) ProtoMessage() {}
 
 func (x *BlockRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_gossip_gossippb_gossip_proto_msgTypes[4]
+	mi := &file_internal_gossip_gossippb_gossip_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -467,7 +546,7 @@ func (x *BlockRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockRequest.ProtoReflect.Descriptor instead.
 func (*BlockRequest) Descriptor() ([]byte, []int) {
-	return file_internal_gossip_gossippb_gossip_proto_rawDescGZIP(), []int{4}
+	return file_internal_gossip_gossippb_gossip_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *BlockRequest) GetHeight() int64 {
@@ -484,46 +563,62 @@ func (x *BlockRequest) GetId() *chainpb.BlockID {
 	return nil
 }
 
-func (x *BlockRequest) GetHeldShards() uint32 {
+func (x *BlockRequest) GetRoot() []byte {
 	if x != nil {
-		return x.HeldShards
+		return x.Root
+	}
+	return nil
+}
+
+func (x *BlockRequest) GetHeld() []byte {
+	if x != nil {
+		return x.Held
+	}
+	return nil
+}
+
+func (x *BlockRequest) GetCount() uint32 {
+	if x != nil {
+		return x.Count
 	}
 	return 0
 }
 
-// Shard is the message of the shard channel.
-type Shard struct {
+// Chunk is the message of the chunk channel.
+type Chunk struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Either the proposal of the block or, in the answer to a BlockRequest, its height and ID.
+	// Either the block's proposal with origin or, in the answer to a BlockRequest, its height and ID.
 	Proposal *chainpb.SignedMessage `protobuf:"bytes,1,opt,name=proposal,proto3" json:"proposal,omitempty"`
-	Height   int64                  `protobuf:"varint,2,opt,name=height,proto3" json:"height,omitempty"`
-	Id       *chainpb.BlockID       `protobuf:"bytes,3,opt,name=id,proto3" json:"id,omitempty"`
-	// The block's size (4 bytes, big endian), then the SHA-256 digest of each shard.
-	Manifest []byte `protobuf:"bytes,4,opt,name=manifest,proto3" json:"manifest,omitempty"`
-	Index    uint32 `protobuf:"varint,5,opt,name=index,proto3" json:"index,omitempty"`
-	// If lane_count is not zero, the receiver forwards the shard to its peers in this lane.
-	Lane          uint32 `protobuf:"varint,6,opt,name=lane,proto3" json:"lane,omitempty"`
-	LaneCount     uint32 `protobuf:"varint,7,opt,name=lane_count,json=laneCount,proto3" json:"lane_count,omitempty"`
-	Data          []byte `protobuf:"bytes,8,opt,name=data,proto3" json:"data,omitempty"`
+	// The ID of a node of the proposer, its signature of block_bytes, root and the proposal, and its endorsement.
+	Origin     []byte           `protobuf:"bytes,2,opt,name=origin,proto3" json:"origin,omitempty"`
+	Height     int64            `protobuf:"varint,3,opt,name=height,proto3" json:"height,omitempty"`
+	Id         *chainpb.BlockID `protobuf:"bytes,4,opt,name=id,proto3" json:"id,omitempty"`
+	BlockBytes uint32           `protobuf:"varint,5,opt,name=block_bytes,json=blockBytes,proto3" json:"block_bytes,omitempty"`
+	// The root of a Merkle tree over all chunks.
+	Root          []byte `protobuf:"bytes,6,opt,name=root,proto3" json:"root,omitempty"`
+	Hop           Hop    `protobuf:"varint,7,opt,name=hop,proto3,enum=haltsafe.gossip.Hop" json:"hop,omitempty"`
+	Index         uint32 `protobuf:"varint,8,opt,name=index,proto3" json:"index,omitempty"`
+	Proof         []byte `protobuf:"bytes,9,opt,name=proof,proto3" json:"proof,omitempty"`
+	Data          []byte `protobuf:"bytes,10,opt,name=data,proto3" json:"data,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Shard) Reset() {
-	*x = Shard{}
-	mi := &file_internal_gossip_gossippb_gossip_proto_msgTypes[5]
+func (x *Chunk) Reset() {
+	*x = Chunk{}
+	mi := &file_internal_gossip_gossippb_gossip_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Shard) String() string {
+func (x *Chunk) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Shard) ProtoMessage() {}
+func (*Chunk) ProtoMessage() {}
 
-func (x *Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_gossip_gossippb_gossip_proto_msgTypes[5]
+func (x *Chunk) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_gossip_gossippb_gossip_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -534,61 +629,75 @@ func (x *Shard) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Shard.ProtoReflect.Descriptor instead.
-func (*Shard) Descriptor() ([]byte, []int) {
-	return file_internal_gossip_gossippb_gossip_proto_rawDescGZIP(), []int{5}
+// Deprecated: Use Chunk.ProtoReflect.Descriptor instead.
+func (*Chunk) Descriptor() ([]byte, []int) {
+	return file_internal_gossip_gossippb_gossip_proto_rawDescGZIP(), []int{6}
 }
 
-func (x *Shard) GetProposal() *chainpb.SignedMessage {
+func (x *Chunk) GetProposal() *chainpb.SignedMessage {
 	if x != nil {
 		return x.Proposal
 	}
 	return nil
 }
 
-func (x *Shard) GetHeight() int64 {
+func (x *Chunk) GetOrigin() []byte {
+	if x != nil {
+		return x.Origin
+	}
+	return nil
+}
+
+func (x *Chunk) GetHeight() int64 {
 	if x != nil {
 		return x.Height
 	}
 	return 0
 }
 
-func (x *Shard) GetId() *chainpb.BlockID {
+func (x *Chunk) GetId() *chainpb.BlockID {
 	if x != nil {
 		return x.Id
 	}
 	return nil
 }
 
-func (x *Shard) GetManifest() []byte {
+func (x *Chunk) GetBlockBytes() uint32 {
 	if x != nil {
-		return x.Manifest
+		return x.BlockBytes
+	}
+	return 0
+}
+
+func (x *Chunk) GetRoot() []byte {
+	if x != nil {
+		return x.Root
 	}
 	return nil
 }
 
-func (x *Shard) GetIndex() uint32 {
+func (x *Chunk) GetHop() Hop {
+	if x != nil {
+		return x.Hop
+	}
+	return Hop_HOP_REPAIR
+}
+
+func (x *Chunk) GetIndex() uint32 {
 	if x != nil {
 		return x.Index
 	}
 	return 0
 }
 
-func (x *Shard) GetLane() uint32 {
+func (x *Chunk) GetProof() []byte {
 	if x != nil {
-		return x.Lane
+		return x.Proof
 	}
-	return 0
+	return nil
 }
 
-func (x *Shard) GetLaneCount() uint32 {
-	if x != nil {
-		return x.LaneCount
-	}
-	return 0
-}
-
-func (x *Shard) GetData() []byte {
+func (x *Chunk) GetData() []byte {
 	if x != nil {
 		return x.Data
 	}
@@ -620,7 +729,7 @@ type Routed struct {
 
 func (x *Routed) Reset() {
 	*x = Routed{}
-	mi := &file_internal_gossip_gossippb_gossip_proto_msgTypes[6]
+	mi := &file_internal_gossip_gossippb_gossip_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -632,7 +741,7 @@ func (x *Routed) String() string {
 func (*Routed) ProtoMessage() {}
 
 func (x *Routed) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_gossip_gossippb_gossip_proto_msgTypes[6]
+	mi := &file_internal_gossip_gossippb_gossip_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -645,7 +754,7 @@ func (x *Routed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Routed.ProtoReflect.Descriptor instead.
 func (*Routed) Descriptor() ([]byte, []int) {
-	return file_internal_gossip_gossippb_gossip_proto_rawDescGZIP(), []int{6}
+	return file_internal_gossip_gossippb_gossip_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Routed) GetIncarnation() uint64 {
@@ -729,7 +838,7 @@ type StatementMessage struct {
 
 func (x *StatementMessage) Reset() {
 	*x = StatementMessage{}
-	mi := &file_internal_gossip_gossippb_gossip_proto_msgTypes[7]
+	mi := &file_internal_gossip_gossippb_gossip_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -741,7 +850,7 @@ func (x *StatementMessage) String() string {
 func (*StatementMessage) ProtoMessage() {}
 
 func (x *StatementMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_gossip_gossippb_gossip_proto_msgTypes[7]
+	mi := &file_internal_gossip_gossippb_gossip_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -754,7 +863,7 @@ func (x *StatementMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatementMessage.ProtoReflect.Descriptor instead.
 func (*StatementMessage) Descriptor() ([]byte, []int) {
-	return file_internal_gossip_gossippb_gossip_proto_rawDescGZIP(), []int{7}
+	return file_internal_gossip_gossippb_gossip_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *StatementMessage) GetChallenge() *Challenge {
@@ -776,14 +885,16 @@ type Challenge struct {
 	Nonce []byte                 `protobuf:"bytes,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	Scope Scope                  `protobuf:"varint,2,opt,name=scope,proto3,enum=haltsafe.gossip.Scope" json:"scope,omitempty"`
 	// The nodes whose endorsements the sender holds, each as the first 8 bytes of SHA-256(ID, validator address), sorted.
-	KnownNodes    []uint64 `protobuf:"fixed64,3,rep,packed,name=known_nodes,json=knownNodes,proto3" json:"known_nodes,omitempty"`
+	KnownNodes []uint64 `protobuf:"fixed64,3,rep,packed,name=known_nodes,json=knownNodes,proto3" json:"known_nodes,omitempty"`
+	// The sender needs only a quorum.
+	IsPartial     bool `protobuf:"varint,4,opt,name=is_partial,json=isPartial,proto3" json:"is_partial,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Challenge) Reset() {
 	*x = Challenge{}
-	mi := &file_internal_gossip_gossippb_gossip_proto_msgTypes[8]
+	mi := &file_internal_gossip_gossippb_gossip_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -795,7 +906,7 @@ func (x *Challenge) String() string {
 func (*Challenge) ProtoMessage() {}
 
 func (x *Challenge) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_gossip_gossippb_gossip_proto_msgTypes[8]
+	mi := &file_internal_gossip_gossippb_gossip_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -808,7 +919,7 @@ func (x *Challenge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Challenge.ProtoReflect.Descriptor instead.
 func (*Challenge) Descriptor() ([]byte, []int) {
-	return file_internal_gossip_gossippb_gossip_proto_rawDescGZIP(), []int{8}
+	return file_internal_gossip_gossippb_gossip_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Challenge) GetNonce() []byte {
@@ -832,6 +943,13 @@ func (x *Challenge) GetKnownNodes() []uint64 {
 	return nil
 }
 
+func (x *Challenge) GetIsPartial() bool {
+	if x != nil {
+		return x.IsPartial
+	}
+	return false
+}
+
 // Statements answers a challenge. One challenge may get many.
 type Statements struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -845,7 +963,7 @@ type Statements struct {
 
 func (x *Statements) Reset() {
 	*x = Statements{}
-	mi := &file_internal_gossip_gossippb_gossip_proto_msgTypes[9]
+	mi := &file_internal_gossip_gossippb_gossip_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -857,7 +975,7 @@ func (x *Statements) String() string {
 func (*Statements) ProtoMessage() {}
 
 func (x *Statements) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_gossip_gossippb_gossip_proto_msgTypes[9]
+	mi := &file_internal_gossip_gossippb_gossip_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -870,7 +988,7 @@ func (x *Statements) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Statements.ProtoReflect.Descriptor instead.
 func (*Statements) Descriptor() ([]byte, []int) {
-	return file_internal_gossip_gossippb_gossip_proto_rawDescGZIP(), []int{9}
+	return file_internal_gossip_gossippb_gossip_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Statements) GetNonce() []byte {
@@ -910,7 +1028,7 @@ type Statement struct {
 
 func (x *Statement) Reset() {
 	*x = Statement{}
-	mi := &file_internal_gossip_gossippb_gossip_proto_msgTypes[10]
+	mi := &file_internal_gossip_gossippb_gossip_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -922,7 +1040,7 @@ func (x *Statement) String() string {
 func (*Statement) ProtoMessage() {}
 
 func (x *Statement) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_gossip_gossippb_gossip_proto_msgTypes[10]
+	mi := &file_internal_gossip_gossippb_gossip_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -935,7 +1053,7 @@ func (x *Statement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Statement.ProtoReflect.Descriptor instead.
 func (*Statement) Descriptor() ([]byte, []int) {
-	return file_internal_gossip_gossippb_gossip_proto_rawDescGZIP(), []int{10}
+	return file_internal_gossip_gossippb_gossip_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Statement) GetKnownNode() uint64 {
@@ -991,10 +1109,10 @@ var File_internal_gossip_gossippb_gossip_proto protoreflect.FileDescriptor
 
 const file_internal_gossip_gossippb_gossip_proto_rawDesc = "" +
 	"\n" +
-	"%internal/gossip/gossippb/gossip.proto\x12\x0fhaltsafe.gossip\x1a\"internal/chain/chainpb/chain.proto\"\xcc\x04\n" +
+	"%internal/gossip/gossippb/gossip.proto\x12\x0fhaltsafe.gossip\x1a\"internal/chain/chainpb/chain.proto\"\xd2\x04\n" +
 	"\bEnvelope\x12\x16\n" +
-	"\x06height\x18\x01 \x01(\x03R\x06height\x122\n" +
-	"\apurpose\x18\x03 \x01(\x0e2\x18.haltsafe.gossip.PurposeR\apurpose\x12/\n" +
+	"\x06height\x18\x01 \x01(\x03R\x06height\x12\"\n" +
+	"\rhas_own_votes\x18\x03 \x01(\bR\vhasOwnVotes\x12/\n" +
 	"\x05votes\x18\x04 \x03(\v2\x19.haltsafe.chain.VoteGroupR\x05votes\x12;\n" +
 	"\tproposals\x18\x05 \x03(\v2\x1d.haltsafe.chain.SignedMessageR\tproposals\x128\n" +
 	"\theartbeat\x18\x06 \x01(\v2\x1a.haltsafe.gossip.HeartbeatR\theartbeat\x128\n" +
@@ -1002,12 +1120,17 @@ const file_internal_gossip_gossippb_gossip_proto_rawDesc = "" +
 	"\rblock_request\x18\t \x01(\v2\x1d.haltsafe.gossip.BlockRequestR\fblockRequest\x12C\n" +
 	"\x0ecommit_request\x18\n" +
 	" \x01(\v2\x1c.haltsafe.gossip.VoteSummaryR\rcommitRequest\x12+\n" +
-	"\x11answers_inventory\x18\v \x01(\bR\x10answersInventory\x12+\n" +
-	"\x11answers_heartbeat\x18\r \x01(\bR\x10answersHeartbeat\x12\x1d\n" +
+	"\x11answers_inventory\x18\v \x01(\bR\x10answersInventory\x12\x1d\n" +
 	"\n" +
-	"has_blocks\x18\x0e \x01(\bR\thasBlocksJ\x04\b\x02\x10\x03J\x04\b\a\x10\bJ\x04\b\f\x10\r\")\n" +
+	"has_blocks\x18\x0e \x01(\bR\thasBlocks\x12A\n" +
+	"\fsubscription\x18\x0f \x01(\v2\x1d.haltsafe.gossip.SubscriptionR\fsubscriptionJ\x04\b\x02\x10\x03J\x04\b\a\x10\bJ\x04\b\f\x10\r\"o\n" +
+	"\fSubscription\x12!\n" +
+	"\froot_columns\x18\x01 \x01(\rR\vrootColumns\x12\x19\n" +
+	"\bis_child\x18\x02 \x01(\bR\aisChild\x12!\n" +
+	"\fis_congested\x18\x03 \x01(\bR\visCongested\"F\n" +
 	"\tHeartbeat\x12\x1c\n" +
-	"\tsubscribe\x18\x02 \x01(\bR\tsubscribe\"\x93\x01\n" +
+	"\tsubscribe\x18\x02 \x01(\bR\tsubscribe\x12\x1b\n" +
+	"\tis_backup\x18\x03 \x01(\bR\bisBackup\"\x93\x01\n" +
 	"\tInventory\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x05R\x05round\x12!\n" +
 	"\fhas_proposal\x18\x02 \x01(\bR\vhasProposal\x122\n" +
@@ -1015,22 +1138,26 @@ const file_internal_gossip_gossippb_gossip_proto_rawDesc = "" +
 	"\bis_reply\x18\x04 \x01(\bR\aisReply\"Z\n" +
 	"\vVoteSummary\x121\n" +
 	"\amessage\x18\x01 \x01(\v2\x17.haltsafe.chain.MessageR\amessage\x12\x18\n" +
-	"\asigners\x18\x02 \x01(\fR\asigners\"p\n" +
+	"\asigners\x18\x02 \x01(\fR\asigners\"\x8d\x01\n" +
 	"\fBlockRequest\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x03R\x06height\x12'\n" +
-	"\x02id\x18\x02 \x01(\v2\x17.haltsafe.chain.BlockIDR\x02id\x12\x1f\n" +
-	"\vheld_shards\x18\x03 \x01(\rR\n" +
-	"heldShards\"\xfc\x01\n" +
-	"\x05Shard\x129\n" +
+	"\x02id\x18\x02 \x01(\v2\x17.haltsafe.chain.BlockIDR\x02id\x12\x12\n" +
+	"\x04root\x18\x03 \x01(\fR\x04root\x12\x12\n" +
+	"\x04held\x18\x04 \x01(\fR\x04held\x12\x14\n" +
+	"\x05count\x18\x05 \x01(\rR\x05count\"\xb8\x02\n" +
+	"\x05Chunk\x129\n" +
 	"\bproposal\x18\x01 \x01(\v2\x1d.haltsafe.chain.SignedMessageR\bproposal\x12\x16\n" +
-	"\x06height\x18\x02 \x01(\x03R\x06height\x12'\n" +
-	"\x02id\x18\x03 \x01(\v2\x17.haltsafe.chain.BlockIDR\x02id\x12\x1a\n" +
-	"\bmanifest\x18\x04 \x01(\fR\bmanifest\x12\x14\n" +
-	"\x05index\x18\x05 \x01(\rR\x05index\x12\x12\n" +
-	"\x04lane\x18\x06 \x01(\rR\x04lane\x12\x1d\n" +
-	"\n" +
-	"lane_count\x18\a \x01(\rR\tlaneCount\x12\x12\n" +
-	"\x04data\x18\b \x01(\fR\x04data\"\xaf\x02\n" +
+	"\x06origin\x18\x02 \x01(\fR\x06origin\x12\x16\n" +
+	"\x06height\x18\x03 \x01(\x03R\x06height\x12'\n" +
+	"\x02id\x18\x04 \x01(\v2\x17.haltsafe.chain.BlockIDR\x02id\x12\x1f\n" +
+	"\vblock_bytes\x18\x05 \x01(\rR\n" +
+	"blockBytes\x12\x12\n" +
+	"\x04root\x18\x06 \x01(\fR\x04root\x12&\n" +
+	"\x03hop\x18\a \x01(\x0e2\x14.haltsafe.gossip.HopR\x03hop\x12\x14\n" +
+	"\x05index\x18\b \x01(\rR\x05index\x12\x14\n" +
+	"\x05proof\x18\t \x01(\fR\x05proof\x12\x12\n" +
+	"\x04data\x18\n" +
+	" \x01(\fR\x04data\"\xaf\x02\n" +
 	"\x06Routed\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x1a\n" +
 	"\bsequence\x18\x06 \x01(\x04R\bsequence\x12\x16\n" +
@@ -1047,12 +1174,14 @@ const file_internal_gossip_gossippb_gossip_proto_rawDesc = "" +
 	"\tchallenge\x18\x01 \x01(\v2\x1a.haltsafe.gossip.ChallengeR\tchallenge\x12;\n" +
 	"\n" +
 	"statements\x18\x02 \x01(\v2\x1b.haltsafe.gossip.StatementsR\n" +
-	"statements\"p\n" +
+	"statements\"\x8f\x01\n" +
 	"\tChallenge\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\fR\x05nonce\x12,\n" +
 	"\x05scope\x18\x02 \x01(\x0e2\x16.haltsafe.gossip.ScopeR\x05scope\x12\x1f\n" +
 	"\vknown_nodes\x18\x03 \x03(\x06R\n" +
-	"knownNodes\"r\n" +
+	"knownNodes\x12\x1d\n" +
+	"\n" +
+	"is_partial\x18\x04 \x01(\bR\tisPartial\"r\n" +
 	"\n" +
 	"Statements\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\fR\x05nonce\x12\x12\n" +
@@ -1068,11 +1197,13 @@ const file_internal_gossip_gossippb_gossip_proto_rawDesc = "" +
 	"\x06height\x18\x04 \x01(\x03R\x06height\x12'\n" +
 	"\x0fprecommit_bound\x18\x05 \x01(\x12R\x0eprecommitBound\x12\x19\n" +
 	"\bcan_vote\x18\x06 \x01(\bR\acanVote\x12\x1c\n" +
-	"\tsignature\x18\a \x01(\fR\tsignature*H\n" +
-	"\aPurpose\x12\x12\n" +
-	"\x0ePURPOSE_REPAIR\x10\x00\x12\x15\n" +
-	"\x11PURPOSE_AGGREGATE\x10\x01\x12\x12\n" +
-	"\x0ePURPOSE_BUNDLE\x10\x02*Q\n" +
+	"\tsignature\x18\a \x01(\fR\tsignature*L\n" +
+	"\x03Hop\x12\x0e\n" +
+	"\n" +
+	"HOP_REPAIR\x10\x00\x12\x0f\n" +
+	"\vHOP_TO_ROOT\x10\x01\x12\x11\n" +
+	"\rHOP_FROM_ROOT\x10\x02\x12\x11\n" +
+	"\rHOP_FORWARDED\x10\x03*Q\n" +
 	"\x05Scope\x12\x10\n" +
 	"\fSCOPE_DIRECT\x10\x00\x12\x11\n" +
 	"\rSCOPE_COLLECT\x10\x01\x12\x12\n" +
@@ -1092,48 +1223,50 @@ func file_internal_gossip_gossippb_gossip_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_gossip_gossippb_gossip_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_gossip_gossippb_gossip_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_internal_gossip_gossippb_gossip_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_internal_gossip_gossippb_gossip_proto_goTypes = []any{
-	(Purpose)(0),                  // 0: haltsafe.gossip.Purpose
+	(Hop)(0),                      // 0: haltsafe.gossip.Hop
 	(Scope)(0),                    // 1: haltsafe.gossip.Scope
 	(*Envelope)(nil),              // 2: haltsafe.gossip.Envelope
-	(*Heartbeat)(nil),             // 3: haltsafe.gossip.Heartbeat
-	(*Inventory)(nil),             // 4: haltsafe.gossip.Inventory
-	(*VoteSummary)(nil),           // 5: haltsafe.gossip.VoteSummary
-	(*BlockRequest)(nil),          // 6: haltsafe.gossip.BlockRequest
-	(*Shard)(nil),                 // 7: haltsafe.gossip.Shard
-	(*Routed)(nil),                // 8: haltsafe.gossip.Routed
-	(*StatementMessage)(nil),      // 9: haltsafe.gossip.StatementMessage
-	(*Challenge)(nil),             // 10: haltsafe.gossip.Challenge
-	(*Statements)(nil),            // 11: haltsafe.gossip.Statements
-	(*Statement)(nil),             // 12: haltsafe.gossip.Statement
-	(*chainpb.VoteGroup)(nil),     // 13: haltsafe.chain.VoteGroup
-	(*chainpb.SignedMessage)(nil), // 14: haltsafe.chain.SignedMessage
-	(*chainpb.Message)(nil),       // 15: haltsafe.chain.Message
-	(*chainpb.BlockID)(nil),       // 16: haltsafe.chain.BlockID
+	(*Subscription)(nil),          // 3: haltsafe.gossip.Subscription
+	(*Heartbeat)(nil),             // 4: haltsafe.gossip.Heartbeat
+	(*Inventory)(nil),             // 5: haltsafe.gossip.Inventory
+	(*VoteSummary)(nil),           // 6: haltsafe.gossip.VoteSummary
+	(*BlockRequest)(nil),          // 7: haltsafe.gossip.BlockRequest
+	(*Chunk)(nil),                 // 8: haltsafe.gossip.Chunk
+	(*Routed)(nil),                // 9: haltsafe.gossip.Routed
+	(*StatementMessage)(nil),      // 10: haltsafe.gossip.StatementMessage
+	(*Challenge)(nil),             // 11: haltsafe.gossip.Challenge
+	(*Statements)(nil),            // 12: haltsafe.gossip.Statements
+	(*Statement)(nil),             // 13: haltsafe.gossip.Statement
+	(*chainpb.VoteGroup)(nil),     // 14: haltsafe.chain.VoteGroup
+	(*chainpb.SignedMessage)(nil), // 15: haltsafe.chain.SignedMessage
+	(*chainpb.Message)(nil),       // 16: haltsafe.chain.Message
+	(*chainpb.BlockID)(nil),       // 17: haltsafe.chain.BlockID
 }
 var file_internal_gossip_gossippb_gossip_proto_depIdxs = []int32{
-	0,  // 0: haltsafe.gossip.Envelope.purpose:type_name -> haltsafe.gossip.Purpose
-	13, // 1: haltsafe.gossip.Envelope.votes:type_name -> haltsafe.chain.VoteGroup
-	14, // 2: haltsafe.gossip.Envelope.proposals:type_name -> haltsafe.chain.SignedMessage
-	3,  // 3: haltsafe.gossip.Envelope.heartbeat:type_name -> haltsafe.gossip.Heartbeat
-	4,  // 4: haltsafe.gossip.Envelope.inventory:type_name -> haltsafe.gossip.Inventory
-	6,  // 5: haltsafe.gossip.Envelope.block_request:type_name -> haltsafe.gossip.BlockRequest
-	5,  // 6: haltsafe.gossip.Envelope.commit_request:type_name -> haltsafe.gossip.VoteSummary
-	5,  // 7: haltsafe.gossip.Inventory.votes:type_name -> haltsafe.gossip.VoteSummary
-	15, // 8: haltsafe.gossip.VoteSummary.message:type_name -> haltsafe.chain.Message
-	16, // 9: haltsafe.gossip.BlockRequest.id:type_name -> haltsafe.chain.BlockID
-	14, // 10: haltsafe.gossip.Shard.proposal:type_name -> haltsafe.chain.SignedMessage
-	16, // 11: haltsafe.gossip.Shard.id:type_name -> haltsafe.chain.BlockID
-	10, // 12: haltsafe.gossip.StatementMessage.challenge:type_name -> haltsafe.gossip.Challenge
-	11, // 13: haltsafe.gossip.StatementMessage.statements:type_name -> haltsafe.gossip.Statements
-	1,  // 14: haltsafe.gossip.Challenge.scope:type_name -> haltsafe.gossip.Scope
-	12, // 15: haltsafe.gossip.Statements.statements:type_name -> haltsafe.gossip.Statement
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	14, // 0: haltsafe.gossip.Envelope.votes:type_name -> haltsafe.chain.VoteGroup
+	15, // 1: haltsafe.gossip.Envelope.proposals:type_name -> haltsafe.chain.SignedMessage
+	4,  // 2: haltsafe.gossip.Envelope.heartbeat:type_name -> haltsafe.gossip.Heartbeat
+	5,  // 3: haltsafe.gossip.Envelope.inventory:type_name -> haltsafe.gossip.Inventory
+	7,  // 4: haltsafe.gossip.Envelope.block_request:type_name -> haltsafe.gossip.BlockRequest
+	6,  // 5: haltsafe.gossip.Envelope.commit_request:type_name -> haltsafe.gossip.VoteSummary
+	3,  // 6: haltsafe.gossip.Envelope.subscription:type_name -> haltsafe.gossip.Subscription
+	6,  // 7: haltsafe.gossip.Inventory.votes:type_name -> haltsafe.gossip.VoteSummary
+	16, // 8: haltsafe.gossip.VoteSummary.message:type_name -> haltsafe.chain.Message
+	17, // 9: haltsafe.gossip.BlockRequest.id:type_name -> haltsafe.chain.BlockID
+	15, // 10: haltsafe.gossip.Chunk.proposal:type_name -> haltsafe.chain.SignedMessage
+	17, // 11: haltsafe.gossip.Chunk.id:type_name -> haltsafe.chain.BlockID
+	0,  // 12: haltsafe.gossip.Chunk.hop:type_name -> haltsafe.gossip.Hop
+	11, // 13: haltsafe.gossip.StatementMessage.challenge:type_name -> haltsafe.gossip.Challenge
+	12, // 14: haltsafe.gossip.StatementMessage.statements:type_name -> haltsafe.gossip.Statements
+	1,  // 15: haltsafe.gossip.Challenge.scope:type_name -> haltsafe.gossip.Scope
+	13, // 16: haltsafe.gossip.Statements.statements:type_name -> haltsafe.gossip.Statement
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_internal_gossip_gossippb_gossip_proto_init() }
@@ -1147,7 +1280,7 @@ func file_internal_gossip_gossippb_gossip_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_gossip_gossippb_gossip_proto_rawDesc), len(file_internal_gossip_gossippb_gossip_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

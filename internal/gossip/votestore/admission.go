@@ -13,11 +13,10 @@ const maxVotesPerSlot = 2
 // Delivery is the way in which votes arrived.
 type Delivery uint8
 
-// Votes come in the answer to a request, from their voter to an aggregator, or in a bundle.
+// An aggregator collects votes from their voters, and must pass them on.
 const (
-	DeliveryRepair Delivery = iota
+	DeliveryForwarded Delivery = iota
 	DeliveryCollected
-	DeliveryBundle
 )
 
 // provesRound reports whether groups hold votes of more than a third of the power in round.
@@ -137,7 +136,7 @@ func (s *Store) AddOwnVotes(group *chain.VoteGroup, delivery Delivery) bool {
 // AdoptCommit makes commit, which the node has verified, the decision.
 func (s *Store) AdoptCommit(commit *chain.VoteGroup) {
 	s.advanceWindow(commit.Round)
-	s.storeVerifiedVotes(commit, DeliveryBundle)
+	s.storeVerifiedVotes(commit, DeliveryForwarded)
 	s.commit = s.findTally(commit.Message)
 }
 

@@ -1,50 +1,38 @@
 package votestore
 
-import (
-	"slices"
+import "github.com/haltsafe/haltsafe/internal/chain"
 
-	"github.com/haltsafe/haltsafe/internal/chain"
-)
-
-// isMinority reports whether another message of the same step has more support than that of minority.
-func (s *roundState) isMinority(minority *tally) bool {
-	return slices.ContainsFunc(s.tallies, func(other *tally) bool {
-		return other.Step == minority.Step && other != minority &&
-			(other.quorum.isMet || other.quorum.candidatePower > minority.quorum.candidatePower)
-	})
+// Forwarding holds votes that this node has collected from their voters.
+type Forwarding struct {
+	*chain.VoteGroup
+	// IsLate is set if they all arrived after the quorum for their message, so that only the next block needs them.
+	IsLate bool
 }
 
-func (s *Store) needsForwarding(round *roundState, tally *tally) bool {
-	return len(tally.unforwarded) > 0 && (tally == s.commit || round.isMinority(tally))
-}
-
-// HasUnforwardedVotes reports whether this node has collected votes that no bundle is sure to carry: precommits of
-// the decided block, and minority votes.
-func (s *Store) HasUnforwardedVotes() bool {
-	for round, tally := range s.iterateTallies {
-		if s.needsForwarding(round, tally) {
-			return true
-		}
+// HasUnforwardedVotes reports whether TakeUnforwardedVotes has work, and whether a quorum may depend on it.
+func (s *Store) HasUnforwardedVotes() (hasAny, hasEarly bool) {
+	for _, tally := range s.iterateTallies {
+		hasAny = hasAny || len(tally.unforwarded) > 0
+		hasEarly = hasEarly || len(tally.unforwarded) > 0 && tally.hasEarlyVotes
 	}
-	return false
+	return hasAny, hasEarly
 }
 
-// RequireUnforwardedVotes is RequireAllVotes for the votes of HasUnforwardedVotes.
+// RequireUnforwardedVotes is RequireAllVotes for the collected votes.
 func (s *Store) RequireUnforwardedVotes() {
-	for round, tally := range s.iterateTallies {
-		if s.needsForwarding(round, tally) {
-			tally.required.Merge(tally.unforwarded)
-		}
+	for _, tally := range s.iterateTallies {
+		tally.required.Merge(tally.unforwarded)
 	}
 }
 
-// TakeUnforwardedVotes returns, once, those votes of HasUnforwardedVotes that are verified.
-func (s *Store) TakeUnforwardedVotes() (groups []*chain.VoteGroup) {
-	for round, tally := range s.iterateTallies {
-		if s.needsForwarding(round, tally) {
-			groups = append(groups, tally.selectVerified(tally.unforwarded))
+// TakeUnforwardedVotes returns, once, the collected votes that are verified.
+func (s *Store) TakeUnforwardedVotes() (forwardings []Forwarding) {
+	for _, tally := range s.iterateTallies {
+		if len(tally.unforwarded) > 0 {
+			forwardings = append(forwardings, Forwarding{tally.selectVerified(tally.unforwarded), !tally.hasEarlyVotes})
 			tally.unforwarded = intersectBitmaps(tally.unforwarded, tally.pending)
+			tally.hasEarlyVotes = tally.hasEarlyVotes && len(tally.unforwarded) > 0
 		}
 	}
-	return groups
+	return forwardings
 }

@@ -59,11 +59,7 @@ type Conflict struct {
 }
 
 // Bundle holds the votes that have just met a threshold.
-type Bundle struct {
-	Groups []*chain.VoteGroup
-	// IsRelayed is set if they came in another node's bundle.
-	IsRelayed bool
-}
+type Bundle []*chain.VoteGroup
 
 // Forgery is an invalid signature, and the peer that sent it.
 type Forgery struct {

@@ -19,11 +19,13 @@ type tally struct {
 	votes     map[int]storedVote
 	// Each stored vote is in exactly one of verified and pending.
 	verified, pending chain.Bitmap
-	// required marks the votes to verify whatever the thresholds, and bundled those that came in a bundle.
-	required, bundled chain.Bitmap
+	// required marks the votes to verify whatever the thresholds.
+	required chain.Bitmap
 	// collected marks the votes that this node received as an aggregator, and unforwarded those of
 	// them that it has not passed on. published marks the votes of AddOwnVotes.
 	collected, unforwarded, published chain.Bitmap
+	// hasEarlyVotes is set if one of unforwarded arrived before the quorum.
+	hasEarlyVotes bool
 	// quorum is met when the verified votes hold more than two thirds of the power.
 	quorum *threshold
 }
@@ -34,15 +36,12 @@ func getVerified(t *tally) chain.Bitmap { return t.verified }
 
 func getPending(t *tally) chain.Bitmap { return t.pending }
 
-func getBundled(t *tally) chain.Bitmap { return t.bundled }
-
+// recordDelivery skips prevotes that follow their quorum, since nobody needs them.
 func (t *tally) recordDelivery(signers chain.Bitmap, delivery Delivery) {
-	switch delivery {
-	case DeliveryCollected:
+	if delivery == DeliveryCollected && (!t.quorum.isMet || t.Step == chain.StepPrecommit && !t.Block.IsNil()) {
 		t.unforwarded.Merge(signers.Without(t.collected))
 		t.collected.Merge(signers)
-	case DeliveryBundle:
-		t.bundled.Merge(signers)
+		t.hasEarlyVotes = t.hasEarlyVotes || !t.quorum.isMet
 	}
 }
 

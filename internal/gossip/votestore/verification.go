@@ -113,15 +113,11 @@ func (s *Store) ApplyBatch(batch *Batch) {
 // evaluateThresholds bundles the votes of the thresholds that are newly met.
 func (s *Store) evaluateThresholds(round *roundState) {
 	var completed []*threshold
-	isRelayed := true
 	for _, threshold := range round.thresholds {
-		isSatisfied := func(getSigners func(*tally) chain.Bitmap) bool {
-			return threshold.isSatisfiedBy(s.Validators, s.Validators.SumPower(round.mergeMatching(threshold, getSigners)))
-		}
-		if !threshold.isMet && threshold.isSatisfiedBy(s.Validators, threshold.candidatePower) && isSatisfied(getVerified) {
+		if !threshold.isMet && threshold.isSatisfiedBy(s.Validators, threshold.candidatePower) &&
+			threshold.isSatisfiedBy(s.Validators, s.Validators.SumPower(round.mergeMatching(threshold, getVerified))) {
 			threshold.isMet = true
 			completed = append(completed, threshold)
-			isRelayed = isRelayed && isSatisfied(getBundled)
 		}
 	}
 	// A skip by the round's proposer ends every node's wait for the proposal.
@@ -130,7 +126,6 @@ func (s *Store) evaluateThresholds(round *roundState) {
 	if skips != nil && !round.hasProposerSkip && skips.verified.Has(s.Validators.ProposerAt(round.number)) {
 		round.hasProposerSkip = true
 		completed = append(completed, skips.quorum)
-		isRelayed = isRelayed && skips.bundled.Has(s.Validators.ProposerAt(round.number))
 	}
 	if len(completed) == 0 {
 		return
@@ -141,10 +136,10 @@ func (s *Store) evaluateThresholds(round *roundState) {
 	if round.ended.isMet {
 		s.advanceWindow(round.number + 1)
 	}
-	bundle := Bundle{IsRelayed: isRelayed}
+	var bundle Bundle
 	for _, tally := range round.tallies {
 		if slices.ContainsFunc(completed, func(threshold *threshold) bool { return threshold.matches(tally.Message) }) {
-			bundle.Groups = append(bundle.Groups, tally.listVerified())
+			bundle = append(bundle, tally.listVerified())
 		}
 	}
 	s.updates.Bundles = append(s.updates.Bundles, bundle)

@@ -34,8 +34,8 @@ type Hello struct {
 	Incarnation uint64 `protobuf:"fixed64,6,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	// Absent for a private node.
 	Record *AddressRecord `protobuf:"bytes,7,opt,name=record,proto3" json:"record,omitempty"`
-	// The size of the sender's relay set. The larger of the two scales the connection's keepalives.
-	RelayCount uint32 `protobuf:"varint,8,opt,name=relay_count,json=relayCount,proto3" json:"relay_count,omitempty"`
+	// The larger of the two sides' values multiplies the connection's keepalive intervals.
+	IntervalScale uint32 `protobuf:"varint,8,opt,name=interval_scale,json=intervalScale,proto3" json:"interval_scale,omitempty"`
 	// An encoded chain.Endorsement, for a validator's node that has no record.
 	Endorsement []byte `protobuf:"bytes,10,opt,name=endorsement,proto3" json:"endorsement,omitempty"`
 	// Appoints the receiver as the sender's sentry.
@@ -123,9 +123,9 @@ func (x *Hello) GetRecord() *AddressRecord {
 	return nil
 }
 
-func (x *Hello) GetRelayCount() uint32 {
+func (x *Hello) GetIntervalScale() uint32 {
 	if x != nil {
-		return x.RelayCount
+		return x.IntervalScale
 	}
 	return 0
 }
@@ -344,8 +344,13 @@ type Control struct {
 	Appointments *Appointments `protobuf:"bytes,6,opt,name=appointments,proto3" json:"appointments,omitempty"`
 	// Another running process has connected to the sender with the receiver's node key.
 	HasIdentityConflict bool `protobuf:"varint,7,opt,name=has_identity_conflict,json=hasIdentityConflict,proto3" json:"has_identity_conflict,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// With pong, the sender's own monotonic clock.
+	PongClock int64 `protobuf:"varint,8,opt,name=pong_clock,json=pongClock,proto3" json:"pong_clock,omitempty"`
+	// Asks for nodes near the receiver in the columns whose bits are set. They come as neighbors.
+	NeighborRequest uint32           `protobuf:"varint,9,opt,name=neighbor_request,json=neighborRequest,proto3" json:"neighbor_request,omitempty"`
+	Neighbors       []*AddressRecord `protobuf:"bytes,10,rep,name=neighbors,proto3" json:"neighbors,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Control) Reset() {
@@ -425,6 +430,27 @@ func (x *Control) GetHasIdentityConflict() bool {
 		return x.HasIdentityConflict
 	}
 	return false
+}
+
+func (x *Control) GetPongClock() int64 {
+	if x != nil {
+		return x.PongClock
+	}
+	return 0
+}
+
+func (x *Control) GetNeighborRequest() uint32 {
+	if x != nil {
+		return x.NeighborRequest
+	}
+	return 0
+}
+
+func (x *Control) GetNeighbors() []*AddressRecord {
+	if x != nil {
+		return x.Neighbors
+	}
+	return nil
 }
 
 type ExchangeRequest struct {
@@ -581,7 +607,7 @@ var File_internal_p2p_p2ppb_p2p_proto protoreflect.FileDescriptor
 
 const file_internal_p2p_p2ppb_p2p_proto_rawDesc = "" +
 	"\n" +
-	"\x1cinternal/p2p/p2ppb/p2p.proto\x12\fhaltsafe.p2p\"\xfe\x02\n" +
+	"\x1cinternal/p2p/p2ppb/p2p.proto\x12\fhaltsafe.p2p\"\x84\x03\n" +
 	"\x05Hello\x12\x1f\n" +
 	"\vmax_version\x18\x01 \x01(\rR\n" +
 	"maxVersion\x12\x1f\n" +
@@ -591,9 +617,8 @@ const file_internal_p2p_p2ppb_p2p_proto_rawDesc = "" +
 	"\fgenesis_hash\x18\x03 \x01(\fR\vgenesisHash\x12\x18\n" +
 	"\amoniker\x18\x05 \x01(\tR\amoniker\x12 \n" +
 	"\vincarnation\x18\x06 \x01(\x06R\vincarnation\x123\n" +
-	"\x06record\x18\a \x01(\v2\x1b.haltsafe.p2p.AddressRecordR\x06record\x12\x1f\n" +
-	"\vrelay_count\x18\b \x01(\rR\n" +
-	"relayCount\x12 \n" +
+	"\x06record\x18\a \x01(\v2\x1b.haltsafe.p2p.AddressRecordR\x06record\x12%\n" +
+	"\x0einterval_scale\x18\b \x01(\rR\rintervalScale\x12 \n" +
 	"\vendorsement\x18\n" +
 	" \x01(\fR\vendorsement\x12;\n" +
 	"\vappointment\x18\v \x01(\v2\x19.haltsafe.p2p.AppointmentR\vappointmentJ\x04\b\x04\x10\x05\"a\n" +
@@ -608,7 +633,7 @@ const file_internal_p2p_p2ppb_p2p_proto_rawDesc = "" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x1a\n" +
 	"\bsequence\x18\x03 \x01(\x03R\bsequence\x12\x1c\n" +
 	"\tsignature\x18\x04 \x01(\fR\tsignature\x12 \n" +
-	"\vendorsement\x18\x05 \x01(\fR\vendorsement\"\xd6\x02\n" +
+	"\vendorsement\x18\x05 \x01(\fR\vendorsement\"\xdb\x03\n" +
 	"\aControl\x12\x12\n" +
 	"\x04ping\x18\x01 \x01(\x03R\x04ping\x12\x12\n" +
 	"\x04pong\x18\x02 \x01(\x03R\x04pong\x12\x18\n" +
@@ -616,7 +641,12 @@ const file_internal_p2p_p2ppb_p2p_proto_rawDesc = "" +
 	"\x10exchange_request\x18\x04 \x01(\v2\x1d.haltsafe.p2p.ExchangeRequestR\x0fexchangeRequest\x12K\n" +
 	"\x11exchange_response\x18\x05 \x01(\v2\x1e.haltsafe.p2p.ExchangeResponseR\x10exchangeResponse\x12>\n" +
 	"\fappointments\x18\x06 \x01(\v2\x1a.haltsafe.p2p.AppointmentsR\fappointments\x122\n" +
-	"\x15has_identity_conflict\x18\a \x01(\bR\x13hasIdentityConflict\"4\n" +
+	"\x15has_identity_conflict\x18\a \x01(\bR\x13hasIdentityConflict\x12\x1d\n" +
+	"\n" +
+	"pong_clock\x18\b \x01(\x03R\tpongClock\x12)\n" +
+	"\x10neighbor_request\x18\t \x01(\rR\x0fneighborRequest\x129\n" +
+	"\tneighbors\x18\n" +
+	" \x03(\v2\x1b.haltsafe.p2p.AddressRecordR\tneighbors\"4\n" +
 	"\x0fExchangeRequest\x12!\n" +
 	"\fknown_digest\x18\x01 \x01(\x06R\vknownDigest\"a\n" +
 	"\x10ExchangeResponse\x12\x16\n" +
@@ -656,13 +686,14 @@ var file_internal_p2p_p2ppb_p2p_proto_depIdxs = []int32{
 	5, // 3: haltsafe.p2p.Control.exchange_request:type_name -> haltsafe.p2p.ExchangeRequest
 	6, // 4: haltsafe.p2p.Control.exchange_response:type_name -> haltsafe.p2p.ExchangeResponse
 	2, // 5: haltsafe.p2p.Control.appointments:type_name -> haltsafe.p2p.Appointments
-	3, // 6: haltsafe.p2p.ExchangeResponse.records:type_name -> haltsafe.p2p.AddressRecord
-	3, // 7: haltsafe.p2p.AddressBookFile.records:type_name -> haltsafe.p2p.AddressRecord
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	3, // 6: haltsafe.p2p.Control.neighbors:type_name -> haltsafe.p2p.AddressRecord
+	3, // 7: haltsafe.p2p.ExchangeResponse.records:type_name -> haltsafe.p2p.AddressRecord
+	3, // 8: haltsafe.p2p.AddressBookFile.records:type_name -> haltsafe.p2p.AddressRecord
+	9, // [9:9] is the sub-list for method output_type
+	9, // [9:9] is the sub-list for method input_type
+	9, // [9:9] is the sub-list for extension type_name
+	9, // [9:9] is the sub-list for extension extendee
+	0, // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_internal_p2p_p2ppb_p2p_proto_init() }

@@ -72,8 +72,8 @@ func (m *Hello) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x48
 	}
-	if m.RelayCount != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RelayCount))
+	if m.IntervalScale != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.IntervalScale))
 		i--
 		dAtA[i] = 0x40
 	}
@@ -317,6 +317,28 @@ func (m *Control) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Neighbors) > 0 {
+		for iNdEx := len(m.Neighbors) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Neighbors[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x52
+		}
+	}
+	if m.NeighborRequest != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NeighborRequest))
+		i--
+		dAtA[i] = 0x48
+	}
+	if m.PongClock != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PongClock))
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.HasIdentityConflict {
 		i--
 		if m.HasIdentityConflict {
@@ -545,8 +567,8 @@ func (m *Hello) SizeVT() (n int) {
 		l = m.Record.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.RelayCount != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.RelayCount))
+	if m.IntervalScale != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.IntervalScale))
 	}
 	if m.MinVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MinVersion))
@@ -660,6 +682,18 @@ func (m *Control) SizeVT() (n int) {
 	}
 	if m.HasIdentityConflict {
 		n += 2
+	}
+	if m.PongClock != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.PongClock))
+	}
+	if m.NeighborRequest != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.NeighborRequest))
+	}
+	if len(m.Neighbors) > 0 {
+		for _, e := range m.Neighbors {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -910,9 +944,9 @@ func (m *Hello) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 8:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RelayCount", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field IntervalScale", wireType)
 			}
-			m.RelayCount = 0
+			m.IntervalScale = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -922,7 +956,7 @@ func (m *Hello) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.RelayCount |= uint32(b&0x7F) << shift
+				m.IntervalScale |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -1707,6 +1741,78 @@ func (m *Control) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasIdentityConflict = bool(v != 0)
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PongClock", wireType)
+			}
+			m.PongClock = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PongClock |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NeighborRequest", wireType)
+			}
+			m.NeighborRequest = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NeighborRequest |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 10:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Neighbors", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Neighbors = append(m.Neighbors, &AddressRecord{})
+			if err := m.Neighbors[len(m.Neighbors)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2188,9 +2294,9 @@ func (m *Hello) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx = postIndex
 		case 8:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RelayCount", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field IntervalScale", wireType)
 			}
-			m.RelayCount = 0
+			m.IntervalScale = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -2200,7 +2306,7 @@ func (m *Hello) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.RelayCount |= uint32(b&0x7F) << shift
+				m.IntervalScale |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -2972,6 +3078,78 @@ func (m *Control) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.HasIdentityConflict = bool(v != 0)
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PongClock", wireType)
+			}
+			m.PongClock = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PongClock |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NeighborRequest", wireType)
+			}
+			m.NeighborRequest = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NeighborRequest |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 10:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Neighbors", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Neighbors = append(m.Neighbors, &AddressRecord{})
+			if err := m.Neighbors[len(m.Neighbors)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -6,7 +6,7 @@ import (
 	"github.com/haltsafe/haltsafe/internal/testnet/layout"
 )
 
-// selectSeeds marks the nodes that will be relays and as many replacements, and returns their addresses in that order.
+// selectSeeds returns the addresses of the nodes that will be relays, and then of as many replacements.
 // A network whose nodes all start with these seeds opens no connection that it closes later.
 func (generator *generator) selectSeeds(nodes []*layout.Process) ([]string, error) {
 	var members []chain.Validator
@@ -22,7 +22,6 @@ func (generator *generator) selectSeeds(nodes []*layout.Process) ([]string, erro
 	})
 	var seeds []string
 	for _, process := range ranked[:min(len(ranked), 2*p2p.ComputeRelayCount(len(members)))] {
-		process.IsSeed = true
 		seeds = append(seeds, p2p.FormatAddress(generator.deriveNodeKey(process).ID(), process.Address))
 	}
 	return seeds, nil

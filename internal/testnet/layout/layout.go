@@ -40,8 +40,6 @@ type Process struct {
 	Replica string `json:"replica,omitempty"`
 	// Original is the index of the process that a clone copies, and nil for any other process.
 	Original *int `json:"original,omitempty"`
-	// IsSeed marks the expected relays and their replacements. homes.Generate sets it.
-	IsSeed bool `json:"is_seed,omitempty"`
 
 	// The rest is set by AssignLoopback or AssignHosts.
 

@@ -176,6 +176,13 @@ func measureResumption(t *testing.T, roundCount int32) (duration time.Duration, 
 
 func TestThousandFailedRoundsResumeAsFastAsOne(t *testing.T) {
 	shortDuration, shortTaskCount := measureResumption(t, 1)
+	// The tasks of one resumption vary by a third with the phase of the timers, so the baseline is a mean.
+	const baselineCount = 4
+	for roundCount := int32(2); roundCount <= baselineCount; roundCount++ {
+		_, taskCount := measureResumption(t, roundCount)
+		shortTaskCount += taskCount
+	}
+	shortTaskCount /= baselineCount
 	longDuration, longTaskCount := measureResumption(t, 1000)
 	t.Logf("after 1 round: %v, %d tasks; after 1000: %v, %d tasks", shortDuration, shortTaskCount, longDuration,
 		longTaskCount)

@@ -1,0 +1,57 @@
+package blockfetch
+
+import (
+	"bytes"
+
+	"github.com/haltsafe/haltsafe/internal/chain"
+)
+
+// Assembly collects the chunks of one coding of a block.
+type Assembly struct {
+	Header
+	// Proposal is the latest whose proposer has signed Header, and Origin is that proof. Without one, Origin is nil.
+	Proposal chain.SignedMessage
+	Origin   []byte
+	// Forwarded and Rooted mark the chunks of Proposal that the node has passed on as a subscriber and as a root.
+	Forwarded, Rooted chain.Bitmap
+	// Seen marks the chunks that have arrived, verified or not.
+	Seen chain.Bitmap
+
+	buffer []byte
+	chunks []Chunk
+	held   chain.Bitmap
+	// isValid or isInvalid is set once the chunks have been decoded and compared with the block's ID.
+	isValid, isInvalid bool
+}
+
+// IsSignedFor reports whether a proposer of round or a later one has signed the header. a may be nil.
+func (a *Assembly) IsSignedFor(round int32) bool {
+	return a != nil && a.Origin != nil && a.Proposal.Round >= round
+}
+
+func (a *Assembly) countMissing() int { return max(0, a.CountDataChunks()-len(a.chunks)) }
+
+func (a *Assembly) addChunk(chunk Chunk) {
+	if a.buffer == nil {
+		a.buffer = make([]byte, a.CountDataChunks()*a.getChunkBytes())
+	}
+	var data []byte
+	if chunk.Index < a.CountDataChunks() {
+		data = a.buffer[chunk.Index*a.getChunkBytes():][:0:a.getChunkBytes()]
+	}
+	a.chunks = append(a.chunks, Chunk{chunk.Index, append(data, chunk.Data...), bytes.Clone(chunk.Proof)})
+	a.held.Set(chunk.Index)
+}
+
+// Decode needs no lock, since an assembly with enough chunks accepts no more.
+func (a *Assembly) Decode() ([]byte, error) { return a.decode(a.buffer, a.chunks) }
+
+// ListChunks returns up to count chunks outside excluded. Different offsets give different ones.
+func (a *Assembly) ListChunks(excluded chain.Bitmap, offset, count int) (chunks []Chunk) {
+	for index := range a.chunks {
+		if chunk := a.chunks[(offset+index)%len(a.chunks)]; len(chunks) < count && !excluded.Has(chunk.Index) {
+			chunks = append(chunks, chunk)
+		}
+	}
+	return chunks
+}

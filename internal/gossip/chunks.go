@@ -1,0 +1,235 @@
+package gossip
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/gossip/blockfetch"
+	"github.com/haltsafe/haltsafe/internal/gossip/gossippb"
+	"github.com/haltsafe/haltsafe/internal/p2p"
+)
+
+const maxChunkMessageBytes = blockfetch.MaxChunkBytes + 4<<10
+
+func (g *Gossip) getHeaderSignBytes(proposal chain.Message, header blockfetch.Header) []byte {
+	signBytes := binary.BigEndian.AppendUint32(chain.NewSigningDomain("chunks/1", g.ChainID), uint32(header.BlockBytes))
+	return slices.Concat(signBytes, header.Root[:], proposal.SignBytes(g.ChainID))
+}
+
+// signHeader returns a chunk's origin: this node's ID, its signature and its endorsement.
+func (g *Gossip) signHeader(proposal chain.Message, header blockfetch.Header) []byte {
+	id, signature := g.host.ID(), g.host.Sign(g.getHeaderSignBytes(proposal, header))
+	return slices.Concat(id[:], signature[:], g.host.GetEndorsement())
+}
+
+func (g *Gossip) verifyOrigin(state *heightState, proposal chain.Message, header blockfetch.Header, origin []byte) error {
+	const signatureEnd = len(p2p.ID{}) + len(chain.Signature{})
+	if len(origin) > signatureEnd {
+		validator, err := g.host.VerifyEndorsement(p2p.ID(origin), origin[signatureEnd:])
+		signature := chain.Signature(origin[len(p2p.ID{}):])
+		if err == nil && validator == state.GetProposer(proposal.Round).Address &&
+			chain.PublicKey(origin).Verify(g.getHeaderSignBytes(proposal, header), signature) {
+			return nil
+		}
+	}
+	return fmt.Errorf("chunks of %v are not signed by a node of its proposer", proposal)
+}
+
+// chunkTarget is what a chunk belongs to.
+type chunkTarget struct {
+	state    *heightState
+	block    *blockfetch.Block
+	assembly *blockfetch.Assembly
+}
+
+// newMessage requires the mutex. It holds only verified fields, or the next node would blame this one for the rest.
+func (t chunkTarget) newMessage(chunk blockfetch.Chunk, hop gossippb.Hop) *gossippb.Chunk {
+	message := newChunkMessage(t.assembly.Header, chunk, hop)
+	if t.assembly.Origin != nil {
+		message.Proposal = t.assembly.Proposal.ToProto()
+		message.Origin = t.assembly.Origin
+	} else {
+		message.Height = t.state.Height
+		message.Id = t.block.ID.ToProto()
+	}
+	return message
+}
+
+func newChunkMessage(header blockfetch.Header, chunk blockfetch.Chunk, hop gossippb.Hop) *gossippb.Chunk {
+	return &gossippb.Chunk{
+		BlockBytes: uint32(header.BlockBytes), Root: header.Root[:], Hop: hop,
+		Index: uint32(chunk.Index), Proof: chunk.Proof, Data: chunk.Data,
+	}
+}
+
+func (g *Gossip) sendChunk(kind MessageKind, message *gossippb.Chunk, recipients ...p2p.ID) {
+	if kind == KindForwardedBlock && g.Hooks.EditChunk != nil {
+		message.Data = g.Hooks.EditChunk(slices.Clone(message.Data))
+	}
+	g.sendMessage(kind, chunkChannel, message, recipients...)
+}
+
+// distributeChunks is the first hop: each chunk goes to one root.
+func (g *Gossip) distributeChunks(target chunkTarget, chunks []blockfetch.Chunk) {
+	if roots := g.selectRoots(len(chunks)); len(roots) > 0 {
+		for index, chunk := range chunks {
+			g.sendChunk(KindOwnBlock, target.newMessage(chunk, gossippb.Hop_HOP_TO_ROOT), roots[index])
+		}
+	}
+	// With no other relay, the subscribers depend on this one.
+	isOnlyRelay := slices.Equal(g.host.Relays(), []p2p.ID{g.host.ID()})
+	for _, chunk := range chunks {
+		target.assembly.Forwarded.Set(chunk.Index)
+		recipients := g.listChunkRecipients(target.state.Height, chunk.Index, isOnlyRelay)
+		g.sendChunk(KindOwnBlock, target.newMessage(chunk, gossippb.Hop_HOP_FORWARDED), recipients...)
+	}
+}
+
+// handleChunk runs outside the mutex, and holds it only between the hashing steps.
+func (g *Gossip) handleChunk(peer *peerState, payload []byte) error {
+	var message gossippb.Chunk
+	if err := message.UnmarshalVTUnsafe(payload); err != nil {
+		return err
+	}
+	if limit := g.state.Load().Params.MaxBlockBytes; int64(message.BlockBytes) > chain.MaxBlockBytesLimit ||
+		message.Index >= blockfetch.MaxChunkCount {
+		return fmt.Errorf("chunk %d of a block with %d bytes is out of range", message.Index, message.BlockBytes)
+	} else if int64(message.BlockBytes) > limit {
+		return nil // The peer may have applied a block that raises the limit.
+	}
+	target, err := g.locateChunk(peer, &message)
+	if target.assembly == nil {
+		return err
+	}
+	chunk := blockfetch.Chunk{Index: int(message.Index), Data: message.Data, Proof: message.Proof}
+	var isUseful, isDecodable bool
+	g.runLocked(func() {
+		g.observeChunk(peer, target.state.Height, message.Hop, !target.assembly.Seen.Has(chunk.Index))
+		target.assembly.Seen.Set(chunk.Index)
+		isUseful = target.block.NeedsChunk(target.assembly, chunk.Index) || message.Hop == gossippb.Hop_HOP_TO_ROOT ||
+			len(g.listChunkRecipients(target.state.Height, chunk.Index, false)) > 0
+	})
+	if !isUseful {
+		return nil
+	}
+	if err := target.assembly.VerifyChunk(chunk); err != nil {
+		return err
+	}
+	g.runLocked(func() {
+		g.forwardChunk(peer, target, chunk, message.Hop)
+		isDecodable = target.block.AddChunk(target.assembly, chunk, g.now(), g.getFetchDelay())
+	})
+	if isDecodable {
+		g.decodeBlock(target)
+	}
+	return nil
+}
+
+// locateChunk verifies what a chunk says about its block. The result has no assembly if this node has no use for it.
+func (g *Gossip) locateChunk(peer *peerState, message *gossippb.Chunk) (target chunkTarget, err error) {
+	header := blockfetch.Header{BlockBytes: int(message.BlockBytes)}
+	if err := chain.CopyExact("chunk root", header.Root[:], message.Root); err != nil {
+		return target, err
+	}
+	var proposal chain.SignedMessage
+	if message.Proposal != nil {
+		target.state, proposal, err = g.receiveProposal(message.Proposal)
+	} else {
+		proposal.Height = message.Height
+		proposal.Block, err = chain.BlockIDFromProto(message.Id)
+	}
+	if err != nil {
+		return target, err
+	}
+	hasProposal, needsVerification := target.state != nil, false
+	g.runLocked(func() {
+		target.state = g.getHeight(proposal.Height)
+		switch {
+		case target.state == nil:
+		case hasProposal:
+			target.block = target.state.TrackBlock(proposal.Block)
+			target.assembly = target.block.FindAssembly(header)
+			needsVerification = !target.assembly.IsSignedFor(proposal.Round)
+		case target.state.FindBlock(proposal.Block) != nil:
+			target.block = target.state.FindBlock(proposal.Block)
+			target.assembly = target.block.AddUnsignedHeader(header, peer.ID)
+		}
+	})
+	if needsVerification {
+		if err := g.verifyOrigin(target.state, proposal.Message, header, message.Origin); err != nil {
+			return chunkTarget{}, err
+		}
+		g.runLocked(func() { target.assembly = target.block.AddSignedHeader(header, proposal, message.Origin) })
+	}
+	return target, nil
+}
+
+// forwardChunk passes on a verified chunk of a proposal, once as a root and once as a subscriber.
+func (g *Gossip) forwardChunk(peer *peerState, target chunkTarget, chunk blockfetch.Chunk, hop gossippb.Hop) {
+	assembly := target.assembly
+	if assembly.Origin == nil {
+		return
+	}
+	proposer := target.state.GetProposer(assembly.Proposal.Round).Address
+	isRoot := hop == gossippb.Hop_HOP_TO_ROOT && !assembly.Rooted.Has(chunk.Index) &&
+		slices.Contains(g.host.GetValidatorPeers(proposer), peer.ID)
+	if roots := g.selectSentryRoots(peer, assembly, isRoot); roots != nil {
+		assembly.Rooted.Set(chunk.Index)
+		g.sendChunk(KindForwardedBlock, target.newMessage(chunk, hop), roots[chunk.Index])
+		isRoot = false
+	}
+	// A proposer must not make one relay upload its whole block to everyone.
+	isRoot = isRoot && assembly.Rooted.Count() <= maxRootShare*assembly.CountChunks()/max(1, len(g.host.Relays()))+1
+	hop = gossippb.Hop_HOP_FORWARDED
+	if isRoot {
+		assembly.Rooted.Set(chunk.Index)
+		hop = gossippb.Hop_HOP_FROM_ROOT
+	} else if assembly.Forwarded.Has(chunk.Index) {
+		return
+	}
+	assembly.Forwarded.Set(chunk.Index)
+	if recipients := g.listChunkRecipients(target.state.Height, chunk.Index, isRoot); len(recipients) > 0 {
+		g.sendChunk(KindForwardedBlock, target.newMessage(chunk, hop), excludeID(recipients, peer.ID)...)
+	}
+}
+
+// selectSentryRoots returns the root of each chunk if this node is the sentry of its proposer, and otherwise nil.
+func (g *Gossip) selectSentryRoots(peer *peerState, assembly *blockfetch.Assembly, isFromProposer bool) []p2p.ID {
+	if !isFromProposer || !peer.IsGuarded {
+		return nil
+	}
+	if assembly.Rooted.Count() == 0 || len(peer.roots) != assembly.CountChunks() {
+		peer.roots = g.selectRoots(assembly.CountChunks())
+	}
+	return peer.roots
+}
+
+func (g *Gossip) decodeBlock(target chunkTarget) {
+	encoded, err := target.assembly.Decode()
+	if err != nil || !matchesParts(target.block.ID, encoded) {
+		g.Logger.Warn("chunks are not the encoding of their block", "height", target.state.Height, "block", target.block.ID)
+		encoded = nil
+	}
+	g.runLocked(func() {
+		if !target.block.FinishAssembly(target.assembly, encoded, g.now()) {
+			return
+		}
+		g.deliverBlock(target.state, target.block)
+		g.scheduleFetch()
+		if proposal, found := target.state.FindProposal(target.block.ID); found && encoded != nil {
+			g.floodProposal(target.state, proposal, true)
+		}
+	})
+}
+
+func (g *Gossip) deliverBlock(state *heightState, block *blockfetch.Block) {
+	switch encoded := block.Encoded; {
+	case state != g.current:
+	case encoded != nil:
+		g.events.push(func() { g.Handler.OnBlock(state.Height, block.ID, encoded) })
+	case block.HasInvalidProposal() && g.OnBadBlock != nil:
+		g.events.push(func() { g.OnBadBlock(state.Height, block.ID) })
+	}
+}

@@ -1,0 +1,97 @@
+package p2p
+
+import "time"
+
+const (
+	// The first estimate is the payload rate of a 100 Mbit/s link.
+	initialBytesPerSecond = 11.5e6
+	minBytesPerSecond     = 1.2e6
+	maxBytesPerSecond     = 60e6
+	rateIncrease          = 1.25
+	rateDecrease          = 0.9
+	// One sample lowers the estimate to no less than maxRateDecrease of it.
+	maxRateDecrease = 0.5
+	// A backlog of minSampleBytes starts a sample, which ends with the backlog or after maxSampleDuration.
+	minSampleBytes    = 192 << 10
+	maxSampleDuration = 150 * time.Millisecond
+	// A burst that delays a ping by less than delayTolerance was not limited by the uplink.
+	delayTolerance = 15 * time.Millisecond
+	pongTimeout    = 2 * time.Second
+)
+
+// rateEstimator measures the uplink by a ping before and after a burst. All connections share the uplink's queue, so
+// the second ping is delayed by what the link could not carry. It has no clock or lock.
+type rateEstimator struct {
+	bytesPerSecond float64
+	// noise is a moving average of negative delays. They show how much a busy processor at either end adds.
+	noise time.Duration
+	// startedAt is zero between samples, and finishedAt until the second ping is sent.
+	startedAt, finishedAt time.Duration
+	sampleBytes           int
+	// firstArrivals holds, per peer, its clock when the first ping arrived.
+	firstArrivals map[ID]time.Duration
+}
+
+// pong is the answer to the ping of sentAt. arrivedAt is on the peer's clock, so the downlink does not affect it.
+type pong struct {
+	peer                                        ID
+	sentAt, arrivedAt, answeredAt, minRoundTrip time.Duration
+}
+
+func (e *rateEstimator) computeDuration(byteCount int) time.Duration {
+	return time.Duration(float64(byteCount) / e.bytesPerSecond * float64(time.Second))
+}
+
+func (e *rateEstimator) recordSent(byteCount int) {
+	if e.finishedAt == 0 {
+		e.sampleBytes += byteCount
+	}
+}
+
+// startSample reports whether the caller must send the first ping.
+func (e *rateEstimator) startSample(now time.Duration, backlogBytes int) bool {
+	if backlogBytes < minSampleBytes || e.startedAt != 0 && now-e.startedAt < pongTimeout {
+		return false
+	}
+	e.startedAt = now
+	e.finishedAt = 0
+	e.sampleBytes = 0
+	e.firstArrivals = map[ID]time.Duration{}
+	return true
+}
+
+// finishSample reports whether the caller must send the second ping.
+func (e *rateEstimator) finishSample(now time.Duration, backlogBytes int) bool {
+	if e.startedAt == 0 || e.finishedAt != 0 || backlogBytes > 0 && now-e.startedAt < maxSampleDuration {
+		return false
+	}
+	e.finishedAt = now
+	return true
+}
+
+// recordPong trusts the first peer that answers both pings, and only as far as the round trip confirms. A peer that
+// lies about the delay can therefore lower the estimate no further than an honest one would.
+func (e *rateEstimator) recordPong(answer pong) {
+	if e.startedAt != 0 && answer.sentAt == e.startedAt {
+		e.firstArrivals[answer.peer] = answer.arrivedAt
+		return
+	}
+	firstArrival, found := e.firstArrivals[answer.peer]
+	if !found || answer.sentAt != e.finishedAt {
+		return
+	}
+	duration := e.finishedAt - e.startedAt
+	delay := min(answer.arrivedAt-firstArrival-duration, answer.answeredAt-answer.sentAt)
+	e.noise += (min(max(0, -delay), maxSampleDuration) - e.noise) / 8
+	// The ping may also have waited a round trip for the window of its own connection.
+	delay -= answer.minRoundTrip
+	estimate := rateIncrease * e.bytesPerSecond
+	switch {
+	case delay > delayTolerance+4*e.noise:
+		measured := float64(e.sampleBytes) / (e.computeDuration(e.sampleBytes) + delay).Seconds()
+		estimate = max(rateDecrease*measured, maxRateDecrease*e.bytesPerSecond)
+	case 4*e.noise > delayTolerance || delay > delayTolerance: // The sample proves nothing, so return to the default.
+		estimate = min(estimate, max(initialBytesPerSecond, rateDecrease*e.bytesPerSecond))
+	}
+	*e = rateEstimator{bytesPerSecond: min(maxBytesPerSecond, max(minBytesPerSecond, estimate)), noise: e.noise}
+}
