@@ -64,6 +64,15 @@ A veto that expires would resume the clone at the original's next partition. It 
 fenced twins would veto each other, so only the higher nonce does. After `signer confirm-moved` the request bears the *old* identity, which lets a
 machine that was wrongly declared dead object.
 
+At first a vetoed process vetoed nobody, and three simulator seeds signed twice. A clone's claim committed while its node lagged. The original,
+whose identity that claim lists, proved a halt under it. The clone then saw its claim, and entered it as continuous.
+
+| Option | Why not |
+|---|---|
+| A vetoed process enters no claim | It may see the claim before the veto |
+| A process that has signed an undecided claim vetoes as a member | Misses listed processes that did not sign, such as a migration's target. Twins that both signed would stop each other |
+| **Every process answers, limited to claims that it has not seen and that list it** | Chosen. The receiver knows the claim, and keeps the veto until its proof arrives |
+
 ## Memory snapshots
 
 The planned rule was silence: a replica that neither peer has heard needs a peer proof. A fast revert beats any bound, so frames are also numbered.

@@ -127,12 +127,17 @@ type Veto struct {
 	// Process is the author's, and Signature is by its replica key.
 	Process   uint64          `json:"process"`
 	Signature chain.Signature `json:"signature"`
+	// MinSequence, unless it is zero, limits the veto to the claims from that sequence on that list Process.
+	MinSequence uint64 `json:"min_sequence,omitempty"`
 }
 
 // SignBytes covers every field but the signature.
 func (v Veto) SignBytes(key Key) []byte {
 	signBytes := append(chain.NewSigningDomain("veto/1", key.ChainID), key.PublicKey[:]...)
-	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(signBytes, v.Nonce), v.Process)
+	for _, field := range []uint64{v.Nonce, v.Process, v.MinSequence} {
+		signBytes = binary.BigEndian.AppendUint64(signBytes, field)
+	}
+	return signBytes
 }
 
 // NodeControl holds a node's rare messages.

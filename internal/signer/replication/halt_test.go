@@ -154,12 +154,13 @@ func TestOneOfTwoFencedClonesIsVetoed(t *testing.T) {
 	if lower.status.Nonce > higher.status.Nonce {
 		lower, higher = higher, lower
 	}
-	require.Empty(t, lower.sendChallenge(newChallenge(higher.process)).getVetoes())
+	higher.sendControl(protocol.NodeControl{Veto: &lower.sendChallenge(newChallenge(higher.process)).getVetoes()[0]})
 	veto := higher.sendChallenge(newChallenge(lower.process)).getVetoes()[0]
 	lower.sendControl(protocol.NodeControl{Veto: &veto})
 	lowest := getRequester(higher.process)
 	lowest.Nonce = 0
-	require.Empty(t, lower.sendChallenge(prooftest.NewChallenge(lowest)).getVetoes(), "a vetoed process vetoes nobody")
+	limited := lower.sendChallenge(prooftest.NewChallenge(lowest)).getVetoes()[0]
+	require.EqualValues(t, 2, limited.MinSequence, "a vetoed process vetoes nobody under the claims that it knows")
 	proveHalt(0, lower.process, higher.process)
 	require.True(t, isMember(higher.process) && !isMember(lower.process))
 
@@ -316,4 +317,31 @@ func TestTakeOverDuringHaltEndsOnlyWithOwnClaim(t *testing.T) {
 	commitClaim(world, signed)
 	requireSigned(t, replica, newPrevote(3, 0, blockX))
 	require.False(t, getStatus(replica).TakeOver)
+}
+
+// The clone signs as soon as it sees its claim, so the original must not prove a halt under that claim meanwhile.
+func TestProcessVetoesUnderClaimThatItHasNotSeen(t *testing.T) {
+	for _, vetoTime := range []string{"before the claim", "before the proof", "after the proof"} {
+		world, cluster := startCluster(t, 1, testKey)
+		original := connectNode(cluster.Replicas[0])
+		cluster.Replicas[0] = cluster.Start(0, original.process.Machine, original.process.Disk, "")
+		clone := connectNode(cluster.Replicas[0])
+		clone.sendControl(protocol.NodeControl{Veto: &original.sendChallenge(newChallenge(clone.process)).getVetoes()[0]})
+		vetoes := clone.sendChallenge(newChallenge(original.process)).getVetoes()
+		relayVetoes := func(now string) {
+			for _, veto := range vetoes {
+				if now == vetoTime {
+					original.sendControl(protocol.NodeControl{Veto: &veto})
+				}
+			}
+		}
+		relayVetoes("before the claim")
+		commitClaim(world, newClaim(cluster, testKey))
+		showHeight(original.process)
+		relayVetoes("before the proof")
+		proveHalt(0, original.process)
+		relayVetoes("after the proof")
+		requireSigned(t, clone.process, newPrevote(3, 2, blockX))
+		requireOutcome(t, protocol.OutcomeFenced, ask(original.process, newPrevote(3, 2, noBlock)))
+	}
 }

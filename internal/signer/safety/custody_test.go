@@ -138,6 +138,17 @@ func TestReplicaOfNextClaimVetoesItsClone(t *testing.T) {
 		clone.Nonce = nonce
 		challenge, err := proof.VerifyChallenge(f.height, chain.MustMarshal(prooftest.NewChallenge(clone)))
 		require.NoError(t, err)
-		require.Len(t, f.ListVetoes(challenge), 1)
+		require.Zero(t, f.ListVetoes(challenge)[0].MinSequence)
 	}
+}
+
+// A listed process that knows its claim, and is no member, will not enter it again.
+func TestLimitedVetoSparesClaimsThatItsAuthorKnows(t *testing.T) {
+	f := newClaimedFixture(t, ownCluster, runningMembers)
+	f.restartProcess(nil)
+	veto := protocol.Veto{Nonce: f.GetRequester().Nonce, Process: runningMembers[0].Incarnation.Random, MinSequence: 2}
+	veto.Signature = signAs("a", veto.SignBytes(f.key))
+	f.applyEvent(safety.VetoReceived{Veto: veto})
+	f.applyEvent(f.newHaltProof())
+	require.True(t, f.describeLatest().Member)
 }

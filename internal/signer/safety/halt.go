@@ -61,6 +61,9 @@ type HaltProven struct {
 }
 
 func (e HaltProven) apply(k *KeyState) error {
+	if k.isListedProcessRunning() {
+		k.obeyVeto()
+	}
 	if e.Requester != k.GetRequester() {
 		return nil
 	}
@@ -114,17 +117,22 @@ func (e MoveConfirmed) apply(k *KeyState) error {
 }
 
 // ListVetoes answers the requests in challenge that assume this process to be dead. Of two fenced processes with one
-// identity, the one with the higher nonce vetoes the other.
+// identity, the one with the higher nonce vetoes the other. The loser still enters any claim that lists it, so it
+// vetoes a halt proof under the claims that it has not seen yet.
 func (k *KeyState) ListVetoes(challenge *proof.Challenge) (vetoes []protocol.Veto) {
 	// A halt proof also unfences the claim of the next height.
 	groups := []*Group{k.getCurrentGroup(), k.latest}
 	isMember, isRival := slices.ContainsFunc(groups, (*Group).IsMember), slices.ContainsFunc(groups, k.MayUseHaltProof)
 	for _, nonce := range challenge.ListNonces(k.key.PublicKey.Address(), k.GetRequester().Identity) {
-		if nonce != k.nonce && (isMember || isRival && nonce < k.nonce) {
-			veto := protocol.Veto{Nonce: nonce, Process: k.process.Member.Incarnation.Random}
-			veto.Signature = k.process.SignAsReplica(veto.SignBytes(k.key))
-			vetoes = append(vetoes, veto)
+		if nonce == k.nonce {
+			continue
 		}
+		veto := protocol.Veto{Nonce: nonce, Process: k.process.Member.Incarnation.Random}
+		if !isMember && (!isRival || nonce > k.nonce) {
+			veto.MinSequence = k.latest.GetSequence() + 1
+		}
+		veto.Signature = k.process.SignAsReplica(veto.SignBytes(k.key))
+		vetoes = append(vetoes, veto)
 	}
 	return vetoes
 }
@@ -144,14 +152,31 @@ func (e VetoReceived) apply(k *KeyState) error {
 	if !slices.ContainsFunc([]chain.ClaimMember{k.process.Member, listed}, isSigner) {
 		return fmt.Errorf("veto of nonce %d is not signed by the key of replica %d", e.Nonce, k.process.Index)
 	}
+	// This process may learn the claim that the veto concerns only together with its halt proof.
+	k.vetoes[e.Process] = e.MinSequence
+	if e.MinSequence == 0 || k.isListedProcessRunning() {
+		k.obeyVeto()
+	}
+	return nil
+}
+
+// isListedProcessRunning reports whether a claim lists the author of a veto, who had not seen that claim.
+func (k *KeyState) isListedProcessRunning() bool {
+	return slices.ContainsFunc([]*Group{k.getCurrentGroup(), k.latest}, func(group *Group) bool {
+		claim := k.getListingClaim(group)
+		minSequence, hasVetoed := k.vetoes[claim.GetMember(k.process.Index).Incarnation.Random]
+		return hasVetoed && claim.GetSequence() >= minSequence
+	})
+}
+
+func (k *KeyState) obeyVeto() {
+	const reason = "another process is running with the identity that this replica claims"
 	k.predecessor = PredecessorRunning
 	k.renewNonce()
-	reason := fmt.Sprintf("process %016x is running with the identity that this replica claims", e.Process)
 	k.notify(NoticeVetoed, reason)
 	for _, group := range k.ListGroups() {
 		if group.membership == MembershipResumed {
 			k.leaveGroup(group, reason)
 		}
 	}
-	return nil
 }

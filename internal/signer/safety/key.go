@@ -58,6 +58,8 @@ type KeyState struct {
 	// nonce is drawn after every process that a halt proof must account for has stopped signing.
 	nonce       uint64
 	predecessor Predecessor
+	// vetoes has the MinSequence of each process that has vetoed nonce.
+	vetoes map[uint64]uint64
 	// isTakingOver means that an administrator has ordered a claim by the consensus key.
 	isTakingOver bool
 	query        slotQuery
@@ -218,6 +220,7 @@ func (k *KeyState) renewNonce() {
 	seed := binary.BigEndian.AppendUint64(slices.Clone(k.process.NonceSeed[:]), uint64(k.id))
 	digest := sha256.Sum256(binary.BigEndian.AppendUint64(seed, k.nonce))
 	k.nonce = binary.BigEndian.Uint64(digest[:]) | 1
+	k.vetoes = map[uint64]uint64{}
 }
 
 // GetProtectionState returns the high-water mark, the lock and the fenced rounds.

@@ -87,7 +87,9 @@ func (r *vetoRelay) repeatVetoes() {
 	for _, veto := range r.vetoes {
 		if r.TryRepeat(&veto.nextSend, base.RetryInterval) {
 			veto.sendCount++
-			wire := &recoverypb.Veto{Nonce: veto.Nonce, Process: veto.Process, Signature: veto.Signature[:]}
+			wire := &recoverypb.Veto{
+				Nonce: veto.Nonce, Process: veto.Process, MinSequence: veto.MinSequence, Signature: veto.Signature[:],
+			}
 			queuePayload(r.Context, r.Address, NewPayload(r.GetHeight(), wire))
 			r.deliverVeto(wire)
 		}
@@ -96,7 +98,7 @@ func (r *vetoRelay) repeatVetoes() {
 }
 
 func (r *vetoRelay) deliverVeto(wire *recoverypb.Veto) {
-	veto := &protocol.Veto{Nonce: wire.Nonce, Process: wire.Process}
+	veto := &protocol.Veto{Nonce: wire.Nonce, Process: wire.Process, MinSequence: wire.MinSequence}
 	if chain.CopyExact("veto signature", veto.Signature[:], wire.Signature) != nil {
 		return
 	}

@@ -98,6 +98,7 @@ type Veto struct {
 	Nonce         uint64                 `protobuf:"fixed64,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	Process       uint64                 `protobuf:"fixed64,2,opt,name=process,proto3" json:"process,omitempty"`
 	Signature     []byte                 `protobuf:"bytes,3,opt,name=signature,proto3" json:"signature,omitempty"`
+	MinSequence   uint64                 `protobuf:"varint,4,opt,name=min_sequence,json=minSequence,proto3" json:"min_sequence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -151,6 +152,13 @@ func (x *Veto) GetSignature() []byte {
 		return x.Signature
 	}
 	return nil
+}
+
+func (x *Veto) GetMinSequence() uint64 {
+	if x != nil {
+		return x.MinSequence
+	}
+	return 0
 }
 
 // Travels between the nodes of validators.
@@ -309,11 +317,12 @@ const file_internal_signer_session_recovery_recoverypb_payload_proto_rawDesc = "
 	"\x10challenge_digest\x18\x01 \x01(\fR\x0fchallengeDigest\x12>\n" +
 	"\vattestation\x18\x02 \x01(\v2\x1c.haltsafe.signer.AttestationR\vattestation\x126\n" +
 	"\apending\x18\x03 \x01(\v2\x1c.haltsafe.signer.PendingListR\apending\x12/\n" +
-	"\x05polka\x18\x04 \x01(\v2\x19.haltsafe.chain.VoteGroupR\x05polka\"T\n" +
+	"\x05polka\x18\x04 \x01(\v2\x19.haltsafe.chain.VoteGroupR\x05polka\"w\n" +
 	"\x04Veto\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x18\n" +
 	"\aprocess\x18\x02 \x01(\x06R\aprocess\x12\x1c\n" +
-	"\tsignature\x18\x03 \x01(\fR\tsignature\"\xd7\x02\n" +
+	"\tsignature\x18\x03 \x01(\fR\tsignature\x12!\n" +
+	"\fmin_sequence\x18\x04 \x01(\x04R\vminSequence\"\xd7\x02\n" +
 	"\aPayload\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x16\n" +
 	"\x06height\x18\x02 \x01(\x03R\x06height\x12>\n" +
