@@ -29,8 +29,9 @@ type candidate struct {
 	encoded []byte
 	block   *chain.Block
 	// parts is set for a block that this node built.
-	parts       *gossip.Parts
-	arrivalTime time.Duration
+	parts *gossip.Parts
+	// proposalTime is when the proposal arrived, or arrivalTime if the block came first.
+	proposalTime, arrivalTime time.Duration
 
 	validated, valid, stored bool
 }
@@ -66,6 +67,10 @@ func (n *node) addCandidate(added *candidate) {
 		delete(n.height.blocks, oldest.id)
 	}
 	added.arrivalTime = platform.ReadBootClock()
+	added.proposalTime = added.arrivalTime
+	if n.height.proposedBlock == added.id {
+		added.proposalTime = n.height.proposalTime
+	}
 	n.height.blocks[added.id] = added
 }
 

@@ -8,32 +8,40 @@ import (
 )
 
 const (
-	// minBlockSizeDivisor gives the share of Params.MaxBlockBytes that a proposer may always fill per block interval.
+	// minBlockSizeDivisor gives the share of Params.MaxBlockBytes that a proposer may always fill.
 	minBlockSizeDivisor = 3
-	// maxFloorIntervals bounds the block intervals that count toward that floor.
-	maxFloorIntervals = 2
-	// maxBlockGrowth bounds the ratio of a block's size limit to the size of the block before it.
-	maxBlockGrowth = 1.25
+	// blockTimeShare of the interval remains once the next block's building and signing are subtracted.
+	blockTimeShare = 0.95
+	// One block changes the limit by a factor between maxLimitDecrease and maxLimitIncrease.
+	maxLimitDecrease = 0.7
+	maxLimitIncrease = 1.5
+	// A height of haltIntervals block intervals resets the limit.
+	haltIntervals = 5
 )
 
 // blockMeasurement describes an executed block. It is zero for one that came from catch-up.
 type blockMeasurement struct {
 	size int
-	// blockDuration runs from the block's arrival, and heightDuration from the start of its height, to the end of its execution.
+	// blockDuration runs from the proposal, and heightDuration from the start of the height, to the end of execution.
 	blockDuration, heightDuration time.Duration
 }
 
-// computeBlockSizeLimit returns the transaction bytes that this node proposes at most after the block
-// last. Without the limit, a backlog gives a slow block, which gives a larger backlog. The floor is a
-// rate, so that a slow chain still carries it (journal/block-size.md). Growth toward that rate is bounded
-// too, because one long height may be a halt. The limit is a proposer's choice, and no rule of validity.
-func computeBlockSizeLimit(params chain.Params, last blockMeasurement) int64 {
-	interval := float64(params.BlockInterval())
-	scaledSize := float64(last.size) * interval / float64(max(last.blockDuration, 1))
-	floor := float64(params.MaxBlockBytes / minBlockSizeDivisor)
-	scaledFloor := floor * min(float64(last.heightDuration)/interval, maxFloorIntervals)
-	limit := min(max(scaledSize, scaledFloor), maxBlockGrowth*float64(last.size))
-	return min(int64(max(limit, floor)), params.MaxBlockBytes)
+// computeBlockSizeLimit returns the transaction bytes that this node proposes at most after the block last. It
+// estimates the size that takes one block interval; without it, a backlog gives a slow block, which gives a larger
+// backlog. A fast block never lowers the estimate, so the block after a small one can clear the backlog. The floor
+// serves a chain whose latency alone exceeds the interval (journal/block-size.md). The limit is no rule of validity.
+func computeBlockSizeLimit(params chain.Params, previousLimit int64, last blockMeasurement) int64 {
+	interval, limit := float64(params.BlockInterval()), float64(previousLimit)
+	speed := blockTimeShare * interval / float64(max(last.blockDuration, 1))
+	switch scaledSize := speed * float64(last.size); {
+	case float64(last.heightDuration) > haltIntervals*interval:
+		limit = 0
+	case speed >= 1:
+		limit = max(limit, min(scaledSize, maxLimitIncrease*max(limit, float64(last.size))))
+	default:
+		limit = max(scaledSize, maxLimitDecrease*limit)
+	}
+	return min(max(int64(limit), params.MaxBlockBytes/minBlockSizeDivisor), params.MaxBlockBytes)
 }
 
 // measureBlock describes a block that has just been executed. It requires the mutex.
@@ -42,5 +50,7 @@ func (n *node) measureBlock(id chain.BlockID) blockMeasurement {
 	if held == nil {
 		return blockMeasurement{}
 	}
-	return blockMeasurement{size: len(held.encoded), blockDuration: now - held.arrivalTime, heightDuration: now - n.height.startTime}
+	return blockMeasurement{
+		size: len(held.encoded), blockDuration: now - held.proposalTime, heightDuration: now - n.height.startTime,
+	}
 }

@@ -12,19 +12,25 @@ import (
 func TestBlockSizeLimitFollowsTheLastBlock(t *testing.T) {
 	params := chain.Params{BlockIntervalMs: 1000, MaxBlockBytes: 3000}
 	for name, test := range map[string]struct {
-		last     blockMeasurement
-		expected int64
+		previousLimit           int64
+		size, blockMs, heightMs int
+		expected                int64
 	}{
-		"unknown block":         {blockMeasurement{}, 1000},
-		"small block":           {blockMeasurement{10, 10 * time.Millisecond, 900 * time.Millisecond}, 1000},
-		"fast block":            {blockMeasurement{2000, 100 * time.Millisecond, time.Second}, 2500},
-		"full block":            {blockMeasurement{2900, 100 * time.Millisecond, time.Second}, 3000},
-		"slow block":            {blockMeasurement{3000, 1500 * time.Millisecond, 1600 * time.Millisecond}, 2000},
-		"saturated host":        {blockMeasurement{1250, 1400 * time.Millisecond, 1500 * time.Millisecond}, 1500},
-		"first slow height":     {blockMeasurement{1000, 1400 * time.Millisecond, 1500 * time.Millisecond}, 1250},
-		"halt at a small block": {blockMeasurement{300, time.Hour, time.Hour}, 1000},
-		"halt at a full block":  {blockMeasurement{3000, time.Hour, time.Hour}, 2000},
+		"first block":         {0, 0, 0, 0, 1000},
+		"block from catch-up": {2000, 0, 0, 0, 2000},
+		"idle chain":          {1000, 10, 10, 900, 1000},
+		"one small block":     {2400, 10, 300, 1000, 2400},
+		"fast block":          {1000, 900, 100, 1000, 1500},
+		"steady fast blocks":  {1500, 900, 475, 1000, 1800},
+		"full block":          {3000, 2900, 100, 1000, 3000},
+		"slow block":          {3000, 3000, 1250, 1300, 2280},
+		"one slow proposer":   {3000, 100, 2000, 2100, 2100},
+		"saturated host":      {1250, 1250, 1400, 1500, 1000},
+		"halt":                {3000, 3000, 100, 60_000, 1000},
 	} {
-		require.Equal(t, test.expected, computeBlockSizeLimit(params, test.last), name)
+		last := blockMeasurement{
+			test.size, time.Duration(test.blockMs) * time.Millisecond, time.Duration(test.heightMs) * time.Millisecond,
+		}
+		require.InDelta(t, test.expected, computeBlockSizeLimit(params, test.previousLimit, last), 1, name)
 	}
 }

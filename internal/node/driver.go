@@ -20,6 +20,9 @@ type heightState struct {
 	protocol.View
 	blockSizeLimit int64
 	startTime      time.Duration
+	// proposedBlock and proposalTime describe the last proposal that arrived.
+	proposedBlock chain.BlockID
+	proposalTime  time.Duration
 
 	blocks map[chain.BlockID]*candidate
 	// decision is set once the commit is seen and confirmed; applying, once its block has gone to the executor.
@@ -180,8 +183,9 @@ func (n *node) startLatestHeight() {
 	if state == n.height.State {
 		return
 	}
+	sizeLimit := computeBlockSizeLimit(state.Params, n.height.blockSizeLimit, n.measureBlock(state.LastBlockID))
 	n.height = heightState{
-		View: view, blockSizeLimit: computeBlockSizeLimit(state.Params, n.measureBlock(state.LastBlockID)),
+		View: view, blockSizeLimit: sizeLimit,
 		startTime: platform.ReadBootClock(), blocks: map[chain.BlockID]*candidate{},
 	}
 	if n.isHaltHeight(state.Height) {

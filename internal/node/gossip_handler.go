@@ -9,6 +9,7 @@ import (
 	"github.com/haltsafe/haltsafe/internal/gossip"
 	"github.com/haltsafe/haltsafe/internal/node/core"
 	"github.com/haltsafe/haltsafe/internal/p2p"
+	"github.com/haltsafe/haltsafe/internal/platform"
 	"github.com/haltsafe/haltsafe/internal/store"
 )
 
@@ -16,7 +17,13 @@ import (
 type gossipHandler struct{ *node }
 
 func (h gossipHandler) OnProposal(proposal chain.SignedMessage) {
-	h.dispatchEvent(consensus.Proposal{Proposal: proposal})
+	h.runLocked(func() {
+		if proposal.Height == h.height.getNumber() && proposal.Block != h.height.proposedBlock {
+			h.height.proposedBlock = proposal.Block
+			h.height.proposalTime = platform.ReadBootClock()
+		}
+		h.enqueueEvent(consensus.Proposal{Proposal: proposal})
+	})
 }
 
 func (h gossipHandler) OnBlock(height int64, id chain.BlockID, encoded []byte) {
