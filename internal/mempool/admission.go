@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 
 	abcitypes "github.com/cometbft/cometbft/abci/types"
@@ -51,10 +52,24 @@ func (m *Mempool) SubmitBatch(ctx context.Context, transactions [][]byte) []Resu
 	if m.waitingCount.Add(count) > max(count, maxWaitingTransactions) {
 		return slices.Repeat([]Result{{Err: ErrBusy}}, len(transactions))
 	}
-	if len(m.host.Peers()) == 0 && !m.hasOwnQuorum.Load() {
-		return slices.Repeat([]Result{{Err: ErrNoPeers}}, len(transactions))
+	if err := m.checkLinks(); err != nil {
+		return slices.Repeat([]Result{{Err: err}}, len(transactions))
 	}
 	return m.admitTransactions(ctx, transactions, sourceClient)
+}
+
+// checkLinks fails if a client is better served by another node.
+func (m *Mempool) checkLinks() error {
+	switch {
+	case m.hasOwnQuorum.Load():
+	case len(m.host.Peers()) == 0:
+		return ErrNoPeers
+	case m.replication.isCutOff.Load():
+		return fmt.Errorf("%w that answer", ErrNoPeers)
+	case m.isLinkCongested():
+		return fmt.Errorf("%w: blocks reach it late; use another node", ErrCongested)
+	}
+	return nil
 }
 
 // admitTransactions checks transactions and stores a copy of each valid one.

@@ -16,12 +16,10 @@ const (
 	transactionChannel p2p.Channel = 4
 	// targetProposerCount proposers receive each transaction, since the first may be building already.
 	targetProposerCount = 2
-	// A node sends transactions at most every flushInterval, and at once after a pause.
-	flushInterval = 20 * time.Millisecond
-
-	// largeBlockPercent of the block limit is just below the least that a proposer under load allows itself.
-	largeBlockPercent  = 30
-	resendGrowthFactor = 3
+	// A node collects transactions for flushDelay before it sends them. New ones for the last of their proposers
+	// have a block interval to spare, and wait for 1/deferralDivisor of it.
+	flushDelay      = 25 * time.Millisecond
+	deferralDivisor = 4
 
 	maxBatchBytes   = 1 << 20
 	maxDestinations = 40
@@ -42,25 +40,32 @@ type route struct {
 	destination chain.Address
 }
 
+// relayQueue holds other nodes' transactions that wait to be sent on one route.
+type relayQueue struct {
+	transactions [][]byte
+	costBytes    int
+	dueTime      time.Time
+}
+
 type forwarding struct {
 	// queued holds the local entries that the next flush sends.
-	queued []*entry
-	// outgoing holds other nodes' transactions that wait to be relayed, and received those meant for this node.
-	outgoing                     map[route][][]byte
+	queued   []*entry
+	outgoing map[route]*relayQueue
+	// received holds the transactions that are meant for this node.
 	received                     [][]byte
 	outgoingBytes, receivedBytes int
 	receivedSignal               chan struct{}
 
 	flushTimer *time.Timer
-	// isFlushScheduled is set while flushTimer runs.
-	isFlushScheduled bool
-	lastFlushTime    time.Time
+	// flushTime is when flushTimer expires, or zero.
+	flushTime     time.Time
+	blockInterval time.Duration
 }
 
-func (f *forwarding) scheduleFlush() {
-	if !f.isFlushScheduled {
-		f.isFlushScheduled = true
-		f.flushTimer.Reset(max(0, time.Until(f.lastFlushTime.Add(flushInterval))))
+func (f *forwarding) scheduleFlush(dueTime time.Time) {
+	if f.flushTime.IsZero() || dueTime.Before(f.flushTime) {
+		f.flushTime = dueTime
+		f.flushTimer.Reset(time.Until(dueTime))
 	}
 }
 
@@ -68,20 +73,33 @@ func (f *forwarding) queueForForwarding(local *entry) {
 	if !local.isQueued {
 		local.isQueued = true
 		f.queued = append(f.queued, local)
-		f.scheduleFlush()
+		f.scheduleFlush(time.Now().Add(flushDelay))
 	}
 }
 
-// computeResendBytes returns how much a node may forward again after a block of blockBytes, of which
-// ownBytes were submitted to it. After a small block the proposers may lack transactions. After a
-// large one there may be a backlog, which every node would otherwise send to each new proposer in
-// full, so the network as a whole sends only a few blocks' worth.
-func computeResendBytes(state *chain.State, blockBytes, ownBytes int) int {
-	maxBlockBytes := int(state.Params.MaxBlockBytes)
-	if 100*blockBytes < largeBlockPercent*maxBlockBytes {
-		return maxBlockBytes
+// markForwarded takes transactions out of the queue, because the holder of their backup forwards them. It must precede
+// the choice of proposers, or blocks that commit in between would postpone the next attempt.
+func (m *Mempool) markForwarded(transactions [][]byte) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for _, transaction := range transactions {
+		if found := m.findEntry(transaction); found != nil && found.isQueued {
+			found.isQueued = false
+			found.forwardedHeight = m.height
+		}
 	}
-	return min(maxBlockBytes, resendGrowthFactor*ownBytes+maxBlockBytes/state.Validators.Len())
+	m.queued = slices.DeleteFunc(m.queued, func(queued *entry) bool { return !queued.isQueued })
+	if len(m.queued)+len(m.outgoing) == 0 {
+		m.flushTimer.Stop()
+		m.flushTime = time.Time{}
+	}
+}
+
+// hasMissedProposers reports whether a local transaction has waited for all the proposers that it was first sent to.
+func (m *Mempool) hasMissedProposers() bool {
+	return slices.ContainsFunc(m.entries, func(pending *entry) bool {
+		return pending.isLocal && m.height-pending.gapHeight > targetProposerCount
+	})
 }
 
 // requeueForwardedUpTo queues, by priority, the executable local entries that were last forwarded at
@@ -107,7 +125,7 @@ func (m *Mempool) SetRound(round int32) {
 	if round >= targetProposerCount {
 		m.mutex.Lock()
 		defer m.mutex.Unlock()
-		m.requeueForwardedUpTo(m.height, m.maxBlockBytes)
+		m.requeueForwardedUpTo(m.height, m.computeResendBytes(m.maxBlockBytes))
 	}
 }
 
@@ -123,12 +141,20 @@ func (m *Mempool) takeQueued() (local [][]byte, outgoing map[route][][]byte) {
 			local = append(local, queued.transaction)
 		}
 	}
-	outgoing = m.outgoing
 	m.queued = nil
-	m.outgoing = map[route][][]byte{}
-	m.outgoingBytes = 0
-	m.isFlushScheduled = false
-	m.lastFlushTime = time.Now()
+	m.flushTime = time.Time{}
+	outgoing = map[route][][]byte{}
+	// A queue that is nearly due is not worth another wake-up.
+	horizon := time.Now().Add(flushDelay)
+	for target, queue := range m.outgoing {
+		if queue.dueTime.After(horizon) {
+			m.scheduleFlush(queue.dueTime)
+			continue
+		}
+		outgoing[target] = queue.transactions
+		m.outgoingBytes -= queue.costBytes
+		delete(m.outgoing, target)
+	}
 	return local, outgoing
 }
 
@@ -149,7 +175,7 @@ func (m *Mempool) flushBatches() {
 			}
 		}
 		if hop, found := m.host.SelectNextHop(); found && len(indirect) > 0 {
-			m.sendBatches(hop, local, indirect[:min(len(indirect), maxDestinations)]...)
+			m.sendBatches(hop, local, indirect...)
 		}
 	}
 	for target, transactions := range outgoing {
@@ -178,11 +204,15 @@ func splitBatches(transactions [][]byte, maxBytes int) iter.Seq[[][]byte] {
 	}
 }
 
-func (m *Mempool) sendBatches(peer p2p.ID, transactions [][]byte, destinations ...chain.Address) {
-	batch := &mempoolpb.Batch{}
-	for _, destination := range destinations {
-		batch.Destinations = append(batch.Destinations, destination[:])
+func encodeDestinations(destinations []chain.Address) (encoded [][]byte) {
+	for _, destination := range destinations[:min(len(destinations), maxDestinations)] {
+		encoded = append(encoded, destination[:])
 	}
+	return encoded
+}
+
+func (m *Mempool) sendBatches(peer p2p.ID, transactions [][]byte, destinations ...chain.Address) {
+	batch := &mempoolpb.Batch{Destinations: encodeDestinations(destinations)}
 	for batch.Transactions = range splitBatches(transactions, maxBatchBytes) {
 		m.host.Send(peer, transactionChannel, chain.MustMarshal(batch))
 	}
@@ -198,12 +228,11 @@ func (m *Mempool) handleBatch(from p2p.ID, payload []byte) error {
 		return fmt.Errorf("batch has %d destinations, limit is %d", len(batch.Destinations), maxDestinations)
 	case batch.BackupReply != nil:
 		m.replication.handleReply(from, batch.BackupReply)
+		return nil
 	case batch.BackupId != 0:
 		m.handleBackupRequest(from, &batch)
-	default:
-		return m.routeBatch(from, &batch, len(payload)+transitOverheadBytes*len(batch.Transactions))
 	}
-	return nil
+	return m.routeBatch(from, &batch, len(payload)+transitOverheadBytes*len(batch.Transactions))
 }
 
 // routeBatch queues a peer's transactions. A relay does not check them, so an invalid transaction
@@ -211,7 +240,7 @@ func (m *Mempool) handleBatch(from p2p.ID, payload []byte) error {
 func (m *Mempool) routeBatch(from p2p.ID, batch *mempoolpb.Batch, costBytes int) error {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	for _, encoded := range batch.Destinations {
+	for index, encoded := range batch.Destinations {
 		var destination chain.Address
 		if err := chain.CopyExact("destination", destination[:], encoded); err != nil {
 			return err
@@ -221,16 +250,37 @@ func (m *Mempool) routeBatch(from p2p.ID, batch *mempoolpb.Batch, costBytes int)
 			m.receivedBytes += costBytes
 			sendSignal(m.receivedSignal)
 		}
-		for _, peer := range m.host.GetForwardingPeers(destination, from) {
-			if m.outgoingBytes+costBytes <= maxTransitBytes {
-				target := route{peer, destination}
-				m.outgoing[target] = append(m.outgoing[target], batch.Transactions...)
-				m.outgoingBytes += costBytes
-				m.scheduleFlush()
+		peers, delay := m.host.GetForwardingPeers(destination, from), flushDelay
+		if batch.BackupId != 0 && destination == m.host.GetValidator() {
+			peers = m.host.GetValidatorPeers(destination)
+		}
+		if batch.BackupId != 0 && index > 0 && index == len(batch.Destinations)-1 {
+			delay = m.blockInterval / deferralDivisor
+		}
+		for _, peer := range peers {
+			if peer != from {
+				m.queueForRelay(route{peer, destination}, batch.Transactions, costBytes, time.Now().Add(delay))
 			}
 		}
 	}
 	return nil
+}
+
+func (f *forwarding) queueForRelay(target route, transactions [][]byte, costBytes int, dueTime time.Time) {
+	if f.outgoingBytes+costBytes > maxTransitBytes {
+		return
+	}
+	queue := f.outgoing[target]
+	if queue == nil {
+		queue = &relayQueue{dueTime: dueTime}
+		f.outgoing[target] = queue
+	} else if dueTime.Before(queue.dueTime) {
+		queue.dueTime = dueTime
+	}
+	queue.transactions = append(queue.transactions, transactions...)
+	queue.costBytes += costBytes
+	f.outgoingBytes += costBytes
+	f.scheduleFlush(dueTime)
 }
 
 func (m *Mempool) takeReceived() [][]byte {

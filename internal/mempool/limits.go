@@ -23,25 +23,47 @@ const (
 	// A node is congested once an executable transaction has waited for overdueBlocks, and its backlog
 	// would take more than maxBacklogBlocks to commit.
 	overdueBlocks    = 4
-	maxBacklogBlocks = 20
+	maxBacklogBlocks = 4
 	// minBacklogBytes is never congestion, so that a few delayed transactions cannot close an idle node.
-	minBacklogBytes = 128 << 10
+	minBacklogBytes = 8 << 10
 	// drainSmoothingBlocks is the time constant of congestion.drainBytes.
 	drainSmoothingBlocks = 4
+	// shareOffsetBytes gives a node without committed transactions a share of the resend budget.
+	shareOffsetBytes = 2 << 10
 )
 
 // congestion is the estimate, renewed at each block, of which local transactions can commit soon.
 type congestion struct {
-	// drainBytes is the moving average of the local bytes that a block commits.
-	drainBytes float64
+	// drainBytes is the moving average of the local bytes that a block commits, and blockBytes that of all its bytes.
+	drainBytes, blockBytes float64
 	// refusedPriority is the highest fee per byte that is refused, or negative infinity.
 	refusedPriority float64
 	// gapUsage is an upper bound of the local entries behind a nonce gap.
 	gapUsage usage
 }
 
-func (m *Mempool) estimateCongestion(committedBytes int) {
-	m.drainBytes += (float64(committedBytes) - m.drainBytes) / drainSmoothingBlocks
+func (c *congestion) recordBlock(blockBytes, localBytes int) {
+	c.blockBytes += (float64(blockBytes) - c.blockBytes) / drainSmoothingBlocks
+	c.drainBytes += (float64(localBytes) - c.drainBytes) / drainSmoothingBlocks
+}
+
+// computeResendBytes returns how much a node may forward again after a block: its share of the recent blocks, applied
+// to the largest block. All nodes together then send about one such block, however large their backlogs are.
+func (c *congestion) computeResendBytes(maxBlockBytes int) int {
+	return int(float64(maxBlockBytes) * (c.drainBytes + shareOffsetBytes) / (c.blockBytes + shareOffsetBytes))
+}
+
+// isLinkCongested ignores late blocks while they are too small to fill a link.
+func (m *Mempool) isLinkCongested() bool {
+	if m.options.IsCongested == nil || !m.options.IsCongested() {
+		return false
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.blockBytes > maxBackupBatchBytes
+}
+
+func (m *Mempool) estimateCongestion() {
 	m.refusedPriority = math.Inf(-1)
 	remainingBytes, isOverdue := maxBacklogBlocks*m.drainBytes, false
 	if float64(m.local.bytes) <= remainingBytes {

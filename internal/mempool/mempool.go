@@ -1,7 +1,7 @@
 // Package mempool holds transactions until they are committed.
 //
 // Transactions are not flooded. The node that accepts one from a client stores a backup on one peer,
-// sends it to the next proposers, and sends it again until it is committed or reported as dropped.
+// which sends it to the next proposers. The node sends it again until it is committed or reported as dropped.
 // Every other node first sees it in a block.
 package mempool
 
@@ -52,7 +52,9 @@ type Options struct {
 	GetUpcomingProposers func(count int) []chain.Address
 	// IsCurrent reports whether the node follows the chain, so that it could take over a peer's transactions.
 	IsCurrent func() bool
-	Logger    *slog.Logger
+	// IsCongested, which may be nil, reports whether blocks reach this node later than the quorum.
+	IsCongested func() bool
+	Logger      *slog.Logger
 }
 
 // Mempool is safe for concurrent use.
@@ -87,11 +89,12 @@ func New(host *p2p.Host, options Options) *Mempool {
 		pool:        newPool(), dropLog: newDropLog(), congestion: congestion{refusedPriority: math.Inf(-1)},
 		replication: replication{
 			requests: map[uint64]*backupRequest{}, holders: map[p2p.ID]bool{}, repairSignal: make(chan struct{}, 1),
+			seed: maphash.MakeSeed(),
 		},
 		backups:    backupStore{byTransaction: map[string]*backup{}, origins: map[p2p.ID]*originBackups{}},
 		checkState: checkState{recheckSignal: make(chan struct{}, 1), seed: maphash.MakeSeed()},
 		forwarding: forwarding{
-			flushTimer: time.NewTimer(0), outgoing: map[route][][]byte{}, receivedSignal: make(chan struct{}, 1),
+			flushTimer: time.NewTimer(0), outgoing: map[route]*relayQueue{}, receivedSignal: make(chan struct{}, 1),
 		},
 	}
 	m.checker, _ = options.Application.(fastpath.BatchChecker)

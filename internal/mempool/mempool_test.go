@@ -167,12 +167,17 @@ func TestRecheckAndFilterReplaysOfPlainApplication(t *testing.T) {
 	require.ErrorIs(t, mempool.SubmitBatch(t.Context(), toBytes("z"))[0].Err, ErrCommitted)
 }
 
-func TestResendLessAfterLargeBlock(t *testing.T) {
-	state := chaintest.NewChain(slices.Repeat([]int64{1}, 64)...).State
-	require.Equal(t, 2<<20, computeResendBytes(state, 100_000, 0))
-	require.Equal(t, 32<<10, computeResendBytes(state, 700_000, 0))
-	require.Equal(t, 32<<10+30_000, computeResendBytes(state, 700_000, 10_000))
-	require.Equal(t, 2<<20, computeResendBytes(state, 700_000, 700_000))
+func TestNodesShareTheResendBudget(t *testing.T) {
+	const nodeCount, maxBlockBytes, blockBytes = 260, 2 << 20, 1 << 20
+	var onlyLoaded, oneOfMany congestion
+	for _, size := range []int{blockBytes, blockBytes, blockBytes, blockBytes, 0} {
+		onlyLoaded.recordBlock(size, size)
+		oneOfMany.recordBlock(size, size/nodeCount)
+	}
+	require.InDelta(t, maxBlockBytes, onlyLoaded.computeResendBytes(maxBlockBytes), 1)
+	totalBytes := nodeCount * oneOfMany.computeResendBytes(maxBlockBytes)
+	require.Greater(t, totalBytes, maxBlockBytes)
+	require.Less(t, totalBytes, 2*maxBlockBytes, "one empty block must not release every backlog")
 }
 
 func TestForwardThroughRelayToProposersUntilCommitted(t *testing.T) {

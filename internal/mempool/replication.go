@@ -2,10 +2,11 @@ package mempool
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"hash/maphash"
 	"math"
 	"math/rand/v2"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -17,38 +18,63 @@ import (
 )
 
 const (
-	// A batch goes to one more peer after each refusal and each backupHedgeDelay, until backupTimeout.
-	backupHedgeDelay = 500 * time.Millisecond
-	backupTimeout    = 3 * time.Second
-	maxBackupPeers   = 16
-	// maxBackupBatchBytes takes a fifth of backupHedgeDelay at 10 Mbit/s.
+	// After a refusal, or a hedge delay without a reply, a batch goes to twice as many further peers.
+	minHedgeDelay = 100 * time.Millisecond
+	// hedgeReplyTimes lengthens that delay on a slow network, where hedges would only add load.
+	hedgeReplyTimes = 3
+	// hedgeDelayPerByte is the transfer time at 10 Mbit/s.
+	hedgeDelayPerByte = 800 * time.Nanosecond
+	// A node is cut off once maxBackupPeers have been silent for cutOffHedgeDelays. Fewer get backupTimeout.
+	maxBackupPeers      = 15
+	cutOffHedgeDelays   = 3
+	backupTimeout       = 3 * time.Second
 	maxBackupBatchBytes = 128 << 10
+	// repairPausePerTransaction bounds what a peer can cause by reconnecting.
+	repairPausePerTransaction = time.Millisecond
 )
 
 // replication tracks the backups of this node's local transactions.
 type replication struct {
-	// repairSignal reports that some local transactions may have no backup.
+	// repairSignal reports that the holder may lack some local transactions.
 	repairSignal chan struct{}
 	isStopping   atomic.Bool
+	// isCutOff lasts until the next reply or block.
+	isCutOff atomic.Bool
+	// replyTime is a moving average, in nanoseconds.
+	replyTime atomic.Int64
 
 	mutex    sync.Mutex
 	requests map[uint64]*backupRequest
-	// holders are the connected peers that have confirmed a backup. The last one is asked first, which
-	// keeps each sender's nonces together.
-	holders    map[p2p.ID]bool
-	lastHolder p2p.ID
+	// holders are the connected peers that have confirmed a backup.
+	holders map[p2p.ID]bool
+	// holder, if not zero, is asked first, which keeps each sender's nonces together and in order.
+	holder p2p.ID
+	seed   maphash.Seed
 }
 
 type backupRequest struct {
-	// replies receives the IsStored of each reply.
-	replies chan bool
+	payload []byte
+	replies chan backupReply
+	// sendTimes and refusalCount belong to the goroutine that waits.
+	sendTimes    map[p2p.ID]time.Time
+	refusalCount int
 }
 
-// Replicate returns once a peer holds a backup of transactions, which it takes over if this node
-// disconnects. A validator that needs no peer in order to commit needs no backup either.
+type backupReply struct {
+	from     p2p.ID
+	isStored bool
+}
+
+// Replicate returns once a peer holds a backup of transactions. That peer forwards them to the next proposers, and
+// takes them over if this node disconnects. A validator that needs no peer in order to commit needs no backup either.
 func (m *Mempool) Replicate(ctx context.Context, transactions [][]byte) error {
-	if err := m.replicateAll(ctx, transactions); err != nil && !m.hasOwnQuorum.Load() {
-		return err
+	for batch := range splitBatches(transactions, maxBackupBatchBytes) {
+		m.markForwarded(batch)
+		err := m.replicateBatch(ctx, batch, m.options.GetUpcomingProposers(targetProposerCount))
+		if err != nil && !m.hasOwnQuorum.Load() {
+			sendSignal(m.replication.repairSignal)
+			return err
+		}
 	}
 	return nil
 }
@@ -56,11 +82,10 @@ func (m *Mempool) Replicate(ctx context.Context, transactions [][]byte) error {
 // HandOver replicates every local transaction before a shutdown. The host must still be running.
 func (m *Mempool) HandOver(ctx context.Context) {
 	m.replication.isStopping.Store(true)
-	transactions := m.listLocal()
-	if err := m.replicateAll(ctx, transactions); err != nil {
-		m.options.Logger.Warn("pending transactions may be lost", "count", len(transactions), "error", err)
-	} else if len(transactions) > 0 {
-		m.options.Logger.Info("handed pending transactions over to a peer", "count", len(transactions))
+	if count, err := m.replicateLocal(ctx); err != nil {
+		m.options.Logger.Warn("pending transactions may be lost", "count", count, "error", err)
+	} else if count > 0 {
+		m.options.Logger.Info("handed pending transactions over to a peer", "count", count)
 	}
 }
 
@@ -70,42 +95,106 @@ func (m *Mempool) listLocal() [][]byte {
 	return m.listTransactions(math.MaxInt, true)
 }
 
-func (m *Mempool) replicateAll(ctx context.Context, transactions [][]byte) error {
+// replicateLocal has only the oldest batch forwarded, because a backlog would flood the proposers.
+func (m *Mempool) replicateLocal(ctx context.Context) (count int, err error) {
+	transactions, proposers := m.listLocal(), []chain.Address(nil)
+	if len(transactions) > 0 {
+		proposers = m.options.GetUpcomingProposers(targetProposerCount)
+	}
 	for batch := range splitBatches(transactions, maxBackupBatchBytes) {
-		if err := m.replicateBatch(ctx, batch); err != nil {
-			return err
+		if err = m.replicateBatch(ctx, batch, proposers); err != nil {
+			break
 		}
+		proposers = nil
+	}
+	return len(transactions), err
+}
+
+func (m *Mempool) replicateBatch(ctx context.Context, transactions [][]byte, proposers []chain.Address) error {
+	ctx, cancel := context.WithTimeout(ctx, backupTimeout)
+	defer cancel()
+	// Only a peer that has received the batch knows its ID.
+	batch := &mempoolpb.Batch{
+		BackupId: rand.Uint64() | 1, Transactions: transactions, Destinations: encodeDestinations(proposers),
+	}
+	request := &backupRequest{
+		payload: chain.MustMarshal(batch), replies: make(chan backupReply, maxBackupPeers),
+		sendTimes: map[p2p.ID]time.Time{},
+	}
+	m.replication.setRequest(batch.BackupId, request)
+	defer m.replication.setRequest(batch.BackupId, nil)
+
+	previous, seed := m.replication.getHolder()
+	holder, found := m.findHolder(ctx, request, previous, seed)
+	if !found {
+		return fmt.Errorf("%w: asked %d peers", ErrNoBackup, len(request.sendTimes))
+	}
+	m.replication.replaceHolder(previous, holder)
+	if sendTime, wasAsked := request.sendTimes[holder]; wasAsked {
+		m.replication.replyTime.Add((int64(time.Since(sendTime)) - m.replication.replyTime.Load()) / 8)
 	}
 	return nil
 }
 
-func (m *Mempool) replicateBatch(ctx context.Context, transactions [][]byte) error {
-	ctx, cancel := context.WithTimeout(ctx, backupTimeout)
-	defer cancel()
-	// Only a peer that has received the batch knows its ID.
-	id, request := rand.Uint64()|1, &backupRequest{replies: make(chan bool, maxBackupPeers)}
-	m.replication.setRequest(id, request)
-	defer m.replication.setRequest(id, nil)
-	payload := chain.MustMarshal(&mempoolpb.Batch{BackupId: id, Transactions: transactions})
-	var asked []p2p.ID
-	for refusalCount := 0; ctx.Err() == nil; {
-		if peer, found := m.selectBackupPeer(asked); found {
-			asked = append(asked, peer)
-			m.host.Send(peer, transactionChannel, payload)
-		} else if refusalCount >= len(asked) {
-			break
-		}
-		select {
-		case isStored := <-request.replies:
-			if isStored {
-				return nil
-			}
-			refusalCount++
-		case <-time.After(backupHedgeDelay):
-		case <-ctx.Done():
+// findHolder returns the first peer that stores request. It asks previous first, unless that is zero.
+func (m *Mempool) findHolder(
+	ctx context.Context, request *backupRequest, previous p2p.ID, seed maphash.Seed,
+) (holder p2p.ID, found bool) {
+	var delay time.Duration
+	if previous != (p2p.ID{}) {
+		if holder, found = request.waitForHolder(ctx, m.sendRequest(request, previous)); found {
+			return holder, true
 		}
 	}
-	return fmt.Errorf("%w: asked %d peers", ErrNoBackup, len(asked))
+	candidates := m.rankHolders(seed, previous)
+	for remaining := candidates; len(remaining) > 0 && ctx.Err() == nil; {
+		count := min(len(remaining), len(request.sendTimes)+1)
+		delay = m.sendRequest(request, remaining[:count]...)
+		remaining = remaining[count:]
+		if holder, found = request.waitForHolder(ctx, delay); found {
+			return holder, true
+		}
+	}
+	if len(candidates) < maxBackupPeers-1 {
+		return request.waitForHolder(ctx, backupTimeout)
+	}
+	holder, found = request.waitForHolder(ctx, cutOffHedgeDelays*delay)
+	if !found && request.refusalCount == 0 && !errors.Is(ctx.Err(), context.Canceled) {
+		m.replication.isCutOff.Store(true)
+	}
+	return holder, found
+}
+
+// sendRequest returns the hedge delay.
+func (m *Mempool) sendRequest(request *backupRequest, peers ...p2p.ID) time.Duration {
+	var roundTrip time.Duration
+	for _, peer := range peers {
+		request.sendTimes[peer] = time.Now()
+		m.host.Send(peer, transactionChannel, request.payload)
+		roundTrip = max(roundTrip, m.host.GetRoundTrip(peer))
+	}
+	transferTime := time.Duration(len(peers)*len(request.payload)) * hedgeDelayPerByte
+	return transferTime + max(minHedgeDelay+roundTrip, hedgeReplyTimes*time.Duration(m.replication.replyTime.Load()))
+}
+
+// waitForHolder returns early if every peer that was asked has refused.
+func (r *backupRequest) waitForHolder(ctx context.Context, timeout time.Duration) (holder p2p.ID, found bool) {
+	timer := time.NewTimer(timeout)
+	defer timer.Stop()
+	for r.refusalCount < len(r.sendTimes) {
+		select {
+		case reply := <-r.replies:
+			if reply.isStored {
+				return reply.from, true
+			}
+			r.refusalCount++
+		case <-timer.C:
+			return holder, false
+		case <-ctx.Done():
+			return holder, false
+		}
+	}
+	return holder, false
 }
 
 // setRequest removes the entry if request is nil.
@@ -119,29 +208,9 @@ func (r *replication) setRequest(id uint64, request *backupRequest) {
 	}
 }
 
-func (m *Mempool) selectBackupPeer(asked []p2p.ID) (peer p2p.ID, found bool) {
-	m.replication.mutex.Lock()
-	peer = m.replication.lastHolder
-	found = m.replication.holders[peer]
-	m.replication.mutex.Unlock()
-	if !found || slices.Contains(asked, peer) {
-		peer, found = m.host.SelectNextHop()
-	}
-	if found && !slices.Contains(asked, peer) && len(asked) < maxBackupPeers {
-		return peer, true
-	}
-	candidates := slices.DeleteFunc(slices.Clone(m.host.Peers()), func(candidate p2p.Peer) bool {
-		return slices.Contains(asked, candidate.ID)
-	})
-	if len(candidates) == 0 || len(asked) >= maxBackupPeers {
-		return p2p.ID{}, false
-	}
-	return candidates[rand.IntN(len(candidates))].ID, true
-}
-
 func (m *Mempool) handleBackupRequest(from p2p.ID, batch *mempoolpb.Batch) {
 	reply := &mempoolpb.BackupReply{BackupId: batch.BackupId}
-	reply.IsStored = !m.replication.isStopping.Load() && m.options.IsCurrent()
+	reply.IsStored = !m.replication.isStopping.Load() && m.options.IsCurrent() && !m.isLinkCongested()
 	if reply.IsStored {
 		m.backups.addBackups(from, batch.Transactions)
 	}
@@ -149,6 +218,7 @@ func (m *Mempool) handleBackupRequest(from p2p.ID, batch *mempoolpb.Batch) {
 }
 
 func (r *replication) handleReply(from p2p.ID, reply *mempoolpb.BackupReply) {
+	r.isCutOff.Store(false)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	request := r.requests[reply.BackupId]
@@ -157,10 +227,9 @@ func (r *replication) handleReply(from p2p.ID, reply *mempoolpb.BackupReply) {
 	}
 	if reply.IsStored {
 		r.holders[from] = true
-		r.lastHolder = from
 	}
 	select {
-	case request.replies <- reply.IsStored:
+	case request.replies <- backupReply{from, reply.IsStored}:
 	default:
 	}
 }
@@ -173,6 +242,9 @@ func (m *Mempool) handlePeerChange(peer p2p.Peer, isConnected bool) {
 	sendSignal(m.receivedSignal)
 	m.replication.mutex.Lock()
 	defer m.replication.mutex.Unlock()
+	if m.replication.holder == peer.ID {
+		m.replication.holder = p2p.ID{}
+	}
 	if m.replication.holders[peer.ID] {
 		delete(m.replication.holders, peer.ID)
 		sendSignal(m.replication.repairSignal)
@@ -204,10 +276,12 @@ func (m *Mempool) repairBackups(ctx context.Context) {
 			return
 		case <-m.replication.repairSignal:
 		}
-		if m.Replicate(ctx, m.listLocal()) != nil {
+		count, err := m.replicateLocal(ctx)
+		pause := min(backupTimeout, minHedgeDelay+time.Duration(count)*repairPausePerTransaction)
+		if err != nil && !m.hasOwnQuorum.Load() {
 			sendSignal(m.replication.repairSignal)
+			pause = backupTimeout
 		}
-		// The pause bounds what a peer can cause by reconnecting.
-		platform.Sleep(ctx, backupTimeout)
+		platform.Sleep(ctx, pause)
 	}
 }

@@ -27,8 +27,10 @@ func endorseTestValidator(index int, options *p2p.Options) {
 }
 
 // startMempools returns connected mempools, each with a function that ends its connections.
-func startMempools(t *testing.T, count int, edit func(index int, options *Options)) (mempools []*Mempool, stops []func()) {
-	hosts := p2ptest.NewHosts(t, count, endorseTestValidator)
+func startMempools(
+	t *testing.T, count int, edit func(index int, options *Options), hostEdits ...func(int, *p2p.Options),
+) (mempools []*Mempool, stops []func()) {
+	hosts := p2ptest.NewHosts(t, count, append(hostEdits, endorseTestValidator)...)
 	for index, host := range hosts {
 		options := newOptions(&nonceApplication{})
 		edit(index, &options)
@@ -85,6 +87,56 @@ func TestHandOverSkipsPeersThatCannotTakeOver(t *testing.T) {
 	mempools[0].HandOver(t.Context())
 	stops[0]()
 	require.Equal(t, 3, waitForHolder(t, mempools, 0))
+}
+
+func TestTransactionsBypassSilentHolderWithoutWaitingForABlock(t *testing.T) {
+	// The origin and the proposers are no relays, so they have no link.
+	const originIndex = 16
+	var partition p2ptest.Partition
+	var proposerIndex atomic.Int64
+	mempools, _ := startMempools(t, 19, func(_ int, options *Options) {
+		options.GetUpcomingProposers = func(int) []chain.Address {
+			return []chain.Address{getTestValidator(int(proposerIndex.Load()))}
+		}
+	}, partition.Install)
+	origin := mempools[originIndex]
+	proposerIndex.Store(17)
+	submitAll(t, origin, "1 0 0")
+	waitForBackup(t, origin, "1 0 0")
+	waitForReap(t, mempools[17], "1 0 0")
+
+	holder, _ := origin.replication.getHolder()
+	partition.Cut(func(first, _ int) bool { return mempools[first].host.ID() == holder })
+	proposerIndex.Store(18)
+	submitAll(t, origin, "1 1 0")
+	waitForBackup(t, origin, "1 1 0")
+	waitForReap(t, mempools[18], "1 0 0", "1 1 0")
+}
+
+func waitForBackup(t *testing.T, mempool *Mempool, text string) {
+	t.Helper()
+	require.Eventually(t, func() bool {
+		return mempool.Replicate(t.Context(), toBytes(text)) == nil
+	}, p2ptest.Timeout, time.Millisecond)
+}
+
+func TestCutOffNodeRefusesWithoutAskingItsPeersAgain(t *testing.T) {
+	var partition p2ptest.Partition
+	mempools, _ := startMempools(t, maxBackupPeers+1, func(int, *Options) {}, partition.Install)
+	partition.Cut(func(first, _ int) bool { return first == 0 })
+	submitAll(t, mempools[0], "1 0 0")
+	require.ErrorIs(t, mempools[0].Replicate(t.Context(), toBytes("1 0 0")), ErrNoBackup)
+	require.ErrorIs(t, mempools[0].SubmitBatch(t.Context(), toBytes("2 0 0"))[0].Err, ErrNoPeers)
+}
+
+func TestNodeWithCongestedLinkRefusesClientsAndBackups(t *testing.T) {
+	mempools, _ := startMempools(t, 2, func(index int, options *Options) {
+		options.IsCongested = func() bool { return index == 0 }
+	})
+	submitAll(t, mempools[0], "1 0 0")
+	mempools[0].Update(newState(1), [][]byte{make([]byte, 1<<20)})
+	require.ErrorIs(t, mempools[0].SubmitBatch(t.Context(), toBytes("2 0 0"))[0].Err, ErrCongested)
+	require.ErrorIs(t, mempools[1].Replicate(t.Context(), toBytes("3 0 0")), ErrNoBackup)
 }
 
 func TestFloodOfBackupsDisplacesOnlyItsOwn(t *testing.T) {

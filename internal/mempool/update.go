@@ -31,6 +31,7 @@ func (m *Mempool) Update(state *chain.State, committed [][]byte) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.height = state.Height
+	m.blockInterval = state.Params.BlockInterval()
 	m.maxBlockBytes = int(state.Params.MaxBlockBytes)
 	m.maxBlockGas = state.Params.ToComet().Block.MaxGas
 	if m.maxBlockGas < 0 {
@@ -42,7 +43,13 @@ func (m *Mempool) Update(state *chain.State, committed [][]byte) {
 	m.dropInvalid()
 	m.compactEntries()
 	m.logDrops()
-	m.estimateCongestion(localBytes)
+	m.recordBlock(blockBytes, localBytes)
+	m.estimateCongestion()
+	m.replication.isCutOff.Store(false)
+	// The holder may confirm what it cannot or will not forward. A large pool is not worth moving on that suspicion.
+	if m.local.bytes <= maxBackupBatchBytes && m.hasMissedProposers() {
+		m.replication.releaseHolder()
+	}
 
 	forwardedHeight := m.height - targetProposerCount
 	if m.checker == nil {
@@ -51,7 +58,7 @@ func (m *Mempool) Update(state *chain.State, committed [][]byte) {
 		// A proposer's CheckTx may refuse a transaction until it has seen all earlier ones.
 		forwardedHeight = m.height
 	}
-	m.requeueForwardedUpTo(forwardedHeight, computeResendBytes(state, blockBytes, localBytes))
+	m.requeueForwardedUpTo(forwardedHeight, m.computeResendBytes(m.maxBlockBytes))
 }
 
 // isStillValid reports whether a transaction of the last block could execute in a later one.

@@ -271,7 +271,7 @@ func (n *node) openNetwork() error {
 	})
 	n.mempool = mempool.New(n.host, mempool.Options{
 		Config: n.config.Mempool, Application: n.application, Logger: n.env.Logger,
-		GetUpcomingProposers: n.gossip.GetUpcomingProposers, IsCurrent: n.isCurrent,
+		GetUpcomingProposers: n.gossip.GetUpcomingProposers, IsCurrent: n.isCurrent, IsCongested: n.gossip.IsCongested,
 	})
 	catchupConfig := catchup.Config{
 		Host: n.host, Executor: n.executor, Store: n.store, Application: n.application, Logger: n.env.Logger,
