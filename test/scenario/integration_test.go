@@ -50,10 +50,11 @@ func TestSmallScenariosPass(t *testing.T) {
 		"misbehavior/reorder-transactions":     requireMisbehavior,
 
 		"stale-read": nil, "liveness/fast-clock-start": nil, "liveness/probe-lock": nil,
+		"liveness/bare-quorum-slow-links":    nil,
 		"recovery/everyone-restarts-in-halt": nil, "recovery/large-operator-rollback": nil,
 		"recovery/one-lost-one-wiped": nil, "recovery/restore-and-restart": nil, "recovery/restore-in-cold-start": nil,
 		"adverse/interrupted-recovery": nil, "adverse/migration-in-cold-start": nil,
-		"quorum-boundary":              nil, "power-loss": nil, "two-sites": nil, "clone": nil, "damaged-state": nil,
+		"quorum-boundary": nil, "power-loss": nil, "two-sites": nil, "clone": nil, "damaged-state": nil,
 		"migration": nil, "migration-interrupted": nil, "migration-halted": nil, "migration-source-crash": nil,
 	} {
 		t.Run(name, func(t *testing.T) {
