@@ -199,7 +199,7 @@ func TestCombineHorcruxShards(t *testing.T) {
 	var paths []string
 	for _, content := range []string{
 		`{"pubKey":` + publicKey + `,"privateShard":"Z1DU8BcFMEFqTbe5Z221B9VGcixB5/iBqAihZi3ThQw=","id":1}`,
-		`{"pubKey":` + publicKey + `,"privateShard":"BLD8E1hif2aZOPZjmcyt3/tyzVUwSKBNtU/LDNLnFwo=","id":2}`,
+		`{"pubKey":` + publicKey + `,"privateShard":"BLD8E1hif2aZOPZjmcyt3/tyzVUwSKBNtU/LDNLnFwo=","id":"2"}`,
 		`{"pub_key":` + publicKey + `,"secret_share":"oQ8lN5i/zovIIzUOyyumtyKfKH8fqUcZwpb1snb8qQc=","id":3,"rsa_pubs":[]}`,
 	} {
 		paths = append(paths, writeFile(t, "demo-1_shard.json", content))

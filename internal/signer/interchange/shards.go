@@ -3,7 +3,9 @@ package interchange
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"fmt"
+	"math"
 	"slices"
 
 	"filippo.io/edwards25519"
@@ -23,22 +25,19 @@ type shard struct {
 // decodeShard reads CHAIN-ID_shard.json of Horcrux 3, or share.json of Horcrux 2.
 func decodeShard(text []byte) (decoded shard, isShard bool) {
 	var file struct {
-		ID           uint8  `json:"id"`
-		PublicKey    []byte `json:"pubKey"`
-		Value        []byte `json:"privateShard"`
-		OldPublicKey []byte `json:"pub_key"`
-		OldValue     []byte `json:"secret_share"`
+		ID           json.Number `json:"id"`
+		PublicKey    []byte      `json:"pubKey"`
+		Value        []byte      `json:"privateShard"`
+		OldPublicKey []byte      `json:"pub_key"`
+		OldValue     []byte      `json:"secret_share"`
 	}
 	err := json.Unmarshal(text, &file)
 	encoded := slices.Concat(file.Value, file.OldValue)
 	// Horcrux does not always reduce a shard, so it is read as a wide integer. That fails unless it has 32 bytes.
 	value, valueErr := edwards25519.NewScalar().SetUniformBytes(append(encoded, make([]byte, 32)...))
-	return shard{
-			file.ID,
-			value,
-			slices.Concat(file.PublicKey, file.OldPublicKey),
-		}, err == nil && valueErr == nil &&
-			file.ID > 0
+	id, idErr := parseInteger("id", file.ID, math.MaxUint8)
+	decoded = shard{uint8(id), value, slices.Concat(file.PublicKey, file.OldPublicKey)}
+	return decoded, errors.Join(err, valueErr, idErr) == nil && id > 0
 }
 
 // readShards combines at least a threshold of one key's Horcrux shards.
@@ -48,6 +47,9 @@ func readShards(paths []string) (keystore.PrivateKey, error) {
 		text, err := configfile.ReadText(path)
 		if err != nil {
 			return nil, err
+		}
+		if !json.Valid(text) {
+			return nil, fmt.Errorf("%s is not valid JSON", path)
 		}
 		decoded, isShard := decodeShard(text)
 		if !isShard {
