@@ -242,7 +242,8 @@ func (d *deployment) configureStockNodes(power int) {
 			flags = " --p2p.persistent_peers " + d.Run("$COMETBFT show-node-id --home "+node.home) + "@" + node.host + ":26656"
 			continue
 		}
-		node.commandLine += flags + " --priv_validator_laddr tcp://" + node.host + ":26659"
+		node.commandLine = fmt.Sprintf("flock --no-fork %s.lock %s%s --priv_validator_laddr tcp://%s:26659",
+			name, node.commandLine, flags, node.host)
 		if replica := replicaNames[index-1]; d.processes["main/"+replica] != nil {
 			d.attachNode(name, replica)
 		}

@@ -49,8 +49,9 @@ func (d *deployment) followStatus(cluster string, reviveReplica func(name string
 		problemTimes = map[admin.Problem]time.Time{}
 		for _, problem := range status.Problems {
 			problemTimes[problem] = cmp.Or(previousTimes[problem], time.Now())
-			if time.Since(problemTimes[problem]) > remedyDelay && isConfirmed(problem, haltedHeight) {
-				d.applyRemedy(cluster, problem, reviveReplica)
+			confirmed := problem
+			if time.Since(problemTimes[problem]) > remedyDelay && confirmHeight(&confirmed, haltedHeight) {
+				d.applyRemedy(cluster, confirmed, reviveReplica)
 				delete(problemTimes, problem)
 			}
 		}
@@ -65,10 +66,12 @@ func (d *deployment) getStatus(cluster string) (status admin.Status) {
 	return status
 }
 
-// isConfirmed does what a remedy with a height asks for: it checks that height on a node outside the operator's own.
-func isConfirmed(problem admin.Problem, haltedHeight string) bool {
-	height := heightPattern.FindStringSubmatch(problem.Command)
-	return height == nil || height[1] == haltedHeight
+// confirmHeight does what a remedy with a height asks for: it takes the height from a node outside the operator's own.
+// It returns false if that node shows no halt.
+func confirmHeight(problem *admin.Problem, haltedHeight string) bool {
+	needsHeight := heightPattern.MatchString(problem.Command)
+	problem.Command = heightPattern.ReplaceAllString(problem.Command, "--height "+haltedHeight)
+	return !needsHeight || haltedHeight != ""
 }
 
 // watchHalt returns a function that returns the outsider's height if that has not changed for haltDelay, or else "".
@@ -110,6 +113,12 @@ func (d *deployment) applyRemedy(cluster string, problem admin.Problem, reviveRe
 			cluster + "/admin")
 		d.start(nodes...)
 	case strings.HasPrefix(remedy, "Start the node"), strings.HasPrefix(remedy, "Check that the node runs"):
+		for _, name := range nodes {
+			// CometBFT exits if no signer connects at its start.
+			if _, err := d.Try("flock --nonblock " + name + ".lock true"); err == nil && d.isStock {
+				d.stop(name)
+			}
+		}
 		d.start(nodes...)
 	default:
 		return

@@ -240,7 +240,7 @@ func (r *randomRun) completeMove(target, script string) {
 		haltedHeight := getHaltedHeight()
 		for _, cluster := range []string{r.cluster, target} {
 			for _, problem := range r.getStatus(cluster).Problems {
-				if problem.Command != "" && haltedHeight != "" && isConfirmed(problem, haltedHeight) {
+				if problem.Command != "" && haltedHeight != "" && confirmHeight(&problem, haltedHeight) {
 					r.applyRemedy(cluster, problem, nil)
 				}
 			}

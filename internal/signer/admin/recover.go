@@ -57,7 +57,7 @@ func RecoverKeys(ctx context.Context, lost, target *Admin, options MigrateOption
 				waiting[key.Name] = "the block at which this cluster's claim takes effect"
 			}
 		}
-		if len(commands) > 0 {
+		if len(waiting) > 0 {
 			return waiting, target.sendCommands(ctx, commands, noKeys).checkMajority()
 		}
 		return nil, target.editKeys(ctx, keys, activateKey)

@@ -1,0 +1,34 @@
+# Random administration on real processes
+
+The simulator runs no command line, no CometBFT node and no operator, and the dead ends that operators met were all in
+those. `TestRandomAdministration` applies seeded commands, kills and restores to real processes, and then repairs the
+cluster using only what `signer status` prints. Replicas record each signature before it leaves.
+
+## What the first 90 seeds found
+
+Ten failed, all with a 40% key that the chain cannot do without.
+
+| Seeds | Result | Cause |
+|---|---|---|
+| 139 | A stock proposal signed twice | After a restore, `resume` closed only the votes that an RPC shows, and no RPC shows proposals |
+| 123, 131, 143 | "Restart the node" for good | `resume` reopened only the last vote, and a restarted node needs its prevote first |
+| 211 | No usable remedy | The nodes were one block behind the halt, and their held request kept them there |
+| 210, 222 | "ready", with the key "elsewhere" | `recover` returned before its claim was in force, and a restart forgot it |
+| 230, 238 | The witness fenced for good | A cluster that took a key over in a halt never claimed it |
+| 203 | A stock prevote signed with two timestamps | See below |
+
+The first fix for 210 computed the wait and then ignored it. Seeds 210 and 222 passed with it, by timing; seed 1074 did not.
+
+In 203 two of three logs were lost and a node was wiped, and after `resume` the prevote was signed again. If no log and no
+RPC has a vote, that state equals one in which it was never signed, and there the chain needs it. The checker therefore
+allows a second vote only at the height of a `resume` that follows the loss of a majority of the logs, and still requires
+that the other validator saw no conflict.
+
+## Faults of the test itself
+
+With 250 ms blocks, CometBFT's default gossip sleep of 100 ms, and one validator above two thirds, our nodes seemed to get
+the quorum before the block and precommitted nil, and the key had no lease for 224 blocks. The test shortens the sleep. A
+real chain on which a node is that late keeps a key from claiming, too.
+
+The scripted operator at first refused a `resume` whose height was wrong, instead of giving the true one as the remedy now
+says, and did not restart a CometBFT node that had exited for lack of a signer.
