@@ -30,6 +30,7 @@ type dialer struct {
 	replica    transport.Endpoint
 	cancel     context.CancelFunc
 	connected  bool
+	transport.Dialer
 }
 
 // replaceLinks makes the links of the file at path match credential.
@@ -83,7 +84,11 @@ func (c *Client) detachConnection(now time.Duration, link *link) {
 
 // connect serves one connection until it ends. runContext is that of Run.
 func (c *Client) connect(runContext, ctx context.Context, link *link, dialer *dialer) error {
-	connection, err := Dial(ctx, c.environment.Network, dialer.credential, dialer.replica)
+	var connection *transport.Connection
+	certificate, err := dialer.credential.ParseCertificate()
+	if err == nil {
+		connection, err = dialer.Dial(ctx, c.environment.Network, certificate, dialer.replica)
+	}
 	if err == nil {
 		err = connection.Serve(ctx, func(frames []transport.Frame) error {
 			clusters, messages, err := decodeFrames(frames)

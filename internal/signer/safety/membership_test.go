@@ -152,3 +152,12 @@ func TestSilenceConcernsOnlyItsProcess(t *testing.T) {
 	f.applyEvent(safety.PeerSilent{Index: 1, Process: 999, ThirdProcess: runningMembers[2].Incarnation.Random})
 	require.Equal(t, expected, f.describeLatest())
 }
+
+func TestOnlyFirstBidAgainstCloneIsImmediate(t *testing.T) {
+	f := newClaimedFixture(t, ownCluster, restartedMembers)
+	for _, expected := range []bool{true, false} {
+		reply := f.newReply(1)
+		reply.Incarnations[0].Counter++
+		require.Equal(t, expected, f.applyEvent(reply).MustJoin)
+	}
+}

@@ -28,9 +28,10 @@ type peerHello struct {
 
 func (s *server) dialPeer(ctx context.Context, index int) {
 	reported := false
+	var dialer transport.Dialer
 	transport.Redial(ctx, func() error {
 		endpoint := s.home.GetRegistry().Cluster.Members[index].Endpoint
-		connection, err := transport.Dial(ctx, s.Network, s.home.GetCredential(), endpoint)
+		connection, err := dialer.Dial(ctx, s.Network, s.home.GetCredential(), endpoint)
 		if err == nil {
 			err = s.serveConnection(ctx, connection)
 			reported = false

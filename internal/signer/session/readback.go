@@ -68,7 +68,7 @@ func (r *recordReader) requestRecord() {
 	for _, endpoint := range r.Endpoints {
 		if endpoint.ReadID == 0 {
 			endpoint.ReadID = r.NewID()
-			endpoint.NextRead = 0
+			endpoint.NextRead = base.Backoff{}
 		}
 	}
 }

@@ -18,18 +18,18 @@ const (
 func synchronizeEndpoint(c *base.Context, endpoint *base.Endpoint, report protocol.Report, reader *recordReader) {
 	var control protocol.NodeControl
 	if endpoint.Status == nil {
-		if !c.TryRepeat(&endpoint.NextHello, reportRetryInterval) {
+		if !c.TryRetry(&endpoint.NextHello, reportRetryInterval) {
 			return
 		}
 		control.Hello = newHello(c)
+		endpoint.NextRead = c.NewBackoff(readRetryInterval)
 	}
 	if control.Hello != nil || scheduleReport(c, endpoint, &report) {
 		endpoint.Report = report
 		endpoint.ReportedSequence = c.GetClaims().Latest.GetSequence()
 		control.Report = new(report)
 	}
-	if endpoint.ReadID != 0 && (control.Hello != nil || c.TryRepeat(&endpoint.NextRead, readRetryInterval)) {
-		endpoint.NextRead = c.Now + readRetryInterval
+	if endpoint.ReadID != 0 && (control.Hello != nil || c.TryRetry(&endpoint.NextRead, readRetryInterval)) {
 		control.Read = reader.newRead(endpoint.ReadID)
 	}
 	if control.Report != nil {
@@ -46,15 +46,16 @@ func scheduleReport(c *base.Context, endpoint *base.Endpoint, report *protocol.R
 		sent.Height < claims.EffectiveHeight && report.Height >= claims.EffectiveHeight
 	if hasClaimChanged || sent.Halted != report.Halted || sent.Progress != report.Progress ||
 		sent.BlockedByPendingClaim != report.BlockedByPendingClaim {
-		endpoint.NextReport = c.Now + reportRetryInterval
+		endpoint.NextReport = c.NewBackoff(reportRetryInterval)
+		endpoint.NextPoll = c.Now + reportRetryInterval
 		return true
 	}
 	if status.Claims.Latest.GetSequence() < claims.Latest.GetSequence() || status.Halted && !report.Halted {
-		return c.TryRepeat(&endpoint.NextReport, reportRetryInterval)
+		return c.TryRetry(&endpoint.NextReport, reportRetryInterval)
 	}
 	isStale := report.Halted && (!status.Halted || status.Height < report.Height) ||
 		report.BlockedByPendingClaim && !status.BlockedByPendingClaim
-	return isStale && c.TryRepeat(&endpoint.NextReport, base.HaltedPollInterval)
+	return isStale && c.TryRepeat(&endpoint.NextPoll, base.HaltedPollInterval)
 }
 
 func refreshStatuses(c *base.Context) {

@@ -230,7 +230,9 @@ func (c *signClient) advanceRequests() {
 
 func (c *signClient) repeatRequest(request *pendingRequest) {
 	canAnswer := func(endpoint *base.Endpoint) bool { return canSign(endpoint.Status, request) }
-	if !slices.ContainsFunc(c.Endpoints, canAnswer) || !c.TryRepeat(&request.nextSend, base.RetryInterval) {
+	// A replica that is only slow must handle every copy, so the interval grows with the age of the request.
+	interval := min(max((c.Now-request.started)/2, base.RetryInterval), 4*base.RetryInterval)
+	if !slices.ContainsFunc(c.Endpoints, canAnswer) || !c.TryRepeat(&request.nextSend, interval) {
 		return
 	}
 	for _, endpoint := range c.Endpoints {

@@ -53,3 +53,24 @@ func TestRedialBacksOffFromOverloadedReplica(t *testing.T) {
 		})
 	}
 }
+
+// silentNetwork connects at once, and never answers.
+type silentNetwork struct{ platform.Network }
+
+func (silentNetwork) Dial(context.Context, string) (net.Conn, error) {
+	socket, _ := net.Pipe()
+	return socket, nil
+}
+
+func TestDialerWaitsLongerAfterEachHandshakeTimeout(t *testing.T) {
+	credential := issueCredential(t, newAuthority(t), pki.RoleNode, "node")
+	synctest.Test(t, func(t *testing.T) {
+		var dialer Dialer
+		for _, factor := range []int{1, 3, 9, 9} {
+			start := time.Now()
+			_, err := dialer.Dial(t.Context(), silentNetwork{}, credential, Endpoint{Address: "127.0.0.1:11000"})
+			require.ErrorIs(t, err, context.DeadlineExceeded)
+			require.Equal(t, time.Duration(factor)*handshakeTimeout, time.Since(start))
+		}
+	})
+}

@@ -15,7 +15,8 @@ import (
 )
 
 const (
-	handshakeTimeout = 5 * time.Second
+	handshakeTimeout    = 5 * time.Second
+	maxHandshakeTimeout = 45 * time.Second
 
 	// An attempt that has lasted backoffResetTime is followed by minRedialDelay.
 	backoffResetTime = time.Second
@@ -49,15 +50,41 @@ func Dial(
 	return Signing.Dial(ctx, network, credential, endpoint)
 }
 
+// Dialer connects to the Signing service of one replica, again and again. A handshake that is given up still costs the
+// replica its CPU time, so each timeout makes the next attempt wait three times as long. The zero value is ready.
+type Dialer struct{ timeout time.Duration }
+
+// Dial is the function Dial with the dialer's handshake timeout.
+func (d *Dialer) Dial(
+	ctx context.Context, network platform.Network, credential *pki.Credential, endpoint Endpoint,
+) (*Connection, error) {
+	timeout := max(d.timeout, handshakeTimeout)
+	d.timeout = 0
+	connection, err := Signing.dialWithTimeout(ctx, network, credential, endpoint, timeout)
+	if errors.Is(err, errHandshakeTimeout) {
+		d.timeout = min(3*timeout, maxHandshakeTimeout)
+	}
+	return connection, err
+}
+
+var errHandshakeTimeout = errors.New("timed out")
+
 // Dial connects to a replica and checks that its certificate has the endpoint's name.
 func (s Service) Dial(
 	ctx context.Context, network platform.Network, credential *pki.Credential, endpoint Endpoint,
+) (*Connection, error) {
+	return s.dialWithTimeout(ctx, network, credential, endpoint, handshakeTimeout)
+}
+
+func (s Service) dialWithTimeout(
+	ctx context.Context, network platform.Network, credential *pki.Credential, endpoint Endpoint, timeout time.Duration,
 ) (*Connection, error) {
 	socket, err := dial.Connect(ctx, network, endpoint.Address)
 	if err != nil {
 		return nil, err
 	}
-	connection, err := completeHandshake(ctx, socket, tls.Client(socket, newTLSConfig(credential, s)), credential, true)
+	stream := tls.Client(socket, newTLSConfig(credential, s))
+	connection, err := completeHandshake(ctx, socket, stream, credential, true, timeout)
 	if isAlert(err, noApplicationProtocolAlert) {
 		return nil, fmt.Errorf("%s supports none of the protocol versions %q: upgrade the older end",
 			endpoint.Address, s.listProtocolNames())
@@ -87,7 +114,7 @@ func Accept(ctx context.Context, socket net.Conn, credential *pki.Credential) (*
 	config := newTLSConfig(credential, Signing, Administration)
 	defer admitted.releaseSlot()
 	config.GetConfigForClient = admitted.acquireSlot
-	return completeHandshake(ctx, socket, tls.Server(admitted, config), credential, false)
+	return completeHandshake(ctx, socket, tls.Server(admitted, config), credential, false, handshakeTimeout)
 }
 
 func completeHandshake(
@@ -96,17 +123,26 @@ func completeHandshake(
 	stream *tls.Conn,
 	credential *pki.Credential,
 	isDialer bool,
+	timeout time.Duration,
 ) (*Connection, error) {
-	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	started := time.Now()
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	var connection *Connection
 	err := stream.HandshakeContext(ctx)
 	if err == nil {
 		connection, err = newConnection(socket, stream, credential.Subject.Role, isDialer)
 	}
+	if errors.Is(err, context.DeadlineExceeded) {
+		err = fmt.Errorf("%w: %w", errHandshakeTimeout, err)
+	}
 	if err != nil {
 		_ = socket.Close()
 		return nil, fmt.Errorf("TLS handshake with %v: %w", socket.RemoteAddr(), err)
+	}
+	// An end that was slow to answer the handshake will be slow to send its first heartbeat too.
+	if duration := time.Since(started); duration > time.Second {
+		connection.roundTrip.Store(int64(duration))
 	}
 	return connection, nil
 }

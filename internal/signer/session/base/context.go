@@ -154,6 +154,28 @@ func (c *Context) TryRepeat(next *time.Duration, interval time.Duration) bool {
 	return isDue
 }
 
+// maxBackoffExponent makes eight times the first interval the longest.
+const maxBackoffExponent = 3
+
+// Backoff schedules the repetitions of a message. The zero value is due at once.
+type Backoff struct {
+	next      time.Duration
+	sendCount int
+}
+
+// TryRetry is TryRepeat for a message that has had no answer. The interval doubles from the third copy on, because a
+// replica that is only slow must handle every copy.
+func (c *Context) TryRetry(backoff *Backoff, interval time.Duration) bool {
+	isDue := c.TryRepeat(&backoff.next, interval<<min(max(backoff.sendCount-1, 0), maxBackoffExponent))
+	if isDue {
+		backoff.sendCount++
+	}
+	return isDue
+}
+
+// NewBackoff returns the schedule of a message that has just been sent for the first time.
+func (c *Context) NewBackoff(interval time.Duration) Backoff { return Backoff{c.Now + interval, 1} }
+
 // NewID returns a number above zero that the session has not used.
 func (c *Context) NewID() uint64 {
 	c.lastID++

@@ -23,12 +23,13 @@ type Endpoint struct {
 	// Report is the last one sent, when the key's latest claim had ReportedSequence.
 	Report                protocol.Report
 	ReportedSequence      uint64
-	NextHello, NextReport time.Duration
+	NextHello, NextReport Backoff
+	NextPoll              time.Duration
 	// ReportedMissHeight is the last missed block that has been sent.
 	ReportedMissHeight int64
 	// ReadID names the outstanding read-back, and is zero if there is none.
 	ReadID   uint64
-	NextRead time.Duration
+	NextRead Backoff
 
 	heights heightUploads
 }

@@ -11,7 +11,9 @@ import (
 const (
 	payloadVersion = 2
 	// MaxPayloadBytes bounds an encoded payload.
-	MaxPayloadBytes = 256 << 10
+	MaxPayloadBytes = 512 << 10
+	// MaxValidators is the size of the largest set whose attestations all fit into one payload.
+	MaxValidators = 2500
 )
 
 // NewPayload wraps one of the five messages of a recoverypb.Payload.
