@@ -47,7 +47,7 @@ func (k budgetKey) newLimiter() *rate.Limiter {
 	case isValidator:
 		return rate.NewLimiter(400, 4000)
 	case k.isBroadcast:
-		return rate.NewLimiter(2, 16)
+		return rate.NewLimiter(2, 20)
 	}
 	return rate.NewLimiter(20, 200)
 }

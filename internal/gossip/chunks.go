@@ -64,11 +64,34 @@ func newChunkMessage(header blockfetch.Header, chunk blockfetch.Chunk, hop gossi
 	}
 }
 
-func (g *Gossip) sendChunk(kind MessageKind, message *gossippb.Chunk, recipients ...p2p.ID) {
+// encodeChunk returns nil if a hook drops the message.
+func (g *Gossip) encodeChunk(kind MessageKind, message *gossippb.Chunk) []byte {
 	if kind == KindForwardedBlock && g.Hooks.EditChunk != nil {
 		message.Data = g.Hooks.EditChunk(slices.Clone(message.Data))
 	}
-	g.sendMessage(kind, chunkChannel, message, recipients...)
+	return g.encodeMessage(kind, message)
+}
+
+func (g *Gossip) sendChunk(kind MessageKind, message *gossippb.Chunk, recipients ...p2p.ID) {
+	g.sendEncoded(chunkChannel, g.encodeChunk(kind, message), recipients)
+}
+
+// sendToSubscribers passes a chunk to every peer that has asked for it.
+func (g *Gossip) sendToSubscribers(kind MessageKind, target chunkTarget, chunk blockfetch.Chunk, isRoot bool) {
+	height, hop := target.state.Height, gossippb.Hop_HOP_FORWARDED
+	if isRoot {
+		hop = gossippb.Hop_HOP_FROM_ROOT
+	}
+	target.assembly.Forwarded.Set(chunk.Index)
+	if recipients := g.listChunkRecipients(height, chunk.Index, isRoot); len(recipients) > 0 {
+		origin := p2p.ID(target.assembly.Origin)
+		g.sendChunk(kind, target.newMessage(chunk, hop), excludeID(recipients, origin)...)
+	}
+	if g.isForChildren(height, chunk.Index) {
+		if payload := g.encodeChunk(kind, target.newMessage(chunk, gossippb.Hop_HOP_FORWARDED)); payload != nil {
+			g.queueForChildren(payload, target.assembly.CountChunks())
+		}
+	}
 }
 
 // distributeChunks is the first hop: each chunk goes to one root.
@@ -81,9 +104,7 @@ func (g *Gossip) distributeChunks(target chunkTarget, chunks []blockfetch.Chunk)
 	// With no other relay, the subscribers depend on this one.
 	isOnlyRelay := slices.Equal(g.host.Relays(), []p2p.ID{g.host.ID()})
 	for _, chunk := range chunks {
-		target.assembly.Forwarded.Set(chunk.Index)
-		recipients := g.listChunkRecipients(target.state.Height, chunk.Index, isOnlyRelay)
-		g.sendChunk(KindOwnBlock, target.newMessage(chunk, gossippb.Hop_HOP_FORWARDED), recipients...)
+		g.sendToSubscribers(KindOwnBlock, target, chunk, isOnlyRelay)
 	}
 }
 
@@ -109,7 +130,7 @@ func (g *Gossip) handleChunk(peer *peerState, payload []byte) error {
 		g.observeChunk(peer, target.state.Height, message.Hop, !target.assembly.Seen.Has(chunk.Index))
 		target.assembly.Seen.Set(chunk.Index)
 		isUseful = target.block.NeedsChunk(target.assembly, chunk.Index) || message.Hop == gossippb.Hop_HOP_TO_ROOT ||
-			len(g.listChunkRecipients(target.state.Height, chunk.Index, false)) > 0
+			len(g.guardedPeers) > 0 || g.isForChildren(target.state.Height, chunk.Index)
 	})
 	if !isUseful {
 		return nil
@@ -182,16 +203,11 @@ func (g *Gossip) forwardChunk(peer *peerState, target chunkTarget, chunk blockfe
 	}
 	// A proposer must not make one relay upload its whole block to everyone.
 	isRoot = isRoot && assembly.Rooted.Count() <= maxRootShare*assembly.CountChunks()/max(1, len(g.host.Relays()))+1
-	hop = gossippb.Hop_HOP_FORWARDED
 	if isRoot {
 		assembly.Rooted.Set(chunk.Index)
-		hop = gossippb.Hop_HOP_FROM_ROOT
-	} else if assembly.Forwarded.Has(chunk.Index) {
-		return
 	}
-	assembly.Forwarded.Set(chunk.Index)
-	if recipients := g.listChunkRecipients(target.state.Height, chunk.Index, isRoot); len(recipients) > 0 {
-		g.sendChunk(KindForwardedBlock, target.newMessage(chunk, hop), excludeID(recipients, peer.ID)...)
+	if isRoot || !assembly.Forwarded.Has(chunk.Index) {
+		g.sendToSubscribers(KindForwardedBlock, target, chunk, isRoot)
 	}
 }
 

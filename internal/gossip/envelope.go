@@ -97,6 +97,9 @@ func (g *Gossip) observeSender(peer *peerState, envelope *gossippb.Envelope) {
 	if envelope.Subscription != nil {
 		g.acceptSubscription(peer, envelope.Subscription)
 	}
+	if envelope.UnusableRelays > 0 {
+		g.observeUnusableRelays(peer, int(envelope.UnusableRelays-1))
+	}
 	if envelope.AnswersInventory {
 		peer.inventorySentAt = 0
 	}
@@ -109,10 +112,12 @@ func (g *Gossip) observeSender(peer *peerState, envelope *gossippb.Envelope) {
 
 func (g *Gossip) answerRequests(peer *peerState, request *gossippb.Envelope) error {
 	if request.Heartbeat != nil {
+		reply := &gossippb.Envelope{}
 		if request.Heartbeat.Subscribe {
+			reply.UnusableRelays = uint32(1 + g.router.countUnusableRelays())
 			g.router.addSubscriber(peer.ID, request.Heartbeat.IsBackup)
 		}
-		g.sendEnvelope(KindOther, &gossippb.Envelope{}, peer.ID)
+		g.sendEnvelope(KindOther, reply, peer.ID)
 	}
 	if request.Inventory != nil {
 		if err := g.answerInventory(peer.ID, request.Height, request.Inventory); err != nil {

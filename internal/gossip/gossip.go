@@ -104,7 +104,7 @@ type Gossip struct {
 	events      eventQueue
 	loads       chan blockRequest
 	// The timers are stopped while nothing waits for them, so an idle node wakes only for heartbeats.
-	heartbeatTimer, resendTimer, forwardTimer, fetchTimer, verificationTimer *time.Timer
+	heartbeatTimer, resendTimer, forwardTimer, fetchTimer, verificationTimer, childTimer *time.Timer
 	// verificationMutex keeps two goroutines from verifying the same votes. It is taken before mutex.
 	verificationMutex sync.Mutex
 
@@ -121,11 +121,12 @@ type Gossip struct {
 	heartbeatCount uint64
 	sizeWindow     sizeWindow
 	// children get this node's column. rootChunkCount counts the chunks that came from roots.
-	children       []p2p.ID
-	rootChunkCount uint64
-	congestion     congestionDetector
-	siblings       siblings
-	serveLimiter   *rate.Limiter
+	children                   []p2p.ID
+	childBatch                 [][]byte
+	rootChunkCount             uint64
+	congestion                 congestionDetector
+	siblings                   siblings
+	serveLimiter, probeLimiter *rate.Limiter
 	aggregation
 	pace
 	reachability
@@ -149,6 +150,8 @@ type peerState struct {
 	challengeLimiter *rate.Limiter
 	// inventorySentAt is the time of an inventory without an answer, or zero. It requires the mutex.
 	inventorySentAt time.Duration
+	// unusableRelayCount is what the peer last reported. It requires the mutex.
+	unusableRelayCount int
 }
 
 func newPeerState(peer p2p.Peer) *peerState {
@@ -192,12 +195,13 @@ func newGossip(host *p2p.Host, options Options) *Gossip {
 		links:  &links{sender: sender{host, options.Hooks}, chainID: options.ChainID, router: newRouter(host)},
 		events: eventQueue{queued: make(chan struct{}, 1)}, loads: make(chan blockRequest, maxQueuedLoads),
 		heartbeatTimer: newStoppedTimer(), resendTimer: newStoppedTimer(), forwardTimer: newStoppedTimer(),
-		fetchTimer: newStoppedTimer(), verificationTimer: newStoppedTimer(),
+		fetchTimer: newStoppedTimer(), verificationTimer: newStoppedTimer(), childTimer: newStoppedTimer(),
 		peers: map[p2p.ID]*peerState{}, guardedPeers: map[p2p.ID]chain.Address{}, detector: newFailureDetector(),
 		sizeWindow: sizeWindow{limit: chain.MaxBlockBytesLimit},
 		repair:     repair{answerLimiter: rate.NewLimiter(repairBytesPerSecond, repairBurstBytes)},
 	}
 	g.serveLimiter = rate.NewLimiter(servedBytesPerSecond, servedBurstBytes)
+	g.probeLimiter = rate.NewLimiter(rate.Every(minProbeInterval), 1)
 	g.RegisterTopic(siblingTopic, g.receiveSiblingReport)
 	g.messenger = newMessenger(g.links, g.deliverRouted)
 	g.statements = newPoller(g.links, g.receiveStatements)
@@ -230,6 +234,8 @@ func (g *Gossip) Run(ctx context.Context) error {
 			g.runLocked(g.resendOwnVotes)
 		case <-g.fetchTimer.C:
 			g.runLocked(g.requestMissingBlocks)
+		case <-g.childTimer.C:
+			g.runLocked(g.flushChildBatch)
 		case <-g.forwardTimer.C:
 			g.forwardCollectedVotes()
 		case <-g.verificationTimer.C:

@@ -19,7 +19,8 @@ const (
 	subscribedColumnCount = 11
 	congestedColumnCount  = 10
 	// maxChildren bounds what one node uploads for its neighbors. A further child finds this parent silent.
-	maxChildren = 24
+	maxChildren     = 24
+	childBatchDelay = 60 * time.Millisecond
 	// maxFollowersPerChunk bounds the nodes without a validator that one root serves.
 	maxFollowersPerChunk = 32
 	// A root gets at most maxRootShare times an even share of a block's chunks.
@@ -56,7 +57,7 @@ func getColumn(height int64, chunkIndex int) int {
 	return int((uint64(height)*7 + uint64(chunkIndex)) % p2p.ColumnCount)
 }
 
-// listChunkRecipients returns the next hops of a chunk, in the order of sending. Relays come first, since the votes
+// listChunkRecipients returns the next hops of a chunk other than children. Relays come first, since the votes
 // depend on them, and in random order, so that the roots do not all load the same downlink at once.
 func (g *Gossip) listChunkRecipients(height int64, chunkIndex int, isRoot bool) (recipients []p2p.ID) {
 	column := getColumn(height, chunkIndex)
@@ -78,10 +79,32 @@ func (g *Gossip) listChunkRecipients(height int64, chunkIndex int, isRoot bool) 
 	for id := range g.guardedPeers {
 		recipients = append(recipients, id)
 	}
-	if column == g.host.ID().GetColumn() {
-		recipients = append(recipients, selectRandom(g.children, maxChildren)...)
-	}
 	return recipients
+}
+
+func (g *Gossip) isForChildren(height int64, chunkIndex int) bool {
+	return len(g.children) > 0 && getColumn(height, chunkIndex) == g.host.ID().GetColumn()
+}
+
+// queueForChildren takes an encoded chunk of a block with chunkCount. A column's chunks come from different roots, and
+// each write wakes the child, so they leave in about two batches.
+func (g *Gossip) queueForChildren(payload []byte, chunkCount int) {
+	g.childBatch = append(g.childBatch, payload)
+	if 2*p2p.ColumnCount*len(g.childBatch) >= chunkCount {
+		g.flushChildBatch()
+	} else if len(g.childBatch) == 1 {
+		g.childTimer.Reset(childBatchDelay)
+	}
+}
+
+func (g *Gossip) flushChildBatch() {
+	g.childTimer.Stop()
+	for _, child := range selectRandom(g.children, maxChildren) {
+		for _, payload := range g.childBatch {
+			g.host.Send(child, chunkChannel, payload)
+		}
+	}
+	g.childBatch = nil
 }
 
 func (g *Gossip) acceptSubscription(peer *peerState, wire *gossippb.Subscription) {

@@ -12,11 +12,16 @@ const (
 	heartbeatInterval = 500 * time.Millisecond
 	// relayInventoryCount peers get the inventory of a stalled relay at each heartbeat, and one that of another node.
 	relayInventoryCount = 6
+	massFailureCount    = 6
+	minProbeInterval    = 10 * time.Second
 )
 
 func (g *Gossip) sendHeartbeats() {
 	g.heartbeatCount++
 	g.heartbeatTimer.Reset(heartbeatInterval)
+	hasSilentRelay := slices.ContainsFunc(g.router.listUpstreamRelays(), func(id p2p.ID) bool {
+		return g.detector.getHealth(id, g.now(), g.getRepairDelay()) == peerSilent
+	})
 	added := g.updateUpstreamRelays()
 	due := mergeRecipients(added, selectConsecutive(g.router.listUpstreamRelays(), g.heartbeatCount, 1))
 	if g.isStalled() {
@@ -30,8 +35,8 @@ func (g *Gossip) sendHeartbeats() {
 	}
 	g.subscribeTo(due)
 	// Relays that fail together, as with a data center, are all found once one of them is.
-	if len(added) > 0 {
-		g.probeRelays()
+	if hasSilentRelay {
+		g.probeRelaysRarely()
 	}
 	g.updateRoutes()
 	g.reportCongestion()
@@ -56,6 +61,22 @@ func (g *Gossip) probeRelays() {
 	g.sendHeartbeat(&gossippb.Heartbeat{}, slices.DeleteFunc(slices.Clone(g.host.Relays()), func(id p2p.ID) bool {
 		return !g.detector.isQuiet(id, since)
 	})...)
+}
+
+// probeRelaysRarely keeps an overloaded network, in which relays seem to come and go, from probing all the time.
+func (g *Gossip) probeRelaysRarely() {
+	if g.probeLimiter.Allow() {
+		g.probeRelays()
+	}
+}
+
+// observeUnusableRelays takes an upstream relay's count as a hint that many relays have failed. It hears from all of
+// them at each block, and this node from few.
+func (g *Gossip) observeUnusableRelays(peer *peerState, count int) {
+	if count >= g.router.countUnusableRelays()+massFailureCount && count > peer.unusableRelayCount {
+		g.probeRelaysRarely()
+	}
+	peer.unusableRelayCount = count
 }
 
 func (g *Gossip) subscribeTo(relays []p2p.ID) {

@@ -37,16 +37,28 @@ type sender struct {
 	hooks Hooks
 }
 
-// sendMessage encodes message once and queues it for each recipient other than this node.
-func (s sender) sendMessage(
-	kind MessageKind, channel p2p.Channel, message interface{ MarshalVT() ([]byte, error) }, recipients ...p2p.ID,
-) {
-	if len(recipients) == 0 || s.hooks.DropMessage != nil && s.hooks.DropMessage(kind) {
-		return
+type marshaler interface{ MarshalVT() ([]byte, error) }
+
+// encodeMessage returns nil if a hook drops the message, which must not be empty.
+func (s sender) encodeMessage(kind MessageKind, message marshaler) []byte {
+	if s.hooks.DropMessage != nil && s.hooks.DropMessage(kind) {
+		return nil
 	}
-	payload := chain.MustMarshal(message)
-	for _, recipient := range recipients {
-		s.host.Send(recipient, channel, payload)
+	return chain.MustMarshal(message)
+}
+
+func (s sender) sendEncoded(channel p2p.Channel, payload []byte, recipients []p2p.ID) {
+	if payload != nil {
+		for _, recipient := range recipients {
+			s.host.Send(recipient, channel, payload)
+		}
+	}
+}
+
+// sendMessage encodes message once and queues it for each recipient other than this node.
+func (s sender) sendMessage(kind MessageKind, channel p2p.Channel, message marshaler, recipients ...p2p.ID) {
+	if len(recipients) > 0 {
+		s.sendEncoded(channel, s.encodeMessage(kind, message), recipients)
 	}
 }
 

@@ -18,7 +18,7 @@ import (
 )
 
 // MaxRoutedPayloadBytes bounds a payload of SendToValidator and SendRecovery.
-const MaxRoutedPayloadBytes = 256 << 10
+const MaxRoutedPayloadBytes = 512 << 10
 
 const (
 	// routeCount relays carry each message that has a destination.

@@ -28,7 +28,7 @@ func TestFloodUsesOnlyBudgetOfItsOrigin(t *testing.T) {
 	flooder, honest := keyless, keyless
 	flooder.validator = chain.Address{1}
 	honest.validator = chain.Address{2}
-	require.Equal(t, 16, countAdmitted(table, now, keyless, 1, 1000))
+	require.Equal(t, 20, countAdmitted(table, now, keyless, 1, 1000))
 	require.Equal(t, 80, countAdmitted(table, now, flooder, 1, 1000))
 	require.Equal(t, 5, countAdmitted(table, now, honest, 1001, 5))
 	countAdmitted(table, now, honest, 1, 1000) // A peer replays the honest validator's old messages.

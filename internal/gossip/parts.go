@@ -4,7 +4,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
-	"slices"
+	"hash"
 	"sync"
 
 	"github.com/klauspost/reedsolomon"
@@ -18,9 +18,8 @@ import (
 const (
 	maxDataShards    = 8
 	targetShardBytes = 32 << 10
+	stripeBytes      = 4 << 10
 )
-
-var shardPool = sync.Pool{New: func() any { return new([]byte) }}
 
 // getCoders returns the Reed-Solomon coder for each number of data shards.
 var getCoders = sync.OnceValue(func() (coders [maxDataShards + 1]reedsolomon.Encoder) {
@@ -64,25 +63,40 @@ func countDataShards(encoded []byte) int {
 	return min(maxDataShards, max(1, (len(encoded)+targetShardBytes-1)/targetShardBytes))
 }
 
+// hashShards computes the parity one stripe at a time, so that it needs little memory and stays in the cache.
+// editShards, if set, is applied to a copy of the first stripe.
 func hashShards(encoded []byte, editShards func([][]byte)) chain.Hash {
 	dataCount := countDataShards(encoded)
 	shardBytes := max(1, (len(encoded)+dataCount-1)/dataCount)
-	dataBytes := dataCount * shardBytes
-	buffer := shardPool.Get().(*[]byte)
-	defer shardPool.Put(buffer)
-	*buffer = slices.Grow((*buffer)[:0], 2*dataBytes)[:2*dataBytes]
-	clear((*buffer)[copy(*buffer, encoded):dataBytes])
-	shards := slices.Collect(slices.Chunk(*buffer, shardBytes))
-	if err := getCoders()[dataCount].Encode(shards); err != nil {
-		panic(fmt.Sprintf("encode block of %d bytes: %v", len(encoded), err))
+	shards, digests := make([][]byte, 2*dataCount), make([]hash.Hash, 2*dataCount)
+	for index := range digests {
+		digests[index] = sha256.New()
 	}
-	if editShards != nil {
-		editShards(shards)
+	buffer := make([]byte, len(shards)*min(shardBytes, stripeBytes))
+	for offset := 0; offset < shardBytes; offset += stripeBytes {
+		size, isEdited := min(stripeBytes, shardBytes-offset), offset == 0 && editShards != nil
+		for index := range shards {
+			shards[index] = buffer[index*size:][:size]
+			start := min(len(encoded), index*shardBytes+offset)
+			if start+size <= len(encoded) && !isEdited {
+				shards[index] = encoded[start:][:size]
+			} else if index < dataCount {
+				clear(shards[index][copy(shards[index], encoded[start:]):])
+			}
+		}
+		if err := getCoders()[dataCount].Encode(shards); err != nil {
+			panic(fmt.Sprintf("encode block of %d bytes: %v", len(encoded), err))
+		}
+		if isEdited {
+			editShards(shards)
+		}
+		for index, shard := range shards {
+			_, _ = digests[index].Write(shard) // A hash does not fail.
+		}
 	}
 	manifest := binary.BigEndian.AppendUint32(nil, uint32(len(encoded)))
-	for _, shard := range shards {
-		digest := sha256.Sum256(shard)
-		manifest = append(manifest, digest[:]...)
+	for _, digest := range digests {
+		manifest = digest.Sum(manifest)
 	}
 	return sha256.Sum256(manifest)
 }

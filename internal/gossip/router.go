@@ -60,6 +60,12 @@ func (r *router) setUsableRelays(relays []p2p.ID) {
 	r.usableRelays = relays
 }
 
+func (r *router) countUnusableRelays() int {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return max(0, len(r.host.Relays())-len(r.usableRelays))
+}
+
 // preferUsable returns those of relays that are usable, or all if too few are.
 func (r *router) preferUsable(relays []p2p.ID, minCount int) []p2p.ID {
 	r.mutex.Lock()

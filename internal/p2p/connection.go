@@ -131,6 +131,7 @@ func (c *connection) readMessages() {
 		switch {
 		case err == nil:
 			c.silentTicks.Store(0)
+			c.unansweredTicks.Store(0)
 		case errors.Is(err, errInvalidData):
 			c.host.refuseInvalidPeer(c, err)
 		default:
@@ -170,7 +171,6 @@ func (c *connection) flushQueue() error {
 	defer plaintext.Reset(nil)
 	c.socket.BeginBatch()
 	for message, found := c.queue.popFrame(); found; message, found = c.queue.popFrame() {
-		c.idleTicks.Store(0)
 		if _, err := writeFrame(plaintext, message.entry.channel, message.remainder); err != nil {
 			break // Flush returns the same error.
 		}

@@ -109,9 +109,10 @@ type Host struct {
 	exchangeDigest  atomic.Uint64
 	hasExchangeNews atomic.Bool
 
-	validators  atomic.Pointer[chain.ValidatorSet]
-	relayCount  atomic.Int32
-	relaysMutex sync.Mutex
+	validators       atomic.Pointer[chain.ValidatorSet]
+	ticksSinceHeight atomic.Int64
+	relayCount       atomic.Int32
+	relaysMutex      sync.Mutex
 	// maxRelayValidatorIndex belongs to the relay with the least stake. It requires relaysMutex.
 	maxRelayValidatorIndex int
 	relays                 atomic.Pointer[[]ID]

@@ -13,67 +13,70 @@ import (
 // elapsed time, so a process that was paused does not blame its peers.
 const tickInterval = 500 * time.Millisecond
 
-// livenessLimits are tick counts.
-type livenessLimits struct {
-	// keepalive is how long this side may send nothing.
-	keepalive int32
-	// unresponsive is the silence after which the peer is no longer used as a relay.
-	unresponsive int32
-	// timeout is the silence after which the connection is closed.
-	timeout int32
-}
-
-// The dialer depends on the acceptor, which is its relay, so it notices silence sooner. While the
-// chain is live, shards and votes arrive more often than this and no keepalive is sent.
-var (
-	outboundLimits = livenessLimits{keepalive: 8, unresponsive: 5, timeout: 9}
-	inboundLimits  = livenessLimits{keepalive: 3, unresponsive: 10, timeout: 16}
+// A quiet connection is pinged, and judged by how long the answer takes. All limits are in ticks, and those without
+// "live" are multiplied by the interval scale.
+const (
+	// The dialer depends on the acceptor, which is its relay, so it pings and gives up first.
+	quietTicks, acceptorExtraTicks  = 2, 3
+	unresponsiveTicks, timeoutTicks = 3, 7
+	// While the chain has advanced within liveTicks, a large network leaves its idle links alone for liveQuietTicks.
+	// They far outnumber those that carry a block, and each ping wakes two processes.
+	liveTicks      = 10
+	liveQuietTicks = 48
 )
 
-// The first measurement of a round-trip time competes with other handshakes, so two more follow soon.
+// The first measurement of a round-trip time competes with other handshakes, so a second follows soon.
 const (
 	firstPingTick   = 2
-	secondPingTick  = 12
-	thirdPingTick   = 40
+	secondPingTick  = 16
 	pingPeriodTicks = 128
 )
 
 var errSilent = errors.New("peer is silent")
 
 type liveness struct {
-	// intervalScale grows with the network, which bounds a relay's rate of keepalives.
-	intervalScale          int32
-	idleTicks, silentTicks atomic.Int32
+	// intervalScale grows with the network, which bounds a relay's rate of pings.
+	intervalScale int32
+	// Both are reset by anything that the peer sends. unansweredTicks counts from 1, starting at a ping.
+	silentTicks, unansweredTicks atomic.Int32
 	// ageTicks and surplusTicks belong to the maintenance goroutine.
 	ageTicks, surplusTicks uint
 }
 
-func (c *connection) getLivenessLimits() livenessLimits {
-	limits := inboundLimits
-	if c.Outbound {
-		limits = outboundLimits
-	}
-	return livenessLimits{limits.keepalive * c.intervalScale, limits.unresponsive * c.intervalScale, limits.timeout * c.intervalScale}
+func (c *connection) scaleLimit(ticks int32) int32 {
+	return ticks*c.intervalScale + int32(min(time.Duration(c.roundTrip.Load())/tickInterval, timeoutTicks))
 }
 
 func (c *connection) isResponsive() bool {
-	return c.silentTicks.Load() < c.getLivenessLimits().unresponsive
+	return c.unansweredTicks.Load() <= c.scaleLimit(unresponsiveTicks)
+}
+
+func (c *connection) sendPing(now time.Duration) {
+	c.unansweredTicks.CompareAndSwap(0, 1)
+	c.sendControl(&p2ppb.Control{Ping: int64(now)})
 }
 
 // checkLiveness advances the connection by one tick.
-func (c *connection) checkLiveness() {
-	limits := c.getLivenessLimits()
+func (c *connection) checkLiveness(isChainLive bool) {
 	c.ageTicks++
-	isIdle := c.idleTicks.Add(1) >= limits.keepalive
-	isPingDue := c.ageTicks%(pingPeriodTicks*uint(c.intervalScale)) == firstPingTick ||
-		c.ageTicks == secondPingTick || c.ageTicks == thirdPingTick
+	quietLimit, timeout := quietTicks*(2*c.intervalScale-1), c.scaleLimit(timeoutTicks)
+	if isChainLive && c.intervalScale > 1 {
+		quietLimit = liveQuietTicks + int32(c.ID[0]^c.host.id[0])%liveQuietTicks
+	}
+	if !c.Outbound {
+		quietLimit += acceptorExtraTicks
+		timeout += acceptorExtraTicks
+	}
+	if unanswered := c.unansweredTicks.Load(); unanswered > 0 {
+		c.unansweredTicks.CompareAndSwap(unanswered, unanswered+1)
+	}
+	silentTicks, unansweredTicks := c.silentTicks.Add(1), c.unansweredTicks.Load()
 	switch {
-	case c.silentTicks.Add(1) >= limits.timeout:
-		c.close(fmt.Errorf("%w for %v", errSilent, time.Duration(limits.timeout)*tickInterval))
-	case isPingDue:
-		c.sendControl(&p2ppb.Control{Ping: int64(c.host.getUptime())})
-	case isIdle:
-		c.sendControl(&p2ppb.Control{})
+	case unansweredTicks > timeout:
+		c.close(fmt.Errorf("%w for %v", errSilent, time.Duration(silentTicks)*tickInterval))
+	case silentTicks >= quietLimit && unansweredTicks == 0, c.ageTicks == firstPingTick, c.ageTicks == secondPingTick,
+		(c.ageTicks+uint(c.ID[0]))%(pingPeriodTicks*uint(c.intervalScale)) == 0:
+		c.sendPing(c.host.getUptime())
 	}
 }
 

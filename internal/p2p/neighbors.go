@@ -115,7 +115,7 @@ func (b *addressBook) hasNeighbor(id ID) bool {
 func (h *Host) updateNearestPeers() {
 	var nearest []*connection
 	for _, conn := range h.listConnections() {
-		if conn.silentTicks.Load() <= conn.getLivenessLimits().unresponsive/2+1 {
+		if conn.isResponsive() {
 			index, _ := slices.BinarySearchFunc(nearest, conn.getDistance(), func(other *connection, own time.Duration) int {
 				return cmp.Compare(other.getDistance(), own)
 			})
@@ -129,7 +129,7 @@ func (h *Host) updateNearestPeers() {
 func (h *Host) pingNearestPeers(now time.Duration) {
 	if nearest := h.nearestPeers.Load(); nearest != nil {
 		for _, conn := range *nearest {
-			conn.sendControl(&p2ppb.Control{Ping: int64(now)})
+			conn.sendPing(now)
 		}
 	}
 }

@@ -7,7 +7,7 @@ import (
 
 const (
 	// pacingQuantum is the link time that is released at once. After a late timer, up to maxPacingDebt is.
-	pacingQuantum = 2 * time.Millisecond
+	pacingQuantum = 8 * time.Millisecond
 	maxPacingDebt = 20 * time.Millisecond
 	// A message of up to maxUnpacedBytes is one packet, which is not worth a wait.
 	maxUnpacedBytes = 1400

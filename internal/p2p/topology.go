@@ -42,8 +42,9 @@ func (h *Host) IsRelay(id ID) bool {
 	return isRelay
 }
 
-// SetValidators sizes and ranks the relay set, with effect from the next tick.
+// SetValidators sizes and ranks the relay set, with effect from the next tick. Call it at each height.
 func (h *Host) SetValidators(validators *chain.ValidatorSet) {
+	h.ticksSinceHeight.Store(0)
 	if previous := h.validators.Load(); previous == nil || previous.Hash() != validators.Hash() {
 		h.validators.Store(validators)
 		h.relayCount.Store(int32(ComputeRelayCount(validators.Len())))
@@ -162,9 +163,10 @@ func (h *Host) maintainTopology(ctx context.Context) {
 
 func (h *Host) checkConnections() {
 	relays, connections := h.Relays(), h.listConnections()
+	isChainLive := h.ticksSinceHeight.Add(1) <= liveTicks
 	isFull := len(relays) >= int(h.relayCount.Load())
 	for _, conn := range connections {
-		conn.checkLiveness()
+		conn.checkLiveness(isChainLive)
 		conn.surplusTicks++
 		if h.IsRelay(conn.ID) || !isFull || !conn.Outbound || h.persistentPeers[conn.ID] || h.book.hasNeighbor(conn.ID) {
 			conn.surplusTicks = 0

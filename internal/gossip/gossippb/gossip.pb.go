@@ -151,10 +151,12 @@ type Envelope struct {
 	// This envelope answers an inventory, even if it holds nothing.
 	AnswersInventory bool `protobuf:"varint,11,opt,name=answers_inventory,json=answersInventory,proto3" json:"answers_inventory,omitempty"`
 	// The sender holds the blocks of the proposals.
-	HasBlocks     bool          `protobuf:"varint,14,opt,name=has_blocks,json=hasBlocks,proto3" json:"has_blocks,omitempty"`
-	Subscription  *Subscription `protobuf:"bytes,15,opt,name=subscription,proto3" json:"subscription,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	HasBlocks    bool          `protobuf:"varint,14,opt,name=has_blocks,json=hasBlocks,proto3" json:"has_blocks,omitempty"`
+	Subscription *Subscription `protobuf:"bytes,15,opt,name=subscription,proto3" json:"subscription,omitempty"`
+	// In the answer to a subscribing heartbeat, one more than the number of relays that the sender avoids.
+	UnusableRelays uint32 `protobuf:"varint,16,opt,name=unusable_relays,json=unusableRelays,proto3" json:"unusable_relays,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Envelope) Reset() {
@@ -262,6 +264,13 @@ func (x *Envelope) GetSubscription() *Subscription {
 		return x.Subscription
 	}
 	return nil
+}
+
+func (x *Envelope) GetUnusableRelays() uint32 {
+	if x != nil {
+		return x.UnusableRelays
+	}
+	return 0
 }
 
 // Subscription replaces the chunks that the sender asks of the receiver.
@@ -1109,7 +1118,7 @@ var File_internal_gossip_gossippb_gossip_proto protoreflect.FileDescriptor
 
 const file_internal_gossip_gossippb_gossip_proto_rawDesc = "" +
 	"\n" +
-	"%internal/gossip/gossippb/gossip.proto\x12\x0fhaltsafe.gossip\x1a\"internal/chain/chainpb/chain.proto\"\xd2\x04\n" +
+	"%internal/gossip/gossippb/gossip.proto\x12\x0fhaltsafe.gossip\x1a\"internal/chain/chainpb/chain.proto\"\xfb\x04\n" +
 	"\bEnvelope\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x03R\x06height\x12\"\n" +
 	"\rhas_own_votes\x18\x03 \x01(\bR\vhasOwnVotes\x12/\n" +
@@ -1123,7 +1132,8 @@ const file_internal_gossip_gossippb_gossip_proto_rawDesc = "" +
 	"\x11answers_inventory\x18\v \x01(\bR\x10answersInventory\x12\x1d\n" +
 	"\n" +
 	"has_blocks\x18\x0e \x01(\bR\thasBlocks\x12A\n" +
-	"\fsubscription\x18\x0f \x01(\v2\x1d.haltsafe.gossip.SubscriptionR\fsubscriptionJ\x04\b\x02\x10\x03J\x04\b\a\x10\bJ\x04\b\f\x10\r\"o\n" +
+	"\fsubscription\x18\x0f \x01(\v2\x1d.haltsafe.gossip.SubscriptionR\fsubscription\x12'\n" +
+	"\x0funusable_relays\x18\x10 \x01(\rR\x0eunusableRelaysJ\x04\b\x02\x10\x03J\x04\b\a\x10\bJ\x04\b\f\x10\r\"o\n" +
 	"\fSubscription\x12!\n" +
 	"\froot_columns\x18\x01 \x01(\rR\vrootColumns\x12\x19\n" +
 	"\bis_child\x18\x02 \x01(\bR\aisChild\x12!\n" +

@@ -330,7 +330,7 @@ func (x *AddressRecord) GetEndorsement() []byte {
 	return nil
 }
 
-// Control is the message of channel 0. An empty one is a keepalive.
+// Control is the message of channel 0.
 type Control struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The sender's monotonic clock, which the receiver returns as pong.
