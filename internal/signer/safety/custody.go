@@ -73,7 +73,8 @@ func (k *KeyState) followClaims(claims chain.ClaimEntry) {
 // enterIfListed unfences a new group whose claim lists this process: no other process, clone or backup can have signed
 // the claim's heights.
 func (k *KeyState) enterIfListed(group *Group) {
-	if claim := group.claim; claim != nil && claim.ClusterID == k.process.ClusterID &&
+	if claim := group.claim; claim != nil && group.membership == MembershipNone &&
+		claim.ClusterID == k.process.ClusterID &&
 		k.process.IsListedIn(claim.Members) {
 		k.enterGroup(group, MembershipContinuous, listIncarnations(claim.Members), fmt.Sprintf("claim %d", claim.Sequence))
 	}

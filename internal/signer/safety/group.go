@@ -96,6 +96,9 @@ func (k *KeyState) findGroup(sequence uint64) *Group {
 func (k *KeyState) newGroup(claim *chain.Claim, firstHeight int64) *Group {
 	group := &Group{claim: claim, firstHeight: firstHeight}
 	group.incarnations[k.process.Index] = k.process.Member.Incarnation
+	if claim != nil && claim.Sequence <= k.droppedSequence {
+		group.membership = MembershipLeft
+	}
 	return group
 }
 

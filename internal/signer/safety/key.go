@@ -54,7 +54,9 @@ type KeyState struct {
 	// claims is the latest entry that this process knows. previous, which may be nil, and latest are its groups.
 	claims           chain.ClaimEntry
 	previous, latest *Group
-	provenHeight     int64
+	// droppedSequence is that of the last claim that changeProtocol has forgotten. No claim admits a process twice.
+	droppedSequence uint64
+	provenHeight    int64
 	// nonce is drawn after every process that a halt proof must account for has stopped signing.
 	nonce       uint64
 	predecessor Predecessor
@@ -170,10 +172,13 @@ func (k *KeyState) notify(kind NoticeKind, detail string) {
 	k.effects.IsStatusChanged = true
 }
 
-// Activate ties the state to its key and chain, after the log has been replayed and before the first event.
+// Activate ties the state to its key and chain, after the log has been replayed and before the first event. It runs
+// again when a key that was removed returns.
 func (k *KeyState) Activate(key protocol.Key, chainState *Chain) {
-	// A key that was removed keeps its groups, so that no claim can admit this process twice.
 	if k.latest != nil {
+		if key.Stock != k.key.Stock {
+			k.changeProtocol(key)
+		}
 		return
 	}
 	k.key = key
@@ -183,6 +188,15 @@ func (k *KeyState) Activate(key protocol.Key, chainState *Chain) {
 	if chainState.IsForeign(k.genesisHash) {
 		k.relaunch()
 	}
+}
+
+// changeProtocol turns a native key into a stock key, or the reverse. Its record stays, and its groups do not.
+func (k *KeyState) changeProtocol(key protocol.Key) {
+	k.key = key
+	k.droppedSequence = max(k.droppedSequence, k.latest.GetSequence())
+	k.claims = chain.ClaimEntry{}
+	k.previous = nil
+	k.latest = &Group{membership: MembershipLeft, incarnations: k.latest.incarnations}
 }
 
 // relaunch forgets all that belongs to another genesis. Sign bytes hold only the chain ID, so closed slots stay closed.

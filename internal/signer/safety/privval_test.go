@@ -81,3 +81,26 @@ func TestBoundaryReopensDroppedVotesOnce(t *testing.T) {
 		require.Equal(t, expected, f.ListRecentVotes())
 	}
 }
+
+func TestRemovedKeyReturnsUnderRulesOfItsNewProtocol(t *testing.T) {
+	f := newClaimedFixture(t, ownCluster, runningMembers)
+	f.acceptPrevote(3)
+	changeProtocol := func() {
+		f.applyEvent(safety.Fenced{})
+		f.key.Stock = !f.key.Stock
+		f.Activate(f.key, f.shared)
+	}
+	f.Activate(f.key, f.shared)
+	require.NotNil(t, f.GetClaims().Latest)
+	changeProtocol()
+	f.applyEvent(safety.EpochEntered{Charter: lease.Charter{Epoch: 1}})
+	require.Equal(t, atHeight(3), f.GetHighWaterMark())
+	require.True(t, f.CheckRequest(f.newRequest(9, 0, chain.StepPrevote, blockX)).IsAllowed())
+
+	changeProtocol()
+	f.proveHeight()
+	require.False(t, f.describeLatest().Member, "no claim admits a process twice")
+	f.commitClaim(f.newClaim(2, ownCluster, runningMembers))
+	decision := f.CheckRequest(f.newRequest(9, 0, chain.StepPrevote, blockX))
+	require.Equal(t, protocol.OutcomeNeedsCertificates, decision.Refusal)
+}
