@@ -48,7 +48,9 @@ type addressBook struct {
 	configured []*addressEntry
 	// nextReplacementAt paces the dials beyond the best ranked entries.
 	nextReplacementAt time.Time
-	seedDialedAt      time.Time
+	// timeoutCount rises with each slow handshake, and falls with each quick one.
+	timeoutCount int
+	seedDialedAt time.Time
 	// hasUnsavedRecords is set by each new record.
 	hasUnsavedRecords bool
 }

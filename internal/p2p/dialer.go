@@ -67,6 +67,7 @@ func (h *Host) dialRelays(ctx context.Context) bool {
 	defer book.mutex.Unlock()
 	now, relayCount, usableCount := time.Now(), int(h.relayCount.Load()), 0
 	dialCount, activeCount := book.countDials(now)
+	dialLimit := max(maxDials>>book.timeoutCount, 2*maxActiveDials)
 	mayReplace := len(h.Relays()) < minRelaysForRateLimit || !now.Before(book.nextReplacementAt)
 	var dueSeed *addressEntry
 	for rank, entry := range book.rankEntries() {
@@ -92,7 +93,7 @@ func (h *Host) dialRelays(ctx context.Context) bool {
 			interval = dormantRedialInterval
 		}
 		isDue := entry.phase == dialIdle && now.Sub(entry.attemptedAt) >= interval && (mayReplace || !isReplacement)
-		if isDue && dialCount < maxDials && activeCount < maxActiveDials {
+		if isDue && dialCount < dialLimit && activeCount < maxActiveDials {
 			h.startDial(ctx, entry, isReplacement)
 			dialCount++
 			if entry.failureCount == 0 {
@@ -128,12 +129,31 @@ func (b *addressBook) setDialPhase(entry *addressEntry, phase dialPhase, isRepla
 	}
 }
 
+func (b *addressBook) getBackOff() int {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.timeoutCount
+}
+
+// recordHandshakeTime backs off already when a handshake has come near the first timeout.
+func (b *addressBook) recordHandshakeTime(duration time.Duration) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if duration > handshakeTimeout/2 {
+		b.timeoutCount = min(b.timeoutCount+1, maxTimeoutDoublings)
+	} else if duration < handshakeTimeout/8 {
+		b.timeoutCount = max(b.timeoutCount-1, 0)
+	}
+}
+
 func (h *Host) dial(ctx context.Context, entry *addressEntry, address string, isReplacement, isRetry bool) {
 	socket, err := dial.Connect(ctx, h.network, address)
 	var conn *connection
 	if err == nil {
 		h.book.setDialPhase(entry, dialHandshaking, isReplacement)
-		conn, err = h.performHandshake(ctx, socket, &entry.ID)
+		startedAt := time.Now()
+		conn, err = h.performHandshake(ctx, socket, &entry.ID, handshakeTimeout<<h.book.getBackOff())
+		h.book.recordHandshakeTime(time.Since(startedAt))
 	}
 	if err != nil {
 		h.logHandshakeFailure(err)

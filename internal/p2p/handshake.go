@@ -24,9 +24,12 @@ const (
 	minProtocolVersion = 2
 	maxProtocolVersion = 2
 
-	handshakeTimeout = 10 * time.Second
-	maxHelloBytes    = 2 << 10
-	maxMonikerBytes  = 128
+	// A dialer doubles handshakeTimeout each time that it expires, up to maxTimeoutDoublings times. Starting over at a
+	// fixed timeout would keep an overloaded relay busy with handshakes that nobody waits for.
+	handshakeTimeout    = 10 * time.Second
+	maxTimeoutDoublings = 3
+	maxHelloBytes       = 2 << 10
+	maxMonikerBytes     = 128
 )
 
 var (
@@ -70,7 +73,9 @@ func (c *semaphoreConn) Read(data []byte) (int, error) {
 
 // performHandshake authenticates socket and exchanges hellos. expected is nil for an inbound socket.
 // It closes socket on failure.
-func (h *Host) performHandshake(ctx context.Context, socket net.Conn, expected *ID) (*connection, error) {
+func (h *Host) performHandshake(
+	ctx context.Context, socket net.Conn, expected *ID, timeout time.Duration,
+) (*connection, error) {
 	conn := &connection{
 		host: h, socket: &batchconn.Conn{Conn: &semaphoreConn{Conn: socket, semaphore: h.handshakeSemaphore}},
 		queued: make(chan struct{}, 1), closed: make(chan struct{}),
@@ -81,7 +86,7 @@ func (h *Host) performHandshake(ctx context.Context, socket net.Conn, expected *
 	} else {
 		conn.secure = tls.Server(conn.socket, h.tlsConfig)
 	}
-	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	stopAbort := context.AfterFunc(ctx, func() { _ = socket.Close() })
 	h.handshakeSemaphore <- struct{}{}

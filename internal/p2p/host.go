@@ -259,7 +259,7 @@ func (h *Host) Run(ctx context.Context) error {
 }
 
 func (h *Host) accept(ctx context.Context, socket *inboundSocket) {
-	conn, err := h.performHandshake(ctx, socket, nil)
+	conn, err := h.performHandshake(ctx, socket, nil, handshakeTimeout<<maxTimeoutDoublings)
 	h.handshakes.remove(socket)
 	if err != nil {
 		h.logHandshakeFailure(err)

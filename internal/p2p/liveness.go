@@ -63,6 +63,9 @@ func (c *connection) checkLiveness(isChainLive bool) {
 	if isChainLive && c.intervalScale > 1 {
 		quietLimit = liveQuietTicks + int32(c.ID[0]^c.host.id[0])%liveQuietTicks
 	}
+	if c.intervalScale == maxIntervalScale { // So many reconnections at once would prolong any overload.
+		timeout <<= c.host.book.getBackOff()
+	}
 	if !c.Outbound {
 		quietLimit += acceptorExtraTicks
 		timeout += acceptorExtraTicks

@@ -1,0 +1,113 @@
+package gossip
+
+import (
+	"math/bits"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/haltsafe/haltsafe/internal/chain/chaintest"
+	"github.com/haltsafe/haltsafe/internal/p2p"
+	"github.com/haltsafe/haltsafe/internal/p2p/p2ptest"
+)
+
+// waitForSubscriptions waits until the peers of each node have received its subscriptions to enough columns.
+func (n *testNetwork) waitForSubscriptions(minParentCount int) {
+	for _, node := range n.nodes {
+		require.Eventually(n.t, func() bool {
+			rootColumns, parentCount := ^uint32(0), 0
+			for _, other := range n.nodes {
+				other.Gossip.runLocked(func() {
+					if peer := other.peers[node.host.ID()]; peer != nil && other.router.isRelay() {
+						rootColumns &= peer.received.rootColumns
+					} else if peer != nil && peer.received.isChild {
+						parentCount++
+					}
+				})
+			}
+			return bits.OnesCount32(rootColumns)+parentCount >= subscribedColumnCount &&
+				(node.router.isRelay() || parentCount >= minParentCount)
+		}, p2ptest.Timeout, heartbeatInterval/10)
+	}
+}
+
+func (n *testNetwork) spreadBlockFromFirstNode(receivers []int) *Parts {
+	encoded, parts, id := newTestBlock(600_000)
+	n.nodes[0].PublishProposal(signProposal(n.Chain, n.State, id), parts)
+	n.waitForBlock(id, encoded, receivers)
+	return parts
+}
+
+func TestSpreadBlockThroughNeighborsWithoutRepair(t *testing.T) {
+	const nodeCount = 28
+	network := startNetwork(t, nodeCount)
+	for _, node := range network.nodes {
+		node.Gossip.runLocked(node.disableRepair)
+	}
+	network.waitForSubscriptions(2)
+	parts := network.spreadBlockFromFirstNode(listRange(1, nodeCount))
+	var sentByNeighbors uint64
+	for index, node := range network.nodes {
+		sent := node.host.Counters()[chunkChannel].MessagesSent
+		require.Less(t, int(sent), 2*len(parts.chunks), "node %d", index)
+		if index >= p2p.MinRelayCount {
+			sentByNeighbors += sent
+		}
+	}
+	require.Positive(t, sentByNeighbors)
+}
+
+func TestSpreadBlockWhileMostRootsWithhold(t *testing.T) {
+	hooks := map[int]Hooks{}
+	for _, index := range listRange(1, 11) {
+		hooks[index] = Hooks{DropMessage: func(kind MessageKind) bool { return kind == KindForwardedBlock }}
+	}
+	network, hosts := newNetwork(t, 20, func(int, *p2p.Options) {}, hooks)
+	p2ptest.Start(t, hosts...)
+	network.waitForSubscriptions(0)
+	network.spreadBlockFromFirstNode(listRange(11, 20))
+}
+
+func TestStayCongestedUntilBlocksAreOnTime(t *testing.T) {
+	var detector congestionDetector
+	detector.recordBlock(true)
+	require.False(t, detector.isCongested)
+	detector.recordBlock(true)
+	for range historyLength {
+		require.True(t, detector.isCongested)
+		detector.recordBlock(false)
+	}
+	require.False(t, detector.isCongested)
+}
+
+func TestShedDutiesOfCongestedNodeToItsSibling(t *testing.T) {
+	t.Parallel()
+	testChain := chaintest.NewChain(1)
+	hosts := p2ptest.NewHosts(t, 3, func(index int, options *p2p.Options) {
+		if index < 2 {
+			p2ptest.Endorse(options, testChain.Keys[testChain.State.Validators.At(0).PublicKey])
+		}
+	})
+	nodes, preferences := make([]*Gossip, len(hosts)), make([]atomic.Value, len(hosts))
+	// A long interval keeps the height from counting as halted, which ends congestion.
+	testChain.State.Params.BlockIntervalMs = p2ptest.Timeout.Milliseconds()
+	for index, host := range hosts {
+		options := newRecorder().newOptions()
+		options.OnPreference = func(preference Preference) { preferences[index].Store(preference) }
+		nodes[index] = New(host, options)
+		nodes[index].SetState(testChain.State, nil)
+		p2ptest.RunInBackground(t, nodes[index].Run)
+	}
+	p2ptest.Start(t, hosts...)
+	for range lateBlockCount {
+		nodes[0].runLocked(func() { nodes[0].recordBlockArrival(true) })
+	}
+	require.Eventually(t, func() bool {
+		var roots []p2p.ID
+		nodes[1].runLocked(func() { roots = mergeRecipients(nodes[1].selectRoots(10)) })
+		return preferences[0].Load() == PreferOtherNode && preferences[1].Load() == PreferThisNode &&
+			len(roots) == 1 && roots[0] == hosts[2].ID()
+	}, p2ptest.Timeout, heartbeatInterval/10)
+	require.EqualValues(t, congestedBlockBytes, nodes[0].GetBlockSizeLimit())
+}
