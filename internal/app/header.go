@@ -74,6 +74,7 @@ func readHeader(reader io.Reader) (stateHeader, error) {
 func (state *state) activateRules(rules chain.RulesVersion) {
 	if state.Rules < chain.RulesV2 && rules >= chain.RulesV2 {
 		state.initializeWindowIndexes()
+		state.isPowerStale = true
 	}
 	state.Rules = rules
 }

@@ -19,6 +19,10 @@ type candidate struct {
 	power   int64
 }
 
+func (state *state) getMaxValidators() int {
+	return min(int(state.Params.MaxValidators), state.Rules.GetMaxValidators())
+}
+
 // rankCandidates gives power to the MaxValidators unjailed validators with the most stake. The result
 // also lists those that lose theirs.
 func (state *state) rankCandidates() []candidate {
@@ -33,7 +37,7 @@ func (state *state) rankCandidates() []candidate {
 		}
 	}
 	slices.SortStableFunc(candidates, func(a, b candidate) int { return cmp.Compare(b.power, a.power) })
-	for rank := int(state.Params.MaxValidators); rank < len(candidates); rank++ {
+	for rank := state.getMaxValidators(); rank < len(candidates); rank++ {
 		candidates[rank].power = 0
 	}
 	return candidates
@@ -54,7 +58,7 @@ func (state *state) updateValidatorSet() []abcitypes.ValidatorUpdate {
 		return nil
 	}
 	state.unfreezeValidatorSet()
-	isTrialAllowed := min(len(candidates), int(state.Params.MaxValidators))+state.rotations.Len() <= chain.MaxValidators
+	isTrialAllowed := min(len(candidates), state.getMaxValidators())+state.rotations.Len() <= chain.MaxActiveValidators
 	var updates []abcitypes.ValidatorUpdate
 	for _, entry := range candidates {
 		if state.Rules == chain.RulesV1 && entry.record.Power == 0 && entry.power > 0 {

@@ -82,6 +82,9 @@ func (genesis *Genesis) NewState() (*State, error) {
 	if err := genesis.Params.Validate(); err != nil {
 		return nil, err
 	}
+	if count, limit := len(genesis.Validators), rules.GetMaxValidators(); count > limit {
+		return nil, fmt.Errorf("genesis has %d validators, limit is %d", count, limit)
+	}
 	validators := make([]Validator, len(genesis.Validators))
 	var claims []*Claim
 	for index, entry := range genesis.Validators {

@@ -19,6 +19,17 @@ const (
 	NewestRules = RulesV2
 )
 
+// MaxActiveValidators is the largest set that can complete a halt proof, whose attestations share one message.
+const MaxActiveValidators = 2500
+
+// GetMaxValidators returns the size to which a validator set may grow under v.
+func (v RulesVersion) GetMaxValidators() int {
+	if v == RulesV1 {
+		return MaxValidators
+	}
+	return MaxActiveValidators
+}
+
 // ErrUnknownRules means that the chain needs a newer binary.
 var ErrUnknownRules = errors.New("unknown rules version")
 

@@ -22,6 +22,9 @@ func (state *State) Advance(block *Block, id BlockID, response *abci.ResponseFin
 	if err == nil {
 		next.NextValidators, err = state.NextValidators.Advance(updates)
 	}
+	if limit := max(state.Rules.GetMaxValidators(), state.NextValidators.Len()); err == nil && next.NextValidators.Len() > limit {
+		err = fmt.Errorf("validator updates give %d validators, limit is %d", next.NextValidators.Len(), limit)
+	}
 	if err == nil {
 		next.Claims, err = state.Claims.Apply(next.Height, block.Claims)
 	}

@@ -7,11 +7,13 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+
+	"github.com/haltsafe/haltsafe/internal/chain"
 )
 
 // Limits of the file format.
 const (
-	MaxValidators          = 10_000
+	MaxValidators          = chain.MaxActiveValidators
 	MaxAccounts            = 10_000_000
 	MaxRepetitions         = 10_000
 	MaxDuration    Seconds = 7 * 24 * 3600

@@ -3,6 +3,7 @@ package recovery
 import (
 	"fmt"
 
+	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/signer/proof/proofpb"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 	"github.com/haltsafe/haltsafe/internal/signer/session/recovery/recoverypb"
@@ -13,7 +14,7 @@ const (
 	// MaxPayloadBytes bounds an encoded payload.
 	MaxPayloadBytes = 512 << 10
 	// MaxValidators is the size of the largest set whose attestations all fit into one payload.
-	MaxValidators = 2500
+	MaxValidators = chain.MaxActiveValidators
 )
 
 // NewPayload wraps one of the five messages of a recoverypb.Payload.
