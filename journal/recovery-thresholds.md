@@ -71,3 +71,13 @@ Letting the lower nonce yield by itself was rejected: a collector can invent suc
 - That implementation was wrong in 2 of 5,000 seeds. It knew the operator of an absent key without a claim, which no validator can know.
 - Two scripts, for a cluster without custody and for a claim on one replica, passed with their rule removed once reads had moved into the cluster. Replica tests replace them.
 - A seed costs about 250 ms, up from 60. Verifying signatures is 40% of that.
+
+After 6,500 seeds without a product failure, the first 120,000 had 14. Three were double signatures through a third hole in the veto
+([untrusted-nodes.md](untrusted-nodes.md)), which `veto.pml` had missed because no claim committed in it. The others were stalls of a migration during a halt.
+
+| Seeds | Cause | Fix |
+|---|---|---|
+| 7 | Each target replica now verified for itself that the handover was uncontested. After a restore the attesters could not show that again, while one active replica kept the source from being asked to confirm | That replica signs a receipt for its peers |
+| 2 | The source's own claim won, and it took its target's last votes for a rollback of its log | Its mark rises to the claim's first height |
+| 1 | A supplement from another majority repeated a replica, so every later delivery was refused | Only the majority must be distinct |
+| 1 | An intended wait, but the target's status showed the source's reason | Progress is kept per replica |

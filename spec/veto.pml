@@ -21,6 +21,8 @@ bool is_challenge_in_flight[2], is_veto_in_flight[2];
 bool is_request_in_flight[2];
 /* The node of process 0 need not see the halt. */
 bool sees_live_chain;
+/* The claim in force lists process 0, whose node lags. */
+bool has_unseen_claim;
 byte higher_nonce_owner;
 byte observed_signer = 255;
 
@@ -30,12 +32,18 @@ byte observed_signer = 255;
 #define is_member(process) (membership[process] != FENCED)
 #endif
 
+#ifdef NO_VETO_FOR_UNSEEN_CLAIM
+#define is_listed(process) is_member(process)
+#else
+#define is_listed(process) (is_member(process) || (process == 0 && has_unseen_claim))
+#endif
+
 #if defined(NO_VETO)
 #define vetoes(process) false
 #elif defined(FENCED_DOES_NOT_VETO)
-#define vetoes(process) is_member(process)
+#define vetoes(process) is_listed(process)
 #else
-#define vetoes(process) (is_member(process) || (!is_vetoed[process] && higher_nonce_owner == process))
+#define vetoes(process) (is_listed(process) || (!is_vetoed[process] && higher_nonce_owner == process))
 #endif
 
 #ifdef NO_VETO_ON_LIVE_CHAIN
@@ -80,6 +88,7 @@ end:
 		membership[self] = (membership[self] == RESUMED -> FENCED : membership[self])
 #endif
 	}
+	:: d_step { self == 0 && has_unseen_claim -> has_unseen_claim = false; membership[0] = CLAIMED }
 	:: d_step { is_burned[self] && may_end_burn -> is_burned[self] = false }
 	:: d_step { membership[self] != FENCED && !is_burned[self] && observed_signer != self ->
 #ifdef PROBE_CLONE_SIGNS
@@ -97,6 +106,7 @@ init {
 	select(higher_nonce_owner : 0 .. 1);
 	if
 	:: sees_live_chain = initial_membership == CLAIMED
+	:: has_unseen_claim = initial_membership == FENCED
 	:: skip
 	fi;
 	atomic { membership[0] = initial_membership; is_running[0] = true; run replica(0); run replica(1) }

@@ -153,6 +153,7 @@ func TestVeto(t *testing.T) {
 		{"a fenced process never vetoes", "FENCED_DOES_NOT_VETO", twoSignersAtHeight},
 		{"a member of only the next claim does not veto", "ONLY_CURRENT_MEMBER_VETOES", twoSignersAtHeight},
 		{"a clone misses the earlier challenge", "NO_COUNTER_REQUEST", twoSignersAtHeight},
+		{"a process that has not seen its claim does not veto", "NO_VETO_FOR_UNSEEN_CLAIM", twoSignersAtHeight},
 		{"a veto after the proof is ignored", "VETO_DOES_NOT_REFENCE", twoSignersAtHeight},
 		{"outside the fault model", "VETO_AFTER_BURNED_ROUNDS", twoSignersAtHeight},
 	})

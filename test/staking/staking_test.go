@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"regexp"
 	"slices"
+	"strings"
 	"testing"
 
 	rpchttp "github.com/cometbft/cometbft/rpc/client/http"
@@ -49,7 +50,18 @@ func waitForPrecommit(t *testing.T, url string, address chain.Address) {
 	})
 }
 
-func TestValidatorLifecycleByTheManual(t *testing.T) {
+type newValidator struct {
+	network   *localnet.Network
+	user      *shell.Shell
+	owner     string
+	publicKey chain.PublicKey
+	killNode  func()
+}
+
+// joinValidatorSet runs the manual's blocks for an owner with balance, until the new validator signs.
+func joinValidatorSet(
+	t *testing.T, blocks []string, balance string,
+) newValidator {
 	options := localnet.Options{Scenario: scenario.NewUniform(4, 0), Executable: testnettest.BuildBinary(t)}
 	options.EditGenesis = func(genesis *chain.Genesis) { shortenPeriods(t, genesis) }
 	network, user := testnettest.Start(t, options), shell.New(t, options.Executable)
@@ -60,11 +72,10 @@ func TestValidatorLifecycleByTheManual(t *testing.T) {
 	user.Export("HOST", user.GetHost(0))
 	user.Export("FAUCET", network.Directory.GetFaucetKeyPath())
 
-	blocks := shell.ReadCodeBlocks(t, "application.md", "Becoming a validator")
 	require.Len(t, blocks, 5)
 	owner := user.Run(blocks[0])
 	var receipt client.Receipt
-	require.NoError(t, json.Unmarshal([]byte(user.Run("haltsafe tx transfer "+owner+" 9000000 --key-file $FAUCET --node $RPC --json")), &receipt))
+	require.NoError(t, json.Unmarshal([]byte(user.Run("haltsafe tx transfer "+owner+" "+balance+" --key-file $FAUCET --node $RPC --json")), &receipt))
 	require.Equal(t, receipt, runQuery[client.Receipt](t, user, "tx "+receipt.Hash))
 	user.Run(blocks[1])
 	user.Start("signer", blocks[2])
@@ -80,13 +91,31 @@ func TestValidatorLifecycleByTheManual(t *testing.T) {
 	user.Export("VALIDATOR", publicKey.Address().String())
 	user.Run(blocks[4])
 	waitForPrecommit(t, rpcURL, publicKey.Address())
+	return newValidator{network, user, owner, publicKey, killNode}
+}
+
+// The key's power applies before its first claim can, and the chain cannot advance without it.
+func TestMovedSignerJoinsWithOverOneThird(t *testing.T) {
+	blocks := shell.ReadCodeBlocks(t, "application.md", "Becoming a validator")
+	blocks[1] += "\ntimeout 2 " + strings.TrimSpace(blocks[2]) + " || true\ncp -r cluster/a moved"
+	blocks[2] = strings.Replace(blocks[2], "cluster/a", "moved", 1)
+	blocks[4] = strings.Replace(blocks[4], "5000000", "240000000", 1)
+	user := joinValidatorSet(t, blocks, "250000000").user
+	require.Regexp(t, `"alice" +240000000 +240 `, user.Run("haltsafe query validators --node $RPC"))
+}
+
+func TestValidatorLifecycleByTheManual(t *testing.T) {
+	blocks := shell.ReadCodeBlocks(t, "application.md", "Becoming a validator")
+	joined := joinValidatorSet(t, blocks, "9000000")
+	network, user, owner, publicKey := joined.network, joined.user, joined.owner, joined.publicKey
+	rpcURL := network.GetRPCURL()
 
 	getValidator := func() client.Validator { return runQuery[client.Validator](t, user, "validator $VALIDATOR") }
 	user.Run("haltsafe tx delegate $VALIDATOR 1000000 --key-file $FAUCET --node $RPC")
 	require.EqualValues(t, 6, getValidator().Power)
 	require.Regexp(t, `"alice" +6000000 +6 +5% `, user.Run("haltsafe query validators --node $RPC"))
 
-	killNode()
+	joined.killNode()
 	shell.WaitUntil(t, "the validator is jailed", func() bool { return getValidator().Jailed })
 	_, err := user.Try("haltsafe tx unjail $VALIDATOR --key-file $FAUCET --node $RPC")
 	require.ErrorContains(t, err, "sender does not own the validator")
