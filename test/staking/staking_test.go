@@ -28,8 +28,12 @@ var publicKeyPattern = regexp.MustCompile(`[A-Za-z0-9+/]{43}=`)
 func shortenPeriods(t *testing.T, genesis *chain.Genesis) {
 	state, err := app.ParseGenesisState(genesis.AppState)
 	require.NoError(t, err)
-	genesis.Params.BlockIntervalMs, genesis.Params.MaxEvidenceAgeBlocks = 200, 10
-	state.Params.UnbondingBlocks, state.Params.DowntimeWindowBlocks, state.Params.MaxMissedBlocks, state.Params.JailBlocks = 10, 50, 40, 2
+	genesis.Params.BlockIntervalMs = 200
+	genesis.Params.MaxEvidenceAgeBlocks = 10
+	state.Params.UnbondingBlocks = 10
+	state.Params.DowntimeWindowBlocks = 50
+	state.Params.MaxMissedBlocks = 40
+	state.Params.JailBlocks = 2
 	genesis.AppState, err = json.Marshal(state)
 	require.NoError(t, err)
 }
@@ -45,7 +49,8 @@ func waitForPrecommit(t *testing.T, url string, address chain.Address) {
 	shell.WaitUntil(t, "the new validator signs", func() bool {
 		commit, err := node.Commit(t.Context(), nil)
 		return err == nil && slices.ContainsFunc(commit.Commit.Signatures, func(signature cmttypes.CommitSig) bool {
-			return signature.BlockIDFlag == cmttypes.BlockIDFlagCommit && chain.Address(signature.ValidatorAddress) == address
+			return signature.BlockIDFlag == cmttypes.BlockIDFlagCommit &&
+				chain.Address(signature.ValidatorAddress) == address
 		})
 	})
 }
@@ -66,6 +71,10 @@ func joinValidatorSet(
 	options.EditGenesis = func(genesis *chain.Genesis) { shortenPeriods(t, genesis) }
 	network, user := testnettest.Start(t, options), shell.New(t, options.Executable)
 	rpcURL := network.GetRPCURL()
+	shell.WaitUntil(t, "the first node has confirmed its height", func() bool {
+		status, err := rpcclient.New(rpcURL).GetStatus(t.Context())
+		return err == nil && !status.SyncInfo.CatchingUp
+	})
 	user.Export("RPC", rpcURL)
 	user.Export("CHAIN_ID", network.Manifest.ChainID)
 	user.Export("SEED", user.Run("haltsafe node address --home "+network.ListRunningNodes()[0].Home))
@@ -125,9 +134,13 @@ func TestValidatorLifecycleByTheManual(t *testing.T) {
 	waitForPrecommit(t, rpcURL, publicKey.Address())
 
 	user.Run("haltsafe tx undelegate $VALIDATOR 5000000 --key-file owner.json --node $RPC")
-	shell.WaitUntil(t, "the stake is unbonded", func() bool { return len(runQuery[client.Delegations](t, user, "delegations "+owner).Unbondings) == 0 })
+	shell.WaitUntil(t, "the stake is unbonded", func() bool {
+		return len(runQuery[client.Delegations](t, user, "delegations "+owner).Unbondings) == 0
+	})
 	user.Run("haltsafe tx withdraw-rewards $VALIDATOR --key-file owner.json --node $RPC")
-	require.Greater(t, runQuery[client.Account](t, user, "account "+owner).Balance, uint64(9_000_000), "stake and rewards are back")
+	require.Greater(t, runQuery[client.Account](t, user, "account "+owner).Balance, uint64(9_000_000),
+		"stake and rewards are back")
 	supply := runQuery[client.Supply](t, user, "supply")
-	require.Equal(t, supply.Total, supply.Balances+supply.Staked+supply.Unbonding+supply.RewardReserve+supply.FeePool+supply.UnclaimedRewards)
+	require.Equal(t, supply.Total,
+		supply.Balances+supply.Staked+supply.Unbonding+supply.RewardReserve+supply.FeePool+supply.UnclaimedRewards)
 }
