@@ -61,3 +61,8 @@ The new recovery thresholds wait in cases that used to resume, so "more than two
 window. The generator could call the signer's own threshold function, but then both would share any mistake; it restates the
 formula instead, and assumes that every signer has restarted. Where that fails, the absent validators return. One episode
 asserts the wait itself: a quorum returns from a cold start below the threshold, and must stay halted.
+
+Five scenarios kept from earlier sweeps failed under the new thresholds, each by such a wait. In four, an operator of 44 to 56%
+restarted a whole cluster during a migration, with at most 75% online. In the fifth, 31% were wiped with 69% online. They now
+assert 15 s of refusal, return the absent validators, and expect full recovery. Of the first 22 new seeds, two found a real dead
+end: a migration that began in a halt never finished, because a retirement's signature did not survive a JSON round trip.
