@@ -21,7 +21,7 @@ import (
 
 const (
 	maxCommitGap = 30 * time.Second
-	// haltSettleTime is the longest that a commit can be under way: a node counts silent validators as reachable for up to 4.6 s.
+	// haltSettleTime is the documented 2.5 s in which a block can still commit, and as much again to read it.
 	haltSettleTime = 5 * time.Second
 	// haltReportTime is the time from the start of a halt until every node must report it: the documented
 	// 4 s, and as much again for a commit that was under way.
@@ -61,7 +61,7 @@ func (record *record) listSignatures() []signatureAnswer {
 		for index, precommit := range answer.commit.Signatures {
 			if precommit.BlockIDFlag != cmttypes.BlockIDFlagAbsent {
 				answers = append(answers, signatureAnswer{
-					Source: answer.node, PublicKey: record.validators.Validators[index].PubKey.Bytes(),
+					Source: answer.node, PublicKey: answer.validators.Validators[index].PubKey.Bytes(),
 					SignBytes: answer.commit.VoteSignBytes(record.chainID, int32(index)), Signature: precommit.Signature,
 				})
 			}
@@ -138,10 +138,11 @@ func checkBlocks(record *record) (found violations) {
 	firstCodes := map[int64][]uint32{}
 	for _, answer := range record.blocks {
 		block := answer.block
-		if !bytes.Equal(block.Hash(), answer.commit.BlockID.Hash) || !bytes.Equal(block.Txs.Hash(), block.DataHash) {
+		if !bytes.Equal(block.Hash(), answer.commit.BlockID.Hash) || !bytes.Equal(block.Txs.Hash(), block.DataHash) ||
+			!bytes.Equal(answer.validators.Hash(), block.ValidatorsHash) {
 			found.addf("block %d from %s does not match its hashes", block.Height, answer.node)
 		}
-		if err := record.validators.VerifyCommit(record.chainID, answer.commit.BlockID, block.Height, answer.commit); err != nil {
+		if err := answer.validators.VerifyCommit(record.chainID, answer.commit.BlockID, block.Height, answer.commit); err != nil {
 			found.addf("invalid commit %d from %s: %v", block.Height, answer.node, err)
 		}
 		if codes, exists := firstCodes[block.Height]; !exists {
@@ -231,6 +232,11 @@ func checkTransfers(record *record) (found violations) {
 	for _, receipt := range record.receipts {
 		if height := appliedHeights[receipt.transaction]; height != receipt.height {
 			found.addf("lost transfer: %s reported it at height %d, blocks 1 to %d have it at %d", receipt.node, receipt.height, lastHeight, height)
+		}
+	}
+	for _, rejection := range record.rejections {
+		if height := appliedHeights[rejection.transaction]; height != 0 {
+			found.addf("%s reported the failure of a transfer that applied at height %d", rejection.node, height)
 		}
 	}
 	for _, answer := range record.balances {

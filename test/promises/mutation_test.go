@@ -46,20 +46,22 @@ func requireChecksCanFail(t *testing.T, original *record) {
 				record.statuses[index].isHalted = false
 			}
 		},
-		"no commit for": func(record *record) { record.liveWindows[0].start = record.liveWindows[0].start.Add(-2 * maxCommitGap) },
-		"lost transfer": func(record *record) { record.receipts[0].height++ },
+		"no commit for":        func(record *record) { record.liveWindows[0].start = record.liveWindows[0].start.Add(-2 * maxCommitGap) },
+		"reported the failure": func(record *record) { record.rejections = record.receipts[:1] },
+		"lost transfer":        func(record *record) { record.receipts[0].height++ },
 		"succeeded at height": func(record *record) {
 			record.transfers[record.receipts[0].transaction] = transfer{isInvalid: true}
 		},
 		"applied twice": func(record *record) {
 			replay := cmttypes.MakeBlock(1, []cmttypes.Tx{cmttypes.Tx(record.receipts[0].transaction)}, nil, nil)
-			record.blocks = append(record.blocks, blockAnswer{"planted", replay, record.blocks[0].commit, []uint32{0}})
+			first := record.blocks[0]
+			record.blocks = append(record.blocks, blockAnswer{"planted", replay, first.commit, []uint32{0}, first.validators})
 		},
 		"wrong balance": func(record *record) { record.balances[0].account.Balance++ },
 		"stale answer":  func(record *record) { record.balances = append(record.balances, record.balances[0]) },
 	} {
 		mutant := &record{
-			chainID: original.chainID, validators: original.validators, transfers: maps.Clone(original.transfers),
+			chainID: original.chainID, transfers: maps.Clone(original.transfers),
 			signatures: slices.Clone(original.signatures), commits: slices.Clone(original.commits), blocks: slices.Clone(original.blocks),
 			statuses: slices.Clone(original.statuses), balances: slices.Clone(original.balances), receipts: slices.Clone(original.receipts),
 			halts: slices.Clone(original.halts), liveWindows: slices.Clone(original.liveWindows),

@@ -3,6 +3,7 @@
 package promises_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -63,6 +64,36 @@ func TestPromisesHoldThroughHalts(t *testing.T) {
 	run.expectCommits()
 
 	requireChecksCanFail(t, run.finish())
+}
+
+// One validator of six misbehaves at a time, on links of 20 Mbit/s, while the operator's signer restarts.
+func TestPromisesHoldBesideMisbehavingNode(t *testing.T) {
+	t.Parallel()
+	run := startRun(t)
+	run.applyEvent(scenario.Event{Do: scenario.Throttle, Who: []string{"all"}, Rate: new(scenario.MegabitsPerSecond(20))})
+	for _, behaviors := range [][]scenario.Behavior{
+		{scenario.ReorderTransactions, scenario.FalseAttestation},
+		{scenario.InvalidTransactions, scenario.FloodChallenges},
+		{scenario.BadShards, scenario.ForgeProofs},
+		{scenario.Withhold, scenario.FalseReachability},
+	} {
+		var ends []func()
+		for _, behavior := range behaviors {
+			event := scenario.Event{Do: scenario.Misbehave, Who: []string{"node:6"}, Behavior: behavior}
+			ends = append(ends, run.applyEvent(event))
+		}
+		run.expectCommits()
+		restart := run.applyFault(scenario.PowerLoss, "signer")
+		if slices.Contains(behaviors, scenario.FalseReachability) {
+			run.expectHalt()
+		}
+		restart()
+		run.expectCommits()
+		for _, end := range ends {
+			end()
+		}
+	}
+	run.finish()
 }
 
 // The slow flushes leave a signature that is released too early unrecorded for longer than the power loss takes.

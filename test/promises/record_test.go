@@ -25,7 +25,6 @@ type record struct {
 	mutex sync.Mutex
 
 	chainID    string
-	validators *cmttypes.ValidatorSet
 	signatures []signatureAnswer
 	// refusalCounts counts a signer's answers without a signature, by outcome.
 	refusalCounts map[string]int
@@ -38,6 +37,8 @@ type record struct {
 	// transfers is keyed by the signed bytes.
 	transfers map[string]transfer
 	receipts  []receiptAnswer
+	// rejections are the answers that a transaction can never succeed.
+	rejections []receiptAnswer
 	// halts are the intervals in which no quorum was running. liveWindows are those in which one was connected.
 	halts, liveWindows []interval
 }
@@ -60,10 +61,11 @@ type commitAnswer struct {
 }
 
 type blockAnswer struct {
-	node   string
-	block  *cmttypes.Block
-	commit *cmttypes.Commit
-	codes  []uint32
+	node       string
+	block      *cmttypes.Block
+	commit     *cmttypes.Commit
+	codes      []uint32
+	validators *cmttypes.ValidatorSet
 }
 
 type statusAnswer struct {
@@ -87,7 +89,7 @@ type transfer struct {
 	isInvalid         bool
 }
 
-// receiptAnswer says that a transaction succeeded at height.
+// receiptAnswer is a final result of a transaction.
 type receiptAnswer struct {
 	node, transaction string
 	height            int64

@@ -5,6 +5,7 @@ package promises_test
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -80,10 +81,12 @@ func (record *record) recordBlock(ctx context.Context, node endpoint, height int
 	block, blockErr := node.comet.Block(ctx, &height)
 	commit, commitErr := node.comet.Commit(ctx, &height)
 	results, resultsErr := node.comet.BlockResults(ctx, &height)
-	if blockErr != nil || commitErr != nil || resultsErr != nil {
+	validators, validatorsErr := node.comet.Validators(ctx, &height, nil, nil)
+	if errors.Join(blockErr, commitErr, resultsErr, validatorsErr) != nil {
 		return false
 	}
 	answer := blockAnswer{node: node.name, block: block.Block, commit: commit.Commit}
+	answer.validators = cmttypes.NewValidatorSet(validators.Validators)
 	for _, result := range results.TxsResults {
 		answer.codes = append(answer.codes, result.Code)
 	}
@@ -122,6 +125,11 @@ func (record *record) submitTransfer(ctx context.Context, node endpoint, signed 
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	receipt, err := node.wallet.Commit(ctx, signed)
+	if rejection, isRejected := errors.AsType[*client.RejectionError](err); isRejected && rejection.IsFinal {
+		record.update(func() {
+			record.rejections = append(record.rejections, receiptAnswer{node.name, string(signed), rejection.Height})
+		})
+	}
 	if err != nil {
 		receipt, err = node.wallet.GetReceipt(ctx, cmttypes.Tx(signed).Hash())
 	}

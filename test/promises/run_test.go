@@ -11,7 +11,6 @@ import (
 	"time"
 
 	cmthttp "github.com/cometbft/cometbft/rpc/client/http"
-	cmttypes "github.com/cometbft/cometbft/types"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
@@ -70,9 +69,6 @@ func startRun(t *testing.T) *run {
 		require.NoError(t, err)
 		nodes = append(nodes, endpoint{member.Name, comet, client.New(member.GetURL()), rpcclient.New(member.GetURL())})
 	}
-	validators, err := nodes[0].comet.Validators(t.Context(), nil, nil, nil)
-	require.NoError(t, err)
-	record.validators = cmttypes.NewValidatorSet(validators.Validators)
 
 	run := &run{t: t, network: network, record: record, nodes: nodes}
 	var startReader, startWriter func(func(context.Context) error)
