@@ -30,3 +30,18 @@ No header names the validators of the next height. Each attestation therefore si
 | A retirement is signed as JSON. Once all remembered requests were over 16 heights old, an empty slice encoded as `"memory":{}`, and after decoding as nothing | Generated scenarios: a migration during a late halt stalled with all power online. 6,500 simulator seeds had passed, because their chains were short and commands crossed no encoder. The first guess, that a retired key attests from neither cluster, was wrong | One encoding for both. The simulator now encodes migration commands, and ages a fifth of its halted migrations |
 | A node showed the genesis file's validators before a deferred `InitChain` replaced them, and the replica trusted those | The ABCI conformance test got no first block | No view before `InitChain` |
 | The node chooses the next validator set, and so could have 10,000 signatures verified under a lock that all keys share | Reading | The current validators must vouch for a larger set first |
+
+## A table that only grew
+
+A restarted replica needs the whole claim table in one frame of 8 MiB, and each key rotation adds an entry of up to 750 bytes. By arithmetic,
+about 11,000 keys would have stopped every restarted signer for good.
+
+| Option | Objection |
+|---|---|
+| Larger or several frames | The table is also copied and hashed in every block with a claim |
+| Hash former keys separately | Bounds the proof, but not the state |
+| Drop the oldest beyond a count | Once the table is full, a long-standing validator loses its claim as soon as it is jailed |
+| **Drop all former keys when there are over 7,500 entries** | Chosen. It happens at most once in 2,500 new keys |
+
+A returning key starts again at sequence 1. Starting above every earlier number would have touched each use of "predecessor plus one". Instead a
+replica that sees its claim missing or replaced leaves its groups, and enters none up to that number again.

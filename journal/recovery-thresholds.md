@@ -69,7 +69,7 @@ Letting the lower nonce yield by itself was rejected: a collector can invent suc
   survivors' disk and records equal those after the loss of a site, from which they must resume, and the test asserts that equality.
 - An intended wait is not just accepted. A second implementation of the thresholds must agree, the status must ask for power, and the chain must resume once it returns.
 - That implementation was wrong in 2 of 5,000 seeds. It knew the operator of an absent key without a claim, which no validator can know.
-- Two scripts, for a cluster without custody and for a claim on one replica, passed with their rule removed once reads had moved into the cluster. Replica tests replace them.
+- Two scripts, for a cluster without custody and for a claim on one replica, passed with their rule removed once reads had moved into the cluster. Replica tests now cover both rules.
 - A seed costs about 250 ms, up from 60. Verifying signatures is 40% of that.
 
 After 6,500 seeds without a product failure, the first 120,000 had 14. Three were double signatures through a third hole in the veto

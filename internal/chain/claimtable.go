@@ -16,6 +16,9 @@ import (
 // ClaimDelay is the distance from the height that commits a claim to the first at which it is in force.
 const ClaimDelay = 2
 
+// MaxClaimEntries keeps the table within one frame to a signer. It exceeds the size of two validator sets.
+const MaxClaimEntries = 3 * MaxActiveValidators
+
 // ErrStaleClaim means that a claim does not succeed the validator's latest one.
 var ErrStaleClaim = errors.New("stale claim")
 
@@ -91,6 +94,23 @@ func (table *ClaimTable) Apply(height int64, claims []*Claim) (*ClaimTable, erro
 		entries[claim.Validator] = ClaimEntry{Latest: claim.withoutSignatures(), EffectiveHeight: height + ClaimDelay, Previous: entry.Latest}
 	}
 	return sealClaimTable(entries), nil
+}
+
+// Prune drops every key outside the two sets, once the table has more than MaxClaimEntries under rules.
+func (table *ClaimTable) Prune(rules RulesVersion, validators, nextValidators *ValidatorSet) *ClaimTable {
+	if rules < RulesV2 || len(table.entries) <= MaxClaimEntries {
+		return table
+	}
+	entries := map[PublicKey]ClaimEntry{}
+	for _, set := range []*ValidatorSet{validators, nextValidators} {
+		for index := range set.Len() {
+			key := set.At(index).PublicKey
+			if entry, found := table.entries[key]; found {
+				entries[key] = entry
+			}
+		}
+	}
+	return sealClaimTable(entries)
 }
 
 // CheckClaim reports whether claim may be committed in the block after state.

@@ -35,6 +35,7 @@ func (state *State) Advance(block *Block, id BlockID, response *abci.ResponseFin
 	if err != nil {
 		return nil, fmt.Errorf("advance state to height %d: %w", next.Height, err)
 	}
+	next.Claims = next.Claims.Prune(GetNextRules(&block.Header), state.Validators, state.NextValidators)
 	return &next, nil
 }
 

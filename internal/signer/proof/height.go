@@ -175,6 +175,7 @@ func (h *Height) verifyBlock(wire *proofpb.HeightProof, trusted *anchor, known [
 	if err := h.resolveClaims(wire, known); err != nil {
 		return err
 	}
+	h.claims = h.claims.Prune(h.rules, signers, validators)
 	return signers.VerifyCommit(h.chainID, wire.Height-1, h.commit)
 }
 

@@ -2,6 +2,7 @@ package proof_test
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -250,4 +251,33 @@ func BenchmarkVerifyHeight(b *testing.B) {
 			b.ReportMetric(float64(len(encoded)), "bytes")
 		})
 	}
+}
+
+func TestClaimsOfFormerKeysArePruned(t *testing.T) {
+	c := newChain(1)
+	own, former := newClaim(c, 0, "cluster", 1), prooftest.NewFormerClaims(chain.MaxClaimEntries)
+	c.CommitBlock(former)
+	height := verifyLatest(t, c)
+	require.NotZero(t, height.Claims(former[0].Validator))
+	for _, claims := range [][]*chain.Claim{{own}, nil} {
+		c.CommitBlock(claims)
+		var err error
+		height, err = verifyFromGenesis(c, proof.EncodeHeight(c.GetView(), false), height)
+		require.NoError(t, err)
+		require.Zero(t, height.Claims(former[0].Validator))
+		require.NotZero(t, height.Claims(own.Validator))
+	}
+}
+
+func TestLargestClaimTableFitsIntoFrame(t *testing.T) {
+	claim := newClaim(newChain(1), 0, "cluster", chain.MaxClaimMembers)
+	claim.OperatorID = newHash("operator")
+	claim.Sequence = math.MaxUint64
+	for index := range claim.Members {
+		claim.Members[index].Incarnation = chain.Incarnation{Counter: math.MaxUint64, Random: math.MaxUint64}
+	}
+	const framingBytes, bytesPerValidator = 32, 400
+	entryBytes := 2*claim.ToProto().SizeVT() + framingBytes
+	require.Less(t, chain.MaxClaimEntries*entryBytes+chain.MaxActiveValidators*bytesPerValidator,
+		protocol.MaxNodeFrameBytes)
 }

@@ -17,13 +17,25 @@ func (k *KeyState) GetClaims() chain.ClaimEntry { return k.claims }
 type HeightProven struct{ Height *proof.Height }
 
 func (e HeightProven) apply(k *KeyState) error {
-	k.followClaims(e.Height.Claims(k.key.PublicKey))
+	claims := e.Height.Claims(k.key.PublicKey)
+	if e.Height.Number() >= k.claims.EffectiveHeight && wasPruned(k.claims.Latest, claims) {
+		k.forgetClaims()
+		k.migration = protocol.Migration{}
+		k.save()
+	}
+	k.followClaims(claims)
 	if k.provenHeight < k.latest.firstHeight {
 		k.effects.IsStatusChanged = true // The claim in force may have changed.
 	}
 	k.provenHeight = e.Height.Number()
 	k.closeRetiredHeights()
 	return nil
+}
+
+// wasPruned reports whether a later entry should contain known, and does not. Its sequence number can then recur.
+func wasPruned(known *chain.Claim, later chain.ClaimEntry) bool {
+	return known != nil && later.Previous.GetSequence() <= known.Sequence &&
+		!slices.ContainsFunc([]*chain.Claim{later.Previous, later.Latest}, known.HasSameContent)
 }
 
 // ClaimsRelayed has claims that another replica has verified. Only a peer or an administrator may relay them.
@@ -50,7 +62,7 @@ func (k *KeyState) followClaims(claims chain.ClaimEntry) {
 	k.claims = claims
 	k.previous = k.latest
 	k.latest = k.newGroup(claims.Latest, claims.EffectiveHeight)
-	if k.previous.GetSequence() != claims.Previous.GetSequence() {
+	if k.previous.claim != claims.Previous && !k.previous.claim.HasSameContent(claims.Previous) {
 		k.previous = k.newGroup(claims.Previous, commitHeight)
 		k.enterIfListed(k.previous)
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/chain/chaintest"
 	"github.com/haltsafe/haltsafe/internal/signer/proof"
 	"github.com/haltsafe/haltsafe/internal/signer/proof/prooftest"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
@@ -151,4 +152,39 @@ func TestLimitedVetoSparesClaimsThatItsAuthorKnows(t *testing.T) {
 	f.applyEvent(safety.VetoReceived{Veto: veto})
 	f.applyEvent(f.newHaltProof())
 	require.True(t, f.describeLatest().Member)
+}
+
+func TestPrunedClaimAdmitsNoProcessUnderItsSequenceAgain(t *testing.T) {
+	for _, seesEmptyEntry := range []bool{false, true} {
+		f := newClaimedFixture(t, ownCluster, runningMembers)
+		otherKey, otherPrivateKey := chaintest.NewKey("other")
+		f.testChain.Keys[otherKey] = otherPrivateKey
+		f.testChain.CommitBlock(nil, chain.Validator{PublicKey: otherKey, Power: 1}, chain.Validator{PublicKey: publicKey})
+		f.testChain.CommitBlock(nil)
+		f.testChain.CommitBlock(prooftest.NewFormerClaims(chain.MaxClaimEntries),
+			chain.Validator{PublicKey: otherKey}, chain.Validator{PublicKey: publicKey, Power: 1})
+		f.testChain.CommitBlock(nil)
+		if seesEmptyEntry {
+			f.commitBlock()
+			require.Zero(t, f.GetClaims())
+		}
+		f.commitClaim(f.newClaim(1, otherCluster, otherMembers))
+		require.False(t, f.describeLatest().Member)
+		f.commitClaim(f.newClaim(2, ownCluster, runningMembers))
+		require.True(t, f.describeLatest().Member)
+	}
+}
+
+func TestSkippedClaimsAreNotTakenForPruned(t *testing.T) {
+	f := newClaimedFixture(t, ownCluster, runningMembers)
+	f.applyEvent(safety.MigrationSigned{Claim: f.newClaim(4, otherCluster, otherMembers)})
+	f.testChain.CommitBlock([]*chain.Claim{f.newClaim(2, ownCluster, runningMembers)})
+	f.testChain.CommitBlock(nil)
+	f.commitBlock(f.newClaim(3, ownCluster, runningMembers))
+	require.True(t, f.GetMigration().Signed)
+
+	ahead := chain.ClaimEntry{Latest: f.GetMigration().Claim, EffectiveHeight: 100, Previous: f.GetClaims().Latest}
+	f.applyEvent(safety.ClaimsRelayed{GenesisHash: f.height.GenesisHash(), Claims: ahead})
+	f.commitBlock()
+	require.Equal(t, ahead, f.GetClaims())
 }

@@ -54,7 +54,7 @@ type KeyState struct {
 	// claims is the latest entry that this process knows. previous, which may be nil, and latest are its groups.
 	claims           chain.ClaimEntry
 	previous, latest *Group
-	// droppedSequence is that of the last claim that changeProtocol has forgotten. No claim admits a process twice.
+	// droppedSequence is that of the last claim that forgetClaims has dropped. No claim admits a process twice.
 	droppedSequence uint64
 	provenHeight    int64
 	// nonce is drawn after every process that a halt proof must account for has stopped signing.
@@ -149,7 +149,7 @@ func (k *KeyState) Apply(event Event) (Effects, error) {
 		) >= 0,
 		"a fenced round stays fenced",
 	)
-	assertInvariant(k.latest.GetSequence() >= sequence, "the claim sequence never falls")
+	assertInvariant(max(k.latest.GetSequence(), k.droppedSequence) >= sequence, "the claim sequence never falls")
 	effects := k.effects
 	k.effects = Effects{}
 	return effects, err
@@ -193,6 +193,10 @@ func (k *KeyState) Activate(key protocol.Key, chainState *Chain) {
 // changeProtocol turns a native key into a stock key, or the reverse. Its record stays, and its groups do not.
 func (k *KeyState) changeProtocol(key protocol.Key) {
 	k.key = key
+	k.forgetClaims()
+}
+
+func (k *KeyState) forgetClaims() {
 	k.droppedSequence = max(k.droppedSequence, k.latest.GetSequence())
 	k.claims = chain.ClaimEntry{}
 	k.previous = nil

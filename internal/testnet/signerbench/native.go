@@ -75,9 +75,10 @@ func (n *nativeNode) connect(ctx, lifetime context.Context, network platform.Net
 			if frame.Vote != nil {
 				deliver(frame.Vote)
 			}
-			if control := frame.Control; control != nil && control.NeedsHeight > 0 {
-				n.uploadHeight(proof.EncodeHeight(n.chain.justification.Load().view, control.NeedsFullProof),
-					connection)
+			// Before the first vote there is nothing to prove, and the replica asks again.
+			current := n.chain.justification.Load()
+			if control := frame.Control; control != nil && control.NeedsHeight > 0 && current != nil {
+				n.uploadHeight(proof.EncodeHeight(current.view, control.NeedsFullProof), connection)
 			}
 		})
 		deliver(nil)

@@ -36,7 +36,8 @@ func (w *world) schedulePins() {
 		state := w.ledger.getLatestState()
 		for _, cluster := range w.clusters {
 			for _, process := range cluster.replicas {
-				if process.pageCache.trustRoot.Height <= state.Height && process.namesCommand("signer pin") {
+				root := process.pageCache.trustRoot
+				if root.Height <= state.Height && w.hasOutlived(root) && process.namesCommand("signer pin") {
 					w.count(counterPins)
 					process.stop(stopKill)
 					process.pageCache.trustRoot = proof.NewTrustRoot(state)
@@ -45,6 +46,24 @@ func (w *world) schedulePins() {
 			}
 		}
 		w.schedulePins()
+	})
+}
+
+// hasOutlived reports whether some node's last commit has at most a third of the power of root.
+func (w *world) hasOutlived(root proof.TrustRoot) bool {
+	return slices.ContainsFunc(w.nodes, func(node *nodeProcess) bool {
+		if !node.isUp || node.view.LastCommit == nil {
+			return false
+		}
+		var signed, total int64
+		for _, member := range root.Validators {
+			total += member.Power
+			index, found := node.view.State.LastValidators.IndexOf(member.PublicKey.Address())
+			if found && node.view.LastCommit.Signers.Has(index) {
+				signed += member.Power
+			}
+		}
+		return 3*signed <= total
 	})
 }
 

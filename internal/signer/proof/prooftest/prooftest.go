@@ -144,3 +144,13 @@ func must[Value any](value Value, err error) Value {
 	}
 	return value
 }
+
+// NewFormerClaims returns unsigned first claims of count keys that are no validators.
+func NewFormerClaims(count int) []*chain.Claim {
+	claims := make([]*chain.Claim, count)
+	for index := range claims {
+		key := chain.PublicKey{byte(index), byte(index >> 8), 1}
+		claims[index] = &chain.Claim{Validator: key, Sequence: 1, Members: []chain.ClaimMember{{ReplicaKey: key}}}
+	}
+	return claims
+}
