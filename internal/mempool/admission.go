@@ -5,7 +5,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
+	"time"
 
 	abcitypes "github.com/cometbft/cometbft/abci/types"
 
@@ -15,6 +17,10 @@ import (
 const (
 	// checkBatchSize is large enough for batch verification, and holds checkSlot for about 10 ms.
 	checkBatchSize = 512
+	// checkPause lets forwarded transactions gather, since a signature costs four times as much in a small batch.
+	checkPause = 50 * time.Millisecond
+	// maxReapCheckBytes bounds the unchecked transactions for which a proposal waits.
+	maxReapCheckBytes = 256 << 10
 	// maxWaitingTransactions bounds the submissions that wait for checkSlot.
 	maxWaitingTransactions = 20_000
 )
@@ -101,6 +107,9 @@ func (m *Mempool) admitBatch(ctx context.Context, transactions [][]byte, from so
 	m.mutex.Lock()
 	for index, transaction := range transactions {
 		results[index].Err = m.precheckTransaction(transaction, from)
+		if results[index].Err == nil && from == sourceClient {
+			results[index].Err = m.precheckFee(transaction)
+		}
 		if results[index].Err == nil {
 			unchecked = append(unchecked, transaction)
 			indexes = append(indexes, index)
@@ -120,6 +129,22 @@ func (m *Mempool) admitBatch(ctx context.Context, transactions [][]byte, from so
 		results[indexes[offset]] = m.insertAdmitted(unchecked[offset], &admission, from)
 	}
 	return results
+}
+
+// precheckFee saves a congested node the signature check of what it would refuse anyway.
+func (m *Mempool) precheckFee(transaction []byte) error {
+	if math.IsInf(m.refusedPriority, -1) {
+		return nil
+	}
+	admission := m.checker.RecheckTransactions([][]byte{transaction})[0]
+	if admission.Code != abcitypes.CodeTypeOK {
+		return nil
+	}
+	return m.checkCongestion(&entry{transaction: transaction, feePerByte: computeFeePerByte(transaction, &admission)})
+}
+
+func computeFeePerByte(transaction []byte, admission *fastpath.Admission) float64 {
+	return float64(admission.Fee) / float64(len(transaction))
 }
 
 // precheckTransaction applies the checks that need no application.
@@ -151,7 +176,7 @@ func (m *Mempool) insertAdmitted(transaction []byte, admission *fastpath.Admissi
 	}
 	added := &entry{
 		transaction: transaction, account: m.getAccount(admission.Sender, admission.NextNonce),
-		nonce: admission.Nonce, cost: admission.Cost, feePerByte: float64(admission.Fee) / float64(len(transaction)),
+		nonce: admission.Nonce, cost: admission.Cost, feePerByte: computeFeePerByte(transaction, admission),
 	}
 	if err := checkAccount(added.account, admission); err != nil {
 		return Result{Err: err}

@@ -16,9 +16,9 @@ const (
 	transactionChannel p2p.Channel = 4
 	// targetProposerCount proposers receive each transaction, since the first may be building already.
 	targetProposerCount = 2
-	// A node collects transactions for flushDelay before it sends them. New ones for the last of their proposers
-	// have a block interval to spare, and wait for 1/deferralDivisor of it.
-	flushDelay      = 25 * time.Millisecond
+	// A node collects transactions for flushDelay before it sends them. A holder's copies that are redundant, or
+	// meant for a later block, wait for 1/deferralDivisor of the block interval.
+	flushDelay      = 40 * time.Millisecond
 	deferralDivisor = 4
 
 	maxBatchBytes   = 1 << 20
@@ -89,9 +89,24 @@ func (m *Mempool) markForwarded(transactions [][]byte) {
 		}
 	}
 	m.queued = slices.DeleteFunc(m.queued, func(queued *entry) bool { return !queued.isQueued })
-	if len(m.queued)+len(m.outgoing) == 0 {
-		m.flushTimer.Stop()
-		m.flushTime = time.Time{}
+}
+
+// countUrgent returns how many of the upcoming proposers may build the next block.
+func countUrgent(proposerCount int) int { return min(proposerCount, max(1, proposerCount-1)) }
+
+// forwardDirectly is a second route to the next proposer, in case the holder cannot reach it. Every node has a link
+// to each relay, and relays hold most of the stake.
+func (m *Mempool) forwardDirectly(transactions [][]byte, proposers []chain.Address) {
+	costBytes, dueTime := 0, time.Now().Add(flushDelay)
+	for _, transaction := range transactions {
+		costBytes += len(transaction) + transitOverheadBytes
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for _, proposer := range proposers[:countUrgent(len(proposers))] {
+		for _, peer := range m.host.GetValidatorPeers(proposer) {
+			m.queueForRelay(route{peer, proposer}, transactions, costBytes, dueTime)
+		}
 	}
 }
 
@@ -250,14 +265,15 @@ func (m *Mempool) routeBatch(from p2p.ID, batch *mempoolpb.Batch, costBytes int)
 			m.receivedBytes += costBytes
 			sendSignal(m.receivedSignal)
 		}
-		peers, delay := m.host.GetForwardingPeers(destination, from), flushDelay
+		peers := m.host.GetForwardingPeers(destination, from)
 		if batch.BackupId != 0 && destination == m.host.GetValidator() {
 			peers = m.host.GetValidatorPeers(destination)
 		}
-		if batch.BackupId != 0 && index > 0 && index == len(batch.Destinations)-1 {
-			delay = m.blockInterval / deferralDivisor
-		}
 		for _, peer := range peers {
+			delay := flushDelay
+			if batch.BackupId != 0 && (index >= countUrgent(len(batch.Destinations)) || m.host.IsRelay(peer)) {
+				delay = m.blockInterval / deferralDivisor
+			}
 			if peer != from {
 				m.queueForRelay(route{peer, destination}, batch.Transactions, costBytes, time.Now().Add(delay))
 			}
@@ -283,9 +299,13 @@ func (f *forwarding) queueForRelay(target route, transactions [][]byte, costByte
 	f.scheduleFlush(dueTime)
 }
 
-func (m *Mempool) takeReceived() [][]byte {
+// takeReceived returns nothing if more than maxBytes are waiting.
+func (m *Mempool) takeReceived(maxBytes int) [][]byte {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	if m.receivedBytes > maxBytes {
+		return nil
+	}
 	received := m.received
 	m.received = nil
 	m.receivedBytes = 0

@@ -21,6 +21,7 @@ import (
 	"github.com/haltsafe/haltsafe/internal/app/fastpath"
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/p2p"
+	"github.com/haltsafe/haltsafe/internal/platform"
 )
 
 // The reasons for which the mempool, as opposed to the application, refuses a transaction.
@@ -130,8 +131,11 @@ func (m *Mempool) checkInBackground(ctx context.Context) {
 				m.checkMutex.Unlock()
 			}
 		case <-m.receivedSignal:
-			m.admitTransactions(ctx, m.takeReceived(), sourcePeer)
+			m.admitTransactions(ctx, m.takeReceived(maxTransitBytes), sourcePeer)
 			m.adoptOrphans(ctx)
+			if m.checker != nil {
+				platform.Sleep(ctx, checkPause)
+			}
 		}
 	}
 }
@@ -139,6 +143,9 @@ func (m *Mempool) checkInBackground(ctx context.Context) {
 // Reap returns transactions for a block, until they reach targetBytes. Each counts its length plus 4.
 // They stay in the pool, and must not be modified.
 func (m *Mempool) Reap(targetBytes int64) [][]byte {
+	if m.checker != nil {
+		m.admitTransactions(context.Background(), m.takeReceived(maxReapCheckBytes), sourcePeer)
+	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.refreshNonces()

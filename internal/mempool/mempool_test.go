@@ -222,7 +222,7 @@ func FuzzHandleBatch(f *testing.F) {
 	f.Fuzz(func(t *testing.T, payload []byte) {
 		mempool.pool = newPool()
 		_ = mempool.handleBatch(p2p.ID{}, payload)
-		mempool.admitTransactions(t.Context(), mempool.takeReceived(), sourcePeer)
+		mempool.admitTransactions(t.Context(), mempool.takeReceived(maxTransitBytes), sourcePeer)
 		for _, admission := range mempool.checker.CheckTransactions(mempool.Reap(1 << 20)) {
 			require.Zero(t, admission.Code)
 			require.LessOrEqual(t, admission.Cost, uint64(testBalance))

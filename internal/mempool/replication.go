@@ -67,11 +67,13 @@ type backupReply struct {
 
 // Replicate returns once a peer holds a backup of transactions. That peer forwards them to the next proposers, and
 // takes them over if this node disconnects. A validator that needs no peer in order to commit needs no backup either.
+// The caller must not modify transactions afterwards.
 func (m *Mempool) Replicate(ctx context.Context, transactions [][]byte) error {
 	for batch := range splitBatches(transactions, maxBackupBatchBytes) {
 		m.markForwarded(batch)
-		err := m.replicateBatch(ctx, batch, m.options.GetUpcomingProposers(targetProposerCount))
-		if err != nil && !m.hasOwnQuorum.Load() {
+		proposers := m.options.GetUpcomingProposers(targetProposerCount)
+		m.forwardDirectly(batch, proposers)
+		if err := m.replicateBatch(ctx, batch, proposers); err != nil && !m.hasOwnQuorum.Load() {
 			sendSignal(m.replication.repairSignal)
 			return err
 		}

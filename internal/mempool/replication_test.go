@@ -113,6 +113,19 @@ func TestTransactionsBypassSilentHolderWithoutWaitingForABlock(t *testing.T) {
 	waitForReap(t, mempools[18], "1 0 0", "1 1 0")
 }
 
+func TestTransactionReachesProposerThatNoHolderReaches(t *testing.T) {
+	var partition p2ptest.Partition
+	mempools, _ := startMempools(t, 3, func(index int, options *Options) {
+		options.GetUpcomingProposers = func(int) []chain.Address { return []chain.Address{getTestValidator(2)} }
+		options.IsCurrent = func() bool { return index == 1 }
+	}, partition.Install)
+	waitForBackup(t, mempools[0], "malformed")
+	partition.Cut(func(first, second int) bool { return first == 1 && second == 2 })
+	submitAll(t, mempools[0], "1 0 0")
+	waitForBackup(t, mempools[0], "1 0 0")
+	waitForReap(t, mempools[2], "1 0 0")
+}
+
 func waitForBackup(t *testing.T, mempool *Mempool, text string) {
 	t.Helper()
 	require.Eventually(t, func() bool {

@@ -8,8 +8,10 @@ import (
 )
 
 const (
-	// minBlockSizeDivisor gives the share of Params.MaxBlockBytes that a proposer may always fill.
+	// minBlockSizeDivisor gives the share of Params.MaxBlockBytes that a proposer may always fill per block interval.
 	minBlockSizeDivisor = 3
+	// maxFloorIntervals bounds the block intervals of a slow height that count toward that floor.
+	maxFloorIntervals = 1.5
 	// blockTimeShare of the interval remains once the next block's building and signing are subtracted.
 	blockTimeShare = 0.95
 	// One block changes the limit by a factor between maxLimitDecrease and maxLimitIncrease.
@@ -29,19 +31,21 @@ type blockMeasurement struct {
 // computeBlockSizeLimit returns the transaction bytes that this node proposes at most after the block last. It
 // estimates the size that takes one block interval; without it, a backlog gives a slow block, which gives a larger
 // backlog. A fast block never lowers the estimate, so the block after a small one can clear the backlog. The floor
-// serves a chain whose latency alone exceeds the interval (journal/block-size.md). The limit is no rule of validity.
+// is a rate, so that a slow chain still carries it (journal/block-size.md). The limit is no rule of validity.
 func computeBlockSizeLimit(params chain.Params, previousLimit int64, last blockMeasurement) int64 {
 	interval, limit := float64(params.BlockInterval()), float64(previousLimit)
+	floor := float64(params.MaxBlockBytes / minBlockSizeDivisor)
 	speed := blockTimeShare * interval / float64(max(last.blockDuration, 1))
 	switch scaledSize := speed * float64(last.size); {
 	case float64(last.heightDuration) > haltIntervals*interval:
-		limit = 0
+		return int64(floor)
 	case speed >= 1:
 		limit = max(limit, min(scaledSize, maxLimitIncrease*max(limit, float64(last.size))))
 	default:
 		limit = max(scaledSize, maxLimitDecrease*limit)
 	}
-	return min(max(int64(limit), params.MaxBlockBytes/minBlockSizeDivisor), params.MaxBlockBytes)
+	floor *= min(max(1, float64(last.heightDuration)/interval), maxFloorIntervals)
+	return min(int64(max(limit, floor)), params.MaxBlockBytes)
 }
 
 // measureBlock describes a block that has just been executed. It requires the mutex.
