@@ -71,7 +71,7 @@ func (n *node) getProgress() core.Status {
 	progress := n.driver.GetStatus(platform.ReadBootClock())
 	// The driver learns of a catch-up only at its next tick, and never of one that cannot be verified
 	// because the validators that it knows have left.
-	if n.syncer.IsCatchingUp() && !progress.IsAtHaltHeight || progress.MayBeIsolated && n.syncer.GetProblem() != "" {
+	if n.syncer.IsCatchingUp() || progress.MayBeIsolated && n.syncer.GetProblem() != "" {
 		progress.IsCatchingUp = true
 		progress.IsHalted = false
 	}

@@ -48,8 +48,12 @@ func TestChainStopsAtHaltHeightAndResumesWithoutIt(t *testing.T) {
 		for _, url := range urls {
 			status := network.waitForStatus(t, url, func(status *rpcclient.Status) bool { return status.Liveness.AtHaltHeight })
 			require.EqualValues(t, chain.NewestRules, status.RulesVersion)
-			_, height, err := client.QueryState[client.Supply](network.ctx, client.New(url), app.QuerySupply, nil)
-			require.NoError(t, err)
+			var height int64
+			shell.WaitUntil(t, "the validators confirm the node's height", func() bool {
+				var err error
+				_, height, err = client.QueryState[client.Supply](network.ctx, client.New(url), app.QuerySupply, nil)
+				return err == nil
+			})
 			require.Equal(t, haltHeight, height)
 		}
 	}

@@ -94,7 +94,7 @@ func (d *Driver) Handle(now time.Duration, event Event) []Effect {
 	case Statements:
 		for _, statement := range event.Statements {
 			if statement.SignedAfter >= d.startTime {
-				d.statements.addStatement(statement)
+				d.statements.addStatement(now, statement)
 			}
 		}
 		d.evaluateStatements()
@@ -160,7 +160,7 @@ func (d *Driver) runMachine(event consensus.Event) {
 // evaluateStatements recomputes all that follows from the statements and the time.
 func (d *Driver) evaluateStatements() {
 	d.updateOwnStatement()
-	d.gate.observeStatements(d.now, d.state, d.statements)
+	d.gate.observeStatements(d.state, d.statements)
 	d.freshness.observeStatements(d.state, d.statements)
 	if d.key.markHeight <= d.state.Height+1 {
 		d.freshness.confirmState(d.state, d.statements, d.isHalted(d.now))
@@ -204,7 +204,7 @@ func (d *Driver) updateOwnStatement() {
 		d.emitEffect(SetOwnStatement{Statement: statement})
 	}
 	statement.SignedAfter = d.now
-	d.statements.addStatement(statement)
+	d.statements.addStatement(d.now, statement)
 }
 
 // computePrecommitBound relies on the signer, since the node's own disk may be old. The session keeps
@@ -246,7 +246,7 @@ type Status struct {
 	IsUnconfirmed bool
 	// MayBeIsolated is set in a halt that too little power has confirmed lately: the rest could be committing.
 	MayBeIsolated bool
-	// IsAtHaltHeight is set once the node has committed Config.HaltHeight. Its state is then final.
+	// IsAtHaltHeight is set once the node has committed Config.HaltHeight. The chain may continue without it.
 	IsAtHaltHeight bool
 	// SinceCommit counts from the node's start until its first commit.
 	SinceCommit time.Duration
@@ -254,16 +254,14 @@ type Status struct {
 
 // GetStatus takes constant time. It is correct even if no event has followed a pause of the process.
 func (d *Driver) GetStatus(now time.Duration) Status {
-	status := Status{IsHalted: true, IsAtHaltHeight: d.isAtHaltHeight(), SinceCommit: now - d.halt.commitTime}
-	if status.IsAtHaltHeight {
-		return status
-	}
+	status := Status{IsAtHaltHeight: d.isAtHaltHeight(), SinceCommit: now - d.halt.commitTime}
 	// Commits alone prove nothing, since a lagging peer may be supplying old blocks.
 	isExpired := now-max(d.gate.quorumTime, d.freshness.blockingTime) > d.halt.getTimeout()+statementMargin
-	status.IsHalted = d.isHalted(now)
+	status.IsHalted = d.isHalted(now) || status.IsAtHaltHeight && !d.isBehind(now)
 	status.IsUnconfirmed = !d.freshness.isConfirmed
 	status.IsCatchingUp = d.isBehind(now) || !status.IsHalted && (status.IsUnconfirmed || isExpired)
-	status.MayBeIsolated = status.IsHalted && (isExpired || d.freshness.blockingTime <= d.halt.commitTime)
+	status.MayBeIsolated = status.IsHalted && isExpired ||
+		d.isHalted(now) && d.freshness.blockingTime <= d.halt.commitTime
 	return status
 }
 

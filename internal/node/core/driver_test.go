@@ -225,3 +225,37 @@ func TestNothingIsSignedOrCommittedAboveHaltHeight(t *testing.T) {
 		require.Equal(t, []bool{isStopped, isStopped, isStopped}, actual)
 	}
 }
+
+// Two validators run throughout. Two others take turns, and first answer the challenges that they have missed.
+func TestValidatorsThatRunInTurnsDoNotOpenGate(t *testing.T) {
+	n := startTestNode()
+	n.receivePrecommits()
+	receiveStatement := func(index int, age time.Duration) {
+		statement := newStatementAt(firstHeight)
+		statement.Validator = n.State.Validators.At(index).Address
+		statement.SignedAfter = n.now - age
+		n.handleEvent(Statements{Statements: []Statement{statement}})
+	}
+	for turn := range 10 {
+		n.advanceTime(7 * time.Second)
+		n.receiveStatements(2, 0, newStatementAt(firstHeight))
+		for age := 6 * time.Second; age >= 0; age -= time.Second {
+			receiveStatement(turn%2, age)
+		}
+		n.advanceTime(time.Second)
+		receiveStatement(turn%2, 0)
+	}
+	require.Zero(t, n.commitHeight)
+}
+
+func TestNodeAtHaltHeightNoticesThatTheChainMayHaveContinued(t *testing.T) {
+	n := startTestNode(func(_ *chaintest.Chain, config *Config) { config.HaltHeight = firstHeight })
+	n.receiveStatements(4, 0, newStatementAt(firstHeight))
+	require.Equal(t, Status{IsAtHaltHeight: true, IsHalted: true}, n.getStatus())
+	n.advanceTime(time.Minute)
+	require.Equal(t, Status{IsAtHaltHeight: true, IsHalted: true, MayBeIsolated: true}, n.getStatus())
+	n.receiveStatements(2, 0, newStatementAt(firstHeight))
+	require.Equal(t, Status{IsAtHaltHeight: true, IsHalted: true}, n.getStatus())
+	n.receiveStatements(2, 0, newStatementAt(firstHeight+1))
+	require.Equal(t, Status{IsAtHaltHeight: true, IsCatchingUp: true}, n.getStatus())
+}

@@ -19,14 +19,29 @@ const (
 type CommitGate struct {
 	// quorumTime is the latest time at which more than two thirds of the power could vote.
 	quorumTime time.Duration
-	// sampleTime is the arrival time of a quorum's statements, and sampleDelay their age on arrival.
-	sampleTime, sampleDelay time.Duration
-	// pathDelay is the lower of the last two samples' delays. Over slow links every statement is old on
-	// arrival, but a quorum that has stopped cannot yield two samples.
+	// pathDelay is the time that the statements of that quorum take to arrive.
 	pathDelay time.Duration
 }
 
-func newCommitGate() CommitGate { return CommitGate{quorumTime: never, sampleTime: never} }
+// delayEstimate measures how old one validator's statements are on arrival. Over a slow link all of them are old. A
+// validator that was paused answers old challenges too, but cannot yield two old samples in a row.
+type delayEstimate struct {
+	// A sample begins at sampleTime, with a statement that was signed after the previous sample began.
+	sampleTime time.Duration
+	// latest and previous are the lowest ages in the last two samples.
+	latest, previous time.Duration
+}
+
+func (e *delayEstimate) addStatement(now, signedAfter time.Duration) {
+	if signedAfter > e.sampleTime {
+		*e = delayEstimate{sampleTime: now, latest: now - signedAfter, previous: e.latest}
+	}
+	e.latest = min(e.latest, now-signedAfter)
+}
+
+func (e *delayEstimate) getDelay() time.Duration { return min(e.latest, e.previous) }
+
+func newCommitGate() CommitGate { return CommitGate{quorumTime: never} }
 
 // observeCommits keeps a chain at full pace free of statements: a quorum signs each block about an
 // interval after the previous one, however late this node receives them.
@@ -38,19 +53,24 @@ func (g *CommitGate) observeCommits(now time.Duration, blockCount int64, interva
 
 // observeStatements also accepts a quorum of the next validator set, which is all that the chain needs
 // in order to continue: a validator that leaves the set may stop right after its last precommit.
-func (g *CommitGate) observeStatements(now time.Duration, state *chain.State, table statementTable) {
+func (g *CommitGate) observeStatements(state *chain.State, table statementTable) {
 	getVotingTime := func(summary statementSummary) time.Duration { return summary.lastVotingTime }
-	statedTime := max(
-		table.findThresholdTime(state.Validators, getVotingTime, state.Validators.HasQuorum),
-		table.findThresholdTime(state.NextValidators, getVotingTime, state.NextValidators.HasQuorum),
-	)
-	g.quorumTime = max(g.quorumTime, statedTime)
-	if statedTime > g.sampleTime {
-		delay := now - statedTime
-		g.pathDelay = min(g.sampleDelay, delay)
-		g.sampleTime = now
-		g.sampleDelay = delay
+	latestTime := never
+	for _, validators := range []*chain.ValidatorSet{state.Validators, state.NextValidators} {
+		statedTime := table.findThresholdTime(validators, getVotingTime, validators.HasQuorum)
+		if statedTime <= latestTime {
+			continue
+		}
+		latestTime = statedTime
+		// Negation makes the threshold the lowest delay within which a quorum answers.
+		g.pathDelay = -table.findThresholdTime(validators, func(summary statementSummary) time.Duration {
+			if summary.lastVotingTime < statedTime {
+				return never
+			}
+			return -summary.delay.getDelay()
+		}, validators.HasQuorum)
 	}
+	g.quorumTime = max(g.quorumTime, latestTime)
 }
 
 func (g *CommitGate) isOpen(now, interval time.Duration) bool {

@@ -33,6 +33,7 @@ type Statement struct {
 type statementSummary struct {
 	lastSeenTime, lastVotingTime, lastReadyTime time.Duration
 	maxHeight, minPrecommitBound                int64
+	delay                                       delayEstimate
 }
 
 var emptySummary = statementSummary{
@@ -49,9 +50,10 @@ func (t statementTable) getSummary(validator chain.Address) statementSummary {
 	return emptySummary
 }
 
-func (t statementTable) addStatement(statement Statement) {
+func (t statementTable) addStatement(now time.Duration, statement Statement) {
 	summary := t.getSummary(statement.Validator)
 	summary.lastSeenTime = max(summary.lastSeenTime, statement.SignedAfter)
+	summary.delay.addStatement(now, statement.SignedAfter)
 	summary.maxHeight = max(summary.maxHeight, statement.Height)
 	if statement.CanVote {
 		summary.lastVotingTime = max(summary.lastVotingTime, statement.SignedAfter)
