@@ -2,6 +2,7 @@ package rpc
 
 import (
 	"encoding/json"
+	"fmt"
 	"sync"
 	"sync/atomic"
 
@@ -116,6 +117,9 @@ func (c *blockCache) readBlock(height int64) (*blockView, error) {
 	}
 	if view.results, err = c.store.LoadResults(height); err != nil {
 		return nil, err
+	}
+	if count := len(view.results.TxResults); count != len(block.Transactions) {
+		return nil, fmt.Errorf("block %d has %d transactions and %d results", height, len(block.Transactions), count)
 	}
 	view.getHashes = sync.OnceValue(func() []chain.Hash { return chain.HashEachTransaction(block.Transactions) })
 	view.encodeBlock = sync.OnceValues(func() (json.RawMessage, error) {

@@ -5,12 +5,15 @@ import (
 	"slices"
 	"testing"
 
+	abci "github.com/cometbft/cometbft/abci/types"
 	cmttypes "github.com/cometbft/cometbft/types"
 	"github.com/stretchr/testify/require"
 
 	"github.com/haltsafe/haltsafe/client"
 	"github.com/haltsafe/haltsafe/internal/app/transaction"
+	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/rpc/rpcclient"
+	"github.com/haltsafe/haltsafe/internal/store"
 )
 
 func (node *testNode) requireOutcome(signed []byte, sinceHeight int64, status rpcclient.OutcomeStatus, log string) {
@@ -106,4 +109,17 @@ func TestIsolatedNodeAnswersOnlyForGivenHeight(t *testing.T) {
 	}
 	_, body := node.sendRequest("/abci_query?path=/supply&height=2", "")
 	require.Contains(t, body, `"code":0`)
+}
+
+func TestReportResultsThatDoNotMatchBlock(t *testing.T) {
+	source, target := startTestNode(t, 1), startTestNode(t, 1)
+	block := source.commitBlock(source.signTransfers(2))
+	encoded, err := block.Encode()
+	require.NoError(t, err)
+	require.NoError(t, target.store.CommitBlock(store.Entry{
+		Block: block, Encoded: encoded, Commit: source.executor.LastCommit(), State: source.executor.State(),
+		TransactionHashes: chain.HashEachTransaction(block.Transactions), Results: &abci.ResponseFinalizeBlock{},
+	}))
+	_, err = target.server.blocks.loadBlock(1)
+	require.ErrorContains(t, err, "2 transactions and 0 results")
 }
