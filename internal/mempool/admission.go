@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"math"
 	"slices"
-	"time"
 
 	abcitypes "github.com/cometbft/cometbft/abci/types"
 
@@ -17,10 +16,6 @@ import (
 const (
 	// checkBatchSize is large enough for batch verification, and holds checkSlot for about 10 ms.
 	checkBatchSize = 512
-	// checkPause lets forwarded transactions gather, since a signature costs four times as much in a small batch.
-	checkPause = 50 * time.Millisecond
-	// maxReapCheckBytes bounds the unchecked transactions for which a proposal waits.
-	maxReapCheckBytes = 256 << 10
 	// maxWaitingTransactions bounds the submissions that wait for checkSlot.
 	maxWaitingTransactions = 20_000
 )

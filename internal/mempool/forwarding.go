@@ -18,13 +18,12 @@ const (
 	targetProposerCount = 2
 	// A node collects transactions for flushDelay before it sends them. A holder's copies that are redundant, or
 	// meant for a later block, wait for 1/deferralDivisor of the block interval.
-	flushDelay      = 40 * time.Millisecond
+	flushDelay      = 75 * time.Millisecond
 	deferralDivisor = 4
 
 	maxBatchBytes   = 1 << 20
 	maxDestinations = 40
-	// maxTransitBytes bounds the forwarded transactions that wait to be checked, and those that wait
-	// to be relayed. Their origins repeat what is dropped.
+	// maxTransitBytes bounds the transactions that wait to be relayed. Their origins repeat what is dropped.
 	maxTransitBytes = 16 << 20
 	// transitOverheadBytes is charged per waiting transaction.
 	transitOverheadBytes = 32
@@ -40,7 +39,7 @@ type route struct {
 	destination chain.Address
 }
 
-// relayQueue holds other nodes' transactions that wait to be sent on one route.
+// relayQueue holds the transactions that wait to be sent on one route.
 type relayQueue struct {
 	transactions [][]byte
 	costBytes    int
@@ -49,12 +48,9 @@ type relayQueue struct {
 
 type forwarding struct {
 	// queued holds the local entries that the next flush sends.
-	queued   []*entry
-	outgoing map[route]*relayQueue
-	// received holds the transactions that are meant for this node.
-	received                     [][]byte
-	outgoingBytes, receivedBytes int
-	receivedSignal               chan struct{}
+	queued        []*entry
+	outgoing      map[route]*relayQueue
+	outgoingBytes int
 
 	flushTimer *time.Timer
 	// flushTime is when flushTimer expires, or zero.
@@ -260,10 +256,8 @@ func (m *Mempool) routeBatch(from p2p.ID, batch *mempoolpb.Batch, costBytes int)
 		if err := chain.CopyExact("destination", destination[:], encoded); err != nil {
 			return err
 		}
-		if destination == m.host.GetValidator() && m.receivedBytes+costBytes <= maxTransitBytes {
-			m.received = append(m.received, batch.Transactions...)
-			m.receivedBytes += costBytes
-			sendSignal(m.receivedSignal)
+		if destination == m.host.GetValidator() {
+			m.addReceived(batch.Transactions)
 		}
 		peers := m.host.GetForwardingPeers(destination, from)
 		if batch.BackupId != 0 && destination == m.host.GetValidator() {
@@ -297,17 +291,4 @@ func (f *forwarding) queueForRelay(target route, transactions [][]byte, costByte
 	queue.costBytes += costBytes
 	f.outgoingBytes += costBytes
 	f.scheduleFlush(dueTime)
-}
-
-// takeReceived returns nothing if more than maxBytes are waiting.
-func (m *Mempool) takeReceived(maxBytes int) [][]byte {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	if m.receivedBytes > maxBytes {
-		return nil
-	}
-	received := m.received
-	m.received = nil
-	m.receivedBytes = 0
-	return received
 }

@@ -21,7 +21,6 @@ import (
 	"github.com/haltsafe/haltsafe/internal/app/fastpath"
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/p2p"
-	"github.com/haltsafe/haltsafe/internal/platform"
 )
 
 // The reasons for which the mempool, as opposed to the application, refuses a transaction.
@@ -76,6 +75,7 @@ type Mempool struct {
 	mutex sync.Mutex
 	pool
 	forwarding
+	inbox
 	congestion
 	dropLog
 	height, maxBlockGas int64
@@ -94,9 +94,8 @@ func New(host *p2p.Host, options Options) *Mempool {
 		},
 		backups:    backupStore{byTransaction: map[string]*backup{}, origins: map[p2p.ID]*originBackups{}},
 		checkState: checkState{recheckSignal: make(chan struct{}, 1), seed: maphash.MakeSeed()},
-		forwarding: forwarding{
-			flushTimer: time.NewTimer(0), outgoing: map[route]*relayQueue{}, receivedSignal: make(chan struct{}, 1),
-		},
+		forwarding: forwarding{flushTimer: time.NewTimer(0), outgoing: map[route]*relayQueue{}},
+		inbox:      inbox{receivedSignal: make(chan struct{}, 1)},
 	}
 	m.checker, _ = options.Application.(fastpath.BatchChecker)
 	m.committed, _ = simplelru.NewLRU[uint64, struct{}](maxRememberedCommits, nil) // It fails only for a size below 1.
@@ -131,11 +130,8 @@ func (m *Mempool) checkInBackground(ctx context.Context) {
 				m.checkMutex.Unlock()
 			}
 		case <-m.receivedSignal:
-			m.admitTransactions(ctx, m.takeReceived(maxTransitBytes), sourcePeer)
 			m.adoptOrphans(ctx)
-			if m.checker != nil {
-				platform.Sleep(ctx, checkPause)
-			}
+			m.checkReceived(ctx)
 		}
 	}
 }
@@ -144,7 +140,8 @@ func (m *Mempool) checkInBackground(ctx context.Context) {
 // They stay in the pool, and must not be modified.
 func (m *Mempool) Reap(targetBytes int64) [][]byte {
 	if m.checker != nil {
-		m.admitTransactions(context.Background(), m.takeReceived(maxReapCheckBytes), sourcePeer)
+		received, _ := m.takeReceived()
+		m.admitTransactions(context.Background(), received, sourcePeer)
 	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()

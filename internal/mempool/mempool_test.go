@@ -214,6 +214,17 @@ func TestForwardThroughRelayToProposersUntilCommitted(t *testing.T) {
 	require.Empty(t, mempools[18].List(10))
 }
 
+func TestForwardedTransactionsWaitForExecution(t *testing.T) {
+	mempool := startMempool(t, newOptions(&nonceApplication{}))
+	mempool.ObserveDecision(1)
+	destinations := encodeDestinations([]chain.Address{mempool.host.GetValidator()})
+	batch := &mempoolpb.Batch{Destinations: destinations, Transactions: toBytes("1 0 0")}
+	require.NoError(t, mempool.handleBatch(p2p.ID{}, chain.MustMarshal(batch)))
+	require.Empty(t, mempool.Reap(1000))
+	mempool.Update(newState(1), nil)
+	require.Eventually(t, func() bool { return len(mempool.List(1)) == 1 }, p2ptest.Timeout, time.Millisecond)
+}
+
 func FuzzHandleBatch(f *testing.F) {
 	f.Add(chain.MustMarshal(&mempoolpb.Batch{Destinations: [][]byte{make([]byte, 20)}, Transactions: toBytes("1 0 5", "", "1 1 200")}))
 	host := p2ptest.NewHosts(f, 1)[0]
@@ -222,7 +233,6 @@ func FuzzHandleBatch(f *testing.F) {
 	f.Fuzz(func(t *testing.T, payload []byte) {
 		mempool.pool = newPool()
 		_ = mempool.handleBatch(p2p.ID{}, payload)
-		mempool.admitTransactions(t.Context(), mempool.takeReceived(maxTransitBytes), sourcePeer)
 		for _, admission := range mempool.checker.CheckTransactions(mempool.Reap(1 << 20)) {
 			require.Zero(t, admission.Code)
 			require.LessOrEqual(t, admission.Cost, uint64(testBalance))

@@ -46,6 +46,9 @@ func (m *Mempool) Update(state *chain.State, committed [][]byte) {
 	m.recordBlock(blockBytes, localBytes)
 	m.estimateCongestion()
 	m.replication.isCutOff.Store(false)
+	if len(m.received) > 0 {
+		sendSignal(m.receivedSignal)
+	}
 	// The holder may confirm what it cannot or will not forward. A large pool is not worth moving on that suspicion.
 	if m.local.bytes <= maxBackupBatchBytes && m.hasMissedProposers() {
 		m.replication.releaseHolder()

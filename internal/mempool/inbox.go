@@ -1,0 +1,79 @@
+package mempool
+
+import (
+	"bytes"
+	"context"
+	"time"
+
+	"github.com/haltsafe/haltsafe/internal/platform"
+)
+
+const (
+	// checkPause lets forwarded transactions gather, since a signature costs four times as much in a small batch.
+	checkPause = 50 * time.Millisecond
+	// maxCheckBytes bounds the transactions that are checked without a pause, or while a proposal waits.
+	maxCheckBytes = 256 << 10
+	// maxInboxBlocks bounds the inbox. Origins repeat what is dropped.
+	maxInboxBlocks = 2
+)
+
+// inbox holds the unchecked transactions that peers have forwarded to this proposer.
+type inbox struct {
+	received       [][]byte
+	receivedBytes  int
+	receivedSignal chan struct{}
+	// decidedHeight is above Mempool.height while a block is being executed.
+	decidedHeight int64
+}
+
+// addReceived requires the mutex.
+func (m *Mempool) addReceived(transactions [][]byte) {
+	for _, transaction := range transactions {
+		costBytes := len(transaction) + transitOverheadBytes
+		if m.receivedBytes+costBytes <= maxInboxBlocks*m.maxBlockBytes && m.findEntry(transaction) == nil {
+			m.received = append(m.received, bytes.Clone(transaction))
+			m.receivedBytes += costBytes
+		}
+	}
+	if len(m.received) > 0 {
+		sendSignal(m.receivedSignal)
+	}
+}
+
+// ObserveDecision leaves the processor to the execution of the block at height, until its Update.
+func (m *Mempool) ObserveDecision(height int64) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.decidedHeight = height
+}
+
+func (m *Mempool) takeReceived() (taken [][]byte, hasMore bool) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.decidedHeight > m.height {
+		return nil, false
+	}
+	count := 0
+	for remainingBytes := max(0, m.receivedBytes-maxCheckBytes); m.receivedBytes > remainingBytes; count++ {
+		m.receivedBytes -= len(m.received[count]) + transitOverheadBytes
+	}
+	taken = m.received[:count]
+	m.received = append([][]byte(nil), m.received[count:]...)
+	return taken, len(m.received) > 0
+}
+
+// checkReceived takes at most half of a processor, which may be the only one that consensus has.
+func (m *Mempool) checkReceived(ctx context.Context) {
+	taken, hasMore := m.takeReceived()
+	startTime := time.Now()
+	m.admitTransactions(ctx, taken, sourcePeer)
+	pause := checkPause
+	if hasMore {
+		pause = min(time.Since(startTime), 2*checkPause)
+		sendSignal(m.receivedSignal)
+	}
+	// An external application has no batches, and a process of its own.
+	if m.checker != nil && len(taken) > 0 {
+		platform.Sleep(ctx, pause)
+	}
+}
