@@ -18,9 +18,8 @@ const (
 	maxClockLead = time.Minute
 	// maxCandidates bounds the blocks of one height in memory. Valid ones can be reloaded from the store.
 	maxCandidates = 8
-	// prepareDelay keeps signature checks from competing with votes that are about to decide, on
-	// cores that nodes share, and still overlaps them with a slow network (journal/decision-latency.md).
-	prepareDelay = 100 * time.Millisecond
+	// A node that was idle for less than 1/minIdleDivisor of the interval before a proposal is short of time.
+	minIdleDivisor = 10
 )
 
 // candidate is a complete block of the current height. Its methods on node require the mutex.
@@ -216,17 +215,14 @@ func (n *node) publishProposal(proposal chain.SignedMessage) {
 	}
 }
 
-// prepareBlock starts the transaction signature checks of a block that this node has precommitted,
-// if the decision has not followed within prepareDelay.
+// prepareBlock overlaps a block's transaction signature checks with the voting, if the node is short of time.
+// Otherwise they follow the decision, because they delay the votes on a shared core (journal/decision-latency.md).
 func (n *node) prepareBlock(vote chain.Message) {
-	if vote.Step != chain.StepPrecommit || vote.Block.IsNil() {
+	held := n.height.blocks[vote.Block]
+	if held == nil || !held.valid || n.height.applying {
 		return
 	}
-	time.AfterFunc(prepareDelay, func() {
-		n.runAtHeight(vote.Height, func() {
-			if held := n.height.blocks[vote.Block]; held != nil && held.valid && !n.height.applying {
-				n.executor.PrepareBlock(held.block)
-			}
-		})
-	})
+	if held.proposalTime-n.height.startTime < n.height.State.Params.BlockInterval()/minIdleDivisor {
+		n.executor.PrepareBlock(held.block)
+	}
 }
