@@ -10,6 +10,6 @@ import (
 )
 
 func TestNodeAlertsFireOncePerCause(t *testing.T) {
-	output, err := exec.Command("../../.tools/prometheus/usr/bin/promtool", "test", "rules", "alerts.yml").CombinedOutput()
+	output, err := exec.Command(prometheusDirectory+"promtool", "test", "rules", "alerts.yml").CombinedOutput()
 	require.NoError(t, err, "test/admin/install.sh installs promtool\n%s", output)
 }

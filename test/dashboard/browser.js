@@ -36,7 +36,13 @@ const commands = {
     for (let refreshCount = 0; refreshCount < 2; refreshCount++) await commands.waitForChange("#commit-age");
     if (!selected || selected !== await getSelectedText()) throw new Error(`the selection ${selected} was lost`);
   },
-  click: (selector) => page.click(selector),
+  tabTo: async (selector) => {
+    for (let tabCount = 0; !(await page.locator(`${selector}:focus-visible`).count()); tabCount++) {
+      if (tabCount === 20) throw new Error(`the Tab key does not reach ${selector}`);
+      await page.keyboard.press("Tab");
+    }
+  },
+  pressKey: (key) => page.keyboard.press(key),
   saveScreenshot: (path) => page.screenshot({ path, fullPage: true }),
 };
 for await (const line of createInterface({ input: process.stdin })) {

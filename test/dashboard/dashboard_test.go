@@ -75,7 +75,9 @@ func TestDashboardShowsHaltAndRecovery(t *testing.T) {
 	runCommand("waitForText", "#replicas li", "unreachable")
 	killProcesses("validator:5")
 	runCommand("waitForText", "#missing td", markupName)
-	runCommand("click", "#show-all")
+	runCommand("tabTo", "#show-all")
+	runCommand("waitForChange", "#height") // The focus survives a refresh.
+	runCommand("pressKey", "Space")
 	runCommand("waitForCount", "#grid .key", 5)
 	runCommand("waitForText", "#grid .key:has(.missed)", markupName)
 

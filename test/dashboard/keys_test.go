@@ -66,6 +66,7 @@ func TestDashboardLeadsWithKeysAndNodes(t *testing.T) {
 	runCommand("waitForText", "#attention li", "2 of 3 signer replicas are unreachable")
 	runCommand("requireInView", "#key-count")
 	runCommand("requireInView", "#attention li")
+	runCommand("tabTo", "#misses")
 	require.NoError(t, restart())
 	runCommand("waitForText", "#key-count", "3 of 3 keys signing")
 

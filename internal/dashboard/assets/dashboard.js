@@ -149,7 +149,13 @@ function createKeyRow({ validator, blocks, signedCount, dueCount }, firstHeight)
     createElement("span", { className: "number" }, dueCount ? formatShare(signedCount, dueCount) : "–"));
 }
 
-// renderKeys lists each cause once, with the keys that it affects. A node that is not current cannot judge them.
+// renderFindings lists each cause once, with the keys that it affects.
+function renderFindings(id, findings) {
+  updateChildren(getElement(id), [...Map.groupBy(findings, ({ cause }) => cause)]
+    .map(([cause, group]) => createItem(cause, group.map(({ name }) => name).join(", "))));
+}
+
+// renderKeys shows nothing on a node that is not current, which cannot judge the keys.
 function renderKeys(history, { sync_info: sync, liveness }) {
   getElement("keys").hidden = !history?.own_key_count || sync.catching_up || liveness.may_be_isolated;
   if (getElement("keys").hidden) return;
@@ -168,15 +174,18 @@ function renderKeys(history, { sync_info: sync, liveness }) {
     "key-count": `${history.signing_key_count} of ${history.own_key_count} keys signing`,
     "node-count": `${nodes.filter((node) => !node.down).length} of ${nodes.length} nodes running`,
   });
-  updateChildren(getElement("attention"), [...Map.groupBy(findings, ({ cause }) => cause)]
-    .map(([cause, group]) => createItem(cause, group.map(({ name }) => name).join(", "))));
+  renderFindings("attention", findings);
 }
 
 function renderMisses(keys) {
-  const formatRun = ({ first_height: first, last_height: last, reason }) => `${first}${last === first ? "" : ` to ${last}`}: ${reason}.`;
-  updateChildren(getElement("misses"), keys.filter((key) => key.missed).map(({ validator, missed, blocks_until_jail: distance }) =>
-    createItem(getName(validator), `missed ${missed.map(formatRun).join(" ")}` +
-      (distance ? ` Jailed after ${formatInteger(distance)} more missed blocks.` : ""))));
+  const findings = keys.flatMap(({ validator, missed }) => (missed ?? []).map(({ first_height: first, last_height: last, reason }) =>
+    ({ cause: `Missed ${first}${last === first ? "" : ` to ${last}`}: ${reason}.`, name: getName(validator), last })));
+  findings.sort((first, second) => second.last - first.last);
+  const endangered = keys.filter((key) => key.missed && key.blocks_until_jail);
+  const distance = Math.min(...endangered.map((key) => key.blocks_until_jail));
+  const nearest = endangered.filter((key) => Number(key.blocks_until_jail) === distance)
+    .map(({ validator }) => ({ cause: `Nearest to jail, after ${formatInteger(distance)} more missed blocks:`, name: getName(validator) }));
+  renderFindings("misses", [...nearest, ...findings]);
 }
 
 function renderGrid({ result: history, error }) {
