@@ -82,3 +82,12 @@ that a node repeats every 500 ms while the target lacks its key.
   2.4, 1.8 and 2.2 s instead of 2.6, 3.0 and 3.0.
 - The report now lists every migration, and a `migrated` window fails unless one finishes in it. Failing every unfinished migration
   would not do: many scenarios interrupt one on purpose. `migration-600.json` now lasts 60 s, so that the check has a margin.
+
+## The start, with back-off
+
+A node whose handshake timed out redialed after 10 ms, because only a refusal made it wait. In one run on a shared host, no primary connected to
+either key holder in three minutes: the replicas computed handshakes that had been abandoned. Each timeout now triples the next, up to 45 s, and
+hellos, reports, reads and votes repeat at growing intervals. In the next run each replica had logged 305 to 511 connections of the 1,200 after
+about 100 s. The changes were not measured apart, and that run was stopped before the chain started.
+
+The nodes then held 168,000 sockets and opened 4,600 a second, which left a replica about a twentieth of a core.

@@ -34,6 +34,19 @@ also keeps the unverified ones of old logs harmless. A forwarded vote is accepte
 | Before | 18.8, 19.3, 18.8 | 15 |
 | After | 18.3, 20.2, 19.8 | 19 |
 
+`haltsafe bench signer --duration 4s`, three alternated runs on an otherwise idle machine of 32 cores. Half of the votes are precommits, which
+now wait for their polka. No request was refused or unanswered.
+
+| Row | p50 before, ms | After | p99 before, ms | After |
+|---|---|---|---|---|
+| Two nodes | 8.9, 8.7, 9.8 | 10.6, 10.7, 10.9 | 12.9, 10.4, 14.1 | 13.4, 13.8, 14.0 |
+| One node | 14.1, 13.7, 14.4 | 14.9, 15.8, 15.8 | 15.8, 15.4, 18.0 | 18.1, 19.4, 20.1 |
+| No delay | 3.6, 3.5, 3.6 | 4.9, 5.4, 5.1 | 6.2, 7.0, 6.1 | 7.9, 7.9, 8.2 |
+| One stock node, which sends no proofs | 14.5, 14.2, 14.4 | 14.1, 14.8, 15.0 | 16.9, 16.6, 17.4 | 15.9, 17.3, 17.4 |
+
+The rise is about the time of one verification, but prevotes were not timed apart. Saturation with 600 keys on 8 cores fell from 35,400, 35,000
+and 37,700 signatures a second to 31,800, 29,700 and 32,800, and memory rose from 85 to about 140 MiB. That was not profiled.
+
 ## Attestations
 
 The node used to read a majority and compose the attestation. Replicas could sign their parts for the node to relay, at three more signatures and

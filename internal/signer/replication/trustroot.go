@@ -13,6 +13,8 @@ import (
 const (
 	// rootRefreshHeights is the age at which a trust root is renewed although its validator set has not changed.
 	rootRefreshHeights = 1024
+	// A root is also renewed once it has used up 1/rootRefreshDivisor of the evidence period.
+	rootRefreshDivisor = 16
 	// rootEventInterval separates the events for one chain's trust root, each of which rewrites the configuration.
 	rootEventInterval = time.Minute
 )
@@ -60,10 +62,17 @@ func (r *Replica) loadTrustRoots() {
 
 func (r *Replica) advanceTrustRoot(state *chainState, height *proof.Height) {
 	hash := height.Validators().Hash()
-	if hash != state.rootValidators || height.Number() >= state.root.Height+rootRefreshHeights {
+	if hash != state.rootValidators || isRootOld(&state.root, height) {
 		state.rootValidators = hash
 		r.raiseTrustRoot(state, height.TrustRoot())
 	}
+}
+
+// isRootOld reports whether root is due for renewal at height. After a halt, it is so after a single block.
+func isRootOld(root *proof.TrustRoot, height *proof.Height) bool {
+	commit, period := height.Commit(), height.Params().GetEvidencePeriod()
+	return height.Number() >= root.Height+rootRefreshHeights ||
+		commit != nil && time.Unix(0, root.Expiry).Sub(commit.Block.Timestamp()) < period-period/rootRefreshDivisor
 }
 
 // raiseTrustRoot adopts the chain's first root, or a later one that this replica or a peer has derived from it.

@@ -79,3 +79,16 @@ func TestTrustRootFollowsValidatorSet(t *testing.T) {
 	pinChain(cluster)
 	require.EqualValues(t, 9, connectNode(cluster.Restart(indexW, nil, "")).status.ProvenHeight)
 }
+
+func TestTrustRootIsRenewedAsEvidencePeriodPasses(t *testing.T) {
+	world, genesis := newWorld(t), chaintest.NewChain(1)
+	genesis.Genesis.Params.MaxEvidenceAgeBlocks = 64
+	world.Chain = prooftest.NewChain(genesis)
+	cluster := world.NewCluster("main", 1, true, testKey)
+	for _, step := range []struct{ height, expectedRoot int64 }{{1, 1}, {4, 1}, {7, 7}, {8, 7}} {
+		advanceChain(world, step.height)
+		showHeight(cluster.Replicas...)
+		require.Equal(t, step.expectedRoot, cluster.Replicas[0].GetTrustRoots()[testKey.ChainID].Height)
+	}
+	require.EqualValues(t, 7, cluster.Restart(0, nil, "").GetTrustRoots()[testKey.ChainID].Height)
+}
