@@ -78,6 +78,10 @@ func TestNodeThatCannotSyncRefusesAndNamesTheRemedy(t *testing.T) {
 	require.NoError(t, err)
 	shell.New(t, network.executable).Run("rm " + peers[0].Home + "/data/blocks/*.link")
 	restart()
+	// A restarted node serves all that its segment files hold, until its next commit prunes again.
+	network.waitForStatus(t, peers[0].GetURL(), func(status *rpcclient.Status) bool {
+		return status.SyncInfo.EarliestBlockHeight > status.SyncInfo.LatestBlockHeight-20
+	})
 	resume()
 	status := network.waitForStatus(t, pausedURL, func(status *rpcclient.Status) bool {
 		_, err := client.New(pausedURL).GetAccount(network.ctx, network.owner.Address())
