@@ -63,6 +63,12 @@ type RoleOverride struct {
 	IsSet bool
 }
 
+// Congestion lists the validators that say they cannot keep up. Nobody waits for their proposals or late precommits.
+type Congestion struct {
+	Height     int64
+	Validators chain.Bitmap
+}
+
 // Timer answers ScheduleTimer.
 type Timer struct{}
 
@@ -83,6 +89,7 @@ func (BlockValidated) isEvent()   {}
 func (BlockUnavailable) isEvent() {}
 func (BlockStored) isEvent()      {}
 func (RoleOverride) isEvent()     {}
+func (Congestion) isEvent()       {}
 func (Timer) isEvent()            {}
 func (SignResult) isEvent()       {}
 func (SignerRecord) isEvent()     {}

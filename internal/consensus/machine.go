@@ -156,6 +156,10 @@ func (m *Machine) recordEvent(event Event) {
 		m.markBlockStored(event)
 	case RoleOverride:
 		m.roleOverride = event
+	case Congestion:
+		if event.Height == m.height.number {
+			m.height.presence.congested = event.Validators
+		}
 	case Timer:
 		m.timerSet = instant{}
 	case SignResult:

@@ -25,6 +25,7 @@ type presence struct {
 	history []chain.Bitmap
 	// reachable is the network layer's hint, or nil.
 	reachable chain.Bitmap
+	congested chain.Bitmap
 }
 
 // setReachable ignores a hint without a quorum: this node may be the one that is cut off.
@@ -42,7 +43,9 @@ func (m *Machine) inheritPresence(event StartHeight) presence {
 	if finished.validators.Hash() != event.Validators.Hash() {
 		return presence{}
 	}
-	inherited := presence{lastVoters: finished.presence.voters, reachable: finished.presence.reachable}
+	inherited := presence{
+		lastVoters: finished.presence.voters, reachable: finished.presence.reachable, congested: finished.presence.congested,
+	}
 	if event.RecordedCommit != nil && m.previous != nil && m.previous.validators.Hash() == event.Validators.Hash() {
 		history := finished.presence.history
 		inherited.recorded = event.RecordedCommit.Signers
@@ -53,7 +56,7 @@ func (m *Machine) inheritPresence(event StartHeight) presence {
 }
 
 func (p *presence) listRegularSigners() chain.Bitmap {
-	regular := p.recorded
+	regular := p.recorded.Without(p.congested)
 	for _, signers := range p.history {
 		regular = regular.Without(regular.Without(signers))
 	}
@@ -89,7 +92,7 @@ func (m *Machine) isProposerAbsent() bool {
 	case m.round.votes.skips.voters.Has(proposer):
 		// A skip closes the proposal's slot.
 		return true
-	case proposer != height.ownIndex && m.isProposerDistrusted():
+	case proposer != height.ownIndex && m.isProposerDistrusted(proposer):
 		return true
 	case proposer == height.ownIndex || m.hasVotedRecently(proposer):
 		return false

@@ -36,7 +36,9 @@ func (m *Machine) getProposerAddress(round int32) chain.Address {
 	return m.height.validators.At(m.height.validators.ProposerAt(round)).Address
 }
 
-func (m *Machine) isProposerDistrusted() bool {
-	return m.reputation[m.getProposerAddress(m.round.number)] >= maxFailedTurns &&
-		m.round.number < maxDistrustRounds && !isProbationHeight(m.height.number)
+// isProposerDistrusted takes the index of the current round's proposer.
+func (m *Machine) isProposerDistrusted(proposer int) bool {
+	hasFailed := m.reputation[m.height.validators.At(proposer).Address] >= maxFailedTurns
+	return m.round.number < maxDistrustRounds &&
+		(m.height.presence.congested.Has(proposer) || hasFailed && !isProbationHeight(m.height.number))
 }

@@ -67,3 +67,9 @@ func TestStandbyProposesAtOnceWhilePrimaryIsCongested(t *testing.T) {
 	node.handle(RoleOverride{Role: RolePrimary, IsSet: true})
 	takeEffect[BuildBlock](node)
 }
+
+func TestVotePastCongestedProposer(t *testing.T) {
+	node := newTestNode(t, nonProposer)
+	node.handle(Congestion{Height: 1, Validators: chain.Bitmap{0b0001}})
+	node.takeRequest(0, chain.StepPrevote, nilBlock)
+}

@@ -15,7 +15,7 @@ const (
 	// maxResendCount attempts with further aggregators follow the first. Inventories do the rest.
 	maxResendCount = 3
 	// An aggregator batches votes for forwardDelay, or for lateForwardDelay if no quorum depends on them.
-	forwardDelay     = 20 * time.Millisecond
+	forwardDelay     = 15 * time.Millisecond
 	lateForwardDelay = 40 * time.Millisecond
 	// maxUnconfirmedGroups bounds the votes that are being resent. A sentry resends those of all its validators.
 	maxUnconfirmedGroups = 512
@@ -129,7 +129,7 @@ func (g *Gossip) scheduleForwarding(state *heightState) {
 	hasAny, hasEarly := state.HasUnforwardedVotes()
 	delay := lateForwardDelay
 	if hasEarly {
-		delay = max(forwardDelay, g.stepTime/8)
+		delay = max(forwardDelay, g.stepTime/12)
 	}
 	if hasAny && (g.forwardAt == 0 || g.now()+delay < g.forwardAt) {
 		g.forwardAt = g.now() + delay

@@ -3,9 +3,11 @@ package gossip
 import (
 	"bytes"
 	"math/bits"
+	"slices"
 	"time"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/p2p"
 )
 
 const (
@@ -64,7 +66,12 @@ func (g *Gossip) judgeBlock(id chain.BlockID) int {
 		completedAt = g.now()
 	}
 	duration := completedAt - block.FirstChunkAt
-	g.recordBlockArrival(completedAt > g.previous.decidedAt && duration > g.params.BlockInterval()*2/5)
+	isLate := completedAt > g.previous.decidedAt-duration/6 && duration > g.params.BlockInterval()*2/5
+	g.recordBlockArrival(isLate)
+	// A relay gets twice the block, so one that waits for a second late block falls too far behind to recover.
+	if isLate && g.router.isRelay() && duration > g.params.BlockInterval()*3/5 {
+		g.recordBlockArrival(true)
+	}
 	if assembly := block.GetServableAssembly(); assembly != nil {
 		g.judgeParents(g.previous.Height, assembly.CountChunks())
 	}
@@ -124,6 +131,35 @@ func (g *Gossip) reportCongestion() {
 	g.updatePreference()
 }
 
+// updateCongestedValidators lists the validators whose nodes are all congested. A node that is no relay knows all
+// nodes only of the relays' validators. If the chain needs any of them, it lists none.
+func (g *Gossip) updateCongestedValidators() {
+	var congested chain.Bitmap
+	validators := g.current.Validators
+	isHealthy := func(id p2p.ID) bool { return g.peers[id] == nil || !g.peers[id].received.isCongested }
+	for id, peer := range g.peers {
+		if !peer.received.isCongested || !g.router.isRelay() && !g.host.IsRelay(id) ||
+			peer.Validator == g.host.GetValidator() || slices.ContainsFunc(g.host.GetValidatorPeers(peer.Validator), isHealthy) {
+			continue
+		}
+		if index, isMember := validators.IndexOf(peer.Validator); isMember && !peer.received.hasHealthySibling {
+			congested.Set(index)
+		}
+	}
+	if !validators.HasQuorum(validators.TotalPower() - validators.SumPower(congested)) {
+		congested = nil
+	}
+	if height := g.current.Height; !bytes.Equal(congested, g.current.congested) && g.OnCongestedValidators != nil {
+		g.events.push(func() { g.OnCongestedValidators(height, congested) })
+	}
+	g.current.congested = congested
+}
+
+func (g *Gossip) isValidatorCongested(validator chain.Address) bool {
+	index, isMember := g.current.Validators.IndexOf(validator)
+	return isMember && g.current.congested.Has(index)
+}
+
 func (g *Gossip) updatePreference() {
 	preference := PreferConfigured
 	switch now := g.now(); {
@@ -133,7 +169,7 @@ func (g *Gossip) updatePreference() {
 		preference = PreferThisNode
 	}
 	if preference != g.siblings.preference && g.OnPreference != nil {
-		g.siblings.preference = preference
 		g.events.push(func() { g.OnPreference(preference) })
 	}
+	g.siblings.preference = preference
 }

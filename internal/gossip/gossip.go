@@ -69,6 +69,8 @@ type Options struct {
 	OnRecoveryFrom func(origin chain.Address, payload []byte)
 	// OnBadBlock reports that the data which the proposer has sent is not the block id.
 	OnBadBlock func(height int64, id chain.BlockID)
+	// OnCongestedValidators reports the validators of height that are slower than the quorum.
+	OnCongestedValidators func(height int64, validators chain.Bitmap)
 	// OnPreference reports a change of the node that should propose for this validator.
 	OnPreference func(Preference)
 	Hooks        Hooks
@@ -137,6 +139,7 @@ type Gossip struct {
 type heightState struct {
 	*votestore.Store
 	blockfetch.Fetcher
+	congested chain.Bitmap
 	// decidedAt is zero until a commit is verified.
 	decidedAt time.Duration
 	// ownPrecommit is this node's latest for a block, or nil.

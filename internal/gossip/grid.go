@@ -11,13 +11,14 @@ import (
 )
 
 // Chunks travel from the proposer to a root, which is any relay, and from there to the subscribers of the chunk's
-// column. Relays subscribe to every column. Another node subscribes to the column of its ID, passes that on to its
+// column. Relays subscribe to most columns. Another node subscribes to the column of its ID, passes that on to its
 // children, and takes further columns from parents among its neighbors. Each node chooses for itself, so none has to
 // agree with another. See journal/chunk-dissemination.md.
 const (
 	// Half of the columns restore a block. The others cover roots and parents that fail.
 	subscribedColumnCount = 11
-	congestedColumnCount  = 10
+	congestedColumnCount  = 9
+	relayColumnCount      = 13
 	// maxChildren bounds what one node uploads for its neighbors. A further child finds this parent silent.
 	maxChildren     = 24
 	childBatchDelay = 60 * time.Millisecond
@@ -37,7 +38,7 @@ type subscription struct {
 	// rootColumns has a bit for each column of which it asks for the chunks whose root the other is.
 	rootColumns uint32
 	// isChild asks for every chunk of the other's own column.
-	isChild, isCongested bool
+	isChild, isCongested, hasHealthySibling bool
 }
 
 // gridPeer is a peer's part in the grid. It requires the mutex.
@@ -108,7 +109,7 @@ func (g *Gossip) flushChildBatch() {
 }
 
 func (g *Gossip) acceptSubscription(peer *peerState, wire *gossippb.Subscription) {
-	peer.received = subscription{wire.RootColumns, wire.IsChild, wire.IsCongested}
+	peer.received = subscription{wire.RootColumns, wire.IsChild, wire.IsCongested, wire.HasHealthySibling}
 	g.children = excludeID(g.children, peer.ID)
 	if wire.IsChild && len(g.children) < maxChildren && g.peers[peer.ID] == peer {
 		g.children = append(g.children, peer.ID)
@@ -163,7 +164,7 @@ func (g *Gossip) planSubscriptions() (rootColumns uint32, parents []*peerState) 
 	case g.congestion.isCongested:
 		columnCount = congestedColumnCount
 	case isRelay:
-		columnCount = p2p.ColumnCount
+		columnCount = relayColumnCount
 	}
 	var covered uint32
 	if !isRelay {
@@ -184,10 +185,14 @@ func (g *Gossip) planSubscriptions() (rootColumns uint32, parents []*peerState) 
 // updateRoutes applies what this node has learned about its peers, and tells those whose subscription has changed.
 func (g *Gossip) updateRoutes() {
 	g.router.setUsableRelays(g.listUsableRelays())
+	g.updateCongestedValidators()
 	rootColumns, parents := g.planSubscriptions()
 	isRelay := g.router.isRelay()
 	for id, peer := range g.peers {
-		planned := subscription{isChild: slices.Contains(parents, peer), isCongested: g.congestion.isCongested}
+		planned := subscription{
+			isChild: slices.Contains(parents, peer), isCongested: g.congestion.isCongested,
+			hasHealthySibling: g.siblings.preference == PreferOtherNode,
+		}
 		// A proposer's view of the relays may differ, so a relay subscribes at every peer.
 		if isRelay || g.host.IsRelay(id) {
 			planned.rootColumns = rootColumns
@@ -201,6 +206,7 @@ func (g *Gossip) updateRoutes() {
 		peer.sent = planned
 		g.sendEnvelope(KindOther, &gossippb.Envelope{Subscription: &gossippb.Subscription{
 			RootColumns: planned.rootColumns, IsChild: planned.isChild, IsCongested: planned.isCongested,
+			HasHealthySibling: planned.hasHealthySibling,
 		}}, id)
 	}
 }

@@ -18,11 +18,14 @@ const (
 
 // selectProposers returns the distinct proposers from round on, up to the count-th reachable turn.
 // The proposers of later heights follow the same sequence as those of later rounds. An unreachable
-// one is included, because it may only just have returned.
+// one is included, because it may only just have returned. Consensus skips a congested one.
 func (g *Gossip) selectProposers(validators *chain.ValidatorSet, round int32, count int) []chain.Address {
 	var proposers []chain.Address
 	for offset := int32(0); offset < maxProposerLookahead && count > 0; offset++ {
 		address := validators.At(validators.ProposerAt(round + offset)).Address
+		if g.isValidatorCongested(address) {
+			continue
+		}
 		if !slices.Contains(proposers, address) {
 			proposers = append(proposers, address)
 		}

@@ -75,6 +75,10 @@ func (h gossipHandler) handleBadBlock(height int64, id chain.BlockID) {
 	h.dispatchEvent(consensus.BlockUnavailable{Height: height, Block: id})
 }
 
+func (h gossipHandler) handleCongestion(height int64, validators chain.Bitmap) {
+	h.dispatchEvent(consensus.Congestion{Height: height, Validators: validators})
+}
+
 func (h gossipHandler) handlePreference(preference gossip.Preference) {
 	override := consensus.RoleOverride{IsSet: preference != gossip.PreferConfigured}
 	if preference == gossip.PreferOtherNode {

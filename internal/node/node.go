@@ -267,7 +267,8 @@ func (n *node) openNetwork() error {
 	n.gossip = gossip.New(n.host, gossip.Options{
 		ChainID: state.ChainID, Handler: handler, OnStatements: handler.handleStatements, OnBadBlock: handler.handleBadBlock,
 		OnRecoveryFrom: handler.handleRecovery, OnPreference: handler.handlePreference,
-		Hooks: n.hooks.Gossip, Logger: n.env.Logger,
+		OnCongestedValidators: handler.handleCongestion,
+		Hooks:                 n.hooks.Gossip, Logger: n.env.Logger,
 	})
 	n.mempool = mempool.New(n.host, mempool.Options{
 		Config: n.config.Mempool, Application: n.application, Logger: n.env.Logger,

@@ -281,9 +281,11 @@ type Subscription struct {
 	// Asks for every chunk of the receiver's own column.
 	IsChild bool `protobuf:"varint,2,opt,name=is_child,json=isChild,proto3" json:"is_child,omitempty"`
 	// The sender should be given nothing to forward.
-	IsCongested   bool `protobuf:"varint,3,opt,name=is_congested,json=isCongested,proto3" json:"is_congested,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsCongested bool `protobuf:"varint,3,opt,name=is_congested,json=isCongested,proto3" json:"is_congested,omitempty"`
+	// Another node of the sender's validator is not congested.
+	HasHealthySibling bool `protobuf:"varint,4,opt,name=has_healthy_sibling,json=hasHealthySibling,proto3" json:"has_healthy_sibling,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Subscription) Reset() {
@@ -333,6 +335,13 @@ func (x *Subscription) GetIsChild() bool {
 func (x *Subscription) GetIsCongested() bool {
 	if x != nil {
 		return x.IsCongested
+	}
+	return false
+}
+
+func (x *Subscription) GetHasHealthySibling() bool {
+	if x != nil {
+		return x.HasHealthySibling
 	}
 	return false
 }
@@ -1133,11 +1142,12 @@ const file_internal_gossip_gossippb_gossip_proto_rawDesc = "" +
 	"\n" +
 	"has_blocks\x18\x0e \x01(\bR\thasBlocks\x12A\n" +
 	"\fsubscription\x18\x0f \x01(\v2\x1d.haltsafe.gossip.SubscriptionR\fsubscription\x12'\n" +
-	"\x0funusable_relays\x18\x10 \x01(\rR\x0eunusableRelaysJ\x04\b\x02\x10\x03J\x04\b\a\x10\bJ\x04\b\f\x10\r\"o\n" +
+	"\x0funusable_relays\x18\x10 \x01(\rR\x0eunusableRelaysJ\x04\b\x02\x10\x03J\x04\b\a\x10\bJ\x04\b\f\x10\r\"\x9f\x01\n" +
 	"\fSubscription\x12!\n" +
 	"\froot_columns\x18\x01 \x01(\rR\vrootColumns\x12\x19\n" +
 	"\bis_child\x18\x02 \x01(\bR\aisChild\x12!\n" +
-	"\fis_congested\x18\x03 \x01(\bR\visCongested\"F\n" +
+	"\fis_congested\x18\x03 \x01(\bR\visCongested\x12.\n" +
+	"\x13has_healthy_sibling\x18\x04 \x01(\bR\x11hasHealthySibling\"F\n" +
 	"\tHeartbeat\x12\x1c\n" +
 	"\tsubscribe\x18\x02 \x01(\bR\tsubscribe\x12\x1b\n" +
 	"\tis_backup\x18\x03 \x01(\bR\bisBackup\"\x93\x01\n" +
