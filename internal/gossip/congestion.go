@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/gossip/blockfetch"
 	"github.com/haltsafe/haltsafe/internal/p2p"
 )
 
@@ -68,10 +69,6 @@ func (g *Gossip) judgeBlock(id chain.BlockID) int {
 	duration := completedAt - block.FirstChunkAt
 	isLate := completedAt > g.previous.decidedAt-duration/6 && duration > g.params.BlockInterval()*2/5
 	g.recordBlockArrival(isLate)
-	// A relay gets twice the block, so one that waits for a second late block falls too far behind to recover.
-	if isLate && g.router.isRelay() && duration > g.params.BlockInterval()*3/5 {
-		g.recordBlockArrival(true)
-	}
 	if assembly := block.GetServableAssembly(); assembly != nil {
 		g.judgeParents(g.previous.Height, assembly.CountChunks())
 	}
@@ -87,6 +84,39 @@ func (g *Gossip) recordBlockArrival(isLate bool) {
 		g.isCongested.Store(g.congestion.isCongested)
 		g.Logger.Info("congestion has changed", "is_congested", g.congestion.isCongested, "height", g.current.Height)
 	}
+}
+
+// lacksPolkaBlock reports whether a quorum holds a block that has been arriving here for over half a block interval.
+func (g *Gossip) lacksPolkaBlock() bool {
+	return slices.ContainsFunc(g.current.ListBlocks(), func(block *blockfetch.Block) bool {
+		return block.Encoded == nil && block.FirstChunkAt != 0 && g.now()-block.FirstChunkAt > g.params.BlockInterval()/2 &&
+			g.current.HasQuorumFor(block.ID)
+	})
+}
+
+// detectRelayCongestion does not wait for the late block, or for a second one. A relay gets and sends far more than
+// the block, so by then it would be too far behind to recover.
+func (g *Gossip) detectRelayCongestion() {
+	if !g.congestion.isCongested && g.router.isRelay() && !g.router.hasFewPeers() && g.lacksPolkaBlock() {
+		for range lateBlockCount {
+			g.recordBlockArrival(true)
+		}
+		g.updateRoutes()
+	}
+}
+
+// getUpstreamLead returns the number of heights by which all upstream relays are ahead of this node.
+func (g *Gossip) getUpstreamLead() (lead int64) {
+	for index, relay := range g.router.listUpstreamRelays() {
+		var height int64
+		if peer := g.peers[relay]; peer != nil {
+			height = peer.height
+		}
+		if index == 0 || height-g.current.Height < lead {
+			lead = height - g.current.Height
+		}
+	}
+	return lead
 }
 
 // IsCongested reports whether blocks reach this node later than their commits. It takes no lock.
@@ -122,7 +152,7 @@ func (g *Gossip) receiveSiblingReport(origin chain.Address, report []byte) error
 
 // reportCongestion runs at each heartbeat.
 func (g *Gossip) reportCongestion() {
-	if g.sizeWindow.isHeightSlow(g.now(), g.params.BlockInterval()) {
+	if g.sizeWindow.isHeightSlow(g.now(), g.params.BlockInterval()) && g.getUpstreamLead() <= 0 && !g.lacksPolkaBlock() {
 		g.recordBlockArrival(false) // Nobody is slower than a halted chain.
 	}
 	if g.congestion.isCongested && g.host.GetValidator() != (chain.Address{}) {

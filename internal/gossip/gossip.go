@@ -153,7 +153,8 @@ type peerState struct {
 	challengeLimiter *rate.Limiter
 	// inventorySentAt is the time of an inventory without an answer, or zero. It requires the mutex.
 	inventorySentAt time.Duration
-	// unusableRelayCount is what the peer last reported. It requires the mutex.
+	// height and unusableRelayCount are what the peer last reported. They require the mutex.
+	height             int64
 	unusableRelayCount int
 }
 

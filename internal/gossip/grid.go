@@ -161,6 +161,8 @@ func (g *Gossip) planSubscriptions() (rootColumns uint32, parents []*peerState) 
 	switch {
 	case g.host.IsGuarded(): // A sentry sends all that it gets.
 		return 0, nil
+	case g.getUpstreamLead() > 2: // The chunks would be of untracked heights, and compete with catch-up.
+		return 0, nil
 	case g.congestion.isCongested:
 		columnCount = congestedColumnCount
 	case isRelay:

@@ -38,6 +38,7 @@ func (g *Gossip) sendHeartbeats() {
 	if hasSilentRelay {
 		g.probeRelaysRarely()
 	}
+	g.detectRelayCongestion()
 	g.updateRoutes()
 	g.reportCongestion()
 	g.requestLastCommit()

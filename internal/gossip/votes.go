@@ -134,6 +134,7 @@ func (g *Gossip) flushUpdates(state *heightState) {
 		g.confirmOwnVotes()
 		if state == g.current {
 			g.postponeRepair()
+			g.detectRelayCongestion()
 		}
 	}
 	g.scheduleForwarding(state)

@@ -85,7 +85,7 @@ func (h *Host) dialRelays(ctx context.Context) bool {
 			}
 			continue
 		}
-		isReplacement, interval := rank >= relayCount && !isPinned, relayRedialInterval*time.Duration(h.getIntervalScale())
+		isReplacement, interval := rank >= relayCount && !isPinned, relayRedialInterval*time.Duration(h.getIntervalScale()/2+1)
 		if isReplacement && rank >= 2*relayCount {
 			interval = otherRedialInterval
 		}

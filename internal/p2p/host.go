@@ -109,7 +109,9 @@ type Host struct {
 	exchangeDigest  atomic.Uint64
 	hasExchangeNews atomic.Bool
 
-	validators       atomic.Pointer[chain.ValidatorSet]
+	validators atomic.Pointer[chain.ValidatorSet]
+	// pongDelay is a moving average of how much longer pongs take than their round trips, in nanoseconds.
+	pongDelay        atomic.Int64
 	ticksSinceHeight atomic.Int64
 	relayCount       atomic.Int32
 	relaysMutex      sync.Mutex

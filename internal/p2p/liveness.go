@@ -13,12 +13,15 @@ import (
 // elapsed time, so a process that was paused does not blame its peers.
 const tickInterval = 500 * time.Millisecond
 
-// A quiet connection is pinged, and judged by how long the answer takes. All limits are in ticks, and those without
-// "live" are multiplied by the interval scale.
+// A quiet connection is pinged, and judged by how long the answer takes. The limits are in ticks, and grow with the
+// interval scale.
 const (
 	// The dialer depends on the acceptor, which is its relay, so it pings and gives up first.
 	quietTicks, acceptorExtraTicks  = 2, 3
 	unresponsiveTicks, timeoutTicks = 3, 7
+	maxTimeoutScale                 = 2
+	pongDelayFactor                 = 12
+	maxExtraTimeout                 = time.Minute
 	// While the chain has advanced within liveTicks, a large network leaves its idle links alone for liveQuietTicks.
 	// They far outnumber those that carry a block, and each ping wakes two processes.
 	liveTicks      = 10
@@ -43,8 +46,11 @@ type liveness struct {
 	ageTicks, surplusTicks uint
 }
 
+// scaleLimit grows while pongs are slow. An overloaded network would otherwise add a reconnection of every link to its
+// load. A cut sends no pongs, so it is still noticed in time.
 func (c *connection) scaleLimit(ticks int32) int32 {
-	return ticks*c.intervalScale + int32(min(time.Duration(c.roundTrip.Load())/tickInterval, timeoutTicks))
+	delay := time.Duration(c.roundTrip.Load() + pongDelayFactor*c.host.pongDelay.Load())
+	return ticks*min(c.intervalScale, maxTimeoutScale) + int32(min(delay, maxExtraTimeout)/tickInterval)
 }
 
 func (c *connection) isResponsive() bool {
@@ -62,9 +68,6 @@ func (c *connection) checkLiveness(isChainLive bool) {
 	quietLimit, timeout := quietTicks*(2*c.intervalScale-1), c.scaleLimit(timeoutTicks)
 	if isChainLive && c.intervalScale > 1 {
 		quietLimit = liveQuietTicks + int32(c.ID[0]^c.host.id[0])%liveQuietTicks
-	}
-	if c.intervalScale == maxIntervalScale { // So many reconnections at once would prolong any overload.
-		timeout <<= c.host.book.getBackOff()
 	}
 	if !c.Outbound {
 		quietLimit += acceptorExtraTicks
@@ -104,6 +107,7 @@ func (c *connection) handleControl(payload []byte) error {
 		if lowest := c.roundTrip.Load(); lowest == 0 || elapsed < lowest {
 			c.roundTrip.Store(elapsed)
 		}
+		c.host.pongDelay.Add((min(elapsed-c.roundTrip.Load(), int64(maxExtraTimeout)) - c.host.pongDelay.Load()) / 16)
 		c.host.pacer.recordPong(pong{
 			peer: c.ID, sentAt: time.Duration(control.Pong), arrivedAt: time.Duration(control.PongClock), answeredAt: now,
 			minRoundTrip: c.getDistance(),

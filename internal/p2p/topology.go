@@ -14,7 +14,7 @@ const (
 	MinRelayCount = 16
 	maxRelayCount = 4 * MinRelayCount
 	// Keepalive and redial intervals grow by one step for each linksPerIntervalStep links from relays to validators.
-	linksPerIntervalStep = 6000
+	linksPerIntervalStep = 3000
 	maxIntervalScale     = 4
 
 	// surplusTimeoutTicks is how long a replacement relay stays connected after it is no longer needed.
@@ -163,6 +163,7 @@ func (h *Host) maintainTopology(ctx context.Context) {
 
 func (h *Host) checkConnections() {
 	relays, connections := h.Relays(), h.listConnections()
+	h.pongDelay.Add(-h.pongDelay.Load() / 16)
 	isChainLive := h.ticksSinceHeight.Add(1) <= liveTicks
 	isFull := len(relays) >= int(h.relayCount.Load())
 	for _, conn := range connections {
