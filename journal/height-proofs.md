@@ -45,3 +45,9 @@ about 11,000 keys would have stopped every restarted signer for good.
 
 A returning key starts again at sequence 1. Starting above every earlier number would have touched each use of "predecessor plus one". Instead a
 replica that sees its claim missing or replaced leaves its groups, and enters none up to that number again.
+
+## An outdated trust root
+
+At first a replica could only skip directly from its root, and otherwise asked for `signer pin`. The simulator granted every such request, which
+hid the cost: with real processes, a restored backup stalled the chain after a third of the keys had changed. A replica that distrusts a proof now
+names its root's height. The node appends the headers that it already keeps for catch-up, leaving out those that a quorum can skip. The simulator pins no more.

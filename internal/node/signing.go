@@ -10,6 +10,7 @@ import (
 	"github.com/haltsafe/haltsafe/internal/monitor"
 	"github.com/haltsafe/haltsafe/internal/platform"
 	"github.com/haltsafe/haltsafe/internal/signer/client"
+	"github.com/haltsafe/haltsafe/internal/signer/proof"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 	"github.com/haltsafe/haltsafe/internal/signer/session"
 )
@@ -27,7 +28,7 @@ type signingState struct {
 
 func (n *node) openSigner() error {
 	signer, err := client.New(n.home, n.env, client.Options{
-		Standby: n.config.Standby, Deliver: n.handleSignerOutput, Hooks: n.hooks.Signer,
+		Standby: n.config.Standby, Deliver: n.handleSignerOutput, Hooks: n.hooks.Signer, LoadLinkAfter: n.loadLinkAfter,
 	})
 	if errors.Is(err, client.ErrNoCredential) {
 		return nil
@@ -41,6 +42,12 @@ func (n *node) openSigner() error {
 	n.signer, n.publicKey, n.address = signer, new(signer.PublicKey()), signer.PublicKey().Address()
 	n.signing.requestTimes = map[chain.Message]time.Duration{}
 	return nil
+}
+
+// loadLinkAfter returns nil on any error. The signer's status then asks for a pin.
+func (n *node) loadLinkAfter(height int64) *proof.Link {
+	link, _ := n.store.LoadLinkAfter(height)
+	return (*proof.Link)(link)
 }
 
 func (n *node) requestSignature(request protocol.SignRequest) {

@@ -13,6 +13,7 @@ import (
 
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/platform"
+	"github.com/haltsafe/haltsafe/internal/signer/proof"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 	"github.com/haltsafe/haltsafe/internal/signer/session"
 	"github.com/haltsafe/haltsafe/internal/signer/transport"
@@ -28,6 +29,8 @@ type Options struct {
 	// time. It never runs on the stack of a Client method, and may call any of them.
 	Deliver func(session.Output)
 	Hooks   Hooks
+	// LoadLinkAfter is that of session.Config. It must not call the Client.
+	LoadLinkAfter func(height int64) *proof.Link
 }
 
 // Hooks lets a test network make a node lie to its signer. Nil functions are skipped.
@@ -95,7 +98,7 @@ func New(home string, environment platform.Environment, options Options) (*Clien
 	}
 	client.session = session.New(session.Config{
 		PublicKey: client.publicKey, ChainID: client.chainID, Standby: options.Standby,
-		Random: rand.Uint64() | 1, WallOrigin: environment.Now(),
+		Random: rand.Uint64() | 1, WallOrigin: environment.Now(), LoadLinkAfter: options.LoadLinkAfter,
 	})
 	client.timer = time.AfterFunc(time.Hour, client.handleTimer)
 	return client, nil

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"slices"
 
+	cmttypes "github.com/cometbft/cometbft/types"
+
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/signer/proof/proofpb"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
@@ -22,10 +24,7 @@ func EncodeHeight(view protocol.View, isFull bool) []byte {
 	if block == nil || previous == nil || view.LastCommit == nil {
 		return nil
 	}
-	header, err := block.Header.ToProto().Marshal()
-	if err != nil {
-		panic(fmt.Sprintf("encode the header of committed block %d: %v", state.Height, err))
-	}
+	header := encodeHeader(&block.Header)
 	claimsHash := previous.Claims.Hash()
 	wire := &proofpb.HeightProof{
 		Height: state.Height + 1, Header: header, ClaimsHash: claimsHash[:], State: previous.EncodeWithoutClaims(),
@@ -38,6 +37,14 @@ func EncodeHeight(view protocol.View, isFull bool) []byte {
 		wire.Commit = state.LastValidators.TrimToQuorum(view.LastCommit).ToProto()
 	}
 	return chain.MustMarshal(wire)
+}
+
+func encodeHeader(header *cmttypes.Header) []byte {
+	encoded, err := header.ToProto().Marshal()
+	if err != nil {
+		panic(fmt.Sprintf("encode the header of committed block %d: %v", header.Height, err))
+	}
+	return encoded
 }
 
 // BuildBundle returns a bundle with entries, which answer challenge.

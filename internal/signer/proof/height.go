@@ -95,6 +95,11 @@ func VerifyHeight(chainID string, root TrustRoot, known []*Height, encoded []byt
 	if err != nil {
 		return nil, err
 	}
+	for _, link := range wire.Links[:min(len(wire.Links), MaxLinks)] {
+		if trusted, err = trusted.followLink(chainID, link, now); err != nil {
+			return nil, fmt.Errorf("proof of height %d: %w", wire.Height, err)
+		}
+	}
 	height := &Height{chainID: chainID, signatures: &signatureCache{}, wire: &proofpb.HeightProof{
 		Height: wire.Height, Header: wire.Header, Commit: wire.Commit,
 		ClaimsHash: wire.ClaimsHash, ConsensusFields: wire.ConsensusFields, State: wire.State,

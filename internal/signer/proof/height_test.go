@@ -281,3 +281,46 @@ func TestLargestClaimTableFitsIntoFrame(t *testing.T) {
 	require.Less(t, chain.MaxClaimEntries*entryBytes+chain.MaxActiveValidators*bytesPerValidator,
 		protocol.MaxNodeFrameBytes)
 }
+
+func TestLinksLeadFromOutdatedRoot(t *testing.T) {
+	c := newChain(1, 1, 1, 1)
+	replaceValidators(c, 4, 1)
+	replaceValidators(c, 1, 1)
+	c.CommitBlock(nil)
+	encodeLinks := func(height int64, edit func(*proof.Link)) []byte {
+		return proof.EncodeLinks(1, height, func(below int64) *proof.Link {
+			if below >= c.State.Height {
+				return nil
+			}
+			view := c.Views[below+1]
+			link := &proof.Link{
+				Header: view.LastBlock.Header, Commit: view.LastCommit.Clone(),
+				Validators: view.State.LastValidators, NextValidators: view.State.Validators,
+			}
+			edit(link)
+			return link
+		})
+	}
+	latest, keepLink := c.EncodeHeight(c.GetHeight()), func(*proof.Link) {}
+	links := encodeLinks(c.GetHeight(), keepLink)
+	height, err := verifyFromGenesis(c, slices.Concat(latest, links))
+	require.NoError(t, err)
+	var wire proofpb.HeightProof
+	require.NoError(t, wire.UnmarshalVT(links))
+	require.Len(t, wire.Links, 4, "the first, the last and one for each change")
+	require.Empty(t, encodeLinks(1, keepLink))
+	_, err = verifyFromGenesis(c, slices.Concat(c.EncodeHeight(3), encodeLinks(2, keepLink)), height)
+	require.ErrorIs(t, err, proof.ErrUntrusted, "a link never leads back to former validators")
+	wire.Links = wire.Links[2:]
+	_, err = verifyFromGenesis(c, slices.Concat(latest, chain.MustMarshal(&wire)))
+	require.ErrorIs(t, err, proof.ErrUntrusted)
+
+	for expected, edit := range map[string]func(*proof.Link){
+		"validator set has hash": func(link *proof.Link) { link.NextValidators = c.State.Validators },
+		"link has a commit for":  func(link *proof.Link) { link.Header.AppHash = []byte{1} },
+		"signature":              func(link *proof.Link) { link.Commit.Round++ },
+	} {
+		_, err = verifyFromGenesis(c, slices.Concat(latest, encodeLinks(c.GetHeight(), edit)))
+		require.ErrorContains(t, err, expected)
+	}
+}

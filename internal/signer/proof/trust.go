@@ -126,18 +126,22 @@ func (a *anchor) checkTrust(candidate *Height, signers *chain.ValidatorSet, now 
 		return fmt.Errorf("%w: height %d has hash %v, and trusted height %d has hash %v",
 			ErrUntrusted, candidate.number, candidate.hash, a.number, a.hash)
 	}
-	var power int64
-	for index := range signers.Len() {
-		trustedIndex, isTrusted := a.validators.IndexOf(signers.At(index).Address)
-		if isTrusted && candidate.commit.Signers.Has(index) {
-			power += a.validators.At(trustedIndex).Power
-		}
-	}
+	power := sumTrustedPower(a.validators, signers, candidate.commit)
 	if a.validators.HasQuorum(power) || a.validators.ExceedsOneThird(power) && now.UnixNano() < a.expiry {
 		return nil
 	}
 	return fmt.Errorf("%w: the signers of block %d hold power %d of %d in the validator set of trusted height %d",
 		ErrUntrusted, candidate.commit.Height, power, a.validators.TotalPower(), a.number)
+}
+
+func sumTrustedPower(trusted, signers *chain.ValidatorSet, commit *chain.VoteGroup) (power int64) {
+	for index := range signers.Len() {
+		trustedIndex, isTrusted := trusted.IndexOf(signers.At(index).Address)
+		if isTrusted && commit.Signers.Has(index) {
+			power += trusted.At(trustedIndex).Power
+		}
+	}
+	return power
 }
 
 // hashGenesisState leaves out the application hash, which an administrator cannot derive from the genesis file.

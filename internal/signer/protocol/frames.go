@@ -209,9 +209,11 @@ type ReplicaControl struct {
 	Upload UploadPolicy `json:"upload,omitempty"`
 	ReadID uint64       `json:"read_id,omitempty"`
 	// NeedsHeight asks for the proof of that height, and with NeedsFullProof for its long form.
-	NeedsHeight    int64  `json:"needs_height,omitempty"`
-	NeedsFullProof bool   `json:"needs_full_proof,omitempty"`
-	Vetoes         []Veto `json:"vetoes,omitempty"`
+	NeedsHeight    int64 `json:"needs_height,omitempty"`
+	NeedsFullProof bool  `json:"needs_full_proof,omitempty"`
+	// TrustedHeight answers a proof that does not follow from the validators of that height, and asks for links.
+	TrustedHeight int64  `json:"trusted_height,omitempty"`
+	Vetoes        []Veto `json:"vetoes,omitempty"`
 	// Attestation and Claim return the request with this replica's signatures.
 	Attestation *Attestation `json:"attestation,omitempty"`
 	Claim       *chain.Claim `json:"claim,omitempty"`

@@ -58,7 +58,8 @@ func (r *Replica) HandleVerifiedFrame(now time.Duration, connection ConnectionID
 			protocol.ReplicaControl{NeedsHeight: verified.neededHeight, NeedsFullProof: verified.needsFullProof})
 	}
 	if verified.err != nil {
-		r.sendError(connection, frame.Key, verified.err)
+		r.sendControl(connection, frame.Key,
+			protocol.ReplicaControl{Error: verified.err.Error(), TrustedHeight: verified.trustedHeight})
 	}
 	for index := range frame.Requests {
 		r.handleRequest(node, &frame.Requests[index])

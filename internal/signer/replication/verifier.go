@@ -61,6 +61,12 @@ func (v *chainVerifier) setRoot(root proof.TrustRoot) {
 	v.root = root
 }
 
+func (v *chainVerifier) getRootHeight() int64 {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	return v.root.Height
+}
+
 // awaitAttempt waits for another key's verification of id. That proof may be garbage, so it waits only once, and only
 // for a proof that cannot take much longer than its own of byteCount. The caller holds the mutex.
 func (v *chainVerifier) awaitAttempt(id proofID, byteCount int) {

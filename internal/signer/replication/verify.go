@@ -33,7 +33,9 @@ type VerifiedFrame struct {
 	// neededHeight is one whose proof is missing, or zero.
 	neededHeight   int64
 	needsFullProof bool
-	err            error
+	// trustedHeight is set if a proof does not follow from it.
+	trustedHeight int64
+	err           error
 }
 
 // VerifyNodeFrame verifies the proofs in frame. Unlike all other methods it is safe for concurrent use, so that no vote
@@ -70,6 +72,9 @@ func (f *VerifiedFrame) verifyHeights(verifier *keyVerifier, now time.Time) {
 		case errors.Is(err, proof.ErrNeedsFullProof):
 			f.neededHeight = proof.PeekHeight(encoded)
 			f.needsFullProof = true
+		case errors.Is(err, proof.ErrUntrusted):
+			f.trustedHeight = verifier.chain.getRootHeight()
+			f.addError(err)
 		case err != nil:
 			f.addError(err)
 		default:

@@ -165,6 +165,9 @@ func (s *Session) handleControl(endpoint *base.Endpoint, control *protocol.Repli
 		s.context.AnswerHeightRequest(endpoint, height, control.NeedsFullProof) {
 		s.signer.resendAtHeight(endpoint, height)
 	}
+	if control.TrustedHeight > 0 {
+		s.context.LinkTrustRoot(endpoint, control.TrustedHeight)
+	}
 	if control.Claim != nil {
 		s.claims.addSignatures(control.Claim)
 	}

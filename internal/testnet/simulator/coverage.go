@@ -52,8 +52,6 @@ const (
 	counterVetoes
 	counterIntendedWaits
 	counterDeferredCommits
-	// counterPins and any later counter may stay at zero in thousands of seeds.
-	counterPins
 	counterCount
 )
 
@@ -97,7 +95,6 @@ var counterNames = [counterCount]string{
 	counterVetoes:              "vetoes",
 	counterIntendedWaits:       "intended_waits",
 	counterDeferredCommits:     "deferred_commits",
-	counterPins:                "pins",
 }
 
 // proofCounters maps the start of an unfenced event's detail to its counter.

@@ -73,7 +73,6 @@ func (w *world) requireProgress() time.Duration {
 
 // requireRecovery fails unless the chain resumes, and then every honest key that has returned signs again.
 func (w *world) requireRecovery() {
-	w.schedulePins()
 	w.resumeTime = w.requireProgress()
 	for range 2 {
 		w.requireProgress()

@@ -7,6 +7,7 @@ import (
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/consensus"
 	"github.com/haltsafe/haltsafe/internal/node/core"
+	"github.com/haltsafe/haltsafe/internal/signer/proof"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 	"github.com/haltsafe/haltsafe/internal/signer/session"
 )
@@ -82,7 +83,7 @@ func (n *nodeProcess) start() {
 		machineTimer: &timer{}, sessionTimer: &timer{}, connections: map[int]*connection{},
 		session: session.New(session.Config{
 			PublicKey: n.validator.publicKey, ChainID: chainID, Standby: n.isStandby, Random: world.random.Uint64(),
-			WallOrigin: n.getWallClock(),
+			WallOrigin: n.getWallClock(), LoadLinkAfter: n.loadLinkAfter,
 		}),
 	}
 	n.startHeight()
@@ -331,4 +332,18 @@ func (n *nodeProcess) applyCommits(commits ...*chain.VoteGroup) {
 	}
 	n.disk.commits = slices.Concat(n.disk.commits, commits)
 	n.startHeight()
+}
+
+// loadLinkAfter returns the next block after which the validator set changes, or nil.
+func (n *nodeProcess) loadLinkAfter(height int64) *proof.Link {
+	for _, commit := range n.disk.commits {
+		view := n.world.ledger.newView(commit)
+		if state := view.State; commit.Height > height && state.LastValidators.Hash() != state.Validators.Hash() {
+			return &proof.Link{
+				Header: view.LastBlock.Header, Commit: commit,
+				Validators: state.LastValidators, NextValidators: state.Validators,
+			}
+		}
+	}
+	return nil
 }

@@ -3,17 +3,13 @@ package simulator
 import (
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
-	"github.com/haltsafe/haltsafe/internal/signer/proof"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 )
 
 // After the faults, the simulated operators do only what a status tells them to, and only after a fault
 // that explains it.
-
-const statusPollInterval = 2 * time.Second
 
 // showsFence reports whether the status of any key on process has a fence or a lock wait that matches.
 func (p *replicaProcess) showsFence(matches func(*protocol.Fence) bool) bool {
@@ -25,46 +21,6 @@ func (p *replicaProcess) showsFence(matches func(*protocol.Fence) bool) bool {
 
 func (p *replicaProcess) namesCommand(command string) bool {
 	return p.showsFence(func(fence *protocol.Fence) bool { return strings.HasPrefix(fence.Command, command) })
-}
-
-// schedulePins gives a new trust root to each replica that asks for one, if the validator set has changed.
-func (w *world) schedulePins() {
-	if len(w.plan.epochs) == 1 {
-		return
-	}
-	w.schedule(statusPollInterval, func() {
-		state := w.ledger.getLatestState()
-		for _, cluster := range w.clusters {
-			for _, process := range cluster.replicas {
-				root := process.pageCache.trustRoot
-				if root.Height <= state.Height && w.hasOutlived(root) && process.namesCommand("signer pin") {
-					w.count(counterPins)
-					process.stop(stopKill)
-					process.pageCache.trustRoot = proof.NewTrustRoot(state)
-					process.start()
-				}
-			}
-		}
-		w.schedulePins()
-	})
-}
-
-// hasOutlived reports whether some node's last commit has at most a third of the power of root.
-func (w *world) hasOutlived(root proof.TrustRoot) bool {
-	return slices.ContainsFunc(w.nodes, func(node *nodeProcess) bool {
-		if !node.isUp || node.view.LastCommit == nil {
-			return false
-		}
-		var signed, total int64
-		for _, member := range root.Validators {
-			total += member.Power
-			index, found := node.view.State.LastValidators.IndexOf(member.PublicKey.Address())
-			if found && node.view.LastCommit.Signers.Has(index) {
-				signed += member.Power
-			}
-		}
-		return 3*signed <= total
-	})
 }
 
 // returnAbsentPower starts the validators that stayed away if the thresholds need them, and reports whether it did.

@@ -76,7 +76,7 @@ func (r *Report) add(result Result) {
 
 // ListUncovered returns the names of the counters that stayed at zero.
 func (r *Report) ListUncovered() []string {
-	return slices.DeleteFunc(slices.Clone(counterNames[:counterPins]), func(name string) bool {
+	return slices.DeleteFunc(slices.Clone(counterNames[:]), func(name string) bool {
 		return r.Coverage[name] > 0
 	})
 }

@@ -187,3 +187,21 @@ func TestColdStartUnderFirstRules(t *testing.T) {
 		require.Zero(t, w.ledger.getLatestState().Claims.Get(w.validators[1].publicKey).Latest.OperatorID)
 	})
 }
+
+// The validators of the signer's trust root all leave while it is down, except its own.
+func TestOutdatedTrustRootFollowsLinks(t *testing.T) {
+	runScript(t, func(w *world) {
+		plan := newExposedPlan(exposureCrash, false, 1, 5, 5, 0, 0, 0, 0)
+		plan.epochs = append(plan.epochs,
+			epoch{10, []int64{1, 0, 0, 5, 5, 0, 0}}, epoch{20, []int64{1, 0, 0, 0, 0, 5, 5}})
+		plan.operators[0].replicaCount = 3
+		w.build(plan)
+		w.requireProgress()
+		w.stopValidators(stopKill, w.validators[0])
+		for w.ledger.getHeight() < 30 {
+			w.requireProgress()
+		}
+		w.heal()
+		w.requireRecovery()
+	})
+}

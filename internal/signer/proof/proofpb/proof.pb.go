@@ -35,7 +35,9 @@ type HeightProof struct {
 	ConsensusFields []byte `protobuf:"bytes,5,opt,name=consensus_fields,json=consensusFields,proto3" json:"consensus_fields,omitempty"`
 	State           []byte `protobuf:"bytes,6,opt,name=state,proto3" json:"state,omitempty"`
 	// The table with claims_hash. Only a full proof has it.
-	Claims        *chainpb.ClaimTable `protobuf:"bytes,7,opt,name=claims,proto3" json:"claims,omitempty"`
+	Claims *chainpb.ClaimTable `protobuf:"bytes,7,opt,name=claims,proto3" json:"claims,omitempty"`
+	// Ascending headers that lead from the verifier's trust root to this one.
+	Links         []*Link `protobuf:"bytes,8,rep,name=links,proto3" json:"links,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -119,6 +121,81 @@ func (x *HeightProof) GetClaims() *chainpb.ClaimTable {
 	return nil
 }
 
+func (x *HeightProof) GetLinks() []*Link {
+	if x != nil {
+		return x.Links
+	}
+	return nil
+}
+
+type Link struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Header         []byte                 `protobuf:"bytes,1,opt,name=header,proto3" json:"header,omitempty"`
+	Commit         *chainpb.VoteGroup     `protobuf:"bytes,2,opt,name=commit,proto3" json:"commit,omitempty"`
+	Validators     *chainpb.ValidatorSet  `protobuf:"bytes,3,opt,name=validators,proto3" json:"validators,omitempty"`
+	NextValidators *chainpb.ValidatorSet  `protobuf:"bytes,4,opt,name=next_validators,json=nextValidators,proto3" json:"next_validators,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *Link) Reset() {
+	*x = Link{}
+	mi := &file_internal_signer_proof_proofpb_proof_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Link) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Link) ProtoMessage() {}
+
+func (x *Link) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_signer_proof_proofpb_proof_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Link.ProtoReflect.Descriptor instead.
+func (*Link) Descriptor() ([]byte, []int) {
+	return file_internal_signer_proof_proofpb_proof_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Link) GetHeader() []byte {
+	if x != nil {
+		return x.Header
+	}
+	return nil
+}
+
+func (x *Link) GetCommit() *chainpb.VoteGroup {
+	if x != nil {
+		return x.Commit
+	}
+	return nil
+}
+
+func (x *Link) GetValidators() *chainpb.ValidatorSet {
+	if x != nil {
+		return x.Validators
+	}
+	return nil
+}
+
+func (x *Link) GetNextValidators() *chainpb.ValidatorSet {
+	if x != nil {
+		return x.NextValidators
+	}
+	return nil
+}
+
 // A validator's first claim, while no claim that lists machines is in force.
 type FirstClaim struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -130,7 +207,7 @@ type FirstClaim struct {
 
 func (x *FirstClaim) Reset() {
 	*x = FirstClaim{}
-	mi := &file_internal_signer_proof_proofpb_proof_proto_msgTypes[1]
+	mi := &file_internal_signer_proof_proofpb_proof_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -142,7 +219,7 @@ func (x *FirstClaim) String() string {
 func (*FirstClaim) ProtoMessage() {}
 
 func (x *FirstClaim) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_signer_proof_proofpb_proof_proto_msgTypes[1]
+	mi := &file_internal_signer_proof_proofpb_proof_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -155,7 +232,7 @@ func (x *FirstClaim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FirstClaim.ProtoReflect.Descriptor instead.
 func (*FirstClaim) Descriptor() ([]byte, []int) {
-	return file_internal_signer_proof_proofpb_proof_proto_rawDescGZIP(), []int{1}
+	return file_internal_signer_proof_proofpb_proof_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *FirstClaim) GetTarget() []byte {
@@ -189,7 +266,7 @@ type AttestationRequest struct {
 
 func (x *AttestationRequest) Reset() {
 	*x = AttestationRequest{}
-	mi := &file_internal_signer_proof_proofpb_proof_proto_msgTypes[2]
+	mi := &file_internal_signer_proof_proofpb_proof_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -201,7 +278,7 @@ func (x *AttestationRequest) String() string {
 func (*AttestationRequest) ProtoMessage() {}
 
 func (x *AttestationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_signer_proof_proofpb_proof_proto_msgTypes[2]
+	mi := &file_internal_signer_proof_proofpb_proof_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -214,7 +291,7 @@ func (x *AttestationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttestationRequest.ProtoReflect.Descriptor instead.
 func (*AttestationRequest) Descriptor() ([]byte, []int) {
-	return file_internal_signer_proof_proofpb_proof_proto_rawDescGZIP(), []int{2}
+	return file_internal_signer_proof_proofpb_proof_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *AttestationRequest) GetValidator() []byte {
@@ -273,7 +350,7 @@ type Challenge struct {
 
 func (x *Challenge) Reset() {
 	*x = Challenge{}
-	mi := &file_internal_signer_proof_proofpb_proof_proto_msgTypes[3]
+	mi := &file_internal_signer_proof_proofpb_proof_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -285,7 +362,7 @@ func (x *Challenge) String() string {
 func (*Challenge) ProtoMessage() {}
 
 func (x *Challenge) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_signer_proof_proofpb_proof_proto_msgTypes[3]
+	mi := &file_internal_signer_proof_proofpb_proof_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -298,7 +375,7 @@ func (x *Challenge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Challenge.ProtoReflect.Descriptor instead.
 func (*Challenge) Descriptor() ([]byte, []int) {
-	return file_internal_signer_proof_proofpb_proof_proto_rawDescGZIP(), []int{3}
+	return file_internal_signer_proof_proofpb_proof_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Challenge) GetCollector() []byte {
@@ -341,7 +418,7 @@ type BundleEntry struct {
 
 func (x *BundleEntry) Reset() {
 	*x = BundleEntry{}
-	mi := &file_internal_signer_proof_proofpb_proof_proto_msgTypes[4]
+	mi := &file_internal_signer_proof_proofpb_proof_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -353,7 +430,7 @@ func (x *BundleEntry) String() string {
 func (*BundleEntry) ProtoMessage() {}
 
 func (x *BundleEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_signer_proof_proofpb_proof_proto_msgTypes[4]
+	mi := &file_internal_signer_proof_proofpb_proof_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -366,7 +443,7 @@ func (x *BundleEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BundleEntry.ProtoReflect.Descriptor instead.
 func (*BundleEntry) Descriptor() ([]byte, []int) {
-	return file_internal_signer_proof_proofpb_proof_proto_rawDescGZIP(), []int{4}
+	return file_internal_signer_proof_proofpb_proof_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *BundleEntry) GetAttesterIndex() uint32 {
@@ -403,7 +480,7 @@ type Bundle struct {
 
 func (x *Bundle) Reset() {
 	*x = Bundle{}
-	mi := &file_internal_signer_proof_proofpb_proof_proto_msgTypes[5]
+	mi := &file_internal_signer_proof_proofpb_proof_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -415,7 +492,7 @@ func (x *Bundle) String() string {
 func (*Bundle) ProtoMessage() {}
 
 func (x *Bundle) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_signer_proof_proofpb_proof_proto_msgTypes[5]
+	mi := &file_internal_signer_proof_proofpb_proof_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -428,7 +505,7 @@ func (x *Bundle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bundle.ProtoReflect.Descriptor instead.
 func (*Bundle) Descriptor() ([]byte, []int) {
-	return file_internal_signer_proof_proofpb_proof_proto_rawDescGZIP(), []int{5}
+	return file_internal_signer_proof_proofpb_proof_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Bundle) GetChallenge() *Challenge {
@@ -474,7 +551,7 @@ type Evidence struct {
 
 func (x *Evidence) Reset() {
 	*x = Evidence{}
-	mi := &file_internal_signer_proof_proofpb_proof_proto_msgTypes[6]
+	mi := &file_internal_signer_proof_proofpb_proof_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -486,7 +563,7 @@ func (x *Evidence) String() string {
 func (*Evidence) ProtoMessage() {}
 
 func (x *Evidence) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_signer_proof_proofpb_proof_proto_msgTypes[6]
+	mi := &file_internal_signer_proof_proofpb_proof_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -499,7 +576,7 @@ func (x *Evidence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Evidence.ProtoReflect.Descriptor instead.
 func (*Evidence) Descriptor() ([]byte, []int) {
-	return file_internal_signer_proof_proofpb_proof_proto_rawDescGZIP(), []int{6}
+	return file_internal_signer_proof_proofpb_proof_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Evidence) GetBundles() []*Bundle {
@@ -534,7 +611,7 @@ var File_internal_signer_proof_proofpb_proof_proto protoreflect.FileDescriptor
 
 const file_internal_signer_proof_proofpb_proof_proto_rawDesc = "" +
 	"\n" +
-	")internal/signer/proof/proofpb/proof.proto\x12\x0ehaltsafe.proof\x1a\"internal/chain/chainpb/chain.proto\x1a\"internal/chain/chainpb/claim.proto\x1a0internal/signer/protocol/signerpb/recovery.proto\x1a.internal/signer/protocol/signerpb/signer.proto\"\x86\x02\n" +
+	")internal/signer/proof/proofpb/proof.proto\x12\x0ehaltsafe.proof\x1a\"internal/chain/chainpb/chain.proto\x1a\"internal/chain/chainpb/claim.proto\x1a0internal/signer/protocol/signerpb/recovery.proto\x1a.internal/signer/protocol/signerpb/signer.proto\"\xb2\x02\n" +
 	"\vHeightProof\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x03R\x06height\x12\x16\n" +
 	"\x06header\x18\x02 \x01(\fR\x06header\x121\n" +
@@ -543,7 +620,15 @@ const file_internal_signer_proof_proofpb_proof_proto_rawDesc = "" +
 	"claimsHash\x12)\n" +
 	"\x10consensus_fields\x18\x05 \x01(\fR\x0fconsensusFields\x12\x14\n" +
 	"\x05state\x18\x06 \x01(\fR\x05state\x122\n" +
-	"\x06claims\x18\a \x01(\v2\x1a.haltsafe.chain.ClaimTableR\x06claims\"B\n" +
+	"\x06claims\x18\a \x01(\v2\x1a.haltsafe.chain.ClaimTableR\x06claims\x12*\n" +
+	"\x05links\x18\b \x03(\v2\x14.haltsafe.proof.LinkR\x05links\"\xd6\x01\n" +
+	"\x04Link\x12\x16\n" +
+	"\x06header\x18\x01 \x01(\fR\x06header\x121\n" +
+	"\x06commit\x18\x02 \x01(\v2\x19.haltsafe.chain.VoteGroupR\x06commit\x12<\n" +
+	"\n" +
+	"validators\x18\x03 \x01(\v2\x1c.haltsafe.chain.ValidatorSetR\n" +
+	"validators\x12E\n" +
+	"\x0fnext_validators\x18\x04 \x01(\v2\x1c.haltsafe.chain.ValidatorSetR\x0enextValidators\"B\n" +
 	"\n" +
 	"FirstClaim\x12\x16\n" +
 	"\x06target\x18\x01 \x01(\fR\x06target\x12\x1c\n" +
@@ -589,43 +674,48 @@ func file_internal_signer_proof_proofpb_proof_proto_rawDescGZIP() []byte {
 	return file_internal_signer_proof_proofpb_proof_proto_rawDescData
 }
 
-var file_internal_signer_proof_proofpb_proof_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_internal_signer_proof_proofpb_proof_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_internal_signer_proof_proofpb_proof_proto_goTypes = []any{
 	(*HeightProof)(nil),          // 0: haltsafe.proof.HeightProof
-	(*FirstClaim)(nil),           // 1: haltsafe.proof.FirstClaim
-	(*AttestationRequest)(nil),   // 2: haltsafe.proof.AttestationRequest
-	(*Challenge)(nil),            // 3: haltsafe.proof.Challenge
-	(*BundleEntry)(nil),          // 4: haltsafe.proof.BundleEntry
-	(*Bundle)(nil),               // 5: haltsafe.proof.Bundle
-	(*Evidence)(nil),             // 6: haltsafe.proof.Evidence
-	(*chainpb.VoteGroup)(nil),    // 7: haltsafe.chain.VoteGroup
-	(*chainpb.ClaimTable)(nil),   // 8: haltsafe.chain.ClaimTable
-	(*chainpb.Claim)(nil),        // 9: haltsafe.chain.Claim
-	(*signerpb.Attestation)(nil), // 10: haltsafe.signer.Attestation
-	(*signerpb.PendingList)(nil), // 11: haltsafe.signer.PendingList
-	(*chainpb.ValidatorSet)(nil), // 12: haltsafe.chain.ValidatorSet
-	(*signerpb.Certificate)(nil), // 13: haltsafe.signer.Certificate
+	(*Link)(nil),                 // 1: haltsafe.proof.Link
+	(*FirstClaim)(nil),           // 2: haltsafe.proof.FirstClaim
+	(*AttestationRequest)(nil),   // 3: haltsafe.proof.AttestationRequest
+	(*Challenge)(nil),            // 4: haltsafe.proof.Challenge
+	(*BundleEntry)(nil),          // 5: haltsafe.proof.BundleEntry
+	(*Bundle)(nil),               // 6: haltsafe.proof.Bundle
+	(*Evidence)(nil),             // 7: haltsafe.proof.Evidence
+	(*chainpb.VoteGroup)(nil),    // 8: haltsafe.chain.VoteGroup
+	(*chainpb.ClaimTable)(nil),   // 9: haltsafe.chain.ClaimTable
+	(*chainpb.ValidatorSet)(nil), // 10: haltsafe.chain.ValidatorSet
+	(*chainpb.Claim)(nil),        // 11: haltsafe.chain.Claim
+	(*signerpb.Attestation)(nil), // 12: haltsafe.signer.Attestation
+	(*signerpb.PendingList)(nil), // 13: haltsafe.signer.PendingList
+	(*signerpb.Certificate)(nil), // 14: haltsafe.signer.Certificate
 }
 var file_internal_signer_proof_proofpb_proof_proto_depIdxs = []int32{
-	7,  // 0: haltsafe.proof.HeightProof.commit:type_name -> haltsafe.chain.VoteGroup
-	8,  // 1: haltsafe.proof.HeightProof.claims:type_name -> haltsafe.chain.ClaimTable
-	9,  // 2: haltsafe.proof.AttestationRequest.migration_claim:type_name -> haltsafe.chain.Claim
-	1,  // 3: haltsafe.proof.AttestationRequest.first_claims:type_name -> haltsafe.proof.FirstClaim
-	2,  // 4: haltsafe.proof.Challenge.requests:type_name -> haltsafe.proof.AttestationRequest
-	10, // 5: haltsafe.proof.BundleEntry.attestation:type_name -> haltsafe.signer.Attestation
-	3,  // 6: haltsafe.proof.Bundle.challenge:type_name -> haltsafe.proof.Challenge
-	4,  // 7: haltsafe.proof.Bundle.entries:type_name -> haltsafe.proof.BundleEntry
-	11, // 8: haltsafe.proof.Bundle.pending:type_name -> haltsafe.signer.PendingList
-	7,  // 9: haltsafe.proof.Bundle.polka:type_name -> haltsafe.chain.VoteGroup
-	5,  // 10: haltsafe.proof.Evidence.bundles:type_name -> haltsafe.proof.Bundle
-	12, // 11: haltsafe.proof.Evidence.next_validators:type_name -> haltsafe.chain.ValidatorSet
-	13, // 12: haltsafe.proof.Evidence.round:type_name -> haltsafe.signer.Certificate
-	13, // 13: haltsafe.proof.Evidence.polka:type_name -> haltsafe.signer.Certificate
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	8,  // 0: haltsafe.proof.HeightProof.commit:type_name -> haltsafe.chain.VoteGroup
+	9,  // 1: haltsafe.proof.HeightProof.claims:type_name -> haltsafe.chain.ClaimTable
+	1,  // 2: haltsafe.proof.HeightProof.links:type_name -> haltsafe.proof.Link
+	8,  // 3: haltsafe.proof.Link.commit:type_name -> haltsafe.chain.VoteGroup
+	10, // 4: haltsafe.proof.Link.validators:type_name -> haltsafe.chain.ValidatorSet
+	10, // 5: haltsafe.proof.Link.next_validators:type_name -> haltsafe.chain.ValidatorSet
+	11, // 6: haltsafe.proof.AttestationRequest.migration_claim:type_name -> haltsafe.chain.Claim
+	2,  // 7: haltsafe.proof.AttestationRequest.first_claims:type_name -> haltsafe.proof.FirstClaim
+	3,  // 8: haltsafe.proof.Challenge.requests:type_name -> haltsafe.proof.AttestationRequest
+	12, // 9: haltsafe.proof.BundleEntry.attestation:type_name -> haltsafe.signer.Attestation
+	4,  // 10: haltsafe.proof.Bundle.challenge:type_name -> haltsafe.proof.Challenge
+	5,  // 11: haltsafe.proof.Bundle.entries:type_name -> haltsafe.proof.BundleEntry
+	13, // 12: haltsafe.proof.Bundle.pending:type_name -> haltsafe.signer.PendingList
+	8,  // 13: haltsafe.proof.Bundle.polka:type_name -> haltsafe.chain.VoteGroup
+	6,  // 14: haltsafe.proof.Evidence.bundles:type_name -> haltsafe.proof.Bundle
+	10, // 15: haltsafe.proof.Evidence.next_validators:type_name -> haltsafe.chain.ValidatorSet
+	14, // 16: haltsafe.proof.Evidence.round:type_name -> haltsafe.signer.Certificate
+	14, // 17: haltsafe.proof.Evidence.polka:type_name -> haltsafe.signer.Certificate
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_internal_signer_proof_proofpb_proof_proto_init() }
@@ -639,7 +729,7 @@ func file_internal_signer_proof_proofpb_proof_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_signer_proof_proofpb_proof_proto_rawDesc), len(file_internal_signer_proof_proofpb_proof_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

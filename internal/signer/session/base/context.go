@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/signer/proof"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 )
 
@@ -29,6 +30,8 @@ type Config struct {
 	// WallOrigin is the wall-clock time at which the monotonic clock reads zero. It only helps nodes to
 	// agree on a collector of attestations, and no safety depends on it.
 	WallOrigin time.Time
+	// LoadLinkAfter, if set, returns the lowest link above a height, or nil. Only an outdated trust root needs it.
+	LoadLinkAfter func(height int64) *proof.Link
 }
 
 // Frame is a frame for the replica at Endpoint.

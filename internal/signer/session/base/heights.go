@@ -17,6 +17,7 @@ const (
 	maxRetainedHeights = 4
 	// maxDependentFrames bounds the frames that are repeated after a proof. The oldest is dropped.
 	maxDependentFrames = 4
+	maxProofBytes      = protocol.MaxNodeFrameBytes - 1<<10
 )
 
 // heightProof encodes the two forms of a view's proof on demand.
@@ -40,6 +41,8 @@ func (p *heightProof) encode(isFull bool) []byte {
 type heightUploads struct {
 	// aheadHeight is the last that was uploaded unasked.
 	aheadHeight int64
+	// trustedHeight is the root from which the replica needs links, or zero.
+	trustedHeight int64
 	// answered is the replica's last request, whose repetitions are ignored until nextAnswer.
 	answered   heightRequest
 	nextAnswer time.Duration
@@ -77,10 +80,26 @@ func (c *Context) findHeight(height int64) *heightProof {
 
 func (c *Context) sendHeightProof(endpoint *Endpoint, request heightRequest) bool {
 	retained := c.findHeight(request.height)
-	if retained != nil {
-		c.SendFrame(endpoint, protocol.NodeFrame{HeightProofs: [][]byte{retained.encode(request.isFull)}})
+	if retained == nil {
+		return false
 	}
-	return retained != nil
+	encoded, trustedHeight := retained.encode(request.isFull), endpoint.heights.trustedHeight
+	if request.isFull && trustedHeight > 0 && endpoint.Status != nil && endpoint.Status.ProvenHeight < request.height {
+		links := proof.EncodeLinks(trustedHeight, request.height, c.LoadLinkAfter)
+		if len(encoded)+len(links) <= maxProofBytes {
+			encoded = slices.Concat(encoded, links)
+		}
+	}
+	c.SendFrame(endpoint, protocol.NodeFrame{HeightProofs: [][]byte{encoded}})
+	return true
+}
+
+// LinkTrustRoot repeats the current proof with the headers that lead to it from trustedHeight.
+func (c *Context) LinkTrustRoot(endpoint *Endpoint, trustedHeight int64) {
+	if c.LoadLinkAfter != nil && trustedHeight != endpoint.heights.trustedHeight {
+		endpoint.heights.trustedHeight = trustedHeight
+		c.sendHeightProof(endpoint, heightRequest{c.GetHeight(), true})
+	}
 }
 
 // UploadHeightAhead takes the verification of the current height off the critical path of all keys.
