@@ -38,7 +38,8 @@ func TestRestartedReplicaReleasesVoteThatPeersHold(t *testing.T) {
 func TestClosedSlotNeedsBothPeersUnlessOneKnowsItIssued(t *testing.T) {
 	world, cluster, a, b, w := startTrio(t, stockKey)
 	requireStockSigned(t, a, newPrevote(1, 0, blockX))
-	a = cluster.Restart(indexA, nil, "")
+	requireStockSigned(t, a, newPrecommit(1, 0, blockX))
+	a = cluster.Restart(indexA, [][]byte{}, "empty")
 	heal(world)
 	world.Isolate(b)
 	waiting := ask(a, newPrevote(1, 0, blockX))
@@ -60,4 +61,15 @@ func TestClosedSlotWithTwoVotesStaysClosed(t *testing.T) {
 	heal(world)
 	requireOutcome(t, protocol.OutcomeClosed, ask(a, newPrevote(1, 0, blockY)))
 	requireOutcome(t, protocol.OutcomeClosed, ask(a, newPrevote(1, 0, blockX)))
+}
+
+func TestLastStockVoteSurvivesRestoreOfEachKeyHolderInTurn(t *testing.T) {
+	world, cluster, a, b, _ := startTrio(t, stockKey)
+	backups := [][][]byte{a.Disk, b.Disk}
+	expected := requireStockSigned(t, a, newPrevote(1, 0, blockX))
+	for index, backup := range backups {
+		cluster.Restart(index, backup, "copied")
+		heal(world)
+	}
+	require.Equal(t, expected, requireStockSigned(t, cluster.Replicas[indexB], newPrevote(1, 0, blockX)))
 }

@@ -63,6 +63,7 @@ func (r *Replica) handleJoin(peer *peer, identity chain.Hash, join protocol.Join
 	}
 	if effects.IsPeerConfirmed {
 		r.forwardOpenVotes(peer, key)
+		r.queryLastVote(key)
 	}
 }
 
