@@ -8,13 +8,13 @@
 |---|---|
 | Store the time in each batch, and compare it with the file's | A new log format. A pause between the two readings, or a lost last write, looks like a restore |
 | Store the inactive file's change time | A power loss during compaction looks like a restore |
-| **Change time later than modification time** | Catches copies that preserve times. No format change, so it works on old logs |
-| **An empty file with a fixed old modification time** | Catches copies that do not |
+| Change time later than modification time, and an empty file with a fixed old time | Built first, and wrong: `chown` and `chmod` looked like a restore. Kubernetes does that at every start, and a power loss would then have ended a chain with two thirds deployed so |
+| **An empty file named after a recent durable batch** | A copy adds files but removes none, so the name survives and is ahead of the log |
 
-False evidence is safe, but after a power loss everywhere it would keep the chain halted, so both chosen checks are
-unaffected by crashes. A hard link also moves the change time, and the test network's snapshots make them, so a file with
-several links is exempt. `chown` counts as a restore. Writing only the log files without their times still leaves no
-evidence, like a block-device rollback.
+False evidence is safe, but can keep a chain halted. The chosen check fires only if batches are really missing. A file is
+created after a write, at most once a second, and at each start and stop, with no sync. It misses a backup from the last
+second before a kill, and a copy in place that also deletes extra files. Those count as silent rollbacks. Renaming one
+file each second would sometimes make `cp` of a running home fail, so old files are deleted 64 at a time.
 
 ## A memory snapshot
 

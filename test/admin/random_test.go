@@ -150,7 +150,7 @@ func (r *randomRun) runInterrupted(script string) bool {
 // saveReplicas takes a backup and a copy of the data directory of each running replica.
 func (r *randomRun) saveReplicas() {
 	for _, name := range r.listReplicas(r.cluster) {
-		r.runf("haltsafe signer backup --home %s --output %s.backup; rm -rf %[2]s.data; cp -a %[1]s/data %[2]s.data",
+		r.runf("haltsafe signer backup --home %s --output %s.backup; mkdir -p %[2]s.data; cp -a %[1]s/data/log.? %[2]s.data",
 			r.processes[name].home, name)
 	}
 }
@@ -160,8 +160,8 @@ func (r *randomRun) restoreReplicas(names []string) {
 		"rm -rf %s; haltsafe signer restore %s.backup --home %[1]s",
 		"rm -rf %s/data; cp -a %s.data %[1]s/data",
 		"mkdir -p %s/data; cp -a %s.data/. %[1]s/data",
-		// Writing only the log files leaves no evidence, like the rollback of a block device.
-		"mkdir -p %s/data; cp %s.data/log.? %[1]s/data",
+		// This leaves no evidence, like the rollback of a block device.
+		"mkdir -p %s/data; rm -f %[1]s/data/POSITION-*; cp %s.data/log.? %[1]s/data",
 	)
 	r.stop(names...)
 	for _, name := range names {

@@ -3,7 +3,7 @@
 // The log is two preallocated files that alternate. The active one holds a
 // snapshot followed by batches; compaction writes the next snapshot over the
 // other one. Both operations cost one write and one fdatasync, and neither
-// changes file system metadata. journal/signer-log.md explains the format.
+// waits for file system metadata. journal/signer-log.md explains the format.
 package wal
 
 import (
@@ -12,6 +12,7 @@ import (
 	"io"
 	"os"
 	"syscall"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -54,12 +55,14 @@ type Log struct {
 	files      [2]vfs.File // nil if missing, until the first Compact
 	sizes      [2]int64
 
-	activeIndex   int
-	lastBatch     batchID // before the first Compact, the highest generation on disk
-	offset        int64   // end of the last batch; 0 before the first Compact
-	needsRepair   bool
-	lacksSentinel bool
-	failure       error
+	activeIndex int
+	lastBatch   batchID // before the first Compact, the highest generation on disk
+	offset      int64   // end of the last batch; 0 before the first Compact
+	needsRepair bool
+	failure     error
+
+	positionCount int
+	positionTime  time.Time
 
 	payload, sectors []byte // reused buffers
 }
@@ -126,17 +129,15 @@ func (l *Log) Compact(snapshot [][]byte) error {
 	if l.needsRepair {
 		return l.recordFailure(l.repairFiles(snapshot))
 	}
-	if l.lacksSentinel {
-		if err := l.writeSentinel(); err != nil {
-			return l.recordFailure(err)
-		}
-	}
 	return l.recordFailure(l.writeSnapshot(snapshot))
 }
 
 // Close releases the files and the directory lock.
 func (l *Log) Close() error {
 	var err error
+	if l.offset > 0 && l.failure == nil {
+		err = l.recordPosition()
+	}
 	for index, file := range l.files {
 		if file != nil {
 			err = errors.Join(err, file.Close())
@@ -193,7 +194,11 @@ func (l *Log) writeBatch(id batchID) error {
 	if err := l.writeDurably(l.activeIndex, l.sectors, l.offset); err != nil {
 		return err
 	}
-	l.lastBatch, l.offset = id, end
+	l.lastBatch = id
+	l.offset = end
+	if time.Since(l.positionTime) > positionInterval {
+		_ = l.recordPosition() // It is only evidence, and a full disk must not stop a preallocated log.
+	}
 	return nil
 }
 

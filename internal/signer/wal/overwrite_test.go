@@ -24,6 +24,10 @@ func TestCopyOverExistingFilesCountsAsRestore(t *testing.T) {
 		"cp -a backup/. data/":     SignCopied,
 		"cp -p backup/log.* data/": SignCopied,
 		"cp -r backup/. data/":     SignCopied,
+		"cp backup/log.* data/":    SignCopied,
+		"chmod -R g+rw data":       SignNone,
+		"chown -R $(id -u) data":   SignNone,
+		"touch data/*":             SignNone,
 		"cp -a data copy":          SignNone,
 		"cp -al data links":        SignNone,
 		"mv data x && mv x data":   SignNone,
@@ -32,8 +36,7 @@ func TestCopyOverExistingFilesCountsAsRestore(t *testing.T) {
 			t.Parallel()
 			root := t.TempDir()
 			runScript := func(script string) {
-				// File times advance once per kernel tick.
-				command := exec.CommandContext(t.Context(), "sh", "-ec", "sleep 0.05; "+script)
+				command := exec.CommandContext(t.Context(), "sh", "-ec", script)
 				command.Dir = root
 				require.NoError(t, command.Run())
 			}

@@ -77,10 +77,10 @@ func (l *Log) recoverRecords() (Recovery, error) {
 		recovery.TornTail = isTorn
 	}
 	if recovery.Sign == SignNone {
-		recovery.Sign, recovery.Detail, err = l.detectOverwrite()
+		recovery.Sign, recovery.Detail = detectOverwrite(names, newest.lastBatch)
 	}
 	l.needsRepair = recovery.Sign != SignNone
-	return recovery, err
+	return recovery, nil
 }
 
 func (l *Log) readSectors(index int) ([]sector, error) {
@@ -137,12 +137,10 @@ func readGeneration(sectors []sector) generationContent {
 func findDamage(sectors [2][]sector, lastBatch batchID) (damage string, isTorn bool) {
 	for fileIndex, name := range fileNames {
 		for index, current := range sectors[fileIndex] {
-			isLater := current.generation > lastBatch.generation ||
-				current.generation == lastBatch.generation && current.sequence > lastBatch.sequence
 			switch {
 			case current.invalid:
 				return fmt.Sprintf("%s has a checksum mismatch at offset %d", name, index*sectorSize), false
-			case !isLater:
+			case !current.isAfter(lastBatch):
 			case current.sequence == 0 || current.batchID == batchID{lastBatch.generation, lastBatch.sequence + 1}:
 				isTorn = true
 			default:

@@ -46,7 +46,7 @@ func (l *Log) repairFiles(snapshot [][]byte) error {
 	if err := l.clearInactiveFile(); err != nil {
 		return err
 	}
-	if err := l.writeSentinel(); err != nil {
+	if err := l.recordPosition(); err != nil {
 		return err
 	}
 	if err := l.fileSystem.Remove(l.getPath(repairMarkerName)); err != nil {

@@ -36,6 +36,10 @@ type batchID struct {
 	sequence   uint32 // 0 for the generation's snapshot
 }
 
+func (i batchID) isAfter(other batchID) bool {
+	return i.generation > other.generation || i.generation == other.generation && i.sequence > other.sequence
+}
+
 // sector is a decoded sector. One that was never written has the zero batchID.
 type sector struct {
 	batchID

@@ -64,10 +64,6 @@ func (snapshot Snapshot) Restore(home, subdirectory string, keepIdentity bool) e
 			if err := os.Link(snapshot.getIdentityPath(name), target); err != nil {
 				return err
 			}
-			// A rollback keeps the times of a file that has not changed, which the signer's log checks on an empty one.
-			if current, err := os.Stat(target); err != nil || current.Size() == 0 && info.Size() == 0 {
-				return err
-			}
 		}
 		return copyFile(snapshot.getContentPath(name), target, info)
 	})
