@@ -32,3 +32,12 @@ real chain on which a node is that late keeps a key from claiming, too.
 
 The scripted operator at first refused a `resume` whose height was wrong, instead of giving the true one as the remedy now
 says, and did not restart a CometBFT node that had exited for lack of a signer.
+
+## The next 150 seeds
+
+148 passed, in 2.9 hours of runs, and nothing signed twice.
+
+- 2104: every replica came back with a revoked certificate, and `replace` refused because none answered. It now accepts a
+  replica that shows such a certificate.
+- 2011 is open. A 40% stock key stayed at its prevote for good. Apparently the node that had the vote died, and then a and b
+  were restored in turn. A peer proof closes a slot without learning its message, so only the witness held it.

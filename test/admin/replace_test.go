@@ -112,3 +112,25 @@ func TestRunbookGrowsClusterInPlace(t *testing.T) {
 		})
 	}
 }
+
+func TestReplicasRestoredWithRevokedCertificatesCanBeReplaced(t *testing.T) {
+	d := startDeployment(t, minorPower)
+	d.Run(`for replica in a b w; do
+		haltsafe signer backup --home main/$replica --output $replica.backup
+		haltsafe signer credential rotate $replica --home $ADMIN
+	done`)
+	names := []string{"main/a", "main/b", "main/w"}
+	d.stop(names...)
+	d.Run("for r in a b w; do rm -r main/$r; haltsafe signer restore $r.backup --home main/$r; done")
+	d.start(names...)
+	d.waitForStatus(`(?s)(is revoked.*){3}`)
+	for _, name := range names {
+		script, successor := d.planReplacement(name, false)
+		d.waitForOutput(script, "Move ")
+		d.stop(name)
+		d.processes[name] = successor
+		d.start(name)
+	}
+	d.waitForPrecommit()
+	d.waitForReplicas("main")
+}

@@ -28,8 +28,9 @@ const (
 )
 
 var (
-	errAnswered  = errors.New("the replica has answered")
-	errLocalHome = errors.New("update this home")
+	errAnswered     = errors.New("the replica has answered")
+	errOutdatedHome = errors.New("it runs from an outdated home")
+	errLocalHome    = errors.New("update this home")
 )
 
 // keySelection names the keys whose statuses a request asks for. Each takes up to 5 kB of JSON.
@@ -125,6 +126,7 @@ func (a *Admin) callReplica(
 		return response, err
 	}
 	if err := a.GetRegistry().CheckCertificate(connection.Remote); err != nil {
+		err = fmt.Errorf("%w: %w", errOutdatedHome, err)
 		connection.Close(err)
 		return response, err
 	}

@@ -109,6 +109,9 @@ func diagnoseReplica(status Status, index int) (problems []Problem) {
 		problems = append(problems, Problem{Severity: SeverityWarning, Summary: summary, Remedy: remedy})
 	}
 	switch {
+	case replica.isOutdated:
+		addWarning("cannot reach "+replica.Error,
+			fmt.Sprintf("Start it with a newer backup, or run `haltsafe signer replace %s`.", replica.Name))
 	case replica.Refused:
 		addWarning(replica.Error, "The replica is running, and needs no repair.")
 	case !replica.Reachable && status.isRunning(index):

@@ -19,10 +19,10 @@ func (a *Admin) ReplaceReplica(ctx context.Context, spec ReplicaSpec, path strin
 	switch {
 	case err != nil:
 		return err
-	case len(next.Cluster.Members) == 1:
+	case len(next.Cluster.Members) == 1 && !status.Replicas[index].isOutdated:
 		return fmt.Errorf("replica %q is the whole cluster: use `haltsafe key migrate` or `haltsafe signer recover`",
 			spec.Name)
-	case !status.HasAnswer():
+	case !status.HasAnswer() && !status.Replicas[index].isOutdated:
 		return fmt.Errorf("no replica answers, so nothing was changed: %s; if all are lost, use `haltsafe signer recover`",
 			status.Replicas[index].Error)
 	}
@@ -45,7 +45,7 @@ func (a *Admin) ReplaceReplica(ctx context.Context, spec ReplicaSpec, path strin
 	if err := a.mergeChange(next); err != nil {
 		return err
 	}
-	if all := a.synchronize(ctx, noKeys); all.countReachable() == 0 {
+	if all := a.synchronize(ctx, noKeys); all.countReachable() == 0 && status.HasAnswer() {
 		return fmt.Errorf("no replica has stored the change, so repeat the command: %w", all.joinErrors())
 	}
 	return replicaHome.Complete()

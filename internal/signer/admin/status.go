@@ -46,6 +46,9 @@ type ReplicaReport struct {
 	Refused                bool   `json:"refused,omitempty"`
 	Error                  string `json:"error,omitempty"`
 	*control.ReplicaStatus `json:"status,omitempty"`
+
+	// isOutdated means that the replica's own certificate is no longer valid.
+	isOutdated bool
 }
 
 // GetStatus asks every replica. It also delivers any registry change that a replica has missed.
@@ -129,6 +132,7 @@ func newReplicaReport(member registry.Member, reply reply) ReplicaReport {
 	}
 	if reply.err != nil {
 		report.Error = reply.err.Error()
+		report.isOutdated = errors.Is(reply.err, errOutdatedHome)
 		_, report.Refused = errors.AsType[*transport.RefusalError](reply.err)
 	}
 	return report

@@ -237,6 +237,30 @@ func TestReferenceResumesOnlyIntactLogs(t *testing.T) {
 	}
 }
 
+func TestReferenceGrantsNothingBesideAnotherCopy(t *testing.T) {
+	for _, absentCount := range []int{1, 5, 2 * lease.Length} {
+		n := newNetwork(t, smallPower)
+		first := n.startGenerated(3)
+		disks := copyDisks(first)
+		n.stopCluster(first)
+		n.followChain(20, n.startImported("second"))
+		n.followChain(absentCount)
+		replica := n.startCopy(first, disks, "").Replicas[0]
+		n.showChain(replica, n.height)
+		replica.ObserveHalt(n.Now, testKey.ChainID, n.height, nil)
+		require.NotEqual(t, bothSigned, n.voteAt(replica, n.height+1, nilBlock), "absentCount=%d", absentCount)
+	}
+}
+
+func TestReferenceRestoresOnlyRestOfLastLease(t *testing.T) {
+	n := newNetwork(t, smallPower)
+	cluster := n.startGenerated(3)
+	cluster = n.restartCluster(cluster, copyDisks(cluster), "")
+	n.showChain(cluster.Replicas[0], 3)
+	cluster.Replicas[0].ObserveHalt(n.Now, testKey.ChainID, 3, nil)
+	require.Equal(t, lease.Range{First: 4, Last: 2 + lease.Length}, n.getStatus(cluster).Lease.Held)
+}
+
 func TestCopyDoesNotClaimWithinFirstLease(t *testing.T) {
 	for _, floor := range []lease.ClaimFloor{{IsPending: true}, lease.NewClaimFloor(15 + lease.Length)} {
 		n := newNetwork(t, smallPower)

@@ -38,6 +38,8 @@ type View struct {
 	Height      int64 `json:"height"`
 	HasBlocks   bool  `json:"has_blocks,omitempty"`
 	IsValidator bool  `json:"validator,omitempty"`
+	// PresentHeight is that of the last observed commit with the key's precommit, by any copy, or zero.
+	PresentHeight int64 `json:"present_height,omitempty"`
 	// IsBlocked means that the chain cannot commit without keys of this cluster that have no lease.
 	IsBlocked bool `json:"blocked,omitempty"`
 }
@@ -65,6 +67,11 @@ func (h *Holder) ObserveChain(key chain.PublicKey, observation *Observation) {
 	h.view = View{
 		IsKnown: true, Height: observation.Height, HasBlocks: observation.HasBlocks,
 		IsValidator: observation.Powers[key] > 0 || observation.TotalPower == 0,
+	}
+	for _, commit := range observation.Commits {
+		if commit.Precommits[key].IsPresent {
+			h.view.PresentHeight = commit.Height
+		}
 	}
 	if h.charter.Epoch == 0 {
 		return

@@ -66,7 +66,7 @@ type Halt struct {
 // ResumeKey applies an operator's statement.
 func (h *Holder) ResumeKey(resume Resume) error {
 	if resume.Halt != nil {
-		return h.grantAfterHalt(*resume.Halt)
+		return h.grantAfterHalt(*resume.Halt, h.getView().Height+Length)
 	}
 	if h.terms.Stop.IsActive() {
 		// The other signer may have precommitted the next height before it was stopped.
@@ -80,7 +80,7 @@ func (h *Holder) ResumeKey(resume Resume) error {
 func (h *Holder) ObserveHalt(halt Halt) {
 	if h.MayObserveHalt() && halt.Shown.Compare(h.findHighestMark()) <= 0 {
 		// If the grant is refused, the status still names the command that resumes the key.
-		_ = h.grantAfterHalt(halt)
+		_ = h.grantAfterHalt(halt, h.getView().PresentHeight+Length)
 	}
 }
 
@@ -89,7 +89,11 @@ func (h *Holder) MayObserveHalt() bool {
 	if h.charter.Epoch == 0 || h.terms.Stop.IsActive() || !h.view.IsValidator || h.IsLeased(h.view.Height+1) {
 		return false
 	}
-	return h.hasIntactLogs()
+	// Nobody states that no other copy runs. So the grant is only the rest of the lease from the key's last commit, in
+	// which no copy can claim, and a mark above that commit shows that the lease was this cluster's.
+	view := h.getView()
+	ownsLastLease := view.PresentHeight > 0 && view.PresentHeight < h.findHighestMark().Height
+	return ownsLastLease && newLeaseAfter(view.PresentHeight).Contains(view.Height+1) && h.hasIntactLogs()
 }
 
 func (h *Holder) hasIntactLogs() bool {
@@ -149,7 +153,7 @@ func (h *Holder) planBoundary(height int64, shown chain.Position) Boundary {
 	return boundary
 }
 
-func (h *Holder) grantAfterHalt(halt Halt) error {
+func (h *Holder) grantAfterHalt(halt Halt, lastHeight int64) error {
 	view := h.getView()
 	boundary := h.planBoundary(view.Height+1, halt.Shown)
 	h.statedHeight = halt.Height
@@ -172,6 +176,6 @@ func (h *Holder) grantAfterHalt(halt Halt) error {
 	}
 	// The next commit may hold a precommit of an earlier epoch.
 	stop := h.terms.Stop.merge(Stop{ClearedHeight: view.Height + 1})
-	h.terms = h.terms.Merge(Terms{Held: newLeaseAfter(view.Height), Stop: stop, Boundary: boundary})
+	h.terms = h.terms.Merge(Terms{Held: Range{view.Height + 1, lastHeight}, Stop: stop, Boundary: boundary})
 	return nil
 }

@@ -42,11 +42,14 @@ func describeStop(stop Stop) string {
 
 // DescribeFence returns nil if the lease keeps the key from no vote.
 func (h *Holder) DescribeFence(chainID string) *Fence {
-	const confirmHalt = "confirm with an explorer or another operator that this is its last block (your own node " +
+	confirmHalt := "confirm with an explorer or another operator that this is its last block (your own node " +
 		"may be restored or isolated; give the true height), and that no other copy of the key runs"
 	status := h.GetStatus()
 	if status.IsCurrent {
 		return nil
+	}
+	if present := status.View.PresentHeight; present > h.findHighestMark().Height {
+		confirmHalt += fmt.Sprintf(". Commit %d has a precommit that this cluster has no record of", present)
 	}
 	resume := "signer resume --chain-id " + chainID
 	height := status.View.GetStatedHeight()

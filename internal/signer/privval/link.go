@@ -68,6 +68,10 @@ func (l *link) getStatus() AttachmentStatus {
 		status.NeedsRestart = true
 		status.Problem = "it lacks a vote that the chain may be waiting for, and does not ask for it again"
 		status.Remedy = "Restart the node."
+		if last := l.requester.lastAnswer.Load(); last != nil && last.isClosed {
+			status.Remedy += " Its last vote was for a slot whose message too few replicas know. If that repeats, " +
+				"the chain needs the votes of other validators."
+		}
 	case rpcProblem != "":
 		status.Problem = rpcProblem
 		status.Remedy = "Check that RPC server, or repeat `haltsafe signer attach` with the right address."

@@ -54,6 +54,8 @@ type answer struct {
 	time time.Time
 	// refusedHeight is that of a vote that the lease refused, or zero.
 	refusedHeight int64
+	// isClosed means that the request was a vote for a closed slot.
+	isClosed bool
 }
 
 func newRequester(config Config, attachment Attachment, watcher *chainwatch.Watcher) *requester {
@@ -158,6 +160,7 @@ func (r *requester) checkReply(position chain.Position, reply *protocol.VoteRepl
 	if reply.Outcome == protocol.OutcomeRefused && position.Step != chain.StepProposal {
 		last.refusedHeight = position.Height
 	}
+	last.isClosed = reply.Outcome == protocol.OutcomeClosed && position.Step != chain.StepProposal
 	r.lastAnswer.Store(last)
 	switch reply.Outcome {
 	case protocol.OutcomeSigned:
