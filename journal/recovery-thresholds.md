@@ -81,3 +81,14 @@ After 6,500 seeds without a product failure, the first 120,000 had 14. Three wer
 | 2 | The source's own claim won, and it took its target's last votes for a rollback of its log | Its mark rises to the claim's first height |
 | 1 | A supplement from another majority repeated a replica, so every later delivery was refused | Only the majority must be distinct |
 | 1 | An intended wait, but the target's status showed the source's reason | Progress is kept per replica |
+
+The first million then had 12 failures, none a double signature or a fork.
+
+| Seeds | Cause | Fix |
+|---|---|---|
+| 4 | A commit landed 2.6 to 3.0 s into an outage. The commit gate added an interval for a block that predated its statements | The first block after statements adds none |
+| 3 | The lying node of a sole validator prevoted an invented block, and so had a true polka for precommitting it | None is possible, since a signer sees no blocks. **The test changed:** liars now precommit another block than they prevote, and the fault model states the limit |
+| 2 | A handover waited for a replica that the first claim omits, which cannot sign a retirement | The two listed ones suffice, and the better record counts |
+| 1 | Two migrating keys needed four attestations, and the limit was three | Two per attester |
+| 1 | An intended wait, whose report an older one overtook | It is repeated |
+| 1 | Every proposer waited for the block of an invented polka, and a validator timed out first | The wait counts from the polka |

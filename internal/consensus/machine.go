@@ -71,6 +71,7 @@ type heightState struct {
 	// lock is the paper's lockedValue and lockedRound. validPolka proves validValue and validRound.
 	lock         lock
 	validPolka   *chain.VoteGroup
+	validPolkaAt time.Duration
 	decision     *decision
 	timeoutSteps int
 	// refusedRoundCount counts the rounds in which others prevoted nil for a block that this node found timely.

@@ -89,6 +89,7 @@ func (m *Machine) addPolka(block *trackedBlock, polka *chain.VoteGroup) {
 	block.polka = polka
 	if height := &m.height; height.validPolka == nil || polka.Round > height.validPolka.Round {
 		height.validPolka = polka
+		height.validPolkaAt = m.now
 		m.emit(UpdatePolka{Polka: polka})
 	}
 	m.fetchBlock(block.id)

@@ -32,7 +32,7 @@ func (m *Machine) propose() {
 	// A block with a polka can be lost everywhere if nobody has precommitted it, so the wait for it is bounded.
 	block := height.blocks.findProposable(round.number)
 	isMissingValidBlock := height.validPolka != nil && (block == nil || block.id != height.validPolka.Block)
-	if isMissingValidBlock && !m.hasReached(readyAt+m.getProposeTimeout()/2) {
+	if isMissingValidBlock && !m.hasReached(min(readyAt, height.validPolkaAt)+m.getProposeTimeout()/2) {
 		return
 	}
 	round.proposer.hasStarted = true

@@ -132,6 +132,17 @@ func TestOldPrecommitsWaitForQuorumOfStatements(t *testing.T) {
 	require.EqualValues(t, firstHeight+1, n.commitHeight)
 }
 
+func TestBlockThatMayPredateStatementsDoesNotExtendGate(t *testing.T) {
+	n := startTestNode()
+	n.receiveStatements(4, 0, newStatementAt(firstHeight))
+	n.advanceTime(time.Second)
+	gate := n.driver.gate
+	gate.observeCommits(n.now, 1, time.Second)
+	require.False(t, gate.isOpen(n.now+2*time.Second, time.Second))
+	gate.observeCommits(n.now, 1, time.Second)
+	require.True(t, gate.isOpen(n.now+2*time.Second, time.Second))
+}
+
 func TestBlockThatHonestValidatorCommittedPassesGate(t *testing.T) {
 	n := startTestNode()
 	n.receivePrecommits()

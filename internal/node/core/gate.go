@@ -17,6 +17,8 @@ const (
 // can be of any age: signers return them in the middle of an outage, and the chain must stay halted
 // then. The delay costs nothing, because the next block needs that quorum too.
 type CommitGate struct {
+	// isStated says that statements have raised quorumTime since the last commit. The next block may predate them.
+	isStated bool
 	// quorumTime is the latest time at which more than two thirds of the power could vote.
 	quorumTime time.Duration
 	// pathDelay is the time that the statements of that quorum take to arrive.
@@ -46,6 +48,10 @@ func newCommitGate() CommitGate { return CommitGate{quorumTime: never} }
 // observeCommits keeps a chain at full pace free of statements: a quorum signs each block about an
 // interval after the previous one, however late this node receives them.
 func (g *CommitGate) observeCommits(now time.Duration, blockCount int64, interval time.Duration) {
+	if g.isStated && blockCount > 0 {
+		g.isStated = false
+		blockCount--
+	}
 	if g.quorumTime != never {
 		g.quorumTime = min(now, g.quorumTime+time.Duration(blockCount)*interval)
 	}
@@ -70,6 +76,7 @@ func (g *CommitGate) observeStatements(state *chain.State, table statementTable)
 			return -summary.delay.getDelay()
 		}, validators.HasQuorum)
 	}
+	g.isStated = g.isStated || latestTime > g.quorumTime
 	g.quorumTime = max(g.quorumTime, latestTime)
 }
 

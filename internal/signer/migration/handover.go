@@ -81,7 +81,7 @@ func PlanHandover(source, target []*protocol.KeyStatus, claims chain.ClaimEntry,
 		return step
 	}
 	if !best.IsActive() {
-		if retirements := collectRetirements(source, claim, best.Stored); retirements == nil {
+		if retirements := collectRetirements(source, claims.Latest, claim, best.Stored); retirements == nil {
 			step.Source = planRetirement(source, claims.Latest, &protocol.Retire{Claim: claim, Receipt: best.Receipt})
 		} else if best.Claim == nil || best.Stored {
 			best = protocol.Handover{
@@ -163,7 +163,9 @@ func canCompleteRetirement(source []*protocol.KeyStatus, predecessor *chain.Clai
 
 // collectRetirements returns those of a majority of the source that confirm each other, or nil. It
 // prefers unfenced replicas, since a fenced one costs the target a halt proof.
-func collectRetirements(source []*protocol.KeyStatus, claim *chain.Claim, afterStored bool) []protocol.Retirement {
+func collectRetirements(
+	source []*protocol.KeyStatus, predecessor, claim *chain.Claim, afterStored bool,
+) []protocol.Retirement {
 	var retirements, chosen []protocol.Retirement
 	for _, status := range source {
 		// A retirement in a log of format version 1 is unsigned until it is repeated.
@@ -183,7 +185,7 @@ func collectRetirements(source []*protocol.KeyStatus, claim *chain.Claim, afterS
 		}
 	}
 	// The target inherits the worst state for good, so a restored replica is used only once all have retired.
-	if bestRank == 0 && (len(retirements) < source[0].Replica.Count || !protocol.AreSimultaneous(retirements)) {
+	if bestRank == 0 && (len(retirements) < protocol.CountMachines(predecessor) || !protocol.AreSimultaneous(retirements)) {
 		return nil
 	}
 	return chosen

@@ -35,8 +35,8 @@ func decodeEvidence(height *Height, encoded []byte) (*evidence, error) {
 	for _, bundle := range decoded.wire.Bundles {
 		decoded.entries = append(decoded.entries, decoded.attesters.DecodeBundle(bundle)...)
 	}
-	// A validator needs at most one attestation for each of the two sets.
-	if count, limit := len(decoded.entries), decoded.attesters.Len(); count > limit {
+	// A validator needs at most one attestation for each of the two heights.
+	if count, limit := len(decoded.entries), 2*decoded.attesters.Len(); count > limit {
 		return nil, fmt.Errorf("evidence has %d attestations, limit is %d", count, limit)
 	}
 	// The node chooses the next set, and with it that limit. The current validators come first, and must vouch for the

@@ -121,7 +121,7 @@ func TestForgedHaltProofIsRefused(t *testing.T) {
 		"raised states":            raised,
 		"attesters in both sets":   c.attest(continuous, 0, 0, 1, 4, 5),
 		"attester outside the set": outside,
-		"too many":                 slices.Repeat(c.attest(continuous, 0), 3),
+		"too many":                 slices.Repeat(c.attest(continuous, 0), 5),
 		"marks at the next height": c.Attest(c.challenge,
 			prooftest.NewAttestation(continuous, chain.Position{Height: 4})),
 		"pending claim": c.Attest(c.challenge, blocked),

@@ -61,3 +61,13 @@ func IsInFirstTarget(target, clusterID chain.Hash, index int, identity chain.Has
 	merged, isCompatible := MergeFirstTargets(target, NewFirstTarget(clusterID, machines))
 	return isCompatible && merged == target
 }
+
+// CountMachines returns the number of replicas that claim lists. A first claim may omit one, which then cannot retire.
+func CountMachines(claim *chain.Claim) (count int) {
+	for _, member := range claim.Members {
+		if !member.Identity.IsZero() {
+			count++
+		}
+	}
+	return count
+}

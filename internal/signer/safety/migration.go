@@ -272,6 +272,12 @@ func (k *KeyState) storeHandover(handover *protocol.Handover) {
 		state = min(state, retirement.State)
 		isComplete = isComplete && retirement.Member
 	}
+	// Under a claim that omits a replica, each of the other two has accepted every signed vote.
+	if predecessor := handover.Claims.Latest; protocol.CountMachines(predecessor) < len(predecessor.Members) {
+		for _, retirement := range handover.Retirements {
+			state = max(state, min(retirement.State, protocol.StateIntact))
+		}
+	}
 	if state <= protocol.StateRestored || k.provenance <= protocol.ProvenanceRestored && !k.coversClaim(handover.Claim) {
 		k.provenance = protocol.ProvenanceRestored
 	} else {

@@ -192,3 +192,20 @@ func TestReceiptCarriesUncontestedHandoverToOtherReplica(t *testing.T) {
 		require.Zero(t, second.GetHighWaterMark())
 	}
 }
+
+func TestOneIntactRetirementSufficesIfClaimOmitsReplica(t *testing.T) {
+	for isOmitted, expected := range map[bool]protocol.Provenance{
+		false: protocol.ProvenanceRestored, true: protocol.ProvenanceComplete,
+	} {
+		members := slices.Clone(otherMembers)
+		if isOmitted {
+			members[2] = chain.ClaimMember{}
+		}
+		f := newClaimedFixture(t, otherCluster, members)
+		claim := f.newClaim(2, ownCluster, runningMembers)
+		event := f.newHandover(claim, protocol.Retirement{State: protocol.StateRestored, AfterStored: true})
+		event.Handover.Retirements[1] = f.signRetirement("y", 1, claim, finalRetirement)
+		f.applyEvent(event)
+		require.Equal(t, expected, f.GetProvenance())
+	}
+}

@@ -53,8 +53,8 @@ func scheduleReport(c *base.Context, endpoint *base.Endpoint, report *protocol.R
 	if status.Claims.Latest.GetSequence() < claims.Latest.GetSequence() || status.Halted && !report.Halted {
 		return c.TryRetry(&endpoint.NextReport, reportRetryInterval)
 	}
-	isStale := report.Halted && (!status.Halted || status.Height < report.Height) ||
-		report.BlockedByPendingClaim && !status.BlockedByPendingClaim
+	// No status shows whether the progress of a proof has arrived.
+	isStale := report.Halted && (!status.Halted || status.Height < report.Height) || report.Progress != ""
 	return isStale && c.TryRepeat(&endpoint.NextPoll, base.HaltedPollInterval)
 }
 

@@ -22,7 +22,7 @@ const (
 	unknownRequesterCount = 50
 )
 
-// InventedBlock is the block of every forged vote. No proposer builds it.
+// InventedBlock is the block of every forged prevote. No proposer builds it.
 var InventedBlock = chaintest.NewBlockID("invented")
 
 // ownKey and ownPrivateKey are the only key pair that a lying node has.
@@ -131,8 +131,10 @@ func (f *forger) requestUnprovenHeight() protocol.NodeFrame {
 
 func (f *forger) inventPolka() protocol.NodeFrame {
 	position := chain.Position{Height: f.getHeight(), Round: f.getRound(), Step: chain.StepPrecommit}
-	frame := f.newRequest(position, InventedBlock)
-	votes := f.forgeVotes(position.Round, chain.StepPrevote+chain.Step(f.random.IntN(2)), InventedBlock)
+	// The lying nodes of a whole quorum can give InventedBlock a true polka.
+	block := chaintest.NewBlockID("never prevoted")
+	frame := f.newRequest(position, block)
+	votes := f.forgeVotes(position.Round, chain.StepPrevote+chain.Step(f.random.IntN(2)), block)
 	frame.Certificates = []protocol.Certificate{proof.EncodeQuorum(votes)}
 	return frame
 }
