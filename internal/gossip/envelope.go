@@ -92,7 +92,7 @@ func (g *Gossip) requireRequestedVotes(request *gossippb.Envelope) {
 
 func (g *Gossip) observeSender(peer *peerState, envelope *gossippb.Envelope) {
 	if g.peers[peer.ID] == peer {
-		g.detector.observeEnvelope(peer.ID, g.current.Height-envelope.Height, g.now())
+		g.detector.observeMessage(peer.ID, g.current.Height-envelope.Height, g.now())
 	}
 	peer.height = envelope.Height
 	if envelope.Subscription != nil {

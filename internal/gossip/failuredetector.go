@@ -76,13 +76,17 @@ func (d *failureDetector) observeHeartbeat(peer p2p.ID, now time.Duration) {
 	}
 }
 
-func (d *failureDetector) observeEnvelope(peer p2p.ID, lag int64, now time.Duration) {
+func (d *failureDetector) observeMessage(peer p2p.ID, lag int64, now time.Duration) {
 	d.peers[peer] = peerRecord{lag: lag, heardAt: now}
+}
+
+func (d *failureDetector) wasHeard(peer p2p.ID, since time.Duration) bool {
+	return d.peers[peer].heardAt >= since
 }
 
 // isQuiet reports whether nothing was heard from peer since the given time, and no heartbeat awaits its answer.
 func (d *failureDetector) isQuiet(peer p2p.ID, since time.Duration) bool {
-	return d.peers[peer].heardAt < since && d.peers[peer].unansweredSince == 0
+	return !d.wasHeard(peer, since) && d.peers[peer].unansweredSince == 0
 }
 
 func (d *failureDetector) removePeer(peer p2p.ID) { delete(d.peers, peer) }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
@@ -101,7 +102,13 @@ func (g *Gossip) selectBlockSources(state *heightState, request blockfetch.Reque
 	for _, holder := range selectRandom(request.Holders, count) {
 		sources = append(sources, holder)
 	}
-	sources = append(sources, g.router.selectNearRelays(count-len(sources))...)
+	// Chunks go missing when many nodes have just failed, so relays that were heard since are the safest.
+	relays, since := g.router.listNearRelays(), g.now()-2*g.getFetchDelay()
+	heard := slices.DeleteFunc(slices.Clone(relays), func(id p2p.ID) bool { return !g.detector.wasHeard(id, since) })
+	if len(heard) >= count {
+		relays = heard
+	}
+	sources = append(sources, selectConsecutive(relays, 0, count-len(sources))...)
 	if request.AttemptCount > 1 {
 		sources = append(sources, g.router.selectRandomPeers(min(request.AttemptCount/2, maxFetchFanout))...)
 	}

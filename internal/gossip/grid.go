@@ -123,6 +123,9 @@ func (g *Gossip) observeChunk(peer *peerState, height int64, hop gossippb.Hop, i
 			g.rootChunkCount++
 		}
 		peer.lastRootChunk = g.rootChunkCount
+		if g.peers[peer.ID] == peer {
+			g.detector.observeMessage(peer.ID, g.current.Height-height, g.now())
+		}
 	case gossippb.Hop_HOP_FORWARDED:
 		peer.deliveredHeight = max(peer.deliveredHeight, height)
 	}

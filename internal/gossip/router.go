@@ -95,9 +95,9 @@ func (r *router) getDistance(id p2p.ID) time.Duration {
 	return r.host.GetRoundTrip(id) / proximityResolution
 }
 
-func (r *router) selectNearRelays(count int) []p2p.ID {
+func (r *router) listNearRelays() []p2p.ID {
 	relays := r.preferUsable(excludeID(r.host.Relays(), r.host.ID()), 1)
-	return selectConsecutive(r.sortByDistance(shuffleIDs(relays)), 0, count)
+	return r.sortByDistance(shuffleIDs(relays))
 }
 
 func (r *router) listPeers(matches func(p2p.Peer) bool) (ids []p2p.ID) {
