@@ -188,3 +188,11 @@ func TestSkippedClaimsAreNotTakenForPruned(t *testing.T) {
 	f.commitBlock()
 	require.Equal(t, ahead, f.GetClaims())
 }
+
+func TestMemberSignsUntilItsFirstClaimTakesEffect(t *testing.T) {
+	f := newFixture(t)
+	f.applyEvent(f.newReply(1))
+	f.applyEvent(f.newReply(2))
+	f.commitBlock(f.newClaim(1, ownCluster, runningMembers))
+	require.True(t, f.GetGroupAt(2).IsMember())
+}
