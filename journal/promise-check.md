@@ -288,3 +288,62 @@ Too little CPU is the likely cause, but no profile was taken.
 
 In its trial, `halt-ends-during-catch-up` completed its proofs just before the commit. No run of this check is known to have proved the halt
 of a passed height, or to have made the handshake limiter refuse.
+
+## The fifth check
+
+A fifth model, which wrote none of the product, checked the rewrite of the signer, its recovery, the stock lease, the node driver and
+dissemination. It read first, and wrote a reproduction for each suspicion. 150 generated scenarios had just passed, and none of them
+contains any of the faults below.
+
+### Faults found
+
+| Promise | Fault | Evidence | Fix |
+|---|---|---|---|
+| 1 | A stock cluster that returned after its key had been imported elsewhere got a lease from its reference RPC, beside the other's | Real CometBFT: a prevote for a block and one for nil, in 2 of 5 runs | The grant is only the rest of the lease from the key's last commit, and needs a mark above that commit |
+| 1, 2 | A key that was removed and imported with the other `--stock` kept its old rules | One order panicked a replica. The other, only read, dropped the lock rule | The key changes its rules and keeps its mark |
+| 3 | Two minorities that ran in turns committed blocks with never more than 60% reachable | `alternating-minorities`: three commits | The gate took the gap between turns for link delay. It now measures each validator's delay |
+| 4 | `chown -R` to the same owner counted as a restore, and many container setups do that at each start | Halted for good with 100% online | File names replace file times as the evidence |
+| 4 | After a key rotation and one departure, a restored signer trusted no header | `TestPromisesHoldThroughValidatorSetChanges`, first run: halted for good with 100% online | Nodes send the headers in between, and a root is renewed by age |
+| 4 | The claim table never dropped a key, and a restarted replica needs it in one 8 MiB frame | Arithmetic: about 11,000 rotations | Former keys are pruned above 7,500 entries |
+| Fresh answers | A node left at its halt height called its state final while the chain went on | Read | It reports that it is behind |
+
+### Wrong guesses
+
+- The first `alternating-minorities` left 2 s between turns, which the documented 2.5 s cover. It proved nothing until the gap was 4 s.
+- The stock reproduction passed twice, and the suspicion was nearly dropped. Why three of five runs passed was not traced.
+- The first attempt to leave the fault model did not fork, probably because its snapshot preceded the lagging validators' last block, so that
+  they held signatures above its marks. With a later snapshot, four operators with 40% silently restored beside a lagging 30% gave 100
+  conflicting signatures and 11 forks, as the fault model says. The same restore, made visibly, gave none.
+
+### Changes to fault tests since 229d78f
+
+Renames hid the changes in a line diff, so each function was compared token by token.
+
+| Change | Judgement |
+|---|---|
+| Five scenarios in `adverse/generated` expect 15 s of refusal, and then more power | Intended by the new thresholds; recomputed for three. `generated-1037` also changed a trigger |
+| The simulator pinned a new trust root whenever a replica asked | Refused: it hid the stall above. Removed |
+| Two simulator regressions, and the test that results match their block, were deleted | Restored, the last with its guard |
+| The simulator returns absent power, or confirms that clones are dead, after a stall | Accepted. It restates the thresholds by itself, and requires that the status asks |
+| Generated silent restores stay within the fault model; clones with their original's identity run only where a claim or veto can stop them | Accepted: see below |
+| Random administration allows a second stock vote at the height of a resume after most logs were lost | Accepted: see below |
+| Stock tests ignore the tag in a timestamp and a second extension; mempool, connection-limit, kvstore, snapshot and set-size expectations | They follow changed behavior |
+
+### What can still sign twice, fork or stall
+
+*Unavoidable* means that the survivors' disks and messages equal those of a case that must resume. That holds for software alone: a
+hardware counter that no restore reverts would tell the first three from a restart.
+
+| Case | Result | Unavoidable |
+|---|---|---|
+| Silent restores beyond the bounds, or of one replica of an operator above 2/3, while all who could tell are unreachable | Double signature, fork | Yes: it equals a power loss |
+| A clone with its original's identity, whose veto does not arrive; an undetected memory snapshot | Double signature | Yes: they equal a restart and a pause |
+| More than 2/3 online, but below the thresholds; 2/3 restored | Stall; a relaunch | Yes: it equals the first row |
+| A Byzantine third, or a stolen key | Fork | Yes |
+| A false `confirm-moved` or `resume`; a stock resume above a vote that no log or RPC has | Double signature | Only by never resuming. The command overrides promise 5 |
+| A reference RPC beside a second copy whose intact logs are from the same halt; other signer software that returns | Double vote | Yes |
+| Every copy of a locked block is lost; a majority of a needed cluster is down | Stall | Yes |
+| The first node of an unpinned cluster lies, also after the upgrade | A false chain is trusted | No: a pin could be required |
+| Two stock copies claim at once; a stock standby prevotes against the lock | One block with two timestamps; a fork above a third | Not shown. It would take more than privval and commits |
+| A stock vote that only the witness holds, or that two nodes split, before restarts; a node too slow to precommit a block | Stall if the chain needs the key | No |
+| A block that is in flight when an outage begins | A commit in the first 2.5 s, or twice the links' delay | Yes: an outage takes time to notice |
