@@ -18,8 +18,9 @@ const (
 	maxClockLead = time.Minute
 	// maxCandidates bounds the blocks of one height in memory. Valid ones can be reloaded from the store.
 	maxCandidates = 8
-	// A node that was idle for less than 1/minIdleDivisor of the interval before a proposal is short of time.
-	minIdleDivisor = 10
+	// prepareDelay keeps signature checks from competing with votes that are about to decide, on
+	// cores that nodes share, and still overlaps them with a slow network (journal/decision-latency.md).
+	prepareDelay = 100 * time.Millisecond
 )
 
 // candidate is a complete block of the current height. Its methods on node require the mutex.
@@ -215,14 +216,17 @@ func (n *node) publishProposal(proposal chain.SignedMessage) {
 	}
 }
 
-// prepareBlock overlaps a block's transaction signature checks with the voting, if the node is short of time.
-// Otherwise they follow the decision, because they delay the votes on a shared core (journal/decision-latency.md).
+// prepareBlock starts the transaction signature checks of a block that this node has precommitted,
+// if the decision has not followed within prepareDelay.
 func (n *node) prepareBlock(vote chain.Message) {
-	held := n.height.blocks[vote.Block]
-	if held == nil || !held.valid || n.height.applying {
+	if vote.Step != chain.StepPrecommit || vote.Block.IsNil() {
 		return
 	}
-	if held.proposalTime-n.height.startTime < n.height.State.Params.BlockInterval()/minIdleDivisor {
-		n.executor.PrepareBlock(held.block)
-	}
+	time.AfterFunc(prepareDelay, func() {
+		n.runAtHeight(vote.Height, func() {
+			if held := n.height.blocks[vote.Block]; held != nil && held.valid && !n.height.applying {
+				n.executor.PrepareBlock(held.block)
+			}
+		})
+	})
 }
