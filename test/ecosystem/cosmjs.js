@@ -25,7 +25,7 @@ assert.ok(comet38.broadcastTxCommitSuccess(committed));
 const { height, hash } = committed;
 const [event] = await transactionEvents;
 assert.deepEqual([event.tx, event.hash, event.height], [transfer, hash, height]);
-assert.match((await http.broadcastTxSync({ tx: transfer })).log, /nonce/);
+await assert.rejects(http.broadcastTxSync({ tx: transfer }), new RegExp(`tx already exists in cache: already committed at height ${height} `));
 assert.notEqual((await http.broadcastTxSync({ tx: new Uint8Array([1, 2, 3]) })).code, 0);
 
 for (const client of [http, socket, await Comet38Client.create(new HttpBatchClient(url))]) {
