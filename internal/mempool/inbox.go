@@ -3,6 +3,7 @@ package mempool
 import (
 	"bytes"
 	"context"
+	"runtime"
 	"time"
 
 	"github.com/haltsafe/haltsafe/internal/platform"
@@ -24,6 +25,12 @@ type inbox struct {
 	receivedSignal chan struct{}
 	// decidedHeight is above Mempool.height while a block is being executed.
 	decidedHeight int64
+	// sharesProcessor is set if the checks must yield to consensus, which has no other processor.
+	sharesProcessor bool
+}
+
+func newInbox() inbox {
+	return inbox{receivedSignal: make(chan struct{}, 1), sharesProcessor: runtime.GOMAXPROCS(0) == 1}
 }
 
 // addReceived requires the mutex.
@@ -40,11 +47,13 @@ func (m *Mempool) addReceived(transactions [][]byte) {
 	}
 }
 
-// ObserveDecision leaves the processor to the execution of the block at height, until its Update.
+// ObserveDecision leaves a single processor to the execution of the block at height, until its Update.
 func (m *Mempool) ObserveDecision(height int64) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	m.decidedHeight = height
+	if m.sharesProcessor {
+		m.decidedHeight = height
+	}
 }
 
 func (m *Mempool) takeReceived() (taken [][]byte, hasMore bool) {
@@ -62,7 +71,7 @@ func (m *Mempool) takeReceived() (taken [][]byte, hasMore bool) {
 	return taken, len(m.received) > 0
 }
 
-// checkReceived takes at most half of a processor, which may be the only one that consensus has.
+// checkReceived takes at most about half of a single processor.
 func (m *Mempool) checkReceived(ctx context.Context) {
 	taken, hasMore := m.takeReceived()
 	startTime := time.Now()
@@ -73,7 +82,7 @@ func (m *Mempool) checkReceived(ctx context.Context) {
 		sendSignal(m.receivedSignal)
 	}
 	// An external application has no batches, and a process of its own.
-	if m.checker != nil && len(taken) > 0 {
+	if m.checker != nil && len(taken) > 0 && (!hasMore || m.sharesProcessor) {
 		platform.Sleep(ctx, pause)
 	}
 }

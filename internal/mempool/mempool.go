@@ -95,7 +95,7 @@ func New(host *p2p.Host, options Options) *Mempool {
 		backups:    backupStore{byTransaction: map[string]*backup{}, origins: map[p2p.ID]*originBackups{}},
 		checkState: checkState{recheckSignal: make(chan struct{}, 1), seed: maphash.MakeSeed()},
 		forwarding: forwarding{flushTimer: time.NewTimer(0), outgoing: map[route]*relayQueue{}},
-		inbox:      inbox{receivedSignal: make(chan struct{}, 1)},
+		inbox:      newInbox(),
 	}
 	m.checker, _ = options.Application.(fastpath.BatchChecker)
 	m.committed, _ = simplelru.NewLRU[uint64, struct{}](maxRememberedCommits, nil) // It fails only for a size below 1.

@@ -216,6 +216,7 @@ func TestForwardThroughRelayToProposersUntilCommitted(t *testing.T) {
 
 func TestForwardedTransactionsWaitForExecution(t *testing.T) {
 	mempool := startMempool(t, newOptions(&nonceApplication{}))
+	mempool.sharesProcessor = true
 	mempool.ObserveDecision(1)
 	destinations := encodeDestinations([]chain.Address{mempool.host.GetValidator()})
 	batch := &mempoolpb.Batch{Destinations: destinations, Transactions: toBytes("1 0 0")}

@@ -8,10 +8,8 @@ import (
 )
 
 const (
-	// minBlockSizeDivisor gives the share of Params.MaxBlockBytes that a proposer may always fill per block interval.
+	// minBlockSizeDivisor gives the share of Params.MaxBlockBytes that a proposer may always fill.
 	minBlockSizeDivisor = 3
-	// maxFloorIntervals bounds the block intervals of a slow height that count toward that floor.
-	maxFloorIntervals = 1.5
 	// blockTimeShare of the interval remains once the next block's building and signing are subtracted.
 	blockTimeShare = 0.95
 	// One block changes the limit by a factor between maxLimitDecrease and maxLimitIncrease.
@@ -31,7 +29,7 @@ type blockMeasurement struct {
 // computeBlockSizeLimit returns the transaction bytes that this node proposes at most after the block last. It
 // estimates the size that takes one block interval; without it, a backlog gives a slow block, which gives a larger
 // backlog. A fast block never lowers the estimate, so the block after a small one can clear the backlog. The floor
-// is a rate, so that a slow chain still carries it (journal/block-size.md). The limit is no rule of validity.
+// serves a chain whose latency alone exceeds the interval (journal/block-size.md). The limit is no rule of validity.
 func computeBlockSizeLimit(params chain.Params, previousLimit int64, last blockMeasurement) int64 {
 	interval, limit := float64(params.BlockInterval()), float64(previousLimit)
 	floor := float64(params.MaxBlockBytes / minBlockSizeDivisor)
@@ -44,7 +42,6 @@ func computeBlockSizeLimit(params chain.Params, previousLimit int64, last blockM
 	default:
 		limit = max(scaledSize, maxLimitDecrease*limit)
 	}
-	floor *= min(max(1, float64(last.heightDuration)/interval), maxFloorIntervals)
 	return min(int64(max(limit, floor)), params.MaxBlockBytes)
 }
 

@@ -25,8 +25,8 @@ func TestBlockSizeLimitFollowsTheLastBlock(t *testing.T) {
 		"full block":          {3000, 2900, 100, 1000, 3000},
 		"slow block":          {3000, 3000, 1250, 1300, 2280},
 		"one slow proposer":   {3000, 100, 2000, 2100, 2100},
-		"saturated host":      {1250, 1250, 1300, 1400, 1400},
-		"very slow height":    {1000, 1000, 2900, 3000, 1500},
+		"saturated host":      {1250, 1250, 1300, 1400, 1000},
+		"very slow height":    {1000, 1000, 2900, 3000, 1000},
 		"halt":                {3000, 3000, 100, 60_000, 1000},
 	} {
 		last := blockMeasurement{
