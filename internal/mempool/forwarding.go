@@ -16,10 +16,10 @@ const (
 	transactionChannel p2p.Channel = 4
 	// targetProposerCount proposers receive each transaction, since the first may be building already.
 	targetProposerCount = 2
-	// A node collects transactions for flushDelay before it sends them. A holder's copies that are redundant, or
-	// meant for a later block, wait for 1/deferralDivisor of the block interval.
-	flushDelay      = 75 * time.Millisecond
-	deferralDivisor = 4
+	// A holder collects transactions for flushDelay, which bounds a proposer's packet rate. An origin waits only for
+	// resendDelay, within which Replicate takes a new transaction.
+	flushDelay  = 100 * time.Millisecond
+	resendDelay = 10 * time.Millisecond
 
 	maxBatchBytes   = 1 << 20
 	maxDestinations = 40
@@ -37,6 +37,7 @@ var transactionLimits = p2p.Limits{
 type route struct {
 	peer        p2p.ID
 	destination chain.Address
+	isDeferred  bool
 }
 
 // relayQueue holds the transactions that wait to be sent on one route.
@@ -56,6 +57,10 @@ type forwarding struct {
 	// flushTime is when flushTimer expires, or zero.
 	flushTime     time.Time
 	blockInterval time.Duration
+	// hasProposal is set if the current round has a block, whose transactions the later proposer has not been sent.
+	hasProposal bool
+	// nextProposers follow the last proposal that this node has seen.
+	nextProposers []chain.Address
 }
 
 func (f *forwarding) scheduleFlush(dueTime time.Time) {
@@ -69,7 +74,7 @@ func (f *forwarding) queueForForwarding(local *entry) {
 	if !local.isQueued {
 		local.isQueued = true
 		f.queued = append(f.queued, local)
-		f.scheduleFlush(time.Now().Add(flushDelay))
+		f.scheduleFlush(time.Now().Add(resendDelay))
 	}
 }
 
@@ -85,24 +90,9 @@ func (m *Mempool) markForwarded(transactions [][]byte) {
 		}
 	}
 	m.queued = slices.DeleteFunc(m.queued, func(queued *entry) bool { return !queued.isQueued })
-}
-
-// countUrgent returns how many of the upcoming proposers may build the next block.
-func countUrgent(proposerCount int) int { return min(proposerCount, max(1, proposerCount-1)) }
-
-// forwardDirectly is a second route to the next proposer, in case the holder cannot reach it. Every node has a link
-// to each relay, and relays hold most of the stake.
-func (m *Mempool) forwardDirectly(transactions [][]byte, proposers []chain.Address) {
-	costBytes, dueTime := 0, time.Now().Add(flushDelay)
-	for _, transaction := range transactions {
-		costBytes += len(transaction) + transitOverheadBytes
-	}
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	for _, proposer := range proposers[:countUrgent(len(proposers))] {
-		for _, peer := range m.host.GetValidatorPeers(proposer) {
-			m.queueForRelay(route{peer, proposer}, transactions, costBytes, dueTime)
-		}
+	if len(m.queued)+len(m.outgoing) == 0 {
+		m.flushTimer.Stop()
+		m.flushTime = time.Time{}
 	}
 }
 
@@ -133,9 +123,15 @@ func (m *Mempool) requeueForwardedUpTo(height int64, remainingBytes int) {
 
 // SetRound forwards the local transactions again once the proposers that have them have failed.
 func (m *Mempool) SetRound(round int32) {
-	if round >= targetProposerCount {
-		m.mutex.Lock()
-		defer m.mutex.Unlock()
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	hadProposal := m.hasProposal
+	m.hasProposal = false
+	if round == 0 {
+		return
+	}
+	m.expediteDeferred(func(chain.Address) bool { return true })
+	if round >= targetProposerCount || hadProposal {
 		m.requeueForwardedUpTo(m.height, m.computeResendBytes(m.maxBlockBytes))
 	}
 }
@@ -156,7 +152,7 @@ func (m *Mempool) takeQueued() (local [][]byte, outgoing map[route][][]byte) {
 	m.flushTime = time.Time{}
 	outgoing = map[route][][]byte{}
 	// A queue that is nearly due is not worth another wake-up.
-	horizon := time.Now().Add(flushDelay)
+	horizon := time.Now().Add(flushDelay / 2)
 	for target, queue := range m.outgoing {
 		if queue.dueTime.After(horizon) {
 			m.scheduleFlush(queue.dueTime)
@@ -182,7 +178,8 @@ func (m *Mempool) flushBatches() {
 				continue
 			}
 			for _, peer := range peers {
-				outgoing[route{peer, proposer}] = append(outgoing[route{peer, proposer}], local...)
+				target := route{peer: peer, destination: proposer}
+				outgoing[target] = append(outgoing[target], local...)
 			}
 		}
 		if hop, found := m.host.SelectNextHop(); found && len(indirect) > 0 {
@@ -263,13 +260,13 @@ func (m *Mempool) routeBatch(from p2p.ID, batch *mempoolpb.Batch, costBytes int)
 		if batch.BackupId != 0 && destination == m.host.GetValidator() {
 			peers = m.host.GetValidatorPeers(destination)
 		}
+		delay, isDeferred := flushDelay, batch.BackupId != 0 && m.isDeferrable(destination, index, len(batch.Destinations))
+		if isDeferred {
+			delay = maxDeferralIntervals * m.blockInterval
+		}
 		for _, peer := range peers {
-			delay := flushDelay
-			if batch.BackupId != 0 && (index >= countUrgent(len(batch.Destinations)) || m.host.IsRelay(peer)) {
-				delay = m.blockInterval / deferralDivisor
-			}
 			if peer != from {
-				m.queueForRelay(route{peer, destination}, batch.Transactions, costBytes, time.Now().Add(delay))
+				m.queueForRelay(route{peer, destination, isDeferred}, batch.Transactions, costBytes, time.Now().Add(delay))
 			}
 		}
 	}

@@ -48,9 +48,9 @@ func (c *congestion) recordBlock(blockBytes, localBytes int) {
 }
 
 // computeResendBytes returns how much a node may forward again after a block: its share of the recent blocks, applied
-// to the largest block. All nodes together then send about one such block, however large their backlogs are.
+// to half of the largest. All nodes together then send about one such block, however large their backlogs are.
 func (c *congestion) computeResendBytes(maxBlockBytes int) int {
-	return int(float64(maxBlockBytes) * (c.drainBytes + shareOffsetBytes) / (c.blockBytes + shareOffsetBytes))
+	return int(float64(maxBlockBytes/2) * (c.drainBytes + shareOffsetBytes) / (c.blockBytes + shareOffsetBytes))
 }
 
 // isLinkCongested ignores late blocks while they are too small to fill a link.

@@ -174,10 +174,10 @@ func TestNodesShareTheResendBudget(t *testing.T) {
 		onlyLoaded.recordBlock(size, size)
 		oneOfMany.recordBlock(size, size/nodeCount)
 	}
-	require.InDelta(t, maxBlockBytes, onlyLoaded.computeResendBytes(maxBlockBytes), 1)
+	require.InDelta(t, maxBlockBytes/2, onlyLoaded.computeResendBytes(maxBlockBytes), 1)
 	totalBytes := nodeCount * oneOfMany.computeResendBytes(maxBlockBytes)
-	require.Greater(t, totalBytes, maxBlockBytes)
-	require.Less(t, totalBytes, 2*maxBlockBytes, "one empty block must not release every backlog")
+	require.Greater(t, totalBytes, maxBlockBytes/2)
+	require.Less(t, totalBytes, maxBlockBytes, "one empty block must not release every backlog")
 }
 
 func TestForwardThroughRelayToProposersUntilCommitted(t *testing.T) {

@@ -72,7 +72,6 @@ func (m *Mempool) Replicate(ctx context.Context, transactions [][]byte) error {
 	for batch := range splitBatches(transactions, maxBackupBatchBytes) {
 		m.markForwarded(batch)
 		proposers := m.options.GetUpcomingProposers(targetProposerCount)
-		m.forwardDirectly(batch, proposers)
 		if err := m.replicateBatch(ctx, batch, proposers); err != nil && !m.hasOwnQuorum.Load() {
 			sendSignal(m.replication.repairSignal)
 			return err

@@ -12,6 +12,7 @@ import (
 
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/chain/chaintest"
+	"github.com/haltsafe/haltsafe/internal/mempool/mempoolpb"
 	"github.com/haltsafe/haltsafe/internal/p2p"
 	"github.com/haltsafe/haltsafe/internal/p2p/p2ptest"
 )
@@ -113,17 +114,24 @@ func TestTransactionsBypassSilentHolderWithoutWaitingForABlock(t *testing.T) {
 	waitForReap(t, mempools[18], "1 0 0", "1 1 0")
 }
 
-func TestTransactionReachesProposerThatNoHolderReaches(t *testing.T) {
-	var partition p2ptest.Partition
-	mempools, _ := startMempools(t, 3, func(index int, options *Options) {
-		options.GetUpcomingProposers = func(int) []chain.Address { return []chain.Address{getTestValidator(2)} }
-		options.IsCurrent = func() bool { return index == 1 }
-	}, partition.Install)
-	waitForBackup(t, mempools[0], "malformed")
-	partition.Cut(func(first, second int) bool { return first == 1 && second == 2 })
-	submitAll(t, mempools[0], "1 0 0")
-	waitForBackup(t, mempools[0], "1 0 0")
-	waitForReap(t, mempools[2], "1 0 0")
+func TestLaterProposerGetsWhatTheEarlierBlockLacks(t *testing.T) {
+	mempools, _ := startMempools(t, 2, func(_ int, options *Options) {
+		options.GetUpcomingProposers = func(int) []chain.Address { return []chain.Address{getTestValidator(1)} }
+	})
+	holder, state := mempools[0], newState(0)
+	state.Params.BlockIntervalMs = time.Hour.Milliseconds()
+	holder.Update(state, nil)
+	receiveBackup := func(texts ...string) {
+		destinations := encodeDestinations([]chain.Address{getTestValidator(2), getTestValidator(1)})
+		batch := &mempoolpb.Batch{BackupId: 1, Destinations: destinations, Transactions: toBytes(texts...)}
+		require.NoError(t, holder.handleBatch(p2p.ID{1}, chain.MustMarshal(batch)))
+	}
+	receiveBackup("1 0 0", "2 0 0")
+	holder.ObserveProposal(toBytes("1 0 0"))
+	waitForReap(t, mempools[1], "2 0 0")
+	receiveBackup("3 0 0")
+	holder.SetRound(1)
+	waitForReap(t, mempools[1], "2 0 0", "3 0 0")
 }
 
 func waitForBackup(t *testing.T, mempool *Mempool, text string) {

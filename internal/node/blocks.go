@@ -116,6 +116,7 @@ func (n *node) receiveBlock(id chain.BlockID, encoded []byte) {
 		if err != nil {
 			return nil
 		}
+		n.mempool.ObserveProposal(block.Transactions)
 		return n.storeCandidate(height, received)
 	})
 }
@@ -208,6 +209,7 @@ func (n *node) publishProposal(proposal chain.SignedMessage) {
 		n.gossip.PublishProposal(proposal, nil)
 	case held.parts != nil:
 		n.gossip.PublishProposal(proposal, held.parts)
+		n.mempool.ObserveProposal(held.block.Transactions)
 	default:
 		n.startTask(func() error {
 			n.gossip.PublishProposal(proposal, gossip.SplitBlock(held.encoded))
