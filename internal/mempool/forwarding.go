@@ -79,14 +79,17 @@ func (f *forwarding) queueForForwarding(local *entry) {
 }
 
 // markForwarded takes transactions out of the queue, because the holder of their backup forwards them. It must precede
-// the choice of proposers, or blocks that commit in between would postpone the next attempt.
-func (m *Mempool) markForwarded(transactions [][]byte) {
+// the choice of proposers, or blocks that commit in between would postpone the next attempt. On a backlogged node it
+// reports false, and they wait for their turn in the resend budget.
+func (m *Mempool) markForwarded(transactions [][]byte) bool {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	for _, transaction := range transactions {
 		if found := m.findEntry(transaction); found != nil && found.isQueued {
 			found.isQueued = false
-			found.forwardedHeight = m.height
+			if !m.isBacklogged {
+				found.forwardedHeight = m.height
+			}
 		}
 	}
 	m.queued = slices.DeleteFunc(m.queued, func(queued *entry) bool { return !queued.isQueued })
@@ -94,6 +97,7 @@ func (m *Mempool) markForwarded(transactions [][]byte) {
 		m.flushTimer.Stop()
 		m.flushTime = time.Time{}
 	}
+	return !m.isBacklogged
 }
 
 // hasMissedProposers reports whether a local transaction has waited for all the proposers that it was first sent to.

@@ -38,6 +38,8 @@ type congestion struct {
 	drainBytes, blockBytes float64
 	// refusedPriority is the highest fee per byte that is refused, or negative infinity.
 	refusedPriority float64
+	// isBacklogged is set while overdue transactions exceed the resend budgets of the next proposers.
+	isBacklogged bool
 	// gapUsage is an upper bound of the local entries behind a nonce gap.
 	gapUsage usage
 }

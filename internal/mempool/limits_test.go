@@ -127,3 +127,17 @@ func TestInvalidatedTransactionReleasesItsSenderAtOnce(t *testing.T) {
 	requireDropped(t, mempool, "1 2 0 transfer", "nonce_gap")
 	submitAll(t, mempool, "1 1 0 transfer")
 }
+
+func TestHolderForwardsNothingWhileTheOriginIsBacklogged(t *testing.T) {
+	mempool := startMempool(t, newOptions(&nonceApplication{}))
+	for sender := range 60 {
+		submitAll(t, mempool, newTransaction(sender, 0, 1, 65_000))
+	}
+	mempool.Update(newState(targetProposerCount+1), nil)
+	submitAll(t, mempool, "100 0 0")
+	require.False(t, mempool.markForwarded(toBytes("100 0 0")))
+
+	mempool.options.Application.(*nonceApplication).commitBlock(mempool, 4, mempool.List(50))
+	submitAll(t, mempool, "101 0 1")
+	require.True(t, mempool.markForwarded(toBytes("101 0 1")))
+}

@@ -70,8 +70,10 @@ type backupReply struct {
 // The caller must not modify transactions afterwards.
 func (m *Mempool) Replicate(ctx context.Context, transactions [][]byte) error {
 	for batch := range splitBatches(transactions, maxBackupBatchBytes) {
-		m.markForwarded(batch)
-		proposers := m.options.GetUpcomingProposers(targetProposerCount)
+		var proposers []chain.Address
+		if m.markForwarded(batch) {
+			proposers = m.options.GetUpcomingProposers(targetProposerCount)
+		}
 		if err := m.replicateBatch(ctx, batch, proposers); err != nil && !m.hasOwnQuorum.Load() {
 			sendSignal(m.replication.repairSignal)
 			return err
@@ -143,7 +145,7 @@ func (m *Mempool) findHolder(
 ) (holder p2p.ID, found bool) {
 	var delay time.Duration
 	if previous != (p2p.ID{}) {
-		if holder, found = request.waitForHolder(ctx, m.sendRequest(request, previous)); found {
+		if holder, found = request.waitForHolder(ctx, m.sendRequest(request, previous)+m.estimateRepairTime()); found {
 			return holder, true
 		}
 	}
@@ -164,6 +166,13 @@ func (m *Mempool) findHolder(
 		m.replication.isCutOff.Store(true)
 	}
 	return holder, found
+}
+
+// estimateRepairTime is the cost of a new holder, which must receive every local transaction.
+func (m *Mempool) estimateRepairTime() time.Duration {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return min(backupTimeout/2, time.Duration(m.local.bytes)*hedgeDelayPerByte)
 }
 
 // sendRequest returns the hedge delay.

@@ -49,8 +49,10 @@ func (m *Mempool) Update(state *chain.State, committed [][]byte) {
 	if len(m.received) > 0 {
 		sendSignal(m.receivedSignal)
 	}
+	hasMissed, resendBytes := m.hasMissedProposers(), m.computeResendBytes(m.maxBlockBytes)
+	m.isBacklogged = hasMissed && m.local.bytes > targetProposerCount*resendBytes
 	// The holder may confirm what it cannot or will not forward. A large pool is not worth moving on that suspicion.
-	if m.local.bytes <= maxBackupBatchBytes && m.hasMissedProposers() {
+	if m.local.bytes <= maxBackupBatchBytes && hasMissed {
 		m.replication.releaseHolder()
 	}
 
@@ -61,7 +63,7 @@ func (m *Mempool) Update(state *chain.State, committed [][]byte) {
 		// A proposer's CheckTx may refuse a transaction until it has seen all earlier ones.
 		forwardedHeight = m.height
 	}
-	m.requeueForwardedUpTo(forwardedHeight, m.computeResendBytes(m.maxBlockBytes))
+	m.requeueForwardedUpTo(forwardedHeight, resendBytes)
 }
 
 // isStillValid reports whether a transaction of the last block could execute in a later one.
