@@ -102,3 +102,18 @@ with and without that change: `steady.json` cut to 40 s, on 16 cores of the slow
 | Gradual | 0.54, 0.69, 0.66 | 2,362, 2,745, 2,662 | 1,757, 1,203, 1,434 |
 
 Throughput is the same within the noise, and blocks come sooner.
+
+## An estimate instead of the last size
+
+The limit was 1.25 times the last block, so one congested proposer sent it back to the floor, 14% above the load. Now each node keeps an estimate. A fast
+block can only raise it, a slow one lowers it by at most 30%, and a halt resets it. The duration starts at the proposal, so it includes dissemination.
+
+The floor is per block again. We removed its growth, put back half of it, and removed it once more. One run each, with other changes in the same builds:
+
+| Floor on a slow height | Primaries at 10 Mbit/s: blocks/s; tx/s | Offered 10,000 on one host: tx/s | 260 machines at 3,000: blocks/s |
+|---|---|---|---|
+| Up to twice | 0.56; 2,659 | 3,915 to 4,617 | |
+| Up to 1.5 times | 0.56; 2,302, on a noisy host | 2,825 to 3,445, likewise | 0.75 |
+| Fixed | 0.81; 2,747 | 2,525 to 3,527 | 0.88 to 0.96 |
+
+A growing floor helps a host that runs 400 processes, where a height has a large fixed cost. On real links each further 100 KB costs about 60 ms, and the chain stays slow.

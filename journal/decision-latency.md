@@ -55,3 +55,9 @@ overlap the wait for the precommits.
 They are not a delay in the node or the signer. We ran that scenario's last cut, which leaves `dc-a` with one replica of three for
 10 s, and read the history. Every request above 4 s was a primary's prevote, 28 in all, and each ended within 2 s of the cut's end.
 No majority was reachable from there, so waiting was the only safe answer. The standbys voted meanwhile.
+
+## Is the delay only for the benchmark machine?
+
+We replaced it by a rule without a timer: start at the prevote if the node had no idle time before the proposal, and otherwise at the decision (`bfbf230`).
+On 260 one-core machines at 3,000 tx/s, the median node then finished executing about 50 ms after its decision, against about 30 ms with the delay. One run each,
+in builds that differ in other ways. The delay already hides most of the checks there, so it stays.

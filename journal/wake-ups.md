@@ -33,3 +33,8 @@ answer a vote while it verifies a block.
 
 Designed in from the start, and not measured alone: TLS records of one batch leave in one system call, handlers run on the
 read goroutine, one timer per process checks all links, and repair timers are stopped while nothing waits.
+
+## With cores to spare
+
+Raw socket calls might only have served 400 processes on one host. We ran 8 validators at 300 tx/s on 32 cores, with and without them, side by side. CPU per node and
+block was 94, 84 and 100 ms against 101, 90 and 108. They save 7% there too, and stay. This includes the link emulation, and was not repeated on separate machines.

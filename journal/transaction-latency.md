@@ -1,0 +1,69 @@
+# From submission to commit
+
+## Problem and roofline
+
+With no fault at all, the slowest 1% of transfers took 5.1 s in `jisoo.json` and 5.8 s in `jisoo-internet.json`. The targets are 1.6 and 2.2 s,
+through every failover.
+
+A transfer must reach a proposer, wait for a proposal, and be decided. The unluckiest waits a whole interval, so the floor of the p99 is
+1 s, plus a one-way trip (50 or 100 ms), plus the first decision (about 100 or 165 ms): **1.15 and 1.27 s**. With today's first decisions, about
+0.3 and 0.5 s, it is 1.35 and 1.6 s. A transfer that misses one block is therefore late, and the p99 allows 1.8 and 2.7 s of traffic to do so.
+
+Four things made them miss.
+
+- Each batch went through another random relay, with no acknowledgement. Over half of the load comes from senders with more than a transfer
+  a second, and one lost or overtaken batch blocks all their later nonces.
+- One small block reset every node's size limit ([block-size.md](block-size.md)), so its backlog took several blocks.
+- After a small block, every node resent up to 2 MiB.
+- A cut-off node kept accepting, because a neighbor in its own site confirmed the backups.
+
+## The holder forwards
+
+The peer that stores the backup ([mempool-admission.md](mempool-admission.md)) is now also the first hop. That makes the hop acknowledged and
+ordered, and saves a message. It is a near relay, outside the node's site if there is one. After about 100 ms of silence the batch goes to 2, 4
+and 8 more, and the new holder gets everything again. A node whose transactions miss both proposers draws another holder.
+
+200 validators on one quiet 32-core machine, one short run each. `1d9ef6e` has the holder, the shared resend budget, earlier refusal and the new size
+limit; we did not measure those apart. Windows are 8 to 19 s. The host saturates at about 85%, which it reaches in most faults.
+
+| Window | p99, s: `9eaee96` | `1d9ef6e` | Refused; unanswered: `9eaee96` | `1d9ef6e` |
+|---|---|---|---|---|
+| `jisoo.json`, no fault | 5.1 | 1.46 | 0; 16 | 0; 0 |
+| dc-a cut from dc-b | 13.9 | 3.9 | 0; 173 | 2,485; 15 |
+| dc-a isolated, and its return | 13.3 | 4.9 | 2,073; 2,168 | 1,202; 721 |
+| `jisoo-internet.json`, no fault | 5.8 | 1.78 | 0; 0 | 0; 0 |
+| Primaries at 10 Mbit/s | 9.5 | 17.2 | 1; 198 | 11,134; 213 |
+
+CPU per node and block fell from 101 to 89 ms. In the last row blocks rose from 0.56 to 0.81 a second, but the backlog never cleared, and low fees waited.
+
+## A wrong guess: a second route
+
+A holder in dc-b cannot reach a proposer in dc-a during the cut, so origins also sent directly to the next proposer (`47087eb` has it). On 260
+one-core machines at 3,000 tx/s, that build made 0.75 blocks a second against 0.96. It had a larger size floor and another start of the signature checks too, but in nearly every
+height the last node to execute was an upcoming proposer, 0.2 to 1.1 s behind the median. **The proposer's core is the bottleneck**, and each packet counts.
+
+| Change | Effect on a proposer |
+|---|---|
+| No direct route; holders flush every 100 ms | At most 640 batches a second |
+| The holder keeps the second proposer's copy until the first block shows what is missing | It receives and checks one block of transactions, not two |
+| Checks gather for 50 ms | About 17 µs a signature, not 100 |
+| On one core, no checks between a decision and the end of its execution | With two threads on a busy host this only left blocks half empty, so it applies to one core alone |
+
+These effects are calculated, and were not timed separately. With 32 validators at 1,000 tx/s, where the host has CPU to spare, the p99 through both cuts and
+a power loss was 1.45 s, with 394 refused and 101 unanswered of 62,000.
+
+Not built: acknowledgements from proposers, which double their packets; and a cache of verified transactions, which no longer helps the next proposer now that it
+does not see the current block's.
+
+## Overload
+
+Twelve validators on three continents at 50 Mbit/s, offered 14,000 tx/s from the fifth second. One run each on a busy machine, the last two side by side.
+
+| | Committed tx/s | Blocks/s | Unanswered |
+|---|---|---|---|
+| Refusal at a backlog of four blocks, and the shared resend budget | 3,309 | 0.76 | 61,084 |
+| The hedge delay grows with the pool, which a new holder must receive | 4,859 | 0.90 | 3,883 |
+| Also, a backlogged node forwards new transactions only within its budget | 6,686 | 0.95 | 14 |
+
+Both were feedback loops: a slow reply moved a whole pool, and each resubmission by a client went to the proposers at once. The budget is a node's share of the
+recent blocks, so all nodes together send about one block whatever their backlogs are.
