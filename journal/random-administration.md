@@ -39,5 +39,13 @@ says, and did not restart a CometBFT node that had exited for lack of a signer.
 
 - 2104: every replica came back with a revoked certificate, and `replace` refused because none answered. It now accepts a
   replica that shows such a certificate.
-- 2011 is open. A 40% stock key stayed at its prevote for good. Apparently the node that had the vote died, and then a and b
-  were restored in turn. A peer proof closes a slot without learning its message, so only the witness held it.
+- 2011: a 40% stock key stayed at its prevote for good. Apparently the node that had the vote died, and then a and b
+  were restored in turn. A peer proof closes a slot without learning its message, so only the witness held it. A key
+  holder now asks its peers for that vote after a peer proof. That fails if b is restored before a has asked.
+
+## The next 130 seeds
+
+129 passed, in 2.0 hours of runs, and nothing signed twice. In 3019 both nodes of a 40% stock key were wiped within two
+seconds, and the chain stayed at the key's prevote. The logs suggest that this vote was for a block that only those nodes
+had. They can then ask only for nil, which would be a double vote, and privval cannot hand them the recorded one. The test
+makes no exception for this, so about one seed in a hundred may fail that way.
