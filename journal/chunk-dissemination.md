@@ -53,3 +53,34 @@ We kept the relays, their ranking and the vote aggregators, and took the grid's 
 | Chunk authentication | The proposer's node key signs the chunks' Merkle root. The restored block is checked against the unchanged block ID | The root in the block ID: it would make the coding a consensus rule again, with two codings to maintain |
 | TCP's window | A chunk fits nine packets, and any half of the chunks restores the block, so the first window of each connection suffices | Five connections: 85 ms faster in the simulator, for five times the sockets and handshakes |
 | The link's rate | Measured: a ping before and after each burst shows, by the receiver's clock, how much the uplink delayed it | A setting; an acknowledgement for each chunk, which doubles the messages |
+
+## What the first runs changed
+
+- **Votes.** One aggregator that sends a whole quorum to 63 relays uploads 2.7 MB at 1,000 validators, in three TCP windows. Aggregators
+  now stream their share to all relays, and each relay forms its own quorum. Voters then need not agree on aggregators at all.
+- **Statements fed the overload that asked for them.** At 260 nodes a slow block made every node poll every validator each second, which
+  took 37% of all node CPU and held the chain at 0.03 blocks/s. A live chain now polls only the heaviest 75%, at a rate that falls with
+  the number of statements.
+- **The rate estimate fell to its floor on a busy machine**, where pings wait for the processor. Our first fix raised the tolerance by the
+  observed noise, and the estimate ran to its ceiling instead. A noisy sample now moves it toward the default.
+- **Ping timeouts of 4.5 s kept an overloaded network of 136 nodes from starting** for three minutes: it closed over 7,000 links and redid
+  their handshakes. Timeouts now grow with the delay of recent pongs.
+- **Four validators throttled to 10 Mbit/s halved the pace.** Their precommits came just within the proposer's one-second window, so
+  every height waited, blocks doubled, and they fell further behind. A congested node now says so, and is not waited for.
+- **Wake-ups, not bytes, limit one machine.** A node sends 177 messages a block instead of 43. On 32 cores, one 25 s run each of
+  `jisoo.json` without faults took 94 ms of CPU per node and block against the first release's 62, and decided in 537 ms against 261
+  at the median. The figure includes the signer's new proofs. Rarer pings, batches for children and a parts hash without a large buffer
+  followed, and were not measured apart.
+- **On one-core machines the next two proposers were the slowest nodes of nearly every height**, by 0.4 to 1.2 s, because every
+  transaction converges on them. Sending transactions straight from every node made it worse: about 0.75 blocks/s against 0.96.
+
+## Proposers
+
+| Option | Verdict |
+|---|---|
+| Remember who failed | Not enough alone: 27% of the stake can be 180 validators, each with one turn in hundreds of blocks. Kept for the large ones |
+| A propose timeout near the usual duration of a round | Chosen, for a height's first three timeouts. A nil prevote costs no key its place in a commit |
+| Make up lost time | Chosen, up to four intervals instead of 40% of one |
+| A skip instead of two nil votes | Only after a halt, because a wrong skip costs the key a block. With the shorter timeout, `bare-quorum-slow-links.json` went from 33 to 20 s |
+
+`misbehavior/withhold.json` made 0.98 and 0.96 blocks/s in two runs.

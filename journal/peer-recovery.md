@@ -20,6 +20,9 @@ peers for its block. Rounds timed out first. An overdue height now floods its pr
 A node with at most 16 peers floods new votes too. Doing that at 1,000 validators would send every vote over every link, so larger
 networks keep the inventories.
 
+Flooding alone left `bare-quorum-slow-links.json` at 40 s. The log showed why: the first block after the halt held the whole backlog, 700 KB, which
+takes six round trips for each hop. Blocks now start at 8 KiB after a halt, which gave 22 to 29 s on three seeds.
+
 ## Block time
 
 A node used to prevote a block from the future if more than a third had. Two of four clocks that were 400 days fast for 6 s then

@@ -54,3 +54,5 @@ collectors' poll, which has another nonce. So this needs both a liar and relays 
 A node without a key delayed a cold start by over a minute with 1,000 challenges a second. The only limit was per peer, and relays
 merged everyone's traffic. Now the origin signs each message, and each hop charges the origin's validator before it verifies. Anyone can
 replay a validator's old messages to empty its budget, so only messages with a new sequence number and a current height use that budget.
+
+The rates above were later reduced, to 4 collectors and partial polls: see [chunk-dissemination.md](chunk-dissemination.md).

@@ -237,6 +237,15 @@ func (g *Gossip) listUsableRelays() []p2p.ID {
 // uplink is busy, so it is none. A few chunks go to relays that seem to withhold, which lets them prove otherwise.
 func (g *Gossip) selectRoots(chunkCount int) (roots []p2p.ID) {
 	usable := shuffleIDs(excludeID(g.listUsableRelays(), g.host.ID()))
+	if !g.router.hasFewPeers() { // The next proposers are busy receiving transactions.
+		proposers := g.selectProposers(g.next.Validators, 0, commitCollectorCount)
+		others := slices.DeleteFunc(slices.Clone(usable), func(id p2p.ID) bool {
+			return g.peers[id] != nil && slices.Contains(proposers, g.peers[id].Validator)
+		})
+		if maxRootShare*len(others) >= len(g.host.Relays()) {
+			usable = others
+		}
+	}
 	if len(usable) == 0 {
 		return nil
 	}
