@@ -66,7 +66,7 @@ type poller struct {
 	replayable map[chain.Address]signedStatement
 	// lastRequest is this node's latest own challenge in the current demand, or nil.
 	lastRequest *request
-	// isRenewed is set from a decision until the next challenge, which then needs only a quorum.
+	// isRenewed is set from a proposal or decision until the next challenge, which then needs only a quorum.
 	isRenewed bool
 	// The times are of platform.ReadBootClock. Zero means never.
 	// quorumAt is when a quorum last answered, or the demand began.
