@@ -92,3 +92,6 @@ The first million then had 12 failures, none a double signature or a fork.
 | 1 | Two migrating keys needed four attestations, and the limit was three | Two per attester |
 | 1 | An intended wait, whose report an older one overtook | It is repeated |
 | 1 | Every proposer waited for the block of an invented polka, and a validator timed out first | The wait counts from the polka |
+
+The gate's fix was incomplete, as one seed of the second million showed: a lagging node still added an interval for each block that it caught up.
+No block up to the statements' own height adds one now.

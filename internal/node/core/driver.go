@@ -160,8 +160,8 @@ func (d *Driver) runMachine(event consensus.Event) {
 // evaluateStatements recomputes all that follows from the statements and the time.
 func (d *Driver) evaluateStatements() {
 	d.updateOwnStatement()
-	d.gate.observeStatements(d.state, d.statements)
 	d.freshness.observeStatements(d.state, d.statements)
+	d.gate.observeStatements(d.state, d.statements, d.freshness.lag)
 	if d.key.markHeight <= d.state.Height+1 {
 		d.freshness.confirmState(d.state, d.statements, d.isHalted(d.now))
 	}

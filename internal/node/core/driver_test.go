@@ -143,6 +143,14 @@ func TestBlockThatMayPredateStatementsDoesNotExtendGate(t *testing.T) {
 	require.True(t, gate.isOpen(n.now+2*time.Second, time.Second))
 }
 
+func TestCatchingUpToStatementsDoesNotExtendGate(t *testing.T) {
+	n := startTestNode()
+	n.receiveStatements(4, 0, newStatementAt(firstHeight+3))
+	n.advanceTime(3 * time.Second)
+	n.driver.gate.observeCommits(n.now, 3, time.Second)
+	require.False(t, n.driver.gate.isOpen(n.now, time.Second))
+}
+
 func TestBlockThatHonestValidatorCommittedPassesGate(t *testing.T) {
 	n := startTestNode()
 	n.receivePrecommits()

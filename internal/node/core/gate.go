@@ -17,8 +17,8 @@ const (
 // can be of any age: signers return them in the middle of an outage, and the chain must stay halted
 // then. The delay costs nothing, because the next block needs that quorum too.
 type CommitGate struct {
-	// isStated says that statements have raised quorumTime since the last commit. The next block may predate them.
-	isStated bool
+	// olderBlockCount is the number of blocks to come that may predate the statements behind quorumTime.
+	olderBlockCount int64
 	// quorumTime is the latest time at which more than two thirds of the power could vote.
 	quorumTime time.Duration
 	// pathDelay is the time that the statements of that quorum take to arrive.
@@ -48,10 +48,9 @@ func newCommitGate() CommitGate { return CommitGate{quorumTime: never} }
 // observeCommits keeps a chain at full pace free of statements: a quorum signs each block about an
 // interval after the previous one, however late this node receives them.
 func (g *CommitGate) observeCommits(now time.Duration, blockCount int64, interval time.Duration) {
-	if g.isStated && blockCount > 0 {
-		g.isStated = false
-		blockCount--
-	}
+	olderCount := min(blockCount, g.olderBlockCount)
+	g.olderBlockCount -= olderCount
+	blockCount -= olderCount
 	if g.quorumTime != never {
 		g.quorumTime = min(now, g.quorumTime+time.Duration(blockCount)*interval)
 	}
@@ -59,7 +58,7 @@ func (g *CommitGate) observeCommits(now time.Duration, blockCount int64, interva
 
 // observeStatements also accepts a quorum of the next validator set, which is all that the chain needs
 // in order to continue: a validator that leaves the set may stop right after its last precommit.
-func (g *CommitGate) observeStatements(state *chain.State, table statementTable) {
+func (g *CommitGate) observeStatements(state *chain.State, table statementTable, lag int64) {
 	getVotingTime := func(summary statementSummary) time.Duration { return summary.lastVotingTime }
 	latestTime := never
 	for _, validators := range []*chain.ValidatorSet{state.Validators, state.NextValidators} {
@@ -76,7 +75,9 @@ func (g *CommitGate) observeStatements(state *chain.State, table statementTable)
 			return -summary.delay.getDelay()
 		}, validators.HasQuorum)
 	}
-	g.isStated = g.isStated || latestTime > g.quorumTime
+	if latestTime > g.quorumTime {
+		g.olderBlockCount = max(lag, 0) + 1
+	}
 	g.quorumTime = max(g.quorumTime, latestTime)
 }
 
