@@ -145,9 +145,9 @@ func TestBlockThatMayPredateStatementsDoesNotExtendGate(t *testing.T) {
 
 func TestCatchingUpToStatementsDoesNotExtendGate(t *testing.T) {
 	n := startTestNode()
-	n.receiveStatements(4, 0, newStatementAt(firstHeight+3))
+	n.receiveStatements(4, 0, newStatementAt(firstHeight+9))
 	n.advanceTime(3 * time.Second)
-	n.driver.gate.observeCommits(n.now, 3, time.Second)
+	n.driver.gate.observeCommits(n.now, 9, time.Second)
 	require.False(t, n.driver.gate.isOpen(n.now, time.Second))
 }
 

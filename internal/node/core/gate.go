@@ -1,6 +1,7 @@
 package core
 
 import (
+	"math"
 	"time"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
@@ -76,7 +77,10 @@ func (g *CommitGate) observeStatements(state *chain.State, table statementTable,
 		}, validators.HasQuorum)
 	}
 	if latestTime > g.quorumTime {
-		g.olderBlockCount = max(lag, 0) + 1
+		g.olderBlockCount = lag + 1
+		if lag > 1 {
+			g.olderBlockCount = math.MaxInt64 // The lag is only a lower bound.
+		}
 	}
 	g.quorumTime = max(g.quorumTime, latestTime)
 }
