@@ -122,11 +122,16 @@ func startNetwork(t *testing.T, nodeCount int) *testNetwork {
 	return network
 }
 
+// networkSlots bounds the networks that share this process. All at once make thousands of handshakes.
+var networkSlots = make(chan struct{}, 3)
+
 // newNetwork returns hosts that are not running yet. Node IDs ascend with the validator index, so both rank alike.
 func newNetwork(
 	t *testing.T, nodeCount int, edit func(int, *p2p.Options), hooks map[int]Hooks,
 ) (*testNetwork, []*p2p.Host) {
 	t.Parallel()
+	networkSlots <- struct{}{}
+	t.Cleanup(func() { <-networkSlots })
 	network := &testNetwork{Chain: chaintest.NewChain(slices.Repeat([]int64{1}, nodeCount)...), t: t}
 	hosts := p2ptest.NewHosts(t, nodeCount, network.partition.Install, edit, func(index int, options *p2p.Options) {
 		p2ptest.Endorse(options, network.Keys[network.State.Validators.At(index).PublicKey])

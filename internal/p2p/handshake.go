@@ -88,6 +88,7 @@ func (h *Host) performHandshake(
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
+	startedAt := time.Now()
 	stopAbort := context.AfterFunc(ctx, func() { _ = socket.Close() })
 	h.handshakeSemaphore <- struct{}{}
 	err := conn.authenticate(expected)
@@ -104,6 +105,7 @@ func (h *Host) performHandshake(
 		return nil, fmt.Errorf("handshake with %s: %w", conn.Address, err)
 	}
 	conn.ConnectedAt = h.now()
+	conn.handshakeDuration = time.Since(startedAt)
 	return conn, nil
 }
 

@@ -1,6 +1,7 @@
 package p2p
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"sync/atomic"
@@ -40,6 +41,8 @@ var errSilent = errors.New("peer is silent")
 type liveness struct {
 	// intervalScale grows with the network, which bounds a relay's rate of pings.
 	intervalScale int32
+	// handshakeDuration stands in for the round-trip time until the first pong.
+	handshakeDuration time.Duration
 	// Both are reset by anything that the peer sends. unansweredTicks counts from 1, starting at a ping.
 	silentTicks, unansweredTicks atomic.Int32
 	// ageTicks and surplusTicks belong to the maintenance goroutine.
@@ -49,7 +52,7 @@ type liveness struct {
 // scaleLimit grows while pongs are slow. An overloaded network would otherwise add a reconnection of every link to its
 // load. A cut sends no pongs, so it is still noticed in time.
 func (c *connection) scaleLimit(ticks int32) int32 {
-	delay := time.Duration(c.roundTrip.Load() + pongDelayFactor*c.host.pongDelay.Load())
+	delay := time.Duration(cmp.Or(c.roundTrip.Load(), 2*int64(c.handshakeDuration)) + pongDelayFactor*c.host.pongDelay.Load())
 	return ticks*min(c.intervalScale, maxTimeoutScale) + int32(min(delay, maxExtraTimeout)/tickInterval)
 }
 
