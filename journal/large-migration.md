@@ -91,3 +91,7 @@ hellos, reports, reads and votes repeat at growing intervals. In the next run ea
 about 100 s. The changes were not measured apart, and that run was stopped before the chain started.
 
 The nodes then held 168,000 sockets and opened 4,600 a second, which left a replica about a twentieth of a core.
+
+Back-off was not enough. On 9915773, on an idle machine with 32 cores, `haltsafe scenario run scenarios/migration-600.json` was at height 0 after
+three minutes in three runs of three, with about 30 cores busy and no key unfenced. 229d78f was not rerun there, so a regression is possible but
+not shown. The nodes' dialing of each other is the suspect; it has not been profiled.
