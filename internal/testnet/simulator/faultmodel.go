@@ -134,11 +134,16 @@ func (w *world) getWorstState(validator *validator) protocol.KeyState {
 	return max(floor, slices.Min(states))
 }
 
-// getMajorityState returns the best state that a majority of the replicas has.
+// getMajorityState returns the best state that a majority of the replicas has. A replica whose clone the latest claim
+// lists is in no majority.
 func (c *cluster) getMajorityState(validator *validator) protocol.KeyState {
 	states := make([]protocol.KeyState, len(c.replicas))
+	claim := c.replicas[0].world.ledger.getLatestState().Claims.Get(validator.publicKey).Latest
 	for index, process := range c.replicas {
-		if process.isUp {
+		isDisplaced := !c.hasConfirmedMove && slices.ContainsFunc(c.removedClones, func(clone *replicaProcess) bool {
+			return clone.identity != process.identity && clone.identity == claim.GetMember(index).Identity
+		})
+		if process.isUp && !isDisplaced {
 			states[index] = process.getKeyStatus(validator).State
 		}
 	}
