@@ -1,5 +1,7 @@
 # Blocks: erasure-coded shards, not compact blocks
 
+This page describes the first release. [chunk-dissemination.md](chunk-dissemination.md) records what has changed since.
+
 ## Problem
 
 Every node needs each 600 KB block. Either the block carries the transactions, or a gossiped mempool delivers them beforehand and the

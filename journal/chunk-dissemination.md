@@ -84,3 +84,32 @@ We kept the relays, their ranking and the vote aggregators, and took the grid's 
 | A skip instead of two nil votes | Only after a halt, because a wrong skip costs the key a block. With the shorter timeout, `bare-quorum-slow-links.json` went from 33 to 20 s |
 
 `misbehavior/withhold.json` made 0.98 and 0.96 blocks/s in two runs.
+
+## Measured on 260 one-core machines
+
+One run of each table, with wide-area delay and loss. The worst key signed 100% of the blocks in both.
+
+| Offered tx/s (9162455) | Blocks/s | Committed tx/s | Decision p50; p99 (ms) | Transaction p99 (s) |
+|---|---|---|---|---|
+| 1,500 | 1.00 | | 469; 636 | 1.64 |
+| 3,000 | 1.00 | 3,016 | 635; 811 | 1.88 |
+| 5,000 | 0.43 | 1,819 | | |
+| 7,000 | 0.60 | 2,848 | | |
+| 10,000 | 0.63 | 2,819 | | |
+
+The busiest node sent 2.26 MB a block.
+
+| 3,000 tx/s and 1% loss (84127db) | Blocks/s | Committed tx/s | Decision p50; p99 (ms) | Transaction p99 (s) |
+|---|---|---|---|---|
+| 20 s without a fault | 1.00 | 3,001 | 654; 855 | 3.3 |
+| 25 s that include a 12 s partition of the data centers | 0.92 | 2,781 | 710; 1,152 | 16.6 |
+| 50 s that include a 12 s power loss of one data center | 0.40 | 1,180 | 1,017; 2,307 | 45.6 |
+
+## Targets missed or not measured
+
+- The decision's p99 at 3,000 tx/s is above the target of 750 ms, and offered load beyond capacity lowers the committed rate.
+- The window with the power loss fails the pace check. We did not profile that run. Clients resubmitted 292,268 times for 299,850
+  transactions, and in earlier runs such a backlog overloaded the next proposers, so look there first.
+- None of these runs is the full `jisoo-internet.json`. At half its size on a shared host, failovers and throttled primaries kept the
+  pace, but four throttled outsiders gave 0.64 blocks/s (host 77% busy) and links of 30 Mbit/s gave 0.52 (85% busy).
+- Not measured with chunks: 1,000 validators, other stake distributions and geographies, and 27% of the stake withholding at full size.

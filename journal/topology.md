@@ -1,5 +1,7 @@
 # Topology: a few nodes are relays
 
+This page describes the first release. [chunk-dissemination.md](chunk-dissemination.md) records what has changed since.
+
 ## Problem
 
 A full mesh has 33,670 connections at 260 nodes and 499,500 at 1,000. Each needs a handshake, buffers and keepalives, because

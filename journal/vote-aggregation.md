@@ -1,5 +1,7 @@
 # Votes: aggregated, not sent to everyone
 
+This page describes the first release. [chunk-dissemination.md](chunk-dissemination.md) records what has changed since.
+
 ## Problem
 
 Sending each vote to every node takes one hop, but at 260 nodes it is 520 messages per node and block, and at 1,000 it needs a full
