@@ -97,7 +97,8 @@ One run of each table, with wide-area delay and loss. The worst key signed 100% 
 | 7,000 | 0.60 | 2,848 | | |
 | 10,000 | 0.63 | 2,819 | | |
 
-The busiest node sent 2.26 MB a block.
+The busiest node sent 2.26 MB a block. CometBFT v0.40.1 (`cometbench`, profile `batched`, one run) on 200 of the same machines, without
+standbys or remote signers, made 0.93 blocks/s at 1,500 tx/s (decision 983; 1,332 ms). At 3,000 it made 0.27 and committed 1,672 tx/s.
 
 | 3,000 tx/s and 1% loss (84127db) | Blocks/s | Committed tx/s | Decision p50; p99 (ms) | Transaction p99 (s) |
 |---|---|---|---|---|
