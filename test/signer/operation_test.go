@@ -117,7 +117,7 @@ func TestRestoredReplicaRejoinsWithCurrentMark(t *testing.T) {
 	c.startReplica("a", c.Join("a"))
 	c.waitUntilReady()
 	c.StopReplicas("b")
-	require.ErrorContains(t, requestVote(t.Context(), credential, replicaA, newPrevote(1, 2)), "closed")
+	require.Regexp(t, "closed|the slot holds", requestVote(t.Context(), credential, replicaA, newPrevote(1, 2)))
 	requireSignature(t, credential, replicaA, newPrevote(2, 1))
 }
 

@@ -16,6 +16,8 @@ import (
 const (
 	// tickInterval is the period of ticks while the driver needs statements.
 	tickInterval = 500 * time.Millisecond
+	// minPauseDuration without an event, while ticks are due, means that the process was paused.
+	minPauseDuration = 4 * tickInterval
 	// Statements confirm the node's height for the halt timeout plus statementMargin.
 	statementMargin = 4 * time.Second
 )
@@ -40,6 +42,8 @@ type Driver struct {
 	condition  Condition
 	statements statementTable
 	key        keyRecord
+	// resumeTime is the end of the last pause of this process.
+	resumeTime time.Duration
 	// deferredCommit is the decision that waits at the gate, or nil.
 	deferredCommit *chain.VoteGroup
 
@@ -82,6 +86,9 @@ func NewDriver(now time.Duration, config Config) *Driver {
 
 // Handle processes event at the time now, and returns the effects in a new slice.
 func (d *Driver) Handle(now time.Duration, event Event) []Effect {
+	if d.hasDemand && now-d.now > minPauseDuration {
+		d.resumeTime = now
+	}
 	d.now = now
 	d.effects = nil
 	switch event := event.(type) {
@@ -94,7 +101,7 @@ func (d *Driver) Handle(now time.Duration, event Event) []Effect {
 	case Statements:
 		for _, statement := range event.Statements {
 			if statement.SignedAfter >= d.startTime {
-				d.statements.addStatement(now, statement)
+				d.statements.addStatement(now, d.resumeTime, statement)
 			}
 		}
 		d.evaluateStatements()
@@ -204,7 +211,7 @@ func (d *Driver) updateOwnStatement() {
 		d.emitEffect(SetOwnStatement{Statement: statement})
 	}
 	statement.SignedAfter = d.now
-	d.statements.addStatement(d.now, statement)
+	d.statements.addStatement(d.now, d.resumeTime, statement)
 }
 
 // computePrecommitBound relies on the signer, since the node's own disk may be old. The session keeps

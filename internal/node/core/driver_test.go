@@ -87,8 +87,10 @@ func newStatementAt(height int64) Statement {
 }
 
 func (n *testNode) advanceTime(duration time.Duration) {
-	n.now += duration
-	n.handleEvent(Tick{Condition: readySigner})
+	for endTime := n.now + duration; n.now < endTime; {
+		n.now = min(endTime, n.now+500*time.Millisecond)
+		n.handleEvent(Tick{Condition: readySigner})
+	}
 }
 
 func (n *testNode) getStatus() Status {
@@ -277,4 +279,15 @@ func TestNodeAtHaltHeightNoticesThatTheChainMayHaveContinued(t *testing.T) {
 	require.Equal(t, Status{IsAtHaltHeight: true, IsHalted: true}, n.getStatus())
 	n.receiveStatements(2, 0, newStatementAt(firstHeight+1))
 	require.Equal(t, Status{IsAtHaltHeight: true, IsCatchingUp: true}, n.getStatus())
+}
+
+func TestOwnPauseDoesNotCountAsLinkDelay(t *testing.T) {
+	n := startTestNode()
+	n.receivePrecommits()
+	for range 5 {
+		n.advanceTime(time.Second)
+		n.now += 11 * time.Second
+		n.receiveStatements(4, 11*time.Second, newStatementAt(firstHeight))
+	}
+	require.Zero(t, n.commitHeight)
 }

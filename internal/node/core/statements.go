@@ -50,10 +50,13 @@ func (t statementTable) getSummary(validator chain.Address) statementSummary {
 	return emptySummary
 }
 
-func (t statementTable) addStatement(now time.Duration, statement Statement) {
+func (t statementTable) addStatement(now, resumeTime time.Duration, statement Statement) {
 	summary := t.getSummary(statement.Validator)
 	summary.lastSeenTime = max(summary.lastSeenTime, statement.SignedAfter)
-	summary.delay.addStatement(now, statement.SignedAfter)
+	// The age of an earlier statement includes this node's own pause, which is no link delay.
+	if statement.SignedAfter >= resumeTime {
+		summary.delay.addStatement(now, statement.SignedAfter)
+	}
 	summary.maxHeight = max(summary.maxHeight, statement.Height)
 	if statement.CanVote {
 		summary.lastVotingTime = max(summary.lastVotingTime, statement.SignedAfter)
