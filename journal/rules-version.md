@@ -35,3 +35,6 @@ Killing real processes at a random moment reaches "locked, and one height apart"
 builds a 60-line observer into both trees, which records each signature and kills a signer at the instant that its precommit is
 durable but not yet handed out. Three of four keys are then locked on a block of which no precommit exists outside the
 signers' logs, and the test requires that exactly this block commits after the upgrade.
+
+Three changes without a migration each made it fail: a field added to the application's header, a genesis field without `omitempty`, and another
+checksum polynomial in the signer's log. The second passed the restart, because nodes cache the genesis hash, and failed only when a new node synced.

@@ -91,3 +91,12 @@ and 10 for hashing and scalars.
 | Eight lanes of AVX-512 IFMA for square roots and buckets | 5.3 µs against the library's 29 without expanded keys, at 667 signatures; one run of a prototype on a busy machine | It needs assembly of our own beside a portable copy of the same logic. The project is written in Go, with each piece of logic once, so the prototype was deleted. |
 
 The first two together would take a node from 60 to about 50 ms, and the third to about 38. None reaches 33.5 with the relays and signers.
+
+## With chunks, statements and verifying signers
+
+One run of `thousand-loaded.json` on 83992eb: 48 eight-core machines with about 22 nodes each, three regions, 1,500-byte packets, no cap, and the
+operator's sites in one region. All 52 histories were collected, with no conflict among 135,968 signatures. It made 0.48 blocks/s, where c5a696b had
+made 1.00 on 42 such machines. CPU per node and block rose from 0.12 to 0.29 s, of which the signers take 0.03, and the busiest node still sent 15.5 MB
+a block, with 2,614 writes against a mean of 140. So the relays' load was not spread at this size, probably because votes still pass through them.
+That is a guess: the run was not profiled, and the packet size may differ between the two. A run on 1,000 one-core machines would have cost about 300
+core-hours to show the same, so it waits for a fix.
