@@ -360,8 +360,8 @@ Commit 7b15cea, on ten 8-core machines. Each part ran once. None had a fork, or 
 | The five rewritten scenarios as 229d78f had them | All wait, as intended, and so miss their live windows |
 
 `alternating-minorities` failed again, with one commit 0.1 s after a node woke: the first fix took the receiver's own pause for link delay.
-It had been accepted on a reading and one passing run. With the second fix the scenario passed 24 of 24 runs, and the six recorded tests
-and five other scenarios passed. The rest was not repeated. Minorities that alternate through cuts instead of pauses were not tried.
+It had been accepted on a reading and one passing run. With the second fix, e042174, it passed 21 of 21 runs, and the six recorded tests
+and five other scenarios passed. The rest was not repeated. With cuts instead of pauses it passed 4 of 4 runs.
 
 Later changes to tests, most of them after a failure:
 
