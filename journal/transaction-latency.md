@@ -67,3 +67,24 @@ Twelve validators on three continents at 50 Mbit/s, offered 14,000 tx/s from the
 
 Both were feedback loops: a slow reply moved a whole pool, and each resubmission by a client went to the proposers at once. The budget is a node's share of the
 recent blocks, so all nodes together send about one block whatever their backlogs are.
+
+## The final design misses its targets in faults
+
+`83992eb` against the baseline `85867cb`, 200 validators at 3,000 tx/s on a quiet 32-core machine, one run each. None had a conflict or a fork.
+
+| Run | Blocks/s | Worst key | Transfer p50; p99, s | Decision p50; p99, ms | CPU, ms | Busiest, MB | Refused; unanswered |
+|---|---|---|---|---|---|---|---|
+| `jisoo.json`, baseline | 0.98 | 100% | 1.10; 2.7 | 353; 1,012 | 73 | 23.8 | 0; not counted |
+| `jisoo.json` | 1.00 | 99.4% | 1.26; 7.7 | 476; 1,028 | 96 | 2.6 | 2,661; 1,886 |
+| `jisoo-internet.json`, baseline, 25 s without a fault | 0.12 | 100% | 10; 24 | 2,919; 5,689 | 372 | 93.5 | 0; not counted |
+| `jisoo-internet.json` | 0.76 | 91.7% | 2.9; 63 | 853; 2,145 | 133 | 3.6 | 256,991; 2,992 |
+| Its first 95 s | 0.97 | 100% | 1.5; 6.3 | 674; 1,209 | 101 | 3.2 | 3,888; 788 |
+| The same with a floor of half the maximum block | 0.77 | 98.6% | 2.2; 15 | 897; 1,575 | 134 | 3.9 | 24,396; 983 |
+| 30 Mbit/s, 40 s, after 75 s to start | 0.55 | 95.2% | 5.4; 33 | 1,176; 1,826 | 155 | 2.6 | 23,383; 375 |
+| 27% withholding, 50 s | 0.54 | 100% | 7.4; 39 | 854; 1,227 | 158 | 3.2 | 42,711; 231 |
+
+At 85% use, the host gives each of 260 nodes 105 ms a second. A block without a fault takes 81 to 89 ms, so 60 restarts or catch-ups saturate it.
+
+We first blamed the size floor, which cannot clear a backlog below 0.875 blocks a second. A higher floor made it worse. A floor lower than today's is untried.
+What remains is a suspicion, since these runs were not profiled: a slow chain costs more per block. In profiles of earlier builds on a busy host, verifying
+signed statements took 6 to 26% of the nodes' CPU, and transaction signatures 18 to 31%. Clients also resubmit after 5 s.
