@@ -56,7 +56,7 @@ func Up(ctx context.Context, options Options) (err error) {
 	defer func() { err = errors.Join(err, network.Stop()) }()
 	output.Printf("Starting %d validators as %d processes in %s", len(network.Manifest.Keys),
 		len(network.ListRunningMembers()), network.Directory)
-	if err := network.WaitUntilReady(ctx); ctx.Err() != nil {
+	if err := network.WaitUntilServing(ctx); ctx.Err() != nil {
 		return nil
 	} else if err != nil {
 		return err

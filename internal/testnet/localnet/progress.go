@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/haltsafe/haltsafe/internal/rpc/rpcclient"
 	"github.com/haltsafe/haltsafe/internal/testnet/layout"
 	"github.com/haltsafe/haltsafe/internal/testnet/supervisor"
 )
@@ -79,6 +80,27 @@ func (network *Network) WaitUntilReady(ctx context.Context) error {
 		}
 		if err != nil {
 			return fmt.Errorf("start signer cluster %s: %w", cluster.Name, err)
+		}
+	}
+	return nil
+}
+
+// WaitUntilServing is WaitUntilReady, and then waits until no node refuses clients. A node that has just
+// started does so until the validators have confirmed its height.
+func (network *Network) WaitUntilServing(ctx context.Context) error {
+	if err := network.WaitUntilReady(ctx); err != nil {
+		return err
+	}
+	for _, member := range network.ListOriginalNodes() {
+		node := rpcclient.New(member.HTTPAddress)
+		err := network.waitUntil(ctx, func() string {
+			if status, err := node.GetStatus(ctx); err != nil || status.SyncInfo.CatchingUp {
+				return member.Name + " does not answer queries"
+			}
+			return ""
+		})
+		if err != nil {
+			return fmt.Errorf("start network: %w", err)
 		}
 	}
 	return nil

@@ -29,7 +29,7 @@ func BuildBinary(t testing.TB) string {
 	return path
 }
 
-// Start starts a localnet and returns when every process can sign. It stops when the test ends.
+// Start starts a localnet and returns when every key signs and every node answers. It stops when the test ends.
 func Start(t testing.TB, options localnet.Options) *localnet.Network {
 	t.Helper()
 	if options.Executable == "" {
@@ -45,7 +45,7 @@ func Start(t testing.TB, options localnet.Options) *localnet.Network {
 	})
 	ctx, cancel := context.WithTimeout(t.Context(), startTimeout)
 	defer cancel()
-	require.NoError(t, network.WaitUntilReady(ctx))
+	require.NoError(t, network.WaitUntilServing(ctx))
 	return network
 }
 
