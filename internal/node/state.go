@@ -1,0 +1,53 @@
+package node
+
+import (
+	"errors"
+	"path/filepath"
+
+	"github.com/haltsafe/haltsafe/internal/app"
+	"github.com/haltsafe/haltsafe/internal/execution"
+	"github.com/haltsafe/haltsafe/internal/store"
+)
+
+// openState opens the store, the application and the executor, which replays the stored blocks. Of config, the
+// caller sets only the callbacks. It must call closeState, also after an error.
+func (n *node) openState(config execution.Config) (err error) {
+	if n.store, err = store.Open(n.env.FS, filepath.Join(n.home, "data", "blocks")); err != nil {
+		return err
+	}
+	opened, err := n.openApplication()
+	if err != nil {
+		return err
+	}
+	n.application = opened
+	summary, readGenesis, err := loadGenesisSummary(n.home)
+	if err != nil {
+		return err
+	}
+	n.genesis = &summary.Genesis
+	config.GenesisHash, config.ReadGenesis = summary.Hash, readGenesis
+	config.Store, config.Application = n.store, n.application
+	config.RetainBlocks, config.Logger = n.config.Storage.RetainBlocks, n.env.Logger
+	n.executor, err = execution.Open(n.ctx, config)
+	return err
+}
+
+func (n *node) openApplication() (application, error) {
+	if n.config.ProxyApp != "" {
+		return execution.DialApplication(n.ctx, n.config.ProxyApp, n.env.Logger)
+	}
+	return app.Open(app.Options{
+		FS: n.env.FS, Directory: filepath.Join(n.home, "data", "app"),
+		CheckpointInterval: n.config.Storage.CheckpointInterval, Logger: n.env.Logger,
+	})
+}
+
+func (n *node) closeState() (err error) {
+	if n.application != nil {
+		err = n.application.Close()
+	}
+	if n.store != nil {
+		err = errors.Join(err, n.store.Close())
+	}
+	return err
+}
