@@ -28,5 +28,6 @@ func (state *state) credit(address Address, amount uint64) {
 	if amount > 0 {
 		account := accountValue(state.accounts.Modify(state.accounts.Insert(address[:])))
 		account.setBalance(account.balance() + amount)
+		state.sums.balances += amount
 	}
 }

@@ -81,6 +81,7 @@ func (state *state) executeTransaction(encoded []byte) uint32 {
 	cost, code := state.checkOperation(sender, account.balance(), &decoded)
 	if cost > 0 {
 		account.setBalance(account.balance() - cost)
+		state.sums.balances -= cost
 		state.FeePool += decoded.Fee
 	}
 	switch {

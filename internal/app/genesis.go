@@ -134,6 +134,7 @@ func (state *state) addGenesisAccounts(genesis *GenesisState) error {
 		if err := state.addSupply(group.Balance, uint64(count)); err != nil {
 			return err
 		}
+		state.sums.balances += group.Balance * uint64(count)
 		value := make(accountValue, accountValueSize)
 		value.setBalance(group.Balance)
 		records = slices.Grow(records, count*(transaction.AddressSize+accountValueSize))

@@ -47,6 +47,7 @@ func BenchmarkLargeState(b *testing.B) {
 					func() { creditAccounts(6000, func() int { return rand.IntN(accountCount) }) })
 				require.NoError(b, application.WaitForCheckpoint())
 			}
+			measureStep("supply", func() { state.newSupplyView() })
 			measureStep("open", func() { _, err = Open(options) })
 			require.NoError(b, err)
 			for name, duration := range slowest {

@@ -102,9 +102,13 @@ func (b *stateBuilder) addChunk(chunk []byte) error {
 	tableIndex, indexInTable := b.locateChunk(b.nextChunk)
 	b.nextChunk++
 	target := b.state.listTables()[tableIndex]
-	if indexInTable == b.tables[tableIndex].CountChunks()-1 {
-		return target.Load(chunk)
+	if indexInTable < b.tables[tableIndex].CountChunks()-1 {
+		target.Append(chunk)
+	} else if err := target.Load(chunk); err != nil {
+		return err
 	}
-	target.Append(chunk)
+	if b.nextChunk == b.countChunks() {
+		b.state.sums = b.state.computeTableSums()
+	}
 	return nil
 }

@@ -129,18 +129,3 @@ func (state *state) newDelegationsView(delegator Address) DelegationsView {
 	}
 	return view
 }
-
-// newSupplyView adds up the tables, so that a client can check conservation.
-func (state *state) newSupplyView() SupplyView {
-	view := SupplyView{Total: state.TotalSupply, RewardReserve: state.RewardReserve, FeePool: state.FeePool, UnclaimedRewards: state.UnclaimedRewards, Burned: state.Burned}
-	for position := range state.accounts.Len() {
-		view.Balances += accountValue(state.accounts.Value(position)).balance()
-	}
-	for _, record := range state.validators.Select(nil) {
-		view.Staked += record.Stake
-	}
-	for _, entry := range state.unbondings.Select(nil) {
-		view.Unbonding += entry.Amount
-	}
-	return view
-}

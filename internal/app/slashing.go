@@ -49,6 +49,7 @@ func (state *state) slashUnbondings(address Address, offenseHeight int64) (burne
 		if state.getPowerRemovalHeight(entry)+validatorUpdateDelay > offenseHeight {
 			penalty := state.computePenalty(entry.Amount)
 			entry.Amount -= penalty
+			state.sums.unbonding -= penalty
 			state.unbondings.Put(sequence, entry)
 			state.events.addStakeMovement("slash_unbonding", AttributeDelegator, entry.Key, penalty)
 			burned += penalty

@@ -187,6 +187,7 @@ func (state *state) changeDelegation(key delegationKey, target *validator, added
 func (state *state) enqueueUnbonding(entry unbonding) {
 	state.unbondings.Put(state.NextUnbonding, entry)
 	state.NextUnbonding++
+	state.sums.unbonding += entry.Amount
 }
 
 // completeUnbondings returns the stake whose unbonding period has ended. The
@@ -200,6 +201,7 @@ func (state *state) completeUnbondings() {
 		state.credit(entry.Key.Delegator, entry.Amount)
 		state.events.addStakeMovement("complete_unbonding", AttributeRecipient, entry.Key, entry.Amount)
 		state.unbondings.Remove(state.FirstUnbonding)
+		state.sums.unbonding -= entry.Amount
 	}
 }
 

@@ -162,6 +162,7 @@ func requireInvariants(t require.TestingT, checked *state) {
 		holdings, owed = append(holdings, record.Stake), owed+record.Commission
 	}
 	require.Equal(t, sum(checked.TotalSupply), sum(holdings...))
+	require.Equal(t, checked.computeTableSums(), checked.sums)
 	require.LessOrEqual(t, owed, checked.UnclaimedRewards)
 }
 
@@ -217,6 +218,7 @@ func TestConserveSupplyAndStake(t *testing.T) {
 				require.Equal(t, chain.appHash, response.AppHash)
 				follower.state, err = decodeState(follower.state.encode(), response.AppHash)
 				require.NoError(t, err)
+				require.Equal(t, chain.state.newSupplyView(), follower.state.newSupplyView())
 			},
 		})
 	})

@@ -24,6 +24,7 @@ type state struct {
 	rotatedKeys table.Typed[Address, Address]
 	rotations   table.Typed[Address, rotation]
 
+	sums tableSums
 	// isPowerStale is set within a block that changed a stake or a jail status.
 	isPowerStale bool
 	// events holds those of the transaction or block phase being executed.
