@@ -57,7 +57,7 @@ signers. Its first version, with two validators of four, passed on the old code:
 
 The cost is that a restarted node refuses queries through a halt in which most keys are locked. That is right, since the absent
 validators may have committed the block. In exchange its own key now counts: with half of four validators down, a restarted node answers,
-which it did not before. [docs/node.md](../docs/node.md#answering-after-a-restart) lists what remains.
+which it did not before. [docs/operating/node.md](../docs/operating/node.md#answering-after-a-restart) lists what remains.
 
 ## Six keys missed a block in `seventy-return.json`
 

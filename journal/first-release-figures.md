@@ -106,7 +106,7 @@ Each command ran three times, with the peers in the same run. The fsync p99 was 
 
 ## Separate machines: 200, 500 and 1,000 validators
 
-One run per column, by the procedure in [multi-machine.md](../docs/multi-machine.md), at 3,000 tx/s with 60 operator keys. The machines
+One run per column, by the procedure in [multi-machine.md](../docs/testing/multi-machine.md), at 3,000 tx/s with 60 operator keys. The machines
 are AMD EPYC virtual machines with 4 GiB a core, plus a four-core load host and three one-core signer hosts. Round trips are 10 ms
 between the data centers, 25 and 35 ms to the witness, and 8 to 200 ms to outsiders in three regions. Neither `baseline` nor
 CometBFT was measured. Counts of refused and unanswered signing requests are not available for these runs.

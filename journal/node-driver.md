@@ -39,7 +39,7 @@ None of the rejected ones was built; the reasons are arguments, not measurements
 - **One signed "I have committed it".** A liar's statement looks like an honest one's, so the threshold is a third. The cost: a node that
   misses the last block of a chain with under a third online stays one block behind until the chain resumes.
 - **Over 2/3 after a start, in a halt too.** A restarted node could then never answer during a halt, which the released version does. A third
-  is the least that excludes a commit, and tolerates no liar. docs/node.md says so.
+  is the least that excludes a commit, and tolerates no liar. docs/operating/node.md says so.
 
 An isolated node now refuses latest-state queries. With over two thirds of the power dark, so does every node: the two cases are
 indistinguishable. Queries that name a height still work.

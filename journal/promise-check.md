@@ -4,7 +4,7 @@
 
 The scenario runner's checker, the scenarios and the product grew together, so they can share a wrong assumption. The
 check here was written by a model that wrote none of the product, from the promises and the manual.
-[docs/guarantees.md](../docs/guarantees.md) has the resulting map and the commands.
+[docs/testing/guarantees.md](../docs/testing/guarantees.md) has the resulting map and the commands.
 
 ## Design
 
@@ -224,7 +224,7 @@ The README's two commands ran in a fresh clone on two cores, with an empty build
 
 ### What remains
 
-[docs/guarantees.md](../docs/guarantees.md#what-no-test-checks) lists what no test checks. The fault model is also narrower than the
+[docs/testing/guarantees.md](../docs/testing/guarantees.md#what-no-test-checks) lists what no test checks. The fault model is also narrower than the
 starting design, or than a literal reading of the promises, in these cases:
 
 | Promise | Case |

@@ -16,7 +16,7 @@ a restore does not quietly undo.
 Each entry has a revision, removals leave a tombstone and a revocation is permanent, so copies merge in any order.
 Replicas exchange the whole registry when they connect, and key holders fetch the private keys that they lack. Replacing
 a replica then needed no mechanism of its own: it is a new certificate in an empty home. The price is that the admin
-home and a key holder's certificate each give access to the keys, which docs/signer-security.md states.
+home and a key holder's certificate each give access to the keys, which docs/operating/signer-security.md states.
 
 ## What must not be in it
 

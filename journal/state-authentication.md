@@ -24,7 +24,7 @@ CometBFT's design depend on history or are not authenticated. All three were fou
 
 None of these was measured; the choice was by size of state. The last one is built. The built-in application slashes by the offence's
 height and ignores the stated power. An external application that slashes by the stated power gets less from an offender who
-withdraws stake before the evidence commits; docs/abci.md says so.
+withdraws stake before the evidence commits; docs/reference/abci.md says so.
 
 ## ConsensusHash
 

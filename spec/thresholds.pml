@@ -73,7 +73,7 @@ inline apply_thresholds(powers, all_set, intact_set, continuous_set) {
 	meets_threshold = meets_threshold || meets_continuous_threshold(powers, all_set, continuous_set)
 }
 
-/* Rows 3 and 4 of docs/fault-model.md. silent is the part of rolled_back that shows no sign of it. */
+/* Rows 3 and 4 of docs/design/fault-model.md. silent is the part of rolled_back that shows no sign of it. */
 #define is_of_small_operator(powers, members, validator) (((members) & ~get_operator(validator)) == 0 && 3 * sum_power(powers, get_operator(validator)) < 2 * get_total_power(powers))
 #define is_of_one_operator(powers, members) (is_of_small_operator(powers, members, 0) || is_of_small_operator(powers, members, 1) || is_of_small_operator(powers, members, 2) || is_of_small_operator(powers, members, 3))
 #ifdef EXCEED_FAULT_MODEL

@@ -1,5 +1,5 @@
 # Alert rules for nodes that Prometheus scrapes under the job name "haltsafe-node". Each rule raises one
-# alert however many nodes it concerns; `haltsafe node status` lists them. See docs/node-metrics.md.
+# alert however many nodes it concerns; `haltsafe node status` lists them. See docs/operating/node-metrics.md.
 groups:
   - name: haltsafe-node
     rules:

@@ -1,6 +1,6 @@
 # Alert rules for signer replicas that Prometheus scrapes under the job name "haltsafe-signer". With several clusters,
 # give the targets of each a "cluster" label. One cause raises one alert, however many keys it affects.
-# `haltsafe signer status` names the keys and the remedy. docs/signer-metrics.md lists the metrics.
+# `haltsafe signer status` names the keys and the remedy. docs/operating/signer-metrics.md lists the metrics.
 groups:
   - name: haltsafe-signer
     rules:

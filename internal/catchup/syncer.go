@@ -1,6 +1,6 @@
 // Package catchup brings a node with an old or empty disk to the network's height, from blocks or,
 // where those are pruned, from a verified snapshot. It also repairs damaged blocks, and serves peers.
-// It works beside consensus: whichever obtains a block first applies it. docs/storage.md states the trust rule.
+// It works beside consensus: whichever obtains a block first applies it. docs/design/storage.md states the trust rule.
 package catchup
 
 import (

@@ -12,7 +12,7 @@ import (
 // activation height is therefore decided by consensus, and no setting can make two nodes differ on it.
 type RulesVersion uint32
 
-// The versions that this binary implements. docs/upgrading.md lists their differences.
+// The versions that this binary implements. docs/operating/upgrading.md lists their differences.
 const (
 	RulesV1 RulesVersion = iota + 1
 	RulesV2

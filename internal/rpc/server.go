@@ -2,7 +2,7 @@
 //
 // The server only reads what the node has already stored. A commit costs the node one channel
 // close, and subscribers and waiting clients then load the block themselves, so no client can
-// delay consensus. docs/rpc.md is the reference.
+// delay consensus. docs/reference/rpc.md is the reference.
 package rpc
 
 import (

@@ -1,7 +1,7 @@
 // Package store keeps a node's blocks, commits, results and engine state in a checksummed log of
 // append-only segment files. A block is written once, while it is still pending, and its commit
 // record refers to it. Every segment starts with a checkpoint, so a restart reads only the last one.
-// docs/storage.md describes the format.
+// docs/design/storage.md describes the format.
 package store
 
 import (

@@ -14,9 +14,9 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// TestGuaranteesNameExistingChecks keeps docs/guarantees.md from citing a test or scenario that was renamed or deleted.
+// TestGuaranteesNameExistingChecks keeps docs/testing/guarantees.md from citing a test or scenario that was renamed or deleted.
 func TestGuaranteesNameExistingChecks(t *testing.T) {
-	page, err := os.ReadFile("../../docs/guarantees.md")
+	page, err := os.ReadFile("../../docs/testing/guarantees.md")
 	require.NoError(t, err)
 	for _, match := range regexp.MustCompile(`[ |]\*([a-z/-]+)\*`).FindAllStringSubmatch(string(page), -1) {
 		if match[1] != "italics" {

@@ -118,7 +118,10 @@ func (shell *Shell) Start(name, commandLine string) (kill func()) {
 
 // ReadCodeBlocks returns the shell code blocks under a second-level heading of a page in docs/.
 func ReadCodeBlocks(t *testing.T, page, heading string) (blocks []string) {
-	content, err := os.ReadFile(filepath.Join("..", "..", "docs", page))
+	paths, err := filepath.Glob(filepath.Join("..", "..", "docs", "*", page))
+	require.NoError(t, err)
+	require.Len(t, paths, 1, "pages named %s", page)
+	content, err := os.ReadFile(paths[0])
 	require.NoError(t, err)
 	_, section, found := strings.Cut(string(content), "\n## "+heading+"\n")
 	require.True(t, found, "%s has no heading %q", page, heading)

@@ -186,7 +186,7 @@ func TestAlertRulesAndManualMatchExportedMetrics(t *testing.T) {
 	for _, match := range namePattern.FindAllStringSubmatch(string(rules), -1) {
 		require.Regexp(t, "(?m)^"+match[1]+"[ {]", metrics)
 	}
-	manual, err := os.ReadFile("../../docs/signer-metrics.md")
+	manual, err := os.ReadFile("../../docs/operating/signer-metrics.md")
 	require.NoError(t, err)
 	for _, match := range regexp.MustCompile(`# TYPE haltsafe_signer_(\w+)`).FindAllStringSubmatch(metrics, -1) {
 		require.Contains(t, string(manual), "`"+match[1]+"`")

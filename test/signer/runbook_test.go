@@ -30,7 +30,7 @@ const runbookScenario = `{
   "timeline": [], "expect": []
 }`
 
-// rehearsal runs the shell commands of docs/runbooks.md, as they are printed, on a localnet.
+// rehearsal runs the shell commands of docs/operating/runbooks.md, as they are printed, on a localnet.
 type rehearsal struct {
 	t           *testing.T
 	network     *localnet.Network
@@ -52,7 +52,7 @@ func startRehearsal(t *testing.T) *rehearsal {
 // runBlock runs the shell block with the given index under a heading, and returns its output.
 func (r *rehearsal) runBlock(heading string, index int) string {
 	r.t.Helper()
-	manual, err := os.ReadFile("../../docs/runbooks.md")
+	manual, err := os.ReadFile("../../docs/operating/runbooks.md")
 	require.NoError(r.t, err)
 	_, section, found := strings.Cut(string(manual), "\n## "+heading+"\n")
 	require.True(r.t, found, heading)

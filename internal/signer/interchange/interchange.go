@@ -1,6 +1,6 @@
 // Package interchange reads and writes consensus keys and protection records
 // in Haltsafe's own format and in those of CometBFT, tmkms and Horcrux.
-// docs/interchange.md specifies them.
+// docs/reference/interchange.md specifies them.
 package interchange
 
 import (

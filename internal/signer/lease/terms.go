@@ -2,7 +2,7 @@
 //
 // Such a chain has no custody claims, but a node adopts the timestamp that its signer returns, and a commit holds
 // one precommit per key. Each copy of a signer puts its own tag into its timestamps, so the commits record which
-// copy holds the key. docs/stock-cometbft.md states the rules, and spec/lease.pml models them.
+// copy holds the key. docs/operating/stock-cometbft.md states the rules, and spec/lease.pml models them.
 package lease
 
 import (

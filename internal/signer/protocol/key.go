@@ -1,5 +1,5 @@
 // Package protocol defines what nodes, signer replicas and administrators exchange: the Go types
-// and their encodings. docs/signer-protocol.md describes the rules that they implement.
+// and their encodings. docs/design/signer-protocol.md describes the rules that they implement.
 package protocol
 
 import (

@@ -2,7 +2,7 @@ package checker
 
 import "github.com/haltsafe/haltsafe/internal/testnet/scenario"
 
-// Report is the verdict and the figures of a run. docs/scenarios.md defines its fields.
+// Report is the verdict and the figures of a run. docs/testing/scenarios.md defines its fields.
 type Report struct {
 	Scenario string   `json:"scenario"`
 	Seed     int64    `json:"seed"`

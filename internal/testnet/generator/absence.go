@@ -29,7 +29,7 @@ func (b *builder) endAbsence(offset scenario.Seconds) {
 }
 
 // canResume reports whether the running validators can complete a halt proof after all of their signers have
-// restarted, those of restored from a backup. It restates docs/fault-model.md, so that it does not share a defect
+// restarted, those of restored from a backup. It restates docs/design/fault-model.md, so that it does not share a defect
 // with the signer's thresholds.
 func (b *builder) canResume(restored scenario.List) bool {
 	// Weights are doubled, because a restored key counts half.

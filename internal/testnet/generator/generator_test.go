@@ -110,7 +110,7 @@ func TestWindowsFollowFromTheRunningPower(t *testing.T) {
 	require.Greater(t, operatorNeededCount, 300, "live windows that need the operator")
 }
 
-// The figures are those of docs/fault-model.md.
+// The figures are those of docs/design/fault-model.md.
 func TestResumptionFollowsTheThresholds(t *testing.T) {
 	for _, expected := range []struct {
 		operatorPower, minOnlinePower int64

@@ -1,6 +1,6 @@
 // Package scenario defines, parses and validates scenario files: a network, a
 // transaction load, a timeline of faults and the expected behavior. The format
-// is documented in docs/scenarios.md.
+// is documented in docs/testing/scenarios.md.
 package scenario
 
 import (

@@ -7,7 +7,7 @@ import (
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 )
 
-// This file restates docs/fault-model.md without the production thresholds, so that an error in those cannot excuse
+// This file restates docs/design/fault-model.md without the production thresholds, so that an error in those cannot excuse
 // itself. Every bound holds in each validator set of a plan, for the worst that the exposures allow.
 
 // sumPower returns the power of the selected operators in epoch, and the total.

@@ -1,7 +1,7 @@
 // Package simulator runs the production node driver, signer session and replica against a
 // virtual clock, network and disk. A seed determines the network, the faults and every delay, so a
 // failing seed replays exactly. Safety is checked at every signature and decision, and liveness
-// after the faults end. docs/simulator.md lists what is real and what is modelled.
+// after the faults end. docs/testing/simulator.md lists what is real and what is modelled.
 package simulator
 
 import (

@@ -111,7 +111,7 @@ func TestStaleQuorumIsRefusedUntilAbsentPowerReturns(t *testing.T) {
 	}
 }
 
-// Each late validator has a thousandth of the power, so these are the boundaries in docs/fault-model.md.
+// Each late validator has a thousandth of the power, so these are the boundaries in docs/design/fault-model.md.
 func TestHaltEndsAtThreshold(t *testing.T) {
 	newGroup := func(role role, powers ...int64) (group []participant) {
 		for _, power := range powers {

@@ -17,7 +17,7 @@ import (
 	"github.com/haltsafe/haltsafe/internal/testnet/signercluster"
 )
 
-// newSetupSuite follows steps 1 to 4 of docs/signer-setup.md.
+// newSetupSuite follows steps 1 to 4 of docs/operating/signer-setup.md.
 func newSetupSuite(keyCount int) suite {
 	return suite{fmt.Sprint("setup/keys=", keyCount), func(ctx context.Context, bench *bench) error {
 		cluster, err := bench.startCluster(ctx, "main")
