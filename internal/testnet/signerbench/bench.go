@@ -11,6 +11,8 @@ import (
 	"runtime/debug"
 	"slices"
 	"time"
+
+	"github.com/haltsafe/haltsafe/internal/chain"
 )
 
 const (
@@ -85,6 +87,9 @@ type Result struct {
 	P99                 float64 `json:"p99_ms"`
 	Maximum             float64 `json:"max_ms"`
 	SignaturesPerSecond float64 `json:"signatures_per_s"`
+	// PrevoteP99 and PrecommitP99 differ because only a precommit waits for the verification of its polka.
+	PrevoteP99   float64 `json:"prevote_p99_ms"`
+	PrecommitP99 float64 `json:"precommit_p99_ms"`
 	// SyncsPerBurst and SyncP99 are those of the busiest replica, and zero where they are unknown.
 	SyncsPerBurst float64 `json:"syncs_per_burst,omitempty"`
 	SyncP99       float64 `json:"sync_p99_ms,omitempty"`
@@ -179,22 +184,32 @@ func (d *deployment) readUsage() (cpu time.Duration, peakBytes int64) {
 }
 
 func summarizeAnswers(answers []answer) (result Result) {
-	var latencies []float64
+	latencies := map[chain.Step][]float64{}
 	for _, answer := range answers {
 		switch {
 		case answer.err == nil:
-			latencies = append(latencies, answer.latency.Seconds()*1000)
+			latencies[answer.requested.Step] = append(latencies[answer.requested.Step], answer.latency.Seconds()*1000)
 		case errors.Is(answer.err, errUnanswered):
 			result.UnansweredCount++
 		default:
 			result.RefusedCount++
 		}
 	}
-	if result.SignedCount = len(latencies); result.SignedCount > 0 {
-		slices.Sort(latencies)
-		result.Median = latencies[len(latencies)/2]
-		result.P99 = latencies[len(latencies)*99/100]
-		result.Maximum = slices.Max(latencies)
-	}
+	all := slices.Concat(latencies[chain.StepPrevote], latencies[chain.StepPrecommit])
+	result.SignedCount = len(all)
+	result.Median = computePercentile(all, 50)
+	result.P99 = computePercentile(all, 99)
+	result.Maximum = computePercentile(all, 100)
+	result.PrevoteP99 = computePercentile(latencies[chain.StepPrevote], 99)
+	result.PrecommitP99 = computePercentile(latencies[chain.StepPrecommit], 99)
 	return result
+}
+
+// computePercentile sorts values, and returns zero if there are none.
+func computePercentile(values []float64, percent int) float64 {
+	if len(values) == 0 {
+		return 0
+	}
+	slices.Sort(values)
+	return values[min(len(values)*percent/100, len(values)-1)]
 }

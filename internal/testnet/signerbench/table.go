@@ -56,9 +56,9 @@ func ListSetups() []Setup {
 func MeasureAll(
 	ctx context.Context, options Options, filter *regexp.Regexp, runCount int, progress io.Writer,
 ) ([]Result, error) {
-	const layout = "%-31s %5v %8v %8v %8v %8v %7v %10v %11v %8v %7v %5v\n"
-	fmt.Fprintf(progress, layout, "ROW", "KEYS", "p50 ms", "p99 ms", "max ms", "SIGNED/S", "REFUSED", "UNANSWERED",
-		"SYNCS/BURST", "SYNC p99", "CPU us", "MiB")
+	const layout = "%-31s %5v %8v %8v %11v %13v %8v %8v %7v %10v %11v %8v %7v %5v\n"
+	fmt.Fprintf(progress, layout, "ROW", "KEYS", "p50 ms", "p99 ms", "PREVOTE p99", "PRECOMMIT p99", "max ms",
+		"SIGNED/S", "REFUSED", "UNANSWERED", "SYNCS/BURST", "SYNC p99", "CPU us", "MiB")
 	format := func(precision int, value float64) string { return fmt.Sprintf("%.*f", precision, value) }
 	var results []Result
 	for range runCount {
@@ -73,7 +73,7 @@ func MeasureAll(
 			}
 			results = append(results, result)
 			fmt.Fprintf(progress, layout, name, setup.KeyCount, format(2, result.Median), format(2, result.P99),
-				format(2, result.Maximum),
+				format(2, result.PrevoteP99), format(2, result.PrecommitP99), format(2, result.Maximum),
 				format(0, result.SignaturesPerSecond), result.RefusedCount, result.UnansweredCount,
 				format(2, result.SyncsPerBurst),
 				format(2, result.SyncP99), format(0, result.CPUPerSignature), format(0, result.PeakMiB))
