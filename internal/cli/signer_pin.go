@@ -3,25 +3,28 @@ package cli
 import (
 	"context"
 	"fmt"
+	"log/slog"
 	"strings"
 
+	abci "github.com/cometbft/cometbft/abci/types"
 	rpchttp "github.com/cometbft/cometbft/rpc/client/http"
 	"github.com/spf13/cobra"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/execution"
 	"github.com/haltsafe/haltsafe/internal/node"
 	"github.com/haltsafe/haltsafe/internal/signer/admin"
 	"github.com/haltsafe/haltsafe/internal/signer/proof"
 )
 
 func newSignerPinCommand() *cobra.Command {
-	var genesisSource, chainID, nodeURL, headerHash string
+	var genesisSource, chainID, nodeURL, headerHash, proxyApp string
 	var height int64
 	command := &cobra.Command{
 		Use:   "pin",
 		Short: "Set the genesis or header from which the replicas verify a chain",
-		Long: "Without a pin, a cluster trusts the first chain that a node shows it. Pin a corrected genesis file, or a\n" +
-			"recent header when the status asks for one. Take the header's hash from a source that you trust.",
+		Long: "A cluster signs for a Haltsafe chain only after a pin. Pin its genesis file, or a recent header when the\n" +
+			"status asks for one. Take the file and the header's hash from a source that you trust.",
 		Example: "  haltsafe signer pin --home cluster/admin --genesis genesis.json",
 		Args:    cobra.NoArgs,
 	}
@@ -34,7 +37,7 @@ func newSignerPinCommand() *cobra.Command {
 		if chainID != "" && chainID != genesis.ChainID {
 			return fmt.Errorf("%s has chain ID %q, expected %q", genesisSource, genesis.ChainID, chainID)
 		}
-		state, err := genesis.NewState()
+		state, err := computeGenesisState(command.Context(), genesis, proxyApp)
 		if err != nil {
 			return err
 		}
@@ -56,8 +59,32 @@ func newSignerPinCommand() *cobra.Command {
 	command.Flags().StringVar(&nodeURL, "node", "", "RPC URL from which to fetch the header and its validators")
 	command.Flags().Int64Var(&height, "height", 0, "height of the header")
 	command.Flags().StringVar(&headerHash, "header-hash", "", "hash of the header")
+	command.Flags().StringVar(&proxyApp, "proxy-app", "",
+		"tcp:// or unix:// address of an empty external application whose InitChain changes the validators or parameters")
 	command.MarkFlagsRequiredTogether("node", "height", "header-hash")
 	return command
+}
+
+// computeGenesisState returns the state before the first block, after InitChain at proxyApp unless that is empty.
+func computeGenesisState(ctx context.Context, genesis *chain.Genesis, proxyApp string) (*chain.State, error) {
+	state, err := genesis.NewState()
+	if err != nil || proxyApp == "" {
+		return state, err
+	}
+	application, err := execution.DialApplication(ctx, proxyApp, slog.Default())
+	if err != nil {
+		return nil, err
+	}
+	defer application.Close()
+	info, err := application.Info(ctx, &abci.RequestInfo{})
+	if err != nil {
+		return nil, err
+	}
+	if info.LastBlockHeight != 0 {
+		return nil, fmt.Errorf("application at %s has height %d, expected 0: InitChain could reset its state",
+			proxyApp, info.LastBlockHeight)
+	}
+	return state, execution.RunInitChain(ctx, application, genesis, state)
 }
 
 // fetchTrustRoot trusts nothing from the node that headerHash does not cover.

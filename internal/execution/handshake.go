@@ -119,21 +119,13 @@ func (e *Executor) initializeChain(ctx context.Context) ([]byte, error) {
 		return nil, err
 	}
 	e.setApplicationRules(state.Rules)
-	wireParams := state.Params.ToComet().ToProto()
-	response, err := e.config.Application.InitChain(ctx, &abci.RequestInitChain{
-		Time: genesis.Time, ChainId: genesis.ChainID, InitialHeight: 1, ConsensusParams: &wireParams,
-		Validators: cmttypes.TM2PB.ValidatorUpdates(state.Validators.ToComet()), AppStateBytes: genesis.AppState,
-	})
-	if err != nil || e.config.Store.Height() > 0 {
-		return response.GetAppHash(), err
-	}
-	if err := applyInitChain(state, response); err != nil {
-		return nil, err
+	if err := RunInitChain(ctx, e.config.Application, genesis, state); err != nil || e.config.Store.Height() > 0 {
+		return state.AppHash, err
 	}
 	stored := e.State()
 	// A second Reset would drop the proposed blocks of height 1, on which keys may be locked.
 	if stored != nil && IsSameState(stored, state) {
-		return response.AppHash, nil
+		return state.AppHash, nil
 	}
 	if err := e.config.Store.Reset(store.Checkpoint{State: state}); err != nil {
 		return nil, err
@@ -145,10 +137,19 @@ func (e *Executor) initializeChain(ctx context.Context) ([]byte, error) {
 			return nil, ErrGenesisReplaced
 		}
 	}
-	return response.AppHash, nil
+	return state.AppHash, nil
 }
 
-func applyInitChain(state *chain.State, response *abci.ResponseInitChain) (err error) {
+// RunInitChain initializes application, and applies its response to state, the result of genesis.NewState.
+func RunInitChain(ctx context.Context, application abci.Application, genesis *chain.Genesis, state *chain.State) error {
+	wireParams := state.Params.ToComet().ToProto()
+	response, err := application.InitChain(ctx, &abci.RequestInitChain{
+		Time: genesis.Time, ChainId: genesis.ChainID, InitialHeight: 1, ConsensusParams: &wireParams,
+		Validators: cmttypes.TM2PB.ValidatorUpdates(state.Validators.ToComet()), AppStateBytes: genesis.AppState,
+	})
+	if err != nil {
+		return err
+	}
 	state.AppHash = response.AppHash
 	if state.Rules >= chain.RulesV2 {
 		state.Params, err = state.Params.ApplyUpdate(response.ConsensusParams)

@@ -58,13 +58,9 @@ func (n *node) requestSignature(request protocol.SignRequest) {
 
 // publishView tells the signer session where the chain stands. It requires the mutex.
 func (n *node) publishView() {
-	// Replicas trust the first validator set that they see, and a deferred InitChain may still replace it.
+	// A deferred InitChain may still replace the validator set, and with it the proof of height 1.
 	n.isViewWithheld = n.executor.GetMismatch() != nil && n.height.State.Height == 0
 	if n.signer == nil || n.isViewWithheld {
-		return
-	}
-	// A replica trusts the first validator set that it sees, and a deferred InitChain may still replace this one.
-	if n.height.State.Height == 0 && n.executor.GetMismatch() != nil {
 		return
 	}
 	n.height.CaughtUp = !n.isCatchingUp

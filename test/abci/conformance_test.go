@@ -56,13 +56,31 @@ type recordedNode struct {
 	client *rpchttp.HTTP
 }
 
-// newRecordedNode leaves the node's variables set in terminal.
-func newRecordedNode(t *testing.T, terminal *shell.Shell, scripts engine, index int) recordedNode {
-	application := &recorder{facts: map[string]bool{}, blockTimes: map[int64]time.Time{}}
-	address := "unix://" + terminal.Join(fmt.Sprint("app", index))
+func startRecorder(t *testing.T, terminal *shell.Shell, socketName string) (application *recorder, address string) {
+	application = &recorder{facts: map[string]bool{}, blockTimes: map[int64]time.Time{}}
+	address = "unix://" + terminal.Join(socketName)
 	server := abciserver.NewSocketServer(address, application)
 	require.NoError(t, server.Start())
 	t.Cleanup(func() { require.NoError(t, server.Stop()) })
+	return application, address
+}
+
+// pinGenesis first omits the application, whose InitChain changes the validators, and then follows the status.
+func pinGenesis(t *testing.T, terminal *shell.Shell) {
+	const pin = "haltsafe signer pin --home signer/admin --genesis genesis.json"
+	terminal.Run(pin)
+	terminal.Start("signer", "haltsafe signer start --home signer/a")
+	shell.WaitUntil(t, "the status names --proxy-app", func() bool {
+		screen, _ := terminal.Try("haltsafe signer status --home signer/admin")
+		return strings.Contains(screen, "--proxy-app")
+	})
+	_, address := startRecorder(t, terminal, "disposable")
+	terminal.Run(pin + " --proxy-app " + address)
+}
+
+// newRecordedNode leaves the node's variables set in terminal.
+func newRecordedNode(t *testing.T, terminal *shell.Shell, scripts engine, index int) recordedNode {
+	application, address := startRecorder(t, terminal, fmt.Sprint("app", index))
 	terminal.Export("NODE", fmt.Sprint("node", index))
 	terminal.Export("HOST", terminal.GetHost(index))
 	terminal.Export("APP", address)
@@ -119,10 +137,10 @@ func recordEngine(t *testing.T, executable string, scripts engine) map[string][]
 	terminal.Export("FIRST_HOST", terminal.GetHost(0))
 	terminal.Run(scripts.createChain)
 	validator := newRecordedNode(t, terminal, scripts, 0)
-	if scripts == haltsafeEngine {
-		terminal.Start("signer", "haltsafe signer start --home signer/a")
-	}
 	kill := terminal.Start("validator", scripts.startNode)
+	if scripts == haltsafeEngine {
+		pinGenesis(t, terminal)
+	}
 	records["start"] = validator.takeRecord()
 
 	for _, transaction := range []string{"first", "second"} {

@@ -206,7 +206,14 @@ func (d *deployment) configureChain(power int) {
 	d.runf("haltsafe genesis create genesis.json --chain-id %s --validator operator:%v:%d --validator outsider:%v:%d",
 		chainID, d.publicKey, power, d.generateKey("outside"), 100-power)
 	d.Run(`sed -i -E 's/("block_interval_ms": *)1000/\1250/' genesis.json`)
+	d.pinGenesis("main", "outside")
 	d.configureNodes()
+}
+
+func (d *deployment) pinGenesis(clusters ...string) {
+	for _, cluster := range clusters {
+		d.runf("haltsafe signer pin --home %s/admin --genesis genesis.json", cluster)
+	}
 }
 
 // configureNodes writes the homes of Haltsafe nodes for genesis.json.

@@ -26,6 +26,7 @@ func TestRunbookLaunchesCorrectedGenesis(t *testing.T) {
 	d.waitForStatus(`validator .* 1 +\S.*\n`)
 	d.waitForStatus(`1/0/prevote|chain is halted|halt proof`)
 	d.replaceGenesis()
+	d.pinGenesis("outside")
 	d.start("outsider", "primary", "standby")
 	screen := d.waitForStatus(`(?s)NOT SIGNING.*signer pin`)
 	require.Regexp(t, "^0 of 1 keys signing", screen)
@@ -44,6 +45,7 @@ func TestRunbookRelaunchesUnderNewChainIDAndRefusesReset(t *testing.T) {
 	d.runRunbook(heading, 1)
 	d.Run("rm -r nodes; sed -i s/admin-1/admin-2/ genesis.json")
 	d.Run("haltsafe key reuse validator-next=validator --home outside/admin --chain-id admin-2")
+	d.pinGenesis("main", "outside")
 	d.configureNodes()
 	d.Run(`haltsafe signer credential issue primary standby --key validator-next --home $ADMIN --node-home 'nodes/{name}'
 		haltsafe signer credential issue outsider=validator-next --home outside/admin --node-home nodes/outsider`)
@@ -63,7 +65,6 @@ func TestTrustRootSurvivesRestoreAndFollowsHeaderPin(t *testing.T) {
 	pin := "haltsafe signer pin --home $ADMIN --genesis genesis.json --height 2 " +
 		"--node " + d.rpc.Remote() + " --header-hash "
 	d.requireFailure(pin+strings.Repeat("0", 64), "has hash "+commit.Hash().String())
-	d.waitForOutput("haltsafe signer status --home $ADMIN; cat $ADMIN/config/registry.json", "genesis_hash")
 	require.Contains(t, d.Run(pin+commit.Hash().String()), "from height 3")
 	d.waitForPrecommit()
 

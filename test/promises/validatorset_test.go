@@ -67,6 +67,7 @@ func (o owner) prepareNextKey() (key chain.PublicKey) {
 	network := o.run.network
 	output := o.Run(fmt.Sprintf(`haltsafe signer init --dir signer --replica a=%[1]s:26680 > /dev/null
 		haltsafe key generate next --home signer/admin --chain-id %[2]s
+		haltsafe signer pin --home signer/admin --genesis %[3]s
 		haltsafe signer credential issue next --home signer/admin --key next --node-home node
 		haltsafe node init --home node --p2p %[1]s:26656 --rpc %[1]s:26657 --genesis %[3]s \
 			--seed "$(haltsafe node address --home %[4]s)"`,

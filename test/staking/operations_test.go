@@ -57,6 +57,7 @@ func TestLaunchRotationAndRelaunchByTheManual(t *testing.T) {
 	_, err := user.Try("CHAIN_ID=other-1; " + launch[1])
 	require.ErrorContains(t, err, "entry 1 of 2: transaction is signed for another chain ID")
 	user.Run(launch[1])
+	user.Run("for ADMIN in *-signer/admin; do " + launch[2] + "done")
 	killBob := startNode(user, "bob", 0, "--genesis genesis.json")
 	killAlice := startNode(user, "alice", 1, joinFlags)
 	waitForBlocks(t, user)

@@ -115,6 +115,7 @@ func TestChainContinuesAfterAnUpgradeInMidHeight(t *testing.T) {
 	lockedHeight, lockedHash := n.killInMidHeight()
 
 	installUpgrade(t, n.Shell)
+	n.pinGenesis()
 	n.startNode(archiveIndex)
 	n.startValidators()
 	n.requireActivation(lockedHeight, lockedHash)

@@ -87,6 +87,10 @@ func (n *network) initializeNode(index int) {
 	n.seeds = append(n.seeds, "--seed "+n.Run(fmt.Sprint("haltsafe node address --home node", index)))
 }
 
+func (n *network) pinGenesis() {
+	n.Run("for home in signer*/admin; do haltsafe signer pin --home $home --genesis genesis.json; done")
+}
+
 func (n *network) startNode(index int) {
 	home := fmt.Sprint("node", index)
 	n.kill[home] = n.Start(home, "recorder node "+home)

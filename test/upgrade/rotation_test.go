@@ -20,6 +20,7 @@ func TestRotationLocksOutReleasedBackup(t *testing.T) {
 		kill()
 	}
 	installUpgrade(t, n.Shell)
+	n.pinGenesis()
 	n.startValidators()
 	n.waitUntilAllKeysSign()
 

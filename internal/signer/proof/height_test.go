@@ -130,9 +130,11 @@ func TestAlteredHeightProofIsRefused(t *testing.T) {
 		var wire proofpb.HeightProof
 		require.NoError(t, wire.UnmarshalVT(c.EncodeHeight(3)))
 		edit(&wire)
-		// Without a root, only the proof's own consistency can refuse it.
-		_, err := proof.VerifyHeight(chaintest.ChainID, proof.TrustRoot{}, nil, chain.MustMarshal(&wire),
+		// The root names this very block, so only the proof's own consistency can refuse it.
+		_, err := proof.VerifyHeight(chaintest.ChainID, proof.NewTrustRoot(c.State), nil, chain.MustMarshal(&wire),
 			c.Genesis.Time)
+		require.Error(t, err, name)
+		_, err = verifyFromGenesis(c, chain.MustMarshal(&wire))
 		require.Error(t, err, name)
 	}
 }
@@ -195,7 +197,7 @@ func TestSecondHeaderOfTrustedHeightIsUntrusted(t *testing.T) {
 	require.ErrorIs(t, err, proof.ErrUntrusted)
 }
 
-func TestRootWithoutValidators(t *testing.T) {
+func TestProofNeedsRootOfItsChain(t *testing.T) {
 	c := newChain(1)
 	c.CommitBlock(nil)
 	verify := func(chainID string, root proof.TrustRoot, height int64) error {
@@ -203,12 +205,14 @@ func TestRootWithoutValidators(t *testing.T) {
 		return err
 	}
 	for _, height := range []int64{1, 2} {
-		require.NoError(t, verify(chaintest.ChainID, proof.TrustRoot{}, height))
-		require.NoError(t, verify(chaintest.ChainID, proof.TrustRoot{GenesisHash: c.State.GenesisHash}, height))
-		require.Error(t, verify("other-chain", proof.TrustRoot{}, height))
-		require.ErrorIs(t, verify(chaintest.ChainID, proof.TrustRoot{GenesisHash: newHash("x")}, height),
-			proof.ErrUntrusted)
-		require.ErrorIs(t, verify(chaintest.ChainID, proof.TrustRoot{Hash: newHash("x")}, height), proof.ErrUntrusted)
+		root := proof.NewTrustRoot(c.Views[0].State)
+		require.NoError(t, verify(chaintest.ChainID, root, height))
+		require.Error(t, verify("other-chain", root, height))
+		for _, unpinned := range []proof.TrustRoot{{}, {GenesisHash: root.GenesisHash}} {
+			require.ErrorContains(t, verify(chaintest.ChainID, unpinned, height), "signer pin")
+		}
+		root.GenesisHash = newHash("x")
+		require.ErrorIs(t, verify(chaintest.ChainID, root, height), proof.ErrUntrusted)
 	}
 }
 
@@ -243,9 +247,9 @@ func BenchmarkVerifyHeight(b *testing.B) {
 			c.CommitBlock(nil)
 			known := []*proof.Height{verifyLatest(b, c)}
 			c.CommitBlock(nil)
-			encoded := proof.EncodeHeight(c.GetView(), false)
+			root, encoded := known[0].TrustRoot(), proof.EncodeHeight(c.GetView(), false)
 			for b.Loop() {
-				_, err := proof.VerifyHeight(chaintest.ChainID, proof.TrustRoot{}, known, encoded, c.Genesis.Time)
+				_, err := proof.VerifyHeight(chaintest.ChainID, root, known, encoded, c.Genesis.Time)
 				require.NoError(b, err)
 			}
 			b.ReportMetric(float64(len(encoded)), "bytes")

@@ -65,12 +65,12 @@ func TestMalformedHeightProofIsRefusedWithItsCause(t *testing.T) {
 		proofs[expected] = encodeRehashed(t, change)
 	}
 	for expected, encoded := range proofs {
-		_, err := proof.VerifyHeight(chaintest.ChainID, proof.TrustRoot{}, nil, encoded, time.Time{})
+		_, err := verifyFromGenesis(newChain(1, 1), encoded)
 		require.ErrorContains(t, err, expected)
 	}
 	damagedRoot := proof.TrustRoot{Validators: []proof.RootValidator{{Power: -1}}}
 	_, err := proof.VerifyHeight(chaintest.ChainID, damagedRoot, nil, newChain(1).EncodeHeight(1), time.Time{})
-	require.ErrorContains(t, err, "trust root of height")
+	require.ErrorContains(t, err, "no valid trust root")
 	_, err = proof.NewHeaderTrustRoot(chain.Hash{}, chain.DefaultParams(), nil, nil)
 	require.ErrorContains(t, err, "empty")
 }

@@ -17,8 +17,7 @@ import (
 // ErrUntrusted means that too few of the validators that the verifier trusts have signed a proof.
 var ErrUntrusted = errors.New("proof does not follow from the trust root")
 
-// TrustRoot is a height of a chain that needs no proof. Without Hash, the first proof becomes the root,
-// provided that it has GenesisHash or that GenesisHash is zero.
+// TrustRoot is a height of a chain that needs no proof. No proof follows from a root without validators.
 type TrustRoot struct {
 	GenesisHash chain.Hash `json:"genesis_hash,omitzero"`
 	// Height is the one that Validators sign.
@@ -66,7 +65,7 @@ func NewHeaderTrustRoot(
 	return trusted.TrustRoot(), nil
 }
 
-// anchor is a TrustRoot with a decoded validator set, which is nil if nothing is trusted yet.
+// anchor is a TrustRoot with a decoded validator set.
 type anchor struct {
 	genesisHash chain.Hash
 	number      int64
@@ -95,7 +94,7 @@ func chooseAnchor(root TrustRoot, known []*Height) (*anchor, error) {
 			highest = &height.anchor
 		}
 	}
-	if highest.validators != nil || len(root.Validators) == 0 {
+	if highest.validators != nil {
 		return highest, nil
 	}
 	validators := make([]chain.Validator, len(root.Validators))
@@ -105,7 +104,7 @@ func chooseAnchor(root TrustRoot, known []*Height) (*anchor, error) {
 	var err error
 	highest.validators, err = chain.NewValidatorSet(validators)
 	if err != nil {
-		return nil, fmt.Errorf("trust root of height %d: %w", root.Height, err)
+		return nil, fmt.Errorf("the signer has no valid trust root for the chain; run `haltsafe signer pin`: %w", err)
 	}
 	return highest, nil
 }
@@ -116,13 +115,13 @@ func chooseAnchor(root TrustRoot, known []*Height) (*anchor, error) {
 // One honest precommit shows that the header is valid. More than 1/3 include one while they can be punished.
 // Afterwards it takes more than 2/3, so that no halt is too long for an unchanged set to end it.
 func (a *anchor) checkTrust(candidate *Height, signers *chain.ValidatorSet, now time.Time) error {
-	if !a.genesisHash.IsZero() && a.genesisHash != candidate.genesisHash {
+	if a.genesisHash != candidate.genesisHash {
 		return fmt.Errorf("%w: it has genesis hash %v, expected %v", ErrUntrusted, candidate.genesisHash, a.genesisHash)
 	}
-	if a.hash.IsZero() || candidate.hash == a.hash || candidate.hash == a.parentHash {
+	if candidate.hash == a.hash || candidate.hash == a.parentHash {
 		return nil
 	}
-	if a.validators == nil || candidate.commit == nil || candidate.number == a.number {
+	if candidate.commit == nil || candidate.number == a.number {
 		return fmt.Errorf("%w: height %d has hash %v, and trusted height %d has hash %v",
 			ErrUntrusted, candidate.number, candidate.hash, a.number, a.hash)
 	}

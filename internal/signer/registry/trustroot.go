@@ -8,7 +8,7 @@ import (
 
 // TrustRoot is the height from which the replicas verify a chain.
 type TrustRoot struct {
-	// Revision counts the administrator's pins. It is zero for a root that came from the chain's first node.
+	// Revision counts the administrator's pins. It is zero for a root that came from an old log or from another cluster.
 	Revision uint64 `json:"revision"`
 	proof.TrustRoot
 }

@@ -286,7 +286,7 @@ func TestRivalFirstClaimsNeverBothHaveMajority(t *testing.T) {
 // whether they unfence it. The first two validators belong to one operator.
 func runRolledBackHalt(t *testing.T, powers []int64, states ...protocol.KeyState) bool {
 	t.Helper()
-	world := newWorld(t)
+	world := newUnpinnedWorld(t)
 	cluster := world.NewCluster("main", 1, true, testKey)
 	genesis := chaintest.NewChain(powers...)
 	validators := genesis.Genesis.Validators
@@ -298,6 +298,7 @@ func runRolledBackHalt(t *testing.T, powers []int64, states ...protocol.KeyState
 		validators[index].Claim = claim
 	}
 	world.Chain = prooftest.NewChain(genesis)
+	world.PinTrustRoot(world.Chain.State)
 	node := connectNode(cluster.Restart(0, nil, ""))
 	challenge := newChallenge(node.process)
 	var entries []proof.Entry

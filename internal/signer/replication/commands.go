@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
-	"github.com/haltsafe/haltsafe/internal/signer/proof"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 	"github.com/haltsafe/haltsafe/internal/signer/safety"
 )
@@ -65,9 +64,6 @@ func (r *Replica) followRelayedClaims(key *keyState, genesisHash chain.Hash, cla
 		if claim != nil && (claim.Validator != key.PublicKey || claim.Validate() != nil) {
 			return fmt.Errorf("claim %d is malformed or not for key %v", claim.Sequence, key.PublicKey)
 		}
-	}
-	if !genesisHash.IsZero() {
-		r.raiseTrustRoot(key.chain, proof.TrustRoot{GenesisHash: genesisHash})
 	}
 	return r.apply(key, safety.ClaimsRelayed{GenesisHash: genesisHash, Claims: claims})
 }

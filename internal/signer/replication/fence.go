@@ -62,12 +62,19 @@ func describeTrustFence(key *keyState) *protocol.Fence {
 	isVerified := func(node *attachment) bool { return node.report != nil && node.report.Height <= proven }
 	pinCommand := "signer pin --chain-id " + key.ChainID
 	switch {
+	case !key.Stock && key.chain.root.Height == 0:
+		return &protocol.Fence{
+			Missing: "a trust root, without which the replica cannot verify the chain",
+			Remedy:  "pin the chain's genesis file",
+			Command: pinCommand + " --genesis FILE",
+		}
 	case key.trustError == nil:
 		return nil
 	case !errors.Is(key.trustError, errForeignGenesis):
 		return &protocol.Fence{
 			Missing: fmt.Sprintf("a trust root from which the node's chain follows (%.512s)", key.trustError),
-			Remedy:  "pin a recent header whose hash you have from a source that you trust",
+			Remedy: "pin a recent header whose hash you have from a source that you trust or, if an external application " +
+				"changes the genesis in InitChain, the genesis file with --proxy-app",
 			Command: pinCommand + " --genesis FILE --node URL --height HEIGHT --header-hash HASH",
 		}
 	case slices.ContainsFunc(key.nodes, isVerified):

@@ -30,17 +30,23 @@ var (
 	blockY   = chaintest.NewBlockID("Y")
 )
 
-// newWorld returns a world with a chain of four equal validators, of which testKey is one. None has a claim.
-func newWorld(t require.TestingT) *signertest.World {
+// newUnpinnedWorld returns a world with a chain of four equal validators, of which testKey is one. None has a claim.
+func newUnpinnedWorld(t require.TestingT) *signertest.World {
 	world := signertest.NewWorld(t)
 	world.Chain = prooftest.NewChain(chaintest.NewChain(1, 1, 1, 1))
+	return world
+}
+
+func newWorld(t require.TestingT) *signertest.World {
+	world := newUnpinnedWorld(t)
+	world.PinTrustRoot(world.Chain.State)
 	return world
 }
 
 // startCluster returns an unfenced cluster whose keys have signed nothing. testKey has a claim from height 1, and any
 // other key of the Haltsafe chain from height 3.
 func startCluster(t require.TestingT, count int, keys ...signertest.Key) (*signertest.World, *signertest.Cluster) {
-	world := newWorld(t)
+	world := newUnpinnedWorld(t)
 	cluster := world.NewCluster("main", count, false, keys...)
 	world.Settle()
 	cluster.Initialize(protocol.Initialize{Generated: true})
@@ -54,6 +60,7 @@ func startCluster(t require.TestingT, count int, keys ...signertest.Key) (*signe
 			claims = append(claims, newClaim(cluster, key))
 		}
 	}
+	world.PinTrustRoot(world.Chain.State)
 	if len(claims) > 0 {
 		world.Chain.CommitBlock(claims)
 	}

@@ -23,7 +23,7 @@ func TestLogOfVersion1OpensWhole(t *testing.T) {
 	var disk [][]byte
 	require.NoError(t, json.Unmarshal(encoded, &disk))
 	keys := []signertest.Key{testKey, stockKey, signertest.NewKey("imported", false), signertest.NewKey("unknown", false)}
-	cluster := newWorld(t).NewCluster("main", 3, false, keys...)
+	cluster := newUnpinnedWorld(t).NewCluster("main", 3, false, keys...)
 	for range 2 { // the second time from the snapshot that the first has written
 		replica := cluster.Restart(indexA, disk, "")
 		replica.Step()

@@ -75,7 +75,7 @@ func isRootOld(root *proof.TrustRoot, height *proof.Height) bool {
 		commit != nil && time.Unix(0, root.Expiry).Sub(commit.Block.Timestamp()) < period-period/rootRefreshDivisor
 }
 
-// raiseTrustRoot adopts the chain's first root, or a later one that this replica or a peer has derived from it.
+// raiseTrustRoot adopts the chain's pinned root, or a later one that this replica or a peer has derived from it.
 func (r *Replica) raiseTrustRoot(state *chainState, root proof.TrustRoot) {
 	isFirst := state.root.GenesisHash.IsZero()
 	if state.IsForeign(root.GenesisHash) || !isFirst && root.Height <= state.root.Height {
@@ -85,6 +85,9 @@ func (r *Replica) raiseTrustRoot(state *chainState, root proof.TrustRoot) {
 		state.nextRootEvent = r.now + rootEventInterval
 		detail := fmt.Sprintf("chain %s has genesis hash %v and trusted height %d", state.id, root.GenesisHash, root.Height)
 		r.output.Events = append(r.output.Events, Event{Kind: EventTrustRoot, Detail: detail})
+	}
+	if state.root.Height == 0 {
+		r.announceAllStatuses()
 	}
 	state.root = root
 	state.BindGenesis(root.GenesisHash)

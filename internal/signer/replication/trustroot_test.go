@@ -12,12 +12,28 @@ import (
 	"github.com/haltsafe/haltsafe/internal/signer/proof/prooftest"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 	"github.com/haltsafe/haltsafe/internal/signer/replication"
-	"github.com/haltsafe/haltsafe/internal/signer/signertest"
 )
 
-func pinChain(cluster *signertest.Cluster) {
-	roots := map[string]proof.TrustRoot{testKey.ChainID: proof.NewTrustRoot(cluster.World.Chain.State)}
-	cluster.Configure = func(config *replication.Config) { config.TrustRoots = roots }
+// A forged chain can name the true genesis hash, which is all that a log of format version 1 holds.
+func TestUnpinnedClusterTrustsNoNode(t *testing.T) {
+	for _, knowsGenesisHash := range []bool{false, true} {
+		world := newUnpinnedWorld(t)
+		replica := world.NewCluster("main", 1, true, testKey).Replicas[0]
+		if knowsGenesisHash {
+			replica.RaiseTrustRoot(testKey.ChainID, proof.TrustRoot{GenesisHash: world.Chain.State.GenesisHash})
+		}
+		forged := protocol.NodeFrame{HeightProofs: [][]byte{newForgedChain(world, 9).EncodeHeight(9)}}
+		sendFrame(replica, testKey, forged)
+		node := connectNode(replica)
+		require.Zero(t, node.status.ProvenHeight)
+		require.Equal(t, "signer pin --chain-id test-chain --genesis FILE", node.status.Fence.Command)
+
+		world.PinTrustRoot(world.Chain.State)
+		require.Empty(t, node.status.Fence.Command)
+		require.Contains(t, sendFrame(replica, testKey, forged).getError(), "trust root")
+		proveHalt(0, replica)
+		requireSigned(t, replica, newSkip(1, 0))
+	}
 }
 
 func TestPinningFinalGenesisRelaunchesKey(t *testing.T) {
@@ -28,7 +44,7 @@ func TestPinningFinalGenesisRelaunchesKey(t *testing.T) {
 	require.Contains(t, connectNode(a).last.getError(), "genesis hash")
 	require.Equal(t, "signer pin --chain-id test-chain --genesis FILE", getStatus(a).Fence.Command)
 
-	pinChain(cluster)
+	world.PinTrustRoot(world.Chain.State)
 	a = cluster.Restart(indexA, nil, "")
 	heal(world)
 	require.Nil(t, getStatus(a).Claims.Latest, "the peers still have the claims of the draft")
@@ -76,14 +92,15 @@ func TestTrustRootFollowsValidatorSet(t *testing.T) {
 	)
 
 	require.Contains(t, connectNode(cluster.Restart(indexW, backup, "")).status.Fence.Command, "--header-hash")
-	pinChain(cluster)
+	world.PinTrustRoot(world.Chain.State)
 	require.EqualValues(t, 9, connectNode(cluster.Restart(indexW, nil, "")).status.ProvenHeight)
 }
 
 func TestTrustRootIsRenewedAsEvidencePeriodPasses(t *testing.T) {
-	world, genesis := newWorld(t), chaintest.NewChain(1)
+	world, genesis := newUnpinnedWorld(t), chaintest.NewChain(1)
 	genesis.Genesis.Params.MaxEvidenceAgeBlocks = 64
 	world.Chain = prooftest.NewChain(genesis)
+	world.PinTrustRoot(world.Chain.State)
 	cluster := world.NewCluster("main", 1, true, testKey)
 	for _, step := range []struct{ height, expectedRoot int64 }{{1, 1}, {4, 1}, {7, 7}, {8, 7}} {
 		advanceChain(world, step.height)

@@ -53,11 +53,6 @@ func newChainVerifier(chainID string) *chainVerifier {
 func (v *chainVerifier) setRoot(root proof.TrustRoot) {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	// A first proof that came before a peer's root was taken on trust.
-	if v.root.Hash.IsZero() && len(v.heights) > 0 && v.heights[0].TrustRoot().Hash != root.Hash {
-		v.heights = nil
-		v.certificates = nil
-	}
 	v.root = root
 }
 
@@ -115,12 +110,7 @@ func (v *chainVerifier) verifyHeight(encoded []byte, now time.Time) (height *pro
 		return v.heights[index], nil
 	}
 	root, known := v.root, v.heights
-	verify := func() { height, err = proof.VerifyHeight(v.chainID, root, known, encoded, now) }
-	if root.Hash.IsZero() && len(known) == 0 {
-		verify() // Only one proof may be taken on trust.
-	} else {
-		v.runAttempt(id, len(encoded), verify)
-	}
+	v.runAttempt(id, len(encoded), func() { height, err = proof.VerifyHeight(v.chainID, root, known, encoded, now) })
 	if index, found := v.searchHeight(id.Height); err == nil && !found {
 		heights := slices.Insert(slices.Clone(v.heights), index, height)
 		v.heights = heights[max(0, len(heights)-maxCachedHeights):]

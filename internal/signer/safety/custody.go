@@ -227,7 +227,7 @@ func (k *KeyState) NeedsConsensusKey() bool {
 func (k *KeyState) checkSuccessor(predecessor, claim *chain.Claim) error {
 	switch expected := predecessor.GetSequence() + 1; {
 	case k.chain.genesisHash.IsZero():
-		return errors.New("no node has shown this replica the key's chain")
+		return errors.New("the key's chain has no trust root")
 	case claim.Sequence != expected:
 		return fmt.Errorf("claim has sequence %d, expected %d", claim.Sequence, expected)
 	}

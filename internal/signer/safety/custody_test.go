@@ -121,7 +121,7 @@ func TestClaimNeedsKnownGenesis(t *testing.T) {
 	state := safety.NewKeyState(&safety.Process{}, 1)
 	state.Activate(protocol.Key{}, &safety.Chain{})
 	_, err := state.Apply(safety.ClaimProposed{Claim: &chain.Claim{}})
-	require.ErrorContains(t, err, "no node has shown")
+	require.ErrorContains(t, err, "no trust root")
 }
 
 func TestHomeThatMovedBeforeFirstClaimMayProveHaltAsRestored(t *testing.T) {

@@ -126,7 +126,7 @@ func (f *fixture) proveHeight() safety.Effects {
 	var err error
 	f.height, err = proof.VerifyHeight(
 		f.key.ChainID,
-		proof.TrustRoot{},
+		proof.NewTrustRoot(f.testChain.State),
 		nil,
 		f.testChain.EncodeHeight(f.testChain.GetHeight()),
 		time.Time{},

@@ -12,7 +12,9 @@ import (
 func (s *server) applyTrustRoots(contents *registry.Registry) (relaunchedChainID string) {
 	current := s.replica.GetTrustRoots()
 	for chainID, root := range contents.TrustRoots {
-		if known, found := current[chainID]; found && known.GenesisHash != root.GenesisHash {
+		known, found := current[chainID]
+		// One genesis file has another hash at height 1 once InitChain has changed its state.
+		if found && (known.GenesisHash != root.GenesisHash || known.Height == root.Height && known.Hash != root.Hash) {
 			return chainID
 		}
 		s.replica.RaiseTrustRoot(chainID, root.TrustRoot)
@@ -21,7 +23,7 @@ func (s *server) applyTrustRoots(contents *registry.Registry) (relaunchedChainID
 }
 
 // runTrustRootWriter copies the Replica's roots to the registry, and so to the admin home and into backups. A
-// restored replica then need not take one from a node.
+// restored replica then has a recent one.
 func (s *server) runTrustRootWriter(ctx context.Context) {
 	for {
 		s.mutex.Lock()

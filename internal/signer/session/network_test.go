@@ -70,6 +70,7 @@ func newNetwork(t testing.TB, validatorCount, replicaCount int) *network {
 		view:   protocol.View{State: testChain.State, CaughtUp: true},
 		claims: map[chain.PublicKey]*chain.Claim{}, delayed: map[time.Duration][]func(){},
 	}
+	network.PinTrustRoot(testChain.State)
 	for index := range validatorCount {
 		publicKey := testChain.State.Validators.At(index).PublicKey
 		key := signertest.Key{

@@ -13,6 +13,7 @@ import (
 
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/chain/chaintest"
+	"github.com/haltsafe/haltsafe/internal/signer/proof"
 	"github.com/haltsafe/haltsafe/internal/signer/proof/prooftest"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 	"github.com/haltsafe/haltsafe/internal/signer/replication"
@@ -38,6 +39,7 @@ type World struct {
 	// Chain is for tests that play the nodes themselves.
 	Chain *prooftest.Chain
 
+	trustRoots  map[string]proof.TrustRoot
 	signed      map[slot]chain.Message
 	startCount  uint64
 	connections replication.ConnectionID
@@ -52,6 +54,15 @@ type Envelope struct {
 // NewWorld returns an empty world.
 func NewWorld(t require.TestingT) *World {
 	return &World{T: t, Now: time.Second, signed: map[slot]chain.Message{}}
+}
+
+// PinTrustRoot makes the running and all later processes trust the height after state.
+func (w *World) PinTrustRoot(state *chain.State) {
+	w.trustRoots = map[string]proof.TrustRoot{state.ChainID: proof.NewTrustRoot(state)}
+	for _, process := range w.Processes {
+		process.RaiseTrustRoot(state.ChainID, w.trustRoots[state.ChainID])
+		process.Step()
+	}
 }
 
 // GetSigned returns the message that key has signed at position.
@@ -118,6 +129,7 @@ func (c *Cluster) Start(index int, machine string, disk [][]byte, restoreSign st
 		Identity: sha256.Sum256(fmt.Append(nil, c.Name, index, machine)),
 		// The multiplier keeps the order of the random parts unrelated to the order of the starts.
 		ProcessNonce: world.startCount * 0x9E3779B97F4A7C15,
+		TrustRoots:   world.trustRoots,
 	}
 	SetReplicaKey(&config, fmt.Sprint(c.Name, index))
 	if c.Configure != nil {

@@ -18,6 +18,7 @@ import (
 	"github.com/haltsafe/haltsafe/internal/configfile"
 	"github.com/haltsafe/haltsafe/internal/node"
 	"github.com/haltsafe/haltsafe/internal/signer/keystore"
+	"github.com/haltsafe/haltsafe/internal/signer/proof"
 	"github.com/haltsafe/haltsafe/internal/testnet/layout"
 	"github.com/haltsafe/haltsafe/internal/testnet/load"
 )
@@ -60,6 +61,7 @@ type generator struct {
 	secret keystore.Secret
 	// validators is indexed by validator number minus one.
 	validators []chain.GenesisValidator
+	trustRoot  proof.TrustRoot
 }
 
 // Generate writes the homes and the manifest, and returns the manifest and the load's funded accounts.
@@ -77,12 +79,12 @@ func Generate(ctx context.Context, options Options) (*layout.Manifest, *load.Acc
 	if generator.secret, err = keystore.GenerateSecretFile(options.Directory.GetPassphrasePath()); err != nil {
 		return nil, nil, err
 	}
-	if err := generator.writeClusters(ctx); err != nil {
-		return nil, nil, err
-	}
 	accounts := load.NewAccounts(definition.Seed, definition.Transactions.Accounts)
 	if err := generator.writeGenesis(accounts); err != nil {
 		return nil, nil, fmt.Errorf("write genesis: %w", err)
+	}
+	if err := generator.writeClusters(ctx); err != nil {
+		return nil, nil, err
 	}
 	if err := generator.writeNodes(); err != nil {
 		return nil, nil, err
@@ -141,6 +143,11 @@ func (generator *generator) writeGenesis(accounts *load.Accounts) error {
 	if generator.EditGenesis != nil {
 		generator.EditGenesis(genesis)
 	}
+	genesisState, err := genesis.NewState()
+	if err != nil {
+		return err
+	}
+	generator.trustRoot = proof.NewTrustRoot(genesisState)
 	return node.WriteGenesis(generator.Directory.GetGenesisPath(), genesis)
 }
 

@@ -61,7 +61,7 @@ func (generator *generator) writeClusters(ctx context.Context) error {
 	return group.Wait()
 }
 
-// writeCluster does what `signer init` and `key generate` do, and installs the nodes' credentials.
+// writeCluster does what `signer init`, `key generate` and `signer pin` do, and installs the nodes' credentials.
 func (generator *generator) writeCluster(ctx context.Context, name string, replicas, nodes []*layout.Process) error {
 	entropy := &entropySource{stream: rand.NewChaCha8(generator.deriveSeed("cluster", name))}
 	spec := admin.ClusterSpec{Name: name, Entropy: entropy}
@@ -80,6 +80,9 @@ func (generator *generator) writeCluster(ctx context.Context, name string, repli
 		return err
 	}
 	if err := generator.generateKeys(ctx, administrator, entropy, nodes); err != nil {
+		return err
+	}
+	if err := administrator.PinTrustRoot(ctx, ChainID, generator.trustRoot, false); err != nil {
 		return err
 	}
 	if err := generator.installCredentials(administrator, nodes); err != nil {

@@ -31,13 +31,10 @@ type justification struct {
 	certificates []protocol.Certificate
 }
 
-// newBenchChain returns a chain on which claims are in force.
-func newBenchChain(claims []*chain.Claim) *benchChain {
+func newBenchChain() *benchChain {
 	genesis := chaintest.NewChain(slices.Repeat([]int64{1}, validatorCount)...)
 	genesis.Genesis.ChainID = chainID
-	c := &benchChain{chain: prooftest.NewChain(genesis)}
-	c.chain.CommitBlock(claims)
-	return c
+	return &benchChain{chain: prooftest.NewChain(genesis)}
 }
 
 // prepareVote returns the next vote of a healthy chain. Before a prevote it starts a height, whose proof the uploaders

@@ -13,6 +13,7 @@ import (
 	"github.com/haltsafe/haltsafe/internal/signer/admin"
 	"github.com/haltsafe/haltsafe/internal/signer/control"
 	"github.com/haltsafe/haltsafe/internal/signer/keystore"
+	"github.com/haltsafe/haltsafe/internal/signer/proof"
 	"github.com/haltsafe/haltsafe/internal/signer/registry"
 	"github.com/haltsafe/haltsafe/internal/testnet/link"
 )
@@ -37,6 +38,12 @@ func (d *deployment) startCluster(ctx context.Context, setup Setup) error {
 	cluster, err := d.initCluster(sites)
 	if err != nil {
 		return err
+	}
+	if setup.Signer == SignerNative {
+		d.chain = newBenchChain()
+		if err := cluster.PinTrustRoot(ctx, chainID, proof.NewTrustRoot(d.chain.chain.State), false); err != nil {
+			return err
+		}
 	}
 	specs := make([]admin.KeySpec, setup.KeyCount)
 	for index := range specs {
@@ -178,7 +185,7 @@ func (d *deployment) connectNativeNodes(
 	if err != nil {
 		return err
 	}
-	d.chain = newBenchChain(claims)
+	d.chain.chain.CommitBlock(claims)
 	lifetime, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	d.addCleanup(cancel)
 	var group errgroup.Group

@@ -7,9 +7,6 @@ import (
 
 // startLying compromises one node, or all of them, for the length of an outage.
 func (f *faultInjector) startLying() {
-	if !f.plan.pinsGenesis {
-		return
-	}
 	nodes := f.nodes
 	if f.drawPercent(70) {
 		nodes = []*nodeProcess{drawElement(f.scheduler, drawElement(f.scheduler, f.drawCluster().validators).nodes)}

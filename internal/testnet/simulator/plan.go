@@ -67,8 +67,6 @@ type plan struct {
 	rules     chain.RulesVersion
 	// generatesKeysOnline adds the keys to running replicas, and not to their first log.
 	generatesKeysOnline bool
-	// pinsGenesis gives every replica a trust root. Without one it trusts its first node, so no node may lie.
-	pinsGenesis bool
 	// staysLive confines the faults to the first operator's clusters.
 	staysLive bool
 	// sameIdentityPercent is the share of clones that have the identity of their original.
@@ -114,7 +112,6 @@ func (s *scheduler) drawPlan(validatorCount int, changesValidators bool) *plan {
 	plan.generatesKeysOnline = s.drawPercent(60)
 	plan.batchesInput = s.drawPercent(30)
 	plan.replaysClaims = s.drawPercent(30)
-	plan.pinsGenesis = s.drawPercent(70)
 	plan.encodesFrames = s.drawPercent(5)
 	plan.maxWorkTime = s.drawMilliseconds(5, 20, 20, 300)
 	plan.maxSyncTime = s.drawMilliseconds(1, 1, 10, 60)

@@ -81,9 +81,7 @@ func (p *replicaProcess) openReplica(disk replicaDisk, random uint64) *replicati
 		ClusterID: cluster.id, Index: p.index, Count: len(cluster.replicas),
 		ReplicaKey: p.replicaKey.publicKey, SignAsReplica: p.replicaKey.sign, Identity: p.identity, ProcessNonce: random,
 		OperatorID: cluster.operatorID, WallOrigin: genesisTime.Add(p.world.now),
-	}
-	if !disk.trustRoot.GenesisHash.IsZero() {
-		config.TrustRoots = map[string]proof.TrustRoot{chainID: disk.trustRoot}
+		TrustRoots: map[string]proof.TrustRoot{chainID: disk.trustRoot},
 	}
 	config.Witnesses[siteWitness] = len(cluster.replicas) > int(siteWitness)
 	replica, err := replication.NewReplica(config, disk.records, string(disk.sign))

@@ -166,9 +166,7 @@ func (w *world) buildOperator(operator *operatorPlan) {
 		}
 		disk = replicaDisk{records: [][]byte{replication.EncodeNewKeys(keys)}}
 	}
-	if w.plan.pinsGenesis {
-		disk.trustRoot = proof.NewTrustRoot(w.ledger.states[0])
-	}
+	disk.trustRoot = proof.NewTrustRoot(w.ledger.states[0])
 	cluster := w.addCluster(fmt.Sprintf("s%d", operator.validatorIndexes[0]), operator.replicaCount, operator.exposure,
 		primarySite, disk)
 	cluster.validators = validators

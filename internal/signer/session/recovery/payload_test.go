@@ -23,7 +23,7 @@ func TestLargestValidatorSetCompletesHaltProofFromOnePayload(t *testing.T) {
 	content := prooftest.NewAttestation(protocol.StateIntact, chain.Position{})
 	content.Operator = 1
 	entries := c.Attest(challenge, content)
-	height, err := proof.VerifyHeight(chaintest.ChainID, proof.TrustRoot{}, nil, c.EncodeHeight(1), time.Time{})
+	height, err := proof.VerifyHeight(chaintest.ChainID, proof.NewTrustRoot(c.State), nil, c.EncodeHeight(1), time.Time{})
 	require.NoError(t, err)
 	_, err = proof.VerifyHalt(height, requester, c.EncodeEvidence(entries, protocol.Certificate{}))
 	require.NoError(t, err)
