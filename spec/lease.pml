@@ -31,7 +31,7 @@ byte generated;
 #endif
 
 byte earlier, height, copy;
-bool is_leased, is_absent, may_prevote, may_precommit_nil, may_precommit_block;
+bool is_leased, is_absent, is_nil_height, may_prevote, may_precommit_nil, may_precommit_block;
 
 inline decide_votes(copy, height) {
 	is_leased = false;
@@ -53,29 +53,38 @@ inline decide_votes(copy, height) {
 #ifndef CLAIM_AT_ANY_HEIGHT
 	is_absent = is_absent && height % 2 == 0;
 #endif
-	may_precommit_block = may_prevote || is_absent;
+	/* A height is for nil claims or for block claims. The first claim of an absence is for a block. */
+	is_nil_height = is_absent && height % 4 == 0 && FIRST_ABSENT(height) > 2 &&
+		commits[FIRST_ABSENT(height) - 1] == ABSENT && commits[FIRST_ABSENT(height) - 2] == ABSENT;
+	may_precommit_block = may_prevote || is_absent && !is_nil_height;
 #ifdef CLAIM_NIL
-	may_precommit_nil = may_precommit_nil || is_absent;
+	is_nil_height = is_absent;
 #endif
+#ifdef PROBE_NIL_CLAIM
+	assert(!is_nil_height);
+#endif
+	may_precommit_nil = may_precommit_nil || is_nil_height
 }
 
 byte prevoter_count, precommitter_count;
-bool has_nil, is_double_vote;
+bool has_nil, has_block, is_double_vote;
 
 inline check_height() {
 	prevoter_count = 0;
 	precommitter_count = 0;
 	has_nil = false;
+	has_block = false;
 	for (copy : 1 .. COPIES) {
 		decide_votes(copy, height);
 		prevoter_count = prevoter_count + may_prevote;
-		precommitter_count = precommitter_count + may_precommit_block;
+		precommitter_count = precommitter_count + (may_precommit_block || may_precommit_nil);
+		has_block = has_block || may_precommit_block;
 		has_nil = has_nil || may_precommit_nil;
 #ifdef PROBE_THIRD_COPY_SIGNS
 		assert(!(copy == COPIES && may_prevote));
 #endif
 	}
-	is_double_vote = prevoter_count > 1 || precommitter_count > 1 && has_nil;
+	is_double_vote = prevoter_count > 1 || precommitter_count > 1 && has_nil && has_block;
 	assert(!is_double_vote)
 }
 
@@ -90,7 +99,7 @@ active proctype run_chain() {
 			check_height();
 			select (copy : ABSENT .. COPIES);
 			decide_votes(copy, height);
-			commits[height] = (copy != ABSENT && may_precommit_block -> get_tag(copy) : ABSENT);
+			commits[height] = (copy != ABSENT && (may_precommit_block || may_precommit_nil) -> get_tag(copy) : ABSENT);
 			tip++
 		}
 	:: else -> break

@@ -61,17 +61,17 @@ type deployment struct {
 	hostCount int
 	publicKey chain.PublicKey
 	rpc       *rpchttp.HTTP
-	// lostLogs are the replicas that have lost their log since the key last signed. blindHeights are those at which a
-	// stock chain was then resumed with a majority of the logs lost.
-	lostLogs     map[string]bool
-	blindHeights map[int64]bool
+	// lostLogs are the replicas that have lost their log since the key last signed. lostVotes are the signatures that
+	// no node had either when a stock chain was resumed with a majority of the logs lost.
+	lostLogs  map[string]bool
+	lostVotes map[chain.Signature]bool
 }
 
 func newDeployment(t *testing.T) *deployment {
 	t.Parallel()
 	d := &deployment{
 		Shell: shell.New(t, executable), t: t,
-		processes: map[string]*process{}, lostLogs: map[string]bool{}, blindHeights: map[int64]bool{},
+		processes: map[string]*process{}, lostLogs: map[string]bool{}, lostVotes: map[chain.Signature]bool{},
 	}
 	d.Export("ADMIN", "main/admin")
 	d.Export("NEW_ADMIN", "next/admin")

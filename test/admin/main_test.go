@@ -77,27 +77,55 @@ func runRecordingReplica(home string) error {
 	})
 }
 
-// requireNoDoubleSignature compares the sign bytes of everything that the recording replicas have released.
-// At blindHeights a vote may have existed only in a node that died, so there only the outsider must see no conflict.
-func (d *deployment) requireNoDoubleSignature() {
-	paths, err := filepath.Glob(d.Join(signatureFile + "*"))
-	require.NoError(d.t, err)
-	signed := map[string]platform.IssuedSignature{}
-	for _, path := range paths {
-		content, err := os.ReadFile(path)
-		require.NoError(d.t, err)
+// readSignatures returns everything that the recording replicas have released.
+func (d *deployment) readSignatures() (signatures []platform.IssuedSignature) {
+	for _, content := range d.readFiles(signatureFile + "*") {
 		// The signature of a torn last line never left its process.
 		for line := range bytes.Lines(content[:bytes.LastIndexByte(content, '\n')+1]) {
 			var signature platform.IssuedSignature
 			require.NoError(d.t, json.Unmarshal(line, &signature))
-			slot := fmt.Sprint(signature.PublicKey, signature.Message.Position)
-			isUnknowable := d.blindHeights[signature.Message.Height] && signature.Message.Step != chain.StepProposal
-			if earlier, found := signed[slot]; found && !isUnknowable {
-				require.Equal(d.t, earlier.SignBytes, signature.SignBytes,
-					"double signature: %v and %v", earlier.Message, signature.Message)
-			}
-			signed[slot] = signature
+			signatures = append(signatures, signature)
 		}
+	}
+	return signatures
+}
+
+func (d *deployment) readFiles(pattern string) (contents [][]byte) {
+	paths, err := filepath.Glob(d.Join(pattern))
+	require.NoError(d.t, err)
+	for _, path := range paths {
+		content, err := os.ReadFile(path)
+		require.NoError(d.t, err)
+		contents = append(contents, content)
+	}
+	return contents
+}
+
+// findLostVotes notes the votes at height that are in no stock node's consensus log. With the signer's logs lost too,
+// all disks equal those of a run that never signed them, in which the key must sign their slots.
+func (d *deployment) findLostVotes(height int64) {
+	consensusLogs := bytes.Join(d.readFiles("nodes/*/data/cs.wal/*"), nil)
+	for _, signature := range d.readSignatures() {
+		if vote := signature.Message; vote.Height == height && vote.Step != chain.StepProposal {
+			d.lostVotes[vote.Signature] = !bytes.Contains(consensusLogs, vote.Signature[:])
+		}
+	}
+}
+
+// requireNoDoubleSignature compares the sign bytes of all released signatures but lostVotes.
+func (d *deployment) requireNoDoubleSignature() {
+	signed := map[string]platform.IssuedSignature{}
+	for _, signature := range d.readSignatures() {
+		if d.lostVotes[signature.Message.Signature] {
+			d.logf("vote %v was lost from the logs and from every node", signature.Message)
+			continue
+		}
+		slot := fmt.Sprint(signature.PublicKey, signature.Message.Position)
+		if earlier, found := signed[slot]; found {
+			require.Equal(d.t, earlier.SignBytes, signature.SignBytes,
+				"double signature: %v and %v", earlier.Message, signature.Message)
+		}
+		signed[slot] = signature
 	}
 	require.NotEmpty(d.t, signed)
 	require.Empty(d.t, d.Run("grep -ihE 'conflicting vote|non-deterministic signature' logs/*-outsider || true"))

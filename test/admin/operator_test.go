@@ -97,12 +97,12 @@ func (d *deployment) applyRemedy(cluster string, problem admin.Problem, reviveRe
 	})
 	switch remedy := problem.Remedy; {
 	case problem.Command != "":
-		d.tryLogged("timeout 30 " + problem.Command)
 		if match := heightPattern.FindStringSubmatch(problem.Command); match != nil && len(d.lostLogs) > 1 {
 			height, err := strconv.ParseInt(match[1], 10, 64)
 			require.NoError(d.t, err)
-			d.blindHeights[height+1] = true
+			d.findLostVotes(height + 1)
 		}
+		d.tryLogged("timeout 30 " + problem.Command)
 	case strings.HasPrefix(remedy, "Start it with"):
 		reviveReplica(cluster + "/" + replicaPattern.FindStringSubmatch(problem.Summary)[1])
 	case strings.HasPrefix(remedy, "Restart the node"):

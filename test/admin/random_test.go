@@ -233,14 +233,16 @@ func (r *randomRun) prepareMove(command string) (target, script string) {
 	return target, fmt.Sprintf("haltsafe %s --home %s/admin --to %s/admin --timeout 20s", command, r.cluster, target)
 }
 
-// completeMove repeats script until it succeeds. In between, it runs the commands that either cluster's status prints.
+// completeMove repeats script until it succeeds. In between, it runs the commands that either cluster's status prints,
+// and starts the stock nodes that the target's status names.
 func (r *randomRun) completeMove(target, script string) {
 	getHaltedHeight := r.watchHalt()
 	shell.WaitUntil(r.t, "the key has moved", func() bool {
 		haltedHeight := getHaltedHeight()
 		for _, cluster := range []string{r.cluster, target} {
 			for _, problem := range r.getStatus(cluster).Problems {
-				if problem.Command != "" && haltedHeight != "" && confirmHeight(&problem, haltedHeight) {
+				isAboutNode := cluster == target && strings.Contains(problem.Summary, "stock node")
+				if (problem.Command != "" || isAboutNode) && haltedHeight != "" && confirmHeight(&problem, haltedHeight) {
 					r.applyRemedy(cluster, problem, nil)
 				}
 			}

@@ -14,11 +14,26 @@ func TestLease(t *testing.T) {
 		{"one absent commit fewer", "SHORT_ABSENCE", doubleVote},
 		{"a commit that no header holds", "ANY_COMMIT", doubleVote},
 		{"claims at odd heights", "CLAIM_AT_ANY_HEIGHT", doubleVote},
-		{"a claim may be nil", "CLAIM_NIL", doubleVote},
+		{"a late node can claim with nil", "PROBE_NIL_CLAIM", "!(is_nil_height)"},
+		{"any claim may be nil", "CLAIM_NIL", doubleVote},
 		{"claims within a first lease", "NO_CLAIM_FLOOR", doubleVote},
 		{"resume above the votes that an RPC shows", "HALT", holds},
 		{"the height of the halt suffices", "HALT RESUME_FROM_HEIGHT", doubleVote},
 		{"a vote that no RPC shows", "HALT VOTE_NOT_SHOWN", doubleVote},
 		{"burn the rounds of the halt", "HALT BURN_ROUNDS", "!(is_stalled)"},
+	})
+}
+
+func TestStockSlot(t *testing.T) {
+	const stalled = "!(is_stalled)"
+	runChecks(t, "stockslot", []modelCheck{
+		{"one signature, and any majority determines it", "", holds},
+		{"a peer proof copies only the mark", "PEER_PROOF_WITHOUT_VOTES", stalled},
+		{"a restarted key holder leaves its own vote dropped", "OWN_VOTE_STAYS_DROPPED", stalled},
+		{"ballots ignore the epoch", "NO_EPOCH_NUMBER", conflictingVotes},
+		{"ballots ignore replication", "NO_REPLICATED_BALLOT", stalled},
+		{"the second key holder releases at once", "RELEASE_BEFORE_ISSUE_IS_LOGGED", conflictingVotes},
+		{"the witness accepts the votes of a boundary", "WITNESS_APPLIES_BOUNDARY", stalled},
+		{"a restarted witness decides a split again", "WITNESS_FORGETS_DECISION", conflictingVotes},
 	})
 }

@@ -5,12 +5,16 @@ package stock
 import (
 	"encoding/json"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
+	consensusproto "github.com/cometbft/cometbft/proto/tendermint/consensus"
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/stretchr/testify/require"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/chain/chaintest"
 	"github.com/haltsafe/haltsafe/test/shell"
 )
 
@@ -23,6 +27,7 @@ var custodyTests = map[string]func(*network){
 	"RollbackBehindIsolatedSentry":  func(n *network) { rollBackBehindStaleNode(n, 10, 35*time.Second) },
 	"ColdStartsDuringHalt":          coldStartDuringHalt,
 	"RefusedVoteDuringHalt":         refuseVoteDuringHalt,
+	"RestoreBehindNodeWithLastVote": restoreBehindNodeWithLastVote,
 	"LaunchWithKeyOfAnotherChainID": launchWithKeyOfAnotherChainID,
 }
 
@@ -120,7 +125,10 @@ func coldStartDuringHalt(n *network) {
 func refuseVoteDuringHalt(n *network) {
 	keys := []chain.PublicKey{n.importFileKey("cluster"), n.getFileKey(n.nodes[1])}
 	n.writeGenesis(append(keys, n.generateKey("absent")), 1, 2, 1)
+	// The signer cannot send the vote as a peer.
+	n.Export("CMT_P2P_MAX_NUM_INBOUND_PEERS", "0")
 	n.startAttachedNode(n.nodes[0])
+	n.Export("CMT_P2P_MAX_NUM_INBOUND_PEERS", "1")
 	n.startNode(n.nodes[1])
 	shell.WaitUntil(n.t, "the node is refused its prevote", func() bool {
 		return strings.Contains(n.Run("cat logs/*-node0"), "failed signing vote")
@@ -129,6 +137,43 @@ func refuseVoteDuringHalt(n *network) {
 	output := n.Run("haltsafe signer resume --home cluster/admin --chain-id $CHAIN_ID --height 0")
 	require.Contains(n.t, output, "Restart the node at "+n.nodes[0].privvalAddress)
 	require.Positive(n.t, n.followStatus("the restarted node votes", keys...))
+}
+
+// restoreBehindNodeWithLastVote loses every log of a prevote that the node's consensus log still has. The restarted
+// node asks for it again before it replays it.
+func restoreBehindNodeWithLastVote(n *network) {
+	keys := n.startTwoValidators(2, 3)
+	n.Run("cp -a cluster backup")
+	n.waitForSignatures("the backup is stale", keys...)
+	n.nodes[1].kill()
+	shell.WaitUntil(n.t, "the node has prevoted at the halted height", func() bool {
+		height := n.getHeight() + 1
+		return slices.ContainsFunc(n.readOwnMessages(n.nodes[0]), func(message consensusproto.Message) bool {
+			return message.GetVote().GetVote().GetHeight() == height
+		})
+	})
+	n.killReplicas(replicaNames...)
+	n.nodes[0].kill()
+	n.Run("for r in a b w; do rm -r cluster/$r/data; cp -a backup/$r/data cluster/$r; done")
+	n.startReplicas(replicaNames...)
+	n.startNode(n.nodes[0])
+	n.startNode(n.nodes[1])
+	n.followStatus("the chain resumes", keys...)
+	n.requireOneSignaturePerSlot()
+}
+
+// recordVoteForLostBlock has a node prevote a block that no other node has, and disappear with the signature.
+func recordVoteForLostBlock(n *network) {
+	keys, lost := []chain.PublicKey{n.generateKey("validator"), n.getFileKey(n.nodes[1])}, n.startProbe()
+	n.writeGenesis(keys, 2, 3)
+	n.attachValidator("cluster", "b", lost.address, "")
+	lost.waitForSigner()
+	block := chaintest.NewBlockID("lost").ToComet()
+	vote := cmtproto.Vote{Type: cmtproto.PrevoteType, Height: 1, BlockID: block.ToProto(), Timestamp: time.Now()}
+	require.NoError(n.t, lost.SignVote(chainID, &vote))
+	n.startAttachedNode(n.nodes[0])
+	n.startNode(n.nodes[1])
+	n.waitForSignatures("the chain gets the recorded prevote", keys...)
 }
 
 func launchWithKeyOfAnotherChainID(n *network) {

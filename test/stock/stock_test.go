@@ -26,6 +26,7 @@ func TestStockNodes(t *testing.T) {
 	}
 	for _, version := range []string{"v0.37.18", "v0.38.27", "v0.40.1", "v1.0.1"} {
 		runNetwork("Failover/"+version, version, 5, runFailover)
+		runNetwork("VoteForLostBlock/"+version, version, 2, recordVoteForLostBlock)
 	}
 	runNetwork("MoveValidatorByTheManual", "v0.38.27", 2, moveValidatorByTheManual)
 	for name, test := range custodyTests {

@@ -149,6 +149,14 @@ func mergeRecords(key registry.Key, statuses []*protocol.KeyStatus) (interchange
 			completeCount,
 		)
 	}
+	// The retirement may have interrupted a vote that the chain needs.
+	logs := lease.Logs{ReplicaCount: statuses[0].Replica.Count}
+	for _, status := range statuses {
+		logs.Summaries = append(logs.Summaries, status.Lease.Log)
+	}
+	if vote, found := logs.ChooseVote(record.HighWaterMark); found {
+		record.LastIssued = &protocol.SignPayload{Message: vote.Message}
+	}
 	for _, status := range statuses {
 		if status.LastIssued != nil && status.LastIssued.Position == record.HighWaterMark {
 			record.LastIssued = status.LastIssued

@@ -1,11 +1,15 @@
 package admin
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
+	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/platform"
 	"github.com/haltsafe/haltsafe/internal/signer/chainwatch"
 	"github.com/haltsafe/haltsafe/internal/signer/control"
@@ -14,8 +18,12 @@ import (
 	"github.com/haltsafe/haltsafe/internal/signer/registry"
 )
 
-// catchUpTimeout is how long a resume waits for a node to reach the stated height.
-const catchUpTimeout = 8 * time.Second
+const (
+	// catchUpTimeout is how long a resume waits for the nodes to reach the stated height, and to show their votes.
+	catchUpTimeout = 12 * time.Second
+	// gossipDelay is the time that a node gets to replay its consensus log, and to receive the votes of its peers.
+	gossipDelay = 2 * time.Second
+)
 
 // ResumeSpec is an operator's statement about the keys of one stock chain.
 type ResumeSpec struct {
@@ -60,31 +68,55 @@ func (a *Admin) ResumeKeys(ctx context.Context, spec ResumeSpec) (result ResumeR
 		keys = slices.DeleteFunc(keys, func(key registry.Key) bool { return !isWatched[key.ID()] })
 	}
 	a.waitForEpochs(ctx, keys)
-	// A height above that of the RPCs is refused, but frees the held nodes, which can then reach it.
+	return a.resumeHaltedKeys(ctx, spec, keys)
+}
+
+// resumeHaltedKeys repeats the command, because a refusal frees the held nodes. They can then reach the stated height,
+// and show their votes.
+func (a *Admin) resumeHaltedKeys(ctx context.Context, spec ResumeSpec, keys []registry.Key) (ResumeResult, error) {
+	// coveredSince has the time from which every node of a key has shown its votes.
+	coveredSince := map[chain.PublicKey]time.Time{}
 	for start, wasBehind := time.Now(), false; ; {
-		reports := a.inspectChain(ctx, spec.ChainID)
+		inspectionTime := time.Now()
+		reports, inspectionErr := a.inspectChain(ctx, spec.ChainID)
 		shown, err := chainwatch.CheckHalt(reports, *spec.Height)
 		if err != nil {
-			return result, err
+			return ResumeResult{}, err
+		}
+		var nodeErr error
+		halts := map[chain.PublicKey]*lease.Halt{}
+		for _, key := range keys {
+			halt := &lease.Halt{Height: *spec.Height, Shown: shown[key.PublicKey]}
+			if err := cmp.Or(inspectionErr, chainwatch.CheckNodeVotes(reports, key.PublicKey, halt.Height)); err != nil {
+				nodeErr = err
+				delete(coveredSince, key.PublicKey)
+			} else {
+				coveredSince[key.PublicKey] = cmp.Or(coveredSince[key.PublicKey], time.Now())
+				halt.CoversEveryNode = inspectionTime.Sub(coveredSince[key.PublicKey]) >= gossipDelay
+			}
+			halts[key.PublicKey] = halt
 		}
 		isAtHeight := func(report chainwatch.Report) bool { return report.Height == *spec.Height }
 		wasBehind = wasBehind || !slices.ContainsFunc(reports, isAtHeight)
-		result, err = a.sendResume(ctx, spec, keys, shown)
-		if err == nil || !wasBehind || time.Since(start) > catchUpTimeout || !platform.Sleep(ctx, pollInterval) {
+		result, err := a.sendResume(ctx, spec, keys, halts)
+		// A replica's error arrives as text.
+		needsVotes := err != nil && strings.Contains(err.Error(), lease.ErrNodeVotesUnknown.Error())
+		if needsVotes {
+			err = errors.Join(err, nodeErr)
+		}
+		if err == nil || !wasBehind && !needsVotes || time.Since(start) > catchUpTimeout ||
+			!platform.Sleep(ctx, pollInterval) {
 			return result, err
 		}
 	}
 }
 
 func (a *Admin) sendResume(
-	ctx context.Context, spec ResumeSpec, keys []registry.Key, shown chainwatch.Positions,
+	ctx context.Context, spec ResumeSpec, keys []registry.Key, halts map[chain.PublicKey]*lease.Halt,
 ) (result ResumeResult, err error) {
 	commands := make([]protocol.Command, len(keys))
 	for index, key := range keys {
-		resume := &lease.Resume{}
-		if spec.Height != nil {
-			resume.Halt = &lease.Halt{Height: *spec.Height, Shown: shown[key.PublicKey]}
-		}
+		resume := &lease.Resume{Halt: halts[key.PublicKey]}
 		commands[index] = protocol.Command{Key: key.ID(), StockCommand: protocol.StockCommand{Resume: resume}}
 		result.Keys = append(result.Keys, key.Name)
 	}
@@ -159,12 +191,12 @@ func (a *Admin) waitForEpochs(ctx context.Context, keys []registry.Key) {
 }
 
 // inspectChain has the replicas ask their RPCs, which the administrator's machine may be unable to reach.
-func (a *Admin) inspectChain(ctx context.Context, chainID string) []chainwatch.Report {
+func (a *Admin) inspectChain(ctx context.Context, chainID string) ([]chainwatch.Report, error) {
 	var reports [protocol.MaxReplicas][]chainwatch.Report
-	a.callEach(func(index int) (control.Response, error) {
+	all := a.callEach(func(index int) (control.Response, error) {
 		response, err := a.callReplica(ctx, index, control.Request{InspectChain: chainID})
 		reports[index] = response.ChainReports
 		return response, err
 	})
-	return slices.Concat(reports[:]...)
+	return slices.Concat(reports[:]...), all.joinErrors()
 }

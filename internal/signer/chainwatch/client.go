@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"net"
 	"net/http"
 	"net/url"
 	"slices"
@@ -44,6 +45,8 @@ func ParseAddress(address string) (*url.URL, error) {
 type client struct {
 	caller  *rpcclient.Client
 	chainID string
+	// host is empty for a Unix socket.
+	host string
 }
 
 type limitedTransport struct{ http.RoundTripper }
@@ -64,7 +67,7 @@ func newClient(address *url.URL, chainID string) (*client, error) {
 	httpClient.Timeout = rpcTimeout
 	httpClient.Transport = limitedTransport{httpClient.Transport}
 	caller, err := rpcclient.NewWithHTTPClient(address.String(), httpClient)
-	return &client{caller, chainID}, err
+	return &client{caller, chainID, address.Hostname()}, err
 }
 
 func (c *client) call(ctx context.Context, method string, parameters map[string]any, result any) error {
@@ -92,6 +95,20 @@ func (c *client) getStatus(ctx context.Context) (syncInfo, error) {
 		err = fmt.Errorf("it serves chain %.80q, expected %q", result.Node.Network, c.chainID)
 	}
 	return result.Sync, err
+}
+
+// getPeerAddress takes only the port from the node, whose listen address may be a wildcard or a public one.
+func (c *client) getPeerAddress(ctx context.Context) (string, error) {
+	var result struct {
+		Node struct {
+			ListenAddress string `json:"listen_addr"`
+		} `json:"node_info"`
+	}
+	if err := c.call(ctx, "status", nil, &result); err != nil {
+		return "", err
+	}
+	_, port, err := net.SplitHostPort(strings.TrimPrefix(result.Node.ListenAddress, "tcp://"))
+	return net.JoinHostPort(c.host, port), err
 }
 
 // getSignedHeader returns a well-formed header with a commit for it. The commit is canonical below the latest height.

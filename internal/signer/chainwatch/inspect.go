@@ -2,6 +2,7 @@ package chainwatch
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -21,7 +22,8 @@ const (
 	consensusStateTimeout = 2 * time.Second
 	// fingerprintSize is the length of the address prefix in a vote's text form.
 	fingerprintSize = 6
-	// The numbers of two steps of CometBFT's consensus.
+	// The numbers of three steps of CometBFT's consensus.
+	roundStepNewRound  = 2
 	roundStepPrevote   = 4
 	roundStepPrecommit = 6
 )
@@ -34,6 +36,10 @@ type Report struct {
 	IsCatchingUp bool   `json:"catching_up,omitempty"`
 	// HasVotes means that the node has shown the votes that it holds for the next height.
 	HasVotes bool `json:"has_votes,omitempty"`
+	// RoundHeight is the height at which the node has begun a round, and so the replay of its consensus log, or zero.
+	RoundHeight int64 `json:"round_height,omitempty"`
+	// AttachedKeys are those that the replica serves to this RPC's node.
+	AttachedKeys []chain.PublicKey `json:"attached_keys,omitempty"`
 	// DueVote is the last vote that a validator's node in this state has cast, or zero before the round's prevote.
 	DueVote chain.Position `json:"due_vote,omitzero"`
 	// Shown has the position of each key's highest vote.
@@ -71,8 +77,24 @@ func CheckHalt(reports []Report, height int64) (Positions, error) {
 	return shown, nil
 }
 
-// InspectSources asks every source now.
-func (w *Watcher) InspectSources(ctx context.Context) []Report {
+// CheckNodeVotes fails unless reports has the votes of every node of key that can have any above height.
+func CheckNodeVotes(reports []Report, key chain.PublicKey, height int64) error {
+	hasVotes := func(report Report) bool { return report.Error == "" && report.RoundHeight > height }
+	for _, report := range reports {
+		isBehind := report.Error == "" && report.Height < height
+		if slices.Contains(report.AttachedKeys, key) && !isBehind && !hasVotes(report) {
+			return fmt.Errorf("RPC %s shows no votes (%s): start its node or, if its disk is lost, detach it",
+				report.Address, cmp.Or(report.Error, "the node has begun no round"))
+		}
+	}
+	if !slices.ContainsFunc(reports, hasVotes) {
+		return fmt.Errorf("no node has begun a round after block %d", height)
+	}
+	return nil
+}
+
+// InspectSources asks every source now. attachedKeys is copied into the reports.
+func (w *Watcher) InspectSources(ctx context.Context, attachedKeys map[Source][]chain.PublicKey) []Report {
 	w.mutex.Lock()
 	keys, endpoints := w.keys, slices.Collect(maps.Values(w.endpoints))
 	w.mutex.Unlock()
@@ -81,7 +103,10 @@ func (w *Watcher) InspectSources(ctx context.Context) []Report {
 	var calls sync.WaitGroup
 	for index, asked := range endpoints {
 		calls.Go(func() {
-			reports[index] = Report{Address: asked.name, IsReference: asked.IsReference, Shown: Positions{}}
+			reports[index] = Report{
+				Address: asked.name, IsReference: asked.IsReference, AttachedKeys: attachedKeys[asked.Source],
+				Shown: Positions{},
+			}
 			if err := asked.rpc.fillReport(ctx, keys, &reports[index]); err != nil {
 				reports[index].Error = fmt.Sprintf("%.300v", err)
 			}
@@ -161,6 +186,9 @@ func (c *client) readRoundVotes(ctx context.Context, keys []chain.PublicKey, rep
 	}
 	due, step := chain.Position{Step: chain.StepPrevote}, 0
 	_, err := fmt.Sscanf(result.State.Position, "%d/%d/%d", &due.Height, &due.Round, &step)
+	if step >= roundStepNewRound {
+		report.RoundHeight = due.Height
+	}
 	if step >= roundStepPrecommit {
 		due.Step = chain.StepPrecommit
 	}

@@ -5,6 +5,7 @@ package chainwatch
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"slices"
@@ -103,7 +104,7 @@ func (w *Watcher) Run(ctx context.Context) {
 		if !isDue {
 			continue
 		}
-		if reports := w.InspectSources(ctx); awaitsHalt {
+		if reports := w.InspectSources(ctx, nil); awaitsHalt {
 			w.reportHalt(reports)
 		}
 	}
@@ -135,17 +136,33 @@ func (w *Watcher) GetProblem(address string) string {
 	return ""
 }
 
-// IsVoteMissing reports whether the chain is halted, and the node at address has passed a step without the key's vote.
-// Only an inspection that began after since counts.
-func (w *Watcher) IsVoteMissing(address string, key chain.PublicKey, since time.Time) bool {
+// FindMissingVote returns a step of the halted height that the node at address has passed without the key's vote, or
+// the zero position. Only an inspection that began after since counts.
+func (w *Watcher) FindMissingVote(address string, key chain.PublicKey, since time.Time) chain.Position {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	asked := w.findEndpoint(address)
-	return asked != nil && w.published != nil && w.published.Powers[key] > 0 && w.inspectionTime.After(since) &&
-		slices.ContainsFunc(w.reports, func(report Report) bool {
-			return report.Address == asked.name && report.DueVote.Height == w.published.Height+1 &&
-				report.DueVote.Compare(report.Shown[key]) > 0
-		})
+	if asked == nil || w.published == nil || w.published.Powers[key] == 0 || !w.inspectionTime.After(since) {
+		return chain.Position{}
+	}
+	for _, report := range w.reports {
+		if report.Address == asked.name && report.DueVote.Height == w.published.Height+1 &&
+			report.DueVote.Compare(report.Shown[key]) > 0 {
+			return report.DueVote
+		}
+	}
+	return chain.Position{}
+}
+
+// FetchPeerAddress returns the host of the RPC at address with the port on which its node accepts peers.
+func (w *Watcher) FetchPeerAddress(ctx context.Context, address string) (string, error) {
+	w.mutex.Lock()
+	asked := w.endpoints[Source{Address: address}]
+	w.mutex.Unlock()
+	if asked == nil {
+		return "", errors.New("the node is attached without --rpc")
+	}
+	return asked.rpc.getPeerAddress(ctx)
 }
 
 func (w *Watcher) findEndpoint(address string) *endpoint {

@@ -144,12 +144,12 @@ func TestCheckHaltReadsVotesAndLaterBlocks(t *testing.T) {
 	stock.AddBlock(ownTimestamp)
 	watcher := startWatcher(t, strings.Replace(stock.StartServer(nil), "http", "tcp", 1), chainwatch.TrustRoot{})
 	for _, expected := range []chain.Position{{Height: 1, Step: chain.StepPrecommit}, {Height: 2, Step: chain.StepPrevote}} {
-		shown, err := chainwatch.CheckHalt(watcher.InspectSources(t.Context()), 1)
+		shown, err := chainwatch.CheckHalt(watcher.InspectSources(t.Context(), nil), 1)
 		require.NoError(t, err)
 		require.Equal(t, chainwatch.Positions{ownKey: expected}, shown)
 		stock.SetPrevotes(ownKey, chain.PublicKey{2})
 	}
-	_, err := chainwatch.CheckHalt(watcher.InspectSources(t.Context()), 0)
+	_, err := chainwatch.CheckHalt(watcher.InspectSources(t.Context(), nil), 0)
 	require.ErrorContains(t, err, "shows block 1")
 	_, err = chainwatch.CheckHalt([]chainwatch.Report{{Error: "connection refused"}}, 1)
 	require.ErrorContains(t, err, "no RPC of the chain responds")

@@ -30,6 +30,9 @@ type Founder struct {
 type Charter struct {
 	Epoch    Epoch                `json:"epoch"`
 	Founders [maxReplicas]Founder `json:"founders,omitzero"`
+	// Number is above that of every epoch that a founder has been in.
+	// It ends in the tag, so that the epochs of two clones differ in it.
+	Number uint64 `json:"number,omitempty"`
 }
 
 // deriveEpoch stays below 2^53, so that every JSON reader keeps the value exact.
@@ -102,6 +105,7 @@ func (h *Holder) chooseCharter(now time.Duration) Charter {
 			return message.Charter
 		}
 		hasSigningPeer = hasSigningPeer || message.HasMajority
+		charter.Number = max(charter.Number, message.EpochNumber)
 		if index == h.replica.Index {
 			rank = founderCount
 		}
@@ -115,5 +119,6 @@ func (h *Holder) chooseCharter(now time.Duration) Charter {
 		return Charter{}
 	}
 	charter.Epoch = deriveEpoch(h.seed, h.generation)
+	charter.Number = (charter.Number/tagCount+1)*tagCount + uint64(charter.Epoch.getTag())
 	return charter
 }

@@ -19,6 +19,7 @@ type Message struct {
 	Founder     Founder `json:"founder,omitzero"`
 	Charter     Charter `json:"charter,omitzero"`
 	HasMajority bool    `json:"has_majority,omitempty"`
+	EpochNumber uint64  `json:"epoch_number,omitempty"`
 	// Pledge is the epoch of the Transfer that the replica has pledged to that of Charter.
 	Pledge Epoch `json:"pledge,omitempty"`
 	Terms  Terms `json:"terms,omitzero"`
@@ -33,9 +34,13 @@ type Replica struct {
 	Index, Count int
 	Incarnation  chain.Incarnation
 	IsRetired    bool
+	Witnesses    [maxReplicas]bool
 	// Epoch is zero while the replica is fenced.
 	Epoch Epoch
-	// HasMajority means that the replica can sign with a live member of its epoch, or alone.
+	// EpochNumber is the highest of any epoch that the replica has been in.
+	EpochNumber uint64
+	// HasMajority means that EpochNumber is durable, and that the replica can sign with a live member of its epoch, or
+	// alone.
 	HasMajority bool
 	// IsPeerAlive says, by index, whether the sender of the last Message still runs.
 	IsPeerAlive [maxReplicas]bool
@@ -125,7 +130,7 @@ func (h *Holder) GetMessage() Message {
 	}
 	message := Message{
 		Founder: Founder{h.replica.Incarnation, h.generation}, Charter: h.charter, HasMajority: h.replica.HasMajority,
-		Pledge: h.getPledge(), Terms: h.terms, View: h.view, Promotion: h.promotion,
+		Pledge: h.getPledge(), Terms: h.terms, View: h.view, Promotion: h.promotion, EpochNumber: h.replica.EpochNumber,
 	}
 	if h.terms.Held.isEmpty() && !h.terms.isUnbounded() {
 		message.Log = h.replica.Log

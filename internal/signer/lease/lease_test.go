@@ -288,3 +288,55 @@ func TestCloneOfOneReplicaDoesNotDisplaceTheCluster(t *testing.T) {
 		require.Zero(t, n.followChain(1, cluster))
 	}
 }
+
+func TestNodeThatPrecommitsOnlyNilClaims(t *testing.T) {
+	for blockCount := 3; blockCount < 20; blockCount++ {
+		n := newNetwork(t, smallPower)
+		cluster := n.startGenerated(blockCount)
+		replica := n.restartCluster(cluster, copyDisks(cluster), "").Replicas[0]
+		for range lease.Length + 16 {
+			n.voteAt(replica, n.height+1, nilBlock)
+			n.commitSigned()
+		}
+		require.Equal(t, bothSigned, n.voteAt(replica, n.height+1, nilBlock), "blockCount=%d", blockCount)
+	}
+}
+
+func TestLateAndTimelyCopiesNeverClaimOneHeight(t *testing.T) {
+	for absentCount := range 30 {
+		n := newNetwork(t, smallPower)
+		original := n.startGenerated(3 + absentCount%4)
+		timely := n.restartCluster(original, copyDisks(original), "")
+		n.showChain(timely.Replicas[0], n.height)
+		n.followChain(absentCount)
+		late := n.startImported("late")
+		for range 30 {
+			n.voteAt(timely.Replicas[0], n.height+1, polkaBlock)
+			n.voteAt(late.Replicas[0], n.height+1, nilBlock)
+			n.commitBlock(0)
+		}
+		require.NotZero(t, n.getStatus(late).HighWaterMark)
+	}
+}
+
+func TestResumeOnLostLogsNeedsEveryReplicaAndNode(t *testing.T) {
+	for _, restoreEvidence := range []string{"copied", ""} {
+		n := newNetwork(t, largePower)
+		cluster := n.startGenerated(3)
+		backup := copyDisks(cluster)
+		n.followChain(3, cluster)
+		cluster = n.restartCluster(cluster, backup, restoreEvidence)
+		cluster.Replicas[1].Stop()
+		n.Advance(5 * time.Second)
+		require.Equal(t, bothHeld, n.voteAt(cluster.Replicas[0], 7, polkaBlock))
+		require.ErrorContains(t, n.resumeKey(cluster, &lease.Halt{Height: 6}), "absent replica")
+
+		cluster.Restart(1, nil, "")
+		n.Advance(time.Second)
+		err := cluster.Replicas[0].RunCommand(newResumeCommand(&lease.Halt{Height: 6}))
+		require.ErrorIs(t, err, lease.ErrNodeVotesUnknown)
+		require.Equal(t, bothRefused, n.voteAt(cluster.Replicas[0], 7, polkaBlock), "a held node shows no votes")
+		require.NoError(t, n.resumeKey(cluster, &lease.Halt{Height: 6}))
+		require.Zero(t, n.followChain(2, cluster))
+	}
+}

@@ -11,6 +11,7 @@ import (
 	"github.com/haltsafe/haltsafe/internal/chain/chaintest"
 	"github.com/haltsafe/haltsafe/internal/signer/lease"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
+	"github.com/haltsafe/haltsafe/internal/signer/replication"
 	"github.com/haltsafe/haltsafe/internal/signer/signertest"
 )
 
@@ -40,10 +41,13 @@ type network struct {
 	// clockOffset is how far the nodes' clocks are ahead of the signers'.
 	clockOffset time.Duration
 	claimFloor  lease.ClaimFloor
+	// connections has those of the latest requests to each process, which can still get a reply.
+	connections map[*signertest.Process][]replication.ConnectionID
 }
 
 func newNetwork(t *testing.T, power int64) *network {
 	n := &network{World: signertest.NewWorld(t), t: t, power: power, signed: map[chain.Position][]chain.Message{}}
+	n.connections = map[*signertest.Process][]replication.ConnectionID{}
 	n.CheckSignature = func(message chain.Message) {
 		for _, earlier := range n.signed[message.Position] {
 			require.Equal(t, earlier.Block.Hash, message.Block.Hash, "double vote at %v", message.Position)
@@ -162,7 +166,11 @@ func (n *network) sendVote(
 		Control:  &protocol.NodeControl{Hello: &protocol.Hello{}},
 		Requests: []protocol.VoteRequest{request},
 	})
-	process.CloseConnection(connection)
+	n.connections[process] = append(n.connections[process], connection)
+	if open := n.connections[process]; len(open) > 2 {
+		process.CloseConnection(open[0])
+		n.connections[process] = open[1:]
+	}
 	return outcome
 }
 
@@ -206,12 +214,24 @@ func (n *network) getStatus(cluster *signertest.Cluster) *protocol.KeyStatus {
 	return cluster.Replicas[0].GetKeyStatus(n.Now, testKey.ID())
 }
 
-// resumeKey returns the answer of the first replica.
+func newResumeCommand(halt *lease.Halt) protocol.Command {
+	return protocol.Command{Key: testKey.ID(), StockCommand: protocol.StockCommand{Resume: &lease.Resume{Halt: halt}}}
+}
+
+// resumeKey returns the answer of the first replica, after every node has shown its votes.
 func (n *network) resumeKey(cluster *signertest.Cluster, halt *lease.Halt) error {
-	command := protocol.Command{Key: testKey.ID()}
-	command.Resume = &lease.Resume{Halt: halt}
+	if halt != nil {
+		halt.CoversEveryNode = true
+	}
 	defer n.Settle()
-	return cluster.Replicas[0].RunCommand(command)
+	return cluster.Replicas[0].RunCommand(newResumeCommand(halt))
+}
+
+// deliverFirstFrame delivers the oldest frame between the ends of link.
+func (n *network) deliverFirstFrame(link signertest.Envelope) {
+	n.Deliver(slices.IndexFunc(n.InFlight, func(first signertest.Envelope) bool {
+		return first.From == link.From && first.To == link.To
+	}))
 }
 
 // migrateKey does what the administrator's command does, and returns the lease that it passed on.

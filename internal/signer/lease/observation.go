@@ -94,9 +94,12 @@ func (h *Holder) SetBlocked(isBlocked bool) { h.view.IsBlocked = h.view.IsKnown 
 // readCommit returns what the key's entry in the commit of height proves.
 func (h *Holder) readCommit(height int64, precommit Precommit) Terms {
 	terms := Terms{Stop: h.terms.Stop}
-	switch {
-	case !precommit.IsPresent:
+	if !precommit.IsPresent {
 		terms.Absent = Range{height, height}
+		return terms
+	}
+	terms.PresentHeight = height
+	switch {
 	case h.getTagEpoch().getTagDistance(precommit.Timestamp) == 0:
 		terms.TaggedHeight = height
 		if height > terms.Stop.Height {

@@ -1,7 +1,6 @@
 package lease
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -9,45 +8,8 @@ import (
 	"github.com/haltsafe/haltsafe/internal/chain"
 )
 
-// RecentVoteCount is the number of slots that a resume can open again: one round, and the precommit before it.
-const RecentVoteCount = 4
-
-// Boundary closes every slot up to Mark.
-type Boundary struct {
-	Mark chain.Position `json:"mark,omitzero"`
-	// Votes, in ascending position and followed by zero values, may still be signed. A stock node cannot skip a vote,
-	// so a chain that needs one of these would otherwise stay halted.
-	Votes [RecentVoteCount]chain.Message `json:"votes,omitzero"`
-}
-
-func (b Boundary) listVotes() []chain.Message {
-	return slices.DeleteFunc(b.Votes[:], func(vote chain.Message) bool { return vote.Height == 0 })
-}
-
-// merge prefers the higher mark, and then more votes.
-func (b Boundary) merge(other Boundary) Boundary {
-	if b != other && cmp.Or(other.Mark.Compare(b.Mark), len(other.listVotes())-len(b.listVotes())) > 0 {
-		return other
-	}
-	return b
-}
-
-// LogSummary is the end of one replica's record of a key.
-type LogSummary struct {
-	Boundary
-	// IsIntact means that the log has no sign of a restore, and that it last held a lease on this machine.
-	IsIntact bool `json:"intact,omitempty"`
-}
-
-// excludesRival reports whether the replica has accepted no other message in the slot of vote.
-func (s LogSummary) excludesRival(vote chain.Message) bool {
-	if slices.ContainsFunc(s.Votes[:], func(own chain.Message) bool { return own.Position == vote.Position }) {
-		return slices.Contains(s.Votes[:], vote)
-	}
-	// A mark can come from a peer proof. The log then speaks only for the slots after a vote of its own.
-	return s.Mark.Compare(vote.Position) < 0 ||
-		s.IsIntact && s.Votes[0].Height > 0 && s.Votes[0].Compare(vote.Position) < 0
-}
+// ErrNodeVotesUnknown refuses a resume that needs Halt.CoversEveryNode.
+var ErrNodeVotesUnknown = errors.New("the logs may lack a vote, so every node of the key must show its votes first")
 
 // Resume is an operator's statement about a key.
 type Resume struct {
@@ -61,12 +23,20 @@ type Halt struct {
 	Height int64 `json:"height"`
 	// Shown is the position of the key's highest vote that any RPC shows.
 	Shown chain.Position `json:"shown,omitzero"`
+	// CoversEveryNode means that each of the key's nodes has shown its votes.
+	CoversEveryNode bool `json:"covers_every_node,omitempty"`
 }
 
 // ResumeKey applies an operator's statement.
 func (h *Holder) ResumeKey(resume Resume) error {
 	if resume.Halt != nil {
-		return h.grantAfterHalt(*resume.Halt, h.getView().Height+Length)
+		h.statedHeight = resume.Halt.Height
+		err := h.grantAfterHalt(*resume.Halt, h.getView().Height+Length)
+		if errors.Is(err, ErrNodeVotesUnknown) {
+			// A node shows no votes while its request is held.
+			h.statedHeight = h.getView().Height + 1
+		}
+		return err
 	}
 	if h.terms.Stop.IsActive() {
 		// The other signer may have precommitted the next height before it was stopped.
@@ -96,71 +66,56 @@ func (h *Holder) MayObserveHalt() bool {
 	return ownsLastLease && newLeaseAfter(view.PresentHeight).Contains(view.Height+1) && h.hasIntactLogs()
 }
 
-func (h *Holder) hasIntactLogs() bool {
-	// The records of an epoch whose lease has expired have been in memory since they were complete.
-	return !h.terms.Held.isEmpty() ||
-		h.isMajority(h.countReplicas(func(message Message) bool { return message.Log.IsIntact }))
+// collectLogs returns the logs of the live replicas. One that ends below a vote on the network, such as that at shown,
+// is not intact: it may only lag, but a silent rollback looks the same.
+func (h *Holder) collectLogs(shown chain.Position) (all, intact Logs) {
+	if !h.terms.Held.isEmpty() {
+		// The records of an epoch whose lease has expired have been in memory since they were complete.
+		own := Logs{Summaries: []LogSummary{{Mark: h.replica.Log.Mark}}, ReplicaCount: 1}
+		return own, own
+	}
+	shown = getLater(shown, chain.Position{Height: h.getView().PresentHeight})
+	return h.selectLogs(func(LogSummary) bool { return true }),
+		h.selectLogs(func(log LogSummary) bool { return log.IsIntact && log.Mark.Compare(shown) >= 0 })
 }
 
-func (h *Holder) listLogs() []LogSummary {
-	logs := []LogSummary{h.replica.Log}
+func (h *Holder) selectLogs(matches func(LogSummary) bool) Logs {
+	logs, isPresentOrWitness := Logs{ReplicaCount: h.replica.Count}, h.replica.Witnesses
 	for index, message := range h.listReplicas {
-		if index != h.replica.Index && message.Terms.Held.isEmpty() {
-			logs = append(logs, message.Log)
+		if message.Terms.Held.isEmpty() && matches(message.Log) {
+			logs.Summaries = append(logs.Summaries, message.Log)
+			isPresentOrWitness[index] = true
 		}
 	}
+	logs.LacksKeyHolder = slices.Contains(isPresentOrWitness[:h.replica.Count], false)
 	return logs
 }
 
-func getLater(first, second chain.Position) chain.Position {
-	return slices.MaxFunc([]chain.Position{first, second}, chain.Position.Compare)
+func (h *Holder) hasIntactLogs() bool {
+	_, intact := h.collectLogs(chain.Position{})
+	return intact.isMajority()
 }
 
-func (h *Holder) findHighestMark() (mark chain.Position) {
-	for _, log := range h.listLogs() {
-		mark = getLater(mark, log.Mark)
-	}
-	return mark
+func (h *Holder) findHighestMark() chain.Position {
+	all, _ := h.collectLogs(chain.Position{})
+	return all.findHighestMark()
 }
 
-// planBoundary closes what the key may have signed at height. It leaves a recorded vote above shown open if no live
-// replica knows a rival, and a majority has accepted none, so that none was released.
-func (h *Holder) planBoundary(height int64, shown chain.Position) Boundary {
-	boundary, logs := Boundary{Mark: getLater(h.findHighestMark(), shown)}, h.listLogs()
-	if !h.hasIntactLogs() {
-		// No RPC shows a proposal, and a round can do without one.
-		proposal := chain.Position{Height: height, Step: chain.StepProposal}
-		if boundary.Mark.Height == height && boundary.Mark.Step == chain.StepPrecommit {
-			proposal.Round = boundary.Mark.Round + 1
-		}
-		boundary.Mark = getLater(boundary.Mark, proposal)
-	}
-	var known, open []chain.Message
-	for _, log := range logs {
-		known = append(known, log.listVotes()...)
-	}
-	slices.SortFunc(known, func(first, second chain.Message) int { return first.Compare(second.Position) })
-	known = slices.Compact(known)
-	for _, vote := range known {
-		isRival := func(other chain.Message) bool { return other.Position == vote.Position && other != vote }
-		excluding := slices.DeleteFunc(slices.Clone(logs), func(log LogSummary) bool { return !log.excludesRival(vote) })
-		if vote.Height == height && vote.Compare(shown) > 0 && !slices.ContainsFunc(known, isRival) &&
-			h.isMajority(len(excluding)) {
-			open = append(open, vote)
-		}
-	}
-	copy(boundary.Votes[:], open[max(0, len(open)-RecentVoteCount):])
-	return boundary
+// isEpochDurable reports whether a majority has stored the epoch's number, so that any later one will be higher.
+func (h *Holder) isEpochDurable() bool {
+	return h.isMajority(h.countReplicas(func(message Message) bool {
+		return message.HasMajority && message.Charter.Epoch == h.charter.Epoch
+	}))
 }
 
 func (h *Holder) grantAfterHalt(halt Halt, lastHeight int64) error {
 	view := h.getView()
-	boundary := h.planBoundary(view.Height+1, halt.Shown)
-	h.statedHeight = halt.Height
+	all, intact := h.collectLogs(halt.Shown)
+	boundary, hasGap := planBoundary(all, intact, view.Height+1, halt.Shown)
 	switch {
 	case h.terms.Stop.IsActive():
 		return fmt.Errorf("%s; stop that signer, then resume without a height", describeStop(h.terms.Stop))
-	case h.charter.Epoch == 0:
+	case !h.isEpochDurable():
 		return errors.New("no majority of replicas has agreed on a tag yet")
 	case !view.IsKnown:
 		return errors.New("no RPC shows the chain")
@@ -173,6 +128,10 @@ func (h *Holder) grantAfterHalt(halt Halt, lastHeight int64) error {
 	case h.terms.Held.First > view.Height+1:
 		return fmt.Errorf("the key has a lease from height %d; if the genesis has changed, restart all replicas",
 			h.terms.Held.First)
+	case (hasGap || !intact.isMajority()) && len(all.Summaries) < h.replica.Count:
+		return errors.New("the running replicas' logs may lack a vote: start or replace the absent replica first")
+	case !intact.isMajority() && !halt.CoversEveryNode:
+		return ErrNodeVotesUnknown
 	}
 	// The next commit may hold a precommit of an earlier epoch.
 	stop := h.terms.Stop.merge(Stop{ClearedHeight: view.Height + 1})

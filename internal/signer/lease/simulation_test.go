@@ -233,10 +233,7 @@ func TestGeneratedKeyGetsItsLeaseInAnyOrder(t *testing.T) {
 				pending = pending[1:]
 				continue
 			}
-			link := choose(random, n.InFlight)
-			n.Deliver(slices.IndexFunc(n.InFlight, func(first signertest.Envelope) bool {
-				return first.From == link.From && first.To == link.To
-			}))
+			n.deliverFirstFrame(choose(random, n.InFlight))
 		}
 		require.Equal(t, bothSigned, n.voteAt(cluster.Replicas[0], 1, polkaBlock))
 		require.Equal(t, 3, n.getStatus(cluster).LiveMembers)

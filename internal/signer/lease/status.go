@@ -12,8 +12,9 @@ type Status struct {
 	View      View `json:"chain,omitzero"`
 	// FirstLeaseEnd is set once the first lease of a generated key has an end, for its ClaimFloor.
 	FirstLeaseEnd int64 `json:"first_lease_end,omitempty"`
-	// Surrender is set while the key is retired.
+	// Surrender and Log are set while the key is retired.
 	Surrender *Surrender `json:"surrender,omitempty"`
+	Log       LogSummary `json:"log,omitzero"`
 }
 
 // GetStatus describes the lease.
@@ -29,6 +30,7 @@ func (h *Holder) GetStatus() Status {
 	status.IsCurrent = h.IsLeased(max(height, h.heldHeight)) || h.terms.isUnbounded() && h.heldHeight == 0
 	if h.replica.IsRetired {
 		status.Surrender = h.surrender
+		status.Log = h.replica.Log
 	}
 	return status
 }
@@ -50,6 +52,10 @@ func (h *Holder) DescribeFence(chainID string) *Fence {
 	}
 	if present := status.View.PresentHeight; present > h.findHighestMark().Height {
 		confirmHalt += fmt.Sprintf(". Commit %d has a precommit that this cluster has no record of", present)
+	}
+	if !h.hasIntactLogs() {
+		confirmHalt += ". The logs may lack a vote, so all replicas and nodes of the key must run, and another " +
+			"operator's node should be attached with --reference-rpc"
 	}
 	resume := "signer resume --chain-id " + chainID
 	height := status.View.GetStatedHeight()
@@ -95,8 +101,8 @@ func (h *Holder) DescribeFence(chainID string) *Fence {
 	}
 	return &Fence{
 		Missing: fmt.Sprintf("a lease, which the key claims after %d commits without it", Length),
-		Remedy: fmt.Sprintf("That takes up to %d blocks if the node precommits blocks in time; check its peers otherwise. "+
-			"If the chain stays at block %d, %s", Length+4, height, confirmHalt),
+		Remedy: fmt.Sprintf("That takes about %d blocks, or up to %d if the node precommits only nil. "+
+			"If the chain stays at block %d, %s", Length+4, Length+16, height, confirmHalt),
 		Command: resumeAtHeight,
 	}
 }

@@ -7,6 +7,7 @@ package lease
 
 import (
 	"cmp"
+	"math/bits"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
 )
@@ -84,6 +85,8 @@ type Terms struct {
 	Held Range `json:"held,omitzero"`
 	// Absent is the latest run of commits that lack the key.
 	Absent Range `json:"absent,omitzero"`
+	// PresentHeight is that of the last commit with a precommit of the key, by any copy.
+	PresentHeight int64 `json:"present_height,omitempty"`
 	// TaggedHeight is that of the last commit with the epoch's own precommit.
 	TaggedHeight int64 `json:"tagged_height,omitempty"`
 	// InheritedTag, if not zero, is the epoch whose tag came with a Transfer.
@@ -101,6 +104,7 @@ type Terms struct {
 func (t Terms) Merge(other Terms) Terms {
 	merged := Terms{
 		Absent:        t.Absent.merge(other.Absent),
+		PresentHeight: max(t.PresentHeight, other.PresentHeight),
 		TaggedHeight:  max(t.TaggedHeight, other.TaggedHeight),
 		InheritedTag:  max(t.InheritedTag, other.InheritedTag),
 		IsGenerated:   t.IsGenerated || other.IsGenerated,
@@ -121,11 +125,27 @@ func (t Terms) Merge(other Terms) Terms {
 func (t Terms) isUnbounded() bool { return t.IsGenerated && t.FirstLeaseEnd == 0 && t.Stop.Height == 0 }
 
 // isClaim reports whether message may be signed without a lease. The absent commits show that no copy holds a lease
-// for the height before it, and nobody claims that odd height, so no copy holds a lease for this one either. Other
-// claimants sign only the block that has the round's polka.
+// for the height before it, and nobody claims that odd height, so no copy holds a lease for this one either. All
+// claimants of a height sign only nil, or all sign only the block that has the round's polka.
 func (t Terms) isClaim(message chain.Message) bool {
-	return message.Step == chain.StepPrecommit && !message.Block.IsNil() && message.Height%2 == 0 &&
-		message.Height > Length+1 && t.Absent.Contains(message.Height-Length-1) && t.Absent.Contains(message.Height-2)
+	height := message.Height
+	firstAbsent := height - Length - 1
+	if message.Step != chain.StepPrecommit || height%2 != 0 || firstAbsent < 1 ||
+		!t.Absent.Contains(firstAbsent) || !t.Absent.Contains(height-2) {
+		return false
+	}
+	// The first claim of an absence is for a block. A copy that cannot tell whether this is the first signs neither.
+	earlier := Range{firstAbsent - 2, firstAbsent - 1}
+	if message.Block.IsNil() {
+		return isNilClaimHeight(height) && t.Absent.First <= earlier.First
+	}
+	return !isNilClaimHeight(height) || earlier.First <= t.PresentHeight && t.PresentHeight <= earlier.Last
+}
+
+// isNilClaimHeight reserves one of at most 12 heights for a node that gets blocks too late to precommit them. The
+// sequence has no period, so no rotation of proposers can make a node late at exactly the other heights.
+func isNilClaimHeight(height int64) bool {
+	return height%4 == 0 && bits.OnesCount64(uint64(height))%2 == 1
 }
 
 // ClaimFloor keeps the copies of a key from claiming within a lease that no commit shows: a generated key's first,

@@ -163,11 +163,16 @@ func (f *Frontend) reconcileLinks(ctx context.Context, tasks *sync.WaitGroup) {
 func (f *Frontend) InspectChain(ctx context.Context, chainID string) []chainwatch.Report {
 	f.mutex.Lock()
 	watched, found := f.chains[chainID]
+	attachedKeys := map[chainwatch.Source][]chain.PublicKey{}
+	for _, attachment := range f.expected {
+		source := chainwatch.Source{Address: attachment.RPCAddress}
+		attachedKeys[source] = append(attachedKeys[source], attachment.Key.PublicKey)
+	}
 	f.mutex.Unlock()
 	if !found {
 		return nil
 	}
-	return watched.InspectSources(ctx)
+	return watched.InspectSources(ctx, attachedKeys)
 }
 
 // GetStatus returns the state of each attachment, in the order given to SetAttachments.

@@ -39,7 +39,7 @@ func handleRequest(
 	requester *requester,
 	logger *slog.Logger,
 	request *privvalproto.Message,
-) []byte {
+) (encoded []byte, isVoteRefused bool) {
 	newRefusal := func(err error) *privvalproto.RemoteSignerError {
 		if err == nil {
 			return nil
@@ -59,7 +59,7 @@ func handleRequest(
 	case *privvalproto.Message_PubKeyRequest:
 		refusal := newRefusal(checkChainID(requester.key, body.PubKeyRequest.GetChainId()))
 		if refusal == nil {
-			return encodePublicKey(requester.key.PublicKey)
+			return encodePublicKey(requester.key.PublicKey), false
 		}
 		response.Sum = &privvalproto.Message_PubKeyResponse{PubKeyResponse: &privvalproto.PubKeyResponse{Error: refusal}}
 	case *privvalproto.Message_SignVoteRequest:
@@ -73,17 +73,14 @@ func handleRequest(
 			SignedProposalResponse: &privvalproto.SignedProposalResponse{Proposal: proposal, Error: newRefusal(err)},
 		}
 	default:
-		return encodeRawRefusal(
-			newRefusal(
-				errors.New("only votes and proposals are signed: raw bytes could be a vote that bypasses the protection record"),
-			),
-		)
+		err := errors.New("only votes and proposals are signed: raw bytes could be a vote that bypasses the record")
+		return encodeRawRefusal(newRefusal(err)), false
 	}
 	encoded, err := protoio.MarshalDelimited(&response)
 	if err != nil {
 		panic(fmt.Sprintf("encode privval response %T: %v", response.Sum, err))
 	}
-	return encoded
+	return encoded, response.GetSignedVoteResponse().GetError() != nil
 }
 
 // encodeRawRefusal builds a SignBytesResponse, for which v0.38 has no type.
@@ -165,6 +162,14 @@ func newClosedError(signed chain.Message) error {
 		errSlotClosed, signed.Position, signed.Block, signed.Block.Timestamp())
 }
 
+// otherVoteError refuses a request whose slot holds a vote for another block.
+type otherVoteError struct {
+	error
+	vote cmtproto.Vote
+}
+
+func (e *otherVoteError) Unwrap() error { return e.error }
+
 // signVote returns the slot's one signature. If the slot holds the same vote
 // with another timestamp, the node gets that timestamp.
 func signVote(ctx context.Context, requester *requester, request *privvalproto.SignVoteRequest) (cmtproto.Vote, error) {
@@ -176,13 +181,17 @@ func signVote(ctx context.Context, requester *requester, request *privvalproto.S
 	if err != nil {
 		return cmtproto.Vote{}, err
 	}
+	signed, blockID := *request.Vote, reply.Signed.Block.ToComet()
+	signed.BlockID = blockID.ToProto()
+	signed.Timestamp = reply.Signed.Block.Timestamp()
+	signed.Signature = reply.Signed.Signature[:]
+	// The node keeps its own copy of the extension, and reads at most 10 KiB.
+	signed.Extension = nil
+	signed.ExtensionSignature = nil
 	message.Block.Time = reply.Signed.Block.Time
 	if message != reply.Signed.Message || extensionSignBytes != nil && reply.ExtensionSignature == nil {
-		return cmtproto.Vote{}, newClosedError(reply.Signed.Message)
+		return cmtproto.Vote{}, &otherVoteError{newClosedError(reply.Signed.Message), signed}
 	}
-	// The node keeps its own copy of the extension, and reads at most 10 KiB.
-	signed := *request.Vote
-	signed.Timestamp, signed.Signature, signed.Extension, signed.ExtensionSignature = message.Block.Timestamp(), reply.Signed.Signature[:], nil, nil
 	if extensionSignBytes != nil {
 		signed.ExtensionSignature = reply.ExtensionSignature[:]
 	}

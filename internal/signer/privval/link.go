@@ -67,7 +67,7 @@ func (l *link) getStatus() AttachmentStatus {
 	case status.Connected && l.requester.hasLostVote():
 		status.NeedsRestart = true
 		status.Problem = "it lacks a vote that the chain may be waiting for, and does not ask for it again"
-		status.Remedy = "Restart the node."
+		status.Remedy = "Restart the node. If that repeats, let this replica connect to the node's peer port."
 		if last := l.requester.lastAnswer.Load(); last != nil && last.isClosed {
 			status.Remedy += " Its last vote was for a slot whose message too few replicas know. If that repeats, " +
 				"the chain needs the votes of other validators."
@@ -135,6 +135,8 @@ func (l *link) serveConnection(ctx context.Context) error {
 	// Reading continues while a request waits, so that the node's timeout cancels it.
 	requests := make(chan *privvalproto.Message)
 	go func() { cancel(readRequests(ctx, connection, requests)) }()
+	refusals := make(chan *privvalproto.SignVoteRequest, maxRefusedVotes)
+	go l.redeliverVotes(ctx, refusals)
 	defer l.requester.disconnect()
 	for {
 		select {
@@ -143,7 +145,10 @@ func (l *link) serveConnection(ctx context.Context) error {
 		case request := <-requests:
 			l.setStatus(true, "")
 			l.requester.connect()
-			response := handleRequest(ctx, l.requester, l.logger, request)
+			response, isVoteRefused := handleRequest(ctx, l.requester, l.logger, request)
+			if isVoteRefused && len(refusals) < cap(refusals) {
+				refusals <- request.GetSignVoteRequest()
+			}
 			if ctx.Err() != nil {
 				return context.Cause(ctx)
 			}

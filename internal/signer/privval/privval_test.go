@@ -320,19 +320,10 @@ func answerRequest(t testing.TB, encoded []byte) []byte {
 	if request.Unmarshal(encoded) != nil {
 		return nil
 	}
-	config, attachment, logger := Config{
-		Backend: newTestBackend(t),
-	}, Attachment{
-		Key: testKey,
-	}, slog.New(
-		slog.DiscardHandler,
-	)
-	return handleRequest(
-		context.Background(),
-		newRequester(config, attachment, chainwatch.NewWatcher(chainwatch.Config{})),
-		logger,
-		&request,
-	)
+	watcher := chainwatch.NewWatcher(chainwatch.Config{})
+	requester := newRequester(Config{Backend: newTestBackend(t)}, Attachment{Key: testKey}, watcher)
+	response, _ := handleRequest(context.Background(), requester, slog.New(slog.DiscardHandler), &request)
+	return response
 }
 
 func TestRefuseRawBytes(t *testing.T) {

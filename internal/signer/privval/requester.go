@@ -178,11 +178,15 @@ func (r *requester) hasLostVote() bool {
 	if last == nil {
 		return false
 	}
-	isMissing := r.watcher.IsVoteMissing(r.rpcAddress, r.key.PublicKey, last.time)
-	if last.refusedHeight == 0 && !isMissing {
+	return r.isDecidingHeight(last.refusedHeight) ||
+		r.isDecidingHeight(r.watcher.FindMissingVote(r.rpcAddress, r.key.PublicKey, last.time).Height)
+}
+
+// isDecidingHeight reports whether the chain is deciding height, and the key may sign it.
+func (r *requester) isDecidingHeight(height int64) bool {
+	if height == 0 {
 		return false
 	}
 	status := r.backend.GetKeyStatus(r.key.ID())
-	return status != nil && status.Lease.IsCurrent && status.Lease.View.IsKnown &&
-		(isMissing || status.Lease.View.Height+1 == last.refusedHeight)
+	return status != nil && status.Lease.IsCurrent && status.Lease.View.IsKnown && status.Lease.View.Height+1 == height
 }

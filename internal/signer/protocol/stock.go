@@ -1,11 +1,18 @@
 package protocol
 
-import "github.com/haltsafe/haltsafe/internal/signer/lease"
+import (
+	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/signer/lease"
+)
 
 // StockJoin is the part of a Join that only a stock key has.
 type StockJoin struct {
 	// Epoch is the one of which the sender is a member. Members of different epochs do not sign together.
 	Epoch lease.Epoch `json:"epoch,omitempty"`
+	// The remaining fields are set in a reply. EpochMark is the highest slot that the sender may have used in Epoch.
+	EpochNumber uint64            `json:"epoch_number,omitempty"`
+	EpochMark   chain.Position    `json:"epoch_mark,omitzero"`
+	Votes       lease.RecentVotes `json:"votes,omitzero"`
 }
 
 // StockPeerControl is the part of a PeerControl that only stock keys have.

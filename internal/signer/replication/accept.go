@@ -46,6 +46,7 @@ type slot struct {
 	nextForward time.Duration
 	waiters     []*request
 	task        *SignatureTask
+	issueWrite  writeState
 }
 
 func getSlot(entry *safety.Entry) *slot {
@@ -168,7 +169,8 @@ func (r *Replica) isLost(key *keyState, entry *safety.Entry) bool {
 	refusalCount := countRefusals(key, entry)
 	// A stock node sends no skip, and blocks until it has an answer.
 	return protocol.IsMajority(refusalCount, r.config.Count) ||
-		key.Stock && refusalCount > 0 && key.GetHighWaterMark().Compare(entry.Position) > 0
+		key.Stock && refusalCount > 0 && key.GetHighWaterMark().Compare(entry.Position) > 0 &&
+			refusalCount >= r.countLiveMembers(key.GetLatestGroup())-1
 }
 
 func (r *Replica) refuseLost(entry *safety.Entry, request *request) {

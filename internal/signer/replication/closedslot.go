@@ -30,30 +30,15 @@ func (r *Replica) queryClosedSlot(request *request) {
 	if key.closedSlot.position != request.Position {
 		r.refuseClosedSlot(key)
 	}
-	r.sendQuery(key, request.AcceptRequest, addWaiter(key.closedSlot.waiters, request))
+	key.closedSlot = closedSlot{position: request.Position, waiters: addWaiter(key.closedSlot.waiters, request)}
+	key.BeginQuery(request.Position)
+	for _, peer := range r.peers {
+		r.sendVote(peer, key, protocol.PeerVote{AcceptRequest: request.AcceptRequest, Query: true})
+	}
 	r.concludeQuery(key)
 	// A node of a Haltsafe chain must move on, and can still use a signature that follows.
 	if !key.Stock && len(key.closedSlot.waiters) > 0 {
 		r.refuseRequest(request, r.describeRefusal(request, protocol.OutcomeClosed))
-	}
-}
-
-func (r *Replica) sendQuery(key *keyState, query protocol.AcceptRequest, waiters []*request) {
-	key.closedSlot = closedSlot{position: query.Position, waiters: waiters}
-	key.BeginQuery(query.Position)
-	for _, peer := range r.peers {
-		r.sendVote(peer, key, protocol.PeerVote{AcceptRequest: query, Query: true})
-	}
-}
-
-// queryLastVote fetches a stock key's last vote before any node asks for it. Otherwise restoring one key holder after
-// the other would leave it with the witness alone, and a chain that needs it would halt.
-func (r *Replica) queryLastVote(key *keyState) {
-	var query protocol.AcceptRequest
-	query.Position = key.GetHighWaterMark()
-	if key.Stock && key.signer != nil && query.Validate() == nil && key.FindEntry(query.Position) == nil &&
-		len(key.closedSlot.waiters) == 0 {
-		r.sendQuery(key, query, nil)
 	}
 }
 

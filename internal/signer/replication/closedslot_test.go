@@ -36,11 +36,13 @@ func TestRestartedReplicaReleasesVoteThatPeersHold(t *testing.T) {
 }
 
 func TestClosedSlotNeedsBothPeersUnlessOneKnowsItIssued(t *testing.T) {
-	world, cluster, a, b, w := startTrio(t, stockKey)
-	requireStockSigned(t, a, newPrevote(1, 0, blockX))
-	requireStockSigned(t, a, newPrecommit(1, 0, blockX))
-	a = cluster.Restart(indexA, [][]byte{}, "empty")
+	world, _, a, b, w := startTrio(t, stockKey)
+	// Replica a misses the prevote, and the precommit closes that slot.
+	world.Isolate(a)
+	requireStockSigned(t, b, newPrevote(1, 0, blockX))
+	world.InFlight = nil
 	heal(world)
+	requireStockSigned(t, b, newPrecommit(1, 0, blockX))
 	world.Isolate(b)
 	waiting := ask(a, newPrevote(1, 0, blockX))
 	require.Zero(t, waiting.getReply())

@@ -78,6 +78,9 @@ func (r *Replica) mustApply(key *keyState, event safety.Event) {
 }
 
 func (r *Replica) applyEffects(key *keyState, effects safety.Effects) {
+	for _, entry := range effects.Accepted {
+		r.logVote(key, entry, safety.Effects{})
+	}
 	for _, certificate := range effects.Certificates {
 		r.storeCertificate(key.chain, certificate)
 	}

@@ -40,6 +40,7 @@ func (r *Replica) encodeBatch(batch *batch) []byte {
 		} else {
 			votes[index].Message = vote.entry.ToProto()
 		}
+		votes[index].Ballot = uint64(vote.entry.GetBallot())
 		votes[index].Key, wire.Votes[index] = uint64(vote.key.id), &votes[index]
 	}
 	for index, vote := range batch.issued {

@@ -63,7 +63,6 @@ func (r *Replica) handleJoin(peer *peer, identity chain.Hash, join protocol.Join
 	}
 	if effects.IsPeerConfirmed {
 		r.forwardOpenVotes(peer, key)
-		r.queryLastVote(key)
 	}
 }
 

@@ -95,7 +95,7 @@ func (r *Replica) releaseSignature(key *keyState, entry *safety.Entry) bool {
 	if !wasIssued && len(r.peers) > 0 {
 		r.pending.addIssued(key, entry)
 	}
-	if entry.Attachment == nil {
+	if entry.Attachment == nil || key.Stock && !r.ensureIssueLogged(key, entry) {
 		return true
 	}
 	slot := getSlot(entry)

@@ -173,7 +173,7 @@ func newProcess(config Config) safety.Process {
 			Identity:    config.Identity,
 			Incarnation: chain.Incarnation{Random: config.ProcessNonce},
 		},
-		NonceSeed: sha256.Sum256(seed[:]),
+		IsWitness: config.Witnesses[config.Index], NonceSeed: sha256.Sum256(seed[:]),
 	}
 }
 

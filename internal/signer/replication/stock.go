@@ -111,3 +111,30 @@ func (r *Replica) retryDeferred(key *keyState) {
 		r.processRequest(request)
 	}
 }
+
+type writeState uint8
+
+const (
+	writeNotStarted writeState = iota
+	writeInFlight
+	writeDurable
+)
+
+// ensureIssueLogged reports whether the key holders' logs show, without the witness's, that the issued entry has won
+// its slot. Otherwise it logs that, and the signature is released after the write. See lease.Logs.ChooseVote.
+func (r *Replica) ensureIssueLogged(key *keyState, entry *safety.Entry) bool {
+	slot, firstKeyHolder := getSlot(entry), slices.Index(r.config.Witnesses[:], false)
+	isOwnVote := entry.IsHeldBy(r.config.Index) && !entry.GetBallot().IsReplicated()
+	if !isOwnVote || entry.IsHeldBy(firstKeyHolder) || slot.issueWrite == writeDurable {
+		return true
+	}
+	if slot.issueWrite == writeNotStarted {
+		slot.issueWrite = writeInFlight
+		r.pending.isRequired = true
+		r.runWhenDurable(func() {
+			slot.issueWrite = writeDurable
+			r.releaseSignature(key, entry)
+		})
+	}
+	return false
+}

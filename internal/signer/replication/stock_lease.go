@@ -29,6 +29,8 @@ type stockKeyState struct {
 	sentLeaseTime time.Duration
 	hasRPC        bool
 	claimFloor    lease.ClaimFloor
+	// durableEpochNumber follows the safety state's, once the write of writtenEpochNumber has ended.
+	writtenEpochNumber, durableEpochNumber uint64
 	// hasPast means that the log or an earlier command knew the key, which therefore is not new.
 	hasPast bool
 	// isRecordComplete means that this process has generated the key, or imported it with its history.
@@ -47,17 +49,17 @@ func (r *Replica) refreshHolder(key *keyState) *lease.Holder {
 	state := lease.Replica{
 		Index: index, Count: r.config.Count, Incarnation: group.GetIncarnations()[index], Epoch: group.GetEpoch(),
 		IsRetired: key.IsRetired(group), HasRPC: key.hasRPC, ClaimFloor: key.claimFloor,
-		HasMajority: protocol.IsMajority(r.countLiveMembers(group), r.config.Count),
+		EpochNumber: key.GetEpochNumber(), Witnesses: r.config.Witnesses,
+		HasMajority: protocol.IsMajority(r.countLiveMembers(group), r.config.Count) &&
+			key.durableEpochNumber == key.GetEpochNumber(),
 		Log: lease.LogSummary{
-			Boundary: lease.Boundary{Mark: key.GetHighWaterMark()},
+			Mark:     key.GetHighWaterMark(),
 			IsIntact: key.GetProvenance() == protocol.ProvenanceComplete && key.GetMachines()[index] == r.config.Identity,
 		},
 	}
 	// Only a resume reads them, so a key that signs need not copy them for each vote.
-	if !key.holder.IsLeased(state.Log.Mark.Height + 1) {
-		for index, vote := range key.ListRecentVotes() {
-			state.Log.Votes[index] = vote.Message
-		}
+	if state.Epoch == 0 || !key.holder.IsLeased(state.Log.Mark.Height+1) {
+		state.Log.Votes = key.ListRecentVotes()
 	}
 	for _, peer := range r.peers {
 		state.IsPeerAlive[peer.index] = peer.isAlive(key.holder.GetPeerProcess(peer.index), r.now)
@@ -68,13 +70,20 @@ func (r *Replica) refreshHolder(key *keyState) *lease.Holder {
 
 // advanceLease carries out what follows from any change of a stock key's holder, peers or membership.
 func (r *Replica) advanceLease(key *keyState) {
-	if !key.Stock {
+	if !key.Stock || !key.isActive() {
 		return
 	}
 	for range 2 { // out of one epoch, and into the next
 		if charter, isChanged := r.refreshHolder(key).AdvanceEpoch(r.now); isChanged {
 			r.followCharter(key, charter)
 		}
+	}
+	if number := key.GetEpochNumber(); number != key.writtenEpochNumber {
+		key.writtenEpochNumber = number
+		r.runWhenDurable(func() {
+			key.durableEpochNumber = number
+			r.advanceLease(key)
+		})
 	}
 	message := r.refreshHolder(key).GetMessage()
 	if message == key.sentLease && r.now-key.sentLeaseTime < leaseRepeatInterval {
@@ -119,21 +128,15 @@ func (r *Replica) applyTerms(key *keyState, previous, terms lease.Terms) {
 		key.leaseStop = terms.Stop
 		r.saveKey(key)
 	}
-	if terms.Boundary != previous.Boundary {
-		r.applyBoundary(key, terms.Boundary)
+	if terms.Held.First > previous.Held.First || terms.IsGenerated && !previous.IsGenerated {
+		r.mustApply(key, safety.LeaseAcquired{})
 	}
 	if terms.Held.First > previous.Held.First {
-		r.mustApply(key, safety.LeaseAcquired{})
 		r.emitEvent(key, EventLeased, fmt.Sprintf("from height %d", terms.Held.First))
 	}
-}
-
-func (r *Replica) applyBoundary(key *keyState, boundary lease.Boundary) {
-	entries, effects := key.AcceptBoundary(boundary)
-	for _, entry := range entries {
-		r.logVote(key, entry, safety.Effects{})
+	if terms.Boundary != previous.Boundary {
+		r.mustApply(key, safety.Resumed{Boundary: terms.Boundary})
 	}
-	r.applyEffects(key, effects)
 }
 
 // handleStockControl runs after the Joins of control, which may have changed the members.

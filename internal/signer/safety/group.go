@@ -30,6 +30,7 @@ type Group struct {
 	membership  Membership
 	// epoch is that of a stock key's member, and otherwise zero.
 	epoch lease.Epoch
+	epochSlots
 	// incarnations has this replica's, and for a member those of its peers, which only rise.
 	incarnations protocol.IncarnationVector
 	// isConfirmed marks the peers that are members and have registered this incarnation.

@@ -20,6 +20,7 @@ import (
 	"slices"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/signer/lease"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 )
 
@@ -28,6 +29,8 @@ type Process struct {
 	ClusterID chain.Hash
 	// Index is this replica's, of Count.
 	Index, Count int
+	// IsWitness means that no process at Index holds a key.
+	IsWitness bool
 	// Member is the entry that a claim needs in order to list this process.
 	Member chain.ClaimMember
 	// SignAsReplica signs with the private part of Member.ReplicaKey.
@@ -74,8 +77,9 @@ type durableState struct {
 	record Record
 	// droppedVotes are the latest that an earlier incarnation accepted, and did not see issued. Only a resume may accept
 	// them again: the disk may come from a history in which their slots went to other votes.
-	droppedVotes []protocol.SignPayload
-	provenance   protocol.Provenance
+	droppedVotes       []lease.Vote
+	highestEpochNumber uint64
+	provenance         protocol.Provenance
 	// missing is the position of a signature that a majority with this replica lacked, or zero.
 	missing chain.Position
 	// logProcesses has the latest processes that ran on this log since its import or restore.
@@ -107,6 +111,8 @@ type Effects struct {
 	Notices                   []Notice
 	// Certificates come from another cluster's replicas, and must be stored with the key's state.
 	Certificates []protocol.Certificate
+	// Accepted has new entries, which the caller writes to the log.
+	Accepted []*Entry
 
 	// The remaining fields concern the sender of a JoinReceived. It gets Joins, with SharesChainState in one frame with
 	// the chain's certificates and attester state. IsPeerConfirmed means that it can now get votes.

@@ -7,6 +7,7 @@ import (
 	"fmt"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/signer/lease"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol/signerpb"
 )
@@ -29,13 +30,15 @@ func (k *KeyState) ToProto() *signerpb.LogKey {
 		GenesisHash:      genesisHash[:],
 		LogProcesses:     k.logProcesses,
 		OwnClaimSequence: k.ownClaimSequence,
+		EpochNumber:      k.highestEpochNumber,
 	}
 	for _, vote := range k.droppedVotes {
-		wire.Votes = append(wire.Votes, &signerpb.LogVote{Message: vote.ToProto()})
+		wire.Votes = append(wire.Votes, &signerpb.LogVote{Message: vote.ToProto(), Ballot: uint64(vote.Ballot)})
 	}
 	for _, entry := range k.record.entries {
 		if entry.Height == state.HighWaterMark.Height {
-			wire.Votes = append(wire.Votes, &signerpb.LogVote{Message: entry.ToProto(), Issued: entry.isIssued})
+			vote := &signerpb.LogVote{Message: entry.ToProto(), Issued: entry.isIssued, Ballot: uint64(entry.ballot)}
+			wire.Votes = append(wire.Votes, vote)
 		}
 	}
 	for index := range k.machines {
@@ -65,6 +68,7 @@ func (k *KeyState) ReplayVote(wire *signerpb.LogVote) error {
 	// A skip can be accepted again after its entry is gone.
 	k.record.removeEntries(func(entry *Entry) bool { return entry.Position == vote.Position })
 	entry := k.record.Add(&protocol.AcceptRequest{SignPayload: vote})
+	entry.ballot = lease.Ballot(wire.GetBallot())
 	// A single replica is its own majority.
 	entry.isIssued = wire.GetIssued() || k.process.Count == 1
 	return nil
@@ -92,6 +96,7 @@ func (k *KeyState) ReplayState(wire *signerpb.LogKey) error {
 	k.durableState = durableState{
 		provenance: decodeProvenance(wire), missing: missing, retiredBelow: wire.GetRetiredBelow(),
 		logProcesses: wire.GetLogProcesses(), ownClaimSequence: wire.GetOwnClaimSequence(),
+		highestEpochNumber: wire.GetEpochNumber(),
 	}
 	for _, vote := range wire.GetVotes() {
 		errs = append(errs, k.ReplayVote(vote))

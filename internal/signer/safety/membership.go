@@ -41,6 +41,9 @@ func (k *KeyState) NewJoinReply(group *Group, replyTo chain.Incarnation) protoco
 	join.State = k.GetState(group)
 	join.ProtectionState = k.record.state
 	join.Provenance = k.provenance
+	if k.key.Stock {
+		k.fillPrivvalReply(&join.StockJoin)
+	}
 	return join
 }
 
@@ -148,6 +151,7 @@ func (k *KeyState) tryPeerProof(group *Group, firstIndex int) {
 		return
 	}
 	k.record.merge(first.ProtectionState.Merge(second.ProtectionState))
+	wasComplete := k.provenance == protocol.ProvenanceComplete
 	// The merge only adds to this replica's own record, so a peer cannot make that worse.
 	k.provenance = max(k.provenance, min(first.Provenance, second.Provenance))
 	membership := MembershipResumed
@@ -155,7 +159,9 @@ func (k *KeyState) tryPeerProof(group *Group, firstIndex int) {
 		membership = MembershipContinuous
 	}
 	k.enterGroup(group, membership, first.Incarnations, "peer proof")
-	group.epoch = first.Epoch
+	if k.key.Stock && group.IsMember() {
+		k.joinEpoch(wasComplete)
+	}
 }
 
 // PeerSilent says that neither this replica nor the third has heard Process, at Index, for long enough that it may

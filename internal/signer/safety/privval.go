@@ -1,8 +1,6 @@
 package safety
 
 import (
-	"slices"
-
 	"github.com/haltsafe/haltsafe/internal/signer/lease"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 )
@@ -20,7 +18,7 @@ func (e EpochEntered) apply(k *KeyState) error {
 		incarnations[index] = e.Charter.Founders[index].Incarnation
 	}
 	k.enterGroup(k.latest, MembershipContinuous, incarnations, "agreed on a tag; signing also needs a lease")
-	k.latest.epoch = e.Charter.Epoch
+	k.enterEpoch(e.Charter.Epoch, e.Charter.Number)
 	return nil
 }
 
@@ -29,6 +27,7 @@ type LeaseAcquired struct{}
 
 func (LeaseAcquired) apply(k *KeyState) error {
 	k.machines[k.process.Index] = k.process.Member.Identity
+	k.latest.hasLease = true
 	k.save()
 	return nil
 }
@@ -53,45 +52,4 @@ func (k *KeyState) initializePrivvalKey(isComplete bool) {
 	if isComplete {
 		k.provenance = protocol.ProvenanceComplete
 	}
-}
-
-// dropUnissued removes the open votes of group, which is nil for those of the log.
-func (k *KeyState) dropUnissued(group *Group) {
-	k.record.removeEntries(func(entry *Entry) bool {
-		isDropped := entry.group == group && !entry.isIssued
-		if isDropped {
-			k.droppedVotes = append(k.droppedVotes, entry.SignPayload)
-		}
-		return isDropped
-	})
-	k.droppedVotes = selectRecentVotes(k.droppedVotes)
-}
-
-// ListRecentVotes returns the latest votes that this or an earlier incarnation has accepted, in ascending position.
-func (k *KeyState) ListRecentVotes() []protocol.SignPayload {
-	votes := slices.Clone(k.droppedVotes)
-	for _, entry := range k.record.entries {
-		votes = append(votes, entry.SignPayload)
-	}
-	return selectRecentVotes(votes)
-}
-
-func selectRecentVotes(votes []protocol.SignPayload) []protocol.SignPayload {
-	slices.SortFunc(votes, func(first, second protocol.SignPayload) int { return first.Compare(second.Position) })
-	votes = slices.Compact(votes)
-	return votes[max(0, len(votes)-lease.RecentVoteCount):]
-}
-
-// AcceptBoundary closes the slots of a resume. A stock node cannot skip a vote, so it also accepts the boundary's
-// messages in the slots that have no entry.
-func (k *KeyState) AcceptBoundary(boundary lease.Boundary) (entries []*Entry, effects Effects) {
-	assertInvariant(k.key.Stock, "only a stock key resumes at a boundary")
-	for _, message := range boundary.Votes {
-		if message.Validate() == nil && k.record.Find(message.Position) == nil {
-			entry, _ := k.accept(&protocol.AcceptRequest{SignPayload: protocol.SignPayload{Message: message}})
-			entries = append(entries, entry)
-		}
-	}
-	k.record.merge(protocol.ProtectionState{HighWaterMark: boundary.Mark})
-	return entries, Effects{MustSave: true, IsStatusChanged: true}
 }

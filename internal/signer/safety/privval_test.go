@@ -67,7 +67,7 @@ func TestBoundaryReopensDroppedVotesOnce(t *testing.T) {
 	}
 	f.applyEvent(safety.Fenced{})
 	expected := f.ListRecentVotes()
-	require.Len(t, expected, lease.RecentVoteCount)
+	require.EqualValues(t, 2, expected[0].Height)
 	f.restartProcess(nil)
 	f.restartProcess(nil)
 	require.Equal(t, expected, f.ListRecentVotes())
@@ -75,8 +75,7 @@ func TestBoundaryReopensDroppedVotesOnce(t *testing.T) {
 	boundary := lease.Boundary{Mark: atHeight(9)}
 	boundary.Votes[0] = expected[1].Message
 	for _, acceptedCount := range []int{1, 0} {
-		entries, _ := f.AcceptBoundary(boundary)
-		require.Len(t, entries, acceptedCount)
+		require.Len(t, f.applyEvent(safety.Resumed{Boundary: boundary}).Accepted, acceptedCount)
 		require.Equal(t, boundary.Mark, f.GetHighWaterMark())
 		require.Equal(t, expected, f.ListRecentVotes())
 	}

@@ -77,6 +77,7 @@ func (e Initialized) apply(k *KeyState) error {
 	}
 	if e.History != nil {
 		k.record.merge(*e.History)
+		k.latest.raiseEpochMark(e.History.HighWaterMark)
 	}
 	k.save()
 	switch {

@@ -20,9 +20,8 @@ func (k *KeyState) CheckForwarded(request *protocol.AcceptRequest) Decision {
 	if !k.GetGroupAt(request.Height).canAccept(request) {
 		return refuse(protocol.OutcomeFenced)
 	}
-	// A stock node sends no proof of lock.
 	if k.key.Stock {
-		return k.record.checkSlot(request.Message)
+		return k.checkPrivvalSlot(request.Message)
 	}
 	return k.record.Check(request)
 }
@@ -36,12 +35,17 @@ func (k *KeyState) AcceptRequest(request *protocol.AcceptRequest) (*Entry, Effec
 // AcceptForwarded is AcceptRequest for a request that CheckForwarded allows.
 func (k *KeyState) AcceptForwarded(request *protocol.AcceptRequest) (*Entry, Effects) {
 	assertInvariant(k.CheckForwarded(request).isAllowed, "only an allowed request is accepted")
-	return k.accept(request)
+	entry, effects := k.accept(request)
+	k.markReplicated(entry)
+	return entry, effects
 }
 
 func (k *KeyState) accept(request *protocol.AcceptRequest) (*Entry, Effects) {
 	entry := k.record.Add(request)
 	entry.group = k.GetGroupAt(request.Height)
+	if k.key.Stock {
+		k.notePrivvalEntry(entry)
+	}
 	isComplete := k.provenance == protocol.ProvenanceComplete && !k.isMissingSignature()
 	if isComplete || entry.group.membership != MembershipContinuous {
 		return entry, Effects{}

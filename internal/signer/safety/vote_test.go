@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/signer/lease"
 	"github.com/haltsafe/haltsafe/internal/signer/proof"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol/signerpb"
@@ -91,7 +92,7 @@ func TestLastUnissuedVoteSurvivesRestarts(t *testing.T) {
 	entry, _ := f.acceptPrevote(3)
 	f.restartProcess(nil)
 	f.restartProcess(nil)
-	require.Contains(t, f.ListRecentVotes(), entry.SignPayload)
+	require.Contains(t, f.ListRecentVotes(), lease.Vote{Message: entry.Message})
 	f.applyEvent(
 		safety.Initialized{
 			Initialize: &protocol.Initialize{

@@ -966,10 +966,12 @@ func (x *PrimaryHeight) GetHeight() int64 {
 }
 
 type LogVote struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Key           uint64                 `protobuf:"fixed64,1,opt,name=key,proto3" json:"key,omitempty"`
-	Message       *chainpb.Message       `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
-	Issued        bool                   `protobuf:"varint,4,opt,name=issued,proto3" json:"issued,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Key     uint64                 `protobuf:"fixed64,1,opt,name=key,proto3" json:"key,omitempty"`
+	Message *chainpb.Message       `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
+	Issued  bool                   `protobuf:"varint,4,opt,name=issued,proto3" json:"issued,omitempty"`
+	// lease.Ballot of a stock key's vote
+	Ballot        uint64 `protobuf:"varint,5,opt,name=ballot,proto3" json:"ballot,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1023,6 +1025,13 @@ func (x *LogVote) GetIssued() bool {
 		return x.Issued
 	}
 	return false
+}
+
+func (x *LogVote) GetBallot() uint64 {
+	if x != nil {
+		return x.Ballot
+	}
+	return 0
 }
 
 // The vote that the key has accepted at this position is held by a majority.
@@ -1102,8 +1111,10 @@ type LogKey struct {
 	// lease.Stop of a stock key
 	StopHeight        int64 `protobuf:"varint,40,opt,name=stop_height,json=stopHeight,proto3" json:"stop_height,omitempty"`
 	StopClearedHeight int64 `protobuf:"varint,41,opt,name=stop_cleared_height,json=stopClearedHeight,proto3" json:"stop_cleared_height,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The highest number of an epoch that a stock key has been in
+	EpochNumber   uint64 `protobuf:"varint,42,opt,name=epoch_number,json=epochNumber,proto3" json:"epoch_number,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LogKey) Reset() {
@@ -1265,6 +1276,13 @@ func (x *LogKey) GetStopHeight() int64 {
 func (x *LogKey) GetStopClearedHeight() int64 {
 	if x != nil {
 		return x.StopClearedHeight
+	}
+	return 0
+}
+
+func (x *LogKey) GetEpochNumber() uint64 {
+	if x != nil {
+		return x.EpochNumber
 	}
 	return 0
 }
@@ -1565,14 +1583,15 @@ const file_internal_signer_protocol_signerpb_signer_proto_rawDesc = "" +
 	"\x0esilent_process\x18\f \x01(\x06R\rsilentProcess\"9\n" +
 	"\rPrimaryHeight\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x16\n" +
-	"\x06height\x18\x02 \x01(\x03R\x06height\"l\n" +
+	"\x06height\x18\x02 \x01(\x03R\x06height\"\x84\x01\n" +
 	"\aLogVote\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x121\n" +
 	"\amessage\x18\x02 \x01(\v2\x17.haltsafe.chain.MessageR\amessage\x12\x16\n" +
-	"\x06issued\x18\x04 \x01(\bR\x06issuedJ\x04\b\x03\x10\x04\"S\n" +
+	"\x06issued\x18\x04 \x01(\bR\x06issued\x12\x16\n" +
+	"\x06ballot\x18\x05 \x01(\x04R\x06ballotJ\x04\b\x03\x10\x04\"S\n" +
 	"\tLogIssued\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x124\n" +
-	"\bposition\x18\x02 \x01(\v2\x18.haltsafe.chain.PositionR\bposition\"\xba\x05\n" +
+	"\bposition\x18\x02 \x01(\v2\x18.haltsafe.chain.PositionR\bposition\"\xdd\x05\n" +
 	"\x06LogKey\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12,\n" +
 	"\x04mark\x18\x02 \x01(\v2\x18.haltsafe.chain.PositionR\x04mark\x12)\n" +
@@ -1596,7 +1615,8 @@ const file_internal_signer_protocol_signerpb_signer_proto_rawDesc = "" +
 	"\amissing\x18\x11 \x01(\v2\x18.haltsafe.chain.PositionR\amissing\x12\x1f\n" +
 	"\vstop_height\x18( \x01(\x03R\n" +
 	"stopHeight\x12.\n" +
-	"\x13stop_cleared_height\x18) \x01(\x03R\x11stopClearedHeight\">\n" +
+	"\x13stop_cleared_height\x18) \x01(\x03R\x11stopClearedHeight\x12!\n" +
+	"\fepoch_number\x18* \x01(\x04R\vepochNumber\">\n" +
 	"\tLogMemory\x12\x19\n" +
 	"\bchain_id\x18\x01 \x01(\tR\achainId\x12\x16\n" +
 	"\x06memory\x18\x02 \x01(\fR\x06memory\"=\n" +

@@ -948,6 +948,11 @@ func (m *LogVote) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Ballot != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Ballot))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.Issued {
 		i--
 		if m.Issued {
@@ -1079,6 +1084,13 @@ func (m *LogKey) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.EpochNumber != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EpochNumber))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xd0
 	}
 	if m.StopClearedHeight != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StopClearedHeight))
@@ -1871,6 +1883,9 @@ func (m *LogVote) SizeVT() (n int) {
 	if m.Issued {
 		n += 2
 	}
+	if m.Ballot != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Ballot))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1983,6 +1998,9 @@ func (m *LogKey) SizeVT() (n int) {
 	}
 	if m.StopClearedHeight != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.StopClearedHeight))
+	}
+	if m.EpochNumber != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.EpochNumber))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4458,6 +4476,25 @@ func (m *LogVote) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Issued = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Ballot", wireType)
+			}
+			m.Ballot = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Ballot |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5124,6 +5161,25 @@ func (m *LogKey) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.StopClearedHeight |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 42:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EpochNumber", wireType)
+			}
+			m.EpochNumber = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EpochNumber |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -8045,6 +8101,25 @@ func (m *LogVote) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Issued = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Ballot", wireType)
+			}
+			m.Ballot = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Ballot |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8704,6 +8779,25 @@ func (m *LogKey) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.StopClearedHeight |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 42:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EpochNumber", wireType)
+			}
+			m.EpochNumber = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EpochNumber |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

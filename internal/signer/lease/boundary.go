@@ -1,0 +1,163 @@
+package lease
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"github.com/haltsafe/haltsafe/internal/chain"
+)
+
+// RecentVoteCount is the number of slots that a resume can open again: one round, and the precommit before it.
+const RecentVoteCount = 4
+
+// Ballot orders the rival votes of one slot, as in Paxos: of those in the logs of a majority, only the highest can have
+// been released. It is twice the number of the epoch in which the replica accepted the vote, plus one if a peer had
+// accepted it first. Zero, that of a claim or of an older log, is unordered. spec/stockslot.pml models the rules.
+type Ballot uint64
+
+// BallotIssued stands for a vote that a majority is known to have held durably.
+const BallotIssued Ballot = math.MaxUint64
+
+// NewBallot returns the ballot of a vote that a key holder accepts from a node or a resume.
+func NewBallot(epochNumber uint64) Ballot { return Ballot(2 * epochNumber) }
+
+// GetEpochNumber is the inverse of NewBallot.
+func (b Ballot) GetEpochNumber() uint64 { return uint64(b / 2) }
+
+// ToReplicated returns the ballot of the same vote on a second replica.
+func (b Ballot) ToReplicated() Ballot { return b | min(b, 1) }
+
+// IsReplicated reports whether two replicas have accepted the vote.
+func (b Ballot) IsReplicated() bool { return b%2 == 1 }
+
+// Vote is a message in a replica's record.
+type Vote struct {
+	chain.Message
+	Ballot Ballot `json:"ballot,string"`
+}
+
+// RecentVotes are in ascending position, and followed by zero values.
+type RecentVotes [RecentVoteCount]Vote
+
+// LogSummary is the end of one replica's record of a key.
+type LogSummary struct {
+	Mark  chain.Position `json:"mark,omitzero"`
+	Votes RecentVotes    `json:"votes,omitzero"`
+	// IsIntact means that the log has no sign of a restore, and that it last held a lease on this machine.
+	IsIntact bool `json:"intact,omitempty"`
+}
+
+// Boundary closes every slot up to Mark.
+type Boundary struct {
+	Mark chain.Position `json:"mark,omitzero"`
+	// Votes, in ascending position and followed by zero values, may still be signed. A stock node cannot skip a vote,
+	// so a chain that needs one of these would otherwise stay halted.
+	Votes [RecentVoteCount]chain.Message `json:"votes,omitzero"`
+}
+
+func (b Boundary) countVotes() int {
+	return len(slices.DeleteFunc(b.Votes[:], func(vote chain.Message) bool { return vote.Height == 0 }))
+}
+
+// merge prefers the higher mark, and then more votes.
+func (b Boundary) merge(other Boundary) Boundary {
+	if b != other && cmp.Or(other.Mark.Compare(b.Mark), other.countVotes()-b.countVotes()) > 0 {
+		return other
+	}
+	return b
+}
+
+// Logs has the logs of some of a cluster's ReplicaCount replicas, in the order of their indexes.
+type Logs struct {
+	Summaries      []LogSummary
+	ReplicaCount   int
+	LacksKeyHolder bool
+}
+
+func (l Logs) isMajority() bool { return 2*len(l.Summaries) > l.ReplicaCount }
+
+func getLater(first, second chain.Position) chain.Position {
+	return slices.MaxFunc([]chain.Position{first, second}, chain.Position.Compare)
+}
+
+func (l Logs) findHighestMark() (mark chain.Position) {
+	for _, log := range l.Summaries {
+		mark = getLater(mark, log.Mark)
+	}
+	return mark
+}
+
+// ListRecentSlots returns the last slots at height that a log has used, in ascending order.
+func (l Logs) ListRecentSlots(height int64) (slots []chain.Position) {
+	for _, log := range l.Summaries {
+		slots = append(slots, log.Mark)
+		for _, vote := range log.Votes {
+			slots = append(slots, vote.Position)
+		}
+	}
+	slots = slices.DeleteFunc(slots, func(slot chain.Position) bool { return slot.Height != height })
+	slices.SortFunc(slots, chain.Position.Compare)
+	slots = slices.Compact(slots)
+	return slots[max(0, len(slots)-RecentVoteCount):]
+}
+
+// listVotes also reports whether a majority of the logs tell what their replicas have accepted in slot. One whose mark
+// has passed the slot without a vote does not: the mark can come from a peer.
+func (l Logs) listVotes(slot chain.Position) (votes []Vote, isComplete bool) {
+	unusedCount := 0
+	for _, log := range l.Summaries {
+		if log.Mark.Compare(slot) < 0 {
+			unusedCount++
+		}
+		for _, vote := range log.Votes {
+			if vote.Position == slot && slot.Height > 0 {
+				votes = append(votes, vote)
+			}
+		}
+	}
+	return votes, 2*(len(votes)+unusedCount) > l.ReplicaCount
+}
+
+// ChooseVote returns a recorded vote whose signature cannot be the second of slot.
+func (l Logs) ChooseVote(slot chain.Position) (Vote, bool) {
+	votes, isComplete := l.listVotes(slot)
+	if len(votes) == 0 {
+		return Vote{}, false
+	}
+	// Equal ballots are those of key holders that have split the slot. The first wins, since each other one logs its
+	// own vote as issued before it releases it. An absent key holder may have released either.
+	best := slices.MaxFunc(votes, func(first, second Vote) int { return cmp.Compare(first.Ballot, second.Ballot) })
+	isUndecided := slices.ContainsFunc(votes, func(rival Vote) bool {
+		return rival.Message != best.Message && (rival.Ballot == 0 || rival.Ballot == best.Ballot && l.LacksKeyHolder)
+	})
+	return best, best.Ballot == BallotIssued || isComplete && !isUndecided
+}
+
+// planBoundary closes what the key may have signed at height, and opens the recorded votes that are safe. shown is the
+// key's highest vote on the network. hasGap means that a vote above it stays closed, so that the chain may stay halted.
+func planBoundary(all, intact Logs, height int64, shown chain.Position) (boundary Boundary, hasGap bool) {
+	boundary.Mark = getLater(all.findHighestMark(), shown)
+	if !intact.isMajority() {
+		// No RPC shows a proposal, and a round can do without one.
+		proposal := chain.Position{Height: height, Step: chain.StepProposal}
+		if boundary.Mark.Height == height && boundary.Mark.Step == chain.StepPrecommit {
+			proposal.Round = boundary.Mark.Round + 1
+		}
+		boundary.Mark = getLater(boundary.Mark, proposal)
+	}
+	open := boundary.Votes[:0]
+	for _, slot := range all.ListRecentSlots(height) {
+		logs := all
+		if votes, isComplete := intact.listVotes(slot); isComplete && len(votes) > 0 {
+			logs = intact
+		}
+		isShown := slot.Compare(shown) <= 0
+		if vote, found := logs.ChooseVote(slot); found && (!isShown || intact.isMajority()) {
+			open = append(open, vote.Message)
+		} else if !isShown && slot.Step != chain.StepProposal {
+			hasGap = true
+		}
+	}
+	return boundary, hasGap
+}

@@ -1,0 +1,178 @@
+package safety
+
+import (
+	"slices"
+
+	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/signer/lease"
+	"github.com/haltsafe/haltsafe/internal/signer/protocol"
+)
+
+// A stock chain has no skip, so a closed slot without a vote halts a chain that needs the key. A peer proof and a
+// resume therefore carry the recent votes along with the high-water mark, and choose among rivals by lease.Ballot.
+
+// epochSlots is the part of a Group that only a stock key uses.
+type epochSlots struct {
+	epochNumber uint64
+	// epochMark is the highest slot that this process or a predecessor may have used in the epoch, or that a resume or
+	// an import has closed.
+	epochMark chain.Position
+	// isResumed means that no earlier epoch can have released a rival of a vote that a key holder now accepts.
+	hasLease, isResumed bool
+}
+
+func (s *epochSlots) raiseEpochMark(position chain.Position) {
+	if position.Compare(s.epochMark) > 0 {
+		s.epochMark = position
+	}
+}
+
+// GetBallot returns zero unless the entry is a stock key's.
+func (e *Entry) GetBallot() lease.Ballot { return e.ballot }
+
+// GetEpochNumber returns the highest number of an epoch that this log has been in.
+func (k *KeyState) GetEpochNumber() uint64 { return k.highestEpochNumber }
+
+func (k *KeyState) enterEpoch(epoch lease.Epoch, number uint64) {
+	k.latest.epoch = epoch
+	k.latest.epochSlots = epochSlots{epochNumber: number}
+	k.highestEpochNumber = max(k.highestEpochNumber, number)
+}
+
+// checkPrivvalSlot has no lock rule, because a stock node sends no proof of lock.
+func (k *KeyState) checkPrivvalSlot(message chain.Message) Decision {
+	if k.latest.isResumed && message.Height == k.GetHighWaterMark().Height && message.Compare(k.latest.epochMark) > 0 {
+		return allowed
+	}
+	return k.record.checkSlot(message)
+}
+
+func (k *KeyState) notePrivvalEntry(entry *Entry) {
+	// A claim follows no read of a majority's logs, so it must not outrank a vote of an earlier epoch.
+	if k.latest.hasLease {
+		entry.ballot = lease.NewBallot(k.latest.epochNumber)
+	}
+	k.latest.raiseEpochMark(entry.Position)
+	k.droppedVotes = slices.DeleteFunc(k.droppedVotes, isAtPosition(entry.Position))
+}
+
+// markReplicated notes that a peer has accepted the vote of entry too.
+func (k *KeyState) markReplicated(entry *Entry) {
+	entry.ballot = lease.NewBallot(k.latest.epochNumber).ToReplicated()
+}
+
+func isAtPosition(position chain.Position) func(lease.Vote) bool {
+	return func(vote lease.Vote) bool { return vote.Position == position }
+}
+
+// acceptClosedSlot accepts message regardless of the high-water mark. It returns nil if the slot has an entry.
+func (k *KeyState) acceptClosedSlot(message chain.Message) *Entry {
+	if message.Validate() != nil || k.record.Find(message.Position) != nil {
+		return nil
+	}
+	entry := k.record.Add(&protocol.AcceptRequest{SignPayload: protocol.SignPayload{Message: message}})
+	entry.group = k.latest
+	k.notePrivvalEntry(entry)
+	k.effects.Accepted = append(k.effects.Accepted, entry)
+	return entry
+}
+
+// dropUnissued removes the open votes of group, which is nil for those of the log.
+func (k *KeyState) dropUnissued(group *Group) {
+	k.record.removeEntries(func(entry *Entry) bool {
+		isDropped := entry.group == group && !entry.isIssued
+		if isDropped {
+			k.droppedVotes = insertRecentVote(k.droppedVotes, lease.Vote{Message: entry.Message, Ballot: entry.ballot})
+		}
+		return isDropped
+	})
+}
+
+// insertRecentVote replaces any vote of the same slot, and keeps the latest slots in ascending order.
+func insertRecentVote(votes []lease.Vote, vote lease.Vote) []lease.Vote {
+	votes = append(slices.DeleteFunc(votes, isAtPosition(vote.Position)), vote)
+	slices.SortFunc(votes, func(first, second lease.Vote) int { return first.Compare(second.Position) })
+	return votes[max(0, len(votes)-lease.RecentVoteCount):]
+}
+
+// ListRecentVotes returns the latest votes that this or an earlier incarnation has accepted.
+func (k *KeyState) ListRecentVotes() (recent lease.RecentVotes) {
+	votes := slices.Clone(k.droppedVotes)
+	for _, entry := range k.record.entries {
+		vote := lease.Vote{Message: entry.Message, Ballot: entry.ballot}
+		if entry.isIssued {
+			vote.Ballot = lease.BallotIssued
+		}
+		votes = insertRecentVote(votes, vote)
+	}
+	copy(recent[:], votes)
+	return recent
+}
+
+// Resumed closes the slots of a resume, and accepts the votes that it leaves open.
+type Resumed struct{ Boundary lease.Boundary }
+
+func (e Resumed) apply(k *KeyState) error {
+	assertInvariant(k.key.Stock, "only a stock key resumes at a boundary")
+	k.latest.isResumed = true
+	// A witness accepts only what a key holder forwards, so that its vote decides a split slot.
+	if k.process.IsWitness {
+		return nil
+	}
+	for _, message := range e.Boundary.Votes {
+		// Replicas that see different logs plan different boundaries, and a predecessor may have applied another one.
+		if message.Compare(k.latest.epochMark) > 0 {
+			k.acceptClosedSlot(message)
+		}
+	}
+	k.record.merge(protocol.ProtectionState{HighWaterMark: e.Boundary.Mark})
+	k.latest.raiseEpochMark(e.Boundary.Mark)
+	k.save()
+	return nil
+}
+
+func (k *KeyState) fillPrivvalReply(reply *protocol.StockJoin) {
+	reply.EpochNumber = k.latest.epochNumber
+	reply.EpochMark = k.latest.epochMark
+	reply.Votes = k.ListRecentVotes()
+}
+
+// joinEpoch completes a stock key's peer proof with the epoch and the votes in the replies of both peers.
+func (k *KeyState) joinEpoch(isLogComplete bool) {
+	replies := slices.Delete(slices.Clone(k.latest.replies[:]), k.process.Index, k.process.Index+1)
+	k.enterEpoch(replies[0].Epoch, replies[0].EpochNumber)
+	logs := lease.Logs{ReplicaCount: k.process.Count, LacksKeyHolder: !k.process.IsWitness}
+	for _, reply := range replies {
+		k.latest.raiseEpochMark(reply.EpochMark)
+		log := lease.LogSummary{Mark: reply.ProtectionState.HighWaterMark, Votes: reply.Votes}
+		logs.Summaries = append(logs.Summaries, log)
+	}
+	// A predecessor's vote that reached no peer is accepted again, since its ballot counts as one of this epoch.
+	for _, own := range slices.Clone(k.droppedVotes) {
+		if own.Ballot == lease.NewBallot(k.latest.epochNumber) && own.Compare(k.latest.epochMark) > 0 {
+			if entry := k.acceptClosedSlot(own.Message); entry != nil {
+				entry.ballot = own.Ballot
+			}
+		}
+	}
+	for _, slot := range logs.ListRecentSlots(k.GetHighWaterMark().Height) {
+		if vote, found := logs.ChooseVote(slot); found && vote.Validate() == nil {
+			k.adoptVote(vote, isLogComplete)
+		}
+	}
+}
+
+func (k *KeyState) adoptVote(vote lease.Vote, isLogComplete bool) {
+	// A witness keeps its decision on a split slot, since its log will show that one until the next write.
+	if index := slices.IndexFunc(k.droppedVotes, isAtPosition(vote.Position)); index >= 0 && isLogComplete {
+		if own := k.droppedVotes[index]; own.Ballot > vote.Ballot && own.Ballot == vote.Ballot.ToReplicated() {
+			vote = own
+		}
+	}
+	if vote.Ballot != lease.BallotIssued && vote.Ballot.GetEpochNumber() != k.latest.epochNumber {
+		vote.Ballot = vote.Ballot.ToReplicated()
+		k.droppedVotes = insertRecentVote(k.droppedVotes, vote)
+	} else if entry := k.acceptClosedSlot(vote.Message); entry != nil {
+		k.markReplicated(entry)
+	}
+}
