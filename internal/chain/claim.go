@@ -42,7 +42,7 @@ type ClaimSignature struct {
 // Claim names the replica incarnations that may sign for a validator. It is immutable once signed.
 type Claim struct {
 	Validator PublicKey `json:"validator"`
-	// Sequence is one more than that of the predecessor, and 1 in a validator's first claim.
+	// Sequence is the result of ClaimEntry.GetNextSequence: one more than that of any predecessor.
 	Sequence  uint64 `json:"sequence"`
 	ClusterID Hash   `json:"cluster_id"`
 	// OperatorID is shared by all clusters of one operator. Zero stands for ClusterID.

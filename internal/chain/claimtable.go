@@ -28,6 +28,13 @@ type ClaimEntry struct {
 	// EffectiveHeight is the first height at which Latest is in force. Previous, which may be nil, is in force below it.
 	EffectiveHeight int64  `json:"effective_height,omitempty"`
 	Previous        *Claim `json:"previous,omitempty"`
+	// PrunedSequence is set without Latest. It is at or above every claim that a pruned key can have signed.
+	PrunedSequence uint64 `json:"pruned_sequence,omitempty"`
+}
+
+// GetNextSequence returns the sequence number of the key's next claim.
+func (entry ClaimEntry) GetNextSequence() uint64 {
+	return max(entry.Latest.GetSequence(), entry.PrunedSequence) + 1
 }
 
 // GetInForce returns the claim in force at height, or nil.
@@ -38,19 +45,12 @@ func (entry ClaimEntry) GetInForce(height int64) *Claim {
 	return entry.Previous
 }
 
-// VerifySuccessor checks that claim may follow predecessor: it has the signatures, or it has been committed.
-// The chain does not keep the signatures of a committed claim.
-func (entry ClaimEntry) VerifySuccessor(chainID string, genesisHash Hash, predecessor, claim *Claim) error {
-	if entry.Latest.HasSameContent(claim) {
-		return nil
-	}
-	return claim.VerifySignatures(chainID, genesisHash, predecessor)
-}
-
 // ClaimTable is the immutable claim state of all validators.
 type ClaimTable struct {
 	entries map[PublicKey]ClaimEntry
-	hash    Hash
+	// prunedSequence keeps the old claims of a key that returns from being replayed.
+	prunedSequence uint64
+	hash           Hash
 }
 
 // NewClaimTable returns the table in which the genesis claims are in force from height 1.
@@ -62,17 +62,19 @@ func NewClaimTable(claims []*Claim) (*ClaimTable, error) {
 		}
 		entries[claim.Validator] = ClaimEntry{Latest: claim.withoutSignatures(), EffectiveHeight: 1}
 	}
-	return sealClaimTable(entries), nil
+	return sealClaimTable(entries, 0), nil
 }
 
-func sealClaimTable(entries map[PublicKey]ClaimEntry) *ClaimTable {
-	table := &ClaimTable{entries: entries}
+func sealClaimTable(entries map[PublicKey]ClaimEntry, prunedSequence uint64) *ClaimTable {
+	table := &ClaimTable{entries: entries, prunedSequence: prunedSequence}
 	table.hash = sha256.Sum256(MustMarshal(table.ToProto()))
 	return table
 }
 
-// Get returns the entry of validator, which is zero if it has never claimed.
-func (table *ClaimTable) Get(validator PublicKey) ClaimEntry { return table.entries[validator] }
+// Get returns the entry of validator, which has no claim if it has never claimed or has been pruned.
+func (table *ClaimTable) Get(validator PublicKey) ClaimEntry {
+	return cmp.Or(table.entries[validator], ClaimEntry{PrunedSequence: table.prunedSequence})
+}
 
 // ListValidators yields every key that has claimed, in no particular order.
 func (table *ClaimTable) ListValidators() iter.Seq[PublicKey] { return maps.Keys(table.entries) }
@@ -91,9 +93,11 @@ func (table *ClaimTable) Apply(height int64, claims []*Claim) (*ClaimTable, erro
 		if entry.EffectiveHeight == height+ClaimDelay {
 			return nil, fmt.Errorf("block %d has two claims for validator %v", height, claim.Validator.Address())
 		}
-		entries[claim.Validator] = ClaimEntry{Latest: claim.withoutSignatures(), EffectiveHeight: height + ClaimDelay, Previous: entry.Latest}
+		entries[claim.Validator] = ClaimEntry{
+			Latest: claim.withoutSignatures(), EffectiveHeight: height + ClaimDelay, Previous: entry.Latest,
+		}
 	}
-	return sealClaimTable(entries), nil
+	return sealClaimTable(entries, table.prunedSequence), nil
 }
 
 // Prune drops every key outside the two sets, once the table has more than MaxClaimEntries under rules.
@@ -110,7 +114,14 @@ func (table *ClaimTable) Prune(rules RulesVersion, validators, nextValidators *V
 			}
 		}
 	}
-	return sealClaimTable(entries)
+	prunedSequence := table.prunedSequence
+	for key, entry := range table.entries {
+		if _, isKept := entries[key]; !isKept {
+			// The successor of the latest claim may be signed too.
+			prunedSequence = max(prunedSequence, entry.GetNextSequence())
+		}
+	}
+	return sealClaimTable(entries, prunedSequence)
 }
 
 // CheckClaim reports whether claim may be committed in the block after state.
@@ -138,7 +149,7 @@ func (state *State) checkSuccession(entry ClaimEntry, claim *Claim) error {
 	if _, found := state.NextValidators.IndexOf(address); !found && entry.Latest == nil {
 		return fmt.Errorf("first claim names %v, which is not a validator at height %d", address, state.Height+2)
 	}
-	if expected := entry.Latest.GetSequence() + 1; claim.Sequence != expected {
+	if expected := entry.GetNextSequence(); claim.Sequence != expected {
 		return fmt.Errorf("%w: validator %v has sequence %d, expected %d", ErrStaleClaim, address, claim.Sequence, expected)
 	}
 	if !claim.OperatorID.IsZero() && state.Rules < RulesV2 {
@@ -152,8 +163,9 @@ func (state *State) checkSuccession(entry ClaimEntry, claim *Claim) error {
 
 // ToProto converts the table to its wire form, ordered by validator key.
 func (table *ClaimTable) ToProto() *chainpb.ClaimTable {
-	wire := &chainpb.ClaimTable{}
-	for _, validator := range slices.SortedFunc(maps.Keys(table.entries), func(a, b PublicKey) int { return bytes.Compare(a[:], b[:]) }) {
+	wire := &chainpb.ClaimTable{PrunedSequence: table.prunedSequence}
+	compareKeys := func(a, b PublicKey) int { return bytes.Compare(a[:], b[:]) }
+	for _, validator := range slices.SortedFunc(maps.Keys(table.entries), compareKeys) {
 		entry := table.entries[validator]
 		wire.Entries = append(wire.Entries, &chainpb.ClaimEntry{
 			Latest: entry.Latest.ToProto(), EffectiveHeight: entry.EffectiveHeight, Previous: entry.Previous.ToProto(),
@@ -178,5 +190,5 @@ func ClaimTableFromProto(wire *chainpb.ClaimTable) (*ClaimTable, error) {
 		}
 		entries[latest.Validator] = entry
 	}
-	return sealClaimTable(entries), nil
+	return sealClaimTable(entries, wire.GetPrunedSequence()), nil
 }

@@ -287,10 +287,12 @@ func (x *ClaimEntry) GetPrevious() *Claim {
 }
 
 type ClaimTable struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Entries       []*ClaimEntry          `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Entries []*ClaimEntry          `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
+	// Absent until the table has been pruned.
+	PrunedSequence uint64 `protobuf:"varint,2,opt,name=pruned_sequence,json=prunedSequence,proto3" json:"pruned_sequence,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ClaimTable) Reset() {
@@ -330,6 +332,13 @@ func (x *ClaimTable) GetEntries() []*ClaimEntry {
 	return nil
 }
 
+func (x *ClaimTable) GetPrunedSequence() uint64 {
+	if x != nil {
+		return x.PrunedSequence
+	}
+	return 0
+}
+
 var File_internal_chain_chainpb_claim_proto protoreflect.FileDescriptor
 
 const file_internal_chain_chainpb_claim_proto_rawDesc = "" +
@@ -359,10 +368,11 @@ const file_internal_chain_chainpb_claim_proto_rawDesc = "" +
 	"ClaimEntry\x12-\n" +
 	"\x06latest\x18\x01 \x01(\v2\x15.haltsafe.chain.ClaimR\x06latest\x12)\n" +
 	"\x10effective_height\x18\x02 \x01(\x03R\x0feffectiveHeight\x121\n" +
-	"\bprevious\x18\x03 \x01(\v2\x15.haltsafe.chain.ClaimR\bprevious\"B\n" +
+	"\bprevious\x18\x03 \x01(\v2\x15.haltsafe.chain.ClaimR\bprevious\"k\n" +
 	"\n" +
 	"ClaimTable\x124\n" +
-	"\aentries\x18\x01 \x03(\v2\x1a.haltsafe.chain.ClaimEntryR\aentriesB5Z3github.com/haltsafe/haltsafe/internal/chain/chainpbb\x06proto3"
+	"\aentries\x18\x01 \x03(\v2\x1a.haltsafe.chain.ClaimEntryR\aentries\x12'\n" +
+	"\x0fpruned_sequence\x18\x02 \x01(\x04R\x0eprunedSequenceB5Z3github.com/haltsafe/haltsafe/internal/chain/chainpbb\x06proto3"
 
 var (
 	file_internal_chain_chainpb_claim_proto_rawDescOnce sync.Once

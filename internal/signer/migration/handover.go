@@ -71,8 +71,9 @@ func PlanHandover(source, target []*protocol.KeyStatus, claims chain.ClaimEntry,
 		}
 	}
 	if isHandoverComplete(target, claim) {
-		// If the source's own claim commits first, the source is needed again.
-		step.Done = !mayHaveOwnClaim(source, claims.Latest, &best)
+		// If the source's own claim commits first, the source is needed again. The majority that has signed such a
+		// claim intersects the retirements.
+		step.Done = !slices.ContainsFunc(best.Retirements, func(r protocol.Retirement) bool { return r.HasOwnClaim })
 		step.Waiting = "the claim to commit; the target signs already, and the source must keep running until then"
 		step.Target = planDelivery(target, &best)
 		return step
@@ -102,20 +103,6 @@ func PlanHandover(source, target []*protocol.KeyStatus, claims chain.ClaimEntry,
 	}
 	step.Target = planDelivery(target, &best)
 	return step
-}
-
-// mayHaveOwnClaim reports whether the source may have signed a valid successor of predecessor for itself. That takes
-// a majority of the listed replica keys, which intersects handover.Retirements, or one replica that predecessor does
-// not list, which signs with the consensus key and never retires.
-func mayHaveOwnClaim(source []*protocol.KeyStatus, predecessor *chain.Claim, handover *protocol.Handover) bool {
-	hasOwnClaim := func(retirement protocol.Retirement) bool { return retirement.HasOwnClaim }
-	isVacant := func(member chain.ClaimMember) bool { return member.ReplicaKey == chain.PublicKey{} }
-	isUnlisted := func(status *protocol.KeyStatus) bool {
-		return predecessor.GetMember(status.Replica.Index).ReplicaKey != status.Replica.Member.ReplicaKey
-	}
-	return slices.ContainsFunc(handover.Retirements, hasOwnClaim) ||
-		predecessor.IsBound() &&
-			(slices.ContainsFunc(predecessor.Members, isVacant) || slices.ContainsFunc(source, isUnlisted))
 }
 
 func planDelivery(target []*protocol.KeyStatus, handover *protocol.Handover) []ReplicaCommand {

@@ -14,6 +14,8 @@ const (
 	MaxChallengeBytes = 96 << 10
 	// MaxPendingClaims bounds the pending claims in one attestation.
 	MaxPendingClaims = 2048
+	// MaxRequestNonces bounds one request, and so the vetoes that it costs. A key has one per cluster of a migration.
+	MaxRequestNonces = 2 * protocol.MaxReplicas
 )
 
 // Challenge is a set of requests for attestations, reduced to what an attester may store.
@@ -39,17 +41,22 @@ func VerifyChallenge(height *Height, encoded []byte) (*Challenge, error) {
 	asked := protocol.Asked{Height: height.number}
 	var candidates []protocol.PendingClaim
 	var checks []chain.SignatureCheck
+	nonceCounts := map[chain.Address]int{}
 	for _, request := range challenge.wire.Requests {
 		var address chain.Address
 		if err := chain.CopyExact("requester address", address[:], request.GetValidator()); err != nil {
 			return nil, err
+		}
+		nonceCounts[address] += len(request.Nonces)
+		if limit := 2 * MaxRequestNonces; nonceCounts[address] > limit {
+			return nil, fmt.Errorf("challenge has more than %d nonces of validator %v", limit, address)
 		}
 		key, isKnown := height.getKeys()[address]
 		for _, claim := range DecodeFirstClaims(request) {
 			pending := protocol.PendingClaim{Validator: address, Target: claim.Target}
 			challenge.firstClaims = append(challenge.firstClaims, pending)
 			if isKnown && !height.Claims(key).GetInForce(height.number).IsBound() {
-				signBytes := claim.SignBytes(height.chainID, height.genesisHash)
+				signBytes := claim.SignBytes(height.chainID, height.genesisHash, height.Claims(key).PrunedSequence)
 				checks = append(checks, chain.SignatureCheck{
 					Key: key, SignBytes: signBytes, Signature: claim.Signature,
 				})

@@ -63,6 +63,19 @@ func VerifyClaim(custody Custody, claim *chain.Claim) (*Claim, error) {
 	return verified, nil
 }
 
+// CountCosigners returns the number of members of claim, other than the one at ownIndex, that have signed it.
+func CountCosigners(custody Custody, claim *chain.Claim, ownIndex int) (count int) {
+	signBytes := claim.SignBytes(custody.ChainID, custody.GenesisHash)
+	for index := range protocol.MaxReplicas {
+		key := claim.GetMember(index).ReplicaKey
+		found := slices.IndexFunc(claim.Signatures, func(s chain.ClaimSignature) bool { return s.Signer == key })
+		if index != ownIndex && found >= 0 && isSignedByReplica(key, signBytes, claim.Signatures[found].Signature) {
+			count++
+		}
+	}
+	return count
+}
+
 // Storage shows that more than 2/3 have stored the claim of a migration, and no other cluster's.
 type Storage struct {
 	claim     *chain.Claim

@@ -230,7 +230,7 @@ func TestOnlyStoredFirstClaimCounts(t *testing.T) {
 		claim := protocol.FirstClaim{
 			Target: protocol.NewFirstTarget(requester.ClusterID, protocol.Machines{1: requester.Identity}),
 		}
-		claim.Signature = c.sign(original.Validator, claim.SignBytes(c.State.ChainID, c.State.GenesisHash))
+		claim.Signature = c.sign(original.Validator, claim.SignBytes(c.State.ChainID, c.State.GenesisHash, 0))
 		c.challenge.Requests[index].FirstClaims = []*proofpb.FirstClaim{proof.EncodeFirstClaim(claim), {}}
 	}
 	challenge, err := proof.VerifyChallenge(c.height, chain.MustMarshal(c.challenge))
@@ -245,6 +245,11 @@ func TestOnlyStoredFirstClaimCounts(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, c.requester == original, halt.HasFirstClaim())
 	}
+
+	c.CommitBlock(prooftest.NewFormerClaims(chain.MaxClaimEntries + 1))
+	challenge, err = proof.VerifyChallenge(verifyLatest(t, c.Chain), chain.MustMarshal(c.challenge))
+	require.NoError(t, err)
+	require.Empty(t, challenge.Record().Pending, "a pending first claim expires when the claim table is pruned")
 }
 
 func TestLockProof(t *testing.T) {

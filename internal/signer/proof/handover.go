@@ -1,7 +1,6 @@
 package proof
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 
@@ -10,15 +9,9 @@ import (
 )
 
 // Handover shows that a majority of the cluster that holds a key has retired it in favor of another cluster.
-type Handover struct {
-	claim    *Claim
-	handover protocol.Handover
-}
+type Handover struct{ handover protocol.Handover }
 
-// Claim returns the claim that names the target.
-func (h *Handover) Claim() *Claim { return h.claim }
-
-// Get returns a copy with only the verified fields. Stored follows from VerifyStorage or VerifyReceipt.
+// Get returns a copy with only the verified fields.
 func (h *Handover) Get() *protocol.Handover { return new(h.handover) }
 
 // VerifyHandover verifies the claim of handover, and that the replicas of its predecessor signed the retirements.
@@ -31,8 +24,9 @@ func VerifyHandover(custody Custody, handover *protocol.Handover) (*Handover, er
 		return nil, fmt.Errorf("claim %d does not move the key to another cluster", claim.claim.Sequence)
 	}
 	for _, retirement := range handover.ListRecords() {
-		if err := VerifyRetirement(custody, claim, retirement); err != nil {
-			return nil, err
+		if !claim.hasRetired(custody, retirement) {
+			return nil, fmt.Errorf("retirement of replica %d is not signed by the key that claim %d lists",
+				retirement.Index, claim.predecessor.Sequence)
 		}
 	}
 	// The supplement may come from a handover by another majority, and so repeat a replica.
@@ -57,21 +51,45 @@ func VerifyHandover(custody Custody, handover *protocol.Handover) (*Handover, er
 	verified := protocol.Handover{
 		Claims: claims, Claim: claim.claim, Retirements: handover.Retirements, Supplement: handover.Supplement,
 	}
-	if verifyTargetSignature(claim, GetUncontestedSignBytes(custody, handover), handover.UncontestedReceipt) == nil {
+	if claim.isSignedByMember(GetReceiptSignBytes(custody, claim.claim), handover.Receipt) {
+		verified.Stored = true
+		verified.Receipt = handover.Receipt
+	}
+	if claim.isSignedByMember(GetUncontestedSignBytes(custody, handover), handover.UncontestedReceipt) {
 		verified.Uncontested = true
 		verified.UncontestedReceipt = handover.UncontestedReceipt
 	}
-	return &Handover{claim: claim, handover: verified}, nil
+	return &Handover{verified}, nil
 }
 
-// VerifyRetirement verifies that a replica of the predecessor of claim has retired in its favor.
-func VerifyRetirement(custody Custody, claim *Claim, retirement protocol.Retirement) error {
-	signer := claim.predecessor.GetMember(retirement.Index).ReplicaKey
-	if !isSignedByReplica(signer, GetRetirementSignBytes(custody, claim.claim, retirement), retirement.Signature) {
-		return fmt.Errorf("retirement of replica %d is not signed by the key that claim %d lists",
-			retirement.Index, claim.predecessor.Sequence)
+// RetirementRequest shows that a cluster has signed the claim of a migration.
+type RetirementRequest struct{ request protocol.Retire }
+
+// Get returns the claim, with only those retirements and that receipt that are valid for it.
+func (r *RetirementRequest) Get() protocol.Retire { return r.request }
+
+// VerifyRetirementRequest verifies the claim of request.
+func VerifyRetirementRequest(custody Custody, request *protocol.Retire) (*RetirementRequest, error) {
+	claim, err := VerifyClaim(custody, request.Claim)
+	if err != nil {
+		return nil, err
 	}
-	return nil
+	verified := protocol.Retire{Claim: request.Claim}
+	for _, earlier := range request.Earlier[:min(len(request.Earlier), protocol.MaxReplicas)] {
+		if claim.hasRetired(custody, earlier) {
+			verified.Earlier = append(verified.Earlier, earlier)
+		}
+	}
+	if claim.isSignedByMember(GetReceiptSignBytes(custody, request.Claim), request.Receipt) {
+		verified.Receipt = request.Receipt
+	}
+	return &RetirementRequest{verified}, nil
+}
+
+// hasRetired reports whether a replica of the claim's predecessor has signed retirement in its favor.
+func (c *Claim) hasRetired(custody Custody, retirement protocol.Retirement) bool {
+	signer := c.predecessor.GetMember(retirement.Index).ReplicaKey
+	return isSignedByReplica(signer, GetRetirementSignBytes(custody, c.claim, retirement), retirement.Signature)
 }
 
 // GetRetirementSignBytes returns what a source replica signs with its own key when it retires in favor of claim.
@@ -87,27 +105,16 @@ func GetReceiptSignBytes(custody Custody, claim *chain.Claim) []byte {
 		claim.SignBytes(custody.ChainID, custody.GenesisHash)...)
 }
 
-// VerifyReceipt verifies that a replica that claim lists has seen more than 2/3 store it.
-func VerifyReceipt(custody Custody, claim *Claim, receipt *chain.ClaimSignature) error {
-	return verifyTargetSignature(claim, GetReceiptSignBytes(custody, claim.claim), receipt)
-}
-
 // GetUncontestedSignBytes returns what a target replica signs once a Storage shows handover to be uncontested.
 func GetUncontestedSignBytes(custody Custody, handover *protocol.Handover) []byte {
 	// The signatures of the retirements cover the claim.
 	return append(chain.NewSigningDomain("uncontested/1", custody.ChainID), protocol.EncodeJSON(handover.Retirements)...)
 }
 
-func verifyTargetSignature(claim *Claim, signBytes []byte, receipt *chain.ClaimSignature) error {
-	if receipt == nil {
-		return errors.New("receipt is missing")
-	}
+func (c *Claim) isSignedByMember(signBytes []byte, receipt *chain.ClaimSignature) bool {
 	isSigner := func(member chain.ClaimMember) bool { return member.ReplicaKey == receipt.Signer }
-	if !slices.ContainsFunc(claim.claim.Members, isSigner) ||
-		!isSignedByReplica(receipt.Signer, signBytes, receipt.Signature) {
-		return fmt.Errorf("receipt for claim %d is not signed by a replica that it lists", claim.claim.Sequence)
-	}
-	return nil
+	return receipt != nil && slices.ContainsFunc(c.claim.Members, isSigner) &&
+		isSignedByReplica(receipt.Signer, signBytes, receipt.Signature)
 }
 
 // isSignedByReplica refuses the zero key of an unlisted replica. It has small order, so anyone can sign for it.

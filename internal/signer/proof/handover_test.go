@@ -102,19 +102,24 @@ func TestVerifyHandover(t *testing.T) {
 	require.Equal(t, expected, verified.Get())
 }
 
-func TestVerifyReceipt(t *testing.T) {
+func TestRetirementRequestKeepsOnlyValidReceiptAndRetirements(t *testing.T) {
 	c := newChainOfFour(t)
-	claim, err := proof.VerifyClaim(c.getCustody(), c.newMigrationClaim())
-	require.NoError(t, err)
-	verify := func(signer, signingKey chain.PublicKey) error {
-		signature := c.sign(signingKey, proof.GetReceiptSignBytes(c.getCustody(), claim.Get()))
-		return proof.VerifyReceipt(c.getCustody(), claim, &chain.ClaimSignature{Signer: signer, Signature: signature})
+	claim := c.newMigrationClaim()
+	retirement := c.retire(claim, 0)
+	verifyReceipt := func(signer, signingKey chain.PublicKey) *chain.ClaimSignature {
+		signature := c.sign(signingKey, proof.GetReceiptSignBytes(c.getCustody(), claim))
+		verified, err := proof.VerifyRetirementRequest(c.getCustody(), &protocol.Retire{
+			Claim: claim, Earlier: []protocol.Retirement{{Index: 1}, retirement},
+			Receipt: &chain.ClaimSignature{Signer: signer, Signature: signature},
+		})
+		require.NoError(t, err)
+		require.Equal(t, []protocol.Retirement{retirement}, verified.Get().Earlier)
+		return verified.Get().Receipt
 	}
-	target, stranger := claim.Get().Members[0].ReplicaKey, addKey(c.Chain, "stranger")
-	require.NoError(t, verify(target, target))
-	require.Error(t, verify(target, stranger))
-	require.Error(t, verify(stranger, stranger))
-	require.Error(t, proof.VerifyReceipt(c.getCustody(), claim, nil))
+	target, stranger := claim.Members[0].ReplicaKey, addKey(c.Chain, "stranger")
+	require.NotNil(t, verifyReceipt(target, target))
+	require.Nil(t, verifyReceipt(target, stranger))
+	require.Nil(t, verifyReceipt(stranger, stranger))
 }
 
 func TestVerifyStorage(t *testing.T) {

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 	"github.com/stretchr/testify/require"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
@@ -268,9 +269,32 @@ func TestClaimsOfFormerKeysArePruned(t *testing.T) {
 		var err error
 		height, err = verifyFromGenesis(c, proof.EncodeHeight(c.GetView(), false), height)
 		require.NoError(t, err)
-		require.Zero(t, height.Claims(former[0].Validator))
+		require.Nil(t, height.Claims(former[0].Validator).Latest)
 		require.NotZero(t, height.Claims(own.Validator))
 	}
+}
+
+func TestClaimsFromBeforePruningCannotBeReplayed(t *testing.T) {
+	c := newChain(1, 1)
+	oldClaim := newClaim(c, 0, "old", 1)
+	key := oldClaim.Validator
+	signClaim := func(claim *chain.Claim) *chain.Claim {
+		signature := ed25519.Sign(c.Keys[key], claim.SignBytes(chaintest.ChainID, c.State.GenesisHash))
+		return claim.WithSignatures([]chain.ClaimSignature{{Signer: key, Signature: chain.Signature(signature)}}, nil)
+	}
+	require.NoError(t, c.State.CheckClaim(signClaim(oldClaim)))
+	c.CommitBlock([]*chain.Claim{oldClaim}, chain.Validator{PublicKey: key})
+	uncommitted := newClaim(c, 0, "old", 1)
+	c.CommitBlock(nil)
+	c.CommitBlock(prooftest.NewFormerClaims(chain.MaxClaimEntries), chain.Validator{PublicKey: key, Power: 1})
+	c.CommitBlock(prooftest.NewFormerClaims(1))
+
+	state, err := chain.StateFromProto(c.State.ToProto())
+	require.NoError(t, err)
+	require.ErrorIs(t, state.CheckClaim(signClaim(oldClaim)), chain.ErrStaleClaim)
+	require.ErrorIs(t, state.CheckClaim(signClaim(uncommitted)), chain.ErrStaleClaim)
+	uncommitted.Sequence++
+	require.NoError(t, state.CheckClaim(signClaim(uncommitted)))
 }
 
 func TestLargestClaimTableFitsIntoFrame(t *testing.T) {

@@ -194,7 +194,7 @@ func TestChallengeYieldsNoClaimThatCannotTakeEffect(t *testing.T) {
 	require.Zero(t, verifyRequest(c, &proofpb.AttestationRequest{
 		Validator: make([]byte, len(address)), FirstClaims: []*proofpb.FirstClaim{proof.EncodeFirstClaim(first)},
 	}))
-	first.Signature = c.sign(c.requester.Validator, first.SignBytes(c.State.ChainID, c.State.GenesisHash))
+	first.Signature = c.sign(c.requester.Validator, first.SignBytes(c.State.ChainID, c.State.GenesisHash, 0))
 	require.Zero(t, verifyRequest(c, &proofpb.AttestationRequest{
 		Validator:      address[:],
 		FirstClaims:    []*proofpb.FirstClaim{proof.EncodeFirstClaim(first)},

@@ -18,9 +18,10 @@ type FirstClaim struct {
 	Signature chain.Signature `json:"signature"`
 }
 
-// SignBytes covers Target.
-func (c FirstClaim) SignBytes(chainID string, genesisHash chain.Hash) []byte {
-	return slices.Concat(chain.NewSigningDomain("first-claim/1", chainID), genesisHash[:], c.Target[:])
+// SignBytes covers Target. With the PrunedSequence of the key's claims, it expires once they have been pruned.
+func (c FirstClaim) SignBytes(chainID string, genesisHash chain.Hash, prunedSequence uint64) []byte {
+	signBytes := slices.Concat(chain.NewSigningDomain("first-claim/1", chainID), genesisHash[:], c.Target[:])
+	return binary.BigEndian.AppendUint64(signBytes, prunedSequence)
 }
 
 // GetTag shortens a hash that only has to differ from others by accident. Only the zero hash has tag zero.

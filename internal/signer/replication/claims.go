@@ -1,6 +1,8 @@
 package replication
 
 import (
+	"bytes"
+
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 	"github.com/haltsafe/haltsafe/internal/signer/safety"
@@ -28,7 +30,7 @@ func (s *chainState) getRules() chain.RulesVersion {
 }
 
 // signOwnClaim answers a node that has composed a claim. That has its own signing domain, so a fenced replica may.
-func (r *Replica) signOwnClaim(node *attachment, claim *chain.Claim) error {
+func (r *Replica) signOwnClaim(node *attachment, claim *chain.Claim, cosignerCount int) error {
 	key := node.key
 	event := safety.ClaimProposed{Claim: claim, OperatorID: r.chooseOperatorID(key)}
 	for _, peer := range r.peers {
@@ -39,7 +41,7 @@ func (r *Replica) signOwnClaim(node *attachment, claim *chain.Claim) error {
 		return err
 	}
 	signed := key.SignAsReplica(claim)
-	if key.NeedsConsensusKey() && key.signer != nil {
+	if key.MayUseConsensusKey(cosignerCount) && key.signer != nil {
 		signature := key.signer(claim.SignBytes(key.ChainID, key.chain.GetGenesisHash()))
 		signed.Signatures = append(signed.Signatures, chain.ClaimSignature{Signer: key.PublicKey, Signature: signature})
 	}
@@ -67,13 +69,12 @@ func (r *Replica) signFirstClaim(key *keyState, group *safety.Group) *protocol.F
 	if !protocol.IsMajority(machineCount, r.config.Count) {
 		return nil
 	}
-	if target := protocol.NewFirstTarget(
-		r.config.ClusterID,
-		machines,
-	); key.firstClaim == nil ||
-		key.firstClaim.Target != target {
-		key.firstClaim = &protocol.FirstClaim{Target: target}
-		key.firstClaim.Signature = key.signer(key.firstClaim.SignBytes(key.ChainID, genesisHash))
+	claim := &protocol.FirstClaim{Target: protocol.NewFirstTarget(r.config.ClusterID, machines)}
+	signBytes := claim.SignBytes(key.ChainID, genesisHash, key.GetClaims().PrunedSequence)
+	if !bytes.Equal(signBytes, key.firstClaimSignBytes) {
+		claim.Signature = key.signer(signBytes)
+		key.firstClaim = claim
+		key.firstClaimSignBytes = signBytes
 	}
 	return key.firstClaim
 }

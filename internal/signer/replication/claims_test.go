@@ -110,7 +110,8 @@ func TestTwoReplacedReplicasClaimWithConsensusKey(t *testing.T) {
 		moveReplica(process)
 	}
 	heal(world)
-	signed, _ := signClaim(cluster.Replicas[indexA], newClaim(cluster, testKey))
+	signed, _ := signClaim(cluster.Replicas[indexB], newClaim(cluster, testKey))
+	signed, _ = signClaim(cluster.Replicas[indexA], signed)
 	requireValidClaim(t, world, signed)
 	commitClaim(world, signed)
 	requireSigned(t, cluster.Replicas[indexA], newPrevote(3, 0, blockX))
@@ -152,7 +153,8 @@ func TestFirstClaimMayOmitAbsentReplica(t *testing.T) {
 	cluster := world.NewCluster("main", 3, true, testKey)
 	cluster.Replicas[indexW].Stop()
 	heal(world)
-	signed, _ := signClaim(cluster.Replicas[indexA], newClaim(cluster, testKey))
+	signed, _ := signClaim(cluster.Replicas[indexB], newClaim(cluster, testKey))
+	signed, _ = signClaim(cluster.Replicas[indexA], signed)
 	requireValidClaim(t, world, signed)
 	commitClaim(world, signed)
 	prevote := newPrevote(3, 0, blockX)
@@ -257,4 +259,16 @@ func TestKeyHasOneRecordPerChain(t *testing.T) {
 	world.Settle()
 	require.True(t, result.getReply().Signed.Verify("consumer", stockKey.PublicKey))
 	requireOutcome(t, protocol.OutcomeClosed, ask(a, newPrevote(1, 0, blockY)))
+}
+
+// Simulator seed 107608: the claim of a replica that was down during the first claim undid a reported migration.
+func TestOmittedReplicaSignsNoValidClaimAlone(t *testing.T) {
+	world := newWorld(t)
+	cluster := world.NewCluster("main", 3, true, testKey)
+	cluster.Replicas[indexB].Stop()
+	first := newClaim(cluster, testKey)
+	commitClaim(world, first)
+	omitted := cluster.Restart(indexB, nil, "")
+	signed, _ := signClaim(omitted, newClaim(cluster, testKey))
+	require.False(t, signed.IsFullySigned(first))
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/signer/proof"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 	"github.com/haltsafe/haltsafe/internal/signer/safety"
 )
@@ -21,16 +22,56 @@ type CommandResult struct {
 	Err error
 }
 
-// HandleCommand runs an administrator's command.
+// VerifiedCommand is a command with the result of verifying its proofs.
+type VerifiedCommand struct {
+	protocol.Command
+	handover   *proof.Handover
+	retirement *proof.RetirementRequest
+	err        error
+}
+
+// VerifyCommand verifies the proofs in an administrator's command. Like VerifyNodeFrame, it is safe for concurrent use.
+func (r *Replica) VerifyCommand(command protocol.Command) VerifiedCommand {
+	verifier := r.findVerifier(command.Key)
+	if verifier == nil {
+		return VerifiedCommand{Command: command}
+	}
+	var relayed chain.ClaimEntry
+	if command.Handover != nil {
+		relayed = command.Handover.Claims
+	}
+	return verifier.verifyCommand(command, relayed)
+}
+
+// verifyCommand takes claims that the key will have followed by the time the command runs.
+func (v *keyVerifier) verifyCommand(command protocol.Command, claims chain.ClaimEntry) VerifiedCommand {
+	verified, custody := VerifiedCommand{Command: command}, v.view.Load().custody
+	if claims.Latest.GetSequence() > custody.Claims.Latest.GetSequence() {
+		custody.Claims = claims
+	}
+	if command.Handover != nil {
+		verified.handover, verified.err = proof.VerifyHandover(custody, command.Handover)
+	} else if command.Retire != nil {
+		verified.retirement, verified.err = proof.VerifyRetirementRequest(custody, command.Retire)
+	}
+	return verified
+}
+
+// HandleCommand is VerifyCommand followed by HandleVerifiedCommand.
 func (r *Replica) HandleCommand(now time.Duration, id uint64, command protocol.Command) {
+	r.HandleVerifiedCommand(now, id, r.VerifyCommand(command))
+}
+
+// HandleVerifiedCommand runs an administrator's command.
+func (r *Replica) HandleVerifiedCommand(now time.Duration, id uint64, command VerifiedCommand) {
 	r.now = now
-	err := r.runCommand(command)
+	err := r.runCommand(&command)
 	r.runWhenDurable(func() {
 		r.output.CommandResults = append(r.output.CommandResults, CommandResult{ID: id, Err: err})
 	})
 }
 
-func (r *Replica) runCommand(command protocol.Command) error {
+func (r *Replica) runCommand(command *VerifiedCommand) error {
 	key := r.findKey(command.Key)
 	switch {
 	case key == nil:
@@ -38,7 +79,7 @@ func (r *Replica) runCommand(command protocol.Command) error {
 	case command.ConfirmMoved != nil:
 		return r.apply(key, safety.MoveConfirmed{Members: command.ConfirmMoved.Members})
 	case key.Stock:
-		return r.runStockCommand(key, command)
+		return r.runStockCommand(key, command.Command)
 	case command.Initialize != nil:
 		return r.apply(key, safety.Initialized{Initialize: command.Initialize})
 	case command.Report != nil:
@@ -55,7 +96,7 @@ func (r *Replica) runCommand(command protocol.Command) error {
 			return err
 		}
 	}
-	return r.runHandoverCommand(key, &command)
+	return r.runHandoverCommand(key, command)
 }
 
 // followRelayedClaims takes what an administrator has read from another cluster, for a replica that has no node.
@@ -69,14 +110,17 @@ func (r *Replica) followRelayedClaims(key *keyState, genesisHash chain.Hash, cla
 }
 
 // runHandoverCommand runs the two commands that carry their own proofs, so that a node may relay them.
-func (r *Replica) runHandoverCommand(key *keyState, command *protocol.Command) error {
+func (r *Replica) runHandoverCommand(key *keyState, command *VerifiedCommand) error {
 	switch {
-	case command.Handover != nil:
-		return r.apply(key, safety.HandoverReceived{Handover: command.Handover})
-	case command.Retire != nil:
+	case command.err != nil:
+		return command.err
+	case command.handover != nil:
+		return r.apply(key, safety.HandoverReceived{Handover: command.handover})
+	case command.retirement != nil:
 		_, isHalted := key.getReport()
 		return r.apply(key, safety.RetirementRequested{
-			Retire: command.Retire, Height: key.getHeight(), IsHalted: isHalted, Certificates: key.listHandoverCertificates(),
+			Request: command.retirement, Height: key.getHeight(), IsHalted: isHalted,
+			Certificates: key.listHandoverCertificates(),
 		})
 	}
 	return errors.New("command has no operation")

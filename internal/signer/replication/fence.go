@@ -53,7 +53,7 @@ func (r *Replica) describeFence(key *keyState, group *safety.Group) *protocol.Fe
 	case key.Stock:
 		return r.describeStockFence(key)
 	}
-	return cmp.Or(describeCustodyFence(key, group), r.describeProofFence(key, group))
+	return cmp.Or(r.describeCustodyFence(key, group), r.describeProofFence(key, group))
 }
 
 // describeTrustFence returns nil while a connected node of the key is at a height that the replica has verified.
@@ -88,8 +88,14 @@ func describeTrustFence(key *keyState) *protocol.Fence {
 }
 
 // describeCustodyFence covers the cases in which another cluster or process may hold the key. Otherwise it returns nil.
-func describeCustodyFence(key *keyState, group *safety.Group) *protocol.Fence {
+func (r *Replica) describeCustodyFence(key *keyState, group *safety.Group) *protocol.Fence {
 	_, isHalted := key.getReport()
+	listed := group.GetClaim().GetMember(r.config.Index).Identity
+	missingClaim := "a custody claim that lists this machine, data directory and listen address"
+	isDisplaced := !listed.IsZero() && listed != r.config.Identity && group.GetClaim().ClusterID == r.config.ClusterID
+	if isDisplaced {
+		missingClaim += fmt.Sprintf(" (in claim %d this replica is displaced by another machine)", group.GetSequence())
+	}
 	switch phase := key.GetHandoverPhase(group); {
 	case key.GetLatestGroup().IsMember() && !isHalted:
 		return &protocol.Fence{
@@ -113,12 +119,21 @@ func describeCustodyFence(key *keyState, group *safety.Group) *protocol.Fence {
 			Remedy:  "stop this clone or, once the other process can never run again, confirm that",
 			Command: confirmMovedCommand,
 		}
+	case group.IsDisplaced():
+		return &protocol.Fence{
+			Missing: "custody: this replica is displaced by a later process of the same replica, which is running",
+			Remedy:  "stop one of the two",
+		}
+	case !isHalted && isDisplaced:
+		return &protocol.Fence{
+			Missing: missingClaim,
+			Remedy:  "if a copy of this replica runs there, stop one of the two; a claim then takes a few blocks",
+		}
 	case !isHalted:
 		return nil
 	case !key.MayUseHaltProof(group):
 		return &protocol.Fence{
-			Missing: "a custody claim that lists this machine, data directory and listen address, " +
-				"which a halted chain cannot commit",
+			Missing: missingClaim + ", which a halted chain cannot commit",
 			Remedy:  "start the replica at its previous location or, if the old machine can never run again, confirm that",
 			Command: confirmMovedCommand,
 		}

@@ -2,6 +2,7 @@ package replication_test
 
 import (
 	"math"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -344,4 +345,34 @@ func TestProcessVetoesUnderClaimThatItHasNotSeen(t *testing.T) {
 		requireSigned(t, clone.process, newPrevote(3, 2, blockX))
 		requireOutcome(t, protocol.OutcomeFenced, ask(original.process, newPrevote(3, 2, noBlock)))
 	}
+}
+
+func TestStatusNamesDisplacement(t *testing.T) {
+	world, cluster, a, _, _ := startTrio(t, testKey)
+	clone := cluster.Start(indexA, a.Machine, a.Disk, "")
+	heal(world)
+	ask(a, newPrevote(1, 0, blockX))
+	require.Contains(t, getStatus(a).Fence.Missing, "displaced by a later process")
+	clone.Stop()
+	heal(world)
+	require.Nil(t, getStatus(a).Fence)
+
+	cluster.Replicas[indexA] = cluster.Start(indexA, "elsewhere", a.Disk, "")
+	commitClaim(world, newClaim(cluster, testKey))
+	node := connectNode(a)
+	require.Contains(t, node.status.Fence.Missing, "displaced by another machine")
+	node.sendReport(protocol.Report{})
+	require.Contains(t, node.status.Fence.Missing, "displaced by another machine")
+}
+
+// Each nonce costs a veto, which the replica signs while all other keys wait.
+func TestChallengeWithManyNoncesIsRefused(t *testing.T) {
+	_, cluster := startCluster(t, 1, testKey)
+	clones := slices.Repeat([]proof.Requester{getRequester(cluster.Replicas[0])}, 1000)
+	for index := range clones {
+		clones[index].Nonce = uint64(index)
+	}
+	result := connectNode(cluster.Replicas[0]).sendChallenge(prooftest.NewChallenge(clones...))
+	require.Zero(t, len(result.getVetoes()))
+	require.Contains(t, result.getError(), "nonces")
 }

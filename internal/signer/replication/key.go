@@ -22,9 +22,10 @@ type keyState struct {
 	verifier *keyVerifier
 
 	// durableRetirement is the one that the status shows: a handover must not outlive it.
-	durableRetirement *protocol.Retirement
-	firstClaim        *protocol.FirstClaim
-	reads             []*majorityRead
+	durableRetirement   *protocol.Retirement
+	firstClaim          *protocol.FirstClaim
+	firstClaimSignBytes []byte
+	reads               []*majorityRead
 	// parked holds the requests that wait for a certificate.
 	parked     []*request
 	closedSlot closedSlot
@@ -96,7 +97,7 @@ func (r *Replica) applyEffects(key *keyState, effects safety.Effects) {
 	}
 	if effects.IsStatusChanged {
 		r.announceStatus(key)
-		key.publishRequester()
+		key.publishView()
 	}
 	for _, notice := range effects.Notices {
 		r.emitEvent(key, notice.Kind, notice.Detail)
@@ -106,8 +107,8 @@ func (r *Replica) applyEffects(key *keyState, effects safety.Effects) {
 	}
 }
 
-func (k *keyState) publishRequester() {
+func (k *keyState) publishView() {
 	if k.verifier != nil {
-		k.verifier.requester.Store(new(k.GetRequester()))
+		k.verifier.view.Store(&keyView{k.GetRequester(), k.GetCustody()})
 	}
 }

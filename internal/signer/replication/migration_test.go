@@ -279,3 +279,38 @@ func TestPlannedMigrationCarriesOperatorID(t *testing.T) {
 	require.True(t, f.runPlan().Done)
 	require.NotNil(t, f.getHandover().Supplement)
 }
+
+// The replica is cut off from the administrator and its peers. Its replica key is new, or it has an old take-over order.
+func TestUnreachableReplicaCannotUndoMigration(t *testing.T) {
+	for name, prepare := range map[string]func(*signertest.Cluster){
+		"replaced": func(source *signertest.Cluster) {
+			source.Configure = func(config *replication.Config) { signertest.SetReplicaKey(config, "replacement") }
+			source.Restart(indexB, nil, "")
+		},
+		"taking over": func(source *signertest.Cluster) {
+			command := protocol.Command{Key: testKey.ID(), TakeOver: true}
+			require.NoError(t, source.Restart(indexB, nil, "").RunCommand(command))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newMigrationFixture(t)
+			f.world.Connect([2]*signertest.Process{f.source.Replicas[indexA], f.source.Replicas[indexW]})
+			prepare(f.source)
+			unreachable := f.source.Replicas[indexB]
+			unreachable.IsStopped = true
+			node := connectNode(f.target.Replicas[0])
+			f.runPlan()
+			f.claim = node.status.Migration.Claim
+			f.proveStorage(0)
+			require.True(t, f.runPlan().Done)
+
+			unreachable.IsStopped = false
+			claim := newClaim(f.source, testKey)
+			for range 2 {
+				claim, _ = signClaim(unreachable, claim)
+				require.False(t, claim.IsFullySigned(f.world.Chain.State.Claims.Get(testKey.PublicKey).Latest))
+				claim.Signatures = append(claim.Signatures, chain.ClaimSignature{Signer: claim.Members[indexA].ReplicaKey})
+			}
+		})
+	}
+}

@@ -214,14 +214,14 @@ func (r *Replica) handleNodeControl(node *attachment, verified *VerifiedFrame) e
 	if control.Veto != nil {
 		errs = append(errs, r.apply(key, safety.VetoReceived{Veto: *control.Veto}))
 	}
-	if control.Command != nil {
-		errs = append(errs, r.runHandoverCommand(key, control.Command))
+	if verified.command != nil {
+		errs = append(errs, r.runHandoverCommand(key, verified.command))
 	}
 	if verified.read != nil {
 		r.handleChallenge(node, control.Challenge, verified.read)
 	}
 	if control.SignClaim != nil {
-		errs = append(errs, r.signOwnClaim(node, control.SignClaim))
+		errs = append(errs, r.signOwnClaim(node, control.SignClaim, verified.cosignerCount))
 	}
 	return errors.Join(errs...)
 }

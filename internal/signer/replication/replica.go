@@ -211,7 +211,7 @@ func (r *Replica) AddKey(now time.Duration, description protocol.Key, signer Sig
 	r.mustApply(key, safety.Started{})
 	if !key.Stock {
 		key.verifier = &keyVerifier{key: description, chain: key.chain.verifier}
-		key.publishRequester()
+		key.publishView()
 		r.verifiers.Store(key.id, key.verifier)
 		if height := key.chain.highest; height != nil {
 			r.mustApply(key, safety.HeightProven{Height: height})

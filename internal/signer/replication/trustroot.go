@@ -8,6 +8,7 @@ import (
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/signer/proof"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
+	"github.com/haltsafe/haltsafe/internal/signer/safety"
 )
 
 const (
@@ -86,11 +87,13 @@ func (r *Replica) raiseTrustRoot(state *chainState, root proof.TrustRoot) {
 		detail := fmt.Sprintf("chain %s has genesis hash %v and trusted height %d", state.id, root.GenesisHash, root.Height)
 		r.output.Events = append(r.output.Events, Event{Kind: EventTrustRoot, Detail: detail})
 	}
+	state.BindGenesis(root.GenesisHash)
 	if state.root.Height == 0 {
-		r.announceAllStatuses()
+		for _, key := range r.activeKeys {
+			r.applyEffects(key, safety.Effects{IsStatusChanged: true})
+		}
 	}
 	state.root = root
-	state.BindGenesis(root.GenesisHash)
 	state.verifier.setRoot(root)
 	r.pending.addTrustRoot(state)
 }

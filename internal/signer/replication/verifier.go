@@ -62,6 +62,16 @@ func (v *chainVerifier) getRootHeight() int64 {
 	return v.root.Height
 }
 
+// getHighestHeight returns the number of the highest verified height, or zero.
+func (v *chainVerifier) getHighestHeight() int64 {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	if len(v.heights) == 0 {
+		return 0
+	}
+	return v.heights[len(v.heights)-1].Number()
+}
+
 // awaitAttempt waits for another key's verification of id. That proof may be garbage, so it waits only once, and only
 // for a proof that cannot take much longer than its own of byteCount. The caller holds the mutex.
 func (v *chainVerifier) awaitAttempt(id proofID, byteCount int) {

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/signer/proof"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 	"github.com/haltsafe/haltsafe/internal/signer/safety"
@@ -17,8 +18,21 @@ type keyVerifier struct {
 	key   protocol.Key
 	chain *chainVerifier
 	// mutex gives the key's credentials one core between them.
-	mutex     sync.Mutex
-	requester atomic.Pointer[proof.Requester]
+	mutex sync.Mutex
+	view  atomic.Pointer[keyView]
+}
+
+// keyView is a recent copy of the safety state that proofs depend on. Their events check it again.
+type keyView struct {
+	requester proof.Requester
+	custody   proof.Custody
+}
+
+// findVerifier returns nil for an unknown or stock key.
+func (r *Replica) findVerifier(id protocol.KeyID) *keyVerifier {
+	loaded, _ := r.verifiers.Load(id)
+	verifier, _ := loaded.(*keyVerifier)
+	return verifier
 }
 
 // VerifiedFrame is a node's frame with the proofs in it that hold.
@@ -30,6 +44,9 @@ type VerifiedFrame struct {
 	evidence safety.Event
 	// read has the verified parts of frame.Control.Challenge, or is nil.
 	read *safety.MajorityRead
+	// command is that of frame.Control, or nil. cosignerCount is that of frame.Control.SignClaim.
+	command       *VerifiedCommand
+	cosignerCount int
 	// neededHeight is one whose proof is missing, or zero.
 	neededHeight   int64
 	needsFullProof bool
@@ -42,15 +59,16 @@ type VerifiedFrame struct {
 // waits for another key's proofs.
 func (r *Replica) VerifyNodeFrame(now time.Duration, frame *protocol.NodeFrame) VerifiedFrame {
 	verified := VerifiedFrame{frame: frame}
-	hasChallenge := frame.Control != nil && frame.Control.Challenge != nil
-	if len(frame.HeightProofs)+len(frame.Certificates) == 0 && frame.Evidence == nil && !hasChallenge {
+	control := cmp.Or(frame.Control, &protocol.NodeControl{})
+	hasProofs := len(frame.HeightProofs)+len(frame.Certificates) > 0 || frame.Evidence != nil ||
+		control.Challenge != nil || control.Command != nil || control.SignClaim != nil
+	if !hasProofs {
 		return verified
 	}
-	loaded, found := r.verifiers.Load(frame.Key)
-	if !found {
+	verifier := r.findVerifier(frame.Key)
+	if verifier == nil {
 		return verified
 	}
-	verifier := loaded.(*keyVerifier)
 	verifier.mutex.Lock()
 	defer verifier.mutex.Unlock()
 	verified.verifyHeights(verifier, r.config.WallOrigin.Add(now))
@@ -58,8 +76,18 @@ func (r *Replica) VerifyNodeFrame(now time.Duration, frame *protocol.NodeFrame) 
 	if frame.Evidence != nil {
 		verified.addError(verified.verifyEvidence(verifier, frame.Evidence))
 	}
-	if hasChallenge {
-		verified.addError(verified.verifyChallenge(verifier, frame.Control.Challenge))
+	if control.Challenge != nil {
+		verified.addError(verified.verifyChallenge(verifier, control.Challenge))
+	}
+	if control.Command != nil {
+		var claims chain.ClaimEntry
+		if height := verified.requireHeight(verifier, verifier.chain.getHighestHeight()); height != nil {
+			claims = height.Claims(verifier.key.PublicKey)
+		}
+		verified.command = new(verifier.verifyCommand(*control.Command, claims))
+	}
+	if control.SignClaim != nil {
+		verified.cosignerCount = proof.CountCosigners(verifier.view.Load().custody, control.SignClaim, r.config.Index)
 	}
 	return verified
 }
@@ -124,7 +152,7 @@ func (f *VerifiedFrame) verifyCertificates(verifier *keyVerifier) {
 }
 
 func (f *VerifiedFrame) verifyEvidence(verifier *keyVerifier, evidence *protocol.Evidence) error {
-	height, requester := f.requireHeight(verifier, evidence.Height), *verifier.requester.Load()
+	height, requester := f.requireHeight(verifier, evidence.Height), verifier.view.Load().requester
 	switch {
 	case height == nil:
 	case evidence.Kind == protocol.EvidenceHalt && evidence.Nonce == requester.Nonce:

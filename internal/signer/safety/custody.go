@@ -18,10 +18,13 @@ type HeightProven struct{ Height *proof.Height }
 
 func (e HeightProven) apply(k *KeyState) error {
 	claims := e.Height.Claims(k.key.PublicKey)
-	if e.Height.Number() >= k.claims.EffectiveHeight && wasPruned(k.claims.Latest, claims) {
-		k.forgetClaims()
-		k.migration = protocol.Migration{}
-		k.save()
+	if claims.Latest == nil && claims != k.claims && e.Height.Number() >= k.claims.EffectiveHeight {
+		// The chain has pruned its claim table.
+		if k.claims.Latest != nil {
+			k.forgetClaims()
+		}
+		k.claims = claims
+		k.effects.IsStatusChanged = true
 	}
 	k.followClaims(claims)
 	if k.provenHeight < k.latest.firstHeight {
@@ -30,12 +33,6 @@ func (e HeightProven) apply(k *KeyState) error {
 	k.provenHeight = e.Height.Number()
 	k.closeRetiredHeights()
 	return nil
-}
-
-// wasPruned reports whether a later entry should contain known, and does not. Its sequence number can then recur.
-func wasPruned(known *chain.Claim, later chain.ClaimEntry) bool {
-	return known != nil && later.Previous.GetSequence() <= known.Sequence &&
-		!slices.ContainsFunc([]*chain.Claim{later.Previous, later.Latest}, known.HasSameContent)
 }
 
 // ClaimsRelayed has claims that another replica has verified. Only a peer or an administrator may relay them.
@@ -168,7 +165,7 @@ type ClaimProposed struct {
 
 func (e ClaimProposed) apply(k *KeyState) error {
 	claim, predecessor := e.Claim, k.claims.Latest
-	if err := k.checkSuccessor(predecessor, claim); err != nil {
+	if err := k.checkNextClaim(claim, k.claims.GetNextSequence()); err != nil {
 		return err
 	}
 	switch {
@@ -217,19 +214,18 @@ func (e ClaimProposed) checkMembers(k *KeyState) error {
 	return nil
 }
 
-// NeedsConsensusKey reports whether a proposed claim needs the signature of the consensus key, because that of this
-// replica's key may not suffice.
-func (k *KeyState) NeedsConsensusKey() bool {
-	return k.isTakingOver || k.claims.Latest.GetMember(k.process.Index).ReplicaKey != k.process.Member.ReplicaKey
+// MayUseConsensusKey reports whether the consensus key may sign a proposed claim that cosignerCount of its other members
+// have signed. That signature suffices alone, so it needs a majority, which intersects any that has given up the key.
+func (k *KeyState) MayUseConsensusKey(cosignerCount int) bool {
+	return protocol.IsMajority(cosignerCount+1, k.process.Count)
 }
 
-// checkSuccessor checks that claim could follow predecessor.
-func (k *KeyState) checkSuccessor(predecessor, claim *chain.Claim) error {
-	switch expected := predecessor.GetSequence() + 1; {
+func (k *KeyState) checkNextClaim(claim *chain.Claim, expectedSequence uint64) error {
+	switch {
 	case k.chain.genesisHash.IsZero():
 		return errors.New("the key's chain has no trust root")
-	case claim.Sequence != expected:
-		return fmt.Errorf("claim has sequence %d, expected %d", claim.Sequence, expected)
+	case claim.Sequence != expectedSequence:
+		return fmt.Errorf("claim has sequence %d, expected %d", claim.Sequence, expectedSequence)
 	}
 	return k.checkClaimOfKey(claim)
 }

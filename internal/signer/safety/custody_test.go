@@ -165,12 +165,16 @@ func TestPrunedClaimAdmitsNoProcessUnderItsSequenceAgain(t *testing.T) {
 			chain.Validator{PublicKey: otherKey}, chain.Validator{PublicKey: publicKey, Power: 1})
 		f.testChain.CommitBlock(nil)
 		if seesEmptyEntry {
-			f.commitBlock()
-			require.Zero(t, f.GetClaims())
+			pruned := f.GetClaims()
+			require.True(t, f.commitBlock().IsStatusChanged)
+			require.Equal(t, chain.ClaimEntry{PrunedSequence: 2}, f.GetClaims())
+			require.Zero(t, f.commitBlock())
+			f.applyEvent(safety.ClaimsRelayed{Claims: pruned})
+			require.False(t, f.describeLatest().Member)
 		}
-		f.commitClaim(f.newClaim(1, otherCluster, otherMembers))
-		require.False(t, f.describeLatest().Member)
-		f.commitClaim(f.newClaim(2, ownCluster, runningMembers))
+		f.commitClaim(f.newClaim(3, otherCluster, otherMembers))
+		require.False(t, f.describeLatest().Member || f.GetGroupAt(f.height.Number()-1).IsMember())
+		f.commitClaim(f.newClaim(4, ownCluster, runningMembers))
 		require.True(t, f.describeLatest().Member)
 	}
 }

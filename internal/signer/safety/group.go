@@ -14,6 +14,8 @@ const (
 	MembershipNone Membership = iota
 	// MembershipLeft is that of a former member.
 	MembershipLeft
+	// MembershipDisplaced is that of a former member whose index a running process holds.
+	MembershipDisplaced
 	// MembershipResumed is that of a member whose record may lack votes, in rounds that a halt proof has fenced.
 	MembershipResumed
 	// MembershipContinuous means that the members' records hold every vote of the claim's heights.
@@ -56,6 +58,9 @@ func (g *Group) GetIncarnations() protocol.IncarnationVector { return g.incarnat
 
 // IsMember reports whether the process is unfenced under the claim.
 func (g *Group) IsMember() bool { return g.membership >= MembershipResumed }
+
+// IsDisplaced reports whether a peer signs with a later process at this replica's index.
+func (g *Group) IsDisplaced() bool { return g.membership == MembershipDisplaced }
 
 // IsConfirmed reports whether the peer at index is a member that has registered this incarnation.
 func (g *Group) IsConfirmed(index int) bool { return g.isConfirmed[index] }

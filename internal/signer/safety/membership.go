@@ -130,10 +130,12 @@ func (k *KeyState) handleSuperseded(group *Group, join *protocol.Join) {
 	own := &group.incarnations[k.process.Index]
 	superseded := *own
 	k.leaveGroup(group, "a peer has registered a later incarnation of this replica")
-	if group.membership == MembershipLeft && join.HolderAlive {
+	if group.membership != MembershipNone && join.HolderAlive {
 		*own = superseded
+		group.membership = MembershipDisplaced
 		return
 	}
+	group.membership = min(group.membership, MembershipLeft)
 	own.Counter = join.Incarnations[k.process.Index].Counter + 1
 	// Two fenced clones would outbid each other without pause, so a further bid waits for the heartbeat.
 	k.effects.MustJoin = superseded == k.process.Member.Incarnation

@@ -10,6 +10,8 @@ import (
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 )
 
+var errUnknownPredecessor = errors.New("the predecessor of the claim has become obsolete since its verification")
+
 // GetMigration returns the progress in moving the key.
 func (k *KeyState) GetMigration() protocol.Migration { return k.migration }
 
@@ -21,7 +23,8 @@ func (k *KeyState) GetHandoverPhase(group *Group) protocol.HandoverPhase {
 	return k.migration.Handover.GetPhase()
 }
 
-func (k *KeyState) getCustody() proof.Custody {
+// GetCustody returns what the proofs of a migration are verified against.
+func (k *KeyState) GetCustody() proof.Custody {
 	return proof.Custody{ChainID: k.key.ChainID, GenesisHash: k.chain.genesisHash, Claims: k.claims}
 }
 
@@ -38,7 +41,7 @@ func (e MigrationOrdered) apply(k *KeyState) error {
 	if inForce == nil || inForce.ClusterID != k.process.ClusterID {
 		return errors.New("the claim in force does not name this cluster")
 	}
-	if err := k.checkSuccessor(inForce, e.Claim); err != nil {
+	if err := k.checkNextClaim(e.Claim, inForce.Sequence+1); err != nil {
 		return err
 	}
 	if k.hasSignedMigration(e.Claim.Sequence) {
@@ -105,7 +108,7 @@ func (k *KeyState) adoptHandoverClaim(claim *chain.Claim) (hasReplaced bool, err
 // RetirementRequested gives up, during a halt, the heights that remain before the target's claim is in force. It may
 // come from a node.
 type RetirementRequested struct {
-	*protocol.Retire
+	Request *proof.RetirementRequest
 	// Height is the highest that the chain is known to have reached. IsHalted is the report of the key's nodes.
 	Height   int64
 	IsHalted bool
@@ -114,16 +117,15 @@ type RetirementRequested struct {
 }
 
 func (e RetirementRequested) apply(k *KeyState) error {
-	custody := k.getCustody()
-	claim, err := proof.VerifyClaim(custody, e.Claim)
-	if err != nil {
-		return err
-	}
-	if e.Claim.ClusterID == k.process.ClusterID {
+	request := e.Request.Get()
+	if request.Claim.ClusterID == k.process.ClusterID {
 		return errors.New("a key retires only with a claim that names another cluster")
 	}
 	// The group is the previous one if the chain has committed one more block since the handover began.
-	group := k.findGroup(e.Claim.Sequence - 1)
+	group := k.findGroup(request.Claim.Sequence - 1)
+	if group == nil {
+		return errUnknownPredecessor
+	}
 	// A clone's retirement says nothing about the original.
 	if !protocol.IsSameReplica(group.claim.GetMember(k.process.Index), k.process.Member) ||
 		k.predecessor == PredecessorRunning {
@@ -133,7 +135,7 @@ func (e RetirementRequested) apply(k *KeyState) error {
 	if err != nil {
 		return err
 	}
-	hasReplaced, err := k.adoptHandoverClaim(e.Claim)
+	hasReplaced, err := k.adoptHandoverClaim(request.Claim)
 	if err != nil {
 		return err
 	}
@@ -142,34 +144,28 @@ func (e RetirementRequested) apply(k *KeyState) error {
 		retirement.Member = false
 		retirement.State = protocol.StateRestored
 	}
-	retirement.AfterStored = retirement.AfterStored || proof.VerifyReceipt(custody, claim, e.Receipt) == nil
-	if seen := e.listRetiredProcesses(custody, claim); len(seen) > 0 {
-		retirement.Seen = seen
+	retirement.AfterStored = retirement.AfterStored || request.Receipt != nil
+	if len(request.Earlier) > 0 {
+		retirement.Seen = nil
 	}
-	retirement.Signature = k.process.SignAsReplica(proof.GetRetirementSignBytes(custody, e.Claim, retirement))
+	for _, earlier := range request.Earlier {
+		retirement.Seen = append(retirement.Seen, earlier.Process)
+	}
+	retirement.Signature = k.process.SignAsReplica(proof.GetRetirementSignBytes(k.GetCustody(), request.Claim, retirement))
 	k.migration.Retirement = &retirement
 	k.retireGroups(group)
 	k.save()
 	return nil
 }
 
-func (e RetirementRequested) listRetiredProcesses(custody proof.Custody, claim *proof.Claim) (processes []uint64) {
-	for _, earlier := range e.Earlier[:min(len(e.Earlier), protocol.MaxReplicas)] {
-		if proof.VerifyRetirement(custody, claim, earlier) == nil {
-			processes = append(processes, earlier.Process)
-		}
-	}
-	return processes
-}
-
 func (e RetirementRequested) buildRetirement(k *KeyState, group *Group) (protocol.Retirement, error) {
 	retirement := protocol.Retirement{
 		Index: k.process.Index, Process: k.process.Member.Incarnation.Random, ProtectionState: k.record.state,
 		Missing: k.missing, State: k.getLogState(group), Member: group.IsMember(), Height: e.Height,
-		HasOwnClaim: k.ownClaimSequence == e.Claim.Sequence, Certificates: e.Certificates,
+		HasOwnClaim: k.ownClaimSequence == group.GetSequence()+1, Certificates: e.Certificates,
 	}
 	switch earlier := k.migration.Retirement; {
-	case earlier == nil || k.migration.Claim.Sequence != e.Claim.Sequence:
+	case earlier == nil || k.migration.Claim.Sequence != group.GetSequence()+1:
 		if !e.IsHalted || e.Height < group.firstHeight {
 			return retirement, fmt.Errorf("the key's nodes report no halt under claim %d", group.GetSequence())
 		}
@@ -202,16 +198,15 @@ func (k *KeyState) closeRetiredHeights() {
 
 // HandoverReceived merges the source's final record at the target. It may come from a node. The target signs only once
 // the handover is active, that is, once no restored source can complete a halt proof.
-type HandoverReceived struct{ Handover *protocol.Handover }
+type HandoverReceived struct{ Handover *proof.Handover }
 
 func (e HandoverReceived) apply(k *KeyState) error {
-	verified, err := proof.VerifyHandover(k.getCustody(), e.Handover)
-	if err != nil {
-		return err
-	}
-	handover := verified.Get()
+	handover := e.Handover.Get()
 	if handover.Claim.ClusterID != k.process.ClusterID {
 		return fmt.Errorf("handover is for cluster %v, and this is %v", handover.Claim.ClusterID, k.process.ClusterID)
+	}
+	if k.findGroup(handover.Claim.Sequence-1) == nil {
+		return errUnknownPredecessor
 	}
 	if _, err := k.adoptHandoverClaim(handover.Claim); err != nil {
 		return err
@@ -226,11 +221,9 @@ func (e HandoverReceived) apply(k *KeyState) error {
 		return nil
 	}
 	k.mergeRetirements(handover.ListRecords())
-	for _, source := range []*protocol.Handover{stored, e.Handover} {
-		if source != nil && proof.VerifyReceipt(k.getCustody(), verified.Claim(), source.Receipt) == nil {
-			handover.Stored = true
-			handover.Receipt = source.Receipt
-		}
+	if stored != nil && stored.Receipt != nil {
+		handover.Stored = true
+		handover.Receipt = stored.Receipt
 	}
 	k.storeHandover(handover)
 	return nil
@@ -253,9 +246,9 @@ func (e StorageProven) apply(k *KeyState) error {
 	handover.Stored = true
 	handover.Uncontested = e.Storage.IsUncontested(retiredHeight)
 	if handover.Uncontested {
-		handover.UncontestedReceipt = new(k.signAsReplica(proof.GetUncontestedSignBytes(k.getCustody(), handover)))
+		handover.UncontestedReceipt = new(k.signAsReplica(proof.GetUncontestedSignBytes(k.GetCustody(), handover)))
 	}
-	handover.Receipt = new(k.signAsReplica(proof.GetReceiptSignBytes(k.getCustody(), handover.Claim)))
+	handover.Receipt = new(k.signAsReplica(proof.GetReceiptSignBytes(k.GetCustody(), handover.Claim)))
 	k.storeHandover(handover)
 	return nil
 }

@@ -13,15 +13,15 @@ import (
 	"github.com/haltsafe/haltsafe/internal/signer/safety"
 )
 
-func (f *fixture) newRetirementRequest(claim *chain.Claim) safety.RetirementRequested {
-	return safety.RetirementRequested{Retire: &protocol.Retire{Claim: claim}, Height: f.height.Number(), IsHalted: true}
+func (f *fixture) newRetirementRequest(claim *chain.Claim, earlier ...protocol.Retirement) safety.RetirementRequested {
+	request, err := proof.VerifyRetirementRequest(f.GetCustody(), &protocol.Retire{Claim: claim, Earlier: earlier})
+	require.NoError(f.t, err)
+	return safety.RetirementRequested{Request: request, Height: f.height.Number(), IsHalted: true}
 }
 
 func (f *fixture) retireFor(claim *chain.Claim, earlier ...protocol.Retirement) *protocol.Retirement {
 	f.t.Helper()
-	request := f.newRetirementRequest(claim)
-	request.Earlier = earlier
-	f.applyEvent(request)
+	f.applyEvent(f.newRetirementRequest(claim, earlier...))
 	return f.GetMigration().Retirement
 }
 
@@ -41,9 +41,15 @@ func (f *fixture) signRetirement(
 
 // newHandover returns a handover from two replicas of the other cluster, which have both retired as retirement.
 func (f *fixture) newHandover(claim *chain.Claim, retirement protocol.Retirement) safety.HandoverReceived {
-	return safety.HandoverReceived{Handover: &protocol.Handover{Claim: claim, Retirements: []protocol.Retirement{
+	return f.verifyHandover(&protocol.Handover{Claim: claim, Retirements: []protocol.Retirement{
 		f.signRetirement("x", 0, claim, retirement), f.signRetirement("y", 1, claim, retirement),
-	}}}
+	}})
+}
+
+func (f *fixture) verifyHandover(handover *protocol.Handover) safety.HandoverReceived {
+	verified, err := proof.VerifyHandover(f.GetCustody(), handover)
+	require.NoError(f.t, err)
+	return safety.HandoverReceived{Handover: verified}
 }
 
 func (f *fixture) newStorageProof(claim *chain.Claim, requestHeight int64) safety.StorageProven {
@@ -170,7 +176,9 @@ func TestSupplementRepairsHandoverOfRolledBackSource(t *testing.T) {
 	handover := f.newHandover(claim, retirement)
 	f.applyEvent(handover)
 	require.Equal(t, protocol.StateRestored, f.describeLatest().State)
-	handover.Handover.Supplement = &supplement
+	supplemented := handover.Handover.Get()
+	supplemented.Supplement = &supplement
+	handover = f.verifyHandover(supplemented)
 	f.applyEvent(handover)
 	require.Equal(t, protocol.StateIntact, f.describeLatest().State)
 	require.Zero(t, f.applyEvent(handover))
@@ -187,7 +195,8 @@ func TestReceiptCarriesUncontestedHandoverToOtherReplica(t *testing.T) {
 		first.applyEvent(first.newStorageProof(claim, requestHeight))
 		relayed := *first.GetMigration().Handover
 		relayed.Uncontested = true
-		second.applyEvent(safety.HandoverReceived{Handover: &relayed})
+		second.applyEvent(second.verifyHandover(&relayed))
+		require.True(t, second.GetMigration().Handover.Stored)
 		require.Equal(t, !isContested, second.GetMigration().Handover.IsActive())
 		require.Zero(t, second.GetHighWaterMark())
 	}
@@ -203,9 +212,21 @@ func TestOneIntactRetirementSufficesIfClaimOmitsReplica(t *testing.T) {
 		}
 		f := newClaimedFixture(t, otherCluster, members)
 		claim := f.newClaim(2, ownCluster, runningMembers)
-		event := f.newHandover(claim, protocol.Retirement{State: protocol.StateRestored, AfterStored: true})
-		event.Handover.Retirements[1] = f.signRetirement("y", 1, claim, finalRetirement)
-		f.applyEvent(event)
+		handover := f.newHandover(claim, protocol.Retirement{State: protocol.StateRestored, AfterStored: true}).Handover.Get()
+		handover.Retirements[1] = f.signRetirement("y", 1, claim, finalRetirement)
+		f.applyEvent(f.verifyHandover(handover))
 		require.Equal(t, expected, f.GetProvenance())
+	}
+}
+
+func TestProofsOfClaimThatBecameObsoleteAfterVerificationAreRefused(t *testing.T) {
+	source, target := newClaimedFixture(t, ownCluster, runningMembers), newClaimedFixture(t, otherCluster, otherMembers)
+	for f, event := range map[*fixture]safety.Event{
+		source: source.newRetirementRequest(source.newClaim(2, otherCluster, otherMembers)),
+		target: target.newHandover(target.newClaim(2, ownCluster, runningMembers), finalRetirement),
+	} {
+		f.commitClaim(f.newClaim(2, ownCluster, runningMembers))
+		f.commitClaim(f.newClaim(3, ownCluster, runningMembers))
+		f.requireRefused(event, "since its verification")
 	}
 }

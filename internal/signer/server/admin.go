@@ -13,6 +13,7 @@ import (
 	"github.com/haltsafe/haltsafe/internal/signer/journal"
 	"github.com/haltsafe/haltsafe/internal/signer/pki"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
+	"github.com/haltsafe/haltsafe/internal/signer/replication"
 	"github.com/haltsafe/haltsafe/internal/signer/transport"
 )
 
@@ -123,11 +124,15 @@ func (s *server) replaceCredential(text string) error {
 // runCommands submits all commands at once, so that they share a log write, and waits for their results.
 func (s *server) runCommands(ctx context.Context, commands []protocol.Command) error {
 	results := make(chan error, len(commands))
+	verifiedCommands := make([]replication.VerifiedCommand, len(commands))
+	for index, command := range commands {
+		verifiedCommands[index] = s.replica.VerifyCommand(command)
+	}
 	s.applyChange(func(now time.Duration) {
-		for _, command := range commands {
+		for _, command := range verifiedCommands {
 			s.lastID++
 			s.commands[s.lastID] = results
-			s.replica.HandleCommand(now, s.lastID, command)
+			s.replica.HandleVerifiedCommand(now, s.lastID, command)
 		}
 	})
 	var errs []error

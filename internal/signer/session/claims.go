@@ -2,6 +2,7 @@ package session
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
@@ -29,9 +30,10 @@ type claimDriver struct {
 }
 
 type claimAttempt struct {
-	// draft collects the replicas' signatures.
-	draft           *chain.Claim
-	start, nextSign time.Duration
+	// draft collects the signatures that count on the chain, and memberSignatures those of all its members.
+	draft            *chain.Claim
+	memberSignatures []chain.ClaimSignature
+	start, nextSign  time.Duration
 }
 
 func (d *claimDriver) advanceClaim() {
@@ -65,20 +67,23 @@ func (d *claimDriver) advanceClaim() {
 func (d *claimDriver) advanceDraft(cluster base.Cluster, latest *chain.Claim) {
 	attempt := d.attempt
 	draft := &chain.Claim{
-		Validator: d.PublicKey, Sequence: latest.GetSequence() + 1, ClusterID: cluster.GetIdentity().ClusterID,
+		Validator: d.PublicKey, Sequence: d.GetClaims().GetNextSequence(), ClusterID: cluster.GetIdentity().ClusterID,
 		OperatorID: d.chooseOperatorID(cluster[0].Status, latest), Members: listClaimMembers(cluster, latest),
 	}
 	if !draft.HasSameContent(attempt.draft) {
 		attempt.draft = draft
+		attempt.memberSignatures = nil
 		attempt.nextSign = 0
 		d.nextSubmit = 0
 	}
 	if attempt.draft.IsFullySigned(latest) {
 		d.submitClaim(attempt.draft)
 	} else if d.TryRepeat(&attempt.nextSign, claimRepeatInterval) {
+		signed := new(*draft)
+		signed.Signatures = attempt.memberSignatures
 		for _, endpoint := range cluster {
 			d.SendAtHeight(endpoint, d.GetHeight(), protocol.NodeFrame{
-				Control: &protocol.NodeControl{SignClaim: draft},
+				Control: &protocol.NodeControl{SignClaim: signed},
 			})
 		}
 	}
@@ -107,7 +112,7 @@ func (d *claimDriver) submitClaim(claim *chain.Claim) {
 
 // findMigrationClaim returns the signed, uncommitted claim that any replica holds for a migration, or nil.
 func (d *claimDriver) findMigrationClaim() *chain.Claim {
-	next := d.GetClaims().Latest.GetSequence() + 1
+	next := d.GetClaims().GetNextSequence()
 	for _, endpoint := range d.Endpoints {
 		if status := endpoint.Status; status != nil && status.Migration.Signed &&
 			status.Migration.Claim.GetSequence() == next {
@@ -167,8 +172,20 @@ func (d *claimDriver) hasNewOperator(cluster base.Cluster, latest *chain.Claim) 
 	}) == 0
 }
 
+// addSignatures takes a replica's answer, whose first signature is that of its replica key.
 func (d *claimDriver) addSignatures(signed *chain.Claim) {
-	if attempt := d.attempt; attempt != nil && attempt.draft.HasSameContent(signed) {
-		attempt.draft = attempt.draft.WithSignatures(signed.Signatures, d.GetClaims().Latest)
+	attempt := d.attempt
+	if attempt == nil || !attempt.draft.HasSameContent(signed) || len(signed.Signatures) == 0 {
+		return
+	}
+	attempt.draft = attempt.draft.WithSignatures(signed.Signatures, d.GetClaims().Latest)
+	hasMajority := func() bool { return protocol.IsMajority(len(attempt.memberSignatures), len(signed.Members)) }
+	if hasMajority() || slices.Contains(attempt.memberSignatures, signed.Signatures[0]) {
+		return
+	}
+	attempt.memberSignatures = append(attempt.memberSignatures, signed.Signatures[0])
+	if hasMajority() {
+		// If the chain does not accept these, a key holder now adds the signature of the consensus key.
+		attempt.nextSign = 0
 	}
 }

@@ -20,7 +20,7 @@ const (
 	// maxOpenAttempts is the number of challenges for which late answers still count.
 	maxOpenAttempts = 4
 	// maxRequestNonces and maxRequestFirstClaims bound one validator's request. The oldest is dropped.
-	maxRequestNonces      = 2 * protocol.MaxReplicas
+	maxRequestNonces      = proof.MaxRequestNonces
 	maxRequestFirstClaims = 4
 	// framingBytes is at least the size of a protobuf tag and length.
 	framingBytes = 8
