@@ -160,6 +160,8 @@ var mutants = []mutant{
 		node.key.KeyState = new(stored)
 `,
 	}}, replication, "Counterexample17", conflictingRelease},
+	{"21 a veto in place of machine identity", []edit{{safety + "/custody.go", "(!group.claim.IsBound() ||", "(true ||"}},
+		replication, "Counterexample21", conflictingRelease},
 	{"25 certificates are stored unverified", []edit{insertAfter(replication+"/chainstate.go", "isNew := false", `
 	for _, certificate := range frame.frame.Certificates {
 		r.storeCertificate(state, certificate)

@@ -292,3 +292,30 @@ func TestSupersededProcessDropsOpenVotes(t *testing.T) {
 	requireOutcome(t, protocol.OutcomeClosed, ask(a, newPrevote(1, 0, blockX)))
 	requireSigned(t, b, newPrevote(2, 0, blockX))
 }
+
+// The original never hears its clone, so no veto arrives before the fenced rounds end.
+func TestCounterexample21VetoInPlaceOfMachineIdentity(t *testing.T) {
+	_, cluster := startCluster(t, 1, testKey)
+	original := cluster.Replicas[0]
+	clone := cluster.Start(0, "elsewhere", original.Disk, "")
+	proveHalt(0, clone)
+	requireSigned(t, original, newPrecommit(1, 2, blockX))
+	requireOutcome(t, protocol.OutcomeFenced, ask(clone, newPrecommit(1, 2, noBlock)))
+}
+
+func TestWitnessCannotDeclareVoteIssued(t *testing.T) {
+	world, cluster, a, _, w := startTrio(t, testKey)
+	requireSigned(t, a, newPrevote(1, 0, blockX))
+	a = cluster.Restart(indexA, [][]byte{}, "empty")
+	heal(world)
+	world.IsHeld = func(_, to *signertest.Process) bool { return to == a }
+	result := ask(a, newPrevote(1, 0, blockY))
+	index := slices.IndexFunc(world.InFlight, func(envelope signertest.Envelope) bool { return envelope.From == w })
+	answer := &world.InFlight[index].Frame.Votes[0]
+	answer.Block = blockY
+	answer.Issued = true
+	world.Deliver(index)
+	requireUnsigned(t, result)
+	heal(world)
+	require.Equal(t, blockX, result.getReply().Signed.Block)
+}

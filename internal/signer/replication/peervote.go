@@ -46,6 +46,7 @@ func (r *Replica) handlePeerVote(peer *peer, process uint64, vote *protocol.Peer
 		return
 	}
 	sender := safety.Sender{Index: peer.index, Incarnation: chain.Incarnation{Counter: vote.Counter, Random: process}}
+	sender.IsKeyHolder = !r.config.Witnesses[peer.index]
 	if !key.IsWithinGroup(sender, vote) {
 		if group := key.GetGroupAt(vote.Height); group.GetIncarnations()[peer.index].Compare(sender.Incarnation) > 0 {
 			r.sendJoin(peer, key.NewJoinReply(group, sender.Incarnation))

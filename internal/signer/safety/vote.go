@@ -67,6 +67,7 @@ func (k *KeyState) NoteDurable(entry *Entry) bool {
 type Sender struct {
 	Index       int
 	Incarnation chain.Incarnation
+	IsKeyHolder bool
 }
 
 // IsWithinGroup reports whether vote passes between two incarnations of a group that this process is a member of. That
@@ -108,14 +109,16 @@ type slotQuery struct {
 func (k *KeyState) BeginQuery(position chain.Position) { k.query = slotQuery{position: position} }
 
 // NoteQueryAnswer counts an acknowledgement for a position that has no entry. It returns an issued entry once both
-// peers hold one vote in the queried slot, or one knows that a majority did, and otherwise nil.
+// peers hold one vote in the queried slot, and otherwise nil. The word of a key holder that a majority did also suffices:
+// it could sign the vote itself.
 func (k *KeyState) NoteQueryAnswer(sender Sender, vote *protocol.PeerVote) *Entry {
 	assertInvariant(k.IsWithinGroup(sender, vote) && vote.Durable, "only an acknowledgement within the group counts")
 	if k.query.position != vote.Position {
 		return nil
 	}
 	k.query.held[sender.Index] = vote.SignPayload
-	if !vote.Issued && k.query.held[k.getThirdIndex(sender.Index)] != vote.SignPayload {
+	isIssued := vote.Issued && sender.IsKeyHolder
+	if !isIssued && k.query.held[k.getThirdIndex(sender.Index)] != vote.SignPayload {
 		return nil
 	}
 	return k.record.addIssued(vote.SignPayload)
