@@ -32,9 +32,11 @@ type Journal struct {
 	directory      string
 	maxSegmentSize int64
 
-	mutex         sync.Mutex
-	pending       []Entry
-	pendingCounts map[string]int
+	mutex   sync.Mutex
+	pending []record
+	// pendingIndexes has the index in pending of each event that keys can share.
+	pendingIndexes map[Event]int
+	pendingCounts  map[string]int
 
 	flushMutex sync.Mutex
 	compressor *gzip.Writer
@@ -44,7 +46,7 @@ type Journal struct {
 func New(directory string, maxSize int64) *Journal {
 	return &Journal{
 		directory: directory, maxSegmentSize: maxSize / segmentCount,
-		pendingCounts: map[string]int{}, compressor: gzip.NewWriter(nil),
+		pendingIndexes: map[Event]int{}, pendingCounts: map[string]int{}, compressor: gzip.NewWriter(nil),
 	}
 }
 
@@ -63,7 +65,14 @@ func (j *Journal) AddEntry(entry Entry) {
 	if len(entry.Detail) > maxDetailSize {
 		entry.Detail = entry.Detail[:maxDetailSize] + "..."
 	}
-	j.pending = append(j.pending, entry)
+	index, found := j.pendingIndexes[entry.Event]
+	// An event without a height may recur, so each keeps its time.
+	if !found || entry.FirstHeight == 0 {
+		index = len(j.pending)
+		j.pendingIndexes[entry.Event] = index
+		j.pending = append(j.pending, record{Time: entry.Time.UTC(), Event: entry.Event})
+	}
+	j.pending[index].Keys = append(j.pending[index].Keys, entry.Key)
 }
 
 // Flush makes the queued entries durable. After an error they are lost.
@@ -71,14 +80,16 @@ func (j *Journal) Flush() error {
 	j.flushMutex.Lock()
 	defer j.flushMutex.Unlock()
 	j.mutex.Lock()
-	entries := j.pending
+	records := j.pending
 	j.pending = nil
+	clear(j.pendingIndexes)
 	clear(j.pendingCounts)
 	j.mutex.Unlock()
-	if len(entries) == 0 {
+	if len(records) == 0 {
 		return nil
 	}
-	batch, err := encodeBatch(groupEntries(entries), j.compressor)
+	sortRecords(records)
+	batch, err := encodeBatch(records, j.compressor)
 	if err != nil {
 		return err
 	}
@@ -90,24 +101,12 @@ func (j *Journal) Flush() error {
 	return errors.Join(err, file.Sync(), file.Close())
 }
 
-// groupEntries merges the entries with heights that have one event. Others may recur, so each keeps its time.
-func groupEntries(entries []Entry) []record {
-	var records []record
-	indexes := map[Event]int{}
-	for _, entry := range entries {
-		if _, found := indexes[entry.Event]; !found || entry.FirstHeight == 0 {
-			indexes[entry.Event] = len(records)
-			records = append(records, record{Time: entry.Time.UTC(), Event: entry.Event})
-		}
-		shared := &records[indexes[entry.Event]]
-		shared.Keys = append(shared.Keys, entry.Key)
-	}
+func sortRecords(records []record) {
 	for index := range records {
 		slices.Sort(records[index].Keys)
 		records[index].Keys = slices.Compact(records[index].Keys)
 	}
 	slices.SortStableFunc(records, func(a, b record) int { return a.Time.Compare(b.Time) })
-	return records
 }
 
 // openSegment returns the newest segment or, if that is full, a new one in place of the oldest.

@@ -29,7 +29,7 @@ type chainState struct {
 	// challenges has the latest that peers have relayed.
 	challenges []storedChallenge
 
-	lastSignBytes signBytesCache
+	signBytes protocol.MessageCache[func() []byte]
 
 	// nodes are in the order of attachment. uploaders are those that send certificates unasked.
 	nodes, uploaders []*attachment

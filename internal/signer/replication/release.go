@@ -24,21 +24,15 @@ func (t *SignatureTask) Compute() {
 	t.once.Do(func() { t.signature = t.signer(t.getSignBytes()) })
 }
 
-// signBytesCache lets the keys of one chain, which mostly sign the same message, encode it once.
-type signBytesCache struct {
-	message      chain.Message
-	getSignBytes func() []byte
-}
-
 // prepareSignatures creates the tasks that the answer to request needs, and appends the new ones to tasks.
 func prepareSignatures(tasks []*SignatureTask, entry *safety.Entry, request *request) []*SignatureTask {
 	key, slot := request.key, getSlot(entry)
 	if slot.task == nil {
-		cache := &key.chain.lastSignBytes
-		if message, chainID := entry.Message, key.ChainID; cache.getSignBytes == nil || cache.message != message {
-			*cache = signBytesCache{message, sync.OnceValue(func() []byte { return message.SignBytes(chainID) })}
-		}
-		slot.task = &SignatureTask{signer: key.signer, getSignBytes: cache.getSignBytes}
+		getSignBytes := key.chain.signBytes.GetOrCompute(entry.Message, func() func() []byte {
+			message, chainID := entry.Message, key.ChainID
+			return sync.OnceValue(func() []byte { return message.SignBytes(chainID) })
+		})
+		slot.task = &SignatureTask{signer: key.signer, getSignBytes: getSignBytes}
 		tasks = append(tasks, slot.task)
 	}
 	if signBytes := request.ExtensionSignBytes; request.hasExtensionOf(entry) && request.extensionTask == nil {

@@ -48,6 +48,9 @@ func (r *Record) GetState() protocol.ProtectionState { return r.state }
 
 // Find returns the entry at position, or nil.
 func (r *Record) Find(position chain.Position) *Entry {
+	if position.Compare(r.state.HighWaterMark) > 0 {
+		return nil
+	}
 	for _, entry := range slices.Backward(r.entries) {
 		if entry.Position == position {
 			return entry

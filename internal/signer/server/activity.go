@@ -20,9 +20,8 @@ const journalFlushInterval = 5 * time.Second
 type activityTracker struct {
 	mutex sync.Mutex
 	keys  map[protocol.KeyID]*keyActivity
-	// signedDetail describes signedMessage. The keys of a burst sign alike, so they share the text.
-	signedMessage chain.Message
-	signedDetail  string
+	// details describes recently signed messages. The keys of a chain sign alike, so they share the text.
+	details protocol.MessageCache[string]
 }
 
 type keyActivity struct {
@@ -74,12 +73,9 @@ func (s *server) recordSignature(id protocol.KeyID, message chain.Message) {
 		return
 	}
 	key.signedPosition = message.Position
-	if tracker.signedMessage != message {
-		tracker.signedMessage = message
-		tracker.signedDetail = message.String()
-	}
+	detail := tracker.details.GetOrCompute(message, message.String)
 	s.addJournalEntry(id, journal.Event{
-		Kind: journal.KindSigned, FirstHeight: message.Height, LastHeight: message.Height, Detail: tracker.signedDetail,
+		Kind: journal.KindSigned, FirstHeight: message.Height, LastHeight: message.Height, Detail: detail,
 	})
 }
 
