@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
@@ -43,6 +44,30 @@ type Initialize struct {
 	History *ProtectionState `json:"history,omitempty"`
 	// LastIssued is the signed message at History.HighWaterMark, if known. It may be requested again.
 	LastIssued *SignPayload `json:"last_issued,omitempty"`
+}
+
+// Validate checks the structure of the command for a cluster of replicaCount.
+func (i *Initialize) Validate(replicaCount int) error {
+	if len(i.Members) != replicaCount {
+		return fmt.Errorf("command lists %d members, expected %d", len(i.Members), replicaCount)
+	}
+	var history ProtectionState
+	if i.History != nil {
+		history = *i.History
+	}
+	if _, err := chain.PositionFromProto(history.HighWaterMark.ToProto()); err != nil {
+		return fmt.Errorf("imported mark: %w", err)
+	}
+	if err := history.Lock.Block.Validate(); err != nil {
+		return fmt.Errorf("imported lock: %w", err)
+	}
+	if i.LastIssued == nil {
+		return nil
+	}
+	if i.LastIssued.Position != history.HighWaterMark {
+		return fmt.Errorf("last issued message %v is not at the imported mark", i.LastIssued.Message)
+	}
+	return i.LastIssued.Validate()
 }
 
 // Retire stops a replica from signing under the claim in force, for good. A stock key needs no claim.

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 	"github.com/haltsafe/haltsafe/internal/signer/safety"
 )
@@ -75,18 +74,7 @@ func validateRequest(request *request) error {
 	if err := request.Validate(); err != nil {
 		return err
 	}
-	switch {
-	case request.key.Stock:
-		return validateStockRequest(request)
-	case len(request.ExtensionSignBytes) > 0:
-		return fmt.Errorf("request %v has a vote extension, which only a stock key signs", request.Position)
-	case request.Block.IsNil() && request.Block.Time != 0:
-		return fmt.Errorf("nil vote %v has timestamp %d, expected 0", request.Position, request.Block.Time)
-	case request.Step == chain.StepPrevote && request.ProofOfLockRound > request.Round:
-		return fmt.Errorf("prevote %v has proof-of-lock round %d, expected at most %d",
-			request.Position, request.ProofOfLockRound, request.Round)
-	}
-	return nil
+	return request.key.policy.validateRequest(request)
 }
 
 // processRequest answers a valid request, accepts it, or lets it wait. It runs again for one that has waited.
@@ -100,7 +88,7 @@ func (r *Replica) processRequest(request *request) {
 		return
 	}
 	if entry := key.FindEntry(request.Position); entry != nil {
-		key.noteStockRepeat(request, entry)
+		key.policy.noteRepeat(request, entry)
 		r.awaitRelease(entry, request)
 		return
 	}
@@ -108,12 +96,10 @@ func (r *Replica) processRequest(request *request) {
 	case decision.Refusal == protocol.OutcomeNeedsCertificates:
 		r.parkRequest(request)
 	case decision.Refusal == protocol.OutcomeClosed && request.Compare(key.GetHighWaterMark()) <= 0:
-		if !r.holdUntilResume(request) {
-			r.queryClosedSlot(request)
-		}
+		key.policy.handleClosedSlot(request)
 	case !decision.IsAllowed():
 		r.refuseRequest(request, r.describeRefusal(request, decision.Refusal))
-	case !key.Stock || r.admitStockRequest(request):
+	case key.policy.admitRequest(request):
 		request.Needs = key.chain.getRanks()
 		entry, effects := key.AcceptRequest(&request.AcceptRequest)
 		r.logVote(key, entry, effects)
@@ -124,9 +110,7 @@ func (r *Replica) processRequest(request *request) {
 
 // logVote queues an entry that has just been accepted for the log.
 func (r *Replica) logVote(key *keyState, entry *safety.Entry, effects safety.Effects) {
-	if key.Stock {
-		r.noteStockVote(key, &entry.AcceptRequest)
-	}
+	key.policy.noteAccepted(key, entry)
 	r.pending.addVote(key, entry)
 	r.applyEffects(key, effects)
 	key.trustError = nil
@@ -144,7 +128,7 @@ func (r *Replica) awaitRelease(entry *safety.Entry, request *request) {
 		return
 	}
 	r.output.Precompute = prepareSignatures(r.output.Precompute, entry, request)
-	if !key.Stock && entry.Message != request.Message || countRefusals(key, entry) > 0 {
+	if entry.Message != request.Message && key.policy.reportsRival() || countRefusals(key, entry) > 0 {
 		r.refuseRequest(request, protocol.VoteReply{Outcome: protocol.OutcomeContested, Cause: protocol.OutcomeClosed})
 	}
 	if r.now >= slot.nextForward {
@@ -167,10 +151,7 @@ func countRefusals(key *keyState, entry *safety.Entry) (count int) {
 // isLost reports whether waiting for a majority to hold entry is pointless.
 func (r *Replica) isLost(key *keyState, entry *safety.Entry) bool {
 	refusalCount := countRefusals(key, entry)
-	// A stock node sends no skip, and blocks until it has an answer.
-	return protocol.IsMajority(refusalCount, r.config.Count) ||
-		key.Stock && refusalCount > 0 && key.GetHighWaterMark().Compare(entry.Position) > 0 &&
-			refusalCount >= r.countLiveMembers(key.GetLatestGroup())-1
+	return protocol.IsMajority(refusalCount, r.config.Count) || key.policy.isAbandoned(key, entry, refusalCount)
 }
 
 func (r *Replica) refuseLost(entry *safety.Entry, request *request) {

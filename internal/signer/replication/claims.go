@@ -51,10 +51,9 @@ func (r *Replica) signOwnClaim(node *attachment, claim *chain.Claim, cosignerCou
 
 // signFirstClaim returns the pending first claim of this machine and its live peers, or nil if the group needs none or
 // they are no majority.
-func (r *Replica) signFirstClaim(key *keyState, group *safety.Group) *protocol.FirstClaim {
+func (r nativePolicy) signFirstClaim(key *keyState, group *safety.Group) *protocol.FirstClaim {
 	genesisHash := key.chain.GetGenesisHash()
-	if key.Stock || key.signer == nil || genesisHash.IsZero() || group.GetClaim().IsBound() ||
-		!key.MayUseHaltProof(group) {
+	if key.signer == nil || genesisHash.IsZero() || group.GetClaim().IsBound() || !key.MayUseHaltProof(group) {
 		return nil
 	}
 	var machines protocol.Machines

@@ -36,10 +36,6 @@ func (r *Replica) queryClosedSlot(request *request) {
 		r.sendVote(peer, key, protocol.PeerVote{AcceptRequest: request.AcceptRequest, Query: true})
 	}
 	r.concludeQuery(key)
-	// A node of a Haltsafe chain must move on, and can still use a signature that follows.
-	if !key.Stock && len(key.closedSlot.waiters) > 0 {
-		r.refuseRequest(request, r.describeRefusal(request, protocol.OutcomeClosed))
-	}
 }
 
 // answerQuery also completes a vote that the querying replica's predecessor had given to this replica alone.

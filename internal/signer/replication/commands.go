@@ -65,21 +65,25 @@ func (r *Replica) HandleCommand(now time.Duration, id uint64, command protocol.C
 // HandleVerifiedCommand runs an administrator's command.
 func (r *Replica) HandleVerifiedCommand(now time.Duration, id uint64, command VerifiedCommand) {
 	r.now = now
-	err := r.runCommand(&command)
+	err := r.dispatchCommand(&command)
 	r.runWhenDurable(func() {
 		r.output.CommandResults = append(r.output.CommandResults, CommandResult{ID: id, Err: err})
 	})
 }
 
-func (r *Replica) runCommand(command *VerifiedCommand) error {
+func (r *Replica) dispatchCommand(command *VerifiedCommand) error {
 	key := r.findKey(command.Key)
 	switch {
 	case key == nil:
 		return fmt.Errorf("unknown key %v", command.Key)
 	case command.ConfirmMoved != nil:
 		return r.apply(key, safety.MoveConfirmed{Members: command.ConfirmMoved.Members})
-	case key.Stock:
-		return r.runStockCommand(key, command.Command)
+	}
+	return key.policy.runCommand(key, command)
+}
+
+func (r nativePolicy) runCommand(key *keyState, command *VerifiedCommand) error {
+	switch {
 	case command.Initialize != nil:
 		return r.apply(key, safety.Initialized{Initialize: command.Initialize})
 	case command.Report != nil:
@@ -100,7 +104,7 @@ func (r *Replica) runCommand(command *VerifiedCommand) error {
 }
 
 // followRelayedClaims takes what an administrator has read from another cluster, for a replica that has no node.
-func (r *Replica) followRelayedClaims(key *keyState, genesisHash chain.Hash, claims chain.ClaimEntry) error {
+func (r nativePolicy) followRelayedClaims(key *keyState, genesisHash chain.Hash, claims chain.ClaimEntry) error {
 	for _, claim := range []*chain.Claim{claims.Previous, claims.Latest} {
 		if claim != nil && (claim.Validator != key.PublicKey || claim.Validate() != nil) {
 			return fmt.Errorf("claim %d is malformed or not for key %v", claim.Sequence, key.PublicKey)

@@ -50,10 +50,8 @@ func (r *Replica) describeFence(key *keyState, group *safety.Group) *protocol.Fe
 		return &protocol.Fence{
 			Missing: "custody: the key has been retired here", Remedy: "sign with the cluster that it moved to, or move it back",
 		}
-	case key.Stock:
-		return r.describeStockFence(key)
 	}
-	return cmp.Or(r.describeCustodyFence(key, group), r.describeProofFence(key, group))
+	return key.policy.describeMissingProof(key, group)
 }
 
 // describeTrustFence returns nil while a connected node of the key is at a height that the replica has verified.
@@ -62,7 +60,7 @@ func describeTrustFence(key *keyState) *protocol.Fence {
 	isVerified := func(node *attachment) bool { return node.report != nil && node.report.Height <= proven }
 	pinCommand := "signer pin --chain-id " + key.ChainID
 	switch {
-	case !key.Stock && key.chain.root.Height == 0:
+	case errors.Is(key.trustError, errUnpinned):
 		return &protocol.Fence{
 			Missing: "a trust root, without which the replica cannot verify the chain",
 			Remedy:  "pin the chain's genesis file",
@@ -88,7 +86,7 @@ func describeTrustFence(key *keyState) *protocol.Fence {
 }
 
 // describeCustodyFence covers the cases in which another cluster or process may hold the key. Otherwise it returns nil.
-func (r *Replica) describeCustodyFence(key *keyState, group *safety.Group) *protocol.Fence {
+func (r nativePolicy) describeCustodyFence(key *keyState, group *safety.Group) *protocol.Fence {
 	_, isHalted := key.getReport()
 	listed := group.GetClaim().GetMember(r.config.Index).Identity
 	missingClaim := "a custody claim that lists this machine, data directory and listen address"
@@ -152,7 +150,7 @@ func (r *Replica) describeCustodyFence(key *keyState, group *safety.Group) *prot
 	return nil
 }
 
-func (r *Replica) describeProofFence(key *keyState, group *safety.Group) *protocol.Fence {
+func (r nativePolicy) describeProofFence(key *keyState, group *safety.Group) *protocol.Fence {
 	fence := &protocol.Fence{
 		Missing: "a custody claim", Remedy: "about three blocks, with a majority of replicas connected to a caught-up node",
 	}

@@ -15,8 +15,9 @@ type keyState struct {
 	// leaseStop is stored with the safety state.
 	leaseStop lease.Stop
 
-	// Key, signer and chain are set while the key is active. verifier is nil for a stock key.
+	// Key, policy, signer and chain are set while the key is active. verifier is nil for a stock key.
 	protocol.Key
+	policy   policy
 	signer   Signer
 	chain    *chainState
 	verifier *keyVerifier

@@ -19,7 +19,10 @@ const (
 	uploaderCount = 4
 )
 
-var errForeignGenesis = errors.New("genesis differs from the trust root")
+var (
+	errUnpinned       = errors.New("chain has no trust root")
+	errForeignGenesis = errors.New("genesis differs from the trust root")
+)
 
 // ConnectionID names an authenticated connection of a node. IDs are never reused.
 type ConnectionID uint64

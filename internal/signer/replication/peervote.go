@@ -66,7 +66,7 @@ func (r *Replica) handlePeerVote(peer *peer, process uint64, vote *protocol.Peer
 	case entry == nil:
 		r.acceptForwarded(key, sender, vote)
 	case entry.SignPayload != vote.SignPayload:
-		key.noteStockRace(&entry.AcceptRequest, &vote.AcceptRequest)
+		key.policy.noteSplit(key, &entry.AcceptRequest, &vote.AcceptRequest)
 		r.handleRefusal(key, entry, sender, protocol.OutcomeClosed, protocol.Lock{})
 		r.refuseVote(key, sender, vote, protocol.OutcomeClosed)
 	case vote.Durable:

@@ -89,7 +89,7 @@ func (r *Replica) releaseSignature(key *keyState, entry *safety.Entry) bool {
 	if !wasIssued && len(r.peers) > 0 {
 		r.pending.addIssued(key, entry)
 	}
-	if entry.Attachment == nil || key.Stock && !r.ensureIssueLogged(key, entry) {
+	if entry.Attachment == nil || !key.policy.prepareRelease(key, entry) {
 		return true
 	}
 	slot := getSlot(entry)

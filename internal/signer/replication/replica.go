@@ -199,6 +199,7 @@ func (r *Replica) AddKey(now time.Duration, description protocol.Key, signer Sig
 		return fmt.Errorf("cluster has %d keys, which is the limit", MaxKeys)
 	}
 	key.Key = description
+	key.policy = r.choosePolicy(description)
 	key.signer = signer
 	key.chain = r.getChain(description.ChainID)
 	r.activeKeys = append(r.activeKeys, key)
@@ -209,15 +210,7 @@ func (r *Replica) AddKey(now time.Duration, description protocol.Key, signer Sig
 	}
 	key.Activate(description, &key.chain.Chain)
 	r.mustApply(key, safety.Started{})
-	if !key.Stock {
-		key.verifier = &keyVerifier{key: description, chain: key.chain.verifier}
-		key.publishView()
-		r.verifiers.Store(key.id, key.verifier)
-		if height := key.chain.highest; height != nil {
-			r.mustApply(key, safety.HeightProven{Height: height})
-		}
-	}
-	r.advanceLease(key)
+	key.policy.startKey(key)
 	return nil
 }
 
@@ -236,6 +229,7 @@ func (r *Replica) RemoveKey(id protocol.KeyID) {
 	key.signer = nil
 	key.chain = nil
 	key.reads = nil
+	key.trustError = nil
 	key.closedSlot = closedSlot{}
 	r.activeKeys = slices.DeleteFunc(r.activeKeys, func(other *keyState) bool { return other == key })
 }

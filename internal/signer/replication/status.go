@@ -61,13 +61,10 @@ func (r *Replica) buildKeyStatus(key *keyState) *protocol.KeyStatus {
 		ProtectionState: key.GetProtectionState(), State: key.GetState(current), LiveMembers: r.countLiveMembers(current),
 		Fence: r.describeFence(key, current), LockWait: describeLockWait(key),
 		GenesisHash: key.chain.GetGenesisHash(), ProvenHeight: key.chain.GetProvenHeight(), Rules: key.chain.getRules(),
-		Claims: key.GetClaims(), OperatorID: r.chooseOperatorID(key), FirstClaim: r.signFirstClaim(key, current),
+		Claims: key.GetClaims(), OperatorID: r.chooseOperatorID(key),
 		Nonce: requester.Nonce, ProofIdentity: requester.Identity,
 		Height: height, Halted: isHalted, BlockedByPendingClaim: key.isBlockedByPendingClaim(),
 		Retired: key.IsRetired(current), TakeOver: key.IsTakingOver(), Migration: key.GetMigration(),
-	}
-	if !key.Stock && !status.Claims.Latest.IsBound() {
-		status.Machines = key.GetMachines()
 	}
 	if status.Migration.Retirement != nil {
 		status.Migration.Retirement = key.durableRetirement
@@ -75,17 +72,10 @@ func (r *Replica) buildKeyStatus(key *keyState) *protocol.KeyStatus {
 	if entry := key.FindEntry(key.GetHighWaterMark()); entry != nil && entry.IsIssued() {
 		status.LastIssued = key.GetLastVote()
 	}
-	for _, node := range key.nodes {
-		if node.isNode || key.Stock {
-			status.NodeCount++
-		}
-	}
 	for _, group := range key.ListGroups() {
 		status.Groups = append(status.Groups, key.DescribeGroup(group))
 	}
-	if key.Stock {
-		r.fillStockStatus(key, status)
-	}
+	key.policy.fillStatus(key, status)
 	return status
 }
 

@@ -16,9 +16,14 @@ import (
 	"github.com/haltsafe/haltsafe/internal/signer/safety"
 )
 
-// validateStockRequest checks the extension. Its bytes are signed as they are, so
+// stockPolicy serves unmodified CometBFT nodes, one at a time, under a lease.
+type stockPolicy struct{ *Replica }
+
+func (r stockPolicy) startKey(key *keyState) { r.advanceLease(key) }
+
+// validateRequest checks the extension. Its bytes are signed as they are, so
 // they must be nothing but the canonical extension of this very slot.
-func validateStockRequest(request *request) error {
+func (stockPolicy) validateRequest(request *request) error {
 	if request.Step == chain.StepSkip {
 		return fmt.Errorf("request %v is a skip, which a stock chain does not have", request.Position)
 	}
@@ -38,9 +43,9 @@ func validateStockRequest(request *request) error {
 	return nil
 }
 
-// admitStockRequest applies the lease, and the choice of the active node, to a request that a member could accept.
+// admitRequest applies the lease, and the choice of the active node, to a request that a member could accept.
 // With false it has answered or deferred the request.
-func (r *Replica) admitStockRequest(request *request) bool {
+func (r stockPolicy) admitRequest(request *request) bool {
 	switch decision := r.refreshHolder(request.key).DecideRequest(request.Message); {
 	case decision.Verdict == lease.VerdictHold:
 		r.refuseRequest(request, protocol.VoteReply{Outcome: protocol.OutcomeFenced, Reason: decision.Reason})
@@ -55,16 +60,23 @@ func (r *Replica) admitStockRequest(request *request) bool {
 	return false
 }
 
-// holdUntilResume keeps a stock node asking for a slot at the mark's height, which a resume can open again.
-func (r *Replica) holdUntilResume(request *request) bool {
-	if !request.key.Stock || request.Height != request.key.GetHighWaterMark().Height {
-		return false
+// handleClosedSlot keeps a stock node asking for a slot at the mark's height, which a resume can open again.
+func (r stockPolicy) handleClosedSlot(request *request) {
+	if request.Height == request.key.GetHighWaterMark().Height {
+		if decision := r.refreshHolder(request.key).DecideRequest(request.Message); decision.Verdict == lease.VerdictHold {
+			r.refuseRequest(request, protocol.VoteReply{Outcome: protocol.OutcomeFenced, Reason: decision.Reason})
+			return
+		}
 	}
-	decision := r.refreshHolder(request.key).DecideRequest(request.Message)
-	if decision.Verdict == lease.VerdictHold {
-		r.refuseRequest(request, protocol.VoteReply{Outcome: protocol.OutcomeFenced, Reason: decision.Reason})
-	}
-	return decision.Verdict == lease.VerdictHold
+	r.queryClosedSlot(request)
+}
+
+func (stockPolicy) reportsRival() bool { return false }
+
+// isAbandoned ends the wait of a stock node, which sends no skip and blocks until it has an answer.
+func (r stockPolicy) isAbandoned(key *keyState, entry *safety.Entry, refusalCount int) bool {
+	return refusalCount > 0 && key.GetHighWaterMark().Compare(entry.Position) > 0 &&
+		refusalCount >= r.countLiveMembers(key.GetLatestGroup())-1
 }
 
 // getTakeoverTime returns the time from which a stock request may be accepted.
@@ -72,26 +84,19 @@ func (q *request) getTakeoverTime() time.Duration {
 	return q.key.holder.GetTakeoverTime(q.StockNode, q.Message, q.arrival)
 }
 
-// noteStockVote runs when a node's or a peer's vote has been accepted.
-func (r *Replica) noteStockVote(key *keyState, proposition *protocol.AcceptRequest) {
-	key.holder.NoteAccepted(r.now, proposition.StockNode)
+func (r stockPolicy) noteAccepted(key *keyState, entry *safety.Entry) {
+	key.holder.NoteAccepted(r.now, entry.StockNode)
 }
 
-// noteStockRace runs when a peer holds another vote for a slot.
-func (k *keyState) noteStockRace(own, other *protocol.AcceptRequest) {
-	if k.Stock {
-		k.holder.NoteSplit(own.StockNode, other.StockNode)
-	}
+func (stockPolicy) noteSplit(key *keyState, own, other *protocol.AcceptRequest) {
+	key.holder.NoteSplit(own.StockNode, other.StockNode)
 }
 
-// noteStockRepeat runs when a request finds its slot taken.
-func (k *keyState) noteStockRepeat(request *request, entry *safety.Entry) {
-	if k.Stock {
-		k.holder.NoteRepeat(request.StockNode, request.Message, entry.Message)
-	}
+func (stockPolicy) noteRepeat(request *request, entry *safety.Entry) {
+	request.key.holder.NoteRepeat(request.StockNode, request.Message, entry.Message)
 }
 
-func (r *Replica) deferRequest(request *request) {
+func (r stockPolicy) deferRequest(request *request) {
 	key := request.key
 	if slices.ContainsFunc(key.deferred, request.isSameAs) {
 		return
@@ -120,9 +125,9 @@ const (
 	writeDurable
 )
 
-// ensureIssueLogged reports whether the key holders' logs show, without the witness's, that the issued entry has won
+// prepareRelease reports whether the key holders' logs show, without the witness's, that the issued entry has won
 // its slot. Otherwise it logs that, and the signature is released after the write. See lease.Logs.ChooseVote.
-func (r *Replica) ensureIssueLogged(key *keyState, entry *safety.Entry) bool {
+func (r stockPolicy) prepareRelease(key *keyState, entry *safety.Entry) bool {
 	slot, firstKeyHolder := getSlot(entry), slices.Index(r.config.Witnesses[:], false)
 	isOwnVote := entry.IsHeldBy(r.config.Index) && !entry.GetBallot().IsReplicated()
 	if !isOwnVote || entry.IsHeldBy(firstKeyHolder) || slot.issueWrite == writeDurable {

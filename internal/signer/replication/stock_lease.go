@@ -235,7 +235,7 @@ func (r *Replica) noteMissedCommits(key *keyState, commits []lease.Commit) {
 	}
 }
 
-func (r *Replica) runStockCommand(key *keyState, command protocol.Command) error {
+func (r stockPolicy) runCommand(key *keyState, command *VerifiedCommand) error {
 	holder := r.refreshHolder(key)
 	defer r.advanceLease(key)
 	switch {
@@ -253,7 +253,7 @@ func (r *Replica) runStockCommand(key *keyState, command protocol.Command) error
 }
 
 // initializeStockKey only merges the history, unless the command lists this process: then the key is new or returns.
-func (r *Replica) initializeStockKey(key *keyState, command *protocol.Initialize, transfer *lease.Transfer) error {
+func (r stockPolicy) initializeStockKey(key *keyState, command *protocol.Initialize, transfer *lease.Transfer) error {
 	if command.Generated && key.hasPast {
 		return nil
 	}
@@ -272,7 +272,8 @@ func (r *Replica) initializeStockKey(key *keyState, command *protocol.Initialize
 	return nil
 }
 
-func (r *Replica) fillStockStatus(key *keyState, status *protocol.KeyStatus) {
+func (r stockPolicy) fillStatus(key *keyState, status *protocol.KeyStatus) {
+	status.NodeCount = len(key.nodes)
 	status.Lease = r.refreshHolder(key).GetStatus()
 	hasHeldLease := status.Lease.IsCurrent || status.Lease.Held != lease.Range{}
 	status.IsRecordComplete = !status.Lease.Stop.IsActive() && (hasHeldLease || key.isRecordComplete)
@@ -282,11 +283,11 @@ func (r *Replica) fillStockStatus(key *keyState, status *protocol.KeyStatus) {
 		status.State = min(status.State, protocol.StateIntact)
 	}
 	if status.Fence == nil {
-		status.Fence = r.describeStockFence(key)
+		status.Fence = r.describeMissingProof(key, key.GetLatestGroup())
 	}
 }
 
-func (r *Replica) describeStockFence(key *keyState) *protocol.Fence {
+func (r stockPolicy) describeMissingProof(key *keyState, _ *safety.Group) *protocol.Fence {
 	fence := r.refreshHolder(key).DescribeFence(key.ChainID)
 	if fence == nil {
 		return nil

@@ -8,7 +8,6 @@ import (
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/signer/proof"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
-	"github.com/haltsafe/haltsafe/internal/signer/safety"
 )
 
 const (
@@ -88,9 +87,12 @@ func (r *Replica) raiseTrustRoot(state *chainState, root proof.TrustRoot) {
 		r.output.Events = append(r.output.Events, Event{Kind: EventTrustRoot, Detail: detail})
 	}
 	state.BindGenesis(root.GenesisHash)
-	if state.root.Height == 0 {
+	if state.root.Height == 0 && root.Height > 0 {
 		for _, key := range r.activeKeys {
-			r.applyEffects(key, safety.Effects{IsStatusChanged: true})
+			if key.chain == state {
+				r.setTrustError(key, nil)
+				key.publishView()
+			}
 		}
 	}
 	state.root = root

@@ -111,15 +111,11 @@ func (k *KeyState) getListedMachine(group *Group, index int) chain.Hash {
 	return k.machines[index]
 }
 
-func (k *KeyState) isListedMachine(group *Group, index int, identity chain.Hash) bool {
-	return k.key.Stock || k.getListedMachine(group, index) == identity
-}
-
 // isListed reports whether this machine may sign under the group's claim. Until a claim lists machines any may try,
 // and the attesters choose one.
 func (k *KeyState) isListed(group *Group) bool {
 	return !k.IsRetired(group) && !k.IsForeign(group) &&
-		(!group.claim.IsBound() || k.isListedMachine(group, k.process.Index, k.process.Member.Identity))
+		(!group.claim.IsBound() || k.policy.isListedMachine(group, k.process.Index, k.process.Member.Identity))
 }
 
 // isOmitted reports whether the group's claim lists no machine at this index, because this replica was unreachable

@@ -51,9 +51,10 @@ type KeyState struct {
 	id      protocol.KeyID
 	durableState
 
-	// key and chain are set by Activate.
-	key   protocol.Key
-	chain *Chain
+	// key, policy and chain are set by Activate.
+	key    protocol.Key
+	policy policy
+	chain  *Chain
 	// claims is the latest entry that this process knows. previous, which may be nil, and latest are its groups.
 	claims           chain.ClaimEntry
 	previous, latest *Group
@@ -146,15 +147,8 @@ func (k *KeyState) Apply(event Event) (Effects, error) {
 	after := k.record.state
 	assertInvariant(after.HighWaterMark.Compare(before.HighWaterMark) >= 0, "the high-water mark never falls")
 	assertInvariant(!before.Lock.IsAbove(after.Lock), "the lock never moves to an earlier round")
-	assertInvariant(
-		protocol.CompareRounds(
-			after.FencedRounds.Height,
-			after.FencedRounds.Round,
-			before.FencedRounds.Height,
-			before.FencedRounds.Round,
-		) >= 0,
-		"a fenced round stays fenced",
-	)
+	fenced := before.FencedRounds
+	assertInvariant(fenced.Height == 0 || after.FencedRounds.Covers(fenced.Height, fenced.Round), "a round stays fenced")
 	assertInvariant(max(k.latest.GetSequence(), k.droppedSequence) >= sequence, "the claim sequence never falls")
 	effects := k.effects
 	k.effects = Effects{}
@@ -182,24 +176,20 @@ func (k *KeyState) notify(kind NoticeKind, detail string) {
 // again when a key that was removed returns.
 func (k *KeyState) Activate(key protocol.Key, chainState *Chain) {
 	if k.latest != nil {
-		if key.Stock != k.key.Stock {
-			k.changeProtocol(key)
+		// A native key may return as a stock key, or the reverse. Its record stays, and its groups do not.
+		if key != k.key {
+			k.setKey(key)
+			k.forgetClaims()
 		}
 		return
 	}
-	k.key = key
+	k.setKey(key)
 	k.chain = chainState
 	k.latest = k.newGroup(nil, 0)
 	k.renewNonce()
 	if chainState.IsForeign(k.genesisHash) {
 		k.relaunch()
 	}
-}
-
-// changeProtocol turns a native key into a stock key, or the reverse. Its record stays, and its groups do not.
-func (k *KeyState) changeProtocol(key protocol.Key) {
-	k.key = key
-	k.forgetClaims()
 }
 
 func (k *KeyState) forgetClaims() {
@@ -224,7 +214,7 @@ type Started struct{}
 
 func (Started) apply(k *KeyState) error {
 	k.noteLogProcess()
-	k.bindMachine()
+	k.policy.handleStart()
 	k.effects.MustJoin = true
 	return nil
 }

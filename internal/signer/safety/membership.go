@@ -41,9 +41,7 @@ func (k *KeyState) NewJoinReply(group *Group, replyTo chain.Incarnation) protoco
 	join.State = k.GetState(group)
 	join.ProtectionState = k.record.state
 	join.Provenance = k.provenance
-	if k.key.Stock {
-		k.fillPrivvalReply(&join.StockJoin)
-	}
+	k.policy.fillJoinReply(&join)
 	return join
 }
 
@@ -97,7 +95,7 @@ func (k *KeyState) registerPeer(group *Group, join *JoinReceived) {
 	sender, ownIndex := join.Incarnations[join.Index], k.process.Index
 	order := sender.Compare(group.incarnations[join.Index])
 	// A member has a proof of its own. A halt proof relies on one machine per index, so no other gets a peer proof.
-	if !group.IsMember() || order < 0 || !join.Member && !k.isListedMachine(group, join.Index, join.Identity) {
+	if !group.IsMember() || order < 0 || !join.Member && !k.policy.isListedMachine(group, join.Index, join.Identity) {
 		return
 	}
 	if order > 0 {
@@ -161,8 +159,8 @@ func (k *KeyState) tryPeerProof(group *Group, firstIndex int) {
 		membership = MembershipContinuous
 	}
 	k.enterGroup(group, membership, first.Incarnations, "peer proof")
-	if k.key.Stock && group.IsMember() {
-		k.joinEpoch(wasComplete)
+	if group.IsMember() {
+		k.policy.completePeerProof(wasComplete)
 	}
 }
 

@@ -1,12 +1,20 @@
 package safety
 
 import (
+	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/signer/lease"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 )
 
 // A stock chain has no claims or attestations. Package lease decides which heights a cluster may sign there, and these
 // events carry its decisions to the one group of such a key.
+
+type privvalPolicy struct{ *KeyState }
+
+// checkJustification allows all, because a stock node sends no proofs. The lease replaces those, and listed machines.
+func (privvalPolicy) checkJustification(*protocol.AcceptRequest) Decision { return allowed }
+func (privvalPolicy) isListedMachine(*Group, int, chain.Hash) bool        { return true }
+func (privvalPolicy) handleStart()                                        {}
 
 // EpochEntered unfences a stock key among the founders of an epoch.
 type EpochEntered struct{ Charter lease.Charter }
@@ -44,12 +52,12 @@ func (LeaseSurrendered) apply(k *KeyState) error {
 // GetMachines returns the identities that the log holds.
 func (k *KeyState) GetMachines() protocol.Machines { return k.machines }
 
-// initializePrivvalKey handles a stock key that is new here, or that returns.
-func (k *KeyState) initializePrivvalKey(isComplete bool) {
+// initializeKey handles a stock key that is new here, or that returns.
+func (k privvalPolicy) initializeKey(command *protocol.Initialize) {
 	k.retiredBelow = 0
 	k.machines = protocol.Machines{}
 	k.provenance = protocol.ProvenanceRestored
-	if isComplete {
+	if command.Generated || command.History != nil {
 		k.provenance = protocol.ProvenanceComplete
 	}
 }

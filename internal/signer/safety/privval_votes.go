@@ -39,15 +39,16 @@ func (k *KeyState) enterEpoch(epoch lease.Epoch, number uint64) {
 	k.highestEpochNumber = max(k.highestEpochNumber, number)
 }
 
-// checkPrivvalSlot has no lock rule, because a stock node sends no proof of lock.
-func (k *KeyState) checkPrivvalSlot(message chain.Message) Decision {
+// checkRecord has no lock rule, because a stock node sends no proof of lock.
+func (k privvalPolicy) checkRecord(request *protocol.AcceptRequest) Decision {
+	message := request.Message
 	if k.latest.isResumed && message.Height == k.GetHighWaterMark().Height && message.Compare(k.latest.epochMark) > 0 {
 		return allowed
 	}
 	return k.record.checkSlot(message)
 }
 
-func (k *KeyState) notePrivvalEntry(entry *Entry) {
+func (k privvalPolicy) noteAccepted(entry *Entry) {
 	// A claim follows no read of a majority's logs, so it must not outrank a vote of an earlier epoch.
 	if k.latest.hasLease {
 		entry.ballot = lease.NewBallot(k.latest.epochNumber)
@@ -72,7 +73,7 @@ func (k *KeyState) acceptClosedSlot(message chain.Message) *Entry {
 	}
 	entry := k.record.Add(&protocol.AcceptRequest{SignPayload: protocol.SignPayload{Message: message}})
 	entry.group = k.latest
-	k.notePrivvalEntry(entry)
+	k.policy.noteAccepted(entry)
 	k.effects.Accepted = append(k.effects.Accepted, entry)
 	return entry
 }
@@ -131,14 +132,14 @@ func (e Resumed) apply(k *KeyState) error {
 	return nil
 }
 
-func (k *KeyState) fillPrivvalReply(reply *protocol.StockJoin) {
+func (k privvalPolicy) fillJoinReply(reply *protocol.Join) {
 	reply.EpochNumber = k.latest.epochNumber
 	reply.EpochMark = k.latest.epochMark
 	reply.Votes = k.ListRecentVotes()
 }
 
-// joinEpoch completes a stock key's peer proof with the epoch and the votes in the replies of both peers.
-func (k *KeyState) joinEpoch(isLogComplete bool) {
+// completePeerProof adopts the epoch and the votes in the replies of both peers.
+func (k privvalPolicy) completePeerProof(isLogComplete bool) {
 	replies := slices.Delete(slices.Clone(k.latest.replies[:]), k.process.Index, k.process.Index+1)
 	k.enterEpoch(replies[0].Epoch, replies[0].EpochNumber)
 	logs := lease.Logs{ReplicaCount: k.process.Count, LacksKeyHolder: !k.process.IsWitness}

@@ -40,7 +40,7 @@ func (k *KeyState) getLogState(group *Group) protocol.KeyState {
 // hasMoved reports whether another machine has held this replica's index in the group. The log is then a copy.
 func (k *KeyState) hasMoved(group *Group) bool {
 	index := k.process.Index
-	return !k.getListedMachine(group, index).IsZero() && !k.isListedMachine(group, index, k.process.Member.Identity)
+	return !k.getListedMachine(group, index).IsZero() && !k.policy.isListedMachine(group, index, k.process.Member.Identity)
 }
 
 // coversClaim reports whether claim lists a process that ran on this log since its import or restore. No earlier
@@ -57,19 +57,11 @@ func (k *KeyState) noteLogProcess() {
 	}
 }
 
-// bindMachine notes the first machine that runs on this log. A stock key does so when it gets a lease.
-func (k *KeyState) bindMachine() {
-	if own := &k.machines[k.process.Index]; !k.key.Stock && own.IsZero() {
-		*own = k.process.Member.Identity
-		k.save()
-	}
-}
-
 // Initialized states where a key comes from. For a key with a known past it only merges the history.
 type Initialized struct{ *protocol.Initialize }
 
 func (e Initialized) apply(k *KeyState) error {
-	if err := e.validate(k.process.Count); err != nil {
+	if err := e.Validate(k.process.Count); err != nil {
 		return err
 	}
 	if e.LastIssued != nil && e.LastIssued.Compare(k.GetHighWaterMark()) > 0 {
@@ -80,41 +72,11 @@ func (e Initialized) apply(k *KeyState) error {
 		k.latest.raiseEpochMark(e.History.HighWaterMark)
 	}
 	k.save()
-	switch {
-	case !k.process.IsListedIn(e.Members):
-		// A replayed command names processes that no longer run.
-	case k.key.Stock:
-		k.initializePrivvalKey(e.Generated || e.History != nil)
-	case k.provenance != protocol.ProvenanceUnknown:
-	case e.Generated:
-		k.provenance = protocol.ProvenanceComplete
-	default:
-		k.provenance = protocol.ProvenanceImported
+	// A replayed command names processes that no longer run.
+	if k.process.IsListedIn(e.Members) {
+		k.policy.initializeKey(e.Initialize)
 	}
 	return nil
-}
-
-func (e Initialized) validate(replicaCount int) error {
-	if len(e.Members) != replicaCount {
-		return fmt.Errorf("command lists %d members, expected %d", len(e.Members), replicaCount)
-	}
-	var history protocol.ProtectionState
-	if e.History != nil {
-		history = *e.History
-	}
-	if _, err := chain.PositionFromProto(history.HighWaterMark.ToProto()); err != nil {
-		return fmt.Errorf("imported mark: %w", err)
-	}
-	if err := history.Lock.Block.Validate(); err != nil {
-		return fmt.Errorf("imported lock: %w", err)
-	}
-	if e.LastIssued == nil {
-		return nil
-	}
-	if e.LastIssued.Position != history.HighWaterMark {
-		return fmt.Errorf("last issued message %v is not at the imported mark", e.LastIssued.Message)
-	}
-	return e.LastIssued.Validate()
 }
 
 // A signature above the marks of two replicas shows that one of them was rolled back, but not which: the other may

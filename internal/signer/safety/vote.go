@@ -7,12 +7,10 @@ import (
 
 // CheckRequest decides on a node's request for a position that has no entry.
 func (k *KeyState) CheckRequest(request *protocol.AcceptRequest) Decision {
-	decision := k.CheckForwarded(request)
-	// A stock node sends no proofs. Its lease takes their place.
-	if !decision.isAllowed || k.key.Stock {
+	if decision := k.CheckForwarded(request); !decision.isAllowed {
 		return decision
 	}
-	return k.chain.checkJustification(request)
+	return k.policy.checkJustification(request)
 }
 
 // CheckForwarded is CheckRequest for a request whose justification a peer has verified.
@@ -20,10 +18,7 @@ func (k *KeyState) CheckForwarded(request *protocol.AcceptRequest) Decision {
 	if !k.GetGroupAt(request.Height).canAccept(request) {
 		return refuse(protocol.OutcomeFenced)
 	}
-	if k.key.Stock {
-		return k.checkPrivvalSlot(request.Message)
-	}
-	return k.record.Check(request)
+	return k.policy.checkRecord(request)
 }
 
 // AcceptRequest records a request that CheckRequest allows. The caller writes the entry to the log.
@@ -43,9 +38,7 @@ func (k *KeyState) AcceptForwarded(request *protocol.AcceptRequest) (*Entry, Eff
 func (k *KeyState) accept(request *protocol.AcceptRequest) (*Entry, Effects) {
 	entry := k.record.Add(request)
 	entry.group = k.GetGroupAt(request.Height)
-	if k.key.Stock {
-		k.notePrivvalEntry(entry)
-	}
+	k.policy.noteAccepted(entry)
 	isComplete := k.provenance == protocol.ProvenanceComplete && !k.isMissingSignature()
 	if isComplete || entry.group.membership != MembershipContinuous {
 		return entry, Effects{}
@@ -109,8 +102,8 @@ type slotQuery struct {
 func (k *KeyState) BeginQuery(position chain.Position) { k.query = slotQuery{position: position} }
 
 // NoteQueryAnswer counts an acknowledgement for a position that has no entry. It returns an issued entry once both
-// peers hold one vote in the queried slot, and otherwise nil. The word of a key holder that a majority did also suffices:
-// it could sign the vote itself.
+// peers hold one vote in the queried slot, and otherwise nil. The word of a key holder that a majority did also
+// suffices: it could sign the vote itself.
 func (k *KeyState) NoteQueryAnswer(sender Sender, vote *protocol.PeerVote) *Entry {
 	assertInvariant(k.IsWithinGroup(sender, vote) && vote.Durable, "only an acknowledgement within the group counts")
 	if k.query.position != vote.Position {

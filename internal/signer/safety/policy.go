@@ -1,0 +1,66 @@
+package safety
+
+import (
+	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/signer/protocol"
+)
+
+// policy has the rules that differ between a key of a Haltsafe chain and one of a stock chain.
+type policy interface {
+	handleStart()
+	// initializeKey runs for a command that lists this process.
+	initializeKey(command *protocol.Initialize)
+	// checkRecord applies to every vote, and checkJustification also to one that comes from a node.
+	checkRecord(request *protocol.AcceptRequest) Decision
+	checkJustification(request *protocol.AcceptRequest) Decision
+	noteAccepted(entry *Entry)
+	// isListedMachine reports whether the machine with identity may hold the replica index in group.
+	isListedMachine(group *Group, index int, identity chain.Hash) bool
+	fillJoinReply(reply *protocol.Join)
+	completePeerProof(wasLogComplete bool)
+}
+
+func (k *KeyState) setKey(key protocol.Key) {
+	k.key = key
+	k.policy = nativePolicy{k}
+	if key.Stock {
+		k.policy = privvalPolicy{k}
+	}
+}
+
+// nativePolicy relies on proofs of the chain, and on claims that name machines.
+type nativePolicy struct{ *KeyState }
+
+// handleStart notes the first machine that runs on this log.
+func (k nativePolicy) handleStart() {
+	if own := &k.machines[k.process.Index]; own.IsZero() {
+		*own = k.process.Member.Identity
+		k.save()
+	}
+}
+
+func (k nativePolicy) initializeKey(command *protocol.Initialize) {
+	switch {
+	case k.provenance != protocol.ProvenanceUnknown:
+	case command.Generated:
+		k.provenance = protocol.ProvenanceComplete
+	default:
+		k.provenance = protocol.ProvenanceImported
+	}
+}
+
+func (k nativePolicy) checkRecord(request *protocol.AcceptRequest) Decision {
+	return k.record.Check(request)
+}
+
+func (k nativePolicy) checkJustification(request *protocol.AcceptRequest) Decision {
+	return k.chain.checkJustification(request)
+}
+
+func (k nativePolicy) isListedMachine(group *Group, index int, identity chain.Hash) bool {
+	return k.getListedMachine(group, index) == identity
+}
+
+func (nativePolicy) noteAccepted(*Entry)          {}
+func (nativePolicy) fillJoinReply(*protocol.Join) {}
+func (nativePolicy) completePeerProof(bool)       {}
