@@ -62,6 +62,7 @@ type fixture struct {
 	shared    *safety.Chain
 	testChain *prooftest.Chain
 	height    *proof.Height
+	isWitness bool
 }
 
 // newFixture returns a fenced key with a complete log, on a chain at height 1.
@@ -86,6 +87,7 @@ func (f *fixture) startProcess(member chain.ClaimMember, stored *signerpb.LogKey
 	f.KeyState = safety.NewKeyState(&safety.Process{
 		ClusterID:     ownCluster,
 		Count:         3,
+		IsWitness:     f.isWitness,
 		Member:        member,
 		SignAsReplica: func(signBytes []byte) chain.Signature { return signAs("a", signBytes) },
 	}, f.key.ID())

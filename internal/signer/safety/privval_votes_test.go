@@ -1,0 +1,126 @@
+package safety_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/signer/lease"
+	"github.com/haltsafe/haltsafe/internal/signer/protocol"
+	"github.com/haltsafe/haltsafe/internal/signer/protocol/signerpb"
+	"github.com/haltsafe/haltsafe/internal/signer/safety"
+)
+
+// The ballots of epoch number 5 are 10 and 11.
+const joinedEpochNumber = 5
+
+func newStockVote(block chain.BlockID, ballot lease.Ballot) lease.Vote {
+	return lease.Vote{Message: newMessage(3, 0, chain.StepPrevote, block), Ballot: ballot}
+}
+
+// startWithVote returns a fenced stock key whose log has vote, unless that is zero.
+func startWithVote(t *testing.T, vote lease.Vote, isWitness, isRestored bool) *fixture {
+	f := &fixture{t: t, key: protocol.Key{PublicKey: publicKey, Stock: true}, isWitness: isWitness}
+	stored := &signerpb.LogKey{Initialized: true, Restored: isRestored}
+	if vote.Height > 0 {
+		stored.Votes = []*signerpb.LogVote{{Message: vote.ToProto(), Ballot: uint64(vote.Ballot)}}
+	}
+	f.startProcess(runningMembers[0], stored)
+	return f
+}
+
+func (f *fixture) joinPeers(votes ...lease.Vote) {
+	for index, vote := range votes {
+		reply := f.newReply(index + 1)
+		reply.StockJoin = protocol.StockJoin{Epoch: 1, EpochNumber: joinedEpochNumber, Votes: lease.RecentVotes{vote}}
+		reply.ProtectionState.HighWaterMark = vote.Position
+		if vote.Ballot.GetEpochNumber() == joinedEpochNumber {
+			reply.EpochMark = vote.Position
+		}
+		f.applyEvent(reply)
+	}
+}
+
+func TestPeerProofAdoptsOnlyVoteThatMayBeReleased(t *testing.T) {
+	var none lease.Vote
+	x := func(ballot lease.Ballot) lease.Vote { return newStockVote(blockX, ballot) }
+	y := func(ballot lease.Ballot) lease.Vote { return newStockVote(blockY, ballot) }
+	invalid := x(8)
+	invalid.POLRound = 1
+	for name, setup := range map[string]struct {
+		own, first, second, expected lease.Vote
+		isWitness, isRestored        bool
+	}{
+		"only the witness has it":          {second: x(11), expected: x(11)},
+		"issued in an earlier epoch":       {first: x(lease.BallotIssued), expected: x(11)},
+		"dropped in an earlier epoch":      {own: y(6), first: x(8), expected: x(9)},
+		"the witness has decided a split":  {first: y(10), second: x(11), expected: x(11)},
+		"own vote has lost":                {own: y(10), first: x(10), second: x(11), expected: x(11)},
+		"own vote has reached no peer":     {own: y(10), expected: y(10)},
+		"own vote is of an earlier epoch":  {own: y(8), expected: y(8)},
+		"third key holder in a split":      {first: x(10), second: y(10), expected: none},
+		"witness decides a split":          {first: x(10), second: y(10), isWitness: true, expected: x(11)},
+		"witness keeps its decision":       {y(11), x(10), y(10), y(11), true, false},
+		"restored witness decides again":   {y(11), x(10), y(10), x(11), true, true},
+		"own ballot equals that of a peer": {own: y(9), first: x(9), expected: x(9)},
+		"invalid":                          {first: invalid, expected: none},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := startWithVote(t, setup.own, setup.isWitness, setup.isRestored)
+			f.joinPeers(setup.first, setup.second)
+			isAccepted := setup.expected.Ballot.GetEpochNumber() == joinedEpochNumber
+			require.Equal(t, isAccepted, f.FindEntry(atHeight(3)) != nil)
+			f.restartProcess(nil)
+			require.Equal(t, lease.RecentVotes{setup.expected}, f.ListRecentVotes())
+			require.EqualValues(t, joinedEpochNumber, f.GetEpochNumber())
+		})
+	}
+}
+
+func TestRetiredKeyAdoptsNoVote(t *testing.T) {
+	f := startWithVote(t, lease.Vote{}, false, false)
+	f.applyEvent(safety.LeaseSurrendered{})
+	f.joinPeers(newStockVote(blockX, 10), newStockVote(blockX, 11))
+	require.Zero(t, f.ListRecentVotes())
+}
+
+func TestBoundaryOpensNoSlotOnWitnessOrAfterPredecessor(t *testing.T) {
+	resumed := safety.Resumed{Boundary: lease.Boundary{Mark: atHeight(3)}}
+	resumed.Boundary.Votes[0] = newStockVote(blockX, 0).Message
+	witness := startWithVote(t, lease.Vote{}, true, false)
+	witness.joinPeers(lease.Vote{}, lease.Vote{})
+	require.Empty(t, witness.applyEvent(resumed).Accepted)
+
+	successor := startWithVote(t, lease.Vote{}, false, false)
+	successor.joinPeers(newStockVote(blockX, 10), newStockVote(blockY, 10))
+	require.Empty(t, successor.applyEvent(resumed).Accepted)
+
+	resumed.Boundary.Votes[0].POLRound = 1
+	require.Empty(t, newStockFixture(t).applyEvent(resumed).Accepted, "the vote is invalid")
+}
+
+func TestResumeOpensSlotsOfVoteThatNoMajorityHeld(t *testing.T) {
+	f := startWithVote(t, newStockVote(blockX, 8), false, false)
+	f.joinPeers(lease.Vote{}, lease.Vote{})
+	isAllowed := func(height int64, step chain.Step) bool {
+		return f.CheckRequest(f.newRequest(height, 0, step, blockY)).IsAllowed()
+	}
+	require.False(t, isAllowed(3, chain.StepPrevote))
+	f.applyEvent(safety.Resumed{Boundary: lease.Boundary{Mark: atHeight(1)}})
+	require.False(t, isAllowed(2, chain.StepPrevote))
+	f.applyEvent(safety.Resumed{Boundary: lease.Boundary{Mark: chain.Position{Height: 3, Step: chain.StepProposal}}})
+	f.applyEvent(safety.Resumed{Boundary: lease.Boundary{Mark: atHeight(1)}})
+	require.False(t, isAllowed(3, chain.StepProposal))
+	require.True(t, isAllowed(3, chain.StepPrevote))
+}
+
+func TestOnlyVoteUnderLeaseHasBallot(t *testing.T) {
+	f := startWithVote(t, lease.Vote{}, false, false)
+	f.joinPeers(lease.Vote{}, lease.Vote{})
+	claim, _ := f.AcceptRequest(f.newRequest(2, 0, chain.StepPrecommit, blockX))
+	require.Zero(t, claim.GetBallot())
+	f.applyEvent(safety.LeaseAcquired{})
+	leased, _ := f.AcceptRequest(f.newRequest(4, 0, chain.StepPrevote, blockX))
+	require.EqualValues(t, 10, leased.GetBallot())
+}
