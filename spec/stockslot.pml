@@ -30,7 +30,9 @@
 #endif
 
 byte epoch = 1, lossy, released;
-bool is_member[3] = true, is_resumed[3] = true, is_log_lost;
+bool is_member[3] = true, is_resumed[3] = true;
+/* A lost log counts again after a peer proof and a write. */
+bool is_log_lost, is_log_repaired;
 /* has_entry means that the process has accepted its record's vote in this epoch. */
 bool has_entry[3];
 byte memory[3], disk[3];
@@ -91,9 +93,14 @@ inline accept_forwarded(sender) {
 /* In a d_step, the first option that is enabled applies. */
 inline join_epoch() {
 	choose_vote(self);
-#ifndef WITNESS_FORGETS_DECISION
-	best = (get_ballot(best) % 2 == 0 && get_ballot(memory[self]) == get_ballot(best) + 1 -> memory[self] : best);
+#ifndef PEERS_OVERRULE_OWN_LOG
+	if
+	:: get_ballot(memory[self]) < OWN_BALLOT && get_ballot(memory[self]) >= get_ballot(best) -> best = NONE
+	:: get_ballot(memory[self]) > OWN_BALLOT && get_ballot(memory[self]) > get_ballot(best) -> best = memory[self]
+	:: else
+	fi;
 #endif
+	is_log_repaired = is_log_repaired || is_log_lost && self == lossy;
 	is_member[self] = true;
 	is_resumed[self] = epoch == 1;
 	forwarded[self] = NONE;
@@ -125,7 +132,8 @@ end:
 	:: d_step { is_member[self] ->
 		disk[self] = memory[self];
 		acknowledged[self] = (has_entry[self] || is_issued -> OWN_VOTE : NONE);
-		is_log_lost = is_log_lost && self != lossy
+		is_log_lost = is_log_lost && !(self == lossy && is_log_repaired);
+		is_log_repaired = is_log_repaired && is_log_lost
 	}
 	:: d_step { self != WITNESS && has_entry[self] && acknowledged[self] == OWN_VOTE &&
 			(acknowledged[NEXT] == OWN_VOTE || acknowledged[THIRD] == OWN_VOTE) ->
@@ -136,18 +144,19 @@ end:
 		is_member[self] = false;
 		is_resumed[self] = false;
 		has_entry[self] = false;
+		is_log_repaired = is_log_repaired && self != lossy;
 		if
 		:: self == lossy -> disk[self] = NONE; is_log_lost = true
 		:: skip
 		fi;
 		memory[self] = disk[self]
 	}
-	:: d_step { !is_member[self] && is_member[NEXT] && is_member[THIRD] && (!is_log_lost || self == lossy) ->
+	:: d_step { !is_member[self] && is_member[NEXT] && is_member[THIRD] ->
 		join_epoch();
 		best = NONE
 	}
 	/* The other two found an epoch. */
-	:: d_step { epoch < EPOCHS && !is_member[0] && !is_member[1] && !is_member[WITNESS] && (!is_log_lost || self == lossy) ->
+	:: d_step { epoch < EPOCHS && !is_member[0] && !is_member[1] && !is_member[WITNESS] ->
 		epoch++;
 		plans = 0;
 		is_member[NEXT] = true;

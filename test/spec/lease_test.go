@@ -34,6 +34,6 @@ func TestStockSlot(t *testing.T) {
 		{"ballots ignore replication", "NO_REPLICATED_BALLOT", stalled},
 		{"the second key holder releases at once", "RELEASE_BEFORE_ISSUE_IS_LOGGED", conflictingVotes},
 		{"the witness accepts the votes of a boundary", "WITNESS_APPLIES_BOUNDARY", stalled},
-		{"a restarted witness decides a split again", "WITNESS_FORGETS_DECISION", stalled},
+		{"a peer proof overwrites an intact log", "PEERS_OVERRULE_OWN_LOG", stalled},
 	})
 }

@@ -16,8 +16,12 @@ const RecentVoteCount = 4
 // accepted it first. Zero, that of a claim or of an older log, is unordered. spec/stockslot.pml models the rules.
 type Ballot uint64
 
-// BallotIssued stands for a vote that a majority is known to have held durably.
-const BallotIssued Ballot = math.MaxUint64
+const (
+	// BallotRestored stands for a vote from a restored log, which its replica may have replaced since.
+	BallotRestored Ballot = 1
+	// BallotIssued stands for a vote that a majority is known to have held durably.
+	BallotIssued Ballot = math.MaxUint64
+)
 
 // NewBallot returns the ballot of a vote that a key holder accepts from a node or a resume.
 func NewBallot(epochNumber uint64) Ballot { return Ballot(2 * epochNumber) }
@@ -129,7 +133,8 @@ func (l Logs) ChooseVote(slot chain.Position) (Vote, bool) {
 	// own vote as issued before it releases it. An absent key holder may have released either.
 	best := slices.MaxFunc(votes, func(first, second Vote) int { return cmp.Compare(first.Ballot, second.Ballot) })
 	isUndecided := slices.ContainsFunc(votes, func(rival Vote) bool {
-		return rival.Message != best.Message && (rival.Ballot == 0 || rival.Ballot == best.Ballot && l.LacksKeyHolder)
+		isSplit := rival.Ballot == best.Ballot && !best.Ballot.IsReplicated()
+		return rival.Message != best.Message && (rival.Ballot == 0 || isSplit && l.LacksKeyHolder)
 	})
 	return best, best.Ballot == BallotIssued || isComplete && !isUndecided
 }

@@ -79,7 +79,8 @@ func (s *slotSimulation) restoreReplica(index, lossyIndex int) {
 		defer s.Advance(time.Second)
 	}
 	s.t.Log("restore", index)
-	s.cluster.Restart(index, choose(s.random, s.backups)[index], "copied")
+	// On a real disk the evidence lasts until the first write.
+	s.cluster.Restart(index, choose(s.random, s.backups)[index], "copied").Step()
 }
 
 func (s *slotSimulation) toggleDiskStall(index int) {

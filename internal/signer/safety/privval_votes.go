@@ -49,11 +49,15 @@ func (k privvalPolicy) checkRecord(request *protocol.AcceptRequest) Decision {
 }
 
 func (k privvalPolicy) noteAccepted(entry *Entry) {
+	k.latest.raiseEpochMark(entry.Position)
+	k.assignBallot(entry)
+}
+
+func (k *KeyState) assignBallot(entry *Entry) {
 	// A claim follows no read of a majority's logs, so it must not outrank a vote of an earlier epoch.
 	if k.latest.hasLease {
 		entry.ballot = lease.NewBallot(k.latest.epochNumber)
 	}
-	k.latest.raiseEpochMark(entry.Position)
 	k.droppedVotes = slices.DeleteFunc(k.droppedVotes, isAtPosition(entry.Position))
 }
 
@@ -73,7 +77,7 @@ func (k *KeyState) acceptClosedSlot(message chain.Message) *Entry {
 	}
 	entry := k.record.Add(&protocol.AcceptRequest{SignPayload: protocol.SignPayload{Message: message}})
 	entry.group = k.latest
-	k.policy.noteAccepted(entry)
+	k.assignBallot(entry)
 	k.effects.Accepted = append(k.effects.Accepted, entry)
 	return entry
 }
@@ -146,14 +150,19 @@ func (k privvalPolicy) completePeerProof(isLogComplete bool) {
 	for _, reply := range replies {
 		k.latest.raiseEpochMark(reply.EpochMark)
 		log := lease.LogSummary{Mark: reply.ProtectionState.HighWaterMark, Votes: reply.Votes}
+		for index, vote := range log.Votes {
+			if reply.Provenance != protocol.ProvenanceComplete && k.isDropped(vote) {
+				log.Votes[index].Ballot = min(vote.Ballot, lease.BallotRestored)
+			}
+		}
 		logs.Summaries = append(logs.Summaries, log)
 	}
 	// A predecessor's vote that reached no peer is accepted again, since its ballot counts as one of this epoch.
 	for _, own := range slices.Clone(k.droppedVotes) {
 		if own.Ballot == lease.NewBallot(k.latest.epochNumber) && own.Compare(k.latest.epochMark) > 0 {
-			if entry := k.acceptClosedSlot(own.Message); entry != nil {
-				entry.ballot = own.Ballot
-			}
+			k.latest.hasLease = true
+			k.latest.raiseEpochMark(own.Position)
+			k.acceptClosedSlot(own.Message)
 		}
 	}
 	for _, slot := range logs.ListRecentSlots(k.GetHighWaterMark().Height) {
@@ -163,14 +172,26 @@ func (k privvalPolicy) completePeerProof(isLogComplete bool) {
 	}
 }
 
+func (k *KeyState) isDropped(vote lease.Vote) bool {
+	return vote.Ballot != lease.BallotIssued && vote.Ballot.GetEpochNumber() != k.latest.epochNumber
+}
+
+// adoptVote lets a complete log overrule the peers: one of them may have lost its own, and a witness must keep its
+// decision on a split slot.
 func (k *KeyState) adoptVote(vote lease.Vote, isLogComplete bool) {
-	// A witness keeps its decision on a split slot, since its log will show that one until the next write.
-	if index := slices.IndexFunc(k.droppedVotes, isAtPosition(vote.Position)); index >= 0 && isLogComplete {
-		if own := k.droppedVotes[index]; own.Ballot > vote.Ballot && own.Ballot == vote.Ballot.ToReplicated() {
+	if index := slices.IndexFunc(k.droppedVotes, isAtPosition(vote.Position)); index >= 0 {
+		own := k.droppedVotes[index]
+		if !isLogComplete {
+			own.Ballot = lease.BallotRestored
+		}
+		if k.isDropped(own) && own.Ballot >= vote.Ballot {
+			return
+		}
+		if own.Ballot > vote.Ballot {
 			vote = own
 		}
 	}
-	if vote.Ballot != lease.BallotIssued && vote.Ballot.GetEpochNumber() != k.latest.epochNumber {
+	if k.isDropped(vote) {
 		vote.Ballot = vote.Ballot.ToReplicated()
 		k.droppedVotes = insertRecentVote(k.droppedVotes, vote)
 	} else if entry := k.acceptClosedSlot(vote.Message); entry != nil {

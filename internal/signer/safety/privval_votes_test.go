@@ -31,8 +31,14 @@ func startWithVote(t *testing.T, vote lease.Vote, isWitness, isRestored bool) *f
 }
 
 func (f *fixture) joinPeers(votes ...lease.Vote) {
+	f.joinPeersWith(protocol.ProvenanceComplete, votes...)
+}
+
+// joinPeersWith gives the first peer's log firstProvenance.
+func (f *fixture) joinPeersWith(firstProvenance protocol.Provenance, votes ...lease.Vote) {
 	for index, vote := range votes {
 		reply := f.newReply(index + 1)
+		reply.Provenance = []protocol.Provenance{firstProvenance, protocol.ProvenanceComplete}[index]
 		reply.StockJoin = protocol.StockJoin{Epoch: 1, EpochNumber: joinedEpochNumber, Votes: lease.RecentVotes{vote}}
 		reply.ProtectionState.HighWaterMark = vote.Position
 		if vote.Ballot.GetEpochNumber() == joinedEpochNumber {
@@ -63,7 +69,8 @@ func TestPeerProofAdoptsOnlyVoteThatMayBeReleased(t *testing.T) {
 		"witness decides a split":          {first: x(10), second: y(10), isWitness: true, expected: x(11)},
 		"witness keeps its decision":       {y(11), x(10), y(10), y(11), true, false},
 		"restored witness decides again":   {y(11), x(10), y(10), x(11), true, true},
-		"own ballot equals that of a peer": {own: y(9), first: x(9), expected: x(9)},
+		"own ballot equals that of a peer": {own: y(9), first: x(9), expected: y(9)},
+		"own vote splits with a peer's":    {own: y(10), first: x(10), expected: x(11)},
 		"invalid":                          {first: invalid, expected: none},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -123,4 +130,12 @@ func TestOnlyVoteUnderLeaseHasBallot(t *testing.T) {
 	f.applyEvent(safety.LeaseAcquired{})
 	leased, _ := f.AcceptRequest(f.newRequest(4, 0, chain.StepPrevote, blockX))
 	require.EqualValues(t, 10, leased.GetBallot())
+}
+
+func TestRestoredPeerCountsOnlyForThisEpoch(t *testing.T) {
+	for ballot, expected := range map[lease.Ballot]lease.Vote{8: newStockVote(blockY, 7), 10: newStockVote(blockX, 11)} {
+		f := startWithVote(t, lease.Vote{}, true, false)
+		f.joinPeersWith(protocol.ProvenanceRestored, newStockVote(blockX, ballot), newStockVote(blockY, 6))
+		require.Equal(t, lease.RecentVotes{expected}, f.ListRecentVotes())
+	}
 }
