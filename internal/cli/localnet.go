@@ -18,6 +18,8 @@ func newLocalnetCommand() *cobra.Command {
 	command.AddCommand(newLocalnetUpCommand(client), newLocalnetStatusCommand(client), newLocalnetFaultCommand(client), &cobra.Command{
 		Use: "child PARAMETERS", Short: "Run one process of a localnet", Hidden: true, Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
+			// A profile sets its own rate, which would misweigh earlier samples.
+			runtime.MemProfileRate = 0
 			return child.Run(command.Context(), arguments[0])
 		},
 	})
