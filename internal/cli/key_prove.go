@@ -13,11 +13,12 @@ import (
 func newKeyProveCommand() *cobra.Command {
 	var ownerText string
 	command := &cobra.Command{
-		Use:     "prove NAME",
+		Use:     "prove NAME...",
 		Short:   "Print the proof with which one account may register a key as its validator",
-		Long:    "The proof is for `tx create-validator --proof`, and is useless to any other account. No replica needs to run.",
+		Long:    "The proof is for `tx create-validator --proof`, and is useless to any other account. No replica needs to run.\n" +
+"Each key gets one line, or one JSON object.",
 		Example: "  haltsafe key prove validator-1 --home cluster/admin --owner " + exampleAddress,
-		Args:    cobra.ExactArgs(1),
+		Args:    cobra.MinimumNArgs(1),
 	}
 	asJSON := addJSONFlag(command)
 	setAdminAction(command, func(cluster *admin.Admin, names []string) error {
@@ -25,15 +26,21 @@ func newKeyProveCommand() *cobra.Command {
 		if err != nil {
 			return fmt.Errorf("--owner: %w", err)
 		}
-		proof, err := cluster.ProvePossession(names[0], chain.Address(owner))
-		if err != nil {
-			return err
+		for _, name := range names {
+			key, err := cluster.GetRegistry().FindKey(name)
+			if err != nil {
+				return err
+			}
+			proof, err := cluster.ProvePossession(name, chain.Address(owner))
+			if err != nil {
+				return err
+			}
+			result := map[string]any{"name": key.Name, "pub_key": key.PublicKey, "proof": proof}
+			if err := printResult(command, *asJSON, result, fmt.Sprintln(proof)); err != nil {
+				return err
+			}
 		}
-		if *asJSON {
-			return printJSON(command, map[string]any{"proof": proof})
-		}
-		_, err = fmt.Fprintln(command.OutOrStdout(), proof)
-		return err
+		return nil
 	})
 	addRequiredFlag(command, &ownerText, "owner", "address of the account that will own the validator")
 	return command

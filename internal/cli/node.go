@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
 
 	"github.com/spf13/cobra"
@@ -39,6 +40,9 @@ func newNodeInitCommand() *cobra.Command {
 	cobra.CheckErr(command.MarkFlagRequired("genesis"))
 	flags.StringVar(&config.Moniker, "moniker", config.Moniker, "the name that peers and RPC clients see")
 	flags.StringSliceVar(&config.P2P.Seeds, "seed", nil, "ID@HOST:PORT of a running node (repeatable)")
+	flags.StringSliceVar(&config.P2P.PersistentPeers, "sentry", nil,
+		"ID@HOST:PORT of a sentry; the node talks to no other peer (repeatable)")
+	command.MarkFlagsMutuallyExclusive("seed", "sentry")
 	flags.StringVar(&config.P2P.Listen, "p2p", config.P2P.Listen, "listen address for peers")
 	flags.StringVar(&config.P2P.Advertise, "advertise", "", "the address that peers dial, if it differs from --p2p")
 	flags.StringVar(&config.RPC.Listen, "rpc", config.RPC.Listen, "listen address for RPC, dashboard and metrics")
@@ -48,6 +52,10 @@ func newNodeInitCommand() *cobra.Command {
 		genesis, err := node.FetchGenesis(command.Context(), *genesisSource)
 		if err != nil {
 			return err
+		}
+		config.P2P.Private = flags.Changed("sentry")
+		if config.P2P.Private && len(config.P2P.PersistentPeers) == 0 {
+			return errors.New("--sentry is empty, expected ID@HOST:PORT")
 		}
 		if err := node.Init(*home, config, p2p.GenerateKey(), genesis); err != nil {
 			return err
