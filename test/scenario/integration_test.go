@@ -3,11 +3,16 @@
 package scenario_test
 
 import (
+	"cmp"
+	"flag"
 	"fmt"
+	"maps"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/haltsafe/haltsafe/internal/testnet/checker"
 	"github.com/haltsafe/haltsafe/internal/testnet/history"
@@ -17,9 +22,10 @@ import (
 )
 
 func TestSmallScenariosPass(t *testing.T) {
+	t.Parallel()
 	binary := testnettest.BuildBinary(t)
 	// What each report must show, beyond the scenario's own checks.
-	for name, checkReport := range map[string]func(*testing.T, *checker.Report){
+	reportChecks := map[string]func(*testing.T, *checker.Report){
 		"partition": func(t *testing.T, report *checker.Report) {
 			// The cut can stop the commit that triggers it from reaching the other side.
 			var height int
@@ -56,18 +62,37 @@ func TestSmallScenariosPass(t *testing.T) {
 		"adverse/interrupted-recovery": nil, "adverse/migration-in-cold-start": nil,
 		"quorum-boundary": nil, "power-loss": nil, "two-sites": nil, "clone": nil, "damaged-state": nil,
 		"migration": nil, "migration-interrupted": nil, "migration-halted": nil, "migration-source-crash": nil,
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			historyPath := filepath.Join(t.TempDir(), "history.jsonl")
-			if report := runScenario(t, binary, name, "--history", historyPath); checkReport != nil {
-				checkReport(t, report)
-			}
-			if name == "partition" {
-				requireEqualHeightsOnEachSide(t, historyPath)
-			}
+	}
+	runLongestFirst(t, slices.Sorted(maps.Keys(reportChecks)), func(t *testing.T, name string) {
+		historyPath := filepath.Join(t.TempDir(), "history.jsonl")
+		if report := runScenario(t, binary, name, "--history", historyPath); reportChecks[name] != nil {
+			reportChecks[name](t, report)
+		}
+		if name == "partition" {
+			requireEqualHeightsOnEachSide(t, historyPath)
+		}
+	})
+}
+
+// runLongestFirst runs a subtest for each scenario, -parallel at a time. T.Parallel would start them in any order, and
+// a long one that starts last runs alone for minutes.
+func runLongestFirst(t *testing.T, names []string, run func(t *testing.T, name string)) {
+	durations := map[string]scenario.Seconds{}
+	for _, name := range names {
+		plan, err := scenario.Read(filepath.Join("..", "..", "scenarios", name+".json"))
+		require.NoError(t, err)
+		durations[name] = plan.Duration
+	}
+	slices.SortStableFunc(names, func(a, b string) int { return cmp.Compare(durations[b], durations[a]) })
+	var subtests errgroup.Group
+	subtests.SetLimit(flag.Lookup("test.parallel").Value.(flag.Getter).Get().(int))
+	for _, name := range names {
+		subtests.Go(func() error {
+			t.Run(name, func(t *testing.T) { run(t, name) })
+			return nil
 		})
 	}
+	require.NoError(t, subtests.Wait())
 }
 
 // requireMisbehavior requires that the scenario's behavior really happened.
