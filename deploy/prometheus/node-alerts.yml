@@ -1,16 +1,19 @@
 # Alert rules for nodes that Prometheus scrapes under the job name "haltsafe-node". Each rule raises one
-# alert however many nodes it concerns; `haltsafe node status` lists them. See docs/operating/node-metrics.md.
+# alert however many nodes it concerns; `haltsafe node status` lists them. See docs/operating/monitoring.md.
+# A rule is silent while an alert of signer-alerts.yml explains the same symptom.
 groups:
   - name: haltsafe-node
     rules:
       - alert: NodeDown
-        expr: count(up{job="haltsafe-node"} == 0)
+        expr: count(up{job="haltsafe-node"} == 0) unless on () ALERTS{alertname="SignerKeysHaveNoNode"}
         for: 2m
         labels: {severity: warning}
         annotations:
           summary: "{{ $value }} nodes do not answer."
       - alert: NodeBehind
-        expr: count(haltsafe_node_catching_up + haltsafe_node_may_be_isolated > 0)
+        expr: >
+          count(haltsafe_node_catching_up + haltsafe_node_may_be_isolated > 0)
+          unless on () ALERTS{alertname=~"Signer(ChainHalted|HasNoMajority|KeysFenced)"}
         for: 2m
         labels: {severity: warning}
         annotations:
@@ -27,8 +30,10 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $value }} keys have missed over half of the blocks that would jail them."
-      - alert: KeyJailed
+      - record: jailed:haltsafe_node_keys
         expr: count(max by (address) (haltsafe_node_key_info and on (instance) haltsafe_node_key_jailed == 1))
+      - alert: KeyJailed
+        expr: jailed:haltsafe_node_keys
         labels: {severity: critical}
         annotations:
           summary: "{{ $value }} keys are jailed."

@@ -1,6 +1,6 @@
 # Alert rules for signer replicas that Prometheus scrapes under the job name "haltsafe-signer". With several clusters,
 # give the targets of each a "cluster" label. One cause raises one alert, however many keys it affects.
-# `haltsafe signer status` names the keys and the remedy. docs/operating/signer-metrics.md lists the metrics.
+# `haltsafe signer status` names the keys and the remedy. See docs/operating/monitoring.md.
 groups:
   - name: haltsafe-signer
     rules:
@@ -40,7 +40,7 @@ groups:
         annotations:
           summary: "{{ $value }} keys are fenced on every replica."
 
-      # Each rule from here on is silent while an alert above it explains the same symptom.
+      # Each rule from here on is silent while an alert above it, or of node-alerts.yml, explains the same symptom.
       - alert: SignerChainHalted
         expr: >
           max by (cluster) (haltsafe_signer_key_chain_halted) == 1
@@ -56,10 +56,11 @@ groups:
           and on (cluster, key) haltsafe_signer_key_fenced == 0
           unless on (cluster, key) haltsafe_signer_key_chain_halted == 1
           unless on (cluster, key) changes(haltsafe_signer_key_mark_height[1m]) > 0)
+          > scalar(jailed:haltsafe_node_keys or on () vector(0))
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: "{{ $value }} keys have signed no new height for two minutes. They may be jailed."
+          summary: "{{ $value }} keys have signed no new height for two minutes."
       - alert: SignerReplicaDown
         expr: up{job="haltsafe-signer"} == 0 unless on (cluster) cluster:haltsafe_signer_no_majority
         for: 1m
@@ -89,6 +90,7 @@ groups:
           count by (cluster) (
           max by (cluster, key, node) (haltsafe_signer_node_connected or haltsafe_signer_privval_connected) == 0
           and on (cluster, key) key:haltsafe_signer_in_service and on (cluster, key) haltsafe_signer_key_nodes > 0)
+          > scalar(count(up{job="haltsafe-node"} == 0) or vector(0))
         for: 2m
         labels: {severity: warning}
         annotations:

@@ -16,14 +16,19 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/haltsafe/haltsafe/internal/app"
+	"github.com/haltsafe/haltsafe/test/shell"
 )
 
 const prometheusConfig = `
 global: {scrape_interval: 1s, evaluation_interval: 500ms}
-rule_files: [rules.yml]
+rule_files: [signer-alerts.yml, node-alerts.yml]
 scrape_configs:
   - job_name: haltsafe-signer
     static_configs: [{targets: [%s], labels: {cluster: main}}]
+  - job_name: haltsafe-node
+    static_configs: [{targets: [%s]}]
 `
 
 // startPrometheus runs the shipped rules with every duration cut to a few seconds, and returns the server's URL.
@@ -31,23 +36,30 @@ func (d *deployment) startPrometheus() string {
 	prometheus, err := filepath.Abs("../../.tools/prometheus/usr/bin/prometheus")
 	require.NoError(d.t, err)
 	require.FileExists(d.t, prometheus, "run test/admin/install.sh")
-	rules, err := os.ReadFile("../../deploy/prometheus/signer-alerts.yml")
-	require.NoError(d.t, err)
-	rules = regexp.MustCompile(`for: \d+[sm]`).ReplaceAll(rules, []byte("for: 1s"))
-	rules = regexp.MustCompile(`\[\d+m\]`).ReplaceAll(rules, []byte("[5s]"))
-	var targets []string
-	for _, name := range replicaNames {
-		targets = append(targets, strconv.Quote(d.processes["main/"+name].host+":26690"))
+	for _, name := range []string{"signer-alerts.yml", "node-alerts.yml"} {
+		rules, err := os.ReadFile("../../deploy/prometheus/" + name)
+		require.NoError(d.t, err)
+		rules = regexp.MustCompile(`for: \d+[sm]`).ReplaceAll(rules, []byte("for: 1s"))
+		rules = regexp.MustCompile(`\[\d+m\]`).ReplaceAll(rules, []byte("[8s]"))
+		require.NoError(d.t, os.WriteFile(d.Join(name), rules, 0o600))
 	}
-	config := fmt.Appendf(nil, prometheusConfig, strings.Join(targets, ", "))
-	require.NoError(d.t, os.WriteFile(d.Join("rules.yml"), rules, 0o600))
+	formatTargets := func(port string, names ...string) string {
+		var targets []string
+		for _, name := range names {
+			targets = append(targets, strconv.Quote(d.processes[name].host+port))
+		}
+		return strings.Join(targets, ", ")
+	}
+	config := fmt.Appendf(nil, prometheusConfig,
+		formatTargets(":26690", "main/a", "main/b", "main/w"), formatTargets(":26657", operatorNodes...))
 	require.NoError(d.t, os.WriteFile(d.Join("prometheus.yml"), config, 0o600))
 	address := d.allocateHost() + ":9090"
 	d.Start(
 		"prometheus",
 		prometheus+" --config.file prometheus.yml --storage.tsdb.path tsdb --web.listen-address "+address,
 	)
-	waitForHTTP(d.t, "http://"+address+"/-/ready")
+	// Before the first scrape no alert could fire.
+	d.waitForOutput("curl -s 'http://"+address+"/api/v1/query?query=sum(up)' | jq -r '.data.result[0].value[1]'", "^5$")
 	return "http://" + address
 }
 
@@ -83,7 +95,7 @@ func TestEachCauseRaisesOneAlert(t *testing.T) {
 	for expected, victims := range map[string][][]string{
 		"critical SignerHasNoMajority":  {{"main/a", "main/b"}, {"main/w"}},
 		"warning SignerReplicaDown":     {{"main/b"}},
-		"warning SignerNodesDown":       {{"standby"}},
+		"warning NodeDown":              {{"standby"}},
 		"critical SignerKeysHaveNoNode": {operatorNodes},
 		"critical SignerChainHalted":    {{"outsider"}},
 	} {
@@ -102,4 +114,57 @@ func TestEachCauseRaisesOneAlert(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestNodeWithoutItsSignerRaisesOneAlert(t *testing.T) {
+	d := startDeployment(t, minorPower)
+	prometheusURL := d.startPrometheus()
+	d.stop("standby")
+	d.Run("rm nodes/standby/config/signers/*")
+	d.start("standby")
+	waitForAlerts(t, prometheusURL, "warning SignerNodesDown")
+}
+
+func TestIsolatedNodeRaisesOneAlert(t *testing.T) {
+	d := startDeployment(t, minorPower)
+	d.startSentry("sentry")
+	d.moveBehindSentries("standby", "sentry")
+	prometheusURL := d.startPrometheus()
+	waitForAlerts(t, prometheusURL)
+	d.stop("sentry")
+	waitForAlerts(t, prometheusURL, "warning NodeBehind")
+}
+
+func TestEvictionRaisesOneAlert(t *testing.T) {
+	d := configureFundedChain(t, app.NewDefaultParams())
+	d.Run("sed -i 's/^max_transactions = .*/max_transactions = 1/' nodes/primary/config/node.toml")
+	d.startNodes()
+	prometheusURL := d.startPrometheus()
+	waitForAlerts(t, prometheusURL)
+	// A block may take the cheap transfer before the other arrives.
+	d.waitForOutput(`haltsafe tx transfer $OWNER 1 --key-file owner.json --fee 1 --no-wait --node $RPC
+		haltsafe tx transfer $OWNER 1 --key-file other.json --fee 9 --node $RPC
+		curl -s $RPC/metrics`, `dropped_total\{reason="evicted"\} [1-9]`)
+	waitForAlerts(t, prometheusURL, "warning NodeDropsTransactions")
+}
+
+func TestRunbookEndsJailAlert(t *testing.T) {
+	params := app.NewDefaultParams()
+	params.MaxMissedBlocks, params.JailBlocks = 80, 1
+	d := configureFundedChain(t, params)
+	d.startNodes()
+	prometheusURL := d.startPrometheus()
+	query := "haltsafe query validator $VALIDATORS --json --node " + d.getURL("outsider")
+	for _, outage := range []struct{ endPattern, alert string }{
+		{`"missed_block_count": *(4[1-9]|[5-7]\d)`, "warning KeyNearJail"}, {`"jailed": *true`, "critical KeyJailed"},
+	} {
+		d.stop(operatorNodes...)
+		d.waitForOutput(query, outage.endPattern)
+		d.start(operatorNodes...)
+		waitForAlerts(t, prometheusURL, outage.alert)
+	}
+	d.waitForOutput("haltsafe node status --node $RPC", "can unjail it")
+	d.Run(shell.ReadCodeBlocks(t, "chain-operations.md", "Keys are jailed")[0])
+	d.waitForPrecommit()
+	waitForAlerts(t, prometheusURL)
 }

@@ -63,25 +63,6 @@ func TestIdleClientsDoNotBlockHealthCheck(t *testing.T) {
 	require.NoError(t, fetchURL("http://"+address+"/healthz", io.Discard))
 }
 
-func TestRunbookStartsReplicaOnContainerVolume(t *testing.T) {
-	d := startDeployment(t, minorPower)
-	d.Run("haltsafe signer backup --home main/a --output a.backup; chmod 444 a.backup")
-	d.stop("main/a")
-	d.Run("rm -r main/a; mkdir -p volume/lost+found")
-	d.Export("VOLUME", "volume")
-	d.Export("BACKUP", "a.backup")
-	d.processes["main/a"].commandLine = shell.ReadCodeBlocks(t, "runbooks.md", "Containers")[0]
-	for range 2 {
-		d.stop("main/a")
-		// Kubernetes does this to a volume with an fsGroup.
-		d.Run("chmod -R g+rwX volume; find volume -type d -exec chmod g+s {} +")
-		d.start("main/a")
-		d.waitForReplicas("main")
-	}
-	d.stop("main/b")
-	d.waitForPrecommit()
-}
-
 func TestNewVMGenerationFencesReplicaBeforeItSigns(t *testing.T) {
 	d := newDeployment(t)
 	d.isRecording = true

@@ -84,6 +84,10 @@ func TestEveryGrafanaPanelHasData(t *testing.T) {
 		waitForValue(title, `[0-9.]+`)
 	}
 	waitForValue("Keys that can sign", "3")
+	restart := startEvent(t, network, scenario.Event{Do: scenario.Kill, Who: []string{"primary:1", "standby:1"}})
+	waitForValue("Keys that cannot sign", "1")
+	require.NoError(t, restart())
+	waitForValue("Keys that cannot sign", "0")
 	startEvent(t, network, scenario.Event{Do: scenario.Kill, Who: []string{"signer@dc-a", "signer@third"}})
 	waitForValue("Keys that cannot sign", "3")
 	waitForValue("Nodes and replicas down", "2")

@@ -89,6 +89,8 @@ func TestDashboardNamesKeysThatCauseHalt(t *testing.T) {
 	runCommand("waitForText", "#missing tr:nth-child(3)", "signer not ready")
 	runCommand("waitForText", "#key-count", "0 of 3 keys signing")
 	require.Regexp(t, `(?s)^0 of 3 keys signing.*not voting: \w+ "validator-1"`, user.Run("haltsafe node status --node $RPC"))
+	require.NoError(t, startEvent(t, network, scenario.Event{Do: scenario.Kill, Who: []string{"signer@dc-b"}})())
+	runCommand("waitForText", "#replicas li", "waiting for ")
 }
 
 func TestDashboardAndMetricsShowJail(t *testing.T) {

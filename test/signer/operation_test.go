@@ -181,14 +181,12 @@ func TestAlertRulesAndManualMatchExportedMetrics(t *testing.T) {
 	require.Regexp(t, `haltsafe_signer_key_mark_height\{.*key="hub"\} 42\n`, metrics)
 
 	namePattern := regexp.MustCompile(`[^:](haltsafe_signer_[a-z_]+)`)
-	rules, err := os.ReadFile("../../deploy/prometheus/signer-alerts.yml")
-	require.NoError(t, err)
-	for _, match := range namePattern.FindAllStringSubmatch(string(rules), -1) {
-		require.Regexp(t, "(?m)^"+match[1]+"[ {]", metrics)
+	for _, path := range []string{"../../deploy/prometheus/signer-alerts.yml", "../../docs/operating/monitoring.md"} {
+		content, err := os.ReadFile(path)
+		require.NoError(t, err)
+		for _, match := range namePattern.FindAllStringSubmatch(string(content), -1) {
+			require.Regexp(t, "(?m)^"+match[1]+"(_count)?[ {]", metrics)
+		}
 	}
-	manual, err := os.ReadFile("../../docs/operating/signer-metrics.md")
-	require.NoError(t, err)
-	for _, match := range regexp.MustCompile(`# TYPE haltsafe_signer_(\w+)`).FindAllStringSubmatch(metrics, -1) {
-		require.Contains(t, string(manual), "`"+match[1]+"`")
-	}
+	require.NotRegexp(t, `(?m)^# HELP \w+ ?$`, metrics, "the manual relies on each metric's help text")
 }

@@ -105,7 +105,7 @@ func joinValidatorSet(
 
 // The key's power applies before its first claim can, and the chain cannot advance without it.
 func TestMovedSignerJoinsWithOverOneThird(t *testing.T) {
-	blocks := shell.ReadCodeBlocks(t, "application.md", "Becoming a validator")
+	blocks := shell.ReadCodeBlocks(t, "chain-operations.md", "Becoming a validator")
 	blocks[1] += "\ntimeout 2 " + strings.TrimSpace(blocks[2]) + " || true\ncp -r cluster/a moved"
 	blocks[2] = strings.Replace(blocks[2], "cluster/a", "moved", 1)
 	blocks[4] = strings.Replace(blocks[4], "5000000", "240000000", 1)
@@ -114,7 +114,7 @@ func TestMovedSignerJoinsWithOverOneThird(t *testing.T) {
 }
 
 func TestValidatorLifecycleByTheManual(t *testing.T) {
-	blocks := shell.ReadCodeBlocks(t, "application.md", "Becoming a validator")
+	blocks := shell.ReadCodeBlocks(t, "chain-operations.md", "Becoming a validator")
 	joined := joinValidatorSet(t, blocks, "9000000")
 	network, user, owner, publicKey := joined.network, joined.user, joined.owner, joined.publicKey
 	rpcURL := network.GetRPCURL()

@@ -2,7 +2,7 @@ package checker
 
 import "github.com/haltsafe/haltsafe/internal/testnet/scenario"
 
-// Report is the verdict and the figures of a run. docs/testing/scenarios.md defines its fields.
+// Report is the verdict and the figures of a run. Its JSON form is the output of `scenario run --json`.
 type Report struct {
 	Scenario string   `json:"scenario"`
 	Seed     int64    `json:"seed"`
@@ -34,15 +34,20 @@ type Report struct {
 
 // Figures are the measurements of a run, or of one window.
 type Figures struct {
+	// WorstKeySignedShare is, over the operator's keys, the least share of blocks whose successor records the key's
+	// precommit. LongestMissedRun counts consecutive blocks without it.
 	WorstKeySignedShare float64 `json:"worst_key_signed_share"`
 	LongestMissedRun    int     `json:"longest_missed_run"`
 
+	// OfferedPerSecond counts arrivals, and TransfersPerSecond successful transfers.
 	BlockCount         int               `json:"blocks"`
 	BlocksPerSecond    float64           `json:"blocks_per_s"`
 	OfferedPerSecond   float64           `json:"offered_tx_per_s"`
 	TransfersPerSecond float64           `json:"tx_per_s"`
 	Transactions       TransactionCounts `json:"tx"`
 
+	// SignLatency covers the operator's requests. CommitLatency runs from a proposal's signature to each node's
+	// decision, and TransactionLatency from a transfer's arrival to its commit, or else to the end of the run.
 	SignLatency        Latency `json:"sign_latency_ms"`
 	CommitLatency      Latency `json:"commit_latency_ms"`
 	TransactionLatency Latency `json:"tx_latency_ms"`
@@ -50,6 +55,8 @@ type Figures struct {
 	SignRefused        int     `json:"sign_refused"`
 	SignUnanswered     int     `json:"sign_unanswered"`
 
+	// CPU time covers nodes and signers, emulation included. The peaks are those of the largest process so far.
+	// Messages are a node's socket writes to peers.
 	CPUPerNodeBlock       float64      `json:"cpu_s_per_node_block"`
 	SignerCPUPerNodeBlock float64      `json:"signer_cpu_s_per_node_block"`
 	PeakNodeMiB           float64      `json:"peak_rss_mib"`
