@@ -94,7 +94,8 @@ func exitOnError(err error) {
 }
 
 func main() {
-	design := flag.String("design", "append", "append, preallocated, recycled, direct, direct-append, pebble or pebble-indexed")
+	design := flag.String("design", "append",
+		"append, preallocated, recycled, direct, direct-append, pebble or pebble-indexed")
 	writerCount := flag.Int("writers", 260, "number of stores")
 	blockCount := flag.Int("blocks", 10, "blocks per store")
 	blockSize := flag.Int("size", 150*4096, "block size in bytes, a multiple of 4096")
@@ -128,6 +129,7 @@ func main() {
 	cpuTimePerBlock := (getProcessCPUTime() - startCPUTime) / time.Duration(len(latencies))
 	slices.Sort(latencies)
 	fmt.Printf("%-15s p50 %v  p99 %v  CPU per store and block %v\n", *design,
-		latencies[len(latencies)/2].Round(time.Millisecond), latencies[len(latencies)*99/100].Round(time.Millisecond), cpuTimePerBlock)
+		latencies[len(latencies)/2].Round(time.Millisecond), latencies[len(latencies)*99/100].Round(time.Millisecond),
+		cpuTimePerBlock)
 	exitOnError(os.RemoveAll(directory))
 }

@@ -39,89 +39,89 @@ type compactBlocks struct {
 	awaited map[int64][]byte
 }
 
-func (node *node) newCompactBlocks(ctx context.Context) design {
-	compact := &compactBlocks{node: node, pool: map[shortID]gossipedTransaction{}, awaited: map[int64][]byte{}}
-	node.startGossip(ctx, compact)
-	node.host.Register(transactionGossipChannel, experimentLimits, compact.receiveTransactions)
-	go node.generateLoad(ctx, compact.submitTransactions)
+func (n *node) newCompactBlocks(ctx context.Context) design {
+	compact := &compactBlocks{node: n, pool: map[shortID]gossipedTransaction{}, awaited: map[int64][]byte{}}
+	n.startGossip(ctx, compact)
+	n.host.Register(transactionGossipChannel, experimentLimits, compact.receiveTransactions)
+	go n.generateLoad(ctx, compact.submitTransactions)
 	return compact
 }
 
-func (compact *compactBlocks) submitTransactions(transactions [][]byte) {
+func (b *compactBlocks) submitTransactions(transactions [][]byte) {
 	verifyTransactions(transactions)
-	relays, payload := compact.host.Relays(), append([]byte{kindSubmitted}, slices.Concat(transactions...)...)
-	if !compact.host.Send(relays[rand.IntN(len(relays))], transactionGossipChannel, payload) {
-		_ = compact.receiveTransactions(compact.host.ID(), payload) // It returns nil.
+	relays, payload := b.host.Relays(), append([]byte{kindSubmitted}, slices.Concat(transactions...)...)
+	if !b.host.Send(relays[rand.IntN(len(relays))], transactionGossipChannel, payload) {
+		_ = b.receiveTransactions(b.host.ID(), payload) // It returns nil.
 	}
 }
 
-func (compact *compactBlocks) receiveTransactions(_ p2p.ID, payload []byte) error {
-	compact.mutex.Lock()
-	defer compact.mutex.Unlock()
+func (b *compactBlocks) receiveTransactions(_ p2p.ID, payload []byte) error {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
 	if payload[0] == kindSubmitted {
-		if compact.collected == nil {
-			compact.collected = []byte{kindRelayed}
-			time.AfterFunc(relayInterval, compact.relayCollected)
+		if b.collected == nil {
+			b.collected = []byte{kindRelayed}
+			time.AfterFunc(relayInterval, b.relayCollected)
 		}
-		compact.collected = append(compact.collected, payload[1:]...)
+		b.collected = append(b.collected, payload[1:]...)
 		return nil
 	}
 	now := time.Now()
 	for transaction := range slices.Chunk(payload[1:], transactionBytes) {
 		digest := sha256.Sum256(transaction)
-		compact.pool[shortID(digest[:])] = gossipedTransaction{transaction, now}
+		b.pool[shortID(digest[:])] = gossipedTransaction{transaction, now}
 	}
-	compact.assembleBlocks()
+	b.assembleBlocks()
 	return nil
 }
 
-func (compact *compactBlocks) relayCollected() {
-	compact.mutex.Lock()
-	payload := compact.collected
-	compact.collected = nil
-	compact.mutex.Unlock()
-	for _, peer := range compact.host.Peers() {
-		compact.host.Send(peer.ID, transactionGossipChannel, payload)
+func (b *compactBlocks) relayCollected() {
+	b.mutex.Lock()
+	payload := b.collected
+	b.collected = nil
+	b.mutex.Unlock()
+	for _, peer := range b.host.Peers() {
+		b.host.Send(peer.ID, transactionGossipChannel, payload)
 	}
-	_ = compact.receiveTransactions(compact.host.ID(), payload) // It returns nil.
+	_ = b.receiveTransactions(b.host.ID(), payload) // It returns nil.
 }
 
-func (compact *compactBlocks) beginHeight() {
-	if !compact.isProposer() {
+func (b *compactBlocks) beginHeight() {
+	if !b.isProposer() {
 		return
 	}
 	var encoded []byte
-	for id, transaction := range compact.pool {
+	for id, transaction := range b.pool {
 		if time.Since(transaction.receivedAt) >= maturity {
 			encoded = append(encoded, id[:]...)
 		}
 	}
-	compact.publishBlock(encoded)
-	go compact.OnBlock(compact.getHeight(), chain.BlockID{}, encoded)
+	b.publishBlock(encoded)
+	go b.OnBlock(b.getHeight(), chain.BlockID{}, encoded)
 }
 
-func (compact *compactBlocks) OnBlock(height int64, _ chain.BlockID, encoded []byte) {
-	compact.mutex.Lock()
-	defer compact.mutex.Unlock()
-	compact.awaited[height] = encoded
-	compact.assembleBlocks()
+func (b *compactBlocks) OnBlock(height int64, _ chain.BlockID, encoded []byte) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.awaited[height] = encoded
+	b.assembleBlocks()
 }
 
-func (compact *compactBlocks) assembleBlocks() {
-	for height, encoded := range compact.awaited {
+func (b *compactBlocks) assembleBlocks() {
+	for height, encoded := range b.awaited {
 		transactions := make([][]byte, 0, len(encoded)/shortIDBytes)
 		for id := range slices.Chunk(encoded, shortIDBytes) {
-			if transaction, found := compact.pool[shortID(id)]; found {
+			if transaction, found := b.pool[shortID(id)]; found {
 				transactions = append(transactions, transaction.encoded)
 			}
 		}
 		if len(transactions) < len(encoded)/shortIDBytes {
 			continue
 		}
-		delete(compact.awaited, height)
+		delete(b.awaited, height)
 		for id := range slices.Chunk(encoded, shortIDBytes) {
-			delete(compact.pool, shortID(id))
+			delete(b.pool, shortID(id))
 		}
-		go compact.completeBlock(height, len(transactions))
+		go b.completeBlock(height, len(transactions))
 	}
 }

@@ -15,15 +15,15 @@ import (
 )
 
 // isProposer is false for a standby.
-func (node *node) isProposer() bool { return node.state.Validators.ProposerAt(0) == node.Index }
+func (n *node) isProposer() bool { return n.state.Validators.ProposerAt(0) == n.Index }
 
-func (node *node) publishBlock(encoded []byte) {
+func (n *node) publishBlock(encoded []byte) {
 	parts := gossip.SplitBlock(encoded)
 	proposal := chain.Message{
-		Position: chain.Position{Height: node.getHeight(), Step: chain.StepProposal}, POLRound: -1,
+		Position: chain.Position{Height: n.getHeight(), Step: chain.StepProposal}, POLRound: -1,
 		Block: chain.BlockID{Hash: sha256.Sum256(parts.Hash[:]), PartsHash: parts.Hash, PartCount: parts.Count},
 	}
-	node.gossip.PublishProposal(node.Sign(node.state.Validators, node.validatorIndex, proposal), parts)
+	n.gossip.PublishProposal(n.Sign(n.state.Validators, n.validatorIndex, proposal), parts)
 }
 
 // erasureBlocks uses the product's mempool and gossip. A block is its transactions, concatenated.
@@ -33,16 +33,16 @@ type erasureBlocks struct {
 	mempool *mempool.Mempool
 }
 
-func (node *node) newErasureBlocks(ctx context.Context) design {
-	erasure := &erasureBlocks{node: node}
-	node.startGossip(ctx, erasure)
-	erasure.mempool = mempool.New(node.host, mempool.Options{
+func (n *node) newErasureBlocks(ctx context.Context) design {
+	erasure := &erasureBlocks{node: n}
+	n.startGossip(ctx, erasure)
+	erasure.mempool = mempool.New(n.host, mempool.Options{
 		Config: mempool.DefaultConfig(), Application: erasure,
-		GetUpcomingProposers: node.gossip.GetUpcomingProposers, Logger: slog.Default(),
+		GetUpcomingProposers: n.gossip.GetUpcomingProposers, Logger: slog.Default(),
 	})
-	erasure.mempool.Update(node.state, nil)
+	erasure.mempool.Update(n.state, nil)
 	go erasure.mempool.Run(ctx) //nolint:errcheck // It returns nil.
-	go node.generateLoad(ctx, func(transactions [][]byte) { erasure.mempool.SubmitBatch(ctx, transactions) })
+	go n.generateLoad(ctx, func(transactions [][]byte) { erasure.mempool.SubmitBatch(ctx, transactions) })
 	return erasure
 }
 
@@ -59,16 +59,16 @@ func (*erasureBlocks) GetNextNonces(senders []fastpath.Sender) []uint64 {
 	return make([]uint64, len(senders))
 }
 
-func (erasure *erasureBlocks) beginHeight() {
-	if erasure.isProposer() {
-		encoded := slices.Concat(erasure.mempool.Reap(erasure.state.Params.MaxBlockBytes)...)
-		erasure.publishBlock(encoded)
-		go erasure.OnBlock(erasure.getHeight(), chain.BlockID{}, encoded)
+func (b *erasureBlocks) beginHeight() {
+	if b.isProposer() {
+		encoded := slices.Concat(b.mempool.Reap(b.state.Params.MaxBlockBytes)...)
+		b.publishBlock(encoded)
+		go b.OnBlock(b.getHeight(), chain.BlockID{}, encoded)
 	}
 }
 
-func (erasure *erasureBlocks) OnBlock(height int64, _ chain.BlockID, encoded []byte) {
+func (b *erasureBlocks) OnBlock(height int64, _ chain.BlockID, encoded []byte) {
 	transactions := slices.Collect(slices.Chunk(encoded, transactionBytes))
-	state := erasure.completeBlock(height, len(transactions))
-	erasure.mempool.Update(state, transactions)
+	state := b.completeBlock(height, len(transactions))
+	b.mempool.Update(state, transactions)
 }

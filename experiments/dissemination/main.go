@@ -104,19 +104,24 @@ func printSummary(input parameters, measurements []measurement) error {
 	var total, peak measurement
 	for _, node := range measurements {
 		total.CPU, peak.CPU = total.CPU+node.CPU, max(peak.CPU, node.CPU)
-		total.Messages, total.Bytes, peak.SentBytes = total.Messages+node.Messages, total.Bytes+node.Bytes, max(peak.SentBytes, node.SentBytes)
+		total.Messages, total.Bytes, peak.SentBytes = total.Messages+node.Messages, total.Bytes+node.Bytes,
+			max(peak.SentBytes, node.SentBytes)
 		total.Latencies = append(total.Latencies, node.Latencies...)
-		total.TransactionCount, total.PeakResidentKiB = total.TransactionCount+node.TransactionCount, total.PeakResidentKiB+node.PeakResidentKiB
+		total.TransactionCount = total.TransactionCount + node.TransactionCount
+		total.PeakResidentKiB = total.PeakResidentKiB + node.PeakResidentKiB
 	}
 	if len(total.Latencies) == 0 {
 		return errors.New("no node completed any height")
 	}
 	slices.Sort(total.Latencies)
 	heights, nodeBlocks := float64(input.HeightCount), float64(len(measurements)*input.HeightCount)
-	fmt.Printf("%s nodes=%d wan=%t: per node and block cpu=%.1f ms (busiest %.1f) received=%.0f messages, %.0f KiB (busiest sender %.0f KiB) tx=%.0f; "+
-		"latency p50=%d p99=%d ms; incomplete=%d; rss=%d MiB\n",
-		input.Design, len(measurements), input.IsWideArea, 1000*total.CPU.Seconds()/nodeBlocks, 1000*peak.CPU.Seconds()/heights,
-		float64(total.Messages)/nodeBlocks, float64(total.Bytes)/nodeBlocks/1024, float64(peak.SentBytes)/heights/1024, float64(total.TransactionCount)/nodeBlocks,
+	fmt.Printf(
+		"%s nodes=%d wan=%t: per node and block cpu=%.1f ms (busiest %.1f) received=%.0f messages, %.0f KiB (busiest "+
+			"sender %.0f KiB) tx=%.0f; "+
+			"latency p50=%d p99=%d ms; incomplete=%d; rss=%d MiB\n",
+		input.Design, len(measurements), input.IsWideArea, 1000*total.CPU.Seconds()/nodeBlocks,
+		1000*peak.CPU.Seconds()/heights, float64(total.Messages)/nodeBlocks, float64(total.Bytes)/nodeBlocks/1024,
+		float64(peak.SentBytes)/heights/1024, float64(total.TransactionCount)/nodeBlocks,
 		total.Latencies[len(total.Latencies)/2].Milliseconds(), total.Latencies[len(total.Latencies)*99/100].Milliseconds(),
 		int(nodeBlocks)-len(total.Latencies), total.PeakResidentKiB/int64(len(measurements))/1024)
 	return nil

@@ -71,84 +71,92 @@ func listPowers(validatorCount int) (powers []int64) {
 	return powers
 }
 
-func (node *node) createHost() error {
+func (n *node) createHost() error {
 	options := p2p.Options{
-		Config: p2p.DefaultConfig(), ChainID: chaintest.ChainID, Validators: node.state.Validators,
+		Config: p2p.DefaultConfig(), ChainID: chaintest.ChainID, Validators: n.state.Validators,
 		Environment: platform.NewProduction(),
 	}
-	emulation := link.Config{Self: node.Index, RoundTrips: [][]time.Duration{{time.Millisecond, 88 * time.Millisecond}, {88 * time.Millisecond, time.Millisecond}}}
+	emulation := link.Config{
+		Self: n.Index, RoundTrips: [][]time.Duration{
+			{time.Millisecond, 88 * time.Millisecond}, {88 * time.Millisecond, time.Millisecond},
+		},
+	}
 	var addresses []string
-	for index, ip := range node.Addresses {
+	for index, ip := range n.Addresses {
 		key, hostPort := p2p.NewKeyFromSeed(sha256.Sum256(fmt.Append(nil, index))), netip.AddrPortFrom(ip, peerPort).String()
-		if index == node.Index {
+		if index == n.Index {
 			options.Key, options.Listen = key, hostPort
 		}
 		addresses = append(addresses, p2p.FormatAddress(key.ID(), hostPort))
 		emulation.Endpoints = append(emulation.Endpoints, link.Endpoint{IP: ip, Site: index % 3 % 2})
 	}
-	options.Seeds = addresses[:min(len(addresses), 2*p2p.ComputeRelayCount(node.ValidatorCount))]
-	if node.Design == "direct" {
-		options.Private, options.Seeds, options.PersistentPeers = true, addresses[:1], addresses[:node.Index]
+	options.Seeds = addresses[:min(len(addresses), 2*p2p.ComputeRelayCount(n.ValidatorCount))]
+	if n.Design == "direct" {
+		options.Private, options.Seeds, options.PersistentPeers = true, addresses[:1], addresses[:n.Index]
 	}
-	p2ptest.Endorse(&options, node.Keys[node.state.Validators.At(node.validatorIndex).PublicKey])
+	p2ptest.Endorse(&options, n.Keys[n.state.Validators.At(n.validatorIndex).PublicKey])
 	var err error
-	if node.IsWideArea {
+	if n.IsWideArea {
 		if options.Environment.Network, err = link.NewNetwork(emulation); err != nil {
 			return err
 		}
 	}
-	node.host, err = p2p.New(options)
+	n.host, err = p2p.New(options)
 	return err
 }
 
-func (node *node) startGossip(ctx context.Context, handler gossip.Handler) {
-	node.gossip = gossip.New(node.host, gossip.Options{
+func (n *node) startGossip(ctx context.Context, handler gossip.Handler) {
+	n.gossip = gossip.New(n.host, gossip.Options{
 		ChainID: chaintest.ChainID, Handler: handler, Logger: slog.Default(),
 	})
-	node.gossip.SetState(node.state, nil)
-	go node.gossip.Run(ctx) //nolint:errcheck // It returns nil.
+	n.gossip.SetState(n.state, nil)
+	go n.gossip.Run(ctx) //nolint:errcheck // It returns nil.
 }
 
-func (node *node) getHeight() int64 { return node.state.Height + 1 }
+func (n *node) getHeight() int64 { return n.state.Height + 1 }
 
-func (node *node) getStartTime(height int64) time.Time {
-	return node.StartTime.Add(time.Duration(height) * node.Interval)
+func (n *node) getStartTime(height int64) time.Time {
+	return n.StartTime.Add(time.Duration(height) * n.Interval)
 }
 
 // recordCompletion notes that this node has decided height, or holds its block.
-func (node *node) recordCompletion(height int64) {
+func (n *node) recordCompletion(height int64) {
 	if height > warmupHeights {
-		node.result.Latencies = append(node.result.Latencies, time.Since(node.getStartTime(height)))
+		n.result.Latencies = append(n.result.Latencies, time.Since(n.getStartTime(height)))
 	}
 }
 
-func (node *node) advanceHeight() (err error) {
-	node.mutex.Lock()
-	defer node.mutex.Unlock()
-	next := *node.state
-	next.Height, next.LastValidators, next.Validators = node.getHeight(), node.state.Validators, node.state.NextValidators
+func (n *node) advanceHeight() (err error) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	next := *n.state
+	next.Height, next.LastValidators, next.Validators = n.getHeight(), n.state.Validators, n.state.NextValidators
 	if next.NextValidators, err = next.Validators.Advance(nil); err != nil {
 		return err
 	}
-	node.state = &next
-	if node.gossip != nil {
-		node.gossip.SetState(node.state, node.gossip.GetCommit(next.Height))
+	n.state = &next
+	if n.gossip != nil {
+		n.gossip.SetState(n.state, n.gossip.GetCommit(next.Height))
 	}
 	return nil
 }
 
-func (node *node) readUsage() (usage measurement) {
+func (n *node) readUsage() (usage measurement) {
 	var rusage syscall.Rusage
 	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &rusage) // It fails only for invalid arguments.
 	usage.CPU, usage.PeakResidentKiB = time.Duration(rusage.Utime.Nano()+rusage.Stime.Nano()), rusage.Maxrss
-	for _, counters := range node.host.Counters() {
-		usage.Messages, usage.Bytes, usage.SentBytes = usage.Messages+counters.MessagesReceived, usage.Bytes+counters.BytesReceived, usage.SentBytes+counters.BytesSent
+	for _, counters := range n.host.Counters() {
+		usage.Messages = usage.Messages + counters.MessagesReceived
+		usage.Bytes = usage.Bytes + counters.BytesReceived
+		usage.SentBytes = usage.SentBytes + counters.BytesSent
 	}
 	return usage
 }
 
 func runNode(input parameters) error {
-	node := &node{parameters: input, Chain: chaintest.NewChain(listPowers(input.ValidatorCount)...), validatorIndex: input.Index}
+	node := &node{
+		parameters: input, Chain: chaintest.NewChain(listPowers(input.ValidatorCount)...), validatorIndex: input.Index,
+	}
 	if input.Index >= input.ValidatorCount {
 		node.validatorIndex = input.Index * 3 % input.ValidatorCount
 	}
@@ -158,7 +166,8 @@ func runNode(input parameters) error {
 		return err
 	}
 	construct := map[string]func(context.Context) design{
-		"aggregated": node.newAggregatedVotes, "direct": node.newDirectVotes, "erasure": node.newErasureBlocks, "compact": node.newCompactBlocks,
+		"aggregated": node.newAggregatedVotes, "direct": node.newDirectVotes, "erasure": node.newErasureBlocks,
+		"compact": node.newCompactBlocks,
 	}[input.Design]
 	if construct == nil {
 		return fmt.Errorf("design %q is unknown", input.Design)
@@ -185,6 +194,8 @@ func runNode(input parameters) error {
 	time.Sleep(time.Second) // Lets the other nodes finish before connections close.
 	node.mutex.Lock()
 	node.result.CPU, node.result.PeakResidentKiB = after.CPU-before.CPU, after.PeakResidentKiB
-	node.result.Messages, node.result.Bytes, node.result.SentBytes = after.Messages-before.Messages, after.Bytes-before.Bytes, after.SentBytes-before.SentBytes
+	node.result.Messages = after.Messages - before.Messages
+	node.result.Bytes = after.Bytes - before.Bytes
+	node.result.SentBytes = after.SentBytes - before.SentBytes
 	return json.NewEncoder(os.Stdout).Encode(node.result)
 }

@@ -25,7 +25,8 @@ const (
 func verifyTransactions(transactions [][]byte) {
 	batch := signature.NewBatch(len(transactions))
 	for _, transaction := range transactions {
-		batch.Add((*[32]byte)(transaction), (*[64]byte)(transaction[signedBytes+signature.HintSize:]), (*signature.Hint)(transaction[signedBytes:]), transaction[:signedBytes])
+		batch.Add((*[32]byte)(transaction), (*[64]byte)(transaction[signedBytes+signature.HintSize:]),
+			(*signature.Hint)(transaction[signedBytes:]), transaction[:signedBytes])
 	}
 	if slices.Contains(batch.Verify(), false) {
 		panic("a transaction was corrupted in transit")
@@ -33,19 +34,19 @@ func verifyTransactions(transactions [][]byte) {
 }
 
 // generateLoad submits this node's share of the transactions, each from a sender of its own.
-func (node *node) generateLoad(ctx context.Context, submit func([][]byte)) {
+func (n *node) generateLoad(ctx context.Context, submit func([][]byte)) {
 	ticksPerSecond := int(time.Second / submitInterval)
-	tickCount := (warmupHeights + node.HeightCount + 2) * int(node.Interval/submitInterval)
-	transactions := make([][]byte, tickCount*node.TransactionsPerSecond/ticksPerSecond/len(node.Addresses))
+	tickCount := (warmupHeights + n.HeightCount + 2) * int(n.Interval/submitInterval)
+	transactions := make([][]byte, tickCount*n.TransactionsPerSecond/ticksPerSecond/len(n.Addresses))
 	for sequence := range transactions {
-		publicKey, privateKey := chaintest.NewKey(fmt.Sprint(node.Index, "/", sequence))
+		publicKey, privateKey := chaintest.NewKey(fmt.Sprint(n.Index, "/", sequence))
 		transactions[sequence] = make([]byte, signedBytes)
 		copy(transactions[sequence], publicKey[:])
 		signed := ed25519.Sign(privateKey, transactions[sequence])
 		hint := signature.ComputeHint((*[32]byte)(&publicKey), (*[64]byte)(signed))
 		transactions[sequence] = slices.Concat(transactions[sequence], hint[:], signed)
 	}
-	start := node.StartTime.Add(rand.N(submitInterval))
+	start := n.StartTime.Add(rand.N(submitInterval))
 	for tick := 0; tick < tickCount && ctx.Err() == nil; tick++ {
 		time.Sleep(time.Until(start.Add(time.Duration(tick) * submitInterval)))
 		submit(transactions[len(transactions)*tick/tickCount : len(transactions)*(tick+1)/tickCount])
@@ -53,12 +54,12 @@ func (node *node) generateLoad(ctx context.Context, submit func([][]byte)) {
 }
 
 // completeBlock records that this node holds every transaction of height, and returns the state after it.
-func (node *node) completeBlock(height int64, transactionCount int) *chain.State {
-	node.mutex.Lock()
-	defer node.mutex.Unlock()
-	node.recordCompletion(height)
+func (n *node) completeBlock(height int64, transactionCount int) *chain.State {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.recordCompletion(height)
 	if height > warmupHeights {
-		node.result.TransactionCount += int64(transactionCount)
+		n.result.TransactionCount += int64(transactionCount)
 	}
-	return &chain.State{Height: height, Params: node.state.Params}
+	return &chain.State{Height: height, Params: n.state.Params}
 }

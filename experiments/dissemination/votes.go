@@ -17,46 +17,48 @@ type voter struct {
 	verified map[chain.Position]chain.Bitmap
 }
 
-func (voter *voter) beginHeight() { voter.castVote(chain.StepPrevote) }
+func (v *voter) beginHeight() { v.castVote(chain.StepPrevote) }
 
-func (voter *voter) castVote(step chain.Step) {
-	vote := chain.Message{Position: chain.Position{Height: voter.getHeight(), Step: step}, Block: chaintest.NewBlockID(fmt.Sprint(voter.getHeight()))}
-	group := voter.SignGroup(voter.state.Validators, vote, voter.validatorIndex)
-	voter.publish(group)
-	voter.countVotes(group)
+func (v *voter) castVote(step chain.Step) {
+	vote := chain.Message{
+		Position: chain.Position{Height: v.getHeight(), Step: step}, Block: chaintest.NewBlockID(fmt.Sprint(v.getHeight())),
+	}
+	group := v.SignGroup(v.state.Validators, vote, v.validatorIndex)
+	v.publish(group)
+	v.countVotes(group)
 }
 
-func (voter *voter) hasQuorum(signers chain.Bitmap) bool {
-	return voter.state.Validators.HasQuorum(voter.state.Validators.SumPower(signers))
+func (v *voter) hasQuorum(signers chain.Bitmap) bool {
+	return v.state.Validators.HasQuorum(v.state.Validators.SumPower(signers))
 }
 
-func (voter *voter) countVotes(group *chain.VoteGroup) {
-	signers := voter.verified[group.Position]
-	if group.Height != voter.getHeight() || voter.hasQuorum(signers) {
+func (v *voter) countVotes(group *chain.VoteGroup) {
+	signers := v.verified[group.Position]
+	if group.Height != v.getHeight() || v.hasQuorum(signers) {
 		return
 	}
 	signers.Merge(group.Signers)
-	voter.verified[group.Position] = signers
+	v.verified[group.Position] = signers
 	switch {
-	case !voter.hasQuorum(signers):
+	case !v.hasQuorum(signers):
 	case group.Step == chain.StepPrevote:
-		voter.castVote(chain.StepPrecommit)
+		v.castVote(chain.StepPrecommit)
 	default:
-		voter.recordCompletion(group.Height)
+		v.recordCompletion(group.Height)
 	}
 }
 
-func (voter *voter) OnVotes(group *chain.VoteGroup) {
-	voter.mutex.Lock()
-	defer voter.mutex.Unlock()
-	voter.countVotes(group)
+func (v *voter) OnVotes(group *chain.VoteGroup) {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	v.countVotes(group)
 }
 
 // newAggregatedVotes uses the product's gossip.
-func (node *node) newAggregatedVotes(ctx context.Context) design {
-	voter := &voter{node: node, verified: map[chain.Position]chain.Bitmap{}}
-	node.startGossip(ctx, voter)
-	voter.publish = node.gossip.PublishVotes
+func (n *node) newAggregatedVotes(ctx context.Context) design {
+	voter := &voter{node: n, verified: map[chain.Position]chain.Bitmap{}}
+	n.startGossip(ctx, voter)
+	voter.publish = n.gossip.PublishVotes
 	return voter
 }
 
@@ -69,19 +71,22 @@ type directVotes struct {
 	powers  map[chain.Message]int64
 }
 
-func (node *node) newDirectVotes(context.Context) design {
-	direct := &directVotes{&voter{node: node, verified: map[chain.Position]chain.Bitmap{}}, map[chain.Message]*chain.VoteGroup{}, map[chain.Message]int64{}}
+func (n *node) newDirectVotes(context.Context) design {
+	direct := &directVotes{
+		&voter{node: n, verified: map[chain.Position]chain.Bitmap{}}, map[chain.Message]*chain.VoteGroup{},
+		map[chain.Message]int64{},
+	}
 	direct.publish = func(group *chain.VoteGroup) {
 		payload := chain.MustMarshal(group.ToProto())
-		for _, peer := range node.host.Peers() {
-			node.host.Send(peer.ID, directVoteChannel, payload)
+		for _, peer := range n.host.Peers() {
+			n.host.Send(peer.ID, directVoteChannel, payload)
 		}
 	}
-	node.host.Register(directVoteChannel, experimentLimits, direct.receiveVote)
+	n.host.Register(directVoteChannel, experimentLimits, direct.receiveVote)
 	return direct
 }
 
-func (direct *directVotes) receiveVote(_ p2p.ID, payload []byte) error {
+func (v *directVotes) receiveVote(_ p2p.ID, payload []byte) error {
 	var wire chainpb.VoteGroup
 	if err := wire.UnmarshalVTUnsafe(payload); err != nil {
 		return err
@@ -90,28 +95,28 @@ func (direct *directVotes) receiveVote(_ p2p.ID, payload []byte) error {
 	if err != nil {
 		return err
 	}
-	direct.mutex.Lock()
-	defer direct.mutex.Unlock()
-	validators := direct.state.Validators
-	if validators.HasQuorum(direct.powers[vote.Message]) {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	validators := v.state.Validators
+	if validators.HasQuorum(v.powers[vote.Message]) {
 		return nil
 	}
-	if direct.pending[vote.Message] == nil {
-		direct.pending[vote.Message] = &chain.VoteGroup{Message: vote.Message}
+	if v.pending[vote.Message] == nil {
+		v.pending[vote.Message] = &chain.VoteGroup{Message: vote.Message}
 	}
 	for index, signature := range vote.All() {
-		if direct.pending[vote.Message].Add(index, signature) {
-			direct.powers[vote.Message] += validators.At(index).Power
+		if v.pending[vote.Message].Add(index, signature) {
+			v.powers[vote.Message] += validators.At(index).Power
 		}
 	}
-	if !validators.HasQuorum(direct.powers[vote.Message]) {
+	if !validators.HasQuorum(v.powers[vote.Message]) {
 		return nil
 	}
-	quorum := validators.TrimToQuorum(direct.pending[vote.Message])
-	delete(direct.pending, vote.Message)
+	quorum := validators.TrimToQuorum(v.pending[vote.Message])
+	delete(v.pending, vote.Message)
 	if err := validators.VerifyGroups(chaintest.ChainID, quorum); err != nil {
 		return err
 	}
-	direct.countVotes(quorum)
+	v.countVotes(quorum)
 	return nil
 }

@@ -94,7 +94,9 @@ func newGroupCommitter(logs []*wal.Log) committer {
 }
 
 // measureDesign returns the sorted latencies of all votes. A zero syncTime uses the real disk.
-func measureDesign(candidate design, keyCount int, syncTime, duration time.Duration) (latencies []time.Duration, err error) {
+func measureDesign(
+	candidate design, keyCount int, syncTime, duration time.Duration,
+) (latencies []time.Duration, err error) {
 	directory, err := os.MkdirTemp("", "groupcommit-")
 	if err != nil {
 		return nil, err
@@ -148,7 +150,8 @@ func main() {
 					log.Fatal(err)
 				}
 				fmt.Println(candidate.name, load.keyCount, load.syncTime,
-					latencies[len(latencies)/2].Round(10*time.Microsecond), latencies[len(latencies)*99/100].Round(10*time.Microsecond))
+					latencies[len(latencies)/2].Round(10*time.Microsecond),
+					latencies[len(latencies)*99/100].Round(10*time.Microsecond))
 			}
 		}
 	}

@@ -21,19 +21,21 @@ type request struct {
 	sign       func() chain.Signature
 }
 
-func (replica *replica) dialPeer(ctx context.Context, network platform.Network, credential *pki.Credential, index int, endpoint transport.Endpoint) {
+func (r *replica) dialPeer(
+	ctx context.Context, network platform.Network, credential *pki.Credential, index int, endpoint transport.Endpoint,
+) {
 	transport.Redial(ctx, func() error {
 		connection, err := transport.Dial(ctx, network, credential, endpoint)
 		if err != nil {
 			return err
 		}
-		replica.peers[index].Store(connection)
-		defer replica.peers[index].Store(nil)
+		r.peers[index].Store(connection)
+		defer r.peers[index].Store(nil)
 		return connection.Serve(ctx, func([]transport.Frame) error { return nil })
 	})
 }
 
-func (replica *replica) acceptConnections(ctx context.Context, listener net.Listener, credential *pki.Credential) {
+func (r *replica) acceptConnections(ctx context.Context, listener net.Listener, credential *pki.Credential) {
 	for socket, err := listener.Accept(); err == nil; socket, err = listener.Accept() {
 		go func() {
 			connection, err := transport.Accept(ctx, socket, credential)
@@ -42,7 +44,7 @@ func (replica *replica) acceptConnections(ctx context.Context, listener net.List
 			}
 			_ = connection.Serve(ctx, func(frames []transport.Frame) error {
 				for _, frame := range frames {
-					if err := replica.handleFrame(connection, frame.Payload); err != nil {
+					if err := r.handleFrame(connection, frame.Payload); err != nil {
 						return err
 					}
 				}
@@ -52,21 +54,21 @@ func (replica *replica) acceptConnections(ctx context.Context, listener net.List
 	}
 }
 
-func (replica *replica) handleFrame(connection *transport.Connection, payload []byte) error {
+func (r *replica) handleFrame(connection *transport.Connection, payload []byte) error {
 	if connection.Remote.Role == pki.RoleReplica {
 		var message raftpb.Message
 		if err := message.Unmarshal(payload); err != nil {
 			return err
 		}
-		replica.messages <- message
+		r.messages <- message
 		return nil
 	}
 	frame, err := protocol.DecodeNodeFrame(payload)
 	if err != nil || len(frame.Requests) == 0 {
 		return err
 	}
-	sign := replica.keys[frame.Key].prepareSignature(frame.Requests[0].Message)
-	replica.requests <- request{connection, frame, payload, sign}
+	sign := r.keys[frame.Key].prepareSignature(frame.Requests[0].Message)
+	r.requests <- request{connection, frame, payload, sign}
 	sign()
 	return nil
 }

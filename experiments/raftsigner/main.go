@@ -25,7 +25,8 @@ const (
 )
 
 func main() {
-	rows := flag.String("rows", "two-nodes|one-node|slow-disk|kill-a|freeze-a|stall-disk-a|saturation", "regular expression of row names")
+	rows := flag.String("rows", "two-nodes|one-node|slow-disk|kill-a|freeze-a|stall-disk-a|saturation",
+		"regular expression of row names")
 	runCount := flag.Int("runs", 1, "number of times to measure both designs in turn")
 	duration := flag.Duration("duration", 3*time.Second, "length of each measurement")
 	flag.Parse()

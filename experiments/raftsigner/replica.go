@@ -115,7 +115,8 @@ func newReplica(id uint64, replicaHome *home.Home, environment platform.Environm
 		return nil, err
 	}
 	members := raftpb.SnapshotMetadata{Index: 1, Term: 1, ConfState: raftpb.ConfState{Voters: []uint64{1, 2, witnessID}}}
-	if err := errors.Join(created.log.Compact(nil), created.storage.ApplySnapshot(raftpb.Snapshot{Metadata: members})); err != nil {
+	if err := errors.Join(created.log.Compact(nil),
+		created.storage.ApplySnapshot(raftpb.Snapshot{Metadata: members})); err != nil {
 		return nil, err
 	}
 	created.node, err = raft.NewRawNode(&raft.Config{
@@ -125,7 +126,7 @@ func newReplica(id uint64, replicaHome *home.Home, environment platform.Environm
 	return created, err
 }
 
-func (replica *replica) run(ctx context.Context) error {
+func (r *replica) run(ctx context.Context) error {
 	ticker := time.NewTicker(tickInterval)
 	defer ticker.Stop()
 	for {
@@ -133,88 +134,88 @@ func (replica *replica) run(ctx context.Context) error {
 		case <-ctx.Done():
 			return nil
 		case <-ticker.C:
-			replica.node.Tick()
+			r.node.Tick()
 			// The first replica, which is beside the primaries, is the best leader that Raft can have.
-			if first := replica.node.BasicStatus(); replica.id == 1 && first.RaftState == raft.StateFollower && first.Lead != raft.None {
-				replica.node.TransferLeader(1)
+			if first := r.node.BasicStatus(); r.id == 1 && first.RaftState == raft.StateFollower && first.Lead != raft.None {
+				r.node.TransferLeader(1)
 			}
-		case message := <-replica.messages:
-			_ = replica.node.Step(message) // Raft repeats what it drops.
-		case received := <-replica.requests:
-			replica.handleRequest(received)
+		case message := <-r.messages:
+			_ = r.node.Step(message) // Raft repeats what it drops.
+		case received := <-r.requests:
+			r.handleRequest(received)
 		}
-		for range len(replica.messages) {
-			_ = replica.node.Step(<-replica.messages)
+		for range len(r.messages) {
+			_ = r.node.Step(<-r.messages)
 		}
-		for range len(replica.requests) {
-			replica.handleRequest(<-replica.requests)
+		for range len(r.requests) {
+			r.handleRequest(<-r.requests)
 		}
-		for replica.proposeEntries(); replica.node.HasReady(); replica.proposeEntries() {
-			if err := replica.handleReady(replica.node.Ready()); err != nil {
+		for r.proposeEntries(); r.node.HasReady(); r.proposeEntries() {
+			if err := r.handleReady(r.node.Ready()); err != nil {
 				return err
 			}
 		}
 	}
 }
 
-func (replica *replica) handleRequest(received request) {
-	key := replica.keys[received.frame.Key]
+func (r *replica) handleRequest(received request) {
+	key := r.keys[received.frame.Key]
 	key.waiting = append(key.waiting, received)
 	if key.answerRequests(); len(key.waiting) > 0 {
-		replica.queueProposal(received)
+		r.queueProposal(received)
 	}
 }
 
 // queueProposal leaves a request to the leader if that has received it too, since nodes ask both key holders.
-func (replica *replica) queueProposal(received request) {
-	if replica.leader == replica.id || replica.leader == witnessID {
-		replica.proposals = append(replica.proposals, raftpb.Entry{Data: received.encoded})
+func (r *replica) queueProposal(received request) {
+	if r.leader == r.id || r.leader == witnessID {
+		r.proposals = append(r.proposals, raftpb.Entry{Data: received.encoded})
 	}
 }
 
-func (replica *replica) proposeEntries() {
-	if len(replica.proposals) > 0 {
+func (r *replica) proposeEntries() {
+	if len(r.proposals) > 0 {
 		// A proposal is dropped only around a change of leader, after which it is repeated.
-		_ = replica.node.Step(raftpb.Message{Type: raftpb.MsgProp, From: replica.id, Entries: replica.proposals})
-		replica.proposals = nil
+		_ = r.node.Step(raftpb.Message{Type: raftpb.MsgProp, From: r.id, Entries: r.proposals})
+		r.proposals = nil
 	}
 }
 
-func (replica *replica) handleReady(ready raft.Ready) error {
-	if ready.SoftState != nil && ready.Lead != replica.leader {
-		replica.leader = ready.Lead
-		for _, key := range replica.keys {
+func (r *replica) handleReady(ready raft.Ready) error {
+	if ready.SoftState != nil && ready.Lead != r.leader {
+		r.leader = ready.Lead
+		for _, key := range r.keys {
 			for _, received := range key.waiting {
-				replica.queueProposal(received)
+				r.queueProposal(received)
 			}
 		}
 	}
 	// A leader may send before its own write. A follower's answer must wait for the disk.
-	isLeader := replica.leader == replica.id
+	isLeader := r.leader == r.id
 	if isLeader {
-		replica.sendMessages(ready.Messages)
+		r.sendMessages(ready.Messages)
 	}
 	// A committed entry is durable on a majority, so it need not wait for this write either.
-	if err := errors.Join(replica.applyEntries(ready.CommittedEntries), replica.persistEntries(ready)); err != nil {
+	if err := errors.Join(r.applyEntries(ready.CommittedEntries), r.persistEntries(ready)); err != nil {
 		return err
 	}
 	if !isLeader {
-		replica.sendMessages(ready.Messages)
+		r.sendMessages(ready.Messages)
 	}
-	replica.node.Advance(ready)
+	r.node.Advance(ready)
 	return nil
 }
 
-func (replica *replica) sendMessages(messages []raftpb.Message) {
+func (r *replica) sendMessages(messages []raftpb.Message) {
 	for _, message := range messages {
-		if connection := replica.peers[message.To-1].Load(); connection != nil {
+		if connection := r.peers[message.To-1].Load(); connection != nil {
 			encoded, _ := message.Marshal() // The generated encoder has no failure.
 			connection.Send(transport.KindMessage, encoded)
 		}
 	}
 }
 
-func (replica *replica) persistEntries(ready raft.Ready) error {
+func (r *replica) persistEntries(ready raft.Ready) error {
 	if !ready.MustSync {
 		return nil
 	}
@@ -223,17 +224,17 @@ func (replica *replica) persistEntries(ready raft.Ready) error {
 	for _, entry := range ready.Entries {
 		records = append(records, entry.Data)
 	}
-	write := replica.log.Append
-	if replica.log.ShouldCompact() {
-		write = replica.log.Compact
+	write := r.log.Append
+	if r.log.ShouldCompact() {
+		write = r.log.Compact
 	}
-	if applied := replica.node.BasicStatus().Applied; applied > 2*retainedEntryCount {
-		_ = replica.storage.Compact(applied/retainedEntryCount*retainedEntryCount - retainedEntryCount) // Repeating it is an error.
+	if applied := r.node.BasicStatus().Applied; applied > 2*retainedEntryCount {
+		_ = r.storage.Compact(applied/retainedEntryCount*retainedEntryCount - retainedEntryCount) // Repeating it is an error.
 	}
-	return errors.Join(write(records), replica.storage.Append(ready.Entries))
+	return errors.Join(write(records), r.storage.Append(ready.Entries))
 }
 
-func (replica *replica) applyEntries(entries []raftpb.Entry) error {
+func (r *replica) applyEntries(entries []raftpb.Entry) error {
 	for _, entry := range entries {
 		if len(entry.Data) == 0 {
 			continue
@@ -242,7 +243,7 @@ func (replica *replica) applyEntries(entries []raftpb.Entry) error {
 		if err != nil {
 			return err
 		}
-		key, vote := replica.keys[frame.Key], frame.Requests[0]
+		key, vote := r.keys[frame.Key], frame.Requests[0]
 		if key.record.Check(&vote.AcceptRequest).IsAllowed() {
 			key.record.Add(&vote.AcceptRequest)
 		}
@@ -260,9 +261,12 @@ func (key *key) answerRequests() {
 		}
 		reply := &protocol.VoteReply{ID: vote.ID, Outcome: protocol.OutcomeClosed}
 		if entry := key.record.Find(vote.Position); entry != nil && entry.SignPayload == vote.SignPayload {
-			reply.Outcome, reply.Signed = protocol.OutcomeSigned, chain.SignedMessage{Message: vote.Message, Signature: received.sign()}
+			reply.Outcome, reply.Signed = protocol.OutcomeSigned, chain.SignedMessage{
+				Message: vote.Message, Signature: received.sign(),
+			}
 		}
-		received.connection.Send(transport.KindMessage, (&protocol.ReplicaFrame{Key: received.frame.Key, Vote: reply}).Encode())
+		received.connection.Send(transport.KindMessage,
+			(&protocol.ReplicaFrame{Key: received.frame.Key, Vote: reply}).Encode())
 		return true
 	})
 }

@@ -22,11 +22,13 @@ func newBenchChainCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "chain SCENARIO",
 		Short: "Measure a scenario repeatedly, alternating with CometBFT",
-		Long: "Runs SCENARIO with consecutive seeds. With --cometbft, each run is followed by one of that binary with the same\n" +
-			"validators, transaction rate and outages, up to the first event of another kind. CometBFT does less work: it checks\n" +
-			"no transaction signature, and has no remote signer and no emulated delay.",
-		Example: "  haltsafe bench chain scenarios/steady.json --cometbft ~/go/bin/cometbft\n  haltsafe bench chain scenarios/jisoo.json --json",
-		Args:    cobra.ExactArgs(1),
+		Long: "Runs SCENARIO with consecutive seeds. With --cometbft, each run is followed by one of that binary\n" +
+			"with the same validators, transaction rate and outages, up to the first event of another kind.\n" +
+			"CometBFT does less work: it checks no transaction signature, and has no remote signer and no emulated\n" +
+			"delay.",
+		Example: "  haltsafe bench chain scenarios/steady.json --cometbft ~/go/bin/cometbft\n" +
+			"  haltsafe bench chain scenarios/jisoo.json --json",
+		Args: cobra.ExactArgs(1),
 	}
 	runCount := command.Flags().Int("runs", 3, "the number of runs of each engine")
 	var peer cometbench.Options
@@ -88,8 +90,8 @@ func newBenchChainCommand() *cobra.Command {
 
 func printChainBenchTable(command *cobra.Command, results chainBenchResults) error {
 	var text strings.Builder
-	text.WriteString("engine\tblocks/s\ttx/s\trefused tx\tCPU s/node/block\tpeak MiB\tdecision p99 ms\tworst key\tsigning refused\tunanswered" +
-		"\tpeak signer MiB\tmigration s\tresume: first/fourth s\n")
+	text.WriteString("engine\tblocks/s\ttx/s\trefused tx\tCPU s/node/block\tpeak MiB\tdecision p99 ms\tworst key" +
+		"\tsigning refused\tunanswered\tpeak signer MiB\tmigration s\tresume: first/fourth s\n")
 	for _, report := range results.Haltsafe {
 		fmt.Fprintf(&text, "haltsafe\t%.2f\t%.0f\t%d\t%.3f\t%.0f\t%.0f\t%.2f%%\t%d\t%d\t%.0f\t%s\t%s\n",
 			report.BlocksPerSecond, report.TransfersPerSecond,

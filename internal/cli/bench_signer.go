@@ -21,8 +21,9 @@ func newBenchSignerCommand() *cobra.Command {
 		Short: "Measure the signer's latency, failover and throughput beside other signers",
 		Long: "Runs a three-replica cluster, and CometBFT's FilePV and MockPV, as separate processes on the same votes.\n" +
 			"With --horcrux it also runs Horcrux, and then does everything inside a private network namespace.",
-		Example: "  haltsafe bench signer --rows 'no-delay' --runs 3\n  taskset -c 0-7 haltsafe bench signer --rows saturation --horcrux ~/go/bin/horcrux",
-		Args:    cobra.NoArgs,
+		Example: "  haltsafe bench signer --rows 'no-delay' --runs 3\n" +
+			"  taskset -c 0-7 haltsafe bench signer --rows saturation --horcrux ~/go/bin/horcrux",
+		Args: cobra.NoArgs,
 	}
 	asJSON := addJSONFlag(command)
 	command.RunE = func(*cobra.Command, []string) error {
@@ -49,8 +50,10 @@ func newBenchSignerCommand() *cobra.Command {
 	command.Flags().StringVar(&rows, "rows", "", "regular expression that selects rows by NAME/SIGNER (default: all)")
 	command.Flags().IntVar(&runCount, "runs", 1, "number of times to measure all selected rows in turn")
 	command.Flags().DurationVar(&options.Duration, "duration", 5*time.Second, "length of each measurement")
-	command.Flags().IntVar(&options.SignerCoreCount, "signer-cores", 0, "confine the signer to this many cores, and the simulated nodes to the others")
-	command.Flags().StringVar(&options.Directory, "dir", "", "directory on the disk to measure (default: the temporary directory)")
+	command.Flags().IntVar(&options.SignerCoreCount, "signer-cores", 0,
+		"confine the signer to this many cores, and the simulated nodes to the others")
+	command.Flags().StringVar(&options.Directory, "dir", "",
+		"directory on the disk to measure (default: the temporary directory)")
 	command.Flags().StringVar(&options.HorcruxPath, "horcrux", "", "path of a Horcrux 3 binary")
 	command.AddCommand(&cobra.Command{
 		Use: "child PARAMETERS", Hidden: true, Args: cobra.ExactArgs(1),

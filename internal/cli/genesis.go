@@ -27,7 +27,8 @@ func newGenesisCommand() *cobra.Command {
 		Args: cobra.MinimumNArgs(1),
 	}
 	chainID := create.Flags().String("chain-id", "", "the ID of the new chain")
-	validators := create.Flags().StringArray("validator", nil, "NAME:PUBLIC_KEY:POWER[:OWNER_ADDRESS], with the key from 'haltsafe key list' (repeatable)")
+	validators := create.Flags().StringArray("validator", nil,
+		"NAME:PUBLIC_KEY:POWER[:OWNER_ADDRESS], with the key from 'haltsafe key list' (repeatable)")
 	accounts := create.Flags().StringArray("account", nil, "ADDRESS=BALANCE (repeatable)")
 	isExternal := create.Flags().Bool("external-app", false, "leave app_state empty, for an external ABCI application")
 	create.MarkFlagsMutuallyExclusive("account", "external-app")
@@ -46,7 +47,8 @@ func newGenesisCommand() *cobra.Command {
 			if err != nil {
 				return fmt.Errorf("--validator %q: %w", text, err)
 			}
-			genesis.Validators, appState.Validators = append(genesis.Validators, validator), append(appState.Validators, description)
+			genesis.Validators = append(genesis.Validators, validator)
+			appState.Validators = append(appState.Validators, description)
 		}
 		for _, text := range *accounts {
 			account, err := parseGenesisAccount(text)
@@ -92,10 +94,13 @@ func applyGenesisEntries(ctx context.Context, genesis *chain.Genesis, entryPaths
 	return errors.Join(err, application.Close())
 }
 
-func parseGenesisValidator(text string) (validator chain.GenesisValidator, description app.GenesisValidator, err error) {
+func parseGenesisValidator(
+	text string,
+) (validator chain.GenesisValidator, description app.GenesisValidator, err error) {
 	fields := strings.Split(text, ":")
 	if len(fields) != 3 && len(fields) != 4 {
-		return validator, description, fmt.Errorf("found %d fields, expected NAME:PUBLIC_KEY:POWER[:OWNER_ADDRESS]", len(fields))
+		return validator, description, fmt.Errorf("found %d fields, expected NAME:PUBLIC_KEY:POWER[:OWNER_ADDRESS]",
+			len(fields))
 	}
 	validator.Name = fields[0]
 	if err := validator.PublicKey.UnmarshalText([]byte(fields[1])); err != nil {

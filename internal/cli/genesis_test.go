@@ -17,7 +17,9 @@ func TestGenesisCreateRefusesWhatNoNodeCouldStartFrom(t *testing.T) {
 		return root.ExecuteContext(t.Context())
 	}
 	for expected, arguments := range map[string][]string{
-		"occurs twice":         {"--validator", validator, "--account", exampleAddress + "=1", "--account", exampleAddress + "=2"},
+		"occurs twice": {
+			"--validator", validator, "--account", exampleAddress + "=1", "--account", exampleAddress + "=2",
+		},
 		"total supply exceeds": {"--validator", validator, "--account", exampleAddress + "=18446744073709551615"},
 		"at most 32 bytes":     {"--validator", strings.Repeat("a", 30) + validator},
 	} {

@@ -12,17 +12,21 @@ import (
 )
 
 func newLocalnetCommand() *cobra.Command {
-	command := &cobra.Command{Use: "localnet", Short: "Run a whole network on this machine", Example: "  haltsafe localnet up"}
+	command := &cobra.Command{
+		Use: "localnet", Short: "Run a whole network on this machine", Example: "  haltsafe localnet up",
+	}
 	client := new(control.Client)
-	command.PersistentFlags().StringVar(&client.Directory, "dir", control.GetDefaultDirectory(), "directory of the network's files")
-	command.AddCommand(newLocalnetUpCommand(client), newLocalnetStatusCommand(client), newLocalnetFaultCommand(client), &cobra.Command{
-		Use: "child PARAMETERS", Short: "Run one process of a localnet", Hidden: true, Args: cobra.ExactArgs(1),
-		RunE: func(command *cobra.Command, arguments []string) error {
-			// A profile sets its own rate, which would misweigh earlier samples.
-			runtime.MemProfileRate = 0
-			return child.Run(command.Context(), arguments[0])
-		},
-	})
+	command.PersistentFlags().StringVar(&client.Directory, "dir", control.GetDefaultDirectory(),
+		"directory of the network's files")
+	command.AddCommand(newLocalnetUpCommand(client), newLocalnetStatusCommand(client), newLocalnetFaultCommand(client),
+		&cobra.Command{
+			Use: "child PARAMETERS", Short: "Run one process of a localnet", Hidden: true, Args: cobra.ExactArgs(1),
+			RunE: func(command *cobra.Command, arguments []string) error {
+				// A profile sets its own rate, which would misweigh earlier samples.
+				runtime.MemProfileRate = 0
+				return child.Run(command.Context(), arguments[0])
+			},
+		})
 	return command
 }
 
@@ -36,11 +40,14 @@ func newLocalnetUpCommand(client *control.Client) *cobra.Command {
 		Long: "Start a network in the foreground, sized to this machine. Each node and signer replica is its own process.\n" +
 			"30% of the validators belong to one operator, with a primary, a standby and a three-site signer cluster.\n" +
 			"On exit, every process stops and the directory is removed.",
-		Example: "  haltsafe localnet up\n  haltsafe localnet up --validators 4 --duration 1m\n  haltsafe localnet up --preset jisoo",
-		Args:    cobra.NoArgs,
+		Example: "  haltsafe localnet up\n" +
+			"  haltsafe localnet up --validators 4 --duration 1m\n" +
+			"  haltsafe localnet up --preset jisoo",
+		Args: cobra.NoArgs,
 	}
 	flags := command.Flags()
-	flags.IntVar(&validatorCount, "validators", scenario.GetDefaultValidatorCount(runtime.NumCPU()), "number of validators")
+	flags.IntVar(&validatorCount, "validators", scenario.GetDefaultValidatorCount(runtime.NumCPU()),
+		"number of validators")
 	flags.StringVar(&preset, "preset", "", "take the network and load of a built-in scenario, such as jisoo or smoke")
 	flags.StringVar(&path, "scenario", "", "take the network and load of a scenario file")
 	flags.StringVar(&options.RPCAddress, "rpc", "127.0.0.1:26657", "address of the RPC and the dashboard")
@@ -64,7 +71,8 @@ func newLocalnetUpCommand(client *control.Client) *cobra.Command {
 		if err := overrides.applyTo(definition); err != nil {
 			return err
 		}
-		options.Network.Scenario, options.Network.Directory, options.Output = definition, client.Directory, command.OutOrStdout()
+		options.Network.Scenario, options.Network.Directory, options.Output = definition, client.Directory,
+			command.OutOrStdout()
 		options.Network.LogLevel = getLogLevel(command)
 		return control.Up(command.Context(), options)
 	}

@@ -14,13 +14,16 @@ func newLocalnetFaultCommand(client *control.Client) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "fault EVENT [SELECTOR...]",
 		Short: "Apply a scenario event to the running localnet, or end all faults",
-		Long: "Apply one event of the scenario format now. It lasts for --for, or until `localnet fault heal`.\n\n" +
-			"Events: kill, power_loss, pause, cut, delay, throttle, clock, slow_disk, disk_error,\n" +
-			"snapshot, restore, wipe, equivocate, misbehave, heal;\n" +
-			"with a second signer cluster, migrate, repeat_import and point; and clone, for a copy that the scenario's timeline names.\n" +
-			"Selectors: all, site:NAME, primary[:LIST], standby[:LIST], signer[:CLUSTER][@SITE], validator[:LIST], node[:LIST].",
-		Example: "  haltsafe localnet fault kill primary --for 10s\n  haltsafe localnet fault cut --a site:dc-a --b site:dc-b\n" +
-			"  haltsafe localnet fault slow_disk signer@dc-a --fsync 400ms\n  haltsafe localnet fault heal",
+		Long: "Apply one event of the scenario format now. It lasts for --for, or until `localnet fault heal`.\n" +
+			"\nEvents: kill, power_loss, pause, cut, delay, throttle, clock, slow_disk, disk_error, snapshot,\n" +
+			"restore, wipe, equivocate, misbehave, heal; with a second signer cluster, migrate, repeat_import and\n" +
+			"point; and clone, for a copy that the scenario's timeline names.\n" +
+			"Selectors: all, site:NAME, primary[:LIST], standby[:LIST], signer[:CLUSTER][@SITE],\n" +
+			"validator[:LIST], node[:LIST].",
+		Example: "  haltsafe localnet fault kill primary --for 10s\n" +
+			"  haltsafe localnet fault cut --a site:dc-a --b site:dc-b\n" +
+			"  haltsafe localnet fault slow_disk signer@dc-a --fsync 400ms\n" +
+			"  haltsafe localnet fault heal",
 		Args: cobra.MinimumNArgs(1),
 	}
 	var event scenario.Event

@@ -28,8 +28,9 @@ func newNetworkGenerateCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "generate SCENARIO HOSTS --dir DIR",
 		Short: "Write the home directories of a scenario's processes, spread over hosts",
-		Long: "Write the genesis file and the home directories. Run it on each host with the same two files: a signer's home\n" +
-			"that is copied counts as restored. Every key derives from the scenario's seed, so the network is for tests only.",
+		Long: "Write the genesis file and the home directories. Run it on each host with the same two files: a\n" +
+			"signer's home that is copied counts as restored. Every key derives from the scenario's seed, so the\n" +
+			"network is for tests only.",
 		Example: "  haltsafe network generate scenario.json hosts.json --host eu-1 --dir net --listen-ip 0.0.0.0",
 		Args:    cobra.ExactArgs(2),
 	}
@@ -70,11 +71,12 @@ func newNetworkRunCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "run --dir DIR --host NAME --start-at TIME --history-dir DIR",
 		Short: "Start and supervise one host's share of a generated network",
-		Long: "Start this host's processes now. From --start-at, which must be the same on all hosts, apply the timeline to them,\n" +
-			"and send the load if this host has it. After a crash of the host, run the same command again.\n" +
-			"Collect every host's history, and judge them together with `haltsafe scenario check`.",
-		Example: "  haltsafe network run --dir net --host eu-1 --start-at 2030-01-01T12:00:00Z --history-dir history --history eu-1.jsonl.gz",
-		Args:    cobra.NoArgs,
+		Long: "Start this host's processes now. From --start-at, which must be the same on all hosts, apply the\n" +
+			"timeline to them, and send the load if this host has it. After a crash of the host, run the same\n" +
+			"command again. Collect every host's history, and judge them together with `haltsafe scenario check`.",
+		Example: "  haltsafe network run --dir net --host eu-1 --start-at 2030-01-01T12:00:00Z --history-dir history " +
+			"--history eu-1.jsonl.gz",
+		Args: cobra.NoArgs,
 	}
 	flags := command.Flags()
 	addRequiredFlag(command, &options.Network.Directory, "dir", "output directory of network generate")

@@ -12,7 +12,9 @@ import (
 )
 
 func newNodeCommand() *cobra.Command {
-	command := &cobra.Command{Use: "node", Short: "Create, run and inspect a node", Example: "  haltsafe node start --home node1"}
+	command := &cobra.Command{
+		Use: "node", Short: "Create, run and inspect a node", Example: "  haltsafe node start --home node1",
+	}
 	command.AddCommand(newNodeInitCommand(), newNodeStartCommand(), newNodeAddressCommand(), newNodeStatusCommand())
 	return command
 }
@@ -69,16 +71,23 @@ func newNodeInitCommand() *cobra.Command {
 			return err
 		}
 		if *asJSON {
-			return printJSON(command, map[string]any{"home": *home, "chain_id": genesis.ChainID, "genesis_hash": hash, "peer_address": address})
+			return printJSON(command, map[string]any{
+				"home": *home, "chain_id": genesis.ChainID, "genesis_hash": hash, "peer_address": address,
+			})
 		}
-		_, err = fmt.Fprintf(command.OutOrStdout(), "home:          %s\nchain:         %s\ngenesis hash:  %v\npeer address:  %s\n", *home, genesis.ChainID, hash, address)
+		_, err = fmt.Fprintf(command.OutOrStdout(),
+			"home:          %s\nchain:         %s\ngenesis hash:  %v\npeer address:  %s\n", *home, genesis.ChainID, hash,
+			address)
 		return err
 	}
 	return command
 }
 
 func newNodeStartCommand() *cobra.Command {
-	command := &cobra.Command{Use: "start", Short: "Run a node in the foreground", Example: "  haltsafe node start --home node1", Args: cobra.NoArgs}
+	command := &cobra.Command{
+		Use: "start", Short: "Run a node in the foreground", Example: "  haltsafe node start --home node1",
+		Args: cobra.NoArgs,
+	}
 	home := addNodeHomeFlag(command)
 	haltHeight := command.Flags().Int64("halt-height", 0, "the last height to commit; overrides halt_height of node.toml")
 	command.RunE = func(command *cobra.Command, _ []string) error {

@@ -32,10 +32,10 @@ func addNodeFlags(command *cobra.Command) nodeFlags {
 	}
 }
 
-func (flags nodeFlags) callNode(command *cobra.Command, run func(context.Context, *client.Client) error) error {
-	ctx, cancel := context.WithTimeout(command.Context(), *flags.timeout)
+func (f nodeFlags) callNode(command *cobra.Command, run func(context.Context, *client.Client) error) error {
+	ctx, cancel := context.WithTimeout(command.Context(), *f.timeout)
 	defer cancel()
-	return run(ctx, client.New(*flags.url))
+	return run(ctx, client.New(*f.url))
 }
 
 func newQueryCommand() *cobra.Command {

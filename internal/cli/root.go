@@ -42,7 +42,8 @@ func newRootCommand() *cobra.Command {
 	root.PersistentFlags().StringVar(&format, "log-format", "text", "text or json")
 	root.AddCommand(
 		newLocalnetCommand(), newScenarioCommand(), newNetworkCommand(), newSimulateCommand(), newBenchCommand(),
-		newGenesisCommand(), newNodeCommand(), newSignerCommand(), newKeyCommand(), newTxCommand(), newQueryCommand(), newVersionCommand(),
+		newGenesisCommand(), newNodeCommand(), newSignerCommand(), newKeyCommand(), newTxCommand(), newQueryCommand(),
+		newVersionCommand(),
 	)
 	root.SetFlagErrorFunc(addUsageHint)
 	configureArgumentChecks(root)

@@ -30,7 +30,9 @@ func TestMisspelledCommandsAndValuesFail(t *testing.T) {
 		"usage: haltsafe tx transfer RECIPIENT AMOUNT": {"tx", "transfer", exampleAddress},
 		"see `haltsafe version --help`":                {"version", "--jsno"},
 		"--log-level":                                  {"version", "--log-level", "loud"},
-		"found 2 fields":                               {"genesis", "create", t.TempDir() + "/genesis.json", "--chain-id", "demo", "--validator", "alice:10"},
+		"found 2 fields": {
+			"genesis", "create", t.TempDir() + "/genesis.json", "--chain-id", "demo", "--validator", "alice:10",
+		},
 	} {
 		root := newRootCommand()
 		root.SetOut(io.Discard)

@@ -26,7 +26,8 @@ func newScenarioRunCommand() *cobra.Command {
 		Use:   "run FILE",
 		Short: "Run a scenario, check the promises and print a report",
 		Long:  "Run a scenario. Progress goes to standard error. The exit code is 0 only if every check holds.",
-		Example: "  haltsafe scenario run scenarios/smoke.json\n  haltsafe scenario run scenarios/jisoo.json --json --history history.jsonl\n" +
+		Example: "  haltsafe scenario run scenarios/smoke.json\n" +
+			"  haltsafe scenario run scenarios/jisoo.json --json --history history.jsonl\n" +
 			"  haltsafe scenario run scenarios/steady.json --dir run --keep --profile node:7 --profile signer",
 		Args: cobra.ExactArgs(1),
 	}

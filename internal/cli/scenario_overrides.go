@@ -24,20 +24,20 @@ func addScenarioOverrideFlags(command *cobra.Command) scenarioOverrides {
 }
 
 // readScenario returns the scenario in the file at path, with the overrides applied.
-func (overrides scenarioOverrides) readScenario(path string) (*scenario.Scenario, error) {
+func (o scenarioOverrides) readScenario(path string) (*scenario.Scenario, error) {
 	definition, err := scenario.Read(path)
 	if err != nil {
 		return nil, err
 	}
-	return definition, overrides.applyTo(definition)
+	return definition, o.applyTo(definition)
 }
 
-func (overrides scenarioOverrides) applyTo(definition *scenario.Scenario) error {
-	if overrides.flags.Changed("seed") {
-		definition.Seed = *overrides.seed
+func (o scenarioOverrides) applyTo(definition *scenario.Scenario) error {
+	if o.flags.Changed("seed") {
+		definition.Seed = *o.seed
 	}
-	if overrides.flags.Changed("tx-per-s") {
-		definition.Transactions.PerSecond = *overrides.rate
+	if o.flags.Changed("tx-per-s") {
+		definition.Transactions.PerSecond = *o.rate
 	}
 	return definition.Validate()
 }

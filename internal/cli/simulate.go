@@ -28,8 +28,9 @@ func newSimulateCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "simulate",
 		Short: "Run consensus and the signer through random faults, deterministically",
-		Long: "Each seed builds a network of the production state machines on a virtual clock, injects faults, checks safety at\n" +
-			"every signature and decision, and requires recovery afterwards. The same binary and seed give the same run.",
+		Long: "Each seed builds a network of the production state machines on a virtual clock, injects faults,\n" +
+			"checks safety at every signature and decision, and requires recovery afterwards. The same binary and\n" +
+			"seed give the same run.",
 		Example: "  haltsafe simulate --seeds 1000\n  haltsafe simulate --first-seed 417 --seeds 1 --trace",
 		Args:    cobra.NoArgs,
 	}
@@ -47,7 +48,8 @@ func newSimulateCommand() *cobra.Command {
 		}
 		switch {
 		case *seedCount == 0 || *seedCount-1 > math.MaxUint64-*firstSeed:
-			return fmt.Errorf("--seeds is %d from --first-seed %d, expected at least 1 and a last seed below 2^64", *seedCount, *firstSeed)
+			return fmt.Errorf("--seeds is %d from --first-seed %d, expected at least 1 and a last seed below 2^64", *seedCount,
+				*firstSeed)
 		case *workerCount < 1:
 			return fmt.Errorf("--workers is %d, expected at least 1", *workerCount)
 		case options.ValidatorCount < 0 || options.ValidatorCount > maxSimulatedValidators:
@@ -59,12 +61,13 @@ func newSimulateCommand() *cobra.Command {
 			defer debug.SetGCPercent(debug.SetGCPercent(simulationGCPercent))
 		}
 		lastProgress := time.Now()
-		report := simulator.Sweep(command.Context(), *firstSeed, *seedCount, *workerCount, options, func(_ simulator.Result, report *simulator.Report) {
-			if time.Since(lastProgress) > 10*time.Second {
-				lastProgress = time.Now()
-				command.PrintErrf("%d of %d seeds, %d failed\n", report.SeedCount, *seedCount, report.FailureCount)
-			}
-		})
+		report := simulator.Sweep(command.Context(), *firstSeed, *seedCount, *workerCount, options,
+			func(_ simulator.Result, report *simulator.Report) {
+				if time.Since(lastProgress) > 10*time.Second {
+					lastProgress = time.Now()
+					command.PrintErrf("%d of %d seeds, %d failed\n", report.SeedCount, *seedCount, report.FailureCount)
+				}
+			})
 		if *asJSON {
 			return errors.Join(printJSON(command, report), judgeSimulation(report, *seedCount))
 		}

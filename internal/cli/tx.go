@@ -15,9 +15,10 @@ import (
 
 func newTxCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:     "tx",
-		Short:   "Sign and send transactions",
-		Example: "  haltsafe tx keygen --key-file account.json\n  haltsafe tx transfer " + exampleAddress + " 100 --key-file account.json",
+		Use:   "tx",
+		Short: "Sign and send transactions",
+		Example: "  haltsafe tx keygen --key-file account.json\n  haltsafe tx transfer " +
+			exampleAddress + " 100 --key-file account.json",
 	}
 	command.AddCommand(newKeygenCommand(), newAddressCommand(), newBroadcastCommand())
 	command.AddCommand(newOperationCommands()...)
@@ -40,12 +41,8 @@ func newOperationCommand(
 	if strings.HasSuffix(use, "...") {
 		command.Args = cobra.MinimumNArgs(1)
 	}
-	sender, getKeyPath := &operationSender{
-		submitFlags: addSubmitFlags(command),
-		command:     command,
-	}, addKeyFileFlag(
-		command,
-	)
+	sender := &operationSender{submitFlags: addSubmitFlags(command), command: command}
+	getKeyPath := addKeyFileFlag(command)
 	flags := command.Flags()
 	flags.Uint64Var(&sender.fee, "fee", 0, "the fee (default: the lowest that the chain accepts)")
 	flags.Uint64Var(&sender.nonce, "nonce", 0, "the nonce (default: the account's next committed one)")
@@ -172,22 +169,18 @@ type submitFlags struct {
 func addSubmitFlags(command *cobra.Command) submitFlags {
 	return submitFlags{
 		addNodeFlags(command),
-		command.Flags().Bool(
-			"no-wait",
-			false,
-			"return once the node has accepted the transaction, before it is committed",
-		),
+		command.Flags().Bool("no-wait", false, "return once the node has accepted the transaction, before it is committed"),
 	}
 }
 
-func (flags submitFlags) sendTransaction(command *cobra.Command, signed []byte) error {
-	return flags.node.callNode(command, func(ctx context.Context, node *client.Client) error {
+func (f submitFlags) sendTransaction(command *cobra.Command, signed []byte) error {
+	return f.node.callNode(command, func(ctx context.Context, node *client.Client) error {
 		send := node.Commit
-		if *flags.noWait {
+		if *f.noWait {
 			send = node.Broadcast
 		}
 		receipt, err := send(ctx, signed)
-		return printReceipt(command, *flags.node.asJSON, receipt, signed, err)
+		return printReceipt(command, *f.node.asJSON, receipt, signed, err)
 	})
 }
 
@@ -195,9 +188,7 @@ func (flags submitFlags) sendTransaction(command *cobra.Command, signed []byte) 
 func printReceipt(command *cobra.Command, asJSON bool, receipt client.Receipt, signed []byte, resultErr error) error {
 	retry := "\nDo not sign it again with another nonce, which could pay twice."
 	if signed != nil {
-		retry += " To get its result, run at any node:\n  haltsafe tx broadcast " + base64.StdEncoding.EncodeToString(
-			signed,
-		)
+		retry += " To get its result, run at any node:\n  haltsafe tx broadcast " + base64.StdEncoding.EncodeToString(signed)
 	}
 	status, text := "committed", ""
 	rejection, isRejected := errors.AsType[*client.RejectionError](resultErr)

@@ -38,7 +38,9 @@ func loadAccountKey(getPath func() (string, error)) (*client.Key, error) {
 
 // newKeyFileCommand returns a command that prints the address which run returns for the key file.
 func newKeyFileCommand(name, short string, run func(path string) (client.Address, error)) *cobra.Command {
-	command := &cobra.Command{Use: name, Short: short, Example: "  haltsafe tx " + name + " --key-file account.json", Args: cobra.NoArgs}
+	command := &cobra.Command{
+		Use: name, Short: short, Example: "  haltsafe tx " + name + " --key-file account.json", Args: cobra.NoArgs,
+	}
 	getPath, asJSON := addKeyFileFlag(command), addJSONFlag(command)
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		path, err := getPath()
@@ -56,18 +58,19 @@ func newKeyFileCommand(name, short string, run func(path string) (client.Address
 
 func newKeygenCommand() *cobra.Command {
 	var isUnencrypted bool
-	command := newKeyFileCommand("keygen", "Create an account key and print its address", func(path string) (client.Address, error) {
-		var recipient age.Recipient
-		if !isUnencrypted {
-			secret, err := keystore.ReadSecret(true)
-			if err != nil {
-				return client.Address{}, fmt.Errorf("%w (a test key can use --unencrypted)", err)
+	command := newKeyFileCommand("keygen", "Create an account key and print its address",
+		func(path string) (client.Address, error) {
+			var recipient age.Recipient
+			if !isUnencrypted {
+				secret, err := keystore.ReadSecret(true)
+				if err != nil {
+					return client.Address{}, fmt.Errorf("%w (a test key can use --unencrypted)", err)
+				}
+				recipient = secret.Recipient()
 			}
-			recipient = secret.Recipient()
-		}
-		key := client.GenerateKey()
-		return key.Address(), key.Save(path, recipient)
-	})
+			key := client.GenerateKey()
+			return key.Address(), key.Save(path, recipient)
+		})
 	command.Flags().BoolVar(&isUnencrypted, "unencrypted", false, "store the key without a passphrase")
 	return command
 }

@@ -25,17 +25,20 @@ func newOperationCommands() []*cobra.Command {
 		newCreateValidatorCommand(),
 		newAmountCommand("delegate VALIDATOR AMOUNT", "Stake tokens with a validator", client.NewDelegate),
 		newAmountCommand("undelegate VALIDATOR AMOUNT", "Start unbonding staked tokens", client.NewUndelegate),
-		newTargetCommand("withdraw-rewards VALIDATOR...", "Collect a delegation's rewards and the owner's commission", client.NewWithdrawRewards),
-		newTargetCommand("unjail VALIDATOR...", "Return a validator that was jailed for downtime to the set", client.NewUnjail),
+		newTargetCommand("withdraw-rewards VALIDATOR...", "Collect a delegation's rewards and the owner's commission",
+			client.NewWithdrawRewards),
+		newTargetCommand("unjail VALIDATOR...", "Return a validator that was jailed for downtime to the set",
+			client.NewUnjail),
 	}
 }
 
 func newAmountCommand(use, short string, build func(client.Address, uint64) client.Transaction) *cobra.Command {
-	return newOperationCommand(use, short, exampleAddress+" 1000000", func(arguments []string) (client.Transaction, error) {
-		target, addressErr := client.ParseAddress(arguments[0])
-		amount, amountErr := parseAmount(arguments[1])
-		return build(target, amount), errors.Join(addressErr, amountErr)
-	})
+	return newOperationCommand(use, short, exampleAddress+" 1000000",
+		func(arguments []string) (client.Transaction, error) {
+			target, addressErr := client.ParseAddress(arguments[0])
+			amount, amountErr := parseAmount(arguments[1])
+			return build(target, amount), errors.Join(addressErr, amountErr)
+		})
 }
 
 func newTargetCommand(use, short string, build func(client.Address) client.Transaction) *cobra.Command {
@@ -61,7 +64,8 @@ func newCreateValidatorCommand() *cobra.Command {
 			}
 			return client.NewCreateValidator(consensusKey, proof[:], name, basisPoints, amount)
 		})
-	addRequiredFlag(command, &proofText, "proof", "the output of 'haltsafe key prove' for this key and the sender's address")
+	addRequiredFlag(command, &proofText, "proof",
+		"the output of 'haltsafe key prove' for this key and the sender's address")
 	command.Flags().StringVar(&name, "name", "", "the display name, at most 32 bytes")
 	command.Flags().StringVar(&commission, "commission", "10%", "the owner's share of the rewards")
 	return command
@@ -89,7 +93,8 @@ func parseConsensusKey(text string) ([]byte, error) {
 func parseCommission(text string) (basisPoints uint16, err error) {
 	number, hasSign := strings.CutSuffix(text, "%")
 	if percent, isNumber := new(big.Rat).SetString(number); hasSign && isNumber {
-		if scaled, err := strconv.ParseUint(percent.Mul(percent, big.NewRat(100, 1)).RatString(), 10, 16); err == nil && scaled <= 10_000 {
+		if scaled, err := strconv.ParseUint(percent.Mul(percent, big.NewRat(100, 1)).RatString(), 10, 16); err == nil &&
+			scaled <= 10_000 {
 			return uint16(scaled), nil
 		}
 	}

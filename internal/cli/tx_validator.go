@@ -35,6 +35,7 @@ func newOwnerCommands() []*cobra.Command {
 			}
 			return client.NewRotateKey(validator, [32]byte(key), proof), nil
 		})
-	addRequiredFlag(rotateKey, &proofText, "proof", "the output of 'haltsafe key prove' for the new key and the sender's address")
+	addRequiredFlag(rotateKey, &proofText, "proof",
+		"the output of 'haltsafe key prove' for the new key and the sender's address")
 	return []*cobra.Command{setCommission, setOwner, rotateKey}
 }

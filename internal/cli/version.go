@@ -10,7 +10,9 @@ import (
 )
 
 func newVersionCommand() *cobra.Command {
-	command := &cobra.Command{Use: "version", Short: "Print the version", Example: "  haltsafe version --json", Args: cobra.NoArgs}
+	command := &cobra.Command{
+		Use: "version", Short: "Print the version", Example: "  haltsafe version --json", Args: cobra.NoArgs,
+	}
 	asJSON := addJSONFlag(command)
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		target := runtime.GOOS + "/" + runtime.GOARCH

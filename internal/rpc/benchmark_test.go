@@ -18,8 +18,9 @@ func BenchmarkQuery(b *testing.B) {
 		node.commitBlock(transfers)
 		node.commitEmptyBlocks(1)
 		for _, query := range [][2]string{
-			{"status", ""}, {"block", "height=101"}, {"block_results", "height=101"}, {"compact_block", "height=101"}, {"commit", "height=101"},
-			{"validators", "height=101&per_page=100"}, {"blockchain", ""}, {"signing_history", "all=true"}, {"consensus_state", ""},
+			{"status", ""}, {"block", "height=101"}, {"block_results", "height=101"}, {"compact_block", "height=101"},
+			{"commit", "height=101"}, {"validators", "height=101&per_page=100"}, {"blockchain", ""},
+			{"signing_history", "all=true"}, {"consensus_state", ""},
 			{"tx", fmt.Sprintf("hash=0x%x", sha256.Sum256(transfers[5]))}, {"tx_search", "query=tx.height%3D101&prove=true"},
 		} {
 			b.Run(fmt.Sprintf("%s/transactions=%d", query[0], transactionCount), func(b *testing.B) {

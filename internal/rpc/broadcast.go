@@ -42,11 +42,11 @@ type (
 // eight times its size in memory. Base64 has no commas.
 type transactionBatch [][]byte
 
-func (batch *transactionBatch) UnmarshalJSON(data []byte) error {
+func (b *transactionBatch) UnmarshalJSON(data []byte) error {
 	if count := bytes.Count(data, []byte(",")) + 1; count > rpcclient.MaxBatchTransactions {
 		return fmt.Errorf("txs has %d transactions, limit is %d", count, rpcclient.MaxBatchTransactions)
 	}
-	return json.Unmarshal(data, (*[][]byte)(batch))
+	return json.Unmarshal(data, (*[][]byte)(b))
 }
 
 // submitBatch returns once the admitted transactions would survive the failure of this node.

@@ -61,11 +61,8 @@ func (s *Server) getConsensusState(*jsonrpc.Call, noParams) (json.RawMessage, er
 	validators, height := status.State.Validators, status.State.Height+1
 	votes := roundVotes{Round: status.Round}
 	votes.Prevotes, votes.PrevotesBitArray = describeVotes(status, status.Prevotes, "SIGNED_MSG_TYPE_PREVOTE(Prevote)")
-	votes.Precommits, votes.PrecommitsBitArray = describeVotes(
-		status,
-		status.Precommits,
-		"SIGNED_MSG_TYPE_PRECOMMIT(Precommit)",
-	)
+	votes.Precommits, votes.PrecommitsBitArray = describeVotes(status, status.Precommits,
+		"SIGNED_MSG_TYPE_PRECOMMIT(Precommit)")
 	// Monitors index this list by round, so earlier rounds have empty entries.
 	rounds := make([]roundVotes, status.Round+1)
 	for round := range rounds {
@@ -88,7 +85,9 @@ func getCometStep(status Status) int {
 	if status.Decided {
 		return 8
 	}
-	return [...]int{chain.StepNone: 1, chain.StepProposal: 3, chain.StepPrevote: 4, chain.StepPrecommit: 6, chain.StepSkip: 6}[status.Step]
+	return [...]int{
+		chain.StepNone: 1, chain.StepProposal: 3, chain.StepPrevote: 4, chain.StepPrecommit: 6, chain.StepSkip: 6,
+	}[status.Step]
 }
 
 // describeVotes follows the text of CometBFT's VoteSet, without the block hash and signature of each vote.
@@ -99,27 +98,15 @@ func describeVotes(status Status, voters chain.Bitmap, voteType string) (votes [
 		vote, bit := "nil-Vote", '_'
 		if voters.Has(index) {
 			address := validators.At(index).Address
-			vote, bit = fmt.Sprintf(
-				"Vote{%d:%X %d/%02d/%s}",
-				index,
-				address[:6],
-				status.State.Height+1,
-				status.Round,
-				voteType,
-			), 'x'
+			vote = fmt.Sprintf("Vote{%d:%X %d/%02d/%s}", index, address[:6], status.State.Height+1, status.Round, voteType)
+			bit = 'x'
 		}
 		votes = append(votes, vote)
 		bits.WriteRune(bit)
 	}
 	power, total := validators.SumPower(voters), validators.TotalPower()
-	return votes, fmt.Sprintf(
-		"BA{%d:%s} %d/%d = %.2f",
-		validators.Len(),
-		bits.String(),
-		power,
-		total,
-		float64(power)/float64(total),
-	)
+	return votes, fmt.Sprintf("BA{%d:%s} %d/%d = %.2f", validators.Len(), bits.String(), power, total,
+		float64(power)/float64(total))
 }
 
 func (s *Server) broadcastEvidence(_ *jsonrpc.Call, params evidenceParams) (*coretypes.ResultBroadcastEvidence, error) {

@@ -44,11 +44,7 @@ type eventFilter struct {
 
 func (s *Server) parseFilter(text string) (*eventFilter, error) {
 	if len(text) > maxQueryLength {
-		return nil, fmt.Errorf(
-			"maximum query length exceeded: query has %d bytes, limit is %d",
-			len(text),
-			maxQueryLength,
-		)
+		return nil, fmt.Errorf("maximum query length exceeded: query has %d bytes, limit is %d", len(text), maxQueryLength)
 	}
 	filter := &eventFilter{}
 	conditions, err := syntax.Parse(text)
@@ -156,8 +152,8 @@ func newEvent(eventType string, applicationEvents []abci.Event, encodeData func(
 	return created
 }
 
-func (current *event) addAttribute(key, value string) {
-	current.attributes[key] = append(current.attributes[key], value)
+func (e *event) addAttribute(key, value string) {
+	e.attributes[key] = append(e.attributes[key], value)
 }
 
 func deferEncoding(data cmttypes.TMEventData) func() ([]byte, error) {
@@ -184,11 +180,8 @@ func (v *blockView) listBlockEvents() []*event {
 	for _, evidence := range v.Evidence {
 		events = append(
 			events,
-			newEvent(
-				cmttypes.EventNewEvidence,
-				nil,
-				deferEncoding(cmttypes.EventDataNewEvidence{Height: height, Evidence: evidence}),
-			),
+			newEvent(cmttypes.EventNewEvidence, nil,
+				deferEncoding(cmttypes.EventDataNewEvidence{Height: height, Evidence: evidence})),
 		)
 	}
 	if len(results.ValidatorUpdates) > 0 {

@@ -78,7 +78,8 @@ func TestQueryWithoutProofIsAnError(t *testing.T) {
 func TestEventConditionMatchesOrIsRefused(t *testing.T) {
 	node := startTestNode(t, 1)
 	socket := node.subscribe(fmt.Sprintf("transfer.recipient='%v'", transaction.Address{1}))
-	require.Contains(t, socket.callMethod("subscribe", "message.sender='A'"), `no event has the attribute "message.sender"`)
+	require.Contains(t, socket.callMethod("subscribe", "message.sender='A'"),
+		`no event has the attribute "message.sender"`)
 	require.Contains(t, socket.callMethod("subscribe", "fee.sender='"+strings.Repeat("a", 40)+"'"), "uppercase")
 	transfers := node.signTransfers(1)
 	node.commitBlock(transfers)
@@ -102,7 +103,9 @@ func TestIdleClientsDisplaceNeitherHealthCheckNorSubscriber(t *testing.T) {
 	for range 7 {
 		node.dialSocket()
 	}
-	for _, sent := range []string{"", "GET /healthz HTTP/1.1\r\nHost: node\r\n\r\n", "POST / HTTP/1.1\r\nHost: node\r\nContent-Length: 9\r\n\r\n"} {
+	for _, sent := range []string{
+		"", "GET /healthz HTTP/1.1\r\nHost: node\r\n\r\n", "POST / HTTP/1.1\r\nHost: node\r\nContent-Length: 9\r\n\r\n",
+	} {
 		for range 20 {
 			idle, err := net.Dial("tcp", strings.TrimPrefix(node.url, "http://"))
 			require.NoError(t, err)

@@ -66,7 +66,8 @@ func newTestChain(t testing.TB, validatorCount int) *chaintest.Chain {
 		validator := &testChain.Genesis.Validators[index]
 		replicaKey, _ := chaintest.NewKey("replica")
 		validator.Claim = &chain.Claim{
-			Validator: validator.PublicKey, Sequence: 1, ClusterID: sha256.Sum256(fmt.Append(nil, index/2)), Members: []chain.ClaimMember{{ReplicaKey: replicaKey}},
+			Validator: validator.PublicKey, Sequence: 1, ClusterID: sha256.Sum256(fmt.Append(nil, index/2)),
+			Members: []chain.ClaimMember{{ReplicaKey: replicaKey}},
 		}
 	}
 	appState := app.NewGenesisState()
@@ -118,7 +119,9 @@ func startTestNode(t testing.TB, validatorCount int, edits ...func(*Config)) *te
 	require.NoError(t, config.Validate())
 	registry.MustRegister(collectors.NewGoCollector())
 	node.server = NewServer(config, Backend{
-		Node:    NodeInfo{ID: host.ID().String(), Moniker: "test", Version: "v1", PublicKey: &node.Genesis.Validators[0].PublicKey},
+		Node: NodeInfo{
+			ID: host.ID().String(), Moniker: "test", Version: "v1", PublicKey: &node.Genesis.Validators[0].PublicKey,
+		},
 		Genesis: node.Genesis, ReadGenesis: readGenesis,
 		GetStatus: node.getStatus, GetState: func() *chain.State { return node.getStatus().State },
 		GetProgress: func() core.Status { return node.getStatus().Status },
@@ -136,78 +139,81 @@ func startTestNode(t testing.TB, validatorCount int, edits ...func(*Config)) *te
 	return node
 }
 
-func (node *testNode) getStatus() Status {
-	node.statusMutex.Lock()
-	defer node.statusMutex.Unlock()
-	return node.status
+func (n *testNode) getStatus() Status {
+	n.statusMutex.Lock()
+	defer n.statusMutex.Unlock()
+	return n.status
 }
 
-func (node *testNode) editStatus(edit func(*Status)) {
-	node.statusMutex.Lock()
-	defer node.statusMutex.Unlock()
-	edit(&node.status)
+func (n *testNode) editStatus(edit func(*Status)) {
+	n.statusMutex.Lock()
+	defer n.statusMutex.Unlock()
+	edit(&n.status)
 }
 
 // signTransfers returns count valid 200-byte transfers with the next nonces.
-func (node *testNode) signTransfers(count int) [][]byte {
+func (n *testNode) signTransfers(count int) [][]byte {
 	transfers := make([][]byte, count)
 	for index := range transfers {
 		transfer := transaction.Transaction{
-			Kind: transaction.KindTransfer, Nonce: node.nonce, Fee: 1000, Target: transaction.Address{1}, Amount: 5, Memo: make([]byte, 200-transaction.TransferSize),
+			Kind: transaction.KindTransfer, Nonce: n.nonce, Fee: 1000, Target: transaction.Address{1}, Amount: 5,
+			Memo: make([]byte, 200-transaction.TransferSize),
 		}
 		transfers[index] = transfer.Sign(transaction.NewDomain(chaintest.ChainID), senderPrivateKey)
-		node.nonce++
+		n.nonce++
 	}
 	return transfers
 }
 
 // commitBlock commits transactions with the precommits of signerIndexes, or of all validators.
-func (node *testNode) commitBlock(transactions [][]byte, signerIndexes ...int) *chain.Block {
-	node.t.Helper()
-	state := node.executor.State()
-	block, err := node.executor.BuildBlock(node.t.Context(), execution.BuildRequest{
+func (n *testNode) commitBlock(transactions [][]byte, signerIndexes ...int) *chain.Block {
+	n.t.Helper()
+	state := n.executor.State()
+	block, err := n.executor.BuildBlock(n.t.Context(), execution.BuildRequest{
 		Height: state.Height + 1, Now: time.Now(), Proposer: state.Validators.At(state.Validators.ProposerAt(0)).Address,
-		LastCommit: node.executor.LastCommit(), Transactions: transactions,
+		LastCommit: n.executor.LastCommit(), Transactions: transactions,
 	})
-	require.NoError(node.t, err)
+	require.NoError(n.t, err)
 	encoded, err := block.Encode()
-	require.NoError(node.t, err)
-	id := chain.BlockID{Hash: block.Hash(), PartsHash: sha256.Sum256(encoded), PartCount: 1, Time: block.Header.Time.UnixNano()}
+	require.NoError(n.t, err)
+	id := chain.BlockID{
+		Hash: block.Hash(), PartsHash: sha256.Sum256(encoded), PartCount: 1, Time: block.Header.Time.UnixNano(),
+	}
 	precommit := chain.Message{Position: chain.Position{Height: state.Height + 1, Step: chain.StepPrecommit}, Block: id}
-	require.NoError(node.t, node.executor.ApplyBlock(node.t.Context(), execution.Decision{
-		Block: block, ID: id, Encoded: encoded, Commit: node.SignGroup(state.Validators, precommit, signerIndexes...),
+	require.NoError(n.t, n.executor.ApplyBlock(n.t.Context(), execution.Decision{
+		Block: block, ID: id, Encoded: encoded, Commit: n.SignGroup(state.Validators, precommit, signerIndexes...),
 	}))
 	return block
 }
 
-func (node *testNode) commitEmptyBlocks(count int) {
+func (n *testNode) commitEmptyBlocks(count int) {
 	for range count {
-		node.commitBlock(nil)
+		n.commitBlock(nil)
 	}
 }
 
 // sendRequest posts body to path, or gets path if body is empty.
-func (node *testNode) sendRequest(path, body string) (httpStatus int, responseBody string) {
-	node.t.Helper()
+func (n *testNode) sendRequest(path, body string) (httpStatus int, responseBody string) {
+	n.t.Helper()
 	method := http.MethodPost
 	if body == "" {
 		method = http.MethodGet
 	}
-	request, err := http.NewRequestWithContext(node.t.Context(), method, node.url+path, strings.NewReader(body))
-	require.NoError(node.t, err)
+	request, err := http.NewRequestWithContext(n.t.Context(), method, n.url+path, strings.NewReader(body))
+	require.NoError(n.t, err)
 	response, err := http.DefaultClient.Do(request)
-	require.NoError(node.t, err)
+	require.NoError(n.t, err)
 	defer response.Body.Close()
 	var content strings.Builder
 	_, err = io.Copy(&content, response.Body)
-	require.NoError(node.t, err)
+	require.NoError(n.t, err)
 	return response.StatusCode, content.String()
 }
 
 // loadResultsWithEvents returns the stored results of block, with the events that the application derives.
-func (node *testNode) loadResultsWithEvents(block *chain.Block) *abci.ResponseFinalizeBlock {
-	response, err := node.store.LoadResults(block.Header.Height)
-	require.NoError(node.t, err)
+func (n *testNode) loadResultsWithEvents(block *chain.Block) *abci.ResponseFinalizeBlock {
+	response, err := n.store.LoadResults(block.Header.Height)
+	require.NoError(n.t, err)
 	for index, result := range response.TxResults {
 		response.TxResults[index] = new(*result)
 		response.TxResults[index].Events = new(app.Application).DeriveEvents(block.Transactions[index], result.Code)

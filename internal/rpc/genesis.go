@@ -31,14 +31,14 @@ type genesisDocuments struct {
 	comet, native []byte
 }
 
-func (documents *genesisDocuments) loadEncoding(
+func (d *genesisDocuments) loadEncoding(
 	cached *[]byte,
 	encode func(*chain.Genesis) ([]byte, error),
 ) ([]byte, error) {
-	documents.mutex.Lock()
-	defer documents.mutex.Unlock()
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
 	if *cached == nil {
-		genesis, err := documents.read()
+		genesis, err := d.read()
 		if err == nil {
 			*cached, err = encode(genesis)
 		}
@@ -72,8 +72,8 @@ func encodeCometGenesis(genesis *chain.Genesis) ([]byte, error) {
 	return cmtjson.Marshal(document)
 }
 
-func (documents *genesisDocuments) getDocument(*jsonrpc.Call, noParams) (json.RawMessage, error) {
-	encoded, err := documents.loadEncoding(&documents.comet, encodeCometGenesis)
+func (d *genesisDocuments) getDocument(*jsonrpc.Call, noParams) (json.RawMessage, error) {
+	encoded, err := d.loadEncoding(&d.comet, encodeCometGenesis)
 	if err != nil {
 		return nil, err
 	}
@@ -83,11 +83,11 @@ func (documents *genesisDocuments) getDocument(*jsonrpc.Call, noParams) (json.Ra
 	return encodeObject(member{"genesis", json.RawMessage(encoded)})
 }
 
-func (documents *genesisDocuments) getChunk(
+func (d *genesisDocuments) getChunk(
 	_ *jsonrpc.Call,
 	params chunkParams,
 ) (*coretypes.ResultGenesisChunk, error) {
-	encoded, err := documents.loadEncoding(&documents.comet, encodeCometGenesis)
+	encoded, err := d.loadEncoding(&d.comet, encodeCometGenesis)
 	if err != nil {
 		return nil, err
 	}
@@ -101,11 +101,10 @@ func (documents *genesisDocuments) getChunk(
 }
 
 // handleDownload serves the genesis in Haltsafe's own format, from which a new node starts.
-func (documents *genesisDocuments) handleDownload(writer http.ResponseWriter, _ *http.Request) {
-	encoded, err := documents.loadEncoding(
-		&documents.native,
-		func(genesis *chain.Genesis) ([]byte, error) { return json.Marshal(genesis) },
-	)
+func (d *genesisDocuments) handleDownload(writer http.ResponseWriter, _ *http.Request) {
+	encoded, err := d.loadEncoding(&d.native, func(genesis *chain.Genesis) ([]byte, error) {
+		return json.Marshal(genesis)
+	})
 	if err != nil {
 		http.Error(writer, err.Error(), http.StatusInternalServerError)
 		return

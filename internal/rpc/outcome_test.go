@@ -16,13 +16,13 @@ import (
 	"github.com/haltsafe/haltsafe/internal/store"
 )
 
-func (node *testNode) requireOutcome(signed []byte, sinceHeight int64, status rpcclient.OutcomeStatus, log string) {
-	node.t.Helper()
-	outcome, err := node.client.GetOutcome(node.t.Context(), signed, sinceHeight)
-	require.NoError(node.t, err)
-	require.Equal(node.t, status, outcome.Status)
-	require.Contains(node.t, outcome.Log, log)
-	require.Equal(node.t, node.store.Height(), outcome.LastHeight)
+func (n *testNode) requireOutcome(signed []byte, sinceHeight int64, status rpcclient.OutcomeStatus, log string) {
+	n.t.Helper()
+	outcome, err := n.client.GetOutcome(n.t.Context(), signed, sinceHeight)
+	require.NoError(n.t, err)
+	require.Equal(n.t, status, outcome.Status)
+	require.Contains(n.t, outcome.Log, log)
+	require.Equal(n.t, n.store.Height(), outcome.LastHeight)
 }
 
 func TestOutcomeIsFinalOnlyWithProof(t *testing.T) {
@@ -102,7 +102,9 @@ func TestIsolatedNodeAnswersOnlyForGivenHeight(t *testing.T) {
 	node := startTestNode(t, 4)
 	node.commitEmptyBlocks(2)
 	node.editStatus(func(status *Status) { status.IsHalted, status.MayBeIsolated = true, true })
-	for _, path := range []string{"/abci_query?path=/supply", "/abci_info", "/blockchain", "/tx_status?tx=0x00", "/readyz"} {
+	for _, path := range []string{
+		"/abci_query?path=/supply", "/abci_info", "/blockchain", "/tx_status?tx=0x00", "/readyz",
+	} {
 		httpStatus, body := node.sendRequest(path, "")
 		require.Equal(t, http.StatusServiceUnavailable, httpStatus, path)
 		require.Contains(t, body, "isolated")

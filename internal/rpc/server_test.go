@@ -64,12 +64,15 @@ func TestBlocksAndCommitsVerifyWithCometBFT(t *testing.T) {
 func encodeReference(t testing.TB, node *testNode, height int64) (block, results []byte) {
 	stored, id, err := node.store.LoadBlock(height)
 	require.NoError(t, err)
-	block, err = cmtjson.Marshal(&coretypes.ResultBlock{BlockID: id.ToComet(), Block: stored.ToComet(node.State.Validators)})
+	block, err = cmtjson.Marshal(&coretypes.ResultBlock{
+		BlockID: id.ToComet(), Block: stored.ToComet(node.State.Validators),
+	})
 	require.NoError(t, err)
 	response := node.loadResultsWithEvents(stored)
 	results, err = cmtjson.Marshal(&coretypes.ResultBlockResults{
-		Height: height, TxsResults: append(response.TxResults[:0:0], response.TxResults...), FinalizeBlockEvents: response.Events,
-		ValidatorUpdates: response.ValidatorUpdates, ConsensusParamUpdates: response.ConsensusParamUpdates, AppHash: response.AppHash,
+		Height: height, TxsResults: append(response.TxResults[:0:0], response.TxResults...),
+		FinalizeBlockEvents: response.Events, ValidatorUpdates: response.ValidatorUpdates,
+		ConsensusParamUpdates: response.ConsensusParamUpdates, AppHash: response.AppHash,
 	})
 	require.NoError(t, err)
 	return block, results
@@ -203,13 +206,16 @@ func TestWaitingClientLearnsOfCommitOrHalt(t *testing.T) {
 
 	outcome = startCommitRequest(t, node)
 	node.editStatus(func(status *Status) { status.IsHalted, status.Reachable = true, chain.Bitmap{0b0101} })
-	require.ErrorContains(t, (<-outcome).err, "chain is halted at height 2: no commit for 0s, reachable voting power is 1998 of 3994 and a commit needs 2663")
+	require.ErrorContains(t, (<-outcome).err,
+		"chain is halted at height 2: no commit for 0s, reachable voting power is 1998 of 3994 and a commit needs 2663")
 
 	status, err := node.client.GetStatus(t.Context())
 	require.NoError(t, err)
 	require.True(t, status.Liveness.Halted)
 	require.Len(t, status.Liveness.Missing, 2)
-	require.Equal(t, rpcclient.Validator{Address: node.State.Validators.At(1).Address.String(), Name: "validator-2", VotingPower: 999}, status.Liveness.Missing[0])
+	require.Equal(t, rpcclient.Validator{
+		Address: node.State.Validators.At(1).Address.String(), Name: "validator-2", VotingPower: 999,
+	}, status.Liveness.Missing[0])
 	_, err = node.comet.Block(t.Context(), nil)
 	require.NoError(t, err)
 	httpStatus, body := node.sendRequest("/readyz", "")
@@ -226,7 +232,10 @@ func TestNodeThatIsCatchingUpGivesNoStaleAnswer(t *testing.T) {
 	node := startTestNode(t, 1)
 	node.commitEmptyBlocks(2)
 	node.editStatus(func(status *Status) { status.IsCatchingUp = true })
-	for _, path := range []string{"/block", "/validators", "/abci_query?path=/supply", "/broadcast_tx_sync?tx=0x00", fmt.Sprintf("/tx?hash=0x%064x", 1), "/readyz"} {
+	for _, path := range []string{
+		"/block", "/validators", "/abci_query?path=/supply", "/broadcast_tx_sync?tx=0x00", fmt.Sprintf("/tx?hash=0x%064x", 1),
+		"/readyz",
+	} {
 		httpStatus, body := node.sendRequest(path, "")
 		require.Equal(t, http.StatusServiceUnavailable, httpStatus, path)
 		require.Contains(t, body, "catching up at height 2")
@@ -246,7 +255,9 @@ func TestNodeInformation(t *testing.T) {
 	block := node.commitBlock(nil)
 	node.editStatus(func(status *Status) {
 		status.Round, status.Step, status.Prevotes = 1, chain.StepPrevote, chain.Bitmap{0b0011}
-		status.Signer = &SignerStatus{Latencies: []time.Duration{9 * time.Millisecond, time.Millisecond, 2 * time.Millisecond}}
+		status.Signer = &SignerStatus{
+			Latencies: []time.Duration{9 * time.Millisecond, time.Millisecond, 2 * time.Millisecond},
+		}
 	})
 	extended, err := node.client.GetStatus(ctx)
 	require.NoError(t, err)
@@ -280,7 +291,8 @@ func TestNodeInformation(t *testing.T) {
 	require.Equal(t, *node.Genesis, native)
 
 	for path, expected := range map[string]string{
-		"/": "block(height)", "/readyz": "ready", "/metrics": "go_goroutines", "/dashboard": "<title>Haltsafe", "/net_info": `"n_peers":"1"`, "/health": `"result":{}`,
+		"/": "block(height)", "/readyz": "ready", "/metrics": "go_goroutines", "/dashboard": "<title>Haltsafe",
+		"/net_info": `"n_peers":"1"`, "/health": `"result":{}`,
 	} {
 		httpStatus, body := node.sendRequest(path, "")
 		require.Equal(t, http.StatusOK, httpStatus, path)
@@ -292,9 +304,12 @@ func TestBroadcastEvidenceReachesBlock(t *testing.T) {
 	node := startTestNode(t, 4)
 	block := node.commitBlock(nil)
 	signPrevote := func(name string) chain.SignedMessage {
-		return node.Sign(node.State.Validators, 3, chain.Message{Position: chain.Position{Height: 1, Step: chain.StepPrevote}, Block: chaintest.NewBlockID(name)})
+		return node.Sign(node.State.Validators, 3, chain.Message{
+			Position: chain.Position{Height: 1, Step: chain.StepPrevote}, Block: chaintest.NewBlockID(name),
+		})
 	}
-	evidence, err := chain.NewEvidence(node.State.Validators, 3, signPrevote("first"), signPrevote("second"), block.Header.Time)
+	evidence, err := chain.NewEvidence(node.State.Validators, 3, signPrevote("first"), signPrevote("second"),
+		block.Header.Time)
 	require.NoError(t, err)
 	evidence.VoteB.Signature[0] ^= 1
 	_, err = node.comet.BroadcastEvidence(t.Context(), evidence)

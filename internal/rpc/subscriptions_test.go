@@ -23,39 +23,41 @@ type testSocket struct {
 	t testing.TB
 }
 
-func (node *testNode) dialSocket() testSocket {
-	connection, response, err := websocket.DefaultDialer.Dial(strings.Replace(node.url, "http", "ws", 1)+"/websocket", nil)
-	require.NoError(node.t, err)
-	require.NoError(node.t, response.Body.Close())
-	node.t.Cleanup(func() { _ = connection.Close() })
-	return testSocket{connection, node.t}
+func (n *testNode) dialSocket() testSocket {
+	connection, response, err := websocket.DefaultDialer.Dial(strings.Replace(n.url, "http", "ws", 1)+"/websocket", nil)
+	require.NoError(n.t, err)
+	require.NoError(n.t, response.Body.Close())
+	n.t.Cleanup(func() { _ = connection.Close() })
+	return testSocket{connection, n.t}
 }
 
-func (node *testNode) subscribe(query string) testSocket {
-	socket := node.dialSocket()
-	require.Empty(node.t, socket.callMethod("subscribe", query))
+func (n *testNode) subscribe(query string) testSocket {
+	socket := n.dialSocket()
+	require.Empty(n.t, socket.callMethod("subscribe", query))
 	return socket
 }
 
-func (socket testSocket) readResponse() (response rpctypes.RPCResponse) {
-	require.NoError(socket.t, socket.SetReadDeadline(time.Now().Add(p2ptest.Timeout)))
-	require.NoError(socket.t, socket.ReadJSON(&response))
+func (s testSocket) readResponse() (response rpctypes.RPCResponse) {
+	require.NoError(s.t, s.SetReadDeadline(time.Now().Add(p2ptest.Timeout)))
+	require.NoError(s.t, s.ReadJSON(&response))
 	return response
 }
 
 // callMethod returns the text of the error, if any.
-func (socket testSocket) callMethod(method, query string) string {
-	require.NoError(socket.t, socket.WriteJSON(map[string]any{"id": 1, "method": method, "params": map[string]string{"query": query}}))
-	if response := socket.readResponse(); response.Error != nil {
+func (s testSocket) callMethod(method, query string) string {
+	require.NoError(s.t, s.WriteJSON(map[string]any{
+		"id": 1, "method": method, "params": map[string]string{"query": query},
+	}))
+	if response := s.readResponse(); response.Error != nil {
 		return response.Error.Data
 	}
 	return ""
 }
 
-func (socket testSocket) readEvent() (event coretypes.ResultEvent) {
-	response := socket.readResponse()
-	require.Nil(socket.t, response.Error)
-	require.NoError(socket.t, cmtjson.Unmarshal(response.Result, &event))
+func (s testSocket) readEvent() (event coretypes.ResultEvent) {
+	response := s.readResponse()
+	require.Nil(s.t, response.Error)
+	require.NoError(s.t, cmtjson.Unmarshal(response.Result, &event))
 	return event
 }
 
@@ -93,15 +95,19 @@ func TestTransactionEventEqualsCometBFTEncoding(t *testing.T) {
 	block := node.commitBlock(append(node.signTransfers(1), []byte("invalid")))
 	results := node.loadResultsWithEvents(block)
 	for index, transaction := range block.Transactions {
-		attributes := map[string][]string{"tm.event": {"Tx"}, "tx.height": {"1"}, "tx.hash": {fmt.Sprintf("%X", cmttypes.Tx(transaction).Hash())}}
+		attributes := map[string][]string{
+			"tm.event": {"Tx"}, "tx.height": {"1"}, "tx.hash": {fmt.Sprintf("%X", cmttypes.Tx(transaction).Hash())},
+		}
 		for _, event := range results.TxResults[index].Events {
 			for _, attribute := range event.Attributes {
 				attributes[event.Type+"."+attribute.Key] = []string{attribute.Value}
 			}
 		}
 		expected, err := cmtjson.Marshal(&coretypes.ResultEvent{
-			Query:  "tx.height = 1",
-			Data:   cmttypes.EventDataTx{TxResult: abci.TxResult{Height: 1, Index: uint32(index), Tx: transaction, Result: *results.TxResults[index]}},
+			Query: "tx.height = 1",
+			Data: cmttypes.EventDataTx{
+				TxResult: abci.TxResult{Height: 1, Index: uint32(index), Tx: transaction, Result: *results.TxResults[index]},
+			},
 			Events: attributes,
 		})
 		require.NoError(t, err)
@@ -110,12 +116,15 @@ func TestTransactionEventEqualsCometBFTEncoding(t *testing.T) {
 }
 
 func TestSubscriptionLimitsAndRemoval(t *testing.T) {
-	node := startTestNode(t, 1, func(config *Config) { config.MaxSubscriptionClients, config.MaxSubscriptionsPerClient = 1, 2 })
+	node := startTestNode(t, 1, func(config *Config) {
+		config.MaxSubscriptionClients, config.MaxSubscriptionsPerClient = 1, 2
+	})
 	first, second := node.subscribe("tm.event='NewBlock'"), node.dialSocket()
 	require.Equal(t, "already subscribed", first.callMethod("subscribe", "tm.event='NewBlock'"))
 	require.Contains(t, first.callMethod("subscribe", "tm.event='Vote'"), "is not published")
 	require.Contains(t, first.callMethod("subscribe", "tm.event=="), "failed to parse query")
-	require.Contains(t, first.callMethod("subscribe", strings.Repeat(" ", maxQueryLength+1)), "maximum query length exceeded")
+	require.Contains(t, first.callMethod("subscribe", strings.Repeat(" ", maxQueryLength+1)),
+		"maximum query length exceeded")
 	require.Empty(t, first.callMethod("subscribe", "tm.event='NewBlockHeader'"))
 	require.Equal(t, "max_subscriptions_per_client 2 reached", first.callMethod("subscribe", "tm.event='Tx'"))
 	require.Equal(t, "max_subscription_clients 1 reached", second.callMethod("subscribe", "tm.event='Tx'"))
@@ -129,7 +138,8 @@ func TestSubscriptionLimitsAndRemoval(t *testing.T) {
 	require.Empty(t, first.callMethod("unsubscribe_all", ""))
 	require.Empty(t, second.callMethod("subscribe", "tm.event='Tx'"))
 	require.NoError(t, second.Close())
-	require.Eventually(t, func() bool { return first.callMethod("subscribe", "tm.event='Tx'") == "" }, p2ptest.Timeout, time.Millisecond)
+	require.Eventually(t, func() bool { return first.callMethod("subscribe", "tm.event='Tx'") == "" }, p2ptest.Timeout,
+		time.Millisecond)
 }
 
 // The subscriber reads nothing while 80 MB of events commit, which no socket buffer holds.
@@ -162,11 +172,15 @@ func FuzzMethods(f *testing.F) {
 	node.commitBlock(node.signTransfers(2))
 	node.commitEmptyBlocks(2)
 	for name := range node.server.listMethods() {
-		f.Add(name, `{"height":"2","page":1,"per_page":"1","tx":"AA==","txs":["AA=="],"query":"tx.height=1","prove":true,"path":"/account","data":"00"}`)
+		f.Add(name,
+			`{"height":"2","page":1,"per_page":"1","tx":"AA==","txs":["AA=="],`+
+				`"query":"tx.height=1","prove":true,"path":"/account","data":"00"}`)
 	}
-	f.Add("broadcast_evidence", `[{"type":"tendermint/DuplicateVoteEvidence","value":{"vote_a":{"type":1},"vote_b":null}}]`)
+	f.Add("broadcast_evidence",
+		`[{"type":"tendermint/DuplicateVoteEvidence","value":{"vote_a":{"type":1},"vote_b":null}}]`)
 	f.Fuzz(func(t *testing.T, method, params string) {
-		if strings.Contains(strings.ToLower(params), "wait") || method == "compact_block" && strings.HasPrefix(strings.TrimSpace(params), "[") {
+		if strings.Contains(strings.ToLower(params), "wait") ||
+			method == "compact_block" && strings.HasPrefix(strings.TrimSpace(params), "[") {
 			return // A long poll takes seconds.
 		}
 		node.t = t

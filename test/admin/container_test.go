@@ -15,8 +15,8 @@ import (
 )
 
 // containerScript runs in new mount, PID and UTS namespaces, and sets up what Kubernetes does for a pod with an fsGroup
-// and a read-only root. The image holds only the binary and its libraries. Each start has another user ID. The arguments
-// are the pod's directory, the mount points of its secrets and of its volume, and the command.
+// and a read-only root. The image holds only the binary and its libraries. Each start has another user ID. The
+// arguments are the pod's directory, the mount points of its secrets and of its volume, and the command.
 const containerScript = `set -eu
 pod=$1 secrets=$2 volume=$3 root=$1/root group=2000
 shift 3

@@ -104,7 +104,9 @@ func TestDashboardShowsHaltAndRecovery(t *testing.T) {
 	require.NoError(t, restart())
 	runCommand("waitForText", "#state", "Live")
 
-	startEvent(t, network, scenario.Event{Do: scenario.Cut, A: []string{"node:3"}, B: []string{"primary", "standby", "node:4"}})
+	startEvent(t, network, scenario.Event{
+		Do: scenario.Cut, A: []string{"node:3"}, B: []string{"primary", "standby", "node:4"},
+	})
 	openBrowser(t, getNodeURL(network, "validator-3")+"/dashboard")("waitForText", "#state", "This node may be isolated")
 
 	killProcesses("primary")

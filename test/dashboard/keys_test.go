@@ -33,7 +33,9 @@ func startOperatorNetwork(t *testing.T, keyPower, maxMissedBlocks int64) (*local
 		state := app.NewGenesisState()
 		state.Accounts, state.Params.MaxMissedBlocks = []app.GenesisAccount{{Address: owner, Balance: 1e9}}, maxMissedBlocks
 		for _, validator := range genesis.Validators[:3] {
-			state.Validators = append(state.Validators, app.GenesisValidator{ConsensusAddress: client.Address(validator.PublicKey.Address()), Owner: owner})
+			state.Validators = append(state.Validators, app.GenesisValidator{
+				ConsensusAddress: client.Address(validator.PublicKey.Address()), Owner: owner,
+			})
 		}
 		genesis.Params.BlockIntervalMs = 250
 		genesis.AppState, err = json.Marshal(state)
@@ -55,7 +57,8 @@ func TestDashboardLeadsWithKeysAndNodes(t *testing.T) {
 	runCommand("waitForText", "#node-count", "6 of 6 nodes running")
 
 	endDelay := startEvent(t, network, scenario.Event{
-		Do: scenario.Delay, A: []string{"primary", "standby"}, B: []string{"signer"}, ExtraRoundTrip: new(scenario.Milliseconds(2500)),
+		Do: scenario.Delay, A: []string{"primary", "standby"}, B: []string{"signer"},
+		ExtraRoundTrip: new(scenario.Milliseconds(2500)),
 	})
 	runCommand("waitForText", "#misses li", ": the signer ")
 	runCommand("waitForText", "#misses li", "more missed blocks")
@@ -72,7 +75,8 @@ func TestDashboardLeadsWithKeysAndNodes(t *testing.T) {
 
 	user.Export("HALTSAFE_PASSPHRASE_FILE", network.Directory.GetPassphrasePath())
 	user.Export("ADMIN", network.Directory.GetAdminHome("main"))
-	user.Run(`KEY=$(haltsafe key generate new --home "$ADMIN" --chain-id ` + network.Manifest.ChainID + ` | grep -Eom1 '[A-Za-z0-9+/]{43}=')
+	user.Run(`KEY=$(haltsafe key generate new --home "$ADMIN" --chain-id ` +
+		network.Manifest.ChainID + ` | grep -Eom1 '[A-Za-z0-9+/]{43}=')
 		PROOF=$(haltsafe key prove new --home "$ADMIN" --owner "$(haltsafe tx address --key-file owner.json)")
 		haltsafe tx create-validator "$KEY" 1000000 --proof "$PROOF" --name new --key-file owner.json --node "$RPC"`)
 	runCommand("waitForText", "#key-count", "3 of 4 keys signing")
@@ -88,7 +92,8 @@ func TestDashboardNamesKeysThatCauseHalt(t *testing.T) {
 	runCommand("waitForText", "#power.below-quorum", "134 more must return")
 	runCommand("waitForText", "#missing tr:nth-child(3)", "signer not ready")
 	runCommand("waitForText", "#key-count", "0 of 3 keys signing")
-	require.Regexp(t, `(?s)^0 of 3 keys signing.*not voting: \w+ "validator-1"`, user.Run("haltsafe node status --node $RPC"))
+	require.Regexp(t, `(?s)^0 of 3 keys signing.*not voting: \w+ "validator-1"`,
+		user.Run("haltsafe node status --node $RPC"))
 	require.NoError(t, startEvent(t, network, scenario.Event{Do: scenario.Kill, Who: []string{"signer@dc-b"}})())
 	runCommand("waitForText", "#replicas li", "waiting for ")
 }

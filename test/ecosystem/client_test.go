@@ -15,12 +15,12 @@ import (
 	"github.com/haltsafe/haltsafe/internal/testnet/scenario"
 )
 
-func (network *testNetwork) receiveEvent(t *testing.T, events <-chan coretypes.ResultEvent) cmttypes.TMEventData {
+func (n *testNetwork) receiveEvent(t *testing.T, events <-chan coretypes.ResultEvent) cmttypes.TMEventData {
 	t.Helper()
 	select {
 	case event := <-events:
 		return event.Data
-	case <-network.ctx.Done():
+	case <-n.ctx.Done():
 		require.FailNow(t, "no event arrived")
 		return nil
 	}
@@ -36,14 +36,17 @@ func TestGoClientFollowsChainThroughHalt(t *testing.T) {
 		require.NoError(t, err)
 		return events
 	}
-	updates, transactions, blocks := subscribe(cmttypes.EventValidatorSetUpdates), subscribe(cmttypes.EventTx), subscribe(cmttypes.EventNewBlock)
+	updates := subscribe(cmttypes.EventValidatorSetUpdates)
+	transactions := subscribe(cmttypes.EventTx)
+	blocks := subscribe(cmttypes.EventNewBlock)
 	previous := network.receiveEvent(t, blocks).(cmttypes.EventDataNewBlock)
 
 	params, err := network.wallet.GetParams(ctx)
 	require.NoError(t, err)
 	changeHeight := network.sendTransaction(t, client.NewDelegate(network.validators[3], 10*params.StakePerPower))
 	require.Equal(t, changeHeight, network.receiveEvent(t, transactions).(cmttypes.EventDataTx).Height)
-	require.EqualValues(t, 110, network.receiveEvent(t, updates).(cmttypes.EventDataValidatorSetUpdates).ValidatorUpdates[0].VotingPower)
+	require.EqualValues(t, 110,
+		network.receiveEvent(t, updates).(cmttypes.EventDataValidatorSetUpdates).ValidatorUpdates[0].VotingPower)
 	followBlocks := func(lastHeight int64) {
 		for previous.Block.Height < lastHeight {
 			current := network.receiveEvent(t, blocks).(cmttypes.EventDataNewBlock)
@@ -53,7 +56,8 @@ func TestGoClientFollowsChainThroughHalt(t *testing.T) {
 			require.NoError(t, err)
 			set := cmttypes.NewValidatorSet(validators.Validators)
 			require.Equal(t, previous.Block.Height >= changeHeight+2, set.TotalVotingPower() == 410)
-			require.NoError(t, set.VerifyCommit(homes.ChainID, previous.BlockID, previous.Block.Height, current.Block.LastCommit))
+			require.NoError(t, set.VerifyCommit(homes.ChainID, previous.BlockID, previous.Block.Height,
+				current.Block.LastCommit))
 			previous = current
 		}
 	}

@@ -192,8 +192,10 @@ func TestExchangeGuideThroughFailoverHaltAndRestore(t *testing.T) {
 	network.wallet = client.New(urls[1])
 	network.sendTransaction(t, client.NewWithdrawRewards(network.validators[0]))
 	user.Export("HALTSAFE_ACCOUNT_KEY_FILE", "hot.json")
-	output, err := user.Try(fmt.Sprintf(`for validator in %[2]v %[4]v; do haltsafe tx delegate $validator 5000 --node %[1]s >&2; done
-		haltsafe tx withdraw-rewards %v %v %v --node %[1]s`, urls[1], network.validators[0], network.validators[1], network.validators[2]))
+	output, err := user.Try(
+		fmt.Sprintf(`for validator in %[2]v %[4]v; do haltsafe tx delegate $validator 5000 --node %[1]s >&2; done
+		haltsafe tx withdraw-rewards %v %v %v --node %[1]s`, urls[1], network.validators[0], network.validators[1],
+			network.validators[2]))
 	require.ErrorContains(t, err, network.validators[1].String()+": transaction refused with code 17")
 	require.Equal(t, 2, strings.Count(output, "committed at height"))
 	endEquivocation := network.startEvent(t, equivocation)
@@ -232,7 +234,9 @@ func TestExchangeGuideThroughFailoverHaltAndRestore(t *testing.T) {
 	require.Equal(t, actualBalances, books.balances)
 	require.Equal(t, withdrawalCount*withdrawalAmount, books.balances[customer.String()])
 	t.Logf("%d accounts, %d blocks, events %v", len(actualBalances), len(blocks), books.eventCounts)
-	for _, eventType := range []string{"fee", "transfer", "delegate", "reward", "commission", "complete_unbonding", "slash_delegation"} {
+	for _, eventType := range []string{
+		"fee", "transfer", "delegate", "reward", "commission", "complete_unbonding", "slash_delegation",
+	} {
 		require.Positive(t, books.eventCounts[eventType], eventType)
 	}
 }

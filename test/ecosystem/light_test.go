@@ -25,9 +25,9 @@ type recordingProvider struct {
 	heights []int64
 }
 
-func (recorder *recordingProvider) LightBlock(ctx context.Context, height int64) (*cmttypes.LightBlock, error) {
-	recorder.heights = append(recorder.heights, height)
-	return recorder.Provider.LightBlock(ctx, height)
+func (p *recordingProvider) LightBlock(ctx context.Context, height int64) (*cmttypes.LightBlock, error) {
+	p.heights = append(p.heights, height)
+	return p.Provider.LightBlock(ctx, height)
 }
 
 // The two validators with 5/6 of the power leave, so the set of height 1 cannot vouch for the final
@@ -57,8 +57,9 @@ func TestLightClientFollowsValidatorSetChanges(t *testing.T) {
 			primary := &recordingProvider{Provider: providerhttp.NewWithClient(homes.ChainID, network.comet)}
 			witness, err := providerhttp.New(homes.ChainID, network.urls[1])
 			require.NoError(t, err)
-			lightClient, err := light.NewClient(ctx, homes.ChainID, light.TrustOptions{Period: time.Hour, Height: 1, Hash: first.Header.Hash()},
-				primary, []provider.Provider{witness}, lightdb.New(dbm.NewMemDB(), homes.ChainID), verification)
+			lightClient, err := light.NewClient(ctx, homes.ChainID,
+				light.TrustOptions{Period: time.Hour, Height: 1, Hash: first.Header.Hash()}, primary, []provider.Provider{witness},
+				lightdb.New(dbm.NewMemDB(), homes.ChainID), verification)
 			require.NoError(t, err)
 			verified, err := lightClient.VerifyLightBlockAtHeight(ctx, targetHeight, time.Now())
 			require.NoError(t, err)

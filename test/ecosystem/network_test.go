@@ -69,11 +69,14 @@ func startNetworkWith(t *testing.T, plan *scenario.Scenario, edits networkEdits)
 			EditGenesis: func(genesis *chain.Genesis) {
 				state, err := app.ParseGenesisState(genesis.AppState)
 				require.NoError(t, err)
-				state.Accounts, state.Validators = append(state.Accounts, app.GenesisAccount{Address: network.owner.Address(), Balance: 1e12}), nil
+				state.Accounts = append(state.Accounts, app.GenesisAccount{Address: network.owner.Address(), Balance: 1e12})
+				state.Validators = nil
 				for _, validator := range genesis.Validators {
 					address := client.Address(validator.PublicKey.Address())
 					network.validators = append(network.validators, address)
-					state.Validators = append(state.Validators, app.GenesisValidator{ConsensusAddress: address, Owner: network.owner.Address()})
+					state.Validators = append(state.Validators, app.GenesisValidator{
+						ConsensusAddress: address, Owner: network.owner.Address(),
+					})
 				}
 				if edits.editGenesis != nil {
 					edits.editGenesis(genesis, &state)
@@ -98,61 +101,65 @@ func startNetworkWith(t *testing.T, plan *scenario.Scenario, edits networkEdits)
 	network.comet, err = cmthttp.New(network.urls[0], "/websocket")
 	require.NoError(t, err)
 	for _, url := range network.urls {
-		network.waitForStatus(t, url, func(status *rpcclient.Status) bool { return !status.SyncInfo.CatchingUp && !isHalted(status) })
+		network.waitForStatus(t, url, func(status *rpcclient.Status) bool {
+			return !status.SyncInfo.CatchingUp && !isHalted(status)
+		})
 	}
 	return network
 }
 
 // signTransfer returns a transfer with the owner's next nonce.
-func (network *testNetwork) signTransfer(t *testing.T) []byte {
+func (n *testNetwork) signTransfer(t *testing.T) []byte {
 	t.Helper()
 	transfer := client.NewTransfer(client.Address{1}, 5)
-	require.NoError(t, network.wallet.Prepare(network.ctx, network.owner.Address(), &transfer))
-	signed, err := network.owner.Sign(homes.ChainID, transfer)
+	require.NoError(t, n.wallet.Prepare(n.ctx, n.owner.Address(), &transfer))
+	signed, err := n.owner.Sign(homes.ChainID, transfer)
 	require.NoError(t, err)
 	return signed
 }
 
-func (network *testNetwork) sendTransaction(t *testing.T, unsigned client.Transaction) (height int64) {
+func (n *testNetwork) sendTransaction(t *testing.T, unsigned client.Transaction) (height int64) {
 	t.Helper()
-	receipt, err := network.wallet.Send(network.ctx, network.owner, unsigned)
+	receipt, err := n.wallet.Send(n.ctx, n.owner, unsigned)
 	require.NoError(t, err)
 	return receipt.Height
 }
 
 // waitForHeight returns once every node serves height.
-func (network *testNetwork) waitForHeight(t *testing.T, height int64) {
+func (n *testNetwork) waitForHeight(t *testing.T, height int64) {
 	t.Helper()
-	for _, url := range network.urls {
+	for _, url := range n.urls {
 		observer, err := rpcclient.New(url), rpcclient.ErrNotCommitted
 		for errors.Is(err, rpcclient.ErrNotCommitted) {
-			_, err = observer.GetCompactBlock(network.ctx, height, true)
+			_, err = observer.GetCompactBlock(n.ctx, height, true)
 		}
 		require.NoError(t, err)
 	}
 }
 
-func (network *testNetwork) getURL(t *testing.T, selector string) string {
-	members, err := network.SelectMembers([]string{selector})
+func (n *testNetwork) getURL(t *testing.T, selector string) string {
+	members, err := n.SelectMembers([]string{selector})
 	require.NoError(t, err)
 	return members[0].GetURL()
 }
 
-func (network *testNetwork) startEvent(t *testing.T, event scenario.Event) (end func()) {
-	endEvent, err := network.ApplyEvent(network.ctx, event)
+func (n *testNetwork) startEvent(t *testing.T, event scenario.Event) (end func()) {
+	endEvent, err := n.ApplyEvent(n.ctx, event)
 	require.NoError(t, err)
 	return func() { require.NoError(t, endEvent()) }
 }
 
 func isHalted(status *rpcclient.Status) bool { return status.Liveness.Halted }
 
-func (network *testNetwork) waitForStatus(t *testing.T, url string, matches func(*rpcclient.Status) bool) (status *rpcclient.Status) {
+func (n *testNetwork) waitForStatus(
+	t *testing.T, url string, matches func(*rpcclient.Status) bool,
+) (status *rpcclient.Status) {
 	t.Helper()
 	observer := rpcclient.New(url)
 	defer observer.Close()
 	shell.WaitUntil(t, url+" has the expected status", func() bool {
 		var err error
-		status, err = observer.GetStatus(network.ctx)
+		status, err = observer.GetStatus(n.ctx)
 		return err == nil && matches(status)
 	})
 	return status

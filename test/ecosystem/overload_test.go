@@ -40,23 +40,25 @@ func openStalledSubscriber(t *testing.T, url string) {
 	require.NoError(t, err)
 	require.NoError(t, response.Body.Close())
 	t.Cleanup(func() { _ = socket.Close() })
-	require.NoError(t, socket.WriteJSON(map[string]any{"id": 1, "method": "subscribe", "params": []string{"tm.event='NewBlock'"}}))
+	require.NoError(t, socket.WriteJSON(map[string]any{
+		"id": 1, "method": "subscribe", "params": []string{"tm.event='NewBlock'"},
+	}))
 	for range 4 {
 		require.NoError(t, socket.WriteJSON(slices.Repeat([]any{map[string]any{"id": 2, "method": "genesis"}}, 100)))
 	}
 }
 
 // measureBlocks waits for count more blocks and logs their intervals.
-func (network *testNetwork) measureBlocks(t *testing.T, label string, count int64) {
-	status, err := network.comet.Status(network.ctx)
+func (n *testNetwork) measureBlocks(t *testing.T, label string, count int64) {
+	status, err := n.comet.Status(n.ctx)
 	require.NoError(t, err)
 	firstHeight := status.SyncInfo.LatestBlockHeight + 1
-	network.waitForHeight(t, firstHeight+count+1)
-	observer := rpcclient.New(network.urls[1])
+	n.waitForHeight(t, firstHeight+count+1)
+	observer := rpcclient.New(n.urls[1])
 	var intervals []time.Duration
 	var previous time.Time
 	for height := firstHeight; height <= firstHeight+count; height++ {
-		block, err := observer.GetCompactBlock(network.ctx, height, true)
+		block, err := observer.GetCompactBlock(n.ctx, height, true)
 		require.NoError(t, err)
 		require.Empty(t, block.Failures, "an invalid transaction reached block %d", height)
 		intervals, previous = append(intervals, block.Time.Sub(previous).Round(time.Millisecond)), block.Time
@@ -114,7 +116,8 @@ func TestChainCommitsWhileClientsOverloadNode(t *testing.T) {
 	start := time.Now()
 	network.measureBlocks(t, "under overload", 8)
 	seconds := time.Since(start).Seconds()
-	t.Logf("%.0f forged transactions and %.0f status requests a second", float64(rejectedCount.Load())/seconds, float64(requestCount.Load())/seconds)
+	t.Logf("%.0f forged transactions and %.0f status requests a second", float64(rejectedCount.Load())/seconds,
+		float64(requestCount.Load())/seconds)
 	require.Positive(t, rejectedCount.Load())
 
 	committed, err := client.New(network.urls[1]).Commit(network.ctx, transfer)

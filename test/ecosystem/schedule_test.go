@@ -18,10 +18,11 @@ import (
 func TestFirstBlockWaitsForGenesisTime(t *testing.T) {
 	t.Parallel()
 	var genesisTime time.Time
-	startNetworkWith(t, scenario.NewUniform(2, 0), networkEdits{editGenesis: func(genesis *chain.Genesis, _ *app.GenesisState) {
-		genesisTime = time.Now().Add(10 * time.Second).UTC()
-		genesis.Time = genesisTime
-	}})
+	startNetworkWith(t, scenario.NewUniform(2, 0),
+		networkEdits{editGenesis: func(genesis *chain.Genesis, _ *app.GenesisState) {
+			genesisTime = time.Now().Add(10 * time.Second).UTC()
+			genesis.Time = genesisTime
+		}})
 	require.False(t, time.Now().Before(genesisTime), "the chain committed before its genesis_time")
 }
 

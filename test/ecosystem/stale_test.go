@@ -29,7 +29,9 @@ func TestIsolatedNodeCallsCommittedTransferUnknown(t *testing.T) {
 	isolatedURL := network.getURL(t, "node:1")
 	user.Export("ISOLATED", isolatedURL)
 	user.Export("CONNECTED", network.urls[0])
-	heal := network.startEvent(t, scenario.Event{Do: scenario.Cut, A: []string{"validator:1"}, B: []string{"validator:2-4"}})
+	heal := network.startEvent(t, scenario.Event{
+		Do: scenario.Cut, A: []string{"validator:1"}, B: []string{"validator:2-4"},
+	})
 	output := user.Run(fmt.Sprintf("haltsafe tx transfer %v 500 --no-wait --node $CONNECTED --key-file %s",
 		recipient, network.Directory.GetFaucetKeyPath()))
 	hash := regexp.MustCompile(`[0-9A-F]{64}`).FindString(output)
@@ -50,7 +52,8 @@ func TestIsolatedNodeCallsCommittedTransferUnknown(t *testing.T) {
 		receipt, _ := tryForReceipt(t, user, retry+" --node $ISOLATED --json")
 		return receipt.AlreadyCommitted
 	})
-	require.Regexp(t, `(?s)balance +500\n.*at height \d+`, user.Run(fmt.Sprintf("haltsafe query account %v --node $CONNECTED", recipient)))
+	require.Regexp(t, `(?s)balance +500\n.*at height \d+`,
+		user.Run(fmt.Sprintf("haltsafe query account %v --node $CONNECTED", recipient)))
 }
 
 // While validator 4 is paused, validators with 80% of the power leave, and validator 3 prunes its blocks

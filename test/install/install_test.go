@@ -32,14 +32,16 @@ func checkInstalledBinary(t *testing.T, binary string) {
 	directory := t.TempDir()
 	require.Regexp(t, `^haltsafe v\d`, runCommand(t, directory, nil, binary, "version"))
 	require.Contains(t, runCommand(t, directory, nil, binary, "completion", "bash"), "__start_haltsafe")
-	output := runCommand(t, directory, nil, binary, "localnet", "up", "--validators", "4", "--dir", "network", "--rpc", "127.0.0.1:0", "--duration", "15s")
+	output := runCommand(t, directory, nil, binary, "localnet", "up", "--validators", "4", "--dir", "network", "--rpc",
+		"127.0.0.1:0", "--duration", "15s")
 	require.Contains(t, output, "height 3 ")
 }
 
 func TestReleaseArchiveRunsLocalnet(t *testing.T) {
 	directory := t.TempDir()
 	runCommand(t, directory, nil, filepath.Join(findRepository(t), "scripts", "release.sh"), ".", runtime.GOARCH)
-	runCommand(t, directory, nil, "sh", "-c", "sha256sum --check SHA256SUMS && tar --strip-components=1 -xzf haltsafe-*.tar.gz")
+	runCommand(t, directory, nil, "sh", "-c",
+		"sha256sum --check SHA256SUMS && tar --strip-components=1 -xzf haltsafe-*.tar.gz")
 	require.FileExists(t, filepath.Join(directory, "scenarios", "smoke.json"))
 	checkInstalledBinary(t, filepath.Join(directory, "haltsafe"))
 }

@@ -31,7 +31,8 @@ func TestSmallScenariosPass(t *testing.T) {
 			var height int
 			_, err := fmt.Sscanf(report.Windows[0].Summary, "halted at height %d", &height)
 			require.NoError(t, err)
-			require.Regexp(t, fmt.Sprintf(`16 nodes report the halt, at heights \[(%d )?%d\]`, height-1, height), report.Windows[0].Summary)
+			require.Regexp(t, fmt.Sprintf(`16 nodes report the halt, at heights \[(%d )?%d\]`, height-1, height),
+				report.Windows[0].Summary)
 		},
 		"partition-settled": func(t *testing.T, report *checker.Report) {
 			require.Regexp(t, `16 nodes report the halt, at heights \[\d+\]`, report.Windows[0].Summary)

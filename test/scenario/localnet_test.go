@@ -31,7 +31,8 @@ func startLocalnet(t *testing.T, binary, directory string) (*exec.Cmd, string) {
 	output, err := os.Create(filepath.Join(t.TempDir(), "output"))
 	require.NoError(t, err)
 	defer output.Close()
-	command := exec.CommandContext(t.Context(), binary, "localnet", "up", "--validators", "4", "--tx-per-s", "20", "--rpc", "127.0.0.1:0", "--dir", directory)
+	command := exec.CommandContext(t.Context(), binary, "localnet", "up", "--validators", "4", "--tx-per-s", "20", "--rpc",
+		"127.0.0.1:0", "--dir", directory)
 	command.Stdout, command.Stderr = output, output
 	require.NoError(t, command.Start())
 	var content []byte
@@ -44,7 +45,8 @@ func startLocalnet(t *testing.T, binary, directory string) (*exec.Cmd, string) {
 }
 
 func runForStatus(t *testing.T, binary, directory string, arguments ...string) (status control.Status) {
-	output, err := runCommand(t, binary, slices.Concat([]string{"localnet"}, arguments, []string{"--json", "--dir", directory})...)
+	output, err := runCommand(t, binary, slices.Concat([]string{"localnet"}, arguments,
+		[]string{"--json", "--dir", directory})...)
 	require.NoError(t, err)
 	require.NoError(t, json.Unmarshal(output, &status))
 	return status
@@ -73,7 +75,8 @@ func TestLocalnetTransfersSurvivesFaultsAndCleansUp(t *testing.T) {
 	require.Equal(t, supervisor.StateStopped, status.Processes[0].State)
 	var answer []byte
 	for line := range strings.Lines(output) {
-		if words := strings.Fields(line); len(words) > 1 && words[0] == "haltsafe" && (words[1] == "tx" || words[1] == "query") {
+		if words := strings.Fields(line); len(words) > 1 &&
+			words[0] == "haltsafe" && (words[1] == "tx" || words[1] == "query") {
 			var err error
 			answer, err = runCommand(t, binary, append(words[1:], "--json")...)
 			require.NoError(t, err, line)
@@ -105,7 +108,8 @@ func TestLocalnetRefusesADirectoryWithOtherFiles(t *testing.T) {
 	t.Parallel()
 	path := filepath.Join(t.TempDir(), "notes.txt")
 	require.NoError(t, os.WriteFile(path, nil, 0o600))
-	output, err := exec.CommandContext(t.Context(), testnettest.BuildBinary(t), "localnet", "up", "--rpc", "127.0.0.1:0", "--dir", filepath.Dir(path)).CombinedOutput()
+	output, err := exec.CommandContext(t.Context(), testnettest.BuildBinary(t), "localnet", "up", "--rpc", "127.0.0.1:0",
+		"--dir", filepath.Dir(path)).CombinedOutput()
 	require.Error(t, err)
 	require.True(t, bytes.Contains(output, []byte("is not empty")), "%s", output)
 	require.FileExists(t, path)

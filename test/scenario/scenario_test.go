@@ -47,7 +47,8 @@ func runScenario(t *testing.T, binary, name string, arguments ...string) *checke
 		}
 	}()
 	path := filepath.Join("..", "..", "scenarios", name+".json")
-	report := runForReport(t, binary, append([]string{"scenario", "run", path, "--dir", directory, "--keep"}, arguments...)...)
+	report := runForReport(t, binary, append([]string{"scenario", "run", path, "--dir", directory, "--keep"},
+		arguments...)...)
 	require.NoError(t, report.WriteText(t.Output()))
 	require.Empty(t, report.Failures)
 	return report

@@ -46,7 +46,10 @@ func New(t *testing.T, executable string) *Shell {
 	// Not t.TempDir, whose path can be too long for a Unix socket.
 	directory, err := os.MkdirTemp("", "haltsafe-")
 	require.NoError(t, err)
-	shell := &Shell{Directory: directory, GetHost: func(index int) string { return subnet.GetAddress(index).String() }, t: t, environment: os.Environ()}
+	shell := &Shell{
+		Directory: directory, GetHost: func(index int) string { return subnet.GetAddress(index).String() }, t: t,
+		environment: os.Environ(),
+	}
 	require.NoError(t, os.Mkdir(shell.Join("logs"), 0o700))
 	t.Cleanup(func() {
 		if t.Failed() {
@@ -63,26 +66,26 @@ func New(t *testing.T, executable string) *Shell {
 }
 
 // Join returns a path below the working directory.
-func (shell *Shell) Join(elements ...string) string {
-	return filepath.Join(shell.Directory, filepath.Join(elements...))
+func (s *Shell) Join(elements ...string) string {
+	return filepath.Join(s.Directory, filepath.Join(elements...))
 }
 
 // Export sets an environment variable for later commands.
-func (shell *Shell) Export(name, value string) {
-	shell.environment = append(shell.environment, name+"="+value)
+func (s *Shell) Export(name, value string) {
+	s.environment = append(s.environment, name+"="+value)
 }
 
-func (shell *Shell) newCommand(script string) *exec.Cmd {
+func (s *Shell) newCommand(script string) *exec.Cmd {
 	command := exec.Command("bash", "-euc", script)
-	command.Dir, command.Env = shell.Directory, shell.environment
+	command.Dir, command.Env = s.Directory, s.environment
 	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	return command
 }
 
 // Try runs script and returns its trimmed standard output. An error includes its standard error.
-func (shell *Shell) Try(script string) (string, error) {
+func (s *Shell) Try(script string) (string, error) {
 	var standardError strings.Builder
-	command := shell.newCommand(script)
+	command := s.newCommand(script)
 	command.Stderr = &standardError
 	output, err := command.Output()
 	if err != nil {
@@ -92,27 +95,27 @@ func (shell *Shell) Try(script string) (string, error) {
 }
 
 // Run is Try for a script that must succeed.
-func (shell *Shell) Run(script string) string {
-	shell.t.Helper()
-	output, err := shell.Try(script)
-	require.NoError(shell.t, err)
+func (s *Shell) Run(script string) string {
+	s.t.Helper()
+	output, err := s.Try(script)
+	require.NoError(s.t, err)
 	return output
 }
 
 // Start runs one command in the background, until the end of the test or a call of kill, which sends SIGKILL.
-func (shell *Shell) Start(name, commandLine string) (kill func()) {
-	shell.processCount++
-	log, err := os.Create(shell.Join("logs", fmt.Sprintf("%02d-%s", shell.processCount, name)))
-	require.NoError(shell.t, err)
+func (s *Shell) Start(name, commandLine string) (kill func()) {
+	s.processCount++
+	log, err := os.Create(s.Join("logs", fmt.Sprintf("%02d-%s", s.processCount, name)))
+	require.NoError(s.t, err)
 	defer log.Close()
-	command := shell.newCommand("exec " + commandLine)
+	command := s.newCommand("exec " + commandLine)
 	command.Stdout, command.Stderr = log, log
-	require.NoError(shell.t, command.Start())
+	require.NoError(s.t, command.Start())
 	kill = sync.OnceFunc(func() {
 		_ = command.Process.Kill()
 		_ = command.Wait()
 	})
-	shell.t.Cleanup(kill)
+	s.t.Cleanup(kill)
 	return kill
 }
 

@@ -26,7 +26,8 @@ func generateKey(t *testing.T, user *shell.Shell, name string) chain.Address {
 
 // startNode sets RPC to the new node.
 func startNode(user *shell.Shell, home string, hostIndex int, flags string) (kill func()) {
-	user.Run(fmt.Sprintf("haltsafe node init --home %s --p2p %s:26656 --rpc %[2]s:26657 %s", home, user.GetHost(hostIndex), flags))
+	user.Run(fmt.Sprintf("haltsafe node init --home %s --p2p %s:26656 --rpc %[2]s:26657 %s", home, user.GetHost(hostIndex),
+		flags))
 	user.Export("RPC", user.GetHost(hostIndex)+":26657")
 	return user.Start(home, "haltsafe node start --home "+home)
 }
@@ -44,7 +45,8 @@ func waitForBlocks(t *testing.T, user *shell.Shell) {
 func TestLaunchRotationAndRelaunchByTheManual(t *testing.T) {
 	t.Parallel()
 	const page, joinFlags = "chain-operations.md", `--genesis genesis.json --seed "$(haltsafe node address --home bob)"`
-	user, launch := shell.New(t, testnettest.BuildBinary(t)), shell.ReadCodeBlocks(t, page, "Launch with independent operators")
+	user := shell.New(t, testnettest.BuildBinary(t))
+	launch := shell.ReadCodeBlocks(t, page, "Launch with independent operators")
 	user.Export("CHAIN_ID", "launch-1")
 	for index, name := range []string{"bob", "alice"} {
 		user.Run(fmt.Sprintf("haltsafe signer init --dir %s-signer --replica a=%s:26680", name, user.GetHost(index)))

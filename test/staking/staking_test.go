@@ -84,7 +84,8 @@ func joinValidatorSet(
 	require.Len(t, blocks, 5)
 	owner := user.Run(blocks[0])
 	var receipt client.Receipt
-	require.NoError(t, json.Unmarshal([]byte(user.Run("haltsafe tx transfer "+owner+" "+balance+" --key-file $FAUCET --node $RPC --json")), &receipt))
+	require.NoError(t, json.Unmarshal(
+		[]byte(user.Run("haltsafe tx transfer "+owner+" "+balance+" --key-file $FAUCET --node $RPC --json")), &receipt))
 	require.Equal(t, receipt, runQuery[client.Receipt](t, user, "tx "+receipt.Hash))
 	user.Run(blocks[1])
 	user.Start("signer", blocks[2])
@@ -95,7 +96,8 @@ func joinValidatorSet(
 		return err == nil && !status.SyncInfo.CatchingUp && status.SyncInfo.LatestBlockHeight > startHeight+1
 	})
 	var publicKey chain.PublicKey
-	require.NoError(t, publicKey.UnmarshalText([]byte(publicKeyPattern.FindString(user.Run("haltsafe key list --home cluster/admin")))))
+	require.NoError(t,
+		publicKey.UnmarshalText([]byte(publicKeyPattern.FindString(user.Run("haltsafe key list --home cluster/admin")))))
 	user.Export("PUBLIC_KEY", publicKey.String())
 	user.Export("VALIDATOR", publicKey.Address().String())
 	user.Run(blocks[4])
@@ -130,7 +132,8 @@ func TestValidatorLifecycleByTheManual(t *testing.T) {
 	require.ErrorContains(t, err, "sender does not own the validator")
 	user.Start("node", blocks[3])
 	require.NoError(t, network.WaitForHeight(t.Context(), getValidator().JailedUntilHeight+1))
-	user.Run(`haltsafe tx broadcast "$(haltsafe tx unjail $VALIDATOR --key-file owner.json --node $RPC --sign-only)" --node $RPC`)
+	user.Run(
+		`haltsafe tx broadcast "$(haltsafe tx unjail $VALIDATOR --key-file owner.json --node $RPC --sign-only)" --node $RPC`)
 	waitForPrecommit(t, rpcURL, publicKey.Address())
 
 	user.Run("haltsafe tx undelegate $VALIDATOR 5000000 --key-file owner.json --node $RPC")

@@ -125,7 +125,9 @@ func TestChainContinuesAfterAnUpgradeInMidHeight(t *testing.T) {
 	n.waitUntilAllKeysSign()
 	_, err := n.Try("haltsafe tx transfer $VALIDATOR2 5 --key-file owner.json --node $RPC")
 	require.ErrorContains(t, err, "consensus address", "rules version 2 is not in force")
-	shell.WaitUntil(t, "the unbonding completes", func() bool { return n.getCustomerBalance() == initialBalance+2_000_000 })
+	shell.WaitUntil(t, "the unbonding completes", func() bool {
+		return n.getCustomerBalance() == initialBalance+2_000_000
+	})
 	n.Run("haltsafe tx transfer $CUSTOMER 7 --key-file owner.json --node $RPC")
 	require.Equal(t, initialBalance+2_000_007, n.getCustomerBalance())
 

@@ -54,7 +54,8 @@ func newNetwork(t *testing.T) *network {
 		if index > 0 {
 			n.Run(fmt.Sprintf("haltsafe signer init --dir signer%d --replica a=%s:26680", index, n.GetHost(index)))
 		}
-		key := parsePublicKey(t, n.Run(fmt.Sprintf("haltsafe key generate key --home signer%d/admin --chain-id upgrade-1", index)))
+		key := parsePublicKey(t,
+			n.Run(fmt.Sprintf("haltsafe key generate key --home signer%d/admin --chain-id upgrade-1", index)))
 		n.keys = append(n.keys, key)
 		n.Export(fmt.Sprint("VALIDATOR", index), key.Address().String())
 		creation += fmt.Sprintf(" --validator v%d:%v:100:$OWNER", index, key)
@@ -65,7 +66,8 @@ func newNetwork(t *testing.T) *network {
 		n.initializeNode(index)
 	}
 	for index := range validatorCount {
-		n.Run(fmt.Sprintf("haltsafe signer credential issue node --home signer%d/admin --key key --node-home node%[1]d", index))
+		n.Run(fmt.Sprintf("haltsafe signer credential issue node --home signer%d/admin --key key --node-home node%[1]d",
+			index))
 	}
 	n.Run(`sed -i 's/^retain_blocks = .*/retain_blocks = 20/' node[0-3]/config/node.toml`)
 	n.Run(`sed -i 's/^retain_blocks = .*/retain_blocks = 0/' node4/config/node.toml`)

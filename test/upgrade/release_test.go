@@ -33,7 +33,8 @@ func TestMain(m *testing.M) {
 		panic(err)
 	}
 	defer os.RemoveAll(binaryDirectory)
-	if output, err := exec.Command("bash", "-euo", "pipefail", "-c", buildScript, binaryDirectory).CombinedOutput(); err != nil {
+	if output, err := exec.Command("bash", "-euo", "pipefail", "-c", buildScript,
+		binaryDirectory).CombinedOutput(); err != nil {
 		panic(fmt.Sprintf("build %s and this tree: %v: %s", releasedCommit, err, output))
 	}
 	m.Run()

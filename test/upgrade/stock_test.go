@@ -73,7 +73,8 @@ func (n *stockNetwork) waitForPrecommit(description string) {
 	client := newClient(n.t, "http://"+n.GetHost(0)+":26657")
 	minHeight, height := getHeight(n.t, client)+4, int64(1)
 	isKeyPrecommit := func(signature cmttypes.CommitSig) bool {
-		return signature.BlockIDFlag == cmttypes.BlockIDFlagCommit && chain.Address(signature.ValidatorAddress) == n.key.Address()
+		return signature.BlockIDFlag == cmttypes.BlockIDFlagCommit &&
+			chain.Address(signature.ValidatorAddress) == n.key.Address()
 	}
 	shell.WaitUntil(n.t, description, func() bool {
 		for ; ; height++ {

@@ -75,18 +75,18 @@ type reservation struct {
 	size   int64
 }
 
-func (memory *reservation) grow(size int) error {
-	memory.size += int64(size)
-	limit := memory.server.limits.MaxBufferedBytes
-	if memory.server.bufferedBytes.Add(int64(size)) > int64(limit) && size > smallMessageBytes {
+func (r *reservation) grow(size int) error {
+	r.size += int64(size)
+	limit := r.server.limits.MaxBufferedBytes
+	if r.server.bufferedBytes.Add(int64(size)) > int64(limit) && size > smallMessageBytes {
 		return NewServerError("server is overloaded: requests and replies in transit exceed %d bytes", limit)
 	}
 	return nil
 }
 
-func (memory *reservation) release() {
-	memory.server.bufferedBytes.Add(-memory.size)
-	memory.size = 0
+func (r *reservation) release() {
+	r.server.bufferedBytes.Add(-r.size)
+	r.size = 0
 }
 
 // readMessage charges memory as the bytes arrive, so a declared length alone reserves nothing.
@@ -105,11 +105,7 @@ func (s *Server) readMessage(reader io.Reader, memory *reservation) ([]byte, err
 		message = message[:len(message)+count]
 		switch {
 		case len(message) > limit:
-			return nil, newInvalidRequestError(
-				http.StatusRequestEntityTooLarge,
-				"request exceeds max_request_bytes %d",
-				limit,
-			)
+			return nil, newInvalidRequestError(http.StatusRequestEntityTooLarge, "request exceeds max_request_bytes %d", limit)
 		case errors.Is(err, io.EOF):
 			return message, nil
 		case err != nil:

@@ -26,8 +26,8 @@ type Error struct {
 	httpStatus int
 }
 
-func (rpcError *Error) Error() string {
-	return fmt.Sprintf("RPC error %d - %s: %s", rpcError.Code, rpcError.Message, rpcError.Data)
+func (e *Error) Error() string {
+	return fmt.Sprintf("RPC error %d - %s: %s", e.Code, e.Message, e.Data)
 }
 
 func newParseError(cause error) *Error {
@@ -118,11 +118,8 @@ func (s *Server) parseMessage(ctx context.Context, message []byte) (requests []r
 		// Decoding one at a time stops an oversized batch before it is allocated.
 		for err == nil && decoder.More() {
 			if len(requests) == s.limits.MaxBatchRequests {
-				return nil, false, newInvalidRequestError(
-					http.StatusBadRequest,
-					"batch exceeds max_batch_requests %d",
-					len(requests),
-				)
+				return nil, false, newInvalidRequestError(http.StatusBadRequest, "batch exceeds max_batch_requests %d",
+					len(requests))
 			}
 			requests = append(requests, request{})
 			err = decoder.Decode(&requests[len(requests)-1])
@@ -167,12 +164,9 @@ func (s *Server) handleMessage(template Call, memory *reservation, message []byt
 			err = s.waitForRateLimit(call)
 		}
 		if err == nil {
-			result, err = s.execute(
-				call,
-				memory,
-				current.Method,
-				func(target any) error { return decodeJSONParams(current.Params, target) },
-			)
+			result, err = s.execute(call, memory, current.Method, func(target any) error {
+				return decodeJSONParams(current.Params, target)
+			})
 		}
 		if isBatch {
 			answer.parts, separator = append(answer.parts, []byte(separator)), ","

@@ -41,7 +41,7 @@ func NewMethod[Params, Result any](handle func(*Call, Params) (Result, error)) M
 type Integer int64
 
 // UnmarshalJSON implements json.Unmarshaler.
-func (integer *Integer) UnmarshalJSON(data []byte) error {
+func (i *Integer) UnmarshalJSON(data []byte) error {
 	if bytes.Equal(data, nullID) {
 		return nil
 	}
@@ -49,7 +49,7 @@ func (integer *Integer) UnmarshalJSON(data []byte) error {
 	if err != nil {
 		return fmt.Errorf("%.40s is not a 64-bit integer", data)
 	}
-	*integer = Integer(value)
+	*i = Integer(value)
 	return nil
 }
 
@@ -57,8 +57,8 @@ func (integer *Integer) UnmarshalJSON(data []byte) error {
 type Hex []byte
 
 // UnmarshalText implements encoding.TextUnmarshaler.
-func (value *Hex) UnmarshalText(text []byte) (err error) {
-	*value, err = hex.DecodeString(strings.TrimPrefix(strings.ToLower(string(text)), "0x"))
+func (h *Hex) UnmarshalText(text []byte) (err error) {
+	*h, err = hex.DecodeString(strings.TrimPrefix(strings.ToLower(string(text)), "0x"))
 	return err
 }
 

@@ -28,7 +28,10 @@ type echoParams struct {
 	Text  string   `json:"text"`
 }
 
-var testLimits = Limits{MaxConnections: 10, MaxRequestBytes: 1 << 20, MaxBatchRequests: 3, MaxRequestsPerSecond: 1e6, MaxBufferedBytes: 4 << 20, WorkerCount: 1}
+var testLimits = Limits{
+	MaxConnections: 10, MaxRequestBytes: 1 << 20, MaxBatchRequests: 3, MaxRequestsPerSecond: 1e6,
+	MaxBufferedBytes: 4 << 20, WorkerCount: 1,
+}
 
 func newTestServer(limits Limits, allowedOrigins ...string) *Server {
 	return NewServer(map[string]Method{
@@ -220,7 +223,8 @@ func TestWebSocketChecksOriginAndSurvivesMalformedRequest(t *testing.T) {
 		socket, err := dialSocket(t, address, origin)
 		require.NoError(t, err)
 		for _, exchange := range [][2]string{
-			{"{", "-32700"}, {`{"id":1,"method":"echo","params":[5]}`, `"count":5`}, {strings.Repeat(" ", 1<<20+1), "max_request_bytes"},
+			{"{", "-32700"}, {`{"id":1,"method":"echo","params":[5]}`, `"count":5`},
+			{strings.Repeat(" ", 1<<20+1), "max_request_bytes"},
 		} {
 			require.NoError(t, socket.WriteMessage(websocket.TextMessage, []byte(exchange[0])))
 			_, message, err := socket.ReadMessage()
@@ -247,11 +251,14 @@ func TestWebSocketRunsMessagesInOrderExceptThoseThatWait(t *testing.T) {
 }
 
 func FuzzRequest(f *testing.F) {
-	f.Add(`[{"id":"a","method":"echo","params":[1,"aGk=","00","x"]},{"id":2,"method":"echo","params":{"count":"1"}}]`, `count=1&data=0x00&text="a"`)
+	f.Add(`[{"id":"a","method":"echo","params":[1,"aGk=","00","x"]},{"id":2,"method":"echo","params":{"count":"1"}}]`,
+		`count=1&data=0x00&text="a"`)
 	server := newTestServer(testLimits)
 	delete(server.methods, "panic")
 	f.Fuzz(func(t *testing.T, body, form string) {
-		for _, response := range []string{sendRequest(server, "/", " "+body).Body.String(), sendRequest(server, "/echo", form).Body.String()} {
+		for _, response := range []string{
+			sendRequest(server, "/", " "+body).Body.String(), sendRequest(server, "/echo", form).Body.String(),
+		} {
 			require.True(t, response == "" || json.Valid([]byte(response)), response)
 			require.NotContains(t, response, "see the node's log")
 		}

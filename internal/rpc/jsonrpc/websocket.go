@@ -117,9 +117,9 @@ type batchingHijacker struct {
 	batcher *batchconn.Conn
 }
 
-func (hijacker batchingHijacker) Hijack() (_ net.Conn, buffers *bufio.ReadWriter, err error) {
-	hijacker.batcher.Conn, buffers, err = http.NewResponseController(hijacker.ResponseWriter).Hijack()
-	return hijacker.batcher, buffers, err
+func (h batchingHijacker) Hijack() (_ net.Conn, buffers *bufio.ReadWriter, err error) {
+	h.batcher.Conn, buffers, err = http.NewResponseController(h.ResponseWriter).Hijack()
+	return h.batcher, buffers, err
 }
 
 func (s *Server) handleWebSocket(writer http.ResponseWriter, request *http.Request) {
@@ -158,11 +158,9 @@ func (s *Server) handleWebSocket(writer http.ResponseWriter, request *http.Reque
 			defer startNextMessage()
 			defer func() { <-callSlots }()
 			defer memory.release()
-			answer, err := s.handleMessage(
-				Call{Context: ctx, Connection: connection, server: s, startNextMessage: startNextMessage},
-				memory,
-				message,
-			)
+			answer, err := s.handleMessage(Call{
+				Context: ctx, Connection: connection, server: s, startNextMessage: startNextMessage,
+			}, memory, message)
 			if err != nil {
 				answer.parts = encodeResponse(nullID, err)
 			}

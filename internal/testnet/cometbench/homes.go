@@ -80,9 +80,15 @@ type home struct {
 }
 
 // writeHomes creates one CometBFT home per entry of powers, each on its own address of subnet.
-func writeHomes(directory string, powers []int64, settings tuning, subnet *link.Subnet, random *rand.Rand) ([]home, error) {
-	genesis := cmttypes.GenesisDoc{ChainID: "cometbft-benchmark", GenesisTime: time.Now(), ConsensusParams: cmttypes.DefaultConsensusParams()}
-	genesis.ConsensusParams.Block = cmttypes.BlockParams{MaxBytes: chain.DefaultParams().MaxBlockBytes, MaxGas: settings.maxGas}
+func writeHomes(
+	directory string, powers []int64, settings tuning, subnet *link.Subnet, random *rand.Rand,
+) ([]home, error) {
+	genesis := cmttypes.GenesisDoc{
+		ChainID: "cometbft-benchmark", GenesisTime: time.Now(), ConsensusParams: cmttypes.DefaultConsensusParams(),
+	}
+	genesis.ConsensusParams.Block = cmttypes.BlockParams{
+		MaxBytes: chain.DefaultParams().MaxBlockBytes, MaxGas: settings.maxGas,
+	}
 	homes, files := make([]home, len(powers)), map[string]any{}
 	for index, power := range powers {
 		nodeKey, validatorKey := p2p.NodeKey{PrivKey: ed25519.GenPrivKey()}, ed25519.GenPrivKey()
@@ -91,10 +97,12 @@ func writeHomes(directory string, powers []int64, settings tuning, subnet *link.
 			peerAddress: p2p.IDAddressString(nodeKey.ID(), netip.AddrPortFrom(subnet.GetAddress(index), peerPort).String()),
 			rpcListen:   netip.AddrPortFrom(subnet.GetAddress(index), rpcPort).String(),
 		}
-		genesis.Validators = append(genesis.Validators, cmttypes.GenesisValidator{PubKey: validatorKey.PubKey(), Power: power})
+		genesis.Validators = append(genesis.Validators,
+			cmttypes.GenesisValidator{PubKey: validatorKey.PubKey(), Power: power})
 		for name, content := range map[string]any{
 			"config/genesis.json": &genesis, "config/node_key.json": nodeKey,
-			"config/priv_validator_key.json": privval.NewFilePV(validatorKey, "", "").Key, "data/priv_validator_state.json": privval.FilePVLastSignState{},
+			"config/priv_validator_key.json": privval.NewFilePV(validatorKey, "", "").Key,
+			"data/priv_validator_state.json": privval.FilePVLastSignState{},
 		} {
 			files[filepath.Join(homes[index].directory, name)] = content
 		}

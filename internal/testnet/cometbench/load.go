@@ -20,10 +20,15 @@ const (
 
 // sendLoad submits key-value transactions at the scenario's rate, but at most getLimit() in all,
 // until ctx ends. It returns the number that were refused or could not be sent.
-func sendLoad(ctx context.Context, nodes []node, traffic scenario.Transactions, random *rand.Rand, getLimit func() int) int64 {
+func sendLoad(
+	ctx context.Context, nodes []node, traffic scenario.Transactions, random *rand.Rand, getLimit func() int,
+) int64 {
 	var batches sync.WaitGroup
 	var refusedCount atomic.Int64
-	slots, ticker, start, sentCount := make(chan struct{}, maxBatchesInFlight), time.NewTicker(batchInterval), time.Now(), 0
+	slots := make(chan struct{}, maxBatchesInFlight)
+	ticker := time.NewTicker(batchInterval)
+	start := time.Now()
+	sentCount := 0
 	defer ticker.Stop()
 	dueCount := 0
 	for ctx.Err() == nil {
@@ -35,7 +40,8 @@ func sendLoad(ctx context.Context, nodes []node, traffic scenario.Transactions, 
 			}
 			sentCount++
 			transaction := fmt.Appendf(nil, "%d=%d-", random.IntN(max(traffic.Accounts, 1)), sentCount)
-			transactions = append(transactions, append(transaction, bytes.Repeat([]byte{'x'}, transactionSize-len(transaction))...))
+			transactions = append(transactions, append(transaction,
+				bytes.Repeat([]byte{'x'}, transactionSize-len(transaction))...))
 		}
 		if len(transactions) == 0 {
 			continue

@@ -35,8 +35,8 @@ type measurement struct {
 	random  *rand.Rand
 }
 
-func (measurement measurement) run(ctx context.Context, abort func(error)) (result Result, err error) {
-	unaffected := measurement.plan.listUnaffectedNodes(measurement.nodes)
+func (m measurement) run(ctx context.Context, abort func(error)) (result Result, err error) {
+	unaffected := m.plan.listUnaffectedNodes(m.nodes)
 	if len(unaffected) == 0 {
 		return result, errors.New("the scenario kills every validator, expected one that can receive the load")
 	}
@@ -44,22 +44,22 @@ func (measurement measurement) run(ctx context.Context, abort func(error)) (resu
 	if err != nil {
 		return result, err
 	}
-	commits, startUsage := &commitLog{start: time.Now(), firstHeight: first.Response.LastBlockHeight}, sumUsage(measurement.nodes)
-	runContext, cancel := context.WithTimeout(ctx, measurement.plan.duration)
+	commits, startUsage := &commitLog{start: time.Now(), firstHeight: first.Response.LastBlockHeight}, sumUsage(m.nodes)
+	runContext, cancel := context.WithTimeout(ctx, m.plan.duration)
 	defer cancel()
 	var tasks sync.WaitGroup
 	tasks.Go(func() { commits.followNodes(runContext, unaffected) })
-	tasks.Go(func() { measurement.plan.applyOutages(runContext, measurement.nodes, abort) })
-	result.RefusedCount = sendLoad(runContext, unaffected, measurement.traffic, measurement.random, func() int {
-		if measurement.options.TransactionsPerBlock == 0 {
+	tasks.Go(func() { m.plan.applyOutages(runContext, m.nodes, abort) })
+	result.RefusedCount = sendLoad(runContext, unaffected, m.traffic, m.random, func() int {
+		if m.options.TransactionsPerBlock == 0 {
 			return math.MaxInt
 		}
 		// The block being decided and the next one are both supplied.
-		return (commits.countBlocks() + 2) * measurement.options.TransactionsPerBlock
+		return (commits.countBlocks() + 2) * m.options.TransactionsPerBlock
 	})
-	usage := sumUsage(measurement.nodes)
+	usage := sumUsage(m.nodes)
 	tasks.Wait()
-	result.Duration, result.BlockCount = measurement.plan.duration.Seconds(), commits.countBlocks()
+	result.Duration, result.BlockCount = m.plan.duration.Seconds(), commits.countBlocks()
 	if result.BlockCount == 0 {
 		return result, fmt.Errorf("CometBFT committed no block in %.0f s", result.Duration)
 	}
@@ -71,11 +71,12 @@ func (measurement measurement) run(ctx context.Context, abort func(error)) (resu
 		}
 		result.TransactionsPerSecond += float64(blocks.BlockMetas[0].NumTxs) / result.Duration
 	}
-	for _, haltEnd := range measurement.plan.haltEnds {
+	for _, haltEnd := range m.plan.haltEnds {
 		result.Resume = append(result.Resume, commits.measureResume(haltEnd))
 	}
-	result.BlocksPerSecond, result.PeakNodeMiB = float64(result.BlockCount)/result.Duration, float64(usage.PeakBytes)/(1<<20)
-	result.CPUPerNodeBlock = (usage.CPU - startUsage.CPU).Seconds() / float64(result.BlockCount) / float64(len(measurement.nodes))
+	result.BlocksPerSecond, result.PeakNodeMiB = float64(result.BlockCount)/result.Duration,
+		float64(usage.PeakBytes)/(1<<20)
+	result.CPUPerNodeBlock = (usage.CPU - startUsage.CPU).Seconds() / float64(result.BlockCount) / float64(len(m.nodes))
 	return result, nil
 }
 

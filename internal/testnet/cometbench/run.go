@@ -71,7 +71,8 @@ func Run(ctx context.Context, options Options, workload *scenario.Scenario) (res
 	for index, home := range homes {
 		logPath := filepath.Join(home.directory, "log")
 		nodes[index].process = supervisor.NewProcess(supervisor.Command{
-			Executable: options.Executable, Arguments: []string{"start", "--home", home.directory}, Environment: []string{"GOMAXPROCS=2"}, LogPath: logPath,
+			Executable: options.Executable, Arguments: []string{"start", "--home", home.directory},
+			Environment: []string{"GOMAXPROCS=2"}, LogPath: logPath,
 			OnExit: func(reason error) {
 				log, _ := os.ReadFile(logPath)
 				cancel(fmt.Errorf("CometBFT node %d ended: %w: %s", index+1, reason, log[max(0, len(log)-1000):]))

@@ -35,8 +35,11 @@ func newTimeline(workload *scenario.Scenario) (timeline, error) {
 		validators, isOutage := listKilledValidators(workload, event)
 		if !isOutage {
 			plan.duration = event.At.Duration()
-			if !slices.ContainsFunc(workload.Expect, func(expectation scenario.Expectation) bool { return expectation.To <= event.At }) {
-				return plan, fmt.Errorf("event %q at %v s of scenario %q cannot be applied to CometBFT", event, event.At, workload.Name)
+			if !slices.ContainsFunc(workload.Expect, func(expectation scenario.Expectation) bool {
+				return expectation.To <= event.At
+			}) {
+				return plan, fmt.Errorf("event %q at %v s of scenario %q cannot be applied to CometBFT", event, event.At,
+					workload.Name)
 			}
 			break
 		}
@@ -66,9 +69,9 @@ func listKilledValidators(workload *scenario.Scenario, event scenario.Event) (va
 }
 
 // listUnaffectedNodes returns the nodes that run throughout.
-func (plan timeline) listUnaffectedNodes(nodes []node) (unaffected []node) {
+func (t timeline) listUnaffectedNodes(nodes []node) (unaffected []node) {
 	for index, node := range nodes {
-		if !slices.ContainsFunc(plan.outages, func(outage outage) bool { return slices.Contains(outage.validators, index+1) }) {
+		if !slices.ContainsFunc(t.outages, func(outage outage) bool { return slices.Contains(outage.validators, index+1) }) {
 			unaffected = append(unaffected, node)
 		}
 	}
@@ -76,9 +79,9 @@ func (plan timeline) listUnaffectedNodes(nodes []node) (unaffected []node) {
 }
 
 // applyOutages returns when the last outage or ctx has ended.
-func (plan timeline) applyOutages(ctx context.Context, nodes []node, reportError func(error)) {
+func (t timeline) applyOutages(ctx context.Context, nodes []node, reportError func(error)) {
 	var outages sync.WaitGroup
-	for _, outage := range plan.outages {
+	for _, outage := range t.outages {
 		for _, number := range outage.validators {
 			start, end := time.After(outage.start), time.After(outage.end)
 			outages.Go(func() {
@@ -86,7 +89,7 @@ func (plan timeline) applyOutages(ctx context.Context, nodes []node, reportError
 					return
 				}
 				nodes[number-1].process.Stop()
-				if outage.end < plan.duration && waitForTimer(ctx, end) {
+				if outage.end < t.duration && waitForTimer(ctx, end) {
 					if err := nodes[number-1].process.Start(); err != nil {
 						reportError(err)
 					}

@@ -23,7 +23,9 @@ func TestTimelineEndsAtFirstRestore(t *testing.T) {
 }
 
 func TestResumeCountsOnlyCommitsAfterHalt(t *testing.T) {
-	log := commitLog{times: []time.Duration{time.Second, 12 * time.Second, 13 * time.Second, 14 * time.Second, 16 * time.Second}}
+	log := commitLog{
+		times: []time.Duration{time.Second, 12 * time.Second, 13 * time.Second, 14 * time.Second, 16 * time.Second},
+	}
 	require.Equal(t, checker.Resume{First: new(2.0), Fourth: new(6.0)}, log.measureResume(10*time.Second))
 	require.Equal(t, checker.Resume{First: new(1.0)}, log.measureResume(15*time.Second))
 }

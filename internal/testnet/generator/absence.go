@@ -29,8 +29,8 @@ func (b *builder) endAbsence(offset scenario.Seconds) {
 }
 
 // canResume reports whether the running validators can complete a halt proof after all of their signers have
-// restarted, those of restored from a backup. It restates docs/design/fault-model.md, so that it does not share a defect
-// with the signer's thresholds.
+// restarted, those of restored from a backup. It restates docs/design/fault-model.md, so that it does not share a
+// defect with the signer's thresholds.
 func (b *builder) canResume(restored scenario.List) bool {
 	// Weights are doubled, because a restored key counts half.
 	sumWeight := func(numbers ...int) int64 { return b.sumPower(numbers) + b.sumPower(subtractLists(numbers, restored)) }

@@ -113,8 +113,8 @@ func AddConsumer[R Record](handlers Handlers, consume func(R)) {
 }
 
 // Dispatch passes line to its handler. It ignores other types, which the format allows.
-func (handlers Handlers) Dispatch(line Line) error {
-	if handle, found := handlers[line.Type]; found {
+func (h Handlers) Dispatch(line Line) error {
+	if handle, found := h[line.Type]; found {
 		return handle(line.Text)
 	}
 	return nil

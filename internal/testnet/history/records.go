@@ -19,10 +19,10 @@ type Time int64
 func GetCurrentTime() Time { return Time(time.Now().UnixNano()) }
 
 // Add returns the time that is offset later.
-func (instant Time) Add(offset time.Duration) Time { return instant + Time(offset) }
+func (t Time) Add(offset time.Duration) Time { return t + Time(offset) }
 
 // Sub returns the duration since earlier.
-func (instant Time) Sub(earlier Time) time.Duration { return time.Duration(instant - earlier) }
+func (t Time) Sub(earlier Time) time.Duration { return time.Duration(t - earlier) }
 
 // Record is one line of a history.
 type Record interface {

@@ -11,9 +11,9 @@ import (
 
 // DecodeMessage recovers the position and the block from the sign bytes. It uses CometBFT's
 // decoder, so that the checker does not depend on what a signer believed it was signing.
-func (signature Signature) DecodeMessage() (chain.Message, error) {
+func (s Signature) DecodeMessage() (chain.Message, error) {
 	var vote cmtproto.CanonicalVote
-	if err := protoio.UnmarshalDelimited(signature.SignBytes, &vote); err == nil {
+	if err := protoio.UnmarshalDelimited(s.SignBytes, &vote); err == nil {
 		switch vote.Type {
 		case cmtproto.PrevoteType:
 			return newMessage(vote.Height, vote.Round, chain.StepPrevote, vote.BlockID, vote.Timestamp.UnixNano()), nil
@@ -23,10 +23,11 @@ func (signature Signature) DecodeMessage() (chain.Message, error) {
 		}
 	}
 	var proposal cmtproto.CanonicalProposal
-	if err := protoio.UnmarshalDelimited(signature.SignBytes, &proposal); err != nil || proposal.Type != cmtproto.ProposalType {
-		return chain.Message{}, fmt.Errorf("sign_bytes %x are neither a canonical vote nor a canonical proposal", signature.SignBytes)
+	if err := protoio.UnmarshalDelimited(s.SignBytes, &proposal); err != nil || proposal.Type != cmtproto.ProposalType {
+		return chain.Message{}, fmt.Errorf("sign_bytes %x are neither a canonical vote nor a canonical proposal", s.SignBytes)
 	}
-	message := newMessage(proposal.Height, proposal.Round, chain.StepProposal, proposal.BlockID, proposal.Timestamp.UnixNano())
+	message := newMessage(proposal.Height, proposal.Round, chain.StepProposal, proposal.BlockID,
+		proposal.Timestamp.UnixNano())
 	message.POLRound = int32(proposal.POLRound)
 	return message, nil
 }

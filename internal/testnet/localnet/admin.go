@@ -13,14 +13,16 @@ import (
 )
 
 // OpenAdmin opens the admin home of a signer cluster. No cut or delay applies to the administrator.
-func (network *Network) OpenAdmin(cluster string) (*admin.Admin, error) {
-	return admin.Open(network.Directory.GetAdminHome(cluster), admin.Options{Environment: platform.NewProduction(), ReadSecret: network.Directory.ReadSecret})
+func (n *Network) OpenAdmin(cluster string) (*admin.Admin, error) {
+	return admin.Open(n.Directory.GetAdminHome(cluster), admin.Options{
+		Environment: platform.NewProduction(), ReadSecret: n.Directory.ReadSecret,
+	})
 }
 
 // issueCredentials returns a credential of cluster for each node. Unlike the admin command, it does not need the
 // admin home to know the key: a scenario may point a node at any cluster, and another host may be moving the keys.
-func (network *Network) issueCredentials(cluster string, nodes []*Member) ([]client.Credential, error) {
-	adminHome, err := home.Open(network.Directory.GetAdminHome(cluster), network.Directory.ReadSecret)
+func (n *Network) issueCredentials(cluster string, nodes []*Member) ([]client.Credential, error) {
+	adminHome, err := home.Open(n.Directory.GetAdminHome(cluster), n.Directory.ReadSecret)
 	if err != nil {
 		return nil, err
 	}
@@ -30,8 +32,10 @@ func (network *Network) issueCredentials(cluster string, nodes []*Member) ([]cli
 	}
 	credentials := make([]client.Credential, len(nodes))
 	for index, member := range nodes {
-		key := registry.Key{ChainID: network.Manifest.ChainID, PublicKey: network.Manifest.Keys[member.Validator-1]}
-		certificate, err := authority.Issue(pki.Subject{Role: pki.RoleNode, Name: member.Name, Keys: []chain.PublicKey{key.PublicKey}}, rand.Reader)
+		key := registry.Key{ChainID: n.Manifest.ChainID, PublicKey: n.Manifest.Keys[member.Validator-1]}
+		certificate, err := authority.Issue(pki.Subject{
+			Role: pki.RoleNode, Name: member.Name, Keys: []chain.PublicKey{key.PublicKey},
+		}, rand.Reader)
 		if err != nil {
 			return nil, err
 		}

@@ -21,25 +21,25 @@ type endFunc = func() error
 
 // ApplyEvent starts an event now, whatever its time and trigger. The result ends the event; it is nil
 // if there is nothing to end. Probes and migrations go on in the background, until ctx ends at the latest.
-func (network *Network) ApplyEvent(ctx context.Context, event scenario.Event) (end func() error, err error) {
-	if err := network.Manifest.Scenario.ValidateEvent(event); err != nil {
+func (n *Network) ApplyEvent(ctx context.Context, event scenario.Event) (end func() error, err error) {
+	if err := n.Manifest.Scenario.ValidateEvent(event); err != nil {
 		return nil, err
 	}
-	network.eventMutex.Lock()
-	defer network.eventMutex.Unlock()
-	endEvent, err := network.startEvent(ctx, event)
+	n.eventMutex.Lock()
+	defer n.eventMutex.Unlock()
+	endEvent, err := n.startEvent(ctx, event)
 	if endEvent == nil {
 		return nil, err
 	}
 	return sync.OnceValue(func() error {
-		network.eventMutex.Lock()
-		defer network.eventMutex.Unlock()
+		n.eventMutex.Lock()
+		defer n.eventMutex.Unlock()
 		return endEvent()
 	}), err
 }
 
-func (network *Network) startEvent(ctx context.Context, event scenario.Event) (endFunc, error) {
-	members, err := network.SelectMembers(event.Who)
+func (n *Network) startEvent(ctx context.Context, event scenario.Event) (endFunc, error) {
+	members, err := n.SelectMembers(event.Who)
 	if err != nil {
 		return nil, err
 	}
@@ -47,13 +47,13 @@ func (network *Network) startEvent(ctx context.Context, event scenario.Event) (e
 	case scenario.Kill:
 		return applyToMembers(members, (*Member).stop, (*Member).start)
 	case scenario.PowerLoss:
-		return network.cutPower(members)
+		return n.cutPower(members)
 	case scenario.Pause:
 		return applyToMembers(members,
 			ignoreResult(func(member *Member) { member.Supervised.Pause() }),
 			ignoreResult(func(member *Member) { member.Supervised.Resume() }))
 	case scenario.Cut, scenario.Delay:
-		return network.addLinkRule(event)
+		return n.addLinkRule(event)
 	case scenario.Throttle:
 		return throttleLinks(members, *event.Rate)
 	case scenario.Clock:
@@ -66,13 +66,13 @@ func (network *Network) startEvent(ctx context.Context, event scenario.Event) (e
 	case scenario.DiskError:
 		return applyToMembers(members, (*Member).startDiskError, (*Member).endDiskError)
 	case scenario.Snapshot:
-		return nil, network.saveSnapshots(members, event.ID)
+		return nil, n.saveSnapshots(members, event.ID)
 	case scenario.Restore:
-		return nil, network.restoreSnapshots(members, event.ID, event.Silent)
+		return nil, n.restoreSnapshots(members, event.ID, event.Silent)
 	case scenario.Wipe:
-		return nil, network.wipeData(members)
+		return nil, n.wipeData(members)
 	case scenario.Clone:
-		return network.startClones(members, event)
+		return n.startClones(members, event)
 	case scenario.Equivocate:
 		return applyToMembers(members,
 			ignoreResult(func(member *Member) { member.Conditions.EquivocationCount.Add(1) }),
@@ -82,13 +82,13 @@ func (network *Network) startEvent(ctx context.Context, event scenario.Event) (e
 			ignoreResult(func(member *Member) { member.Conditions.GetMisbehavior(event.Behavior).EventCount.Add(1) }),
 			ignoreResult(func(member *Member) { member.Conditions.GetMisbehavior(event.Behavior).EventCount.Add(-1) }))
 	case scenario.Migrate:
-		return network.startMigration(ctx, event)
+		return n.startMigration(ctx, event)
 	case scenario.RepeatImport:
-		return nil, network.repeatImport(ctx, event)
+		return nil, n.repeatImport(ctx, event)
 	case scenario.Point:
-		return nil, network.pointNodes(members, event.Target)
+		return nil, n.pointNodes(members, event.Target)
 	case scenario.Probe:
-		return nil, network.startProbe(ctx)
+		return nil, n.startProbe(ctx)
 	default:
 		panic(fmt.Sprintf("event %q is valid but has no implementation", event.Do))
 	}
@@ -106,7 +106,7 @@ func ignoreResult(apply func(*Member)) func(*Member) error {
 	}
 }
 
-func (network *Network) cutPower(members []*Member) (endFunc, error) {
+func (n *Network) cutPower(members []*Member) (endFunc, error) {
 	// Every link goes silent first, so that no peer sees the kernel close a socket.
 	for _, member := range members {
 		member.countPowerLoss(1)
@@ -115,7 +115,7 @@ func (network *Network) cutPower(members []*Member) (endFunc, error) {
 		if err := member.stop(); err != nil || (member.IsClone() && !member.hasHome()) {
 			return err
 		}
-		return disk.DropUnflushedWrites(member.Home, network.Directory.GetUndoPath(member.Process))
+		return disk.DropUnflushedWrites(member.Home, n.Directory.GetUndoPath(member.Process))
 	}, func(member *Member) error {
 		member.countPowerLoss(-1)
 		return member.start()
@@ -140,9 +140,9 @@ func deleteFirst[Value comparable](values []Value, value Value) []Value {
 	return slices.Delete(values, index, index+1)
 }
 
-func (network *Network) addLinkRule(event scenario.Event) (endFunc, error) {
-	sideA, errA := network.Manifest.Select(event.A)
-	sideB, errB := network.Manifest.Select(event.B)
+func (n *Network) addLinkRule(event scenario.Event) (endFunc, error) {
+	sideA, errA := n.Manifest.Select(event.A)
+	sideB, errB := n.Manifest.Select(event.B)
 	if err := errors.Join(errA, errB); err != nil {
 		return nil, err
 	}
@@ -154,7 +154,7 @@ func (network *Network) addLinkRule(event scenario.Event) (endFunc, error) {
 			rule.ExtraDelay /= 2
 		}
 	}
-	remove, err := network.Table.AddLinkRule(rule)
+	remove, err := n.Table.AddLinkRule(rule)
 	if err != nil {
 		return nil, err
 	}
@@ -173,10 +173,10 @@ func listIndexes(processes []*layout.Process) []int {
 }
 
 // RecordEvent adds event to the history and reports it to Options.OnEvent. Its time defaults to now.
-func (network *Network) RecordEvent(event history.Event) {
+func (n *Network) RecordEvent(event history.Event) {
 	event.Time = cmp.Or(event.Time, history.GetCurrentTime())
-	network.Record(event)
-	if network.options.OnEvent != nil {
-		network.options.OnEvent(event)
+	n.Record(event)
+	if n.options.OnEvent != nil {
+		n.options.OnEvent(event)
 	}
 }

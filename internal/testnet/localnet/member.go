@@ -34,58 +34,58 @@ type Member struct {
 }
 
 // stop kills the process, until a matching start.
-func (member *Member) stop() error {
-	member.Supervised.Stop()
-	member.Conditions.Height.Store(0)
+func (m *Member) stop() error {
+	m.Supervised.Stop()
+	m.Conditions.Height.Store(0)
 	return nil
 }
 
-func (member *Member) start() error {
-	member.mayExit.Store(member.Conditions.FlushFails.Load())
-	return member.Supervised.Start()
+func (m *Member) start() error {
+	m.mayExit.Store(m.Conditions.FlushFails.Load())
+	return m.Supervised.Start()
 }
 
-func (member *Member) countPowerLoss(change int) {
-	member.powerLossCount += change
-	member.Conditions.PoweredOff.Store(member.powerLossCount > 0)
+func (m *Member) countPowerLoss(change int) {
+	m.powerLossCount += change
+	m.Conditions.PoweredOff.Store(m.powerLossCount > 0)
 }
 
-func (member *Member) countCloneUse(change int) {
-	member.cloneUseCount += change
-	member.Conditions.DialsClones.Store(member.cloneUseCount > 0)
+func (m *Member) countCloneUse(change int) {
+	m.cloneUseCount += change
+	m.Conditions.DialsClones.Store(m.cloneUseCount > 0)
 }
 
-func (member *Member) startDiskError() error {
-	member.diskErrorCount++
-	member.Supervised.SuspendRestarts()
-	member.mayExit.Store(true)
-	member.Conditions.FlushFails.Store(true)
+func (m *Member) startDiskError() error {
+	m.diskErrorCount++
+	m.Supervised.SuspendRestarts()
+	m.mayExit.Store(true)
+	m.Conditions.FlushFails.Store(true)
 	return nil
 }
 
-func (member *Member) endDiskError() error {
-	member.diskErrorCount--
-	member.Conditions.FlushFails.Store(member.diskErrorCount > 0)
-	if member.diskErrorCount == 0 && member.Supervised.GetStatus().State == supervisor.StateStopped {
-		member.mayExit.Store(false)
+func (m *Member) endDiskError() error {
+	m.diskErrorCount--
+	m.Conditions.FlushFails.Store(m.diskErrorCount > 0)
+	if m.diskErrorCount == 0 && m.Supervised.GetStatus().State == supervisor.StateStopped {
+		m.mayExit.Store(false)
 	}
-	return member.Supervised.ResumeRestarts()
+	return m.Supervised.ResumeRestarts()
 }
 
 // setFlushTimes applies the slowest of the slow_disk events in force.
-func (member *Member) setFlushTimes(flushTimes []time.Duration) {
-	member.flushTimes = flushTimes
-	member.Conditions.FlushTime.Store(int64(slices.Max(append([]time.Duration{0}, flushTimes...))))
+func (m *Member) setFlushTimes(flushTimes []time.Duration) {
+	m.flushTimes = flushTimes
+	m.Conditions.FlushTime.Store(int64(slices.Max(append([]time.Duration{0}, flushTimes...))))
 }
 
 // setThrottles applies the lowest of the throttle events in force, or else the default rate.
-func (member *Member) setThrottles(throttles []scenario.MegabitsPerSecond) {
-	member.throttles = throttles
-	rate := member.defaultRate
+func (m *Member) setThrottles(throttles []scenario.MegabitsPerSecond) {
+	m.throttles = throttles
+	rate := m.defaultRate
 	if len(throttles) > 0 {
 		rate = slices.Min(throttles)
 	}
-	member.Conditions.BitsPerSecond.Store(int64(rate * 1e6))
+	m.Conditions.BitsPerSecond.Store(int64(rate * 1e6))
 }
 
 // forEachMember calls apply for all members, at most limit at a time if limit is positive, and joins the errors.

@@ -50,32 +50,32 @@ type Network struct {
 }
 
 // launch starts the processes of Options.Host in the generated network.Directory.
-func (network *Network) launch() (err error) {
-	if network.Table, err = conditions.Create(len(network.Manifest.Processes)); err != nil {
+func (n *Network) launch() (err error) {
+	if n.Table, err = conditions.Create(len(n.Manifest.Processes)); err != nil {
 		return err
 	}
-	network.cleanups = append(network.cleanups, network.Table.File().Close)
-	if network.options.HistoryDirectory != "" {
-		if err := os.MkdirAll(network.options.HistoryDirectory, 0o700); err != nil {
+	n.cleanups = append(n.cleanups, n.Table.File().Close)
+	if n.options.HistoryDirectory != "" {
+		if err := os.MkdirAll(n.options.HistoryDirectory, 0o700); err != nil {
 			return err
 		}
-		if network.writer, err = history.NewWriter(network.options.HistoryDirectory, "supervisor"); err != nil {
+		if n.writer, err = history.NewWriter(n.options.HistoryDirectory, "supervisor"); err != nil {
 			return err
 		}
-		network.cleanups = append(network.cleanups, network.writer.Close)
-		network.Record(history.Launch{Host: network.options.Host, Time: history.GetCurrentTime()})
+		n.cleanups = append(n.cleanups, n.writer.Close)
+		n.Record(history.Launch{Host: n.options.Host, Time: history.GetCurrentTime()})
 	}
-	network.members = make([]*Member, len(network.Manifest.Processes))
-	for _, process := range network.Manifest.Processes {
-		if process.Host == network.options.Host {
-			if network.members[process.Index], err = network.newMember(process); err != nil {
+	n.members = make([]*Member, len(n.Manifest.Processes))
+	for _, process := range n.Manifest.Processes {
+		if process.Host == n.options.Host {
+			if n.members[process.Index], err = n.newMember(process); err != nil {
 				return err
 			}
 		}
 	}
 	// Signers start first, so that nodes need not wait for a reconnection.
 	for _, isNode := range []bool{false, true} {
-		members := network.FilterMembers(func(member *Member) bool { return !member.IsClone() && member.IsNode() == isNode })
+		members := n.FilterMembers(func(member *Member) bool { return !member.IsClone() && member.IsNode() == isNode })
 		if err := forEachMember(members, runtime.NumCPU(), (*Member).start); err != nil {
 			return err
 		}
@@ -84,64 +84,64 @@ func (network *Network) launch() (err error) {
 }
 
 // mayReceiveEvent reports whether one of actions may be applied to process. Other processes skip the cost of preparing.
-func (network *Network) mayReceiveEvent(process *layout.Process, actions ...scenario.Action) bool {
-	alone := layout.Layout{Scenario: network.Manifest.Scenario, Processes: []*layout.Process{process}}
-	return !network.options.TimelineOnly || slices.ContainsFunc(alone.Scenario.Timeline, func(event scenario.Event) bool {
+func (n *Network) mayReceiveEvent(process *layout.Process, actions ...scenario.Action) bool {
+	alone := layout.Layout{Scenario: n.Manifest.Scenario, Processes: []*layout.Process{process}}
+	return !n.options.TimelineOnly || slices.ContainsFunc(alone.Scenario.Timeline, func(event scenario.Event) bool {
 		selected, _ := alone.Select(event.Who) // The scenario is valid, and so are its selectors.
 		return len(selected) > 0 && slices.Contains(actions, event.Do)
 	})
 }
 
-func (network *Network) newMember(process *layout.Process) (*Member, error) {
-	directory := network.Directory
+func (n *Network) newMember(process *layout.Process) (*Member, error) {
+	directory := n.Directory
 	arguments, err := child.Parameters{
-		Name: process.Name, Index: process.Index, Directory: directory, HistoryDirectory: network.options.HistoryDirectory,
-		RecordsBlocks: network.Manifest.RecordsBlocks(process.Host),
-		TracksWrites:  network.mayReceiveEvent(process, scenario.PowerLoss, scenario.DiskError),
-		MayMisbehave:  network.mayReceiveEvent(process, scenario.Misbehave, scenario.Equivocate),
+		Name: process.Name, Index: process.Index, Directory: directory, HistoryDirectory: n.options.HistoryDirectory,
+		RecordsBlocks: n.Manifest.RecordsBlocks(process.Host),
+		TracksWrites:  n.mayReceiveEvent(process, scenario.PowerLoss, scenario.DiskError),
+		MayMisbehave:  n.mayReceiveEvent(process, scenario.Misbehave, scenario.Equivocate),
 	}.FormatArguments()
 	if err = errors.Join(err, os.MkdirAll(directory.GetUndoPath(process), 0o700),
 		os.MkdirAll(directory.Join("logs"), 0o700)); err != nil {
 		return nil, err
 	}
-	if network.options.LogLevel != "" {
-		arguments = append(arguments, "--log-level", network.options.LogLevel)
+	if n.options.LogLevel != "" {
+		arguments = append(arguments, "--log-level", n.options.LogLevel)
 	}
 	member := &Member{
-		Process: process, Home: directory.GetHome(process), Conditions: network.Table.GetProcess(process.Index),
+		Process: process, Home: directory.GetHome(process), Conditions: n.Table.GetProcess(process.Index),
 	}
-	if model := network.Manifest.Scenario.Network; model != nil && model.NodeRate != nil {
+	if model := n.Manifest.Scenario.Network; model != nil && model.NodeRate != nil {
 		member.defaultRate = *model.NodeRate
 	}
 	member.setThrottles(nil)
 	member.Supervised = supervisor.NewProcess(supervisor.Command{
-		Executable: network.options.Executable, Arguments: arguments, LogPath: directory.GetLogPath(process),
-		Files:       []*os.File{network.Table.File()},
-		OnExit:      func(reason error) { network.handleExit(member, reason) },
-		Environment: []string{fmt.Sprintf("GOMAXPROCS=%d", network.computeThreadCount())},
+		Executable: n.options.Executable, Arguments: arguments, LogPath: directory.GetLogPath(process),
+		Files:       []*os.File{n.Table.File()},
+		OnExit:      func(reason error) { n.handleExit(member, reason) },
+		Environment: []string{fmt.Sprintf("GOMAXPROCS=%d", n.computeThreadCount())},
 	})
 	return member, nil
 }
 
 // computeThreadCount gives each child a node's share of the cores. With hundreds of processes, more would only spin.
-func (network *Network) computeThreadCount() int {
+func (n *Network) computeThreadCount() int {
 	const minThreadCount = 2
-	nodes := network.Manifest.Filter(func(process *layout.Process) bool {
-		return process.IsNode() && process.Host == network.options.Host
+	nodes := n.Manifest.Filter(func(process *layout.Process) bool {
+		return process.IsNode() && process.Host == n.options.Host
 	})
 	return min(max(runtime.NumCPU()/max(len(nodes), 1), minThreadCount), runtime.NumCPU())
 }
 
-func (network *Network) handleExit(member *Member, reason error) {
+func (n *Network) handleExit(member *Member, reason error) {
 	member.Conditions.Height.Store(0)
-	description := fmt.Sprintf("%v: %s", reason, findLastError(network.Directory.GetLogPath(member.Process)))
-	network.RecordEvent(history.Event{Description: member.Name + " exited: " + description})
+	description := fmt.Sprintf("%v: %s", reason, findLastError(n.Directory.GetLogPath(member.Process)))
+	n.RecordEvent(history.Event{Description: member.Name + " exited: " + description})
 	if member.mayExit.Swap(member.Conditions.FlushFails.Load()) {
 		return
 	}
 	exit := history.Exit{Process: member.Name, Time: history.GetCurrentTime(), Reason: description}
-	network.Record(exit)
-	network.firstExit.CompareAndSwap(nil, &exit)
+	n.Record(exit)
+	n.firstExit.CompareAndSwap(nil, &exit)
 }
 
 // findLastError returns the line of a log that best explains the exit of its process.
@@ -162,40 +162,40 @@ func findLastError(logPath string) string {
 }
 
 // AppendHistory adds records to the history, if the network keeps one.
-func (network *Network) AppendHistory(records ...history.Record) error {
-	return network.writer.Append(records...)
+func (n *Network) AppendHistory(records ...history.Record) error {
+	return n.writer.Append(records...)
 }
 
 // Record is AppendHistory for a running network. Stop reports its failure.
-func (network *Network) Record(records ...history.Record) {
-	if err := network.AppendHistory(records...); err != nil {
-		network.cancel(err)
+func (n *Network) Record(records ...history.Record) {
+	if err := n.AppendHistory(records...); err != nil {
+		n.cancel(err)
 	}
 }
 
 // FilterMembers returns this machine's processes for which isIncluded holds.
-func (network *Network) FilterMembers(isIncluded func(*Member) bool) []*Member {
-	return slices.DeleteFunc(slices.Clone(network.members), func(member *Member) bool {
+func (n *Network) FilterMembers(isIncluded func(*Member) bool) []*Member {
+	return slices.DeleteFunc(slices.Clone(n.members), func(member *Member) bool {
 		return member == nil || !isIncluded(member)
 	})
 }
 
 // ListMembers returns all of this machine's processes.
-func (network *Network) ListMembers() []*Member {
-	return network.FilterMembers(func(*Member) bool { return true })
+func (n *Network) ListMembers() []*Member {
+	return n.FilterMembers(func(*Member) bool { return true })
 }
 
 // ListOriginalNodes returns this machine's nodes, without clones.
-func (network *Network) ListOriginalNodes() []*Member {
-	return network.FilterMembers(func(member *Member) bool { return member.IsNode() && !member.IsClone() })
+func (n *Network) ListOriginalNodes() []*Member {
+	return n.FilterMembers(func(member *Member) bool { return member.IsNode() && !member.IsClone() })
 }
 
 // SelectMembers returns this machine's processes that match any of the selectors.
-func (network *Network) SelectMembers(selectors []string) ([]*Member, error) {
-	processes, err := network.Manifest.Select(selectors)
+func (n *Network) SelectMembers(selectors []string) ([]*Member, error) {
+	processes, err := n.Manifest.Select(selectors)
 	var members []*Member
 	for _, process := range processes {
-		if member := network.members[process.Index]; member != nil {
+		if member := n.members[process.Index]; member != nil {
 			members = append(members, member)
 		}
 	}
@@ -203,24 +203,24 @@ func (network *Network) SelectMembers(selectors []string) ([]*Member, error) {
 }
 
 // StopProcesses ends background events and kills every process, but keeps the directory.
-func (network *Network) StopProcesses() error {
-	network.cancel(nil)
-	network.background.Wait()
-	network.eventMutex.Lock()
-	defer network.eventMutex.Unlock()
-	err := forEachMember(network.ListMembers(), 0, (*Member).stop)
-	if cause := context.Cause(network.lifetime); !errors.Is(cause, context.Canceled) {
+func (n *Network) StopProcesses() error {
+	n.cancel(nil)
+	n.background.Wait()
+	n.eventMutex.Lock()
+	defer n.eventMutex.Unlock()
+	err := forEachMember(n.ListMembers(), 0, (*Member).stop)
+	if cause := context.Cause(n.lifetime); !errors.Is(cause, context.Canceled) {
 		err = errors.Join(err, cause)
 	}
 	return err
 }
 
 // Stop kills every process, and removes the generated files unless Options.Keep is set.
-func (network *Network) Stop() error {
-	err := network.StopProcesses()
-	for _, cleanup := range slices.Backward(network.cleanups) {
+func (n *Network) Stop() error {
+	err := n.StopProcesses()
+	for _, cleanup := range slices.Backward(n.cleanups) {
 		err = errors.Join(err, cleanup())
 	}
-	network.cleanups = nil
+	n.cleanups = nil
 	return err
 }

@@ -33,35 +33,36 @@ const (
 	probeTime = 2500 * time.Millisecond
 )
 
-// startProbe asks for conflicting votes in the background. The signers' own histories show the checker any that they sign.
-func (network *Network) startProbe(ctx context.Context) error {
-	if network.writer == nil {
+// startProbe asks for conflicting votes in the background. The signers' own histories show the checker any that they
+// sign.
+func (n *Network) startProbe(ctx context.Context) error {
+	if n.writer == nil {
 		return errors.New("a probe needs the history, which only `scenario run` keeps")
 	}
-	network.startBackgroundTask(ctx, "probe", func(ctx context.Context) (string, error) {
-		outcome, err := network.probeClusters(ctx)
+	n.startBackgroundTask(ctx, "probe", func(ctx context.Context) (string, error) {
+		outcome, err := n.probeClusters(ctx)
 		if err != nil {
-			network.RecordEvent(history.Event{Description: "probe", Error: err.Error()})
+			n.RecordEvent(history.Event{Description: "probe", Error: err.Error()})
 		}
 		return outcome, err
 	})
 	return nil
 }
 
-func (network *Network) probeClusters(ctx context.Context) (string, error) {
-	signed, err := network.readRecentSignatures()
+func (n *Network) probeClusters(ctx context.Context) (string, error) {
+	signed, err := n.readRecentSignatures()
 	if err != nil {
 		return "", err
 	}
 	// While standbys are directed to clones, only the primaries reach the originals.
-	askers := network.FilterMembers(func(member *Member) bool { return member.Role == layout.RoleStandby && !member.IsClone() })
+	askers := n.FilterMembers(func(member *Member) bool { return member.Role == layout.RoleStandby && !member.IsClone() })
 	if len(askers) > 0 && askers[0].Conditions.DialsClones.Load() {
-		askers = network.FilterMembers(func(member *Member) bool { return member.IsOperatorNode() && !member.IsClone() })
+		askers = n.FilterMembers(func(member *Member) bool { return member.IsOperatorNode() && !member.IsClone() })
 	}
 	var probes errgroup.Group
 	var requestCount, refusalCount, originalCount, conflictCount atomic.Int64
-	for _, cluster := range network.Manifest.Scenario.Operator.Signers {
-		credentials, err := network.issueCredentials(cluster.Name, askers)
+	for _, cluster := range n.Manifest.Scenario.Operator.Signers {
+		credentials, err := n.issueCredentials(cluster.Name, askers)
 		if err != nil {
 			return "", errors.Join(err, probes.Wait())
 		}
@@ -69,7 +70,7 @@ func (network *Network) probeClusters(ctx context.Context) (string, error) {
 			probes.Go(func() error {
 				originals := signed[credentials[index].PublicKey]
 				requests := listConflictingMessages(originals)
-				answers, err := network.probeCluster(ctx, asker, credentials[index], requests)
+				answers, err := n.probeCluster(ctx, asker, credentials[index], requests)
 				requestCount.Add(int64(len(requests)))
 				for _, answer := range answers {
 					switch message := answer.Signed.Message; {
@@ -92,9 +93,12 @@ func (network *Network) probeClusters(ctx context.Context) (string, error) {
 		requestCount.Load(), refusalCount.Load(), originalCount.Load(), conflictCount.Load()), err
 }
 
-// probeCluster sends requests to every replica over the links of asker, and returns the replies that arrive within probeTime.
-func (network *Network) probeCluster(ctx context.Context, asker *Member, credential client.Credential, requests []chain.Message) ([]*protocol.VoteReply, error) {
-	links, err := child.NewLinkNetwork(network.Manifest.Layout, asker.Process, network.Table)
+// probeCluster sends requests to every replica over the links of asker, and returns the replies that arrive within
+// probeTime.
+func (n *Network) probeCluster(
+	ctx context.Context, asker *Member, credential client.Credential, requests []chain.Message,
+) ([]*protocol.VoteReply, error) {
+	links, err := child.NewLinkNetwork(n.Manifest.Layout, asker.Process, n.Table)
 	if err != nil {
 		return nil, err
 	}
@@ -105,9 +109,13 @@ func (network *Network) probeCluster(ctx context.Context, asker *Member, credent
 	frames := []protocol.NodeFrame{{Control: &protocol.NodeControl{Hello: &protocol.Hello{Standby: true}}}}
 	for index, message := range requests {
 		// Like any node that has reached the height, the probe names the claim that the chain has in force there.
-		sequence := network.Table.GetProcess(asker.Validator - 1).GetClaimInForce(message.Height)
-		proposition := protocol.AcceptRequest{SignPayload: protocol.SignPayload{Message: message}, Sequence: sequence, ProofOfLockRound: -1}
-		frames = append(frames, protocol.NodeFrame{Requests: []protocol.VoteRequest{{ID: uint64(index + 1), AcceptRequest: proposition}}})
+		sequence := n.Table.GetProcess(asker.Validator - 1).GetClaimInForce(message.Height)
+		proposition := protocol.AcceptRequest{
+			SignPayload: protocol.SignPayload{Message: message}, Sequence: sequence, ProofOfLockRound: -1,
+		}
+		frames = append(frames, protocol.NodeFrame{
+			Requests: []protocol.VoteRequest{{ID: uint64(index + 1), AcceptRequest: proposition}},
+		})
 	}
 	var replicas sync.WaitGroup
 	answers := make([][]*protocol.VoteReply, len(credential.Replicas))
@@ -137,10 +145,10 @@ func (network *Network) probeCluster(ctx context.Context, asker *Member, credent
 type signedMessages map[chain.PublicKey]map[chain.Position]chain.Message
 
 // readRecentSignatures returns at least the last probePositionCount messages of each of the operator's keys.
-func (network *Network) readRecentSignatures() (signedMessages, error) {
-	signed, directory := signedMessages{}, network.GetHistoryDirectory()
-	for _, number := range network.Manifest.Scenario.Operator.ListValidators() {
-		signed[network.Manifest.Keys[number-1]] = map[chain.Position]chain.Message{}
+func (n *Network) readRecentSignatures() (signedMessages, error) {
+	signed, directory := signedMessages{}, n.GetHistoryDirectory()
+	for _, number := range n.Manifest.Scenario.Operator.ListValidators() {
+		signed[n.Manifest.Keys[number-1]] = map[chain.Position]chain.Message{}
 	}
 	names, err := fs.Glob(os.DirFS(directory), layout.OperatorSignerPrefix+"*"+history.Extension)
 	for _, name := range names {
@@ -149,8 +157,9 @@ func (network *Network) readRecentSignatures() (signedMessages, error) {
 	return signed, err
 }
 
-// addFileTail decodes a signer's history backwards. Decoding all of it takes seconds on a busy machine, and would delay the probe.
-func (signed signedMessages) addFileTail(path string) error {
+// addFileTail decodes a signer's history backwards. Decoding all of it takes seconds on a busy machine, and would delay
+// the probe.
+func (m signedMessages) addFileTail(path string) error {
 	content, err := os.ReadFile(path)
 	if err != nil {
 		return err
@@ -162,7 +171,7 @@ func (signed signedMessages) addFileTail(path string) error {
 	seen, counts, completeCount := map[slot]bool{}, map[chain.PublicKey]int{}, 0
 	// The text after the last line break is empty, or a record that is being written.
 	lines := bytes.Split(content, []byte("\n"))
-	for index := len(lines) - 2; index >= 0 && completeCount < len(signed); index-- {
+	for index := len(lines) - 2; index >= 0 && completeCount < len(m); index-- {
 		var signature history.Signature
 		if err := json.Unmarshal(lines[index], &signature); err != nil {
 			return fmt.Errorf("%s: line %d: %w", path, index+1, err)
@@ -175,7 +184,7 @@ func (signed signedMessages) addFileTail(path string) error {
 			return fmt.Errorf("%s: line %d: %w", path, index+1, err)
 		}
 		if key := signature.PublicKey; !seen[slot{key, message.Position}] {
-			seen[slot{key, message.Position}], signed[key][message.Position] = true, message
+			seen[slot{key, message.Position}], m[key][message.Position] = true, message
 			if counts[key]++; counts[key] == probePositionCount {
 				completeCount++
 			}
@@ -185,7 +194,8 @@ func (signed signedMessages) addFileTail(path string) error {
 }
 
 // listConflictingMessages returns another message for each of the last signed positions, lowest first.
-// A vote for a block becomes a nil vote, which needs no certificate and breaks no lock, so only the record can refuse it.
+// A vote for a block becomes a nil vote, which needs no certificate and breaks no lock, so only the record can refuse
+// it.
 func listConflictingMessages(signed map[chain.Position]chain.Message) []chain.Message {
 	positions := slices.SortedFunc(maps.Keys(signed), chain.Position.Compare)
 	var messages []chain.Message

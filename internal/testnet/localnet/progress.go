@@ -20,25 +20,25 @@ const (
 )
 
 // GetHeight returns the highest height that any of this machine's nodes has decided.
-func (network *Network) GetHeight() int64 { return network.Table.DecidedHeight().Load() }
+func (n *Network) GetHeight() int64 { return n.Table.DecidedHeight().Load() }
 
 // ListRunningMembers returns the processes that are neither stopped nor paused.
-func (network *Network) ListRunningMembers() []*Member {
-	return network.FilterMembers(func(member *Member) bool {
+func (n *Network) ListRunningMembers() []*Member {
+	return n.FilterMembers(func(member *Member) bool {
 		return member.Supervised.GetStatus().State == supervisor.StateRunning
 	})
 }
 
 // ListRunningNodes returns the nodes among ListRunningMembers.
-func (network *Network) ListRunningNodes() []*Member {
-	return slices.DeleteFunc(network.ListRunningMembers(), func(member *Member) bool { return !member.IsNode() })
+func (n *Network) ListRunningNodes() []*Member {
+	return slices.DeleteFunc(n.ListRunningMembers(), func(member *Member) bool { return !member.IsNode() })
 }
 
 // RankRunningNodes returns the running nodes, those that are as far as any first.
 // Among equals it prefers the operator's, whose dashboards show the signer cluster.
-func (network *Network) RankRunningNodes() (nodes []*layout.Process) {
-	scores, recentHeight := map[*layout.Process]int64{}, max(network.GetHeight()-2, 1)
-	for _, member := range network.ListRunningNodes() {
+func (n *Network) RankRunningNodes() (nodes []*layout.Process) {
+	scores, recentHeight := map[*layout.Process]int64{}, max(n.GetHeight()-2, 1)
+	for _, member := range n.ListRunningNodes() {
 		nodes = append(nodes, member.Process)
 		scores[member.Process] = 2 * min(member.Conditions.Height.Load(), recentHeight)
 		if member.IsOperatorNode() {
@@ -50,17 +50,17 @@ func (network *Network) RankRunningNodes() (nodes []*layout.Process) {
 }
 
 // GetRPCURL returns the URL of the first of RankRunningNodes, or "" if none runs.
-func (network *Network) GetRPCURL() string {
-	if nodes := network.RankRunningNodes(); len(nodes) > 0 {
+func (n *Network) GetRPCURL() string {
+	if nodes := n.RankRunningNodes(); len(nodes) > 0 {
 		return nodes[0].GetURL()
 	}
 	return ""
 }
 
 // WaitForHeight returns when some node has decided height.
-func (network *Network) WaitForHeight(ctx context.Context, height int64) error {
-	return network.waitUntil(ctx, func() string {
-		if current := network.GetHeight(); current < height {
+func (n *Network) WaitForHeight(ctx context.Context, height int64) error {
+	return n.waitUntil(ctx, func() string {
+		if current := n.GetHeight(); current < height {
 			return fmt.Sprintf("height is %d, expected %d", current, height)
 		}
 		return ""
@@ -69,12 +69,12 @@ func (network *Network) WaitForHeight(ctx context.Context, height int64) error {
 
 // WaitUntilReady returns when every node follows the chain, every key has precommitted, and every
 // replica of the operator is ready. It fails as soon as a process exits.
-func (network *Network) WaitUntilReady(ctx context.Context) error {
-	if err := network.waitUntil(ctx, network.describeUnready); err != nil {
+func (n *Network) WaitUntilReady(ctx context.Context) error {
+	if err := n.waitUntil(ctx, n.describeUnready); err != nil {
 		return fmt.Errorf("start network: %w", err)
 	}
-	for _, cluster := range network.Manifest.Scenario.Operator.Signers {
-		administrator, err := network.OpenAdmin(cluster.Name)
+	for _, cluster := range n.Manifest.Scenario.Operator.Signers {
+		administrator, err := n.OpenAdmin(cluster.Name)
 		if err == nil {
 			err = administrator.WaitUntilReady(ctx)
 		}
@@ -87,13 +87,13 @@ func (network *Network) WaitUntilReady(ctx context.Context) error {
 
 // WaitUntilServing is WaitUntilReady, and then waits until no node refuses clients. A node that has just
 // started does so until the validators have confirmed its height.
-func (network *Network) WaitUntilServing(ctx context.Context) error {
-	if err := network.WaitUntilReady(ctx); err != nil {
+func (n *Network) WaitUntilServing(ctx context.Context) error {
+	if err := n.WaitUntilReady(ctx); err != nil {
 		return err
 	}
-	for _, member := range network.ListOriginalNodes() {
+	for _, member := range n.ListOriginalNodes() {
 		node := rpcclient.New(member.HTTPAddress)
-		err := network.waitUntil(ctx, func() string {
+		err := n.waitUntil(ctx, func() string {
 			if status, err := node.GetStatus(ctx); err != nil || status.SyncInfo.CatchingUp {
 				return member.Name + " does not answer queries"
 			}
@@ -106,10 +106,10 @@ func (network *Network) WaitUntilServing(ctx context.Context) error {
 	return nil
 }
 
-func (network *Network) describeUnready() string {
+func (n *Network) describeUnready() string {
 	var names []string
-	height := network.GetHeight()
-	for _, member := range network.ListOriginalNodes() {
+	height := n.GetHeight()
+	for _, member := range n.ListOriginalNodes() {
 		if applied := member.Conditions.Height.Load(); applied < max(height-1, 1) {
 			names = append(names, fmt.Sprintf("%s is at height %d", member.Name, applied))
 		} else if member.Index == member.Validator-1 && member.Conditions.Precommit.Load() == 0 {
@@ -124,9 +124,9 @@ func (network *Network) describeUnready() string {
 }
 
 // waitUntil polls describeObstacle until it returns "".
-func (network *Network) waitUntil(ctx context.Context, describeObstacle func() string) error {
+func (n *Network) waitUntil(ctx context.Context, describeObstacle func() string) error {
 	for obstacle := describeObstacle(); obstacle != ""; obstacle = describeObstacle() {
-		if exit := network.firstExit.Load(); exit != nil {
+		if exit := n.firstExit.Load(); exit != nil {
 			return fmt.Errorf("%s exited: %s", exit.Process, exit.Reason)
 		}
 		select {

@@ -101,10 +101,10 @@ func newNetwork(options Options, prepare func(*Network) error) (network *Network
 }
 
 // GetHistoryDirectory returns the absolute path of Options.HistoryDirectory.
-func (network *Network) GetHistoryDirectory() string { return network.options.HistoryDirectory }
+func (n *Network) GetHistoryDirectory() string { return n.options.HistoryDirectory }
 
 // lockDirectory sets network.Directory, and keeps other networks out of it until Stop.
-func (network *Network) lockDirectory(path string) error {
+func (n *Network) lockDirectory(path string) error {
 	path, err := filepath.Abs(path)
 	if err != nil {
 		return err
@@ -113,17 +113,17 @@ func (network *Network) lockDirectory(path string) error {
 	if err != nil {
 		return err
 	}
-	network.cleanups = append(network.cleanups, lock.Close)
+	n.cleanups = append(n.cleanups, lock.Close)
 	if err := unix.Flock(int(lock.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
 		return fmt.Errorf("another network is running in %s; stop it or choose another --dir: %w", path, err)
 	}
-	network.Directory = layout.Directory(path)
+	n.Directory = layout.Directory(path)
 	return nil
 }
 
 // claimDirectory prepares an empty directory. It removes files only if an earlier localnet left them.
-func (network *Network) claimDirectory() (err error) {
-	path := network.options.Directory
+func (n *Network) claimDirectory() (err error) {
+	path := n.options.Directory
 	if path == "" {
 		path, err = os.MkdirTemp("", "haltsafe-")
 	} else {
@@ -132,19 +132,19 @@ func (network *Network) claimDirectory() (err error) {
 	if err != nil {
 		return err
 	}
-	if err := network.lockDirectory(path); err != nil {
+	if err := n.lockDirectory(path); err != nil {
 		return err
 	}
-	path = string(network.Directory)
+	path = string(n.Directory)
 	entries, err := os.ReadDir(path)
 	if err != nil {
 		return err
 	}
-	if _, err := os.Stat(network.Directory.Join(markerName)); err != nil && len(entries) > 0 {
+	if _, err := os.Stat(n.Directory.Join(markerName)); err != nil && len(entries) > 0 {
 		return fmt.Errorf("%s is not empty, and is not the directory of an earlier localnet", path)
 	}
-	if !network.options.Keep {
-		network.cleanups = append(network.cleanups, func() error { return os.RemoveAll(path) })
+	if !n.options.Keep {
+		n.cleanups = append(n.cleanups, func() error { return os.RemoveAll(path) })
 	}
-	return errors.Join(disk.EmptyDirectory(path), os.WriteFile(network.Directory.Join(markerName), nil, 0o600))
+	return errors.Join(disk.EmptyDirectory(path), os.WriteFile(n.Directory.Join(markerName), nil, 0o600))
 }

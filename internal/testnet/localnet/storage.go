@@ -20,31 +20,31 @@ const (
 )
 
 // hasHome is false for a clone that has never started.
-func (member *Member) hasHome() bool {
-	_, err := os.Stat(member.Home)
+func (m *Member) hasHome() bool {
+	_, err := os.Stat(m.Home)
 	return err == nil
 }
 
-func (network *Network) getSnapshot(id string, process *layout.Process) disk.Snapshot {
-	return disk.Snapshot(network.Directory.GetSnapshotPath(id, process))
+func (n *Network) getSnapshot(id string, process *layout.Process) disk.Snapshot {
+	return disk.Snapshot(n.Directory.GetSnapshotPath(id, process))
 }
 
-func (network *Network) saveSnapshots(members []*Member, id string) error {
+func (n *Network) saveSnapshots(members []*Member, id string) error {
 	return forEachMember(members, copyConcurrency, func(member *Member) error {
 		if !member.hasHome() {
 			return nil
 		}
 		member.Supervised.Pause()
 		defer member.Supervised.Resume()
-		return network.getSnapshot(id, member.Process).Save(member.Home)
+		return n.getSnapshot(id, member.Process).Save(member.Home)
 	})
 }
 
 // restoreSnapshots brings back a signer's whole home, with its keys. A node keeps its configuration,
 // which holds no state and may name a cluster that it was told of after the snapshot.
-func (network *Network) restoreSnapshots(members []*Member, id string, silent bool) error {
-	return network.replaceState(members, func(member *Member) error {
-		snapshot, subdirectory := network.getSnapshot(id, member.Process), "."
+func (n *Network) restoreSnapshots(members []*Member, id string, silent bool) error {
+	return n.replaceState(members, func(member *Member) error {
+		snapshot, subdirectory := n.getSnapshot(id, member.Process), "."
 		if member.IsNode() {
 			subdirectory = dataDirectory
 		}
@@ -57,8 +57,8 @@ func (network *Network) restoreSnapshots(members []*Member, id string, silent bo
 	})
 }
 
-func (network *Network) wipeData(members []*Member) error {
-	return network.replaceState(members, func(member *Member) error {
+func (n *Network) wipeData(members []*Member) error {
+	return n.replaceState(members, func(member *Member) error {
 		if !member.hasHome() {
 			return nil
 		}
@@ -67,46 +67,47 @@ func (network *Network) wipeData(members []*Member) error {
 }
 
 // replaceState calls replace while the members are stopped. Those that were running start again.
-func (network *Network) replaceState(members []*Member, replace func(*Member) error) error {
+func (n *Network) replaceState(members []*Member, replace func(*Member) error) error {
 	restart, err := applyToMembers(members, (*Member).stop, (*Member).start)
 	replaceErr := forEachMember(members, copyConcurrency, func(member *Member) error {
-		return errors.Join(replace(member), disk.EmptyDirectory(network.Directory.GetUndoPath(member.Process)))
+		return errors.Join(replace(member), disk.EmptyDirectory(n.Directory.GetUndoPath(member.Process)))
 	})
 	return errors.Join(err, replaceErr, restart())
 }
 
 // startClones runs copies with their originals' unchanged configuration. The link emulation
 // gives each its own address, and directs the standbys and the other copies to it.
-func (network *Network) startClones(originals []*Member, event scenario.Event) (endFunc, error) {
+func (n *Network) startClones(originals []*Member, event scenario.Event) (endFunc, error) {
 	var clones []*Member
 	for _, original := range originals {
 		if original.IsClone() {
 			continue
 		}
-		process := network.Manifest.FindClone(original.Process, event.To)
+		process := n.Manifest.FindClone(original.Process, event.To)
 		if process == nil {
-			return nil, fmt.Errorf("the scenario's timeline has no clone of %s at site %q, so it has no address", original.Name, event.To)
+			return nil, fmt.Errorf("the scenario's timeline has no clone of %s at site %q, so it has no address", original.Name,
+				event.To)
 		}
-		clone := network.members[process.Index]
+		clone := n.members[process.Index]
 		if original.Conditions.CloneIndex.Load() == int32(clone.Index) {
 			return nil, fmt.Errorf("%s is already running", clone.Name)
 		}
 		clones = append(clones, clone)
 	}
-	if err := network.replaceState(clones, func(clone *Member) error {
-		return network.getSnapshot(event.ID, network.Manifest.Processes[*clone.Original]).Restore(clone.Home, ".", false)
+	if err := n.replaceState(clones, func(clone *Member) error {
+		return n.getSnapshot(event.ID, n.Manifest.Processes[*clone.Original]).Restore(clone.Home, ".", false)
 	}); err != nil {
 		return nil, err
 	}
-	users := slices.Concat(clones, network.FilterMembers(func(member *Member) bool { return member.Role == layout.RoleStandby }))
+	users := slices.Concat(clones, n.FilterMembers(func(member *Member) bool { return member.Role == layout.RoleStandby }))
 	for _, user := range users {
 		user.countCloneUse(1)
 	}
 	stopClones, err := applyToMembers(clones, func(clone *Member) error {
-		network.Table.GetProcess(*clone.Original).CloneIndex.Store(int32(clone.Index))
+		n.Table.GetProcess(*clone.Original).CloneIndex.Store(int32(clone.Index))
 		return clone.start()
 	}, func(clone *Member) error {
-		network.Table.GetProcess(*clone.Original).CloneIndex.CompareAndSwap(int32(clone.Index), 0)
+		n.Table.GetProcess(*clone.Original).CloneIndex.CompareAndSwap(int32(clone.Index), 0)
 		return clone.stop()
 	})
 	return func() error {

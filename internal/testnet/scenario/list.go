@@ -37,22 +37,22 @@ func ParseList(text string) (List, error) {
 }
 
 // Contains reports whether number is in the list.
-func (list List) Contains(number int) bool {
-	_, found := slices.BinarySearch(list, number)
+func (l List) Contains(number int) bool {
+	_, found := slices.BinarySearch(l, number)
 	return found
 }
 
 // String formats the list with consecutive numbers merged into ranges.
-func (list List) String() string {
+func (l List) String() string {
 	var items []string
-	for first := 0; first < len(list); {
+	for first := 0; first < len(l); {
 		last := first
-		for last+1 < len(list) && list[last+1] == list[last]+1 {
+		for last+1 < len(l) && l[last+1] == l[last]+1 {
 			last++
 		}
-		item := strconv.Itoa(list[first])
+		item := strconv.Itoa(l[first])
 		if last > first {
-			item += "-" + strconv.Itoa(list[last])
+			item += "-" + strconv.Itoa(l[last])
 		}
 		items = append(items, item)
 		first = last + 1
@@ -61,12 +61,12 @@ func (list List) String() string {
 }
 
 // MarshalJSON encodes the list as a string.
-func (list List) MarshalJSON() ([]byte, error) {
-	return json.Marshal(list.String())
+func (l List) MarshalJSON() ([]byte, error) {
+	return json.Marshal(l.String())
 }
 
 // UnmarshalJSON decodes a string, or a single validator number.
-func (list *List) UnmarshalJSON(data []byte) (err error) {
-	*list, err = ParseList(strings.Trim(string(data), `"`))
+func (l *List) UnmarshalJSON(data []byte) (err error) {
+	*l, err = ParseList(strings.Trim(string(data), `"`))
 	return err
 }

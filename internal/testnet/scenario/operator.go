@@ -15,8 +15,8 @@ type Operator struct {
 }
 
 // ListValidators returns the operator's validator numbers in ascending order.
-func (operator Operator) ListValidators() []int {
-	numbers := slices.Concat(operator.Primaries[SiteA], operator.Primaries[SiteB])
+func (o Operator) ListValidators() []int {
+	numbers := slices.Concat(o.Primaries[SiteA], o.Primaries[SiteB])
 	slices.Sort(numbers)
 	return numbers
 }
@@ -31,38 +31,38 @@ type Cluster struct {
 type Clusters []Cluster
 
 // Contains reports whether a cluster has the given name.
-func (clusters Clusters) Contains(name string) bool {
-	return slices.ContainsFunc(clusters, func(cluster Cluster) bool { return cluster.Name == name })
+func (c Clusters) Contains(name string) bool {
+	return slices.ContainsFunc(c, func(cluster Cluster) bool { return cluster.Name == name })
 }
 
 // UnmarshalJSON decodes an object and preserves its key order.
-func (clusters *Clusters) UnmarshalJSON(data []byte) error {
+func (c *Clusters) UnmarshalJSON(data []byte) error {
 	decoder := json.NewDecoder(bytes.NewReader(data))
 	if token, err := decoder.Token(); err != nil || token != json.Delim('{') {
 		return fmt.Errorf("operator.signers is %s, expected an object that maps cluster names to sites", data)
 	}
-	*clusters = nil
+	*c = nil
 	for decoder.More() {
 		key, err := decoder.Token()
 		if err != nil {
 			return err
 		}
 		cluster := Cluster{Name: fmt.Sprint(key)}
-		if clusters.Contains(cluster.Name) {
+		if c.Contains(cluster.Name) {
 			return fmt.Errorf("operator.signers defines cluster %q twice", cluster.Name)
 		}
 		if err := decoder.Decode(&cluster.Sites); err != nil {
 			return fmt.Errorf("operator.signers.%s: expected a list of sites: %w", cluster.Name, err)
 		}
-		*clusters = append(*clusters, cluster)
+		*c = append(*c, cluster)
 	}
 	return nil
 }
 
 // MarshalJSON encodes an object with the keys in cluster order.
-func (clusters Clusters) MarshalJSON() ([]byte, error) {
-	members := make([][]byte, len(clusters))
-	for index, cluster := range clusters {
+func (c Clusters) MarshalJSON() ([]byte, error) {
+	members := make([][]byte, len(c))
+	for index, cluster := range c {
 		object, err := json.Marshal(map[string][]string{cluster.Name: cluster.Sites})
 		if err != nil {
 			return nil, err

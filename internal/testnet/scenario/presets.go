@@ -13,7 +13,8 @@ func ReadPreset(name string) (*Scenario, error) {
 	text, err := scenarios.Files.ReadFile(name + ".json")
 	if err != nil {
 		paths, _ := fs.Glob(scenarios.Files, "*.json") // The pattern is valid.
-		return nil, fmt.Errorf("unknown preset %q, expected one of %s", name, strings.ReplaceAll(strings.Join(paths, ", "), ".json", ""))
+		return nil, fmt.Errorf("unknown preset %q, expected one of %s", name,
+			strings.ReplaceAll(strings.Join(paths, ", "), ".json", ""))
 	}
 	return Parse(text)
 }
@@ -21,7 +22,8 @@ func ReadPreset(name string) (*Scenario, error) {
 // GetDefaultValidatorCount returns the size of a localnet that leaves most of coreCount cores idle.
 func GetDefaultValidatorCount(coreCount int) int { return min(max(2*coreCount, 7), 20) }
 
-// NewDefault returns the network of `localnet up`: the operator has 30% of the validators, and the load suits coreCount.
+// NewDefault returns the network of `localnet up`: the operator has 30% of the validators, and the load suits
+// coreCount.
 func NewDefault(validatorCount, coreCount int) (*Scenario, error) {
 	if err := checkRange("the validator count", validatorCount, 1, MaxValidators); err != nil {
 		return nil, err

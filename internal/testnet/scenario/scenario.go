@@ -18,16 +18,16 @@ const (
 type Seconds float64
 
 // Duration converts seconds to a time.Duration.
-func (seconds Seconds) Duration() time.Duration {
-	return time.Duration(float64(seconds) * float64(time.Second))
+func (s Seconds) Duration() time.Duration {
+	return time.Duration(float64(s) * float64(time.Second))
 }
 
 // Milliseconds is a duration in the unit that the file format uses for latencies.
 type Milliseconds float64
 
 // Duration converts milliseconds to a time.Duration.
-func (milliseconds Milliseconds) Duration() time.Duration {
-	return time.Duration(float64(milliseconds) * float64(time.Millisecond))
+func (m Milliseconds) Duration() time.Duration {
+	return time.Duration(float64(m) * float64(time.Millisecond))
 }
 
 // MegabitsPerSecond is the rate of a link.
@@ -62,13 +62,13 @@ type Network struct {
 }
 
 // GetRoundTrip returns the round-trip time between two sites, and whether the model defines it.
-func (network *Network) GetRoundTrip(first, second string) (time.Duration, bool) {
+func (n *Network) GetRoundTrip(first, second string) (time.Duration, bool) {
 	for _, pair := range []string{first + " " + second, second + " " + first} {
-		if roundTrip, found := network.RoundTrips[pair]; found {
+		if roundTrip, found := n.RoundTrips[pair]; found {
 			return roundTrip.Duration(), true
 		}
 	}
-	return network.InsideSite.Duration(), first == second
+	return n.InsideSite.Duration(), first == second
 }
 
 // Disk is the log-normal flush time model.

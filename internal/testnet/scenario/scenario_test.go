@@ -53,8 +53,9 @@ func TestParseKeepsClusterOrderAndSeed(t *testing.T) {
 func TestReadToleratesOrdinaryVariations(t *testing.T) {
 	expected, err := Parse([]byte(sampleText))
 	require.NoError(t, err)
-	text := "\ufeff\n" + strings.NewReplacer("\n", "\r\n", `"duration_s": 30`, `"duration_s": "30"`, `"accounts": 1000`, `"accounts": 1e3`,
-		`[[4, 10]]`, `[["4", 10.0]]`, `"id": "1"`, `"id": 1`, `"dc-a": "1"`, `"dc-a": 1`, `"dc-b": "2"`, `"dc-b": " 2 - 2, "`).Replace(sampleText)
+	text := "\ufeff\n" + strings.NewReplacer("\n", "\r\n", `"duration_s": 30`, `"duration_s": "30"`, `"accounts": 1000`,
+		`"accounts": 1e3`, `[[4, 10]]`, `[["4", 10.0]]`, `"id": "1"`, `"id": 1`, `"dc-a": "1"`, `"dc-a": 1`, `"dc-b": "2"`,
+		`"dc-b": " 2 - 2, "`).Replace(sampleText)
 	path := filepath.Join(t.TempDir(), "scenario.json")
 	require.NoError(t, os.WriteFile(path, []byte(text), 0o600))
 	actual, err := Read(path)

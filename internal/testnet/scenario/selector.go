@@ -64,6 +64,7 @@ func parseSelectorSyntax(text string) (selector Selector, err error) {
 		}
 		return selector, err
 	}
-	return selector, fmt.Errorf("expected all, site:NAME, signer[:CLUSTER][@SITE], or %s, %s, %s or %s with an optional :LIST",
+	return selector, fmt.Errorf(
+		"expected all, site:NAME, signer[:CLUSTER][@SITE], or %s, %s, %s or %s with an optional :LIST",
 		SelectPrimary, SelectStandby, SelectValidator, SelectNode)
 }

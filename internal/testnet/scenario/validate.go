@@ -127,13 +127,13 @@ func (s *Scenario) validateSites() error {
 	return nil
 }
 
-func (network *Network) validate() error {
-	for pair, roundTrip := range network.RoundTrips {
+func (n *Network) validate() error {
+	for pair, roundTrip := range n.RoundTrips {
 		first, second, found := strings.Cut(pair, " ")
 		if !found || !namePattern.MatchString(first) || !namePattern.MatchString(second) {
 			return fmt.Errorf("network.rtt_ms has key %q, expected two site names with one space between", pair)
 		}
-		if reverse, found := network.RoundTrips[second+" "+first]; found && reverse != roundTrip {
+		if reverse, found := n.RoundTrips[second+" "+first]; found && reverse != roundTrip {
 			return fmt.Errorf("network.rtt_ms gives both %v and %v for %q", roundTrip, reverse, pair)
 		}
 		if err := checkRange("network.rtt_ms."+pair, roundTrip, 0, maxLatency); err != nil {
@@ -141,10 +141,10 @@ func (network *Network) validate() error {
 		}
 	}
 	return cmp.Or(
-		checkRange("network.inside_site_ms", network.InsideSite, 0, maxLatency),
-		checkRange("network.jitter_pct", network.JitterPercent, 0, 100),
-		checkRange("network.loss_pct", network.LossPercent, 0, 100),
-		checkOptionalRange("network.node_mbit_s", network.NodeRate, minLinkRate, maxLinkRate),
+		checkRange("network.inside_site_ms", n.InsideSite, 0, maxLatency),
+		checkRange("network.jitter_pct", n.JitterPercent, 0, 100),
+		checkRange("network.loss_pct", n.LossPercent, 0, 100),
+		checkOptionalRange("network.node_mbit_s", n.NodeRate, minLinkRate, maxLinkRate),
 	)
 }
 
@@ -152,10 +152,8 @@ func (s *Scenario) validateDisk() error {
 	if s.Disk == nil {
 		return nil
 	}
-	return cmp.Or(
-		checkRange("disk.fsync_p50_ms", s.Disk.FlushP50, 0, maxLatency),
-		checkRange("disk.fsync_p99_ms", s.Disk.FlushP99, s.Disk.FlushP50, maxLatency),
-	)
+	return cmp.Or(checkRange("disk.fsync_p50_ms", s.Disk.FlushP50, 0, maxLatency),
+		checkRange("disk.fsync_p99_ms", s.Disk.FlushP99, s.Disk.FlushP50, maxLatency))
 }
 
 func (s *Scenario) validateStorage() error {
@@ -168,16 +166,16 @@ func (s *Scenario) validateStorage() error {
 	)
 }
 
-func (transactions Transactions) validate() error {
-	peakRate := transactions.PerSecond
-	for index, burst := range transactions.Bursts {
+func (t Transactions) validate() error {
+	peakRate := t.PerSecond
+	for index, burst := range t.Bursts {
 		if err := cmp.Or(checkRange("at_s", burst.At, 0, MaxDuration), checkRange("for_s", burst.For, 0, MaxDuration),
 			checkRange("per_s", burst.PerSecond, 0, maxRate)); err != nil {
 			return fmt.Errorf("tx.bursts[%d]: %w", index, err)
 		}
 		peakRate = max(peakRate, burst.PerSecond)
 	}
-	for index, pair := range transactions.Bytes {
+	for index, pair := range t.Bytes {
 		if len(pair) != 2 {
 			return fmt.Errorf("tx.bytes[%d] is %v, expected [size, share]", index, pair)
 		}
@@ -190,13 +188,13 @@ func (transactions Transactions) validate() error {
 		minimumAccounts = 2
 	}
 	return cmp.Or(
-		checkRange("tx.per_s", transactions.PerSecond, 0, maxRate),
-		checkRange("tx.accounts", transactions.Accounts, minimumAccounts, MaxAccounts),
-		checkRange("tx.zipf", transactions.Zipf, 0, 10),
-		checkRange("tx.hot.accounts", transactions.Hot.Accounts, 0, transactions.Accounts),
-		checkRange("tx.hot.share", transactions.Hot.Share, 0, 1),
-		checkRange("tx.invalid", transactions.Invalid, 0, 100),
-		checkRange("tx.duplicate", transactions.Duplicate, 0, 100),
+		checkRange("tx.per_s", t.PerSecond, 0, maxRate),
+		checkRange("tx.accounts", t.Accounts, minimumAccounts, MaxAccounts),
+		checkRange("tx.zipf", t.Zipf, 0, 10),
+		checkRange("tx.hot.accounts", t.Hot.Accounts, 0, t.Accounts),
+		checkRange("tx.hot.share", t.Hot.Share, 0, 1),
+		checkRange("tx.invalid", t.Invalid, 0, 100),
+		checkRange("tx.duplicate", t.Duplicate, 0, 100),
 	)
 }
 

@@ -24,7 +24,8 @@ const (
 func BuildBinary(t testing.TB) string {
 	t.Helper()
 	path := filepath.Join(t.TempDir(), "haltsafe")
-	output, err := exec.CommandContext(t.Context(), "go", "build", "-o", path, "github.com/haltsafe/haltsafe/cmd/haltsafe").CombinedOutput()
+	output, err := exec.CommandContext(t.Context(), "go", "build", "-o", path,
+		"github.com/haltsafe/haltsafe/cmd/haltsafe").CombinedOutput()
 	require.NoError(t, err, "go build: %s", output)
 	return path
 }

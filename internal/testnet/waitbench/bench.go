@@ -56,9 +56,12 @@ type bench struct {
 
 // MeasureAll runs the selected suites in turn, options.RunCount times.
 func MeasureAll(ctx context.Context, options Options) ([]Result, error) {
-	selected := slices.DeleteFunc(slices.Clone(suites), func(suite suite) bool { return !options.Filter.MatchString(suite.name) })
+	selected := slices.DeleteFunc(slices.Clone(suites), func(suite suite) bool {
+		return !options.Filter.MatchString(suite.name)
+	})
 	if len(selected) == 0 {
-		return nil, fmt.Errorf("no suite matches %q, expected a name such as %s or %s", options.Filter, suites[0].name, suites[len(suites)-1].name)
+		return nil, fmt.Errorf("no suite matches %q, expected a name such as %s or %s", options.Filter, suites[0].name,
+			suites[len(suites)-1].name)
 	}
 	bench := &bench{Options: options}
 	for range options.RunCount {
@@ -71,28 +74,30 @@ func MeasureAll(ctx context.Context, options Options) ([]Result, error) {
 	return bench.results, nil
 }
 
-func (bench *bench) runSuite(ctx context.Context, suite suite) (err error) {
+func (b *bench) runSuite(ctx context.Context, suite suite) (err error) {
 	ctx, cancel := context.WithTimeout(ctx, suiteTimeout)
 	defer cancel()
-	bench.suiteName = suite.name
-	if bench.directory, err = os.MkdirTemp("", "haltsafe-bench-"); err != nil {
+	b.suiteName = suite.name
+	if b.directory, err = os.MkdirTemp("", "haltsafe-bench-"); err != nil {
 		return err
 	}
-	return errors.Join(suite.measure(ctx, bench), os.RemoveAll(bench.directory))
+	return errors.Join(suite.measure(ctx, b), os.RemoveAll(b.directory))
 }
 
 // timeStep records the duration of step, unless it fails.
-func (bench *bench) timeStep(name string, step func() error) error {
+func (b *bench) timeStep(name string, step func() error) error {
 	start := time.Now()
 	if err := step(); err != nil {
 		return fmt.Errorf("%s: %w", name, err)
 	}
 	milliseconds := float64(time.Since(start).Microseconds()) / 1000
-	index := slices.IndexFunc(bench.results, func(result Result) bool { return result.Suite == bench.suiteName && result.Step == name })
+	index := slices.IndexFunc(b.results, func(result Result) bool {
+		return result.Suite == b.suiteName && result.Step == name
+	})
 	if index < 0 {
-		index, bench.results = len(bench.results), append(bench.results, Result{Suite: bench.suiteName, Step: name})
+		index, b.results = len(b.results), append(b.results, Result{Suite: b.suiteName, Step: name})
 	}
-	bench.results[index].Milliseconds = append(bench.results[index].Milliseconds, milliseconds)
-	_, err := fmt.Fprintf(bench.Progress, "%s: %s took %.1f ms\n", bench.suiteName, name, milliseconds)
+	b.results[index].Milliseconds = append(b.results[index].Milliseconds, milliseconds)
+	_, err := fmt.Fprintf(b.Progress, "%s: %s took %.1f ms\n", b.suiteName, name, milliseconds)
 	return err
 }

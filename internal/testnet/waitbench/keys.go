@@ -26,7 +26,8 @@ func newSetupSuite(keyCount int) suite {
 		}
 		defer cluster.Close()
 		names := listKeyNames(keyCount)
-		if err := bench.timeCommand(ctx, cluster, append([]string{"key", "generate", "--chain-id", homes.ChainID}, names...)); err != nil {
+		if err := bench.timeCommand(ctx, cluster, append([]string{"key", "generate", "--chain-id", homes.ChainID},
+			names...)); err != nil {
 			return err
 		}
 		arguments := []string{"signer", "credential", "issue", "--node-home", cluster.Join("nodes", "{name}")}
@@ -71,13 +72,15 @@ func newImportSuite(keyCount int) suite {
 }
 
 // startCluster uses a passphrase, so that the timings include its stretching.
-func (bench *bench) startCluster(ctx context.Context, name string) (cluster *signercluster.Cluster, err error) {
-	directory := filepath.Join(bench.directory, name)
-	options := signercluster.Options{Name: name, Executable: bench.Executable, Directory: directory, PassphraseFile: directory + ".passphrase"}
+func (b *bench) startCluster(ctx context.Context, name string) (cluster *signercluster.Cluster, err error) {
+	directory := filepath.Join(b.directory, name)
+	options := signercluster.Options{
+		Name: name, Executable: b.Executable, Directory: directory, PassphraseFile: directory + ".passphrase",
+	}
 	if err := os.WriteFile(options.PassphraseFile, []byte(rand.Text()), 0o600); err != nil {
 		return nil, err
 	}
-	err = bench.timeStep("signer init and start: "+name, func() error {
+	err = b.timeStep("signer init and start: "+name, func() error {
 		if cluster, err = signercluster.Init(ctx, options); err != nil {
 			return err
 		}
@@ -90,36 +93,40 @@ func (bench *bench) startCluster(ctx context.Context, name string) (cluster *sig
 }
 
 // timeCommand names the step after the first two arguments.
-func (bench *bench) timeCommand(ctx context.Context, cluster *signercluster.Cluster, arguments []string) error {
-	return bench.timeStep(strings.Join(arguments[:2], " "), func() error {
+func (b *bench) timeCommand(ctx context.Context, cluster *signercluster.Cluster, arguments []string) error {
+	return b.timeStep(strings.Join(arguments[:2], " "), func() error {
 		_, err := cluster.RunAdminCommand(ctx, arguments...)
 		return err
 	})
 }
 
-func (bench *bench) timeImport(ctx context.Context, cluster *signercluster.Cluster, names []string) error {
+func (b *bench) timeImport(ctx context.Context, cluster *signercluster.Cluster, names []string) error {
 	history := protocol.ProtectionState{HighWaterMark: chain.Position{Height: 7, Step: chain.StepPrevote}}
 	for _, name := range names {
 		publicKey, privateKey, err := ed25519.GenerateKey(nil)
 		if err != nil {
 			return err
 		}
-		path, record := filepath.Join(bench.directory, name), interchange.Record{PublicKey: chain.PublicKey(publicKey), ProtectionState: history}
+		path := filepath.Join(b.directory, name)
+		record := interchange.Record{PublicKey: chain.PublicKey(publicKey), ProtectionState: history}
 		if err := errors.Join(interchange.WriteKey(interchange.FormatTmkms, path+".key", privateKey),
-			interchange.WriteRecords(interchange.FormatTmkms, path+".json", interchange.Chain{ID: homes.ChainID}, record)); err != nil {
+			interchange.WriteRecords(interchange.FormatTmkms, path+".json", interchange.Chain{ID: homes.ChainID},
+				record)); err != nil {
 			return err
 		}
 	}
-	path := filepath.Join(bench.directory, "{name}")
-	return bench.timeCommand(ctx, cluster, append([]string{
-		"key", "import", "--chain-id", homes.ChainID, "--stock", "--format", "tmkms", "--key-file", path + ".key", "--state-file", path + ".json",
+	path := filepath.Join(b.directory, "{name}")
+	return b.timeCommand(ctx, cluster, append([]string{
+		"key", "import", "--chain-id", homes.ChainID, "--stock", "--format", "tmkms", "--key-file", path + ".key",
+		"--state-file", path + ".json",
 	}, names...))
 }
 
-func (bench *bench) timeStatusAndRestart(ctx context.Context, cluster *signercluster.Cluster, keyCount int) error {
-	if err := bench.timeStep("signer status", func() error {
+func (b *bench) timeStatusAndRestart(ctx context.Context, cluster *signercluster.Cluster, keyCount int) error {
+	if err := b.timeStep("signer status", func() error {
 		output, err := cluster.RunAdminCommand(ctx, "signer", "status")
-		if expected := fmt.Sprintf("%d of %d keys can sign", keyCount, keyCount); err == nil && !strings.Contains(output, expected) {
+		if expected := fmt.Sprintf("%d of %d keys can sign", keyCount, keyCount); err == nil && !strings.Contains(output,
+			expected) {
 			return fmt.Errorf("output is %.500q, expected %q in it", output, expected)
 		}
 		return err
@@ -128,7 +135,7 @@ func (bench *bench) timeStatusAndRestart(ctx context.Context, cluster *signerclu
 	}
 	replica := signercluster.ReplicaNames[0]
 	cluster.StopReplicas(replica)
-	return bench.timeStep("replica restart", func() error {
+	return b.timeStep("replica restart", func() error {
 		return errors.Join(cluster.StartReplica(replica, cluster.Join(replica)), cluster.WaitUntilReady(ctx))
 	})
 }

@@ -13,8 +13,9 @@ import (
 	"github.com/haltsafe/haltsafe/internal/testnet/localnet"
 )
 
-// timeQueries times one whole HTTP request per method. Each is about a block of its own, so that no query fills the cache for another.
-func (bench nodeBench) timeQueries(ctx context.Context, queried, reference *localnet.Member) error {
+// timeQueries times one whole HTTP request per method. Each is about a block of its own, so that no query fills the
+// cache for another.
+func (b nodeBench) timeQueries(ctx context.Context, queried, reference *localnet.Member) error {
 	client := rpcclient.New(reference.GetURL())
 	defer client.Close()
 	// This also opens the connection.
@@ -23,7 +24,7 @@ func (bench nodeBench) timeQueries(ctx context.Context, queried, reference *loca
 	}
 	height := min(queried.Conditions.Height.Load(), reference.Conditions.Height.Load())
 	for _, query := range []struct{ method, parameters, expected string }{
-		{"status", "", bench.network.Manifest.ChainID},
+		{"status", "", b.network.Manifest.ChainID},
 		{"block", "height={height}", "{block}"},
 		{"block_results", "height={height}", `"height":"{height}"`},
 		{"commit", "height={height}", "{block}"},
@@ -36,9 +37,11 @@ func (bench nodeBench) timeQueries(ctx context.Context, queried, reference *loca
 			return err
 		}
 		height = block.Height
-		values := strings.NewReplacer("{height}", fmt.Sprint(height), "{block}", fmt.Sprintf("%X", block.Hash), "{tx}", fmt.Sprintf("%X", block.TransactionHashes[:sha256.Size]))
-		if err := bench.timeStep("RPC "+query.method, func() error {
-			return checkResponse(ctx, queried.GetURL()+"/"+query.method+"?"+values.Replace(query.parameters), values.Replace(query.expected))
+		values := strings.NewReplacer("{height}", fmt.Sprint(height), "{block}", fmt.Sprintf("%X", block.Hash), "{tx}",
+			fmt.Sprintf("%X", block.TransactionHashes[:sha256.Size]))
+		if err := b.timeStep("RPC "+query.method, func() error {
+			return checkResponse(ctx, queried.GetURL()+"/"+query.method+"?"+values.Replace(query.parameters),
+				values.Replace(query.expected))
 		}); err != nil {
 			return err
 		}
@@ -47,7 +50,9 @@ func (bench nodeBench) timeQueries(ctx context.Context, queried, reference *loca
 }
 
 // findBlockWithTransaction searches downward from height.
-func findBlockWithTransaction(ctx context.Context, client *rpcclient.Client, height int64) (*rpcclient.CompactBlock, error) {
+func findBlockWithTransaction(
+	ctx context.Context, client *rpcclient.Client, height int64,
+) (*rpcclient.CompactBlock, error) {
 	for candidate := height; candidate > 0; candidate-- {
 		if block, err := client.GetCompactBlock(ctx, candidate, false); err != nil || len(block.TransactionHashes) > 0 {
 			return block, err
