@@ -31,7 +31,8 @@ touch only `testnet` and its commands. The release has no `misbehave` event, so 
 | D13, empties | `execution` `TestBlockOfAMillionEmptyTransactionsIsInvalid` | The block is valid |
 | D13, bad signatures | `app` `TestSearchForBadSignaturesIsBounded` | Searches out all 9,001 |
 | D13, parity | `misbehavior/bad-shards.json` | 0.57 blocks/s, and 5.2 to 5.3 s for each such turn. Now 1.06, and at most 1.23 s |
-| D14 | `rpc` `TestIdleClientsDisplaceNeitherHealthCheckNorSubscriber`; `test/admin` `TestIdleClientsDoNotBlockHealthCheck` | The node's `/healthz` gives 503; the signer's times out |
+| D14, peers | `test/admin` `TestIdlePeerSocketsLeaveDescriptorsForCheckpoints` | The node exits at its checkpoint: "too many open files" |
+| D14, HTTP | `rpc` `TestIdleClientsDisplaceNeitherHealthCheckNorSubscriber`; `test/admin` `TestIdleClientsDoNotBlockHealthCheck` | The node's `/healthz` gives 503; the signer's times out |
 | D15 | `signer/wal` `TestUnwritableLockFileIsNotReportedAsLocked`; `node` `TestLoadConfigNamesTheInvalidKey` | "locked by another process"; an empty file loads |
 | D16 | `testnet/control` `TestProxyGivesWholeRepliesAndAnnouncesEachSwitch` | A healthy node's reply ends in "unexpected EOF" |
 | D17 | `mempool` `TestTransactionSentToPastProposersIsSentAgain` | The transaction never reaches the proposer |
@@ -42,8 +43,8 @@ touch only `testnet` and its commands. The release has no `misbehave` event, so 
 | E5 | As E1 | The proposer gets no `ProcessProposal` |
 | E6 | As E1 | Power 9 instead of 5, and a time 2.85 s late |
 
-Two further tests use mechanisms that the release lacks, and were not run there: the handover at shutdown (D5), and idle
-peer sockets (D14, `TestAcceptPeerAmongIdleSockets`).
+The tests of `test/admin` ran from this tree against the released binary, with `signer pin` as a no-op. The test of the
+handover at shutdown, the second half of D5, uses a mechanism that the release lacks, and was not run there.
 
 ## What this found
 

@@ -5,6 +5,7 @@ package admin_test
 import (
 	"encoding/json"
 	"fmt"
+	"net"
 	"strings"
 	"testing"
 
@@ -176,4 +177,20 @@ func TestManualStartsChainAndSetsUpSixtyKeys(t *testing.T) {
 		"true")
 	require.GreaterOrEqual(t, countCommits("Keys are jailed"), 59)
 	require.Equal(t, 60, countCommits("Collect rewards"))
+}
+
+func TestIdlePeerSocketsLeaveDescriptorsForCheckpoints(t *testing.T) {
+	d := startDeployment(t, blockingPower)
+	primary := d.processes["primary"]
+	d.stop(operatorNodes...)
+	d.Run("sed -i 's/^checkpoint_interval = .*/checkpoint_interval = 1/' nodes/primary/config/node.toml")
+	primary.commandLine = "prlimit --nofile=1024 " + primary.commandLine
+	d.start("primary")
+	d.waitForPrecommit()
+	for range 1100 {
+		socket, err := net.Dial("tcp", primary.host+":26656")
+		require.NoError(t, err)
+		defer socket.Close()
+	}
+	d.waitForPrecommit()
 }
