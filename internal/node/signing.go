@@ -10,7 +10,7 @@ import (
 	"github.com/haltsafe/haltsafe/internal/monitor"
 	"github.com/haltsafe/haltsafe/internal/platform"
 	"github.com/haltsafe/haltsafe/internal/signer/client"
-	"github.com/haltsafe/haltsafe/internal/signer/proof"
+	"github.com/haltsafe/haltsafe/internal/signer/proof/proofenc"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 	"github.com/haltsafe/haltsafe/internal/signer/session"
 )
@@ -45,9 +45,9 @@ func (n *node) openSigner() error {
 }
 
 // loadLinkAfter returns nil on any error. The signer's status then asks for a pin.
-func (n *node) loadLinkAfter(height int64) *proof.Link {
+func (n *node) loadLinkAfter(height int64) *proofenc.Link {
 	link, _ := n.store.LoadLinkAfter(height)
-	return (*proof.Link)(link)
+	return (*proofenc.Link)(link)
 }
 
 func (n *node) requestSignature(request protocol.SignRequest) {

@@ -13,7 +13,7 @@ import (
 
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/platform"
-	"github.com/haltsafe/haltsafe/internal/signer/proof"
+	"github.com/haltsafe/haltsafe/internal/signer/proof/proofenc"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 	"github.com/haltsafe/haltsafe/internal/signer/session"
 	"github.com/haltsafe/haltsafe/internal/signer/transport"
@@ -30,7 +30,7 @@ type Options struct {
 	Deliver func(session.Output)
 	Hooks   Hooks
 	// LoadLinkAfter is that of session.Config. It must not call the Client.
-	LoadLinkAfter func(height int64) *proof.Link
+	LoadLinkAfter func(height int64) *proofenc.Link
 }
 
 // Hooks lets a test network make a node lie to its signer. Nil functions are skipped.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
+	"slices"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/signer/proof/proofpb"
@@ -35,6 +36,9 @@ type Entry struct {
 	AttesterIndex int
 	Source        *proofpb.Challenge
 }
+
+// GetSets returns the validators of the height, and those of the next.
+func (s *AttesterSet) GetSets() [2]*chain.ValidatorSet { return s.sets }
 
 // Len returns the bound of attester indexes.
 func (s *AttesterSet) Len() int { return s.sets[0].Len() + s.sets[1].Len() }
@@ -150,11 +154,5 @@ func (s *AttesterSet) JudgeQuorum(entries []Entry) Verdict {
 
 // SelectEntries returns those for which counts is true.
 func SelectEntries(entries []Entry, counts func(Entry) bool) []Entry {
-	selected := make([]Entry, 0, len(entries))
-	for _, entry := range entries {
-		if counts(entry) {
-			selected = append(selected, entry)
-		}
-	}
-	return selected
+	return slices.DeleteFunc(slices.Clone(entries), func(entry Entry) bool { return !counts(entry) })
 }

@@ -13,18 +13,15 @@ const maxVotesPerValidator = 5
 
 // Certificate is a verified commit, polka, or set of votes that opened a round.
 type Certificate struct {
-	stored protocol.Certificate
-	votes  chain.Certificate
+	stored  protocol.Certificate
+	message chain.Message
 }
 
 // Stored returns the certificate in the form that replicas store and exchange.
 func (c *Certificate) Stored() protocol.Certificate { return c.stored }
 
-// Votes returns the decoded votes. A commit or a polka has one group.
-func (c *Certificate) Votes() chain.Certificate { return c.votes }
-
 // Message returns the vote of a commit or a polka.
-func (c *Certificate) Message() chain.Message { return c.votes[0].Message }
+func (c *Certificate) Message() chain.Message { return c.message }
 
 // VerifyCertificate verifies a certificate of height.
 func VerifyCertificate(height *Height, certificate protocol.Certificate) (*Certificate, error) {
@@ -37,7 +34,7 @@ func VerifyCertificate(height *Height, certificate protocol.Certificate) (*Certi
 	}
 	// Encoding again drops any padding, which would be stored for all keys.
 	certificate.Encoded = chain.MustMarshal(votes.ToProto())
-	return &Certificate{stored: certificate, votes: votes}, nil
+	return &Certificate{stored: certificate, message: votes[0].Message}, nil
 }
 
 // DecodeValidVotes returns the votes of certificate if they prove its kind and rank, given the set of its height.

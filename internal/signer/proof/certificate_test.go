@@ -9,6 +9,7 @@ import (
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/chain/chaintest"
 	"github.com/haltsafe/haltsafe/internal/signer/proof"
+	"github.com/haltsafe/haltsafe/internal/signer/proof/proofenc"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 )
 
@@ -23,7 +24,7 @@ func TestVerifyCertificate(t *testing.T) {
 	c.CommitBlock(nil)
 	height := verifyLatest(t, c)
 	open := func(groups ...*chain.VoteGroup) protocol.Certificate {
-		certificate := proof.EncodeRoundOpening(2, groups)
+		certificate := proofenc.EncodeRoundOpening(2, groups)
 		certificate.Height = 2
 		return certificate
 	}
@@ -36,8 +37,8 @@ func TestVerifyCertificate(t *testing.T) {
 	forged, skips := polka.Clone(), c.SignVotes(1, chain.StepSkip, noBlock, 0, 1, 2)
 	forged.Signatures[5][0] ^= 1
 	for name, certificate := range map[string]protocol.Certificate{
-		"polka":                      proof.EncodeQuorum(polka),
-		"commit":                     proof.EncodeQuorum(c.SignVotes(3, chain.StepPrecommit, blockX, 0, 1, 2, 3, 4)),
+		"polka":                      proofenc.EncodeQuorum(polka),
+		"commit":                     proofenc.EncodeQuorum(c.SignVotes(3, chain.StepPrecommit, blockX, 0, 1, 2, 3, 4)),
 		"precommits and skips":       open(skips, c.SignVotes(1, chain.StepPrecommit, blockX, 3, 4)),
 		"votes of half in the round": open(c.SignVotes(2, chain.StepPrevote, noBlock, 0, 1, 2)),
 	} {
@@ -49,9 +50,9 @@ func TestVerifyCertificate(t *testing.T) {
 	}
 	for name, certificate := range map[string]protocol.Certificate{
 		"other height":           oldPolka,
-		"invalid signature":      proof.EncodeQuorum(forged),
-		"two thirds":             proof.EncodeQuorum(c.SignVotes(2, chain.StepPrevote, blockX, 0, 1, 2, 3)),
-		"nil polka":              proof.EncodeQuorum(c.SignVotes(2, chain.StepPrevote, noBlock)),
+		"invalid signature":      proofenc.EncodeQuorum(forged),
+		"two thirds":             proofenc.EncodeQuorum(c.SignVotes(2, chain.StepPrevote, blockX, 0, 1, 2, 3)),
+		"nil polka":              proofenc.EncodeQuorum(c.SignVotes(2, chain.StepPrevote, noBlock)),
 		"polka of a later round": relabel(protocol.KindPolka, 3, polka),
 		"polka as a commit":      relabel(protocol.KindCommit, 0, c.SignVotes(0, chain.StepPrevote, blockX)),
 		"two groups as a polka":  relabel(protocol.KindPolka, 2, polka, polka),

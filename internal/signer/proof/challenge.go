@@ -3,6 +3,7 @@ package proof
 import (
 	"bytes"
 	"fmt"
+	"slices"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/signer/proof/proofpb"
@@ -22,12 +23,12 @@ const (
 type Challenge struct {
 	wire   proofpb.Challenge
 	digest chain.Hash
-	memory protocol.AttesterRecord
-	// firstClaims has every well-formed one, valid or not.
-	firstClaims []protocol.PendingClaim
+	record protocol.AttesterRecord
+	// rejectedClaims are the well-formed first claims that record lacks.
+	rejectedClaims []protocol.PendingClaim
 }
 
-// VerifyChallenge decodes a challenge of height. It leaves out of Memory the keys that the chain does not know, and
+// VerifyChallenge decodes a challenge of height. It leaves out of Record the keys that the chain does not know, and
 // the claims that their validators have not authorized.
 func VerifyChallenge(height *Height, encoded []byte) (*Challenge, error) {
 	if len(encoded) > MaxChallengeBytes {
@@ -41,6 +42,7 @@ func VerifyChallenge(height *Height, encoded []byte) (*Challenge, error) {
 	asked := protocol.Asked{Height: height.number}
 	var candidates []protocol.PendingClaim
 	var checks []chain.SignatureCheck
+	isRejected := map[protocol.PendingClaim]bool{}
 	nonceCounts := map[chain.Address]int{}
 	for _, request := range challenge.wire.Requests {
 		var address chain.Address
@@ -54,7 +56,7 @@ func VerifyChallenge(height *Height, encoded []byte) (*Challenge, error) {
 		key, isKnown := height.getKeys()[address]
 		for _, claim := range DecodeFirstClaims(request) {
 			pending := protocol.PendingClaim{Validator: address, Target: claim.Target}
-			challenge.firstClaims = append(challenge.firstClaims, pending)
+			isRejected[pending] = true
 			if isKnown && !height.Claims(key).GetInForce(height.number).IsBound() {
 				signBytes := claim.SignBytes(height.chainID, height.genesisHash, height.Claims(key).PrunedSequence)
 				checks = append(checks, chain.SignatureCheck{
@@ -70,11 +72,16 @@ func VerifyChallenge(height *Height, encoded []byte) (*Challenge, error) {
 	}
 	for index, isValid := range height.signatures.verifyBatch(checks) {
 		if isValid {
-			challenge.memory.Pending = append(challenge.memory.Pending, candidates[index])
+			challenge.record.Pending = append(challenge.record.Pending, candidates[index])
+			delete(isRejected, candidates[index])
 		}
 	}
+	for claim := range isRejected {
+		claim.AskedHeight = protocol.NotStored
+		challenge.rejectedClaims = append(challenge.rejectedClaims, claim)
+	}
 	if len(asked.Validators) > 0 {
-		challenge.memory.Asked = []protocol.Asked{asked}
+		challenge.record.Asked = []protocol.Asked{asked}
 	}
 	return challenge, nil
 }
@@ -88,7 +95,7 @@ func (c *Challenge) addMigrationClaim(height *Height, request *proofpb.Attestati
 		return
 	}
 	if verified, err := VerifyClaim(height.Custody(claim.Validator), claim); err == nil && verified.isMigration() {
-		c.memory.Pending = append(c.memory.Pending, protocol.PendingClaim{
+		c.record.Pending = append(c.record.Pending, protocol.PendingClaim{
 			Validator: claim.Validator.Address(), Sequence: claim.Sequence, Target: protocol.HashTarget(claim),
 		})
 	}
@@ -98,28 +105,12 @@ func (c *Challenge) addMigrationClaim(height *Height, request *proofpb.Attestati
 func (c *Challenge) Digest() chain.Hash { return c.digest }
 
 // Record returns what a majority of replicas must store before they attest.
-func (c *Challenge) Record() protocol.AttesterRecord { return c.memory }
+func (c *Challenge) Record() protocol.AttesterRecord { return c.record }
 
-// ListExceptions returns what one replica adds to Attestation.Pending, given the claims that it holds for the
-// validators in Memory. At genesis every validator has a first claim, so an attestation names only those first claims
-// of the challenge that its author has not stored.
-func (c *Challenge) ListExceptions(stored []protocol.PendingClaim) (listed []protocol.PendingClaim) {
-	firstTargets := map[chain.Address]chain.Hash{}
-	for _, claim := range stored {
-		if claim.Sequence == 0 {
-			firstTargets[claim.Validator] = claim.Target
-		} else {
-			listed = append(listed, claim)
-		}
-	}
-	for _, claim := range c.firstClaims {
-		target := firstTargets[claim.Validator]
-		if merged, isCompatible := protocol.MergeFirstTargets(target, claim.Target); !isCompatible || merged != target {
-			claim.AskedHeight = protocol.NotStored
-			listed = append(listed, claim)
-		}
-	}
-	return listed
+// ListRejectedClaims returns, in no order, the first claims that no attester stores. At genesis every validator has a
+// first claim, so an attestation names only those that its author has not stored.
+func (c *Challenge) ListRejectedClaims() []protocol.PendingClaim {
+	return slices.Clone(c.rejectedClaims)
 }
 
 // ListNonces returns the nonces of validator that bear identity.

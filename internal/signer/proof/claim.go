@@ -20,9 +20,6 @@ type Custody struct {
 // Claim is an authorized successor of a claim on the chain. It may have been committed.
 type Claim struct{ claim, predecessor *chain.Claim }
 
-// Get returns the claim.
-func (c *Claim) Get() *chain.Claim { return c.claim }
-
 func (c *Claim) isMigration() bool {
 	return c.predecessor.IsBound() && c.predecessor.ClusterID != c.claim.ClusterID
 }
@@ -69,7 +66,7 @@ func CountCosigners(custody Custody, claim *chain.Claim, ownIndex int) (count in
 	for index := range protocol.MaxReplicas {
 		key := claim.GetMember(index).ReplicaKey
 		found := slices.IndexFunc(claim.Signatures, func(s chain.ClaimSignature) bool { return s.Signer == key })
-		if index != ownIndex && found >= 0 && isSignedByReplica(key, signBytes, claim.Signatures[found].Signature) {
+		if index != ownIndex && found >= 0 && IsSignedByReplica(key, signBytes, claim.Signatures[found].Signature) {
 			count++
 		}
 	}

@@ -65,21 +65,3 @@ func verifyOptionalCertificate(
 	rank := protocol.Rank{Height: height.number, Round: wire.Round}
 	return VerifyCertificate(height, protocol.Certificate{Kind: kind, Rank: rank, Encoded: wire.Encoded})
 }
-
-// outcome is what halt and lock proofs have in common.
-type outcome struct {
-	verdict Verdict
-	// certificate may be nil.
-	certificate *Certificate
-}
-
-// NeedsGrace reports whether the proof holds only after the grace period.
-func (o *outcome) NeedsGrace() bool { return o.verdict != Sufficient }
-
-// Certificates returns those that must be stored with the proof's effect.
-func (o *outcome) Certificates() []*Certificate {
-	if o.certificate == nil {
-		return nil
-	}
-	return []*Certificate{o.certificate}
-}

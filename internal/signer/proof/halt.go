@@ -24,30 +24,24 @@ type Requester struct {
 
 // Halt shows that the chain had not left a round when a nonce was drawn. No key can then have signed above the next
 // round, except in round 0 of the next height.
-type Halt struct {
-	outcome
-	height        int64
-	round         int32
-	nonce         uint64
-	sequences     [2]uint64
-	hasFirstClaim bool
+type Halt struct{ content HaltContent }
+
+// HaltContent is what a Halt has proven.
+type HaltContent struct {
+	// Round is the highest of Height in which an attester has signed.
+	Height int64
+	Round  int32
+	// Sequences names the key's claims in force at Height and at the next height.
+	Sequences [2]uint64
+	// HasFirstClaim reports whether the attesters have stored a first claim that lists the requester's machine. Without
+	// one, a proof for a key whose claim in force lists no machine does not exclude a second copy of that key.
+	HasFirstClaim bool
+	// RoundOpening, which may be nil, must be stored with the proof's effect.
+	RoundOpening *Certificate
 }
 
-// Height returns the halted height.
-func (h *Halt) Height() int64 { return h.height }
-
-// Round returns the highest round in which an attester has signed.
-func (h *Halt) Round() int32 { return h.round }
-
-// Nonce returns the requester's nonce.
-func (h *Halt) Nonce() uint64 { return h.nonce }
-
-// Sequences names the key's claims in force at Height and at the next height.
-func (h *Halt) Sequences() [2]uint64 { return h.sequences }
-
-// HasFirstClaim reports whether the attesters have stored a first claim that lists the requester's machine. Without
-// one, a proof for a key whose claim in force lists no machine does not exclude a second copy of that key.
-func (h *Halt) HasFirstClaim() bool { return h.hasFirstClaim }
+// Get returns what has been proven.
+func (h *Halt) Get() HaltContent { return h.content }
 
 // VerifyHalt verifies that attestations to the nonce of requester meet a threshold in both validator sets.
 func VerifyHalt(height *Height, requester Requester, encoded []byte) (*Halt, error) {
@@ -67,26 +61,22 @@ func VerifyHalt(height *Height, requester Requester, encoded []byte) (*Halt, err
 	attesters, claims := decoded.attesters, height.Claims(requester.Validator)
 	entries := decoded.selectValid(attesters.NewHaltFilter(requester, provenRound))
 	storing := SelectEntries(entries, NewFirstClaimFilter(requester))
-	halt := &Halt{
-		height: height.number, nonce: requester.Nonce, hasFirstClaim: attesters.JudgeHalt(storing) != Insufficient,
+	halt := HaltContent{
+		Height: height.number, RoundOpening: opening, HasFirstClaim: attesters.JudgeHalt(storing) != Insufficient,
 	}
-	if halt.hasFirstClaim {
-		entries = storing
-	}
-	halt.outcome = outcome{attesters.JudgeHalt(entries), opening}
-	if halt.verdict == Insufficient {
+	if attesters.JudgeHalt(entries) == Insufficient {
 		return nil, fmt.Errorf("halt proof of height %d for nonce %d: %w", height.number, requester.Nonce,
 			ErrInsufficient)
 	}
-	for offset := range halt.sequences {
-		halt.sequences[offset] = claims.GetInForce(height.number + int64(offset)).GetSequence()
+	for offset := range halt.Sequences {
+		halt.Sequences[offset] = claims.GetInForce(height.number + int64(offset)).GetSequence()
 	}
 	for _, entry := range entries {
 		if entry.HighMark.Height == height.number {
-			halt.round = max(halt.round, entry.HighMark.Round)
+			halt.Round = max(halt.Round, entry.HighMark.Round)
 		}
 	}
-	return halt, nil
+	return &Halt{halt}, nil
 }
 
 // NewHaltFilter returns the test of whether an entry counts toward a halt proof for requester at or below round.
@@ -156,7 +146,7 @@ func (r Requester) newRequestFinder() func(*proofpb.Challenge) ownRequest {
 }
 
 // findRequest accepts the nonce only with the requester's identity and role. Otherwise a node could hide the request
-// from a running replica with that identity, or from the attesters' memory.
+// from a running replica with that identity, or from the attesters' state.
 func (r Requester) findRequest(challenge *proofpb.Challenge) (own ownRequest) {
 	address := r.Validator.Address()
 	for _, request := range challenge.GetRequests() {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/signer/proof"
+	"github.com/haltsafe/haltsafe/internal/signer/proof/proofenc"
 	"github.com/haltsafe/haltsafe/internal/signer/proof/proofpb"
 	"github.com/haltsafe/haltsafe/internal/signer/proof/prooftest"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
@@ -73,9 +74,9 @@ func TestHaltProofHasHighestProvenRound(t *testing.T) {
 		c.attest(continuous, 900, 3))
 	halt, err := c.verifyHalt(c.OpenRound(5), entries)
 	require.NoError(t, err)
-	require.EqualValues(t, []any{int64(3), int32(2), uint64(7), [2]uint64{1, 1}, false, false},
-		[]any{halt.Height(), halt.Round(), halt.Nonce(), halt.Sequences(), halt.NeedsGrace(), halt.HasFirstClaim()})
-	require.Equal(t, c.OpenRound(5), halt.Certificates()[0].Stored())
+	opening := halt.Get().RoundOpening
+	require.Equal(t, proof.HaltContent{Height: 3, Round: 2, Sequences: [2]uint64{1, 1}, RoundOpening: opening}, halt.Get())
+	require.Equal(t, c.OpenRound(5), opening.Stored())
 
 	_, err = c.verifyHalt(c.OpenRound(1), entries)
 	require.ErrorIs(t, err, proof.ErrInsufficient)
@@ -91,8 +92,8 @@ func TestHaltProofWithoutContinuousHalfNeedsGrace(t *testing.T) {
 	c := newChainOfFour(t)
 	halt, err := c.verifyHalt(noCertificate, c.attest(intact, 0, 0, 1, 2))
 	require.NoError(t, err)
-	require.True(t, halt.NeedsGrace())
-	require.Empty(t, halt.Certificates())
+	require.Equal(t, proof.SufficientAfterGrace, proof.NewAttesterSet(c.State).JudgeHalt(c.attest(intact, 0, 0, 1, 2)))
+	require.Nil(t, halt.Get().RoundOpening)
 }
 
 func TestForgedHaltProofIsRefused(t *testing.T) {
@@ -166,7 +167,7 @@ func TestHaltProofNeedsThresholdInNextValidatorSet(t *testing.T) {
 	hidden := *c.State
 	hidden.NextValidators = hidden.Validators
 	_, err = proof.VerifyHalt(c.height, c.requester,
-		proof.NewAttesterSet(&hidden).EncodeEvidence(current, noCertificate))
+		proofenc.EncodeEvidence(proof.NewAttesterSet(&hidden), current, noCertificate))
 	require.ErrorIs(t, err, proof.ErrInsufficient, "the node hides the change of the set")
 }
 
@@ -231,19 +232,19 @@ func TestOnlyStoredFirstClaimCounts(t *testing.T) {
 			Target: protocol.NewFirstTarget(requester.ClusterID, protocol.Machines{1: requester.Identity}),
 		}
 		claim.Signature = c.sign(original.Validator, claim.SignBytes(c.State.ChainID, c.State.GenesisHash, 0))
-		c.challenge.Requests[index].FirstClaims = []*proofpb.FirstClaim{proof.EncodeFirstClaim(claim), {}}
+		c.challenge.Requests[index].FirstClaims = []*proofpb.FirstClaim{proofenc.EncodeFirstClaim(claim), {}}
 	}
 	challenge, err := proof.VerifyChallenge(c.height, chain.MustMarshal(c.challenge))
 	require.NoError(t, err)
 	require.Len(t, challenge.Record().Pending, 2, "the third is signed by another validator's key")
 
 	attestation := c.newAttestation(intact, 0)
-	attestation.Pending = challenge.ListExceptions(challenge.Record().Pending[:1])
+	attestation.Pending = append(challenge.ListRejectedClaims(), challenge.Record().Pending[1])
 	require.Len(t, attestation.Pending, 2)
 	for _, c.requester = range append(requesters, unlisted) {
 		halt, err := c.verifyHalt(noCertificate, c.Attest(c.challenge, attestation))
 		require.NoError(t, err)
-		require.Equal(t, c.requester == original, halt.HasFirstClaim())
+		require.Equal(t, c.requester == original, halt.Get().HasFirstClaim)
 	}
 
 	c.CommitBlock(prooftest.NewFormerClaims(chain.MaxClaimEntries + 1))
@@ -263,13 +264,13 @@ func TestLockProof(t *testing.T) {
 	setLock := func(attestation *protocol.Attestation) { attestation.LockRound = 0 }
 	lock, err := verify(c.NewPolka(0, blockX), setLock)
 	require.NoError(t, err)
-	require.Equal(t, protocol.LockProof{Height: 3, Round: 2, Lock: protocol.Lock{Height: 3, Block: blockX}},
-		lock.Proof())
-	require.Equal(t, c.NewPolka(0, blockX), lock.Certificates()[0].Stored())
+	expected := protocol.Lock{Height: 3, Block: blockX}
+	require.Equal(t, proof.LockContent{Height: 3, Round: 2, Lock: expected, Polka: lock.Get().Polka}, lock.Get())
+	require.Equal(t, c.NewPolka(0, blockX), lock.Get().Polka.Stored())
 
 	lock, err = verify(c.NewPolka(1, blockX), func(*protocol.Attestation) {})
 	require.NoError(t, err)
-	require.Zero(t, lock.Proof().Lock, "nobody has locked on the polka")
+	require.Zero(t, lock.Get().Lock, "nobody has locked on the polka")
 
 	for name, edit := range map[string]func(*protocol.Attestation){
 		"withheld polka": setLock,
@@ -281,7 +282,7 @@ func TestLockProof(t *testing.T) {
 		_, err = verify(noCertificate, edit)
 		require.ErrorIs(t, err, proof.ErrInsufficient, name)
 	}
-	_, err = verify(proof.EncodeQuorum(c.SignVotes(1, chain.StepPrevote, blockX, 0)), setLock)
+	_, err = verify(proofenc.EncodeQuorum(c.SignVotes(1, chain.StepPrevote, blockX, 0)), setLock)
 	require.ErrorIs(t, err, chain.ErrNoQuorum)
 }
 

@@ -89,7 +89,7 @@ func VerifyRetirementRequest(custody Custody, request *protocol.Retire) (*Retire
 // hasRetired reports whether a replica of the claim's predecessor has signed retirement in its favor.
 func (c *Claim) hasRetired(custody Custody, retirement protocol.Retirement) bool {
 	signer := c.predecessor.GetMember(retirement.Index).ReplicaKey
-	return isSignedByReplica(signer, GetRetirementSignBytes(custody, c.claim, retirement), retirement.Signature)
+	return IsSignedByReplica(signer, GetRetirementSignBytes(custody, c.claim, retirement), retirement.Signature)
 }
 
 // GetRetirementSignBytes returns what a source replica signs with its own key when it retires in favor of claim.
@@ -114,10 +114,10 @@ func GetUncontestedSignBytes(custody Custody, handover *protocol.Handover) []byt
 func (c *Claim) isSignedByMember(signBytes []byte, receipt *chain.ClaimSignature) bool {
 	isSigner := func(member chain.ClaimMember) bool { return member.ReplicaKey == receipt.Signer }
 	return receipt != nil && slices.ContainsFunc(c.claim.Members, isSigner) &&
-		isSignedByReplica(receipt.Signer, signBytes, receipt.Signature)
+		IsSignedByReplica(receipt.Signer, signBytes, receipt.Signature)
 }
 
-// isSignedByReplica refuses the zero key of an unlisted replica. It has small order, so anyone can sign for it.
-func isSignedByReplica(key chain.PublicKey, signBytes []byte, signature chain.Signature) bool {
+// IsSignedByReplica refuses the zero key of an unlisted replica. It has small order, so anyone can sign for it.
+func IsSignedByReplica(key chain.PublicKey, signBytes []byte, signature chain.Signature) bool {
 	return key != chain.PublicKey{} && key.Verify(signBytes, signature)
 }

@@ -130,7 +130,7 @@ func TestVerifyStorage(t *testing.T) {
 		address := c.requester.Validator.Address()
 		return protocol.PendingClaim{Validator: address, Sequence: 2, Target: target, AskedHeight: askedHeight}
 	}
-	target := protocol.HashTarget(claim.Get())
+	target := protocol.HashTarget(c.newMigrationClaim())
 	verify := func(pendingOfThird ...protocol.PendingClaim) (*proof.Storage, error) {
 		stored, third := c.newAttestation(restored, 0), c.newAttestation(restored, 0)
 		stored.Pending = []protocol.PendingClaim{newPending(target, 0)}
@@ -170,7 +170,6 @@ func TestChallengeYieldsOnlyKnownKeysAndAuthorizedClaims(t *testing.T) {
 			{Validator: address, Sequence: 2, Target: protocol.HashTarget(target.Handover)},
 		},
 	}, challenge.Record())
-	require.Equal(t, challenge.Record().Pending, challenge.ListExceptions(challenge.Record().Pending))
 	require.Equal(t, proof.HashChallenge(3, wire), challenge.Digest())
 	require.Len(t, challenge.ListNonces(address, c.requester.Identity), 4)
 	require.Empty(t, challenge.ListNonces(address, newHash("other")))
@@ -178,4 +177,12 @@ func TestChallengeYieldsOnlyKnownKeysAndAuthorizedClaims(t *testing.T) {
 	wire.Requests = slices.Repeat(wire.Requests, 200)
 	_, err = proof.VerifyChallenge(c.height, chain.MustMarshal(wire))
 	require.ErrorContains(t, err, "limit is")
+}
+
+func TestOnlyValidSignaturesOfOtherMembersCount(t *testing.T) {
+	c := newChainOfFour(t)
+	claim := c.signClaim(newClaim(c.Chain, 0, "a", 3), 0, 1, 2)
+	require.Equal(t, 2, proof.CountCosigners(c.getCustody(), claim, 0))
+	claim.Signatures[2].Signature[0]++
+	require.Equal(t, 1, proof.CountCosigners(c.getCustody(), claim, 0))
 }

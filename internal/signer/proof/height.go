@@ -10,14 +10,13 @@ import (
 	"sync"
 	"time"
 
-	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
-	cmttypes "github.com/cometbft/cometbft/types"
-	"google.golang.org/protobuf/encoding/protowire"
-
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/chain/chainpb"
 	"github.com/haltsafe/haltsafe/internal/signer/proof/proofpb"
 )
+
+// MaxLinks bounds the commits that one height proof makes a replica verify. Each spans a change of up to a third.
+const MaxLinks = 64
 
 // ErrNeedsFullProof means that a proof omits something that the verifier does not have.
 var ErrNeedsFullProof = errors.New("the full proof is needed")
@@ -32,10 +31,8 @@ type Height struct {
 	commit *chain.VoteGroup
 	// provenClaims is the table that the header authenticates. claims adds those of the header's block.
 	provenClaims, claims *chain.ClaimTable
-	// wire is the proof without its claim table.
-	wire       *proofpb.HeightProof
-	getKeys    func() map[chain.Address]chain.PublicKey
-	signatures *signatureCache
+	getKeys              func() map[chain.Address]chain.PublicKey
+	signatures           *signatureCache
 }
 
 // Number returns the height that is being decided.
@@ -64,27 +61,7 @@ func (h *Height) Commit() *chain.VoteGroup { return h.commit }
 // Rules returns the rules version of this height.
 func (h *Height) Rules() chain.RulesVersion { return h.rules }
 
-// Encode returns the proof for another verifier.
-func (h *Height) Encode(isFull bool) []byte {
-	encoded := chain.MustMarshal(h.wire)
-	if isFull {
-		// Concatenated protobuf messages decode as their union.
-		encoded = append(encoded, chain.MustMarshal(&proofpb.HeightProof{Claims: h.provenClaims.ToProto()})...)
-	}
-	return encoded
-}
-
-// PeekHeight returns the unverified height of an encoded proof, or zero.
-func PeekHeight(encoded []byte) int64 {
-	field, hasTag := bytes.CutPrefix(encoded, protowire.AppendTag(nil, 1, protowire.VarintType))
-	if !hasTag {
-		return 0
-	}
-	height, _ := protowire.ConsumeVarint(field)
-	return int64(height)
-}
-
-// VerifyHeight verifies the result of EncodeHeight against the highest of root and known, at the wall-clock time now.
+// VerifyHeight verifies the proof of a height against the highest of root and known, at the wall-clock time now.
 // known has heights that were verified under the same root. A proof that is not full needs one with its claim table.
 func VerifyHeight(chainID string, root TrustRoot, known []*Height, encoded []byte, now time.Time) (*Height, error) {
 	wire := &proofpb.HeightProof{}
@@ -96,14 +73,16 @@ func VerifyHeight(chainID string, root TrustRoot, known []*Height, encoded []byt
 		return nil, err
 	}
 	for _, link := range wire.Links[:min(len(wire.Links), MaxLinks)] {
-		if trusted, err = trusted.followLink(chainID, link, now); err != nil {
-			return nil, fmt.Errorf("proof of height %d: %w", wire.Height, err)
+		header, err := decodeSignedHeader(link, known)
+		// The node has chosen the links for a root that may have advanced since.
+		if err == nil && header.Height >= trusted.number {
+			trusted, err = trusted.followHeader(chainID, header, now)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("link in the proof of height %d: %w", wire.Height, err)
 		}
 	}
-	height := &Height{chainID: chainID, signatures: &signatureCache{}, wire: &proofpb.HeightProof{
-		Height: wire.Height, Header: wire.Header, Commit: wire.Commit,
-		ClaimsHash: wire.ClaimsHash, ConsensusFields: wire.ConsensusFields, State: wire.State,
-	}}
+	height := &Height{chainID: chainID, signatures: &signatureCache{}}
 	height.getKeys = sync.OnceValue(height.indexKeys)
 	if wire.Height == 1 {
 		err = height.verifyGenesis(wire, trusted)
@@ -130,97 +109,57 @@ func (h *Height) verifyGenesis(wire *proofpb.HeightProof, trusted *anchor) error
 	if err != nil {
 		return err
 	}
-	if state.Height != 0 || state.ChainID != h.chainID {
-		return fmt.Errorf("state has height %d and chain ID %.100q, expected 0 and %q", state.Height, state.ChainID,
-			h.chainID)
+	if hash := hashGenesisState(state); hash != trusted.hash {
+		return fmt.Errorf("%w: the genesis state has hash %v, and trusted height %d has hash %v",
+			ErrUntrusted, hash, trusted.number, trusted.hash)
 	}
-	h.anchor = anchor{
-		genesisHash: state.GenesisHash, number: 1, hash: hashGenesisState(state),
-		expiry: computeExpiry(state.LastBlockID.Time, state.Params), validators: state.Validators,
-	}
+	h.anchor = *trusted
 	h.params = state.Params
 	h.rules = state.Rules
 	h.provenClaims = state.Claims
 	h.claims = state.Claims
-	return trusted.checkTrust(h, nil, time.Time{})
+	return nil
 }
 
 func (h *Height) verifyBlock(wire *proofpb.HeightProof, trusted *anchor, known []*Height, now time.Time) error {
-	header, state, err := openHeader(wire)
+	var state chainpb.State
+	var claimsHash, genesisHash chain.Hash
+	stateErr := state.UnmarshalVTUnsafe(wire.State)
+	header, err := decodeSignedHeader(&proofpb.Link{
+		Header: wire.Header, Commit: wire.Commit, Validators: state.Validators, NextValidators: state.NextValidators,
+	}, known)
+	err = errors.Join(stateErr, err, chain.CopyExact("claims hash", claimsHash[:], wire.ClaimsHash),
+		chain.CopyExact("genesis hash", genesisHash[:], state.GenesisHash))
 	if err != nil {
 		return err
 	}
-	h.commit, err = chain.VoteGroupFromProto(wire.Commit)
-	if err != nil {
-		return err
-	}
-	if !bytes.Equal(header.Hash(), h.commit.Block.Hash[:]) {
-		return fmt.Errorf("commit is for block %v, expected the header's hash %v", h.commit.Block.Hash, header.Hash())
-	}
-	signers, signersErr := resolveValidators(header.ValidatorsHash, state.Validators, known)
-	validators, validatorsErr := resolveValidators(header.NextValidatorsHash, state.NextValidators, known)
-	params := chain.Params{
-		BlockIntervalMs: state.Params.GetBlockIntervalMs(), MaxBlockBytes: state.Params.GetMaxBlockBytes(),
-		MaxEvidenceAgeBlocks: state.Params.GetMaxEvidenceAgeBlocks(),
-	}
-	genesisErr := chain.CopyExact("genesis hash", h.genesisHash[:], state.GenesisHash)
-	if err := errors.Join(signersErr, validatorsErr, params.Validate(), genesisErr); err != nil {
-		return err
-	}
-	h.number = wire.Height
-	h.hash = h.commit.Block.Hash
-	copy(h.parentHash[:], header.LastBlockID.Hash)
-	h.expiry = computeExpiry(h.commit.Block.Time, params)
-	h.validators = validators
-	h.params = params
-	h.rules = chain.GetNextRules(header)
-	if err := trusted.checkTrust(h, signers, now); err != nil {
-		return err
-	}
-	if err := h.resolveClaims(wire, known); err != nil {
-		return err
-	}
-	h.claims = h.claims.Prune(h.rules, signers, validators)
-	return signers.VerifyCommit(h.chainID, wire.Height-1, h.commit)
-}
-
-// openHeader returns the proof's header, and the state before its block if ConsensusHash covers that.
-func openHeader(wire *proofpb.HeightProof) (*cmttypes.Header, *chainpb.State, error) {
-	var wireHeader cmtproto.Header
-	var claimsHash chain.Hash
-	state := &chainpb.State{}
-	err := errors.Join(wireHeader.Unmarshal(wire.Header), state.UnmarshalVTUnsafe(wire.State),
-		chain.CopyExact("claims hash", claimsHash[:], wire.ClaimsHash))
-	if err != nil {
-		return nil, nil, err
-	}
-	header, err := cmttypes.HeaderFromProto(&wireHeader)
-	if err != nil {
-		return nil, nil, fmt.Errorf("invalid header: %w", err)
+	if wire.Height != header.Height+1 {
+		return fmt.Errorf("header has height %d, expected %d", header.Height, wire.Height-1)
 	}
 	computed := chain.HashConsensusEncodings(claimsHash, wire.ConsensusFields, wire.State)
 	if !bytes.Equal(computed[:], header.ConsensusHash) {
-		return nil, nil, fmt.Errorf("state and claims have consensus hash %v, expected %v", computed,
-			header.ConsensusHash)
+		return fmt.Errorf("state and claims have consensus hash %v, expected %v", computed, header.ConsensusHash)
 	}
-	return &header, state, nil
-}
-
-// resolveValidators prefers a known set with hash, whose keys are already decompressed.
-func resolveValidators(hash []byte, wire *chainpb.ValidatorSet, known []*Height) (*chain.ValidatorSet, error) {
-	for _, height := range known {
-		if knownHash := height.validators.Hash(); bytes.Equal(knownHash[:], hash) {
-			return height.validators, nil
-		}
+	if genesisHash != trusted.genesisHash {
+		return fmt.Errorf("%w: it has genesis hash %v, expected %v", ErrUntrusted, genesisHash, trusted.genesisHash)
 	}
-	validators, err := chain.ValidatorSetFromProto(wire)
+	next, err := trusted.followHeader(h.chainID, header, now)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	if computed := validators.Hash(); !bytes.Equal(computed[:], hash) {
-		return nil, fmt.Errorf("validator set has hash %v, expected %X", computed, hash)
+	h.anchor = *next
+	h.commit = header.commit
+	h.rules = chain.GetNextRules(&header.Header)
+	h.params = chain.Params{
+		BlockIntervalMs: state.Params.GetBlockIntervalMs(), MaxBlockBytes: state.Params.GetMaxBlockBytes(),
+		MaxEvidenceAgeBlocks: state.Params.GetMaxEvidenceAgeBlocks(),
 	}
-	return validators, nil
+	h.expiry = computeExpiry(h.commit.Block.Time, h.params)
+	if err := h.resolveClaims(wire, known); err != nil {
+		return err
+	}
+	h.claims = h.claims.Prune(h.rules, header.signers, h.validators)
+	return nil
 }
 
 // resolveClaims applies the block's claims to the table before it. A verifier that follows every height has that table.

@@ -13,6 +13,7 @@ import (
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/chain/chaintest"
 	"github.com/haltsafe/haltsafe/internal/signer/proof"
+	"github.com/haltsafe/haltsafe/internal/signer/proof/proofenc"
 	"github.com/haltsafe/haltsafe/internal/signer/proof/proofpb"
 	"github.com/haltsafe/haltsafe/internal/signer/proof/prooftest"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
@@ -73,28 +74,27 @@ func TestFollowerNeedsOnlyShortProofs(t *testing.T) {
 	c.CommitBlock([]*chain.Claim{claim})
 	replaceValidators(c, 4, 1)
 	for _, view := range c.Views[1:] {
-		encoded := proof.EncodeHeight(view, false)
+		encoded := proofenc.EncodeHeight(view, false)
 		next, err := verifyFromGenesis(c, encoded, height)
 		require.NoError(t, err)
 		require.Equal(t, view.State.Height+1, next.Number())
-		require.Equal(t, next.Number(), proof.PeekHeight(encoded))
+		require.Equal(t, next.Number(), proofenc.PeekHeight(encoded))
 		require.Equal(t, view.State.Validators.Hash(), next.Validators().Hash())
 		require.Equal(t, view.State.Claims.Get(claim.Validator), next.Claims(claim.Validator))
 		require.Equal(t, view.LastCommit.Message, next.Commit().Message)
 		require.Equal(t, proof.NewTrustRoot(view.State), next.TrustRoot())
 		height = next
 	}
-	require.Zero(t, proof.PeekHeight([]byte{0x12, 1}))
+	require.Zero(t, proofenc.PeekHeight([]byte{0x12, 1}))
 }
 
 func TestVerifierWithoutClaimTableAsksForFullProof(t *testing.T) {
 	c := newChain(1)
 	c.CommitBlock([]*chain.Claim{newClaim(c, 0, "cluster", 1)})
 	c.CommitBlock(nil)
-	height := verifyLatest(t, c)
-	_, err := verifyFromGenesis(c, height.Encode(false))
+	_, err := verifyFromGenesis(c, proofenc.EncodeHeight(c.GetView(), false))
 	require.ErrorIs(t, err, proof.ErrNeedsFullProof)
-	_, err = verifyFromGenesis(c, height.Encode(true))
+	_, err = verifyFromGenesis(c, proofenc.EncodeHeight(c.GetView(), true))
 	require.NoError(t, err)
 }
 
@@ -148,7 +148,7 @@ func TestInventedValidatorSetIsUntrusted(t *testing.T) {
 
 	forgedGenesis := *c.State
 	forgedGenesis.Validators = forged.State.Validators
-	_, err = verifyFromGenesis(c, proof.EncodeHeight(protocol.View{State: &forgedGenesis}, true))
+	_, err = verifyFromGenesis(c, proofenc.EncodeHeight(protocol.View{State: &forgedGenesis}, true))
 	require.ErrorIs(t, err, proof.ErrUntrusted)
 }
 
@@ -163,7 +163,7 @@ func TestSkippingAheadNeedsOneThirdThenTwoThirds(t *testing.T) {
 			now = now.Add(-time.Nanosecond)
 		}
 		replaceValidators(c, testCase.removedCount, 100)
-		_, err := proof.VerifyHeight(chaintest.ChainID, root, nil, proof.EncodeHeight(c.GetView(), false), now)
+		_, err := proof.VerifyHeight(chaintest.ChainID, root, nil, proofenc.EncodeHeight(c.GetView(), false), now)
 		require.ErrorIs(t, err, proof.ErrNeedsFullProof, "the new validator alone is a quorum")
 		_, err = proof.VerifyHeight(chaintest.ChainID, root, nil, c.EncodeHeight(4), now)
 		require.Equal(t, testCase.isTrusted, err == nil, "%+v: %v", testCase, err)
@@ -208,12 +208,15 @@ func TestProofNeedsRootOfItsChain(t *testing.T) {
 	for _, height := range []int64{1, 2} {
 		root := proof.NewTrustRoot(c.Views[0].State)
 		require.NoError(t, verify(chaintest.ChainID, root, height))
-		require.Error(t, verify("other-chain", root, height))
 		for _, unpinned := range []proof.TrustRoot{{}, {GenesisHash: root.GenesisHash}} {
 			require.ErrorContains(t, verify(chaintest.ChainID, unpinned, height), "signer pin")
 		}
-		root.GenesisHash = newHash("x")
-		require.ErrorIs(t, verify(chaintest.ChainID, root, height), proof.ErrUntrusted)
+		relaunched := *c.Views[0].State
+		relaunched.GenesisHash = newHash("x")
+		require.ErrorIs(t, verify(chaintest.ChainID, proof.NewTrustRoot(&relaunched), height), proof.ErrUntrusted)
+		renamed := *c.Views[0].State
+		renamed.ChainID = "other-chain"
+		require.Error(t, verify(renamed.ChainID, proof.NewTrustRoot(&renamed), height))
 	}
 }
 
@@ -248,7 +251,7 @@ func BenchmarkVerifyHeight(b *testing.B) {
 			c.CommitBlock(nil)
 			known := []*proof.Height{verifyLatest(b, c)}
 			c.CommitBlock(nil)
-			root, encoded := known[0].TrustRoot(), proof.EncodeHeight(c.GetView(), false)
+			root, encoded := known[0].TrustRoot(), proofenc.EncodeHeight(c.GetView(), false)
 			for b.Loop() {
 				_, err := proof.VerifyHeight(chaintest.ChainID, root, known, encoded, c.Genesis.Time)
 				require.NoError(b, err)
@@ -267,7 +270,7 @@ func TestClaimsOfFormerKeysArePruned(t *testing.T) {
 	for _, claims := range [][]*chain.Claim{{own}, nil} {
 		c.CommitBlock(claims)
 		var err error
-		height, err = verifyFromGenesis(c, proof.EncodeHeight(c.GetView(), false), height)
+		height, err = verifyFromGenesis(c, proofenc.EncodeHeight(c.GetView(), false), height)
 		require.NoError(t, err)
 		require.Nil(t, height.Claims(former[0].Validator).Latest)
 		require.NotZero(t, height.Claims(own.Validator))
@@ -315,13 +318,13 @@ func TestLinksLeadFromOutdatedRoot(t *testing.T) {
 	replaceValidators(c, 4, 1)
 	replaceValidators(c, 1, 1)
 	c.CommitBlock(nil)
-	encodeLinks := func(height int64, edit func(*proof.Link)) []byte {
-		return proof.EncodeLinks(1, height, func(below int64) *proof.Link {
+	encodeLinks := func(height int64, edit func(*proofenc.Link)) []byte {
+		return proofenc.EncodeLinks(1, height, func(below int64) *proofenc.Link {
 			if below >= c.State.Height {
 				return nil
 			}
 			view := c.Views[below+1]
-			link := &proof.Link{
+			link := &proofenc.Link{
 				Header: view.LastBlock.Header, Commit: view.LastCommit.Clone(),
 				Validators: view.State.LastValidators, NextValidators: view.State.Validators,
 			}
@@ -329,7 +332,7 @@ func TestLinksLeadFromOutdatedRoot(t *testing.T) {
 			return link
 		})
 	}
-	latest, keepLink := c.EncodeHeight(c.GetHeight()), func(*proof.Link) {}
+	latest, keepLink := c.EncodeHeight(c.GetHeight()), func(*proofenc.Link) {}
 	links := encodeLinks(c.GetHeight(), keepLink)
 	height, err := verifyFromGenesis(c, slices.Concat(latest, links))
 	require.NoError(t, err)
@@ -343,10 +346,10 @@ func TestLinksLeadFromOutdatedRoot(t *testing.T) {
 	_, err = verifyFromGenesis(c, slices.Concat(latest, chain.MustMarshal(&wire)))
 	require.ErrorIs(t, err, proof.ErrUntrusted)
 
-	for expected, edit := range map[string]func(*proof.Link){
-		"validator set has hash": func(link *proof.Link) { link.NextValidators = c.State.Validators },
-		"link has a commit for":  func(link *proof.Link) { link.Header.AppHash = []byte{1} },
-		"signature":              func(link *proof.Link) { link.Commit.Round++ },
+	for expected, edit := range map[string]func(*proofenc.Link){
+		"validator set has hash": func(link *proofenc.Link) { link.NextValidators = c.State.Validators },
+		"commit is for block":    func(link *proofenc.Link) { link.Header.AppHash = []byte{1} },
+		"signature":              func(link *proofenc.Link) { link.Commit.Round++ },
 	} {
 		_, err = verifyFromGenesis(c, slices.Concat(latest, encodeLinks(c.GetHeight(), edit)))
 		require.ErrorContains(t, err, expected)

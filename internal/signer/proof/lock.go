@@ -10,13 +10,19 @@ import (
 
 // Lock has a lock that protects every block that can have been committed up to a round. Some attester that is past
 // the round is locked on such a block, and every later polka is for it.
-type Lock struct {
-	outcome
-	proof protocol.LockProof
+type Lock struct{ content LockContent }
+
+// LockContent says that attesters past the precommit of (Height, Round) hold no lock above Lock.
+type LockContent struct {
+	Height int64
+	Round  int32
+	// Lock and its Polka are zero if no attester has a lock.
+	Lock  protocol.Lock
+	Polka *Certificate
 }
 
-// Proof returns the round and the lock, which is zero if no attester has one.
-func (l *Lock) Proof() protocol.LockProof { return l.proof }
+// Get returns what has been proven.
+func (l *Lock) Get() LockContent { return l.content }
 
 // VerifyLock verifies that attesters that are past the precommit of round meet a threshold, and that the evidence has
 // a polka at or above all of their locks.
@@ -34,19 +40,16 @@ func VerifyLock(height *Height, round int32, encoded []byte) (*Lock, error) {
 		polkaRound = polka.stored.Round
 	}
 	entries := decoded.selectValid(decoded.attesters.NewLockFilter(round, polkaRound))
-	lock := &Lock{
-		outcome: outcome{verdict: decoded.attesters.JudgeLock(entries)},
-		proof:   protocol.LockProof{Height: height.number, Round: round},
-	}
-	if lock.verdict == Insufficient {
+	if decoded.attesters.JudgeLock(entries) == Insufficient {
 		return nil, fmt.Errorf("lock proof of height %d, round %d: %w", height.number, round, ErrInsufficient)
 	}
+	lock := LockContent{Height: height.number, Round: round}
 	// A polka that nobody has locked on commits nothing, and its block may be durable nowhere.
 	if slices.ContainsFunc(entries, func(entry Entry) bool { return entry.LockRound >= 0 }) {
-		lock.certificate = polka
-		lock.proof.Lock = protocol.Lock{Height: height.number, Round: polkaRound, Block: polka.Message().Block}
+		lock.Polka = polka
+		lock.Lock = protocol.Lock{Height: height.number, Round: polkaRound, Block: polka.Message().Block}
 	}
-	return lock, nil
+	return &Lock{lock}, nil
 }
 
 // NewLockFilter returns the test of whether an entry counts toward a lock proof of round, given a polka in

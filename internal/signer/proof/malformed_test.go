@@ -14,6 +14,7 @@ import (
 	"github.com/haltsafe/haltsafe/internal/chain/chainpb"
 	"github.com/haltsafe/haltsafe/internal/chain/chaintest"
 	"github.com/haltsafe/haltsafe/internal/signer/proof"
+	"github.com/haltsafe/haltsafe/internal/signer/proof/proofenc"
 	"github.com/haltsafe/haltsafe/internal/signer/proof/proofpb"
 	"github.com/haltsafe/haltsafe/internal/signer/proof/prooftest"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
@@ -34,7 +35,11 @@ func encodeRehashed(t *testing.T, change func(*proofpb.HeightProof, *chainpb.Sta
 	header := c.GetView().LastBlock.Header
 	consensusHash := chain.HashConsensusEncodings(c.State.Claims.Hash(), wire.ConsensusFields, wire.State)
 	header.ConsensusHash = consensusHash[:]
-	wire.Commit.Message.Block.Hash = header.Hash()
+	if wire.Commit.Signatures != nil {
+		precommit := c.GetView().LastCommit.Message
+		precommit.Block.Hash = chain.Hash(header.Hash())
+		wire.Commit = c.SignGroup(c.State.LastValidators, precommit).ToProto()
+	}
 	if wire.Header == nil {
 		wire.Header, _ = header.ToProto().Marshal()
 	}
@@ -81,7 +86,7 @@ func TestTrustedValidatorsCountOnlyIfTheyHaveSigned(t *testing.T) {
 	forged.CommitBlock(nil)
 	view := forged.GetView()
 	view.LastCommit = view.LastCommit.Select(chain.Bitmap{1})
-	_, err := verifyFromGenesis(trusted, proof.EncodeHeight(view, true))
+	_, err := verifyFromGenesis(trusted, proofenc.EncodeHeight(view, true))
 	require.ErrorIs(t, err, proof.ErrUntrusted)
 
 	genesis := verifyLatest(t, trusted)
@@ -133,7 +138,7 @@ func TestMalformedEntriesOfBundleAreLeftOut(t *testing.T) {
 	c := newChainOfFour(t)
 	oversized := c.newAttestation(continuous, 0)
 	oversized.Pending = make([]protocol.PendingClaim, proof.MaxPendingClaims+1)
-	bundle := proof.BuildBundle(
+	bundle := proofenc.BuildBundle(
 		c.challenge,
 		append(c.attest(continuous, 0, 0, 1, 2), c.Attest(c.challenge, oversized, 3)...),
 	)
@@ -192,12 +197,12 @@ func TestChallengeYieldsNoClaimThatCannotTakeEffect(t *testing.T) {
 	address := c.requester.Validator.Address()
 	// The zero signature is valid for the zero key, which is what an unknown address maps to.
 	require.Zero(t, verifyRequest(c, &proofpb.AttestationRequest{
-		Validator: make([]byte, len(address)), FirstClaims: []*proofpb.FirstClaim{proof.EncodeFirstClaim(first)},
+		Validator: make([]byte, len(address)), FirstClaims: []*proofpb.FirstClaim{proofenc.EncodeFirstClaim(first)},
 	}))
 	first.Signature = c.sign(c.requester.Validator, first.SignBytes(c.State.ChainID, c.State.GenesisHash, 0))
 	require.Zero(t, verifyRequest(c, &proofpb.AttestationRequest{
 		Validator:      address[:],
-		FirstClaims:    []*proofpb.FirstClaim{proof.EncodeFirstClaim(first)},
+		FirstClaims:    []*proofpb.FirstClaim{proofenc.EncodeFirstClaim(first)},
 		MigrationClaim: &chainpb.Claim{},
 	}))
 
@@ -214,23 +219,6 @@ func TestChallengeYieldsNoClaimThatCannotTakeEffect(t *testing.T) {
 	}
 }
 
-func TestAttestersOfRivalFirstClaimDoNotShortenGrace(t *testing.T) {
-	c := newChainOfFour(t)
-	first := protocol.FirstClaim{
-		Target: protocol.NewFirstTarget(c.requester.ClusterID, protocol.Machines{c.requester.Identity}),
-	}
-	c.challenge.Requests[0].FirstClaims = []*proofpb.FirstClaim{proof.EncodeFirstClaim(first)}
-	refusing := c.newAttestation(continuous, 0)
-	refusing.Pending = []protocol.PendingClaim{{Validator: c.requester.Validator.Address(), Target: first.Target}}
-	halt, err := c.verifyHalt(
-		noCertificate,
-		c.attest(protocol.StateIntact, 0, 0, 1, 2),
-		c.Attest(c.challenge, refusing, 3),
-	)
-	require.NoError(t, err)
-	require.True(t, halt.HasFirstClaim() && halt.NeedsGrace())
-}
-
 func TestIncompleteViewHasNoHeightProof(t *testing.T) {
 	c := newChain(1)
 	c.CommitBlock(nil)
@@ -239,6 +227,6 @@ func TestIncompleteViewHasNoHeightProof(t *testing.T) {
 	views[1].PreviousState = nil
 	views[2].LastCommit = nil
 	for _, view := range views {
-		require.Nil(t, proof.EncodeHeight(view, true))
+		require.Nil(t, proofenc.EncodeHeight(view, true))
 	}
 }

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"math"
 	"slices"
-	"time"
 
 	cmttypes "github.com/cometbft/cometbft/types"
 
@@ -107,40 +106,6 @@ func chooseAnchor(root TrustRoot, known []*Height) (*anchor, error) {
 		return nil, fmt.Errorf("the signer has no valid trust root for the chain; run `haltsafe signer pin`: %w", err)
 	}
 	return highest, nil
-}
-
-// checkTrust checks that the anchor's validators have signed candidate, which may be above or below it. signers is the
-// set that the candidate's commit indexes. The caller verifies the signatures.
-//
-// One honest precommit shows that the header is valid. More than 1/3 include one while they can be punished.
-// Afterwards it takes more than 2/3, so that no halt is too long for an unchanged set to end it.
-func (a *anchor) checkTrust(candidate *Height, signers *chain.ValidatorSet, now time.Time) error {
-	if a.genesisHash != candidate.genesisHash {
-		return fmt.Errorf("%w: it has genesis hash %v, expected %v", ErrUntrusted, candidate.genesisHash, a.genesisHash)
-	}
-	if candidate.hash == a.hash || candidate.hash == a.parentHash {
-		return nil
-	}
-	if candidate.commit == nil || candidate.number == a.number {
-		return fmt.Errorf("%w: height %d has hash %v, and trusted height %d has hash %v",
-			ErrUntrusted, candidate.number, candidate.hash, a.number, a.hash)
-	}
-	power := sumTrustedPower(a.validators, signers, candidate.commit)
-	if a.validators.HasQuorum(power) || a.validators.ExceedsOneThird(power) && now.UnixNano() < a.expiry {
-		return nil
-	}
-	return fmt.Errorf("%w: the signers of block %d hold power %d of %d in the validator set of trusted height %d",
-		ErrUntrusted, candidate.commit.Height, power, a.validators.TotalPower(), a.number)
-}
-
-func sumTrustedPower(trusted, signers *chain.ValidatorSet, commit *chain.VoteGroup) (power int64) {
-	for index := range signers.Len() {
-		trustedIndex, isTrusted := trusted.IndexOf(signers.At(index).Address)
-		if isTrusted && commit.Signers.Has(index) {
-			power += trusted.At(trustedIndex).Power
-		}
-	}
-	return power
 }
 
 // hashGenesisState leaves out the application hash, which an administrator cannot derive from the genesis file.

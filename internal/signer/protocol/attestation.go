@@ -9,7 +9,7 @@ import (
 	"github.com/haltsafe/haltsafe/internal/signer/protocol/signerpb"
 )
 
-// PendingClaim is an attester's memory of an uncommitted claim that moves a key to another cluster.
+// PendingClaim is an attester's record of an uncommitted claim that moves a key to another cluster.
 // With Sequence zero it is a FirstClaim.
 type PendingClaim struct {
 	Validator chain.Address `json:"validator"`

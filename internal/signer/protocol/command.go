@@ -92,8 +92,8 @@ type Retirement struct {
 	Missing chain.Position `json:"missing,omitzero"`
 	// Member reports whether the replica was unfenced, so that its history is complete.
 	Member bool `json:"member,omitempty"`
-	// Memory holds what the key has seen and promised as an attester, which binds the target too.
-	Memory AttesterRecord `json:"memory,omitzero"`
+	// AttesterState holds what the key has stored as an attester, which binds the target too.
+	AttesterState AttesterRecord `json:"memory,omitzero"`
 	// Certificates prove the round of the mark and the lock, if those are recent and the certificates small enough.
 	Certificates []Certificate `json:"certificates,omitempty"`
 	// HasOwnClaim reports that the replica has signed a claim for its own cluster, which may commit instead.

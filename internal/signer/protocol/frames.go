@@ -173,13 +173,6 @@ type Report struct {
 	BlockedByPendingClaim bool `json:"promised,omitempty"`
 }
 
-// LockProof reports that attesters past the precommit of (Height, Round) hold no lock above Lock.
-type LockProof struct {
-	Height int64 `json:"height"`
-	Round  int32 `json:"round"`
-	Lock   Lock  `json:"lock,omitzero"`
-}
-
 // Read asks for the status once everything that it shows is durable.
 type Read struct {
 	ID uint64 `json:"id"`

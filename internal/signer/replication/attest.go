@@ -114,7 +114,7 @@ func (r *Replica) readRecord(
 
 func (r *Replica) saveAttesterState(state *chainState) {
 	for _, change := range state.TakeUnsaved() {
-		r.pending.addMemory(state.id, change)
+		r.pending.addAttesterUpdate(state.id, change)
 	}
 }
 

@@ -12,13 +12,13 @@ import (
 // so a burst of any size needs at most two flushes.
 type batch struct {
 	// isRequired is false while the batch holds only what may wait for a later write.
-	isRequired    bool
-	votes, issued []keyEntry
-	keys          []*keyState
-	certificates  []protocol.ChainCertificate
-	memories      []chainMemory
-	trustRoots    []*chainState
-	callbacks     []func()
+	isRequired      bool
+	votes, issued   []keyEntry
+	keys            []*keyState
+	certificates    []protocol.ChainCertificate
+	attesterUpdates []attesterUpdate
+	trustRoots      []*chainState
+	callbacks       []func()
 }
 
 type keyEntry struct {
@@ -26,9 +26,9 @@ type keyEntry struct {
 	entry *safety.Entry
 }
 
-type chainMemory struct {
+type attesterUpdate struct {
 	chainID string
-	memory  protocol.AttesterRecord
+	record  protocol.AttesterRecord
 }
 
 func (b *batch) addVote(key *keyState, entry *safety.Entry) {
@@ -47,9 +47,9 @@ func (b *batch) addCertificate(certificate protocol.ChainCertificate) {
 	}), certificate)
 }
 
-func (b *batch) addMemory(chainID string, memory protocol.AttesterRecord) {
+func (b *batch) addAttesterUpdate(chainID string, record protocol.AttesterRecord) {
 	b.isRequired = true
-	b.memories = append(b.memories, chainMemory{chainID, memory})
+	b.attesterUpdates = append(b.attesterUpdates, attesterUpdate{chainID, record})
 }
 
 func (b *batch) addTrustRoot(state *chainState) {
@@ -114,7 +114,7 @@ func (r *Replica) TakeSnapshot() []byte {
 		for _, certificate := range state.listCertificates() {
 			snapshot.addCertificate(protocol.ChainCertificate{ChainID: id, Certificate: certificate})
 		}
-		snapshot.addMemory(id, state.Export())
+		snapshot.addAttesterUpdate(id, state.Export())
 		snapshot.addTrustRoot(state)
 	}
 	return r.encodeBatch(snapshot)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/haltsafe/haltsafe/internal/signer/proof"
+	"github.com/haltsafe/haltsafe/internal/signer/proof/proofenc"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 	"github.com/haltsafe/haltsafe/internal/signer/safety"
 )
@@ -110,7 +111,7 @@ func (r *Replica) handleNewHeight(state *chainState, height *proof.Height) {
 	}
 	state.highest = height
 	if commit := height.Commit(); commit != nil {
-		r.storeCertificate(state, proof.EncodeQuorum(commit))
+		r.storeCertificate(state, proofenc.EncodeQuorum(commit))
 	}
 	r.advanceTrustRoot(state, height)
 	for _, key := range r.activeKeys {

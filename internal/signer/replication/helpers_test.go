@@ -9,7 +9,7 @@ import (
 
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/chain/chaintest"
-	"github.com/haltsafe/haltsafe/internal/signer/proof"
+	"github.com/haltsafe/haltsafe/internal/signer/proof/proofenc"
 	"github.com/haltsafe/haltsafe/internal/signer/proof/prooftest"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 	"github.com/haltsafe/haltsafe/internal/signer/signertest"
@@ -117,7 +117,7 @@ func justifyRequest(world *signertest.World, key signertest.Key, request protoco
 	}
 	if request.Round > 0 {
 		skips := world.Chain.SignGroup(state.Validators, newSkip(request.Height, request.Round-1).Message)
-		frame.Certificates = append(frame.Certificates, proof.EncodeRoundOpening(request.Round, chain.Certificate{skips}))
+		frame.Certificates = append(frame.Certificates, proofenc.EncodeRoundOpening(request.Round, chain.Certificate{skips}))
 	}
 	polkaRound := request.ProofOfLockRound
 	if request.Step == chain.StepPrecommit {
@@ -125,7 +125,7 @@ func justifyRequest(world *signertest.World, key signertest.Key, request protoco
 	}
 	if polkaRound >= 0 && !request.Block.IsNil() {
 		polka := world.Chain.SignGroup(state.Validators, newPrevote(request.Height, polkaRound, request.Block).Message)
-		frame.Certificates = append(frame.Certificates, proof.EncodeQuorum(polka))
+		frame.Certificates = append(frame.Certificates, proofenc.EncodeQuorum(polka))
 	}
 	return frame
 }

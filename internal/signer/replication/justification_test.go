@@ -8,7 +8,7 @@ import (
 
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/chain/chaintest"
-	"github.com/haltsafe/haltsafe/internal/signer/proof"
+	"github.com/haltsafe/haltsafe/internal/signer/proof/proofenc"
 	"github.com/haltsafe/haltsafe/internal/signer/proof/prooftest"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 	"github.com/haltsafe/haltsafe/internal/signer/signertest"
@@ -55,7 +55,7 @@ func TestForgedValidatorSetRaisesNoMark(t *testing.T) {
 func TestCounterexample22PrecommitWithoutPolka(t *testing.T) {
 	world, _, a, _, _ := startTrio(t, testKey)
 	requireSigned(t, a, newPrecommit(1, 0, blockX))
-	tooSmall := proof.EncodeQuorum(world.Chain.SignVotes(1, chain.StepPrevote, blockY, 0, 1))
+	tooSmall := proofenc.EncodeQuorum(world.Chain.SignVotes(1, chain.StepPrevote, blockY, 0, 1))
 	for _, polka := range []protocol.Certificate{
 		tooSmall, world.Chain.NewPolka(1, blockX), world.Chain.NewPolka(3, blockY),
 	} {
@@ -117,7 +117,7 @@ func TestCounterexample25UnverifiedCertificates(t *testing.T) {
 		result := connectNode(process).sendControl(protocol.NodeControl{Read: &protocol.Read{ID: 1, Votes: true}})
 		require.Equal(
 			t,
-			[]protocol.Certificate{proof.EncodeQuorum(world.Chain.GetView().LastCommit), polka},
+			[]protocol.Certificate{proofenc.EncodeQuorum(world.Chain.GetView().LastCommit), polka},
 			findRead(t, result).Certificates,
 		)
 	}
@@ -125,7 +125,7 @@ func TestCounterexample25UnverifiedCertificates(t *testing.T) {
 
 func TestCommitJustifiesLatePrecommit(t *testing.T) {
 	world, _, a, _, _ := startTrio(t, testKey)
-	commit := proof.EncodeQuorum(world.Chain.SignVotes(2, chain.StepPrecommit, blockX))
+	commit := proofenc.EncodeQuorum(world.Chain.SignVotes(2, chain.StepPrecommit, blockX))
 	requireOutcome(t, protocol.OutcomeSigned, askUnjustified(a, newPrecommit(1, 2, blockX), commit))
 
 	advanceChain(world, 5)
@@ -146,7 +146,7 @@ func TestProofsOfPreviousHeightRemain(t *testing.T) {
 func TestShortHeightProofAsksForFullOne(t *testing.T) {
 	world, cluster := startCluster(t, 1, testKey)
 	advanceChain(world, 3)
-	short := protocol.NodeFrame{HeightProofs: [][]byte{proof.EncodeHeight(world.Chain.GetView(), false)}}
+	short := protocol.NodeFrame{HeightProofs: [][]byte{proofenc.EncodeHeight(world.Chain.GetView(), false)}}
 	require.Zero(t, sendFrame(cluster.Replicas[0], testKey, short).getNeededHeight())
 	result := sendFrame(cluster.Restart(0, nil, ""), testKey, short)
 	require.EqualValues(

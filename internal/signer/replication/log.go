@@ -59,10 +59,10 @@ func (r *Replica) encodeBatch(batch *batch) []byte {
 			&signerpb.LogTrustRoot{ChainId: state.id, Root: protocol.EncodeJSON(state.root)},
 		)
 	}
-	for _, update := range batch.memories {
+	for _, update := range batch.attesterUpdates {
 		wire.Memories = append(
 			wire.Memories,
-			&signerpb.LogMemory{ChainId: update.chainID, Memory: protocol.EncodeJSON(update.memory)},
+			&signerpb.LogMemory{ChainId: update.chainID, Memory: protocol.EncodeJSON(update.record)},
 		)
 	}
 	return chain.MustMarshal(wire)

@@ -3,6 +3,7 @@ package replication_test
 import (
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/signer/proof"
+	"github.com/haltsafe/haltsafe/internal/signer/proof/proofenc"
 	"github.com/haltsafe/haltsafe/internal/signer/proof/proofpb"
 	"github.com/haltsafe/haltsafe/internal/signer/proof/prooftest"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
@@ -74,7 +75,7 @@ func getRequester(process *signertest.Process) proof.Requester {
 func newChallenge(process *signertest.Process) *proofpb.Challenge {
 	challenge := prooftest.NewChallenge(getRequester(process))
 	if claim := getStatus(process).FirstClaim; claim != nil {
-		challenge.Requests[0].FirstClaims = []*proofpb.FirstClaim{proof.EncodeFirstClaim(*claim)}
+		challenge.Requests[0].FirstClaims = []*proofpb.FirstClaim{proofenc.EncodeFirstClaim(*claim)}
 	}
 	return challenge
 }

@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
-	"github.com/haltsafe/haltsafe/internal/signer/proof"
+	"github.com/haltsafe/haltsafe/internal/signer/proof/proofenc"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 	"github.com/haltsafe/haltsafe/internal/signer/signertest"
 )
@@ -38,7 +38,7 @@ func TestBurstNeedsTwoFlushesAndOneCopyOfEachCertificate(t *testing.T) {
 	a.IsDiskStalled = true
 	writeCount := a.WriteCount
 	justified := justifyRequest(world, keys[0], newPrevote(3, 0, blockX))
-	commit := proof.EncodeQuorum(world.Chain.GetView().LastCommit)
+	commit := proofenc.EncodeQuorum(world.Chain.GetView().LastCommit)
 	var results []*exchange
 	for index, key := range keys {
 		frame := protocol.NodeFrame{Requests: justified.Requests}

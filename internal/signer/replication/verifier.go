@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/haltsafe/haltsafe/internal/signer/proof"
+	"github.com/haltsafe/haltsafe/internal/signer/proof/proofenc"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 )
 
@@ -114,18 +115,22 @@ func (v *chainVerifier) findHeight(number int64) *proof.Height {
 func (v *chainVerifier) verifyHeight(encoded []byte, now time.Time) (height *proof.Height, err error) {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	id := proofID{protocol.CertificateKindCount, protocol.Rank{Height: proof.PeekHeight(encoded)}}
+	id := proofID{protocol.CertificateKindCount, protocol.Rank{Height: proofenc.PeekHeight(encoded)}}
 	v.awaitAttempt(id, len(encoded))
 	if index, found := v.searchHeight(id.Height); found {
 		return v.heights[index], nil
 	}
 	root, known := v.root, v.heights
 	v.runAttempt(id, len(encoded), func() { height, err = proof.VerifyHeight(v.chainID, root, known, encoded, now) })
-	if index, found := v.searchHeight(id.Height); err == nil && !found {
+	if err != nil {
+		return nil, err
+	}
+	// Only the header proves the height. The number in front of it may be another.
+	if index, found := v.searchHeight(height.Number()); !found {
 		heights := slices.Insert(slices.Clone(v.heights), index, height)
 		v.heights = heights[max(0, len(heights)-maxCachedHeights):]
 	}
-	return height, err
+	return height, nil
 }
 
 // verifyCertificate may return another certificate that proves the same. A commit's rank has no round, so commitRound

@@ -9,6 +9,7 @@ import (
 
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/signer/proof"
+	"github.com/haltsafe/haltsafe/internal/signer/proof/proofenc"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 	"github.com/haltsafe/haltsafe/internal/signer/safety"
 )
@@ -94,11 +95,17 @@ func (r *Replica) VerifyNodeFrame(now time.Duration, frame *protocol.NodeFrame) 
 
 func (f *VerifiedFrame) addError(err error) { f.err = errors.Join(f.err, err) }
 
+func (f *VerifiedFrame) addCertificate(certificate *proof.Certificate) {
+	if certificate != nil {
+		f.certificates = append(f.certificates, certificate)
+	}
+}
+
 func (f *VerifiedFrame) verifyHeights(verifier *keyVerifier, now time.Time) {
 	for _, encoded := range f.frame.HeightProofs {
 		switch height, err := verifier.chain.verifyHeight(encoded, now); {
 		case errors.Is(err, proof.ErrNeedsFullProof):
-			f.neededHeight = proof.PeekHeight(encoded)
+			f.neededHeight = proofenc.PeekHeight(encoded)
 			f.needsFullProof = true
 		case errors.Is(err, proof.ErrUntrusted):
 			f.trustedHeight = verifier.chain.getRootHeight()
@@ -143,11 +150,8 @@ func (f *VerifiedFrame) verifyCertificates(verifier *keyVerifier) {
 			continue
 		}
 		verified, err := verifier.chain.verifyCertificate(height, certificate, requestedRound)
-		if err != nil {
-			f.addError(err)
-			continue
-		}
-		f.certificates = append(f.certificates, verified)
+		f.addError(err)
+		f.addCertificate(verified)
 	}
 }
 
@@ -160,14 +164,14 @@ func (f *VerifiedFrame) verifyEvidence(verifier *keyVerifier, evidence *protocol
 		if err != nil {
 			return err
 		}
-		f.certificates = append(f.certificates, halt.Certificates()...)
+		f.addCertificate(halt.Get().RoundOpening)
 		f.evidence = safety.HaltProven{Requester: requester, Halt: halt}
 	case evidence.Kind == protocol.EvidenceLock:
 		lock, err := proof.VerifyLock(height, evidence.Round, evidence.Encoded)
 		if err != nil {
 			return err
 		}
-		f.certificates = append(f.certificates, lock.Certificates()...)
+		f.addCertificate(lock.Get().Polka)
 		f.evidence = safety.LockProven{Lock: lock}
 	case evidence.Kind == protocol.EvidenceStorage && requester.Handover != nil:
 		claim, err := proof.VerifyClaim(height.Custody(requester.Validator), requester.Handover)

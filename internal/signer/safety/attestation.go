@@ -98,7 +98,7 @@ func (k *KeyState) combineReplies(read *MajorityRead) *protocol.Attestation {
 	}
 	// The third replica holds what a silent rollback has taken from one of the other two.
 	var history protocol.ProtectionState
-	pending := read.Challenge.ListExceptions(k.chain.FindClaims(read.Challenge.Record()))
+	pending := read.Challenge.ListRejectedClaims()
 	for _, reply := range read.Replies {
 		history = history.Merge(reply.ProtectionState)
 		pending = append(pending, reply.Pending...)

@@ -101,7 +101,7 @@ func (s *AttesterState) MergeReplica(other protocol.AttesterRecord) {
 	update := protocol.AttesterRecord{Asked: other.Asked, Pending: slices.Clone(other.Pending)}
 	// A request there came before every claim that it lacks, even if this replica has stored such a claim already.
 	for _, asked := range other.Asked {
-		for _, claim := range s.FindClaims(protocol.AttesterRecord{Asked: []protocol.Asked{asked}}) {
+		for _, claim := range s.findClaims(protocol.AttesterRecord{Asked: []protocol.Asked{asked}}) {
 			if !slices.ContainsFunc(other.Pending, claim.IsSameClaim) {
 				claim.AskedHeight = asked.Height
 				update.Pending = append(update.Pending, claim)
@@ -124,8 +124,8 @@ func (s *AttesterState) TakeUnsaved() []protocol.AttesterRecord {
 	return unsaved
 }
 
-// FindClaims returns the pending claims of the validators that query names.
-func (s *AttesterState) FindClaims(query protocol.AttesterRecord) (found []protocol.PendingClaim) {
+// findClaims returns the pending claims of the validators that query names.
+func (s *AttesterState) findClaims(query protocol.AttesterRecord) (found []protocol.PendingClaim) {
 	for _, claim := range query.Pending {
 		found = append(found, s.pending[claim.Validator]...)
 	}
@@ -159,7 +159,7 @@ func (s *AttesterState) listUnstoredFirstClaims(query protocol.AttesterRecord) (
 // listExceptions returns this replica's part of Attestation.Pending for a challenge that it has stored.
 func (s *AttesterState) listExceptions(challenge protocol.AttesterRecord) []protocol.PendingClaim {
 	isFirstClaim := func(claim protocol.PendingClaim) bool { return claim.Sequence == 0 }
-	return append(slices.DeleteFunc(s.FindClaims(challenge), isFirstClaim), s.listUnstoredFirstClaims(challenge)...)
+	return append(slices.DeleteFunc(s.findClaims(challenge), isFirstClaim), s.listUnstoredFirstClaims(challenge)...)
 }
 
 // dropSettledClaims forgets the pending claims that a claim in force, already below height, has replaced.

@@ -200,3 +200,18 @@ func TestMemberSignsUntilItsFirstClaimTakesEffect(t *testing.T) {
 	f.commitBlock(f.newClaim(1, ownCluster, runningMembers))
 	require.True(t, f.GetGroupAt(2).IsMember())
 }
+
+func TestEmptyEntryFencesOnlyKeyWhoseClaimWasPruned(t *testing.T) {
+	ahead := newFixture(t)
+	entry := chain.ClaimEntry{Latest: ahead.newClaim(1, ownCluster, runningMembers), EffectiveHeight: 9}
+	ahead.applyEvent(safety.ClaimsRelayed{Claims: entry})
+	ahead.commitBlock()
+	require.True(t, ahead.describeLatest().Member, "the height is from before the claim")
+
+	unclaimed := newFixture(t)
+	unclaimed.applyEvent(unclaimed.newReply(1))
+	unclaimed.applyEvent(unclaimed.newReply(2))
+	unclaimed.commitBlock(prooftest.NewFormerClaims(chain.MaxClaimEntries + 1)...)
+	require.True(t, unclaimed.describeLatest().Member)
+	unclaimed.requireRefused(safety.ClaimProposed{Claim: entry.Latest}, "sequence 1, expected 3")
+}

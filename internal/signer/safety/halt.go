@@ -67,19 +67,18 @@ func (e HaltProven) apply(k *KeyState) error {
 	if e.Requester != k.GetRequester() {
 		return nil
 	}
-	height, round := e.Halt.Height(), e.Halt.Round()
-	for _, sequence := range e.Halt.Sequences() {
+	halt := e.Halt.Get()
+	for _, sequence := range halt.Sequences {
 		group := k.findGroup(sequence)
 		if group == nil || group.IsMember() || !k.MayUseHaltProof(group) {
 			continue
 		}
-		if !group.claim.IsBound() && !e.Halt.HasFirstClaim() && k.predecessor != PredecessorDead {
+		if !group.claim.IsBound() && !halt.HasFirstClaim && k.predecessor != PredecessorDead {
 			return errors.New("attesters have not stored a first claim that lists this machine")
 		}
-		k.record.merge(
-			protocol.ProtectionState{FencedRounds: protocol.FencedRounds{Height: height, Round: round + 1, LockUnknown: true}},
-		)
-		reason := fmt.Sprintf("halt proof at height %d, round %d", height, round)
+		fenced := protocol.FencedRounds{Height: halt.Height, Round: halt.Round + 1, LockUnknown: true}
+		k.record.merge(protocol.ProtectionState{FencedRounds: fenced})
+		reason := fmt.Sprintf("halt proof at height %d, round %d", halt.Height, halt.Round)
 		k.enterGroup(group, MembershipResumed, protocol.IncarnationVector{}, reason)
 	}
 	return nil
@@ -90,7 +89,7 @@ func (e HaltProven) apply(k *KeyState) error {
 type LockProven struct{ Lock *proof.Lock }
 
 func (e LockProven) apply(k *KeyState) error {
-	proven, fenced := e.Lock.Proof(), &k.record.state.FencedRounds
+	proven, fenced := e.Lock.Get(), &k.record.state.FencedRounds
 	if fenced.LockUnknown && fenced.Height == proven.Height && proven.Round >= fenced.Round-1 {
 		k.record.merge(protocol.ProtectionState{Lock: proven.Lock})
 		fenced.LockUnknown = false
@@ -146,8 +145,7 @@ func (e VetoReceived) apply(k *KeyState) error {
 	}
 	listed := k.getListingClaim(k.getCurrentGroup()).GetMember(k.process.Index)
 	isSigner := func(member chain.ClaimMember) bool {
-		// The zero key has small order, so anyone can sign for it.
-		return member.ReplicaKey != chain.PublicKey{} && member.ReplicaKey.Verify(e.SignBytes(k.key), e.Signature)
+		return proof.IsSignedByReplica(member.ReplicaKey, e.SignBytes(k.key), e.Signature)
 	}
 	if !slices.ContainsFunc([]chain.ClaimMember{k.process.Member, listed}, isSigner) {
 		return fmt.Errorf("veto of nonce %d is not signed by the key of replica %d", e.Nonce, k.process.Index)

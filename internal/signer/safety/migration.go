@@ -179,7 +179,7 @@ func (e RetirementRequested) buildRetirement(k *KeyState, group *Group) (protoco
 		retirement.State = min(earlier.State, protocol.StateIntact)
 	}
 	var isComplete bool
-	retirement.Memory, isComplete = k.chain.exportRecent(retirement.Height)
+	retirement.AttesterState, isComplete = k.chain.exportRecent(retirement.Height)
 	if !isComplete {
 		retirement.State = protocol.StateRestored
 	}
@@ -295,7 +295,7 @@ func (k *KeyState) mergeRetirements(retirements []protocol.Retirement) {
 		k.noteMissing(retirement.Missing)
 	}
 	for _, retirement := range retirements {
-		k.chain.MergeReplica(retirement.Memory)
+		k.chain.MergeReplica(retirement.AttesterState)
 		k.effects.Certificates = append(k.effects.Certificates, retirement.Certificates...)
 		k.record.merge(retirement.ProtectionState)
 		if retirement.Missing == (chain.Position{}) {

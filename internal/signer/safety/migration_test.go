@@ -91,7 +91,9 @@ func TestRetirementAfterRestartIsAtBestIntact(t *testing.T) {
 	} {
 		f := newClaimedFixture(t, ownCluster, runningMembers)
 		claim := f.newClaim(2, otherCluster, otherMembers)
-		f.retireFor(claim, f.signRetirement("b", 1, claim, protocol.Retirement{}))
+		for range 2 {
+			require.Len(t, f.retireFor(claim, f.signRetirement("b", 1, claim, protocol.Retirement{})).Seen, 1)
+		}
 		require.NotEmpty(t, f.retireFor(claim).Seen, "a delayed first request undoes no confirmation")
 		f.restartProcess(func(stored *signerpb.LogKey) { stored.Restored = isRestored })
 		require.Equal(t, expected, f.retireFor(claim).State)
@@ -127,7 +129,7 @@ func TestRetirementCarriesRecentAttesterState(t *testing.T) {
 		request := f.newRetirementRequest(f.newClaim(2, otherCluster, otherMembers))
 		request.Height = height
 		f.applyEvent(request)
-		require.Equal(t, isCarried, len(f.GetMigration().Retirement.Memory.Asked) > 0)
+		require.Equal(t, isCarried, len(f.GetMigration().Retirement.AttesterState.Asked) > 0)
 	}
 	f := newClaimedFixture(t, ownCluster, runningMembers)
 	for index := range 2000 {
@@ -145,6 +147,8 @@ func TestHandoverChangesItsClaimOnlyUntilActive(t *testing.T) {
 	require.Empty(t, f.applyEvent(safety.MigrationSigned{Claim: first}).Notices, "the target releases no key")
 	require.Zero(t, f.applyEvent(f.newStorageProof(first, 0)))
 	f.applyEvent(f.newHandover(first, retirement))
+	f.applyEvent(f.newHandover(first, retirement))
+	require.Equal(t, protocol.HandoverReceived, f.GetMigration().Handover.GetPhase())
 	f.applyEvent(f.newHandover(second, retirement))
 	require.Zero(t, f.applyEvent(f.newStorageProof(first, 0)))
 

@@ -13,7 +13,7 @@ const MaxEntries = 32
 
 // Entry is a vote that this replica has accepted, or knows to be issued.
 type Entry struct {
-	// Proposition must not be changed.
+	// AcceptRequest must not be changed.
 	protocol.AcceptRequest
 	// Attachment belongs to the caller.
 	Attachment any

@@ -63,7 +63,9 @@ func TestAcknowledgementCountsOnlyWithinGroup(t *testing.T) {
 
 	vote.Issued = true
 	f.BeginQuery(atHeight(4))
-	require.Nil(t, f.NoteQueryAnswer(senderB, vote))
+	keyHolder := senderB
+	keyHolder.IsKeyHolder = true
+	require.Nil(t, f.NoteQueryAnswer(keyHolder, vote))
 }
 
 func TestLeavingDropsOnlyOpenVotes(t *testing.T) {

@@ -71,7 +71,7 @@ func TestRecoveryTrafficIsLinear(t *testing.T) {
 	require.Less(t, network.broadcastCount, 30)
 }
 
-// Askers that disagree on who is reachable, on a slow and lossy network, must not multiply the waves.
+// Requesters that disagree on who is reachable, on a slow and lossy network, must not multiply the attempts.
 func TestRecoveryConvergesOnCongestedNetwork(t *testing.T) {
 	network, random := newNetwork(t, 40, 1), rand.New(rand.NewPCG(1, 2))
 	network.getRecoveryDelay = func(*node) time.Duration { return time.Duration(random.Int64N(int64(time.Second))) }
@@ -356,8 +356,8 @@ func TestSilentCollectorIsReplaced(t *testing.T) {
 	}
 }
 
-// Three answers complete each wave, but a lock proof or a handover may need the slow fourth.
-func TestCollectorPublishesSlowAnswerAfterEarlyNextWave(t *testing.T) {
+// Three answers complete each attempt, but a lock proof or a handover may need the slow fourth.
+func TestCollectorPublishesSlowAnswerAfterEarlyNextAttempt(t *testing.T) {
 	network, collector := startLiveNetwork(t, 1)
 	network.run(4 * time.Second)
 	network.getRecoveryDelay = func(from *node) time.Duration {
@@ -374,12 +374,12 @@ func TestCollectorPublishesSlowAnswerAfterEarlyNextWave(t *testing.T) {
 	}
 	request := chain.MustMarshal(recovery.NewPayload(network.getHeight(),
 		&proofpb.AttestationRequest{Validator: collector.address[:]}))
-	startWave := func(number int) time.Duration {
+	startAttempt := func(number int) time.Duration {
 		collector.enqueue(func() { collector.HandleRecovery(network.Now, collector.address, request) })
 		return network.runUntil(func() bool { return challengeCount == number })
 	}
-	startWave(1)
-	require.Less(t, startWave(2), 300*time.Millisecond)
+	startAttempt(1)
+	require.Less(t, startAttempt(2), 300*time.Millisecond)
 	network.run(time.Second)
 	require.Equal(t, 4, maxEntryCount)
 }

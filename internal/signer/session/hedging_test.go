@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
-	"github.com/haltsafe/haltsafe/internal/signer/proof"
+	"github.com/haltsafe/haltsafe/internal/signer/proof/proofenc"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 	"github.com/haltsafe/haltsafe/internal/signer/session"
 )
@@ -129,7 +129,7 @@ func TestOtherHolderLearnsWhetherPrimaryIsSilent(t *testing.T) {
 					},
 					Sequence: network.view.State.Claims.Get(primary.key.PublicKey).Latest.GetSequence(),
 				},
-			}}, HeightProofs: [][]byte{proof.EncodeHeight(network.view, true)}})
+			}}, HeightProofs: [][]byte{proofenc.EncodeHeight(network.view, true)}})
 		network.settle()
 		require.Equal(t, protocol.OutcomeSigned, reply.Outcome)
 		return reply.PrimarySilent

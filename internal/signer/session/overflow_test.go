@@ -10,7 +10,7 @@ import (
 
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/chain/chainpb"
-	"github.com/haltsafe/haltsafe/internal/signer/proof"
+	"github.com/haltsafe/haltsafe/internal/signer/proof/proofenc"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 	"github.com/haltsafe/haltsafe/internal/signer/session/recovery/recoverypb"
 )
@@ -42,7 +42,7 @@ func TestForgedRoundDoesNotReopenPassedHeight(t *testing.T) {
 	network.commitBlocks(2)
 	// Any other key of the cluster that votes at a later height has the same effect.
 	for _, link := range first.links {
-		heightProofs := [][]byte{proof.EncodeHeight(network.view, true)}
+		heightProofs := [][]byte{proofenc.EncodeHeight(network.view, true)}
 		link.process.Send(link.connection, &protocol.NodeFrame{Key: first.key.ID(), HeightProofs: heightProofs})
 	}
 	network.settle()

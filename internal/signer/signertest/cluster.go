@@ -121,7 +121,7 @@ func (w *World) NewCluster(name string, count int, isGenerated bool, keys ...Key
 }
 
 // Start runs a process on machine, from a copy of disk.
-func (c *Cluster) Start(index int, machine string, disk [][]byte, restoreSign string) *Process {
+func (c *Cluster) Start(index int, machine string, disk [][]byte, restoreEvidence string) *Process {
 	world := c.World
 	world.startCount++
 	config := replication.Config{
@@ -135,7 +135,7 @@ func (c *Cluster) Start(index int, machine string, disk [][]byte, restoreSign st
 	if c.Configure != nil {
 		c.Configure(&config)
 	}
-	replica, err := replication.NewReplica(config, disk, restoreSign)
+	replica, err := replication.NewReplica(config, disk, restoreEvidence)
 	require.NoError(world.T, err)
 	for _, key := range c.Keys {
 		var signer replication.Signer
@@ -153,13 +153,13 @@ func (c *Cluster) Start(index int, machine string, disk [][]byte, restoreSign st
 }
 
 // Restart replaces the replica at index with a process that has disk, or with nil its own.
-func (c *Cluster) Restart(index int, disk [][]byte, restoreSign string) *Process {
+func (c *Cluster) Restart(index int, disk [][]byte, restoreEvidence string) *Process {
 	old := c.Replicas[index]
 	old.Stop()
 	if disk == nil {
 		disk = old.Disk
 	}
-	c.Replicas[index] = c.Start(index, old.Machine, disk, restoreSign)
+	c.Replicas[index] = c.Start(index, old.Machine, disk, restoreEvidence)
 	return c.Replicas[index]
 }
 

@@ -181,7 +181,7 @@ func TestRestoreSigns(t *testing.T) {
 	}
 	cases := map[string]struct {
 		restore  func(directory string)
-		expected RestoreSign
+		expected RestoreEvidence
 	}{
 		"directory removed": {func(directory string) { require.NoError(t, os.RemoveAll(directory)) }, SignEmpty},
 		"files emptied": {func(directory string) {

@@ -24,7 +24,7 @@ func parsePositionName(name string) (id batchID, isPosition bool) {
 }
 
 // detectOverwrite compares the files called names with the last batch that the log holds.
-func detectOverwrite(names []string, last batchID) (RestoreSign, string) {
+func detectOverwrite(names []string, last batchID) (RestoreEvidence, string) {
 	for _, name := range names {
 		if id, isPosition := parsePositionName(name); isPosition && id.isAfter(last) {
 			return SignCopied, fmt.Sprintf("the log ends at batch %d of generation %d, but had reached %s",

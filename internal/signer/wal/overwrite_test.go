@@ -12,7 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func reopenLog(t *testing.T, directory string) RestoreSign {
+func reopenLog(t *testing.T, directory string) RestoreEvidence {
 	log, recovery, err := Open(vfs.Default, directory)
 	require.NoError(t, err)
 	require.NoError(t, errors.Join(log.Compact(nil), log.Append([][]byte{[]byte("vote")}), log.Close()))
@@ -20,7 +20,7 @@ func reopenLog(t *testing.T, directory string) RestoreSign {
 }
 
 func TestCopyOverExistingFilesCountsAsRestore(t *testing.T) {
-	for script, expected := range map[string]RestoreSign{
+	for script, expected := range map[string]RestoreEvidence{
 		"cp -a backup/. data/":     SignCopied,
 		"cp -p backup/log.* data/": SignCopied,
 		"cp -r backup/. data/":     SignCopied,

@@ -6,17 +6,17 @@ import (
 	"slices"
 )
 
-// RestoreSign is evidence that the log may lack acknowledged records. Its
+// RestoreEvidence is evidence that the log may lack acknowledged records. Its
 // absence proves nothing: a block-level rollback leaves none.
-type RestoreSign string
+type RestoreEvidence string
 
 // The restore signs.
 const (
-	SignNone             RestoreSign = ""
-	SignEmpty            RestoreSign = "empty"
-	SignDamaged          RestoreSign = "damaged"
-	SignCopied           RestoreSign = "copied"
-	SignUnfinishedRepair RestoreSign = "unfinished repair"
+	SignNone             RestoreEvidence = ""
+	SignEmpty            RestoreEvidence = "empty"
+	SignDamaged          RestoreEvidence = "damaged"
+	SignCopied           RestoreEvidence = "copied"
+	SignUnfinishedRepair RestoreEvidence = "unfinished repair"
 )
 
 // Recovery is what Open found.
@@ -24,7 +24,7 @@ type Recovery struct {
 	// Records holds the last snapshot and every complete batch after it. With
 	// SignDamaged it is the readable prefix.
 	Records [][]byte
-	Sign    RestoreSign
+	Sign    RestoreEvidence
 	// Detail explains Sign to an operator.
 	Detail string
 	// TornTail reports that an incomplete, unacknowledged last write was dropped.
@@ -162,7 +162,7 @@ func findDamage(sectors [2][]sector, lastBatch batchID) (damage string, isTorn b
 	return "", isTorn
 }
 
-func compareManifests(stored, current manifest) (RestoreSign, string) {
+func compareManifests(stored, current manifest) (RestoreEvidence, string) {
 	for index, name := range fileNames {
 		if expected := max(stored[index].size, minFileSize); current[index].size < expected {
 			return SignDamaged, fmt.Sprintf("%s has %d bytes, expected at least %d", name, current[index].size, expected)

@@ -11,6 +11,7 @@ import (
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/chain/chaintest"
 	"github.com/haltsafe/haltsafe/internal/signer/proof"
+	"github.com/haltsafe/haltsafe/internal/signer/proof/proofenc"
 	"github.com/haltsafe/haltsafe/internal/signer/proof/proofpb"
 	"github.com/haltsafe/haltsafe/internal/signer/proof/prooftest"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
@@ -109,7 +110,7 @@ func (f *forger) inventChain() protocol.NodeFrame {
 		LastCommit: f.invented.SignVotes(0, chain.StepPrecommit, id),
 	}
 	frame := f.newRequest(chain.Position{Height: previous.Height + 2, Step: chain.StepPrevote}, InventedBlock)
-	frame.HeightProofs = [][]byte{proof.EncodeHeight(view, true)}
+	frame.HeightProofs = [][]byte{proofenc.EncodeHeight(view, true)}
 	return frame
 }
 
@@ -117,7 +118,7 @@ func (f *forger) requestUnprovenRound() protocol.NodeFrame {
 	round := f.getRound() + []int32{1, 2, 1000}[f.random.IntN(3)]
 	frame := f.newRequest(chain.Position{Height: f.getHeight(), Round: round, Step: chain.StepPrevote}, InventedBlock)
 	skips := chain.Certificate{f.forgeVotes(round-1, chain.StepSkip, chain.BlockID{})}
-	frame.Certificates = []protocol.Certificate{proof.EncodeRoundOpening(round, skips)}
+	frame.Certificates = []protocol.Certificate{proofenc.EncodeRoundOpening(round, skips)}
 	// A true certificate under a higher rank.
 	if len(f.honest.Certificates) > 0 {
 		frame.Certificates[0].Encoded = f.honest.Certificates[0].Encoded
@@ -135,7 +136,7 @@ func (f *forger) inventPolka() protocol.NodeFrame {
 	block := chaintest.NewBlockID("never prevoted")
 	frame := f.newRequest(position, block)
 	votes := f.forgeVotes(position.Round, chain.StepPrevote+chain.Step(f.random.IntN(2)), block)
-	frame.Certificates = []protocol.Certificate{proof.EncodeQuorum(votes)}
+	frame.Certificates = []protocol.Certificate{proofenc.EncodeQuorum(votes)}
 	return frame
 }
 
@@ -161,7 +162,7 @@ func (f *forger) inventAttestations() protocol.NodeFrame {
 		entries[index] = proof.Entry{Attestation: attestation, AttesterIndex: index, Source: challenge}
 	}
 	evidence.Height = f.getHeight()
-	evidence.Encoded = proof.NewAttesterSet(f.state).EncodeEvidence(entries, protocol.Certificate{})
+	evidence.Encoded = proofenc.EncodeEvidence(proof.NewAttesterSet(f.state), entries, protocol.Certificate{})
 	return protocol.NodeFrame{Evidence: &evidence}
 }
 
@@ -177,7 +178,7 @@ func (f *forger) inventRequesters() protocol.NodeFrame {
 	for range unknownRequesterCount {
 		hash := chaintest.NewBlockID(fmt.Sprint(f.random.Uint64())).Hash
 		request := newChallenge(chain.Address(hash[:]), 1).Requests[0]
-		request.FirstClaims = []*proofpb.FirstClaim{proof.EncodeFirstClaim(protocol.FirstClaim{Target: hash})}
+		request.FirstClaims = []*proofpb.FirstClaim{proofenc.EncodeFirstClaim(protocol.FirstClaim{Target: hash})}
 		challenge.Requests = append(challenge.Requests, request)
 	}
 	address := f.validator.Address()

@@ -6,7 +6,7 @@ import (
 
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/chain/chaintest"
-	"github.com/haltsafe/haltsafe/internal/signer/proof"
+	"github.com/haltsafe/haltsafe/internal/signer/proof/proofenc"
 	"github.com/haltsafe/haltsafe/internal/signer/proof/prooftest"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 )
@@ -42,7 +42,7 @@ func newBenchChain() *benchChain {
 func (c *benchChain) prepareVote(step chain.Step) chain.Message {
 	if step == chain.StepPrevote {
 		c.chain.CommitBlock(nil)
-		encoded := proof.EncodeHeight(c.chain.GetView(), false)
+		encoded := proofenc.EncodeHeight(c.chain.GetView(), false)
 		for _, node := range c.uploaders {
 			node.uploadHeight(encoded, node.holders[:]...)
 		}
@@ -51,7 +51,7 @@ func (c *benchChain) prepareVote(step chain.Step) chain.Message {
 	next := &justification{view: c.chain.GetView()}
 	if step == chain.StepPrecommit {
 		polka := c.chain.State.Validators.TrimToQuorum(c.chain.SignVotes(0, chain.StepPrevote, block))
-		next.certificates = []protocol.Certificate{proof.EncodeQuorum(polka)}
+		next.certificates = []protocol.Certificate{proofenc.EncodeQuorum(polka)}
 	}
 	c.justification.Store(next)
 	return chain.Message{Position: chain.Position{Height: c.chain.GetHeight(), Step: step}, Block: block}

@@ -9,7 +9,7 @@ import (
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/platform"
 	"github.com/haltsafe/haltsafe/internal/signer/client"
-	"github.com/haltsafe/haltsafe/internal/signer/proof"
+	"github.com/haltsafe/haltsafe/internal/signer/proof/proofenc"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 	"github.com/haltsafe/haltsafe/internal/signer/session"
 	"github.com/haltsafe/haltsafe/internal/signer/transport"
@@ -78,7 +78,7 @@ func (n *nativeNode) connect(ctx, lifetime context.Context, network platform.Net
 			// Before the first vote there is nothing to prove, and the replica asks again.
 			current := n.chain.justification.Load()
 			if control := frame.Control; control != nil && control.NeedsHeight > 0 && current != nil {
-				n.uploadHeight(proof.EncodeHeight(current.view, control.NeedsFullProof), connection)
+				n.uploadHeight(proofenc.EncodeHeight(current.view, control.NeedsFullProof), connection)
 			}
 		})
 		deliver(nil)

@@ -55,7 +55,7 @@ func (w *world) withholdCommittedBlock(height int64) {
 	}
 }
 
-func (v *validator) rollBackSigner(moment time.Duration, sign wal.RestoreSign) {
+func (v *validator) rollBackSigner(moment time.Duration, sign wal.RestoreEvidence) {
 	for _, process := range v.cluster.replicas {
 		process.rollBack(moment, sign)
 	}
@@ -219,7 +219,7 @@ func TestCounterexample09OnlyVisibleRestoreDoubtsLock(t *testing.T) {
 
 // meetAtStalePosition rolls two validators back to the position of a third that has been cut off, and
 // hides the only one that could tell. Together they hold 70%.
-func (w *world) meetAtStalePosition(t *testing.T, signOfSmall wal.RestoreSign, restartsAgain bool) {
+func (w *world) meetAtStalePosition(t *testing.T, signOfSmall wal.RestoreEvidence, restartsAgain bool) {
 	w.startNetwork(newExposedPlan(exposureSilentRollback, false, 1, 3, 3, 3))
 	small, restored, lagging, informed := w.validators[0], w.validators[1], w.validators[2], w.validators[3]
 	w.startNextHeight(t)

@@ -158,7 +158,7 @@ func (f *faultInjector) stopReplica(process *replicaProcess, mode stopMode, roll
 		exposure = process.limitRollback()
 	}
 	if rollsBack && exposure >= exposureVisibleRollback {
-		sign := drawElement(f.scheduler, []wal.RestoreSign{wal.SignCopied, wal.SignDamaged, wal.SignEmpty})
+		sign := drawElement(f.scheduler, []wal.RestoreEvidence{wal.SignCopied, wal.SignDamaged, wal.SignEmpty})
 		if exposure == exposureSilentRollback && f.drawPercent(75) {
 			sign = wal.SignNone
 		}

@@ -36,7 +36,7 @@ func (w *world) requireFirstClaim(t *testing.T) {
 
 func TestMovedKeyJoinsThroughPendingFirstClaim(t *testing.T) {
 	for _, replicaCount := range []int{1, 3} {
-		for _, sign := range []wal.RestoreSign{wal.SignNone, wal.SignCopied} {
+		for _, sign := range []wal.RestoreEvidence{wal.SignNone, wal.SignCopied} {
 			t.Run(fmt.Sprintf("%d replicas, sign %q", replicaCount, sign), func(t *testing.T) {
 				runScript(t, func(w *world) {
 					cluster := w.startWithNewKey(replicaCount)

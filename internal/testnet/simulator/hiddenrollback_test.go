@@ -16,7 +16,7 @@ import (
 // standby and any last validator, which have all been cut off. The random search found it in three seeds.
 type hiddenRollback struct {
 	powers                            []int64
-	sign                              wal.RestoreSign
+	sign                              wal.RestoreEvidence
 	isThirdReachable, restartsWitness bool
 	// isSiteLost replaces the rollback: a and the primary are destroyed, and b loses power, when the cut begins.
 	isSiteLost bool

@@ -7,7 +7,7 @@ import (
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/consensus"
 	"github.com/haltsafe/haltsafe/internal/node/core"
-	"github.com/haltsafe/haltsafe/internal/signer/proof"
+	"github.com/haltsafe/haltsafe/internal/signer/proof/proofenc"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 	"github.com/haltsafe/haltsafe/internal/signer/session"
 )
@@ -335,11 +335,11 @@ func (n *nodeProcess) applyCommits(commits ...*chain.VoteGroup) {
 }
 
 // loadLinkAfter returns the next block after which the validator set changes, or nil.
-func (n *nodeProcess) loadLinkAfter(height int64) *proof.Link {
+func (n *nodeProcess) loadLinkAfter(height int64) *proofenc.Link {
 	for _, commit := range n.disk.commits {
 		view := n.world.ledger.newView(commit)
 		if state := view.State; commit.Height > height && state.LastValidators.Hash() != state.Validators.Hash() {
-			return &proof.Link{
+			return &proofenc.Link{
 				Header: view.LastBlock.Header, Commit: commit,
 				Validators: state.LastValidators, NextValidators: state.Validators,
 			}

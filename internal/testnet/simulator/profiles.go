@@ -174,7 +174,7 @@ func runMassReturn(world *world, validatorCount int) {
 		world.waitUntilContinuous()
 		world.runFor(world.drawDuration(0, 2*time.Second))
 		moment, sign := world.drawDuration(keyCreationTime, world.now),
-			drawElement(world.scheduler, []wal.RestoreSign{wal.SignNone, wal.SignCopied})
+			drawElement(world.scheduler, []wal.RestoreEvidence{wal.SignNone, wal.SignCopied})
 		stopped, _ := world.selectProcesses(func(process process) bool {
 			return getOperator(process).exposure != exposureNone
 		})
@@ -248,7 +248,7 @@ func (w *world) rollBackIfExposed(exposed process, moment time.Duration) {
 	case *nodeProcess:
 		exposed.rollBack(moment)
 	case *replicaProcess:
-		exposed.rollBack(moment, map[bool]wal.RestoreSign{true: wal.SignNone,
+		exposed.rollBack(moment, map[bool]wal.RestoreEvidence{true: wal.SignNone,
 			false: wal.SignCopied}[exposure == exposureSilentRollback])
 	}
 }

@@ -18,7 +18,7 @@ const compactionRecordCount = 64
 // place, so a copy is a snapshot.
 type replicaDisk struct {
 	records [][]byte
-	sign    wal.RestoreSign
+	sign    wal.RestoreEvidence
 	// trustRoot is the one in the configuration, which outlives an emptied log.
 	trustRoot proof.TrustRoot
 }

@@ -44,7 +44,7 @@ func (p *replicaProcess) isAheadOf(peer *replicaProcess) bool {
 
 // rollBack replaces the disk of a stopped replica by its state at moment. A sign is what the log
 // notices when it is opened; wal.SignNone makes the rollback silent.
-func (p *replicaProcess) rollBack(moment time.Duration, sign wal.RestoreSign) {
+func (p *replicaProcess) rollBack(moment time.Duration, sign wal.RestoreEvidence) {
 	world, disk := p.world, p.diskHistory.getAt(moment)
 	switch sign {
 	case wal.SignNone:
@@ -66,7 +66,7 @@ func (p *replicaProcess) rollBack(moment time.Duration, sign wal.RestoreSign) {
 // restoreCluster restarts every replica from one past moment, with or without a sign.
 func (w *world) restoreCluster(cluster *cluster) {
 	moment, sign := w.drawDuration(keyCreationTime, w.now),
-		drawElement(w.scheduler, []wal.RestoreSign{wal.SignNone, wal.SignCopied, wal.SignEmpty})
+		drawElement(w.scheduler, []wal.RestoreEvidence{wal.SignNone, wal.SignCopied, wal.SignEmpty})
 	for _, process := range cluster.replicas {
 		process.stop(stopPowerLoss)
 		process.rollBack(moment, sign)

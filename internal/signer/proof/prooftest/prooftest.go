@@ -15,6 +15,7 @@ import (
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/chain/chaintest"
 	"github.com/haltsafe/haltsafe/internal/signer/proof"
+	"github.com/haltsafe/haltsafe/internal/signer/proof/proofenc"
 	"github.com/haltsafe/haltsafe/internal/signer/proof/proofpb"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 )
@@ -75,7 +76,9 @@ func (c *Chain) CommitBlock(claims []*chain.Claim, updates ...chain.Validator) {
 }
 
 // EncodeHeight returns the full proof of a height that the chain has reached.
-func (c *Chain) EncodeHeight(height int64) []byte { return proof.EncodeHeight(c.Views[height-1], true) }
+func (c *Chain) EncodeHeight(height int64) []byte {
+	return proofenc.EncodeHeight(c.Views[height-1], true)
+}
 
 // SignVotes returns votes of the current height by the validators at indexes, or by all if there are none.
 func (c *Chain) SignVotes(round int32, step chain.Step, id chain.BlockID, indexes ...int) *chain.VoteGroup {
@@ -85,12 +88,12 @@ func (c *Chain) SignVotes(round int32, step chain.Step, id chain.BlockID, indexe
 
 // OpenRound returns a certificate that opens a round above 0 of the current height.
 func (c *Chain) OpenRound(round int32) protocol.Certificate {
-	return proof.EncodeRoundOpening(round, chain.Certificate{c.SignVotes(round-1, chain.StepSkip, chain.BlockID{})})
+	return proofenc.EncodeRoundOpening(round, chain.Certificate{c.SignVotes(round-1, chain.StepSkip, chain.BlockID{})})
 }
 
 // NewPolka returns a polka of the current height.
 func (c *Chain) NewPolka(round int32, id chain.BlockID) protocol.Certificate {
-	return proof.EncodeQuorum(c.SignVotes(round, chain.StepPrevote, id))
+	return proofenc.EncodeQuorum(c.SignVotes(round, chain.StepPrevote, id))
 }
 
 // NewChallenge returns a challenge with one request per requester. chain.MustMarshal encodes it.
@@ -135,7 +138,7 @@ func (c *Chain) Attest(challenge *proofpb.Challenge, content protocol.Attestatio
 
 // EncodeEvidence returns evidence of the current height. certificate may be zero.
 func (c *Chain) EncodeEvidence(entries []proof.Entry, certificate protocol.Certificate) []byte {
-	return proof.NewAttesterSet(c.State).EncodeEvidence(entries, certificate)
+	return proofenc.EncodeEvidence(proof.NewAttesterSet(c.State), entries, certificate)
 }
 
 func must[Value any](value Value, err error) Value {

@@ -5,6 +5,7 @@ import (
 
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/signer/proof"
+	"github.com/haltsafe/haltsafe/internal/signer/proof/proofenc"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 )
 
@@ -37,7 +38,7 @@ func (s *CertificateStore) EncodeQuorum(group *chain.VoteGroup) protocol.Certifi
 		if validators := s.getValidators(group.Height); validators != nil {
 			group = validators.TrimToQuorum(group)
 		}
-		s.encoded[kind] = proof.EncodeQuorum(group)
+		s.encoded[kind] = proofenc.EncodeQuorum(group)
 	}
 	return s.encoded[kind]
 }
@@ -46,7 +47,7 @@ func (s *CertificateStore) EncodeQuorum(group *chain.VoteGroup) protocol.Certifi
 func (s *CertificateStore) EncodeRoundOpening(round int32, votes chain.Certificate) protocol.Certificate {
 	cached := &s.encoded[protocol.KindRound]
 	if cached.Rank != (protocol.Rank{Height: votes[0].Height, Round: round}) {
-		*cached = proof.EncodeRoundOpening(round, votes)
+		*cached = proofenc.EncodeRoundOpening(round, votes)
 	}
 	return *cached
 }

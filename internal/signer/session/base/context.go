@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
-	"github.com/haltsafe/haltsafe/internal/signer/proof"
+	"github.com/haltsafe/haltsafe/internal/signer/proof/proofenc"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 )
 
@@ -31,7 +31,7 @@ type Config struct {
 	// agree on a collector of attestations, and no safety depends on it.
 	WallOrigin time.Time
 	// LoadLinkAfter, if set, returns the lowest link above a height, or nil. Only an outdated trust root needs it.
-	LoadLinkAfter func(height int64) *proof.Link
+	LoadLinkAfter func(height int64) *proofenc.Link
 }
 
 // Frame is a frame for the replica at Endpoint.

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
-	"github.com/haltsafe/haltsafe/internal/signer/proof"
+	"github.com/haltsafe/haltsafe/internal/signer/proof/proofenc"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 )
 
@@ -32,7 +32,7 @@ func (p *heightProof) encode(isFull bool) []byte {
 		encoded = &p.full
 	}
 	if *encoded == nil {
-		*encoded = proof.EncodeHeight(p.view, isFull)
+		*encoded = proofenc.EncodeHeight(p.view, isFull)
 	}
 	return *encoded
 }
@@ -85,7 +85,7 @@ func (c *Context) sendHeightProof(endpoint *Endpoint, request heightRequest) boo
 	}
 	encoded, trustedHeight := retained.encode(request.isFull), endpoint.heights.trustedHeight
 	if request.isFull && trustedHeight > 0 && endpoint.Status != nil && endpoint.Status.ProvenHeight < request.height {
-		links := proof.EncodeLinks(trustedHeight, request.height, c.LoadLinkAfter)
+		links := proofenc.EncodeLinks(trustedHeight, request.height, c.LoadLinkAfter)
 		if len(encoded)+len(links) <= maxProofBytes {
 			encoded = slices.Concat(encoded, links)
 		}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/signer/proof"
+	"github.com/haltsafe/haltsafe/internal/signer/proof/proofenc"
 	"github.com/haltsafe/haltsafe/internal/signer/proof/proofpb"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 	"github.com/haltsafe/haltsafe/internal/signer/session/recovery/recoverypb"
@@ -172,7 +173,7 @@ func (c *collector) listAnswers(attempt *collectionAttempt) []proof.Entry {
 func (c *collector) buildBundle(attempt *collectionAttempt, entries []proof.Entry) *proofpb.Bundle {
 	slices.SortStableFunc(entries, func(a, b proof.Entry) int { return cmp.Compare(len(a.Pending), len(b.Pending)) })
 	for {
-		bundle := proof.BuildBundle(attempt.challenge, entries)
+		bundle := proofenc.BuildBundle(attempt.challenge, entries)
 		if attempt.polka != nil {
 			bundle.Polka = c.View.State.Validators.TrimToQuorum(attempt.polka).ToProto()
 		}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/signer/proof"
+	"github.com/haltsafe/haltsafe/internal/signer/proof/proofenc"
 	"github.com/haltsafe/haltsafe/internal/signer/proof/proofpb"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 	"github.com/haltsafe/haltsafe/internal/signer/session/base"
@@ -97,7 +98,7 @@ func mergeRequest(merged, added *proofpb.AttestationRequest) {
 
 func addFirstClaim(request *proofpb.AttestationRequest, claim protocol.FirstClaim) {
 	if !slices.Contains(proof.DecodeFirstClaims(request), claim) {
-		request.FirstClaims = base.AppendBounded(request.FirstClaims, proof.EncodeFirstClaim(claim),
+		request.FirstClaims = base.AppendBounded(request.FirstClaims, proofenc.EncodeFirstClaim(claim),
 			maxRequestFirstClaims)
 	}
 }

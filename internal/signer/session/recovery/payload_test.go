@@ -10,6 +10,7 @@ import (
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/chain/chaintest"
 	"github.com/haltsafe/haltsafe/internal/signer/proof"
+	"github.com/haltsafe/haltsafe/internal/signer/proof/proofenc"
 	"github.com/haltsafe/haltsafe/internal/signer/proof/prooftest"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 	"github.com/haltsafe/haltsafe/internal/signer/session/recovery"
@@ -34,7 +35,7 @@ func TestLargestValidatorSetCompletesHaltProofFromOnePayload(t *testing.T) {
 		entry.LowMark = entry.HighMark
 		entry.LockRound = 1000
 	}
-	bundle := proof.BuildBundle(challenge, entries)
+	bundle := proofenc.BuildBundle(challenge, entries)
 	bundle.Polka = c.State.Validators.TrimToQuorum(c.SignVotes(1000, chain.StepPrevote, chaintest.NewBlockID("X"))).ToProto()
 	require.Less(t, recovery.NewPayload(1<<34, bundle).SizeVT(), recovery.MaxPayloadBytes)
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/signer/proof"
+	"github.com/haltsafe/haltsafe/internal/signer/proof/proofenc"
 	"github.com/haltsafe/haltsafe/internal/signer/proof/proofpb"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 	"github.com/haltsafe/haltsafe/internal/signer/session/base"
@@ -267,6 +268,6 @@ func (p *prover) sendEvidence(
 	last.interval = min(2*last.interval, maxEvidenceInterval)
 	last.next = now + last.interval
 	evidence.Height = p.view.State.Height + 1
-	evidence.Encoded = p.attesters.EncodeEvidence(entries, certificate)
+	evidence.Encoded = proofenc.EncodeEvidence(p.attesters, entries, certificate)
 	p.context.SendAtHeight(endpoint, evidence.Height, protocol.NodeFrame{Evidence: &evidence})
 }

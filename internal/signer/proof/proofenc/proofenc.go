@@ -1,17 +1,19 @@
-package proof
+// Package proofenc builds the inputs of the Verify functions of package proof. Safety does not depend on it.
+package proofenc
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 
 	cmttypes "github.com/cometbft/cometbft/types"
+	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/signer/proof"
 	"github.com/haltsafe/haltsafe/internal/signer/proof/proofpb"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 )
-
-// This file builds the inputs of the Verify functions. Safety does not depend on it.
 
 // EncodeHeight returns the proof of the view's height, or nil if the view lacks the last block or the state before it.
 // A full proof adds the claim table, and the votes of the commit beyond a quorum.
@@ -48,7 +50,7 @@ func encodeHeader(header *cmttypes.Header) []byte {
 }
 
 // BuildBundle returns a bundle with entries, which answer challenge.
-func BuildBundle(challenge *proofpb.Challenge, entries []Entry) *proofpb.Bundle {
+func BuildBundle(challenge *proofpb.Challenge, entries []proof.Entry) *proofpb.Bundle {
 	bundle := &proofpb.Bundle{Challenge: challenge}
 	var pendingLists [][]protocol.PendingClaim
 	for _, entry := range entries {
@@ -69,10 +71,10 @@ func BuildBundle(challenge *proofpb.Challenge, entries []Entry) *proofpb.Bundle 
 
 // EncodeEvidence returns the input of VerifyHalt, VerifyLock or VerifyStorage. certificate is the round opening for the
 // first and the polka for the second, or zero.
-func (s *AttesterSet) EncodeEvidence(entries []Entry, certificate protocol.Certificate) []byte {
+func EncodeEvidence(attesters *proof.AttesterSet, entries []proof.Entry, certificate protocol.Certificate) []byte {
 	wire := &proofpb.Evidence{}
-	if s.sets[0].Hash() != s.sets[1].Hash() {
-		wire.NextValidators = s.sets[1].ToProto()
+	if sets := attesters.GetSets(); sets[0].Hash() != sets[1].Hash() {
+		wire.NextValidators = sets[1].ToProto()
 	}
 	switch certificate.Kind {
 	case protocol.KindRound:
@@ -84,7 +86,7 @@ func (s *AttesterSet) EncodeEvidence(entries []Entry, certificate protocol.Certi
 	for _, first := range entries {
 		if !slices.Contains(digests, first.Challenge) {
 			digests = append(digests, first.Challenge)
-			answers := SelectEntries(entries, func(entry Entry) bool { return entry.Challenge == first.Challenge })
+			answers := proof.SelectEntries(entries, func(entry proof.Entry) bool { return entry.Challenge == first.Challenge })
 			wire.Bundles = append(wire.Bundles, BuildBundle(first.Source, answers))
 		}
 	}
@@ -93,7 +95,7 @@ func (s *AttesterSet) EncodeEvidence(entries []Entry, certificate protocol.Certi
 
 // EncodeQuorum returns the certificate of a commit or a polka.
 func EncodeQuorum(group *chain.VoteGroup) protocol.Certificate {
-	kind, rank := RankQuorum(group)
+	kind, rank := proof.RankQuorum(group)
 	return protocol.Certificate{Kind: kind, Rank: rank, Encoded: chain.MustMarshal(chain.Certificate{group}.ToProto())}
 }
 
@@ -106,4 +108,14 @@ func EncodeRoundOpening(round int32, votes chain.Certificate) protocol.Certifica
 // EncodeFirstClaim returns the form that a request for attestations carries.
 func EncodeFirstClaim(claim protocol.FirstClaim) *proofpb.FirstClaim {
 	return &proofpb.FirstClaim{Target: claim.Target[:], Signature: claim.Signature[:]}
+}
+
+// PeekHeight returns the unverified height of an encoded proof, or zero.
+func PeekHeight(encoded []byte) int64 {
+	field, hasTag := bytes.CutPrefix(encoded, protowire.AppendTag(nil, 1, protowire.VarintType))
+	if !hasTag {
+		return 0
+	}
+	height, _ := protowire.ConsumeVarint(field)
+	return int64(height)
 }
