@@ -1,6 +1,6 @@
 /*
  * Accept, release and the peer proof within the group of one claim
- * (internal/signer/replication: accept.go, release.go, membership.go).
+ * (internal/signer/safety: record.go, vote.go, membership.go).
  *
  * Processes 0 to 2 are the members that the claim lists. Each further process starts fenced, with
  * an empty disk, at any replica index and at any time. No process is ever forced to stop, so a
@@ -75,6 +75,15 @@ hidden byte sender_cursor, receiver_cursor, vote_set;
 #define is_counted(sender, receiver) is_registered(receiver, sender)
 #endif
 
+#define get_held_votes(process, offset) \
+	processes[process].acknowledged[processes[process].table[(processes[process].index + offset) % 3]]
+/* A member also releases a vote that it has not accepted. One that a key holder calls issued is released already. */
+#ifdef CLOSED_SLOT_ON_ONE_PEER
+#define get_closed_slot_votes(process) (get_held_votes(process, 1) | get_held_votes(process, 2))
+#else
+#define get_closed_slot_votes(process) (get_held_votes(process, 1) & get_held_votes(process, 2))
+#endif
+
 /* Sends every acknowledgement and releases every signature that the rules allow. Doing so at once
  * loses no behavior, because neither ever disables another step. */
 inline acknowledge_and_release() {
@@ -95,6 +104,9 @@ inline acknowledge_and_release() {
 			:: else
 			fi
 		}
+	}
+	for (receiver_cursor : 0 .. PROCESSES - 1) {
+		released = released | (processes[receiver_cursor].is_member -> get_closed_slot_votes(receiver_cursor) : 0)
 	}
 	assert(released != 3)
 }

@@ -32,6 +32,7 @@ func TestReplication(t *testing.T) {
 		{"merge adopts the peers' messages", "MERGE_ADOPTS_VOTES LOCK_CONFLICT", conflictingVotes},
 		{"unordered incarnations", "NO_INCARNATION_ORDER", conflictingVotes},
 		{"no cross-check of incarnation tables", "NO_TABLE_CROSS_CHECK", conflictingVotes},
+		{"one peer decides a closed slot", "CLOSED_SLOT_ON_ONE_PEER", conflictingVotes},
 		{"acknowledgement omits its sender", "NO_SENDER_INCARNATION", conflictingVotes},
 		{"acknowledgement omits its receiver", "NO_RECEIVER_INCARNATION", conflictingVotes},
 	})

@@ -43,7 +43,7 @@ func (r *Replica) describeFence(key *keyState, group *safety.Group) *protocol.Fe
 		return nil
 	case group.IsMember():
 		return &protocol.Fence{
-			Missing: "a second unfenced replica",
+			Missing: "a second replica that can sign",
 			Remedy:  "start or reconnect another replica of this cluster",
 		}
 	case key.IsRetired(group):
