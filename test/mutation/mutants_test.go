@@ -67,7 +67,7 @@ var mutants = []mutant{
 	{"04 merge adopts the peers' messages", []edit{
 		{"signer/protocol/frames.go", "type Join struct {", "type Join struct {\nLast *SignPayload"},
 		insertAfter(safety+"/membership.go", "join.Provenance = k.provenance", "join.Last = k.GetLastVote()"),
-		insertAfter(safety+"/membership.go", "group.epoch = first.Epoch", `
+		insertAfter(safety+"/membership.go", `"peer proof")`, `
 	for _, vote := range []*protocol.SignPayload{first.Last, second.Last} {
 		if vote != nil && k.record.Find(vote.Position) == nil {
 			k.NoteDurable(k.record.Add(&protocol.AcceptRequest{SignPayload: *vote}))
