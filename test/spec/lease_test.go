@@ -29,7 +29,7 @@ func TestStockSlot(t *testing.T) {
 	runChecks(t, "stockslot", []modelCheck{
 		{"one signature, and any majority determines it", "", holds},
 		{"a peer proof copies only the mark", "PEER_PROOF_WITHOUT_VOTES", stalled},
-		{"a restarted key holder leaves its own vote dropped", "OWN_VOTE_STAYS_DROPPED", stalled},
+		{"a restarted key holder leaves its own vote dropped", "OWN_VOTE_STAYS_DROPPED", conflictingVotes},
 		{"ballots ignore the epoch", "NO_EPOCH_NUMBER", conflictingVotes},
 		{"ballots ignore replication", "NO_REPLICATED_BALLOT", stalled},
 		{"the second key holder releases at once", "RELEASE_BEFORE_ISSUE_IS_LOGGED", conflictingVotes},

@@ -23,6 +23,9 @@ import (
 	"github.com/haltsafe/haltsafe/internal/chain"
 )
 
+// proposeStep is the number of that step in CometBFT.
+const proposeStep = 3
+
 // Validator is a member of the chain's set.
 type Validator struct {
 	PublicKey crypto.PubKey
@@ -79,7 +82,7 @@ func (c *Chain) SetValidators(validators ...Validator) {
 func (c *Chain) SetPrevotes(keys ...chain.PublicKey) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.step = 4
+	c.step = proposeStep + 1
 	c.prevotes = []string{"nil-Vote"}
 	for _, key := range keys {
 		address := key.Address()
@@ -202,7 +205,7 @@ func (c *Chain) encodeResult(method string, height int64, page int) ([]byte, err
 		return result, errors.Join(err, chunkErr)
 	case method == "consensus_state":
 		return json.Marshal(object{"round_state": object{
-			"height/round/step": fmt.Sprintf("%d/0/%d", c.getNextHeight(), c.step),
+			"height/round/step": fmt.Sprintf("%d/0/%d", c.getNextHeight(), max(c.step, proposeStep)),
 			"height_vote_set":   []object{{"prevotes": c.prevotes}},
 		}})
 	}
