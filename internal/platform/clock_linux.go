@@ -3,6 +3,7 @@ package platform
 import (
 	"fmt"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -11,8 +12,10 @@ import (
 // machine is suspended. Use it for the age of anything that expires.
 func ReadBootClock() time.Duration {
 	var now unix.Timespec
-	if err := unix.ClockGettime(unix.CLOCK_BOOTTIME, &now); err != nil {
-		panic(fmt.Sprintf("read CLOCK_BOOTTIME: %v", err))
+	// unix.ClockGettime would wake the runtime's monitor thread at each event (journal/wake-ups.md).
+	_, _, errno := unix.RawSyscall(unix.SYS_CLOCK_GETTIME, unix.CLOCK_BOOTTIME, uintptr(unsafe.Pointer(&now)), 0)
+	if errno != 0 {
+		panic(fmt.Sprintf("read CLOCK_BOOTTIME: %v", errno))
 	}
 	return time.Duration(now.Nano())
 }

@@ -109,6 +109,11 @@ func (d *Driver) Handle(now time.Duration, event Event) []Effect {
 		d.key.mergeRecord(event.Record)
 		d.evaluateStatements()
 		d.runMachine(event)
+	case consensus.SignResult:
+		if event.Result.Outcome == protocol.OutcomeSigned {
+			d.gate.observeOwnVote(now, event.Result.Signed, d.halt.interval)
+		}
+		d.runMachine(event)
 	case consensus.Event:
 		d.runMachine(event)
 	default:
@@ -125,6 +130,7 @@ func (d *Driver) startHeight(event StartHeight) {
 	if d.state != nil {
 		d.halt.observeCommit(d.now)
 		d.gate.observeCommits(d.now, state.Height-d.state.Height, d.halt.interval)
+		d.gate.observeRecordedCommit(d.now, event.RecordedCommit, d.halt.interval)
 	}
 	d.state = state
 	d.condition = event.Condition

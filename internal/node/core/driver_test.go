@@ -291,3 +291,26 @@ func TestOwnPauseDoesNotCountAsLinkDelay(t *testing.T) {
 	}
 	require.Zero(t, n.commitHeight)
 }
+
+func TestSlowChainNeedsStatementsOnlyWhileItOmitsOwnPrecommits(t *testing.T) {
+	for _, isRecorded := range []bool{true, false} {
+		n := startConfirmedNode()
+		var recorded *chain.VoteGroup
+		for range 20 {
+			position := chain.Position{Height: n.State.Height + 1, Step: chain.StepPrecommit}
+			own := n.Sign(n.State.Validators, 0, chain.Message{Position: position})
+			n.handleEvent(consensus.SignResult{Result: protocol.SignResult{Outcome: protocol.OutcomeSigned, Signed: own}})
+			n.State = new(*n.State)
+			n.State.Height++
+			n.handleEvent(StartHeight{State: n.State, RecordedCommit: recorded, Condition: readySigner})
+			recorded = n.SignGroup(n.State.Validators, own.Message, 1, 2, 3, 4)
+			if isRecorded {
+				recorded.Add(0, own.Signature)
+			}
+			n.advanceTime(1400 * time.Millisecond)
+		}
+		require.Equal(t, !isRecorded, n.hasDemand)
+		n.advanceTime(1200 * time.Millisecond)
+		require.False(t, n.driver.MayCommit(n.now, n.State))
+	}
+}

@@ -2,6 +2,7 @@ package core
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
@@ -24,6 +25,13 @@ type CommitGate struct {
 	quorumTime time.Duration
 	// pathDelay is the time that the statements of that quorum take to arrive.
 	pathDelay time.Duration
+	// ownPrecommits holds, by the parity of their height, those that the node received while the gate was open.
+	ownPrecommits [2]datedSignature
+}
+
+type datedSignature struct {
+	signature chain.Signature
+	time      time.Duration
 }
 
 // delayEstimate measures how old one validator's statements are on arrival. Over a slow link all of them are old. A
@@ -54,6 +62,23 @@ func (g *CommitGate) observeCommits(now time.Duration, blockCount int64, interva
 	blockCount -= olderCount
 	if g.quorumTime != never {
 		g.quorumTime = min(now, g.quorumTime+time.Duration(blockCount)*interval)
+	}
+}
+
+func (g *CommitGate) observeOwnVote(now time.Duration, vote chain.SignedMessage, interval time.Duration) {
+	if vote.Step == chain.StepPrecommit && g.isOpen(now, interval) {
+		g.ownPrecommits[vote.Height%2] = datedSignature{vote.Signature, now}
+	}
+}
+
+// observeRecordedCommit keeps a slow chain free of statements, which would slow it further. The node's own precommit
+// serves as a nonce: a quorum has signed the block that records it, a whole height later.
+func (g *CommitGate) observeRecordedCommit(now time.Duration, recorded *chain.VoteGroup, interval time.Duration) {
+	if recorded == nil {
+		return
+	}
+	if own := g.ownPrecommits[recorded.Height%2]; own.time != 0 && slices.Contains(recorded.Signatures, own.signature) {
+		g.quorumTime = max(g.quorumTime, min(now, own.time+interval*3/2))
 	}
 }
 
