@@ -26,9 +26,9 @@ const (
 	// multiple of the batch size. One invalid signature needs a factor of 1.
 	// Past the budget, single verification is cheaper.
 	bisectionBudgetFactor = 3
-	// weightBits bounds the chance that a sum hides an invalid signature by 2^-125, the curve's own
-	// security level. With its sign bit, a weight is a whole number of digits of 6, 7 or 9 bits.
-	weightBits = 125
+	// weightBits bounds the chance that a sum hides an invalid signature by 2^-80. The weights are secret and used once,
+	// so no computation improves that chance. With its sign bit, a weight is a whole number of digits of 9 bits.
+	weightBits = 80
 )
 
 var basePoint = func() (point affinePoint) {
@@ -46,7 +46,7 @@ type entry struct {
 	response, challenge    edwards25519.Scalar
 	// weight is the secret random coefficient z of the batch equation.
 	weight        edwards25519.Scalar
-	encodedWeight [16]byte
+	encodedWeight [weightBits / 8]byte
 }
 
 // distinctKey is a public key A of a batch.
@@ -116,9 +116,8 @@ func (batch *Batch) addEntry(keyIndex int, signature *[64]byte, messageParts ...
 	}
 	digest := sha512.Sum512(batch.hashInput)
 	var weight [32]byte
-	_, _ = batch.random.Read(weight[:16]) // never fails
-	weight[15] >>= 128 - weightBits
-	added.encodedWeight = [16]byte(weight[:])
+	_, _ = batch.random.Read(weight[:weightBits/8]) // never fails
+	added.encodedWeight = [weightBits / 8]byte(weight[:])
 	// These two calls cannot fail for inputs of this length and range.
 	_, _ = added.challenge.SetUniformBytes(digest[:])
 	_, _ = added.weight.SetCanonicalBytes(weight[:])
