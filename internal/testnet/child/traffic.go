@@ -14,7 +14,8 @@ type countingNetwork struct {
 	platform.Network
 	counters      *conditions.Process
 	listenAddress string
-	isNodeAddress map[string]bool
+	// isSignerAddress holds resolved addresses, as a node dials them.
+	isSignerAddress map[string]bool
 }
 
 func newCountingNetwork(
@@ -24,18 +25,26 @@ func newCountingNetwork(
 		process = manifest.Processes[*process.Original] // A clone has its original's configuration.
 	}
 	n := &countingNetwork{
-		Network: inner, counters: counters, isNodeAddress: map[string]bool{},
+		Network: inner, counters: counters, isSignerAddress: map[string]bool{},
 		listenAddress: layout.FormatListenAddress(process.Address, manifest.ListenIP),
 	}
 	for _, other := range manifest.Processes {
-		n.isNodeAddress[other.Address] = other.IsNode()
+		if other.IsNode() || other.Validator != 0 && other.Validator != process.Validator {
+			continue
+		}
+		// The node itself reports an address that it cannot resolve.
+		host, port, _ := net.SplitHostPort(other.Address)
+		addresses, _ := net.DefaultResolver.LookupHost(context.Background(), host)
+		for _, address := range addresses {
+			n.isSignerAddress[net.JoinHostPort(address, port)] = true
+		}
 	}
 	return n
 }
 
 func (n *countingNetwork) Dial(ctx context.Context, address string) (net.Conn, error) {
 	conn, err := n.Network.Dial(ctx, address)
-	if err != nil || !n.isNodeAddress[address] {
+	if err != nil || n.isSignerAddress[address] {
 		return conn, err
 	}
 	return &countingConn{conn, n.counters}, nil
