@@ -20,8 +20,9 @@ import (
 )
 
 const (
-	requestTimeout = 3 * time.Second
-	probeInterval  = time.Second
+	requestTimeout   = 3 * time.Second
+	probeInterval    = time.Second
+	preparedDuration = 10 * time.Second
 	// overdueScanInterval spaces the scans of all senders for overdue transfers.
 	overdueScanInterval = 100 * time.Millisecond
 )
@@ -105,7 +106,9 @@ func (r *runner) emitRecord(record Record) {
 }
 
 func (r *runner) sendTraffic(ctx context.Context, start time.Time) {
-	generator := newGenerator(&r.config)
+	ticks := make(chan tick, preparedDuration/tickInterval)
+	r.tasks.Go(func() { r.prepareTicks(ctx, start, ticks) })
+	var offset time.Duration
 	dispatcher := newDispatcher(r.config.Seed, r.config.Traffic.Accounts, len(r.clients))
 	timer := time.NewTimer(0)
 	defer timer.Stop()
@@ -126,7 +129,7 @@ func (r *runner) sendTraffic(ctx context.Context, start time.Time) {
 			}
 		case <-timer.C:
 			now := time.Now()
-			r.generateArrivals(generator, dispatcher, start, now)
+			offset += r.takeArrivals(ticks, dispatcher, now, now.Sub(start)-offset)
 			if now.Sub(lastScanAt) >= overdueScanInterval {
 				dispatcher.resubmitOverdue(now)
 				if dispatcher.counts != (Counts{}) {
@@ -138,7 +141,7 @@ func (r *runner) sendTraffic(ctx context.Context, start time.Time) {
 			for endpoint := range r.clients {
 				r.startRequest(ctx, dispatcher, endpoint)
 			}
-			timer.Reset(generator.getNextOffset() - time.Since(start))
+			timer.Reset(max(offset-time.Since(start), time.Millisecond))
 		}
 	}
 }
@@ -161,22 +164,40 @@ func (r *runner) startRequest(ctx context.Context, dispatcher *dispatcher, endpo
 	}
 }
 
-// generateArrivals catches up with the schedule, by at most a second a call so that sending continues.
-func (r *runner) generateArrivals(generator *generator, dispatcher *dispatcher, start, now time.Time) {
-	var transfers []Transfer
-	for end := min(now.Sub(start), generator.getNextOffset()+time.Second); generator.getNextOffset() <= end; {
+type tick struct{ arrivals, duplicates []arrival }
+
+// prepareTicks signs ahead of the schedule. On a busy machine, signing would otherwise delay the submissions.
+func (r *runner) prepareTicks(ctx context.Context, start time.Time, ticks chan<- tick) {
+	generator := newGenerator(&r.config)
+	for {
 		arrivals, duplicates := generator.generateTick(start)
-		for _, added := range arrivals {
+		select {
+		case ticks <- tick{arrivals, duplicates}:
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// takeArrivals catches up with the schedule, by at most a second so that sending continues, and returns by how much.
+func (r *runner) takeArrivals(
+	ticks <-chan tick, dispatcher *dispatcher, now time.Time, lag time.Duration,
+) (taken time.Duration) {
+	var transfers []Transfer
+	for ; taken <= min(lag, time.Second) && len(ticks) > 0; taken += tickInterval {
+		due := <-ticks
+		for _, added := range due.arrivals {
 			transfers = append(transfers, added.Transfer)
 			dispatcher.addArrival(now, added)
 		}
-		for _, original := range duplicates {
+		for _, original := range due.duplicates {
 			dispatcher.addDuplicate(original)
 		}
 	}
 	if len(transfers) > 0 {
 		r.emitRecord(Record{Type: RecordTransfers, Transfers: transfers})
 	}
+	return taken
 }
 
 func (r *runner) sendRequest(ctx context.Context, due *request) {
