@@ -45,6 +45,11 @@ func (block *Block) Encode() ([]byte, error) {
 	return wire.MarshalVT()
 }
 
+// EncodeBody returns the bytes with which the encoding of a block with transactions ends.
+func EncodeBody(transactions [][]byte) []byte {
+	return MustMarshal(&chainpb.Block{Transactions: transactions})
+}
+
 // DecodeBlock checks the structure of an encoded block, but none of its hashes or signatures.
 // The transactions alias encoded, which must not change afterwards.
 func DecodeBlock(encoded []byte) (*Block, error) {

@@ -51,6 +51,9 @@ type BlockUnavailable struct {
 	Block  chain.BlockID
 }
 
+// BodyAnnounced reports that the proposer of round 0 has started to send its transactions.
+type BodyAnnounced struct{ Height int64 }
+
 // BlockStored reports that a valid block is durable.
 type BlockStored struct {
 	Height int64
@@ -63,10 +66,11 @@ type RoleOverride struct {
 	IsSet bool
 }
 
-// Congestion lists the validators that say they cannot keep up. Nobody waits for their proposals or late precommits.
+// Congestion lists the validators that say they cannot keep up. Nobody waits for their proposals or late precommits,
+// nor for the proposals of the Withholders, which have stopped forwarding blocks.
 type Congestion struct {
-	Height     int64
-	Validators chain.Bitmap
+	Height                  int64
+	Validators, Withholders chain.Bitmap
 }
 
 // Timer answers ScheduleTimer.
@@ -87,6 +91,7 @@ func (Votes) isEvent()            {}
 func (BlockBuilt) isEvent()       {}
 func (BlockValidated) isEvent()   {}
 func (BlockUnavailable) isEvent() {}
+func (BodyAnnounced) isEvent()    {}
 func (BlockStored) isEvent()      {}
 func (RoleOverride) isEvent()     {}
 func (Congestion) isEvent()       {}

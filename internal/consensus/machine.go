@@ -45,8 +45,8 @@ type Machine struct {
 	signer       signerState
 	roleOverride RoleOverride
 	reputation   reputation
-	// roundTime is a moving average of how long the deciding rounds have lasted.
-	roundTime time.Duration
+	// These are moving averages of the time from when a block was due to its proposal, and from there to its decision.
+	proposalTime, roundTime time.Duration
 	// previous is the decision of the height below the current one, or nil.
 	previous *decision
 	height   heightState
@@ -69,11 +69,11 @@ type heightState struct {
 	future futureMessages
 	blocks blockTable
 	// lock is the paper's lockedValue and lockedRound. validPolka proves validValue and validRound.
-	lock         lock
-	validPolka   *chain.VoteGroup
-	validPolkaAt time.Duration
-	decision     *decision
-	timeoutSteps int
+	lock                           lock
+	validPolka                     *chain.VoteGroup
+	validPolkaAt                   time.Duration
+	decision                       *decision
+	timeoutSteps, silentRoundCount int
 	// refusedRoundCount counts the rounds in which others prevoted nil for a block that this node found timely.
 	refusedRoundCount int
 	schedule          schedule
@@ -95,18 +95,20 @@ type roundState struct {
 	step          chain.Step
 	stepStartedAt time.Duration
 	// refusedAt is when the signer refused the vote of step.
-	refusedAt instant
-	proposal  *chain.SignedMessage
-	proposer  proposerState
+	refusedAt  instant
+	proposal   *chain.SignedMessage
+	proposedAt instant
+	proposer   proposerState
 	// anyQuorumAt and closingQuorumAt start the timeouts of lines 34 and 47.
-	anyQuorumAt, closingQuorumAt instant
-	hasExpiredTimeout, isBurned  bool
+	anyQuorumAt, closingQuorumAt         instant
+	hasExpiredTimeout, isBurned, hasBody bool
 }
 
 // NewMachine returns a machine that waits for StartHeight.
 func NewMachine(config Config) *Machine {
 	machine := &Machine{config: config, height: heightState{ownIndex: noValidator, lock: lock{round: noRound}}}
 	machine.reputation = reputation{}
+	machine.proposalTime = config.Timeouts.Propose
 	machine.roundTime = config.Timeouts.Propose
 	if config.PublicKey != nil {
 		machine.ownAddress = config.PublicKey.Address()
@@ -155,11 +157,14 @@ func (m *Machine) recordEvent(event Event) {
 		m.markBlockUnavailable(event)
 	case BlockStored:
 		m.markBlockStored(event)
+	case BodyAnnounced:
+		m.round.hasBody = m.round.hasBody || event.Height == m.height.number && m.round.number == 0
 	case RoleOverride:
 		m.roleOverride = event
 	case Congestion:
 		if event.Height == m.height.number {
 			m.height.presence.congested = event.Validators
+			m.height.presence.withholders = event.Withholders
 		}
 	case Timer:
 		m.timerSet = instant{}
@@ -187,6 +192,10 @@ type Status struct {
 	LockedBlock, ValidBlock, Proposal chain.BlockID
 	// Prevotes and Precommits list the validators whose votes in Round have been counted.
 	Prevotes, Precommits chain.Bitmap
+	// DueAt is when the block of Round is due, and NextDueAt when the next is if Proposal is decided.
+	DueAt, NextDueAt time.Duration
+	// YieldsProposal is set while the key's other node goes first.
+	YieldsProposal bool
 }
 
 // Status returns the machine's current state.
@@ -200,7 +209,12 @@ func (m *Machine) Status() Status {
 	}
 	if m.round.proposal != nil {
 		status.Proposal = m.round.proposal.Block
+		next := schedule{interval: m.height.schedule.interval}
+		next.follow(m.height.schedule, m.round.proposedAt)
+		status.NextDueAt = next.dueAt
 	}
+	status.DueAt = m.getDueTime()
+	status.YieldsProposal = m.getHedge() > 0
 	if votes := m.round.votes; votes != nil {
 		status.Prevotes, status.Precommits = votes.prevotes.voters.Clone(), votes.precommits.voters.Clone()
 	}

@@ -16,7 +16,8 @@ func (m *Machine) addProposal(proposal chain.SignedMessage) {
 		// A second proposal is ignored. If it wins a polka, its block is fetched by ID.
 		round.proposal = &proposal
 		block := height.blocks.get(proposal.Block)
-		block.proposedAt = instant{at: m.now, isSet: true}
+		round.proposedAt.setOnce(m.now)
+		block.proposedAt = round.proposedAt
 		if proposal.POLRound != noRound {
 			m.fetchBlock(proposal.Block)
 		}

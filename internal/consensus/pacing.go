@@ -5,7 +5,7 @@ import "time"
 const (
 	// The following blocks make up for a proposal that is up to maxLagIntervals late. A later one ends a halt, and
 	// leaves them only remainingLagPercent of an interval, so that no burst of blocks follows.
-	maxLagIntervals     = 4
+	maxLagIntervals     = 6
 	remainingLagPercent = 40
 )
 
@@ -15,6 +15,8 @@ type schedule struct {
 	dueAt    time.Duration
 	// lead is how much earlier dueAt may be than on another node, whose phase has been corrected differently.
 	lead time.Duration
+	// isInPhase is set if dueAt follows from an earlier proposal.
+	isInPhase bool
 }
 
 // follow puts the block one interval after the previous one was due. Counting from the arrival of
@@ -25,11 +27,16 @@ func (s *schedule) follow(previous schedule, proposedAt instant) {
 		lastDueAt := min(previous.dueAt, proposedAt.at)
 		if proposedAt.at-lastDueAt > maxLagIntervals*s.interval {
 			lastDueAt = proposedAt.at - s.interval*remainingLagPercent/100
+		} else if !previous.isInPhase {
+			lastDueAt = proposedAt.at
 		}
+		s.isInPhase = true
 		s.dueAt = lastDueAt + s.interval
 		s.lead = proposedAt.at + s.interval - s.dueAt
 	}
 }
+
+func (m *Machine) getDueTime() time.Duration { return max(m.round.startedAt, m.height.schedule.dueAt) }
 
 // getLatePrecommitDeadline returns the time until which a proposer waits for the rest of the previous
 // commit. The long window applies only to regular signers, so one that is often late cannot slow the chain.
@@ -43,6 +50,9 @@ func (m *Machine) getLatePrecommitDeadline() time.Duration {
 	default:
 		// This node may be the one that is cut off. A standby that has the whole commit must propose first.
 		timeouts, schedule := m.config.Timeouts, m.height.schedule
-		return max(previous.decidedAt+timeouts.ExpectedPrecommit, schedule.dueAt+schedule.lead+2*timeouts.Hedge)
+		deadline := max(previous.decidedAt+timeouts.ExpectedPrecommit, schedule.dueAt+schedule.lead+2*timeouts.Hedge)
+		// Beyond a lag that the following blocks can make up, signers that are always late would set the pace.
+		affordable := schedule.dueAt + (maxLagIntervals-1)*max(schedule.interval, time.Second)
+		return min(deadline, max(affordable, previous.decidedAt+timeouts.ExpectedPrecommit*2/3))
 	}
 }

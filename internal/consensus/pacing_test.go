@@ -13,6 +13,7 @@ import (
 func TestNetworkDelayDoesNotLengthenInterval(t *testing.T) {
 	const delay = 150 * time.Millisecond
 	node := newTestNode(t, noValidator)
+	node.machine.height.schedule.isInPhase = true
 	for range 20 {
 		node.advanceClock(node.machine.height.schedule.dueAt + delay - node.now)
 		node.commitHeight(0, 1, 2, 3)
@@ -130,4 +131,11 @@ func TestPrimaryWithIncompleteCommitProposesAfterStandby(t *testing.T) {
 	requireNoEffect[BuildBlock](node)
 	node.advanceClock(timeouts.Hedge)
 	takeEffect[BuildBlock](node)
+}
+
+func TestNewNodeTakesItsPhaseFromTheFirstProposal(t *testing.T) {
+	node := newTestNode(t, noValidator)
+	node.advanceClock(2500 * time.Millisecond)
+	node.commitHeight(0, 1, 2, 3)
+	require.Equal(t, 3500*time.Millisecond, node.machine.height.schedule.dueAt)
 }

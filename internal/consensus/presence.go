@@ -24,8 +24,8 @@ type presence struct {
 	// history holds recorded and its predecessors, the latest last.
 	history []chain.Bitmap
 	// reachable is the network layer's hint, or nil.
-	reachable chain.Bitmap
-	congested chain.Bitmap
+	reachable              chain.Bitmap
+	congested, withholders chain.Bitmap
 }
 
 // setReachable ignores a hint without a quorum: this node may be the one that is cut off.
@@ -44,7 +44,7 @@ func (m *Machine) inheritPresence(event StartHeight) presence {
 		return presence{}
 	}
 	inherited := presence{
-		lastVoters: finished.presence.voters, reachable: finished.presence.reachable, congested: finished.presence.congested,
+		lastVoters: finished.presence.voters, reachable: finished.presence.reachable,
 	}
 	if event.RecordedCommit != nil && m.previous != nil && m.previous.validators.Hash() == event.Validators.Hash() {
 		history := finished.presence.history

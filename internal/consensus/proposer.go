@@ -25,7 +25,7 @@ func (m *Machine) propose() {
 	if round.proposer.hasStarted || round.proposal != nil || !m.isProposer() || !round.votes.canReachPolka() {
 		return
 	}
-	readyAt := max(round.startedAt, height.schedule.dueAt, m.getLatePrecommitDeadline()) + m.getHedge()
+	readyAt := max(m.getDueTime(), m.getLatePrecommitDeadline()) + m.getHedge()
 	if !m.hasReached(readyAt) {
 		return
 	}

@@ -39,6 +39,6 @@ func (m *Machine) getProposerAddress(round int32) chain.Address {
 // isProposerDistrusted takes the index of the current round's proposer.
 func (m *Machine) isProposerDistrusted(proposer int) bool {
 	hasFailed := m.reputation[m.height.validators.At(proposer).Address] >= maxFailedTurns
-	return m.round.number < maxDistrustRounds &&
-		(m.height.presence.congested.Has(proposer) || hasFailed && !isProbationHeight(m.height.number))
+	isUnusable := m.height.presence.congested.Has(proposer) || m.height.presence.withholders.Has(proposer)
+	return m.round.number < maxDistrustRounds && (isUnusable || hasFailed && !isProbationHeight(m.height.number))
 }

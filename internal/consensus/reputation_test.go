@@ -32,6 +32,7 @@ func (n *testNode) commitWhenDue() {
 func TestKeepPaceWhileProposerVotesButWithholdsItsBlocks(t *testing.T) {
 	const withholder, heightCount = 0, 100
 	node := newTestNode(t, nonProposer)
+	node.machine.height.schedule.isInPhase = true
 	var waitedTurnCount, skippedTurnCount int
 	for height := range heightCount {
 		if node.machine.height.validators.ProposerAt(0) == withholder {
@@ -72,4 +73,23 @@ func TestVotePastCongestedProposer(t *testing.T) {
 	node := newTestNode(t, nonProposer)
 	node.handle(Congestion{Height: 1, Validators: chain.Bitmap{0b0001}})
 	node.takeRequest(0, chain.StepPrevote, nilBlock)
+}
+
+func TestWaitForAProposalByWhatIsKnownOfItsProposer(t *testing.T) {
+	const heightCount = 20
+	var withholders chain.Bitmap
+	withholders.Set(0)
+	for expected, event := range map[time.Duration]Event{
+		0:                          Congestion{Height: heightCount + 1, Withholders: withholders},
+		2 * timeouts.Hedge:         Timer{},
+		timeouts.ExpectedPrecommit: BodyAnnounced{Height: heightCount + 1},
+	} {
+		node := newTestNode(t, nonProposer)
+		for range heightCount {
+			node.commitWhenDue()
+		}
+		node.advanceClock(node.machine.height.schedule.dueAt - node.now)
+		node.handle(event)
+		require.Equal(t, expected, node.measureWithheldTurn())
+	}
 }

@@ -81,8 +81,9 @@ func (m *Machine) choosePrevote() (chain.BlockID, bool) {
 		// The polka is complete without this vote, which only opens the precommit step.
 		return m.filterByLock(id), true
 	}
-	deadline := max(round.startedAt, m.height.schedule.dueAt) + m.getProposeTimeout()
+	deadline := m.getDueTime() + m.getSilenceTimeout()
 	if proposal := round.proposal; proposal != nil {
+		deadline = m.getDueTime() + m.getProposeTimeout()
 		block := m.height.blocks.get(proposal.Block)
 		awaitsPolka := proposal.POLRound > block.getPolkaRound()
 		switch {

@@ -7,6 +7,8 @@ const (
 	maxTimeoutSteps = 4
 	// shortTimeoutSteps rounds of a height may expire on the short propose timeout.
 	shortTimeoutSteps = 3
+	// A round that ends without any proposal points to its proposer more than to a slow network.
+	silentRoundsPerStep = 3
 )
 
 // Timeouts are the machine's delays. None of them affects safety.
@@ -42,7 +44,7 @@ func DefaultTimeouts() Timeouts {
 		ClosedSlot:        time.Second,
 		Unanswered:        5 * time.Second,
 		LatePrecommit:     300 * time.Millisecond,
-		ExpectedPrecommit: time.Second,
+		ExpectedPrecommit: 1500 * time.Millisecond,
 	}
 }
 
@@ -92,13 +94,36 @@ func (m *Machine) getProposeTimeout() time.Duration {
 	return m.scaleTimeout(timeouts.Propose)
 }
 
-// recordRoundTime follows an increase faster than a decrease.
+// getSilenceTimeout is the wait for the proposal alone, which is a single packet.
+func (m *Machine) getSilenceTimeout() time.Duration {
+	timeouts := m.config.Timeouts
+	switch {
+	case m.height.timeoutSteps >= shortTimeoutSteps:
+		return m.getProposeTimeout()
+	case m.round.hasBody: // The proposer is probably waiting for a late precommit.
+		return max(m.getProposeTimeout(), timeouts.ExpectedPrecommit)
+	}
+	return min(m.getProposeTimeout(), timeouts.Hedge+max(timeouts.Hedge, 2*m.proposalTime))
+}
+
+// recordRoundTime ignores the delay of a proposal that followed its body, since it has a timeout of its own.
 func (m *Machine) recordRoundTime() {
-	sample := min(m.now-max(m.round.startedAt, m.height.schedule.dueAt), 2*m.config.Timeouts.Propose)
-	if sample > m.roundTime {
-		m.roundTime += (sample - m.roundTime) / 2
+	if !m.round.proposedAt.isSet {
+		return
+	}
+	limit, proposedAt := 2*m.config.Timeouts.Propose, m.round.proposedAt.at
+	updateAverage(&m.roundTime, min(m.now-proposedAt, limit))
+	if !m.round.hasBody {
+		updateAverage(&m.proposalTime, min(proposedAt-m.getDueTime(), limit))
+	}
+}
+
+// updateAverage follows an increase faster than a decrease.
+func updateAverage(average *time.Duration, sample time.Duration) {
+	if sample > *average {
+		*average += (sample - *average) / 2
 	} else {
-		m.roundTime += (sample - m.roundTime) / 4
+		*average += (sample - *average) / 4
 	}
 }
 

@@ -93,7 +93,11 @@ func (m *Machine) advanceRound() {
 	if m.round.hasExpiredTimeout && m.round.votes.hasNilPolka() {
 		m.reputation.recordFailure(m.getProposerAddress(m.round.number))
 	}
-	if m.round.hasExpiredTimeout {
+	isSilent := m.round.hasExpiredTimeout && m.round.proposal == nil
+	if isSilent {
+		m.height.silentRoundCount++
+	}
+	if m.round.hasExpiredTimeout && (!isSilent || m.height.silentRoundCount%silentRoundsPerStep == 0) {
 		m.height.timeoutSteps = min(m.height.timeoutSteps+1, maxTimeoutSteps)
 	}
 	m.enterRound(m.round.number+1, m.round.votes.buildCertificate(chain.StepPrecommit), nil)

@@ -14,12 +14,16 @@ import (
 const (
 	// maxResendCount attempts with further aggregators follow the first. Inventories do the rest.
 	maxResendCount = 3
-	// An aggregator batches votes for forwardDelay, or for lateForwardDelay if no quorum depends on them.
-	forwardDelay     = 15 * time.Millisecond
-	lateForwardDelay = 40 * time.Millisecond
 	// maxUnconfirmedGroups bounds the votes that are being resent. A sentry resends those of all its validators.
 	maxUnconfirmedGroups = 512
 )
+
+// forwardDelays is how long an aggregator batches votes. Each batch wakes every relay.
+var forwardDelays = [...]time.Duration{
+	votestore.UrgencyEarly:    150 * time.Millisecond,
+	votestore.UrgencyLate:     40 * time.Millisecond,
+	votestore.UrgencyDecisive: 10 * time.Millisecond,
+}
 
 type aggregation struct {
 	unconfirmed []*ownVotes
@@ -112,26 +116,27 @@ func (g *Gossip) confirmOwnVotes() {
 func (g *Gossip) resendOwnVotes() {
 	g.confirmOwnVotes()
 	now := g.now()
-	var aggregators []p2p.ID
+	var sources []p2p.ID
 	for _, own := range g.unconfirmed {
 		if own.resendAt <= now {
 			own.attemptCount++
 			own.resendAt = now + g.getRepairDelay()
-			aggregators = g.router.listAggregators(g.current.Validators.Len(), own.group.Position, own.attemptCount)
+			aggregators := g.router.listAggregators(g.current.Validators.Len(), own.group.Position, own.attemptCount)
 			g.sendOwnVotes(own.group, aggregators)
+			sources = aggregators
+			if own.attemptCount == 1 { // The few aggregators cannot answer a whole network.
+				sources = selectConsecutive(g.router.listUpstreamRelays(), 1, 1)
+			}
 		}
 	}
-	g.sendInventory(aggregators, 1)
+	g.sendInventory(sources, 1)
 	g.confirmOwnVotes()
 }
 
 func (g *Gossip) scheduleForwarding(state *heightState) {
-	hasAny, hasEarly := state.HasUnforwardedVotes()
-	delay := lateForwardDelay
-	if hasEarly {
-		delay = max(forwardDelay, g.stepTime/12)
-	}
-	if hasAny && (g.forwardAt == 0 || g.now()+delay < g.forwardAt) {
+	urgency := state.GetUrgency(int64(g.router.countAggregators(state.Validators.Len())/2 - 1))
+	delay := forwardDelays[urgency]
+	if urgency != votestore.UrgencyNone && (g.forwardAt == 0 || g.now()+delay < g.forwardAt) {
 		g.forwardAt = g.now() + delay
 		g.forwardTimer.Reset(delay)
 	}

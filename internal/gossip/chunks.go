@@ -3,6 +3,7 @@ package gossip
 import (
 	"encoding/binary"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
@@ -47,9 +48,9 @@ type chunkTarget struct {
 // newMessage requires the mutex. It holds only verified fields, or the next node would blame this one for the rest.
 func (t chunkTarget) newMessage(chunk blockfetch.Chunk, hop gossippb.Hop) *gossippb.Chunk {
 	message := newChunkMessage(t.assembly.Header, chunk, hop)
-	if t.assembly.Origin != nil {
+	message.Origin = t.assembly.Origin
+	if message.Origin != nil && !blockfetch.IsBodyID(t.block.ID) {
 		message.Proposal = t.assembly.Proposal.ToProto()
-		message.Origin = t.assembly.Origin
 	} else {
 		message.Height = t.state.Height
 		message.Id = t.block.ID.ToProto()
@@ -79,24 +80,26 @@ func (g *Gossip) sendChunk(kind MessageKind, message *gossippb.Chunk, recipients
 // sendToSubscribers passes a chunk to every peer that has asked for it.
 func (g *Gossip) sendToSubscribers(kind MessageKind, target chunkTarget, chunk blockfetch.Chunk, isRoot bool) {
 	height, hop := target.state.Height, gossippb.Hop_HOP_FORWARDED
+	var recipients []p2p.ID
 	if isRoot {
 		hop = gossippb.Hop_HOP_FROM_ROOT
+		recipients = g.grid.listSubscribers(g.now(), g.state.Load(), getColumn(height, chunk.Index))
 	}
 	target.assembly.Forwarded.Set(chunk.Index)
-	if recipients := g.listChunkRecipients(height, chunk.Index, isRoot); len(recipients) > 0 {
+	if recipients = slices.AppendSeq(recipients, maps.Keys(g.guardedPeers)); len(recipients) > 0 {
 		origin := p2p.ID(target.assembly.Origin)
 		g.sendChunk(kind, target.newMessage(chunk, hop), excludeID(recipients, origin)...)
 	}
-	if g.isForChildren(height, chunk.Index) {
+	if g.grid.isForChildren(height, chunk.Index) {
 		if payload := g.encodeChunk(kind, target.newMessage(chunk, gossippb.Hop_HOP_FORWARDED)); payload != nil {
-			g.queueForChildren(payload, target.assembly.CountChunks())
+			g.queueForChildren(payload, target, chunk.Index)
 		}
 	}
 }
 
 // distributeChunks is the first hop: each chunk goes to one root.
 func (g *Gossip) distributeChunks(target chunkTarget, chunks []blockfetch.Chunk) {
-	if roots := g.selectRoots(len(chunks)); len(roots) > 0 {
+	if roots := g.selectRoots(target.state, len(chunks)); len(roots) > 0 {
 		for index, chunk := range chunks {
 			g.sendChunk(KindOwnBlock, target.newMessage(chunk, gossippb.Hop_HOP_TO_ROOT), roots[index])
 		}
@@ -127,10 +130,14 @@ func (g *Gossip) handleChunk(peer *peerState, payload []byte) error {
 	chunk := blockfetch.Chunk{Index: int(message.Index), Data: message.Data, Proof: message.Proof}
 	var isUseful, isDecodable bool
 	g.runLocked(func() {
-		g.observeChunk(peer, target.state.Height, message.Hop, !target.assembly.Seen.Has(chunk.Index))
+		g.grid.observeChunk(peer, target.state.Height, message.Hop, !target.assembly.Seen.Has(chunk.Index))
+		if message.Hop == gossippb.Hop_HOP_FROM_ROOT && g.peers[peer.ID] == peer {
+			g.detector.observeMessage(peer.ID, g.current.Height-target.state.Height, g.now())
+		}
+		g.congestion.recordChunk(g.now(), len(payload))
 		target.assembly.Seen.Set(chunk.Index)
 		isUseful = target.block.NeedsChunk(target.assembly, chunk.Index) || message.Hop == gossippb.Hop_HOP_TO_ROOT ||
-			len(g.guardedPeers) > 0 || g.isForChildren(target.state.Height, chunk.Index)
+			len(g.guardedPeers) > 0 || g.grid.isForChildren(target.state.Height, chunk.Index)
 	})
 	if !isUseful {
 		return nil
@@ -140,7 +147,11 @@ func (g *Gossip) handleChunk(peer *peerState, payload []byte) error {
 	}
 	g.runLocked(func() {
 		g.forwardChunk(peer, target, chunk, message.Hop)
+		needsTimer := g.current.GetNextRequestTime() == 0
 		isDecodable = target.block.AddChunk(target.assembly, chunk, g.now(), g.getFetchDelay())
+		if needsTimer {
+			g.scheduleFetch()
+		}
 	})
 	if isDecodable {
 		g.decodeBlock(target)
@@ -158,23 +169,26 @@ func (g *Gossip) locateChunk(peer *peerState, message *gossippb.Chunk) (target c
 	if message.Proposal != nil {
 		target.state, proposal, err = g.receiveProposal(message.Proposal)
 	} else {
-		proposal.Height = message.Height
 		proposal.Block, err = chain.BlockIDFromProto(message.Id)
+		proposal = newBodyAnnouncement(message.Height, proposal.Block)
+	}
+	isBody := blockfetch.IsBodyID(proposal.Block)
+	if err == nil && isBody && (message.Proposal != nil || proposal.Block != header.GetBodyID()) {
+		err = fmt.Errorf("chunk with root %v is no part of the body %v", header.Root, proposal.Block)
 	}
 	if err != nil {
-		return target, err
+		return chunkTarget{}, err
 	}
 	hasProposal, needsVerification := target.state != nil, false
 	g.runLocked(func() {
-		target.state = g.getHeight(proposal.Height)
-		switch {
-		case target.state == nil:
-		case hasProposal:
-			target.block = target.state.TrackBlock(proposal.Block)
+		if target.state = g.getHeight(proposal.Height); target.state == nil {
+			return
+		}
+		target.block = target.state.FindBlock(proposal.Block)
+		if hasProposal || isBody && message.Origin != nil && target.state.admitsBody(proposal.Block) {
 			target.assembly = target.block.FindAssembly(header)
 			needsVerification = !target.assembly.IsSignedFor(proposal.Round)
-		case target.state.FindBlock(proposal.Block) != nil:
-			target.block = target.state.FindBlock(proposal.Block)
+		} else if target.block != nil {
 			target.assembly = target.block.AddUnsignedHeader(header, peer.ID)
 		}
 	})
@@ -182,7 +196,11 @@ func (g *Gossip) locateChunk(peer *peerState, message *gossippb.Chunk) (target c
 		if err := g.verifyOrigin(target.state, proposal.Message, header, message.Origin); err != nil {
 			return chunkTarget{}, err
 		}
-		g.runLocked(func() { target.assembly = target.block.AddSignedHeader(header, proposal, message.Origin) })
+		g.runLocked(func() {
+			target.block = target.state.trackSignedBlock(proposal.Block)
+			target.assembly = target.block.AddSignedHeader(header, proposal, message.Origin)
+			g.announceBody(target.state)
+		})
 	}
 	return target, nil
 }
@@ -196,7 +214,7 @@ func (g *Gossip) forwardChunk(peer *peerState, target chunkTarget, chunk blockfe
 	proposer := target.state.GetProposer(assembly.Proposal.Round).Address
 	isRoot := hop == gossippb.Hop_HOP_TO_ROOT && !assembly.Rooted.Has(chunk.Index) &&
 		slices.Contains(g.host.GetValidatorPeers(proposer), peer.ID)
-	if roots := g.selectSentryRoots(peer, assembly, isRoot); roots != nil {
+	if roots := g.selectSentryRoots(peer, target, isRoot); roots != nil {
 		assembly.Rooted.Set(chunk.Index)
 		g.sendChunk(KindForwardedBlock, target.newMessage(chunk, hop), roots[chunk.Index])
 		isRoot = false
@@ -212,19 +230,37 @@ func (g *Gossip) forwardChunk(peer *peerState, target chunkTarget, chunk blockfe
 }
 
 // selectSentryRoots returns the root of each chunk if this node is the sentry of its proposer, and otherwise nil.
-func (g *Gossip) selectSentryRoots(peer *peerState, assembly *blockfetch.Assembly, isFromProposer bool) []p2p.ID {
+func (g *Gossip) selectSentryRoots(peer *peerState, target chunkTarget, isFromProposer bool) []p2p.ID {
+	assembly := target.assembly
 	if !isFromProposer || !peer.IsGuarded {
 		return nil
 	}
 	if assembly.Rooted.Count() == 0 || len(peer.roots) != assembly.CountChunks() {
-		peer.roots = g.selectRoots(assembly.CountChunks())
+		peer.roots = g.selectRoots(target.state, assembly.CountChunks())
 	}
 	return peer.roots
 }
 
 func (g *Gossip) decodeBlock(target chunkTarget) {
-	encoded, err := target.assembly.Decode()
-	if err != nil || !matchesParts(target.block.ID, encoded) {
+	decoded := target.assembly.Decode()
+	if head := blockfetch.DecodeHead(decoded); head != nil && !blockfetch.IsBodyID(target.block.ID) {
+		g.runLocked(func() {
+			target.state.AddHead(target.block, target.assembly, head, g.now(), g.getFetchDelay())
+			g.scheduleFetch()
+		})
+	} else {
+		g.finishBlock(target, decoded)
+	}
+	var joins []blockfetch.Join
+	g.runLocked(func() { joins = target.state.TakeJoins() })
+	for _, join := range joins {
+		g.finishBlock(chunkTarget{target.state, join.Block, join.Assembly}, slices.Concat(join.Head, join.Body))
+	}
+}
+
+// finishBlock does not check a body, since the ID of its block covers it.
+func (g *Gossip) finishBlock(target chunkTarget, encoded []byte) {
+	if !blockfetch.IsBodyID(target.block.ID) && !matchesParts(target.block.ID, encoded) {
 		g.Logger.Warn("chunks are not the encoding of their block", "height", target.state.Height, "block", target.block.ID)
 		encoded = nil
 	}
@@ -242,7 +278,7 @@ func (g *Gossip) decodeBlock(target chunkTarget) {
 
 func (g *Gossip) deliverBlock(state *heightState, block *blockfetch.Block) {
 	switch encoded := block.Encoded; {
-	case state != g.current:
+	case state != g.current || blockfetch.IsBodyID(block.ID):
 	case encoded != nil:
 		g.events.push(func() { g.Handler.OnBlock(state.Height, block.ID, encoded) })
 	case block.HasInvalidProposal() && g.OnBadBlock != nil:

@@ -8,7 +8,6 @@ import (
 
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/gossip/blockfetch"
-	"github.com/haltsafe/haltsafe/internal/p2p"
 )
 
 const (
@@ -19,14 +18,42 @@ const (
 	// A node is congested when lateBlockCount of the last three blocks were late, until historyLength were not.
 	lateBlockCount = 2
 	historyLength  = 6
+	// The downlink's rate is the highest over any rateWindow of a height. It is saturated if a block takes
+	// saturatedIntervalPercent of the interval at that rate.
+	rateWindow               = 100 * time.Millisecond
+	saturatedIntervalPercent = 30
 )
 
-// congestionDetector finds that this node is slower than the quorum, whatever the reason. A network that is slow as a
-// whole marks nobody, so shedding work never spreads. It has no clock or lock.
+// congestionDetector finds that this node's link or processor makes it slower than the quorum. A network that is slow as a whole
+// marks nobody, and neither does the failure of peers, so shedding work never spreads. It has no clock or lock.
 type congestionDetector struct {
 	// lateBlocks has a bit per block, the latest lowest.
 	lateBlocks  uint8
 	isCongested bool
+	// These describe the chunks that have arrived during the current height.
+	windowStart                        time.Duration
+	windowBytes, peakBytes, totalBytes int
+}
+
+func (d *congestionDetector) recordChunk(now time.Duration, byteCount int) {
+	if now-d.windowStart >= rateWindow {
+		d.windowStart = now
+		d.windowBytes = 0
+	}
+	d.windowBytes += byteCount
+	d.totalBytes += byteCount
+	d.peakBytes = max(d.peakBytes, d.windowBytes)
+}
+
+// isSaturated requires half of the block to have arrived, since a link that gets little proves nothing.
+func (d *congestionDetector) isSaturated(blockBytes int, interval time.Duration) bool {
+	return 2*d.totalBytes >= blockBytes &&
+		rateWindow*time.Duration(blockBytes)/time.Duration(max(1, d.peakBytes)) > interval*saturatedIntervalPercent/100
+}
+
+func (d *congestionDetector) startHeight() {
+	d.peakBytes = 0
+	d.totalBytes = 0
 }
 
 func (d *congestionDetector) recordBlock(isLate bool) {
@@ -59,22 +86,32 @@ func (g *Gossip) judgeBlock(id chain.BlockID) int {
 		return 0
 	}
 	block := g.previous.FindBlock(id)
-	if block.FirstChunkAt == 0 {
+	firstChunkAt := g.previous.GetFirstChunkTime(block)
+	if firstChunkAt == 0 {
 		return len(block.Encoded)
 	}
 	completedAt := block.CompletedAt
 	if completedAt == 0 { // Catch-up has overtaken the chunks.
 		completedAt = g.now()
 	}
-	duration := completedAt - block.FirstChunkAt
+	duration := completedAt - firstChunkAt
 	isLate := completedAt > g.previous.decidedAt-duration/6 && duration > g.params.BlockInterval()*2/5
-	g.recordBlockArrival(isLate)
-	if assembly := block.GetServableAssembly(); assembly != nil {
-		g.judgeParents(g.previous.Height, assembly.CountChunks())
+	isLate = isLate && g.congestion.isSaturated(len(block.Encoded), g.params.BlockInterval())
+	// A node that got every chunk unasked, and is still a height behind, is short of CPU.
+	isOvertaken := !g.previous.hasRequestedChunks && g.current.IsDecided() && g.now()-firstChunkAt > 3*g.params.BlockInterval()/2
+	g.recordBlockArrival(isLate || isOvertaken)
+	if g.previous.IsDecided() {
+		g.grid.judgeUpstreamRelays(g.now(), g.previous.GetCommit())
 	}
+	g.grid.adjustRedundancy(g.previous.hasRequestedChunks)
+	chunkCount := blockfetch.Header{BlockBytes: len(block.Encoded)}.CountChunks()
+	g.grid.judgeParents(g.now(), g.previous.Height, chunkCount)
+	proposers := g.selectProposers(g.previous.Validators, g.previous.GetRound(), 1)
+	proposers = append(proposers, g.selectProposers(g.current.Validators, 0, commitCollectorCount)...)
+	g.grid.judgeRoots(g.previous.Height, chunkCount, proposers)
 	g.Logger.Debug("block arrived", "height", g.previous.Height, "bytes", len(block.Encoded),
-		"complete", completedAt-block.FirstChunkAt, "decided", g.previous.decidedAt-block.FirstChunkAt,
-		"executed", g.now()-block.FirstChunkAt, "uplink_rate", int(g.host.GetUplinkRate()), "children", len(g.children))
+		"complete", completedAt-firstChunkAt, "decided", g.previous.decidedAt-firstChunkAt,
+		"executed", g.now()-firstChunkAt, "uplink_rate", int(g.host.GetUplinkRate()), "children", len(g.grid.children))
 	return len(block.Encoded)
 }
 
@@ -89,8 +126,9 @@ func (g *Gossip) recordBlockArrival(isLate bool) {
 // lacksPolkaBlock reports whether a quorum holds a block that has been arriving here for over half a block interval.
 func (g *Gossip) lacksPolkaBlock() bool {
 	return slices.ContainsFunc(g.current.ListBlocks(), func(block *blockfetch.Block) bool {
-		return block.Encoded == nil && block.FirstChunkAt != 0 && g.now()-block.FirstChunkAt > g.params.BlockInterval()/2 &&
-			g.current.HasQuorumFor(block.ID)
+		firstChunkAt := g.current.GetFirstChunkTime(block)
+		return block.Encoded == nil && firstChunkAt != 0 && g.now()-firstChunkAt > g.params.BlockInterval()/2 &&
+			g.current.HasQuorumFor(block.ID) && g.congestion.isSaturated(block.GetSize(), g.params.BlockInterval())
 	})
 }
 
@@ -161,33 +199,23 @@ func (g *Gossip) reportCongestion() {
 	g.updatePreference()
 }
 
-// updateCongestedValidators lists the validators whose nodes are all congested. A node that is no relay knows all
-// nodes only of the relays' validators. If the chain needs any of them, it lists none.
-func (g *Gossip) updateCongestedValidators() {
-	var congested chain.Bitmap
-	validators := g.current.Validators
-	isHealthy := func(id p2p.ID) bool { return g.peers[id] == nil || !g.peers[id].received.isCongested }
-	for id, peer := range g.peers {
-		if !peer.received.isCongested || !g.router.isRelay() && !g.host.IsRelay(id) ||
-			peer.Validator == g.host.GetValidator() || slices.ContainsFunc(g.host.GetValidatorPeers(peer.Validator), isHealthy) {
-			continue
-		}
-		if index, isMember := validators.IndexOf(peer.Validator); isMember && !peer.received.hasHealthySibling {
-			congested.Set(index)
-		}
+func (g *Gossip) updateFaultyValidators() {
+	state := g.current
+	congested := g.grid.listFaultyValidators(state.Validators, func(peer *peerState) bool {
+		return peer.received.isCongested && !peer.received.hasHealthySibling
+	})
+	withholders := g.grid.listFaultyValidators(state.Validators, func(peer *peerState) bool { return peer.withheldBlockCount >= withholdingTurns })
+	isChanged := !bytes.Equal(congested, state.congested) || !bytes.Equal(withholders, state.withholders)
+	if isChanged && g.OnCongestedValidators != nil {
+		g.events.push(func() { g.OnCongestedValidators(state.Height, congested, withholders) })
 	}
-	if !validators.HasQuorum(validators.TotalPower() - validators.SumPower(congested)) {
-		congested = nil
-	}
-	if height := g.current.Height; !bytes.Equal(congested, g.current.congested) && g.OnCongestedValidators != nil {
-		g.events.push(func() { g.OnCongestedValidators(height, congested) })
-	}
-	g.current.congested = congested
+	state.congested = congested
+	state.withholders = withholders
 }
 
-func (g *Gossip) isValidatorCongested(validator chain.Address) bool {
+func (g *Gossip) isProposerSkipped(validator chain.Address) bool {
 	index, isMember := g.current.Validators.IndexOf(validator)
-	return isMember && g.current.congested.Has(index)
+	return isMember && (g.current.congested.Has(index) || g.current.withholders.Has(index))
 }
 
 func (g *Gossip) updatePreference() {

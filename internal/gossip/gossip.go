@@ -36,6 +36,8 @@ const (
 	statementChannel p2p.Channel = 5
 
 	maxEnvelopeBytes = 4 << 20
+	// maxChunkQueueDelay keeps the chunks of past heights from flooding a link that has just healed.
+	maxChunkQueueDelay = 3 * time.Second
 )
 
 // Handler receives what the network delivers. Except for LoadBlock, its methods are called in order
@@ -67,10 +69,13 @@ type Options struct {
 	OnStatements func([]Statement)
 	// OnRecoveryFrom delivers a payload of SendRecovery. origin has endorsed the node that sent it, or is zero.
 	OnRecoveryFrom func(origin chain.Address, payload []byte)
+	// OnBody reports that the proposer of the current height has started to send a body.
+	OnBody func(height int64)
 	// OnBadBlock reports that the data which the proposer has sent is not the block id.
 	OnBadBlock func(height int64, id chain.BlockID)
-	// OnCongestedValidators reports the validators of height that are slower than the quorum.
-	OnCongestedValidators func(height int64, validators chain.Bitmap)
+	// OnCongestedValidators reports the validators of height that are slower than the quorum, and those that forward no
+	// blocks.
+	OnCongestedValidators func(height int64, congested, withholders chain.Bitmap)
 	// OnPreference reports a change of the node that should propose for this validator.
 	OnPreference func(Preference)
 	Hooks        Hooks
@@ -118,14 +123,12 @@ type Gossip struct {
 	params                  chain.Params
 	peers                   map[p2p.ID]*peerState
 	// guardedPeers are the peers whose sentry this node is.
-	guardedPeers   map[p2p.ID]chain.Address
-	detector       *failureDetector
-	heartbeatCount uint64
-	sizeWindow     sizeWindow
-	// children get this node's column. rootChunkCount counts the chunks that came from roots.
-	children                   []p2p.ID
+	guardedPeers               map[p2p.ID]chain.Address
+	detector                   *failureDetector
+	heartbeatCount             uint64
+	sizeWindow                 sizeWindow
+	grid                       grid
 	childBatch                 [][]byte
-	rootChunkCount             uint64
 	congestion                 congestionDetector
 	siblings                   siblings
 	serveLimiter, probeLimiter *rate.Limiter
@@ -139,11 +142,15 @@ type Gossip struct {
 type heightState struct {
 	*votestore.Store
 	blockfetch.Fetcher
-	congested chain.Bitmap
+	congested, withholders chain.Bitmap
 	// decidedAt is zero until a commit is verified.
-	decidedAt time.Duration
+	decidedAt                              time.Duration
+	hasRequestedCommit, hasRequestedChunks bool
 	// ownPrecommit is this node's latest for a block, or nil.
 	ownPrecommit *chain.VoteGroup
+	// bodyIDs lists the bodies that the proposer of round 0 has sent ahead, including ownBodyID.
+	bodyIDs   []chain.BlockID
+	ownBodyID chain.BlockID
 }
 
 // peerState is what this node knows of a connected peer.
@@ -181,7 +188,7 @@ func New(host *p2p.Host, options Options) *Gossip {
 	}, gossip.handleEnvelope)
 	register(chunkChannel, p2p.Limits{
 		Name: "shards", Priority: p2p.PriorityNormal, MaxMessageBytes: maxChunkMessageBytes,
-		MaxQueueBytes: blockfetch.MaxChunkCount * maxChunkMessageBytes,
+		MaxQueueBytes: blockfetch.MaxChunkCount * maxChunkMessageBytes, MaxQueueDelay: maxChunkQueueDelay,
 	}, gossip.handleChunk)
 	register(routingChannel, p2p.Limits{
 		Name: "routed", Priority: p2p.PriorityNormal, MaxMessageBytes: MaxRoutedPayloadBytes + 512, MaxQueueBytes: 4 << 20,
@@ -204,6 +211,7 @@ func newGossip(host *p2p.Host, options Options) *Gossip {
 		sizeWindow: sizeWindow{limit: chain.MaxBlockBytesLimit},
 		repair:     repair{answerLimiter: rate.NewLimiter(repairBytesPerSecond, repairBurstBytes)},
 	}
+	g.grid = grid{host: host, router: g.router, peers: g.peers}
 	g.serveLimiter = rate.NewLimiter(servedBytesPerSecond, servedBurstBytes)
 	g.probeLimiter = rate.NewLimiter(rate.Every(minProbeInterval), 1)
 	g.RegisterTopic(siblingTopic, g.receiveSiblingReport)
@@ -264,14 +272,14 @@ func (g *Gossip) handlePeerChange(peer p2p.Peer, connected bool) {
 		delete(g.peers, peer.ID)
 		delete(g.guardedPeers, peer.ID)
 		g.detector.removePeer(peer.ID)
-		g.children = excludeID(g.children, peer.ID)
+		g.grid.children = excludeID(g.grid.children, peer.ID)
 		if g.current != nil && slices.Contains(g.router.listUpstreamRelays(), peer.ID) {
 			g.subscribeTo(g.updateUpstreamRelays())
 		}
 		return
 	}
 	g.peers[peer.ID] = newPeerState(peer)
-	g.peers[peer.ID].lastRootChunk = g.rootChunkCount
+	g.peers[peer.ID].lastRootChunk = g.grid.rootChunkCount
 	if peer.IsGuarded {
 		g.guardedPeers[peer.ID] = peer.Validator
 	}
@@ -300,6 +308,7 @@ func (g *Gossip) SetState(state *chain.State, lastCommit *chain.VoteGroup) {
 	g.next = g.getOrCreateHeight(state.Height+2, state.NextValidators)
 	g.scheduleRepair()
 	g.sizeWindow.startHeight(g.now(), g.params.BlockInterval(), g.judgeBlock(state.LastBlockID))
+	g.congestion.startHeight()
 	g.updateRoutes()
 	if lastCommit != nil && g.previous != nil {
 		g.previous.AdoptCommit(lastCommit)
@@ -312,6 +321,7 @@ func (g *Gossip) SetState(state *chain.State, lastCommit *chain.VoteGroup) {
 	g.replayHeight(g.current)
 	g.updateReachability(true)
 	g.completeLastCommit()
+	g.requestMissedCommit()
 	if isFirst || g.isStalled() {
 		g.heartbeatTimer.Reset(0)
 	}
@@ -354,6 +364,7 @@ func (g *Gossip) getOrCreateHeight(height int64, validators *chain.ValidatorSet)
 
 // replayHeight delivers what arrived while state was the next height.
 func (g *Gossip) replayHeight(state *heightState) {
+	g.announceBody(state)
 	proposals, groups := state.ListMessages()
 	for _, proposal := range proposals {
 		g.deliverProposal(state, proposal)

@@ -2,8 +2,10 @@ package gossip
 
 import (
 	"math/bits"
+	"slices"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -105,9 +107,43 @@ func TestShedDutiesOfCongestedNodeToItsSibling(t *testing.T) {
 	}
 	require.Eventually(t, func() bool {
 		var roots []p2p.ID
-		nodes[1].runLocked(func() { roots = mergeRecipients(nodes[1].selectRoots(10)) })
+		nodes[1].runLocked(func() { roots = mergeRecipients(nodes[1].selectRoots(nodes[1].current, 10)) })
 		return preferences[0].Load() == PreferOtherNode && preferences[1].Load() == PreferThisNode &&
 			len(roots) == 1 && roots[0] == hosts[2].ID()
 	}, p2ptest.Timeout, heartbeatInterval/10)
 	require.EqualValues(t, congestedBlockBytes, nodes[0].GetBlockSizeLimit())
+}
+
+func TestFetchBodyThatWasLostBeforeItsProposal(t *testing.T) {
+	var isBodyLost atomic.Bool
+	hooks := map[int]Hooks{0: {DropMessage: func(kind MessageKind) bool { return kind == KindOwnBlock && isBodyLost.Load() }}}
+	network, hosts := newNetwork(t, 20, func(int, *p2p.Options) {}, hooks)
+	p2ptest.Start(t, hosts...)
+	network.waitForSubscriptions(0)
+	encoded, _, id := newTestBlock(200_000)
+	isBodyLost.Store(true)
+	network.nodes[0].PublishBody(1, encoded[1000:])
+	isBodyLost.Store(false)
+	network.nodes[0].PublishProposal(signProposal(network.Chain, network.State, id), network.nodes[0].SplitBlock(1, encoded))
+	network.waitForBlock(id, encoded, listRange(1, 20))
+}
+
+func TestOnlyABusySlowLinkIsSaturated(t *testing.T) {
+	const chunkBytes, chunkCount = 12_000, 50
+	for name, test := range map[string]struct {
+		gapsMs   []int
+		expected bool
+	}{
+		"10 Mbit/s":          {slices.Repeat([]int{10}, chunkCount), true},
+		"few chunks":         {slices.Repeat([]int{30}, chunkCount/3), false},
+		"burst after repair": {append(slices.Repeat([]int{30}, 20), slices.Repeat([]int{1}, 30)...), false},
+	} {
+		var detector congestionDetector
+		var now time.Duration
+		for _, gap := range test.gapsMs {
+			now += time.Duration(gap) * time.Millisecond
+			detector.recordChunk(now, chunkBytes)
+		}
+		require.Equal(t, test.expected, detector.isSaturated(chunkCount*chunkBytes, time.Second), name)
+	}
 }

@@ -47,13 +47,19 @@ func (g *Gossip) sendHeartbeats() {
 
 func (g *Gossip) updateUpstreamRelays() (added []p2p.ID) {
 	now, repairDelay := g.now(), g.getRepairDelay()
-	return g.router.updateUpstreamRelays(func(id p2p.ID) peerHealth {
+	added = g.router.updateUpstreamRelays(func(id p2p.ID) peerHealth {
 		health := g.detector.getHealth(id, now, repairDelay)
-		if peer := g.peers[id]; peer != nil && (peer.received.isCongested || g.isWithholding(peer)) {
+		if peer := g.peers[id]; peer != nil && (peer.received.isCongested || g.grid.isWithholding(now, peer)) {
 			return max(health, peerLagging)
 		}
 		return health
 	})
+	for _, id := range added {
+		if peer := g.peers[id]; peer != nil {
+			peer.bundleHeight = g.current.Height
+		}
+	}
+	return added
 }
 
 // probeRelays finds out which relays are alive. Those that were heard lately, or are being probed, need no heartbeat.

@@ -62,11 +62,6 @@ func (s sender) sendMessage(kind MessageKind, channel p2p.Channel, message marsh
 	}
 }
 
-// SplitBlock is the function SplitBlock, with Hooks.EditShards applied.
-func (g *Gossip) SplitBlock(encoded []byte) *Parts {
-	return splitBlock(encoded, g.Hooks.EditShards)
-}
-
 // ListPeers returns the connected peers.
 func (g *Gossip) ListPeers() []p2p.ID { return g.router.listPeers(func(p2p.Peer) bool { return true }) }
 

@@ -13,6 +13,7 @@ import (
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/chain/chainpb"
 	"github.com/haltsafe/haltsafe/internal/chain/chaintest"
+	"github.com/haltsafe/haltsafe/internal/gossip/blockfetch"
 	"github.com/haltsafe/haltsafe/internal/gossip/gossippb"
 	"github.com/haltsafe/haltsafe/internal/gossip/votestore"
 	"github.com/haltsafe/haltsafe/internal/p2p"
@@ -302,4 +303,54 @@ func TestAgreeOnAggregatorsWhenOneRelayDiffers(t *testing.T) {
 			rankAggregators(relays[1:], position)[:minAggregatorCount])
 		require.LessOrEqual(t, len(union), minAggregatorCount+1)
 	}
+}
+
+func newBodyMessages(t *testing.T, testChain *chaintest.Chain, body []byte) (messages []*gossippb.Chunk, sender *Gossip) {
+	proposer := testChain.State.Validators.At(testChain.State.Validators.ProposerAt(0))
+	sender = newIsolatedNode(t, testChain, func(_ int, options *p2p.Options) {
+		p2ptest.Endorse(options, testChain.Keys[proposer.PublicKey])
+	}).Gossip
+	sender.PublishBody(1, body)
+	block := sender.current.FindBlock(sender.current.ownBodyID)
+	target := chunkTarget{sender.current, block, block.GetServableAssembly()}
+	for _, chunk := range target.assembly.ListChunks(nil, 0, blockfetch.MaxChunkCount) {
+		messages = append(messages, target.newMessage(chunk, gossippb.Hop_HOP_FROM_ROOT))
+	}
+	return messages, sender
+}
+
+func TestJoinHeadAndBodyInEitherOrder(t *testing.T) {
+	testChain := chaintest.NewChain(1, 1)
+	encoded, _, id := newTestBlock(200_000)
+	body, sender := newBodyMessages(t, testChain, encoded[1000:])
+	parts := sender.SplitBlock(1, encoded)
+	require.Less(t, parts.header.BlockBytes, 1100)
+	head := newChunkMessages(t, testChain, testChain.State, id, parts)
+	for _, order := range [][2][]*gossippb.Chunk{{head, body}, {body, head}} {
+		node := newIsolatedNode(t, testChain)
+		require.NoError(t, node.receiveChunks(order[0]...))
+		require.Empty(t, node.blocks)
+		require.NoError(t, node.receiveChunks(order[1]...))
+		require.Equal(t, map[chain.BlockID][]byte{id: encoded}, node.blocks)
+	}
+
+	node := newIsolatedNode(t, testChain)
+	id.PartsHash[0]++
+	require.NoError(t, node.receiveChunks(append(body, newChunkMessages(t, testChain, testChain.State, id, parts)...)...))
+	require.Equal(t, []chain.BlockID{id}, node.badBlocks)
+}
+
+func TestAdmitOnlyTwoBodiesAndOnlyOfTheProposer(t *testing.T) {
+	testChain := chaintest.NewChain(1, 1)
+	node := newIsolatedNode(t, testChain)
+	for size := range 4 {
+		body, _ := newBodyMessages(t, testChain, make([]byte, 100+size))
+		require.NoError(t, node.receiveChunks(body...))
+		body[0].Height++
+		require.ErrorContains(t, node.receiveChunks(body[0]), "not signed by a node of its proposer")
+		body[1].BlockBytes--
+		require.ErrorContains(t, node.receiveChunks(body[1]), "no part of the body")
+	}
+	require.Len(t, node.current.ListBlocks(), maxBodiesPerHeight)
+	require.Empty(t, node.next.ListBlocks())
 }

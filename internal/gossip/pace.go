@@ -11,12 +11,17 @@ const (
 // pace estimates how long this network takes to gather a quorum. Repair that starts before then
 // finds nothing lost, and only adds to the load that made the step slow.
 type pace struct {
-	// stepTime is a moving average of the time from this node's vote to its step's quorum.
+	// stepTime is a moving average of the time from this node's vote to its step's quorum. It leans to the long
+	// samples, because a node is sometimes among the first to vote.
 	stepTime time.Duration
 }
 
 func (p *pace) recordStep(elapsed time.Duration) {
-	p.stepTime += (min(elapsed, maxStepSample) - p.stepTime) / 4
+	if excess := min(elapsed, maxStepSample) - p.stepTime; excess > 0 {
+		p.stepTime += excess / 2
+	} else {
+		p.stepTime += excess / 12
+	}
 }
 
 // getRepairDelay returns how long a quorum, a decision or the next shard may be overdue.

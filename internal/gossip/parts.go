@@ -45,10 +45,10 @@ type Parts struct {
 }
 
 // SplitBlock erasure-codes an encoded block, which must not be modified afterwards.
-func SplitBlock(encoded []byte) *Parts { return splitBlock(encoded, nil) }
+func SplitBlock(encoded []byte) *Parts { return splitBlock(encoded, encoded, nil) }
 
-func splitBlock(encoded []byte, editShards func([][]byte)) *Parts {
-	header, chunks := blockfetch.Encode(encoded)
+func splitBlock(encoded, coded []byte, editShards func([][]byte)) *Parts {
+	header, chunks := blockfetch.Encode(coded)
 	return &Parts{hashShards(encoded, editShards), uint32(2 * countDataShards(encoded)), encoded, header, chunks}
 }
 

@@ -5,6 +5,7 @@ import (
 
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/chain/chainpb"
+	"github.com/haltsafe/haltsafe/internal/gossip/blockfetch"
 	"github.com/haltsafe/haltsafe/internal/gossip/gossippb"
 )
 
@@ -34,13 +35,19 @@ func (g *Gossip) publishProposal(state *heightState, proposal chain.SignedMessag
 		g.sendEnvelope(KindOwnBlock, envelope, g.host.Relays()...)
 	}
 	if parts != nil {
-		block := state.TrackBlock(proposal.Block)
-		// The key's other node may have spread this very proposal already.
-		if !block.AddLocalCopy(parts.encoded, parts.header, parts.chunks).IsSignedFor(proposal.Round) {
-			assembly := block.AddSignedHeader(parts.header, proposal, g.signHeader(proposal.Message, parts.header))
-			g.distributeChunks(chunkTarget{state, block, assembly}, parts.chunks)
-		}
+		g.publishChunks(state, proposal, parts.encoded, parts.header, parts.chunks)
 		g.floodProposal(state, proposal, true)
+	}
+}
+
+func (g *Gossip) publishChunks(
+	state *heightState, proposal chain.SignedMessage, encoded []byte, header blockfetch.Header, chunks []blockfetch.Chunk,
+) {
+	block := state.TrackBlock(proposal.Block)
+	// The key's other node may have spread this very proposal already.
+	if !block.AddLocalCopy(encoded, header, chunks).IsSignedFor(proposal.Round) {
+		assembly := block.AddSignedHeader(header, proposal, g.signHeader(proposal.Message, header))
+		g.distributeChunks(chunkTarget{state, block, assembly}, chunks)
 	}
 }
 

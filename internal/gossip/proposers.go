@@ -23,7 +23,7 @@ func (g *Gossip) selectProposers(validators *chain.ValidatorSet, round int32, co
 	var proposers []chain.Address
 	for offset := int32(0); offset < maxProposerLookahead && count > 0; offset++ {
 		address := validators.At(validators.ProposerAt(round + offset)).Address
-		if g.isValidatorCongested(address) {
+		if g.isProposerSkipped(address) {
 			continue
 		}
 		if !slices.Contains(proposers, address) {
@@ -39,14 +39,18 @@ func (g *Gossip) selectProposers(validators *chain.ValidatorSet, round int32, co
 // GetUpcomingProposers returns the validators that are expected to build the next count blocks.
 func (g *Gossip) GetUpcomingProposers(count int) (proposers []chain.Address) {
 	g.runLocked(func() {
-		state := g.current
-		if !state.IsDecided() && len(state.ListProposals(state.GetRound())) == 0 {
-			proposers = g.selectProposers(state.Validators, state.GetRound(), 1)
+		state, firstRound := g.current, int32(0)
+		if !state.IsDecided() && !state.isClosed() {
+			// One failed round is often followed by another.
+			proposers = g.selectProposers(state.Validators, state.GetRound(), min(count, 1+int(state.GetRound())))
 			count--
-		} else if !state.IsDecided() && state.GetRound() > 0 {
+		} else if !state.IsDecided() && state.GetRound() > 0 && count > 1 {
 			proposers = g.selectProposers(state.Validators, state.GetRound()+1, 1)
 		}
-		for _, address := range g.selectProposers(g.next.Validators, 0, count) {
+		if g.next.isClosed() {
+			firstRound++
+		}
+		for _, address := range g.selectProposers(g.next.Validators, firstRound, count) {
 			if !slices.Contains(proposers, address) {
 				proposers = append(proposers, address)
 			}

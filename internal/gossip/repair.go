@@ -57,9 +57,27 @@ func (g *Gossip) postponeRepair() {
 func (g *Gossip) scheduleRepair() {
 	g.stalledAt = g.now()
 	g.overdueAt = g.now()
-	if g.previous != nil && g.previous.decidedAt > 0 {
+	if g.previous != nil && g.previous.decidedAt > 0 && g.findUpstreamAhead() == nil {
 		g.stalledAt = max(g.stalledAt, g.previous.decidedAt+g.params.BlockInterval()) + g.getRepairDelay()
 		g.overdueAt += g.params.BlockInterval() + overdueMargin
+	}
+}
+
+// findUpstreamAhead returns the nearest upstream relay that has left the current height, if there is one.
+func (g *Gossip) findUpstreamAhead() []p2p.ID {
+	for _, relay := range g.router.listUpstreamRelays() {
+		if peer := g.peers[relay]; peer != nil && peer.height > g.current.Height {
+			return []p2p.ID{relay}
+		}
+	}
+	return nil
+}
+
+// requestMissedCommit does not wait for a timer, or a node that is one height behind would stay there.
+func (g *Gossip) requestMissedCommit() {
+	if !g.current.IsDecided() && !g.current.hasRequestedCommit && g.findUpstreamAhead() != nil {
+		g.current.hasRequestedCommit = true
+		g.sendInventory(g.findUpstreamAhead(), 1)
 	}
 }
 

@@ -129,10 +129,14 @@ func rankAggregators(relays []p2p.ID, position chain.Position) []p2p.ID {
 	return rankByHash(relays, uint64(position.Height)<<24^uint64(position.Round)<<2^uint64(step))
 }
 
+func (r *router) countAggregators(validatorCount int) int {
+	return max(minAggregatorCount, min(validatorCount/votesPerAggregator, len(r.host.Relays())/3))
+}
+
 // listAggregators returns the relays to which this node sends its vote at position in the given attempt.
 func (r *router) listAggregators(validatorCount int, position chain.Position, attempt int) []p2p.ID {
 	ranked := rankAggregators(r.host.Relays(), position)
-	count := max(minAggregatorCount, min(validatorCount/votesPerAggregator, len(ranked)/3))
+	count := r.countAggregators(validatorCount)
 	candidates := selectConsecutive(ranked, uint64(attempt*count), count)
 	candidates = shuffleIDs(r.preferUsable(candidates, 1+randomAggregatorCount))
 	if len(candidates) == 0 {
@@ -212,17 +216,26 @@ func (r *router) listUpstreamRelays() []p2p.ID {
 }
 
 // updateUpstreamRelays chooses them anew and returns the new ones. The first is among the nearest relays,
-// for latency. The second ignores distance, so that the two rarely fail together. A hash of both IDs
+// for latency. The second is at another distance, so that the two rarely fail together. A hash of both IDs
 // spreads the nodes evenly, and keeps each choice stable when other relays come and go.
 func (r *router) updateUpstreamRelays(getHealth func(p2p.ID) peerHealth) (added []p2p.ID) {
 	candidates := rankByHash(excludeID(r.host.Relays(), r.host.ID()), hashID(r.host.ID()))
 	var chosen []p2p.ID
+	getCost := func(id p2p.ID) time.Duration {
+		switch distance := r.getDistance(id); {
+		case len(chosen) == 0:
+			return distance
+		case distance == r.getDistance(chosen[0]):
+			return 1
+		}
+		return 0
+	}
 	for len(chosen) < upstreamCount && len(candidates) > 0 {
 		best := slices.MinFunc(candidates, func(first, second p2p.ID) int {
-			if order := cmp.Compare(getHealth(first), getHealth(second)); order != 0 || len(chosen) > 0 {
+			if order := cmp.Compare(getHealth(first), getHealth(second)); order != 0 {
 				return order
 			}
-			return cmp.Compare(r.getDistance(first), r.getDistance(second))
+			return cmp.Compare(getCost(first), getCost(second))
 		})
 		chosen = append(chosen, best)
 		candidates = excludeID(candidates, best)

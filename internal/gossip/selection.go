@@ -51,3 +51,8 @@ func mixBits(value uint64) uint64 {
 	value = (value ^ value>>27) * 0x94d049bb133111eb
 	return value ^ value>>31
 }
+
+func shuffleIDs(ids []p2p.ID) []p2p.ID {
+	rand.Shuffle(len(ids), func(first, second int) { ids[first], ids[second] = ids[second], ids[first] })
+	return ids
+}

@@ -53,6 +53,9 @@ func (g *Gossip) storeVotes(
 		}
 	}
 	g.runLocked(func() {
+		if delivery == votestore.DeliveryForwarded {
+			peer.bundleHeight = max(peer.bundleHeight, height)
+		}
 		state.AddVerifiedVotes(suspects, delivery)
 		state.AddPendingVotes(peer.ID, groups, delivery)
 		for _, group := range groups {

@@ -18,7 +18,7 @@ const (
 	targetProposerCount = 2
 	// A holder collects transactions for flushDelay, which bounds a proposer's packet rate. An origin waits only for
 	// resendDelay, within which Replicate takes a new transaction.
-	flushDelay  = 100 * time.Millisecond
+	flushDelay  = 70 * time.Millisecond
 	resendDelay = 10 * time.Millisecond
 
 	maxBatchBytes   = 1 << 20
@@ -37,7 +37,6 @@ var transactionLimits = p2p.Limits{
 type route struct {
 	peer        p2p.ID
 	destination chain.Address
-	isDeferred  bool
 }
 
 // relayQueue holds the transactions that wait to be sent on one route.
@@ -57,10 +56,8 @@ type forwarding struct {
 	// flushTime is when flushTimer expires, or zero.
 	flushTime     time.Time
 	blockInterval time.Duration
-	// hasProposal is set if the current round has a block, whose transactions the later proposer has not been sent.
+	// hasProposal is set if the current round has a block, whose transactions their holders no longer forward.
 	hasProposal bool
-	// nextProposers follow the last proposal that this node has seen.
-	nextProposers []chain.Address
 }
 
 func (f *forwarding) scheduleFlush(dueTime time.Time) {
@@ -134,7 +131,8 @@ func (m *Mempool) SetRound(round int32) {
 	if round == 0 {
 		return
 	}
-	m.expediteDeferred(func(chain.Address) bool { return true })
+	m.isProposerSuspected = false
+	m.scheduleFlush(time.Now())
 	if round >= targetProposerCount || hadProposal {
 		m.requeueForwardedUpTo(m.height, m.computeResendBytes(m.maxBlockBytes))
 	}
@@ -171,27 +169,48 @@ func (m *Mempool) takeQueued() (local [][]byte, outgoing map[route][][]byte) {
 
 func (m *Mempool) flushBatches() {
 	local, outgoing := m.takeQueued()
+	proposers := m.options.GetUpcomingProposers(targetProposerCount)
+	for proposer, transactions := range m.assignTransit(m.options.GetUpcomingProposers(1), proposers) {
+		m.sendToProposers(transactions, proposer)
+	}
 	if len(local) > 0 {
-		// Only a relay is connected to both nodes of a proposer.
-		isRelay := slices.Contains(m.host.Relays(), m.host.ID())
-		var indirect []chain.Address
-		for _, proposer := range m.options.GetUpcomingProposers(targetProposerCount) {
-			peers := m.host.GetValidatorPeers(proposer)
-			if !isRelay || len(peers) == 0 && proposer != m.host.GetValidator() {
-				indirect = append(indirect, proposer)
-				continue
-			}
-			for _, peer := range peers {
-				target := route{peer: peer, destination: proposer}
-				outgoing[target] = append(outgoing[target], local...)
-			}
-		}
-		if hop, found := m.host.SelectNextHop(); found && len(indirect) > 0 {
-			m.sendBatches(hop, local, indirect...)
-		}
+		m.sendToProposers(local, m.selectResendProposers(proposers)...)
 	}
 	for target, transactions := range outgoing {
 		m.sendBatches(target.peer, transactions, target.destination)
+	}
+}
+
+// selectResendProposers spares the first proposer of a full chain, which has a block's worth already.
+func (m *Mempool) selectResendProposers(proposers []chain.Address) []chain.Address {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.checker != nil && m.isChainFull() && len(proposers) > 1 {
+		return proposers[1:]
+	}
+	return proposers
+}
+
+func (m *Mempool) sendToProposers(transactions [][]byte, proposers ...chain.Address) {
+	var indirect []chain.Address
+	for _, proposer := range proposers {
+		peers, isOwn := m.host.GetValidatorPeers(proposer), proposer == m.host.GetValidator()
+		if isOwn {
+			m.mutex.Lock()
+			m.addReceived(transactions)
+			m.mutex.Unlock()
+		}
+		// Only a relay is connected to both nodes of a proposer.
+		if !m.host.IsRelay(m.host.ID()) || len(peers) == 0 && !isOwn {
+			indirect = append(indirect, proposer)
+			continue
+		}
+		for _, peer := range peers {
+			m.sendBatches(peer, transactions, proposer)
+		}
+	}
+	if hop, found := m.host.SelectNextHop(); found && len(indirect) > 0 {
+		m.sendBatches(hop, transactions, indirect...)
 	}
 }
 
@@ -244,7 +263,12 @@ func (m *Mempool) handleBatch(from p2p.ID, payload []byte) error {
 	case batch.BackupId != 0:
 		m.handleBackupRequest(from, &batch)
 	}
-	return m.routeBatch(from, &batch, len(payload)+transitOverheadBytes*len(batch.Transactions))
+	costBytes := len(payload) + transitOverheadBytes*(1+len(batch.Transactions))
+	if batch.MustForward {
+		m.addTransitBatch(batch.Transactions, costBytes)
+		return nil
+	}
+	return m.routeBatch(from, &batch, costBytes)
 }
 
 // routeBatch queues a peer's transactions. A relay does not check them, so an invalid transaction
@@ -252,7 +276,7 @@ func (m *Mempool) handleBatch(from p2p.ID, payload []byte) error {
 func (m *Mempool) routeBatch(from p2p.ID, batch *mempoolpb.Batch, costBytes int) error {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	for index, encoded := range batch.Destinations {
+	for _, encoded := range batch.Destinations {
 		var destination chain.Address
 		if err := chain.CopyExact("destination", destination[:], encoded); err != nil {
 			return err
@@ -260,36 +284,24 @@ func (m *Mempool) routeBatch(from p2p.ID, batch *mempoolpb.Batch, costBytes int)
 		if destination == m.host.GetValidator() {
 			m.addReceived(batch.Transactions)
 		}
-		peers := m.host.GetForwardingPeers(destination, from)
-		if batch.BackupId != 0 && destination == m.host.GetValidator() {
-			peers = m.host.GetValidatorPeers(destination)
-		}
-		delay, isDeferred := flushDelay, batch.BackupId != 0 && m.isDeferrable(destination, index, len(batch.Destinations))
-		if isDeferred {
-			delay = maxDeferralIntervals * m.blockInterval
-		}
-		for _, peer := range peers {
-			if peer != from {
-				m.queueForRelay(route{peer, destination, isDeferred}, batch.Transactions, costBytes, time.Now().Add(delay))
-			}
+		for _, peer := range m.host.GetForwardingPeers(destination, from) {
+			m.queueForRelay(route{peer, destination}, batch.Transactions, costBytes)
 		}
 	}
 	return nil
 }
 
-func (f *forwarding) queueForRelay(target route, transactions [][]byte, costBytes int, dueTime time.Time) {
+func (f *forwarding) queueForRelay(target route, transactions [][]byte, costBytes int) {
 	if f.outgoingBytes+costBytes > maxTransitBytes {
 		return
 	}
 	queue := f.outgoing[target]
 	if queue == nil {
-		queue = &relayQueue{dueTime: dueTime}
+		queue = &relayQueue{dueTime: time.Now().Add(flushDelay)}
 		f.outgoing[target] = queue
-	} else if dueTime.Before(queue.dueTime) {
-		queue.dueTime = dueTime
 	}
 	queue.transactions = append(queue.transactions, transactions...)
 	queue.costBytes += costBytes
 	f.outgoingBytes += costBytes
-	f.scheduleFlush(dueTime)
+	f.scheduleFlush(queue.dueTime)
 }

@@ -12,7 +12,7 @@ import (
 const (
 	// checkPause lets forwarded transactions gather, since a signature costs four times as much in a small batch.
 	checkPause = 50 * time.Millisecond
-	// maxCheckBytes bounds the transactions that are checked without a pause, or while a proposal waits.
+	// maxCheckBytes bounds the transactions that are checked without a pause.
 	maxCheckBytes = 256 << 10
 	// maxInboxBlocks bounds the inbox. Origins repeat what is dropped.
 	maxInboxBlocks = 2
@@ -56,14 +56,17 @@ func (m *Mempool) ObserveDecision(height int64) {
 	}
 }
 
-func (m *Mempool) takeReceived() (taken [][]byte, hasMore bool) {
+func (m *Mempool) isExecuting() bool {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if m.decidedHeight > m.height {
-		return nil, false
-	}
+	return m.decidedHeight > m.height
+}
+
+func (m *Mempool) takeReceived(maxBytes int) (taken [][]byte, hasMore bool) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
 	count := 0
-	for remainingBytes := max(0, m.receivedBytes-maxCheckBytes); m.receivedBytes > remainingBytes; count++ {
+	for remainingBytes := max(0, m.receivedBytes-maxBytes); m.receivedBytes > remainingBytes; count++ {
 		m.receivedBytes -= len(m.received[count]) + transitOverheadBytes
 	}
 	taken = m.received[:count]
@@ -73,7 +76,10 @@ func (m *Mempool) takeReceived() (taken [][]byte, hasMore bool) {
 
 // checkReceived takes at most about half of a single processor.
 func (m *Mempool) checkReceived(ctx context.Context) {
-	taken, hasMore := m.takeReceived()
+	if m.isExecuting() {
+		return
+	}
+	taken, hasMore := m.takeReceived(maxCheckBytes)
 	startTime := time.Now()
 	m.admitTransactions(ctx, taken, sourcePeer)
 	pause := checkPause

@@ -3,6 +3,7 @@ package mempool
 import (
 	"fmt"
 	"math"
+	"math/bits"
 
 	"github.com/haltsafe/haltsafe/internal/app/fastpath"
 )
@@ -28,14 +29,19 @@ const (
 	minBacklogBytes = 8 << 10
 	// drainSmoothingBlocks is the time constant of congestion.drainBytes.
 	drainSmoothingBlocks = 4
+	// fullBlockPercent of the largest block is just below the least that a healthy proposer fills.
+	fullBlockPercent = 32
 	// shareOffsetBytes gives a node without committed transactions a share of the resend budget.
 	shareOffsetBytes = 2 << 10
+	resendGrowth     = 1.25
 )
 
 // congestion is the estimate, renewed at each block, of which local transactions can commit soon.
 type congestion struct {
 	// drainBytes is the moving average of the local bytes that a block commits, and blockBytes that of all its bytes.
 	drainBytes, blockBytes float64
+	// fullBlocks has a bit per recent block, set if it may have left transactions out.
+	fullBlocks uint8
 	// refusedPriority is the highest fee per byte that is refused, or negative infinity.
 	refusedPriority float64
 	// isBacklogged is set while overdue transactions exceed the resend budgets of the next proposers.
@@ -44,15 +50,27 @@ type congestion struct {
 	gapUsage usage
 }
 
-func (c *congestion) recordBlock(blockBytes, localBytes int) {
+func (c *congestion) recordBlock(blockBytes, localBytes, maxBlockBytes int) {
+	c.fullBlocks <<= 1
+	if mayBeFull(blockBytes, maxBlockBytes) {
+		c.fullBlocks |= 1
+	}
 	c.blockBytes += (float64(blockBytes) - c.blockBytes) / drainSmoothingBlocks
 	c.drainBytes += (float64(localBytes) - c.drainBytes) / drainSmoothingBlocks
 }
 
+func mayBeFull(blockBytes, maxBlockBytes int) bool {
+	return blockBytes >= maxBlockBytes*fullBlockPercent/100
+}
+
+// isChainFull distinguishes an overloaded chain from a node that has just inherited a busy sender.
+func (c *congestion) isChainFull() bool { return bits.OnesCount8(c.fullBlocks) >= 5 }
+
 // computeResendBytes returns how much a node may forward again after a block: its share of the recent blocks, applied
-// to half of the largest. All nodes together then send about one such block, however large their backlogs are.
+// to a slightly larger one. All nodes together then send about one block, however large their backlogs are.
 func (c *congestion) computeResendBytes(maxBlockBytes int) int {
-	return int(float64(maxBlockBytes/2) * (c.drainBytes + shareOffsetBytes) / (c.blockBytes + shareOffsetBytes))
+	totalBytes := resendGrowth * max(c.blockBytes, float64(maxBlockBytes*fullBlockPercent/100))
+	return int(totalBytes * (c.drainBytes + shareOffsetBytes) / (c.blockBytes + shareOffsetBytes))
 }
 
 // isLinkCongested ignores late blocks while they are too small to fill a link.

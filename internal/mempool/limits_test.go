@@ -134,6 +134,11 @@ func TestHolderForwardsNothingWhileTheOriginIsBacklogged(t *testing.T) {
 		submitAll(t, mempool, newTransaction(sender, 0, 1, 65_000))
 	}
 	mempool.Update(newState(targetProposerCount+1), nil)
+	submitAll(t, mempool, "99 0 0")
+	require.True(t, mempool.markForwarded(toBytes("99 0 0")), "the blocks have room")
+	for range 8 {
+		mempool.Update(newState(targetProposerCount+1), [][]byte{make([]byte, 1<<20)})
+	}
 	submitAll(t, mempool, "100 0 0")
 	require.False(t, mempool.markForwarded(toBytes("100 0 0")))
 

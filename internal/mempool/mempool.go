@@ -75,6 +75,7 @@ type Mempool struct {
 	mutex sync.Mutex
 	pool
 	forwarding
+	transit
 	inbox
 	congestion
 	dropLog
@@ -95,7 +96,7 @@ func New(host *p2p.Host, options Options) *Mempool {
 		backups:    backupStore{byTransaction: map[string]*backup{}, origins: map[p2p.ID]*originBackups{}},
 		checkState: checkState{recheckSignal: make(chan struct{}, 1), seed: maphash.MakeSeed()},
 		forwarding: forwarding{flushTimer: time.NewTimer(0), outgoing: map[route]*relayQueue{}},
-		inbox:      newInbox(),
+		inbox:      newInbox(), transit: transit{sentBytes: map[chain.Address]int{}},
 	}
 	m.checker, _ = options.Application.(fastpath.BatchChecker)
 	m.committed, _ = simplelru.NewLRU[uint64, struct{}](maxRememberedCommits, nil) // It fails only for a size below 1.
@@ -138,15 +139,32 @@ func (m *Mempool) checkInBackground(ctx context.Context) {
 
 // Reap returns transactions for a block, until they reach targetBytes. Each counts its length plus 4.
 // They stay in the pool, and must not be modified.
-func (m *Mempool) Reap(targetBytes int64) [][]byte {
+func (m *Mempool) Reap(targetBytes int64) [][]byte { return m.reapAfterNonces(nil, targetBytes) }
+
+// ReapAfter is Reap for the block after one with the transactions pending, which may not be committed yet. It returns
+// nothing for an application without nonces.
+func (m *Mempool) ReapAfter(pending [][]byte, targetBytes int64) [][]byte {
+	if m.checker == nil {
+		return nil
+	}
+	nonces := make(pendingNonces, len(pending))
+	for _, admission := range m.checker.RecheckTransactions(pending) {
+		if admission.Code == abcitypes.CodeTypeOK && admission.Nonce == max(admission.NextNonce, nonces[admission.Sender]) {
+			nonces[admission.Sender] = admission.Nonce + 1
+		}
+	}
+	return m.reapAfterNonces(nonces, targetBytes)
+}
+
+func (m *Mempool) reapAfterNonces(nonces pendingNonces, targetBytes int64) [][]byte {
 	if m.checker != nil {
-		received, _ := m.takeReceived()
+		received, _ := m.takeReceived(int(targetBytes))
 		m.admitTransactions(context.Background(), received, sourcePeer)
 	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.refreshNonces()
-	return m.selectForBlock(targetBytes, m.maxBlockGas)
+	return m.selectForBlock(nonces, targetBytes, m.maxBlockGas)
 }
 
 // Size returns the number and total size of the pending transactions.

@@ -138,6 +138,15 @@ func TestReapInNonceOrderUpToGap(t *testing.T) {
 	require.Equal(t, [3]int{}, [3]int{count, int(size), len(mempool.accounts)})
 }
 
+func TestReapAfterContinuesTheNoncesOfAPendingBlock(t *testing.T) {
+	mempool := startMempool(t, newOptions(&nonceApplication{}))
+	submitAll(t, mempool, "1 0 0", "1 2 0", "1 3 0", "2 0 0", "3 2 0", "4 0 0")
+	// Sender 3's pending transaction follows a gap, so it uses no nonce.
+	pending := toBytes("1 0 0", "1 1 0", "3 1 0", "4 0 5")
+	require.Equal(t, toBytes("1 2 0", "1 3 0", "2 0 0"), mempool.ReapAfter(pending, 1000))
+	require.Equal(t, toBytes("1 0 0", "2 0 0", "4 0 0"), mempool.Reap(1000))
+}
+
 func TestRefuseWithSpecificError(t *testing.T) {
 	options := newOptions(&nonceApplication{})
 	options.MaxTransactions, options.MaxTransactionBytes = 16, 10
@@ -171,10 +180,10 @@ func TestNodesShareTheResendBudget(t *testing.T) {
 	const nodeCount, maxBlockBytes, blockBytes = 260, 2 << 20, 1 << 20
 	var onlyLoaded, oneOfMany congestion
 	for _, size := range []int{blockBytes, blockBytes, blockBytes, blockBytes, 0} {
-		onlyLoaded.recordBlock(size, size)
-		oneOfMany.recordBlock(size, size/nodeCount)
+		onlyLoaded.recordBlock(size, size, maxBlockBytes)
+		oneOfMany.recordBlock(size, size/nodeCount, maxBlockBytes)
 	}
-	require.InDelta(t, maxBlockBytes/2, onlyLoaded.computeResendBytes(maxBlockBytes), 1)
+	require.InEpsilon(t, blockBytes, onlyLoaded.computeResendBytes(maxBlockBytes), 0.25)
 	totalBytes := nodeCount * oneOfMany.computeResendBytes(maxBlockBytes)
 	require.Greater(t, totalBytes, maxBlockBytes/2)
 	require.Less(t, totalBytes, maxBlockBytes, "one empty block must not release every backlog")
@@ -221,7 +230,8 @@ func TestForwardedTransactionsWaitForExecution(t *testing.T) {
 	destinations := encodeDestinations([]chain.Address{mempool.host.GetValidator()})
 	batch := &mempoolpb.Batch{Destinations: destinations, Transactions: toBytes("1 0 0")}
 	require.NoError(t, mempool.handleBatch(p2p.ID{}, chain.MustMarshal(batch)))
-	require.Empty(t, mempool.Reap(1000))
+	mempool.checkReceived(t.Context())
+	require.Empty(t, mempool.List(1))
 	mempool.Update(newState(1), nil)
 	require.Eventually(t, func() bool { return len(mempool.List(1)) == 1 }, p2ptest.Timeout, time.Millisecond)
 }

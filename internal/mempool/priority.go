@@ -4,6 +4,8 @@ import (
 	"container/heap"
 	"iter"
 	"math"
+
+	"github.com/haltsafe/haltsafe/internal/app/fastpath"
 )
 
 const (
@@ -41,12 +43,17 @@ func (h *entryHeap) Pop() any {
 
 // rankExecutable yields the executable entries in the order of a block: by descending priority, and
 // each sender's by nonce. Without nonces and fees, that is the order of arrival.
-func (p *pool) rankExecutable() iter.Seq[rankedEntry] {
+func (p *pool) rankExecutable() iter.Seq[rankedEntry] { return p.rankExecutableAfter(nil) }
+
+// pendingNonces holds the next nonces that a block will leave once it is committed.
+type pendingNonces map[fastpath.Sender]uint64
+
+func (p *pool) rankExecutableAfter(nonces pendingNonces) iter.Seq[rankedEntry] {
 	return func(yield func(rankedEntry) bool) {
 		var heads entryHeap
 		for _, candidate := range p.entries {
-			if candidate.isExecutable() &&
-				(candidate.account == nil || candidate.nonce == candidate.account.nextNonce) {
+			if owner := candidate.account; owner == nil && candidate.isExecutable() ||
+				owner != nil && candidate.nonce == max(owner.nextNonce, nonces[owner.sender]) {
 				heads = append(heads, candidate)
 			}
 		}
@@ -55,7 +62,7 @@ func (p *pool) rankExecutable() iter.Seq[rankedEntry] {
 		for len(heads) > 0 {
 			best := heap.Pop(&heads).(*entry)
 			priority = min(priority, best.feePerByte)
-			if owner := best.account; owner != nil && best.nonce+1 < owner.gapNonce {
+			if owner := best.account; owner != nil && owner.byNonce[best.nonce+1] != nil {
 				heap.Push(&heads, owner.byNonce[best.nonce+1])
 			}
 			if !yield(rankedEntry{best, priority}) {
@@ -66,8 +73,8 @@ func (p *pool) rankExecutable() iter.Seq[rankedEntry] {
 }
 
 // selectForBlock lets the last transaction exceed targetBytes, so that a large one is never skipped.
-func (p *pool) selectForBlock(targetBytes, maxGas int64) (selected [][]byte) {
-	for ranked := range p.rankExecutable() {
+func (p *pool) selectForBlock(nonces pendingNonces, targetBytes, maxGas int64) (selected [][]byte) {
+	for ranked := range p.rankExecutableAfter(nonces) {
 		if targetBytes <= 0 || ranked.gas > maxGas {
 			break
 		}

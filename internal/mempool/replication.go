@@ -70,11 +70,7 @@ type backupReply struct {
 // The caller must not modify transactions afterwards.
 func (m *Mempool) Replicate(ctx context.Context, transactions [][]byte) error {
 	for batch := range splitBatches(transactions, maxBackupBatchBytes) {
-		var proposers []chain.Address
-		if m.markForwarded(batch) {
-			proposers = m.options.GetUpcomingProposers(targetProposerCount)
-		}
-		if err := m.replicateBatch(ctx, batch, proposers); err != nil && !m.hasOwnQuorum.Load() {
+		if err := m.replicateBatch(ctx, batch, m.markForwarded(batch)); err != nil && !m.hasOwnQuorum.Load() {
 			sendSignal(m.replication.repairSignal)
 			return err
 		}
@@ -100,26 +96,21 @@ func (m *Mempool) listLocal() [][]byte {
 
 // replicateLocal has only the oldest batch forwarded, because a backlog would flood the proposers.
 func (m *Mempool) replicateLocal(ctx context.Context) (count int, err error) {
-	transactions, proposers := m.listLocal(), []chain.Address(nil)
-	if len(transactions) > 0 {
-		proposers = m.options.GetUpcomingProposers(targetProposerCount)
-	}
+	transactions, mustForward := m.listLocal(), true
 	for batch := range splitBatches(transactions, maxBackupBatchBytes) {
-		if err = m.replicateBatch(ctx, batch, proposers); err != nil {
+		if err = m.replicateBatch(ctx, batch, mustForward); err != nil {
 			break
 		}
-		proposers = nil
+		mustForward = false
 	}
 	return len(transactions), err
 }
 
-func (m *Mempool) replicateBatch(ctx context.Context, transactions [][]byte, proposers []chain.Address) error {
+func (m *Mempool) replicateBatch(ctx context.Context, transactions [][]byte, mustForward bool) error {
 	ctx, cancel := context.WithTimeout(ctx, backupTimeout)
 	defer cancel()
 	// Only a peer that has received the batch knows its ID.
-	batch := &mempoolpb.Batch{
-		BackupId: rand.Uint64() | 1, Transactions: transactions, Destinations: encodeDestinations(proposers),
-	}
+	batch := &mempoolpb.Batch{BackupId: rand.Uint64() | 1, Transactions: transactions, MustForward: mustForward}
 	request := &backupRequest{
 		payload: chain.MustMarshal(batch), replies: make(chan backupReply, maxBackupPeers),
 		sendTimes: map[p2p.ID]time.Time{},

@@ -114,24 +114,27 @@ func TestTransactionsBypassSilentHolderWithoutWaitingForABlock(t *testing.T) {
 	waitForReap(t, mempools[18], "1 0 0", "1 1 0")
 }
 
-func TestLaterProposerGetsWhatTheEarlierBlockLacks(t *testing.T) {
-	mempools, _ := startMempools(t, 2, func(_ int, options *Options) {
-		options.GetUpcomingProposers = func(int) []chain.Address { return []chain.Address{getTestValidator(1)} }
+func TestHolderSendsTwoProposersWhatABlockLacks(t *testing.T) {
+	var firstIndex atomic.Int64
+	mempools, _ := startMempools(t, 4, func(_ int, options *Options) {
+		options.GetUpcomingProposers = func(count int) []chain.Address {
+			index := int(firstIndex.Load())
+			return []chain.Address{getTestValidator(index + 1), getTestValidator(index + 2)}[:count]
+		}
 	})
 	holder, state := mempools[0], newState(0)
 	state.Params.BlockIntervalMs = time.Hour.Milliseconds()
 	holder.Update(state, nil)
-	receiveBackup := func(texts ...string) {
-		destinations := encodeDestinations([]chain.Address{getTestValidator(2), getTestValidator(1)})
-		batch := &mempoolpb.Batch{BackupId: 1, Destinations: destinations, Transactions: toBytes(texts...)}
-		require.NoError(t, holder.handleBatch(p2p.ID{1}, chain.MustMarshal(batch)))
-	}
-	receiveBackup("1 0 0", "2 0 0")
-	holder.ObserveProposal(toBytes("1 0 0"))
-	waitForReap(t, mempools[1], "2 0 0")
-	receiveBackup("3 0 0")
-	holder.SetRound(1)
-	waitForReap(t, mempools[1], "2 0 0", "3 0 0")
+	batch := &mempoolpb.Batch{BackupId: 1, MustForward: true, Transactions: toBytes("1 0 0", "2 0 0")}
+	require.NoError(t, holder.handleBatch(p2p.ID{1}, chain.MustMarshal(batch)))
+	waitForReap(t, mempools[1], "1 0 0", "2 0 0")
+	firstIndex.Store(1)
+	holder.ObserveProposal(getTestValidator(1), toBytes("1 0 0"))
+	waitForReap(t, mempools[2], "2 0 0")
+	waitForReap(t, mempools[3], "2 0 0")
+	state.Height = transitLifetimeBlocks
+	holder.Update(state, nil)
+	require.Zero(t, holder.transitBytes)
 }
 
 func waitForBackup(t *testing.T, mempool *Mempool, text string) {

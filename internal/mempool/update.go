@@ -38,19 +38,20 @@ func (m *Mempool) Update(state *chain.State, committed [][]byte) {
 		m.maxBlockGas = math.MaxInt64
 	}
 	m.refreshNonces()
+	m.pruneTransit(committed)
 	blockBytes, localBytes := m.removeCommitted(committed)
 	m.dropObsolete()
 	m.dropInvalid()
 	m.compactEntries()
 	m.logDrops()
-	m.recordBlock(blockBytes, localBytes)
+	m.recordBlock(blockBytes, localBytes, m.maxBlockBytes)
 	m.estimateCongestion()
 	m.replication.isCutOff.Store(false)
 	if len(m.received) > 0 {
 		sendSignal(m.receivedSignal)
 	}
 	hasMissed, resendBytes := m.hasMissedProposers(), m.computeResendBytes(m.maxBlockBytes)
-	m.isBacklogged = hasMissed && m.local.bytes > targetProposerCount*resendBytes
+	m.isBacklogged = hasMissed && m.local.bytes > targetProposerCount*resendBytes && m.isChainFull()
 	// The holder may confirm what it cannot or will not forward. A large pool is not worth moving on that suspicion.
 	if m.local.bytes <= maxBackupBatchBytes && hasMissed {
 		m.replication.releaseHolder()

@@ -10,11 +10,13 @@ import (
 const (
 	// minBlockSizeDivisor gives the share of Params.MaxBlockBytes that a proposer may always fill.
 	minBlockSizeDivisor = 3
-	// blockTimeShare of the interval remains once the next block's building and signing are subtracted.
+	// blockTimeShare of the interval leaves time to make up for delays.
 	blockTimeShare = 0.95
 	// One block changes the limit by a factor between maxLimitDecrease and maxLimitIncrease.
-	maxLimitDecrease = 0.7
+	maxLimitDecrease = 0.85
 	maxLimitIncrease = 1.5
+	// A chain that keeps up may take backlogHeadroom times its load at once. The following blocks make up the time.
+	backlogHeadroom = 2
 	// A height of haltIntervals block intervals resets the limit.
 	haltIntervals = 5
 )
@@ -22,7 +24,7 @@ const (
 // blockMeasurement describes an executed block. It is zero for one that came from catch-up.
 type blockMeasurement struct {
 	size int
-	// blockDuration runs from the proposal, and heightDuration from the start of the height, to the end of execution.
+	// blockDuration runs from when the block was due, and heightDuration from the start of the height, until now.
 	blockDuration, heightDuration time.Duration
 }
 
@@ -37,6 +39,8 @@ func computeBlockSizeLimit(params chain.Params, previousLimit int64, last blockM
 	switch scaledSize := speed * float64(last.size); {
 	case float64(last.heightDuration) > haltIntervals*interval:
 		return int64(floor)
+	case speed >= 1 && float64(last.size) < limit:
+		limit = max(limit, backlogHeadroom*float64(last.size))
 	case speed >= 1:
 		limit = max(limit, min(scaledSize, maxLimitIncrease*max(limit, float64(last.size))))
 	default:
@@ -52,6 +56,7 @@ func (n *node) measureBlock(id chain.BlockID) blockMeasurement {
 		return blockMeasurement{}
 	}
 	return blockMeasurement{
-		size: len(held.encoded), blockDuration: now - held.proposalTime, heightDuration: now - n.height.startTime,
+		size: len(held.encoded), blockDuration: now - n.driver.GetConsensusStatus().DueAt,
+		heightDuration: now - n.height.startTime,
 	}
 }

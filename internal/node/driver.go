@@ -20,14 +20,13 @@ type heightState struct {
 	protocol.View
 	blockSizeLimit int64
 	startTime      time.Duration
-	// proposedBlock and proposalTime describe the last proposal that arrived.
-	proposedBlock chain.BlockID
-	proposalTime  time.Duration
 
 	blocks map[chain.BlockID]*candidate
 	// decision is set once the commit is seen and confirmed; applying, once its block has gone to the executor.
 	decision *chain.VoteGroup
 	applying bool
+	// hasBuilt is set once this node has started to build a block.
+	hasBuilt bool
 }
 
 func (h *heightState) getNumber() int64 { return h.State.Height + 1 }
@@ -119,6 +118,9 @@ func (n *node) runEffect(effect core.Effect) {
 		n.timer.Reset(effect.At - platform.ReadBootClock())
 	case consensus.Sign:
 		n.requestSignature(effect.Request)
+		if effect.Request.Message.Block.IsNil() {
+			n.mempool.SuspectProposer()
+		}
 	case consensus.PublishVotes:
 		n.gossip.PublishVotes(effect.Group)
 		n.prepareBlock(effect.Group.Message)

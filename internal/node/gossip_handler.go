@@ -9,7 +9,6 @@ import (
 	"github.com/haltsafe/haltsafe/internal/gossip"
 	"github.com/haltsafe/haltsafe/internal/node/core"
 	"github.com/haltsafe/haltsafe/internal/p2p"
-	"github.com/haltsafe/haltsafe/internal/platform"
 	"github.com/haltsafe/haltsafe/internal/store"
 )
 
@@ -17,13 +16,7 @@ import (
 type gossipHandler struct{ *node }
 
 func (h gossipHandler) OnProposal(proposal chain.SignedMessage) {
-	h.runLocked(func() {
-		if proposal.Height == h.height.getNumber() && proposal.Block != h.height.proposedBlock {
-			h.height.proposedBlock = proposal.Block
-			h.height.proposalTime = platform.ReadBootClock()
-		}
-		h.enqueueEvent(consensus.Proposal{Proposal: proposal})
-	})
+	h.dispatchEvent(consensus.Proposal{Proposal: proposal})
 }
 
 func (h gossipHandler) OnBlock(height int64, id chain.BlockID, encoded []byte) {
@@ -75,8 +68,12 @@ func (h gossipHandler) handleBadBlock(height int64, id chain.BlockID) {
 	h.dispatchEvent(consensus.BlockUnavailable{Height: height, Block: id})
 }
 
-func (h gossipHandler) handleCongestion(height int64, validators chain.Bitmap) {
-	h.dispatchEvent(consensus.Congestion{Height: height, Validators: validators})
+func (h gossipHandler) handleBody(height int64) {
+	h.dispatchEvent(consensus.BodyAnnounced{Height: height})
+}
+
+func (h gossipHandler) handleCongestion(height int64, congested, withholders chain.Bitmap) {
+	h.dispatchEvent(consensus.Congestion{Height: height, Validators: congested, Withholders: withholders})
 }
 
 func (h gossipHandler) handlePreference(preference gossip.Preference) {

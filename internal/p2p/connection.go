@@ -71,7 +71,11 @@ type connection struct {
 }
 
 func (c *connection) send(entry *registration, payload []byte) bool {
-	if len(payload) > entry.MaxMessageBytes || !c.queue.push(entry, payload) {
+	var expiry time.Duration
+	if entry.MaxQueueDelay != 0 && len(payload) <= maxFrameBytes {
+		expiry = c.host.getUptime() + entry.MaxQueueDelay + 4*time.Duration(c.roundTrip.Load())
+	}
+	if len(payload) > entry.MaxMessageBytes || !c.queue.push(entry, payload, expiry) {
 		entry.dropped.Add(1)
 		return false
 	}
@@ -171,7 +175,9 @@ func (c *connection) flushQueue() error {
 	defer plaintext.Reset(nil)
 	c.socket.BeginBatch()
 	for message, found := c.queue.popFrame(); found; message, found = c.queue.popFrame() {
-		if _, err := writeFrame(plaintext, message.entry.channel, message.remainder); err != nil {
+		if message.expiry != 0 && message.expiry < c.host.getUptime() {
+			message.entry.dropped.Add(1)
+		} else if _, err := writeFrame(plaintext, message.entry.channel, message.remainder); err != nil {
 			break // Flush returns the same error.
 		}
 	}

@@ -26,7 +26,7 @@ func TestInterleaveUrgentMessageWithLargeOne(t *testing.T) {
 	channels, large := newTestChannels(), bytes.Repeat([]byte("abc"), maxFrameBytes)
 	var queue sendQueue
 	var stream bytes.Buffer
-	require.True(t, queue.push(channels[2], large))
+	require.True(t, queue.push(channels[2], large, 0))
 	queue.release(PriorityLow, countFrames(len(large)))
 	for frameCount := 0; ; frameCount++ {
 		message, found := queue.popFrame()
@@ -36,7 +36,7 @@ func TestInterleaveUrgentMessageWithLargeOne(t *testing.T) {
 		_, err := writeFrame(&stream, message.entry.channel, message.remainder)
 		require.NoError(t, err)
 		if frameCount == 0 {
-			require.True(t, queue.push(channels[1], []byte("vote")))
+			require.True(t, queue.push(channels[1], []byte("vote"), 0))
 			queue.release(PriorityHigh, 1)
 		}
 	}
@@ -56,12 +56,12 @@ func TestInterleaveUrgentMessageWithLargeOne(t *testing.T) {
 func TestDropMessageAtFullQueue(t *testing.T) {
 	channels := newTestChannels()
 	var queue sendQueue
-	require.True(t, queue.push(channels[1], make([]byte, 100)))
-	require.False(t, queue.push(channels[1], make([]byte, 100)))
-	require.True(t, queue.push(channels[2], make([]byte, 100)), "each channel has its own limit")
+	require.True(t, queue.push(channels[1], make([]byte, 100), 0))
+	require.False(t, queue.push(channels[1], make([]byte, 100), 0))
+	require.True(t, queue.push(channels[2], make([]byte, 100), 0), "each channel has its own limit")
 	queue.release(PriorityHigh, 1)
 	queue.popFrame()
-	require.True(t, queue.push(channels[1], make([]byte, 100)))
+	require.True(t, queue.push(channels[1], make([]byte, 100), 0))
 }
 
 func FuzzReadFrames(f *testing.F) {

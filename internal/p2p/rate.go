@@ -16,7 +16,9 @@ const (
 	maxSampleDuration = 150 * time.Millisecond
 	// A burst that delays a ping by less than delayTolerance was not limited by the uplink.
 	delayTolerance = 15 * time.Millisecond
-	pongTimeout    = 2 * time.Second
+	// A shorter burst than minIncreaseDuration stays within that tolerance even on a much slower link.
+	minIncreaseDuration = 60 * time.Millisecond
+	pongTimeout         = 2 * time.Second
 )
 
 // rateEstimator measures the uplink by a ping before and after a burst. All connections share the uplink's queue, so
@@ -92,6 +94,8 @@ func (e *rateEstimator) recordPong(answer pong) {
 		estimate = max(rateDecrease*measured, maxRateDecrease*e.bytesPerSecond)
 	case 4*e.noise > delayTolerance || delay > delayTolerance: // The sample proves nothing, so return to the default.
 		estimate = min(estimate, max(initialBytesPerSecond, rateDecrease*e.bytesPerSecond))
+	case e.computeDuration(e.sampleBytes) < minIncreaseDuration:
+		estimate = e.bytesPerSecond
 	}
 	*e = rateEstimator{bytesPerSecond: min(maxBytesPerSecond, max(minBytesPerSecond, estimate)), noise: e.noise}
 }

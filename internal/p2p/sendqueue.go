@@ -3,6 +3,7 @@ package p2p
 import (
 	"slices"
 	"sync"
+	"time"
 )
 
 // queueEntryOverhead is charged per message, so that empty messages cannot grow a queue without bound.
@@ -12,6 +13,8 @@ type queuedMessage struct {
 	entry *registration
 	// remainder is the part of the payload that no frame has carried yet.
 	remainder []byte
+	// expiry is an uptime of the host, or zero.
+	expiry time.Duration
 }
 
 // sendQueue holds the unsent messages of one connection, first in, first out within a priority.
@@ -30,7 +33,7 @@ func (q *sendQueue) release(priority Priority, frameCount int) {
 }
 
 // push reports whether the message fitted in its channel's limit.
-func (q *sendQueue) push(entry *registration, payload []byte) bool {
+func (q *sendQueue) push(entry *registration, payload []byte, expiry time.Duration) bool {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	queued, cost := q.queuedBytes[entry.channel], len(payload)+queueEntryOverhead
@@ -38,7 +41,7 @@ func (q *sendQueue) push(entry *registration, payload []byte) bool {
 		return false
 	}
 	q.queuedBytes[entry.channel] += cost
-	q.messages[entry.Priority] = append(q.messages[entry.Priority], queuedMessage{entry, payload})
+	q.messages[entry.Priority] = append(q.messages[entry.Priority], queuedMessage{entry, payload, expiry})
 	return true
 }
 

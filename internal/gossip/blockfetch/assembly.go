@@ -22,6 +22,9 @@ type Assembly struct {
 	held   chain.Bitmap
 	// isValid or isInvalid is set once the chunks have been decoded and compared with the block's ID.
 	isValid, isInvalid bool
+	// head is set if the chunks have decoded to one, and isJoined once its body is complete.
+	head     *Head
+	isJoined bool
 }
 
 // IsSignedFor reports whether a proposer of round or a later one has signed the header. a may be nil.
@@ -44,7 +47,7 @@ func (a *Assembly) addChunk(chunk Chunk) {
 }
 
 // Decode needs no lock, since an assembly with enough chunks accepts no more.
-func (a *Assembly) Decode() ([]byte, error) { return a.decode(a.buffer, a.chunks) }
+func (a *Assembly) Decode() []byte { return a.decode(a.buffer, a.chunks) }
 
 // ListChunks returns up to count chunks outside excluded. Different offsets give different ones.
 func (a *Assembly) ListChunks(excluded chain.Bitmap, offset, count int) (chunks []Chunk) {

@@ -117,7 +117,7 @@ func Encode(block []byte) (Header, []Chunk) {
 
 // decode restores the block in buffer, of which the data chunks among chunks are slices. The result may be any bytes
 // if the chunks are no coding of one block, so the caller checks it against the block's ID.
-func (h Header) decode(buffer []byte, chunks []Chunk) ([]byte, error) {
+func (h Header) decode(buffer []byte, chunks []Chunk) []byte {
 	shards, chunkBytes := make([][]byte, h.CountChunks()), h.getChunkBytes()
 	for index := range h.CountDataChunks() {
 		shards[index] = buffer[index*chunkBytes:][:0:chunkBytes]
@@ -125,5 +125,8 @@ func (h Header) decode(buffer []byte, chunks []Chunk) ([]byte, error) {
 	for _, chunk := range chunks {
 		shards[chunk.Index] = chunk.Data
 	}
-	return buffer[:h.BlockBytes:h.BlockBytes], h.newCoder().ReconstructData(shards)
+	if err := h.newCoder().ReconstructData(shards); err != nil {
+		panic(fmt.Sprintf("decode %d verified chunks of a block of %d bytes: %v", len(chunks), h.BlockBytes, err))
+	}
+	return buffer[:h.BlockBytes:h.BlockBytes]
 }

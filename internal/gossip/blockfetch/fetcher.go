@@ -34,8 +34,8 @@ type Block struct {
 	ID chain.BlockID
 	// Encoded is nil until the block is complete.
 	Encoded []byte
-	// FirstChunkAt and CompletedAt are zero for a block that did not come from peers.
-	FirstChunkAt, CompletedAt time.Duration
+	// firstChunkAt and CompletedAt are zero for a block that did not come from peers.
+	firstChunkAt, CompletedAt time.Duration
 
 	assemblies   []*Assembly
 	headerCounts map[int32]int
@@ -78,7 +78,9 @@ func (f *Fetcher) TrackBlock(id chain.BlockID) *Block {
 	}
 	if len(f.blocks) >= maxBlocks {
 		oldest := max(0, slices.IndexFunc(f.blocks, func(old *Block) bool { return old.Encoded != nil || !old.isRequired }))
+		evicted := f.blocks[oldest]
 		f.blocks = slices.Delete(f.blocks, oldest, oldest+1)
+		f.forgetReferences(evicted)
 	}
 	block := &Block{ID: id, headerCounts: map[int32]int{}}
 	f.blocks = append(f.blocks, block)
@@ -103,7 +105,7 @@ func (f *Fetcher) TakeDueRequests(now, delay time.Duration, isProposed func(chai
 			continue
 		}
 		block.fetchAt = 0
-		if !block.isRequired && (!isProposed(block.ID) || block.HasInvalidProposal()) {
+		if !block.isRequired && !f.isAwaited(block) && (!isProposed(block.ID) || block.HasInvalidProposal()) {
 			continue
 		}
 		block.attemptCount++
@@ -131,7 +133,9 @@ func (b *Block) Expect(deadline time.Duration) {
 	}
 }
 
-func (a *Assembly) isDecoding() bool { return a.countMissing() == 0 && !a.isValid && !a.isInvalid }
+func (a *Assembly) isDecoding() bool {
+	return a.countMissing() == 0 && !a.isValid && !a.isInvalid && a.head == nil
+}
 
 // Require is Expect for a block that is needed whatever the round.
 func (b *Block) Require(deadline time.Duration) {
@@ -157,8 +161,11 @@ func (b *Block) AddHolder(peer Peer, now time.Duration) {
 // AddAskedPeer records that peer has been sent a request.
 func (b *Block) AddAskedPeer(peer Peer) { b.askedPeers = rememberPeer(b.askedPeers, peer) }
 
-// FindAssembly returns nil if header is not known.
+// FindAssembly returns nil if header is not known. b may be nil.
 func (b *Block) FindAssembly(header Header) *Assembly {
+	if b == nil {
+		return nil
+	}
 	for _, assembly := range b.assemblies {
 		if assembly.Header == header {
 			return assembly
@@ -219,8 +226,8 @@ func (b *Block) AddChunk(assembly *Assembly, chunk Chunk, now, delay time.Durati
 	if !b.NeedsChunk(assembly, chunk.Index) {
 		return false
 	}
-	if b.FirstChunkAt == 0 {
-		b.FirstChunkAt = now
+	if b.firstChunkAt == 0 {
+		b.firstChunkAt = now
 	}
 	assembly.addChunk(chunk)
 	b.fetchAt = 0

@@ -51,8 +51,7 @@ func TestRestoreBlockBesideFalseCoding(t *testing.T) {
 		isDecodable = block.AddChunk(assembly, chunk, delay, delay)
 	}
 	require.True(t, isDecodable)
-	decoded, err := assembly.Decode()
-	require.NoError(t, err)
+	decoded := assembly.Decode()
 	require.True(t, bytes.Equal(content, decoded))
 }
 
@@ -69,8 +68,7 @@ func BenchmarkCoding(b *testing.B) {
 			for _, chunk := range chunks[header.CountDataChunks()/2:][:header.CountDataChunks()] {
 				assembly.addChunk(chunk)
 			}
-			_, err := assembly.Decode()
-			require.NoError(b, err)
+			require.Len(b, assembly.Decode(), len(content))
 		}
 	})
 }

@@ -605,7 +605,7 @@ func (x *BlockRequest) GetCount() uint32 {
 // Chunk is the message of the chunk channel.
 type Chunk struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Either the block's proposal with origin or, in the answer to a BlockRequest, its height and ID.
+	// Either the block's proposal with origin or, for a body and in the answer to a BlockRequest, its height and ID.
 	Proposal *chainpb.SignedMessage `protobuf:"bytes,1,opt,name=proposal,proto3" json:"proposal,omitempty"`
 	// The ID of a node of the proposer, its signature of block_bytes, root and the proposal, and its endorsement.
 	Origin     []byte           `protobuf:"bytes,2,opt,name=origin,proto3" json:"origin,omitempty"`

@@ -9,13 +9,39 @@ type Forwarding struct {
 	IsLate bool
 }
 
-// HasUnforwardedVotes reports whether TakeUnforwardedVotes has work, and whether a quorum may depend on it.
-func (s *Store) HasUnforwardedVotes() (hasAny, hasEarly bool) {
+// maxUnforwardedVotes keeps a batch for all relays from occupying the uplink for long.
+const maxUnforwardedVotes = 64
+
+// Urgency says how soon collected votes must be passed on.
+type Urgency uint8
+
+// A quorum will need early votes, and may be waiting for decisive ones. Only the next block needs late ones.
+const (
+	UrgencyNone Urgency = iota
+	UrgencyEarly
+	UrgencyLate
+	UrgencyDecisive
+)
+
+// GetUrgency describes the work of TakeUnforwardedVotes. The other aggregators are taken to hold othersFactor times
+// as much power as this one.
+func (s *Store) GetUrgency(othersFactor int64) (urgency Urgency) {
 	for _, tally := range s.iterateTallies {
-		hasAny = hasAny || len(tally.unforwarded) > 0
-		hasEarly = hasEarly || len(tally.unforwarded) > 0 && tally.hasEarlyVotes
+		if len(tally.unforwarded) == 0 {
+			continue
+		}
+		unseenPower := othersFactor * min(s.Validators.SumPower(tally.unforwarded), s.Validators.TotalPower()/othersFactor)
+		switch {
+		case !tally.hasEarlyVotes:
+			urgency = max(urgency, UrgencyLate)
+		case s.Validators.HasQuorum(tally.quorum.candidatePower+unseenPower) || tally.Block.IsNil() ||
+			tally.unforwarded.Count() >= maxUnforwardedVotes:
+			return UrgencyDecisive
+		default:
+			urgency = max(urgency, UrgencyEarly)
+		}
 	}
-	return hasAny, hasEarly
+	return urgency
 }
 
 // RequireUnforwardedVotes is RequireAllVotes for the collected votes.

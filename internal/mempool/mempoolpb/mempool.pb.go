@@ -28,8 +28,10 @@ type Batch struct {
 	Destinations [][]byte `protobuf:"bytes,1,rep,name=destinations,proto3" json:"destinations,omitempty"`
 	Transactions [][]byte `protobuf:"bytes,2,rep,name=transactions,proto3" json:"transactions,omitempty"`
 	// If not zero, the receiver keeps the transactions in case the sender fails, and replies.
-	BackupId      uint64       `protobuf:"varint,3,opt,name=backup_id,json=backupId,proto3" json:"backup_id,omitempty"`
-	BackupReply   *BackupReply `protobuf:"bytes,4,opt,name=backup_reply,json=backupReply,proto3" json:"backup_reply,omitempty"`
+	BackupId    uint64       `protobuf:"varint,3,opt,name=backup_id,json=backupId,proto3" json:"backup_id,omitempty"`
+	BackupReply *BackupReply `protobuf:"bytes,4,opt,name=backup_reply,json=backupReply,proto3" json:"backup_reply,omitempty"`
+	// The receiver of a backup forwards it to the next proposers.
+	MustForward   bool `protobuf:"varint,5,opt,name=must_forward,json=mustForward,proto3" json:"must_forward,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -92,6 +94,13 @@ func (x *Batch) GetBackupReply() *BackupReply {
 	return nil
 }
 
+func (x *Batch) GetMustForward() bool {
+	if x != nil {
+		return x.MustForward
+	}
+	return false
+}
+
 type BackupReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	BackupId      uint64                 `protobuf:"varint,1,opt,name=backup_id,json=backupId,proto3" json:"backup_id,omitempty"`
@@ -148,12 +157,13 @@ var File_internal_mempool_mempoolpb_mempool_proto protoreflect.FileDescriptor
 
 const file_internal_mempool_mempoolpb_mempool_proto_rawDesc = "" +
 	"\n" +
-	"(internal/mempool/mempoolpb/mempool.proto\x12\x10haltsafe.mempool\"\xae\x01\n" +
+	"(internal/mempool/mempoolpb/mempool.proto\x12\x10haltsafe.mempool\"\xd1\x01\n" +
 	"\x05Batch\x12\"\n" +
 	"\fdestinations\x18\x01 \x03(\fR\fdestinations\x12\"\n" +
 	"\ftransactions\x18\x02 \x03(\fR\ftransactions\x12\x1b\n" +
 	"\tbackup_id\x18\x03 \x01(\x04R\bbackupId\x12@\n" +
-	"\fbackup_reply\x18\x04 \x01(\v2\x1d.haltsafe.mempool.BackupReplyR\vbackupReply\"G\n" +
+	"\fbackup_reply\x18\x04 \x01(\v2\x1d.haltsafe.mempool.BackupReplyR\vbackupReply\x12!\n" +
+	"\fmust_forward\x18\x05 \x01(\bR\vmustForward\"G\n" +
 	"\vBackupReply\x12\x1b\n" +
 	"\tbackup_id\x18\x01 \x01(\x04R\bbackupId\x12\x1b\n" +
 	"\tis_stored\x18\x02 \x01(\bR\bisStoredB9Z7github.com/haltsafe/haltsafe/internal/mempool/mempoolpbb\x06proto3"

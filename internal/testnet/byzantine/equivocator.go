@@ -78,7 +78,7 @@ func (e *equivocator) buildEmptyBlock(state *chain.State, blockTime time.Time) (
 	if err != nil {
 		panic(fmt.Sprintf("encode the empty block after height %d: %v", state.Height, err))
 	}
-	parts := e.gossip.SplitBlock(encoded)
+	parts := gossip.SplitBlock(encoded)
 	id := chain.BlockID{Hash: block.Hash(), PartsHash: parts.Hash, PartCount: parts.Count, Time: blockTime.UnixNano()}
 	return id, parts
 }

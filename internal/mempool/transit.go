@@ -1,0 +1,129 @@
+package mempool
+
+import (
+	"slices"
+	"time"
+
+	"github.com/haltsafe/haltsafe/internal/chain"
+)
+
+// transitLifetimeBlocks ends a holder's attempts. The origin continues them, by priority.
+const transitLifetimeBlocks = 3
+
+// transitOffsetBytes gives a holder without included transactions a share of a full block.
+const transitOffsetBytes = 4 << 10
+
+// transitBatch holds backups that this node forwards to each proposer in turn, until it sees them in a block.
+type transitBatch struct {
+	transactions [][]byte
+	costBytes    int
+	addedHeight  int64
+	// recipients have been sent the batch. wasLate is set if the last to propose had room for it, but lacked it.
+	recipients []chain.Address
+	wasLate    bool
+}
+
+type transit struct {
+	transitBatches []*transitBatch
+	transitBytes   int
+	// includedBytes is a moving average of what a block takes from this holder. On a full chain, sentBytes is limited
+	// in proportion, so that all holders together cannot swamp a proposer.
+	includedBytes int
+	sentBytes     map[chain.Address]int
+	// isProposerSuspected lasts until the next block.
+	isProposerSuspected bool
+}
+
+func (m *Mempool) addTransitBatch(transactions [][]byte, costBytes int) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.transitBytes+costBytes <= maxTransitBytes {
+		m.transitBytes += costBytes
+		added := &transitBatch{transactions: transactions, costBytes: costBytes, addedHeight: m.height}
+		m.transitBatches = append(m.transitBatches, added)
+		m.scheduleFlush(time.Now().Add(flushDelay))
+	}
+}
+
+// ObserveProposal takes a valid block that is not decided yet, and sends the next proposers what it lacks.
+func (m *Mempool) ObserveProposal(proposer chain.Address, transactions [][]byte) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.hasProposal = true
+	m.isProposerSuspected = false
+	m.includedBytes += (m.pruneTransit(transactions) - m.includedBytes) / 2
+	clear(m.sentBytes)
+	blockBytes := sumSizes(transactions)
+	for _, batch := range m.transitBatches {
+		batch.wasLate = !mayBeFull(blockBytes, m.maxBlockBytes) && slices.Contains(batch.recipients, proposer)
+		m.scheduleFlush(time.Now())
+	}
+}
+
+// SuspectProposer supplies the following proposer too, because this round is likely to fail.
+func (m *Mempool) SuspectProposer() {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.isProposerSuspected = true
+	m.scheduleFlush(time.Now())
+}
+
+// pruneTransit removes the included transactions and the expired batches, and returns the size of the former.
+func (m *Mempool) pruneTransit(included [][]byte) (includedBytes int) {
+	if len(m.transitBatches) == 0 {
+		return 0
+	}
+	isPending := map[string]bool{}
+	for _, batch := range m.transitBatches {
+		for _, transaction := range batch.transactions {
+			isPending[newMapKey(transaction)] = true
+		}
+	}
+	for _, transaction := range included {
+		if isPending[string(transaction)] {
+			includedBytes += len(transaction)
+			delete(isPending, newMapKey(transaction))
+		}
+	}
+	m.transitBatches = slices.DeleteFunc(m.transitBatches, func(batch *transitBatch) bool {
+		batch.transactions = slices.DeleteFunc(batch.transactions, func(transaction []byte) bool {
+			return !isPending[string(transaction)]
+		})
+		isFinished := len(batch.transactions) == 0 || m.height-batch.addedHeight >= transitLifetimeBlocks
+		if isFinished {
+			m.transitBytes -= batch.costBytes
+		}
+		return isFinished
+	})
+	return includedBytes
+}
+
+// assignTransit returns what each proposer is due. A batch that was late goes to two, because it may be late for
+// the first again. So does any batch of an application whose CheckTx must see all in order.
+func (m *Mempool) assignTransit(nextProposers, targetProposers []chain.Address) map[chain.Address][][]byte {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	assigned := map[chain.Address][][]byte{}
+	for _, batch := range m.transitBatches {
+		proposers := nextProposers
+		if m.checker == nil || m.isProposerSuspected || batch.wasLate {
+			proposers = targetProposers
+		}
+		for _, proposer := range proposers {
+			isAffordable := m.checker == nil || !m.isChainFull() || m.sentBytes[proposer] < 2*m.includedBytes+transitOffsetBytes
+			if isAffordable && !slices.Contains(batch.recipients, proposer) {
+				batch.recipients = append(batch.recipients, proposer)
+				assigned[proposer] = append(assigned[proposer], batch.transactions...)
+				m.sentBytes[proposer] += sumSizes(batch.transactions)
+			}
+		}
+	}
+	return assigned
+}
+
+func sumSizes(transactions [][]byte) (byteCount int) {
+	for _, transaction := range transactions {
+		byteCount += len(transaction)
+	}
+	return byteCount
+}
