@@ -1,7 +1,11 @@
 package proof
 
 import (
+	"cmp"
 	"fmt"
+	"runtime"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/chain/chainpb"
@@ -10,6 +14,9 @@ import (
 
 // maxVotesPerValidator bounds a certificate: two values for each of the prevote and the precommit, and a skip.
 const maxVotesPerValidator = 5
+
+// minValidatorsPerThread gives a thread at least half a millisecond of work on a quorum.
+const minValidatorsPerThread = 48
 
 // Certificate is a verified commit, polka, or set of votes that opened a round.
 type Certificate struct {
@@ -55,13 +62,32 @@ func DecodeValidVotes(
 		err = checkQuorum(validators, certificate, votes)
 	}
 	if err == nil {
-		err = validators.VerifyGroups(chainID, votes...)
+		err = verifyVotes(chainID, validators, votes)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("certificate of kind %d at height %d, round %d: %w",
 			certificate.Kind, certificate.Height, certificate.Round, err)
 	}
 	return votes, nil
+}
+
+// verifyVotes spreads the signatures over all threads but one, because every precommit of a round waits for its polka.
+func verifyVotes(chainID string, validators *chain.ValidatorSet, votes chain.Certificate) error {
+	parts := make([]chain.Certificate, max(1, min(runtime.GOMAXPROCS(0)-1, validators.Len()/minValidatorsPerThread)))
+	for _, group := range votes {
+		signers := make([]chain.Bitmap, len(parts))
+		for index := range group.Signers.All() {
+			signers[index%len(parts)].Set(index)
+		}
+		for index := range parts {
+			parts[index] = append(parts[index], group.Select(signers[index]))
+		}
+	}
+	var threads errgroup.Group
+	for _, part := range parts[1:] {
+		threads.Go(func() error { return validators.VerifyGroups(chainID, part...) })
+	}
+	return cmp.Or(validators.VerifyGroups(chainID, parts[0]...), threads.Wait())
 }
 
 func checkQuorum(validators *chain.ValidatorSet, certificate protocol.Certificate, votes chain.Certificate) error {

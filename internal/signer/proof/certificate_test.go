@@ -1,6 +1,7 @@
 package proof_test
 
 import (
+	"runtime"
 	"slices"
 	"testing"
 
@@ -85,4 +86,18 @@ func TestVerifySignature(t *testing.T) {
 	message.Step = chain.StepSkip + 1
 	_, err = proof.VerifySignature(key, c.Sign(c.State.Validators, 0, message))
 	require.Error(t, err)
+}
+
+func TestEveryThreadReportsInvalidSignature(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(4))
+	c := newChain(slices.Repeat([]int64{1}, 200)...)
+	height := verifyLatest(t, c)
+	_, err := proof.VerifyCertificate(height, c.NewPolka(0, blockX))
+	require.NoError(t, err)
+	for _, index := range []int{0, 1, 2, 199} {
+		polka := c.SignVotes(0, chain.StepPrevote, blockX)
+		polka.Signatures[index][40] ^= 1
+		_, err = proof.VerifyCertificate(height, proofenc.EncodeQuorum(polka))
+		require.ErrorContains(t, err, "is invalid", "validator index %d", index)
+	}
 }

@@ -99,9 +99,11 @@ func (r *Record) Add(request *protocol.AcceptRequest) *Entry {
 	if request.Step == chain.StepPrecommit && !request.Block.IsNil() {
 		update.Lock = protocol.Lock{Height: request.Height, Round: request.Round, Block: request.Block}
 	}
+	if request.Height > r.state.HighWaterMark.Height {
+		// An entry that is not issued yet may have a request waiting, so only the limit removes it.
+		r.removeEntries(func(entry *Entry) bool { return entry.isIssued && entry.Height < request.Height-1 })
+	}
 	r.merge(update)
-	// An entry that is not issued yet may have a request waiting, so only the limit removes it.
-	r.removeEntries(func(entry *Entry) bool { return entry.isIssued && entry.Height < request.Height-1 })
 	if len(r.entries) == MaxEntries {
 		r.entries = slices.Delete(r.entries, 0, 1)
 	}

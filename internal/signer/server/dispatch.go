@@ -173,6 +173,8 @@ func (s *server) sendReplies(replies []routedReply) {
 	}
 	for index, reply := range replies {
 		reply.node.send(frames[index])
+	}
+	for index, reply := range replies {
 		s.recordReply(reply.node, frames[index])
 	}
 }
