@@ -75,13 +75,20 @@ hidden byte sender_cursor, receiver_cursor, vote_set;
 #define is_counted(sender, receiver) is_registered(receiver, sender)
 #endif
 
+#ifdef MERGE_ONLY_DURABLE
+#define get_shared_history(peer) (processes[peer].history & ~(processes[peer].accepted & ~processes[peer].durable))
+#else
+#define get_shared_history(peer) processes[peer].history
+#endif
+
 #define get_held_votes(process, offset) \
 	processes[process].acknowledged[processes[process].table[(processes[process].index + offset) % 3]]
-/* A member also releases a vote that it has not accepted. One that a key holder calls issued is released already. */
+#define get_closed_votes(votes) ((is_above_mark(votes, 0) -> 0 : 1) | (is_above_mark(votes, 1) -> 0 : 2))
+/* In a closed slot a member releases what its peers hold. A vote that a key holder calls issued is released already. */
 #ifdef CLOSED_SLOT_ON_ONE_PEER
-#define get_closed_slot_votes(process) (get_held_votes(process, 1) | get_held_votes(process, 2))
+#define get_peer_votes(process) (get_held_votes(process, 1) | get_held_votes(process, 2))
 #else
-#define get_closed_slot_votes(process) (get_held_votes(process, 1) & get_held_votes(process, 2))
+#define get_peer_votes(process) (get_held_votes(process, 1) & get_held_votes(process, 2))
 #endif
 
 /* Sends every acknowledgement and releases every signature that the rules allow. Doing so at once
@@ -106,7 +113,8 @@ inline acknowledge_and_release() {
 		}
 	}
 	for (receiver_cursor : 0 .. PROCESSES - 1) {
-		released = released | (processes[receiver_cursor].is_member -> get_closed_slot_votes(receiver_cursor) : 0)
+		vote_set = get_peer_votes(receiver_cursor) & get_closed_votes(get_shared_history(receiver_cursor));
+		released = released | (processes[receiver_cursor].is_member -> vote_set : 0)
 	}
 	assert(released != 3)
 }
@@ -135,11 +143,7 @@ inline join_peer(peer) {
 		reply_of(peer).is_present = true;
 		reply_of(peer).sender = peer;
 		reply_of(peer).third = processes[peer].table[3 - self.index - processes[peer].index];
-#ifdef MERGE_ONLY_DURABLE
-		reply_of(peer).history = processes[peer].history & ~(processes[peer].accepted & ~processes[peer].durable)
-#else
-		reply_of(peer).history = processes[peer].history
-#endif
+		reply_of(peer).history = get_shared_history(peer)
 	:: else
 	fi;
 	acknowledge_and_release()
