@@ -29,6 +29,7 @@ type testNode struct {
 	index      int
 	machine    *Machine
 	lastCommit *chain.VoteGroup
+	updates    []chain.Validator
 	now        time.Duration
 	timer      instant
 	effects    []Effect
@@ -150,7 +151,7 @@ func (n *testNode) commitHeight(signers ...int) {
 }
 
 func (n *testNode) startNextHeight(commit *chain.VoteGroup) {
-	next, err := n.validators.Advance(nil)
+	next, err := n.validators.Advance(n.updates)
 	require.NoError(n.t, err)
 	event := StartHeight{
 		Height: commit.Height + 1, Validators: next, LastValidators: n.validators,

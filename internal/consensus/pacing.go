@@ -45,7 +45,7 @@ func (m *Machine) getLatePrecommitDeadline() time.Duration {
 	switch {
 	case previous == nil || previous.finished.power == previous.validators.TotalPower():
 		return m.round.startedAt
-	case presence.hasRecorded && presence.listRegularSigners().Without(previous.finished.members).Count() == 0:
+	case presence.hasRecorded && presence.listRegularSigners().Without(m.listFinishedValidators()).Count() == 0:
 		return previous.decidedAt + min(m.config.Timeouts.LatePrecommit, m.height.schedule.interval)
 	default:
 		// This node may be the one that is cut off. A standby that has the whole commit must propose first.
@@ -53,6 +53,8 @@ func (m *Machine) getLatePrecommitDeadline() time.Duration {
 		deadline := max(previous.decidedAt+timeouts.ExpectedPrecommit, schedule.dueAt+schedule.lead+2*timeouts.Hedge)
 		// Beyond a lag that the following blocks can make up, signers that are always late would set the pace.
 		affordable := schedule.dueAt + (maxLagIntervals-1)*max(schedule.interval, time.Second)
-		return min(deadline, max(affordable, previous.decidedAt+timeouts.ExpectedPrecommit*2/3))
+		deadline = min(deadline, max(affordable, previous.decidedAt+timeouts.ExpectedPrecommit*2/3))
+		// The voters may not have expected this round's proposer, which then has to ask the relays.
+		return max(deadline, m.round.startedAt+timeouts.LatePrecommit)
 	}
 }

@@ -139,3 +139,28 @@ func TestNewNodeTakesItsPhaseFromTheFirstProposal(t *testing.T) {
 	node.commitHeight(0, 1, 2, 3)
 	require.Equal(t, 3500*time.Millisecond, node.machine.height.schedule.dueAt)
 }
+
+func TestAbsenceSurvivesAChangeOfPower(t *testing.T) {
+	node := newTestNodeWithConfig(t, noValidator, RolePrimary, 10, 10, 10, 10)
+	absent := node.validators.At(3)
+	node.commitHeight(0, 1, 2)
+	absent.Power++
+	node.updates = []chain.Validator{absent}
+	node.commitHeight(0, 1, 2)
+	require.Equal(t, absent.Address, node.validators.At(0).Address)
+	require.Equal(t, node.now+timeouts.LatePrecommit, node.machine.getLatePrecommitDeadline())
+}
+
+func TestProposerOfALaterRoundWaitsForMissingPrecommits(t *testing.T) {
+	node := newTestNode(t, 3)
+	node.commitHeight(0, 1, 2, 3)
+	node.commitHeight(1, 2, 3)
+	node.advanceClock(5 * time.Second)
+	node.receiveVotes(0, chain.StepPrecommit, nilBlock, 0, 1, 2)
+	for node.machine.round.number == 0 {
+		node.advanceClock(timeouts.FailedRound)
+	}
+	requireNoEffect[BuildBlock](node)
+	node.advanceClock(timeouts.LatePrecommit)
+	takeEffect[BuildBlock](node)
+}

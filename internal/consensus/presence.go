@@ -36,23 +36,41 @@ func (p *presence) setReachable(validators *chain.ValidatorSet, reachable chain.
 	}
 }
 
-// inheritPresence returns the evidence for the height after the current one. Indexes carry over
-// only between equal validator sets.
+// inheritPresence returns the evidence for the height after the current one.
 func (m *Machine) inheritPresence(event StartHeight) presence {
-	finished := &m.height
-	if finished.validators.Hash() != event.Validators.Hash() {
-		return presence{}
+	finished, from, to := &m.height.presence, m.height.validators, event.Validators
+	inherited := presence{lastVoters: reindexPresent(finished.voters, from, to)}
+	if finished.reachable != nil {
+		inherited.reachable = reindexPresent(finished.reachable, from, to)
 	}
-	inherited := presence{
-		lastVoters: finished.presence.voters, reachable: finished.presence.reachable,
-	}
-	if event.RecordedCommit != nil && m.previous != nil && m.previous.validators.Hash() == event.Validators.Hash() {
-		history := finished.presence.history
-		inherited.recorded = event.RecordedCommit.Signers
+	if event.RecordedCommit != nil && m.previous != nil {
+		inherited.recorded = reindexPresent(event.RecordedCommit.Signers, m.previous.validators, to)
 		inherited.hasRecorded = true
-		inherited.history = append(history[max(0, len(history)+1-regularCommitCount):], inherited.recorded)
+		for _, signers := range finished.history[max(0, len(finished.history)+1-regularCommitCount):] {
+			inherited.history = append(inherited.history, reindexPresent(signers, from, to))
+		}
+		inherited.history = append(inherited.history, inherited.recorded)
 	}
 	return inherited
+}
+
+// reindexPresent converts present from the indexes of one validator set to those of another. A new validator counts
+// as present.
+func reindexPresent(present chain.Bitmap, from, to *chain.ValidatorSet) (reindexed chain.Bitmap) {
+	if from.Hash() == to.Hash() {
+		return present
+	}
+	for index := range to.Len() {
+		if oldIndex, isMember := from.IndexOf(to.At(index).Address); !isMember || present.Has(oldIndex) {
+			reindexed.Set(index)
+		}
+	}
+	return reindexed
+}
+
+// listFinishedValidators returns the current validators that have no precommit of the previous height outstanding.
+func (m *Machine) listFinishedValidators() chain.Bitmap {
+	return reindexPresent(m.previous.finished.members, m.previous.validators, m.height.validators)
 }
 
 func (p *presence) listRegularSigners() chain.Bitmap {
@@ -100,7 +118,7 @@ func (m *Machine) isProposerAbsent() bool {
 		return true
 	default:
 		return presence.hasRecorded && !presence.recorded.Has(proposer) && !presence.lastVoters.Has(proposer) &&
-			!presence.voters.Has(proposer) && !m.previous.finished.members.Has(proposer)
+			!presence.voters.Has(proposer) && !m.listFinishedValidators().Has(proposer)
 	}
 }
 
