@@ -314,3 +314,17 @@ func TestUnreachableReplicaCannotUndoMigration(t *testing.T) {
 		})
 	}
 }
+
+// The frame changes between the two steps, so the result shows which of them has verified it.
+func TestHandoverIsVerifiedOutsideAcceptLoop(t *testing.T) {
+	f := newMigrationFixture(t)
+	handover, node := f.retireReplicas(nil, indexA, indexB), connectNode(f.target.Replicas[0])
+	control := &protocol.NodeControl{Command: &protocol.Command{Handover: handover}}
+	handover.Retirements[0].Signature[0]++
+	verified := node.process.VerifyNodeFrame(f.world.Now, &protocol.NodeFrame{Key: testKey.ID(), Control: control})
+	handover.Retirements[0].Signature[0]--
+	node.process.HandleVerifiedFrame(f.world.Now, node.connection, verified)
+	node.process.Step()
+	require.Contains(t, node.last.getError(), "not signed")
+	require.Nil(t, f.getHandover())
+}

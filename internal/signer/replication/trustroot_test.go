@@ -9,6 +9,7 @@ import (
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/chain/chaintest"
 	"github.com/haltsafe/haltsafe/internal/signer/proof"
+	"github.com/haltsafe/haltsafe/internal/signer/proof/proofpb"
 	"github.com/haltsafe/haltsafe/internal/signer/proof/prooftest"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 	"github.com/haltsafe/haltsafe/internal/signer/replication"
@@ -108,4 +109,18 @@ func TestTrustRootIsRenewedAsEvidencePeriodPasses(t *testing.T) {
 		require.Equal(t, step.expectedRoot, cluster.Replicas[0].GetTrustRoots()[testKey.ChainID].Height)
 	}
 	require.EqualValues(t, 7, cluster.Restart(0, nil, "").GetTrustRoots()[testKey.ChainID].Height)
+}
+
+// A protobuf decoder takes the last of two height fields, and the verifier's cache looks at the first.
+func TestRepeatedHeightFieldEvictsNoVerifiedHeight(t *testing.T) {
+	world, cluster := startCluster(t, 1, testKey)
+	replica := cluster.Replicas[0]
+	advanceChain(world, 3)
+	showHeight(replica)
+	for falseHeight := int64(100); falseHeight < 120; falseHeight++ {
+		encoded := append(chain.MustMarshal(&proofpb.HeightProof{Height: falseHeight}), world.Chain.EncodeHeight(2)...)
+		sendFrame(replica, testKey, protocol.NodeFrame{HeightProofs: [][]byte{encoded}})
+	}
+	result := askUnjustified(replica, newPrecommit(3, 0, blockX), world.Chain.NewPolka(0, blockX))
+	requireOutcome(t, protocol.OutcomeSigned, result)
 }
