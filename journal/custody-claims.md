@@ -69,3 +69,30 @@ could sign twice anyway. Because the first claim is signed that way, a genesis f
 
 If the target restarts after the claim is signed, the claim lists dead processes, and the key misses blocks until the next one. A
 target with a halt proof could adopt that claim, but that stretches the assumption of one process per identity into a live chain.
+
+## One replica that could claim alone
+
+A replica whose key the claim in force did not list, or that had a take-over order, added the consensus key's signature to any claim for its
+cluster. That signature suffices. If such a replica was unreachable during a handover, its node could still obtain a claim that beat the target's,
+after `key migrate` had said that the source may be stopped. Found by reading; `TestUnreachableReplicaCannotUndoMigration` failed in both forms.
+
+| Option | Objection |
+|---|---|
+| The migration waits for the commit if it sees an unlisted replica | What there was. It cannot see an unreachable one |
+| It waits unless all three answer | No migration away from a damaged cluster would finish in a halt, and an old take-over order would still act later |
+| **The consensus key signs only after a majority of the claim's members** | Chosen. That majority intersects the retirements. It costs one more round trip for a first claim or a take-over |
+
+The rule replaced two special cases: which replicas may use the consensus key, and which the migration must distrust.
+
+## Replay after pruning
+
+A pruned key started again at sequence 1, so anybody could resubmit its old first claim from an old block, and then its successors. That gives the
+key to a former cluster. `TestClaimsFromBeforePruningCannotBeReplayed` showed the chain accepting it.
+
+| Option | Objection |
+|---|---|
+| Keep a sequence number per pruned key | The table grows without bound again |
+| A claim expires after some heights | Claims of a handover must outlast any halt, and numbers would still recur in retirements and attesters' records |
+| **One number for the table, above every pruned claim and its possible successor** | Chosen. A first claim starts above it, and a pending first claim signs it |
+
+[height-proofs.md](height-proofs.md) had rejected this for touching every "predecessor plus one". It touched four.

@@ -43,11 +43,30 @@ about 11,000 keys would have stopped every restarted signer for good.
 | Drop the oldest beyond a count | Once the table is full, a long-standing validator loses its claim as soon as it is jailed |
 | **Drop all former keys when there are over 7,500 entries** | Chosen. It happens at most once in 2,500 new keys |
 
-A returning key starts again at sequence 1. Starting above every earlier number would have touched each use of "predecessor plus one". Instead a
-replica that sees its claim missing or replaced leaves its groups, and enters none up to that number again.
+At first a returning key started again at sequence 1. Starting above every earlier number would have touched each use of "predecessor plus one". Instead a
+replica that sees its claim missing or replaced leaves its groups, and enters none up to that number again. That allowed a replay; see
+[custody-claims.md](custody-claims.md).
 
 ## An outdated trust root
 
 At first a replica could only skip directly from its root, and otherwise asked for `signer pin`. The simulator granted every such request, which
 hid the cost: with real processes, a restored backup stalled the chain after a third of the keys had changed. A replica that distrusts a proof now
 names its root's height. The node appends the headers that it already keeps for catch-up, leaving out those that a quorum can skip. The simulator pins no more.
+
+## No trust on first use
+
+An unpinned cluster believed its first node, and so did one whose old log held only the genesis hash: a forged chain can name that hash.
+
+| Option | Objection |
+|---|---|
+| Trust the first node, and advise a pin | What there was: an unsafe default |
+| The node supplies the genesis file that has the recorded hash | Only for upgraded clusters, and a file can exceed a frame |
+| Several nodes must agree | One credential can open many connections |
+| `credential issue` pins the file that it finds in the node's home | Works only on one machine, and hides the decision |
+| **`signer pin` is required, and status names it** | Chosen. It also removed the verifier's special cases for the first proof |
+
+An application may replace the validators in `InitChain`, and no header proves the state of height 1. Asking a node for it would be trust on first use
+again, so `pin --proxy-app` runs `InitChain` on the administrator's own instance.
+
+Merging the two copies of the header check showed another fault. The cache of verified heights was ordered by a proof's first height field, and the
+decoder takes the last. With repeated fields one node could evict the current height for all keys.

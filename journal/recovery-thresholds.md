@@ -95,3 +95,14 @@ The first million then had 12 failures, none a double signature or a fork.
 
 The gate's fix was incomplete, as one seed of the second million showed: a lagging node still added an interval for each block that it caught up.
 No block up to the statements' own height adds one now.
+
+## Four faults on the first release
+
+Their tests use events and helpers that 229d78f lacks, so each was ported to it with the same steps. A patched node stood in for `misbehave`. One run each.
+
+| Test | On 229d78f | Control on 229d78f |
+|---|---|---|
+| `restore-with-false-attester.json` | 75 conflicting signatures, 10 forks | Without the liar: none, and it never resumes |
+| `TestUnauthenticatedChallengesHaveNoEffect` | Not unfenced within 30 s. On real processes, no commit in 118 s | Without the flood: unfenced; 110 commits |
+| `TestOriginalVetoesCloneWithItsIdentity`, with one request to each copy | Both sign the precommit of round 2 | |
+| `TestMovedSignerJoinsWithOverOneThird` | Halted for the two minutes of its timeout, with power 640 of 640 reachable | With the home unmoved: passes in 11 s |

@@ -37,3 +37,18 @@ that the process had left. Three conditions were redundant and are gone. The ten
 `test/mutation/testdata/survivors.txt` lists them.
 
 The tool does not delete statements. Those mutants, such as a missing renewal of the nonce, are written out in `mutants_test.go`.
+
+## A second attempt at the size
+
+| Step | Lines |
+|---|---|
+| Start | 4,276 |
+| With ballots for stock votes, and the fixes for claims and handovers | 4,465 |
+| Two policies for native and stock keys; one header check for links and heights; one list of an attester's exceptions; no accessor that only tests read; the encoders (about 155 lines) moved to `proofenc` | 4,254 |
+
+The policies made it longer, not shorter: an interface and its empty methods outweigh the conditions that they replace. They stay because they list in
+one file how the two kinds of key differ. Conditions did fall, from 656 to 613.
+
+So 2,500 is out of reach without dropping a promise. Migration during a halt with its attester state takes about 850 lines, the light client 520,
+stock keys 250, and first claims and vetoes about 250. One candidate was the handover's fast path, about 150 lines. Without it the source must outlive the halt,
+which the scenarios with a lost source forbid.

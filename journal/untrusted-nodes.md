@@ -97,3 +97,17 @@ peer dies before it returns, the key waits for a claim.
 
 A restarted holder could repeat the last vote of its own log. That disk may come from a history in which the slot went to another vote, so it asks
 its peers. If only one holds the vote, that one forwards it to the other first.
+
+One peer's word that the vote was issued also sufficed, even the witness's. `TestWitnessCannotDeclareVoteIssued` altered one such answer, and got a
+double signature. Requiring both peers would strand a vote that only the other key holder still has, because a witness drops its votes when it restarts.
+A key holder's word now counts, since it could sign the vote itself. The witness still must not lie about what it holds: it completes either holder's
+majority, so it could acknowledge two votes.
+
+The first model of this release failed, because it omitted that the slot is closed at the releasing replica. Otherwise that replica can release the vote
+of two peers, one already superseded, and then give the successor a peer proof with an empty record.
+
+## Work in the accept loop
+
+Handovers and retirements were verified under the mutex. They are now verified against a published copy of the key's claims, and the event checks
+that the predecessor is still known. While moving them we found that a challenge with 1,000 nonces made a replica sign 1,000 vetoes there. Signing only
+some would let a collector hide a clone among them, so such a challenge is refused whole, by attesters too. A veto, at most two verifications, stays in the loop.
