@@ -64,6 +64,20 @@ func TestRemovingKeyThatHasSignedNeedsBackup(t *testing.T) {
 	require.Empty(t, d.Run("find main -name '*.key.age'"))
 }
 
+func TestRemovingKeyWithRolledBackRecordNeedsBackup(t *testing.T) {
+	d := newDeployment(t)
+	d.startCluster("main", "a")
+	d.configureChain(minorPower)
+	d.Run("mkdir empty; cp main/a/data/log.? empty")
+	d.start("outsider", "primary")
+	d.waitForPrecommit()
+	d.stop("primary", "main/a")
+	d.Run("rm -f main/a/data/POSITION-*; cp empty/log.? main/a/data")
+	d.start("main/a")
+	d.waitForStatus("key validator: no node is connected")
+	d.requireFailure("haltsafe key remove validator --yes --home $ADMIN", `last copy of key "validator"`)
+}
+
 func TestRepeatedRemovalDeletesKeyAfterDiskError(t *testing.T) {
 	t.Parallel()
 	for _, home := range []string{"admin", "b"} {

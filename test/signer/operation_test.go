@@ -62,7 +62,8 @@ func TestAbsentReplicaLearnsChangesFromPeers(t *testing.T) {
 	added, revoked := c.generateKey("added"), c.issueCredential("retired-node", "added")
 	c.runAdmin("signer", "credential", "revoke", "retired-node")
 	c.requireAdminFailure("repeat with --yes", "key", "remove", "removed")
-	c.runAdmin("key", "remove", "removed", "--yes")
+	c.runAdmin("signer", "backup", "--output", c.Join("removed.backup"))
+	c.runAdmin("key", "remove", "removed", "--yes", "--backup", c.Join("removed.backup"))
 
 	// No admin command runs from here on.
 	c.startReplica("b", c.Join("b"))

@@ -38,7 +38,8 @@ func (a *Admin) RemoveKeys(ctx context.Context, names []string, backupPath strin
 		var errs []error
 		for _, key := range a.GetStatus(ctx).Keys {
 			if next.Keys[key.ID()].Removed {
-				errs = append(errs, key.checkRemovable(isRetained[key.PublicKey] || backup.HasKey(key.PublicKey)))
+				hasCopy := isRetained[key.PublicKey] || backup.HasKey(key.PublicKey)
+				errs = append(errs, key.checkRemovable(hasCopy, hasEverHadNode(current, key.Key)))
 			}
 		}
 		return errors.Join(errs...)
@@ -57,8 +58,23 @@ func (a *Admin) RemoveKeys(ctx context.Context, names []string, backupPath strin
 	return absent, nil
 }
 
+// hasEverHadNode counts revoked and detached nodes too. An empty record proves nothing, since it may be restored.
+func hasEverHadNode(contents *registry.Registry, key registry.Key) bool {
+	for _, credential := range contents.Credentials {
+		if credential.MayUseKey(key.ChainID, key.PublicKey) {
+			return true
+		}
+	}
+	for _, attachment := range contents.Attachments {
+		if attachment.Key == key.ID() {
+			return true
+		}
+	}
+	return false
+}
+
 // checkRemovable fails if a removal would stop the key or, without hasCopy, might destroy a validator's last copy.
-func (r KeyReport) checkRemovable(hasCopy bool) error {
+func (r KeyReport) checkRemovable(hasCopy, hasHadNode bool) error {
 	isInAnotherCluster := r.Moved && (r.Export == nil || r.Export.Delivered)
 	switch {
 	case r.Leaving:
@@ -66,7 +82,7 @@ func (r KeyReport) checkRemovable(hasCopy bool) error {
 	case !r.Moved && r.NodeCount > 0:
 		return fmt.Errorf("key %q is in use by %d nodes of this cluster: migrate it, or stop them first",
 			r.Name, r.NodeCount)
-	case hasCopy || isInAnotherCluster || r.isUnused():
+	case hasCopy || isInAnotherCluster || r.isUnused() && !hasHadNode:
 		return nil
 	}
 	return fmt.Errorf("this cluster may have the last copy of key %q: run `haltsafe signer backup`, and repeat "+
