@@ -158,6 +158,7 @@ func restoreBehindNodeWithLastVote(n *network) {
 	n.startReplicas(replicaNames...)
 	n.startNode(n.nodes[0])
 	n.startNode(n.nodes[1])
+	shell.WaitUntil(n.t, "a node shows the halted height", func() bool { return n.getHeight() > 0 })
 	n.followStatus("the chain resumes", keys...)
 	n.requireOneSignaturePerSlot()
 }

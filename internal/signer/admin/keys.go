@@ -5,8 +5,10 @@ import (
 	"crypto/ed25519"
 	"fmt"
 	"io"
+	"slices"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 	"github.com/haltsafe/haltsafe/internal/signer/registry"
 )
 
@@ -58,6 +60,13 @@ func (a *Admin) GenerateKeys(ctx context.Context, specs []KeySpec) ([]registry.K
 	if err != nil {
 		return nil, err
 	}
+	// Until the third replica has its peer proof, a failure of either other one would end a stock key's first lease.
+	stockKeys := slices.DeleteFunc(slices.Clone(keys), func(key registry.Key) bool { return !key.Stock })
+	a.waitForKeys(ctx, stockKeys, func(statuses []*protocol.KeyStatus) bool {
+		return !slices.ContainsFunc(statuses, func(status *protocol.KeyStatus) bool {
+			return status.LiveMembers < len(statuses) || !status.Lease.IsEpochDurable
+		})
+	})
 	return keys, a.applyChange(ctx, func(current *registry.Registry, next *change) error {
 		for index := range keys {
 			keys[index].Generating = false

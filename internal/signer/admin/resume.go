@@ -67,7 +67,13 @@ func (a *Admin) ResumeKeys(ctx context.Context, spec ResumeSpec) (result ResumeR
 		isWatched := a.GetRegistry().FindWatchedKeys()
 		keys = slices.DeleteFunc(keys, func(key registry.Key) bool { return !isWatched[key.ID()] })
 	}
-	a.waitForEpochs(ctx, keys)
+	// Replicas and nodes that have just started must agree on tags and see the chain. The command reports what is missing.
+	a.waitForKeys(ctx, keys, func(statuses []*protocol.KeyStatus) bool {
+		ready := slices.DeleteFunc(statuses, func(status *protocol.KeyStatus) bool {
+			return !status.Lease.View.IsKnown || !status.Lease.IsEpochDurable
+		})
+		return protocol.IsMajority(len(ready), len(a.GetRegistry().Cluster.Members))
+	})
 	return a.resumeHaltedKeys(ctx, spec, keys)
 }
 
@@ -171,20 +177,14 @@ func (a *Admin) findResumableKeys(ctx context.Context, spec ResumeSpec) ([]regis
 	return keys, nil
 }
 
-// waitForEpochs gives replicas and nodes that have just started the time to agree on tags and to see the chain. The
-// replicas report what is still missing afterwards.
-func (a *Admin) waitForEpochs(ctx context.Context, keys []registry.Key) {
+// waitForKeys polls until isSettled holds for the statuses of each of keys, or for majorityTimeout.
+func (a *Admin) waitForKeys(ctx context.Context, keys []registry.Key, isSettled func([]*protocol.KeyStatus) bool) {
 	ctx, cancel := context.WithTimeout(ctx, majorityTimeout)
 	defer cancel()
-	for isWaiting := true; isWaiting; isWaiting = platform.Sleep(ctx, pollInterval) {
+	for len(keys) > 0 {
 		statuses := a.readStatuses(ctx, keys...)
-		keys = slices.DeleteFunc(slices.Clone(keys), func(key registry.Key) bool {
-			ready := slices.DeleteFunc(statuses[key.ID()], func(status *protocol.KeyStatus) bool {
-				return !status.Lease.View.IsKnown || !protocol.IsMajority(status.LiveMembers, status.Replica.Count)
-			})
-			return protocol.IsMajority(len(ready), len(a.GetRegistry().Cluster.Members))
-		})
-		if len(keys) == 0 {
+		keys = slices.DeleteFunc(slices.Clone(keys), func(key registry.Key) bool { return isSettled(statuses[key.ID()]) })
+		if len(keys) > 0 && !platform.Sleep(ctx, pollInterval) {
 			return
 		}
 	}

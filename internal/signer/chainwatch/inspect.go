@@ -117,6 +117,14 @@ func (w *Watcher) InspectSources(ctx context.Context, attachedKeys map[Source][]
 	defer w.mutex.Unlock()
 	w.reports = reports
 	w.inspectionTime = startTime
+	for _, report := range reports {
+		if report.DueVote.Compare(w.dueVote) > 0 {
+			w.dueVote = report.DueVote
+		}
+		for key, position := range report.Shown {
+			w.shown.raise(key, position)
+		}
+	}
 	return reports
 }
 

@@ -54,12 +54,15 @@ type Watcher struct {
 	// reports are those of the last inspection at that height, which began at inspectionTime.
 	reports        []Report
 	inspectionTime time.Time
+	// dueVote and shown are the highest of any report, so they outlast a restart of the node.
+	dueVote chain.Position
+	shown   Positions
 }
 
 // NewWatcher returns a watcher without sources.
 func NewWatcher(config Config) *Watcher {
 	return &Watcher{
-		config: config, verifier: newVerifier(), endpoints: map[Source]*endpoint{},
+		config: config, verifier: newVerifier(), endpoints: map[Source]*endpoint{}, shown: Positions{},
 	}
 }
 
@@ -152,6 +155,14 @@ func (w *Watcher) FindMissingVote(address string, key chain.PublicKey, since tim
 		}
 	}
 	return chain.Position{}
+}
+
+// IsVoteOverdue reports whether a node has passed a step of the halted height for which none has shown the key's vote.
+func (w *Watcher) IsVoteOverdue(key chain.PublicKey) bool {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return w.published != nil && w.published.Powers[key] > 0 && w.dueVote.Height == w.published.Height+1 &&
+		w.dueVote.Compare(w.shown[key]) > 0
 }
 
 // FetchPeerAddress returns the host of the RPC at address with the port on which its node accepts peers.

@@ -40,10 +40,10 @@ type documentMetadata struct {
 }
 
 type documentKey struct {
-	PublicKey      chain.PublicKey   `json:"public_key"`
-	SignedMessages []documentMessage `json:"signed_messages"`
-	Lock           *documentLock     `json:"lock,omitempty"`
-	Burn           *documentBurn     `json:"burn,omitempty"`
+	PublicKey      chain.PublicKey       `json:"public_key"`
+	SignedMessages []documentMessage     `json:"signed_messages"`
+	Lock           *documentLock         `json:"lock,omitempty"`
+	FencedRounds   *documentFencedRounds `json:"burn,omitempty"`
 }
 
 type documentRound struct {
@@ -69,7 +69,7 @@ type documentLock struct {
 	TimeNs    integer    `json:"time_ns"`
 }
 
-type documentBurn struct {
+type documentFencedRounds struct {
 	documentRound
 	LockUnknown bool `json:"lock_unknown"`
 }
@@ -102,7 +102,7 @@ func newDocument(source Chain, records []Record) document {
 			}
 		}
 		if burn := record.FencedRounds; burn.Height > 0 {
-			entry.Burn = &documentBurn{newDocumentRound(burn.Height, burn.Round), burn.LockUnknown}
+			entry.FencedRounds = &documentFencedRounds{newDocumentRound(burn.Height, burn.Round), burn.LockUnknown}
 		}
 		created.Data = append(created.Data, entry)
 	}
@@ -178,15 +178,15 @@ func (entry documentKey) toRecord(chainID string) (merged Record, err error) {
 			return merged, fmt.Errorf("lock: %w", err)
 		}
 	}
-	if entry.Burn != nil {
-		position, err := entry.Burn.parsePosition(chain.StepNone)
+	if entry.FencedRounds != nil {
+		position, err := entry.FencedRounds.parsePosition(chain.StepNone)
 		if err != nil {
 			return merged, fmt.Errorf("burn: %w", err)
 		}
 		history.FencedRounds = protocol.FencedRounds{
 			Height:      position.Height,
 			Round:       position.Round,
-			LockUnknown: entry.Burn.LockUnknown,
+			LockUnknown: entry.FencedRounds.LockUnknown,
 		}
 	}
 	merged.ProtectionState = merged.ProtectionState.Merge(history)

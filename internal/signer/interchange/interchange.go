@@ -48,8 +48,8 @@ type Chain struct {
 	GenesisHash chain.Hash
 }
 
-// Record is one key's protection record. Every slot up to Mark is closed,
-// except that LastIssued, the message at Mark, may be signed again.
+// Record is one key's protection record. Every slot up to HighWaterMark is closed,
+// except that LastIssued, the message at HighWaterMark, may be signed again.
 type Record struct {
 	PublicKey chain.PublicKey
 	protocol.ProtectionState

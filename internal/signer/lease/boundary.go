@@ -46,15 +46,15 @@ type RecentVotes [RecentVoteCount]Vote
 
 // LogSummary is the end of one replica's record of a key.
 type LogSummary struct {
-	Mark  chain.Position `json:"mark,omitzero"`
-	Votes RecentVotes    `json:"votes,omitzero"`
+	HighWaterMark chain.Position `json:"mark,omitzero"`
+	Votes         RecentVotes    `json:"votes,omitzero"`
 	// IsIntact means that the log has no sign of a restore, and that it last held a lease on this machine.
 	IsIntact bool `json:"intact,omitempty"`
 }
 
-// Boundary closes every slot up to Mark.
+// Boundary closes every slot up to HighWaterMark.
 type Boundary struct {
-	Mark chain.Position `json:"mark,omitzero"`
+	HighWaterMark chain.Position `json:"mark,omitzero"`
 	// Votes, in ascending position and followed by zero values, may still be signed. A stock node cannot skip a vote,
 	// so a chain that needs one of these would otherwise stay halted.
 	Votes [RecentVoteCount]chain.Message `json:"votes,omitzero"`
@@ -66,7 +66,7 @@ func (b Boundary) countVotes() int {
 
 // merge prefers the higher mark, and then more votes.
 func (b Boundary) merge(other Boundary) Boundary {
-	if b != other && cmp.Or(other.Mark.Compare(b.Mark), other.countVotes()-b.countVotes()) > 0 {
+	if b != other && cmp.Or(other.HighWaterMark.Compare(b.HighWaterMark), other.countVotes()-b.countVotes()) > 0 {
 		return other
 	}
 	return b
@@ -87,7 +87,7 @@ func getLater(first, second chain.Position) chain.Position {
 
 func (l Logs) findHighestMark() (mark chain.Position) {
 	for _, log := range l.Summaries {
-		mark = getLater(mark, log.Mark)
+		mark = getLater(mark, log.HighWaterMark)
 	}
 	return mark
 }
@@ -95,7 +95,7 @@ func (l Logs) findHighestMark() (mark chain.Position) {
 // ListRecentSlots returns the last slots at height that a log has used, in ascending order.
 func (l Logs) ListRecentSlots(height int64) (slots []chain.Position) {
 	for _, log := range l.Summaries {
-		slots = append(slots, log.Mark)
+		slots = append(slots, log.HighWaterMark)
 		for _, vote := range log.Votes {
 			slots = append(slots, vote.Position)
 		}
@@ -111,7 +111,7 @@ func (l Logs) ListRecentSlots(height int64) (slots []chain.Position) {
 func (l Logs) listVotes(slot chain.Position) (votes []Vote, isComplete bool) {
 	unusedCount := 0
 	for _, log := range l.Summaries {
-		if log.Mark.Compare(slot) < 0 {
+		if log.HighWaterMark.Compare(slot) < 0 {
 			unusedCount++
 		}
 		for _, vote := range log.Votes {
@@ -142,14 +142,14 @@ func (l Logs) ChooseVote(slot chain.Position) (Vote, bool) {
 // planBoundary closes what the key may have signed at height, and opens the recorded votes that are safe. shown is the
 // key's highest vote on the network. hasGap means that a vote above it stays closed, so that the chain may stay halted.
 func planBoundary(all, intact Logs, height int64, shown chain.Position) (boundary Boundary, hasGap bool) {
-	boundary.Mark = getLater(all.findHighestMark(), shown)
+	boundary.HighWaterMark = getLater(all.findHighestMark(), shown)
 	if !intact.isMajority() {
 		// No RPC shows a proposal, and a round can do without one.
 		proposal := chain.Position{Height: height, Step: chain.StepProposal}
-		if boundary.Mark.Height == height && boundary.Mark.Step == chain.StepPrecommit {
-			proposal.Round = boundary.Mark.Round + 1
+		if boundary.HighWaterMark.Height == height && boundary.HighWaterMark.Step == chain.StepPrecommit {
+			proposal.Round = boundary.HighWaterMark.Round + 1
 		}
-		boundary.Mark = getLater(boundary.Mark, proposal)
+		boundary.HighWaterMark = getLater(boundary.HighWaterMark, proposal)
 	}
 	open := boundary.Votes[:0]
 	for _, slot := range all.ListRecentSlots(height) {

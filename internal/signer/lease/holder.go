@@ -206,7 +206,7 @@ func (h *Holder) DecideRequest(message chain.Message) Decision {
 	if h.terms.Stop.IsActive() {
 		return Decision{Verdict: VerdictRefuse, Reason: describeStop(h.terms.Stop)}
 	}
-	mark := h.replica.Log.Mark
+	mark := h.replica.Log.HighWaterMark
 	if h.terms.isUnbounded() && !h.replica.HasRPC && mark.Height > 0 && message.Height-maxHeightJump > mark.Height {
 		reason := fmt.Sprintf("height %d is too far above the mark %v for a key without an RPC", message.Height, mark)
 		return Decision{Verdict: VerdictRefuse, Reason: reason}

@@ -71,12 +71,12 @@ func (h *Holder) MayObserveHalt() bool {
 func (h *Holder) collectLogs(shown chain.Position) (all, intact Logs) {
 	if !h.terms.Held.isEmpty() {
 		// The records of an epoch whose lease has expired have been in memory since they were complete.
-		own := Logs{Summaries: []LogSummary{{Mark: h.replica.Log.Mark}}, ReplicaCount: 1}
+		own := Logs{Summaries: []LogSummary{{HighWaterMark: h.replica.Log.HighWaterMark}}, ReplicaCount: 1}
 		return own, own
 	}
 	shown = getLater(shown, chain.Position{Height: h.getView().PresentHeight})
 	return h.selectLogs(func(LogSummary) bool { return true }),
-		h.selectLogs(func(log LogSummary) bool { return log.IsIntact && log.Mark.Compare(shown) >= 0 })
+		h.selectLogs(func(log LogSummary) bool { return log.IsIntact && log.HighWaterMark.Compare(shown) >= 0 })
 }
 
 func (h *Holder) selectLogs(matches func(LogSummary) bool) Logs {
@@ -123,8 +123,8 @@ func (h *Holder) grantAfterHalt(halt Halt, lastHeight int64) error {
 		return nil
 	case halt.Height != view.GetStatedHeight():
 		return fmt.Errorf("the stated height is %d, but the RPCs show block %d", halt.Height, view.GetStatedHeight())
-	case boundary.Mark.Height > view.Height+1:
-		return fmt.Errorf("the key has signed %v, so the chain has a block above %d", boundary.Mark, halt.Height)
+	case boundary.HighWaterMark.Height > view.Height+1:
+		return fmt.Errorf("the key has signed %v, so the chain has a block above %d", boundary.HighWaterMark, halt.Height)
 	case h.terms.Held.First > view.Height+1:
 		return fmt.Errorf("the key has a lease from height %d; if the genesis has changed, restart all replicas",
 			h.terms.Held.First)

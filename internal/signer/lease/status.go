@@ -6,6 +6,8 @@ import "fmt"
 type Status struct {
 	Epoch Epoch `json:"epoch,omitempty"`
 	Held  Range `json:"held,omitzero"`
+	// IsEpochDurable means that a majority is in Epoch, and has stored its number.
+	IsEpochDurable bool `json:"epoch_durable,omitempty"`
 	// IsCurrent means that the key may sign the chain's next height.
 	IsCurrent bool `json:"current"`
 	Stop      Stop `json:"stop,omitzero"`
@@ -21,11 +23,11 @@ type Status struct {
 func (h *Holder) GetStatus() Status {
 	status := Status{
 		Epoch: h.charter.Epoch, Held: h.terms.Held, Stop: h.terms.Stop, View: h.getView(),
-		FirstLeaseEnd: h.terms.FirstLeaseEnd,
+		FirstLeaseEnd: h.terms.FirstLeaseEnd, IsEpochDurable: h.isEpochDurable(),
 	}
 	height := status.View.Height + 1
 	if !status.View.IsKnown {
-		height = max(h.replica.Log.Mark.Height+1, h.terms.Held.First)
+		height = max(h.replica.Log.HighWaterMark.Height+1, h.terms.Held.First)
 	}
 	status.IsCurrent = h.IsLeased(max(height, h.heldHeight)) || h.terms.isUnbounded() && h.heldHeight == 0
 	if h.replica.IsRetired {
@@ -78,7 +80,7 @@ func (h *Holder) DescribeFence(chainID string) *Fence {
 			Missing: "a lease, and no RPC shows the chain's latest commits",
 			Remedy:  "Start the node, or correct its address with `haltsafe signer attach --rpc URL`",
 		}
-	case h.replica.Log.Mark.Height > status.View.Height+1:
+	case h.replica.Log.HighWaterMark.Height > status.View.Height+1:
 		return &Fence{
 			Missing: fmt.Sprintf("a lease, and the RPCs show block %d, below heights that the key has signed", height),
 			Remedy: "Let the node catch up. A chain that was reset under the same ID needs a new key, or an initial " +

@@ -75,6 +75,10 @@ func (l *link) getStatus() AttachmentStatus {
 	case rpcProblem != "":
 		status.Problem = rpcProblem
 		status.Remedy = "Check that RPC server, or repeat `haltsafe signer attach` with the right address."
+	case watcher.IsVoteOverdue(status.Key.PublicKey):
+		status.IsVoteOverdue = true
+		status.Problem = "the chain is halted without a vote of the key"
+		status.Remedy = "Unless the key is fenced, wait until the node has caught up and asks for it."
 	}
 	return status
 }

@@ -290,8 +290,12 @@ func TestReportNodeThatPassedAStepWithoutItsVote(t *testing.T) {
 	require.False(t, needsRestart())
 	stock.SetPrevotes()
 	require.True(t, needsRestart())
+	// A restarted node replays its proposal, and has not reached the vote yet.
+	require.NoError(t, nodes[0].SignProposal(testKey.ChainID, &proposal))
+	require.Contains(t, frontend.GetStatus()[0].Problem, "halted without a vote")
 	stock.SetPrevotes(testKey.PublicKey)
 	require.False(t, needsRestart())
+	require.Empty(t, frontend.GetStatus()[0].Problem)
 }
 
 func TestNormalizeAddress(t *testing.T) {

@@ -8,9 +8,18 @@ import (
 
 // forwardEntry asks a peer to accept and acknowledge entry, unless it has.
 func (r *Replica) forwardEntry(peer *peer, key *keyState, entry *safety.Entry) {
-	if !entry.IsIssued() && !entry.IsHeldBy(peer.index) {
-		r.sendVote(peer, key, protocol.PeerVote{AcceptRequest: entry.AcceptRequest})
+	if entry.IsIssued() || entry.IsHeldBy(peer.index) {
+		return
 	}
+	// The peer's log says nothing about a slot that its mark has skipped, and a stock chain may need that vote again.
+	if entry.GetBallot() != 0 {
+		for earlier := range key.ListEntries() {
+			if earlier.Height == entry.Height && earlier.Compare(entry.Position) < 0 && !earlier.IsHeldBy(peer.index) {
+				r.sendVote(peer, key, protocol.PeerVote{AcceptRequest: earlier.AcceptRequest})
+			}
+		}
+	}
+	r.sendVote(peer, key, protocol.PeerVote{AcceptRequest: entry.AcceptRequest})
 }
 
 // forwardOpenVotes repeats, after a link or a membership has changed, the votes that requests wait for.

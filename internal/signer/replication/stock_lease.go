@@ -53,12 +53,12 @@ func (r *Replica) refreshHolder(key *keyState) *lease.Holder {
 		HasMajority: protocol.IsMajority(r.countLiveMembers(group), r.config.Count) &&
 			key.durableEpochNumber == key.GetEpochNumber(),
 		Log: lease.LogSummary{
-			Mark:     key.GetHighWaterMark(),
-			IsIntact: key.GetProvenance() == protocol.ProvenanceComplete && key.GetMachines()[index] == r.config.Identity,
+			HighWaterMark: key.GetHighWaterMark(),
+			IsIntact:      key.GetProvenance() == protocol.ProvenanceComplete && key.GetMachines()[index] == r.config.Identity,
 		},
 	}
 	// Only a resume reads them, so a key that signs need not copy them for each vote.
-	if state.Epoch == 0 || !key.holder.IsLeased(state.Log.Mark.Height+1) {
+	if state.Epoch == 0 || !key.holder.IsLeased(state.Log.HighWaterMark.Height+1) {
 		state.Log.Votes = key.ListRecentVotes()
 	}
 	for _, peer := range r.peers {

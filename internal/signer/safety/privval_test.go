@@ -72,11 +72,11 @@ func TestBoundaryReopensDroppedVotesOnce(t *testing.T) {
 	f.restartProcess(nil)
 	require.Equal(t, expected, f.ListRecentVotes())
 
-	boundary := lease.Boundary{Mark: atHeight(9)}
+	boundary := lease.Boundary{HighWaterMark: atHeight(9)}
 	boundary.Votes[0] = expected[1].Message
 	for _, acceptedCount := range []int{1, 0} {
 		require.Len(t, f.applyEvent(safety.Resumed{Boundary: boundary}).Accepted, acceptedCount)
-		require.Equal(t, boundary.Mark, f.GetHighWaterMark())
+		require.Equal(t, boundary.HighWaterMark, f.GetHighWaterMark())
 		require.Equal(t, expected, f.ListRecentVotes())
 	}
 }

@@ -14,8 +14,8 @@ import (
 // epochSlots is the part of a Group that only a stock key uses.
 type epochSlots struct {
 	epochNumber uint64
-	// epochMark is the highest slot that this process or a predecessor may have used in the epoch, or that a resume or
-	// an import has closed.
+	// epochMark is the highest slot that this process or a predecessor may have used under the epoch's lease, or that a
+	// resume or an import has closed.
 	epochMark chain.Position
 	// isResumed means that no earlier epoch can have released a rival of a vote that a key holder now accepts.
 	hasLease, isResumed bool
@@ -49,7 +49,9 @@ func (k privvalPolicy) checkRecord(request *protocol.AcceptRequest) Decision {
 }
 
 func (k privvalPolicy) noteAccepted(entry *Entry) {
-	k.latest.raiseEpochMark(entry.Position)
+	if k.latest.hasLease {
+		k.latest.raiseEpochMark(entry.Position)
+	}
 	k.assignBallot(entry)
 }
 
@@ -130,8 +132,8 @@ func (e Resumed) apply(k *KeyState) error {
 			k.acceptClosedSlot(message)
 		}
 	}
-	k.record.merge(protocol.ProtectionState{HighWaterMark: e.Boundary.Mark})
-	k.latest.raiseEpochMark(e.Boundary.Mark)
+	k.record.merge(protocol.ProtectionState{HighWaterMark: e.Boundary.HighWaterMark})
+	k.latest.raiseEpochMark(e.Boundary.HighWaterMark)
 	k.save()
 	return nil
 }
@@ -149,7 +151,7 @@ func (k privvalPolicy) completePeerProof(isLogComplete bool) {
 	logs := lease.Logs{ReplicaCount: k.process.Count, LacksKeyHolder: !k.process.IsWitness}
 	for _, reply := range replies {
 		k.latest.raiseEpochMark(reply.EpochMark)
-		log := lease.LogSummary{Mark: reply.ProtectionState.HighWaterMark, Votes: reply.Votes}
+		log := lease.LogSummary{HighWaterMark: reply.ProtectionState.HighWaterMark, Votes: reply.Votes}
 		for index, vote := range log.Votes {
 			if reply.Provenance != protocol.ProvenanceComplete && k.isDropped(vote) {
 				log.Votes[index].Ballot = min(vote.Ballot, lease.BallotRestored)

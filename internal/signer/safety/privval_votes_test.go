@@ -93,7 +93,7 @@ func TestRetiredKeyAdoptsNoVote(t *testing.T) {
 }
 
 func TestBoundaryOpensNoSlotOnWitnessOrAfterPredecessor(t *testing.T) {
-	resumed := safety.Resumed{Boundary: lease.Boundary{Mark: atHeight(3)}}
+	resumed := safety.Resumed{Boundary: lease.Boundary{HighWaterMark: atHeight(3)}}
 	resumed.Boundary.Votes[0] = newStockVote(blockX, 0).Message
 	witness := startWithVote(t, lease.Vote{}, true, false)
 	witness.joinPeers(lease.Vote{}, lease.Vote{})
@@ -114,10 +114,10 @@ func TestResumeOpensSlotsOfVoteThatNoMajorityHeld(t *testing.T) {
 		return f.CheckRequest(f.newRequest(height, 0, step, blockY)).IsAllowed()
 	}
 	require.False(t, isAllowed(3, chain.StepPrevote))
-	f.applyEvent(safety.Resumed{Boundary: lease.Boundary{Mark: atHeight(1)}})
+	f.applyEvent(safety.Resumed{Boundary: lease.Boundary{HighWaterMark: atHeight(1)}})
 	require.False(t, isAllowed(2, chain.StepPrevote))
-	f.applyEvent(safety.Resumed{Boundary: lease.Boundary{Mark: chain.Position{Height: 3, Step: chain.StepProposal}}})
-	f.applyEvent(safety.Resumed{Boundary: lease.Boundary{Mark: atHeight(1)}})
+	f.applyEvent(safety.Resumed{Boundary: lease.Boundary{HighWaterMark: chain.Position{Height: 3, Step: chain.StepProposal}}})
+	f.applyEvent(safety.Resumed{Boundary: lease.Boundary{HighWaterMark: atHeight(1)}})
 	require.False(t, isAllowed(3, chain.StepProposal))
 	require.True(t, isAllowed(3, chain.StepPrevote))
 }
