@@ -112,20 +112,19 @@ func (d *deployment) findLostVotes(height int64) {
 	}
 }
 
-// requireNoDoubleSignature compares the sign bytes of all released signatures but lostVotes.
+// requireNoDoubleSignature compares all released signatures but lostVotes. ed25519 is deterministic.
 func (d *deployment) requireNoDoubleSignature() {
-	signed := map[string]platform.IssuedSignature{}
+	signed := map[string][]chain.SignedMessage{}
 	for _, signature := range d.readSignatures() {
-		if d.lostVotes[signature.Message.Signature] {
-			d.logf("vote %v was lost from the logs and from every node", signature.Message)
-			continue
+		slot, vote := fmt.Sprint(signature.PublicKey, signature.Message.Position), signature.Message
+		for _, earlier := range signed[slot] {
+			if earlier.Signature != vote.Signature {
+				require.True(d.t, d.lostVotes[earlier.Signature] || d.lostVotes[vote.Signature],
+					"double signature: %v and %v", earlier, vote)
+				d.logf("slot %v was signed again after the logs and every node had lost its vote", vote.Position)
+			}
 		}
-		slot := fmt.Sprint(signature.PublicKey, signature.Message.Position)
-		if earlier, found := signed[slot]; found {
-			require.Equal(d.t, earlier.SignBytes, signature.SignBytes,
-				"double signature: %v and %v", earlier.Message, signature.Message)
-		}
-		signed[slot] = signature
+		signed[slot] = append(signed[slot], vote)
 	}
 	require.NotEmpty(d.t, signed)
 	require.Empty(d.t, d.Run("grep -ihE 'conflicting vote|non-deterministic signature' logs/*-outsider || true"))

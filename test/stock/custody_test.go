@@ -28,6 +28,7 @@ var custodyTests = map[string]func(*network){
 	"ColdStartsDuringHalt":          coldStartDuringHalt,
 	"RefusedVoteDuringHalt":         refuseVoteDuringHalt,
 	"RestoreBehindNodeWithLastVote": restoreBehindNodeWithLastVote,
+	"SilentRollbackWithinHalt":      rollBackWithinHalt,
 	"LaunchWithKeyOfAnotherChainID": launchWithKeyOfAnotherChainID,
 }
 
@@ -139,26 +140,42 @@ func refuseVoteDuringHalt(n *network) {
 	require.Positive(n.t, n.followStatus("the restarted node votes", keys...))
 }
 
-// restoreBehindNodeWithLastVote loses every log of a prevote that the node's consensus log still has. The restarted
-// node asks for it again before it replays it.
 func restoreBehindNodeWithLastVote(n *network) {
 	keys := n.startTwoValidators(2, 3)
 	n.Run("cp -a cluster backup")
 	n.waitForSignatures("the backup is stale", keys...)
 	n.nodes[1].kill()
+	n.loseLogsOfLastVote(keys, "rm -r cluster/$r/data; cp -a backup/$r/data cluster/$r")
+}
+
+// rollBackWithinHalt leaves logs that look intact, and that no commit contradicts.
+func rollBackWithinHalt(n *network) {
+	keys := []chain.PublicKey{n.generateKey("validator"), n.getFileKey(n.nodes[1])}
+	n.writeGenesis(keys, 2, 3)
+	n.nodes[0].privvalAddress = "tcp://" + n.nodes[0].host + ":26659"
+	n.attachValidator("cluster", "a", n.nodes[0].privvalAddress, "--rpc "+n.nodes[0].getRPCURL())
+	n.Run("cp -a cluster backup")
+	n.startNode(n.nodes[0])
+	n.loseLogsOfLastVote(keys, "rm -f cluster/$r/data/POSITION-*; cp backup/$r/data/log.? cluster/$r/data")
+}
+
+// loseLogsOfLastVote runs restoreScript for each replica r, once the first node has a prevote in its consensus log. The
+// restarted node asks for that vote again before it replays it.
+func (n *network) loseLogsOfLastVote(keys []chain.PublicKey, restoreScript string) {
 	shell.WaitUntil(n.t, "the node has prevoted at the halted height", func() bool {
 		height := n.getHeight() + 1
 		return slices.ContainsFunc(n.readOwnMessages(n.nodes[0]), func(message consensusproto.Message) bool {
 			return message.GetVote().GetVote().GetHeight() == height
 		})
 	})
+	haltedHeight := n.getHeight()
 	n.killReplicas(replicaNames...)
 	n.nodes[0].kill()
-	n.Run("for r in a b w; do rm -r cluster/$r/data; cp -a backup/$r/data cluster/$r; done")
+	n.Run("for r in a b w; do " + restoreScript + "; done")
 	n.startReplicas(replicaNames...)
 	n.startNode(n.nodes[0])
 	n.startNode(n.nodes[1])
-	shell.WaitUntil(n.t, "a node shows the halted height", func() bool { return n.getHeight() > 0 })
+	shell.WaitUntil(n.t, "a node shows the halted height", func() bool { return n.getHeight() >= haltedHeight })
 	n.followStatus("the chain resumes", keys...)
 	n.requireOneSignaturePerSlot()
 }

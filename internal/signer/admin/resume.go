@@ -80,27 +80,32 @@ func (a *Admin) ResumeKeys(ctx context.Context, spec ResumeSpec) (result ResumeR
 // resumeHaltedKeys repeats the command, because a refusal frees the held nodes. They can then reach the stated height,
 // and show their votes.
 func (a *Admin) resumeHaltedKeys(ctx context.Context, spec ResumeSpec, keys []registry.Key) (ResumeResult, error) {
-	// coveredSince has the time from which every node of a key has shown its votes.
-	coveredSince := map[chain.PublicKey]time.Time{}
+	earlierCoverage := map[chain.PublicKey]lease.Coverage{}
 	for start, wasBehind := time.Now(), false; ; {
-		inspectionTime := time.Now()
 		reports, inspectionErr := a.inspectChain(ctx, spec.ChainID)
 		shown, err := chainwatch.CheckHalt(reports, *spec.Height)
 		if err != nil {
 			return ResumeResult{}, err
 		}
-		var nodeErr error
-		halts := map[chain.PublicKey]*lease.Halt{}
+		// Intact logs need no node that stays silent, such as one whose replica is partitioned from the others.
+		var minCoverage lease.Coverage
+		isLastAttempt := time.Since(start) > catchUpTimeout
+		if isLastAttempt {
+			minCoverage = lease.CoverageRunningNodes
+		}
+		halts, nodeErr := map[chain.PublicKey]*lease.Halt{}, inspectionErr
 		for _, key := range keys {
-			halt := &lease.Halt{Height: *spec.Height, Shown: shown[key.PublicKey]}
-			if err := cmp.Or(inspectionErr, chainwatch.CheckNodeVotes(reports, key.PublicKey, halt.Height)); err != nil {
-				nodeErr = err
-				delete(coveredSince, key.PublicKey)
-			} else {
-				coveredSince[key.PublicKey] = cmp.Or(coveredSince[key.PublicKey], time.Now())
-				halt.CoversEveryNode = inspectionTime.Sub(coveredSince[key.PublicKey]) >= gossipDelay
+			coverage, err := chainwatch.FindCoverage(reports, key.PublicKey, *spec.Height)
+			if inspectionErr != nil {
+				coverage = min(coverage, lease.CoverageRunningNodes)
 			}
-			halts[key.PublicKey] = halt
+			// A node counts from its second report, which is gossipDelay later.
+			halts[key.PublicKey] = &lease.Halt{
+				Height: *spec.Height, Shown: shown[key.PublicKey],
+				Coverage: max(minCoverage, min(coverage, earlierCoverage[key.PublicKey])),
+			}
+			earlierCoverage[key.PublicKey] = coverage
+			nodeErr = cmp.Or(nodeErr, err)
 		}
 		isAtHeight := func(report chainwatch.Report) bool { return report.Height == *spec.Height }
 		wasBehind = wasBehind || !slices.ContainsFunc(reports, isAtHeight)
@@ -110,8 +115,7 @@ func (a *Admin) resumeHaltedKeys(ctx context.Context, spec ResumeSpec, keys []re
 		if needsVotes {
 			err = errors.Join(err, nodeErr)
 		}
-		if err == nil || !wasBehind && !needsVotes || time.Since(start) > catchUpTimeout ||
-			!platform.Sleep(ctx, pollInterval) {
+		if err == nil || !wasBehind && !needsVotes || isLastAttempt || !platform.Sleep(ctx, gossipDelay) {
 			return result, err
 		}
 	}

@@ -2,7 +2,6 @@ package chainwatch
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -15,6 +14,7 @@ import (
 	cmttypes "github.com/cometbft/cometbft/types"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/signer/lease"
 )
 
 const (
@@ -77,20 +77,26 @@ func CheckHalt(reports []Report, height int64) (Positions, error) {
 	return shown, nil
 }
 
-// CheckNodeVotes fails unless reports has the votes of every node of key that can have any above height.
-func CheckNodeVotes(reports []Report, key chain.PublicKey, height int64) error {
+// FindCoverage returns which nodes of key have shown their votes above height. An error says why not all have.
+func FindCoverage(reports []Report, key chain.PublicKey, height int64) (lease.Coverage, error) {
 	hasVotes := func(report Report) bool { return report.Error == "" && report.RoundHeight > height }
+	coverage := lease.CoverageAllNodes
+	var errs []error
 	for _, report := range reports {
-		isBehind := report.Error == "" && report.Height < height
-		if slices.Contains(report.AttachedKeys, key) && !isBehind && !hasVotes(report) {
-			return fmt.Errorf("RPC %s shows no votes (%s): start its node or, if its disk is lost, detach it",
-				report.Address, cmp.Or(report.Error, "the node has begun no round"))
+		switch {
+		case !slices.Contains(report.AttachedKeys, key) || hasVotes(report):
+		case report.Error != "":
+			coverage = lease.CoverageRunningNodes
+			errs = append(errs, fmt.Errorf("start the node of RPC %s or, if its disk is lost, detach it: %s",
+				report.Address, report.Error))
+		case report.Height == height:
+			return 0, fmt.Errorf("the consensus_state of RPC %s shows no round after block %d", report.Address, height)
 		}
 	}
 	if !slices.ContainsFunc(reports, hasVotes) {
-		return fmt.Errorf("no node has begun a round after block %d", height)
+		return 0, fmt.Errorf("no node has begun a round after block %d", height)
 	}
-	return nil
+	return coverage, errors.Join(errs...)
 }
 
 // InspectSources asks every source now. attachedKeys is copied into the reports.

@@ -333,8 +333,8 @@ func TestResumeOnLostLogsNeedsEveryReplicaAndNode(t *testing.T) {
 
 		cluster.Restart(1, nil, "")
 		n.Advance(time.Second)
-		err := cluster.Replicas[0].RunCommand(newResumeCommand(&lease.Halt{Height: 6}))
-		require.ErrorIs(t, err, lease.ErrNodeVotesUnknown)
+		halt := &lease.Halt{Height: 6, Coverage: lease.CoverageRunningNodes}
+		require.ErrorIs(t, cluster.Replicas[0].RunCommand(newResumeCommand(halt)), lease.ErrNodeVotesUnknown)
 		require.Equal(t, bothRefused, n.voteAt(cluster.Replicas[0], 7, polkaBlock), "a held node shows no votes")
 		require.NoError(t, n.resumeKey(cluster, &lease.Halt{Height: 6}))
 		require.Zero(t, n.followChain(2, cluster))

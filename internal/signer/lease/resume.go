@@ -8,8 +8,18 @@ import (
 	"github.com/haltsafe/haltsafe/internal/chain"
 )
 
-// ErrNodeVotesUnknown refuses a resume that needs Halt.CoversEveryNode.
-var ErrNodeVotesUnknown = errors.New("the logs may lack a vote, so every node of the key must show its votes first")
+// ErrNodeVotesUnknown refuses a resume whose Halt.Coverage is too low.
+var ErrNodeVotesUnknown = errors.New("the logs may lack a vote, so the key's nodes must show their votes first")
+
+// Coverage says which of a key's nodes have shown their votes.
+type Coverage uint8
+
+const (
+	// CoverageRunningNodes suffices for logs that look intact. It can still reveal a silent rollback.
+	CoverageRunningNodes Coverage = iota + 1
+	// CoverageAllNodes is needed for other logs.
+	CoverageAllNodes
+)
 
 // Resume is an operator's statement about a key.
 type Resume struct {
@@ -22,9 +32,8 @@ type Halt struct {
 	// Height is zero for a chain without blocks.
 	Height int64 `json:"height"`
 	// Shown is the position of the key's highest vote that any RPC shows.
-	Shown chain.Position `json:"shown,omitzero"`
-	// CoversEveryNode means that each of the key's nodes has shown its votes.
-	CoversEveryNode bool `json:"covers_every_node,omitempty"`
+	Shown    chain.Position `json:"shown,omitzero"`
+	Coverage Coverage       `json:"coverage,omitempty"`
 }
 
 // ResumeKey applies an operator's statement.
@@ -49,6 +58,8 @@ func (h *Holder) ResumeKey(resume Resume) error {
 // majority, which then hold every signature, and no vote on the network that contradicts them.
 func (h *Holder) ObserveHalt(halt Halt) {
 	if h.MayObserveHalt() && halt.Shown.Compare(h.findHighestMark()) <= 0 {
+		// The reference node has the network's votes, and so stands in for the held nodes.
+		halt.Coverage = CoverageRunningNodes
 		// If the grant is refused, the status still names the command that resumes the key.
 		_ = h.grantAfterHalt(halt, h.getView().PresentHeight+Length)
 	}
@@ -130,7 +141,7 @@ func (h *Holder) grantAfterHalt(halt Halt, lastHeight int64) error {
 			h.terms.Held.First)
 	case (hasGap || !intact.isMajority()) && len(all.Summaries) < h.replica.Count:
 		return errors.New("the running replicas' logs may lack a vote: start or replace the absent replica first")
-	case !intact.isMajority() && !halt.CoversEveryNode:
+	case halt.Coverage < CoverageRunningNodes || halt.Coverage < CoverageAllNodes && !intact.isMajority():
 		return ErrNodeVotesUnknown
 	}
 	// The next commit may hold a precommit of an earlier epoch.

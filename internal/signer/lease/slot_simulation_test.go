@@ -114,7 +114,8 @@ func (s *slotSimulation) deliverFrame() {
 func (s *slotSimulation) resumeReplica(index int) {
 	if replica := s.cluster.Replicas[index]; !replica.IsStopped {
 		s.showChain(replica, s.height)
-		s.t.Log("resume", index, replica.RunCommand(newResumeCommand(&lease.Halt{Height: s.height})))
+		halt := &lease.Halt{Height: s.height, Coverage: lease.CoverageRunningNodes}
+		s.t.Log("resume", index, replica.RunCommand(newResumeCommand(halt)))
 	}
 }
 

@@ -127,9 +127,11 @@ func TestOnlyVoteUnderLeaseHasBallot(t *testing.T) {
 	f.joinPeers(lease.Vote{}, lease.Vote{})
 	claim, _ := f.AcceptRequest(f.newRequest(2, 0, chain.StepPrecommit, blockX))
 	require.Zero(t, claim.GetBallot())
+	require.Zero(t, f.NewJoinReply(f.GetLatestGroup(), senderB.Incarnation).EpochMark)
 	f.applyEvent(safety.LeaseAcquired{})
 	leased, _ := f.AcceptRequest(f.newRequest(4, 0, chain.StepPrevote, blockX))
 	require.EqualValues(t, 10, leased.GetBallot())
+	require.Equal(t, leased.Position, f.NewJoinReply(f.GetLatestGroup(), senderB.Incarnation).EpochMark)
 }
 
 func TestRestoredPeerCountsOnlyForThisEpoch(t *testing.T) {
@@ -138,4 +140,11 @@ func TestRestoredPeerCountsOnlyForThisEpoch(t *testing.T) {
 		f.joinPeersWith(protocol.ProvenanceRestored, newStockVote(blockX, ballot), newStockVote(blockY, 6))
 		require.Equal(t, lease.RecentVotes{expected}, f.ListRecentVotes())
 	}
+}
+
+func TestIssuedVoteKeepsItsSlot(t *testing.T) {
+	f := startWithVote(t, newStockVote(blockX, 8), false, false)
+	f.restartProcess(func(stored *signerpb.LogKey) { stored.Votes[0].Issued = true })
+	f.joinPeers(newStockVote(blockY, 10), newStockVote(blockY, 11))
+	require.Equal(t, lease.RecentVotes{newStockVote(blockX, lease.BallotIssued)}, f.ListRecentVotes())
 }
