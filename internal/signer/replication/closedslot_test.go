@@ -37,12 +37,12 @@ func TestRestartedReplicaReleasesVoteThatPeersHold(t *testing.T) {
 
 func TestClosedSlotNeedsBothPeersUnlessOneKnowsItIssued(t *testing.T) {
 	world, _, a, b, w := startTrio(t, stockKey)
-	// Replica a misses the prevote, and the precommit closes that slot.
+	// Replica a misses the prevote, and the next height closes that slot.
 	world.Isolate(a)
 	requireStockSigned(t, b, newPrevote(1, 0, blockX))
 	world.InFlight = nil
 	heal(world)
-	requireStockSigned(t, b, newPrecommit(1, 0, blockX))
+	requireStockSigned(t, b, newPrevote(2, 0, blockX))
 	world.Isolate(b)
 	waiting := ask(a, newPrevote(1, 0, blockX))
 	require.Zero(t, waiting.getReply())
