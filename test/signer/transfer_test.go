@@ -2,6 +2,8 @@ package signer_test
 
 import (
 	"net/http"
+	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -53,6 +55,30 @@ func TestExportRetiresKeyAndImportKeepsMark(t *testing.T) {
 	}
 	target.runAdmin(importKey...)
 	requireRefusal(t, imported, newPrevote(8, 2), "fenced")
+}
+
+func TestResumeFollowsNodeThatCommitsSignedHeight(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, "main")
+	credential := c.generateKey("hub")
+	requireSignature(t, credential, replicaA, newPrevote(7, 1))
+	c.StopReplicas(replicaNames...)
+	for _, replica := range replicaNames {
+		c.startReplica(replica, c.Join(replica))
+	}
+	halted := rpctest.NewChain(t, chainID, 1, rpctest.NewSigner(9), rpctest.NewValidator(credential.PublicKey, 1))
+	halted.AddBlocks(6)
+	var inspectionCount atomic.Int32
+	address := halted.StartServer(func(result string) string {
+		if strings.Contains(result, "round_state") && inspectionCount.Add(1) == 2 {
+			halted.AddBlocks(1)
+		}
+		return result
+	})
+	c.runAdmin("signer", "attach", "--key", "hub", "--replica", "a", "--privval", "unix://"+c.Join("absent.sock"),
+		"--rpc", address)
+	c.runAdmin("signer", "resume", "--chain-id", chainID, "--height", "6")
+	requireSignature(t, credential, replicaA, newPrevote(8, 1))
 }
 
 func TestStockMigrationNeverGivesTwoSigners(t *testing.T) {

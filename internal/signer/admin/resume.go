@@ -81,8 +81,15 @@ func (a *Admin) ResumeKeys(ctx context.Context, spec ResumeSpec) (result ResumeR
 // and show their votes.
 func (a *Admin) resumeHaltedKeys(ctx context.Context, spec ResumeSpec, keys []registry.Key) (ResumeResult, error) {
 	earlierCoverage := map[chain.PublicKey]lease.Coverage{}
-	for start, wasBehind := time.Now(), false; ; {
+	signedHeight := a.readHighestSignedHeight(ctx, keys)
+	for start, awaitsNodes := time.Now(), false; ; {
 		reports, inspectionErr := a.inspectChain(ctx, spec.ChainID)
+		// A freed node replays the votes that it already has, and those can commit the halted height.
+		hasSignedBlock := func(report chainwatch.Report) bool { return report.Height == signedHeight }
+		if len(earlierCoverage) > 0 && signedHeight == *spec.Height+1 && slices.ContainsFunc(reports, hasSignedBlock) {
+			spec.Height = &signedHeight
+			clear(earlierCoverage)
+		}
 		shown, err := chainwatch.CheckHalt(reports, *spec.Height)
 		if err != nil {
 			return ResumeResult{}, err
@@ -108,17 +115,26 @@ func (a *Admin) resumeHaltedKeys(ctx context.Context, spec ResumeSpec, keys []re
 			nodeErr = cmp.Or(nodeErr, err)
 		}
 		isAtHeight := func(report chainwatch.Report) bool { return report.Height == *spec.Height }
-		wasBehind = wasBehind || !slices.ContainsFunc(reports, isAtHeight)
+		awaitsNodes = awaitsNodes || !slices.ContainsFunc(reports, isAtHeight)
 		result, err := a.sendResume(ctx, spec, keys, halts)
 		// A replica's error arrives as text.
-		needsVotes := err != nil && strings.Contains(err.Error(), lease.ErrNodeVotesUnknown.Error())
-		if needsVotes {
+		if err != nil && strings.Contains(err.Error(), lease.ErrNodeVotesUnknown.Error()) {
+			awaitsNodes = true
 			err = errors.Join(err, nodeErr)
 		}
-		if err == nil || !wasBehind && !needsVotes || isLastAttempt || !platform.Sleep(ctx, gossipDelay) {
+		if err == nil || !awaitsNodes || isLastAttempt || !platform.Sleep(ctx, gossipDelay) {
 			return result, err
 		}
 	}
+}
+
+func (a *Admin) readHighestSignedHeight(ctx context.Context, keys []registry.Key) (height int64) {
+	for _, statuses := range a.readStatuses(ctx, keys...) {
+		for _, status := range statuses {
+			height = max(height, status.HighWaterMark.Height)
+		}
+	}
+	return height
 }
 
 func (a *Admin) sendResume(
