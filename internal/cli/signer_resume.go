@@ -41,7 +41,7 @@ func newSignerResumeCommand() *cobra.Command {
 			fmt.Fprintf(output, "Signing after block %d: %s.\n", *spec.Height, names)
 		}
 		for _, address := range result.RestartNodes {
-			fmt.Fprintf(output, "Restart the node at %s if the chain stays halted: it was refused a vote.\n", address)
+			fmt.Fprintf(output, "Restart the node at %s: it does not ask again for the vote that it lacks.\n", address)
 		}
 		return nil
 	})

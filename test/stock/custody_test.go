@@ -155,6 +155,7 @@ func rollBackWithinHalt(n *network) {
 	n.nodes[0].privvalAddress = "tcp://" + n.nodes[0].host + ":26659"
 	n.attachValidator("cluster", "a", n.nodes[0].privvalAddress, "--rpc "+n.nodes[0].getRPCURL())
 	n.Run("cp -a cluster backup")
+	n.Run("mkdir node0/data/cs.wal; touch node0/data/cs.wal/wal")
 	n.startNode(n.nodes[0])
 	n.loseLogsOfLastVote(keys, "rm -f cluster/$r/data/POSITION-*; cp backup/$r/data/log.? cluster/$r/data")
 }

@@ -176,6 +176,8 @@ func (n *network) startNode(started *node) {
 		strings.Join(peers, ","),
 	)
 	if started.privvalAddress != "" {
+		// A killed node leaves its socket behind, and then cannot listen on it.
+		n.Run("rm -f " + filepath.Join(started.home, "privval.sock"))
 		commandLine += " --priv_validator_laddr " + started.privvalAddress
 	}
 	kill := n.Start(filepath.Base(started.home), commandLine)

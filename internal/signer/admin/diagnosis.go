@@ -148,7 +148,7 @@ func diagnoseAttachment(replica string, attachment privval.AttachmentStatus) Pro
 		Severity: SeverityNotice, Remedy: attachment.Remedy, isExternal: true,
 		Summary: fmt.Sprintf("replica %s, stock node %s: %s", replica, attachment.Address, attachment.Problem),
 	}
-	if attachment.NeedsRestart || attachment.IsVoteOverdue {
+	if attachment.NeedsRestart || attachment.IsRedeliveryPending || attachment.IsVoteOverdue {
 		problem.Severity = SeverityCritical
 	}
 	return problem

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -146,21 +147,35 @@ func (a *Admin) sendResume(
 		commands[index] = protocol.Command{Key: key.ID(), StockCommand: protocol.StockCommand{Resume: resume}}
 		result.Keys = append(result.Keys, key.Name)
 	}
-	all := a.sendCommands(ctx, commands, noKeys)
-	for _, reply := range all {
-		if reply.status == nil {
-			continue
-		}
-		for _, node := range reply.status.Attachments {
-			if node.NeedsRestart && node.Key.ChainID == spec.ChainID && !slices.Contains(result.RestartNodes, node.Address) {
-				result.RestartNodes = append(result.RestartNodes, node.Address)
-			}
-		}
-	}
-	if err := all.checkMajority(); err != nil {
+	if err := a.sendCommands(ctx, commands, noKeys).checkMajority(); err != nil {
 		return result, err
 	}
-	return result, a.raiseClaimFloors(ctx, keys, spec.Height)
+	if err := a.raiseClaimFloors(ctx, keys, spec.Height); err != nil {
+		return result, err
+	}
+	result.RestartNodes = a.findNodesToRestart(ctx, spec.ChainID)
+	return result, nil
+}
+
+// findNodesToRestart waits until the replicas have tried to send the refused votes to the nodes of a chain.
+func (a *Admin) findNodesToRestart(ctx context.Context, chainID string) []string {
+	for start := time.Now(); ; {
+		addresses, isPending := map[string]bool{}, false
+		for _, reply := range a.sendCommands(ctx, nil, noKeys) {
+			if reply.status == nil {
+				continue
+			}
+			for _, node := range reply.status.Attachments {
+				isPending = isPending || node.IsRedeliveryPending && node.Key.ChainID == chainID
+				if node.NeedsRestart && node.Key.ChainID == chainID {
+					addresses[node.Address] = true
+				}
+			}
+		}
+		if !isPending || time.Since(start) > catchUpTimeout || !platform.Sleep(ctx, pollInterval) {
+			return slices.Sorted(maps.Keys(addresses))
+		}
+	}
 }
 
 // raiseClaimFloors covers the lease after height, if any, and ends a pending floor whose first lease is not in use.

@@ -58,6 +58,8 @@ type AttachmentStatus struct {
 	// NeedsRestart means that the key could now sign a vote that the chain may be waiting for, but that the node
 	// was refused or has given up. A node asks again only after a restart.
 	NeedsRestart bool `json:"needs_restart,omitempty"`
+	// IsRedeliveryPending replaces NeedsRestart until the replica has tried to send the vote as a peer.
+	IsRedeliveryPending bool `json:"redelivery_pending,omitempty"`
 	// IsVoteOverdue means that the halted chain lacks a vote of the key, which this node has not asked for yet.
 	IsVoteOverdue bool `json:"vote_overdue,omitempty"`
 }

@@ -9,6 +9,7 @@ import (
 	"net"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cometbft/cometbft/crypto/ed25519"
@@ -37,6 +38,8 @@ type link struct {
 	logger     *slog.Logger
 	requester  *requester
 	stop       context.CancelFunc
+	// redeliveryHeight is that of the last refused vote, until the first attempt to send it.
+	redeliveryHeight atomic.Int64
 
 	mutex       sync.Mutex
 	isConnected bool
@@ -61,10 +64,16 @@ func (l *link) getStatus() AttachmentStatus {
 	l.mutex.Unlock()
 	watcher := l.requester.watcher
 	rpcProblem := cmp.Or(watcher.GetProblem(status.RPCAddress), watcher.GetProblem(status.ReferenceRPCAddress))
+	redeliveryHeight := l.redeliveryHeight.Load()
+	hasLostVote := status.Connected && l.requester.hasLostVote()
 	switch {
 	case status.Problem != "":
 		status.Remedy = "Check that the node runs, and listens on that priv_validator_laddr."
-	case status.Connected && l.requester.hasLostVote():
+	case hasLostVote && l.requester.isDecidingHeight(redeliveryHeight):
+		status.IsRedeliveryPending = true
+		status.Problem = "it was refused a vote that the chain may be waiting for"
+		status.Remedy = "Wait while the replica sends the vote to the node's peer port."
+	case hasLostVote:
 		status.NeedsRestart = true
 		status.Problem = "it lacks a vote that the chain may be waiting for, and does not ask for it again"
 		status.Remedy = "Restart the node. If that repeats, let this replica connect to the node's peer port."
@@ -151,6 +160,7 @@ func (l *link) serveConnection(ctx context.Context) error {
 			l.requester.connect()
 			response, isVoteRefused := handleRequest(ctx, l.requester, l.logger, request)
 			if isVoteRefused && len(refusals) < cap(refusals) {
+				l.redeliveryHeight.Store(request.GetSignVoteRequest().GetVote().GetHeight())
 				refusals <- request.GetSignVoteRequest()
 			}
 			if ctx.Err() != nil {

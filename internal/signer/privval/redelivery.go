@@ -23,6 +23,7 @@ const (
 // redeliverVotes gives the node, as its peer, the votes that it was refused at a height that the chain is still
 // deciding. Privval cannot: a node does not ask again, and takes no vote for another block than it has asked for.
 func (l *link) redeliverVotes(ctx context.Context, refusals <-chan *privvalproto.SignVoteRequest) {
+	defer l.redeliveryHeight.Store(0)
 	var refused []*privvalproto.SignVoteRequest
 	for {
 		select {
@@ -36,6 +37,7 @@ func (l *link) redeliverVotes(ctx context.Context, refusals <-chan *privvalproto
 		case <-time.After(redeliveryInterval):
 			if len(refused) > 0 && l.requester.isDecidingHeight(refused[0].GetVote().GetHeight()) {
 				refused = l.repeatRequests(ctx, refused)
+				l.redeliveryHeight.Store(0)
 			}
 		}
 	}
@@ -49,6 +51,7 @@ func (l *link) repeatRequests(
 	defer cancel()
 	repeater := newRequester(l.config, l.attachment, l.requester.watcher)
 	defer repeater.disconnect()
+	lastAnswer := l.requester.lastAnswer.Load()
 	var votes []cmtproto.Vote
 	for _, request := range requests {
 		if vote, err := signVote(ctx, repeater, request); err == nil {
@@ -60,11 +63,14 @@ func (l *link) repeatRequests(
 			unsigned = append(unsigned, request)
 		}
 	}
-	if len(votes) > 0 {
-		// After a failure the status asks for a restart of the node, which also makes it ask again.
-		if err := l.sendVotes(ctx, votes); err != nil {
-			l.logger.Warn("cannot send votes to a stock node's peer port", "height", votes[0].Height, "error", err)
-		}
+	if len(votes) == 0 {
+		return unsigned
+	}
+	if err := l.sendVotes(ctx, votes); err != nil {
+		// The status then asks for a restart of the node, which also makes it ask again.
+		l.logger.Warn("cannot send votes to a stock node's peer port", "height", votes[0].Height, "error", err)
+	} else if lastAnswer != nil {
+		l.requester.lastAnswer.CompareAndSwap(lastAnswer, &answer{time: time.Now()})
 	}
 	return unsigned
 }
