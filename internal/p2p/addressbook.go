@@ -1,6 +1,7 @@
 package p2p
 
 import (
+	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -26,6 +27,10 @@ type addressEntry struct {
 
 	phase        dialPhase
 	failureCount int
+	// hasStalled is set if the node has last failed by silence on an open socket.
+	hasStalled bool
+	// timeoutCount is the number of consecutive handshakes that have timed out.
+	timeoutCount int
 	// attemptedAt is when the last dial began, and failingSince when the current run of failures did.
 	attemptedAt, failingSince time.Time
 }
@@ -48,8 +53,8 @@ type addressBook struct {
 	configured []*addressEntry
 	// nextReplacementAt paces the dials beyond the best ranked entries.
 	nextReplacementAt time.Time
-	// timeoutCount rises with each slow handshake, and falls with each quick one.
-	timeoutCount int
+	// lastReturnAt is when a failing address last worked again.
+	lastReturnAt time.Time
 	seedDialedAt time.Time
 	// hasUnsavedRecords is set by each new record.
 	hasUnsavedRecords bool
@@ -161,17 +166,24 @@ func (b *addressBook) addRecord(record *verifiedRecord) {
 	}
 }
 
-// recordResult notes that a dial of id, or a connection to it, has succeeded or failed.
-func (b *addressBook) recordResult(id ID, succeeded bool) {
+// recordResult notes that a dial of id, or a connection to it, has failed with err, or has succeeded.
+func (b *addressBook) recordResult(id ID, err error) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	index, found := b.search(id)
 	if !found {
 		return
 	}
-	entry := b.entries[index]
+	entry, succeeded := b.entries[index], err == nil
+	entry.hasStalled = errors.Is(err, errSilent) || errors.Is(err, errHandshakeTimeout)
+	entry.timeoutCount = min(entry.timeoutCount+1, maxTimeoutDoublings)
+	if !errors.Is(err, errHandshakeTimeout) {
+		entry.timeoutCount = 0
+	}
 	if entry.failureCount == 0 {
 		entry.failingSince = time.Now()
+	} else if succeeded {
+		b.lastReturnAt = time.Now()
 	}
 	entry.failureCount++
 	if succeeded {

@@ -30,7 +30,7 @@ type addressBookFile struct {
 	content []byte
 }
 
-func (f *addressBookFile) readRecords(chainID string) ([]*verifiedRecord, error) {
+func (f *addressBookFile) readRecords() ([]*p2ppb.AddressRecord, error) {
 	file, err := f.fileSystem.Open(f.path)
 	if err != nil {
 		return nil, err
@@ -44,7 +44,25 @@ func (f *addressBookFile) readRecords(chainID string) ([]*verifiedRecord, error)
 	if stored.Version != addressBookVersion {
 		return nil, fmt.Errorf("format version is %d, expected %d", stored.Version, addressBookVersion)
 	}
-	return verifyRecords(chainID, stored.Records)
+	return stored.Records, nil
+}
+
+// loadRecords verifies no endorsement. The node did so before it stored them, and a record's signature covers it.
+func (h *Host) loadRecords() ([]*verifiedRecord, error) {
+	stored, err := h.bookFile.readRecords()
+	if err != nil {
+		return nil, err
+	}
+	for _, record := range stored {
+		if decoded, _, err := decodeRecord(record); err == nil {
+			h.cacheEndorsement(decoded)
+		}
+	}
+	records, err := h.verifyRecords(stored)
+	if err != nil {
+		h.verifiedEndorsements.Purge()
+	}
+	return records, err
 }
 
 // writeRecords does not sync the directory: the previous version of the file is as useful as the new one.
@@ -71,7 +89,7 @@ func (h *Host) loadAddressBook() {
 	if h.bookFile.path == "" {
 		return
 	}
-	records, err := h.bookFile.readRecords(h.hello.ChainId)
+	records, err := h.loadRecords()
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		h.logger.Warn("the address book is unreadable: delete it and restart to store peer addresses again",
 			"path", h.bookFile.path, "error", err)
@@ -102,7 +120,7 @@ func (b *addressBook) takeUnsavedRecords(ownID ID) (records []*p2ppb.AddressReco
 
 func (h *Host) persistAddressBook(ctx context.Context) {
 	for isRunning := h.bookFile.path != ""; isRunning; {
-		isRunning = platform.Sleep(ctx, saveInterval)
+		isRunning = platform.Sleep(ctx, saveInterval+2*h.overload.GetDelay())
 		if records := h.book.takeUnsavedRecords(h.id); records != nil {
 			if err := h.bookFile.writeRecords(records); err != nil {
 				h.logger.Warn("cannot store the address book", "path", h.bookFile.path, "error", err)

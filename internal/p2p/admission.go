@@ -53,7 +53,7 @@ func (h *Host) admit(conn *connection) bool {
 	if conn.record != nil {
 		h.book.addRecord(conn.record)
 	}
-	h.book.recordResult(conn.ID, true)
+	h.book.recordResult(conn.ID, nil)
 	if announcement := h.announcement.Load(); announcement != nil {
 		conn.send(h.channels[controlChannel], *announcement)
 	}
@@ -126,7 +126,7 @@ func (h *Host) serve(ctx context.Context, conn *connection, isAdmitted bool) {
 	h.mutex.Unlock()
 	h.logger.Debug("peer disconnected", "peer", conn.ID, "reason", conn.reason)
 	if errors.Is(conn.reason, errSilent) || errors.Is(conn.reason, errRefused) {
-		h.book.recordResult(conn.ID, false)
+		h.book.recordResult(conn.ID, conn.reason)
 	}
 	h.notifyObservers(conn, false)
 }

@@ -28,15 +28,15 @@ func TestBecomeRelayOnlyAfterPreferredNodesFail(t *testing.T) {
 	require.Empty(t, host.Relays(), "the ranks of the seeds are unknown")
 
 	for _, key := range keys[1:] {
-		record, err := verifyRecord(chaintest.ChainID, signRecord(chaintest.ChainID, key, address, 1, nil))
+		record, err := host.verifyRecord(signRecord(chaintest.ChainID, key, address, 1, nil))
 		require.NoError(t, err)
 		host.book.addRecord(record)
 	}
-	host.book.recordResult(keys[1].ID(), false)
+	host.book.recordResult(keys[1].ID(), errRefused)
 	host.updateRelays()
 	require.Empty(t, host.Relays(), "MinRelayCount better ranked nodes may still answer")
 
-	host.book.recordResult(keys[2].ID(), false)
+	host.book.recordResult(keys[2].ID(), errRefused)
 	host.updateRelays()
 	require.Equal(t, []ID{host.ID()}, host.Relays())
 }

@@ -15,14 +15,17 @@ const (
 	maxActiveDials = 8
 	maxDials       = 64
 	// slowDialThreshold is when a dial without an answer stops counting as a future relay.
-	slowDialThreshold = 400 * time.Millisecond
-	// replacementInterval spaces the connections to nodes beyond the best ranked, unless the node has
-	// fewer than minRelaysForRateLimit.
+	slowDialThreshold      = 400 * time.Millisecond
+	slowHandshakeThreshold = 2 * time.Second
+	// replacementInterval, times the interval scale, spaces the connections to nodes beyond the best ranked, unless the
+	// node has fewer than minRelaysForRateLimit.
 	replacementInterval   = 250 * time.Millisecond
 	minRelaysForRateLimit = 4
 	// An unreachable node that would be a relay is dialed at relayRedialInterval, others less often.
 	relayRedialInterval = 400 * time.Millisecond
 	otherRedialInterval = 4 * time.Second
+	// redialSpacing is the mean time between any two redials of a node, for each step of the interval scale.
+	redialSpacing = 50 * time.Millisecond
 	// An address that has failed for dormancyThreshold is dialed at dormantRedialInterval. It is never forgotten,
 	// since it may be the only link to the other side of a partition.
 	dormancyThreshold     = 10 * time.Minute
@@ -39,129 +42,212 @@ const (
 	dialHandshaking
 )
 
-// isPromising is false for an entry whose last attempt failed: a paused process accepts connections too.
-func (e *addressEntry) isPromising(now time.Time) bool {
-	return e.failureCount == 0 &&
-		(e.phase == dialHandshaking || e.phase == dialConnecting && now.Sub(e.attemptedAt) < slowDialThreshold)
+// dialPolicy holds the inputs of one pass over the address book.
+type dialPolicy struct {
+	now                       time.Time
+	relayCount, intervalScale int
+	overloadDelay             time.Duration
+	hasFewRelays              bool
+	// getLink reports whether id is connected or the node itself, and whether it can serve as a relay.
+	getLink func(id ID) (isConnected, isPublic bool)
 }
 
-// countDials returns the dials in progress, and those of them that are likely to succeed.
-func (b *addressBook) countDials(now time.Time) (dialCount, activeCount int) {
+// isPromising reports whether entry is being dialed and is likely to become a relay, so that it needs no replacement.
+func (p dialPolicy) isPromising(entry *addressEntry) bool {
+	age := p.now.Sub(entry.attemptedAt) - p.overloadDelay
+	if entry.phase == dialConnecting {
+		return entry.failureCount == 0 && age < slowDialThreshold
+	}
+	return entry.isAwaitingHandshake() && (!p.hasFewRelays || age < handshakeTimeout)
+}
+
+// isActive reports whether entry counts toward maxActiveDials. A few paused relays must not hold up the other dials.
+func (p dialPolicy) isActive(entry *addressEntry) bool {
+	return p.isPromising(entry) && p.now.Sub(entry.attemptedAt) < slowHandshakeThreshold+p.overloadDelay
+}
+
+// isAwaitingHandshake is false for a node that has stalled before: a paused process accepts connections too.
+func (e *addressEntry) isAwaitingHandshake() bool { return e.phase == dialHandshaking && !e.hasStalled }
+
+// getRedialInterval keeps the total rate of redials constant once failingCount addresses fail.
+func (p dialPolicy) getRedialInterval(entry *addressEntry, rank, failingCount int) time.Duration {
+	interval := relayRedialInterval * time.Duration(p.intervalScale/2+1)
+	switch {
+	case entry.isPersistent:
+		return interval
+	case entry.isDormant(p.now):
+		return dormantRedialInterval
+	case rank >= 2*p.relayCount && !entry.isNeighbor:
+		interval = otherRedialInterval
+	}
+	sharedInterval := time.Duration(failingCount*p.intervalScale) * redialSpacing
+	return min(max(interval, sharedInterval)+p.overloadDelay, dormantRedialInterval)
+}
+
+// plannedDial is an entry that has entered dialConnecting.
+type plannedDial struct {
+	entry   *addressEntry
+	address string
+	timeout time.Duration
+	isRetry bool
+	// replacementDelay postpones the next replacement if this dial reaches its node. It is zero for a relay.
+	replacementDelay time.Duration
+}
+
+func (p dialPolicy) beginDial(entry *addressEntry, isReplacement bool) plannedDial {
+	entry.phase = dialConnecting
+	entry.attemptedAt = p.now
+	planned := plannedDial{
+		entry: entry, address: entry.address, timeout: handshakeTimeout << entry.timeoutCount,
+		isRetry: entry.failureCount > 0,
+	}
+	if isReplacement {
+		planned.replacementDelay = replacementInterval*time.Duration(p.intervalScale) + p.overloadDelay
+	}
+	return planned
+}
+
+// countDials returns the dials in progress, those of them that are likely to succeed, and the failing addresses that
+// are being redialed.
+func (b *addressBook) countDials(policy dialPolicy) (dialCount, activeCount, failingCount int) {
 	for _, entry := range b.entries {
 		if entry.phase != dialIdle {
 			dialCount++
+			if policy.isActive(entry) {
+				activeCount++
+			}
 		}
-		if entry.isPromising(now) {
-			activeCount++
+		if entry.failureCount > 0 && policy.now.Sub(entry.attemptedAt) < 2*dormantRedialInterval &&
+			!entry.isDormant(policy.now) {
+			failingCount++
 		}
 	}
-	return dialCount, activeCount
+	return dialCount, activeCount, failingCount
 }
 
-// dialRelays walks the address book in order of rank and dials until enough entries are connected
-// or about to be. Unreachable entries on the way are retried, so a relay that returns is used again.
-// It reports whether any dial is likely to succeed.
-func (h *Host) dialRelays(ctx context.Context) bool {
-	book := &h.book
-	book.mutex.Lock()
-	defer book.mutex.Unlock()
-	now, relayCount, usableCount := time.Now(), int(h.relayCount.Load()), 0
-	dialCount, activeCount := book.countDials(now)
-	dialLimit := max(maxDials>>book.timeoutCount, 2*maxActiveDials)
-	mayReplace := len(h.Relays()) < minRelaysForRateLimit || !now.Before(book.nextReplacementAt)
+// planDials walks the address book in order of rank, and selects entries until enough are connected or about to be.
+// Unreachable entries on the way are retried, so a relay that returns is used again. It also reports whether any
+// current or pending dial is likely to succeed.
+func (b *addressBook) planDials(policy dialPolicy) (dials []plannedDial, isDialing bool) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	now, usableCount := policy.now, 0
+	dialCount, activeCount, failingCount := b.countDials(policy)
+	mayReplace := policy.hasFewRelays || !now.Before(b.nextReplacementAt)
 	var dueSeed *addressEntry
-	for rank, entry := range book.rankEntries() {
+	for rank, entry := range b.rankEntries() {
 		isPinned := entry.isPersistent || entry.isNeighbor
-		if usableCount >= relayCount && !isPinned {
-			isIdleSeed := entry.isConfigured && entry.phase == dialIdle && h.getConnection(entry.ID) == nil
-			if isIdleSeed && (dueSeed == nil || entry.attemptedAt.Before(dueSeed.attemptedAt)) {
-				dueSeed = entry
-			}
+		isNeeded := usableCount < policy.relayCount || isPinned
+		if !isNeeded && !entry.isConfigured {
 			continue
 		}
-		if conn := h.getConnection(entry.ID); conn != nil || entry.ID == h.id {
-			if conn == nil || conn.record != nil {
+		if isConnected, isPublic := policy.getLink(entry.ID); isConnected {
+			if isPublic {
 				usableCount++
 			}
 			continue
 		}
-		isReplacement, interval := rank >= relayCount && !isPinned, relayRedialInterval*time.Duration(h.getIntervalScale()/2+1)
-		if isReplacement && rank >= 2*relayCount {
-			interval = otherRedialInterval
+		if !isNeeded {
+			if entry.phase == dialIdle && (dueSeed == nil || entry.attemptedAt.Before(dueSeed.attemptedAt)) {
+				dueSeed = entry
+			}
+			continue
 		}
-		if entry.isDormant(now) && !entry.isPersistent {
-			interval = dormantRedialInterval
+		interval := policy.getRedialInterval(entry, rank, failingCount)
+		// Nodes that failed together tend to return together.
+		if entry.attemptedAt.Before(b.lastReturnAt) {
+			interval = policy.getRedialInterval(entry, rank, 0)
 		}
+		isReplacement := rank >= policy.relayCount && !isPinned
 		isDue := entry.phase == dialIdle && now.Sub(entry.attemptedAt) >= interval && (mayReplace || !isReplacement)
-		if isDue && dialCount < dialLimit && activeCount < maxActiveDials {
-			h.startDial(ctx, entry, isReplacement)
-			dialCount++
+		if isDue && dialCount+len(dials) < maxDials && activeCount < maxActiveDials {
+			dials = append(dials, policy.beginDial(entry, isReplacement))
 			if entry.failureCount == 0 {
 				activeCount++
 			}
 		}
-		if entry.isPromising(now) || entry.phase == dialIdle && entry.failureCount == 0 {
+		if policy.isPromising(entry) || entry.phase == dialIdle && entry.failureCount == 0 {
+			isDialing = true
 			usableCount++
 		}
 	}
 	// A seed that has lost its address book knows nobody, and a seed may know nodes that no relay knows.
-	if dueSeed != nil && now.Sub(book.seedDialedAt) >= seedRedialInterval {
-		book.seedDialedAt = now
-		h.startDial(ctx, dueSeed, false)
+	seedInterval := time.Duration(policy.intervalScale) * (seedRedialInterval + policy.overloadDelay)
+	if dueSeed != nil && now.Sub(b.seedDialedAt) >= seedInterval {
+		b.seedDialedAt = now
+		dials = append(dials, policy.beginDial(dueSeed, false))
 	}
-	return activeCount > 0
+	return dials, isDialing
 }
 
-// startDial requires the mutex of the address book.
-func (h *Host) startDial(ctx context.Context, entry *addressEntry, isReplacement bool) {
-	entry.phase = dialConnecting
-	entry.attemptedAt = time.Now()
-	address, isRetry := entry.address, entry.failureCount > 0
-	h.goroutines.Go(func() { h.dial(ctx, entry, address, isReplacement, isRetry) })
+// dialRelays starts the dials that are due, and reports whether any dial is likely to succeed.
+func (h *Host) dialRelays(ctx context.Context) bool {
+	dials, isDialing := h.book.planDials(dialPolicy{
+		now: time.Now(), relayCount: int(h.relayCount.Load()), intervalScale: int(h.getIntervalScale()),
+		overloadDelay: h.overload.GetDelay(), hasFewRelays: len(h.Relays()) < minRelaysForRateLimit,
+		getLink: func(id ID) (isConnected, isPublic bool) {
+			conn := h.getConnection(id)
+			return conn != nil || id == h.id, conn == nil || conn.record != nil
+		},
+	})
+	for _, planned := range dials {
+		h.goroutines.Go(func() { h.dial(ctx, planned) })
+	}
+	return isDialing
 }
 
-func (b *addressBook) setDialPhase(entry *addressEntry, phase dialPhase, isReplacement bool) {
+func (b *addressBook) beginHandshake(planned plannedDial) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	entry.phase = phase
-	if isReplacement && phase == dialHandshaking {
-		b.nextReplacementAt = time.Now().Add(max(0, time.Until(b.nextReplacementAt)) + replacementInterval)
+	planned.entry.phase = dialHandshaking
+	if planned.replacementDelay > 0 {
+		b.nextReplacementAt = time.Now().Add(max(0, time.Until(b.nextReplacementAt)) + planned.replacementDelay)
 	}
 }
 
-func (b *addressBook) getBackOff() int {
+// sampleHandshakes reports those that are still waiting, since an overloaded relay may finish none for a long time.
+func (b *addressBook) sampleHandshakes(meter *queueDelayMeter) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	return b.timeoutCount
+	for _, entry := range b.entries {
+		if age := time.Since(entry.attemptedAt); entry.isAwaitingHandshake() && age > slowHandshakeThreshold {
+			meter.addSample(entry.ID, age-slowHandshakeThreshold)
+		}
+	}
 }
 
-// recordHandshakeTime backs off already when a handshake has come near the first timeout.
-func (b *addressBook) recordHandshakeTime(duration time.Duration) {
+func (b *addressBook) endDial(entry *addressEntry) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	if duration > handshakeTimeout/2 {
-		b.timeoutCount = min(b.timeoutCount+1, maxTimeoutDoublings)
-	} else if duration < handshakeTimeout/8 {
-		b.timeoutCount = max(b.timeoutCount-1, 0)
-	}
+	entry.phase = dialIdle
 }
 
-func (h *Host) dial(ctx context.Context, entry *addressEntry, address string, isReplacement, isRetry bool) {
-	socket, err := dial.Connect(ctx, h.network, address)
-	var conn *connection
-	if err == nil {
-		h.book.setDialPhase(entry, dialHandshaking, isReplacement)
-		startedAt := time.Now()
-		conn, err = h.performHandshake(ctx, socket, &entry.ID, handshakeTimeout<<h.book.getBackOff())
-		h.book.recordHandshakeTime(time.Since(startedAt))
+func (h *Host) connect(ctx context.Context, planned plannedDial) (*connection, error) {
+	startedAt := time.Now()
+	socket, err := dial.Connect(ctx, h.network, planned.address)
+	if err != nil {
+		return nil, err
 	}
+	connectDuration := time.Since(startedAt)
+	h.book.beginHandshake(planned)
+	conn, err := h.performHandshake(ctx, socket, &planned.entry.ID, planned.timeout)
+	if err != nil {
+		return nil, err
+	}
+	conn.connectDuration = connectDuration
+	h.queueDelays.addSample(conn.ID, conn.handshakeDuration/handshakeRoundTrips-connectDuration)
+	return conn, nil
+}
+
+func (h *Host) dial(ctx context.Context, planned plannedDial) {
+	conn, err := h.connect(ctx, planned)
 	if err != nil {
 		h.logHandshakeFailure(err)
-		h.book.recordResult(entry.ID, false)
+		h.book.recordResult(planned.entry.ID, err)
 	}
 	isAdmitted := err == nil && h.admit(conn)
-	h.book.setDialPhase(entry, dialIdle, isReplacement)
-	if err == nil || !isRetry {
+	h.book.endDial(planned.entry)
+	if err == nil || !planned.isRetry {
 		h.wakeMaintenance()
 	}
 	if err == nil {

@@ -20,12 +20,14 @@ func (h *Host) GetEndorsement() []byte { return h.endorsement }
 // GetValidator returns the validator that has endorsed this node, or zero.
 func (h *Host) GetValidator() chain.Address { return h.validator }
 
+func formatEndorsementKey(node ID, encoded []byte) string { return string(node[:]) + string(encoded) }
+
 // VerifyEndorsement returns the validator that encoded binds node to, or zero if encoded is empty.
 func (h *Host) VerifyEndorsement(node ID, encoded []byte) (chain.Address, error) {
 	if len(encoded) == 0 {
 		return chain.Address{}, nil
 	}
-	cacheKey := string(node[:]) + string(encoded)
+	cacheKey := formatEndorsementKey(node, encoded)
 	if validator, found := h.verifiedEndorsements.Get(cacheKey); found {
 		return validator, nil
 	}
@@ -39,4 +41,8 @@ func (h *Host) VerifyEndorsement(node ID, encoded []byte) (chain.Address, error)
 	}
 	h.verifiedEndorsements.Add(cacheKey, validator)
 	return validator, nil
+}
+
+func (h *Host) cacheEndorsement(record *verifiedRecord) {
+	h.verifiedEndorsements.Add(formatEndorsementKey(record.ID, record.Endorsement), record.Endorser)
 }

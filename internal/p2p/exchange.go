@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 
+	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/p2p/p2ppb"
 )
 
@@ -14,6 +15,8 @@ const (
 	maxExchangeRecords = 128
 	// exchangePeriodTicks spaces requests once the relay set is full and responses bring no news.
 	exchangePeriodTicks = 10
+	// maxExchangeWaitTicks bounds the wait for dials in progress.
+	maxExchangeWaitTicks = 60
 )
 
 // requestExchange asks one random peer for addresses.
@@ -31,15 +34,33 @@ func (h *Host) answerExchange(conn *connection, request *p2ppb.ExchangeRequest) 
 	if h.isGuarded {
 		return
 	}
+	answer := h.exchangeAnswer.Load()
+	// Every node asks a relay, which has too many peers to rank them for each.
+	if answer == nil || len(h.listConnections()) <= MinRelayCount {
+		answer = h.buildExchangeAnswer()
+		h.exchangeAnswer.Store(answer)
+	}
+	if answer.digest != request.KnownDigest {
+		conn.send(h.channels[controlChannel], answer.encoded)
+	}
+}
+
+// exchangeAnswer is an encoded Control with an ExchangeResponse.
+type exchangeAnswer struct {
+	digest  uint64
+	encoded []byte
+}
+
+func (h *Host) buildExchangeAnswer() *exchangeAnswer {
 	var records []*p2ppb.AddressRecord
 	digest := fnv.New64a()
-	for _, record := range h.rankRecords(maxExchangeRecords, h.record, func(*connection) bool { return true }) {
+	connected := h.listRecords(h.record, func(*connection) bool { return true })
+	for _, record := range rankRecords(connected, h.validators.Load(), maxExchangeRecords) {
 		records = append(records, record.AddressRecord)
 		_, _ = digest.Write(record.Signature) // A hash does not fail.
 	}
-	if digest.Sum64() != request.KnownDigest {
-		conn.sendControl(&p2ppb.Control{ExchangeResponse: &p2ppb.ExchangeResponse{Digest: digest.Sum64(), Records: records}})
-	}
+	response := &p2ppb.ExchangeResponse{Digest: digest.Sum64(), Records: records}
+	return &exchangeAnswer{response.Digest, chain.MustMarshal(&p2ppb.Control{ExchangeResponse: response})}
 }
 
 func (h *Host) acceptExchange(conn *connection, response *p2ppb.ExchangeResponse) error {
@@ -49,7 +70,7 @@ func (h *Host) acceptExchange(conn *connection, response *p2ppb.ExchangeResponse
 	if !conn.exchangeRequested.Swap(false) {
 		return nil
 	}
-	verified, err := verifyRecords(h.hello.ChainId, slices.DeleteFunc(response.Records, func(record *p2ppb.AddressRecord) bool {
+	verified, err := h.verifyRecords(slices.DeleteFunc(response.Records, func(record *p2ppb.AddressRecord) bool {
 		return len(record.Id) == len(ID{}) && !h.book.isNews(record)
 	}))
 	if err != nil {

@@ -28,13 +28,16 @@ const (
 	// fixed timeout would keep an overloaded relay busy with handshakes that nobody waits for.
 	handshakeTimeout    = 10 * time.Second
 	maxTimeoutDoublings = 3
+	// handshakeRoundTrips covers TLS and the hellos.
+	handshakeRoundTrips = 2
 	maxHelloBytes       = 2 << 10
 	maxMonikerBytes     = 128
 )
 
 var (
-	errIncompatible = errors.New("incompatible peer")
-	errRefused      = errors.New("refused by the peer")
+	errIncompatible     = errors.New("incompatible peer")
+	errHandshakeTimeout = errors.New("timed out")
+	errRefused          = errors.New("refused by the peer")
 	// helloChannels admits one small frame, since the peer is not yet known to be on this chain.
 	helloChannels = [channelCount]*registration{{Limits: Limits{Name: "hello", MaxMessageBytes: maxHelloBytes}}}
 )
@@ -86,7 +89,7 @@ func (h *Host) performHandshake(
 	} else {
 		conn.secure = tls.Server(conn.socket, h.tlsConfig)
 	}
-	ctx, cancel := context.WithTimeout(ctx, timeout)
+	ctx, cancel := h.overload.WithTimeout(ctx, timeout)
 	defer cancel()
 	startedAt := time.Now()
 	stopAbort := context.AfterFunc(ctx, func() { _ = socket.Close() })
@@ -98,7 +101,7 @@ func (h *Host) performHandshake(
 	<-h.handshakeSemaphore
 	conn.socket.Conn = socket
 	if !stopAbort() {
-		return nil, fmt.Errorf("handshake with %s: %w", conn.Address, ctx.Err())
+		return nil, fmt.Errorf("handshake with %s: %w", conn.Address, errHandshakeTimeout)
 	}
 	if err != nil {
 		_ = socket.Close()
@@ -177,7 +180,7 @@ func (c *connection) verifyIdentity(hello *p2ppb.Hello) (err error) {
 			return fmt.Errorf("address record names node %.32x, expected %v", hello.Record.Id, c.ID)
 		}
 		// The record is passed on in peer exchange, where a bad one would be blamed on this node.
-		c.record, err = verifyRecord(c.host.hello.ChainId, hello.Record)
+		c.record, err = c.host.verifyRecord(hello.Record)
 		if err != nil {
 			return err
 		}

@@ -26,6 +26,7 @@ import (
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/p2p/p2ppb"
 	"github.com/haltsafe/haltsafe/internal/platform"
+	"github.com/haltsafe/haltsafe/internal/platform/overload"
 )
 
 const (
@@ -90,6 +91,9 @@ type Host struct {
 	goroutines      sync.WaitGroup
 	warnings        rate.Sometimes
 
+	overload    *overload.Monitor
+	queueDelays queueDelayMeter
+
 	pacer         *pacer
 	nearestPeers  atomic.Pointer[[]*connection]
 	preferredHops atomic.Pointer[[]ID]
@@ -108,16 +112,20 @@ type Host struct {
 	changed         chan struct{}
 	exchangeDigest  atomic.Uint64
 	hasExchangeNews atomic.Bool
+	isJoining       atomic.Bool
+	// exchangeAnswer is nil until the first request after a tick.
+	exchangeAnswer atomic.Pointer[exchangeAnswer]
 
-	validators atomic.Pointer[chain.ValidatorSet]
-	// pongDelay is a moving average of how much longer pongs take than their round trips, in nanoseconds.
-	pongDelay        atomic.Int64
+	validators       atomic.Pointer[chain.ValidatorSet]
 	ticksSinceHeight atomic.Int64
 	relayCount       atomic.Int32
 	relaysMutex      sync.Mutex
 	// maxRelayValidatorIndex belongs to the relay with the least stake. It requires relaysMutex.
 	maxRelayValidatorIndex int
-	relays                 atomic.Pointer[[]ID]
+	// relayCandidates and rankedBy are the inputs from which relays was computed. They require relaysMutex.
+	relayCandidates []*verifiedRecord
+	rankedBy        *chain.ValidatorSet
+	relays          atomic.Pointer[[]ID]
 }
 
 // New validates the configuration and binds the listener.
@@ -134,6 +142,7 @@ func New(options Options) (*Host, error) {
 		id: options.Key.ID(), key: options.Key, endorsement: options.Endorsement.Encode(),
 		network: environment.Network, logger: environment.Logger, now: environment.Now, startedAt: time.Now(),
 		isGuarded: options.isSentryMode(), maxPeers: maxPeers, persistentPeers: map[ID]bool{},
+		overload: environment.Overload,
 		warnings: rate.Sometimes{First: 10, Interval: 5 * time.Second}, changed: make(chan struct{}, 1),
 		handshakeSemaphore: make(chan struct{}, 1), handshakes: handshakeTable{capacity: maxHandshakes},
 		peerTable: newPeerTable(), bookFile: addressBookFile{fileSystem: environment.FS, path: options.AddressBookPath},
@@ -175,7 +184,7 @@ func New(options Options) (*Host, error) {
 	} else {
 		address := cmp.Or(options.Advertise, host.ListenAddress())
 		host.hello.Record = signRecord(options.ChainID, options.Key, address, host.now().UnixNano(), options.Endorsement)
-		if host.record, err = verifyRecord(options.ChainID, host.hello.Record); err != nil {
+		if host.record, err = host.verifyRecord(host.hello.Record); err != nil {
 			return nil, errors.Join(err, host.listener.Close())
 		}
 		host.book.addRecord(host.record)

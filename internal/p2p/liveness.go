@@ -21,7 +21,6 @@ const (
 	quietTicks, acceptorExtraTicks  = 2, 3
 	unresponsiveTicks, timeoutTicks = 3, 7
 	maxTimeoutScale                 = 2
-	pongDelayFactor                 = 12
 	maxExtraTimeout                 = time.Minute
 	// While the chain has advanced within liveTicks, a large network leaves its idle links alone for liveQuietTicks.
 	// They far outnumber those that carry a block, and each ping wakes two processes.
@@ -43,6 +42,9 @@ type liveness struct {
 	intervalScale int32
 	// handshakeDuration stands in for the round-trip time until the first pong.
 	handshakeDuration time.Duration
+	// connectDuration is the round trip of the TCP handshake, which the load of the peer does not lengthen.
+	connectDuration time.Duration
+	awaitsPong      atomic.Bool
 	// Both are reset by anything that the peer sends. unansweredTicks counts from 1, starting at a ping.
 	silentTicks, unansweredTicks atomic.Int32
 	// ageTicks and surplusTicks belong to the maintenance goroutine.
@@ -52,7 +54,7 @@ type liveness struct {
 // scaleLimit grows while pongs are slow. An overloaded network would otherwise add a reconnection of every link to its
 // load. A cut sends no pongs, so it is still noticed in time.
 func (c *connection) scaleLimit(ticks int32) int32 {
-	delay := time.Duration(cmp.Or(c.roundTrip.Load(), 2*int64(c.handshakeDuration)) + pongDelayFactor*c.host.pongDelay.Load())
+	delay := c.host.overload.ExtendTimeout(cmp.Or(time.Duration(c.roundTrip.Load()), 2*c.handshakeDuration))
 	return ticks*min(c.intervalScale, maxTimeoutScale) + int32(min(delay, maxExtraTimeout)/tickInterval)
 }
 
@@ -62,6 +64,7 @@ func (c *connection) isResponsive() bool {
 
 func (c *connection) sendPing(now time.Duration) {
 	c.unansweredTicks.CompareAndSwap(0, 1)
+	c.awaitsPong.Store(true)
 	c.sendControl(&p2ppb.Control{Ping: int64(now)})
 }
 
@@ -72,6 +75,7 @@ func (c *connection) checkLiveness(isChainLive bool) {
 	if isChainLive && c.intervalScale > 1 {
 		quietLimit = liveQuietTicks + int32(c.ID[0]^c.host.id[0])%liveQuietTicks
 	}
+	quietLimit += int32(2 * c.host.overload.GetDelay() / tickInterval)
 	if !c.Outbound {
 		quietLimit += acceptorExtraTicks
 		timeout += acceptorExtraTicks
@@ -110,7 +114,9 @@ func (c *connection) handleControl(payload []byte) error {
 		if lowest := c.roundTrip.Load(); lowest == 0 || elapsed < lowest {
 			c.roundTrip.Store(elapsed)
 		}
-		c.host.pongDelay.Add((min(elapsed-c.roundTrip.Load(), int64(maxExtraTimeout)) - c.host.pongDelay.Load()) / 16)
+		if c.awaitsPong.Swap(false) && c.Outbound {
+			c.host.queueDelays.addSample(c.ID, time.Duration(elapsed)-min(c.getDistance(), c.connectDuration))
+		}
 		c.host.pacer.recordPong(pong{
 			peer: c.ID, sentAt: time.Duration(control.Pong), arrivedAt: time.Duration(control.PongClock), answeredAt: now,
 			minRoundTrip: c.getDistance(),
@@ -133,4 +139,13 @@ func (h *Host) GetRoundTrip(id ID) time.Duration {
 		return time.Duration(conn.roundTrip.Load())
 	}
 	return 0
+}
+
+// EstimateRoundTrip is GetRoundTrip, but uses the duration of the handshake until the first pong.
+func (h *Host) EstimateRoundTrip(id ID) time.Duration {
+	conn := h.getConnection(id)
+	if conn == nil {
+		return 0
+	}
+	return min(conn.getDistance(), cmp.Or(conn.connectDuration, conn.handshakeDuration))
 }

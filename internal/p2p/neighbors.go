@@ -83,7 +83,7 @@ func (h *Host) acceptNeighbors(conn *connection, records []*p2ppb.AddressRecord)
 	if columns == 0 {
 		return nil
 	}
-	verified, err := verifyRecords(h.hello.ChainId, records[:min(len(records), maxNearbyRecords)])
+	verified, err := h.verifyRecords(records[:min(len(records), maxNearbyRecords)])
 	for _, record := range verified {
 		if mask := uint32(1) << record.ID.GetColumn(); columns&mask != 0 && h.book.addNeighbor(record) {
 			columns &^= mask

@@ -30,36 +30,56 @@ func signRecord(chainID string, key Key, address string, sequence int64, endorse
 	return record
 }
 
-func verifyRecord(chainID string, record *p2ppb.AddressRecord) (*verifiedRecord, error) {
-	verified, err := verifyRecords(chainID, []*p2ppb.AddressRecord{record})
+// decodeRecord verifies nothing. The endorsement is nil if the record has none.
+func decodeRecord(record *p2ppb.AddressRecord) (*verifiedRecord, *chain.Endorsement, error) {
+	decoded := &verifiedRecord{AddressRecord: record}
+	err := errors.Join(chain.CopyExact("node ID", decoded.ID[:], record.Id), validateHostPort(record.Address),
+		chain.CopyExact("signature", new(chain.Signature)[:], record.Signature))
+	if err != nil {
+		return nil, nil, fmt.Errorf("address record of node %.32x: %w", record.Id, err)
+	}
+	if len(record.Endorsement) == 0 {
+		return decoded, nil, nil
+	}
+	endorsement, err := chain.DecodeEndorsement(record.Endorsement)
+	if err != nil {
+		return nil, nil, err
+	}
+	decoded.Endorser = endorsement.Validator.Address()
+	return decoded, endorsement, nil
+}
+
+func (h *Host) verifyRecord(record *p2ppb.AddressRecord) (*verifiedRecord, error) {
+	verified, err := h.verifyRecords([]*p2ppb.AddressRecord{record})
 	if err != nil {
 		return nil, err
 	}
 	return verified[0], nil
 }
 
-// verifyRecords checks the signatures of all records in one batch.
-func verifyRecords(chainID string, records []*p2ppb.AddressRecord) ([]*verifiedRecord, error) {
-	verified := make([]*verifiedRecord, len(records))
+// verifyRecords checks the signatures of all records in one batch, and each endorsement only once.
+func (h *Host) verifyRecords(records []*p2ppb.AddressRecord) ([]*verifiedRecord, error) {
+	verified, chainID := make([]*verifiedRecord, len(records)), h.hello.ChainId
 	var checks []chain.SignatureCheck
 	for index, record := range records {
-		var key chain.PublicKey
-		var signature chain.Signature
-		if err := errors.Join(chain.CopyExact("node ID", key[:], record.Id), chain.CopyExact("signature", signature[:], record.Signature), validateHostPort(record.Address)); err != nil {
-			return nil, fmt.Errorf("address record of node %.32x: %w", record.Id, err)
+		decoded, endorsement, err := decodeRecord(record)
+		if err != nil {
+			return nil, err
 		}
-		verified[index] = &verifiedRecord{record, Candidate{ID: ID(key)}}
-		checks = append(checks, chain.SignatureCheck{Key: key, SignBytes: getRecordSignBytes(chainID, record), Signature: signature})
-		if len(record.Endorsement) > 0 {
-			endorsement, err := chain.DecodeEndorsement(record.Endorsement)
-			if err != nil {
-				return nil, err
-			}
-			verified[index].Endorser, checks = endorsement.Validator.Address(), append(checks, endorsement.ListChecks(chainID, key)...)
+		verified[index] = decoded
+		key := chain.PublicKey(decoded.ID)
+		checks = append(checks, chain.SignatureCheck{
+			Key: key, SignBytes: getRecordSignBytes(chainID, record), Signature: chain.Signature(record.Signature),
+		})
+		if endorsement != nil && !h.verifiedEndorsements.Contains(formatEndorsementKey(decoded.ID, record.Endorsement)) {
+			checks = append(checks, endorsement.ListChecks(chainID, key)...)
 		}
 	}
 	if areAllValid, verdicts := chain.VerifyBatch(checks); !areAllValid {
 		return nil, fmt.Errorf("address record or endorsement has an invalid signature of key %x", checks[slices.Index(verdicts, false)].Key[:])
+	}
+	for _, record := range verified {
+		h.cacheEndorsement(record)
 	}
 	return verified, nil
 }

@@ -30,7 +30,8 @@ func TestRefuseRecordsWithOneForgedSignature(t *testing.T) {
 	for index := range 5 {
 		records = append(records, signEndorsedRecord(fmt.Sprint(index), keepEndorsement))
 	}
-	verified, err := verifyRecords(chaintest.ChainID, records)
+	host := newTestHost(t)
+	verified, err := host.verifyRecords(records)
 	require.NoError(t, err)
 	for index, record := range records {
 		validator, _ := chaintest.NewKey(fmt.Sprint(index))
@@ -46,9 +47,9 @@ func TestRefuseRecordsWithOneForgedSignature(t *testing.T) {
 		"endorses another node":   signEndorsedRecord("0", func(endorsement *chain.Endorsement) { *endorsement = *otherEndorsement }),
 		"names another validator": signEndorsedRecord("1", func(endorsement *chain.Endorsement) { endorsement.Validator = otherEndorsement.Validator }),
 	} {
-		_, err := verifyRecords(chaintest.ChainID, slices.Insert(slices.Clone(records), 2, forged))
+		_, err := host.verifyRecords(slices.Insert(slices.Clone(records), 2, forged))
 		require.ErrorContains(t, err, "invalid signature", name)
-		_, err = verifyRecord(chaintest.ChainID, forged)
+		_, err = host.verifyRecord(forged)
 		require.ErrorContains(t, err, "invalid signature", name)
 	}
 }

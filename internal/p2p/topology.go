@@ -36,6 +36,9 @@ func (h *Host) getIntervalScale() int32 {
 	return min(maxIntervalScale, max(1, int32(validators.Len())*h.relayCount.Load()/linksPerIntervalStep))
 }
 
+// IsJoining reports whether the node lacks many of its relays, and is likely to connect to more.
+func (h *Host) IsJoining() bool { return h.isJoining.Load() }
+
 // IsRelay reports whether id is among Relays.
 func (h *Host) IsRelay(id ID) bool {
 	_, isRelay := slices.BinarySearchFunc(h.Relays(), id, ID.Compare)
@@ -46,8 +49,8 @@ func (h *Host) IsRelay(id ID) bool {
 func (h *Host) SetValidators(validators *chain.ValidatorSet) {
 	h.ticksSinceHeight.Store(0)
 	if previous := h.validators.Load(); previous == nil || previous.Hash() != validators.Hash() {
-		h.validators.Store(validators)
 		h.relayCount.Store(int32(ComputeRelayCount(validators.Len())))
+		h.validators.Store(validators)
 	}
 }
 
@@ -60,8 +63,8 @@ func (h *Host) Relays() []ID {
 	return nil
 }
 
-// rankRecords returns the best count among own, which may be nil, and the records of the peers that pass filter.
-func (h *Host) rankRecords(count int, own *verifiedRecord, filter func(*connection) bool) []*verifiedRecord {
+// listRecords returns own, unless it is nil, and the records of the peers that pass filter.
+func (h *Host) listRecords(own *verifiedRecord, filter func(*connection) bool) []*verifiedRecord {
 	connections := h.listConnections()
 	records := make([]*verifiedRecord, 0, len(connections)+1)
 	if own != nil {
@@ -76,7 +79,12 @@ func (h *Host) rankRecords(count int, own *verifiedRecord, filter func(*connecti
 			records = append(records, &verifiedRecord{Candidate: Candidate{ID: conn.ID}})
 		}
 	}
-	ranked := RankCandidates(records, h.validators.Load(), func(record *verifiedRecord) Candidate { return record.Candidate })
+	return records
+}
+
+// rankRecords returns the best count of records.
+func rankRecords(records []*verifiedRecord, validators *chain.ValidatorSet, count int) []*verifiedRecord {
+	ranked := RankCandidates(records, validators, func(record *verifiedRecord) Candidate { return record.Candidate })
 	return ranked[:min(len(ranked), count)]
 }
 
@@ -112,11 +120,17 @@ func (h *Host) updateRelays() bool {
 	}
 	h.relaysMutex.Lock()
 	defer h.relaysMutex.Unlock()
+	records, validators := h.listRecords(own, (*connection).isResponsive), h.validators.Load()
+	if validators == h.rankedBy && slices.Equal(records, h.relayCandidates) {
+		return false
+	}
+	h.rankedBy = validators
+	h.relayCandidates = records
 	var relays []ID
 	h.maxRelayValidatorIndex = 0
-	for _, record := range h.rankRecords(int(h.relayCount.Load()), own, (*connection).isResponsive) {
+	for _, record := range rankRecords(records, validators, int(h.relayCount.Load())) {
 		relays = append(relays, record.ID)
-		h.maxRelayValidatorIndex = max(h.maxRelayValidatorIndex, findValidatorIndex(h.validators.Load(), record.Endorser))
+		h.maxRelayValidatorIndex = max(h.maxRelayValidatorIndex, findValidatorIndex(validators, record.Endorser))
 	}
 	slices.SortFunc(relays, ID.Compare)
 	isChanged := !slices.Equal(relays, h.Relays())
@@ -135,9 +149,11 @@ func (h *Host) wakeMaintenance() {
 func (h *Host) maintainTopology(ctx context.Context) {
 	ticker := time.NewTicker(tickInterval)
 	defer ticker.Stop()
+	var exchangeTick int
 	for tickCount := 0; ; {
 		h.updateRelays()
 		isDialing := h.dialRelays(ctx)
+		h.isJoining.Store(isDialing && len(h.Relays()) < int(h.relayCount.Load())*2/3)
 		select {
 		case <-ctx.Done():
 			return
@@ -147,14 +163,23 @@ func (h *Host) maintainTopology(ctx context.Context) {
 			}
 		case <-ticker.C:
 			tickCount++
+			if h.IsJoining() {
+				h.book.sampleHandshakes(&h.queueDelays)
+			}
+			h.overload.RecordQueueDelay(h.queueDelays.measureDelay())
+			h.exchangeAnswer.Store(nil)
 			h.checkConnections()
 			h.announceAppointments()
 			h.updateNearestPeers()
-			if tickCount%neighborSearchTicks == int(h.id[0])%neighborSearchTicks {
+			if tickCount%neighborSearchTicks == int(h.id[0])%neighborSearchTicks && h.overload.GetDelay() < tickInterval {
 				h.requestNeighbors()
 			}
 			isSearching := tickCount < exchangePeriodTicks || len(h.Relays()) < int(h.relayCount.Load())
-			if isSearching && !isDialing || tickCount%exchangePeriodTicks == 0 {
+			waitedTicks := tickCount - exchangeTick - int(h.overload.GetDelay()/tickInterval)
+			// Learned addresses outrank the seeds whose records are unknown, so they would divert the first dials.
+			isBusy := isDialing && waitedTicks < maxExchangeWaitTicks
+			if !isBusy && (isSearching && waitedTicks > 0 || waitedTicks >= exchangePeriodTicks) {
+				exchangeTick = tickCount
 				h.requestExchange(h.listConnections())
 			}
 		}
@@ -163,7 +188,6 @@ func (h *Host) maintainTopology(ctx context.Context) {
 
 func (h *Host) checkConnections() {
 	relays, connections := h.Relays(), h.listConnections()
-	h.pongDelay.Add(-h.pongDelay.Load() / 16)
 	isChainLive := h.ticksSinceHeight.Add(1) <= liveTicks
 	isFull := len(relays) >= int(h.relayCount.Load())
 	for _, conn := range connections {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/haltsafe/haltsafe/internal/platform/overload"
 	"github.com/haltsafe/haltsafe/internal/platform/rawsocket"
 )
 
@@ -22,6 +23,7 @@ type Environment struct {
 	Now      func() time.Time
 	Observer Observer
 	Logger   *slog.Logger
+	Overload *overload.Monitor
 }
 
 // Network opens TCP streams. A stream need not be a *net.TCPConn.
@@ -32,7 +34,10 @@ type Network interface {
 
 // NewProduction returns the real file system, network and clock, with the default logger.
 func NewProduction() Environment {
-	return Environment{FS: vfs.Default, Network: tcpNetwork{}, Now: time.Now, Observer: NopObserver{}, Logger: slog.Default()}
+	return Environment{
+		FS: vfs.Default, Network: tcpNetwork{}, Now: time.Now, Observer: NopObserver{}, Logger: slog.Default(),
+		Overload: &overload.Monitor{},
+	}
 }
 
 type tcpNetwork struct{}
