@@ -5,7 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
+	"math"
 	"time"
 
 	"github.com/haltsafe/haltsafe/internal/catchup/catchuppb"
@@ -19,12 +19,10 @@ const (
 	// The pipeline holds at most maxPipelineDepth blocks, and fewer if they could exceed maxPipelineBytes.
 	maxPipelineDepth = 16
 	maxPipelineBytes = 64 << 20
-	// minSampledBlocks is the number of blocks from which the size of the backlog is estimated.
-	minSampledBlocks = 8
 	// The wait for the next header, which only saves signature checks, lasts as long as the block is old, within
 	// these bounds. An old block has a successor, and its checks would add to the load that makes the peers slow.
 	minLookaheadTimeout = time.Second
-	maxLookaheadTimeout = minHedgeDelay
+	maxLookaheadTimeout = 4 * time.Second
 )
 
 var errCommitDeferred = errors.New("the last block may not commit yet")
@@ -46,14 +44,13 @@ type fetchedBlock struct {
 type blockPipeline struct {
 	*Syncer
 	fetches map[int64]*future[*fetchedBlock]
-
-	appliedCount, appliedBytes int64
+	backlog backlogSkipper
 }
 
 // syncBlocks applies blocks until no peer supplies the next one. Blocks that it has fetched stay for the next call.
 func (p *blockPipeline) syncBlocks(ctx context.Context) error {
-	p.appliedCount = 0
-	p.appliedBytes = 0
+	p.backlog.appliedCount = 0
+	p.backlog.appliedBytes = 0
 	startHeight, startTime := p.getHeight(), time.Now()
 	for {
 		err := p.applyNextBlock(ctx)
@@ -105,10 +102,9 @@ func (p *blockPipeline) applyNextBlock(ctx context.Context) error {
 	case errors.Is(err, execution.ErrInvalidBlock):
 		p.rejectPeer(current.peer, err)
 	case err == nil:
-		p.appliedCount++
-		p.appliedBytes += int64(len(current.encoded))
-		if p.appliedCount >= minSampledBlocks {
-			return p.skipBacklog(ctx, p.appliedBytes/p.appliedCount)
+		if offers := p.backlog.selectOffers(ctx, len(current.encoded)); len(offers) > 0 {
+			p.cancelFetches(math.MaxInt64)
+			return p.backlog.skipBacklog(ctx, offers)
 		}
 	case !errors.Is(err, execution.ErrStaleHeight):
 		return err
@@ -116,12 +112,22 @@ func (p *blockPipeline) applyNextBlock(ctx context.Context) error {
 	return nil
 }
 
+func (p *blockPipeline) cancelFetches(maxHeight int64) {
+	for height, fetch := range p.fetches {
+		if height <= maxHeight {
+			fetch.cancel()
+			delete(p.fetches, height)
+		}
+	}
+}
+
 func (p *blockPipeline) fillPipeline(ctx context.Context, state *chain.State) {
-	maps.DeleteFunc(p.fetches, func(height int64, _ *future[*fetchedBlock]) bool { return height <= state.Height })
+	p.cancelFetches(state.Height)
+	p.client.probeNearestPeers(ctx, state.Height)
 	depth := p.getPipelineDepth(hasBlock(state.Height+1), int(state.Params.MaxBlockBytes))
 	for height := state.Height + 1; height <= min(state.Height+int64(depth), p.config.HaltHeight); height++ {
 		if p.fetches[height] == nil && p.peers.countPeers(hasBlock(height)) > 0 {
-			p.fetches[height] = startFuture(func() (*fetchedBlock, error) {
+			p.fetches[height] = startFuture(ctx, func(ctx context.Context) (*fetchedBlock, error) {
 				return p.fetchBlock(ctx, hasBlock(height), height)
 			})
 		}

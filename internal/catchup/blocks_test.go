@@ -1,6 +1,7 @@
 package catchup
 
 import (
+	"context"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -83,11 +84,12 @@ func TestSyncBlocksDespiteFaultyPeer(t *testing.T) {
 					return response.Refusal != "" || edit(response)
 				})
 			startSyncer(t, newConfig(hosts[2], source))
-			p2ptest.Start(t, hosts...)
+			p2ptest.Start(t, hosts[:2]...)
 			require.Eventually(t, func() bool {
 				syncer.SetPeerHeight(hosts[1].ID(), 1<<60)
 				return wasAsked.Load()
 			}, p2ptest.Timeout, time.Millisecond)
+			p2ptest.RunInBackground(t, hosts[2].Run)
 			waitForState(t, syncer, source, hosts[2])
 			for height := int64(1); height <= source.State().Height; height++ {
 				expected, err := source.Store.LoadBlockMeta(height)
@@ -149,7 +151,7 @@ func TestAdaptWindowToLatency(t *testing.T) {
 		}
 		require.Equal(t, []int{phase.primarySize, phase.standbySize},
 			[]int{window.getSize(false), window.getSize(true)})
-		require.Greater(t, window.getHedgeDelay(), phase.latency)
+		require.Greater(t, window.getHedgeDelay(0), phase.latency)
 	}
 }
 
@@ -233,7 +235,7 @@ func TestVerifyRunOfBlocksByItsLastCommit(t *testing.T) {
 		test.edit(run)
 		pipeline := &blockPipeline{fetches: map[int64]*future[*fetchedBlock]{}}
 		for _, decision := range run {
-			fetch := startFuture(func() (*fetchedBlock, error) {
+			fetch := startFuture(t.Context(), func(context.Context) (*fetchedBlock, error) {
 				return &fetchedBlock{block: decision.Block, commit: decision.Commit}, nil
 			})
 			<-fetch.done

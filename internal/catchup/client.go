@@ -31,6 +31,9 @@ type client struct {
 	host       *p2p.Host
 	peers      *peerTable
 	congestion congestionWindow
+	// earlyHedges is a semaphore. nextProbeTime belongs to the goroutine that follows the peers.
+	earlyHedges   chan struct{}
+	nextProbeTime time.Time
 
 	mutex  sync.Mutex
 	lastID uint64
@@ -55,7 +58,7 @@ type reply struct {
 }
 
 func newClient(host *p2p.Host, peers *peerTable) *client {
-	return &client{host: host, peers: peers, calls: map[uint64]*call{}}
+	return &client{host: host, peers: peers, calls: map[uint64]*call{}, earlyHedges: make(chan struct{}, maxEarlyHedges)}
 }
 
 // sendRequest returns the peer's answer. A refusal and a timeout are errors, and suspend the peer briefly.

@@ -45,8 +45,9 @@ func (w *congestionWindow) getSize(yieldsBusyPeers bool) int {
 	return minWindowSize + w.growth
 }
 
-func (w *congestionWindow) getHedgeDelay() time.Duration {
+// getHedgeDelay returns the wait before another peer is asked, which is at least minDelay.
+func (w *congestionWindow) getHedgeDelay(minDelay time.Duration) time.Duration {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	return min(max(minHedgeDelay, 2*w.recentLatency), maxHedgeDelay)
+	return min(max(minDelay, 2*w.recentLatency), maxHedgeDelay)
 }

@@ -127,7 +127,7 @@ func (d *download) fillPipeline(ctx context.Context, firstIndex uint32) {
 		if d.fetches[index] != nil {
 			continue
 		}
-		d.fetches[index] = startFuture(func() (*reply, error) {
+		d.fetches[index] = startFuture(ctx, func(ctx context.Context) (*reply, error) {
 			return d.syncer.client.fetchFromAny(ctx, d.isHolder, &catchuppb.Request{
 				Kind: catchuppb.Request_SNAPSHOT_CHUNK, Height: int64(description.Height),
 				SnapshotFormat: description.Format, ChunkIndex: index,

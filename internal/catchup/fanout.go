@@ -4,15 +4,23 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"sync"
 	"time"
 
 	"github.com/haltsafe/haltsafe/internal/catchup/catchuppb"
 	"github.com/haltsafe/haltsafe/internal/p2p"
+	"github.com/haltsafe/haltsafe/internal/platform"
 )
 
 const (
+	// A request that is late by earlyHedgeMargin goes to a second peer. That happens to maxEarlyHedges at a time, so
+	// that it adds little to a link that is merely slow.
+	earlyHedgeMargin = 200 * time.Millisecond
+	maxEarlyHedges   = 2
+	// probeTimeout is how long the first requests for blocks wait for the heights of near peers.
+	probeTimeout   = 40 * time.Millisecond
 	maxPolledPeers = 8
-	// pollGracePeriod is how long a poll waits for the other peers after a useful reply.
+	// pollGracePeriod is how long a poll waits for the other peers after a useful reply. Each further one halves it.
 	pollGracePeriod = time.Second
 )
 
@@ -40,11 +48,15 @@ func (c *client) fetchFromAny(ctx context.Context, filter peerFilter, request *c
 	defer cancel()
 	var asked []p2p.ID
 	var errs []error
-	outcomes, hedgeDelay := make(chan outcome), c.congestion.getHedgeDelay()
+	outcomes, hedgeDelay := make(chan outcome), c.congestion.getHedgeDelay(minHedgeDelay)
 	for {
 		delay, candidates := retryInterval, c.peers.listPeers(filter.without(asked...))
+		var isLate <-chan struct{}
 		switch {
 		case len(candidates) > 0:
+			if len(candidates) > 1 {
+				isLate = c.scheduleEarlyHedge(ctx, candidates[0])
+			}
 			c.startRequest(ctx, candidates[0], request, outcomes)
 			asked = append(asked, candidates[0])
 			delay = hedgeDelay
@@ -59,6 +71,11 @@ func (c *client) fetchFromAny(ctx context.Context, filter peerFilter, request *c
 				return result.reply, nil
 			}
 			errs = append(errs, result.err)
+		case <-isLate:
+			c.peers.updatePeer(candidates[0], func(status *peerStatus) {
+				status.latency = min(2*(c.peers.estimateLatency(time.Now(), status)+earlyHedgeMargin), maxHedgeDelay)
+				status.latencyTime = time.Now()
+			})
 		case <-time.After(delay):
 			if len(candidates) > 0 {
 				c.recordTimeout(candidates[0])
@@ -66,6 +83,51 @@ func (c *client) fetchFromAny(ctx context.Context, filter peerFilter, request *c
 			}
 		}
 	}
+}
+
+// scheduleEarlyHedge returns a channel that is closed once a request to peer is late, and may be sent again. That
+// holds one of maxEarlyHedges until ctx ends.
+func (c *client) scheduleEarlyHedge(ctx context.Context, peer p2p.ID) <-chan struct{} {
+	delay, isLate := earlyHedgeMargin+c.host.GetOverloadDelay(), make(chan struct{})
+	c.peers.updatePeer(peer, func(status *peerStatus) { delay += c.peers.estimateLatency(time.Now(), status) })
+	go func() {
+		if !platform.Sleep(ctx, c.congestion.getHedgeDelay(delay)) {
+			return
+		}
+		select {
+		case <-ctx.Done():
+		case c.earlyHedges <- struct{}{}:
+			close(isLate)
+			<-ctx.Done()
+			<-c.earlyHedges
+		}
+	}()
+	return isLate
+}
+
+// probeNearestPeers asks them for their heights. Gossip reports only those of a few peers, which may be far away.
+func (c *client) probeNearestPeers(ctx context.Context, height int64) {
+	now := time.Now()
+	if now.Before(c.nextProbeTime) || c.peers.getMaxHeight() <= height {
+		return
+	}
+	var probes sync.WaitGroup
+	for _, peer := range c.peers.takeProbeTargets(height) {
+		probes.Go(func() {
+			ctx, cancel := context.WithTimeout(ctx, probeSuspension)
+			defer cancel()
+			_, _ = c.sendRequest(ctx, peer, &catchuppb.Request{Kind: catchuppb.Request_STATUS}) // It updates the table.
+		})
+	}
+	if now.Sub(c.nextProbeTime) > probeSuspension {
+		ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+		go func() {
+			defer cancel()
+			probes.Wait()
+		}()
+		<-ctx.Done()
+	}
+	c.nextProbeTime = now.Add(probeInterval + c.host.GetOverloadDelay())
 }
 
 // pollPeers asks several peers at once and returns their useful replies. A silent peer delays it only briefly.
@@ -92,9 +154,9 @@ func (c *client) pollPeers(
 			if result.err == nil && isUseful(result.reply) {
 				replies = append(replies, result.reply)
 			}
-			deadline.Reset(c.congestion.getHedgeDelay())
+			deadline.Reset(c.congestion.getHedgeDelay(minHedgeDelay))
 			if len(replies) > 0 {
-				deadline.Reset(pollGracePeriod)
+				deadline.Reset(pollGracePeriod >> (len(replies) - 1))
 			}
 		}
 	}

@@ -4,17 +4,20 @@ import "context"
 
 // future is the result of a request that runs ahead of its use.
 type future[Value any] struct {
-	done  chan struct{}
-	value Value
-	err   error
+	done   chan struct{}
+	value  Value
+	err    error
+	cancel context.CancelFunc
 }
 
 // startFuture runs produce, which must return when its context ends.
-func startFuture[Value any](produce func() (Value, error)) *future[Value] {
-	result := &future[Value]{done: make(chan struct{})}
+func startFuture[Value any](ctx context.Context, produce func(context.Context) (Value, error)) *future[Value] {
+	ctx, cancel := context.WithCancel(ctx)
+	result := &future[Value]{done: make(chan struct{}), cancel: cancel}
 	go func() {
 		defer close(result.done)
-		result.value, result.err = produce()
+		defer cancel()
+		result.value, result.err = produce(ctx)
 	}()
 	return result
 }

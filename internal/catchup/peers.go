@@ -16,8 +16,18 @@ const (
 	// shortSuspension follows a refusal or a timeout, longSuspension data that cannot be used.
 	shortSuspension = time.Second
 	longSuspension  = 10 * time.Second
-	// timeoutPenalty is the load that a timeout counts as, which makes its peer the last choice.
-	timeoutPenalty = 1000
+	// timeoutPenalty is the latency that a timeout counts as, which makes its peer the last choice.
+	timeoutPenalty = time.Hour
+	// A block takes about slowStartRoundTrips on an idle connection, and transferTime on the link.
+	slowStartRoundTrips = 5
+	transferTime        = 50 * time.Millisecond
+	// latencyLifetime is how long a measured latency counts.
+	latencyLifetime = 30 * time.Second
+	// A node that is behind asks the probedPeerCount nearest peers for their heights, at most every probeInterval. It
+	// passes over those that were silent or behind within probeSuspension.
+	probedPeerCount = 16
+	probeInterval   = 250 * time.Millisecond
+	probeSuspension = 4 * time.Second
 )
 
 type peerStatus struct {
@@ -27,20 +37,24 @@ type peerStatus struct {
 	suspendedUntil time.Time
 	// load counts outstanding requests, and timeoutCount the unanswered ones since the last prompt delivery.
 	load, timeoutCount int
-	// deliveryTime and latency describe the last response with a block or a chunk.
-	deliveryTime time.Time
-	latency      time.Duration
+	// deliveryTime is that of the last response with a block or a chunk, and headTime that of the peer's last block.
+	deliveryTime, headTime, probeTime time.Time
+	// latency is what the last delivery, or an overdue one, has shown at latencyTime.
+	latency     time.Duration
+	latencyTime time.Time
 }
 
 // recordResponse keeps the timeouts of a slow link, whose next request would otherwise expire again.
 func (s *peerStatus) recordResponse(response *catchuppb.Response, latency time.Duration) {
 	s.base = response.Base
 	s.height = max(s.height, response.Height)
+	s.headTime = time.Unix(0, response.HeadTime)
 	if !isDelivery(response) {
 		return
 	}
 	s.deliveryTime = time.Now()
 	s.latency = latency
+	s.latencyTime = s.deliveryTime
 	if latency < promptLatency {
 		s.timeoutCount = 0
 	}
@@ -52,14 +66,18 @@ func isDelivery(response *catchuppb.Response) bool {
 
 // peerTable holds what connected peers claim to have.
 type peerTable struct {
+	getRoundTrip func(p2p.ID) time.Duration
+
 	mutex sync.Mutex
 	peers map[p2p.ID]*peerStatus
 	// heightSignal reports that a peer's height has risen.
 	heightSignal chan struct{}
 }
 
-func newPeerTable() *peerTable {
-	return &peerTable{peers: map[p2p.ID]*peerStatus{}, heightSignal: make(chan struct{}, 1)}
+func newPeerTable(getRoundTrip func(p2p.ID) time.Duration) *peerTable {
+	return &peerTable{
+		getRoundTrip: getRoundTrip, peers: map[p2p.ID]*peerStatus{}, heightSignal: make(chan struct{}, 1),
+	}
 }
 
 func (t *peerTable) setHeight(peer p2p.ID, height int64) {
@@ -109,6 +127,18 @@ func (t *peerTable) getMaxHeight() int64 {
 	return height
 }
 
+// getHeadTime returns the time of the latest block that any peer has reported.
+func (t *peerTable) getHeadTime() (latest time.Time) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, status := range t.peers {
+		if status.headTime.After(latest) {
+			latest = status.headTime
+		}
+	}
+	return latest
+}
+
 // peerFilter selects the peers that can serve a request.
 type peerFilter func(*peerStatus) bool
 
@@ -130,22 +160,75 @@ func (f peerFilter) without(excluded ...p2p.ID) peerFilter {
 	return func(status *peerStatus) bool { return f(status) && !slices.Contains(excluded, status.id) }
 }
 
-// listPeers returns the peers that pass filter and are not suspended, the least loaded and fastest first.
-// Equal ones are in random order.
+// estimateLatency returns how long a delivery would take if it were requested now.
+func (t *peerTable) estimateLatency(now time.Time, status *peerStatus) time.Duration {
+	latency := slowStartRoundTrips*t.getRoundTrip(status.id) + transferTime
+	if now.Sub(status.latencyTime) < latencyLifetime {
+		latency = max(latency, status.latency)
+	}
+	return latency + time.Duration(status.load)*max(transferTime, latency/requestsPerPeer)
+}
+
+// rankPeers returns the peers that pass filter and are not suspended, by ascending cost. It requires the mutex.
+func (t *peerTable) rankPeers(filter peerFilter, getCost func(*peerStatus) time.Duration) []p2p.ID {
+	now, costs := time.Now(), map[p2p.ID]time.Duration{}
+	for peer, status := range t.peers {
+		if filter(status) && !now.Before(status.suspendedUntil) {
+			// The random part spreads the nodes of a site over similar peers.
+			costs[peer] = getCost(status) + rand.N(transferTime)
+		}
+	}
+	return slices.SortedFunc(maps.Keys(costs), func(a, b p2p.ID) int { return cmp.Compare(costs[a], costs[b]) })
+}
+
+// listPeers returns the peers that pass filter and are not suspended, those that would deliver soonest first.
 func (t *peerTable) listPeers(filter peerFilter) []p2p.ID {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	now, ranks := time.Now(), map[p2p.ID]float64{}
-	for peer, status := range t.peers {
-		if filter(status) && !now.Before(status.suspendedUntil) {
-			rank := status.load + timeoutPenalty*status.timeoutCount + int(status.latency/busyLatency)
-			ranks[peer] = float64(rank) + rand.Float64()
-		}
-	}
-	return slices.SortedFunc(maps.Keys(ranks), func(a, b p2p.ID) int { return cmp.Compare(ranks[a], ranks[b]) })
+	now := time.Now()
+	return t.rankPeers(filter, func(status *peerStatus) time.Duration {
+		return t.estimateLatency(now, status) + timeoutPenalty*time.Duration(status.timeoutCount)
+	})
 }
 
-func (t *peerTable) countPeers(filter peerFilter) int { return len(t.listPeers(filter)) }
+// takeProbeTargets returns the nearest peers that may hold later blocks than this node, at height, knows of.
+func (t *peerTable) takeProbeTargets(height int64) (targets []p2p.ID) {
+	maxHeight := t.getMaxHeight()
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	now := time.Now()
+	mayBeAhead := func(status *peerStatus) bool {
+		return status.height >= height && status.base > 0 || now.Sub(status.probeTime) >= probeSuspension
+	}
+	nearest := t.rankPeers(mayBeAhead, func(status *peerStatus) time.Duration { return t.getRoundTrip(status.id) })
+	for _, peer := range nearest[:min(len(nearest), probedPeerCount)] {
+		if status := t.peers[peer]; status.height < maxHeight {
+			status.probeTime = now
+			targets = append(targets, peer)
+		}
+	}
+	return targets
+}
+
+// countPeers returns the length of listPeers.
+func (t *peerTable) countPeers(filter peerFilter) (count int) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	now := time.Now()
+	for _, status := range t.peers {
+		if filter(status) && !now.Before(status.suspendedUntil) {
+			count++
+		}
+	}
+	return count
+}
+
+// hasPeer reports whether any peer passes filter, even a suspended one.
+func (t *peerTable) hasPeer(filter peerFilter) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return slices.ContainsFunc(slices.Collect(maps.Values(t.peers)), filter)
+}
 
 // needsSnapshot reports whether every usable peer that is past height has pruned it.
 func (t *peerTable) needsSnapshot(height int64) bool {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"reflect"
 	"slices"
 	"time"
@@ -14,11 +15,14 @@ import (
 	"github.com/haltsafe/haltsafe/internal/catchup/catchuppb"
 	"github.com/haltsafe/haltsafe/internal/execution"
 	"github.com/haltsafe/haltsafe/internal/p2p"
+	"github.com/haltsafe/haltsafe/internal/platform"
 	"github.com/haltsafe/haltsafe/internal/store"
 )
 
 const (
 	repairInterval = 2 * time.Second
+	// A node with a key repairs at most repairBytesPerSecond, so that its link and its peers stay free for votes.
+	repairBytesPerSecond = 1 << 20
 	// A scrub reads scrubBytesPerSecond, and counts a height as at least minScrubbedBytes.
 	scrubInterval       = 24 * time.Hour
 	scrubBytesPerSecond = 4 << 20
@@ -54,7 +58,11 @@ func (s *Syncer) repairDamage(ctx context.Context) error {
 		ranges := s.config.Store.ListDamage()
 		for _, damage := range ranges {
 			if !slices.ContainsFunc(reported, func(d store.Damage) bool { return errors.Is(d.Cause, damage.Cause) }) {
-				s.config.Logger.Error("blocks are damaged or missing; fetching them from peers",
+				level := slog.LevelError
+				if errors.Is(damage.Cause, store.ErrSkipped) {
+					level = slog.LevelInfo
+				}
+				s.config.Logger.Log(ctx, level, "blocks are damaged or missing; fetching them from peers",
 					"first_height", damage.FirstHeight, "last_height", damage.LastHeight, "error", damage.Cause)
 			}
 		}
@@ -64,6 +72,10 @@ func (s *Syncer) repairDamage(ctx context.Context) error {
 		}
 		hasProgressed = false
 		for _, damage := range slices.Backward(ranges) {
+			// The node has skipped these blocks in order to vote sooner.
+			if errors.Is(damage.Cause, store.ErrSkipped) && int64(platform.ReadBootClock()) < s.backfillTime.Load() {
+				continue
+			}
 			if err := s.repairLastBlocks(ctx, damage); err != nil {
 				s.config.Logger.Debug("cannot repair blocks yet", "last_height", damage.LastHeight, "error", err)
 			} else {
@@ -105,6 +117,11 @@ func (s *Syncer) repairLastBlocks(ctx context.Context, damage store.Damage) erro
 	case err == nil:
 		s.config.Logger.Info("repaired blocks",
 			"first_height", firstHeight, "last_height", damage.LastHeight, "peer", peer)
+		for _, entry := range entries {
+			if s.hasKey() && err == nil {
+				err = sleep(ctx, time.Duration(len(entry.Encoded))*time.Second/repairBytesPerSecond)
+			}
+		}
 	case errors.Is(err, execution.ErrInvalidBlock):
 		s.rejectPeer(peer, err)
 	}

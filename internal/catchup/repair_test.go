@@ -121,6 +121,23 @@ func TestRepairDamageFromPeer(t *testing.T) {
 	}
 }
 
+// No later header proves the application's state, so only a snapshot can replace it.
+func TestKeepBlocksWhenApplicationIsAheadAtLastHeight(t *testing.T) {
+	t.Parallel()
+	c := newDamagedCopy(t, 100)
+	node := c.network.StartNode(t, c.options)
+	for _, decision := range c.source.CommitTransferBlocks(t, 4, 3) {
+		require.NoError(t, node.ApplyBlock(t.Context(), decision))
+		node.WaitForCheckpoint(t)
+	}
+	require.NoError(t, node.Close())
+	c.removePath(c.getSegmentPath(-1))
+	node = c.network.StartNode(t, c.options)
+	syncNode(t, node, c.source)
+	require.EqualValues(t, 1, node.Store.Base())
+	c.waitForBlocks(node)
+}
+
 func TestReportDamageThatNoClientReads(t *testing.T) {
 	t.Parallel()
 	c := newDamagedCopy(t, 0)

@@ -18,12 +18,6 @@ import (
 	"github.com/haltsafe/haltsafe/internal/store"
 )
 
-// These estimate the size of a built-in snapshot, in which the last chunk of each table may be tiny.
-const (
-	builtInChunkBytes = 512 << 10
-	builtInTableCount = 5
-)
-
 // errNoSnapshot means that the peers that were asked supplied no snapshot that could be restored.
 var errNoSnapshot = errors.New("no usable snapshot")
 
@@ -60,30 +54,6 @@ func (s *Syncer) replacePrunedBlocks(ctx context.Context, minHeight int64) error
 		return sleep(ctx, longSuspension)
 	}
 	return sleep(ctx, shortSuspension)
-}
-
-// skipBacklog restores a snapshot if the blocks before it, at blockBytes each, exceed MaxBacklogBytes.
-// Otherwise the time to return from an old backup would grow with the peers' retained window.
-func (s *Syncer) skipBacklog(ctx context.Context, blockBytes int64) error {
-	if s.config.MaxBacklogBytes == 0 || time.Now().Before(s.nextSkipTime) {
-		return nil
-	}
-	minHeight := s.getHeight() + 1 + s.config.MaxBacklogBytes/blockBytes
-	if s.peers.countPeers(isAbove(minHeight)) == 0 {
-		return nil
-	}
-	isLargerThanBacklog := func(o *offer) bool {
-		snapshotBytes := (int64(o.description.Chunks) - builtInTableCount) * builtInChunkBytes
-		return snapshotBytes/blockBytes > int64(o.description.Height)-s.getHeight()
-	}
-	offers := s.fetchOffers(ctx, isAbove(minHeight), minHeight, s.config.HaltHeight)
-	err := s.restoreFirstOffer(ctx, slices.DeleteFunc(offers, isLargerThanBacklog))
-	s.nextSkipTime = time.Now().Add(longSuspension)
-	if !errors.Is(err, errNoSnapshot) {
-		return err
-	}
-	s.config.Logger.Debug("continuing with blocks", "error", err)
-	return nil
 }
 
 // fetchOffers returns the snapshots of some peers from minHeight to maxHeight, the newest first. Those that
@@ -140,8 +110,12 @@ func (s *Syncer) restoreOffer(ctx context.Context, candidate *offer) error {
 		return fmt.Errorf("%w: %w", execution.ErrSnapshotRejected, err)
 	}
 	s.isCatchingUp.Store(true)
-	return s.config.Executor.RestoreSnapshot(ctx,
-		execution.Snapshot{Checkpoint: checkpoint, Description: candidate.description, Source: transfer})
+	nextHeight := s.getHeight() + 1
+	canFillGap := func(status *peerStatus) bool { return status.base > 0 && hasBlock(nextHeight)(status) }
+	return s.config.Executor.RestoreSnapshot(ctx, execution.Snapshot{
+		Checkpoint: checkpoint, Description: candidate.description, Source: transfer,
+		KeepsBlocks: s.peers.hasPeer(canFillGap),
+	})
 }
 
 // obtainCheckpoint returns the engine state of height from the store, or else from a peer that passes filter.

@@ -10,7 +10,9 @@ import (
 
 	"github.com/haltsafe/haltsafe/internal/catchup/catchuppb"
 	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/chain/chaintest"
 	"github.com/haltsafe/haltsafe/internal/execution/executiontest"
+	"github.com/haltsafe/haltsafe/internal/p2p"
 	"github.com/haltsafe/haltsafe/internal/p2p/p2ptest"
 )
 
@@ -69,9 +71,20 @@ func TestArchiveFindsPeerWithBlocksBeforeItRestoresSnapshot(t *testing.T) {
 	require.EqualValues(t, 1, archive.Store.Base())
 }
 
-func TestSkipOnlyLargeBacklog(t *testing.T) {
+// requireCompleteStore waits until syncer has fetched every block that it lacks.
+func requireCompleteStore(t *testing.T, syncer *Syncer) {
+	syncer.backfillTime.Store(0)
+	require.Eventually(t, func() bool { return syncer.GetProblem() == "" }, p2ptest.Timeout, 10*time.Millisecond)
+	for height := range syncer.getHeight() {
+		_, _, err := syncer.config.Store.LoadBlock(height + 1)
+		require.NoError(t, err)
+	}
+}
+
+func TestSkipOnlyLargeBacklogAndFetchItLater(t *testing.T) {
+	t.Parallel()
 	network, source := newSource(t, executiontest.Options{CheckpointInterval: 6})
-	for maxBacklogBytes, expectedBase := range map[int64]int64{0: 1, 1 << 20: 1, 8 << 10: 25} {
+	for maxBacklogBytes, expectedGapCount := range map[int64]int{0: 0, 1 << 20: 0, 8 << 10: 1} {
 		hosts, node := p2ptest.NewHosts(t, 2), network.StartNode(t, executiontest.Options{RetainBlocks: 100})
 		config := newConfig(hosts[0], node)
 		config.MaxBacklogBytes = maxBacklogBytes
@@ -79,7 +92,29 @@ func TestSkipOnlyLargeBacklog(t *testing.T) {
 		startSyncer(t, newConfig(hosts[1], source))
 		p2ptest.Start(t, hosts...)
 		waitForState(t, syncer, source, hosts[1])
-		require.Equal(t, expectedBase, node.Store.Base(), "MaxBacklogBytes=%d", maxBacklogBytes)
+		require.Len(t, node.Store.ListDamage(), expectedGapCount, "MaxBacklogBytes=%d", maxBacklogBytes)
+		requireCompleteStore(t, syncer)
+	}
+}
+
+func TestLowerBacklogLimitOnlyForValidatorOfHaltedChain(t *testing.T) {
+	node := executiontest.NewNetwork(t, 0, 10).StartNode(t, executiontest.Options{})
+	_, validatorKey := chaintest.NewKey("validator")
+	for index, host := range p2ptest.NewHosts(t, 2, func(index int, options *p2p.Options) {
+		if index == 0 {
+			p2ptest.Endorse(options, validatorKey)
+		}
+	}) {
+		config := newConfig(host, node)
+		config.MaxBacklogBytes = DefaultMaxBacklogBytes
+		skipper := backlogSkipper{Syncer: New(config)}
+		skipper.SetPeerHeight(p2p.ID{1}, 100)
+		for headAge, isHalted := range map[time.Duration]bool{0: false, time.Minute: true} {
+			skipper.peers.updatePeer(p2p.ID{1}, func(status *peerStatus) {
+				status.recordResponse(&catchuppb.Response{HeadTime: config.Now().Add(-headAge).UnixNano()}, 0)
+			})
+			require.Equal(t, isHalted && index == 0, skipper.getMaxBacklogBytes() == maxHaltedBacklogBytes)
+		}
 	}
 }
 
@@ -104,9 +139,10 @@ func TestRestoreSnapshotDespiteFaultyPeer(t *testing.T) {
 					return true
 				})
 			startSyncer(t, newConfig(hosts[2], source))
-			p2ptest.Start(t, hosts...)
+			p2ptest.Start(t, hosts[:2]...)
 			syncer.SetPeerHeight(hosts[1].ID(), source.State().Height)
 			require.Eventually(t, wasAsked.Load, p2ptest.Timeout, time.Millisecond)
+			p2ptest.RunInBackground(t, hosts[2].Run)
 			waitForState(t, syncer, source, hosts[2])
 		})
 	}

@@ -56,7 +56,7 @@ type Config struct {
 	TrustedHeight int64
 	TrustedHash   chain.Hash
 	// MaxBacklogBytes, if not zero, lets the node restore a snapshot although peers still hold the next
-	// block, when that saves more than this many bytes of blocks. The node then lacks those blocks.
+	// block, when that saves more than this many bytes of blocks. The node fetches those later.
 	MaxBacklogBytes int64
 	// SnapshotDelay is how long the node waits for a peer with the next block, once all others have pruned it.
 	SnapshotDelay time.Duration
@@ -76,8 +76,8 @@ type Syncer struct {
 	server       *server
 	isCatchingUp atomic.Bool
 	problem      atomic.Value
-	// nextSkipTime is the earliest time of the next attempt to skip a backlog.
-	nextSkipTime time.Time
+	// backfillTime, of platform.ReadBootClock, is the earliest time at which skipped blocks are fetched.
+	backfillTime atomic.Int64
 	// snapshotTime is the earliest time at which a snapshot may replace the block of prunedHeight.
 	prunedHeight int64
 	snapshotTime time.Time
@@ -89,7 +89,7 @@ func New(config Config) *Syncer {
 	if config.MayCommit == nil {
 		config.MayCommit = func(int64) bool { return true }
 	}
-	peers := newPeerTable()
+	peers := newPeerTable(config.Host.EstimateRoundTrip)
 	syncer := &Syncer{config: config, peers: peers, client: newClient(config.Host, peers), server: newServer(config)}
 	config.Host.Register(requestChannel, p2p.Limits{
 		Name: "catchup_request", Priority: p2p.PriorityNormal, MaxMessageBytes: maxRequestBytes, MaxQueueBytes: 64 * maxRequestBytes,
@@ -148,6 +148,8 @@ func (s *Syncer) Run(ctx context.Context) error {
 
 func (s *Syncer) getHeight() int64 { return s.config.Executor.State().Height }
 
+func (s *Syncer) hasKey() bool { return s.config.Host.GetValidator() != chain.Address{} }
+
 func sleep(ctx context.Context, duration time.Duration) error {
 	select {
 	case <-ctx.Done():
@@ -157,7 +159,9 @@ func sleep(ctx context.Context, duration time.Duration) error {
 }
 
 func (s *Syncer) followPeers(ctx context.Context) error {
-	pipeline := &blockPipeline{Syncer: s, fetches: map[int64]*future[*fetchedBlock]{}}
+	pipeline := &blockPipeline{
+		Syncer: s, fetches: map[int64]*future[*fetchedBlock]{}, backlog: backlogSkipper{Syncer: s},
+	}
 	err := s.resolveMismatch(ctx)
 	for err == nil {
 		if err := s.waitUntilBehind(ctx); err != nil {

@@ -39,6 +39,8 @@ type Snapshot struct {
 	Checkpoint  store.Checkpoint
 	Description *abci.Snapshot
 	Source      ChunkSource
+	// KeepsBlocks leaves the earlier blocks in the store, and marks the skipped ones as missing.
+	KeepsBlocks bool
 }
 
 // RestoreSnapshot replaces the application's state with snapshot, and continues the store from it. During
@@ -70,7 +72,7 @@ func (e *Executor) RestoreSnapshot(ctx context.Context, snapshot Snapshot) error
 	case err == nil && isStored:
 		return e.runHandshake(ctx, false)
 	case err == nil:
-		err = e.moveStore(snapshot.Checkpoint, false)
+		err = e.moveStore(snapshot.Checkpoint, snapshot.KeepsBlocks)
 	}
 	if err != nil {
 		e.failure = fmt.Errorf("restore snapshot of height %d: %w", height, err)

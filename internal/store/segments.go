@@ -10,7 +10,8 @@ import (
 	"github.com/haltsafe/haltsafe/internal/store/storepb"
 )
 
-var errSkipped = errors.New("the node continued from a later state")
+// ErrSkipped is the cause of the Damage that SkipTo leaves.
+var ErrSkipped = errors.New("the node continued from a later state")
 
 // Reset durably continues the log from checkpoint, the genesis state or that of a snapshot, and prunes
 // every block up to it.
@@ -24,7 +25,7 @@ func (s *Store) SkipTo(checkpoint Checkpoint) error { return s.continueFrom(chec
 func (s *Store) continueFrom(checkpoint Checkpoint, base int64) error {
 	height := checkpoint.getHeight()
 	return s.runWrite(fmt.Sprintf("continue from height %d", height), func() error {
-		skipped := Damage{FirstHeight: s.head.getHeight() + 1, LastHeight: height, Cause: errSkipped}
+		skipped := Damage{FirstHeight: s.head.getHeight() + 1, LastHeight: height, Cause: ErrSkipped}
 		if err := s.startSegment(2, checkpoint, base, nil); err != nil {
 			return err
 		}

@@ -119,6 +119,11 @@ func (m *Response) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HeadTime != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HeadTime))
+		i--
+		dAtA[i] = 0x70
+	}
 	if len(m.Results) > 0 {
 		i -= len(m.Results)
 		copy(dAtA[i:], m.Results)
@@ -351,6 +356,9 @@ func (m *Response) SizeVT() (n int) {
 	l = len(m.Results)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.HeadTime != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.HeadTime))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1009,6 +1017,25 @@ func (m *Response) UnmarshalVT(dAtA []byte) error {
 				m.Results = []byte{}
 			}
 			iNdEx = postIndex
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HeadTime", wireType)
+			}
+			m.HeadTime = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HeadTime |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1675,6 +1702,25 @@ func (m *Response) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Results = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HeadTime", wireType)
+			}
+			m.HeadTime = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HeadTime |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
