@@ -118,6 +118,7 @@ func (c *Client) Run(ctx context.Context) error {
 	defer ticker.Stop()
 	for ctx.Err() == nil {
 		c.reloadCredentials(ctx)
+		c.environment.Overload.RecordQueueDelay(c.measureQueueDelay())
 		select {
 		case <-ctx.Done():
 		case <-ticker.C:
@@ -192,6 +193,7 @@ func (c *Client) applyChange(change func(now time.Duration)) bool {
 		return false
 	}
 	now := time.Since(c.started)
+	c.session.SetOverloadDelay(c.environment.Overload.GetDelay())
 	change(now)
 	output := c.session.Flush()
 	for _, frame := range output.Frames {

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -21,7 +22,7 @@ type link struct {
 	// one, so that a rotation never leaves the node disconnected.
 	current, previous *dialer
 	connection        *transport.Connection
-	lastError         string
+	lastError         error
 }
 
 // dialer connects to one address with one credential.
@@ -90,6 +91,7 @@ func (c *Client) connect(runContext, ctx context.Context, link *link, dialer *di
 		connection, err = dialer.Dial(ctx, c.environment.Network, certificate, dialer.replica)
 	}
 	if err == nil {
+		connection.SetOverloadMonitor(c.environment.Overload)
 		err = connection.Serve(ctx, func(frames []transport.Frame) error {
 			clusters, messages, err := decodeFrames(frames)
 			c.applyAndDeliver(func(now time.Duration) {
@@ -117,12 +119,12 @@ func (c *Client) connect(runContext, ctx context.Context, link *link, dialer *di
 		if link.previous == dialer {
 			link.cancelPrevious()
 		}
-		if ctx.Err() == nil && link.lastError == "" {
+		if ctx.Err() == nil && link.lastError == nil {
 			c.environment.Logger.Warn("signer replica is unreachable", "cluster", dialer.credential.Cluster, "replica",
 				link.name, "error", err)
 		}
 		if ctx.Err() == nil {
-			link.lastError = err.Error()
+			link.lastError = err
 		}
 	})
 	return err
@@ -138,7 +140,7 @@ func (c *Client) handleHello(
 		c.detachConnection(now, link)
 		link.connection = connection
 		link.current.connected = true
-		link.lastError = ""
+		link.lastError = nil
 		c.session.HandleConnected(now, link.endpoint)
 		c.environment.Logger.Info("connected to signer replica", "cluster", cluster.Name, "replica", link.name)
 	}
@@ -177,4 +179,25 @@ func decodeFrames(
 		}
 	}
 	return clusters, messages, nil
+}
+
+// measureQueueDelay returns the longest delay with which a majority of some cluster answers.
+func (c *Client) measureQueueDelay() (longest time.Duration) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	clusters := map[string][]time.Duration{}
+	for _, link := range c.links {
+		var delay time.Duration
+		if link.connection != nil {
+			delay = link.connection.GetQueueDelay()
+		} else if errors.Is(link.lastError, transport.ErrBusy) {
+			delay = transport.MaxHandshakeQueueTime
+		}
+		clusters[link.path] = append(clusters[link.path], delay)
+	}
+	for _, delays := range clusters {
+		slices.Sort(delays)
+		longest = max(longest, delays[(len(delays)-1)/2])
+	}
+	return longest
 }

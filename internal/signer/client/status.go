@@ -34,7 +34,10 @@ func (c *Client) GetStatus() Status {
 		link := c.links[endpoint]
 		replica := ReplicaStatus{
 			Cluster: link.current.credential.Cluster, Name: link.name, Address: link.current.replica.Address,
-			State: "unreachable", Error: link.lastError,
+			State: "unreachable",
+		}
+		if link.lastError != nil {
+			replica.Error = link.lastError.Error()
 		}
 		if link.connection != nil {
 			replica.Connected = true

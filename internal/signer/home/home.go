@@ -12,6 +12,7 @@
 package home
 
 import (
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"os"
@@ -22,6 +23,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
+
+	lru "github.com/hashicorp/golang-lru/v2"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/configfile"
@@ -132,12 +135,27 @@ func (h *Home) ReloadRegistry() error {
 	if err != nil {
 		return err
 	}
-	contents, err := registry.Decode(text)
+	contents, err := decodeRegistry(text)
 	if err != nil {
 		return fmt.Errorf("%s: %w", h.Join(RegistryFile), err)
 	}
 	h.registry.Store(contents)
 	return nil
+}
+
+// decodedRegistries is keyed by the hash of their text. Every exchange reads the same few texts again.
+var decodedRegistries, _ = lru.New[[sha256.Size]byte, *registry.Registry](4) // It fails only for a size below 1.
+
+func decodeRegistry(text []byte) (*registry.Registry, error) {
+	digest := sha256.Sum256(text)
+	if cached, found := decodedRegistries.Get(digest); found {
+		return cached, nil
+	}
+	contents, err := registry.Decode(text)
+	if err == nil {
+		decodedRegistries.Add(digest, contents)
+	}
+	return contents, err
 }
 
 // HoldsKeys reports whether the home belongs to an administrator or to a key-holding replica.

@@ -33,7 +33,7 @@ func (h *Home) verifySignedRegistry(document *pki.Document) *registry.Registry {
 	if err != nil || !current.MayHoldKeys(author) || current.CheckCertificate(author) != nil {
 		return current.NewChange()
 	}
-	signed, err := registry.Decode(document.Content)
+	signed, err := decodeRegistry(document.Content)
 	if err != nil {
 		return current.NewChange()
 	}
@@ -60,7 +60,7 @@ func (h *Home) storeSignedRegistry(update Update) error {
 		return err
 	}
 	if document != nil {
-		stored, err := registry.Decode(document.Content)
+		stored, err := decodeRegistry(document.Content)
 		if err != nil {
 			return fmt.Errorf("%s: %w", h.Join(signedRegistryFile), err)
 		}

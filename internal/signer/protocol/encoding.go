@@ -45,6 +45,9 @@ func (f *NodeFrame) Encode() []byte {
 		Certificates: certificatesToProto(f.Certificates),
 	}
 	wire.HeightProofs = f.HeightProofs
+	if f.Control != nil && f.Control.Challenge != nil {
+		wire.Challenge = f.Control.Challenge.Encoded
+	}
 	if e := f.Evidence; e != nil {
 		wire.Evidence = &signerpb.Evidence{
 			Kind: uint32(e.Kind), Height: e.Height, Nonce: e.Nonce, Round: e.Round, Encoded: e.Encoded,
@@ -79,6 +82,9 @@ func DecodeNodeFrame(encoded []byte) (*NodeFrame, error) {
 		Certificates: decoder.decodeCertificates(wire.Certificates),
 	}
 	frame.HeightProofs = wire.HeightProofs
+	if frame.Control != nil && frame.Control.Challenge != nil {
+		frame.Control.Challenge.Encoded = wire.Challenge
+	}
 	if e := wire.Evidence; e != nil {
 		kind := EvidenceKind(decoder.decodeEnum("evidence kind", e.Kind, uint32(EvidenceStorage)))
 		frame.Evidence = &Evidence{Kind: kind, Height: e.Height, Nonce: e.Nonce, Round: e.Round, Encoded: e.Encoded}

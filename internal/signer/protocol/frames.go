@@ -110,8 +110,8 @@ type Evidence struct {
 // ChallengeRequest shows a replica a challenge. The replica vetoes its clones, and attests unless VetoOnly is set.
 type ChallengeRequest struct {
 	Height int64 `json:"height"`
-	// Encoded is the input of proof.VerifyChallenge.
-	Encoded  []byte `json:"encoded"`
+	// Encoded is the input of proof.VerifyChallenge. It is large, so it travels outside the JSON.
+	Encoded  []byte `json:"-"`
 	VetoOnly bool   `json:"veto_only,omitempty"`
 	// NextValidatorsHash is that of the set of Height+1, which no committed header names.
 	NextValidatorsHash chain.Hash `json:"next_validators_hash,omitzero"`
@@ -332,4 +332,9 @@ type Join struct {
 	ProtectionState ProtectionState `json:"history,omitzero"`
 	Provenance      Provenance      `json:"provenance,omitempty"`
 	StockJoin
+}
+
+// IsRecovery reports whether the frame has evidence or a challenge, which the nodes of all keys send at once.
+func (f *NodeFrame) IsRecovery() bool {
+	return f.Evidence != nil || f.Control != nil && f.Control.Challenge != nil
 }

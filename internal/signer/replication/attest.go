@@ -81,8 +81,12 @@ func (r *Replica) startRead(key *keyState, read *majorityRead) {
 	for _, peer := range r.peers {
 		// All keys answer the same challenge, and at genesis it has a claim of every validator.
 		known := peer.getKnown(key.chain)
-		r.requestRecord(peer, read, known.challenge != read.request.Digest)
-		known.challenge = read.request.Digest
+		isNew := !slices.Contains(known.challenges, read.request.Digest)
+		r.requestRecord(peer, read, isNew)
+		if isNew {
+			retained := known.challenges[max(0, len(known.challenges)-maxStoredChallenges/2+1):]
+			known.challenges = append(retained, read.request.Digest)
+		}
 	}
 	r.readRecord(
 		key,

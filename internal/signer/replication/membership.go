@@ -2,16 +2,17 @@ package replication
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 	"github.com/haltsafe/haltsafe/internal/signer/safety"
 )
 
-// A heartbeat repeats the Joins of at least minJoinKeyCount keys, and maxJoinHeartbeatCount heartbeats those of all.
+// A heartbeat repeats the Joins of up to maxJoinKeyCount keys. If more keys have one, it repeats only stormJoinKeyCount.
 const (
-	minJoinKeyCount       = 64
-	maxJoinHeartbeatCount = 8
+	maxJoinKeyCount   = 64
+	stormJoinKeyCount = 16
 )
 
 func (r *Replica) sendJoins(key *keyState) {
@@ -23,11 +24,22 @@ func (r *Replica) sendJoins(key *keyState) {
 // repeatJoins covers the next keys in turn. A fenced key repeats its Join for as long as it is fenced, so doing that
 // for all at every heartbeat would occupy the target of a large migration.
 func (r *Replica) repeatJoins() {
-	keyCount := len(r.activeKeys)
-	for range min(keyCount, max(minJoinKeyCount, keyCount/maxJoinHeartbeatCount+1)) {
-		r.nextJoinIndex %= keyCount
-		r.sendJoins(r.activeKeys[r.nextJoinIndex])
-		r.nextJoinIndex++
+	var pending []int
+	for offset := 0; offset < len(r.activeKeys) && len(pending) <= maxJoinKeyCount; offset++ {
+		index := (r.nextJoinIndex + offset) % len(r.activeKeys)
+		if slices.ContainsFunc(r.peers, func(peer *peer) bool {
+			return peer.isAlive(peer.process, r.now) &&
+				len(r.activeKeys[index].ListJoinRequests(peer.index, peer.process)) > 0
+		}) {
+			pending = append(pending, index)
+		}
+	}
+	if len(pending) > maxJoinKeyCount {
+		r.nextJoinIndex = pending[stormJoinKeyCount]
+		pending = pending[:stormJoinKeyCount]
+	}
+	for _, index := range pending {
+		r.sendJoins(r.activeKeys[index])
 	}
 }
 

@@ -166,9 +166,7 @@ func (r *Replica) detachNode(node *attachment) {
 }
 
 func (r *Replica) chooseUploaders(state *chainState) {
-	for _, node := range state.nodes[:min(len(state.nodes), uploaderCount)] {
-		r.announceStatus(node.key)
-	}
+	previous := state.uploaders
 	state.uploaders = nil
 	counts := map[*keyState]int{}
 	for _, node := range state.nodes {
@@ -178,8 +176,14 @@ func (r *Replica) chooseUploaders(state *chainState) {
 		if counts[node.key] < uploaderCount/2 {
 			counts[node.key]++
 			state.uploaders = append(state.uploaders, node)
-			r.announceStatus(node.key)
 		}
+	}
+	// Most of the hundreds of nodes that connect at a start change no policy.
+	if len(state.nodes) > uploaderCount+1 && slices.Equal(previous, state.uploaders) {
+		return
+	}
+	for _, node := range slices.Concat(state.nodes[:min(len(state.nodes), uploaderCount)], state.uploaders) {
+		r.announceStatus(node.key)
 	}
 }
 

@@ -41,7 +41,8 @@ type peerProcess struct {
 type peerKnowledge struct {
 	ranks      protocol.Ranks
 	rootHeight int64
-	challenge  chain.Hash
+	// challenges has the digests of those whose content was sent last. The reads of several may interleave.
+	challenges []chain.Hash
 }
 
 func newPeer(index int) *peer {

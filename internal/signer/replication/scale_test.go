@@ -7,6 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/signer/proof/proofpb"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 	"github.com/haltsafe/haltsafe/internal/signer/signertest"
 )
@@ -34,7 +36,7 @@ func TestOtherNodesAreAskedToUploadWhenFirstOnesStaySilent(t *testing.T) {
 }
 
 func TestRepeatedJoinsAreSpreadOverHeartbeats(t *testing.T) {
-	const keyCount, heartbeatCount = 600, 8
+	const keyCount, heartbeatCount = 600, 38
 	world := signertest.NewWorld(t)
 	a := world.NewCluster("main", 3, false, newKeys(keyCount)...).Replicas[indexA]
 	world.Settle()
@@ -59,4 +61,47 @@ func TestStatusOfKeysHasOnlyThoseThatAreKnown(t *testing.T) {
 	status := cluster.Replicas[indexA].GetStatusOfKeys(world.Now, []protocol.KeyID{keys[2].ID(), keys[1].ID()})
 	require.Len(t, status.Keys, 1)
 	require.Equal(t, keys[1].Key, status.Keys[0].Key)
+}
+
+func TestAnotherConnectionSendsNoStatusToUploaders(t *testing.T) {
+	keys := newKeys(20)
+	world, cluster := startCluster(t, 1, keys...)
+	a, frameCount := cluster.Replicas[indexA], 0
+	hello := &protocol.NodeControl{Hello: &protocol.Hello{GenesisHash: cluster.GetStatuses(keys[0])[0].GenesisHash}}
+	for _, key := range keys {
+		frameCount = 0
+		connection := a.Open(func(*protocol.ReplicaFrame) { frameCount++ })
+		a.Send(connection, &protocol.NodeFrame{Key: key.ID(), Control: hello})
+		world.Settle()
+	}
+	require.NotZero(t, hello.Hello.GenesisHash)
+	require.Equal(t, 1, frameCount)
+}
+
+func TestContentOfInterleavedChallengesReachesPeerOnce(t *testing.T) {
+	keys := newKeys(5)
+	world, cluster := startCluster(t, 3, keys...)
+	a, contentCount := cluster.Replicas[indexA], 0
+	status := cluster.GetStatuses(keys[0])[0]
+	for _, key := range keys {
+		connection := a.Open(func(*protocol.ReplicaFrame) {})
+		for salt := range uint64(2) {
+			a.Send(connection, &protocol.NodeFrame{Key: key.ID(), Control: &protocol.NodeControl{
+				Hello: &protocol.Hello{GenesisHash: status.GenesisHash},
+				Challenge: &protocol.ChallengeRequest{
+					Height: status.ProvenHeight, Encoded: chain.MustMarshal(&proofpb.Challenge{Salt: salt}),
+				},
+			}})
+		}
+	}
+	for _, sent := range world.InFlight {
+		if control := sent.Frame.Control; control != nil {
+			for _, request := range control.RecordRequests {
+				if request.Content != nil {
+					contentCount++
+				}
+			}
+		}
+	}
+	require.Equal(t, 2*2, contentCount)
 }

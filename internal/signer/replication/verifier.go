@@ -16,11 +16,15 @@ const (
 	// certificate.
 	maxCachedHeights      = 8
 	maxCachedCertificates = 16
+	maxConcurrentEvidence = 4
 )
 
 // chainVerifier verifies each height and certificate of a chain once for all keys. It is safe for concurrent use.
 type chainVerifier struct {
-	chainID string
+	chainID    string
+	challenges challengeCache
+	// evidenceSlots is a semaphore. The evidence of hundreds of keys arrives at once.
+	evidenceSlots chan struct{}
 
 	mutex sync.Mutex
 	root  proof.TrustRoot
@@ -48,7 +52,9 @@ type attempt struct {
 }
 
 func newChainVerifier(chainID string) *chainVerifier {
-	return &chainVerifier{chainID: chainID, attempts: map[proofID]*attempt{}}
+	return &chainVerifier{
+		chainID: chainID, attempts: map[proofID]*attempt{}, evidenceSlots: make(chan struct{}, maxConcurrentEvidence),
+	}
 }
 
 func (v *chainVerifier) setRoot(root proof.TrustRoot) {

@@ -3,6 +3,7 @@ package replication
 import (
 	"cmp"
 	"errors"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -75,7 +76,11 @@ func (r *Replica) VerifyNodeFrame(now time.Duration, frame *protocol.NodeFrame) 
 	verified.verifyHeights(verifier, r.config.WallOrigin.Add(now))
 	verified.verifyCertificates(verifier)
 	if frame.Evidence != nil {
+		verifier.chain.evidenceSlots <- struct{}{}
+		// A goroutine that is handed a slot runs before all others, which would starve heartbeats and votes.
+		runtime.Gosched()
 		verified.addError(verified.verifyEvidence(verifier, frame.Evidence))
+		<-verifier.chain.evidenceSlots
 	}
 	if control.Challenge != nil {
 		verified.addError(verified.verifyChallenge(verifier, control.Challenge))
@@ -192,7 +197,7 @@ func (f *VerifiedFrame) verifyChallenge(verifier *keyVerifier, request *protocol
 	if read.Height == nil {
 		return nil
 	}
-	read.Challenge, err = proof.VerifyChallenge(read.Height, request.Encoded)
+	read.Challenge, err = verifier.chain.challenges.verifyChallenge(read.Height, request.Encoded)
 	if err == nil && request.Observed != nil {
 		read.Observed, err = proof.VerifySignature(verifier.key, *request.Observed)
 	}

@@ -7,6 +7,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/signer/pki"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
@@ -104,6 +106,12 @@ func (s *server) serveNode(ctx context.Context, connection *transport.Connection
 			s.recordStateChange(id, "node %s disconnected", connection.Remote.Name)
 		}
 	}()
+	// deferredHello has one goroutine at a time, which must end before the link does.
+	var deferredHello errgroup.Group
+	deferredHello.SetLimit(1)
+	defer func() { _ = deferredHello.Wait() }()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	connection.Send(transport.KindHello, protocol.EncodeJSON(s.home.GetRegistry().Cluster))
 	return connection.Serve(ctx, func(frames []transport.Frame) error {
 		keys := *s.keys.Load()
@@ -124,6 +132,9 @@ func (s *server) serveNode(ctx context.Context, connection *transport.Connection
 				}
 				// The node repeats its hello. If hundreds had to redial instead, their handshakes would starve the import.
 				node.send(&protocol.ReplicaFrame{Key: message.Key, Control: &protocol.ReplicaControl{Error: err.Error()}})
+				if message.Control != nil && message.Control.Hello != nil {
+					deferredHello.TryGo(func() error { return s.handleOnceKeyArrives(ctx, connection.Remote, node, message) })
+				}
 				continue
 			}
 			if !connection.Remote.MayUseKey(key.ChainID, key.PublicKey) {
@@ -135,9 +146,33 @@ func (s *server) serveNode(ctx context.Context, connection *transport.Connection
 			}
 			messages = append(messages, message)
 		}
+		if slices.ContainsFunc(messages, (*protocol.NodeFrame).IsRecovery) {
+			defer connection.KeepAlive()()
+		}
 		s.handleNodeFrames(node, messages...)
 		return nil
 	})
+}
+
+// handleOnceKeyArrives spares a migration the wait for the next copy of hello, which may take seconds.
+func (s *server) handleOnceKeyArrives(
+	ctx context.Context, subject pki.Subject, node *nodeLink, hello *protocol.NodeFrame,
+) error {
+	for {
+		s.mutex.Lock()
+		keysChanged := s.keysChanged
+		s.mutex.Unlock()
+		if key, found := (*s.keys.Load())[hello.Key]; found && subject.MayUseKey(key.ChainID, key.PublicKey) {
+			control := &protocol.NodeControl{Hello: hello.Control.Hello, Report: hello.Control.Report}
+			s.handleNodeFrames(node, &protocol.NodeFrame{Key: hello.Key, Control: control})
+			return nil
+		}
+		select {
+		case <-keysChanged:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
 }
 
 // isAwaitingKey reports whether id may be a key of subject that is still on its way to this replica.

@@ -68,6 +68,10 @@ func (s *server) applyRegistry() error {
 			errs = append(errs, s.replica.AddKey(now, key.ToProtocol(), key.sign))
 		}
 		s.keys.Store(&keys)
+		if s.keysChanged != nil {
+			close(s.keysChanged)
+		}
+		s.keysChanged = make(chan struct{})
 		connections = slices.Collect(maps.Keys(s.connections))
 	})
 	for _, connection := range connections {

@@ -78,7 +78,7 @@ func (d *claimDriver) advanceDraft(cluster base.Cluster, latest *chain.Claim) {
 	}
 	if attempt.draft.IsFullySigned(latest) {
 		d.submitClaim(attempt.draft)
-	} else if d.TryRepeat(&attempt.nextSign, claimRepeatInterval) {
+	} else if d.TryPoll(&attempt.nextSign, claimRepeatInterval) {
 		signed := new(*draft)
 		signed.Signatures = attempt.memberSignatures
 		for _, endpoint := range cluster {
@@ -105,7 +105,7 @@ func listClaimMembers(cluster base.Cluster, predecessor *chain.Claim) []chain.Cl
 }
 
 func (d *claimDriver) submitClaim(claim *chain.Claim) {
-	if d.TryRepeat(&d.nextSubmit, claimRepeatInterval) {
+	if d.TryPoll(&d.nextSubmit, claimRepeatInterval) {
 		d.Output.Claims = append(d.Output.Claims, claim)
 	}
 }

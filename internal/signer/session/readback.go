@@ -75,7 +75,7 @@ func (r *recordReader) requestRecord() {
 
 func (r *recordReader) advanceRecord() {
 	// The key's other node may have died with the only copy of a certificate outside the signer.
-	if r.IsHalted() && r.TryRepeat(&r.nextPoll, base.HaltedPollInterval) {
+	if r.IsHalted() && r.TryPoll(&r.nextPoll, base.HaltedPollInterval+r.OverloadDelay) {
 		r.requestRecord()
 	}
 	ranks := r.Certificates.GetRanks()

@@ -54,8 +54,9 @@ func scheduleReport(c *base.Context, endpoint *base.Endpoint, report *protocol.R
 		return c.TryRetry(&endpoint.NextReport, reportRetryInterval)
 	}
 	// No status shows whether the progress of a proof has arrived.
-	isStale := report.Halted && (!status.Halted || status.Height < report.Height) || report.Progress != ""
-	return isStale && c.TryRepeat(&endpoint.NextPoll, base.HaltedPollInterval)
+	isStale := report.Halted && (!status.Halted || status.Height < report.Height) ||
+		report.Progress != "" && c.OverloadDelay < base.RetryInterval
+	return isStale && c.TryPoll(&endpoint.NextPoll, base.HaltedPollInterval)
 }
 
 func refreshStatuses(c *base.Context) {

@@ -13,7 +13,7 @@ import (
 // its open connections time out too. So it computes few at a time, and refuses those that could not finish any more.
 const (
 	maxComputingHandshakeCount = 16
-	maxHandshakeQueueTime      = handshakeTimeout / 2
+	MaxHandshakeQueueTime      = handshakeTimeout / 2
 	// busyAlert is what crypto/tls sends when GetConfigForClient fails: internal_error.
 	busyAlert tls.AlertError = 80
 )
@@ -44,7 +44,7 @@ func (s *admittedSocket) acquireSlot(hello *tls.ClientHelloInfo) (*tls.Config, e
 	s.holdsSlot = true
 	// The frames of open connections go first.
 	runtime.Gosched()
-	return nil, nil
+	return nil, s.SetReadDeadline(time.Time{})
 }
 
 func (s *admittedSocket) releaseSlot() {

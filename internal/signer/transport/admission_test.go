@@ -2,7 +2,9 @@ package transport
 
 import (
 	"context"
+	"crypto/tls"
 	"net"
+	"os"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -72,5 +74,32 @@ func TestDialerWaitsLongerAfterEachHandshakeTimeout(t *testing.T) {
 			require.ErrorIs(t, err, context.DeadlineExceeded)
 			require.Equal(t, time.Duration(factor)*handshakeTimeout, time.Since(start))
 		}
+	})
+}
+
+// slowSocket belongs to a client that waits for a processor before each read.
+type slowSocket struct{ net.Conn }
+
+func (s slowSocket) Read(data []byte) (int, error) {
+	time.Sleep(2 * handshakeTimeout)
+	return s.Conn.Read(data)
+}
+
+func TestCompleteHandshakeOfSlowClientButNotOfSilentOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		authority := newAuthority(t)
+		replica := issueCredential(t, authority, pki.RoleReplica, "a")
+		socket, _ := net.Pipe()
+		start := time.Now()
+		_, err := Accept(t.Context(), socket, replica)
+		require.ErrorIs(t, err, os.ErrDeadlineExceeded)
+		require.Equal(t, handshakeTimeout, time.Since(start))
+
+		socket, remote := net.Pipe()
+		config := newTLSConfig(issueCredential(t, authority, pki.RoleNode, "node"), Signing)
+		go func() { _ = tls.Client(slowSocket{remote}, config).HandshakeContext(t.Context()) }()
+		connection, err := Accept(t.Context(), socket, replica)
+		require.NoError(t, err)
+		connection.Close(net.ErrClosed)
 	})
 }

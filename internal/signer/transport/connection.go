@@ -15,6 +15,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/haltsafe/haltsafe/internal/platform"
+	"github.com/haltsafe/haltsafe/internal/platform/overload"
 	"github.com/haltsafe/haltsafe/internal/signer/pki"
 )
 
@@ -66,6 +68,11 @@ type Connection struct {
 	maxFrameSize, maxRetainedBufferSize int
 	opened                              time.Time
 	roundTrip, minRoundTrip             atomic.Int64
+	// queueDelay is the shorter of the last two round trips, less the distance.
+	queueDelay atomic.Int64
+	// connectDuration is the round trip of the TCP handshake at the end that dialed.
+	connectDuration time.Duration
+	overload        *overload.Monitor
 	// lifetime ends when the connection closes, and its cause is the reason.
 	lifetime context.Context
 	cancel   context.CancelCauseFunc
@@ -89,6 +96,7 @@ func newConnection(socket net.Conn, stream *tls.Conn, local pki.Role, sendsPings
 	connection := &Connection{
 		Remote: remote, ServiceName: serviceName, Version: version, socket: socket, stream: stream, opened: time.Now(),
 		maxFrameSize: MaxControlFrameSize, maxRetainedBufferSize: maxRetainedControlBufferSize,
+		overload: &overload.Monitor{},
 	}
 	if local == pki.RoleNode || remote.Role == pki.RoleNode {
 		connection.maxFrameSize, connection.maxRetainedBufferSize = MaxNodeFrameSize, maxRetainedNodeBufferSize
@@ -99,6 +107,9 @@ func newConnection(socket net.Conn, stream *tls.Conn, local pki.Role, sendsPings
 	}
 	return connection, nil
 }
+
+// SetOverloadMonitor makes the silence timeout follow monitor. It must precede Serve.
+func (c *Connection) SetOverloadMonitor(monitor *overload.Monitor) { c.overload = monitor }
 
 // RemoteAddress returns the remote end of the socket.
 func (c *Connection) RemoteAddress() string { return c.socket.RemoteAddr().String() }
@@ -113,6 +124,9 @@ func (c *Connection) RoundTrip() time.Duration {
 func (c *Connection) MinRoundTrip() time.Duration {
 	return time.Duration(c.minRoundTrip.Load())
 }
+
+// GetQueueDelay returns how long the latest heartbeats have waited in queues. It is zero at the end that accepted.
+func (c *Connection) GetQueueDelay() time.Duration { return time.Duration(c.queueDelay.Load()) }
 
 // Send queues a copy of payload. Frames that are queued together share one write. If the remote end
 // falls behind by two frames of the maximum size, the connection closes.
@@ -188,13 +202,29 @@ func (c *Connection) takeQueue() []byte {
 	return c.spareQueue
 }
 
+func (c *Connection) sendPing() {
+	payload := binary.BigEndian.AppendUint64(make([]byte, 0, pingSize), uint64(time.Since(c.opened)))
+	c.Send(kindPing, binary.BigEndian.AppendUint64(payload, uint64(c.RoundTrip())))
+}
+
+// KeepAlive sends heartbeats until stop is called. A handler that may be slow needs it, since it holds up the answers
+// to the remote end's heartbeats.
+func (c *Connection) KeepAlive() (stop func()) {
+	ctx, cancel := context.WithCancel(c.lifetime)
+	go func() {
+		for platform.Sleep(ctx, pingInterval) {
+			c.sendPing()
+		}
+	}()
+	return cancel
+}
+
 // sendPings sends one ping now, the next after interval, and so on until the connection closes.
 func (c *Connection) sendPings(interval time.Duration) {
 	if c.lifetime.Err() != nil {
 		return
 	}
-	payload := binary.BigEndian.AppendUint64(make([]byte, 0, pingSize), uint64(time.Since(c.opened)))
-	c.Send(kindPing, binary.BigEndian.AppendUint64(payload, uint64(c.RoundTrip())))
+	c.sendPing()
 	time.AfterFunc(interval, func() { c.sendPings(min(2*interval, pingInterval)) })
 }
 
@@ -203,7 +233,7 @@ func (c *Connection) sendPings(interval time.Duration) {
 // the connection and returns the reason, which is never nil. handle must not keep the slice.
 func (c *Connection) Serve(ctx context.Context, handle func([]Frame) error) error {
 	defer context.AfterFunc(ctx, func() { c.Close(ctx.Err()) })()
-	reader := bufio.NewReaderSize(&deadlineReader{stream: c.stream, roundTrip: &c.roundTrip}, readBufferSize)
+	reader := bufio.NewReaderSize(&deadlineReader{stream: c.stream, roundTrip: &c.roundTrip, overload: c.overload}, readBufferSize)
 	var frames []Frame
 	var err error
 	for err == nil && c.GetRefusal() == nil {
@@ -244,8 +274,9 @@ func (c *Connection) readBatch(reader *bufio.Reader, frames []Frame) ([]Frame, e
 			c.Send(kindPong, frame.Payload)
 		case frame.Kind == kindPong && len(frame.Payload) == pingSize:
 			roundTrip := int64(time.Since(c.opened)) - int64(binary.BigEndian.Uint64(frame.Payload))
-			c.roundTrip.Store(roundTrip)
+			previous := c.roundTrip.Swap(roundTrip)
 			c.minRoundTrip.Store(min(roundTrip, cmp.Or(c.minRoundTrip.Load(), roundTrip)))
+			c.queueDelay.Store(min(roundTrip, previous) - min(c.minRoundTrip.Load(), int64(c.connectDuration)))
 		default:
 			frames = append(frames, frame)
 		}
@@ -263,11 +294,22 @@ func hasBufferedFrame(reader *bufio.Reader) bool {
 type deadlineReader struct {
 	stream    net.Conn
 	roundTrip *atomic.Int64
+	overload  *overload.Monitor
 	deadline  time.Time
 }
 
 func (r *deadlineReader) Read(buffer []byte) (int, error) {
 	timeout := silenceTimeout + 2*min(max(time.Duration(r.roundTrip.Load()), 0), maxSilenceExtension/2)
+	for waited := timeout; ; waited += timeout {
+		count, err := r.readWithTimeout(buffer, timeout)
+		// An overload may have begun during the wait.
+		if count > 0 || !errors.Is(err, os.ErrDeadlineExceeded) || waited+timeout > r.overload.ExtendTimeout(timeout) {
+			return count, err
+		}
+	}
+}
+
+func (r *deadlineReader) readWithTimeout(buffer []byte, timeout time.Duration) (int, error) {
 	if remaining := time.Until(r.deadline); remaining < timeout || remaining > timeout+2*deadlineSlack {
 		r.deadline = time.Now().Add(timeout + deadlineSlack)
 		if err := r.stream.SetReadDeadline(r.deadline); err != nil {

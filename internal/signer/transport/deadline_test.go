@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/haltsafe/haltsafe/internal/platform/overload"
 )
 
 func TestSilenceTimeoutFollowsLatestRoundTrip(t *testing.T) {
@@ -20,7 +22,10 @@ func TestSilenceTimeoutFollowsLatestRoundTrip(t *testing.T) {
 			stream, _ := net.Pipe()
 			start := time.Now()
 			// An earlier, longer round trip has set the deadline.
-			reader := &deadlineReader{stream: stream, roundTrip: new(atomic.Int64), deadline: start.Add(9 * time.Second)}
+			reader := &deadlineReader{
+				stream: stream, roundTrip: new(atomic.Int64), deadline: start.Add(9 * time.Second),
+				overload: &overload.Monitor{},
+			}
 			reader.roundTrip.Store(int64(roundTrip))
 			_, err := reader.Read(make([]byte, 1))
 			require.ErrorIs(t, err, os.ErrDeadlineExceeded)
@@ -34,4 +39,22 @@ func TestSilenceTimeoutFollowsLatestRoundTrip(t *testing.T) {
 			)
 		})
 	}
+}
+
+func TestWaitForSilentReplicaWhileOverloadLasts(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		stream, remote := net.Pipe()
+		reader := &deadlineReader{stream: stream, roundTrip: new(atomic.Int64), overload: &overload.Monitor{}}
+		go func() {
+			for range 5 * silenceTimeout / time.Second {
+				time.Sleep(time.Second)
+				reader.overload.RecordQueueDelay(time.Minute)
+			}
+			_, _ = remote.Write([]byte{1})
+		}()
+		_, err := reader.Read(make([]byte, 1))
+		require.NoError(t, err)
+		_, err = reader.Read(make([]byte, 1))
+		require.ErrorIs(t, err, os.ErrDeadlineExceeded)
+	})
 }

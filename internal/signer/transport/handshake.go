@@ -79,10 +79,12 @@ func (s Service) Dial(
 func (s Service) dialWithTimeout(
 	ctx context.Context, network platform.Network, credential *pki.Credential, endpoint Endpoint, timeout time.Duration,
 ) (*Connection, error) {
+	started := time.Now()
 	socket, err := dial.Connect(ctx, network, endpoint.Address)
 	if err != nil {
 		return nil, err
 	}
+	connectDuration := time.Since(started)
 	stream := tls.Client(socket, newTLSConfig(credential, s))
 	connection, err := completeHandshake(ctx, socket, stream, credential, true, timeout)
 	if isAlert(err, noApplicationProtocolAlert) {
@@ -105,16 +107,19 @@ func (s Service) dialWithTimeout(
 		connection.Close(err)
 		return nil, err
 	}
+	connection.connectDuration = connectDuration
 	return connection, nil
 }
 
 // Accept authenticates an incoming socket, and closes it on failure.
 func Accept(ctx context.Context, socket net.Conn, credential *pki.Credential) (*Connection, error) {
-	admitted := &admittedSocket{Conn: socket, queueDeadline: time.Now().Add(maxHandshakeQueueTime)}
+	admitted := &admittedSocket{Conn: socket, queueDeadline: time.Now().Add(MaxHandshakeQueueTime)}
 	config := newTLSConfig(credential, Signing, Administration)
 	defer admitted.releaseSlot()
 	config.GetConfigForClient = admitted.acquireSlot
-	return completeHandshake(ctx, socket, tls.Server(admitted, config), credential, false, handshakeTimeout)
+	// acquireSlot lifts this deadline: giving up on a slow client would waste the work that is done for it.
+	_ = socket.SetReadDeadline(time.Now().Add(handshakeTimeout)) // The handshake reports a closed socket.
+	return completeHandshake(ctx, socket, tls.Server(admitted, config), credential, false, maxHandshakeTimeout)
 }
 
 func completeHandshake(

@@ -412,6 +412,7 @@ type NodeFrame struct {
 	Requests      []*VoteRequest         `protobuf:"bytes,6,rep,name=requests,proto3" json:"requests,omitempty"`
 	HeightProofs  [][]byte               `protobuf:"bytes,7,rep,name=height_proofs,json=heightProofs,proto3" json:"height_proofs,omitempty"`
 	Evidence      *Evidence              `protobuf:"bytes,8,opt,name=evidence,proto3" json:"evidence,omitempty"`
+	Challenge     []byte                 `protobuf:"bytes,9,opt,name=challenge,proto3" json:"challenge,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -491,6 +492,13 @@ func (x *NodeFrame) GetHeightProofs() [][]byte {
 func (x *NodeFrame) GetEvidence() *Evidence {
 	if x != nil {
 		return x.Evidence
+	}
+	return nil
+}
+
+func (x *NodeFrame) GetChallenge() []byte {
+	if x != nil {
+		return x.Challenge
 	}
 	return nil
 }
@@ -1531,7 +1539,7 @@ const file_internal_signer_protocol_signerpb_signer_proto_rawDesc = "" +
 	"\x06height\x18\x02 \x01(\x03R\x06height\x12\x14\n" +
 	"\x05nonce\x18\x03 \x01(\x06R\x05nonce\x12\x14\n" +
 	"\x05round\x18\x04 \x01(\x05R\x05round\x12\x18\n" +
-	"\aencoded\x18\x05 \x01(\fR\aencoded\"\xa9\x02\n" +
+	"\aencoded\x18\x05 \x01(\fR\aencoded\"\xc7\x02\n" +
 	"\tNodeFrame\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\x06R\x03key\x12\x18\n" +
@@ -1539,7 +1547,8 @@ const file_internal_signer_protocol_signerpb_signer_proto_rawDesc = "" +
 	"\fcertificates\x18\x05 \x03(\v2\x1c.haltsafe.signer.CertificateR\fcertificates\x128\n" +
 	"\brequests\x18\x06 \x03(\v2\x1c.haltsafe.signer.VoteRequestR\brequests\x12#\n" +
 	"\rheight_proofs\x18\a \x03(\fR\fheightProofs\x125\n" +
-	"\bevidence\x18\b \x01(\v2\x19.haltsafe.signer.EvidenceR\bevidence\"\x9d\x02\n" +
+	"\bevidence\x18\b \x01(\v2\x19.haltsafe.signer.EvidenceR\bevidence\x12\x1c\n" +
+	"\tchallenge\x18\t \x01(\fR\tchallenge\"\x9d\x02\n" +
 	"\tVoteReply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\aoutcome\x18\x02 \x01(\rR\aoutcome\x125\n" +

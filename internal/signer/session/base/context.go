@@ -67,6 +67,8 @@ type Context struct {
 	Address chain.Address
 	Now     time.Duration
 	Output  Output
+	// OverloadDelay is added to the intervals of retries and polls. It is zero unless answers wait in queues.
+	OverloadDelay time.Duration
 
 	View protocol.View
 	// HasAdvanced is false at the first height seen.
@@ -157,6 +159,11 @@ func (c *Context) TryRepeat(next *time.Duration, interval time.Duration) bool {
 	return isDue
 }
 
+// TryPoll is TryRepeat for a message that would only lengthen the queues of an overloaded network.
+func (c *Context) TryPoll(next *time.Duration, interval time.Duration) bool {
+	return c.TryRepeat(next, interval+c.OverloadDelay)
+}
+
 // maxBackoffExponent makes eight times the first interval the longest.
 const maxBackoffExponent = 3
 
@@ -169,7 +176,7 @@ type Backoff struct {
 // TryRetry is TryRepeat for a message that has had no answer. The interval doubles from the third copy on, because a
 // replica that is only slow must handle every copy.
 func (c *Context) TryRetry(backoff *Backoff, interval time.Duration) bool {
-	isDue := c.TryRepeat(&backoff.next, interval<<min(max(backoff.sendCount-1, 0), maxBackoffExponent))
+	isDue := c.TryPoll(&backoff.next, interval<<min(max(backoff.sendCount-1, 0), maxBackoffExponent))
 	if isDue {
 		backoff.sendCount++
 	}
@@ -177,7 +184,9 @@ func (c *Context) TryRetry(backoff *Backoff, interval time.Duration) bool {
 }
 
 // NewBackoff returns the schedule of a message that has just been sent for the first time.
-func (c *Context) NewBackoff(interval time.Duration) Backoff { return Backoff{c.Now + interval, 1} }
+func (c *Context) NewBackoff(interval time.Duration) Backoff {
+	return Backoff{c.Now + interval + c.OverloadDelay, 1}
+}
 
 // NewID returns a number above zero that the session has not used.
 func (c *Context) NewID() uint64 {

@@ -31,7 +31,7 @@ func (a *admission) admitBroadcast(r *roles, origin chain.Address, encoded []byt
 	if r.Now >= a.windowEnd {
 		a.originCounts = map[chain.Address]int{}
 		a.sharedCount = 0
-		a.windowEnd = r.Now + r.period
+		a.windowEnd = r.Now + GetCollectionPeriod(r.View.State)
 	}
 	if a.originCounts[origin] == maxBroadcastsPerOrigin ||
 		a.sharedCount >= maxSharedBroadcasts && origin != r.Address && !r.election.isPreferred(origin) {

@@ -18,6 +18,8 @@ import (
 const (
 	// gatherDelay lets the requests of validators that start together share a challenge.
 	gatherDelay = 50 * time.Millisecond
+	// maxRequestAge is above the longest interval between the copies of a request.
+	maxRequestAge = 8 * time.Second
 	// maxOpenAttempts is the number of challenges for which late answers still count.
 	maxOpenAttempts = 4
 	// maxRequestNonces and maxRequestFirstClaims bound one validator's request. The oldest is dropped.
@@ -45,6 +47,8 @@ type queuedRequest struct {
 	*proofpb.AttestationRequest
 	// order puts own requests before forwarded ones, and each kind in the order of arrival.
 	order uint64
+	// arrival is the time of the latest copy.
+	arrival time.Duration
 }
 
 func (c *collector) handleRequest(origin chain.Address, request *proofpb.AttestationRequest) {
@@ -57,25 +61,31 @@ func (c *collector) handleRequest(origin chain.Address, request *proofpb.Attesta
 	}
 	if len(c.requests) == 0 {
 		c.requests = map[requestKey]*queuedRequest{}
-		// A worse candidate waits longer, so that it can hear a better one first.
-		delay := gatherDelay + time.Duration(min(c.election.getRank(c.Address), 8))*c.period/8
-		// Both nodes of the key receive the request. The standby collects only if the primary does not.
-		if c.Standby {
-			delay += c.period
-		}
-		c.nextAttempt = max(c.nextAttempt, c.Now+delay)
+		c.nextAttempt = max(c.nextAttempt, c.Now+gatherDelay+c.OverloadDelay/2+c.getYieldDelay())
 	}
 	key.isForwarded = key.validator != origin
 	if c.requests[key] == nil {
 		queued := &queuedRequest{
-			&proofpb.AttestationRequest{Validator: request.Validator, FromTarget: request.FromTarget}, c.NewID(),
+			AttestationRequest: &proofpb.AttestationRequest{Validator: request.Validator, FromTarget: key.isFromTarget},
+			order:              c.NewID(),
 		}
 		if key.isForwarded {
 			queued.order |= 1 << 63
 		}
 		c.requests[key] = queued
 	}
+	c.requests[key].arrival = c.Now
 	mergeRequest(c.requests[key].AttestationRequest, request)
+}
+
+// getYieldDelay makes a worse candidate wait longer, so that it can hear a better one first.
+func (c *collector) getYieldDelay() time.Duration {
+	delay := time.Duration(min(c.election.getRank(c.Address), 8)) * c.period / 8
+	// Both nodes of the key receive the request. The standby collects only if the primary does not.
+	if c.Standby {
+		delay += c.period
+	}
+	return delay
 }
 
 // mergeRequest adds the well-formed content of added to merged. The two nodes of a key may reach different replicas.
@@ -115,7 +125,16 @@ func (c *collector) advanceAttempts() {
 	for _, attempt := range c.attempts {
 		c.advanceAttempt(attempt)
 	}
-	if len(c.requests) == 0 || !c.TryRepeat(&c.nextAttempt, c.period) {
+	// Overloaded signers are still answering the last challenge, even if it was of an earlier term.
+	if len(c.requests) == 0 || !c.AwaitDeadline(c.election.nextChallenge+min(c.getYieldDelay(), c.OverloadDelay)) ||
+		!c.TryRepeat(&c.nextAttempt, c.period) {
+		return
+	}
+	// The authors of old requests have a proof by now, or ask another collector.
+	maps.DeleteFunc(c.requests, func(_ requestKey, queued *queuedRequest) bool {
+		return c.Now-queued.arrival > max(maxRequestAge, (maxExtensionPeriods+1)*GetCollectionPeriod(c.View.State))
+	})
+	if len(c.requests) == 0 {
 		return
 	}
 	keys := slices.SortedFunc(maps.Keys(c.requests), func(first, second requestKey) int {

@@ -40,7 +40,8 @@ type Coordinator struct {
 type roles struct {
 	*base.Context
 	attesters *proof.AttesterSet
-	period    time.Duration
+	// period is GetCollectionPeriod, lengthened in an overload.
+	period time.Duration
 	// send delivers a message to a validator, or with a zero address to all, this node included.
 	send      func(to chain.Address, message any)
 	election  election
@@ -57,7 +58,7 @@ func NewCoordinator(context *base.Context) *Coordinator {
 func (c *Coordinator) loadRoles() *roles {
 	if c.roles == nil {
 		state := c.context.View.State
-		r := &roles{Context: c.context, attesters: proof.NewAttesterSet(state), period: GetCollectionPeriod(state)}
+		r := &roles{Context: c.context, attesters: proof.NewAttesterSet(state)}
 		r.send = c.sendMessage
 		r.election.roles = r
 		r.requester = requester{roles: r, prover: newProver(c.context, r.attesters, &c.context.View)}
@@ -65,6 +66,7 @@ func (c *Coordinator) loadRoles() *roles {
 		r.attester.roles = r
 		c.roles = r
 	}
+	c.roles.period = GetCollectionPeriod(c.context.View.State) + c.context.OverloadDelay/2
 	c.roles.election.updateTerm()
 	return c.roles
 }

@@ -24,6 +24,8 @@ const (
 type election struct {
 	*roles
 	termState
+	// nextChallenge is the earliest time for another challenge, after the last of any preferred collector.
+	nextChallenge time.Duration
 }
 
 type termState struct {
@@ -42,7 +44,7 @@ type termState struct {
 
 // updateTerm draws the candidates if a new term has begun.
 func (e *election) updateTerm() {
-	termLength := max(minTerm, termPeriodCount*e.period)
+	termLength := max(minTerm, termPeriodCount*GetCollectionPeriod(e.View.State))
 	term := uint64(e.WallOrigin.Add(e.Now).UnixNano() / int64(termLength))
 	if e.candidates != nil && e.term == term {
 		return
@@ -101,6 +103,7 @@ func (e *election) noteCollector(collector chain.Address) {
 		e.unansweredSince[collector] = e.Now
 	}
 	if e.isPreferred(collector) {
+		e.nextChallenge = e.Now + 3*e.OverloadDelay/2
 		e.activeRank = e.getRank(collector)
 		e.activeDeadline = e.Now + (maxExtensionPeriods+1)*e.period
 	} else if e.getRank(collector) == e.activeRank {
@@ -109,7 +112,10 @@ func (e *election) noteCollector(collector chain.Address) {
 }
 
 // noteBundle records that collector has published a bundle.
-func (e *election) noteBundle(collector chain.Address) { delete(e.unansweredSince, collector) }
+func (e *election) noteBundle(collector chain.Address) {
+	delete(e.unansweredSince, collector)
+	e.nextChallenge = min(e.nextChallenge, e.Now+e.OverloadDelay/2)
+}
 
 // findBetterCollector returns an active collector that ranks above this node's validator.
 func (e *election) findBetterCollector() (chain.Address, bool) {
@@ -121,11 +127,14 @@ func (e *election) chooseCollector() chain.Address {
 	if e.Now < e.activeDeadline {
 		return e.candidates[e.activeRank]
 	}
-	if e.Now >= e.askedDeadline {
+	if e.askedRank < 0 || e.Now >= max(e.askedDeadline, e.nextChallenge+e.OverloadDelay/2) {
+		// A node that has heard of few validators has just started, or its polls are slow.
+		validators, reachable := e.View.State.Validators, e.View.Reachable
+		knowsAbsent := validators.ExceedsOneThird(validators.SumPower(reachable))
 		for range e.candidates {
 			e.askedRank = (e.askedRank + 1) % len(e.candidates)
 			index, _ := e.attesters.FindIndex(e.candidates[e.askedRank])
-			if reachable := e.View.Reachable; reachable == nil || reachable.Has(index) {
+			if !knowsAbsent || reachable.Has(index) {
 				break
 			}
 		}

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sort"
 	"strings"
+	"time"
 
 	"github.com/haltsafe/haltsafe/internal/signer/proof"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
@@ -13,6 +14,33 @@ import (
 
 // maxNamedValidators bounds the absent validators that a status names.
 const maxNamedValidators = 4
+
+// descriptionIntervalPerValidator keeps the cost of descriptions, which is linear in the validators, constant.
+const descriptionIntervalPerValidator = 20 * time.Millisecond
+
+// description is the text of a Progress, with its inputs.
+type description struct {
+	text                    string
+	entryCount, bundleCount int
+	nextUpdate              time.Duration
+}
+
+// describeEntries describes a proof that needs the attestations of heightCount validator sets. That costs
+// ten times as much as judging them, so it returns the last description until the next is due.
+func (p *prover) describeEntries(entries []proof.Entry, heightCount int) string {
+	last := &p.descriptions[heightCount-1]
+	if last.text != "" && last.entryCount == len(entries) && last.bundleCount == p.addedCount ||
+		p.context.Now < last.nextUpdate {
+		return last.text
+	}
+	var tallies []proof.Tally
+	for offset := range heightCount {
+		tallies = append(tallies, p.attesters.CountEntries(entries, offset))
+	}
+	interval := time.Duration(len(tallies[0]))*descriptionIntervalPerValidator + p.context.OverloadDelay
+	*last = description{describeProgress(p.view, tallies...), len(entries), p.addedCount, p.context.Now + interval}
+	return last.text
+}
 
 // describeProgress says how much more power must attest, and whose, in the first of tallies that falls short.
 func describeProgress(view *protocol.View, tallies ...proof.Tally) string {
@@ -78,13 +106,18 @@ func computeMissingPower(tally, absent proof.Tally) (power int64, suffices bool)
 	present := slices.DeleteFunc(slices.Clone(tally), func(m proof.Member) bool {
 		return m.State == protocol.StateNone
 	})
+	present = slices.Grow(present, 2*len(absent))
 	absentPower := powers.Total - powers.SumAttested()
 	// The status shows a tenth of a percent.
 	step := max(powers.Total/1000, 1)
 	stepCount := int(absentPower/step) + 1
 	index := sort.Search(stepCount+1, func(index int) bool {
-		future, remaining := slices.Clip(present), int64(index)*step
-		for _, member := range absent {
+		future, remaining := present, int64(index)*step
+		for offset, member := range absent {
+			if remaining == 0 {
+				future = append(future, absent[offset:]...)
+				break
+			}
 			returned := member
 			returned.State = protocol.StateIntact
 			returned.Operator = cmp.Or(member.Operator, protocol.GetTag([32]byte(member.PublicKey)))

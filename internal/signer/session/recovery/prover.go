@@ -35,6 +35,8 @@ type prover struct {
 	// graceEnd is the end of the grace period, and zero until a quorum has answered.
 	graceEnd   time.Duration
 	deliveries map[deliveryKey]*delivery
+	// descriptions are those of the lock proof and of the halt proof.
+	descriptions [2]description
 
 	// The remaining fields are results of the last sendProofs.
 	hasEvidence bool
@@ -181,8 +183,7 @@ func (p *prover) proveHalt(endpoint *base.Endpoint, handover *protocol.Handover)
 	}
 	if !p.awaitGrace(verdict) {
 		isBlocked := func(entry proof.Entry) bool { return p.attesters.IsBlockedByPendingClaim(entry, requester) }
-		current, next := p.attesters.CountEntries(entries, 0), p.attesters.CountEntries(entries, 1)
-		p.progress[endpoint] = Progress{describeProgress(p.view, current, next), len(p.selectBest(isBlocked)) > 0}
+		p.progress[endpoint] = Progress{p.describeEntries(entries, 2), len(p.selectBest(isBlocked)) > 0}
 		return false
 	}
 	isComplete := true
@@ -214,7 +215,7 @@ func (p *prover) proveLock(nilOnly []*base.Endpoint) bool {
 	counts := p.attesters.NewLockFilter(evidence.Round, base.GetPolkaRound(polka))
 	entries, verdict := p.selectEntries(counts, p.attesters.JudgeLock)
 	if !p.awaitGrace(verdict) {
-		description := describeProgress(p.view, p.attesters.CountEntries(entries, 0))
+		description := p.describeEntries(entries, 1)
 		for _, endpoint := range nilOnly {
 			p.progress[endpoint] = Progress{Description: description}
 		}
@@ -266,7 +267,7 @@ func (p *prover) sendEvidence(
 		return
 	}
 	last.interval = min(2*last.interval, maxEvidenceInterval)
-	last.next = now + last.interval
+	last.next = now + last.interval + 2*p.context.OverloadDelay
 	evidence.Height = p.view.State.Height + 1
 	evidence.Encoded = proofenc.EncodeEvidence(p.attesters, entries, certificate)
 	p.context.SendAtHeight(endpoint, evidence.Height, protocol.NodeFrame{Evidence: &evidence})

@@ -106,7 +106,7 @@ func (r *requester) advanceProofs(early *earlyRequester) {
 		r.evaluateIfDue(missing)
 	}
 	r.evaluateIfDue(missing)
-	if r.isSatisfied || !r.TryRepeat(&r.nextRequest, max(base.RetryInterval, r.period/2)) {
+	if r.isSatisfied || !r.TryRepeat(&r.nextRequest, max(base.RetryInterval, r.period/2)+r.OverloadDelay/8) {
 		return
 	}
 	collector := r.election.chooseCollector()
@@ -161,7 +161,7 @@ func (r *requester) evaluateIfDue(missing []missingProofs) {
 	r.isSatisfied = r.prover.sendProofs(missing)
 	r.nextEvaluation = r.Now + maxExtensionPeriods*r.period
 	if r.prover.hasEvidence {
-		r.nextEvaluation = r.Now + base.RetryInterval
+		r.nextEvaluation = r.Now + base.RetryInterval + r.OverloadDelay
 	}
 	if graceEnd := r.prover.graceEnd; r.Now < graceEnd {
 		r.nextEvaluation = min(r.nextEvaluation, graceEnd)
