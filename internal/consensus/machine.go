@@ -47,6 +47,7 @@ type Machine struct {
 	reputation   reputation
 	// These are moving averages of the time from when a block was due to its proposal, and from there to its decision.
 	proposalTime, roundTime time.Duration
+	overloadDelay           time.Duration
 	// previous is the decision of the height below the current one, or nil.
 	previous *decision
 	height   heightState

@@ -163,9 +163,9 @@ func (m *Machine) isStalledByOwnVote() bool {
 		return false
 	}
 	if round.refusedAt.isSet {
-		return m.hasReached(round.refusedAt.at + m.config.Timeouts.ClosedSlot)
+		return m.hasReached(round.refusedAt.at + m.config.Timeouts.ClosedSlot + m.overloadDelay/2)
 	}
-	return m.hasReached(round.stepStartedAt + m.config.Timeouts.Unanswered)
+	return m.hasReached(round.stepStartedAt + m.config.Timeouts.Unanswered + m.overloadDelay)
 }
 
 // isRoundOver is the timeout of lines 47 and 65.

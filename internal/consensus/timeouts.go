@@ -78,10 +78,14 @@ func (m *Machine) expireTimeout(deadline time.Duration) bool {
 	return expired
 }
 
+// SetOverloadDelay lengthens the timeouts while messages wait in queues. A round that fails for that reason costs as
+// much as one that commits.
+func (m *Machine) SetOverloadDelay(delay time.Duration) { m.overloadDelay = delay }
+
 // scaleTimeout lengthens base for each earlier round of this height in which a timeout expired. A
 // halted chain completes no round, so its timeouts do not grow.
 func (m *Machine) scaleTimeout(base time.Duration) time.Duration {
-	return base + base*time.Duration(m.height.timeoutSteps)/2
+	return base + base*time.Duration(m.height.timeoutSteps)/2 + m.overloadDelay/4
 }
 
 // getProposeTimeout is short while a height has had few timeouts, so that a proposer that is slow or withholds its
@@ -89,9 +93,9 @@ func (m *Machine) scaleTimeout(base time.Duration) time.Duration {
 func (m *Machine) getProposeTimeout() time.Duration {
 	timeouts := m.config.Timeouts
 	if m.height.timeoutSteps < shortTimeoutSteps {
-		return min(timeouts.Propose, max(timeouts.MinPropose, m.roundTime*5/4))
+		return min(timeouts.Propose, max(timeouts.MinPropose, m.roundTime*5/4)) + m.overloadDelay
 	}
-	return m.scaleTimeout(timeouts.Propose)
+	return m.scaleTimeout(timeouts.Propose) + m.overloadDelay/2
 }
 
 // getSilenceTimeout is the wait for the proposal alone, which is a single packet.
@@ -103,7 +107,7 @@ func (m *Machine) getSilenceTimeout() time.Duration {
 	case m.round.hasBody: // The proposer is probably waiting for a late precommit.
 		return max(m.getProposeTimeout(), timeouts.ExpectedPrecommit)
 	}
-	return min(m.getProposeTimeout(), timeouts.Hedge+max(timeouts.Hedge, 2*m.proposalTime))
+	return min(m.getProposeTimeout(), timeouts.Hedge+max(timeouts.Hedge, 2*m.proposalTime)+m.overloadDelay)
 }
 
 // recordRoundTime ignores the delay of a proposal that followed its body, since it has a timeout of its own.

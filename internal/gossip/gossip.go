@@ -26,7 +26,6 @@ import (
 	"github.com/haltsafe/haltsafe/internal/gossip/blockfetch"
 	"github.com/haltsafe/haltsafe/internal/gossip/votestore"
 	"github.com/haltsafe/haltsafe/internal/p2p"
-	"github.com/haltsafe/haltsafe/internal/platform"
 )
 
 const (
@@ -315,7 +314,7 @@ func (g *Gossip) SetState(state *chain.State, lastCommit *chain.VoteGroup) {
 		g.flushUpdates(g.previous)
 		if !isFirst {
 			g.observeCommit(state.LastValidators, lastCommit)
-			g.statements.haltedAt.Store(int64(platform.ReadBootClock() + 3*g.params.BlockInterval()))
+			g.statements.startHeight(g.params.BlockInterval())
 		}
 	}
 	g.replayHeight(g.current)

@@ -18,9 +18,9 @@ const (
 
 func (g *Gossip) sendHeartbeats() {
 	g.heartbeatCount++
-	g.heartbeatTimer.Reset(heartbeatInterval)
+	g.heartbeatTimer.Reset(heartbeatInterval + g.host.GetOverloadDelay()/8)
 	hasSilentRelay := slices.ContainsFunc(g.router.listUpstreamRelays(), func(id p2p.ID) bool {
-		return g.detector.getHealth(id, g.now(), g.getRepairDelay()) == peerSilent
+		return g.detector.getHealth(id, g.now(), g.getRepairDelay()+g.host.GetOverloadDelay()/2) == peerSilent
 	})
 	added := g.updateUpstreamRelays()
 	due := mergeRecipients(added, selectConsecutive(g.router.listUpstreamRelays(), g.heartbeatCount, 1))
@@ -46,7 +46,7 @@ func (g *Gossip) sendHeartbeats() {
 }
 
 func (g *Gossip) updateUpstreamRelays() (added []p2p.ID) {
-	now, repairDelay := g.now(), g.getRepairDelay()
+	now, repairDelay := g.now(), g.getRepairDelay()+g.host.GetOverloadDelay()/2
 	added = g.router.updateUpstreamRelays(func(id p2p.ID) peerHealth {
 		health := g.detector.getHealth(id, now, repairDelay)
 		if peer := g.peers[id]; peer != nil && (peer.received.isCongested || g.grid.isWithholding(now, peer)) {

@@ -25,14 +25,21 @@ type poll struct {
 	nonce     chain.Hash
 	startedAt time.Duration
 	requests  []*request
+	// answerDelay is how long answers wait, so that they are verified and passed on in batches.
+	answerDelay time.Duration
 	// extension continues the path of every request to nonce.
 	extension []byte
 	// allowances holds the number of statements that each challenged peer may still send.
 	allowances map[p2p.ID]int
 	unverified []answer
-	// nodes lists, per validator, the nodes whose statements were accepted.
-	nodes         map[chain.Address][]*endorsedNode
+	// accepted lists the verified statements of each validator.
+	accepted      map[chain.Address][]acceptedStatement
 	outsiderCount int
+}
+
+type acceptedStatement struct {
+	node    *endorsedNode
+	content Statement
 }
 
 // answer holds statements that sign the root to which path leads from a poll's nonce.
@@ -46,11 +53,14 @@ func (p *poll) isPartial() bool {
 	return !slices.ContainsFunc(p.requests, func(asked *request) bool { return !asked.isPartial })
 }
 
-func (p *poll) needsStatement(state *chain.State, node *endorsedNode) bool {
-	accepted := p.nodes[node.validator]
+// needsStatement is false if the validator's other node has stated the same.
+func (p *poll) needsStatement(state *chain.State, offered signedStatement) bool {
+	accepted := p.accepted[offered.node.validator]
 	return len(accepted) < maxNodesPerValidator &&
-		(p.outsiderCount < maxOutsiderStatements || isMember(state, node.validator)) &&
-		!slices.ContainsFunc(accepted, func(other *endorsedNode) bool { return other.id == node.id })
+		(p.outsiderCount < maxOutsiderStatements || isMember(state, offered.node.validator)) &&
+		!slices.ContainsFunc(accepted, func(other acceptedStatement) bool {
+			return other.node.id == offered.node.id || other.content == offered.getContent()
+		})
 }
 
 func (p *poller) handleStatements(from p2p.ID, wire *gossippb.Statements) error {
@@ -84,8 +94,8 @@ func (p *poller) handleStatements(from p2p.ID, wire *gossippb.Statements) error 
 
 func (p *poller) queueAnswer(now time.Duration, answered *poll, received answer) {
 	answered.unverified = append(answered.unverified, received)
-	if p.answerAt == 0 {
-		p.answerAt = now + p.getBatchInterval(true)/4
+	if dueAt := now + answered.answerDelay; p.answerAt == 0 || dueAt < p.answerAt {
+		p.answerAt = dueAt
 		p.scheduleWakeUp(p.answerAt)
 	}
 }
@@ -137,7 +147,7 @@ func (p *poller) verifyAnswers() {
 	}
 }
 
-// takeChecks takes one statement per poll and node. A copy stays queued, in case the first is forged.
+// takeChecks takes one statement per poll and content. A copy stays queued, in case the first is forged.
 func (p *poller) takeChecks() (checks []statementCheck) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -149,16 +159,16 @@ func (p *poller) takeChecks() (checks []statementCheck) {
 	for _, answered := range p.polls {
 		answers := answered.unverified
 		answered.unverified = nil
-		isTaken := map[uint64]bool{}
+		isTaken := map[Statement]bool{}
 		for _, received := range answers {
 			root, copies := followPath(answered.nonce, received.path), answer{source: received.source, path: received.path}
 			for _, statement := range received.statements {
 				switch node := statement.node; {
-				case !answered.needsStatement(state, node):
-				case isTaken[node.digest]:
+				case !answered.needsStatement(state, statement):
+				case isTaken[statement.getContent()]:
 					copies.statements = append(copies.statements, statement)
 				default:
-					isTaken[node.digest] = true
+					isTaken[statement.getContent()] = true
 					isEndorsed := p.directory.byDigest[node.digest] == node
 					checks = append(checks, statementCheck{statement, answered, received.source, received.path, root, isEndorsed})
 				}
@@ -186,10 +196,11 @@ func (p *poller) acceptStatements(checks []statementCheck) map[*request][]Statem
 	state, groups := p.state.Load(), map[groupKey][]signedStatement{}
 	for _, check := range checks {
 		validator := check.node.validator
-		if !check.poll.needsStatement(state, check.node) {
+		if !check.poll.needsStatement(state, check.signedStatement) {
 			continue
 		}
-		check.poll.nodes[validator] = append(check.poll.nodes[validator], check.node)
+		accepted := acceptedStatement{check.node, check.getContent()}
+		check.poll.accepted[validator] = append(check.poll.accepted[validator], accepted)
 		if isMember(state, validator) {
 			p.directory.addNode(check.node)
 		} else {

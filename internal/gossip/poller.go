@@ -24,6 +24,9 @@ const (
 	challengeInterval    = time.Second
 	intervalPerStatement = 12 * time.Millisecond
 	maxChallengeInterval = 6 * time.Second
+	// From an overload delay of minAlignedDelay, full polls start at multiples of alignedPollPeriod.
+	minAlignedDelay   = 2 * time.Second
+	alignedPollPeriod = 16 * time.Second
 	// A partial poll asks the heaviest connected validators, up to partialPollPercent of the power.
 	partialPollPercent = 75
 	// Challenges wait for batchDelay, or until getBatchInterval after the last poll, and then share one poll.
@@ -52,8 +55,6 @@ type poller struct {
 	deliver func(statements []Statement, isPartial bool)
 	own     atomic.Pointer[Statement]
 	timer   *time.Timer
-	// haltedAt is when the current height starts to need the statement of every validator.
-	haltedAt atomic.Int64
 
 	mutex     sync.Mutex
 	directory nodeDirectory
@@ -71,6 +72,10 @@ type poller struct {
 	// The times are of platform.ReadBootClock. Zero means never.
 	// quorumAt is when a quorum last answered, or the demand began.
 	quorumAt, challengeAt, floodUntil, answerAt, wakeAt time.Duration
+	// haltedAt is when the height that began at heightStartedAt starts to need the statement of every validator.
+	heightStartedAt, haltedAt time.Duration
+	// challengedAt is the time of the last own challenge, and nextDemandAt one interval after the last partial one.
+	challengedAt, nextDemandAt time.Duration
 }
 
 // request is a challenge that waits for statements.
@@ -133,6 +138,16 @@ func (p *poller) scheduleWakeUp(at time.Duration) {
 	}
 }
 
+// startHeight allows a slow chain twice its last height's duration, or full polls would keep it slow.
+func (p *poller) startHeight(blockInterval time.Duration) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	now := platform.ReadBootClock()
+	lastDuration := min(now-p.heightStartedAt, computeChallengeInterval(p.state.Load().Validators, true))
+	p.heightStartedAt = now
+	p.haltedAt = now + max(3*blockInterval, 2*lastDuration)
+}
+
 func (p *poller) setDemand(isActive bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -142,8 +157,18 @@ func (p *poller) setDemand(isActive bool) {
 		p.lastRequest = nil
 	case p.challengeAt == 0:
 		p.quorumAt = platform.ReadBootClock()
-		p.challengeAt = p.quorumAt
+		// On a slow chain the demand returns at every height.
+		p.challengeAt = max(p.quorumAt, p.nextDemandAt)
 		p.scheduleWakeUp(p.challengeAt)
+	}
+}
+
+// anticipateDemand is renewDemand for a decision that may follow. On a slow chain the statements would expire first.
+func (p *poller) anticipateDemand() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.host.GetOverloadDelay() < minAlignedDelay && platform.ReadBootClock() >= p.nextDemandAt-challengeInterval {
+		p.advanceChallenge()
 	}
 }
 
@@ -151,9 +176,13 @@ func (p *poller) setDemand(isActive bool) {
 func (p *poller) renewDemand() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.challengeAt != 0 && p.lastRequest != nil {
+	p.advanceChallenge()
+}
+
+func (p *poller) advanceChallenge() {
+	if p.challengeAt != 0 && p.challengedAt != 0 {
 		p.isRenewed = true
-		p.challengeAt = min(p.challengeAt, p.lastRequest.drawnAt+challengeInterval/2)
+		p.challengeAt = min(p.challengeAt, p.challengedAt+challengeInterval/2)
 		p.scheduleWakeUp(p.challengeAt)
 	}
 }
@@ -163,7 +192,8 @@ func (p *poller) startDuePolls() {
 	defer p.mutex.Unlock()
 	now := platform.ReadBootClock()
 	p.wakeAt = 0
-	maps.DeleteFunc(p.polls, func(_ chain.Hash, expired *poll) bool { return now-expired.startedAt > pollLifetime })
+	lifetime := pollLifetime + 2*p.host.GetOverloadDelay()
+	maps.DeleteFunc(p.polls, func(_ chain.Hash, expired *poll) bool { return now-expired.startedAt > lifetime })
 	if p.challengeAt != 0 && p.challengeAt <= now {
 		p.challengeValidators(now)
 	}
@@ -187,20 +217,28 @@ func (p *poller) startDuePolls() {
 
 func (p *poller) challengeValidators(now time.Duration) {
 	state := p.state.Load()
-	if state == nil || len(p.host.Peers()) == 0 {
-		p.challengeAt = now + minBatchInterval
+	overloadDelay := p.host.GetOverloadDelay()
+	// Nodes that are still joining disagree on the collectors, and their polls would slow down their handshakes.
+	if state == nil || len(p.host.Peers()) == 0 || overloadDelay > 0 && p.host.IsJoining() && !p.isRenewed {
+		p.challengeAt = now + minBatchInterval + overloadDelay/4
 		return
 	}
 	hasFailed := p.lastRequest != nil && p.quorumAt < p.lastRequest.drawnAt
-	isPartial := p.isRenewed || now < time.Duration(p.haltedAt.Load()) && (!hasFailed || now-p.quorumAt < floodThreshold/2)
+	isPartial := p.isRenewed || now < p.haltedAt && (!hasFailed || now-p.quorumAt < floodThreshold/2)
 	p.isRenewed = false
 	p.challengeAt = now + computeChallengeInterval(state.Validators, isPartial)
-	if p.router.hasFewPeers() && now-p.quorumAt >= challengeInterval {
+	p.challengedAt = now
+	if isPartial {
+		p.nextDemandAt = p.challengeAt
+	} else {
+		p.challengeAt = now + spaceFullPolls(time.Now(), p.challengeAt-now, overloadDelay)
+	}
+	if p.isSmallNetwork() && now-p.quorumAt >= challengeInterval {
 		p.floodUntil = now + floodDuration
-	} else if now-p.quorumAt >= floodThreshold && hasFailed {
+	} else if now-p.quorumAt >= floodThreshold && hasFailed && overloadDelay < floodThreshold {
 		p.floodUntil = p.challengeAt
 	}
-	p.lastRequest = &request{drawnAt: now, nonce: drawNonce(), isPartial: isPartial && !p.router.hasFewPeers()}
+	p.lastRequest = &request{drawnAt: now, nonce: drawNonce(), isPartial: isPartial && !p.isSmallNetwork()}
 	if p.router.isRelay() {
 		p.addToBatch(now, gossippb.Scope_SCOPE_DELEGATE, p.lastRequest)
 		return
@@ -213,6 +251,16 @@ func (p *poller) challengeValidators(now time.Duration) {
 	p.sendChallenge(started, gossippb.Scope_SCOPE_DELEGATE, relays)
 }
 
+// spaceFullPolls returns the time until the next full poll. In an overload all nodes choose the same instants, so that
+// each relay needs one poll for all of its nodes. The wall clock affects only that saving.
+func spaceFullPolls(now time.Time, interval, overloadDelay time.Duration) time.Duration {
+	interval += 2 * overloadDelay
+	if overloadDelay < minAlignedDelay {
+		return interval
+	}
+	return now.Add(interval + alignedPollPeriod).Truncate(alignedPollPeriod).Sub(now)
+}
+
 func computeChallengeInterval(validators *chain.ValidatorSet, isPartial bool) time.Duration {
 	count, power := 0, int64(0)
 	for count < validators.Len() && (!isPartial || !validators.HasQuorum(power)) {
@@ -222,8 +270,19 @@ func computeChallengeInterval(validators *chain.ValidatorSet, isPartial bool) ti
 	return min(maxChallengeInterval, max(challengeInterval, time.Duration(count)*intervalPerStatement))
 }
 
+// getBatchInterval is short for partial polls, since a commit may be waiting for them.
 func (p *poller) getBatchInterval(isPartial bool) time.Duration {
-	return minBatchInterval + (computeChallengeInterval(p.state.Load().Validators, isPartial)-challengeInterval)/3
+	extension := computeChallengeInterval(p.state.Load().Validators, isPartial) - challengeInterval +
+		p.host.GetOverloadDelay()
+	if isPartial {
+		return minBatchInterval + extension/16
+	}
+	return minBatchInterval + extension/3
+}
+
+// isSmallNetwork is false for a node of a large network that has few peers because it has just started.
+func (p *poller) isSmallNetwork() bool {
+	return p.router.hasFewPeers() && p2p.ComputeRelayCount(p.state.Load().Validators.Len()) == p2p.MinRelayCount
 }
 
 // listPolledPeers returns the peers whose statements a collector asks for.
@@ -256,11 +315,12 @@ func (p *poller) addToBatch(now time.Duration, scope gossippb.Scope, asked *requ
 // drawFloodTurn reports whether this relay floods a poll that starts sinceLastPoll after its previous one.
 func (p *poller) drawFloodTurn(now, sinceLastPoll time.Duration) bool {
 	interval := computeChallengeInterval(p.state.Load().Validators, false)
-	share := min(sinceLastPoll, interval)
-	if p.router.hasFewPeers() {
+	share, relayCount := min(sinceLastPoll, interval), p2p.ComputeRelayCount(p.state.Load().Validators.Len())
+	if p.isSmallNetwork() {
 		share *= smallNetworkFloods
+		relayCount = max(1, len(p.host.Relays()))
 	}
-	return now < p.floodUntil && rand.N(interval*time.Duration(max(1, len(p.host.Relays())))) < share
+	return now < p.floodUntil && rand.N(interval*time.Duration(relayCount)) < share
 }
 
 func drawNonce() (nonce chain.Hash) {
@@ -293,8 +353,9 @@ func (p *poller) extendPoll(now time.Duration, first *poll) *poll {
 func (p *poller) addPoll(now time.Duration, nonce chain.Hash, requests []*request) *poll {
 	added := &poll{
 		nonce: nonce, startedAt: now, requests: requests, allowances: map[p2p.ID]int{},
-		nodes: map[chain.Address][]*endorsedNode{},
+		accepted: map[chain.Address][]acceptedStatement{},
 	}
+	added.answerDelay = p.getBatchInterval(added.isPartial()) / 4
 	p.polls[nonce] = added
 	if own := p.signStatement(nonce); own != nil {
 		p.queueAnswer(now, added, answer{source: p.host.ID(), statements: own})

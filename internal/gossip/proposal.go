@@ -93,7 +93,7 @@ func (g *Gossip) receiveProposal(wire *chainpb.SignedMessage) (state *heightStat
 	g.runLocked(func() {
 		if isNew && state.AddProposal(proposal) {
 			g.deliverProposal(state, proposal)
-			g.statements.renewDemand() // The commit that may follow should not have to wait for statements.
+			g.statements.anticipateDemand() // The commit that may follow should not have to wait for statements.
 			state.TrackBlock(proposal.Block).Expect(g.now() + g.getFetchDelay())
 			g.scheduleFetch()
 			g.floodProposal(state, proposal, false)

@@ -190,7 +190,7 @@ func (r *router) listDetours(from p2p.ID) []p2p.ID {
 func (r *router) addSubscriber(peer p2p.ID, isBackup bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.subscribers[peer] = subscriber{time.Now().Add(subscriptionDuration), isBackup}
+	r.subscribers[peer] = subscriber{time.Now().Add(subscriptionDuration + r.host.GetOverloadDelay()), isBackup}
 }
 
 func (r *router) listSubscribers() []p2p.ID { return r.selectSubscribers(true) }

@@ -56,6 +56,12 @@ type signedStatement struct {
 	signature chain.Signature
 }
 
+func (s signedStatement) getContent() Statement {
+	return Statement{
+		Validator: s.node.validator, Height: s.Height, PrecommitBound: s.PrecommitBound, CanVote: s.CanVote,
+	}
+}
+
 // getSignBytes covers the validator, or another validator could endorse this node and have its statement replaced.
 func (s signedStatement) getSignBytes(chainID string, root chain.Hash) []byte {
 	content := &gossippb.Statement{Height: s.Height, PrecommitBound: s.PrecommitBound, CanVote: s.CanVote}

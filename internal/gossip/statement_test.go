@@ -4,10 +4,12 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/chain/chaintest"
 	"github.com/haltsafe/haltsafe/internal/p2p"
 	"github.com/haltsafe/haltsafe/internal/p2p/p2ptest"
 	"github.com/haltsafe/haltsafe/internal/platform"
@@ -105,4 +107,24 @@ func TestProveEveryNonceUnderCombinedRoot(t *testing.T) {
 			require.NotEqual(t, root, followPath(drawNonce(), paths[index]))
 		}
 	}
+}
+
+func TestAlignFullPollsOnlyInOverload(t *testing.T) {
+	start := time.Now().Truncate(alignedPollPeriod)
+	for _, offset := range []time.Duration{0, time.Second, 9 * time.Second} {
+		now := start.Add(offset)
+		require.Equal(t, challengeInterval, spaceFullPolls(now, challengeInterval, 0))
+		require.Equal(t, alignedPollPeriod, offset+spaceFullPolls(now, challengeInterval, minAlignedDelay))
+	}
+}
+
+func TestNeedSecondStatementOfValidatorOnlyIfItDiffers(t *testing.T) {
+	state := chaintest.NewChain(1).State
+	validator := state.Validators.At(0).Address
+	primary := signedStatement{node: newEndorsedNode(p2p.ID{1}, nil, validator)}
+	standby := signedStatement{node: newEndorsedNode(p2p.ID{2}, nil, validator)}
+	answered := poll{accepted: map[chain.Address][]acceptedStatement{validator: {{primary.node, primary.getContent()}}}}
+	require.False(t, answered.needsStatement(state, standby))
+	standby.CanVote = true
+	require.True(t, answered.needsStatement(state, standby))
 }

@@ -44,7 +44,7 @@ func (n *node) describeGenesisWait() string {
 
 // readCondition also tells the signer session whether the node is behind. It requires the mutex.
 func (n *node) readCondition() core.Condition {
-	condition := core.Condition{IsCatchingUp: n.syncer.IsCatchingUp()}
+	condition := core.Condition{IsCatchingUp: n.syncer.IsCatchingUp(), OverloadDelay: n.env.Overload.GetDelay()}
 	if condition.IsCatchingUp != n.isCatchingUp || n.isViewWithheld {
 		n.isCatchingUp = condition.IsCatchingUp
 		n.publishView()

@@ -150,6 +150,7 @@ func (d *Driver) runMachine(event consensus.Event) {
 	if d.isAtHaltHeight() {
 		return
 	}
+	d.machine.SetOverloadDelay(d.condition.OverloadDelay)
 	for _, effect := range d.machine.Handle(d.now, event) {
 		switch effect := effect.(type) {
 		case consensus.Decide:

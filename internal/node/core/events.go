@@ -26,6 +26,8 @@ type Condition struct {
 	IsCatchingUp bool
 	// IsSignerReady is set while the signer can sign, and IsSignerConnected while any replica is connected.
 	IsSignerReady, IsSignerConnected bool
+	// OverloadDelay is zero unless messages wait in queues.
+	OverloadDelay time.Duration
 }
 
 // Statements carries verified statements, in any order.
