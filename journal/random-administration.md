@@ -49,3 +49,29 @@ says, and did not restart a CometBFT node that had exited for lack of a signer.
 seconds, and the chain stayed at the key's prevote. The logs suggest that this vote was for a block that only those nodes
 had. They can then ask only for nil, which would be a double vote, and privval cannot hand them the recorded one. The test
 makes no exception for this, so about one seed in a hundred may fail that way.
+
+## On busy machines
+
+With 16 seeds at a time on 8 cores, five of 834 stalled. [stock-last-vote.md](stock-last-vote.md) has their causes and
+fixes, those of 2011 and 3019, and the narrower allowance for a second vote. Of the next 505 seeds one failed:
+
+- 12240: every replica was restored, both nodes were revoked while the key was fenced, and `key remove --yes` destroyed the
+  key, apparently because its empty record made it look unused. A key that has ever had a node now needs `--backup`.
+
+In 6199 and 8171 the status also showed "ready" on the halted chain, while a restarted node had not yet asked again.
+
+## The tests of the operators' faults
+
+| Fault | Test |
+|---|---|
+| B1, B2, B15 | `test/stock`: `RestoredSourceOfMigration`, `ImportBesideRunningSigner`, `ImportIntoTwoClusters` |
+| B3, B4 | `RollbackOfLargeValidator`, `RollbackBehindIsolatedSentry` |
+| B5 and B6, B10, B11 | `ColdStartsDuringHalt`, `RefusedVoteDuringHalt`, `OtherKeyType` |
+| B7, B12 | `LaunchWithKeyOfAnotherChainID`; `TestImportedKeyStartsChainThatNeedsIt` |
+| B8, B9 | `TestRestartedReplicaReleasesVoteThatPeersHold`, `TestRepeatedPrecommitHasItsOwnExtensionSigned` |
+| B13, B14, B16 | `TestRefuseHeightFarAboveTheChain`, `TestRolledBackSignerAndNodeSignNothingAgain`, `TestStockNodeWithoutProposalsLosesToOneWithThem` |
+| C1, C2, C3 | `TestKeySignsAfterBothKeyHoldersAreReplaced`, `TestCommandsThatWouldStopSigningChangeNothing`, `TestRestartedNodeDialsReplacedAddresses` |
+| C4 | `TestRemovingKeyThatHasSignedNeedsBackup`, `TestBackupKeepsLastCopyOfRemovedKey` |
+| C5, C7, C9 | `TestRunbookLaunchesCorrectedGenesis`, `TestWitnessCannotRevokeCertificates`, `TestSystemdUnitServesMetricsAtConfiguredAddress` |
+| C6 | `TestBackupIsUselessWithoutPassphrase`, `TestRotationEndsPowerOfEarlierAdminHome` |
+| C8 | `TestStatusWithRevokedCertificateClaimsNothing`, `TestStatusBlamesDeadKeyHoldersAndNotTheNodes`, `TestStatusReportsDeadNodes` |

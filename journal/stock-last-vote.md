@@ -8,7 +8,7 @@ which takes one round through crashes, cuts, stalled disks and the loss of one l
 
 | Stall | Cause | Fix |
 |---|---|---|
-| Only the witness has the vote (seeds 2011, 6239) | A peer proof copied the mark without the vote | The joiner adopts the vote |
+| Only the witness has the vote (seed 2011), or no replica does (6239) | A peer proof copied the mark without the vote | The joiner adopts the vote |
 | A slot is split, and the witness or all replicas restart | No rule chose between the two votes | Ballots |
 | A migration interrupts a vote (6199, 8171, 10375) | Only an issued vote moved with the mark | The same choice, over the retired logs |
 | Every node has lost the block of the recorded vote (3019, 8215) | A node takes no vote that it has not asked for | The replica sends it as a peer |
@@ -61,6 +61,8 @@ restarted node asks for its vote before it replays it from its consensus log, an
 so the resume skipped the only copy of that vote: `RestoreBehindNodeWithLastVote` signed twice. A resume now refuses the
 held requests, reads every node twice, and only then signs. Journal entry [stock-lease](stock-lease.md) had rejected that,
 because it cost a restart; delivery removed the cost. Without an intact majority it also needs every replica and node.
+Two things broke with that. A freed node replayed its key file's votes and committed the stated height, which failed
+`extension-halt.sh`; the command now follows it. And the status asked for a restart of every node before the delivery.
 
 What is left cannot be removed. Take three runs in which the chain needs the key's prevote at (H, 0). In one the key has
 released a prevote for the block, in one for nil, and in one nothing. Then its logs are restored, and the node dies before it

@@ -190,8 +190,10 @@ func (d *deployment) launchChain(power int) {
 	d.waitForReplicas("main")
 }
 
-func (d *deployment) configureChain(power int) {
-	d.publicKey = d.generateKey("main")
+func (d *deployment) configureChain(power int) { d.configureChainWithKey(d.generateKey("main"), power) }
+
+func (d *deployment) configureChainWithKey(publicKey chain.PublicKey, power int) {
+	d.publicKey = publicKey
 	for _, name := range append([]string{"outsider"}, operatorNodes...) {
 		d.processes[name] = &process{home: "nodes/" + name, host: d.allocateHost()}
 	}

@@ -74,3 +74,14 @@ func TestTrustRootSurvivesRestoreAndFollowsHeaderPin(t *testing.T) {
 	d.start("main/a", "main/b", "main/w", "primary")
 	d.waitForStatus("genesis hash")
 }
+
+func TestImportedKeyStartsChainThatNeedsIt(t *testing.T) {
+	d := newDeployment(t)
+	d.startCluster("main", replicaNames...)
+	d.Run(`echo AQEBAQEBAQEBAQEBAQEBAQEBAQEBAQEBAQEBAQEBAQE= > consensus.key
+		haltsafe key import validator --home $ADMIN --format tmkms --key-file consensus.key --no-history \
+			--chain-id ` + chainID)
+	d.configureChainWithKey(d.getStatus("main").Keys[0].PublicKey, blockingPower)
+	d.start("outsider", "primary")
+	d.waitForPrecommit()
+}
