@@ -12,19 +12,19 @@ import (
 var _ fastpath.ResultInterpreter = (*Application)(nil)
 
 // RecheckTransactions implements fastpath.BatchChecker.
-func (application *Application) RecheckTransactions(transactions [][]byte) []fastpath.Admission {
+func (a *Application) RecheckTransactions(transactions [][]byte) []fastpath.Admission {
 	admissions := make([]fastpath.Admission, len(transactions))
-	application.mutex.RLock()
-	defer application.mutex.RUnlock()
+	a.mutex.RLock()
+	defer a.mutex.RUnlock()
 	for index, encoded := range transactions {
-		admissions[index] = application.state.admitTransaction(encoded)
+		admissions[index] = a.state.admitTransaction(encoded)
 		admissions[index].Log = transaction.DescribeCode(admissions[index].Code)
 	}
 	return admissions
 }
 
 // ClassifyCode implements fastpath.ResultInterpreter.
-func (application *Application) ClassifyCode(code uint32) fastpath.CodeClass {
+func (a *Application) ClassifyCode(code uint32) fastpath.CodeClass {
 	return transaction.ClassifyCode(code)
 }
 
@@ -45,7 +45,7 @@ var eventAttributes = map[string][]string{
 }
 
 // CheckEventCondition implements fastpath.ResultInterpreter.
-func (application *Application) CheckEventCondition(key string, equals *string) error {
+func (a *Application) CheckEventCondition(key string, equals *string) error {
 	eventType, attribute, _ := strings.Cut(key, ".")
 	if !slices.Contains(eventAttributes[eventType], attribute) {
 		return fmt.Errorf("no event has the attribute %q", key)

@@ -22,17 +22,17 @@ func takeFraction(amount, numerator, denominator uint64) uint64 {
 type rewardIndex struct{ Integer, Fraction uint64 }
 
 // addReward adds reward/stake, rounded down.
-func (index *rewardIndex) addReward(reward, stake uint64) {
+func (i *rewardIndex) addReward(reward, stake uint64) {
 	fraction, _ := bits.Div64(reward%stake, 0, stake)
 	var carry uint64
-	index.Fraction, carry = bits.Add64(index.Fraction, fraction, 0)
-	index.Integer += reward/stake + carry
+	i.Fraction, carry = bits.Add64(i.Fraction, fraction, 0)
+	i.Integer += reward/stake + carry
 }
 
 // computeReward returns what stake earned since the index was start. It is at
 // most the sum of the rewards added since, which are all still unclaimed.
-func (index *rewardIndex) computeReward(start rewardIndex, stake uint64) uint64 {
-	fraction, borrow := bits.Sub64(index.Fraction, start.Fraction, 0)
+func (i *rewardIndex) computeReward(start rewardIndex, stake uint64) uint64 {
+	fraction, borrow := bits.Sub64(i.Fraction, start.Fraction, 0)
 	fromFraction, _ := bits.Mul64(fraction, stake)
-	return (index.Integer-start.Integer-borrow)*stake + fromFraction
+	return (i.Integer-start.Integer-borrow)*stake + fromFraction
 }

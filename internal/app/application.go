@@ -84,71 +84,75 @@ func Open(options Options) (*Application, error) {
 }
 
 // Close waits for a checkpoint that is being synced.
-func (application *Application) Close() error { return application.checkpoints.discardPending() }
+func (a *Application) Close() error { return a.checkpoints.discardPending() }
 
 // WaitForCheckpoint returns once no checkpoint is being made durable.
-func (application *Application) WaitForCheckpoint() error {
-	return application.checkpoints.waitForWrite()
+func (a *Application) WaitForCheckpoint() error {
+	return a.checkpoints.waitForWrite()
 }
 
-func (application *Application) replaceState(replacement *state) (appHash []byte) {
-	application.mutex.Lock()
-	defer application.mutex.Unlock()
-	application.state, application.appHash = replacement, replacement.computeHash()
-	return application.appHash
+func (a *Application) replaceState(replacement *state) (appHash []byte) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.state, a.appHash = replacement, replacement.computeHash()
+	return a.appHash
 }
 
-func (application *Application) getDomain() transaction.Domain {
-	application.mutex.RLock()
-	defer application.mutex.RUnlock()
-	return application.state.Domain
+func (a *Application) getDomain() transaction.Domain {
+	a.mutex.RLock()
+	defer a.mutex.RUnlock()
+	return a.state.Domain
 }
 
 // Info reports the height and hash of the state.
-func (application *Application) Info(context.Context, *abcitypes.RequestInfo) (*abcitypes.ResponseInfo, error) {
-	application.mutex.RLock()
-	defer application.mutex.RUnlock()
-	return &abcitypes.ResponseInfo{Data: Name, LastBlockHeight: application.state.Height, LastBlockAppHash: application.appHash}, nil
+func (a *Application) Info(context.Context, *abcitypes.RequestInfo) (*abcitypes.ResponseInfo, error) {
+	a.mutex.RLock()
+	defer a.mutex.RUnlock()
+	return &abcitypes.ResponseInfo{Data: Name, LastBlockHeight: a.state.Height, LastBlockAppHash: a.appHash}, nil
 }
 
 // SetRulesVersion implements fastpath.RulesFollower.
-func (application *Application) SetRulesVersion(rules chain.RulesVersion) { application.rules = rules }
+func (a *Application) SetRulesVersion(rules chain.RulesVersion) { a.rules = rules }
 
 // InitChain builds the state from the genesis validators and a GenesisState.
 // It writes a checkpoint, which loads much faster than the genesis file.
-func (application *Application) InitChain(_ context.Context, request *abcitypes.RequestInitChain) (*abcitypes.ResponseInitChain, error) {
-	created, err := newGenesisState(request, application.rules)
+func (a *Application) InitChain(
+	_ context.Context, request *abcitypes.RequestInitChain,
+) (*abcitypes.ResponseInitChain, error) {
+	created, err := newGenesisState(request, a.rules)
 	if err != nil {
 		return nil, fmt.Errorf("genesis app_state: %w", err)
 	}
-	if err := application.checkpoints.replaceCheckpoints(created); err != nil {
+	if err := a.checkpoints.replaceCheckpoints(created); err != nil {
 		return nil, fmt.Errorf("store the genesis state: %w", err)
 	}
-	return &abcitypes.ResponseInitChain{AppHash: application.replaceState(created)}, nil
+	return &abcitypes.ResponseInitChain{AppHash: a.replaceState(created)}, nil
 }
 
 // CheckTx is CheckTransactions for one transaction.
-func (application *Application) CheckTx(_ context.Context, request *abcitypes.RequestCheckTx) (*abcitypes.ResponseCheckTx, error) {
-	admission := application.CheckTransactions([][]byte{request.Tx})[0]
+func (a *Application) CheckTx(
+	_ context.Context, request *abcitypes.RequestCheckTx,
+) (*abcitypes.ResponseCheckTx, error) {
+	admission := a.CheckTransactions([][]byte{request.Tx})[0]
 	return &abcitypes.ResponseCheckTx{Code: admission.Code, Log: admission.Log}, nil
 }
 
 // CheckTransactions implements fastpath.BatchChecker. It verifies signatures
 // last, so stale and unfunded transactions cost no curve operation.
-func (application *Application) CheckTransactions(transactions [][]byte) []fastpath.Admission {
+func (a *Application) CheckTransactions(transactions [][]byte) []fastpath.Admission {
 	admissions := make([]fastpath.Admission, len(transactions))
 	unverified := make([][]byte, 0, len(transactions))
-	application.mutex.RLock()
-	domain := application.state.Domain
+	a.mutex.RLock()
+	domain := a.state.Domain
 	for index, encoded := range transactions {
 		if _, admissions[index].Code = checkEncoding(&domain, encoded); admissions[index].Code == transaction.CodeOK {
-			admissions[index] = application.state.admitTransaction(encoded)
+			admissions[index] = a.state.admitTransaction(encoded)
 		}
 		if admissions[index].Code == transaction.CodeOK {
 			unverified = append(unverified, encoded)
 		}
 	}
-	application.mutex.RUnlock()
+	a.mutex.RUnlock()
 
 	codes := computeStaticCodes(domain, unverified, unlimitedBadSignatures)
 	for index := range admissions {
@@ -161,62 +165,69 @@ func (application *Application) CheckTransactions(transactions [][]byte) []fastp
 }
 
 // GetNextNonces implements fastpath.BatchChecker.
-func (application *Application) GetNextNonces(senders []fastpath.Sender) []uint64 {
+func (a *Application) GetNextNonces(senders []fastpath.Sender) []uint64 {
 	nonces := make([]uint64, len(senders))
-	application.mutex.RLock()
-	defer application.mutex.RUnlock()
+	a.mutex.RLock()
+	defer a.mutex.RUnlock()
 	for index, sender := range senders {
-		nonces[index] = application.state.getAccount(sender).nonce()
+		nonces[index] = a.state.getAccount(sender).nonce()
 	}
 	return nonces
 }
 
 // PreverifyBlock implements fastpath.Preverifier.
-func (application *Application) PreverifyBlock(blockHash []byte, transactions [][]byte) {
-	application.preverifier.startBlock(application.getDomain(), blockHash, transactions)
+func (a *Application) PreverifyBlock(blockHash []byte, transactions [][]byte) {
+	a.preverifier.startBlock(a.getDomain(), blockHash, transactions)
 }
 
 // FinalizeBlock executes a block. Its TxResults are shared and must not be modified.
-func (application *Application) FinalizeBlock(_ context.Context, request *abcitypes.RequestFinalizeBlock) (*abcitypes.ResponseFinalizeBlock, error) {
-	if application.rules == chain.RulesV1 {
-		return application.executeBlock(request, computeStaticCodes(application.getDomain(), request.Txs, unlimitedBadSignatures))
+func (a *Application) FinalizeBlock(
+	_ context.Context, request *abcitypes.RequestFinalizeBlock,
+) (*abcitypes.ResponseFinalizeBlock, error) {
+	if a.rules == chain.RulesV1 {
+		return a.executeBlock(request, computeStaticCodes(a.getDomain(), request.Txs, unlimitedBadSignatures))
 	}
-	return application.executeBlock(request, application.preverifier.takeCodes(application.getDomain(), request.Hash, request.Txs))
+	return a.executeBlock(request, a.preverifier.takeCodes(a.getDomain(), request.Hash, request.Txs))
 }
 
 // FinalizeCertifiedBlock implements fastpath.CertifiedExecutor.
-func (application *Application) FinalizeCertifiedBlock(_ context.Context, request *abcitypes.RequestFinalizeBlock, codes []uint32) (*abcitypes.ResponseFinalizeBlock, error) {
-	return application.executeBlock(request, recoverStaticCodes(codes))
+func (a *Application) FinalizeCertifiedBlock(
+	_ context.Context, request *abcitypes.RequestFinalizeBlock, codes []uint32,
+) (*abcitypes.ResponseFinalizeBlock, error) {
+	return a.executeBlock(request, recoverStaticCodes(codes))
 }
 
-func (application *Application) executeBlock(request *abcitypes.RequestFinalizeBlock, staticCodes []uint32) (*abcitypes.ResponseFinalizeBlock, error) {
-	application.mutex.Lock()
-	defer application.mutex.Unlock()
-	switch height := application.state.Height; {
-	case application.appHash == nil:
+func (a *Application) executeBlock(
+	request *abcitypes.RequestFinalizeBlock, staticCodes []uint32,
+) (*abcitypes.ResponseFinalizeBlock, error) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	switch height := a.state.Height; {
+	case a.appHash == nil:
 		return nil, errors.New("FinalizeBlock called before InitChain")
 	case request.Height <= 0 || height > 0 && request.Height != height+1:
 		return nil, fmt.Errorf("block height is %d, expected %d", request.Height, height+1)
 	case len(staticCodes) != len(request.Txs):
-		return nil, fmt.Errorf("block %d has %d transactions and %d result codes", request.Height, len(request.Txs), len(staticCodes))
+		return nil, fmt.Errorf("block %d has %d transactions and %d result codes", request.Height, len(request.Txs),
+			len(staticCodes))
 	}
-	application.state.activateRules(application.rules)
-	response := application.state.executeBlock(request, staticCodes)
-	application.appHash = response.AppHash
+	a.state.activateRules(a.rules)
+	response := a.state.executeBlock(request, staticCodes)
+	a.appHash = response.AppHash
 	return response, nil
 }
 
 // SetCheckpointBarrier implements fastpath.Checkpointer.
-func (application *Application) SetCheckpointBarrier(barrier func() error) {
-	application.checkpoints.setBarrier(barrier)
+func (a *Application) SetCheckpointBarrier(barrier func() error) {
+	a.checkpoints.setBarrier(barrier)
 }
 
 // Commit starts a checkpoint when one is due, and does no I/O itself. It fails if an earlier
 // checkpoint could not be written.
-func (application *Application) Commit(context.Context, *abcitypes.RequestCommit) (*abcitypes.ResponseCommit, error) {
-	application.mutex.Lock()
-	defer application.mutex.Unlock()
-	retainHeight, err := application.checkpoints.handleCommit(application.state)
+func (a *Application) Commit(context.Context, *abcitypes.RequestCommit) (*abcitypes.ResponseCommit, error) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	retainHeight, err := a.checkpoints.handleCommit(a.state)
 	if err != nil {
 		return nil, fmt.Errorf("write application checkpoint: %w", err)
 	}

@@ -43,9 +43,9 @@ type frozenState struct {
 	records []*table.Frozen
 }
 
-func (state *state) freeze() frozenState {
-	frozen := frozenState{manifest: &manifest{header: state.stateHeader}}
-	for _, stateTable := range state.listTables() {
+func (s *state) freeze() frozenState {
+	frozen := frozenState{manifest: &manifest{header: s.stateHeader}}
+	for _, stateTable := range s.listTables() {
 		frozen.tables = append(frozen.tables, stateTable.Summarize())
 		frozen.records = append(frozen.records, stateTable.Freeze())
 	}

@@ -52,7 +52,7 @@ func (l *eventList) takeEvents() []abcitypes.Event {
 }
 
 // DeriveEvents implements fastpath.EventDeriver.
-func (application *Application) DeriveEvents(encoded []byte, code uint32) []abcitypes.Event {
+func (a *Application) DeriveEvents(encoded []byte, code uint32) []abcitypes.Event {
 	decoded, err := transaction.Decode(encoded)
 	if err != nil || !transaction.IsFeeCharged(code) {
 		return nil

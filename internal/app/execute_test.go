@@ -32,9 +32,12 @@ func TestTransferAppliesOnce(t *testing.T) {
 
 func TestInvalidTransactionMovesNothing(t *testing.T) {
 	signTransfer := func(domain transaction.Domain, sender int, nonce, fee, amount uint64) []byte {
-		return (&transaction.Transaction{Kind: transaction.KindTransfer, Nonce: nonce, Fee: fee, Target: getAddress(4), Amount: amount}).Sign(domain, getKey(sender))
+		return (&transaction.Transaction{
+			Kind: transaction.KindTransfer, Nonce: nonce, Fee: fee, Target: getAddress(4), Amount: amount,
+		}).Sign(domain, getKey(sender))
 	}
-	badSignature, retagged := signTransfer(testDomain, 3, 0, 1, 5), signTransfer(transaction.NewDomain("other"), 3, 0, 1, 5)
+	badSignature := signTransfer(testDomain, 3, 0, 1, 5)
+	retagged := signTransfer(transaction.NewDomain("other"), 3, 0, 1, 5)
 	badSignature[len(badSignature)-32] ^= 1
 	copy(retagged[2:], testDomain[:4])
 	for name, test := range map[string]struct {
@@ -64,7 +67,8 @@ func TestInvalidTransactionMovesNothing(t *testing.T) {
 			}
 			require.Equal(t, []uint32{test.expectedCode}, chain.finalizeBlock(test.encoded))
 			require.Equal(t, supply, chain.state.newSupplyView())
-			require.Equal(t, AccountView{getAddress(3), testBalance, test.expectedNonce}, queryView[AccountView](chain, QueryAccount, 3))
+			require.Equal(t, AccountView{getAddress(3), testBalance, test.expectedNonce},
+				queryView[AccountView](chain, QueryAccount, 3))
 		})
 	}
 }
@@ -77,7 +81,9 @@ func TestFutureNonceIsAdmittedButNotExecuted(t *testing.T) {
 	admissions := chain.CheckTransactions([][]byte{nil, transfer})
 	require.Equal(t, transaction.CodeMalformed, admissions[0].Code)
 	require.Zero(t, admissions[1].Code)
-	require.Equal(t, []uint64{2, 0, 8, testBalance}, []uint64{admissions[1].Nonce, admissions[1].NextNonce, admissions[1].Cost, admissions[1].Balance})
+	require.Equal(t, []uint64{2, 0, 8, testBalance}, []uint64{
+		admissions[1].Nonce, admissions[1].NextNonce, admissions[1].Cost, admissions[1].Balance,
+	})
 	require.Equal(t, []uint32{transaction.CodeNonceGap}, chain.finalizeBlock(transfer))
 }
 
@@ -91,7 +97,8 @@ func TestFastPathsGiveTheSameState(t *testing.T) {
 	}
 	transactions[maxBatchSize+10][len(transactions[0])-32] ^= 1
 	codes := plain.finalizeBlock(transactions...)
-	require.Equal(t, []uint32{transaction.CodeOK, transaction.CodeBadSignature, transaction.CodeNonceGap}, codes[maxBatchSize+9:][:3])
+	require.Equal(t, []uint32{transaction.CodeOK, transaction.CodeBadSignature, transaction.CodeNonceGap},
+		codes[maxBatchSize+9:][:3])
 
 	preverified := startChain(t, vfs.NewMem(), newTestGenesis())
 	preverified.PreverifyBlock(plain.last.Hash, make([][]byte, len(transactions)))
@@ -109,10 +116,12 @@ func TestFastPathsGiveTheSameState(t *testing.T) {
 
 func TestRejectInvalidGenesis(t *testing.T) {
 	for expected, edit := range map[string]func(*GenesisState){
-		"occurs twice":            func(genesis *GenesisState) { genesis.Accounts[1] = genesis.Accounts[0] },
-		"total supply exceeds":    func(genesis *GenesisState) { genesis.Accounts[1].Balance = MaxSupply },
-		"stake_per_power is 0":    func(genesis *GenesisState) { genesis.Params.StakePerPower = 0 },
-		"maximum voting power":    func(genesis *GenesisState) { genesis.Params.StakePerPower, genesis.RewardReserve = 1, MaxSupply/2 },
+		"occurs twice":         func(genesis *GenesisState) { genesis.Accounts[1] = genesis.Accounts[0] },
+		"total supply exceeds": func(genesis *GenesisState) { genesis.Accounts[1].Balance = MaxSupply },
+		"stake_per_power is 0": func(genesis *GenesisState) { genesis.Params.StakePerPower = 0 },
+		"maximum voting power": func(genesis *GenesisState) {
+			genesis.Params.StakePerPower, genesis.RewardReserve = 1, MaxSupply/2
+		},
 		"maximum evidence age":    func(genesis *GenesisState) { genesis.Params.UnbondingBlocks = 4 },
 		"not in the genesis":      func(genesis *GenesisState) { genesis.Validators[0].ConsensusAddress = Address{1} },
 		"commission_basis_points": func(genesis *GenesisState) { genesis.Validators[0].CommissionBasisPoints = 10_001 },
@@ -132,7 +141,9 @@ func FuzzGenesisState(f *testing.F) {
 	request := newInitChainRequest(f, newTestGenesis())
 	f.Add(request.AppStateBytes)
 	f.Fuzz(func(t *testing.T, encoded []byte) {
-		if created, err := newGenesisState(&abcitypes.RequestInitChain{Validators: request.Validators, AppStateBytes: encoded}, chain.NewestRules); err == nil {
+		if created, err := newGenesisState(&abcitypes.RequestInitChain{
+			Validators: request.Validators, AppStateBytes: encoded,
+		}, chain.NewestRules); err == nil {
 			requireInvariants(t, created)
 		}
 	})
@@ -140,7 +151,9 @@ func FuzzGenesisState(f *testing.F) {
 
 func FuzzQuery(f *testing.F) {
 	chain := startChain(f, vfs.NewMem(), newTestGenesis())
-	for _, path := range []string{QueryAccount, QueryAccounts, QueryValidator, QueryValidators, QueryDelegations, QuerySupply, QueryParams} {
+	for _, path := range []string{
+		QueryAccount, QueryAccounts, QueryValidator, QueryValidators, QueryDelegations, QuerySupply, QueryParams,
+	} {
 		f.Add(path, []byte(getAddress(0).String()))
 	}
 	f.Fuzz(func(t *testing.T, path string, data []byte) {
@@ -171,14 +184,19 @@ func BenchmarkBlock(b *testing.B) {
 				senderAddress, recipientAddress := getAddress(sender), getAddress(recipient)
 				copy(addresses[20*positions[sender%accountCount]:], senderAddress[:])
 				copy(addresses[20*positions[recipient%accountCount]:], recipientAddress[:])
-				unsigned := transaction.Transaction{Kind: transaction.KindTransfer, Nonce: nonces[sender], Fee: 1, Target: recipientAddress, Amount: 1, Memo: make([]byte, 200-transaction.TransferSize)}
+				unsigned := transaction.Transaction{
+					Kind: transaction.KindTransfer, Nonce: nonces[sender], Fee: 1, Target: recipientAddress, Amount: 1,
+					Memo: make([]byte, 200-transaction.TransferSize),
+				}
 				blocks[index] = append(blocks[index], unsigned.Sign(testDomain, getKey(sender)))
 				nonces[sender]++
 			}
 		}
 		genesis.AccountGroups = []AccountGroup{{testBalance, addresses}}
 		for _, isCertified := range []bool{false, true} {
-			b.Run(fmt.Sprintf("accounts=%d/certified=%t", accountCount, isCertified), func(b *testing.B) { benchmarkBlocks(b, genesis, blocks, isCertified) })
+			b.Run(fmt.Sprintf("accounts=%d/certified=%t", accountCount, isCertified), func(b *testing.B) {
+				benchmarkBlocks(b, genesis, blocks, isCertified)
+			})
 		}
 		b.Run(fmt.Sprintf("accounts=%d/restore", accountCount), func(b *testing.B) {
 			chain := startChain(b, vfs.NewMem(), genesis)

@@ -21,14 +21,14 @@ type ExportOptions struct {
 
 // ExportGenesis sets the validators and app_state of genesis to the current state, with all rewards
 // paid out. Afterwards the application can only be closed; its files are unchanged.
-func (application *Application) ExportGenesis(genesis *chain.Genesis, options ExportOptions) error {
-	application.mutex.Lock()
-	defer application.mutex.Unlock()
-	if application.appHash == nil || !bytes.Equal(application.appHash, options.AppHash) {
-		return fmt.Errorf("application has hash %X, expected %X: let the node sync first", application.appHash, options.AppHash)
+func (a *Application) ExportGenesis(genesis *chain.Genesis, options ExportOptions) error {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if a.appHash == nil || !bytes.Equal(a.appHash, options.AppHash) {
+		return fmt.Errorf("application has hash %X, expected %X: let the node sync first", a.appHash, options.AppHash)
 	}
-	state := application.state
-	application.appHash = nil
+	state := a.state
+	a.appHash = nil
 	if err := state.applyExportOptions(options); err != nil {
 		return err
 	}
@@ -57,29 +57,29 @@ func (application *Application) ExportGenesis(genesis *chain.Genesis, options Ex
 	return err
 }
 
-func (state *state) applyExportOptions(options ExportOptions) error {
-	for index, code := range computeStaticCodes(state.Domain, options.Entries, unlimitedBadSignatures) {
+func (s *state) applyExportOptions(options ExportOptions) error {
+	for index, code := range computeStaticCodes(s.Domain, options.Entries, unlimitedBadSignatures) {
 		if code == transaction.CodeOK {
-			code = state.executeTransaction(options.Entries[index])
+			code = s.executeTransaction(options.Entries[index])
 		}
 		if code != transaction.CodeOK {
 			return fmt.Errorf("entry %d of %d: %s", index+1, len(options.Entries), transaction.DescribeCode(code))
 		}
 	}
 	for _, keyAddress := range options.Jailed {
-		address, record, found := state.getValidator(keyAddress[:])
+		address, record, found := s.getValidator(keyAddress[:])
 		if !found {
 			return fmt.Errorf("no validator has consensus address %v", keyAddress)
 		}
 		record.Jailed = true
-		state.validators.Put(address, record)
+		s.validators.Put(address, record)
 	}
 	return nil
 }
 
 // exportValidators returns each validator's address on the new chain, which is that of its current key.
-func (state *state) exportValidators(genesis *chain.Genesis, exported *GenesisState) map[Address]Address {
-	for _, entry := range state.rankCandidates() {
+func (s *state) exportValidators(genesis *chain.Genesis, exported *GenesisState) map[Address]Address {
+	for _, entry := range s.rankCandidates() {
 		if entry.power > 0 {
 			genesis.Validators = append(genesis.Validators, chain.GenesisValidator{
 				Name: entry.record.Name.String(), PublicKey: entry.record.ConsensusKey, Power: entry.power,
@@ -87,13 +87,13 @@ func (state *state) exportValidators(genesis *chain.Genesis, exported *GenesisSt
 		}
 	}
 	delegations, addresses := map[Address][]GenesisDelegation{}, map[Address]Address{}
-	for key, record := range state.delegations.Select(nil) {
-		target, _ := state.validators.Get(key.Validator)
-		state.payReward("reward", key, target.RewardIndex.computeReward(record.RewardIndex, record.Stake))
+	for key, record := range s.delegations.Select(nil) {
+		target, _ := s.validators.Get(key.Validator)
+		s.payReward("reward", key, target.RewardIndex.computeReward(record.RewardIndex, record.Stake))
 		delegations[key.Validator] = append(delegations[key.Validator], GenesisDelegation{key.Delegator, record.Stake})
 	}
-	for address, record := range state.validators.Select(nil) {
-		state.payCommission(address, &record)
+	for address, record := range s.validators.Select(nil) {
+		s.payCommission(address, &record)
 		addresses[address] = transaction.DeriveAddress(record.ConsensusKey)
 		exported.Validators = append(exported.Validators, GenesisValidator{
 			ConsensusAddress: addresses[address], Owner: record.Owner, Name: record.Name.String(),

@@ -43,16 +43,21 @@ func TestExportKeepsEveryHolding(t *testing.T) {
 	remainingBlocks := network.state.newDelegationsView(getAddress(4)).Unbondings[0].CompletionHeight - network.height
 
 	var genesis chain.Genesis
-	require.NoError(t, network.ExportGenesis(&genesis, ExportOptions{AppHash: network.appHash, Jailed: []Address{getAddress(1)}}))
+	require.NoError(t, network.ExportGenesis(&genesis, ExportOptions{
+		AppHash: network.appHash, Jailed: []Address{getAddress(1)},
+	}))
 	require.Equal(t, []chain.GenesisValidator{{PublicKey: getPublicKey(20), Power: 16}}, genesis.Validators)
 	relaunched, err := newGenesisState(&abcitypes.RequestInitChain{
-		AppStateBytes: genesis.AppState, Validators: []abcitypes.ValidatorUpdate{abcitypes.Ed25519ValidatorUpdate(getKey(20)[32:], 16)},
+		AppStateBytes: genesis.AppState, Validators: []abcitypes.ValidatorUpdate{
+			abcitypes.Ed25519ValidatorUpdate(getKey(20)[32:], 16),
+		},
 	}, chain.NewestRules)
 	require.NoError(t, err)
 	requireInvariants(t, relaunched)
 	require.Equal(t, expectedHoldings, sumHoldings(relaunched))
 	require.Equal(t, expectedSupply, relaunched.TotalSupply)
-	require.Equal(t, []UnbondingView{{getAddress(20), 111, remainingBlocks}}, relaunched.newDelegationsView(getAddress(4)).Unbondings)
+	require.Equal(t, []UnbondingView{{getAddress(20), 111, remainingBlocks}},
+		relaunched.newDelegationsView(getAddress(4)).Unbondings)
 	offender, _ := relaunched.validators.Get(getAddress(2))
 	require.True(t, offender.Tombstoned)
 }

@@ -92,7 +92,9 @@ func newGenesisState(request *abcitypes.RequestInitChain, rules chain.RulesVersi
 		return nil, err
 	}
 	if maxAge := request.ConsensusParams.GetEvidence().GetMaxAgeNumBlocks(); genesis.Params.UnbondingBlocks < maxAge {
-		return nil, fmt.Errorf("unbonding_blocks is %d, below the maximum evidence age of %d blocks: an offender could withdraw before it is slashed",
+		return nil, fmt.Errorf(
+			"unbonding_blocks is %d, below the maximum evidence age of %d blocks: an offender could withdraw before it is "+
+				"slashed",
 			genesis.Params.UnbondingBlocks, maxAge)
 	}
 	created := newState(stateHeader{headerV1: headerV1{
@@ -101,26 +103,28 @@ func newGenesisState(request *abcitypes.RequestInitChain, rules chain.RulesVersi
 	}})
 	if err := errors.Join(
 		created.addSupply(genesis.RewardReserve, 1), created.addGenesisAccounts(&genesis),
-		created.addGenesisValidators(request.Validators, genesis.Validators), created.addGenesisUnbondings(genesis.Unbondings),
+		created.addGenesisValidators(request.Validators, genesis.Validators),
+		created.addGenesisUnbondings(genesis.Unbondings),
 	); err != nil {
 		return nil, err
 	}
 	if maxPower := created.TotalSupply / genesis.Params.StakePerPower; maxPower > uint64(cmttypes.MaxTotalVotingPower) {
-		return nil, fmt.Errorf("total supply / stake_per_power is %d, above the maximum voting power %d", maxPower, cmttypes.MaxTotalVotingPower)
+		return nil, fmt.Errorf("total supply / stake_per_power is %d, above the maximum voting power %d", maxPower,
+			cmttypes.MaxTotalVotingPower)
 	}
 	return created, nil
 }
 
 // addSupply adds amount*count to the total supply.
-func (state *state) addSupply(amount, count uint64) error {
-	if count > 0 && amount > (MaxSupply-state.TotalSupply)/count {
+func (s *state) addSupply(amount, count uint64) error {
+	if count > 0 && amount > (MaxSupply-s.TotalSupply)/count {
 		return fmt.Errorf("total supply exceeds %d after adding %d x %d", uint64(MaxSupply), count, amount)
 	}
-	state.TotalSupply += amount * count
+	s.TotalSupply += amount * count
 	return nil
 }
 
-func (state *state) addGenesisAccounts(genesis *GenesisState) error {
+func (s *state) addGenesisAccounts(genesis *GenesisState) error {
 	groups := genesis.AccountGroups
 	for _, account := range genesis.Accounts {
 		groups = append(groups, AccountGroup{Balance: account.Balance, Addresses: account.Address[:]})
@@ -128,13 +132,14 @@ func (state *state) addGenesisAccounts(genesis *GenesisState) error {
 	var records []byte
 	for groupIndex, group := range groups {
 		if len(group.Addresses)%transaction.AddressSize != 0 {
-			return fmt.Errorf("account_groups[%d].addresses has %d bytes, expected a multiple of %d", groupIndex, len(group.Addresses), transaction.AddressSize)
+			return fmt.Errorf("account_groups[%d].addresses has %d bytes, expected a multiple of %d", groupIndex,
+				len(group.Addresses), transaction.AddressSize)
 		}
 		count := len(group.Addresses) / transaction.AddressSize
-		if err := state.addSupply(group.Balance, uint64(count)); err != nil {
+		if err := s.addSupply(group.Balance, uint64(count)); err != nil {
 			return err
 		}
-		state.sums.balances += group.Balance * uint64(count)
+		s.sums.balances += group.Balance * uint64(count)
 		value := make(accountValue, accountValueSize)
 		value.setBalance(group.Balance)
 		records = slices.Grow(records, count*(transaction.AddressSize+accountValueSize))
@@ -142,12 +147,12 @@ func (state *state) addGenesisAccounts(genesis *GenesisState) error {
 			records = append(append(records, address...), value...)
 		}
 	}
-	if err := state.accounts.Load(records); err != nil {
+	if err := s.accounts.Load(records); err != nil {
 		return fmt.Errorf("accounts: %w", err)
 	}
 	for _, account := range genesis.Accounts {
-		position, _ := state.accounts.Find(account.Address[:])
-		accountValue(state.accounts.Modify(position)).setNonce(account.Nonce)
+		position, _ := s.accounts.Find(account.Address[:])
+		accountValue(s.accounts.Modify(position)).setNonce(account.Nonce)
 	}
 	return nil
 }

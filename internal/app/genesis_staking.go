@@ -9,9 +9,9 @@ import (
 	"github.com/haltsafe/haltsafe/internal/app/transaction"
 )
 
-func (state *state) addGenesisValidators(engineSet []abcitypes.ValidatorUpdate, entries []GenesisValidator) error {
-	if int64(len(engineSet)) > state.Params.MaxValidators {
-		return fmt.Errorf("genesis has %d validators, above max_validators %d", len(engineSet), state.Params.MaxValidators)
+func (s *state) addGenesisValidators(engineSet []abcitypes.ValidatorUpdate, entries []GenesisValidator) error {
+	if int64(len(engineSet)) > s.Params.MaxValidators {
+		return fmt.Errorf("genesis has %d validators, above max_validators %d", len(engineSet), s.Params.MaxValidators)
 	}
 	descriptions := make(map[Address]GenesisValidator, len(entries))
 	for _, entry := range entries {
@@ -26,7 +26,7 @@ func (state *state) addGenesisValidators(engineSet []abcitypes.ValidatorUpdate, 
 			return fmt.Errorf("genesis validator %X with power %d needs an ed25519 key and positive power", key, member.Power)
 		}
 		address := transaction.DeriveAddress([32]byte(key))
-		if err := state.addGenesisValidator([32]byte(key), member.Power, descriptions[address]); err != nil {
+		if err := s.addGenesisValidator([32]byte(key), member.Power, descriptions[address]); err != nil {
 			return fmt.Errorf("validator %v: %w", address, err)
 		}
 		delete(descriptions, address)
@@ -39,19 +39,19 @@ func (state *state) addGenesisValidators(engineSet []abcitypes.ValidatorUpdate, 
 			return fmt.Errorf("validators lists consensus_address %v, which is not in the genesis validator set "+
 				"and has no matching public_key", entry.ConsensusAddress)
 		}
-		if err := state.addGenesisValidator(*entry.PublicKey, 0, entry); err != nil {
+		if err := s.addGenesisValidator(*entry.PublicKey, 0, entry); err != nil {
 			return fmt.Errorf("validator %v: %w", entry.ConsensusAddress, err)
 		}
 	}
-	state.isPowerStale = false
+	s.isPowerStale = false
 	return nil
 }
 
-func (state *state) addGenesisValidator(key [32]byte, power int64, description GenesisValidator) error {
+func (s *state) addGenesisValidator(key [32]byte, power int64, description GenesisValidator) error {
 	name, nameErr := transaction.ParseName(description.Name)
 	if err := errors.Join(nameErr,
 		checkRange("commission_basis_points", uint64(description.CommissionBasisPoints), 0, transaction.BasisPointsPerUnit),
-		checkRange("power", uint64(power), 0, MaxSupply/state.Params.StakePerPower),
+		checkRange("power", uint64(power), 0, MaxSupply/s.Params.StakePerPower),
 	); err != nil {
 		return err
 	}
@@ -61,30 +61,31 @@ func (state *state) addGenesisValidator(key [32]byte, power int64, description G
 		Jailed: description.Jailed || description.Tombstoned, Tombstoned: description.Tombstoned,
 	}}
 	if description.Delegations == nil {
-		description.Delegations = []GenesisDelegation{{description.Owner, state.Params.StakePerPower * uint64(power)}}
+		description.Delegations = []GenesisDelegation{{description.Owner, s.Params.StakePerPower * uint64(power)}}
 	}
 	for _, entry := range description.Delegations {
-		if err := state.addSupply(entry.Stake, 1); err != nil {
+		if err := s.addSupply(entry.Stake, 1); err != nil {
 			return err
 		}
-		state.changeDelegation(delegationKey{entry.Delegator, address}, &record, entry.Stake, 0)
+		s.changeDelegation(delegationKey{entry.Delegator, address}, &record, entry.Stake, 0)
 	}
-	if power > 0 && (record.Jailed || record.Stake/state.Params.StakePerPower != uint64(power)) {
+	if power > 0 && (record.Jailed || record.Stake/s.Params.StakePerPower != uint64(power)) {
 		return fmt.Errorf("power is %d, but stake is %d and jailed is %v", power, record.Stake, record.Jailed)
 	}
-	state.validators.Put(address, record)
+	s.validators.Put(address, record)
 	return nil
 }
 
-func (state *state) addGenesisUnbondings(entries []GenesisUnbonding) error {
-	maxElapsedBlocks := state.Params.UnbondingBlocks
+func (s *state) addGenesisUnbondings(entries []GenesisUnbonding) error {
+	maxElapsedBlocks := s.Params.UnbondingBlocks
 	for index, entry := range entries {
-		err := errors.Join(checkRange("elapsed_blocks", entry.ElapsedBlocks, 0, maxElapsedBlocks), state.addSupply(entry.Amount, 1))
+		err := errors.Join(checkRange("elapsed_blocks", entry.ElapsedBlocks, 0, maxElapsedBlocks),
+			s.addSupply(entry.Amount, 1))
 		if err != nil {
 			return fmt.Errorf("unbondings[%d]: %w", index, err)
 		}
 		maxElapsedBlocks = entry.ElapsedBlocks
-		state.enqueueUnbonding(unbonding{delegationKey{entry.Delegator, entry.Validator}, entry.Amount, -entry.ElapsedBlocks})
+		s.enqueueUnbonding(unbonding{delegationKey{entry.Delegator, entry.Validator}, entry.Amount, -entry.ElapsedBlocks})
 	}
 	return nil
 }

@@ -47,7 +47,9 @@ func newTestGenesis() GenesisState {
 		genesis.Accounts = append(genesis.Accounts, GenesisAccount{Address: getAddress(index), Balance: testBalance})
 	}
 	for index := range testValidatorCount {
-		genesis.Validators = append(genesis.Validators, GenesisValidator{ConsensusAddress: getAddress(index), Owner: getAddress(index), CommissionBasisPoints: 1000})
+		genesis.Validators = append(genesis.Validators, GenesisValidator{
+			ConsensusAddress: getAddress(index), Owner: getAddress(index), CommissionBasisPoints: 1000,
+		})
 	}
 	return genesis
 }
@@ -85,25 +87,33 @@ func startChain(t require.TestingT, fs vfs.FS, genesis GenesisState) *testChain 
 	for _, entry := range genesis.Validators {
 		powers[entry.ConsensusAddress] = 10
 	}
-	chain := &testChain{t: t, Application: openApplication(t, fs), powers: map[int64]map[Address]int64{1: powers, 2: powers}, absent: map[Address]bool{}}
+	chain := &testChain{
+		t: t, Application: openApplication(t, fs), powers: map[int64]map[Address]int64{1: powers, 2: powers},
+		absent: map[Address]bool{},
+	}
 	_, err := chain.InitChain(context.Background(), newInitChainRequest(t, genesis))
 	require.NoError(t, err)
 	return chain
 }
 
 // sign uses the sender's next nonce and, unless one is set, a fee of 1.
-func (chain *testChain) sign(sender int, unsigned transaction.Transaction) []byte {
-	unsigned.Nonce += chain.state.getAccount(getAddress(sender)).nonce()
+func (c *testChain) sign(sender int, unsigned transaction.Transaction) []byte {
+	unsigned.Nonce += c.state.getAccount(getAddress(sender)).nonce()
 	unsigned.Fee = max(unsigned.Fee, 1)
 	return unsigned.Sign(testDomain, getKey(sender))
 }
 
-func (chain *testChain) newRequest(transactions [][]byte) *abcitypes.RequestFinalizeBlock {
-	request := &abcitypes.RequestFinalizeBlock{Height: chain.height + 1, Hash: fmt.Append(nil, chain.height+1), Txs: transactions, Misbehavior: chain.evidence}
-	powers := chain.powers[chain.height]
-	for _, address := range slices.SortedFunc(maps.Keys(powers), func(a, b Address) int { return slices.Compare(a[:], b[:]) }) {
-		vote := abcitypes.VoteInfo{Validator: abcitypes.Validator{Address: address[:], Power: powers[address]}, BlockIdFlag: cmtproto.BlockIDFlagCommit}
-		if chain.absent[address] {
+func (c *testChain) newRequest(transactions [][]byte) *abcitypes.RequestFinalizeBlock {
+	request := &abcitypes.RequestFinalizeBlock{
+		Height: c.height + 1, Hash: fmt.Append(nil, c.height+1), Txs: transactions, Misbehavior: c.evidence,
+	}
+	powers := c.powers[c.height]
+	for _, address := range slices.SortedFunc(maps.Keys(powers),
+		func(a, b Address) int { return slices.Compare(a[:], b[:]) }) {
+		vote := abcitypes.VoteInfo{
+			Validator: abcitypes.Validator{Address: address[:], Power: powers[address]}, BlockIdFlag: cmtproto.BlockIDFlagCommit,
+		}
+		if c.absent[address] {
 			vote.BlockIdFlag = cmtproto.BlockIDFlagAbsent
 		}
 		request.DecidedLastCommit.Votes = append(request.DecidedLastCommit.Votes, vote)
@@ -112,38 +122,38 @@ func (chain *testChain) newRequest(transactions [][]byte) *abcitypes.RequestFina
 }
 
 // finalizeBlock returns the result codes.
-func (chain *testChain) finalizeBlock(transactions ...[]byte) (codes []uint32) {
-	chain.last = chain.newRequest(transactions)
-	response, err := chain.FinalizeBlock(context.Background(), chain.last)
-	require.NoError(chain.t, err)
-	chain.height, chain.evidence = chain.height+1, nil
-	powers := maps.Clone(chain.powers[chain.height+1])
+func (c *testChain) finalizeBlock(transactions ...[]byte) (codes []uint32) {
+	c.last = c.newRequest(transactions)
+	response, err := c.FinalizeBlock(context.Background(), c.last)
+	require.NoError(c.t, err)
+	c.height, c.evidence = c.height+1, nil
+	powers := maps.Clone(c.powers[c.height+1])
 	for _, update := range response.ValidatorUpdates {
 		address := transaction.DeriveAddress([32]byte(update.PubKey.GetEd25519()))
-		require.NotEqual(chain.t, powers[address], update.Power, "redundant update, or removal of a non-member")
+		require.NotEqual(c.t, powers[address], update.Power, "redundant update, or removal of a non-member")
 		if powers[address] = update.Power; update.Power == 0 {
 			delete(powers, address)
 		}
 	}
-	require.NotEmpty(chain.t, powers)
-	chain.powers[chain.height+2] = powers
+	require.NotEmpty(c.t, powers)
+	c.powers[c.height+2] = powers
 	for _, result := range response.TxResults {
 		codes = append(codes, result.Code)
 	}
 	return codes
 }
 
-func (chain *testChain) finalizeBlocks(count int) {
+func (c *testChain) finalizeBlocks(count int) {
 	for range count {
-		chain.finalizeBlock()
+		c.finalizeBlock()
 	}
 }
 
 // execute runs a block with one transaction and returns its code.
-func (chain *testChain) execute(sender int, kind transaction.Kind, target int, amount uint64) uint32 {
+func (c *testChain) execute(sender int, kind transaction.Kind, target int, amount uint64) uint32 {
 	operation := newOperation(kind, target, amount)
 	operation.PossessionProof = provePossession(target, sender)
-	return chain.finalizeBlock(chain.sign(sender, operation))[0]
+	return c.finalizeBlock(c.sign(sender, operation))[0]
 }
 
 func provePossession(keyIndex, owner int) *[64]byte {
@@ -151,39 +161,46 @@ func provePossession(keyIndex, owner int) *[64]byte {
 }
 
 func newOperation(kind transaction.Kind, target int, amount uint64) transaction.Transaction {
-	return transaction.Transaction{Kind: kind, Target: getAddress(target), ConsensusKey: getPublicKey(target), PossessionProof: provePossession(target, target), Amount: amount}
+	return transaction.Transaction{
+		Kind: kind, Target: getAddress(target), ConsensusKey: getPublicKey(target),
+		PossessionProof: provePossession(target, target), Amount: amount,
+	}
 }
 
-func (chain *testChain) addEvidence(offender int, height int64) {
+func (c *testChain) addEvidence(offender int, height int64) {
 	address := getAddress(offender)
-	chain.evidence = append(chain.evidence, abcitypes.Misbehavior{Type: abcitypes.MisbehaviorType_DUPLICATE_VOTE, Validator: abcitypes.Validator{Address: address[:]}, Height: height})
+	c.evidence = append(c.evidence, abcitypes.Misbehavior{
+		Type: abcitypes.MisbehaviorType_DUPLICATE_VOTE, Validator: abcitypes.Validator{Address: address[:]}, Height: height,
+	})
 }
 
 func queryView[View any](chain *testChain, path string, index int) (view View) {
-	response, err := chain.Query(context.Background(), &abcitypes.RequestQuery{Path: path, Data: []byte(getAddress(index).String())})
+	response, err := chain.Query(context.Background(), &abcitypes.RequestQuery{
+		Path: path, Data: []byte(getAddress(index).String()),
+	})
 	require.NoError(chain.t, err)
 	require.Zero(chain.t, response.Code, response.Log)
 	require.NoError(chain.t, json.Unmarshal(response.Value, &view))
 	return view
 }
 
-func (chain *testChain) getBalance(index int) uint64 {
-	return queryView[AccountView](chain, QueryAccount, index).Balance
+func (c *testChain) getBalance(index int) uint64 {
+	return queryView[AccountView](c, QueryAccount, index).Balance
 }
 
-func (chain *testChain) getValidator(index int) ValidatorView {
-	return queryView[ValidatorView](chain, QueryValidator, index)
+func (c *testChain) getValidator(index int) ValidatorView {
+	return queryView[ValidatorView](c, QueryValidator, index)
 }
 
 // getNextPower returns a validator's power once the last block's updates are in force.
-func (chain *testChain) getNextPower(index int) int64 {
-	return chain.powers[chain.height+2][getAddress(index)]
+func (c *testChain) getNextPower(index int) int64 {
+	return c.powers[c.height+2][getAddress(index)]
 }
 
 // encode returns the content of the state's checkpoint file.
-func (state *state) encode() []byte {
+func (s *state) encode() []byte {
 	var encoded bytes.Buffer
-	if err := state.freeze().writeCheckpoint(&encoded); err != nil {
+	if err := s.freeze().writeCheckpoint(&encoded); err != nil {
 		panic(err)
 	}
 	return encoded.Bytes()

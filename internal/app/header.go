@@ -71,10 +71,10 @@ func readHeader(reader io.Reader) (stateHeader, error) {
 }
 
 // activateRules migrates the state before the first block under rules.
-func (state *state) activateRules(rules chain.RulesVersion) {
-	if state.Rules < chain.RulesV2 && rules >= chain.RulesV2 {
-		state.initializeWindowIndexes()
-		state.isPowerStale = true
+func (s *state) activateRules(rules chain.RulesVersion) {
+	if s.Rules < chain.RulesV2 && rules >= chain.RulesV2 {
+		s.initializeWindowIndexes()
+		s.isPowerStale = true
 	}
-	state.Rules = rules
+	s.Rules = rules
 }

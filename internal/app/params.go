@@ -49,15 +49,15 @@ func NewDefaultParams() Params {
 }
 
 // Validate names each parameter that is out of range.
-func (params Params) Validate() error {
+func (p Params) Validate() error {
 	return errors.Join(
-		checkRange("stake_per_power", params.StakePerPower, 1, MaxSupply),
-		checkRange("max_validators", params.MaxValidators, 1, maxActiveValidators),
-		checkRange("unbonding_blocks", params.UnbondingBlocks, validatorUpdateDelay, maxPeriodBlocks),
-		checkRange("slash_basis_points", params.SlashBasisPoints, 0, transaction.BasisPointsPerUnit),
-		checkRange("downtime_window_blocks", params.DowntimeWindowBlocks, 1, maxDowntimeWindowBlocks),
-		checkRange("max_missed_blocks", params.MaxMissedBlocks, 0, params.DowntimeWindowBlocks),
-		checkRange("jail_blocks", params.JailBlocks, 0, maxPeriodBlocks),
+		checkRange("stake_per_power", p.StakePerPower, 1, MaxSupply),
+		checkRange("max_validators", p.MaxValidators, 1, maxActiveValidators),
+		checkRange("unbonding_blocks", p.UnbondingBlocks, validatorUpdateDelay, maxPeriodBlocks),
+		checkRange("slash_basis_points", p.SlashBasisPoints, 0, transaction.BasisPointsPerUnit),
+		checkRange("downtime_window_blocks", p.DowntimeWindowBlocks, 1, maxDowntimeWindowBlocks),
+		checkRange("max_missed_blocks", p.MaxMissedBlocks, 0, p.DowntimeWindowBlocks),
+		checkRange("jail_blocks", p.JailBlocks, 0, maxPeriodBlocks),
 	)
 }
 

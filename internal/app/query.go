@@ -29,45 +29,47 @@ const (
 )
 
 // Query reads the latest state. It returns no proofs.
-func (application *Application) Query(_ context.Context, request *abcitypes.RequestQuery) (*abcitypes.ResponseQuery, error) {
-	application.mutex.RLock()
-	defer application.mutex.RUnlock()
-	value, err := application.state.answerQuery(request)
-	response := &abcitypes.ResponseQuery{Height: application.state.Height, Value: value}
+func (a *Application) Query(_ context.Context, request *abcitypes.RequestQuery) (*abcitypes.ResponseQuery, error) {
+	a.mutex.RLock()
+	defer a.mutex.RUnlock()
+	value, err := a.state.answerQuery(request)
+	response := &abcitypes.ResponseQuery{Height: a.state.Height, Value: value}
 	if err != nil {
 		response.Code, response.Log = transaction.CodeInvalidQuery, err.Error()
 	}
 	return response, nil
 }
 
-func (state *state) answerQuery(request *abcitypes.RequestQuery) ([]byte, error) {
-	if request.Height != 0 && request.Height != state.Height {
-		return nil, fmt.Errorf("height is %d, but only the latest height %d can be queried", request.Height, state.Height)
+func (s *state) answerQuery(request *abcitypes.RequestQuery) ([]byte, error) {
+	if request.Height != 0 && request.Height != s.Height {
+		return nil, fmt.Errorf("height is %d, but only the latest height %d can be queried", request.Height, s.Height)
 	}
 	switch request.Path {
 	case QueryAccount, QueryValidator, QueryDelegations:
-		return state.answerAddressQuery(request.Path, request.Data)
+		return s.answerAddressQuery(request.Path, request.Data)
 	case QueryAccounts:
-		return state.encodeAccounts(request.Data)
+		return s.encodeAccounts(request.Data)
 	case QueryValidators:
 		views := []ValidatorView{}
-		for address, record := range state.validators.Select(nil) {
-			views = append(views, state.newValidatorView(address, record))
+		for address, record := range s.validators.Select(nil) {
+			views = append(views, s.newValidatorView(address, record))
 		}
 		return json.Marshal(views)
 	case QuerySupply:
-		return json.Marshal(state.newSupplyView())
+		return json.Marshal(s.newSupplyView())
 	case QueryFees:
-		return json.Marshal(FeesView{MinimumFee: state.Params.MinimumFee, RecordFee: state.getRecordFee()})
+		return json.Marshal(FeesView{MinimumFee: s.Params.MinimumFee, RecordFee: s.getRecordFee()})
 	case QueryParams:
-		return json.Marshal(state.Params)
+		return json.Marshal(s.Params)
 	default:
 		return nil, fmt.Errorf("unknown query path %.80q, expected one of %v", request.Path,
-			[]string{QueryAccount, QueryAccounts, QueryValidator, QueryValidators, QueryDelegations, QuerySupply, QueryParams, QueryFees})
+			[]string{
+				QueryAccount, QueryAccounts, QueryValidator, QueryValidators, QueryDelegations, QuerySupply, QueryParams, QueryFees,
+			})
 	}
 }
 
-func (state *state) answerAddressQuery(path string, data []byte) ([]byte, error) {
+func (s *state) answerAddressQuery(path string, data []byte) ([]byte, error) {
 	var address Address
 	if len(data) == len(address) {
 		address = Address(data)
@@ -76,32 +78,33 @@ func (state *state) answerAddressQuery(path string, data []byte) ([]byte, error)
 	}
 	switch path {
 	case QueryAccount:
-		account := state.getAccount(address)
+		account := s.getAccount(address)
 		return json.Marshal(AccountView{Address: address, Balance: account.balance(), Nonce: account.nonce()})
 	case QueryValidator:
-		address, record, found := state.getValidator(address[:])
+		address, record, found := s.getValidator(address[:])
 		if !found {
 			return nil, fmt.Errorf("no validator has consensus address %v", address)
 		}
-		return json.Marshal(state.newValidatorView(address, record))
+		return json.Marshal(s.newValidatorView(address, record))
 	default:
-		return json.Marshal(state.newDelegationsView(address))
+		return json.Marshal(s.newDelegationsView(address))
 	}
 }
 
-func (state *state) encodeAccounts(addresses []byte) ([]byte, error) {
+func (s *state) encodeAccounts(addresses []byte) ([]byte, error) {
 	count := len(addresses) / transaction.AddressSize
 	if len(addresses)%transaction.AddressSize != 0 || count > MaxQueriedAccounts {
-		return nil, fmt.Errorf("data has %d bytes, expected %d for each of at most %d addresses", len(addresses), transaction.AddressSize, MaxQueriedAccounts)
+		return nil, fmt.Errorf("data has %d bytes, expected %d for each of at most %d addresses", len(addresses),
+			transaction.AddressSize, MaxQueriedAccounts)
 	}
 	values := make([]byte, 0, count*accountValueSize)
 	for address := range slices.Chunk(addresses, transaction.AddressSize) {
-		values = append(values, state.getAccount(Address(address))...)
+		values = append(values, s.getAccount(Address(address))...)
 	}
 	return values, nil
 }
 
-func (state *state) newValidatorView(address Address, record validator) ValidatorView {
+func (s *state) newValidatorView(address Address, record validator) ValidatorView {
 	return ValidatorView{
 		ConsensusAddress:      address,
 		ConsensusKey:          record.ConsensusKey[:],
@@ -114,18 +117,22 @@ func (state *state) newValidatorView(address Address, record validator) Validato
 		Jailed:                record.Jailed,
 		JailedUntilHeight:     record.JailedUntilHeight,
 		Tombstoned:            record.Tombstoned,
-		MissedBlockCount:      state.getMissedCount(address),
+		MissedBlockCount:      s.getMissedCount(address),
 	}
 }
 
-func (state *state) newDelegationsView(delegator Address) DelegationsView {
+func (s *state) newDelegationsView(delegator Address) DelegationsView {
 	view := DelegationsView{Delegations: []DelegationView{}, Unbondings: []UnbondingView{}}
-	for key, record := range state.delegations.Select(func(key, _ []byte) bool { return matchDelegator(key, delegator) }) {
-		target, _ := state.validators.Get(key.Validator)
-		view.Delegations = append(view.Delegations, DelegationView{key.Validator, record.Stake, target.RewardIndex.computeReward(record.RewardIndex, record.Stake)})
+	for key, record := range s.delegations.Select(func(key, _ []byte) bool { return matchDelegator(key, delegator) }) {
+		target, _ := s.validators.Get(key.Validator)
+		view.Delegations = append(view.Delegations, DelegationView{
+			key.Validator, record.Stake, target.RewardIndex.computeReward(record.RewardIndex, record.Stake),
+		})
 	}
-	for _, entry := range state.unbondings.Select(func(_, value []byte) bool { return matchDelegator(value, delegator) }) {
-		view.Unbondings = append(view.Unbondings, UnbondingView{entry.Key.Validator, entry.Amount, state.getCompletionHeight(entry)})
+	for _, entry := range s.unbondings.Select(func(_, value []byte) bool { return matchDelegator(value, delegator) }) {
+		view.Unbondings = append(view.Unbondings, UnbondingView{
+			entry.Key.Validator, entry.Amount, s.getCompletionHeight(entry),
+		})
 	}
 	return view
 }

@@ -16,10 +16,10 @@ func isPresent(vote *abcitypes.VoteInfo) bool {
 }
 
 // getValidator looks up the address of any present or former consensus key.
-func (state *state) getValidator(addressBytes []byte) (address Address, record validator, found bool) {
+func (s *state) getValidator(addressBytes []byte) (address Address, record validator, found bool) {
 	if len(addressBytes) == transaction.AddressSize {
-		address = state.resolveValidator(Address(addressBytes))
-		record, found = state.validators.Get(address)
+		address = s.resolveValidator(Address(addressBytes))
+		record, found = s.validators.Get(address)
 	}
 	return address, record, found
 }
@@ -27,7 +27,7 @@ func (state *state) getValidator(addressBytes []byte) (address Address, record v
 // distributeRewards divides the previous block's fees and the block reward by
 // voting power. The share of an absent or jailed validator returns to the
 // reserve, so a proposer gains nothing by omitting precommits.
-func (state *state) distributeRewards(votes []abcitypes.VoteInfo) {
+func (s *state) distributeRewards(votes []abcitypes.VoteInfo) {
 	var totalPower uint64
 	for index := range votes {
 		totalPower += uint64(votes[index].Validator.Power)
@@ -35,48 +35,48 @@ func (state *state) distributeRewards(votes []abcitypes.VoteInfo) {
 	if totalPower == 0 {
 		return
 	}
-	blockReward := min(state.Params.BlockReward, state.RewardReserve)
-	state.RewardReserve -= blockReward
-	state.FeePool += blockReward
-	pool, initialUnclaimed, initialReserve := state.FeePool, state.UnclaimedRewards, state.RewardReserve
+	blockReward := min(s.Params.BlockReward, s.RewardReserve)
+	s.RewardReserve -= blockReward
+	s.FeePool += blockReward
+	pool, initialUnclaimed, initialReserve := s.FeePool, s.UnclaimedRewards, s.RewardReserve
 	for index := range votes {
 		share := takeFraction(pool, uint64(votes[index].Validator.Power), totalPower)
-		state.FeePool -= share
+		s.FeePool -= share
 		var record validatorStatus
-		position, found := state.validators.Find(votes[index].Validator.Address)
+		position, found := s.validators.Find(votes[index].Validator.Address)
 		if found {
-			record = table.Decode[validatorStatus](state.validators.Value(position)[validatorStatusOffset:])
+			record = table.Decode[validatorStatus](s.validators.Value(position)[validatorStatusOffset:])
 		}
 		if !found || record.Jailed || record.Stake == 0 || !isPresent(&votes[index]) {
-			state.RewardReserve += share
+			s.RewardReserve += share
 			continue
 		}
 		commission := takeFraction(share, uint64(record.CommissionBasisPoints), transaction.BasisPointsPerUnit)
 		record.Commission += commission
 		record.RewardIndex.addReward(share-commission, record.Stake)
-		state.UnclaimedRewards += share
-		copy(state.validators.Modify(position)[validatorStatusOffset:], table.Encode(&record))
+		s.UnclaimedRewards += share
+		copy(s.validators.Modify(position)[validatorStatusOffset:], table.Encode(&record))
 	}
-	if blockReward > 0 || state.FeePool < pool {
-		state.events.addEvent("distribution", newNumberAttribute("block_reward", blockReward),
-			newNumberAttribute(AttributeAmount, state.UnclaimedRewards-initialUnclaimed),
-			newNumberAttribute("forfeited", state.RewardReserve-initialReserve))
+	if blockReward > 0 || s.FeePool < pool {
+		s.events.addEvent("distribution", newNumberAttribute("block_reward", blockReward),
+			newNumberAttribute(AttributeAmount, s.UnclaimedRewards-initialUnclaimed),
+			newNumberAttribute("forfeited", s.RewardReserve-initialReserve))
 	}
 }
 
 // payReward pays the delegator of key.
-func (state *state) payReward(eventType string, key delegationKey, amount uint64) {
+func (s *state) payReward(eventType string, key delegationKey, amount uint64) {
 	recipient := key.Delegator
-	if amount > state.UnclaimedRewards {
-		panic(fmt.Sprintf("reward %d of %v exceeds the unclaimed rewards %d", amount, recipient, state.UnclaimedRewards))
+	if amount > s.UnclaimedRewards {
+		panic(fmt.Sprintf("reward %d of %v exceeds the unclaimed rewards %d", amount, recipient, s.UnclaimedRewards))
 	}
-	state.UnclaimedRewards -= amount
-	state.credit(recipient, amount)
-	state.events.addStakeMovement(eventType, AttributeRecipient, key, amount)
+	s.UnclaimedRewards -= amount
+	s.credit(recipient, amount)
+	s.events.addStakeMovement(eventType, AttributeRecipient, key, amount)
 }
 
 // payCommission pays the owner of target, which the caller stores.
-func (state *state) payCommission(address Address, target *validator) {
-	state.payReward("commission", delegationKey{target.Owner, address}, target.Commission)
+func (s *state) payCommission(address Address, target *validator) {
+	s.payReward("commission", delegationKey{target.Owner, address}, target.Commission)
 	target.Commission = 0
 }

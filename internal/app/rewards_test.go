@@ -13,8 +13,12 @@ func BenchmarkDistributeRewards(b *testing.B) {
 	var votes []abcitypes.VoteInfo
 	for index := range 200 {
 		address := getAddress(index)
-		genesis.Validators = append(genesis.Validators, GenesisValidator{ConsensusAddress: address, CommissionBasisPoints: 500})
-		votes = append(votes, abcitypes.VoteInfo{Validator: abcitypes.Validator{Address: address[:], Power: 10}, BlockIdFlag: cmtproto.BlockIDFlagCommit})
+		genesis.Validators = append(genesis.Validators, GenesisValidator{
+			ConsensusAddress: address, CommissionBasisPoints: 500,
+		})
+		votes = append(votes, abcitypes.VoteInfo{
+			Validator: abcitypes.Validator{Address: address[:], Power: 10}, BlockIdFlag: cmtproto.BlockIDFlagCommit,
+		})
 	}
 	state := startChain(b, vfs.NewMem(), genesis).state
 	for b.Loop() {

@@ -21,37 +21,37 @@ type rotation struct {
 }
 
 // resolveValidator returns the address of the validator that has or had the key with keyAddress.
-func (state *state) resolveValidator(keyAddress Address) Address {
-	if position, found := state.rotatedKeys.Find(keyAddress[:]); found {
-		return Address(state.rotatedKeys.Value(position))
+func (s *state) resolveValidator(keyAddress Address) Address {
+	if position, found := s.rotatedKeys.Find(keyAddress[:]); found {
+		return Address(s.rotatedKeys.Value(position))
 	}
 	return keyAddress
 }
 
 // startRotation replaces any pending rotation. The caller stores target.
-func (state *state) startRotation(address Address, target *validator, nextKey [32]byte) {
-	state.rotatedKeys.Put(transaction.DeriveAddress(nextKey), address)
+func (s *state) startRotation(address Address, target *validator, nextKey [32]byte) {
+	s.rotatedKeys.Put(transaction.DeriveAddress(nextKey), address)
 	if target.Power == 0 {
 		target.ConsensusKey = nextKey
 		return
 	}
-	pending, _ := state.rotations.Get(address)
-	state.rotations.Put(address, rotation{NextKey: nextKey, TrialKey: pending.TrialKey})
-	state.isPowerStale = true
+	pending, _ := s.rotations.Get(address)
+	s.rotations.Put(address, rotation{NextKey: nextKey, TrialKey: pending.TrialKey})
+	s.isPowerStale = true
 }
 
 // mergeVotes returns one vote per validator, which is present if any of its keys is. It confirms
 // the rotations whose next key has signed.
-func (state *state) mergeVotes(votes []abcitypes.VoteInfo) []abcitypes.VoteInfo {
-	if state.rotatedKeys.Len() == 0 {
+func (s *state) mergeVotes(votes []abcitypes.VoteInfo) []abcitypes.VoteInfo {
+	if s.rotatedKeys.Len() == 0 {
 		return votes
 	}
 	merged, indexes := make([]abcitypes.VoteInfo, 0, len(votes)), make(map[Address]int, len(votes))
 	for _, vote := range votes {
 		keyAddress := Address(vote.Validator.Address)
-		address := state.resolveValidator(keyAddress)
+		address := s.resolveValidator(keyAddress)
 		if address != keyAddress && isPresent(&vote) {
-			state.confirmRotation(address, keyAddress)
+			s.confirmRotation(address, keyAddress)
 		}
 		index, found := indexes[address]
 		if !found {
@@ -68,18 +68,20 @@ func (state *state) mergeVotes(votes []abcitypes.VoteInfo) []abcitypes.VoteInfo 
 	return merged
 }
 
-func (state *state) confirmRotation(address, keyAddress Address) {
-	if pending, found := state.rotations.Get(address); found && transaction.DeriveAddress(pending.NextKey) == keyAddress {
+func (s *state) confirmRotation(address, keyAddress Address) {
+	if pending, found := s.rotations.Get(address); found && transaction.DeriveAddress(pending.NextKey) == keyAddress {
 		pending.IsConfirmed = true
-		state.rotations.Put(address, pending)
-		state.isPowerStale = true
+		s.rotations.Put(address, pending)
+		s.isPowerStale = true
 	}
 }
 
 // assignPower gives a validator power, advances its rotation, and returns the changes by key.
 // Without isTrialAllowed, a rotation completes at once.
-func (state *state) assignPower(address Address, record validator, power int64, isTrialAllowed bool) []abcitypes.ValidatorUpdate {
-	pending, isRotating := state.rotations.Get(address)
+func (s *state) assignPower(
+	address Address, record validator, power int64, isTrialAllowed bool,
+) []abcitypes.ValidatorUpdate {
+	pending, isRotating := s.rotations.Get(address)
 	if !isRotating && power == record.Power {
 		return nil
 	}
@@ -90,13 +92,13 @@ func (state *state) assignPower(address Address, record validator, power int64, 
 	case !isRotating:
 	case isTrialAllowed && !pending.IsConfirmed && power > trialPower:
 		pending.TrialKey = pending.NextKey
-		state.rotations.Put(address, pending)
+		s.rotations.Put(address, pending)
 	default:
 		record.ConsensusKey = pending.NextKey
 		pending = rotation{}
-		state.rotations.Remove(address)
+		s.rotations.Remove(address)
 	}
-	state.validators.Put(address, record)
+	s.validators.Put(address, record)
 	var updates []abcitypes.ValidatorUpdate
 	powers := splitPower(record, pending)
 	for _, key := range keys {

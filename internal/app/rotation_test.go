@@ -10,8 +10,8 @@ import (
 	"github.com/haltsafe/haltsafe/internal/chain"
 )
 
-func (chain *testChain) rotateKey(sender, target, keyIndex int) uint32 {
-	return chain.finalizeBlock(chain.sign(sender, transaction.Transaction{
+func (c *testChain) rotateKey(sender, target, keyIndex int) uint32 {
+	return c.finalizeBlock(c.sign(sender, transaction.Transaction{
 		Kind: transaction.KindRotateKey, Target: getAddress(target),
 		ConsensusKey: getPublicKey(keyIndex), PossessionProof: provePossession(keyIndex, sender),
 	}))[0]

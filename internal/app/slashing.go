@@ -8,50 +8,52 @@ import (
 
 // slashOffenders burns a fraction of the stake behind each offender and
 // tombstones it. Further evidence against a tombstoned key has no effect.
-func (state *state) slashOffenders(misbehaviors []abcitypes.Misbehavior) {
+func (s *state) slashOffenders(misbehaviors []abcitypes.Misbehavior) {
 	for _, misbehavior := range misbehaviors {
-		address, offender, found := state.getValidator(misbehavior.Validator.Address)
+		address, offender, found := s.getValidator(misbehavior.Validator.Address)
 		if !found || offender.Tombstoned {
 			continue
 		}
-		burned := state.slashDelegations(address, &offender) + state.slashUnbondings(address, misbehavior.Height)
-		state.Burned += burned
-		offender.Jailed, offender.Tombstoned, state.isPowerStale = true, true, true
-		state.validators.Put(address, offender)
-		state.events.addEvent("slash",
+		burned := s.slashDelegations(address, &offender) + s.slashUnbondings(address, misbehavior.Height)
+		s.Burned += burned
+		offender.Jailed, offender.Tombstoned, s.isPowerStale = true, true, true
+		s.validators.Put(address, offender)
+		s.events.addEvent("slash",
 			newAddressAttribute(AttributeValidator, address), newNumberAttribute("burned", burned))
 	}
 }
 
-func (state *state) computePenalty(stake uint64) uint64 {
-	return takeFraction(stake, state.Params.SlashBasisPoints, transaction.BasisPointsPerUnit)
+func (s *state) computePenalty(stake uint64) uint64 {
+	return takeFraction(stake, s.Params.SlashBasisPoints, transaction.BasisPointsPerUnit)
 }
 
-func (state *state) slashDelegations(address Address, offender *validator) (burned uint64) {
+func (s *state) slashDelegations(address Address, offender *validator) (burned uint64) {
 	// Collected first: a 100% penalty deletes records, which reorders the table.
 	var keys []delegationKey
-	for key := range state.delegations.Select(func(key, _ []byte) bool { return matchValidator(key, address) }) {
+	for key := range s.delegations.Select(func(key, _ []byte) bool { return matchValidator(key, address) }) {
 		keys = append(keys, key)
 	}
 	for _, key := range keys {
-		existing, _ := state.delegations.Get(key)
-		penalty := state.computePenalty(existing.Stake)
-		state.changeDelegation(key, offender, 0, penalty)
-		state.events.addStakeMovement("slash_delegation", AttributeDelegator, key, penalty)
+		existing, _ := s.delegations.Get(key)
+		penalty := s.computePenalty(existing.Stake)
+		s.changeDelegation(key, offender, 0, penalty)
+		s.events.addStakeMovement("slash_delegation", AttributeDelegator, key, penalty)
 		burned += penalty
 	}
 	return burned
 }
 
 // slashUnbondings penalizes the unbonding stake that still voted at offenseHeight.
-func (state *state) slashUnbondings(address Address, offenseHeight int64) (burned uint64) {
-	for sequence, entry := range state.unbondings.Select(func(_, value []byte) bool { return matchValidator(value, address) }) {
-		if state.getPowerRemovalHeight(entry)+validatorUpdateDelay > offenseHeight {
-			penalty := state.computePenalty(entry.Amount)
+func (s *state) slashUnbondings(address Address, offenseHeight int64) (burned uint64) {
+	for sequence, entry := range s.unbondings.Select(func(_, value []byte) bool {
+		return matchValidator(value, address)
+	}) {
+		if s.getPowerRemovalHeight(entry)+validatorUpdateDelay > offenseHeight {
+			penalty := s.computePenalty(entry.Amount)
 			entry.Amount -= penalty
-			state.sums.unbonding -= penalty
-			state.unbondings.Put(sequence, entry)
-			state.events.addStakeMovement("slash_unbonding", AttributeDelegator, entry.Key, penalty)
+			s.sums.unbonding -= penalty
+			s.unbondings.Put(sequence, entry)
+			s.events.addStakeMovement("slash_unbonding", AttributeDelegator, entry.Key, penalty)
 			burned += penalty
 		}
 	}

@@ -14,16 +14,16 @@ import (
 const snapshotFormat = 2
 
 // PinSnapshots implements fastpath.SnapshotPinner.
-func (application *Application) PinSnapshots(heights []int64) {
-	application.checkpoints.setPinnedHeights(heights)
+func (a *Application) PinSnapshots(heights []int64) {
+	a.checkpoints.setPinnedHeights(heights)
 }
 
 // ListSnapshots offers the checkpoints after genesis. A snapshot's hash is the application hash.
-func (application *Application) ListSnapshots(
+func (a *Application) ListSnapshots(
 	context.Context, *abcitypes.RequestListSnapshots,
 ) (*abcitypes.ResponseListSnapshots, error) {
 	response := &abcitypes.ResponseListSnapshots{}
-	for _, entry := range application.checkpoints.listCheckpoints() {
+	for _, entry := range a.checkpoints.listCheckpoints() {
 		if entry.header.Height > 0 {
 			response.Snapshots = append(response.Snapshots, &abcitypes.Snapshot{
 				Height: uint64(entry.header.Height), Format: snapshotFormat, Chunks: uint32(entry.countChunks()),
@@ -35,15 +35,15 @@ func (application *Application) ListSnapshots(
 }
 
 // LoadSnapshotChunk returns a chunk, or an empty one if it does not exist or is damaged.
-func (application *Application) LoadSnapshotChunk(
+func (a *Application) LoadSnapshotChunk(
 	_ context.Context, request *abcitypes.RequestLoadSnapshotChunk,
 ) (*abcitypes.ResponseLoadSnapshotChunk, error) {
-	for _, entry := range application.checkpoints.listCheckpoints() {
+	for _, entry := range a.checkpoints.listCheckpoints() {
 		height, index := entry.header.Height, int(request.Chunk)
 		if uint64(height) != request.Height || request.Format != snapshotFormat || index >= entry.countChunks() {
 			continue
 		}
-		chunk, err := readCheckpointFile(application.checkpoints, height, func(file *io.SectionReader) ([]byte, error) {
+		chunk, err := readCheckpointFile(a.checkpoints, height, func(file *io.SectionReader) ([]byte, error) {
 			return entry.readChunk(file, index)
 		})
 		if errors.Is(err, fs.ErrNotExist) {
@@ -55,34 +55,34 @@ func (application *Application) LoadSnapshotChunk(
 }
 
 // OfferSnapshot starts a restore if the manifest matches the trusted hash, and abandons any earlier one.
-func (application *Application) OfferSnapshot(
+func (a *Application) OfferSnapshot(
 	_ context.Context, request *abcitypes.RequestOfferSnapshot,
 ) (*abcitypes.ResponseOfferSnapshot, error) {
-	application.restoreMutex.Lock()
-	defer application.restoreMutex.Unlock()
-	application.restore = nil
+	a.restoreMutex.Lock()
+	defer a.restoreMutex.Unlock()
+	a.restore = nil
 	snapshot := request.Snapshot
 	if snapshot.GetFormat() != snapshotFormat {
 		return &abcitypes.ResponseOfferSnapshot{Result: abcitypes.ResponseOfferSnapshot_REJECT_FORMAT}, nil
 	}
 	offered, err := decodeManifest(snapshot.Metadata, request.AppHash)
 	if err != nil || uint64(offered.header.Height) != snapshot.Height || offered.countChunks() != int(snapshot.Chunks) {
-		application.checkpoints.logger.Warn("rejecting snapshot", "height", snapshot.Height, "error", err)
+		a.checkpoints.logger.Warn("rejecting snapshot", "height", snapshot.Height, "error", err)
 		return &abcitypes.ResponseOfferSnapshot{Result: abcitypes.ResponseOfferSnapshot_REJECT}, nil
 	}
-	application.restore = newStateBuilder(offered)
+	a.restore = newStateBuilder(offered)
 	return &abcitypes.ResponseOfferSnapshot{Result: abcitypes.ResponseOfferSnapshot_ACCEPT}, nil
 }
 
 // ApplySnapshotChunk verifies a chunk and adds it to the new state. After the last one it makes that
 // state durable and replaces the current one.
-func (application *Application) ApplySnapshotChunk(
+func (a *Application) ApplySnapshotChunk(
 	_ context.Context, request *abcitypes.RequestApplySnapshotChunk,
 ) (*abcitypes.ResponseApplySnapshotChunk, error) {
 	type response = abcitypes.ResponseApplySnapshotChunk
-	application.restoreMutex.Lock()
-	defer application.restoreMutex.Unlock()
-	restore := application.restore
+	a.restoreMutex.Lock()
+	defer a.restoreMutex.Unlock()
+	restore := a.restore
 	if restore == nil || int(request.Index) != restore.nextChunk || restore.nextChunk == restore.countChunks() {
 		return &response{Result: abcitypes.ResponseApplySnapshotChunk_REJECT_SNAPSHOT}, nil
 	}
@@ -96,11 +96,11 @@ func (application *Application) ApplySnapshotChunk(
 		return nil, fmt.Errorf("load snapshot chunk %d: %w", request.Index, err)
 	}
 	if restore.nextChunk == restore.countChunks() {
-		application.restore = nil
-		if err := application.checkpoints.replaceCheckpoints(restore.state); err != nil {
+		a.restore = nil
+		if err := a.checkpoints.replaceCheckpoints(restore.state); err != nil {
 			return nil, fmt.Errorf("store snapshot of height %d: %w", restore.header.Height, err)
 		}
-		application.replaceState(restore.state)
+		a.replaceState(restore.state)
 	}
 	return &response{Result: abcitypes.ResponseApplySnapshotChunk_ACCEPT}, nil
 }

@@ -64,18 +64,18 @@ func matchValidator(encoded []byte, address Address) bool {
 }
 
 // checkStaking returns the result code of a staking transaction without applying it.
-func (state *state) checkStaking(sender Address, decoded *transaction.Transaction) uint32 {
+func (s *state) checkStaking(sender Address, decoded *transaction.Transaction) uint32 {
 	if decoded.Kind == transaction.KindCreateValidator {
-		return state.checkNewKey(sender, decoded)
+		return s.checkNewKey(sender, decoded)
 	}
-	target, found := state.validators.Get(decoded.Target)
+	target, found := s.validators.Get(decoded.Target)
 	if !found {
 		return transaction.CodeUnknownValidator
 	}
 	if decoded.Kind >= transaction.KindUnjail {
-		return state.checkOwnerOperation(sender, &target, decoded)
+		return s.checkOwnerOperation(sender, &target, decoded)
 	}
-	existing, isDelegator := state.delegations.Get(delegationKey{sender, decoded.Target})
+	existing, isDelegator := s.delegations.Get(delegationKey{sender, decoded.Target})
 	switch {
 	case decoded.Kind == transaction.KindWithdrawRewards:
 		if !isDelegator && sender != target.Owner {
@@ -91,11 +91,11 @@ func (state *state) checkStaking(sender Address, decoded *transaction.Transactio
 	return transaction.CodeOK
 }
 
-func (state *state) checkNewKey(sender Address, decoded *transaction.Transaction) uint32 {
-	if _, exists := state.validators.Get(state.resolveValidator(transaction.DeriveAddress(decoded.ConsensusKey))); exists {
+func (s *state) checkNewKey(sender Address, decoded *transaction.Transaction) uint32 {
+	if _, exists := s.validators.Get(s.resolveValidator(transaction.DeriveAddress(decoded.ConsensusKey))); exists {
 		return transaction.CodeValidatorExists
 	}
-	if decoded.Kind == transaction.KindCreateValidator && decoded.Amount < state.Params.StakePerPower {
+	if decoded.Kind == transaction.KindCreateValidator && decoded.Amount < s.Params.StakePerPower {
 		return transaction.CodeStakeTooLow
 	}
 	// Under ZIP-215 anybody can sign for a key of small order.
@@ -104,37 +104,38 @@ func (state *state) checkNewKey(sender Address, decoded *transaction.Transaction
 		return transaction.CodeInvalidConsensusKey
 	}
 	// Without the proof, whoever saw a key first could own it, and earn from its holder's votes.
-	if !chain.PublicKey(decoded.ConsensusKey).Verify(chain.GetPossessionSignBytes(chain.Address(sender)), *decoded.PossessionProof) {
+	if !chain.PublicKey(decoded.ConsensusKey).Verify(chain.GetPossessionSignBytes(chain.Address(sender)),
+		*decoded.PossessionProof) {
 		return transaction.CodeBadPossessionProof
 	}
 	return transaction.CodeOK
 }
 
-func (state *state) checkOwnerOperation(sender Address, target *validator, decoded *transaction.Transaction) uint32 {
+func (s *state) checkOwnerOperation(sender Address, target *validator, decoded *transaction.Transaction) uint32 {
 	switch {
-	case !state.isKindActive(decoded.Kind):
+	case !s.isKindActive(decoded.Kind):
 		return transaction.CodeMalformed
 	case sender != target.Owner:
 		return transaction.CodeNotOwner
 	case target.Tombstoned:
 		return transaction.CodeTombstoned
 	case decoded.Kind == transaction.KindRotateKey:
-		return state.checkNewKey(sender, decoded)
-	case decoded.Kind == transaction.KindSetOwner && state.isUnspendable(decoded.Owner):
+		return s.checkNewKey(sender, decoded)
+	case decoded.Kind == transaction.KindSetOwner && s.isUnspendable(decoded.Owner):
 		return transaction.CodeRecipientIsValidator
 	case decoded.Kind != transaction.KindUnjail:
 	case !target.Jailed:
 		return transaction.CodeNotJailed
-	case state.Height < target.JailedUntilHeight:
+	case s.Height < target.JailedUntilHeight:
 		return transaction.CodeStillJailed
 	}
 	return transaction.CodeOK
 }
 
 // applyStaking applies a transaction that passed checkStaking and is paid for.
-func (state *state) applyStaking(sender Address, decoded *transaction.Transaction) {
+func (s *state) applyStaking(sender Address, decoded *transaction.Transaction) {
 	key := delegationKey{sender, decoded.Target}
-	target, _ := state.validators.Get(key.Validator)
+	target, _ := s.validators.Get(key.Validator)
 	if decoded.Kind == transaction.KindCreateValidator {
 		key.Validator = transaction.DeriveAddress(decoded.ConsensusKey)
 		target = validator{ConsensusKey: decoded.ConsensusKey, Owner: sender, Name: decoded.Name}
@@ -142,80 +143,80 @@ func (state *state) applyStaking(sender Address, decoded *transaction.Transactio
 	}
 	switch decoded.Kind {
 	case transaction.KindCreateValidator, transaction.KindDelegate:
-		state.changeDelegation(key, &target, decoded.Amount, 0)
+		s.changeDelegation(key, &target, decoded.Amount, 0)
 	case transaction.KindUndelegate:
-		state.changeDelegation(key, &target, 0, decoded.Amount)
-		state.enqueueUnbonding(unbonding{Key: key, Amount: decoded.Amount, StartHeight: state.Height})
+		s.changeDelegation(key, &target, 0, decoded.Amount)
+		s.enqueueUnbonding(unbonding{Key: key, Amount: decoded.Amount, StartHeight: s.Height})
 	case transaction.KindWithdrawRewards:
-		state.changeDelegation(key, &target, 0, 0)
+		s.changeDelegation(key, &target, 0, 0)
 		if sender == target.Owner {
-			state.payCommission(key.Validator, &target)
+			s.payCommission(key.Validator, &target)
 		}
 	case transaction.KindSetCommission:
 		target.CommissionBasisPoints = decoded.CommissionBasisPoints
 	case transaction.KindSetOwner:
-		state.payCommission(key.Validator, &target)
+		s.payCommission(key.Validator, &target)
 		target.Owner = decoded.Owner
 	case transaction.KindRotateKey:
-		state.startRotation(key.Validator, &target, decoded.ConsensusKey)
+		s.startRotation(key.Validator, &target, decoded.ConsensusKey)
 	case transaction.KindUnjail:
-		target.Jailed, target.JailedUntilHeight, state.isPowerStale = false, 0, true
-		if state.Rules >= chain.RulesV2 {
+		target.Jailed, target.JailedUntilHeight, s.isPowerStale = false, 0, true
+		if s.Rules >= chain.RulesV2 {
 			// The jail term covers the absences between the sentence and the loss of power.
-			state.missedBlocks.Delete(key.Validator[:])
+			s.missedBlocks.Delete(key.Validator[:])
 		}
 	case transaction.KindTransfer:
 		panic("applyStaking called with a transfer")
 	}
-	state.validators.Put(key.Validator, target)
+	s.validators.Put(key.Validator, target)
 }
 
 // changeDelegation pays a delegation's rewards, then adds and removes stake.
 // The caller stores target, the validator of key.
-func (state *state) changeDelegation(key delegationKey, target *validator, added, removed uint64) {
-	existing, _ := state.delegations.Get(key)
-	state.payReward("reward", key, target.RewardIndex.computeReward(existing.RewardIndex, existing.Stake))
+func (s *state) changeDelegation(key delegationKey, target *validator, added, removed uint64) {
+	existing, _ := s.delegations.Get(key)
+	s.payReward("reward", key, target.RewardIndex.computeReward(existing.RewardIndex, existing.Stake))
 	if stake := existing.Stake + added - removed; stake > 0 {
-		state.delegations.Put(key, delegation{Stake: stake, RewardIndex: target.RewardIndex})
+		s.delegations.Put(key, delegation{Stake: stake, RewardIndex: target.RewardIndex})
 	} else {
-		state.delegations.Remove(key)
+		s.delegations.Remove(key)
 	}
 	target.Stake += added - removed
-	state.isPowerStale = state.isPowerStale || added != removed
+	s.isPowerStale = s.isPowerStale || added != removed
 }
 
-func (state *state) enqueueUnbonding(entry unbonding) {
-	state.unbondings.Put(state.NextUnbonding, entry)
-	state.NextUnbonding++
-	state.sums.unbonding += entry.Amount
+func (s *state) enqueueUnbonding(entry unbonding) {
+	s.unbondings.Put(s.NextUnbonding, entry)
+	s.NextUnbonding++
+	s.sums.unbonding += entry.Amount
 }
 
 // completeUnbondings returns the stake whose unbonding period has ended. The
 // period is constant, so the queue is ordered by completion height.
-func (state *state) completeUnbondings() {
-	for ; state.FirstUnbonding < state.NextUnbonding; state.FirstUnbonding++ {
-		entry, _ := state.unbondings.Get(state.FirstUnbonding)
-		if state.Height < state.getCompletionHeight(entry) {
+func (s *state) completeUnbondings() {
+	for ; s.FirstUnbonding < s.NextUnbonding; s.FirstUnbonding++ {
+		entry, _ := s.unbondings.Get(s.FirstUnbonding)
+		if s.Height < s.getCompletionHeight(entry) {
 			return
 		}
-		state.credit(entry.Key.Delegator, entry.Amount)
-		state.events.addStakeMovement("complete_unbonding", AttributeRecipient, entry.Key, entry.Amount)
-		state.unbondings.Remove(state.FirstUnbonding)
-		state.sums.unbonding -= entry.Amount
+		s.credit(entry.Key.Delegator, entry.Amount)
+		s.events.addStakeMovement("complete_unbonding", AttributeRecipient, entry.Key, entry.Amount)
+		s.unbondings.Remove(s.FirstUnbonding)
+		s.sums.unbonding -= entry.Amount
 	}
 }
 
 // getCompletionHeight counts the unbonding period from the last height at
 // which the stake still votes.
-func (state *state) getCompletionHeight(entry unbonding) int64 {
-	return state.getPowerRemovalHeight(entry) + validatorUpdateDelay - 1 + state.Params.UnbondingBlocks
+func (s *state) getCompletionHeight(entry unbonding) int64 {
+	return s.getPowerRemovalHeight(entry) + validatorUpdateDelay - 1 + s.Params.UnbondingBlocks
 }
 
 // getPowerRemovalHeight returns the block whose validator updates removed the power of entry. While
 // the set is frozen that has not happened, and the result advances with the chain.
-func (state *state) getPowerRemovalHeight(entry unbonding) int64 {
-	if state.FrozenHeight > 0 && entry.StartHeight >= state.FrozenHeight {
-		return state.Height
+func (s *state) getPowerRemovalHeight(entry unbonding) int64 {
+	if s.FrozenHeight > 0 && entry.StartHeight >= s.FrozenHeight {
+		return s.Height
 	}
 	return entry.StartHeight
 }

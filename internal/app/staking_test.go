@@ -17,7 +17,9 @@ func TestCreateValidatorAndReplaceTheSmallest(t *testing.T) {
 	chain := startChain(t, vfs.NewMem(), newTestGenesis())
 	require.Equal(t, transaction.CodeStakeTooLow, chain.execute(3, transaction.KindCreateValidator, 3, 99))
 	require.Equal(t, transaction.CodeValidatorExists, chain.execute(3, transaction.KindCreateValidator, 0, 500))
-	identityKey := transaction.Transaction{Kind: transaction.KindCreateValidator, ConsensusKey: [32]byte{1}, PossessionProof: &[64]byte{1}, Amount: 500}
+	identityKey := transaction.Transaction{
+		Kind: transaction.KindCreateValidator, ConsensusKey: [32]byte{1}, PossessionProof: &[64]byte{1}, Amount: 500,
+	}
 	require.Equal(t, []uint32{transaction.CodeInvalidConsensusKey}, chain.finalizeBlock(chain.sign(3, identityKey)))
 	require.Zero(t, chain.execute(3, transaction.KindCreateValidator, 3, 599))
 	require.EqualValues(t, 5, chain.getNextPower(3))
@@ -31,7 +33,9 @@ func TestCreateValidatorAndReplaceTheSmallest(t *testing.T) {
 func TestRefuseValidatorWithoutProofForSender(t *testing.T) {
 	chain := startChain(t, vfs.NewMem(), newTestGenesis())
 	create := newOperation(transaction.KindCreateValidator, 3, 500)
-	for name, proof := range map[string]*[64]byte{"copied from the holder": provePossession(3, 3), "by another key": provePossession(4, 4), "empty": {}} {
+	for name, proof := range map[string]*[64]byte{
+		"copied from the holder": provePossession(3, 3), "by another key": provePossession(4, 4), "empty": {},
+	} {
 		create.PossessionProof = proof
 		squatting := chain.sign(4, create)
 		require.Equal(t, transaction.CodeBadPossessionProof, chain.CheckTransactions([][]byte{squatting})[0].Code, name)
@@ -48,7 +52,8 @@ func TestUndelegateReturnsStakeAfterThePeriod(t *testing.T) {
 	require.Equal(t, transaction.CodeInsufficientStake, chain.execute(3, transaction.KindUndelegate, 0, 1001))
 	require.Zero(t, chain.execute(3, transaction.KindUndelegate, 0, 1000))
 	require.EqualValues(t, 10, chain.getNextPower(0))
-	require.Equal(t, DelegationsView{[]DelegationView{}, []UnbondingView{{getAddress(0), 1000, chain.height + 6}}}, queryView[DelegationsView](chain, QueryDelegations, 3))
+	require.Equal(t, DelegationsView{[]DelegationView{}, []UnbondingView{{getAddress(0), 1000, chain.height + 6}}},
+		queryView[DelegationsView](chain, QueryDelegations, 3))
 	chain.finalizeBlocks(5)
 	require.EqualValues(t, testBalance-1003, chain.getBalance(3))
 	chain.finalizeBlock()
@@ -66,7 +71,8 @@ func TestFailedStakingCostsOnlyTheFee(t *testing.T) {
 	for _, admission := range chain.CheckTransactions(queued) {
 		require.Zero(t, admission.Code)
 	}
-	require.Equal(t, []uint32{transaction.CodeOK, transaction.CodeValidatorExists, transaction.CodeValidatorExists}, chain.finalizeBlock(queued...))
+	require.Equal(t, []uint32{transaction.CodeOK, transaction.CodeValidatorExists, transaction.CodeValidatorExists},
+		chain.finalizeBlock(queued...))
 	require.EqualValues(t, testBalance-500-3*7, chain.getBalance(3))
 	requireInvariants(t, chain.state)
 }
@@ -102,7 +108,9 @@ func TestSlashDelegatorsAndUnbondingStake(t *testing.T) {
 
 	offender, view := chain.getValidator(0), queryView[DelegationsView](chain, QueryDelegations, 3)
 	require.True(t, offender.Tombstoned)
-	require.Equal(t, []uint64{950 + 3800, 3800, 1000, 1900}, []uint64{offender.Stake, view.Delegations[0].Stake, view.Unbondings[0].Amount, view.Unbondings[1].Amount})
+	require.Equal(t, []uint64{950 + 3800, 3800, 1000, 1900}, []uint64{
+		offender.Stake, view.Delegations[0].Stake, view.Unbondings[0].Amount, view.Unbondings[1].Amount,
+	})
 	require.EqualValues(t, 50+200+100, queryView[SupplyView](chain, QuerySupply, 0).Burned)
 	require.Zero(t, chain.getNextPower(0))
 	require.EqualValues(t, 1000, chain.getValidator(1).Stake)
@@ -173,7 +181,8 @@ func TestConserveSupplyAndStake(t *testing.T) {
 		for index := range genesis.Accounts {
 			genesis.Accounts[index].Balance *= scale
 		}
-		genesis.RewardReserve, genesis.Params.BlockReward = testBalance*scale, rapid.Uint64Max(testBalance*scale).Draw(t, "blockReward")
+		genesis.RewardReserve, genesis.Params.BlockReward = testBalance*scale, rapid.Uint64Max(testBalance*scale).Draw(t,
+			"blockReward")
 		genesis.Params.SlashBasisPoints = rapid.SampledFrom([]uint64{500, 10_000}).Draw(t, "slash")
 		chain, follower := startChain(t, vfs.NewMem(), genesis), startChain(t, vfs.NewMem(), genesis)
 		index := rapid.IntRange(0, testAccountCount-1)
@@ -211,7 +220,8 @@ func TestConserveSupplyAndStake(t *testing.T) {
 				codes := chain.finalizeBlock(pending...)
 				pending, pendingCounts = nil, map[int]uint64{}
 				requireInvariants(t, chain.state)
-				require.LessOrEqual(t, len(chain.powers[chain.height+2])-chain.state.rotations.Len(), int(genesis.Params.MaxValidators))
+				require.LessOrEqual(t, len(chain.powers[chain.height+2])-chain.state.rotations.Len(),
+					int(genesis.Params.MaxValidators))
 				// The follower restarts from its encoded state at every block.
 				response, err := follower.FinalizeCertifiedBlock(context.Background(), chain.last, codes)
 				require.NoError(t, err)

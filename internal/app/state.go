@@ -44,17 +44,17 @@ func newState(header stateHeader) *state {
 	}
 }
 
-func (state *state) listTables() []*table.Table {
-	tables := []*table.Table{state.validators.Table, state.delegations.Table, state.unbondings.Table, state.missedBlocks}
-	if state.Rules >= chain.RulesV2 {
-		tables = append(tables, state.rotatedKeys.Table, state.rotations.Table)
+func (s *state) listTables() []*table.Table {
+	tables := []*table.Table{s.validators.Table, s.delegations.Table, s.unbondings.Table, s.missedBlocks}
+	if s.Rules >= chain.RulesV2 {
+		tables = append(tables, s.rotatedKeys.Table, s.rotations.Table)
 	}
-	return append(tables, state.accounts)
+	return append(tables, s.accounts)
 }
 
 // computeHash returns the application hash.
-func (state *state) computeHash() []byte {
-	return computeAppHash(&state.stateHeader, state.listTables())
+func (s *state) computeHash() []byte {
+	return computeAppHash(&s.stateHeader, s.listTables())
 }
 
 func computeAppHash[Table interface{ Hash() [sha256.Size]byte }](header *stateHeader, tables []Table) []byte {

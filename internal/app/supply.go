@@ -6,23 +6,23 @@ type tableSums struct {
 	balances, unbonding uint64
 }
 
-func (state *state) computeTableSums() (sums tableSums) {
-	for position := range state.accounts.Len() {
-		sums.balances += accountValue(state.accounts.Value(position)).balance()
+func (s *state) computeTableSums() (sums tableSums) {
+	for position := range s.accounts.Len() {
+		sums.balances += accountValue(s.accounts.Value(position)).balance()
 	}
-	for _, entry := range state.unbondings.Select(nil) {
+	for _, entry := range s.unbondings.Select(nil) {
 		sums.unbonding += entry.Amount
 	}
 	return sums
 }
 
 // newSupplyView derives no part from the total, so that a client can check conservation.
-func (state *state) newSupplyView() SupplyView {
+func (s *state) newSupplyView() SupplyView {
 	view := SupplyView{
-		Total: state.TotalSupply, Balances: state.sums.balances, Unbonding: state.sums.unbonding, Burned: state.Burned,
-		RewardReserve: state.RewardReserve, FeePool: state.FeePool, UnclaimedRewards: state.UnclaimedRewards,
+		Total: s.TotalSupply, Balances: s.sums.balances, Unbonding: s.sums.unbonding, Burned: s.Burned,
+		RewardReserve: s.RewardReserve, FeePool: s.FeePool, UnclaimedRewards: s.UnclaimedRewards,
 	}
-	for _, record := range state.validators.Select(nil) {
+	for _, record := range s.validators.Select(nil) {
 		view.Staked += record.Stake
 	}
 	return view

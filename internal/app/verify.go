@@ -124,34 +124,34 @@ type preverifiedBlock struct {
 
 // findBlock compares the transactions too. Verification starts before a block is
 // validated, so a proposer could pair the same hash with other transactions.
-func (preverifier *preverifier) findBlock(hash []byte, transactions [][]byte) int {
-	return slices.IndexFunc(preverifier.blocks, func(block preverifiedBlock) bool {
+func (p *preverifier) findBlock(hash []byte, transactions [][]byte) int {
+	return slices.IndexFunc(p.blocks, func(block preverifiedBlock) bool {
 		return bytes.Equal(block.hash, hash) && slices.EqualFunc(block.transactions, transactions, bytes.Equal)
 	})
 }
 
-func (preverifier *preverifier) startBlock(domain transaction.Domain, hash []byte, transactions [][]byte) {
-	preverifier.mutex.Lock()
-	defer preverifier.mutex.Unlock()
-	if len(transactions) == 0 || preverifier.findBlock(hash, transactions) >= 0 {
+func (p *preverifier) startBlock(domain transaction.Domain, hash []byte, transactions [][]byte) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if len(transactions) == 0 || p.findBlock(hash, transactions) >= 0 {
 		return
 	}
-	if len(preverifier.blocks) == maxPreverifiedBlocks {
-		preverifier.blocks = slices.Delete(preverifier.blocks, 0, 1)
+	if len(p.blocks) == maxPreverifiedBlocks {
+		p.blocks = slices.Delete(p.blocks, 0, 1)
 	}
 	getCodes := sync.OnceValue(func() []uint32 { return computeStaticCodes(domain, transactions, maxBadSignatures) })
-	preverifier.blocks = append(preverifier.blocks, preverifiedBlock{bytes.Clone(hash), transactions, getCodes})
+	p.blocks = append(p.blocks, preverifiedBlock{bytes.Clone(hash), transactions, getCodes})
 	go getCodes()
 }
 
 // takeCodes returns the static codes of a decided block, computed now unless startBlock did.
-func (preverifier *preverifier) takeCodes(domain transaction.Domain, hash []byte, transactions [][]byte) []uint32 {
+func (p *preverifier) takeCodes(domain transaction.Domain, hash []byte, transactions [][]byte) []uint32 {
 	getCodes := func() []uint32 { return computeStaticCodes(domain, transactions, maxBadSignatures) }
-	preverifier.mutex.Lock()
-	if index := preverifier.findBlock(hash, transactions); index >= 0 {
-		getCodes = preverifier.blocks[index].getCodes
-		preverifier.blocks = slices.Delete(preverifier.blocks, index, index+1)
+	p.mutex.Lock()
+	if index := p.findBlock(hash, transactions); index >= 0 {
+		getCodes = p.blocks[index].getCodes
+		p.blocks = slices.Delete(p.blocks, index, index+1)
 	}
-	preverifier.mutex.Unlock()
+	p.mutex.Unlock()
 	return getCodes()
 }

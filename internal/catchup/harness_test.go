@@ -74,14 +74,14 @@ type countingApplication struct {
 	verifiedCount atomic.Int64
 }
 
-func (application *countingApplication) wrap(builtIn *app.Application) abci.Application {
-	application.Application = builtIn
-	return application
+func (a *countingApplication) wrap(builtIn *app.Application) abci.Application {
+	a.Application = builtIn
+	return a
 }
 
-func (application *countingApplication) FinalizeBlock(
+func (a *countingApplication) FinalizeBlock(
 	ctx context.Context, request *abci.RequestFinalizeBlock,
 ) (*abci.ResponseFinalizeBlock, error) {
-	application.verifiedCount.Add(1)
-	return application.Application.FinalizeBlock(ctx, request)
+	a.verifiedCount.Add(1)
+	return a.Application.FinalizeBlock(ctx, request)
 }

@@ -92,7 +92,8 @@ func New(config Config) *Syncer {
 	peers := newPeerTable(config.Host.EstimateRoundTrip)
 	syncer := &Syncer{config: config, peers: peers, client: newClient(config.Host, peers), server: newServer(config)}
 	config.Host.Register(requestChannel, p2p.Limits{
-		Name: "catchup_request", Priority: p2p.PriorityNormal, MaxMessageBytes: maxRequestBytes, MaxQueueBytes: 64 * maxRequestBytes,
+		Name: "catchup_request", Priority: p2p.PriorityNormal, MaxMessageBytes: maxRequestBytes,
+		MaxQueueBytes: 64 * maxRequestBytes,
 	}, syncer.server.handleRequest)
 	config.Host.Register(responseChannel, p2p.Limits{
 		Name: "catchup_response", Priority: p2p.PriorityLow, MaxMessageBytes: maxResponseBytes,

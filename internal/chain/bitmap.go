@@ -11,61 +11,61 @@ import (
 type Bitmap []byte
 
 // Has reports whether index is in the set.
-func (bitmap Bitmap) Has(index int) bool {
-	return index >= 0 && index/8 < len(bitmap) && bitmap[index/8]&(1<<(index%8)) != 0
+func (b Bitmap) Has(index int) bool {
+	return index >= 0 && index/8 < len(b) && b[index/8]&(1<<(index%8)) != 0
 }
 
 // Set adds index to the set.
-func (bitmap *Bitmap) Set(index int) {
-	bitmap.grow(index/8 + 1)
-	(*bitmap)[index/8] |= 1 << (index % 8)
+func (b *Bitmap) Set(index int) {
+	b.grow(index/8 + 1)
+	(*b)[index/8] |= 1 << (index % 8)
 }
 
 // Merge adds every index of other to the set.
-func (bitmap *Bitmap) Merge(other Bitmap) {
-	bitmap.grow(len(other))
+func (b *Bitmap) Merge(other Bitmap) {
+	b.grow(len(other))
 	for offset, value := range other {
-		(*bitmap)[offset] |= value
+		(*b)[offset] |= value
 	}
 }
 
-func (bitmap *Bitmap) grow(length int) {
-	if length > len(*bitmap) {
-		*bitmap = append(*bitmap, make([]byte, length-len(*bitmap))...)
+func (b *Bitmap) grow(length int) {
+	if length > len(*b) {
+		*b = append(*b, make([]byte, length-len(*b))...)
 	}
 }
 
 // Without returns a new set of the indexes that are not in other.
-func (bitmap Bitmap) Without(other Bitmap) Bitmap {
-	difference := bitmap.Clone()
-	for offset := range min(len(bitmap), len(other)) {
+func (b Bitmap) Without(other Bitmap) Bitmap {
+	difference := b.Clone()
+	for offset := range min(len(b), len(other)) {
 		difference[offset] &^= other[offset]
 	}
 	return bytes.TrimRight(difference, "\x00")
 }
 
 // Clone returns a copy.
-func (bitmap Bitmap) Clone() Bitmap { return bytes.Clone(bitmap) }
+func (b Bitmap) Clone() Bitmap { return bytes.Clone(b) }
 
 // Count returns the number of indexes in the set.
-func (bitmap Bitmap) Count() int { return bitmap.CountBelow(8 * len(bitmap)) }
+func (b Bitmap) Count() int { return b.CountBelow(8 * len(b)) }
 
 // CountBelow returns the number of indexes in the set that are less than limit.
-func (bitmap Bitmap) CountBelow(limit int) int {
+func (b Bitmap) CountBelow(limit int) int {
 	count := 0
-	for _, value := range bitmap[:min(limit/8, len(bitmap))] {
+	for _, value := range b[:min(limit/8, len(b))] {
 		count += bits.OnesCount8(value)
 	}
-	if limit/8 < len(bitmap) {
-		count += bits.OnesCount8(bitmap[limit/8] & (1<<(limit%8) - 1))
+	if limit/8 < len(b) {
+		count += bits.OnesCount8(b[limit/8] & (1<<(limit%8) - 1))
 	}
 	return count
 }
 
 // All yields the indexes in ascending order.
-func (bitmap Bitmap) All() iter.Seq[int] {
+func (b Bitmap) All() iter.Seq[int] {
 	return func(yield func(int) bool) {
-		for offset, value := range bitmap {
+		for offset, value := range b {
 			for ; value != 0; value &= value - 1 {
 				if !yield(8*offset + bits.TrailingZeros8(value)) {
 					return

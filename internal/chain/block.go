@@ -23,23 +23,25 @@ type Block struct {
 }
 
 // Hash returns the hash of the header.
-func (block *Block) Hash() Hash {
+func (b *Block) Hash() Hash {
 	var hash Hash
-	copy(hash[:], block.Header.Hash())
+	copy(hash[:], b.Header.Hash())
 	return hash
 }
 
 // Encode returns the bytes that are stored and erasure-coded.
-func (block *Block) Encode() ([]byte, error) {
-	header, err := block.Header.ToProto().Marshal()
+func (b *Block) Encode() ([]byte, error) {
+	header, err := b.Header.ToProto().Marshal()
 	if err != nil {
-		return nil, fmt.Errorf("encode header of height %d: %w", block.Header.Height, err)
+		return nil, fmt.Errorf("encode header of height %d: %w", b.Header.Height, err)
 	}
-	wire := chainpb.Block{Version: blockFormatVersion, Header: header, LastCommit: block.LastCommit.ToProto(), Transactions: block.Transactions}
-	for _, evidence := range block.Evidence {
+	wire := chainpb.Block{
+		Version: blockFormatVersion, Header: header, LastCommit: b.LastCommit.ToProto(), Transactions: b.Transactions,
+	}
+	for _, evidence := range b.Evidence {
 		wire.Evidence = append(wire.Evidence, evidence.Bytes())
 	}
-	for _, claim := range block.Claims {
+	for _, claim := range b.Claims {
 		wire.Claims = append(wire.Claims, claim.ToProto())
 	}
 	return wire.MarshalVT()
@@ -90,20 +92,20 @@ func DecodeBlock(encoded []byte) (*Block, error) {
 }
 
 // ToCometEvidence returns the evidence as CometBFT's list, whose Hash is the header's EvidenceHash.
-func (block *Block) ToCometEvidence() cmttypes.EvidenceList {
-	list := make(cmttypes.EvidenceList, len(block.Evidence))
-	for index, evidence := range block.Evidence {
+func (b *Block) ToCometEvidence() cmttypes.EvidenceList {
+	list := make(cmttypes.EvidenceList, len(b.Evidence))
+	for index, evidence := range b.Evidence {
 		list[index] = evidence
 	}
 	return list
 }
 
 // ToComet converts the block for RPC clients. lastValidators signed its last commit.
-func (block *Block) ToComet(lastValidators *ValidatorSet) *cmttypes.Block {
+func (b *Block) ToComet(lastValidators *ValidatorSet) *cmttypes.Block {
 	return &cmttypes.Block{
-		Header:     block.Header,
-		Data:       cmttypes.Data{Txs: cmttypes.ToTxs(block.Transactions)},
-		Evidence:   cmttypes.EvidenceData{Evidence: block.ToCometEvidence()},
-		LastCommit: lastValidators.ToCometCommit(block.LastCommit),
+		Header:     b.Header,
+		Data:       cmttypes.Data{Txs: cmttypes.ToTxs(b.Transactions)},
+		Evidence:   cmttypes.EvidenceData{Evidence: b.ToCometEvidence()},
+		LastCommit: lastValidators.ToCometCommit(b.LastCommit),
 	}
 }

@@ -48,7 +48,9 @@ func (id BlockID) ToComet() cmttypes.BlockID {
 	if id.IsNil() {
 		return cmttypes.BlockID{}
 	}
-	return cmttypes.BlockID{Hash: id.Hash[:], PartSetHeader: cmttypes.PartSetHeader{Total: id.PartCount, Hash: id.PartsHash[:]}}
+	return cmttypes.BlockID{
+		Hash: id.Hash[:], PartSetHeader: cmttypes.PartSetHeader{Total: id.PartCount, Hash: id.PartsHash[:]},
+	}
 }
 
 // BlockIDFromComet combines a CometBFT block ID with the timestamp of the message that carries it.
@@ -80,7 +82,8 @@ func BlockIDFromProto(wire *chainpb.BlockID) (BlockID, error) {
 func newBlockID(hash, partsHash []byte, partCount uint32, nanoseconds int64) (BlockID, error) {
 	id := BlockID{PartCount: partCount, Time: nanoseconds}
 	if len(hash)+len(partsHash) > 0 {
-		if err := errors.Join(CopyExact("block hash", id.Hash[:], hash), CopyExact("parts hash", id.PartsHash[:], partsHash)); err != nil {
+		if err := errors.Join(CopyExact("block hash", id.Hash[:], hash),
+			CopyExact("parts hash", id.PartsHash[:], partsHash)); err != nil {
 			return BlockID{}, err
 		}
 		if id.IsNil() {

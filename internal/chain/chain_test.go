@@ -20,11 +20,15 @@ import (
 )
 
 func newPrecommit(blockName string) chain.Message {
-	return chain.Message{Position: chain.Position{Height: 7, Round: 1, Step: chain.StepPrecommit}, Block: chaintest.NewBlockID(blockName)}
+	return chain.Message{
+		Position: chain.Position{Height: 7, Round: 1, Step: chain.StepPrecommit}, Block: chaintest.NewBlockID(blockName),
+	}
 }
 
 func TestSignBytesMatchFilePV(t *testing.T) {
-	nilPrevote := chain.Message{Position: chain.Position{Height: 42, Round: 1, Step: chain.StepPrevote}, Block: chain.BlockID{Time: 1_700_000_000e9}}
+	nilPrevote := chain.Message{
+		Position: chain.Position{Height: 42, Round: 1, Step: chain.StepPrevote}, Block: chain.BlockID{Time: 1_700_000_000e9},
+	}
 	require.Equal(t, "240801112A000000000000001901000000000000002A060880E2CFAA06320664656D6F2D31",
 		strings.ToUpper(hex.EncodeToString(nilPrevote.SignBytes("demo-1"))))
 }
@@ -36,7 +40,9 @@ func TestSignBytesAreEqualOnlyForEqualMessages(t *testing.T) {
 				Height: rapid.Int64Range(1, 2).Draw(t, "height"), Round: rapid.Int32Range(0, 1).Draw(t, "round"),
 				Step: chain.Step(rapid.IntRange(1, 4).Draw(t, "step")),
 			},
-			Block:    rapid.SampledFrom([]chain.BlockID{{}, {Time: 1}, chaintest.NewBlockID("x"), chaintest.NewBlockID("y")}).Draw(t, "block"),
+			Block: rapid.SampledFrom([]chain.BlockID{
+				{}, {Time: 1}, chaintest.NewBlockID("x"), chaintest.NewBlockID("y"),
+			}).Draw(t, "block"),
 			POLRound: rapid.SampledFrom([]int32{0, 0, -1}).Draw(t, "polRound"),
 		}
 	})
@@ -61,14 +67,16 @@ func TestSignBytesAreEqualOnlyForEqualMessages(t *testing.T) {
 func TestCommitNeedsMoreThanTwoThirds(t *testing.T) {
 	testChain := chaintest.NewChain(200, 99, 1)
 	set := testChain.State.Validators
-	require.ErrorIs(t, set.VerifyCommit(chaintest.ChainID, 7, testChain.SignGroup(set, newPrecommit("x"), 0)), chain.ErrNoQuorum)
+	require.ErrorIs(t, set.VerifyCommit(chaintest.ChainID, 7, testChain.SignGroup(set, newPrecommit("x"), 0)),
+		chain.ErrNoQuorum)
 	commit := testChain.SignGroup(set, newPrecommit("x"), 2, 0)
 	require.NoError(t, set.VerifyCommit(chaintest.ChainID, 7, commit))
 	require.ErrorContains(t, set.VerifyCommit("other-chain", 7, commit), "invalid")
 	require.ErrorContains(t, set.VerifyCommit(chaintest.ChainID, 8, commit), "not a commit of height 8")
 
 	duplicated := testChain.SignGroup(set, newPrecommit("y"), 0)
-	require.ErrorIs(t, set.VerifyQuorum(chaintest.ChainID, duplicated, commit.Select(duplicated.Signers)), chain.ErrNoQuorum)
+	require.ErrorIs(t, set.VerifyQuorum(chaintest.ChainID, duplicated, commit.Select(duplicated.Signers)),
+		chain.ErrNoQuorum)
 	commit.Add(3, chain.Signature{})
 	require.ErrorContains(t, set.VerifyCommit(chaintest.ChainID, 7, commit), "index 3 in a set of 3")
 }
@@ -127,11 +135,15 @@ func TestGenesisHashIgnoresFormatting(t *testing.T) {
 func FuzzDecodeBlock(f *testing.F) {
 	testChain := chaintest.NewChain(1, 1, 1)
 	set := testChain.State.Validators
-	evidence, err := chain.NewEvidence(set, 0, testChain.Sign(set, 0, newPrecommit("x")), testChain.Sign(set, 0, newPrecommit("y")), time.Unix(1, 0))
+	evidence, err := chain.NewEvidence(set, 0, testChain.Sign(set, 0, newPrecommit("x")),
+		testChain.Sign(set, 0, newPrecommit("y")), time.Unix(1, 0))
 	require.NoError(f, err)
 	block := &chain.Block{
-		Header:     cmttypes.Header{Version: cmtversion.Consensus{Block: version.BlockProtocol}, Height: 8, ProposerAddress: make([]byte, 20)},
-		LastCommit: testChain.SignGroup(set, newPrecommit("x")), Evidence: []*chain.Evidence{evidence}, Transactions: [][]byte{{1}, {2, 3}},
+		Header: cmttypes.Header{
+			Version: cmtversion.Consensus{Block: version.BlockProtocol}, Height: 8, ProposerAddress: make([]byte, 20),
+		},
+		LastCommit: testChain.SignGroup(set, newPrecommit("x")), Evidence: []*chain.Evidence{evidence},
+		Transactions: [][]byte{{1}, {2, 3}},
 	}
 	seed, err := block.Encode()
 	require.NoError(f, err)

@@ -20,8 +20,8 @@ type Incarnation struct {
 }
 
 // Compare orders incarnations by counter and then by random part.
-func (incarnation Incarnation) Compare(other Incarnation) int {
-	return cmp.Or(cmp.Compare(incarnation.Counter, other.Counter), cmp.Compare(incarnation.Random, other.Random))
+func (i Incarnation) Compare(other Incarnation) int {
+	return cmp.Or(cmp.Compare(i.Counter, other.Counter), cmp.Compare(i.Random, other.Random))
 }
 
 // ClaimMember is one replica of the cluster that a claim names. A replica that took no part in the
@@ -52,24 +52,25 @@ type Claim struct {
 }
 
 // Validate checks the structure of the claim.
-func (claim *Claim) Validate() error {
-	if claim.Sequence == 0 || len(claim.Members) == 0 || len(claim.Members) > MaxClaimMembers || len(claim.Signatures) > MaxClaimMembers+1 {
+func (c *Claim) Validate() error {
+	if c.Sequence == 0 || len(c.Members) == 0 ||
+		len(c.Members) > MaxClaimMembers || len(c.Signatures) > MaxClaimMembers+1 {
 		return fmt.Errorf("claim has sequence %d, %d members and %d signatures, expected at least 1, 1 to %d and at most %d",
-			claim.Sequence, len(claim.Members), len(claim.Signatures), MaxClaimMembers, MaxClaimMembers+1)
+			c.Sequence, len(c.Members), len(c.Signatures), MaxClaimMembers, MaxClaimMembers+1)
 	}
 	return nil
 }
 
 // GetSequence returns the sequence number, which is zero for a nil claim.
-func (claim *Claim) GetSequence() uint64 {
-	if claim == nil {
+func (c *Claim) GetSequence() uint64 {
+	if c == nil {
 		return 0
 	}
-	return claim.Sequence
+	return c.Sequence
 }
 
 // GetOperatorID returns the ID of the operator whose cluster the claim names.
-func (claim *Claim) GetOperatorID() Hash { return cmp.Or(claim.OperatorID, claim.ClusterID) }
+func (c *Claim) GetOperatorID() Hash { return cmp.Or(c.OperatorID, c.ClusterID) }
 
 // ChooseOperatorID returns the OperatorID of a claim for clusterID that succeeds predecessor, which may be nil.
 // Unless the cluster has a configured operator ID, the key stays with its operator.
@@ -85,40 +86,42 @@ func ChooseOperatorID(rules RulesVersion, predecessor *Claim, clusterID, configu
 }
 
 // GetMember returns the member at index, or the zero member if there is none.
-func (claim *Claim) GetMember(index int) ClaimMember {
-	if claim == nil || index < 0 || index >= len(claim.Members) {
+func (c *Claim) GetMember(index int) ClaimMember {
+	if c == nil || index < 0 || index >= len(c.Members) {
 		return ClaimMember{}
 	}
-	return claim.Members[index]
+	return c.Members[index]
 }
 
 // IsBound reports whether the claim names any machine. A nil claim does not, and one in the genesis file need not.
-func (claim *Claim) IsBound() bool {
-	return claim != nil && slices.ContainsFunc(claim.Members, func(member ClaimMember) bool { return !member.Identity.IsZero() })
+func (c *Claim) IsBound() bool {
+	return c != nil && slices.ContainsFunc(c.Members, func(member ClaimMember) bool { return !member.Identity.IsZero() })
 }
 
 // HasSameContent reports whether the claims differ at most in their signatures. Nil equals no claim.
-func (claim *Claim) HasSameContent(other *Claim) bool {
-	return claim != nil && other != nil && claim.Validator == other.Validator && claim.Sequence == other.Sequence &&
-		claim.ClusterID == other.ClusterID && claim.OperatorID == other.OperatorID &&
-		slices.Equal(claim.Members, other.Members)
+func (c *Claim) HasSameContent(other *Claim) bool {
+	return c != nil && other != nil && c.Validator == other.Validator && c.Sequence == other.Sequence &&
+		c.ClusterID == other.ClusterID && c.OperatorID == other.OperatorID &&
+		slices.Equal(c.Members, other.Members)
 }
 
 // IsAuthority reports whether a signature by key counts for the successor of predecessor.
-func (claim *Claim) IsAuthority(key PublicKey, predecessor *Claim) bool {
+func (c *Claim) IsAuthority(key PublicKey, predecessor *Claim) bool {
 	// The zero key has small order, so under ZIP-215 anyone can sign for it.
-	return key == claim.Validator || key != PublicKey{} && predecessor != nil &&
+	return key == c.Validator || key != PublicKey{} && predecessor != nil &&
 		slices.ContainsFunc(predecessor.Members, func(member ClaimMember) bool { return member.ReplicaKey == key })
 }
 
 // WithSignatures returns a copy of the claim with those of signatures that count and that it lacks. It adds none to a
 // fully signed claim, because every node verifies each one.
-func (claim *Claim) WithSignatures(signatures []ClaimSignature, predecessor *Claim) *Claim {
-	merged := *claim
-	merged.Signatures = slices.Clone(claim.Signatures)
+func (c *Claim) WithSignatures(signatures []ClaimSignature, predecessor *Claim) *Claim {
+	merged := *c
+	merged.Signatures = slices.Clone(c.Signatures)
 	for _, signature := range signatures {
-		isPresent := slices.ContainsFunc(merged.Signatures, func(other ClaimSignature) bool { return other.Signer == signature.Signer })
-		if !isPresent && claim.IsAuthority(signature.Signer, predecessor) && !merged.IsFullySigned(predecessor) {
+		isPresent := slices.ContainsFunc(merged.Signatures, func(other ClaimSignature) bool {
+			return other.Signer == signature.Signer
+		})
+		if !isPresent && c.IsAuthority(signature.Signer, predecessor) && !merged.IsFullySigned(predecessor) {
 			merged.Signatures = append(merged.Signatures, signature)
 		}
 	}
@@ -127,20 +130,20 @@ func (claim *Claim) WithSignatures(signatures []ClaimSignature, predecessor *Cla
 
 // IsFullySigned reports whether the claim carries a signature by the consensus key, or by a majority
 // of the replica keys in predecessor. It verifies none of them.
-func (claim *Claim) IsFullySigned(predecessor *Claim) bool {
+func (c *Claim) IsFullySigned(predecessor *Claim) bool {
 	signers := map[PublicKey]bool{}
-	for _, signature := range claim.Signatures {
-		if claim.IsAuthority(signature.Signer, predecessor) {
+	for _, signature := range c.Signatures {
+		if c.IsAuthority(signature.Signer, predecessor) {
 			signers[signature.Signer] = true
 		}
 	}
-	return signers[claim.Validator] || predecessor != nil && 2*len(signers) > len(predecessor.Members)
+	return signers[c.Validator] || predecessor != nil && 2*len(signers) > len(predecessor.Members)
 }
 
 // VerifySignatures checks that the claim is fully signed, and that every signature is valid and counts.
-func (claim *Claim) VerifySignatures(chainID string, genesisHash Hash, predecessor *Claim) error {
+func (c *Claim) VerifySignatures(chainID string, genesisHash Hash, predecessor *Claim) error {
 	batch := claimBatch{chainID: chainID, genesisHash: genesisHash}
-	if err := batch.addClaim(claim, predecessor); err != nil {
+	if err := batch.addClaim(c, predecessor); err != nil {
 		return err
 	}
 	return batch.verifySignatures()
@@ -155,68 +158,76 @@ type claimBatch struct {
 }
 
 // addClaim checks that claim is fully signed and that every signature counts.
-func (batch *claimBatch) addClaim(claim, predecessor *Claim) error {
+func (b *claimBatch) addClaim(claim, predecessor *Claim) error {
 	if !claim.IsFullySigned(predecessor) {
-		return fmt.Errorf("claim %d of validator %v is signed neither by its consensus key nor by a majority of its registered replica keys",
+		return fmt.Errorf(
+			"claim %d of validator %v is signed neither by its consensus key nor by a majority of its registered replica keys",
 			claim.Sequence, claim.Validator.Address())
 	}
-	signBytes := claim.SignBytes(batch.chainID, batch.genesisHash)
+	signBytes := claim.SignBytes(b.chainID, b.genesisHash)
 	for _, signature := range claim.Signatures {
 		if !claim.IsAuthority(signature.Signer, predecessor) {
-			return fmt.Errorf("claim %d of validator %v has an unauthorized signature by %v", claim.Sequence, claim.Validator.Address(), signature.Signer)
+			return fmt.Errorf("claim %d of validator %v has an unauthorized signature by %v", claim.Sequence,
+				claim.Validator.Address(), signature.Signer)
 		}
-		batch.checks = append(batch.checks, SignatureCheck{Key: signature.Signer, SignBytes: signBytes, Signature: signature.Signature})
-		batch.claims = append(batch.claims, claim)
+		b.checks = append(b.checks, SignatureCheck{
+			Key: signature.Signer, SignBytes: signBytes, Signature: signature.Signature,
+		})
+		b.claims = append(b.claims, claim)
 	}
 	return nil
 }
 
-func (batch *claimBatch) verifySignatures() error {
+func (b *claimBatch) verifySignatures() error {
 	// The claims of one cluster share their signers.
 	points := map[PublicKey]*signature.Point{}
-	for index, check := range batch.checks {
+	for index, check := range b.checks {
 		if points[check.Key] == nil {
 			points[check.Key] = new(signature.DecompressPoint(check.Key))
 		}
-		batch.checks[index].point = points[check.Key]
+		b.checks[index].point = points[check.Key]
 	}
-	isValid, verdicts := VerifyBatch(batch.checks)
+	isValid, verdicts := VerifyBatch(b.checks)
 	if isValid {
 		return nil
 	}
 	index := slices.Index(verdicts, false)
-	claim := batch.claims[index]
-	return fmt.Errorf("claim %d of validator %v has an invalid signature by %v", claim.Sequence, claim.Validator.Address(), batch.checks[index].Key)
+	claim := b.claims[index]
+	return fmt.Errorf("claim %d of validator %v has an invalid signature by %v", claim.Sequence, claim.Validator.Address(),
+		b.checks[index].Key)
 }
 
 // SignBytes covers every field but the signatures.
-func (claim *Claim) SignBytes(chainID string, genesisHash Hash) []byte {
-	return slices.Concat(NewSigningDomain("claim/1", chainID), genesisHash[:], MustMarshal(claim.withoutSignatures().ToProto()))
+func (c *Claim) SignBytes(chainID string, genesisHash Hash) []byte {
+	return slices.Concat(NewSigningDomain("claim/1", chainID), genesisHash[:],
+		MustMarshal(c.withoutSignatures().ToProto()))
 }
 
-func (claim *Claim) withoutSignatures() *Claim {
-	unsigned := *claim
+func (c *Claim) withoutSignatures() *Claim {
+	unsigned := *c
 	unsigned.Signatures = nil
 	return &unsigned
 }
 
 // ToProto converts the claim to its wire form. A nil claim gives nil.
-func (claim *Claim) ToProto() *chainpb.Claim {
-	if claim == nil {
+func (c *Claim) ToProto() *chainpb.Claim {
+	if c == nil {
 		return nil
 	}
-	wire := &chainpb.Claim{Validator: claim.Validator[:], Sequence: claim.Sequence, ClusterId: claim.ClusterID[:]}
-	if !claim.OperatorID.IsZero() {
-		wire.OperatorId = claim.OperatorID[:]
+	wire := &chainpb.Claim{Validator: c.Validator[:], Sequence: c.Sequence, ClusterId: c.ClusterID[:]}
+	if !c.OperatorID.IsZero() {
+		wire.OperatorId = c.OperatorID[:]
 	}
-	for _, member := range claim.Members {
+	for _, member := range c.Members {
 		wire.Members = append(wire.Members, &chainpb.ClaimMember{
 			ReplicaKey: member.ReplicaKey[:], Identity: member.Identity[:],
 			IncarnationCounter: member.Incarnation.Counter, IncarnationRandom: member.Incarnation.Random,
 		})
 	}
-	for _, signature := range claim.Signatures {
-		wire.Signatures = append(wire.Signatures, &chainpb.ClaimSignature{Signer: signature.Signer[:], Signature: signature.Signature[:]})
+	for _, signature := range c.Signatures {
+		wire.Signatures = append(wire.Signatures, &chainpb.ClaimSignature{
+			Signer: signature.Signer[:], Signature: signature.Signature[:],
+		})
 	}
 	return wire
 }
@@ -233,12 +244,14 @@ func ClaimFromProto(wire *chainpb.Claim) (*Claim, error) {
 	}
 	for _, entry := range wire.GetMembers() {
 		member := ClaimMember{Incarnation: Incarnation{entry.GetIncarnationCounter(), entry.GetIncarnationRandom()}}
-		errs = append(errs, CopyExact("replica key", member.ReplicaKey[:], entry.GetReplicaKey()), CopyExact("replica identity", member.Identity[:], entry.GetIdentity()))
+		errs = append(errs, CopyExact("replica key", member.ReplicaKey[:], entry.GetReplicaKey()),
+			CopyExact("replica identity", member.Identity[:], entry.GetIdentity()))
 		claim.Members = append(claim.Members, member)
 	}
 	for _, entry := range wire.GetSignatures() {
 		var signature ClaimSignature
-		errs = append(errs, CopyExact("claim signer", signature.Signer[:], entry.GetSigner()), CopyExact("claim signature", signature.Signature[:], entry.GetSignature()))
+		errs = append(errs, CopyExact("claim signer", signature.Signer[:], entry.GetSigner()),
+			CopyExact("claim signature", signature.Signature[:], entry.GetSignature()))
 		claim.Signatures = append(claim.Signatures, signature)
 	}
 	if err := claim.Validate(); err != nil {

@@ -19,30 +19,35 @@ type claimFixture struct {
 	state *chain.State
 }
 
-func (fixture *claimFixture) sign(sequence uint64, signerNames ...string) *chain.Claim {
-	return fixture.signForValidator("validator-1", sequence, signerNames...)
+func (f *claimFixture) sign(sequence uint64, signerNames ...string) *chain.Claim {
+	return f.signForValidator("validator-1", sequence, signerNames...)
 }
 
-func (fixture *claimFixture) signForValidator(validatorName string, sequence uint64, signerNames ...string) *chain.Claim {
+func (f *claimFixture) signForValidator(validatorName string, sequence uint64, signerNames ...string) *chain.Claim {
 	validator, _ := chaintest.NewKey(validatorName)
 	first, _ := chaintest.NewKey("a")
 	second, _ := chaintest.NewKey("b")
-	claim := &chain.Claim{Validator: validator, Sequence: sequence, Members: []chain.ClaimMember{{ReplicaKey: first}, {ReplicaKey: second}, {}}}
+	claim := &chain.Claim{
+		Validator: validator, Sequence: sequence, Members: []chain.ClaimMember{{ReplicaKey: first}, {ReplicaKey: second}, {}},
+	}
 	for _, name := range signerNames {
 		publicKey, privateKey := chaintest.NewKey(name)
-		signature := ed25519.Sign(privateKey, claim.SignBytes(fixture.state.ChainID, fixture.state.GenesisHash))
-		claim.Signatures = append(claim.Signatures, chain.ClaimSignature{Signer: publicKey, Signature: chain.Signature(signature)})
+		signature := ed25519.Sign(privateKey, claim.SignBytes(f.state.ChainID, f.state.GenesisHash))
+		claim.Signatures = append(claim.Signatures, chain.ClaimSignature{
+			Signer: publicKey, Signature: chain.Signature(signature),
+		})
 	}
 	return claim
 }
 
-func (fixture *claimFixture) commit(claims ...*chain.Claim) {
+func (f *claimFixture) commit(claims ...*chain.Claim) {
 	for _, claim := range claims {
-		require.NoError(fixture.t, fixture.state.CheckClaim(claim))
+		require.NoError(f.t, f.state.CheckClaim(claim))
 	}
 	var err error
-	fixture.state, err = fixture.state.Advance(&chain.Block{Claims: claims}, chaintest.NewBlockID("block"), &abci.ResponseFinalizeBlock{}, chain.Hash{})
-	require.NoError(fixture.t, err)
+	f.state, err = f.state.Advance(&chain.Block{Claims: claims}, chaintest.NewBlockID("block"),
+		&abci.ResponseFinalizeBlock{}, chain.Hash{})
+	require.NoError(f.t, err)
 }
 
 func TestClaimAuthorities(t *testing.T) {
@@ -62,7 +67,8 @@ func TestClaimAuthorities(t *testing.T) {
 
 	// The all-zero signature is valid for the all-zero key under ZIP-215.
 	forged := fixture.sign(2, "a")
-	require.True(t, chain.PublicKey{}.Verify(forged.SignBytes(fixture.state.ChainID, fixture.state.GenesisHash), chain.Signature{}))
+	require.True(t, chain.PublicKey{}.Verify(forged.SignBytes(fixture.state.ChainID, fixture.state.GenesisHash),
+		chain.Signature{}))
 	forged.Signatures = append(forged.Signatures, chain.ClaimSignature{})
 	require.ErrorContains(t, fixture.state.CheckClaim(forged), "signed neither")
 }
@@ -81,13 +87,15 @@ func TestCounterexample13ClaimCannotBeReplayed(t *testing.T) {
 	require.EqualValues(t, 2, entry.GetInForce(5).Sequence)
 }
 
-// newMigrationClaims returns a state in which replicas a and b hold count validators, and their signed successor claims.
+// newMigrationClaims returns a state in which replicas a and b hold count validators, and their signed successor
+// claims.
 func newMigrationClaims(t testing.TB, count int) (*chain.State, []*chain.Claim) {
 	fixture := &claimFixture{t, chaintest.NewChain(slices.Repeat([]int64{1}, count)...).State}
 	var first, second []*chain.Claim
 	for index := range count {
 		name := fmt.Sprint("validator-", index+1)
-		first, second = append(first, fixture.signForValidator(name, 1, name)), append(second, fixture.signForValidator(name, 2, "a", "b"))
+		first, second = append(first, fixture.signForValidator(name, 1, name)), append(second,
+			fixture.signForValidator(name, 2, "a", "b"))
 	}
 	fixture.commit(first...)
 	fixture.commit()
@@ -99,12 +107,14 @@ func TestCheckClaimsNamesInvalidClaim(t *testing.T) {
 	require.NoError(t, state.CheckClaims(claims))
 	require.ErrorContains(t, state.CheckClaims([]*chain.Claim{claims[3], claims[3]}), "two claims")
 	claims[17].Signatures[1].Signature = claims[16].Signatures[1].Signature
-	require.ErrorContains(t, state.CheckClaims(claims), claims[17].Validator.Address().String()+" has an invalid signature")
+	require.ErrorContains(t, state.CheckClaims(claims),
+		claims[17].Validator.Address().String()+" has an invalid signature")
 }
 
 func TestFullySignedClaimTakesNoMoreSignatures(t *testing.T) {
 	fixture := &claimFixture{t, chaintest.NewChain(1).State}
-	merged := fixture.sign(2).WithSignatures(fixture.sign(2, "a", "stranger", "b", "validator-1").Signatures, fixture.sign(1))
+	merged := fixture.sign(2).WithSignatures(fixture.sign(2, "a", "stranger", "b", "validator-1").Signatures,
+		fixture.sign(1))
 	require.Equal(t, fixture.sign(2, "a", "b"), merged)
 }
 

@@ -33,16 +33,16 @@ type ClaimEntry struct {
 }
 
 // GetNextSequence returns the sequence number of the key's next claim.
-func (entry ClaimEntry) GetNextSequence() uint64 {
-	return max(entry.Latest.GetSequence(), entry.PrunedSequence) + 1
+func (e ClaimEntry) GetNextSequence() uint64 {
+	return max(e.Latest.GetSequence(), e.PrunedSequence) + 1
 }
 
 // GetInForce returns the claim in force at height, or nil.
-func (entry ClaimEntry) GetInForce(height int64) *Claim {
-	if height >= entry.EffectiveHeight {
-		return entry.Latest
+func (e ClaimEntry) GetInForce(height int64) *Claim {
+	if height >= e.EffectiveHeight {
+		return e.Latest
 	}
-	return entry.Previous
+	return e.Previous
 }
 
 // ClaimTable is the immutable claim state of all validators.
@@ -72,22 +72,22 @@ func sealClaimTable(entries map[PublicKey]ClaimEntry, prunedSequence uint64) *Cl
 }
 
 // Get returns the entry of validator, which has no claim if it has never claimed or has been pruned.
-func (table *ClaimTable) Get(validator PublicKey) ClaimEntry {
-	return cmp.Or(table.entries[validator], ClaimEntry{PrunedSequence: table.prunedSequence})
+func (t *ClaimTable) Get(validator PublicKey) ClaimEntry {
+	return cmp.Or(t.entries[validator], ClaimEntry{PrunedSequence: t.prunedSequence})
 }
 
 // ListValidators yields every key that has claimed, in no particular order.
-func (table *ClaimTable) ListValidators() iter.Seq[PublicKey] { return maps.Keys(table.entries) }
+func (t *ClaimTable) ListValidators() iter.Seq[PublicKey] { return maps.Keys(t.entries) }
 
 // Hash commits to every entry.
-func (table *ClaimTable) Hash() Hash { return table.hash }
+func (t *ClaimTable) Hash() Hash { return t.hash }
 
 // Apply returns the table after the block at height, whose claims State.CheckClaim has accepted.
-func (table *ClaimTable) Apply(height int64, claims []*Claim) (*ClaimTable, error) {
+func (t *ClaimTable) Apply(height int64, claims []*Claim) (*ClaimTable, error) {
 	if len(claims) == 0 {
-		return table, nil
+		return t, nil
 	}
-	entries := maps.Clone(table.entries)
+	entries := maps.Clone(t.entries)
 	for _, claim := range claims {
 		entry := entries[claim.Validator]
 		if entry.EffectiveHeight == height+ClaimDelay {
@@ -97,25 +97,25 @@ func (table *ClaimTable) Apply(height int64, claims []*Claim) (*ClaimTable, erro
 			Latest: claim.withoutSignatures(), EffectiveHeight: height + ClaimDelay, Previous: entry.Latest,
 		}
 	}
-	return sealClaimTable(entries, table.prunedSequence), nil
+	return sealClaimTable(entries, t.prunedSequence), nil
 }
 
 // Prune drops every key outside the two sets, once the table has more than MaxClaimEntries under rules.
-func (table *ClaimTable) Prune(rules RulesVersion, validators, nextValidators *ValidatorSet) *ClaimTable {
-	if rules < RulesV2 || len(table.entries) <= MaxClaimEntries {
-		return table
+func (t *ClaimTable) Prune(rules RulesVersion, validators, nextValidators *ValidatorSet) *ClaimTable {
+	if rules < RulesV2 || len(t.entries) <= MaxClaimEntries {
+		return t
 	}
 	entries := map[PublicKey]ClaimEntry{}
 	for _, set := range []*ValidatorSet{validators, nextValidators} {
 		for index := range set.Len() {
 			key := set.At(index).PublicKey
-			if entry, found := table.entries[key]; found {
+			if entry, found := t.entries[key]; found {
 				entries[key] = entry
 			}
 		}
 	}
-	prunedSequence := table.prunedSequence
-	for key, entry := range table.entries {
+	prunedSequence := t.prunedSequence
+	for key, entry := range t.entries {
 		if _, isKept := entries[key]; !isKept {
 			// The successor of the latest claim may be signed too.
 			prunedSequence = max(prunedSequence, entry.GetNextSequence())
@@ -125,48 +125,48 @@ func (table *ClaimTable) Prune(rules RulesVersion, validators, nextValidators *V
 }
 
 // CheckClaim reports whether claim may be committed in the block after state.
-func (state *State) CheckClaim(claim *Claim) error { return state.CheckClaims([]*Claim{claim}) }
+func (s *State) CheckClaim(claim *Claim) error { return s.CheckClaims([]*Claim{claim}) }
 
 // CheckClaims reports whether claims may be committed together in the block after state.
-func (state *State) CheckClaims(claims []*Claim) error {
-	batch := claimBatch{chainID: state.ChainID, genesisHash: state.GenesisHash}
+func (s *State) CheckClaims(claims []*Claim) error {
+	batch := claimBatch{chainID: s.ChainID, genesisHash: s.GenesisHash}
 	claimants := make(map[PublicKey]bool, len(claims))
 	for _, claim := range claims {
 		if claimants[claim.Validator] {
 			return fmt.Errorf("block has two claims for validator %v", claim.Validator.Address())
 		}
 		claimants[claim.Validator] = true
-		entry := state.Claims.Get(claim.Validator)
-		if err := cmp.Or(state.checkSuccession(entry, claim), batch.addClaim(claim, entry.Latest)); err != nil {
+		entry := s.Claims.Get(claim.Validator)
+		if err := cmp.Or(s.checkSuccession(entry, claim), batch.addClaim(claim, entry.Latest)); err != nil {
 			return err
 		}
 	}
 	return batch.verifySignatures()
 }
 
-func (state *State) checkSuccession(entry ClaimEntry, claim *Claim) error {
+func (s *State) checkSuccession(entry ClaimEntry, claim *Claim) error {
 	address := claim.Validator.Address()
-	if _, found := state.NextValidators.IndexOf(address); !found && entry.Latest == nil {
-		return fmt.Errorf("first claim names %v, which is not a validator at height %d", address, state.Height+2)
+	if _, found := s.NextValidators.IndexOf(address); !found && entry.Latest == nil {
+		return fmt.Errorf("first claim names %v, which is not a validator at height %d", address, s.Height+2)
 	}
 	if expected := entry.GetNextSequence(); claim.Sequence != expected {
 		return fmt.Errorf("%w: validator %v has sequence %d, expected %d", ErrStaleClaim, address, claim.Sequence, expected)
 	}
-	if !claim.OperatorID.IsZero() && state.Rules < RulesV2 {
+	if !claim.OperatorID.IsZero() && s.Rules < RulesV2 {
 		return fmt.Errorf("claim of validator %v has an operator ID, which needs rules version %d", address, RulesV2)
 	}
-	if entry.EffectiveHeight > state.Height+1 {
+	if entry.EffectiveHeight > s.Height+1 {
 		return fmt.Errorf("latest claim of validator %v is not in force before height %d", address, entry.EffectiveHeight)
 	}
 	return nil
 }
 
 // ToProto converts the table to its wire form, ordered by validator key.
-func (table *ClaimTable) ToProto() *chainpb.ClaimTable {
-	wire := &chainpb.ClaimTable{PrunedSequence: table.prunedSequence}
+func (t *ClaimTable) ToProto() *chainpb.ClaimTable {
+	wire := &chainpb.ClaimTable{PrunedSequence: t.prunedSequence}
 	compareKeys := func(a, b PublicKey) int { return bytes.Compare(a[:], b[:]) }
-	for _, validator := range slices.SortedFunc(maps.Keys(table.entries), compareKeys) {
-		entry := table.entries[validator]
+	for _, validator := range slices.SortedFunc(maps.Keys(t.entries), compareKeys) {
+		entry := t.entries[validator]
 		wire.Entries = append(wire.Entries, &chainpb.ClaimEntry{
 			Latest: entry.Latest.ToProto(), EffectiveHeight: entry.EffectiveHeight, Previous: entry.Previous.ToProto(),
 		})

@@ -30,7 +30,10 @@ func (set *ValidatorSet) HashCommit(commit *VoteGroup) Hash {
 }
 
 func newCommitSignature(commit *VoteGroup, address *Address, signature *Signature) cmttypes.CommitSig {
-	return cmttypes.CommitSig{BlockIDFlag: cmttypes.BlockIDFlagCommit, ValidatorAddress: address[:], Timestamp: commit.Block.Timestamp(), Signature: signature[:]}
+	return cmttypes.CommitSig{
+		BlockIDFlag: cmttypes.BlockIDFlagCommit, ValidatorAddress: address[:], Timestamp: commit.Block.Timestamp(),
+		Signature: signature[:],
+	}
 }
 
 func encodeCommitSignature(signature cmttypes.CommitSig) []byte {

@@ -11,9 +11,9 @@ import (
 // ComputeConsensusHash returns the ConsensusHash of the block after state. It covers all that no
 // other header field does: the whole engine state with proposer priorities, the block's claims, and
 // the round and block ID of its last commit. One verified header therefore authenticates a snapshot.
-func (state *State) ComputeConsensusHash(lastCommit *VoteGroup, claims []*Claim) Hash {
-	digest := startConsensusHash(state.Claims.Hash(), EncodeConsensusFields(lastCommit, claims))
-	state.writeWithoutClaims(digest)
+func (s *State) ComputeConsensusHash(lastCommit *VoteGroup, claims []*Claim) Hash {
+	digest := startConsensusHash(s.Claims.Hash(), EncodeConsensusFields(lastCommit, claims))
+	s.writeWithoutClaims(digest)
 	return Hash(digest.Sum(nil))
 }
 
@@ -38,9 +38,9 @@ func EncodeConsensusFields(lastCommit *VoteGroup, claims []*Claim) []byte {
 }
 
 // EncodeWithoutClaims returns the marshaled ToProto without the claim table.
-func (state *State) EncodeWithoutClaims() []byte {
+func (s *State) EncodeWithoutClaims() []byte {
 	var buffer bytes.Buffer
-	state.writeWithoutClaims(&buffer)
+	s.writeWithoutClaims(&buffer)
 	return buffer.Bytes()
 }
 

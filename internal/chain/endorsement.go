@@ -25,19 +25,19 @@ func GetNodeSignBytes(chainID string, nodeKey PublicKey) []byte {
 }
 
 // ListChecks returns the two signatures that must be valid.
-func (endorsement *Endorsement) ListChecks(chainID string, nodeKey PublicKey) []SignatureCheck {
+func (e *Endorsement) ListChecks(chainID string, nodeKey PublicKey) []SignatureCheck {
 	return []SignatureCheck{
-		{Key: endorsement.Validator, SignBytes: GetCredentialSignBytes(chainID, endorsement.Credential), Signature: endorsement.CredentialSignature},
-		{Key: endorsement.Credential, SignBytes: GetNodeSignBytes(chainID, nodeKey), Signature: endorsement.NodeSignature},
+		{Key: e.Validator, SignBytes: GetCredentialSignBytes(chainID, e.Credential), Signature: e.CredentialSignature},
+		{Key: e.Credential, SignBytes: GetNodeSignBytes(chainID, nodeKey), Signature: e.NodeSignature},
 	}
 }
 
 // Encode concatenates the fields. A nil endorsement gives nil.
-func (endorsement *Endorsement) Encode() []byte {
-	if endorsement == nil {
+func (e *Endorsement) Encode() []byte {
+	if e == nil {
 		return nil
 	}
-	return slices.Concat(endorsement.Validator[:], endorsement.Credential[:], endorsement.CredentialSignature[:], endorsement.NodeSignature[:])
+	return slices.Concat(e.Validator[:], e.Credential[:], e.CredentialSignature[:], e.NodeSignature[:])
 }
 
 // DecodeEndorsement reverses Encode, and verifies no signature.
@@ -45,5 +45,7 @@ func DecodeEndorsement(encoded []byte) (*Endorsement, error) {
 	if len(encoded) != endorsementSize {
 		return nil, fmt.Errorf("endorsement has %d bytes, expected %d", len(encoded), endorsementSize)
 	}
-	return &Endorsement{PublicKey(encoded), PublicKey(encoded[32:]), Signature(encoded[64:]), Signature(encoded[128:])}, nil
+	return &Endorsement{
+		PublicKey(encoded), PublicKey(encoded[32:]), Signature(encoded[64:]), Signature(encoded[128:]),
+	}, nil
 }

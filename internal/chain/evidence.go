@@ -22,7 +22,8 @@ func NewEvidence(set *ValidatorSet, index int, first, second SignedMessage, bloc
 	}
 	convertVote := func(signed SignedMessage) *cmttypes.Vote {
 		vote := signed.toCometVote()
-		vote.ValidatorAddress, vote.ValidatorIndex, vote.Signature = set.validators[index].Address[:], int32(index), signed.Signature[:]
+		vote.ValidatorAddress, vote.ValidatorIndex, vote.Signature = set.validators[index].Address[:], int32(index),
+			signed.Signature[:]
 		return vote
 	}
 	evidence, err := cmttypes.NewDuplicateVoteEvidence(convertVote(first), convertVote(second), blockTime, set.ToComet())
@@ -38,7 +39,7 @@ var ErrStaleEvidence = errors.New("stale evidence")
 // VerifyEvidence checks that evidence proves a double vote that is still punishable. It ignores the
 // fields that StampEvidence sets, and accepts offences of the undecided height, which only a later
 // block may include. It reads no block, so a node restored from a snapshot agrees with all others.
-func (state *State) VerifyEvidence(evidence *Evidence) error {
+func (s *State) VerifyEvidence(evidence *Evidence) error {
 	if err := evidence.ValidateBasic(); err != nil {
 		return fmt.Errorf("malformed evidence: %w", err)
 	}
@@ -47,16 +48,17 @@ func (state *State) VerifyEvidence(evidence *Evidence) error {
 		!bytes.Equal(first.ValidatorAddress, second.ValidatorAddress) {
 		return errors.New("evidence votes are in different slots")
 	}
-	subject, err := state.CheckEvidenceSubject(evidence)
+	subject, err := s.CheckEvidenceSubject(evidence)
 	if err != nil {
 		return err
 	}
 	for _, vote := range []*cmttypes.Vote{first, second} {
 		if len(vote.Extension)+len(vote.ExtensionSignature) > 0 || len(vote.Signature) != len(Signature{}) {
-			return fmt.Errorf("evidence vote of %v has an extension or a signature of %d bytes", subject.Address, len(vote.Signature))
+			return fmt.Errorf("evidence vote of %v has an extension or a signature of %d bytes", subject.Address,
+				len(vote.Signature))
 		}
-		if !subject.PublicKey.Verify(cmttypes.VoteSignBytes(state.ChainID, vote.ToProto()), Signature(vote.Signature)) {
-			return fmt.Errorf("evidence vote of %v has an invalid signature on chain %q", subject.Address, state.ChainID)
+		if !subject.PublicKey.Verify(cmttypes.VoteSignBytes(s.ChainID, vote.ToProto()), Signature(vote.Signature)) {
+			return fmt.Errorf("evidence vote of %v has an invalid signature on chain %q", subject.Address, s.ChainID)
 		}
 	}
 	return nil
@@ -64,28 +66,30 @@ func (state *State) VerifyEvidence(evidence *Evidence) error {
 
 // CheckEvidenceSubject returns the offender of well-formed evidence if the offence is punishable.
 // It is the part of VerifyEvidence that depends on the height, and verifies no signature.
-func (state *State) CheckEvidenceSubject(evidence *Evidence) (EvidenceSubject, error) {
+func (s *State) CheckEvidenceSubject(evidence *Evidence) (EvidenceSubject, error) {
 	address, height := GetOffender(evidence), evidence.Height()
-	subject, found := state.findOffender(address, height)
+	subject, found := s.findOffender(address, height)
 	switch {
-	case height > state.Height+1:
-		return subject, fmt.Errorf("evidence has height %d, expected at most %d", height, state.Height+1)
-	case state.isEvidenceExpired(height):
-		return subject, fmt.Errorf("%w: height %d is more than %d blocks old", ErrStaleEvidence, height, state.Params.MaxEvidenceAgeBlocks)
+	case height > s.Height+1:
+		return subject, fmt.Errorf("evidence has height %d, expected at most %d", height, s.Height+1)
+	case s.isEvidenceExpired(height):
+		return subject, fmt.Errorf("%w: height %d is more than %d blocks old", ErrStaleEvidence, height,
+			s.Params.MaxEvidenceAgeBlocks)
 	case !found:
 		return subject, fmt.Errorf("evidence names %v, which was not a validator at height %d", address, height)
 	case height <= subject.PunishedHeight:
-		return subject, fmt.Errorf("%w: %v was punished for offences up to height %d", ErrStaleEvidence, address, subject.PunishedHeight)
+		return subject, fmt.Errorf("%w: %v was punished for offences up to height %d", ErrStaleEvidence, address,
+			subject.PunishedHeight)
 	}
 	return subject, nil
 }
 
 // findOffender returns the subject with address, and with its power at height.
-func (state *State) findOffender(address Address, height int64) (subject EvidenceSubject, hadPower bool) {
-	subject, found := state.findEvidenceSubject(address)
-	if power, hasChanged := state.History.findPower(address, height); hasChanged {
+func (s *State) findOffender(address Address, height int64) (subject EvidenceSubject, hadPower bool) {
+	subject, found := s.findEvidenceSubject(address)
+	if power, hasChanged := s.History.findPower(address, height); hasChanged {
 		subject.Power = power
-	} else if state.History != nil && state.Validators.GetPower(address) == 0 && height > subject.LastActiveHeight {
+	} else if s.History != nil && s.Validators.GetPower(address) == 0 && height > subject.LastActiveHeight {
 		subject.Power = 0
 	}
 	return subject, found && subject.Power > 0
@@ -93,13 +97,13 @@ func (state *State) findOffender(address Address, height int64) (subject Evidenc
 
 // StampEvidence returns a copy of verified evidence with the powers and the time that the block after
 // state must state: those of the offense, or under RulesV1 the latest ones.
-func (state *State) StampEvidence(evidence *Evidence) *Evidence {
+func (s *State) StampEvidence(evidence *Evidence) *Evidence {
 	height, stamped := evidence.Height(), *evidence
-	subject, _ := state.findOffender(GetOffender(evidence), height)
-	totalPower, _ := state.History.findPower(Address{}, height)
+	subject, _ := s.findOffender(GetOffender(evidence), height)
+	totalPower, _ := s.History.findPower(Address{}, height)
 	stamped.ValidatorPower = subject.Power
-	stamped.TotalVotingPower = cmp.Or(totalPower, state.Validators.TotalPower())
-	stamped.Timestamp = time.Unix(0, cmp.Or(state.History.findTime(height), state.LastBlockID.Time)).UTC()
+	stamped.TotalVotingPower = cmp.Or(totalPower, s.Validators.TotalPower())
+	stamped.Timestamp = time.Unix(0, cmp.Or(s.History.findTime(height), s.LastBlockID.Time)).UTC()
 	return &stamped
 }
 

@@ -24,54 +24,56 @@ func compareSubjectAddress(subject EvidenceSubject, address Address) int {
 	return bytes.Compare(subject.Address[:], address[:])
 }
 
-func (state *State) isEvidenceExpired(height int64) bool {
-	if state.History != nil {
-		return height <= state.History.expiredHeight
+func (s *State) isEvidenceExpired(height int64) bool {
+	if s.History != nil {
+		return height <= s.History.expiredHeight
 	}
-	return state.Height+1-height > state.Params.MaxEvidenceAgeBlocks
+	return s.Height+1-height > s.Params.MaxEvidenceAgeBlocks
 }
 
-func (state *State) findEvidenceSubject(address Address) (EvidenceSubject, bool) {
+func (s *State) findEvidenceSubject(address Address) (EvidenceSubject, bool) {
 	var subject EvidenceSubject
-	index, found := slices.BinarySearchFunc(state.EvidenceSubjects, address, compareSubjectAddress)
+	index, found := slices.BinarySearchFunc(s.EvidenceSubjects, address, compareSubjectAddress)
 	if found {
-		subject = state.EvidenceSubjects[index]
+		subject = s.EvidenceSubjects[index]
 	}
-	if index, isMember := state.Validators.IndexOf(address); isMember {
-		subject.Validator, found = state.Validators.At(index), true
+	if index, isMember := s.Validators.IndexOf(address); isMember {
+		subject.Validator, found = s.Validators.At(index), true
 	}
 	return subject, found
 }
 
 // advanceEvidenceSubjects returns the subjects after the next block, which carries evidence.
-func (state *State) advanceEvidenceSubjects(evidence []*Evidence) []EvidenceSubject {
-	isExpired := func(subject EvidenceSubject) bool { return state.isEvidenceExpired(subject.LastActiveHeight) }
-	isSetChanging := state.Validators.Hash() != state.NextValidators.Hash()
-	if len(evidence) == 0 && !isSetChanging && !slices.ContainsFunc(state.EvidenceSubjects, isExpired) {
-		return state.EvidenceSubjects
+func (s *State) advanceEvidenceSubjects(evidence []*Evidence) []EvidenceSubject {
+	isExpired := func(subject EvidenceSubject) bool { return s.isEvidenceExpired(subject.LastActiveHeight) }
+	isSetChanging := s.Validators.Hash() != s.NextValidators.Hash()
+	if len(evidence) == 0 && !isSetChanging && !slices.ContainsFunc(s.EvidenceSubjects, isExpired) {
+		return s.EvidenceSubjects
 	}
 	subjects := map[Address]EvidenceSubject{}
-	for _, subject := range state.EvidenceSubjects {
+	for _, subject := range s.EvidenceSubjects {
 		if !isExpired(subject) {
 			subjects[subject.Address] = subject
 		}
 	}
 	refreshSubject := func(address Address) EvidenceSubject {
-		subject, _ := state.findEvidenceSubject(address)
-		subject.LastActiveHeight = state.Height + 1
+		subject, _ := s.findEvidenceSubject(address)
+		subject.LastActiveHeight = s.Height + 1
 		return subject
 	}
-	for _, validator := range state.Validators.validators {
-		if _, remains := state.NextValidators.IndexOf(validator.Address); !remains {
+	for _, validator := range s.Validators.validators {
+		if _, remains := s.NextValidators.IndexOf(validator.Address); !remains {
 			subjects[validator.Address] = refreshSubject(validator.Address)
 		}
 	}
 	for _, item := range evidence {
 		subject := refreshSubject(GetOffender(item))
-		subject.PunishedHeight = state.Height
+		subject.PunishedHeight = s.Height
 		subjects[subject.Address] = subject
 	}
-	return slices.SortedFunc(maps.Values(subjects), func(a, b EvidenceSubject) int { return compareSubjectAddress(a, b.Address) })
+	return slices.SortedFunc(maps.Values(subjects), func(a, b EvidenceSubject) int {
+		return compareSubjectAddress(a, b.Address)
+	})
 }
 
 func evidenceSubjectsToProto(subjects []EvidenceSubject) []*chainpb.EvidenceSubject {

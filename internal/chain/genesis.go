@@ -47,16 +47,17 @@ type GenesisValidator struct {
 // ValidateChainID checks that chainID is safe in sign bytes, file names and log lines.
 func ValidateChainID(chainID string) error {
 	if !chainIDPattern.MatchString(chainID) {
-		return fmt.Errorf("chain ID %.100q must have 1 to 50 letters, digits, '.', '_' or '-', and start with a letter or digit", chainID)
+		return fmt.Errorf(
+			"chain ID %.100q must have 1 to 50 letters, digits, '.', '_' or '-', and start with a letter or digit", chainID)
 	}
 	return nil
 }
 
 // Hash identifies the chain together with its ID. White space, line endings and the time zone of
 // the file do not change it.
-func (genesis *Genesis) Hash() (Hash, error) {
-	normalized := *genesis
-	normalized.Time = genesis.Time.UTC()
+func (g *Genesis) Hash() (Hash, error) {
+	normalized := *g
+	normalized.Time = g.Time.UTC()
 	digest := sha256.New()
 	if err := json.NewEncoder(digest).Encode(normalized); err != nil {
 		return Hash{}, fmt.Errorf("encode genesis: %w", err)
@@ -65,43 +66,45 @@ func (genesis *Genesis) Hash() (Hash, error) {
 }
 
 // NewState validates the genesis and returns the state before InitChain, which has no AppHash yet.
-func (genesis *Genesis) NewState() (*State, error) {
-	if genesis.Version != GenesisVersion {
-		return nil, fmt.Errorf("genesis has version %d, expected %d", genesis.Version, GenesisVersion)
+func (g *Genesis) NewState() (*State, error) {
+	if g.Version != GenesisVersion {
+		return nil, fmt.Errorf("genesis has version %d, expected %d", g.Version, GenesisVersion)
 	}
-	rules := cmp.Or(genesis.RulesVersion, RulesV1)
+	rules := cmp.Or(g.RulesVersion, RulesV1)
 	if err := rules.Validate(); err != nil {
 		return nil, fmt.Errorf("genesis: %w", err)
 	}
-	if err := ValidateChainID(genesis.ChainID); err != nil {
+	if err := ValidateChainID(g.ChainID); err != nil {
 		return nil, err
 	}
-	if year := genesis.Time.Year(); year < 1971 || year > 2200 {
-		return nil, fmt.Errorf("genesis_time is %v, expected a year from 1971 to 2200", genesis.Time)
+	if year := g.Time.Year(); year < 1971 || year > 2200 {
+		return nil, fmt.Errorf("genesis_time is %v, expected a year from 1971 to 2200", g.Time)
 	}
-	if err := genesis.Params.Validate(); err != nil {
+	if err := g.Params.Validate(); err != nil {
 		return nil, err
 	}
-	if count, limit := len(genesis.Validators), rules.GetMaxValidators(); count > limit {
+	if count, limit := len(g.Validators), rules.GetMaxValidators(); count > limit {
 		return nil, fmt.Errorf("genesis has %d validators, limit is %d", count, limit)
 	}
-	validators := make([]Validator, len(genesis.Validators))
+	validators := make([]Validator, len(g.Validators))
 	var claims []*Claim
-	for index, entry := range genesis.Validators {
+	for index, entry := range g.Validators {
 		if entry.Power <= 0 || entry.PublicKey == (PublicKey{}) {
-			return nil, fmt.Errorf("genesis validator %d has power %d and public_key %v, expected a positive power and a key", index, entry.Power, entry.PublicKey)
+			return nil, fmt.Errorf("genesis validator %d has power %d and public_key %v, expected a positive power and a key",
+				index, entry.Power, entry.PublicKey)
 		}
 		validators[index] = Validator{PublicKey: entry.PublicKey, Power: entry.Power}
 		if entry.Claim != nil {
 			if entry.Claim.Validator != entry.PublicKey {
-				return nil, fmt.Errorf("genesis validator %d has a claim for key %v, expected %v", index, entry.Claim.Validator, entry.PublicKey)
+				return nil, fmt.Errorf("genesis validator %d has a claim for key %v, expected %v", index, entry.Claim.Validator,
+					entry.PublicKey)
 			}
 			claims = append(claims, entry.Claim)
 		}
 	}
 	state := &State{
-		ChainID: genesis.ChainID, Params: genesis.Params, Rules: rules,
-		LastBlockID: BlockID{Time: genesis.Time.UnixNano()}, LastResultsHash: ComputeMerkleRoot(0, nil),
+		ChainID: g.ChainID, Params: g.Params, Rules: rules,
+		LastBlockID: BlockID{Time: g.Time.UnixNano()}, LastResultsHash: ComputeMerkleRoot(0, nil),
 	}
 	var err error
 	if state.Validators, err = NewValidatorSet(validators); err != nil {
@@ -113,7 +116,7 @@ func (genesis *Genesis) NewState() (*State, error) {
 	if state.Claims, err = NewClaimTable(claims); err != nil {
 		return nil, fmt.Errorf("genesis claims: %w", err)
 	}
-	if state.GenesisHash, err = genesis.Hash(); err != nil {
+	if state.GenesisHash, err = g.Hash(); err != nil {
 		return nil, err
 	}
 	return state, nil

@@ -38,9 +38,11 @@ func TestConsensusHashCoversTheEncodedState(t *testing.T) {
 		for range 4 {
 			wire, claimsHash, blockHash := state.ToProto(), state.Claims.Hash(), sha256.Sum256(nil)
 			wire.Claims = nil
-			require.EqualValues(t, sha256.Sum256(slices.Concat(claimsHash[:], blockHash[:], chain.MustMarshal(wire))), state.ComputeConsensusHash(nil, nil))
+			require.EqualValues(t, sha256.Sum256(slices.Concat(claimsHash[:], blockHash[:], chain.MustMarshal(wire))),
+				state.ComputeConsensusHash(nil, nil))
 			var err error
-			state, err = state.Advance(&chain.Block{}, chaintest.NewBlockID("block"), &abci.ResponseFinalizeBlock{AppHash: []byte{1}}, chain.Hash{2})
+			state, err = state.Advance(&chain.Block{}, chaintest.NewBlockID("block"),
+				&abci.ResponseFinalizeBlock{AppHash: []byte{1}}, chain.Hash{2})
 			require.NoError(t, err)
 		}
 	})
@@ -63,7 +65,8 @@ func TestPrioritiesMatchCometBFT(t *testing.T) {
 			var err error
 			set, err = set.Advance(updates)
 			require.NoError(t, err)
-			require.Equal(t, chain.Address(expected.CopyIncrementProposerPriority(1).Proposer.Address), set.At(set.ProposerAt(1)).Address)
+			require.Equal(t, chain.Address(expected.CopyIncrementProposerPriority(1).Proposer.Address),
+				set.At(set.ProposerAt(1)).Address)
 			require.Equal(t, expected, set.ToComet())
 		}
 	})

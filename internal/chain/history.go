@@ -97,9 +97,9 @@ func (h *History) findTime(height int64) int64 {
 }
 
 // advanceHistory returns the history after the next block, which has blockTime.
-func (state *State) advanceHistory(blockTime int64) *History {
-	height, previous := state.Height+1, cmp.Or(state.History, &History{})
-	next := &History{expiredHeight: previous.computeExpiredHeight(state.Params, height, blockTime)}
+func (s *State) advanceHistory(blockTime int64) *History {
+	height, previous := s.Height+1, cmp.Or(s.History, &History{})
+	next := &History{expiredHeight: previous.computeExpiredHeight(s.Params, height, blockTime)}
 	for _, sample := range previous.times.selectFrom(next.expiredHeight + 1) {
 		lowestBit := sample.height & -sample.height
 		if height-sample.height < max(exactTimeCount, timeSampleDensity*lowestBit) {
@@ -112,8 +112,8 @@ func (state *State) advanceHistory(blockTime int64) *History {
 			next.powers = append(next.powers, powerSeries{entry.address, steps})
 		}
 	}
-	if state.Validators.Hash() != state.NextValidators.Hash() {
-		next.recordPowerChanges(height, state.Validators, state.NextValidators)
+	if s.Validators.Hash() != s.NextValidators.Hash() {
+		next.recordPowerChanges(height, s.Validators, s.NextValidators)
 	}
 	return next
 }

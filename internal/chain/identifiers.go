@@ -22,26 +22,26 @@ type (
 )
 
 // IsZero reports whether every byte of the hash is zero.
-func (hash Hash) IsZero() bool { return hash == Hash{} }
+func (h Hash) IsZero() bool { return h == Hash{} }
 
-func (hash Hash) String() string { return fmt.Sprintf("%X", hash[:]) }
+func (h Hash) String() string { return fmt.Sprintf("%X", h[:]) }
 
 // MarshalText implements encoding.TextMarshaler.
-func (hash Hash) MarshalText() ([]byte, error) { return []byte(hash.String()), nil }
+func (h Hash) MarshalText() ([]byte, error) { return []byte(h.String()), nil }
 
 // UnmarshalText accepts hex in either letter case.
-func (hash *Hash) UnmarshalText(text []byte) error {
-	return decodeText("hash", hash[:], text, hex.DecodeString)
+func (h *Hash) UnmarshalText(text []byte) error {
+	return decodeText("hash", h[:], text, hex.DecodeString)
 }
 
-func (address Address) String() string { return fmt.Sprintf("%X", address[:]) }
+func (a Address) String() string { return fmt.Sprintf("%X", a[:]) }
 
 // MarshalText implements encoding.TextMarshaler.
-func (address Address) MarshalText() ([]byte, error) { return []byte(address.String()), nil }
+func (a Address) MarshalText() ([]byte, error) { return []byte(a.String()), nil }
 
 // UnmarshalText accepts hex in either letter case.
-func (address *Address) UnmarshalText(text []byte) error {
-	return decodeText("address", address[:], text, hex.DecodeString)
+func (a *Address) UnmarshalText(text []byte) error {
+	return decodeText("address", a[:], text, hex.DecodeString)
 }
 
 // Address derives the key's address as CometBFT does.
@@ -60,14 +60,14 @@ func (key *PublicKey) UnmarshalText(text []byte) error {
 	return decodeText("public key", key[:], text, base64.StdEncoding.DecodeString)
 }
 
-func (signature Signature) String() string { return base64.StdEncoding.EncodeToString(signature[:]) }
+func (s Signature) String() string { return base64.StdEncoding.EncodeToString(s[:]) }
 
 // MarshalText implements encoding.TextMarshaler.
-func (signature Signature) MarshalText() ([]byte, error) { return []byte(signature.String()), nil }
+func (s Signature) MarshalText() ([]byte, error) { return []byte(s.String()), nil }
 
 // UnmarshalText implements encoding.TextUnmarshaler.
-func (signature *Signature) UnmarshalText(text []byte) error {
-	return decodeText("signature", signature[:], text, base64.StdEncoding.DecodeString)
+func (s *Signature) UnmarshalText(text []byte) error {
+	return decodeText("signature", s[:], text, base64.StdEncoding.DecodeString)
 }
 
 func decodeText(field string, destination, text []byte, decode func(string) ([]byte, error)) error {

@@ -26,39 +26,39 @@ type SignedMessage struct {
 	Signature Signature `json:"signature"`
 }
 
-func (message Message) String() string { return fmt.Sprintf("%v %v", message.Position, message.Block) }
+func (m Message) String() string { return fmt.Sprintf("%v %v", m.Position, m.Block) }
 
 // Validate checks that the message has only the fields of its step.
-func (message Message) Validate() error {
+func (m Message) Validate() error {
 	switch {
-	case message.Height < 1 || message.Round < 0 || message.Step < StepProposal || message.Step > StepSkip:
-		return fmt.Errorf("message position %v is out of range", message.Position)
-	case message.Step == StepProposal && message.Block.IsNil():
-		return fmt.Errorf("proposal %v names no block", message.Position)
-	case message.Step == StepProposal && (message.POLRound < -1 || message.POLRound >= message.Round):
-		return fmt.Errorf("proposal %v has proof-of-lock round %d, expected -1 to %d", message.Position, message.POLRound, message.Round-1)
-	case message.Step != StepProposal && message.POLRound != 0:
-		return fmt.Errorf("vote %v has proof-of-lock round %d, expected 0", message.Position, message.POLRound)
-	case message.Step == StepSkip && message.Block != BlockID{}:
-		return fmt.Errorf("skip %v carries a block ID or time", message.Position)
+	case m.Height < 1 || m.Round < 0 || m.Step < StepProposal || m.Step > StepSkip:
+		return fmt.Errorf("message position %v is out of range", m.Position)
+	case m.Step == StepProposal && m.Block.IsNil():
+		return fmt.Errorf("proposal %v names no block", m.Position)
+	case m.Step == StepProposal && (m.POLRound < -1 || m.POLRound >= m.Round):
+		return fmt.Errorf("proposal %v has proof-of-lock round %d, expected -1 to %d", m.Position, m.POLRound, m.Round-1)
+	case m.Step != StepProposal && m.POLRound != 0:
+		return fmt.Errorf("vote %v has proof-of-lock round %d, expected 0", m.Position, m.POLRound)
+	case m.Step == StepSkip && m.Block != BlockID{}:
+		return fmt.Errorf("skip %v carries a block ID or time", m.Position)
 	}
-	return message.Block.Validate()
+	return m.Block.Validate()
 }
 
 // SignBytes returns CometBFT's canonical bytes, or for a skip the bytes of its own domain.
-func (message Message) SignBytes(chainID string) []byte {
-	switch message.Step {
+func (m Message) SignBytes(chainID string) []byte {
+	switch m.Step {
 	case StepProposal:
-		id := message.Block.ToComet()
+		id := m.Block.ToComet()
 		return cmttypes.ProposalSignBytes(chainID, &cmtproto.Proposal{
-			Height: message.Height, Round: message.Round, PolRound: message.POLRound,
-			BlockID: id.ToProto(), Timestamp: message.Block.Timestamp(),
+			Height: m.Height, Round: m.Round, PolRound: m.POLRound,
+			BlockID: id.ToProto(), Timestamp: m.Block.Timestamp(),
 		})
 	case StepSkip:
-		signBytes := binary.BigEndian.AppendUint64(NewSigningDomain("skip/1", chainID), uint64(message.Height))
-		return binary.BigEndian.AppendUint32(signBytes, uint32(message.Round))
+		signBytes := binary.BigEndian.AppendUint64(NewSigningDomain("skip/1", chainID), uint64(m.Height))
+		return binary.BigEndian.AppendUint32(signBytes, uint32(m.Round))
 	default:
-		return cmttypes.VoteSignBytes(chainID, message.toCometVote().ToProto())
+		return cmttypes.VoteSignBytes(chainID, m.toCometVote().ToProto())
 	}
 }
 
@@ -70,22 +70,22 @@ func NewSigningDomain(domain, chainID string) []byte {
 	return append(binary.AppendUvarint(prefix, uint64(len(chainID))), chainID...)
 }
 
-func (message Message) toCometVote() *cmttypes.Vote {
+func (m Message) toCometVote() *cmttypes.Vote {
 	voteType := cmtproto.PrevoteType
-	if message.Step == StepPrecommit {
+	if m.Step == StepPrecommit {
 		voteType = cmtproto.PrecommitType
 	}
 	return &cmttypes.Vote{
-		Type: voteType, Height: message.Height, Round: message.Round,
-		BlockID: message.Block.ToComet(), Timestamp: message.Block.Timestamp(),
+		Type: voteType, Height: m.Height, Round: m.Round,
+		BlockID: m.Block.ToComet(), Timestamp: m.Block.Timestamp(),
 	}
 }
 
 // ToProto converts the message to its wire form.
-func (message Message) ToProto() *chainpb.Message {
+func (m Message) ToProto() *chainpb.Message {
 	return &chainpb.Message{
-		Height: message.Height, Round: message.Round, Step: uint32(message.Step),
-		Block: message.Block.ToProto(), PolRound: message.POLRound,
+		Height: m.Height, Round: m.Round, Step: uint32(m.Step),
+		Block: m.Block.ToProto(), PolRound: m.POLRound,
 	}
 }
 
@@ -101,13 +101,13 @@ func MessageFromProto(wire *chainpb.Message) (Message, error) {
 }
 
 // Verify reports whether key made the signature.
-func (signed SignedMessage) Verify(chainID string, key PublicKey) bool {
-	return key.Verify(signed.SignBytes(chainID), signed.Signature)
+func (m SignedMessage) Verify(chainID string, key PublicKey) bool {
+	return key.Verify(m.SignBytes(chainID), m.Signature)
 }
 
 // ToProto converts the signed message to its wire form.
-func (signed SignedMessage) ToProto() *chainpb.SignedMessage {
-	return &chainpb.SignedMessage{Message: signed.Message.ToProto(), Signature: signed.Signature[:]}
+func (m SignedMessage) ToProto() *chainpb.SignedMessage {
+	return &chainpb.SignedMessage{Message: m.Message.ToProto(), Signature: m.Signature[:]}
 }
 
 // SignedMessageFromProto validates and converts a wire message. It does not verify the signature.

@@ -39,35 +39,35 @@ func DefaultParams() Params {
 }
 
 // BlockInterval returns BlockIntervalMs as a duration.
-func (params Params) BlockInterval() time.Duration {
-	return time.Duration(params.BlockIntervalMs) * time.Millisecond
+func (p Params) BlockInterval() time.Duration {
+	return time.Duration(p.BlockIntervalMs) * time.Millisecond
 }
 
 // GetMaxTransactionCount bounds the transactions of a proposal, so that tiny ones cost no more than their bytes.
-func (params Params) GetMaxTransactionCount() int {
-	return int(params.MaxBlockBytes / blockBytesPerTransaction)
+func (p Params) GetMaxTransactionCount() int {
+	return int(p.MaxBlockBytes / blockBytesPerTransaction)
 }
 
 // Validate checks the range of each parameter.
-func (params Params) Validate() error {
+func (p Params) Validate() error {
 	switch {
-	case params.BlockIntervalMs < 10 || params.BlockIntervalMs > 10_000:
-		return fmt.Errorf("block_interval_ms is %d, expected 10 to 10000", params.BlockIntervalMs)
-	case params.MaxBlockBytes < MinBlockBytesLimit || params.MaxBlockBytes > MaxBlockBytesLimit:
-		return fmt.Errorf("max_block_bytes is %d, expected %d to %d", params.MaxBlockBytes, MinBlockBytesLimit, MaxBlockBytesLimit)
-	case params.MaxEvidenceAgeBlocks < 1:
-		return fmt.Errorf("max_evidence_age_blocks is %d, expected at least 1", params.MaxEvidenceAgeBlocks)
+	case p.BlockIntervalMs < 10 || p.BlockIntervalMs > 10_000:
+		return fmt.Errorf("block_interval_ms is %d, expected 10 to 10000", p.BlockIntervalMs)
+	case p.MaxBlockBytes < MinBlockBytesLimit || p.MaxBlockBytes > MaxBlockBytesLimit:
+		return fmt.Errorf("max_block_bytes is %d, expected %d to %d", p.MaxBlockBytes, MinBlockBytesLimit, MaxBlockBytesLimit)
+	case p.MaxEvidenceAgeBlocks < 1:
+		return fmt.Errorf("max_evidence_age_blocks is %d, expected at least 1", p.MaxEvidenceAgeBlocks)
 	}
 	return nil
 }
 
 // Hash commits to every parameter.
-func (params Params) Hash() Hash { return sha256.Sum256(MustMarshal(params.toProto())) }
+func (p Params) Hash() Hash { return sha256.Sum256(MustMarshal(p.toProto())) }
 
-func (params Params) toProto() *chainpb.Params {
+func (p Params) toProto() *chainpb.Params {
 	return &chainpb.Params{
-		BlockIntervalMs: params.BlockIntervalMs, MaxBlockBytes: params.MaxBlockBytes,
-		MaxEvidenceAgeBlocks: params.MaxEvidenceAgeBlocks, Updated: encodeUpdatedParams(params.updated),
+		BlockIntervalMs: p.BlockIntervalMs, MaxBlockBytes: p.MaxBlockBytes,
+		MaxEvidenceAgeBlocks: p.MaxEvidenceAgeBlocks, Updated: encodeUpdatedParams(p.updated),
 	}
 }
 
@@ -78,18 +78,18 @@ func paramsFromProto(wire *chainpb.Params) (Params, error) {
 }
 
 // GetEvidencePeriod returns the shortest time for which a double vote stays punishable.
-func (params Params) GetEvidencePeriod() time.Duration {
-	return time.Duration(min(params.MaxEvidenceAgeBlocks, int64(math.MaxInt64/params.BlockInterval()))) * params.BlockInterval()
+func (p Params) GetEvidencePeriod() time.Duration {
+	return time.Duration(min(p.MaxEvidenceAgeBlocks, int64(math.MaxInt64/p.BlockInterval()))) * p.BlockInterval()
 }
 
 // ToComet returns the parameters that ABCI applications and RPC clients see.
-func (params Params) ToComet() *cmttypes.ConsensusParams {
-	if params.updated != nil {
-		return new(*params.updated)
+func (p Params) ToComet() *cmttypes.ConsensusParams {
+	if p.updated != nil {
+		return new(*p.updated)
 	}
 	converted := cmttypes.DefaultConsensusParams()
-	converted.Block.MaxBytes = params.MaxBlockBytes
-	converted.Evidence.MaxAgeNumBlocks = params.MaxEvidenceAgeBlocks
-	converted.Evidence.MaxAgeDuration = params.GetEvidencePeriod()
+	converted.Block.MaxBytes = p.MaxBlockBytes
+	converted.Evidence.MaxAgeNumBlocks = p.MaxEvidenceAgeBlocks
+	converted.Evidence.MaxAgeDuration = p.GetEvidencePeriod()
 	return converted
 }

@@ -10,25 +10,25 @@ import (
 
 // ApplyUpdate returns the parameters after an application's update, which may be nil. It fails for one that
 // this engine cannot honor. A block size above MaxBlockBytesLimit is honored by building smaller blocks.
-func (params Params) ApplyUpdate(update *cmtproto.ConsensusParams) (Params, error) {
+func (p Params) ApplyUpdate(update *cmtproto.ConsensusParams) (Params, error) {
 	if update == nil {
-		return params, nil
+		return p, nil
 	}
-	current := params.ToComet()
+	current := p.ToComet()
 	updated := current.Update(update)
 	if wire := updated.ToProto(); wire.Equal(current.ToProto()) {
-		return params, nil
+		return p, nil
 	}
 	if err := checkUpdatedParams(updated); err != nil {
-		return params, fmt.Errorf("the application's update of the consensus parameters cannot be applied: %w", err)
+		return p, fmt.Errorf("the application's update of the consensus parameters cannot be applied: %w", err)
 	}
-	params.updated = &updated
-	params.MaxEvidenceAgeBlocks = updated.Evidence.MaxAgeNumBlocks
-	params.MaxBlockBytes = MaxBlockBytesLimit
+	p.updated = &updated
+	p.MaxEvidenceAgeBlocks = updated.Evidence.MaxAgeNumBlocks
+	p.MaxBlockBytes = MaxBlockBytesLimit
 	if updated.Block.MaxBytes != -1 {
-		params.MaxBlockBytes = min(updated.Block.MaxBytes, MaxBlockBytesLimit)
+		p.MaxBlockBytes = min(updated.Block.MaxBytes, MaxBlockBytesLimit)
 	}
-	return params, nil
+	return p, nil
 }
 
 func checkUpdatedParams(updated cmttypes.ConsensusParams) error {

@@ -21,11 +21,11 @@ const (
 
 var stepNames = [...]string{"none", "proposal", "prevote", "precommit", "skip"}
 
-func (step Step) String() string {
-	if step > StepSkip {
-		return fmt.Sprintf("step(%d)", uint8(step))
+func (s Step) String() string {
+	if s > StepSkip {
+		return fmt.Sprintf("step(%d)", uint8(s))
 	}
-	return stepNames[step]
+	return stepNames[s]
 }
 
 // Position identifies a slot of one key. The zero value precedes every slot.
@@ -36,21 +36,17 @@ type Position struct {
 }
 
 // Compare orders positions lexicographically by height, round and step.
-func (position Position) Compare(other Position) int {
-	return cmp.Or(
-		cmp.Compare(position.Height, other.Height),
-		cmp.Compare(position.Round, other.Round),
-		cmp.Compare(position.Step, other.Step),
-	)
+func (p Position) Compare(other Position) int {
+	return cmp.Or(cmp.Compare(p.Height, other.Height), cmp.Compare(p.Round, other.Round), cmp.Compare(p.Step, other.Step))
 }
 
-func (position Position) String() string {
-	return fmt.Sprintf("%d/%d/%s", position.Height, position.Round, position.Step)
+func (p Position) String() string {
+	return fmt.Sprintf("%d/%d/%s", p.Height, p.Round, p.Step)
 }
 
 // ToProto converts the position to its wire form.
-func (position Position) ToProto() *chainpb.Position {
-	return &chainpb.Position{Height: position.Height, Round: position.Round, Step: uint32(position.Step)}
+func (p Position) ToProto() *chainpb.Position {
+	return &chainpb.Position{Height: p.Height, Round: p.Round, Step: uint32(p.Step)}
 }
 
 // PositionFromProto checks and converts a wire position. Nil gives the zero position.

@@ -27,20 +27,20 @@ func writePriorities(target *cmttypes.ValidatorSet, source []int64) {
 }
 
 // incrementPriorities advances priorities by one round or height, and returns its proposer.
-func (calculator *priorityCalculator) incrementPriorities(priorities []int64) Address {
-	calculator.mutex.Lock()
-	defer calculator.mutex.Unlock()
-	writePriorities(calculator.comet, priorities)
-	calculator.comet.IncrementProposerPriority(1)
-	readPriorities(priorities, calculator.comet)
-	return Address(calculator.comet.Proposer.Address)
+func (c *priorityCalculator) incrementPriorities(priorities []int64) Address {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	writePriorities(c.comet, priorities)
+	c.comet.IncrementProposerPriority(1)
+	readPriorities(priorities, c.comet)
+	return Address(c.comet.Proposer.Address)
 }
 
 // copySet returns a set that the caller owns.
-func (calculator *priorityCalculator) copySet(priorities []int64, proposerIndex int) *cmttypes.ValidatorSet {
-	calculator.mutex.Lock()
-	defer calculator.mutex.Unlock()
-	comet := calculator.comet.Copy()
+func (c *priorityCalculator) copySet(priorities []int64, proposerIndex int) *cmttypes.ValidatorSet {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	comet := c.comet.Copy()
 	writePriorities(comet, priorities)
 	comet.Proposer = comet.Validators[proposerIndex]
 	return comet

@@ -25,7 +25,8 @@ func (set *ValidatorSet) VerifyGroups(chainID string, groups ...*VoteGroup) erro
 		}
 	}
 	if valid, verdicts := VerifyBatch(checks); !valid {
-		return fmt.Errorf("signature of validator %v is invalid on chain %q", checks[slices.Index(verdicts, false)].Key.Address(), chainID)
+		return fmt.Errorf("signature of validator %v is invalid on chain %q",
+			checks[slices.Index(verdicts, false)].Key.Address(), chainID)
 	}
 	return nil
 }
@@ -83,5 +84,7 @@ func (set *ValidatorSet) ToCometCommit(commit *VoteGroup) *cmttypes.Commit {
 		signatures[index] = newCommitSignature(commit, &set.validators[index].Address, &commit.Signatures[offset])
 		offset++
 	}
-	return &cmttypes.Commit{Height: commit.Height, Round: commit.Round, BlockID: commit.Block.ToComet(), Signatures: signatures}
+	return &cmttypes.Commit{
+		Height: commit.Height, Round: commit.Round, BlockID: commit.Block.ToComet(), Signatures: signatures,
+	}
 }

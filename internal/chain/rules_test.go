@@ -14,7 +14,9 @@ import (
 func TestSetTooLargeForAHaltProofIsRefused(t *testing.T) {
 	full := chaintest.NewChain(slices.Repeat([]int64{1}, 2500)...)
 	extraKey, _ := chaintest.NewKey("extra")
-	response := &abci.ResponseFinalizeBlock{ValidatorUpdates: []abci.ValidatorUpdate{abci.Ed25519ValidatorUpdate(extraKey[:], 1)}}
+	response := &abci.ResponseFinalizeBlock{
+		ValidatorUpdates: []abci.ValidatorUpdate{abci.Ed25519ValidatorUpdate(extraKey[:], 1)},
+	}
 	_, err := full.State.Advance(&chain.Block{}, chaintest.NewBlockID("block"), response, chain.Hash{})
 	require.ErrorContains(t, err, "2501 validators, limit is 2500")
 	full.Genesis.Validators = append(full.Genesis.Validators, chain.GenesisValidator{PublicKey: extraKey, Power: 1})

@@ -35,12 +35,14 @@ type SignatureCheck struct {
 // NewSignatureCheck returns the check of a signature of the validator at index, whose key the set
 // decompresses only once.
 func (set *ValidatorSet) NewSignatureCheck(index int, signBytes []byte, signature Signature) SignatureCheck {
-	return SignatureCheck{Key: set.validators[index].PublicKey, SignBytes: signBytes, Signature: signature, point: &set.getPoints()[index]}
+	return SignatureCheck{
+		Key: set.validators[index].PublicKey, SignBytes: signBytes, Signature: signature, point: &set.getPoints()[index],
+	}
 }
 
-func (members *membership) decompressKeys() []signature.Point {
-	points := make([]signature.Point, len(members.validators))
-	for index, validator := range members.validators {
+func (m *membership) decompressKeys() []signature.Point {
+	points := make([]signature.Point, len(m.validators))
+	for index, validator := range m.validators {
 		points[index] = signature.DecompressPoint(validator.PublicKey)
 	}
 	return points

@@ -42,41 +42,43 @@ type State struct {
 }
 
 // ToProto converts the state to its wire form.
-func (state *State) ToProto() *chainpb.State {
+func (s *State) ToProto() *chainpb.State {
 	wire := &chainpb.State{
-		LastValidators: state.LastValidators.ToProto(), Validators: state.Validators.ToProto(), NextValidators: state.NextValidators.ToProto(),
-		Claims: state.Claims.ToProto(),
+		LastValidators: s.LastValidators.ToProto(), Validators: s.Validators.ToProto(),
+		NextValidators: s.NextValidators.ToProto(), Claims: s.Claims.ToProto(),
 	}
-	return state.setTrailingFields(state.setLeadingFields(wire))
+	return s.setTrailingFields(s.setLeadingFields(wire))
 }
 
 // setLeadingFields sets the fields of wire that precede the validator sets, and returns it.
-func (state *State) setLeadingFields(wire *chainpb.State) *chainpb.State {
-	wire.Version, wire.ChainId, wire.GenesisHash, wire.Params = stateFormatVersion, state.ChainID, state.GenesisHash[:], state.Params.toProto()
-	wire.Height, wire.LastBlockId = state.Height, state.LastBlockID.ToProto()
+func (s *State) setLeadingFields(wire *chainpb.State) *chainpb.State {
+	wire.Version, wire.ChainId, wire.GenesisHash, wire.Params = stateFormatVersion, s.ChainID, s.GenesisHash[:],
+		s.Params.toProto()
+	wire.Height, wire.LastBlockId = s.Height, s.LastBlockID.ToProto()
 	return wire
 }
 
 // setTrailingFields sets the fields of wire that follow the claims, and returns it.
-func (state *State) setTrailingFields(wire *chainpb.State) *chainpb.State {
-	wire.AppHash, wire.LastResultsHash, wire.EvidenceSubjects = state.AppHash, state.LastResultsHash[:], evidenceSubjectsToProto(state.EvidenceSubjects)
-	wire.RulesVersion = state.Rules.Encode()
-	wire.RulesHeight = state.RulesHeight
-	wire.History = state.History.toProto()
+func (s *State) setTrailingFields(wire *chainpb.State) *chainpb.State {
+	wire.AppHash, wire.LastResultsHash, wire.EvidenceSubjects = s.AppHash, s.LastResultsHash[:],
+		evidenceSubjectsToProto(s.EvidenceSubjects)
+	wire.RulesVersion = s.Rules.Encode()
+	wire.RulesHeight = s.RulesHeight
+	wire.History = s.History.toProto()
 	return wire
 }
 
 // writeWithoutClaims writes the marshaled ToProto without its claims, from the cached encoding of each validator set.
-func (state *State) writeWithoutClaims(writer io.Writer) {
-	_, _ = writer.Write(MustMarshal(state.setLeadingFields(&chainpb.State{})))
-	for offset, set := range []*ValidatorSet{state.LastValidators, state.Validators, state.NextValidators} {
+func (s *State) writeWithoutClaims(writer io.Writer) {
+	_, _ = writer.Write(MustMarshal(s.setLeadingFields(&chainpb.State{})))
+	for offset, set := range []*ValidatorSet{s.LastValidators, s.Validators, s.NextValidators} {
 		if set != nil {
 			tag := protowire.AppendTag(nil, lastValidatorsField+protowire.Number(offset), protowire.BytesType)
 			_, _ = writer.Write(protowire.AppendVarint(tag, uint64(len(set.getEncoding()))))
 			_, _ = writer.Write(set.getEncoding())
 		}
 	}
-	_, _ = writer.Write(MustMarshal(state.setTrailingFields(&chainpb.State{})))
+	_, _ = writer.Write(MustMarshal(s.setTrailingFields(&chainpb.State{})))
 }
 
 // StateFromProto checks the structure of a wire state and converts it.

@@ -8,34 +8,36 @@ import (
 
 // Advance returns the state after the valid block with ID id, for which the application returned
 // response. It reads only the block's rules version, claims and evidence.
-func (state *State) Advance(block *Block, id BlockID, response *abci.ResponseFinalizeBlock, resultsHash Hash) (*State, error) {
-	next := *state
-	next.Height, next.LastBlockID = state.Height+1, id
-	next.LastValidators, next.Validators = state.Validators, state.NextValidators
+func (s *State) Advance(
+	block *Block, id BlockID, response *abci.ResponseFinalizeBlock, resultsHash Hash,
+) (*State, error) {
+	next := *s
+	next.Height, next.LastBlockID = s.Height+1, id
+	next.LastValidators, next.Validators = s.Validators, s.NextValidators
 	next.AppHash, next.LastResultsHash = response.AppHash, resultsHash
-	next.EvidenceSubjects = state.advanceEvidenceSubjects(block.Evidence)
-	if rules := GetNextRules(&block.Header); rules > state.Rules {
+	next.EvidenceSubjects = s.advanceEvidenceSubjects(block.Evidence)
+	if rules := GetNextRules(&block.Header); rules > s.Rules {
 		next.Rules = rules
 		next.RulesHeight = next.Height + 1
 	}
 	updates, err := ValidatorsFromABCI(response.ValidatorUpdates)
 	if err == nil {
-		next.NextValidators, err = state.NextValidators.Advance(updates)
+		next.NextValidators, err = s.NextValidators.Advance(updates)
 	}
-	if limit := max(state.Rules.GetMaxValidators(), state.NextValidators.Len()); err == nil && next.NextValidators.Len() > limit {
+	if limit := max(s.Rules.GetMaxValidators(), s.NextValidators.Len()); err == nil && next.NextValidators.Len() > limit {
 		err = fmt.Errorf("validator updates give %d validators, limit is %d", next.NextValidators.Len(), limit)
 	}
 	if err == nil {
-		next.Claims, err = state.Claims.Apply(next.Height, block.Claims)
+		next.Claims, err = s.Claims.Apply(next.Height, block.Claims)
 	}
-	if err == nil && state.Rules >= RulesV2 {
-		next.History = state.advanceHistory(id.Time)
-		next.Params, err = state.Params.ApplyUpdate(response.ConsensusParamUpdates)
+	if err == nil && s.Rules >= RulesV2 {
+		next.History = s.advanceHistory(id.Time)
+		next.Params, err = s.Params.ApplyUpdate(response.ConsensusParamUpdates)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("advance state to height %d: %w", next.Height, err)
 	}
-	next.Claims = next.Claims.Prune(GetNextRules(&block.Header), state.Validators, state.NextValidators)
+	next.Claims = next.Claims.Prune(GetNextRules(&block.Header), s.Validators, s.NextValidators)
 	return &next, nil
 }
 
@@ -44,7 +46,8 @@ func ValidatorsFromABCI(updates []abci.ValidatorUpdate) ([]Validator, error) {
 	validators := make([]Validator, len(updates))
 	for index, update := range updates {
 		validator := &validators[index]
-		if err := CopyExact("ed25519 key of a validator update", validator.PublicKey[:], update.PubKey.GetEd25519()); err != nil {
+		if err := CopyExact("ed25519 key of a validator update", validator.PublicKey[:],
+			update.PubKey.GetEd25519()); err != nil {
 			return nil, err
 		}
 		validator.Address, validator.Power = validator.PublicKey.Address(), update.Power

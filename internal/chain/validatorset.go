@@ -87,12 +87,15 @@ func wrapCometSet(comet *cmttypes.ValidatorSet) (*ValidatorSet, error) {
 		return nil, fmt.Errorf("sum voting power: %w", err)
 	}
 	members := &membership{
-		indexes: make(map[Address]int, comet.Size()), totalPower: totalPower, hash: Hash(comet.Hash()), calculator: priorityCalculator{comet: comet},
+		indexes: make(map[Address]int, comet.Size()), totalPower: totalPower, hash: Hash(comet.Hash()),
+		calculator: priorityCalculator{comet: comet},
 	}
 	members.getPoints = sync.OnceValue(members.decompressKeys)
 	for index, validator := range comet.Validators {
 		address := Address(validator.Address)
-		members.validators = append(members.validators, Validator{PublicKey(validator.PubKey.Bytes()), address, validator.VotingPower})
+		members.validators = append(members.validators, Validator{
+			PublicKey(validator.PubKey.Bytes()), address, validator.VotingPower,
+		})
 		members.indexes[address] = index
 	}
 	if len(members.indexes) != comet.Size() {
@@ -103,8 +106,8 @@ func wrapCometSet(comet *cmttypes.ValidatorSet) (*ValidatorSet, error) {
 	return members.newSet(priorities, Address(comet.Proposer.Address)), nil
 }
 
-func (members *membership) newSet(priorities []int64, proposer Address) *ValidatorSet {
-	set := &ValidatorSet{membership: members, priorities: priorities, proposers: []int{members.indexes[proposer]}}
+func (m *membership) newSet(priorities []int64, proposer Address) *ValidatorSet {
+	set := &ValidatorSet{membership: m, priorities: priorities, proposers: []int{m.indexes[proposer]}}
 	set.getEncoding = sync.OnceValue(func() []byte { return MustMarshal(set.ToProto()) })
 	return set
 }
@@ -168,7 +171,9 @@ func (set *ValidatorSet) ToProto() *chainpb.ValidatorSet {
 	if set == nil {
 		return nil
 	}
-	wire := &chainpb.ValidatorSet{ProposerIndex: uint32(set.ProposerAt(0)), Validators: make([]*chainpb.Validator, set.Len())}
+	wire := &chainpb.ValidatorSet{
+		ProposerIndex: uint32(set.ProposerAt(0)), Validators: make([]*chainpb.Validator, set.Len()),
+	}
 	entries := make([]chainpb.Validator, set.Len())
 	for index := range entries {
 		entry, validator := &entries[index], &set.validators[index]
@@ -181,7 +186,8 @@ func (set *ValidatorSet) ToProto() *chainpb.ValidatorSet {
 // ValidatorSetFromProto checks and converts a wire set.
 func ValidatorSetFromProto(wire *chainpb.ValidatorSet) (*ValidatorSet, error) {
 	if int(wire.GetProposerIndex()) >= len(wire.GetValidators()) {
-		return nil, fmt.Errorf("proposer index %d is outside a set of %d validators", wire.GetProposerIndex(), len(wire.GetValidators()))
+		return nil, fmt.Errorf("proposer index %d is outside a set of %d validators", wire.GetProposerIndex(),
+			len(wire.GetValidators()))
 	}
 	comet := &cmttypes.ValidatorSet{}
 	for index, entry := range wire.GetValidators() {

@@ -31,32 +31,32 @@ func NewVoteGroup(index int, vote SignedMessage) *VoteGroup {
 }
 
 // Len returns the number of votes.
-func (group *VoteGroup) Len() int { return len(group.Signatures) }
+func (g *VoteGroup) Len() int { return len(g.Signatures) }
 
 // Add inserts the vote of validator index, and reports whether it was absent.
-func (group *VoteGroup) Add(index int, signature Signature) bool {
-	if group.Signers.Has(index) {
+func (g *VoteGroup) Add(index int, signature Signature) bool {
+	if g.Signers.Has(index) {
 		return false
 	}
-	group.Signers.Set(index)
-	group.Signatures = slices.Insert(group.Signatures, group.Signers.CountBelow(index), signature)
+	g.Signers.Set(index)
+	g.Signatures = slices.Insert(g.Signatures, g.Signers.CountBelow(index), signature)
 	return true
 }
 
 // Get returns the vote of validator index.
-func (group *VoteGroup) Get(index int) (SignedMessage, bool) {
-	if !group.Signers.Has(index) {
+func (g *VoteGroup) Get(index int) (SignedMessage, bool) {
+	if !g.Signers.Has(index) {
 		return SignedMessage{}, false
 	}
-	return SignedMessage{Message: group.Message, Signature: group.Signatures[group.Signers.CountBelow(index)]}, true
+	return SignedMessage{Message: g.Message, Signature: g.Signatures[g.Signers.CountBelow(index)]}, true
 }
 
 // All yields each validator index with its signature, in ascending order.
-func (group *VoteGroup) All() iter.Seq2[int, Signature] {
+func (g *VoteGroup) All() iter.Seq2[int, Signature] {
 	return func(yield func(int, Signature) bool) {
 		offset := 0
-		for index := range group.Signers.All() {
-			if !yield(index, group.Signatures[offset]) {
+		for index := range g.Signers.All() {
+			if !yield(index, g.Signatures[offset]) {
 				return
 			}
 			offset++
@@ -65,9 +65,9 @@ func (group *VoteGroup) All() iter.Seq2[int, Signature] {
 }
 
 // Select returns a new group with the votes whose validators are in signers.
-func (group *VoteGroup) Select(signers Bitmap) *VoteGroup {
-	selected := &VoteGroup{Message: group.Message, Signatures: make([]Signature, 0, min(group.Len(), signers.Count()))}
-	for index, signature := range group.All() {
+func (g *VoteGroup) Select(signers Bitmap) *VoteGroup {
+	selected := &VoteGroup{Message: g.Message, Signatures: make([]Signature, 0, min(g.Len(), signers.Count()))}
+	for index, signature := range g.All() {
 		if signers.Has(index) {
 			selected.Signers.Set(index)
 			selected.Signatures = append(selected.Signatures, signature)
@@ -77,20 +77,20 @@ func (group *VoteGroup) Select(signers Bitmap) *VoteGroup {
 }
 
 // Clone returns a deep copy.
-func (group *VoteGroup) Clone() *VoteGroup {
-	return &VoteGroup{Message: group.Message, Signers: group.Signers.Clone(), Signatures: slices.Clone(group.Signatures)}
+func (g *VoteGroup) Clone() *VoteGroup {
+	return &VoteGroup{Message: g.Message, Signers: g.Signers.Clone(), Signatures: slices.Clone(g.Signatures)}
 }
 
 // ToProto converts the group to its wire form. A nil group gives nil.
-func (group *VoteGroup) ToProto() *chainpb.VoteGroup {
-	if group == nil {
+func (g *VoteGroup) ToProto() *chainpb.VoteGroup {
+	if g == nil {
 		return nil
 	}
-	signatures := make([]byte, 0, len(Signature{})*group.Len())
-	for index := range group.Signatures {
-		signatures = append(signatures, group.Signatures[index][:]...)
+	signatures := make([]byte, 0, len(Signature{})*g.Len())
+	for index := range g.Signatures {
+		signatures = append(signatures, g.Signatures[index][:]...)
 	}
-	return &chainpb.VoteGroup{Message: group.Message.ToProto(), Signers: group.Signers, Signatures: signatures}
+	return &chainpb.VoteGroup{Message: g.Message.ToProto(), Signers: g.Signers, Signatures: signatures}
 }
 
 // VoteGroupFromProto checks the structure of a wire group and copies it. It verifies no signature.
@@ -127,12 +127,12 @@ func OptionalVoteGroupFromProto(wire *chainpb.VoteGroup) (*VoteGroup, error) {
 }
 
 // ToProto converts the certificate to its wire form. An empty certificate gives nil.
-func (certificate Certificate) ToProto() *chainpb.Certificate {
-	if len(certificate) == 0 {
+func (c Certificate) ToProto() *chainpb.Certificate {
+	if len(c) == 0 {
 		return nil
 	}
-	wire := &chainpb.Certificate{Groups: make([]*chainpb.VoteGroup, len(certificate))}
-	for index, group := range certificate {
+	wire := &chainpb.Certificate{Groups: make([]*chainpb.VoteGroup, len(c))}
+	for index, group := range c {
 		wire.Groups[index] = group.ToProto()
 	}
 	return wire

@@ -67,18 +67,18 @@ func newKeyImportCommand() *cobra.Command {
 	return command
 }
 
-func (files keyFiles) readImport(spec admin.KeySpec) (admin.KeyImport, error) {
+func (f keyFiles) readImport(spec admin.KeySpec) (admin.KeyImport, error) {
 	imported := admin.KeyImport{KeySpec: spec}
-	format, err := interchange.ParseFormat(files.format)
+	format, err := interchange.ParseFormat(f.format)
 	if err != nil {
 		return imported, err
 	}
-	keyPaths := expandPaths(files.keyPaths, spec.Name)
+	keyPaths := expandPaths(f.keyPaths, spec.Name)
 	imported.PrivateKey, err = interchange.ReadKey(format, keyPaths[0], keyPaths[1:]...)
-	if err != nil || len(files.statePaths) == 0 {
+	if err != nil || len(f.statePaths) == 0 {
 		return imported, err
 	}
-	record, err := interchange.ReadRecord(format, expandPaths(files.statePaths, spec.Name),
+	record, err := interchange.ReadRecord(format, expandPaths(f.statePaths, spec.Name),
 		interchange.Chain{ID: spec.ChainID}, imported.PrivateKey.GetPublicKey())
 	imported.Record = &record
 	return imported, err
@@ -96,8 +96,9 @@ func newKeyExportCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "export NAME",
 		Short: "Retire a stock key, and write it with its history for another signer",
-		Long: "Every replica durably stops signing with the key before any file is written. Repeating the export gives the\n" +
-			"same history. A key of a Haltsafe chain moves by `key migrate`: it keeps signing, and only its record is written.",
+		Long: "Every replica durably stops signing with the key before any file is written. Repeating the export\n" +
+			"gives the same history. A key of a Haltsafe chain moves by `key migrate`: it keeps signing, and only\n" +
+			"its record is written.",
 		Example: "  haltsafe key export hub --home cluster/admin --format cometbft \\\n" +
 			"    --key-file config/priv_validator_key.json --state-file data/priv_validator_state.json",
 		Args: cobra.ExactArgs(1),
@@ -111,7 +112,9 @@ func newKeyExportCommand() *cobra.Command {
 		case format == interchange.FormatHorcrux:
 			return errors.New("for Horcrux, export with --format cometbft, then run `horcrux state import`")
 		case !key.Stock && (keyPath != "" || format != interchange.FormatHaltsafe):
-			return fmt.Errorf("key %q is for a Haltsafe chain: move it with `haltsafe key migrate`, or export only its record with --format haltsafe", key.Name)
+			return fmt.Errorf(
+				"key %q is for a Haltsafe chain: move it with `haltsafe key migrate`, or export only its record with --format "+
+					"haltsafe", key.Name)
 		}
 		source := interchange.Chain{ID: key.ChainID}
 		exported, err := cluster.ExportKey(command.Context(), names[0], func(current admin.KeyImport) error {
@@ -126,7 +129,8 @@ func newKeyExportCommand() *cobra.Command {
 			err = interchange.WriteKey(format, keyPath, exported.PrivateKey)
 		}
 		if key.Stock {
-			fmt.Fprintf(command.OutOrStdout(), "Key %s is retired at mark %v: this cluster no longer signs with it.\n", key.Name, exported.Record.HighWaterMark)
+			fmt.Fprintf(command.OutOrStdout(), "Key %s is retired at mark %v: this cluster no longer signs with it.\n", key.Name,
+				exported.Record.HighWaterMark)
 		}
 		return err
 	})

@@ -18,8 +18,9 @@ func newKeyMigrateCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "migrate [NAME...]",
 		Short: "Move keys to another cluster",
-		Long: "Moves the named keys, or all, with no missed block. First run it with --prepare and --credentials, and give each\n" +
-			"node its new credential file beside the old one. It can be repeated after a failure at any step.",
+		Long: "Moves the named keys, or all, with no missed block. First run it with --prepare and --credentials,\n" +
+			"and give each node its new credential file beside the old one. It can be repeated after a failure at\n" +
+			"any step.",
 		Example: "  haltsafe key migrate --home old/admin --to new/admin --prepare --credentials nodes\n" +
 			"  haltsafe key migrate --home old/admin --to new/admin",
 	}
@@ -61,12 +62,9 @@ func setKeyMoveAction(
 			keys, err = prepare(ctx, source, target, options)
 		}
 		if err == nil && credentialDirectory != "" {
-			err = installNodeCredentials(
-				command,
-				target,
-				source.ListNodes(keys),
-				func(node string) string { return filepath.Join(credentialDirectory, node) },
-			)
+			err = installNodeCredentials(command, target, source.ListNodes(keys), func(node string) string {
+				return filepath.Join(credentialDirectory, node)
+			})
 		}
 		outcome := "holds"
 		if err == nil && !prepareOnly {
@@ -74,14 +72,8 @@ func setKeyMoveAction(
 		}
 		if err == nil {
 			keyCount := cmp.Or(len(names), len(source.GetRegistry().ListKeys()))
-			fmt.Fprintf(
-				command.OutOrStdout(),
-				"Cluster %s %s %d keys of cluster %s.\n",
-				target.GetRegistry().Cluster.Name,
-				outcome,
-				keyCount,
-				source.GetRegistry().Cluster.Name,
-			)
+			fmt.Fprintf(command.OutOrStdout(), "Cluster %s %s %d keys of cluster %s.\n", target.GetRegistry().Cluster.Name,
+				outcome, keyCount, source.GetRegistry().Cluster.Name)
 		}
 		return err
 	}
@@ -90,7 +82,8 @@ func setKeyMoveAction(
 	command.Flags().
 		StringVar(&targetPassphraseFile, "to-passphrase-file", "", "passphrase of the receiving cluster, if it differs")
 	command.Flags().
-		StringVar(&credentialDirectory, "credentials", "", "write DIR/NODE/config/signers/CLUSTER.toml for every node of the keys")
+		StringVar(&credentialDirectory, "credentials", "",
+			"write DIR/NODE/config/signers/CLUSTER.toml for every node of the keys")
 	command.Flags().BoolVar(&prepareOnly, "prepare", false, "only copy the keys, fenced, to the receiving cluster")
 	command.Flags().DurationVar(&timeout, "timeout", 10*time.Minute, "give up after this long")
 }

@@ -15,8 +15,8 @@ func newKeyProveCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "prove NAME...",
 		Short: "Print the proof with which one account may register a key as its validator",
-		Long: "The proof is for `tx create-validator --proof`, and is useless to any other account. No replica needs to run.\n" +
-			"Each key gets one line, or one JSON object.",
+		Long: "The proof is for `tx create-validator --proof`, and is useless to any other account. No replica needs\n" +
+			"to run. Each key gets one line, or one JSON object.",
 		Example: "  haltsafe key prove validator-1 --home cluster/admin --owner " + exampleAddress,
 		Args:    cobra.MinimumNArgs(1),
 	}

@@ -180,6 +180,7 @@ func newSignerStartCommand() *cobra.Command {
 	command.Flags().
 		StringVar(&options.Listen, "listen", "", "address to bind, if others reach the replica through another address")
 	command.Flags().
-		StringVar(&options.MetricsListen, "metrics-listen", "", "address of the HTTP server for /metrics, /healthz and /readyz")
+		StringVar(&options.MetricsListen, "metrics-listen", "",
+			"address of the HTTP server for /metrics, /healthz and /readyz")
 	return command
 }

@@ -44,7 +44,9 @@ func newSignerDetachCommand() *cobra.Command {
 		Example: "  haltsafe signer detach --home cluster/admin --key hub --privval tcp://10.0.1.6:26659",
 		Args:    cobra.NoArgs,
 	}
-	setAdminAction(command, func(cluster *admin.Admin, _ []string) error { return cluster.Detach(command.Context(), spec) })
+	setAdminAction(command, func(cluster *admin.Admin, _ []string) error {
+		return cluster.Detach(command.Context(), spec)
+	})
 	addRequiredFlag(command, &spec.Key, "key", "name of the key")
 	command.Flags().StringVar(&spec.Replica, "replica", "", "only the nodes that this replica dials")
 	command.Flags().StringVar(&spec.Address, "privval", "", "only the node at this address")

@@ -31,33 +31,30 @@ func newCredentialIssueCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "issue NODE[=KEY]...",
 		Short: "Let Haltsafe nodes use one key each",
-		Long: "Writes NODE_HOME/config/signers/CLUSTER.toml. For a node on another machine, give any directory and copy the\n" +
-			"file to the same path in the node's home. A running node loads it within a second, unless it started with no credential.\n" +
+		Long: "Writes NODE_HOME/config/signers/CLUSTER.toml. For a node on another machine, give any directory and copy " +
+			"the\n" +
+			"file to the same path in the node's home. A running node loads it within a second, unless it started with no " +
+			"credential.\n" +
 			"The command needs the key passphrase: the key endorses the node, which ranks it as a relay.\n" +
 			"In NODE_HOME, " + namePlaceholder + " stands for each NODE.",
-		Example: "  haltsafe signer credential issue primary-1 --home cluster/admin --key validator-1 --node-home nodes/primary-1\n" +
-			"  haltsafe signer credential issue {primary,standby}-1=validator-1 --home cluster/admin --node-home 'nodes/" + namePlaceholder + "'",
+		Example: "  haltsafe signer credential issue primary-1 --home cluster/admin --key validator-1 --node-home " +
+			"nodes/primary-1\n" +
+			"  haltsafe signer credential issue {primary,standby}-1=validator-1 --home cluster/admin --node-home 'nodes/" +
+			namePlaceholder + "'",
 		Args: cobra.MinimumNArgs(1),
 	}
 	setAdminAction(command, func(cluster *admin.Admin, arguments []string) error {
 		if len(arguments) > 1 && !strings.Contains(nodeHome, namePlaceholder) {
-			return fmt.Errorf(
-				"--node-home is %q for %d nodes, expected a path with %s",
-				nodeHome,
-				len(arguments),
-				namePlaceholder,
-			)
+			return fmt.Errorf("--node-home is %q for %d nodes, expected a path with %s", nodeHome, len(arguments),
+				namePlaceholder)
 		}
 		nodes, err := parseNodeSpecs(arguments, key)
 		if err != nil {
 			return err
 		}
-		return installNodeCredentials(
-			command,
-			cluster,
-			nodes,
-			func(node string) string { return strings.ReplaceAll(nodeHome, namePlaceholder, node) },
-		)
+		return installNodeCredentials(command, cluster, nodes, func(node string) string {
+			return strings.ReplaceAll(nodeHome, namePlaceholder, node)
+		})
 	})
 	command.Flags().StringVar(&key, "key", "", "name of the key, for each NODE without =KEY")
 	addRequiredFlag(command, &nodeHome, "node-home", "home directory of the node")
@@ -101,12 +98,8 @@ func installNodeCredentials(
 		if err != nil {
 			return err
 		}
-		fmt.Fprintf(
-			command.OutOrStdout(),
-			"Wrote %s for %v.\n",
-			client.CredentialPath(nodeHome, credential.Cluster),
-			certificate.Subject,
-		)
+		fmt.Fprintf(command.OutOrStdout(), "Wrote %s for %v.\n", client.CredentialPath(nodeHome, credential.Cluster),
+			certificate.Subject)
 	}
 	return nil
 }

@@ -68,7 +68,8 @@ func (t blockTable) chooseVictim() int {
 func (t blockTable) findProposable(round int32) *trackedBlock {
 	var best *trackedBlock
 	for _, block := range t {
-		if block.isValid && block.polka != nil && block.polka.Round < round && (best == nil || block.polka.Round > best.polka.Round) {
+		if block.isValid && block.polka != nil && block.polka.Round < round &&
+			(best == nil || block.polka.Round > best.polka.Round) {
 			best = block
 		}
 	}

@@ -53,7 +53,9 @@ func (m *futureMessages) sumVotePower(validators *chain.ValidatorSet, round int3
 
 // takeThrough removes the messages of rounds up to lastRound. It returns those from firstRound on,
 // with the votes in one group per message.
-func (m *futureMessages) takeThrough(firstRound, lastRound int32) (proposals []chain.SignedMessage, groups []*chain.VoteGroup) {
+func (m *futureMessages) takeThrough(
+	firstRound, lastRound int32,
+) (proposals []chain.SignedMessage, groups []*chain.VoteGroup) {
 	for index, messages := range m.byValidator {
 		for ; len(messages) > 0 && messages[0].Round <= lastRound; messages = messages[1:] {
 			message := messages[0]
@@ -62,7 +64,8 @@ func (m *futureMessages) takeThrough(firstRound, lastRound int32) (proposals []c
 			}
 			if message.Step == chain.StepProposal {
 				proposals = append(proposals, message)
-			} else if offset := slices.IndexFunc(groups, func(group *chain.VoteGroup) bool { return group.Message == message.Message }); offset >= 0 {
+			} else if offset := slices.IndexFunc(groups,
+				func(group *chain.VoteGroup) bool { return group.Message == message.Message }); offset >= 0 {
 				groups[offset].Add(index, message.Signature)
 			} else {
 				groups = append(groups, chain.NewVoteGroup(index, message))

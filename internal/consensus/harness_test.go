@@ -79,7 +79,9 @@ func (n *testNode) advanceClock(duration time.Duration) {
 }
 
 func (n *testNode) newMessage(round int32, step chain.Step, block chain.BlockID) chain.Message {
-	return chain.Message{Position: chain.Position{Height: n.machine.Status().Height, Round: round, Step: step}, Block: block}
+	return chain.Message{
+		Position: chain.Position{Height: n.machine.Status().Height, Round: round, Step: step}, Block: block,
+	}
 }
 
 func (n *testNode) newVotes(round int32, step chain.Step, block chain.BlockID, indexes ...int) *chain.VoteGroup {

@@ -151,7 +151,8 @@ func (m *Machine) choosePrecommit() (chain.BlockID, bool) {
 	if !round.anyQuorumAt.isSet {
 		return chain.BlockID{}, false
 	}
-	return chain.BlockID{}, m.expireTimeout(max(round.anyQuorumAt.at, round.stepStartedAt) + m.scaleTimeout(timeout) + m.getHedge())
+	return chain.BlockID{}, m.expireTimeout(max(round.anyQuorumAt.at,
+		round.stepStartedAt) + m.scaleTimeout(timeout) + m.getHedge())
 }
 
 // isStalledByOwnVote reports whether the node's last vote has no signature, and the quorum that it

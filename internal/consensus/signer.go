@@ -33,7 +33,9 @@ func (m *Machine) isMarkInLaterRound() bool {
 // newRequest returns a request for the current round, with the certificates that led to it.
 func (m *Machine) newRequest(step chain.Step, block chain.BlockID) protocol.SignRequest {
 	request := protocol.SignRequest{
-		Message:          chain.Message{Position: chain.Position{Height: m.height.number, Round: m.round.number, Step: step}, Block: block},
+		Message: chain.Message{
+			Position: chain.Position{Height: m.height.number, Round: m.round.number, Step: step}, Block: block,
+		},
 		ProofOfLockRound: noRound, LastCommit: m.getLastCommit(), RoundCertificate: m.round.certificate,
 	}
 	// A signer that has taken the lock over from another cluster lacks its polka.
@@ -90,16 +92,20 @@ func (m *Machine) precommitDecidedBlock() {
 	if decided == nil {
 		decided = m.previous
 	}
-	if decided == nil || record == nil || decided.ownIndex == noValidator || decided.finished.members.Has(decided.ownIndex) {
+	if decided == nil || record == nil || decided.ownIndex == noValidator ||
+		decided.finished.members.Has(decided.ownIndex) {
 		return
 	}
 	commit := decided.commit
 	// A mark at or just above the slot is no reason to stay silent: the key's other node may have had
 	// the precommit signed and died before spreading it.
-	if m.signer.highestRequest.Compare(commit.Position) >= 0 || record.HighWaterMark.Height > commit.Height+1 || record.FencedRounds.Covers(commit.Height, commit.Round) {
+	if m.signer.highestRequest.Compare(commit.Position) >= 0 ||
+		record.HighWaterMark.Height > commit.Height+1 || record.FencedRounds.Covers(commit.Height, commit.Round) {
 		return
 	}
-	request := protocol.SignRequest{Message: commit.Message, ProofOfLockRound: noRound, LastCommit: decided.lastCommit, Polka: commit}
+	request := protocol.SignRequest{
+		Message: commit.Message, ProofOfLockRound: noRound, LastCommit: decided.lastCommit, Polka: commit,
+	}
 	if commit.Round > 0 {
 		request.RoundCertificate = chain.Certificate{commit}
 	}

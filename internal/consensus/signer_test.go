@@ -19,7 +19,9 @@ func TestNothingIsSignedBeforeReadBack(t *testing.T) {
 	node.receiveBlock(0, blockX, noRound)
 	node.advanceClock(time.Minute)
 	node.requireNoRequest()
-	node.handle(SignerRecord{Record: protocol.Record{ProtectionState: protocol.ProtectionState{HighWaterMark: chain.Position{Height: 2}}}})
+	node.handle(SignerRecord{
+		Record: protocol.Record{ProtectionState: protocol.ProtectionState{HighWaterMark: chain.Position{Height: 2}}},
+	})
 	node.requireNoRequest()
 	node.handle(SignerRecord{})
 	node.signRequest(0, chain.StepPrevote, blockX)
@@ -28,18 +30,24 @@ func TestNothingIsSignedBeforeReadBack(t *testing.T) {
 func TestRestartResumesFromRecord(t *testing.T) {
 	node := newUnreadTestNode(t, nonProposer, RolePrimary, 1, 1, 1, 1)
 	prevote := node.chain.Sign(node.validators, node.index, node.newMessage(1000, chain.StepPrevote, blockX))
-	certificate := chain.Certificate{node.newVotes(999, chain.StepPrecommit, nilBlock, 0, 1), node.newVotes(999, chain.StepSkip, nilBlock, 2)}
+	certificate := chain.Certificate{
+		node.newVotes(999, chain.StepPrecommit, nilBlock, 0, 1), node.newVotes(999, chain.StepSkip, nilBlock, 2),
+	}
 	polka := node.newVotes(7, chain.StepPrevote, blockX, 0, 1, 2)
 	node.handle(SignerRecord{Record: protocol.Record{
-		ProtectionState: protocol.ProtectionState{HighWaterMark: prevote.Position, Lock: protocol.Lock{Height: 1, Round: 7, Block: blockX}},
-		Issued:          []chain.SignedMessage{prevote}, RoundCertificate: certificate, Polka: polka,
+		ProtectionState: protocol.ProtectionState{
+			HighWaterMark: prevote.Position, Lock: protocol.Lock{Height: 1, Round: 7, Block: blockX},
+		},
+		Issued: []chain.SignedMessage{prevote}, RoundCertificate: certificate, Polka: polka,
 	}})
 
 	require.Equal(t, Status{
-		Height: 1, Round: 1000, Step: chain.StepPrevote, LockedRound: 7, LockedBlock: blockX, ValidRound: 7, ValidBlock: blockX,
-		Prevotes: chain.Bitmap{1 << nonProposer},
+		Height: 1, Round: 1000, Step: chain.StepPrevote, LockedRound: 7, LockedBlock: blockX, ValidRound: 7,
+		ValidBlock: blockX, Prevotes: chain.Bitmap{1 << nonProposer},
 	}, node.machine.Status())
-	for _, expected := range []*chain.VoteGroup{polka, certificate[0], certificate[1], chain.NewVoteGroup(node.index, prevote)} {
+	for _, expected := range []*chain.VoteGroup{
+		polka, certificate[0], certificate[1], chain.NewVoteGroup(node.index, prevote),
+	} {
 		require.Equal(t, expected, takeEffect[PublishVotes](node).Group)
 	}
 	require.Equal(t, blockX, takeEffect[FetchBlock](node).Block)
@@ -52,7 +60,11 @@ func TestRestartResumesFromRecord(t *testing.T) {
 func TestCommitInRecordDecides(t *testing.T) {
 	node := newTestNode(t, nonProposer)
 	commit := node.newVotes(3, chain.StepPrecommit, blockX, 0, 1, 2)
-	node.handle(SignerRecord{Record: protocol.Record{ProtectionState: protocol.ProtectionState{HighWaterMark: chain.Position{Height: 2}}, Commit: commit}})
+	node.handle(SignerRecord{
+		Record: protocol.Record{
+			ProtectionState: protocol.ProtectionState{HighWaterMark: chain.Position{Height: 2}}, Commit: commit,
+		},
+	})
 	require.Equal(t, commit, takeEffect[Decide](node).Commit)
 }
 
@@ -60,7 +72,8 @@ func TestLockRefusalIsAdopted(t *testing.T) {
 	node := newTestNode(t, nonProposer)
 	node.receiveVotes(1, chain.StepPrevote, blockY, 0, 1)
 	node.receiveBlock(1, blockY, noRound)
-	node.refuseRequest(node.takeRequest(1, chain.StepPrevote, blockY), protocol.OutcomeLocked, protocol.Lock{Height: 1, Block: blockX})
+	node.refuseRequest(node.takeRequest(1, chain.StepPrevote, blockY), protocol.OutcomeLocked,
+		protocol.Lock{Height: 1, Block: blockX})
 	node.signRequest(1, chain.StepPrevote, nilBlock)
 	require.Equal(t, blockX, node.machine.Status().LockedBlock)
 	require.Equal(t, blockX, takeEffect[FetchBlock](node).Block)
@@ -77,7 +90,8 @@ func TestWinnersPrecommitIsPublishedAndLocks(t *testing.T) {
 	node := newTestNode(t, nonProposer)
 	node.receiveVotes(0, chain.StepPrevote, nilBlock, 0, 1)
 	node.takeRequest(0, chain.StepPrevote, nilBlock)
-	node.returnSignature(node.takeRequest(0, chain.StepPrecommit, nilBlock).Message, node.newMessage(0, chain.StepPrecommit, blockX))
+	node.returnSignature(node.takeRequest(0, chain.StepPrecommit, nilBlock).Message,
+		node.newMessage(0, chain.StepPrecommit, blockX))
 	require.Equal(t, blockX, takeEffect[PublishVotes](node).Group.Block)
 	require.Equal(t, blockX, node.machine.Status().LockedBlock)
 }
@@ -100,7 +114,11 @@ func TestWinnersProposalIsPublishedWithItsBlock(t *testing.T) {
 
 func TestBurnedRoundsAreSkippedOnEntry(t *testing.T) {
 	node := newTestNode(t, nonProposer)
-	node.handle(SignerRecord{Record: protocol.Record{ProtectionState: protocol.ProtectionState{FencedRounds: protocol.FencedRounds{Height: 1, Round: 1}}}})
+	node.handle(SignerRecord{
+		Record: protocol.Record{
+			ProtectionState: protocol.ProtectionState{FencedRounds: protocol.FencedRounds{Height: 1, Round: 1}},
+		},
+	})
 	for round := range int32(2) {
 		node.signRequest(round, chain.StepSkip, nilBlock)
 		node.failRound(round)
@@ -150,14 +168,18 @@ func TestLatePrecommitPrecedesNextHeight(t *testing.T) {
 	require.Equal(t, commit.Message, request.Message)
 
 	signed := node.chain.Sign(firstValidators, node.index, request.Message)
-	node.handle(SignResult{Result: protocol.SignResult{Requested: request.Message, Outcome: protocol.OutcomeSigned, Signed: signed}})
+	node.handle(SignResult{
+		Result: protocol.SignResult{Requested: request.Message, Outcome: protocol.OutcomeSigned, Signed: signed},
+	})
 	require.Equal(t, chain.NewVoteGroup(node.index, signed), takeEffect[PublishVotes](node).Group)
 }
 
 func TestLatePrecommitRecoversSignatureOfDeadTwin(t *testing.T) {
 	node := newTestNode(t, nonProposer)
 	commit := node.newVotes(0, chain.StepPrecommit, blockX, 0, 1, 2)
-	node.handle(SignerRecord{Record: protocol.Record{ProtectionState: protocol.ProtectionState{HighWaterMark: commit.Position}}})
+	node.handle(SignerRecord{
+		Record: protocol.Record{ProtectionState: protocol.ProtectionState{HighWaterMark: commit.Position}},
+	})
 	node.handle(Votes{Group: commit})
 	node.signRequest(0, chain.StepPrecommit, blockX)
 	require.Equal(t, commit.Message, takeEffect[PublishVotes](node).Group.Message)

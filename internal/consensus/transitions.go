@@ -63,7 +63,8 @@ func (m *Machine) startHeight(event StartHeight) {
 	}
 	next := heightState{
 		startedAt: m.now, number: event.Height, validators: event.Validators, ownIndex: m.findOwnIndex(event.Validators),
-		votes: map[int32]*roundVotes{}, lock: lock{round: noRound}, schedule: schedule{interval: event.BlockInterval, dueAt: m.now},
+		votes: map[int32]*roundVotes{}, lock: lock{round: noRound},
+		schedule: schedule{interval: event.BlockInterval, dueAt: m.now},
 	}
 	switch finished := &m.height; {
 	case event.LastCommit == nil:
@@ -136,7 +137,8 @@ func (m *Machine) enterRound(number int32, certificate chain.Certificate, trigge
 		}
 	}
 	m.effects[announcement] = EnterRound{
-		Height: height.number, Round: number, IsProposer: m.isProposer(), LastCommit: m.getLastCommit(), Certificate: round.certificate,
+		Height: height.number, Round: number, IsProposer: m.isProposer(), LastCommit: m.getLastCommit(),
+		Certificate: round.certificate,
 	}
 }
 

@@ -49,7 +49,8 @@ func (e *Executor) ApplyBlock(ctx context.Context, decision Decision) error {
 		return hashErr
 	}
 	if decision.Commit.Height != block.Header.Height || decision.Commit.Block != decision.ID {
-		return fmt.Errorf("%w: commit is %v, expected height %d and block %v", ErrInvalidBlock, decision.Commit.Message, block.Header.Height, decision.ID)
+		return fmt.Errorf("%w: commit is %v, expected height %d and block %v", ErrInvalidBlock, decision.Commit.Message,
+			block.Header.Height, decision.ID)
 	}
 	if err := chain.GetNextRules(&block.Header).Validate(); err != nil && block.Hash() == decision.ID.Hash {
 		e.failure = fmt.Errorf("committed block %d activates %w", block.Header.Height, err)
@@ -75,7 +76,8 @@ func (e *Executor) ApplyBlock(ctx context.Context, decision Decision) error {
 func hasDiverged(state *chain.State, block *chain.Block, id chain.BlockID) bool {
 	header, nextValidatorsHash := &block.Header, state.NextValidators.Hash()
 	return block.Hash() == id.Hash && (!bytes.Equal(header.AppHash, state.AppHash) ||
-		!bytes.Equal(header.LastResultsHash, state.LastResultsHash[:]) || !bytes.Equal(header.NextValidatorsHash, nextValidatorsHash[:]))
+		!bytes.Equal(header.LastResultsHash, state.LastResultsHash[:]) ||
+		!bytes.Equal(header.NextValidatorsHash, nextValidatorsHash[:]))
 }
 
 // commitBlock makes the block durable before the application's state is, so that the application is
@@ -93,8 +95,8 @@ func (e *Executor) commitBlock(ctx context.Context, state *chain.State, decision
 		return err
 	}
 	err = e.config.Store.CommitBlock(store.Entry{
-		Block: decision.Block, Encoded: decision.Encoded, Commit: decision.Commit, TransactionHashes: hashes, Results: response, State: next,
-		DeferSync: decision.CatchingUp && e.hasCheckpointBarrier,
+		Block: decision.Block, Encoded: decision.Encoded, Commit: decision.Commit, TransactionHashes: hashes,
+		Results: response, State: next, DeferSync: decision.CatchingUp && e.hasCheckpointBarrier,
 	})
 	if err != nil {
 		return err
@@ -126,7 +128,8 @@ func (e *Executor) finalizeBlock(
 ) (response *abci.ResponseFinalizeBlock, err error) {
 	e.setApplicationRules(state.Rules)
 	request := newFinalizeRequest(state, block, id)
-	if application, supported := e.config.Application.(fastpath.CertifiedExecutor); supported && len(certifiedCodes) == len(request.Txs) {
+	if application, supported := e.config.Application.(fastpath.CertifiedExecutor); supported &&
+		len(certifiedCodes) == len(request.Txs) {
 		response, err = application.FinalizeCertifiedBlock(ctx, request, certifiedCodes)
 	} else {
 		response, err = e.config.Application.FinalizeBlock(ctx, request)

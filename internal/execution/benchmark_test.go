@@ -21,7 +21,8 @@ func BenchmarkProcessBlock(b *testing.B) {
 		decision.CertifiedCodes = make([]uint32, 3000)
 		b.StartTimer()
 		require.NoError(b, node.Store.SaveBlock(decision.Commit.Height, decision.ID, decision.Encoded))
-		require.NoError(b, node.ValidateBlock(b.Context(), decision.Block, decision.ID, len(decision.Encoded), node.LastCommit()))
+		require.NoError(b, node.ValidateBlock(b.Context(), decision.Block, decision.ID, len(decision.Encoded),
+			node.LastCommit()))
 		require.NoError(b, node.ApplyBlock(b.Context(), decision))
 	}
 }

@@ -46,29 +46,35 @@ type scriptedApplication struct {
 	rejectProposals bool
 }
 
-func (application *scriptedApplication) wrap(builtIn *app.Application) abci.Application {
-	application.Application = builtIn
-	return application
+func (a *scriptedApplication) wrap(builtIn *app.Application) abci.Application {
+	a.Application = builtIn
+	return a
 }
 
-func (application *scriptedApplication) PrepareProposal(ctx context.Context, request *abci.RequestPrepareProposal) (*abci.ResponsePrepareProposal, error) {
-	if application.prepareProposal != nil {
-		return &abci.ResponsePrepareProposal{Txs: application.prepareProposal(request)}, nil
+func (a *scriptedApplication) PrepareProposal(
+	ctx context.Context, request *abci.RequestPrepareProposal,
+) (*abci.ResponsePrepareProposal, error) {
+	if a.prepareProposal != nil {
+		return &abci.ResponsePrepareProposal{Txs: a.prepareProposal(request)}, nil
 	}
-	return application.Application.PrepareProposal(ctx, request)
+	return a.Application.PrepareProposal(ctx, request)
 }
 
-func (application *scriptedApplication) ProcessProposal(ctx context.Context, request *abci.RequestProcessProposal) (*abci.ResponseProcessProposal, error) {
-	if application.rejectProposals {
+func (a *scriptedApplication) ProcessProposal(
+	ctx context.Context, request *abci.RequestProcessProposal,
+) (*abci.ResponseProcessProposal, error) {
+	if a.rejectProposals {
 		return &abci.ResponseProcessProposal{Status: abci.ResponseProcessProposal_REJECT}, nil
 	}
-	return application.Application.ProcessProposal(ctx, request)
+	return a.Application.ProcessProposal(ctx, request)
 }
 
-func (application *scriptedApplication) FinalizeBlock(ctx context.Context, request *abci.RequestFinalizeBlock) (*abci.ResponseFinalizeBlock, error) {
-	response, err := application.Application.FinalizeBlock(ctx, request)
-	if err == nil && application.editResults != nil {
-		err = application.editResults(request, response)
+func (a *scriptedApplication) FinalizeBlock(
+	ctx context.Context, request *abci.RequestFinalizeBlock,
+) (*abci.ResponseFinalizeBlock, error) {
+	response, err := a.Application.FinalizeBlock(ctx, request)
+	if err == nil && a.editResults != nil {
+		err = a.editResults(request, response)
 	}
 	return response, err
 }
@@ -87,9 +93,12 @@ func TestLightClientAcceptsHeadersAcrossValidatorChange(t *testing.T) {
 		decision := node.CommitBlock(t, transactions...)
 		require.NoError(t, decision.Block.ToComet(before.LastValidators).ValidateBasic())
 		require.EqualValues(t, cmttypes.NewResults(previousResults).Hash(), decision.Block.Header.LastResultsHash)
-		signed := &cmttypes.SignedHeader{Header: &decision.Block.Header, Commit: before.Validators.ToCometCommit(decision.Commit)}
+		signed := &cmttypes.SignedHeader{
+			Header: &decision.Block.Header, Commit: before.Validators.ToCometCommit(decision.Commit),
+		}
 		if previous != nil {
-			require.NoError(t, light.VerifyAdjacent(previous, signed, before.Validators.ToComet(), time.Hour, signed.Time, time.Second))
+			require.NoError(t, light.VerifyAdjacent(previous, signed, before.Validators.ToComet(), time.Hour, signed.Time,
+				time.Second))
 		}
 		results, err := node.Store.LoadResults(height)
 		require.NoError(t, err)
@@ -123,7 +132,9 @@ func TestRejectInvalidBlocks(t *testing.T) {
 		"is not a validator":   func(block *chain.Block) { block.Header.ProposerAddress = otherHash[:20] },
 		"data hash":            func(block *chain.Block) { block.Transactions = block.Transactions[:1] },
 		"consensus hash":       func(block *chain.Block) { block.Claims = append(block.Claims, newClaim(network, state, 0)) },
-		"last commit hash":     func(block *chain.Block) { block.LastCommit = state.LastValidators.TrimToQuorum(block.LastCommit) },
+		"last commit hash": func(block *chain.Block) {
+			block.LastCommit = state.LastValidators.TrimToQuorum(block.LastCommit)
+		},
 		"bytes, limit is": func(block *chain.Block) {
 			block.Transactions = [][]byte{make([]byte, state.Params.MaxBlockBytes)}
 			rehashBlock(state, block)
@@ -146,7 +157,8 @@ func TestRejectInvalidBlocks(t *testing.T) {
 	}
 	decision := node.DecideBlock(t, node.ProposeBlock(t))
 	decision.ID.Time++
-	require.ErrorIs(t, node.ValidateBlock(t.Context(), decision.Block, decision.ID, len(decision.Encoded), nil), execution.ErrInvalidBlock)
+	require.ErrorIs(t, node.ValidateBlock(t.Context(), decision.Block, decision.ID, len(decision.Encoded), nil),
+		execution.ErrInvalidBlock)
 }
 
 // A header's LastCommitHash omits the round, and catch-up verifies no signature inside a block.
@@ -161,7 +173,8 @@ func TestRejectCommittedBlockWithAlteredLastCommitRound(t *testing.T) {
 	decision := node.DecideBlock(t, block)
 	require.NoError(t, node.ApplyBlock(t.Context(), decision))
 	require.ErrorIs(t, node.ApplyBlock(t.Context(), decision), execution.ErrStaleHeight)
-	require.ErrorIs(t, node.ValidateBlock(t.Context(), decision.Block, decision.ID, len(decision.Encoded), nil), execution.ErrStaleHeight)
+	require.ErrorIs(t, node.ValidateBlock(t.Context(), decision.Block, decision.ID, len(decision.Encoded), nil),
+		execution.ErrStaleHeight)
 }
 
 func TestIgnorePreparedTransactionsThatDoNotMatchHeader(t *testing.T) {
@@ -172,7 +185,8 @@ func TestIgnorePreparedTransactionsThatDoNotMatchHeader(t *testing.T) {
 	decision := node.DecideBlock(t, node.ProposeBlock(t, forged))
 	substitute := &chain.Block{Header: decision.Block.Header, Transactions: [][]byte{valid}}
 	node.PrepareBlock(substitute)
-	require.ErrorIs(t, node.ValidateBlock(t.Context(), substitute, decision.ID, len(decision.Encoded), nil), execution.ErrInvalidBlock)
+	require.ErrorIs(t, node.ValidateBlock(t.Context(), substitute, decision.ID, len(decision.Encoded), nil),
+		execution.ErrInvalidBlock)
 	require.NoError(t, node.ApplyBlock(t.Context(), decision))
 	results, err := node.Store.LoadResults(1)
 	require.NoError(t, err)
@@ -190,7 +204,9 @@ func TestBuildBlockWithinSizeLimitAndAfterLastBlockTime(t *testing.T) {
 	}}
 	node := network.StartNode(t, executiontest.Options{WrapApplication: application.wrap})
 	state := node.State()
-	block, err := node.BuildBlock(t.Context(), execution.BuildRequest{Height: 1, Now: time.Unix(1, 0), Proposer: state.Validators.At(0).Address})
+	block, err := node.BuildBlock(t.Context(), execution.BuildRequest{
+		Height: 1, Now: time.Unix(1, 0), Proposer: state.Validators.At(0).Address,
+	})
 	require.NoError(t, err)
 	require.NoError(t, validateBlock(t, node, block))
 	require.InDelta(t, state.Params.MaxBlockBytes-11_000, len(node.DecideBlock(t, block).Encoded), 11_000)
@@ -202,7 +218,9 @@ func TestBuildBlockWithinSizeLimitAndAfterLastBlockTime(t *testing.T) {
 func TestReportAbsentValidatorsToApplication(t *testing.T) {
 	network, _ := startNode(t)
 	var flags []cmtproto.BlockIDFlag
-	application := &scriptedApplication{editResults: func(request *abci.RequestFinalizeBlock, _ *abci.ResponseFinalizeBlock) error {
+	application := &scriptedApplication{editResults: func(
+		request *abci.RequestFinalizeBlock, _ *abci.ResponseFinalizeBlock,
+	) error {
 		for _, vote := range request.DecidedLastCommit.Votes {
 			flags = append(flags, vote.BlockIdFlag)
 		}
@@ -213,7 +231,9 @@ func TestReportAbsentValidatorsToApplication(t *testing.T) {
 	first.Commit = first.Commit.Select(chain.Bitmap{0b1011})
 	require.NoError(t, node.ApplyBlock(t.Context(), first))
 	node.CommitBlock(t)
-	require.Equal(t, []cmtproto.BlockIDFlag{cmtproto.BlockIDFlagCommit, cmtproto.BlockIDFlagCommit, cmtproto.BlockIDFlagAbsent, cmtproto.BlockIDFlagCommit}, flags)
+	require.Equal(t, []cmtproto.BlockIDFlag{
+		cmtproto.BlockIDFlagCommit, cmtproto.BlockIDFlagCommit, cmtproto.BlockIDFlagAbsent, cmtproto.BlockIDFlagCommit,
+	}, flags)
 }
 
 func TestStopOnDivergenceAndApplicationFailure(t *testing.T) {
@@ -228,9 +248,13 @@ func TestStopOnDivergenceAndApplicationFailure(t *testing.T) {
 			response.TxResults = nil
 			return nil
 		},
-		"disk is full": func(*abci.RequestFinalizeBlock, *abci.ResponseFinalizeBlock) error { return errors.New("disk is full") },
+		"disk is full": func(*abci.RequestFinalizeBlock, *abci.ResponseFinalizeBlock) error {
+			return errors.New("disk is full")
+		},
 	} {
-		node := network.StartNode(t, executiontest.Options{WrapApplication: (&scriptedApplication{editResults: editResults}).wrap})
+		node := network.StartNode(t, executiontest.Options{
+			WrapApplication: (&scriptedApplication{editResults: editResults}).wrap,
+		})
 		_ = node.ApplyBlock(t.Context(), decisions[0])
 		err := node.ApplyBlock(t.Context(), decisions[1])
 		require.ErrorContains(t, err, expectedError)
@@ -263,7 +287,9 @@ func FuzzValidateBlock(f *testing.F) {
 			return
 		}
 		rehashBlock(node.State(), block)
-		err = node.ValidateBlock(t.Context(), block, chain.BlockID{Hash: block.Hash(), Time: block.Header.Time.UnixNano()}, len(encoded), node.LastCommit())
-		require.True(t, err == nil || errors.Is(err, execution.ErrInvalidBlock) || errors.Is(err, execution.ErrStaleHeight), "error is %v", err)
+		err = node.ValidateBlock(t.Context(), block, chain.BlockID{Hash: block.Hash(), Time: block.Header.Time.UnixNano()},
+			len(encoded), node.LastCommit())
+		require.True(t, err == nil || errors.Is(err, execution.ErrInvalidBlock) ||
+			errors.Is(err, execution.ErrStaleHeight), "error is %v", err)
 	})
 }

@@ -49,7 +49,8 @@ func (e *Executor) BuildBlock(ctx context.Context, request BuildRequest) (*chain
 		return nil, fmt.Errorf("build block %d: %w", request.Height, err)
 	}
 	block := &chain.Block{LastCommit: request.LastCommit}
-	freeBytes := int(state.Params.MaxBlockBytes) - maxHeaderSize - len(state.AppHash) - request.LastCommit.ToProto().SizeVT()
+	freeBytes := int(state.Params.MaxBlockBytes) -
+		maxHeaderSize - len(state.AppHash) - request.LastCommit.ToProto().SizeVT()
 	block.Claims = takeFitting(e.pool.listValidClaims(state), &freeBytes, getClaimSize)
 	block.Evidence = takeFitting(limitEvidence(state, e.pool.listValidEvidence(state)), &freeBytes, getEvidenceSize)
 

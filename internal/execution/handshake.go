@@ -15,7 +15,8 @@ import (
 	"github.com/haltsafe/haltsafe/internal/store"
 )
 
-const resynchronizationAdvice = "check proxy_app, or empty the data of both the node and the application to catch up from peers"
+const resynchronizationAdvice = "check proxy_app, or empty the data of both the node and the application to catch " +
+	"up from peers"
 
 func (e *Executor) queryApplicationInfo(ctx context.Context) (*abci.ResponseInfo, error) {
 	return e.config.Application.Info(ctx, &abci.RequestInfo{

@@ -14,7 +14,9 @@ import (
 
 // NewHeader returns the header for the content of block after state, which activates the newest rules.
 // Building and validation both use it, so they cannot disagree.
-func NewHeader(state *chain.State, block *chain.Block, dataHash chain.Hash, blockTime time.Time, proposer []byte) cmttypes.Header {
+func NewHeader(
+	state *chain.State, block *chain.Block, dataHash chain.Hash, blockTime time.Time, proposer []byte,
+) cmttypes.Header {
 	validatorsHash, nextValidatorsHash := state.Validators.Hash(), state.NextValidators.Hash()
 	consensusHash := state.ComputeConsensusHash(block.LastCommit, block.Claims)
 	lastCommitHash := state.LastValidators.HashCommit(block.LastCommit)
@@ -76,7 +78,8 @@ func describeHeaderMismatch(actual, expected *cmttypes.Header) error {
 		{"consensus hash", actual.ConsensusHash, expected.ConsensusHash},
 	} {
 		if fmt.Sprint(field.actual) != fmt.Sprint(field.expected) {
-			return fmt.Errorf("header has %s %.100q, expected %q", field.name, fmt.Sprint(field.actual), fmt.Sprint(field.expected))
+			return fmt.Errorf("header has %s %.100q, expected %q", field.name, fmt.Sprint(field.actual),
+				fmt.Sprint(field.expected))
 		}
 	}
 	return fmt.Errorf("header has hash %v, expected %v", actual.Hash(), expected.Hash())
@@ -92,7 +95,8 @@ func checkLastCommit(state *chain.State, commit *chain.VoteGroup) error {
 	}
 	validators := state.LastValidators
 	if commit.Height != state.Height || commit.Step != chain.StepPrecommit || commit.Block != state.LastBlockID {
-		return fmt.Errorf("last commit is %v, expected precommits of height %d for block %v", commit.Message, state.Height, state.LastBlockID)
+		return fmt.Errorf("last commit is %v, expected precommits of height %d for block %v", commit.Message, state.Height,
+			state.LastBlockID)
 	}
 	if commit.Signers.CountBelow(validators.Len()) != commit.Len() {
 		return fmt.Errorf("last commit has a signer outside the set of %d validators", validators.Len())

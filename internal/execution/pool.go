@@ -48,7 +48,8 @@ func (p *pool) addClaim(state *chain.State, claim *chain.Claim, isLocal bool) er
 	p.mutex.Lock()
 	known := p.claims[claim.Validator]
 	p.mutex.Unlock()
-	isDuplicate := known.item != nil && bytes.Equal(chain.MustMarshal(known.item.ToProto()), chain.MustMarshal(claim.ToProto()))
+	isDuplicate := known.item != nil && bytes.Equal(chain.MustMarshal(known.item.ToProto()),
+		chain.MustMarshal(claim.ToProto()))
 	// A peer's claim must not evict the one that this node is responsible for forwarding.
 	if (known.isLocal && !isLocal) || (isDuplicate && known.isLocal == isLocal) {
 		return nil
@@ -116,7 +117,9 @@ func (p *pool) dropCommitted(state *chain.State) {
 }
 
 // listItems returns up to limit items in random order, so that none is always left out.
-func listItems[Key comparable, Item any](pool *pool, entries map[Key]poolEntry[Item], onlyLocal bool, limit int) []Item {
+func listItems[Key comparable, Item any](
+	pool *pool, entries map[Key]poolEntry[Item], onlyLocal bool, limit int,
+) []Item {
 	pool.mutex.Lock()
 	defer pool.mutex.Unlock()
 	var items []Item

@@ -38,8 +38,10 @@ func (g *PoolGossip) HandleMessage(payload []byte) error {
 	if err := message.UnmarshalVT(payload); err != nil {
 		return fmt.Errorf("decode pool message: %w", err)
 	}
-	if message.GetVersion() != poolMessageVersion || max(len(message.GetClaims()), len(message.GetEvidence())) > maxPoolMessageItems {
-		return fmt.Errorf("pool message has version %d, %d claims and %d items of evidence, expected version %d and at most %d of each",
+	if message.GetVersion() != poolMessageVersion ||
+		max(len(message.GetClaims()), len(message.GetEvidence())) > maxPoolMessageItems {
+		return fmt.Errorf(
+			"pool message has version %d, %d claims and %d items of evidence, expected version %d and at most %d of each",
 			message.GetVersion(), len(message.GetClaims()), len(message.GetEvidence()), poolMessageVersion, maxPoolMessageItems)
 	}
 	pool := g.executor.pool
@@ -110,7 +112,8 @@ func (g *PoolGossip) forwardLocalItems() {
 func listUpcomingProposers(state *chain.State) []chain.Address {
 	proposers := []chain.Address{state.Validators.At(state.Validators.ProposerAt(0)).Address}
 	for round := range int32(3) {
-		if address := state.NextValidators.At(state.NextValidators.ProposerAt(round)).Address; !slices.Contains(proposers, address) {
+		if address := state.NextValidators.At(state.NextValidators.ProposerAt(round)).Address; !slices.Contains(proposers,
+			address) {
 			proposers = append(proposers, address)
 		}
 	}

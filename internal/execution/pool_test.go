@@ -24,13 +24,17 @@ import (
 func newClaim(network *executiontest.Network, state *chain.State, index int) *chain.Claim {
 	validator := state.NextValidators.At(index).PublicKey
 	replicaKey, _ := chaintest.NewKey("replica")
-	claim := &chain.Claim{Validator: validator, Sequence: 1, ClusterID: chain.Hash{1}, Members: []chain.ClaimMember{{ReplicaKey: replicaKey}}}
+	claim := &chain.Claim{
+		Validator: validator, Sequence: 1, ClusterID: chain.Hash{1}, Members: []chain.ClaimMember{{ReplicaKey: replicaKey}},
+	}
 	signature := ed25519.Sign(network.Keys[validator], claim.SignBytes(state.ChainID, state.GenesisHash))
 	claim.Signatures = []chain.ClaimSignature{{Signer: validator, Signature: chain.Signature(signature)}}
 	return claim
 }
 
-func newEvidence(t testing.TB, network *executiontest.Network, set *chain.ValidatorSet, index int, height int64) *chain.Evidence {
+func newEvidence(
+	t testing.TB, network *executiontest.Network, set *chain.ValidatorSet, index int, height int64,
+) *chain.Evidence {
 	position := chain.Position{Height: height, Step: chain.StepPrevote}
 	first := network.Sign(set, index, chain.Message{Position: position})
 	second := network.Sign(set, index, chain.Message{Position: position, Block: chaintest.NewBlockID("other")})
@@ -119,7 +123,9 @@ func TestPunishOffenceOnceAndWithinItsAge(t *testing.T) {
 func TestForwardItemsToProposersUntilCommitted(t *testing.T) {
 	network := executiontest.NewNetwork(t, 0, slices.Repeat([]int64{10}, 20)...)
 	origin, proposer := network.StartNode(t, executiontest.Options{}), network.StartNode(t, executiontest.Options{})
-	receiver := execution.NewPoolGossip(proposer.Executor, func(chain.Address, []byte) { t.Error("a receiver forwarded an item") })
+	receiver := execution.NewPoolGossip(proposer.Executor, func(chain.Address, []byte) {
+		t.Error("a receiver forwarded an item")
+	})
 	var isLossy atomic.Bool
 	isLossy.Store(true)
 	recipients := make(chan chain.Address, 100)

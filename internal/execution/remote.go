@@ -76,7 +76,8 @@ func (a *RemoteApplication) Close() error {
 	return nil
 }
 
-// callRemote adds what CometBFT's client lacks: it waits forever on a stopped connection, and ignores ctx while it waits.
+// callRemote adds what CometBFT's client lacks: it waits forever on a stopped connection, and ignores ctx while it
+// waits.
 func callRemote[Request, Response any](
 	ctx context.Context, connection remoteConnection,
 	method func(abciclient.Client, context.Context, Request) (*Response, error), request Request,
@@ -100,7 +101,8 @@ func callRemote[Request, Response any](
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
-	return nil, fmt.Errorf("connection to the application at %s has ended (last error: %v)", connection.address, connection.Error()) //nolint:errorlint // It may be nil.
+	return nil, fmt.Errorf("connection to the application at %s has ended (last error: %v)", connection.address,
+		connection.Error()) //nolint:errorlint // It may be nil.
 }
 
 // Info uses the query connection.

@@ -9,8 +9,8 @@ import (
 
 func newFinalizeRequest(state *chain.State, block *chain.Block, id chain.BlockID) *abci.RequestFinalizeBlock {
 	return &abci.RequestFinalizeBlock{
-		Txs: block.Transactions, DecidedLastCommit: newCommitInfo(state, block.LastCommit), Misbehavior: newMisbehavior(block),
-		Hash: id.Hash[:], Height: block.Header.Height, Time: block.Header.Time,
+		Txs: block.Transactions, DecidedLastCommit: newCommitInfo(state, block.LastCommit),
+		Misbehavior: newMisbehavior(block), Hash: id.Hash[:], Height: block.Header.Height, Time: block.Header.Time,
 		NextValidatorsHash: block.Header.NextValidatorsHash, ProposerAddress: block.Header.ProposerAddress,
 	}
 }
@@ -25,7 +25,10 @@ func newCommitInfo(state *chain.State, commit *chain.VoteGroup) abci.CommitInfo 
 	for index := range votes {
 		validator := state.LastValidators.At(index)
 		addresses[index] = validator.Address
-		votes[index] = abci.VoteInfo{Validator: abci.Validator{Address: addresses[index][:], Power: validator.Power}, BlockIdFlag: cmtproto.BlockIDFlagAbsent}
+		votes[index] = abci.VoteInfo{
+			Validator:   abci.Validator{Address: addresses[index][:], Power: validator.Power},
+			BlockIdFlag: cmtproto.BlockIDFlagAbsent,
+		}
 		if commit.Signers.Has(index) {
 			votes[index].BlockIdFlag = cmtproto.BlockIDFlagCommit
 		}
@@ -37,7 +40,9 @@ func newExtendedCommitInfo(state *chain.State, commit *chain.VoteGroup) abci.Ext
 	info := newCommitInfo(state, commit)
 	extended := abci.ExtendedCommitInfo{Round: info.Round}
 	for _, vote := range info.Votes {
-		extended.Votes = append(extended.Votes, abci.ExtendedVoteInfo{Validator: vote.Validator, BlockIdFlag: vote.BlockIdFlag})
+		extended.Votes = append(extended.Votes, abci.ExtendedVoteInfo{
+			Validator: vote.Validator, BlockIdFlag: vote.BlockIdFlag,
+		})
 	}
 	return extended
 }

@@ -111,7 +111,9 @@ func TestRestartFromGenesisCheckpoint(t *testing.T) {
 	node := network.StartNode(t, options)
 	node.CommitTransferBlocks(t, 3, 2)
 	require.NoError(t, node.Close())
-	options.WrapApplication = func(application *app.Application) abci.Application { return initializedApplication{application} }
+	options.WrapApplication = func(application *app.Application) abci.Application {
+		return initializedApplication{application}
+	}
 	require.Equal(t, node.State().AppHash, network.StartNode(t, options).State().AppHash)
 }
 

@@ -15,7 +15,9 @@ func computeResultsHash(results []*abci.ExecTxResult) chain.Hash {
 	var leaf []byte
 	return chain.ComputeMerkleRoot(len(results), func(index int) []byte {
 		if result := results[index]; index == 0 || result != results[index-1] {
-			leaf = encodeResult(abci.ExecTxResult{Code: result.Code, Data: result.Data, GasWanted: result.GasWanted, GasUsed: result.GasUsed})
+			leaf = encodeResult(abci.ExecTxResult{
+				Code: result.Code, Data: result.Data, GasWanted: result.GasWanted, GasUsed: result.GasUsed,
+			})
 		}
 		return leaf
 	})

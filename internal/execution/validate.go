@@ -29,7 +29,9 @@ func (e *Executor) PrepareBlock(block *chain.Block) {
 
 // ValidateBlock applies every validity rule but timeliness to a proposed block. verified, which may
 // be nil, holds precommits of the previous height whose signatures need no second check.
-func (e *Executor) ValidateBlock(ctx context.Context, block *chain.Block, id chain.BlockID, encodedSize int, verified *chain.VoteGroup) error {
+func (e *Executor) ValidateBlock(
+	ctx context.Context, block *chain.Block, id chain.BlockID, encodedSize int, verified *chain.VoteGroup,
+) error {
 	if err := e.waitUntilReady(ctx); err != nil {
 		return err
 	}
@@ -59,7 +61,8 @@ func (e *Executor) ValidateBlock(ctx context.Context, block *chain.Block, id cha
 	request := newFinalizeRequest(state, block, id)
 	response, err := e.config.Application.ProcessProposal(ctx, &abci.RequestProcessProposal{
 		Txs: request.Txs, ProposedLastCommit: request.DecidedLastCommit, Misbehavior: request.Misbehavior, Hash: request.Hash,
-		Height: request.Height, Time: request.Time, NextValidatorsHash: request.NextValidatorsHash, ProposerAddress: request.ProposerAddress,
+		Height: request.Height, Time: request.Time, NextValidatorsHash: request.NextValidatorsHash,
+		ProposerAddress: request.ProposerAddress,
 	})
 	switch {
 	case err != nil:
@@ -116,7 +119,8 @@ func validateEvidence(state *chain.State, list []*chain.Evidence) error {
 		case offenders[offender]:
 			return fmt.Errorf("block has two items of evidence against %v", offender)
 		case evidence.Height() > state.Height:
-			return fmt.Errorf("evidence against %v has height %d, expected at most %d", offender, evidence.Height(), state.Height)
+			return fmt.Errorf("evidence against %v has height %d, expected at most %d", offender, evidence.Height(),
+				state.Height)
 		case !bytes.Equal(evidence.Bytes(), state.StampEvidence(evidence).Bytes()):
 			return fmt.Errorf("evidence against %v states powers or a time that differ from the state's", offender)
 		}

@@ -25,7 +25,9 @@ func (g *Gossip) signHeader(proposal chain.Message, header blockfetch.Header) []
 	return slices.Concat(id[:], signature[:], g.host.GetEndorsement())
 }
 
-func (g *Gossip) verifyOrigin(state *heightState, proposal chain.Message, header blockfetch.Header, origin []byte) error {
+func (g *Gossip) verifyOrigin(
+	state *heightState, proposal chain.Message, header blockfetch.Header, origin []byte,
+) error {
 	const signatureEnd = len(p2p.ID{}) + len(chain.Signature{})
 	if len(origin) > signatureEnd {
 		validator, err := g.host.VerifyEndorsement(p2p.ID(origin), origin[signatureEnd:])

@@ -131,8 +131,10 @@ func TestForgedVoteNeitherCountsNorHidesRealOne(t *testing.T) {
 func TestBoundVotesOfEquivocatorButAcceptCommitThatNeedsOne(t *testing.T) {
 	node := newIsolatedNode(t, chaintest.NewChain(1, 1, 1, 1))
 	for variant := range 50 {
-		require.NoError(t, node.receiveVotes(node.signVotes(newVote(1, 0, chain.StepPrecommit, chaintest.NewBlockID(fmt.Sprint(variant))), 3)))
-		require.NoError(t, node.receiveVotes(node.signVotes(newVote(1, int32(1000+variant), chain.StepPrevote, testBlockID), 3)))
+		require.NoError(t,
+			node.receiveVotes(node.signVotes(newVote(1, 0, chain.StepPrecommit, chaintest.NewBlockID(fmt.Sprint(variant))), 3)))
+		require.NoError(t,
+			node.receiveVotes(node.signVotes(newVote(1, int32(1000+variant), chain.StepPrevote, testBlockID), 3)))
 	}
 	require.Equal(t, []int{3}, node.conflicts)
 	require.Len(t, node.listStoredVotes(), 2)
@@ -207,15 +209,18 @@ func TestRefuseInvalidMessages(t *testing.T) {
 	}
 
 	node, vote := newIsolatedNode(t, testChain), newVote(1, 0, chain.StepPrevote, id)
-	require.ErrorContains(t, node.receiveVotes(chain.NewVoteGroup(4, chain.SignedMessage{Message: vote})), "outside the set of 4")
-	require.ErrorContains(t, node.receiveVotes(slices.Repeat([]*chain.VoteGroup{node.signVotes(vote, 0)}, 257)...), "limit is 256")
+	require.ErrorContains(t, node.receiveVotes(chain.NewVoteGroup(4, chain.SignedMessage{Message: vote})),
+		"outside the set of 4")
+	require.ErrorContains(t, node.receiveVotes(slices.Repeat([]*chain.VoteGroup{node.signVotes(vote, 0)}, 257)...),
+		"limit is 256")
 	_, largeParts, largeID := newTestBlock(int(testChain.State.Params.MaxBlockBytes) + 1)
 	require.NoError(t, node.receiveChunks(newChunkMessages(t, testChain, testChain.State, largeID, largeParts)...))
 	require.Empty(t, node.blocks)
 	otherChain := chaintest.NewChain(1, 1, 1, 1)
 	otherChain.Genesis.ChainID = "other"
 	require.ErrorContains(t, node.receiveVotes(otherChain.SignGroup(otherChain.State.Validators, vote)), "is invalid")
-	require.ErrorContains(t, node.messenger.handleMessage(&peerState{}, chain.MustMarshal(&gossippb.Routed{Destination: []byte{1}})), "destination has 1 bytes")
+	require.ErrorContains(t, node.messenger.handleMessage(&peerState{},
+		chain.MustMarshal(&gossippb.Routed{Destination: []byte{1}})), "destination has 1 bytes")
 	require.Empty(t, node.signers)
 }
 
@@ -230,7 +235,8 @@ func FuzzPeerMessages(f *testing.F) {
 		Inventory:     &gossippb.Inventory{Votes: []*gossippb.VoteSummary{summary}},
 		CommitRequest: summary, BlockRequest: &gossippb.BlockRequest{Height: 1, Id: id.ToProto()},
 	})
-	f.Add(encodeVotes(commit), requests, chain.MustMarshal(newChunkMessages(f, testChain, testChain.State, id, parts)[1]), chain.MustMarshal(&gossippb.Routed{Payload: []byte{1}}))
+	f.Add(encodeVotes(commit), requests, chain.MustMarshal(newChunkMessages(f, testChain, testChain.State, id, parts)[1]),
+		chain.MustMarshal(&gossippb.Routed{Payload: []byte{1}}))
 	host := newIsolatedNode(f, testChain).host
 	f.Fuzz(func(t *testing.T, firstEnvelope, secondEnvelope, shard, routed []byte) {
 		recorder := newRecorder()
@@ -265,7 +271,8 @@ func TestAnswerInventoryWithOnlyUsefulVotes(t *testing.T) {
 	node := newIsolatedNode(t, chaintest.NewChain(1, 1, 1, 1))
 	polka, ending := newVote(1, 0, chain.StepPrevote, testBlockID), newVote(1, 2, chain.StepPrecommit, chain.BlockID{})
 	open := newVote(1, 3, chain.StepPrevote, chain.BlockID{})
-	require.NoError(t, node.receiveVotes(node.signVotes(polka), node.signVotes(newVote(1, 1, chain.StepPrecommit, chain.BlockID{})),
+	require.NoError(t, node.receiveVotes(node.signVotes(polka),
+		node.signVotes(newVote(1, 1, chain.StepPrecommit, chain.BlockID{})),
 		node.signVotes(newVote(1, 2, chain.StepPrevote, chain.BlockID{})), node.signVotes(ending), node.signVotes(open, 0)))
 	require.Equal(t, []chain.Message{polka, ending, open}, node.getAnswer(votestore.Inventory{}))
 	require.Equal(t, []chain.Message{polka, open}, node.getAnswer(votestore.Inventory{Round: 3}))
@@ -305,7 +312,9 @@ func TestAgreeOnAggregatorsWhenOneRelayDiffers(t *testing.T) {
 	}
 }
 
-func newBodyMessages(t *testing.T, testChain *chaintest.Chain, body []byte) (messages []*gossippb.Chunk, sender *Gossip) {
+func newBodyMessages(
+	t *testing.T, testChain *chaintest.Chain, body []byte,
+) (messages []*gossippb.Chunk, sender *Gossip) {
 	proposer := testChain.State.Validators.At(testChain.State.Validators.ProposerAt(0))
 	sender = newIsolatedNode(t, testChain, func(_ int, options *p2p.Options) {
 		p2ptest.Endorse(options, testChain.Keys[proposer.PublicKey])

@@ -40,8 +40,10 @@ func TestRefuseRoutedMessageWithFalseOrigin(t *testing.T) {
 	network := startNetwork(t, 3)
 	sender, receiver := network.nodes[0], network.nodes[1]
 	for expected, edit := range map[string]func(*gossippb.Routed){
-		"invalid signature":   func(message *gossippb.Routed) { message.Payload = []byte("edited") },
-		"endorsement of node": func(message *gossippb.Routed) { message.Endorsement = network.nodes[2].host.GetEndorsement() },
+		"invalid signature": func(message *gossippb.Routed) { message.Payload = []byte("edited") },
+		"endorsement of node": func(message *gossippb.Routed) {
+			message.Endorsement = network.nodes[2].host.GetEndorsement()
+		},
 	} {
 		message := sender.messenger.signPayload(recoveryTopic, chain.Address{}, []byte("original"))
 		edit(message)

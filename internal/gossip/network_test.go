@@ -153,7 +153,10 @@ func advanceState(t testing.TB, state *chain.State) *chain.State {
 	next := *state
 	following, err := state.NextValidators.Advance(nil)
 	require.NoError(t, err)
-	next.Height, next.LastValidators, next.Validators, next.NextValidators = state.Height+1, state.Validators, state.NextValidators, following
+	next.Height = state.Height + 1
+	next.LastValidators = state.Validators
+	next.Validators = state.NextValidators
+	next.NextValidators = following
 	return &next
 }
 
@@ -161,7 +164,9 @@ func newTestBlock(size int) ([]byte, *Parts, chain.BlockID) {
 	encoded := make([]byte, size)
 	_, _ = rand.NewChaCha8([32]byte{byte(size)}).Read(encoded)
 	parts := SplitBlock(encoded)
-	return encoded, parts, chain.BlockID{Hash: sha256.Sum256(encoded), PartsHash: parts.Hash, PartCount: parts.Count, Time: 1}
+	return encoded, parts, chain.BlockID{
+		Hash: sha256.Sum256(encoded), PartsHash: parts.Hash, PartCount: parts.Count, Time: 1,
+	}
 }
 
 func newVote(height int64, round int32, step chain.Step, block chain.BlockID) chain.Message {

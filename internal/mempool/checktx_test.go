@@ -14,7 +14,9 @@ import (
 // sequenceApplication accepts consecutive numbers, as a Cosmos SDK application does for one account.
 type sequenceApplication struct{ checkedSequence atomic.Int64 }
 
-func (a *sequenceApplication) CheckTx(_ context.Context, request *abcitypes.RequestCheckTx) (*abcitypes.ResponseCheckTx, error) {
+func (a *sequenceApplication) CheckTx(
+	_ context.Context, request *abcitypes.RequestCheckTx,
+) (*abcitypes.ResponseCheckTx, error) {
 	sequence, err := strconv.ParseInt(string(request.Tx), 10, 64)
 	if !a.checkedSequence.CompareAndSwap(sequence, sequence+1) {
 		return &abcitypes.ResponseCheckTx{Code: 32}, err

@@ -16,22 +16,15 @@ func DefaultConfig() Config {
 }
 
 // Validate checks the range of each limit.
-func (config Config) Validate() error {
+func (c Config) Validate() error {
 	switch {
-	case config.MaxTransactions < 1:
-		return fmt.Errorf("mempool.max_transactions is %d, expected at least 1", config.MaxTransactions)
-	case config.MaxTransactionBytes < 1 || config.MaxTransactionBytes > maxBatchBytes:
-		return fmt.Errorf(
-			"mempool.max_transaction_bytes is %d, expected 1 to %d",
-			config.MaxTransactionBytes,
-			maxBatchBytes,
-		)
-	case config.MaxBytes < config.MaxTransactionBytes:
-		return fmt.Errorf(
-			"mempool.max_bytes is %d, expected at least max_transaction_bytes (%d)",
-			config.MaxBytes,
-			config.MaxTransactionBytes,
-		)
+	case c.MaxTransactions < 1:
+		return fmt.Errorf("mempool.max_transactions is %d, expected at least 1", c.MaxTransactions)
+	case c.MaxTransactionBytes < 1 || c.MaxTransactionBytes > maxBatchBytes:
+		return fmt.Errorf("mempool.max_transaction_bytes is %d, expected 1 to %d", c.MaxTransactionBytes, maxBatchBytes)
+	case c.MaxBytes < c.MaxTransactionBytes:
+		return fmt.Errorf("mempool.max_bytes is %d, expected at least max_transaction_bytes (%d)", c.MaxBytes,
+			c.MaxTransactionBytes)
 	}
 	return nil
 }

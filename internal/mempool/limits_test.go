@@ -25,11 +25,11 @@ func submitAny(t *testing.T, mempool *Mempool, texts ...string) (accepted []stri
 }
 
 // commitBlock executes transactions in the given order.
-func (application *nonceApplication) commitBlock(mempool *Mempool, height int64, transactions [][]byte) {
+func (a *nonceApplication) commitBlock(mempool *Mempool, height int64, transactions [][]byte) {
 	for _, transaction := range transactions {
-		admission := application.CheckTransactions([][]byte{transaction})[0]
+		admission := a.CheckTransactions([][]byte{transaction})[0]
 		if admission.Code == 0 && admission.Nonce == admission.NextNonce {
-			application.nextNonces.Store(int(admission.Sender[0]), int(admission.Nonce)+1)
+			a.nextNonces.Store(int(admission.Sender[0]), int(admission.Nonce)+1)
 		}
 	}
 	mempool.Update(newState(height), transactions)

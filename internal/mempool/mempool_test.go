@@ -27,13 +27,15 @@ const testBalance = 100
 // plainApplication refuses the transactions that start with its current prefix.
 type plainApplication struct{ refusedPrefix atomic.Value }
 
-func (application *plainApplication) isRefused(transaction []byte) bool {
-	prefix, isSet := application.refusedPrefix.Load().(string)
+func (a *plainApplication) isRefused(transaction []byte) bool {
+	prefix, isSet := a.refusedPrefix.Load().(string)
 	return isSet && strings.HasPrefix(string(transaction), prefix)
 }
 
-func (application *plainApplication) CheckTx(_ context.Context, request *abcitypes.RequestCheckTx) (*abcitypes.ResponseCheckTx, error) {
-	if application.isRefused(request.Tx) {
+func (a *plainApplication) CheckTx(
+	_ context.Context, request *abcitypes.RequestCheckTx,
+) (*abcitypes.ResponseCheckTx, error) {
+	if a.isRefused(request.Tx) {
 		return &abcitypes.ResponseCheckTx{Code: 1}, nil
 	}
 	return &abcitypes.ResponseCheckTx{GasWanted: int64(len(request.Tx))}, nil
@@ -45,28 +47,28 @@ type nonceApplication struct {
 	nextNonces sync.Map
 }
 
-func (application *nonceApplication) CheckTransactions(transactions [][]byte) []fastpath.Admission {
+func (a *nonceApplication) CheckTransactions(transactions [][]byte) []fastpath.Admission {
 	admissions := make([]fastpath.Admission, len(transactions))
 	for index, transaction := range transactions {
 		admission := &admissions[index]
 		_, err := fmt.Sscan(string(transaction), &admission.Sender[0], &admission.Nonce, &admission.Cost)
 		admission.Fee = admission.Cost
-		admission.NextNonce, admission.Balance = application.GetNextNonces([]fastpath.Sender{admission.Sender})[0], testBalance
-		if err != nil || admission.Nonce < admission.NextNonce || application.isRefused(transaction) {
+		admission.NextNonce, admission.Balance = a.GetNextNonces([]fastpath.Sender{admission.Sender})[0], testBalance
+		if err != nil || admission.Nonce < admission.NextNonce || a.isRefused(transaction) {
 			*admission = fastpath.Admission{Code: 1, Log: "invalid"}
 		}
 	}
 	return admissions
 }
 
-func (application *nonceApplication) RecheckTransactions(transactions [][]byte) []fastpath.Admission {
-	return application.CheckTransactions(transactions)
+func (a *nonceApplication) RecheckTransactions(transactions [][]byte) []fastpath.Admission {
+	return a.CheckTransactions(transactions)
 }
 
-func (application *nonceApplication) GetNextNonces(senders []fastpath.Sender) []uint64 {
+func (a *nonceApplication) GetNextNonces(senders []fastpath.Sender) []uint64 {
 	nonces := make([]uint64, len(senders))
 	for index, sender := range senders {
-		if nonce, found := application.nextNonces.Load(int(sender[0])); found {
+		if nonce, found := a.nextNonces.Load(int(sender[0])); found {
 			nonces[index] = uint64(nonce.(int))
 		}
 	}
@@ -116,7 +118,8 @@ func submitAll(t *testing.T, mempool *Mempool, texts ...string) {
 
 func waitForReap(t *testing.T, mempool *Mempool, expected ...string) {
 	t.Helper()
-	require.Eventually(t, func() bool { return slices.EqualFunc(mempool.Reap(1<<20), toBytes(expected...), slices.Equal) }, p2ptest.Timeout, 2*time.Millisecond)
+	require.Eventually(t, func() bool { return slices.EqualFunc(mempool.Reap(1<<20), toBytes(expected...), slices.Equal) },
+		p2ptest.Timeout, 2*time.Millisecond)
 }
 
 func TestReapInNonceOrderUpToGap(t *testing.T) {
@@ -151,8 +154,11 @@ func TestRefuseWithSpecificError(t *testing.T) {
 	options := newOptions(&nonceApplication{})
 	options.MaxTransactions, options.MaxTransactionBytes = 16, 10
 	mempool := startMempool(t, options)
-	results := mempool.SubmitBatch(t.Context(), toBytes("1 0 60", "1 0 60", "1 0 1", "1 1 41", "1 1 00000000", "malformed", "1 1 40", "1 2 0"))
-	for index, expected := range []error{nil, ErrDuplicate, ErrNonceTaken, ErrBalanceCommitted, ErrTooLarge, nil, nil, ErrSenderLimit} {
+	results := mempool.SubmitBatch(t.Context(), toBytes("1 0 60", "1 0 60", "1 0 1", "1 1 41", "1 1 00000000", "malformed",
+		"1 1 40", "1 2 0"))
+	for index, expected := range []error{
+		nil, ErrDuplicate, ErrNonceTaken, ErrBalanceCommitted, ErrTooLarge, nil, nil, ErrSenderLimit,
+	} {
 		require.ErrorIs(t, results[index].Err, expected, "transaction %d", index)
 	}
 	require.Equal(t, &abcitypes.ResponseCheckTx{Code: 1, Log: "invalid"}, results[5].Response)
@@ -192,12 +198,16 @@ func TestNodesShareTheResendBudget(t *testing.T) {
 func TestForwardThroughRelayToProposersUntilCommitted(t *testing.T) {
 	// Nodes 16 to 19 are no relays, so no two of them have a link. 17 and 18 share a validator.
 	getValidator := func(index int) chain.Address { return getTestValidator(index - index/18) }
-	hosts := p2ptest.NewHosts(t, 20, func(index int, options *p2p.Options) { endorseTestValidator(index-index/18, options) })
+	hosts := p2ptest.NewHosts(t, 20, func(index int, options *p2p.Options) {
+		endorseTestValidator(index-index/18, options)
+	})
 	var proposerIndex atomic.Int64
 	var mempools []*Mempool
 	for index, host := range hosts {
 		options := newOptions(&nonceApplication{})
-		options.GetUpcomingProposers = func(int) []chain.Address { return []chain.Address{getValidator(int(proposerIndex.Load()))} }
+		options.GetUpcomingProposers = func(int) []chain.Address {
+			return []chain.Address{getValidator(int(proposerIndex.Load()))}
+		}
 		mempools = append(mempools, New(host, options))
 		p2ptest.RunInBackground(t, mempools[index].Run)
 	}
@@ -237,7 +247,9 @@ func TestForwardedTransactionsWaitForExecution(t *testing.T) {
 }
 
 func FuzzHandleBatch(f *testing.F) {
-	f.Add(chain.MustMarshal(&mempoolpb.Batch{Destinations: [][]byte{make([]byte, 20)}, Transactions: toBytes("1 0 5", "", "1 1 200")}))
+	f.Add(chain.MustMarshal(&mempoolpb.Batch{
+		Destinations: [][]byte{make([]byte, 20)}, Transactions: toBytes("1 0 5", "", "1 1 200"),
+	}))
 	host := p2ptest.NewHosts(f, 1)[0]
 	mempool := New(host, newOptions(&nonceApplication{}))
 	p2ptest.Start(f, host)

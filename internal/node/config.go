@@ -64,38 +64,35 @@ func DefaultConfig() Config {
 }
 
 // Validate names the first key of each section whose value is unusable.
-func (config Config) Validate() error {
+func (c Config) Validate() error {
 	switch {
-	case config.Version != configVersion:
-		return fmt.Errorf("version is %d, expected %d", config.Version, configVersion)
-	case len(config.Moniker) > maxMonikerLength:
-		return fmt.Errorf("moniker has %d bytes, limit is %d", len(config.Moniker), maxMonikerLength)
-	case config.HaltHeight < 0:
-		return fmt.Errorf("halt_height is %d, expected at least 0", config.HaltHeight)
-	case config.Storage.RetainBlocks < 0:
-		return fmt.Errorf("storage.retain_blocks is %d, expected at least 0", config.Storage.RetainBlocks)
-	case config.Storage.CheckpointInterval < 1:
-		return fmt.Errorf("storage.checkpoint_interval is %d, expected at least 1", config.Storage.CheckpointInterval)
+	case c.Version != configVersion:
+		return fmt.Errorf("version is %d, expected %d", c.Version, configVersion)
+	case len(c.Moniker) > maxMonikerLength:
+		return fmt.Errorf("moniker has %d bytes, limit is %d", len(c.Moniker), maxMonikerLength)
+	case c.HaltHeight < 0:
+		return fmt.Errorf("halt_height is %d, expected at least 0", c.HaltHeight)
+	case c.Storage.RetainBlocks < 0:
+		return fmt.Errorf("storage.retain_blocks is %d, expected at least 0", c.Storage.RetainBlocks)
+	case c.Storage.CheckpointInterval < 1:
+		return fmt.Errorf("storage.checkpoint_interval is %d, expected at least 1", c.Storage.CheckpointInterval)
 	}
-	if _, _, err := net.SplitHostPort(config.RPC.Listen); err != nil {
-		return fmt.Errorf("rpc.listen is %q, expected host:port", config.RPC.Listen)
+	if _, _, err := net.SplitHostPort(c.RPC.Listen); err != nil {
+		return fmt.Errorf("rpc.listen is %q, expected host:port", c.RPC.Listen)
 	}
-	_, err := config.Catchup.parseTrustedHash()
-	return errors.Join(err, config.P2P.Validate(), config.RPC.Validate(), config.Mempool.Validate())
+	_, err := c.Catchup.parseTrustedHash()
+	return errors.Join(err, c.P2P.Validate(), c.RPC.Validate(), c.Mempool.Validate())
 }
 
-func (config CatchupConfig) parseTrustedHash() (chain.Hash, error) {
+func (c CatchupConfig) parseTrustedHash() (chain.Hash, error) {
 	var hash chain.Hash
-	if config == (CatchupConfig{}) {
+	if c == (CatchupConfig{}) {
 		return hash, nil
 	}
-	if config.TrustedHeight < 1 {
-		return hash, fmt.Errorf(
-			"catchup.trusted_height is %d, expected the height of catchup.trusted_hash",
-			config.TrustedHeight,
-		)
+	if c.TrustedHeight < 1 {
+		return hash, fmt.Errorf("catchup.trusted_height is %d, expected the height of catchup.trusted_hash", c.TrustedHeight)
 	}
-	if err := hash.UnmarshalText([]byte(config.TrustedHash)); err != nil {
+	if err := hash.UnmarshalText([]byte(c.TrustedHash)); err != nil {
 		return hash, fmt.Errorf("catchup.trusted_hash: %w", err)
 	}
 	return hash, nil

@@ -41,7 +41,8 @@ func (n *node) submitConflict(validatorIndex int, first, second chain.SignedMess
 	if err != nil {
 		return err
 	}
-	n.env.Logger.Warn("validator signed conflicting votes", "validator", validators.At(validatorIndex).Address, "first", first.Message, "second", second.Message)
+	n.env.Logger.Warn("validator signed conflicting votes", "validator", validators.At(validatorIndex).Address, "first",
+		first.Message, "second", second.Message)
 	// The proposer that includes the evidence sets its time.
 	evidence, err := chain.NewEvidence(validators, validatorIndex, first, second, time.Unix(0, 0))
 	if err != nil {

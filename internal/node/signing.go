@@ -37,7 +37,8 @@ func (n *node) openSigner() error {
 		return err
 	}
 	if signer.ChainID() != n.genesis.ChainID {
-		return fmt.Errorf("the signer credential is for chain %q, but genesis.json is for chain %q", signer.ChainID(), n.genesis.ChainID)
+		return fmt.Errorf("the signer credential is for chain %q, but genesis.json is for chain %q", signer.ChainID(),
+			n.genesis.ChainID)
 	}
 	n.signer, n.publicKey, n.address = signer, new(signer.PublicKey()), signer.PublicKey().Address()
 	n.signing.requestTimes = map[chain.Message]time.Duration{}
@@ -119,7 +120,8 @@ func (n *node) recordResult(result protocol.SignResult) {
 		signing.unanswered++
 	case result.Outcome == protocol.OutcomeSigned && result.Signed.Message == result.Requested:
 		outcome = platform.SignOutcomeSigned
-		signing.recentLatencies = append(signing.recentLatencies[max(0, len(signing.recentLatencies)+1-maxRecentLatencies):], latency)
+		signing.recentLatencies = append(signing.recentLatencies[max(0, len(signing.recentLatencies)+1-maxRecentLatencies):],
+			latency)
 		n.metrics.signLatency.Observe(latency.Seconds())
 	default:
 		// Losing a slot to the key's other node is a refusal too, although it returns that node's vote.
@@ -127,5 +129,6 @@ func (n *node) recordResult(result protocol.SignResult) {
 	}
 	n.metrics.signRequests.WithLabelValues(signOutcomeLabels[outcome]).Inc()
 	n.env.Observer.ObserveSignRequest(result.Requested.Position, outcome, latency)
-	n.env.Logger.Debug("signing request ended", "request", result.Requested, "outcome", result.Outcome, "reason", result.Reason, "latency", latency)
+	n.env.Logger.Debug("signing request ended", "request", result.Requested, "outcome", result.Outcome, "reason",
+		result.Reason, "latency", latency)
 }

@@ -17,7 +17,9 @@ func TestBecomeRelayOnlyAfterPreferredNodesFail(t *testing.T) {
 	}
 	slices.SortFunc(keys, func(first, second Key) int { return second.ID().Compare(first.ID()) })
 	const address = "127.0.0.1:1" // The host never runs, so it dials nothing.
-	options := Options{Config: DefaultConfig(), Key: keys[0], ChainID: chaintest.ChainID, Environment: platform.NewProduction()}
+	options := Options{
+		Config: DefaultConfig(), Key: keys[0], ChainID: chaintest.ChainID, Environment: platform.NewProduction(),
+	}
 	options.Listen = "127.0.0.1:0"
 	for _, key := range keys[1:] {
 		options.Seeds = append(options.Seeds, FormatAddress(key.ID(), address))

@@ -73,7 +73,8 @@ func (h *Host) Counters() map[Channel]Counters {
 	for _, entry := range h.channels {
 		if entry != nil {
 			totals[entry.channel] = Counters{
-				entry.messagesSent.Load(), entry.messagesReceived.Load(), entry.bytesSent.Load(), entry.bytesReceived.Load(), entry.dropped.Load(),
+				entry.messagesSent.Load(), entry.messagesReceived.Load(), entry.bytesSent.Load(), entry.bytesReceived.Load(),
+				entry.dropped.Load(),
 			}
 		}
 	}

@@ -61,7 +61,8 @@ func (r *frameReader) readFrame() error {
 	}
 	entry, message := r.channels[channel], r.partial[channel]
 	if size := int64(len(message)) + remaining; size > int64(entry.MaxMessageBytes) {
-		return fmt.Errorf("%w: message on channel %s has %d bytes, limit is %d", errInvalidData, entry.Name, size, entry.MaxMessageBytes)
+		return fmt.Errorf("%w: message on channel %s has %d bytes, limit is %d", errInvalidData, entry.Name, size,
+			entry.MaxMessageBytes)
 	}
 	frameBytes := int(min(remaining, maxFrameBytes))
 	isLast := remaining <= maxFrameBytes

@@ -68,10 +68,11 @@ func FuzzReadFrames(f *testing.F) {
 	f.Add([]byte{1, 0, 0, 0, 2, 'h', 'i', 2, 0xff, 0xff, 0xff, 0xff})
 	f.Add([]byte{77, 0, 0, 0, 0})
 	f.Fuzz(func(t *testing.T, stream []byte) {
-		frames := frameReader{reader: bytes.NewReader(stream), channels: newTestChannels(), deliver: func(entry *registration, payload []byte) error {
-			require.LessOrEqual(t, len(payload), entry.MaxMessageBytes)
-			return nil
-		}}
+		frames := frameReader{reader: bytes.NewReader(stream), channels: newTestChannels(),
+			deliver: func(entry *registration, payload []byte) error {
+				require.LessOrEqual(t, len(payload), entry.MaxMessageBytes)
+				return nil
+			}}
 		err := frames.readFrame()
 		for ; err == nil; err = frames.readFrame() {
 		}
@@ -82,7 +83,9 @@ func FuzzReadFrames(f *testing.F) {
 }
 
 func FuzzHelloAndControl(f *testing.F) {
-	options := Options{Config: DefaultConfig(), Key: NewKeyFromSeed([32]byte{1}), ChainID: "fuzz", Environment: platform.NewProduction()}
+	options := Options{
+		Config: DefaultConfig(), Key: NewKeyFromSeed([32]byte{1}), ChainID: "fuzz", Environment: platform.NewProduction(),
+	}
 	options.Listen, options.Environment.Logger = "127.0.0.1:0", slog.New(slog.DiscardHandler)
 	host, err := New(options)
 	require.NoError(f, err)
@@ -90,17 +93,22 @@ func FuzzHelloAndControl(f *testing.F) {
 	record := signRecord("fuzz", NewKeyFromSeed([32]byte{2}), "127.0.0.1:1", 1, nil)
 	f.Add(chain.MustMarshal(host.hello))
 	f.Add(chain.MustMarshal(&p2ppb.Control{ExchangeRequest: &p2ppb.ExchangeRequest{}}))
-	f.Add(chain.MustMarshal(&p2ppb.Control{ExchangeResponse: &p2ppb.ExchangeResponse{Records: []*p2ppb.AddressRecord{record}}}))
+	f.Add(chain.MustMarshal(&p2ppb.Control{
+		ExchangeResponse: &p2ppb.ExchangeResponse{Records: []*p2ppb.AddressRecord{record}},
+	}))
 	f.Fuzz(func(t *testing.T, payload []byte) {
 		socket, _ := net.Pipe()
-		conn := &connection{Peer: Peer{ID: host.id}, host: host, socket: &batchconn.Conn{Conn: socket}, closed: make(chan struct{})}
+		conn := &connection{
+			Peer: Peer{ID: host.id}, host: host, socket: &batchconn.Conn{Conn: socket}, closed: make(chan struct{}),
+		}
 		conn.exchangeRequested.Store(true)
 		if conn.acceptHello(payload) == nil {
 			require.LessOrEqual(t, len(conn.Moniker), maxMonikerBytes)
 		}
 		_ = conn.handleControl(payload)
 		for _, entry := range host.book.entries {
-			require.Contains(t, []string{record.Address, host.hello.Record.Address}, entry.address, "an unsigned address was stored")
+			require.Contains(t, []string{record.Address, host.hello.Record.Address}, entry.address,
+				"an unsigned address was stored")
 		}
 	})
 }

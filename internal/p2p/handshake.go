@@ -143,9 +143,10 @@ func (c *connection) exchangeHellos() error {
 	if _, err := c.secure.Write(frame.Bytes()); err != nil {
 		return err
 	}
-	frames := frameReader{reader: c.secure, channels: &helloChannels, deliver: func(_ *registration, payload []byte) error {
-		return c.acceptHello(payload)
-	}}
+	frames := frameReader{reader: c.secure, channels: &helloChannels,
+		deliver: func(_ *registration, payload []byte) error {
+			return c.acceptHello(payload)
+		}}
 	return frames.readFrame()
 }
 

@@ -40,7 +40,9 @@ var (
 	errReplaced  = errors.New("replaced by a newer connection")
 	errDuplicate = errors.New("peer is already connected")
 
-	controlLimits = Limits{Name: "control", Priority: PriorityHigh, MaxMessageBytes: 96 << 10, MaxQueueBytes: 192 << 10, ReusePayload: true}
+	controlLimits = Limits{
+		Name: "control", Priority: PriorityHigh, MaxMessageBytes: 96 << 10, MaxQueueBytes: 192 << 10, ReusePayload: true,
+	}
 )
 
 // Options configures a Host.

@@ -75,7 +75,8 @@ func TestDeliverMessagesInOrder(t *testing.T) {
 	}
 	require.False(t, hosts[1].Send(hosts[0].ID(), testChannel, make([]byte, testLimits.MaxMessageBytes+1)))
 	require.False(t, hosts[1].Send(p2p.ID{1}, testChannel, nil))
-	require.Equal(t, p2p.Counters{MessagesSent: uint64(len(sizes)), BytesSent: uint64(totalBytes), Dropped: 1}, hosts[1].Counters()[testChannel])
+	require.Equal(t, p2p.Counters{MessagesSent: uint64(len(sizes)), BytesSent: uint64(totalBytes), Dropped: 1},
+		hosts[1].Counters()[testChannel])
 
 	registry := prometheus.NewPedanticRegistry()
 	registry.MustRegister(hosts[1].Collector())
@@ -120,10 +121,14 @@ func TestRefuseNodeWithAnotherKeyThanDialed(t *testing.T) {
 
 func TestTellPeerWhyItIsDisconnected(t *testing.T) {
 	t.Parallel()
-	for expected, payload := range map[string][]byte{"has 11 bytes, limit is 10": make([]byte, 11), "payload is odd": {1}} {
+	for expected, payload := range map[string][]byte{
+		"has 11 bytes, limit is 10": make([]byte, 11), "payload is odd": {1},
+	} {
 		var log logRecorder
 		hosts := p2ptest.NewHosts(t, 2, log.installAt(1))
-		hosts[0].Register(testChannel, p2p.Limits{MaxMessageBytes: 10}, func(p2p.ID, []byte) error { return errors.New("payload is odd") })
+		hosts[0].Register(testChannel, p2p.Limits{MaxMessageBytes: 10}, func(p2p.ID, []byte) error {
+			return errors.New("payload is odd")
+		})
 		hosts[1].Register(testChannel, testLimits, nil)
 		p2ptest.Start(t, hosts...)
 		require.True(t, hosts[1].Send(hosts[0].ID(), testChannel, payload))
@@ -193,7 +198,8 @@ func TestDetectSilentLinkAndReconnect(t *testing.T) {
 	hosts := p2ptest.NewHosts(t, 3, partition.Install)
 	p2ptest.Start(t, hosts...)
 	partition.Cut(func(first, _ int) bool { return first == 0 })
-	require.Eventually(t, func() bool { return len(hosts[1].Peers()) == 1 && len(hosts[2].Peers()) == 1 }, p2ptest.Timeout, 10*time.Millisecond)
+	require.Eventually(t, func() bool { return len(hosts[1].Peers()) == 1 && len(hosts[2].Peers()) == 1 }, p2ptest.Timeout,
+		10*time.Millisecond)
 	require.NotContains(t, hosts[2].Relays(), hosts[0].ID())
 	partition.Cut(nil)
 	p2ptest.WaitForRelays(t, hosts...)

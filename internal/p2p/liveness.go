@@ -100,7 +100,8 @@ func (c *connection) handleControl(payload []byte) error {
 	}
 	switch {
 	case control.Refusal != "":
-		c.host.logger.Warn("peer closed the connection", "peer", c.ID, "reason", fmt.Sprintf("%.*s", maxRefusalBytes, control.Refusal))
+		c.host.logger.Warn("peer closed the connection", "peer", c.ID, "reason",
+			fmt.Sprintf("%.*s", maxRefusalBytes, control.Refusal))
 		c.close(errRefused)
 	case control.HasIdentityConflict:
 		c.host.reportIdentityConflict(c)

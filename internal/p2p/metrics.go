@@ -3,12 +3,16 @@ package p2p
 import "github.com/prometheus/client_golang/prometheus"
 
 var (
-	peersDescription    = prometheus.NewDesc("haltsafe_p2p_peers", "Connected peers.", nil, nil)
-	relaysDescription   = prometheus.NewDesc("haltsafe_p2p_relays", "Responsive relays, this node included if it is one.", nil, nil)
+	peersDescription  = prometheus.NewDesc("haltsafe_p2p_peers", "Connected peers.", nil, nil)
+	relaysDescription = prometheus.NewDesc("haltsafe_p2p_relays", "Responsive relays, this node included if it is one.",
+		nil, nil)
 	uplinkDescription   = prometheus.NewDesc("haltsafe_p2p_uplink_bytes_per_second", "Estimated uplink rate.", nil, nil)
-	messagesDescription = prometheus.NewDesc("haltsafe_p2p_messages_total", "Peer messages.", []string{"channel", "direction"}, nil)
-	bytesDescription    = prometheus.NewDesc("haltsafe_p2p_bytes_total", "Payload bytes of peer messages.", []string{"channel", "direction"}, nil)
-	droppedDescription  = prometheus.NewDesc("haltsafe_p2p_dropped_messages_total", "Messages dropped at a full send queue.", []string{"channel"}, nil)
+	messagesDescription = prometheus.NewDesc("haltsafe_p2p_messages_total", "Peer messages.",
+		[]string{"channel", "direction"}, nil)
+	bytesDescription = prometheus.NewDesc("haltsafe_p2p_bytes_total", "Payload bytes of peer messages.",
+		[]string{"channel", "direction"}, nil)
+	droppedDescription = prometheus.NewDesc("haltsafe_p2p_dropped_messages_total",
+		"Messages dropped at a full send queue.", []string{"channel"}, nil)
 )
 
 // Collector exports the peer count and the counters of each channel.

@@ -20,8 +20,10 @@ func endorseNode(testChain *chaintest.Chain, validatorIndex int, id p2p.ID) *cha
 	credential, credentialKey := chaintest.NewKey("credential")
 	return &chain.Endorsement{
 		Validator: validator, Credential: credential,
-		CredentialSignature: chain.Signature(ed25519.Sign([]byte(testChain.Keys[validator]), chain.GetCredentialSignBytes(chaintest.ChainID, credential))),
-		NodeSignature:       chain.Signature(ed25519.Sign([]byte(credentialKey), chain.GetNodeSignBytes(chaintest.ChainID, chain.PublicKey(id)))),
+		CredentialSignature: chain.Signature(ed25519.Sign([]byte(testChain.Keys[validator]),
+			chain.GetCredentialSignBytes(chaintest.ChainID, credential))),
+		NodeSignature: chain.Signature(ed25519.Sign([]byte(credentialKey),
+			chain.GetNodeSignBytes(chaintest.ChainID, chain.PublicKey(id)))),
 	}
 }
 
@@ -59,7 +61,9 @@ func TestRankRelaysByStakeBeforeID(t *testing.T) {
 	running := slices.Delete(slices.Clone(hosts), 20, 21)
 	waitForRelays(running, hosts[16:18], hosts[21:35])
 
-	validators, err := testChain.State.Validators.Advance([]chain.Validator{{PublicKey: testChain.State.Validators.At(16).PublicKey, Power: 5}})
+	validators, err := testChain.State.Validators.Advance([]chain.Validator{
+		{PublicKey: testChain.State.Validators.At(16).PublicKey, Power: 5},
+	})
 	require.NoError(t, err)
 	for _, host := range running {
 		host.SetValidators(validators)

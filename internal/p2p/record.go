@@ -23,7 +23,9 @@ func getRecordSignBytes(chainID string, record *p2ppb.AddressRecord) []byte {
 	return append(signBytes, record.Address...)
 }
 
-func signRecord(chainID string, key Key, address string, sequence int64, endorsement *chain.Endorsement) *p2ppb.AddressRecord {
+func signRecord(
+	chainID string, key Key, address string, sequence int64, endorsement *chain.Endorsement,
+) *p2ppb.AddressRecord {
 	id := key.ID()
 	record := &p2ppb.AddressRecord{Id: id[:], Address: address, Sequence: sequence, Endorsement: endorsement.Encode()}
 	record.Signature = ed25519.Sign(key.private, getRecordSignBytes(chainID, record))
@@ -76,7 +78,8 @@ func (h *Host) verifyRecords(records []*p2ppb.AddressRecord) ([]*verifiedRecord,
 		}
 	}
 	if areAllValid, verdicts := chain.VerifyBatch(checks); !areAllValid {
-		return nil, fmt.Errorf("address record or endorsement has an invalid signature of key %x", checks[slices.Index(verdicts, false)].Key[:])
+		return nil, fmt.Errorf("address record or endorsement has an invalid signature of key %x",
+			checks[slices.Index(verdicts, false)].Key[:])
 	}
 	for _, record := range verified {
 		h.cacheEndorsement(record)

@@ -18,8 +18,10 @@ func signEndorsedRecord(validatorName string, edit func(*chain.Endorsement)) *p2
 	key, credential := GenerateKey(), GenerateKey()
 	validator, validatorKey := chaintest.NewKey(validatorName)
 	endorsement := &chain.Endorsement{Validator: validator, Credential: chain.PublicKey(credential.ID())}
-	endorsement.CredentialSignature = chain.Signature(ed25519.Sign([]byte(validatorKey), chain.GetCredentialSignBytes(chaintest.ChainID, endorsement.Credential)))
-	endorsement.NodeSignature = chain.Signature(ed25519.Sign(credential.private, chain.GetNodeSignBytes(chaintest.ChainID, chain.PublicKey(key.ID()))))
+	endorsement.CredentialSignature = chain.Signature(ed25519.Sign([]byte(validatorKey),
+		chain.GetCredentialSignBytes(chaintest.ChainID, endorsement.Credential)))
+	endorsement.NodeSignature = chain.Signature(ed25519.Sign(credential.private,
+		chain.GetNodeSignBytes(chaintest.ChainID, chain.PublicKey(key.ID()))))
 	edit(endorsement)
 	return signRecord(chaintest.ChainID, key, "127.0.0.1:1", 1, endorsement)
 }
@@ -44,8 +46,12 @@ func TestRefuseRecordsWithOneForgedSignature(t *testing.T) {
 	for name, forged := range map[string]*p2ppb.AddressRecord{
 		"altered record":          altered,
 		"record of another chain": signRecord("other-chain", GenerateKey(), "127.0.0.1:1", 1, nil),
-		"endorses another node":   signEndorsedRecord("0", func(endorsement *chain.Endorsement) { *endorsement = *otherEndorsement }),
-		"names another validator": signEndorsedRecord("1", func(endorsement *chain.Endorsement) { endorsement.Validator = otherEndorsement.Validator }),
+		"endorses another node": signEndorsedRecord("0", func(endorsement *chain.Endorsement) {
+			*endorsement = *otherEndorsement
+		}),
+		"names another validator": signEndorsedRecord("1", func(endorsement *chain.Endorsement) {
+			endorsement.Validator = otherEndorsement.Validator
+		}),
 	} {
 		_, err := host.verifyRecords(slices.Insert(slices.Clone(records), 2, forged))
 		require.ErrorContains(t, err, "invalid signature", name)

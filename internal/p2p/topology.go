@@ -104,7 +104,8 @@ func (h *Host) mayBeRelay() bool {
 	return inboundCount >= relayCount || h.book.countPreferred(h.id, awaitsRecords) < relayCount
 }
 
-// mayChangeRelays is false for a peer with less stake than every relay of a full set. The next tick ranks all peers anyway.
+// mayChangeRelays is false for a peer with less stake than every relay of a full set. The next tick ranks all peers
+// anyway.
 func (h *Host) mayChangeRelays(conn *connection) bool {
 	h.relaysMutex.Lock()
 	defer h.relaysMutex.Unlock()

@@ -92,144 +92,145 @@ func NewBatch(capacity int) *Batch {
 }
 
 // LimitFailures bounds the cost of Verify: the verdicts after the first count false ones are arbitrary.
-func (batch *Batch) LimitFailures(count int) { batch.remainingFailureCount = count }
+func (b *Batch) LimitFailures(count int) { b.remainingFailureCount = count }
 
 // Add appends a signature over the concatenation of messageParts. A wrong hint makes it invalid.
-func (batch *Batch) Add(publicKey *[32]byte, signature *[64]byte, hint *Hint, messageParts ...[]byte) {
-	if hint.isReduced() && batch.addEntry(batch.addKey(publicKey), signature, messageParts...) {
-		added := &batch.entries[len(batch.entries)-1]
+func (b *Batch) Add(publicKey *[32]byte, signature *[64]byte, hint *Hint, messageParts ...[]byte) {
+	if hint.isReduced() && b.addEntry(b.addKey(publicKey), signature, messageParts...) {
+		added := &b.entries[len(b.entries)-1]
 		added.hint = *hint
-		batch.commitmentXs = append(batch.commitmentXs, solveCommitmentX(publicKey, &added.encodedCommitment, hint))
+		b.commitmentXs = append(b.commitmentXs, solveCommitmentX(publicKey, &added.encodedCommitment, hint))
 	}
-	batch.valid = append(batch.valid, false)
+	b.valid = append(b.valid, false)
 }
 
 // addEntry appends the entry of the next verdict, without its point. It reports false if s is unreduced.
-func (batch *Batch) addEntry(keyIndex int, signature *[64]byte, messageParts ...[]byte) bool {
-	added := entry{verdictIndex: len(batch.valid), keyIndex: keyIndex, encodedCommitment: [32]byte(signature[:32])}
+func (b *Batch) addEntry(keyIndex int, signature *[64]byte, messageParts ...[]byte) bool {
+	added := entry{verdictIndex: len(b.valid), keyIndex: keyIndex, encodedCommitment: [32]byte(signature[:32])}
 	if _, err := added.response.SetCanonicalBytes(signature[32:]); err != nil {
 		return false
 	}
-	batch.hashInput = append(append(batch.hashInput[:0], signature[:32]...), batch.keys[keyIndex].encoded[:]...)
+	b.hashInput = append(append(b.hashInput[:0], signature[:32]...), b.keys[keyIndex].encoded[:]...)
 	for _, part := range messageParts {
-		batch.hashInput = append(batch.hashInput, part...)
+		b.hashInput = append(b.hashInput, part...)
 	}
-	digest := sha512.Sum512(batch.hashInput)
+	digest := sha512.Sum512(b.hashInput)
 	var weight [32]byte
-	_, _ = batch.random.Read(weight[:weightBits/8]) // never fails
+	_, _ = b.random.Read(weight[:weightBits/8]) // never fails
 	added.encodedWeight = [weightBits / 8]byte(weight[:])
 	// These two calls cannot fail for inputs of this length and range.
 	_, _ = added.challenge.SetUniformBytes(digest[:])
 	_, _ = added.weight.SetCanonicalBytes(weight[:])
-	batch.entries = append(batch.entries, added)
+	b.entries = append(b.entries, added)
 	return true
 }
 
 // addKey returns the index of encoded in batch.keys.
-func (batch *Batch) addKey(encoded *[32]byte) int {
-	index, found := batch.keyIndexes[*encoded]
+func (b *Batch) addKey(encoded *[32]byte) int {
+	index, found := b.keyIndexes[*encoded]
 	if !found {
-		index = len(batch.keys)
-		batch.keyIndexes[*encoded], batch.keys = index, append(batch.keys, distinctKey{Point: Point{encoded: *encoded}})
+		index = len(b.keys)
+		b.keyIndexes[*encoded], b.keys = index, append(b.keys, distinctKey{Point: Point{encoded: *encoded}})
 	}
 	return index
 }
 
 // Verify returns one verdict for each added signature, in order, and recycles
 // the batch, which must not be used again.
-func (batch *Batch) Verify() []bool {
-	batch.decodePoints()
-	return batch.verifyDecoded()
+func (b *Batch) Verify() []bool {
+	b.decodePoints()
+	return b.verifyDecoded()
 }
 
 // verifyDecoded is Verify for a batch whose entries have their points and are marked as valid.
-func (batch *Batch) verifyDecoded() []bool {
-	batch.bisectionBudget = bisectionBudgetFactor * len(batch.entries)
-	if len(batch.entries) <= maxSingleCount {
-		batch.verifySingly(batch.entries)
+func (b *Batch) verifyDecoded() []bool {
+	b.bisectionBudget = bisectionBudgetFactor * len(b.entries)
+	if len(b.entries) <= maxSingleCount {
+		b.verifySingly(b.entries)
 	} else {
-		batch.bisect(batch.entries, batch.sumResiduals(batch.entries))
+		b.bisect(b.entries, b.sumResiduals(b.entries))
 	}
-	valid := batch.valid
-	batch.entries, batch.commitmentXs, batch.keys, batch.valid = batch.entries[:0], batch.commitmentXs[:0], batch.keys[:0], nil
-	clear(batch.keyIndexes)
-	batchPool.Put(batch)
+	valid := b.valid
+	b.entries, b.commitmentXs, b.keys, b.valid = b.entries[:0], b.commitmentXs[:0], b.keys[:0], nil
+	clear(b.keyIndexes)
+	batchPool.Put(b)
 	return valid
 }
 
 // decodePoints checks the coordinates that each hint gives for A and R. It marks the entries that
 // pass as valid, and removes the others.
-func (batch *Batch) decodePoints() {
-	divideFractions(batch.commitmentXs)
-	for index := range batch.entries {
-		entry, commitmentX := &batch.entries[index], &batch.commitmentXs[index].numerator
+func (b *Batch) decodePoints() {
+	divideFractions(b.commitmentXs)
+	for index := range b.entries {
+		entry, commitmentX := &b.entries[index], &b.commitmentXs[index].numerator
 		var keyX fp.Elt
 		fp.Sub(&keyX, (*fp.Elt)(&entry.hint), commitmentX)
 		fp.Modp(&keyX)
-		key := &batch.keys[entry.keyIndex]
+		key := &b.keys[entry.keyIndex]
 		if !key.isDecoded {
 			key.x, key.isDecoded = keyX, key.affine.decode(&key.encoded, keyX)
 		}
-		batch.valid[entry.verdictIndex] = key.isDecoded && key.x == keyX && entry.commitment.decode(&entry.encodedCommitment, *commitmentX)
+		b.valid[entry.verdictIndex] = key.isDecoded && key.x == keyX && entry.commitment.decode(&entry.encodedCommitment,
+			*commitmentX)
 	}
-	batch.entries = slices.DeleteFunc(batch.entries, func(entry entry) bool { return !batch.valid[entry.verdictIndex] })
+	b.entries = slices.DeleteFunc(b.entries, func(entry entry) bool { return !b.valid[entry.verdictIndex] })
 }
 
 // bisect marks the invalid ones among entries, whose residuals add up to
 // sum. The sum is linear, so the second half's costs one subtraction.
-func (batch *Batch) bisect(entries []entry, sum extendedPoint) {
-	if batch.remainingFailureCount == 0 || sum.isSmallOrder() {
+func (b *Batch) bisect(entries []entry, sum extendedPoint) {
+	if b.remainingFailureCount == 0 || sum.isSmallOrder() {
 		return
 	}
 	half := len(entries) / 2
-	if len(entries) <= maxSingleCount || batch.bisectionBudget < half {
-		batch.verifySingly(entries)
+	if len(entries) <= maxSingleCount || b.bisectionBudget < half {
+		b.verifySingly(entries)
 		return
 	}
-	batch.bisectionBudget -= half
-	firstSum := batch.sumResiduals(entries[:half])
-	batch.bisect(entries[:half], firstSum)
+	b.bisectionBudget -= half
+	firstSum := b.sumResiduals(entries[:half])
+	b.bisect(entries[:half], firstSum)
 	firstSum.negate()
 	sum.add(&firstSum)
-	batch.bisect(entries[half:], sum)
+	b.bisect(entries[half:], sum)
 }
 
 // sumResiduals returns the sum of z(R + kA - sB) over entries, up to a point of small order.
-func (batch *Batch) sumResiduals(entries []entry) extendedPoint {
-	terms := slices.Grow(batch.terms[:0], len(entries)+len(batch.keys)+1)
+func (b *Batch) sumResiduals(entries []entry) extendedPoint {
+	terms := slices.Grow(b.terms[:0], len(entries)+len(b.keys)+1)
 	var responseSum edwards25519.Scalar
 	for index := range entries {
-		entry, key := &entries[index], &batch.keys[entries[index].keyIndex]
+		entry, key := &entries[index], &b.keys[entries[index].keyIndex]
 		terms = append(terms, newTerm(entry.encodedWeight[:], &entry.commitment))
 		responseSum.MultiplyAdd(&entry.weight, &entry.response, &responseSum)
 		key.coefficient.MultiplyAdd(&entry.weight, &entry.challenge, &key.coefficient)
 		key.isInSum = true
 	}
 	for index := range entries {
-		if key := &batch.keys[entries[index].keyIndex]; key.isInSum {
+		if key := &b.keys[entries[index].keyIndex]; key.isInSum {
 			terms = append(terms, newTerm(key.coefficient.Bytes(), &key.affine))
 			key.coefficient, key.isInSum = edwards25519.Scalar{}, false
 		}
 	}
-	batch.terms = append(terms, newTerm(responseSum.Negate(&responseSum).Bytes(), &basePoint))
-	return batch.multiplier.sumTerms(batch.terms)
+	b.terms = append(terms, newTerm(responseSum.Negate(&responseSum).Bytes(), &basePoint))
+	return b.multiplier.sumTerms(b.terms)
 }
 
 // verifySingly checks with curve25519-voi that sB - kA - R has small order for each of entries.
-func (batch *Batch) verifySingly(entries []entry) {
+func (b *Batch) verifySingly(entries []entry) {
 	var key, commitment, residual curve.EdwardsPoint
 	var challenge, response scalar.Scalar
-	for index := 0; index < len(entries) && batch.remainingFailureCount > 0; index++ {
+	for index := 0; index < len(entries) && b.remainingFailureCount > 0; index++ {
 		entry := &entries[index]
 		// Both points are known to be on the curve, and both scalars have the right length.
-		_, _ = key.SetCompressedY((*curve.CompressedEdwardsY)(&batch.keys[entry.keyIndex].encoded))
+		_, _ = key.SetCompressedY((*curve.CompressedEdwardsY)(&b.keys[entry.keyIndex].encoded))
 		_, _ = commitment.SetCompressedY((*curve.CompressedEdwardsY)(&entry.encodedCommitment))
 		_, _ = challenge.SetBits(entry.challenge.Bytes())
 		_, _ = response.SetBits(entry.response.Bytes())
 		residual.TripleScalarMulBasepointVartime(&challenge, key.Neg(&key), &response, &commitment)
 		if !residual.IsSmallOrder() {
-			batch.valid[entry.verdictIndex] = false
-			batch.remainingFailureCount--
+			b.valid[entry.verdictIndex] = false
+			b.remainingFailureCount--
 		}
 	}
 }

@@ -41,7 +41,9 @@ func signMessages(random *rand.Rand, count, keyCount int) []signedMessage {
 		binary.BigEndian.PutUint64(seed[:], uint64(0.56*math.Pow(float64(keyCount)/0.56, random.Float64())+0.5))
 		privateKey := ed25519.NewKeyFromSeed(seed[:])
 		message := binary.BigEndian.AppendUint64(make([]byte, 160), random.Uint64())
-		messages[index] = signedMessage{[32]byte(privateKey[32:]), [64]byte(ed25519.Sign(privateKey, message)), message, Hint{}}
+		messages[index] = signedMessage{
+			[32]byte(privateKey[32:]), [64]byte(ed25519.Sign(privateKey, message)), message, Hint{},
+		}
 	}
 	return addHints(messages)
 }
@@ -77,7 +79,8 @@ func requireSingleVerdicts(t *testing.T, messages []signedMessage) (validCount i
 	require.Len(t, verdicts, len(messages))
 	for index, signed := range messages {
 		expected := ed25519.VerifyWithOptions(signed.publicKey[:], signed.message, signed.signature[:], zip215)
-		require.Equal(t, expected, verdicts[index], "index %d: key %x, signature %x", index, signed.publicKey, signed.signature)
+		require.Equal(t, expected, verdicts[index], "index %d: key %x, signature %x", index, signed.publicKey,
+			signed.signature)
 		if expected {
 			validCount++
 		}
@@ -92,7 +95,9 @@ func TestVerdictsMatchSingleVerification(t *testing.T) {
 			messages, corruptedCount := signMessages(random, count, 100), 0
 			for index := range messages {
 				if random.Float64() < corruptedShare {
-					field := [][]byte{messages[index].publicKey[:], messages[index].signature[:], messages[index].message}[random.IntN(3)]
+					field := [][]byte{
+						messages[index].publicKey[:], messages[index].signature[:], messages[index].message,
+					}[random.IntN(3)]
 					field[random.IntN(len(field))] ^= 1 << random.IntN(8)
 					corruptedCount++
 				}
@@ -109,7 +114,10 @@ func listSmallOrderEncodings(t testing.TB) (encodings [][32]byte) {
 		encodings = append(encodings, *curve.NewCompressedEdwardsY().SetEdwardsPoint(point))
 	}
 	ones := "ffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff"
-	for _, text := range []string{"01" + fmt.Sprintf("%060d", 0) + "80", "ec" + ones + "ff", "ed" + ones + "7f", "ed" + ones + "ff", "ee" + ones + "7f", "ee" + ones + "ff"} {
+	for _, text := range []string{
+		"01" + fmt.Sprintf("%060d", 0) + "80", "ec" + ones + "ff", "ed" + ones + "7f", "ed" + ones + "ff", "ee" + ones + "7f",
+		"ee" + ones + "ff",
+	} {
 		decoded, err := hex.DecodeString(text)
 		require.NoError(t, err)
 		encodings = append(encodings, [32]byte(decoded))
@@ -121,7 +129,9 @@ func TestAcceptZIP215Vectors(t *testing.T) {
 	messages := signMessages(rand.New(rand.NewPCG(3, 4)), 20, 5)
 	for _, publicKey := range listSmallOrderEncodings(t) {
 		for _, commitment := range listSmallOrderEncodings(t) {
-			messages = append(messages, signedMessage{publicKey, [64]byte(slices.Concat(commitment[:], make([]byte, 32))), []byte("Zcash"), Hint{}})
+			messages = append(messages, signedMessage{
+				publicKey, [64]byte(slices.Concat(commitment[:], make([]byte, 32))), []byte("Zcash"), Hint{},
+			})
 		}
 	}
 	require.Equal(t, 20+14*14, requireSingleVerdicts(t, messages))

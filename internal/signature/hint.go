@@ -23,10 +23,10 @@ func ComputeHint(publicKey *[32]byte, signature *[64]byte) Hint {
 	return Hint(sum)
 }
 
-func (hint Hint) isReduced() bool {
-	reduced := fp.Elt(hint)
+func (h Hint) isReduced() bool {
+	reduced := fp.Elt(h)
 	fp.Modp(&reduced)
-	return Hint(reduced) == hint
+	return Hint(reduced) == h
 }
 
 // fraction is a field element whose division is deferred. The denominator is never zero.

@@ -49,7 +49,9 @@ func TestRejectEveryOtherHint(t *testing.T) {
 	messages := signMessages(rand.New(rand.NewPCG(11, 12)), 4, 5)
 	for _, publicKey := range listSmallOrderEncodings(t) {
 		for _, commitment := range listSmallOrderEncodings(t) {
-			messages = append(messages, signedMessage{publicKey: publicKey, signature: [64]byte(slices.Concat(commitment[:], make([]byte, 32)))})
+			messages = append(messages, signedMessage{
+				publicKey: publicKey, signature: [64]byte(slices.Concat(commitment[:], make([]byte, 32))),
+			})
 		}
 	}
 	for _, signed := range addHints(messages) {

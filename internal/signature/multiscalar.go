@@ -24,9 +24,9 @@ func newTerm(coefficient []byte, point *affinePoint) term {
 
 // getDigit returns the signed digit of width bits that starts at bit offset (Booth's recoding). Its
 // magnitude is at most 2^(width-1), and sign is 1 if it is negative.
-func (term *term) getDigit(offset, width uint) (magnitude, sign uint) {
+func (t *term) getDigit(offset, width uint) (magnitude, sign uint) {
 	offset += 7 // The digit also reads the bit below it.
-	value := uint(binary.LittleEndian.Uint32(term.padded[offset/8:])) >> (offset % 8)
+	value := uint(binary.LittleEndian.Uint32(t.padded[offset/8:])) >> (offset % 8)
 	sign = value >> width & 1
 	return ((value^-sign)&(1<<width-1) + 1) >> 1, sign
 }
@@ -41,20 +41,20 @@ type bucket struct {
 type multiplier struct{ buckets []bucket }
 
 // sumTerms returns the sum of each coefficient times its point, by Pippenger's method.
-func (multiplier *multiplier) sumTerms(terms []term) extendedPoint {
+func (m *multiplier) sumTerms(terms []term) extendedPoint {
 	// This width minimizes the multiplications when two thirds of the coefficients have half length.
 	width := uint(max(2, min(12, bits.Len(uint(len(terms)))*7/10)))
-	multiplier.buckets = slices.Grow(multiplier.buckets[:0], 1<<(width-1))[:1<<(width-1)]
+	m.buckets = slices.Grow(m.buckets[:0], 1<<(width-1))[:1<<(width-1)]
 	total := identity
 	for window := (scalarBits + width - 1) / width; window > 0; window-- {
 		for range width {
 			total.add(&total)
 		}
-		multiplier.fillBuckets(terms, (window-1)*width, width)
+		m.fillBuckets(terms, (window-1)*width, width)
 		// Bucket i is part of i+1 of the running sums.
 		running := identity
-		for index := len(multiplier.buckets) - 1; index >= 0; index-- {
-			if bucket := &multiplier.buckets[index]; bucket.isUsed {
+		for index := len(m.buckets) - 1; index >= 0; index-- {
+			if bucket := &m.buckets[index]; bucket.isUsed {
 				running.add(&bucket.sum)
 			}
 			total.add(&running)
@@ -64,15 +64,15 @@ func (multiplier *multiplier) sumTerms(terms []term) extendedPoint {
 }
 
 // fillBuckets sets bucket i to the sum of the points whose digit is i+1, minus those whose digit is -(i+1).
-func (multiplier *multiplier) fillBuckets(terms []term, offset, width uint) {
-	clear(multiplier.buckets)
+func (m *multiplier) fillBuckets(terms []term, offset, width uint) {
+	clear(m.buckets)
 	for index := range terms {
 		term := &terms[index]
 		magnitude, sign := term.getDigit(offset, width)
 		if magnitude == 0 {
 			continue
 		}
-		if bucket := &multiplier.buckets[magnitude-1]; bucket.isUsed {
+		if bucket := &m.buckets[magnitude-1]; bucket.isUsed {
 			bucket.sum.addAffine(term.point, sign)
 		} else {
 			bucket.sum.setAffine(term.point, sign)

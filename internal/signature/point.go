@@ -40,20 +40,20 @@ type affinePoint struct {
 
 // decode sets point and reports whether encoded is on the curve and has the coordinate x. As ZIP-215
 // requires, y may be unreduced, and the sign bit may be set when x is zero.
-func (point *affinePoint) decode(encoded *[32]byte, x fp.Elt) bool {
+func (p *affinePoint) decode(encoded *[32]byte, x fp.Elt) bool {
 	y, sign := splitEncoding(encoded)
 	if fp.Modp(&x); x[0]&1 != sign && x != (fp.Elt{}) {
 		return false
 	}
 	var left, right fp.Elt
 	fp.Mul(&right, &x, &y)
-	fp.Mul(&point.product, &right, &curveD)
-	fp.Mul(&right, &right, &point.product)
+	fp.Mul(&p.product, &right, &curveD)
+	fp.Mul(&right, &right, &p.product)
 	fp.Add(&right, &right, &one)
 	fp.AddSub(&y, &x)
 	fp.Mul(&left, &y, &x)
-	fp.Mul(&point.halves[0], &y, &oneHalf)
-	fp.Mul(&point.halves[1], &x, &oneHalf)
+	fp.Mul(&p.halves[0], &y, &oneHalf)
+	fp.Mul(&p.halves[1], &x, &oneHalf)
 	fp.Sub(&left, &left, &right)
 	return fp.IsZero(&left)
 }
@@ -63,57 +63,57 @@ func (point *affinePoint) decode(encoded *[32]byte, x fp.Elt) bool {
 type extendedPoint struct{ x, y, z, t fp.Elt }
 
 // setAffine sets point to source, or to its negation if sign is 1.
-func (point *extendedPoint) setAffine(source *affinePoint, sign uint) {
-	point.y, point.x, point.z = source.halves[sign&1], source.halves[^sign&1], one
-	fp.AddSub(&point.y, &point.x)
-	fp.Mul(&point.t, &point.x, &point.y)
+func (p *extendedPoint) setAffine(source *affinePoint, sign uint) {
+	p.y, p.x, p.z = source.halves[sign&1], source.halves[^sign&1], one
+	fp.AddSub(&p.y, &p.x)
+	fp.Mul(&p.t, &p.x, &p.y)
 }
 
 // addAffine adds other to point, or subtracts it if sign is 1.
-func (point *extendedPoint) addAffine(other *affinePoint, sign uint) {
-	fp.AddSub(&point.y, &point.x)
-	fp.Mul(&point.t, &point.t, &other.product)
-	fp.Mul(&point.y, &point.y, &other.halves[sign&1])
-	fp.Mul(&point.x, &point.x, &other.halves[^sign&1])
-	point.completeAddition(sign)
+func (p *extendedPoint) addAffine(other *affinePoint, sign uint) {
+	fp.AddSub(&p.y, &p.x)
+	fp.Mul(&p.t, &p.t, &other.product)
+	fp.Mul(&p.y, &p.y, &other.halves[sign&1])
+	fp.Mul(&p.x, &p.x, &other.halves[^sign&1])
+	p.completeAddition(sign)
 }
 
 // add adds other to point. Both may be the same.
-func (point *extendedPoint) add(other *extendedPoint) {
+func (p *extendedPoint) add(other *extendedPoint) {
 	sum, difference := other.y, other.x
 	fp.AddSub(&sum, &difference)
-	fp.AddSub(&point.y, &point.x)
-	fp.Mul(&point.t, &point.t, &other.t)
-	fp.Mul(&point.z, &point.z, &other.z)
-	fp.Mul(&point.y, &point.y, &sum)
-	fp.Mul(&point.x, &point.x, &difference)
-	fp.Mul(&point.t, &point.t, &curveTwoD)
-	fp.Add(&point.z, &point.z, &point.z)
-	point.completeAddition(0)
+	fp.AddSub(&p.y, &p.x)
+	fp.Mul(&p.t, &p.t, &other.t)
+	fp.Mul(&p.z, &p.z, &other.z)
+	fp.Mul(&p.y, &p.y, &sum)
+	fp.Mul(&p.x, &p.x, &difference)
+	fp.Mul(&p.t, &p.t, &curveTwoD)
+	fp.Add(&p.z, &p.z, &p.z)
+	p.completeAddition(0)
 }
 
 // completeAddition expects the paper's A, B, D and C in x, y, z and t. A sign of 1 negates C.
-func (point *extendedPoint) completeAddition(sign uint) {
-	fp.AddSub(&point.y, &point.x)
-	sums := [2]fp.Elt{point.z, point.t}
+func (p *extendedPoint) completeAddition(sign uint) {
+	fp.AddSub(&p.y, &p.x)
+	sums := [2]fp.Elt{p.z, p.t}
 	fp.AddSub(&sums[0], &sums[1])
-	e, f, g, h := &point.x, &sums[^sign&1], &sums[sign&1], &point.y
-	fp.Mul(&point.t, e, h)
-	fp.Mul(&point.z, f, g)
-	fp.Mul(&point.x, e, f)
-	fp.Mul(&point.y, g, h)
+	e, f, g, h := &p.x, &sums[^sign&1], &sums[sign&1], &p.y
+	fp.Mul(&p.t, e, h)
+	fp.Mul(&p.z, f, g)
+	fp.Mul(&p.x, e, f)
+	fp.Mul(&p.y, g, h)
 }
 
-func (point *extendedPoint) negate() {
-	fp.Neg(&point.x, &point.x)
-	fp.Neg(&point.t, &point.t)
+func (p *extendedPoint) negate() {
+	fp.Neg(&p.x, &p.x)
+	fp.Neg(&p.t, &p.t)
 }
 
 // isSmallOrder reports whether 8 times point is the identity.
-func (point extendedPoint) isSmallOrder() bool {
+func (p extendedPoint) isSmallOrder() bool {
 	for range 3 {
-		point.add(&point)
+		p.add(&p)
 	}
-	fp.Sub(&point.y, &point.y, &point.z)
-	return fp.IsZero(&point.x) && fp.IsZero(&point.y) && !fp.IsZero(&point.z)
+	fp.Sub(&p.y, &p.y, &p.z)
+	return fp.IsZero(&p.x) && fp.IsZero(&p.y) && !fp.IsZero(&p.z)
 }

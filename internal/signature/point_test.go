@@ -22,7 +22,8 @@ func convertPoint(t *testing.T, point extendedPoint) *edwards25519.Point {
 		_, err := coordinates[index].SetBytes(element[:])
 		require.NoError(t, err)
 	}
-	converted, err := new(edwards25519.Point).SetExtendedCoordinates(&coordinates[0], &coordinates[1], &coordinates[2], &coordinates[3])
+	converted, err := new(edwards25519.Point).SetExtendedCoordinates(&coordinates[0], &coordinates[1], &coordinates[2],
+		&coordinates[3])
 	require.NoError(t, err)
 	return converted
 }
@@ -87,9 +88,12 @@ func FuzzSumTerms(f *testing.F) {
 			point.decode(&encoded, recoverX(&encoded))
 			libraryScalar, _ := scalar.NewFromBits(coefficient[:])
 			libraryPoint, _ := curve.NewEdwardsPoint().SetCompressedY((*curve.CompressedEdwardsY)(&encoded))
-			terms, scalars, points = append(terms, newTerm(coefficient[:], point)), append(scalars, libraryScalar), append(points, libraryPoint)
+			terms = append(terms, newTerm(coefficient[:], point))
+			scalars = append(scalars, libraryScalar)
+			points = append(points, libraryPoint)
 		}
-		expected := curve.NewCompressedEdwardsY().SetEdwardsPoint(curve.NewEdwardsPoint().MultiscalarMulVartime(scalars, points))
+		expected := curve.NewCompressedEdwardsY().SetEdwardsPoint(curve.NewEdwardsPoint().MultiscalarMulVartime(scalars,
+			points))
 		require.Equal(t, expected[:], convertPoint(t, new(multiplier).sumTerms(terms)).Bytes())
 	})
 }

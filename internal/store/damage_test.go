@@ -14,7 +14,7 @@ import (
 )
 
 // repairDamage does what catch-up does, with entries in place of peers.
-func (entries history) repairDamage(t *testing.T, target *store.Store) {
+func (h history) repairDamage(t *testing.T, target *store.Store) {
 	for height := target.Base(); height <= target.Height(); height++ {
 		_, checkErr := target.CheckHeight(height)
 		_, stateErr := target.LoadState(height - 1)
@@ -25,7 +25,7 @@ func (entries history) repairDamage(t *testing.T, target *store.Store) {
 	}
 	for _, damage := range target.ListDamage() {
 		require.NoError(t,
-			target.Repair(entries[damage.FirstHeight-1].State, entries[damage.FirstHeight:damage.LastHeight+1]))
+			target.Repair(h[damage.FirstHeight-1].State, h[damage.FirstHeight:damage.LastHeight+1]))
 	}
 	require.Empty(t, target.ListDamage())
 }

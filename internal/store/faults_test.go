@@ -14,10 +14,10 @@ import (
 )
 
 // writeClosedStore returns a file system with all of entries, and the paths of its segments.
-func (entries history) writeClosedStore(t *testing.T) (vfs.FS, []string) {
+func (h history) writeClosedStore(t *testing.T) (vfs.FS, []string) {
 	fs := vfs.NewMem()
 	target := openStore(t, fs)
-	entries.commitThrough(t, target, int64(len(entries)-1))
+	h.commitThrough(t, target, int64(len(h)-1))
 	require.NoError(t, target.Close())
 	return fs, listFiles(t, fs, ".log")
 }

@@ -64,22 +64,22 @@ func openStore(t testing.TB, fs vfs.FS) *store.Store {
 	return opened
 }
 
-func (entries history) commitThrough(t testing.TB, target *store.Store, lastHeight int64) {
+func (h history) commitThrough(t testing.TB, target *store.Store, lastHeight int64) {
 	t.Helper()
 	if target.Head().State == nil {
-		require.NoError(t, target.Reset(store.Checkpoint{State: entries[0].State}))
+		require.NoError(t, target.Reset(store.Checkpoint{State: h[0].State}))
 	}
 	for height := target.Height() + 1; height <= lastHeight; height++ {
-		require.NoError(t, target.CommitBlock(entries[height]))
+		require.NoError(t, target.CommitBlock(h[height]))
 	}
 }
 
 // requireContent checks every read method at every height from Base to Height.
-func (entries history) requireContent(t testing.TB, source *store.Store) {
+func (h history) requireContent(t testing.TB, source *store.Store) {
 	t.Helper()
-	executiontest.RequireSameState(t, entries[source.Height()].State, source.Head().State)
+	executiontest.RequireSameState(t, h[source.Height()].State, source.Head().State)
 	for height := source.Height(); height >= source.Base(); height-- {
-		expected := entries[height]
+		expected := h[height]
 		encoded, err := source.LoadEncodedBlock(height, expected.State.LastBlockID)
 		require.NoError(t, err)
 		require.Equal(t, expected.Encoded, encoded)
@@ -97,7 +97,7 @@ func (entries history) requireContent(t testing.TB, source *store.Store) {
 		require.Equal(t, expected.Results.TxResults, results.TxResults)
 		state, err := source.LoadState(height - 1)
 		require.NoError(t, err)
-		executiontest.RequireSameState(t, entries[height-1].State, state)
+		executiontest.RequireSameState(t, h[height-1].State, state)
 		foundHeight, err := source.FindBlock(expected.Block.Hash())
 		require.NoError(t, err)
 		require.Equal(t, height, foundHeight)

@@ -67,12 +67,13 @@ func TestResumeHaltedChainWithReturningNode(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			network := testnettest.Start(t, localnet.Options{Scenario: scenario.NewUniform(4, 0), Executable: binary, LogLevel: "info", Edits: homes.Edits{
-				EditGenesis: func(genesis *chain.Genesis) { genesis.Params.BlockIntervalMs = 50 },
-				EditNode: func(_ *layout.Process, config *node.Config) {
-					config.Storage = node.StorageConfig{RetainBlocks: test.retainBlocks, CheckpointInterval: checkpointInterval}
-				},
-			}})
+			network := testnettest.Start(t, localnet.Options{Scenario: scenario.NewUniform(4, 0), Executable: binary,
+				LogLevel: "info", Edits: homes.Edits{
+					EditGenesis: func(genesis *chain.Genesis) { genesis.Params.BlockIntervalMs = 50 },
+					EditNode: func(_ *layout.Process, config *node.Config) {
+						config.Storage = node.StorageConfig{RetainBlocks: test.retainBlocks, CheckpointInterval: checkpointInterval}
+					},
+				}})
 			applyEvent(t, network, "snapshot", "node:4")
 			waitForBlocks(t, network, 5)
 			restartNode := applyEvent(t, network, "power_loss", "node:4")

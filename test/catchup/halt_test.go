@@ -25,9 +25,10 @@ var precommitStepPattern = regexp.MustCompile(`"height/round/step": ?"\d+/\d+/6"
 
 func startNetwork(t *testing.T, validatorCount, operatorCount int) *localnet.Network {
 	t.Parallel()
-	return testnettest.Start(t, localnet.Options{Scenario: scenario.NewUniform(validatorCount, operatorCount), LogLevel: "info", Edits: homes.Edits{
-		EditGenesis: func(genesis *chain.Genesis) { genesis.Params.BlockIntervalMs = 200 },
-	}})
+	return testnettest.Start(t, localnet.Options{Scenario: scenario.NewUniform(validatorCount, operatorCount),
+		LogLevel: "info", Edits: homes.Edits{
+			EditGenesis: func(genesis *chain.Genesis) { genesis.Params.BlockIntervalMs = 200 },
+		}})
 }
 
 func startEvent(t *testing.T, network *localnet.Network, event scenario.Event) (end func()) {
@@ -57,7 +58,9 @@ func TestOldPrecommitsCommitNothingDuringOutage(t *testing.T) {
 	// On a starved machine the precommit can outrun the kill. That attempt proves nothing and is repeated.
 	for range 5 {
 		waitForBlocks(t, network, 4)
-		endSlowDisk := startEvent(t, network, scenario.Event{Do: scenario.SlowDisk, Who: []string{"signer"}, FlushTime: new(scenario.Milliseconds(500))})
+		endSlowDisk := startEvent(t, network, scenario.Event{
+			Do: scenario.SlowDisk, Who: []string{"signer"}, FlushTime: new(scenario.Milliseconds(500)),
+		})
 		waitForBlocks(t, network, 1)
 		require.Eventually(t, func() bool {
 			state, err := primary.ConsensusState(t.Context())
@@ -72,7 +75,8 @@ func TestOldPrecommitsCommitNothingDuringOutage(t *testing.T) {
 		time.Sleep(3 * time.Second) // Validator 2 stops counting as reachable.
 
 		restartOperator()
-		require.Never(t, func() bool { return network.GetHeight() > haltedHeight }, observationTime, 50*time.Millisecond, "a block committed with a third of the power down")
+		require.Never(t, func() bool { return network.GetHeight() > haltedHeight }, observationTime, 50*time.Millisecond,
+			"a block committed with a third of the power down")
 		restartOutsider()
 		waitForBlocks(t, network, 3)
 		log, err := os.ReadFile(network.Directory.Join("logs", survivor.Name+".log"))
@@ -94,11 +98,14 @@ func TestRolledBackMajorityGivesNoStaleAnswer(t *testing.T) {
 			waitForBlocks(t, network, 5)
 			restart := applyEvent(t, network, scenario.Kill, who)
 			startEvent(t, network, scenario.Event{Do: scenario.Restore, Who: []string{who}, ID: "early", Silent: true})
-			heal := startEvent(t, network, scenario.Event{Do: scenario.Cut, A: []string{"validator:1-3"}, B: []string{"validator:4-5"}})
+			heal := startEvent(t, network, scenario.Event{
+				Do: scenario.Cut, A: []string{"validator:1-3"}, B: []string{"validator:4-5"},
+			})
 			require.NoError(t, restart())
 			restored, _ := selectNode(t, network, "node:1")
 			waitForHalt(t, restored)
-			require.Never(t, func() bool { return queryState(t, restored) == nil }, observationTime, 50*time.Millisecond, "a rolled-back node answered")
+			require.Never(t, func() bool { return queryState(t, restored) == nil }, observationTime, 50*time.Millisecond,
+				"a rolled-back node answered")
 			require.ErrorContains(t, queryState(t, restored), "too few validators")
 			heal()
 			require.Eventually(t, func() bool { return queryState(t, restored) == nil }, waitTimeout, 50*time.Millisecond)

@@ -14,7 +14,8 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// TestGuaranteesNameExistingChecks keeps docs/testing/guarantees.md from citing a test or scenario that was renamed or deleted.
+// TestGuaranteesNameExistingChecks keeps docs/testing/guarantees.md from citing a test or scenario that was renamed or
+// deleted.
 func TestGuaranteesNameExistingChecks(t *testing.T) {
 	page, err := os.ReadFile("../../docs/testing/guarantees.md")
 	require.NoError(t, err)
@@ -26,7 +27,8 @@ func TestGuaranteesNameExistingChecks(t *testing.T) {
 	// In each cell, a package applies to the functions after it.
 	for cell := range strings.SplitSeq(string(page), "|") {
 		directory := "test/promises"
-		for _, match := range regexp.MustCompile("(?:`([a-z0-9/]+)` )?`((?:Test|check)[A-Z]\\w+)`").FindAllStringSubmatch(cell, -1) {
+		for _, match := range regexp.MustCompile("(?:`([a-z0-9/]+)` )?`((?:Test|check)[A-Z]\\w+)`").FindAllStringSubmatch(
+			cell, -1) {
 			directory = cmp.Or(match[1], directory)
 			assert.True(t, hasFunction(t, directory, match[2]), "%s has no function %s", directory, match[2])
 		}

@@ -54,14 +54,14 @@ func readHistory(reader io.Reader) (scenarioHistory, error) {
 }
 
 // toRecord returns the commits, and the signatures of the keys for which isIncluded holds.
-func (history scenarioHistory) toRecord(isIncluded func(publicKey string) bool) *record {
+func (h scenarioHistory) toRecord(isIncluded func(publicKey string) bool) *record {
 	result := &record{}
-	for _, line := range history["signature"] {
+	for _, line := range h["signature"] {
 		if isIncluded(string(line.PublicKey)) {
 			result.signatures = append(result.signatures, line.signatureAnswer)
 		}
 	}
-	for _, line := range history["commit"] {
+	for _, line := range h["commit"] {
 		result.commits = append(result.commits, line.commitAnswer)
 	}
 	return result
@@ -92,7 +92,8 @@ func newTally(history scenarioHistory) tally {
 	result := tally{signingTimes: map[ballot]map[string]int64{}, validators: map[int64]historyLine{}}
 	for _, line := range history["signature"] {
 		// checkSignatures reports sign bytes that do not decode.
-		if position, blockHash, err := decodeSlot(line.signatureAnswer); err == nil && position.step != cmtproto.ProposalType {
+		if position, blockHash, err := decodeSlot(line.signatureAnswer); err == nil &&
+			position.step != cmtproto.ProposalType {
 			content := ballot{position.height, position.round, position.step, strings.ToUpper(hex.EncodeToString(blockHash))}
 			if result.signingTimes[content] == nil {
 				result.signingTimes[content] = map[string]int64{}
@@ -104,7 +105,8 @@ func newTally(history scenarioHistory) tally {
 		}
 	}
 	for _, commit := range history["commit"] {
-		if index := slices.IndexFunc(history["validators"], func(set historyLine) bool { return set.Hash == commit.ValidatorsHash }); index >= 0 {
+		if index := slices.IndexFunc(history["validators"],
+			func(set historyLine) bool { return set.Hash == commit.ValidatorsHash }); index >= 0 {
 			result.validators[commit.Height] = history["validators"][index]
 		}
 	}
@@ -112,24 +114,25 @@ func newTally(history scenarioHistory) tally {
 }
 
 // hasQuorum counts only the signatures from before a time, so that no vote justifies itself.
-func (tally tally) hasQuorum(content ballot, before int64) bool {
+func (t tally) hasQuorum(content ballot, before int64) bool {
 	var signedPower, totalPower int64
-	set := tally.validators[content.height]
+	set := t.validators[content.height]
 	for index, key := range set.Keys {
 		totalPower += set.Powers[index]
-		if time, exists := tally.signingTimes[content][string(key)]; exists && time < before {
+		if time, exists := t.signingTimes[content][string(key)]; exists && time < before {
 			signedPower += set.Powers[index]
 		}
 	}
 	return 3*signedPower > 2*totalPower
 }
 
-// checkQuorums verifies that the history has the precommits behind each commit, and the polka behind each honest precommit.
-// So it is not free of double signatures merely because it lacks signatures.
+// checkQuorums verifies that the history has the precommits behind each commit, and the polka behind each honest
+// precommit. So it is not free of double signatures merely because it lacks signatures.
 func checkQuorums(history scenarioHistory, isHonest func(publicKey string) bool) (found violations) {
 	tally := newTally(history)
 	for _, commit := range history["commit"] {
-		if !tally.hasQuorum(ballot{commit.Height, commit.Round, cmtproto.PrecommitType, strings.ToUpper(commit.BlockHash)}, commit.Time) {
+		if !tally.hasQuorum(ballot{commit.Height, commit.Round, cmtproto.PrecommitType, strings.ToUpper(commit.BlockHash)},
+			commit.Time) {
 			found.addf("%s committed %d/%d without a quorum of recorded precommits", commit.Node, commit.Height, commit.Round)
 		}
 	}
@@ -143,8 +146,9 @@ func checkQuorums(history scenarioHistory, isHonest func(publicKey string) bool)
 	return found
 }
 
-// checkLocks verifies Tendermint's lock rule, on which promise 2 rests: after a precommit for one block, a key prevotes for
-// another only if that has had a polka since. A rollback or clone between the two votes may erase a lock that no commit depends on.
+// checkLocks verifies Tendermint's lock rule, on which promise 2 rests: after a precommit for one block, a key prevotes
+// for another only if that has had a polka since. A rollback or clone between the two votes may erase a lock that no
+// commit depends on.
 func checkLocks(history scenarioHistory, isHonest func(publicKey string) bool) (found violations) {
 	tally := newTally(history)
 	type keyHeight struct {
@@ -153,7 +157,8 @@ func checkLocks(history scenarioHistory, isHonest func(publicKey string) bool) (
 	}
 	locks := map[keyHeight][]signedVote{}
 	for _, vote := range tally.votes {
-		if _, isCommitted := tally.validators[vote.height]; isCommitted && vote.step == cmtproto.PrecommitType && vote.blockHash != "" && isHonest(vote.publicKey) {
+		if _, isCommitted := tally.validators[vote.height]; isCommitted &&
+			vote.step == cmtproto.PrecommitType && vote.blockHash != "" && isHonest(vote.publicKey) {
 			locks[keyHeight{vote.publicKey, vote.height}] = append(locks[keyHeight{vote.publicKey, vote.height}], vote)
 		}
 	}
@@ -162,12 +167,14 @@ func checkLocks(history scenarioHistory, isHonest func(publicKey string) bool) (
 			continue
 		}
 		for _, lock := range locks[keyHeight{prevote.publicKey, prevote.height}] {
-			isAllowed := lock.round >= prevote.round || lock.blockHash == prevote.blockHash || history.hasRollback(lock.time, prevote.time)
+			isAllowed := lock.round >= prevote.round ||
+				lock.blockHash == prevote.blockHash || history.hasRollback(lock.time, prevote.time)
 			for round := lock.round; !isAllowed && round <= prevote.round; round++ {
 				isAllowed = tally.hasQuorum(ballot{prevote.height, round, cmtproto.PrevoteType, prevote.blockHash}, prevote.time)
 			}
 			if !isAllowed {
-				found.addf("key %X prevoted at %d/%d against its lock of round %d", prevote.publicKey[:4], prevote.height, prevote.round, lock.round)
+				found.addf("key %X prevoted at %d/%d against its lock of round %d", prevote.publicKey[:4], prevote.height,
+					prevote.round, lock.round)
 			}
 		}
 	}
@@ -175,8 +182,8 @@ func checkLocks(history scenarioHistory, isHonest func(publicKey string) bool) (
 }
 
 // hasRollback reports whether a restore, wipe or clone began between two times.
-func (history scenarioHistory) hasRollback(from, to int64) bool {
-	return slices.ContainsFunc(history["event"], func(event historyLine) bool {
+func (h scenarioHistory) hasRollback(from, to int64) bool {
+	return slices.ContainsFunc(h["event"], func(event historyLine) bool {
 		action, _, _ := strings.Cut(event.Description, " ")
 		return event.Time > from && event.Time < to && slices.Contains([]string{"restore", "wipe", "clone"}, action)
 	})
@@ -187,5 +194,6 @@ func checkHistory(history scenarioHistory, equivocators [][]byte) violations {
 		return !slices.ContainsFunc(equivocators, func(key []byte) bool { return bytes.Equal(key, []byte(publicKey)) })
 	}
 	honest := history.toRecord(isHonest)
-	return slices.Concat(checkSignatures(honest), checkForks(honest), checkQuorums(history, isHonest), checkLocks(history, isHonest))
+	return slices.Concat(checkSignatures(honest), checkForks(honest), checkQuorums(history, isHonest),
+		checkLocks(history, isHonest))
 }

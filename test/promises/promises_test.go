@@ -101,7 +101,9 @@ func TestPromisesHoldBesideMisbehavingNode(t *testing.T) {
 func TestIssuedVotesSurvivePowerLoss(t *testing.T) {
 	t.Parallel()
 	run := startRun(t)
-	endSlowDisk := run.applyEvent(scenario.Event{Do: scenario.SlowDisk, Who: []string{"signer"}, FlushTime: new(scenario.Milliseconds(800))})
+	endSlowDisk := run.applyEvent(scenario.Event{
+		Do: scenario.SlowDisk, Who: []string{"signer"}, FlushTime: new(scenario.Milliseconds(800)),
+	})
 	run.expectCommits()
 	restartNodes := run.applyFault(scenario.Kill, "primary standby node")
 	restartSigners := run.applyFault(scenario.PowerLoss, "signer validator")

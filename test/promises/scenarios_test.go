@@ -19,8 +19,9 @@ import (
 )
 
 var (
-	scenarioPatterns = flag.String("scenarios", "adverse/large-operator", "comma-separated `globs` of the files in scenarios/ to run, without .json")
-	seedList         = flag.String("seeds", "", "`list` of the generated scenarios to run, such as 1-50,207")
+	scenarioPatterns = flag.String("scenarios", "adverse/large-operator",
+		"comma-separated `globs` of the files in scenarios/ to run, without .json")
+	seedList = flag.String("seeds", "", "`list` of the generated scenarios to run, such as 1-50,207")
 )
 
 // TestScenariosPass runs scenario files and generated scenarios as a user does, and judges each --history file again.
@@ -56,14 +57,17 @@ func runScenario(t *testing.T, binary string, text []byte) {
 	artifactDirectory, networkDirectory := t.ArtifactDir(), t.TempDir()
 	t.Cleanup(func() {
 		if t.Failed() {
-			require.NoError(t, os.CopyFS(filepath.Join(artifactDirectory, "logs"), os.DirFS(filepath.Join(networkDirectory, "logs"))))
+			require.NoError(t, os.CopyFS(filepath.Join(artifactDirectory, "logs"),
+				os.DirFS(filepath.Join(networkDirectory, "logs"))))
 		} else {
 			require.NoError(t, os.RemoveAll(artifactDirectory))
 		}
 	})
-	path, historyPath := filepath.Join(artifactDirectory, "scenario.json"), filepath.Join(artifactDirectory, "history.jsonl")
+	path := filepath.Join(artifactDirectory, "scenario.json")
+	historyPath := filepath.Join(artifactDirectory, "history.jsonl")
 	require.NoError(t, os.WriteFile(path, text, 0o600))
-	output, runErr := exec.CommandContext(t.Context(), binary, "scenario", "run", path, "--history", historyPath, "--dir", networkDirectory, "--keep").CombinedOutput()
+	output, runErr := exec.CommandContext(t.Context(), binary, "scenario", "run", path, "--history", historyPath, "--dir",
+		networkDirectory, "--keep").CombinedOutput()
 	t.Logf("%s", output)
 	file, err := os.Open(historyPath)
 	require.NoError(t, err, "scenario run: %v", runErr)

@@ -33,38 +33,38 @@ type signerRecorder struct {
 	lastSequence uint64
 }
 
-func (recorder *signerRecorder) recordReplica(ctx context.Context, replica transport.Endpoint) {
+func (r *signerRecorder) recordReplica(ctx context.Context, replica transport.Endpoint) {
 	repeatUntilDone(ctx, func(ctx context.Context) {
-		connection, err := signerclient.Dial(ctx, platform.NewProduction().Network, recorder.credential, replica)
+		connection, err := signerclient.Dial(ctx, platform.NewProduction().Network, r.credential, replica)
 		if err != nil {
 			return
 		}
-		for _, frame := range recorder.listFrames() {
-			frame.Key = recorder.credential.GetKeyID()
+		for _, frame := range r.listFrames() {
+			frame.Key = r.credential.GetKeyID()
 			connection.Send(transport.KindMessage, frame.Encode())
 		}
 		ctx, cancel := context.WithTimeout(ctx, exchangeTime)
 		defer cancel()
 		// The exchange ends with the timeout or with a fault.
 		_ = signerclient.ServeFrames(ctx, connection, func(frame *protocol.ReplicaFrame) {
-			recorder.record.update(func() { recorder.addAnswer(replica.Name, frame) })
+			r.record.update(func() { r.addAnswer(replica.Name, frame) })
 		})
 	})
 }
 
 // listFrames reads the issued votes back, and asks for conflicting ones under every claim that the key has had.
-func (recorder *signerRecorder) listFrames() []protocol.NodeFrame {
+func (r *signerRecorder) listFrames() []protocol.NodeFrame {
 	frames := []protocol.NodeFrame{
 		{Control: &protocol.NodeControl{Hello: &protocol.Hello{Standby: true}}},
 		{Control: &protocol.NodeControl{Read: &protocol.Read{ID: 1, Votes: true}}},
 	}
-	height := recorder.record.getHeight()
-	recorder.record.update(func() {
+	height := r.record.getHeight()
+	r.record.update(func() {
 		var messages []chain.Message
-		positions := slices.SortedFunc(maps.Keys(recorder.votes), chain.Position.Compare)
+		positions := slices.SortedFunc(maps.Keys(r.votes), chain.Position.Compare)
 		for _, position := range positions[max(len(positions)-conflictDepth, 0):] {
 			message := chain.Message{Position: position}
-			if recorder.votes[position].Block.IsNil() {
+			if r.votes[position].Block.IsNil() {
 				message.Block = chain.BlockID{Hash: chain.Hash{1}, PartsHash: chain.Hash{1}, PartCount: 1, Time: 1}
 			}
 			messages = append(messages, message)
@@ -72,22 +72,26 @@ func (recorder *signerRecorder) listFrames() []protocol.NodeFrame {
 		if height > 0 && height%racePeriod == 0 {
 			messages = append(messages, chain.Message{Position: chain.Position{Height: height + 1, Step: chain.StepPrevote}})
 		}
-		for sequence := range recorder.lastSequence + 1 {
+		for sequence := range r.lastSequence + 1 {
 			for _, message := range messages {
-				proposition := protocol.AcceptRequest{SignPayload: protocol.SignPayload{Message: message}, Sequence: sequence, ProofOfLockRound: -1}
-				frames = append(frames, protocol.NodeFrame{Requests: []protocol.VoteRequest{{ID: uint64(len(frames)), AcceptRequest: proposition}}})
+				proposition := protocol.AcceptRequest{
+					SignPayload: protocol.SignPayload{Message: message}, Sequence: sequence, ProofOfLockRound: -1,
+				}
+				frames = append(frames, protocol.NodeFrame{
+					Requests: []protocol.VoteRequest{{ID: uint64(len(frames)), AcceptRequest: proposition}},
+				})
 			}
 		}
 	})
 	return frames
 }
 
-func (recorder *signerRecorder) addAnswer(replicaName string, frame *protocol.ReplicaFrame) {
+func (r *signerRecorder) addAnswer(replicaName string, frame *protocol.ReplicaFrame) {
 	if frame.Control != nil && frame.Control.Status != nil {
-		recorder.lastSequence = max(recorder.lastSequence, frame.Control.Status.Claims.Latest.GetSequence())
-		recorder.record.marks[string(recorder.credential.PublicKey[:])][replicaName] = frame.Control.Status.HighWaterMark
+		r.lastSequence = max(r.lastSequence, frame.Control.Status.Claims.Latest.GetSequence())
+		r.record.marks[string(r.credential.PublicKey[:])][replicaName] = frame.Control.Status.HighWaterMark
 	}
-	record, reply := recorder.record, frame.Vote
+	record, reply := r.record, frame.Vote
 	switch {
 	case reply == nil:
 	case reply.Outcome != protocol.OutcomeSigned:
@@ -95,10 +99,11 @@ func (recorder *signerRecorder) addAnswer(replicaName string, frame *protocol.Re
 	case reply.Signed.Step != chain.StepSkip:
 		signed := reply.Signed
 		record.signatures = append(record.signatures, signatureAnswer{
-			Source: "replica " + replicaName, PublicKey: recorder.credential.PublicKey[:], SignBytes: signed.SignBytes(record.chainID), Signature: signed.Signature[:],
+			Source: "replica " + replicaName, PublicKey: r.credential.PublicKey[:], SignBytes: signed.SignBytes(record.chainID),
+			Signature: signed.Signature[:],
 		})
 		if signed.Step != chain.StepProposal {
-			recorder.votes[signed.Position] = signed.Message
+			r.votes[signed.Position] = signed.Message
 		}
 	}
 }

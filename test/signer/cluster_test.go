@@ -33,7 +33,8 @@ func TestMain(m *testing.M) {
 	}
 	defer os.RemoveAll(directory)
 	executable = filepath.Join(directory, "haltsafe")
-	if output, err := exec.Command("go", "build", "-o", executable, "github.com/haltsafe/haltsafe/cmd/haltsafe").CombinedOutput(); err != nil {
+	if output, err := exec.Command("go", "build", "-o", executable,
+		"github.com/haltsafe/haltsafe/cmd/haltsafe").CombinedOutput(); err != nil {
 		panic(fmt.Sprintf("go build: %v: %s", err, output))
 	}
 	m.Run()
@@ -53,7 +54,9 @@ func initCluster(t *testing.T, name, passphraseFile string) *cluster {
 		_, err := keystore.GenerateSecretFile(passphraseFile)
 		require.NoError(t, err)
 	}
-	created, err := signercluster.Init(t.Context(), signercluster.Options{Name: name, Executable: executable, Directory: directory, PassphraseFile: passphraseFile})
+	created, err := signercluster.Init(t.Context(), signercluster.Options{
+		Name: name, Executable: executable, Directory: directory, PassphraseFile: passphraseFile,
+	})
 	require.NoError(t, err)
 	t.Cleanup(func() {
 		require.NoError(t, created.Close())

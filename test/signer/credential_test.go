@@ -13,7 +13,8 @@ func TestOneCommandIssuesCredentialsForSeveralNodes(t *testing.T) {
 	c := initCluster(t, "main", "")
 	expected := map[string]client.Credential{"first": c.generateKey("alpha"), "second": c.generateKey("beta")}
 	issue := []string{"signer", "credential", "issue", "--node-home", c.Join("nodes", "{name}")}
-	c.requireAdminFailure("expected a path with {name}", "signer", "credential", "issue", "--node-home", c.Join("node"), "first=alpha", "second=beta")
+	c.requireAdminFailure("expected a path with {name}", "signer", "credential", "issue", "--node-home", c.Join("node"),
+		"first=alpha", "second=beta")
 	c.requireAdminFailure(`node "first" has no key`, append(issue, "first", "second=beta")...)
 	c.requireAdminFailure(`node "first" is listed twice`, append(issue, "first=alpha", "first=beta")...)
 	c.requireAdminFailure(`has no key "gamma"`, append(issue, "first=alpha", "second=gamma")...)

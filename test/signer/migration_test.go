@@ -55,16 +55,21 @@ func TestConnectionOutlastsWaitForKey(t *testing.T) {
 func TestMigrationOfManyKeysFinishes(t *testing.T) {
 	const keyCount = 18
 	definition := scenario.NewUniform(keyCount, keyCount)
-	definition.Operator.Signers = append(definition.Operator.Signers, scenario.Cluster{Name: "next", Sites: []string{scenario.SiteA, scenario.SiteB}})
+	definition.Operator.Signers = append(definition.Operator.Signers, scenario.Cluster{
+		Name: "next", Sites: []string{scenario.SiteA, scenario.SiteB},
+	})
 	outcomes := make(chan string, 1)
-	network := testnettest.Start(t, localnet.Options{Scenario: definition, Executable: executable, OnEvent: func(event history.Event) {
-		if strings.HasPrefix(event.Description, "migration to") {
-			outcomes <- event.Description
-		}
-	}})
+	network := testnettest.Start(t, localnet.Options{Scenario: definition, Executable: executable,
+		OnEvent: func(event history.Event) {
+			if strings.HasPrefix(event.Description, "migration to") {
+				outcomes <- event.Description
+			}
+		}})
 	ctx, cancel := context.WithTimeout(t.Context(), 2*waitTimeout)
 	defer cancel()
-	_, err := network.ApplyEvent(ctx, scenario.Event{Do: scenario.Migrate, ID: "move", Source: "main", Target: "next", Tell: []string{"primary"}})
+	_, err := network.ApplyEvent(ctx, scenario.Event{
+		Do: scenario.Migrate, ID: "move", Source: "main", Target: "next", Tell: []string{"primary"},
+	})
 	require.NoError(t, err)
 	require.Contains(t, <-outcomes, "every key has moved")
 	_, err = network.ApplyEvent(ctx, scenario.Event{Do: scenario.Kill, Who: []string{"signer:main"}})

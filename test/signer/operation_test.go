@@ -85,7 +85,8 @@ func TestRevocationClosesOpenConnection(t *testing.T) {
 	require.NoError(t, err)
 	c.runAdmin("signer", "credential", "revoke", certificate.Subject.Serial)
 	require.ErrorContains(t, <-closed, "is revoked")
-	require.Regexp(t, certificate.Subject.Serial+` +node +node-one +revoked +one`, c.runAdmin("signer", "credential", "list"))
+	require.Regexp(t, certificate.Subject.Serial+` +node +node-one +revoked +one`,
+		c.runAdmin("signer", "credential", "list"))
 	requireSignature(t, renewed, replicaA, newPrevote(1, 1))
 }
 

@@ -33,12 +33,20 @@ func newPrevote(height int64, block byte) chain.Message {
 func encodeRequest(key protocol.KeyID, message chain.Message) []byte {
 	return (&protocol.NodeFrame{
 		Key: key, Control: &protocol.NodeControl{Hello: &protocol.Hello{}},
-		Requests: []protocol.VoteRequest{{ID: 1, AcceptRequest: protocol.AcceptRequest{SignPayload: protocol.SignPayload{Message: message}, ProofOfLockRound: -1}}},
+		Requests: []protocol.VoteRequest{
+			{
+				ID: 1, AcceptRequest: protocol.AcceptRequest{
+					SignPayload: protocol.SignPayload{Message: message}, ProofOfLockRound: -1,
+				},
+			},
+		},
 	}).Encode()
 }
 
 // sendFrame returns the first final answer to one frame, or the reason why the connection ended.
-func sendFrame(ctx context.Context, credential client.Credential, replica int, kind transport.Kind, payload []byte) (reply *protocol.VoteReply, err error) {
+func sendFrame(
+	ctx context.Context, credential client.Credential, replica int, kind transport.Kind, payload []byte,
+) (reply *protocol.VoteReply, err error) {
 	ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
 	defer cancel()
 	connection, err := client.Dial(ctx, platform.NewProduction().Network, credential, credential.Replicas[replica])

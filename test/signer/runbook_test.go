@@ -25,8 +25,10 @@ import (
 // The operator has validator 3, which the manual's examples name, and a quarter of the power.
 const runbookScenario = `{
   "name": "runbooks", "seed": 1, "duration_s": 600, "stake": [[4, 10]], "outsider_sites": ["eu"],
-  "operator": {"primaries": {"dc-a": "3", "dc-b": ""}, "signers": {"main": ["dc-a", "dc-b", "third"], "next": ["dc-b", "dc-a", "third"]}},
-  "tx": {"per_s": 1, "accounts": 100, "zipf": 1.0, "hot": {"accounts": 1, "share": 0.1}, "bytes": [[200, 1.0]], "invalid": 0, "duplicate": 0, "bursts": []},
+  "operator": {"primaries": {"dc-a": "3", "dc-b": ""},
+    "signers": {"main": ["dc-a", "dc-b", "third"], "next": ["dc-b", "dc-a", "third"]}},
+  "tx": {"per_s": 1, "accounts": 100, "zipf": 1.0, "hot": {"accounts": 1, "share": 0.1},
+    "bytes": [[200, 1.0]], "invalid": 0, "duplicate": 0, "bursts": []},
   "timeline": [], "expect": []
 }`
 
@@ -77,7 +79,8 @@ func (r *rehearsal) waitForStatus(cluster, condition string, holds func(admin.St
 	r.t.Helper()
 	clusterAdmin, err := r.network.OpenAdmin(cluster)
 	require.NoError(r.t, err)
-	require.Eventually(r.t, func() bool { return holds(clusterAdmin.GetStatus(r.t.Context())) }, waitTimeout, 100*time.Millisecond, condition)
+	require.Eventually(r.t, func() bool { return holds(clusterAdmin.GetStatus(r.t.Context())) }, waitTimeout,
+		100*time.Millisecond, condition)
 }
 
 // waitForPrecommit returns once the cluster has precommitted a height that the chain has not begun yet.
@@ -99,7 +102,8 @@ func TestRunbooksForCredentialsSiteLossAndMigration(t *testing.T) {
 	r.runBlock("Credentials", 0)
 	r.waitForStatus("main", "the old certificate is unused", func(status admin.Status) bool {
 		return !slices.ContainsFunc(status.Replicas, func(replica admin.ReplicaReport) bool {
-			return !replica.Reachable || len(replica.Nodes) != 2 || replica.Nodes[0].Serial == certificate.Subject.Serial || replica.Nodes[1].Serial == certificate.Subject.Serial
+			return !replica.Reachable || len(replica.Nodes) != 2 ||
+				replica.Nodes[0].Serial == certificate.Subject.Serial || replica.Nodes[1].Serial == certificate.Subject.Serial
 		})
 	})
 	r.runBlock("Credentials", 1)
@@ -135,7 +139,8 @@ func TestRunbookForLostMajority(t *testing.T) {
 	r.runBlock("A majority is lost for good", 0)
 	r.waitForPrecommit("next")
 	restart()
-	r.waitForStatus("main", "the old cluster has lost custody", func(status admin.Status) bool { return status.Keys[0].Moved })
+	r.waitForStatus("main", "the old cluster has lost custody",
+		func(status admin.Status) bool { return status.Keys[0].Moved })
 	r.waitForPrecommit("next")
 }
 
@@ -156,7 +161,9 @@ func TestRunbookForHaltedChain(t *testing.T) {
 	require.NoError(t, err)
 
 	diagnosis := regexp.MustCompile(`(?s) is halted .*reachable power: 20 of 40.*missing: \w+ "validator-3"`)
-	shell.WaitUntil(t, "the status names the operator's validator", func() bool { return diagnosis.MatchString(r.runBlock("The chain is halted", 0)) })
+	shell.WaitUntil(t, "the status names the operator's validator", func() bool {
+		return diagnosis.MatchString(r.runBlock("The chain is halted", 0))
+	})
 	require.NoError(t, restart())
 	require.Contains(t, r.runBlock("The chain is halted", 1), " is live ")
 	r.waitForPrecommit("main")

@@ -13,7 +13,10 @@ import (
 )
 
 func (c *cluster) getTransferFlags() []string {
-	return []string{"hub", "--format", "cometbft", "--key-file", c.Join("priv_validator_key.json"), "--state-file", c.Join("priv_validator_state.json")}
+	return []string{
+		"hub", "--format", "cometbft", "--key-file", c.Join("priv_validator_key.json"), "--state-file",
+		c.Join("priv_validator_state.json"),
+	}
 }
 
 func TestExportRetiresKeyAndImportKeepsMark(t *testing.T) {
@@ -34,8 +37,8 @@ func TestExportRetiresKeyAndImportKeepsMark(t *testing.T) {
 	requireRefusal(t, imported, newPrevote(8, 1), "fenced")
 	halted := rpctest.NewChain(t, chainID, 1, rpctest.NewSigner(9), rpctest.NewValidator(imported.PublicKey, 1))
 	halted.AddBlocks(7)
-	target.runAdmin("signer", "attach", "--key", "hub", "--replica", "a", "--privval", "unix://"+target.Join("absent.sock"),
-		"--rpc", halted.StartServer(nil))
+	target.runAdmin("signer", "attach", "--key", "hub", "--replica", "a", "--privval",
+		"unix://"+target.Join("absent.sock"), "--rpc", halted.StartServer(nil))
 	resume := []string{"signer", "resume", "--chain-id", chainID, "--height"}
 	target.requireAdminFailure("shows block 7", append(resume, "6")...)
 	target.requireAdminFailure("show block 7", append(resume, "70")...)

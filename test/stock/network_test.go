@@ -53,7 +53,7 @@ type node struct {
 	kill           func()
 }
 
-func (node *node) getRPCURL() string { return "http://" + node.host + ":26657" }
+func (n *node) getRPCURL() string { return "http://" + n.host + ":26657" }
 
 type network struct {
 	*shell.Shell
@@ -76,8 +76,8 @@ func newNetwork(t *testing.T, executable, version string, nodeCount int) *networ
 		killReplica: map[string]func(){}, signatures: map[string]loggedSignature{},
 	}
 	for name, value := range map[string]string{
-		"COMETBFT": cometbft, "CHAIN_ID": chainID, "CMT_CONSENSUS_TIMEOUT_COMMIT": "300ms", "CMT_CONSENSUS_TIMEOUT_PROPOSE": "1s",
-		"CMT_P2P_ALLOW_DUPLICATE_IP": "true", "CMT_P2P_ADDR_BOOK_STRICT": "false",
+		"COMETBFT": cometbft, "CHAIN_ID": chainID, "CMT_CONSENSUS_TIMEOUT_COMMIT": "300ms",
+		"CMT_CONSENSUS_TIMEOUT_PROPOSE": "1s", "CMT_P2P_ALLOW_DUPLICATE_IP": "true", "CMT_P2P_ADDR_BOOK_STRICT": "false",
 		"CMT_P2P_FLUSH_THROTTLE_TIMEOUT": "10ms", "CMT_CONSENSUS_PEER_GOSSIP_SLEEP_DURATION": "20ms",
 	} {
 		n.Export(name, value)
@@ -169,7 +169,8 @@ func (n *network) startNode(started *node) {
 		n.t.Cleanup(stopApplication)
 	}
 	commandLine := fmt.Sprintf(
-		"$COMETBFT start --home %s --proxy_app %s --p2p.laddr tcp://%s:26656 --rpc.laddr tcp://%[3]s:26657 --p2p.persistent_peers=%s",
+		"$COMETBFT start --home %s --proxy_app %s --p2p.laddr tcp://%s:26656 --rpc.laddr tcp://%[3]s:26657 "+
+			"--p2p.persistent_peers=%s",
 		started.home,
 		application,
 		started.host,

@@ -54,13 +54,8 @@ func runFailover(n *network) {
 		}
 		for _, replica := range replicas {
 			n.Run(
-				fmt.Sprintf(
-					"haltsafe signer attach --home cluster/admin --key key%d --replica %s --privval %s --rpc %s",
-					index/2,
-					replica,
-					node.privvalAddress,
-					node.getRPCURL(),
-				),
+				fmt.Sprintf("haltsafe signer attach --home cluster/admin --key key%d --replica %s --privval %s --rpc %s", index/2,
+					replica, node.privvalAddress, node.getRPCURL()),
 			)
 		}
 	}
@@ -156,7 +151,8 @@ const (
 		key='"pubKey": "CiCKiOPddAnxlf1S2y08ul1yymcJvx2UEhvzdIgBtA9vXA==", "privateShard"'
 		echo '{"id": 1, '"$key"': "Z1DU8BcFMEFqTbe5Z221B9VGcixB5/iBqAihZi3ThQw="}' > cosigner-1/stock-1_shard.json
 		echo '{"id": 2, '"$key"': "BLD8E1hif2aZOPZjmcyt3/tyzVUwSKBNtU/LDNLnFwo="}' > cosigner-2/stock-1_shard.json
-		echo '{"height": "41", "round": "5", "step": 3}' | tee cosigner-{1,2}/state/stock-1_{priv_validator,share_sign}_state.json
+		echo '{"height": "41", "round": "5", "step": 3}' |
+			tee cosigner-{1,2}/state/stock-1_{priv_validator,share_sign}_state.json
 		echo '{"height": "42", "round": "1", "step": 2}' > cosigner-2/state/stock-1_share_sign_state.json`
 )
 

@@ -58,7 +58,9 @@ type CertifiedExecutor interface {
 	// FinalizeCertifiedBlock is FinalizeBlock with the signature verdicts taken
 	// from codes. The codes must come from this node's own earlier execution,
 	// or match the LastResultsHash of a committed header.
-	FinalizeCertifiedBlock(ctx context.Context, request *abcitypes.RequestFinalizeBlock, codes []uint32) (*abcitypes.ResponseFinalizeBlock, error)
+	FinalizeCertifiedBlock(
+		ctx context.Context, request *abcitypes.RequestFinalizeBlock, codes []uint32,
+	) (*abcitypes.ResponseFinalizeBlock, error)
 }
 
 // Checkpointer lets the block store defer its syncs.

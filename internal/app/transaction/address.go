@@ -31,17 +31,17 @@ func ParseAddress(text string) (Address, error) {
 }
 
 // String returns the address in uppercase hexadecimal.
-func (address Address) String() string {
-	return strings.ToUpper(hex.EncodeToString(address[:]))
+func (a Address) String() string {
+	return strings.ToUpper(hex.EncodeToString(a[:]))
 }
 
 // MarshalText implements encoding.TextMarshaler.
-func (address Address) MarshalText() ([]byte, error) {
-	return []byte(address.String()), nil
+func (a Address) MarshalText() ([]byte, error) {
+	return []byte(a.String()), nil
 }
 
 // UnmarshalText implements encoding.TextUnmarshaler.
-func (address *Address) UnmarshalText(text []byte) (err error) {
-	*address, err = ParseAddress(string(text))
+func (a *Address) UnmarshalText(text []byte) (err error) {
+	*a, err = ParseAddress(string(text))
 	return err
 }

@@ -75,7 +75,7 @@ var bodySizes = [...]int{
 	KindRotateKey:       AddressSize + 32 + ed25519.SignatureSize,
 }
 
-func (kind Kind) isKnown() bool { return kind >= KindTransfer && kind <= KindRotateKey }
+func (k Kind) isKnown() bool { return k >= KindTransfer && k <= KindRotateKey }
 
 // Domain binds a signature to one chain and to this format.
 type Domain [sha256.Size]byte
@@ -90,7 +90,7 @@ func NewDomain(chainID string) Domain {
 }
 
 // Tag returns the chain tag of the domain.
-func (domain Domain) Tag() ChainTag { return ChainTag(domain[:4]) }
+func (d Domain) Tag() ChainTag { return ChainTag(d[:4]) }
 
 // Name is a validator's display name, padded with zero bytes.
 type Name [MaxNameSize]byte
@@ -107,7 +107,7 @@ func ParseName(text string) (Name, error) {
 }
 
 // String returns the name without its padding.
-func (name Name) String() string { return string(bytes.TrimRight(name[:], "\x00")) }
+func (n Name) String() string { return string(bytes.TrimRight(n[:], "\x00")) }
 
 // Transaction is one operation of one account.
 type Transaction struct {
@@ -131,20 +131,21 @@ type Transaction struct {
 }
 
 // Validate checks the rules that need no state.
-func (transaction *Transaction) Validate() error {
+func (t *Transaction) Validate() error {
 	switch {
-	case !transaction.Kind.isKnown():
-		return fmt.Errorf("%w: unknown kind %d", ErrMalformed, transaction.Kind)
-	case len(transaction.Memo) > MaxMemoSize:
-		return fmt.Errorf("%w: memo has %d bytes, limit %d", ErrMalformed, len(transaction.Memo), MaxMemoSize)
-	case (transaction.Kind == KindCreateValidator || transaction.Kind == KindRotateKey) && transaction.PossessionProof == nil:
+	case !t.Kind.isKnown():
+		return fmt.Errorf("%w: unknown kind %d", ErrMalformed, t.Kind)
+	case len(t.Memo) > MaxMemoSize:
+		return fmt.Errorf("%w: memo has %d bytes, limit %d", ErrMalformed, len(t.Memo), MaxMemoSize)
+	case (t.Kind == KindCreateValidator || t.Kind == KindRotateKey) && t.PossessionProof == nil:
 		return fmt.Errorf("%w: a new consensus key has no proof of possession", ErrMalformed)
-	case transaction.CommissionBasisPoints > BasisPointsPerUnit:
-		return fmt.Errorf("%w: commission is %d basis points, limit %d", ErrMalformed, transaction.CommissionBasisPoints, BasisPointsPerUnit)
-	case transaction.Kind != KindCreateValidator:
+	case t.CommissionBasisPoints > BasisPointsPerUnit:
+		return fmt.Errorf("%w: commission is %d basis points, limit %d", ErrMalformed, t.CommissionBasisPoints,
+			BasisPointsPerUnit)
+	case t.Kind != KindCreateValidator:
 		return nil
 	}
-	if _, err := ParseName(transaction.Name.String()); err != nil {
+	if _, err := ParseName(t.Name.String()); err != nil {
 		return fmt.Errorf("%w: %w", ErrMalformed, err)
 	}
 	return nil
@@ -152,40 +153,41 @@ func (transaction *Transaction) Validate() error {
 
 // Sign returns the signed encoding of a transaction that passes Validate.
 // privateKey is a 64-byte ed25519 key: the seed, then the public key.
-func (transaction *Transaction) Sign(domain Domain, privateKey []byte) []byte {
+func (t *Transaction) Sign(domain Domain, privateKey []byte) []byte {
 	tag := domain.Tag()
-	message := make([]byte, 0, len(domain)+headerSize+bodySizes[transaction.Kind]+memoLengthSize+len(transaction.Memo)+SignatureSize)
+	message := make([]byte, 0, len(domain)+headerSize+bodySizes[t.Kind]+memoLengthSize+len(t.Memo)+SignatureSize)
 	message = append(message, domain[:]...)
-	message = append(message, Version, byte(transaction.Kind))
+	message = append(message, Version, byte(t.Kind))
 	message = append(message, tag[:]...)
 	message = append(message, privateKey[ed25519.SeedSize:]...)
-	message = binary.BigEndian.AppendUint64(message, transaction.Nonce)
-	message = binary.BigEndian.AppendUint64(message, transaction.Fee)
-	message = transaction.appendBody(message)
-	message = binary.BigEndian.AppendUint16(message, uint16(len(transaction.Memo)))
-	message = append(message, transaction.Memo...)
+	message = binary.BigEndian.AppendUint64(message, t.Nonce)
+	message = binary.BigEndian.AppendUint64(message, t.Fee)
+	message = t.appendBody(message)
+	message = binary.BigEndian.AppendUint16(message, uint16(len(t.Memo)))
+	message = append(message, t.Memo...)
 	signatureBytes := ed25519.Sign(privateKey, message)
-	hint := signature.ComputeHint((*[32]byte)(privateKey[ed25519.SeedSize:]), (*[ed25519.SignatureSize]byte)(signatureBytes))
+	hint := signature.ComputeHint((*[32]byte)(privateKey[ed25519.SeedSize:]),
+		(*[ed25519.SignatureSize]byte)(signatureBytes))
 	return slices.Clip(append(append(message, hint[:]...), signatureBytes...)[len(domain):])
 }
 
-func (transaction *Transaction) appendBody(buffer []byte) []byte {
-	switch transaction.Kind {
+func (t *Transaction) appendBody(buffer []byte) []byte {
+	switch t.Kind {
 	case KindCreateValidator:
-		buffer = append(buffer, transaction.ConsensusKey[:]...)
-		buffer = binary.BigEndian.AppendUint64(buffer, transaction.Amount)
-		buffer = binary.BigEndian.AppendUint16(buffer, transaction.CommissionBasisPoints)
-		return append(append(buffer, transaction.Name[:]...), transaction.PossessionProof[:]...)
+		buffer = append(buffer, t.ConsensusKey[:]...)
+		buffer = binary.BigEndian.AppendUint64(buffer, t.Amount)
+		buffer = binary.BigEndian.AppendUint16(buffer, t.CommissionBasisPoints)
+		return append(append(buffer, t.Name[:]...), t.PossessionProof[:]...)
 	case KindSetCommission:
-		return binary.BigEndian.AppendUint16(append(buffer, transaction.Target[:]...), transaction.CommissionBasisPoints)
+		return binary.BigEndian.AppendUint16(append(buffer, t.Target[:]...), t.CommissionBasisPoints)
 	case KindSetOwner:
-		return slices.Concat(buffer, transaction.Target[:], transaction.Owner[:])
+		return slices.Concat(buffer, t.Target[:], t.Owner[:])
 	case KindRotateKey:
-		return slices.Concat(buffer, transaction.Target[:], transaction.ConsensusKey[:], transaction.PossessionProof[:])
+		return slices.Concat(buffer, t.Target[:], t.ConsensusKey[:], t.PossessionProof[:])
 	case KindWithdrawRewards, KindUnjail:
-		return append(buffer, transaction.Target[:]...)
+		return append(buffer, t.Target[:]...)
 	default:
-		return binary.BigEndian.AppendUint64(append(buffer, transaction.Target[:]...), transaction.Amount)
+		return binary.BigEndian.AppendUint64(append(buffer, t.Target[:]...), t.Amount)
 	}
 }
 
@@ -201,7 +203,8 @@ func Decode(encoded []byte) (transaction Transaction, err error) {
 	memoOffset := headerSize + bodySizes[transaction.Kind] + memoLengthSize
 	memoSize := len(encoded) - memoOffset - SignatureSize
 	if memoSize < 0 || memoSize != int(binary.BigEndian.Uint16(encoded[memoOffset-memoLengthSize:])) {
-		return transaction, fmt.Errorf("%w: length %d does not match kind %d and the memo length", ErrMalformed, len(encoded), encoded[1])
+		return transaction, fmt.Errorf("%w: length %d does not match kind %d and the memo length", ErrMalformed, len(encoded),
+			encoded[1])
 	}
 	transaction.ChainTag = ChainTag(encoded[2:])
 	transaction.SenderKey = [32]byte(encoded[6:])
@@ -212,29 +215,29 @@ func Decode(encoded []byte) (transaction Transaction, err error) {
 	return transaction, transaction.Validate()
 }
 
-func (transaction *Transaction) decodeBody(body []byte) {
-	switch transaction.Kind {
+func (t *Transaction) decodeBody(body []byte) {
+	switch t.Kind {
 	case KindCreateValidator:
-		transaction.ConsensusKey = [32]byte(body)
-		transaction.Amount = binary.BigEndian.Uint64(body[32:])
-		transaction.CommissionBasisPoints = binary.BigEndian.Uint16(body[40:])
-		transaction.Name = Name(body[42:])
-		transaction.PossessionProof = (*[ed25519.SignatureSize]byte)(body[42+MaxNameSize:])
+		t.ConsensusKey = [32]byte(body)
+		t.Amount = binary.BigEndian.Uint64(body[32:])
+		t.CommissionBasisPoints = binary.BigEndian.Uint16(body[40:])
+		t.Name = Name(body[42:])
+		t.PossessionProof = (*[ed25519.SignatureSize]byte)(body[42+MaxNameSize:])
 	case KindSetCommission:
-		transaction.Target = Address(body)
-		transaction.CommissionBasisPoints = binary.BigEndian.Uint16(body[AddressSize:])
+		t.Target = Address(body)
+		t.CommissionBasisPoints = binary.BigEndian.Uint16(body[AddressSize:])
 	case KindSetOwner:
-		transaction.Target = Address(body)
-		transaction.Owner = Address(body[AddressSize:])
+		t.Target = Address(body)
+		t.Owner = Address(body[AddressSize:])
 	case KindRotateKey:
-		transaction.Target = Address(body)
-		transaction.ConsensusKey = [32]byte(body[AddressSize:])
-		transaction.PossessionProof = (*[ed25519.SignatureSize]byte)(body[AddressSize+32:])
+		t.Target = Address(body)
+		t.ConsensusKey = [32]byte(body[AddressSize:])
+		t.PossessionProof = (*[ed25519.SignatureSize]byte)(body[AddressSize+32:])
 	case KindWithdrawRewards, KindUnjail:
-		transaction.Target = Address(body)
+		t.Target = Address(body)
 	default:
-		transaction.Target = Address(body)
-		transaction.Amount = binary.BigEndian.Uint64(body[AddressSize:])
+		t.Target = Address(body)
+		t.Amount = binary.BigEndian.Uint64(body[AddressSize:])
 	}
 }
 
@@ -242,5 +245,6 @@ func (transaction *Transaction) decodeBody(body []byte) {
 // that are signed after the Domain, the hint and the signature.
 func SplitSignature(encoded []byte) (signed []byte, hint *signature.Hint, signatureBytes *[ed25519.SignatureSize]byte) {
 	offset := len(encoded) - SignatureSize
-	return encoded[:offset], (*signature.Hint)(encoded[offset:]), (*[ed25519.SignatureSize]byte)(encoded[offset+signature.HintSize:])
+	return encoded[:offset], (*signature.Hint)(encoded[offset:]),
+		(*[ed25519.SignatureSize]byte)(encoded[offset+signature.HintSize:])
 }

@@ -17,10 +17,13 @@ var (
 )
 
 func TestTransferLayout(t *testing.T) {
-	encoded := (&Transaction{Kind: KindTransfer, Nonce: 2, Fee: 3, Target: Address{0xAA}, Amount: 4, Memo: []byte("hi")}).Sign(testDomain, testKey)
+	encoded := (&Transaction{
+		Kind: KindTransfer, Nonce: 2, Fee: 3, Target: Address{0xAA}, Amount: 4, Memo: []byte("hi"),
+	}).Sign(testDomain, testKey)
 	signed, hint, signatureBytes := SplitSignature(encoded)
-	require.Equal(t, "0101"+hex.EncodeToString(testDomain[:4])+hex.EncodeToString(testKey[32:])+"0000000000000002"+"0000000000000003"+
-		"aa00000000000000000000000000000000000000"+"0000000000000004"+"0002"+"6869", hex.EncodeToString(signed))
+	require.Equal(t,
+		"0101"+hex.EncodeToString(testDomain[:4])+hex.EncodeToString(testKey[32:])+"0000000000000002"+"0000000000000003"+
+			"aa00000000000000000000000000000000000000"+"0000000000000004"+"0002"+"6869", hex.EncodeToString(signed))
 	require.Len(t, encoded, TransferSize+2)
 	require.True(t, ed25519.Verify(ed25519.PublicKey(testKey[32:]), append(testDomain[:], signed...), signatureBytes[:]))
 	require.Equal(t, signature.ComputeHint((*[32]byte)(testKey[32:]), signatureBytes), *hint)
@@ -49,7 +52,9 @@ func TestParseNameRejectsControlCharacters(t *testing.T) {
 // FuzzDecode checks that every accepted input is the only encoding of its value.
 func FuzzDecode(f *testing.F) {
 	for kind := KindTransfer; kind <= KindRotateKey; kind++ {
-		f.Add((&Transaction{Kind: kind, PossessionProof: &[64]byte{1}, Amount: 5, Name: Name{'a'}, Memo: []byte("memo")}).Sign(testDomain, testKey))
+		f.Add((&Transaction{
+			Kind: kind, PossessionProof: &[64]byte{1}, Amount: 5, Name: Name{'a'}, Memo: []byte("memo"),
+		}).Sign(testDomain, testKey))
 	}
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		decoded, err := Decode(encoded)

@@ -30,7 +30,10 @@ func NewKey(name string) (chain.PublicKey, ed25519.PrivateKey) {
 
 // NewBlockID derives a complete block ID from name.
 func NewBlockID(name string) chain.BlockID {
-	return chain.BlockID{Hash: sha256.Sum256([]byte(name)), PartsHash: sha256.Sum256([]byte("parts " + name)), PartCount: 1, Time: 1_800_000_000e9}
+	return chain.BlockID{
+		Hash: sha256.Sum256([]byte(name)), PartsHash: sha256.Sum256([]byte("parts " + name)), PartCount: 1,
+		Time: 1_800_000_000e9,
+	}
 }
 
 // NewChain returns a chain with one validator per entry of powers. It panics on invalid powers.
@@ -43,7 +46,9 @@ func NewChain(powers ...int64) *Chain {
 		name := fmt.Sprintf("validator-%d", index+1)
 		publicKey, privateKey := NewKey(name)
 		testChain.Keys[publicKey] = privateKey
-		testChain.Genesis.Validators = append(testChain.Genesis.Validators, chain.GenesisValidator{Name: name, PublicKey: publicKey, Power: power})
+		testChain.Genesis.Validators = append(testChain.Genesis.Validators, chain.GenesisValidator{
+			Name: name, PublicKey: publicKey, Power: power,
+		})
 	}
 	var err error
 	if testChain.State, err = testChain.Genesis.NewState(); err != nil {
@@ -53,13 +58,13 @@ func NewChain(powers ...int64) *Chain {
 }
 
 // Sign signs message as validator index of set.
-func (testChain *Chain) Sign(set *chain.ValidatorSet, index int, message chain.Message) chain.SignedMessage {
-	signature := ed25519.Sign(testChain.Keys[set.At(index).PublicKey], message.SignBytes(testChain.Genesis.ChainID))
+func (c *Chain) Sign(set *chain.ValidatorSet, index int, message chain.Message) chain.SignedMessage {
+	signature := ed25519.Sign(c.Keys[set.At(index).PublicKey], message.SignBytes(c.Genesis.ChainID))
 	return chain.SignedMessage{Message: message, Signature: chain.Signature(signature)}
 }
 
 // SignGroup signs message as each validator of indexes, or as all of set if there are none.
-func (testChain *Chain) SignGroup(set *chain.ValidatorSet, message chain.Message, indexes ...int) *chain.VoteGroup {
+func (c *Chain) SignGroup(set *chain.ValidatorSet, message chain.Message, indexes ...int) *chain.VoteGroup {
 	if len(indexes) == 0 {
 		for index := range set.Len() {
 			indexes = append(indexes, index)
@@ -67,7 +72,7 @@ func (testChain *Chain) SignGroup(set *chain.ValidatorSet, message chain.Message
 	}
 	group := &chain.VoteGroup{Message: message}
 	for _, index := range indexes {
-		group.Add(index, testChain.Sign(set, index, message).Signature)
+		group.Add(index, c.Sign(set, index, message).Signature)
 	}
 	return group
 }

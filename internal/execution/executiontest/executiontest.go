@@ -55,32 +55,33 @@ func newAddress(index uint64) transaction.Address {
 }
 
 // SignTransaction signs unsigned as the funded account, with its next nonce.
-func (network *Network) SignTransaction(unsigned transaction.Transaction) []byte {
-	unsigned.Nonce, unsigned.Fee = network.nextNonce, 1000
-	network.nextNonce++
-	return unsigned.Sign(transaction.NewDomain(network.Genesis.ChainID), network.senderKey)
+func (n *Network) SignTransaction(unsigned transaction.Transaction) []byte {
+	unsigned.Nonce, unsigned.Fee = n.nextNonce, 1000
+	n.nextNonce++
+	return unsigned.Sign(transaction.NewDomain(n.Genesis.ChainID), n.senderKey)
 }
 
 // NewTransfers returns count valid transfers of 200 bytes.
-func (network *Network) NewTransfers(count int) [][]byte {
+func (n *Network) NewTransfers(count int) [][]byte {
 	transfers := make([][]byte, count)
 	for index := range transfers {
-		transfers[index] = network.SignTransaction(transaction.Transaction{
-			Kind: transaction.KindTransfer, Target: newAddress(network.nextNonce % 100_000), Amount: 1, Memo: make([]byte, 200-transaction.TransferSize),
+		transfers[index] = n.SignTransaction(transaction.Transaction{
+			Kind: transaction.KindTransfer, Target: newAddress(n.nextNonce % 100_000), Amount: 1,
+			Memo: make([]byte, 200-transaction.TransferSize),
 		})
 	}
 	return transfers
 }
 
 // NewValidatorCreation returns a transaction that adds a validator whose key the network knows.
-func (network *Network) NewValidatorCreation(name string, power uint64) []byte {
+func (n *Network) NewValidatorCreation(name string, power uint64) []byte {
 	publicKey, privateKey := chaintest.NewKey(name)
-	network.Keys[publicKey] = privateKey
-	owner := chain.PublicKey(network.senderKey[ed25519.SeedSize:]).Address()
+	n.Keys[publicKey] = privateKey
+	owner := chain.PublicKey(n.senderKey[ed25519.SeedSize:]).Address()
 	proof := ed25519.Sign(privateKey, chain.GetPossessionSignBytes(owner))
-	return network.SignTransaction(transaction.Transaction{
-		Kind: transaction.KindCreateValidator, ConsensusKey: publicKey, PossessionProof: (*[ed25519.SignatureSize]byte)(proof),
-		Amount: power * network.AppGenesis.Params.StakePerPower,
+	return n.SignTransaction(transaction.Transaction{
+		Kind: transaction.KindCreateValidator, ConsensusKey: publicKey,
+		PossessionProof: (*[ed25519.SignatureSize]byte)(proof), Amount: power * n.AppGenesis.Params.StakePerPower,
 	})
 }
 
@@ -108,17 +109,18 @@ type Node struct {
 }
 
 // OpenNode opens a node until the test ends or Close is called. After an error nothing stays open.
-func (network *Network) OpenNode(t testing.TB, options Options) (*Node, error) {
+func (n *Network) OpenNode(t testing.TB, options Options) (*Node, error) {
 	if options.FS == nil {
 		options.FS = vfs.NewMem()
 	}
-	node := &Node{network: network}
+	node := &Node{network: n}
 	var err error
 	if node.Store, err = store.Open(options.FS, options.FS.PathJoin(options.Directory, "data", "blocks")); err != nil {
 		return nil, err
 	}
 	node.builtIn, err = app.Open(app.Options{
-		FS: options.FS, Directory: options.FS.PathJoin(options.Directory, "data", "app"), CheckpointInterval: options.CheckpointInterval,
+		FS: options.FS, Directory: options.FS.PathJoin(options.Directory, "data", "app"),
+		CheckpointInterval: options.CheckpointInterval,
 	})
 	if err != nil {
 		return nil, errors.Join(err, node.Store.Close())
@@ -127,10 +129,10 @@ func (network *Network) OpenNode(t testing.TB, options Options) (*Node, error) {
 	if options.WrapApplication != nil {
 		node.Application = options.WrapApplication(node.builtIn)
 	}
-	genesisHash, err := network.Genesis.Hash()
+	genesisHash, err := n.Genesis.Hash()
 	require.NoError(t, err)
 	node.Executor, err = execution.Open(t.Context(), execution.Config{
-		GenesisHash: genesisHash, ReadGenesis: func() (*chain.Genesis, error) { return network.Genesis, nil },
+		GenesisHash: genesisHash, ReadGenesis: func() (*chain.Genesis, error) { return n.Genesis, nil },
 		Store: node.Store, Application: node.Application, RetainBlocks: options.RetainBlocks,
 		OnCommit: options.OnCommit, LockMempool: options.LockMempool,
 	})
@@ -145,63 +147,67 @@ func (network *Network) OpenNode(t testing.TB, options Options) (*Node, error) {
 }
 
 // StartNode is OpenNode for a node that must open.
-func (network *Network) StartNode(t testing.TB, options Options) *Node {
+func (n *Network) StartNode(t testing.TB, options Options) *Node {
 	t.Helper()
-	node, err := network.OpenNode(t, options)
+	node, err := n.OpenNode(t, options)
 	require.NoError(t, err)
 	return node
 }
 
 // Close closes the application and the store.
-func (node *Node) Close() error { return errors.Join(node.builtIn.Close(), node.Store.Close()) }
+func (n *Node) Close() error { return errors.Join(n.builtIn.Close(), n.Store.Close()) }
 
 // WaitForCheckpoint returns once the application is writing no checkpoint.
-func (node *Node) WaitForCheckpoint(t testing.TB) {
-	require.NoError(t, node.builtIn.WaitForCheckpoint())
+func (n *Node) WaitForCheckpoint(t testing.TB) {
+	require.NoError(t, n.builtIn.WaitForCheckpoint())
 }
 
 // ProposeBlock builds the next block, one second after the last.
-func (node *Node) ProposeBlock(t testing.TB, transactions ...[]byte) *chain.Block {
+func (n *Node) ProposeBlock(t testing.TB, transactions ...[]byte) *chain.Block {
 	t.Helper()
-	state := node.State()
-	block, err := node.BuildBlock(t.Context(), execution.BuildRequest{
+	state := n.State()
+	block, err := n.BuildBlock(t.Context(), execution.BuildRequest{
 		Height: state.Height + 1, Now: state.LastBlockID.Timestamp().Add(time.Second), Transactions: transactions,
-		Proposer: state.Validators.At(state.Validators.ProposerAt(0)).Address, LastCommit: node.LastCommit(),
+		Proposer: state.Validators.At(state.Validators.ProposerAt(0)).Address, LastCommit: n.LastCommit(),
 	})
 	require.NoError(t, err)
 	return block
 }
 
 // DecideBlock returns a decoded copy of block, with the precommits of all the node's current validators.
-func (node *Node) DecideBlock(t testing.TB, block *chain.Block) execution.Decision {
+func (n *Node) DecideBlock(t testing.TB, block *chain.Block) execution.Decision {
 	t.Helper()
 	encoded, err := block.Encode()
 	require.NoError(t, err)
 	decoded, err := chain.DecodeBlock(encoded)
 	require.NoError(t, err)
 	parts := gossip.SplitBlock(encoded)
-	id := chain.BlockID{Hash: block.Hash(), PartsHash: parts.Hash, PartCount: parts.Count, Time: block.Header.Time.UnixNano()}
+	id := chain.BlockID{
+		Hash: block.Hash(), PartsHash: parts.Hash, PartCount: parts.Count, Time: block.Header.Time.UnixNano(),
+	}
 	precommit := chain.Message{Position: chain.Position{Height: block.Header.Height, Step: chain.StepPrecommit}, Block: id}
-	return execution.Decision{Block: decoded, ID: id, Encoded: encoded, Commit: node.network.SignGroup(node.State().Validators, precommit)}
+	return execution.Decision{
+		Block: decoded, ID: id, Encoded: encoded, Commit: n.network.SignGroup(n.State().Validators, precommit),
+	}
 }
 
 // CommitBlock builds, validates and applies the next block.
-func (node *Node) CommitBlock(t testing.TB, transactions ...[]byte) execution.Decision {
+func (n *Node) CommitBlock(t testing.TB, transactions ...[]byte) execution.Decision {
 	t.Helper()
-	decision := node.DecideBlock(t, node.ProposeBlock(t, transactions...))
-	node.PrepareBlock(decision.Block)
-	require.NoError(t, node.ValidateBlock(t.Context(), decision.Block, decision.ID, len(decision.Encoded), node.LastCommit()))
-	require.NoError(t, node.ApplyBlock(t.Context(), decision))
-	node.WaitForCheckpoint(t)
+	decision := n.DecideBlock(t, n.ProposeBlock(t, transactions...))
+	n.PrepareBlock(decision.Block)
+	require.NoError(t, n.ValidateBlock(t.Context(), decision.Block, decision.ID, len(decision.Encoded), n.LastCommit()))
+	require.NoError(t, n.ApplyBlock(t.Context(), decision))
+	n.WaitForCheckpoint(t)
 	return decision
 }
 
 // CommitTransferBlocks commits blockCount blocks of transferCount transfers each.
-func (node *Node) CommitTransferBlocks(t testing.TB, blockCount, transferCount int) []execution.Decision {
+func (n *Node) CommitTransferBlocks(t testing.TB, blockCount, transferCount int) []execution.Decision {
 	t.Helper()
 	decisions := make([]execution.Decision, blockCount)
 	for index := range decisions {
-		decisions[index] = node.CommitBlock(t, node.network.NewTransfers(transferCount)...)
+		decisions[index] = n.CommitBlock(t, n.network.NewTransfers(transferCount)...)
 	}
 	return decisions
 }
@@ -210,5 +216,6 @@ func (node *Node) CommitTransferBlocks(t testing.TB, blockCount, transferCount i
 func RequireSameState(t testing.TB, expected, actual *chain.State) {
 	t.Helper()
 	require.Equal(t, expected.Height, actual.Height)
-	require.Equal(t, chain.MustMarshal(expected.ToProto()), chain.MustMarshal(actual.ToProto()), "state at height %d", expected.Height)
+	require.Equal(t, chain.MustMarshal(expected.ToProto()), chain.MustMarshal(actual.ToProto()), "state at height %d",
+		expected.Height)
 }

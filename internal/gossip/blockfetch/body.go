@@ -84,7 +84,8 @@ func (f *Fetcher) isAwaited(body *Block) bool {
 	return slices.ContainsFunc(f.blocks, func(block *Block) bool { return block.Encoded == nil && block.refersTo(body) })
 }
 
-// forgetReferences follows the eviction of body. A complete block is evicted too, and so is served whole from the store.
+// forgetReferences follows the eviction of body. A complete block is evicted too, and so is served whole from the
+// store.
 func (f *Fetcher) forgetReferences(body *Block) {
 	f.blocks = slices.DeleteFunc(f.blocks, func(block *Block) bool { return block.Encoded != nil && block.refersTo(body) })
 	for _, block := range f.blocks {

@@ -96,7 +96,9 @@ type roundState struct {
 }
 
 func newRoundState(number int32) *roundState {
-	ended := &threshold{needsQuorum: true, matches: func(vote chain.Message) bool { return vote.Step >= chain.StepPrecommit }}
+	ended := &threshold{
+		needsQuorum: true, matches: func(vote chain.Message) bool { return vote.Step >= chain.StepPrecommit },
+	}
 	return &roundState{number: number, ended: ended, thresholds: []*threshold{
 		ended,
 		{needsQuorum: true, matches: func(chain.Message) bool { return true }},
@@ -115,7 +117,9 @@ func (s *roundState) findTally(message chain.Message) *tally {
 
 func (s *roundState) addTally(chainID string, message chain.Message, capacity int) *tally {
 	quorum := &threshold{needsQuorum: true, matches: func(vote chain.Message) bool { return vote == message }}
-	added := &tally{Message: message, signBytes: message.SignBytes(chainID), votes: make(map[int]storedVote, capacity), quorum: quorum}
+	added := &tally{
+		Message: message, signBytes: message.SignBytes(chainID), votes: make(map[int]storedVote, capacity), quorum: quorum,
+	}
 	s.tallies = append(s.tallies, added)
 	// The quorum of one message comes first: its votes then also meet the broader thresholds.
 	s.thresholds = slices.Insert(s.thresholds, 0, quorum)

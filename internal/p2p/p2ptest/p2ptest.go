@@ -53,7 +53,9 @@ func NewHosts(t testing.TB, count int, edits ...func(index int, options *p2p.Opt
 	var hosts []*p2p.Host
 	var seeds []string
 	for index, key := range DeriveKeys(t, count) {
-		options := p2p.Options{Config: p2p.DefaultConfig(), Key: key, ChainID: chaintest.ChainID, Environment: platform.NewProduction()}
+		options := p2p.Options{
+			Config: p2p.DefaultConfig(), Key: key, ChainID: chaintest.ChainID, Environment: platform.NewProduction(),
+		}
 		options.Listen, options.Seeds = "127.0.0.1:0", slices.Clone(seeds)
 		options.Environment.Logger = slog.New(slog.DiscardHandler)
 		for _, edit := range edits {

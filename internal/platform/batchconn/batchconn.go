@@ -22,30 +22,30 @@ type Conn struct {
 	batch *bufio.Writer
 }
 
-func (conn *Conn) Write(data []byte) (int, error) {
-	conn.mutex.Lock()
-	defer conn.mutex.Unlock()
-	if conn.batch == nil {
-		return conn.Conn.Write(data)
+func (c *Conn) Write(data []byte) (int, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.batch == nil {
+		return c.Conn.Write(data)
 	}
-	return conn.batch.Write(data)
+	return c.batch.Write(data)
 }
 
 // BeginBatch starts to buffer. Batches must not overlap.
-func (conn *Conn) BeginBatch() {
-	conn.mutex.Lock()
-	defer conn.mutex.Unlock()
-	conn.batch = bufferPool.Get().(*bufio.Writer)
-	conn.batch.Reset(conn.Conn)
+func (c *Conn) BeginBatch() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.batch = bufferPool.Get().(*bufio.Writer)
+	c.batch.Reset(c.Conn)
 }
 
 // EndBatch writes what is buffered.
-func (conn *Conn) EndBatch() error {
-	conn.mutex.Lock()
-	defer conn.mutex.Unlock()
-	err := conn.batch.Flush()
-	conn.batch.Reset(nil)
-	bufferPool.Put(conn.batch)
-	conn.batch = nil
+func (c *Conn) EndBatch() error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	err := c.batch.Flush()
+	c.batch.Reset(nil)
+	bufferPool.Put(c.batch)
+	c.batch = nil
 	return err
 }

@@ -49,7 +49,8 @@ func Wrap(inner net.Conn) net.Conn {
 func call(number, descriptor uintptr, data []byte) (int, syscall.Errno) {
 	for {
 		count, _, errno := syscall.RawSyscall6(number, descriptor,
-			uintptr(unsafe.Pointer(unsafe.SliceData(data))), uintptr(min(len(data), maxTransferBytes)), syscall.MSG_NOSIGNAL, 0, 0)
+			uintptr(unsafe.Pointer(unsafe.SliceData(data))), uintptr(min(len(data), maxTransferBytes)),
+			syscall.MSG_NOSIGNAL, 0, 0)
 		switch errno {
 		case 0:
 			return int(count), 0
@@ -70,41 +71,41 @@ func Send(descriptor uintptr, data []byte) (count int, errno syscall.Errno) {
 	return count, errno
 }
 
-func (transfer *transfer) attemptRead(descriptor uintptr) bool {
-	transfer.count, transfer.errno = call(syscall.SYS_RECVFROM, descriptor, transfer.data)
-	return transfer.errno != syscall.EAGAIN
+func (t *transfer) attemptRead(descriptor uintptr) bool {
+	t.count, t.errno = call(syscall.SYS_RECVFROM, descriptor, t.data)
+	return t.errno != syscall.EAGAIN
 }
 
-func (transfer *transfer) attemptWrite(descriptor uintptr) bool {
-	sent, errno := Send(descriptor, transfer.data[transfer.count:])
-	transfer.count, transfer.errno = transfer.count+sent, errno
+func (t *transfer) attemptWrite(descriptor uintptr) bool {
+	sent, errno := Send(descriptor, t.data[t.count:])
+	t.count, t.errno = t.count+sent, errno
 	return errno != syscall.EAGAIN
 }
 
 // run repeats the attempt through wait, which blocks until the socket is ready.
-func (transfer *transfer) run(operation string, wait func(func(uintptr) bool) error, data []byte) (int, error) {
-	transfer.mutex.Lock()
-	defer transfer.mutex.Unlock()
-	transfer.data, transfer.count, transfer.errno = data, 0, 0
-	err := wait(transfer.attempt)
-	transfer.data = nil
-	if err == nil && transfer.errno != 0 {
-		err = &net.OpError{Op: operation, Net: "tcp", Err: os.NewSyscallError(operation, transfer.errno)}
+func (t *transfer) run(operation string, wait func(func(uintptr) bool) error, data []byte) (int, error) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.data, t.count, t.errno = data, 0, 0
+	err := wait(t.attempt)
+	t.data = nil
+	if err == nil && t.errno != 0 {
+		err = &net.OpError{Op: operation, Net: "tcp", Err: os.NewSyscallError(operation, t.errno)}
 	}
-	return transfer.count, err
+	return t.count, err
 }
 
-func (conn *conn) Read(data []byte) (int, error) {
+func (c *conn) Read(data []byte) (int, error) {
 	if len(data) == 0 {
 		return 0, nil
 	}
-	count, err := conn.reader.run("read", conn.raw.Read, data)
+	count, err := c.reader.run("read", c.raw.Read, data)
 	if count == 0 && err == nil {
 		return 0, io.EOF
 	}
 	return count, err
 }
 
-func (conn *conn) Write(data []byte) (int, error) {
-	return conn.writer.run("write", conn.raw.Write, data)
+func (c *conn) Write(data []byte) (int, error) {
+	return c.writer.run("write", c.raw.Write, data)
 }

@@ -13,8 +13,8 @@ type listener struct{ net.Listener }
 // WrapListener applies Wrap to every connection that inner accepts.
 func WrapListener(inner net.Listener) net.Listener { return listener{inner} }
 
-func (listener listener) Accept() (net.Conn, error) {
-	conn, err := listener.Listener.Accept()
+func (l listener) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
 	if err != nil {
 		return nil, err
 	}

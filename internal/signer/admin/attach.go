@@ -62,17 +62,11 @@ func (a *Admin) Attach(ctx context.Context, spec AttachmentSpec) error {
 		case current.Cluster.Members[index].Witness:
 			return fmt.Errorf("replica %q is a witness, which holds no key", spec.Replica)
 		case !key.Stock:
-			return fmt.Errorf(
-				"key %q is for a Haltsafe chain; a stock node needs one generated or imported with --stock",
-				key.Name,
-			)
+			return fmt.Errorf("key %q is for a Haltsafe chain; a stock node needs one generated or imported with --stock",
+				key.Name)
 		case found && !existing.Removed && existing.Key != key.ID():
-			return fmt.Errorf(
-				"replica %q already serves key %q at %s; detach that first",
-				spec.Replica,
-				current.Keys[existing.Key].Name,
-				spec.Address,
-			)
+			return fmt.Errorf("replica %q already serves key %q at %s; detach that first", spec.Replica,
+				current.Keys[existing.Key].Name, spec.Address)
 		}
 		attachment.Revision = existing.Revision + 1
 		if existing.Removed {
@@ -164,7 +158,8 @@ func (a *Admin) copyAttachments(ctx context.Context, other *registry.Registry, k
 	}
 	for _, attachment := range other.Attachments {
 		if index, err := current.Cluster.FindMember(attachment.Replica); err != nil || members[index].Witness {
-			attachment.Replica = members[slices.IndexFunc(members, func(member registry.Member) bool { return !member.Witness })].Name
+			attachment.Replica = members[slices.IndexFunc(members,
+				func(member registry.Member) bool { return !member.Witness })].Name
 		}
 		if existing, found := current.Attachments[attachment.GetID()]; isSelected[attachment.Key] && !attachment.Removed &&
 			(!found || existing.Removed) {

@@ -19,10 +19,9 @@ import (
 func newHealthyCluster(keyCount int) (*registry.Registry, replies) {
 	contents, all := (&registry.Registry{}).NewChange(), make(replies, 3)
 	for index, name := range []string{"a", "b", "w"} {
-		contents.Cluster.Members = append(
-			contents.Cluster.Members,
-			registry.Member{Endpoint: transport.Endpoint{Name: name}, Witness: name == "w"},
-		)
+		contents.Cluster.Members = append(contents.Cluster.Members, registry.Member{
+			Endpoint: transport.Endpoint{Name: name}, Witness: name == "w",
+		})
 		all[index].status = &control.ReplicaStatus{Status: protocol.Status{PeersAlive: [3]bool{true, true, true}}}
 		for number := range keyCount {
 			key := registry.Key{Name: fmt.Sprint("key-", number), PublicKey: chain.PublicKey{byte(number)}}
@@ -82,17 +81,21 @@ func TestStatusDuringAMigration(t *testing.T) {
 	}{
 		"prepared target": {protocol.KeyStatus{Claims: chain.ClaimEntry{Latest: foreign}, NodeCount: 2}, elsewhere},
 		"target with a handover": {protocol.KeyStatus{
-			Claims: chain.ClaimEntry{Latest: foreign}, Migration: protocol.Migration{Handover: &protocol.Handover{Claim: nextOwn}}, NodeCount: 2,
+			Claims:    chain.ClaimEntry{Latest: foreign},
+			Migration: protocol.Migration{Handover: &protocol.Handover{Claim: nextOwn}}, NodeCount: 2,
 		}, arriving},
 		"target with a handover and no node": {protocol.KeyStatus{
-			Claims: chain.ClaimEntry{Latest: foreign}, Migration: protocol.Migration{Handover: &protocol.Handover{Claim: nextOwn}},
+			Claims: chain.ClaimEntry{Latest: foreign}, Migration: protocol.Migration{
+				Handover: &protocol.Handover{Claim: nextOwn},
+			},
 		}, arriving},
 		"target with a committed claim": {protocol.KeyStatus{
 			Claims: chain.ClaimEntry{Previous: foreign, Latest: nextOwn, EffectiveHeight: height + 1}, NodeCount: 2,
 		}, arriving},
 		"retired source": {protocol.KeyStatus{Claims: chain.ClaimEntry{Latest: own}, Retired: true, NodeCount: 2}, leaving},
 		"retired source with a committed claim": {protocol.KeyStatus{
-			Claims: chain.ClaimEntry{Previous: own, Latest: nextForeign, EffectiveHeight: height + 1}, Retired: true, NodeCount: 2,
+			Claims: chain.ClaimEntry{Previous: own, Latest: nextForeign, EffectiveHeight: height + 1}, Retired: true,
+			NodeCount: 2,
 		}, leaving},
 		"source after the migration": {protocol.KeyStatus{
 			Claims: chain.ClaimEntry{Previous: own, Latest: nextForeign, EffectiveHeight: height}, NodeCount: 2,
@@ -121,11 +124,9 @@ func TestEachMissedBlockHasOneReason(t *testing.T) {
 		[]protocol.MissedBlocks{newRun(17, 20, "no majority"), newRun(21, 22, "fenced")},
 		[]protocol.MissedBlocks{newRun(19, 20, "behind"), newRun(22, 23, "fenced"), newRun(30, 30, "late")},
 	)
-	require.Equal(
-		t,
-		[]protocol.MissedBlocks{newRun(17, 20, "no majority"), newRun(21, 23, "fenced"), newRun(30, 30, "late")},
-		merged,
-	)
+	require.Equal(t, []protocol.MissedBlocks{
+		newRun(17, 20, "no majority"), newRun(21, 23, "fenced"), newRun(30, 30, "late"),
+	}, merged)
 }
 
 func TestReportMigratedKeyAfterItsNodesLeave(t *testing.T) {

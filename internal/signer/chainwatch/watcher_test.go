@@ -143,7 +143,9 @@ func TestCheckHaltReadsVotesAndLaterBlocks(t *testing.T) {
 	stock := rpctest.NewChain(t, chainID, 1, rpctest.NewSigner(9), ownValidator)
 	stock.AddBlock(ownTimestamp)
 	watcher := startWatcher(t, strings.Replace(stock.StartServer(nil), "http", "tcp", 1), chainwatch.TrustRoot{})
-	for _, expected := range []chain.Position{{Height: 1, Step: chain.StepPrecommit}, {Height: 2, Step: chain.StepPrevote}} {
+	for _, expected := range []chain.Position{
+		{Height: 1, Step: chain.StepPrecommit}, {Height: 2, Step: chain.StepPrevote},
+	} {
 		shown, err := chainwatch.CheckHalt(watcher.InspectSources(t.Context(), nil), 1)
 		require.NoError(t, err)
 		require.Equal(t, chainwatch.Positions{ownKey: expected}, shown)

@@ -23,9 +23,9 @@ func newInteger[Value int32 | int64 | uint32](value Value) integer {
 	return integer{json.Number(strconv.FormatInt(int64(value), 10))}
 }
 
-func (value integer) MarshalJSON() ([]byte, error) { return json.Marshal(value.String()) }
+func (i integer) MarshalJSON() ([]byte, error) { return json.Marshal(i.String()) }
 
-func (value *integer) UnmarshalJSON(text []byte) error { return json.Unmarshal(text, &value.Number) }
+func (i *integer) UnmarshalJSON(text []byte) error { return json.Unmarshal(text, &i.Number) }
 
 // document is the file of FormatHaltsafe. schema.json describes it.
 type document struct {
@@ -74,8 +74,8 @@ type documentFencedRounds struct {
 	LockUnknown bool `json:"lock_unknown"`
 }
 
-func (round documentRound) parsePosition(step chain.Step) (chain.Position, error) {
-	return roundFields{round.Height.Number, round.Round.Number}.parsePosition(step)
+func (r documentRound) parsePosition(step chain.Step) (chain.Position, error) {
+	return roundFields{r.Height.Number, r.Round.Number}.parsePosition(step)
 }
 
 func newDocumentRound(height int64, round int32) documentRound {
@@ -132,11 +132,8 @@ func decodeDocument(text []byte, expected Chain, publicKey chain.PublicKey) (Rec
 		} `json:"metadata"`
 	}
 	if json.Unmarshal(text, &versioned) == nil && versioned.Metadata.Version.String() != strconv.Itoa(documentVersion) {
-		return Record{}, fmt.Errorf(
-			"metadata.interchange_format_version is %.40q, expected \"%d\"",
-			versioned.Metadata.Version,
-			documentVersion,
-		)
+		return Record{}, fmt.Errorf("metadata.interchange_format_version is %.40q, expected \"%d\"",
+			versioned.Metadata.Version, documentVersion)
 	}
 	var decoded document
 	if err := configfile.DecodeJSON(text, &decoded); err != nil {
@@ -161,58 +158,58 @@ func decodeDocument(text []byte, expected Chain, publicKey chain.PublicKey) (Rec
 	return merged, nil
 }
 
-func (entry documentKey) toRecord(chainID string) (merged Record, err error) {
-	if entry.PublicKey == (chain.PublicKey{}) || entry.SignedMessages == nil {
+func (k documentKey) toRecord(chainID string) (merged Record, err error) {
+	if k.PublicKey == (chain.PublicKey{}) || k.SignedMessages == nil {
 		return merged, errors.New(`field "public_key" or "signed_messages" is missing`)
 	}
-	for index, message := range entry.SignedMessages {
-		record, err := message.toRecord(chainID, entry.PublicKey)
+	for index, message := range k.SignedMessages {
+		record, err := message.toRecord(chainID, k.PublicKey)
 		if err != nil {
 			return merged, fmt.Errorf("signed_messages[%d]: %w", index, err)
 		}
 		merged = merged.Merge(record)
 	}
 	var history protocol.ProtectionState
-	if entry.Lock != nil {
-		if history, err = entry.Lock.toHistory(); err != nil {
+	if k.Lock != nil {
+		if history, err = k.Lock.toHistory(); err != nil {
 			return merged, fmt.Errorf("lock: %w", err)
 		}
 	}
-	if entry.FencedRounds != nil {
-		position, err := entry.FencedRounds.parsePosition(chain.StepNone)
+	if k.FencedRounds != nil {
+		position, err := k.FencedRounds.parsePosition(chain.StepNone)
 		if err != nil {
 			return merged, fmt.Errorf("burn: %w", err)
 		}
 		history.FencedRounds = protocol.FencedRounds{
 			Height:      position.Height,
 			Round:       position.Round,
-			LockUnknown: entry.FencedRounds.LockUnknown,
+			LockUnknown: k.FencedRounds.LockUnknown,
 		}
 	}
 	merged.ProtectionState = merged.ProtectionState.Merge(history)
 	return merged, nil
 }
 
-func (message documentMessage) toRecord(chainID string, publicKey chain.PublicKey) (Record, error) {
+func (m documentMessage) toRecord(chainID string, publicKey chain.PublicKey) (Record, error) {
 	step := chain.StepNone
-	for step <= chain.StepSkip && !strings.EqualFold(step.String(), message.Step) {
+	for step <= chain.StepSkip && !strings.EqualFold(step.String(), m.Step) {
 		step++
 	}
 	if step > chain.StepSkip {
-		return Record{}, fmt.Errorf("step is %.40q, expected none, proposal, prevote, precommit or skip", message.Step)
+		return Record{}, fmt.Errorf("step is %.40q, expected none, proposal, prevote, precommit or skip", m.Step)
 	}
-	position, err := message.parsePosition(step)
+	position, err := m.parsePosition(step)
 	if err != nil {
 		return Record{}, err
 	}
-	return newSignedRecord(position, message.SignBytes, message.Signature, chainID, publicKey)
+	return newSignedRecord(position, m.SignBytes, m.Signature, chainID, publicKey)
 }
 
-func (lock documentLock) toHistory() (protocol.ProtectionState, error) {
-	position, positionErr := lock.parsePosition(chain.StepPrecommit)
-	partCount, countErr := parseInteger("part_count", lock.PartCount.Number, math.MaxUint32)
-	timeNs, timeErr := parseInteger("time_ns", lock.TimeNs.Number, math.MaxInt64)
-	block := chain.BlockID{Hash: lock.BlockHash, PartsHash: lock.PartsHash, PartCount: uint32(partCount), Time: timeNs}
+func (l documentLock) toHistory() (protocol.ProtectionState, error) {
+	position, positionErr := l.parsePosition(chain.StepPrecommit)
+	partCount, countErr := parseInteger("part_count", l.PartCount.Number, math.MaxUint32)
+	timeNs, timeErr := parseInteger("time_ns", l.TimeNs.Number, math.MaxInt64)
+	block := chain.BlockID{Hash: l.BlockHash, PartsHash: l.PartsHash, PartCount: uint32(partCount), Time: timeNs}
 	err := errors.Join(positionErr, countErr, timeErr, block.Validate())
 	if block.IsNil() {
 		err = errors.Join(err, errors.New(`field "block_hash" is missing or zero`))

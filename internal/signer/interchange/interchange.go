@@ -60,18 +60,18 @@ type Record struct {
 
 // Merge returns the record that is as strict as both. At equal marks a message
 // stays repeatable only if both records name it.
-func (record Record) Merge(other Record) Record {
-	merged := record
-	switch order := other.HighWaterMark.Compare(record.HighWaterMark); {
+func (r Record) Merge(other Record) Record {
+	merged := r
+	switch order := other.HighWaterMark.Compare(r.HighWaterMark); {
 	case order > 0:
 		merged.LastIssued, merged.Signature = other.LastIssued, other.Signature
 	case order < 0:
-	case record.LastIssued == nil || other.LastIssued == nil || *record.LastIssued != *other.LastIssued:
+	case r.LastIssued == nil || other.LastIssued == nil || *r.LastIssued != *other.LastIssued:
 		merged.LastIssued, merged.Signature = nil, nil
 	case merged.Signature == nil:
 		merged.Signature = other.Signature
 	}
-	merged.ProtectionState = record.ProtectionState.Merge(other.ProtectionState)
+	merged.ProtectionState = r.ProtectionState.Merge(other.ProtectionState)
 	return merged
 }
 
@@ -94,12 +94,8 @@ func ReadRecord(format Format, paths []string, expected Chain, publicKey chain.P
 		merged = merged.Merge(record)
 	}
 	if merged.HighWaterMark.Height == 0 && merged.FencedRounds.Height == 0 {
-		return Record{}, fmt.Errorf(
-			"%w for key %v in %v: a file at height 0 may have been reset",
-			ErrNoHistory,
-			publicKey,
-			paths,
-		)
+		return Record{}, fmt.Errorf("%w for key %v in %v: a file at height 0 may have been reset", ErrNoHistory,
+			publicKey, paths)
 	}
 	return merged, nil
 }

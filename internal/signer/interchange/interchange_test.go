@@ -26,8 +26,10 @@ const (
 	sampleSignBytes = "240801112A000000000000001901000000000000002A060880E2CFAA06320664656D6F2D31"
 	sampleComet     = `{"height": "42", "round": 1, "step": 2, "signbytes": "` + sampleSignBytes + `",
 		"signature": "zuNp3Qkewzi9CnzwIUDiVCrhOEOqxNDF/b+siI2/Ut8rDyjRJklegwthoyyL8Yayuts0CIybd04hYlD3RUUbAw=="}`
-	sampleTmkms   = `{"height": "42", "round": "1", "step": 1, "block_id": {"hash": "", "parts": {"total": 0, "hash": ""}}}`
-	sampleHorcrux = `{"height": "42", "round": "1", "step": 2, "nonce_public": null, "signature": "AAAA", "signbytes": "` + sampleSignBytes + `"}`
+	sampleTmkms = `{"height": "42", "round": "1", "step": 1, ` +
+		`"block_id": {"hash": "", "parts": {"total": 0, "hash": ""}}}`
+	sampleHorcrux = `{"height": "42", "round": "1", "step": 2, "nonce_public": null, "signature": "AAAA", "signbytes": "` +
+		sampleSignBytes + `"}`
 )
 
 var (
@@ -56,7 +58,8 @@ func TestReadTheSameVoteFromEveryFormat(t *testing.T) {
 	require.NoError(t, err)
 	for content, format := range map[string]Format{
 		sampleComet: FormatCometBFT,
-		"\uFEFF" + strings.NewReplacer("\n", "\r\n", `"42"`, "42", sampleSignBytes, strings.ToLower(sampleSignBytes)).Replace(sampleComet): FormatCometBFT,
+		"\uFEFF" + strings.NewReplacer("\n", "\r\n", `"42"`, "42", sampleSignBytes,
+			strings.ToLower(sampleSignBytes)).Replace(sampleComet): FormatCometBFT,
 		sampleTmkms:   FormatTmkms,
 		sampleHorcrux: FormatHorcrux,
 		strings.Replace(sampleHorcrux, sampleSignBytes, base64.StdEncoding.EncodeToString(signBytes), 1): FormatHorcrux,
@@ -69,13 +72,8 @@ func TestReadTheSameVoteFromEveryFormat(t *testing.T) {
 }
 
 func TestTakeTheMaximumOfAllFiles(t *testing.T) {
-	record, err := readSample(
-		t,
-		FormatHorcrux,
-		`{"height":"41","round":"7","step":3}`,
-		sampleHorcrux,
-		`{"height":"0","round":"0","step":0}`,
-	)
+	record, err := readSample(t, FormatHorcrux, `{"height":"41","round":"7","step":3}`, sampleHorcrux,
+		`{"height":"0","round":"0","step":0}`)
 	require.NoError(t, err)
 	require.Equal(t, sampleMark, record.HighWaterMark)
 }
@@ -105,12 +103,8 @@ func TestRefuseAmbiguousState(t *testing.T) {
 		_, err := readSample(t, test.format, test.content)
 		require.ErrorContains(t, err, test.expected)
 	}
-	_, err := ReadRecord(
-		FormatTmkms,
-		[]string{writeFile(t, "other-1_priv_validator_state.json", sampleTmkms)},
-		sampleChain,
-		samplePublicKey,
-	)
+	_, err := ReadRecord(FormatTmkms, []string{writeFile(t, "other-1_priv_validator_state.json", sampleTmkms)},
+		sampleChain, samplePublicKey)
 	require.ErrorContains(t, err, `chain "other-1"`)
 }
 
@@ -130,10 +124,9 @@ func TestFilePVRespectsExportedState(t *testing.T) {
 		}
 		require.NoError(
 			t,
-			filePV.SignVote(
-				sampleChain.ID,
-				&cmtproto.Vote{Type: cmtproto.PrecommitType, Height: 42, Round: 1, Timestamp: time.Now()},
-			),
+			filePV.SignVote(sampleChain.ID, &cmtproto.Vote{
+				Type: cmtproto.PrecommitType, Height: 42, Round: 1, Timestamp: time.Now(),
+			}),
 		)
 
 		require.ErrorContains(t, WriteRecords(FormatCometBFT, statePath, sampleChain, record), "is above")
@@ -146,9 +139,15 @@ func TestFilePVRespectsExportedState(t *testing.T) {
 func TestExportToTmkmsPastTheLastStep(t *testing.T) {
 	for expected, history := range map[string]protocol.ProtectionState{
 		`{"height":"42","round":"1","step":2,"block_id":null}`: {HighWaterMark: sampleMark},
-		`{"height":"42","round":"2","step":0,"block_id":null}`: {HighWaterMark: chain.Position{Height: 42, Round: 1, Step: chain.StepSkip}},
-		`{"height":"43","round":"0","step":0,"block_id":null}`: {HighWaterMark: chain.Position{Height: 42, Round: math.MaxInt32, Step: chain.StepPrecommit}},
-		`{"height":"51","round":"1","step":0,"block_id":null}`: {HighWaterMark: sampleMark, FencedRounds: protocol.FencedRounds{Height: 50, Round: 3}},
+		`{"height":"42","round":"2","step":0,"block_id":null}`: {
+			HighWaterMark: chain.Position{Height: 42, Round: 1, Step: chain.StepSkip},
+		},
+		`{"height":"43","round":"0","step":0,"block_id":null}`: {
+			HighWaterMark: chain.Position{Height: 42, Round: math.MaxInt32, Step: chain.StepPrecommit},
+		},
+		`{"height":"51","round":"1","step":0,"block_id":null}`: {
+			HighWaterMark: sampleMark, FencedRounds: protocol.FencedRounds{Height: 50, Round: 3},
+		},
 	} {
 		path := filepath.Join(t.TempDir(), "state.json")
 		for range 2 {

@@ -61,9 +61,8 @@ func decodeKey(format Format, text []byte) ([]byte, error) {
 	case !json.Valid(text):
 		return nil, errors.New("the content is not valid JSON")
 	case json.Unmarshal(text, &file) != nil:
-		return nil, errors.New(
-			"address is not 40 hexadecimal digits, or pub_key or priv_key is not an object with a base64 value",
-		)
+		return nil,
+			errors.New("address is not 40 hexadecimal digits, or pub_key or priv_key is not an object with a base64 value")
 	case len(file.PrivateKey.Value) == 0:
 		return nil, errors.New("priv_key.value is missing")
 	case file.PrivateKey.Type != cmted25519.PrivKeyName:
@@ -88,10 +87,10 @@ func expandSecret(secret []byte) ([]byte, error) {
 			return privateKey, nil
 		}
 	}
-	return nil, fmt.Errorf(
-		"the %d secret bytes are not an ed25519 seed, alone or with its public key; an expanded key has no seed and cannot be imported",
-		len(secret),
-	)
+	return nil,
+		fmt.Errorf(
+			"the %d secret bytes are not an ed25519 seed, alone or with its public key; an expanded key has no seed and "+
+				"cannot be imported", len(secret))
 }
 
 func checkKeyDestination(format Format, path string, privateKey keystore.PrivateKey) error {

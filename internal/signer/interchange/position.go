@@ -30,16 +30,16 @@ type roundFields struct {
 	Round  json.Number `json:"round"`
 }
 
-func (fields roundFields) parsePosition(step chain.Step) (chain.Position, error) {
-	height, heightErr := parseInteger("height", fields.Height, math.MaxInt64-1)
-	round, roundErr := parseInteger("round", fields.Round, math.MaxInt32)
+func (f roundFields) parsePosition(step chain.Step) (chain.Position, error) {
+	height, heightErr := parseInteger("height", f.Height, math.MaxInt64-1)
+	round, roundErr := parseInteger("round", f.Round, math.MaxInt32)
 	return chain.Position{Height: height, Round: int32(round), Step: step}, errors.Join(heightErr, roundErr)
 }
 
 // parseNumberedPosition reads a position whose step is numbered as in FilePV.
-func (fields roundFields) parseNumberedPosition(step json.Number) (chain.Position, error) {
+func (f roundFields) parseNumberedPosition(step json.Number) (chain.Position, error) {
 	stepNumber, stepErr := parseInteger("step", step, int64(chain.StepPrecommit))
-	position, err := fields.parsePosition(chain.Step(stepNumber))
+	position, err := f.parsePosition(chain.Step(stepNumber))
 	return position, errors.Join(err, stepErr)
 }
 
@@ -48,7 +48,9 @@ func (fields roundFields) parseNumberedPosition(step json.Number) (chain.Positio
 func getClosedPosition(history protocol.ProtectionState) chain.Position {
 	position := history.HighWaterMark
 	position.Step = min(position.Step, chain.StepPrecommit)
-	if burned := (chain.Position{Height: history.FencedRounds.Height + 1, Step: chain.StepPrecommit}); history.FencedRounds.Height > 0 &&
+	if burned := (chain.Position{
+		Height: history.FencedRounds.Height + 1, Step: chain.StepPrecommit,
+	}); history.FencedRounds.Height > 0 &&
 		burned.Compare(position) > 0 {
 		return burned
 	}

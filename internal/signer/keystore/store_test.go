@@ -97,7 +97,9 @@ func TestSecretFileVariants(t *testing.T) {
 	decomposed, err := readSecretFrom(t, "ho\u0308rse\u00a0power")
 	require.NoError(t, err)
 	require.Equal(t, composed, decomposed)
-	for content, message := range map[string]string{"\n": "is empty", "a\nb": "several lines", identityPrefix + "ABC": "malformed"} {
+	for content, message := range map[string]string{
+		"\n": "is empty", "a\nb": "several lines", identityPrefix + "ABC": "malformed",
+	} {
 		_, err := readSecretFrom(t, content)
 		require.ErrorContains(t, err, message)
 	}

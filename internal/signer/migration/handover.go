@@ -41,10 +41,9 @@ func isHandoverComplete(target []*protocol.KeyStatus, claim *chain.Claim) bool {
 // findSupplement returns the retirement of the source replica that handover lacks, or nil.
 func findSupplement(source []*protocol.KeyStatus, handover *protocol.Handover) *protocol.Retirement {
 	for _, status := range source {
-		isIncluded := slices.ContainsFunc(
-			handover.Retirements,
-			func(retirement protocol.Retirement) bool { return retirement.Index == status.Replica.Index },
-		)
+		isIncluded := slices.ContainsFunc(handover.Retirements, func(retirement protocol.Retirement) bool {
+			return retirement.Index == status.Replica.Index
+		})
 		if !isIncluded && hasRetiredFor(status, handover.Claim) {
 			return status.Migration.Retirement
 		}
@@ -183,7 +182,8 @@ func collectRetirements(
 		}
 	}
 	// The target inherits the worst state for good, so a restored replica is used only once all have retired.
-	if bestRank == 0 && (len(retirements) < protocol.CountMachines(predecessor) || !protocol.AreSimultaneous(retirements)) {
+	if bestRank == 0 && (len(retirements) < protocol.CountMachines(predecessor) ||
+		!protocol.AreSimultaneous(retirements)) {
 		return nil
 	}
 	return chosen

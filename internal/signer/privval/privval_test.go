@@ -79,44 +79,44 @@ func newTestBackend(t testing.TB) *testBackend {
 	return backend
 }
 
-func (backend *testBackend) run(action func(now time.Duration)) {
-	backend.mutex.Lock()
-	defer backend.mutex.Unlock()
-	now := time.Since(backend.start)
+func (b *testBackend) run(action func(now time.Duration)) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	now := time.Since(b.start)
 	action(now)
-	backend.replica.HandleTick(now)
-	for backend.replica.TakeBatch() != nil {
-		backend.replica.HandleDurable(now)
+	b.replica.HandleTick(now)
+	for b.replica.TakeBatch() != nil {
+		b.replica.HandleDurable(now)
 	}
-	for _, reply := range backend.replica.Flush().Replies {
-		backend.deliveries[reply.Connection-1](reply.Complete(nil))
+	for _, reply := range b.replica.Flush().Replies {
+		b.deliveries[reply.Connection-1](reply.Complete(nil))
 	}
 }
 
-func (backend *testBackend) Connect(deliver func(*protocol.ReplicaFrame)) (func(*protocol.NodeFrame), func()) {
+func (b *testBackend) Connect(deliver func(*protocol.ReplicaFrame)) (func(*protocol.NodeFrame), func()) {
 	var id replication.ConnectionID
-	backend.run(func(time.Duration) {
-		backend.deliveries = append(backend.deliveries, deliver)
-		id = replication.ConnectionID(len(backend.deliveries))
+	b.run(func(time.Duration) {
+		b.deliveries = append(b.deliveries, deliver)
+		id = replication.ConnectionID(len(b.deliveries))
 	})
 	send := func(frame *protocol.NodeFrame) {
-		backend.run(func(now time.Duration) { backend.replica.HandleNodeFrame(now, id, frame) })
+		b.run(func(now time.Duration) { b.replica.HandleNodeFrame(now, id, frame) })
 	}
-	return send, func() { backend.run(func(time.Duration) { backend.replica.CloseConnection(id) }) }
+	return send, func() { b.run(func(time.Duration) { b.replica.CloseConnection(id) }) }
 }
 
-func (backend *testBackend) GetKeyStatus(key protocol.KeyID) (status *protocol.KeyStatus) {
-	backend.run(func(now time.Duration) { status = backend.replica.GetKeyStatus(now, key) })
+func (b *testBackend) GetKeyStatus(key protocol.KeyID) (status *protocol.KeyStatus) {
+	b.run(func(now time.Duration) { status = b.replica.GetKeyStatus(now, key) })
 	return status
 }
 
-func (backend *testBackend) ObserveChain(chainID string, observation *lease.Observation) (awaitsHalt bool) {
-	backend.run(func(now time.Duration) { awaitsHalt = backend.replica.ObserveChain(now, chainID, observation) })
+func (b *testBackend) ObserveChain(chainID string, observation *lease.Observation) (awaitsHalt bool) {
+	b.run(func(now time.Duration) { awaitsHalt = b.replica.ObserveChain(now, chainID, observation) })
 	return awaitsHalt
 }
 
-func (backend *testBackend) ObserveHalt(chainID string, height int64, shown map[chain.PublicKey]chain.Position) {
-	backend.run(func(now time.Duration) { backend.replica.ObserveHalt(now, chainID, height, shown) })
+func (b *testBackend) ObserveHalt(chainID string, height int64, shown map[chain.PublicKey]chain.Position) {
+	b.run(func(now time.Duration) { b.replica.ObserveHalt(now, chainID, height, shown) })
 }
 
 func (*testBackend) GetTrustRoot(string) chainwatch.TrustRoot { return chainwatch.TrustRoot{} }
@@ -132,20 +132,14 @@ func startNodes(t *testing.T, count int, rpcAddress string) (frontend *Frontend,
 	for range count {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
 		require.NoError(t, err)
-		endpoint := privval.NewSignerListenerEndpoint(
-			cmtlog.NewNopLogger(),
-			privval.NewTCPListener(listener, ed25519.GenPrivKey()),
-		)
+		endpoint := privval.NewSignerListenerEndpoint(cmtlog.NewNopLogger(),
+			privval.NewTCPListener(listener, ed25519.GenPrivKey()))
 		node, err := privval.NewSignerClient(endpoint, testKey.ChainID)
 		require.NoError(t, err)
 		t.Cleanup(func() { _ = endpoint.Stop() })
-		nodes, attachments = append(
-			nodes,
-			node,
-		), append(
-			attachments,
-			Attachment{Key: testKey, Address: "tcp://" + listener.Addr().String(), RPCAddress: rpcAddress},
-		)
+		nodes, attachments = append(nodes, node), append(attachments, Attachment{
+			Key: testKey, Address: "tcp://" + listener.Addr().String(), RPCAddress: rpcAddress,
+		})
 	}
 	frontend.SetAttachments(attachments, []protocol.Key{testKey})
 	var running sync.WaitGroup
@@ -183,18 +177,14 @@ func TestSecondNodeGetsTheSameSignatureAndTimestamp(t *testing.T) {
 	require.NoError(t, nodes[0].SignVote(testKey.ChainID, first))
 	require.NoError(t, nodes[1].SignVote(testKey.ChainID, second))
 	require.Equal(t, first, second)
-	require.True(
-		t,
-		testPrivateKey.PubKey().VerifySignature(cmttypes.VoteSignBytes(testKey.ChainID, first), first.Signature),
-	)
+	require.True(t, testPrivateKey.PubKey().VerifySignature(cmttypes.VoteSignBytes(testKey.ChainID, first),
+		first.Signature))
 	require.Equal(t, newBlockID(1), first.BlockID)
 	require.Equal(t, testTime, first.Timestamp.Truncate(time.Millisecond))
 	require.True(
 		t,
-		testPrivateKey.PubKey().VerifySignature(
-			cmttypes.VoteExtensionSignBytes(testKey.ChainID, newPrecommit(5)),
-			first.ExtensionSignature,
-		),
+		testPrivateKey.PubKey().VerifySignature(cmttypes.VoteExtensionSignBytes(testKey.ChainID, newPrecommit(5)),
+			first.ExtensionSignature),
 	)
 
 	nilVote := &cmtproto.Vote{Type: cmtproto.PrecommitType, Height: 6, Timestamp: testTime}
@@ -230,23 +220,16 @@ func TestRefuseAndKeepSigning(t *testing.T) {
 	}
 	for range 2 {
 		require.NoError(t, node.SignProposal(testKey.ChainID, &proposal))
-		require.True(
-			t,
-			testPrivateKey.PubKey().VerifySignature(cmttypes.ProposalSignBytes(testKey.ChainID, &proposal), proposal.Signature),
-		)
+		require.True(t, testPrivateKey.PubKey().VerifySignature(cmttypes.ProposalSignBytes(testKey.ChainID, &proposal),
+			proposal.Signature))
 	}
 	proposal.Timestamp = testTime.Add(time.Second)
 	require.ErrorContains(t, node.SignProposal(testKey.ChainID, &proposal), "slot is closed")
 }
 
 func newChain(t *testing.T, initialHeight int64) *rpctest.Chain {
-	return rpctest.NewChain(
-		t,
-		testKey.ChainID,
-		initialHeight,
-		rpctest.NewSigner(9),
-		rpctest.NewValidator(testKey.PublicKey, 1),
-	)
+	return rpctest.NewChain(t, testKey.ChainID, initialHeight, rpctest.NewSigner(9),
+		rpctest.NewValidator(testKey.PublicKey, 1))
 }
 
 func TestRefuseHeightFarAboveTheChain(t *testing.T) {
@@ -340,9 +323,14 @@ func TestRefuseRawBytes(t *testing.T) {
 func FuzzHandleRequest(f *testing.F) {
 	for _, request := range []privvalproto.Message{
 		{Sum: &privvalproto.Message_SignVoteRequest{SignVoteRequest: &privvalproto.SignVoteRequest{ChainId: testKey.ChainID,
-			Vote: &cmtproto.Vote{Type: cmtproto.PrecommitType, Height: 1, BlockID: newBlockID(1), Timestamp: testTime, Extension: []byte{1}}}}},
-		{Sum: &privvalproto.Message_SignProposalRequest{SignProposalRequest: &privvalproto.SignProposalRequest{ChainId: testKey.ChainID,
-			Proposal: &cmtproto.Proposal{Type: cmtproto.ProposalType, Height: 1, PolRound: -1, BlockID: newBlockID(1), Timestamp: testTime}}}},
+			Vote: &cmtproto.Vote{
+				Type: cmtproto.PrecommitType, Height: 1, BlockID: newBlockID(1), Timestamp: testTime, Extension: []byte{1},
+			}}}},
+		{Sum: &privvalproto.Message_SignProposalRequest{SignProposalRequest: &privvalproto.SignProposalRequest{
+			ChainId: testKey.ChainID,
+			Proposal: &cmtproto.Proposal{
+				Type: cmtproto.ProposalType, Height: 1, PolRound: -1, BlockID: newBlockID(1), Timestamp: testTime,
+			}}}},
 	} {
 		encoded, err := request.Marshal()
 		require.NoError(f, err)

@@ -24,11 +24,12 @@ type PendingClaim struct {
 const NotStored = math.MaxInt64
 
 // IsSameClaim disregards AskedHeight.
-func (claim PendingClaim) IsSameClaim(other PendingClaim) bool {
-	return claim.Validator == other.Validator && claim.Sequence == other.Sequence && claim.Target == other.Target
+func (c PendingClaim) IsSameClaim(other PendingClaim) bool {
+	return c.Validator == other.Validator && c.Sequence == other.Sequence && c.Target == other.Target
 }
 
-// HashTarget identifies the machines that claim names. A clone of the target has its cluster ID, but not its identities.
+// HashTarget identifies the machines that claim names. A clone of the target has its cluster ID, but not its
+// identities.
 func HashTarget(claim *chain.Claim) chain.Hash {
 	content := slices.Clone(claim.ClusterID[:])
 	for _, member := range claim.Members {
@@ -74,19 +75,19 @@ type Attestation struct {
 }
 
 // SignBytes covers every field but the signature.
-func (attestation *Attestation) SignBytes(chainID string, genesisHash chain.Hash) []byte {
-	wire := attestation.ToProto()
+func (a *Attestation) SignBytes(chainID string, genesisHash chain.Hash) []byte {
+	wire := a.ToProto()
 	wire.Signature = nil
-	return slices.Concat(chain.NewSigningDomain("attestation/2", chainID), genesisHash[:], attestation.Challenge[:],
-		attestation.NextValidatorsHash[:], chain.MustMarshal(wire), chain.MustMarshal(PendingToProto(attestation.Pending)))
+	return slices.Concat(chain.NewSigningDomain("attestation/2", chainID), genesisHash[:], a.Challenge[:],
+		a.NextValidatorsHash[:], chain.MustMarshal(wire), chain.MustMarshal(PendingToProto(a.Pending)))
 }
 
 // ToProto converts all but Challenge, NextValidatorsHash and Pending, which many attestations share.
-func (attestation *Attestation) ToProto() *signerpb.Attestation {
+func (a *Attestation) ToProto() *signerpb.Attestation {
 	return &signerpb.Attestation{
-		HighMark: attestation.HighMark.ToProto(), LowMark: attestation.LowMark.ToProto(), LockRound: attestation.LockRound,
-		State: uint32(attestation.States[0]), NextState: uint32(attestation.States[1]), Signature: attestation.Signature[:],
-		Operator: attestation.Operator,
+		HighMark: a.HighMark.ToProto(), LowMark: a.LowMark.ToProto(), LockRound: a.LockRound,
+		State: uint32(a.States[0]), NextState: uint32(a.States[1]), Signature: a.Signature[:],
+		Operator: a.Operator,
 	}
 }
 

@@ -169,7 +169,8 @@ type Report struct {
 	Claims      chain.ClaimEntry `json:"claims,omitzero"`
 	// Progress describes an incomplete halt proof.
 	Progress string `json:"progress,omitempty"`
-	// BlockedByPendingClaim means that attesters withhold the halt proof, because they have stored the claim of a migration.
+	// BlockedByPendingClaim means that attesters withhold the halt proof, because they have stored the claim of a
+	// migration.
 	BlockedByPendingClaim bool `json:"promised,omitempty"`
 }
 

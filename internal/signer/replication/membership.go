@@ -9,7 +9,8 @@ import (
 	"github.com/haltsafe/haltsafe/internal/signer/safety"
 )
 
-// A heartbeat repeats the Joins of up to maxJoinKeyCount keys. If more keys have one, it repeats only stormJoinKeyCount.
+// A heartbeat repeats the Joins of up to maxJoinKeyCount keys. If more keys have one, it repeats only
+// stormJoinKeyCount.
 const (
 	maxJoinKeyCount   = 64
 	stormJoinKeyCount = 16

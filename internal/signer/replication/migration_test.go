@@ -188,11 +188,8 @@ func TestNodeCannotForgeRetirement(t *testing.T) {
 	} {
 		require.Contains(t, relayCommand(a, protocol.Command{Retire: &protocol.Retire{Claim: claim}}), expected)
 	}
-	require.Contains(
-		t,
-		relayCommand(f.source.Start(indexA, "elsewhere", a.Disk, ""), retire),
-		"does not list this machine",
-	)
+	require.Contains(t, relayCommand(f.source.Start(indexA, "elsewhere", a.Disk, ""), retire),
+		"does not list this machine")
 	live := connectNode(b)
 	live.sendReport(protocol.Report{})
 	require.Contains(t, live.sendControl(protocol.NodeControl{Command: &retire}).getError(), "no halt")
@@ -203,11 +200,8 @@ func TestNodeCannotForgeRetirement(t *testing.T) {
 	require.Empty(t, getStatus(a).Migration.Retirement.Seen)
 
 	stranger := f.world.NewCluster("stranger", 1, false, testKey).Replicas[0]
-	require.Contains(
-		t,
-		relayCommand(stranger, protocol.Command{Handover: f.retireReplicas(nil, indexA, indexW)}),
-		"is for cluster",
-	)
+	require.Contains(t, relayCommand(stranger, protocol.Command{Handover: f.retireReplicas(nil, indexA, indexW)}),
+		"is for cluster")
 }
 
 func TestSourceSignsOneMigration(t *testing.T) {
@@ -218,11 +212,8 @@ func TestSourceSignsOneMigration(t *testing.T) {
 		return process.RunCommand(command)
 	}
 	require.ErrorContains(t, run(f.target.Replicas[0], protocol.Command{SignClaim: rival}), "does not name this cluster")
-	require.ErrorContains(
-		t,
-		run(connectNode(f.target.Replicas[0]).process, protocol.Command{SignClaim: rival}),
-		"does not name this cluster",
-	)
+	require.ErrorContains(t, run(connectNode(f.target.Replicas[0]).process, protocol.Command{SignClaim: rival}),
+		"does not name this cluster")
 	require.ErrorContains(t, run(a, protocol.Command{SignClaim: &chain.Claim{Sequence: 9}}), "sequence 9")
 	require.ErrorContains(t, run(a, protocol.Command{SubmitClaim: &chain.Claim{}}), "is for key")
 	require.NoError(t, run(a, protocol.Command{SignClaim: rival}))
@@ -236,11 +227,9 @@ func TestSourceSignsOneMigration(t *testing.T) {
 	heal(f.world)
 	require.ErrorContains(t, run(a, protocol.Command{SignClaim: rival}), "already signed")
 	require.ErrorContains(t, run(a, protocol.Command{SubmitClaim: rival}), "already signed")
-	require.Contains(
-		t,
-		relayCommand(a, protocol.Command{Retire: &protocol.Retire{Claim: signWithConsensusKey(f.world, rival)}}),
-		"already signed",
-	)
+	require.Contains(t, relayCommand(a, protocol.Command{
+		Retire: &protocol.Retire{Claim: signWithConsensusKey(f.world, rival)},
+	}), "already signed")
 	_, refusal := signClaim(a, newClaim(f.source, testKey))
 	require.Contains(t, refusal, "migrating")
 
@@ -280,7 +269,8 @@ func TestPlannedMigrationCarriesOperatorID(t *testing.T) {
 	require.NotNil(t, f.getHandover().Supplement)
 }
 
-// The replica is cut off from the administrator and its peers. Its replica key is new, or it has an old take-over order.
+// The replica is cut off from the administrator and its peers. Its replica key is new, or it has an old take-over
+// order.
 func TestUnreachableReplicaCannotUndoMigration(t *testing.T) {
 	for name, prepare := range map[string]func(*signertest.Cluster){
 		"replaced": func(source *signertest.Cluster) {

@@ -23,7 +23,9 @@ func newStockVote(height int64, step chain.Step, node uint64) protocol.VoteReque
 }
 
 func withExtension(request protocol.VoteRequest, extension string) protocol.VoteRequest {
-	request.ExtensionSignBytes = cmttypes.VoteExtensionSignBytes(stockKey.ChainID, &cmtproto.Vote{Height: request.Height, Extension: []byte(extension)})
+	request.ExtensionSignBytes = cmttypes.VoteExtensionSignBytes(stockKey.ChainID, &cmtproto.Vote{
+		Height: request.Height, Extension: []byte(extension),
+	})
 	return request
 }
 

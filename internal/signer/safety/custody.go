@@ -210,8 +210,9 @@ func (e ClaimProposed) checkMembers(k *KeyState) error {
 	return nil
 }
 
-// MayUseConsensusKey reports whether the consensus key may sign a proposed claim that cosignerCount of its other members
-// have signed. That signature suffices alone, so it needs a majority, which intersects any that has given up the key.
+// MayUseConsensusKey reports whether the consensus key may sign a proposed claim that cosignerCount of its other
+// members have signed. That signature suffices alone, so it needs a majority, which intersects any that has given up
+// the key.
 func (k *KeyState) MayUseConsensusKey(cosignerCount int) bool {
 	return protocol.IsMajority(cosignerCount+1, k.process.Count)
 }

@@ -116,7 +116,9 @@ func TestResumeOpensSlotsOfVoteThatNoMajorityHeld(t *testing.T) {
 	require.False(t, isAllowed(3, chain.StepPrevote))
 	f.applyEvent(safety.Resumed{Boundary: lease.Boundary{HighWaterMark: atHeight(1)}})
 	require.False(t, isAllowed(2, chain.StepPrevote))
-	f.applyEvent(safety.Resumed{Boundary: lease.Boundary{HighWaterMark: chain.Position{Height: 3, Step: chain.StepProposal}}})
+	f.applyEvent(safety.Resumed{
+		Boundary: lease.Boundary{HighWaterMark: chain.Position{Height: 3, Step: chain.StepProposal}},
+	})
 	f.applyEvent(safety.Resumed{Boundary: lease.Boundary{HighWaterMark: atHeight(1)}})
 	require.False(t, isAllowed(3, chain.StepProposal))
 	require.True(t, isAllowed(3, chain.StepPrevote))

@@ -118,7 +118,8 @@ func isBinding(cluster base.Cluster, lock protocol.Lock) bool {
 }
 
 func isSameRecord(first, second *protocol.Record) bool {
-	return first.ProtectionState == second.ProtectionState && first.Commit == second.Commit && first.Polka == second.Polka &&
+	return first.ProtectionState == second.ProtectionState &&
+		first.Commit == second.Commit && first.Polka == second.Polka &&
 		slices.Equal(first.Issued, second.Issued) &&
 		slices.Equal(first.RoundCertificate, second.RoundCertificate)
 }

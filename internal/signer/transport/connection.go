@@ -233,7 +233,8 @@ func (c *Connection) sendPings(interval time.Duration) {
 // the connection and returns the reason, which is never nil. handle must not keep the slice.
 func (c *Connection) Serve(ctx context.Context, handle func([]Frame) error) error {
 	defer context.AfterFunc(ctx, func() { c.Close(ctx.Err()) })()
-	reader := bufio.NewReaderSize(&deadlineReader{stream: c.stream, roundTrip: &c.roundTrip, overload: c.overload}, readBufferSize)
+	reader := bufio.NewReaderSize(&deadlineReader{stream: c.stream, roundTrip: &c.roundTrip, overload: c.overload},
+		readBufferSize)
 	var frames []Frame
 	var err error
 	for err == nil && c.GetRefusal() == nil {

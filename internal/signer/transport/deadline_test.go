@@ -16,7 +16,8 @@ import (
 
 func TestSilenceTimeoutFollowsLatestRoundTrip(t *testing.T) {
 	for roundTrip, expected := range map[time.Duration]time.Duration{
-		time.Millisecond: silenceTimeout, -time.Hour: silenceTimeout, time.Second: silenceTimeout + 2*time.Second, math.MaxInt64: silenceTimeout + maxSilenceExtension,
+		time.Millisecond: silenceTimeout, -time.Hour: silenceTimeout, time.Second: silenceTimeout + 2*time.Second,
+		math.MaxInt64: silenceTimeout + maxSilenceExtension,
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			stream, _ := net.Pipe()
@@ -29,14 +30,8 @@ func TestSilenceTimeoutFollowsLatestRoundTrip(t *testing.T) {
 			reader.roundTrip.Store(int64(roundTrip))
 			_, err := reader.Read(make([]byte, 1))
 			require.ErrorIs(t, err, os.ErrDeadlineExceeded)
-			require.WithinRange(
-				t,
-				time.Now(),
-				start.Add(expected),
-				start.Add(expected+2*deadlineSlack),
-				"round trip %v",
-				roundTrip,
-			)
+			require.WithinRange(t, time.Now(), start.Add(expected), start.Add(expected+2*deadlineSlack), "round trip %v",
+				roundTrip)
 		})
 	}
 }

@@ -67,7 +67,8 @@ func (l *Log) recoverRecords() (Recovery, error) {
 	damage, isTorn := findDamage(sectors, newest.lastBatch)
 	switch {
 	case slices.Contains(names, repairMarkerName):
-		recovery.Sign, recovery.Detail = SignUnfinishedRepair, "the repair of a missing, damaged or copied log was interrupted"
+		recovery.Sign = SignUnfinishedRepair
+		recovery.Detail = "the repair of a missing, damaged or copied log was interrupted"
 	case l.sizes == [2]int64{}:
 		recovery.Sign, recovery.Detail = SignEmpty, "the log files are missing or empty"
 	case damage != "":

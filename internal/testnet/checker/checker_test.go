@@ -90,9 +90,9 @@ func encodeAccounts(balancesAndNonces ...uint64) (encoded []byte) {
 	return encoded
 }
 
-func (sample *sample) addSignature(keyIndex int, message chain.Message, seconds float64) {
-	sample.records = append(sample.records, history.Signature{
-		PublicKey: sample.keys[keyIndex], SignBytes: message.SignBytes("test"), Time: computeTime(seconds),
+func (s *sample) addSignature(keyIndex int, message chain.Message, seconds float64) {
+	s.records = append(s.records, history.Signature{
+		PublicKey: s.keys[keyIndex], SignBytes: message.SignBytes("test"), Time: computeTime(seconds),
 	})
 }
 
@@ -105,23 +105,23 @@ func editRecords[R history.Record](sample *sample, edit func(*R)) {
 	}
 }
 
-func (sample *sample) write(t testing.TB) string {
+func (s *sample) write(t testing.TB) string {
 	directory := t.TempDir()
 	writer, err := history.NewWriter(directory, "test")
 	require.NoError(t, err)
-	require.NoError(t, writer.Append(sample.records...))
+	require.NoError(t, writer.Append(s.records...))
 	require.NoError(t, writer.Append(history.Run{
-		Version: history.Version, Start: startTime, Scenario: sample.scenario, Keys: sample.keys, Hosts: sample.hosts,
+		Version: history.Version, Start: startTime, Scenario: s.scenario, Keys: s.keys, Hosts: s.hosts,
 	}))
-	for _, record := range sample.loadRecords {
+	for _, record := range s.loadRecords {
 		require.NoError(t, writer.AppendObject(record))
 	}
 	require.NoError(t, writer.Close())
 	return directory
 }
 
-func (sample *sample) check(t *testing.T) *Report {
-	report, err := Check(sample.write(t))
+func (s *sample) check(t *testing.T) *Report {
+	report, err := Check(s.write(t))
 	require.NoError(t, err)
 	return report
 }
@@ -386,7 +386,8 @@ func TestMergedAndCompressedHistoryGivesTheSameReport(t *testing.T) {
 func TestMinimalHistoryIsJudgedForSafety(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "history.txt")
 	text := fmt.Sprintf("\ufeff{\"type\":\"commit\",\"node\":\"a\",\"height\":4,\"block_hash\":\"%x\"}\r\n\r\n"+
-		`{"type":"other"}`+"\n"+`{"type":"commit","node":"b","height":4,"block_hash":"%v"}`, bytes.Repeat([]byte{0xab}, 32), chain.Hash{1})
+		`{"type":"other"}`+"\n"+`{"type":"commit","node":"b","height":4,"block_hash":"%v"}`, bytes.Repeat([]byte{0xab}, 32),
+		chain.Hash{1})
 	require.NoError(t, os.WriteFile(path, []byte(text), 0o600))
 	report, err := Check(path)
 	require.NoError(t, err)

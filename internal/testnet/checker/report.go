@@ -82,9 +82,9 @@ type Distribution struct {
 	Max  float64 `json:"max"`
 }
 
-func (distribution *Distribution) add(value float64, sampleCount int) {
-	distribution.Mean += value / float64(sampleCount)
-	distribution.Max = max(distribution.Max, value)
+func (d *Distribution) add(value float64, sampleCount int) {
+	d.Mean += value / float64(sampleCount)
+	d.Max = max(d.Max, value)
 }
 
 // TransactionCounts is the fate of the load's transactions.

@@ -104,31 +104,31 @@ func (r *Report) printDetails(printLine func(string, ...any)) {
 	}
 }
 
-func (missed MissedBlock) describeCauses() string {
+func (b MissedBlock) describeCauses() string {
 	var causes []string
-	if len(missed.Unsigned) > 0 {
-		causes = append(causes, fmt.Sprintf("no precommit: %v", missed.Unsigned))
+	if len(b.Unsigned) > 0 {
+		causes = append(causes, fmt.Sprintf("no precommit: %v", b.Unsigned))
 	}
-	if len(missed.SignedNil) > 0 {
-		causes = append(causes, fmt.Sprintf("nil precommit: %v", missed.SignedNil))
+	if len(b.SignedNil) > 0 {
+		causes = append(causes, fmt.Sprintf("nil precommit: %v", b.SignedNil))
 	}
-	if len(missed.Omitted) > 0 {
+	if len(b.Omitted) > 0 {
 		causes = append(causes, fmt.Sprintf("signed within %.2f s of the commit, but not in validator %d's block: %v",
-			missed.OmittedDelay, missed.NextProposer, missed.Omitted))
+			b.OmittedDelay, b.NextProposer, b.Omitted))
 	}
 	return strings.Join(causes, "; ")
 }
 
-func (latency Latency) String() string {
-	return fmt.Sprintf("p50 %.1f, p99 %.1f, max %.1f ms", latency.P50, latency.P99, latency.Max)
+func (l Latency) String() string {
+	return fmt.Sprintf("p50 %.1f, p99 %.1f, max %.1f ms", l.P50, l.P99, l.Max)
 }
 
-func (migration Migration) String() string {
+func (m Migration) String() string {
 	outcome := "UNFINISHED"
-	if migration.Finished {
+	if m.Finished {
 		outcome = "finished"
 	}
-	return fmt.Sprintf("to %s at %.1f s: %s after %.1f s", migration.Target, migration.At, outcome, migration.Duration)
+	return fmt.Sprintf("to %s at %.1f s: %s after %.1f s", m.Target, m.At, outcome, m.Duration)
 }
 
 func formatOptionalSeconds(seconds *float64) string {

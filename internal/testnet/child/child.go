@@ -41,8 +41,8 @@ type Parameters struct {
 }
 
 // FormatArguments returns the command line that starts the child.
-func (parameters Parameters) FormatArguments() ([]string, error) {
-	encoded, err := json.Marshal(parameters)
+func (p Parameters) FormatArguments() ([]string, error) {
+	encoded, err := json.Marshal(p)
 	return []string{"localnet", "child", string(encoded)}, err
 }
 

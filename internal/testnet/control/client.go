@@ -34,35 +34,38 @@ func formatSocketPath(directory *os.File) string {
 type Client struct{ Directory string }
 
 // GetStatus returns the state of the localnet.
-func (client Client) GetStatus(ctx context.Context) (*Status, error) {
-	return client.sendRequest(ctx, http.MethodGet, "/v1/status", nil)
+func (c Client) GetStatus(ctx context.Context) (*Status, error) {
+	return c.sendRequest(ctx, http.MethodGet, "/v1/status", nil)
 }
 
 // StartFault applies event now. It lasts for event.For, or until EndFaults.
-func (client Client) StartFault(ctx context.Context, event scenario.Event) (*Status, error) {
+func (c Client) StartFault(ctx context.Context, event scenario.Event) (*Status, error) {
 	body, err := json.Marshal(event)
 	if err != nil {
 		return nil, err
 	}
-	return client.sendRequest(ctx, http.MethodPost, "/v1/faults", body)
+	return c.sendRequest(ctx, http.MethodPost, "/v1/faults", body)
 }
 
 // EndFaults ends every event in force.
-func (client Client) EndFaults(ctx context.Context) (*Status, error) {
-	return client.sendRequest(ctx, http.MethodDelete, "/v1/faults", nil)
+func (c Client) EndFaults(ctx context.Context) (*Status, error) {
+	return c.sendRequest(ctx, http.MethodDelete, "/v1/faults", nil)
 }
 
-func (client Client) sendRequest(ctx context.Context, method, path string, body []byte) (*Status, error) {
-	connection, err := client.dial(ctx)
+func (c Client) sendRequest(ctx context.Context, method, path string, body []byte) (*Status, error) {
+	connection, err := c.dial(ctx)
 	if err != nil {
-		return nil, fmt.Errorf("no localnet is running in %s; start one with `haltsafe localnet up`, or pass --dir: %w", client.Directory, err)
+		return nil, fmt.Errorf("no localnet is running in %s; start one with `haltsafe localnet up`, or pass --dir: %w",
+			c.Directory, err)
 	}
 	defer connection.Close()
 	request, err := http.NewRequestWithContext(ctx, method, "http://localnet"+path, bytes.NewReader(body))
 	if err != nil {
 		return nil, err
 	}
-	transport := &http.Transport{DialContext: func(context.Context, string, string) (net.Conn, error) { return connection, nil }}
+	transport := &http.Transport{
+		DialContext: func(context.Context, string, string) (net.Conn, error) { return connection, nil },
+	}
 	response, err := transport.RoundTrip(request)
 	if err != nil {
 		return nil, err
@@ -76,8 +79,8 @@ func (client Client) sendRequest(ctx context.Context, method, path string, body 
 	return status, json.NewDecoder(response.Body).Decode(status)
 }
 
-func (client Client) dial(ctx context.Context) (net.Conn, error) {
-	directory, err := os.Open(client.Directory)
+func (c Client) dial(ctx context.Context) (net.Conn, error) {
+	directory, err := os.Open(c.Directory)
 	if err != nil {
 		return nil, err
 	}

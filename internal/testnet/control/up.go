@@ -117,7 +117,9 @@ func printInstructions(output *log.Logger, network *localnet.Network, rpcURL str
 		directoryFlag = " --dir " + quoteForShell(string(directory))
 	}
 	output.Printf("\nRPC             %s\nDashboard       %[1]s/dashboard\nFunded account  %v\n", rpcURL, faucet.Address())
-	output.Printf("\nTry, in another terminal:\n  haltsafe tx transfer %v 100 --key-file %s --rpc %s\n  haltsafe query account %[1]v --rpc %[3]s",
+	output.Printf(
+		"\nTry, in another terminal:\n  haltsafe tx transfer %v 100 --key-file %s --rpc %s\n  haltsafe query account "+
+			"%[1]v --rpc %[3]s",
 		recipient, quoteForShell(directory.GetFaucetKeyPath()), rpcURL)
 	if clusters := network.Manifest.Scenario.Operator.Signers; len(clusters) > 0 {
 		output.Printf("  haltsafe signer status --home %s\n  haltsafe localnet fault power_loss site:dc-a --for 10s%s",

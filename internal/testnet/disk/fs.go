@@ -66,7 +66,9 @@ func (fs *fileSystem) Open(name string, options ...vfs.OpenOption) (vfs.File, er
 	return fs.wrapFile(fs.FS.Open(name, options...))
 }
 
-func (fs *fileSystem) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
+func (fs *fileSystem) OpenReadWrite(
+	name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption,
+) (vfs.File, error) {
 	return fs.wrapFile(fs.FS.OpenReadWrite(name, category, options...))
 }
 
@@ -118,51 +120,51 @@ type file struct {
 	log *undoLog
 }
 
-func (file *file) Write(data []byte) (int, error) {
-	if file.log == nil {
-		return file.File.Write(data)
+func (f *file) Write(data []byte) (int, error) {
+	if f.log == nil {
+		return f.File.Write(data)
 	}
-	offset, err := unix.Seek(int(file.Fd()), 0, io.SeekCurrent)
+	offset, err := unix.Seek(int(f.Fd()), 0, io.SeekCurrent)
 	if err != nil {
 		return 0, fmt.Errorf("read file offset: %w", err)
 	}
-	return file.log.recordWrite(file.File, offset, len(data), func() (int, error) { return file.File.Write(data) })
+	return f.log.recordWrite(f.File, offset, len(data), func() (int, error) { return f.File.Write(data) })
 }
 
-func (file *file) WriteAt(data []byte, offset int64) (int, error) {
-	if file.log == nil {
-		return file.File.WriteAt(data, offset)
+func (f *file) WriteAt(data []byte, offset int64) (int, error) {
+	if f.log == nil {
+		return f.File.WriteAt(data, offset)
 	}
-	return file.log.recordWrite(file.File, offset, len(data), func() (int, error) { return file.File.WriteAt(data, offset) })
+	return f.log.recordWrite(f.File, offset, len(data), func() (int, error) { return f.File.WriteAt(data, offset) })
 }
 
-func (file *file) Sync() error     { return file.flush(file.File.Sync) }
-func (file *file) SyncData() error { return file.flush(file.File.SyncData) }
+func (f *file) Sync() error     { return f.flush(f.File.Sync) }
+func (f *file) SyncData() error { return f.flush(f.File.SyncData) }
 
 // SyncTo starts write-back at most, which promises nothing about a power loss.
-func (file *file) SyncTo(length int64) (fullSync bool, err error) {
-	if file.fs.config.FlushP50 == 0 {
-		_, err = file.File.SyncTo(length)
+func (f *file) SyncTo(length int64) (fullSync bool, err error) {
+	if f.fs.config.FlushP50 == 0 {
+		_, err = f.File.SyncTo(length)
 	}
 	return false, err
 }
 
 // flush makes durable exactly the writes that were complete when it was called.
-func (file *file) flush(syncFile func() error) error {
-	position := file.log.getPosition()
-	if err := file.fs.flush(syncFile); err != nil {
+func (f *file) flush(syncFile func() error) error {
+	position := f.log.getPosition()
+	if err := f.fs.flush(syncFile); err != nil {
 		return err
 	}
-	if file.fs.config.Faults.FlushFails.Load() {
-		return errors.Join(fmt.Errorf("flush: %w", syscall.EIO), file.log.rollBack(int(file.Fd())))
+	if f.fs.config.Faults.FlushFails.Load() {
+		return errors.Join(fmt.Errorf("flush: %w", syscall.EIO), f.log.rollBack(int(f.Fd())))
 	}
-	return file.log.markFlushed(position)
+	return f.log.markFlushed(position)
 }
 
-func (file *file) Close() error {
-	err := file.File.Close()
-	if err != nil || file.log == nil {
+func (f *file) Close() error {
+	err := f.File.Close()
+	if err != nil || f.log == nil {
 		return err
 	}
-	return file.fs.undo.release(file.log)
+	return f.fs.undo.release(f.log)
 }

@@ -17,27 +17,27 @@ const sharedFileName = "genesis.json"
 // keeps a hard link to the original, so that a restore can bring back its inode and birth time.
 type Snapshot string
 
-func (snapshot Snapshot) getContentPath(name string) string {
-	return filepath.Join(string(snapshot), "content", name)
+func (s Snapshot) getContentPath(name string) string {
+	return filepath.Join(string(s), "content", name)
 }
 
-func (snapshot Snapshot) getIdentityPath(name string) string {
-	return filepath.Join(string(snapshot), "identity", name)
+func (s Snapshot) getIdentityPath(name string) string {
+	return filepath.Join(string(s), "identity", name)
 }
 
 // Exists reports whether Save has written the snapshot.
-func (snapshot Snapshot) Exists() bool {
-	_, err := os.Stat(snapshot.getContentPath("."))
+func (s Snapshot) Exists() bool {
+	_, err := os.Stat(s.getContentPath("."))
 	return err == nil
 }
 
 // Save replaces the snapshot with a copy of home, whose process must be stopped or frozen.
-func (snapshot Snapshot) Save(home string) error {
-	if err := os.RemoveAll(string(snapshot)); err != nil {
+func (s Snapshot) Save(home string) error {
+	if err := os.RemoveAll(string(s)); err != nil {
 		return err
 	}
 	return walkTree(home, func(name string, info fs.FileInfo) error {
-		source, content, identity := filepath.Join(home, name), snapshot.getContentPath(name), snapshot.getIdentityPath(name)
+		source, content, identity := filepath.Join(home, name), s.getContentPath(name), s.getIdentityPath(name)
 		if info.IsDir() {
 			return errors.Join(os.MkdirAll(content, info.Mode().Perm()), os.MkdirAll(identity, 0o700))
 		}
@@ -50,22 +50,22 @@ func (snapshot Snapshot) Save(home string) error {
 
 // Restore replaces the subdirectory of home ("." for all of it) with its saved content. With
 // keepIdentity, the files are the very inodes that were saved, as after a block-device rollback.
-func (snapshot Snapshot) Restore(home, subdirectory string, keepIdentity bool) error {
+func (s Snapshot) Restore(home, subdirectory string, keepIdentity bool) error {
 	if err := EmptyDirectory(filepath.Join(home, subdirectory)); err != nil {
 		return err
 	}
-	return walkTree(snapshot.getContentPath(subdirectory), func(name string, info fs.FileInfo) error {
+	return walkTree(s.getContentPath(subdirectory), func(name string, info fs.FileInfo) error {
 		name = filepath.Join(subdirectory, name)
 		target := filepath.Join(home, name)
 		if info.IsDir() {
 			return os.MkdirAll(target, info.Mode().Perm())
 		}
 		if keepIdentity && info.Name() != sharedFileName {
-			if err := os.Link(snapshot.getIdentityPath(name), target); err != nil {
+			if err := os.Link(s.getIdentityPath(name), target); err != nil {
 				return err
 			}
 		}
-		return copyFile(snapshot.getContentPath(name), target, info)
+		return copyFile(s.getContentPath(name), target, info)
 	})
 }
 

@@ -59,16 +59,16 @@ func getUndoPath(directory string, inode uint64) string {
 }
 
 // acquire returns the log of an open file, or nil if it is a directory.
-func (logs *undoLogs) acquire(descriptor int) (*undoLog, error) {
+func (l *undoLogs) acquire(descriptor int) (*undoLog, error) {
 	var status unix.Stat_t
 	if err := unix.Fstat(descriptor, &status); err != nil || status.Mode&unix.S_IFMT != unix.S_IFREG {
 		return nil, err
 	}
-	logs.mutex.Lock()
-	defer logs.mutex.Unlock()
-	log := logs.open[status.Ino]
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	log := l.open[status.Ino]
 	if log == nil {
-		log = &undoLog{path: getUndoPath(logs.directory, status.Ino), inode: status.Ino}
+		log = &undoLog{path: getUndoPath(l.directory, status.Ino), inode: status.Ino}
 		// Entries for an empty file belong to a deleted one that had the same inode number.
 		if status.Size == 0 {
 			if err := os.Remove(log.path); err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -78,19 +78,19 @@ func (logs *undoLogs) acquire(descriptor int) (*undoLog, error) {
 		if err := log.load(); err != nil {
 			return nil, err
 		}
-		logs.open[status.Ino] = log
+		l.open[status.Ino] = log
 	}
 	log.referenceCount++
 	return log, nil
 }
 
-func (logs *undoLogs) release(log *undoLog) error {
-	logs.mutex.Lock()
-	defer logs.mutex.Unlock()
+func (l *undoLogs) release(log *undoLog) error {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
 	if log.referenceCount--; log.referenceCount > 0 {
 		return nil
 	}
-	delete(logs.open, log.inode)
+	delete(l.open, log.inode)
 	return log.close()
 }
 

@@ -109,24 +109,24 @@ func DeriveConsensusKey(network *layout.Layout, number int) ed25519.PrivateKey {
 }
 
 // deriveSeed returns the secret for one purpose and name.
-func (generator *generator) deriveSeed(purpose, name string) [32]byte {
-	return sha256.Sum256(fmt.Appendf(nil, "haltsafe/testnet/%s/%s/%d", purpose, name, generator.Layout.Scenario.Seed))
+func (g *generator) deriveSeed(purpose, name string) [32]byte {
+	return sha256.Sum256(fmt.Appendf(nil, "haltsafe/testnet/%s/%s/%d", purpose, name, g.Layout.Scenario.Seed))
 }
 
 // isLocal reports whether process's home belongs in the output. A clone gets its home from a snapshot.
-func (generator *generator) isLocal(process *layout.Process) bool {
-	return !process.IsClone() && (generator.Host == "" || process.Host == generator.Host)
+func (g *generator) isLocal(process *layout.Process) bool {
+	return !process.IsClone() && (g.Host == "" || process.Host == g.Host)
 }
 
 // writeGenesis makes the faucet account the owner of every validator, so that users can try the staking commands.
-func (generator *generator) writeGenesis(accounts *load.Accounts) error {
-	faucet := client.NewKeyFromSeed(generator.deriveSeed("account", "faucet"))
-	if err := faucet.Save(generator.Directory.GetFaucetKeyPath(), nil); err != nil {
+func (g *generator) writeGenesis(accounts *load.Accounts) error {
+	faucet := client.NewKeyFromSeed(g.deriveSeed("account", "faucet"))
+	if err := faucet.Save(g.Directory.GetFaucetKeyPath(), nil); err != nil {
 		return err
 	}
 	state := accounts.NewGenesisState()
 	state.Accounts = append(state.Accounts, app.GenesisAccount{Address: faucet.Address(), Balance: faucetBalance})
-	for _, validator := range generator.validators {
+	for _, validator := range g.validators {
 		state.Validators = append(state.Validators, app.GenesisValidator{
 			ConsensusAddress: app.Address(validator.PublicKey.Address()), Owner: faucet.Address(), Name: validator.Name,
 		})
@@ -138,20 +138,20 @@ func (generator *generator) writeGenesis(accounts *load.Accounts) error {
 	genesis := &chain.Genesis{
 		Version: chain.GenesisVersion, RulesVersion: chain.NewestRules,
 		ChainID: ChainID, Time: genesisTime, Params: chain.DefaultParams(),
-		Validators: generator.validators, AppState: appState,
+		Validators: g.validators, AppState: appState,
 	}
-	if generator.EditGenesis != nil {
-		generator.EditGenesis(genesis)
+	if g.EditGenesis != nil {
+		g.EditGenesis(genesis)
 	}
 	genesisState, err := genesis.NewState()
 	if err != nil {
 		return err
 	}
-	generator.trustRoot = proof.NewTrustRoot(genesisState)
-	return node.WriteGenesis(generator.Directory.GetGenesisPath(), genesis)
+	g.trustRoot = proof.NewTrustRoot(genesisState)
+	return node.WriteGenesis(g.Directory.GetGenesisPath(), genesis)
 }
 
 // linkGenesis shares one file among all homes: with a million accounts it has 27 MB.
-func (generator *generator) linkGenesis(home string) error {
-	return os.Link(generator.Directory.GetGenesisPath(), node.GenesisPath(home))
+func (g *generator) linkGenesis(home string) error {
+	return os.Link(g.Directory.GetGenesisPath(), node.GenesisPath(home))
 }

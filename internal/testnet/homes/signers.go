@@ -25,8 +25,8 @@ type entropySource struct {
 	stream io.Reader
 }
 
-func (source *entropySource) Read(data []byte) (int, error) {
-	return io.MultiReader(&source.next, source.stream).Read(data)
+func (s *entropySource) Read(data []byte) (int, error) {
+	return io.MultiReader(&s.next, s.stream).Read(data)
 }
 
 // offlineNetwork keeps generation from reaching a replica that another host has already started from the same seed.
@@ -36,9 +36,9 @@ func (offlineNetwork) Dial(context.Context, string) (net.Conn, error) {
 	return nil, syscall.ECONNREFUSED
 }
 
-func (generator *generator) writeClusters(ctx context.Context) error {
+func (g *generator) writeClusters(ctx context.Context) error {
 	replicas, nodes := map[string][]*layout.Process{}, map[string][]*layout.Process{}
-	for _, process := range generator.Layout.Processes {
+	for _, process := range g.Layout.Processes {
 		if !process.IsClone() && process.IsNode() {
 			nodes[process.Cluster] = append(nodes[process.Cluster], process)
 		} else if !process.IsClone() {
@@ -48,11 +48,11 @@ func (generator *generator) writeClusters(ctx context.Context) error {
 	var group errgroup.Group
 	group.SetLimit(writeConcurrency)
 	for name, members := range replicas {
-		if members[0].Role == layout.RoleOutsiderSigner && !generator.isLocal(members[0]) {
+		if members[0].Role == layout.RoleOutsiderSigner && !g.isLocal(members[0]) {
 			continue
 		}
 		group.Go(func() error {
-			if err := generator.writeCluster(ctx, name, members, nodes[name]); err != nil {
+			if err := g.writeCluster(ctx, name, members, nodes[name]); err != nil {
 				return fmt.Errorf("write signer cluster %s: %w", name, err)
 			}
 			return nil
@@ -62,45 +62,49 @@ func (generator *generator) writeClusters(ctx context.Context) error {
 }
 
 // writeCluster does what `signer init`, `key generate` and `signer pin` do, and installs the nodes' credentials.
-func (generator *generator) writeCluster(ctx context.Context, name string, replicas, nodes []*layout.Process) error {
-	entropy := &entropySource{stream: rand.NewChaCha8(generator.deriveSeed("cluster", name))}
+func (g *generator) writeCluster(ctx context.Context, name string, replicas, nodes []*layout.Process) error {
+	entropy := &entropySource{stream: rand.NewChaCha8(g.deriveSeed("cluster", name))}
 	spec := admin.ClusterSpec{Name: name, Entropy: entropy}
 	for _, replica := range replicas {
 		spec.Replicas = append(spec.Replicas, admin.ReplicaSpec{
 			Name: replica.Replica, Address: replica.Address, Witness: replica.Replica == layout.WitnessName,
-			MetricsListen: layout.FormatListenAddress(replica.HTTPAddress, generator.ListenIP),
+			MetricsListen: layout.FormatListenAddress(replica.HTTPAddress, g.ListenIP),
 		})
 	}
 	environment := platform.NewProduction()
 	environment.Network = offlineNetwork{environment.Network}
-	administrator, err := admin.InitCluster(generator.Directory.GetClusterPath(name), spec, admin.Options{
-		Environment: environment, ReadSecret: func() (keystore.Secret, error) { return generator.secret, nil },
+	administrator, err := admin.InitCluster(g.Directory.GetClusterPath(name), spec, admin.Options{
+		Environment: environment, ReadSecret: func() (keystore.Secret, error) { return g.secret, nil },
 	})
 	if err != nil {
 		return err
 	}
-	if err := generator.generateKeys(ctx, administrator, entropy, nodes); err != nil {
+	if err := g.generateKeys(ctx, administrator, entropy, nodes); err != nil {
 		return err
 	}
-	if err := administrator.PinTrustRoot(ctx, ChainID, generator.trustRoot, false); err != nil {
+	if err := administrator.PinTrustRoot(ctx, ChainID, g.trustRoot, false); err != nil {
 		return err
 	}
-	if err := generator.installCredentials(administrator, nodes); err != nil {
+	if err := g.installCredentials(administrator, nodes); err != nil {
 		return err
 	}
-	return generator.removeForeignHomes(replicas)
+	return g.removeForeignHomes(replicas)
 }
 
-// generateKeys supplies each key's seed as the next entropy, so that a host knows every public key without creating its cluster.
-func (generator *generator) generateKeys(ctx context.Context, administrator *admin.Admin, entropy *entropySource, nodes []*layout.Process) error {
+// generateKeys supplies each key's seed as the next entropy, so that a host knows every public key without creating its
+// cluster.
+func (g *generator) generateKeys(
+	ctx context.Context, administrator *admin.Admin, entropy *entropySource, nodes []*layout.Process,
+) error {
 	var specs []admin.KeySpec
 	var expected []chain.PublicKey
 	for _, process := range nodes {
 		if process.Role != layout.RoleStandby {
-			validator := generator.validators[process.Validator-1]
-			seed := generator.deriveSeed("consensus", validator.Name)
+			validator := g.validators[process.Validator-1]
+			seed := g.deriveSeed("consensus", validator.Name)
 			entropy.next.Write(seed[:])
-			specs, expected = append(specs, admin.KeySpec{Name: validator.Name, ChainID: ChainID}), append(expected, validator.PublicKey)
+			specs = append(specs, admin.KeySpec{Name: validator.Name, ChainID: ChainID})
+			expected = append(expected, validator.PublicKey)
 		}
 	}
 	keys, err := administrator.GenerateKeys(ctx, specs)
@@ -113,7 +117,7 @@ func (generator *generator) generateKeys(ctx context.Context, administrator *adm
 }
 
 // installCredentials issues those of all nodes, so that every host draws the same serial numbers.
-func (generator *generator) installCredentials(administrator *admin.Admin, nodes []*layout.Process) error {
+func (g *generator) installCredentials(administrator *admin.Admin, nodes []*layout.Process) error {
 	var specs []admin.NodeSpec
 	for _, process := range nodes {
 		specs = append(specs, admin.NodeSpec{Name: process.Name, Key: FormatKeyName(process.Validator)})
@@ -123,8 +127,8 @@ func (generator *generator) installCredentials(administrator *admin.Admin, nodes
 		return err
 	}
 	for index, process := range nodes {
-		if generator.isLocal(process) {
-			if err := credentials[index].Install(generator.Directory.GetHome(process)); err != nil {
+		if g.isLocal(process) {
+			if err := credentials[index].Install(g.Directory.GetHome(process)); err != nil {
 				return err
 			}
 		}
@@ -133,10 +137,10 @@ func (generator *generator) installCredentials(administrator *admin.Admin, nodes
 }
 
 // removeForeignHomes keeps the admin home, because every host applies events to its own nodes.
-func (generator *generator) removeForeignHomes(replicas []*layout.Process) error {
+func (g *generator) removeForeignHomes(replicas []*layout.Process) error {
 	for _, replica := range replicas {
-		if !generator.isLocal(replica) {
-			if err := os.RemoveAll(generator.Directory.GetHome(replica)); err != nil {
+		if !g.isLocal(replica) {
+			if err := os.RemoveAll(g.Directory.GetHome(replica)); err != nil {
 				return err
 			}
 		}

@@ -16,8 +16,8 @@ const (
 )
 
 // AssignLoopback gives each process its own loopback IP.
-func (layout *Layout) AssignLoopback(getIP func(index int) netip.Addr) {
-	for _, process := range layout.Processes {
+func (l *Layout) AssignLoopback(getIP func(index int) netip.Addr) {
+	for _, process := range l.Processes {
 		process.Address = netip.AddrPortFrom(getIP(process.Index), loopbackPeerPort).String()
 		process.HTTPAddress = netip.AddrPortFrom(getIP(process.Index), loopbackHTTPPort).String()
 	}
@@ -47,15 +47,15 @@ type Host struct {
 const DefaultFirstPort = 10000
 
 // Accepts reports whether the host may run the given kind of work.
-func (host Host) Accepts(kind string) bool {
-	return slices.Contains(host.Runs, kind) || (len(host.Runs) == 0 && kind != RunsLoad)
+func (h Host) Accepts(kind string) bool {
+	return slices.Contains(h.Runs, kind) || (len(h.Runs) == 0 && kind != RunsLoad)
 }
 
 // AssignHosts spreads the processes of each site evenly over that site's hosts.
 // An outsider's signer runs on the host of its node.
-func (layout *Layout) AssignHosts(hosts []Host) error {
-	processCounts, hostIndexes := make([]int, len(hosts)), make([]int, len(layout.Processes))
-	for _, process := range layout.Processes {
+func (l *Layout) AssignHosts(hosts []Host) error {
+	processCounts, hostIndexes := make([]int, len(hosts)), make([]int, len(l.Processes))
+	for _, process := range l.Processes {
 		var hostIndex int
 		if process.Role == RoleOutsiderSigner {
 			hostIndex = hostIndexes[process.Validator-1]

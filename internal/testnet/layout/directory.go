@@ -32,9 +32,9 @@ type Manifest struct {
 const detailHostCount = 2
 
 // RecordsBlocks reports whether the nodes of a host add the details of blocks to the history.
-func (manifest *Manifest) RecordsBlocks(host string) bool {
+func (m *Manifest) RecordsBlocks(host string) bool {
 	hostsBySite := map[string][]string{}
-	for _, process := range manifest.Processes {
+	for _, process := range m.Processes {
 		hosts := hostsBySite[process.Site]
 		if process.IsNode() && len(hosts) < detailHostCount && !slices.Contains(hosts, process.Host) {
 			if process.Host == host {
@@ -50,80 +50,81 @@ func (manifest *Manifest) RecordsBlocks(host string) bool {
 type Directory string
 
 // Join returns a path below the directory.
-func (directory Directory) Join(names ...string) string {
-	return filepath.Join(string(directory), filepath.Join(names...))
+func (d Directory) Join(names ...string) string {
+	return filepath.Join(string(d), filepath.Join(names...))
 }
 
 // GetManifestPath returns the path of the Manifest.
-func (directory Directory) GetManifestPath() string { return directory.Join("network.json") }
+func (d Directory) GetManifestPath() string { return d.Join("network.json") }
 
 // ReadManifest reads the Manifest.
-func (directory Directory) ReadManifest() (*Manifest, error) {
+func (d Directory) ReadManifest() (*Manifest, error) {
 	manifest := new(Manifest)
-	if err := configfile.ReadJSON(directory.GetManifestPath(), manifest); err != nil {
+	if err := configfile.ReadJSON(d.GetManifestPath(), manifest); err != nil {
 		return nil, err
 	}
 	if manifest.Version != ManifestVersion || manifest.Layout == nil || manifest.Scenario == nil {
-		return nil, fmt.Errorf("%s has version %d, expected %d with a scenario and processes", directory.GetManifestPath(), manifest.Version, ManifestVersion)
+		return nil, fmt.Errorf("%s has version %d, expected %d with a scenario and processes", d.GetManifestPath(),
+			manifest.Version, ManifestVersion)
 	}
 	return manifest, nil
 }
 
 // GetClusterPath returns the directory that `signer init` fills for a cluster.
-func (directory Directory) GetClusterPath(cluster string) string {
-	return directory.Join("signers", cluster)
+func (d Directory) GetClusterPath(cluster string) string {
+	return d.Join("signers", cluster)
 }
 
 // GetAdminHome returns the home of a cluster's administrator.
-func (directory Directory) GetAdminHome(cluster string) string {
-	return filepath.Join(directory.GetClusterPath(cluster), "admin")
+func (d Directory) GetAdminHome(cluster string) string {
+	return filepath.Join(d.GetClusterPath(cluster), "admin")
 }
 
 // GetHome returns the home of a process.
-func (directory Directory) GetHome(process *Process) string {
+func (d Directory) GetHome(process *Process) string {
 	switch {
 	case process.IsClone():
-		return directory.Join("clones", process.Name)
+		return d.Join("clones", process.Name)
 	case process.IsNode():
-		return directory.Join("nodes", process.Name)
+		return d.Join("nodes", process.Name)
 	default:
-		return filepath.Join(directory.GetClusterPath(process.Cluster), process.Replica)
+		return filepath.Join(d.GetClusterPath(process.Cluster), process.Replica)
 	}
 }
 
 // GetLogPath returns the file that receives a process's output.
-func (directory Directory) GetLogPath(process *Process) string {
-	return directory.Join("logs", process.Name+".log")
+func (d Directory) GetLogPath(process *Process) string {
+	return d.Join("logs", process.Name+".log")
 }
 
 // GetUndoPath returns the directory that tracks a process's unflushed writes.
-func (directory Directory) GetUndoPath(process *Process) string {
-	return directory.Join("undo", process.Name)
+func (d Directory) GetUndoPath(process *Process) string {
+	return d.Join("undo", process.Name)
 }
 
 // GetSnapshotPath returns the directory of a process's snapshot.
-func (directory Directory) GetSnapshotPath(id string, process *Process) string {
-	return directory.Join("snapshots", encodeID(id), process.Name)
+func (d Directory) GetSnapshotPath(id string, process *Process) string {
+	return d.Join("snapshots", encodeID(id), process.Name)
 }
 
 // GetBundlePath returns the directory of a migration's bundles.
-func (directory Directory) GetBundlePath(id string) string {
-	return directory.Join("bundles", encodeID(id))
+func (d Directory) GetBundlePath(id string) string {
+	return d.Join("bundles", encodeID(id))
 }
 
 // encodeID turns a user's text into a file name.
 func encodeID(id string) string { return "id-" + hex.EncodeToString([]byte(id)) }
 
 // GetFaucetKeyPath returns the key file of a funded account that the load does not use.
-func (directory Directory) GetFaucetKeyPath() string { return directory.Join("faucet.key") }
+func (d Directory) GetFaucetKeyPath() string { return d.Join("faucet.key") }
 
 // GetPassphrasePath returns the file that unlocks the keys of every signer.
-func (directory Directory) GetPassphrasePath() string { return directory.Join("passphrase") }
+func (d Directory) GetPassphrasePath() string { return d.Join("passphrase") }
 
 // ReadSecret reads the file at GetPassphrasePath.
-func (directory Directory) ReadSecret() (keystore.Secret, error) {
-	return keystore.ReadSecretFile(directory.GetPassphrasePath())
+func (d Directory) ReadSecret() (keystore.Secret, error) {
+	return keystore.ReadSecretFile(d.GetPassphrasePath())
 }
 
 // GetGenesisPath returns the genesis file, to which each node's home has a hard link.
-func (directory Directory) GetGenesisPath() string { return directory.Join("genesis.json") }
+func (d Directory) GetGenesisPath() string { return d.Join("genesis.json") }

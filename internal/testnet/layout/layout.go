@@ -52,17 +52,17 @@ type Process struct {
 }
 
 // IsNode reports whether the process is a node rather than a signer replica.
-func (process *Process) IsNode() bool { return process.Replica == "" }
+func (p *Process) IsNode() bool { return p.Replica == "" }
 
 // GetURL returns the URL of HTTPAddress.
-func (process *Process) GetURL() string { return "http://" + process.HTTPAddress }
+func (p *Process) GetURL() string { return "http://" + p.HTTPAddress }
 
 // IsClone reports whether the process runs only during a clone event.
-func (process *Process) IsClone() bool { return process.Original != nil }
+func (p *Process) IsClone() bool { return p.Original != nil }
 
 // IsOperatorNode reports whether the process is a primary or a standby.
-func (process *Process) IsOperatorNode() bool {
-	return process.Role == RolePrimary || process.Role == RoleStandby
+func (p *Process) IsOperatorNode() bool {
+	return p.Role == RolePrimary || p.Role == RoleStandby
 }
 
 // Layout lists the processes of a network. Validator n's first node has index n-1; clones come last.
@@ -83,31 +83,39 @@ func New(definition *scenario.Scenario) (*Layout, error) {
 	for _, cluster := range definition.Operator.Signers {
 		for index, site := range selectReplicaSites(cluster.Sites) {
 			replica := []string{"a", "b", WitnessName}[index]
-			layout.add(Process{Name: OperatorSignerPrefix + cluster.Name + "-" + replica, Role: RoleOperatorSigner, Site: site, Cluster: cluster.Name, Replica: replica})
+			layout.add(Process{
+				Name: OperatorSignerPrefix + cluster.Name + "-" + replica, Role: RoleOperatorSigner, Site: site,
+				Cluster: cluster.Name, Replica: replica,
+			})
 		}
 	}
 	return layout, layout.addClones()
 }
 
-func (layout *Layout) add(process Process) {
-	process.Index = len(layout.Processes)
-	layout.Processes = append(layout.Processes, &process)
+func (l *Layout) add(process Process) {
+	process.Index = len(l.Processes)
+	l.Processes = append(l.Processes, &process)
 }
 
-func (layout *Layout) addFirstNode(number int) {
-	operator, sites := layout.Scenario.Operator, layout.Scenario.OutsiderSites
+func (l *Layout) addFirstNode(number int) {
+	operator, sites := l.Scenario.Operator, l.Scenario.OutsiderSites
 	for site, primaries := range operator.Primaries {
 		if primaries.Contains(number) {
-			layout.add(Process{Name: fmt.Sprintf("primary-%d", number), Role: RolePrimary, Site: site, Validator: number, Cluster: operator.Signers[0].Name})
+			l.add(Process{
+				Name: fmt.Sprintf("primary-%d", number), Role: RolePrimary, Site: site, Validator: number,
+				Cluster: operator.Signers[0].Name,
+			})
 			return
 		}
 	}
 	name := fmt.Sprintf("validator-%d", number)
-	layout.add(Process{Name: name, Role: RoleOutsiderNode, Site: sites[(number-1)%len(sites)], Validator: number, Cluster: name})
+	l.add(Process{
+		Name: name, Role: RoleOutsiderNode, Site: sites[(number-1)%len(sites)], Validator: number, Cluster: name,
+	})
 }
 
 // addCompanion adds a primary's standby, or an outsider's signer.
-func (layout *Layout) addCompanion(node *Process) {
+func (l *Layout) addCompanion(node *Process) {
 	companion := *node
 	if node.Role == RolePrimary {
 		companion.Name, companion.Role = fmt.Sprintf("standby-%d", node.Validator), RoleStandby
@@ -115,7 +123,7 @@ func (layout *Layout) addCompanion(node *Process) {
 	} else {
 		companion.Name, companion.Role, companion.Replica = node.Name+"-signer", RoleOutsiderSigner, "a"
 	}
-	layout.add(companion)
+	l.add(companion)
 }
 
 // selectReplicaSites returns the sites of replicas a, b and w, or the one site of a single replica.
@@ -139,20 +147,20 @@ func selectReplicaSites(sites []string) []string {
 }
 
 // addClones reserves a process for each copy that the timeline starts.
-func (layout *Layout) addClones() error {
-	for _, event := range layout.Scenario.Timeline {
+func (l *Layout) addClones() error {
+	for _, event := range l.Scenario.Timeline {
 		if event.Do != scenario.Clone {
 			continue
 		}
-		originals, err := layout.Select(event.Who)
+		originals, err := l.Select(event.Who)
 		if err != nil {
 			return err
 		}
 		for _, original := range originals {
-			if !original.IsClone() && layout.FindClone(original, event.To) == nil {
+			if !original.IsClone() && l.FindClone(original, event.To) == nil {
 				clone := *original
 				clone.Name, clone.Site, clone.Original = original.Name+"-clone-"+event.To, event.To, &original.Index
-				layout.add(clone)
+				l.add(clone)
 			}
 		}
 	}
@@ -160,8 +168,8 @@ func (layout *Layout) addClones() error {
 }
 
 // FindClone returns the copy of original at site, or nil if the timeline has none.
-func (layout *Layout) FindClone(original *Process, site string) *Process {
-	for _, process := range layout.Processes {
+func (l *Layout) FindClone(original *Process, site string) *Process {
+	for _, process := range l.Processes {
 		if process.IsClone() && *process.Original == original.Index && process.Site == site {
 			return process
 		}
@@ -170,20 +178,20 @@ func (layout *Layout) FindClone(original *Process, site string) *Process {
 }
 
 // Filter returns the processes for which isIncluded holds.
-func (layout *Layout) Filter(isIncluded func(*Process) bool) []*Process {
-	return slices.DeleteFunc(slices.Clone(layout.Processes), func(process *Process) bool { return !isIncluded(process) })
+func (l *Layout) Filter(isIncluded func(*Process) bool) []*Process {
+	return slices.DeleteFunc(slices.Clone(l.Processes), func(process *Process) bool { return !isIncluded(process) })
 }
 
 // Select returns the processes that match any of the selectors, clones included.
-func (layout *Layout) Select(texts []string) ([]*Process, error) {
+func (l *Layout) Select(texts []string) ([]*Process, error) {
 	selectors := make([]scenario.Selector, len(texts))
 	for index, text := range texts {
 		var err error
-		if selectors[index], err = layout.Scenario.ParseSelector(text); err != nil {
+		if selectors[index], err = l.Scenario.ParseSelector(text); err != nil {
 			return nil, err
 		}
 	}
-	return layout.Filter(func(process *Process) bool { return slices.ContainsFunc(selectors, process.matchesSelector) }), nil
+	return l.Filter(func(process *Process) bool { return slices.ContainsFunc(selectors, process.matchesSelector) }), nil
 }
 
 var rolesByKind = map[string][]Role{
@@ -194,10 +202,10 @@ var rolesByKind = map[string][]Role{
 	scenario.SelectNode:      {RoleOutsiderNode},
 }
 
-func (process *Process) matchesSelector(selector scenario.Selector) bool {
+func (p *Process) matchesSelector(selector scenario.Selector) bool {
 	roles, restrictsRole := rolesByKind[selector.Kind]
-	return (!restrictsRole || slices.Contains(roles, process.Role)) &&
-		(selector.Site == "" || selector.Site == process.Site) &&
-		(selector.Cluster == "" || selector.Cluster == process.Cluster) &&
-		(selector.Validators == nil || selector.Validators.Contains(process.Validator))
+	return (!restrictsRole || slices.Contains(roles, p.Role)) &&
+		(selector.Site == "" || selector.Site == p.Site) &&
+		(selector.Cluster == "" || selector.Cluster == p.Cluster) &&
+		(selector.Validators == nil || selector.Validators.Contains(p.Validator))
 }

@@ -34,10 +34,12 @@ func TestJisooHas260NodesAnd143Signers(t *testing.T) {
 
 func TestSelect(t *testing.T) {
 	layout := newPresetLayout(t, "smoke")
-	require.Equal(t, []string{"primary-3", "primary-4", "primary-7", "primary-8", "signer-main-a"}, selectNames(t, layout, "site:dc-a"))
+	require.Equal(t, []string{"primary-3", "primary-4", "primary-7", "primary-8", "signer-main-a"},
+		selectNames(t, layout, "site:dc-a"))
 	require.Equal(t, []string{"standby-7", "signer-main-w"}, selectNames(t, layout, "signer:main@third", "standby:7"))
 	require.Equal(t, []string{"validator-2", "validator-2-signer"}, selectNames(t, layout, "validator:2-4"))
-	require.Equal(t, []string{"validator-2", "validator-6", "validator-10", "validator-12"}, selectNames(t, layout, "site:us")[:4])
+	require.Equal(t, []string{"validator-2", "validator-6", "validator-10", "validator-12"},
+		selectNames(t, layout, "site:us")[:4])
 	require.Equal(t, []string{"validator-1"}, selectNames(t, layout, "node:1"))
 	require.Empty(t, selectNames(t, layout, "validator:"))
 	require.Len(t, selectNames(t, layout, "node"), 8)
@@ -61,7 +63,8 @@ func TestAssignHostsBalancesSitesAndKeepsOutsidersTogether(t *testing.T) {
 	hosts := []Host{
 		{Name: "a1", Site: "dc-a", Runs: []string{RunsNodes}}, {Name: "a2", Site: "dc-a", Runs: []string{RunsSigners}},
 		{Name: "b", Site: "dc-b"}, {Name: "w", Site: "third"}, {Name: "us", Site: "us"},
-		{Name: "eu1", Site: "eu"}, {Name: "eu2", Site: "eu", Address: "192.0.2.7", FirstPort: 9000}, {Name: "load", Site: "eu", Runs: []string{RunsLoad}},
+		{Name: "eu1", Site: "eu"}, {Name: "eu2", Site: "eu", Address: "192.0.2.7", FirstPort: 9000},
+		{Name: "load", Site: "eu", Runs: []string{RunsLoad}},
 	}
 	require.ErrorContains(t, layout.AssignHosts(hosts[1:]), `no host at site "dc-a" can run primary-3`)
 	require.NoError(t, layout.AssignHosts(hosts))

@@ -37,7 +37,9 @@ func newFixture(t *testing.T, roundTrip time.Duration, lossPercent float64) *fix
 	fixture := &fixture{address: netip.AddrPortFrom(subnet.GetAddress(1), 16001).String()}
 	fixture.table, err = conditions.Create(3)
 	require.NoError(t, err)
-	config := Config{RoundTrips: [][]time.Duration{{roundTrip}}, JitterPercent: 10, LossPercent: lossPercent, Table: fixture.table}
+	config := Config{
+		RoundTrips: [][]time.Duration{{roundTrip}}, JitterPercent: 10, LossPercent: lossPercent, Table: fixture.table,
+	}
 	for index := range 3 {
 		config.Endpoints = append(config.Endpoints, Endpoint{IP: subnet.GetAddress(index)})
 	}
@@ -52,11 +54,11 @@ func newFixture(t *testing.T, roundTrip time.Duration, lossPercent float64) *fix
 }
 
 // connect makes the first process dial the second one's address, on which the given process listens.
-func (fixture *fixture) connect(t *testing.T, listenerIndex int) (dialed, accepted net.Conn) {
-	listener, err := fixture.networks[listenerIndex].Listen(fixture.address)
+func (f *fixture) connect(t *testing.T, listenerIndex int) (dialed, accepted net.Conn) {
+	listener, err := f.networks[listenerIndex].Listen(f.address)
 	require.NoError(t, err)
 	defer listener.Close()
-	dialed, err = fixture.networks[0].Dial(t.Context(), fixture.address)
+	dialed, err = f.networks[0].Dial(t.Context(), f.address)
 	require.NoError(t, err)
 	accepted, err = listener.Accept()
 	require.NoError(t, err)

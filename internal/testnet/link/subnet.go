@@ -38,9 +38,9 @@ func ReserveSubnet() (*Subnet, error) {
 }
 
 // GetAddress returns the address with the given index, which must be below MaxAddresses.
-func (subnet *Subnet) GetAddress(index int) netip.Addr {
-	return netip.AddrFrom4([4]byte{127, subnet.octet, byte(1 + index/hostsPerOctet), byte(1 + index%hostsPerOctet)})
+func (s *Subnet) GetAddress(index int) netip.Addr {
+	return netip.AddrFrom4([4]byte{127, s.octet, byte(1 + index/hostsPerOctet), byte(1 + index%hostsPerOctet)})
 }
 
 // Close releases the reservation.
-func (subnet *Subnet) Close() error { return subnet.reservation.Close() }
+func (s *Subnet) Close() error { return s.reservation.Close() }

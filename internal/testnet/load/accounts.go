@@ -46,8 +46,8 @@ func NewAccounts(seed int64, count int) *Accounts {
 // NewGenesisState returns the default genesis state with the accounts funded.
 // They are sorted by address, which scatters the busy ones over the state as
 // on a real chain; adjacent ones would be cheaper to hash.
-func (accounts *Accounts) NewGenesisState() app.GenesisState {
-	sorted := slices.Clone(accounts.addresses)
+func (ac *Accounts) NewGenesisState() app.GenesisState {
+	sorted := slices.Clone(ac.addresses)
 	slices.SortFunc(sorted, func(a, b transaction.Address) int { return bytes.Compare(a[:], b[:]) })
 	genesis := app.NewGenesisState()
 	genesis.AccountGroups = []app.AccountGroup{{Balance: initialBalance, Addresses: concatenateAddresses(sorted)}}

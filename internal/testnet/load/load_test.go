@@ -198,30 +198,30 @@ type fakeChain struct {
 	blocks      []rpcclient.CompactBlock
 }
 
-func (chain *fakeChain) commitBlock(transactions [][]byte) (codes []uint32) {
+func (c *fakeChain) commitBlock(transactions [][]byte) (codes []uint32) {
 	var included [][]byte
-	for index, admission := range chain.application.CheckTransactions(transactions) {
+	for index, admission := range c.application.CheckTransactions(transactions) {
 		// An authentic overdraft would use up the nonce of the sender's next transfer.
 		if codes = append(codes, admission.Code); admission.Code != transaction.CodeInsufficientFunds {
 			included = append(included, transactions[index])
 		}
 	}
-	block := rpcclient.CompactBlock{Height: int64(len(chain.blocks) + 1)}
-	response, err := chain.application.FinalizeBlock(context.Background(), &abcitypes.RequestFinalizeBlock{
+	block := rpcclient.CompactBlock{Height: int64(len(c.blocks) + 1)}
+	response, err := c.application.FinalizeBlock(context.Background(), &abcitypes.RequestFinalizeBlock{
 		Height: block.Height, Txs: included,
 	})
-	assert.NoError(chain.t, err)
+	assert.NoError(c.t, err)
 	for index, result := range response.TxResults {
 		hash := sha256.Sum256(included[index])
 		if block.TransactionHashes = append(block.TransactionHashes, hash[:]...); result.IsErr() {
 			block.Failures = append(block.Failures, rpcclient.Failure{Index: index, Code: result.Code})
 		}
 	}
-	chain.blocks = append(chain.blocks, block)
+	c.blocks = append(c.blocks, block)
 	return codes
 }
 
-func (chain *fakeChain) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+func (c *fakeChain) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	var call struct {
 		Method string
 		Params struct {
@@ -234,24 +234,24 @@ func (chain *fakeChain) ServeHTTP(writer http.ResponseWriter, request *http.Requ
 	if json.NewDecoder(request.Body).Decode(&call) != nil {
 		return
 	}
-	chain.mutex.Lock()
-	defer chain.mutex.Unlock()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	var result any
 	switch call.Method {
 	case "status":
 		result = map[string]string{}
 	case "broadcast_tx_batch":
-		result = rpcclient.BatchResult{Codes: chain.commitBlock(call.Params.Txs)}
+		result = rpcclient.BatchResult{Codes: c.commitBlock(call.Params.Txs)}
 	case "abci_query":
-		response, _ := chain.application.Query(request.Context(), &abcitypes.RequestQuery{
+		response, _ := c.application.Query(request.Context(), &abcitypes.RequestQuery{
 			Path: call.Params.Path, Data: call.Params.Data,
 		})
 		result = coretypes.ResultABCIQuery{Response: *response}
 	case "compact_block":
-		if call.Params.Height > len(chain.blocks) {
+		if call.Params.Height > len(c.blocks) {
 			return
 		}
-		result = chain.blocks[call.Params.Height-1]
+		result = c.blocks[call.Params.Height-1]
 	}
 	_ = json.NewEncoder(writer).Encode(rpctypes.NewRPCSuccessResponse(rpctypes.JSONRPCIntID(1), result))
 }
@@ -340,7 +340,11 @@ func TestCheckerPassesARunAndFindsPlantedFaults(t *testing.T) {
 func isInvalid(transfer Transfer) bool { return transfer.Defect != "" }
 
 func FuzzChecker(f *testing.F) {
-	f.Add([]byte(`[{"type":"load_transfers","transfers":[{"id":"0000000000000001"}]},{"type":"load_block","height":1,"succeeded":["0000000000000001"]},{"type":"load_balances","height":1,"values":"AAAA"}]`))
+	f.Add(
+		[]byte(
+			`[{"type":"load_transfers","transfers":[{"id":"0000000000000001"}]},` +
+				`{"type":"load_block","height":1,"succeeded":["0000000000000001"]},` +
+				`{"type":"load_balances","height":1,"values":"AAAA"}]`))
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		var records []Record
 		if json.Unmarshal(encoded, &records) == nil {

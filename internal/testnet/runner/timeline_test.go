@@ -25,7 +25,8 @@ func TestPlanStepsEndsEventsBeforeOthersStart(t *testing.T) {
 		return descriptions
 	}
 	require.Equal(t, []string{
-		"1 kill end=false", "2 snapshot end=false", "10 kill end=true", "10 cut end=false", "10 cut end=true", "10 probe end=false",
+		"1 kill end=false", "2 snapshot end=false", "10 kill end=true", "10 cut end=false", "10 cut end=true",
+		"10 probe end=false",
 	}, describeSteps(0))
 	// A host that starts again applies the kill that is still in force, but takes no second snapshot.
 	require.Equal(t, []string{"1 kill end=false", "10 kill end=true"}, describeSteps(8 * time.Second)[:2])

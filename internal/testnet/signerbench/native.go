@@ -94,7 +94,9 @@ func (n *nativeNode) uploadHeight(encoded []byte, holders ...*transport.Connecti
 }
 
 func (n *nativeNode) newFrame(message chain.Message, uploadsCertificates bool) *protocol.NodeFrame {
-	request := protocol.AcceptRequest{SignPayload: protocol.SignPayload{Message: message}, Sequence: 1, ProofOfLockRound: -1}
+	request := protocol.AcceptRequest{
+		SignPayload: protocol.SignPayload{Message: message}, Sequence: 1, ProofOfLockRound: -1,
+	}
 	frame := &protocol.NodeFrame{Key: n.key, Requests: []protocol.VoteRequest{{ID: n.lastID, AcceptRequest: request}}}
 	if uploadsCertificates {
 		frame.Certificates = n.chain.justification.Load().certificates

@@ -7,8 +7,8 @@ import (
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 )
 
-// This file restates docs/design/fault-model.md without the production thresholds, so that an error in those cannot excuse
-// itself. Every bound holds in each validator set of a plan, for the worst that the exposures allow.
+// This file restates docs/design/fault-model.md without the production thresholds, so that an error in those cannot
+// excuse itself. Every bound holds in each validator set of a plan, for the worst that the exposures allow.
 
 // sumPower returns the power of the selected operators in epoch, and the total.
 func (p *plan) sumPower(epoch epoch, isSelected func(operatorPlan) bool) (power, total int64) {

@@ -13,7 +13,8 @@ import (
 func startSleepingProcess(t *testing.T) (*Process, chan error) {
 	exits := make(chan error, 4)
 	process := NewProcess(Command{
-		Executable: "sleep", Arguments: []string{"600"}, LogPath: filepath.Join(t.TempDir(), "log"), OnExit: func(reason error) { exits <- reason },
+		Executable: "sleep", Arguments: []string{"600"}, LogPath: filepath.Join(t.TempDir(), "log"),
+		OnExit: func(reason error) { exits <- reason },
 	})
 	require.NoError(t, process.Start())
 	t.Cleanup(process.Stop)
@@ -50,7 +51,8 @@ func TestOwnExitIsReportedAndFollowedByRestart(t *testing.T) {
 	process, exits := startSleepingProcess(t)
 	process.Signal(syscall.SIGTERM)
 	require.ErrorContains(t, <-exits, "terminated")
-	require.Eventually(t, func() bool { return process.GetStatus().State == StateRunning }, time.Minute, 10*time.Millisecond)
+	require.Eventually(t, func() bool { return process.GetStatus().State == StateRunning }, time.Minute,
+		10*time.Millisecond)
 
 	process.SuspendRestarts()
 	process.Signal(syscall.SIGTERM)

@@ -43,9 +43,9 @@ func (p *Process) readUsage() Usage {
 }
 
 // waitUntilFrozen returns when SIGSTOP has reached every thread, or the process is gone.
-func (instance *instance) waitUntilFrozen() {
+func (i *instance) waitUntilFrozen() {
 	for {
-		threads, err := procfs.AllThreads(instance.process.Pid)
+		threads, err := procfs.AllThreads(i.process.Pid)
 		if err != nil || !slices.ContainsFunc(threads, isThreadActive) {
 			return
 		}

@@ -36,6 +36,7 @@ func TestLargestValidatorSetCompletesHaltProofFromOnePayload(t *testing.T) {
 		entry.LockRound = 1000
 	}
 	bundle := proofenc.BuildBundle(challenge, entries)
-	bundle.Polka = c.State.Validators.TrimToQuorum(c.SignVotes(1000, chain.StepPrevote, chaintest.NewBlockID("X"))).ToProto()
+	bundle.Polka = c.State.Validators.TrimToQuorum(c.SignVotes(1000, chain.StepPrevote,
+		chaintest.NewBlockID("X"))).ToProto()
 	require.Less(t, recovery.NewPayload(1<<34, bundle).SizeVT(), recovery.MaxPayloadBytes)
 }
