@@ -198,3 +198,35 @@ One more comparison was void: the host withheld so much CPU that identical build
 What remains is the cost of 60 connections on cold cores. A holder spends about 34 µs per reply in its write, most of it in the kernel's loopback
 path and the wake-up of the reader, and a quarter of its CPU in Go's scheduler. With the log in memory, where a sync takes under 0.1 ms, the
 two-node p99 was still 8.9 and 9.2 ms: 3.9 ms or more above the link's delay, where the target allows 3, and as much as MockPV needs to do nothing but sign.
+
+## Fourth pass: the cost of the polka
+
+Since `229d78f`, a replica verifies a round's polka before its first precommit, so the benchmark now times the two steps apart. All runs
+had 60 keys and an 8-core machine. A p99 varies by 2 ms between runs, so the first two columns give the median of each burst's slowest
+precommit. Ranges are over the alternated runs, in ms. The rejected variants were not committed.
+
+| Variant | Two nodes | One node | One node, p99 | |
+|---|---|---|---|---|
+| `229d78f` | 9.3 to 9.5 | 13.4 to 13.6 | 15.6 to 17.0 | |
+| One thread verifies | 11.8 to 12.4 | 16.5 to 17.3 | 19.1 to 21.1 | The start |
+| Four threads | 10.9 to 11.5 | 15.5 to 16.1 | 18.6 to 20.3 | Adopted as GOMAXPROCS - 1; three threads gave 15.8 to 16.0 with one node |
+| Four threads, and no upload requests | 10.7 to 12.1 | 15.5 to 15.8 | 16.6 to 18.8 | No gain in the median, and a vote hangs if no node uploads unasked |
+| Four threads, skipping the replica's own 60 signatures | | | 16.6 to 18.1 | An upper bound for reusing them, since it compared no bytes. Not built |
+| No verification | 9.8 to 10.4 | 14.1 to 14.6 | 16.3 to 18.3 | An upper bound for verifying during the sync, which needs tentative locks. Not built |
+
+The result, alternated six times, as the median p99 and its range. `85867cb` is `229d78f` with today's link emulation. No request was
+refused or unanswered.
+
+| Row | `229d78f` | `85867cb` | `f992b8d` |
+|---|---|---|---|
+| Two nodes, prevotes | 11.4 (10.9 to 12.8) | 12.2 (10.6 to 15.0) | 12.7 (11.4 to 14.0) |
+| Two nodes, precommits | 11.4 (10.5 to 11.9) | 11.8 (10.8 to 13.5) | 14.1 (13.1 to 16.3) |
+| One node, prevotes | 16.1 (15.0 to 19.3) | 17.5 (16.4 to 20.2) | 16.5 (16.0 to 17.8) |
+| One node, precommits | 16.7 (14.9 to 17.9) | 16.6 (16.2 to 22.5) | 19.1 (17.6 to 20.9) |
+
+On equal links, prevotes differ by less than the range. Precommits are 2.3 to 2.5 ms slower: all 60 arrive at once, so each is in effect
+the round's first.
+
+Grouping the activity journal's records and caching encoded messages narrowed the loss at saturation. Three alternations gave 32,300 to
+35,800 signatures a second against 34,600 to 37,300, and 141 to 150 MiB against 85 to 87. The workloads differ: a new height now needs a
+proof, so the row signs prevotes in many rounds of one height, and a key holds 32 entries. With equal workloads (`slow-disk-600`), it is 117 against 88 MiB.
