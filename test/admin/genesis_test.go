@@ -58,6 +58,17 @@ func TestRunbookRelaunchesUnderNewChainIDAndRefusesReset(t *testing.T) {
 	d.waitForReplicas("main")
 }
 
+func TestWrongPinIsCorrectedAsTheErrorAdvises(t *testing.T) {
+	d := startDeployment(t, minorPower)
+	d.Run(`sed -E 's/("block_interval_ms": *)250/\1200/' genesis.json > draft.json`)
+	const pin = "haltsafe signer pin --home $ADMIN --genesis "
+	d.Run(pin + "draft.json --stop-signing")
+	d.waitForStatus(`(?s)NOT SIGNING.*signer pin`)
+	d.requireFailure(pin+"genesis.json", "if the earlier pin was wrong, repeat with --stop-signing")
+	d.Run(pin + "genesis.json --stop-signing")
+	d.waitForPrecommit()
+}
+
 func TestTrustRootSurvivesRestoreAndFollowsHeaderPin(t *testing.T) {
 	d := startDeployment(t, minorPower)
 	commit, err := d.rpc.Commit(t.Context(), new(int64(2)))

@@ -23,9 +23,13 @@ func (a *Admin) PinTrustRoot(ctx context.Context, chainID string, root proof.Tru
 		}
 		for _, key := range a.GetStatus(ctx).Keys {
 			if key.ChainID == chainID && !key.Moved && key.HighWaterMark.Height > 1 {
-				return fmt.Errorf("key %q has signed up to height %d of chain %q with genesis hash %v, and can never sign "+
-					"those heights again; relaunch under a new chain ID with `haltsafe key reuse`, or generate new keys "+
-					"and repeat with --stop-signing", key.Name, key.HighWaterMark.Height, chainID, existing.GenesisHash)
+				// An imported mark, or one from before the first pin, may belong to either genesis.
+				return fmt.Errorf("chain %q is pinned to genesis hash %v, and key %q has signed up to height %d "+
+					"and can never sign those heights again\n"+
+					"if the earlier pin was wrong, repeat with --stop-signing: the key continues above that height\n"+
+					"if the chain was reset, relaunch under a new chain ID with `haltsafe key reuse`, "+
+					"or generate new keys and repeat with --stop-signing",
+					chainID, existing.GenesisHash, key.Name, key.HighWaterMark.Height)
 			}
 		}
 		return nil
