@@ -114,3 +114,37 @@ standbys or remote signers, made 0.93 blocks/s at 1,500 tx/s (decision 983; 1,33
 - None of these runs is the full `jisoo-internet.json`. At half its size on a shared host, failovers and throttled primaries kept the
   pace, but four throttled outsiders gave 0.64 blocks/s (host 77% busy) and links of 30 Mbit/s gave 0.52 (85% busy).
 - Not measured with chunks: 1,000 validators, other stake distributions and geographies, and 27% of the stake withholding at full size.
+
+## Withholding, slow links and the second tuning
+
+One run each, 162 nodes on a shared 32-core host at 3,000 tx/s, with the network of `jisoo-internet.json`. Each row includes those above it.
+
+| 26.6% of the power withholds, as proposers too | Blocks/s |
+|---|---|
+| Only parents are judged | 0.38 |
+| An upstream relay that sends no vote of a height is avoided for a minute. A round without any proposal lengthens the timeouts by a third of a step | 0.66 |
+| The turn of a validator whose relays sent no chunk of three large blocks is voted past | 0.88 |
+
+The withholders are the largest validators, so they are relays, and we had guessed that chunks were the trouble. They were not: parity covered
+them. The time went to nodes whose two upstream relays both withheld, and to timeouts that grew with each silent proposer. Voting past a proposer is
+no rule of validity. It stops in round 8, and applies to nobody if the quorum needs one of them.
+
+Other changes of that tuning, none measured alone:
+
+- A node takes 11 columns, a relay 12, and three more after a block that needed repair. A fixed 13 cost every block for the sake of a few.
+- A relay of a light validator takes its columns from neighbors, like any node. With equal stakes that removes most of the roots' upload.
+- The second upstream relay is at another distance than the first. Both used to be in the same data center, and failed together.
+- The uplink estimate no longer rises on a short burst. On 100 Mbit/s machines it ranged from 3.6 to 60 MB/s, and now mostly reads 11.5.
+
+Links of 30 Mbit/s then gave 1.00 blocks/s at that size, where half the size had given 0.52, and four throttled outsiders 1.00 (0.64).
+
+On 130 one-core machines with 100 validators, three builds in order:
+
+| | First | Second | Third |
+|---|---|---|---|
+| 3,000 tx/s: decision p99, ms, at 1.00 blocks/s | 843 | 676 | 743 |
+| 5,000 offered: blocks/s | 0.72 | 0.72 | 0.83 |
+| 10,000 offered: committed tx/s | 2,820 | 2,442 | 3,480 |
+
+The limit is the next proposer's single core. It receives and verifies two blocks' transactions in one interval, the parent's and
+its own, while the machine's network tunnel takes about 55% of that core.

@@ -56,3 +56,9 @@ merged everyone's traffic. Now the origin signs each message, and each hop charg
 replay a validator's old messages to empty its budget, so only messages with a new sequence number and a current height use that budget.
 
 The rates above were later reduced, to 4 collectors and partial polls: see [chunk-dissemination.md](chunk-dissemination.md).
+
+## A recorded precommit is a statement too
+
+On a chain that was merely slow, the commit gate expired in most heights, and each expiry started a poll: 9% of all CPU at 260 nodes. A commit that
+records this node's own precommit cannot be older than that precommit, and the block that follows it is signed by a quorum. So it proves what a poll would,
+dated by this node's own clock, and now renews the gate. Statements fell to 4%.

@@ -100,3 +100,20 @@ made 1.00 on 42 such machines. CPU per node and block rose from 0.12 to 0.29 s, 
 a block, with 2,614 writes against a mean of 140. So the relays' load was not spread at this size, probably because votes still pass through them.
 That is a guess: the run was not profiled, and the packet size may differ between the two. A run on 1,000 one-core machines would have cost about 300
 core-hours to show the same, so it waits for a fix.
+
+## The machines' tunnels, and a wrong count
+
+The guess above was half right. We repeated the run on 48 eight-core machines for 45 s without a fault, after the second tuning of
+[chunk-dissemination.md](chunk-dissemination.md), once for each packet size:
+
+| Packets | Blocks/s | Decision p99, ms | CPU per node and block, ms | Busiest node, MB a block |
+|---|---|---|---|---|
+| 1,500 bytes | 0.49 | 3,485 | 243 | 18.8 |
+| 60,000 bytes | 1.00 | 698 | 119 | 4.4 |
+
+The second run's record lacks five of the 50 hosts, so it counts for speed only. Twenty-two nodes share one tunnel, which at 1,500 bytes carries a few
+hundred Mbit/s, about what they need. Once the chain is slow, relays also send statements (3.8 MB a block) and repeated votes (4.2 MB). At pace, the
+busiest relay sends 2.8 MB of votes and 1.7 MB of chunks.
+
+On separate machines the byte counter had left out connections that a node dialed by name. The earlier 15.5 MB here, and 2.3 MB at 200 validators, are
+too low.

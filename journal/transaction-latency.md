@@ -88,3 +88,16 @@ At 85% use, the host gives each of 260 nodes 105 ms a second. A block without a 
 We first blamed the size floor, which cannot clear a backlog below 0.875 blocks a second. A higher floor made it worse. A floor lower than today's is untried.
 What remains is a suspicion, since these runs were not profiled: a slow chain costs more per block. In profiles of earlier builds on a busy host, verifying
 signed statements took 6 to 26% of the nodes' CPU, and transaction signatures 18 to 31%. Clients also resubmit after 5 s.
+
+## Why a backlog sustained itself
+
+A profile of the full size without faults (0.73 blocks/s, 125 ms per node and block, beside other work) and timelines per height showed four loops.
+
+1. A late block made every node poll for statements, which took 9% of the CPU and made the next block late ([signed-statements.md](signed-statements.md)).
+2. A holder forwarded a transaction twice and then left it to its origin. After a fault, an origin that had just inherited a busy sender counted as
+   backlogged and sent only its old share of a block, although blocks had room. Now the holder forwards to each proposer in turn whatever the
+   last block lacks, for three blocks, and shares apply only while the chain is full.
+3. The origins' resend budgets added up to half of the largest block, whatever blocks really took. It is now 1.25 recent blocks.
+4. The load generator signed each transfer when it was due, so a saturated host delayed the submissions. It now signs ahead.
+
+The schedule also makes up for six intervals instead of four, and a new node takes its phase from the first proposal that it sees.

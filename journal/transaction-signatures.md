@@ -133,7 +133,13 @@ A block needs about 97,000 point additions of seven multiplications each. Not bu
 
 | Idea | Estimate, of all CPU | Why not |
 |---|---|---|
-| Weights of 62 bits, as BLS batch verifiers use 64 | 7% | The weights are secret and used once, so it would probably do. We kept the curve's own security level. |
+| Weights of 62 bits, as BLS batch verifiers use 64 | 7% | We first kept the curve's own security level, 125 bits, and later took 80 (below). |
 | Sparse weights: 11 non-zero digits among 28, for the same entropy | 2% | Drawing them and the mispredicted branches take back a third. |
 | Votes through this verifier, with tables of multiples for each validator's key | 2% | Half a megabyte of tables, and a second way to add. |
 | Hints in vote bundles | 2% | Bundles grow by half, and a commit has no room for them. |
+
+## Weights of 80 bits
+
+The weights are drawn secretly for each batch, after its signatures are fixed. An attacker cannot search offline: each try is one block or batch sent to
+one node, and passes with probability 2^-80. That is a different quantity from the curve's 125 bits against computation. The shorter weights remove a
+sixth of the point additions. We did not time this change alone on a network; the table above puts it at about 5% of all CPU.
