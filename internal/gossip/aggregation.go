@@ -69,6 +69,7 @@ func (g *Gossip) publishVotes(state *heightState, group *chain.VoteGroup) {
 		// No missing quorum will reveal that a precommit was lost, so it takes more paths.
 		direct = g.listCollectorPeers(state)
 		state.ownPrecommit = group
+		state.precommitRecipients = slices.Clone(direct)
 	}
 	if g.router.hasFewPeers() { // It costs little here to save the hop through an aggregator.
 		direct = g.ListPeers()

@@ -204,7 +204,9 @@ func (g *Gossip) updateFaultyValidators() {
 	congested := g.grid.listFaultyValidators(state.Validators, func(peer *peerState) bool {
 		return peer.received.isCongested && !peer.received.hasHealthySibling
 	})
-	withholders := g.grid.listFaultyValidators(state.Validators, func(peer *peerState) bool { return peer.withheldBlockCount >= withholdingTurns })
+	withholders := g.grid.listFaultyValidators(state.Validators, func(peer *peerState) bool {
+		return peer.withheldChunks >= maxWithheldChunks
+	})
 	isChanged := !bytes.Equal(congested, state.congested) || !bytes.Equal(withholders, state.withholders)
 	if isChanged && g.OnCongestedValidators != nil {
 		g.events.push(func() { g.OnCongestedValidators(state.Height, congested, withholders) })

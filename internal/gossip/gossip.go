@@ -145,8 +145,9 @@ type heightState struct {
 	// decidedAt is zero until a commit is verified.
 	decidedAt                              time.Duration
 	hasRequestedCommit, hasRequestedChunks bool
-	// ownPrecommit is this node's latest for a block, or nil.
-	ownPrecommit *chain.VoteGroup
+	// ownPrecommit is this node's latest for a block, or nil. It has been sent directly to precommitRecipients.
+	ownPrecommit        *chain.VoteGroup
+	precommitRecipients []p2p.ID
 	// bodyIDs lists the bodies that the proposer of round 0 has sent ahead, including ownBodyID.
 	bodyIDs   []chain.BlockID
 	ownBodyID chain.BlockID
@@ -331,6 +332,7 @@ func (g *Gossip) SetRound(round int32) {
 	g.runLocked(func() {
 		if round > g.current.GetRound() {
 			g.current.EnterRound(round)
+			g.resendLastPrecommit()
 			g.completeLastCommit()
 		}
 	})

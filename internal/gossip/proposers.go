@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/chain/chainpb"
 	"github.com/haltsafe/haltsafe/internal/gossip/gossippb"
 	"github.com/haltsafe/haltsafe/internal/p2p"
 )
@@ -92,6 +93,20 @@ func (g *Gossip) listCollectorPeers(state *heightState) []p2p.ID {
 		peers = append(peers, g.host.GetValidatorPeers(address)...)
 	}
 	return peers
+}
+
+// resendLastPrecommit supplies the proposers that failed rounds have brought near, so that no relay can keep this
+// node's precommit from them.
+func (g *Gossip) resendLastPrecommit() {
+	state := g.previous
+	if state == nil || state.ownPrecommit == nil {
+		return
+	}
+	added := slices.DeleteFunc(g.listCollectorPeers(state), func(id p2p.ID) bool {
+		return slices.Contains(state.precommitRecipients, id)
+	})
+	state.precommitRecipients = append(state.precommitRecipients, added...)
+	g.sendEnvelope(KindOwnVote, &gossippb.Envelope{Votes: []*chainpb.VoteGroup{state.ownPrecommit.ToProto()}}, added...)
 }
 
 // completeLastCommit gives consensus the precommits of the previous height that this node holds,

@@ -135,10 +135,9 @@ func (r *router) countAggregators(validatorCount int) int {
 
 // listAggregators returns the relays to which this node sends its vote at position in the given attempt.
 func (r *router) listAggregators(validatorCount int, position chain.Position, attempt int) []p2p.ID {
-	ranked := rankAggregators(r.host.Relays(), position)
 	count := r.countAggregators(validatorCount)
-	candidates := selectConsecutive(ranked, uint64(attempt*count), count)
-	candidates = shuffleIDs(r.preferUsable(candidates, 1+randomAggregatorCount))
+	ranked := rankAggregators(r.preferUsable(r.host.Relays(), count), position)
+	candidates := shuffleIDs(selectConsecutive(ranked, uint64(attempt*count), count))
 	if len(candidates) == 0 {
 		return nil
 	}

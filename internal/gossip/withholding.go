@@ -18,6 +18,10 @@ const (
 	withholdingTurns = 3
 	// So is, for relaySuspicionDuration, an upstream relay that has sent no vote of a height.
 	relaySuspicionDuration = time.Minute
+	// A relay subscribes to three chunks in four, so it misses maxWithheldChunks of an honest root once in 256 times.
+	maxWithheldChunks = 4
+	// suspicionDecay is the share of withheldChunks that is left after a block that proves nothing.
+	suspicionDecay = 0.9
 )
 
 // deliveryRecord holds what a peer has delivered lately.
@@ -27,9 +31,9 @@ type deliveryRecord struct {
 	parentHeight, rootHeight, bundleHeight int64
 	// lastRootChunk is grid.rootChunkCount at the peer's last chunk as a root.
 	lastRootChunk uint64
-	// withheldBlockCount counts the blocks since rootHeight of which the peer should have sent a chunk.
-	withheldBlockCount int
-	suspectedUntil     time.Duration
+	// withheldChunks estimates the chunks since rootHeight whose root the peer was.
+	withheldChunks float64
+	suspectedUntil time.Duration
 }
 
 func (g *grid) observeChunk(peer *peerState, height int64, hop gossippb.Hop, isNew bool) {
@@ -40,7 +44,7 @@ func (g *grid) observeChunk(peer *peerState, height int64, hop gossippb.Hop, isN
 		}
 		peer.lastRootChunk = g.rootChunkCount
 		peer.rootHeight = max(peer.rootHeight, height)
-		peer.withheldBlockCount = 0
+		peer.withheldChunks = 0
 	case gossippb.Hop_HOP_FORWARDED:
 		peer.parentHeight = max(peer.parentHeight, height)
 	}
@@ -67,9 +71,10 @@ func (g *grid) judgeRoots(height int64, chunkCount int, proposers []chain.Addres
 		switch {
 		case bits.OnesCount32(peer.sent.rootColumns) < relayColumnCount || !g.host.IsRelay(id) ||
 			chunkCount < max(minJudgedChunks, len(g.host.Relays())):
-			peer.withheldBlockCount = max(peer.withheldBlockCount-1, 0)
+			peer.withheldChunks *= suspicionDecay
 		case peer.rootHeight < height && !slices.Contains(proposers, peer.Validator):
-			peer.withheldBlockCount = min(peer.withheldBlockCount+1, 3*withholdingTurns)
+			peer.withheldChunks += float64(chunkCount) / float64(len(g.host.Relays()))
+			peer.withheldChunks = min(peer.withheldChunks, 2*maxWithheldChunks)
 		}
 	}
 }
