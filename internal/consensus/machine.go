@@ -109,7 +109,7 @@ type roundState struct {
 func NewMachine(config Config) *Machine {
 	machine := &Machine{config: config, height: heightState{ownIndex: noValidator, lock: lock{round: noRound}}}
 	machine.reputation = reputation{}
-	machine.proposalTime = config.Timeouts.Propose
+	machine.proposalTime = config.Timeouts.Propose * 4 / 5
 	machine.roundTime = config.Timeouts.Propose
 	if config.PublicKey != nil {
 		machine.ownAddress = config.PublicKey.Address()

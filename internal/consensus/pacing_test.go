@@ -164,3 +164,13 @@ func TestProposerOfALaterRoundWaitsForMissingPrecommits(t *testing.T) {
 	node.advanceClock(timeouts.LatePrecommit)
 	takeEffect[BuildBlock](node)
 }
+
+func TestSilenceTimeoutFollowsSlowProposals(t *testing.T) {
+	const delay = 2500 * time.Millisecond
+	node := newTestNode(t, noValidator)
+	for range 4 {
+		node.advanceClock(node.machine.getDueTime() - node.now + delay)
+		node.commitHeight(0, 1, 2, 3)
+	}
+	require.Greater(t, node.machine.getSilenceTimeout(), delay)
+}

@@ -101,13 +101,15 @@ func (m *Machine) getProposeTimeout() time.Duration {
 // getSilenceTimeout is the wait for the proposal alone, which is a single packet.
 func (m *Machine) getSilenceTimeout() time.Duration {
 	timeouts := m.config.Timeouts
+	learned := timeouts.Hedge + max(timeouts.Hedge, 2*m.proposalTime)
+	learned = min(learned, max(timeouts.Propose, m.proposalTime*5/4)) + m.overloadDelay
 	switch {
 	case m.height.timeoutSteps >= shortTimeoutSteps:
-		return m.getProposeTimeout()
+		return max(learned, m.getProposeTimeout())
 	case m.round.hasBody: // The proposer is probably waiting for a late precommit.
-		return max(m.getProposeTimeout(), timeouts.ExpectedPrecommit)
+		return max(learned, m.getProposeTimeout(), timeouts.ExpectedPrecommit)
 	}
-	return min(m.getProposeTimeout(), timeouts.Hedge+max(timeouts.Hedge, 2*m.proposalTime)+m.overloadDelay)
+	return learned
 }
 
 // recordRoundTime ignores the delay of a proposal that followed its body, since it has a timeout of its own.
@@ -118,7 +120,7 @@ func (m *Machine) recordRoundTime() {
 	limit, proposedAt := 2*m.config.Timeouts.Propose, m.round.proposedAt.at
 	updateAverage(&m.roundTime, min(m.now-proposedAt, limit))
 	if !m.round.hasBody {
-		updateAverage(&m.proposalTime, min(proposedAt-m.getDueTime(), limit))
+		updateAverage(&m.proposalTime, min(proposedAt-m.getDueTime(), m.getSilenceTimeout(), limit))
 	}
 }
 

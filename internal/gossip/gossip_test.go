@@ -87,6 +87,28 @@ func TestRecordLatePrecommitsAtNextProposer(t *testing.T) {
 	require.NoError(t, network.State.Validators.VerifyCommit(chaintest.ChainID, 1, network.nodes[proposer].GetCommit(1)))
 }
 
+func TestSendLastPrecommitToProposerOfLaterRound(t *testing.T) {
+	const nodeCount, round = 28, 4
+	hooks := map[int]Hooks{}
+	for index := range nodeCount {
+		hooks[index] = Hooks{DropMessage: func(kind MessageKind) bool { return kind == KindForwardedVote }}
+	}
+	network, hosts := newNetwork(t, nodeCount, func(int, *p2p.Options) {}, hooks)
+	p2ptest.Start(t, hosts...)
+	network.waitForSubscriptions(2)
+	next, vote := advanceState(t, network.State), newVote(1, 0, chain.StepPrecommit, testBlockID)
+	network.publishVotes(vote, listRange(0, nodeCount)...)
+	for _, node := range network.nodes {
+		node.SetState(next, network.SignGroup(network.State.Validators, vote, listRange(0, 19)...))
+	}
+	for _, node := range network.nodes {
+		node.SetRound(round)
+	}
+	network.waitUntil([]int{next.Validators.ProposerAt(round)}, "complete commit", func(_ int, node testNode) bool {
+		return node.GetCommit(1).Len() == nodeCount
+	})
+}
+
 func TestRepairNodeInDistantRound(t *testing.T) {
 	network := startNetwork(t, 4)
 	polka, skip := newVote(1, 40, chain.StepPrevote, testBlockID), newVote(1, 999, chain.StepSkip, chain.BlockID{})

@@ -116,7 +116,7 @@ func TestTransactionsBypassSilentHolderWithoutWaitingForABlock(t *testing.T) {
 
 func TestHolderSendsTwoProposersWhatABlockLacks(t *testing.T) {
 	var firstIndex atomic.Int64
-	mempools, _ := startMempools(t, 4, func(_ int, options *Options) {
+	mempools, _ := startMempools(t, 5, func(_ int, options *Options) {
 		options.GetUpcomingProposers = func(count int) []chain.Address {
 			index := int(firstIndex.Load())
 			return []chain.Address{getTestValidator(index + 1), getTestValidator(index + 2)}[:count]
@@ -132,6 +132,9 @@ func TestHolderSendsTwoProposersWhatABlockLacks(t *testing.T) {
 	holder.ObserveProposal(getTestValidator(1), toBytes("1 0 0"))
 	waitForReap(t, mempools[2], "2 0 0")
 	waitForReap(t, mempools[3], "2 0 0")
+	firstIndex.Store(2)
+	holder.SetRound(1)
+	waitForReap(t, mempools[4], "2 0 0")
 	state.Height = transitLifetimeBlocks
 	holder.Update(state, nil)
 	require.Zero(t, holder.transitBytes)
