@@ -20,7 +20,7 @@ which takes one round through crashes, cuts, stalled disks and the loss of one l
 |---|---|
 | Infer the winner from which logs hold it, and from flags in memory | 225 stalls and 6 double signatures. Without a key holder's log, nothing says whether the witness's vote or the other's came later |
 | Write "issued" on a majority before every release | Not built: a second round trip for each vote |
-| A ballot in the log: the epoch's number, and whether a peer accepted the vote first | Chosen. 36 failures at first, then 7, then 5 in 20,000, then none in 40,000 |
+| A ballot in the log: the epoch's number, and whether a peer accepted the vote first | Chosen. 36 failures at first, then 7, then 5 in 20,000, then 4 in 140,000, each fixed as listed below |
 
 Two key holders that split a slot have equal ballots, and the witness that decided may be lost. So the first key holder
 wins, and the second logs its own vote as issued before it releases it, unless the first has acknowledged it. That costs a
@@ -37,6 +37,8 @@ What the model and the simulation found in the ballots:
 - A joiner replaced its own released vote with a stale one if a peer had lost its log. An intact log now overrules the
   peers, and a restored peer's old votes get the lowest ballot.
 - A replica that got the precommit without the prevote could say nothing about that slot. A forward now includes the height's earlier votes.
+- A key holder can skip the prevote by itself. Such a log no longer blocks a vote that has an ordered ballot.
+- A dead process's late lease message hid its successor's log from a resume for 10 s. The message now repeats every 5 s.
 - Some failures were the simulation's: a restart before the first write lost the evidence of a restore.
 
 ## Delivering a vote

@@ -77,6 +77,8 @@ type Logs struct {
 	Summaries      []LogSummary
 	ReplicaCount   int
 	LacksKeyHolder bool
+	// HasWitness means that the cluster is known to have one.
+	HasWitness bool
 }
 
 func (l Logs) isMajority() bool { return 2*len(l.Summaries) > l.ReplicaCount }
@@ -136,7 +138,10 @@ func (l Logs) ChooseVote(slot chain.Position) (Vote, bool) {
 		isSplit := rival.Ballot == best.Ballot && !best.Ballot.IsReplicated()
 		return rival.Message != best.Message && (rival.Ballot == 0 || isSplit && l.LacksKeyHolder)
 	})
-	return best, best.Ballot == BallotIssued || isComplete && !isUndecided
+	// A peer proof passes on every decided vote. So a log without one has skipped the slot, unless its replica is the
+	// third key holder of a split, in which no vote is replicated.
+	hasOnlySkips := l.isMajority() && best.Ballot > BallotRestored && (best.Ballot.IsReplicated() || l.HasWitness)
+	return best, best.Ballot == BallotIssued || (isComplete || hasOnlySkips) && !isUndecided
 }
 
 // planBoundary closes what the key may have signed at height, and opens the recorded votes that are safe. shown is the

@@ -340,3 +340,22 @@ func TestResumeOnLostLogsNeedsEveryReplicaAndNode(t *testing.T) {
 		require.Zero(t, n.followChain(2, cluster))
 	}
 }
+
+func TestVoteSurvivesLostLogBesideReplicaThatSkippedIt(t *testing.T) {
+	for _, lostIndex := range []int{0, witnessIndex} {
+		n := newNetwork(t, largePower)
+		cluster, prevote := n.startGenerated(3), chain.Position{Height: 4, Step: chain.StepPrevote}
+		n.Isolate(cluster.Replicas[1])
+		n.sendVote(cluster.Replicas[0], prevote, polkaBlock)
+		n.Settle()
+		n.sendVote(cluster.Replicas[1], chain.Position{Height: 4, Step: chain.StepPrecommit}, polkaBlock)
+		n.IsHeld, n.InFlight = nil, nil
+		disks := copyDisks(cluster)
+		disks[lostIndex] = disk{}
+		cluster = n.restartCluster(cluster, disks, "")
+		n.showChain(cluster.Replicas[0], 3)
+		require.NoError(t, n.resumeKey(cluster, &lease.Halt{Height: 3}))
+		require.Equal(t, bothSigned, n.voteAt(cluster.Replicas[0], 4, polkaBlock), "lostIndex=%d", lostIndex)
+		require.Len(t, n.signed[prevote], 1)
+	}
+}

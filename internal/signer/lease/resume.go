@@ -98,6 +98,7 @@ func (h *Holder) selectLogs(matches func(LogSummary) bool) Logs {
 			isPresentOrWitness[index] = true
 		}
 	}
+	logs.HasWitness = slices.Contains(h.replica.Witnesses[:h.replica.Count], true)
 	logs.LacksKeyHolder = slices.Contains(isPresentOrWitness[:h.replica.Count], false)
 	return logs
 }

@@ -12,8 +12,9 @@ import (
 	"github.com/haltsafe/haltsafe/internal/signer/safety"
 )
 
-// leaseRepeatInterval spaces the repetitions of an unchanged lease message. A new link gets it at once.
-const leaseRepeatInterval = 10 * time.Second
+// leaseRepeatInterval spaces the repetitions of an unchanged lease message. A new link gets it at once, but a
+// predecessor's late message can replace it until the next repetition.
+const leaseRepeatInterval = 5 * time.Second
 
 // The events of a stock key.
 const (

@@ -148,7 +148,9 @@ func (k privvalPolicy) fillJoinReply(reply *protocol.Join) {
 func (k privvalPolicy) completePeerProof(isLogComplete bool) {
 	replies := slices.Delete(slices.Clone(k.latest.replies[:]), k.process.Index, k.process.Index+1)
 	k.enterEpoch(replies[0].Epoch, replies[0].EpochNumber)
-	logs := lease.Logs{ReplicaCount: k.process.Count, LacksKeyHolder: !k.process.IsWitness}
+	logs := lease.Logs{
+		ReplicaCount: k.process.Count, LacksKeyHolder: !k.process.IsWitness, HasWitness: k.process.IsWitness,
+	}
 	for _, reply := range replies {
 		k.latest.raiseEpochMark(reply.EpochMark)
 		log := lease.LogSummary{HighWaterMark: reply.ProtectionState.HighWaterMark, Votes: reply.Votes}
