@@ -46,8 +46,10 @@ func (m *Machine) inheritPresence(event StartHeight) presence {
 	if event.RecordedCommit != nil && m.previous != nil {
 		inherited.recorded = reindexPresent(event.RecordedCommit.Signers, m.previous.validators, to)
 		inherited.hasRecorded = true
+		// A new validator has signed nothing, so it is no regular signer.
+		newValidators := reindexPresent(nil, from, to)
 		for _, signers := range finished.history[max(0, len(finished.history)+1-regularCommitCount):] {
-			inherited.history = append(inherited.history, reindexPresent(signers, from, to))
+			inherited.history = append(inherited.history, reindexPresent(signers, from, to).Without(newValidators))
 		}
 		inherited.history = append(inherited.history, inherited.recorded)
 	}
