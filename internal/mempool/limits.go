@@ -132,7 +132,8 @@ func checkAccount(owner *account, admission *fastpath.Admission) error {
 	return nil
 }
 
-// checkSenderLimits applies to local entries. At a proposer, a gap is usually in the previous proposer's block.
+// checkSenderLimits applies only to clients. At a proposer, a gap is usually in the previous proposer's block, and
+// among backups it is at another holder.
 func (m *Mempool) checkSenderLimits(added *entry) error {
 	owner, limit := added.account, m.getLimit(true)
 	share := usage{count: limit.count / shareDivisor, bytes: limit.bytes / shareDivisor}
@@ -173,12 +174,10 @@ func (m *Mempool) reserveSpace(added *entry, from source) error {
 	if added.account != nil && added.nonce > added.account.gapNonce {
 		ranked.priority = gapPriority
 	}
-	if isLocal {
+	if from == sourceClient {
 		if err := m.checkSenderLimits(added); err != nil {
 			return err
 		}
-	}
-	if from == sourceClient {
 		if err := m.checkCongestion(added); err != nil {
 			return err
 		}
