@@ -235,6 +235,11 @@ func checkTransfers(record *record) (found violations) {
 			found.addf("lost transfer: %s reported it at height %d, blocks 1 to %d have it at %d", receipt.node, receipt.height, lastHeight, height)
 		}
 	}
+	for _, acceptance := range record.acceptances {
+		if appliedHeights[acceptance.transaction] == 0 {
+			found.addf("%s accepted a transfer that blocks 1 to %d lack", acceptance.node, lastHeight)
+		}
+	}
 	for _, rejection := range record.rejections {
 		if height := appliedHeights[rejection.transaction]; height != 0 {
 			found.addf("%s reported the failure of a transfer that applied at height %d", rejection.node, height)

@@ -48,6 +48,7 @@ func requireChecksCanFail(t *testing.T, original *record) {
 		},
 		"no commit for":        func(record *record) { record.liveWindows[0].start = record.liveWindows[0].start.Add(-2 * maxCommitGap) },
 		"reported the failure": func(record *record) { record.rejections = record.receipts[:1] },
+		"accepted a transfer":  func(record *record) { record.acceptances = []receiptAnswer{{node: "planted"}} },
 		"lost transfer":        func(record *record) { record.receipts[0].height++ },
 		"succeeded at height": func(record *record) {
 			record.transfers[record.receipts[0].transaction] = transfer{isInvalid: true}

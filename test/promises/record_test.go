@@ -37,6 +37,8 @@ type record struct {
 	// transfers is keyed by the signed bytes.
 	transfers map[string]transfer
 	receipts  []receiptAnswer
+	// acceptances are the answers that a transaction is pending, after which its sender never repeats it.
+	acceptances []receiptAnswer
 	// rejections are the answers that a transaction can never succeed.
 	rejections []receiptAnswer
 	// halts are the intervals in which no quorum was running. liveWindows are those in which one was connected.

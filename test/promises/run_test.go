@@ -41,12 +41,14 @@ type run struct {
 	network *localnet.Network
 	record  *record
 	nodes   []endpoint
+	// idleAccounts are funded, and no recorder sends from them.
+	idleAccounts []*client.Key
 	// stopWriters and stopReaders end the recorders.
 	stopWriters, stopReaders func() error
 }
 
 func startRun(t *testing.T) *run {
-	accounts := make([]*client.Key, accountCount)
+	accounts := make([]*client.Key, 2*accountCount)
 	network := testnettest.Start(t, localnet.Options{Scenario: scenario.NewUniform(6, 2), Edits: homes.Edits{EditGenesis: func(genesis *chain.Genesis) {
 		state, err := app.ParseGenesisState(genesis.AppState)
 		require.NoError(t, err)
@@ -70,7 +72,8 @@ func startRun(t *testing.T) *run {
 		nodes = append(nodes, endpoint{member.Name, comet, client.New(member.GetURL()), rpcclient.New(member.GetURL())})
 	}
 
-	run := &run{t: t, network: network, record: record, nodes: nodes}
+	run := &run{t: t, network: network, record: record, nodes: nodes, idleAccounts: accounts[accountCount:]}
+	accounts = accounts[:accountCount]
 	var startReader, startWriter func(func(context.Context) error)
 	startReader, run.stopReaders = newTaskGroup(t)
 	startWriter, run.stopWriters = newTaskGroup(t)
