@@ -62,7 +62,9 @@ The random test used to allow any second vote at the height of a resume on lost 
 restarted node asks for its vote before it replays it from its consensus log, and a held node answers no `consensus_state`,
 so the resume skipped the only copy of that vote: `RestoreBehindNodeWithLastVote` signed twice. A resume now refuses the
 held requests, reads every node twice, and only then signs. Journal entry [stock-lease](stock-lease.md) had rejected that,
-because it cost a restart; delivery removed the cost. Without an intact majority it also needs every replica and node.
+because it cost a restart; delivery removed the cost. Without an intact majority it also needs every replica.
+Intact logs at first needed no stopped node, and a reference RPC none at all; the promise check then got a second
+signature from a silent rollback within the halted height.
 Two things broke with that. A freed node replayed its key file's votes and committed the stated height, which failed
 `extension-halt.sh`; the command now follows it. And the status asked for a restart of every node before the delivery.
 

@@ -29,6 +29,7 @@ var custodyTests = map[string]func(*network){
 	"RefusedVoteDuringHalt":         refuseVoteDuringHalt,
 	"RestoreBehindNodeWithLastVote": restoreBehindNodeWithLastVote,
 	"SilentRollbackWithinHalt":      rollBackWithinHalt,
+	"ResumeWithoutLostSite":         resumeWithoutLostSite,
 	"LaunchWithKeyOfAnotherChainID": launchWithKeyOfAnotherChainID,
 }
 
@@ -174,11 +175,31 @@ func (n *network) loseLogsOfLastVote(keys []chain.PublicKey, restoreScript strin
 	n.nodes[0].kill()
 	n.Run("for r in a b w; do " + restoreScript + "; done")
 	n.startReplicas(replicaNames...)
-	n.startNode(n.nodes[0])
 	n.startNode(n.nodes[1])
-	shell.WaitUntil(n.t, "a node shows the halted height", func() bool { return n.getHeight() >= haltedHeight })
+	n.attachValidator("cluster", "a", n.nodes[0].privvalAddress,
+		"--rpc "+n.nodes[0].getRPCURL()+" --reference-rpc "+n.nodes[1].getRPCURL())
+	n.waitForStatus(fmt.Sprint("--height ", haltedHeight))
+	// The node that has the vote is still stopped.
+	n.t.Log(n.Try(fmt.Sprint("haltsafe signer resume --home cluster/admin --chain-id $CHAIN_ID --height ", haltedHeight)))
+	n.startNode(n.nodes[0])
 	n.followStatus("the chain resumes", keys...)
 	n.requireOneSignaturePerSlot()
+}
+
+// resumeWithoutLostSite loses a replica together with its node, and restarts the others.
+func resumeWithoutLostSite(n *network) {
+	keys := n.startTwoValidators(2, 3)
+	n.attachValidator("cluster", "b", "unix://"+n.Join("lost.sock"), "--rpc unix://"+n.Join("lost-rpc.sock"))
+	n.killReplicas(replicaNames...)
+	n.startReplicas("a", "w")
+	shell.WaitUntil(n.t, "the resume names the lost node", func() bool {
+		_, err := n.Try(fmt.Sprint("haltsafe signer resume --home cluster/admin --chain-id $CHAIN_ID --height ",
+			n.getHeight()))
+		require.Error(n.t, err)
+		return strings.Contains(err.Error(), "detach the nodes")
+	})
+	n.Run("haltsafe signer detach --home cluster/admin --key validator --replica b")
+	n.followStatus("the chain resumes", keys...)
 }
 
 // recordVoteForLostBlock has a node prevote a block that no other node has, and disappear with the signature.

@@ -22,7 +22,7 @@ import (
 const (
 	// catchUpTimeout is how long a resume waits for the nodes to reach the stated height, and to show their votes.
 	catchUpTimeout = 12 * time.Second
-	// gossipDelay is the time that a node gets to replay its consensus log, and to receive the votes of its peers.
+	// gossipDelay spaces the inspections of a chainwatch.VoteSurvey.
 	gossipDelay = 2 * time.Second
 )
 
@@ -81,38 +81,29 @@ func (a *Admin) ResumeKeys(ctx context.Context, spec ResumeSpec) (result ResumeR
 // resumeHaltedKeys repeats the command, because a refusal frees the held nodes. They can then reach the stated height,
 // and show their votes.
 func (a *Admin) resumeHaltedKeys(ctx context.Context, spec ResumeSpec, keys []registry.Key) (ResumeResult, error) {
-	earlierCoverage := map[chain.PublicKey]lease.Coverage{}
+	survey, hasNodes := chainwatch.VoteSurvey{}, a.GetRegistry().FindAttachedReplicas()
 	signedHeight := a.readHighestSignedHeight(ctx, keys)
 	for start, awaitsNodes := time.Now(), false; ; {
-		reports, inspectionErr := a.inspectChain(ctx, spec.ChainID)
+		reports, all := a.inspectChain(ctx, spec.ChainID)
 		// A freed node replays the votes that it already has, and those can commit the halted height.
 		hasSignedBlock := func(report chainwatch.Report) bool { return report.Height == signedHeight }
-		if len(earlierCoverage) > 0 && signedHeight == *spec.Height+1 && slices.ContainsFunc(reports, hasSignedBlock) {
+		if awaitsNodes && signedHeight == *spec.Height+1 && slices.ContainsFunc(reports, hasSignedBlock) {
 			spec.Height = &signedHeight
-			clear(earlierCoverage)
 		}
-		shown, err := chainwatch.CheckHalt(reports, *spec.Height)
-		if err != nil {
+		if _, err := chainwatch.CheckHalt(reports, *spec.Height); err != nil {
 			return ResumeResult{}, err
 		}
-		// Intact logs need no node that stays silent, such as one whose replica is partitioned from the others.
-		var minCoverage lease.Coverage
-		isLastAttempt := time.Since(start) > catchUpTimeout
-		if isLastAttempt {
-			minCoverage = lease.CoverageRunningNodes
-		}
-		halts, nodeErr := map[chain.PublicKey]*lease.Halt{}, inspectionErr
+		var nodeErr error
+		halts := map[chain.PublicKey]*lease.Halt{}
 		for _, key := range keys {
-			coverage, err := chainwatch.FindCoverage(reports, key.PublicKey, *spec.Height)
-			if inspectionErr != nil {
-				coverage = min(coverage, lease.CoverageRunningNodes)
+			halt, err := survey.AddReports(reports, key.PublicKey, *spec.Height)
+			for index, reply := range all {
+				if reply.err != nil && hasNodes[key.ID()][index] {
+					halt.CoversEveryNode = false
+					err = fmt.Errorf("start this replica, or detach the nodes of key %q from it: %w", key.Name, reply.err)
+				}
 			}
-			// A node counts from its second report, which is gossipDelay later.
-			halts[key.PublicKey] = &lease.Halt{
-				Height: *spec.Height, Shown: shown[key.PublicKey],
-				Coverage: max(minCoverage, min(coverage, earlierCoverage[key.PublicKey])),
-			}
-			earlierCoverage[key.PublicKey] = coverage
+			halts[key.PublicKey] = &halt
 			nodeErr = cmp.Or(nodeErr, err)
 		}
 		isAtHeight := func(report chainwatch.Report) bool { return report.Height == *spec.Height }
@@ -123,7 +114,7 @@ func (a *Admin) resumeHaltedKeys(ctx context.Context, spec ResumeSpec, keys []re
 			awaitsNodes = true
 			err = errors.Join(err, nodeErr)
 		}
-		if err == nil || !awaitsNodes || isLastAttempt || !platform.Sleep(ctx, gossipDelay) {
+		if err == nil || !awaitsNodes || time.Since(start) > catchUpTimeout || !platform.Sleep(ctx, gossipDelay) {
 			return result, err
 		}
 	}
@@ -226,12 +217,12 @@ func (a *Admin) waitForKeys(ctx context.Context, keys []registry.Key, isSettled 
 }
 
 // inspectChain has the replicas ask their RPCs, which the administrator's machine may be unable to reach.
-func (a *Admin) inspectChain(ctx context.Context, chainID string) ([]chainwatch.Report, error) {
+func (a *Admin) inspectChain(ctx context.Context, chainID string) ([]chainwatch.Report, replies) {
 	var reports [protocol.MaxReplicas][]chainwatch.Report
 	all := a.callEach(func(index int) (control.Response, error) {
 		response, err := a.callReplica(ctx, index, control.Request{InspectChain: chainID})
 		reports[index] = response.ChainReports
 		return response, err
 	})
-	return slices.Concat(reports[:]...), all.joinErrors()
+	return slices.Concat(reports[:]...), all
 }

@@ -2,6 +2,7 @@ package chainwatch
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -77,32 +78,53 @@ func CheckHalt(reports []Report, height int64) (Positions, error) {
 	return shown, nil
 }
 
-// FindCoverage returns which nodes of key have shown their votes above height. An error says why not all have.
-func FindCoverage(reports []Report, key chain.PublicKey, height int64) (lease.Coverage, error) {
+// checkNodeVotes fails unless reports has the votes of every node of key that can have any above height.
+func checkNodeVotes(reports []Report, key chain.PublicKey, height int64) error {
 	hasVotes := func(report Report) bool { return report.Error == "" && report.RoundHeight > height }
-	coverage := lease.CoverageAllNodes
-	var errs []error
 	for _, report := range reports {
-		switch {
-		case !slices.Contains(report.AttachedKeys, key) || hasVotes(report):
-		case report.Error != "":
-			coverage = lease.CoverageRunningNodes
-			errs = append(errs, fmt.Errorf("start the node of RPC %s or, if its disk is lost, detach it: %s",
-				report.Address, report.Error))
-		case report.Height == height:
-			return 0, fmt.Errorf("the consensus_state of RPC %s shows no round after block %d", report.Address, height)
+		isBehind := report.Error == "" && report.Height < height
+		if slices.Contains(report.AttachedKeys, key) && !isBehind && !hasVotes(report) {
+			return fmt.Errorf("start the node of RPC %s or, if its disk is lost, detach it: %s",
+				report.Address, cmp.Or(report.Error, "its consensus_state shows no round"))
 		}
 	}
 	if !slices.ContainsFunc(reports, hasVotes) {
-		return 0, fmt.Errorf("no node has begun a round after block %d", height)
+		return fmt.Errorf("no node has begun a round after block %d", height)
 	}
-	return coverage, errors.Join(errs...)
+	return nil
 }
 
-// InspectSources asks every source now. attachedKeys is copied into the reports.
-func (w *Watcher) InspectSources(ctx context.Context, attachedKeys map[Source][]chain.PublicKey) []Report {
+// VoteSurvey has, for each key, the height at which all its nodes showed their votes in the last inspection. A node
+// counts from its second, when it has had the time to replay its consensus log and to receive its peers' votes.
+type VoteSurvey map[chain.PublicKey]int64
+
+// AddReports returns what an inspection shows of key after block height. An error names a node that is not covered.
+func (s VoteSurvey) AddReports(reports []Report, key chain.PublicKey, height int64) (lease.Halt, error) {
+	shown := Positions{}
+	for _, report := range reports {
+		shown.raise(key, report.Shown[key])
+	}
+	earlierHeight, wasCovered := s[key]
+	err := checkNodeVotes(reports, key, height)
+	s[key] = height
+	if err != nil {
+		delete(s, key)
+	}
+	isCovered := err == nil && wasCovered && earlierHeight == height
+	return lease.Halt{Height: height, Shown: shown[key], CoversEveryNode: isCovered}, err
+}
+
+// SetAttachedKeys gives each source's Report.AttachedKeys.
+func (w *Watcher) SetAttachedKeys(attachedKeys map[Source][]chain.PublicKey) {
 	w.mutex.Lock()
-	keys, endpoints := w.keys, slices.Collect(maps.Values(w.endpoints))
+	defer w.mutex.Unlock()
+	w.attachedKeys = attachedKeys
+}
+
+// InspectSources asks every source now.
+func (w *Watcher) InspectSources(ctx context.Context) []Report {
+	w.mutex.Lock()
+	keys, attachedKeys, endpoints := w.keys, w.attachedKeys, slices.Collect(maps.Values(w.endpoints))
 	w.mutex.Unlock()
 	startTime := time.Now()
 	reports := make([]Report, len(endpoints))

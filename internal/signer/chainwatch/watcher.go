@@ -24,6 +24,7 @@ const haltTimeout = 10 * time.Second
 type Observer interface {
 	// ObserveChain takes nil if no RPC responds. It reports whether a key has use for ObserveHalt.
 	ObserveChain(chainID string, observation *lease.Observation) (awaitsHalt bool)
+	ObserveNodeVotes(chainID string, votes map[chain.PublicKey]lease.Halt)
 	ObserveHalt(chainID string, height int64, shown map[chain.PublicKey]chain.Position)
 	// SaveProgress is called regularly, with root if a new one is to be stored. It may wait for the disk.
 	SaveProgress(chainID string, root *TrustRoot)
@@ -44,6 +45,7 @@ type Watcher struct {
 
 	mutex        sync.Mutex
 	keys         []chain.PublicKey
+	attachedKeys map[Source][]chain.PublicKey
 	endpoints    map[Source]*endpoint
 	root         TrustRoot
 	rootSaveTime time.Time
@@ -97,17 +99,21 @@ func (w *Watcher) SetSources(ctx context.Context, tasks *sync.WaitGroup, sources
 // Run repeats the observation, for keys and epochs that are new, and looks for a halt, until ctx ends.
 func (w *Watcher) Run(ctx context.Context) {
 	defer w.config.Observer.ObserveChain(w.config.ChainID, nil)
+	survey := VoteSurvey{}
 	for platform.Sleep(ctx, pollInterval) {
 		w.config.Observer.SaveProgress(w.config.ChainID, w.takeNewTrustRoot())
 		w.mutex.Lock()
 		awaitsHalt := w.publishObservation(w.findBestObservation())
+		keys := w.keys
 		isDue := w.published != nil && time.Since(w.advanceTime) >= haltTimeout &&
 			time.Since(w.inspectionTime) >= referencePollInterval
 		w.mutex.Unlock()
 		if !isDue {
 			continue
 		}
-		if reports := w.InspectSources(ctx, nil); awaitsHalt {
+		reports := w.InspectSources(ctx)
+		w.reportNodeVotes(survey, reports, keys)
+		if awaitsHalt {
 			w.reportHalt(reports)
 		}
 	}
@@ -255,4 +261,17 @@ func (w *Watcher) reportHalt(reports []Report) {
 			}
 		}
 	}
+}
+
+func (w *Watcher) reportNodeVotes(survey VoteSurvey, reports []Report, keys []chain.PublicKey) {
+	var height int64
+	for _, report := range reports {
+		height = max(height, report.Height)
+	}
+	votes := map[chain.PublicKey]lease.Halt{}
+	for _, key := range keys {
+		// The status of the attachment already names a node that does not respond.
+		votes[key], _ = survey.AddReports(reports, key, height)
+	}
+	w.config.Observer.ObserveNodeVotes(w.config.ChainID, votes)
 }

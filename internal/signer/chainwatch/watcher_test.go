@@ -41,6 +41,8 @@ func (r *recorder) ObserveChain(_ string, observation *lease.Observation) bool {
 	return false
 }
 
+func (*recorder) ObserveNodeVotes(string, map[chain.PublicKey]lease.Halt) {}
+
 func (*recorder) ObserveHalt(string, int64, map[chain.PublicKey]chain.Position) {}
 
 func (r *recorder) SaveProgress(_ string, root *chainwatch.TrustRoot) {
@@ -146,12 +148,12 @@ func TestCheckHaltReadsVotesAndLaterBlocks(t *testing.T) {
 	for _, expected := range []chain.Position{
 		{Height: 1, Step: chain.StepPrecommit}, {Height: 2, Step: chain.StepPrevote},
 	} {
-		shown, err := chainwatch.CheckHalt(watcher.InspectSources(t.Context(), nil), 1)
+		shown, err := chainwatch.CheckHalt(watcher.InspectSources(t.Context()), 1)
 		require.NoError(t, err)
 		require.Equal(t, chainwatch.Positions{ownKey: expected}, shown)
 		stock.SetPrevotes(ownKey, chain.PublicKey{2})
 	}
-	_, err := chainwatch.CheckHalt(watcher.InspectSources(t.Context(), nil), 0)
+	_, err := chainwatch.CheckHalt(watcher.InspectSources(t.Context()), 0)
 	require.ErrorContains(t, err, "shows block 1")
 	_, err = chainwatch.CheckHalt([]chainwatch.Report{{Error: "connection refused"}}, 1)
 	require.ErrorContains(t, err, "no RPC of the chain responds")

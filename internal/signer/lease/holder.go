@@ -27,6 +27,9 @@ type Message struct {
 	// Log is zero once the epoch holds a lease, so that a vote does not change the message.
 	Log       LogSummary `json:"log,omitzero"`
 	Promotion Promotion  `json:"promotion,omitzero"`
+	// NodeVotes covers only the sender's own nodes.
+	NodeVotes   Halt  `json:"node_votes,omitzero"`
+	FreedHeight int64 `json:"freed_height,omitempty"`
 }
 
 // Replica is the state of the replica that a Holder belongs to.
@@ -45,7 +48,9 @@ type Replica struct {
 	// IsPeerAlive says, by index, whether the sender of the last Message still runs.
 	IsPeerAlive [maxReplicas]bool
 	// HasRPC means that an attachment of the key, on any replica, has an RPC address.
-	HasRPC     bool
+	HasRPC bool
+	// HasNodes says, by index, which replicas have such an attachment.
+	HasNodes   [maxReplicas]bool
 	ClaimFloor ClaimFloor
 	Log        LogSummary
 }
@@ -77,6 +82,9 @@ type Holder struct {
 	heldHeight int64
 	// statedHeight is that of the last resume, even a refused one. A node that is held below it could not catch up.
 	statedHeight int64
+	// freedHeight is that at which a resume has requests refused, because a held node shows no votes.
+	freedHeight int64
+	nodeVotes   Halt
 }
 
 // NewHolder returns a holder without an epoch. stop comes from the log.
@@ -101,6 +109,8 @@ func (h *Holder) changeEpoch(charter Charter) {
 	h.waitStart = 0
 	h.baseline = baseline{}
 	h.statedHeight = 0
+	h.freedHeight = 0
+	h.nodeVotes = Halt{}
 	// Until the next observation: a request that is held can still be refused, but not the reverse.
 	h.SetBlocked(true)
 	h.terms = Terms{Stop: h.terms.Stop}
@@ -118,6 +128,7 @@ func (h *Holder) HandleMessage(index int, message Message) {
 	terms := Terms{Stop: message.Terms.Stop}
 	if h.charter.Epoch != 0 && message.Charter.Epoch == h.charter.Epoch {
 		terms = message.Terms
+		h.freedHeight = max(h.freedHeight, message.FreedHeight)
 	}
 	h.terms = h.terms.Merge(terms)
 	h.promoteNode(message.Promotion)
@@ -131,6 +142,7 @@ func (h *Holder) GetMessage() Message {
 	message := Message{
 		Founder: Founder{h.replica.Incarnation, h.generation}, Charter: h.charter, HasMajority: h.replica.HasMajority,
 		Pledge: h.getPledge(), Terms: h.terms, View: h.view, Promotion: h.promotion, EpochNumber: h.replica.EpochNumber,
+		NodeVotes: h.nodeVotes, FreedHeight: h.freedHeight,
 	}
 	if h.terms.Held.isEmpty() && !h.terms.isUnbounded() {
 		message.Log = h.replica.Log
@@ -225,7 +237,7 @@ func (h *Holder) DecideRequest(message chain.Message) Decision {
 		cause = fmt.Sprintf("no RPC shows block %d yet", message.Height-1)
 	case h.terms.isUnbounded():
 		cause = "its first lease begins with the next answer of an RPC"
-	case message.Height == view.Height+1 && view.IsBlocked && message.Height > h.statedHeight:
+	case message.Height == view.Height+1 && view.IsBlocked && message.Height > max(h.statedHeight, h.freedHeight):
 		cause = "the chain cannot commit a claim without this cluster's keys"
 	default:
 		verdict, cause = VerdictRefuse, fmt.Sprintf("it claims one after %d commits without it", Length)

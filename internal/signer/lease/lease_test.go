@@ -333,7 +333,7 @@ func TestResumeOnLostLogsNeedsEveryReplicaAndNode(t *testing.T) {
 
 		cluster.Restart(1, nil, "")
 		n.Advance(time.Second)
-		halt := &lease.Halt{Height: 6, Coverage: lease.CoverageRunningNodes}
+		halt := &lease.Halt{Height: 6}
 		require.ErrorIs(t, cluster.Replicas[0].RunCommand(newResumeCommand(halt)), lease.ErrNodeVotesUnknown)
 		require.Equal(t, bothRefused, n.voteAt(cluster.Replicas[0], 7, polkaBlock), "a held node shows no votes")
 		require.NoError(t, n.resumeKey(cluster, &lease.Halt{Height: 6}))
@@ -357,5 +357,26 @@ func TestVoteSurvivesLostLogBesideReplicaThatSkippedIt(t *testing.T) {
 		require.NoError(t, n.resumeKey(cluster, &lease.Halt{Height: 3}))
 		require.Equal(t, bothSigned, n.voteAt(cluster.Replicas[0], 4, polkaBlock), "lostIndex=%d", lostIndex)
 		require.Len(t, n.signed[prevote], 1)
+	}
+}
+
+func TestReferenceWaitsForNodesOfEveryReplica(t *testing.T) {
+	for height, expected := range map[int64][2]protocol.Outcome{3: bothSigned, 4: bothRefused} {
+		n := newNetwork(t, largePower)
+		cluster := n.startGenerated(3)
+		replicas := n.restartCluster(cluster, copyDisks(cluster), "").Replicas
+		replicas[0].SetAttachedReplicas(map[protocol.KeyID][3]bool{testKey.ID(): {1: true}})
+		n.showChain(replicas[0], 3)
+		replicas[0].ObserveHalt(n.Now, testKey.ChainID, 3, nil)
+		for _, replica := range replicas[:witnessIndex] {
+			require.Equal(t, bothRefused, n.voteAt(replica, 4, polkaBlock), "a held node shows no votes")
+		}
+		shown := chain.Position{Height: height, Step: chain.StepPrevote}
+		votes := map[chain.PublicKey]lease.Halt{testKey.PublicKey: {Height: 3, Shown: shown, CoversEveryNode: true}}
+		replicas[1].ObserveNodeVotes(n.Now, testKey.ChainID, votes)
+		replicas[1].Step()
+		n.Settle()
+		replicas[0].ObserveHalt(n.Now, testKey.ChainID, 3, nil)
+		require.Equal(t, expected, n.voteAt(replicas[0], 4, polkaBlock))
 	}
 }

@@ -221,7 +221,7 @@ func newResumeCommand(halt *lease.Halt) protocol.Command {
 // resumeKey returns the answer of the first replica, after every node has shown its votes.
 func (n *network) resumeKey(cluster *signertest.Cluster, halt *lease.Halt) error {
 	if halt != nil {
-		halt.Coverage = lease.CoverageAllNodes
+		halt.CoversEveryNode = true
 	}
 	defer n.Settle()
 	return cluster.Replicas[0].RunCommand(newResumeCommand(halt))

@@ -8,18 +8,8 @@ import (
 	"github.com/haltsafe/haltsafe/internal/chain"
 )
 
-// ErrNodeVotesUnknown refuses a resume whose Halt.Coverage is too low.
+// ErrNodeVotesUnknown refuses a resume without Halt.CoversEveryNode.
 var ErrNodeVotesUnknown = errors.New("the logs may lack a vote, so the key's nodes must show their votes first")
-
-// Coverage says which of a key's nodes have shown their votes.
-type Coverage uint8
-
-const (
-	// CoverageRunningNodes suffices for logs that look intact. It can still reveal a silent rollback.
-	CoverageRunningNodes Coverage = iota + 1
-	// CoverageAllNodes is needed for other logs.
-	CoverageAllNodes
-)
 
 // Resume is an operator's statement about a key.
 type Resume struct {
@@ -32,20 +22,16 @@ type Halt struct {
 	// Height is zero for a chain without blocks.
 	Height int64 `json:"height"`
 	// Shown is the position of the key's highest vote that any RPC shows.
-	Shown    chain.Position `json:"shown,omitzero"`
-	Coverage Coverage       `json:"coverage,omitempty"`
+	Shown chain.Position `json:"shown,omitzero"`
+	// CoversEveryNode means that each of the key's nodes has shown its votes. Only they reveal a silent rollback.
+	CoversEveryNode bool `json:"covers_every_node,omitempty"`
 }
 
 // ResumeKey applies an operator's statement.
 func (h *Holder) ResumeKey(resume Resume) error {
 	if resume.Halt != nil {
 		h.statedHeight = resume.Halt.Height
-		err := h.grantAfterHalt(*resume.Halt, h.getView().Height+Length)
-		if errors.Is(err, ErrNodeVotesUnknown) {
-			// A node shows no votes while its request is held.
-			h.statedHeight = h.getView().Height + 1
-		}
-		return err
+		return h.grantAfterHalt(*resume.Halt, h.getView().Height+Length)
 	}
 	if h.terms.Stop.IsActive() {
 		// The other signer may have precommitted the next height before it was stopped.
@@ -54,12 +40,25 @@ func (h *Holder) ResumeKey(resume Resume) error {
 	return nil
 }
 
+// ObserveNodeVotes takes what the nodes of this replica show of a halt, for ObserveHalt on any replica.
+func (h *Holder) ObserveNodeVotes(votes Halt) {
+	if !h.IsLeased(h.getView().Height + 1) {
+		h.nodeVotes = votes
+	}
+}
+
 // ObserveHalt takes the height of a halt from a reference RPC, in place of an operator. It needs intact logs on a
 // majority, which then hold every signature, and no vote on the network that contradicts them.
 func (h *Holder) ObserveHalt(halt Halt) {
+	isUnread := h.replica.HasNodes
+	for index, message := range h.listReplicas {
+		if votes := message.NodeVotes; votes.CoversEveryNode && votes.Height == halt.Height {
+			isUnread[index] = false
+			halt.Shown = getLater(halt.Shown, votes.Shown)
+		}
+	}
+	halt.CoversEveryNode = isUnread == [maxReplicas]bool{}
 	if h.MayObserveHalt() && halt.Shown.Compare(h.findHighestMark()) <= 0 {
-		// The reference node has the network's votes, and so stands in for the held nodes.
-		halt.Coverage = CoverageRunningNodes
 		// If the grant is refused, the status still names the command that resumes the key.
 		_ = h.grantAfterHalt(halt, h.getView().PresentHeight+Length)
 	}
@@ -142,7 +141,8 @@ func (h *Holder) grantAfterHalt(halt Halt, lastHeight int64) error {
 			h.terms.Held.First)
 	case (hasGap || !intact.isMajority()) && len(all.Summaries) < h.replica.Count:
 		return errors.New("the running replicas' logs may lack a vote: start or replace the absent replica first")
-	case halt.Coverage < CoverageRunningNodes || halt.Coverage < CoverageAllNodes && !intact.isMajority():
+	case !halt.CoversEveryNode:
+		h.freedHeight = view.Height + 1
 		return ErrNodeVotesUnknown
 	}
 	// The next commit may hold a precommit of an earlier epoch.

@@ -114,7 +114,7 @@ func (s *slotSimulation) deliverFrame() {
 func (s *slotSimulation) resumeReplica(index int) {
 	if replica := s.cluster.Replicas[index]; !replica.IsStopped {
 		s.showChain(replica, s.height)
-		halt := &lease.Halt{Height: s.height, Coverage: lease.CoverageRunningNodes}
+		halt := &lease.Halt{Height: s.height, CoversEveryNode: true}
 		s.t.Log("resume", index, replica.RunCommand(newResumeCommand(halt)))
 	}
 }

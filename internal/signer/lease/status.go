@@ -56,9 +56,10 @@ func (h *Holder) DescribeFence(chainID string) *Fence {
 		confirmHalt += fmt.Sprintf(". Commit %d has a precommit that this cluster has no record of", present)
 	}
 	if !h.hasIntactLogs() {
-		confirmHalt += ". The logs may lack a vote, so all replicas and nodes of the key must run, and another " +
-			"operator's node should be attached with --reference-rpc"
+		confirmHalt += ". The logs may lack a vote, so every replica must run, and another operator's node should " +
+			"be attached with --reference-rpc"
 	}
+	confirmHalt += ". Each of the key's nodes must run or be detached"
 	resume := "signer resume --chain-id " + chainID
 	height := status.View.GetStatedHeight()
 	resumeAtHeight := fmt.Sprintf("%s --height %d", resume, height)

@@ -119,10 +119,11 @@ func (f *Frontend) Run(ctx context.Context) error {
 
 func (f *Frontend) reconcileChains(ctx context.Context, tasks *sync.WaitGroup) {
 	sources, keys := map[string][]chainwatch.Source{}, map[string][]chain.PublicKey{}
+	attachedKeys := map[chainwatch.Source][]chain.PublicKey{}
 	for _, attachment := range f.expected {
-		chainID := attachment.Key.ChainID
-		sources[chainID] = append(sources[chainID],
-			chainwatch.Source{Address: attachment.RPCAddress},
+		chainID, own := attachment.Key.ChainID, chainwatch.Source{Address: attachment.RPCAddress}
+		attachedKeys[own] = append(attachedKeys[own], attachment.Key.PublicKey)
+		sources[chainID] = append(sources[chainID], own,
 			chainwatch.Source{Address: attachment.ReferenceRPCAddress, IsReference: true})
 		if _, found := f.chains[chainID]; !found {
 			watcher := chainwatch.NewWatcher(chainwatch.Config{
@@ -139,6 +140,7 @@ func (f *Frontend) reconcileChains(ctx context.Context, tasks *sync.WaitGroup) {
 	isUnset := func(source chainwatch.Source) bool { return source.Address == "" }
 	for chainID, watched := range f.chains {
 		watched.SetTrustRoot(f.config.Backend.GetTrustRoot(chainID))
+		watched.SetAttachedKeys(attachedKeys)
 		watched.SetSources(ctx, tasks, slices.DeleteFunc(sources[chainID], isUnset), keys[chainID])
 		if sources[chainID] == nil {
 			watched.stop()
@@ -167,16 +169,11 @@ func (f *Frontend) reconcileLinks(ctx context.Context, tasks *sync.WaitGroup) {
 func (f *Frontend) InspectChain(ctx context.Context, chainID string) []chainwatch.Report {
 	f.mutex.Lock()
 	watched, found := f.chains[chainID]
-	attachedKeys := map[chainwatch.Source][]chain.PublicKey{}
-	for _, attachment := range f.expected {
-		source := chainwatch.Source{Address: attachment.RPCAddress}
-		attachedKeys[source] = append(attachedKeys[source], attachment.Key.PublicKey)
-	}
 	f.mutex.Unlock()
 	if !found {
 		return nil
 	}
-	return watched.InspectSources(ctx, attachedKeys)
+	return watched.InspectSources(ctx)
 }
 
 // GetStatus returns the state of each attachment, in the order given to SetAttachments.

@@ -119,6 +119,8 @@ func (b *testBackend) ObserveHalt(chainID string, height int64, shown map[chain.
 	b.run(func(now time.Duration) { b.replica.ObserveHalt(now, chainID, height, shown) })
 }
 
+func (*testBackend) ObserveNodeVotes(string, map[chain.PublicKey]lease.Halt) {}
+
 func (*testBackend) GetTrustRoot(string) chainwatch.TrustRoot { return chainwatch.TrustRoot{} }
 
 func (*testBackend) SaveProgress(string, *chainwatch.TrustRoot) {}

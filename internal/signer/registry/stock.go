@@ -12,3 +12,16 @@ func (r *Registry) FindWatchedKeys() map[protocol.KeyID]bool {
 	}
 	return isWatched
 }
+
+// FindAttachedReplicas says, by replica index, where each key has an attachment with the RPC address of its node.
+func (r *Registry) FindAttachedReplicas() map[protocol.KeyID][protocol.MaxReplicas]bool {
+	hasNodes := map[protocol.KeyID][protocol.MaxReplicas]bool{}
+	for _, entry := range r.Attachments {
+		if index, err := r.Cluster.FindMember(entry.Replica); err == nil && !entry.Removed && entry.RPCAddress != "" {
+			byIndex := hasNodes[entry.Key]
+			byIndex[index] = true
+			hasNodes[entry.Key] = byIndex
+		}
+	}
+	return hasNodes
+}

@@ -29,6 +29,7 @@ type stockKeyState struct {
 	sentLease     lease.Message
 	sentLeaseTime time.Duration
 	hasRPC        bool
+	hasNodes      [protocol.MaxReplicas]bool
 	claimFloor    lease.ClaimFloor
 	// durableEpochNumber follows the safety state's, once the write of writtenEpochNumber has ended.
 	writtenEpochNumber, durableEpochNumber uint64
@@ -50,7 +51,7 @@ func (r *Replica) refreshHolder(key *keyState) *lease.Holder {
 	state := lease.Replica{
 		Index: index, Count: r.config.Count, Incarnation: group.GetIncarnations()[index], Epoch: group.GetEpoch(),
 		IsRetired: key.IsRetired(group), HasRPC: key.hasRPC, ClaimFloor: key.claimFloor,
-		EpochNumber: key.GetEpochNumber(), Witnesses: r.config.Witnesses,
+		EpochNumber: key.GetEpochNumber(), Witnesses: r.config.Witnesses, HasNodes: key.hasNodes,
 		HasMajority: protocol.IsMajority(r.countLiveMembers(group), r.config.Count) &&
 			key.durableEpochNumber == key.GetEpochNumber(),
 		Log: lease.LogSummary{
@@ -172,6 +173,13 @@ func (r *Replica) SetWatchedKeys(isWatched map[protocol.KeyID]bool) {
 	}
 }
 
+// SetAttachedReplicas says, by replica index, where each key has an attachment with the RPC address of its node.
+func (r *Replica) SetAttachedReplicas(hasNodes map[protocol.KeyID][protocol.MaxReplicas]bool) {
+	for _, key := range r.activeKeys {
+		key.hasNodes = hasNodes[key.id]
+	}
+}
+
 // SetClaimFloors gives the floors that the configuration holds.
 func (r *Replica) SetClaimFloors(floors map[protocol.KeyID]lease.ClaimFloor) {
 	for _, key := range r.activeKeys {
@@ -201,6 +209,15 @@ func (r *Replica) ObserveChain(now time.Duration, chainID string, observation *l
 		awaitsHalt = awaitsHalt || key.holder.MayObserveHalt()
 	}
 	return awaitsHalt
+}
+
+// ObserveNodeVotes reports what this replica's nodes show of a halted chain.
+func (r *Replica) ObserveNodeVotes(now time.Duration, chainID string, votes map[chain.PublicKey]lease.Halt) {
+	r.now = now
+	for _, key := range r.listWatchedKeys(chainID) {
+		r.refreshHolder(key).ObserveNodeVotes(votes[key.PublicKey])
+		r.advanceLease(key)
+	}
 }
 
 // ObserveHalt reports that a reference RPC has stayed at height, and each key's highest vote that any RPC shows.

@@ -39,6 +39,10 @@ func (b stockBackend) ObserveHalt(chainID string, height int64, shown map[chain.
 	b.server.applyChange(func(now time.Duration) { b.server.replica.ObserveHalt(now, chainID, height, shown) })
 }
 
+func (b stockBackend) ObserveNodeVotes(chainID string, votes map[chain.PublicKey]lease.Halt) {
+	b.server.applyChange(func(now time.Duration) { b.server.replica.ObserveNodeVotes(now, chainID, votes) })
+}
+
 func (b stockBackend) GetTrustRoot(chainID string) chainwatch.TrustRoot {
 	return b.server.home.GetRegistry().StockRoots[chainID]
 }
@@ -87,6 +91,9 @@ func (s *server) applyAttachments(contents *registry.Registry) {
 			})
 		}
 	}
-	s.applyChange(func(time.Duration) { s.replica.SetWatchedKeys(isWatched) })
+	s.applyChange(func(time.Duration) {
+		s.replica.SetWatchedKeys(isWatched)
+		s.replica.SetAttachedReplicas(contents.FindAttachedReplicas())
+	})
 	s.privval.SetAttachments(attachments, watchedKeys)
 }
