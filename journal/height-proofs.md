@@ -70,3 +70,23 @@ again, so `pin --proxy-app` runs `InitChain` on the administrator's own instance
 
 Merging the two copies of the header check showed another fault. The cache of verified heights was ordered by a proof's first height field, and the
 decoder takes the last. With repeated fields one node could evict the current height for all keys.
+
+## A wrong pin
+
+The promise check upgraded a chain in mid-height, and pinned a wrong genesis file with the right chain ID while the replicas were stopped. Only the
+command checked the marks, and it can ask only running replicas. At their start they took the pin for a relaunch and dropped every lock and claim.
+After the corrected pin, all the power was online and counted as restored, so the chain stayed halted (2 of 2 runs).
+
+| Option | Objection |
+|---|---|
+| The command reads the logs of stopped replicas | It cannot read a replica that is down on another machine |
+| The relaunch keeps the old state, for an undo | A change to the safety rules and to the log format |
+| The replica exits | A remote replica must run in order to get the corrected pin, and other chains would stop too |
+| The replica ignores the pin and signs | A log of format version 1 has no root to sign from, and a replaced replica would adopt the wrong pin later |
+| **The replica does not adopt the root, verifies no height, and says so** | Chosen. Packages `safety` and `proof` are unchanged |
+
+The registry stores `--stop-signing` with the pin, and keeps it while the root advances, for a replica that has missed the reset. The decision is per
+chain and precedes the activation of any key: otherwise an unused key would bind the chain to the pin first. The command now compares with the
+replicas' genesis hash instead of the registry's, so the correction needs no flag.
+
+The first draft let any key's genesis hash override the log's root. A key that returned from before a reset would then have relaunched the current keys.

@@ -69,6 +69,42 @@ func TestWrongPinIsCorrectedAsTheErrorAdvises(t *testing.T) {
 	d.waitForPrecommit()
 }
 
+// pinWhileStopped bypasses the command's own check, and waits until the replicas have refused the pin.
+func (d *deployment) pinWhileStopped(genesisFile string) {
+	d.stop("main/a", "main/b", "main/w")
+	d.Run("haltsafe signer pin --home $ADMIN --genesis " + genesisFile)
+	d.start("main/a", "main/b", "main/w")
+	d.waitForStatus(`(?s)NOT SIGNING.*fenced on a, b, w.*is\s+refused.*signer pin`)
+}
+
+func TestReplicasRefuseWrongPinUntilItIsCorrected(t *testing.T) {
+	d := startDeployment(t, blockingPower)
+	d.Run(`sed -E 's/("block_interval_ms": *)250/\1200/' genesis.json > draft.json`)
+	d.pinWhileStopped("draft.json")
+	d.requireFailure("haltsafe signer pin --home $ADMIN --genesis draft.json", "discards the keys' locks and claims")
+	d.pinGenesis("main")
+	d.waitForPrecommit()
+}
+
+func TestStopSigningConfirmsRefusedPinAfterReset(t *testing.T) {
+	d := startDeployment(t, blockingPower)
+	d.stop("outsider", "primary", "standby")
+	d.Run("rm -r nodes genesis.json; haltsafe key generate successor-key --home $ADMIN --chain-id " + chainID)
+	d.runf("haltsafe genesis create genesis.json --chain-id %s --validator operator:%v:100",
+		chainID, d.getStatus("main").Keys[1].PublicKey)
+	d.pinWhileStopped("genesis.json")
+
+	d.runf(`haltsafe signer pin --home $ADMIN --genesis genesis.json --stop-signing
+		haltsafe node init --home nodes/outsider --genesis genesis.json --p2p %s:26656 --rpc %[1]s:26657
+		haltsafe signer credential issue next=successor-key --home $ADMIN --node-home nodes/outsider`,
+		d.processes["outsider"].host)
+	d.start("outsider")
+	shell.WaitUntil(t, "the new chain has height 2", func() bool {
+		_, err := d.rpc.Commit(t.Context(), new(int64(2)))
+		return err == nil
+	})
+}
+
 func TestTrustRootSurvivesRestoreAndFollowsHeaderPin(t *testing.T) {
 	d := startDeployment(t, minorPower)
 	commit, err := d.rpc.Commit(t.Context(), new(int64(2)))

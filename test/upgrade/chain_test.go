@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"regexp"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -115,9 +116,19 @@ func TestChainContinuesAfterAnUpgradeInMidHeight(t *testing.T) {
 	lockedHeight, lockedHash := n.killInMidHeight()
 
 	installUpgrade(t, n.Shell)
-	n.pinGenesis()
+	// Stopped replicas cannot object to a wrong pin. They must keep their locks until it is corrected.
+	n.Run(`sed -E 's/("block_interval_ms": *)100/\1200/' genesis.json > draft.json`)
+	n.pinGenesis("signer[0-2]", "draft.json")
+	n.pinGenesis("signer3", "genesis.json")
 	n.startNode(archiveIndex)
 	n.startValidators()
+	for index := range 3 {
+		shell.WaitUntil(t, "the status asks for another pin", func() bool {
+			screen, _ := n.Try(fmt.Sprintf("haltsafe signer status --home signer%d/admin", index))
+			return strings.Contains(screen, "signer pin")
+		})
+	}
+	n.pinGenesis("signer[0-2]", "genesis.json --stop-signing")
 	n.requireActivation(lockedHeight, lockedHash)
 	for index := range validatorCount {
 		require.Equal(t, expectedFunds, n.readFunds(index))

@@ -89,8 +89,9 @@ func (n *network) initializeNode(index int) {
 	n.seeds = append(n.seeds, "--seed "+n.Run(fmt.Sprint("haltsafe node address --home node", index)))
 }
 
-func (n *network) pinGenesis() {
-	n.Run("for home in signer*/admin; do haltsafe signer pin --home $home --genesis genesis.json; done")
+func (n *network) pinGenesis(clusterGlob, arguments string) {
+	n.Run(fmt.Sprintf("for home in %s/admin; do haltsafe signer pin --home $home --genesis %s; done",
+		clusterGlob, arguments))
 }
 
 func (n *network) startNode(index int) {

@@ -20,7 +20,7 @@ func TestRotationLocksOutReleasedBackup(t *testing.T) {
 		kill()
 	}
 	installUpgrade(t, n.Shell)
-	n.pinGenesis()
+	n.pinGenesis("signer*", "genesis.json")
 	n.startValidators()
 	n.waitUntilAllKeysSign()
 

@@ -4,34 +4,53 @@ import (
 	"context"
 	"fmt"
 	"reflect"
+	"slices"
 
+	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/signer/proof"
 	"github.com/haltsafe/haltsafe/internal/signer/registry"
 )
 
 // PinTrustRoot makes the replicas verify chainID from root. Marks stay, because a vote does not name its genesis: after
-// a reset under the same chain ID, a key is silent up to its mark. That is refused unless mayStopSigning is set.
+// a reset under the same chain ID, a key is silent up to its mark. That is refused unless mayStopSigning is set: here
+// for the running replicas, and by a stopped replica when it starts.
 func (a *Admin) PinTrustRoot(ctx context.Context, chainID string, root proof.TrustRoot, mayStopSigning bool) error {
 	return a.applyChange(ctx, func(current *registry.Registry, next *change) error {
 		existing, found := current.TrustRoots[chainID]
-		pinned := registry.TrustRoot{Revision: existing.Revision + 1, TrustRoot: root}
-		if existing.Revision == 0 || !reflect.DeepEqual(existing.TrustRoot, root) {
+		// A replica that has missed a reset must still follow it after a later pin of a header.
+		allowsReset := mayStopSigning || existing.AllowsReset && existing.GenesisHash == root.GenesisHash
+		pinned := registry.TrustRoot{Revision: existing.Revision, AllowsReset: allowsReset, TrustRoot: root}
+		if existing.Revision == 0 || !reflect.DeepEqual(existing, pinned) {
+			pinned.Revision++
 			next.TrustRoots[chainID] = pinned
 		}
-		if !found || existing.GenesisHash == root.GenesisHash || mayStopSigning {
+		if !found || allowsReset {
 			return nil
 		}
-		for _, key := range a.GetStatus(ctx).Keys {
-			if key.ChainID == chainID && !key.Moved && key.HighWaterMark.Height > 1 {
+		keys := slices.DeleteFunc(current.ListKeys(), func(key registry.Key) bool { return key.ChainID != chainID })
+		return a.checkSignedGenesis(ctx, keys, root.GenesisHash)
+	})
+}
+
+// checkSignedGenesis returns an error if a running replica would refuse a pin of genesisHash. The registry cannot
+// decide that, because it may hold a refused pin.
+func (a *Admin) checkSignedGenesis(ctx context.Context, keys []registry.Key, genesisHash chain.Hash) error {
+	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
+	defer cancel()
+	statuses := a.readStatuses(ctx, keys...)
+	for _, key := range keys {
+		for _, status := range statuses[key.ID()] {
+			if status.HighWaterMark.Height > 1 && !status.GenesisHash.IsZero() && status.GenesisHash != genesisHash {
 				// An imported mark, or one from before the first pin, may belong to either genesis.
-				return fmt.Errorf("chain %q is pinned to genesis hash %v, and key %q has signed up to height %d "+
-					"and can never sign those heights again\n"+
+				return fmt.Errorf("the file has genesis hash %v, but the replicas have %v for chain %q, "+
+					"and key %q has signed up to height %d and can never sign those heights again\n"+
+					"compare the file with the nodes' first: --stop-signing discards the keys' locks and claims\n"+
 					"if the earlier pin was wrong, repeat with --stop-signing: the key continues above that height\n"+
 					"if the chain was reset, relaunch under a new chain ID with `haltsafe key reuse`, "+
 					"or generate new keys and repeat with --stop-signing",
-					chainID, existing.GenesisHash, key.Name, key.HighWaterMark.Height)
+					genesisHash, status.GenesisHash, key.ChainID, key.Name, status.HighWaterMark.Height)
 			}
 		}
-		return nil
-	})
+	}
+	return nil
 }

@@ -10,6 +10,8 @@ import (
 type TrustRoot struct {
 	// Revision counts the administrator's pins. It is zero for a root that came from an old log or from another cluster.
 	Revision uint64 `json:"revision"`
+	// AllowsReset lets a replica discard the state of keys that have signed above height 1 for another genesis.
+	AllowsReset bool `json:"allows_reset,omitempty"`
 	proof.TrustRoot
 }
 

@@ -60,6 +60,14 @@ func describeTrustFence(key *keyState) *protocol.Fence {
 	isVerified := func(node *attachment) bool { return node.report != nil && node.report.Height <= proven }
 	pinCommand := "signer pin --chain-id " + key.ChainID
 	switch {
+	case key.chain.isRootRefused() && !key.Stock:
+		return &protocol.Fence{
+			Missing: fmt.Sprintf("a pin of genesis hash %v, for which keys have signed (the pin of %v is refused)",
+				key.chain.GetGenesisHash(), key.chain.refusedGenesisHash),
+			Remedy: "pin the chain's genesis file; only if the chain was reset, repeat the refused pin with " +
+				"--stop-signing, which discards the keys' locks and claims",
+			Command: pinCommand + " --genesis FILE",
+		}
 	case errors.Is(key.trustError, errUnpinned):
 		return &protocol.Fence{
 			Missing: "a trust root, without which the replica cannot verify the chain",

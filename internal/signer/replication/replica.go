@@ -49,6 +49,8 @@ type Config struct {
 	WallOrigin time.Time
 	// TrustRoots has the configured roots by chain ID. One with another genesis hash than the log's relaunches the chain.
 	TrustRoots map[string]proof.TrustRoot
+	// ProtectedKeys prevent such a relaunch of their chain if one has a mark above height 1. The root is then refused.
+	ProtectedKeys []protocol.Key
 }
 
 // Replica is not safe for concurrent use. Every now is the time on one monotonic clock.

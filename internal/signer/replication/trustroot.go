@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"time"
@@ -25,6 +26,8 @@ type trustState struct {
 	// rootValidators is the hash of the root's validator set, or zero if this process has not derived the root.
 	rootValidators chain.Hash
 	nextRootEvent  time.Duration
+	// refusedGenesisHash is that of the configured root if this process has refused it, or zero.
+	refusedGenesisHash chain.Hash
 }
 
 // GetTrustRoots returns, by chain ID, the roots from which a replica without a log could continue.
@@ -43,11 +46,43 @@ func (r *Replica) RaiseTrustRoot(chainID string, root proof.TrustRoot) {
 	r.raiseTrustRoot(r.getChain(chainID), root)
 }
 
+// IsTrustRootRefused reports whether Config.ProtectedKeys has excluded the configured root of chainID. This process
+// then keeps the chain's state as the log has it, and verifies no height.
+func (r *Replica) IsTrustRootRefused(chainID string) bool {
+	state := r.chains[chainID]
+	return state != nil && state.isRootRefused()
+}
+
+func (s *trustState) isRootRefused() bool { return !s.refusedGenesisHash.IsZero() }
+
+// findProtectedGenesis returns the genesis hash whose protected keys a pin of pinnedHash would relaunch, or zero.
+func (r *Replica) findProtectedGenesis(state *chainState, pinnedHash chain.Hash) (protectedHash chain.Hash) {
+	for _, protected := range r.config.ProtectedKeys {
+		if protected.ChainID != state.id {
+			continue
+		}
+		if key := r.records[protected.ID()]; key != nil && key.GetHighWaterMark().Height > 1 {
+			// A log of format version 1 has no root, and its keys may name several genesis hashes.
+			loggedHash := cmp.Or(state.root.GenesisHash, key.GetGenesisHash())
+			if loggedHash == pinnedHash {
+				return chain.Hash{}
+			}
+			protectedHash = cmp.Or(protectedHash, loggedHash)
+		}
+	}
+	return protectedHash
+}
+
 // loadTrustRoots combines the roots of the log with the configured ones. A configured root with another genesis hash
-// starts the chain anew.
+// starts the chain anew, unless it is refused.
 func (r *Replica) loadTrustRoots() {
 	for id, pinned := range r.config.TrustRoots {
-		if logged := r.getChain(id).root.GenesisHash; !logged.IsZero() && logged != pinned.GenesisHash {
+		logged := r.getChain(id)
+		if protectedHash := r.findProtectedGenesis(logged, pinned.GenesisHash); !protectedHash.IsZero() {
+			logged.root.GenesisHash, logged.refusedGenesisHash = protectedHash, pinned.GenesisHash
+			continue
+		}
+		if hash := logged.root.GenesisHash; !hash.IsZero() && hash != pinned.GenesisHash {
 			delete(r.chains, id)
 		}
 		if state := r.getChain(id); pinned.Height >= state.root.Height {
@@ -56,7 +91,9 @@ func (r *Replica) loadTrustRoots() {
 	}
 	for _, state := range r.chains {
 		state.BindGenesis(state.root.GenesisHash)
-		state.verifier.setRoot(state.root)
+		if !state.isRootRefused() {
+			state.verifier.setRoot(state.root)
+		}
 	}
 }
 
@@ -78,7 +115,7 @@ func isRootOld(root *proof.TrustRoot, height *proof.Height) bool {
 // raiseTrustRoot adopts the chain's pinned root, or a later one that this replica or a peer has derived from it.
 func (r *Replica) raiseTrustRoot(state *chainState, root proof.TrustRoot) {
 	isFirst := state.root.GenesisHash.IsZero()
-	if state.IsForeign(root.GenesisHash) || !isFirst && root.Height <= state.root.Height {
+	if state.isRootRefused() || state.IsForeign(root.GenesisHash) || !isFirst && root.Height <= state.root.Height {
 		return
 	}
 	if state.root.Height == 0 || r.now >= state.nextRootEvent {

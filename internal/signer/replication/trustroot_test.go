@@ -59,6 +59,45 @@ func TestPinningFinalGenesisRelaunchesKey(t *testing.T) {
 	requireSigned(t, replicas[indexA], newPrevote(2, 1, blockY))
 }
 
+func TestForeignPinRelaunchesProtectedKeyOnlyAtFirstHeight(t *testing.T) {
+	for _, test := range []struct {
+		height                 int64
+		isProtected, isRefused bool
+	}{{1, true, false}, {2, false, false}, {2, true, true}} {
+		world, cluster, a, _, _ := startTrio(t, testKey)
+		if test.isProtected {
+			cluster.Configure = func(config *replication.Config) { config.ProtectedKeys = []protocol.Key{testKey.Key} }
+		}
+		requireSigned(t, a, newPrecommit(test.height, 0, blockX))
+		expected, expectedRoots := getStatus(a), a.GetTrustRoots()
+		require.NotZero(t, expected.Lock)
+
+		foreign := prooftest.NewChain(chaintest.NewChain(1, 2, 3)).State
+		world.PinTrustRoot(foreign)
+		for index := range cluster.Replicas {
+			cluster.Restart(index, nil, "")
+		}
+		heal(world)
+		a = cluster.Replicas[indexA]
+		require.Equal(t, test.isRefused, a.IsTrustRootRefused(testKey.ChainID))
+		if !test.isRefused {
+			require.Equal(t, foreign.GenesisHash, getStatus(a).GenesisHash)
+			continue
+		}
+		status := connectNode(a).status
+		require.Zero(t, status.ProvenHeight)
+		require.Contains(t, status.Fence.Missing, foreign.GenesisHash.String()+" is refused")
+		require.Equal(t, expectedRoots, a.GetTrustRoots())
+
+		world.PinTrustRoot(world.Chain.Views[0].State)
+		replicas := restartAll(cluster, "")
+		require.Equal(t, expected.ProtectionState, getStatus(replicas[indexA]).ProtectionState)
+		require.Equal(t, protocol.StateIntact, connectNode(replicas[indexA]).status.State)
+		proveHalt(0, replicas[:indexW]...)
+		requireSigned(t, replicas[indexA], newPrevote(test.height+1, 1, blockY))
+	}
+}
+
 func TestWipedReplicaTakesTrustRootFromConfiguration(t *testing.T) {
 	world, cluster := startCluster(t, 1, testKey)
 	roots := cluster.Replicas[0].GetTrustRoots()

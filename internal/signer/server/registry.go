@@ -55,7 +55,7 @@ func (s *server) applyRegistry() error {
 			return
 		}
 		if chainID := s.applyTrustRoots(contents); chainID != "" {
-			s.requestRestart(&restartError{reason: fmt.Sprintf("chain %q has a new genesis", chainID)})
+			s.requestRestart(&restartError{reason: fmt.Sprintf("chain %q has a new pin", chainID)})
 			return
 		}
 		s.replica.SetOperatorID(contents.Cluster.GetOperatorID())

@@ -4,14 +4,34 @@ import (
 	"context"
 
 	"github.com/haltsafe/haltsafe/internal/signer/home"
+	"github.com/haltsafe/haltsafe/internal/signer/proof"
 	"github.com/haltsafe/haltsafe/internal/signer/registry"
+	"github.com/haltsafe/haltsafe/internal/signer/replication"
 )
 
+func configureTrustRoots(config *replication.Config, contents *registry.Registry) {
+	config.TrustRoots = map[string]proof.TrustRoot{}
+	for chainID, root := range contents.TrustRoots {
+		config.TrustRoots[chainID] = root.TrustRoot
+	}
+	for _, key := range contents.ListKeys() {
+		if !contents.TrustRoots[key.ChainID].AllowsReset {
+			config.ProtectedKeys = append(config.ProtectedKeys, key.ToProtocol())
+		}
+	}
+}
+
 // applyTrustRoots needs the mutex. It returns the ID of a chain for which the administrator has pinned another
-// genesis, which takes a restart, or "".
+// genesis or replaced a refused pin, which takes a restart, or "".
 func (s *server) applyTrustRoots(contents *registry.Registry) (relaunchedChainID string) {
 	current := s.replica.GetTrustRoots()
 	for chainID, root := range contents.TrustRoots {
+		if s.replica.IsTrustRootRefused(chainID) {
+			if root.Revision != s.configured.TrustRoots[chainID].Revision {
+				return chainID
+			}
+			continue
+		}
 		known, found := current[chainID]
 		// One genesis file has another hash at height 1 once InitChain has changed its state.
 		if found && (known.GenesisHash != root.GenesisHash || known.Height == root.Height && known.Hash != root.Hash) {
@@ -32,7 +52,9 @@ func (s *server) runTrustRootWriter(ctx context.Context) {
 		current := s.home.GetRegistry()
 		next := current.NewChange()
 		for chainID, root := range roots {
-			next.TrustRoots[chainID] = registry.TrustRoot{Revision: current.TrustRoots[chainID].Revision, TrustRoot: root}
+			entry := current.TrustRoots[chainID]
+			entry.TrustRoot = root
+			next.TrustRoots[chainID] = entry
 		}
 		if err := s.mergeUpdate(home.Update{Registry: next}); err != nil {
 			s.Logger.Error("cannot update the registry", "error", err)
