@@ -7,7 +7,7 @@ issues:
   max-same-issues: 0
 linters:
   default: standard
-  enable: [bodyclose, copyloopvar, depguard, durationcheck, errorlint, misspell, nolintlint, revive, unconvert, usestdlibvars, wastedassign]
+  enable: [bodyclose, copyloopvar, depguard, durationcheck, errorlint, lll, misspell, nolintlint, revive, unconvert, usestdlibvars, wastedassign]
   settings:
     revive:
       rules:
@@ -17,7 +17,7 @@ linters:
         - name: error-return
         - name: error-strings
         - name: package-comments
-        - name: receiver-naming
+        - {name: receiver-naming, arguments: [{max-length: 3}]}
         - name: unreachable-code
         - name: var-naming
           arguments: [[], [], [{skip-package-name-checks: true}]]
@@ -83,5 +83,8 @@ linters:
             - {pkg: github.com/haltsafe/haltsafe/internal/cli, desc: cli is the top layer}
   exclusions:
     presets: [std-error-handling]
+    rules:
+      # A struct tag cannot be wrapped.
+      - {linters: [lll], source: 'toml:".* comment:"'}
 formatters:
   enable: [gofmt]

@@ -24,8 +24,8 @@ const (
 	backfillDelay = 10 * time.Second
 )
 
-// backlogSkipper restores a snapshot when the blocks before it would take much longer. Otherwise the time to return from
-// an old backup would grow with the peers' retained window.
+// backlogSkipper restores a snapshot when the blocks before it would take much longer. Otherwise the time to return
+// from an old backup would grow with the peers' retained window.
 type backlogSkipper struct {
 	*Syncer
 	appliedCount, appliedBytes int64

@@ -24,8 +24,9 @@ const (
 	saturatedIntervalPercent = 30
 )
 
-// congestionDetector finds that this node's link or processor makes it slower than the quorum. A network that is slow as a whole
-// marks nobody, and neither does the failure of peers, so shedding work never spreads. It has no clock or lock.
+// congestionDetector finds that this node's link or processor makes it slower than the quorum. A network that is slow
+// as a whole marks nobody, and neither does the failure of peers, so shedding work never spreads. It has no clock or
+// lock.
 type congestionDetector struct {
 	// lateBlocks has a bit per block, the latest lowest.
 	lateBlocks  uint8
@@ -98,7 +99,8 @@ func (g *Gossip) judgeBlock(id chain.BlockID) int {
 	isLate := completedAt > g.previous.decidedAt-duration/6 && duration > g.params.BlockInterval()*2/5
 	isLate = isLate && g.congestion.isSaturated(len(block.Encoded), g.params.BlockInterval())
 	// A node that got every chunk unasked, and is still a height behind, is short of CPU.
-	isOvertaken := !g.previous.hasRequestedChunks && g.current.IsDecided() && g.now()-firstChunkAt > 3*g.params.BlockInterval()/2
+	isOvertaken := !g.previous.hasRequestedChunks &&
+		g.current.IsDecided() && g.now()-firstChunkAt > 3*g.params.BlockInterval()/2
 	g.recordBlockArrival(isLate || isOvertaken)
 	if g.previous.IsDecided() {
 		g.grid.judgeUpstreamRelays(g.now(), g.previous.GetCommit())

@@ -81,9 +81,13 @@ func TestRecordLatePrecommitsAtNextProposer(t *testing.T) {
 	// The proposer is cut off while the late precommits travel, so it has to ask for them.
 	network.partition.Cut(func(first, _ int) bool { return first == proposer })
 	network.publishVotes(vote, listRange(19, 24)...)
-	network.waitUntil([]int{next.Validators.ProposerAt(1)}, "complete commit", func(_ int, node testNode) bool { return node.GetCommit(1).Len() == 24 })
+	network.waitUntil([]int{next.Validators.ProposerAt(1)}, "complete commit", func(_ int, node testNode) bool {
+		return node.GetCommit(1).Len() == 24
+	})
 	network.partition.Cut(nil)
-	network.waitUntil([]int{proposer}, "late precommits", func(_ int, node testNode) bool { return node.signers[vote].Count() == 24 })
+	network.waitUntil([]int{proposer}, "late precommits", func(_ int, node testNode) bool {
+		return node.signers[vote].Count() == 24
+	})
 	require.NoError(t, network.State.Validators.VerifyCommit(chaintest.ChainID, 1, network.nodes[proposer].GetCommit(1)))
 }
 
@@ -144,7 +148,9 @@ func TestDetectEquivocationTowardDifferentPeers(t *testing.T) {
 	vote, rival := newVote(1, 0, chain.StepPrevote, testBlockID), newVote(1, 0, chain.StepPrevote, chain.BlockID{})
 	network.publishVotes(vote, listRange(6, 20)...)
 	network.nodes[5].PublishVotes(network.SignGroup(network.State.Validators, rival, 19))
-	network.waitUntil([]int{0}, "conflict", func(_ int, node testNode) bool { return slices.Equal(node.conflicts, []int{19}) })
+	network.waitUntil([]int{0}, "conflict", func(_ int, node testNode) bool {
+		return slices.Equal(node.conflicts, []int{19})
+	})
 	// The quorum needs the equivocator's first vote, also at the node that saw the second one first.
 	network.waitForQuorum(vote, listRange(0, 20), listRange(6, 20))
 }
@@ -240,5 +246,7 @@ func TestRouteRecoveryPayloads(t *testing.T) {
 		network.nodes[18].SendRecovery(node.host.GetValidator(), []byte("one"))
 		return slices.Contains(node.recoveries, "one")
 	})
-	network.waitUntil(listRange(0, 19), "no directed payload", func(_ int, node testNode) bool { return !slices.Contains(node.recoveries, "one") })
+	network.waitUntil(listRange(0, 19), "no directed payload", func(_ int, node testNode) bool {
+		return !slices.Contains(node.recoveries, "one")
+	})
 }

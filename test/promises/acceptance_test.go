@@ -73,22 +73,22 @@ func (run *run) waitForEmptyMempools() {
 }
 
 // recordAcceptances sends consecutive transfers to node without waiting for blocks, each until node accepts it.
-func (record *record) recordAcceptances(ctx context.Context, node endpoint, sender *client.Key) error {
+func (r *record) recordAcceptances(ctx context.Context, node endpoint, sender *client.Key) error {
 	valid := transfer{sender: sender.Address(), recipient: client.GenerateKey().Address(), amount: 1000}
 	unsigned := client.NewTransfer(valid.recipient, valid.amount)
 	unsigned.Fee, unsigned.Memo = transferFee, make([]byte, memoBytes)
 	for ; ctx.Err() == nil; time.Sleep(pollInterval) {
-		signed, err := sender.Sign(record.chainID, unsigned)
+		signed, err := sender.Sign(r.chainID, unsigned)
 		if err != nil {
 			return err
 		}
-		record.update(func() { record.transfers[string(signed)] = valid })
+		r.update(func() { r.transfers[string(signed)] = valid })
 		requestContext, cancel := context.WithTimeout(ctx, requestTimeout)
 		_, err = node.wallet.Broadcast(requestContext, signed)
 		cancel()
 		if err == nil {
 			acceptance := receiptAnswer{node: node.name, transaction: string(signed)}
-			record.update(func() { record.acceptances = append(record.acceptances, acceptance) })
+			r.update(func() { r.acceptances = append(r.acceptances, acceptance) })
 			unsigned.Nonce++
 		}
 	}

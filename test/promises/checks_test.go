@@ -31,8 +31,8 @@ const (
 // violations collects one line per broken promise.
 type violations []string
 
-func (list *violations) addf(format string, arguments ...any) {
-	*list = append(*list, fmt.Sprintf(format, arguments...))
+func (v *violations) addf(format string, arguments ...any) {
+	*v = append(*v, fmt.Sprintf(format, arguments...))
 }
 
 type slot struct {
@@ -48,21 +48,24 @@ func decodeSlot(answer signatureAnswer) (slot, []byte, error) {
 		return slot{string(answer.PublicKey), vote.ChainID, vote.Height, vote.Round, vote.Type}, vote.BlockID.GetHash(), nil
 	}
 	var proposal cmtproto.CanonicalProposal
-	if err := protoio.UnmarshalDelimited(answer.SignBytes, &proposal); err != nil || proposal.Type != cmtproto.ProposalType {
+	if err := protoio.UnmarshalDelimited(answer.SignBytes, &proposal); err != nil ||
+		proposal.Type != cmtproto.ProposalType {
 		return slot{}, nil, fmt.Errorf("sign bytes %x are not a canonical vote or proposal", answer.SignBytes)
 	}
-	return slot{string(answer.PublicKey), proposal.ChainID, proposal.Height, proposal.Round, proposal.Type}, proposal.BlockID.GetHash(), nil
+	return slot{
+		string(answer.PublicKey), proposal.ChainID, proposal.Height, proposal.Round, proposal.Type,
+	}, proposal.BlockID.GetHash(), nil
 }
 
 // listSignatures returns the signers' answers and the precommits that nodes serve.
-func (record *record) listSignatures() []signatureAnswer {
-	answers := slices.Clone(record.signatures)
-	for _, answer := range record.blocks {
+func (r *record) listSignatures() []signatureAnswer {
+	answers := slices.Clone(r.signatures)
+	for _, answer := range r.blocks {
 		for index, precommit := range answer.commit.Signatures {
 			if precommit.BlockIDFlag != cmttypes.BlockIDFlagAbsent {
 				answers = append(answers, signatureAnswer{
 					Source: answer.node, PublicKey: answer.validators.Validators[index].PubKey.Bytes(),
-					SignBytes: answer.commit.VoteSignBytes(record.chainID, int32(index)), Signature: precommit.Signature,
+					SignBytes: answer.commit.VoteSignBytes(r.chainID, int32(index)), Signature: precommit.Signature,
 				})
 			}
 		}
@@ -92,14 +95,19 @@ func checkSignatures(record *record) (found violations) {
 	return found
 }
 
-// checkDurability verifies that a majority of each key's replicas reports a mark at or above every signature of that key.
-// It applies while nothing can sign.
+// checkDurability verifies that a majority of each key's replicas reports a mark at or above every signature of that
+// key. It applies while nothing can sign.
 func checkDurability(record *record) (found violations) {
-	steps := map[cmtproto.SignedMsgType]chain.Step{cmtproto.ProposalType: chain.StepProposal, cmtproto.PrevoteType: chain.StepPrevote, cmtproto.PrecommitType: chain.StepPrecommit}
+	steps := map[cmtproto.SignedMsgType]chain.Step{
+		cmtproto.ProposalType: chain.StepProposal, cmtproto.PrevoteType: chain.StepPrevote,
+		cmtproto.PrecommitType: chain.StepPrecommit,
+	}
 	highest := map[string]chain.Position{}
 	for _, answer := range record.listSignatures() {
 		signed, _, _ := decodeSlot(answer) // checkSignatures reports the error.
-		if position := (chain.Position{Height: signed.height, Round: int32(signed.round), Step: steps[signed.step]}); position.Compare(highest[signed.publicKey]) > 0 {
+		if position := (chain.Position{
+			Height: signed.height, Round: int32(signed.round), Step: steps[signed.step],
+		}); position.Compare(highest[signed.publicKey]) > 0 {
 			highest[signed.publicKey] = position
 		}
 	}
@@ -127,7 +135,8 @@ func checkForks(record *record) (found violations) {
 		if first, exists := firstCommits[commit.Height]; !exists {
 			firstCommits[commit.Height] = commit
 		} else if !strings.EqualFold(first.BlockHash, commit.BlockHash) {
-			found.addf("fork at height %d: %s has %s, %s has %s", commit.Height, first.Node, first.BlockHash, commit.Node, commit.BlockHash)
+			found.addf("fork at height %d: %s has %s, %s has %s", commit.Height, first.Node, first.BlockHash, commit.Node,
+				commit.BlockHash)
 		}
 	}
 	return found
@@ -142,7 +151,8 @@ func checkBlocks(record *record) (found violations) {
 			!bytes.Equal(answer.validators.Hash(), block.ValidatorsHash) {
 			found.addf("block %d from %s does not match its hashes", block.Height, answer.node)
 		}
-		if err := answer.validators.VerifyCommit(record.chainID, answer.commit.BlockID, block.Height, answer.commit); err != nil {
+		if err := answer.validators.VerifyCommit(record.chainID, answer.commit.BlockID, block.Height,
+			answer.commit); err != nil {
 			found.addf("invalid commit %d from %s: %v", block.Height, answer.node, err)
 		}
 		if codes, exists := firstCodes[block.Height]; !exists {
@@ -169,7 +179,8 @@ func checkHalts(record *record) (found violations) {
 			case status.blockTime.After(halt.start):
 				found.addf("%s committed height %d, proposed during halt %d", status.node, status.height, index)
 			case status.height > haltedHeight:
-				found.addf("%s committed height %d as late as %v into halt %d", status.node, status.height, status.start.Sub(halt.start), index)
+				found.addf("%s committed height %d as late as %v into halt %d", status.node, status.height,
+					status.start.Sub(halt.start), index)
 			case status.start.Before(halt.start.Add(haltReportTime)) || status.isCatchingUp:
 			case status.node == record.misbehavingNode:
 			case status.isHalted:
@@ -232,7 +243,8 @@ func checkTransfers(record *record) (found violations) {
 	}
 	for _, receipt := range record.receipts {
 		if height := appliedHeights[receipt.transaction]; height != receipt.height {
-			found.addf("lost transfer: %s reported it at height %d, blocks 1 to %d have it at %d", receipt.node, receipt.height, lastHeight, height)
+			found.addf("lost transfer: %s reported it at height %d, blocks 1 to %d have it at %d", receipt.node, receipt.height,
+				lastHeight, height)
 		}
 	}
 	for _, acceptance := range record.acceptances {
@@ -261,7 +273,8 @@ func checkTransfers(record *record) (found violations) {
 			}
 		}
 		if answer.account != expected {
-			found.addf("wrong balance from %s at height %d: %+v, expected %+v", answer.node, answer.height, answer.account, expected)
+			found.addf("wrong balance from %s at height %d: %+v, expected %+v", answer.node, answer.height, answer.account,
+				expected)
 		}
 	}
 	return found

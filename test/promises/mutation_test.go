@@ -21,10 +21,14 @@ func requireChecksCanFail(t *testing.T, original *record) {
 		"double signature": func(record *record) {
 			key := ed25519.GenPrivKey()
 			for seconds := range int64(2) {
-				signBytes := cmttypes.VoteSignBytes(record.chainID, &cmtproto.Vote{Type: cmtproto.PrevoteType, Height: 1, Timestamp: time.Unix(seconds, 0)})
+				signBytes := cmttypes.VoteSignBytes(record.chainID, &cmtproto.Vote{
+					Type: cmtproto.PrevoteType, Height: 1, Timestamp: time.Unix(seconds, 0),
+				})
 				signature, err := key.Sign(signBytes)
 				require.NoError(t, err)
-				record.signatures = append(record.signatures, signatureAnswer{"planted", key.PubKey().Bytes(), signBytes, signature})
+				record.signatures = append(record.signatures, signatureAnswer{
+					"planted", key.PubKey().Bytes(), signBytes, signature,
+				})
 			}
 		},
 		"invalid signature": func(record *record) { record.signatures[0].Signature = make([]byte, ed25519.SignatureSize) },
@@ -35,7 +39,9 @@ func requireChecksCanFail(t *testing.T, original *record) {
 			commit.Signatures[0], commit.Signatures[1] = cmttypes.NewCommitSigAbsent(), cmttypes.NewCommitSigAbsent()
 			record.blocks[0].commit = commit
 		},
-		"result codes":         func(record *record) { record.blocks[0].codes = append(slices.Clone(record.blocks[0].codes), 1) },
+		"result codes": func(record *record) {
+			record.blocks[0].codes = append(slices.Clone(record.blocks[0].codes), 1)
+		},
 		"proposed during halt": func(record *record) { record.halts = append(record.halts, record.liveWindows[1]) },
 		"as late as": func(record *record) {
 			end := record.halts[0].end
@@ -46,7 +52,9 @@ func requireChecksCanFail(t *testing.T, original *record) {
 				record.statuses[index].isHalted = false
 			}
 		},
-		"no commit for":        func(record *record) { record.liveWindows[0].start = record.liveWindows[0].start.Add(-2 * maxCommitGap) },
+		"no commit for": func(record *record) {
+			record.liveWindows[0].start = record.liveWindows[0].start.Add(-2 * maxCommitGap)
+		},
 		"reported the failure": func(record *record) { record.rejections = record.receipts[:1] },
 		"accepted a transfer":  func(record *record) { record.acceptances = []receiptAnswer{{node: "planted"}} },
 		"lost transfer":        func(record *record) { record.receipts[0].height++ },
@@ -63,8 +71,9 @@ func requireChecksCanFail(t *testing.T, original *record) {
 	} {
 		mutant := &record{
 			chainID: original.chainID, transfers: maps.Clone(original.transfers),
-			signatures: slices.Clone(original.signatures), commits: slices.Clone(original.commits), blocks: slices.Clone(original.blocks),
-			statuses: slices.Clone(original.statuses), balances: slices.Clone(original.balances), receipts: slices.Clone(original.receipts),
+			signatures: slices.Clone(original.signatures), commits: slices.Clone(original.commits),
+			blocks: slices.Clone(original.blocks), statuses: slices.Clone(original.statuses),
+			balances: slices.Clone(original.balances), receipts: slices.Clone(original.receipts),
 			halts: slices.Clone(original.halts), liveWindows: slices.Clone(original.liveWindows),
 		}
 		plant(mutant)
@@ -80,11 +89,15 @@ func requireHistoryChecksCanFail(t *testing.T, original scenarioHistory) {
 	for round, step := range []cmtproto.SignedMsgType{cmtproto.PrecommitType, cmtproto.PrevoteType} {
 		hash := slices.Repeat([]byte{byte(round)}, 32)
 		signBytes := cmttypes.VoteSignBytes("planted", &cmtproto.Vote{
-			Type: step, Height: commit.Height, Round: int32(round), BlockID: cmtproto.BlockID{Hash: hash, PartSetHeader: cmtproto.PartSetHeader{Total: 1, Hash: hash}},
+			Type: step, Height: commit.Height, Round: int32(round), BlockID: cmtproto.BlockID{
+				Hash: hash, PartSetHeader: cmtproto.PartSetHeader{Total: 1, Hash: hash},
+			},
 		})
 		signature, err := key.Sign(signBytes)
 		require.NoError(t, err)
-		mutant["signature"] = append(mutant["signature"], historyLine{signatureAnswer: signatureAnswer{"planted", key.PubKey().Bytes(), signBytes, signature}})
+		mutant["signature"] = append(mutant["signature"], historyLine{
+			signatureAnswer: signatureAnswer{"planted", key.PubKey().Bytes(), signBytes, signature},
+		})
 	}
 	found := strings.Join(checkHistory(mutant, nil), "\n")
 	for _, expected := range []string{"without a quorum of recorded precommits", "without a polka", "against its lock"} {

@@ -99,8 +99,8 @@ type receiptAnswer struct {
 	height            int64
 }
 
-func (record *record) update(apply func()) {
-	record.mutex.Lock()
-	defer record.mutex.Unlock()
+func (r *record) update(apply func()) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
 	apply()
 }

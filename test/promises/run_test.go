@@ -49,18 +49,22 @@ type run struct {
 
 func startRun(t *testing.T) *run {
 	accounts := make([]*client.Key, 2*accountCount)
-	network := testnettest.Start(t, localnet.Options{Scenario: scenario.NewUniform(6, 2), Edits: homes.Edits{EditGenesis: func(genesis *chain.Genesis) {
-		state, err := app.ParseGenesisState(genesis.AppState)
-		require.NoError(t, err)
-		for index := range accounts {
-			accounts[index] = client.GenerateKey()
-			state.Accounts = append(state.Accounts, app.GenesisAccount{Address: accounts[index].Address(), Balance: initialBalance})
-		}
-		genesis.AppState, err = json.Marshal(state)
-		require.NoError(t, err)
-	}}})
+	network := testnettest.Start(t, localnet.Options{Scenario: scenario.NewUniform(6, 2),
+		Edits: homes.Edits{EditGenesis: func(genesis *chain.Genesis) {
+			state, err := app.ParseGenesisState(genesis.AppState)
+			require.NoError(t, err)
+			for index := range accounts {
+				accounts[index] = client.GenerateKey()
+				state.Accounts = append(state.Accounts, app.GenesisAccount{
+					Address: accounts[index].Address(), Balance: initialBalance,
+				})
+			}
+			genesis.AppState, err = json.Marshal(state)
+			require.NoError(t, err)
+		}}})
 	record := &record{
-		chainID: network.Manifest.ChainID, transfers: map[string]transfer{}, refusalCounts: map[string]int{}, marks: map[string]map[string]chain.Position{},
+		chainID: network.Manifest.ChainID, transfers: map[string]transfer{}, refusalCounts: map[string]int{},
+		marks: map[string]map[string]chain.Position{},
 	}
 	for _, key := range network.Manifest.Keys {
 		record.marks[string(key[:])] = map[string]chain.Position{}
@@ -161,10 +165,12 @@ func (run *run) expectHalt() {
 	run.record.halts = append(run.record.halts, interval{start, time.Now()})
 }
 
-// expectCommits records an interval with a quorum. It lasts for four blocks, or until the chain has stalled for too long.
+// expectCommits records an interval with a quorum. It lasts for four blocks, or until the chain has stalled for too
+// long.
 func (run *run) expectCommits() {
 	start, height := time.Now(), run.record.getHeight()
-	for targetHeight, lastCommit := height+4, start; height < targetHeight && time.Since(lastCommit) <= maxCommitGap; time.Sleep(pollInterval) {
+	for targetHeight, lastCommit := height+4, start; height < targetHeight &&
+		time.Since(lastCommit) <= maxCommitGap; time.Sleep(pollInterval) {
 		if current := run.record.getHeight(); current > height {
 			height, lastCommit = current, time.Now()
 		}
@@ -177,7 +183,9 @@ func (run *run) recordRemainingBlocks() {
 	lastHeight := run.network.GetHeight()
 	for height := int64(1); height <= lastHeight; height++ {
 		if !slices.ContainsFunc(run.record.blocks, func(answer blockAnswer) bool { return answer.block.Height == height }) {
-			require.Eventually(run.t, func() bool { return run.record.recordBlock(run.t.Context(), drawElement(run.nodes), height) },
+			require.Eventually(run.t, func() bool {
+				return run.record.recordBlock(run.t.Context(), drawElement(run.nodes), height)
+			},
 				maxCommitGap, pollInterval, "no node serves block %d", height)
 		}
 	}
@@ -189,8 +197,9 @@ func (run *run) finish() *record {
 	require.NoError(t, run.stopWriters())
 	require.NoError(t, run.stopReaders())
 	run.recordRemainingBlocks()
-	t.Logf("%d signatures, refusals %v, %d blocks, %d statuses, %d balances, %d receipts, height %d", len(record.signatures), record.refusalCounts,
-		len(record.blocks), len(record.statuses), len(record.balances), len(record.receipts), record.getHeight())
+	t.Logf("%d signatures, refusals %v, %d blocks, %d statuses, %d balances, %d receipts, height %d",
+		len(record.signatures), record.refusalCounts, len(record.blocks), len(record.statuses), len(record.balances),
+		len(record.receipts), record.getHeight())
 	requireNoViolation(t, checkPromises(record))
 	require.NotEmpty(t, record.signatures)
 	require.Positive(t, record.refusalCounts["closed"])
