@@ -25,14 +25,17 @@ type presence struct {
 	history []chain.Bitmap
 	// reachable is the network layer's hint, or nil.
 	reachable              chain.Bitmap
+	reachablePower         int64
 	congested, withholders chain.Bitmap
 }
 
 // setReachable ignores a hint without a quorum: this node may be the one that is cut off.
 func (p *presence) setReachable(validators *chain.ValidatorSet, reachable chain.Bitmap) {
 	p.reachable = nil
-	if validators.HasQuorum(validators.SumPower(reachable)) {
+	p.reachablePower = 0
+	if power := validators.SumPower(reachable); validators.HasQuorum(power) {
 		p.reachable = reachable
+		p.reachablePower = power
 	}
 }
 
@@ -41,7 +44,7 @@ func (m *Machine) inheritPresence(event StartHeight) presence {
 	finished, from, to := &m.height.presence, m.height.validators, event.Validators
 	inherited := presence{lastVoters: reindexPresent(finished.voters, from, to)}
 	if finished.reachable != nil {
-		inherited.reachable = reindexPresent(finished.reachable, from, to)
+		inherited.setReachable(to, reindexPresent(finished.reachable, from, to))
 	}
 	if event.RecordedCommit != nil && m.previous != nil {
 		inherited.recorded = reindexPresent(event.RecordedCommit.Signers, m.previous.validators, to)

@@ -89,7 +89,7 @@ func (m *Machine) choosePrevote() (chain.BlockID, bool) {
 		switch {
 		case !block.isComplete && !block.isUnavailable:
 			deadline = max(deadline, block.proposedAt.at+m.getProposeTimeout())
-			if m.height.timeoutSteps >= shortTimeoutSteps {
+			if !m.usesShortTimeouts() {
 				deadline += m.getProposeTimeout()
 			}
 		case !block.isValid:

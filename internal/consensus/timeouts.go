@@ -88,11 +88,17 @@ func (m *Machine) scaleTimeout(base time.Duration) time.Duration {
 	return base + base*time.Duration(m.height.timeoutSteps)/2 + m.overloadDelay/4
 }
 
+// usesShortTimeouts is false while under 3/4 of the power is reachable, since a few early nil votes then fail a round.
+func (m *Machine) usesShortTimeouts() bool {
+	validators, reachable := m.height.validators, m.height.presence.reachablePower
+	return m.height.timeoutSteps < shortTimeoutSteps && (reachable == 0 || 4*reachable >= 3*validators.TotalPower())
+}
+
 // getProposeTimeout is short while a height has had few timeouts, so that a proposer that is slow or withholds its
 // block costs little. A network that has become slower needs the full timeout once, and then raises roundTime.
 func (m *Machine) getProposeTimeout() time.Duration {
 	timeouts := m.config.Timeouts
-	if m.height.timeoutSteps < shortTimeoutSteps {
+	if m.usesShortTimeouts() {
 		return min(timeouts.Propose, max(timeouts.MinPropose, m.roundTime*5/4)) + m.overloadDelay
 	}
 	return m.scaleTimeout(timeouts.Propose) + m.overloadDelay/2
@@ -104,7 +110,7 @@ func (m *Machine) getSilenceTimeout() time.Duration {
 	learned := timeouts.Hedge + max(timeouts.Hedge, 2*m.proposalTime)
 	learned = min(learned, max(timeouts.Propose, m.proposalTime*5/4)) + m.overloadDelay
 	switch {
-	case m.height.timeoutSteps >= shortTimeoutSteps:
+	case !m.usesShortTimeouts():
 		return max(learned, m.getProposeTimeout())
 	case m.round.hasBody: // The proposer is probably waiting for a late precommit.
 		return max(learned, m.getProposeTimeout(), timeouts.ExpectedPrecommit)

@@ -156,7 +156,7 @@ func (m *Mempool) precheckTransaction(transaction []byte, from source) error {
 		if err := m.reserveSpace(known, from); err != nil {
 			return err
 		}
-		m.startForwarding(known)
+		m.startForwarding(known, from)
 	}
 	return ErrDuplicate
 }
@@ -190,12 +190,15 @@ func (m *Mempool) insertEntry(added *entry, from source) {
 	added.executableHeight = m.height
 	m.addEntry(added)
 	if from != sourcePeer {
-		m.startForwarding(added)
+		m.startForwarding(added, from)
 	}
 }
 
-func (m *Mempool) startForwarding(accepted *entry) {
+// startForwarding leaves the backlog of a failed peer to the resend budget if the chain is full.
+func (m *Mempool) startForwarding(accepted *entry, from source) {
 	m.markLocal(accepted)
 	m.recentDrops.Remove(accepted.hash)
-	m.queueForForwarding(accepted)
+	if from == sourceClient || !m.detectStall() && !m.isChainFull() {
+		m.queueForForwarding(accepted)
+	}
 }

@@ -133,7 +133,9 @@ func (m *Mempool) SetRound(round int32) {
 	}
 	m.isProposerSuspected = false
 	m.scheduleFlush(time.Now())
-	if round >= targetProposerCount || hadProposal {
+	if m.detectStall() {
+		m.requeueForwardedUpTo(m.height, shareOffsetBytes)
+	} else if round >= targetProposerCount || hadProposal {
 		m.requeueForwardedUpTo(m.height, m.computeResendBytes(m.maxBlockBytes))
 	}
 }

@@ -70,12 +70,19 @@ func (r *replication) getHolder() (holder p2p.ID, seed maphash.Seed) {
 	return r.holder, r.seed
 }
 
+// getConnection returns nil if holder has disconnected.
+func (r *replication) getConnection(holder p2p.ID) *holderConnection {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.holders[holder]
+}
+
 // replaceHolder does nothing if a concurrent request has replaced previous already. The previous holder may have
-// failed before it forwarded what it had confirmed, so the new one gets all local transactions.
+// failed before it forwarded what it had confirmed, so the new one gets a small pool again.
 func (r *replication) replaceHolder(previous, next p2p.ID) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if r.holder == previous && previous != next && r.holders[next] {
+	if r.holder == previous && previous != next && r.holders[next] != nil {
 		r.holder = next
 		sendSignal(r.repairSignal)
 	}

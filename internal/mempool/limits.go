@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"math/bits"
+	"time"
 
 	"github.com/haltsafe/haltsafe/internal/app/fastpath"
 )
@@ -34,6 +35,8 @@ const (
 	// shareOffsetBytes gives a node without committed transactions a share of the resend budget.
 	shareOffsetBytes = 2 << 10
 	resendGrowth     = 1.25
+	// A height has stalled once it has lasted stallMargin longer than a block interval.
+	stallMargin = 4 * time.Second
 )
 
 // congestion is the estimate, renewed at each block, of which local transactions can commit soon.
@@ -42,6 +45,8 @@ type congestion struct {
 	drainBytes, blockBytes float64
 	// fullBlocks has a bit per recent block, set if it may have left transactions out.
 	fullBlocks uint8
+	// stallTime is zero before the first block.
+	stallTime time.Time
 	// refusedPriority is the highest fee per byte that is refused, or negative infinity.
 	refusedPriority float64
 	// isBacklogged is set while overdue transactions exceed the resend budgets of the next proposers.
@@ -65,6 +70,17 @@ func mayBeFull(blockBytes, maxBlockBytes int) bool {
 
 // isChainFull distinguishes an overloaded chain from a node that has just inherited a busy sender.
 func (c *congestion) isChainFull() bool { return bits.OnesCount8(c.fullBlocks) >= 5 }
+
+// detectStall treats a stalled chain as a full one in which no holder has a share. Its backlog grows without bound, and
+// would fill the link of each proposer in turn, whose vote may be needed.
+func (m *Mempool) detectStall() bool {
+	isStalled := !m.stallTime.IsZero() && time.Now().After(m.stallTime)
+	if isStalled {
+		m.fullBlocks = math.MaxUint8
+		m.includedBytes = 0
+	}
+	return isStalled
+}
 
 // computeResendBytes returns how much a node may forward again after a block: its share of the recent blocks, applied
 // to a slightly larger one. All nodes together then send about one block, however large their backlogs are.

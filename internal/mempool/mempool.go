@@ -90,7 +90,7 @@ func New(host *p2p.Host, options Options) *Mempool {
 		maxBlockGas: math.MaxInt64,
 		pool:        newPool(), dropLog: newDropLog(), congestion: congestion{refusedPriority: math.Inf(-1)},
 		replication: replication{
-			requests: map[uint64]*backupRequest{}, holders: map[p2p.ID]bool{}, repairSignal: make(chan struct{}, 1),
+			requests: map[uint64]*backupRequest{}, holders: map[p2p.ID]*holderConnection{}, repairSignal: make(chan struct{}, 1),
 			seed: maphash.MakeSeed(),
 		},
 		backups:    backupStore{byTransaction: map[string]*backup{}, origins: map[p2p.ID]*originBackups{}},
@@ -178,7 +178,7 @@ func (m *Mempool) Size() (count int, bytes int64) {
 func (m *Mempool) List(limit int) [][]byte {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	return m.listTransactions(limit, false)
+	return m.listTransactions(limit)
 }
 
 func sendSignal(channel chan<- struct{}) {

@@ -9,6 +9,8 @@ import (
 )
 
 type entry struct {
+	// holder has confirmed the latest backup, or is nil.
+	holder      *holderConnection
 	transaction []byte
 	// hash is set only for a local entry.
 	hash chain.Hash
@@ -182,12 +184,12 @@ func (p *pool) compactEntries() {
 	p.remote.evictionQueue = nil
 }
 
-func (p *pool) listTransactions(limit int, onlyLocal bool) (transactions [][]byte) {
+func (p *pool) listTransactions(limit int) (transactions [][]byte) {
 	for _, pending := range p.entries {
 		if len(transactions) >= limit {
 			break
 		}
-		if !pending.isRemoved && (pending.isLocal || !onlyLocal) {
+		if !pending.isRemoved {
 			transactions = append(transactions, pending.transaction)
 		}
 	}

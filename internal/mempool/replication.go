@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"hash/maphash"
-	"math"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
@@ -29,6 +28,7 @@ const (
 	cutOffHedgeDelays   = 3
 	backupTimeout       = 3 * time.Second
 	maxBackupBatchBytes = 128 << 10
+	maxMovedBackupBytes = 256 << 10
 	// repairPausePerTransaction bounds what a peer can cause by reconnecting.
 	repairPausePerTransaction = time.Millisecond
 )
@@ -46,10 +46,16 @@ type replication struct {
 	mutex    sync.Mutex
 	requests map[uint64]*backupRequest
 	// holders are the connected peers that have confirmed a backup.
-	holders map[p2p.ID]bool
+	holders map[p2p.ID]*holderConnection
 	// holder, if not zero, is asked first, which keeps each sender's nonces together and in order.
 	holder p2p.ID
 	seed   maphash.Seed
+}
+
+// holderConnection lasts until its peer disconnects, which may lose the peer's backups.
+type holderConnection struct {
+	id       p2p.ID
+	isClosed atomic.Bool
 }
 
 type backupRequest struct {
@@ -88,15 +94,36 @@ func (m *Mempool) HandOver(ctx context.Context) {
 	}
 }
 
-func (m *Mempool) listLocal() [][]byte {
+// listUnreplicated returns the local transactions that no connected peer holds. While they are few, or this node is
+// stopping, it adds those of former holders, which may have failed unnoticed.
+func (m *Mempool) listUnreplicated() (transactions [][]byte) {
+	current, _ := m.replication.getHolder()
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	return m.listTransactions(math.MaxInt, true)
+	movesBackups := m.local.bytes <= maxMovedBackupBytes || m.replication.isStopping.Load()
+	for _, pending := range m.entries {
+		holder := pending.holder
+		needsBackup := holder == nil || holder.isClosed.Load() || movesBackups && holder.id != current
+		if pending.isLocal && !pending.isRemoved && needsBackup {
+			transactions = append(transactions, pending.transaction)
+		}
+	}
+	return transactions
+}
+
+func (m *Mempool) markReplicated(transactions [][]byte, holder *holderConnection) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for _, transaction := range transactions {
+		if found := m.findEntry(transaction); found != nil {
+			found.holder = holder
+		}
+	}
 }
 
 // replicateLocal has only the oldest batch forwarded, because a backlog would flood the proposers.
 func (m *Mempool) replicateLocal(ctx context.Context) (count int, err error) {
-	transactions, mustForward := m.listLocal(), true
+	transactions, mustForward := m.listUnreplicated(), true
 	for batch := range splitBatches(transactions, maxBackupBatchBytes) {
 		if err = m.replicateBatch(ctx, batch, mustForward); err != nil {
 			break
@@ -123,6 +150,7 @@ func (m *Mempool) replicateBatch(ctx context.Context, transactions [][]byte, mus
 	if !found {
 		return fmt.Errorf("%w: asked %d peers", ErrNoBackup, len(request.sendTimes))
 	}
+	m.markReplicated(transactions, m.replication.getConnection(holder))
 	m.replication.replaceHolder(previous, holder)
 	if sendTime, wasAsked := request.sendTimes[holder]; wasAsked {
 		m.replication.replyTime.Add((int64(time.Since(sendTime)) - m.replication.replyTime.Load()) / 8)
@@ -226,8 +254,8 @@ func (r *replication) handleReply(from p2p.ID, reply *mempoolpb.BackupReply) {
 	if request == nil {
 		return
 	}
-	if reply.IsStored {
-		r.holders[from] = true
+	if reply.IsStored && r.holders[from] == nil {
+		r.holders[from] = &holderConnection{id: from}
 	}
 	select {
 	case request.replies <- backupReply{from, reply.IsStored}:
@@ -246,7 +274,8 @@ func (m *Mempool) handlePeerChange(peer p2p.Peer, isConnected bool) {
 	if m.replication.holder == peer.ID {
 		m.replication.holder = p2p.ID{}
 	}
-	if m.replication.holders[peer.ID] {
+	if holder := m.replication.holders[peer.ID]; holder != nil {
+		holder.isClosed.Store(true)
 		delete(m.replication.holders, peer.ID)
 		sendSignal(m.replication.repairSignal)
 	}

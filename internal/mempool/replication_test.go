@@ -140,6 +140,39 @@ func TestHolderSendsTwoProposersWhatABlockLacks(t *testing.T) {
 	require.Zero(t, holder.transitBytes)
 }
 
+func TestHolderLimitsWhatItForwardsInAStall(t *testing.T) {
+	mempools, _ := startMempools(t, 1, func(int, *Options) {})
+	holder, proposers := mempools[0], []chain.Address{getTestValidator(7)}
+	holder.mutex.Lock()
+	holder.stallTime = time.Now()
+	holder.mutex.Unlock()
+	for range 100 {
+		holder.addTransitBatch([][]byte{make([]byte, transitOffsetBytes)}, transitOffsetBytes)
+	}
+	require.Len(t, holder.assignTransit(proposers, proposers)[proposers[0]], 1)
+}
+
+func (m *Mempool) listLocal() []*entry {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return slices.DeleteFunc(slices.Clone(m.entries), func(pending *entry) bool {
+		return pending.isRemoved || !pending.isLocal
+	})
+}
+
+func TestRepairRepeatsOnlyTheBackupsOfALostHolder(t *testing.T) {
+	mempools, _ := startMempools(t, 2, func(int, *Options) {})
+	origin := mempools[0]
+	submitAll(t, origin, "1 0 0")
+	waitForBackup(t, origin, "1 0 0")
+	require.Empty(t, origin.listUnreplicated())
+	mempools[1].replication.isStopping.Store(true)
+	require.Eventually(t, func() bool {
+		origin.handlePeerChange(p2p.Peer{ID: mempools[1].host.ID()}, false)
+		return len(origin.listUnreplicated()) == 1
+	}, p2ptest.Timeout, time.Millisecond)
+}
+
 func waitForBackup(t *testing.T, mempool *Mempool, text string) {
 	t.Helper()
 	require.Eventually(t, func() bool {

@@ -104,13 +104,14 @@ func (m *Mempool) assignTransit(nextProposers, targetProposers []chain.Address) 
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	assigned := map[chain.Address][][]byte{}
+	isLimited := m.detectStall() || m.checker != nil && m.isChainFull()
 	for _, batch := range m.transitBatches {
 		proposers := nextProposers
 		if m.checker == nil || m.isProposerSuspected || batch.wasLate {
 			proposers = targetProposers
 		}
 		for _, proposer := range proposers {
-			isAffordable := m.checker == nil || !m.isChainFull() || m.sentBytes[proposer] < 2*m.includedBytes+transitOffsetBytes
+			isAffordable := !isLimited || m.sentBytes[proposer] < 2*m.includedBytes+transitOffsetBytes
 			if isAffordable && !slices.Contains(batch.recipients, proposer) {
 				batch.recipients = append(batch.recipients, proposer)
 				assigned[proposer] = append(assigned[proposer], batch.transactions...)

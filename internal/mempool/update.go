@@ -6,6 +6,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"time"
 
 	abcitypes "github.com/cometbft/cometbft/abci/types"
 
@@ -19,6 +20,8 @@ const (
 	gapLifetimeBlocks   = 60
 	// A forwarded transaction expires once this node's turn has passed. Its origin still has it.
 	remoteLifetimeBlocks = 4
+	// slowStartDivisor shrinks the resend budget for the small blocks that follow a stall.
+	slowStartDivisor = 8
 )
 
 // Update removes what the block of state has committed or made obsolete. Its cost is a map lookup per
@@ -32,6 +35,8 @@ func (m *Mempool) Update(state *chain.State, committed [][]byte) {
 	defer m.mutex.Unlock()
 	m.height = state.Height
 	m.blockInterval = state.Params.BlockInterval()
+	wasStalled := m.detectStall()
+	m.stallTime = time.Now().Add(m.blockInterval + stallMargin)
 	m.maxBlockBytes = int(state.Params.MaxBlockBytes)
 	m.maxBlockGas = state.Params.ToComet().Block.MaxGas
 	if m.maxBlockGas < 0 {
@@ -51,6 +56,9 @@ func (m *Mempool) Update(state *chain.State, committed [][]byte) {
 		sendSignal(m.receivedSignal)
 	}
 	hasMissed, resendBytes := m.hasMissedProposers(), m.computeResendBytes(m.maxBlockBytes)
+	if wasStalled {
+		resendBytes /= slowStartDivisor
+	}
 	m.isBacklogged = hasMissed && m.local.bytes > targetProposerCount*resendBytes && m.isChainFull()
 	// The holder may confirm what it cannot or will not forward. A large pool is not worth moving on that suspicion.
 	if m.local.bytes <= maxBackupBatchBytes && hasMissed {
