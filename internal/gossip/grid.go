@@ -17,7 +17,7 @@ const (
 	congestedColumnCount  = 9
 	relayColumnCount      = 12
 	extraColumnsPerRepair = 3
-	// maxChildren bounds what one node uploads for its neighbors. A further child finds this parent silent.
+	// maxChildren bounds what one node uploads for its neighbors. It refuses further children.
 	maxChildren = 24
 	// maxFollowersPerChunk bounds the nodes without a validator that one root serves.
 	maxFollowersPerChunk = 32
@@ -45,6 +45,8 @@ type subscription struct {
 	rootColumns uint32
 	// isChild asks for every chunk of the other's own column.
 	isChild, isCongested, hasHealthySibling bool
+	// refusesChild tells the other to take this node's column from another parent, or from the roots.
+	refusesChild bool
 }
 
 // gridPeer is a peer's part in the grid.
@@ -83,11 +85,18 @@ func (g *grid) isForChildren(height int64, chunkIndex int) bool {
 }
 
 func (g *grid) acceptSubscription(peer *peerState, wire *gossippb.Subscription) {
-	peer.received = subscription{wire.RootColumns, wire.IsChild, wire.IsCongested, wire.HasHealthySibling}
+	peer.received = subscription{
+		wire.RootColumns, wire.IsChild, wire.IsCongested, wire.HasHealthySibling, wire.RefusesChild,
+	}
 	g.children = excludeID(g.children, peer.ID)
 	if wire.IsChild && len(g.children) < maxChildren && g.peers[peer.ID] == peer {
 		g.children = append(g.children, peer.ID)
 	}
+}
+
+// refusesChild stays true until a refused peer has unsubscribed, so that it learns of the refusal.
+func (g *grid) refusesChild(peer *peerState) bool {
+	return (len(g.children) >= maxChildren || peer.received.isChild) && !slices.Contains(g.children, peer.ID)
 }
 
 func (g *grid) adjustRedundancy(neededRepair bool) {
@@ -102,7 +111,7 @@ func (g *grid) adjustRedundancy(neededRepair bool) {
 func (g *grid) selectParents(now time.Duration) (parents [p2p.ColumnCount]*peerState) {
 	seed := hashID(g.host.ID())
 	for id, peer := range g.peers {
-		if peer.received.isCongested || peer.suspectedUntil > now || !g.host.IsNeighbor(id) {
+		if peer.received.isCongested || peer.received.refusesChild || peer.suspectedUntil > now || !g.host.IsNeighbor(id) {
 			continue
 		}
 		if best := parents[id.GetColumn()]; best == nil || mixBits(seed^hashID(id)) < mixBits(seed^hashID(best.ID)) {

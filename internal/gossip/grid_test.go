@@ -1,6 +1,7 @@
 package gossip
 
 import (
+	"maps"
 	"math/bits"
 	"slices"
 	"sync/atomic"
@@ -34,6 +35,29 @@ func (n *testNetwork) waitForSubscriptions(minParentCount int) {
 	}
 }
 
+// freezeSubscriptions stops the heartbeats and waits until the subscriptions are delivered and stable. A node that
+// changes the source of a column while a block spreads may get that column from neither source.
+func (n *testNetwork) freezeSubscriptions() {
+	type link struct{ from, to p2p.ID }
+	var previous map[link]subscription
+	require.Eventually(n.t, func() bool {
+		sent, received, wasRunning := map[link]subscription{}, map[link]subscription{}, false
+		for _, node := range n.nodes {
+			node.Gossip.runLocked(func() {
+				wasRunning = node.heartbeatTimer.Stop() || wasRunning
+				node.updateRoutes()
+				for id, peer := range node.peers {
+					sent[link{node.host.ID(), id}] = peer.sent
+					received[link{id, node.host.ID()}] = peer.received
+				}
+			})
+		}
+		isStable := !wasRunning && maps.Equal(sent, received) && maps.Equal(sent, previous)
+		previous = received
+		return isStable
+	}, p2ptest.Timeout, heartbeatInterval/10)
+}
+
 func (n *testNetwork) spreadBlockFromFirstNode(receivers []int) *Parts {
 	encoded, parts, id := newTestBlock(600_000)
 	n.nodes[0].PublishProposal(signProposal(n.Chain, n.State, id), parts)
@@ -48,6 +72,7 @@ func TestSpreadBlockThroughNeighborsWithoutRepair(t *testing.T) {
 		node.Gossip.runLocked(node.disableRepair)
 	}
 	network.waitForSubscriptions(2)
+	network.freezeSubscriptions()
 	parts := network.spreadBlockFromFirstNode(listRange(1, nodeCount))
 	var sentByNeighbors uint64
 	for index, node := range network.nodes {
@@ -58,6 +83,31 @@ func TestSpreadBlockThroughNeighborsWithoutRepair(t *testing.T) {
 		}
 	}
 	require.Positive(t, sentByNeighbors)
+}
+
+func TestSpreadBlockToChildThatFullParentsRefuse(t *testing.T) {
+	const nodeCount = maxChildren + 4
+	network, hosts := newNetwork(t, nodeCount, func(_ int, options *p2p.Options) {
+		options.PersistentPeers = options.Seeds
+	}, nil)
+	for _, node := range network.nodes {
+		node.Gossip.runLocked(node.disableRepair)
+	}
+	network.freezeSubscriptions()
+	p2ptest.Start(t, hosts...)
+	network.waitUntil(listRange(0, nodeCount), "all neighbors", func(_ int, node testNode) bool {
+		return !slices.ContainsFunc(hosts[p2p.MinRelayCount:], func(other *p2p.Host) bool {
+			return other != node.host && !node.host.IsNeighbor(other.ID())
+		})
+	})
+	// The nodes subscribe in the order of their indexes, so the only parent of a column has no capacity for the last.
+	network.freezeSubscriptions()
+	network.spreadBlockFromFirstNode(listRange(1, nodeCount))
+	maxChildCount := 0
+	for _, node := range network.nodes {
+		node.Gossip.runLocked(func() { maxChildCount = max(maxChildCount, len(node.grid.children)) })
+	}
+	require.Equal(t, maxChildren, maxChildCount)
 }
 
 func TestSpreadBlockWhileMostRootsWithhold(t *testing.T) {

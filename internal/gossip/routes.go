@@ -25,7 +25,7 @@ func (g *Gossip) updateRoutes() {
 	for id, peer := range g.peers {
 		planned := subscription{
 			isChild: slices.Contains(parents, peer), isCongested: g.congestion.isCongested,
-			hasHealthySibling: g.siblings.preference == PreferOtherNode,
+			hasHealthySibling: g.siblings.preference == PreferOtherNode, refusesChild: g.grid.refusesChild(peer),
 		}
 		switch {
 		case g.host.IsRelay(id), subscribesEverywhere && (peer.sent.rootColumns == 0 || rootColumns == 0):
@@ -42,7 +42,7 @@ func (g *Gossip) updateRoutes() {
 		peer.sent = planned
 		g.sendEnvelope(KindOther, &gossippb.Envelope{Subscription: &gossippb.Subscription{
 			RootColumns: planned.rootColumns, IsChild: planned.isChild, IsCongested: planned.isCongested,
-			HasHealthySibling: planned.hasHealthySibling,
+			HasHealthySibling: planned.hasHealthySibling, RefusesChild: planned.refusesChild,
 		}}, id)
 	}
 }
