@@ -159,6 +159,8 @@ func (g *Gossip) getUpstreamLead() (lead int64) {
 	return lead
 }
 
+func (g *Gossip) isFarBehind() bool { return g.getUpstreamLead() > 2 }
+
 // IsCongested reports whether blocks reach this node later than their commits. It takes no lock.
 func (g *Gossip) IsCongested() bool { return g.isCongested.Load() }
 

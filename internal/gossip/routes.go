@@ -17,7 +17,7 @@ func (g *Gossip) updateRoutes() {
 	var rootColumns uint32
 	var parents []*peerState
 	// A sentry sends all that it gets. Far behind, the chunks would be of untracked heights, and compete with catch-up.
-	if !g.host.IsGuarded() && g.getUpstreamLead() <= 2 {
+	if !g.host.IsGuarded() && !g.isFarBehind() {
 		rootColumns, parents = g.grid.planSubscriptions(g.now(), g.current.Validators, g.congestion.isCongested)
 	}
 	// A proposer's view of the relays may differ, so a relay that depends on the roots subscribes at every peer.
