@@ -57,9 +57,7 @@ func TestDeliverExactQuorumOverLineOfLinks(t *testing.T) {
 
 func TestSpreadSkipOfProposerWithoutRepair(t *testing.T) {
 	network := startNetwork(t, 20)
-	for _, node := range network.nodes {
-		node.Gossip.runLocked(node.disableRepair)
-	}
+	network.disableRepair()
 	skip, proposer := newVote(1, 0, chain.StepSkip, chain.BlockID{}), network.State.Validators.ProposerAt(0)
 	network.publishVotes(skip, proposer)
 	network.waitUntil(listRange(0, 16), "skip of the proposer", func(index int, node testNode) bool {
@@ -100,6 +98,7 @@ func TestSendLastPrecommitToProposerOfLaterRound(t *testing.T) {
 	network, hosts := newNetwork(t, nodeCount, func(int, *p2p.Options) {}, hooks)
 	p2ptest.Start(t, hosts...)
 	network.waitForSubscriptions(2)
+	network.disableRepair() // A vote that is resent to further aggregators could reach the proposer too.
 	next, vote := advanceState(t, network.State), newVote(1, 0, chain.StepPrecommit, testBlockID)
 	network.publishVotes(vote, listRange(0, nodeCount)...)
 	for _, node := range network.nodes {
@@ -161,6 +160,12 @@ func (g *Gossip) disableRepair() {
 	g.stepTime = time.Hour
 }
 
+func (n *testNetwork) disableRepair() {
+	for _, node := range n.nodes {
+		node.Gossip.runLocked(node.disableRepair)
+	}
+}
+
 // Repair is off, so every message must take its regular route.
 func TestReachValidatorThroughItsSentry(t *testing.T) {
 	const nodeCount, sentry, guarded = 20, 18, 19
@@ -171,9 +176,7 @@ func TestReachValidatorThroughItsSentry(t *testing.T) {
 			options.Seeds = nil
 		}
 	}, nil)
-	for _, node := range network.nodes {
-		node.Gossip.runLocked(node.disableRepair)
-	}
+	network.disableRepair()
 	p2ptest.Start(t, hosts[:guarded]...)
 	p2ptest.RunInBackground(t, hosts[guarded].Run)
 	validator, everyone := hosts[guarded].GetValidator(), listRange(0, nodeCount)

@@ -68,9 +68,7 @@ func (n *testNetwork) spreadBlockFromFirstNode(receivers []int) *Parts {
 func TestSpreadBlockThroughNeighborsWithoutRepair(t *testing.T) {
 	const nodeCount = 28
 	network := startNetwork(t, nodeCount)
-	for _, node := range network.nodes {
-		node.Gossip.runLocked(node.disableRepair)
-	}
+	network.disableRepair()
 	network.waitForSubscriptions(2)
 	network.freezeSubscriptions()
 	parts := network.spreadBlockFromFirstNode(listRange(1, nodeCount))
@@ -90,9 +88,7 @@ func TestSpreadBlockToChildThatFullParentsRefuse(t *testing.T) {
 	network, hosts := newNetwork(t, nodeCount, func(_ int, options *p2p.Options) {
 		options.PersistentPeers = options.Seeds
 	}, nil)
-	for _, node := range network.nodes {
-		node.Gossip.runLocked(node.disableRepair)
-	}
+	network.disableRepair()
 	network.freezeSubscriptions()
 	p2ptest.Start(t, hosts...)
 	network.waitUntil(listRange(0, nodeCount), "all neighbors", func(_ int, node testNode) bool {
