@@ -84,26 +84,34 @@ func TestSpreadBlockThroughNeighborsWithoutRepair(t *testing.T) {
 }
 
 func TestSpreadBlockToChildThatFullParentsRefuse(t *testing.T) {
-	const nodeCount = maxChildren + 4
-	network, hosts := newNetwork(t, nodeCount, func(_ int, options *p2p.Options) {
-		options.PersistentPeers = options.Seeds
+	const nodeCount, child = 28, 27
+	network, hosts := newNetwork(t, nodeCount, func(index int, options *p2p.Options) {
+		if index == child {
+			options.PersistentPeers = options.Seeds
+		}
 	}, nil)
 	network.disableRepair()
-	network.freezeSubscriptions()
+	parents := network.nodes[p2p.MinRelayCount:child]
+	for _, parent := range parents {
+		parent.Gossip.runLocked(func() { parent.grid.children = make([]p2p.ID, maxChildren) })
+	}
 	p2ptest.Start(t, hosts...)
-	network.waitUntil(listRange(0, nodeCount), "all neighbors", func(_ int, node testNode) bool {
-		return !slices.ContainsFunc(hosts[p2p.MinRelayCount:], func(other *p2p.Host) bool {
-			return other != node.host && !node.host.IsNeighbor(other.ID())
-		})
+	network.waitUntil(listRange(p2p.MinRelayCount, child), "neighbor of the child", func(_ int, node testNode) bool {
+		return hosts[child].IsNeighbor(node.host.ID())
 	})
-	// The nodes subscribe in the order of their indexes, so the only parent of a column has no capacity for the last.
 	network.freezeSubscriptions()
 	network.spreadBlockFromFirstNode(listRange(1, nodeCount))
-	maxChildCount := 0
-	for _, node := range network.nodes {
-		node.Gossip.runLocked(func() { maxChildCount = max(maxChildCount, len(node.grid.children)) })
+
+	// The refusal ends when a parent has capacity again.
+	for _, parent := range parents {
+		parent.Gossip.runLocked(func() { parent.grid.children = nil })
 	}
-	require.Equal(t, maxChildren, maxChildCount)
+	network.freezeSubscriptions()
+	childCount := 0
+	for _, parent := range parents {
+		parent.Gossip.runLocked(func() { childCount += len(parent.grid.children) })
+	}
+	require.Positive(t, childCount)
 }
 
 func TestSpreadBlockWhileMostRootsWithhold(t *testing.T) {
