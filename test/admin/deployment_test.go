@@ -65,6 +65,8 @@ type deployment struct {
 	// no node had either when a stock chain was resumed with a majority of the logs lost.
 	lostLogs  map[string]bool
 	lostVotes map[chain.Signature]bool
+	// recoveryTargets names the cluster to which an operator has recovered the key of each unreachable one.
+	recoveryTargets map[string]string
 }
 
 func newDeployment(t *testing.T) *deployment {
@@ -72,6 +74,7 @@ func newDeployment(t *testing.T) *deployment {
 	d := &deployment{
 		Shell: shell.New(t, executable), t: t,
 		processes: map[string]*process{}, lostLogs: map[string]bool{}, lostVotes: map[chain.Signature]bool{},
+		recoveryTargets: map[string]string{},
 	}
 	d.Export("ADMIN", "main/admin")
 	d.Export("NEW_ADMIN", "next/admin")

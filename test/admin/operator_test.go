@@ -21,7 +21,9 @@ const (
 	// remedyDelay is how long a problem must last before the operator acts on it, and again.
 	remedyDelay = 2 * time.Second
 	// haltDelay is how long the outsider's height must stay the same before the operator calls the chain halted.
-	haltDelay     = 5 * time.Second
+	haltDelay = 5 * time.Second
+	// recoveryDelay is how long no replica must answer before the operator gives the cluster up.
+	recoveryDelay = 30 * time.Second
 	repairTimeout = 3 * time.Minute
 )
 
@@ -40,6 +42,7 @@ func (d *deployment) followStatus(cluster string, reviveReplica func(name string
 	hasPrecommit, getHaltedHeight := d.watchPrecommits(), d.watchHalt()
 	problemTimes := map[admin.Problem]time.Time{}
 	for started := time.Now(); time.Since(started) < repairTimeout; time.Sleep(250 * time.Millisecond) {
+		cluster = cmp.Or(d.recoveryTargets[cluster], cluster)
 		status := d.getStatus(cluster)
 		if hasPrecommit() && status.Ready && status.Keys[0].Signing {
 			clear(d.lostLogs)

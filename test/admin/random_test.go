@@ -54,6 +54,8 @@ type randomRun struct {
 	cluster, formerCluster string
 	// isLost marks the replicas whose machines are gone.
 	isLost map[string]bool
+	// answerTime is when the repair began, or when a replica last answered during it.
+	answerTime time.Time
 }
 
 func (r *randomRun) runEpisode() {
@@ -72,6 +74,7 @@ func (r *randomRun) runEpisode() {
 		r.applyFault()
 		time.Sleep(time.Duration(r.random.IntN(800)) * time.Millisecond)
 	}
+	r.answerTime = time.Now()
 	r.followStatus(r.cluster, r.reviveReplica)
 	r.logf("the key signs")
 }
@@ -192,8 +195,20 @@ func (r *randomRun) tryReplacement(name string, movesAddress bool) {
 	}
 }
 
-// reviveReplica starts a replica or, if its machine is lost or it runs to no avail, replaces it.
+// reviveReplica starts a replica or, if its machine is lost or it runs to no avail, replaces it. If that makes no
+// replica answer, it recovers the key, as the status says.
 func (r *randomRun) reviveReplica(name string) {
+	switch {
+	case !strings.HasPrefix(name, r.cluster+"/"):
+		return
+	case r.getStatus(r.cluster).HasAnswer():
+		r.answerTime = time.Now()
+	case time.Since(r.answerTime) > recoveryDelay:
+		r.start(operatorNodes...)
+		r.recoverKey()
+		r.recoveryTargets[r.formerCluster] = r.cluster
+		return
+	}
 	if r.isLost[name] || r.processes[name].kill != nil {
 		r.tryReplacement(name, false)
 	}
