@@ -29,10 +29,15 @@ const (
 // that is retired just before the next block may miss its vote.
 const retirementDelay = 5 * time.Second
 
+// maxRetirementDelay bounds the longer delay of a slow chain, which is three times its last block interval.
+const maxRetirementDelay = 3 * retirementDelay
+
 // chainProgress holds the greatest height of a mark on one chain, when it was first read, and when it last rose.
 type chainProgress struct {
 	height                int64
 	firstTime, raisedTime time.Time
+	// interval separates the last two rises.
+	interval time.Duration
 }
 
 // migrationDriver executes the steps of migration.Plan for native keys.
@@ -93,15 +98,17 @@ func (d *migrationDriver) observeProgress(now time.Time, chainID string, statuse
 	progress := d.progress[chainID]
 	for _, status := range statuses {
 		if status.HighWaterMark.Height > progress.height {
-			progress = chainProgress{
-				height:     status.HighWaterMark.Height,
-				firstTime:  cmp.Or(progress.firstTime, now),
-				raisedTime: now,
+			if progress.height > 0 && now.After(progress.raisedTime) {
+				progress.interval = now.Sub(progress.raisedTime) / time.Duration(status.HighWaterMark.Height-progress.height)
 			}
+			progress.height = status.HighWaterMark.Height
+			progress.firstTime = cmp.Or(progress.firstTime, now)
+			progress.raisedTime = now
 		}
 	}
 	d.progress[chainID] = progress
-	return progress.raisedTime.After(progress.firstTime) && now.Sub(progress.raisedTime) < retirementDelay
+	delay := min(max(retirementDelay, 3*progress.interval), maxRetirementDelay)
+	return progress.raisedTime.After(progress.firstTime) && now.Sub(progress.raisedTime) < delay
 }
 
 // advanceKeys plans and sends one step for every key.

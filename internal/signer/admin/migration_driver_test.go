@@ -25,5 +25,8 @@ func TestRetirementIsDelayedOnlyAfterNewHeight(t *testing.T) {
 	require.True(t, observeHeight(2*time.Second, "first", 9))
 	require.False(t, observeHeight(2*time.Second, "second", 100))
 	require.True(t, observeHeight(time.Second+retirementDelay, "first", 8))
-	require.False(t, observeHeight(2*time.Second+retirementDelay, "first", 9))
+	require.False(t, observeHeight(8*time.Second, "first", 9))
+	require.True(t, observeHeight(time.Minute, "first", 10))
+	require.True(t, observeHeight(time.Minute+2*retirementDelay, "first", 10), "the chain is slow")
+	require.False(t, observeHeight(time.Minute+maxRetirementDelay, "first", 10))
 }

@@ -60,7 +60,7 @@ func (r nativePolicy) signFirstClaim(key *keyState, group *safety.Group) *protoc
 	machines[r.config.Index] = r.config.Identity
 	machineCount := 1
 	for _, peer := range r.peers {
-		if peer.isAlive(peer.process, r.now) && !peer.processes[peer.process].member.Identity.IsZero() {
+		if peer.wasHeard(peer.process, r.now-machineTimeout) && !peer.processes[peer.process].member.Identity.IsZero() {
 			machines[peer.index] = peer.processes[peer.process].member.Identity
 			machineCount++
 		}

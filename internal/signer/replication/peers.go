@@ -13,6 +13,9 @@ const (
 	heartbeatInterval = 250 * time.Millisecond
 	// peerTimeout is the silence after which a process counts as dead. It affects only availability.
 	peerTimeout = time.Second
+	// machineTimeout is the silence after which a first claim no longer lists a machine. Each change of that claim
+	// costs every key a signature, a status and another challenge, so a peer that is merely slow must cause none.
+	machineTimeout = 20 * time.Second
 	// maxPeerProcesses bounds the processes that are remembered per index. The one heard longest ago is dropped.
 	maxPeerProcesses = 16
 )
@@ -50,8 +53,12 @@ func newPeer(index int) *peer {
 }
 
 func (p *peer) isAlive(process uint64, now time.Duration) bool {
+	return p.wasHeard(process, now-peerTimeout)
+}
+
+func (p *peer) wasHeard(process uint64, since time.Duration) bool {
 	state := p.processes[process]
-	return state != nil && now-state.lastFrameTime < peerTimeout
+	return state != nil && state.lastFrameTime > since
 }
 
 func (p *peer) getProcess(process uint64) *peerProcess {
@@ -160,6 +167,7 @@ func (r *Replica) HandlePeerFrame(now time.Duration, index int, frame *protocol.
 // admitFrame notes that the frame's process is alive, or answers a replayed frame with only the echo.
 func (r *Replica) admitFrame(peer *peer, frame *protocol.PeerFrame) bool {
 	wasAlive := peer.isAlive(frame.Process, r.now)
+	wasListed := peer.process == frame.Process && peer.wasHeard(frame.Process, r.now-machineTimeout)
 	sender := peer.getProcess(frame.Process)
 	if sender.isReplayed(frame.Number) {
 		r.getFrame(peer).Echo = protocol.Echo{Process: frame.Process, Number: sender.highestNumber}
@@ -172,6 +180,8 @@ func (r *Replica) admitFrame(peer *peer, frame *protocol.PeerFrame) bool {
 		sender.aliveSince = r.now
 		sender.isEvicted = false
 		r.resynchronizePeer(peer)
+	}
+	if !wasAlive && !wasListed {
 		r.announceFirstClaims()
 	}
 	return true

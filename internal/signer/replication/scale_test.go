@@ -105,3 +105,12 @@ func TestContentOfInterleavedChallengesReachesPeerOnce(t *testing.T) {
 	}
 	require.Equal(t, 2*2, contentCount)
 }
+
+func TestFirstClaimOutlastsShortSilenceOfPeers(t *testing.T) {
+	world := newWorld(t)
+	a := world.NewCluster("main", 3, true, testKey).Replicas[indexA]
+	expected := connectNode(a).status.FirstClaim
+	require.NotNil(t, expected)
+	require.Equal(t, expected, a.GetKeyStatus(world.Now+5*time.Second, testKey.ID()).FirstClaim)
+	require.Nil(t, a.GetKeyStatus(world.Now+time.Minute, testKey.ID()).FirstClaim)
+}

@@ -232,7 +232,7 @@ func (c *signClient) repeatRequest(request *pendingRequest) {
 	canAnswer := func(endpoint *base.Endpoint) bool { return canSign(endpoint.Status, request) }
 	// A replica that is only slow must handle every copy, so the interval grows with the age of the request.
 	interval := min(max((c.Now-request.started)/2, base.RetryInterval), 4*base.RetryInterval)
-	if !slices.ContainsFunc(c.Endpoints, canAnswer) || !c.TryRepeat(&request.nextSend, interval+c.OverloadDelay/4) {
+	if !slices.ContainsFunc(c.Endpoints, canAnswer) || !c.TryRepeat(&request.nextSend, interval+c.OverloadDelay/2) {
 		return
 	}
 	for _, endpoint := range c.Endpoints {

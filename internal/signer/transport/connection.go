@@ -29,6 +29,8 @@ const (
 	// The interval doubles from firstPingInterval, since handshakes slow down the first measurements.
 	firstPingInterval = pingInterval / 16
 	pingInterval      = time.Second
+	// In an overload it grows by up to maxPingExtension: heartbeats took half the CPU time of a starved replica.
+	maxPingExtension = 3 * time.Second
 	// silenceTimeout closes a connection that has delivered no byte, not even a heartbeat.
 	silenceTimeout      = 3500 * time.Millisecond
 	maxSilenceExtension = 2 * silenceTimeout
@@ -72,7 +74,7 @@ type Connection struct {
 	queueDelay atomic.Int64
 	// connectDuration is the round trip of the TCP handshake at the end that dialed.
 	connectDuration time.Duration
-	overload        *overload.Monitor
+	overload        atomic.Pointer[overload.Monitor]
 	// lifetime ends when the connection closes, and its cause is the reason.
 	lifetime context.Context
 	cancel   context.CancelCauseFunc
@@ -96,11 +98,11 @@ func newConnection(socket net.Conn, stream *tls.Conn, local pki.Role, sendsPings
 	connection := &Connection{
 		Remote: remote, ServiceName: serviceName, Version: version, socket: socket, stream: stream, opened: time.Now(),
 		maxFrameSize: MaxControlFrameSize, maxRetainedBufferSize: maxRetainedControlBufferSize,
-		overload: &overload.Monitor{},
 	}
 	if local == pki.RoleNode || remote.Role == pki.RoleNode {
 		connection.maxFrameSize, connection.maxRetainedBufferSize = MaxNodeFrameSize, maxRetainedNodeBufferSize
 	}
+	connection.overload.Store(&overload.Monitor{})
 	connection.lifetime, connection.cancel = context.WithCancelCause(context.Background())
 	if sendsPings {
 		connection.sendPings(firstPingInterval)
@@ -108,8 +110,8 @@ func newConnection(socket net.Conn, stream *tls.Conn, local pki.Role, sendsPings
 	return connection, nil
 }
 
-// SetOverloadMonitor makes the silence timeout follow monitor. It must precede Serve.
-func (c *Connection) SetOverloadMonitor(monitor *overload.Monitor) { c.overload = monitor }
+// SetOverloadMonitor makes the heartbeats and the silence timeout follow monitor. It must precede Serve.
+func (c *Connection) SetOverloadMonitor(monitor *overload.Monitor) { c.overload.Store(monitor) }
 
 // RemoteAddress returns the remote end of the socket.
 func (c *Connection) RemoteAddress() string { return c.socket.RemoteAddr().String() }
@@ -202,9 +204,10 @@ func (c *Connection) takeQueue() []byte {
 	return c.spareQueue
 }
 
-func (c *Connection) sendPing() {
+// sendPing reports a round trip of at least extension, so that the remote end waits that much longer for the next ping.
+func (c *Connection) sendPing(extension time.Duration) {
 	payload := binary.BigEndian.AppendUint64(make([]byte, 0, pingSize), uint64(time.Since(c.opened)))
-	c.Send(kindPing, binary.BigEndian.AppendUint64(payload, uint64(c.RoundTrip())))
+	c.Send(kindPing, binary.BigEndian.AppendUint64(payload, uint64(max(c.RoundTrip(), extension))))
 }
 
 // KeepAlive sends heartbeats until stop is called. A handler that may be slow needs it, since it holds up the answers
@@ -213,7 +216,7 @@ func (c *Connection) KeepAlive() (stop func()) {
 	ctx, cancel := context.WithCancel(c.lifetime)
 	go func() {
 		for platform.Sleep(ctx, pingInterval) {
-			c.sendPing()
+			c.sendPing(0)
 		}
 	}()
 	return cancel
@@ -224,8 +227,9 @@ func (c *Connection) sendPings(interval time.Duration) {
 	if c.lifetime.Err() != nil {
 		return
 	}
-	c.sendPing()
-	time.AfterFunc(interval, func() { c.sendPings(min(2*interval, pingInterval)) })
+	extension := min(c.overload.Load().GetDelay()/2, maxPingExtension)
+	c.sendPing(extension)
+	time.AfterFunc(interval+extension, func() { c.sendPings(min(2*interval, pingInterval)) })
 }
 
 // Serve passes frames to handle, in order and in batches of those that arrived together, until the
@@ -233,7 +237,7 @@ func (c *Connection) sendPings(interval time.Duration) {
 // the connection and returns the reason, which is never nil. handle must not keep the slice.
 func (c *Connection) Serve(ctx context.Context, handle func([]Frame) error) error {
 	defer context.AfterFunc(ctx, func() { c.Close(ctx.Err()) })()
-	reader := bufio.NewReaderSize(&deadlineReader{stream: c.stream, roundTrip: &c.roundTrip, overload: c.overload},
+	reader := bufio.NewReaderSize(&deadlineReader{stream: c.stream, roundTrip: &c.roundTrip, overload: c.overload.Load()},
 		readBufferSize)
 	var frames []Frame
 	var err error

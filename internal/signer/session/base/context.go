@@ -159,6 +159,9 @@ func (c *Context) TryRepeat(next *time.Duration, interval time.Duration) bool {
 	return isDue
 }
 
+// IsOverloaded reports whether the overload is severe enough that redundant work should be left out.
+func (c *Context) IsOverloaded() bool { return c.OverloadDelay > HaltedPollInterval }
+
 // TryPoll is TryRepeat for a message that would only lengthen the queues of an overloaded network.
 func (c *Context) TryPoll(next *time.Duration, interval time.Duration) bool {
 	return c.TryRepeat(next, interval+c.OverloadDelay)

@@ -40,7 +40,8 @@ func (a *attester) handleChallenge(challenge *proofpb.Challenge) {
 		NextValidatorsHash: a.View.State.NextValidators.Hash(),
 	}}}
 	for _, endpoint := range slices.Concat(a.Clusters...) {
-		if endpoint.Status.HoldsKey {
+		isRedundant := a.Standby && a.IsOverloaded() && endpoint.Status.NodeCount > 1
+		if endpoint.Status.HoldsKey && !isRedundant {
 			a.SendAtHeight(endpoint, a.GetHeight(), frame)
 		}
 	}

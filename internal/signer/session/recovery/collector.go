@@ -81,6 +81,9 @@ func (c *collector) handleRequest(origin chain.Address, request *proofpb.Attesta
 // getYieldDelay makes a worse candidate wait longer, so that it can hear a better one first.
 func (c *collector) getYieldDelay() time.Duration {
 	delay := time.Duration(min(c.election.getRank(c.Address), 8)) * c.period / 8
+	if delay > 0 {
+		delay += c.OverloadDelay / 2
+	}
 	// Both nodes of the key receive the request. The standby collects only if the primary does not.
 	if c.Standby {
 		delay += c.period
@@ -141,6 +144,9 @@ func (c *collector) advanceAttempts() {
 		return cmp.Compare(c.requests[first].order, c.requests[second].order)
 	})
 	better, found := c.election.findBetterCollector()
+	if !found && c.IsOverloaded() && c.election.getRank(c.Address) >= overloadCandidateCount {
+		better, found = c.election.candidates[0], true
+	}
 	if !found {
 		c.startAttempt(keys)
 		return

@@ -14,6 +14,8 @@ const (
 	minTerm         = 8 * time.Second
 	termPeriodCount = 16
 	candidateCount  = 32
+	// In an overload only overloadCandidateCount candidates collect: the others would hear them too late to yield.
+	overloadCandidateCount = 2
 	// maxExtensionPeriods is the number of collection periods for which late answers can keep an attempt open.
 	maxExtensionPeriods = 4
 )
@@ -130,7 +132,7 @@ func (e *election) chooseCollector() chain.Address {
 	if e.askedRank < 0 || e.Now >= max(e.askedDeadline, e.nextChallenge+e.OverloadDelay/2) {
 		// A node that has heard of few validators has just started, or its polls are slow.
 		validators, reachable := e.View.State.Validators, e.View.Reachable
-		knowsAbsent := validators.ExceedsOneThird(validators.SumPower(reachable))
+		knowsAbsent := validators.ExceedsOneThird(validators.SumPower(reachable)) && !e.IsOverloaded()
 		for range e.candidates {
 			e.askedRank = (e.askedRank + 1) % len(e.candidates)
 			index, _ := e.attesters.FindIndex(e.candidates[e.askedRank])

@@ -64,6 +64,8 @@ type delivery struct {
 	nonce          uint64
 	round          int32
 	next, interval time.Duration
+	// isComplete says that further bundles cannot improve a halt proof.
+	isComplete bool
 }
 
 func newProver(context *base.Context, attesters *proof.AttesterSet, view *protocol.View) *prover {
@@ -163,7 +165,12 @@ func (p *prover) needsFirstClaim() bool {
 }
 
 func (p *prover) proveHalt(endpoint *base.Endpoint, handover *protocol.Handover) bool {
-	status := endpoint.Status
+	status, key := endpoint.Status, deliveryKey{endpoint, protocol.EvidenceHalt}
+	if last := p.deliveries[key]; last != nil && last.isComplete && last.nonce == status.Nonce &&
+		p.context.Now < last.next {
+		p.hasEvidence = true
+		return true
+	}
 	requester := proof.Requester{
 		Validator: p.context.PublicKey, ClusterID: status.Replica.ClusterID, Index: status.Replica.Index,
 		Identity: status.ProofIdentity, Nonce: status.Nonce,
@@ -199,7 +206,11 @@ func (p *prover) proveHalt(endpoint *base.Endpoint, handover *protocol.Handover)
 			p.progress[endpoint] = Progress{"too few validators have stored a first claim that lists this machine", true}
 		}
 	}
+	if last := p.deliveries[key]; last != nil && isComplete && !last.isComplete {
+		last.next = 0
+	}
 	p.sendEvidence(endpoint, protocol.Evidence{Kind: protocol.EvidenceHalt, Nonce: status.Nonce}, entries, opening)
+	p.deliveries[key].isComplete = isComplete
 	return isComplete
 }
 
@@ -261,6 +272,10 @@ func (p *prover) sendEvidence(
 	last := p.deliveries[key]
 	if last == nil || last.nonce != evidence.Nonce || last.round != evidence.Round {
 		last = &delivery{nonce: evidence.Nonce, round: evidence.Round, interval: base.RetryInterval}
+		// The primary probably sends the same.
+		if p.context.Standby && p.context.IsOverloaded() && p.view == &p.context.View {
+			last.next = now + p.context.OverloadDelay
+		}
 		p.deliveries[key] = last
 	}
 	if now < last.next {
