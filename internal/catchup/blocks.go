@@ -19,6 +19,8 @@ const (
 	// The pipeline holds at most maxPipelineDepth blocks, and fewer if they could exceed maxPipelineBytes.
 	maxPipelineDepth = 16
 	maxPipelineBytes = 64 << 20
+	// While the next block is late, requests for later ones replace those that have arrived every refillInterval.
+	refillInterval = 100 * time.Millisecond
 	// The wait for the next header, which only saves signature checks, lasts as long as the block is old, within
 	// these bounds. An old block has a successor, and its checks would add to the load that makes the peers slow.
 	minLookaheadTimeout = time.Second
@@ -72,6 +74,13 @@ func (p *blockPipeline) applyNextBlock(ctx context.Context) error {
 	state := p.config.Executor.State()
 	height := state.Height + 1
 	p.fillPipeline(ctx, state)
+	if fetch := p.fetches[height]; fetch != nil {
+		refillContext, cancel := context.WithTimeout(ctx, refillInterval)
+		defer cancel()
+		if _, err := fetch.waitForValue(refillContext); err != nil && refillContext.Err() != nil {
+			return ctx.Err()
+		}
+	}
 	current, err := p.waitForBlock(ctx, state.ChainID, state.Validators, height)
 	if current == nil {
 		return err
@@ -124,9 +133,18 @@ func (p *blockPipeline) cancelFetches(maxHeight int64) {
 func (p *blockPipeline) fillPipeline(ctx context.Context, state *chain.State) {
 	p.cancelFetches(state.Height)
 	p.client.probeNearestPeers(ctx, state.Height)
-	depth := p.getPipelineDepth(hasBlock(state.Height+1), int(state.Params.MaxBlockBytes))
+	maxBlockBytes := int(state.Params.MaxBlockBytes)
+	depth := min(maxPipelineDepth, maxPipelineBytes/maxBlockBytes)
+	freeCount := p.getPipelineDepth(hasBlock(state.Height+1), maxBlockBytes)
+	for _, fetch := range p.fetches {
+		if fetch.getValueIfReady() == nil {
+			freeCount--
+		}
+	}
 	for height := state.Height + 1; height <= min(state.Height+int64(depth), p.config.HaltHeight); height++ {
-		if p.fetches[height] == nil && p.peers.countPeers(hasBlock(height)) > 0 {
+		isAllowed := freeCount > 0 || height <= state.Height+2
+		if isAllowed && p.fetches[height] == nil && p.peers.countPeers(hasBlock(height)) > 0 {
+			freeCount--
 			p.fetches[height] = startFuture(ctx, func(ctx context.Context) (*fetchedBlock, error) {
 				return p.fetchBlock(ctx, hasBlock(height), height)
 			})

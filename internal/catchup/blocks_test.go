@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -136,6 +137,23 @@ func TestSkipSignatureChecksOfOldBlockDespiteSlowPeer(t *testing.T) {
 	require.EqualValues(t, 1, application.verifiedCount.Load(), "only the last block lacks a successor")
 }
 
+func TestFetchLaterBlocksWhileFirstIsMissing(t *testing.T) {
+	t.Parallel()
+	network, source := newSource(t, executiontest.Options{})
+	hosts := p2ptest.NewHosts(t, 2)
+	syncer := startSyncer(t, newConfig(hosts[0], network.StartNode(t, executiontest.Options{})))
+	var maxRequestedHeight atomic.Int64
+	startEditingServer(t, hosts[1], source, func(request *catchuppb.Request, _ *catchuppb.Response) bool {
+		maxRequestedHeight.Store(max(maxRequestedHeight.Load(), request.Height))
+		return request.Height != 1
+	})
+	p2ptest.Start(t, hosts...)
+	require.Eventually(t, func() bool {
+		syncer.SetPeerHeight(hosts[1].ID(), source.State().Height)
+		return maxRequestedHeight.Load() > 2*requestsPerPeer
+	}, initialRequestTimeout/2, time.Millisecond)
+}
+
 func TestAdaptWindowToLatency(t *testing.T) {
 	var window congestionWindow
 	for _, phase := range []struct {
@@ -144,7 +162,8 @@ func TestAdaptWindowToLatency(t *testing.T) {
 	}{
 		{2 * busyLatency, maxPipelineDepth, minWindowSize},
 		{busyLatency / 2, maxPipelineDepth, maxPipelineDepth},
-		{10 * time.Second, minWindowSize, minWindowSize},
+		{5 * time.Second, slowWindowSize, minWindowSize},
+		{initialRequestTimeout, minWindowSize, minWindowSize},
 	} {
 		for range 10 {
 			window.recordLatency(phase.latency)
@@ -153,6 +172,23 @@ func TestAdaptWindowToLatency(t *testing.T) {
 			[]int{window.getSize(false), window.getSize(true)})
 		require.Greater(t, window.getHedgeDelay(0), phase.latency)
 	}
+}
+
+func TestHedgeOnlyWhenResponsesDoNotFillLink(t *testing.T) {
+	const busyDuration, linkBytesPerSecond = 10 * time.Second, 500_000
+	synctest.Test(t, func(t *testing.T) {
+		startTime := time.Now()
+		requester := &client{countReceivedBytes: func() uint64 {
+			elapsed := time.Since(startTime)
+			slowPeerBytes := elapsed.Seconds() * linkBytesPerSecond / 10
+			return uint64(min(elapsed, busyDuration).Seconds()*linkBytesPerSecond + slowPeerBytes)
+		}}
+		require.True(t, requester.waitForIdleLink(t.Context(), time.Second))
+		require.WithinRange(t, time.Now(), startTime.Add(busyDuration), startTime.Add(busyDuration+2*maxSampleInterval))
+		idleTime := time.Now()
+		require.True(t, requester.waitForIdleLink(t.Context(), time.Second))
+		require.Equal(t, time.Second, time.Since(idleTime))
+	})
 }
 
 func TestWaitForCommitGateAndStopAtHaltHeight(t *testing.T) {

@@ -31,6 +31,8 @@ type client struct {
 	host       *p2p.Host
 	peers      *peerTable
 	congestion congestionWindow
+	// countReceivedBytes returns the total size of the responses so far, with those that are still arriving.
+	countReceivedBytes func() uint64
 	// earlyHedges is a semaphore. nextProbeTime belongs to the goroutine that follows the peers.
 	earlyHedges   chan struct{}
 	nextProbeTime time.Time
@@ -58,7 +60,10 @@ type reply struct {
 }
 
 func newClient(host *p2p.Host, peers *peerTable) *client {
-	return &client{host: host, peers: peers, calls: map[uint64]*call{}, earlyHedges: make(chan struct{}, maxEarlyHedges)}
+	return &client{
+		host: host, peers: peers, calls: map[uint64]*call{}, earlyHedges: make(chan struct{}, maxEarlyHedges),
+		countReceivedBytes: func() uint64 { return host.Counters()[responseChannel].BytesReceived },
+	}
 }
 
 // sendRequest returns the peer's answer. A refusal and a timeout are errors, and suspend the peer briefly.
@@ -133,7 +138,7 @@ func (c *client) acceptResponse(pending *call, response *catchuppb.Response) (*r
 		return nil, fmt.Errorf("peer refused %v request: %.200q", pending.request.Kind, response.Refusal)
 	}
 	if isDelivery(response) {
-		c.congestion.recordLatency(latency)
+		c.congestion.recordDelivery(response.SizeVT(), latency)
 	}
 	return &reply{response, pending.peer, latency}, nil
 }

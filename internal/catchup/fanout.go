@@ -76,7 +76,7 @@ func (c *client) fetchFromAny(ctx context.Context, filter peerFilter, request *c
 				status.latency = min(2*(c.peers.estimateLatency(time.Now(), status)+earlyHedgeMargin), maxHedgeDelay)
 				status.latencyTime = time.Now()
 			})
-		case <-time.After(delay):
+		case <-c.scheduleHedge(ctx, delay):
 			if len(candidates) > 0 {
 				c.recordTimeout(candidates[0])
 				hedgeDelay = min(2*hedgeDelay, maxHedgeDelay)
@@ -85,13 +85,41 @@ func (c *client) fetchFromAny(ctx context.Context, filter peerFilter, request *c
 	}
 }
 
+// waitForIdleLink returns true after minDelay, once responses do not fill the link. On a full link, a second copy of
+// a response would delay all others, and make them late too.
+func (c *client) waitForIdleLink(ctx context.Context, minDelay time.Duration) bool {
+	interval := min(max(minDelay*3/4, minSampleInterval), maxSampleInterval)
+	platform.Sleep(ctx, minDelay-interval)
+	for {
+		startCount := c.countReceivedBytes()
+		if !platform.Sleep(ctx, interval) {
+			return false
+		}
+		if !c.congestion.sampleRate(c.countReceivedBytes()-startCount, interval) {
+			return true
+		}
+		interval = min(interval*3/2, maxSampleInterval) // A lossy link delivers in bursts.
+	}
+}
+
+// scheduleHedge returns a channel that is closed when waitForIdleLink succeeds.
+func (c *client) scheduleHedge(ctx context.Context, minDelay time.Duration) <-chan struct{} {
+	isLate := make(chan struct{})
+	go func() {
+		if c.waitForIdleLink(ctx, minDelay) {
+			close(isLate)
+		}
+	}()
+	return isLate
+}
+
 // scheduleEarlyHedge returns a channel that is closed once a request to peer is late, and may be sent again. That
 // holds one of maxEarlyHedges until ctx ends.
 func (c *client) scheduleEarlyHedge(ctx context.Context, peer p2p.ID) <-chan struct{} {
 	delay, isLate := earlyHedgeMargin+c.host.GetOverloadDelay(), make(chan struct{})
 	c.peers.updatePeer(peer, func(status *peerStatus) { delay += c.peers.estimateLatency(time.Now(), status) })
 	go func() {
-		if !platform.Sleep(ctx, c.congestion.getHedgeDelay(delay)) {
+		if !c.waitForIdleLink(ctx, c.congestion.getHedgeDelay(delay)) {
 			return
 		}
 		select {

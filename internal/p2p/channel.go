@@ -43,7 +43,8 @@ type Limits struct {
 // block. An error marks the message as invalid: the peer is told why and disconnected.
 type Handler func(from ID, payload []byte) error
 
-// Counters are the totals of one channel over all peers. Byte counts cover payloads only.
+// Counters are the totals of one channel over all peers. Byte counts cover payloads only, and BytesReceived
+// includes messages that are still arriving.
 type Counters struct {
 	MessagesSent, MessagesReceived, BytesSent, BytesReceived, Dropped uint64
 }

@@ -146,7 +146,6 @@ func (c *connection) readMessages() {
 
 func (c *connection) deliver(entry *registration, payload []byte) error {
 	entry.messagesReceived.Add(1)
-	entry.bytesReceived.Add(uint64(len(payload)))
 	if entry.channel == controlChannel {
 		return c.handleControl(payload)
 	}

@@ -82,6 +82,7 @@ func (r *frameReader) readFrame() error {
 	if _, err := io.ReadFull(r.reader, message[len(message)-frameBytes:]); err != nil {
 		return err
 	}
+	entry.bytesReceived.Add(uint64(frameBytes))
 	if !isLast {
 		r.partial[channel] = message
 		return nil
