@@ -108,6 +108,8 @@ func (m *Machine) getProposeTimeout() time.Duration {
 func (m *Machine) getSilenceTimeout() time.Duration {
 	timeouts := m.config.Timeouts
 	learned := timeouts.Hedge + max(timeouts.Hedge, 2*m.proposalTime)
+	// A second silent proposer in a row suggests that proposers are slow, as under a backlog of transactions.
+	learned += time.Duration(max(0, m.height.silentRoundCount-1)) * timeouts.Propose / 2
 	learned = min(learned, max(timeouts.Propose, m.proposalTime*5/4)) + m.overloadDelay
 	switch {
 	case !m.usesShortTimeouts():
@@ -148,5 +150,5 @@ func (m *Machine) getHedge() time.Duration {
 	if role != RoleStandby || m.signer.isPrimarySilent {
 		return 0
 	}
-	return m.config.Timeouts.Hedge
+	return m.config.Timeouts.Hedge + m.overloadDelay/2
 }

@@ -24,9 +24,10 @@ const (
 	challengeInterval    = time.Second
 	intervalPerStatement = 12 * time.Millisecond
 	maxChallengeInterval = 6 * time.Second
-	// From an overload delay of minAlignedDelay, full polls start at multiples of alignedPollPeriod.
-	minAlignedDelay   = 2 * time.Second
-	alignedPollPeriod = 16 * time.Second
+	// From an overload delay of severeOverloadDelay, polls that no commit waits for are overloadPollPeriod apart.
+	severeOverloadDelay = 2 * time.Second
+	overloadPollPeriod  = 16 * time.Second
+	maxUrgentPolls      = 2
 	// A partial poll asks the heaviest connected validators, up to partialPollPercent of the power.
 	partialPollPercent = 75
 	// Challenges wait for batchDelay, or until getBatchInterval after the last poll, and then share one poll.
@@ -69,6 +70,8 @@ type poller struct {
 	lastRequest *request
 	// isRenewed is set from a proposal or decision until the next challenge, which then needs only a quorum.
 	isRenewed bool
+	// urgentPollCount is the number of polls that follow promptly while a decided block waits for them.
+	urgentPollCount int
 	// The times are of platform.ReadBootClock. Zero means never.
 	// quorumAt is when a quorum last answered, or the demand began.
 	quorumAt, challengeAt, floodUntil, answerAt, wakeAt time.Duration
@@ -145,6 +148,11 @@ func (p *poller) startHeight(blockInterval time.Duration) {
 	now := platform.ReadBootClock()
 	lastDuration := min(now-p.heightStartedAt, computeChallengeInterval(p.state.Load().Validators, true))
 	p.heightStartedAt = now
+	p.urgentPollCount = 0
+	if p.isRenewed && p.challengeAt != 0 && !p.isSmallNetwork() {
+		p.isRenewed = false
+		p.challengeAt = max(p.challengeAt, p.challengedAt+p.getPollDelay(true))
+	}
 	p.haltedAt = now + max(3*blockInterval, 2*lastDuration)
 }
 
@@ -167,7 +175,7 @@ func (p *poller) setDemand(isActive bool) {
 func (p *poller) anticipateDemand() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.host.GetOverloadDelay() < minAlignedDelay && platform.ReadBootClock() >= p.nextDemandAt-challengeInterval {
+	if p.host.GetOverloadDelay() < severeOverloadDelay && platform.ReadBootClock() >= p.nextDemandAt-challengeInterval {
 		p.advanceChallenge()
 	}
 }
@@ -176,11 +184,12 @@ func (p *poller) anticipateDemand() {
 func (p *poller) renewDemand() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	p.urgentPollCount = maxUrgentPolls
 	p.advanceChallenge()
 }
 
 func (p *poller) advanceChallenge() {
-	if p.challengeAt != 0 && p.challengedAt != 0 {
+	if p.challengeAt != 0 {
 		p.isRenewed = true
 		p.challengeAt = min(p.challengeAt, p.challengedAt+challengeInterval/2)
 		p.scheduleWakeUp(p.challengeAt)
@@ -226,12 +235,14 @@ func (p *poller) challengeValidators(now time.Duration) {
 	hasFailed := p.lastRequest != nil && p.quorumAt < p.lastRequest.drawnAt
 	isPartial := p.isRenewed || now < p.haltedAt && (!hasFailed || now-p.quorumAt < floodThreshold/2)
 	p.isRenewed = false
-	p.challengeAt = now + computeChallengeInterval(state.Validators, isPartial)
+	p.challengeAt = now + p.getPollDelay(isPartial)
 	p.challengedAt = now
 	if isPartial {
 		p.nextDemandAt = p.challengeAt
-	} else {
-		p.challengeAt = now + spaceFullPolls(time.Now(), p.challengeAt-now, overloadDelay)
+	}
+	if p.urgentPollCount > 0 && !p.isSmallNetwork() {
+		p.urgentPollCount--
+		p.isRenewed = true
 	}
 	if p.isSmallNetwork() && now-p.quorumAt >= challengeInterval {
 		p.floodUntil = now + floodDuration
@@ -251,14 +262,25 @@ func (p *poller) challengeValidators(now time.Duration) {
 	p.sendChallenge(started, gossippb.Scope_SCOPE_DELEGATE, relays)
 }
 
-// spaceFullPolls returns the time until the next full poll. In an overload all nodes choose the same instants, so that
-// each relay needs one poll for all of its nodes. The wall clock affects only that saving.
-func spaceFullPolls(now time.Time, interval, overloadDelay time.Duration) time.Duration {
-	interval += 2 * overloadDelay
-	if overloadDelay < minAlignedDelay {
-		return interval
+// alignPoll returns the time until the first multiple of period that is at least minDelay ahead. Nodes that poll at the
+// same instants share one poll at each relay and collector. The wall clock affects only that saving.
+func alignPoll(now time.Time, minDelay, period time.Duration) time.Duration {
+	return now.Add(minDelay + period).Truncate(period).Sub(now)
+}
+
+// getPollDelay returns the time from a poll to the next.
+func (p *poller) getPollDelay(isPartial bool) time.Duration {
+	interval, overloadDelay := computeChallengeInterval(p.state.Load().Validators, isPartial), p.host.GetOverloadDelay()
+	switch {
+	case p.isSmallNetwork():
+		return interval + overloadDelay/4
+	case p.urgentPollCount > 0:
+		interval = min(interval, floodThreshold)
+		return alignPoll(time.Now(), interval/2+overloadDelay/2, interval)
+	case overloadDelay >= severeOverloadDelay:
+		return alignPoll(time.Now(), interval+overloadDelay, overloadPollPeriod)
 	}
-	return now.Add(interval + alignedPollPeriod).Truncate(alignedPollPeriod).Sub(now)
+	return alignPoll(time.Now(), interval/4+overloadDelay, interval)
 }
 
 func computeChallengeInterval(validators *chain.ValidatorSet, isPartial bool) time.Duration {
@@ -272,12 +294,11 @@ func computeChallengeInterval(validators *chain.ValidatorSet, isPartial bool) ti
 
 // getBatchInterval is short for partial polls, since a commit may be waiting for them.
 func (p *poller) getBatchInterval(isPartial bool) time.Duration {
-	extension := computeChallengeInterval(p.state.Load().Validators, isPartial) - challengeInterval +
-		p.host.GetOverloadDelay()
+	extension := computeChallengeInterval(p.state.Load().Validators, isPartial) - challengeInterval
 	if isPartial {
-		return minBatchInterval + extension/16
+		return minBatchInterval + (extension+p.host.GetOverloadDelay())/16
 	}
-	return minBatchInterval + extension/3
+	return minBatchInterval + (extension+p.host.GetOverloadDelay()/2)/3
 }
 
 // isSmallNetwork is false for a node of a large network that has few peers because it has just started.
@@ -306,7 +327,8 @@ func (p *poller) listPolledPeers(isPartial bool) (peers []p2p.ID) {
 func (p *poller) addToBatch(now time.Duration, scope gossippb.Scope, asked *request) {
 	batch := p.batches[batchKey{scope, asked.isPartial}]
 	if len(batch.requests) == 0 {
-		batch.startAt = max(now+batchDelay, batch.startedAt+p.getBatchInterval(asked.isPartial))
+		interval := p.getBatchInterval(asked.isPartial)
+		batch.startAt = max(now+batchDelay+(interval-minBatchInterval)/4, batch.startedAt+interval)
 		p.scheduleWakeUp(batch.startAt)
 	}
 	batch.requests = append(batch.requests, asked)

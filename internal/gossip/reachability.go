@@ -59,7 +59,7 @@ func (g *Gossip) updateReachability(isNewHeight bool) {
 		g.detector.observeValidator(g.host.GetValidator(), now)
 	}
 	timeout := 2*g.params.BlockInterval() + reachabilityMargin + g.getRepairDelay() - minRepairDelay
-	timeout += 2 * (computeChallengeInterval(validators, false) - challengeInterval + 3*g.host.GetOverloadDelay())
+	timeout += 2 * (computeChallengeInterval(validators, false) - challengeInterval + 2*g.host.GetOverloadDelay())
 	g.detector.expireValidators(now - timeout)
 	reachable, isStarting := g.detector.listReachable(validators), g.now() < startupDuration
 	if !isNewHeight && isStarting == g.isStarting && bytes.Equal(reachable, g.reachable) {

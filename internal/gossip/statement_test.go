@@ -109,12 +109,10 @@ func TestProveEveryNonceUnderCombinedRoot(t *testing.T) {
 	}
 }
 
-func TestAlignFullPollsOnlyInOverload(t *testing.T) {
-	start := time.Now().Truncate(alignedPollPeriod)
-	for _, offset := range []time.Duration{0, time.Second, 9 * time.Second} {
-		now := start.Add(offset)
-		require.Equal(t, challengeInterval, spaceFullPolls(now, challengeInterval, 0))
-		require.Equal(t, alignedPollPeriod, offset+spaceFullPolls(now, challengeInterval, minAlignedDelay))
+func TestAlignPollsOfDifferentNodes(t *testing.T) {
+	start := time.Now().Truncate(overloadPollPeriod)
+	for _, offset := range []time.Duration{-time.Second, time.Second, 9 * time.Second} {
+		require.Equal(t, overloadPollPeriod, offset+alignPoll(start.Add(offset), 2*time.Second, overloadPollPeriod))
 	}
 }
 

@@ -196,7 +196,7 @@ func (d *Driver) evaluateStatements() {
 }
 
 func (d *Driver) scheduleTick() {
-	tickTime := d.now + tickInterval
+	tickTime := d.now + tickInterval + min(d.condition.OverloadDelay/8, tickInterval)
 	if !d.hasDemand {
 		tickTime = d.gate.getRenewalTime(d.halt.interval)
 	}

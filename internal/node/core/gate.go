@@ -88,6 +88,9 @@ func (g *CommitGate) observeStatements(state *chain.State, table statementTable,
 	getVotingTime := func(summary statementSummary) time.Duration { return summary.lastVotingTime }
 	latestTime := never
 	for _, validators := range []*chain.ValidatorSet{state.Validators, state.NextValidators} {
+		if latestTime != never && validators.Hash() == state.Validators.Hash() {
+			break
+		}
 		statedTime := table.findThresholdTime(validators, getVotingTime, validators.HasQuorum)
 		if statedTime <= latestTime {
 			continue
