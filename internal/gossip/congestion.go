@@ -32,7 +32,7 @@ type congestionDetector struct {
 	lateBlocks  uint8
 	isCongested bool
 	// These describe the chunks that have arrived during the current height.
-	windowStart                        time.Duration
+	windowStart, lastChunkAt           time.Duration
 	windowBytes, peakBytes, totalBytes int
 }
 
@@ -41,6 +41,7 @@ func (d *congestionDetector) recordChunk(now time.Duration, byteCount int) {
 		d.windowStart = now
 		d.windowBytes = 0
 	}
+	d.lastChunkAt = now
 	d.windowBytes += byteCount
 	d.totalBytes += byteCount
 	d.peakBytes = max(d.peakBytes, d.windowBytes)
@@ -137,7 +138,9 @@ func (g *Gossip) lacksPolkaBlock() bool {
 // detectRelayCongestion does not wait for the late block, or for a second one. A relay gets and sends far more than
 // the block, so by then it would be too far behind to recover.
 func (g *Gossip) detectRelayCongestion() {
-	if !g.congestion.isCongested && g.router.isRelay() && !g.router.hasFewPeers() && g.lacksPolkaBlock() {
+	// Chunks that have stopped coming point to failed roots.
+	isReceiving := !g.current.hasRequestedChunks && g.now()-g.congestion.lastChunkAt < rateWindow/2
+	if !g.congestion.isCongested && isReceiving && g.router.isRelay() && !g.router.hasFewPeers() && g.lacksPolkaBlock() {
 		for range lateBlockCount {
 			g.recordBlockArrival(true)
 		}
