@@ -174,6 +174,20 @@ func TestLatePrecommitPrecedesNextHeight(t *testing.T) {
 	require.Equal(t, chain.NewVoteGroup(node.index, signed), takeEffect[PublishVotes](node).Group)
 }
 
+func TestLatePrecommitFollowsACatchUp(t *testing.T) {
+	node := newTestNode(t, nonProposer)
+	recorded := node.newVotes(0, chain.StepPrecommit, blockX, 0, 1, 2)
+	message := recorded.Message
+	message.Height++
+	node.handle(StartHeight{
+		Height: 3, Validators: node.validators, LastValidators: node.validators, BlockInterval: time.Second,
+		LastCommit: node.chain.SignGroup(node.validators, message, 0, 1, 2), RecordedCommit: recorded,
+	})
+	request := takeEffect[Sign](node).Request
+	require.Equal(t, message, request.Message)
+	require.Equal(t, recorded, request.LastCommit)
+}
+
 func TestLatePrecommitRecoversSignatureOfDeadTwin(t *testing.T) {
 	node := newTestNode(t, nonProposer)
 	commit := node.newVotes(0, chain.StepPrecommit, blockX, 0, 1, 2)

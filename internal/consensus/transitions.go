@@ -71,6 +71,11 @@ func (m *Machine) startHeight(event StartHeight) {
 		m.previous = nil
 	case finished.number == 0 || event.Height > finished.number+1:
 		m.previous = m.newDecision(event.LastCommit, event.LastValidators)
+		// After a short catch-up, the next proposer may still be waiting for this key's precommit.
+		if finished.number != 0 && event.RecordedCommit != nil {
+			m.previous.ownIndex = m.findOwnIndex(event.LastValidators)
+			m.previous.lastCommit = event.RecordedCommit
+		}
 	default:
 		if finished.decision == nil {
 			m.recordDecision(event.LastCommit)
