@@ -123,11 +123,17 @@ One run each, 162 nodes on a shared 32-core host at 3,000 tx/s, with the network
 |---|---|
 | Only parents are judged | 0.38 |
 | An upstream relay that sends no vote of a height is avoided for a minute. A round without any proposal lengthens the timeouts by a third of a step | 0.66 |
-| The turn of a validator whose relays sent no chunk of three large blocks is voted past | 0.88 |
+| The turn of a validator whose relays sent no chunk of three large blocks is voted past | 0.88, 0.85 |
+| Roots are judged by missing chunks, so large blocks count more. Aggregators come from the usable relays | 0.92 |
 
 The withholders are the largest validators, so they are relays, and we had guessed that chunks were the trouble. They were not: parity covered
 them. The time went to nodes whose two upstream relays both withheld, and to timeouts that grew with each silent proposer. Voting past a proposer is
 no rule of validity. It stops in round 8, and applies to nobody if the quorum needs one of them.
+
+In the three runs before the last, about 20 honest keys were missing from the commit of height 41, every time. We first blamed the proposer of
+round 4 for not waiting, and made it wait 300 ms; that changed nothing. The same height pointed to the hash that selects aggregators. A voter dropped
+unusable aggregators only if three of the four remained, and its direct copies went to two proposers that then failed. Now it selects among usable relays, and
+sends its precommit to each further proposer as rounds fail. The next run missed no key.
 
 Other changes of that tuning, none measured alone:
 
@@ -148,3 +154,10 @@ On 130 one-core machines with 100 validators, three builds in order:
 
 The limit is the next proposer's single core. It receives and verifies two blocks' transactions in one interval, the parent's and
 its own, while the machine's network tunnel takes about 55% of that core.
+
+## A standby that missed a block
+
+In one overloaded run at full size, a key missed a block two seconds after all primaries were killed. Its standby was a relay. Half of a block's roots had
+died, so the block trickled in, and the standby took that for a slow link. Being congested, it repaired at half the speed, fell two heights behind, and caught up
+from stored blocks. Catch-up then skipped the precommit that the next proposer could still have used. A relay now counts as congested at once only while chunks
+keep arriving and it has requested none, and a node precommits the last block of a catch-up.

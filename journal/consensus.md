@@ -74,3 +74,12 @@ quorum, its turn never came: `slow-clock-in-quorum.json` made no commit in 44 s.
 | A block that more than 1/3 have prevoted is timely | Chosen: an honest clock has accepted it |
 
 The node waits for those prevotes only after round 0, so a proposer whose clock is ahead still costs no timeout on a healthy chain.
+
+## A short wait for a silent proposer
+
+A proposal is one packet, so its wait was split from that for the block, and shrank to 500 ms. We capped it by the block's timeout, which follows the votes' speed.
+The promise check then ran an application that needs a second to build a block: 7 to 10 s a height, for good, where the earlier code settled at 1.6 s.
+The wait now follows the proposals' own delay, up to 5 s.
+
+The evidence of who is absent used to be dropped at any change of the validator set. With a delegation in every block and a few dark validators, each
+block waited a whole second for them. It is now carried over by address. Counting a new validator as a regular signer was wrong too, and cost two rounds.

@@ -52,3 +52,19 @@ block. The flush now takes the queue first. `TestTransactionSentToPastProposersI
 
 Holding one lock from `Commit` through the whole recheck, as CometBFT does, would delay the next block by the size of the pool. Here the lock
 covers one `CheckTx`, and whoever wants to check a new transaction first finishes the recheck queue.
+
+## A backlog that stalls a bare quorum
+
+The promise check wrote `liveness/congested-bare-quorum.json`: 70% of the power online, four of those validators on 4 Mbit/s, and clients that go on
+submitting through a halt. The chain made one block in the 45 s after the halt. With a hundredth of the load it made 42, so the cause was transaction traffic.
+
+| Build, two runs each after the first | Blocks in 45 s | Busiest node, MB a block |
+|---|---|---|
+| Before | 1 | 190 |
+| A stalled chain counts as full: a holder sends each new proposer 4 KiB, not its backlog. Timeouts are long while under 3/4 of the power is reachable | 7, 2 | 18, 24 |
+| Each transaction remembers its holder, so a retry or a new holder does not get the whole pool again | 4, 7 | 20, 13 |
+
+Both faults were the same kind: work that was repeated in full on every timeout, where the work itself caused the timeouts.
+
+The same check lost 52 to 115 accepted transfers in each of three runs, with one node failing at a time. An origin's backups were split over two holders, and the
+one with the later nonces refused them for their gap when it took over. The limits on gaps now apply only to clients.
