@@ -39,6 +39,7 @@ What the model and the simulation found in the ballots:
 - A replica that got the precommit without the prevote could say nothing about that slot. A forward now includes the height's earlier votes.
 - A key holder can skip the prevote by itself. Such a log no longer blocks a vote that has an ordered ballot.
 - A dead process's late lease message hid its successor's log from a resume for 10 s. The message now repeats every 5 s.
+- Retired replicas beside their clones echoed lease messages without end (`TestSimulation`, seed 1288). They no longer reply.
 - Some failures were the simulation's: a restart before the first write lost the evidence of a restore.
 
 ## Delivering a vote

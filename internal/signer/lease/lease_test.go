@@ -380,3 +380,24 @@ func TestReferenceWaitsForNodesOfEveryReplica(t *testing.T) {
 		require.Equal(t, expected, n.voteAt(replicas[0], 4, polkaBlock))
 	}
 }
+
+func TestRetiredReplicasBesideClonesDoNotEchoLeases(t *testing.T) {
+	n := newNetwork(t, smallPower)
+	source := n.startGenerated(3)
+	for index, replica := range source.Replicas[:witnessIndex] {
+		source.Start(index, "home", replica.Disk, "")
+	}
+	n.Advance(time.Second)
+	frameCount := 0
+	n.IsHeld = func(_, _ *signertest.Process) bool {
+		frameCount++
+		require.Less(t, frameCount, 2000)
+		return false
+	}
+	n.migrateKey(source, n.NewCluster("target", 3, false, testKey), 1)
+	for _, process := range n.Processes {
+		process.HandlePeerConnected(n.Now, (process.Index+1)%witnessIndex)
+		process.Step()
+	}
+	n.Settle()
+}

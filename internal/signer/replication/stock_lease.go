@@ -147,7 +147,9 @@ func (r *Replica) handleStockControl(peer *peer, control *protocol.PeerControl) 
 		if key := r.findKey(message.Key); key != nil && key.Stock {
 			// The peer may have ignored the last message, because it did not have the key yet.
 			previous := r.refreshHolder(key).GetPeerProcess(peer.index)
-			if !peer.isAlive(previous, r.now) && message.Founder != (lease.Founder{}) {
+			// A retired replica names no process, so beside a clone each of its replies would cause another.
+			isEitherRetired := message.Founder == lease.Founder{} || key.sentLease.Founder == lease.Founder{}
+			if !peer.isAlive(previous, r.now) && !isEitherRetired {
 				r.repeatLease(peer, key)
 			}
 			key.holder.HandleMessage(peer.index, message.Message)
