@@ -50,7 +50,23 @@ Every node computes it for every block, and twice in catch-up.
 A snapshot with the 30 blocks after it takes a third of the time of 110 blocks, so always preferring one would help this scenario. It
 would also discard blocks that the operator asked the node to keep, after every short outage, and it rests on a weaker trust rule. The
 other extreme, a snapshot only when peers have pruned, makes a node restored from an hour-old backup download 2 GB while the chain waits
-for it. The rule is now a snapshot when it saves more than 128 MiB. The shipped scenarios stay below that.
+for it. The rule is now a snapshot when it saves more than 128 MiB. For a validator of a halted chain it is 8 MiB. The node keeps its
+earlier blocks, and fetches the skipped ones 10 to 20 s later. With 50 validators and 2,000 transfers a second on 8 cores, that took the
+first commit after the operator's restore from 8.7 s to 6.4 and 6.9 s. Making standbys wait 4 s gave 7.1 s, and was dropped.
+
+## Slow links
+
+In `congested-bare-quorum.json`, four nodes on 4 Mbit/s are about 10 MB behind when the chain halts, which is 21 s at the link's rate. They
+took 35 to 55 s. The bytes received on each channel showed three causes.
+
+| Cause | Change |
+|---|---|
+| Gossip kept requesting chunks of the block that catch-up was fetching, at up to 290 kB/s | It waits while the node is far behind |
+| Every response was late on a full link, so each was requested from further peers | A second peer is asked only when responses arrive below a quarter of their peak rate |
+| The window counted blocks that had arrived, so one distant peer left half of the link idle | It counts outstanding requests, and stays at six or more while they take under 12 s |
+
+The second change alone, and with the third, still left the chain halted for over 31 s in all of eight runs, since chunks took the freed
+capacity. With all three, six runs resumed after 24.7 s to over 32 s, four of them within 30 s.
 
 ## Trust after a long absence
 

@@ -94,4 +94,4 @@ The nodes then held 168,000 sockets and opened 4,600 a second, which left a repl
 
 Back-off was not enough. On 9915773, on an idle machine with 32 cores, `haltsafe scenario run scenarios/migration-600.json` was at height 0 after
 three minutes in three runs of three, with about 30 cores busy and no key unfenced. 229d78f was not rerun there, so a regression is possible but
-not shown. The nodes' dialing of each other is the suspect; it has not been profiled.
+not shown. The profile, which cleared the dialer, and the remedies are in [recovery-storms.md](recovery-storms.md).

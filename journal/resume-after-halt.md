@@ -76,7 +76,7 @@ Saving that last block would need a proposer that waits for absent validators, w
 
 ## Not chosen
 
-- **A snapshot instead of blocks** should about halve the catch-up. It discards retained blocks and rests on a weaker trust rule ([catch-up.md](catch-up.md)).
+- **A snapshot instead of blocks** should about halve the catch-up. It was adopted later, for halted chains ([catch-up.md](catch-up.md)).
 - **Hashing the application's state only at the end of catch-up** would save about a tenth. It would notice a divergence later.
 
 ## What failed
