@@ -56,11 +56,13 @@ A saturated link of the node itself also raises the delay. It falls to a tenth w
 
 The networks now progress, but 600 keys do not reliably start within the scenario's three minutes.
 
+A copy of `seventy-return-internet.json` with two restores ran twice on 32 shared cores. In the first run the first commits came after 30.6 and 24.4 s: a
+quorum had its halt proofs after 12 s, and then five rounds failed while each proposer ran 1 to 2 s behind the others. At 15a61d4 they came after 7.9 and
+11.3 s, and every window passed. In between came the last row of the table, limits on forwarding transactions during a stall, and the changes for
+[slow links](catch-up.md#slow-links). The host was also less loaded, so the gain cannot be attributed.
+
 ## What is left
 
-- **The commit gate feeds itself.** A block that takes longer than 2.5 s needs a poll, and on a saturated host the polls keep blocks that slow. It also defers
-  the first two commits after a return of 350 of 1,000 validators by about a second each. Accepting the node's own precommit in the decided block as the nonce
-  would save most polls. It changes when a halted chain may commit, and was not tried.
-- **The backlog of transactions meets the recovery.** In a shortened `seventy-return-internet.json` on 32 shared cores, the first commits came after 30.6 and
-  24.4 s. In the first, a quorum had its halt proofs after 12 s. Six more rounds failed, while the next proposers ran 1 to 2 s behind the others and clients
-  resubmitted 1.2 million transfers over the run. That run preceded the last row of the table.
+The commit gate feeds itself. A block that takes longer than 2.5 s needs a poll, and on a saturated host the polls keep blocks that slow. It also defers
+the first two commits after a return of 350 of 1,000 validators by about a second each. Accepting the node's own precommit in the decided block as the nonce
+would save most polls. It changes when a halted chain may commit, and was not tried.
