@@ -57,6 +57,11 @@ func (l *link) repeatRequests(
 		if vote, err := signVote(ctx, repeater, request); err == nil {
 			vote.Extension = request.Vote.Extension
 			votes = append(votes, vote)
+			// The request does not say whether extensions are enabled, and a peer's vote must have the matching form.
+			if len(vote.Extension) == 0 && vote.ExtensionSignature != nil {
+				vote.ExtensionSignature = nil
+				votes = append(votes, vote)
+			}
 		} else if other, found := errors.AsType[*otherVoteError](err); found {
 			votes = append(votes, other.vote)
 		} else {
