@@ -153,6 +153,18 @@ func TestCatchingUpToStatementsDoesNotExtendGate(t *testing.T) {
 	require.False(t, n.driver.gate.isOpen(n.now, time.Second))
 }
 
+// The three blocks may have committed within one interval, just before an outage.
+func TestBlocksThatArriveTogetherExtendGateByOneInterval(t *testing.T) {
+	n := startConfirmedNode()
+	n.startHeightAfter(firstHeight + 1)
+	n.advanceTime(4 * time.Second)
+	n.startHeightAfter(firstHeight + 4)
+	n.receivePrecommits()
+	require.Zero(t, n.commitHeight)
+	n.receiveStatements(4, 0, newStatementAt(firstHeight+4))
+	require.EqualValues(t, firstHeight+5, n.commitHeight)
+}
+
 func TestBlockThatHonestValidatorCommittedPassesGate(t *testing.T) {
 	n := startTestNode()
 	n.receivePrecommits()

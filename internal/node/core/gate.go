@@ -55,13 +55,13 @@ func (e *delayEstimate) getDelay() time.Duration { return min(e.latest, e.previo
 func newCommitGate() CommitGate { return CommitGate{quorumTime: never} }
 
 // observeCommits keeps a chain at full pace free of statements: a quorum signs each block about an
-// interval after the previous one, however late this node receives them.
+// interval after the previous one, however late this node receives them. Blocks that arrive together count as one,
+// because a chain that is behind its schedule commits several in one interval.
 func (g *CommitGate) observeCommits(now time.Duration, blockCount int64, interval time.Duration) {
 	olderCount := min(blockCount, g.olderBlockCount)
 	g.olderBlockCount -= olderCount
-	blockCount -= olderCount
-	if g.quorumTime != never {
-		g.quorumTime = min(now, g.quorumTime+time.Duration(blockCount)*interval)
+	if g.quorumTime != never && blockCount > olderCount {
+		g.quorumTime = min(now, g.quorumTime+interval)
 	}
 }
 
