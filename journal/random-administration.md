@@ -68,6 +68,13 @@ Of about 1,390 further seeds two failed, both for gaps in the test:
   lease allows that: each copy must be able to claim alone, and a claim without a tag would name no winner. The test now
   allows exactly this, between two clusters.
 
+The promise check did not accept that allowance as equally strict. Claiming only after an operator's command would prevent it,
+and end the automatic recovery from a cold start.
+
+Of the next 480 seeds, 160083 stalled. A delivered precommit carried the signature of an empty extension, which a chain
+without extensions rejects, and a migration then moved only the key's last message. Such a precommit is now sent in both
+forms. A migration in the middle of a halted height still leaves its earlier votes behind.
+
 Seed 42199 used the allowance for a vote that the logs and all nodes had lost.
 
 ## The tests of the operators' faults
