@@ -53,6 +53,7 @@ other extreme, a snapshot only when peers have pruned, makes a node restored fro
 for it. The rule is now a snapshot when it saves more than 128 MiB. For a validator of a halted chain it is 8 MiB. The node keeps its
 earlier blocks, and fetches the skipped ones 10 to 20 s later. With 50 validators and 2,000 transfers a second on 8 cores, that took the
 first commit after the operator's restore from 8.7 s to 6.4 and 6.9 s. Making standbys wait 4 s gave 7.1 s, and was dropped.
+The gain is not established: 15a61d4, which has the rule, took 6.4, 8.3 and 9.9 s on three such machines.
 
 ## Slow links
 
@@ -66,7 +67,7 @@ took 35 to 55 s. The bytes received on each channel showed three causes.
 | The window counted blocks that had arrived, so one distant peer left half of the link idle | It counts outstanding requests, and stays at six or more while they take under 12 s |
 
 The second change alone, and with the third, still left the chain halted for over 31 s in all of eight runs, since chunks took the freed
-capacity. With all three, six runs resumed after 24.7 s to over 32 s, four of them within 30 s.
+capacity. At 15a61d4, with all three, four runs resumed after 24.9, 29.0, 30.1 and over 32 s. The limit is 30 s, so the scenario is not yet a test.
 
 ## Trust after a long absence
 
