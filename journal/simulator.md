@@ -111,6 +111,9 @@ With the exemptions removed, we also let the peers of the rolled-back replica cr
 | The same on 12970ed, where a slow clock stays slow | 0 | |
 | Seeds 1 to 1,000,000 on 3586e47, whose faster recovery shifts every schedule | 3 | 45, 46, and one outside the fault model |
 | The same on c5a696b | 0 | Seed 559828 is now listed as outside the fault model |
+| The same on 6e0dd3a, after changes to timeouts and the commit gate: 7,548 simulated hours, slowest resumption 18.6 s | 1 | 47 |
+| Seeds 1 to 70,000 on 4a3c18d with 47 fixed. The million was not repeated | 0 | |
+| 88,000 new seeds above 1,000,000, in ranges of 500, on 623a7f8 | 0 | |
 
 | # | Result | Schedule | Fix |
 |---|---|---|---|
@@ -131,8 +134,12 @@ With the exemptions removed, we also let the peers of the rolled-back replica cr
 | 44 | Stall | A replica burns, or retires, at a height for which it has signed nothing. A power loss then takes the commit below it from every node | The commit goes with each halt proof and report of a halt |
 | 45 | Stall | A claim lists a clone that has stopped, and the other two replicas are restored. They retire, and the handover waits for the original, which must refuse (seed 944453 on 3586e47) | No retirement begins then, and the source signs on. A majority that is restored only after it has begun is not covered |
 | 46 | Stall | A cluster signs under a handover until its claim is in force, and the next migration replaces that handover. A power loss then takes the last commit from every node (seed 122806 on 3586e47) | That commit goes with the report of the claim's first height |
+| 47 | Commit during a halt | A chain that is behind its schedule commits three blocks within 0.45 s, and half of the power fails. A standby catches up on them, credits its commit gate with three intervals, and commits 2.9 s into the outage, where the limit is 2.5 s (seed 674140 on 6e0dd3a) | Blocks that arrive together count as one interval |
 
-Each of the last two ranges of new seeds found a defect at about one seed in a million, so a passing million does not show that none is left. All were stalls or a missed block.
+Each of the last ranges of a million or more new schedules found a defect at about one seed in a million, so a passing million does not show that none is left. All were stalls, a missed block or a late commit.
+
+The fix of 47 is partial: a lagging node that applies such blocks one at a time still credits an interval for each. No seed has shown that. Limiting the credit by
+block timestamps or by arrival times would also reduce it on a healthy chain with jitter, and so cause more polls for statements. Neither was measured.
 
 Three safety holes in the same period were found by models and by reading, and by no seed: see [model-checking.md](model-checking.md). That is
 why the simulator now also fails when two clusters are unfenced at once, before either has signed.
@@ -146,6 +153,27 @@ The fault model now says so, and the simulator rolls back silently beside crashi
 dead. It is the same case, and the product did not change. Never rolling back silently at that power would have removed the best test of the peer proof, so the
 simulator recognizes the case instead, and lists the seed separately. Our first condition asked only which replicas were reachable; a second reading showed that it
 would also excuse a node that ignored a signature which it had seen. The slot must now predate the rollback, and no reachable node may have entered its round.
+
+## The adverse scenarios beside the last million
+
+On 6e0dd3a, 53 of the 54 scenarios in `scenarios/adverse` and its `generated` directory passed with real processes, one run each.
+`generated-1036` stalled in one run of four, and on 6691c00 in two of three, so it was no regression.
+
+We first suspected the restored target, but its log held an active handover with intact records. The scenario killed the source
+on a trigger that raced with its retirement. A source that restarts first hands over an intact record and no continuous one, and
+the other two online validators had lost power. The operator holds 624 of 1,041, so the second threshold needs more than
+347 + 624 = 971, and 697 were online. The signer must wait: that operator, restored silently, could have committed with the absent 344.
+
+| Scenario | Result |
+|---|---|
+| The kill at 132.25 s, where its trigger used to time out | Two of three passed. The source had not retired by then in the third. Rejected |
+| `generated-1036` now: the halt begins at 127 s instead of 129 s, and the kill is at 133.75 s. The checks are unchanged | Nine of nine on 623a7f8 |
+| `source-crash-3`: the kill precedes the migration, and all validators return at 160 s | Three of three on 6e0dd3a. The keys had moved within 2.3 s of the return |
+
+**A flaky gossip test was a defect.** A parent with 24 children ignored further ones, so a node that subscribed late lost up to six of its
+eleven columns at once. With 28 nodes that had found their neighbors, four runs of six left a node unable to decode without repair. Stopping the
+heartbeats did not help. A parent now announces its refusal. One failure in 68 remained under the race detector on two cores: all neighbors of one node
+reconnected during the block, which matches the timeout of connections to a former replacement relay. Repair covers that, and the test now keeps those connections.
 
 ## Where the simulator was wrong
 

@@ -178,7 +178,9 @@ func TestShedDutiesOfCongestedNodeToItsSibling(t *testing.T) {
 
 func TestFetchBodyThatWasLostBeforeItsProposal(t *testing.T) {
 	var isBodyLost atomic.Bool
-	hooks := map[int]Hooks{0: {DropMessage: func(kind MessageKind) bool { return kind == KindOwnBlock && isBodyLost.Load() }}}
+	hooks := map[int]Hooks{0: {DropMessage: func(kind MessageKind) bool {
+		return kind == KindOwnBlock && isBodyLost.Load()
+	}}}
 	network, hosts := newNetwork(t, 20, func(int, *p2p.Options) {}, hooks)
 	p2ptest.Start(t, hosts...)
 	network.waitForSubscriptions(0)
@@ -186,7 +188,8 @@ func TestFetchBodyThatWasLostBeforeItsProposal(t *testing.T) {
 	isBodyLost.Store(true)
 	network.nodes[0].PublishBody(1, encoded[1000:])
 	isBodyLost.Store(false)
-	network.nodes[0].PublishProposal(signProposal(network.Chain, network.State, id), network.nodes[0].SplitBlock(1, encoded))
+	parts := network.nodes[0].SplitBlock(1, encoded)
+	network.nodes[0].PublishProposal(signProposal(network.Chain, network.State, id), parts)
 	network.waitForBlock(id, encoded, listRange(1, 20))
 }
 
