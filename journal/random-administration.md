@@ -75,6 +75,9 @@ Of the next 480 seeds, 160083 stalled. A delivered precommit carried the signatu
 without extensions rejects, and a migration then moved only the key's last message. Such a precommit is now sent in both
 forms. A migration in the middle of a halted height still leaves its earlier votes behind.
 
+On 83a0592, 131 of 132 new seeds passed, in 2.3 hours of runs. In 240643 the scripted operator did not start a stopped
+node that the source's status and the refused resume both named; it now does.
+
 Seed 42199 used the allowance for a vote that the logs and all nodes had lost.
 
 ## The tests of the operators' faults

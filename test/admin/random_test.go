@@ -249,14 +249,14 @@ func (r *randomRun) prepareMove(command string) (target, script string) {
 }
 
 // completeMove repeats script until it succeeds. In between, it runs the commands that either cluster's status prints,
-// and starts the stock nodes that the target's status names.
+// and starts the stock nodes that it names.
 func (r *randomRun) completeMove(target, script string) {
 	getHaltedHeight := r.watchHalt()
 	shell.WaitUntil(r.t, "the key has moved", func() bool {
 		haltedHeight := getHaltedHeight()
 		for _, cluster := range []string{r.cluster, target} {
 			for _, problem := range r.getStatus(cluster).Problems {
-				isAboutNode := cluster == target && strings.Contains(problem.Summary, "stock node")
+				isAboutNode := strings.Contains(problem.Summary, "stock node")
 				if (problem.Command != "" || isAboutNode) && haltedHeight != "" && confirmHeight(&problem, haltedHeight) {
 					r.applyRemedy(cluster, problem, nil)
 				}
