@@ -156,7 +156,7 @@ func (m *Mempool) precheckTransaction(transaction []byte, from source) error {
 		if err := m.reserveSpace(known, from); err != nil {
 			return err
 		}
-		m.startForwarding(known, from)
+		m.startForwarding(known)
 	}
 	return ErrDuplicate
 }
@@ -190,15 +190,15 @@ func (m *Mempool) insertEntry(added *entry, from source) {
 	added.executableHeight = m.height
 	m.addEntry(added)
 	if from != sourcePeer {
-		m.startForwarding(added, from)
+		m.startForwarding(added)
 	}
 }
 
-// startForwarding leaves the backlog of a failed peer to the resend budget if the chain is full.
-func (m *Mempool) startForwarding(accepted *entry, from source) {
+// startForwarding leaves accepted to its holder and the resend budget if the chain is full.
+func (m *Mempool) startForwarding(accepted *entry) {
 	m.markLocal(accepted)
 	m.recentDrops.Remove(accepted.hash)
-	if from == sourceClient || !m.detectStall() && !m.isChainFull() {
+	if !m.detectStall() && !m.isChainFull() {
 		m.queueForForwarding(accepted)
 	}
 }

@@ -82,7 +82,7 @@ func (m *Mempool) markForwarded(transactions [][]byte) bool {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	for _, transaction := range transactions {
-		if found := m.findEntry(transaction); found != nil && found.isQueued {
+		if found := m.findEntry(transaction); found != nil && (found.isQueued || found.forwardedHeight == 0) {
 			found.isQueued = false
 			if !m.isBacklogged {
 				found.forwardedHeight = m.height
@@ -135,7 +135,7 @@ func (m *Mempool) SetRound(round int32) {
 	m.scheduleFlush(time.Now())
 	if m.detectStall() {
 		m.requeueForwardedUpTo(m.height, shareOffsetBytes)
-	} else if round >= targetProposerCount || hadProposal {
+	} else if (round >= targetProposerCount || hadProposal) && !m.isChainFull() {
 		m.requeueForwardedUpTo(m.height, m.computeResendBytes(m.maxBlockBytes))
 	}
 }

@@ -75,8 +75,9 @@ type backupReply struct {
 // takes them over if this node disconnects. A validator that needs no peer in order to commit needs no backup either.
 // The caller must not modify transactions afterwards.
 func (m *Mempool) Replicate(ctx context.Context, transactions [][]byte) error {
+	mustForward := m.markForwarded(transactions)
 	for batch := range splitBatches(transactions, maxBackupBatchBytes) {
-		if err := m.replicateBatch(ctx, batch, m.markForwarded(batch)); err != nil && !m.hasOwnQuorum.Load() {
+		if err := m.replicateBatch(ctx, batch, mustForward); err != nil && !m.hasOwnQuorum.Load() {
 			sendSignal(m.replication.repairSignal)
 			return err
 		}

@@ -37,12 +37,18 @@ type transit struct {
 func (m *Mempool) addTransitBatch(transactions [][]byte, costBytes int) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if m.transitBytes+costBytes <= maxTransitBytes {
-		m.transitBytes += costBytes
-		added := &transitBatch{transactions: transactions, costBytes: costBytes, addedHeight: m.height}
-		m.transitBatches = append(m.transitBatches, added)
-		m.scheduleFlush(time.Now().Add(flushDelay))
+	if m.transitBytes+costBytes > maxTransitBytes {
+		return
 	}
+	// A holder exceeds its share by up to one batch, and so do all the others.
+	for batch := range splitBatches(transactions, transitOffsetBytes) {
+		added := &transitBatch{
+			transactions: batch, costBytes: costBytes * len(batch) / len(transactions), addedHeight: m.height,
+		}
+		m.transitBytes += added.costBytes
+		m.transitBatches = append(m.transitBatches, added)
+	}
+	m.scheduleFlush(time.Now().Add(flushDelay))
 }
 
 // ObserveProposal takes a valid block that is not decided yet, and sends the next proposers what it lacks.

@@ -93,17 +93,21 @@ func (m *Mempool) refreshNonces() {
 // removeCommitted keeps a transaction whose nonce the block has not used, for example because the
 // proposer put it before its predecessor.
 func (m *Mempool) removeCommitted(committed [][]byte) (blockBytes, localBytes int) {
-	initialBytes := m.local.bytes
 	for _, transaction := range committed {
 		blockBytes += len(transaction)
-		if found := m.findEntry(transaction); found != nil && found.account == nil {
+		found := m.findEntry(transaction)
+		// Clients give a waiting transaction to further nodes, which must not all count it toward their share.
+		if found != nil && found.isLocal && m.height-found.forwardedHeight <= remoteLifetimeBlocks {
+			localBytes += len(transaction)
+		}
+		if found != nil && found.account == nil {
 			m.removeEntry(found)
 		}
 		if m.checker == nil {
 			m.committed.Add(maphash.Bytes(m.seed, transaction), struct{}{})
 		}
 	}
-	return blockBytes, initialBytes - m.local.bytes
+	return blockBytes, localBytes
 }
 
 func (m *Mempool) dropObsolete() {
