@@ -74,26 +74,29 @@ func (m *Mempool) SuspectProposer() {
 	m.scheduleFlush(time.Now())
 }
 
-// pruneTransit removes the included transactions and the expired batches, and returns the size of the former.
+// pruneTransit removes the included transactions and the expired batches, and returns the size of the former that
+// this node has forwarded.
 func (m *Mempool) pruneTransit(included [][]byte) (includedBytes int) {
 	if len(m.transitBatches) == 0 {
 		return 0
 	}
-	isPending := map[string]bool{}
+	// wasSent has a key for each pending transaction.
+	wasSent := map[string]bool{}
 	for _, batch := range m.transitBatches {
 		for _, transaction := range batch.transactions {
-			isPending[newMapKey(transaction)] = true
+			wasSent[newMapKey(transaction)] = wasSent[string(transaction)] || len(batch.recipients) > 0
 		}
 	}
 	for _, transaction := range included {
-		if isPending[string(transaction)] {
+		if wasSent[string(transaction)] {
 			includedBytes += len(transaction)
-			delete(isPending, newMapKey(transaction))
 		}
+		delete(wasSent, newMapKey(transaction))
 	}
 	m.transitBatches = slices.DeleteFunc(m.transitBatches, func(batch *transitBatch) bool {
 		batch.transactions = slices.DeleteFunc(batch.transactions, func(transaction []byte) bool {
-			return !isPending[string(transaction)]
+			_, isPending := wasSent[string(transaction)]
+			return !isPending
 		})
 		isFinished := len(batch.transactions) == 0 || m.height-batch.addedHeight >= transitLifetimeBlocks
 		if isFinished {
@@ -110,6 +113,7 @@ func (m *Mempool) assignTransit(nextProposers, targetProposers []chain.Address) 
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	assigned := map[chain.Address][][]byte{}
+	shareBytes := int(resendGrowth*float64(m.includedBytes)) + transitOffsetBytes
 	isLimited := m.detectStall() || m.checker != nil && m.isChainFull()
 	for _, batch := range m.transitBatches {
 		proposers := nextProposers
@@ -117,7 +121,7 @@ func (m *Mempool) assignTransit(nextProposers, targetProposers []chain.Address) 
 			proposers = targetProposers
 		}
 		for _, proposer := range proposers {
-			isAffordable := !isLimited || m.sentBytes[proposer] < 2*m.includedBytes+transitOffsetBytes
+			isAffordable := !isLimited || m.sentBytes[proposer] < shareBytes
 			if isAffordable && !slices.Contains(batch.recipients, proposer) {
 				batch.recipients = append(batch.recipients, proposer)
 				assigned[proposer] = append(assigned[proposer], batch.transactions...)
