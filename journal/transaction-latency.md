@@ -101,3 +101,18 @@ A profile of the full size without faults (0.73 blocks/s, 125 ms per node and bl
 4. The load generator signed each transfer when it was due, so a saturated host delayed the submissions. It now signs ahead.
 
 The schedule also makes up for six intervals instead of four, and a new node takes its phase from the first proposal that it sees.
+
+## The shares did not hold
+
+On 260 machines, any backlog still kept the chain at 0.46 to 0.83 blocks/s, and the last precommit of nearly every height was the next proposer's. We first
+read that as its core being too small. Then we read the byte counters during `dark-stake.json`: each proposer received about 17 MB of transactions for a block
+of 0.7 MB. Temporary log lines gave the sum over all nodes, in MB a height, once the chain was full:
+
+| Build, one run each | From holders | From origins |
+|---|---|---|
+| Shares are checked per 4 KiB instead of per batch of up to 128 KB. Large submissions no longer bypass them | 7 to 36 | 2.5, to each of up to three proposers |
+| A holder's share is 1.25 times what it sent and a block took, instead of twice what it held and a block took | 0.5 to 4.5 | The same |
+
+Clients give a waiting transaction to further nodes, so several holders had each one, and all took credit for it. Their shares doubled with every block.
+Origins now send to one proposer. Their 2.5 MB remain: copies rank alike everywhere, so several nodes resend the same ones. Routing each sender through one relay
+that removes duplicates would end that, and is not built.

@@ -188,7 +188,7 @@ func (m *Mempool) selectResendProposers(proposers []chain.Address) []chain.Addre
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if m.checker != nil && m.isChainFull() && len(proposers) > 1 {
-		return proposers[1:]
+		return proposers[len(proposers)-1:]
 	}
 	return proposers
 }
