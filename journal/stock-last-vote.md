@@ -42,8 +42,8 @@ What the model and the simulation found in the ballots:
 - Retired replicas beside their clones echoed lease messages without end (`TestSimulation`, seed 1288). They no longer reply.
 - Some failures were the simulation's: a restart before the first write lost the evidence of a restore.
 
-Of 130,000 further seeds, 328762 stalls: a displaced witness keeps an incarnation that a member has confirmed, so that
-member reports a majority, and the other two never found a new epoch.
+Of 130,000 further seeds, 328762 stalled: a displaced witness keeps an incarnation that a member has confirmed, so that
+member reports a majority, and the other two never found a new epoch. A join from a non-member now ends its confirmation.
 
 ## Delivering a vote
 

@@ -101,6 +101,10 @@ func (k *KeyState) registerPeer(group *Group, join *JoinReceived) {
 	if order > 0 {
 		k.replacePeer(group, join.Index, sender)
 	}
+	// A displaced process keeps its incarnation.
+	if !join.Member {
+		group.isConfirmed[join.Index] = false
+	}
 	if !join.Member || group.isConfirmed[join.Index] || join.Incarnations[ownIndex] != group.incarnations[ownIndex] {
 		return
 	}

@@ -69,6 +69,16 @@ func TestPeerIsConfirmedOnlyAsCurrentMember(t *testing.T) {
 	}
 }
 
+func TestDisplacedPeerIsNoLongerConfirmed(t *testing.T) {
+	f := newClaimedFixture(t, ownCluster, runningMembers)
+	require.True(t, f.applyEvent(f.newJoin(1)).IsPeerConfirmed)
+	require.False(t, f.applyEvent(f.newJoin(1)).IsPeerConfirmed, "it is confirmed already")
+	displaced := f.newJoin(1)
+	displaced.Member = false
+	f.applyEvent(displaced)
+	require.True(t, f.applyEvent(f.newJoin(1)).IsPeerConfirmed)
+}
+
 func TestFencedPeersReplyChangesNoIncarnation(t *testing.T) {
 	f := newClaimedFixture(t, ownCluster, runningMembers)
 	expected, reply := f.describeLatest(), f.newReply(1)
