@@ -374,3 +374,83 @@ Later changes to tests, most of them after a failure:
 
 The suites for stock chains, administration and the upgrade were left to CI. No real process here was resumed from a memory snapshot,
 and no network had more than 26 validators.
+
+## The sixth check
+
+A sixth model, which wrote none of the product, checked the changes since 6691c00: the mandatory trust root, a stock key's last votes,
+early bodies, the holders' forwarding and the shorter timeouts. The existing 51 scenario files and 6 recorded tests passed on 0734d35.
+New tests found every fault below.
+
+### Faults found
+
+| Promise | Fault | Evidence | Fix |
+|---|---|---|---|
+| 1 | After a silent rollback within a halted height, a truthful `signer resume` ignored a stopped stock node that held the lost prevote | Real CometBFT: two signatures in one slot | 9088b7a: every node must show its votes |
+| 4 | A pin of the wrong genesis file during the upgrade dropped every lock and claim | Halted for good with 100% online after the correction, in 2 of 2 runs | 918eb15: the replica refuses the pin |
+| 4 | With a bare quorum, a backlog of transactions and four links of 4 Mbit/s, commits stopped | `large/congested-bare-quorum`: a gap of 58 s, then of over 33 s | Partly; see below |
+| No loss | A holder refused backups whose earlier nonces were at another holder | `TestAcceptedTransfersCommitWithoutResend`: 115, 77 and 52 accepted transfers missing | 6e0dd3a |
+| Pace | The wait for a proposal could not adapt beyond 800 ms | A `PrepareProposal` of 1 s gave 9 s a block; 6691c00 adapted to 1.6 s | ebcd367: 1.0 s |
+
+The recorded wallets had always resent until a commit, so no earlier check could see a lost acceptance.
+
+**`large/congested-bare-quorum` still fails.** At a slow node, chunks took half of the link during catch-up, and transactions 82% of the uplink
+afterwards. With the fixes (54ba3e5), the window after the halt passed 6 of 6 runs. The first window, in which the slow nodes are behind when
+the chain starts to need them, failed 4 of 6, with gaps of 31 s or more. The two passes had 24 and 27 s. 6691c00 fails it too. The missing blocks
+take an estimated 16 s at line rate, so a design could pass.
+
+### Wrong guesses
+
+- Longer routes looked like a permanent overload, which adds up to 8 s to each timeout. Both `longer-routes` scenarios resumed within 6 s.
+- The gate's renewal by an own precommit let no block through in `outages-on-slow-chain`.
+- The congested nodes were thought to be flooded by other nodes' transactions. Their counters showed that they flooded their own uplinks.
+- The first failures of two tests came from a saturated machine, and counted only once they recurred on one that was under 30% busy.
+
+### Read, but not reproduced
+
+- A relay's chunks count toward the judgement of withholding before they are verified. It could make honest relays with under a third of the
+  power lose their turns. That cannot stall a height, since distrust ends at round 8.
+- A proposer's false parity can give some nodes a coding that they cannot complete. A new proposal of the block, or catch-up, repairs that.
+- An external application's `CheckTx` may refuse backups whose predecessors are at another holder, as the built-in one did.
+
+### Changes to fault tests since 6691c00
+
+| Change | Judgement |
+|---|---|
+| Random administration exempts two stock clusters that claim one precommit with two timestamps (65d53e6), after seed 81125 did so | **Weaker.** The design allows it and it is not slashable, but it breaks promise 1 as worded. The README now names it |
+| `generated-1036` was retimed after a failure, and its failing order became `source-crash-3`, in which all power returns | Follows the thresholds: its operator of 60% needs 93.3%. The original file can stall with 67% online |
+| The exemption of a whole height after a stock resume, in random administration, now covers only votes that no node's log has | Stricter |
+| Two pacing tests set `isInPhase` | As strict. A new test covers the unset case |
+| The holder's forwarding test lost its failed round | Restored |
+| A single node's resend budget has a tolerance of 25%, not one byte | Weaker. The bounds on the total budget are unchanged |
+| The backlog test, the block size table, a closed slot's set-up, 38 heartbeats for joins, catch-up's windows and late honest peer, the upgrade's wrong pin | They follow changed behavior, or ask for more |
+| Tests of `mayHaveOwnClaim` and `NeedsGrace`, and the `promtool` test, were deleted | The first two went with their code. Real processes now raise all five node alerts |
+
+### What can still sign twice, fork or stall
+
+The fifth check's table still holds, with these changes. Its unavoidable cases were not run again.
+
+| Case | Result | Unavoidable |
+|---|---|---|
+| The first node of an unpinned cluster lies; a stock vote that only the witness holds, or that two nodes split | Fixed | |
+| `signer pin` names a false chain, or a wrong one with `--stop-signing` | Double signature; stall | Yes: a root of trust has no earlier proof |
+| Two stock copies claim at once | One precommit with two timestamps | No: a claim could wait for `signer resume`, at the cost of automatic recovery |
+| A stock vote is lost from the logs and from every node with an RPC | Double vote | Yes: it equals a vote that was never signed |
+| The witness lies about votes | Double signature | With three replicas, of which any two must suffice. Four could tolerate it |
+| Needed validators are behind on slow links | A gap above 30 s | Only if the missing data takes that long at line rate |
+
+### The check of the final code
+
+No run had a fork, or a conflict but the equivocators'.
+
+| Commit | Part | Result |
+|---|---|---|
+| d0db999, ebcd367 | Generated scenarios, seeds 2301 to 2338 | 38 of 38 pass |
+| 853f449 | 600 seeds of the simulator; 12,000 of the stock slot simulation | Pass |
+| 9ea0eea | 57 scenario files | 55 pass, `congested-bare-quorum` fails, and one result was not read |
+| 23fe9d0 | The 8 tests of `test/promises` with their own networks; `test/stock`; `test/admin` | Pass |
+| 23fe9d0 | 27 scenario files, and seeds 2341 to 2343 | 29 pass. `congested-bare-quorum` fails both windows, with gaps of 34 and 35 s on a host that was 22% busy |
+| 23fe9d0 | `test/upgrade`, at a load average near 200 | One test fails: a node refused a query as possibly isolated. 55d3be9 retries it, and compares the same balance |
+| 0907089 | Five of those 8 tests, the accepted transfers included; `test/upgrade` | Pass |
+| 0907089 | `congested-bare-quorum` | Its first window fails in 2 of 2 runs |
+
+The first window ends 32 s after the outage begins, so a failed run's gap is only a lower bound. The README's commands were not run on two cores.
