@@ -113,7 +113,8 @@ func TestDashboardAndMetricsShowJail(t *testing.T) {
 	require.Contains(t, string(metrics), "haltsafe_node_key_jailed 1\n")
 	rules, err := os.ReadFile("../../deploy/prometheus/node-alerts.yml")
 	require.NoError(t, err)
-	for _, name := range regexp.MustCompile(`haltsafe_node_\w+`).FindAllString(string(rules), -1) {
-		require.Contains(t, string(metrics), "# TYPE "+name+" ")
+	// A name after a colon belongs to a recording rule.
+	for _, match := range regexp.MustCompile(`[^:](haltsafe_node_\w+)`).FindAllStringSubmatch(string(rules), -1) {
+		require.Contains(t, string(metrics), "# TYPE "+match[1]+" ")
 	}
 }

@@ -100,11 +100,11 @@ func (g *generator) generateKeys(
 	var expected []chain.PublicKey
 	for _, process := range nodes {
 		if process.Role != layout.RoleStandby {
-			validator := g.validators[process.Validator-1]
-			seed := g.deriveSeed("consensus", validator.Name)
+			name := FormatKeyName(process.Validator)
+			seed := g.deriveSeed("consensus", name)
 			entropy.next.Write(seed[:])
-			specs = append(specs, admin.KeySpec{Name: validator.Name, ChainID: ChainID})
-			expected = append(expected, validator.PublicKey)
+			specs = append(specs, admin.KeySpec{Name: name, ChainID: ChainID})
+			expected = append(expected, g.validators[process.Validator-1].PublicKey)
 		}
 	}
 	keys, err := administrator.GenerateKeys(ctx, specs)
