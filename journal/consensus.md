@@ -79,7 +79,8 @@ The node waits for those prevotes only after round 0, so a proposer whose clock 
 
 A proposal is one packet, so its wait was split from that for the block, and shrank to 500 ms. We capped it by the block's timeout, which follows the votes' speed.
 The promise check then ran an application that needs a second to build a block: 7 to 10 s a height, for good, where the earlier code settled at 1.6 s.
-The wait now follows the proposals' own delay, up to 5 s.
+The wait now follows the proposals' own delay, up to 5 s. With 2.5 s a block, nine silent rounds still had to pass before the timeouts grew,
+and one height took over 30 s. Now only the first two silent rounds are free.
 
 The evidence of who is absent used to be dropped at any change of the validator set. With a delegation in every block and a few dark validators, each
 block waited a whole second for them. It is now carried over by address. Counting a new validator as a regular signer was wrong too, and cost two rounds.

@@ -7,8 +7,8 @@ const (
 	maxTimeoutSteps = 4
 	// shortTimeoutSteps rounds of a height may expire on the short propose timeout.
 	shortTimeoutSteps = 3
-	// A round that ends without any proposal points to its proposer more than to a slow network.
-	silentRoundsPerStep = 3
+	// The first rounds that end without any proposal point to their proposers more than to a slow network.
+	freeSilentRounds = 2
 )
 
 // Timeouts are the machine's delays. None of them affects safety.

@@ -103,7 +103,7 @@ func (m *Machine) advanceRound() {
 	if isSilent {
 		m.height.silentRoundCount++
 	}
-	if m.round.hasExpiredTimeout && (!isSilent || m.height.silentRoundCount%silentRoundsPerStep == 0) {
+	if m.round.hasExpiredTimeout && (!isSilent || m.height.silentRoundCount > freeSilentRounds) {
 		m.height.timeoutSteps = min(m.height.timeoutSteps+1, maxTimeoutSteps)
 	}
 	m.enterRound(m.round.number+1, m.round.votes.buildCertificate(chain.StepPrecommit), nil)
