@@ -66,5 +66,9 @@ submitting through a halt. The chain made one block in the 45 s after the halt. 
 
 Both faults were the same kind: work that was repeated in full on every timeout, where the work itself caused the timeouts.
 
+The scenario's first window still fails in most runs, for another reason. The slow nodes are about 20 blocks behind when they become needed, and take 35 to 70 s for
+what their link could carry in about 20. Chunk repair and catch-up fetch the same blocks, and chunks take up to half of the link. Delaying repair by 4 s while a node is
+far behind did not cure it, and 20 s passed one run of four, so we dropped that. One fetcher for both paths, with one limit on the bytes in flight, is the fix to build.
+
 The same check lost 52 to 115 accepted transfers in each of three runs, with one node failing at a time. An origin's backups were split over two holders, and the
 one with the later nonces refused them for their gap when it took over. The limits on gaps now apply only to clients.
