@@ -162,7 +162,9 @@ come from the other 263 histories and a reconstructed run record, so nothing tha
 
 - **One height stalls after the heal, in both runs.** It began 3 to 6 s after the heal and took seven rounds, 6.2 s and 9.5 s. No proposal was
   signed in five and in four of those rounds, and the others before the last came too late. A round lasted 0.8 to 1.1 s. The cause is not known.
-  It is close to the time at which the data centers reconnect, but outsiders' proposals were late too.
+  It is close to the time at which the data centers reconnect, but outsiders' proposals were late too. There are two untested suspects. Holders forward
+  without a limit during the first 5 s of a height on a chain that is not full, which on one host came to 12 to 18 MB. And a later round's proposer that lacks a
+  precommit waits 300 ms of the 500 that others give it.
 - **The power loss itself causes no long gap.** At `9ea0eea` the backlog of that stall overloaded each next proposer, as above, until the run ended.
   At `0907089` the chain committed the offered rate again, and two of the operator's keys missed one block each, one during the outage and one at the return.
 

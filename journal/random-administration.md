@@ -95,3 +95,9 @@ Seed 42199 used the allowance for a vote that the logs and all nodes had lost.
 | C5, C7, C9 | `TestRunbookLaunchesCorrectedGenesis`, `TestWitnessCannotRevokeCertificates`, `TestSystemdUnitServesMetricsAtConfiguredAddress` |
 | C6 | `TestBackupIsUselessWithoutPassphrase`, `TestRotationEndsPowerOfEarlierAdminHome` |
 | C8 | `TestStatusWithRevokedCertificateClaimsNothing`, `TestStatusBlamesDeadKeyHoldersAndNotTheNodes`, `TestStatusReportsDeadNodes` |
+
+## Two hundred seeds on the final code
+
+Seeds 500000 to 500199, with four episodes each, ran 36 at a time for 2.6 hours in sum. Nothing signed twice, and 199 passed. In 500014, a native key's
+new cluster had restored replicas, and its former cluster was revived from old logs. The new one then reported the key as signing "elsewhere" and "0 of 0 keys", and
+the scripted operator did not get it back within three minutes. The cause has not been examined.

@@ -116,3 +116,17 @@ of 0.7 MB. Temporary log lines gave the sum over all nodes, in MB a height, once
 Clients give a waiting transaction to further nodes, so several holders had each one, and all took credit for it. Their shares doubled with every block.
 Origins now send to one proposer. Their 2.5 MB remain: copies rank alike everywhere, so several nodes resend the same ones. Routing each sender through one relay
 that removes duplicates would end that, and is not built.
+
+## Three seeds on a quiet machine
+
+`jisoo.json`, seeds 1 to 3. The first two rows alternated; the third ran later on another machine. Seed 1 had the most contention from the hypervisor each time.
+
+| Commit | Worst key, % | Submission to commit p99, s | Decision p50, ms | CPU per node and block, ms | Messages per node and block |
+|---|---|---|---|---|---|
+| `85867cb` | 100, 100, 100 | 2.7, 2.5, 2.6 | 320, 294, 292 | 69, 66, 65 | 44 |
+| `9ea0eea` | 99.4, 100, 99.4 | 9.2, 3.6, 2.7 | 454, 425, 415 | 92, 84, 82 | 136 to 150 |
+| `0907089` | 99.4, 100, 100 | 8.5, 2.4, 2.5 | 479, 406, 407 | 94, 80, 82 | |
+
+In the last row's miss, two keys signed a precommit that the next proposer did not record, each just after a kill of 60 nodes. On uncapped links the grid costs a quarter more CPU
+than the relays did, for a tenth of the busiest node's bytes. In a profile on capped links, a quarter of all CPU went with the number of messages: scheduler, sockets,
+TLS and link emulation. Another quarter verified transactions. With 260 nodes on 32 cores, each 10 ms of CPU before the decision delays it by 80 ms.
