@@ -54,7 +54,8 @@ A saturated link of the node itself also raises the delay. It falls to a tenth w
 | 250 validators, 8 cores | | Starts in 41 to 47 s, resumes in 22 s |
 | 350 validators, 8 cores | | Starts in 76 to 102 s, resumes in 36 to 44 s, of which spawning the processes takes 17 to 25 |
 
-The networks now progress, but 600 keys do not reliably start within the scenario's three minutes.
+The networks now progress, but 600 keys do not reliably start within the scenario's three minutes. One run on an idle host at b7d81e7 started
+after 154 s and moved the keys in 33 s, at half a block a second.
 
 A copy of `seventy-return-internet.json` with two restores ran twice on 32 shared cores. In the first run the first commits came after 30.6 and 24.4 s: a
 quorum had its halt proofs after 12 s, and then five rounds failed while each proposer ran 1 to 2 s behind the others. At 15a61d4 they came after 7.9 and
