@@ -16,7 +16,8 @@ type RulesVersion uint32
 const (
 	RulesV1 RulesVersion = iota + 1
 	RulesV2
-	NewestRules = RulesV2
+	RulesV3
+	NewestRules = RulesV3
 )
 
 // MaxActiveValidators is the largest set that can complete a halt proof, whose attestations share one message.
