@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -8,10 +9,12 @@ import (
 	"github.com/haltsafe/haltsafe/internal/chain"
 )
 
+var errRepairedDuringSearch = errors.New("they were stored during the search; repeat it")
+
 // FindBlock returns the height of the retained block with hash.
 func (s *Store) FindBlock(hash chain.Hash) (int64, error) {
 	var foundHeight int64
-	err := s.visitCandidateHeights(hash, func(height int64) (bool, error) {
+	err := s.visitCandidateHeights(hash, 0, func(height int64) (bool, error) {
 		commit, err := s.LoadCommit(height)
 		if err == nil && commit.Block.Hash == hash {
 			foundHeight = height
@@ -31,10 +34,15 @@ type Location struct {
 }
 
 // FindTransactions returns every occurrence of the transaction with hash in the retained blocks, oldest first.
-// With ErrDamaged, it returns those in the blocks that could be read.
+// With a Damage error, it returns those in the blocks that could be read, which include all above that Damage.
 func (s *Store) FindTransactions(hash chain.Hash) ([]Location, error) {
+	return s.FindTransactionsSince(hash, 0)
+}
+
+// FindTransactionsSince is FindTransactions for the blocks above sinceHeight.
+func (s *Store) FindTransactionsSince(hash chain.Hash, sinceHeight int64) ([]Location, error) {
 	var locations []Location
-	err := s.visitCandidateHeights(hash, func(height int64) (bool, error) {
+	err := s.visitCandidateHeights(hash, sinceHeight, func(height int64) (bool, error) {
 		block, _, err := s.LoadBlock(height)
 		if err != nil {
 			return false, err
@@ -50,15 +58,18 @@ func (s *Store) FindTransactions(hash chain.Hash) ([]Location, error) {
 	return locations, err
 }
 
-// visitCandidateHeights visits the retained heights that may hold hash, newest first, until visit returns
-// true. If it never does, and some heights could not be searched, the result is ErrDamaged.
-func (s *Store) visitCandidateHeights(hash chain.Hash, visit func(height int64) (bool, error)) error {
+// visitCandidateHeights visits the retained heights above sinceHeight that may hold hash, newest first, until visit
+// returns true. If it never does, and some heights could not be searched, the result is the highest such Damage.
+func (s *Store) visitCandidateHeights(
+	hash chain.Hash, sinceHeight int64, visit func(height int64) (bool, error),
+) error {
 	s.mutex.RLock()
-	segments, base := slices.Concat(s.segments, s.repairs), s.base
+	repairs := slices.Clone(s.repairs)
+	segments, firstHeight := slices.Concat(s.segments, repairs), max(s.base, sinceHeight+1)
 	s.mutex.RUnlock()
 	var heights []int64
 	for _, item := range segments {
-		if item.lastHeight.Load() < max(base, item.firstHeight) {
+		if item.lastHeight.Load() < max(firstHeight, item.firstHeight) {
 			continue
 		}
 		candidates, err := s.listCandidateHeights(item, hash)
@@ -69,13 +80,31 @@ func (s *Store) visitCandidateHeights(hash chain.Hash, visit func(height int64) 
 	}
 	slices.Sort(heights)
 	for _, height := range slices.Backward(slices.Compact(heights)) {
+		if height <= sinceHeight {
+			break
+		}
 		done, err := visit(height)
 		if done || err != nil && !errors.Is(err, ErrNotFound) && !errors.Is(err, ErrDamaged) {
 			return err
 		}
 	}
-	if damage := s.ListDamage(); len(damage) > 0 {
-		return damage[0]
+	if unsearched := subtractHeights(s.listUnsearched(repairs), 0, sinceHeight); len(unsearched) > 0 {
+		return slices.MaxFunc(unsearched, func(a, b Damage) int { return cmp.Compare(a.LastHeight, b.LastHeight) })
 	}
 	return nil
+}
+
+// listUnsearched returns the heights that a search which began with searchedRepairs has missed: those that are
+// damaged now, and those that were damaged until a later repair.
+func (s *Store) listUnsearched(searchedRepairs []*segment) []Damage {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	unsearched := slices.Clone(s.damage)
+	for _, item := range slices.Backward(s.repairs) {
+		if slices.Contains(searchedRepairs, item) {
+			break
+		}
+		unsearched = append(unsearched, Damage{item.firstHeight, item.lastHeight.Load(), errRepairedDuringSearch})
+	}
+	return subtractHeights(unsearched, 0, s.base-1)
 }
