@@ -8,8 +8,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
-	"os"
 
 	"filippo.io/age"
 
@@ -21,7 +19,10 @@ const keyFileVersion = 1
 
 // Key is an account's ed25519 key. It is unrelated to a validator's consensus
 // key, which never leaves the signer.
-type Key struct{ privateKey ed25519.PrivateKey }
+type Key struct {
+	// privateKey is a pointer to a string, which fmt never follows. It does not call Format for an unexported field.
+	privateKey *string
+}
 
 // keyFile has either Seed or EncryptedSeed, which is in the age format.
 type keyFile struct {
@@ -39,31 +40,41 @@ func GenerateKey() *Key {
 }
 
 // NewKeyFromSeed returns the key with an RFC 8032 seed.
-func NewKeyFromSeed(seed [ed25519.SeedSize]byte) *Key { return &Key{ed25519.NewKeyFromSeed(seed[:])} }
+func NewKeyFromSeed(seed [ed25519.SeedSize]byte) *Key {
+	return &Key{new(string(ed25519.NewKeyFromSeed(seed[:])))}
+}
+
+func (key Key) getPrivateKey() ed25519.PrivateKey { return ed25519.PrivateKey(*key.privateKey) }
 
 // Address returns the key's account address.
 func (key Key) Address() Address {
-	return transaction.DeriveAddress([32]byte(key.privateKey[ed25519.SeedSize:]))
+	return transaction.DeriveAddress([32]byte(key.getPrivateKey()[ed25519.SeedSize:]))
 }
 
 // Format prints only the address, which keeps the key out of logs.
 func (key Key) Format(state fmt.State, _ rune) { _, _ = io.WriteString(state, key.Address().String()) }
 
-// Sign validates unsigned and returns its signed encoding for chainID.
+// Sign validates unsigned and returns its signed encoding for chainID. Equal arguments give equal bytes.
 func (key Key) Sign(chainID string, unsigned Transaction) ([]byte, error) {
 	if err := unsigned.Validate(); err != nil {
 		return nil, err
 	}
-	return unsigned.Sign(transaction.NewDomain(chainID), key.privateKey), nil
+	return unsigned.Sign(transaction.NewDomain(chainID), key.getPrivateKey()), nil
+}
+
+// SignUnique is Sign with different bytes at each call. Use it with a nonce that was read from a node, as by Prepare:
+// two equal payments that get the same nonce are then two transactions, and one of them fails.
+func (key Key) SignUnique(chainID string, unsigned Transaction) ([]byte, error) {
+	if err := unsigned.Validate(); err != nil {
+		return nil, err
+	}
+	return unsigned.SignUnique(transaction.NewDomain(chainID), key.getPrivateKey()), nil
 }
 
 // Save writes the key to a new file with mode 0600. It is encrypted to
 // recipient, such as an age.ScryptRecipient, unless that is nil.
 func (key Key) Save(path string, recipient age.Recipient) error {
-	if _, err := os.Lstat(path); !errors.Is(err, fs.ErrNotExist) {
-		return fmt.Errorf("create key file %s: %w", path, errors.Join(fs.ErrExist, err))
-	}
-	file := keyFile{Version: keyFileVersion, Address: key.Address(), Seed: key.privateKey.Seed()}
+	file := keyFile{Version: keyFileVersion, Address: key.Address(), Seed: key.getPrivateKey().Seed()}
 	if recipient != nil {
 		reader, err := age.EncryptReader(bytes.NewReader(file.Seed), recipient)
 		if err == nil {
@@ -74,7 +85,11 @@ func (key Key) Save(path string, recipient age.Recipient) error {
 		}
 		file.Seed = nil
 	}
-	return configfile.WriteJSON(path, file, 0o600)
+	content, err := json.MarshalIndent(file, "", "  ")
+	if err != nil {
+		return fmt.Errorf("encode key file: %w", err)
+	}
+	return configfile.CreateFile(path, append(content, '\n'), 0o600)
 }
 
 // ReadKeyAddress returns the address in a key file without decrypting it.

@@ -41,3 +41,43 @@ func TestKeyFileWithoutAddressIsRefused(t *testing.T) {
 	_, err := ReadKeyAddress(path)
 	require.ErrorContains(t, err, "has no address")
 }
+
+// overlappingRecipient runs onWrap while a key is being encrypted.
+type overlappingRecipient struct {
+	age.Recipient
+	onWrap func()
+}
+
+func (r overlappingRecipient) Wrap(fileKey []byte) ([]*age.Stanza, error) {
+	r.onWrap()
+	return r.Recipient.Wrap(fileKey)
+}
+
+func TestOverlappingSaveKeepsTheFirstKey(t *testing.T) {
+	identity, err := age.GenerateHybridIdentity()
+	require.NoError(t, err)
+	first, directory := GenerateKey(), t.TempDir()
+	path := filepath.Join(directory, "account.json")
+	recipient := overlappingRecipient{identity.Recipient(), func() { require.NoError(t, first.Save(path, nil)) }}
+	require.ErrorIs(t, GenerateKey().Save(path, recipient), fs.ErrExist)
+	loaded, err := LoadKey(path, nil)
+	require.NoError(t, err)
+	require.Equal(t, first, loaded)
+	files, err := os.ReadDir(directory)
+	require.NoError(t, err)
+	require.Len(t, files, 1)
+}
+
+func TestKeyInUnexportedFieldPrintsNoSeed(t *testing.T) {
+	seed := []byte("0123456789abcdefghijklmnopqrstuv")
+	key := NewKeyFromSeed([32]byte(seed))
+	wallet := struct {
+		value   Key
+		pointer *Key
+	}{*key, key}
+	for _, verb := range []string{"%v", "%+v", "%#v", "%s", "%q", "%x", "%d"} {
+		for _, encoding := range []string{"0123456789", "48 49 50", "0x30, 0x31", "303132333435"} {
+			require.NotContains(t, fmt.Sprintf(verb, wallet), encoding, verb)
+		}
+	}
+}

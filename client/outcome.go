@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/haltsafe/haltsafe/internal/app/fastpath"
 	"github.com/haltsafe/haltsafe/internal/platform"
 	"github.com/haltsafe/haltsafe/internal/rpc/rpcclient"
 )
@@ -28,6 +29,10 @@ const (
 	StatusUnknown   = rpcclient.StatusUnknown
 )
 
+// ErrInvalidTransaction is the cause of an *UnknownOutcomeError for bytes that are empty, truncated or altered. They
+// never execute, but the transaction of which they are a damaged copy may have.
+var ErrInvalidTransaction = rpcclient.ErrInvalidTransaction
+
 // RejectionError is a transaction's non-zero result code. No funds moved, except the fee of an
 // operation that failed in a block.
 type RejectionError struct {
@@ -47,7 +52,7 @@ func (e *RejectionError) Error() string {
 	case e.IsFinal:
 		return fmt.Sprintf("transaction refused with code %d: %s; it can never succeed", e.Code, e.Log)
 	}
-	return fmt.Sprintf("transaction refused with code %d: %s; its nonce is still unused", e.Code, e.Log)
+	return fmt.Sprintf("transaction refused with code %d: %s; a replacement must have the same nonce", e.Code, e.Log)
 }
 
 // UnknownOutcomeError means that a transaction may have committed, or may commit later. Send the same
@@ -60,6 +65,9 @@ type UnknownOutcomeError struct {
 }
 
 func (e *UnknownOutcomeError) Error() string {
+	if errors.Is(e.Cause, ErrInvalidTransaction) {
+		return fmt.Sprintf("%v; the transaction that was signed may have committed, so send its exact bytes", e.Cause)
+	}
 	return fmt.Sprintf("the outcome of transaction %s is unknown, and it may still commit: %v", e.Hash, e.Cause)
 }
 
@@ -83,7 +91,20 @@ func (c *Client) GetReceipt(ctx context.Context, hash []byte) (Receipt, error) {
 	if err != nil {
 		return receipt, &UnknownOutcomeError{Hash: receipt.Hash, Cause: extractRPCError(err)}
 	}
-	receipt.Height = outcome.Height
+	return convertOutcome(outcome)
+}
+
+// GetReceiptSince is GetOutcome with the results of GetReceipt.
+func (c *Client) GetReceiptSince(ctx context.Context, signed []byte, sinceHeight int64) (Receipt, error) {
+	outcome, err := c.GetOutcome(ctx, signed, sinceHeight)
+	if err != nil {
+		return newReceipt(signed), newUnknownOutcomeError(signed, err)
+	}
+	return convertOutcome(outcome)
+}
+
+func convertOutcome(outcome *Outcome) (Receipt, error) {
+	receipt := Receipt{Hash: outcome.Hash, Height: outcome.Height}
 	switch outcome.Status {
 	case StatusCommitted:
 		return receipt, nil
@@ -96,26 +117,33 @@ func (c *Client) GetReceipt(ctx context.Context, hash []byte) (Receipt, error) {
 
 // CommitWithRetry sends the same bytes to nodes in turn until one reports StatusCommitted or
 // StatusFailed. It cannot execute the operation twice, and may be repeated after a crash. See GetOutcome
-// for sinceHeight. It fails, with an *UnknownOutcomeError that wraps the last cause, only when ctx ends.
+// for sinceHeight. It fails, with an *UnknownOutcomeError that wraps the last cause, only when ctx ends,
+// or with ErrInvalidTransaction once every node has given that error.
 func CommitWithRetry(ctx context.Context, nodes []*Client, signed []byte, sinceHeight int64) (*Outcome, error) {
-	lastErr := errors.New("no node was given")
+	lastErr, invalidCount := newUnknownOutcomeError(signed, errors.New("no node was given")), 0
 	for attempt := 0; len(nodes) > 0; attempt++ {
 		outcome, err := nodes[attempt%len(nodes)].attemptCommit(ctx, signed, sinceHeight)
 		if err == nil {
 			return outcome, nil
 		}
-		lastErr = err
-		if !platform.Sleep(ctx, retryInterval) {
+		lastErr = newUnknownOutcomeError(signed, err)
+		if invalidCount++; !errors.Is(lastErr, ErrInvalidTransaction) {
+			invalidCount = 0
+		}
+		if invalidCount == len(nodes) || !platform.Sleep(ctx, retryInterval) {
 			break
 		}
 	}
-	return nil, newUnknownOutcomeError(signed, lastErr)
+	return nil, lastErr
 }
 
 func (c *Client) attemptCommit(ctx context.Context, signed []byte, sinceHeight int64) (*Outcome, error) {
 	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
 	defer cancel()
 	_, commitErr := c.Commit(ctx, signed)
+	if errors.Is(commitErr, ErrInvalidTransaction) || errors.Is(commitErr, fastpath.ErrWrongChain) {
+		return nil, errors.Unwrap(commitErr)
+	}
 	outcome, err := c.GetOutcome(ctx, signed, sinceHeight)
 	if err == nil && outcome.Status != StatusCommitted && outcome.Status != StatusFailed {
 		err = cmp.Or(commitErr, errors.New(outcome.Log))

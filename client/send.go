@@ -46,21 +46,31 @@ func (c *Client) Prepare(ctx context.Context, sender Address, unsigned *Transact
 func (c *Client) SignWithLowestFee(
 	ctx context.Context, key *Key, chainID string, unsigned Transaction,
 ) ([]byte, error) {
-	fees, _, err := QueryState[app.FeesView](ctx, c, app.QueryFees, nil)
-	if err != nil {
+	var err error
+	if unsigned.Fee, err = c.GetLowestFee(ctx, key, chainID, unsigned); err != nil {
 		return nil, err
 	}
-	unsigned.Fee = fees.MinimumFee
-	signed, err := key.Sign(chainID, unsigned)
-	if err != nil || fees.RecordFee == fees.MinimumFee {
-		return signed, err
-	}
-	checked, err := c.rpc.CheckTx(ctx, signed)
-	if err != nil || checked.Code != transaction.CodeRecordFeeTooLow {
-		return signed, extractRPCError(err)
-	}
-	unsigned.Fee = fees.RecordFee
 	return key.Sign(chainID, unsigned)
+}
+
+// GetLowestFee returns the fee that SignWithLowestFee uses.
+func (c *Client) GetLowestFee(ctx context.Context, key *Key, chainID string, unsigned Transaction) (uint64, error) {
+	fees, _, err := QueryState[app.FeesView](ctx, c, app.QueryFees, nil)
+	if err != nil || fees.RecordFee == fees.MinimumFee {
+		return fees.MinimumFee, err
+	}
+	unsigned.Fee = fees.MinimumFee
+	probe, err := key.Sign(chainID, unsigned)
+	if err != nil {
+		return 0, err
+	}
+	// The fee is checked before the signature. A valid probe could commit in place of the caller's transaction.
+	clear(probe[len(probe)-transaction.SignatureSize:])
+	checked, err := c.rpc.CheckTx(ctx, probe)
+	if err != nil || checked.Code != transaction.CodeRecordFeeTooLow {
+		return fees.MinimumFee, extractRPCError(err)
+	}
+	return fees.RecordFee, nil
 }
 
 // Send prepares, signs and commits a transaction. After an *UnknownOutcomeError, pass its bytes to
@@ -72,15 +82,13 @@ func (c *Client) Send(ctx context.Context, key *Key, unsigned Transaction) (Rece
 	if err == nil {
 		err = c.Prepare(ctx, key.Address(), &unsigned)
 	}
+	if err == nil && !hasFee {
+		unsigned.Fee, err = c.GetLowestFee(ctx, key, chainID, unsigned)
+	}
 	if err != nil {
 		return Receipt{}, err
 	}
-	var signed []byte
-	if hasFee {
-		signed, err = key.Sign(chainID, unsigned)
-	} else {
-		signed, err = c.SignWithLowestFee(ctx, key, chainID, unsigned)
-	}
+	signed, err := key.SignUnique(chainID, unsigned)
 	if err != nil {
 		return Receipt{}, err
 	}
@@ -96,9 +104,9 @@ func (c *Client) Broadcast(ctx context.Context, signed []byte) (Receipt, error) 
 	}
 	result, err := c.rpc.BroadcastTxSync(ctx, signed)
 	switch {
-	case err == nil && result.Code != transaction.CodeOK:
-		return receipt, newRefusalError(result.Code, result.Log)
-	case err != nil && strings.Contains(err.Error(), rpcclient.AlreadyCommittedText):
+	case err == nil && result.Code != transaction.CodeOK,
+		err != nil && strings.Contains(err.Error(), rpcclient.AlreadyCommittedText):
+		// Only broadcast_tx_commit checks that a refusal does not come from a stale state.
 		return c.Commit(ctx, signed)
 	case err != nil && !strings.Contains(err.Error(), rpcclient.DuplicateText):
 		return receipt, newUnknownOutcomeError(signed, err)
@@ -118,7 +126,7 @@ func (c *Client) Commit(ctx context.Context, signed []byte) (Receipt, error) {
 	case err != nil:
 		return receipt, newUnknownOutcomeError(signed, err)
 	case result.CheckTx.IsErr():
-		return receipt, newRefusalError(result.CheckTx.Code, result.CheckTx.Log)
+		return receipt, newRefusalError(signed, result.CheckTx.Code, result.CheckTx.Log)
 	}
 	receipt.Height = result.Height
 	receipt.AlreadyCommitted = strings.HasPrefix(result.CheckTx.Log, rpcclient.AlreadyCommittedText)
@@ -129,12 +137,23 @@ func (c *Client) Commit(ctx context.Context, signed []byte) (Receipt, error) {
 }
 
 // newRefusalError relies on the node, which reports a used nonce only if no block holds the transaction.
-func newRefusalError(code uint32, log string) error {
-	class := transaction.ClassifyCode(code)
-	isFinal := class == fastpath.ClassInvalid || class == fastpath.ClassNonceUsed
-	return &RejectionError{Code: code, Log: log, IsFinal: isFinal}
+func newRefusalError(signed []byte, code uint32, log string) error {
+	_, decodeErr := transaction.Decode(signed)
+	switch isDecoded := decodeErr == nil; {
+	case !isDecoded && code == transaction.CodeMalformed, isDecoded && code == transaction.CodeBadSignature:
+		return newUnknownOutcomeError(signed, fmt.Errorf("%w: code %d: %s", ErrInvalidTransaction, code, log))
+	case isDecoded && code == transaction.CodeWrongChain:
+		return newUnknownOutcomeError(signed, fastpath.ErrWrongChain)
+	default:
+		// The codes of an external application prove nothing.
+		return &RejectionError{Code: code, Log: log, IsFinal: isDecoded && code == transaction.CodeNonceUsed}
+	}
 }
 
 func newUnknownOutcomeError(signed []byte, cause error) error {
-	return &UnknownOutcomeError{Hash: newReceipt(signed).Hash, Signed: signed, Cause: extractRPCError(cause)}
+	cause = extractRPCError(cause)
+	if _, detail, isInvalid := strings.Cut(cause.Error(), ErrInvalidTransaction.Error()); isInvalid {
+		cause = fmt.Errorf("%w%s", ErrInvalidTransaction, detail)
+	}
+	return &UnknownOutcomeError{Hash: newReceipt(signed).Hash, Signed: signed, Cause: cause}
 }

@@ -28,6 +28,18 @@ func (a *Application) ClassifyCode(code uint32) fastpath.CodeClass {
 	return transaction.ClassifyCode(code)
 }
 
+// VerifyTransaction implements fastpath.ResultInterpreter.
+func (a *Application) VerifyTransaction(encoded []byte) error {
+	switch code := computeStaticCodes(a.getDomain(), [][]byte{encoded}, unlimitedBadSignatures)[0]; code {
+	case transaction.CodeOK:
+		return nil
+	case transaction.CodeWrongChain:
+		return fastpath.ErrWrongChain
+	default:
+		return fmt.Errorf("code %d: %s", code, transaction.DescribeCode(code))
+	}
+}
+
 // eventAttributes lists the attributes of each event type.
 var eventAttributes = map[string][]string{
 	"fee":                {AttributeSender, AttributeAmount},

@@ -96,14 +96,20 @@ func (s *operationSender) fetchDefaults(ctx context.Context, node *client.Client
 func (s *operationSender) signOperation(unsigned client.Transaction) (signed []byte, err error) {
 	unsigned.Nonce = s.nonce
 	unsigned.Fee = s.fee
-	if s.command.Flags().Changed("fee") {
+	if !s.command.Flags().Changed("fee") {
+		err = s.node.callNode(s.command, func(ctx context.Context, node *client.Client) error {
+			unsigned.Fee, err = node.GetLowestFee(ctx, s.key, s.chainID, unsigned)
+			return err
+		})
+	}
+	switch {
+	case err != nil:
+		return nil, err
+	case s.command.Flags().Changed("nonce"):
 		return s.key.Sign(s.chainID, unsigned)
 	}
-	err = s.node.callNode(s.command, func(ctx context.Context, node *client.Client) error {
-		signed, err = node.SignWithLowestFee(ctx, s.key, s.chainID, unsigned)
-		return err
-	})
-	return signed, err
+	// An equal command may have read the same nonce, and must not pass for this one.
+	return s.key.SignUnique(s.chainID, unsigned)
 }
 
 // sendOperations broadcasts all operations before it waits for any. A refused one passes its nonce on.
@@ -151,10 +157,15 @@ func newBroadcastCommand() *cobra.Command {
 		Args:    cobra.ExactArgs(1),
 	}
 	submit := addSubmitFlags(command)
+	command.Flags().Int64Var(&submit.sinceHeight, "since-height", 0,
+		"a height from before the transaction was signed; lets a node without older blocks prove that it was replaced")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		signed, err := base64.StdEncoding.DecodeString(strings.TrimSpace(arguments[0]))
 		if err != nil {
 			return errors.Join(errors.New("the transaction is not base64"), err)
+		}
+		if len(signed) == 0 {
+			return errors.New("the argument BASE64 is empty; the transaction that was signed may have committed")
 		}
 		return submit.sendTransaction(command, signed)
 	}
@@ -162,14 +173,16 @@ func newBroadcastCommand() *cobra.Command {
 }
 
 type submitFlags struct {
-	node   nodeFlags
-	noWait *bool
+	node        nodeFlags
+	noWait      *bool
+	sinceHeight int64
 }
 
 func addSubmitFlags(command *cobra.Command) submitFlags {
 	return submitFlags{
-		addNodeFlags(command),
-		command.Flags().Bool("no-wait", false, "return once the node has accepted the transaction, before it is committed"),
+		node: addNodeFlags(command),
+		noWait: command.Flags().Bool("no-wait", false,
+			"return once the node has accepted the transaction, before it is committed"),
 	}
 }
 
@@ -180,6 +193,12 @@ func (f submitFlags) sendTransaction(command *cobra.Command, signed []byte) erro
 			send = node.Broadcast
 		}
 		receipt, err := send(ctx, signed)
+		if _, isUnknown := errors.AsType[*client.UnknownOutcomeError](err); isUnknown && f.sinceHeight > 0 {
+			found, lookupErr := node.GetReceiptSince(ctx, signed, f.sinceHeight)
+			if _, isUnknown := errors.AsType[*client.UnknownOutcomeError](lookupErr); !isUnknown {
+				receipt, err = found, lookupErr
+			}
+		}
 		return printReceipt(command, *f.node.asJSON, receipt, signed, err)
 	})
 }
@@ -193,6 +212,8 @@ func printReceipt(command *cobra.Command, asJSON bool, receipt client.Receipt, s
 	status, text := "committed", ""
 	rejection, isRejected := errors.AsType[*client.RejectionError](resultErr)
 	switch {
+	case errors.Is(resultErr, client.ErrInvalidTransaction):
+		return resultErr
 	case isRejected && rejection.IsFinal:
 		status = "failed"
 	case isRejected:

@@ -14,6 +14,20 @@ import (
 // WriteFile atomically and durably replaces path, and creates its parent directories with mode 0700.
 // A reader, or a restart after a power loss, sees either the old or the new content.
 func WriteFile(path string, content []byte, mode os.FileMode) error {
+	return publishFile(path, content, mode, os.Rename)
+}
+
+// CreateFile is WriteFile for a new file. Of concurrent calls for one path, all but one fail with fs.ErrExist.
+func CreateFile(path string, content []byte, mode os.FileMode) error {
+	return publishFile(path, content, mode, func(temporaryPath, path string) error {
+		if err := os.Link(temporaryPath, path); err != nil {
+			return err
+		}
+		return os.Remove(temporaryPath)
+	})
+}
+
+func publishFile(path string, content []byte, mode os.FileMode, move func(temporaryPath, path string) error) error {
 	directory := filepath.Dir(path)
 	if err := durable.CreateDirectory(vfs.Default, directory); err != nil {
 		return err
@@ -24,7 +38,7 @@ func WriteFile(path string, content []byte, mode os.FileMode) error {
 	}
 	_, err = temporary.Write(content)
 	if err = errors.Join(err, temporary.Chmod(mode), temporary.Sync(), temporary.Close()); err == nil {
-		err = os.Rename(temporary.Name(), path)
+		err = move(temporary.Name(), path)
 	}
 	if err != nil {
 		return fmt.Errorf("write %s: %w", path, errors.Join(err, os.Remove(temporary.Name())))

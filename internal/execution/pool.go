@@ -3,6 +3,7 @@ package execution
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"sync"
@@ -67,6 +68,10 @@ func (p *pool) addClaim(state *chain.State, claim *chain.Claim, isLocal bool) er
 }
 
 func (p *pool) addEvidence(state *chain.State, evidence *chain.Evidence, isLocal bool) error {
+	// Evidence.Bytes and the sign bytes of a vote panic for a time that protobuf cannot represent.
+	if _, err := evidence.ToProto().Marshal(); err != nil {
+		return fmt.Errorf("malformed evidence: %w", err)
+	}
 	if err := state.VerifyEvidence(evidence); err != nil {
 		return err
 	}

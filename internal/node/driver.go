@@ -162,7 +162,7 @@ func (n *node) handleCommit(committed *execution.Committed) {
 		n.metrics.transactions.Add(float64(len(transactions)))
 	}
 	n.mempool.Update(committed.State, transactions)
-	n.rpc.NotifyCommit()
+	n.rpc.NotifyCommit(committed.State, committed.CatchingUp)
 	view, isPassed := newView(committed), committed.CatchingUp && !n.isHaltHeight(committed.State.Height)
 	if !isPassed {
 		n.env.Logger.Info("committed", "height", committed.State.Height, "round", committed.Commit.Round,

@@ -27,7 +27,7 @@ func (s *Server) getApplicationInfo(call *jsonrpc.Call, _ noParams) (*coretypes.
 	if err != nil {
 		return nil, err
 	}
-	return &coretypes.ResultABCIInfo{Response: *response}, nil
+	return &coretypes.ResultABCIInfo{Response: *response}, s.waitForAppliedBlocks(call)
 }
 
 func (s *Server) queryApplication(call *jsonrpc.Call, params queryParams) (*coretypes.ResultABCIQuery, error) {
@@ -48,7 +48,11 @@ func (s *Server) queryApplication(call *jsonrpc.Call, params queryParams) (*core
 			params.Path,
 		)
 	}
-	return &coretypes.ResultABCIQuery{Response: *response}, nil
+	// An external application need not state the height of its answer.
+	if response.Height == 0 || response.Height > s.getLatestHeight() {
+		err = s.waitForAppliedBlocks(call)
+	}
+	return &coretypes.ResultABCIQuery{Response: *response}, err
 }
 
 func (s *Server) checkTransaction(call *jsonrpc.Call, params transactionParams) (*coretypes.ResultCheckTx, error) {
@@ -56,5 +60,5 @@ func (s *Server) checkTransaction(call *jsonrpc.Call, params transactionParams) 
 	if err != nil {
 		return nil, err
 	}
-	return &coretypes.ResultCheckTx{ResponseCheckTx: *response}, nil
+	return &coretypes.ResultCheckTx{ResponseCheckTx: *response}, s.waitForAppliedBlocks(call)
 }

@@ -126,6 +126,7 @@ func (c *blockCache) readBlock(height int64) (*blockView, error) {
 		// The previous state exists for the lowest retained block too; its validators do not.
 		previous, err := c.store.LoadState(height - 1)
 		if err != nil {
+			c.blocks.Remove(height) // A repair may end the error.
 			return nil, err
 		}
 		return encodeObject(listBlockMembers(block.ToComet(previous.LastValidators))...)

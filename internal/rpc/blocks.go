@@ -194,10 +194,10 @@ func (s *Server) getCompactBlock(call *jsonrpc.Call, params compactBlockParams) 
 			_ = call.Wait(func() error { return s.waitForHeight(ctx, height) }) // A timeout is reported below.
 		}
 		if latest := s.getLatestHeight(); height > latest {
-			return nil, errors.Join(
+			return nil, s.explainMissingHeight(errors.Join(
 				fmt.Errorf("%w: requested %d, latest is %d", rpcclient.ErrNotCommitted, height, latest),
 				s.checkLiveness(),
-			)
+			))
 		}
 	}
 	view, err := s.loadRequestedBlock(params.Height)

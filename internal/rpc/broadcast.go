@@ -96,9 +96,16 @@ func (s *Server) submitTransaction(
 	if !isNonceUsed && !mayBeReplay && !isKnown {
 		return result, found, result.Err
 	}
+	if isNonceUsed {
+		if err := s.verifyTransaction(transaction); err != nil {
+			return result, found, err
+		}
+	}
 	found, err = s.searchAppliedBlocks(call, chain.Hash(transaction.Hash()))
 	switch {
 	case err != nil || found.view != nil:
+	case found.damageErr != nil && !result.IsPending():
+		err = found.damageErr
 	case isNonceUsed && found.firstHeight > 1:
 		err = fmt.Errorf("the outcome of transaction %X is unknown: %s", transaction.Hash(), describePrunedNonce(found))
 	case errors.Is(result.Err, mempool.ErrCommitted):
@@ -163,8 +170,11 @@ func (s *Server) broadcastBatch(call *jsonrpc.Call, params batchParams) (json.Ra
 func (s *Server) broadcastAndWait(
 	call *jsonrpc.Call, params transactionParams,
 ) (*coretypes.ResultBroadcastTxCommit, error) {
-	firstHeight := s.getLatestHeight() + 1
+	firstHeight, startTime := s.getLatestHeight()+1, time.Now()
 	submitted, found, err := s.submitTransaction(call, params.Transaction)
+	if err == nil && found.view == nil && s.isRefusedByState(submitted) {
+		found, err = s.searchBlocksUntil(call, params.Transaction, startTime)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("error on broadcastTxCommit: %w", err)
 	}
@@ -183,6 +193,33 @@ func (s *Server) broadcastAndWait(
 	}
 	result.Height, result.TxResult = found.view.Header.Height, found.view.getResult(found.index)
 	return result, nil
+}
+
+// isRefusedByState reports whether the application's refusal may be due to a block that this node lacks so far.
+func (s *Server) isRefusedByState(result mempool.Result) bool {
+	return !result.IsPending() && s.blocks.classifyCode(result.Response.Code) == fastpath.ClassExecuted
+}
+
+// searchBlocksUntil covers every block that any node had committed at startTime. A node notices only after seconds that
+// it is cut off, so this waits for a later block, or for the confirmation that the chain has halted.
+func (s *Server) searchBlocksUntil(
+	call *jsonrpc.Call, transaction cmttypes.Tx, startTime time.Time,
+) (searchResult, error) {
+	ctx, cancel := context.WithTimeout(call, time.Duration(s.config.CommitTimeoutMs)*time.Millisecond)
+	defer cancel()
+	err := call.Wait(func() error {
+		for {
+			err := s.waitForHeightUnlessHalted(ctx, s.getLatestHeight()+1)
+			if err != nil || !s.getLatestState().LastBlockID.Timestamp().Before(startTime) {
+				return err
+			}
+		}
+	})
+	if err != nil && !s.backend.GetProgress().IsHalted {
+		return searchResult{}, jsonrpc.NewServerError("the state at height %d refuses the transaction, but no block from "+
+			"after the request has arrived, by this node's clock; retry later or ask another node", s.getLatestHeight())
+	}
+	return s.searchAppliedBlocks(call, chain.Hash(transaction.Hash()))
 }
 
 func (s *Server) waitForFinalResult(call *jsonrpc.Call, transaction cmttypes.Tx, height int64) (searchResult, error) {

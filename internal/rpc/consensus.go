@@ -14,6 +14,12 @@ import (
 	"github.com/haltsafe/haltsafe/internal/rpc/jsonrpc"
 )
 
+const (
+	evidenceType = "tendermint/DuplicateVoteEvidence"
+	// maxEvidenceBytes is about eight times the indented JSON of two votes.
+	maxEvidenceBytes = 16 << 10
+)
+
 type (
 	validatorsParams struct {
 		Height  *jsonrpc.Integer `json:"height"`
@@ -51,13 +57,19 @@ func (s *Server) listValidators(_ *jsonrpc.Call, params validatorsParams) (*core
 }
 
 func (s *Server) getConsensusParams(_ *jsonrpc.Call, params heightParams) (*coretypes.ResultConsensusParams, error) {
-	state := s.backend.GetState()
-	height, err := s.resolveHeight(params.Height, state.Height+1)
-	return &coretypes.ResultConsensusParams{BlockHeight: height, ConsensusParams: *state.Params.ToComet()}, err
+	height, err := s.resolveHeight(params.Height, s.getLatestHeight()+1)
+	if err != nil {
+		return nil, err
+	}
+	state, err := s.backend.Store.LoadState(height - 1)
+	if err != nil {
+		return nil, err
+	}
+	return &coretypes.ResultConsensusParams{BlockHeight: height, ConsensusParams: *state.Params.ToComet()}, nil
 }
 
 func (s *Server) getConsensusState(*jsonrpc.Call, noParams) (json.RawMessage, error) {
-	status := s.backend.GetStatus()
+	status := s.readStatus()
 	validators, height := status.State.Validators, status.State.Height+1
 	votes := roundVotes{Round: status.Round}
 	votes.Prevotes, votes.PrevotesBitArray = describeVotes(status, status.Prevotes, "SIGNED_MSG_TYPE_PREVOTE(Prevote)")
@@ -109,17 +121,28 @@ func describeVotes(status Status, voters chain.Bitmap, voteType string) (votes [
 		float64(power)/float64(total))
 }
 
+// decodeEvidence checks the size and the type first, because cmtjson decodes any registered type, to any depth.
+func decodeEvidence(encoded json.RawMessage) (*chain.Evidence, error) {
+	if len(encoded) > maxEvidenceBytes {
+		return nil, fmt.Errorf("evidence has %d bytes, limit is %d", len(encoded), maxEvidenceBytes)
+	}
+	var envelope struct {
+		Type string `json:"type"`
+	}
+	if err := json.Unmarshal(encoded, &envelope); err != nil {
+		return nil, err
+	}
+	if envelope.Type != evidenceType {
+		return nil, fmt.Errorf("evidence has type %.80q, expected %s", envelope.Type, evidenceType)
+	}
+	evidence := &chain.Evidence{}
+	return evidence, cmtjson.Unmarshal(encoded, evidence)
+}
+
 func (s *Server) broadcastEvidence(_ *jsonrpc.Call, params evidenceParams) (*coretypes.ResultBroadcastEvidence, error) {
-	var decoded cmttypes.Evidence
-	if err := cmtjson.Unmarshal(params.Evidence, &decoded); err != nil {
+	evidence, err := decodeEvidence(params.Evidence)
+	if err != nil {
 		return nil, fmt.Errorf("decode evidence: %w", err)
-	}
-	evidence, isSupported := decoded.(*chain.Evidence)
-	if !isSupported {
-		return nil, fmt.Errorf("evidence has type %T, expected tendermint/DuplicateVoteEvidence", decoded)
-	}
-	if err := evidence.ValidateBasic(); err != nil {
-		return nil, fmt.Errorf("evidence.ValidateBasic failed: %w", err)
 	}
 	if err := s.backend.AddEvidence(evidence); err != nil {
 		return nil, fmt.Errorf("failed to add evidence: %w", err)

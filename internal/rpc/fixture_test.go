@@ -51,6 +51,11 @@ type testNode struct {
 	nonce    uint64
 	// stopPeer stops the only peer, which holds the mempool's backups.
 	stopPeer func()
+	// beforeCommit, if set, runs when the store and the application show a block that is not committed yet.
+	beforeCommit func()
+	// isCatchingUp leaves the next blocks volatile.
+	isCatchingUp bool
+	fileSystem   *vfs.MemFS
 
 	statusMutex sync.Mutex
 	status      Status
@@ -79,9 +84,13 @@ func newTestChain(t testing.TB, validatorCount int) *chaintest.Chain {
 }
 
 func startTestNode(t testing.TB, validatorCount int, edits ...func(*Config)) *testNode {
+	return startNodeOfChain(t, newTestChain(t, validatorCount), edits...)
+}
+
+func startNodeOfChain(t testing.TB, testChain *chaintest.Chain, edits ...func(*Config)) *testNode {
 	t.Helper()
-	logger, fileSystem := slog.New(slog.DiscardHandler), vfs.NewMem()
-	node := &testNode{t: t, Chain: newTestChain(t, validatorCount)}
+	logger, fileSystem := slog.New(slog.DiscardHandler), vfs.NewCrashableMem()
+	node := &testNode{t: t, Chain: testChain, fileSystem: fileSystem}
 	application, err := app.Open(app.Options{FS: fileSystem, Directory: "app", Logger: logger})
 	require.NoError(t, err)
 	node.store, err = store.Open(fileSystem, "blocks")
@@ -99,16 +108,22 @@ func startTestNode(t testing.TB, validatorCount int, edits ...func(*Config)) *te
 	readGenesis := func() (*chain.Genesis, error) { return node.Genesis, nil }
 	node.executor, err = execution.Open(t.Context(), execution.Config{
 		GenesisHash: genesisHash, ReadGenesis: readGenesis, Store: node.store, Application: application, Logger: logger,
+		LockMempool: func() func() {
+			if node.beforeCommit != nil {
+				node.beforeCommit()
+			}
+			return func() {}
+		},
 		OnCommit: func(committed *execution.Committed) {
 			node.mempool.Update(committed.State, committed.Block.Transactions)
 			node.editStatus(func(status *Status) { status.State = committed.State })
-			node.server.NotifyCommit()
+			node.server.NotifyCommit(committed.State, committed.CatchingUp)
 		},
 	})
 	require.NoError(t, err)
 	node.status.State = node.executor.State()
 	node.mempool.Update(node.status.State, nil)
-	for index := range validatorCount {
+	for index := range node.Genesis.Validators {
 		node.status.Reachable.Set(index)
 	}
 
@@ -123,7 +138,7 @@ func startTestNode(t testing.TB, validatorCount int, edits ...func(*Config)) *te
 			ID: host.ID().String(), Moniker: "test", Version: "v1", PublicKey: &node.Genesis.Validators[0].PublicKey,
 		},
 		Genesis: node.Genesis, ReadGenesis: readGenesis,
-		GetStatus: node.getStatus, GetState: func() *chain.State { return node.getStatus().State },
+		GetStatus: node.getStatus, GetState: node.executor.State,
 		GetProgress: func() core.Status { return node.getStatus().Status },
 		Monitor:     monitor.NewCollector(monitor.Config{Send: func(chain.Address, []byte) {}}),
 		GetPeers:    host.Peers, AddEvidence: node.executor.SubmitEvidence,
@@ -165,6 +180,13 @@ func (n *testNode) signTransfers(count int) [][]byte {
 	return transfers
 }
 
+// signOverdraft returns a transfer that uses the next nonce, and fails.
+func (n *testNode) signOverdraft() []byte {
+	n.nonce++
+	return signForChain(chaintest.ChainID,
+		transaction.Transaction{Kind: transaction.KindTransfer, Nonce: n.nonce - 1, Amount: 1e18})
+}
+
 // commitBlock commits transactions with the precommits of signerIndexes, or of all validators.
 func (n *testNode) commitBlock(transactions [][]byte, signerIndexes ...int) *chain.Block {
 	n.t.Helper()
@@ -182,6 +204,7 @@ func (n *testNode) commitBlock(transactions [][]byte, signerIndexes ...int) *cha
 	precommit := chain.Message{Position: chain.Position{Height: state.Height + 1, Step: chain.StepPrecommit}, Block: id}
 	require.NoError(n.t, n.executor.ApplyBlock(n.t.Context(), execution.Decision{
 		Block: block, ID: id, Encoded: encoded, Commit: n.SignGroup(state.Validators, precommit, signerIndexes...),
+		CatchingUp: n.isCatchingUp,
 	}))
 	return block
 }

@@ -92,7 +92,7 @@ func (s *Server) getSigningHistory(call *jsonrpc.Call, params historyParams) (*r
 	if blockCount < 1 || blockCount > maxHistoryBlocks {
 		return nil, fmt.Errorf("blocks is %d, expected 1 to %d", blockCount, maxHistoryBlocks)
 	}
-	status := s.backend.GetStatus()
+	status := s.readStatus()
 	state := status.State
 	commits, commitsErr := s.history.loadCommits(
 		s.backend.Store, max(1, s.backend.Store.Base(), state.Height-blockCount), state.Height-1)

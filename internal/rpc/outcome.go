@@ -1,8 +1,6 @@
 package rpc
 
 import (
-	"cmp"
-	"context"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -23,21 +21,33 @@ type outcomeParams struct {
 	SinceHeight jsonrpc.Integer `json:"since_height"`
 }
 
-// searchResult locates a transaction's final result. If view is nil, the searched heights have none.
+// searchResult locates a transaction's final result. If view is nil, the heights from firstHeight to lastHeight,
+// which were all searched, have none.
 type searchResult struct {
 	view                    *blockView
 	index                   int
 	firstHeight, lastHeight int64
+	// damageErr is set if retained blocks below firstHeight could not be searched.
+	damageErr error
 }
 
 func (r searchResult) formatHeights() string {
 	return fmt.Sprintf("heights %d to %d", r.firstHeight, r.lastHeight)
 }
 
-// searchBlocks prefers a success to a failure, since an external application may execute the same bytes twice.
-func (s *Server) searchBlocks(hash chain.Hash) (found searchResult, err error) {
-	found.lastHeight = s.getLatestHeight()
-	locations, searchErr := s.backend.Store.FindTransactions(hash)
+func (r searchResult) isFailure() bool {
+	return r.view != nil && r.view.results.TxResults[r.index].IsErr()
+}
+
+// searchStore prefers a success to a failure, since a block may repeat a transaction.
+func (s *Server) searchStore(hash chain.Hash) (found searchResult, err error) {
+	found.firstHeight, found.lastHeight = s.backend.Store.Base(), s.getLatestHeight()
+	locations, err := s.backend.Store.FindTransactions(hash)
+	if damage, isDamage := errors.AsType[store.Damage](err); isDamage {
+		found.firstHeight, found.damageErr = max(found.firstHeight, damage.LastHeight+1), err
+	} else if err != nil {
+		return found, err
+	}
 	for _, location := range locations {
 		if location.Height > s.getLatestHeight() {
 			break
@@ -58,41 +68,71 @@ func (s *Server) searchBlocks(hash chain.Hash) (found searchResult, err error) {
 		}
 	}
 	// Pruning may have advanced during the search.
-	found.firstHeight = cmp.Or(s.backend.Store.Base(), found.lastHeight+1)
-	if found.view != nil {
-		return found, nil
-	}
-	return found, cmp.Or(searchErr, s.checkCaughtUp())
+	found.firstHeight = max(found.firstHeight, s.backend.Store.Base())
+	return found, nil
 }
 
-// searchAppliedBlocks covers every block that an earlier CheckTx has reflected. The application
-// executes a block before the store has it.
+// searchAppliedBlocks covers every block that an earlier CheckTx has reflected.
 func (s *Server) searchAppliedBlocks(call *jsonrpc.Call, hash chain.Hash) (searchResult, error) {
-	info, err := s.getApplicationInfo(call, noParams{})
-	if err != nil {
+	if err := s.waitForAppliedBlocks(call); err != nil {
 		return searchResult{}, err
 	}
-	if height := info.Response.LastBlockHeight; height > s.getLatestHeight() {
-		ctx, cancel := context.WithTimeout(call, longPollTimeout)
-		defer cancel()
-		if err := call.Wait(func() error { return s.waitForHeight(ctx, height) }); err != nil {
-			return searchResult{}, jsonrpc.NewServerError("block %d is not stored yet: %v", height, err)
-		}
+	found, err := s.searchStore(hash)
+	if err == nil && found.isFailure() && s.blocks.interpreter != nil {
+		found, err = s.confirmFailure(call, hash, found)
 	}
-	return s.searchBlocks(hash)
+	if err != nil || found.view != nil {
+		return found, err
+	}
+	return found, s.checkCaughtUp()
+}
+
+// confirmFailure keeps a failure only if the transaction's nonce is used, and no block up to that use holds a success.
+// Under rules version 1, the transaction of a sender without an account fails and leaves its nonce unused.
+func (s *Server) confirmFailure(call *jsonrpc.Call, hash chain.Hash, found searchResult) (searchResult, error) {
+	check, err := s.checkTransaction(call, transactionParams{found.view.Transactions[found.index]})
+	switch {
+	case err != nil:
+		return found, err
+	case s.blocks.classifyCode(check.Code) != fastpath.ClassNonceUsed:
+		found.view = nil
+	case s.getLatestHeight() > found.lastHeight:
+		return s.searchStore(hash)
+	}
+	return found, nil
+}
+
+// searchBlocks fails if the transaction may be in a block that is retained but unreadable.
+func (s *Server) searchBlocks(call *jsonrpc.Call, hash chain.Hash) (searchResult, error) {
+	found, err := s.searchAppliedBlocks(call, hash)
+	if err == nil && found.view == nil {
+		err = found.damageErr
+	}
+	return found, err
+}
+
+// verifyTransaction needs the interpreter. It must precede any conclusion from a used nonce: a damaged copy of a
+// committed transaction has the same nonce and another hash.
+func (s *Server) verifyTransaction(transaction []byte) error {
+	err := s.blocks.interpreter.VerifyTransaction(transaction)
+	if err == nil || errors.Is(err, fastpath.ErrWrongChain) {
+		return err
+	}
+	return fmt.Errorf("%w: %w", rpcclient.ErrInvalidTransaction, err)
 }
 
 // getOutcome serves tx_status. It reads the mempool and the nonce before the blocks, so that a
 // transaction that commits meanwhile is found.
 func (s *Server) getOutcome(call *jsonrpc.Call, params outcomeParams) (*rpcclient.Outcome, error) {
 	hash, check := chain.Hash(sha256.Sum256(params.Transaction)), &abci.ResponseCheckTx{}
-	var err error
+	var err, verifyErr error
 	switch {
 	case (len(params.Transaction) == 0) == (len(params.Hash) == 0):
 		err = errors.New("tx_status needs either tx or hash")
 	case len(params.Hash) > 0:
 		err = chain.CopyExact("hash", hash[:], params.Hash)
 	case s.blocks.interpreter != nil:
+		verifyErr = s.verifyTransaction(params.Transaction)
 		check, err = s.backend.Application.CheckTx(call, &abci.RequestCheckTx{Tx: params.Transaction})
 	}
 	if err != nil {
@@ -104,8 +144,10 @@ func (s *Server) getOutcome(call *jsonrpc.Call, params outcomeParams) (*rpcclien
 		return nil, err
 	}
 	outcome := &rpcclient.Outcome{Hash: hash.String(), FirstHeight: found.firstHeight, LastHeight: found.lastHeight}
-	isSearchComplete := found.firstHeight <= int64(params.SinceHeight)+1
-	switch class := s.blocks.classifyCode(check.Code); {
+	// A since_height that this chain has not reached, such as one of an earlier chain, proves nothing.
+	sinceHeight := int64(params.SinceHeight)
+	isSearchComplete := found.firstHeight == 1 || found.firstHeight-1 <= sinceHeight && sinceHeight <= found.lastHeight
+	switch isNonceUsed := s.blocks.classifyCode(check.Code) == fastpath.ClassNonceUsed; {
 	case found.view != nil:
 		result := found.view.results.TxResults[found.index]
 		outcome.Status, outcome.Code, outcome.Log = rpcclient.StatusFailed, result.Code, result.Log
@@ -114,11 +156,15 @@ func (s *Server) getOutcome(call *jsonrpc.Call, params outcomeParams) (*rpcclien
 		}
 		outcome.Height = found.view.Header.Height
 		outcome.FirstHeight, outcome.LastHeight = outcome.Height, max(outcome.Height, found.lastHeight)
-	case class == fastpath.ClassInvalid:
-		outcome.Status, outcome.Code, outcome.Log = rpcclient.StatusFailed, check.Code, check.Log
-	case class == fastpath.ClassNonceUsed && isSearchComplete:
+	case errors.Is(verifyErr, fastpath.ErrWrongChain):
+		outcome.Status, outcome.Code, outcome.Log = rpcclient.StatusUnknown, check.Code, verifyErr.Error()
+	case verifyErr != nil:
+		return nil, verifyErr
+	case isNonceUsed && isSearchComplete:
 		outcome.Status, outcome.Code, outcome.Log = rpcclient.StatusFailed, check.Code, "another transaction used its nonce"
-	case class == fastpath.ClassNonceUsed:
+	case found.damageErr != nil && !isSearchComplete && (isNonceUsed || pending.Transaction == nil):
+		return nil, found.damageErr
+	case isNonceUsed:
 		outcome.Status, outcome.Code, outcome.Log = rpcclient.StatusUnknown, check.Code, describePrunedNonce(found)
 	default:
 		outcome.Status, outcome.Log = describePending(pending)
@@ -128,7 +174,7 @@ func (s *Server) getOutcome(call *jsonrpc.Call, params outcomeParams) (*rpcclien
 
 func describePrunedNonce(found searchResult) string {
 	return fmt.Sprintf("its nonce is used and it is not in %s; it may have committed earlier, so ask a node "+
-		"that retains more blocks", found.formatHeights())
+		"that retains more blocks, or give a height from before it was signed", found.formatHeights())
 }
 
 func describePending(status mempool.Status) (rpcclient.OutcomeStatus, string) {

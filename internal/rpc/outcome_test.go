@@ -33,7 +33,6 @@ func TestOutcomeIsFinalOnlyWithProof(t *testing.T) {
 	require.NoError(t, err)
 	node.requireOutcome(transfers[0], 0, rpcclient.StatusPending, "in this node's mempool")
 	node.requireOutcome(transfers[2], 0, rpcclient.StatusPending, "for nonce 1")
-	node.requireOutcome([]byte("invalid"), 0, rpcclient.StatusFailed, "malformed")
 
 	unsigned := transaction.Transaction{Kind: transaction.KindTransfer, Fee: 1000, Amount: 1e18}
 	overdraft := unsigned.Sign(transaction.NewDomain(node.Genesis.ChainID), senderPrivateKey)
@@ -83,8 +82,8 @@ func TestClientDistinguishesCommittedFailedAndUnknown(t *testing.T) {
 
 	var rejection *client.RejectionError
 	_, err = wallet.Commit(ctx, transfer[1:])
-	require.ErrorAs(t, err, &rejection)
-	require.True(t, rejection.IsFinal)
+	require.ErrorIs(t, err, client.ErrInvalidTransaction)
+	node.editStatus(func(status *Status) { status.IsHalted = true })
 	_, err = wallet.Send(ctx, client.GenerateKey(), client.NewTransfer(client.Address{1}, 1))
 	require.ErrorAs(t, err, &rejection)
 	require.False(t, rejection.IsFinal)

@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"errors"
 	"fmt"
 
 	"github.com/haltsafe/haltsafe/internal/rpc/jsonrpc"
@@ -31,15 +32,21 @@ func (s *Server) resolveHeight(requested *jsonrpc.Integer, latest int64) (int64,
 		return 0, fmt.Errorf("height 1 must be less than or equal to the current blockchain height %d", latest)
 	case height <= 0:
 		return 0, fmt.Errorf("height must be greater than 0, but got %d", height)
-	case height > latest && s.backend.GetProgress().IsCatchingUp:
-		return 0, jsonrpc.NewServerError("node is catching up, so height %d must be less than or equal to the "+
-			"current blockchain height %d", height, latest)
 	case height > latest:
-		return 0, fmt.Errorf("height %d must be less than or equal to the current blockchain height %d", height, latest)
+		return 0, s.explainMissingHeight(
+			fmt.Errorf("height %d must be less than or equal to the current blockchain height %d", height, latest))
 	case height < base:
 		return 0, fmt.Errorf("height %d is not available, lowest height is %d", height, base)
 	}
 	return height, nil
+}
+
+// explainMissingHeight makes cause a server error if another node may hold the height.
+func (s *Server) explainMissingHeight(cause error) error {
+	if stale, isStale := errors.AsType[*jsonrpc.Error](s.checkCaughtUp()); isStale {
+		return jsonrpc.NewServerError("%v: %s", cause, stale.Data)
+	}
+	return cause
 }
 
 func resolvePageSize(requested jsonrpc.Integer) int {

@@ -10,7 +10,7 @@ import (
 	"fmt"
 	"net"
 	"net/http"
-	"sync/atomic"
+	"sync"
 
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
@@ -31,8 +31,7 @@ type Server struct {
 	genesis        *genesisDocuments
 	subscriptions  subscriptionTable
 	history        signingHistoryCache
-	// nextCommit is closed and replaced at each commit.
-	nextCommit atomic.Pointer[chan struct{}]
+	publication
 }
 
 // NewServer returns a server for a validated config.
@@ -51,6 +50,8 @@ func NewServer(config Config, backend Backend) *Server {
 		server.validatorNames[validator.PublicKey.Address()] = validator.Name
 	}
 	server.nextCommit.Store(new(make(chan struct{})))
+	server.latestState.Store(backend.GetState())
+	server.syncSignal = make(chan struct{}, 1)
 	server.transport = jsonrpc.NewServer(
 		server.listMethods(),
 		config.getTransportLimits(),
@@ -119,17 +120,12 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 		promhttp.HandlerFor(s.backend.Metrics, promhttp.HandlerOpts{MaxRequestsInFlight: maxConcurrentScrapes}),
 	)
 	mux.Handle("GET "+dashboard.Path, dashboard.NewHandler())
+	var goroutines sync.WaitGroup
+	defer goroutines.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	goroutines.Go(func() { s.publishVolatileBlocks(ctx) })
 	return s.transport.Serve(ctx, listener, mux)
-}
-
-// NotifyCommit wakes subscribers and waiting clients. Call it once GetState reports the new
-// height. It never blocks.
-func (s *Server) NotifyCommit() {
-	close(*s.nextCommit.Swap(new(make(chan struct{}))))
-}
-
-func (s *Server) getLatestHeight() int64 {
-	return s.backend.GetState().Height
 }
 
 // checkCaughtUp refuses an answer that depends on the latest state while the node is, or may be, behind.
@@ -159,19 +155,4 @@ func requireCaughtUp[Params, Result any](
 		}
 		return handle(call, params)
 	})
-}
-
-// waitForHeight returns once height is committed, or with the error of ctx.
-func (s *Server) waitForHeight(ctx context.Context, height int64) error {
-	for {
-		nextCommit := *s.nextCommit.Load()
-		if s.getLatestHeight() >= height {
-			return nil
-		}
-		select {
-		case <-nextCommit:
-		case <-ctx.Done():
-			return ctx.Err()
-		}
-	}
 }

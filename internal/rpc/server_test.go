@@ -151,7 +151,7 @@ func TestTransactionLifecycle(t *testing.T) {
 	_, err = node.client.GetCompactBlock(ctx, 1, false)
 	require.ErrorIs(t, err, rpcclient.ErrNotCommitted)
 
-	block := node.commitBlock(append(node.mempool.Reap(1<<20), []byte("invalid")))
+	block := node.commitBlock(append(node.mempool.Reap(1<<20), node.signOverdraft()))
 	hash := sha256.Sum256(transfers[2])
 	found, err := node.comet.Tx(ctx, hash[:], true)
 	require.NoError(t, err)
@@ -170,7 +170,7 @@ func TestTransactionLifecycle(t *testing.T) {
 	compact, err := node.client.GetCompactBlock(ctx, 1, true)
 	require.NoError(t, err)
 	require.Equal(t, hash[:], compact.TransactionHashes[64:96])
-	require.Equal(t, []rpcclient.Failure{{Index: 4, Code: transaction.CodeMalformed}}, compact.Failures)
+	require.Equal(t, []rpcclient.Failure{{Index: 4, Code: transaction.CodeInsufficientFunds}}, compact.Failures)
 	account, err := node.client.Query(ctx, "/account", []byte(transaction.Address{1}.String()))
 	require.NoError(t, err)
 	require.Regexp(t, `"balance":"?20\b`, string(account.Value))

@@ -28,7 +28,7 @@ func (s *Server) getHealth(*jsonrpc.Call, noParams) (coretypes.ResultHealth, err
 }
 
 func (s *Server) getStatus(*jsonrpc.Call, noParams) (*rpcclient.Status, error) {
-	node, status := s.backend.Node, s.backend.GetStatus()
+	node, status := s.backend.Node, s.readStatus()
 	state := status.State
 	result := &rpcclient.Status{
 		NodeInfo: describeNode(state.ChainID, node.ID, node.PeerAddress, node.Moniker),
@@ -140,7 +140,7 @@ func (s *Server) checkLiveness() error {
 	if !s.backend.GetProgress().IsHalted {
 		return nil
 	}
-	status := s.backend.GetStatus()
+	status := s.readStatus()
 	if status.IsAtHaltHeight {
 		return fmt.Errorf("node has stopped at its halt_height %d", status.State.Height)
 	}

@@ -92,7 +92,7 @@ func TestSubscriptionsDeliverMatchingEventsInOrder(t *testing.T) {
 func TestTransactionEventEqualsCometBFTEncoding(t *testing.T) {
 	node := startTestNode(t, 1)
 	socket := node.subscribe("tx.height = 1")
-	block := node.commitBlock(append(node.signTransfers(1), []byte("invalid")))
+	block := node.commitBlock(append(node.signTransfers(1), node.signOverdraft()))
 	results := node.loadResultsWithEvents(block)
 	for index, transaction := range block.Transactions {
 		attributes := map[string][]string{

@@ -37,12 +37,12 @@ type (
 
 var errNoEventIndex = errors.New("events are not indexed; read block_results for each height, or subscribe")
 
-func (s *Server) getTransaction(_ *jsonrpc.Call, params transactionHashParams) (*coretypes.ResultTx, error) {
+func (s *Server) getTransaction(call *jsonrpc.Call, params transactionHashParams) (*coretypes.ResultTx, error) {
 	var hash chain.Hash
 	if err := chain.CopyExact("hash", hash[:], params.Hash); err != nil {
 		return nil, err
 	}
-	found, err := s.searchBlocks(hash)
+	found, err := s.searchBlocks(call, hash)
 	if err != nil {
 		return nil, err
 	}
@@ -54,7 +54,7 @@ func (s *Server) getTransaction(_ *jsonrpc.Call, params transactionHashParams) (
 }
 
 // searchTransactions has no event index, so the query must select one transaction or one block.
-func (s *Server) searchTransactions(_ *jsonrpc.Call, params searchParams) (json.RawMessage, error) {
+func (s *Server) searchTransactions(call *jsonrpc.Call, params searchParams) (json.RawMessage, error) {
 	filter, err := s.parseFilter(params.Query)
 	if err != nil {
 		return nil, err
@@ -62,7 +62,7 @@ func (s *Server) searchTransactions(_ *jsonrpc.Call, params searchParams) (json.
 	if !slices.Contains([]string{"", "asc", "desc"}, params.OrderBy) {
 		return nil, errors.New("expected order_by to be either `asc` or `desc` or empty")
 	}
-	found, err := s.searchByFilter(filter)
+	found, err := s.searchByFilter(call, filter)
 	if err != nil {
 		return nil, err
 	}
@@ -82,7 +82,7 @@ func (s *Server) searchTransactions(_ *jsonrpc.Call, params searchParams) (json.
 		member{"first_height", found.firstHeight}, member{"last_height", found.lastHeight})
 }
 
-func (s *Server) searchByFilter(filter *eventFilter) (found searchResult, err error) {
+func (s *Server) searchByFilter(call *jsonrpc.Call, filter *eventFilter) (found searchResult, err error) {
 	switch height := filter.transactionHeight; {
 	case height != nil:
 		found.firstHeight, found.lastHeight = *height, min(*height, s.getLatestHeight())
@@ -92,7 +92,7 @@ func (s *Server) searchByFilter(filter *eventFilter) (found searchResult, err er
 		found.view, err = s.loadRequestedBlock((*jsonrpc.Integer)(height))
 		return found, err
 	case filter.transactionHash != nil:
-		return s.searchBlocks(*filter.transactionHash)
+		return s.searchBlocks(call, *filter.transactionHash)
 	}
 	return found, fmt.Errorf(
 		"tx_search needs the condition tx.hash = 'HASH' or tx.height = HEIGHT: %w",

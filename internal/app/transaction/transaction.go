@@ -154,6 +154,15 @@ func (t *Transaction) Validate() error {
 // Sign returns the signed encoding of a transaction that passes Validate.
 // privateKey is a 64-byte ed25519 key: the seed, then the public key.
 func (t *Transaction) Sign(domain Domain, privateKey []byte) []byte {
+	return t.encodeSigned(domain, privateKey, false)
+}
+
+// SignUnique is Sign with a randomized signature, so that no two calls return the same transaction.
+func (t *Transaction) SignUnique(domain Domain, privateKey []byte) []byte {
+	return t.encodeSigned(domain, privateKey, true)
+}
+
+func (t *Transaction) encodeSigned(domain Domain, privateKey ed25519.PrivateKey, isRandomized bool) []byte {
 	tag := domain.Tag()
 	message := make([]byte, 0, len(domain)+headerSize+bodySizes[t.Kind]+memoLengthSize+len(t.Memo)+SignatureSize)
 	message = append(message, domain[:]...)
@@ -165,7 +174,10 @@ func (t *Transaction) Sign(domain Domain, privateKey []byte) []byte {
 	message = t.appendBody(message)
 	message = binary.BigEndian.AppendUint16(message, uint16(len(t.Memo)))
 	message = append(message, t.Memo...)
-	signatureBytes := ed25519.Sign(privateKey, message)
+	signatureBytes, err := privateKey.Sign(nil, message, &ed25519.Options{AddedRandomness: isRandomized})
+	if err != nil {
+		panic(err) // As ed25519.Sign does, for a key of the wrong size.
+	}
 	hint := signature.ComputeHint((*[32]byte)(privateKey[ed25519.SeedSize:]),
 		(*[ed25519.SignatureSize]byte)(signatureBytes))
 	return slices.Clip(append(append(message, hint[:]...), signatureBytes...)[len(domain):])

@@ -3,7 +3,11 @@ package rpcclient
 import (
 	"context"
 	"encoding/hex"
+	"errors"
 )
+
+// ErrInvalidTransaction is the error for bytes that are empty, truncated or altered.
+var ErrInvalidTransaction = errors.New("the bytes are not a signed transaction")
 
 // OutcomeStatus is what has become of a transaction.
 type OutcomeStatus string
@@ -38,7 +42,7 @@ func (c *Client) GetOutcome(ctx context.Context, transaction []byte, sinceHeight
 	return callMethod[Outcome](ctx, c, "tx_status", map[string]any{"tx": transaction, "since_height": sinceHeight})
 }
 
-// GetOutcomeByHash calls tx_status without the bytes, so it cannot detect a replaced or invalid transaction.
+// GetOutcomeByHash calls tx_status without the bytes, so it cannot detect a replaced transaction.
 func (c *Client) GetOutcomeByHash(ctx context.Context, hash []byte) (*Outcome, error) {
 	return callMethod[Outcome](ctx, c, "tx_status", map[string]any{"hash": hex.EncodeToString(hash)})
 }

@@ -1,0 +1,186 @@
+package rpc
+
+import (
+	"context"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	cmttypes "github.com/cometbft/cometbft/types"
+	"github.com/stretchr/testify/require"
+
+	"github.com/haltsafe/haltsafe/client"
+	"github.com/haltsafe/haltsafe/internal/app/transaction"
+	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/chain/chaintest"
+	"github.com/haltsafe/haltsafe/internal/mempool"
+	"github.com/haltsafe/haltsafe/internal/rpc/rpcclient"
+	"github.com/haltsafe/haltsafe/internal/store"
+)
+
+func signForChain(chainID string, unsigned transaction.Transaction) []byte {
+	unsigned.Fee = 1e6
+	return unsigned.Sign(transaction.NewDomain(chainID), senderPrivateKey)
+}
+
+func TestDamagedCopyOfCommittedTransactionHasNoStatus(t *testing.T) {
+	node, ctx := startTestNode(t, 1), t.Context()
+	wallet, paid := client.New(node.url), node.signTransfers(1)[0]
+	altered := slices.Clone(paid)
+	altered[60] ^= 1
+	node.commitBlock([][]byte{paid, paid[:100]})
+	for _, damaged := range [][]byte{paid[:100], paid[:101], altered} {
+		_, err := wallet.GetOutcome(ctx, damaged, 0)
+		require.ErrorContains(t, err, "not a signed transaction")
+		_, commitErr := wallet.Commit(ctx, damaged)
+		_, broadcastErr := wallet.Broadcast(ctx, damaged)
+		_, retryErr := client.CommitWithRetry(ctx, []*client.Client{wallet, wallet}, damaged, 0)
+		for _, err := range []error{commitErr, broadcastErr, retryErr} {
+			require.ErrorIs(t, err, client.ErrInvalidTransaction)
+			require.ErrorAs(t, err, new(*client.UnknownOutcomeError))
+		}
+	}
+}
+
+func TestTransactionOfAnotherChainIsUnknown(t *testing.T) {
+	node := startTestNode(t, 1)
+	foreign := signForChain("earlier-chain", client.NewTransfer(client.Address{1}, 5))
+	for range 2 {
+		node.requireOutcome(foreign, 0, rpcclient.StatusUnknown, "another chain")
+		_, err := client.New(node.url).Commit(t.Context(), foreign)
+		require.ErrorAs(t, err, new(*client.UnknownOutcomeError))
+		node.commitBlock([][]byte{foreign})
+	}
+}
+
+func TestResultThatLeavesNonceUnusedIsNoFailure(t *testing.T) {
+	testChain := newTestChain(t, 1)
+	testChain.Genesis.RulesVersion = chain.RulesV1
+	node := startNodeOfChain(t, testChain)
+	node.editStatus(func(status *Status) { status.IsHalted = true })
+	validator := client.Address(node.Genesis.Validators[0].PublicKey.Address())
+	inactive := signForChain(chaintest.ChainID, client.NewSetOwner(validator, client.Address{1}))
+	unfunded, err := client.GenerateKey().Sign(chaintest.ChainID, client.NewTransfer(client.Address{1}, 5))
+	require.NoError(t, err)
+	for range 2 {
+		for _, signed := range [][]byte{inactive, unfunded} {
+			node.requireOutcome(signed, 0, rpcclient.StatusUnknown, "")
+			var rejection *client.RejectionError
+			_, err = client.New(node.url).Commit(t.Context(), signed)
+			require.ErrorAs(t, err, &rejection)
+			require.False(t, rejection.IsFinal)
+		}
+		node.commitBlock([][]byte{inactive, unfunded})
+	}
+}
+
+func TestDamageBelowSinceHeightHidesNoOutcome(t *testing.T) {
+	node := startTestNode(t, 1)
+	node.commitEmptyBlocks(3)
+	withGap, err := store.Open(node.fileSystem, "gap")
+	require.NoError(t, err)
+	genesisState, err := node.store.LoadState(0)
+	require.NoError(t, err)
+	require.NoError(t, withGap.Reset(store.Checkpoint{State: genesisState}))
+	transfers := node.signTransfers(2)
+	node.commitBlock([][]byte{signForChain(chaintest.ChainID, client.NewTransfer(client.Address{2}, 5))})
+	require.NoError(t, withGap.SkipTo(node.store.Head()))
+	node.server.backend.Store = withGap
+
+	_, err = node.client.GetOutcome(t.Context(), transfers[0], 3)
+	require.ErrorContains(t, err, "blocks 1 to 4 are missing")
+	node.requireOutcome(transfers[0], 4, rpcclient.StatusFailed, "another transaction used its nonce")
+	for range 2 {
+		_, err = client.New(node.url).Broadcast(t.Context(), transfers[1])
+		require.NoError(t, err)
+	}
+	node.requireOutcome(transfers[1], 0, rpcclient.StatusPending, "")
+}
+
+// observedMempool calls afterSubmit once a submission has been checked.
+type observedMempool struct {
+	Mempool
+	afterSubmit func()
+}
+
+func (m observedMempool) SubmitBatch(ctx context.Context, transactions [][]byte) []mempool.Result {
+	defer m.afterSubmit()
+	return m.Mempool.SubmitBatch(ctx, transactions)
+}
+
+func TestLaggingNodeDoesNotRefuseCommittedTransfer(t *testing.T) {
+	depositKey, sweep := client.GenerateKey(), client.NewTransfer(client.Address{1}, 5)
+	sweep.Fee = 1e6
+	signed, err := depositKey.Sign(chaintest.ChainID, sweep)
+	require.NoError(t, err)
+	cutOff := startTestNode(t, 1, func(config *Config) { config.CommitTimeoutMs = 1 })
+	_, err = client.New(cutOff.url).Broadcast(t.Context(), signed)
+	require.ErrorAs(t, err, new(*client.UnknownOutcomeError))
+
+	node, submitted := startTestNode(t, 1, func(config *Config) { config.CommitTimeoutMs = 120_000 }), make(chan bool)
+	node.server.backend.Mempool = observedMempool{node.mempool, func() { close(submitted) }}
+	commitErr := make(chan error)
+	go func() {
+		_, err := client.New(node.url).Commit(t.Context(), signed)
+		commitErr <- err
+	}()
+	<-submitted
+	node.commitBlock([][]byte{signForChain(chaintest.ChainID, client.NewTransfer(depositKey.Address(), 1e7)), signed})
+	require.NoError(t, <-commitErr)
+}
+
+func TestEqualPaymentsAreDistinctTransactions(t *testing.T) {
+	node := startTestNode(t, 1, func(config *Config) { config.CommitTimeoutMs = 1 })
+	key := client.NewKeyFromSeed([32]byte(senderPrivateKey))
+	var first, second *client.UnknownOutcomeError
+	for _, unknown := range []any{&first, &second} {
+		_, err := client.New(node.url).Send(t.Context(), key, client.NewTransfer(client.Address{1}, 100))
+		require.ErrorAs(t, err, unknown)
+	}
+	node.commitBlock(node.mempool.Reap(1000))
+	node.requireOutcome(first.Signed, 0, rpcclient.StatusCommitted, "")
+	node.requireOutcome(second.Signed, 0, rpcclient.StatusFailed, "another transaction used its nonce")
+}
+
+func TestNoMethodShowsBlockBeforeApplicationCommitsIt(t *testing.T) {
+	node := startTestNode(t, 1)
+	node.commitEmptyBlocks(1)
+	transfers := node.signTransfers(1)
+	requests := []func(context.Context) (any, error){
+		func(ctx context.Context) (any, error) { return node.client.Query(ctx, "/supply", nil) },
+		func(ctx context.Context) (any, error) { return node.comet.ABCIInfo(ctx) },
+		func(ctx context.Context) (any, error) { return node.comet.CheckTx(ctx, transfers[0]) },
+		func(ctx context.Context) (any, error) {
+			return node.comet.Tx(ctx, cmttypes.Tx(transfers[0]).Hash(), false)
+		},
+	}
+	node.beforeCommit = func() {
+		node.editStatus(func(status *Status) { status.State = node.executor.State() })
+		status, err := node.client.GetStatus(t.Context())
+		require.NoError(t, err)
+		require.EqualValues(t, 1, status.SyncInfo.LatestBlockHeight)
+		for index, request := range requests {
+			ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
+			_, err := request(ctx)
+			cancel()
+			require.Error(t, err, "request %d", index)
+		}
+	}
+	node.commitBlock(transfers)
+	for _, request := range requests {
+		_, err := request(t.Context())
+		require.NoError(t, err)
+	}
+}
+
+func TestHeightShownDuringCatchUpSurvivesPowerLoss(t *testing.T) {
+	node := startTestNode(t, 1)
+	node.isCatchingUp = true
+	node.commitEmptyBlocks(3)
+	_, err := node.client.GetCompactBlock(t.Context(), 3, true)
+	require.NoError(t, err)
+	recovered, err := store.Open(node.fileSystem.CrashClone(vfs.CrashCloneCfg{}), "blocks")
+	require.NoError(t, err)
+	require.EqualValues(t, 3, recovered.Height())
+}
