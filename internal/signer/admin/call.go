@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -141,9 +142,9 @@ func (a *Admin) callReplica(
 	})
 	switch {
 	case !errors.Is(err, errAnswered):
-		return response, err
+		return response, runningReplicaError{err}
 	case response.Error != "":
-		return response, errors.New(response.Error)
+		return response, runningReplicaError{errors.New(response.Error)}
 	default:
 		return response, nil
 	}
@@ -180,7 +181,19 @@ func (a *Admin) readStatuses(ctx context.Context, keys ...registry.Key) map[prot
 
 // synchronize exchanges the registry and missing private keys with every replica, and reads their statuses.
 func (a *Admin) synchronize(ctx context.Context, selection keySelection) replies {
-	return a.callEach(func(index int) (control.Response, error) { return a.synchronizeReplica(ctx, index, selection) })
+	return a.callCurrentMembers(func(index int) (control.Response, error) {
+		return a.synchronizeReplica(ctx, index, selection)
+	})
+}
+
+// callCurrentMembers is callEach for a call that merges registries. It starts again if that changes the members.
+func (a *Admin) callCurrentMembers(call func(index int) (control.Response, error)) replies {
+	for {
+		members := a.GetRegistry().Cluster.Members
+		if all := a.callEach(call); slices.Equal(members, a.GetRegistry().Cluster.Members) {
+			return all
+		}
+	}
 }
 
 func (a *Admin) synchronizeReplica(ctx context.Context, index int, selection keySelection) (control.Response, error) {
@@ -208,8 +221,8 @@ func (a *Admin) exchangeUpdates(index int, exchange func(home.Update) (home.Upda
 		if err != nil {
 			return fmt.Errorf("%w: %w", errLocalHome, err)
 		}
-		if member.Witness && a.home.HoldsKeys() {
-			sent.Signed = a.home.GetCredential().SignDocument(protocol.EncodeJSON(sent.Registry))
+		if member.Witness {
+			sent = a.home.SignUpdate(sent)
 		}
 		received, err := exchange(sent)
 		if err != nil {
@@ -232,15 +245,18 @@ func (a *Admin) exchangeUpdates(index int, exchange func(home.Update) (home.Upda
 func (a *Admin) waitForMajority(ctx context.Context) error {
 	for started := time.Now(); ; {
 		all := a.synchronize(ctx, noKeys)
-		err, timeout := all.checkMajority(), majorityTimeout
-		if _, isRefused := errors.AsType[*transport.RefusalError](
-			err,
-		); err == nil || isRefused ||
-			errors.Is(err, errLocalHome) {
-			timeout = stragglerTimeout
-		}
-		if all.joinErrors() == nil || time.Since(started) > timeout || !platform.Sleep(ctx, pollInterval) {
+		err := all.checkMajority()
+		if all.joinErrors() == nil || time.Since(started) > getRetryTimeout(err) || !platform.Sleep(ctx, pollInterval) {
 			return err
 		}
 	}
+}
+
+// getRetryTimeout returns for how long to synchronize again after majorityErr, the result of checkMajority.
+func getRetryTimeout(majorityErr error) time.Duration {
+	_, isRefused := errors.AsType[*transport.RefusalError](majorityErr)
+	if majorityErr == nil || isRefused || errors.Is(majorityErr, errLocalHome) {
+		return stragglerTimeout
+	}
+	return majorityTimeout
 }

@@ -2,7 +2,7 @@ package admin
 
 import (
 	"context"
-	"fmt"
+	"errors"
 	"slices"
 
 	"github.com/haltsafe/haltsafe/internal/signer/home"
@@ -23,9 +23,14 @@ type change struct {
 	resumedKeys []protocol.Key
 }
 
-// applyChange lets edit fill a change from the cluster's current registry, and delivers it: to a
-// majority of the running replicas or, if all of them are stopped beside the admin home, to their homes.
+// applyChange lets edit fill a change from the cluster's current registry, under lockCluster, and delivers it: to
+// the running replicas or, if all of them are stopped beside the admin home, to their homes.
 func (a *Admin) applyChange(ctx context.Context, edit func(current *registry.Registry, next *change) error) error {
+	ctx, unlock, err := a.lockCluster(ctx)
+	if err != nil {
+		return err
+	}
+	defer unlock()
 	stopped, err := a.lockStoppedReplicas(ctx)
 	if err != nil {
 		return err
@@ -63,7 +68,9 @@ func (a *Admin) mergeChange(next *change) error {
 	return err
 }
 
-// publishChange delivers next to a majority of the running replicas. The rest learn it from their peers.
+// publishChange succeeds once next is stored by a majority, and by every replica that this home or a peer hears: one
+// key holder that lacks a change could still act against it. Stopped replicas learn it from their peers. The caller
+// holds lockCluster from before it read the registry on which next is based.
 func (a *Admin) publishChange(ctx context.Context, next *change) error {
 	for _, key := range next.generatedKeys {
 		if key.Stock {
@@ -73,15 +80,10 @@ func (a *Admin) publishChange(ctx context.Context, next *change) error {
 	if err := a.mergeChange(next); err != nil {
 		return err
 	}
-	// Some changes restart the replicas, which drops their answers.
-	if a.synchronize(ctx, noKeys).checkMajority() != nil {
-		if err := a.waitForMajority(ctx); err != nil {
-			return fmt.Errorf("the change is stored in the admin home, and the next command delivers it again: %w", err)
-		}
-	}
+	_, deliveryErr := a.deliverRegistry(ctx, replies.checkMajority)
 	newKeys := slices.Concat(next.generatedKeys, next.resumedKeys)
-	if len(newKeys) == 0 {
-		return nil
+	if len(newKeys) == 0 || deliveryErr != nil && !errors.Is(deliveryErr, errPartialDelivery) {
+		return deliveryErr
 	}
 	members := a.sendCommands(ctx, nil, noKeys).listMembers()
 	var commands []protocol.Command
@@ -89,7 +91,7 @@ func (a *Admin) publishChange(ctx context.Context, next *change) error {
 		initialize := &protocol.Initialize{Generated: index < len(next.generatedKeys), Members: members}
 		commands = append(commands, protocol.Command{Key: key.ID(), Initialize: initialize})
 	}
-	return a.sendCommands(ctx, commands, noKeys).checkMajority()
+	return errors.Join(deliveryErr, a.sendCommands(ctx, commands, noKeys).checkMajority())
 }
 
 // setKey records a new version of key.
@@ -100,6 +102,11 @@ func (c *change) setKey(current *registry.Registry, key registry.Key) {
 
 // editKeys publishes the effect of edit on the current entries of keys, if it has any.
 func (a *Admin) editKeys(ctx context.Context, keys []registry.Key, edit func(*registry.Key)) error {
+	ctx, unlock, err := a.lockCluster(ctx)
+	if err != nil {
+		return err
+	}
+	defer unlock()
 	current := a.GetRegistry()
 	next := &change{Registry: current.NewChange()}
 	for _, key := range keys {

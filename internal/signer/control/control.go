@@ -68,7 +68,20 @@ type ReplicaStatus struct {
 	Nodes        []Link                         `json:"nodes,omitempty"`
 	Attachments  []privval.AttachmentStatus     `json:"attachments,omitempty"`
 	Activity     map[protocol.KeyID]KeyActivity `json:"activity,omitempty"`
+	// PeerStates are indexed by replica.
+	PeerStates [protocol.MaxReplicas]PeerState `json:"peer_states,omitzero"`
 }
+
+// PeerState is what one replica knows about another.
+type PeerState int
+
+// The states of a peer, worst first.
+const (
+	PeerAbsent PeerState = iota
+	PeerRunning
+	// PeerUpdated adds that the peer has stored every entry of the request's Update.
+	PeerUpdated
+)
 
 // Latency summarizes recent durations. It is zero if there are none.
 type Latency struct {

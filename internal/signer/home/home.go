@@ -5,7 +5,7 @@
 //	config/replica.key     key that signs custody claims (replicas)
 //	config/authority.age   certificate authority, encrypted (administrator)
 //	config/registry.json   this home's copy of the cluster's registry
-//	config/relayed.json    the registry as an administrator last signed it (witness)
+//	config/relayed.json    the registry as an administrator or a key holder last signed it (witness)
 //	keys/                  encrypted consensus keys (not on a witness)
 //	data/                  protection log (replicas)
 //	journal/               signatures, missed blocks and commands (replicas)
@@ -22,7 +22,6 @@ import (
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sys/unix"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
@@ -69,18 +68,6 @@ func Open(path string, readSecret SecretReader) (*Home, error) {
 		return nil, fmt.Errorf("%s is incomplete: repeat the command that was writing it", path)
 	}
 	home := &Home{Path: path, readSecret: sync.OnceValues(readSecret)}
-	text, err := home.ReadPrivateFile(CredentialFile)
-	if errors.Is(err, os.ErrNotExist) {
-		return nil, fmt.Errorf("%s is not a signer home, which `haltsafe signer init` creates: %w", path, err)
-	}
-	if err != nil {
-		return nil, err
-	}
-	credential, err := pki.ParseCredential(text)
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w", home.Join(CredentialFile), err)
-	}
-	home.credential.Store(credential)
 	home.openKeyStore = sync.OnceValues(func() (*keystore.Store, error) {
 		secret, err := home.readSecret()
 		if err != nil {
@@ -88,7 +75,29 @@ func Open(path string, readSecret SecretReader) (*Home, error) {
 		}
 		return keystore.Open(home.Join(KeyDirectory), secret)
 	})
-	return home, home.ReloadRegistry()
+	if err := home.readCredential(); err != nil {
+		return nil, err
+	}
+	return home, home.readRegistry()
+}
+
+// Reload reads the credential and the registry again, for use after another process has changed them.
+func (h *Home) Reload() error { return errors.Join(h.readCredential(), h.ReloadRegistry()) }
+
+func (h *Home) readCredential() error {
+	text, err := h.ReadPrivateFile(CredentialFile)
+	if errors.Is(err, os.ErrNotExist) {
+		return fmt.Errorf("%s is not a signer home, which `haltsafe signer init` creates: %w", h.Path, err)
+	}
+	if err != nil {
+		return err
+	}
+	credential, err := pki.ParseCredential(text)
+	if err != nil {
+		return fmt.Errorf("%s: %w", h.Join(CredentialFile), err)
+	}
+	h.credential.Store(credential)
+	return h.ReloadRegistry()
 }
 
 // Join returns the path of name inside the home.
@@ -100,18 +109,6 @@ func (h *Home) ReadPrivateFile(name string) ([]byte, error) {
 		return nil, err
 	}
 	return configfile.ReadText(h.Join(name))
-}
-
-// lockConfiguration serializes changes of the registry between goroutines and between processes.
-func (h *Home) lockConfiguration() (unlock func(), err error) {
-	directory, err := os.Open(filepath.Dir(h.Join(RegistryFile)))
-	if err != nil {
-		return nil, err
-	}
-	if err := unix.Flock(int(directory.Fd()), unix.LOCK_EX); err != nil {
-		return nil, errors.Join(fmt.Errorf("lock %s: %w", directory.Name(), err), directory.Close())
-	}
-	return func() { _ = directory.Close() }, nil
 }
 
 // GetCredential returns the home's current TLS credential.
@@ -131,6 +128,15 @@ func (h *Home) GetRegistry() *registry.Registry { return h.registry.Load() }
 
 // ReloadRegistry reads the registry file again, for use after another process has changed it.
 func (h *Home) ReloadRegistry() error {
+	unlock, err := h.lockConfiguration()
+	if err != nil {
+		return err
+	}
+	defer unlock()
+	return h.readRegistry()
+}
+
+func (h *Home) readRegistry() error {
 	text, err := configfile.ReadText(h.Join(RegistryFile))
 	if err != nil {
 		return err

@@ -1,20 +1,21 @@
 package home
 
 import (
+	"cmp"
 	"errors"
-	"fmt"
 	"io/fs"
 
 	"github.com/haltsafe/haltsafe/internal/configfile"
 	"github.com/haltsafe/haltsafe/internal/signer/pki"
+	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 	"github.com/haltsafe/haltsafe/internal/signer/registry"
 )
 
 // RestrictUpdate returns the part of an update that sender is entitled to. A witness runs at a less trusted site, so
-// it changes nothing by itself, and only relays a registry that an administrator has signed.
+// it changes nothing by itself, and only relays a registry that an administrator or a key holder has signed.
 func (h *Home) RestrictUpdate(update Update, sender pki.Subject) Update {
 	if !h.GetRegistry().MayHoldKeys(sender) {
-		return Update{Registry: h.verifySignedRegistry(update.Signed)}
+		return Update{Registry: cmp.Or(h.verifySignedRegistry(update.Signed), h.GetRegistry().NewChange())}
 	}
 	// An admin home's TLS key is not encrypted, so it must not be enough to obtain private keys.
 	if sender.Role == pki.RoleAdmin && !h.GetCredential().VerifyKeyRequest(sender, update.KeyAuthorization) {
@@ -23,19 +24,27 @@ func (h *Home) RestrictUpdate(update Update, sender pki.Subject) Update {
 	return update
 }
 
-// verifySignedRegistry returns a registry with no entries unless a current key holder or administrator signed document.
-func (h *Home) verifySignedRegistry(document *pki.Document) *registry.Registry {
-	current := h.GetRegistry()
-	if document == nil {
-		return current.NewChange()
+// SignUpdate lets a witness relay the registry of update.
+func (h *Home) SignUpdate(update Update) Update {
+	if h.HoldsKeys() {
+		update.Signed = h.GetCredential().SignDocument(protocol.EncodeJSON(update.Registry))
 	}
+	return update
+}
+
+// verifySignedRegistry returns nil unless a current key holder or administrator signed document.
+func (h *Home) verifySignedRegistry(document *pki.Document) *registry.Registry {
+	if document == nil {
+		return nil
+	}
+	current := h.GetRegistry()
 	author, err := h.GetCredential().VerifyDocument(document)
 	if err != nil || !current.MayHoldKeys(author) || current.CheckCertificate(author) != nil {
-		return current.NewChange()
+		return nil
 	}
 	signed, err := decodeRegistry(document.Content)
 	if err != nil {
-		return current.NewChange()
+		return nil
 	}
 	return signed
 }
@@ -50,23 +59,23 @@ func (h *Home) readSignedRegistry() (*pki.Document, error) {
 	return &document, err
 }
 
-// storeSignedRegistry keeps update.Signed if it has an entry that the stored one lacks.
-func (h *Home) storeSignedRegistry(update Update) error {
-	if update.Signed == nil {
-		return nil
+// storeSignedRegistry makes a witness keep document if it extends the stored one. The author of one that lacks a
+// stored entry receives that entry in the same exchange, and then signs both.
+func (h *Home) storeSignedRegistry(document *pki.Document) (isStored bool, err error) {
+	if h.HoldsKeys() {
+		return false, nil
 	}
-	document, err := h.readSignedRegistry()
+	signed := h.verifySignedRegistry(document)
+	if signed == nil {
+		return false, nil
+	}
+	previous, err := h.readSignedRegistry()
 	if err != nil {
-		return err
+		return false, err
 	}
-	if document != nil {
-		stored, err := decodeRegistry(document.Content)
-		if err != nil {
-			return fmt.Errorf("%s: %w", h.Join(signedRegistryFile), err)
-		}
-		if _, changed := stored.Merge(update.Registry); !changed {
-			return nil
-		}
+	if stored := h.verifySignedRegistry(previous); stored != nil && (stored.Contains(signed) || !signed.Contains(stored)) {
+		return false, nil
 	}
-	return configfile.WriteJSON(h.Join(signedRegistryFile), update.Signed, 0o600)
+	err = configfile.WriteJSON(h.Join(signedRegistryFile), document, 0o600)
+	return err == nil, err
 }

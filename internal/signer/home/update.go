@@ -19,7 +19,7 @@ type Update struct {
 	MissingKeys []chain.PublicKey `json:"missing_keys,omitempty"`
 	// KeyAuthorization accompanies an administrator's MissingKeys.
 	KeyAuthorization []byte `json:"key_authorization,omitempty"`
-	// Signed is a registry that an administrator has signed. It travels to and from the witness.
+	// Signed is a registry that an administrator or a key holder has signed. It travels to and from the witness.
 	Signed *pki.Document `json:"signed,omitempty"`
 }
 
@@ -66,8 +66,8 @@ func (h *Home) ListMissingKeys() []chain.PublicKey {
 	return missing
 }
 
-// Merge durably applies update, and reports whether the registry or the set of private keys changed. It also
-// completes the deletions of an earlier call that failed.
+// Merge durably applies update, and reports whether the registry, its signed copy or the set of private keys changed.
+// It also completes the deletions of an earlier call that failed.
 func (h *Home) Merge(update Update) (bool, error) {
 	if update.Registry == nil {
 		return false, errors.New("update has no registry")
@@ -79,7 +79,7 @@ func (h *Home) Merge(update Update) (bool, error) {
 	defer unlock()
 	// Another process may have changed the file since this one read it.
 	previous := h.GetRegistry()
-	if err := h.ReloadRegistry(); err != nil {
+	if err := h.readRegistry(); err != nil {
 		return false, err
 	}
 	current := h.GetRegistry()
@@ -90,9 +90,6 @@ func (h *Home) Merge(update Update) (bool, error) {
 		update.Registry.Validate(),
 		merged.Validate(),
 	)
-	if err == nil {
-		err = h.storeSignedRegistry(update)
-	}
 	if err != nil {
 		return wasReloaded, err
 	}
@@ -105,7 +102,8 @@ func (h *Home) Merge(update Update) (bool, error) {
 		return wasReloaded || hasNewKeys, err
 	}
 	h.registry.Store(merged)
-	return wasReloaded || hasNewKeys || hasNewEntries, h.deleteRemovedKeys(merged)
+	hasNewDocument, err := h.storeSignedRegistry(update.Signed)
+	return wasReloaded || hasNewKeys || hasNewEntries || hasNewDocument, errors.Join(err, h.deleteRemovedKeys(merged))
 }
 
 func (h *Home) storeSeeds(contents *registry.Registry, seeds [][]byte) (stored bool, err error) {

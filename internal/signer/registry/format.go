@@ -8,8 +8,12 @@ import (
 	"github.com/haltsafe/haltsafe/internal/configfile"
 )
 
-// FormatVersion is the version of the registry's JSON form.
-const FormatVersion = 2
+const (
+	// FormatVersion is the version of the registry's JSON form.
+	FormatVersion = 3
+	// compatibleFormatVersion lacks only optional fields, so it needs no conversion.
+	compatibleFormatVersion = 2
+)
 
 // Decode reads and validates a stored registry of any version up to FormatVersion.
 func Decode(text []byte) (*Registry, error) {
@@ -22,7 +26,7 @@ func Decode(text []byte) (*Registry, error) {
 	switch header.Version {
 	case 1:
 		decoded, err = decodeVersion1(text)
-	case FormatVersion:
+	case compatibleFormatVersion, FormatVersion:
 		err = configfile.DecodeJSON(text, decoded)
 	default:
 		err = fmt.Errorf("registry has format version %d, expected 1 to %d", header.Version, FormatVersion)

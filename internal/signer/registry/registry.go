@@ -130,6 +130,12 @@ func (r *Registry) Merge(other *Registry) (merged *Registry, changed bool) {
 	return merged, slices.Contains(changes, true)
 }
 
+// Contains reports whether r has every entry of other, or a later version of it.
+func (r *Registry) Contains(other *Registry) bool {
+	_, changed := r.Merge(other)
+	return !changed
+}
+
 func mergeEntries[Index comparable, Entry any](
 	merged, own, other map[Index]Entry,
 	getRevision func(Entry) uint64,

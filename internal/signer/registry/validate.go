@@ -50,7 +50,7 @@ func ValidateAddress(address string) error {
 
 // Validate checks a registry that was read from a file or a connection.
 func (r *Registry) Validate() error {
-	if r.Version != FormatVersion {
+	if r.Version != FormatVersion && r.Version != compatibleFormatVersion {
 		return fmt.Errorf("registry has format version %d, expected %d", r.Version, FormatVersion)
 	}
 	if len(r.Keys) > MaxKeyCount || len(r.Credentials) > MaxCredentialCount || len(r.Attachments) > MaxAttachmentCount {

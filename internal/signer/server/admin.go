@@ -60,6 +60,11 @@ func (s *server) handleRequest(
 	err := s.applyRequest(ctx, sender, request, response)
 	if request.Status {
 		response.Status = s.getStatus(request.StatusKeys)
+		for index, isAlive := range response.Status.PeersAlive {
+			if isAlive {
+				response.Status.PeerStates[index] = s.getPeerState(index, request.Update)
+			}
+		}
 	}
 	if err == nil && request.Journal != nil {
 		s.flushJournal()

@@ -114,6 +114,9 @@ func (s *server) encodeRegistry() []byte {
 	if err != nil {
 		s.Logger.Error("cannot relay the administrator's registry", "error", err)
 	}
+	if slices.ContainsFunc(update.Registry.Cluster.Members, func(member registry.Member) bool { return member.Witness }) {
+		update = s.home.SignUpdate(update)
+	}
 	return protocol.EncodeJSON(update)
 }
 
@@ -127,6 +130,7 @@ func newUpdateQueue(ctx context.Context, server *server, connection *transport.C
 	queue := &updateQueue{payloads: make(chan []byte, maxQueuedUpdateCount), finished: make(chan struct{})}
 	go func() {
 		defer close(queue.finished)
+		defer server.deletePeerRegistry(connection)
 		for payload := range queue.payloads {
 			if ctx.Err() != nil || connection.GetRefusal() != nil {
 				continue
@@ -159,6 +163,7 @@ func (s *server) handlePeerUpdate(connection *transport.Connection, payload []by
 	if err := json.Unmarshal(payload, &update); err != nil {
 		return fmt.Errorf("decode registry update: %w", err)
 	}
+	defer s.recordPeerRegistry(connection, update.Registry)
 	update = s.home.RestrictUpdate(update, connection.Remote)
 	if err := s.mergeUpdate(update); err != nil || len(update.MissingKeys) == 0 {
 		return err
