@@ -77,7 +77,7 @@ func (s *State) CheckEvidenceSubject(evidence *Evidence) (EvidenceSubject, error
 			s.Params.MaxEvidenceAgeBlocks)
 	case !found:
 		return subject, fmt.Errorf("evidence names %v, which was not a validator at height %d", address, height)
-	case height <= subject.PunishedHeight:
+	case subject.OffenseHeight <= height && height <= subject.PunishedHeight:
 		return subject, fmt.Errorf("%w: %v was punished for offences up to height %d", ErrStaleEvidence, address,
 			subject.PunishedHeight)
 	}

@@ -18,6 +18,8 @@ type EvidenceSubject struct {
 	LastActiveHeight int64
 	// PunishedHeight is the highest height whose offences a committed block has already covered.
 	PunishedHeight int64
+	// OffenseHeight is the lowest such height. An earlier offence may have had stake that has left since.
+	OffenseHeight int64
 }
 
 func compareSubjectAddress(subject EvidenceSubject, address Address) int {
@@ -68,6 +70,9 @@ func (s *State) advanceEvidenceSubjects(evidence []*Evidence) []EvidenceSubject 
 	}
 	for _, item := range evidence {
 		subject := refreshSubject(GetOffender(item))
+		if s.Rules >= RulesV3 && (subject.PunishedHeight == 0 || item.Height() < subject.OffenseHeight) {
+			subject.OffenseHeight = item.Height()
+		}
 		subject.PunishedHeight = s.Height
 		subjects[subject.Address] = subject
 	}
@@ -82,6 +87,7 @@ func evidenceSubjectsToProto(subjects []EvidenceSubject) []*chainpb.EvidenceSubj
 		wire = append(wire, &chainpb.EvidenceSubject{
 			PublicKey: subject.PublicKey[:], Power: subject.Power,
 			LastActiveHeight: subject.LastActiveHeight, PunishedHeight: subject.PunishedHeight,
+			OffenseHeight: subject.OffenseHeight,
 		})
 	}
 	return wire
@@ -90,7 +96,10 @@ func evidenceSubjectsToProto(subjects []EvidenceSubject) []*chainpb.EvidenceSubj
 func evidenceSubjectsFromProto(wire []*chainpb.EvidenceSubject) ([]EvidenceSubject, error) {
 	var subjects []EvidenceSubject
 	for index, entry := range wire {
-		subject := EvidenceSubject{LastActiveHeight: entry.GetLastActiveHeight(), PunishedHeight: entry.GetPunishedHeight()}
+		subject := EvidenceSubject{
+			LastActiveHeight: entry.GetLastActiveHeight(), PunishedHeight: entry.GetPunishedHeight(),
+			OffenseHeight: entry.GetOffenseHeight(),
+		}
 		if err := CopyExact("evidence subject key", subject.PublicKey[:], entry.GetPublicKey()); err != nil {
 			return nil, err
 		}

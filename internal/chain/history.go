@@ -113,6 +113,9 @@ func (s *State) advanceHistory(blockTime int64) *History {
 		}
 	}
 	if s.Validators.Hash() != s.NextValidators.Hash() {
+		if s.Rules >= RulesV3 {
+			next.recordFormerPowers(s)
+		}
 		next.recordPowerChanges(height, s.Validators, s.NextValidators)
 	}
 	return next
@@ -132,6 +135,20 @@ func (h *History) computeExpiredHeight(params Params, height, blockTime int64) i
 		expiredHeight = min(expiredHeight, expiredByTime)
 	}
 	return max(h.expiredHeight, expiredHeight)
+}
+
+// recordFormerPowers starts the series of each returning key that left the set before the history began. Its
+// first step would otherwise give it no power at any earlier height.
+func (h *History) recordFormerPowers(state *State) {
+	for _, subject := range state.EvidenceSubjects {
+		address := subject.Address
+		if state.Validators.GetPower(address) > 0 || state.NextValidators.GetPower(address) == 0 {
+			continue
+		}
+		if index, found := h.findPowerSeries(address); !found {
+			h.powers = slices.Insert(h.powers, index, powerSeries{address, series{{subject.LastActiveHeight, subject.Power}}})
+		}
+	}
 }
 
 // recordPowerChanges keeps each power of set, which signs height, that differs in next.

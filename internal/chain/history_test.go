@@ -101,3 +101,41 @@ func TestExpireEvidenceByUpdatedParameters(t *testing.T) {
 		require.NoError(t, err)
 	}
 }
+
+func TestReturnDoesNotAcquitAnOffenseUnderTheFirstRules(t *testing.T) {
+	state, err := chaintest.NewChain(100, 300).Genesis.NewState()
+	require.NoError(t, err)
+	offender := state.Validators.At(1)
+	for power, rules := range []chain.RulesVersion{chain.RulesV1, chain.NewestRules} {
+		state.Rules = rules
+		update := abci.Ed25519ValidatorUpdate(offender.PublicKey[:], int64(power))
+		state = advanceOneSecond(t, state, abci.ResponseFinalizeBlock{ValidatorUpdates: []abci.ValidatorUpdate{update}})
+		for range 3 {
+			state = advanceOneSecond(t, state, abci.ResponseFinalizeBlock{})
+		}
+	}
+	subject, err := state.CheckEvidenceSubject(newUnsignedEvidence(offender, 2))
+	require.NoError(t, err)
+	require.Equal(t, offender.Power, subject.Power)
+	_, err = state.CheckEvidenceSubject(newUnsignedEvidence(offender, 3))
+	require.ErrorContains(t, err, "was not a validator")
+}
+
+func TestEarlierOffenseStaysPunishable(t *testing.T) {
+	state, err := chaintest.NewChain(100, 300).Genesis.NewState()
+	require.NoError(t, err)
+	offender := state.Validators.At(1)
+	for range 8 {
+		state = advanceOneSecond(t, state, abci.ResponseFinalizeBlock{})
+	}
+	for _, punishedHeight := range []int64{6, 3} {
+		block := &chain.Block{Evidence: []*chain.Evidence{newUnsignedEvidence(offender, punishedHeight)}}
+		state, err = state.Advance(block, state.LastBlockID, &abci.ResponseFinalizeBlock{}, chain.Hash{})
+		require.NoError(t, err)
+		state = advanceOneSecond(t, state, abci.ResponseFinalizeBlock{})
+		for height := int64(1); height <= 8; height++ {
+			_, err := state.CheckEvidenceSubject(newUnsignedEvidence(offender, height))
+			require.Equal(t, height < punishedHeight, err == nil, "height %d: %v", height, err)
+		}
+	}
+}

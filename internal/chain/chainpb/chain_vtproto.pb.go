@@ -908,6 +908,11 @@ func (m *EvidenceSubject) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.OffenseHeight != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OffenseHeight))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.PunishedHeight != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PunishedHeight))
 		i--
@@ -1296,6 +1301,9 @@ func (m *EvidenceSubject) SizeVT() (n int) {
 	}
 	if m.PunishedHeight != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.PunishedHeight))
+	}
+	if m.OffenseHeight != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.OffenseHeight))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3704,6 +3712,25 @@ func (m *EvidenceSubject) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OffenseHeight", wireType)
+			}
+			m.OffenseHeight = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OffenseHeight |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6088,6 +6115,25 @@ func (m *EvidenceSubject) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.PunishedHeight |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OffenseHeight", wireType)
+			}
+			m.OffenseHeight = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OffenseHeight |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
