@@ -19,11 +19,25 @@ const (
 
 // ReadGenesis parses a genesis file. Genesis.NewState validates the content.
 func ReadGenesis(path string) (*chain.Genesis, error) {
-	genesis := &chain.Genesis{}
-	if err := configfile.ReadJSON(path, genesis); err != nil {
+	text, err := configfile.ReadText(path)
+	if err != nil {
 		return nil, err
 	}
+	genesis, err := decodeGenesis(text)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
 	return genesis, nil
+}
+
+func decodeGenesis(text []byte) (*chain.Genesis, error) {
+	genesis := &chain.Genesis{Version: chain.GenesisVersion, Params: chain.DefaultParams()}
+	err := configfile.DecodeJSON(text, genesis)
+	// A chain that began under earlier rules must keep the file that it has.
+	if err == nil && genesis.RulesVersion >= chain.RulesV3 {
+		err = configfile.CheckUnambiguousJSON(text, "app_state")
+	}
+	return genesis, err
 }
 
 // WriteGenesis validates genesis and writes it to path.
@@ -57,8 +71,8 @@ func FetchGenesis(ctx context.Context, source string) (*chain.Genesis, error) {
 	if err != nil {
 		return nil, fmt.Errorf("download %s, of at most %d bytes: %w", source, maxGenesisDownloadBytes, err)
 	}
-	genesis := &chain.Genesis{}
-	if err := configfile.DecodeJSON(content, genesis); err != nil {
+	genesis, err := decodeGenesis(content)
+	if err != nil {
 		return nil, fmt.Errorf("%s is not a genesis file (a node serves its own at /genesis.json): %w", source, err)
 	}
 	return genesis, nil
