@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/haltsafe/haltsafe/internal/app/transaction"
+	"github.com/haltsafe/haltsafe/internal/chain"
 )
 
 func TestSilentValidatorIsJailedAlthoughItLeavesAndRejoins(t *testing.T) {
@@ -77,4 +78,48 @@ func TestSearchForBadSignaturesIsBounded(t *testing.T) {
 	require.Equal(t, 4, counts[transaction.CodeBadSignature])
 	require.Equal(t, 1, counts[transaction.CodeOK])
 	require.Zero(t, network.finalizeBlock(last)[0], "a transaction that was not executed keeps its nonce")
+}
+
+func TestLaterOffenseDoesNotShieldStakeOfAnEarlierOne(t *testing.T) {
+	network := startChain(t, vfs.NewMem(), newTestGenesis())
+	require.Zero(t, network.execute(0, transaction.KindUndelegate, 0, 600))
+	network.finalizeBlock()
+	require.Zero(t, network.execute(0, transaction.KindUndelegate, 0, 200))
+	for _, step := range []struct{ offenseHeight, expectedBurned int64 }{{3, 20}, {2, 50}, {1, 50}} {
+		network.addEvidence(0, step.offenseHeight)
+		network.finalizeBlock()
+		require.EqualValues(t, step.expectedBurned, network.state.Burned)
+	}
+}
+
+func TestFrozenSetReleasesStakeWithoutPower(t *testing.T) {
+	genesis := newTestGenesis()
+	genesis.Validators = genesis.Validators[:2]
+	network := startChain(t, vfs.NewMem(), genesis)
+	network.addEvidence(1, 1)
+	network.finalizeBlock()
+	require.Zero(t, network.execute(0, transaction.KindUndelegate, 0, 1000))
+	require.Zero(t, network.execute(1, transaction.KindUndelegate, 1, 900))
+	expectedHeight := network.height + 1 + genesis.Params.UnbondingBlocks
+	for network.height < expectedHeight {
+		view := queryView[DelegationsView](network, QueryDelegations, 1)
+		require.Equal(t, expectedHeight, view.Unbondings[0].CompletionHeight)
+		network.finalizeBlock()
+	}
+	require.EqualValues(t, testBalance+900-1, network.getBalance(1))
+	network.finalizeBlocks(20)
+	require.EqualValues(t, 1000, network.state.sums.unbonding)
+}
+
+func TestStakeOfASetFrozenUnderTheFirstRulesStaysBonded(t *testing.T) {
+	genesis := newTestGenesis()
+	genesis.Validators = genesis.Validators[:1]
+	network := startChain(t, vfs.NewMem(), genesis)
+	network.SetRulesVersion(chain.RulesV1)
+	require.Zero(t, network.execute(0, transaction.KindUndelegate, 0, 300))
+	require.Zero(t, network.execute(0, transaction.KindUndelegate, 0, 700))
+	network.SetRulesVersion(chain.NewestRules)
+	network.finalizeBlocks(20)
+	require.EqualValues(t, 7, network.getNextPower(0))
+	require.EqualValues(t, 700, network.state.sums.unbonding)
 }

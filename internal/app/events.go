@@ -1,11 +1,14 @@
 package app
 
 import (
+	"slices"
 	"strconv"
 
 	abcitypes "github.com/cometbft/cometbft/abci/types"
+	cmttypes "github.com/cometbft/cometbft/types"
 
 	"github.com/haltsafe/haltsafe/internal/app/transaction"
+	"github.com/haltsafe/haltsafe/internal/chain"
 )
 
 // Attributes of events. An event debits the balance of its sender, and credits that of its
@@ -17,6 +20,8 @@ const (
 	AttributeDelegator = "delegator"
 	AttributeValidator = "validator"
 )
+
+const eventDistribution = "distribution"
 
 func newAddressAttribute(key string, address Address) abcitypes.EventAttribute {
 	return abcitypes.EventAttribute{Key: key, Value: address.String(), Index: true}
@@ -76,4 +81,11 @@ func (a *Application) DeriveEvents(encoded []byte, code uint32) []abcitypes.Even
 		events.addStakeMovement("undelegate", AttributeDelegator, key, decoded.Amount)
 	}
 	return events
+}
+
+// HasAllEvents implements fastpath.EventDeriver. The first release stored no event of a reward or of unbonding
+// stake, of which block 1 had none.
+func (a *Application) HasAllEvents(header *cmttypes.Header, results *abcitypes.ResponseFinalizeBlock) bool {
+	return chain.GetNextRules(header) > chain.RulesV1 || header.Height == 1 ||
+		slices.ContainsFunc(results.Events, func(event abcitypes.Event) bool { return event.Type == eventDistribution })
 }

@@ -2,19 +2,27 @@ package app
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/haltsafe/haltsafe/internal/app/transaction"
 	"github.com/haltsafe/haltsafe/internal/chain"
 )
 
+// LaunchEntry is a signed transaction that executes before a chain starts.
+type LaunchEntry struct {
+	Name        string
+	Transaction []byte
+}
+
 // ExportOptions name the state to export, and the changes to make to it.
 type ExportOptions struct {
 	AppHash []byte
-	// Entries are signed transactions, executed in order. Each must succeed.
-	Entries [][]byte
+	// Entries execute in the order of their nonces, and else in this order. Each must succeed.
+	Entries []LaunchEntry
 	// Jailed validators start the new chain without power, and can unjail at once.
 	Jailed []Address
 }
@@ -34,15 +42,19 @@ func (a *Application) ExportGenesis(genesis *chain.Genesis, options ExportOption
 	}
 	exported := GenesisState{Params: state.Params}
 	genesis.Validators = nil
-	addresses := state.exportValidators(genesis, &exported)
+	state.unfreezeValidatorSet()
+	state.exportValidators(genesis, &exported)
 	if len(genesis.Validators) == 0 {
 		return errors.New("no validator would have power")
 	}
 	for sequence := state.FirstUnbonding; sequence < state.NextUnbonding; sequence++ {
-		entry, _ := state.unbondings.Get(sequence)
+		entry, found := state.unbondings.Get(sequence)
+		if !found {
+			continue
+		}
 		exported.Unbondings = append(exported.Unbondings, GenesisUnbonding{
-			Delegator: entry.Key.Delegator, Validator: addresses[entry.Key.Validator], Amount: entry.Amount,
-			ElapsedBlocks: state.Height - state.getPowerRemovalHeight(entry),
+			Delegator: entry.Key.Delegator, Validator: entry.Key.Validator, Amount: entry.Amount,
+			ElapsedBlocks: state.Height - entry.StartHeight,
 		})
 	}
 	for position := range state.accounts.Len() {
@@ -58,12 +70,18 @@ func (a *Application) ExportGenesis(genesis *chain.Genesis, options ExportOption
 }
 
 func (s *state) applyExportOptions(options ExportOptions) error {
-	for index, code := range computeStaticCodes(s.Domain, options.Entries, unlimitedBadSignatures) {
+	getNonce := func(entry LaunchEntry) uint64 {
+		decoded, _ := transaction.Decode(entry.Transaction) // Its execution reports the error.
+		return decoded.Nonce
+	}
+	compareNonces := func(a, b LaunchEntry) int { return cmp.Compare(getNonce(a), getNonce(b)) }
+	for _, entry := range slices.SortedStableFunc(slices.Values(options.Entries), compareNonces) {
+		code := computeStaticCodes(s.Domain, [][]byte{entry.Transaction}, unlimitedBadSignatures)[0]
 		if code == transaction.CodeOK {
-			code = s.executeTransaction(options.Entries[index])
+			code = s.executeTransaction(entry.Transaction)
 		}
 		if code != transaction.CodeOK {
-			return fmt.Errorf("entry %d of %d: %s", index+1, len(options.Entries), transaction.DescribeCode(code))
+			return fmt.Errorf("%s: %s", entry.Name, transaction.DescribeCode(code))
 		}
 	}
 	for _, keyAddress := range options.Jailed {
@@ -77,8 +95,7 @@ func (s *state) applyExportOptions(options ExportOptions) error {
 	return nil
 }
 
-// exportValidators returns each validator's address on the new chain, which is that of its current key.
-func (s *state) exportValidators(genesis *chain.Genesis, exported *GenesisState) map[Address]Address {
+func (s *state) exportValidators(genesis *chain.Genesis, exported *GenesisState) {
 	for _, entry := range s.rankCandidates() {
 		if entry.power > 0 {
 			genesis.Validators = append(genesis.Validators, chain.GenesisValidator{
@@ -86,7 +103,10 @@ func (s *state) exportValidators(genesis *chain.Genesis, exported *GenesisState)
 			})
 		}
 	}
-	delegations, addresses := map[Address][]GenesisDelegation{}, map[Address]Address{}
+	delegations, rotatedAddresses := map[Address][]GenesisDelegation{}, map[Address][]Address{}
+	for keyAddress, address := range s.rotatedKeys.Select(nil) {
+		rotatedAddresses[address] = append(rotatedAddresses[address], keyAddress)
+	}
 	for key, record := range s.delegations.Select(nil) {
 		target, _ := s.validators.Get(key.Validator)
 		s.payReward("reward", key, target.RewardIndex.computeReward(record.RewardIndex, record.Stake))
@@ -94,12 +114,15 @@ func (s *state) exportValidators(genesis *chain.Genesis, exported *GenesisState)
 	}
 	for address, record := range s.validators.Select(nil) {
 		s.payCommission(address, &record)
-		addresses[address] = transaction.DeriveAddress(record.ConsensusKey)
+		var nextKey *chain.PublicKey
+		if pending, isRotating := s.rotations.Get(address); isRotating {
+			nextKey = new(chain.PublicKey(pending.NextKey))
+		}
 		exported.Validators = append(exported.Validators, GenesisValidator{
-			ConsensusAddress: addresses[address], Owner: record.Owner, Name: record.Name.String(),
+			ConsensusAddress: address, Owner: record.Owner, Name: record.Name.String(),
 			CommissionBasisPoints: record.CommissionBasisPoints, PublicKey: new(chain.PublicKey(record.ConsensusKey)),
 			Jailed: record.Jailed, Tombstoned: record.Tombstoned, Delegations: delegations[address],
+			RotatedAddresses: rotatedAddresses[address], NextPublicKey: nextKey,
 		})
 	}
-	return addresses
 }

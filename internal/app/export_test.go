@@ -38,7 +38,8 @@ func TestExportKeepsEveryHolding(t *testing.T) {
 	network.addEvidence(2, 1)
 	network.finalizeBlocks(4)
 	require.Zero(t, network.execute(4, transaction.KindUndelegate, 0, 111))
-	network.finalizeBlocks(2)
+	network.finalizeBlock()
+	require.Zero(t, network.rotateKey(0, 0, 21))
 	expectedHoldings, expectedSupply := sumHoldings(network.state), network.state.TotalSupply-network.state.Burned
 	remainingBlocks := network.state.newDelegationsView(getAddress(4)).Unbondings[0].CompletionHeight - network.height
 
@@ -56,8 +57,14 @@ func TestExportKeepsEveryHolding(t *testing.T) {
 	requireInvariants(t, relaunched)
 	require.Equal(t, expectedHoldings, sumHoldings(relaunched))
 	require.Equal(t, expectedSupply, relaunched.TotalSupply)
-	require.Equal(t, []UnbondingView{{getAddress(20), 111, remainingBlocks}},
+	require.Equal(t, []UnbondingView{{getAddress(0), 111, remainingBlocks}},
 		relaunched.newDelegationsView(getAddress(4)).Unbondings)
 	offender, _ := relaunched.validators.Get(getAddress(2))
 	require.True(t, offender.Tombstoned)
+	for _, keyIndex := range []int{0, 20, 21} {
+		require.Equal(t, getAddress(0), relaunched.resolveValidator(getAddress(keyIndex)))
+	}
+	require.ElementsMatch(t, []abcitypes.ValidatorUpdate{
+		abcitypes.Ed25519ValidatorUpdate(getKey(20)[32:], 15), abcitypes.Ed25519ValidatorUpdate(getKey(21)[32:], 1),
+	}, relaunched.executeBlock(&abcitypes.RequestFinalizeBlock{Height: 1}, nil).ValidatorUpdates)
 }

@@ -47,10 +47,14 @@ type GenesisValidator struct {
 	Owner                 Address `json:"owner"`
 	CommissionBasisPoints uint16  `json:"commission_basis_points"`
 	Name                  string  `json:"name,omitempty"`
-	// PublicKey is needed only outside the genesis set.
-	PublicKey  *chain.PublicKey `json:"public_key,omitempty"`
-	Jailed     bool             `json:"jailed,omitempty"`
-	Tombstoned bool             `json:"tombstoned,omitempty"`
+	// PublicKey is needed only outside the genesis set, or after a rotation.
+	PublicKey *chain.PublicKey `json:"public_key,omitempty"`
+	// RotatedAddresses are those of all keys after the first, which has ConsensusAddress.
+	RotatedAddresses []Address `json:"rotated_addresses,omitempty"`
+	// NextPublicKey is the key of a pending rotation.
+	NextPublicKey *chain.PublicKey `json:"next_public_key,omitempty"`
+	Jailed        bool             `json:"jailed,omitempty"`
+	Tombstoned    bool             `json:"tombstoned,omitempty"`
 	// Delegations defaults to one of the owner, for all of the validator's power.
 	Delegations []GenesisDelegation `json:"delegations,omitempty"`
 }
@@ -88,6 +92,9 @@ func ParseGenesisState(encoded []byte) (GenesisState, error) {
 
 func newGenesisState(request *abcitypes.RequestInitChain, rules chain.RulesVersion) (*state, error) {
 	genesis, err := ParseGenesisState(request.AppStateBytes)
+	if err == nil && rules >= chain.RulesV3 {
+		err = checkGenesisText(request.AppStateBytes)
+	}
 	if err != nil {
 		return nil, err
 	}

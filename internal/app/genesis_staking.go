@@ -3,22 +3,43 @@ package app
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	abcitypes "github.com/cometbft/cometbft/abci/types"
 
 	"github.com/haltsafe/haltsafe/internal/app/transaction"
+	"github.com/haltsafe/haltsafe/internal/chain"
 )
+
+// getKeyAddress returns the address of the key with which the validator votes.
+func (v *GenesisValidator) getKeyAddress() Address {
+	if v.PublicKey != nil && slices.Contains(v.RotatedAddresses, Address(v.PublicKey.Address())) {
+		return Address(v.PublicKey.Address())
+	}
+	return v.ConsensusAddress
+}
+
+// indexGenesisValidators returns entries by the address of each of their keys.
+func indexGenesisValidators(entries []GenesisValidator) (map[Address]GenesisValidator, error) {
+	descriptions := make(map[Address]GenesisValidator, len(entries))
+	for _, entry := range entries {
+		for _, address := range append([]Address{entry.ConsensusAddress}, entry.RotatedAddresses...) {
+			if _, isDuplicate := descriptions[address]; isDuplicate {
+				return nil, fmt.Errorf("validators lists consensus_address %v twice", address)
+			}
+			descriptions[address] = entry
+		}
+	}
+	return descriptions, nil
+}
 
 func (s *state) addGenesisValidators(engineSet []abcitypes.ValidatorUpdate, entries []GenesisValidator) error {
 	if int64(len(engineSet)) > s.Params.MaxValidators {
 		return fmt.Errorf("genesis has %d validators, above max_validators %d", len(engineSet), s.Params.MaxValidators)
 	}
-	descriptions := make(map[Address]GenesisValidator, len(entries))
-	for _, entry := range entries {
-		if _, isDuplicate := descriptions[entry.ConsensusAddress]; isDuplicate {
-			return fmt.Errorf("validators lists consensus_address %v twice", entry.ConsensusAddress)
-		}
-		descriptions[entry.ConsensusAddress] = entry
+	descriptions, err := indexGenesisValidators(entries)
+	if err != nil {
+		return err
 	}
 	for _, member := range engineSet {
 		key := member.PubKey.GetEd25519()
@@ -26,16 +47,24 @@ func (s *state) addGenesisValidators(engineSet []abcitypes.ValidatorUpdate, entr
 			return fmt.Errorf("genesis validator %X with power %d needs an ed25519 key and positive power", key, member.Power)
 		}
 		address := transaction.DeriveAddress([32]byte(key))
-		if err := s.addGenesisValidator([32]byte(key), member.Power, descriptions[address]); err != nil {
+		description, found := descriptions[address]
+		if !found {
+			description.ConsensusAddress = address
+		}
+		if description.getKeyAddress() != address {
+			return fmt.Errorf("genesis validator %v is not the public_key of consensus_address %v, which lists it",
+				address, description.ConsensusAddress)
+		}
+		if err := s.addGenesisValidator([32]byte(key), member.Power, description); err != nil {
 			return fmt.Errorf("validator %v: %w", address, err)
 		}
 		delete(descriptions, address)
 	}
 	for _, entry := range entries {
-		if _, isInactive := descriptions[entry.ConsensusAddress]; !isInactive {
+		if _, isInactive := descriptions[entry.getKeyAddress()]; !isInactive {
 			continue
 		}
-		if entry.PublicKey == nil || Address(entry.PublicKey.Address()) != entry.ConsensusAddress {
+		if entry.PublicKey == nil || Address(entry.PublicKey.Address()) != entry.getKeyAddress() {
 			return fmt.Errorf("validators lists consensus_address %v, which is not in the genesis validator set "+
 				"and has no matching public_key", entry.ConsensusAddress)
 		}
@@ -44,6 +73,33 @@ func (s *state) addGenesisValidators(engineSet []abcitypes.ValidatorUpdate, entr
 		}
 	}
 	s.isPowerStale = false
+	if s.Rules < chain.RulesV3 {
+		return nil
+	}
+	// The first change of any stake would give such a validator its power, although it may be gone.
+	for _, entry := range s.rankCandidates() {
+		if entry.power > entry.record.Power {
+			return fmt.Errorf("validator %v has the stake for power %d, but is not in the genesis validator set: "+
+				`add it there, or set "jailed": true in its app_state entry`, entry.address, entry.power)
+		}
+	}
+	return nil
+}
+
+func (s *state) addGenesisRotations(record *validator, description GenesisValidator) error {
+	if len(description.RotatedAddresses) > 0 && s.Rules < chain.RulesV3 {
+		return fmt.Errorf("rotated_addresses needs rules_version %d", chain.RulesV3)
+	}
+	for _, address := range description.RotatedAddresses {
+		s.rotatedKeys.Put(address, description.ConsensusAddress)
+	}
+	if next := description.NextPublicKey; next != nil {
+		if *next == record.ConsensusKey || !slices.Contains(description.RotatedAddresses, Address(next.Address())) {
+			return errors.New("next_public_key must differ from public_key, and have its address in rotated_addresses")
+		}
+		s.startRotation(description.ConsensusAddress, record, *next)
+		s.IsSetProvisional = true
+	}
 	return nil
 }
 
@@ -55,7 +111,7 @@ func (s *state) addGenesisValidator(key [32]byte, power int64, description Genes
 	); err != nil {
 		return err
 	}
-	address := transaction.DeriveAddress(key)
+	address := description.ConsensusAddress
 	record := validator{ConsensusKey: key, Owner: description.Owner, Name: name, validatorStatus: validatorStatus{
 		CommissionBasisPoints: description.CommissionBasisPoints, Power: power,
 		Jailed: description.Jailed || description.Tombstoned, Tombstoned: description.Tombstoned,
@@ -73,7 +129,7 @@ func (s *state) addGenesisValidator(key [32]byte, power int64, description Genes
 		return fmt.Errorf("power is %d, but stake is %d and jailed is %v", power, record.Stake, record.Jailed)
 	}
 	s.validators.Put(address, record)
-	return nil
+	return s.addGenesisRotations(&record, description)
 }
 
 func (s *state) addGenesisUnbondings(entries []GenesisUnbonding) error {

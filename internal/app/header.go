@@ -15,6 +15,7 @@ import (
 type stateHeader struct {
 	headerV1
 	headerV2
+	headerV3
 }
 
 type headerV1 struct {
@@ -33,7 +34,7 @@ type headerV1 struct {
 	Burned           uint64
 
 	// The unbonding queue holds the sequence numbers from FirstUnbonding up to,
-	// but not including, NextUnbonding.
+	// but not including, NextUnbonding, except those of entries that moved to its end.
 	FirstUnbonding uint64
 	NextUnbonding  uint64
 }
@@ -45,10 +46,18 @@ type headerV2 struct {
 	ExcessRecordCount uint64
 }
 
+type headerV3 struct {
+	// IsSetProvisional means that the validator set may change in the next block although no stake does.
+	IsSetProvisional bool
+}
+
 func (h *stateHeader) encodeHeader() []byte {
 	encoded := table.Encode(&h.headerV1)
 	if h.Rules >= chain.RulesV2 {
 		encoded = append(encoded, table.Encode(&h.headerV2)...)
+	}
+	if h.Rules >= chain.RulesV3 {
+		encoded = append(encoded, table.Encode(&h.headerV3)...)
 	}
 	return encoded
 }
@@ -62,8 +71,8 @@ func readHeader(reader io.Reader) (stateHeader, error) {
 	if err := header.Rules.Validate(); err != nil {
 		return header, err
 	}
-	if header.Rules >= chain.RulesV2 {
-		if err := binary.Read(reader, binary.BigEndian, &header.headerV2); err != nil {
+	for _, part := range []any{&header.headerV2, &header.headerV3}[:header.Rules-chain.RulesV1] {
+		if err := binary.Read(reader, binary.BigEndian, part); err != nil {
 			return header, fmt.Errorf("decode state header: %w", err)
 		}
 	}
@@ -75,6 +84,9 @@ func (s *state) activateRules(rules chain.RulesVersion) {
 	if s.Rules < chain.RulesV2 && rules >= chain.RulesV2 {
 		s.initializeWindowIndexes()
 		s.isPowerStale = true
+	}
+	if s.Rules < chain.RulesV3 && rules >= chain.RulesV3 {
+		s.backdateFrozenHeight()
 	}
 	s.Rules = rules
 }

@@ -105,7 +105,7 @@ func (s *state) encodeAccounts(addresses []byte) ([]byte, error) {
 }
 
 func (s *state) newValidatorView(address Address, record validator) ValidatorView {
-	return ValidatorView{
+	view := ValidatorView{
 		ConsensusAddress:      address,
 		ConsensusKey:          record.ConsensusKey[:],
 		Owner:                 record.Owner,
@@ -119,6 +119,10 @@ func (s *state) newValidatorView(address Address, record validator) ValidatorVie
 		Tombstoned:            record.Tombstoned,
 		MissedBlockCount:      s.getMissedCount(address),
 	}
+	if pending, isRotating := s.rotations.Get(address); isRotating {
+		view.NextKeyAddress = new(transaction.DeriveAddress(pending.NextKey))
+	}
+	return view
 }
 
 func (s *state) newDelegationsView(delegator Address) DelegationsView {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/haltsafe/haltsafe/internal/app/table"
 	"github.com/haltsafe/haltsafe/internal/app/transaction"
+	"github.com/haltsafe/haltsafe/internal/chain"
 )
 
 // isPresent counts a nil precommit as present, as the Cosmos SDK does.
@@ -57,8 +58,9 @@ func (s *state) distributeRewards(votes []abcitypes.VoteInfo) {
 		s.UnclaimedRewards += share
 		copy(s.validators.Modify(position)[validatorStatusOffset:], table.Encode(&record))
 	}
-	if blockReward > 0 || s.FeePool < pool {
-		s.events.addEvent("distribution", newNumberAttribute("block_reward", blockReward),
+	// HasAllEvents needs the event in every block of the first rules.
+	if blockReward > 0 || s.FeePool < pool || s.Rules == chain.RulesV1 {
+		s.events.addEvent(eventDistribution, newNumberAttribute("block_reward", blockReward),
 			newNumberAttribute(AttributeAmount, s.UnclaimedRewards-initialUnclaimed),
 			newNumberAttribute("forfeited", s.RewardReserve-initialReserve))
 	}

@@ -6,10 +6,15 @@ import (
 	abcitypes "github.com/cometbft/cometbft/abci/types"
 
 	"github.com/haltsafe/haltsafe/internal/app/transaction"
+	"github.com/haltsafe/haltsafe/internal/chain"
 )
 
 // trialPower is what a validator's next key gets of its power until it has signed a block.
 const trialPower = 1
+
+// exclusiveTrialBlocks is how long a validator that rotated while it had no power waits for the next key, before
+// the old one gets power again. That one may be lost, and would then count as offline.
+const exclusiveTrialBlocks = 30
 
 // rotation is a pending change of consensus key. The old key keeps voting until the new one has
 // appeared in a commit, so a key that cannot sign costs no block.
@@ -32,8 +37,11 @@ func (s *state) resolveValidator(keyAddress Address) Address {
 func (s *state) startRotation(address Address, target *validator, nextKey [32]byte) {
 	s.rotatedKeys.Put(transaction.DeriveAddress(nextKey), address)
 	if target.Power == 0 {
-		target.ConsensusKey = nextKey
-		return
+		if s.Rules < chain.RulesV3 {
+			target.ConsensusKey = nextKey
+			return
+		}
+		s.exclusiveTrials.Put(address, exclusiveTrialBlocks)
 	}
 	pending, _ := s.rotations.Get(address)
 	s.rotations.Put(address, rotation{NextKey: nextKey, TrialKey: pending.TrialKey})
@@ -60,7 +68,13 @@ func (s *state) mergeVotes(votes []abcitypes.VoteInfo) []abcitypes.VoteInfo {
 			merged = append(merged, vote)
 			continue
 		}
-		merged[index].Validator.Power += vote.Validator.Power
+		switch {
+		case s.Rules < chain.RulesV3 || isPresent(&vote) == isPresent(&merged[index]):
+			merged[index].Validator.Power += vote.Validator.Power
+		case isPresent(&vote):
+			// An absent key earns nothing, since a trial can add power that no stake backs.
+			merged[index].Validator.Power = vote.Validator.Power
+		}
 		if isPresent(&vote) {
 			merged[index].BlockIdFlag = vote.BlockIdFlag
 		}
@@ -76,11 +90,57 @@ func (s *state) confirmRotation(address, keyAddress Address) {
 	}
 }
 
-// assignPower gives a validator power, advances its rotation, and returns the changes by key.
-// Without isTrialAllowed, a rotation completes at once.
-func (s *state) assignPower(
-	address Address, record validator, power int64, isTrialAllowed bool,
-) []abcitypes.ValidatorUpdate {
+func (s *state) needsTrial(address Address) bool {
+	pending, isRotating := s.rotations.Get(address)
+	return isRotating && !pending.IsConfirmed
+}
+
+// planTrials gives next keys a trial, the strongest validator's first, as long as the other keys keep a quorum.
+// A validator with only trialPower gets that much more, up to a thousandth of the total or one unit.
+func (s *state) planTrials(candidates []candidate) {
+	totalPower := sumPower(candidates)
+	extraPowerLimit := max(trialPower, totalPower/1000)
+	var trialCount, extraPower int64
+	for index := range candidates {
+		entry := &candidates[index]
+		if !entry.hasTrial {
+			continue
+		}
+		power := max(entry.power, 2*trialPower)
+		remainingBlocks, isExclusive := s.exclusiveTrials.Get(entry.address)
+		if isExclusive {
+			power = trialPower
+		}
+		addedPower := power - entry.power
+		pending, _ := s.rotations.Get(entry.address)
+		entry.hasTrial = 3*(trialCount+1)*trialPower < totalPower+addedPower && extraPower+addedPower <= extraPowerLimit &&
+			(pending.TrialKey == pending.NextKey || s.chargeEntry(entry, totalPower))
+		if !entry.hasTrial {
+			continue
+		}
+		entry.power = power
+		trialCount, totalPower, extraPower = trialCount+1, totalPower+addedPower, extraPower+max(0, addedPower)
+		s.IsSetProvisional = s.IsSetProvisional || isExclusive
+		if remainingBlocks > 1 {
+			s.exclusiveTrials.Put(entry.address, remainingBlocks-1)
+		} else {
+			s.exclusiveTrials.Remove(entry.address)
+		}
+	}
+}
+
+// isExclusiveTrialVote reports whether a merged vote is that of a next key alone.
+func (s *state) isExclusiveTrialVote(vote *abcitypes.VoteInfo) bool {
+	if s.Rules < chain.RulesV3 || vote.Validator.Power != trialPower {
+		return false
+	}
+	pending, _ := s.rotations.Get(Address(vote.Validator.Address))
+	return pending.TrialKey != [32]byte{}
+}
+
+// assignPower gives a validator its power, advances its rotation, and returns the changes by key.
+func (s *state) assignPower(entry candidate) []abcitypes.ValidatorUpdate {
+	address, record, power := entry.address, entry.record, entry.power
 	pending, isRotating := s.rotations.Get(address)
 	if !isRotating && power == record.Power {
 		return nil
@@ -90,13 +150,17 @@ func (s *state) assignPower(
 	record.Power = power
 	switch {
 	case !isRotating:
-	case isTrialAllowed && !pending.IsConfirmed && power > trialPower:
+	case !pending.IsConfirmed && entry.hasTrial:
 		pending.TrialKey = pending.NextKey
+		s.rotations.Put(address, pending)
+	case !pending.IsConfirmed && s.Rules >= chain.RulesV3:
+		pending.TrialKey = [32]byte{}
 		s.rotations.Put(address, pending)
 	default:
 		record.ConsensusKey = pending.NextKey
 		pending = rotation{}
 		s.rotations.Remove(address)
+		s.exclusiveTrials.Remove(address)
 	}
 	s.validators.Put(address, record)
 	var updates []abcitypes.ValidatorUpdate

@@ -1,6 +1,7 @@
 package app
 
 import (
+	"maps"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -64,4 +65,117 @@ func TestLaterKindsAreMalformedUnderTheFirstRules(t *testing.T) {
 	network := startChain(t, vfs.NewMem(), newTestGenesis())
 	network.SetRulesVersion(chain.RulesV1)
 	require.Equal(t, transaction.CodeMalformed, network.rotateKey(0, 0, 20))
+}
+
+func TestRotationAtPowerOneKeepsTheOldKey(t *testing.T) {
+	network := startChain(t, vfs.NewMem(), newTestGenesis())
+	for index := range testValidatorCount {
+		require.Zero(t, network.execute(index, transaction.KindUndelegate, index, 900))
+		network.absent[getAddress(20+index)] = true
+		require.Zero(t, network.rotateKey(index, index, 20+index))
+	}
+	network.finalizeBlocks(10)
+	require.Equal(t, map[Address]int64{getAddress(0): 1, getAddress(1): 1, getAddress(2): 1, getAddress(20): 1},
+		network.powers[network.height], "a second absent key would leave no quorum")
+	clear(network.absent)
+	network.finalizeBlocks(12)
+	require.Equal(t, map[Address]int64{getAddress(20): 1, getAddress(21): 1, getAddress(22): 1},
+		network.powers[network.height])
+}
+
+func TestTrialNeverTakesAThirdOfThePower(t *testing.T) {
+	genesis := newTestGenesis()
+	genesis.Validators = genesis.Validators[:1]
+	network := startChain(t, vfs.NewMem(), genesis)
+	require.Zero(t, network.execute(0, transaction.KindUndelegate, 0, 700))
+	require.Zero(t, network.rotateKey(0, 0, 20))
+	require.EqualValues(t, 3, network.getNextPower(0))
+	require.Zero(t, network.execute(0, transaction.KindDelegate, 0, 100))
+	network.finalizeBlocks(3)
+	require.EqualValues(t, 4, network.getNextPower(20))
+}
+
+func TestJailDoesNotCompleteARotation(t *testing.T) {
+	for _, isRotatedInJail := range []bool{false, true} {
+		network := startChain(t, vfs.NewMem(), newTestGenesis())
+		network.absent = map[Address]bool{getAddress(0): true, getAddress(20): true}
+		if isRotatedInJail {
+			network.finalizeBlocks(12)
+		}
+		require.Zero(t, network.rotateKey(0, 0, 20))
+		network.finalizeBlocks(12)
+		delete(network.absent, getAddress(0))
+		require.Zero(t, network.execute(0, transaction.KindUnjail, 0, 0))
+		network.finalizeBlocks(50)
+		require.Equal(t, []int64{9, 1}, []int64{network.getNextPower(0), network.getNextPower(20)})
+	}
+}
+
+func TestLostKeyGetsNoPowerAfterARotationInJail(t *testing.T) {
+	network := startChain(t, vfs.NewMem(), newTestGenesis())
+	network.absent[getAddress(0)] = true
+	network.finalizeBlocks(12)
+	require.Zero(t, network.rotateKey(0, 0, 20))
+	require.Zero(t, network.execute(0, transaction.KindUnjail, 0, 0))
+	for range 3 {
+		require.Zero(t, network.getNextPower(0))
+		network.finalizeBlock()
+	}
+	require.EqualValues(t, 10, network.getNextPower(20))
+}
+
+const firstSmallValidator = 1000
+
+// startChainWithSmallValidators gives each genesis validator a million units of power, and account 4 validatorCount
+// validators with one.
+func startChainWithSmallValidators(t *testing.T, validatorCount int) *testChain {
+	genesis := newTestGenesis()
+	genesis.Params.MaxValidators, genesis.Params.UnbondingBlocks = maxActiveValidators, 10_000
+	genesis.Accounts[5].Balance = 1e9
+	network := startChain(t, vfs.NewMem(), genesis)
+	for index := range testValidatorCount {
+		require.Zero(t, network.execute(5, transaction.KindDelegate, index, 1e8-1000))
+	}
+	network.executeForSmallValidators(transaction.KindCreateValidator, validatorCount, firstSmallValidator)
+	return network
+}
+
+func (c *testChain) executeForSmallValidators(kind transaction.Kind, validatorCount, firstKeyIndex int) {
+	var transactions [][]byte
+	for index := range validatorCount {
+		transactions = append(transactions, c.sign(4, transaction.Transaction{
+			Kind: kind, Nonce: uint64(index), Target: getAddress(firstSmallValidator + index), Amount: 100,
+			ConsensusKey: getPublicKey(firstKeyIndex + index), PossessionProof: provePossession(firstKeyIndex+index, 4),
+		}))
+	}
+	require.Equal(c.t, make([]uint32, validatorCount), c.finalizeBlock(transactions...))
+}
+
+func TestFullSetMakesRoomForATrial(t *testing.T) {
+	t.Parallel()
+	network := startChainWithSmallValidators(t, chain.MaxActiveValidators)
+	network.absent[getAddress(20)] = true
+	require.Zero(t, network.rotateKey(0, 0, 20))
+	network.finalizeBlocks(4)
+	require.Equal(t, []int64{1e6 - 1, 1}, []int64{network.getNextPower(0), network.getNextPower(20)})
+	require.Len(t, network.powers[network.height], chain.MaxActiveValidators)
+}
+
+func TestKeysEnterTheSetAtALimitedRate(t *testing.T) {
+	t.Parallel()
+	const validatorCount, roundCount = 500, 6
+	network := startChainWithSmallValidators(t, validatorCount)
+	for round := 1; round <= roundCount; round++ {
+		network.executeForSmallValidators(transaction.KindRotateKey, validatorCount, firstSmallValidator+round*validatorCount)
+	}
+	require.Zero(t, network.execute(4, transaction.KindCreateValidator, 30, 200))
+	require.Zero(t, network.rotateKey(0, 0, 20))
+	require.EqualValues(t, 1, network.getNextPower(20), "the reserved budget serves a large validator at once")
+	network.finalizeBlocks(10)
+	require.EqualValues(t, 2, network.getNextPower(30), "a key that waits gets the next token")
+	keys := map[Address]int64{}
+	for _, powers := range network.powers {
+		maps.Copy(keys, powers)
+	}
+	require.Less(t, len(keys), chain.MaxActiveValidators+20)
 }

@@ -1,20 +1,31 @@
 package app
 
 import (
+	"math"
+
 	abcitypes "github.com/cometbft/cometbft/abci/types"
 
 	"github.com/haltsafe/haltsafe/internal/app/transaction"
+	"github.com/haltsafe/haltsafe/internal/chain"
 )
 
 // slashOffenders burns a fraction of the stake behind each offender and
-// tombstones it. Further evidence against a tombstoned key has no effect.
+// tombstones it. Further evidence reaches only unbonding stake that voted at no offense punished so far.
 func (s *state) slashOffenders(misbehaviors []abcitypes.Misbehavior) {
 	for _, misbehavior := range misbehaviors {
 		address, offender, found := s.getValidator(misbehavior.Validator.Address)
-		if !found || offender.Tombstoned {
+		punishedHeight, _ := s.offenseHeights.Get(address)
+		if !found || offender.Tombstoned && misbehavior.Height >= punishedHeight {
 			continue
 		}
-		burned := s.slashDelegations(address, &offender) + s.slashUnbondings(address, misbehavior.Height)
+		var burned uint64
+		if !offender.Tombstoned {
+			burned, punishedHeight = s.slashDelegations(address, &offender), math.MaxInt64
+		}
+		burned += s.slashUnbondings(address, misbehavior.Height, punishedHeight)
+		if s.Rules >= chain.RulesV3 {
+			s.offenseHeights.Put(address, misbehavior.Height)
+		}
 		s.Burned += burned
 		offender.Jailed, offender.Tombstoned, s.isPowerStale = true, true, true
 		s.validators.Put(address, offender)
@@ -43,12 +54,13 @@ func (s *state) slashDelegations(address Address, offender *validator) (burned u
 	return burned
 }
 
-// slashUnbondings penalizes the unbonding stake that still voted at offenseHeight.
-func (s *state) slashUnbondings(address Address, offenseHeight int64) (burned uint64) {
+// slashUnbondings penalizes the unbonding stake that still voted at offenseHeight, but not at punishedHeight.
+func (s *state) slashUnbondings(address Address, offenseHeight, punishedHeight int64) (burned uint64) {
 	for sequence, entry := range s.unbondings.Select(func(_, value []byte) bool {
 		return matchValidator(value, address)
 	}) {
-		if s.getPowerRemovalHeight(entry)+validatorUpdateDelay > offenseHeight {
+		exitHeight := s.getPowerRemovalHeight(entry) + validatorUpdateDelay
+		if offenseHeight < exitHeight && exitHeight <= punishedHeight {
 			penalty := s.computePenalty(entry.Amount)
 			entry.Amount -= penalty
 			s.sums.unbonding -= penalty

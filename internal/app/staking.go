@@ -47,13 +47,6 @@ type delegation struct {
 	RewardIndex rewardIndex
 }
 
-// unbonding is undelegated stake that can still be slashed.
-type unbonding struct {
-	Key         delegationKey
-	Amount      uint64
-	StartHeight int64
-}
-
 // matchDelegator and matchValidator filter bytes that start with an encoded delegationKey.
 func matchDelegator(encoded []byte, delegator Address) bool {
 	return bytes.HasPrefix(encoded, delegator[:])
@@ -183,40 +176,4 @@ func (s *state) changeDelegation(key delegationKey, target *validator, added, re
 	}
 	target.Stake += added - removed
 	s.isPowerStale = s.isPowerStale || added != removed
-}
-
-func (s *state) enqueueUnbonding(entry unbonding) {
-	s.unbondings.Put(s.NextUnbonding, entry)
-	s.NextUnbonding++
-	s.sums.unbonding += entry.Amount
-}
-
-// completeUnbondings returns the stake whose unbonding period has ended. The
-// period is constant, so the queue is ordered by completion height.
-func (s *state) completeUnbondings() {
-	for ; s.FirstUnbonding < s.NextUnbonding; s.FirstUnbonding++ {
-		entry, _ := s.unbondings.Get(s.FirstUnbonding)
-		if s.Height < s.getCompletionHeight(entry) {
-			return
-		}
-		s.credit(entry.Key.Delegator, entry.Amount)
-		s.events.addStakeMovement("complete_unbonding", AttributeRecipient, entry.Key, entry.Amount)
-		s.unbondings.Remove(s.FirstUnbonding)
-		s.sums.unbonding -= entry.Amount
-	}
-}
-
-// getCompletionHeight counts the unbonding period from the last height at
-// which the stake still votes.
-func (s *state) getCompletionHeight(entry unbonding) int64 {
-	return s.getPowerRemovalHeight(entry) + validatorUpdateDelay - 1 + s.Params.UnbondingBlocks
-}
-
-// getPowerRemovalHeight returns the block whose validator updates removed the power of entry. While
-// the set is frozen that has not happened, and the result advances with the chain.
-func (s *state) getPowerRemovalHeight(entry unbonding) int64 {
-	if s.FrozenHeight > 0 && entry.StartHeight >= s.FrozenHeight {
-		return s.Height
-	}
-	return entry.StartHeight
 }

@@ -103,7 +103,7 @@ func TestSlashDelegatorsAndUnbondingStake(t *testing.T) {
 	require.Zero(t, chain.execute(3, transaction.KindUndelegate, 0, 2000)) // height 3: still votes at height 4
 	chain.finalizeBlock()
 	chain.addEvidence(0, 4)
-	chain.addEvidence(0, 3)
+	chain.addEvidence(0, 4)
 	chain.finalizeBlock()
 
 	offender, view := chain.getValidator(0), queryView[DelegationsView](chain, QueryDelegations, 3)

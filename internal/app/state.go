@@ -23,6 +23,11 @@ type state struct {
 	// rotatedKeys maps the address of each later consensus key to its validator, which keeps the address of its first.
 	rotatedKeys table.Typed[Address, Address]
 	rotations   table.Typed[Address, rotation]
+	// exclusiveTrials holds the number of blocks for which a validator's next key is still its only one with power.
+	exclusiveTrials table.Typed[Address, int64]
+	entryBudgets    table.Typed[Address, int64]
+	// offenseHeights holds the earliest offense for which a validator was slashed.
+	offenseHeights table.Typed[Address, int64]
 
 	sums tableSums
 	// isPowerStale is set within a block that changed a stake or a jail status.
@@ -41,6 +46,10 @@ func newState(header stateHeader) *state {
 		rotatedKeys:  table.NewTyped[Address, Address](),
 		rotations:    table.NewTyped[Address, rotation](),
 		missedBlocks: table.New(transaction.AddressSize, missedCountSize+int(header.Params.DowntimeWindowBlocks+7)/8),
+
+		exclusiveTrials: table.NewTyped[Address, int64](),
+		entryBudgets:    table.NewTyped[Address, int64](),
+		offenseHeights:  table.NewTyped[Address, int64](),
 	}
 }
 
@@ -48,6 +57,9 @@ func (s *state) listTables() []*table.Table {
 	tables := []*table.Table{s.validators.Table, s.delegations.Table, s.unbondings.Table, s.missedBlocks}
 	if s.Rules >= chain.RulesV2 {
 		tables = append(tables, s.rotatedKeys.Table, s.rotations.Table)
+	}
+	if s.Rules >= chain.RulesV3 {
+		tables = append(tables, s.exclusiveTrials.Table, s.entryBudgets.Table, s.offenseHeights.Table)
 	}
 	return append(tables, s.accounts)
 }

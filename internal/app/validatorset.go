@@ -17,15 +17,23 @@ type candidate struct {
 	address Address
 	record  validator
 	power   int64
+	// hasTrial means that the next key of a pending rotation gets trialPower of power.
+	hasTrial bool
+}
+
+func sumPower(candidates []candidate) (totalPower int64) {
+	for _, entry := range candidates {
+		totalPower += entry.power
+	}
+	return totalPower
 }
 
 func (s *state) getMaxValidators() int {
 	return min(int(s.Params.MaxValidators), s.Rules.GetMaxValidators())
 }
 
-// rankCandidates gives power to the MaxValidators unjailed validators with the most stake. The result
-// also lists those that lose theirs.
-func (s *state) rankCandidates() []candidate {
+// listCandidates returns the validators that have power or could have it, the strongest first.
+func (s *state) listCandidates() []candidate {
 	var candidates []candidate
 	for address, record := range s.validators.Select(nil) {
 		power := int64(record.Stake / s.Params.StakePerPower)
@@ -33,50 +41,79 @@ func (s *state) rankCandidates() []candidate {
 			power = 0
 		}
 		if power > 0 || record.Power > 0 {
-			candidates = append(candidates, candidate{address, record, power})
+			candidates = append(candidates, candidate{address: address, record: record, power: power})
 		}
 	}
 	slices.SortStableFunc(candidates, func(a, b candidate) int { return cmp.Compare(b.power, a.power) })
+	return candidates
+}
+
+// rankCandidates gives power to the MaxValidators unjailed validators with the most stake. The result
+// also lists those that lose theirs.
+func (s *state) rankCandidates() []candidate {
+	candidates := s.listCandidates()
 	for rank := s.getMaxValidators(); rank < len(candidates); rank++ {
 		candidates[rank].power = 0
 	}
 	return candidates
 }
 
-// updateValidatorSet applies rankCandidates, and returns the changes.
+// planValidatorSet is rankCandidates within the rate limit on new keys, and with room for the keys on trial.
+func (s *state) planValidatorSet() []candidate {
+	candidates := s.listCandidates()
+	totalPower := sumPower(candidates[:min(len(candidates), s.getMaxValidators())])
+	var memberCount, keyCount int
+	for index := range candidates {
+		entry := &candidates[index]
+		if entry.power == 0 || memberCount == s.getMaxValidators() || keyCount == chain.MaxActiveValidators ||
+			entry.record.Power == 0 && !s.chargeEntry(entry, totalPower) {
+			entry.power = 0
+			continue
+		}
+		memberCount, keyCount = memberCount+1, keyCount+1
+		if keyCount < chain.MaxActiveValidators && s.needsTrial(entry.address) {
+			entry.hasTrial, keyCount = true, keyCount+1
+		}
+	}
+	s.planTrials(candidates)
+	return candidates
+}
+
+// planValidatorSetV2 serves the rules before version 3, under which a rotation without a trial completes at once.
+func (s *state) planValidatorSetV2() []candidate {
+	candidates := s.rankCandidates()
+	hasRoom := min(len(candidates), s.getMaxValidators())+s.rotations.Len() <= chain.MaxActiveValidators
+	for index := range candidates {
+		candidates[index].hasTrial = hasRoom && candidates[index].power > trialPower
+	}
+	return candidates
+}
+
+// updateValidatorSet gives each validator the power that it should have, and returns the changes.
 func (s *state) updateValidatorSet() []abcitypes.ValidatorUpdate {
-	if !s.isPowerStale {
+	if !s.isPowerStale && !s.IsSetProvisional {
 		return nil
 	}
-	s.isPowerStale = false
-	candidates := s.rankCandidates()
+	s.isPowerStale, s.IsSetProvisional = false, false
+	planSet := s.planValidatorSet
+	if s.Rules < chain.RulesV3 {
+		planSet = s.planValidatorSetV2
+	}
+	candidates := planSet()
 	// An empty set would stop the chain for good, so the last one stays in force.
-	if len(candidates) == 0 || candidates[0].power == 0 {
+	if sumPower(candidates) == 0 {
 		if s.Rules >= chain.RulesV2 && s.FrozenHeight == 0 {
 			s.FrozenHeight = s.Height
 		}
 		return nil
 	}
 	s.unfreezeValidatorSet()
-	isTrialAllowed := min(len(candidates), s.getMaxValidators())+s.rotations.Len() <= chain.MaxActiveValidators
 	var updates []abcitypes.ValidatorUpdate
 	for _, entry := range candidates {
 		if s.Rules == chain.RulesV1 && entry.record.Power == 0 && entry.power > 0 {
 			s.missedBlocks.Delete(entry.address[:])
 		}
-		updates = append(updates, s.assignPower(entry.address, entry.record, entry.power, isTrialAllowed)...)
+		updates = append(updates, s.assignPower(entry)...)
 	}
 	return updates
-}
-
-// unfreezeValidatorSet starts the unbonding period of the stake that kept its power while the set was frozen.
-func (s *state) unfreezeValidatorSet() {
-	if s.FrozenHeight == 0 {
-		return
-	}
-	for sequence, entry := range s.unbondings.Select(nil) {
-		entry.StartHeight = s.getPowerRemovalHeight(entry)
-		s.unbondings.Put(sequence, entry)
-	}
-	s.FrozenHeight = 0
 }

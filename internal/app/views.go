@@ -25,6 +25,8 @@ type ValidatorView struct {
 	JailedUntilHeight     int64   `json:"jailed_until_height,string"`
 	Tombstoned            bool    `json:"tombstoned"`
 	MissedBlockCount      int64   `json:"missed_block_count"`
+	// NextKeyAddress is the address of the key that a pending rotation waits for.
+	NextKeyAddress *Address `json:"next_key_address,omitempty"`
 }
 
 // DelegationsView is the value of QueryDelegations.

@@ -26,10 +26,11 @@ func newGenesisExportCommand() *cobra.Command {
 	var chainID string
 	addRequiredFlag(command, &chainID, "chain-id", "the ID of the new chain")
 	home, asJSON := addNodeHomeFlag(command), addJSONFlag(command)
-	jailed := command.Flags().StringSlice("jail", nil, "validators that start without power, because they are gone")
+	jailed := command.Flags().StringArray("jail", nil,
+		"validators that start without power because they are gone, separated by commas or white space")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		var options app.ExportOptions
-		for _, text := range *jailed {
+		for _, text := range strings.Fields(strings.NewReplacer(",", " ", `"`, " ").Replace(strings.Join(*jailed, " "))) {
 			address, err := client.ParseAddress(text)
 			if err != nil {
 				return fmt.Errorf("--jail: %w", err)
@@ -58,14 +59,15 @@ func writeNewGenesis(path string, genesis *chain.Genesis) error {
 }
 
 // readGenesisEntries reads files that each hold the output of a tx command with --sign-only.
-func readGenesisEntries(paths []string) ([][]byte, error) {
-	entries := make([][]byte, len(paths))
+func readGenesisEntries(paths []string) ([]app.LaunchEntry, error) {
+	entries := make([]app.LaunchEntry, len(paths))
 	for index, path := range paths {
 		text, err := configfile.ReadText(path)
 		if err != nil {
 			return nil, err
 		}
-		if entries[index], err = base64.StdEncoding.DecodeString(strings.TrimSpace(string(text))); err != nil {
+		entries[index].Name = path
+		if entries[index].Transaction, err = base64.StdEncoding.DecodeString(strings.TrimSpace(string(text))); err != nil {
 			return nil, fmt.Errorf("%s is not the output of 'haltsafe tx create-validator --sign-only': %w", path, err)
 		}
 	}

@@ -57,7 +57,7 @@ func TestLaunchRotationAndRelaunchByTheManual(t *testing.T) {
 		user.Run(launch[0])
 	}
 	_, err := user.Try("CHAIN_ID=other-1; " + launch[1])
-	require.ErrorContains(t, err, "entry 1 of 2: transaction is signed for another chain ID")
+	require.ErrorContains(t, err, "alice.entry: transaction is signed for another chain ID")
 	user.Run(launch[1])
 	user.Run("for ADMIN in *-signer/admin; do " + launch[2] + "done")
 	killBob := startNode(user, "bob", 0, "--genesis genesis.json")
@@ -91,4 +91,8 @@ func TestLaunchRotationAndRelaunchByTheManual(t *testing.T) {
 	require.Regexp(t, `"alice" +50000000 +50 +7.5% `, validators)
 	require.Regexp(t, `"bob" +50000000 +0 +5% .*jailed`, validators)
 	require.Contains(t, user.Run("haltsafe query validators --node $RPC --json"), buyer)
+	require.Equal(t, user.Run("echo $VALIDATOR"),
+		runQuery[client.Validator](t, user, "validator $VALIDATOR").ConsensusAddress.String())
+	_, err = user.Try("haltsafe tx transfer $VALIDATOR 5 --key-file owner.json --node $RPC")
+	require.ErrorContains(t, err, "recipient is a consensus address")
 }

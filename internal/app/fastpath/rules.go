@@ -2,6 +2,7 @@ package fastpath
 
 import (
 	abcitypes "github.com/cometbft/cometbft/abci/types"
+	cmttypes "github.com/cometbft/cometbft/types"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
 )
@@ -17,4 +18,6 @@ type RulesFollower interface {
 type EventDeriver interface {
 	// DeriveEvents returns the events that precede those in the result of a transaction with code.
 	DeriveEvents(transaction []byte, code uint32) []abcitypes.Event
+	// HasAllEvents reports whether the stored results of a block have every event that DeriveEvents does not give.
+	HasAllEvents(header *cmttypes.Header, results *abcitypes.ResponseFinalizeBlock) bool
 }
