@@ -114,15 +114,19 @@ func (a *Admin) dialReplica(ctx context.Context, endpoint transport.Endpoint) (*
 	}
 }
 
-// callReplica sends one request on a new connection.
-func (a *Admin) callReplica(
+func (a *Admin) callReplica(ctx context.Context, index int, request control.Request) (control.Response, error) {
+	return a.callEndpoint(ctx, a.GetRegistry().Cluster.Members[index].Endpoint, request)
+}
+
+// callEndpoint sends one request on a new connection.
+func (a *Admin) callEndpoint(
 	ctx context.Context,
-	index int,
+	endpoint transport.Endpoint,
 	request control.Request,
 ) (response control.Response, err error) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	connection, err := a.dialReplica(ctx, a.GetRegistry().Cluster.Members[index].Endpoint)
+	connection, err := a.dialReplica(ctx, endpoint)
 	if err != nil {
 		return response, err
 	}

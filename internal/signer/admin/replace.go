@@ -7,7 +7,6 @@ import (
 
 	"github.com/haltsafe/haltsafe/internal/signer/home"
 	"github.com/haltsafe/haltsafe/internal/signer/pki"
-	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 )
 
 // ReplaceReplica writes a new home for a lost replica to path, and revokes the old one's certificates. An empty
@@ -92,19 +91,4 @@ func (s Status) checkReplicaLoss(indexes ...int) error {
 		}
 	}
 	return nil
-}
-
-// ConfirmMoved states that the machines on which the running replicas ran before will never run them again.
-func (a *Admin) ConfirmMoved(ctx context.Context) error {
-	if err := a.waitForMajority(ctx); err != nil {
-		return err
-	}
-	statement := &protocol.ConfirmMoved{Members: a.sendCommands(ctx, nil, noKeys).listMembers()}
-	var commands []protocol.Command
-	for _, key := range a.GetRegistry().ListKeys() {
-		if !key.Stock {
-			commands = append(commands, protocol.Command{Key: key.ID(), ConfirmMoved: statement})
-		}
-	}
-	return a.sendCommands(ctx, commands, noKeys).checkMajority()
 }
