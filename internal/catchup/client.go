@@ -9,6 +9,7 @@ import (
 
 	"github.com/haltsafe/haltsafe/internal/catchup/catchuppb"
 	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/chain/protolimit"
 	"github.com/haltsafe/haltsafe/internal/p2p"
 )
 
@@ -19,6 +20,8 @@ const (
 	// timeout of the peer, so that a slow link still makes progress.
 	initialRequestTimeout = 16 * time.Second
 	maxTimeoutDoublings   = 4
+	// The elements of a state's repeated fields take over 32 bytes on average.
+	maxResponseElements = maxResponseBytes / 32
 )
 
 var (
@@ -144,7 +147,13 @@ func (c *client) acceptResponse(pending *call, response *catchuppb.Response) (*r
 }
 
 func (c *client) handleResponse(from p2p.ID, payload []byte) error {
+	if !c.hasPendingCall(from) {
+		return nil
+	}
 	response := &catchuppb.Response{}
+	if err := protolimit.CheckElementCount(response, payload, maxResponseElements); err != nil {
+		return err
+	}
 	if err := response.UnmarshalVTUnsafe(payload); err != nil {
 		return fmt.Errorf("decode catch-up response: %w", err)
 	}
@@ -158,6 +167,17 @@ func (c *client) handleResponse(from p2p.ID, payload []byte) error {
 		pending.result <- response
 	}
 	return nil
+}
+
+func (c *client) hasPendingCall(peer p2p.ID) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, pending := range c.calls {
+		if pending.peer == peer {
+			return true
+		}
+	}
+	return false
 }
 
 func (c *client) failCalls(peer p2p.ID) {

@@ -2,11 +2,13 @@ package chain
 
 import (
 	"fmt"
+	"slices"
 
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	cmttypes "github.com/cometbft/cometbft/types"
 
 	"github.com/haltsafe/haltsafe/internal/chain/chainpb"
+	"github.com/haltsafe/haltsafe/internal/chain/protolimit"
 )
 
 const blockFormatVersion = 1
@@ -52,10 +54,21 @@ func EncodeBody(transactions [][]byte) []byte {
 	return MustMarshal(&chainpb.Block{Transactions: transactions})
 }
 
+// maxClaimElements is several times the claims, members and signatures of any valid block.
+const maxClaimElements = 1 << 16
+
 // DecodeBlock checks the structure of an encoded block, but none of its hashes or signatures.
 // The transactions alias encoded, which must not change afterwards.
 func DecodeBlock(encoded []byte) (*Block, error) {
 	var wire chainpb.Block
+	counts, err := protolimit.CountElements(&wire, encoded)
+	if err != nil {
+		return nil, fmt.Errorf("decode block: %w", err)
+	}
+	if counts.Messages > maxClaimElements {
+		return nil, fmt.Errorf("block has %d claims, members and signatures, limit is %d", counts.Messages, maxClaimElements)
+	}
+	wire.Transactions = slices.Grow(wire.Transactions, counts.Strings)
 	if err := wire.UnmarshalVTUnsafe(encoded); err != nil {
 		return nil, fmt.Errorf("decode block: %w", err)
 	}
@@ -63,7 +76,7 @@ func DecodeBlock(encoded []byte) (*Block, error) {
 		return nil, fmt.Errorf("block has format version %d, expected %d", wire.GetVersion(), blockFormatVersion)
 	}
 	var wireHeader cmtproto.Header
-	err := wireHeader.Unmarshal(wire.GetHeader())
+	err = wireHeader.Unmarshal(wire.GetHeader())
 	if err != nil {
 		return nil, fmt.Errorf("decode header: %w", err)
 	}

@@ -53,10 +53,13 @@ type Claim struct {
 
 // Validate checks the structure of the claim.
 func (c *Claim) Validate() error {
-	if c.Sequence == 0 || len(c.Members) == 0 ||
-		len(c.Members) > MaxClaimMembers || len(c.Signatures) > MaxClaimMembers+1 {
+	return checkClaimCounts(c.Sequence, len(c.Members), len(c.Signatures))
+}
+
+func checkClaimCounts(sequence uint64, memberCount, signatureCount int) error {
+	if sequence == 0 || memberCount == 0 || memberCount > MaxClaimMembers || signatureCount > MaxClaimMembers+1 {
 		return fmt.Errorf("claim has sequence %d, %d members and %d signatures, expected at least 1, 1 to %d and at most %d",
-			c.Sequence, len(c.Members), len(c.Signatures), MaxClaimMembers, MaxClaimMembers+1)
+			sequence, memberCount, signatureCount, MaxClaimMembers, MaxClaimMembers+1)
 	}
 	return nil
 }
@@ -234,6 +237,9 @@ func (c *Claim) ToProto() *chainpb.Claim {
 
 // ClaimFromProto checks the structure of a wire claim and copies it.
 func ClaimFromProto(wire *chainpb.Claim) (*Claim, error) {
+	if err := checkClaimCounts(wire.GetSequence(), len(wire.GetMembers()), len(wire.GetSignatures())); err != nil {
+		return nil, err
+	}
 	claim := &Claim{Sequence: wire.GetSequence()}
 	errs := []error{
 		CopyExact("claim validator", claim.Validator[:], wire.GetValidator()),
@@ -253,9 +259,6 @@ func ClaimFromProto(wire *chainpb.Claim) (*Claim, error) {
 		errs = append(errs, CopyExact("claim signer", signature.Signer[:], entry.GetSigner()),
 			CopyExact("claim signature", signature.Signature[:], entry.GetSignature()))
 		claim.Signatures = append(claim.Signatures, signature)
-	}
-	if err := claim.Validate(); err != nil {
-		return nil, err
 	}
 	if err := errors.Join(errs...); err != nil {
 		return nil, err

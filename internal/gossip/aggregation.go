@@ -39,7 +39,7 @@ type ownVotes struct {
 }
 
 // PublishVotes spreads this node's own votes, or a certificate read back from its signer. The votes
-// are trusted and are not delivered to the Handler. Repeating a call has no effect.
+// are trusted, and reach the Handler only within a quorum. Repeating a call has no effect.
 func (g *Gossip) PublishVotes(group *chain.VoteGroup) {
 	g.runLocked(func() {
 		if state := g.getHeight(group.Height); state != nil {

@@ -46,7 +46,8 @@ type Handler interface {
 	OnProposal(proposal chain.SignedMessage)
 	// OnBlock delivers the bytes that match id.PartsHash. They must not be modified.
 	OnBlock(height int64, id chain.BlockID, encoded []byte)
-	// OnVotes delivers verified votes of the current height, and late precommits of the previous one.
+	// OnVotes delivers verified votes of the current height, and late precommits of the previous one. It delivers
+	// each polka and commit again as a whole, with this node's own vote.
 	OnVotes(group *chain.VoteGroup)
 	// OnConflict delivers two verified votes of one validator in one slot.
 	OnConflict(validatorIndex int, first, second chain.SignedMessage)
@@ -67,6 +68,7 @@ type Options struct {
 	// OnStatements delivers verified statements of current and next validators.
 	OnStatements func([]Statement)
 	// OnRecoveryFrom delivers a payload of SendRecovery. origin has endorsed the node that sent it, or is zero.
+	// It runs like a receiver of RegisterTopic.
 	OnRecoveryFrom func(origin chain.Address, payload []byte)
 	// OnBody reports that the proposer of the current height has started to send a body.
 	OnBody func(height int64)
@@ -108,7 +110,9 @@ type Gossip struct {
 	isCongested atomic.Bool
 	startedAt   time.Time
 	events      eventQueue
-	loads       chan blockRequest
+	// Routed payloads have their own queues, so that they cannot delay votes, nor those of outsiders a halt proof.
+	memberPayloads, outsiderPayloads eventQueue
+	loads                            chan blockRequest
 	// The timers are stopped while nothing waits for them, so an idle node wakes only for heartbeats.
 	heartbeatTimer, resendTimer, forwardTimer, fetchTimer, verificationTimer, childTimer *time.Timer
 	// verificationMutex keeps two goroutines from verifying the same votes. It is taken before mutex.
@@ -157,7 +161,7 @@ type heightState struct {
 type peerState struct {
 	p2p.Peer
 	gridPeer
-	challengeLimiter *rate.Limiter
+	challengeLimiter, floodLimiter *rate.Limiter
 	// inventorySentAt is the time of an inventory without an answer, or zero. It requires the mutex.
 	inventorySentAt time.Duration
 	// height and unusableRelayCount are what the peer last reported. They require the mutex.
@@ -166,7 +170,10 @@ type peerState struct {
 }
 
 func newPeerState(peer p2p.Peer) *peerState {
-	return &peerState{Peer: peer, challengeLimiter: rate.NewLimiter(challengesPerSecond, 2*challengesPerSecond)}
+	return &peerState{
+		Peer: peer, challengeLimiter: rate.NewLimiter(challengesPerSecond, 2*challengesPerSecond),
+		floodLimiter: newFloodLimiter(),
+	}
 }
 
 // New registers the gossip channels with host, which must not be running yet.
@@ -205,7 +212,9 @@ func newGossip(host *p2p.Host, options Options) *Gossip {
 		Options: options, startedAt: time.Now(), topics: map[Topic]func(chain.Address, []byte) error{},
 		links:  &links{sender: sender{host, options.Hooks}, chainID: options.ChainID, router: newRouter(host)},
 		events: eventQueue{queued: make(chan struct{}, 1)}, loads: make(chan blockRequest, maxQueuedLoads),
-		heartbeatTimer: newStoppedTimer(), resendTimer: newStoppedTimer(), forwardTimer: newStoppedTimer(),
+		memberPayloads:   eventQueue{queued: make(chan struct{}, 1)},
+		outsiderPayloads: eventQueue{queued: make(chan struct{}, 1)},
+		heartbeatTimer:   newStoppedTimer(), resendTimer: newStoppedTimer(), forwardTimer: newStoppedTimer(),
 		fetchTimer: newStoppedTimer(), verificationTimer: newStoppedTimer(), childTimer: newStoppedTimer(),
 		peers: map[p2p.ID]*peerState{}, guardedPeers: map[p2p.ID]chain.Address{}, detector: newFailureDetector(),
 		sizeWindow: sizeWindow{limit: chain.MaxBlockBytesLimit},
@@ -233,7 +242,9 @@ func (g *Gossip) now() time.Duration { return time.Since(g.startedAt) }
 func (g *Gossip) Run(ctx context.Context) error {
 	var goroutines sync.WaitGroup
 	defer goroutines.Wait()
-	goroutines.Go(func() { g.events.dispatch(ctx) })
+	for _, queue := range []*eventQueue{&g.events, &g.memberPayloads, &g.outsiderPayloads} {
+		goroutines.Go(func() { queue.dispatch(ctx) })
+	}
 	goroutines.Go(func() { g.serveStoredBlocks(ctx) })
 	goroutines.Go(func() { g.statements.run(ctx) })
 	for {

@@ -53,7 +53,7 @@ func newMessenger(links *links, deliver func(Topic, chain.Address, []byte)) *mes
 	return &messenger{links: links, deliver: deliver, incarnation: rand.Uint64(), seen: seen, budgets: newBudgetTable()}
 }
 
-// RegisterTopic installs the receiver of a topic, which runs on the Handler's goroutine. Relays do not inspect
+// RegisterTopic installs the receiver of a topic, which must be safe for concurrent use. Relays do not inspect
 // payloads, so an error is logged and blames no peer. It must precede the start of the host.
 func (g *Gossip) RegisterTopic(topic Topic, receive func(origin chain.Address, payload []byte) error) {
 	if topic == recoveryTopic || g.topics[topic] != nil {
@@ -63,7 +63,11 @@ func (g *Gossip) RegisterTopic(topic Topic, receive func(origin chain.Address, p
 }
 
 func (g *Gossip) deliverRouted(topic Topic, origin chain.Address, payload []byte) {
-	g.events.pushOptional(len(payload), func() {
+	queue := &g.outsiderPayloads
+	if isMember(g.state.Load(), origin) {
+		queue = &g.memberPayloads
+	}
+	queue.pushOptional(len(payload), func() {
 		if topic == recoveryTopic && g.OnRecoveryFrom != nil {
 			g.OnRecoveryFrom(origin, payload)
 		} else if receive := g.topics[topic]; receive != nil {
@@ -91,11 +95,15 @@ func (g *Gossip) SendToValidator(topic Topic, to chain.Address, payload []byte) 
 	}
 }
 
-func (m *messenger) getSignBytes(message *gossippb.Routed) []byte {
-	digest := sha256.Sum256(chain.MustMarshal(&gossippb.Routed{
+func copySignedFields(message *gossippb.Routed) *gossippb.Routed {
+	return &gossippb.Routed{
 		Incarnation: message.Incarnation, Sequence: message.Sequence, Height: message.Height, Topic: message.Topic,
 		Destination: message.Destination, Payload: message.Payload, Endorsement: message.Endorsement,
-	}))
+	}
+}
+
+func (m *messenger) getSignBytes(message *gossippb.Routed) []byte {
+	digest := sha256.Sum256(chain.MustMarshal(copySignedFields(message)))
 	return append(chain.NewSigningDomain("routed/1", m.chainID), digest[:]...)
 }
 
@@ -161,7 +169,12 @@ func (m *messenger) handleMessage(peer *peerState, payload []byte) error {
 			recipients = m.router.listDetours(peer.ID)
 		}
 	}
-	m.sendMessage(KindForwardedRouted, routingChannel, &message, excludeID(recipients, peer.ID)...)
+	// Unknown fields would travel free of the origin's budget.
+	forwarded := copySignedFields(&message)
+	forwarded.RemainingHops = message.RemainingHops
+	forwarded.Origin = message.Origin
+	forwarded.Signature = message.Signature
+	m.sendMessage(KindForwardedRouted, routingChannel, forwarded, excludeID(recipients, peer.ID)...)
 	return nil
 }
 

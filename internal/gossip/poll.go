@@ -14,7 +14,8 @@ import (
 )
 
 const (
-	maxPathBytes = 64 * sha256.Size
+	// maxTreeDepth exceeds the depth of the hash tree over any batch of challenges.
+	maxTreeDepth = 24
 	// maxOutsiderStatements bounds, per poll, the statements of validators outside this node's sets. They are passed
 	// on for askers that are at another height.
 	maxOutsiderStatements = 256
@@ -29,12 +30,37 @@ type poll struct {
 	answerDelay time.Duration
 	// extension continues the path of every request to nonce.
 	extension []byte
-	// allowances holds the number of statements that each challenged peer may still send.
-	allowances map[p2p.ID]int
-	unverified []answer
+	// isForwarded is set if a peer chose nonce. All paths are then empty.
+	isForwarded bool
+	// hasPreferredAsker is set once a relay or a validator's node has asked.
+	hasPreferredAsker bool
+	isFlooded         bool
+	allowances        map[p2p.ID]*allowance
+	unverified        []answer
 	// accepted lists the verified statements of each validator.
 	accepted      map[chain.Address][]acceptedStatement
 	outsiderCount int
+	// statements holds those of accepted in a forwarded poll, for later askers.
+	statements []signedStatement
+}
+
+// allowance is what a challenged peer may still send.
+type allowance struct {
+	statementCount, maxPathBytes int
+}
+
+// newAllowance admits only the trees that scope lets the peer and its own sources add. A poll challenges with a
+// narrower scope than its askers did, so they accept the longer path that it passes on.
+func newAllowance(scope gossippb.Scope, validatorCount int) *allowance {
+	allowed := &allowance{statementCount: maxNodesPerValidator*validatorCount + maxOutsiderStatements}
+	switch scope {
+	case gossippb.Scope_SCOPE_COLLECT:
+		allowed.maxPathBytes = maxTreeDepth * sha256.Size
+	case gossippb.Scope_SCOPE_DELEGATE:
+		allowed.maxPathBytes = 2 * maxTreeDepth * sha256.Size
+		allowed.statementCount *= 2 // The relay may answer from a flood too.
+	}
+	return allowed
 }
 
 type acceptedStatement struct {
@@ -68,16 +94,21 @@ func (p *poller) handleStatements(from p2p.ID, wire *gossippb.Statements) error 
 	if err := chain.CopyExact("nonce", nonce[:], wire.GetNonce()); err != nil {
 		return err
 	}
-	if len(wire.Path) > maxPathBytes || len(wire.Path)%sha256.Size != 0 {
-		return fmt.Errorf("statement path has %d bytes, expected up to %d in whole hashes", len(wire.Path), maxPathBytes)
+	if len(wire.Path)%sha256.Size != 0 {
+		return fmt.Errorf("statement path has %d bytes, expected a multiple of %d", len(wire.Path), sha256.Size)
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	answered := p.polls[nonce]
-	if answered == nil || len(wire.Statements) == 0 || answered.allowances[from] < len(wire.Statements) {
+	if answered == nil || len(wire.Statements) == 0 {
 		return nil
 	}
-	answered.allowances[from] -= len(wire.Statements)
+	// An excess convicts nobody: a peer may have another validator set, or a release that passes on any path.
+	allowed := answered.allowances[from]
+	if allowed == nil || allowed.statementCount < len(wire.Statements) || allowed.maxPathBytes < len(wire.Path) {
+		return nil
+	}
+	allowed.statementCount -= len(wire.Statements)
 	received := answer{source: from, path: bytes.Clone(wire.Path)}
 	for _, statement := range wire.Statements {
 		decoded, err := p.directory.decodeStatement(statement)
@@ -201,6 +232,9 @@ func (p *poller) acceptStatements(checks []statementCheck) map[*request][]Statem
 		}
 		accepted := acceptedStatement{check.node, check.getContent()}
 		check.poll.accepted[validator] = append(check.poll.accepted[validator], accepted)
+		if check.poll.isForwarded {
+			check.poll.statements = append(check.poll.statements, check.signedStatement)
+		}
 		if isMember(state, validator) {
 			p.directory.addNode(check.node)
 		} else {

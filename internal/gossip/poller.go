@@ -13,6 +13,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/chain/protolimit"
 	"github.com/haltsafe/haltsafe/internal/gossip/gossippb"
 	"github.com/haltsafe/haltsafe/internal/p2p"
 	"github.com/haltsafe/haltsafe/internal/platform"
@@ -62,7 +63,7 @@ type poller struct {
 	polls     map[chain.Hash]*poll
 	// batches holds the challenges of SCOPE_COLLECT and SCOPE_DELEGATE.
 	batches map[batchKey]*challengeBatch
-	// floodLimiters is keyed by the validator of the peer, so all other peers share one.
+	// floodLimiters is keyed by the validator of the peer, so all other peers but relays share one.
 	floodLimiters map[chain.Address]*rate.Limiter
 	// replayable holds each validator's last statement, for Hooks.ClaimsAllReachable only.
 	replayable map[chain.Address]signedStatement
@@ -374,7 +375,7 @@ func (p *poller) extendPoll(now time.Duration, first *poll) *poll {
 // addPoll answers requests with this node's own statement first.
 func (p *poller) addPoll(now time.Duration, nonce chain.Hash, requests []*request) *poll {
 	added := &poll{
-		nonce: nonce, startedAt: now, requests: requests, allowances: map[p2p.ID]int{},
+		nonce: nonce, startedAt: now, requests: requests, allowances: map[p2p.ID]*allowance{},
 		accepted: map[chain.Address][]acceptedStatement{},
 	}
 	added.answerDelay = p.getBatchInterval(added.isPartial()) / 4
@@ -424,7 +425,7 @@ func (p *poller) sendChallenge(started *poll, scope gossippb.Scope, recipients [
 	var added []p2p.ID
 	for _, recipient := range recipients {
 		if _, isChallenged := started.allowances[recipient]; !isChallenged {
-			started.allowances[recipient] = maxNodesPerValidator*p.state.Load().Validators.Len() + maxOutsiderStatements
+			started.allowances[recipient] = newAllowance(scope, p.state.Load().Validators.Len())
 			added = append(added, recipient)
 		}
 	}
@@ -433,6 +434,10 @@ func (p *poller) sendChallenge(started *poll, scope gossippb.Scope, recipients [
 
 func (p *poller) handleMessage(peer *peerState, payload []byte) error {
 	var message gossippb.StatementMessage
+	// Each statement has a signature.
+	if err := protolimit.CheckElementCount(&message, payload, 1+len(payload)/len(chain.Signature{})); err != nil {
+		return err
+	}
 	if err := message.UnmarshalVTUnsafe(payload); err != nil {
 		return err
 	}
@@ -462,24 +467,11 @@ func (p *poller) handleChallenge(peer *peerState, challenge *gossippb.Challenge)
 	case isLying:
 		p.sendStatements(asked, nil, slices.Collect(maps.Values(p.replayable)))
 	case batch != nil:
-		if len(batch.requests) < maxBatchedRequests || isMember(p.state.Load(), peer.Validator) {
+		if len(batch.requests) < maxBatchedRequests || p.isPreferredAsker(peer) {
 			p.addToBatch(now, challenge.Scope, asked)
 		}
-	case p.polls[asked.nonce] != nil || len(p.polls) >= maxPolls:
-	case challenge.Scope == gossippb.Scope_SCOPE_FLOOD && p.allowFlood(peer.Validator):
-		p.sendChallenges(p.addPoll(now, asked.nonce, []*request{asked}), gossippb.Scope_SCOPE_FLOOD)
 	default:
-		p.sendChallenges(p.addPoll(now, asked.nonce, []*request{asked}), gossippb.Scope_SCOPE_DIRECT)
+		p.forwardChallenge(now, peer, asked, challenge.Scope == gossippb.Scope_SCOPE_FLOOD)
 	}
 	return nil
-}
-
-func (p *poller) allowFlood(validator chain.Address) bool {
-	if !isMember(p.state.Load(), validator) {
-		validator = chain.Address{}
-	}
-	if p.floodLimiters[validator] == nil {
-		p.floodLimiters[validator] = rate.NewLimiter(floodsPerSecond, 2*floodsPerSecond)
-	}
-	return p.floodLimiters[validator].Allow()
 }

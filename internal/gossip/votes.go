@@ -126,6 +126,9 @@ func (g *Gossip) flushUpdates(state *heightState) {
 			g.sendVotes(KindForwardedVote, []*chain.VoteGroup{group}, g.listGuardedCollectors(state))
 		}
 	}
+	for _, quorum := range updates.Quorums {
+		g.deliverVotes(state, quorum)
+	}
 	if len(updates.Votes) > 0 && state == g.current && g.floodsVotes() {
 		g.sendVotes(KindForwardedVote, updates.Votes, g.ListPeers())
 	}

@@ -2,6 +2,7 @@ package node
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
@@ -52,7 +53,11 @@ func (n *node) submitConflict(validatorIndex int, first, second chain.SignedMess
 }
 
 func (h gossipHandler) handleRecovery(origin chain.Address, payload []byte) {
-	if h.signer != nil {
+	// The session decodes payload under the lock that signing needs, and anyone can endorse a node of its own.
+	state := h.executor.State()
+	isValidator := slices.ContainsFunc([]*chain.ValidatorSet{state.LastValidators, state.Validators, state.NextValidators},
+		func(validators *chain.ValidatorSet) bool { return validators != nil && validators.GetPower(origin) > 0 })
+	if h.signer != nil && isValidator {
 		h.signer.HandleRecovery(origin, payload)
 	}
 }

@@ -74,6 +74,13 @@ func (c *semaphoreConn) Read(data []byte) (int, error) {
 	return c.Conn.Read(data)
 }
 
+// Write blocks if the peer requests TLS key updates and reads none of the answers.
+func (c *semaphoreConn) Write(data []byte) (int, error) {
+	<-c.semaphore
+	defer func() { c.semaphore <- struct{}{} }()
+	return c.Conn.Write(data)
+}
+
 // performHandshake authenticates socket and exchanges hellos. expected is nil for an inbound socket.
 // It closes socket on failure.
 func (h *Host) performHandshake(

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/haltsafe/haltsafe/internal/chain/protolimit"
 	"github.com/haltsafe/haltsafe/internal/p2p/p2ppb"
 )
 
@@ -95,6 +96,9 @@ func (c *connection) checkLiveness(isChainLive bool) {
 
 func (c *connection) handleControl(payload []byte) error {
 	var control p2ppb.Control
+	if err := protolimit.CheckElementCount(&control, payload, maxAppointments+maxExchangeRecords); err != nil {
+		return err
+	}
 	if err := control.UnmarshalVT(payload); err != nil {
 		return err
 	}

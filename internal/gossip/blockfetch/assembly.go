@@ -27,6 +27,11 @@ type Assembly struct {
 	isJoined bool
 }
 
+// NewLocalAssembly takes the result of Encode for this node's own copy of a block.
+func NewLocalAssembly(header Header, chunks []Chunk) *Assembly {
+	return &Assembly{Header: header, chunks: chunks, isValid: true}
+}
+
 // IsSignedFor reports whether a proposer of round or a later one has signed the header. a may be nil.
 func (a *Assembly) IsSignedFor(round int32) bool {
 	return a != nil && a.Origin != nil && a.Proposal.Round >= round

@@ -97,6 +97,11 @@ func Encode(block []byte) (Header, []Chunk) {
 	if err := header.newCoder().Encode(shards); err != nil {
 		panic(fmt.Sprintf("encode a block of %d bytes: %v", len(block), err))
 	}
+	return ProveShards(header, shards)
+}
+
+// ProveShards returns header with the root over its data and parity shards, and the chunk of each.
+func ProveShards(header Header, shards [][]byte) (Header, []Chunk) {
 	chunks, level := make([]Chunk, len(shards)), make([]chain.Hash, 1<<header.getTreeDepth())
 	for index, shard := range shards {
 		chunks[index] = Chunk{Index: index, Data: shard}

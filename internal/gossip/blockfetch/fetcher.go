@@ -56,6 +56,9 @@ type Request struct {
 	Held                       chain.Bitmap
 	MissingCount, AttemptCount int
 	Holders                    []Peer
+	// NeedsReencoding is set once a coding has decoded to other bytes. With false parity, other chunks of the same
+	// coding may have given the peers the true block.
+	NeedsReencoding bool
 }
 
 // ListBlocks returns the tracked blocks. Do not modify the slice.
@@ -112,6 +115,7 @@ func (f *Fetcher) TakeDueRequests(now, delay time.Duration, isProposed func(chai
 		block.fetchAt = now + delay + delay*time.Duration(min(block.attemptCount, maxBackOffAttempts))/backOffStepsPerWait
 		request := Request{
 			Block: block, MissingCount: MaxChunkCount, AttemptCount: block.attemptCount, Holders: block.holders,
+			NeedsReencoding: slices.ContainsFunc(block.assemblies, func(a *Assembly) bool { return a.isInvalid }),
 		}
 		// Codings take turns, so that one which a liar never completes cannot keep out the true one.
 		open := slices.DeleteFunc(slices.Clone(block.assemblies), func(a *Assembly) bool { return a.countMissing() == 0 })
@@ -254,7 +258,7 @@ func (b *Block) FinishAssembly(assembly *Assembly, encoded []byte, now time.Dura
 // AddLocalCopy completes the block from this node's own bytes and their Encode.
 func (b *Block) AddLocalCopy(encoded []byte, header Header, chunks []Chunk) *Assembly {
 	// An existing assembly may be in Decode, so it is replaced and not modified.
-	local := &Assembly{Header: header, chunks: chunks, isValid: true}
+	local := NewLocalAssembly(header, chunks)
 	if known := b.FindAssembly(header); known != nil {
 		local.Proposal = known.Proposal
 		local.Origin = known.Origin

@@ -541,9 +541,11 @@ type BlockRequest struct {
 	Root []byte `protobuf:"bytes,3,opt,name=root,proto3" json:"root,omitempty"`
 	Held []byte `protobuf:"bytes,4,opt,name=held,proto3" json:"held,omitempty"`
 	// The most chunks to send.
-	Count         uint32 `protobuf:"varint,5,opt,name=count,proto3" json:"count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Count uint32 `protobuf:"varint,5,opt,name=count,proto3" json:"count,omitempty"`
+	// Some coding has decoded to other bytes, so a holder of the block must encode it itself.
+	NeedsReencoding bool `protobuf:"varint,6,opt,name=needs_reencoding,json=needsReencoding,proto3" json:"needs_reencoding,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *BlockRequest) Reset() {
@@ -609,6 +611,13 @@ func (x *BlockRequest) GetCount() uint32 {
 		return x.Count
 	}
 	return 0
+}
+
+func (x *BlockRequest) GetNeedsReencoding() bool {
+	if x != nil {
+		return x.NeedsReencoding
+	}
+	return false
 }
 
 // Chunk is the message of the chunk channel.
@@ -1168,13 +1177,14 @@ const file_internal_gossip_gossippb_gossip_proto_rawDesc = "" +
 	"\bis_reply\x18\x04 \x01(\bR\aisReply\"Z\n" +
 	"\vVoteSummary\x121\n" +
 	"\amessage\x18\x01 \x01(\v2\x17.haltsafe.chain.MessageR\amessage\x12\x18\n" +
-	"\asigners\x18\x02 \x01(\fR\asigners\"\x8d\x01\n" +
+	"\asigners\x18\x02 \x01(\fR\asigners\"\xb8\x01\n" +
 	"\fBlockRequest\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x03R\x06height\x12'\n" +
 	"\x02id\x18\x02 \x01(\v2\x17.haltsafe.chain.BlockIDR\x02id\x12\x12\n" +
 	"\x04root\x18\x03 \x01(\fR\x04root\x12\x12\n" +
 	"\x04held\x18\x04 \x01(\fR\x04held\x12\x14\n" +
-	"\x05count\x18\x05 \x01(\rR\x05count\"\xb8\x02\n" +
+	"\x05count\x18\x05 \x01(\rR\x05count\x12)\n" +
+	"\x10needs_reencoding\x18\x06 \x01(\bR\x0fneedsReencoding\"\xb8\x02\n" +
 	"\x05Chunk\x129\n" +
 	"\bproposal\x18\x01 \x01(\v2\x1d.haltsafe.chain.SignedMessageR\bproposal\x12\x16\n" +
 	"\x06origin\x18\x02 \x01(\fR\x06origin\x12\x16\n" +

@@ -46,7 +46,9 @@ type Store struct {
 // Updates lists the consequences of newly verified votes.
 type Updates struct {
 	// Votes came from peers, and have not been listed before.
-	Votes     []*chain.VoteGroup
+	Votes []*chain.VoteGroup
+	// Quorums holds each new polka or commit as a whole. Consensus may have discarded the earlier votes of its round.
+	Quorums   []*chain.VoteGroup
 	Conflicts []Conflict
 	Bundles   []Bundle
 	Forgeries []Forgery

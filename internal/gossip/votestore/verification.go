@@ -139,7 +139,11 @@ func (s *Store) evaluateThresholds(round *roundState) {
 	var bundle Bundle
 	for _, tally := range round.tallies {
 		if slices.ContainsFunc(completed, func(threshold *threshold) bool { return threshold.matches(tally.Message) }) {
-			bundle = append(bundle, tally.listVerified())
+			group := tally.listVerified()
+			bundle = append(bundle, group)
+			if !tally.Block.IsNil() && slices.Contains(completed, tally.quorum) {
+				s.updates.Quorums = append(s.updates.Quorums, group)
+			}
 		}
 	}
 	s.updates.Bundles = append(s.updates.Bundles, bundle)

@@ -1,0 +1,87 @@
+package gossip
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/gossip/gossippb"
+)
+
+// In a large network, one in laterAskerDivisor of the later askers of a flood that are no relays gets its answers.
+// With all of them, every node would receive every statement several times.
+const laterAskerDivisor = 16
+
+// isPreferredAsker is false for the peers of which anyone can create any number.
+func (p *poller) isPreferredAsker(peer *peerState) bool {
+	return isMember(p.state.Load(), peer.Validator) || p.host.IsRelay(peer.ID)
+}
+
+// forwardChallenge passes on a challenge under the asker's nonce. The first asker of a nonce may have copied it in
+// order to drop the answers, so it decides neither the scope nor who else gets them.
+func (p *poller) forwardChallenge(now time.Duration, peer *peerState, asked *request, isFlood bool) {
+	forwarded := p.polls[asked.nonce]
+	switch {
+	case forwarded == nil:
+		if len(p.polls) >= maxPolls && !p.evictPoll(p.isPreferredAsker(peer)) {
+			return
+		}
+		forwarded = p.addPoll(now, asked.nonce, []*request{asked})
+		forwarded.isForwarded = true
+	case !forwarded.isForwarded,
+		slices.ContainsFunc(forwarded.requests, func(other *request) bool { return other.peer == peer.ID }):
+		return
+	case !isFlood || !forwarded.isFlooded || p.host.IsRelay(peer.ID) || p.router.hasFewPeers() ||
+		rand.N(laterAskerDivisor) == 0:
+		forwarded.requests = append(forwarded.requests, asked)
+		p.sendStatements(asked, nil, forwarded.statements)
+	}
+	forwarded.hasPreferredAsker = forwarded.hasPreferredAsker || p.isPreferredAsker(peer)
+	switch {
+	case forwarded.isFlooded:
+	case isFlood && p.allowFlood(peer):
+		forwarded.isFlooded = true
+		p.sendChallenges(forwarded, gossippb.Scope_SCOPE_FLOOD)
+		fallthrough // A later asker may need the guarded peers that are no subscribers.
+	default:
+		p.sendChallenges(forwarded, gossippb.Scope_SCOPE_DIRECT)
+	}
+}
+
+// evictPoll removes the oldest forwarded poll without a preferred asker, or else, if isForPreferredAsker, the oldest
+// with one. It reports whether there was such a poll.
+func (p *poller) evictPoll(isForPreferredAsker bool) bool {
+	for _, hasPreferredAsker := range []bool{false, isForPreferredAsker} {
+		var oldest *poll
+		for _, candidate := range p.polls {
+			if candidate.isForwarded && candidate.hasPreferredAsker == hasPreferredAsker &&
+				(oldest == nil || candidate.startedAt < oldest.startedAt) {
+				oldest = candidate
+			}
+		}
+		if oldest != nil {
+			delete(p.polls, oldest.nonce)
+			return true
+		}
+	}
+	return false
+}
+
+func newFloodLimiter() *rate.Limiter { return rate.NewLimiter(floodsPerSecond, 2*floodsPerSecond) }
+
+func (p *poller) allowFlood(peer *peerState) bool {
+	validator := peer.Validator
+	if !isMember(p.state.Load(), validator) {
+		if p.host.IsRelay(peer.ID) {
+			return peer.floodLimiter.Allow()
+		}
+		validator = chain.Address{}
+	}
+	if p.floodLimiters[validator] == nil {
+		p.floodLimiters[validator] = newFloodLimiter()
+	}
+	return p.floodLimiters[validator].Allow()
+}
