@@ -20,8 +20,9 @@ type trackedBlock struct {
 	isUnavailable bool
 	// polka is the highest one for this block, or nil.
 	polka *chain.VoteGroup
-	// proposedAt is when its latest proposal was first seen.
-	proposedAt instant
+	// proposedAt is when its latest proposal, that of proposalRound, was first seen.
+	proposedAt    instant
+	proposalRound int32
 }
 
 func (b *trackedBlock) getPolkaRound() int32 {
@@ -87,6 +88,9 @@ func (m *Machine) fetchBlock(id chain.BlockID) {
 func (m *Machine) markBlockValidated(event BlockValidated) {
 	if event.Height == m.height.number {
 		block := m.height.blocks.get(event.Block)
+		if event.Valid && !block.isComplete && block.proposedAt.isSet {
+			m.observeArrival(block.proposalRound, 0)
+		}
 		block.isComplete, block.isValid, block.isTimely = true, event.Valid, event.Timely
 	}
 }

@@ -31,6 +31,8 @@ type BuildBlock struct {
 	Round  int32
 	// UseEarliestTime asks for the time just after the previous block's, which every clock accepts.
 	UseEarliestTime bool
+	// TimedOutRoundCount is the number of earlier rounds of Height in which a timeout expired.
+	TimedOutRoundCount int
 }
 
 // Sign asks the signer for a signature. The caller retries until there is a SignResult.

@@ -35,6 +35,8 @@ type BlockBuilt struct {
 	Height int64
 	Round  int32
 	Block  chain.BlockID
+	// Duration is the time since BuildBlock.
+	Duration time.Duration
 }
 
 // BlockValidated reports that the node holds a complete block. Timely is false if the block's time

@@ -75,10 +75,12 @@ type heightState struct {
 	validPolkaAt                   time.Duration
 	decision                       *decision
 	timeoutSteps, silentRoundCount int
+	timedOutRoundCount             int
 	// refusedRoundCount counts the rounds in which others prevoted nil for a block that this node found timely.
 	refusedRoundCount int
 	schedule          schedule
 	presence          presence
+	lateness          lateness
 }
 
 type lock struct {
@@ -174,7 +176,7 @@ func (m *Machine) recordEvent(event Event) {
 	case SignerRecord:
 		m.handleRecord(event.Record)
 	case Reachability:
-		m.height.presence.setReachable(m.height.validators, event.Reachable)
+		m.updateReachability(event)
 	default:
 		panic(fmt.Sprintf("consensus: event has type %T, expected one of the package's event values", event))
 	}

@@ -8,6 +8,9 @@ const retainedRounds = 2
 
 func (m *Machine) addProposal(proposal chain.SignedMessage) {
 	height, round := &m.height, &m.round
+	if proposal.Height == height.number {
+		m.observeArrival(proposal.Round, 0)
+	}
 	switch {
 	case proposal.Height != height.number || proposal.Round < round.number || height.decision != nil:
 	case proposal.Round > round.number:
@@ -18,6 +21,7 @@ func (m *Machine) addProposal(proposal chain.SignedMessage) {
 		block := height.blocks.get(proposal.Block)
 		round.proposedAt.setOnce(m.now)
 		block.proposedAt = round.proposedAt
+		block.proposalRound = round.number
 		if proposal.POLRound != noRound {
 			m.fetchBlock(proposal.Block)
 		}

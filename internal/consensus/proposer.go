@@ -40,7 +40,10 @@ func (m *Machine) propose() {
 		m.requestProposal(block)
 	} else {
 		useEarliestTime := height.refusedRoundCount >= maxRefusedRounds
-		m.emit(BuildBlock{Height: height.number, Round: round.number, UseEarliestTime: useEarliestTime})
+		m.emit(BuildBlock{
+			Height: height.number, Round: round.number, UseEarliestTime: useEarliestTime,
+			TimedOutRoundCount: height.timedOutRoundCount,
+		})
 	}
 }
 
@@ -56,6 +59,9 @@ func (m *Machine) isTimelyProposalRefused() bool {
 func (m *Machine) proposeBuiltBlock(event BlockBuilt) {
 	m.markBlockValidated(BlockValidated{Height: event.Height, Block: event.Block, Valid: true, Timely: true})
 	round := &m.round
+	if event.Height == m.height.number {
+		m.observeArrival(event.Round, event.Duration)
+	}
 	if event.Height == m.height.number && event.Round == round.number && m.height.decision == nil &&
 		round.step == chain.StepProposal && round.proposal == nil {
 		m.requestProposal(m.height.blocks.get(event.Block))

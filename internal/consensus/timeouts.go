@@ -101,7 +101,7 @@ func (m *Machine) getProposeTimeout() time.Duration {
 	if m.usesShortTimeouts() {
 		return min(timeouts.Propose, max(timeouts.MinPropose, m.roundTime*5/4)) + m.overloadDelay
 	}
-	return m.scaleTimeout(timeouts.Propose) + m.overloadDelay/2
+	return m.scaleTimeout(timeouts.Propose) + m.overloadDelay/2 + m.height.lateness.extension
 }
 
 // getSilenceTimeout is the wait for the proposal alone, which is a single packet.

@@ -99,6 +99,9 @@ func (m *Machine) advanceRound() {
 	if m.round.hasExpiredTimeout && m.round.votes.hasNilPolka() {
 		m.reputation.recordFailure(m.getProposerAddress(m.round.number))
 	}
+	if m.round.hasExpiredTimeout {
+		m.height.timedOutRoundCount++
+	}
 	isSilent := m.round.hasExpiredTimeout && m.round.proposal == nil
 	if isSilent {
 		m.height.silentRoundCount++

@@ -60,3 +60,10 @@ func (n *node) measureBlock(id chain.BlockID) blockMeasurement {
 		heightDuration: now - n.height.startTime,
 	}
 }
+
+// truncateAfterTimeouts halves transactions, down to one, for each timed-out round but the first, which an absent
+// proposer explains. An external application may need any time per transaction, so no limit on bytes is low enough.
+func truncateAfterTimeouts(transactions [][]byte, timedOutRoundCount int) [][]byte {
+	count := max(1, len(transactions)>>max(0, timedOutRoundCount-1))
+	return transactions[:min(count, len(transactions))]
+}

@@ -35,3 +35,10 @@ func TestBlockSizeLimitFollowsTheLastBlock(t *testing.T) {
 		require.InDelta(t, test.expected, computeBlockSizeLimit(params, test.previousLimit, last), 1, name)
 	}
 }
+
+func TestHalveTransactionsAfterEachTimedOutRound(t *testing.T) {
+	for timedOutRoundCount, expected := range map[int]int{0: 100, 1: 100, 2: 50, 4: 12, 8: 1, 1000: 1} {
+		require.Len(t, truncateAfterTimeouts(make([][]byte, 100), timedOutRoundCount), expected)
+		require.Empty(t, truncateAfterTimeouts(nil, timedOutRoundCount))
+	}
+}
