@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/chain/protolimit"
 	"github.com/haltsafe/haltsafe/internal/execution/executionpb"
 )
 
@@ -13,6 +14,8 @@ const (
 	poolMessageVersion = 1
 	// maxPoolMessageItems bounds the claims, and the evidence, of one message.
 	maxPoolMessageItems = 64
+	// maxPoolMessageElements counts the evidence, and the claims with their members and signatures.
+	maxPoolMessageElements = maxPoolMessageItems * (3 + 2*chain.MaxClaimMembers)
 	// maxQueuedPoolItems bounds what awaits verification. The excess is dropped, and sent again by
 	// its origin after the next block.
 	maxQueuedPoolItems = 4096
@@ -35,6 +38,9 @@ func NewPoolGossip(executor *Executor, send func(to chain.Address, payload []byt
 // HandleMessage queues a peer's items for verification. It does not block.
 func (g *PoolGossip) HandleMessage(payload []byte) error {
 	var message executionpb.PoolMessage
+	if err := protolimit.CheckElementCount(&message, payload, maxPoolMessageElements); err != nil {
+		return err
+	}
 	if err := message.UnmarshalVT(payload); err != nil {
 		return fmt.Errorf("decode pool message: %w", err)
 	}
