@@ -37,7 +37,7 @@ func (n *node) newErasureBlocks(ctx context.Context) design {
 	erasure := &erasureBlocks{node: n}
 	n.startGossip(ctx, erasure)
 	erasure.mempool = mempool.New(n.host, mempool.Options{
-		Config: mempool.DefaultConfig(), Application: erasure,
+		Config: mempool.DefaultConfig(), Application: erasure, IsCurrent: func() bool { return true },
 		GetUpcomingProposers: n.gossip.GetUpcomingProposers, Logger: slog.Default(),
 	})
 	erasure.mempool.Update(n.state, nil)

@@ -1,7 +1,6 @@
 package mempool
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -27,7 +26,8 @@ const (
 	sourceClient source = iota
 	// sourcePeer is a node that forwards the transaction to this proposer, and keeps it.
 	sourcePeer
-	// sourceBackup is the backup of a node that has disconnected.
+	// sourceBackup is an orphan: a transaction that was accepted by a peer that has disconnected, or
+	// earlier by this node.
 	sourceBackup
 )
 
@@ -56,7 +56,7 @@ func (m *Mempool) SubmitBatch(ctx context.Context, transactions [][]byte) []Resu
 	if err := m.checkLinks(); err != nil {
 		return slices.Repeat([]Result{{Err: err}}, len(transactions))
 	}
-	return m.admitTransactions(ctx, transactions, sourceClient)
+	return m.admitTransactions(ctx, transactions, sourceClient, m.getHeight())
 }
 
 // checkLinks fails if a client is better served by another node.
@@ -73,16 +73,17 @@ func (m *Mempool) checkLinks() error {
 	return nil
 }
 
-// admitTransactions checks transactions and stores a copy of each valid one.
-func (m *Mempool) admitTransactions(ctx context.Context, transactions [][]byte, from source) []Result {
+// admitTransactions checks transactions and stores a copy of each valid one. Unless they come from a client, no
+// block up to height holds them.
+func (m *Mempool) admitTransactions(ctx context.Context, transactions [][]byte, from source, height int64) []Result {
 	results := make([]Result, 0, len(transactions))
 	for batch := range slices.Chunk(transactions, checkBatchSize) {
-		results = append(results, m.admitBatch(ctx, batch, from)...)
+		results = append(results, m.admitBatch(ctx, batch, from, height)...)
 	}
 	return results
 }
 
-func (m *Mempool) admitBatch(ctx context.Context, transactions [][]byte, from source) []Result {
+func (m *Mempool) admitBatch(ctx context.Context, transactions [][]byte, from source, height int64) []Result {
 	select {
 	case m.checkSlot <- struct{}{}:
 		defer func() { <-m.checkSlot }()
@@ -92,7 +93,7 @@ func (m *Mempool) admitBatch(ctx context.Context, transactions [][]byte, from so
 	results := make([]Result, len(transactions))
 	if m.checker == nil {
 		for index, transaction := range transactions {
-			results[index] = m.admitWithCheckTx(ctx, transaction, from)
+			results[index] = m.admitWithCheckTx(ctx, transaction, from, height)
 		}
 		return results
 	}
@@ -156,7 +157,8 @@ func (m *Mempool) precheckTransaction(transaction []byte, from source) error {
 		if err := m.reserveSpace(known, from); err != nil {
 			return err
 		}
-		m.startForwarding(known)
+		m.startForwarding(known, from)
+		m.rankEntry(known)
 	}
 	return ErrDuplicate
 }
@@ -184,19 +186,22 @@ func (m *Mempool) insertAdmitted(transaction []byte, admission *fastpath.Admissi
 }
 
 func (m *Mempool) insertEntry(added *entry, from source) {
-	added.transaction = bytes.Clone(added.transaction)
+	added.transaction = append([]byte{}, added.transaction...)
 	added.addedHeight = m.height
 	added.gapHeight = m.height
 	added.executableHeight = m.height
+	added.mayLackPredecessor = from != sourceClient || len(m.entries) > 0 && m.entries[len(m.entries)-1].mayLackPredecessor
 	m.addEntry(added)
 	if from != sourcePeer {
-		m.startForwarding(added)
+		m.startForwarding(added, from)
 	}
+	m.rankWithSuccessors(added)
 }
 
 // startForwarding leaves accepted to its holder and the resend budget if the chain is full.
-func (m *Mempool) startForwarding(accepted *entry) {
-	m.markLocal(accepted)
+func (m *Mempool) startForwarding(accepted *entry, from source) {
+	accepted.addedHeight = m.height
+	m.markLocal(accepted, from == sourceBackup)
 	m.recentDrops.Remove(accepted.hash)
 	if !m.detectStall() && !m.isChainFull() {
 		m.queueForForwarding(accepted)

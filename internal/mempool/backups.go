@@ -1,20 +1,20 @@
 package mempool
 
 import (
-	"bytes"
-	"cmp"
-	"maps"
 	"slices"
-	"sync"
 
 	"github.com/haltsafe/haltsafe/internal/p2p"
 )
 
 const (
-	// maxBackupBytes bounds the backups that a node holds for all of its peers.
+	// maxBackupBytes bounds what a node holds for its peers: their backups, and the transactions that it took over.
 	maxBackupBytes = 96 << 20
+	// reservedBackupBytes is available to each peer beyond that, so that no peer can exclude the others.
+	reservedBackupBytes = 320 << 10
 	// backupOverheadBytes is charged per backup.
 	backupOverheadBytes = 128
+	// backupLifetimeBlocks leaves an origin time to renew a backup after localLifetimeBlocks.
+	backupLifetimeBlocks = localLifetimeBlocks + 60
 )
 
 type backup struct {
@@ -22,6 +22,10 @@ type backup struct {
 	transaction []byte
 	origin      *originBackups
 	addedHeight int64
+	// No block up to checkedHeight holds the transaction, and no later one that Update has seen.
+	checkedHeight int64
+	// retryHeight is not zero once the pool has refused this orphan.
+	retryHeight int64
 }
 
 // originBackups holds the backups of one peer in order of arrival, including removed ones.
@@ -31,109 +35,146 @@ type originBackups struct {
 }
 
 // backupStore holds transactions that peers have accepted. They are checked only if their peer fails.
+// It is not safe for concurrent use.
 type backupStore struct {
-	mutex         sync.Mutex
-	byTransaction map[string]*backup
-	// origins holds the backups of disconnected peers under orphanOrigin.
+	// byTransaction has a backup for each origin, since any of them may be the last to hold the transaction.
+	byTransaction map[string][]*backup
+	// origins holds, under orphanOrigin, the transactions that wait to enter this node's pool.
 	origins map[p2p.ID]*originBackups
-	bytes   int
-	height  int64
+	// refusedBytes is the part of bytes that has a retryHeight.
+	bytes, refusedBytes int
 }
 
 var orphanOrigin p2p.ID
 
-// addBackups makes room at the expense of the peer that uses the most, so no peer can displace another's share.
-func (s *backupStore) addBackups(from p2p.ID, transactions [][]byte) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	for _, transaction := range transactions {
-		// If two peers hold the transaction, either one's failure leaves two copies.
-		if s.byTransaction[string(transaction)] == nil && len(transaction) > 0 {
-			s.insertBackup(from, bytes.Clone(transaction))
-		}
-	}
-	for s.bytes > maxBackupBytes {
-		largest := slices.MaxFunc(slices.Collect(maps.Values(s.origins)), func(first, second *originBackups) int {
-			return cmp.Compare(first.bytes, second.bytes)
-		})
-		for s.bytes > maxBackupBytes && len(largest.backups) > 0 {
-			s.removeBackup(largest.backups[0])
-			largest.backups = largest.backups[1:]
-		}
-	}
+func newBackupStore() backupStore {
+	return backupStore{byTransaction: map[string][]*backup{}, origins: map[p2p.ID]*originBackups{}}
 }
 
-func (s *backupStore) insertBackup(from p2p.ID, transaction []byte) {
-	if s.origins[from] == nil {
-		s.origins[from] = &originBackups{}
+func getBackupBytes(transaction []byte) int { return len(transaction) + backupOverheadBytes }
+
+func (s *backupStore) getOrigin(id p2p.ID) *originBackups {
+	if s.origins[id] == nil {
+		s.origins[id] = &originBackups{}
 	}
-	added := &backup{transaction: transaction, origin: s.origins[from], addedHeight: s.height}
-	s.byTransaction[newMapKey(transaction)] = added
-	added.origin.backups = append(added.origin.backups, added)
-	s.chargeBytes(added, 1)
+	return s.origins[id]
+}
+
+func (s *backupStore) findBackup(origin *originBackups, transaction []byte) *backup {
+	for _, held := range s.byTransaction[string(transaction)] {
+		if held.origin == origin {
+			return held
+		}
+	}
+	return nil
+}
+
+// getAdoptedBytes returns the charge of the transactions that this node has taken over, or is about to.
+func (m *Mempool) getAdoptedBytes() int {
+	return m.adopted.bytes + m.adopted.count*backupOverheadBytes +
+		m.backups.getOrigin(orphanOrigin).bytes - m.backups.refusedBytes
+}
+
+// storeBackups stores all transactions or none. What it has confirmed is never displaced, and always fits in the pool.
+func (m *Mempool) storeBackups(from p2p.ID, transactions [][]byte, nextHeight int64) bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	transactions, isCovered := m.filterReplays(transactions, nextHeight)
+	origin, addedBytes := m.backups.getOrigin(from), 0
+	for _, transaction := range transactions {
+		if m.backups.findBackup(origin, transaction) == nil {
+			addedBytes += getBackupBytes(transaction)
+		}
+	}
+	adoptedBytes := m.getAdoptedBytes()
+	usedBytes := m.backups.bytes - m.backups.getOrigin(orphanOrigin).bytes + adoptedBytes
+	hasRoom := addedBytes == 0 || usedBytes+addedBytes <= maxBackupBytes ||
+		origin.bytes+addedBytes <= reservedBackupBytes && adoptedBytes <= 2*maxBackupBytes
+	if !isCovered || !hasRoom || m.replication.isStopping.Load() {
+		return false
+	}
+	for _, transaction := range transactions {
+		m.backups.insertBackup(from, backup{
+			transaction: append([]byte{}, transaction...), addedHeight: m.height, checkedHeight: m.height,
+		})
+	}
+	return true
+}
+
+// insertBackup renews the backup if from has one already.
+func (s *backupStore) insertBackup(from p2p.ID, added backup) *backup {
+	added.origin = s.getOrigin(from)
+	if held := s.findBackup(added.origin, added.transaction); held != nil {
+		held.addedHeight = max(held.addedHeight, added.addedHeight)
+		held.checkedHeight = max(held.checkedHeight, added.checkedHeight)
+		return held
+	}
+	key := newMapKey(added.transaction)
+	s.byTransaction[key] = append(s.byTransaction[key], &added)
+	added.origin.backups = append(added.origin.backups, &added)
+	s.chargeBytes(&added, 1)
+	return &added
 }
 
 func (s *backupStore) chargeBytes(charged *backup, sign int) {
-	size := sign * (len(charged.transaction) + backupOverheadBytes)
+	size := sign * getBackupBytes(charged.transaction)
 	charged.origin.bytes += size
 	s.bytes += size
+	if charged.retryHeight != 0 {
+		s.refusedBytes += size
+	}
 }
 
 func (s *backupStore) removeBackup(removed *backup) {
-	if removed != nil && removed.transaction != nil {
-		s.chargeBytes(removed, -1)
-		delete(s.byTransaction, string(removed.transaction))
-		removed.transaction = nil
+	if removed.transaction == nil {
+		return
+	}
+	s.chargeBytes(removed, -1)
+	key := newMapKey(removed.transaction)
+	removed.transaction = nil
+	others := slices.DeleteFunc(s.byTransaction[key], func(held *backup) bool { return held == removed })
+	delete(s.byTransaction, key)
+	if len(others) > 0 {
+		s.byTransaction[newMapKey(others[0].transaction)] = others
 	}
 }
 
-// removeCommitted also removes the backups that have expired at their origin.
-func (s *backupStore) removeCommitted(height int64, committed [][]byte, isStillValid func([]byte) bool) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.height = height
+func (s *backupStore) removeCommitted(committed [][]byte, isStillValid func([]byte) bool) {
 	for _, transaction := range committed {
-		if held := s.byTransaction[string(transaction)]; held != nil && !isStillValid(transaction) {
-			s.removeBackup(held)
+		if copies := s.byTransaction[string(transaction)]; len(copies) > 0 && !isStillValid(transaction) {
+			for _, held := range slices.Clone(copies) {
+				s.removeBackup(held)
+			}
 		}
 	}
-	for id, origin := range s.origins {
+}
+
+// expireBackups follows a block, or missedBlocks that age nothing. The origin of an expired backup has dropped it.
+func (m *Mempool) expireBackups(missedBlocks int64) {
+	for id, origin := range m.backups.origins {
 		origin.backups = slices.DeleteFunc(origin.backups, func(held *backup) bool {
-			if height-held.addedHeight > localLifetimeBlocks {
-				s.removeBackup(held)
+			held.addedHeight += missedBlocks
+			// An orphan has a drop record once it is refused.
+			if m.height-held.addedHeight > backupLifetimeBlocks && (id != orphanOrigin || held.retryHeight != 0) {
+				m.backups.removeBackup(held)
 			}
 			return held.transaction == nil
 		})
 		if len(origin.backups) == 0 {
-			delete(s.origins, id)
+			delete(m.backups.origins, id)
 		}
 	}
 }
 
 // markOrphaned moves the backups of a disconnected peer to orphanOrigin.
-func (s *backupStore) markOrphaned(from p2p.ID) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	for _, transaction := range s.removeOrigin(from) {
-		s.insertBackup(orphanOrigin, transaction)
-	}
-}
-
-func (s *backupStore) takeOrphans() [][]byte {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return s.removeOrigin(orphanOrigin)
-}
-
-func (s *backupStore) removeOrigin(id p2p.ID) (transactions [][]byte) {
-	if origin := s.origins[id]; origin != nil {
-		for _, held := range origin.backups {
-			if held.transaction != nil {
-				transactions = append(transactions, held.transaction)
-				s.removeBackup(held)
-			}
+func (m *Mempool) markOrphaned(from p2p.ID) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for _, held := range m.backups.getOrigin(from).backups {
+		if held.transaction != nil {
+			m.backups.insertBackup(orphanOrigin, *held)
+			m.backups.removeBackup(held)
 		}
-		delete(s.origins, id)
 	}
-	return transactions
+	delete(m.backups.origins, from)
 }

@@ -3,15 +3,15 @@ package mempool
 import (
 	"context"
 	"fmt"
-	"hash/maphash"
+	"slices"
 	"sync"
+	"time"
 
 	abcitypes "github.com/cometbft/cometbft/abci/types"
-	"github.com/hashicorp/golang-lru/v2/simplelru"
 )
 
-// maxRememberedCommits bounds the replay filter of an application without nonces.
-const maxRememberedCommits = 1 << 16
+// minRecheckTimeout is the least that a proposal waits for the recheck.
+const minRecheckTimeout = 100 * time.Millisecond
 
 // checkState mirrors the state that a plain ABCI application builds up in CheckTx and resets in Commit.
 // As in CometBFT, the application sees no new transaction from Commit until the pool is rechecked.
@@ -21,8 +21,8 @@ type checkState struct {
 	// recheckQueue holds the entries that the application has not seen since Commit.
 	recheckQueue  []*entry
 	recheckSignal chan struct{}
-	committed     *simplelru.LRU[uint64, struct{}]
-	seed          maphash.Seed
+	// recheckDone is closed, and then nil, once every entry is rechecked.
+	recheckDone chan struct{}
 }
 
 // LockForCommit must precede the application's Commit. Call unlock after Update. It waits for at most
@@ -41,11 +41,9 @@ func (m *Mempool) lockAfterRecheck(ctx context.Context) error {
 			return nil
 		}
 		result := m.callCheckTx(ctx, pending.transaction, abcitypes.CheckTxType_Recheck)
-		m.mutex.Lock()
-		if result.Err == nil && !result.Response.IsOK() && !pending.isRemoved {
-			m.dropEntry(pending, DropInvalid, fmt.Sprintf("code %d: %.200s", result.Response.Code, result.Response.Log))
+		if result.Err == nil {
+			m.applyRecheck(pending, result)
 		}
-		m.mutex.Unlock()
 		m.checkMutex.Unlock()
 		if result.Err != nil {
 			return result.Err
@@ -54,25 +52,74 @@ func (m *Mempool) lockAfterRecheck(ctx context.Context) error {
 	return ctx.Err()
 }
 
+// startRecheck requires the mutex.
+func (m *Mempool) startRecheck() {
+	m.recheckQueue = slices.Clone(m.entries)
+	for _, pending := range m.entries {
+		pending.needsRecheck = true
+	}
+	if m.recheckDone == nil && len(m.entries) > 0 {
+		m.recheckDone = make(chan struct{})
+	}
+	sendSignal(m.recheckSignal)
+}
+
 func (m *Mempool) takeEntryToRecheck() *entry {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if len(m.recheckQueue) == 0 {
-		return nil
+	for ; len(m.recheckQueue) > 0; m.recheckQueue = m.recheckQueue[1:] {
+		if first := m.recheckQueue[0]; first.needsRecheck {
+			return first
+		}
 	}
-	first := m.recheckQueue[0]
-	m.recheckQueue = m.recheckQueue[1:]
-	return first
+	if m.recheckDone != nil {
+		close(m.recheckDone)
+		m.recheckDone = nil
+	}
+	return nil
+}
+
+func (m *Mempool) applyRecheck(checked *entry, result Result) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	checked.needsRecheck = false
+	switch {
+	case result.Response.IsOK() || checked.isRemoved:
+	case checked.isLocal && checked.mayLackPredecessor:
+		m.resolveOrphan(m.moveToOrphans(checked), result)
+	default:
+		reason, detail, _ := m.describeRefusal(result)
+		m.dropEntry(checked, reason, detail)
+	}
+}
+
+// waitForRecheck waits for at most a quarter of a block interval. A block takes only rechecked entries: the others
+// may follow a transaction that has left this pool without a commit.
+func (m *Mempool) waitForRecheck() {
+	m.mutex.Lock()
+	done, timeout := m.recheckDone, max(minRecheckTimeout, m.blockInterval/4)
+	m.mutex.Unlock()
+	if done != nil {
+		select {
+		case <-done:
+		case <-time.After(timeout):
+		}
+	}
 }
 
 // admitWithCheckTx applies the pool's limits first, because CheckTx advances the application's check state.
-func (m *Mempool) admitWithCheckTx(ctx context.Context, transaction []byte, from source) Result {
+func (m *Mempool) admitWithCheckTx(ctx context.Context, transaction []byte, from source, height int64) Result {
+	if from == sourceClient && ctx.Err() == nil {
+		if err := m.searchStoredBlocks(transaction, height); err != nil {
+			return Result{Err: err}
+		}
+	}
 	if err := m.lockAfterRecheck(ctx); err != nil {
 		return Result{Err: err}
 	}
 	defer m.checkMutex.Unlock()
 	added := &entry{transaction: transaction}
-	if err := m.precheckWithoutNonce(added, from); err != nil {
+	if err := m.precheckWithoutNonce(added, from, height); err != nil {
 		return Result{Err: err}
 	}
 	result := m.callCheckTx(ctx, transaction, abcitypes.CheckTxType_New)
@@ -89,11 +136,11 @@ func (m *Mempool) admitWithCheckTx(ctx context.Context, transaction []byte, from
 	return result
 }
 
-func (m *Mempool) precheckWithoutNonce(added *entry, from source) error {
+func (m *Mempool) precheckWithoutNonce(added *entry, from source, height int64) error {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if m.committed.Contains(maphash.Bytes(m.seed, added.transaction)) {
-		return ErrCommitted
+	if err := m.checkReplay(added.transaction, height); err != nil {
+		return err
 	}
 	if err := m.precheckTransaction(added.transaction, from); err != nil {
 		return err

@@ -170,16 +170,17 @@ func (m *Mempool) takeQueued() (local [][]byte, outgoing map[route][][]byte) {
 }
 
 func (m *Mempool) flushBatches() {
+	nextHeight := m.getHeight() + 1
 	local, outgoing := m.takeQueued()
 	proposers := m.options.GetUpcomingProposers(targetProposerCount)
 	for proposer, transactions := range m.assignTransit(m.options.GetUpcomingProposers(1), proposers) {
-		m.sendToProposers(transactions, proposer)
+		m.sendToProposers(transactions, nextHeight, proposer)
 	}
 	if len(local) > 0 {
-		m.sendToProposers(local, m.selectResendProposers(proposers)...)
+		m.sendToProposers(local, nextHeight, m.selectResendProposers(proposers)...)
 	}
 	for target, transactions := range outgoing {
-		m.sendBatches(target.peer, transactions, target.destination)
+		m.sendBatches(target.peer, transactions, nextHeight, target.destination)
 	}
 }
 
@@ -193,13 +194,13 @@ func (m *Mempool) selectResendProposers(proposers []chain.Address) []chain.Addre
 	return proposers
 }
 
-func (m *Mempool) sendToProposers(transactions [][]byte, proposers ...chain.Address) {
+func (m *Mempool) sendToProposers(transactions [][]byte, nextHeight int64, proposers ...chain.Address) {
 	var indirect []chain.Address
 	for _, proposer := range proposers {
 		peers, isOwn := m.host.GetValidatorPeers(proposer), proposer == m.host.GetValidator()
 		if isOwn {
 			m.mutex.Lock()
-			m.addReceived(transactions)
+			m.addReceived(transactions, nextHeight)
 			m.mutex.Unlock()
 		}
 		// Only a relay is connected to both nodes of a proposer.
@@ -208,11 +209,11 @@ func (m *Mempool) sendToProposers(transactions [][]byte, proposers ...chain.Addr
 			continue
 		}
 		for _, peer := range peers {
-			m.sendBatches(peer, transactions, proposer)
+			m.sendBatches(peer, transactions, nextHeight, proposer)
 		}
 	}
 	if hop, found := m.host.SelectNextHop(); found && len(indirect) > 0 {
-		m.sendBatches(hop, transactions, indirect...)
+		m.sendBatches(hop, transactions, nextHeight, indirect...)
 	}
 }
 
@@ -244,8 +245,8 @@ func encodeDestinations(destinations []chain.Address) (encoded [][]byte) {
 	return encoded
 }
 
-func (m *Mempool) sendBatches(peer p2p.ID, transactions [][]byte, destinations ...chain.Address) {
-	batch := &mempoolpb.Batch{Destinations: encodeDestinations(destinations)}
+func (m *Mempool) sendBatches(peer p2p.ID, transactions [][]byte, nextHeight int64, destinations ...chain.Address) {
+	batch := &mempoolpb.Batch{Destinations: encodeDestinations(destinations), NextHeight: nextHeight}
 	for batch.Transactions = range splitBatches(transactions, maxBatchBytes) {
 		m.host.Send(peer, transactionChannel, chain.MustMarshal(batch))
 	}
@@ -267,7 +268,7 @@ func (m *Mempool) handleBatch(from p2p.ID, payload []byte) error {
 	}
 	costBytes := len(payload) + transitOverheadBytes*(1+len(batch.Transactions))
 	if batch.MustForward {
-		m.addTransitBatch(batch.Transactions, costBytes)
+		m.addTransitBatch(batch.Transactions, costBytes, batch.NextHeight)
 		return nil
 	}
 	return m.routeBatch(from, &batch, costBytes)
@@ -278,16 +279,17 @@ func (m *Mempool) handleBatch(from p2p.ID, payload []byte) error {
 func (m *Mempool) routeBatch(from p2p.ID, batch *mempoolpb.Batch, costBytes int) error {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	transactions, _ := m.filterReplays(batch.Transactions, batch.NextHeight)
 	for _, encoded := range batch.Destinations {
 		var destination chain.Address
 		if err := chain.CopyExact("destination", destination[:], encoded); err != nil {
 			return err
 		}
 		if destination == m.host.GetValidator() {
-			m.addReceived(batch.Transactions)
+			m.addReceived(transactions, batch.NextHeight)
 		}
 		for _, peer := range m.host.GetForwardingPeers(destination, from) {
-			m.queueForRelay(route{peer, destination}, batch.Transactions, costBytes)
+			m.queueForRelay(route{peer, destination}, transactions, costBytes)
 		}
 	}
 	return nil

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"runtime"
+	"slices"
 	"time"
 
 	"github.com/haltsafe/haltsafe/internal/platform"
@@ -34,7 +35,8 @@ func newInbox() inbox {
 }
 
 // addReceived requires the mutex.
-func (m *Mempool) addReceived(transactions [][]byte) {
+func (m *Mempool) addReceived(transactions [][]byte, nextHeight int64) {
+	transactions, _ = m.filterReplays(transactions, nextHeight)
 	for _, transaction := range transactions {
 		costBytes := len(transaction) + transitOverheadBytes
 		if m.receivedBytes+costBytes <= maxInboxBlocks*m.maxBlockBytes && m.findEntry(transaction) == nil {
@@ -45,6 +47,12 @@ func (m *Mempool) addReceived(transactions [][]byte) {
 	if len(m.received) > 0 {
 		sendSignal(m.receivedSignal)
 	}
+}
+
+// removeReceived requires the mutex.
+func (m *Mempool) removeReceived(isSelected func(transaction []byte) bool) {
+	m.received = slices.DeleteFunc(m.received, isSelected)
+	m.receivedBytes = sumSizes(m.received) + len(m.received)*transitOverheadBytes
 }
 
 // ObserveDecision leaves a single processor to the execution of the block at height, until its Update.
@@ -62,7 +70,7 @@ func (m *Mempool) isExecuting() bool {
 	return m.decidedHeight > m.height
 }
 
-func (m *Mempool) takeReceived(maxBytes int) (taken [][]byte, hasMore bool) {
+func (m *Mempool) takeReceived(maxBytes int) (taken [][]byte, height int64, hasMore bool) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	count := 0
@@ -71,7 +79,7 @@ func (m *Mempool) takeReceived(maxBytes int) (taken [][]byte, hasMore bool) {
 	}
 	taken = m.received[:count]
 	m.received = append([][]byte(nil), m.received[count:]...)
-	return taken, len(m.received) > 0
+	return taken, m.height, len(m.received) > 0
 }
 
 // checkReceived takes at most about half of a single processor.
@@ -79,9 +87,9 @@ func (m *Mempool) checkReceived(ctx context.Context) {
 	if m.isExecuting() {
 		return
 	}
-	taken, hasMore := m.takeReceived(maxCheckBytes)
+	taken, height, hasMore := m.takeReceived(maxCheckBytes)
 	startTime := time.Now()
-	m.admitTransactions(ctx, taken, sourcePeer)
+	m.admitTransactions(ctx, taken, sourcePeer, height)
 	pause := checkPause
 	if hasMore {
 		pause = min(time.Since(startTime), 2*checkPause)

@@ -51,8 +51,6 @@ type congestion struct {
 	refusedPriority float64
 	// isBacklogged is set while overdue transactions exceed the resend budgets of the next proposers.
 	isBacklogged bool
-	// gapUsage is an upper bound of the local entries behind a nonce gap.
-	gapUsage usage
 }
 
 func (c *congestion) recordBlock(blockBytes, localBytes, maxBlockBytes int) {
@@ -186,6 +184,9 @@ func (m *Mempool) checkCongestion(added *entry) error {
 
 // reserveSpace applies the limits of the source to added, and evicts entries of lower priority if necessary.
 func (m *Mempool) reserveSpace(added *entry, from source) error {
+	if from == sourceBackup {
+		return nil // Its backup has reserved the space.
+	}
 	isLocal, ranked := from != sourcePeer, rankedEntry{added, added.feePerByte}
 	if added.account != nil && added.nonce > added.account.gapNonce {
 		ranked.priority = gapPriority
@@ -198,7 +199,7 @@ func (m *Mempool) reserveSpace(added *entry, from source) error {
 			return err
 		}
 	}
-	limit, used := m.getLimit(isLocal), m.getPartition(isLocal)
+	limit, used := m.getLimit(isLocal), m.getLimitedUsage(isLocal)
 	evicted, hasRoom := m.selectEvictions(ranked, isLocal, limit)
 	if !hasRoom {
 		return fmt.Errorf("%w: it holds %d of %d transactions and %d of %d bytes",
@@ -206,9 +207,6 @@ func (m *Mempool) reserveSpace(added *entry, from source) error {
 	}
 	for _, victim := range evicted {
 		m.dropEntry(victim, DropEvicted, "the mempool was full, and other transactions paid more per byte")
-	}
-	if isLocal && ranked.priority == gapPriority {
-		m.gapUsage.addEntry(added, 1)
 	}
 	return nil
 }

@@ -146,3 +146,21 @@ func TestHolderForwardsNothingWhileTheOriginIsBacklogged(t *testing.T) {
 	submitAll(t, mempool, "101 0 1")
 	require.True(t, mempool.markForwarded(toBytes("101 0 1")))
 }
+
+func TestHigherFeesKeepEvictingWithoutABlock(t *testing.T) {
+	options := newOptions(&nonceApplication{})
+	options.MaxTransactions = 2
+	mempool := startMempool(t, options)
+	submitAll(t, mempool, "1 0 1", "2 0 1", "3 0 3", "4 0 2", "5 0 9")
+	require.Equal(t, toBytes("3 0 3", "5 0 9"), mempool.List(10))
+}
+
+func TestClosedGapReleasesItsQuotaWithoutABlock(t *testing.T) {
+	options := newOptions(&nonceApplication{})
+	options.MaxTransactions = 3 * shareDivisor
+	mempool := startMempool(t, options)
+	submitAll(t, mempool, "1 1 0", "1 2 0", "2 1 0")
+	require.Empty(t, submitAny(t, mempool, "3 1 0"))
+	submitAll(t, mempool, "1 0 0", "3 1 0", "4 1 0")
+	require.Empty(t, submitAny(t, mempool, "5 1 0"))
+}

@@ -16,7 +16,6 @@ import (
 	"time"
 
 	abcitypes "github.com/cometbft/cometbft/abci/types"
-	"github.com/hashicorp/golang-lru/v2/simplelru"
 
 	"github.com/haltsafe/haltsafe/internal/app/fastpath"
 	"github.com/haltsafe/haltsafe/internal/chain"
@@ -30,9 +29,10 @@ var (
 	ErrBusy             = errors.New("too many transactions are waiting to be checked")
 	ErrNoPeers          = errors.New("node has no peers")
 	ErrNoBackup         = errors.New("no peer has confirmed a backup")
+	ErrMissingBlocks    = errors.New("node lacks blocks that may hold the transaction")
 	ErrTooLarge         = errors.New("transaction is too large")
 	ErrDuplicate        = errors.New("transaction is already in the mempool")
-	ErrCommitted        = errors.New("transaction was recently committed")
+	ErrCommitted        = errors.New("transaction was committed")
 	ErrNonceTaken       = errors.New("another transaction of the sender has this nonce")
 	ErrNonceGap         = errors.New("a lower nonce of the sender is missing")
 	ErrSenderLimit      = errors.New("sender has too many pending transactions")
@@ -48,6 +48,9 @@ type Application interface {
 type Options struct {
 	Config
 	Application Application
+	Blocks      Blocks
+	// Path is the file of pending transactions.
+	Path string
 	// GetUpcomingProposers returns the validators that are expected to build the next count blocks.
 	GetUpcomingProposers func(count int) []chain.Address
 	// IsCurrent reports whether the node follows the chain, so that it could take over a peer's transactions.
@@ -69,8 +72,9 @@ type Mempool struct {
 	// hasOwnQuorum is set if this node's validator commits blocks without any peer.
 	hasOwnQuorum atomic.Bool
 	replication  replication
-	backups      backupStore
+	orphanSignal chan struct{}
 	checkState
+	pendingFile
 
 	mutex sync.Mutex
 	pool
@@ -79,6 +83,10 @@ type Mempool struct {
 	inbox
 	congestion
 	dropLog
+	replayFilter
+	backups backupStore
+	// skippedHeight is that of the last SkipTo.
+	skippedHeight       int64
 	height, maxBlockGas int64
 	maxBlockBytes       int
 }
@@ -87,19 +95,19 @@ type Mempool struct {
 func New(host *p2p.Host, options Options) *Mempool {
 	m := &Mempool{
 		options: options, host: host, checkSlot: make(chan struct{}, 1), maxBlockBytes: chain.MinBlockBytesLimit,
-		maxBlockGas: math.MaxInt64,
-		pool:        newPool(), dropLog: newDropLog(), congestion: congestion{refusedPriority: math.Inf(-1)},
+		maxBlockGas: math.MaxInt64, orphanSignal: make(chan struct{}, 1),
+		pool: newPool(), dropLog: newDropLog(), congestion: congestion{refusedPriority: math.Inf(-1)},
 		replication: replication{
 			requests: map[uint64]*backupRequest{}, holders: map[p2p.ID]*holderConnection{}, repairSignal: make(chan struct{}, 1),
 			seed: maphash.MakeSeed(),
 		},
-		backups:    backupStore{byTransaction: map[string]*backup{}, origins: map[p2p.ID]*originBackups{}},
-		checkState: checkState{recheckSignal: make(chan struct{}, 1), seed: maphash.MakeSeed()},
+		backups: newBackupStore(), pendingFile: pendingFile{compactionSignal: make(chan struct{}, 1)},
+		checkState: checkState{recheckSignal: make(chan struct{}, 1)},
 		forwarding: forwarding{flushTimer: time.NewTimer(0), outgoing: map[route]*relayQueue{}},
 		inbox:      newInbox(), transit: transit{sentBytes: map[chain.Address]int{}},
 	}
 	m.checker, _ = options.Application.(fastpath.BatchChecker)
-	m.committed, _ = simplelru.NewLRU[uint64, struct{}](maxRememberedCommits, nil) // It fails only for a size below 1.
+	m.initializeFilter()
 	host.Register(transactionChannel, transactionLimits, m.handleBatch)
 	host.OnPeerChange(m.handlePeerChange)
 	return m
@@ -111,6 +119,8 @@ func (m *Mempool) Run(ctx context.Context) error {
 	defer goroutines.Wait()
 	goroutines.Go(func() { m.checkInBackground(ctx) })
 	goroutines.Go(func() { m.repairBackups(ctx) })
+	goroutines.Go(func() { m.compactFile(ctx) })
+	goroutines.Go(func() { m.adoptInBackground(ctx) })
 	for {
 		select {
 		case <-ctx.Done():
@@ -131,7 +141,6 @@ func (m *Mempool) checkInBackground(ctx context.Context) {
 				m.checkMutex.Unlock()
 			}
 		case <-m.receivedSignal:
-			m.adoptOrphans(ctx)
 			m.checkReceived(ctx)
 		}
 	}
@@ -158,8 +167,10 @@ func (m *Mempool) ReapAfter(pending [][]byte, targetBytes int64) [][]byte {
 
 func (m *Mempool) reapAfterNonces(nonces pendingNonces, targetBytes int64) [][]byte {
 	if m.checker != nil {
-		received, _ := m.takeReceived(int(targetBytes))
-		m.admitTransactions(context.Background(), received, sourcePeer)
+		received, height, _ := m.takeReceived(int(targetBytes))
+		m.admitTransactions(context.Background(), received, sourcePeer, height)
+	} else {
+		m.waitForRecheck()
 	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
@@ -179,6 +190,21 @@ func (m *Mempool) List(limit int) [][]byte {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	return m.listTransactions(limit)
+}
+
+func (m *Mempool) getHeight() int64 {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.height
+}
+
+// waitForSignal returns false once ctx has ended.
+func waitForSignal(ctx context.Context, channel <-chan struct{}) bool {
+	select {
+	case <-ctx.Done():
+	case <-channel:
+	}
+	return ctx.Err() == nil
 }
 
 func sendSignal(channel chan<- struct{}) {

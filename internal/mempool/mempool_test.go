@@ -1,9 +1,11 @@
 package mempool
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -83,7 +85,8 @@ func newState(height int64) *chain.State {
 
 func newOptions(application Application) Options {
 	return Options{
-		Config: DefaultConfig(), Application: application, Logger: slog.New(slog.DiscardHandler),
+		Config: DefaultConfig(), Application: application, Blocks: &testBlocks{},
+		Logger:               slog.New(slog.DiscardHandler),
 		GetUpcomingProposers: func(int) []chain.Address { return nil }, IsCurrent: func() bool { return true },
 	}
 }
@@ -94,8 +97,10 @@ func startMempool(t testing.TB, options Options) *Mempool {
 		_, key := chaintest.NewKey("validator-1")
 		p2ptest.Endorse(options, key)
 	})[0]
+	options.Path = cmp.Or(options.Path, filepath.Join(t.TempDir(), "mempool"))
 	mempool := New(host, options)
-	mempool.Update(newState(0), nil)
+	require.NoError(t, mempool.LoadFile())
+	mempool.SkipTo(newState(options.Blocks.(*testBlocks).getHeight()))
 	p2ptest.RunInBackground(t, mempool.Run)
 	p2ptest.Start(t, host)
 	return mempool
@@ -205,6 +210,7 @@ func TestForwardThroughRelayToProposersUntilCommitted(t *testing.T) {
 	var mempools []*Mempool
 	for index, host := range hosts {
 		options := newOptions(&nonceApplication{})
+		options.Path = filepath.Join(t.TempDir(), "mempool")
 		options.GetUpcomingProposers = func(int) []chain.Address {
 			return []chain.Address{getValidator(int(proposerIndex.Load()))}
 		}

@@ -10,8 +10,9 @@ import (
 
 type entry struct {
 	// holder has confirmed the latest backup, or is nil.
-	holder      *holderConnection
-	transaction []byte
+	holder       *holderConnection
+	backupHeight int64
+	transaction  []byte
 	// hash is set only for a local entry.
 	hash chain.Hash
 	// sequence numbers the entries in order of arrival.
@@ -20,10 +21,21 @@ type entry struct {
 	account     *account
 	nonce, cost uint64
 	feePerByte  float64
+	// evictionPriority is that of the last rankedEntry in an eviction queue.
+	evictionPriority float64
 	// gas is the GasWanted of a plain application.
 	gas int64
 	// isLocal is set if this node must forward the transaction until it is committed.
 	isLocal bool
+	// isAdopted is set for a local entry that came from an orphan. It counts against maxBackupBytes, not against the
+	// limits of the pool, and is never evicted.
+	isAdopted bool
+	// mayLackPredecessor is set if a plain application's CheckTx may depend on a transaction that another node keeps.
+	mayLackPredecessor bool
+	// needsRecheck is set from a block until a plain application has checked the entry again.
+	needsRecheck bool
+	// isSaved is set while the file holds the entry, and isGapCharged while gapUsage does.
+	isSaved, isGapCharged bool
 	// isQueued is set while the entry waits to be forwarded.
 	isQueued               bool
 	isNonceUsed, isRemoved bool
@@ -36,6 +48,8 @@ type entry struct {
 func (e *entry) isExecutable() bool {
 	return !e.isRemoved && !e.isNonceUsed && (e.account == nil || e.nonce < e.account.gapNonce)
 }
+
+func (e *entry) hasBackup() bool { return e.holder != nil && !e.holder.isClosed.Load() }
 
 // account holds the pending transactions of one sender.
 type account struct {
@@ -61,7 +75,8 @@ func (u usage) hasRoomFor(added *entry, limit usage) bool {
 // partition is the local or the forwarded part of the pool. Each has its own limits.
 type partition struct {
 	usage
-	// evictionQueue is built when the partition is full, at most once per block. Its last entry goes first.
+	// evictionQueue is built when the partition is full, at most once per block, and then takes each new entry.
+	// Its last entry goes first.
 	evictionQueue []rankedEntry
 }
 
@@ -74,6 +89,8 @@ type pool struct {
 	localByHash   map[chain.Hash]*entry
 	accounts      map[fastpath.Sender]*account
 	local, remote partition
+	// adopted and gapUsage are parts of local: the adopted entries, and the others that are behind a nonce gap.
+	adopted, gapUsage usage
 }
 
 func newPool() pool {
@@ -128,7 +145,10 @@ func (p *pool) addEntry(added *entry) {
 	}
 }
 
-func (p *pool) markLocal(marked *entry) {
+func (p *pool) markLocal(marked *entry, isAdopted bool) {
+	if marked.isAdopted = isAdopted; isAdopted {
+		p.adopted.addEntry(marked, 1)
+	}
 	p.remote.addEntry(marked, -1)
 	p.local.addEntry(marked, 1)
 	marked.isLocal = true
@@ -141,7 +161,29 @@ func (p *pool) removeEntry(removed *entry) {
 	delete(p.byTransaction, string(removed.transaction))
 	delete(p.localByHash, removed.hash)
 	p.getPartition(removed.isLocal).addEntry(removed, -1)
+	if removed.isAdopted {
+		p.adopted.addEntry(removed, -1)
+	}
 	p.detachFromAccount(removed)
+	p.updateGapUsage(removed)
+}
+
+func (p *pool) updateGapUsage(changed *entry) {
+	if changed.isGapCharged {
+		p.gapUsage.addEntry(changed, -1)
+	}
+	changed.isGapCharged = changed.isLocal && !changed.isAdopted && changed.account != nil && !changed.isExecutable()
+	if changed.isGapCharged {
+		p.gapUsage.addEntry(changed, 1)
+	}
+}
+
+// getLimitedUsage returns what counts against the limits of a partition.
+func (p *pool) getLimitedUsage(isLocal bool) usage {
+	if isLocal {
+		return usage{p.local.count - p.adopted.count, p.local.bytes - p.adopted.bytes}
+	}
+	return p.remote.usage
 }
 
 func (p *pool) detachFromAccount(detached *entry) {

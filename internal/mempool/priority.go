@@ -4,6 +4,8 @@ import (
 	"container/heap"
 	"iter"
 	"math"
+	"slices"
+	"sort"
 
 	"github.com/haltsafe/haltsafe/internal/app/fastpath"
 )
@@ -75,7 +77,7 @@ func (p *pool) rankExecutableAfter(nonces pendingNonces) iter.Seq[rankedEntry] {
 // selectForBlock lets the last transaction exceed targetBytes, so that a large one is never skipped.
 func (p *pool) selectForBlock(nonces pendingNonces, targetBytes, maxGas int64) (selected [][]byte) {
 	for ranked := range p.rankExecutableAfter(nonces) {
-		if targetBytes <= 0 || ranked.gas > maxGas {
+		if targetBytes <= 0 || ranked.gas > maxGas || ranked.needsRecheck {
 			break
 		}
 		maxGas -= ranked.gas
@@ -88,22 +90,51 @@ func (p *pool) selectForBlock(nonces pendingNonces, targetBytes, maxGas int64) (
 func (p *pool) buildEvictionQueue(isLocal bool) []rankedEntry {
 	queue := []rankedEntry{}
 	for ranked := range p.rankExecutable() {
-		if ranked.isLocal == isLocal {
+		ranked.evictionPriority = ranked.priority
+		if ranked.isLocal == isLocal && !ranked.isAdopted {
 			queue = append(queue, ranked)
 		}
 	}
 	for _, candidate := range p.entries {
-		if candidate.isLocal == isLocal && candidate.account != nil && !candidate.isExecutable() {
+		if candidate.isLocal == isLocal && !candidate.isAdopted && candidate.account != nil && !candidate.isExecutable() {
 			queue = append(queue, rankedEntry{candidate, gapPriority})
 		}
 	}
 	return queue
 }
 
+// rankWithSuccessors follows addEntry, which may have closed the gap before the sender's later entries.
+func (p *pool) rankWithSuccessors(added *entry) {
+	p.rankEntry(added)
+	for nonce := added.nonce + 1; added.isExecutable() && added.account != nil && nonce < added.account.gapNonce; nonce++ {
+		p.rankEntry(added.account.byNonce[nonce])
+	}
+}
+
+// rankEntry keeps gapUsage and the eviction queue current between blocks, which do not come in a halt.
+func (p *pool) rankEntry(changed *entry) {
+	p.updateGapUsage(changed)
+	if changed.account == nil {
+		return
+	}
+	changed.evictionPriority = changed.feePerByte
+	if !changed.isExecutable() {
+		changed.evictionPriority = gapPriority
+	} else if predecessor := changed.account.byNonce[changed.nonce-1]; predecessor != nil && changed.nonce > 0 {
+		changed.evictionPriority = min(changed.feePerByte, predecessor.evictionPriority)
+	}
+	if part := p.getPartition(changed.isLocal); part.evictionQueue != nil && !changed.isAdopted {
+		index := sort.Search(len(part.evictionQueue), func(index int) bool {
+			return part.evictionQueue[index].priority < changed.evictionPriority
+		})
+		part.evictionQueue = slices.Insert(part.evictionQueue, index, rankedEntry{changed, changed.evictionPriority})
+	}
+}
+
 // selectEvictions returns entries of lower priority whose removal makes room for added, if there are enough.
 func (p *pool) selectEvictions(added rankedEntry, isLocal bool, limit usage) (evicted []*entry, hasRoom bool) {
 	part := p.getPartition(isLocal)
-	remaining := part.usage
+	remaining := p.getLimitedUsage(isLocal)
 	if remaining.hasRoomFor(added.entry, limit) {
 		return nil, true
 	}
@@ -115,7 +146,7 @@ func (p *pool) selectEvictions(added rankedEntry, isLocal bool, limit usage) (ev
 		if candidate.priority >= added.priority {
 			break
 		}
-		// The queue is as old as the block: since then an entry may have left, or its gap may have closed.
+		// Since it was queued, an entry may have left, or its gap may have closed.
 		if candidate.account == nil || candidate.isLocal != isLocal ||
 			candidate.priority == gapPriority && candidate.isExecutable() {
 			continue

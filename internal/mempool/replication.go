@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"hash/maphash"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -72,25 +73,38 @@ type backupReply struct {
 }
 
 // Replicate returns once a peer holds a backup of transactions. That peer forwards them to the next proposers, and
-// takes them over if this node disconnects. A validator that needs no peer in order to commit needs no backup either.
+// takes them over if this node disconnects. A validator that needs no peer in order to commit falls back to its disk.
 // The caller must not modify transactions afterwards.
 func (m *Mempool) Replicate(ctx context.Context, transactions [][]byte) error {
 	mustForward := m.markForwarded(transactions)
 	for batch := range splitBatches(transactions, maxBackupBatchBytes) {
-		if err := m.replicateBatch(ctx, batch, mustForward); err != nil && !m.hasOwnQuorum.Load() {
+		err := m.replicateBatch(ctx, batch, mustForward)
+		if err == nil {
+			continue
+		}
+		if !m.hasOwnQuorum.Load() {
 			sendSignal(m.replication.repairSignal)
 			return err
+		}
+		if saveErr := m.saveUnreplicated(); saveErr != nil {
+			return fmt.Errorf("%w, and it is not on disk: %w", err, saveErr)
 		}
 	}
 	return nil
 }
 
-// HandOver replicates every local transaction before a shutdown. The host must still be running.
+// HandOver saves and replicates every local transaction before a shutdown. The host must still be running.
 func (m *Mempool) HandOver(ctx context.Context) {
 	m.replication.isStopping.Store(true)
-	if count, err := m.replicateLocal(ctx); err != nil {
-		m.options.Logger.Warn("pending transactions may be lost", "count", count, "error", err)
-	} else if count > 0 {
+	m.fileMutex.Lock()
+	saveErr := m.rewriteFile()
+	m.fileMutex.Unlock()
+	switch count, err := m.replicateLocal(ctx); {
+	case saveErr != nil:
+		m.options.Logger.Warn("pending transactions may be lost", "error", errors.Join(saveErr, err))
+	case err != nil:
+		m.options.Logger.Info("pending transactions wait on disk for the next start", "count", count, "cause", err)
+	case count > 0:
 		m.options.Logger.Info("handed pending transactions over to a peer", "count", count)
 	}
 }
@@ -103,8 +117,7 @@ func (m *Mempool) listUnreplicated() (transactions [][]byte) {
 	defer m.mutex.Unlock()
 	movesBackups := m.local.bytes <= maxMovedBackupBytes || m.replication.isStopping.Load()
 	for _, pending := range m.entries {
-		holder := pending.holder
-		needsBackup := holder == nil || holder.isClosed.Load() || movesBackups && holder.id != current
+		needsBackup := !pending.hasBackup() || movesBackups && pending.holder.id != current
 		if pending.isLocal && !pending.isRemoved && needsBackup {
 			transactions = append(transactions, pending.transaction)
 		}
@@ -117,7 +130,7 @@ func (m *Mempool) markReplicated(transactions [][]byte, holder *holderConnection
 	defer m.mutex.Unlock()
 	for _, transaction := range transactions {
 		if found := m.findEntry(transaction); found != nil {
-			found.holder = holder
+			found.holder, found.backupHeight = holder, m.height
 		}
 	}
 }
@@ -134,11 +147,25 @@ func (m *Mempool) replicateLocal(ctx context.Context) (count int, err error) {
 	return len(transactions), err
 }
 
+func (m *Mempool) newBackupBatch(transactions [][]byte, mustForward bool) *mempoolpb.Batch {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.checker == nil {
+		// NextHeight holds only for those that are still pending.
+		transactions = slices.DeleteFunc(slices.Clone(transactions), func(transaction []byte) bool {
+			return m.findEntry(transaction) == nil
+		})
+	}
+	// Only a peer that has received the batch knows its ID.
+	return &mempoolpb.Batch{
+		BackupId: rand.Uint64() | 1, Transactions: transactions, MustForward: mustForward, NextHeight: m.height + 1,
+	}
+}
+
 func (m *Mempool) replicateBatch(ctx context.Context, transactions [][]byte, mustForward bool) error {
 	ctx, cancel := context.WithTimeout(ctx, backupTimeout)
 	defer cancel()
-	// Only a peer that has received the batch knows its ID.
-	batch := &mempoolpb.Batch{BackupId: rand.Uint64() | 1, Transactions: transactions, MustForward: mustForward}
+	batch := m.newBackupBatch(transactions, mustForward)
 	request := &backupRequest{
 		payload: chain.MustMarshal(batch), replies: make(chan backupReply, maxBackupPeers),
 		sendTimes: map[p2p.ID]time.Time{},
@@ -240,10 +267,8 @@ func (r *replication) setRequest(id uint64, request *backupRequest) {
 
 func (m *Mempool) handleBackupRequest(from p2p.ID, batch *mempoolpb.Batch) {
 	reply := &mempoolpb.BackupReply{BackupId: batch.BackupId}
-	reply.IsStored = !m.replication.isStopping.Load() && m.options.IsCurrent() && !m.isLinkCongested()
-	if reply.IsStored {
-		m.backups.addBackups(from, batch.Transactions)
-	}
+	reply.IsStored = m.options.IsCurrent() && !m.isLinkCongested() &&
+		m.storeBackups(from, batch.Transactions, batch.NextHeight)
 	m.host.Send(from, transactionChannel, chain.MustMarshal(&mempoolpb.Batch{BackupReply: reply}))
 }
 
@@ -268,8 +293,8 @@ func (m *Mempool) handlePeerChange(peer p2p.Peer, isConnected bool) {
 	if isConnected {
 		return
 	}
-	m.backups.markOrphaned(peer.ID)
-	sendSignal(m.receivedSignal)
+	m.markOrphaned(peer.ID)
+	sendSignal(m.orphanSignal)
 	m.replication.mutex.Lock()
 	defer m.replication.mutex.Unlock()
 	if m.replication.holder == peer.ID {
@@ -282,33 +307,15 @@ func (m *Mempool) handlePeerChange(peer p2p.Peer, isConnected bool) {
 	}
 }
 
-// adoptOrphans makes the backups of disconnected peers local.
-func (m *Mempool) adoptOrphans(ctx context.Context) {
-	orphans := m.backups.takeOrphans()
-	if len(orphans) == 0 {
-		return
-	}
-	results := m.admitTransactions(ctx, orphans, sourceBackup)
-	m.options.Logger.Info("took over the transactions of a disconnected peer", "count", len(orphans))
-	sendSignal(m.replication.repairSignal)
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	for index, result := range results {
-		if result.Err != nil && !result.IsPending() {
-			m.recordDrop(hashTransaction(orphans[index]), DropEvicted, result.Err.Error())
-		}
-	}
-}
-
 func (m *Mempool) repairBackups(ctx context.Context) {
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-m.replication.repairSignal:
-		}
+	for waitForSignal(ctx, m.replication.repairSignal) {
 		count, err := m.replicateLocal(ctx)
 		pause := min(backupTimeout, minHedgeDelay+time.Duration(count)*repairPausePerTransaction)
+		if err != nil && ctx.Err() == nil {
+			if saveErr := m.saveUnreplicated(); saveErr != nil {
+				m.options.Logger.Warn("pending transactions have no backup", "error", errors.Join(err, saveErr))
+			}
+		}
 		if err != nil && !m.hasOwnQuorum.Load() {
 			sendSignal(m.replication.repairSignal)
 			pause = backupTimeout

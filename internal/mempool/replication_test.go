@@ -2,6 +2,7 @@ package mempool
 
 import (
 	"fmt"
+	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -34,6 +35,7 @@ func startMempools(
 	hosts := p2ptest.NewHosts(t, count, append(hostEdits, endorseTestValidator)...)
 	for index, host := range hosts {
 		options := newOptions(&nonceApplication{})
+		options.Path = filepath.Join(t.TempDir(), "mempool")
 		edit(index, &options)
 		mempools = append(mempools, New(host, options))
 		p2ptest.RunInBackground(t, mempools[index].Run)
@@ -54,10 +56,10 @@ func waitForHolder(t *testing.T, mempools []*Mempool, stopped ...int) (holder in
 	return holder
 }
 
-func (s *backupStore) countBackups() int {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return len(s.byTransaction)
+func (m *Mempool) countBackups() int {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return len(m.backups.byTransaction)
 }
 
 func TestAcceptedTransactionSurvivesSuccessiveFailures(t *testing.T) {
@@ -69,7 +71,7 @@ func TestAcceptedTransactionSurvivesSuccessiveFailures(t *testing.T) {
 	require.Eventually(t, func() bool {
 		// The first node may have sent it a backup too, between its two disconnections.
 		third := mempools[3-holder]
-		return third.backups.countBackups()+len(third.listLocal()) > 0
+		return third.countBackups()+len(third.listLocal()) > 0
 	}, p2ptest.Timeout, time.Millisecond)
 	stops[holder]()
 	last := mempools[waitForHolder(t, mempools, 0, holder)]
@@ -147,7 +149,7 @@ func TestHolderLimitsWhatItForwardsInAStall(t *testing.T) {
 	holder.stallTime = time.Now()
 	holder.mutex.Unlock()
 	for range 100 {
-		holder.addTransitBatch([][]byte{make([]byte, transitOffsetBytes)}, transitOffsetBytes)
+		holder.addTransitBatch([][]byte{make([]byte, transitOffsetBytes)}, transitOffsetBytes, 0)
 	}
 	require.Len(t, holder.assignTransit(proposers, proposers)[proposers[0]], 1)
 }
@@ -197,17 +199,6 @@ func TestNodeWithCongestedLinkRefusesClientsAndBackups(t *testing.T) {
 	mempools[0].Update(newState(1), [][]byte{make([]byte, 1<<20)})
 	require.ErrorIs(t, mempools[0].SubmitBatch(t.Context(), toBytes("2 0 0"))[0].Err, ErrCongested)
 	require.ErrorIs(t, mempools[1].Replicate(t.Context(), toBytes("3 0 0")), ErrNoBackup)
-}
-
-func TestFloodOfBackupsDisplacesOnlyItsOwn(t *testing.T) {
-	store := backupStore{byTransaction: map[string]*backup{}, origins: map[p2p.ID]*originBackups{}}
-	store.addBackups(p2p.ID{1}, toBytes("honest"))
-	for index := range 100 {
-		store.addBackups(p2p.ID{2}, [][]byte{fmt.Append(make([]byte, 1<<20), index)})
-	}
-	require.LessOrEqual(t, store.bytes, maxBackupBytes)
-	store.markOrphaned(p2p.ID{1})
-	require.Equal(t, toBytes("honest"), store.takeOrphans())
 }
 
 // Blocks commit while a flush holds the proposers that it has just read.

@@ -34,9 +34,10 @@ type transit struct {
 	isProposerSuspected bool
 }
 
-func (m *Mempool) addTransitBatch(transactions [][]byte, costBytes int) {
+func (m *Mempool) addTransitBatch(transactions [][]byte, costBytes int, nextHeight int64) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	transactions, _ = m.filterReplays(transactions, nextHeight)
 	if m.transitBytes+costBytes > maxTransitBytes {
 		return
 	}

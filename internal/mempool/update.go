@@ -2,7 +2,6 @@ package mempool
 
 import (
 	"fmt"
-	"hash/maphash"
 	"maps"
 	"math"
 	"slices"
@@ -15,7 +14,7 @@ import (
 
 const (
 	// A local transaction expires after localLifetimeBlocks, which takes lasting competition from higher
-	// fees, or after gapLifetimeBlocks behind a nonce gap.
+	// fees, or after gapLifetimeBlocks behind a nonce gap. The gap of an adopted one may be at another holder.
 	localLifetimeBlocks = 600
 	gapLifetimeBlocks   = 60
 	// A forwarded transaction expires once this node's turn has passed. Its origin still has it.
@@ -27,13 +26,39 @@ const (
 // Update removes what the block of state has committed or made obsolete. Its cost is a map lookup per
 // committed transaction, and otherwise grows only with this node's own pool.
 func (m *Mempool) Update(state *chain.State, committed [][]byte) {
-	m.backups.removeCommitted(state.Height, committed, m.isStillValid)
+	m.advanceHeight(state, committed, false)
+}
+
+// SkipTo is Update for a state whose blocks Update has not seen: the first one, and that of a snapshot.
+func (m *Mempool) SkipTo(state *chain.State) { m.advanceHeight(state, nil, true) }
+
+func (m *Mempool) advanceHeight(state *chain.State, committed [][]byte, isSkip bool) {
+	isCurrent := !isSkip && m.options.IsCurrent()
 	index, isValidator := state.Validators.IndexOf(m.host.GetValidator())
 	m.hasOwnQuorum.Store(isValidator && state.Validators.HasQuorum(state.Validators.At(index).Power))
 
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	if isSkip {
+		m.skippedHeight = state.Height
+		if m.checker == nil {
+			m.suspendPending(state.Height)
+		}
+	}
+	// No proposer could get a transaction from a node that was cut off or behind, so those blocks age none.
+	var missedBlocks int64
+	if !isCurrent {
+		missedBlocks = state.Height - m.height
+	}
 	m.height = state.Height
+	m.backups.removeCommitted(committed, m.isStillValid)
+	m.expireBackups(missedBlocks)
+	if m.backups.origins[orphanOrigin] != nil {
+		sendSignal(m.orphanSignal)
+	}
+	if isCurrent && m.height%compactionIntervalBlocks == 0 {
+		sendSignal(m.compactionSignal)
+	}
 	m.blockInterval = state.Params.BlockInterval()
 	wasStalled := m.detectStall()
 	m.stallTime = time.Now().Add(m.blockInterval + stallMargin)
@@ -45,7 +70,7 @@ func (m *Mempool) Update(state *chain.State, committed [][]byte) {
 	m.refreshNonces()
 	m.pruneTransit(committed)
 	blockBytes, localBytes := m.removeCommitted(committed)
-	m.dropObsolete()
+	m.dropObsolete(missedBlocks)
 	m.dropInvalid()
 	m.compactEntries()
 	m.logDrops()
@@ -67,8 +92,8 @@ func (m *Mempool) Update(state *chain.State, committed [][]byte) {
 
 	forwardedHeight := m.height - targetProposerCount
 	if m.checker == nil {
-		m.recheckQueue = slices.Clone(m.entries)
-		sendSignal(m.recheckSignal)
+		m.rememberCommits(committed)
+		m.startRecheck()
 		// A proposer's CheckTx may refuse a transaction until it has seen all earlier ones.
 		forwardedHeight = m.height
 	}
@@ -103,16 +128,20 @@ func (m *Mempool) removeCommitted(committed [][]byte) (blockBytes, localBytes in
 		if found != nil && found.account == nil {
 			m.removeEntry(found)
 		}
-		if m.checker == nil {
-			m.committed.Add(maphash.Bytes(m.seed, transaction), struct{}{})
-		}
 	}
 	return blockBytes, localBytes
 }
 
-func (m *Mempool) dropObsolete() {
-	m.gapUsage = usage{}
+func (m *Mempool) dropObsolete(missedBlocks int64) {
 	for _, pending := range m.entries {
+		if pending.isLocal {
+			pending.addedHeight += missedBlocks
+			pending.executableHeight += missedBlocks
+		}
+		if pending.holder != nil && m.height-pending.backupHeight > localLifetimeBlocks {
+			pending.holder = nil
+			sendSignal(m.replication.repairSignal)
+		}
 		switch age := m.height - pending.addedHeight; {
 		case pending.isRemoved:
 		case !pending.isLocal && age > remoteLifetimeBlocks:
@@ -129,13 +158,16 @@ func (m *Mempool) dropObsolete() {
 			)
 		case pending.isExecutable():
 			pending.executableHeight = m.height
-		case m.height-pending.executableHeight > gapLifetimeBlocks:
+		case pending.isAdopted && m.getAdoptedBytes() > maxBackupBytes*3/2:
+			// Only peers that reconnect to reuse their reserve get here. They must not take the space for free.
+			m.dropEntry(pending, DropEvicted, "the space for backups was full, and a lower nonce was missing")
+		case !pending.isAdopted && m.height-pending.executableHeight > gapLifetimeBlocks:
 			m.dropEntry(pending, DropNonceGap,
 				fmt.Sprintf("nonce %d did not arrive within %d blocks", pending.account.gapNonce, gapLifetimeBlocks))
 		case pending.isLocal:
 			pending.gapHeight = m.height
-			m.gapUsage.addEntry(pending, 1)
 		}
+		m.updateGapUsage(pending)
 	}
 }
 

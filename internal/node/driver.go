@@ -39,7 +39,7 @@ func (n *node) startConsensus() {
 	n.timer = time.AfterFunc(math.MaxInt64, func() { n.dispatchEvent(consensus.Timer{}) })
 	n.tickTimer = time.AfterFunc(math.MaxInt64, func() { n.runLocked(n.enqueueTick) })
 	view := n.loadView()
-	n.mempool.Update(view.State, nil)
+	n.mempool.SkipTo(view.State)
 	n.runLocked(func() {
 		n.driver = core.NewDriver(
 			platform.ReadBootClock(),
@@ -160,8 +160,10 @@ func (n *node) handleCommit(committed *execution.Committed) {
 			State:       committed.State,
 		})
 		n.metrics.transactions.Add(float64(len(transactions)))
+		n.mempool.Update(committed.State, transactions)
+	} else {
+		n.mempool.SkipTo(committed.State)
 	}
-	n.mempool.Update(committed.State, transactions)
 	n.rpc.NotifyCommit(committed.State, committed.CatchingUp)
 	view, isPassed := newView(committed), committed.CatchingUp && !n.isHaltHeight(committed.State.Height)
 	if !isPassed {

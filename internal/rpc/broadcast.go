@@ -116,7 +116,10 @@ func (s *Server) submitTransaction(
 
 // isUnavailable reports whether a refusal depends only on this node's load or links.
 func isUnavailable(err error) bool {
-	causes := []error{mempool.ErrFull, mempool.ErrCongested, mempool.ErrBusy, mempool.ErrNoPeers, mempool.ErrNoBackup}
+	causes := []error{
+		mempool.ErrFull, mempool.ErrCongested, mempool.ErrBusy, mempool.ErrNoPeers, mempool.ErrNoBackup,
+		mempool.ErrMissingBlocks,
+	}
 	return slices.ContainsFunc(causes, func(cause error) bool { return errors.Is(err, cause) })
 }
 

@@ -98,7 +98,7 @@ func startNodeOfChain(t testing.TB, testChain *chaintest.Chain, edits ...func(*C
 	hosts := p2ptest.NewHosts(t, 2)
 	host, mempoolOptions := hosts[0], mempool.Options{
 		Config: mempool.DefaultConfig(), Application: application, Logger: logger, IsCurrent: func() bool { return true },
-		GetUpcomingProposers: func(int) []chain.Address { return nil },
+		GetUpcomingProposers: func(int) []chain.Address { return nil }, Blocks: node.store,
 	}
 	node.mempool = mempool.New(host, mempoolOptions)
 	mempool.New(hosts[1], mempoolOptions)

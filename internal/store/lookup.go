@@ -14,7 +14,7 @@ var errRepairedDuringSearch = errors.New("they were stored during the search; re
 // FindBlock returns the height of the retained block with hash.
 func (s *Store) FindBlock(hash chain.Hash) (int64, error) {
 	var foundHeight int64
-	err := s.visitCandidateHeights(hash, 0, func(height int64) (bool, error) {
+	err := s.visitCandidateHeights(hash, func(height int64) (bool, error) {
 		commit, err := s.LoadCommit(height)
 		if err == nil && commit.Block.Hash == hash {
 			foundHeight = height
@@ -36,13 +36,8 @@ type Location struct {
 // FindTransactions returns every occurrence of the transaction with hash in the retained blocks, oldest first.
 // With a Damage error, it returns those in the blocks that could be read, which include all above that Damage.
 func (s *Store) FindTransactions(hash chain.Hash) ([]Location, error) {
-	return s.FindTransactionsSince(hash, 0)
-}
-
-// FindTransactionsSince is FindTransactions for the blocks above sinceHeight.
-func (s *Store) FindTransactionsSince(hash chain.Hash, sinceHeight int64) ([]Location, error) {
 	var locations []Location
-	err := s.visitCandidateHeights(hash, sinceHeight, func(height int64) (bool, error) {
+	err := s.visitCandidateHeights(hash, func(height int64) (bool, error) {
 		block, _, err := s.LoadBlock(height)
 		if err != nil {
 			return false, err
@@ -58,18 +53,16 @@ func (s *Store) FindTransactionsSince(hash chain.Hash, sinceHeight int64) ([]Loc
 	return locations, err
 }
 
-// visitCandidateHeights visits the retained heights above sinceHeight that may hold hash, newest first, until visit
-// returns true. If it never does, and some heights could not be searched, the result is the highest such Damage.
-func (s *Store) visitCandidateHeights(
-	hash chain.Hash, sinceHeight int64, visit func(height int64) (bool, error),
-) error {
+// visitCandidateHeights visits the retained heights that may hold hash, newest first, until visit returns
+// true. If it never does, and some heights could not be searched, the result is the highest such Damage.
+func (s *Store) visitCandidateHeights(hash chain.Hash, visit func(height int64) (bool, error)) error {
 	s.mutex.RLock()
 	repairs := slices.Clone(s.repairs)
-	segments, firstHeight := slices.Concat(s.segments, repairs), max(s.base, sinceHeight+1)
+	segments, base := slices.Concat(s.segments, repairs), s.base
 	s.mutex.RUnlock()
 	var heights []int64
 	for _, item := range segments {
-		if item.lastHeight.Load() < max(firstHeight, item.firstHeight) {
+		if item.lastHeight.Load() < max(base, item.firstHeight) {
 			continue
 		}
 		candidates, err := s.listCandidateHeights(item, hash)
@@ -80,15 +73,12 @@ func (s *Store) visitCandidateHeights(
 	}
 	slices.Sort(heights)
 	for _, height := range slices.Backward(slices.Compact(heights)) {
-		if height <= sinceHeight {
-			break
-		}
 		done, err := visit(height)
 		if done || err != nil && !errors.Is(err, ErrNotFound) && !errors.Is(err, ErrDamaged) {
 			return err
 		}
 	}
-	if unsearched := subtractHeights(s.listUnsearched(repairs), 0, sinceHeight); len(unsearched) > 0 {
+	if unsearched := s.listUnsearched(repairs); len(unsearched) > 0 {
 		return slices.MaxFunc(unsearched, func(a, b Damage) int { return cmp.Compare(a.LastHeight, b.LastHeight) })
 	}
 	return nil

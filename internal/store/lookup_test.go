@@ -24,13 +24,8 @@ func TestSearchThatOverlapsRepairIsIncomplete(t *testing.T) {
 	require.NoError(t, target.SkipTo(store.Checkpoint{State: entries[20].State, Commit: entries[20].Commit}))
 	entries.commitThrough(t, target, 30)
 	hash := entries[17].TransactionHashes[3]
-	_, err := target.FindTransactionsSince(hash, 19)
-	require.ErrorIs(t, err, store.ErrDamaged)
-	_, err = target.FindTransactionsSince(hash, 20)
-	require.NoError(t, err)
-
 	onNextOperation.Store(new(func() { require.NoError(t, target.Repair(entries[15].State, entries[16:21])) }))
-	_, err = target.FindTransactions(hash)
+	_, err := target.FindTransactions(hash)
 	require.Empty(t, target.ListDamage())
 	require.ErrorIs(t, err, store.ErrDamaged)
 	locations, err := target.FindTransactions(hash)

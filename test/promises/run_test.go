@@ -47,21 +47,31 @@ type run struct {
 	stopWriters, stopReaders func() error
 }
 
+func fundAccounts(t *testing.T, genesis *chain.Genesis, count int) (accounts []*client.Key) {
+	state, err := app.ParseGenesisState(genesis.AppState)
+	require.NoError(t, err)
+	for index := range count {
+		accounts = append(accounts, client.GenerateKey())
+		state.Accounts = append(state.Accounts, app.GenesisAccount{
+			Address: accounts[index].Address(), Balance: initialBalance,
+		})
+	}
+	genesis.AppState, err = json.Marshal(state)
+	require.NoError(t, err)
+	return accounts
+}
+
+func newEndpoint(t *testing.T, member *localnet.Member) endpoint {
+	comet, err := cmthttp.New(member.GetURL(), "/websocket")
+	require.NoError(t, err)
+	return endpoint{member.Name, comet, client.New(member.GetURL()), rpcclient.New(member.GetURL())}
+}
+
 func startRun(t *testing.T) *run {
-	accounts := make([]*client.Key, 2*accountCount)
-	network := testnettest.Start(t, localnet.Options{Scenario: scenario.NewUniform(6, 2),
-		Edits: homes.Edits{EditGenesis: func(genesis *chain.Genesis) {
-			state, err := app.ParseGenesisState(genesis.AppState)
-			require.NoError(t, err)
-			for index := range accounts {
-				accounts[index] = client.GenerateKey()
-				state.Accounts = append(state.Accounts, app.GenesisAccount{
-					Address: accounts[index].Address(), Balance: initialBalance,
-				})
-			}
-			genesis.AppState, err = json.Marshal(state)
-			require.NoError(t, err)
-		}}})
+	var accounts []*client.Key
+	network := testnettest.Start(t, localnet.Options{Scenario: scenario.NewUniform(6, 2), Edits: homes.Edits{
+		EditGenesis: func(genesis *chain.Genesis) { accounts = fundAccounts(t, genesis, 2*accountCount) },
+	}})
 	record := &record{
 		chainID: network.Manifest.ChainID, transfers: map[string]transfer{}, refusalCounts: map[string]int{},
 		marks: map[string]map[string]chain.Position{},
@@ -71,9 +81,7 @@ func startRun(t *testing.T) *run {
 	}
 	var nodes []endpoint
 	for _, member := range network.FilterMembers(func(member *localnet.Member) bool { return member.IsNode() }) {
-		comet, err := cmthttp.New(member.GetURL(), "/websocket")
-		require.NoError(t, err)
-		nodes = append(nodes, endpoint{member.Name, comet, client.New(member.GetURL()), rpcclient.New(member.GetURL())})
+		nodes = append(nodes, newEndpoint(t, member))
 	}
 
 	run := &run{t: t, network: network, record: record, nodes: nodes, idleAccounts: accounts[accountCount:]}

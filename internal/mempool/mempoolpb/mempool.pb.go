@@ -31,7 +31,9 @@ type Batch struct {
 	BackupId    uint64       `protobuf:"varint,3,opt,name=backup_id,json=backupId,proto3" json:"backup_id,omitempty"`
 	BackupReply *BackupReply `protobuf:"bytes,4,opt,name=backup_reply,json=backupReply,proto3" json:"backup_reply,omitempty"`
 	// The receiver of a backup forwards it to the next proposers.
-	MustForward   bool `protobuf:"varint,5,opt,name=must_forward,json=mustForward,proto3" json:"must_forward,omitempty"`
+	MustForward bool `protobuf:"varint,5,opt,name=must_forward,json=mustForward,proto3" json:"must_forward,omitempty"`
+	// For an application without nonces: no block below this height holds the transactions. Zero if it is unknown.
+	NextHeight    int64 `protobuf:"varint,6,opt,name=next_height,json=nextHeight,proto3" json:"next_height,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -101,6 +103,75 @@ func (x *Batch) GetMustForward() bool {
 	return false
 }
 
+func (x *Batch) GetNextHeight() int64 {
+	if x != nil {
+		return x.NextHeight
+	}
+	return 0
+}
+
+// SavedBatch is a record of the file of pending transactions.
+type SavedBatch struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Version uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	// No block up to this height holds the transactions.
+	Height        int64    `protobuf:"varint,2,opt,name=height,proto3" json:"height,omitempty"`
+	Transactions  [][]byte `protobuf:"bytes,3,rep,name=transactions,proto3" json:"transactions,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SavedBatch) Reset() {
+	*x = SavedBatch{}
+	mi := &file_internal_mempool_mempoolpb_mempool_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SavedBatch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SavedBatch) ProtoMessage() {}
+
+func (x *SavedBatch) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_mempool_mempoolpb_mempool_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SavedBatch.ProtoReflect.Descriptor instead.
+func (*SavedBatch) Descriptor() ([]byte, []int) {
+	return file_internal_mempool_mempoolpb_mempool_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *SavedBatch) GetVersion() uint32 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *SavedBatch) GetHeight() int64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
+func (x *SavedBatch) GetTransactions() [][]byte {
+	if x != nil {
+		return x.Transactions
+	}
+	return nil
+}
+
 type BackupReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	BackupId      uint64                 `protobuf:"varint,1,opt,name=backup_id,json=backupId,proto3" json:"backup_id,omitempty"`
@@ -111,7 +182,7 @@ type BackupReply struct {
 
 func (x *BackupReply) Reset() {
 	*x = BackupReply{}
-	mi := &file_internal_mempool_mempoolpb_mempool_proto_msgTypes[1]
+	mi := &file_internal_mempool_mempoolpb_mempool_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -123,7 +194,7 @@ func (x *BackupReply) String() string {
 func (*BackupReply) ProtoMessage() {}
 
 func (x *BackupReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_mempool_mempoolpb_mempool_proto_msgTypes[1]
+	mi := &file_internal_mempool_mempoolpb_mempool_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -136,7 +207,7 @@ func (x *BackupReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupReply.ProtoReflect.Descriptor instead.
 func (*BackupReply) Descriptor() ([]byte, []int) {
-	return file_internal_mempool_mempoolpb_mempool_proto_rawDescGZIP(), []int{1}
+	return file_internal_mempool_mempoolpb_mempool_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *BackupReply) GetBackupId() uint64 {
@@ -157,13 +228,20 @@ var File_internal_mempool_mempoolpb_mempool_proto protoreflect.FileDescriptor
 
 const file_internal_mempool_mempoolpb_mempool_proto_rawDesc = "" +
 	"\n" +
-	"(internal/mempool/mempoolpb/mempool.proto\x12\x10haltsafe.mempool\"\xd1\x01\n" +
+	"(internal/mempool/mempoolpb/mempool.proto\x12\x10haltsafe.mempool\"\xf2\x01\n" +
 	"\x05Batch\x12\"\n" +
 	"\fdestinations\x18\x01 \x03(\fR\fdestinations\x12\"\n" +
 	"\ftransactions\x18\x02 \x03(\fR\ftransactions\x12\x1b\n" +
 	"\tbackup_id\x18\x03 \x01(\x04R\bbackupId\x12@\n" +
 	"\fbackup_reply\x18\x04 \x01(\v2\x1d.haltsafe.mempool.BackupReplyR\vbackupReply\x12!\n" +
-	"\fmust_forward\x18\x05 \x01(\bR\vmustForward\"G\n" +
+	"\fmust_forward\x18\x05 \x01(\bR\vmustForward\x12\x1f\n" +
+	"\vnext_height\x18\x06 \x01(\x03R\n" +
+	"nextHeight\"b\n" +
+	"\n" +
+	"SavedBatch\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\rR\aversion\x12\x16\n" +
+	"\x06height\x18\x02 \x01(\x03R\x06height\x12\"\n" +
+	"\ftransactions\x18\x03 \x03(\fR\ftransactions\"G\n" +
 	"\vBackupReply\x12\x1b\n" +
 	"\tbackup_id\x18\x01 \x01(\x04R\bbackupId\x12\x1b\n" +
 	"\tis_stored\x18\x02 \x01(\bR\bisStoredB9Z7github.com/haltsafe/haltsafe/internal/mempool/mempoolpbb\x06proto3"
@@ -180,13 +258,14 @@ func file_internal_mempool_mempoolpb_mempool_proto_rawDescGZIP() []byte {
 	return file_internal_mempool_mempoolpb_mempool_proto_rawDescData
 }
 
-var file_internal_mempool_mempoolpb_mempool_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_internal_mempool_mempoolpb_mempool_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
 var file_internal_mempool_mempoolpb_mempool_proto_goTypes = []any{
 	(*Batch)(nil),       // 0: haltsafe.mempool.Batch
-	(*BackupReply)(nil), // 1: haltsafe.mempool.BackupReply
+	(*SavedBatch)(nil),  // 1: haltsafe.mempool.SavedBatch
+	(*BackupReply)(nil), // 2: haltsafe.mempool.BackupReply
 }
 var file_internal_mempool_mempoolpb_mempool_proto_depIdxs = []int32{
-	1, // 0: haltsafe.mempool.Batch.backup_reply:type_name -> haltsafe.mempool.BackupReply
+	2, // 0: haltsafe.mempool.Batch.backup_reply:type_name -> haltsafe.mempool.BackupReply
 	1, // [1:1] is the sub-list for method output_type
 	1, // [1:1] is the sub-list for method input_type
 	1, // [1:1] is the sub-list for extension type_name
@@ -205,7 +284,7 @@ func file_internal_mempool_mempoolpb_mempool_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_mempool_mempoolpb_mempool_proto_rawDesc), len(file_internal_mempool_mempoolpb_mempool_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   2,
+			NumMessages:   3,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,167 @@
+package mempool
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io/fs"
+	"os"
+	"sync"
+
+	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/configfile"
+	"github.com/haltsafe/haltsafe/internal/mempool/mempoolpb"
+)
+
+const (
+	fileVersion = 1
+	// A record is the length and the CRC-32 of a SavedBatch, both big-endian, and then that message.
+	recordHeaderBytes = 8
+	// compactionIntervalBlocks is how long the file keeps a transaction that has left the pool.
+	compactionIntervalBlocks = 16
+)
+
+// pendingFile holds the accepted transactions that no peer may hold: at a shutdown all of them, and otherwise those
+// without a backup.
+type pendingFile struct {
+	// fileMutex is taken before Mempool.mutex.
+	fileMutex sync.Mutex
+	// isAppendable is set while the file exists and ends with a whole record.
+	hasRecords, isAppendable bool
+	compactionSignal         chan struct{}
+}
+
+func appendRecords(content []byte, height int64, transactions [][]byte) []byte {
+	for batch := range splitBatches(transactions, maxBatchBytes) {
+		body := chain.MustMarshal(&mempoolpb.SavedBatch{Version: fileVersion, Height: height, Transactions: batch})
+		content = binary.BigEndian.AppendUint32(content, uint32(len(body)))
+		content = append(binary.BigEndian.AppendUint32(content, crc32.ChecksumIEEE(body)), body...)
+	}
+	return content
+}
+
+// cutRecord returns nil if content does not start with a whole record.
+func cutRecord(content []byte) (record *mempoolpb.SavedBatch, remainder []byte) {
+	if len(content) < recordHeaderBytes {
+		return nil, content
+	}
+	size, body := int(binary.BigEndian.Uint32(content)), content[recordHeaderBytes:]
+	record = &mempoolpb.SavedBatch{}
+	if size == 0 || size > len(body) || crc32.ChecksumIEEE(body[:size]) != binary.BigEndian.Uint32(content[4:]) ||
+		record.UnmarshalVT(body[:size]) != nil {
+		return nil, content
+	}
+	return record, body[size:]
+}
+
+// LoadFile reads the transactions that an earlier run has saved. They enter the pool once the node is current.
+// It must precede Run.
+func (m *Mempool) LoadFile() error {
+	content, err := os.ReadFile(m.options.Path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	if err != nil {
+		return fmt.Errorf("read pending transactions: %w", err)
+	}
+	m.hasRecords = true
+	for len(content) > 0 {
+		var record *mempoolpb.SavedBatch
+		if record, content = cutRecord(content); record == nil {
+			m.options.Logger.Warn("the file of pending transactions ends in an interrupted write or in damage",
+				"path", m.options.Path, "ignored_bytes", len(content))
+			break
+		}
+		if record.Version != fileVersion {
+			return fmt.Errorf("%s has format version %d, expected %d; run a newer release, or delete the file and send its "+
+				"transactions again", m.options.Path, record.Version, fileVersion)
+		}
+		for _, transaction := range record.Transactions {
+			m.backups.insertBackup(orphanOrigin, backup{transaction: transaction, checkedHeight: record.Height})
+		}
+	}
+	return nil
+}
+
+// encodeLocal returns the records of the local entries that need the file, and marks them as saved. Unless isRewrite
+// is set, it omits those that are saved already. It requires the mutex.
+func (m *Mempool) encodeLocal(isRewrite bool) []byte {
+	var transactions [][]byte
+	for _, pending := range m.entries {
+		if !pending.isLocal || pending.isRemoved || pending.isSaved && !isRewrite {
+			continue
+		}
+		if pending.isSaved = !pending.hasBackup() || m.replication.isStopping.Load(); pending.isSaved {
+			transactions = append(transactions, pending.transaction)
+		}
+	}
+	return appendRecords(nil, m.height, transactions)
+}
+
+// encodeFile includes the backups at a shutdown, because their origins may have failed unnoticed.
+func (m *Mempool) encodeFile() []byte {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	content := m.encodeLocal(true)
+	for id, origin := range m.backups.origins {
+		for _, held := range origin.backups {
+			if held.transaction == nil || id != orphanOrigin && !m.replication.isStopping.Load() {
+				continue
+			}
+			height := held.checkedHeight
+			if height >= m.skippedHeight {
+				height = max(height, m.height)
+			}
+			content = appendRecords(content, height, [][]byte{held.transaction})
+		}
+	}
+	return content
+}
+
+// rewriteFile requires fileMutex.
+func (m *Mempool) rewriteFile() error {
+	content := m.encodeFile()
+	if len(content) == 0 && !m.hasRecords {
+		return nil
+	}
+	// An empty file, unlike a removal, is durable.
+	err := configfile.WriteFile(m.options.Path, content, 0o600)
+	m.hasRecords, m.isAppendable = len(content) > 0 || err != nil, err == nil
+	return err
+}
+
+// saveUnreplicated returns once every local transaction without a backup is on disk.
+func (m *Mempool) saveUnreplicated() error {
+	m.fileMutex.Lock()
+	defer m.fileMutex.Unlock()
+	if !m.isAppendable {
+		return m.rewriteFile()
+	}
+	m.mutex.Lock()
+	content := m.encodeLocal(false)
+	m.mutex.Unlock()
+	if len(content) == 0 {
+		return nil
+	}
+	file, err := os.OpenFile(m.options.Path, os.O_WRONLY|os.O_APPEND, 0)
+	if err == nil {
+		_, err = file.Write(content)
+		err = errors.Join(err, file.Sync(), file.Close())
+	}
+	m.hasRecords, m.isAppendable = true, err == nil
+	return err
+}
+
+func (m *Mempool) compactFile(ctx context.Context) {
+	for waitForSignal(ctx, m.compactionSignal) {
+		m.fileMutex.Lock()
+		if m.hasRecords {
+			if err := m.rewriteFile(); err != nil {
+				m.options.Logger.Warn("cannot compact the file of pending transactions", "error", err)
+			}
+		}
+		m.fileMutex.Unlock()
+	}
+}

@@ -1,0 +1,152 @@
+package mempool
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"hash/maphash"
+	"slices"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+
+	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/store"
+)
+
+const (
+	// maxRememberedCommits bounds the replay filter.
+	maxRememberedCommits = 1 << 16
+	// Damage that is older than maxDamageAgeBlocks, the default retention, counts as pruned. No peer may repair it.
+	maxDamageAgeBlocks = 3600
+)
+
+// Blocks is the part of store.Store that the mempool reads.
+type Blocks interface {
+	FindTransactions(hash chain.Hash) ([]store.Location, error)
+	LoadBlock(height int64) (*chain.Block, chain.BlockID, error)
+}
+
+// replayFilter keeps an application without nonces from executing the same bytes twice. The node that accepts a
+// transaction searches its stored blocks. From then on the transaction travels with the height up to which it is known
+// to be uncommitted, and a node takes it only if the filter covers all later blocks.
+type replayFilter struct {
+	committed *simplelru.LRU[uint64, int64]
+	seed      maphash.Seed
+	// The filter holds every transaction of the blocks above forgottenHeight.
+	forgottenHeight int64
+}
+
+func (f *replayFilter) initializeFilter() {
+	f.seed = maphash.MakeSeed()
+	// NewLRU fails only for a size below 1.
+	f.committed, _ = simplelru.NewLRU(maxRememberedCommits, func(_ uint64, height int64) {
+		f.forgottenHeight = max(f.forgottenHeight, height)
+	})
+}
+
+func (f *replayFilter) isRecentCommit(transaction []byte) bool {
+	return f.committed.Contains(maphash.Bytes(f.seed, transaction))
+}
+
+// checkReplay takes a transaction that no block up to checkedHeight holds.
+func (f *replayFilter) checkReplay(transaction []byte, checkedHeight int64) error {
+	switch {
+	case f.isRecentCommit(transaction):
+		return ErrCommitted
+	case checkedHeight < f.forgottenHeight:
+		return ErrBusy
+	}
+	return nil
+}
+
+// filterReplays returns the uncommitted transactions of a peer's batch, or none if the filter does not cover the blocks
+// from nextHeight on. It requires the mutex.
+func (m *Mempool) filterReplays(transactions [][]byte, nextHeight int64) (uncommitted [][]byte, isCovered bool) {
+	switch {
+	case m.checker != nil:
+		return transactions, true
+	case nextHeight != 0 && nextHeight <= m.forgottenHeight:
+		return nil, false
+	}
+	return slices.DeleteFunc(slices.Clone(transactions), m.isRecentCommit), true
+}
+
+// rememberCommits also removes them from the queues that no other step of Update prunes.
+func (m *Mempool) rememberCommits(committed [][]byte) {
+	for part := range slices.Chunk(committed, maxRememberedCommits) {
+		for _, transaction := range part {
+			m.committed.Add(maphash.Bytes(m.seed, transaction), m.height)
+		}
+		m.removeReceived(m.isRecentCommit)
+		for _, queue := range m.outgoing {
+			queue.transactions = slices.DeleteFunc(queue.transactions, m.isRecentCommit)
+		}
+	}
+}
+
+// suspendPending precedes blocks whose transactions are unknown. The local transactions wait as orphans until those
+// blocks are read, and the origins of all others send them again.
+func (m *Mempool) suspendPending(skippedHeight int64) {
+	m.forgottenHeight = skippedHeight
+	for _, pending := range m.entries {
+		if pending.isRemoved {
+			continue
+		}
+		if pending.isLocal {
+			m.moveToOrphans(pending)
+		} else {
+			m.removeEntry(pending)
+		}
+	}
+	m.removeReceived(func([]byte) bool { return true })
+	clear(m.outgoing)
+	m.outgoingBytes, m.transitBatches, m.transitBytes = 0, nil, 0
+}
+
+func (m *Mempool) moveToOrphans(moved *entry) *backup {
+	m.removeEntry(moved)
+	// A takeover that is still in progress removes its own orphan.
+	if previous := m.backups.findBackup(m.backups.getOrigin(orphanOrigin), moved.transaction); previous != nil {
+		m.backups.removeBackup(previous)
+	}
+	return m.backups.insertBackup(orphanOrigin,
+		backup{transaction: moved.transaction, addedHeight: moved.addedHeight, checkedHeight: m.height})
+}
+
+// searchStoredBlocks returns ErrCommitted if a retained block holds transaction.
+func (m *Mempool) searchStoredBlocks(transaction []byte, height int64) error {
+	locations, err := m.options.Blocks.FindTransactions(hashTransaction(transaction))
+	damage, isDamage := errors.AsType[store.Damage](err)
+	switch {
+	case len(locations) > 0:
+		return ErrCommitted
+	case err == nil || isDamage && damage.LastHeight < height-maxDamageAgeBlocks:
+		return nil
+	}
+	return fmt.Errorf("%w; retry later or use another node: %w", ErrMissingBlocks, err)
+}
+
+// checkSkippedBlocks removes the orphans that blocks up to skippedHeight hold, and raises the checkedHeight of the
+// others if the store has all the blocks that they need.
+func (m *Mempool) checkSkippedBlocks(ctx context.Context, orphans []orphan, skippedHeight int64) {
+	lowestHeight, unreadHeight := skippedHeight, skippedHeight
+	for _, candidate := range orphans {
+		lowestHeight = min(lowestHeight, candidate.checkedHeight)
+	}
+	for ; unreadHeight > lowestHeight && ctx.Err() == nil; unreadHeight-- {
+		block, _, err := m.options.Blocks.LoadBlock(unreadHeight)
+		if err != nil {
+			break
+		}
+		m.mutex.Lock()
+		m.backups.removeCommitted(block.Transactions, m.isStillValid)
+		m.mutex.Unlock()
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for _, candidate := range orphans {
+		if candidate.checkedHeight >= unreadHeight {
+			candidate.held.checkedHeight = max(candidate.held.checkedHeight, skippedHeight)
+		}
+	}
+}

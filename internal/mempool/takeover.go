@@ -1,0 +1,130 @@
+package mempool
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/haltsafe/haltsafe/internal/app/fastpath"
+	"github.com/haltsafe/haltsafe/internal/platform"
+)
+
+const (
+	// takeoverInterval is how soon a node that has become current takes over, even without a block.
+	takeoverInterval = 250 * time.Millisecond
+	// maxRefusedBytes bounds the orphans that are checked again. It exceeds a full default pool.
+	maxRefusedBytes = maxBackupBytes / 2
+	// A refused orphan waits for a further 1/retryAgeDivisor of its age, which makes about 30 checks in all.
+	retryAgeDivisor = 4
+)
+
+// orphan is a backup under orphanOrigin, with a copy of the fields that are needed outside the mutex.
+type orphan struct {
+	held          *backup
+	transaction   []byte
+	checkedHeight int64
+}
+
+func (m *Mempool) listDueOrphans() (due []orphan, height, skippedHeight int64) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for _, held := range m.backups.getOrigin(orphanOrigin).backups {
+		if held.transaction != nil && held.retryHeight <= m.height {
+			due = append(due, orphan{held, held.transaction, held.checkedHeight})
+		}
+	}
+	return due, m.height, m.skippedHeight
+}
+
+func (m *Mempool) adoptInBackground(ctx context.Context) {
+	for waitForSignal(ctx, m.orphanSignal) {
+		if m.adoptOrphans(ctx) {
+			platform.Sleep(ctx, takeoverInterval)
+			sendSignal(m.orphanSignal)
+		}
+	}
+}
+
+// adoptOrphans makes the orphans local. It reports whether they must wait until the node is current.
+func (m *Mempool) adoptOrphans(ctx context.Context) (isPostponed bool) {
+	due, _, skippedHeight := m.listDueOrphans()
+	if len(due) == 0 || !m.options.IsCurrent() {
+		return len(due) > 0
+	}
+	m.checkSkippedBlocks(ctx, due, skippedHeight)
+
+	due, height, skippedHeight := m.listDueOrphans()
+	isChecked := func(candidate orphan) bool { return m.checker != nil || candidate.checkedHeight >= skippedHeight }
+	var transactions [][]byte
+	for _, candidate := range due {
+		if isChecked(candidate) {
+			transactions = append(transactions, candidate.transaction)
+		}
+	}
+	results := m.admitTransactions(ctx, transactions, sourceBackup, height)
+	if ctx.Err() != nil {
+		return false
+	}
+
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	newCount := 0
+	for _, candidate := range due {
+		result := Result{Err: fmt.Errorf("%w: those up to height %d", ErrMissingBlocks, skippedHeight)}
+		if isChecked(candidate) {
+			result, results = results[0], results[1:]
+		}
+		if candidate.held.retryHeight == 0 {
+			newCount++
+		}
+		m.resolveOrphan(candidate.held, result)
+	}
+	if newCount > 0 {
+		m.options.Logger.Info("took over the transactions of a disconnected peer or an earlier run", "count", newCount)
+	}
+	m.logDrops()
+	sendSignal(m.replication.repairSignal)
+	return false
+}
+
+// resolveOrphan applies the result of a check. A refused orphan counts as dropped, but is checked again: the
+// transactions on which it depends may be at another holder. It requires the mutex.
+func (m *Mempool) resolveOrphan(held *backup, result Result) {
+	if held.transaction == nil {
+		return
+	}
+	isFirstCheck := held.retryHeight == 0
+	if result.IsPending() || errors.Is(result.Err, ErrCommitted) {
+		if adopted := m.findEntry(held.transaction); adopted != nil && result.Err == nil && !isFirstCheck {
+			adopted.addedHeight = held.addedHeight
+		}
+		m.backups.removeBackup(held)
+		return
+	}
+	reason, detail, isFinal := m.describeRefusal(result)
+	if isFirstCheck {
+		m.recordDrop(hashTransaction(held.transaction), reason, detail)
+		m.backups.refusedBytes += getBackupBytes(held.transaction)
+	}
+	held.retryHeight = m.height + 1 + (m.height-held.addedHeight)/retryAgeDivisor
+	if isFinal || m.backups.refusedBytes > maxRefusedBytes {
+		m.backups.removeBackup(held)
+	}
+}
+
+func (m *Mempool) describeRefusal(result Result) (reason DropReason, detail string, isFinal bool) {
+	if result.Err != nil {
+		return DropInvalid, result.Err.Error(), false
+	}
+	detail = fmt.Sprintf("code %d: %.200s", result.Response.Code, result.Response.Log)
+	interpreter, isBuiltIn := m.options.Application.(fastpath.ResultInterpreter)
+	if !isBuiltIn {
+		return DropInvalid, detail, false
+	}
+	class := interpreter.ClassifyCode(result.Response.Code)
+	if class == fastpath.ClassNonceUsed {
+		return DropNonceUsed, detail, true
+	}
+	return DropInvalid, detail, class == fastpath.ClassInvalid
+}

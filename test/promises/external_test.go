@@ -1,0 +1,143 @@
+//go:build integration
+
+package promises_test
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"strconv"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	abciserver "github.com/cometbft/cometbft/abci/server"
+	abci "github.com/cometbft/cometbft/abci/types"
+	"github.com/stretchr/testify/require"
+
+	"github.com/haltsafe/haltsafe/internal/node"
+	"github.com/haltsafe/haltsafe/internal/testnet/layout"
+	"github.com/haltsafe/haltsafe/internal/testnet/scenario"
+)
+
+// sequenceApplication executes consecutive numbers, ten to a block. It takes any other transaction, as often as it
+// is given. The socket server serializes its calls.
+type sequenceApplication struct {
+	abci.BaseApplication
+	height, nextSequence, checkedSequence  int64
+	otherCount                             atomic.Int64
+	finalizedSequence, finalizedOtherCount int64
+	// isRefusing is shared by all applications but the first, as if only that one had seen a predecessor.
+	isRefusing *atomic.Bool
+}
+
+func advanceSequence(nextSequence *int64, transaction []byte) (code uint32, isNumber bool) {
+	sequence, err := strconv.ParseInt(string(transaction), 10, 64)
+	switch {
+	case err != nil:
+		return abci.CodeTypeOK, false
+	case sequence != *nextSequence:
+		return 1, true
+	}
+	*nextSequence++
+	return abci.CodeTypeOK, true
+}
+
+func (a *sequenceApplication) Info(context.Context, *abci.RequestInfo) (*abci.ResponseInfo, error) {
+	return &abci.ResponseInfo{LastBlockHeight: a.height}, nil
+}
+
+func (a *sequenceApplication) CheckTx(_ context.Context, request *abci.RequestCheckTx) (*abci.ResponseCheckTx, error) {
+	if a.isRefusing != nil && a.isRefusing.Load() {
+		return &abci.ResponseCheckTx{Code: 1}, nil
+	}
+	code, _ := advanceSequence(&a.checkedSequence, request.Tx)
+	return &abci.ResponseCheckTx{Code: code}, nil
+}
+
+func (*sequenceApplication) PrepareProposal(
+	_ context.Context, request *abci.RequestPrepareProposal,
+) (*abci.ResponsePrepareProposal, error) {
+	return &abci.ResponsePrepareProposal{Txs: request.Txs[:min(10, len(request.Txs))]}, nil
+}
+
+// FinalizeBlock outlasts the block interval, so that the next proposal races with the recheck.
+func (a *sequenceApplication) FinalizeBlock(
+	_ context.Context, request *abci.RequestFinalizeBlock,
+) (*abci.ResponseFinalizeBlock, error) {
+	time.Sleep(150 * time.Millisecond)
+	response := &abci.ResponseFinalizeBlock{}
+	a.finalizedSequence, a.finalizedOtherCount = a.nextSequence, 0
+	for _, transaction := range request.Txs {
+		code, isNumber := advanceSequence(&a.finalizedSequence, transaction)
+		if !isNumber {
+			a.finalizedOtherCount++
+		}
+		response.TxResults = append(response.TxResults, &abci.ExecTxResult{Code: code})
+	}
+	return response, nil
+}
+
+func (a *sequenceApplication) Commit(context.Context, *abci.RequestCommit) (*abci.ResponseCommit, error) {
+	a.height++
+	a.nextSequence, a.checkedSequence = a.finalizedSequence, a.finalizedSequence
+	a.otherCount.Add(a.finalizedOtherCount)
+	return &abci.ResponseCommit{}, nil
+}
+
+func startExternalRun(t *testing.T) (*run, *sequenceApplication) {
+	var applications [4]sequenceApplication
+	// The path of a socket must be short.
+	directory, err := os.MkdirTemp("", "abci")
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = os.RemoveAll(directory) })
+	getAddress := func(validator int) string { return fmt.Sprintf("unix://%s/%d", directory, validator) }
+	var isRefusing atomic.Bool
+	for index := range applications {
+		if index > 0 {
+			applications[index].isRefusing = &isRefusing
+		}
+		server := abciserver.NewSocketServer(getAddress(index+1), &applications[index])
+		require.NoError(t, server.Start())
+		t.Cleanup(func() { _ = server.Stop() })
+	}
+	return startIdleRun(t, len(applications), 100, func(process *layout.Process, config *node.Config) {
+		config.ProxyApp = getAddress(process.Validator)
+	}), &applications[1]
+}
+
+func TestExternalApplicationExecutesRepeatedBytesOnce(t *testing.T) {
+	t.Parallel()
+	run, application := startExternalRun(t)
+	payment := []byte("payment")
+	for range 2 {
+		run.submitUntilAccepted(run.nodes[0], payment)
+		run.requireCommitted(run.nodes[0], payment)
+		run.waitForBlocks(run.nodes[1], 6)
+		run.applyFault(scenario.Kill, "node")()
+	}
+	require.EqualValues(t, 1, application.otherCount.Load())
+}
+
+func TestExternalApplicationCommitsBacklogOfCrashedNodeInOrder(t *testing.T) {
+	t.Parallel()
+	run, _ := startExternalRun(t)
+	var backlog [][]byte
+	for sequence := range 300 {
+		backlog = append(backlog, fmt.Append(nil, sequence))
+	}
+	run.submitUntilAccepted(run.nodes[0], backlog...)
+	run.applyFault(scenario.Kill, "node:1")
+	run.requireCommitted(run.nodes[1], backlog...)
+}
+
+func TestRefusedBackupOfExternalApplicationCommitsLater(t *testing.T) {
+	t.Parallel()
+	run, application := startExternalRun(t)
+	application.isRefusing.Store(true)
+	run.submitUntilAccepted(run.nodes[0], []byte("0"))
+	run.applyFault(scenario.Kill, "node:1")
+	run.waitForBlocks(run.nodes[1], 3)
+	application.isRefusing.Store(false)
+	run.requireCommitted(run.nodes[1], []byte("0"))
+}
