@@ -64,11 +64,21 @@ func (v *blockView) isFinal(index int) bool {
 	return v.classifyCode(v.results.TxResults[index].Code).IsFinal()
 }
 
-// getResult returns the result at index with all of its events.
+const missingEventsNotice = "this node lacks the reward and unbonding events of the block, which release 229d78f " +
+	"did not store; sync a new archive from block 1 to rebuild them"
+
+func (v *blockView) hasAllEvents() bool {
+	return v.deriver == nil || v.deriver.HasAllEvents(&v.Header, v.results)
+}
+
+// getResult returns the result at index with all of its events, or with an Info that names the missing ones.
 func (v *blockView) getResult(index int) abci.ExecTxResult {
 	result := *v.results.TxResults[index]
 	if v.deriver != nil {
 		result.Events = append(v.deriver.DeriveEvents(v.Transactions[index], result.Code), result.Events...)
+	}
+	if !v.hasAllEvents() {
+		result.Info = missingEventsNotice
 	}
 	return result
 }

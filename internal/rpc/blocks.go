@@ -106,6 +106,9 @@ func (s *Server) getBlockResults(_ *jsonrpc.Call, params heightParams) (json.Raw
 	if err != nil {
 		return nil, err
 	}
+	if !view.hasAllEvents() {
+		return nil, fmt.Errorf("block %d: %s", view.Header.Height, missingEventsNotice)
+	}
 	results := view.results
 	transactionResults, err := view.encodeResults()
 	if err != nil {
