@@ -95,7 +95,7 @@ func TestRepairDamageFromPeer(t *testing.T) {
 		"first record of last segment": {0, 1, func(c *damagedCopy) { c.corruptFile(c.getSegmentPath(-1), 0.01) }},
 		"middle of old segment":        {0, 1, func(c *damagedCopy) { c.corruptFile(c.getSegmentPath(1), 0.5) }},
 		"middle of last segment":       {100, 1, func(c *damagedCopy) { c.corruptFile(c.getSegmentPath(-1), 0.3) }},
-		"all blocks":                   {0, 36, func(c *damagedCopy) { c.removePath("data/blocks") }},
+		"all blocks":                   {0, 1, func(c *damagedCopy) { c.removePath("data/blocks") }},
 		"all checkpoints":              {20, 19, func(c *damagedCopy) { c.removePath("data/app") }},
 		"blocks to replay":             {0, 1, damageReplayedBlocks},
 		"blocks that peers pruned": {100, 36, func(c *damagedCopy) {

@@ -37,7 +37,8 @@ func TestRestoreSnapshotOnOldDiskAndRestart(t *testing.T) {
 	startSyncer(t, newConfig(hosts[1], source))
 	p2ptest.Start(t, hosts...)
 	waitForState(t, syncer, source, hosts[1])
-	require.EqualValues(t, 19, node.Store.Base())
+	require.EqualValues(t, 1, node.Store.Base())
+	require.Contains(t, syncer.GetProblem(), "blocks 2 to")
 
 	require.NoError(t, node.Close())
 	restarted := network.StartNode(t, options)

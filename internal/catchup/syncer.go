@@ -121,7 +121,8 @@ func (s *Syncer) GetProblem() string {
 	syncProblem, _ := s.problem.Load().(string)
 	problems := []string{s.getApplicationProblem(), syncProblem}
 	if damage := s.config.Store.ListDamage(); len(damage) > 0 {
-		problems = append(problems, fmt.Sprintf("blocks %d to %d are damaged or missing, until a peer supplies them",
+		problems = append(problems, fmt.Sprintf(
+			"blocks %d to %d are damaged or missing, until a peer supplies them or storage.retain_blocks prunes them",
 			damage[0].FirstHeight, damage[0].LastHeight))
 	}
 	return strings.Join(slices.DeleteFunc(problems, func(problem string) bool { return problem == "" }), "; ")

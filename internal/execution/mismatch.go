@@ -70,8 +70,7 @@ func (e *Executor) RepeatHandshake(ctx context.Context) error {
 func (e *Executor) AdoptState(ctx context.Context, checkpoint store.Checkpoint) error {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	isWithinWindow := checkpoint.State.Height-e.config.Store.Height() < e.config.RetainBlocks
-	if err := e.moveStore(checkpoint, isWithinWindow); err != nil {
+	if err := e.moveStore(checkpoint, false); err != nil {
 		return err
 	}
 	if err := e.runHandshake(ctx, false); err != nil {
@@ -81,10 +80,12 @@ func (e *Executor) AdoptState(ctx context.Context, checkpoint store.Checkpoint) 
 	return nil
 }
 
-// moveStore continues the store from a later checkpoint. An archive always keeps its blocks, and has the
-// skipped ones repaired.
+// moveStore continues the store from a later checkpoint. If the node must still retain its last block, as an
+// archive always must, it keeps its blocks and has the skipped ones repaired. That needs no knowledge of peers, so
+// a restart in mid-restore decides the same.
 func (e *Executor) moveStore(checkpoint store.Checkpoint, keepsBlocks bool) error {
-	if e.config.Store.Height() > 0 && (keepsBlocks || e.config.RetainBlocks == 0) {
+	skippedCount := checkpoint.State.Height - e.config.Store.Height()
+	if keepsBlocks || e.config.RetainBlocks == 0 || skippedCount < e.config.RetainBlocks {
 		return e.config.Store.SkipTo(checkpoint)
 	}
 	return e.config.Store.Reset(checkpoint)

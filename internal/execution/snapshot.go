@@ -39,7 +39,8 @@ type Snapshot struct {
 	Checkpoint  store.Checkpoint
 	Description *abci.Snapshot
 	Source      ChunkSource
-	// KeepsBlocks leaves the earlier blocks in the store, and marks the skipped ones as missing.
+	// KeepsBlocks leaves the earlier blocks in the store, and marks the skipped ones as missing, even if
+	// they are all below the retained window.
 	KeepsBlocks bool
 }
 
