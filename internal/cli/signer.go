@@ -31,7 +31,7 @@ func newSignerCommand() *cobra.Command {
 		newSignerInitCommand(), newSignerStartCommand(), newSignerStatusCommand(), newSignerJournalCommand(),
 		newSignerCredentialCommand(), newSignerReplaceCommand(), newSignerRecoverCommand(), newSignerConfirmMovedCommand(),
 		newSignerBackupCommand(), newSignerRestoreCommand(), newSignerPassphraseCommand(), newSignerSetOperatorCommand(),
-		newSignerPinCommand(), newSignerGrowCommand(),
+		newSignerPinCommand(), newSignerConfirmLaunchCommand(), newSignerGrowCommand(),
 		newSignerAttachCommand(), newSignerDetachCommand(), newSignerResumeCommand(),
 	)
 	return command

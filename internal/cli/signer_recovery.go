@@ -5,6 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/haltsafe/haltsafe/internal/node"
 	"github.com/haltsafe/haltsafe/internal/signer/admin"
 )
 
@@ -42,7 +43,7 @@ func newSignerRecoverCommand() *cobra.Command {
 		Short: "Take over the keys of a cluster that has lost its majority",
 		Long: "Copies the keys from the lost cluster's admin home, or a key holder's home, to a new, running cluster.\n" +
 			"That claims them on the chain, which needs nodes with credentials for it. Without --to, the cluster claims its\n" +
-			"own keys back. The command returns when they sign, and can be repeated.",
+			"own keys back, or the named ones from any cluster. The command returns when they sign, and can be repeated.",
 		Example: "  haltsafe signer recover --home lost/admin --to new/admin --credentials nodes",
 	}
 	setKeyMoveAction(command, admin.PrepareRecovery, admin.RecoverKeys)
@@ -50,17 +51,53 @@ func newSignerRecoverCommand() *cobra.Command {
 }
 
 func newSignerConfirmMovedCommand() *cobra.Command {
+	var formerCluster string
 	command := &cobra.Command{
 		Use:   "confirm-moved",
-		Short: "State that the replicas' previous machines are dead",
+		Short: "State that the previous machines of one cluster are dead",
 		Long: "Lets replicas with a new machine ID, path or address resume during a halt. Run it only when the status\n" +
-			"asks for it, and when no earlier copy of them can run again. They then count as restored.",
+			"asks for it, and when no machine that the status names can run again. It covers the keys that wait for it,\n" +
+			"until their next claim. They count as restored.",
 		Example: "  haltsafe signer confirm-moved --home cluster/admin",
 		Args:    cobra.NoArgs,
 	}
-	setAdminAction(
-		command,
-		func(cluster *admin.Admin, _ []string) error { return cluster.ConfirmMoved(command.Context()) },
-	)
+	setAdminAction(command, func(cluster *admin.Admin, _ []string) error {
+		keys, err := cluster.ConfirmMoved(command.Context(), formerCluster)
+		if err == nil {
+			fmt.Fprintf(command.OutOrStdout(), "The statement covers the %d keys that waited for it.\n", len(keys))
+		}
+		return err
+	})
+	command.Flags().StringVar(&formerCluster, "cluster", "",
+		"ID of the cluster whose machines are dead, as the status shows it; needed if the status names several")
+	return command
+}
+
+func newSignerConfirmLaunchCommand() *cobra.Command {
+	var genesisSource string
+	command := &cobra.Command{
+		Use:   "confirm-launch [KEY...]",
+		Short: "State that a chain has never had a block",
+		Long: "Lets imported or reused keys start a new chain. Run it only at the launch, and only if the keys have\n" +
+			"signed nothing for that chain elsewhere: for a chain that has blocks, it can cause a fork. Repeat it if the\n" +
+			"replicas restart before they first sign.",
+		Example: "  haltsafe signer confirm-launch --home cluster/admin --genesis genesis.json",
+	}
+	setAdminAction(command, func(cluster *admin.Admin, names []string) error {
+		genesis, err := node.FetchGenesis(command.Context(), genesisSource)
+		if err != nil {
+			return err
+		}
+		state, err := genesis.NewState()
+		if err != nil {
+			return err
+		}
+		keys, err := cluster.ConfirmLaunch(command.Context(), state.ChainID, state.GenesisHash, names)
+		if err == nil {
+			fmt.Fprintf(command.OutOrStdout(), "%d keys can start chain %s.\n", len(keys), state.ChainID)
+		}
+		return err
+	})
+	addRequiredFlag(command, &genesisSource, "genesis", "path or URL of the genesis file")
 	return command
 }

@@ -46,6 +46,8 @@ func TestRunbookRelaunchesUnderNewChainIDAndRefusesReset(t *testing.T) {
 	d.Run("rm -r nodes; sed -i s/admin-1/admin-2/ genesis.json")
 	d.Run("haltsafe key reuse validator-next=validator --home outside/admin --chain-id admin-2")
 	d.pinGenesis("main", "outside")
+	d.runRunbook("Launching with imported or reused keys", 0)
+	d.Run("haltsafe signer confirm-launch --home outside/admin --genesis genesis.json")
 	d.configureNodes()
 	d.Run(`haltsafe signer credential issue primary standby --key validator-next --home $ADMIN --node-home 'nodes/{name}'
 		haltsafe signer credential issue outsider=validator-next --home outside/admin --node-home nodes/outsider`)
@@ -120,15 +122,4 @@ func TestTrustRootSurvivesRestoreAndFollowsHeaderPin(t *testing.T) {
 	d.Run("rm -r main/*/data")
 	d.start("main/a", "main/b", "main/w", "primary")
 	d.waitForStatus("genesis hash")
-}
-
-func TestImportedKeyStartsChainThatNeedsIt(t *testing.T) {
-	d := newDeployment(t)
-	d.startCluster("main", replicaNames...)
-	d.Run(`echo AQEBAQEBAQEBAQEBAQEBAQEBAQEBAQEBAQEBAQEBAQE= > consensus.key
-		haltsafe key import validator --home $ADMIN --format tmkms --key-file consensus.key --no-history \
-			--chain-id ` + chainID)
-	d.configureChainWithKey(d.getStatus("main").Keys[0].PublicKey, blockingPower)
-	d.start("outsider", "primary")
-	d.waitForPrecommit()
 }

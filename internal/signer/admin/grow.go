@@ -2,18 +2,29 @@ package admin
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"path/filepath"
 	"reflect"
 	"slices"
 
+	"github.com/haltsafe/haltsafe/internal/signer/control"
 	"github.com/haltsafe/haltsafe/internal/signer/home"
+	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 	"github.com/haltsafe/haltsafe/internal/signer/registry"
 )
 
 // PrepareGrowth writes directory/NAME for each replica that is to join a cluster of one. It skips a replica whose
 // home an earlier call has written, and changes nothing for the running one.
 func (a *Admin) PrepareGrowth(ctx context.Context, specs []ReplicaSpec, directory string) error {
+	if _, err := a.home.GetKeyStore(); err != nil {
+		return err
+	}
+	ctx, unlock, err := a.lockCluster(ctx)
+	if err != nil {
+		return err
+	}
+	defer unlock()
 	cluster, err := a.planGrowth(ctx, specs)
 	if err != nil {
 		return err
@@ -42,20 +53,84 @@ func (a *Admin) PrepareGrowth(ctx context.Context, specs []ReplicaSpec, director
 
 // GrowCluster makes the running replicas of PrepareGrowth members. It can be repeated.
 func (a *Admin) GrowCluster(ctx context.Context, specs []ReplicaSpec) error {
+	ctx, unlock, err := a.lockCluster(ctx)
+	if err != nil {
+		return err
+	}
+	defer unlock()
 	cluster, err := a.planGrowth(ctx, specs)
 	if err != nil {
 		return err
 	}
-	for _, member := range cluster.Members {
-		connection, err := a.dialReplica(ctx, member.Endpoint)
-		if err != nil {
-			return fmt.Errorf("replica %s must be running, so nothing was changed: %w", member.Name, err)
+	for _, member := range cluster.Members[1:] {
+		if err := a.checkPreparedReplica(ctx, member, cluster); err != nil {
+			return err
 		}
-		connection.Close(errAnswered)
 	}
-	next := a.newChange()
+	if len(a.GetRegistry().Cluster.Members) == 1 {
+		if err := a.growFirstReplica(ctx, cluster); err != nil {
+			return err
+		}
+	}
+	return a.publishChange(ctx, a.newChange())
+}
+
+// checkPreparedReplica requires member to run with the replicas of cluster, whose order and roles can never change.
+func (a *Admin) checkPreparedReplica(ctx context.Context, member registry.Member, cluster registry.Cluster) error {
+	request := control.Request{Update: &home.Update{Registry: a.GetRegistry().NewChange()}}
+	response, err := a.callEndpoint(ctx, member.Endpoint, request)
+	if err != nil || response.Update == nil {
+		return errors.Join(fmt.Errorf("replica %s must be running, so nothing was changed", member.Name), err)
+	}
+	if prepared := response.Update.Registry; prepared == nil || prepared.Cluster.CheckSameRoles(cluster) != nil {
+		return fmt.Errorf("replica %s was prepared for other replicas, so nothing was changed: "+
+			"give the flags of --prepare, in the same order", member.Name)
+	}
+	return nil
+}
+
+// growFirstReplica stores cluster on the existing replica, and only from there in this home. Until that replica has
+// it, it is a majority by itself, beside the two new ones.
+func (a *Admin) growFirstReplica(ctx context.Context, cluster registry.Cluster) error {
+	all := a.sendCommands(ctx, nil, allKeys)
+	if err := all.checkMajority(); err != nil {
+		return err
+	}
+	if err := checkChainsAdvanceWithout(all[0].status.Keys); err != nil {
+		return fmt.Errorf("%w, so nothing was changed: a growth needs a chain that commits without this cluster; "+
+			"otherwise use `haltsafe key migrate`", err)
+	}
+	next := a.GetRegistry().NewChange()
 	next.Cluster = cluster
-	return a.publishChange(ctx, next)
+	// The replica restarts, which may drop its answer.
+	_, storeErr := a.callReplica(ctx, 0, control.Request{Update: &home.Update{Registry: next}})
+	if err := a.waitForMajority(ctx); err != nil || len(a.GetRegistry().Cluster.Members) == 1 {
+		return errors.Join(fmt.Errorf("replica %s has not confirmed the growth: repeat the command", cluster.Members[0].Name),
+			storeErr, err)
+	}
+	return nil
+}
+
+// checkChainsAdvanceWithout fails unless each Haltsafe chain can commit the claims of a grown cluster while all keys
+// of statuses are fenced.
+func checkChainsAdvanceWithout(statuses []*protocol.KeyStatus) error {
+	powers, hasNode := map[string]int64{}, map[string]bool{}
+	for _, status := range statuses {
+		powers[status.Key.ChainID] += status.Power
+		hasNode[status.Key.ChainID] = hasNode[status.Key.ChainID] || status.NodeCount > 0
+	}
+	for _, status := range statuses {
+		switch chainID := status.Key.ChainID; {
+		case status.Key.Stock || status.NodeCount == 0 && status.ProtectionState == (protocol.ProtectionState{}):
+		case !hasNode[chainID] || status.TotalPower == 0:
+			return fmt.Errorf("no node shows the validators of chain %q (connect one, or remove that chain's keys)", chainID)
+		case status.Halted && status.Power > 0:
+			return fmt.Errorf("chain %q is halted", chainID)
+		case 3*powers[chainID] >= status.TotalPower:
+			return fmt.Errorf("the keys hold power %d of %d on chain %q", powers[chainID], status.TotalPower, chainID)
+		}
+	}
+	return nil
 }
 
 func (a *Admin) planGrowth(ctx context.Context, specs []ReplicaSpec) (registry.Cluster, error) {

@@ -38,28 +38,9 @@ func RecoverKeys(ctx context.Context, lost, target *Admin, options MigrateOption
 	if err := target.copyAttachments(ctx, lost.GetRegistry(), keys); err != nil {
 		return err
 	}
-	return pollUntilDone(ctx, options, func() (map[string]string, error) {
-		waiting, statuses := map[string]string{}, target.readStatuses(ctx, keys...)
-		var commands []protocol.Command
-		for _, key := range keys {
-			cluster := target.GetRegistry().Cluster
-			report := newKeyReport(key, cluster, statuses[key.ID()])
-			hasClaim := slices.ContainsFunc(statuses[key.ID()], func(status *protocol.KeyStatus) bool {
-				claim := status.Claims.GetInForce(status.Height)
-				return claim != nil && claim.ClusterID == cluster.ID
-			})
-			switch {
-			case !report.CanSign:
-				waiting[key.Name] = report.describeFence()
-				commands = append(commands, protocol.Command{Key: key.ID(), TakeOver: true})
-			case !key.Stock && !hasClaim:
-				// A restart before that would forget the command.
-				waiting[key.Name] = "the block at which this cluster's claim takes effect"
-			}
-		}
-		if len(waiting) > 0 {
-			return waiting, target.sendCommands(ctx, commands, noKeys).checkMajority()
-		}
-		return nil, target.editKeys(ctx, keys, activateKey)
-	})
+	driver := &recoveryDriver{
+		lost: lost.GetRegistry().Cluster, target: target, keys: keys, progress: map[protocol.KeyID]*recoveryProgress{},
+	}
+	driver.takesFromAnyCluster = len(options.Keys) > 0 && driver.lost.ID == target.GetRegistry().Cluster.ID
+	return pollUntilDone(ctx, options, func() (map[string]string, error) { return driver.pollKeys(ctx) })
 }

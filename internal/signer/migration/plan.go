@@ -49,7 +49,7 @@ func hasNode(statuses []*protocol.KeyStatus) bool {
 // planReports tells the source's replicas that have no node what the target knows of the chain.
 func planReports(source, target []*protocol.KeyStatus) []ReplicaCommand {
 	report := &protocol.Report{Halted: isHalted(target), GenesisHash: findGenesisHash(target)}
-	report.Claims, report.Height = findLatest(target)
+	report.Claims, report.Height = FindLatest(target)
 	return buildCommands(source, func(status *protocol.KeyStatus) bool {
 		return status.NodeCount == 0 &&
 			(status.Halted != report.Halted || status.Height < report.Height ||
@@ -64,8 +64,8 @@ func findGenesisHash(statuses []*protocol.KeyStatus) (genesisHash chain.Hash) {
 	return genesisHash
 }
 
-// findLatest returns the latest claims and the greatest height that any replica knows.
-func findLatest(statuses []*protocol.KeyStatus) (claims chain.ClaimEntry, height int64) {
+// FindLatest returns the latest claims and the greatest height that any replica knows.
+func FindLatest(statuses []*protocol.KeyStatus) (claims chain.ClaimEntry, height int64) {
 	for _, status := range statuses {
 		if status.Claims.Latest.GetSequence() > claims.Latest.GetSequence() {
 			claims = status.Claims
@@ -80,7 +80,7 @@ func planStep(source, target []*protocol.KeyStatus) Step {
 		return Step{Waiting: "a majority of the target's replicas, with the key imported"}
 	}
 	all := slices.Concat(source, target)
-	claims, height := findLatest(all)
+	claims, height := FindLatest(all)
 	targetID := target[0].Replica.ClusterID
 	switch latest := claims.Latest; {
 	case target[0].Key.Stock:

@@ -113,20 +113,21 @@ func (c *Challenge) ListRejectedClaims() []protocol.PendingClaim {
 	return slices.Clone(c.rejectedClaims)
 }
 
-// ListNonces returns the nonces of validator that bear identity.
-func (c *Challenge) ListNonces(validator chain.Address, identity chain.Hash) (nonces []uint64) {
+// ListNonces returns the nonces of validator that bear one of identities.
+func (c *Challenge) ListNonces(validator chain.Address, identities ...chain.Hash) (nonces []uint64) {
 	for _, request := range c.wire.Requests {
 		if bytes.Equal(request.GetValidator(), validator[:]) {
-			nonces = append(nonces, ListNonces(request, identity)...)
+			nonces = append(nonces, ListNonces(request, identities...)...)
 		}
 	}
 	return nonces
 }
 
-// ListNonces returns the nonces of request that bear identity.
-func ListNonces(request *proofpb.AttestationRequest, identity chain.Hash) (nonces []uint64) {
+// ListNonces returns the nonces of request that bear one of identities.
+func ListNonces(request *proofpb.AttestationRequest, identities ...chain.Hash) (nonces []uint64) {
 	for index := range min(len(request.Nonces), len(request.IdentityTags)) {
-		if request.IdentityTags[index] == protocol.GetTag(identity) {
+		hasTag := func(identity chain.Hash) bool { return request.IdentityTags[index] == protocol.GetTag(identity) }
+		if slices.ContainsFunc(identities, hasTag) {
 			nonces = append(nonces, request.Nonces[index])
 		}
 	}

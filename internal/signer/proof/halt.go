@@ -15,9 +15,10 @@ import (
 type Requester struct {
 	Validator chain.PublicKey
 	ClusterID chain.Hash
-	Index     int
-	Identity  chain.Hash
-	Nonce     uint64
+	// Index is the replica's, of Count.
+	Index, Count int
+	Identity     chain.Hash
+	Nonce        uint64
 	// Handover is the claim of a migration to this cluster that has begun during the halt, or nil.
 	Handover *chain.Claim
 }
@@ -155,7 +156,7 @@ func (r Requester) findRequest(challenge *proofpb.Challenge) (own ownRequest) {
 		}
 		own.hasNonce = own.hasNonce || slices.Contains(ListNonces(request, r.Identity), r.Nonce)
 		for _, claim := range DecodeFirstClaims(request) {
-			if protocol.IsInFirstTarget(claim.Target, r.ClusterID, r.Index, r.Identity) {
+			if protocol.IsInFirstTarget(claim.Target, r.ClusterID, protocol.NewMachines(r.Index, r.Count, r.Identity)) {
 				own.firstTargets = append(own.firstTargets, claim.Target)
 			}
 		}

@@ -24,7 +24,27 @@ type Command struct {
 	// TakeOver recovers from the loss of a majority: the cluster claims the key with the consensus key.
 	TakeOver     bool          `json:"take_over,omitempty"`
 	ConfirmMoved *ConfirmMoved `json:"confirm_moved,omitempty"`
+	// Scope accompanies TakeOver and ConfirmMoved.
+	Scope         StatementScope `json:"scope,omitzero"`
+	ConfirmLaunch *ConfirmLaunch `json:"confirm_launch,omitempty"`
 	StockCommand
+}
+
+// StatementScope limits an operator's statement to one former cluster, and to the time until the key's next claim.
+type StatementScope struct {
+	ClusterID chain.Hash `json:"cluster_id"`
+	// ClusterName is only displayed.
+	ClusterName string `json:"cluster_name,omitempty"`
+	// Sequence is that of the key's latest claim, or zero.
+	Sequence uint64 `json:"sequence"`
+}
+
+// ConfirmLaunch is the operator's statement that the chain has no block, and that the key has signed nothing for it
+// elsewhere.
+type ConfirmLaunch struct {
+	GenesisHash chain.Hash `json:"genesis_hash"`
+	// Members lists the running replicas by index. The statement holds only for those processes.
+	Members []chain.ClaimMember `json:"members"`
 }
 
 // ConfirmMoved is the operator's statement that the machines which the claim in force lists, other than those of

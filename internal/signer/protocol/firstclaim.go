@@ -33,6 +33,16 @@ func GetTag(hash chain.Hash) uint64 {
 	return binary.BigEndian.Uint64(digest[:]) | 1
 }
 
+// NewMachines returns the machines that the replica at index, of replicaCount, knows by itself. A cluster of one
+// occupies every index, so its first claim is a rival of any by the replicas that a growth adds.
+func NewMachines(index, replicaCount int, identity chain.Hash) (machines Machines) {
+	if replicaCount == 1 {
+		return Machines{identity, identity, identity}
+	}
+	machines[index] = identity
+	return machines
+}
+
 // NewFirstTarget concatenates the tags of a cluster ID and of the identities of its replicas.
 func NewFirstTarget(clusterID chain.Hash, machines Machines) chain.Hash {
 	target := binary.BigEndian.AppendUint64(nil, GetTag(clusterID))
@@ -55,10 +65,8 @@ func MergeFirstTargets(stored, added chain.Hash) (merged chain.Hash, isCompatibl
 	return merged, true
 }
 
-// IsInFirstTarget reports whether target names the machine with identity at index of the cluster.
-func IsInFirstTarget(target, clusterID chain.Hash, index int, identity chain.Hash) bool {
-	var machines Machines
-	machines[index] = identity
+// IsInFirstTarget reports whether target names the cluster and all of machines.
+func IsInFirstTarget(target, clusterID chain.Hash, machines Machines) bool {
 	merged, isCompatible := MergeFirstTargets(target, NewFirstTarget(clusterID, machines))
 	return isCompatible && merged == target
 }

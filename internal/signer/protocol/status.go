@@ -41,6 +41,8 @@ type Fence struct {
 	Remedy  string `json:"remedy"`
 	// Command is the administrator's command that ends the fence, without the program name, if one is needed.
 	Command string `json:"command,omitempty"`
+	// FormerClusterID is set if a ConfirmMoved about the machines of that cluster would end the fence.
+	FormerClusterID chain.Hash `json:"former_cluster_id,omitzero"`
 }
 
 // MissedBlocks is a run of heights whose recorded commit lacks the key's precommit, for one reason.
@@ -77,6 +79,11 @@ type KeyStatus struct {
 	ProvenHeight int64              `json:"proven_height,omitempty"`
 	GenesisHash  chain.Hash         `json:"genesis_hash,omitzero"`
 	Rules        chain.RulesVersion `json:"rules,omitempty"`
+	// ShownHeight is the highest of which it has any sign, verified or not.
+	ShownHeight int64 `json:"shown_height,omitempty"`
+	// Power and TotalPower are those of the key and of all validators at ProvenHeight.
+	Power      int64 `json:"power,omitempty,string"`
+	TotalPower int64 `json:"total_power,omitempty,string"`
 	// OperatorID is the one that the key's next claim for this cluster must have.
 	OperatorID chain.Hash `json:"operator_id,omitzero"`
 	// FirstClaim is set on a key holder while the claim in force lists no machine.
@@ -128,7 +135,7 @@ func IsSameReplica(first, second chain.ClaimMember) bool {
 func ListMembers(statuses []*KeyStatus, predecessor *chain.Claim) []chain.ClaimMember {
 	replica := statuses[0].Replica
 	members := make([]chain.ClaimMember, replica.Count)
-	if predecessor != nil && predecessor.ClusterID == replica.ClusterID && len(predecessor.Members) == len(members) {
+	if predecessor != nil && predecessor.ClusterID == replica.ClusterID && len(predecessor.Members) <= len(members) {
 		for index, member := range predecessor.Members {
 			members[index] = chain.ClaimMember{ReplicaKey: member.ReplicaKey, Identity: member.Identity}
 		}
@@ -140,3 +147,6 @@ func ListMembers(statuses []*KeyStatus, predecessor *chain.Claim) []chain.ClaimM
 	}
 	return members
 }
+
+// AbbreviateClusterID returns the form in which an operator names a cluster.
+func AbbreviateClusterID(id chain.Hash) string { return id.String()[:12] }

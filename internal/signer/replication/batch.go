@@ -137,7 +137,10 @@ func (r *Replica) HandleDurable(now time.Duration) {
 		panic("HandleDurable without a write in flight")
 	}
 	r.inFlight = nil
-	r.hasWritten = true
+	if !r.hasWritten {
+		r.hasWritten = true
+		r.releaseReplayed()
+	}
 	for _, vote := range written.votes {
 		r.handleVoteDurable(vote.key, vote.entry)
 	}

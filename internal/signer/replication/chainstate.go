@@ -25,6 +25,8 @@ type chainState struct {
 	// highest is the highest verified height, or nil. It replaced a lower one at advanceTime, unless that is zero.
 	highest     *proof.Height
 	advanceTime time.Duration
+	// reportedHeight is the highest that a node has reported. It is not verified.
+	reportedHeight int64
 	// certificates holds the highest of each kind, which makes all lower ones unnecessary.
 	certificates [protocol.CertificateKindCount]protocol.Certificate
 	// challenges has the latest that peers have relayed.

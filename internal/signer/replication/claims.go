@@ -56,8 +56,7 @@ func (r nativePolicy) signFirstClaim(key *keyState, group *safety.Group) *protoc
 	if key.signer == nil || genesisHash.IsZero() || group.GetClaim().IsBound() || !key.MayUseHaltProof(group) {
 		return nil
 	}
-	var machines protocol.Machines
-	machines[r.config.Index] = r.config.Identity
+	machines := protocol.NewMachines(r.config.Index, r.config.Count, r.config.Identity)
 	machineCount := 1
 	for _, peer := range r.peers {
 		if peer.wasHeard(peer.process, r.now-machineTimeout) && !peer.processes[peer.process].member.Identity.IsZero() {

@@ -118,22 +118,22 @@ func TestTwoReplacedReplicasClaimWithConsensusKey(t *testing.T) {
 }
 
 func TestAnotherClustersKeyIsClaimedOnlyAfterTakeOver(t *testing.T) {
-	world, _ := startCluster(t, 1, testKey)
+	world, source := startCluster(t, 1, testKey)
 	target := world.NewCluster("target", 1, false, testKey)
 	target.Configure = func(config *replication.Config) { signertest.SetReplicaKey(config, "main0") }
-	replica, takeOver := target.Restart(0, nil, ""), protocol.Command{Key: testKey.ID(), TakeOver: true}
+	replica := target.Restart(0, nil, "")
 	_, refusal := signClaim(replica, newClaim(target, testKey))
 	require.Contains(t, refusal, "belongs to cluster")
 	require.Contains(t, getStatus(replica).Fence.Remedy, "signer recover")
 	require.Equal(t, inBothSets(protocol.StateNone), attest(replica).States)
 
-	require.NoError(t, replica.RunCommand(takeOver))
+	target.OrderTakeOver(source)
 	signed, _ := signClaim(replica, newClaim(target, testKey))
 	require.Equal(t, testKey.PublicKey, signed.Signatures[1].Signer)
 	commitClaim(world, signed)
 	requireSigned(t, replica, newPrevote(3, 0, blockX))
 	require.False(t, getStatus(replica).TakeOver)
-	require.NoError(t, replica.RunCommand(takeOver))
+	target.OrderTakeOver(source)
 	require.False(t, getStatus(replica).TakeOver, "an order that is not needed must not undo a later migration")
 }
 
@@ -213,17 +213,6 @@ func TestPeerProofInheritsWorseProvenanceOfPeers(t *testing.T) {
 			require.Equal(t, expected, getLatestGroup(a).State)
 		}
 	}
-}
-
-func TestImportedKeyIsIntactOnlyBeforeFirstBlock(t *testing.T) {
-	world := newWorld(t)
-	cluster := world.NewCluster("main", 1, false, testKey)
-	cluster.Initialize(protocol.Initialize{})
-	replica := cluster.Restart(0, nil, "")
-	require.Equal(t, inBothSets(protocol.StateIntact), attest(replica).States)
-	proveHalt(0, replica)
-	requireSigned(t, replica, newPrevote(2, 1, blockX))
-	require.Equal(t, protocol.StateRestored, getStatus(replica).State)
 }
 
 func TestImportIsValidatedAndNeverLowersMark(t *testing.T) {

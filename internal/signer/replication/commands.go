@@ -77,7 +77,7 @@ func (r *Replica) dispatchCommand(command *VerifiedCommand) error {
 	case key == nil:
 		return fmt.Errorf("unknown key %v", command.Key)
 	case command.ConfirmMoved != nil:
-		return r.apply(key, safety.MoveConfirmed{Members: command.ConfirmMoved.Members})
+		return r.apply(key, safety.MoveConfirmed{Members: command.ConfirmMoved.Members, Scope: command.Scope})
 	}
 	return key.policy.runCommand(key, command)
 }
@@ -94,7 +94,9 @@ func (r nativePolicy) runCommand(key *keyState, command *VerifiedCommand) error 
 	case command.SubmitClaim != nil:
 		return r.apply(key, safety.MigrationSigned{Claim: command.SubmitClaim})
 	case command.TakeOver:
-		return r.apply(key, safety.TakeOverOrdered{})
+		return r.apply(key, safety.TakeOverOrdered{Scope: command.Scope})
+	case command.ConfirmLaunch != nil:
+		return r.apply(key, safety.LaunchConfirmed{ConfirmLaunch: command.ConfirmLaunch, Height: key.getShownHeight()})
 	case command.Handover != nil:
 		if err := r.followRelayedClaims(key, command.Handover.GenesisHash, command.Handover.Claims); err != nil {
 			return err

@@ -10,8 +10,6 @@ import (
 	"github.com/haltsafe/haltsafe/internal/signer/safety"
 )
 
-const confirmMovedCommand = "signer confirm-moved"
-
 func (r *Replica) describeRefusal(request *request, outcome protocol.Outcome) protocol.VoteReply {
 	key := request.key
 	reply := protocol.VoteReply{Outcome: outcome, Lock: key.GetProtectionState().Lock}
@@ -113,18 +111,26 @@ func (r nativePolicy) describeCustodyFence(key *keyState, group *safety.Group) *
 			Missing: "proof that the source of the migration cannot sign again",
 			Remedy:  "more than two thirds of the power must store the pending claim; keep the source running until then",
 		}
-	case key.IsForeign(group) && !key.IsTakingOver():
+	case key.IsForeign(group) && !key.IsTakingOver(group):
 		return &protocol.Fence{
 			Missing: fmt.Sprintf("custody: claim %d names cluster %v", group.GetSequence(), group.GetClaim().ClusterID),
 			Remedy: fmt.Sprintf("migrate the key to this cluster or, if the other cluster has lost its majority, "+
 				"take it over with `signer recover %v`", key.PublicKey.Address()),
 		}
-	case key.GetPredecessor() == safety.PredecessorRunning:
+	case key.HasOutdatedRegistry(group):
 		return &protocol.Fence{
-			Missing: "proof that this replica is no clone: a running process with its identity has vetoed it",
-			Remedy:  "stop this clone or, once the other process can never run again, confirm that",
-			Command: confirmMovedCommand,
+			Missing: fmt.Sprintf("the current registry: claim %d shows that the cluster has grown", group.GetSequence()),
+			Remedy: "run `signer status` with the current admin home or the other key holder's home, which sends it; " +
+				"if both are lost, `signer recover` the key to a new cluster",
 		}
+	case key.HasDisjointMajority(group) && isHalted:
+		return &protocol.Fence{
+			Missing: "a custody claim that lists three replicas, which a halted chain cannot commit",
+			Remedy:  "until then only the first two replicas can sign",
+		}
+	case key.IsVetoed():
+		return r.askForConfirmation(key, group,
+			"proof that this replica is no clone: a running process with its identity has vetoed it", "stop this clone")
 	case group.IsDisplaced():
 		return &protocol.Fence{
 			Missing: "custody: this replica is displaced by a later process of the same replica, which is running",
@@ -138,24 +144,33 @@ func (r nativePolicy) describeCustodyFence(key *keyState, group *safety.Group) *
 	case !isHalted:
 		return nil
 	case !key.MayUseHaltProof(group):
-		return &protocol.Fence{
-			Missing: missingClaim + ", which a halted chain cannot commit",
-			Remedy:  "start the replica at its previous location or, if the old machine can never run again, confirm that",
-			Command: confirmMovedCommand,
-		}
+		return r.askForConfirmation(key, group,
+			missingClaim+", which a halted chain cannot commit", "start the replica at its previous location")
 	case key.isBlockedByPendingClaim() && group.GetClaim().IsBound():
 		return &protocol.Fence{
 			Missing: "custody: validators have stored the claim of a migration during this halt",
 			Remedy:  "sign with the migration's target; if that is fenced too, repeat the migration",
 		}
-	case key.isBlockedByPendingClaim() && key.GetPredecessor() != safety.PredecessorDead || key.HasRivalFirstClaim(group):
-		return &protocol.Fence{
-			Missing: "custody: validators have stored a first claim of this key that lists other machines",
-			Remedy:  "sign with those machines or, if they can never run again, confirm that",
-			Command: confirmMovedCommand,
-		}
+	case key.isBlockedByPendingClaim() && !key.IsPredecessorDead(group) || key.HasRivalFirstClaim(group):
+		return r.askForConfirmation(key, group,
+			"custody: validators have stored a first claim of this key that lists other machines", "sign with those machines")
 	}
 	return nil
+}
+
+// askForConfirmation returns a fence that alternative ends, or else a statement about the group's former machines.
+func (r nativePolicy) askForConfirmation(
+	key *keyState, group *safety.Group, missing, alternative string,
+) *protocol.Fence {
+	formerID, formerName := key.GetFormerCluster(group)
+	machines := "no other copy of this cluster's replicas"
+	if formerID != r.config.ClusterID {
+		machines = "no replica of cluster " + cmp.Or(formerName, formerID.String())
+	}
+	return &protocol.Fence{
+		Missing: missing, Remedy: fmt.Sprintf("%s or, if %s can ever run again, confirm that", alternative, machines),
+		Command: "signer confirm-moved --cluster " + protocol.AbbreviateClusterID(formerID), FormerClusterID: formerID,
+	}
 }
 
 func (r nativePolicy) describeProofFence(key *keyState, group *safety.Group) *protocol.Fence {
@@ -172,6 +187,11 @@ func (r nativePolicy) describeProofFence(key *keyState, group *safety.Group) *pr
 	case isHalted:
 		fence.Missing = fmt.Sprintf("a halt proof at height %d", report.Height)
 		fence.Remedy = describeProgress(report)
+		// This is no Command, because an empty node of a running chain looks the same.
+		if key.getShownHeight() <= 1 && key.GetState(group) == protocol.StateRestored && !key.IsTakingOver(group) {
+			fence.Remedy += "; if the chain has blocks, connect the node to its peers; " +
+				"only if it has never had one, run `signer confirm-launch`"
+		}
 	}
 	if len(r.peers) > 0 {
 		fence.Remedy += "; a peer proof needs both other replicas unfenced and reachable"

@@ -29,14 +29,6 @@ func moveReplica(process *signertest.Process) *signertest.Process {
 	return moved
 }
 
-func confirmMoved(t *testing.T, cluster *signertest.Cluster) {
-	t.Helper()
-	statement := &protocol.ConfirmMoved{Members: protocol.ListMembers(cluster.GetStatuses(testKey), nil)}
-	for _, process := range cluster.Replicas {
-		require.NoError(t, process.RunCommand(protocol.Command{Key: testKey.ID(), ConfirmMoved: statement}))
-	}
-}
-
 func TestHaltProofFencesRoundsAndLockProofRestoresLock(t *testing.T) {
 	world, cluster, replica := startRestarted(t)
 	node := connectNode(replica)
@@ -167,7 +159,7 @@ func TestOneOfTwoFencedClonesIsVetoed(t *testing.T) {
 
 	higher.process.Stop()
 	cluster.Replicas[0] = lower.process
-	confirmMoved(t, cluster)
+	cluster.ConfirmMoved(cluster)
 	lower.sendControl(protocol.NodeControl{Veto: &veto})
 	proveHalt(0, lower.process)
 	require.True(t, isMember(lower.process))
@@ -207,11 +199,11 @@ func TestMovedReplicasResumeAfterConfirmation(t *testing.T) {
 	a, b := moveReplica(oldA), moveReplica(oldB)
 	proveHalt(0, a, b)
 	require.False(t, isMember(a) || isMember(b))
-	require.Equal(t, "signer confirm-moved", getStatus(a).Fence.Command)
+	require.Contains(t, getStatus(a).Fence.Command, "signer confirm-moved")
 	require.ErrorContains(t, a.RunCommand(protocol.Command{Key: testKey.ID(), ConfirmMoved: stale}), "restarted")
 
 	node, requester, witnessNonce := connectNode(a), getRequester(a), getStatus(w).Nonce
-	confirmMoved(t, cluster)
+	cluster.ConfirmMoved(cluster)
 	require.Equal(t, witnessNonce, getStatus(w).Nonce, "the statement does not concern a member")
 	require.Equal(t, stale.Members[indexA].Identity, node.status.ProofIdentity)
 	requester.Identity = node.status.ProofIdentity
@@ -227,9 +219,12 @@ func TestOldMachineVetoesFalseConfirmation(t *testing.T) {
 	world, cluster := startCluster(t, 1, testKey)
 	target := world.NewCluster("target", 1, false, testKey)
 	node := connectNode(target.Replicas[0])
-	confirmMoved(t, target)
+	target.ConfirmMoved(cluster)
 	require.False(t, getLatestGroup(node.process).Listed, "another cluster's key must also be taken over")
-	require.NoError(t, node.process.RunCommand(protocol.Command{Key: testKey.ID(), TakeOver: true}))
+	target.OrderTakeOver(cluster)
+	require.False(t, node.status.GetGroup(1).Listed, "a statement from before the take-over does not count")
+	require.Contains(t, node.status.Fence.Remedy, "no replica of cluster main")
+	target.ConfirmMoved(cluster)
 	require.True(t, node.status.GetGroup(1).Listed)
 
 	vetoes := connectNode(cluster.Replicas[0]).sendChallenge(newChallenge(node.process)).getVetoes()
@@ -245,7 +240,7 @@ func TestOneCopySignsBeforeFirstClaim(t *testing.T) {
 		},
 		"recovered key": func(cluster *signertest.Cluster, _ [][]byte) *signertest.Process {
 			recovered := cluster.World.NewCluster("recovered", 1, false, testKey).Replicas[0]
-			require.NoError(t, recovered.RunCommand(protocol.Command{Key: testKey.ID(), TakeOver: true}))
+			recovered.Cluster.OrderTakeOver(cluster)
 			return recovered
 		},
 	} {
@@ -267,10 +262,10 @@ func TestOneCopySignsBeforeFirstClaim(t *testing.T) {
 
 		attestation := connectNode(duplicate).sendChallenge(newChallenge(original)).getAttestation()
 		require.Equal(t, protocol.StateNone, attestation.States[0])
-		require.Equal(t, "signer confirm-moved", getStatus(duplicate).Fence.Command)
+		require.Contains(t, getStatus(duplicate).Fence.Command, "signer confirm-moved")
 		original.Stop()
 		duplicate.Cluster.Replicas[0] = duplicate
-		confirmMoved(t, duplicate.Cluster)
+		duplicate.Cluster.ConfirmMoved(cluster)
 		require.NotEqual(t, protocol.StateNone, attest(duplicate).States[0])
 		requestProof(duplicate)
 		require.True(t, isMember(duplicate), name)
@@ -308,8 +303,8 @@ func TestTakeOverDuringHaltEndsOnlyWithOwnClaim(t *testing.T) {
 	source.Replicas[0].Stop()
 	target := world.NewCluster("target", 1, false, testKey)
 	replica := connectNode(target.Replicas[0]).process
-	require.NoError(t, replica.RunCommand(protocol.Command{Key: testKey.ID(), TakeOver: true}))
-	confirmMoved(t, target)
+	target.OrderTakeOver(source)
+	target.ConfirmMoved(source)
 	proveHalt(0, replica)
 	require.True(t, isMember(replica) && getStatus(replica).TakeOver)
 

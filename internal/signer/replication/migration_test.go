@@ -174,7 +174,7 @@ func TestRetirementIsReportedOnlyOnceDurable(t *testing.T) {
 	a = f.source.Restart(indexA, nil, "")
 	heal(f.world)
 	proveHalt(1, a)
-	confirmMoved(t, f.source)
+	f.source.ConfirmMoved(f.source)
 	require.False(t, isMember(a) || getLatestGroup(a).Listed)
 }
 
@@ -278,8 +278,11 @@ func TestUnreachableReplicaCannotUndoMigration(t *testing.T) {
 			source.Restart(indexB, nil, "")
 		},
 		"taking over": func(source *signertest.Cluster) {
-			command := protocol.Command{Key: testKey.ID(), TakeOver: true}
-			require.NoError(t, source.Restart(indexB, nil, "").RunCommand(command))
+			command := protocol.Command{Key: testKey.ID(), TakeOver: true, Scope: protocol.StatementScope{Sequence: 1}}
+			restarted := source.Restart(indexB, nil, "")
+			showHeight(restarted)
+			require.NoError(t, restarted.RunCommand(command))
+			require.True(t, getStatus(restarted).TakeOver)
 		},
 	} {
 		t.Run(name, func(t *testing.T) {

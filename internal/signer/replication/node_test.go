@@ -63,7 +63,7 @@ func getRequester(process *signertest.Process) proof.Requester {
 	status := getStatus(process)
 	requester := proof.Requester{
 		Validator: status.Key.PublicKey, ClusterID: status.Replica.ClusterID, Index: process.Index,
-		Identity: status.ProofIdentity, Nonce: status.Nonce,
+		Count: status.Replica.Count, Identity: status.ProofIdentity, Nonce: status.Nonce,
 	}
 	if handover := status.Migration.Handover; handover != nil {
 		requester.Handover = handover.Claim

@@ -207,6 +207,7 @@ func (r *Replica) handleNodeControl(node *attachment, verified *VerifiedFrame) e
 	}
 	if report := control.Report; report != nil {
 		node.report = report
+		key.chain.reportedHeight = max(key.chain.reportedHeight, report.Height)
 		key.relayedReport = nil
 		r.announceStatus(key)
 	}

@@ -94,6 +94,11 @@ func (r nativePolicy) fillStatus(key *keyState, status *protocol.KeyStatus) {
 	if !status.Claims.Latest.IsBound() {
 		status.Machines = key.GetMachines()
 	}
+	status.ShownHeight = key.getShownHeight()
+	if highest := key.chain.highest; highest != nil {
+		status.Power = highest.Validators().GetPower(key.PublicKey.Address())
+		status.TotalPower = highest.Validators().TotalPower()
+	}
 	for _, node := range key.nodes {
 		if node.isNode {
 			status.NodeCount++

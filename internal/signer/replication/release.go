@@ -89,7 +89,8 @@ func (r *Replica) releaseSignature(key *keyState, entry *safety.Entry) bool {
 	if !wasIssued && len(r.peers) > 0 {
 		r.pending.addIssued(key, entry)
 	}
-	if entry.Attachment == nil || !key.policy.prepareRelease(key, entry) {
+	// The log may have been read from pages whose sync failed, so a replayed vote waits for releaseReplayed.
+	if entry.Attachment == nil || !r.hasWritten || !key.policy.prepareRelease(key, entry) {
 		return true
 	}
 	slot := getSlot(entry)
@@ -114,6 +115,18 @@ func (r *Replica) releaseSignature(key *keyState, entry *safety.Entry) bool {
 	}
 	slot.waiters = nil
 	return true
+}
+
+// releaseReplayed answers the requests that have waited for the first snapshot, which holds every replayed vote.
+func (r *Replica) releaseReplayed() {
+	for _, key := range r.activeKeys {
+		for entry := range key.ListEntries() {
+			if entry.IsIssued() {
+				r.releaseSignature(key, entry)
+				r.announceStatus(key)
+			}
+		}
+	}
 }
 
 // returnIssued sends a node the signatures at the mark's height that it lacks. A fenced replica may do so too,

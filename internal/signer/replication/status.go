@@ -64,12 +64,12 @@ func (r *Replica) buildKeyStatus(key *keyState) *protocol.KeyStatus {
 		Claims: key.GetClaims(), OperatorID: r.chooseOperatorID(key),
 		Nonce: requester.Nonce, ProofIdentity: requester.Identity,
 		Height: height, Halted: isHalted, BlockedByPendingClaim: key.isBlockedByPendingClaim(),
-		Retired: key.IsRetired(current), TakeOver: key.IsTakingOver(), Migration: key.GetMigration(),
+		Retired: key.IsRetired(current), TakeOver: key.IsTakingOver(key.GetLatestGroup()), Migration: key.GetMigration(),
 	}
 	if status.Migration.Retirement != nil {
 		status.Migration.Retirement = key.durableRetirement
 	}
-	if entry := key.FindEntry(key.GetHighWaterMark()); entry != nil && entry.IsIssued() {
+	if entry := key.FindEntry(key.GetHighWaterMark()); entry != nil && entry.IsIssued() && r.hasWritten {
 		status.LastIssued = key.GetLastVote()
 	}
 	for _, group := range key.ListGroups() {
@@ -114,6 +114,14 @@ func (k *keyState) getHeight() int64 {
 	default:
 		return max(min(report.Height, k.chain.GetProvenHeight()), k.GetHighWaterMark().Height)
 	}
+}
+
+// getShownHeight returns the highest height of the key's chain of which this replica has any sign, proven or not.
+func (k *keyState) getShownHeight() int64 {
+	return max(
+		k.getHeight(), k.GetClaims().EffectiveHeight, k.chain.GetProvenHeight(), k.chain.root.Height, k.chain.reportedHeight,
+		k.chain.certificates[protocol.KindCommit].Height+1,
+	)
 }
 
 // addMissed extends the list of missed blocks. Both nodes of a key report them, and the first reason stays.

@@ -42,11 +42,10 @@ func (k *KeyState) mayAttest(group *Group) bool {
 
 // HasRivalFirstClaim reports whether the pending first claim that stands in for the group's names another machine.
 func (k *KeyState) HasRivalFirstClaim(group *Group) bool {
-	var own protocol.Machines
-	own[k.process.Index] = k.process.Member.Identity
+	own := protocol.NewMachines(k.process.Index, k.process.Count, k.process.Member.Identity)
 	stored := k.chain.getFirstTarget(k.key.PublicKey.Address())
 	_, isCompatible := protocol.MergeFirstTargets(stored, protocol.NewFirstTarget(k.process.ClusterID, own))
-	return !isCompatible && !group.claim.IsBound() && k.predecessor != PredecessorDead
+	return !isCompatible && !group.claim.IsBound() && !k.IsPredecessorDead(group)
 }
 
 // MajorityRead collects the records of a key's replicas, all read after they stored Challenge.

@@ -57,6 +57,7 @@ func (k *KeyState) followClaims(claims chain.ClaimEntry) {
 	// A claim commits only while its predecessor is in force.
 	commitHeight := claims.EffectiveHeight - chain.ClaimDelay
 	k.claims = claims
+	k.statements = statements{}
 	k.previous = k.latest
 	k.latest = k.newGroup(claims.Latest, claims.EffectiveHeight)
 	if k.previous.claim != claims.Previous && !k.previous.claim.HasSameContent(claims.Previous) {
@@ -118,6 +119,26 @@ func (k *KeyState) isListed(group *Group) bool {
 		(!group.claim.IsBound() || k.policy.isListedMachine(group, k.process.Index, k.process.Member.Identity))
 }
 
+// HasOutdatedRegistry reports whether the group's claim shows that the cluster has more replicas than this one knows.
+func (k *KeyState) HasOutdatedRegistry(group *Group) bool {
+	return k.countOwnMembers(group) > k.process.Count
+}
+
+// HasDisjointMajority reports whether, around a growth, this process could be in a majority that misses another under
+// the group's claim. A claim with one member admits only indexes 0 and 1, so that every majority has index 0.
+func (k *KeyState) HasDisjointMajority(group *Group) bool {
+	return k.HasOutdatedRegistry(group) || k.process.Index > k.countOwnMembers(group)
+}
+
+// countOwnMembers returns the size of this cluster by the group's claim, or by the registry if that claim lists none
+// of its machines.
+func (k *KeyState) countOwnMembers(group *Group) int {
+	if claim := k.getListingClaim(group); claim.IsBound() && !k.IsForeign(group) {
+		return len(claim.Members)
+	}
+	return k.process.Count
+}
+
 // isOmitted reports whether the group's claim lists no machine at this index, because this replica was unreachable
 // when the cluster first claimed the key. It cannot sign under that claim, so its record lacks none of its votes.
 func (k *KeyState) isOmitted(group *Group) bool {
@@ -132,21 +153,6 @@ func (k *KeyState) isOmitted(group *Group) bool {
 func (k *KeyState) isCustodian(group *Group) bool {
 	return group.IsMember() || k.MayUseHaltProof(group) || k.isOmitted(group)
 }
-
-// TakeOverOrdered lets the cluster claim the key with the consensus key, after the loss of a majority.
-type TakeOverOrdered struct{}
-
-func (TakeOverOrdered) apply(k *KeyState) error {
-	k.isTakingOver = !k.hasOwnClaim()
-	k.effects.IsStatusChanged = true
-	return nil
-}
-
-// hasOwnClaim reports whether a take-over is unnecessary. A halt proof under another cluster's claim does not end one.
-func (k *KeyState) hasOwnClaim() bool { return k.latest.IsMember() && !k.IsForeign(k.latest) }
-
-// IsTakingOver reports whether a TakeOverOrdered is in effect.
-func (k *KeyState) IsTakingOver() bool { return k.isTakingOver }
 
 // ClaimProposed is a claim for this cluster that a node has composed. Without an error the replica may sign it.
 type ClaimProposed struct {
@@ -169,7 +175,9 @@ func (e ClaimProposed) apply(k *KeyState) error {
 		return errors.New("claim does not list this process")
 	case claim.OperatorID != e.OperatorID:
 		return fmt.Errorf("claim has operator ID %v, expected %v", claim.OperatorID, e.OperatorID)
-	case k.isTakingOver:
+	case k.HasOutdatedRegistry(k.latest):
+		return fmt.Errorf("claim has %d members, but this cluster has grown", len(claim.Members))
+	case k.IsTakingOver(k.latest):
 	case predecessor != nil && predecessor.ClusterID != claim.ClusterID:
 		return fmt.Errorf("key belongs to cluster %v", predecessor.ClusterID)
 	case k.migration.Signed && k.migration.Claim.Sequence == claim.Sequence:

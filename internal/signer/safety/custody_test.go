@@ -73,7 +73,7 @@ func TestOnlyCustodianIsIntact(t *testing.T) {
 func TestRequesterBearsOldIdentityOnlyAfterConfirmedMove(t *testing.T) {
 	moved, omitted := newClaimedFixture(t, ownCluster, movedMembers), newClaimedFixture(t, ownCluster, omittingMembers)
 	require.Equal(t, runningMembers[0].Identity, moved.GetRequester().Identity)
-	omitted.applyEvent(safety.MoveConfirmed{Members: runningMembers})
+	omitted.applyEvent(newConfirmation(ownCluster, 1))
 	require.Equal(t, runningMembers[0].Identity, omitted.GetRequester().Identity)
 	omitted.applyEvent(omitted.newHaltProof())
 	require.True(t, omitted.describeLatest().Listed, "the statement outlasts the halt proof")
@@ -84,9 +84,9 @@ func TestHaltProofUnfencesOnlyGroupsOfItsHeights(t *testing.T) {
 	f := newClaimedFixture(t, ownCluster, restartedMembers)
 	stale := f.newHaltProof()
 	f.commitClaim(f.newClaim(2, ownCluster, restartedMembers))
-	f.applyEvent(safety.TakeOverOrdered{})
+	f.applyEvent(newTakeOver(ownCluster, 2))
 	f.applyEvent(stale)
-	require.True(t, f.GetGroupAt(3).IsMember() && f.IsTakingOver())
+	require.True(t, f.GetGroupAt(3).IsMember() && f.IsTakingOver(f.GetLatestGroup()))
 	f.commitClaim(f.newClaim(3, ownCluster, restartedMembers))
 	f.applyEvent(stale)
 	require.False(t, f.describeLatest().Member)
@@ -96,7 +96,7 @@ func TestUnfencingUnderPreviousClaimOrdersNoTakeOver(t *testing.T) {
 	f := newClaimedFixture(t, ownCluster, restartedMembers)
 	f.commitBlock(f.newClaim(2, otherCluster, otherMembers))
 	f.applyEvent(f.newHaltProof())
-	require.True(t, f.GetGroupAt(4).IsMember() && !f.IsTakingOver())
+	require.True(t, f.GetGroupAt(4).IsMember() && !f.IsTakingOver(f.GetLatestGroup()))
 }
 
 func TestFirstClaimMayListMachineOfAbsentPeer(t *testing.T) {

@@ -125,9 +125,9 @@ func (k *KeyState) enterGroup(
 	group.incarnations = incarnations
 	group.membership = membership
 	k.provenance = max(k.provenance, protocol.ProvenanceRestored)
-	k.isTakingOver = k.isTakingOver && !k.hasOwnClaim()
+	k.settleStatements()
 	if membership == MembershipContinuous {
-		k.predecessor = PredecessorUnknown
+		k.isVetoed = false
 	}
 	k.save()
 	k.notify(NoticeUnfenced, reason)

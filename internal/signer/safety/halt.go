@@ -10,39 +10,31 @@ import (
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 )
 
-// Predecessor is what a process knows about the one that held its index before. A halt proof fences the rounds that
-// the predecessor may have signed so far, so it is sound only if that one signs no more.
-type Predecessor uint8
+// IsVetoed reports whether a running process has vetoed this one.
+func (k *KeyState) IsVetoed() bool { return k.isVetoed }
 
-const (
-	// PredecessorUnknown allows a halt proof only on the machine that the claim lists, where one process runs at a time.
-	PredecessorUnknown Predecessor = iota
-	// PredecessorRunning means that it has vetoed this process.
-	PredecessorRunning
-	// PredecessorDead is the operator's statement.
-	PredecessorDead
-)
-
-// GetPredecessor returns what is known about the process that held this index before.
-func (k *KeyState) GetPredecessor() Predecessor { return k.predecessor }
-
-// MayUseHaltProof reports whether a halt proof can unfence the group.
+// MayUseHaltProof reports whether a halt proof can unfence the group. It fences the rounds that the previous process at
+// this index may have signed so far, so it is sound only if that one signs no more: on the machine that the claim
+// lists, where one process runs at a time, or by the operator's statement.
 func (k *KeyState) MayUseHaltProof(group *Group) bool {
-	if k.predecessor == PredecessorDead {
-		return !k.IsRetired(group) && (!k.IsForeign(group) || k.isTakingOver)
+	if k.HasDisjointMajority(group) || k.isVetoed {
+		return false
 	}
-	return k.predecessor == PredecessorUnknown && k.isListed(group)
+	if k.IsPredecessorDead(group) {
+		return !k.IsRetired(group)
+	}
+	return k.isListed(group)
 }
 
 // GetRequester returns what a halt proof for this process must cover. It bears the identity of the machine that it
 // replaces, so that a process which still runs there can veto it.
 func (k *KeyState) GetRequester() proof.Requester {
 	requester := proof.Requester{
-		Validator: k.key.PublicKey, ClusterID: k.process.ClusterID, Index: k.process.Index,
+		Validator: k.key.PublicKey, ClusterID: k.process.ClusterID, Index: k.process.Index, Count: k.process.Count,
 		Identity: k.process.Member.Identity, Nonce: k.nonce,
 	}
 	group := k.getCurrentGroup()
-	if k.predecessor == PredecessorDead && k.hasMoved(group) {
+	if (k.IsPredecessorDead(group) || group.IsMember()) && k.hasMoved(group) {
 		requester.Identity = k.getListedMachine(group, k.process.Index)
 	}
 	if k.GetHandoverPhase(group) != protocol.HandoverNone {
@@ -73,7 +65,7 @@ func (e HaltProven) apply(k *KeyState) error {
 		if group == nil || group.IsMember() || !k.MayUseHaltProof(group) {
 			continue
 		}
-		if !group.claim.IsBound() && !halt.HasFirstClaim && k.predecessor != PredecessorDead {
+		if !group.claim.IsBound() && !halt.HasFirstClaim && !k.IsPredecessorDead(group) {
 			return errors.New("attesters have not stored a first claim that lists this machine")
 		}
 		fenced := protocol.FencedRounds{Height: halt.Height, Round: halt.Round + 1, LockUnknown: true}
@@ -98,23 +90,6 @@ func (e LockProven) apply(k *KeyState) error {
 	return nil
 }
 
-// MoveConfirmed is the operator's statement that the machines which Members replace will never run again.
-type MoveConfirmed struct{ Members []chain.ClaimMember }
-
-func (e MoveConfirmed) apply(k *KeyState) error {
-	if !k.process.IsListedIn(e.Members) {
-		return errors.New("command does not list this process, which has restarted since: repeat it")
-	}
-	if k.getCurrentGroup().IsMember() {
-		return nil
-	}
-	k.predecessor = PredecessorDead
-	// The old machine may have signed until now.
-	k.renewNonce()
-	k.effects.IsStatusChanged = true
-	return nil
-}
-
 // ListVetoes answers the requests in challenge that assume this process to be dead. Of two fenced processes with one
 // identity, the one with the higher nonce vetoes the other. The loser still enters any claim that lists it, so it
 // vetoes a halt proof under the claims that it has not seen yet.
@@ -122,7 +97,8 @@ func (k *KeyState) ListVetoes(challenge *proof.Challenge) (vetoes []protocol.Vet
 	// A halt proof also unfences the claim of the next height.
 	groups := []*Group{k.getCurrentGroup(), k.latest}
 	isMember, isRival := slices.ContainsFunc(groups, (*Group).IsMember), slices.ContainsFunc(groups, k.MayUseHaltProof)
-	for _, nonce := range challenge.ListNonces(k.key.PublicKey.Address(), k.GetRequester().Identity) {
+	identities := []chain.Hash{k.process.Member.Identity, k.GetRequester().Identity}
+	for _, nonce := range challenge.ListNonces(k.key.PublicKey.Address(), identities...) {
 		if nonce == k.nonce {
 			continue
 		}
@@ -169,7 +145,8 @@ func (k *KeyState) isListedProcessRunning() bool {
 
 func (k *KeyState) obeyVeto() {
 	const reason = "another process is running with the identity that this replica claims"
-	k.predecessor = PredecessorRunning
+	k.isVetoed = true
+	k.statements.deadClusterID = chain.Hash{}
 	k.renewNonce()
 	k.notify(NoticeVetoed, reason)
 	for _, group := range k.ListGroups() {

@@ -62,13 +62,13 @@ type KeyState struct {
 	droppedSequence uint64
 	provenHeight    int64
 	// nonce is drawn after every process that a halt proof must account for has stopped signing.
-	nonce       uint64
-	predecessor Predecessor
+	nonce uint64
+	// isVetoed means that a process with the identity of GetRequester is running.
+	isVetoed bool
 	// vetoes has the MinSequence of each process that has vetoed nonce.
-	vetoes map[uint64]uint64
-	// isTakingOver means that an administrator has ordered a claim by the consensus key.
-	isTakingOver bool
-	query        slotQuery
+	vetoes     map[uint64]uint64
+	statements statements
+	query      slotQuery
 	// effects collects those of the event that is being applied.
 	effects Effects
 }
@@ -81,6 +81,8 @@ type durableState struct {
 	droppedVotes       []lease.Vote
 	highestEpochNumber uint64
 	provenance         protocol.Provenance
+	// isLaunched means that provenance rests on a LaunchConfirmed, and so holds for one genesis only.
+	isLaunched bool
 	// missing is the position of a signature that a majority with this replica lacked, or zero.
 	missing chain.Position
 	// logProcesses has the latest processes that ran on this log since its import or restore.
@@ -195,17 +197,19 @@ func (k *KeyState) Activate(key protocol.Key, chainState *Chain) {
 func (k *KeyState) forgetClaims() {
 	k.droppedSequence = max(k.droppedSequence, k.latest.GetSequence())
 	k.claims = chain.ClaimEntry{}
+	k.statements = statements{}
 	k.previous = nil
 	k.latest = &Group{membership: MembershipLeft, incarnations: k.latest.incarnations}
 }
 
 // relaunch forgets all that belongs to another genesis. Sign bytes hold only the chain ID, so closed slots stay closed.
 func (k *KeyState) relaunch() {
-	closed := k.record.state
-	closed.Lock = protocol.Lock{}
-	k.durableState = durableState{
-		record: Record{state: closed}, provenance: min(k.provenance, protocol.ProvenanceImported),
+	closed, provenance := k.record.state, k.provenance
+	if k.isLaunched || closed.HighWaterMark.Height > 1 {
+		provenance = min(provenance, protocol.ProvenanceImported)
 	}
+	closed.Lock = protocol.Lock{}
+	k.durableState = durableState{record: Record{state: closed}, provenance: provenance}
 	k.save()
 }
 

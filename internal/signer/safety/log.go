@@ -26,6 +26,7 @@ func (k *KeyState) ToProto() *signerpb.LogKey {
 		Initialized:      k.provenance != protocol.ProvenanceUnknown,
 		Restored:         k.provenance <= protocol.ProvenanceRestored,
 		Imported:         k.provenance == protocol.ProvenanceImported,
+		Launched:         k.isLaunched,
 		RetiredBelow:     k.retiredBelow,
 		GenesisHash:      genesisHash[:],
 		LogProcesses:     k.logProcesses,
@@ -96,7 +97,7 @@ func (k *KeyState) ReplayState(wire *signerpb.LogKey) error {
 	k.durableState = durableState{
 		provenance: decodeProvenance(wire), missing: missing, retiredBelow: wire.GetRetiredBelow(),
 		logProcesses: wire.GetLogProcesses(), ownClaimSequence: wire.GetOwnClaimSequence(),
-		highestEpochNumber: wire.GetEpochNumber(),
+		highestEpochNumber: wire.GetEpochNumber(), isLaunched: wire.GetLaunched(),
 	}
 	for _, vote := range wire.GetVotes() {
 		errs = append(errs, k.ReplayVote(vote))

@@ -128,7 +128,7 @@ func (e RetirementRequested) apply(k *KeyState) error {
 	}
 	// A clone's retirement says nothing about the original.
 	if !protocol.IsSameReplica(group.claim.GetMember(k.process.Index), k.process.Member) ||
-		k.predecessor == PredecessorRunning {
+		k.isVetoed {
 		return fmt.Errorf("claim %d does not list this machine", group.GetSequence())
 	}
 	retirement, err := e.buildRetirement(k, group)

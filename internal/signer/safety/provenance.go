@@ -25,9 +25,7 @@ func (k *KeyState) GetState(group *Group) protocol.KeyState {
 
 // getLogState is GetState without regard to a missing signature, which another record may supply.
 func (k *KeyState) getLogState(group *Group) protocol.KeyState {
-	// Before a chain's first block, an imported key has had nothing to sign.
-	isComplete := k.provenance == protocol.ProvenanceComplete ||
-		k.provenance == protocol.ProvenanceImported && k.provenHeight == 1
+	isComplete := k.provenance == protocol.ProvenanceComplete || k.statements.isLaunchConfirmed
 	switch {
 	case group.membership == MembershipContinuous:
 		return protocol.StateContinuous

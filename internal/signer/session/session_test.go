@@ -121,15 +121,13 @@ func TestRestoredClusterClaimsOnLiveChain(t *testing.T) {
 
 func TestTakeOverAfterLossOfMajority(t *testing.T) {
 	network, first := startLiveNetwork(t, 3)
-	replacement := network.NewCluster("replacement", 3, false, first.key)
+	lost, replacement := first.cluster, network.NewCluster("replacement", 3, false, first.key)
 	first.cluster = replacement
 	first.restart(replacement.Replicas...)
 	require.Zero(t, network.commitBlocks(10))
 	require.Contains(t, first.getStatus().Fence.Missing, "custody")
 
-	for _, process := range replacement.Replicas {
-		require.NoError(t, process.RunCommand(protocol.Command{Key: first.key.ID(), TakeOver: true}))
-	}
+	replacement.OrderTakeOver(lost)
 	network.settle()
 	require.Equal(t, 2, network.commitBlocks(4))
 	require.False(t, first.getStatus().TakeOver)
@@ -137,14 +135,12 @@ func TestTakeOverAfterLossOfMajority(t *testing.T) {
 
 func TestTakeOverDuringHaltEndsWithOwnClaim(t *testing.T) {
 	network, first := startLiveNetwork(t, 3)
+	lost := first.cluster
 	first.cluster = network.NewCluster("replacement", 3, false, first.key)
 	first.restart(first.cluster.Replicas...)
 	network.run(5 * time.Second)
-	statement := &protocol.ConfirmMoved{Members: protocol.ListMembers(first.cluster.GetStatuses(first.key), nil)}
-	for _, process := range first.cluster.Replicas {
-		require.NoError(t, process.RunCommand(protocol.Command{Key: first.key.ID(), TakeOver: true}))
-		require.NoError(t, process.RunCommand(protocol.Command{Key: first.key.ID(), ConfirmMoved: statement}))
-	}
+	first.cluster.OrderTakeOver(lost)
+	first.cluster.ConfirmMoved(lost)
 	network.runUntilReady(first)
 
 	require.Equal(t, 6, network.commitBlocks(6))
@@ -155,7 +151,7 @@ func TestTakeOverDuringHaltEndsWithOwnClaim(t *testing.T) {
 func TestNeedlessTakeOverDoesNotUndoLaterMigration(t *testing.T) {
 	network, first := startLiveNetwork(t, 1)
 	source, target := first.cluster, network.addTarget("target", 1, first)
-	require.NoError(t, source.Replicas[0].RunCommand(protocol.Command{Key: first.key.ID(), TakeOver: true}))
+	source.OrderTakeOver(target)
 	first.connect(target.Replicas...)
 	for range 10 {
 		network.runMigrationStep(source, target, allOrders)

@@ -52,3 +52,25 @@ func TestOneOfTwoFencedProcessesIsVetoed(t *testing.T) {
 		require.NotEqual(t, first.GetStatus().Ready, clone.GetStatus().Ready)
 	}
 }
+
+// The witness attests nothing, so it sees a challenge only if its node finds the identity in it.
+func TestMovedWitnessVetoesItsOldMachine(t *testing.T) {
+	network, first := startLiveNetwork(t, 3)
+	cluster := first.cluster
+	for index, original := range cluster.Replicas {
+		original.Stop()
+		if index != 1 {
+			cluster.Replicas[index] = cluster.Start(index, "elsewhere", original.Disk, "")
+		}
+	}
+	first.restart(cluster.Replicas[0], cluster.Replicas[2])
+	network.run(5 * time.Second)
+	cluster.ConfirmMoved(cluster)
+	network.runUntilReady(first)
+
+	oldMachines := network.NewCluster(cluster.Name, 3, false, first.key)
+	revived := network.addNode(oldMachines, oldMachines.Replicas...)
+	network.run(10 * time.Second)
+	require.False(t, revived.GetStatus().Ready)
+	require.Contains(t, revived.GetStatus().Endpoints[2].Fence.Missing, "vetoed")
+}

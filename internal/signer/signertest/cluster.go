@@ -125,7 +125,7 @@ func (c *Cluster) Start(index int, machine string, disk [][]byte, restoreEvidenc
 	world := c.World
 	world.startCount++
 	config := replication.Config{
-		ClusterID: sha256.Sum256([]byte(c.Name)), Index: index, Count: len(c.Replicas), Witnesses: [3]bool{2: true},
+		ClusterID: c.getID(), Index: index, Count: len(c.Replicas), Witnesses: [3]bool{2: true},
 		Identity: sha256.Sum256(fmt.Append(nil, c.Name, index, machine)),
 		// The multiplier keeps the order of the random parts unrelated to the order of the starts.
 		ProcessNonce: world.startCount * 0x9E3779B97F4A7C15,
@@ -237,3 +237,26 @@ func (w *World) Connect(pairs ...[2]*Process) {
 		return !slices.Contains(pairs, [2]*Process{from, to}) && !slices.Contains(pairs, [2]*Process{to, from})
 	}
 }
+
+// OrderTakeOver makes the running replicas take their first key over from lost.
+func (c *Cluster) OrderTakeOver(lost *Cluster) {
+	c.sendStatement(lost, protocol.Command{TakeOver: true})
+}
+
+// ConfirmMoved states, for the first key, that the previous machines of former will never run again.
+func (c *Cluster) ConfirmMoved(former *Cluster) {
+	members := protocol.ListMembers(c.GetStatuses(c.Keys[0]), nil)
+	c.sendStatement(former, protocol.Command{ConfirmMoved: &protocol.ConfirmMoved{Members: members}})
+}
+
+func (c *Cluster) sendStatement(former *Cluster, command protocol.Command) {
+	command.Key = c.Keys[0].ID()
+	for _, status := range c.GetStatuses(c.Keys[0]) {
+		command.Scope = protocol.StatementScope{
+			ClusterID: former.getID(), ClusterName: former.Name, Sequence: status.Claims.Latest.GetSequence(),
+		}
+		require.NoError(c.World.T, c.Replicas[status.Replica.Index].RunCommand(command))
+	}
+}
+
+func (c *Cluster) getID() chain.Hash { return sha256.Sum256([]byte(c.Name)) }

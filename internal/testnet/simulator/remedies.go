@@ -64,7 +64,9 @@ func (c *cluster) confirmMove() {
 	statement := &protocol.ConfirmMoved{Members: c.listMembers()}
 	for _, process := range c.replicas {
 		for _, validator := range c.validators {
-			process.handleCommand(protocol.Command{Key: validator.keyID, ConfirmMoved: statement})
+			status := process.getKeyStatus(validator)
+			scope := protocol.StatementScope{ClusterID: status.Replica.ClusterID, Sequence: status.Claims.Latest.GetSequence()}
+			process.handleCommand(protocol.Command{Key: validator.keyID, ConfirmMoved: statement, Scope: scope})
 		}
 	}
 }

@@ -1120,7 +1120,11 @@ type LogKey struct {
 	StopHeight        int64 `protobuf:"varint,40,opt,name=stop_height,json=stopHeight,proto3" json:"stop_height,omitempty"`
 	StopClearedHeight int64 `protobuf:"varint,41,opt,name=stop_cleared_height,json=stopClearedHeight,proto3" json:"stop_cleared_height,omitempty"`
 	// The highest number of an epoch that a stock key has been in
-	EpochNumber   uint64 `protobuf:"varint,42,opt,name=epoch_number,json=epochNumber,proto3" json:"epoch_number,omitempty"`
+	EpochNumber uint64 `protobuf:"varint,42,opt,name=epoch_number,json=epochNumber,proto3" json:"epoch_number,omitempty"`
+	// launched means that an operator's statement about genesis_hash has made the record complete.
+	Launched bool `protobuf:"varint,30,opt,name=launched,proto3" json:"launched,omitempty"`
+	// attachments has, for each retirement in migration, the index in LogBatch.shared of what migration omits.
+	Attachments   []uint32 `protobuf:"varint,31,rep,packed,name=attachments,proto3" json:"attachments,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1295,6 +1299,20 @@ func (x *LogKey) GetEpochNumber() uint64 {
 	return 0
 }
 
+func (x *LogKey) GetLaunched() bool {
+	if x != nil {
+		return x.Launched
+	}
+	return false
+}
+
+func (x *LogKey) GetAttachments() []uint32 {
+	if x != nil {
+		return x.Attachments
+	}
+	return nil
+}
+
 type LogMemory struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	ChainId string                 `protobuf:"bytes,1,opt,name=chain_id,json=chainId,proto3" json:"chain_id,omitempty"`
@@ -1403,15 +1421,17 @@ func (x *LogTrustRoot) GetRoot() []byte {
 
 // Applied in the order votes, issued, keys: a LogKey shows the state at the end of its batch.
 type LogBatch struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Version       uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
-	StartCount    uint64                 `protobuf:"varint,2,opt,name=start_count,json=startCount,proto3" json:"start_count,omitempty"`
-	Votes         []*LogVote             `protobuf:"bytes,3,rep,name=votes,proto3" json:"votes,omitempty"`
-	Issued        []*LogIssued           `protobuf:"bytes,4,rep,name=issued,proto3" json:"issued,omitempty"`
-	Keys          []*LogKey              `protobuf:"bytes,5,rep,name=keys,proto3" json:"keys,omitempty"`
-	Certificates  []*Certificate         `protobuf:"bytes,6,rep,name=certificates,proto3" json:"certificates,omitempty"`
-	Memories      []*LogMemory           `protobuf:"bytes,7,rep,name=memories,proto3" json:"memories,omitempty"`
-	TrustRoots    []*LogTrustRoot        `protobuf:"bytes,8,rep,name=trust_roots,json=trustRoots,proto3" json:"trust_roots,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Version      uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	StartCount   uint64                 `protobuf:"varint,2,opt,name=start_count,json=startCount,proto3" json:"start_count,omitempty"`
+	Votes        []*LogVote             `protobuf:"bytes,3,rep,name=votes,proto3" json:"votes,omitempty"`
+	Issued       []*LogIssued           `protobuf:"bytes,4,rep,name=issued,proto3" json:"issued,omitempty"`
+	Keys         []*LogKey              `protobuf:"bytes,5,rep,name=keys,proto3" json:"keys,omitempty"`
+	Certificates []*Certificate         `protobuf:"bytes,6,rep,name=certificates,proto3" json:"certificates,omitempty"`
+	Memories     []*LogMemory           `protobuf:"bytes,7,rep,name=memories,proto3" json:"memories,omitempty"`
+	TrustRoots   []*LogTrustRoot        `protobuf:"bytes,8,rep,name=trust_roots,json=trustRoots,proto3" json:"trust_roots,omitempty"`
+	// shared has the JSON values that the retirements of several keys repeat.
+	Shared        [][]byte `protobuf:"bytes,9,rep,name=shared,proto3" json:"shared,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1498,6 +1518,13 @@ func (x *LogBatch) GetMemories() []*LogMemory {
 func (x *LogBatch) GetTrustRoots() []*LogTrustRoot {
 	if x != nil {
 		return x.TrustRoots
+	}
+	return nil
+}
+
+func (x *LogBatch) GetShared() [][]byte {
+	if x != nil {
+		return x.Shared
 	}
 	return nil
 }
@@ -1600,7 +1627,7 @@ const file_internal_signer_protocol_signerpb_signer_proto_rawDesc = "" +
 	"\x06ballot\x18\x05 \x01(\x04R\x06ballotJ\x04\b\x03\x10\x04\"S\n" +
 	"\tLogIssued\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x124\n" +
-	"\bposition\x18\x02 \x01(\v2\x18.haltsafe.chain.PositionR\bposition\"\xdd\x05\n" +
+	"\bposition\x18\x02 \x01(\v2\x18.haltsafe.chain.PositionR\bposition\"\x9b\x06\n" +
 	"\x06LogKey\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12,\n" +
 	"\x04mark\x18\x02 \x01(\v2\x18.haltsafe.chain.PositionR\x04mark\x12)\n" +
@@ -1625,13 +1652,15 @@ const file_internal_signer_protocol_signerpb_signer_proto_rawDesc = "" +
 	"\vstop_height\x18( \x01(\x03R\n" +
 	"stopHeight\x12.\n" +
 	"\x13stop_cleared_height\x18) \x01(\x03R\x11stopClearedHeight\x12!\n" +
-	"\fepoch_number\x18* \x01(\x04R\vepochNumber\">\n" +
+	"\fepoch_number\x18* \x01(\x04R\vepochNumber\x12\x1a\n" +
+	"\blaunched\x18\x1e \x01(\bR\blaunched\x12 \n" +
+	"\vattachments\x18\x1f \x03(\rR\vattachments\">\n" +
 	"\tLogMemory\x12\x19\n" +
 	"\bchain_id\x18\x01 \x01(\tR\achainId\x12\x16\n" +
 	"\x06memory\x18\x02 \x01(\fR\x06memory\"=\n" +
 	"\fLogTrustRoot\x12\x19\n" +
 	"\bchain_id\x18\x01 \x01(\tR\achainId\x12\x12\n" +
-	"\x04root\x18\x02 \x01(\fR\x04root\"\x90\x03\n" +
+	"\x04root\x18\x02 \x01(\fR\x04root\"\xa8\x03\n" +
 	"\bLogBatch\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x1f\n" +
 	"\vstart_count\x18\x02 \x01(\x04R\n" +
@@ -1642,7 +1671,8 @@ const file_internal_signer_protocol_signerpb_signer_proto_rawDesc = "" +
 	"\fcertificates\x18\x06 \x03(\v2\x1c.haltsafe.signer.CertificateR\fcertificates\x126\n" +
 	"\bmemories\x18\a \x03(\v2\x1a.haltsafe.signer.LogMemoryR\bmemories\x12>\n" +
 	"\vtrust_roots\x18\b \x03(\v2\x1d.haltsafe.signer.LogTrustRootR\n" +
-	"trustRootsB@Z>github.com/haltsafe/haltsafe/internal/signer/protocol/signerpbb\x06proto3"
+	"trustRoots\x12\x16\n" +
+	"\x06shared\x18\t \x03(\fR\x06sharedB@Z>github.com/haltsafe/haltsafe/internal/signer/protocol/signerpbb\x06proto3"
 
 var (
 	file_internal_signer_protocol_signerpb_signer_proto_rawDescOnce sync.Once

@@ -101,7 +101,7 @@ func (c *Context) FindEndpoint(id int) *Endpoint {
 func (c *Context) GroupEndpoints() {
 	c.Clusters = nil
 	for _, added := range c.Endpoints {
-		if added.Status == nil {
+		if added.Status == nil || hasOutdatedRegistry(added.Status) {
 			continue
 		}
 		replica := added.Status.Replica
@@ -114,6 +114,13 @@ func (c *Context) GroupEndpoints() {
 			c.Clusters[index] = append(c.Clusters[index], added)
 		}
 	}
+}
+
+// hasOutdatedRegistry reports whether the replica was restored from before its cluster grew. It would look like a
+// majority.
+func hasOutdatedRegistry(status *protocol.KeyStatus) bool {
+	claim := status.Claims.Latest
+	return claim.IsBound() && claim.ClusterID == status.Replica.ClusterID && len(claim.Members) > status.Replica.Count
 }
 
 // SendFrame adds frame to the output.

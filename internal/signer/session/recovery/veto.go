@@ -70,11 +70,11 @@ func (r *vetoRelay) inspectRequests(requests ...*proofpb.AttestationRequest) (cl
 	return cloned
 }
 
-// bearsIdentity reports whether request has the replica's identity with another nonce than the replica's.
+// bearsIdentity reports whether request has the identity of the replica, or of the machine that it replaces, with
+// another nonce than the replica's.
 func bearsIdentity(request *proofpb.AttestationRequest, status *protocol.KeyStatus) bool {
-	return slices.ContainsFunc(proof.ListNonces(request, status.Replica.Member.Identity), func(nonce uint64) bool {
-		return nonce != status.Nonce
-	})
+	nonces := proof.ListNonces(request, status.Replica.Member.Identity, status.ProofIdentity)
+	return slices.ContainsFunc(nonces, func(nonce uint64) bool { return nonce != status.Nonce })
 }
 
 func (r *vetoRelay) addVeto(veto protocol.Veto) {

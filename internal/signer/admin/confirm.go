@@ -1,0 +1,91 @@
+package admin
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/signer/migration"
+	"github.com/haltsafe/haltsafe/internal/signer/protocol"
+	"github.com/haltsafe/haltsafe/internal/signer/registry"
+)
+
+// ConfirmMoved states that the former machines of one cluster will never run again, and returns the keys that have
+// waited for that. formerCluster is the abbreviated ID that the status shows. It may be empty if there is only one.
+func (a *Admin) ConfirmMoved(ctx context.Context, formerCluster string) (confirmed []registry.Key, err error) {
+	if err := a.waitForMajority(ctx); err != nil {
+		return nil, err
+	}
+	all := a.sendCommands(ctx, nil, allKeys)
+	if err := all.checkMajority(); err != nil {
+		return nil, err
+	}
+	statuses, statement := all.groupByKey(), &protocol.ConfirmMoved{Members: all.listMembers()}
+	var commands []protocol.Command
+	for _, key := range a.GetRegistry().ListKeys() {
+		scope, isRequested := findRequestedScope(statuses[key.ID()], formerCluster)
+		if !isRequested {
+			continue
+		}
+		if len(commands) > 0 && commands[0].Scope.ClusterID != scope.ClusterID {
+			return nil, fmt.Errorf("keys %q and %q wait for statements about different clusters, so nothing was confirmed: "+
+				"add --cluster as `haltsafe signer status` shows it", confirmed[0].Name, key.Name)
+		}
+		commands = append(commands, protocol.Command{Key: key.ID(), ConfirmMoved: statement, Scope: scope})
+		confirmed = append(confirmed, key)
+	}
+	return confirmed, a.sendCommands(ctx, commands, noKeys).checkMajority()
+}
+
+// findRequestedScope returns the scope of the statement about formerCluster that a replica with the latest claim needs.
+func findRequestedScope(statuses []*protocol.KeyStatus, formerCluster string) (protocol.StatementScope, bool) {
+	claims, _ := migration.FindLatest(statuses)
+	for _, status := range statuses {
+		fence, sequence := status.Fence, status.Claims.Latest.GetSequence()
+		if fence == nil || fence.FormerClusterID.IsZero() || sequence < claims.Latest.GetSequence() {
+			continue
+		}
+		if formerCluster == "" || strings.EqualFold(formerCluster, protocol.AbbreviateClusterID(fence.FormerClusterID)) {
+			return protocol.StatementScope{ClusterID: fence.FormerClusterID, Sequence: sequence}, true
+		}
+	}
+	return protocol.StatementScope{}, false
+}
+
+// ConfirmLaunch states to the running replicas that the chain has no block. It covers the named keys, or all native
+// keys of the chain, and returns them.
+func (a *Admin) ConfirmLaunch(
+	ctx context.Context, chainID string, genesisHash chain.Hash, names []string,
+) ([]registry.Key, error) {
+	if err := a.waitForMajority(ctx); err != nil {
+		return nil, err
+	}
+	keys, err := a.findKeys(names)
+	if err != nil {
+		return nil, err
+	}
+	keys = slices.DeleteFunc(keys, func(key registry.Key) bool { return key.Stock || key.ChainID != chainID })
+	if len(keys) < max(1, len(names)) {
+		return nil, fmt.Errorf("the keys must be those of the Haltsafe chain %q, and at least one", chainID)
+	}
+	if a.GetRegistry().TrustRoots[chainID].GenesisHash != genesisHash {
+		return nil, fmt.Errorf("genesis hash %v is not pinned: run `haltsafe signer pin` first", genesisHash)
+	}
+	all := a.sendCommands(ctx, nil, selectKeys(keys...))
+	statuses := all.groupByKey()
+	statement := &protocol.ConfirmLaunch{GenesisHash: genesisHash, Members: all.listMembers()}
+	commands := make([]protocol.Command, len(keys))
+	for index, key := range keys {
+		// Each replica checks this too, but the other two would be a majority.
+		for _, status := range statuses[key.ID()] {
+			if status.ShownHeight > 1 {
+				return nil, fmt.Errorf("chain %q has already reached height %d for key %q, so nothing was confirmed: "+
+					"connect the key's nodes to their peers", chainID, status.ShownHeight, key.Name)
+			}
+		}
+		commands[index] = protocol.Command{Key: key.ID(), ConfirmLaunch: statement}
+	}
+	return keys, a.sendCommands(ctx, commands, noKeys).checkMajority()
+}

@@ -1,0 +1,113 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/haltsafe/haltsafe/internal/signer/migration"
+	"github.com/haltsafe/haltsafe/internal/signer/protocol"
+	"github.com/haltsafe/haltsafe/internal/signer/registry"
+)
+
+// foreignClaimTimeout is how long a node may show the claim of a third cluster, and so catch up, before a recovery
+// gives the key up.
+const foreignClaimTimeout = 5 * time.Second
+
+// recoveryDriver orders the take-over of keys until they sign in the target.
+type recoveryDriver struct {
+	lost   registry.Cluster
+	target *Admin
+	keys   []registry.Key
+	// takesFromAnyCluster means that the operator has named the keys and no lost cluster. Each key is then taken from
+	// the first other cluster that its claims name.
+	takesFromAnyCluster bool
+	progress            map[protocol.KeyID]*recoveryProgress
+}
+
+// recoveryProgress is what earlier polls have shown of one native key.
+type recoveryProgress struct {
+	scope protocol.StatementScope
+	// foreignSince is the time from which the latest claim has named a third cluster, or zero.
+	foreignSince time.Time
+	// unfencedHeight is the key's height when the target first reported that it can sign under its own claim, or nil.
+	unfencedHeight *int64
+}
+
+// pollKeys advances the recovery, and returns what each unfinished key waits for.
+func (d *recoveryDriver) pollKeys(ctx context.Context) (map[string]string, error) {
+	waiting, statuses := map[string]string{}, d.target.readStatuses(ctx, d.keys...)
+	var commands []protocol.Command
+	var recovered []registry.Key
+	var foreignNames []string
+	for _, key := range d.keys {
+		report := newKeyReport(key, d.target.GetRegistry().Cluster, statuses[key.ID()])
+		progress := d.observeClaims(report, statuses[key.ID()])
+		switch {
+		case !progress.foreignSince.IsZero() && time.Since(progress.foreignSince) > foreignClaimTimeout:
+			foreignNames = append(foreignNames, key.Name)
+		case !progress.foreignSince.IsZero():
+			waiting[key.Name] = "a node that shows a claim of cluster " + d.lost.Name
+		case !report.CanSign:
+			waiting[key.Name], progress.unfencedHeight = report.describeFence(), nil
+			commands = append(commands, protocol.Command{Key: key.ID(), TakeOver: true, Scope: progress.scope})
+		case key.Stock || d.hasCurrentClaim(progress, statuses[key.ID()]):
+			recovered = append(recovered, key)
+		default:
+			waiting[key.Name] = "a connected node, and a new block under this cluster's own claim"
+		}
+	}
+	if len(waiting) > 0 {
+		return waiting, d.target.sendCommands(ctx, commands, noKeys).checkMajority()
+	}
+	if err := d.target.editKeys(ctx, recovered, activateKey); err != nil || len(foreignNames) == 0 {
+		return nil, err
+	}
+	return nil, fmt.Errorf("%d keys were recovered, but not %s, for which the chain names another cluster than %q: "+
+		"if that one is lost too, recover from its home; if the node was behind, repeat the command",
+		len(recovered), describeNames("key", foreignNames), d.lost.Name)
+}
+
+// observeClaims binds the key's order to its latest claim, unless that names a third cluster.
+func (d *recoveryDriver) observeClaims(report KeyReport, statuses []*protocol.KeyStatus) *recoveryProgress {
+	progress, targetID := d.progress[report.ID()], d.target.GetRegistry().Cluster.ID
+	if progress == nil {
+		progress = &recoveryProgress{scope: protocol.StatementScope{ClusterID: d.lost.ID, ClusterName: d.lost.Name}}
+		d.progress[report.ID()] = progress
+	}
+	claims, _ := migration.FindLatest(statuses)
+	// Without a node, the target's claims may be of any age.
+	isForeign := report.NodeCount > 0 && claims.Latest != nil && claims.Latest.ClusterID != targetID
+	if isForeign && d.takesFromAnyCluster && progress.scope.ClusterID == targetID {
+		progress.scope = protocol.StatementScope{ClusterID: claims.Latest.ClusterID}
+	}
+	progress.scope.Sequence = claims.Latest.GetSequence()
+	if isForeign && claims.Latest.ClusterID != progress.scope.ClusterID {
+		progress.foreignSince = cmp.Or(progress.foreignSince, time.Now())
+	} else {
+		progress.foreignSince = time.Time{}
+	}
+	return progress
+}
+
+// hasCurrentClaim reports whether the chain has advanced under a claim of the target. A cluster that was cut off is
+// still a member under an obsolete one.
+func (d *recoveryDriver) hasCurrentClaim(progress *recoveryProgress, statuses []*protocol.KeyStatus) bool {
+	claims, chainHeight := migration.FindLatest(statuses)
+	if claims.Latest == nil || claims.Latest.ClusterID != d.target.GetRegistry().Cluster.ID ||
+		chainHeight < claims.EffectiveHeight {
+		progress.unfencedHeight = nil
+		return false
+	}
+	var height int64
+	for _, status := range statuses {
+		height = max(height, status.HighWaterMark.Height)
+		// A jailed key signs nothing.
+		if status.Power == 0 {
+			height = max(height, status.ProvenHeight)
+		}
+	}
+	progress.unfencedHeight = cmp.Or(progress.unfencedHeight, &height)
+	return height > *progress.unfencedHeight
+}

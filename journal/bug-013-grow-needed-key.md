@@ -1,0 +1,12 @@
+# `signer grow` could halt the chain for good
+
+**Found by:** a model that wrote none of the code, testing growth.
+
+**Symptom:** Growing a cluster with 70% of the power exited with 0, and the chain never resumed.
+
+**Cause:** The new replicas have no record, so the key needs a claim, which needs a chain that commits without it.
+
+**Fix:** `grow` refuses if the cluster's keys hold a third of a chain, if that chain is halted, or if no node shows its validators. It names
+`key migrate`.
+
+**Tests:** `TestGrowthIsRefusedForKeyThatChainNeeds`.
