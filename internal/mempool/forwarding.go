@@ -107,12 +107,16 @@ func (m *Mempool) hasMissedProposers() bool {
 // requeueForwardedUpTo queues, by priority, the executable local entries that were last forwarded at
 // height or before, until they reach remainingBytes.
 func (m *Mempool) requeueForwardedUpTo(height int64, remainingBytes int) {
+	m.requeueAbovePriority(gapPriority, height, remainingBytes)
+}
+
+func (m *Mempool) requeueAbovePriority(priority float64, height int64, remainingBytes int) {
 	isDue := func(pending *entry) bool { return pending.isLocal && pending.forwardedHeight <= height }
 	if !slices.ContainsFunc(m.entries, isDue) {
 		return
 	}
 	for ranked := range m.rankExecutable() {
-		if remainingBytes <= 0 {
+		if remainingBytes <= 0 || ranked.priority <= priority {
 			return
 		}
 		if isDue(ranked.entry) {

@@ -82,6 +82,7 @@ type Mempool struct {
 	transit
 	inbox
 	congestion
+	demand
 	dropLog
 	replayFilter
 	backups backupStore
@@ -101,6 +102,7 @@ func New(host *p2p.Host, options Options) *Mempool {
 			requests: map[uint64]*backupRequest{}, holders: map[p2p.ID]*holderConnection{}, repairSignal: make(chan struct{}, 1),
 			seed: maphash.MakeSeed(),
 		},
+		demand:  demand{medianPriority: math.Inf(1)},
 		backups: newBackupStore(), pendingFile: pendingFile{compactionSignal: make(chan struct{}, 1)},
 		checkState: checkState{recheckSignal: make(chan struct{}, 1)},
 		forwarding: forwarding{flushTimer: time.NewTimer(0), outgoing: map[route]*relayQueue{}},

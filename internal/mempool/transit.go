@@ -1,6 +1,7 @@
 package mempool
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -54,6 +55,7 @@ func (m *Mempool) addTransitBatch(transactions [][]byte, costBytes int, nextHeig
 
 // ObserveProposal takes a valid block that is not decided yet, and sends the next proposers what it lacks.
 func (m *Mempool) ObserveProposal(proposer chain.Address, transactions [][]byte) {
+	medianPriority := m.estimateMedianPriority(transactions)
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.hasProposal = true
@@ -61,6 +63,9 @@ func (m *Mempool) ObserveProposal(proposer chain.Address, transactions [][]byte)
 	m.includedBytes += (m.pruneTransit(transactions) - m.includedBytes) / 2
 	clear(m.sentBytes)
 	blockBytes := sumSizes(transactions)
+	if m.medianPriority = math.Inf(1); mayBeFull(blockBytes, m.maxBlockBytes) {
+		m.medianPriority = medianPriority
+	}
 	for _, batch := range m.transitBatches {
 		batch.wasLate = !mayBeFull(blockBytes, m.maxBlockBytes) && slices.Contains(batch.recipients, proposer)
 		m.scheduleFlush(time.Now())

@@ -83,6 +83,9 @@ func (m *Mempool) advanceHeight(state *chain.State, committed [][]byte, isSkip b
 	hasMissed, resendBytes := m.hasMissedProposers(), m.computeResendBytes(m.maxBlockBytes)
 	if wasStalled {
 		resendBytes /= slowStartDivisor
+		m.smallBlockCount = 0
+	} else {
+		resendBytes = max(resendBytes, m.computeMinResendBytes(blockBytes, state.Validators.Len()))
 	}
 	m.isBacklogged = hasMissed && m.local.bytes > targetProposerCount*resendBytes && m.isChainFull()
 	// The holder may confirm what it cannot or will not forward. A large pool is not worth moving on that suspicion.
@@ -98,6 +101,7 @@ func (m *Mempool) advanceHeight(state *chain.State, committed [][]byte, isSkip b
 		forwardedHeight = m.height
 	}
 	m.requeueForwardedUpTo(forwardedHeight, resendBytes)
+	m.requeueHigherFees(forwardedHeight)
 }
 
 // isStillValid reports whether a transaction of the last block could execute in a later one.
