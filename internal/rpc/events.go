@@ -40,6 +40,8 @@ type eventFilter struct {
 	transactionHeight *int64
 	// remaining holds the other conditions, and is nil if there are none.
 	remaining *query.Query
+	// equalities are those of remaining that compare an attribute with a text. They exclude most events cheaply.
+	equalities []abci.EventAttribute
 }
 
 func (s *Server) parseFilter(text string) (*eventFilter, error) {
@@ -57,6 +59,9 @@ func (s *Server) parseFilter(text string) (*eventFilter, error) {
 	for _, condition := range conditions {
 		if err := s.checkCondition(condition); err != nil {
 			return nil, fmt.Errorf("query can never match: %w", err)
+		}
+		if condition.Op == syntax.TEq && condition.Arg.Type == syntax.TString && condition.Arg.Value() != "" {
+			filter.equalities = append(filter.equalities, abci.EventAttribute{Key: condition.Tag, Value: condition.Arg.Value()})
 		}
 	}
 	return filter, nil
@@ -95,6 +100,11 @@ func (f *eventFilter) extractCondition(condition syntax.Condition) bool {
 }
 
 func (f *eventFilter) matchesRemaining(candidate *event) bool {
+	for _, required := range f.equalities {
+		if !slices.Contains(candidate.attributes[required.Key], required.Value) {
+			return false
+		}
+	}
 	isMatch, err := f.remaining.Matches(candidate.attributes)
 	return isMatch && err == nil
 }

@@ -42,9 +42,12 @@ type Server struct {
 	origins  *cors.Cors
 	upgrader websocket.Upgrader
 
-	workers       *semaphore.Weighted
-	requestRate   *rate.Limiter
-	bufferedBytes atomic.Int64
+	workers         *semaphore.Weighted
+	backgroundSlots *semaphore.Weighted
+	requestRate     *rate.Limiter
+	bufferedBytes   atomic.Int64
+	// memoryRefusalCount counts the messages that MaxBufferedBytes had no room for.
+	memoryRefusalCount atomic.Int64
 	// handlersMutex is held shared by every running handler, so that Serve can wait for them.
 	handlersMutex sync.RWMutex
 }
@@ -53,8 +56,9 @@ type Server struct {
 func NewServer(methods map[string]Method, limits Limits, allowedOrigins []string, logger *slog.Logger) *Server {
 	server := &Server{
 		methods: methods, limits: limits, logger: logger,
-		workers:     semaphore.NewWeighted(int64(limits.WorkerCount)),
-		requestRate: rate.NewLimiter(rate.Limit(limits.MaxRequestsPerSecond), max(1, limits.MaxRequestsPerSecond/10)),
+		workers:         semaphore.NewWeighted(int64(limits.WorkerCount)),
+		backgroundSlots: semaphore.NewWeighted(int64(limits.WorkerCount)),
+		requestRate:     rate.NewLimiter(rate.Limit(limits.MaxRequestsPerSecond), max(1, limits.MaxRequestsPerSecond/10)),
 	}
 	if len(allowedOrigins) > 0 {
 		server.origins = cors.New(cors.Options{AllowedOrigins: allowedOrigins})
@@ -88,14 +92,14 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener, mux *http.Ser
 		handler = s.origins.Handler(handler)
 	}
 	httpServer := &http.Server{
-		Handler: handler, MaxHeaderBytes: maxHeaderBytes,
+		Handler: endHeaderCount(handler), MaxHeaderBytes: maxHeaderBytes,
 		ReadHeaderTimeout: transferTimeout, WriteTimeout: transferTimeout + maxQueueTime, IdleTimeout: idleTimeout,
 		BaseContext: func(net.Listener) context.Context { return ctx },
-		ConnContext: connlimit.AddToContext,
-		ErrorLog:    slog.NewLogLogger(s.logger.Handler(), slog.LevelWarn),
+		ConnContext: addConnectionToContext, ConnState: restartHeaderCount,
+		ErrorLog: slog.NewLogLogger(s.logger.Handler(), slog.LevelWarn),
 	}
 	context.AfterFunc(ctx, func() { _ = httpServer.Close() })
-	err := httpServer.Serve(connlimit.NewListener(listener, s.limits.MaxConnections, refuseConnection))
+	err := httpServer.Serve(headerListener{connlimit.NewListener(listener, s.limits.MaxConnections, refuseConnection)})
 	if ctx.Err() != nil {
 		err = nil
 	}
@@ -128,7 +132,7 @@ func (s *Server) handleHTTP(writer http.ResponseWriter, request *http.Request) {
 			writeError(writer, nullID, err)
 			return
 		}
-		WriteJSON(writer, http.StatusOK, answer.parts...)
+		s.writeReply(writer, answer.parts)
 	}
 }
 
@@ -155,7 +159,7 @@ func (s *Server) handleURIRequest(
 		writeError(writer, uriRequestID, err)
 		return
 	}
-	WriteJSON(writer, http.StatusOK, encodeResponse(uriRequestID, nil, result)...)
+	s.writeReply(writer, encodeResponse(uriRequestID, nil, result))
 }
 
 func (s *Server) writeMethodList(writer http.ResponseWriter) {
@@ -170,9 +174,20 @@ func writeError(writer http.ResponseWriter, id json.RawMessage, err error) {
 	WriteJSON(writer, convertError(err).httpStatus, encodeResponse(id, err)...)
 }
 
+// writeReply is WriteJSON for a reply that holds a reservation. Once another message lacks memory, a slow client gets
+// no further time.
+func (s *Server) writeReply(writer http.ResponseWriter, parts [][]byte) {
+	refusalCount := s.memoryRefusalCount.Load()
+	writeParts(writer, http.StatusOK, parts, func() bool { return s.memoryRefusalCount.Load() == refusalCount })
+}
+
 // WriteJSON sends the concatenation of parts. The timeout applies to each megabyte, so a large
 // document reaches a slow client and a stalled client is dropped.
 func WriteJSON(writer http.ResponseWriter, httpStatus int, parts ...[]byte) {
+	writeParts(writer, httpStatus, parts, func() bool { return true })
+}
+
+func writeParts(writer http.ResponseWriter, httpStatus int, parts [][]byte, mayExtendDeadline func() bool) {
 	size := 0
 	for _, part := range parts {
 		size += len(part)
@@ -181,9 +196,12 @@ func WriteJSON(writer http.ResponseWriter, httpStatus int, parts ...[]byte) {
 	writer.Header().Set("Content-Length", strconv.Itoa(size))
 	writer.WriteHeader(httpStatus)
 	controller := http.NewResponseController(writer)
+	_ = controller.SetWriteDeadline(time.Now().Add(transferTimeout))
 	for _, part := range parts {
 		for chunk := range slices.Chunk(part, 1<<20) {
-			_ = controller.SetWriteDeadline(time.Now().Add(transferTimeout))
+			if mayExtendDeadline() {
+				_ = controller.SetWriteDeadline(time.Now().Add(transferTimeout))
+			}
 			if _, err := writer.Write(chunk); err != nil {
 				return
 			}

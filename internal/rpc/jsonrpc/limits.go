@@ -19,6 +19,10 @@ const (
 	// smallMessageBytes is the size up to which a message is parsed without a worker and is not
 	// charged to MaxBufferedBytes, so that large requests cannot crowd out status checks.
 	smallMessageBytes = 16 << 10
+	// maxIDBytes bounds the ID of a request, which a subscription keeps and repeats in each event.
+	maxIDBytes = 256
+	// maxErrorRunes bounds the text of an error, which may quote the request.
+	maxErrorRunes = 1024
 )
 
 // Limits bounds what clients can take from the process.
@@ -45,8 +49,13 @@ func (s *Server) acquireWorker(ctx context.Context) error {
 	return nil
 }
 
-// RunOnWorker runs work that no request triggered, such as encoding events, within the CPU limit.
+// RunOnWorker runs work that no request triggered, such as encoding events, within the CPU limit. Only as many
+// such tasks as there are workers compete with requests, however many are due.
 func (s *Server) RunOnWorker(ctx context.Context, name string, work func() error) (err error) {
+	if err := s.backgroundSlots.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer s.backgroundSlots.Release(1)
 	if err := s.workers.Acquire(ctx, 1); err != nil {
 		return err
 	}
@@ -71,16 +80,32 @@ func (s *Server) waitForRateLimit(ctx context.Context) error {
 
 // reservation is one message's share of MaxBufferedBytes.
 type reservation struct {
-	server *Server
-	size   int64
+	server      *Server
+	size        int64
+	resultBytes int
 }
 
+// grow charges nothing if it fails.
 func (r *reservation) grow(size int) error {
-	r.size += int64(size)
-	limit := r.server.limits.MaxBufferedBytes
-	if r.server.bufferedBytes.Add(int64(size)) > int64(limit) && size > smallMessageBytes {
+	limit, total := r.server.limits.MaxBufferedBytes, r.size+int64(size)
+	if r.server.bufferedBytes.Add(int64(size)) > int64(limit) && total > smallMessageBytes {
+		r.server.bufferedBytes.Add(-int64(size))
+		r.server.memoryRefusalCount.Add(1)
 		return NewServerError("server is overloaded: requests and replies in transit exceed %d bytes", limit)
 	}
+	r.size = total
+	return nil
+}
+
+// addResult leaves half of MaxBufferedBytes to other clients, unless a single result needs more.
+func (r *reservation) addResult(size int) error {
+	if limit := r.server.limits.MaxBufferedBytes / 2; r.resultBytes > 0 && r.resultBytes+size > limit {
+		return NewServerError("the results of this batch exceed %d bytes; send fewer requests in one batch", limit)
+	}
+	if err := r.grow(size); err != nil {
+		return err
+	}
+	r.resultBytes += size
 	return nil
 }
 

@@ -134,6 +134,12 @@ func (s *Server) parseMessage(ctx context.Context, message []byte) (requests []r
 	if len(requests) == 0 {
 		return nil, false, newInvalidRequestError(http.StatusBadRequest, "batch is empty")
 	}
+	for _, current := range requests {
+		if len(current.ID) > maxIDBytes {
+			return nil, false, newInvalidRequestError(http.StatusBadRequest, "id has %d bytes, limit is %d",
+				len(current.ID), maxIDBytes)
+		}
+	}
 	return requests, isBatch, nil
 }
 
@@ -211,7 +217,10 @@ func (s *Server) execute(
 	} else if result, err = cmtjson.Marshal(value); err != nil {
 		return nil, fmt.Errorf("encode result of %s: %w", name, err)
 	}
-	return result, memory.grow(len(result))
+	if err := memory.addResult(len(result)); err != nil {
+		return nil, err
+	}
+	return result, nil
 }
 
 // recoverPanic turns a panic into *err: a fault in serving one client must not stop a validator.
@@ -225,7 +234,9 @@ func (s *Server) recoverPanic(name string, err *error) {
 func encodeResponse(id json.RawMessage, err error, result ...[]byte) [][]byte {
 	member := "result"
 	if err != nil {
-		encoded, _ := json.Marshal(convertError(err)) // Integers and strings always encode.
+		converted := *convertError(err)
+		converted.Data = fmt.Sprintf("%.*s", maxErrorRunes, converted.Data)
+		encoded, _ := json.Marshal(converted) // Integers and strings always encode.
 		member, result = "error", [][]byte{encoded}
 	}
 	parts := [][]byte{fmt.Appendf(nil, `{"jsonrpc":"2.0","id":%s,%q:`, id, member)}

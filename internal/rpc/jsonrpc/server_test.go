@@ -109,7 +109,7 @@ func TestMalformedAndOversizedRequestsAreRefused(t *testing.T) {
 		{"/", `{"id":1,"method":"echo","params":[1,"","","",5]}`, "too many parameters"},
 		{"/", `{"id":1,"method":"echo","params":"text"}`, `"code":-32602`},
 		{"/", `{"id":1,"method":"panic"}`, "method panic failed"},
-		{"/", `[{"id":1,"method":"large"},{"id":2,"method":"large"}]`, "in transit exceed 4194304 bytes"},
+		{"/", `[{"id":1,"method":"large"},{"id":2,"method":"large"}]`, "this batch exceed 2097152 bytes"},
 		{"/echo?data=6869", "", "neither 0x followed by hex digits nor quoted text"},
 		{"/echo", `{"count":1}`, "post a JSON-RPC request to the path /"},
 		{"/%3Cscript%3E", "", `\u003cscript\u003e`},

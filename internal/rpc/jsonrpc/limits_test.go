@@ -1,0 +1,118 @@
+package jsonrpc
+
+import (
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestReplyRepeatsNoLargePartOfRequest(t *testing.T) {
+	server, large := newTestServer(testLimits), strings.Repeat("1", 100_000)
+	server.methods["fail"] = NewMethod(func(_ *Call, params echoParams) (any, error) {
+		return nil, fmt.Errorf("invalid text %s", params.Text)
+	})
+	for request, expected := range map[string]string{
+		`{"id":` + large + `,"method":"echo"}`:                       "limit is 256",
+		`{"id":1,"method":"fail","params":{"text":"` + large + `"}}`: "invalid text",
+	} {
+		body := sendRequest(server, "/", request).Body.String()
+		require.Less(t, len(body), 2*maxErrorRunes)
+		require.Contains(t, body, expected)
+	}
+}
+
+func TestSmallResultsOfOneBatchCountTogether(t *testing.T) {
+	server := newTestServer(testLimits)
+	server.methods["small"] = NewMethod(func(*Call, struct{}) (string, error) {
+		return strings.Repeat("x", smallMessageBytes*2/3), nil
+	})
+	server.bufferedBytes.Store(int64(testLimits.MaxBufferedBytes))
+	const request = `{"id":1,"method":"small"}`
+	require.NotContains(t, sendRequest(server, "/", request).Body.String(), "error")
+	require.Contains(t, sendRequest(server, "/", "["+request+","+request+"]").Body.String(), "in transit exceed")
+	require.EqualValues(t, testLimits.MaxBufferedBytes, server.bufferedBytes.Load())
+}
+
+func TestHeaderLinesAreLimitedForEachRequest(t *testing.T) {
+	address := startListening(t, newTestServer(testLimits))
+	for _, headerCount := range []int{400, 400, 400, 5000} {
+		request, err := http.NewRequest(http.MethodPost, "http://"+address,
+			strings.NewReader(strings.Repeat("\n", 20_000)+`{"id":1,"method":"echo"}`))
+		require.NoError(t, err)
+		for index := range headerCount {
+			request.Header.Set(fmt.Sprint("Header-", index), "value")
+		}
+		response, err := http.DefaultClient.Do(request)
+		isServed := err == nil && response.StatusCode == http.StatusOK
+		if err == nil {
+			_, _ = io.Copy(io.Discard, response.Body)
+			require.NoError(t, response.Body.Close())
+		}
+		require.Equal(t, headerCount < maxHeaderLines, isServed, "%d headers: %v", headerCount, err)
+	}
+}
+
+// slowWriter takes almost transferTimeout for each megabyte.
+type slowWriter struct {
+	*httptest.ResponseRecorder
+	deadline time.Time
+}
+
+func (w *slowWriter) SetWriteDeadline(deadline time.Time) error {
+	w.deadline = deadline
+	return nil
+}
+
+func (w *slowWriter) Write(data []byte) (int, error) {
+	time.Sleep(transferTimeout * time.Duration(len(data)) / 1_200_000)
+	if time.Now().After(w.deadline) {
+		return 0, os.ErrDeadlineExceeded
+	}
+	return w.ResponseRecorder.Write(data)
+}
+
+func TestSlowReaderKeepsMemoryOnlyWhileNobodyLacksIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		server := newTestServer(testLimits)
+		readSlowly := func() int {
+			writer := &slowWriter{ResponseRecorder: httptest.NewRecorder()}
+			server.handleHTTP(writer, httptest.NewRequest(http.MethodGet, "/large", nil))
+			return writer.Body.Len()
+		}
+		require.Greater(t, readSlowly(), 3<<20)
+		var reader sync.WaitGroup
+		defer reader.Wait()
+		reader.Go(func() { readSlowly() })
+		time.Sleep(time.Second)
+		require.Equal(t, http.StatusServiceUnavailable, sendRequest(server, "/large", "").Code)
+		time.Sleep(2 * transferTimeout)
+		require.Equal(t, http.StatusOK, sendRequest(server, "/large", "").Code)
+	})
+}
+
+func TestRequestOvertakesDueSubscriptions(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		server := newTestServer(testLimits)
+		var subscriptions sync.WaitGroup
+		defer subscriptions.Wait()
+		for range 500 {
+			subscriptions.Go(func() {
+				_ = server.RunOnWorker(t.Context(), "subscribe", func() error {
+					time.Sleep(10 * time.Millisecond)
+					return nil
+				})
+			})
+		}
+		synctest.Wait()
+		require.Equal(t, http.StatusOK, sendRequest(server, "/echo", "").Code)
+	})
+}
