@@ -49,7 +49,7 @@ type Handler interface {
 	// OnVotes delivers verified votes of the current height, and late precommits of the previous one. It delivers
 	// each polka and commit again as a whole, with this node's own vote.
 	OnVotes(group *chain.VoteGroup)
-	// OnConflict delivers two verified votes of one validator in one slot.
+	// OnConflict delivers two verified votes of one validator for different blocks in one slot, up to the current height.
 	OnConflict(validatorIndex int, first, second chain.SignedMessage)
 	// OnPeerHeight reports that peer claims to have committed height, which this node has not.
 	OnPeerHeight(peer p2p.ID, height int64)
@@ -146,6 +146,8 @@ type heightState struct {
 	*votestore.Store
 	blockfetch.Fetcher
 	congested, withholders chain.Bitmap
+	// earlyConflicts wait until the height begins, since evidence of a later height is refused.
+	earlyConflicts []votestore.Conflict
 	// decidedAt is zero until a commit is verified.
 	decidedAt                              time.Duration
 	hasRequestedCommit, hasRequestedChunks bool
@@ -309,6 +311,9 @@ func (g *Gossip) SetState(state *chain.State, lastCommit *chain.VoteGroup) {
 	isFirst := g.current == nil
 	if !isFirst && g.current.Height > state.Height {
 		return
+	}
+	if !isFirst {
+		g.deliverConflicts(g.next.earlyConflicts)
 	}
 	g.host.SetValidators(state.Validators)
 	g.state.Store(state)

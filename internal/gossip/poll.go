@@ -251,6 +251,9 @@ func (p *poller) acceptStatements(checks []statementCheck) map[*request][]Statem
 		for _, asked := range key.poll.requests {
 			if asked.peer == (p2p.ID{}) {
 				own[asked] = append(own[asked], asked.recordStatements(state, statements)...)
+				if state.Validators.HasQuorum(state.Validators.SumPower(asked.voters)) {
+					p.quorumAt = platform.ReadBootClock()
+				}
 			} else {
 				p.sendStatements(asked, slices.Concat(key.poll.extension, []byte(key.path)), statements)
 			}
@@ -264,8 +267,8 @@ func (r *request) recordStatements(state *chain.State, statements []signedStatem
 	for _, signed := range statements {
 		signed.Validator = signed.node.validator
 		signed.SignedAfter = r.drawnAt
-		if index, found := state.Validators.IndexOf(signed.Validator); found {
-			r.answered.Set(index)
+		if index, found := state.Validators.IndexOf(signed.Validator); found && signed.CanVote {
+			r.voters.Set(index)
 		}
 		if isMember(state, signed.Validator) {
 			dated = append(dated, signed.Statement)

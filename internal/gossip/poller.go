@@ -92,8 +92,8 @@ type request struct {
 	isPartial  bool
 	// path leads from nonce to that of the poll which serves the request.
 	path []byte
-	// answered marks the current validators that have answered an own challenge.
-	answered chain.Bitmap
+	// voters marks the current validators that have answered an own challenge, and can vote.
+	voters chain.Bitmap
 }
 
 type batchKey struct {

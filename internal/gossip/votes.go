@@ -132,8 +132,10 @@ func (g *Gossip) flushUpdates(state *heightState) {
 	if len(updates.Votes) > 0 && state == g.current && g.floodsVotes() {
 		g.sendVotes(KindForwardedVote, updates.Votes, g.ListPeers())
 	}
-	for _, conflict := range updates.Conflicts {
-		g.events.push(func() { g.Handler.OnConflict(conflict.ValidatorIndex, conflict.First, conflict.Second) })
+	if state == g.next {
+		state.earlyConflicts = append(state.earlyConflicts, updates.Conflicts...)
+	} else {
+		g.deliverConflicts(updates.Conflicts)
 	}
 	for _, bundle := range updates.Bundles {
 		g.sendVotes(KindForwardedVote, bundle, g.router.listBundleRecipients(bundle))
@@ -144,6 +146,12 @@ func (g *Gossip) flushUpdates(state *heightState) {
 		}
 	}
 	g.scheduleForwarding(state)
+}
+
+func (g *Gossip) deliverConflicts(conflicts []votestore.Conflict) {
+	for _, conflict := range conflicts {
+		g.events.push(func() { g.Handler.OnConflict(conflict.ValidatorIndex, conflict.First, conflict.Second) })
+	}
 }
 
 // deliverVotes hands verified votes to consensus, if it can use them now.

@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/p2p/p2ppb"
 	"github.com/haltsafe/haltsafe/internal/platform/batchconn"
@@ -66,6 +68,8 @@ type connection struct {
 	// roundTrip is the lowest measured round-trip time in nanoseconds, or zero.
 	roundTrip         atomic.Int64
 	exchangeRequested atomic.Bool
+	// listLimiter bounds the peer's requests for addresses, whose answers are large and have the highest priority.
+	listLimiter *rate.Limiter
 	// requestedColumns is that of a neighbor request without an answer.
 	requestedColumns atomic.Uint32
 }

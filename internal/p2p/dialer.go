@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/platform/dial"
 )
 
@@ -206,14 +207,42 @@ func (b *addressBook) beginHandshake(planned plannedDial) {
 }
 
 // sampleHandshakes reports those that are still waiting, since an overloaded relay may finish none for a long time.
-func (b *addressBook) sampleHandshakes(meter *queueDelayMeter) {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	for _, entry := range b.entries {
+// A paused process accepts connections too, so they count only while the responsive peers have no more power, and
+// form no quorum with this node.
+func (h *Host) sampleHandshakes() {
+	var waiting, responsive []chain.Address
+	delays := map[ID]time.Duration{}
+	h.book.mutex.Lock()
+	for _, entry := range h.book.entries {
 		if age := time.Since(entry.attemptedAt); entry.isAwaitingHandshake() && age > slowHandshakeThreshold {
-			meter.addSample(entry.ID, age-slowHandshakeThreshold)
+			delays[entry.ID] = age - slowHandshakeThreshold
+			waiting = append(waiting, entry.Endorser)
 		}
 	}
+	h.book.mutex.Unlock()
+	for _, conn := range h.listConnections() {
+		if conn.isResponsive() {
+			responsive = append(responsive, conn.Validator)
+		}
+	}
+	if validators := h.validators.Load(); validators != nil &&
+		(sumDistinctPower(validators, responsive) > sumDistinctPower(validators, waiting) ||
+			validators.HasQuorum(sumDistinctPower(validators, append(responsive, h.validator)))) {
+		return
+	}
+	for id, delay := range delays {
+		h.queueDelays.addSample(id, delay)
+	}
+}
+
+func sumDistinctPower(validators *chain.ValidatorSet, addresses []chain.Address) int64 {
+	var members chain.Bitmap
+	for _, address := range addresses {
+		if index, isMember := validators.IndexOf(address); isMember {
+			members.Set(index)
+		}
+	}
+	return validators.SumPower(members)
 }
 
 func (b *addressBook) endDial(entry *addressEntry) {

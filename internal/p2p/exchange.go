@@ -17,6 +17,9 @@ const (
 	exchangePeriodTicks = 10
 	// maxExchangeWaitTicks bounds the wait for dials in progress.
 	maxExchangeWaitTicks = 60
+	// A joining node asks once a tick, and again after each answer with news.
+	listRequestsPerSecond = 2
+	listRequestBurst      = 16
 )
 
 // requestExchange asks one random peer for addresses.
@@ -31,7 +34,7 @@ func (h *Host) requestExchange(connections []*connection) {
 // answerExchange lists the best ranked among this node and its peers. Only connected nodes are
 // listed, so the address of a dead node stops spreading at once.
 func (h *Host) answerExchange(conn *connection, request *p2ppb.ExchangeRequest) {
-	if h.isGuarded {
+	if h.isGuarded || !conn.listLimiter.Allow() {
 		return
 	}
 	answer := h.exchangeAnswer.Load()

@@ -13,6 +13,8 @@ import (
 	"net"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/p2p/p2ppb"
 	"github.com/haltsafe/haltsafe/internal/platform/batchconn"
@@ -89,6 +91,7 @@ func (h *Host) performHandshake(
 	conn := &connection{
 		host: h, socket: &batchconn.Conn{Conn: &semaphoreConn{Conn: socket, semaphore: h.handshakeSemaphore}},
 		queued: make(chan struct{}, 1), closed: make(chan struct{}),
+		listLimiter: rate.NewLimiter(listRequestsPerSecond, listRequestBurst),
 	}
 	conn.Outbound, conn.Address = expected != nil, socket.RemoteAddr().String()
 	if conn.Outbound {
@@ -199,7 +202,10 @@ func (c *connection) verifyIdentity(hello *p2ppb.Hello) (err error) {
 			return fmt.Errorf("sentry appointment names node %.32x, expected %v", hello.Appointment.Node, c.ID)
 		}
 		c.Validator, err = c.host.verifyAppointment(hello.Appointment, c.host.id)
-		c.appointment = hello.Appointment
+		// The copy has no unknown fields, which would be announced to every peer.
+		c.appointment = &p2ppb.Appointment{
+			Node: c.ID[:], Endorsement: hello.Appointment.Endorsement, Signature: hello.Appointment.Signature,
+		}
 		c.IsGuarded = true
 		c.Address = ""
 	default:

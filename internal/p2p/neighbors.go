@@ -62,6 +62,9 @@ func (h *Host) requestNeighbors() {
 }
 
 func (h *Host) answerNeighborRequest(asker *connection, columns uint32) {
+	if !asker.listLimiter.Allow() {
+		return
+	}
 	var records []*p2ppb.AddressRecord
 	var counts [ColumnCount]int
 	connections := h.listConnections()

@@ -9,6 +9,8 @@ const (
 	// pacingQuantum is the link time that is released at once. After a late timer, up to maxPacingDebt is.
 	pacingQuantum = 8 * time.Millisecond
 	maxPacingDebt = 20 * time.Millisecond
+	// Urgent messages postpone the next release by at most maxUrgentDelay. Peers can request any number of them.
+	maxUrgentDelay = 200 * time.Millisecond
 	// A message of up to maxUnpacedBytes is one packet, which is not worth a wait.
 	maxUnpacedBytes = 1400
 )
@@ -29,8 +31,10 @@ type pacer struct {
 	tickets      [PriorityLow + 1][]ticket
 	backlogBytes int
 	// freeAt is when the uplink will have sent all that was released.
-	freeAt    time.Duration
-	estimator rateEstimator
+	freeAt time.Duration
+	// releasedAt is the time of the last release, or a later one without a backlog.
+	releasedAt time.Duration
+	estimator  rateEstimator
 }
 
 func newPacer(host *Host) *pacer {
@@ -58,9 +62,10 @@ func (p *pacer) schedule(conn *connection, priority Priority, messageBytes int) 
 	now, isIdle := p.host.getUptime(), p.backlogBytes == 0
 	if isIdle {
 		p.freeAt = max(p.freeAt, now)
+		p.releasedAt = now
 	}
 	if isUrgent {
-		p.freeAt += p.estimator.computeDuration(messageBytes)
+		p.freeAt = min(p.freeAt+p.estimator.computeDuration(messageBytes), p.releasedAt+maxUrgentDelay)
 		p.estimator.recordSent(messageBytes)
 		return
 	}
@@ -86,6 +91,7 @@ func (p *pacer) releaseFrames(now time.Duration) {
 				p.tickets[priority] = append(p.tickets[priority], ticket{next.conn, next.remainingBytes - frameBytes})
 			}
 			p.backlogBytes -= frameBytes
+			p.releasedAt = now
 			p.freeAt += p.estimator.computeDuration(frameBytes)
 			p.estimator.recordSent(frameBytes)
 			next.conn.releaseFrames(Priority(priority), 1)

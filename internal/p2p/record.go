@@ -34,7 +34,11 @@ func signRecord(
 
 // decodeRecord verifies nothing. The endorsement is nil if the record has none.
 func decodeRecord(record *p2ppb.AddressRecord) (*verifiedRecord, *chain.Endorsement, error) {
-	decoded := &verifiedRecord{AddressRecord: record}
+	// The record is passed on, and unknown fields could push a list of records over the limit of a message.
+	decoded := &verifiedRecord{AddressRecord: &p2ppb.AddressRecord{
+		Id: record.Id, Address: record.Address, Sequence: record.Sequence, Signature: record.Signature,
+		Endorsement: record.Endorsement,
+	}}
 	err := errors.Join(chain.CopyExact("node ID", decoded.ID[:], record.Id), validateHostPort(record.Address),
 		chain.CopyExact("signature", new(chain.Signature)[:], record.Signature))
 	if err != nil {

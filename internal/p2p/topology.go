@@ -165,7 +165,7 @@ func (h *Host) maintainTopology(ctx context.Context) {
 		case <-ticker.C:
 			tickCount++
 			if h.IsJoining() {
-				h.book.sampleHandshakes(&h.queueDelays)
+				h.sampleHandshakes()
 			}
 			h.overload.RecordQueueDelay(h.queueDelays.measureDelay())
 			h.exchangeAnswer.Store(nil)

@@ -149,8 +149,11 @@ func (s *Store) storeVerifiedVotes(group *chain.VoteGroup, delivery Delivery) (a
 	}
 	hasWideSupport := s.Validators.ExceedsOneThird(s.Validators.SumPower(supporters))
 	for index, signature := range group.All() {
-		if tally != nil && tally.verified.Has(index) ||
-			!hasWideSupport && len(round.listVerifiedRivals(group.Message, index)) >= maxVotesPerSlot {
+		if tally != nil && tally.verified.Has(index) {
+			continue
+		}
+		if !hasWideSupport && len(round.listVerifiedRivals(group.Message, index)) >= maxVotesPerSlot {
+			s.checkRivals(round, index, chain.SignedMessage{Message: group.Message, Signature: signature})
 			continue
 		}
 		if tally == nil {
@@ -169,14 +172,20 @@ func (s *Store) storeVerifiedVotes(group *chain.VoteGroup, delivery Delivery) (a
 	return added
 }
 
-// markVerified reports a conflict with a verified rival, and has a pending one verified.
 func (s *Store) markVerified(round *roundState, tally *tally, index int) {
 	tally.verified.Set(index)
-	for _, rival := range round.listRivals(tally.Message, index) {
+	s.checkRivals(round, index, tally.getVote(index))
+}
+
+// checkRivals reports a conflict of vote with a verified rival, and has a pending one verified. Votes that differ only
+// in their time are no evidence, and must not use up the slot's one report.
+func (s *Store) checkRivals(round *roundState, index int, vote chain.SignedMessage) {
+	for _, rival := range round.listRivals(vote.Message, index) {
 		rival.required.Set(index)
-		if rival.verified.Has(index) && !round.conflicts[tally.Step].Has(index) {
-			round.conflicts[tally.Step].Set(index)
-			s.updates.Conflicts = append(s.updates.Conflicts, Conflict{index, rival.getVote(index), tally.getVote(index)})
+		if rival.verified.Has(index) && !round.conflicts[vote.Step].Has(index) &&
+			!rival.Block.ToComet().Equals(vote.Block.ToComet()) {
+			round.conflicts[vote.Step].Set(index)
+			s.updates.Conflicts = append(s.updates.Conflicts, Conflict{index, rival.getVote(index), vote})
 		}
 	}
 }
