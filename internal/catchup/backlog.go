@@ -28,10 +28,13 @@ const (
 // from an old backup would grow with the peers' retained window.
 type backlogSkipper struct {
 	*Syncer
+	// appliedCount and appliedBytes count the blocks since startTime.
 	appliedCount, appliedBytes int64
+	startTime                  time.Time
 	// offers is fetched beside the blocks, and again at nextOfferTime.
 	offers        *future[[]*offer]
 	nextOfferTime time.Time
+	verification  *future[*verifiedOffer]
 }
 
 func (b *backlogSkipper) getMaxBacklogBytes() int64 {
@@ -42,7 +45,7 @@ func (b *backlogSkipper) getMaxBacklogBytes() int64 {
 	return b.config.MaxBacklogBytes
 }
 
-// selectOffers runs after each applied block, and returns the snapshots that are worth restoring.
+// selectOffers counts an applied block, and returns the offers that would be worth restoring.
 func (b *backlogSkipper) selectOffers(ctx context.Context, blockBytes int) []*offer {
 	b.appliedCount++
 	b.appliedBytes += int64(blockBytes)
@@ -53,6 +56,10 @@ func (b *backlogSkipper) selectOffers(ctx context.Context, blockBytes int) []*of
 	}
 	if !time.Now().Before(b.nextOfferTime) {
 		b.nextOfferTime = time.Now().Add(longSuspension)
+		if b.verification != nil {
+			b.verification.cancel()
+			b.verification = nil
+		}
 		b.offers = startFuture(ctx, func(ctx context.Context) ([]*offer, error) {
 			return b.fetchOffers(ctx, isAbove(minHeight), minHeight, b.config.HaltHeight), nil
 		})
@@ -64,14 +71,44 @@ func (b *backlogSkipper) selectOffers(ctx context.Context, blockBytes int) []*of
 	})
 }
 
-func (b *backlogSkipper) skipBacklog(ctx context.Context, offers []*offer) error {
+// findSnapshot runs after each applied block, and returns a verified snapshot that is worth restoring, or nil. A
+// verification that takes longer than proofHedgeDelay continues beside the blocks.
+func (b *backlogSkipper) findSnapshot(ctx context.Context, blockBytes int) *verifiedOffer {
+	offers := b.selectOffers(ctx, blockBytes)
+	if len(offers) > 0 && b.verification == nil {
+		b.verification = startFuture(ctx, func(ctx context.Context) (*verifiedOffer, error) {
+			return b.verifyAnyOffer(ctx, offers)
+		})
+		select {
+		case <-b.verification.done:
+		case <-time.After(proofHedgeDelay):
+		}
+	}
+	if verified := b.verification.getValueIfReady(); verified != nil && slices.Contains(offers, verified.offer) {
+		return verified
+	}
+	return nil
+}
+
+// skipBacklog gives up once the blocks would have been twice as fast, and then leaves them as much time.
+func (b *backlogSkipper) skipBacklog(ctx context.Context, candidate *verifiedOffer) error {
 	b.backfillTime.Store(int64(platform.ReadBootClock() + backfillDelay + rand.N(backfillDelay)))
-	err := b.restoreFirstOffer(ctx, offers)
+	blockDuration := time.Since(b.startTime) / time.Duration(b.appliedCount)
+	backlogDuration := blockDuration * time.Duration(candidate.checkpoint.State.Height-b.getHeight())
+	ctx, cancel := context.WithTimeout(ctx, minStallTimeout+2*backlogDuration)
+	defer cancel()
+	restoreTime := time.Now()
+	err := b.restoreOffer(ctx, candidate)
 	b.offers = nil
-	b.nextOfferTime = time.Now().Add(longSuspension)
+	b.nextOfferTime = time.Now().Add(max(longSuspension, time.Since(restoreTime)))
+	b.resetMeasurement()
 	if !errors.Is(err, errNoSnapshot) {
 		return err
 	}
 	b.config.Logger.Debug("continuing with blocks", "error", err)
 	return nil
+}
+
+func (b *backlogSkipper) resetMeasurement() {
+	b.startTime, b.appliedCount, b.appliedBytes = time.Now(), 0, 0
 }

@@ -51,8 +51,7 @@ type blockPipeline struct {
 
 // syncBlocks applies blocks until no peer supplies the next one. Blocks that it has fetched stay for the next call.
 func (p *blockPipeline) syncBlocks(ctx context.Context) error {
-	p.backlog.appliedCount = 0
-	p.backlog.appliedBytes = 0
+	p.backlog.resetMeasurement()
 	startHeight, startTime := p.getHeight(), time.Now()
 	for {
 		err := p.applyNextBlock(ctx)
@@ -111,9 +110,9 @@ func (p *blockPipeline) applyNextBlock(ctx context.Context) error {
 	case errors.Is(err, execution.ErrInvalidBlock):
 		p.rejectPeer(current.peer, err)
 	case err == nil:
-		if offers := p.backlog.selectOffers(ctx, len(current.encoded)); len(offers) > 0 {
+		if snapshot := p.backlog.findSnapshot(ctx, len(current.encoded)); snapshot != nil {
 			p.cancelFetches(math.MaxInt64)
-			return p.backlog.skipBacklog(ctx, offers)
+			return p.backlog.skipBacklog(ctx, snapshot)
 		}
 	case !errors.Is(err, execution.ErrStaleHeight):
 		return err

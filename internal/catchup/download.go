@@ -5,7 +5,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/haltsafe/haltsafe/internal/app/fastpath"
 	"github.com/haltsafe/haltsafe/internal/catchup/catchuppb"
 	"github.com/haltsafe/haltsafe/internal/p2p"
 )
@@ -114,7 +113,7 @@ func (d *download) FetchChunk(ctx context.Context, index uint32) (chunk []byte, 
 }
 
 func (d *download) getStallTimeout() time.Duration {
-	if _, isBuiltIn := d.syncer.config.Application.(fastpath.Checkpointer); !isBuiltIn {
+	if !d.syncer.hasBuiltInApplication() {
 		return maxStallTimeout // A Cosmos SDK application aborts every offer after an abandoned one.
 	}
 	return min(max(minStallTimeout, time.Since(d.startTime)), maxStallTimeout)

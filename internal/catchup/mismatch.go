@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/haltsafe/haltsafe/internal/app/fastpath"
 	"github.com/haltsafe/haltsafe/internal/execution"
 	"github.com/haltsafe/haltsafe/internal/store"
 )
@@ -77,7 +76,7 @@ func (s *Syncer) followApplication(ctx context.Context, height int64) error {
 	if isFatal(err) {
 		return err
 	}
-	if _, isBuiltIn := s.config.Application.(fastpath.Checkpointer); isBuiltIn {
+	if s.hasBuiltInApplication() {
 		return s.restoreApplication(ctx)
 	}
 	s.setProblem(fmt.Sprintf("no peer proves block %d (%v); if none will, empty the data of node and application",

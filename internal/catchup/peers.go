@@ -154,6 +154,10 @@ func isAbove(height int64) peerFilter {
 	return func(status *peerStatus) bool { return status.height > height }
 }
 
+func isPeer(peer p2p.ID) peerFilter {
+	return func(status *peerStatus) bool { return status.id == peer }
+}
+
 func isAnyPeer(*peerStatus) bool { return true }
 
 func (f peerFilter) without(excluded ...p2p.ID) peerFilter {

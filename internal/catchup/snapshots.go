@@ -5,16 +5,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"time"
 
-	abci "github.com/cometbft/cometbft/abci/types"
-
-	"github.com/haltsafe/haltsafe/internal/catchup/catchuppb"
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/execution"
-	"github.com/haltsafe/haltsafe/internal/p2p"
 	"github.com/haltsafe/haltsafe/internal/store"
 )
 
@@ -24,13 +19,6 @@ var errNoSnapshot = errors.New("no usable snapshot")
 // isFatal reports whether an error that occurred with one peer would occur with all.
 func isFatal(err error) bool {
 	return errors.Is(err, chain.ErrUnknownRules) || errors.Is(err, store.ErrWriteFailed)
-}
-
-// offer is a snapshot with the peers that list it.
-type offer struct {
-	description *abci.Snapshot
-	encoded     string
-	holders     []p2p.ID
 }
 
 // replacePrunedBlocks restores a snapshot at or above minHeight, or reports why it cannot.
@@ -43,7 +31,7 @@ func (s *Syncer) replacePrunedBlocks(ctx context.Context, minHeight int64) error
 		s.client.refreshPeers(ctx)
 		return nil
 	}
-	err := s.restoreFirstOffer(ctx, s.fetchOffers(ctx, isAbove(minHeight), minHeight, s.config.HaltHeight))
+	err := s.restoreAnyOffer(ctx, minHeight)
 	if !errors.Is(err, errNoSnapshot) {
 		return err
 	}
@@ -56,66 +44,81 @@ func (s *Syncer) replacePrunedBlocks(ctx context.Context, minHeight int64) error
 	return sleep(ctx, shortSuspension)
 }
 
-// fetchOffers returns the snapshots of some peers from minHeight to maxHeight, the newest first. Those that
-// several peers list precede the others, since one peer may be lying, slow or about to fail.
-func (s *Syncer) fetchOffers(ctx context.Context, filter peerFilter, minHeight, maxHeight int64) []*offer {
-	request := &catchuppb.Request{Kind: catchuppb.Request_SNAPSHOT_LIST, Height: minHeight, MaxHeight: maxHeight}
-	offers := map[string]*offer{}
-	hasSnapshot := func(r *reply) bool { return len(r.Snapshots) > 0 }
-	for _, answer := range s.client.pollPeers(ctx, filter, request, hasSnapshot) {
-		for _, encoded := range answer.Snapshots[:min(len(answer.Snapshots), maxListedSnapshots)] {
-			listed := cmp.Or(offers[string(encoded)], &offer{description: &abci.Snapshot{}, encoded: string(encoded)})
-			err := listed.description.Unmarshal(encoded)
-			height := int64(listed.description.Height)
-			isUsable := err == nil && minHeight <= height && height <= maxHeight
-			if isUsable && !slices.Contains(listed.holders, answer.peer) {
-				listed.holders = append(listed.holders, answer.peer)
-				offers[listed.encoded] = listed
+// watchForNextBlock returns a context that ends once the node has a verified block after its current height. One
+// peer's word suffices to start the search for a snapshot, and must not keep the node from the blocks of another.
+func (s *Syncer) watchForNextBlock(ctx context.Context) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(ctx)
+	state := s.config.Executor.State()
+	if mismatch := s.config.Executor.GetMismatch(); mismatch != nil && mismatch.ApplicationHeight != state.Height {
+		return ctx, cancel // The application cannot execute that block.
+	}
+	go func() {
+		defer cancel()
+		for height := state.Height + 1; sleep(ctx, retryInterval) == nil && s.getHeight() < height; {
+			if s.peers.countPeers(hasBlock(height)) == 0 {
+				continue
 			}
+			fetched, err := s.fetchBlock(ctx, hasBlock(height), height)
+			if err != nil {
+				continue
+			}
+			if err = fetched.verifyCommit(state.ChainID, state.Validators); err == nil {
+				return
+			}
+			s.rejectPeer(fetched.peer, err)
 		}
-	}
-	return slices.SortedFunc(maps.Values(offers), func(a, b *offer) int {
-		return cmp.Or(min(2, len(b.holders))-min(2, len(a.holders)),
-			cmp.Compare(b.description.Height, a.description.Height))
-	})
+	}()
+	return ctx, cancel
 }
 
-func (s *Syncer) restoreFirstOffer(ctx context.Context, offers []*offer) error {
-	// A later offer may fail only because the first failure has suspended its peers.
+func (s *Syncer) restoreAnyOffer(ctx context.Context, minHeight int64) error {
+	searchContext, cancel := s.watchForNextBlock(ctx)
+	defer cancel()
+	if s.hasBuiltInApplication() {
+		ctx = searchContext // Only this application can always abandon a restore.
+	}
+	offers := s.fetchOffers(searchContext, isAbove(minHeight), minHeight, s.config.HaltHeight)
 	var firstErr error
-	for _, candidate := range offers {
-		startTime := time.Now()
-		switch err := s.restoreOffer(ctx, candidate); {
-		case err == nil:
-			s.config.Logger.Info("restored a snapshot", "height", candidate.description.Height,
-				"chunks", candidate.description.Chunks, "duration", time.Since(startTime))
-			return nil
-		case errors.Is(err, execution.ErrStaleHeight):
-			return nil
-		case !errors.Is(err, execution.ErrSnapshotRejected) || isFatal(err):
-			return err
-		case firstErr == nil:
-			firstErr = err
+	for {
+		verified, err := s.verifyAnyOffer(searchContext, offers)
+		if err == nil {
+			err = s.restoreOffer(ctx, verified)
 		}
+		firstErr = cmp.Or(firstErr, err)
+		switch {
+		case !errors.Is(err, errNoSnapshot):
+			return err
+		case searchContext.Err() != nil:
+			return nil
+		case verified == nil:
+			return firstErr
+		}
+		offers = slices.DeleteFunc(offers, func(candidate *offer) bool { return candidate == verified.offer })
 	}
-	return fmt.Errorf("%w: %w", errNoSnapshot, cmp.Or(firstErr, errors.New("peers offer none")))
 }
 
-func (s *Syncer) restoreOffer(ctx context.Context, candidate *offer) error {
+// restoreOffer returns errNoSnapshot if another offer may be tried.
+func (s *Syncer) restoreOffer(ctx context.Context, candidate *verifiedOffer) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	transfer := s.startDownload(ctx, candidate)
-	checkpoint, err := s.obtainCheckpoint(ctx, transfer.isHolder, int64(candidate.description.Height))
-	if err != nil {
-		return fmt.Errorf("%w: %w", execution.ErrSnapshotRejected, err)
-	}
+	transfer := s.startDownload(ctx, candidate.offer)
 	s.isCatchingUp.Store(true)
 	nextHeight := s.getHeight() + 1
 	canFillGap := func(status *peerStatus) bool { return status.base > 0 && hasBlock(nextHeight)(status) }
-	return s.config.Executor.RestoreSnapshot(ctx, execution.Snapshot{
-		Checkpoint: checkpoint, Description: candidate.description, Source: transfer,
+	err := s.config.Executor.RestoreSnapshot(ctx, execution.Snapshot{
+		Checkpoint: candidate.checkpoint, Description: candidate.description, Source: transfer,
 		KeepsBlocks: s.peers.hasPeer(canFillGap),
 	})
+	switch {
+	case err == nil:
+		s.config.Logger.Info("restored a snapshot", "height", candidate.description.Height,
+			"chunks", candidate.description.Chunks, "duration", time.Since(transfer.startTime))
+	case errors.Is(err, execution.ErrStaleHeight):
+		return nil
+	case errors.Is(err, execution.ErrSnapshotRejected) && !isFatal(err):
+		return fmt.Errorf("%w: %w", errNoSnapshot, err)
+	}
+	return err
 }
 
 // obtainCheckpoint returns the engine state of height from the store, or else from a peer that passes filter.

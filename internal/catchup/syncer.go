@@ -18,6 +18,7 @@ import (
 	abci "github.com/cometbft/cometbft/abci/types"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/haltsafe/haltsafe/internal/app/fastpath"
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/execution"
 	"github.com/haltsafe/haltsafe/internal/p2p"
@@ -151,6 +152,11 @@ func (s *Syncer) Run(ctx context.Context) error {
 func (s *Syncer) getHeight() int64 { return s.config.Executor.State().Height }
 
 func (s *Syncer) hasKey() bool { return s.config.Host.GetValidator() != chain.Address{} }
+
+func (s *Syncer) hasBuiltInApplication() bool {
+	_, isBuiltIn := s.config.Application.(fastpath.Checkpointer)
+	return isBuiltIn
+}
 
 func sleep(ctx context.Context, duration time.Duration) error {
 	select {
