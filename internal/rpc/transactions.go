@@ -121,7 +121,7 @@ func (v *blockView) describeTransactions(indexes []int, prove bool) []*coretypes
 			Hash:     transaction.Hash(),
 			Height:   v.Header.Height,
 			Index:    uint32(index),
-			TxResult: *v.results.TxResults[index],
+			TxResult: v.getResult(index),
 			Tx:       transaction,
 		}
 		if prove {

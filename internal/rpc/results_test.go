@@ -40,3 +40,18 @@ func TestResultsOfTheFirstReleaseAreNotServedAsComplete(t *testing.T) {
 		require.Equal(t, hasEvents, found.TxResult.Info == "")
 	}
 }
+
+func TestTransactionLookupHasTheEventsOfBlockResults(t *testing.T) {
+	node := startTestNode(t, 4)
+	transfers := node.signTransfers(1)
+	node.commitBlock(transfers)
+	results, err := node.comet.BlockResults(t.Context(), nil)
+	require.NoError(t, err)
+	require.Len(t, results.TxsResults[0].Events, 2)
+	found, err := node.comet.Tx(t.Context(), chain.HashEachTransaction(transfers)[0][:], false)
+	require.NoError(t, err)
+	require.Equal(t, *results.TxsResults[0], found.TxResult)
+	search, err := node.comet.TxSearch(t.Context(), "tx.height=1", false, nil, nil, "")
+	require.NoError(t, err)
+	require.Equal(t, found, search.Txs[0])
+}
