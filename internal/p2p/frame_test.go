@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/time/rate"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/p2p/p2ppb"
@@ -98,7 +99,8 @@ func FuzzHelloAndControl(f *testing.F) {
 	}))
 	f.Fuzz(func(t *testing.T, payload []byte) {
 		socket, _ := net.Pipe()
-		conn := &connection{
+		conn := &connection{listLimiter: rate.NewLimiter(rate.Inf, 0),
+
 			Peer: Peer{ID: host.id}, host: host, socket: &batchconn.Conn{Conn: socket}, closed: make(chan struct{}),
 		}
 		conn.exchangeRequested.Store(true)
