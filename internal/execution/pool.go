@@ -40,7 +40,7 @@ func (e *Executor) SubmitClaim(claim *chain.Claim) error {
 }
 
 // SubmitEvidence verifies evidence, and offers it to proposers until it is committed or stale.
-// Evidence against a key that is already accused is dropped without an error.
+// Only a key's earliest offense is kept, since its slash reaches the most stake.
 func (e *Executor) SubmitEvidence(evidence *chain.Evidence) error {
 	return e.pool.addEvidence(e.State(), evidence, true)
 }
@@ -78,7 +78,12 @@ func (p *pool) addEvidence(state *chain.State, evidence *chain.Evidence, isLocal
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	offender := chain.GetOffender(evidence)
-	if known, found := p.evidence[offender]; !found || (isLocal && !known.isLocal) {
+	known, found := p.evidence[offender]
+	if !found || evidence.Height() < known.item.Height() || (isLocal && !known.isLocal) {
+		if found && known.item.Height() < evidence.Height() {
+			evidence = known.item
+		}
+		isLocal = isLocal || known.isLocal
 		p.evidence[offender] = poolEntry[*chain.Evidence]{evidence, isLocal}
 		if isLocal {
 			p.signalForward()
@@ -87,11 +92,12 @@ func (p *pool) addEvidence(state *chain.State, evidence *chain.Evidence, isLocal
 	return nil
 }
 
-func (p *pool) hasEvidence(offender chain.Address) bool {
+// hasEvidence reports whether the pool has an offense of the same key that is no later.
+func (p *pool) hasEvidence(evidence *chain.Evidence) bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	_, found := p.evidence[offender]
-	return found
+	known, found := p.evidence[chain.GetOffender(evidence)]
+	return found && known.item.Height() <= evidence.Height()
 }
 
 func (p *pool) signalForward() {

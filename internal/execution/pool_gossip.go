@@ -64,7 +64,7 @@ func (g *PoolGossip) HandleMessage(payload []byte) error {
 			return err
 		}
 		// Every node that saw the two votes reports them.
-		if !pool.hasEvidence(chain.GetOffender(evidence)) {
+		if !pool.hasEvidence(evidence) {
 			g.enqueueItem(func(state *chain.State) error { return pool.addEvidence(state, evidence, false) })
 		}
 	}
