@@ -107,8 +107,28 @@ func queryValue[Value any](ctx context.Context, node *Client, path string, data 
 }
 
 // QueryState returns the value of a query path, such as "/account" with an address as data, and the
-// height of the state that it was read from.
+// height of the state that it was read from. Of a list with several pages, that is the last page.
 func QueryState[Value any](
+	ctx context.Context, node *Client, path string, data []byte,
+) (value Value, height int64, err error) {
+	if path != app.QueryValidators || len(data) > 0 {
+		return queryPage[Value](ctx, node, path, data)
+	}
+	// The list only grows at its end, so pages of different heights have each validator once.
+	validators := []json.RawMessage{}
+	for isFull := true; isFull; {
+		page, pageHeight, err := queryPage[[]json.RawMessage](ctx, node, path, fmt.Append(nil, len(validators)))
+		if err != nil {
+			return value, pageHeight, err
+		}
+		validators, height, isFull = append(validators, page...), pageHeight, len(page) == app.ValidatorsPerPage
+	}
+	encoded, err := json.Marshal(validators)
+	err = errors.Join(err, json.Unmarshal(encoded, &value))
+	return value, height, err
+}
+
+func queryPage[Value any](
 	ctx context.Context, node *Client, path string, data []byte,
 ) (value Value, height int64, err error) {
 	if node.urlErr != nil {

@@ -41,6 +41,12 @@ func (s *state) addGenesisValidators(engineSet []abcitypes.ValidatorUpdate, entr
 	if err != nil {
 		return err
 	}
+	if s.Rules >= chain.RulesV3 {
+		// The order of the table decides between equal powers, and engineSet has lost it.
+		for _, entry := range entries {
+			s.validators.Put(entry.ConsensusAddress, validator{})
+		}
+	}
 	for _, member := range engineSet {
 		key := member.PubKey.GetEd25519()
 		if len(key) != 32 || member.Power <= 0 {

@@ -1,6 +1,7 @@
 package app
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -35,5 +36,15 @@ func TestAmbiguousAppStateIsRefused(t *testing.T) {
 		require.ErrorContains(t, err, expected)
 		_, err = newGenesisState(request, chain.RulesV2)
 		require.NoError(t, err, "a chain that began with this file must replay")
+	}
+}
+
+func TestGenesisKeepsTheOrderOfItsValidators(t *testing.T) {
+	request := newInitChainRequest(t, newTestGenesis())
+	slices.Reverse(request.Validators)
+	created, err := newGenesisState(request, chain.NewestRules)
+	require.NoError(t, err)
+	for index, entry := range created.rankCandidates() {
+		require.Equal(t, getAddress(index), entry.address)
 	}
 }

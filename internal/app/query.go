@@ -1,14 +1,18 @@
 package app
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
 	"slices"
+	"strconv"
 
 	abcitypes "github.com/cometbft/cometbft/abci/types"
 
+	"github.com/haltsafe/haltsafe/internal/app/table"
 	"github.com/haltsafe/haltsafe/internal/app/transaction"
+	"github.com/haltsafe/haltsafe/internal/chain"
 )
 
 // Query paths. The data is one address, as 20 bytes or as hexadecimal text,
@@ -26,6 +30,8 @@ const (
 	QueryAccounts = "/accounts"
 
 	MaxQueriedAccounts = 10_000
+	// ValidatorsPerPage bounds the value of QueryValidators. With a decimal index as data, it starts there.
+	ValidatorsPerPage = 20_000
 )
 
 // Query reads the latest state. It returns no proofs.
@@ -50,11 +56,7 @@ func (s *state) answerQuery(request *abcitypes.RequestQuery) ([]byte, error) {
 	case QueryAccounts:
 		return s.encodeAccounts(request.Data)
 	case QueryValidators:
-		views := []ValidatorView{}
-		for address, record := range s.validators.Select(nil) {
-			views = append(views, s.newValidatorView(address, record))
-		}
-		return json.Marshal(views)
+		return s.encodeValidators(string(request.Data))
 	case QuerySupply:
 		return json.Marshal(s.newSupplyView())
 	case QueryFees:
@@ -89,6 +91,43 @@ func (s *state) answerAddressQuery(path string, data []byte) ([]byte, error) {
 	default:
 		return json.Marshal(s.newDelegationsView(address))
 	}
+}
+
+func (s *state) encodeValidators(firstIndexText string) ([]byte, error) {
+	count := s.validators.Len()
+	firstIndex, err := strconv.ParseUint(cmp.Or(firstIndexText, "0"), 10, 31)
+	if err != nil || firstIndexText == "" && count > ValidatorsPerPage {
+		return nil, fmt.Errorf("data is %.20q, expected the decimal index at which a page of %d of the %d validators starts",
+			firstIndexText, ValidatorsPerPage, count)
+	}
+	views := []ValidatorView{}
+	for index := int(firstIndex); index < count && len(views) < ValidatorsPerPage; index++ {
+		record := table.Decode[validator](s.validators.Value(index))
+		views = append(views, s.newValidatorView(Address(s.validators.Key(index)), record))
+	}
+	return json.Marshal(views)
+}
+
+// DescribeValidators returns the validators of keys, and with includesJailed all jailed ones.
+func (a *Application) DescribeValidators(
+	keys []chain.PublicKey, includesJailed bool,
+) (map[chain.PublicKey]ValidatorView, Params) {
+	a.mutex.RLock()
+	defer a.mutex.RUnlock()
+	views := map[chain.PublicKey]ValidatorView{}
+	for _, key := range keys {
+		keyAddress := key.Address()
+		if address, record, found := a.state.getValidator(keyAddress[:]); found {
+			views[key] = a.state.newValidatorView(address, record)
+		}
+	}
+	isListed := func(_, value []byte) bool {
+		return includesJailed && table.Decode[validatorStatus](value[validatorStatusOffset:]).Jailed
+	}
+	for address, record := range a.state.validators.Select(isListed) {
+		views[record.ConsensusKey] = a.state.newValidatorView(address, record)
+	}
+	return views, a.state.Params
 }
 
 func (s *state) encodeAccounts(addresses []byte) ([]byte, error) {

@@ -130,9 +130,5 @@ func newMetrics(node *node) *metrics {
 }
 
 func (n *node) getJailStatus() (isJailed bool, usedShare float64) {
-	isJailed, usedShare, err := n.rpc.GetJailStatus(n.ctx, *n.publicKey)
-	if err != nil {
-		n.env.Logger.Warn("cannot read the key's jail status", "error", err)
-	}
-	return isJailed, usedShare
+	return n.rpc.GetJailStatus(*n.publicKey)
 }

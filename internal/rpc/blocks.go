@@ -101,32 +101,6 @@ func (s *Server) getHeaderByHash(call *jsonrpc.Call, params headerHashParams) (*
 	return s.getHeader(call, heightParams{height})
 }
 
-func (s *Server) getBlockResults(_ *jsonrpc.Call, params heightParams) (json.RawMessage, error) {
-	view, err := s.loadRequestedBlock(params.Height)
-	if err != nil {
-		return nil, err
-	}
-	if !view.hasAllEvents() {
-		return nil, fmt.Errorf("block %d: %s", view.Header.Height, missingEventsNotice)
-	}
-	results := view.results
-	transactionResults, err := view.encodeResults()
-	if err != nil {
-		return nil, err
-	}
-	return encodeObject(
-		member{"height", view.Header.Height},
-		member{"txs_results", transactionResults},
-		member{"finalize_block_events", results.Events},
-		member{
-			"validator_updates",
-			results.ValidatorUpdates,
-		},
-		member{"consensus_param_updates", results.ConsensusParamUpdates},
-		member{"app_hash", results.AppHash},
-	)
-}
-
 // getCommit returns the commit that the next block records or, for the latest block, the one that this node saw.
 func (s *Server) getCommit(_ *jsonrpc.Call, params heightParams) (*coretypes.ResultCommit, error) {
 	meta, err := s.loadRequestedMeta(params.Height)

@@ -94,13 +94,14 @@ func (s *Server) getSigningHistory(call *jsonrpc.Call, params historyParams) (*r
 	}
 	status := s.readStatus()
 	state := status.State
-	commits, commitsErr := s.history.loadCommits(
+	commits, err := s.history.loadCommits(
 		s.backend.Store, max(1, s.backend.Store.Base(), state.Height-blockCount), state.Height-1)
-	staking, stakingErr := s.loadStakingTable(call)
-	if err := errors.Join(commitsErr, stakingErr); err != nil {
+	if err != nil {
 		return nil, err
 	}
-	validators := staking.appendJailed(listRecentValidators(state.Validators, commits))
+	validators := listRecentValidators(state.Validators, commits)
+	staking := s.loadStakingTable(validators, true)
+	validators = staking.appendJailed(validators)
 	ownKeys := s.findOwnKeys(state, staking, validators)
 	if delay := s.backend.Monitor.RequestReports(ownKeys); delay > 0 && len(ownKeys) > 0 {
 		_ = call.Wait(func() error {

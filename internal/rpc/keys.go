@@ -2,13 +2,10 @@ package rpc
 
 import (
 	"cmp"
-	"context"
-	"encoding/json"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
-
-	abci "github.com/cometbft/cometbft/abci/types"
 
 	"github.com/haltsafe/haltsafe/internal/app"
 	"github.com/haltsafe/haltsafe/internal/chain"
@@ -18,31 +15,21 @@ import (
 // signingWindowBlocks is the number of consecutive missed blocks from which a key counts as not signing.
 const signingWindowBlocks = 2
 
-// stakingTable is the built-in application's view of the validators. It is empty for an external one.
+// stakingTable is the built-in application's view of some validators. It is empty for an external one.
 type stakingTable struct {
-	validators []app.ValidatorView
-	byKey      map[chain.PublicKey]app.ValidatorView
-	params     app.Params
+	byKey  map[chain.PublicKey]app.ValidatorView
+	params app.Params
 }
 
-func (s *Server) loadStakingTable(ctx context.Context) (table stakingTable, err error) {
-	if s.blocks.interpreter == nil {
-		return table, nil
+func (s *Server) loadStakingTable(listed []chain.Validator, includesJailed bool) (table stakingTable) {
+	var keys []chain.PublicKey
+	for _, validator := range listed {
+		keys = append(keys, validator.PublicKey)
 	}
-	for path, target := range map[string]any{app.QueryValidators: &table.validators, app.QueryParams: &table.params} {
-		response, err := s.backend.Application.Query(ctx, &abci.RequestQuery{Path: path})
-		if err == nil {
-			err = json.Unmarshal(response.Value, target)
-		}
-		if err != nil {
-			return table, fmt.Errorf("query %s: %w", path, err)
-		}
+	if application, isBuiltIn := s.backend.Application.(*app.Application); isBuiltIn {
+		table.byKey, table.params = application.DescribeValidators(keys, includesJailed)
 	}
-	table.byKey = map[chain.PublicKey]app.ValidatorView{}
-	for _, validator := range table.validators {
-		table.byKey[chain.PublicKey(validator.ConsensusKey)] = validator
-	}
-	return table, nil
+	return table
 }
 
 func (t stakingTable) countBlocksUntilJail(key chain.PublicKey) int64 {
@@ -53,20 +40,21 @@ func (t stakingTable) countBlocksUntilJail(key chain.PublicKey) int64 {
 }
 
 // GetJailStatus reports whether key is jailed, and the share of max_missed_blocks that it has used.
-func (s *Server) GetJailStatus(ctx context.Context, key chain.PublicKey) (isJailed bool, usedShare float64, err error) {
-	table, err := s.loadStakingTable(ctx)
+func (s *Server) GetJailStatus(key chain.PublicKey) (isJailed bool, usedShare float64) {
+	table := s.loadStakingTable([]chain.Validator{{PublicKey: key}}, false)
 	validator := table.byKey[key]
-	return validator.Jailed, float64(validator.MissedBlockCount) / float64(table.params.MaxMissedBlocks+1), err
+	return validator.Jailed, float64(validator.MissedBlockCount) / float64(table.params.MaxMissedBlocks+1)
 }
 
-// appendJailed adds the jailed validators that listed lacks.
+// appendJailed adds the jailed validators to listed, for which t was loaded.
 func (t stakingTable) appendJailed(listed []chain.Validator) []chain.Validator {
-	for _, validator := range t.validators {
-		key := chain.PublicKey(validator.ConsensusKey)
-		hasKey := func(other chain.Validator) bool { return other.PublicKey == key }
-		if validator.Jailed && !slices.ContainsFunc(listed, hasKey) {
-			listed = append(listed, chain.Validator{PublicKey: key, Address: key.Address()})
-		}
+	jailed := maps.Clone(t.byKey)
+	for _, validator := range listed {
+		delete(jailed, validator.PublicKey)
+	}
+	compareKeys := func(a, b chain.PublicKey) int { return slices.Compare(a[:], b[:]) }
+	for _, key := range slices.SortedFunc(maps.Keys(jailed), compareKeys) {
+		listed = append(listed, chain.Validator{PublicKey: key, Address: key.Address()})
 	}
 	return listed
 }

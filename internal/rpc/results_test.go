@@ -1,41 +1,31 @@
 package rpc
 
 import (
-	"errors"
 	"testing"
 
+	abci "github.com/cometbft/cometbft/abci/types"
 	"github.com/stretchr/testify/require"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
-	"github.com/haltsafe/haltsafe/internal/store"
 )
 
 func TestResultsOfTheFirstReleaseAreNotServedAsComplete(t *testing.T) {
 	for _, hasEvents := range []bool{false, true} {
 		node, height := startTestNode(t, 4), int64(2)
 		node.commitEmptyBlocks(1)
-		node.commitBlock(node.signTransfers(1))
+		transfers := node.signTransfers(1)
+		node.commitBlock(transfers)
 		node.commitEmptyBlocks(1)
-		block, _, blockErr := node.store.LoadBlock(height)
-		results, resultsErr := node.store.LoadResults(height)
-		commit, commitErr := node.store.LoadCommit(height)
-		before, beforeErr := node.store.LoadState(height - 1)
-		after, afterErr := node.store.LoadState(height)
-		require.NoError(t, errors.Join(blockErr, resultsErr, commitErr, beforeErr, afterErr))
-		block.Header.Version.App = chain.RulesV1.Encode()
-		if !hasEvents {
-			results.Events = nil
-		}
-		encoded, err := block.Encode()
-		require.NoError(t, err)
-		hashes := chain.HashEachTransaction(block.Transactions)
-		require.NoError(t, node.store.Repair(before, []store.Entry{
-			{Block: block, Encoded: encoded, Commit: commit, Results: results, State: after, TransactionHashes: hashes},
-		}))
+		node.rewriteBlock(height, func(block *chain.Block, results *abci.ResponseFinalizeBlock) {
+			block.Header.Version.App = chain.RulesV1.Encode()
+			if !hasEvents {
+				results.Events = nil
+			}
+		})
 
-		_, err = node.comet.BlockResults(t.Context(), &height)
+		_, err := node.comet.BlockResults(t.Context(), &height)
 		require.Equal(t, hasEvents, err == nil, "error: %v", err)
-		found, err := node.comet.Tx(t.Context(), hashes[0][:], false)
+		found, err := node.comet.Tx(t.Context(), chain.HashEachTransaction(transfers)[0][:], false)
 		require.NoError(t, err)
 		require.Equal(t, hasEvents, found.TxResult.Info == "")
 	}

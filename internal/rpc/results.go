@@ -1,0 +1,66 @@
+package rpc
+
+import (
+	"encoding/json"
+	"fmt"
+
+	"github.com/haltsafe/haltsafe/internal/rpc/jsonrpc"
+)
+
+const (
+	// A slash has events for every delegator, so the size of a block does not bound its events.
+	eventsPerPage = 20_000
+	// maxUnpagedEvents is about what fits maxBufferedBytes. More are refused before they are encoded.
+	maxUnpagedEvents = 400_000
+)
+
+type resultsParams struct {
+	Height *jsonrpc.Integer `json:"height"`
+	Page   *jsonrpc.Integer `json:"page"`
+}
+
+func (s *Server) getBlockResults(_ *jsonrpc.Call, params resultsParams) (json.RawMessage, error) {
+	view, err := s.loadRequestedBlock(params.Height)
+	if err != nil {
+		return nil, err
+	}
+	if !view.hasAllEvents() {
+		return nil, fmt.Errorf("block %d: %s", view.Header.Height, missingEventsNotice)
+	}
+	transactionResults, err := view.encodeResults()
+	if err != nil {
+		return nil, err
+	}
+	results, events := view.results, view.results.Events
+	members := []member{{"height", view.Header.Height}}
+	// The first page has the transactions, and the others have the events of the block.
+	pageCount := 1 + (len(events)+eventsPerPage-1)/eventsPerPage
+	errTooLarge := fmt.Errorf("the results of block %d exceed one reply; request them with page=1 to page=%d",
+		view.Header.Height, pageCount)
+	switch page := params.Page; {
+	case page == nil && len(events) > maxUnpagedEvents:
+		return nil, errTooLarge
+	case page == nil:
+	case *page < 1 || *page > jsonrpc.Integer(pageCount):
+		return nil, fmt.Errorf("page is %d, expected 1 to %d", *page, pageCount)
+	case *page == 1:
+		events = nil
+	default:
+		events = events[int(*page-2)*eventsPerPage:]
+		events, transactionResults = events[:min(len(events), eventsPerPage)], json.RawMessage("null")
+	}
+	if params.Page != nil {
+		members = append(members, member{"page_count", pageCount})
+	}
+	encoded, err := encodeObject(append(members,
+		member{"txs_results", transactionResults},
+		member{"finalize_block_events", events},
+		member{"validator_updates", results.ValidatorUpdates},
+		member{"consensus_param_updates", results.ConsensusParamUpdates},
+		member{"app_hash", results.AppHash},
+	)...)
+	if params.Page == nil && len(encoded) > maxBufferedBytes {
+		return nil, errTooLarge
+	}
+	return encoded, err
+}
