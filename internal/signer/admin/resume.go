@@ -55,18 +55,15 @@ func (a *Admin) ResumeKeys(ctx context.Context, spec ResumeSpec) (result ResumeR
 		return result, err
 	}
 	if spec.TrustRPC {
-		next := a.newChange()
-		next.StockRoots[spec.ChainID] = chainwatch.TrustRoot{Revision: a.GetRegistry().StockRoots[spec.ChainID].Revision + 1}
-		if err := a.publishChange(ctx, next); err != nil || spec.Height == nil {
+		if err := a.trustRPC(ctx, spec.ChainID, keys); err != nil || spec.Height == nil {
 			return result, err
 		}
 	}
 	if spec.Height == nil {
-		return a.sendResume(ctx, spec, keys, nil)
+		return a.resumeStoppedKeys(ctx, spec, keys)
 	}
 	if len(spec.Keys) == 0 {
-		isWatched := a.GetRegistry().FindWatchedKeys()
-		keys = slices.DeleteFunc(keys, func(key registry.Key) bool { return !isWatched[key.ID()] })
+		keys = a.selectWatchedKeys(keys)
 	}
 	// Replicas and nodes that have just started must agree on tags and see the chain. The command reports what is missing.
 	a.waitForKeys(ctx, keys, func(statuses []*protocol.KeyStatus) bool {
@@ -78,11 +75,59 @@ func (a *Admin) ResumeKeys(ctx context.Context, spec ResumeSpec) (result ResumeR
 	return a.resumeHaltedKeys(ctx, spec, keys)
 }
 
+// trustRPC discards the chain's trust root, and lowers the claim floors that a reset chain has left above the RPCs'
+// height. A lower or pending floor stays: its lease may be on this chain, whose validators have only changed.
+func (a *Admin) trustRPC(ctx context.Context, chainID string, keys []registry.Key) error {
+	var limit lease.ClaimFloor
+	reports, _ := a.inspectChain(ctx, chainID)
+	for _, report := range reports {
+		if report.Error == "" && !report.IsCatchingUp {
+			limit.Height = max(limit.Height, lease.NewClaimFloor(report.Height+lease.Length).Height)
+		}
+	}
+	current, next := a.GetRegistry(), a.newChange()
+	next.StockRoots[chainID] = chainwatch.TrustRoot{Revision: current.StockRoots[chainID].Revision + 1}
+	for _, key := range keys {
+		if floor := current.ClaimFloors[key.ID()]; limit.Height > 0 && floor.Height > limit.Height {
+			next.ClaimFloors[key.ID()] = lease.ClaimFloor{Revision: floor.Revision + 1, Height: limit.Height}
+		}
+	}
+	return a.publishChange(ctx, next)
+}
+
+// resumeStoppedKeys applies the statement that no other signer has the keys. That also ends a pending claim floor whose
+// first lease is not in use. The statement is about one other signer, so several affected keys must be named.
+func (a *Admin) resumeStoppedKeys(ctx context.Context, spec ResumeSpec, keys []registry.Key) (ResumeResult, error) {
+	var pendingKeys []registry.Key
+	var affectedNames []string
+	statuses := a.readStatuses(ctx, keys...)
+	isStopped := func(status *protocol.KeyStatus) bool { return status.Lease.Stop.IsActive() }
+	for _, key := range keys {
+		isPending := a.GetRegistry().ClaimFloors[key.ID()].IsPending && !slices.ContainsFunc(statuses[key.ID()], holdsLease)
+		if isPending {
+			pendingKeys = append(pendingKeys, key)
+		}
+		if isPending || slices.ContainsFunc(statuses[key.ID()], isStopped) {
+			affectedNames = append(affectedNames, key.Name)
+		}
+	}
+	if len(spec.Keys) == 0 && len(affectedNames) > 1 {
+		return ResumeResult{}, fmt.Errorf("%d keys may have another signer, so name each that has none: --key %s",
+			len(affectedNames), strings.Join(affectedNames, " --key "))
+	}
+	if err := a.raiseClaimFloors(ctx, pendingKeys, lease.NewClaimFloor(0)); err != nil {
+		return ResumeResult{}, err
+	}
+	return a.sendResume(ctx, spec, keys, nil)
+}
+
+func holdsLease(status *protocol.KeyStatus) bool { return status.Lease.IsCurrent }
+
 // resumeHaltedKeys repeats the command, because a refusal frees the held nodes. They can then reach the stated height,
 // and show their votes.
 func (a *Admin) resumeHaltedKeys(ctx context.Context, spec ResumeSpec, keys []registry.Key) (ResumeResult, error) {
 	survey, hasNodes := chainwatch.VoteSurvey{}, a.GetRegistry().FindAttachedReplicas()
-	signedHeight := a.readHighestSignedHeight(ctx, keys)
+	signedHeight, watchedKeys := a.readHighestSignedHeight(ctx, keys), a.selectWatchedKeys(keys)
 	for start, awaitsNodes := time.Now(), false; ; {
 		reports, all := a.inspectChain(ctx, spec.ChainID)
 		// A freed node replays the votes that it already has, and those can commit the halted height.
@@ -106,8 +151,13 @@ func (a *Admin) resumeHaltedKeys(ctx context.Context, spec ResumeSpec, keys []re
 			halts[key.PublicKey] = &halt
 			nodeErr = cmp.Or(nodeErr, err)
 		}
-		isAtHeight := func(report chainwatch.Report) bool { return report.Height == *spec.Height }
-		awaitsNodes = awaitsNodes || !slices.ContainsFunc(reports, isAtHeight)
+		isAtHeight := func(report chainwatch.Report) bool { return report.Error == "" && report.Height == *spec.Height }
+		// The floor precedes the lease, so that no interruption omits it. A mistyped height must not raise it.
+		if !slices.ContainsFunc(reports, isAtHeight) {
+			awaitsNodes = true
+		} else if err := a.raiseClaimFloors(ctx, watchedKeys, lease.NewClaimFloor(*spec.Height+lease.Length)); err != nil {
+			return ResumeResult{}, err
+		}
 		result, err := a.sendResume(ctx, spec, keys, halts)
 		// A replica's error arrives as text.
 		if err != nil && strings.Contains(err.Error(), lease.ErrNodeVotesUnknown.Error()) {
@@ -118,6 +168,11 @@ func (a *Admin) resumeHaltedKeys(ctx context.Context, spec ResumeSpec, keys []re
 			return result, err
 		}
 	}
+}
+
+func (a *Admin) selectWatchedKeys(keys []registry.Key) []registry.Key {
+	isWatched := a.GetRegistry().FindWatchedKeys()
+	return slices.DeleteFunc(slices.Clone(keys), func(key registry.Key) bool { return !isWatched[key.ID()] })
 }
 
 func (a *Admin) readHighestSignedHeight(ctx context.Context, keys []registry.Key) (height int64) {
@@ -139,9 +194,6 @@ func (a *Admin) sendResume(
 		result.Keys = append(result.Keys, key.Name)
 	}
 	if err := a.sendCommands(ctx, commands, noKeys).checkMajority(); err != nil {
-		return result, err
-	}
-	if err := a.raiseClaimFloors(ctx, keys, spec.Height); err != nil {
 		return result, err
 	}
 	result.RestartNodes = a.findNodesToRestart(ctx, spec.ChainID)
@@ -169,18 +221,18 @@ func (a *Admin) findNodesToRestart(ctx context.Context, chainID string) []string
 	}
 }
 
-// raiseClaimFloors covers the lease after height, if any, and ends a pending floor whose first lease is not in use.
-func (a *Admin) raiseClaimFloors(ctx context.Context, keys []registry.Key, height *int64) error {
-	next, statuses := a.newChange(), a.readStatuses(ctx, keys...)
-	isSigning := func(status *protocol.KeyStatus) bool { return status.Lease.IsCurrent }
+func (a *Admin) raiseClaimFloors(ctx context.Context, keys []registry.Key, floor lease.ClaimFloor) error {
+	next := a.newChange()
 	for _, key := range keys {
-		if height != nil {
-			next.ClaimFloors[key.ID()] = lease.NewClaimFloor(*height + lease.Length)
-		} else if !slices.ContainsFunc(statuses[key.ID()], isSigning) {
-			next.ClaimFloors[key.ID()] = lease.NewClaimFloor(0)
-		}
+		next.raiseClaimFloor(a.GetRegistry(), key.ID(), floor)
 	}
 	return a.publishChange(ctx, next)
+}
+
+// raiseClaimFloor keeps the revision of the current floor, so that the higher of the two wins the merge.
+func (c *change) raiseClaimFloor(current *registry.Registry, id protocol.KeyID, floor lease.ClaimFloor) {
+	floor.Revision = current.ClaimFloors[id].Revision
+	c.ClaimFloors[id] = floor
 }
 
 func (a *Admin) findResumableKeys(ctx context.Context, spec ResumeSpec) ([]registry.Key, error) {

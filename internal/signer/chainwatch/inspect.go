@@ -2,7 +2,6 @@ package chainwatch
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -15,7 +14,6 @@ import (
 	cmttypes "github.com/cometbft/cometbft/types"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
-	"github.com/haltsafe/haltsafe/internal/signer/lease"
 )
 
 const (
@@ -37,6 +35,10 @@ type Report struct {
 	IsCatchingUp bool   `json:"catching_up,omitempty"`
 	// HasVotes means that the node has shown the votes that it holds for the next height.
 	HasVotes bool `json:"has_votes,omitempty"`
+	// VotesError is the reason if it has not.
+	VotesError string `json:"votes_error,omitempty"`
+	// Progress changes with the node's round, step and number of votes.
+	Progress string `json:"progress,omitempty"`
 	// RoundHeight is the height at which the node has begun a round, and so the replay of its consensus log, or zero.
 	RoundHeight int64 `json:"round_height,omitempty"`
 	// AttachedKeys are those that the replica serves to this RPC's node.
@@ -45,7 +47,9 @@ type Report struct {
 	DueVote chain.Position `json:"due_vote,omitzero"`
 	// Shown has the position of each key's highest vote.
 	Shown Positions `json:"shown,omitempty"`
-	Error string    `json:"error,omitempty"`
+	// EarlierShown, in one report of each replica, has the highest votes that any of its RPCs has shown since its start.
+	EarlierShown Positions `json:"earlier_shown,omitempty"`
+	Error        string    `json:"error,omitempty"`
 }
 
 // Positions has one position for each key.
@@ -76,42 +80,6 @@ func CheckHalt(reports []Report, height int64) (Positions, error) {
 		return nil, errors.Join(errs...)
 	}
 	return shown, nil
-}
-
-// checkNodeVotes fails unless reports has the votes of every node of key that can have any above height.
-func checkNodeVotes(reports []Report, key chain.PublicKey, height int64) error {
-	hasVotes := func(report Report) bool { return report.Error == "" && report.RoundHeight > height }
-	for _, report := range reports {
-		isBehind := report.Error == "" && report.Height < height
-		if slices.Contains(report.AttachedKeys, key) && !isBehind && !hasVotes(report) {
-			return fmt.Errorf("start the node of RPC %s or, if its disk is lost, detach it: %s",
-				report.Address, cmp.Or(report.Error, "its consensus_state shows no round"))
-		}
-	}
-	if !slices.ContainsFunc(reports, hasVotes) {
-		return fmt.Errorf("no node has begun a round after block %d", height)
-	}
-	return nil
-}
-
-// VoteSurvey has, for each key, the height at which all its nodes showed their votes in the last inspection. A node
-// counts from its second, when it has had the time to replay its consensus log and to receive its peers' votes.
-type VoteSurvey map[chain.PublicKey]int64
-
-// AddReports returns what an inspection shows of key after block height. An error names a node that is not covered.
-func (s VoteSurvey) AddReports(reports []Report, key chain.PublicKey, height int64) (lease.Halt, error) {
-	shown := Positions{}
-	for _, report := range reports {
-		shown.raise(key, report.Shown[key])
-	}
-	earlierHeight, wasCovered := s[key]
-	err := checkNodeVotes(reports, key, height)
-	s[key] = height
-	if err != nil {
-		delete(s, key)
-	}
-	isCovered := err == nil && wasCovered && earlierHeight == height
-	return lease.Halt{Height: height, Shown: shown[key], CoversEveryNode: isCovered}, err
 }
 
 // SetAttachedKeys gives each source's Report.AttachedKeys.
@@ -153,12 +121,18 @@ func (w *Watcher) InspectSources(ctx context.Context) []Report {
 			w.shown.raise(key, position)
 		}
 	}
+	if len(reports) > 0 {
+		reports[0].EarlierShown = maps.Clone(w.shown)
+	}
 	return reports
 }
 
 func (c *client) fillReport(ctx context.Context, keys []chain.PublicKey, report *Report) error {
 	// The status comes last, so that it covers a block that was committed during the wait for the votes.
-	report.HasVotes = c.readRoundVotes(ctx, keys, report) == nil
+	if err := c.readRoundVotes(ctx, keys, report); err != nil {
+		report.VotesError = fmt.Sprintf("%.300v", err)
+	}
+	report.HasVotes = report.VotesError == ""
 	status, err := c.getStatus(ctx)
 	if err != nil {
 		return err
@@ -202,11 +176,15 @@ func (c *client) readRoundVotes(ctx context.Context, keys []chain.PublicKey, rep
 		address := key.Address()
 		keysByFingerprint[fmt.Sprintf("%X", address[:fingerprintSize])] = key
 	}
+	voteCount := 0
 	for _, round := range result.State.Rounds {
 		steps := map[chain.Step][]string{chain.StepPrevote: round.Prevotes, chain.StepPrecommit: round.Precommits}
 		for step, votes := range steps {
 			for _, vote := range votes {
-				_, text, _ := strings.Cut(vote, ":")
+				_, text, isVote := strings.Cut(vote, ":")
+				if isVote {
+					voteCount++
+				}
 				fingerprint, text, _ := strings.Cut(text, " ")
 				key, isOwn := keysByFingerprint[fingerprint]
 				if !isOwn {
@@ -220,6 +198,7 @@ func (c *client) readRoundVotes(ctx context.Context, keys []chain.PublicKey, rep
 			}
 		}
 	}
+	report.Progress = fmt.Sprintf("%.60s with %d votes", result.State.Position, voteCount)
 	due, step := chain.Position{Step: chain.StepPrevote}, 0
 	_, err := fmt.Sscanf(result.State.Position, "%d/%d/%d", &due.Height, &due.Round, &step)
 	if step >= roundStepNewRound {

@@ -1,6 +1,10 @@
 package chainwatch
 
-import "time"
+import (
+	"time"
+
+	"github.com/haltsafe/haltsafe/internal/signer/lease"
+)
 
 // rootSaveInterval bounds the writes of a chain whose voting powers change with every block.
 const rootSaveInterval = 10 * time.Minute
@@ -16,10 +20,7 @@ type TrustRoot struct {
 }
 
 // GetRank orders the roots of one chain, by revision and then by height.
-func (r TrustRoot) GetRank() uint64 {
-	const heightBits = 48
-	return r.Revision<<heightBits | uint64(min(r.Height, 1<<heightBits-1))
-}
+func (r TrustRoot) GetRank() uint64 { return lease.CombineRank(r.Revision, r.Height) }
 
 // SetTrustRoot gives the stored root. A new revision discards every verified header.
 func (w *Watcher) SetTrustRoot(root TrustRoot) {

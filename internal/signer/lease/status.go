@@ -101,6 +101,13 @@ func (h *Holder) DescribeFence(chainID string) *Fence {
 			Remedy:  "Make sure that no other copy of the key runs",
 			Command: resume,
 		}
+	case h.replica.ClaimFloor.Height > NewClaimFloor(status.View.Height+Length).Height:
+		return &Fence{
+			Missing: fmt.Sprintf("a lease, and the RPCs show block %d, below an earlier lease that ends before height %d",
+				height, h.replica.ClaimFloor.Height),
+			Remedy: "Let the node catch up. If the chain was reset under the same ID, run `haltsafe " + resume +
+				" --trust-rpc`, and restart all replicas",
+		}
 	}
 	return &Fence{
 		Missing: fmt.Sprintf("a lease, which the key claims after %d commits without it", Length),

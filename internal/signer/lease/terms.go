@@ -151,6 +151,8 @@ func isNilClaimHeight(height int64) bool {
 // ClaimFloor keeps the copies of a key from claiming within a lease that no commit shows: a generated key's first,
 // or that of a resume. It is part of the configuration, and so of every backup. The zero value allows any claim.
 type ClaimFloor struct {
+	// Revision counts the times that the administrator has lowered the floor, after a reset of the chain.
+	Revision uint64 `json:"revision,omitempty"`
 	// IsPending means that the key was generated, and that the end of its first lease is not known.
 	IsPending bool `json:"pending,omitempty"`
 	// Height is the lowest at which the key may claim.
@@ -161,6 +163,12 @@ type ClaimFloor struct {
 func NewClaimFloor(lastHeight int64) ClaimFloor { return ClaimFloor{Height: lastHeight + 2} }
 
 // GetRank orders the floors of one key. A pending one is the earliest.
-func (f ClaimFloor) GetRank() uint64 { return uint64(f.Height) }
+func (f ClaimFloor) GetRank() uint64 { return CombineRank(f.Revision, f.Height) }
+
+// CombineRank returns a number that orders registry entries by revision, and then by height.
+func CombineRank(revision uint64, height int64) uint64 {
+	const heightBits = 48
+	return revision<<heightBits | uint64(min(height, 1<<heightBits-1))
+}
 
 func (f ClaimFloor) allows(height int64) bool { return !f.IsPending && height >= f.Height }

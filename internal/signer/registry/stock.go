@@ -6,22 +6,26 @@ import "github.com/haltsafe/haltsafe/internal/signer/protocol"
 func (r *Registry) FindWatchedKeys() map[protocol.KeyID]bool {
 	isWatched := map[protocol.KeyID]bool{}
 	for _, attachment := range r.Attachments {
-		if !attachment.Removed && (attachment.RPCAddress != "" || attachment.ReferenceRPCAddress != "") {
+		if attachment.isWatched() {
 			isWatched[attachment.Key] = true
 		}
 	}
 	return isWatched
 }
 
-// FindAttachedReplicas says, by replica index, where each key has an attachment with the RPC address of its node.
+// FindAttachedReplicas says, by replica index, where each key has an attachment with an RPC address.
 func (r *Registry) FindAttachedReplicas() map[protocol.KeyID][protocol.MaxReplicas]bool {
 	hasNodes := map[protocol.KeyID][protocol.MaxReplicas]bool{}
 	for _, entry := range r.Attachments {
-		if index, err := r.Cluster.FindMember(entry.Replica); err == nil && !entry.Removed && entry.RPCAddress != "" {
+		if index, err := r.Cluster.FindMember(entry.Replica); err == nil && entry.isWatched() {
 			byIndex := hasNodes[entry.Key]
 			byIndex[index] = true
 			hasNodes[entry.Key] = byIndex
 		}
 	}
 	return hasNodes
+}
+
+func (a Attachment) isWatched() bool {
+	return !a.Removed && (a.RPCAddress != "" || a.ReferenceRPCAddress != "")
 }

@@ -175,7 +175,7 @@ func (r *Replica) SetWatchedKeys(isWatched map[protocol.KeyID]bool) {
 	}
 }
 
-// SetAttachedReplicas says, by replica index, where each key has an attachment with the RPC address of its node.
+// SetAttachedReplicas says, by replica index, where each key has an attachment with an RPC address.
 func (r *Replica) SetAttachedReplicas(hasNodes map[protocol.KeyID][protocol.MaxReplicas]bool) {
 	for _, key := range r.activeKeys {
 		key.hasNodes = hasNodes[key.id]

@@ -42,10 +42,24 @@ func (k *KeyState) enterEpoch(epoch lease.Epoch, number uint64) {
 // checkRecord has no lock rule, because a stock node sends no proof of lock.
 func (k privvalPolicy) checkRecord(request *protocol.AcceptRequest) Decision {
 	message := request.Message
+	if decision := k.checkImportedBurn(message); !decision.isAllowed {
+		return decision
+	}
 	if k.latest.isResumed && message.Height == k.GetHighWaterMark().Height && message.Compare(k.latest.epochMark) > 0 {
 		return allowed
 	}
 	return k.record.checkSlot(message)
+}
+
+// checkImportedBurn applies FencedRounds, which a stock key gets only by an import. No resume opens those slots.
+func (k *KeyState) checkImportedBurn(message chain.Message) Decision {
+	switch burn := k.record.state.FencedRounds; {
+	case burn.Covers(message.Height, message.Round):
+		return refuse(protocol.OutcomeFencedRound)
+	case burn.LockUnknown && burn.Height == message.Height && message.Step == chain.StepPrevote && !message.Block.IsNil():
+		return refuse(protocol.OutcomeNilOnly)
+	}
+	return allowed
 }
 
 func (k privvalPolicy) noteAccepted(entry *Entry) {
@@ -72,9 +86,9 @@ func isAtPosition(position chain.Position) func(lease.Vote) bool {
 	return func(vote lease.Vote) bool { return vote.Position == position }
 }
 
-// acceptClosedSlot accepts message regardless of the high-water mark. It returns nil if the slot has an entry.
+// acceptClosedSlot accepts message regardless of the high-water mark. It returns nil for a used or burned slot.
 func (k *KeyState) acceptClosedSlot(message chain.Message) *Entry {
-	if message.Validate() != nil || k.record.Find(message.Position) != nil {
+	if message.Validate() != nil || k.record.Find(message.Position) != nil || !k.checkImportedBurn(message).isAllowed {
 		return nil
 	}
 	entry := k.record.Add(&protocol.AcceptRequest{SignPayload: protocol.SignPayload{Message: message}})

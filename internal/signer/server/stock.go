@@ -93,6 +93,7 @@ func (s *server) applyAttachments(contents *registry.Registry) {
 	}
 	s.applyChange(func(time.Duration) {
 		s.replica.SetWatchedKeys(isWatched)
+		s.replica.SetClaimFloors(contents.ClaimFloors)
 		s.replica.SetAttachedReplicas(contents.FindAttachedReplicas())
 	})
 	s.privval.SetAttachments(attachments, watchedKeys)

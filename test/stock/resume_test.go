@@ -1,0 +1,140 @@
+//go:build integration
+
+package stock
+
+import (
+	"fmt"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+	"github.com/stretchr/testify/require"
+
+	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/chain/chaintest"
+	"github.com/haltsafe/haltsafe/test/shell"
+)
+
+var resumeTests = map[string]func(*mockNetwork){
+	"PendingFloorDelaysClaimAfterRecovery": delayClaimAfterRecovery,
+	"FloorOfResumeSurvivesRestore":         restoreAfterResume,
+	"TrustRPCLowersFloorOfResetChain":      lowerFloorOfResetChain,
+	"ResumeNamesSeveralAffectedKeys":       resumeSeveralKeys,
+	"ResumeNeedsVotesOfReference":          resumeBesideFailingReference,
+	"ResumeWaitsForReplay":                 resumeDuringReplay,
+	"ResumeWaitsForNodeThatIsBehind":       resumeBesideRolledBackNode,
+	"ResumeKeepsImportedBurn":              resumeWithinBurn,
+}
+
+func delayClaimAfterRecovery(n *mockNetwork) {
+	n.createChain(n.generateKey("validator"), 20)
+	n.startCluster("next")
+	n.killReplicas(replicaNames...)
+	n.Run("haltsafe signer recover --home cluster/admin --to next/admin --prepare")
+	n.node = n.attachProbe("next", "a", "--rpc "+n.rpcURL)
+	require.Zero(n.t, n.followChain(30), "the lost cluster's first lease has no end")
+	require.NoError(n.t, n.resumeKeys("next"))
+	n.requireClaim()
+}
+
+// restoreAfterResume leaves the resumed key out of every commit, so that only the floor shows its lease.
+func restoreAfterResume(n *mockNetwork) {
+	n.startSigning()
+	n.addBlocks(20)
+	require.Nil(n.t, n.requestPrevote())
+	n.resumeAtHeight("cluster")
+	n.backUpReplicas("cluster")
+	n.restoreReplicas("cluster")
+	n.node.waitForSigner()
+	require.Zero(n.t, n.followChain(10))
+	n.requireClaim()
+}
+
+func lowerFloorOfResetChain(n *mockNetwork) {
+	n.createChain(n.generateKey("validator"), 500)
+	n.node = n.attachProbe("cluster", "a", "--rpc "+n.rpcURL)
+	shell.WaitUntil(n.t, "the floor follows the first lease", func() bool {
+		_, err := n.Try(`grep '"height": 512' cluster/a/config/registry.json`)
+		return err == nil
+	})
+	n.createChain(n.key, 20)
+	n.attachValidator("cluster", "a", n.node.address, "--rpc "+n.rpcURL)
+	n.node.waitForSigner()
+	require.NoError(n.t, n.resumeKeys("cluster", "--trust-rpc"))
+	n.restartReplicas("cluster", "true")
+	n.node.waitForSigner()
+	require.Zero(n.t, n.followChain(10), "a lease may have begun at the RPC's height")
+	n.requireClaim()
+}
+
+func resumeSeveralKeys(n *mockNetwork) {
+	n.startSigning()
+	n.generateKey("idle")
+	n.chain.AddBlock(time.Now())
+	n.chain.AddBlocks(1)
+	n.waitForStatus("another signer has used this key")
+	n.restartReplicas("cluster", "true")
+	require.ErrorContains(n.t, n.resumeKeys("cluster"), "--key idle --key validator")
+	require.NoError(n.t, n.resumeKeys("cluster", "--key validator"))
+	n.Run(`grep '"pending": true' cluster/admin/config/registry.json`)
+}
+
+// loseLogs leaves a restored cluster on a chain that is halted after block 4.
+func (n *mockNetwork) loseLogs() {
+	n.startSigning()
+	n.backUpReplicas("cluster")
+	n.restoreReplicas("cluster")
+}
+
+// requireRefusedResume has a second node whose RPC results pass through edit, until the first resume has failed.
+func (n *mockNetwork) requireRefusedResume(flag, expectedError string, edit func(result string) string) {
+	n.loseLogs()
+	var isRepaired atomic.Bool
+	n.attachProbe("cluster", "b", flag+" "+n.chain.StartServer(func(result string) string {
+		if isRepaired.Load() {
+			return result
+		}
+		return edit(result)
+	}))
+	require.ErrorContains(n.t, n.resumeKeys("cluster", "--height", n.height), expectedError)
+	n.chain.SetPrevotes(n.key)
+	isRepaired.Store(true)
+	n.resumeAtHeight("cluster")
+	n.node.waitForSigner()
+	require.Nil(n.t, n.requestPrevote(), "a node has this prevote")
+	require.Equal(n.t, 1, n.followChain(1))
+}
+
+func resumeBesideFailingReference(n *mockNetwork) {
+	n.requireRefusedResume("--reference-rpc", "must show its votes", func(result string) string {
+		return strings.Replace(result, `"round_state":`, "Too Many Requests", 1)
+	})
+}
+
+func resumeDuringReplay(n *mockNetwork) {
+	var round atomic.Int32
+	n.requireRefusedResume("--rpc", "has only just reached", func(result string) string {
+		return strings.Replace(result, `"5/0/`, fmt.Sprintf(`"5/%d/`, round.Add(1)), 1)
+	})
+}
+
+func resumeBesideRolledBackNode(n *mockNetwork) {
+	n.requireRefusedResume("--rpc", "it is at block 3",
+		strings.NewReplacer(`"5/0/`, `"4/0/`, `"latest_block_height":"4"`, `"latest_block_height":"3"`).Replace)
+}
+
+func resumeWithinBurn(n *mockNetwork) {
+	n.createChain(n.parseKey(n.Run(`echo AQEBAQEBAQEBAQEBAQEBAQEBAQEBAQEBAQEBAQEBAQE= > consensus.key
+		echo '{"metadata": {"interchange_format_version": "1", "chain_id": "stock-1"}, "data": [{
+			"public_key": "iojj3XQJ8ZX9UtstPLpdcspnCb8dlBIb83SIAbQPb1w=",
+			"signed_messages": [{"height": "4", "round": "0", "step": "precommit"}],
+			"burn": {"height": "5", "round": "3", "lock_unknown": true}}]}' > history.json
+		haltsafe key import validator --home cluster/admin --chain-id $CHAIN_ID --stock --format haltsafe \
+			--key-file consensus.key --state-file history.json`)), 4)
+	n.node = n.attachProbe("cluster", "a", "--rpc "+n.rpcURL)
+	n.resumeAtHeight("cluster")
+	require.Nil(n.t, n.node.requestVote(cmtproto.PrevoteType, 5, 3, chain.BlockID{}), "the round is burned")
+	require.Nil(n.t, n.node.requestVote(cmtproto.PrevoteType, 5, 4, chaintest.NewBlockID("X")), "the lock is unknown")
+	require.NotNil(n.t, n.node.requestVote(cmtproto.PrevoteType, 5, 4, chain.BlockID{}))
+}
