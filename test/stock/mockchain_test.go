@@ -26,7 +26,7 @@ const maxClaimBlockCount = 100
 func TestMockChain(t *testing.T) {
 	t.Parallel()
 	executable := testnettest.BuildBinary(t)
-	for _, tests := range []map[string]func(*mockNetwork){resumeTests} {
+	for _, tests := range []map[string]func(*mockNetwork){resumeTests, exportTests} {
 		for name, run := range tests {
 			t.Run(name, func(t *testing.T) {
 				t.Parallel()
@@ -70,6 +70,8 @@ func (n *mockNetwork) attachProbe(directory, replica, flags string) *probe {
 func (n *mockNetwork) startSigning() {
 	n.createChain(n.generateKey("validator"), 1)
 	n.node = n.attachProbe("cluster", "a", "--rpc "+n.rpcURL)
+	// The first lease has begun at block 1, and its claim floor is stored.
+	n.waitForRegistry(`"height": 13`)
 	require.Equal(n.t, 3, n.followChain(3))
 }
 
@@ -111,10 +113,6 @@ func (n *mockNetwork) requireClaim() {
 	n.followChain(1)
 }
 
-func (n *mockNetwork) backUpReplicas(directory string) {
-	n.Run("for r in a b w; do haltsafe signer backup --home " + directory + "/$r --output $r.zip; done")
-}
-
 // restartReplicas runs script for each replica r while all are stopped.
 func (n *mockNetwork) restartReplicas(directory, script string) {
 	for _, name := range replicaNames {
@@ -125,8 +123,9 @@ func (n *mockNetwork) restartReplicas(directory, script string) {
 	n.waitForReplicas(directory)
 }
 
-func (n *mockNetwork) restoreReplicas(directory string) {
-	n.restartReplicas(directory, fmt.Sprintf("rm -r %s/$r; haltsafe signer restore $r.zip --home %[1]s/$r", directory))
+func (n *mockNetwork) loseLogs() {
+	n.Run("for r in a b w; do haltsafe signer backup --home cluster/$r --output $r.zip; done")
+	n.restartReplicas("cluster", "rm -r cluster/$r; haltsafe signer restore $r.zip --home cluster/$r")
 }
 
 func (n *mockNetwork) waitForReplicas(directory string) {
@@ -137,6 +136,12 @@ func (n *mockNetwork) waitForReplicas(directory string) {
 			}
 		}
 		return true
+	})
+}
+
+func (n *mockNetwork) waitForRegistry(text string) {
+	shell.WaitUntil(n.t, "the registry has "+text, func() bool {
+		return strings.Contains(n.Run("cat cluster/a/config/registry.json"), text)
 	})
 }
 

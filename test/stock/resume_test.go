@@ -13,7 +13,6 @@ import (
 
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/chain/chaintest"
-	"github.com/haltsafe/haltsafe/test/shell"
 )
 
 var resumeTests = map[string]func(*mockNetwork){
@@ -44,8 +43,7 @@ func restoreAfterResume(n *mockNetwork) {
 	n.addBlocks(20)
 	require.Nil(n.t, n.requestPrevote())
 	n.resumeAtHeight("cluster")
-	n.backUpReplicas("cluster")
-	n.restoreReplicas("cluster")
+	n.loseLogs()
 	n.node.waitForSigner()
 	require.Zero(n.t, n.followChain(10))
 	n.requireClaim()
@@ -54,10 +52,7 @@ func restoreAfterResume(n *mockNetwork) {
 func lowerFloorOfResetChain(n *mockNetwork) {
 	n.createChain(n.generateKey("validator"), 500)
 	n.node = n.attachProbe("cluster", "a", "--rpc "+n.rpcURL)
-	shell.WaitUntil(n.t, "the floor follows the first lease", func() bool {
-		_, err := n.Try(`grep '"height": 512' cluster/a/config/registry.json`)
-		return err == nil
-	})
+	n.waitForRegistry(`"height": 512`)
 	n.createChain(n.key, 20)
 	n.attachValidator("cluster", "a", n.node.address, "--rpc "+n.rpcURL)
 	n.node.waitForSigner()
@@ -80,15 +75,9 @@ func resumeSeveralKeys(n *mockNetwork) {
 	n.Run(`grep '"pending": true' cluster/admin/config/registry.json`)
 }
 
-// loseLogs leaves a restored cluster on a chain that is halted after block 4.
-func (n *mockNetwork) loseLogs() {
-	n.startSigning()
-	n.backUpReplicas("cluster")
-	n.restoreReplicas("cluster")
-}
-
 // requireRefusedResume has a second node whose RPC results pass through edit, until the first resume has failed.
 func (n *mockNetwork) requireRefusedResume(flag, expectedError string, edit func(result string) string) {
+	n.startSigning()
 	n.loseLogs()
 	var isRepaired atomic.Bool
 	n.attachProbe("cluster", "b", flag+" "+n.chain.StartServer(func(result string) string {
@@ -125,13 +114,13 @@ func resumeBesideRolledBackNode(n *mockNetwork) {
 }
 
 func resumeWithinBurn(n *mockNetwork) {
-	n.createChain(n.parseKey(n.Run(`echo AQEBAQEBAQEBAQEBAQEBAQEBAQEBAQEBAQEBAQEBAQE= > consensus.key
+	n.createChain(n.parseKey(n.Run(`$COMETBFT init --home node > /dev/null
 		echo '{"metadata": {"interchange_format_version": "1", "chain_id": "stock-1"}, "data": [{
-			"public_key": "iojj3XQJ8ZX9UtstPLpdcspnCb8dlBIb83SIAbQPb1w=",
+			"public_key": '"$(jq .pub_key.value node/config/priv_validator_key.json)"',
 			"signed_messages": [{"height": "4", "round": "0", "step": "precommit"}],
 			"burn": {"height": "5", "round": "3", "lock_unknown": true}}]}' > history.json
 		haltsafe key import validator --home cluster/admin --chain-id $CHAIN_ID --stock --format haltsafe \
-			--key-file consensus.key --state-file history.json`)), 4)
+			--key-file node/config/priv_validator_key.json --state-file history.json`)), 4)
 	n.node = n.attachProbe("cluster", "a", "--rpc "+n.rpcURL)
 	n.resumeAtHeight("cluster")
 	require.Nil(n.t, n.node.requestVote(cmtproto.PrevoteType, 5, 3, chain.BlockID{}), "the round is burned")

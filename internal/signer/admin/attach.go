@@ -142,30 +142,3 @@ func (c *change) removeAttachments(current *registry.Registry, matches func(regi
 		}
 	}
 }
-
-// copyAttachments attaches the nodes that another cluster has for keys: each through the replica of
-// the same name if that holds keys, and otherwise through the first that does. The keys' claim floors come along.
-func (a *Admin) copyAttachments(ctx context.Context, other *registry.Registry, keys []registry.Key) error {
-	current, isSelected := a.GetRegistry(), map[protocol.KeyID]bool{}
-	for _, key := range keys {
-		isSelected[key.ID()] = true
-	}
-	members, next := current.Cluster.Members, &change{Registry: current.NewChange()}
-	for id, floor := range other.ClaimFloors {
-		if isSelected[id] {
-			next.ClaimFloors[id] = floor
-		}
-	}
-	for _, attachment := range other.Attachments {
-		if index, err := current.Cluster.FindMember(attachment.Replica); err != nil || members[index].Witness {
-			attachment.Replica = members[slices.IndexFunc(members,
-				func(member registry.Member) bool { return !member.Witness })].Name
-		}
-		if existing, found := current.Attachments[attachment.GetID()]; isSelected[attachment.Key] && !attachment.Removed &&
-			(!found || existing.Removed) {
-			attachment.Revision = existing.Revision + 1
-			next.Attachments[attachment.GetID()] = attachment
-		}
-	}
-	return a.publishChange(ctx, next)
-}

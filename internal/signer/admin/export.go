@@ -2,10 +2,11 @@ package admin
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 
-	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/signer/interchange"
 	"github.com/haltsafe/haltsafe/internal/signer/lease"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
@@ -34,127 +35,204 @@ func (a *Admin) ExportKey(ctx context.Context, name string, checkDestination fun
 	}
 	// The retirement checks whether the record is complete.
 	record, _ := mergeRecords(key, a.readStatuses(ctx, key)[key.ID()])
+	if key.Export != nil {
+		record = newExportedRecord(key)
+	}
 	current[0].Record = &record
 	if err := checkDestination(current[0]); err != nil {
 		return KeyImport{}, err
 	}
-	exports, err := a.exportKeys(ctx, []registry.Key{key}, chain.Hash{})
+	exports, err := a.exportKeys(ctx, []registry.Key{key}, &registry.Registry{})
 	if err != nil {
 		return KeyImport{}, err
 	}
-	return exports[0], nil
+	exported := exports[0]
+	// A key file repeats its last vote only from the signature, and a halted chain may need that vote.
+	if last := exported.Record.LastIssued; last != nil {
+		exported.Record.Signature = new(exported.PrivateKey.Sign(last.SignBytes(key.ChainID)))
+	}
+	return exported, nil
 }
 
-// exportKeys hands stock keys to destination, which is a cluster ID, or zero for a file.
-func (a *Admin) exportKeys(ctx context.Context, keys []registry.Key, destination chain.Hash) ([]KeyImport, error) {
+// exportKeys hands stock keys to the cluster of destination, which is an empty registry for a file.
+func (a *Admin) exportKeys(
+	ctx context.Context, keys []registry.Key, destination *registry.Registry,
+) ([]KeyImport, error) {
 	exports, err := a.readKeys(keys)
 	if err != nil {
 		return nil, err
 	}
-	var unretired []registry.Key
-	for _, key := range keys {
-		switch key = a.GetRegistry().Keys[key.ID()]; {
-		case key.Export == nil:
-			unretired = append(unretired, key)
-		case key.Export.Destination.IsZero() && !destination.IsZero():
-			return nil, fmt.Errorf("key %q was exported to a file: import it from the signer that now has it", key.Name)
-		case key.Export.Destination != destination:
-			return nil, fmt.Errorf("key %q has moved to cluster %v: take it from there", key.Name, key.Export.Destination)
-		}
+	attempt := &exportAttempt{Admin: a, keys: keys, destination: destination, token: rand.Uint64() | 1}
+	// Whatever can refuse the export is checked while the keys still sign.
+	if _, err := attempt.readExports(ctx); err != nil {
+		return nil, err
 	}
-	var transfers map[protocol.KeyID]*lease.Transfer
-	if len(unretired) > 0 {
-		if transfers, err = a.retireKeys(ctx, unretired, destination); err != nil {
-			return nil, err
-		}
+	if err := a.editKeys(ctx, keys, activateUnlessExported); err != nil {
+		return nil, err
+	}
+	if err := attempt.retireKeys(ctx); err != nil {
+		return nil, fmt.Errorf("the keys may have stopped signing; repeat the command: %w", err)
 	}
 	for index, key := range keys {
-		export := a.GetRegistry().Keys[key.ID()].Export
-		exports[index].transfer = transfers[key.ID()]
-		exports[index].Record = &interchange.Record{
-			PublicKey:       key.PublicKey,
-			ProtectionState: export.History,
-			LastIssued:      export.LastIssued,
+		key = a.GetRegistry().Keys[key.ID()]
+		exports[index].export = key.Export
+		exports[index].transfer = attempt.transfers[key.ID()]
+		exports[index].Record = new(newExportedRecord(key))
+	}
+	return exports, nil
+}
+
+func activateUnlessExported(key *registry.Key) { key.Activated = key.Activated || key.Export == nil }
+
+func newExportedRecord(key registry.Key) interchange.Record {
+	return interchange.Record{
+		PublicKey: key.PublicKey, ProtectionState: key.Export.History, LastIssued: key.Export.LastIssued,
+	}
+}
+
+// exportAttempt is one run of an export, or of its repetition.
+type exportAttempt struct {
+	*Admin
+	keys        []registry.Key
+	destination *registry.Registry
+	token       uint64
+	// transfers is nil until the keys are retired. It is not stored, so no repetition can pass a lease on again.
+	transfers map[protocol.KeyID]*lease.Transfer
+}
+
+// retireKeys stops the keys on every replica, and then stores their final records in every registry.
+//
+// Attempts may overlap, even from two admin homes. Each one reads the registry after its retirement, and succeeds only
+// if its token is still the replicas' latest after its write. So a later attempt finds the export of one that has
+// succeeded. The first write only raises the revisions, above the delayed write of any attempt that has failed.
+func (e *exportAttempt) retireKeys(ctx context.Context) error {
+	commands := make([]protocol.Command, len(e.keys))
+	for index, key := range e.keys {
+		commands[index] = protocol.Command{Key: key.ID(), Retire: &protocol.Retire{}}
+		commands[index].SurrenderToken = e.token
+	}
+	all := e.sendCommands(ctx, commands, selectKeys(e.keys...))
+	if err := all.joinErrors(); err != nil {
+		return err
+	}
+	e.transfers = map[protocol.KeyID]*lease.Transfer{}
+	for id, statuses := range all.groupByKey() {
+		surrenders := make([]*lease.Surrender, len(all))
+		for _, status := range statuses {
+			surrenders[status.Replica.Index] = status.Lease.Surrender
+		}
+		e.transfers[id] = lease.CombineSurrenders(e.token, surrenders)
+	}
+	for _, isFinalWrite := range []bool{false, true} {
+		exports, err := e.readExports(ctx)
+		if err != nil {
+			return err
+		}
+		current, next := e.GetRegistry(), e.newChange()
+		for id, export := range exports {
+			key := current.Keys[id]
+			if isFinalWrite {
+				key.Activated, key.Export = false, export
+			}
+			next.setKey(current, key)
+		}
+		if err := e.mergeChange(next); err != nil {
+			return err
+		}
+	}
+	_, err := e.readExports(ctx)
+	if err == nil && slices.ContainsFunc(e.keys, func(key registry.Key) bool {
+		return e.GetRegistry().Keys[key.ID()].Export == nil
+	}) {
+		return errors.New("another command has changed the keys' registry entries")
+	}
+	return err
+}
+
+// readExports synchronizes the registry with every replica, and returns each key's stored or planned export.
+func (e *exportAttempt) readExports(ctx context.Context) (map[protocol.KeyID]*registry.Export, error) {
+	all := e.synchronize(ctx, selectKeys(e.keys...))
+	if err := all.joinErrors(); err != nil {
+		return nil, fmt.Errorf("retiring a stock key needs every replica: %w", err)
+	}
+	isSuperseded := func(status *protocol.KeyStatus) bool { return e.transfers != nil && status.RetireToken != e.token }
+	exports, statusesByKey := map[protocol.KeyID]*registry.Export{}, all.groupByKey()
+	for _, key := range e.keys {
+		statuses := statusesByKey[key.ID()]
+		if len(statuses) < len(all) || slices.ContainsFunc(statuses, isSuperseded) {
+			return nil, fmt.Errorf("a replica has restarted, or another command has changed key %q", key.Name)
+		}
+		var err error
+		if exports[key.ID()], err = e.planExport(e.GetRegistry().Keys[key.ID()], statuses); err != nil {
+			return nil, err
 		}
 	}
 	return exports, nil
 }
 
-// retireKeys stops the keys on every replica, and then stores their final records in the registry. It returns
-// the leases that this call took from the replicas. They are not stored, so no repetition can pass them on again.
-func (a *Admin) retireKeys(
-	ctx context.Context, keys []registry.Key, destination chain.Hash,
-) (map[protocol.KeyID]*lease.Transfer, error) {
-	exports, transfers := map[protocol.KeyID]*registry.Export{}, map[protocol.KeyID]*lease.Transfer{}
-	token := rand.Uint64() | 1
-	readRecords := func(commands []protocol.Command) error {
-		all := a.sendCommands(ctx, commands, selectKeys(keys...))
-		if err := all.joinErrors(); err != nil {
-			return fmt.Errorf("retiring a stock key needs every replica: %w", err)
-		}
-		statuses := all.groupByKey()
-		for _, key := range keys {
-			record, err := mergeRecords(a.GetRegistry().Keys[key.ID()], statuses[key.ID()])
-			if err != nil {
-				return err
-			}
-			exports[key.ID()] = &registry.Export{
-				Destination: destination,
-				History:     record.ProtectionState,
-				LastIssued:  record.LastIssued,
-			}
-			surrenders := make([]*lease.Surrender, len(all))
-			for _, status := range statuses[key.ID()] {
-				surrenders[status.Replica.Index] = status.Lease.Surrender
-			}
-			transfers[key.ID()] = lease.CombineSurrenders(token, surrenders)
-		}
-		return nil
+func (e *exportAttempt) planExport(key registry.Key, statuses []*protocol.KeyStatus) (*registry.Export, error) {
+	destination := e.destination.Cluster.ID
+	record, err := mergeRecords(key, statuses)
+	switch stored := key.Export; {
+	case stored == nil:
+	case record.HighWaterMark.Compare(stored.History.HighWaterMark) > 0:
+		return nil, fmt.Errorf("key %q has signed %v since its export at %v: once no other signer has it, repeat "+
+			"`haltsafe key import` with --no-history", key.Name, record.HighWaterMark, stored.History.HighWaterMark)
+	case stored.Destination == destination:
+		return stored, nil
+	case stored.Destination.IsZero():
+		return nil, newExportedToFileError(key)
+	default:
+		return nil, fmt.Errorf("key %q has moved to cluster %v: take it from there", key.Name, stored.Destination)
 	}
-	// Whatever can refuse the export is checked while the keys still sign.
-	if err := readRecords(nil); err != nil {
+	if err != nil {
 		return nil, err
 	}
-	if err := a.editKeys(ctx, keys, activateKey); err != nil {
-		return nil, err
+	export := &registry.Export{
+		ID: e.token, Destination: destination, History: record.ProtectionState, LastIssued: record.LastIssued,
 	}
-	commands := make([]protocol.Command, len(keys))
-	for index, key := range keys {
-		commands[index] = protocol.Command{Key: key.ID(), Retire: &protocol.Retire{}}
-		commands[index].SurrenderToken = token
+	if previous := e.destination.Keys[key.ID()].Export; previous != nil {
+		export.PreviousID = previous.ID
 	}
-	if err := readRecords(commands); err != nil {
-		return nil, fmt.Errorf("the keys may have stopped signing; repeat the command: %w", err)
+	logs := collectLogs(statuses)
+	for _, slot := range logs.ListRecentSlots(record.HighWaterMark.Height) {
+		if vote, found := logs.ChooseVote(slot); found && slot != record.HighWaterMark {
+			export.EarlierVotes = append(export.EarlierVotes, vote.Message)
+		}
 	}
-	return transfers, a.editKeys(ctx, keys, func(key *registry.Key) {
-		key.Activated = false
-		key.Export = exports[key.ID()]
-	})
+	return export, nil
+}
+
+func newExportedToFileError(key registry.Key) error {
+	return fmt.Errorf("key %q was exported to a file: import it from the signer that now has it", key.Name)
 }
 
 // mergeRecords fails unless a majority has proved its record complete: a fenced one may be a restore.
-// An activated key is retired only after this check, so its retirement stands for the proof.
 func mergeRecords(key registry.Key, statuses []*protocol.KeyStatus) (interchange.Record, error) {
-	record, completeCount := interchange.Record{PublicKey: key.PublicKey}, 0
+	record, completeCount, presentHeight := interchange.Record{PublicKey: key.PublicKey}, 0, int64(0)
 	for _, status := range statuses {
-		if status.Fence == nil || status.IsRecordComplete || key.Stock && key.Activated && status.Retired {
+		if hasCompleteRecord(key, status) {
 			completeCount++
 		}
 		record.ProtectionState = record.ProtectionState.Merge(status.ProtectionState)
+		presentHeight = max(presentHeight, status.Lease.View.PresentHeight)
 	}
 	if len(statuses) == 0 || !protocol.IsMajority(completeCount, statuses[0].Replica.Count) {
-		return record, fmt.Errorf(
-			"key %q is unfenced on %d replicas, so its record may be incomplete: see `haltsafe signer status`",
-			key.Name,
-			completeCount,
-		)
+		remedy := "see `haltsafe signer status`"
+		if key.Stock && key.Activated && slices.ContainsFunc(statuses, isRetired) {
+			remedy = describeRetirementRemedy(key)
+		} else if key.Stock {
+			remedy = "it needs a lease first; " + remedy
+		}
+		return record, fmt.Errorf("key %q is unfenced on %d replicas, so its record may be incomplete: %s",
+			key.Name, completeCount, remedy)
+	}
+	if presentHeight > record.HighWaterMark.Height {
+		return record, fmt.Errorf("the record of key %q is incomplete: commit %d has a precommit above its mark %v; "+
+			"it needs a lease first", key.Name, presentHeight, record.HighWaterMark)
 	}
 	// The retirement may have interrupted a vote that the chain needs.
-	logs := lease.Logs{ReplicaCount: statuses[0].Replica.Count}
-	for _, status := range statuses {
-		logs.Summaries = append(logs.Summaries, status.Lease.Log)
-	}
-	if vote, found := logs.ChooseVote(record.HighWaterMark); found {
+	if vote, found := collectLogs(statuses).ChooseVote(record.HighWaterMark); found {
 		record.LastIssued = &protocol.SignPayload{Message: vote.Message}
 	}
 	for _, status := range statuses {
@@ -163,4 +241,25 @@ func mergeRecords(key registry.Key, statuses []*protocol.KeyStatus) (interchange
 		}
 	}
 	return record, nil
+}
+
+func hasCompleteRecord(key registry.Key, status *protocol.KeyStatus) bool {
+	isIntact := status.State > protocol.StateRestored
+	switch {
+	case !key.Stock:
+		return status.Fence == nil
+	case status.Retired:
+		// Only an export that has passed this check retires an activated key.
+		return key.Activated && (status.IsRecordComplete || isIntact)
+	}
+	// A key that is no validator has no fence, whatever its record.
+	return status.IsRecordComplete || status.Fence == nil && isIntact
+}
+
+func collectLogs(statuses []*protocol.KeyStatus) lease.Logs {
+	logs := lease.Logs{ReplicaCount: statuses[0].Replica.Count}
+	for _, status := range statuses {
+		logs.Summaries = append(logs.Summaries, status.Lease.Log)
+	}
+	return logs
 }

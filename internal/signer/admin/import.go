@@ -18,7 +18,10 @@ type KeyImport struct {
 	PrivateKey keystore.PrivateKey
 	// Record is nil if the key's history is unknown.
 	Record *interchange.Record
-	// transfer is the lease of a stock key that migrates.
+	// source is the registry that the key was read from, or nil if the operator has supplied it.
+	source *registry.Registry
+	// export and transfer are the source's last record and lease of a stock key that migrates.
+	export   *registry.Export
 	transfer *lease.Transfer
 }
 
@@ -37,13 +40,23 @@ func (a *Admin) importKeys(ctx context.Context, imports []KeyImport, awaitsHisto
 	if err != nil {
 		return nil, err
 	}
+	arrivals := listStockArrivals(keys, imports)
+	if err := a.planStockArrivals(ctx, next, arrivals, awaitsHistory); err != nil {
+		return nil, err
+	}
 	if err := a.publishChange(ctx, next); err != nil {
 		return nil, err
 	}
+	if err := a.receiveStockKeys(ctx, arrivals, awaitsHistory); err != nil || len(arrivals) == len(keys) {
+		return keys, err
+	}
 	members := a.sendCommands(ctx, nil, noKeys).listMembers()
-	commands := make([]protocol.Command, len(keys))
+	var commands []protocol.Command
 	var activated []registry.Key
 	for index, key := range keys {
+		if key.Stock {
+			continue
+		}
 		initialize := &protocol.Initialize{Members: make([]chain.ClaimMember, len(members))}
 		if !key.Activated {
 			initialize.Members = members
@@ -52,11 +65,7 @@ func (a *Admin) importKeys(ctx context.Context, imports []KeyImport, awaitsHisto
 			initialize.History, initialize.LastIssued = &record.ProtectionState, record.LastIssued
 			activated = append(activated, key)
 		}
-		commands[index] = protocol.Command{Key: key.ID(), Initialize: initialize}
-		commands[index].Transfer = imports[index].transfer
-		if awaitsHistory && key.Stock && !key.Activated {
-			commands[index] = protocol.Command{Key: key.ID(), Retire: &protocol.Retire{}}
-		}
+		commands = append(commands, protocol.Command{Key: key.ID(), Initialize: initialize})
 	}
 	if err := a.sendCommands(ctx, commands, noKeys).checkMajority(); err != nil {
 		return nil, err
@@ -110,6 +119,7 @@ func (a *Admin) readKeys(keys []registry.Key) ([]KeyImport, error) {
 			return nil, err
 		}
 		imports[index] = KeyImport{KeySpec: KeySpec{key.Name, key.ChainID, key.Stock}, PrivateKey: privateKey}
+		imports[index].source = a.GetRegistry()
 	}
 	return imports, nil
 }

@@ -1,23 +1,34 @@
 package admin
 
 import (
+	"cmp"
 	"context"
+	"math/rand/v2"
 	"slices"
 
+	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 	"github.com/haltsafe/haltsafe/internal/signer/registry"
 )
 
 // migrateStockKeys carries the record, because a stock chain has no claims.
 func migrateStockKeys(ctx context.Context, source, target *Admin, keys []registry.Key) error {
+	if err := deliverStockKeys(ctx, source, target, keys); err != nil {
+		return err
+	}
+	return target.waitForStockKeys(ctx, keys, MigrateOptions{})
+}
+
+func deliverStockKeys(ctx context.Context, source, target *Admin, keys []registry.Key) error {
 	destination := target.GetRegistry().Cluster.ID
-	keys = slices.DeleteFunc(keys, func(key registry.Key) bool {
+	keys = slices.DeleteFunc(slices.Clone(keys), func(key registry.Key) bool {
 		export := source.GetRegistry().Keys[key.ID()].Export
 		return export != nil && export.Destination == destination && export.Delivered
 	})
 	if len(keys) == 0 {
 		return nil
 	}
-	exports, err := source.exportKeys(ctx, keys, destination)
+	exports, err := source.exportKeys(ctx, keys, target.GetRegistry())
 	if err != nil {
 		return err
 	}
@@ -27,18 +38,92 @@ func migrateStockKeys(ctx context.Context, source, target *Admin, keys []registr
 	if err := target.copyAttachments(ctx, source.GetRegistry(), keys); err != nil {
 		return err
 	}
-	// A node accepts one signer connection, so the source must close its own.
-	current := source.GetRegistry()
+	return source.publishChange(ctx, planDelivery(source.GetRegistry(), keys, destination))
+}
+
+// planDelivery records that the stock keys among keys are in cluster destination. It also detaches their nodes, each of
+// which accepts only one signer's connection.
+func planDelivery(current *registry.Registry, keys []registry.Key, destination chain.Hash) *change {
 	next := &change{Registry: current.NewChange()}
 	for _, key := range keys {
 		key = current.Keys[key.ID()]
-		key.Export = new(*key.Export)
-		key.Export.Delivered = true
-		next.setKey(current, key)
+		// A recovery has no record.
+		export := *cmp.Or(key.Export, &registry.Export{ID: rand.Uint64(), Destination: destination})
+		if key.Stock && export.Destination == destination && !export.Delivered {
+			export.Delivered = true
+			key.Activated, key.Export = false, &export
+			next.setKey(current, key)
+		}
 	}
-	next.removeAttachments(
-		current,
-		func(attachment registry.Attachment) bool { return next.Keys[attachment.Key].Export != nil },
-	)
-	return source.publishChange(ctx, next)
+	next.removeAttachments(current, func(entry registry.Attachment) bool { return next.Keys[entry.Key].Export != nil })
+	return next
+}
+
+// waitForStockKeys returns once the cluster holds keys on every replica, and signs for those that have a node.
+func (a *Admin) waitForStockKeys(ctx context.Context, keys []registry.Key, options MigrateOptions) error {
+	if len(keys) == 0 {
+		return nil
+	}
+	isAttached := map[protocol.KeyID]bool{}
+	for _, attachment := range a.GetRegistry().Attachments {
+		isAttached[attachment.Key] = isAttached[attachment.Key] || !attachment.Removed
+	}
+	return pollUntilDone(ctx, options, func() (map[string]string, error) {
+		waiting, statuses := map[string]string{}, a.readStatuses(ctx, keys...)
+		for _, key := range keys {
+			switch report := newKeyReport(key, a.GetRegistry().Cluster, statuses[key.ID()]); {
+			case !isAttached[key.ID()] && report.hasKeyHolder:
+			case !report.CanSign:
+				waiting[key.Name] = report.describeFence()
+			case report.NodeCount == 0:
+				waiting[key.Name] = "a connection from the target to a stock node"
+			}
+		}
+		return waiting, a.checkNotRetired(keys, statuses)
+	})
+}
+
+// copyAttachments attaches the nodes that another cluster has for keys.
+func (a *Admin) copyAttachments(ctx context.Context, other *registry.Registry, keys []registry.Key) error {
+	current, next, isSelected := a.GetRegistry(), a.newChange(), map[protocol.KeyID]bool{}
+	for _, key := range keys {
+		isSelected[key.ID()] = current.Keys[key.ID()].Export == nil
+	}
+	replicaNames := mapKeyHolders(other.Cluster, current.Cluster)
+	for _, attachment := range other.Attachments {
+		attachment.Replica = replicaNames[attachment.Replica]
+		if existing, found := current.Attachments[attachment.GetID()]; isSelected[attachment.Key] && !attachment.Removed &&
+			(!found || existing.Removed) {
+			attachment.Revision = existing.Revision + 1
+			next.Attachments[attachment.GetID()] = attachment
+		}
+	}
+	return a.publishChange(ctx, next)
+}
+
+// mapKeyHolders gives each key holder of source the one of target with the same name, or else one of its own if there
+// are enough, so that a key's nodes do not all depend on one replica.
+func mapKeyHolders(source, target registry.Cluster) map[string]string {
+	listNames := func(cluster registry.Cluster) (names []string) {
+		for _, member := range cluster.Members {
+			if !member.Witness {
+				names = append(names, member.Name)
+			}
+		}
+		return names
+	}
+	sourceNames, targetNames := listNames(source), listNames(target)
+	unusedNames := slices.DeleteFunc(listNames(target), func(name string) bool { return slices.Contains(sourceNames, name) })
+	mapped := map[string]string{}
+	for _, name := range sourceNames {
+		switch {
+		case slices.Contains(targetNames, name):
+			mapped[name] = name
+		case len(unusedNames) > 0:
+			mapped[name], unusedNames = unusedNames[0], unusedNames[1:]
+		default:
+			mapped[name] = targetNames[0]
+		}
+	}
+	return mapped
 }

@@ -115,10 +115,28 @@ func (a *Admin) resumeStoppedKeys(ctx context.Context, spec ResumeSpec, keys []r
 		return ResumeResult{}, fmt.Errorf("%d keys may have another signer, so name each that has none: --key %s",
 			len(affectedNames), strings.Join(affectedNames, " --key "))
 	}
+	if len(spec.Keys) > 0 {
+		if err := a.endRetirements(ctx, statuses); err != nil {
+			return ResumeResult{}, err
+		}
+	}
 	if err := a.raiseClaimFloors(ctx, pendingKeys, lease.NewClaimFloor(0)); err != nil {
 		return ResumeResult{}, err
 	}
 	return a.sendResume(ctx, spec, keys, nil)
+}
+
+// endRetirements serves keys that the registry has no export of: one was interrupted, or a log is from before the key's
+// return. Those logs then count as restored.
+func (a *Admin) endRetirements(ctx context.Context, statusesByKey map[protocol.KeyID][]*protocol.KeyStatus) error {
+	var commands []protocol.Command
+	for id, statuses := range statusesByKey {
+		if slices.ContainsFunc(statuses, isRetired) {
+			initialize := &protocol.Initialize{Members: listRetiredMembers(statuses)}
+			commands = append(commands, protocol.Command{Key: id, Initialize: initialize})
+		}
+	}
+	return a.sendCommands(ctx, commands, noKeys).checkMajority()
 }
 
 func holdsLease(status *protocol.KeyStatus) bool { return status.Lease.IsCurrent }
@@ -243,10 +261,19 @@ func (a *Admin) findResumableKeys(ctx context.Context, spec ResumeSpec) ([]regis
 	if err != nil {
 		return nil, err
 	}
-	statuses := a.readStatuses(ctx, keys...)
+	all := a.sendCommands(ctx, nil, selectKeys(keys...))
+	for index, reply := range all {
+		// That replica would be a majority by itself, and so get a second lease.
+		if reply.status != nil && reply.status.Replica.Count != len(all) {
+			return nil, fmt.Errorf("replica %s runs in a cluster of %d, expected %d: let it store the registry and restart",
+				a.GetRegistry().Cluster.Members[index].Name, reply.status.Replica.Count, len(all))
+		}
+	}
+	statuses := all.groupByKey()
 	keys = slices.DeleteFunc(keys, func(key registry.Key) bool {
 		isHeld := slices.ContainsFunc(statuses[key.ID()], func(status *protocol.KeyStatus) bool { return !status.Retired })
-		return !key.Stock || key.ChainID != spec.ChainID || !isHeld
+		mayEndRetirement := len(spec.Keys) > 0 && spec.Height == nil && key.Export == nil
+		return !key.Stock || key.ChainID != spec.ChainID || !isHeld && !mayEndRetirement
 	})
 	if len(keys) < max(1, len(spec.Keys)) {
 		return nil, fmt.Errorf("cluster %q holds no such stock key of chain %q: see `haltsafe key list`",

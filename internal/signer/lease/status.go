@@ -19,6 +19,19 @@ type Status struct {
 	Log       LogSummary `json:"log,omitzero"`
 }
 
+// HasHeldLease reports whether the epoch has or had a lease, and so a complete record.
+func (s Status) HasHeldLease() bool { return s.IsCurrent || !s.Held.isEmpty() }
+
+// HasSigningPeer reports whether another live replica is part of a majority.
+func (h *Holder) HasSigningPeer() bool {
+	for index, message := range h.listReplicas {
+		if index != h.replica.Index && message.HasMajority {
+			return true
+		}
+	}
+	return false
+}
+
 // GetStatus describes the lease.
 func (h *Holder) GetStatus() Status {
 	status := Status{

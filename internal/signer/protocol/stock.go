@@ -30,7 +30,10 @@ type KeyLease struct {
 type StockStatus struct {
 	Lease lease.Status `json:"lease,omitzero"`
 	// IsRecordComplete means that this process has held a lease, or has imported the key with its history.
+	// For a retired key it refers to the moment of the retirement.
 	IsRecordComplete bool `json:"record_complete,omitempty"`
+	// RetireToken is the SurrenderToken of the last command that has retired the key in this process.
+	RetireToken uint64 `json:"retire_token,omitempty,string"`
 }
 
 // StockCommand is the part of a Command that only a stock key has.

@@ -37,12 +37,18 @@ type Key struct {
 // Export remembers where a stock key went. No chain records that, and the same history handed to a
 // second destination would give two signers.
 type Export struct {
+	// ID is random. PreviousID is that of the Export which the destination cluster had for the key at the time, so any
+	// other one there means that the key has arrived and left again.
+	ID         uint64 `json:"id,omitempty,string"`
+	PreviousID uint64 `json:"previous_id,omitempty,string"`
 	// Destination is a cluster ID, or zero for a file.
 	Destination chain.Hash `json:"destination"`
 	// Delivered means that the destination cluster has imported the history.
 	Delivered  bool                     `json:"delivered,omitempty"`
 	History    protocol.ProtectionState `json:"history"`
 	LastIssued *protocol.SignPayload    `json:"last_issued,omitempty"`
+	// EarlierVotes precede the mark at its height, in ascending order. A halted chain may still need them.
+	EarlierVotes []chain.Message `json:"earlier_votes,omitempty"`
 }
 
 // ToProtocol returns the key as the signing protocol describes it.

@@ -2,6 +2,17 @@ package registry
 
 import "github.com/haltsafe/haltsafe/internal/signer/protocol"
 
+// FindExportedKeys returns the stock keys that have left the cluster.
+func (r *Registry) FindExportedKeys() map[protocol.KeyID]bool {
+	isExported := map[protocol.KeyID]bool{}
+	for id, key := range r.Keys {
+		if key.Export != nil {
+			isExported[id] = true
+		}
+	}
+	return isExported
+}
+
 // FindWatchedKeys returns the stock keys that have an attachment with an RPC address.
 func (r *Registry) FindWatchedKeys() map[protocol.KeyID]bool {
 	isWatched := map[protocol.KeyID]bool{}

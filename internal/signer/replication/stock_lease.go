@@ -2,7 +2,6 @@ package replication
 
 import (
 	"crypto/sha256"
-	"errors"
 	"fmt"
 	"time"
 
@@ -36,7 +35,11 @@ type stockKeyState struct {
 	// hasPast means that the log or an earlier command knew the key, which therefore is not new.
 	hasPast bool
 	// isRecordComplete means that this process has generated the key, or imported it with its history.
+	// A retirement sets it to whether the record was complete then.
 	isRecordComplete bool
+	// isExported means that the configuration says that the key has left.
+	isExported  bool
+	retireToken uint64
 	// deferred holds the requests of the passive nodes.
 	deferred []*request
 }
@@ -253,64 +256,4 @@ func (r *Replica) noteMissedCommits(key *keyState, commits []lease.Commit) {
 		}
 		key.addMissed(protocol.MissedBlocks{FirstHeight: commit.Height, LastHeight: commit.Height, Reason: reason})
 	}
-}
-
-func (r stockPolicy) runCommand(key *keyState, command *VerifiedCommand) error {
-	holder := r.refreshHolder(key)
-	defer r.advanceLease(key)
-	switch {
-	case command.Initialize != nil:
-		return r.initializeStockKey(key, command.Initialize, command.Transfer)
-	case command.Resume != nil:
-		return holder.ResumeKey(*command.Resume)
-	case command.Retire != nil:
-		holder.SurrenderLease(command.SurrenderToken, key.GetLatestGroup().GetIncarnations())
-		r.mustApply(key, safety.LeaseSurrendered{})
-	case !command.TakeOver: // a stock key claims by itself
-		return errors.New("command has no operation for a stock key")
-	}
-	return nil
-}
-
-// initializeStockKey only merges the history, unless the command lists this process: then the key is new or returns.
-func (r stockPolicy) initializeStockKey(key *keyState, command *protocol.Initialize, transfer *lease.Transfer) error {
-	if command.Generated && key.hasPast {
-		return nil
-	}
-	err := r.apply(key, safety.Initialized{Initialize: command})
-	if err != nil || !r.process.IsListedIn(command.Members) {
-		return err
-	}
-	key.hasPast = true
-	key.isRecordComplete = command.Generated || command.History != nil
-	if command.Generated {
-		transfer = new(lease.NewGeneratedTransfer(sha256.Sum256(fmt.Append(nil, key.id, command.Members))))
-	}
-	if transfer != nil {
-		r.refreshHolder(key).InheritLease(*transfer)
-	}
-	return nil
-}
-
-func (r stockPolicy) fillStatus(key *keyState, status *protocol.KeyStatus) {
-	status.NodeCount = len(key.nodes)
-	status.Lease = r.refreshHolder(key).GetStatus()
-	hasHeldLease := status.Lease.IsCurrent || status.Lease.Held != lease.Range{}
-	status.IsRecordComplete = !status.Lease.Stop.IsActive() && (hasHeldLease || key.isRecordComplete)
-	if !hasHeldLease && key.GetProvenance() != protocol.ProvenanceComplete {
-		status.State = min(status.State, protocol.StateRestored)
-	} else if !hasHeldLease {
-		status.State = min(status.State, protocol.StateIntact)
-	}
-	if status.Fence == nil {
-		status.Fence = r.describeMissingProof(key, key.GetLatestGroup())
-	}
-}
-
-func (r stockPolicy) describeMissingProof(key *keyState, _ *safety.Group) *protocol.Fence {
-	fence := r.refreshHolder(key).DescribeFence(key.ChainID)
-	if fence == nil {
-		return nil
-	}
-	return &protocol.Fence{Missing: fence.Missing, Remedy: fence.Remedy, Command: fence.Command}
 }

@@ -92,6 +92,7 @@ func (s *server) applyAttachments(contents *registry.Registry) {
 		}
 	}
 	s.applyChange(func(time.Duration) {
+		s.replica.SetExportedKeys(contents.FindExportedKeys())
 		s.replica.SetWatchedKeys(isWatched)
 		s.replica.SetClaimFloors(contents.ClaimFloors)
 		s.replica.SetAttachedReplicas(contents.FindAttachedReplicas())

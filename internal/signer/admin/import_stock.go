@@ -1,0 +1,195 @@
+package admin
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/signer/protocol"
+	"github.com/haltsafe/haltsafe/internal/signer/registry"
+)
+
+// stockArrival is the import of a stock key, with the key's registry entry as the command has found it.
+type stockArrival struct {
+	KeyImport
+	key registry.Key
+}
+
+func listStockArrivals(keys []registry.Key, imports []KeyImport) (arrivals []stockArrival) {
+	for index, key := range keys {
+		if key.Stock {
+			arrivals = append(arrivals, stockArrival{imports[index], key})
+		}
+	}
+	return arrivals
+}
+
+// isObsolete reports whether an earlier attempt has delivered the migration, and the key has left again since.
+func (s stockArrival) isObsolete() bool {
+	return s.export != nil && s.key.Export != nil && s.key.Export.ID != s.export.PreviousID
+}
+
+// planStockArrivals refuses an import before anything changes, or adds the source's restrictions to next.
+func (a *Admin) planStockArrivals(
+	ctx context.Context, next *change, arrivals []stockArrival, awaitsHistory bool,
+) error {
+	current, hasNewKey := a.GetRegistry(), false
+	isChainWatched := map[string]bool{}
+	for id := range current.FindWatchedKeys() {
+		isChainWatched[current.Keys[id].ChainID] = true
+	}
+	for _, arrival := range arrivals {
+		key := arrival.key
+		hasNewKey = hasNewKey || !key.Activated
+		if key.Activated || arrival.source == nil {
+			continue
+		}
+		// Only `key import` states that the signer of the file has stopped. A repeated recovery or reuse does not.
+		if key.Export != nil && key.Export.Destination.IsZero() && arrival.export == nil && !awaitsHistory {
+			return newExportedToFileError(key)
+		}
+		if floor, found := arrival.source.ClaimFloors[key.ID()]; found {
+			next.raiseClaimFloor(current, key.ID(), floor)
+		}
+		root, ownRoot := arrival.source.StockRoots[key.ChainID], current.StockRoots[key.ChainID]
+		// A root that other keys rely on stays.
+		if len(root.Validators) > 0 && (len(ownRoot.Validators) == 0 || !isChainWatched[key.ChainID]) {
+			root.Revision = ownRoot.Revision + 1
+			next.StockRoots[key.ChainID] = root
+		}
+	}
+	if !hasNewKey {
+		return nil
+	}
+	return checkEveryReplica(a.sendCommands(ctx, nil, noKeys))
+}
+
+// checkEveryReplica guards the arrival of a stock key: no peer can end the retirement in an absent replica's log.
+func checkEveryReplica(all replies) error {
+	if err := all.joinErrors(); err != nil {
+		return fmt.Errorf("the cluster that receives a stock key needs every replica, so start or replace it: %w", err)
+	}
+	return nil
+}
+
+// receiveStockKeys gives the replicas the keys' histories or, with awaitsHistory, retires the keys until then.
+func (a *Admin) receiveStockKeys(ctx context.Context, arrivals []stockArrival, awaitsHistory bool) error {
+	arrivals = slices.DeleteFunc(slices.Clone(arrivals), stockArrival.isObsolete)
+	var keys, newKeys, keysWithHistory []registry.Key
+	checkedExports := map[protocol.KeyID]*registry.Export{}
+	for _, arrival := range arrivals {
+		key := arrival.key
+		keys = append(keys, key)
+		if !key.Activated {
+			newKeys = append(newKeys, key)
+		}
+		if arrival.Record != nil {
+			keysWithHistory = append(keysWithHistory, key)
+		}
+		checkedExports[key.ID()] = key.Export
+	}
+	if awaitsHistory || len(keys) == 0 {
+		return a.retireIdleKeys(ctx, newKeys)
+	}
+	// The logs keep a returning key retired until the commands below. An export since the check stays.
+	if err := a.editKeys(ctx, newKeys, func(key *registry.Key) {
+		if checked := checkedExports[key.ID()]; checked != nil && key.Export != nil && key.Export.ID == checked.ID {
+			key.Export = nil
+		}
+	}); err != nil {
+		return err
+	}
+	var commands []protocol.Command
+	before := a.sendCommands(ctx, nil, selectKeys(keys...))
+	statuses := before.groupByKey()
+	for _, arrival := range arrivals {
+		commands = append(commands, arrival.listCommands(before.listMembers(), statuses[arrival.key.ID()])...)
+	}
+	after := a.sendCommands(ctx, commands, selectKeys(keys...))
+	err := after.checkMajority()
+	if len(newKeys) > 0 {
+		err = checkEveryReplica(after)
+	}
+	if err != nil {
+		return err
+	}
+	if err := a.checkNotRetired(keys, after.groupByKey()); err != nil {
+		return err
+	}
+	return a.editKeys(ctx, keysWithHistory, activateUnlessExported)
+}
+
+// retireIdleKeys spares a key that has claimed a lease here, as after a recovery that was interrupted.
+func (a *Admin) retireIdleKeys(ctx context.Context, keys []registry.Key) error {
+	if len(keys) == 0 {
+		return nil
+	}
+	var commands []protocol.Command
+	statuses := a.readStatuses(ctx, keys...)
+	for _, key := range keys {
+		if !slices.ContainsFunc(statuses[key.ID()], holdsLease) {
+			commands = append(commands, protocol.Command{Key: key.ID(), Retire: &protocol.Retire{}})
+		}
+	}
+	return checkEveryReplica(a.sendCommands(ctx, commands, noKeys))
+}
+
+// listCommands returns commands that only merge the history, unless the key is new here or returns.
+func (s stockArrival) listCommands(
+	members []chain.ClaimMember, statuses []*protocol.KeyStatus,
+) (commands []protocol.Command) {
+	noMembers := make([]chain.ClaimMember, len(members))
+	if s.export != nil {
+		for _, vote := range s.export.EarlierVotes {
+			commands = append(commands, protocol.Command{Key: s.key.ID(), Initialize: &protocol.Initialize{
+				Members: noMembers, History: &protocol.ProtectionState{HighWaterMark: vote.Position},
+				LastIssued: &protocol.SignPayload{Message: vote},
+			}})
+		}
+	}
+	last := protocol.Command{Key: s.key.ID(), Initialize: &protocol.Initialize{Members: noMembers}}
+	if s.Record != nil {
+		last.Initialize.History, last.Initialize.LastIssued = &s.Record.ProtectionState, s.Record.LastIssued
+	}
+	switch {
+	case s.key.Activated:
+	case slices.ContainsFunc(statuses, holdsLease):
+		last.Initialize.Members = listRetiredMembers(statuses)
+	default:
+		last.Initialize.Members, last.Transfer = members, s.transfer
+	}
+	return append(commands, last)
+}
+
+func isRetired(status *protocol.KeyStatus) bool { return status.Retired }
+
+func listRetiredMembers(statuses []*protocol.KeyStatus) []chain.ClaimMember {
+	members := make([]chain.ClaimMember, statuses[0].Replica.Count)
+	for _, status := range statuses {
+		if status.Retired {
+			members[status.Replica.Index] = status.Replica.Member
+		}
+	}
+	return members
+}
+
+func (a *Admin) checkNotRetired(keys []registry.Key, statuses map[protocol.KeyID][]*protocol.KeyStatus) error {
+	current := a.GetRegistry()
+	for _, key := range keys {
+		switch key = current.Keys[key.ID()]; {
+		case key.Export != nil:
+			return fmt.Errorf("key %q has left cluster %q again: take it from the signer that now has it",
+				key.Name, current.Cluster.Name)
+		case slices.ContainsFunc(statuses[key.ID()], isRetired):
+			return fmt.Errorf("key %q is retired on a replica of cluster %q: %s",
+				key.Name, current.Cluster.Name, describeRetirementRemedy(key))
+		}
+	}
+	return nil
+}
+
+func describeRetirementRemedy(key registry.Key) string {
+	return fmt.Sprintf("if no other signer has it, `haltsafe signer resume --chain-id %s --key %s` ends the retirement",
+		key.ChainID, key.Name)
+}

@@ -1,0 +1,102 @@
+package replication
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+
+	"github.com/haltsafe/haltsafe/internal/signer/lease"
+	"github.com/haltsafe/haltsafe/internal/signer/protocol"
+	"github.com/haltsafe/haltsafe/internal/signer/safety"
+)
+
+// SetExportedKeys retires the stock keys that have left according to the configuration, which a replaced replica has
+// without the log. It never ends a retirement, because the configuration may be older than the log.
+func (r *Replica) SetExportedKeys(isExported map[protocol.KeyID]bool) {
+	for _, key := range r.activeKeys {
+		key.isExported = key.Stock && isExported[key.id]
+		if key.isExported && !key.IsRetired(key.GetLatestGroup()) {
+			r.retireStockKey(key, 0)
+			r.advanceLease(key)
+		}
+	}
+}
+
+// retireStockKey takes the token of an export, or zero if the key is to wait for a history from elsewhere.
+func (r *Replica) retireStockKey(key *keyState, token uint64) {
+	holder := r.refreshHolder(key)
+	key.isRecordComplete = token != 0 && (key.isRecordComplete || holder.GetStatus().HasHeldLease())
+	key.retireToken = token
+	holder.SurrenderLease(token, key.GetLatestGroup().GetIncarnations())
+	r.mustApply(key, safety.LeaseSurrendered{})
+}
+
+func (r stockPolicy) runCommand(key *keyState, command *VerifiedCommand) error {
+	holder := r.refreshHolder(key)
+	defer r.advanceLease(key)
+	switch {
+	case command.Initialize != nil:
+		return r.initializeStockKey(key, command.Initialize, command.Transfer)
+	case command.Resume != nil:
+		return holder.ResumeKey(*command.Resume)
+	case command.Retire != nil:
+		r.retireStockKey(key, command.SurrenderToken)
+	case !command.TakeOver: // a stock key claims by itself
+		return errors.New("command has no operation for a stock key")
+	}
+	return nil
+}
+
+// initializeStockKey only merges the history, unless the command lists this process: then the key is new or returns.
+func (r stockPolicy) initializeStockKey(key *keyState, command *protocol.Initialize, transfer *lease.Transfer) error {
+	if command.Generated && key.hasPast {
+		return nil
+	}
+	if key.isExported && r.process.IsListedIn(command.Members) {
+		return fmt.Errorf("key %v has been exported since the command began", key.PublicKey)
+	}
+	err := r.apply(key, safety.Initialized{Initialize: command})
+	if err != nil || !r.process.IsListedIn(command.Members) {
+		return err
+	}
+	key.hasPast = true
+	key.retireToken = 0
+	key.isRecordComplete = command.Generated || command.History != nil
+	if command.Generated {
+		transfer = new(lease.NewGeneratedTransfer(sha256.Sum256(fmt.Append(nil, key.id, command.Members))))
+	}
+	if transfer != nil {
+		r.refreshHolder(key).InheritLease(*transfer)
+	}
+	return nil
+}
+
+func (r stockPolicy) fillStatus(key *keyState, status *protocol.KeyStatus) {
+	status.NodeCount = len(key.nodes)
+	status.RetireToken = key.retireToken
+	status.Lease = r.refreshHolder(key).GetStatus()
+	hasHeldLease := status.Lease.HasHeldLease()
+	status.IsRecordComplete = !status.Lease.Stop.IsActive() && (hasHeldLease || key.isRecordComplete)
+	if !hasHeldLease && key.GetProvenance() != protocol.ProvenanceComplete {
+		status.State = min(status.State, protocol.StateRestored)
+	} else if !hasHeldLease {
+		status.State = min(status.State, protocol.StateIntact)
+	}
+	if status.Retired && !key.isExported && key.holder.HasSigningPeer() {
+		status.Fence = &protocol.Fence{
+			Missing: "custody: this log has a retirement that the other replicas lack",
+			Remedy:  "Make sure that no other signer has the key",
+			Command: fmt.Sprintf("signer resume --chain-id %s --key %v", key.ChainID, key.PublicKey.Address()),
+		}
+	} else if status.Fence == nil {
+		status.Fence = r.describeMissingProof(key, key.GetLatestGroup())
+	}
+}
+
+func (r stockPolicy) describeMissingProof(key *keyState, _ *safety.Group) *protocol.Fence {
+	fence := r.refreshHolder(key).DescribeFence(key.ChainID)
+	if fence == nil {
+		return nil
+	}
+	return &protocol.Fence{Missing: fence.Missing, Remedy: fence.Remedy, Command: fence.Command}
+}

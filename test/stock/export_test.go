@@ -1,0 +1,202 @@
+//go:build integration
+
+package stock
+
+import (
+	"fmt"
+	"os"
+
+	cmtprivval "github.com/cometbft/cometbft/privval"
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+	"github.com/stretchr/testify/require"
+
+	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/signer/chainwatch/rpctest"
+	"github.com/haltsafe/haltsafe/test/shell"
+)
+
+const (
+	exportScript = "haltsafe key export validator --format cometbft --key-file key.json --state-file state.json --home "
+	importScript = "haltsafe key import validator --chain-id $CHAIN_ID --stock --format cometbft --key-file key.json " +
+		"--no-history --home cluster/admin"
+	migrateScript = "haltsafe key migrate --home cluster/admin --to next/admin --timeout 60s"
+)
+
+var exportTests = map[string]func(*mockNetwork){
+	"SecondExportRetires":                  exportAfterImportWithoutHistory,
+	"SecondMigrationMovesKey":              migrateAfterImportWithoutHistory,
+	"RestoredRecordIsNotExported":          exportRestoredRecord,
+	"RestoredRetirementIsNotExported":      exportRestoredRetirement,
+	"ExportDuringMigrationIsRefused":       exportDuringMigration,
+	"ExportSurvivesReplacedReplicas":       replaceReplicasAfterExport,
+	"RepeatedMigrationKeepsLaterExport":    repeatMigrationAfterExport,
+	"MigrationNeedsEveryTargetReplica":     migrateWithoutTargetReplica,
+	"FailedMigrationLeavesTargetSigning":   migrateToSigningTarget,
+	"MigrationAndExportCarryVotesOfHeight": moveKeyWithinHeight,
+	"MigrationCarriesTrustedValidators":    migrateBesideOtherNetwork,
+}
+
+func (n *mockNetwork) requireFailure(script, expectedError string) {
+	n.t.Helper()
+	_, err := n.Try(script)
+	require.ErrorContains(n.t, err, expectedError)
+}
+
+// requireRetired fails if the cluster's key holder a has not retired the key.
+func (n *mockNetwork) requireRetired(directory string) {
+	n.t.Helper()
+	require.Contains(n.t, n.getClusterStatus(directory).Keys[0].Fences["a"].Missing, "retired here")
+}
+
+func (n *mockNetwork) migrateKey() {
+	n.Run(migrateScript)
+	n.node.waitForSigner()
+}
+
+func exportAfterImportWithoutHistory(n *mockNetwork) {
+	n.startSigning()
+	n.Run(exportScript + "cluster/admin")
+	n.Run(importScript)
+	n.requireClaim()
+	require.Contains(n.t, n.Run(exportScript+"cluster/admin"), fmt.Sprintf("mark %d/0/precommit", n.height))
+	n.requireRetired("cluster")
+}
+
+func migrateAfterImportWithoutHistory(n *mockNetwork) {
+	n.startSigning()
+	n.startCluster("next")
+	n.migrateKey()
+	n.Run(exportScript + "next/admin; haltsafe signer detach --home next/admin --key validator")
+	n.requireFailure(migrateScript, `has left cluster "next" again`)
+	n.Run(importScript)
+	n.node = n.attachProbe("cluster", "a", "--rpc "+n.rpcURL)
+	n.requireClaim()
+	n.migrateKey()
+	n.requireRetired("cluster")
+	require.Equal(n.t, 3, n.followChain(3))
+}
+
+func exportRestoredRecord(n *mockNetwork) {
+	n.startSigning()
+	beforeJoin := rpctest.NewChain(n.t, chainID, 1, rpctest.NewSigner(90))
+	n.attachValidator("cluster", "a", n.node.address, "--rpc "+beforeJoin.StartServer(nil))
+	n.loseLogs()
+	shell.WaitUntil(n.t, "the key is no validator", func() bool {
+		return len(n.getClusterStatus("cluster").Keys[0].Fences) == 0
+	})
+	n.requireFailure(exportScript+"cluster/admin", "may be incomplete")
+}
+
+// exportRestoredRetirement restores the empty, retired records that the target had before the migration.
+func exportRestoredRetirement(n *mockNetwork) {
+	n.startSigning()
+	n.startCluster("next")
+	n.Run(migrateScript + " --prepare")
+	n.restartReplicas("next", "cp -a next/$r/data $r.data")
+	n.migrateKey()
+	n.restartReplicas("next", "rm -r next/$r/data; cp -a $r.data next/$r/data")
+	n.requireFailure(exportScript+"next/admin", "signer resume --chain-id stock-1 --key validator")
+	require.NoError(n.t, n.resumeKeys("next", "--key validator"))
+	n.requireClaim()
+	n.Run(exportScript + "next/admin")
+}
+
+// exportDuringMigration blocks an export from a second admin home where it reads the passphrase.
+func exportDuringMigration(n *mockNetwork) {
+	n.startSigning()
+	n.startCluster("next")
+	n.Run("mkfifo prompt; cp -a cluster/admin second")
+	result := make(chan error, 1)
+	go func() {
+		_, err := n.Try("HALTSAFE_PASSPHRASE_FILE=prompt " + exportScript + "second")
+		result <- err
+	}()
+	prompt, err := os.OpenFile(n.Join("prompt"), os.O_WRONLY, 0)
+	require.NoError(n.t, err)
+	n.migrateKey()
+	_, err = prompt.WriteString(n.Run("cat passphrase"))
+	require.NoError(n.t, err)
+	require.NoError(n.t, prompt.Close())
+	require.ErrorContains(n.t, <-result, "has moved to cluster")
+	require.NoFileExists(n.t, n.Join("key.json"))
+}
+
+func replaceReplicasAfterExport(n *mockNetwork) {
+	n.startSigning()
+	output := n.Run(exportScript + "cluster/admin")
+	for _, name := range []string{"w", "a"} {
+		n.killReplicas(name)
+		n.Run("r=" + name + "; rm -r cluster/$r; haltsafe signer replace $r --home cluster/admin --output cluster/$r")
+		n.startReplicas(name)
+		n.waitForReplicas("cluster")
+	}
+	n.requireRetired("cluster")
+	require.Error(n.t, n.resumeKeys("cluster", "--key validator"))
+	require.Equal(n.t, output, n.Run(exportScript+"cluster/admin"))
+}
+
+func repeatMigrationAfterExport(n *mockNetwork) {
+	n.startSigning()
+	n.startCluster("next")
+	n.migrateKey()
+	// This is the source's state if the command is killed before its last step.
+	n.restartReplicas("cluster", `sed -i '/"delivered": true/d' cluster/{$r,admin}/config/registry.json; `+
+		`find cluster/$r -name '*signed*' -delete`)
+	n.Run(exportScript + "next/admin")
+	n.requireFailure(migrateScript, `has left cluster "next" again`)
+	n.requireRetired("next")
+}
+
+func migrateWithoutTargetReplica(n *mockNetwork) {
+	n.startSigning()
+	n.startCluster("next")
+	n.Run(migrateScript + " --prepare")
+	n.killReplica["next/a"]()
+	n.requireFailure(migrateScript, "needs every replica")
+	require.Equal(n.t, 1, n.followChain(1))
+	n.startReplicasOf("next", "a")
+	n.waitForReplicas("next")
+	n.migrateKey()
+	require.Equal(n.t, 1, n.followChain(1))
+}
+
+func migrateToSigningTarget(n *mockNetwork) {
+	n.startSigning()
+	n.startCluster("next")
+	n.killReplicas(replicaNames...)
+	n.Run("haltsafe signer recover --home cluster/admin --to next/admin --prepare")
+	require.NoError(n.t, n.resumeKeys("next"))
+	n.node = n.attachProbe("next", "a", "--rpc "+n.rpcURL)
+	n.requireClaim()
+	n.startReplicas(replicaNames...)
+	n.waitForReplicas("cluster")
+	n.requireFailure(migrateScript, "may be incomplete")
+	require.Equal(n.t, 1, n.followChain(1))
+}
+
+func moveKeyWithinHeight(n *mockNetwork) {
+	n.startSigning()
+	n.startCluster("next")
+	prevote := n.requestPrevote()
+	precommit := n.node.requestVote(cmtproto.PrecommitType, n.height+1, 0, chain.BlockID{})
+	n.migrateKey()
+	require.Equal(n.t, prevote.Signature, n.requestPrevote().GetSignature())
+
+	n.Run(exportScript + "next/admin")
+	repeated := cmtproto.Vote{Type: cmtproto.PrecommitType, Height: precommit.Height, Timestamp: prevote.Timestamp}
+	require.NoError(n.t, cmtprivval.LoadFilePV(n.Join("key.json"), n.Join("state.json")).SignVote(chainID, &repeated))
+	require.Equal(n.t, precommit.Signature, repeated.Signature)
+}
+
+func migrateBesideOtherNetwork(n *mockNetwork) {
+	n.startSigning()
+	n.startCluster("next")
+	n.waitForRegistry(`"validators"`)
+	n.createChain(n.key, 6)
+	n.attachValidator("cluster", "a", n.node.address, "--rpc "+n.rpcURL)
+	n.migrateKey()
+	shell.WaitUntil(n.t, "the target distrusts the RPC", func() bool {
+		_, err := n.Try("haltsafe signer status --json --home next/admin | grep -e --trust-rpc")
+		return err == nil
+	})
+}
