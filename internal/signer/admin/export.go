@@ -62,6 +62,11 @@ func (a *Admin) exportKeys(
 	if err != nil {
 		return nil, err
 	}
+	ctx, unlock, err := a.lockCluster(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer unlock()
 	attempt := &exportAttempt{Admin: a, keys: keys, destination: destination, token: rand.Uint64() | 1}
 	// Whatever can refuse the export is checked while the keys still sign.
 	if _, err := attempt.readExports(ctx); err != nil {

@@ -33,6 +33,15 @@ func (a *Admin) ImportKeys(ctx context.Context, imports []KeyImport) ([]registry
 // importKeys with awaitsHistory keeps stock keys retired until their history arrives. Their previous
 // signer is still running, so they must not claim a lease.
 func (a *Admin) importKeys(ctx context.Context, imports []KeyImport, awaitsHistory bool) ([]registry.Key, error) {
+	// A passphrase prompt must not hold the lock.
+	if _, err := a.home.GetKeyStore(); err != nil {
+		return nil, err
+	}
+	ctx, unlock, err := a.lockCluster(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer unlock()
 	if err := a.waitForMajority(ctx); err != nil {
 		return nil, fmt.Errorf("an import needs running replicas: %w", err)
 	}

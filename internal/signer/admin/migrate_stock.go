@@ -20,6 +20,11 @@ func migrateStockKeys(ctx context.Context, source, target *Admin, keys []registr
 }
 
 func deliverStockKeys(ctx context.Context, source, target *Admin, keys []registry.Key) error {
+	ctx, unlock, err := lockClusters(ctx, source, target)
+	if err != nil {
+		return err
+	}
+	defer unlock()
 	destination := target.GetRegistry().Cluster.ID
 	keys = slices.DeleteFunc(slices.Clone(keys), func(key registry.Key) bool {
 		export := source.GetRegistry().Keys[key.ID()].Export
