@@ -76,7 +76,9 @@ func (n *mockNetwork) startSigning() {
 }
 
 // requestVote returns the signed vote, or nil.
-func (p *probe) requestVote(step cmtproto.SignedMsgType, height int64, round int32, block chain.BlockID) *cmtproto.Vote {
+func (p *probe) requestVote(
+	step cmtproto.SignedMsgType, height int64, round int32, block chain.BlockID,
+) *cmtproto.Vote {
 	blockID := block.ToComet()
 	vote := &cmtproto.Vote{Type: step, Height: height, Round: round, BlockID: blockID.ToProto(), Timestamp: time.Now()}
 	if p.SignVote(chainID, vote) != nil {

@@ -249,16 +249,15 @@ func mergeRecords(key registry.Key, statuses []*protocol.KeyStatus) (interchange
 }
 
 func hasCompleteRecord(key registry.Key, status *protocol.KeyStatus) bool {
-	isIntact := status.State > protocol.StateRestored
 	switch {
 	case !key.Stock:
 		return status.Fence == nil
 	case status.Retired:
 		// Only an export that has passed this check retires an activated key.
-		return key.Activated && (status.IsRecordComplete || isIntact)
+		return key.Activated && status.IsRecordComplete
 	}
 	// A key that is no validator has no fence, whatever its record.
-	return status.IsRecordComplete || status.Fence == nil && isIntact
+	return status.IsRecordComplete || status.Fence == nil && status.State > protocol.StateRestored
 }
 
 func collectLogs(statuses []*protocol.KeyStatus) lease.Logs {

@@ -46,6 +46,18 @@ func deliverStockKeys(ctx context.Context, source, target *Admin, keys []registr
 	return source.publishChange(ctx, planDelivery(source.GetRegistry(), keys, destination))
 }
 
+// recordRecovery marks the stock keys that the target has activated as gone in the lost cluster's home. No chain tells
+// that cluster's replicas, so if they return, the next command with that home retires the keys there.
+func recordRecovery(lost *Admin, target *registry.Registry, keys []registry.Key) error {
+	keys = slices.DeleteFunc(slices.Clone(keys), func(key registry.Key) bool { return !target.Keys[key.ID()].Activated })
+	destination := target.Cluster.ID
+	next := planDelivery(lost.GetRegistry(), keys, destination)
+	if len(next.Keys) == 0 || next.Cluster.ID == destination {
+		return nil
+	}
+	return lost.mergeChange(next)
+}
+
 // planDelivery records that the stock keys among keys are in cluster destination. It also detaches their nodes, each of
 // which accepts only one signer's connection.
 func planDelivery(current *registry.Registry, keys []registry.Key, destination chain.Hash) *change {
@@ -118,7 +130,9 @@ func mapKeyHolders(source, target registry.Cluster) map[string]string {
 		return names
 	}
 	sourceNames, targetNames := listNames(source), listNames(target)
-	unusedNames := slices.DeleteFunc(listNames(target), func(name string) bool { return slices.Contains(sourceNames, name) })
+	unusedNames := slices.DeleteFunc(listNames(target), func(name string) bool {
+		return slices.Contains(sourceNames, name)
+	})
 	mapped := map[string]string{}
 	for _, name := range sourceNames {
 		switch {

@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -23,7 +24,9 @@ func PrepareRecovery(ctx context.Context, lost, target *Admin, options MigrateOp
 	if err != nil {
 		return nil, err
 	}
-	if index := slices.IndexFunc(keys, func(key registry.Key) bool { return key.Export != nil }); index >= 0 {
+	if index := slices.IndexFunc(keys, func(key registry.Key) bool {
+		return key.Export != nil && key.Export.Destination != target.GetRegistry().Cluster.ID
+	}); index >= 0 {
 		return nil, fmt.Errorf("key %q had already left cluster %q: name the keys to recover", keys[index].Name, cluster.Name)
 	}
 	return copyKeys(ctx, lost, target, options, false)
@@ -42,5 +45,6 @@ func RecoverKeys(ctx context.Context, lost, target *Admin, options MigrateOption
 		lost: lost.GetRegistry().Cluster, target: target, keys: keys, progress: map[protocol.KeyID]*recoveryProgress{},
 	}
 	driver.takesFromAnyCluster = len(options.Keys) > 0 && driver.lost.ID == target.GetRegistry().Cluster.ID
-	return pollUntilDone(ctx, options, func() (map[string]string, error) { return driver.pollKeys(ctx) })
+	err = pollUntilDone(ctx, options, func() (map[string]string, error) { return driver.pollKeys(ctx) })
+	return errors.Join(err, recordRecovery(lost, target.GetRegistry(), keys))
 }

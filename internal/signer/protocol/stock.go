@@ -30,7 +30,7 @@ type KeyLease struct {
 type StockStatus struct {
 	Lease lease.Status `json:"lease,omitzero"`
 	// IsRecordComplete means that this process has held a lease, or has imported the key with its history.
-	// For a retired key it refers to the moment of the retirement.
+	// A retired key had that at its retirement, or has an intact log.
 	IsRecordComplete bool `json:"record_complete,omitempty"`
 	// RetireToken is the SurrenderToken of the last command that has retired the key in this process.
 	RetireToken uint64 `json:"retire_token,omitempty,string"`

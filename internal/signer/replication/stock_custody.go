@@ -76,7 +76,8 @@ func (r stockPolicy) fillStatus(key *keyState, status *protocol.KeyStatus) {
 	status.RetireToken = key.retireToken
 	status.Lease = r.refreshHolder(key).GetStatus()
 	hasHeldLease := status.Lease.HasHeldLease()
-	status.IsRecordComplete = !status.Lease.Stop.IsActive() && (hasHeldLease || key.isRecordComplete)
+	isIntactRetirement := status.Retired && key.GetProvenance() == protocol.ProvenanceComplete
+	status.IsRecordComplete = !status.Lease.Stop.IsActive() && (hasHeldLease || key.isRecordComplete || isIntactRetirement)
 	if !hasHeldLease && key.GetProvenance() != protocol.ProvenanceComplete {
 		status.State = min(status.State, protocol.StateRestored)
 	} else if !hasHeldLease {
