@@ -104,8 +104,6 @@ func (s *Server) submitTransaction(
 	found, err = s.searchAppliedBlocks(call, chain.Hash(transaction.Hash()))
 	switch {
 	case err != nil || found.view != nil:
-	case found.damageErr != nil && !result.IsPending():
-		err = found.damageErr
 	case isNonceUsed && found.firstHeight > 1:
 		err = fmt.Errorf("the outcome of transaction %X is unknown: %s", transaction.Hash(), describePrunedNonce(found))
 	case errors.Is(result.Err, mempool.ErrCommitted):

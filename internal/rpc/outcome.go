@@ -104,8 +104,9 @@ func (s *Server) confirmFailure(call *jsonrpc.Call, hash chain.Hash, found searc
 
 // searchBlocks fails if the transaction may be in a block that is retained but unreadable.
 func (s *Server) searchBlocks(call *jsonrpc.Call, hash chain.Hash) (searchResult, error) {
+	isPending := s.backend.Mempool.GetStatus(hash).Transaction != nil
 	found, err := s.searchAppliedBlocks(call, hash)
-	if err == nil && found.view == nil {
+	if err == nil && found.view == nil && !isPending {
 		err = found.damageErr
 	}
 	return found, err
@@ -162,7 +163,7 @@ func (s *Server) getOutcome(call *jsonrpc.Call, params outcomeParams) (*rpcclien
 		return nil, verifyErr
 	case isNonceUsed && isSearchComplete:
 		outcome.Status, outcome.Code, outcome.Log = rpcclient.StatusFailed, check.Code, "another transaction used its nonce"
-	case found.damageErr != nil && !isSearchComplete && (isNonceUsed || pending.Transaction == nil):
+	case found.damageErr != nil && !isSearchComplete && (isNonceUsed || pending.Transaction == nil && pending.Drop == nil):
 		return nil, found.damageErr
 	case isNonceUsed:
 		outcome.Status, outcome.Code, outcome.Log = rpcclient.StatusUnknown, check.Code, describePrunedNonce(found)

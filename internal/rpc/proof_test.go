@@ -96,6 +96,10 @@ func TestDamageBelowSinceHeightHidesNoOutcome(t *testing.T) {
 		require.NoError(t, err)
 	}
 	node.requireOutcome(transfers[1], 0, rpcclient.StatusPending, "")
+	_, err = node.comet.Tx(t.Context(), cmttypes.Tx(transfers[1]).Hash(), false)
+	require.ErrorContains(t, err, "it is in this node's mempool")
+	_, err = client.New(node.url).Commit(t.Context(), transfers[0])
+	require.ErrorContains(t, err, "give a height from before it was signed")
 }
 
 // observedMempool calls afterSubmit once a submission has been checked.
