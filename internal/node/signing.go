@@ -28,7 +28,8 @@ type signingState struct {
 
 func (n *node) openSigner() error {
 	signer, err := client.New(n.home, n.env, client.Options{
-		Standby: n.config.Standby, Deliver: n.handleSignerOutput, Hooks: n.hooks.Signer, LoadLinkAfter: n.loadLinkAfter,
+		Standby: n.config.Standby, Deliver: n.handleSignerOutput, Hooks: n.hooks.Signer,
+		Links: proofenc.LinkSource{LoadAfter: n.loadLinkAfter, LoadRetained: n.loadRetainedLink},
 	})
 	if errors.Is(err, client.ErrNoCredential) {
 		return nil
@@ -48,6 +49,16 @@ func (n *node) openSigner() error {
 // loadLinkAfter returns nil on any error. The signer's status then asks for a pin.
 func (n *node) loadLinkAfter(height int64) *proofenc.Link {
 	link, _ := n.store.LoadLinkAfter(height)
+	return (*proofenc.Link)(link)
+}
+
+// loadRetainedLink returns nil unless the store has the blocks at height and above it.
+func (n *node) loadRetainedLink(height int64) *proofenc.Link {
+	next, _, err := n.store.LoadBlockSummary(height + 1)
+	if err != nil {
+		return nil
+	}
+	link, _ := n.store.BuildLink(next)
 	return (*proofenc.Link)(link)
 }
 

@@ -17,6 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/haltsafe/haltsafe/internal/signer/keystore"
+	"github.com/haltsafe/haltsafe/internal/signer/server"
 	"github.com/haltsafe/haltsafe/internal/testnet/link"
 	"github.com/haltsafe/haltsafe/internal/testnet/testnettest"
 )
@@ -61,6 +62,7 @@ func New(t *testing.T, executable string) *Shell {
 	_, err = keystore.GenerateSecretFile(shell.Join("passphrase"))
 	require.NoError(t, err)
 	shell.Export(keystore.PassphraseFileVariable, shell.Join("passphrase"))
+	shell.Export(server.PlatformUUIDVariable, "test")
 	shell.Export("PATH", filepath.Dir(executable)+":"+os.Getenv("PATH"))
 	return shell
 }

@@ -77,8 +77,8 @@ func (d *migrationDriver) canSampleAdvance(ctx context.Context) bool {
 func (d *migrationDriver) planSteps(ctx context.Context, keys []registry.Key) []migration.Step {
 	var sourceStatuses map[protocol.KeyID][]*protocol.KeyStatus
 	var reads sync.WaitGroup
-	reads.Go(func() { sourceStatuses = d.source.readStatuses(ctx, keys...) })
-	targetStatuses := d.target.readStatuses(ctx, keys...)
+	reads.Go(func() { sourceStatuses = d.source.readMigrationStatuses(ctx, keys) })
+	targetStatuses := d.target.readMigrationStatuses(ctx, keys)
 	reads.Wait()
 	steps, now := make([]migration.Step, len(keys)), time.Now()
 	for index, key := range keys {
@@ -90,6 +90,37 @@ func (d *migrationDriver) planSteps(ctx context.Context, keys []registry.Key) []
 		)
 	}
 	return steps
+}
+
+// readMigrationStatuses is readStatuses with the attachments of every retirement.
+func (a *Admin) readMigrationStatuses(
+	ctx context.Context, keys []registry.Key,
+) map[protocol.KeyID][]*protocol.KeyStatus {
+	all := a.sendCommands(ctx, nil, selectKeys(keys...))
+	if len(keys) <= protocol.MaxKeysWithAttachments {
+		return all.groupByKey()
+	}
+	return a.callEach(func(index int) (control.Response, error) {
+		if index >= len(all) || all[index].status == nil {
+			return control.Response{}, nil
+		}
+		complete, incomplete := &control.ReplicaStatus{}, keySelection{}
+		for _, status := range all[index].status.Keys {
+			if status.Migration.HasBegunHandover() {
+				incomplete = append(incomplete, status.Key.ID())
+			} else {
+				complete.Keys = append(complete.Keys, status)
+			}
+		}
+		for selection := range slices.Chunk(incomplete, protocol.MaxKeysWithAttachments) {
+			response, err := a.callReplica(ctx, index, control.Request{Status: true, StatusKeys: selection})
+			if response.Status == nil {
+				return response, err
+			}
+			complete.Keys = append(complete.Keys, response.Status.Keys...)
+		}
+		return control.Response{Status: complete}, nil
+	}).groupByKey()
 }
 
 // observeProgress reports whether the chain's height has risen within retirementDelay. now is the same for all keys of
@@ -150,15 +181,25 @@ func (d *migrationDriver) saveBundle(key registry.Key, orders []migration.Replic
 
 func (a *Admin) sendOrders(ctx context.Context, orders []migration.ReplicaCommand) error {
 	return a.callEach(func(index int) (control.Response, error) {
-		var request control.Request
+		var small, large []protocol.Command
 		for _, order := range orders {
-			if order.Index == index {
-				request.Commands = append(request.Commands, order.Command)
+			switch {
+			case order.Index != index:
+			case order.Command.Retire != nil || order.Command.Handover != nil:
+				large = append(large, order.Command)
+			default:
+				small = append(small, order.Command)
 			}
 		}
-		if len(request.Commands) == 0 {
-			return control.Response{}, nil
+		batches := slices.Collect(slices.Chunk(large, protocol.MaxKeysWithAttachments))
+		if len(small) > 0 {
+			batches = slices.Insert(batches, 0, small)
 		}
-		return a.callReplica(ctx, index, request)
+		var errs []error
+		for _, commands := range batches {
+			_, err := a.callReplica(ctx, index, control.Request{Commands: commands})
+			errs = append(errs, err)
+		}
+		return control.Response{}, errors.Join(errs...)
 	}).joinErrors()
 }

@@ -29,8 +29,8 @@ type Options struct {
 	// time. It never runs on the stack of a Client method, and may call any of them.
 	Deliver func(session.Output)
 	Hooks   Hooks
-	// LoadLinkAfter is that of session.Config. It must not call the Client.
-	LoadLinkAfter func(height int64) *proofenc.Link
+	// Links is that of session.Config. It must not call the Client.
+	Links proofenc.LinkSource
 }
 
 // Hooks lets a test network make a node lie to its signer. Nil functions are skipped.
@@ -98,7 +98,7 @@ func New(home string, environment platform.Environment, options Options) (*Clien
 	}
 	client.session = session.New(session.Config{
 		PublicKey: client.publicKey, ChainID: client.chainID, Standby: options.Standby,
-		Random: rand.Uint64() | 1, WallOrigin: environment.Now(), LoadLinkAfter: options.LoadLinkAfter,
+		Random: rand.Uint64() | 1, WallOrigin: environment.Now(), Links: options.Links,
 	})
 	client.timer = time.AfterFunc(time.Hour, client.handleTimer)
 	return client, nil

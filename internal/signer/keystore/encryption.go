@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"runtime/debug"
 
 	"filippo.io/age"
 )
@@ -26,6 +27,10 @@ func (s Secret) Encrypt(plaintext []byte) ([]byte, error) {
 // Decrypt reverses Encrypt.
 func (s Secret) Decrypt(ciphertext []byte) ([]byte, error) {
 	reader, err := age.Decrypt(bytes.NewReader(ciphertext), s.identity)
+	if _, isPassphrase := s.identity.(*age.ScryptIdentity); isPassphrase {
+		// The memory of scrypt would otherwise set the next heap target.
+		debug.FreeOSMemory()
+	}
 	if _, isMismatch := errors.AsType[*age.NoIdentityMatchError](err); isMismatch {
 		return nil, ErrWrongSecret
 	}

@@ -18,6 +18,9 @@ const (
 	// PassphraseFileVariable is the environment variable that names the passphrase file.
 	PassphraseFileVariable = "HALTSAFE_PASSPHRASE_FILE"
 
+	// scryptWorkFactor takes 128 MiB. The library's default takes 256 MiB, more than a replica may use.
+	scryptWorkFactor = 17
+
 	identityPrefix = "AGE-SECRET-KEY-"
 	redactedText   = "[redacted]"
 )
@@ -130,6 +133,7 @@ func parseSecret(text string) (Secret, error) {
 	if err != nil {
 		return Secret{}, fmt.Errorf("use passphrase: %w", err)
 	}
+	recipient.SetWorkFactor(scryptWorkFactor)
 	return Secret{identity, recipient}, nil
 }
 

@@ -16,7 +16,6 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
-	"runtime/debug"
 	"strings"
 
 	"filippo.io/age"
@@ -92,10 +91,6 @@ func Open(directory string, secret Secret) (*Store, error) {
 		return nil, fmt.Errorf("open key store: %w", err)
 	}
 	plaintext, err := secret.Decrypt(ciphertext)
-	if _, isPassphrase := secret.identity.(*age.ScryptIdentity); isPassphrase {
-		// scrypt used 256 MiB, which would otherwise set the next heap target.
-		debug.FreeOSMemory()
-	}
 	if err != nil {
 		return nil, fmt.Errorf("unlock %s: %w", path, err)
 	}

@@ -49,7 +49,7 @@ func DecodeValidVotes(
 	chainID string, validators *chain.ValidatorSet, certificate protocol.Certificate,
 ) (chain.Certificate, error) {
 	var wire chainpb.Certificate
-	if err := wire.UnmarshalVTUnsafe(certificate.Encoded); err != nil {
+	if err := protocol.UnmarshalUntrusted(certificate.Encoded, &wire, wire.UnmarshalVTUnsafe); err != nil {
 		return nil, fmt.Errorf("decode certificate: %w", err)
 	}
 	votes, err := chain.CertificateFromProto(&wire)

@@ -25,7 +25,7 @@ func decodeEvidence(height *Height, encoded []byte) (*evidence, error) {
 		chainID: height.chainID, genesisHash: height.genesisHash, height: height.number, claims: height.claims,
 		sets: [2]*chain.ValidatorSet{height.validators, height.validators}, signatures: height.signatures,
 	}}
-	err := decoded.wire.UnmarshalVTUnsafe(encoded)
+	err := protocol.UnmarshalUntrusted(encoded, &decoded.wire, decoded.wire.UnmarshalVTUnsafe)
 	if next := decoded.wire.NextValidators; err == nil && next != nil {
 		decoded.attesters.sets[1], err = chain.ValidatorSetFromProto(next)
 	}

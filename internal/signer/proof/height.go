@@ -13,6 +13,7 @@ import (
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/chain/chainpb"
 	"github.com/haltsafe/haltsafe/internal/signer/proof/proofpb"
+	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 )
 
 // MaxLinks bounds the commits that one height proof makes a replica verify. Each spans a change of up to a third.
@@ -65,7 +66,7 @@ func (h *Height) Rules() chain.RulesVersion { return h.rules }
 // known has heights that were verified under the same root. A proof that is not full needs one with its claim table.
 func VerifyHeight(chainID string, root TrustRoot, known []*Height, encoded []byte, now time.Time) (*Height, error) {
 	wire := &proofpb.HeightProof{}
-	if err := wire.UnmarshalVT(encoded); err != nil {
+	if err := protocol.UnmarshalUntrusted(encoded, wire, wire.UnmarshalVT); err != nil {
 		return nil, fmt.Errorf("decode height proof: %w", err)
 	}
 	trusted, err := chooseAnchor(root, known)
@@ -74,8 +75,8 @@ func VerifyHeight(chainID string, root TrustRoot, known []*Height, encoded []byt
 	}
 	for _, link := range wire.Links[:min(len(wire.Links), MaxLinks)] {
 		header, err := decodeSignedHeader(link, known)
-		// The node has chosen the links for a root that may have advanced since.
-		if err == nil && header.Height >= trusted.number {
+		// The node has chosen the links for a root whose validators it may not know, and which may have advanced since.
+		if err == nil && header.Height >= trusted.number && trusted.checkTrust(header, now) == nil {
 			trusted, err = trusted.followHeader(chainID, header, now)
 		}
 		if err != nil {
@@ -101,7 +102,7 @@ func VerifyHeight(chainID string, root TrustRoot, known []*Height, encoded []byt
 
 func (h *Height) verifyGenesis(wire *proofpb.HeightProof, trusted *anchor) error {
 	var wireState chainpb.State
-	if err := wireState.UnmarshalVT(wire.State); err != nil {
+	if err := protocol.UnmarshalUntrusted(wire.State, &wireState, wireState.UnmarshalVT); err != nil {
 		return fmt.Errorf("decode state: %w", err)
 	}
 	wireState.Claims = wire.Claims
@@ -124,7 +125,7 @@ func (h *Height) verifyGenesis(wire *proofpb.HeightProof, trusted *anchor) error
 func (h *Height) verifyBlock(wire *proofpb.HeightProof, trusted *anchor, known []*Height, now time.Time) error {
 	var state chainpb.State
 	var claimsHash, genesisHash chain.Hash
-	stateErr := state.UnmarshalVTUnsafe(wire.State)
+	stateErr := protocol.UnmarshalUntrusted(wire.State, &state, state.UnmarshalVTUnsafe)
 	header, err := decodeSignedHeader(&proofpb.Link{
 		Header: wire.Header, Commit: wire.Commit, Validators: state.Validators, NextValidators: state.NextValidators,
 	}, known)
@@ -169,7 +170,7 @@ func (h *Height) resolveClaims(wire *proofpb.HeightProof, known []*Height) (err 
 		return err
 	}
 	var fields chainpb.Block
-	if err := fields.UnmarshalVTUnsafe(wire.ConsensusFields); err != nil {
+	if err := protocol.UnmarshalUntrusted(wire.ConsensusFields, &fields, fields.UnmarshalVTUnsafe); err != nil {
 		return fmt.Errorf("decode the block's claims: %w", err)
 	}
 	claims := make([]*chain.Claim, len(fields.Claims))

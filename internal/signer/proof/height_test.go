@@ -319,7 +319,7 @@ func TestLinksLeadFromOutdatedRoot(t *testing.T) {
 	replaceValidators(c, 1, 1)
 	c.CommitBlock(nil)
 	encodeLinks := func(height int64, edit func(*proofenc.Link)) []byte {
-		return proofenc.EncodeLinks(1, height, func(below int64) *proofenc.Link {
+		return proofenc.EncodeLinks(1, height, proofenc.LinkSource{LoadAfter: func(below int64) *proofenc.Link {
 			if below >= c.State.Height {
 				return nil
 			}
@@ -330,7 +330,7 @@ func TestLinksLeadFromOutdatedRoot(t *testing.T) {
 			}
 			edit(link)
 			return link
-		})
+		}})
 	}
 	latest, keepLink := c.EncodeHeight(c.GetHeight()), func(*proofenc.Link) {}
 	links := encodeLinks(c.GetHeight(), keepLink)

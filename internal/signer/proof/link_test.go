@@ -3,9 +3,11 @@ package proof_test
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/signer/proof"
 	"github.com/haltsafe/haltsafe/internal/signer/proof/proofenc"
 )
@@ -20,8 +22,54 @@ func TestLinkBelowTrustedHeightIsSkipped(t *testing.T) {
 		Header: first.LastBlock.Header, Commit: first.LastCommit,
 		Validators: first.State.LastValidators, NextValidators: first.State.Validators,
 	}}
-	encodedLinks := proofenc.EncodeLinks(1, c.GetHeight(), func(below int64) *proofenc.Link { return links[below] })
+	source := proofenc.LinkSource{LoadAfter: func(below int64) *proofenc.Link { return links[below] }}
+	encodedLinks := proofenc.EncodeLinks(1, c.GetHeight(), source)
 	encoded := slices.Concat(c.EncodeHeight(c.GetHeight()), encodedLinks)
 	_, err := proof.VerifyHeight(c.State.ChainID, root, nil, encoded, c.Genesis.Time)
 	require.NoError(t, err)
+}
+
+// One validator of 34% has lost a little stake since the root, and is absent from the last commits.
+func TestExpiredRootFollowsBareQuorumAfterSmallChangeOfStake(t *testing.T) {
+	c := newChain(34, 33, 33)
+	c.CommitBlock(nil)
+	root, largest := proof.NewTrustRoot(c.State), c.State.Validators.At(0)
+	largest.Power = 32
+	c.CommitBlock(nil, largest)
+	for c.GetHeight() < 40 {
+		c.CommitBlock(nil)
+	}
+	getCommit := func(height, firstBareHeight int64) *chain.VoteGroup {
+		view := c.Views[height]
+		commit := &chain.VoteGroup{Message: view.LastCommit.Message}
+		for index := range view.LastCommit.Signers.All() {
+			if height < firstBareHeight || view.State.LastValidators.At(index).PublicKey != largest.PublicKey {
+				vote, _ := view.LastCommit.Get(index)
+				commit.Add(index, vote.Signature)
+			}
+		}
+		return commit
+	}
+	latest := c.Views[39]
+	latest.LastCommit = getCommit(39, 39)
+	for _, testCase := range []struct{ firstRetainedHeight, firstBareHeight int64 }{{1, 4}, {38, 39}, {11, 12}, {5, 30}} {
+		links := proofenc.EncodeLinks(root.Height, c.GetHeight(), proofenc.LinkSource{
+			LoadAfter: func(int64) *proofenc.Link { return nil },
+			LoadRetained: func(height int64) *proofenc.Link {
+				if height < testCase.firstRetainedHeight {
+					return nil
+				}
+				view := c.Views[height]
+				return &proofenc.Link{
+					Header: view.LastBlock.Header, Commit: getCommit(height, testCase.firstBareHeight),
+					Validators: view.State.LastValidators, NextValidators: view.State.Validators,
+				}
+			},
+		})
+		encoded, now := proofenc.EncodeHeight(latest, true), time.Unix(0, root.Expiry)
+		_, err := proof.VerifyHeight(c.State.ChainID, root, nil, encoded, now)
+		require.ErrorIs(t, err, proof.ErrUntrusted)
+		_, err = proof.VerifyHeight(c.State.ChainID, root, nil, slices.Concat(encoded, links), now)
+		require.NoError(t, err, "%+v", testCase)
+	}
 }

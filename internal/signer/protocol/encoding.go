@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"bytes"
 	"encoding/json"
 	"fmt"
 	"math"
@@ -65,8 +66,12 @@ func (f *NodeFrame) Encode() []byte {
 // DecodeNodeFrame checks the structure of a frame. The result may alias encoded.
 func DecodeNodeFrame(encoded []byte) (*NodeFrame, error) {
 	var wire signerpb.NodeFrame
-	if err := unmarshalVersioned(nodeFrameFormat, encoded, &wire, wire.UnmarshalVTUnsafe); err != nil {
+	unmarshal := func(encoded []byte) error { return UnmarshalUntrusted(encoded, &wire, wire.UnmarshalVTUnsafe) }
+	if err := unmarshalVersioned(nodeFrameFormat, encoded, &wire, unmarshal); err != nil {
 		return nil, err
+	}
+	if bytes.Count(wire.Control, []byte(",")) > maxNodeControlValues {
+		return nil, fmt.Errorf("node frame has a control message with more than %d elements", maxNodeControlValues)
 	}
 	proofCount := len(wire.HeightProofs) + len(wire.Certificates)
 	if len(wire.Requests) > MaxFrameRequests || proofCount > MaxFrameProofs {

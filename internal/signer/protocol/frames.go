@@ -202,6 +202,8 @@ type ReplicaControl struct {
 	// Upload says when this node should send certificates.
 	Upload UploadPolicy `json:"upload,omitempty"`
 	ReadID uint64       `json:"read_id,omitempty"`
+	// NeedsHello accompanies the Error for a connection that is not attached to the key.
+	NeedsHello bool `json:"needs_hello,omitempty"`
 	// NeedsHeight asks for the proof of that height, and with NeedsFullProof for its long form.
 	NeedsHeight    int64 `json:"needs_height,omitempty"`
 	NeedsFullProof bool  `json:"needs_full_proof,omitempty"`

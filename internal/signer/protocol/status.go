@@ -117,7 +117,11 @@ func (s *KeyStatus) GetGroup(sequence uint64) GroupStatus {
 	return GroupStatus{Sequence: sequence}
 }
 
-// Status is one replica's state.
+// MaxKeysWithAttachments bounds the keys in a request or Status that has the attachments of retirements. Those of one
+// key can approach 1 MB.
+const MaxKeysWithAttachments = 32
+
+// Status is one replica's state. With more than MaxKeysWithAttachments keys, it omits attachments.
 type Status struct {
 	Replica ReplicaIdentity `json:"replica"`
 	// PeersAlive reports, by replica index, whether a frame has arrived within the last second.

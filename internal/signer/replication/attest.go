@@ -16,6 +16,8 @@ const (
 	maxStoredChallenges = 32
 	// readTimeout is how long a read that has a majority waits for the last replica, whose state may be better.
 	readTimeout = 100 * time.Millisecond
+	// maxQuietMargin is half of what a node adds to the block interval before it reports a halt.
+	maxQuietMargin = 3 * time.Second
 )
 
 // majorityRead answers one challenge for one key.
@@ -61,7 +63,8 @@ func (r *Replica) handleChallenge(node *attachment, request *protocol.ChallengeR
 
 // isQuiet reports whether a node's report of a halt is plausible: this replica has not just seen a new block.
 func (r *Replica) isQuiet(state *chainState) bool {
-	period := 2 * state.highest.Params().BlockInterval()
+	interval := state.highest.Params().BlockInterval()
+	period := interval + min(interval, maxQuietMargin)
 	return state.advanceTime == 0 || r.now-state.advanceTime >= period ||
 		r.config.WallOrigin.Add(r.now).Sub(state.highest.Commit().Block.Timestamp()) >= period
 }

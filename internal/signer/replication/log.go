@@ -47,9 +47,11 @@ func (r *Replica) encodeBatch(batch *batch) []byte {
 		issued[index].Key, issued[index].Position = uint64(vote.key.id), vote.entry.Position.ToProto()
 		wire.Issued[index] = &issued[index]
 	}
+	var attachments protocol.AttachmentTable
 	for _, key := range batch.keys {
-		wire.Keys = append(wire.Keys, encodeKey(key))
+		wire.Keys = append(wire.Keys, encodeKey(key, &attachments))
 	}
+	wire.Shared = attachments.Values
 	for _, certificate := range batch.certificates {
 		wire.Certificates = append(wire.Certificates, certificate.ToProto())
 	}
@@ -68,8 +70,9 @@ func (r *Replica) encodeBatch(batch *batch) []byte {
 	return chain.MustMarshal(wire)
 }
 
-func encodeKey(key *keyState) *signerpb.LogKey {
+func encodeKey(key *keyState, attachments *protocol.AttachmentTable) *signerpb.LogKey {
 	wire := key.ToProto()
+	wire.Attachments = attachments.AddAttachments(key.GetMigration())
 	wire.StopHeight = key.leaseStop.Height
 	wire.StopClearedHeight = key.leaseStop.ClearedHeight
 	return wire
@@ -103,9 +106,10 @@ func (r *Replica) replayKeys(wire *signerpb.LogBatch) error {
 		}
 		r.getRecord(protocol.KeyID(issued.GetKey())).ReplayIssued(position)
 	}
+	attachments := &protocol.AttachmentTable{Values: wire.Shared}
 	for _, state := range wire.Keys {
 		key := r.getRecord(protocol.KeyID(state.GetKey()))
-		if err := key.ReplayState(state); err != nil {
+		if err := errors.Join(key.ReplayState(state), key.ReplayAttachments(attachments, state.Attachments)); err != nil {
 			return err
 		}
 		key.leaseStop = lease.Stop{Height: state.GetStopHeight(), ClearedHeight: state.GetStopClearedHeight()}

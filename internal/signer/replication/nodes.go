@@ -20,6 +20,7 @@ const (
 )
 
 var (
+	errDetached       = errors.New("connection is not attached")
 	errUnpinned       = errors.New("chain has no trust root")
 	errForeignGenesis = errors.New("genesis differs from the trust root")
 )
@@ -127,7 +128,7 @@ func (r *Replica) getAttachment(connection ConnectionID, frame *protocol.NodeFra
 		}
 	}
 	if !hasHello {
-		return nil, fmt.Errorf("connection has sent no hello for key %v", frame.Key)
+		return nil, fmt.Errorf("%w: it has sent no hello for key %v", errDetached, frame.Key)
 	}
 	return r.attachNode(connection, key, frame.Control.Hello)
 }
@@ -293,5 +294,5 @@ func (r *Replica) sendControl(connection ConnectionID, key protocol.KeyID, contr
 }
 
 func (r *Replica) sendError(connection ConnectionID, key protocol.KeyID, err error) {
-	r.sendControl(connection, key, protocol.ReplicaControl{Error: err.Error()})
+	r.sendControl(connection, key, protocol.ReplicaControl{Error: err.Error(), NeedsHello: errors.Is(err, errDetached)})
 }

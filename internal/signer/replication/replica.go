@@ -223,7 +223,7 @@ func (r *Replica) RemoveKey(id protocol.KeyID) {
 		return
 	}
 	for _, node := range slices.Clone(key.nodes) {
-		r.sendError(node.connection, id, fmt.Errorf("key %v has been removed", id))
+		r.sendError(node.connection, id, fmt.Errorf("%w: key %v has been removed", errDetached, id))
 		r.detachNode(node)
 	}
 	r.mustApply(key, safety.Fenced{Reason: "the key was removed"})

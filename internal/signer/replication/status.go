@@ -27,6 +27,9 @@ func (r *Replica) GetStatusOfKeys(now time.Duration, ids []protocol.KeyID) proto
 	}
 	for _, id := range ids {
 		if key := r.GetKeyStatus(now, id); key != nil {
+			if len(ids) > protocol.MaxKeysWithAttachments {
+				key.Migration = key.Migration.WithoutAttachments()
+			}
 			status.Keys = append(status.Keys, key)
 		}
 	}

@@ -12,7 +12,7 @@ import (
 	"github.com/haltsafe/haltsafe/internal/signer/protocol/signerpb"
 )
 
-// ToProto returns the durable part of the state.
+// ToProto returns the durable part of the state, except for the attachments of its migration.
 func (k *KeyState) ToProto() *signerpb.LogKey {
 	state, genesisHash := k.record.state, k.GetGenesisHash()
 	wire := &signerpb.LogKey{
@@ -46,7 +46,7 @@ func (k *KeyState) ToProto() *signerpb.LogKey {
 		wire.Machines = append(wire.Machines, k.machines[index][:])
 	}
 	if k.migration.Claim != nil {
-		wire.Migration = protocol.EncodeJSON(k.migration)
+		wire.Migration = protocol.EncodeJSON(k.migration.WithoutAttachments())
 	}
 	return wire
 }
@@ -118,6 +118,11 @@ func (k *KeyState) ReplayState(wire *signerpb.LogKey) error {
 		errs = append(errs, json.Unmarshal(wire.GetMigration(), &k.migration), k.migration.Validate())
 	}
 	return errors.Join(errs...)
+}
+
+// ReplayAttachments completes the migration of the last ReplayState.
+func (k *KeyState) ReplayAttachments(table *protocol.AttachmentTable, indexes []uint32) error {
+	return table.RestoreAttachments(k.migration, indexes)
 }
 
 func decodeProvenance(wire *signerpb.LogKey) protocol.Provenance {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"os"
 
 	"golang.org/x/sys/unix"
 
@@ -22,6 +23,8 @@ type Options struct {
 	ReadSecret home.SecretReader
 	// VMClockPath defaults to DefaultVMClockPath.
 	VMClockPath string
+	// PlatformUUID defaults to the value of PlatformUUIDVariable.
+	PlatformUUID string
 }
 
 // Run serves the replica in homePath until ctx ends, and then returns nil. It returns an error if a
@@ -47,6 +50,7 @@ func Run(ctx context.Context, homePath string, environment platform.Environment,
 	} else if !errors.Is(err, fs.ErrNotExist) {
 		environment.Logger.Warn("the VM generation is unreadable, so a memory snapshot may go unnoticed", "error", err)
 	}
+	options.PlatformUUID = cmp.Or(options.PlatformUUID, os.Getenv(PlatformUUIDVariable))
 	restoreEvidence := ""
 	for {
 		monitor := newContinuityMonitor(environment.Now, vmClockPage)

@@ -15,6 +15,8 @@ const (
 	claimDelay = 300 * time.Millisecond
 	// claimRepeatInterval separates the submissions of one claim.
 	claimRepeatInterval = time.Second
+	// draftTimeout is how long a draft collects signatures before one with other replicas is tried.
+	draftTimeout = 2 * time.Second
 	// displacementBlockCount is the number of commits from which the key must be absent before a cluster
 	// claims it from other machines. A clone therefore leaves an original that is signing alone.
 	displacementBlockCount = 5
@@ -60,8 +62,23 @@ func (d *claimDriver) advanceClaim() {
 		delay = claimDelay
 	}
 	if d.AwaitDeadline(d.attempt.start + delay) {
-		d.advanceDraft(cluster, claims.Latest)
+		d.advanceDraft(d.selectReplicas(cluster, claims.Latest), claims.Latest)
 	}
+}
+
+// selectReplicas leaves out each replaced replica in turn while the key misses blocks. Its peers refuse a claim that
+// lists it until they have heard it.
+func (d *claimDriver) selectReplicas(cluster base.Cluster, latest *chain.Claim) base.Cluster {
+	if d.presence.absentCount == 0 || len(cluster) < protocol.MaxReplicas {
+		return cluster
+	}
+	choices := []base.Cluster{cluster}
+	for index, endpoint := range cluster {
+		if isReplaced(latest, endpoint.Status) {
+			choices = append(choices, slices.Delete(slices.Clone(cluster), index, index+1))
+		}
+	}
+	return choices[int((d.Now-d.attempt.start)/(draftTimeout+2*d.OverloadDelay))%len(choices)]
 }
 
 func (d *claimDriver) advanceDraft(cluster base.Cluster, latest *chain.Claim) {
@@ -154,6 +171,9 @@ func (d *claimDriver) findClaimant(latest *chain.Claim) (base.Cluster, time.Dura
 	case !latest.IsBound() || !owner.HasMajority(isContinuous) && owner.CountMatching(isMember) == len(owner):
 		return owner, 0
 	case !owner.HasMajority(isContinuous) || owner.CountMatching(isOutdated) > 0 || d.hasNewOperator(owner, latest):
+		return owner, claimDelay
+	// Two members that cannot reach each other give the third no peer proof.
+	case absentCount > 0 && owner.CountMatching(isMember) < len(owner):
 		return owner, claimDelay
 	}
 	return nil, 0

@@ -20,8 +20,8 @@ import (
 )
 
 const (
-	// MaxBatchSize limits the encoded size of a batch or snapshot, in bytes.
-	MaxBatchSize = 32 << 20
+	// MaxBatchSize limits the encoded size of a batch or snapshot, in bytes. 10,000 keys in a handover need about 80 MB.
+	MaxBatchSize = 128 << 20
 	// maxFileSize limits a file whose owner ignores ShouldCompact, and what Open reads.
 	maxFileSize = 512 << 20
 	minFileSize = 1 << 20
@@ -61,6 +61,7 @@ type Log struct {
 	needsRepair bool
 	failure     error
 
+	marker        *os.File // nil until the first Compact
 	positionCount int
 	positionTime  time.Time
 
@@ -144,6 +145,10 @@ func (l *Log) Close() error {
 			l.files[index] = nil
 		}
 	}
+	if l.marker != nil {
+		err = errors.Join(err, l.marker.Close())
+		l.marker = nil
+	}
 	if l.lock != nil {
 		err = errors.Join(err, l.lock.Close())
 		l.lock = nil
@@ -165,7 +170,7 @@ func (l *Log) writeSnapshot(snapshot [][]byte) error {
 	l.activeIndex, l.offset = 1-l.activeIndex, 0
 	l.payload = appendRecords(append(l.payload[:0], make([]byte, manifestSize)...), snapshot)
 	requiredSize := int64(minFileSize)
-	for requiredSize < fileSizeFactor*int64(min(len(l.payload), MaxBatchSize)) {
+	for requiredSize < min(fileSizeFactor*int64(len(l.payload)), maxFileSize/2) {
 		requiredSize *= 2
 	}
 	if size := l.sizes[l.activeIndex]; size < requiredSize {
@@ -196,6 +201,7 @@ func (l *Log) writeBatch(id batchID) error {
 	}
 	l.lastBatch = id
 	l.offset = end
+	l.writeMarker()
 	if time.Since(l.positionTime) > positionInterval {
 		_ = l.recordPosition() // It is only evidence, and a full disk must not stop a preallocated log.
 	}

@@ -9,8 +9,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// A copy over existing files keeps their inodes. But it does not remove an empty file whose name is a recent durable
-// batch, because no earlier backup has that name. File times are no evidence: chown and chmod change them too.
+// A copy over existing files keeps their inodes. But it does not remove a file whose name is a recent durable batch,
+// because no earlier backup has that name. If it deletes extra files, it still creates the backup's own such files
+// anew, and each holds its first identity. Other file times are no evidence: chown and chmod change them too.
 const (
 	positionNameFormat = "POSITION-%d-%d"
 	positionInterval   = time.Second
@@ -23,15 +24,48 @@ func parsePositionName(name string) (id batchID, isPosition bool) {
 	return id, err == nil
 }
 
-// detectOverwrite compares the files called names with the last batch that the log holds.
-func detectOverwrite(names []string, last batchID) (RestoreEvidence, string) {
+// detectOverwrite compares the marker and the files called names with the last batch that the log holds.
+func (l *Log) detectOverwrite(names []string, reached, last batchID) (RestoreEvidence, string) {
 	for _, name := range names {
-		if id, isPosition := parsePositionName(name); isPosition && id.isAfter(last) {
-			return SignCopied, fmt.Sprintf("the log ends at batch %d of generation %d, but had reached %s",
-				last.sequence, last.generation, name)
+		id, isPosition := parsePositionName(name)
+		if isPosition && l.isPositionFileCopied(name) {
+			return SignCopied, name + " is a copy"
+		}
+		if isPosition && id.isAfter(reached) {
+			reached = id
 		}
 	}
+	if reached.isAfter(last) {
+		return SignCopied, fmt.Sprintf("the log ends at batch %d of generation %d, but had reached batch %d of generation %d",
+			last.sequence, last.generation, reached.sequence, reached.generation)
+	}
 	return SignNone, ""
+}
+
+// isPositionFileCopied reports whether the file holds another identity than its own. A power loss can leave none.
+func (l *Log) isPositionFileCopied(name string) bool {
+	file, err := os.Open(l.getPath(name))
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	var stored fileIdentity
+	_, scanErr := fmt.Fscanln(file, &stored.inode, &stored.birthTime)
+	actual, err := readFileIdentity(int(file.Fd()))
+	return scanErr == nil && err == nil && actual != stored
+}
+
+func writePositionFile(path string) error {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	if err != nil {
+		return err
+	}
+	identity, err := readFileIdentity(int(file.Fd()))
+	if err == nil {
+		// On a full disk, the name alone is evidence.
+		_, _ = fmt.Fprintln(file, identity.inode, identity.birthTime)
+	}
+	return errors.Join(err, file.Close())
 }
 
 // recordPosition adds a position file for lastBatch, which must be durable. It does nothing on an in-memory file
@@ -42,7 +76,7 @@ func (l *Log) recordPosition() error {
 	}
 	l.positionTime = time.Now()
 	current := fmt.Sprintf(positionNameFormat, l.lastBatch.generation, l.lastBatch.sequence)
-	if err := os.WriteFile(l.getPath(current), nil, 0o600); err != nil {
+	if err := writePositionFile(l.getPath(current)); err != nil {
 		return err
 	}
 	l.positionCount++

@@ -58,3 +58,27 @@ func TestUnwritableLockFileIsNotReportedAsLocked(t *testing.T) {
 	require.ErrorIs(t, err, syscall.EISDIR)
 	require.NotErrorIs(t, err, ErrLocked)
 }
+
+func TestRestoreThatKeepsInodesCountsAsRestore(t *testing.T) {
+	const moveBack = "rm -r home/data && mv backup home/data"
+	for name, scripts := range map[string][2]string{
+		"mv back after a copy":  {"mv home/data backup && cp -a backup home/data", moveBack},
+		"mv back after a wipe":  {"mv home/data backup", moveBack},
+		"copy that deletes":     {"cp -a home/data backup", "rm home/data/POSITION-* && cp -a backup/log.* home/data/"},
+		"the same for the home": {"cp -a home backup", "rm home/data/POSITION-* && cp -a backup/. home/"},
+	} {
+		root := t.TempDir()
+		directory := filepath.Join(root, "home", "data")
+		require.NoError(t, Create(vfs.Default, directory, nil))
+		require.Equal(t, SignNone, reopenLog(t, directory))
+		var sign RestoreEvidence
+		for _, script := range scripts {
+			command := exec.CommandContext(t.Context(), "sh", "-ec", script)
+			command.Dir = root
+			require.NoError(t, command.Run())
+			sign = reopenLog(t, directory)
+		}
+		require.Equal(t, SignCopied, sign, name)
+		require.Equal(t, SignNone, reopenLog(t, directory), name)
+	}
+}

@@ -77,9 +77,12 @@ func (l *Log) recoverRecords() (Recovery, error) {
 		recovery.Sign, recovery.Detail = compareManifests(newest.manifest, current)
 		recovery.TornTail = isTorn
 	}
+	marker := l.readMarker()
 	if recovery.Sign == SignNone {
-		recovery.Sign, recovery.Detail = detectOverwrite(names, newest.lastBatch)
+		recovery.Sign, recovery.Detail = l.detectOverwrite(names, marker, newest.lastBatch)
 	}
+	// A log that was set aside must be behind the one that has replaced it.
+	l.lastBatch.generation = max(l.lastBatch.generation, marker.generation)
 	l.needsRepair = recovery.Sign != SignNone
 	return recovery, nil
 }

@@ -75,8 +75,9 @@ func Run(ctx context.Context, encodedParameters string) error {
 		return node.RunWithHooks(ctx, home, environment, hooks)
 	}
 	return server.Run(ctx, home, environment, server.Options{
-		Listen:     layout.FormatListenAddress(process.Address, manifest.ListenIP),
-		ReadSecret: parameters.Directory.ReadSecret,
+		Listen:       layout.FormatListenAddress(process.Address, manifest.ListenIP),
+		ReadSecret:   parameters.Directory.ReadSecret,
+		PlatformUUID: "localnet",
 	})
 }
 

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/haltsafe/haltsafe/internal/signer/keystore"
+	"github.com/haltsafe/haltsafe/internal/signer/server"
 	"github.com/haltsafe/haltsafe/internal/testnet/link"
 	"github.com/haltsafe/haltsafe/internal/testnet/supervisor"
 )
@@ -106,8 +107,9 @@ func (c *Cluster) StartAll(ctx context.Context) error {
 // StartReplica runs `signer start` for replica, from home.
 func (c *Cluster) StartReplica(replica, home string) error {
 	process := supervisor.NewProcess(supervisor.Command{
-		Executable: c.Executable, Environment: []string{c.getEnvironment()}, LogPath: c.GetLogPath(replica),
-		Arguments: []string{"signer", "start", "--home", home, "--metrics-listen", c.GetMetricsAddress(replica)},
+		Executable: c.Executable, LogPath: c.GetLogPath(replica),
+		Environment: []string{c.getEnvironment(), server.PlatformUUIDVariable + "=test"},
+		Arguments:   []string{"signer", "start", "--home", home, "--metrics-listen", c.GetMetricsAddress(replica)},
 	})
 	c.processes[replica] = append(c.processes[replica], process)
 	return process.Start()

@@ -83,7 +83,7 @@ func (n *nodeProcess) start() {
 		machineTimer: &timer{}, sessionTimer: &timer{}, connections: map[int]*connection{},
 		session: session.New(session.Config{
 			PublicKey: n.validator.publicKey, ChainID: chainID, Standby: n.isStandby, Random: world.random.Uint64(),
-			WallOrigin: n.getWallClock(), LoadLinkAfter: n.loadLinkAfter,
+			WallOrigin: n.getWallClock(), Links: proofenc.LinkSource{LoadAfter: n.loadLinkAfter},
 		}),
 	}
 	n.startHeight()

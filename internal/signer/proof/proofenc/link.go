@@ -1,6 +1,8 @@
 package proofenc
 
 import (
+	"sort"
+
 	cmttypes "github.com/cometbft/cometbft/types"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
@@ -15,16 +17,28 @@ type Link struct {
 	Validators, NextValidators *chain.ValidatorSet
 }
 
-// EncodeLinks returns what to append to the proof of height for a verifier that trusts trustedHeight. loadAfter
-// returns the lowest link above a height, or nil. Links that a quorum of their predecessor can skip are left out.
-func EncodeLinks(trustedHeight, height int64, loadAfter func(int64) *Link) []byte {
+// LinkSource reads a node's links. Each function returns nil if it has none.
+type LinkSource struct {
+	// LoadAfter returns the lowest of the links above height that the node keeps for good.
+	LoadAfter func(height int64) *Link
+	// LoadRetained, which may be nil, returns the link of a retained block, with the commit that its successor records.
+	LoadRetained func(height int64) *Link
+}
+
+// EncodeLinks returns what to append to the proof of height for a verifier that trusts trustedHeight. Links that a
+// quorum of their predecessor can skip are left out.
+func EncodeLinks(trustedHeight, height int64, source LinkSource) []byte {
 	var links []*Link
-	for link := loadAfter(trustedHeight - 1); link != nil && link.Header.Height < height; {
+	firstHeight := trustedHeight
+	for link := source.LoadAfter(trustedHeight - 1); link != nil && link.Header.Height < height; {
 		if count := len(links); count > 1 && link.hasQuorumOf(links[count-2].NextValidators) {
 			links = links[:count-1]
 		}
-		links = append(links, link)
-		link = loadAfter(link.Header.Height)
+		links, firstHeight = append(links, link), link.Header.Height+1
+		link = source.LoadAfter(link.Header.Height)
+	}
+	if source.LoadRetained != nil {
+		links = source.appendRetained(links, firstHeight, height-2)
 	}
 	wire := &proofpb.HeightProof{}
 	for _, link := range links[:min(len(links), proof.MaxLinks)] {
@@ -38,4 +52,59 @@ func EncodeLinks(trustedHeight, height int64, loadAfter func(int64) *Link) []byt
 
 func (l *Link) hasQuorumOf(trusted *chain.ValidatorSet) bool {
 	return trusted.HasQuorum(proof.SumTrustedPower(trusted, l.Validators, l.Commit))
+}
+
+func (l *Link) computeSignedShare() float64 {
+	return float64(proof.SumTrustedPower(l.Validators, l.Validators, l.Commit)) / float64(l.Validators.TotalPower())
+}
+
+// appendRetained continues from the validators of firstHeight to the block at lastHeight. The commit in a height proof
+// may be a bare quorum, which no set but that block's successors accepts.
+func (s LinkSource) appendRetained(links []*Link, firstHeight, lastHeight int64) []*Link {
+	if lastHeight < firstHeight {
+		return links
+	}
+	first, last := s.LoadRetained(firstHeight), s.LoadRetained(lastHeight)
+	if last == nil {
+		return links
+	}
+	if first == nil {
+		first = s.findFullestCommit(firstHeight, last)
+	}
+	return s.appendPath(append(links, first), first, last)
+}
+
+// findFullestCommit samples the blocks from firstHeight to last for the one that an unknown set most likely accepts.
+func (s LinkSource) findFullestCommit(firstHeight int64, last *Link) *Link {
+	fullest := last
+	compareLink := func(height int64) (isRetained bool) {
+		link := s.LoadRetained(height)
+		if link != nil && link.computeSignedShare() > fullest.computeSignedShare() {
+			fullest = link
+		}
+		return link != nil
+	}
+	distance, maxDistance := int64(1), last.Header.Height-firstHeight
+	for distance <= maxDistance && compareLink(last.Header.Height-distance) {
+		distance *= 2
+	}
+	// This search ends at the oldest retained block.
+	sort.Search(int(min(distance, maxDistance)), func(distance int) bool {
+		return !compareLink(last.Header.Height - int64(distance))
+	})
+	return fullest
+}
+
+// appendPath appends the links after from, through to, by bisection.
+func (s LinkSource) appendPath(links []*Link, from, to *Link) []*Link {
+	distance := to.Header.Height - from.Header.Height
+	if distance == 0 || len(links) >= proof.MaxLinks {
+		return links
+	}
+	if distance > 1 && !to.hasQuorumOf(from.NextValidators) {
+		if middle := s.LoadRetained(from.Header.Height + distance/2); middle != nil {
+			return s.appendPath(s.appendPath(links, from, middle), middle, to)
+		}
+	}
+	return append(links, to)
 }

@@ -18,6 +18,8 @@ const (
 	// quietBlockCount block intervals without a commit, and at least minQuietPeriod, are a halt.
 	quietBlockCount = 3
 	minQuietPeriod  = time.Second
+	// maxBlockDelay shortens that on a slow chain, which must still resume within 30 seconds.
+	maxBlockDelay = 6 * time.Second
 )
 
 // Config describes the node.
@@ -30,8 +32,8 @@ type Config struct {
 	// WallOrigin is the wall-clock time at which the monotonic clock reads zero. It only helps nodes to
 	// agree on a collector of attestations, and no safety depends on it.
 	WallOrigin time.Time
-	// LoadLinkAfter, if set, returns the lowest link above a height, or nil. Only an outdated trust root needs it.
-	LoadLinkAfter func(height int64) *proofenc.Link
+	// Links may be zero. Only an outdated trust root needs it.
+	Links proofenc.LinkSource
 }
 
 // Frame is a frame for the replica at Endpoint.
@@ -121,7 +123,8 @@ func (c *Context) GetSequence(height int64) uint64 {
 
 // GetQuietPeriod returns the time without a commit after which the chain counts as halted.
 func (c *Context) GetQuietPeriod() time.Duration {
-	return max(quietBlockCount*c.View.State.Params.BlockInterval(), minQuietPeriod)
+	interval := c.View.State.Params.BlockInterval()
+	return max(min(quietBlockCount*interval, interval+maxBlockDelay), minQuietPeriod)
 }
 
 // GetHaltTime returns when the quiet period of the current height ends.

@@ -85,7 +85,7 @@ func (c *Context) sendHeightProof(endpoint *Endpoint, request heightRequest) boo
 	}
 	encoded, trustedHeight := retained.encode(request.isFull), endpoint.heights.trustedHeight
 	if request.isFull && trustedHeight > 0 && endpoint.Status != nil && endpoint.Status.ProvenHeight < request.height {
-		links := proofenc.EncodeLinks(trustedHeight, request.height, c.LoadLinkAfter)
+		links := proofenc.EncodeLinks(max(trustedHeight, endpoint.Status.ProvenHeight), request.height, c.Links)
 		if len(encoded)+len(links) <= maxProofBytes {
 			encoded = slices.Concat(encoded, links)
 		}
@@ -96,7 +96,7 @@ func (c *Context) sendHeightProof(endpoint *Endpoint, request heightRequest) boo
 
 // LinkTrustRoot repeats the current proof with the headers that lead to it from trustedHeight.
 func (c *Context) LinkTrustRoot(endpoint *Endpoint, trustedHeight int64) {
-	if c.LoadLinkAfter != nil && trustedHeight != endpoint.heights.trustedHeight {
+	if c.Links.LoadAfter != nil && trustedHeight != endpoint.heights.trustedHeight {
 		endpoint.heights.trustedHeight = trustedHeight
 		c.sendHeightProof(endpoint, heightRequest{c.GetHeight(), true})
 	}

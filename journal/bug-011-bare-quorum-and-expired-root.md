@@ -1,0 +1,15 @@
+# An expired trust root rejected a bare quorum
+
+**Found by:** a model that wrote none of the code, testing restores and upgrades.
+
+**Symptom:** After an old backup and a 1% change of stake, a restored signer waited for a manual pin.
+
+**Cause:** An expired root needs over two thirds of its own set. A node's last commit holds a bare quorum of the current set, and it stores
+links only at each 10% of drift.
+
+**Fix:** The node adds links from retained blocks, with their recorded commits: from the root's own block if it has that, and otherwise from
+the fullest of a sample, by bisection up to the last block but one. The verifier skips links that do not follow.
+
+**Tests:** `TestExpiredRootFollowsBareQuorumAfterSmallChangeOfStake`.
+
+**Cost and alternatives:** If no retained commit has two thirds of the root's set, a pin is still needed.
