@@ -1,10 +1,9 @@
 /*
- * The memory of one attester with three replicas (internal/signer/replication/memory.go,
- * internal/signer/session: attester.go, asker.go).
+ * The memory of one attester with three replicas (internal/signer/safety: attesterstate.go, attestation.go, carry.go).
  *
  * handover.pml assumes an attester that orders a source's asks against a target's claim. This model checks
  * that a cluster does so, although each challenge reaches any subset of its replicas, one replica
- * is restored, and the attester's own key migrates. The properties:
+ * is restored, and the attester's own key migrates, in a halt or on a live chain. The properties:
  *
  *   - The source and the target never both count the attester, the target as uncontested.
  *   - Once the target has counted it as storing the claim, no challenge that starts later counts for the source.
@@ -32,12 +31,16 @@ typedef Memory {
 Memory replicas[3];
 hidden Memory merged;
 byte restored_index = NOBODY;
-bool has_migrated;
+bool has_migrated, has_migrated_live;
+/* A replica is leaving once it has signed the claim of a live migration, whose target holds carried_claim. */
+bool is_leaving[3];
+byte carried_claim;
 
 typedef Read {
 	byte challenge;
 	bool is_after_stored;
 	byte claims[3] = NO_REPLY;
+	bool is_from_leaving[3];
 	bool is_after_restore[3] /* whether the reply's table has the restored replica's new incarnation */
 }
 Read reads[READS];
@@ -74,6 +77,7 @@ inline end_read(ended) {
 	ended.is_after_stored = false;
 	for (cursor : 0 .. 2) {
 		ended.claims[cursor] = NO_REPLY;
+		ended.is_from_leaving[cursor] = false;
 		ended.is_after_restore[cursor] = false
 	}
 }
@@ -87,6 +91,9 @@ inline reply(index) {
 	fi;
 	replicas[index].is_asked = replicas[index].is_asked || (read.challenge & ASK);
 	read.claims[index] = replicas[index].claim;
+#ifndef LEAVING_REPLICA_STORES
+	read.is_from_leaving[index] = is_leaving[index] && replicas[index].claim != NO_CLAIM;
+#endif
 	read.is_after_restore[index] = restored_index != NOBODY
 }
 
@@ -109,9 +116,9 @@ inline attest(first, second) {
 	:: reported == NO_CLAIM && (read.challenge & ASK) ->
 		assert(!read.is_after_stored);
 		has_helped_source = true
-	:: is_on_majority(first, second) ->
+	:: is_on_majority(first, second) && !read.is_from_leaving[first] && !read.is_from_leaving[second] ->
 		is_stored = true;
-		is_uncontested = is_uncontested || reported == UNCONTESTED
+		is_uncontested = is_uncontested || (reported == UNCONTESTED && !has_migrated_live)
 	:: else
 	fi;
 #ifdef PROBE_UNCONTESTED_AFTER_RESTORE
@@ -163,9 +170,40 @@ end:
 	od
 }
 
+#ifdef LIVE_WITHOUT_MEMORY
+#define is_carried(index) true
+#else
+#define is_carried(index) (replicas[index].claim == NO_CLAIM || carried_claim != NO_CLAIM)
+#endif
+
+/* The target gets the pending claims, but not the asks, which continue until its claim is in force. */
+proctype live_migration(byte index) {
+end:
+	do
+	:: d_step { !has_migrated -> carried_claim = get_maximum(carried_claim, replicas[index].claim) }
+	:: d_step { !has_migrated && is_carried(index) -> is_leaving[index] = true }
+	:: d_step { is_leaving[0] + is_leaving[1] + is_leaving[2] >= 2 && reads[0].challenge == 0 && reads[1].challenge == 0 ->
+		has_migrated = true;
+#ifndef LATER_CUSTODIAN_IS_UNCONTESTED
+		has_migrated_live = true;
+#endif
+		for (cursor : 0 .. 2) {
+			replicas[cursor].is_asked = false;
+			replicas[cursor].claim = carried_claim;
+			is_leaving[cursor] = false
+		}
+		carried_claim = NO_CLAIM
+	}
+	od
+}
+
 init {
 	atomic {
+#ifdef LIVE_MIGRATION
+		run reader(0); run live_migration(0); run live_migration(1); run live_migration(2)
+#else
 		run reader(0); run reader(1);
 		run merger(0, 1); run merger(1, 0); run merger(0, 2); run merger(2, 0); run merger(1, 2); run merger(2, 1)
+#endif
 	}
 }

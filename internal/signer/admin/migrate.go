@@ -68,10 +68,18 @@ func copyKeys(
 			return nil, err
 		}
 	}
+	target.synchronize(ctx, noKeys)
 	roots := target.newChange()
 	for _, key := range keys {
-		if root, found := source.GetRegistry().TrustRoots[key.ChainID]; found {
-			roots.TrustRoots[key.ChainID] = registry.TrustRoot{TrustRoot: root.TrustRoot}
+		root, found := source.GetRegistry().TrustRoots[key.ChainID]
+		pinned, isPinned := target.GetRegistry().TrustRoots[key.ChainID]
+		if found && isPinned && isSourceRunning && pinned.GenesisHash != root.GenesisHash {
+			return nil, fmt.Errorf("the target has pinned genesis hash %v for chain %q, and the source %v, "+
+				"so nothing was changed: correct it with `haltsafe signer pin`", pinned.GenesisHash, key.ChainID, root.GenesisHash)
+		}
+		// With the target's revision, a later root of the same genesis replaces its own.
+		if pinned.TrustRoot = root.TrustRoot; found {
+			roots.TrustRoots[key.ChainID] = pinned
 		}
 	}
 	if err := target.mergeChange(roots); err != nil {

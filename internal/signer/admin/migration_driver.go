@@ -106,7 +106,7 @@ func (a *Admin) readMigrationStatuses(
 		}
 		complete, incomplete := &control.ReplicaStatus{}, keySelection{}
 		for _, status := range all[index].status.Keys {
-			if status.Migration.HasBegunHandover() {
+			if status.Migration.HasBegunHandover() || !status.PendingDigest.IsZero() {
 				incomplete = append(incomplete, status.Key.ID())
 			} else {
 				complete.Keys = append(complete.Keys, status)
@@ -185,7 +185,7 @@ func (a *Admin) sendOrders(ctx context.Context, orders []migration.ReplicaComman
 		for _, order := range orders {
 			switch {
 			case order.Index != index:
-			case order.Command.Retire != nil || order.Command.Handover != nil:
+			case order.Command.Retire != nil || order.Command.Handover != nil || order.Command.StorePending != nil:
 				large = append(large, order.Command)
 			default:
 				small = append(small, order.Command)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/signer/proof"
+	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 	"github.com/haltsafe/haltsafe/internal/signer/registry"
 )
 
@@ -24,12 +25,32 @@ func (a *Admin) PinTrustRoot(ctx context.Context, chainID string, root proof.Tru
 			pinned.Revision++
 			next.TrustRoots[chainID] = pinned
 		}
+		if found && !mayStopSigning && existing.IsReplacedBy(root) {
+			if err := a.checkOtherChainsAreIdle(ctx, current, chainID); err != nil {
+				return err
+			}
+		}
 		if !found || allowsReset {
 			return nil
 		}
 		keys := slices.DeleteFunc(current.ListKeys(), func(key registry.Key) bool { return key.ChainID != chainID })
 		return a.checkSignedGenesis(ctx, keys, root.GenesisHash)
 	})
+}
+
+// checkOtherChainsAreIdle returns an error if the restart of all replicas would stop a key of another chain.
+func (a *Admin) checkOtherChainsAreIdle(ctx context.Context, current *registry.Registry, chainID string) error {
+	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
+	defer cancel()
+	keys := slices.DeleteFunc(current.ListKeys(), func(key registry.Key) bool { return key.ChainID == chainID })
+	statuses := a.readStatuses(ctx, keys...)
+	for _, key := range keys {
+		if slices.ContainsFunc(statuses[key.ID()], func(status *protocol.KeyStatus) bool { return status.NodeCount > 0 }) {
+			return fmt.Errorf("this pin restarts every replica, so key %q would stop signing for chain %q as after a "+
+				"power loss: migrate it first, or add --stop-signing", key.Name, key.ChainID)
+		}
+	}
+	return nil
 }
 
 // checkSignedGenesis returns an error if a running replica would refuse a pin of genesisHash. The registry cannot

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/haltsafe/haltsafe/internal/signer/migration"
@@ -44,18 +45,31 @@ func (d *recoveryDriver) pollKeys(ctx context.Context) (map[string]string, error
 	for _, key := range d.keys {
 		report := newKeyReport(key, d.target.GetRegistry().Cluster, statuses[key.ID()])
 		progress := d.observeClaims(report, statuses[key.ID()])
+		order := protocol.Command{Key: key.ID(), TakeOver: true, Scope: progress.scope}
 		switch {
 		case !progress.foreignSince.IsZero() && time.Since(progress.foreignSince) > foreignClaimTimeout:
 			foreignNames = append(foreignNames, key.Name)
 		case !progress.foreignSince.IsZero():
-			waiting[key.Name] = "a node that shows a claim of cluster " + d.lost.Name
+			// The order covers no claim of the third cluster, but lets it repeat a handover to the lost one.
+			waiting[key.Name] = "a node that shows a claim or a handover for cluster " + d.lost.Name
+			commands = append(commands, order)
 		case !report.CanSign:
 			waiting[key.Name], progress.unfencedHeight = report.describeFence(), nil
-			commands = append(commands, protocol.Command{Key: key.ID(), TakeOver: true, Scope: progress.scope})
+			commands = append(commands, order)
 		case key.Stock || d.hasCurrentClaim(progress, statuses[key.ID()]):
 			recovered = append(recovered, key)
 		default:
 			waiting[key.Name] = "a connected node, and a new block under this cluster's own claim"
+		}
+	}
+	isChainCurrent := map[string]bool{}
+	for _, key := range recovered {
+		isChainCurrent[key.ChainID] = true
+	}
+	for _, key := range d.keys {
+		if isChainCurrent[key.ChainID] && isUnstaked(statuses[key.ID()]) {
+			delete(waiting, key.Name)
+			recovered = append(recovered, key)
 		}
 	}
 	if len(waiting) > 0 {
@@ -67,6 +81,13 @@ func (d *recoveryDriver) pollKeys(ctx context.Context) (map[string]string, error
 	return nil, fmt.Errorf("%d keys were recovered, but not %s, for which the chain names another cluster than %q: "+
 		"if that one is lost too, recover from its home; if the node was behind, repeat the command",
 		len(recovered), describeNames("key", foreignNames), d.lost.Name)
+}
+
+// isUnstaked reports whether a native key has never been a validator, and so has nothing to take over.
+func isUnstaked(statuses []*protocol.KeyStatus) bool {
+	hasHeight := func(status *protocol.KeyStatus) bool { return status.ProvenHeight > 0 }
+	hasStake := func(status *protocol.KeyStatus) bool { return status.Power > 0 || status.Claims.Latest != nil }
+	return slices.ContainsFunc(statuses, hasHeight) && !slices.ContainsFunc(statuses, hasStake)
 }
 
 // observeClaims binds the key's order to its latest claim, unless that names a third cluster.
@@ -83,7 +104,9 @@ func (d *recoveryDriver) observeClaims(report KeyReport, statuses []*protocol.Ke
 		progress.scope = protocol.StatementScope{ClusterID: claims.Latest.ClusterID}
 	}
 	progress.scope.Sequence = claims.Latest.GetSequence()
-	if isForeign && claims.Latest.ClusterID != progress.scope.ClusterID {
+	handoverClaim := migration.FindHandoverClaim(statuses, claims.Latest)
+	if isForeign && cmp.Or(handoverClaim, claims.Latest).ClusterID != progress.scope.ClusterID &&
+		cmp.Or(handoverClaim, claims.Latest).ClusterID != targetID {
 		progress.foreignSince = cmp.Or(progress.foreignSince, time.Now())
 	} else {
 		progress.foreignSince = time.Time{}

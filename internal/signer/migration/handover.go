@@ -7,6 +7,11 @@ import (
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 )
 
+// WaitingAfterHandover is the last wait of a migration during a halt. A handover is not final: a restore of the target
+// loses it, and a claim of the source can still commit first.
+const WaitingAfterHandover = "the claim to take effect; the target signs already, " +
+	"and the source must keep running until then"
+
 // FindHandoverClaim returns the successor of predecessor for which most replicas have begun a handover, or nil.
 func FindHandoverClaim(statuses []*protocol.KeyStatus, predecessor *chain.Claim) *chain.Claim {
 	var best *chain.Claim
@@ -70,10 +75,7 @@ func PlanHandover(source, target []*protocol.KeyStatus, claims chain.ClaimEntry,
 		}
 	}
 	if isHandoverComplete(target, claim) {
-		// If the source's own claim commits first, the source is needed again. The majority that has signed such a
-		// claim intersects the retirements.
-		step.Done = !slices.ContainsFunc(best.Retirements, func(r protocol.Retirement) bool { return r.HasOwnClaim })
-		step.Waiting = "the claim to commit; the target signs already, and the source must keep running until then"
+		step.Waiting = WaitingAfterHandover
 		step.Target = planDelivery(target, &best)
 		return step
 	}
@@ -136,16 +138,17 @@ func planRetirement(source []*protocol.KeyStatus, predecessor *chain.Claim, comm
 		group := status.GetGroup(predecessor.GetSequence())
 		return group.Member && group.State != protocol.StateRestored
 	})
-	hasBegun := len(command.Earlier) > 0 ||
-		isHalted(source) &&
-			(hasUnfencedMajority || len(source) == source[0].Replica.Count && canCompleteRetirement(source, predecessor))
+	// With a receipt, the attesters already keep the source from signing.
+	mayRetireFenced := len(source) > 0 && len(source) == source[0].Replica.Count &&
+		(command.Receipt != nil || canCompleteRetirement(source, predecessor))
+	hasBegun := len(command.Earlier) > 0 || isHalted(source) && (hasUnfencedMajority || mayRetireFenced)
 	return buildCommands(source, func(status *protocol.KeyStatus) bool {
 		return isInformed(status, predecessor) && (hasRetiredFor(status, command.Claim) || status.Halted && hasBegun)
 	}, protocol.Command{Retire: command})
 }
 
-// canCompleteRetirement reports whether collectRetirements can succeed. A machine that predecessor does not list
-// refuses to retire, so beside restored replicas it would leave the key with neither cluster.
+// canCompleteRetirement reports whether the target would get the best record. A machine that predecessor does not list
+// refuses to retire, so beside restored replicas the source had better sign on.
 func canCompleteRetirement(source []*protocol.KeyStatus, predecessor *chain.Claim) bool {
 	isListed := func(status *protocol.KeyStatus) bool {
 		return protocol.IsSameReplica(predecessor.GetMember(status.Replica.Index), status.Replica.Member)
@@ -182,11 +185,23 @@ func collectRetirements(
 		}
 	}
 	// The target inherits the worst state for good, so a restored replica is used only once all have retired.
-	if bestRank == 0 && (len(retirements) < protocol.CountMachines(predecessor) ||
+	if bestRank == 0 && (len(retirements) < countRetirable(source, predecessor) ||
 		!protocol.AreSimultaneous(retirements)) {
 		return nil
 	}
 	return chosen
+}
+
+// countRetirable returns the number of machines of predecessor, less those in whose place another runs and must refuse.
+func countRetirable(source []*protocol.KeyStatus, predecessor *chain.Claim) int {
+	count := protocol.CountMachines(predecessor)
+	for _, status := range source {
+		listed := predecessor.GetMember(status.Replica.Index)
+		if !listed.Identity.IsZero() && !protocol.IsSameReplica(listed, status.Replica.Member) {
+			count--
+		}
+	}
+	return count
 }
 
 // rankRetirements returns 0 if a replica is restored, 1 if one is fenced, and 2 otherwise.

@@ -23,7 +23,7 @@ type ReplicaCommand struct {
 // Step is what to do next. Unless Done or Err is set, send the orders, read the statuses and plan again.
 type Step struct {
 	Source, Target []ReplicaCommand
-	// Done means that the target signs, and that the source may be stopped.
+	// Done means that the target signs under a claim in force, so that the source may be stopped.
 	Done bool
 	// Waiting says what the migration is waiting for.
 	Waiting string
@@ -87,19 +87,19 @@ func planStep(source, target []*protocol.KeyStatus) Step {
 		return Step{Err: fmt.Errorf("key %v is a stock key, which moves by export and import", target[0].Key.ID())}
 	case !latest.IsBound():
 		return Step{Waiting: "the key's first claim, which needs a connected node and a live chain"}
+	case latest.ClusterID == targetID && mayHaveSuccessor(all, target, latest):
+		return planEarlierMigration(source, target, latest)
 	// The claims may come from a stale node, and name a target that held the key long ago. So it must also sign.
-	case latest.ClusterID == targetID && isUnfenced(target, claims.GetInForce(height)):
+	case latest.ClusterID == targetID && height >= claims.EffectiveHeight && isUnfenced(target, latest):
 		return Step{Done: true}
 	case latest.ClusterID == targetID &&
 		(height >= claims.EffectiveHeight || claims.Previous == nil || claims.Previous.ClusterID == targetID):
 		return Step{Waiting: "the target to sign under its claim; its `signer status` names what is missing"}
 	case height < claims.EffectiveHeight:
 		step := planLastHeight(source, target, claims, GetEntryInForce(claims, height))
-		step.Done, step.Waiting = false, fmt.Sprintf(
-			"height %d, at which claim %d takes effect",
-			claims.EffectiveHeight,
-			latest.Sequence,
-		)
+		if step.Waiting != WaitingAfterHandover {
+			step.Waiting = fmt.Sprintf("height %d, at which claim %d takes effect", claims.EffectiveHeight, latest.Sequence)
+		}
 		return step
 	case len(source) > 0 && latest.ClusterID != source[0].Replica.ClusterID:
 		return Step{
@@ -110,7 +110,7 @@ func planStep(source, target []*protocol.KeyStatus) Step {
 			),
 		}
 	}
-	claim := cmp.Or(FindHandoverClaim(all, claims.Latest), findSignedClaim(all, claims.Latest))
+	claim := cmp.Or(FindHandoverClaim(all, claims.Latest), FindSignedClaim(all, claims.Latest))
 	switch {
 	case claim == nil:
 		return planSigning(source, target, claims.Latest)
@@ -128,6 +128,24 @@ func planStep(source, target []*protocol.KeyStatus) Step {
 	return step
 }
 
+// mayHaveSuccessor reports whether holder, the cluster that latest names, may have signed the key away.
+func mayHaveSuccessor(all, holder []*protocol.KeyStatus, latest *chain.Claim) bool {
+	hasSigned := func(status *protocol.KeyStatus) bool { return status.Migration.Claim.GetSequence() > latest.Sequence }
+	return FindSignedClaim(all, latest) != nil ||
+		len(holder) < holder[0].Replica.Count && slices.ContainsFunc(holder, hasSigned)
+}
+
+// planEarlierMigration waits for a migration away from the target. A signed claim cannot be withdrawn.
+func planEarlierMigration(source, target []*protocol.KeyStatus, latest *chain.Claim) Step {
+	switch claim := FindSignedClaim(slices.Concat(source, target), latest); {
+	case claim == nil:
+		return Step{Waiting: "every replica of the target, which has begun to sign an earlier migration"}
+	case len(source) > 0 && claim.ClusterID != source[0].Replica.ClusterID:
+		return Step{Err: fmt.Errorf("a migration to cluster %v has already begun", claim.ClusterID)}
+	}
+	return Step{Waiting: "the claim of the opposite migration to commit, after which the key can move back"}
+}
+
 // planLastHeight hands over the one height that remains before the latest claim takes effect, if the chain may need it.
 func planLastHeight(source, target []*protocol.KeyStatus, claims, inForce chain.ClaimEntry) Step {
 	all, targetID := slices.Concat(source, target), target[0].Replica.ClusterID
@@ -139,7 +157,7 @@ func planLastHeight(source, target []*protocol.KeyStatus, claims, inForce chain.
 	)
 	if claim == nil && inForce.Latest != nil && isHalted(source) && (!hasNode(source) || isPromised) {
 		if claim = claims.Latest; claim.ClusterID != targetID {
-			claim = findSignedClaim(all, inForce.Latest)
+			claim = FindSignedClaim(all, inForce.Latest)
 		}
 		if claim == nil {
 			return planSigning(source, target, inForce.Latest)
@@ -206,9 +224,9 @@ func buildCommands(
 	return orders
 }
 
-// findSignedClaim returns the fully signed successor of predecessor, from one replica or from the
+// FindSignedClaim returns the fully signed successor of predecessor, from one replica or from the
 // signatures of several, or nil.
-func findSignedClaim(statuses []*protocol.KeyStatus, predecessor *chain.Claim) *chain.Claim {
+func FindSignedClaim(statuses []*protocol.KeyStatus, predecessor *chain.Claim) *chain.Claim {
 	var assembled *chain.Claim
 	for _, status := range statuses {
 		claim := status.Migration.Claim
@@ -245,8 +263,8 @@ func planSigning(source, target []*protocol.KeyStatus, predecessor *chain.Claim)
 		slices.ContainsFunc(target, func(status *protocol.KeyStatus) bool { return status.Starting }) {
 		return Step{Waiting: "every replica of the target, with the key imported"}
 	}
-	if !hasNode(target) && !isHalted(source) {
-		return Step{Waiting: "a node of the key to connect to the target; install its credential there"}
+	if step := planPreparation(source, target, predecessor); step.Waiting != "" || step.Err != nil {
+		return step
 	}
 	var rules chain.RulesVersion
 	for _, status := range slices.Concat(source, target) {
@@ -259,8 +277,10 @@ func planSigning(source, target []*protocol.KeyStatus, predecessor *chain.Claim)
 		OperatorID: chain.ChooseOperatorID(rules, predecessor, identity.ClusterID, identity.OperatorID),
 	}
 	isLacking := func(status *protocol.KeyStatus) bool { return !status.Migration.Claim.HasSameContent(claim) }
-	return Step{
-		Source:  buildCommands(source, isLacking, protocol.Command{SignClaim: claim}),
-		Waiting: "the source to sign the claim",
+	step := Step{Waiting: "the source to sign the claim"}
+	for index, status := range source {
+		command := protocol.Command{SignClaim: claim, CarriedDigest: status.PendingDigest}
+		step.Source = append(step.Source, buildCommands(source[index:index+1], isLacking, command)...)
 	}
+	return step
 }

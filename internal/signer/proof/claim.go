@@ -86,7 +86,8 @@ func (s *Storage) Claim() *chain.Claim { return s.claim }
 // IsUncontested reports whether a source that retired at retiredHeight cannot have completed a halt proof since.
 // After a restore it could do so one height lower at the earliest.
 func (s *Storage) IsUncontested(retiredHeight int64) bool {
-	return s.attesters.JudgeQuorum(SelectEntries(s.entries, NewUncontestedFilter(s.claim, retiredHeight))) == Sufficient
+	counts := s.attesters.NewUncontestedFilter(s.claim, retiredHeight)
+	return s.attesters.JudgeQuorum(SelectEntries(s.entries, counts)) == Sufficient
 }
 
 // VerifyStorage verifies that more than 2/3 of both validator sets have stored claim.
@@ -109,8 +110,13 @@ func NewStorageFilter(claim *chain.Claim) func(Entry) bool {
 }
 
 // NewUncontestedFilter adds to NewStorageFilter the condition of Storage.IsUncontested.
-func NewUncontestedFilter(claim *chain.Claim, retiredHeight int64) func(Entry) bool {
-	return newPendingFilter(claim, max(retiredHeight-1, 1))
+func (s *AttesterSet) NewUncontestedFilter(claim *chain.Claim, retiredHeight int64) func(Entry) bool {
+	hasNoRequest := newPendingFilter(claim, max(retiredHeight-1, 1))
+	return func(entry Entry) bool {
+		// An attester that has changed its cluster since then has forgotten the source's requests.
+		effectiveHeight := s.claims.Get(s.At(entry.AttesterIndex).PublicKey).EffectiveHeight
+		return min(effectiveHeight, s.height) <= retiredHeight && hasNoRequest(entry)
+	}
 }
 
 func newPendingFilter(claim *chain.Claim, askedBelow int64) func(Entry) bool {

@@ -28,6 +28,12 @@ type TrustRoot struct {
 	Validators []RootValidator `json:"validators,omitempty"`
 }
 
+// IsReplacedBy reports whether other belongs to another chain than r. One genesis file has another hash at height 1
+// once InitChain has changed its state.
+func (r TrustRoot) IsReplacedBy(other TrustRoot) bool {
+	return r.GenesisHash != other.GenesisHash || r.Height == other.Height && r.Hash != other.Hash
+}
+
 // RootValidator is a member of a trusted validator set.
 type RootValidator struct {
 	PublicKey chain.PublicKey `json:"public_key"`

@@ -28,6 +28,9 @@ func (c PendingClaim) IsSameClaim(other PendingClaim) bool {
 	return c.Validator == other.Validator && c.Sequence == other.Sequence && c.Target == other.Target
 }
 
+// MaxPendingTargets claims of one sequence are enough to show any third target that it is not the only claimant.
+const MaxPendingTargets = 2
+
 // HashTarget identifies the machines that claim names. A clone of the target has its cluster ID, but not its
 // identities.
 func HashTarget(claim *chain.Claim) chain.Hash {

@@ -17,6 +17,10 @@ type Command struct {
 	Report *Report `json:"report,omitempty"`
 	// SignClaim asks the source of a migration to sign the claim that names the target.
 	SignClaim *chain.Claim `json:"sign_claim,omitempty"`
+	// CarriedDigest accompanies SignClaim. It is the replica's KeyStatus.PendingDigest, whose claims the target holds.
+	CarriedDigest chain.Hash `json:"carried_digest,omitzero"`
+	// StorePending gives a migration's target the KeyStatus.PendingClaims of its source.
+	StorePending []PendingClaim `json:"store_pending,omitempty"`
 	// SubmitClaim stores a fully signed migration claim, which the key's nodes then submit.
 	SubmitClaim *chain.Claim `json:"submit_claim,omitempty"`
 	Retire      *Retire      `json:"retire,omitempty"`
@@ -116,7 +120,7 @@ type Retirement struct {
 	AttesterState AttesterRecord `json:"memory,omitzero"`
 	// Certificates prove the round of the mark and the lock, if those are recent and the certificates small enough.
 	Certificates []Certificate `json:"certificates,omitempty"`
-	// HasOwnClaim reports that the replica has signed a claim for its own cluster, which may commit instead.
+	// HasOwnClaim is unused. The signature of a retirement from log version 2 may cover it.
 	HasOwnClaim bool `json:"has_own_claim,omitempty"`
 	// Height is the halted height as the replica knew it.
 	Height      int64 `json:"height"`

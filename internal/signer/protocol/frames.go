@@ -313,6 +313,8 @@ type RecordReply struct {
 	// Groups has StateNone for a claim under which the replica does not keep the key's record.
 	Groups  [2]GroupStatus `json:"groups"`
 	Pending []PendingClaim `json:"pending,omitempty"`
+	// IsLeaving means that the replica has signed a claim for another cluster, which does not attest yet.
+	IsLeaving bool `json:"leaving,omitempty"`
 }
 
 // Join registers the sender's incarnation in a group. With ReplyTo set, it answers such a request.

@@ -101,6 +101,13 @@ type KeyStatus struct {
 	Starting bool `json:"starting,omitempty"`
 	// Retired means that the key has been given up under the claim in force.
 	Retired bool `json:"retired,omitempty"`
+	// PendingClaims are the migration claims of all validators that the replica has stored as an attester. They count as
+	// an attachment, and are omitted until they are durable. PendingDigest identifies them, and is zero if there are
+	// none. Nodes get neither.
+	PendingClaims []PendingClaim `json:"pending_claims,omitempty"`
+	PendingDigest chain.Hash     `json:"pending_digest,omitzero"`
+	// LostClusterID is that of the cluster from which an administrator has ordered a take-over, or zero.
+	LostClusterID chain.Hash `json:"lost_cluster_id,omitzero"`
 	// TakeOver means that an administrator has ordered a claim by the consensus key.
 	TakeOver  bool           `json:"take_over,omitempty"`
 	Migration Migration      `json:"migration,omitzero"`

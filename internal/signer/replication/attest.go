@@ -179,7 +179,8 @@ func (r *Replica) addReply(key *keyState, read *majorityRead, reply protocol.Rec
 		return
 	}
 	isAwaited := func(peer *peer) bool { return peer.isAlive(peer.process, r.now) && !read.hasReplied(peer.index) }
-	isBest := attestation.States == [2]protocol.KeyState{protocol.StateContinuous, protocol.StateContinuous}
+	isBest := attestation.States == [2]protocol.KeyState{protocol.StateContinuous, protocol.StateContinuous} &&
+		!slices.ContainsFunc(read.Replies, func(reply protocol.RecordReply) bool { return reply.IsLeaving })
 	if isBest || read.hasReplied(r.config.Index) && !slices.ContainsFunc(r.peers, isAwaited) {
 		r.completeRead(key, read, attestation)
 		return

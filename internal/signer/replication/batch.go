@@ -81,6 +81,10 @@ func (r *Replica) runWhenDurable(callback func()) {
 	}
 }
 
+func (r *Replica) isAttesterStateUnsaved() bool {
+	return len(r.pending.attesterUpdates) > 0 || r.inFlight != nil && len(r.inFlight.attesterUpdates) > 0
+}
+
 // HasBatch reports whether a write is needed and none is in flight.
 func (r *Replica) HasBatch() bool { return r.inFlight == nil && r.pending.isRequired }
 

@@ -90,7 +90,13 @@ func (r nativePolicy) runCommand(key *keyState, command *VerifiedCommand) error 
 		key.relayedReport = command.Report
 		return r.followRelayedClaims(key, command.Report.GenesisHash, command.Report.Claims)
 	case command.SignClaim != nil:
-		return r.apply(key, safety.MigrationOrdered{Claim: command.SignClaim, Height: key.getHeight()})
+		return r.apply(key, safety.MigrationOrdered{
+			Claim: command.SignClaim, Height: key.getHeight(), CarriedDigest: command.CarriedDigest,
+		})
+	case command.StorePending != nil:
+		key.chain.StoreChallenge(protocol.AttesterRecord{Pending: command.StorePending})
+		r.saveAttesterState(key.chain)
+		return nil
 	case command.SubmitClaim != nil:
 		return r.apply(key, safety.MigrationSigned{Claim: command.SubmitClaim})
 	case command.TakeOver:

@@ -46,7 +46,8 @@ func (r *Replica) describeFence(key *keyState, group *safety.Group) *protocol.Fe
 		}
 	case key.IsRetired(group):
 		return &protocol.Fence{
-			Missing: "custody: the key has been retired here", Remedy: "sign with the cluster that it moved to, or move it back",
+			Missing: "custody: the key has been retired here",
+			Remedy:  "sign with the cluster that it moved to, move it back or, if that is lost, recover it to a third",
 		}
 	}
 	return key.policy.describeMissingProof(key, group)

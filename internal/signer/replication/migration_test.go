@@ -265,7 +265,7 @@ func TestPlannedMigrationCarriesOperatorID(t *testing.T) {
 	require.NoError(t, f.world.Chain.State.CheckClaim(f.claim))
 	require.Equal(t, getStatus(f.source.Replicas[indexA]).Replica.ClusterID, f.claim.OperatorID)
 	f.proveStorage(0)
-	require.True(t, f.runPlan().Done)
+	require.Equal(t, migration.WaitingAfterHandover, f.runPlan().Waiting)
 	require.NotNil(t, f.getHandover().Supplement)
 }
 
@@ -295,7 +295,7 @@ func TestUnreachableReplicaCannotUndoMigration(t *testing.T) {
 			f.runPlan()
 			f.claim = node.status.Migration.Claim
 			f.proveStorage(0)
-			require.True(t, f.runPlan().Done)
+			require.Equal(t, migration.WaitingAfterHandover, f.runPlan().Waiting)
 
 			unreachable.IsStopped = false
 			claim := newClaim(f.source, testKey)

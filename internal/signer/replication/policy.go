@@ -94,7 +94,7 @@ func (r nativePolicy) fillStatus(key *keyState, status *protocol.KeyStatus) {
 	if !status.Claims.Latest.IsBound() {
 		status.Machines = key.GetMachines()
 	}
-	status.ShownHeight = key.getShownHeight()
+	status.ShownHeight, status.LostClusterID = key.getShownHeight(), key.GetLostClusterID()
 	if highest := key.chain.highest; highest != nil {
 		status.Power = highest.Validators().GetPower(key.PublicKey.Address())
 		status.TotalPower = highest.Validators().TotalPower()

@@ -206,8 +206,7 @@ func (r *Replica) AddKey(now time.Duration, description protocol.Key, signer Sig
 	key.chain = r.getChain(description.ChainID)
 	r.activeKeys = append(r.activeKeys, key)
 	// A log of format version 1 has no trust root, but each key that has been used names its genesis.
-	if genesisHash := key.GetGenesisHash(); !genesisHash.IsZero() &&
-		key.GetProtectionState() != (protocol.ProtectionState{}) {
+	if genesisHash := key.getUsedGenesisHash(); !genesisHash.IsZero() {
 		r.raiseTrustRoot(key.chain, proof.TrustRoot{GenesisHash: genesisHash})
 	}
 	key.Activate(description, &key.chain.Chain)

@@ -28,7 +28,7 @@ func (r *Replica) GetStatusOfKeys(now time.Duration, ids []protocol.KeyID) proto
 	for _, id := range ids {
 		if key := r.GetKeyStatus(now, id); key != nil {
 			if len(ids) > protocol.MaxKeysWithAttachments {
-				key.Migration = key.Migration.WithoutAttachments()
+				key.Migration, key.PendingClaims = key.Migration.WithoutAttachments(), nil
 			}
 			status.Keys = append(status.Keys, key)
 		}
@@ -45,6 +45,12 @@ func (r *Replica) GetKeyStatus(now time.Duration, id protocol.KeyID) *protocol.K
 	}
 	status := r.buildKeyStatus(key)
 	status.Missed = slices.Clone(key.missed)
+	carried := key.chain.GetCarriedClaims()
+	status.PendingDigest = carried.Digest
+	// A migration takes the list as a promise.
+	if !r.isAttesterStateUnsaved() {
+		status.PendingClaims = carried.Claims
+	}
 	return status
 }
 

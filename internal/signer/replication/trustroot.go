@@ -24,10 +24,13 @@ const (
 type trustState struct {
 	root proof.TrustRoot
 	// rootValidators is the hash of the root's validator set, or zero if this process has not derived the root.
-	rootValidators chain.Hash
-	nextRootEvent  time.Duration
+	rootValidators   chain.Hash
+	nextRootEvent    time.Duration
+	isRootUnreported bool
 	// refusedGenesisHash is that of the configured root if this process has refused it, or zero.
 	refusedGenesisHash chain.Hash
+	// isGenesisAmbiguous means that the keys of a log without a root name several genesis hashes, and no pin has chosen.
+	isGenesisAmbiguous bool
 }
 
 // GetTrustRoots returns, by chain ID, the roots from which a replica without a log could continue.
@@ -46,11 +49,11 @@ func (r *Replica) RaiseTrustRoot(chainID string, root proof.TrustRoot) {
 	r.raiseTrustRoot(r.getChain(chainID), root)
 }
 
-// IsTrustRootRefused reports whether Config.ProtectedKeys has excluded the configured root of chainID. This process
-// then keeps the chain's state as the log has it, and verifies no height.
+// IsTrustRootRefused reports whether Config.ProtectedKeys has excluded the configured root of chainID, or any root
+// until the next start. This process then keeps the chain's state as the log has it, and verifies no height.
 func (r *Replica) IsTrustRootRefused(chainID string) bool {
 	state := r.chains[chainID]
-	return state != nil && state.isRootRefused()
+	return state != nil && (state.isRootRefused() || state.isGenesisAmbiguous)
 }
 
 func (s *trustState) isRootRefused() bool { return !s.refusedGenesisHash.IsZero() }
@@ -73,15 +76,40 @@ func (r *Replica) findProtectedGenesis(state *chainState, pinnedHash chain.Hash)
 	return protectedHash
 }
 
+// markAmbiguousChains keeps AddKey from binding a chain to the genesis of one key, which would relaunch the others.
+func (r *Replica) markAmbiguousChains() {
+	hashes := map[string]chain.Hash{}
+	for _, protected := range r.config.ProtectedKeys {
+		if key := r.records[protected.ID()]; key != nil && !key.getUsedGenesisHash().IsZero() {
+			state, hash := r.getChain(protected.ChainID), key.getUsedGenesisHash()
+			hashes[state.id] = cmp.Or(hashes[state.id], hash)
+			state.isGenesisAmbiguous = state.isGenesisAmbiguous || state.root.GenesisHash.IsZero() && hashes[state.id] != hash
+		}
+	}
+}
+
+// getUsedGenesisHash returns zero for a key with an empty record.
+func (k *keyState) getUsedGenesisHash() chain.Hash {
+	if k.GetProtectionState() == (protocol.ProtectionState{}) {
+		return chain.Hash{}
+	}
+	return k.GetGenesisHash()
+}
+
 // loadTrustRoots combines the roots of the log with the configured ones. A configured root with another genesis hash
 // starts the chain anew, unless it is refused.
 func (r *Replica) loadTrustRoots() {
+	r.markAmbiguousChains()
 	for id, pinned := range r.config.TrustRoots {
 		logged := r.getChain(id)
 		if protectedHash := r.findProtectedGenesis(logged, pinned.GenesisHash); !protectedHash.IsZero() {
-			logged.root.GenesisHash, logged.refusedGenesisHash = protectedHash, pinned.GenesisHash
+			logged.refusedGenesisHash = pinned.GenesisHash
+			if !logged.isGenesisAmbiguous {
+				logged.root.GenesisHash = protectedHash
+			}
 			continue
 		}
+		logged.isGenesisAmbiguous = false
 		if hash := logged.root.GenesisHash; !hash.IsZero() && hash != pinned.GenesisHash {
 			delete(r.chains, id)
 		}
@@ -103,6 +131,7 @@ func (r *Replica) advanceTrustRoot(state *chainState, height *proof.Height) {
 		state.rootValidators = hash
 		r.raiseTrustRoot(state, height.TrustRoot())
 	}
+	r.reportTrustRoot(state)
 }
 
 // isRootOld reports whether root is due for renewal at height. After a halt, it is so after a single block.
@@ -115,13 +144,9 @@ func isRootOld(root *proof.TrustRoot, height *proof.Height) bool {
 // raiseTrustRoot adopts the chain's pinned root, or a later one that this replica or a peer has derived from it.
 func (r *Replica) raiseTrustRoot(state *chainState, root proof.TrustRoot) {
 	isFirst := state.root.GenesisHash.IsZero()
-	if state.isRootRefused() || state.IsForeign(root.GenesisHash) || !isFirst && root.Height <= state.root.Height {
+	if r.IsTrustRootRefused(state.id) || state.IsForeign(root.GenesisHash) ||
+		!isFirst && root.Height <= state.root.Height {
 		return
-	}
-	if state.root.Height == 0 || r.now >= state.nextRootEvent {
-		state.nextRootEvent = r.now + rootEventInterval
-		detail := fmt.Sprintf("chain %s has genesis hash %v and trusted height %d", state.id, root.GenesisHash, root.Height)
-		r.output.Events = append(r.output.Events, Event{Kind: EventTrustRoot, Detail: detail})
 	}
 	state.BindGenesis(root.GenesisHash)
 	if state.root.Height == 0 && root.Height > 0 {
@@ -135,6 +160,20 @@ func (r *Replica) raiseTrustRoot(state *chainState, root proof.TrustRoot) {
 	state.root = root
 	state.verifier.setRoot(root)
 	r.pending.addTrustRoot(state)
+	state.isRootUnreported = true
+	r.reportTrustRoot(state)
+}
+
+// reportTrustRoot emits the event of the last raise, once rootEventInterval allows it.
+func (r *Replica) reportTrustRoot(state *chainState) {
+	if root := &state.root; state.isRootUnreported && r.now >= state.nextRootEvent {
+		state.isRootUnreported = false
+		if root.Height > 0 {
+			state.nextRootEvent = r.now + rootEventInterval
+		}
+		detail := fmt.Sprintf("chain %s has genesis hash %v and trusted height %d", state.id, root.GenesisHash, root.Height)
+		r.output.Events = append(r.output.Events, Event{Kind: EventTrustRoot, Detail: detail})
+	}
 }
 
 // shareTrustRoots keeps the root of a peer recent, although a witness or an idle key holder sees few heights.

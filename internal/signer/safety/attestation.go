@@ -23,7 +23,7 @@ func (k *KeyState) DescribeGroup(group *Group) protocol.GroupStatus {
 func (k *KeyState) ReadRecord(request protocol.RecordRequest, challenge protocol.AttesterRecord) protocol.RecordReply {
 	reply := protocol.RecordReply{
 		Key: k.id, ID: request.ID, Index: k.process.Index, ProtectionState: k.record.state,
-		Pending: k.chain.listExceptions(challenge),
+		Pending: k.chain.listExceptions(challenge), IsLeaving: k.isLeaving(request.Sequences[1]),
 	}
 	for offset, sequence := range request.Sequences {
 		if group := k.findGroup(sequence); group != nil && k.mayAttest(group) {
@@ -109,7 +109,7 @@ func (k *KeyState) combineReplies(read *MajorityRead) *protocol.Attestation {
 	// A claim that one replica of a majority lacks binds this attestation, but a later read may miss it.
 	for index, claim := range attestation.Pending {
 		lacksClaim := func(reply protocol.RecordReply) bool { return !slices.ContainsFunc(reply.Pending, claim.IsSameClaim) }
-		if slices.ContainsFunc(slices.Concat(current, next), lacksClaim) {
+		if slices.ContainsFunc(slices.Concat(current, next), lacksClaim) || !k.hasStayingMajority(read.Replies, claim) {
 			attestation.Pending[index].AskedHeight = protocol.NotStored
 		}
 	}

@@ -11,8 +11,6 @@ import (
 )
 
 const (
-	// maxPendingTargets is enough to show any third target that it is not the only claimant.
-	maxPendingTargets = 2
 	// maxCarriedClaims bounds the pending claims in a retirement. With more, the key arrives as restored.
 	maxCarriedClaims = 1024
 	// carriedRequestHeights is the age of the requests in a retirement. One matters until its key's next claim.
@@ -31,6 +29,8 @@ type AttesterState struct {
 	pending map[chain.Address][]protocol.PendingClaim
 	// unsaved has the changes that TakeUnsaved has not returned yet, in order.
 	unsaved []protocol.AttesterRecord
+	// carried caches GetCarriedClaims, and is nil after a change.
+	carried *CarriedClaims
 }
 
 // StoreChallenge adds the content of a challenge that this replica or a peer has verified, claims before requests.
@@ -43,6 +43,7 @@ func (s *AttesterState) StoreChallenge(update protocol.AttesterRecord) {
 	for _, claim := range update.Pending {
 		if s.storeClaim(&claim) {
 			added.Pending = append(added.Pending, claim)
+			s.carried = nil
 		}
 	}
 	for _, asked := range update.Asked {
@@ -75,7 +76,7 @@ func (s *AttesterState) storeClaim(claim *protocol.PendingClaim) bool {
 	switch {
 	case index >= 0 && claim.AskedHeight > claims[index].AskedHeight:
 		claims[index] = *claim
-	case index >= 0 || len(claims) == maxPendingTargets:
+	case index >= 0 || len(claims) == protocol.MaxPendingTargets:
 		return false
 	case claim.Sequence == 0 && len(claims) > 0:
 		return mergeFirstClaim(&claims[0], claim)
@@ -158,13 +159,13 @@ func (s *AttesterState) listUnstoredFirstClaims(query protocol.AttesterRecord) (
 
 // listExceptions returns this replica's part of Attestation.Pending for a challenge that it has stored.
 func (s *AttesterState) listExceptions(challenge protocol.AttesterRecord) []protocol.PendingClaim {
-	isFirstClaim := func(claim protocol.PendingClaim) bool { return claim.Sequence == 0 }
 	return append(slices.DeleteFunc(s.findClaims(challenge), isFirstClaim), s.listUnstoredFirstClaims(challenge)...)
 }
 
 // dropSettledClaims forgets the pending claims that a claim in force, already below height, has replaced.
 func (s *AttesterState) dropSettledClaims(height *proof.Height) {
 	validators := height.Validators()
+	s.carried = nil
 	maps.DeleteFunc(s.pending, func(address chain.Address, claims []protocol.PendingClaim) bool {
 		index, isValidator := validators.IndexOf(address)
 		if !isValidator {

@@ -57,7 +57,10 @@ func (k *KeyState) followClaims(claims chain.ClaimEntry) {
 	// A claim commits only while its predecessor is in force.
 	commitHeight := claims.EffectiveHeight - chain.ClaimDelay
 	k.claims = claims
-	k.statements = statements{}
+	// After a handover, the statements were already about the machines of its claim.
+	if !k.migration.Handover.IsActive() || !k.migration.Claim.HasSameContent(claims.Latest) {
+		k.statements = statements{}
+	}
 	k.previous = k.latest
 	k.latest = k.newGroup(claims.Latest, claims.EffectiveHeight)
 	if k.previous.claim != claims.Previous && !k.previous.claim.HasSameContent(claims.Previous) {
@@ -183,14 +186,7 @@ func (e ClaimProposed) apply(k *KeyState) error {
 	case k.migration.Signed && k.migration.Claim.Sequence == claim.Sequence:
 		return errors.New("key is migrating to another cluster")
 	}
-	if err := e.checkMembers(k); err != nil {
-		return err
-	}
-	if k.ownClaimSequence < claim.Sequence {
-		k.ownClaimSequence = claim.Sequence
-		k.save()
-	}
-	return nil
+	return e.checkMembers(k)
 }
 
 // checkMembers keeps a node from listing replica keys of its own, with which it could sign claims and retirements.

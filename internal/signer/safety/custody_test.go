@@ -109,7 +109,7 @@ func TestFirstClaimMayListMachineOfAbsentPeer(t *testing.T) {
 		Claim: f.newClaim(1, ownCluster, members),
 		Peers: [3][]chain.ClaimMember{1: {members[1]}},
 	}
-	require.True(t, f.applyEvent(proposal).MustSave)
+	f.applyEvent(proposal)
 	require.False(t, f.applyEvent(proposal).MustSave, "a node cannot force writes")
 
 	f.commitClaim(f.newClaim(1, ownCluster, []chain.ClaimMember{members[0], members[1], {}}))

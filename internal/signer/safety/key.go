@@ -87,8 +87,6 @@ type durableState struct {
 	missing chain.Position
 	// logProcesses has the latest processes that ran on this log since its import or restore.
 	logProcesses []uint64
-	// ownClaimSequence is that of the highest claim for its own cluster that this replica has signed.
-	ownClaimSequence uint64
 	// retiredBelow disables the groups of lower sequence numbers.
 	retiredBelow uint64
 	genesisHash  chain.Hash

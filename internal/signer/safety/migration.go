@@ -32,6 +32,8 @@ func (k *KeyState) GetCustody() proof.Custody {
 type MigrationOrdered struct {
 	Claim  *chain.Claim
 	Height int64
+	// CarriedDigest is that of the CarriedClaims which the target holds.
+	CarriedDigest chain.Hash
 }
 
 func (e MigrationOrdered) apply(k *KeyState) error {
@@ -46,6 +48,9 @@ func (e MigrationOrdered) apply(k *KeyState) error {
 	}
 	if k.hasSignedMigration(e.Claim.Sequence) {
 		return k.checkSameMigration(e.Claim)
+	}
+	if e.CarriedDigest != k.chain.GetCarriedClaims().Digest {
+		return errors.New("the pending claims of other validators have changed since the target received them")
 	}
 	k.migration = protocol.Migration{Claim: k.SignAsReplica(e.Claim)}
 	k.save()
@@ -85,7 +90,7 @@ func (e MigrationSigned) apply(k *KeyState) error {
 	}
 	k.migration = protocol.Migration{Claim: claim, Signed: true}
 	k.save()
-	if claim.ClusterID != k.process.ClusterID {
+	if claim.ClusterID != k.process.ClusterID && claim.ClusterID != k.GetLostClusterID() {
 		k.notify(NoticeKeyReleased, fmt.Sprintf("claim %d names cluster %v", claim.Sequence, claim.ClusterID))
 	}
 	return nil
@@ -162,7 +167,7 @@ func (e RetirementRequested) buildRetirement(k *KeyState, group *Group) (protoco
 	retirement := protocol.Retirement{
 		Index: k.process.Index, Process: k.process.Member.Incarnation.Random, ProtectionState: k.record.state,
 		Missing: k.missing, State: k.getLogState(group), Member: group.IsMember(), Height: e.Height,
-		HasOwnClaim: k.ownClaimSequence == group.GetSequence()+1, Certificates: e.Certificates,
+		Certificates: e.Certificates,
 	}
 	switch earlier := k.migration.Retirement; {
 	case earlier == nil || k.migration.Claim.Sequence != group.GetSequence()+1:
@@ -202,7 +207,8 @@ type HandoverReceived struct{ Handover *proof.Handover }
 
 func (e HandoverReceived) apply(k *KeyState) error {
 	handover := e.Handover.Get()
-	if handover.Claim.ClusterID != k.process.ClusterID {
+	// A cluster that recovers the key from a lost target takes its place, like replicas that have moved.
+	if id := handover.Claim.ClusterID; id != k.process.ClusterID && id != k.GetLostClusterID() {
 		return fmt.Errorf("handover is for cluster %v, and this is %v", handover.Claim.ClusterID, k.process.ClusterID)
 	}
 	if k.findGroup(handover.Claim.Sequence-1) == nil {
@@ -270,6 +276,9 @@ func (k *KeyState) storeHandover(handover *protocol.Handover) {
 		for _, retirement := range handover.Retirements {
 			state = max(state, min(retirement.State, protocol.StateIntact))
 		}
+	}
+	if handover.Claim.ClusterID != k.process.ClusterID {
+		state = protocol.StateRestored
 	}
 	if state <= protocol.StateRestored || k.provenance <= protocol.ProvenanceRestored && !k.coversClaim(handover.Claim) {
 		k.provenance = protocol.ProvenanceRestored

@@ -107,7 +107,7 @@ func TestSourceWhoseOwnClaimWonRetiresAnew(t *testing.T) {
 	f := newClaimedFixture(t, ownCluster, runningMembers)
 	own := f.newClaim(2, ownCluster, runningMembers)
 	f.applyEvent(safety.ClaimProposed{Claim: own})
-	require.True(t, f.retireFor(f.newClaim(2, otherCluster, otherMembers)).HasOwnClaim)
+	f.retireFor(f.newClaim(2, otherCluster, otherMembers))
 	require.Nil(t, f.GetRequester().Handover)
 	f.commitBlock(own)
 	next := f.newClaim(3, otherCluster, otherMembers)

@@ -1,6 +1,7 @@
 package safety
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -48,7 +49,12 @@ func (k *KeyState) hasOwnClaim() bool { return k.latest.IsMember() && !k.IsForei
 // IsTakingOver reports whether a TakeOverOrdered covers the group's claim.
 func (k *KeyState) IsTakingOver(group *Group) bool {
 	order := k.statements.takeOver
-	return order != nil && (!k.IsForeign(group) || group.claim.ClusterID == order.ClusterID)
+	return order != nil && (!k.IsForeign(group) || k.getListingClaim(group).ClusterID == order.ClusterID)
+}
+
+// GetLostClusterID returns the cluster that a TakeOverOrdered names, or zero.
+func (k *KeyState) GetLostClusterID() chain.Hash {
+	return cmp.Or(k.statements.takeOver, &protocol.StatementScope{}).ClusterID
 }
 
 // GetFormerCluster returns the cluster whose machines may have signed the group's heights before this process. Its

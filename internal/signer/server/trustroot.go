@@ -32,9 +32,7 @@ func (s *server) applyTrustRoots(contents *registry.Registry) (relaunchedChainID
 			}
 			continue
 		}
-		known, found := current[chainID]
-		// One genesis file has another hash at height 1 once InitChain has changed its state.
-		if found && (known.GenesisHash != root.GenesisHash || known.Height == root.Height && known.Hash != root.Hash) {
+		if known, found := current[chainID]; found && known.IsReplacedBy(root.TrustRoot) {
 			return chainID
 		}
 		s.replica.RaiseTrustRoot(chainID, root.TrustRoot)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/signer/migration"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 	"github.com/haltsafe/haltsafe/internal/signer/session/base"
 )
@@ -127,16 +128,17 @@ func (d *claimDriver) submitClaim(claim *chain.Claim) {
 	}
 }
 
-// findMigrationClaim returns the signed, uncommitted claim that any replica holds for a migration, or nil.
+// findMigrationClaim returns the uncommitted claim that a majority has signed for a migration, or nil. It does not wait
+// for the administrator: until the claim commits, the key cannot store those of other validators.
 func (d *claimDriver) findMigrationClaim() *chain.Claim {
-	next := d.GetClaims().GetNextSequence()
-	for _, endpoint := range d.Endpoints {
-		if status := endpoint.Status; status != nil && status.Migration.Signed &&
-			status.Migration.Claim.GetSequence() == next {
-			return status.Migration.Claim
-		}
+	latest := d.GetClaims().Latest
+	hasSuccessor := func(endpoint *base.Endpoint) bool {
+		return endpoint.Status != nil && endpoint.Status.Migration.Claim.GetSequence() > latest.Sequence
 	}
-	return nil
+	if latest == nil || !slices.ContainsFunc(d.Endpoints, hasSuccessor) {
+		return nil
+	}
+	return migration.FindSignedClaim(d.ListStatuses(), latest)
 }
 
 // findClaimant returns the cluster that should succeed latest, or nil, and how long the need must last.

@@ -33,6 +33,12 @@ func (r *handoverRelay) relayCommands() {
 			target = cluster
 		}
 	}
+	for _, cluster := range r.Clusters {
+		isReplacement := func(status *protocol.KeyStatus) bool { return status.LostClusterID == claim.ClusterID }
+		if cluster.GetIdentity().ClusterID != claims.Latest.ClusterID && cluster.HasMajority(isReplacement) {
+			target = cluster
+		}
+	}
 	step := migration.PlanHandover(source.ListStatuses(), target.ListStatuses(), claims, claim)
 	r.uploadPosition(target)
 	r.sendCommands(source, step.Source)

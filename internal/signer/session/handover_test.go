@@ -12,9 +12,9 @@ import (
 	"github.com/haltsafe/haltsafe/internal/signer/signertest"
 )
 
-func (n *network) runMigrationUntilDone(source, target *signertest.Cluster) {
+func (n *network) runMigrationUntilTargetSigns(source, target *signertest.Cluster) {
 	n.t.Helper()
-	n.runUntil(func() bool { return n.runMigrationStep(source, target, allOrders).Done })
+	n.runUntil(func() bool { return isHandedOver(n.runMigrationStep(source, target, allOrders)) })
 }
 
 // A rolled-back and a lagging replica retire first. The target must not wait for W, but must take its record.
@@ -23,7 +23,7 @@ func TestThirdRetirementSupplementsStaleHandover(t *testing.T) {
 	source, target := first.cluster, network.addTarget("target", 1, first)
 	signed := signWithoutB(t, first)
 	network.halt()
-	network.runMigrationStep(source, target, allOrders)
+	network.signMigrationClaim(source, target)
 	claim := migration.Plan(source.GetStatuses(first.key), target.GetStatuses(first.key)).Target[0].Command.SubmitClaim
 	require.NoError(t, source.Replicas[0].RunCommand(protocol.Command{
 		Key: first.key.ID(), Retire: &protocol.Retire{Claim: claim},
@@ -32,7 +32,7 @@ func TestThirdRetirementSupplementsStaleHandover(t *testing.T) {
 	second := network.addNode(target, target.Replicas...)
 	second.ObserveSignature(network.Now, signed)
 	network.resume()
-	network.runMigrationUntilDone(source, target)
+	network.runMigrationUntilTargetSigns(source, target)
 	network.runUntilReady(second)
 	require.Negative(t, second.getStatus().HighWaterMark.Compare(signed.Position))
 	requireStates(t, protocol.StateRestored, target.GetStatuses(first.key))
@@ -58,7 +58,7 @@ func TestHandoverChangesToAlternativeClaim(t *testing.T) {
 	network.runMigrationUntilHandover(source, target)
 
 	network.addNode(target, target.Restart(0, firstHandover, ""))
-	network.runMigrationUntilDone(source, target)
+	network.runMigrationUntilTargetSigns(source, target)
 	require.True(t, first.getStatus().Retired)
 	network.runUntil(func() bool { return target.GetStatuses(first.key)[0].Fence == nil })
 }
@@ -170,7 +170,7 @@ func TestKeyReturnsIntactToRestoredCluster(t *testing.T) {
 	}
 	network.commitBlocks(1)
 	first.restart(former.Restart(0, backup[0], "copied"), current.Replicas[0])
-	network.runMigrationUntilDone(current, former)
+	network.runMigrationUntilTargetSigns(current, former)
 
 	first.restartWithSigner("")
 	network.settle()
@@ -198,7 +198,7 @@ func TestTargetIgnoresMissingSignatureThatItsRecordCovers(t *testing.T) {
 	source, target := first.cluster, network.addTarget("target", 1, first)
 	source.Replicas[2].Stop()
 	second := network.addNode(target, target.Replicas...)
-	network.runMigrationUntilDone(source, target)
+	network.runMigrationUntilTargetSigns(source, target)
 	prevote := second.vote(0, chain.StepPrevote, blockX)
 	requireOutcome(t, protocol.OutcomeSigned, prevote)
 
@@ -228,10 +228,12 @@ func TestHandoverUploadsRoundCertificateUnderRankOfItsRequest(t *testing.T) {
 	signPrevote(1, network.newMessage(1, chain.StepPrevote, noBlock))
 	network.enterRound(2)
 	first.connect(target.Replicas...)
-	network.runMigrationUntilDone(first.cluster, target)
+	network.runMigrationUntilTargetSigns(first.cluster, target)
 	expected := signPrevote(2, network.newMessage(1, chain.StepSkip, noBlock))
 
 	first.restart(target.Replicas...)
 	network.settle()
 	require.Equal(t, expected, first.record.RoundCertificate)
 }
+
+func isHandedOver(step migration.Step) bool { return step.Waiting == migration.WaitingAfterHandover }

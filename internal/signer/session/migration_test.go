@@ -30,10 +30,22 @@ func (n *network) resume() {
 	}
 }
 
+// signMigrationClaim runs the first step with a node of the target, which then stops.
+func (n *network) signMigrationClaim(source, target *signertest.Cluster) {
+	temporary := n.addNode(target, target.Replicas...)
+	n.settle()
+	n.runMigrationStep(source, target, allOrders)
+	temporary.restart()
+	temporary.isDown = true
+}
+
 // runMigrationUntilHandover stops once the target holds the source's record.
 func (n *network) runMigrationUntilHandover(source, target *signertest.Cluster) *protocol.Handover {
 	getHandover := func() *protocol.Handover { return target.GetStatuses(target.Keys[0])[0].Migration.Handover }
-	n.runUntil(func() bool { return n.runMigrationStep(source, target, allOrders).Done || getHandover() != nil })
+	n.signMigrationClaim(source, target)
+	n.runUntil(func() bool {
+		return isHandedOver(n.runMigrationStep(source, target, allOrders)) || getHandover() != nil
+	})
 	return getHandover()
 }
 
@@ -91,7 +103,7 @@ func runInterruptedMigration(t *testing.T, isHalted, crashesSource bool, orderCo
 		network.runMigrationUntilHandover(source, target)
 		network.resume()
 		network.runUntil(func() bool {
-			return network.runMigrationStep(source, target, allOrders).Done && second.GetStatus().Ready
+			return isHandedOver(network.runMigrationStep(source, target, allOrders)) && second.GetStatus().Ready
 		})
 		require.False(t, first.GetStatus().Ready)
 		require.Equal(t, 2, network.commitBlocks(2))
@@ -165,7 +177,7 @@ func TestHaltedMigrationFromSourceWithoutNodes(t *testing.T) {
 			network.commitBlocks(1)
 		}
 		first.restart(target.Replicas...)
-		network.runUntil(func() bool { return network.runMigrationStep(source, target, allOrders).Done })
+		network.runUntil(func() bool { return isHandedOver(network.runMigrationStep(source, target, allOrders)) })
 		network.runUntilReady(first)
 		require.Equal(t, 4, network.commitBlocks(4))
 	}
@@ -217,7 +229,7 @@ func TestPromiseSurvivesMigrationOfAttester(t *testing.T) {
 	for index, node := range slices.Clone(network.nodes) {
 		source, target := node.cluster, network.addTarget(fmt.Sprint("target", index), 1, node)
 		moved := network.addNode(target, target.Replicas...)
-		network.runUntil(func() bool { return network.runMigrationStep(source, target, allOrders).Done })
+		network.runUntil(func() bool { return isHandedOver(network.runMigrationStep(source, target, allOrders)) })
 		network.runUntilReady(moved)
 		node.isDown = true
 		network.run(4 * time.Second)
@@ -232,7 +244,7 @@ func TestRetirementsAtDifferentTimesAreNoMajority(t *testing.T) {
 	source, backup := first.cluster, first.backUpSigner()
 	target := network.addTarget("target", 1, first)
 	network.halt()
-	network.runMigrationStep(source, target, allOrders)
+	network.signMigrationClaim(source, target)
 	claim := migration.Plan(source.GetStatuses(first.key), target.GetStatuses(first.key)).Target[0].Command.SubmitClaim
 	first.isDown = true
 	retire := func(index int, earlier ...protocol.Retirement) protocol.Retirement {

@@ -30,7 +30,7 @@ func TestCommitIsDurableBeforeNextMigrationReplacesHandover(t *testing.T) {
 	network, first := startLiveNetwork(t, 1)
 	second, third := network.addTarget("second", 1, first), network.addTarget("third", 1, first)
 	first.connect(second.Replicas[0], third.Replicas[0])
-	network.runMigrationUntilDone(first.cluster, second)
+	network.runMigrationUntilTargetSigns(first.cluster, second)
 	network.commitBlocks(1)
 	earlierView := network.view
 	network.commitBlocks(1)

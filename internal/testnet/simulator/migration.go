@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/signer/migration"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 	"github.com/haltsafe/haltsafe/internal/signer/wal"
@@ -20,9 +19,9 @@ type migrationDriver struct {
 	world          *world
 	validator      *validator
 	source, target *cluster
-	// isRolledBack says which of the two have been rolled back as a whole.
-	isRolledBack struct{ source, target bool }
-	// isCommitted means that the command has reported success, and that the chain names the target.
+	// hasTargetSigned means that the command has reported a handover or success.
+	hasTargetSigned bool
+	// isCommitted adds that the chain names the target.
 	isCommitted bool
 	// hasEnded adds that the claim is in force.
 	hasEnded   bool
@@ -67,11 +66,22 @@ func (w *world) migrateKeys(source, target *cluster, isTold func(*nodeProcess) b
 func (d *migrationDriver) poll() {
 	world := d.world
 	step := migration.Plan(d.readStatuses(d.source), d.readStatuses(d.target))
-	if step.Done {
-		world.count(counterMigrations)
+	latest := world.ledger.getLatestState().Claims.Get(d.validator.publicKey).Latest
+	if step.Done || step.Waiting == migration.WaitingAfterHandover {
+		if !d.hasTargetSigned {
+			world.count(counterMigrations)
+		}
+		d.hasTargetSigned, d.isCommitted = true, latest.ClusterID == d.target.id
+	}
+	// The operator may begin the next migration before this claim is in force.
+	if d.isCommitted {
 		world.tracef(d.validator.name, "has migrated to %s", d.target.name)
-		d.awaitCommit(world.ledger.getLatestState().Claims.Get(d.validator.publicKey).Latest)
+		d.awaitEffect()
 		return
+	}
+	if step.Done {
+		world.failf(failureInvariant, "the migration of %s was reported as done, but claim %d names another cluster",
+			d.validator.name, latest.Sequence)
 	}
 	if step.Err != nil {
 		step.Waiting = step.Err.Error()
@@ -85,27 +95,13 @@ func (d *migrationDriver) poll() {
 	world.schedule(migrationPollInterval, d.poll)
 }
 
-// awaitCommit follows a success that was reported during a halt, until the claim is in force. The administrator
-// repeats the command if a claim that a clone or a lost run of the source had signed commits instead, or if both
-// clusters have been rolled back, since nothing else holds the handover.
-func (d *migrationDriver) awaitCommit(predecessor *chain.Claim) {
+func (d *migrationDriver) awaitEffect() {
 	world := d.world
 	entry := world.ledger.getLatestState().Claims.Get(d.validator.publicKey)
-	d.isCommitted = d.isCommitted || entry.Latest.ClusterID == d.target.id
-	switch {
-	case d.isCommitted && (entry.EffectiveHeight < world.ledger.getHeight() ||
-		entry.Previous != nil && entry.Previous.ClusterID == d.target.id):
-		d.hasEnded = true
-	case d.isRolledBack.source && d.isRolledBack.target:
-		d.isRolledBack.target = false
-		d.poll()
-	case d.isCommitted || entry.Latest.Sequence == predecessor.Sequence:
-		world.schedule(migrationPollInterval, func() { d.awaitCommit(predecessor) })
-	case d.source.exposure == exposureNone || d.source.exposure == exposureCrash:
-		world.failf(failureInvariant, "claim %d undid the migration of %s after it was reported as done",
-			entry.Latest.Sequence, d.validator.name)
-	default:
-		d.poll()
+	d.hasEnded = entry.EffectiveHeight < world.ledger.getHeight() ||
+		entry.Previous != nil && entry.Previous.ClusterID == d.target.id
+	if !d.hasEnded {
+		world.schedule(migrationPollInterval, d.awaitEffect)
 	}
 }
 
@@ -131,16 +127,6 @@ func (d *migrationDriver) sendOrders(cluster *cluster, orders []migration.Replic
 			world.scheduleOn(&process.host, world.drawDuration(time.Millisecond, 50*time.Millisecond), func() {
 				process.handleCommand(world.transcodeCommand(order.Command))
 			})
-		}
-	}
-}
-
-func (w *world) noteRollback(cluster *cluster) {
-	cluster.wasRolledBack = true
-	for _, driver := range w.migrations {
-		if !cluster.exposure.isOfOneReplica() {
-			driver.isRolledBack.source = driver.isRolledBack.source || cluster == driver.source
-			driver.isRolledBack.target = driver.isRolledBack.target || cluster == driver.target
 		}
 	}
 }

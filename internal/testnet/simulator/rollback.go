@@ -56,7 +56,7 @@ func (p *replicaProcess) rollBack(moment time.Duration, sign wal.RestoreEvidence
 		disk.sign = sign
 		world.count(counterVisibleRollbacks)
 	}
-	world.noteRollback(p.cluster)
+	p.cluster.wasRolledBack = true
 	p.disk = disk
 	p.pageCache = disk
 	p.diskHistory.add(world.now, disk)

@@ -250,7 +250,7 @@ func (p *prover) proveStorage(missing missingProofs) bool {
 	for _, retirement := range missing.handover.Retirements {
 		retiredHeight = min(retiredHeight, retirement.Height)
 	}
-	entries, verdict := p.selectEntries(proof.NewUncontestedFilter(claim, retiredHeight), p.attesters.JudgeQuorum)
+	entries, verdict := p.selectEntries(p.attesters.NewUncontestedFilter(claim, retiredHeight), p.attesters.JudgeQuorum)
 	if verdict == proof.Insufficient {
 		entries, verdict = p.selectEntries(proof.NewStorageFilter(claim), p.attesters.JudgeQuorum)
 	}

@@ -1,0 +1,51 @@
+package safety
+
+import (
+	"crypto/sha256"
+	"slices"
+
+	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/signer/protocol"
+)
+
+// A handover relies on attesters that remember its pending claim, also after a live migration of their own. So:
+//
+//  1. A replica signs the claim of its key's migration only once the target holds its pending claims.
+//  2. From then on it counts as storing no claim, until the target attests beside it.
+
+// CarriedClaims are the pending claims of migrations, which the target of a live migration must take over.
+type CarriedClaims struct {
+	Claims []protocol.PendingClaim
+	// Digest is zero if there are none.
+	Digest chain.Hash
+}
+
+// GetCarriedClaims returns a value that the caller must not change.
+func (s *AttesterState) GetCarriedClaims() *CarriedClaims {
+	if s.carried == nil {
+		s.carried = &CarriedClaims{Claims: slices.DeleteFunc(s.Export().Pending, isFirstClaim)}
+		if len(s.carried.Claims) > 0 {
+			s.carried.Digest = sha256.Sum256(protocol.EncodeJSON(s.carried.Claims))
+		}
+	}
+	return s.carried
+}
+
+func isFirstClaim(claim protocol.PendingClaim) bool { return claim.Sequence == 0 }
+
+// isLeaving reports whether the replica has signed away the key with a claim above attestedSequence.
+func (k *KeyState) isLeaving(attestedSequence uint64) bool {
+	claim := k.migration.Claim
+	return claim.GetSequence() > attestedSequence && claim.ClusterID != k.process.ClusterID && k.migration.Handover == nil
+}
+
+// hasStayingMajority reports whether claim is on a majority that must carry it to any later custodian of the key.
+func (k *KeyState) hasStayingMajority(replies []protocol.RecordReply, claim protocol.PendingClaim) bool {
+	count := 0
+	for _, reply := range replies {
+		if !reply.IsLeaving && slices.ContainsFunc(reply.Pending, claim.IsSameClaim) {
+			count++
+		}
+	}
+	return protocol.IsMajority(count, k.process.Count)
+}

@@ -1,0 +1,88 @@
+//go:build integration
+
+package admin_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/haltsafe/haltsafe/internal/signer/migration"
+	"github.com/haltsafe/haltsafe/test/shell"
+)
+
+const migrateToNext = "haltsafe key migrate --home $ADMIN --to $NEW_ADMIN --credentials nodes"
+
+func (d *deployment) waitForHeight(height int64) {
+	shell.WaitUntil(d.t, fmt.Sprint("the chain has height ", height), func() bool {
+		_, err := d.rpc.Commit(d.t.Context(), &height)
+		return err == nil
+	})
+}
+
+func TestMigrationAfterResetSignsNoOldHeight(t *testing.T) {
+	d := launchWithImportedKey(t, minorPower)
+	d.startCluster("next", "a")
+	d.waitForHeight(40)
+	d.replaceGenesis()
+	// The outsider's key must start the chain again, so it forgets its record.
+	d.stop("outside/a")
+	d.Run("rm -r outside/a/data *.outside")
+	d.start("outside/a")
+	d.Run(`for home in main outside; do
+		haltsafe signer pin --home $home/admin --genesis genesis.json --stop-signing
+	done`)
+	d.waitForOutput("haltsafe signer confirm-launch --home outside/admin --genesis genesis.json", "can start")
+	d.start("outsider", "primary")
+	d.waitForHeight(5)
+	d.Run(migrateToNext)
+	d.waitForPrecommit()
+	d.requireNoDoubleSignature()
+}
+
+func TestHaltedMigrationIsNotFinalAndSurvivesLossOfTarget(t *testing.T) {
+	d := launchWithImportedKey(t, blockingPower)
+	d.startCluster("next", "a")
+	d.startCluster("spare", "a")
+	d.stop("outsider")
+	haltHeight := d.getStatus("main").Keys[0].HighWaterMark.Height + 2
+	stopOutsider := d.Start("outsider", fmt.Sprint(d.processes["outsider"].commandLine, " --halt-height ", haltHeight))
+	d.waitForHeight(haltHeight)
+	d.waitForStatus("the chain is halted")
+	shell.WaitUntil(t, "the target signs", func() bool {
+		_, err := d.Try(migrateToNext + " --timeout 10s")
+		require.Error(t, err)
+		return strings.Contains(err.Error(), migration.WaitingAfterHandover)
+	})
+
+	d.stop("next/a")
+	stopOutsider()
+	d.start("outsider")
+	d.Start("recover", "haltsafe signer recover --home $NEW_ADMIN --to spare/admin --credentials nodes")
+	d.waitForOutput("haltsafe signer status --home spare/admin", `no\s+replica\s+of\s+cluster\s+next`)
+	d.Run("haltsafe signer confirm-moved --home spare/admin")
+	d.waitForPrecommit()
+	d.requireNoDoubleSignature()
+}
+
+func TestMigrationAndPinRefuseToStopKey(t *testing.T) {
+	d := launchWithImportedKey(t, minorPower)
+	d.startCluster("next", "a")
+	d.Run(`sed -E 's/("block_interval_ms": *)250/\1200/' genesis.json > draft.json
+		haltsafe signer pin --home $NEW_ADMIN --genesis draft.json`)
+	d.requireFailure(migrateToNext, "the target has pinned genesis hash")
+
+	d.Run(`for name in genesis draft; do sed s/admin-1/admin-2/ $name.json > other-$name.json; done
+		haltsafe signer pin --home $ADMIN --genesis other-draft.json`)
+	d.requireFailure("haltsafe signer pin --home $ADMIN --genesis other-genesis.json", "restarts every replica")
+}
+
+func TestRecoveryDoesNotWaitForUnstakedKey(t *testing.T) {
+	d := launchWithImportedKey(t, minorPower)
+	d.startCluster("next", "a")
+	d.Run("haltsafe key generate spare --home $ADMIN --chain-id " + chainID)
+	d.stop("main/a")
+	d.Run("haltsafe signer recover --home $ADMIN --to $NEW_ADMIN --credentials nodes --timeout 2m")
+}
