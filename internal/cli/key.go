@@ -64,7 +64,11 @@ func newKeyListCommand() *cobra.Command {
 	}
 	asJSON := addJSONFlag(command)
 	setReadOnlyAction(command, func(cluster *admin.Admin, _ []string) error {
-		return printConsensusKeys(command, cluster.GetRegistry().ListKeys(), *asJSON)
+		keys, err := cluster.ListKeys(command.Context())
+		if err != nil {
+			return err
+		}
+		return printConsensusKeys(command, keys, *asJSON)
 	})
 	return command
 }
@@ -105,9 +109,9 @@ func newKeyRemoveCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "remove NAME...",
 		Short: "Delete private keys from every replica and from the admin home",
-		Long: "Refuses a key that a node is using here. A key that has signed, and has not migrated, must be in\n" +
+		Long: "Refuses a key that a node is using here. A key that may have signed, even if it has migrated, must be in\n" +
 			"the file that --backup names. After a failure, repeat the command.",
-		Example: "  haltsafe key remove validator-7 validator-8 --home cluster/admin --yes",
+		Example: "  haltsafe key remove validator-7 validator-8 --home cluster/admin --yes --backup removed.backup",
 		Args:    cobra.MinimumNArgs(1),
 	}
 	setAdminAction(command, func(cluster *admin.Admin, names []string) error {

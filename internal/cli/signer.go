@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -18,6 +17,7 @@ import (
 	"github.com/haltsafe/haltsafe/internal/signer/control"
 	"github.com/haltsafe/haltsafe/internal/signer/home"
 	"github.com/haltsafe/haltsafe/internal/signer/keystore"
+	"github.com/haltsafe/haltsafe/internal/signer/registry"
 	"github.com/haltsafe/haltsafe/internal/signer/server"
 )
 
@@ -37,16 +37,25 @@ func newSignerCommand() *cobra.Command {
 	return command
 }
 
-// urlPasswordPattern matches the user information of a URL.
-var urlPasswordPattern = regexp.MustCompile(`://[^/\s]*@`)
+// formatCommandLine leaves out the user information of URLs, because observers read the journal.
+func formatCommandLine(arguments []string) string {
+	redacted := make([]string, len(arguments))
+	for index, argument := range arguments {
+		if flag, value, found := strings.Cut(argument, "="); found && strings.HasPrefix(flag, "-") {
+			redacted[index] = flag + "=" + registry.RedactURL(value)
+		} else {
+			redacted[index] = registry.RedactURL(argument)
+		}
+	}
+	return strings.Join(redacted, " ")
+}
 
 // newSignerOptions asks for the passphrase at most once: twice over if confirm is set.
 func newSignerOptions(confirm bool) admin.Options {
-	commandLine := urlPasswordPattern.ReplaceAllString(strings.Join(os.Args[1:], " "), "://")
 	return admin.Options{
 		Environment: platform.NewProduction(),
 		ReadSecret:  sync.OnceValues(func() (keystore.Secret, error) { return keystore.ReadSecret(confirm) }),
-		Invocation:  control.Invocation{ID: rand.Text(), CommandLine: commandLine},
+		Invocation:  control.Invocation{ID: rand.Text(), CommandLine: formatCommandLine(os.Args[1:])},
 	}
 }
 
@@ -68,6 +77,10 @@ func setReadOnlyAction(command *cobra.Command, action adminAction) {
 func setHomeAction(command *cobra.Command, usage string, options admin.Options, action adminAction) {
 	var homePath string
 	addRequiredFlag(command, &homePath, "home", usage)
+	options.ReportOfflineChange = sync.OnceFunc(func() {
+		fmt.Fprintln(command.ErrOrStderr(),
+			"No replica answers, so this changed the stopped homes beside the admin home, and no copy of them.")
+	})
 	command.RunE = func(_ *cobra.Command, arguments []string) error {
 		cluster, err := admin.Open(homePath, options)
 		if err != nil {

@@ -36,6 +36,7 @@ func newCredentialIssueCommand() *cobra.Command {
 			"file to the same path in the node's home. A running node loads it within a second, unless it started with no " +
 			"credential.\n" +
 			"The command needs the key passphrase: the key endorses the node, which ranks it as a relay.\n" +
+			"The cluster must be running, or all of its homes must still lie, stopped, beside the admin home.\n" +
 			"In NODE_HOME, " + namePlaceholder + " stands for each NODE.",
 		Example: "  haltsafe signer credential issue primary-1 --home cluster/admin --key validator-1 --node-home " +
 			"nodes/primary-1\n" +
@@ -85,7 +86,15 @@ func installNodeCredentials(
 	nodes []admin.NodeSpec,
 	getNodeHome func(node string) string,
 ) error {
-	credentials, err := cluster.IssueNodeCredentials(nodes)
+	keysByNode := map[string]string{}
+	for _, node := range nodes {
+		if other, found := keysByNode[node.Name]; found {
+			return fmt.Errorf("node %q has credentials for keys %q and %q: revoke the unused one, or leave out "+
+				"--credentials and run `haltsafe signer credential issue`", node.Name, other, node.Key)
+		}
+		keysByNode[node.Name] = node.Key
+	}
+	credentials, err := cluster.IssueNodeCredentials(command.Context(), nodes)
 	if err != nil {
 		return err
 	}
@@ -118,13 +127,14 @@ func newCredentialListCommand() *cobra.Command {
 	asJSON := addJSONFlag(command)
 	setReadOnlyAction(command, func(cluster *admin.Admin, _ []string) error {
 		var links []control.Link
-		for _, replica := range cluster.GetStatus(command.Context()).Replicas {
+		status := cluster.GetStatus(command.Context())
+		for _, replica := range status.Replicas {
 			if replica.Reachable {
 				links = slices.Concat(links, replica.Nodes, replica.Peers)
 			}
 		}
 		var rows []row
-		for _, credential := range cluster.ListCredentials() {
+		for _, credential := range cluster.ListCredentials(status) {
 			rows = append(
 				rows,
 				row{
@@ -147,7 +157,7 @@ func newCredentialListCommand() *cobra.Command {
 			}
 			var keys []string
 			for _, key := range allKeys {
-				if slices.Contains(row.Keys, key.PublicKey) {
+				if key.IsUsableBy(row.Subject) {
 					keys = append(keys, key.Name)
 				}
 			}
@@ -201,7 +211,7 @@ func newCredentialObserverCommand() *cobra.Command {
 		Args:    cobra.ExactArgs(1),
 	}
 	setAdminAction(command, func(cluster *admin.Admin, names []string) error {
-		return cluster.CreateObserverHome(names[0], output)
+		return cluster.CreateObserverHome(command.Context(), names[0], output)
 	})
 	addRequiredFlag(command, &output, "output", "directory for the new home")
 	return command

@@ -12,7 +12,8 @@ import (
 )
 
 // WriteFile atomically and durably replaces path, and creates its parent directories with mode 0700.
-// A reader, or a restart after a power loss, sees either the old or the new content.
+// A reader, or a restart after a power loss, sees either the old or the new content. A file that root replaces in
+// its owner's directory keeps that owner.
 func WriteFile(path string, content []byte, mode os.FileMode) error {
 	return publishFile(path, content, mode, os.Rename)
 }
@@ -37,6 +38,9 @@ func publishFile(path string, content []byte, mode os.FileMode, move func(tempor
 		return err
 	}
 	_, err = temporary.Write(content)
+	if existing, statErr := os.Stat(path); statErr == nil && isOwnedWithDirectory(existing, directory) {
+		err = errors.Join(err, SetDirectoryOwner(temporary))
+	}
 	if err = errors.Join(err, temporary.Chmod(mode), temporary.Sync(), temporary.Close()); err == nil {
 		err = move(temporary.Name(), path)
 	}

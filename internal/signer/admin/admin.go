@@ -3,10 +3,13 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"fmt"
 	"io"
+	"sync"
+	"sync/atomic"
 
 	"github.com/haltsafe/haltsafe/internal/platform"
 	"github.com/haltsafe/haltsafe/internal/signer/control"
@@ -23,6 +26,8 @@ type Options struct {
 	Invocation control.Invocation
 	// IsReadOnly admits the home of an observer or a witness.
 	IsReadOnly bool
+	// ReportOfflineChange, if set, is called after a change has been written to stopped homes beside the admin home.
+	ReportOfflineChange func()
 }
 
 // Admin manages one cluster. Its methods are safe for concurrent use, unless ClusterSpec.Entropy is not.
@@ -30,6 +35,9 @@ type Admin struct {
 	options Options
 	home    *home.Home
 	entropy io.Reader
+	// view, if set, replaces the registry of a read-only home, with entries that the home has not stored.
+	view      atomic.Pointer[registry.Registry]
+	viewMutex sync.Mutex
 }
 
 // Open reads the admin home at path. The home of a key holder serves too, except for issuing certificates.
@@ -55,7 +63,7 @@ func (a *Admin) SetOperator(ctx context.Context, name string) error {
 }
 
 // GetRegistry returns the admin home's copy of the registry, which the caller must not modify.
-func (a *Admin) GetRegistry() *registry.Registry { return a.home.GetRegistry() }
+func (a *Admin) GetRegistry() *registry.Registry { return cmp.Or(a.view.Load(), a.home.GetRegistry()) }
 
 // findKeys returns the named keys, or all keys if names is empty.
 func (a *Admin) findKeys(names []string) ([]registry.Key, error) {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/haltsafe/haltsafe/internal/signer/chainwatch"
@@ -84,37 +85,45 @@ func (a *Admin) Attach(ctx context.Context, spec AttachmentSpec) error {
 func (a *Admin) Detach(ctx context.Context, spec AttachmentSpec) error {
 	// An earlier release stored addresses as they were typed, so one that is now invalid can still be detached.
 	normalized, _ := privval.NormalizeAddress(spec.Address)
-	all := a.synchronize(ctx, allKeys)
-	return a.applyChange(ctx, func(current *registry.Registry, next *change) error {
+	return a.applyCheckedChange(ctx, func(current *registry.Registry, status Status, next *change) error {
 		key, err := current.FindKey(spec.Key)
 		if err != nil {
 			return err
 		}
-		next.removeAttachments(current, func(attachment registry.Attachment) bool {
+		matches := func(attachment registry.Attachment) bool {
 			return attachment.Key == key.ID() && (spec.Replica == "" || spec.Replica == attachment.Replica) &&
 				(spec.Address == "" || spec.Address == attachment.Address || normalized == attachment.Address)
-		})
-		if len(next.Attachments) == 0 {
+		}
+		// One that is already removed counts, so that a repetition can finish the delivery.
+		if !slices.ContainsFunc(slices.Collect(maps.Values(current.Attachments)), matches) {
 			return fmt.Errorf("key %q has no attachment with replica %q and address %q", key.Name, spec.Replica, spec.Address)
 		}
-		if spec.StopSigning {
+		if next.removeAttachments(current, matches); spec.StopSigning || len(next.Attachments) == 0 {
 			return nil
 		}
-		return checkDetachment(key, current.Cluster, all, next.Attachments)
+		if err := status.checkComplete(); err != nil {
+			return fmt.Errorf("key %q may lose its last node, so repair this or add --stop-signing: %w", key.Name, err)
+		}
+		return checkDetachment(key, current, status.replies, next.Attachments)
 	})
 }
 
 // checkDetachment fails if a validator's key that signs would lose its last connected node, or its last RPC.
 func checkDetachment(
-	key registry.Key, cluster registry.Cluster, all replies, removed map[string]registry.Attachment,
+	key registry.Key, current *registry.Registry, all replies, removed map[string]registry.Attachment,
 ) error {
 	var losesNode, keepsNode, keepsRPC bool
 	for index, reply := range all {
+		name := current.Cluster.Members[index].Name
 		if reply.status == nil {
+			// Its node signs again when the replica returns.
+			for _, attachment := range removed {
+				losesNode = losesNode || attachment.Replica == name
+			}
 			continue
 		}
 		for _, node := range reply.status.Attachments {
-			id := registry.Attachment{Replica: cluster.Members[index].Name, Address: node.Address}.GetID()
+			id := registry.Attachment{Replica: name, Address: node.Address}.GetID()
 			if _, isRemoved := removed[id]; isRemoved {
 				losesNode = losesNode || node.Connected
 			} else if node.Key.ID() == key.ID() {
@@ -125,7 +134,7 @@ func checkDetachment(
 		}
 	}
 	isSigning := slices.ContainsFunc(all.groupByKey()[key.ID()], func(status *protocol.KeyStatus) bool {
-		return status.Lease.IsCurrent && status.Lease.View.IsValidator
+		return status.Lease.IsCurrent && (status.Lease.View.IsValidator || !status.Lease.View.IsKnown)
 	})
 	if isSigning && (losesNode && !keepsNode || keepsNode && !keepsRPC) {
 		return fmt.Errorf("key %q would lose its last connected node or RPC, and miss every block: "+

@@ -92,11 +92,11 @@ func TestAdminHomeFetchesKeysOnlyWithPassphrase(t *testing.T) {
 }
 
 func TestRotationEndsPowerOfEarlierAdminHome(t *testing.T) {
-	admin, _ := newAdminWithKey(t)
+	admin := startTestCluster(t).admin
 	stale := admin.GetRegistry()
 	authority, err := admin.home.OpenAuthority()
 	require.NoError(t, err)
-	nodes, err := admin.IssueNodeCredentials([]NodeSpec{{"primary", "key"}})
+	nodes, err := admin.IssueNodeCredentials(t.Context(), []NodeSpec{{"primary", "key"}})
 	require.NoError(t, err)
 	node, err := nodes[0].ParseCertificate()
 	require.NoError(t, err)
@@ -138,9 +138,9 @@ func TestInterruptedCommandsCanBeRepeated(t *testing.T) {
 	require.NoError(t, err)
 	_, err = home.Open(path, nil)
 	require.ErrorContains(t, err, "is incomplete")
-	require.NoError(t, admin.CreateObserverHome("on-call", path))
+	require.NoError(t, admin.CreateObserverHome(t.Context(), "on-call", path))
 	require.NoDirExists(t, filepath.Join(path, home.KeyDirectory))
-	require.ErrorIs(t, admin.CreateObserverHome("on-call", path), home.ErrNotEmpty)
+	require.ErrorIs(t, admin.CreateObserverHome(t.Context(), "on-call", path), home.ErrNotEmpty)
 }
 
 func TestUnreadableRegistryIsNeverOverwritten(t *testing.T) {

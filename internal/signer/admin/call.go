@@ -126,31 +126,71 @@ func (a *Admin) callEndpoint(
 ) (response control.Response, err error) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	connection, err := a.dialReplica(ctx, endpoint)
-	if err != nil {
-		return response, err
-	}
-	if err := a.GetRegistry().CheckCertificate(connection.Remote); err != nil {
-		err = fmt.Errorf("%w: %w", errOutdatedHome, err)
-		connection.Close(err)
-		return response, err
-	}
-	request.Invocation = a.options.Invocation
-	connection.Send(transport.KindAdmin, protocol.EncodeJSON(request))
-	err = connection.Serve(ctx, func(frames []transport.Frame) error {
-		if err := json.Unmarshal(frames[0].Payload, &response); err != nil {
-			return fmt.Errorf("decode response: %w", err)
-		}
-		connection.Close(errAnswered)
-		return nil
+	err = a.sendRequest(ctx, endpoint, request, func(answer control.Response) error {
+		response = answer
+		return errAnswered
 	})
 	switch {
 	case !errors.Is(err, errAnswered):
-		return response, runningReplicaError{err}
+		return response, err
 	case response.Error != "":
 		return response, runningReplicaError{errors.New(response.Error)}
 	default:
 		return response, nil
+	}
+}
+
+// sendRequest returns the reason for which the connection has ended. An error of handleResponse ends it.
+func (a *Admin) sendRequest(
+	ctx context.Context, endpoint transport.Endpoint, request control.Request, handleResponse func(control.Response) error,
+) error {
+	connection, err := a.dialReplica(ctx, endpoint)
+	if err != nil {
+		return err
+	}
+	if err := a.GetRegistry().CheckCertificate(connection.Remote); err != nil {
+		err = fmt.Errorf("%w: %w", errOutdatedHome, err)
+		connection.Close(err)
+		return err
+	}
+	request.Invocation = a.options.Invocation
+	if connection.Version < transport.Administration.MaxVersion && request.Update != nil {
+		request, handleResponse = a.convertToVersion2(request, handleResponse)
+	}
+	connection.Send(transport.KindAdmin, protocol.EncodeJSON(request))
+	hasResponse := false
+	return runningReplicaError{connection.Serve(ctx, func(frames []transport.Frame) error {
+		if hasResponse {
+			return errors.New("the replica has sent a second response")
+		}
+		hasResponse = true
+		var response control.Response
+		if err := json.Unmarshal(frames[0].Payload, &response); err != nil {
+			return fmt.Errorf("decode response: %w", err)
+		}
+		if err := handleResponse(response); err != nil {
+			connection.Close(err)
+		}
+		return nil
+	})}
+}
+
+// convertToVersion2 adapts an exchange to a replica that a rolling upgrade has not reached yet. It fails only if
+// that replica lacks a change which its format cannot hold.
+func (a *Admin) convertToVersion2(
+	request control.Request, handleResponse func(control.Response) error,
+) (control.Request, func(control.Response) error) {
+	update := *request.Update
+	omitted := &registry.Registry{Keys: update.Registry.Keys, ClaimFloors: update.Registry.ClaimFloors}
+	if update.Registry = update.Registry.ConvertToVersion2(); update.Signed != nil {
+		update = a.home.SignUpdate(update)
+	}
+	request.Update = &update
+	return request, func(response control.Response) error {
+		if response.Update != nil && response.Update.Registry != nil && !response.Update.Registry.Contains(omitted) {
+			response.Error = "it runs an earlier release, and stores changes of keys only after its upgrade"
+		}
+		return handleResponse(response)
 	}
 }
 
@@ -185,9 +225,13 @@ func (a *Admin) readStatuses(ctx context.Context, keys ...registry.Key) map[prot
 
 // synchronize exchanges the registry and missing private keys with every replica, and reads their statuses.
 func (a *Admin) synchronize(ctx context.Context, selection keySelection) replies {
-	return a.callCurrentMembers(func(index int) (control.Response, error) {
+	all := a.callCurrentMembers(func(index int) (control.Response, error) {
 		return a.synchronizeReplica(ctx, index, selection)
 	})
+	if lock := a.getLock(ctx); lock != nil && all.checkMajority() == nil {
+		lock.checked.CompareAndSwap(nil, a.GetRegistry())
+	}
+	return all
 }
 
 // callCurrentMembers is callEach for a call that merges registries. It starts again if that changes the members.
@@ -209,6 +253,10 @@ func (a *Admin) synchronizeReplica(ctx context.Context, index int, selection key
 		}
 		if response.Update == nil || response.Status == nil {
 			return received, errors.New("response lacks the registry or the status")
+		}
+		if a.home.GetCredential().Subject.Role == pki.RoleAdmin {
+			// A home that cannot store this cannot store a change either.
+			_ = a.home.RecordLocation(a.GetRegistry().Cluster.Members[index].Name, response.Status.Location)
 		}
 		return *response.Update, nil
 	})

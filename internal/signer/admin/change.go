@@ -5,8 +5,10 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/signer/home"
 	"github.com/haltsafe/haltsafe/internal/signer/lease"
+	"github.com/haltsafe/haltsafe/internal/signer/pki"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 	"github.com/haltsafe/haltsafe/internal/signer/registry"
 )
@@ -31,15 +33,17 @@ func (a *Admin) applyChange(ctx context.Context, edit func(current *registry.Reg
 		return err
 	}
 	defer unlock()
-	stopped, err := a.lockStoppedReplicas(ctx)
-	if err != nil {
-		return err
+	var stopped stoppedReplicas
+	if a.home.GetCredential().Subject.Role == pki.RoleAdmin && !a.home.IsDeployed() {
+		if stopped, err = a.lockStoppedReplicas(ctx); err != nil {
+			return err
+		}
 	}
 	defer stopped.unlock()
 	if stopped == nil {
 		err = a.waitForMajority(ctx)
 	} else {
-		err = a.synchronizeStopped(stopped)
+		err = errors.Join(a.synchronizeStopped(stopped), a.home.CheckCertificate(a.home.GetCredential().Subject))
 	}
 	if err != nil {
 		return err
@@ -58,14 +62,54 @@ func (a *Admin) applyChange(ctx context.Context, edit func(current *registry.Reg
 	if err := a.mergeChange(next); err != nil {
 		return err
 	}
-	return a.synchronizeStopped(stopped)
+	if err := a.synchronizeStopped(stopped); err != nil {
+		return err
+	}
+	if a.options.ReportOfflineChange != nil {
+		a.options.ReportOfflineChange()
+	}
+	return nil
+}
+
+// applyCheckedChange is applyChange for an edit that depends on the state of the replicas, so it never uses stopped
+// homes. Such an edit treats status as complete only after Status.checkComplete.
+func (a *Admin) applyCheckedChange(
+	ctx context.Context, edit func(current *registry.Registry, status Status, next *change) error,
+) error {
+	ctx, unlock, err := a.lockCluster(ctx)
+	if err != nil {
+		return err
+	}
+	defer unlock()
+	if err := a.waitForMajority(ctx); err != nil {
+		return err
+	}
+	status := a.waitForCompleteStatus(ctx)
+	next := a.newChange()
+	if err := edit(a.GetRegistry(), status, next); err != nil {
+		return err
+	}
+	return a.publishChange(ctx, next)
 }
 
 func (a *Admin) newChange() *change { return &change{Registry: a.GetRegistry().NewChange()} }
 
 func (a *Admin) mergeChange(next *change) error {
+	next.markReusedKeys(a.GetRegistry())
 	_, err := a.home.Merge(home.Update{Registry: next.Registry, Seeds: next.seeds})
 	return err
+}
+
+func (c *change) markReusedKeys(current *registry.Registry) {
+	hasEntry := map[chain.PublicKey]bool{}
+	for _, key := range current.Keys {
+		hasEntry[key.PublicKey] = true
+	}
+	for id, key := range c.Keys {
+		existing, found := current.Keys[id]
+		key.Reused = existing.Reused || !found && hasEntry[key.PublicKey]
+		c.Keys[id] = key
+	}
 }
 
 // publishChange succeeds once next is stored by a majority, and by every replica that this home or a peer hears: one
@@ -76,6 +120,9 @@ func (a *Admin) publishChange(ctx context.Context, next *change) error {
 		if key.Stock {
 			next.ClaimFloors[key.ID()] = lease.ClaimFloor{IsPending: true}
 		}
+	}
+	if err := a.confirmLock(ctx, next); err != nil {
+		return err
 	}
 	if err := a.mergeChange(next); err != nil {
 		return err

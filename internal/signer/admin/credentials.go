@@ -2,6 +2,8 @@ package admin
 
 import (
 	"cmp"
+	"context"
+	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -36,8 +38,35 @@ func (c *change) addCertificates(
 	return certificates, nil
 }
 
-// issueCertificates records the certificates in next, so that they can be listed and revoked. A replica needs no
-// notice of them, because this administrator has approved them.
+// lockAuthority is lockCluster for a command that issues certificates. No other command waits for its passphrase.
+func (a *Admin) lockAuthority(ctx context.Context) (locked context.Context, unlock func(), err error) {
+	if _, err := a.home.OpenAuthority(); err != nil {
+		return nil, nil, err
+	}
+	return a.lockCluster(ctx)
+}
+
+// ignorePartialDelivery is for a change that only registers certificates. A replica that lacks it accepts them all
+// the same, because this administrator has approved them.
+func ignorePartialDelivery(err error) error {
+	if errors.Is(err, errPartialDelivery) {
+		return nil
+	}
+	return err
+}
+
+// registerCertificates is applyChange for an edit that issues certificates. Its success shows that the cluster accepts
+// them, and that any admin home can revoke them.
+func (a *Admin) registerCertificates(ctx context.Context, edit func(*registry.Registry, *change) error) error {
+	ctx, unlock, err := a.lockAuthority(ctx)
+	if err != nil {
+		return err
+	}
+	defer unlock()
+	return ignorePartialDelivery(a.applyChange(ctx, edit))
+}
+
+// issueCertificates records the certificates in next, so that they can be listed and revoked.
 func (a *Admin) issueCertificates(next *change, subjects ...pki.Subject) ([]*pki.Credential, error) {
 	authority, err := a.home.OpenAuthority()
 	if err != nil {
@@ -46,9 +75,23 @@ func (a *Admin) issueCertificates(next *change, subjects ...pki.Subject) ([]*pki
 	return next.addCertificates(authority, a.entropy, subjects)
 }
 
-// IssueNodeCredentials returns a credential for each node. It needs no running replica.
-func (a *Admin) IssueNodeCredentials(nodes []NodeSpec) ([]client.Credential, error) {
-	contents, subjects := a.GetRegistry(), make([]pki.Subject, len(nodes))
+// IssueNodeCredentials returns a credential for each node, which the cluster has registered.
+func (a *Admin) IssueNodeCredentials(ctx context.Context, nodes []NodeSpec) ([]client.Credential, error) {
+	var credentials []client.Credential
+	err := a.registerCertificates(ctx, func(current *registry.Registry, next *change) (err error) {
+		credentials, err = a.addNodeCredentials(current, next, nodes)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return credentials, nil
+}
+
+func (a *Admin) addNodeCredentials(
+	contents *registry.Registry, next *change, nodes []NodeSpec,
+) ([]client.Credential, error) {
+	subjects := make([]pki.Subject, len(nodes))
 	keys, privateKeys := make([]registry.Key, len(nodes)), make([][]byte, len(nodes))
 	for index, node := range nodes {
 		key, err := contents.FindKey(node.Key)
@@ -64,10 +107,13 @@ func (a *Admin) IssueNodeCredentials(nodes []NodeSpec) ([]client.Credential, err
 			Role: pki.RoleNode, Name: node.Name, Keys: []chain.PublicKey{key.PublicKey}, ChainID: key.ChainID,
 		}
 	}
-	next := a.newChange()
 	certificates, err := a.issueCertificates(next, subjects...)
 	if err != nil {
 		return nil, err
+	}
+	for serial, entry := range next.Credentials {
+		entry.Sequence = uint64(len(contents.Credentials)) // No entry is ever deleted.
+		next.Credentials[serial] = entry
 	}
 	credentials := make([]client.Credential, len(nodes))
 	for index, certificate := range certificates {
@@ -77,16 +123,16 @@ func (a *Admin) IssueNodeCredentials(nodes []NodeSpec) ([]client.Credential, err
 			credentials[index].Endorse(certificate, privateKeys[index])
 		}
 	}
-	return credentials, a.mergeChange(next)
+	return credentials, nil
 }
 
 // CreateObserverHome writes a home that can read the status and the journal, and holds no consensus key.
-func (a *Admin) CreateObserverHome(name, path string) error {
-	next := a.newChange()
-	observerHome, err := a.createHome(next, pki.Subject{Role: pki.RoleObserver, Name: name}, path)
-	if err == nil {
-		err = a.mergeChange(next)
-	}
+func (a *Admin) CreateObserverHome(ctx context.Context, name, path string) error {
+	var observerHome *home.Home
+	err := a.registerCertificates(ctx, func(_ *registry.Registry, next *change) (err error) {
+		observerHome, err = a.createHome(next, pki.Subject{Role: pki.RoleObserver, Name: name}, path)
+		return err
+	})
 	if err != nil {
 		return err
 	}
@@ -101,9 +147,12 @@ func (a *Admin) createHome(next *change, subject pki.Subject, path string) (*hom
 		return nil, err
 	}
 	contents, _ := a.GetRegistry().Merge(next.Registry)
+	if subject.Role == pki.RoleObserver {
+		contents = contents.RedactPasswords()
+	}
 	created, err := home.Create(path, certificates[0], contents, a.options.ReadSecret)
-	if err != nil {
-		return nil, err
+	if err != nil || !created.HoldsKeys() {
+		return created, err
 	}
 	update, err := a.home.NewUpdate(created.ListMissingKeys())
 	if err == nil {
@@ -112,17 +161,29 @@ func (a *Admin) createHome(next *change, subject pki.Subject, path string) (*hom
 	return created, err
 }
 
-// ListCredentials returns every issued certificate, ordered by role and name.
-func (a *Admin) ListCredentials() []registry.Credential {
-	return slices.SortedFunc(maps.Values(a.GetRegistry().Credentials), func(x, y registry.Credential) int {
+// ListCredentials returns every issued certificate that the registry or status shows, ordered by role and name.
+func (a *Admin) ListCredentials(status Status) []registry.Credential {
+	known := status.addConnectedCertificates(a.GetRegistry())
+	return slices.SortedFunc(maps.Values(known.Credentials), func(x, y registry.Credential) int {
 		return cmp.Or(cmp.Compare(x.Role, y.Role), cmp.Compare(x.Name, y.Name), cmp.Compare(x.Serial, y.Serial))
 	})
 }
 
-// ListNodes returns the nodes that hold an unrevoked credential for one of keys.
+// ListNodes returns the nodes whose latest unrevoked credential is for one of keys. It lists a node once for each
+// key if the order of its credentials is unknown.
 func (a *Admin) ListNodes(keys []registry.Key) []NodeSpec {
+	latest, sequences := *a.GetRegistry(), map[string]uint64{}
+	for _, credential := range latest.Credentials {
+		if !credential.Revoked {
+			sequences[credential.Name] = max(sequences[credential.Name], credential.Sequence)
+		}
+	}
+	latest.Credentials = maps.Clone(latest.Credentials)
+	maps.DeleteFunc(latest.Credentials, func(_ string, credential registry.Credential) bool {
+		return credential.Sequence < sequences[credential.Name]
+	})
 	var nodes []NodeSpec
-	names := a.GetRegistry().ListNodeNames()
+	names := latest.ListNodeNames()
 	for _, key := range keys {
 		for _, name := range names[key.ID()] {
 			nodes = append(nodes, NodeSpec{name, key.Name})

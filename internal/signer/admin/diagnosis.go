@@ -8,7 +8,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/haltsafe/haltsafe/internal/signer/control"
 	"github.com/haltsafe/haltsafe/internal/signer/privval"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 )
@@ -51,6 +50,12 @@ func diagnoseProblems(status Status) []Problem {
 	problems := diagnoseMajority(status)
 	for index := range status.Replicas {
 		problems = append(problems, diagnoseReplica(status, index)...)
+	}
+	if status.unlistedKeyCount > 0 {
+		problems = append(problems, Problem{
+			Severity: SeverityWarning, Remedy: "Check the route to a key-holding replica, and that this home is writable.",
+			Summary: fmt.Sprintf("the replicas have %d more keys, whose state is unknown", status.unlistedKeyCount),
+		})
 	}
 	var keyProblems []Problem
 	affectedKeys := map[Problem][]string{}
@@ -125,7 +130,7 @@ func diagnoseReplica(status Status, index int) (problems []Problem) {
 	if !replica.Reachable {
 		return problems
 	}
-	if replica.PendingWrite > control.StalledWriteThreshold {
+	if replica.isStalled() {
 		addWarning(fmt.Sprintf("replica %s has been waiting %v for its disk",
 			replica.Name, replica.PendingWrite.Round(time.Millisecond)), "Check the disk, or replace the replica.")
 	}
@@ -164,7 +169,7 @@ func diagnoseKey(key KeyReport) []Problem {
 	case key.Moved:
 		return []Problem{{
 			Severity: SeverityNotice, Summary: "in the custody of another signer",
-			Remedy: "If the key has left, run `haltsafe key remove`. " +
+			Remedy: "If the key signs there, back up, and run `haltsafe key remove`. " +
 				"If it is arriving, run `haltsafe key migrate` or `haltsafe signer recover`.",
 		}}
 	case key.isUnused() && !key.Stock:
@@ -214,6 +219,10 @@ func diagnoseNodes(key KeyReport) Problem {
 		problem.Severity = SeverityCritical
 		problem.Summary = "not signing; its node's requests are refused: " + key.Refusal
 		problem.Remedy = "Correct the node. If the chain has a new genesis file, run `haltsafe signer pin --genesis FILE`."
+	case key.Unknown:
+		problem.Severity = SeverityWarning
+		problem.Summary = "whether it signs is unknown"
+		problem.Remedy = "Its node may use the key-holding replica that does not answer. Check the route to that."
 	case !key.hasKeyHolder && key.NodeCount == 0:
 	case key.NodeCount == 0 && key.Stock:
 		problem.Summary = "no node is connected"

@@ -33,6 +33,7 @@ type JournalReport struct {
 // SearchJournal returns the last query.Limit entries that match on any replica, oldest first.
 func (a *Admin) SearchJournal(ctx context.Context, query journal.Query) (JournalReport, error) {
 	report := JournalReport{Entries: []JournalEntry{}}
+	a.refreshView(ctx)
 	if query.Key != "" {
 		key, err := a.GetRegistry().FindKey(query.Key)
 		if err != nil && !errors.Is(err, registry.ErrRemoved) {

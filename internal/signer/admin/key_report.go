@@ -29,6 +29,8 @@ type KeyReport struct {
 	CanSign bool `json:"can_sign"`
 	// Signing adds that a node is connected, and obtains the votes of its chain's current heights.
 	Signing bool `json:"signing"`
+	// Unknown means that the key may sign through a running key holder that has not answered.
+	Unknown bool `json:"unknown,omitempty"`
 	// Moved means that the key has been exported, or that the chain names another cluster for it.
 	Moved bool `json:"moved,omitempty"`
 	// Leaving means that a moved key has been retired here, and that the chain does not name its next cluster yet.
@@ -50,11 +52,14 @@ type KeyReport struct {
 
 	// hasKeyHolder means that a key-holding replica has answered.
 	hasKeyHolder bool
+	// hasPendingClaim means that the claim of a migration is signed, and can still commit.
+	hasPendingClaim bool
 }
 
 func newKeyReport(key registry.Key, cluster registry.Cluster, statuses []*protocol.KeyStatus) KeyReport {
 	report := KeyReport{Key: key, Address: key.PublicKey.Address(), Fences: map[string]protocol.Fence{}}
 	holderCount, liveCount, chainHeight, isWitnessUnfenced := 0, 0, int64(0), false
+	hasEveryHolder, isEveryHolderFenced := hasEveryKeyHolder(cluster, statuses), true
 	for position, status := range statuses {
 		member := cluster.Members[status.Replica.Index]
 		report.ProtectionState = report.Merge(status.ProtectionState)
@@ -62,7 +67,6 @@ func newKeyReport(key registry.Key, cluster registry.Cluster, statuses []*protoc
 			report.State = status.State
 		}
 		report.LockWait = cmp.Or(report.LockWait, status.LockWait)
-		report.Halted = report.Halted || status.Halted
 		report.Missed = mergeMissedBlocks(report.Missed, status.Missed)
 		switch {
 		case status.Fence != nil:
@@ -79,20 +83,26 @@ func newKeyReport(key registry.Key, cluster registry.Cluster, statuses []*protoc
 			isWitnessUnfenced = true
 		}
 		chainHeight = max(chainHeight, status.Height)
-		// The witness's count stands in only while no key holder answers.
-		if !member.Witness || len(statuses) == 1 {
+		isEveryHolderFenced = isEveryHolderFenced && (member.Witness || status.Fence != nil)
+		// The witness's count stands in for a key holder that does not answer.
+		if !member.Witness || !hasEveryHolder {
 			report.NodeCount = max(report.NodeCount, status.NodeCount)
 		}
 		report.hasKeyHolder = report.hasKeyHolder || !member.Witness
 	}
+	report.Halted = isChainHalted(statuses, chainHeight)
 	custody := readCustody(cluster.ID, statuses)
+	if areClaimsStale(statuses, report.HighWaterMark) {
+		custody.isClaimedElsewhere, custody.isInForceElsewhere = false, false
+	}
+	report.hasPendingClaim = hasPendingClaim(statuses)
 	// Without a node the replicas know only the mark, which stays below the height at which the latest claim takes effect.
 	isGone := custody.isClaimedElsewhere && report.NodeCount == 0 && !custody.isArriving
 	if isGone {
 		holderCount = 0
 	}
 	// An unfenced witness signs together with a key holder, even if that is unreachable from here.
-	report.CanSign = holderCount > 0 || isWitnessUnfenced && !report.hasKeyHolder && !isGone
+	report.CanSign = holderCount > 0 || isWitnessUnfenced && !hasEveryHolder && isEveryHolderFenced && !isGone
 	report.Signing = report.CanSign && report.NodeCount > 0 && chainHeight <= report.HighWaterMark.Height+maxMarkLag
 	report.Moved = isGone || !report.CanSign && (custody.isRetired || custody.isInForceElsewhere && !custody.isArriving)
 	report.Leaving = report.Moved && !isGone && !key.Stock && !custody.isInForceElsewhere
@@ -101,6 +111,47 @@ func newKeyReport(key registry.Key, cluster registry.Cluster, statuses []*protoc
 	}
 	report.SpareReplicaCount = max(0, min(holderCount-1, liveCount-(len(cluster.Members)/2+1)))
 	return report
+}
+
+func hasEveryKeyHolder(cluster registry.Cluster, statuses []*protocol.KeyStatus) bool {
+	for index, member := range cluster.Members {
+		isOwn := func(status *protocol.KeyStatus) bool { return status.Replica.Index == index }
+		if !member.Witness && !slices.ContainsFunc(statuses, isOwn) {
+			return false
+		}
+	}
+	return true
+}
+
+// isChainHalted considers only the nodes at chainHeight, since one that is cut off sees no block either.
+func isChainHalted(statuses []*protocol.KeyStatus, chainHeight int64) (isHalted bool) {
+	for _, status := range statuses {
+		if status.Height == chainHeight && status.NodeCount > 0 && !status.Halted {
+			return false
+		}
+		isHalted = isHalted || status.Height == chainHeight && status.Halted
+	}
+	return isHalted
+}
+
+// areClaimsStale reports whether the replicas know the claims only at a height below mark, as after a restart beside
+// a node that lags.
+func areClaimsStale(statuses []*protocol.KeyStatus, mark chain.Position) bool {
+	return !slices.ContainsFunc(statuses, func(status *protocol.KeyStatus) bool {
+		return max(status.ProvenHeight, status.Claims.EffectiveHeight) >= mark.Height
+	})
+}
+
+func hasPendingClaim(statuses []*protocol.KeyStatus) bool {
+	var latestSequence, signedSequence uint64
+	for _, status := range statuses {
+		latestSequence = max(latestSequence, status.Claims.Latest.GetSequence())
+		if status.Migration.Signed {
+			signedSequence = max(signedSequence, status.Migration.Claim.GetSequence())
+		}
+	}
+	// A replica that has had no node since its start knows no claim, but remembers its last migration.
+	return latestSequence > 0 && signedSequence > latestSequence
 }
 
 // mergeMissedBlocks gives each height one reason. A replica that was down has heard only some of them.

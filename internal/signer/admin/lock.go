@@ -2,6 +2,7 @@ package admin
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -11,6 +12,7 @@ import (
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/platform"
 	"github.com/haltsafe/haltsafe/internal/signer/home"
+	"github.com/haltsafe/haltsafe/internal/signer/registry"
 )
 
 // lockTimeout is how long a command waits for another one.
@@ -20,29 +22,76 @@ const lockTimeout = time.Minute
 type lockKey struct{ clusterID chain.Hash }
 
 // clusterLock excludes other commands.
-type clusterLock struct{ isReleased atomic.Bool }
+type clusterLock struct {
+	isReleased atomic.Bool
+	replicas   *replicaLocks
+	// initial is the home's registry when the lock was taken. checked, if set, is the one after the first exchange
+	// with a majority, and after each change of this command.
+	initial *registry.Registry
+	checked atomic.Pointer[registry.Registry]
+}
 
-// lockCluster excludes other commands until unlock, and reloads the home. A command takes the lock before it reads
-// what it checks, and releases it before it waits for a chain. It reads the passphrase first, if it needs that.
+// getLock returns nil unless ctx holds the lock of this cluster.
+func (a *Admin) getLock(ctx context.Context) *clusterLock {
+	if lock, found := ctx.Value(lockKey{a.GetRegistry().Cluster.ID}).(*clusterLock); found && !lock.isReleased.Load() {
+		return lock
+	}
+	return nil
+}
+
+// lockCluster excludes the other commands of all homes until unlock, and reloads this home. A command takes it
+// after it has read the passphrase and before it reads what it checks, and releases it before it waits for a chain.
 // A call with the returned context is a no-op until unlock, which may be called more than once.
 func (a *Admin) lockCluster(ctx context.Context) (locked context.Context, unlock func(), err error) {
-	key := lockKey{a.GetRegistry().Cluster.ID}
-	if held, found := ctx.Value(key).(*clusterLock); found && !held.isReleased.Load() {
+	if a.getLock(ctx) != nil {
 		return ctx, func() {}, nil
 	}
 	unlockHome, err := a.lockHome(ctx)
 	if err != nil {
 		return nil, nil, err
 	}
-	if err := a.home.Reload(); err != nil {
+	lock := &clusterLock{}
+	if err = a.home.Reload(); err == nil {
+		lock.initial = a.GetRegistry()
+		lock.replicas, err = a.lockReplicas(ctx)
+	}
+	if err != nil {
 		unlockHome()
 		return nil, nil, err
 	}
-	lock := &clusterLock{}
-	return context.WithValue(ctx, key, lock), func() {
+	return context.WithValue(ctx, lockKey{lock.initial.Cluster.ID}, lock), func() {
 		lock.isReleased.Store(true)
+		lock.replicas.release()
 		unlockHome()
 	}, nil
+}
+
+// confirmLock precedes the storing of next. If a restart, a pause or a cut has left the command without the locks of
+// a majority, it takes them again, and fails if another command has changed something meanwhile.
+func (a *Admin) confirmLock(ctx context.Context, next *change) error {
+	lock := a.getLock(ctx)
+	if lock == nil {
+		return nil
+	}
+	expected, _ := cmp.Or(lock.checked.Load(), lock.initial).Merge(next.Registry)
+	if !lock.replicas.hasMajority() {
+		lock.replicas.release()
+		replicas, err := a.lockReplicas(ctx)
+		if err != nil {
+			return err
+		}
+		lock.replicas = replicas
+		a.synchronize(ctx, noKeys)
+		current := a.GetRegistry()
+		// The replicas change the other entries by themselves.
+		if !expected.Contains(&registry.Registry{
+			Cluster: current.Cluster, Keys: current.Keys, Credentials: current.Credentials, Attachments: current.Attachments,
+		}) {
+			return errors.New("another command has changed the cluster since this one checked it: repeat this one")
+		}
+	}
+	lock.checked.Store(expected)
+	return nil
 }
 
 // lockClusters is lockCluster for two clusters, in an order that cannot deadlock.

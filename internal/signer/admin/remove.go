@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/haltsafe/haltsafe/internal/signer/home"
 	"github.com/haltsafe/haltsafe/internal/signer/registry"
@@ -20,7 +21,7 @@ func (a *Admin) RemoveKeys(ctx context.Context, names []string, backupPath strin
 			return nil, err
 		}
 	}
-	err = a.applyChange(ctx, func(current *registry.Registry, next *change) error {
+	err = a.applyCheckedChange(ctx, func(current *registry.Registry, status Status, next *change) error {
 		for _, name := range names {
 			key, err := current.FindKey(name)
 			if errors.Is(err, registry.ErrRemoved) {
@@ -35,33 +36,42 @@ func (a *Admin) RemoveKeys(ctx context.Context, names []string, backupPath strin
 		next.removeAttachments(current, func(entry registry.Attachment) bool { return next.Keys[entry.Key].Removed })
 		after, _ := current.Merge(next.Registry)
 		isRetained := after.ListPublicKeys()
+		if err := status.checkComplete(); err != nil && len(next.Keys) > 0 {
+			return fmt.Errorf("the keys may be in use, so nothing was changed: %w", err)
+		}
+		for index, replica := range status.Replicas {
+			if !replica.Witness && !status.isRunning(index) {
+				absent = append(absent, replica.Name)
+			}
+		}
 		var errs []error
-		for _, key := range a.GetStatus(ctx).Keys {
+		for _, key := range status.Keys {
 			if next.Keys[key.ID()].Removed {
 				hasCopy := isRetained[key.PublicKey] || backup.HasKey(key.PublicKey)
-				errs = append(errs, key.checkRemovable(hasCopy, hasEverHadNode(current, key.Key)))
+				errs = append(errs, key.checkRemovable(hasCopy, mayHaveSigned(current, key.Key)))
 			}
 		}
 		return errors.Join(errs...)
 	})
+	if errors.Is(err, errPartialDelivery) {
+		return nil, fmt.Errorf("a copy of the keys may remain: %w", err)
+	}
 	if err != nil {
 		return nil, err
-	}
-	for index, reply := range a.synchronize(ctx, noKeys) {
-		if reply.err != nil && reply.status != nil {
-			return nil, fmt.Errorf("a copy of the keys may remain, so repair this and repeat the command: %w", reply.err)
-		}
-		if member := a.GetRegistry().Cluster.Members[index]; reply.err != nil && !member.Witness {
-			absent = append(absent, member.Name)
-		}
 	}
 	return absent, nil
 }
 
-// hasEverHadNode counts revoked and detached nodes too. An empty record proves nothing, since it may be restored.
-func hasEverHadNode(contents *registry.Registry, key registry.Key) bool {
+// mayHaveSigned counts revoked and detached nodes too, and the private key's entries for other chains, whose records
+// are unknown once they are removed. An empty record proves nothing, since it may be restored.
+func mayHaveSigned(contents *registry.Registry, key registry.Key) bool {
+	for id, other := range contents.Keys {
+		if other.PublicKey == key.PublicKey && id != key.ID() {
+			return true
+		}
+	}
 	for _, credential := range contents.Credentials {
-		if credential.MayUseKey(key.ChainID, key.PublicKey) {
+		if slices.Contains(credential.Keys, key.PublicKey) {
 			return true
 		}
 	}
@@ -70,19 +80,19 @@ func hasEverHadNode(contents *registry.Registry, key registry.Key) bool {
 			return true
 		}
 	}
-	return false
+	// A key that is not activated came without its history.
+	return !key.Activated
 }
 
 // checkRemovable fails if a removal would stop the key or, without hasCopy, might destroy a validator's last copy.
-func (r KeyReport) checkRemovable(hasCopy, hasHadNode bool) error {
-	isInAnotherCluster := r.Moved && (r.Export == nil || r.Export.Delivered)
+func (r KeyReport) checkRemovable(hasCopy, mayHaveSigned bool) error {
 	switch {
-	case r.Leaving:
+	case r.Leaving || r.hasPendingClaim:
 		return fmt.Errorf("key %q is migrating: repeat `haltsafe key migrate` or `export` until it succeeds", r.Name)
 	case !r.Moved && r.NodeCount > 0:
 		return fmt.Errorf("key %q is in use by %d nodes of this cluster: migrate it, or stop them first",
 			r.Name, r.NodeCount)
-	case hasCopy || isInAnotherCluster || r.isUnused() && !hasHadNode:
+	case hasCopy || r.Moved && (r.Export == nil || r.Export.Delivered) || r.isUnused() && !mayHaveSigned:
 		return nil
 	}
 	return fmt.Errorf("this cluster may have the last copy of key %q: run `haltsafe signer backup`, and repeat "+

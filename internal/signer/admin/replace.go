@@ -2,31 +2,97 @@ package admin
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"os"
 	"slices"
 
 	"github.com/haltsafe/haltsafe/internal/signer/home"
 	"github.com/haltsafe/haltsafe/internal/signer/pki"
 )
 
+// undeliveredMarker exists in a successor's home while a running replica lacks the replacement.
+const undeliveredMarker = ".haltsafe-undelivered"
+
 // ReplaceReplica writes a new home for a lost replica to path, and revokes the old one's certificates. An empty
 // spec.Address keeps the address. The new home has no log, so it starts fenced. One running replica is enough.
 func (a *Admin) ReplaceReplica(ctx context.Context, spec ReplicaSpec, path string) error {
-	status := a.GetStatus(ctx)
+	ctx, unlock, err := a.lockAuthority(ctx)
+	if err != nil {
+		return err
+	}
+	defer unlock()
+	status := a.waitForCompleteStatus(ctx)
+	a.getLock(ctx).checked.Store(a.GetRegistry())
+	checkQuorum := func(all replies) error {
+		if all.countReachable() == 0 && status.HasAnswer() {
+			return fmt.Errorf("no replica has stored it: %w", all.joinErrors())
+		}
+		return nil
+	}
+	if existing := a.openUndeliveredHome(spec, path); existing != nil && status.HasAnswer() {
+		if _, err := a.deliverRegistry(ctx, checkQuorum); err != nil {
+			return err
+		}
+		return os.Remove(existing.Join(undeliveredMarker))
+	}
+	next, err := a.planReplacement(spec, status)
+	if err != nil {
+		return err
+	}
+	replicaHome, err := a.createReplicaHome(next, spec, path)
+	if err == nil {
+		err = a.confirmLock(ctx, next)
+	}
+	if err == nil {
+		err = a.mergeChange(next)
+	}
+	if err != nil {
+		return err
+	}
+	// A fault of the third replica must not withhold the successor, which may be needed to repair it.
+	if _, err = a.deliverRegistry(ctx, checkQuorum); errors.Is(err, errPartialDelivery) {
+		markerErr := os.WriteFile(replicaHome.Join(undeliveredMarker), nil, 0o600)
+		err = fmt.Errorf("%s can be started, but %w", path, errors.Join(err, markerErr))
+	} else if err != nil {
+		return fmt.Errorf("%s is incomplete, so repeat the command: %w", path, err)
+	}
+	return errors.Join(replicaHome.Complete(), err)
+}
+
+// openUndeliveredHome returns the home at path if ReplaceReplica with spec has written it and then failed, or nil.
+func (a *Admin) openUndeliveredHome(spec ReplicaSpec, path string) *home.Home {
+	existing, err := home.Open(path, nil)
+	if err != nil {
+		return nil
+	}
+	current, subject := a.GetRegistry(), existing.GetCredential().Subject
+	index, memberErr := current.Cluster.FindMember(spec.Name)
+	_, markerErr := os.Stat(existing.Join(undeliveredMarker))
+	entry := current.Credentials[subject.Serial]
+	if memberErr != nil || markerErr != nil || subject.Name != spec.Name || !entry.Equal(subject) || entry.Revoked ||
+		spec.Address != "" && spec.Address != current.Cluster.Members[index].Address {
+		return nil
+	}
+	return existing
+}
+
+func (a *Admin) planReplacement(spec ReplicaSpec, status Status) (*change, error) {
 	next := a.newChange()
 	index, err := next.Cluster.FindMember(spec.Name)
 	switch {
 	case err != nil:
-		return err
+		return nil, err
 	case len(next.Cluster.Members) == 1 && !status.Replicas[index].isOutdated:
-		return fmt.Errorf("replica %q is the whole cluster: use `haltsafe key migrate` or `haltsafe signer recover`",
+		return nil, fmt.Errorf("replica %q is the whole cluster: use `haltsafe key migrate` or `haltsafe signer recover`",
 			spec.Name)
 	case !status.HasAnswer() && !status.Replicas[index].isOutdated:
-		return fmt.Errorf("no replica answers, so nothing was changed: %s; if all are lost, use `haltsafe signer recover`",
+		return nil, fmt.Errorf(
+			"no replica answers, so nothing was changed: %s; if all are lost, use `haltsafe signer recover`",
 			status.Replicas[index].Error)
 	}
 	if err := status.checkReplicaLoss(index); err != nil {
-		return fmt.Errorf("%w; nothing was changed", err)
+		return nil, fmt.Errorf("%w; nothing was changed", err)
 	}
 	if spec.Address != "" {
 		next.Cluster.Revision++
@@ -34,20 +100,10 @@ func (a *Admin) ReplaceReplica(ctx context.Context, spec ReplicaSpec, path strin
 		next.Cluster.Members[index].Address = spec.Address
 	}
 	if err := next.Cluster.Validate(); err != nil {
-		return err
+		return nil, err
 	}
 	next.revokePredecessors(a.GetRegistry(), pki.Subject{Role: pki.RoleReplica, Name: spec.Name})
-	replicaHome, err := a.createReplicaHome(next, spec, path)
-	if err != nil {
-		return err
-	}
-	if err := a.mergeChange(next); err != nil {
-		return err
-	}
-	if all := a.synchronize(ctx, noKeys); all.countReachable() == 0 && status.HasAnswer() {
-		return fmt.Errorf("no replica has stored the change, so repeat the command: %w", all.joinErrors())
-	}
-	return replicaHome.Complete()
+	return next, nil
 }
 
 func (a *Admin) createReplicaHome(next *change, spec ReplicaSpec, path string) (*home.Home, error) {
@@ -78,6 +134,9 @@ func (s Status) checkReplicaLoss(indexes ...int) error {
 		}
 		if !replica.Reachable || slices.Contains(indexes, index) {
 			return refuse("replica %s is unavailable", replica.Name)
+		}
+		if replica.isStalled() {
+			return refuse("replica %s is waiting for its disk", replica.Name)
 		}
 		for peerIndex, peer := range s.Replicas {
 			if peerIndex != index && peerIndex != lostIndex && !replica.PeersAlive[peerIndex] {

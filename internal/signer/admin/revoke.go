@@ -7,7 +7,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/signer/control"
 	"github.com/haltsafe/haltsafe/internal/signer/pki"
 	"github.com/haltsafe/haltsafe/internal/signer/registry"
@@ -16,22 +15,80 @@ import (
 // RevokeCredentials revokes the certificate with each serial, or all certificates of each named node or observer,
 // and closes their connections. Without mayStopSigning it refuses to stop a key.
 func (a *Admin) RevokeCredentials(ctx context.Context, serialsOrNames []string, mayStopSigning bool) error {
-	return a.applyChange(ctx, func(current *registry.Registry, next *change) error {
-		for _, selector := range serialsOrNames {
-			count := next.revokeCredentials(current, func(subject pki.Subject) bool {
-				isClient := subject.Role == pki.RoleNode || subject.Role == pki.RoleObserver
-				return strings.EqualFold(subject.Serial, selector) || isClient && subject.Name == selector
-			})
-			if count == 0 {
-				return fmt.Errorf("cluster %q has issued no certificate with serial or node name %q",
-					current.Cluster.Name, selector)
+	if mayStopSigning {
+		return a.forceRevocation(ctx, serialsOrNames)
+	}
+	return a.applyCheckedChange(ctx, func(current *registry.Registry, status Status, next *change) error {
+		if err := a.planRevocation(current, status, next, serialsOrNames); err != nil || current.Contains(next.Registry) {
+			return err
+		}
+		return a.checkRevocations(status, next, false)
+	})
+}
+
+// forceRevocation applies a revocation wherever it can reach. It has no guard that another command could invalidate,
+// so it waits neither for the lock nor for a majority, and it goes on if this home cannot be written.
+func (a *Admin) forceRevocation(ctx context.Context, serialsOrNames []string) error {
+	reader := &Admin{options: a.options, home: a.home}
+	reader.options.IsReadOnly = true
+	status := reader.GetStatus(ctx)
+	next := reader.newChange()
+	if err := a.planRevocation(reader.GetRegistry(), status, next, serialsOrNames); err != nil {
+		return errors.Join(err, status.checkComplete())
+	}
+	if err := a.mergeChange(next); err != nil || reader.view.Load() != nil {
+		contents, _ := reader.GetRegistry().Merge(next.Registry)
+		reader.view.Store(contents)
+		if all := reader.refreshView(ctx); err != nil {
+			return fmt.Errorf("%d of %d replicas have the revocation, but this home cannot store it, so repair that and "+
+				"repeat the command: %w", all.countReachable(), len(all), errors.Join(err, all.joinErrors()))
+		}
+	}
+	if _, err := a.deliverRegistry(ctx, replies.checkMajority); err != nil {
+		return err
+	}
+	// A replica that has answered only now may know more certificates with these names.
+	next = a.newChange()
+	if err := a.planRevocation(a.GetRegistry(), a.GetStatus(ctx), next, serialsOrNames); err != nil ||
+		a.GetRegistry().Contains(next.Registry) {
+		return err
+	}
+	return a.publishChange(ctx, next)
+}
+
+func (a *Admin) planRevocation(current *registry.Registry, status Status, next *change, serialsOrNames []string) error {
+	known := status.addConnectedCertificates(current)
+	for _, selector := range serialsOrNames {
+		count := next.revokeCredentials(known, func(subject pki.Subject) bool {
+			isClient := subject.Role == pki.RoleNode || subject.Role == pki.RoleObserver
+			return strings.EqualFold(subject.Serial, selector) || isClient && subject.Name == selector
+		})
+		if count == 0 {
+			return fmt.Errorf("cluster %q has issued no certificate with serial or node name %q", known.Cluster.Name, selector)
+		}
+	}
+	if own := a.home.GetCredential().Subject; next.Credentials[own.Serial].Revoked {
+		return fmt.Errorf("certificate %s is that of this home: use `signer credential rotate %s`", own.Serial, own.Name)
+	}
+	return nil
+}
+
+// addConnectedCertificates returns contents with the certificates of connected nodes that it lacks. An earlier
+// release told the replicas of a certificate only with the next command from the home that had issued it.
+func (s Status) addConnectedCertificates(contents *registry.Registry) *registry.Registry {
+	connected := contents.NewChange()
+	for _, replica := range s.Replicas {
+		if !replica.Reachable {
+			continue
+		}
+		for _, link := range replica.Nodes {
+			if _, found := contents.Credentials[link.Serial]; !found {
+				connected.Credentials[link.Serial] = registry.Credential{Subject: link.Subject}
 			}
 		}
-		if own := a.home.GetCredential().Subject; next.Credentials[own.Serial].Revoked {
-			return fmt.Errorf("certificate %s is that of this home: use `signer credential rotate %s`", own.Serial, own.Name)
-		}
-		return a.checkRevocations(a.GetStatus(ctx), next, mayStopSigning)
-	})
+	}
+	merged, _ := contents.Merge(connected)
+	return merged
 }
 
 func (c *change) revokeCredentials(current *registry.Registry, matches func(pki.Subject) bool) (count int) {
@@ -65,7 +122,7 @@ func (a *Admin) checkRevocations(status Status, next *change, mayStopSigning boo
 			}
 		}
 	}
-	errs := []error{status.checkReplicaLoss(lostIndexes...)}
+	errs := []error{status.checkComplete(), status.checkReplicaLoss(lostIndexes...)}
 	nodes := status.listNodeLinks()
 	// A certificate that another copy of this home has issued and never registered ends with its approver.
 	endsUnregistered := next.Credentials[a.home.GetCredential().Subject.Serial].Revoked
@@ -74,8 +131,9 @@ func (a *Admin) checkRevocations(status Status, next *change, mayStopSigning boo
 		return credential.Revoked || endsUnregistered && !isRegistered
 	})
 	for _, key := range status.Keys {
-		usesKey := func(link control.Link) bool { return link.MayUseKey(key.ChainID, key.PublicKey) }
-		if key.Signing && slices.ContainsFunc(nodes, usesKey) && !slices.ContainsFunc(remainingNodes, usesKey) {
+		usesKey := func(link control.Link) bool { return key.IsUsableBy(link.Subject) }
+		hasNode := key.NodeCount > 0 && slices.ContainsFunc(nodes, usesKey)
+		if key.CanSign && hasNode && !slices.ContainsFunc(remainingNodes, usesKey) {
 			errs = append(errs, fmt.Errorf("key %q would lose its last node: issue that a new credential first", key.Name))
 		}
 	}
@@ -83,78 +141,4 @@ func (a *Admin) checkRevocations(status Status, next *change, mayStopSigning boo
 		return fmt.Errorf("%w\nnothing was changed; if the certificate is stolen, repeat with --stop-signing", err)
 	}
 	return nil
-}
-
-// RotateCredential gives a running replica, or the admin home, a new certificate and revokes its earlier ones.
-func (a *Admin) RotateCredential(ctx context.Context, name string, mayStopSigning bool) (pki.Subject, error) {
-	subject, install := pki.Subject{Role: pki.RoleAdmin, Name: name}, a.home.SetCredential
-	if name != DirectoryName {
-		index, err := a.GetRegistry().Cluster.FindMember(name)
-		if err != nil {
-			return subject, err
-		}
-		subject.Role = pki.RoleReplica
-		install = func(credential *pki.Credential) error {
-			_, err := a.callReplica(ctx, index, control.Request{Credential: string(credential.EncodePEM())})
-			return err
-		}
-	}
-	err := a.applyChange(ctx, func(current *registry.Registry, next *change) error {
-		issued := a.newChange()
-		certificates, err := a.issueCertificates(issued, subject)
-		if err != nil {
-			return err
-		}
-		subject = certificates[0].Subject
-		next.revokePredecessors(current, subject)
-		if subject.Role == pki.RoleAdmin {
-			status := a.GetStatus(ctx)
-			if err := next.pinCredentials(current, status); err != nil && !mayStopSigning {
-				return err
-			}
-			if err := a.checkRevocations(status, next, mayStopSigning); err != nil {
-				return err
-			}
-		}
-		// The certificate is recorded before it is used, and its predecessors are revoked after.
-		if err := a.mergeChange(issued); err != nil {
-			return err
-		}
-		if err := install(certificates[0]); err != nil {
-			return fmt.Errorf("install the new certificate of %s: %w", name, err)
-		}
-		return nil
-	})
-	return subject, err
-}
-
-// pinCredentials records the TLS keys that a registry of version 1 lacks, as the replicas see them in use. It fails
-// if one is not in use, because a rotation of the administrator would invalidate that certificate.
-func (c *change) pinCredentials(current *registry.Registry, status Status) error {
-	tlsKeys := map[string]chain.PublicKey{}
-	for _, link := range status.listNodeLinks() {
-		tlsKeys[link.Serial] = link.TLSKey
-	}
-	for _, replica := range status.Replicas {
-		if replica.Reachable {
-			tlsKeys[replica.Serial] = replica.TLSKey
-		}
-	}
-	var unused []string
-	for serial, credential := range current.Credentials {
-		if credential.Revoked || credential.IsPinned() || credential.Role == pki.RoleAdmin {
-			continue
-		}
-		credential.TLSKey = tlsKeys[serial]
-		c.Credentials[serial] = credential
-		if !credential.IsPinned() {
-			unused = append(unused, credential.String())
-		}
-	}
-	if len(unused) == 0 {
-		return nil
-	}
-	slices.Sort(unused)
-	return fmt.Errorf("the rotation would invalidate these certificates of an earlier release, which are not connected: "+
-		"%s; start their holders or revoke them, or repeat with --stop-signing", strings.Join(unused, ", "))
 }

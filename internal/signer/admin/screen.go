@@ -74,8 +74,11 @@ func (s Status) describeVerdict() string {
 	}
 	keyCount := s.countKeys(func(key KeyReport) bool { return !key.Moved })
 	unfencedCount := s.countKeys(func(key KeyReport) bool { return key.CanSign })
-	verdict := fmt.Sprintf("%d of %d keys signing.\nCluster %s: %s. %d of %d keys can sign.",
-		s.countKeys(func(key KeyReport) bool { return key.Signing }), keyCount, s.Cluster, state, unfencedCount, keyCount)
+	verdict := fmt.Sprintf("%d of %d keys signing", s.countKeys(func(key KeyReport) bool { return key.Signing }), keyCount)
+	if count := s.unlistedKeyCount + s.countKeys(func(key KeyReport) bool { return key.Unknown }); count > 0 {
+		verdict += fmt.Sprintf(", and %d unknown", count)
+	}
+	verdict += fmt.Sprintf(".\nCluster %s: %s. %d of %d keys can sign.", s.Cluster, state, unfencedCount, keyCount)
 	if leavingCount := s.countKeys(func(key KeyReport) bool { return key.Leaving }); leavingCount > 0 {
 		verdict += fmt.Sprintf(" %d more are migrating to another cluster.", leavingCount)
 	}
@@ -132,12 +135,15 @@ func (s Status) listKeyRows() (rows [][]string) {
 	compareRanks := func(a, b KeyReport) int { return rank(a) - rank(b) }
 	for _, key := range slices.SortedStableFunc(slices.Values(s.Keys), compareRanks) {
 		signing, mark, lock := "NO", "", ""
-		if key.Signing {
+		switch {
+		case key.Signing:
 			signing = "yes"
-		} else if key.Leaving {
+		case key.Leaving:
 			signing = "leaving"
-		} else if key.Moved {
+		case key.Moved:
 			signing = "elsewhere"
+		case key.Unknown:
+			signing = "unknown"
 		}
 		if key.HighWaterMark.Height > 0 {
 			mark = key.HighWaterMark.String()

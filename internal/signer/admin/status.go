@@ -23,6 +23,9 @@ const (
 	maxStatusTimeout = 4 * statusTimeout
 )
 
+// reconnectDelay is the uptime from which a replica's list of nodes counts as complete.
+const reconnectDelay = 2 * time.Second
+
 // Status is the state of a whole cluster.
 type Status struct {
 	Cluster   string     `json:"cluster"`
@@ -36,6 +39,10 @@ type Status struct {
 	Replicas        []ReplicaReport `json:"replicas"`
 	Keys            []KeyReport     `json:"keys"`
 	Problems        []Problem       `json:"problems"`
+
+	// unlistedKeyCount counts the keys that a replica has and the registry lacks.
+	unlistedKeyCount int
+	replies          replies
 }
 
 // ReplicaReport is the state of one replica. ReplicaStatus is nil if it is unreachable.
@@ -57,15 +64,16 @@ func (a *Admin) GetStatus(ctx context.Context) Status {
 }
 
 func (a *Admin) getStatusWithin(ctx context.Context, timeout time.Duration) Status {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	all := a.callEach(func(index int) (control.Response, error) {
-		response, err := a.synchronizeReplica(ctx, index, allKeys)
-		if errors.Is(err, errLocalHome) {
+	all := a.callCurrentMembers(func(index int) (control.Response, error) {
+		ctx, cancel := context.WithTimeout(ctx, timeout)
+		defer cancel()
+		if a.view.Load() == nil {
 			// A missing passphrase or a read-only home says nothing about the replica.
-			return a.callReplica(ctx, index, control.Request{Status: true})
+			if response, err := a.synchronizeReplica(ctx, index, allKeys); !errors.Is(err, errLocalHome) {
+				return response, err
+			}
 		}
-		return response, err
+		return a.readReplica(ctx, index, allKeys)
 	})
 	status := newStatus(a.GetRegistry(), all)
 	for index, problem := range status.Problems {
@@ -95,14 +103,57 @@ func (a *Admin) WaitUntilReady(ctx context.Context) error {
 	}
 }
 
+// waitForCompleteStatus is GetStatus for a guard. It gives a busy replica more time, and the nodes of one that has
+// just started the time to connect.
+func (a *Admin) waitForCompleteStatus(ctx context.Context) Status {
+	status, delay := a.GetStatus(ctx), time.Duration(0)
+	for _, replica := range status.Replicas {
+		if replica.Reachable {
+			delay = max(delay, reconnectDelay-replica.Uptime)
+		}
+	}
+	if delay == 0 && status.checkComplete() == nil {
+		return status
+	}
+	platform.Sleep(ctx, max(delay, pollInterval))
+	return a.getStatusWithin(ctx, maxStatusTimeout)
+}
+
+// checkComplete fails unless the status shows every node that can obtain a signature.
+func (s Status) checkComplete() error {
+	answerCount := 0
+	for index, replica := range s.Replicas {
+		if replica.Reachable {
+			answerCount++
+		} else if !replica.Witness && s.isRunning(index) {
+			return fmt.Errorf("replica %s runs, but its nodes are unknown: restore the route to it, or stop it: %s",
+				replica.Name, replica.Error)
+		}
+	}
+	if !protocol.IsMajority(answerCount, len(s.Replicas)) {
+		return fmt.Errorf("%d of %d replicas have sent their status, expected a majority", answerCount, len(s.Replicas))
+	}
+	return nil
+}
+
 func newStatus(contents *registry.Registry, all replies) Status {
 	cluster, statuses := contents.Cluster, all.groupByKey()
-	status := Status{
-		Cluster: cluster.Name, ClusterID: cluster.ID, Keys: []KeyReport{},
-		SurvivesFailure: protocol.IsMajority(all.countReachable()-1, len(all)),
-	}
+	status, healthyCount := Status{Cluster: cluster.Name, ClusterID: cluster.ID, Keys: []KeyReport{}, replies: all}, 0
 	for index, reply := range all {
 		status.Replicas = append(status.Replicas, newReplicaReport(cluster.Members[index], reply))
+		if reply.err == nil && !status.Replicas[index].isStalled() {
+			healthyCount++
+		}
+	}
+	status.SurvivesFailure = protocol.IsMajority(healthyCount-1, len(all))
+	for id := range statuses {
+		if _, found := contents.Keys[id]; !found {
+			status.unlistedKeyCount++
+		}
+	}
+	hasUnheardHolder := false
+	for index, replica := range status.Replicas {
+		hasUnheardHolder = hasUnheardHolder || !replica.Witness && !replica.Reachable && status.isRunning(index)
 	}
 	nodeNames, isConnected := contents.ListNodeNames(), map[string]bool{}
 	for _, link := range status.listNodeLinks() {
@@ -111,7 +162,10 @@ func newStatus(contents *registry.Registry, all replies) Status {
 	for _, key := range contents.ListKeys() {
 		report := newKeyReport(key, cluster, statuses[key.ID()])
 		report.applyActivity(all)
-		report.AbsentNodes = slices.DeleteFunc(nodeNames[key.ID()], func(name string) bool { return isConnected[name] })
+		report.Unknown = hasUnheardHolder && !report.Moved && report.NodeCount == 0
+		if !hasUnheardHolder {
+			report.AbsentNodes = slices.DeleteFunc(nodeNames[key.ID()], func(name string) bool { return isConnected[name] })
+		}
 		status.Keys = append(status.Keys, report)
 		status.SurvivesFailure = status.SurvivesFailure && (report.Moved || report.SpareReplicaCount > 0)
 	}
@@ -136,6 +190,10 @@ func newReplicaReport(member registry.Member, reply reply) ReplicaReport {
 		_, report.Refused = errors.AsType[*transport.RefusalError](reply.err)
 	}
 	return report
+}
+
+func (r ReplicaReport) isStalled() bool {
+	return r.Reachable && r.PendingWrite > control.StalledWriteThreshold
 }
 
 // HasAnswer reports whether any replica has sent its status.

@@ -19,6 +19,8 @@ const StalledWriteThreshold = time.Second
 // Request holds any number of operations. The replica performs them in the order of the fields.
 type Request struct {
 	Invocation Invocation `json:"invocation,omitzero"`
+	// Lock asks for the replica's lock, which lasts as long as the connection. It excludes only other holders.
+	Lock bool `json:"lock,omitempty"`
 	// Update is merged into the replica's home. The response has the replica's own.
 	Update *home.Update `json:"update,omitempty"`
 	// Credential is a new TLS credential for the replica, in PEM.
@@ -47,6 +49,8 @@ type Response struct {
 	Journal []journal.Entry `json:"journal,omitempty"`
 
 	ChainReports []chainwatch.Report `json:"chain_reports,omitempty"`
+	// LockHolder describes the other command that has the lock which the request asked for.
+	LockHolder string `json:"lock_holder,omitempty"`
 }
 
 // ReplicaStatus is what one replica knows about itself.
@@ -54,6 +58,8 @@ type ReplicaStatus struct {
 	protocol.Status
 	Version string        `json:"version"`
 	Uptime  time.Duration `json:"uptime_ns"`
+	// Location is the host name and the path of the replica's home.
+	Location string `json:"location,omitempty"`
 	// Serial and TLSKey are those of the replica's certificate.
 	Serial string          `json:"serial"`
 	TLSKey chain.PublicKey `json:"tls_key"`

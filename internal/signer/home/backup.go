@@ -3,6 +3,7 @@ package home
 import (
 	"archive/zip"
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -16,6 +17,8 @@ import (
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/configfile"
 	"github.com/haltsafe/haltsafe/internal/signer/keystore"
+	"github.com/haltsafe/haltsafe/internal/signer/pki"
+	"github.com/haltsafe/haltsafe/internal/signer/registry"
 )
 
 const (
@@ -39,11 +42,9 @@ func (b Backup) HasKey(publicKey chain.PublicKey) bool {
 }
 
 // WriteBackup saves the home's configuration and keys as a zip archive that is encrypted with the passphrase. The
-// replica may be running. It replaces an existing file only if that is a backup whose keys the new one has too.
+// replica may be running. It replaces an existing file only if that is an earlier backup of this home, whose keys
+// the new one has too.
 func (h *Home) WriteBackup(archivePath string) error {
-	if err := h.verifyPrivateKeys(); err != nil {
-		return err
-	}
 	secret, err := h.readSecret()
 	if err != nil {
 		return err
@@ -52,7 +53,11 @@ func (h *Home) WriteBackup(archivePath string) error {
 	if err != nil {
 		return err
 	}
-	if err := checkReplaceable(archivePath, backup, h.readSecret); err != nil {
+	// The key store is opened after its files are read, so that a concurrent change of the passphrase fails the backup.
+	if err := cmp.Or(h.verifyPrivateKeys(), h.verifyConfiguration()); err != nil {
+		return fmt.Errorf("no backup was written: %w", err)
+	}
+	if err := h.checkReplaceable(archivePath, backup); err != nil {
 		return fmt.Errorf("refusing to replace %s, choose another --output: %w", archivePath, err)
 	}
 	content, err := backup.encode()
@@ -83,18 +88,60 @@ func (h *Home) verifyPrivateKeys() error {
 	return nil
 }
 
-func checkReplaceable(archivePath string, replacement Backup, readSecret SecretReader) error {
+// verifyConfiguration reads each file of config/ as the home's user would after a restore.
+func (h *Home) verifyConfiguration() error {
+	credential := h.GetCredential()
+	if err := credential.VerifySignatures(); err != nil {
+		return fmt.Errorf("%s is damaged: %w", h.Join(CredentialFile), err)
+	}
+	if credential.Subject.Role == pki.RoleAdmin {
+		_, err := h.OpenAuthority()
+		return err
+	}
+	if credential.Subject.Role != pki.RoleReplica {
+		return nil
+	}
+	_, configErr := h.ReadConfig()
+	_, keyErr := h.ReadReplicaKey()
+	_, relayErr := h.readSignedRegistry()
+	return errors.Join(configErr, keyErr, relayErr)
+}
+
+func (h *Home) checkReplaceable(archivePath string, replacement Backup) error {
 	// An empty file, as mktemp creates it, holds nothing.
 	if info, err := os.Stat(archivePath); errors.Is(err, fs.ErrNotExist) || err == nil && info.Size() == 0 {
 		return nil
 	}
-	existing, err := ReadBackup(archivePath, readSecret)
+	existing, err := ReadBackup(archivePath, h.readSecret)
+	if err != nil {
+		return err
+	}
 	for name := range existing {
 		if address, isKey := strings.CutSuffix(path.Base(name), keystore.KeyFileSuffix); isKey && replacement[name] == nil {
 			return fmt.Errorf("it may hold the last copy of the key with address %s", address)
 		}
 	}
-	return err
+	return h.checkSuccessor(existing, replacement)
+}
+
+// checkSuccessor fails if existing gives an access or an identity that replacement does not.
+func (h *Home) checkSuccessor(existing, replacement Backup) error {
+	credential, credentialErr := pki.ParseCredential(existing[CredentialFile])
+	contents, registryErr := registry.Decode(existing[RegistryFile])
+	if err := errors.Join(credentialErr, registryErr); err != nil {
+		return err
+	}
+	own := h.GetCredential()
+	switch {
+	case credential.CheckSuccessor(own) != nil:
+		return fmt.Errorf("it is the backup of %v in cluster %q", credential.Subject, contents.Cluster.Name)
+	case contents.Credentials[own.Subject.Serial].Revoked:
+		return errors.New("it is newer than this home, whose certificate has been revoked")
+	case credential.Subject.Serial == own.Subject.Serial &&
+		!bytes.Equal(bytes.TrimSpace(existing[ReplicaKeyFile]), bytes.TrimSpace(replacement[ReplicaKeyFile])):
+		return fmt.Errorf("it has another %s, so one of the two is damaged", ReplicaKeyFile)
+	}
+	return nil
 }
 
 func (h *Home) collectFiles() (Backup, error) {

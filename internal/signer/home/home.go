@@ -6,6 +6,7 @@
 //	config/authority.age   certificate authority, encrypted (administrator)
 //	config/registry.json   this home's copy of the cluster's registry
 //	config/relayed.json    the registry as an administrator or a key holder last signed it (witness)
+//	config/deployed        exists once a replica has run from elsewhere than beside this home (administrator)
 //	keys/                  encrypted consensus keys (not on a witness)
 //	data/                  protection log (replicas)
 //	journal/               signatures, missed blocks and commands (replicas)
@@ -60,6 +61,8 @@ type Home struct {
 	openKeyStore func() (*keystore.Store, error)
 	// privateKeys holds each keystore.PrivateKey that this process has read or written, by public key.
 	privateKeys sync.Map
+	// revokedSerials holds the revocations that this process enforces even if it cannot store them.
+	revokedSerials sync.Map
 }
 
 // Open reads the home directory at path.

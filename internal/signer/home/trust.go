@@ -3,6 +3,7 @@ package home
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"io/fs"
 
 	"github.com/haltsafe/haltsafe/internal/configfile"
@@ -24,6 +25,30 @@ func (h *Home) RestrictUpdate(update Update, sender pki.Subject) Update {
 	return update
 }
 
+// AddRevocations makes CheckCertificate follow the revocations of an update that RestrictUpdate has returned, with
+// no access to the disk. It reports whether one is new.
+func (h *Home) AddRevocations(update Update) (hasNew bool) {
+	if update.Registry == nil {
+		return false
+	}
+	stored := h.GetRegistry().Credentials
+	for serial, credential := range update.Registry.Credentials {
+		if credential.Revoked && !stored[serial].Revoked {
+			_, isKnown := h.revokedSerials.LoadOrStore(serial, true)
+			hasNew = hasNew || !isKnown
+		}
+	}
+	return hasNew
+}
+
+// CheckCertificate is that of the registry, with the revocations that are not stored yet.
+func (h *Home) CheckCertificate(subject pki.Subject) error {
+	if _, isRevoked := h.revokedSerials.Load(subject.Serial); isRevoked {
+		return fmt.Errorf("the certificate of %v is revoked", subject)
+	}
+	return h.GetRegistry().CheckCertificate(subject)
+}
+
 // SignUpdate lets a witness relay the registry of update.
 func (h *Home) SignUpdate(update Update) Update {
 	if h.HoldsKeys() {
@@ -39,7 +64,7 @@ func (h *Home) verifySignedRegistry(document *pki.Document) *registry.Registry {
 	}
 	current := h.GetRegistry()
 	author, err := h.GetCredential().VerifyDocument(document)
-	if err != nil || !current.MayHoldKeys(author) || current.CheckCertificate(author) != nil {
+	if err != nil || !current.MayHoldKeys(author) || h.CheckCertificate(author) != nil {
 		return nil
 	}
 	signed, err := decodeRegistry(document.Content)

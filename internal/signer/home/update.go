@@ -144,5 +144,8 @@ func (h *Home) deleteRemovedKeys(contents *registry.Registry) error {
 			errs = append(errs, keystore.DeleteKey(h.Join(KeyDirectory), getStoredName(key.PublicKey)))
 		}
 	}
+	if len(errs) > 0 {
+		errs = append(errs, keystore.DeleteTemporaryFiles(h.Join(KeyDirectory)))
+	}
 	return errors.Join(errs...)
 }

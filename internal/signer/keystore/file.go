@@ -6,11 +6,31 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/haltsafe/haltsafe/internal/configfile"
 	"github.com/haltsafe/haltsafe/internal/platform/durable"
 )
+
+const temporaryPrefix = ".tmp-"
+
+// DeleteTemporaryFiles removes the copies of keys that a process left in directory when it was killed. No other
+// process may be storing a key there.
+func DeleteTemporaryFiles(directory string) error {
+	entries, err := os.ReadDir(directory)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	for _, entry := range entries {
+		if strings.HasPrefix(entry.Name(), temporaryPrefix) {
+			path := filepath.Join(directory, entry.Name())
+			err = errors.Join(err, os.Remove(path), durable.SyncDirectory(vfs.Default, directory))
+		}
+	}
+	return err
+}
 
 // createPrivateFile is linkPrivateFile with a sync of the directory.
 func createPrivateFile(path string, content []byte) error {
@@ -23,12 +43,12 @@ func createPrivateFile(path string, content []byte) error {
 // linkPrivateFile creates path with mode 0600. The file appears complete or not at all, and never
 // replaces another (ErrExists). It is durable once its directory has been synced.
 func linkPrivateFile(path string, content []byte) error {
-	temporary, err := os.CreateTemp(filepath.Dir(path), ".tmp-*")
+	temporary, err := os.CreateTemp(filepath.Dir(path), temporaryPrefix+"*")
 	if err != nil {
 		return fmt.Errorf("create %s: %w", path, err)
 	}
 	_, err = temporary.Write(content)
-	if err = errors.Join(err, temporary.Sync(), temporary.Close()); err == nil {
+	if err = errors.Join(err, configfile.SetDirectoryOwner(temporary), temporary.Sync(), temporary.Close()); err == nil {
 		err = os.Link(temporary.Name(), path)
 	}
 	err = errors.Join(err, os.Remove(temporary.Name()))

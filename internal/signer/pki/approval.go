@@ -16,6 +16,10 @@ const (
 	keyRequestDomain = "haltsafe/key-request/1 "
 )
 
+// MaxApprovalCount keeps a certificate at a third of the size that TLS accepts. A replica that has missed more
+// rotations of the administrator learns of them from a peer.
+const MaxApprovalCount = 256
+
 // Approval is an administrator's signature of a subject. The authority's key cannot be replaced, but an
 // administrator's can: once that is revoked, a stolen authority key issues nothing that a replica accepts.
 type Approval struct {
@@ -50,7 +54,8 @@ func (s Subject) getSignBytes(domain string) []byte {
 // approveSubject includes the credential's own approvals, for a replica that has missed a rotation.
 func (c *Credential) approveSubject(subject Subject) []Approval {
 	signature := chain.Signature(ed25519.Sign(c.key, subject.getSignBytes(approvalDomain)))
-	return append([]Approval{{Approver: c.Subject, Signature: signature}}, c.Subject.Approvals...)
+	inherited := c.Subject.Approvals[:min(len(c.Subject.Approvals), MaxApprovalCount-1)]
+	return append([]Approval{{Approver: c.Subject, Signature: signature}}, inherited...)
 }
 
 // Document is content that stays attributable to its author when a third party relays it.

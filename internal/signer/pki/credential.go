@@ -47,6 +47,11 @@ func (c *Credential) EncodePEM() []byte {
 	return encodePEM(c.key, c.certificate, c.authority)
 }
 
+// VerifySignatures detects damage to the certificate or to that of its authority.
+func (c *Credential) VerifySignatures() error {
+	return errors.Join(c.certificate.CheckSignatureFrom(c.authority), c.authority.CheckSignatureFrom(c.authority))
+}
+
 // GetPublicKey returns the key of the certificate.
 func (c *Credential) GetPublicKey() chain.PublicKey {
 	return chain.PublicKey(c.key[ed25519.SeedSize:])

@@ -13,6 +13,8 @@ import (
 type Credential struct {
 	pki.Subject
 	Revoked bool `json:"revoked,omitempty"`
+	// Sequence orders the certificates of nodes by their issue. It is zero in a registry before version 3.
+	Sequence uint64 `json:"sequence,omitempty"`
 }
 
 // IsPinned reports whether the entry identifies the certificate by its key, and not only by its serial.
@@ -21,6 +23,8 @@ func (c Credential) IsPinned() bool { return c.TLSKey != chain.PublicKey{} }
 func (c Credential) getRevision() uint64 {
 	switch {
 	case c.Revoked:
+		return 3
+	case c.Sequence > 0:
 		return 2
 	case c.IsPinned():
 		return 1
@@ -69,7 +73,7 @@ func (r *Registry) ListNodeNames() map[protocol.KeyID][]string {
 	names := map[protocol.KeyID][]string{}
 	for id, key := range r.Keys {
 		for _, holder := range holders[key.PublicKey] {
-			if holder.MayUseKey(key.ChainID, key.PublicKey) {
+			if key.IsUsableBy(holder) {
 				names[id] = append(names[id], holder.Name)
 			}
 		}

@@ -61,3 +61,11 @@ func decodeVersion1(text []byte) (*Registry, error) {
 	}
 	return converted, nil
 }
+
+// ConvertToVersion2 returns the entries that a replica of the previous release can store without dropping a field.
+func (r *Registry) ConvertToVersion2() *Registry {
+	return &Registry{
+		Version: compatibleFormatVersion, Cluster: r.Cluster, Credentials: r.Credentials, Attachments: r.Attachments,
+		TrustRoots: r.TrustRoots, StockRoots: r.StockRoots,
+	}
+}

@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/signer/pki"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 )
 
@@ -27,6 +28,8 @@ type Key struct {
 	// Activated means that the key was generated here, or that its history has been imported. From
 	// then on an import only raises the mark: an old state file must not unfence a restored cluster.
 	Activated bool `json:"activated,omitempty"`
+	// Reused means that the private key had an entry for another chain before this one.
+	Reused bool `json:"reused,omitempty"`
 	// Generating means that the command which drew the key has not told the replicas yet.
 	Generating bool `json:"generating,omitempty"`
 	// Export is set once a stock key has been retired and its final record read.
@@ -58,6 +61,12 @@ func (k Key) ToProtocol() protocol.Key {
 
 // ID returns the key's ID in the signing protocol.
 func (k Key) ID() protocol.KeyID { return k.ToProtocol().ID() }
+
+// IsUsableBy reports whether subject may request the key's signatures. A certificate that names no chain predates
+// the reuse of keys, so it was issued for the key's first chain.
+func (k Key) IsUsableBy(subject pki.Subject) bool {
+	return subject.MayUseKey(k.ChainID, k.PublicKey) && (subject.ChainID != "" || !k.Reused)
+}
 
 // ListKeys returns the keys that are not removed, ordered by name.
 func (r *Registry) ListKeys() []Key {

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/haltsafe/haltsafe/internal/signer/control"
+	"github.com/haltsafe/haltsafe/internal/signer/home"
 	"github.com/haltsafe/haltsafe/internal/signer/journal"
 	"github.com/haltsafe/haltsafe/internal/signer/pki"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
@@ -54,8 +55,11 @@ func (s *server) handleRequest(
 	// A key holder stands in for a lost admin home. It has the keys already, so it gains nothing by that.
 	if s.home.GetRegistry().MayHoldKeys(sender) {
 		s.recordInvocation(sender, request.Invocation)
-	} else if request.Credential != "" || len(request.Commands) > 0 {
+	} else if request.Lock || request.Credential != "" || len(request.Commands) > 0 || request.InspectChain != "" {
 		return fmt.Errorf("%v may only read", sender)
+	}
+	if request.Lock {
+		response.LockHolder = s.acquireLock(ctx, fmt.Sprintf("%s: %s", sender.Name, request.Invocation.CommandLine))
 	}
 	err := s.applyRequest(ctx, sender, request, response)
 	if request.Status {
@@ -67,10 +71,26 @@ func (s *server) handleRequest(
 		}
 	}
 	if err == nil && request.Journal != nil {
-		s.flushJournal()
+		s.flushJournalWithTimeout()
 		response.Journal, err = s.journal.SearchEntries(ctx, *request.Journal)
 	}
 	return err
+}
+
+// acquireLock gives holder the lock until ctx ends, or returns the other holder that has it.
+func (s *server) acquireLock(ctx context.Context, holder string) (otherHolder string) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.lockHolder != "" {
+		return s.lockHolder
+	}
+	s.lockHolder = holder
+	context.AfterFunc(ctx, func() {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		s.lockHolder = ""
+	})
+	return ""
 }
 
 func (s *server) applyRequest(
@@ -78,12 +98,15 @@ func (s *server) applyRequest(
 ) error {
 	if request.Update != nil {
 		received := s.home.RestrictUpdate(*request.Update, sender)
-		if err := s.mergeUpdate(received); err != nil {
+		if err := s.receiveUpdate(ctx, received); err != nil {
 			return err
 		}
 		update, err := s.home.NewUpdate(received.MissingKeys)
 		if err != nil {
 			return err
+		}
+		if sender.Role == pki.RoleObserver {
+			update = home.Update{Registry: update.Registry.RedactPasswords()}
 		}
 		response.Update = &update
 	}
@@ -110,7 +133,7 @@ func (s *server) recordInvocation(sender pki.Subject, invocation control.Invocat
 	if isNew {
 		detail := fmt.Sprintf("%v ran: %s", sender, invocation.CommandLine)
 		s.addJournalEntry(0, journal.Event{Kind: journal.KindCommand, Detail: detail})
-		s.flushJournal()
+		s.flushJournalWithTimeout()
 	}
 }
 
@@ -142,12 +165,11 @@ func (s *server) runCommands(ctx context.Context, commands []protocol.Command) e
 	})
 	var errs []error
 	for range commands {
-		select {
-		case err := <-results:
-			errs = append(errs, err)
-		case <-ctx.Done():
-			return ctx.Err()
+		result, err := waitForDisk(ctx, results, s.log.getPendingWrite)
+		if err != nil {
+			return err
 		}
+		errs = append(errs, result)
 	}
 	return errors.Join(errs...)
 }

@@ -137,7 +137,7 @@ func (s *server) serveNode(ctx context.Context, connection *transport.Connection
 				}
 				continue
 			}
-			if !connection.Remote.MayUseKey(key.ChainID, key.PublicKey) {
+			if !key.IsUsableBy(connection.Remote) {
 				return fmt.Errorf("%v is not authorized for the key with ID %v", connection.Remote, message.Key)
 			}
 			if !usedKeys[message.Key] {
@@ -162,7 +162,7 @@ func (s *server) handleOnceKeyArrives(
 		s.mutex.Lock()
 		keysChanged := s.keysChanged
 		s.mutex.Unlock()
-		if key, found := (*s.keys.Load())[hello.Key]; found && subject.MayUseKey(key.ChainID, key.PublicKey) {
+		if key, found := (*s.keys.Load())[hello.Key]; found && key.IsUsableBy(subject) {
 			control := &protocol.NodeControl{Hello: hello.Control.Hello, Report: hello.Control.Report}
 			s.handleNodeFrames(node, &protocol.NodeFrame{Key: hello.Key, Control: control})
 			return nil
@@ -179,7 +179,7 @@ func (s *server) handleOnceKeyArrives(
 func (s *server) isAwaitingKey(subject pki.Subject, id protocol.KeyID) bool {
 	contents := s.home.GetRegistry()
 	if key, found := contents.Keys[id]; found {
-		return !key.Removed && subject.MayUseKey(key.ChainID, key.PublicKey)
+		return !key.Removed && key.IsUsableBy(subject)
 	}
 	return slices.ContainsFunc(subject.Keys, func(publicKey chain.PublicKey) bool {
 		return subject.ChainID == "" || protocol.NewKeyID(subject.ChainID, publicKey) == id

@@ -48,7 +48,6 @@ func (s *server) applyRegistry() error {
 		}
 	}
 	var errs []error
-	var connections []*transport.Connection
 	s.applyChange(func(now time.Duration) {
 		if len(contents.Cluster.Members) != len(s.configured.Cluster.Members) {
 			s.requestRestart(&restartError{reason: "the cluster has grown"})
@@ -72,26 +71,48 @@ func (s *server) applyRegistry() error {
 			close(s.keysChanged)
 		}
 		s.keysChanged = make(chan struct{})
-		connections = slices.Collect(maps.Keys(s.connections))
 	})
-	for _, connection := range connections {
-		if err := contents.CheckCertificate(connection.Remote); err != nil {
-			connection.Refuse(err)
-		}
-	}
 	s.applyAttachments(contents)
 	return errors.Join(errs...)
 }
 
-// mergeUpdate applies an update from a peer or an administrator, and passes a change on to the peers.
+func (s *server) closeInvalidConnections() {
+	s.mutex.Lock()
+	connections := slices.Collect(maps.Keys(s.connections))
+	s.mutex.Unlock()
+	for _, connection := range connections {
+		if err := s.home.CheckCertificate(connection.Remote); err != nil {
+			connection.Refuse(err)
+		}
+	}
+}
+
+// receiveUpdate is mergeUpdate for an update from a peer or an administrator. Its revocations apply at once, even if
+// the disk is full or hangs.
+func (s *server) receiveUpdate(ctx context.Context, update home.Update) error {
+	if s.home.AddRevocations(update) {
+		s.closeInvalidConnections()
+	}
+	if err := checkPendingWrite(s.registryWrite.getPendingWrite()); err != nil {
+		return err
+	}
+	results := make(chan error, 1)
+	s.merges.Go(func() { results <- s.mergeUpdate(update) })
+	return errors.Join(waitForDisk(ctx, results, s.registryWrite.getPendingWrite))
+}
+
+// mergeUpdate stores and applies an update, and passes a change on to the peers.
 func (s *server) mergeUpdate(update home.Update) error {
 	s.registryMutex.Lock()
 	defer s.registryMutex.Unlock()
 	previous := s.home.GetRegistry().Cluster
+	stopTimer := s.registryWrite.start(time.Duration(len(update.Seeds)) * keyWriteTimeout)
 	changed, err := s.home.Merge(update)
+	stopTimer()
 	if !changed {
 		return err
 	}
+	s.closeInvalidConnections()
 	err = errors.Join(err, s.applyRegistry())
 	cluster := s.home.GetRegistry().Cluster
 	encodedRegistry, encodedCluster := s.encodeRegistry(), protocol.EncodeJSON(cluster)
@@ -135,7 +156,7 @@ func newUpdateQueue(ctx context.Context, server *server, connection *transport.C
 			if ctx.Err() != nil || connection.GetRefusal() != nil {
 				continue
 			}
-			if err := server.handlePeerUpdate(connection, payload); err != nil {
+			if err := server.handlePeerUpdate(ctx, connection, payload); err != nil {
 				// The connection stays open: the votes on it do not depend on the registry.
 				server.Logger.Error("cannot merge the registry of a peer", "peer", connection.Remote.Name, "error", err)
 			}
@@ -158,14 +179,14 @@ func (q *updateQueue) close() {
 	<-q.finished
 }
 
-func (s *server) handlePeerUpdate(connection *transport.Connection, payload []byte) error {
+func (s *server) handlePeerUpdate(ctx context.Context, connection *transport.Connection, payload []byte) error {
 	var update home.Update
 	if err := json.Unmarshal(payload, &update); err != nil {
 		return fmt.Errorf("decode registry update: %w", err)
 	}
 	defer s.recordPeerRegistry(connection, update.Registry)
 	update = s.home.RestrictUpdate(update, connection.Remote)
-	if err := s.mergeUpdate(update); err != nil || len(update.MissingKeys) == 0 {
+	if err := s.receiveUpdate(ctx, update); err != nil || len(update.MissingKeys) == 0 {
 		return err
 	}
 	reply, err := s.home.NewUpdate(update.MissingKeys)

@@ -6,6 +6,7 @@ import (
 	"github.com/haltsafe/haltsafe/internal/signer/control"
 	"github.com/haltsafe/haltsafe/internal/signer/pki"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
+	"github.com/haltsafe/haltsafe/internal/signer/registry"
 	"github.com/haltsafe/haltsafe/internal/signer/transport"
 	"github.com/haltsafe/haltsafe/internal/version"
 )
@@ -16,8 +17,12 @@ func (s *server) getStatus(keys []protocol.KeyID) *control.ReplicaStatus {
 		Version: version.Get(), Uptime: time.Since(s.started), Serial: s.home.GetCredential().Subject.Serial,
 		RestoreEvidence: s.restoreEvidence, PendingWrite: s.log.getPendingWrite(),
 		TLSKey:      s.home.GetCredential().Subject.TLSKey,
+		Location:    s.location,
 		Attachments: s.privval.GetStatus(),
 		SyncLatency: s.metrics.syncLatency.summarize(), SignLatency: s.metrics.signLatency.summarize(),
+	}
+	for index, attachment := range status.Attachments {
+		status.Attachments[index].RPCAddress = registry.RedactURL(attachment.RPCAddress)
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

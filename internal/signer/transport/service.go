@@ -22,7 +22,7 @@ var (
 	// Signing carries the frames of nodes, and those between replicas.
 	Signing = Service{Name: "haltsafe-signer", MinVersion: 2, MaxVersion: 2}
 	// Administration carries one request of package control, and its response.
-	Administration = Service{Name: "haltsafe-admin", MinVersion: 2, MaxVersion: 2}
+	Administration = Service{Name: "haltsafe-admin", MinVersion: 2, MaxVersion: 3}
 )
 
 // listProtocolNames returns the ALPN names, most preferred first.

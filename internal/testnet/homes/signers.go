@@ -85,7 +85,7 @@ func (g *generator) writeCluster(ctx context.Context, name string, replicas, nod
 	if err := administrator.PinTrustRoot(ctx, ChainID, g.trustRoot, false); err != nil {
 		return err
 	}
-	if err := g.installCredentials(administrator, nodes); err != nil {
+	if err := g.installCredentials(ctx, administrator, nodes); err != nil {
 		return err
 	}
 	return g.removeForeignHomes(replicas)
@@ -117,12 +117,12 @@ func (g *generator) generateKeys(
 }
 
 // installCredentials issues those of all nodes, so that every host draws the same serial numbers.
-func (g *generator) installCredentials(administrator *admin.Admin, nodes []*layout.Process) error {
+func (g *generator) installCredentials(ctx context.Context, administrator *admin.Admin, nodes []*layout.Process) error {
 	var specs []admin.NodeSpec
 	for _, process := range nodes {
 		specs = append(specs, admin.NodeSpec{Name: process.Name, Key: FormatKeyName(process.Validator)})
 	}
-	credentials, err := administrator.IssueNodeCredentials(specs)
+	credentials, err := administrator.IssueNodeCredentials(ctx, specs)
 	if err != nil {
 		return err
 	}

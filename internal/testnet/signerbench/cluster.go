@@ -177,7 +177,7 @@ func (d *deployment) connectNativeNodes(
 	for index, key := range keys {
 		specs[index] = admin.NodeSpec{Name: key.Name, Key: key.Name}
 	}
-	credentials, err := cluster.IssueNodeCredentials(specs)
+	credentials, err := cluster.IssueNodeCredentials(ctx, specs)
 	if err != nil {
 		return err
 	}

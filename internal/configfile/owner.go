@@ -1,0 +1,39 @@
+package configfile
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"syscall"
+)
+
+func getOwner(info fs.FileInfo) (userID, groupID int) {
+	stat := info.Sys().(*syscall.Stat_t)
+	return int(stat.Uid), int(stat.Gid)
+}
+
+func isOwnedWithDirectory(file fs.FileInfo, directory string) bool {
+	parent, err := os.Stat(directory)
+	if err != nil {
+		return false
+	}
+	fileOwner, _ := getOwner(file)
+	directoryOwner, _ := getOwner(parent)
+	return fileOwner == directoryOwner
+}
+
+// SetDirectoryOwner gives a file that root has created to the owner of its directory. Otherwise a command under sudo
+// would leave a service unable to read its own home.
+func SetDirectoryOwner(file *os.File) error {
+	info, fileErr := file.Stat()
+	parent, parentErr := os.Stat(filepath.Dir(file.Name()))
+	if err := errors.Join(fileErr, parentErr); err != nil {
+		return err
+	}
+	userID, groupID := getOwner(parent)
+	if creator, _ := getOwner(info); creator != 0 || userID == 0 {
+		return nil
+	}
+	return file.Chown(userID, groupID)
+}

@@ -1,0 +1,71 @@
+package admin
+
+import (
+	"io/fs"
+	"os"
+	"path/filepath"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/haltsafe/haltsafe/internal/signer/home"
+)
+
+func (c *testCluster) requireBackupIsKept(archivePath, homePath string) {
+	expected, err := os.ReadFile(archivePath)
+	require.NoError(c.t, err)
+	source, err := home.Open(homePath, c.admin.options.ReadSecret)
+	require.NoError(c.t, err)
+	require.Error(c.t, source.WriteBackup(archivePath))
+	actual, err := os.ReadFile(archivePath)
+	require.NoError(c.t, err)
+	require.Equal(c.t, expected, actual)
+}
+
+func TestDamagedHomeReplacesNoBackup(t *testing.T) {
+	t.Parallel()
+	for file, name := range map[string]string{
+		"config/authority.age": DirectoryName, home.ReplicaKeyFile: "a", home.ConfigFile: "w",
+	} {
+		t.Run(file, func(t *testing.T) {
+			c := initTestCluster(t)
+			archivePath := c.writeBackup(name)
+			content, err := os.ReadFile(c.join(name, file))
+			require.NoError(t, err)
+			content[2] ^= 1
+			require.NoError(t, os.WriteFile(c.join(name, file), content, 0o600))
+			c.requireBackupIsKept(archivePath, c.join(name))
+		})
+	}
+}
+
+func TestOnlyCurrentHomeReplacesItsBackup(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t)
+	lockedOut, archivePath := c.copyHome(DirectoryName), c.writeBackup(DirectoryName)
+	_, err := c.admin.RotateCredential(t.Context(), DirectoryName, false)
+	require.NoError(t, err)
+	require.NoError(t, c.admin.home.WriteBackup(archivePath))
+	c.requireBackupIsKept(archivePath, lockedOut)
+	c.requireBackupIsKept(archivePath, c.join("a"))
+}
+
+func TestRootKeepsOwnerOfHome(t *testing.T) {
+	if os.Geteuid() != 0 {
+		t.Skip("only root can write to the home of another user")
+	}
+	const serviceUserID = 61000
+	c := initTestCluster(t)
+	require.NoError(t, filepath.WalkDir(c.join("a"), func(path string, _ fs.DirEntry, _ error) error {
+		return os.Chown(path, serviceUserID, serviceUserID)
+	}))
+	c.generateKey("key")
+	require.NoError(t, openReplicaHome(t, c.admin, "a").ChangeSecret(c.secret))
+	for _, directory := range []string{"config", home.KeyDirectory} {
+		require.NoError(t, filepath.Walk(c.join("a", directory), func(path string, info fs.FileInfo, err error) error {
+			require.EqualValues(t, serviceUserID, info.Sys().(*syscall.Stat_t).Uid, path)
+			return err
+		}))
+	}
+}

@@ -1,0 +1,56 @@
+package admin
+
+import (
+	"os"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/haltsafe/haltsafe/internal/signer/control"
+	"github.com/haltsafe/haltsafe/internal/signer/home"
+	"github.com/haltsafe/haltsafe/internal/signer/journal"
+	"github.com/haltsafe/haltsafe/internal/signer/protocol"
+)
+
+func (c *testCluster) createObserver(name string) *Admin {
+	require.NoError(c.t, c.admin.CreateObserverHome(c.t.Context(), name, c.join(name)))
+	options := c.getOptions(adminHost)
+	options.IsReadOnly = true
+	observer, err := Open(c.join(name), options)
+	require.NoError(c.t, err)
+	return observer
+}
+
+func TestObserverWithUnwritableHomeSeesLaterKeys(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t)
+	observer, other := c.createObserver("on-call"), c.createObserver("other")
+	c.generateKey("later")
+	c.failDisk("on-call")
+	require.Len(t, observer.GetStatus(t.Context()).Keys, 2)
+	_, err := other.SearchJournal(t.Context(), journal.Query{Key: "later", Limit: 1})
+	require.NoError(t, err)
+}
+
+func TestObserverReadsNoRPCPassword(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t)
+	const password = "test-password"
+	require.NoError(t, c.admin.Attach(t.Context(), AttachmentSpec{
+		Key: "key", Replica: "a", Address: "tcp://" + c.allocateAddress(""),
+		RPCAddress:          "user:" + password + "@" + c.allocateAddress(""),
+		ReferenceRPCAddress: "https://user:" + password + "@" + c.allocateAddress(""),
+	}))
+	observer := c.createObserver("on-call")
+	for index := range testReplicaNames {
+		request := control.Request{Update: &home.Update{Registry: observer.GetRegistry()}, Status: true}
+		response, err := observer.callReplica(t.Context(), index, request)
+		require.NoError(t, err)
+		require.NotContains(t, string(protocol.EncodeJSON(response)), password)
+		require.Nil(t, response.Update.Signed)
+	}
+	observer.GetStatus(t.Context())
+	stored, err := os.ReadFile(observer.home.Join(home.RegistryFile))
+	require.NoError(t, err)
+	require.NotContains(t, string(stored), password)
+}

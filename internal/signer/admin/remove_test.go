@@ -1,0 +1,114 @@
+package admin
+
+import (
+	"errors"
+	"os"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/signer/home"
+	"github.com/haltsafe/haltsafe/internal/signer/protocol"
+)
+
+// reportKey returns the report of a key whose status on each replica of a healthy cluster has been edited.
+func reportKey(edit func(*protocol.KeyStatus)) KeyReport {
+	contents, all := newHealthyCluster(1)
+	for _, reply := range all {
+		edit(reply.status.Keys[0])
+	}
+	return newStatus(contents, all).Keys[0]
+}
+
+func setForeignClaim(status *protocol.KeyStatus) {
+	status.Claims = chain.ClaimEntry{Latest: &chain.Claim{Sequence: 1, ClusterID: chain.Hash{1}}, EffectiveHeight: 3}
+	status.Height, status.ProvenHeight, status.HighWaterMark.Height = 10, 10, 3
+	status.Fence = &protocol.Fence{Missing: "a claim"}
+}
+
+func TestTargetOfSignedClaimKeepsKey(t *testing.T) {
+	report := reportKey(func(status *protocol.KeyStatus) {
+		setForeignClaim(status)
+		status.Migration = protocol.Migration{Claim: &chain.Claim{Sequence: 2}, Signed: true}
+	})
+	require.ErrorContains(t, report.checkRemovable(true, true), "is migrating")
+}
+
+func TestClaimFromLaggingNodeDoesNotMoveKey(t *testing.T) {
+	require.False(t, reportKey(func(status *protocol.KeyStatus) {
+		setForeignClaim(status)
+		status.NodeCount, status.Height, status.HighWaterMark.Height = 0, 50, 50
+	}).Moved)
+}
+
+func TestLastEntryOfReusedKeyNeedsBackup(t *testing.T) {
+	t.Parallel()
+	for name, isConcurrent := range map[string]bool{"in sequence": false, "from two homes at once": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := startTestCluster(t)
+			c.issueCredential("node", "key")
+			_, err := c.admin.ReuseKeys(t.Context(), []KeySpec{{Name: "next", ChainID: "demo-2"}}, []string{"key"})
+			require.NoError(t, err)
+			homes, names := []*Admin{c.admin, c.openHome(c.copyHome(DirectoryName))}, []string{"key", "next"}
+			removeKey := func(index int) error {
+				_, err := homes[index].RemoveKeys(t.Context(), names[index:index+1], "")
+				return err
+			}
+			var results [2]error
+			if isConcurrent {
+				results = runConcurrently(removeKey)
+			} else {
+				results = [2]error{removeKey(0), removeKey(1)}
+			}
+			require.Contains(t, results, nil)
+			require.ErrorContains(t, errors.Join(results[:]...), "last copy")
+			require.Len(t, c.readRegistry("a").ListKeys(), 1)
+		})
+	}
+}
+
+func TestSiteCutRefusesCommandsThatMayStopKey(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t)
+	attachment := AttachmentSpec{Key: "key", Replica: "b", Address: "tcp://" + c.allocateAddress("")}
+	require.NoError(t, c.admin.Attach(t.Context(), attachment))
+	require.NoError(t, c.connectNode(t.Context(), c.issueCredential("node", "key"), "b", "b"))
+	backupPath := c.writeBackup(DirectoryName)
+	c.cutSite()
+	_, err := c.admin.RemoveKeys(t.Context(), []string{"key"}, backupPath)
+	const expected = "replica b runs, but its nodes are unknown"
+	require.ErrorContains(t, err, expected)
+	require.ErrorContains(t, c.admin.RevokeCredentials(t.Context(), []string{"node"}, false), expected)
+	require.ErrorContains(t, c.admin.Detach(t.Context(), attachment), expected)
+	require.NotEqual(t, SeverityCritical, c.admin.GetStatus(t.Context()).Problems[0].Severity)
+}
+
+func TestWitnessShowsNodeOfUnreachableKeyHolder(t *testing.T) {
+	contents, all := newHealthyCluster(1)
+	all[0].status.Keys[0].NodeCount = 0
+	all[1] = reply{err: errors.New("no route")}
+	require.True(t, newStatus(contents, all).Keys[0].Signing)
+}
+
+func TestRemovalDeletesTemporaryCopy(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t)
+	path := c.join("a", home.KeyDirectory, ".tmp-1")
+	require.NoError(t, os.Link(c.join("a", home.KeyDirectory, c.key.PublicKey.Address().String()+".key.age"), path))
+	_, err := c.admin.RemoveKeys(t.Context(), []string{"key"}, c.writeBackup(DirectoryName))
+	require.NoError(t, err)
+	require.NoFileExists(t, path)
+}
+
+func TestStalledDiskLeavesNoSpareReplica(t *testing.T) {
+	contents, all := newHealthyCluster(1)
+	require.NoError(t, newStatus(contents, all).checkReplicaLoss(0))
+	all[1].status.PendingWrite = 7 * time.Second
+	status := newStatus(contents, all)
+	require.ErrorContains(t, status.checkReplicaLoss(0), "replica b is waiting for its disk")
+	require.NoError(t, status.checkReplicaLoss(1))
+	require.False(t, status.SurvivesFailure)
+}

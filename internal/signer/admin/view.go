@@ -1,0 +1,61 @@
+package admin
+
+import (
+	"context"
+	"errors"
+
+	"github.com/haltsafe/haltsafe/internal/signer/control"
+	"github.com/haltsafe/haltsafe/internal/signer/home"
+	"github.com/haltsafe/haltsafe/internal/signer/pki"
+	"github.com/haltsafe/haltsafe/internal/signer/registry"
+)
+
+// exchangeWithoutStoring sends contents to the replica at index, and returns its status and its valid registry, if any.
+func (a *Admin) exchangeWithoutStoring(
+	ctx context.Context, index int, contents *registry.Registry, selection keySelection,
+) (response control.Response, received *registry.Registry, err error) {
+	member, update := contents.Cluster.Members[index], home.Update{Registry: contents}
+	if member.Witness {
+		update = a.home.SignUpdate(update)
+	}
+	request := control.Request{Update: &update, Status: true, StatusKeys: selection}
+	response, err = a.callEndpoint(ctx, member.Endpoint, request)
+	if err != nil || response.Update == nil || response.Update.Registry == nil {
+		return response, nil, err
+	}
+	received = a.home.RestrictUpdate(*response.Update, pki.Subject{Role: pki.RoleReplica, Name: member.Name}).Registry
+	if err := errors.Join(received.Validate(), contents.Cluster.CheckSameRoles(received.Cluster)); err != nil {
+		return response, nil, err
+	}
+	return response, received, nil
+}
+
+// readReplica returns the status of the replica at index, and writes nothing to the home. A read-only Admin learns
+// the replica's registry.
+func (a *Admin) readReplica(ctx context.Context, index int, selection keySelection) (control.Response, error) {
+	response, received, err := a.exchangeWithoutStoring(ctx, index, a.GetRegistry(), selection)
+	if received != nil && a.options.IsReadOnly {
+		a.viewMutex.Lock()
+		defer a.viewMutex.Unlock()
+		merged, _ := a.GetRegistry().Merge(received)
+		a.view.Store(merged)
+	}
+	return response, err
+}
+
+// refreshView makes GetRegistry of a read-only Admin include what the replicas that answer know.
+func (a *Admin) refreshView(ctx context.Context) replies {
+	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
+	defer cancel()
+	return a.callCurrentMembers(func(index int) (control.Response, error) { return a.readReplica(ctx, index, noKeys) })
+}
+
+// ListKeys returns the keys of this home or, for an observer, those that the replicas have.
+func (a *Admin) ListKeys(ctx context.Context) ([]registry.Key, error) {
+	if a.home.GetCredential().Subject.Role == pki.RoleObserver {
+		if all := a.refreshView(ctx); all.countReachable() == 0 {
+			return nil, all.joinErrors()
+		}
+	}
+	return a.GetRegistry().ListKeys(), nil
+}

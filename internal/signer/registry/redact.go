@@ -1,0 +1,23 @@
+package registry
+
+import (
+	"regexp"
+)
+
+// userInformationPattern matches a URL, whose scheme is optional, up to the end of its user information.
+var userInformationPattern = regexp.MustCompile(`^([^@]*://)?.*@`)
+
+// RedactURL removes the user name and the password of address.
+func RedactURL(address string) string { return userInformationPattern.ReplaceAllString(address, "$1") }
+
+// RedactPasswords returns a copy that an observer may read.
+func (r *Registry) RedactPasswords() *Registry {
+	redacted := *r
+	redacted.Attachments = make(map[string]Attachment, len(r.Attachments))
+	for id, attachment := range r.Attachments {
+		attachment.RPCAddress = RedactURL(attachment.RPCAddress)
+		attachment.ReferenceRPCAddress = RedactURL(attachment.ReferenceRPCAddress)
+		redacted.Attachments[id] = attachment
+	}
+	return &redacted
+}

@@ -1,0 +1,31 @@
+package signer_test
+
+import (
+	"os"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestUnusedEntryOfSigningKeyNeedsBackup(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, "main")
+	c.runAdmin("key", "generate", "draft", "--chain-id", "draft-1")
+	c.runAdmin("key", "reuse", "final=draft", "--chain-id", chainID)
+	credential := c.issueCredential("node", "final")
+	c.runAdmin("key", "remove", "final", "--yes")
+	c.requireAdminFailure("last copy", "key", "remove", "draft", "--yes")
+	require.FileExists(t, c.Join("a", "keys", credential.PublicKey.Address().String()+".key.age"))
+}
+
+func TestDamagedAuthorityReplacesNoBackup(t *testing.T) {
+	t.Parallel()
+	c := initCluster(t, "main", "")
+	backup := []string{"signer", "backup", "--output", c.Join("admin.backup")}
+	c.runAdmin(backup...)
+	require.NoError(t, os.Truncate(c.Join("admin", "config", "authority.age"), 100))
+	c.requireAdminFailure("authority.age", backup...)
+	require.NoError(t, os.RemoveAll(c.Join("admin")))
+	c.runAdmin("signer", "restore", c.Join("admin.backup"))
+	c.generateKey("one")
+}
