@@ -2,9 +2,12 @@ package signer_test
 
 import (
 	"os"
+	"os/exec"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/haltsafe/haltsafe/internal/signer/admin"
 )
 
 func TestUnusedEntryOfSigningKeyNeedsBackup(t *testing.T) {
@@ -16,6 +19,20 @@ func TestUnusedEntryOfSigningKeyNeedsBackup(t *testing.T) {
 	c.runAdmin("key", "remove", "final", "--yes")
 	c.requireAdminFailure("last copy", "key", "remove", "draft", "--yes")
 	require.FileExists(t, c.Join("a", "keys", credential.PublicKey.Address().String()+".key.age"))
+}
+
+func TestMigratedKeyNeedsBackup(t *testing.T) {
+	r := startRehearsal(t)
+	r.runBlock("Migration", 0)
+	r.runBlock("Migration", 1)
+	r.waitForStatus("main", "the key has left", func(status admin.Status) bool {
+		return status.Keys[0].Moved && !status.Keys[0].Leaving
+	})
+	command := exec.CommandContext(t.Context(), executable,
+		"key", "remove", "validator-3", "--yes", "--home", r.network.Directory.GetAdminHome("main"))
+	output, err := command.CombinedOutput()
+	require.Error(t, err)
+	require.Contains(t, string(output), "last copy")
 }
 
 func TestDamagedAuthorityReplacesNoBackup(t *testing.T) {

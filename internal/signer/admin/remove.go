@@ -85,6 +85,7 @@ func mayHaveSigned(contents *registry.Registry, key registry.Key) bool {
 }
 
 // checkRemovable fails if a removal would stop the key or, without hasCopy, might destroy a validator's last copy.
+// That a key has moved proves no copy: the other cluster may have removed it, and the claims here may be stale.
 func (r KeyReport) checkRemovable(hasCopy, mayHaveSigned bool) error {
 	switch {
 	case r.Leaving || r.hasPendingClaim:
@@ -92,7 +93,7 @@ func (r KeyReport) checkRemovable(hasCopy, mayHaveSigned bool) error {
 	case !r.Moved && r.NodeCount > 0:
 		return fmt.Errorf("key %q is in use by %d nodes of this cluster: migrate it, or stop them first",
 			r.Name, r.NodeCount)
-	case hasCopy || r.Moved && (r.Export == nil || r.Export.Delivered) || r.isUnused() && !mayHaveSigned:
+	case hasCopy || r.isUnused() && !mayHaveSigned:
 		return nil
 	}
 	return fmt.Errorf("this cluster may have the last copy of key %q: run `haltsafe signer backup`, and repeat "+

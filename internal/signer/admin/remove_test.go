@@ -28,6 +28,13 @@ func setForeignClaim(status *protocol.KeyStatus) {
 	status.Fence = &protocol.Fence{Missing: "a claim"}
 }
 
+func TestRemovingMovedKeyNeedsBackup(t *testing.T) {
+	report := reportKey(setForeignClaim)
+	require.True(t, report.Moved)
+	require.ErrorContains(t, report.checkRemovable(false, true), "last copy")
+	require.NoError(t, report.checkRemovable(true, true))
+}
+
 func TestTargetOfSignedClaimKeepsKey(t *testing.T) {
 	report := reportKey(func(status *protocol.KeyStatus) {
 		setForeignClaim(status)
