@@ -84,10 +84,6 @@ func (p *blockPipeline) applyNextBlock(ctx context.Context) error {
 	if current == nil {
 		return err
 	}
-	if trusted := p.config.TrustedHash; height == p.config.TrustedHeight && current.commit.Block.Hash != trusted {
-		return fmt.Errorf("peers committed block %v at trusted_height %d, but trusted_hash is %v",
-			current.commit.Block.Hash, height, trusted)
-	}
 	decision := execution.Decision{
 		Block: current.block, ID: current.commit.Block, Encoded: current.encoded, Commit: current.commit,
 		TransactionHashes: current.transactionHashes,

@@ -208,8 +208,9 @@ func TestWaitForCommitGateAndStopAtHaltHeight(t *testing.T) {
 func TestStopOnChainThatContradictsTrustedHash(t *testing.T) {
 	network, source := newSource(t, executiontest.Options{})
 	hosts := p2ptest.NewHosts(t, 2)
-	config := newConfig(hosts[0], network.StartNode(t, executiontest.Options{}))
-	config.TrustedHeight, config.TrustedHash = 5, chain.Hash{1}
+	trusted := execution.TrustedBlock{Height: 5, Hash: chain.Hash{1}}
+	config := newConfig(hosts[0], network.StartNode(t, executiontest.Options{Trusted: trusted}))
+	config.Trusted = trusted
 	syncer := New(config)
 	startSyncer(t, newConfig(hosts[1], source))
 	p2ptest.Start(t, hosts...)

@@ -18,9 +18,14 @@ const linkWalkTimeout = time.Minute
 // fetchCheckpoint returns the engine state of height if it satisfies the trust rule. The error matches
 // chain.ErrUnknownRules only if a trusted header names such rules.
 func (s *Syncer) fetchCheckpoint(ctx context.Context, peer p2p.ID, height int64) (store.Checkpoint, error) {
-	anchor, err := s.fetchTrustAnchor(ctx, peer, height)
-	if err != nil {
-		return store.Checkpoint{}, err
+	var trusted *stateProof
+	anchor := s.loadTrustAnchor(height)
+	if s.isBelowTrustedBlock() {
+		var err error
+		if trusted, err = s.obtainTrustedProof(ctx, peer); err != nil {
+			return store.Checkpoint{}, err
+		}
+		anchor = newTrustAnchor(trusted.state)
 	}
 	proof, err := s.fetchStateProof(ctx, peer, height)
 	if errors.Is(err, errUnverifiedRules) {
@@ -30,9 +35,16 @@ func (s *Syncer) fetchCheckpoint(ctx context.Context, peer p2p.ID, height int64)
 	if err != nil {
 		return store.Checkpoint{}, err
 	}
+	if err := s.config.Trusted.CheckBlock(height, proof.state.LastBlockID.Hash); err != nil {
+		return store.Checkpoint{}, err
+	}
 	link := proof.toLink()
-	err = s.walkLinks(ctx, peer, anchor, height,
-		func(a trustAnchor) error { return a.checkTrust(link, s.config.Now()) })
+	if trusted != nil && height <= trusted.state.Height {
+		err = s.verifyAncestor(ctx, peer, trusted, proof)
+	} else {
+		err = s.walkLinks(ctx, peer, anchor, height,
+			func(a trustAnchor) error { return a.checkTrust(link, s.config.Now()) })
+	}
 	if err == nil {
 		err = s.config.Store.SaveLink(link)
 	}
@@ -83,26 +95,19 @@ func (s *Syncer) fetchLink(ctx context.Context, peer p2p.ID, trustedHeight, heig
 	return link, err
 }
 
-// fetchTrustAnchor returns the state before the operator's trusted block if the node has not reached it. Otherwise
-// it returns the newest of the node's own state and its verified links up to height.
-func (s *Syncer) fetchTrustAnchor(ctx context.Context, peer p2p.ID, height int64) (trustAnchor, error) {
-	anchor, trustedHeight := newTrustAnchor(s.config.Executor.State()), s.config.TrustedHeight
-	if trustedHeight <= anchor.height+1 {
-		if link, err := s.config.Store.LoadLinkThrough(height); err == nil && link.Header.Height > anchor.height {
+// loadTrustAnchor advances from the node's own state along its stored links up to height. They are checked again,
+// since they may have been fetched before the operator named a trusted block.
+func (s *Syncer) loadTrustAnchor(height int64) trustAnchor {
+	anchor := newTrustAnchor(s.config.Executor.State())
+	for linkHeight := anchor.height; ; {
+		link, err := s.config.Store.LoadLinkAfter(linkHeight)
+		if err != nil || link.Header.Height > height {
+			return anchor
+		}
+		if linkHeight = link.Header.Height; anchor.checkTrust(link, s.config.Now()) == nil {
 			anchor = anchor.advanceTo(link)
 		}
-		return anchor, nil
 	}
-	proof, err := s.fetchStateProof(ctx, peer, trustedHeight-1)
-	if err != nil {
-		return anchor, fmt.Errorf("fetch the block of trusted_height %d, which peers must still hold: %w",
-			trustedHeight, err)
-	}
-	if hash := proof.nextCommit.Block.Hash; hash != s.config.TrustedHash {
-		return anchor, fmt.Errorf("peer has block %v at trusted_height %d, but trusted_hash is %v",
-			hash, trustedHeight, s.config.TrustedHash)
-	}
-	return newTrustAnchor(proof.state), nil
 }
 
 var errUnverifiedRules = errors.New("the peer's state names a rules version that this binary does not implement")

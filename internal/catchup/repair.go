@@ -76,7 +76,9 @@ func (s *Syncer) repairDamage(ctx context.Context) error {
 			if errors.Is(damage.Cause, store.ErrSkipped) && int64(platform.ReadBootClock()) < s.backfillTime.Load() {
 				continue
 			}
-			if err := s.repairLastBlocks(ctx, damage); err != nil {
+			if err := s.repairLastBlocks(ctx, damage); errors.Is(err, execution.ErrFalseChain) {
+				return err
+			} else if err != nil {
 				s.config.Logger.Debug("cannot repair blocks yet", "last_height", damage.LastHeight, "error", err)
 			} else {
 				hasProgressed = true

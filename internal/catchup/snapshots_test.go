@@ -209,11 +209,11 @@ func TestRequireTrustedBlockIfPeersHaveNoLinks(t *testing.T) {
 	_, err := syncer.fetchCheckpoint(t.Context(), hosts[1].ID(), 18)
 	require.ErrorIs(t, err, errUntrusted)
 
-	syncer.config.TrustedHeight, syncer.config.TrustedHash = source.State().Height, chain.Hash{1}
+	syncer.config.Trusted.Height, syncer.config.Trusted.Hash = source.State().Height, chain.Hash{1}
 	_, err = syncer.fetchCheckpoint(t.Context(), hosts[1].ID(), 18)
 	require.ErrorContains(t, err, "but trusted_hash is")
 
-	syncer.config.TrustedHash = source.State().LastBlockID.Hash
+	syncer.config.Trusted.Hash = source.State().LastBlockID.Hash
 	p2ptest.RunInBackground(t, syncer.Run)
 	waitForState(t, syncer, source, hosts[1])
 }

@@ -52,10 +52,10 @@ type Config struct {
 	Application abci.Application
 	Logger      *slog.Logger
 	Now         func() time.Time
-	// TrustedHeight, if not zero, and TrustedHash name a block that the operator vouches for. Its
-	// validators replace the node's own last ones as the root of trust for a snapshot.
-	TrustedHeight int64
-	TrustedHash   chain.Hash
+	// Trusted replaces the node's own last block as the root of trust, until the node reaches it.
+	Trusted execution.TrustedBlock
+	// TrustedProofPath, if set, keeps the proof of Trusted for a sync after peers have pruned it.
+	TrustedProofPath string
 	// MaxBacklogBytes, if not zero, lets the node restore a snapshot although peers still hold the next
 	// block, when that saves more than this many bytes of blocks. The node fetches those later.
 	MaxBacklogBytes int64
@@ -114,13 +114,18 @@ func New(config Config) *Syncer {
 // SetPeerHeight records a peer's unverified claim to have committed height. It does not block.
 func (s *Syncer) SetPeerHeight(peer p2p.ID, height int64) { s.peers.setHeight(peer, height) }
 
-// IsCatchingUp reports whether the node holds proof of a commit that its application has not applied yet.
-func (s *Syncer) IsCatchingUp() bool { return s.isCatchingUp.Load() || s.getApplicationProblem() != "" }
+// IsCatchingUp reports whether the node knows of a commit that its application has not applied yet.
+func (s *Syncer) IsCatchingUp() bool {
+	return s.isCatchingUp.Load() || s.getApplicationProblem() != "" || s.isBelowTrustedBlock()
+}
+
+// HasPeerAbove reports whether any peer claims a block above height.
+func (s *Syncer) HasPeerAbove(height int64) bool { return s.peers.hasPeer(isAbove(height)) }
 
 // GetProblem returns why the node cannot advance or lacks blocks, with the remedy, or an empty string.
 func (s *Syncer) GetProblem() string {
 	syncProblem, _ := s.problem.Load().(string)
-	problems := []string{s.getApplicationProblem(), syncProblem}
+	problems := []string{s.GetTrustProblem(), s.getApplicationProblem(), syncProblem}
 	if damage := s.config.Store.ListDamage(); len(damage) > 0 {
 		problems = append(problems, fmt.Sprintf(
 			"blocks %d to %d are damaged or missing, until a peer supplies them or storage.retain_blocks prunes them",
@@ -142,6 +147,7 @@ func (s *Syncer) Run(ctx context.Context) error {
 	group.Go(func() error { return s.server.serveRequests(groupContext) })
 	group.Go(func() error { return s.followPeers(groupContext) })
 	group.Go(func() error { return s.repairDamage(groupContext) })
+	group.Go(func() error { return s.saveTrustedProof(groupContext) })
 	group.Go(func() error { return s.scrubStore(groupContext) })
 	if err := group.Wait(); !errors.Is(err, ctx.Err()) {
 		return fmt.Errorf("catch-up: %w", err)

@@ -21,6 +21,7 @@ type stateProof struct {
 	state      *chain.State
 	nextBlock  *chain.Block
 	nextCommit *chain.VoteGroup
+	response   *catchuppb.Response
 }
 
 // decodeStateProof checks that the response is a state of own's chain at height, and that the state's
@@ -44,7 +45,7 @@ func decodeStateProof(response *catchuppb.Response, own *chain.State, height int
 	if err := state.Validators.VerifyCommit(state.ChainID, height+1, next.commit); err != nil {
 		return nil, err
 	}
-	return &stateProof{state: state, nextBlock: next.block, nextCommit: next.commit}, nil
+	return &stateProof{state: state, nextBlock: next.block, nextCommit: next.commit, response: response}, nil
 }
 
 // decodeLink checks that a link is of chainID, and that its own validators committed it.

@@ -52,6 +52,9 @@ func (e *Executor) ApplyBlock(ctx context.Context, decision Decision) error {
 		return fmt.Errorf("%w: commit is %v, expected height %d and block %v", ErrInvalidBlock, decision.Commit.Message,
 			block.Header.Height, decision.ID)
 	}
+	if e.failure = e.config.Trusted.CheckBlock(block.Header.Height, decision.ID.Hash); e.failure != nil {
+		return e.failure
+	}
 	if err := chain.GetNextRules(&block.Header).Validate(); err != nil && block.Hash() == decision.ID.Hash {
 		e.failure = fmt.Errorf("committed block %d activates %w", block.Header.Height, err)
 		return e.failure

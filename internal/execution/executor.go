@@ -35,6 +35,8 @@ type Config struct {
 	// RetainBlocks is the number of recent blocks to keep; zero keeps all. Blocks at or above the
 	// application's RetainHeight are always kept, since a restart replays them.
 	RetainBlocks int64
+	// Trusted applies to every block, whether consensus or catch-up supplies it.
+	Trusted TrustedBlock
 	// OnCommit, if set, is called once per applied block, in order, while the executor is locked.
 	// It may call only State, LastCommit and the Submit methods. Open does not call it.
 	OnCommit func(*Committed)
@@ -66,6 +68,8 @@ type Executor struct {
 	inspections inspectionCache
 	// hasCheckpointBarrier is set if the application syncs the store before it makes its own state durable.
 	hasCheckpointBarrier bool
+	// initialHead is the store's head at the end of Open.
+	initialHead store.Checkpoint
 
 	// mismatch is nil, and ready is closed, once the application holds the store's state.
 	mismatch atomic.Pointer[Mismatch]
@@ -97,10 +101,14 @@ func Open(ctx context.Context, config Config) (*Executor, error) {
 		config.Logger.Warn("block store ends in an interrupted write or in damage; later blocks are fetched from peers",
 			"height", config.Store.Height(), "error", err)
 	}
+	if err := executor.checkStoredChain(); err != nil {
+		return nil, err
+	}
 	// The built-in application can replace its state, so it need not wait to learn whether a snapshot will come.
 	if err := executor.runHandshake(ctx, executor.hasCheckpointBarrier); err != nil {
 		return nil, err
 	}
+	executor.initialHead = config.Store.Head()
 	return executor, nil
 }
 

@@ -85,6 +85,9 @@ func (e *Executor) AdoptState(ctx context.Context, checkpoint store.Checkpoint) 
 // a restart in mid-restore decides the same.
 func (e *Executor) moveStore(checkpoint store.Checkpoint, keepsBlocks bool) error {
 	skippedCount := checkpoint.State.Height - e.config.Store.Height()
+	if err := e.discardUnconfirmedBlocks(); err != nil {
+		return err
+	}
 	if keepsBlocks || e.config.RetainBlocks == 0 || skippedCount < e.config.RetainBlocks {
 		return e.config.Store.SkipTo(checkpoint)
 	}

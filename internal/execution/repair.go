@@ -31,6 +31,10 @@ func (e *Executor) RepairBlocks(before *chain.State, entries []store.Entry) erro
 		return fmt.Errorf("%w: blocks %d to %d lead to a state other than this node's",
 			ErrInvalidBlock, before.Height+1, state.Height)
 	}
+	if own, err := e.config.Store.LoadCommit(before.Height); err == nil && own.Block != before.LastBlockID {
+		return fmt.Errorf("stored block %v of height %d is not the parent of the later blocks: %w", own.Block,
+			before.Height, ErrFalseChain)
+	}
 	return e.config.Store.Repair(before, entries)
 }
 

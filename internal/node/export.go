@@ -33,6 +33,10 @@ func ExportGenesis(
 			"chain ID %q is the old one: votes of the two chains would be evidence of double signing", chainID)
 	}
 	state := n.executor.State()
+	if trustedHeight := n.config.Catchup.TrustedHeight; state.Height < trustedHeight {
+		return nil, 0, fmt.Errorf("node is at height %d, below catchup.trusted_height %d: let it sync first",
+			state.Height, trustedHeight)
+	}
 	genesis = chain.NewGenesis(chainID, state.LastBlockID.Timestamp().UTC().Truncate(time.Second))
 	genesis.Params = state.Params
 	options.AppHash = state.AppHash

@@ -25,6 +25,10 @@ func (n *node) openState(config execution.Config) (err error) {
 		return err
 	}
 	n.genesis = &summary.Genesis
+	config.Trusted.Height = n.config.Catchup.TrustedHeight
+	if config.Trusted.Hash, err = n.config.Catchup.parseTrustedHash(); err != nil {
+		return err
+	}
 	config.GenesisHash, config.ReadGenesis = summary.Hash, readGenesis
 	config.Store, config.Application = n.store, n.application
 	config.RetainBlocks, config.Logger = n.config.Storage.RetainBlocks, n.env.Logger

@@ -35,6 +35,8 @@ type Backend struct {
 	Monitor     *monitor.Collector
 	Metrics     prometheus.Gatherer
 	Logger      *slog.Logger
+	// GetTrustProblem, if set, returns why the stored blocks may be false, or an empty string.
+	GetTrustProblem func() string
 }
 
 // Mempool is the part of mempool.Mempool that clients reach.

@@ -53,7 +53,7 @@ func NewServer(config Config, backend Backend) *Server {
 	server.latestState.Store(backend.GetState())
 	server.syncSignal = make(chan struct{}, 1)
 	server.transport = jsonrpc.NewServer(
-		server.listMethods(),
+		server.requireTrustedChain(server.listMethods()),
 		config.getTransportLimits(),
 		config.AllowedOrigins,
 		backend.Logger,

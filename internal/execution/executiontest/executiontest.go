@@ -91,6 +91,7 @@ type Options struct {
 	Directory          string
 	RetainBlocks       int64
 	CheckpointInterval int64
+	Trusted            execution.TrustedBlock
 	OnCommit           func(*execution.Committed)
 	LockMempool        func() (unlock func())
 	// DeferInitChain leaves the InitChain of an external application to catch-up, as a node does.
@@ -134,7 +135,7 @@ func (n *Network) OpenNode(t testing.TB, options Options) (*Node, error) {
 	node.Executor, err = execution.Open(t.Context(), execution.Config{
 		GenesisHash: genesisHash, ReadGenesis: func() (*chain.Genesis, error) { return n.Genesis, nil },
 		Store: node.Store, Application: node.Application, RetainBlocks: options.RetainBlocks,
-		OnCommit: options.OnCommit, LockMempool: options.LockMempool,
+		OnCommit: options.OnCommit, LockMempool: options.LockMempool, Trusted: options.Trusted,
 	})
 	if err == nil && !options.DeferInitChain && node.GetMismatch() != nil {
 		err = node.RepeatHandshake(t.Context())
