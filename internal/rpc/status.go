@@ -47,7 +47,11 @@ func (s *Server) getStatus(*jsonrpc.Call, noParams) (*rpcclient.Status, error) {
 	if latestErr == nil {
 		result.SyncInfo.LatestAppHash, result.NodeInfo.ProtocolVersion.App = latest.Header.AppHash, latest.Header.Version.App
 	}
-	earliest, earliestErr := s.blocks.loadMeta(s.backend.Store.Base())
+	earliestHeight := s.backend.Store.Base()
+	if gaps := s.backend.Store.ListDamage(); len(gaps) > 0 && gaps[0].FirstHeight <= earliestHeight {
+		earliestHeight = gaps[0].LastHeight + 1
+	}
+	earliest, earliestErr := s.blocks.loadMeta(earliestHeight)
 	if earliestErr == nil {
 		result.SyncInfo.EarliestBlockHash, result.SyncInfo.EarliestAppHash = earliest.ID.Hash[:], earliest.Header.AppHash
 		result.SyncInfo.EarliestBlockHeight, result.SyncInfo.EarliestBlockTime = earliest.Header.Height, earliest.Header.Time

@@ -4,10 +4,10 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/haltsafe/haltsafe/internal/app"
@@ -22,13 +22,12 @@ import (
 func requireBlocks(t *testing.T, network *localnet.Network, who string, lastHeight int64) {
 	_, client := selectNode(t, network, who)
 	for height := lastHeight; height > 0; height-- {
-		require.EventuallyWithT(t, func(collect *assert.CollectT) {
-			_, err := client.BlockResults(t.Context(), &height)
-			require.NoError(collect, err)
-		}, waitTimeout, 10*time.Millisecond)
-		status, err := client.Status(t.Context())
+		var err error
+		require.Eventually(t, func() bool {
+			_, err = client.BlockResults(t.Context(), &height)
+			return err == nil || strings.Contains(err.Error(), "lowest height")
+		}, waitTimeout, 10*time.Millisecond, "height %d", height)
 		require.NoError(t, err)
-		require.LessOrEqual(t, status.SyncInfo.EarliestBlockHeight, int64(1))
 	}
 }
 
