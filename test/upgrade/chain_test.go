@@ -77,12 +77,12 @@ func (n *network) killInMidHeight() (height int64, blockHash string) {
 	}
 	shell.WaitUntil(n.t, "three keys are locked", func() bool { return len(n.readPrecommits(height)) == 3 })
 	require.Equal(n.t, height-1, getHeight(n.t, n.getClient(0)))
-	for _, kill := range n.kill {
-		kill()
-	}
+	n.killProcesses()
 	n.Run("rm *.kill-height */*.kill-height")
 	return height, n.readPrecommits(height)[n.keys[0].String()]
 }
+
+var releasedRules = map[string]chain.RulesVersion{firstRelease: chain.RulesV1, secondRelease: chain.RulesV2}
 
 func (n *network) requireActivation(lockedHeight int64, lockedHash string) {
 	archive := n.getClient(archiveIndex)
@@ -90,7 +90,7 @@ func (n *network) requireActivation(lockedHeight int64, lockedHash string) {
 	locked, err := archive.Block(n.t.Context(), &lockedHeight)
 	require.NoError(n.t, err)
 	require.Equal(n.t, lockedHash, locked.BlockID.Hash.String(), "the locks did not survive")
-	require.Equal(n.t, chain.RulesV1, chain.GetNextRules(&locked.Block.Header))
+	require.Equal(n.t, releasedRules[n.release], chain.GetNextRules(&locked.Block.Header))
 	next, err := archive.Block(n.t.Context(), new(lockedHeight+1))
 	require.NoError(n.t, err)
 	require.Equal(n.t, chain.NewestRules, chain.GetNextRules(&next.Block.Header))
@@ -113,8 +113,50 @@ func (n *network) syncNewNode(index int, editConfig func(*node.Config)) (earlies
 	return status.SyncInfo.EarliestBlockHeight
 }
 
+// Stopped replicas cannot object to a wrong pin. They must keep their locks until it is corrected.
+func (n *network) startWithWrongPin() {
+	n.Run(`sed -E 's/("block_interval_ms": *)100/\1200/' genesis.json > draft.json`)
+	n.pinGenesis("signer[0-2]", "draft.json")
+	n.pinGenesis("signer3", "genesis.json")
+	n.startValidators()
+	for index := range 3 {
+		shell.WaitUntil(n.t, "the status asks for another pin", func() bool {
+			screen, _ := n.Try(fmt.Sprintf("haltsafe signer status --home signer%d/admin", index))
+			return strings.Contains(screen, "signer pin")
+		})
+	}
+	n.pinGenesis("signer[0-2]", "genesis.json --stop-signing")
+}
+
+// startRotation rotates the last validator to a key that has no node yet.
+func (n *network) startRotation() {
+	n.getCustomerBalance() // A restarted node refuses queries at first.
+	key := parsePublicKey(n.t, n.Run("haltsafe key generate next --home signer3/admin --chain-id upgrade-1"))
+	n.Export("NEXT_KEY", key.String())
+	n.Run(`haltsafe tx rotate-key $VALIDATOR3 $NEXT_KEY --key-file owner.json --node $RPC \
+		--proof "$(haltsafe key prove next --home signer3/admin --owner $OWNER)"`)
+}
+
+func (n *network) completeRotation() {
+	const nodeIndex, query = 7, "haltsafe query validator $VALIDATOR3 --node $RPC | grep -F $NEXT_KEY"
+	_, err := n.Try(query)
+	require.Error(n.t, err, "the rotation completed before its key signed")
+	n.initializeNode(nodeIndex)
+	n.Run(fmt.Sprint("haltsafe signer credential issue next --home signer3/admin --key next --node-home node", nodeIndex))
+	n.startNode(nodeIndex)
+	shell.WaitUntil(n.t, "the rotation completes", func() bool {
+		_, err := n.Try(query)
+		return err == nil
+	})
+	waitForHeight(n.t, n.getClient(0), getHeight(n.t, n.getClient(0))+3)
+}
+
 func TestChainContinuesAfterAnUpgradeInMidHeight(t *testing.T) {
-	n := newNetwork(t)
+	runForEachRelease(t, testChainContinuesAfterAnUpgradeInMidHeight)
+}
+
+func testChainContinuesAfterAnUpgradeInMidHeight(t *testing.T, release string) {
+	n := newNetwork(t, release)
 	n.startValidators()
 	n.startNode(archiveIndex)
 	n.createHistory()
@@ -122,19 +164,12 @@ func TestChainContinuesAfterAnUpgradeInMidHeight(t *testing.T) {
 	lockedHeight, lockedHash := n.killInMidHeight()
 
 	installUpgrade(t, n.Shell)
-	// Stopped replicas cannot object to a wrong pin. They must keep their locks until it is corrected.
-	n.Run(`sed -E 's/("block_interval_ms": *)100/\1200/' genesis.json > draft.json`)
-	n.pinGenesis("signer[0-2]", "draft.json")
-	n.pinGenesis("signer3", "genesis.json")
 	n.startNode(archiveIndex)
-	n.startValidators()
-	for index := range 3 {
-		shell.WaitUntil(t, "the status asks for another pin", func() bool {
-			screen, _ := n.Try(fmt.Sprintf("haltsafe signer status --home signer%d/admin", index))
-			return strings.Contains(screen, "signer pin")
-		})
+	if release == firstRelease {
+		n.startWithWrongPin()
+	} else {
+		n.startValidators()
 	}
-	n.pinGenesis("signer[0-2]", "genesis.json --stop-signing")
 	n.requireActivation(lockedHeight, lockedHash)
 	for index := range validatorCount {
 		require.Equal(t, expectedFunds, n.readFunds(index))
@@ -164,5 +199,52 @@ func TestChainContinuesAfterAnUpgradeInMidHeight(t *testing.T) {
 	n.Run("haltsafe signer status --home signer0/admin --wait 120s")
 	n.kill["signer0/a"]()
 	n.waitUntilAllKeysSign()
+	n.requireNoConflictingSignature()
+}
+
+// The second upgrade uses a halt height, with a rotation pending.
+func TestNewNodeSyncsAcrossEveryRulesVersion(t *testing.T) {
+	n := newNetwork(t, firstRelease)
+	n.startValidators()
+	n.startNode(archiveIndex)
+	n.createHistory()
+	n.killProcesses()
+
+	installRelease(t, n.Shell, secondRelease)
+	n.pinGenesis("signer*", "genesis.json")
+	n.startValidators()
+	n.startNode(archiveIndex)
+	n.waitUntilAllKeysSign()
+	n.startRotation()
+	n.Run("haltsafe tx withdraw-rewards $VALIDATOR1 --key-file customer.json --node $RPC")
+	haltHeight := getHeight(t, n.getClient(0)) + 205
+	n.killProcesses()
+	for _, home := range replicaHomes {
+		n.startReplica(home)
+	}
+	for index := range validatorCount + 1 {
+		home := fmt.Sprint("node", index)
+		n.kill[home] = n.Start(home, fmt.Sprintf("haltsafe node start --home %s --halt-height %d", home, haltHeight))
+	}
+	for index := range validatorCount + 1 {
+		waitForHeight(t, n.getClient(index), haltHeight)
+	}
+	expectedFunds := n.readFunds(0)
+	n.killProcesses()
+
+	installUpgrade(t, n.Shell)
+	n.startValidators()
+	n.startNode(archiveIndex)
+	n.waitUntilAllKeysSign()
+	require.Equal(t, expectedFunds, n.readFunds(0))
+	n.completeRotation()
+	n.waitUntilAllKeysSign()
+	require.EqualValues(t, 1, n.syncNewNode(5, func(config *node.Config) { config.Storage.RetainBlocks = 0 }))
+	n.startNode(5)
+	waitForHeight(t, n.getClient(5), haltHeight)
+	_, err := n.getClient(5).BlockResults(t.Context(), new(int64(5)))
+	require.NoError(t, err)
+	_, err = n.getClient(archiveIndex).BlockResults(t.Context(), new(int64(5)))
+	require.ErrorContains(t, err, "sync a new archive")
 	n.requireNoConflictingSignature()
 }

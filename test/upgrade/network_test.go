@@ -32,10 +32,11 @@ var (
 // network has four equal validators. The first one's signer has three replicas.
 type network struct {
 	*shell.Shell
-	t     *testing.T
-	keys  []chain.PublicKey
-	seeds []string
-	kill  map[string]func()
+	t       *testing.T
+	release string
+	keys    []chain.PublicKey
+	seeds   []string
+	kill    map[string]func()
 }
 
 func parsePublicKey(t *testing.T, output string) (key chain.PublicKey) {
@@ -43,8 +44,8 @@ func parsePublicKey(t *testing.T, output string) (key chain.PublicKey) {
 	return key
 }
 
-func newNetwork(t *testing.T) *network {
-	n := &network{Shell: newShell(t), t: t, kill: map[string]func(){}}
+func newNetwork(t *testing.T, release string) *network {
+	n := &network{Shell: newShell(t, release), t: t, release: release, kill: map[string]func(){}}
 	n.Export("OWNER", n.Run("haltsafe tx keygen --key-file owner.json"))
 	n.Export("CUSTOMER", n.Run("haltsafe tx keygen --key-file customer.json --unencrypted"))
 	n.Export("RPC", n.getRPCURL(0))
@@ -71,6 +72,9 @@ func newNetwork(t *testing.T) *network {
 	}
 	n.Run(`sed -i 's/^retain_blocks = .*/retain_blocks = 20/' node[0-3]/config/node.toml`)
 	n.Run(`sed -i 's/^retain_blocks = .*/retain_blocks = 0/' node4/config/node.toml`)
+	if release != firstRelease {
+		n.pinGenesis("signer*", "genesis.json")
+	}
 	return n
 }
 
@@ -109,6 +113,12 @@ func (n *network) startValidators() {
 	}
 	for index := range validatorCount {
 		n.startNode(index)
+	}
+}
+
+func (n *network) killProcesses() {
+	for _, kill := range n.kill {
+		kill()
 	}
 }
 

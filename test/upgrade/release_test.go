@@ -1,6 +1,6 @@
 //go:build integration
 
-// Package upgrade continues what the last release stored with the binary of this tree.
+// Package upgrade continues what each release stored with the binary of this tree.
 package upgrade
 
 import (
@@ -15,16 +15,18 @@ import (
 	"github.com/haltsafe/haltsafe/test/shell"
 )
 
-const releasedCommit = "229d78f"
+const firstRelease, secondRelease = "229d78f", "2c8fdea"
 
-// binaryDirectory holds haltsafe and recorder of this tree, and released/ holds those of releasedCommit.
+// binaryDirectory holds haltsafe and recorder of this tree, and a directory with those of each release.
 var binaryDirectory string
 
 const buildScript = `cd ../..
-mkdir "$0/source" "$0/released"
-git archive ` + releasedCommit + ` | tar -x -C "$0/source"
-cp -r test/upgrade/recorder "$0/source"
-go build -C "$0/source" -trimpath -o "$0/released" ./cmd/haltsafe ./recorder
+for release; do
+	mkdir -p "$0/$release/source"
+	git archive "$release" | tar -x -C "$0/$release/source"
+	cp -r test/upgrade/recorder "$0/$release/source"
+	go build -C "$0/$release/source" -trimpath -o "$0/$release" ./cmd/haltsafe ./recorder
+done
 go build -o "$0" ./cmd/haltsafe ./test/upgrade/recorder`
 
 func TestMain(m *testing.M) {
@@ -34,21 +36,30 @@ func TestMain(m *testing.M) {
 	}
 	defer os.RemoveAll(binaryDirectory)
 	if output, err := exec.Command("bash", "-euo", "pipefail", "-c", buildScript,
-		binaryDirectory).CombinedOutput(); err != nil {
-		panic(fmt.Sprintf("build %s and this tree: %v: %s", releasedCommit, err, output))
+		binaryDirectory, firstRelease, secondRelease).CombinedOutput(); err != nil {
+		panic(fmt.Sprintf("build the releases and this tree: %v: %s", err, output))
 	}
 	m.Run()
 }
 
-// newShell returns a shell whose commands are the released ones, until installUpgrade.
-func newShell(t *testing.T) *shell.Shell {
+func runForEachRelease(t *testing.T, test func(t *testing.T, release string)) {
 	t.Parallel()
-	return shell.New(t, filepath.Join(binaryDirectory, "released", "haltsafe"))
+	for _, release := range []string{firstRelease, secondRelease} {
+		t.Run(release, func(t *testing.T) { test(t, release) })
+	}
 }
 
-func installUpgrade(t *testing.T, user *shell.Shell) {
-	user.Export("PATH", binaryDirectory+":"+os.Getenv("PATH"))
-	require.Equal(t, filepath.Join(binaryDirectory, "haltsafe"), user.Run("command -v haltsafe"))
+// newShell returns a shell whose commands are those of release, until installUpgrade.
+func newShell(t *testing.T, release string) *shell.Shell {
+	t.Parallel()
+	return shell.New(t, filepath.Join(binaryDirectory, release, "haltsafe"))
+}
+
+func installUpgrade(t *testing.T, user *shell.Shell) { installRelease(t, user, ".") }
+
+func installRelease(t *testing.T, user *shell.Shell, release string) {
+	user.Export("PATH", filepath.Join(binaryDirectory, release)+":"+os.Getenv("PATH"))
+	require.Equal(t, filepath.Join(binaryDirectory, release, "haltsafe"), user.Run("command -v haltsafe"))
 }
 
 func initializeCluster(user *shell.Shell, name, host string) {

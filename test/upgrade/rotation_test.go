@@ -9,16 +9,14 @@ import (
 )
 
 func TestRotationLocksOutReleasedBackup(t *testing.T) {
-	n := newNetwork(t)
+	n := newNetwork(t, firstRelease)
 	n.startValidators()
 	n.startNode(archiveIndex)
 	n.createHistory()
 	n.Run(`key=$(haltsafe key list --home signer0/admin | awk 'NR == 2 {print $1}')
 		haltsafe signer credential issue absent=$key --node-home absent --home signer0/admin
 		haltsafe signer backup --home signer0/admin --output released.zip`)
-	for _, kill := range n.kill {
-		kill()
-	}
+	n.killProcesses()
 	installUpgrade(t, n.Shell)
 	n.pinGenesis("signer*", "genesis.json")
 	n.startValidators()
@@ -32,9 +30,7 @@ func TestRotationLocksOutReleasedBackup(t *testing.T) {
 
 	_, err = n.Try("haltsafe signer restore released.zip --home released; " + rotate + "released")
 	require.ErrorContains(t, err, "is revoked")
-	for _, kill := range n.kill {
-		kill()
-	}
+	n.killProcesses()
 	n.startValidators()
 	n.waitUntilAllKeysSign()
 	n.Run("haltsafe signer status --home signer0/admin --wait 120s")

@@ -90,8 +90,8 @@ func (n *stockNetwork) waitForPrecommit(description string) {
 	})
 }
 
-func startStockNetwork(t *testing.T) (n *stockNetwork, killCluster func()) {
-	n = &stockNetwork{Shell: newShell(t), t: t}
+func startStockNetwork(t *testing.T, release string) (n *stockNetwork, killCluster func()) {
+	n = &stockNetwork{Shell: newShell(t, release), t: t}
 	initializeCluster(n.Shell, "main", n.GetHost(2))
 	killCluster = n.startCluster("main")
 	n.Run("haltsafe signer status --home main/admin --wait 120s")
@@ -103,7 +103,11 @@ func startStockNetwork(t *testing.T) (n *stockNetwork, killCluster func()) {
 }
 
 func TestStockClusterSignsAfterAnUpgrade(t *testing.T) {
-	n, killCluster := startStockNetwork(t)
+	runForEachRelease(t, testStockClusterSignsAfterAnUpgrade)
+}
+
+func testStockClusterSignsAfterAnUpgrade(t *testing.T, release string) {
+	n, killCluster := startStockNetwork(t, release)
 	killCluster()
 	installUpgrade(t, n.Shell)
 	n.startCluster("main")
@@ -111,7 +115,11 @@ func TestStockClusterSignsAfterAnUpgrade(t *testing.T) {
 }
 
 func TestReleasedInterchangeFileIsImported(t *testing.T) {
-	n, killCluster := startStockNetwork(t)
+	runForEachRelease(t, testReleasedInterchangeFileIsImported)
+}
+
+func testReleasedInterchangeFileIsImported(t *testing.T, release string) {
+	n, killCluster := startStockNetwork(t, release)
 	const export = "haltsafe key export hub --home %s/admin --format haltsafe --key-file key.json --state-file %[1]s.json"
 	const load = "haltsafe key import hub --home %s/admin --chain-id stock-1 --stock --format haltsafe " +
 		"--key-file key.json --state-file main.json"
