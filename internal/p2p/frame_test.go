@@ -99,9 +99,9 @@ func FuzzHelloAndControl(f *testing.F) {
 	}))
 	f.Fuzz(func(t *testing.T, payload []byte) {
 		socket, _ := net.Pipe()
-		conn := &connection{listLimiter: rate.NewLimiter(rate.Inf, 0),
-
-			Peer: Peer{ID: host.id}, host: host, socket: &batchconn.Conn{Conn: socket}, closed: make(chan struct{}),
+		conn := &connection{
+			listLimiter: rate.NewLimiter(rate.Inf, 0),
+			Peer:        Peer{ID: host.id}, host: host, socket: &batchconn.Conn{Conn: socket}, closed: make(chan struct{}),
 		}
 		conn.exchangeRequested.Store(true)
 		if conn.acceptHello(payload) == nil {

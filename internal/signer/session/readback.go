@@ -68,6 +68,8 @@ func (r *recordReader) requestRecord() {
 	for _, endpoint := range r.Endpoints {
 		if endpoint.ReadID == 0 {
 			endpoint.ReadID = r.NewID()
+			endpoint.PreviousReadTime = new(endpoint.ReadTime)
+			endpoint.ReadTime = r.Now
 			endpoint.NextRead = base.Backoff{}
 		}
 	}

@@ -30,6 +30,9 @@ type Endpoint struct {
 	// ReadID names the outstanding read-back, and is zero if there is none.
 	ReadID   uint64
 	NextRead Backoff
+	// ReadTime is at or before the start of the latest read-back, and PreviousReadTime of the one before it, or nil.
+	ReadTime         time.Duration
+	PreviousReadTime *time.Duration
 
 	heights heightUploads
 }

@@ -1,0 +1,54 @@
+package session
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/haltsafe/haltsafe/internal/signer/protocol"
+	"github.com/haltsafe/haltsafe/internal/signer/session/base"
+)
+
+// unreadAge exceeds every real age. Times that are computed from it do not overflow.
+const unreadAge time.Duration = math.MaxInt64 / 4
+
+// MajorityView is what a node knows from a majority of its signer.
+type MajorityView struct {
+	// IsConnected is set while a majority of some cluster is connected, even if it is fenced.
+	IsConnected bool
+	// Record is the latest of Output.Record, which the node may not have received yet, or nil.
+	Record *protocol.Record
+	// RecordAge is the time since the start of the latest read that an unfenced majority has answered. Record covers
+	// every vote before then.
+	RecordAge time.Duration
+}
+
+// GetMajorityView must follow Flush.
+func (s *Session) GetMajorityView(now time.Duration) MajorityView {
+	view := MajorityView{Record: s.reader.last, RecordAge: unreadAge}
+	for _, cluster := range s.context.Clusters {
+		view.IsConnected = view.IsConnected || cluster.IsReachable()
+		isMember := base.IsMemberOf(s.context.GetSequence(s.context.GetHeight()))
+		var ages []time.Duration
+		for _, endpoint := range cluster {
+			answeredReadTime := endpoint.PreviousReadTime
+			if endpoint.ReadID == 0 {
+				answeredReadTime = &endpoint.ReadTime
+			}
+			if answeredReadTime != nil && isMember(endpoint.Status) {
+				ages = append(ages, now-*answeredReadTime)
+			}
+		}
+		if replicaCount := cluster.GetIdentity().Count; protocol.IsMajority(len(ages), replicaCount) {
+			slices.Sort(ages)
+			view.RecordAge = min(view.RecordAge, ages[replicaCount/2])
+		}
+	}
+	return view
+}
+
+// RequestRecord reads every replica that owes no answer to a read.
+func (s *Session) RequestRecord(now time.Duration) {
+	s.context.Now = now
+	s.reader.requestRecord()
+}
