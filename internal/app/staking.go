@@ -140,6 +140,9 @@ func (s *state) applyStaking(sender Address, decoded *transaction.Transaction) {
 	case transaction.KindUndelegate:
 		s.changeDelegation(key, &target, 0, decoded.Amount)
 		s.enqueueUnbonding(unbonding{Key: key, Amount: decoded.Amount, StartHeight: s.Height})
+		if s.isDelegationAwaitingSlash(key) {
+			s.slashUnbonding(s.NextUnbonding - 1)
+		}
 	case transaction.KindWithdrawRewards:
 		s.changeDelegation(key, &target, 0, 0)
 		if sender == target.Owner {

@@ -28,6 +28,7 @@ type state struct {
 	entryBudgets    table.Typed[Address, int64]
 	// offenseHeights holds the earliest offense for which a validator was slashed.
 	offenseHeights table.Typed[Address, int64]
+	pendingSlashes table.Typed[slashKey, pendingSlash]
 
 	sums tableSums
 	// isPowerStale is set within a block that changed a stake or a jail status.
@@ -50,6 +51,7 @@ func newState(header stateHeader) *state {
 		exclusiveTrials: table.NewTyped[Address, int64](),
 		entryBudgets:    table.NewTyped[Address, int64](),
 		offenseHeights:  table.NewTyped[Address, int64](),
+		pendingSlashes:  table.NewTyped[slashKey, pendingSlash](),
 	}
 }
 
@@ -59,7 +61,8 @@ func (s *state) listTables() []*table.Table {
 		tables = append(tables, s.rotatedKeys.Table, s.rotations.Table)
 	}
 	if s.Rules >= chain.RulesV3 {
-		tables = append(tables, s.exclusiveTrials.Table, s.entryBudgets.Table, s.offenseHeights.Table)
+		tables = append(tables, s.exclusiveTrials.Table, s.entryBudgets.Table, s.offenseHeights.Table,
+			s.pendingSlashes.Table)
 	}
 	return append(tables, s.accounts)
 }

@@ -6,6 +6,10 @@ import (
 	"github.com/haltsafe/haltsafe/internal/chain"
 )
 
+// maxCompletedUnbondings bounds a block's events. More than a block can start are due only after a genesis or a
+// frozen set.
+const maxCompletedUnbondings = 100_000
+
 // unbonding is undelegated stake that can still be slashed.
 type unbonding struct {
 	Key         delegationKey
@@ -27,7 +31,9 @@ func (s *state) completeUnbondings() {
 		switch {
 		case !found:
 			continue
-		case s.Height < entry.StartHeight+s.getUnbondingDelay() || s.Rules < chain.RulesV3 && s.isFrozen(entry):
+		case s.Height < entry.StartHeight+s.getUnbondingDelay(), s.Rules < chain.RulesV3 && s.isFrozen(entry),
+			s.isUnbondingAwaitingSlash(s.FirstUnbonding, entry.Key.Validator),
+			s.Rules >= chain.RulesV3 && len(s.events) == maxCompletedUnbondings:
 			return
 		case s.isFrozen(entry):
 			s.restartUnbonding(s.FirstUnbonding, entry)

@@ -94,7 +94,11 @@ func (s *state) updateValidatorSet() []abcitypes.ValidatorUpdate {
 	if !s.isPowerStale && !s.IsSetProvisional {
 		return nil
 	}
-	s.isPowerStale, s.IsSetProvisional = false, false
+	// The end of a freeze moves unbondings, which a pending slash finds by their sequence numbers.
+	s.isPowerStale, s.IsSetProvisional = false, s.FrozenHeight > 0 && s.pendingSlashes.Len() > 0
+	if s.IsSetProvisional {
+		return nil
+	}
 	planSet := s.planValidatorSet
 	if s.Rules < chain.RulesV3 {
 		planSet = s.planValidatorSetV2
