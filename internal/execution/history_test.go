@@ -30,7 +30,7 @@ func findUnreportedLoss(blockStore *store.Store, keptHeight int64) error {
 func TestKeepHistoryAfterPowerLossInRestoreAndRepair(t *testing.T) {
 	network := executiontest.NewNetwork(t, 0, 10)
 	source := network.StartNode(t, executiontest.Options{CheckpointInterval: 12})
-	decisions := source.CommitTransferBlocks(t, 14, 2)
+	decisions := source.CommitTransferBlocks(t, 18, 2) // A checkpoint is durable within half an interval.
 	for _, test := range []struct{ retainBlocks, keptHeight int64 }{{0, 0}, {0, 3}, {100, 0}, {100, 3}} {
 		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
 			var isRestoring atomic.Bool
