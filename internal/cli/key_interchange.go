@@ -39,7 +39,7 @@ func newKeyImportCommand() *cobra.Command {
 	setAdminAction(command, func(cluster *admin.Admin, names []string) error {
 		var imports []admin.KeyImport
 		for _, spec.Name = range names {
-			imported, err := files.readImport(spec)
+			imported, err := files.readImport(spec, describeChain(cluster, spec.ChainID))
 			if errors.Is(err, interchange.ErrNoHistory) {
 				return fmt.Errorf("%w; use --no-history instead of --state-file", err)
 			}
@@ -67,7 +67,7 @@ func newKeyImportCommand() *cobra.Command {
 	return command
 }
 
-func (f keyFiles) readImport(spec admin.KeySpec) (admin.KeyImport, error) {
+func (f keyFiles) readImport(spec admin.KeySpec, expected interchange.Chain) (admin.KeyImport, error) {
 	imported := admin.KeyImport{KeySpec: spec}
 	format, err := interchange.ParseFormat(f.format)
 	if err != nil {
@@ -79,9 +79,14 @@ func (f keyFiles) readImport(spec admin.KeySpec) (admin.KeyImport, error) {
 		return imported, err
 	}
 	record, err := interchange.ReadRecord(format, expandPaths(f.statePaths, spec.Name),
-		interchange.Chain{ID: spec.ChainID}, imported.PrivateKey.GetPublicKey())
+		expected, imported.PrivateKey.GetPublicKey())
 	imported.Record = &record
 	return imported, err
+}
+
+// describeChain leaves the genesis hash zero unless the cluster has pinned the chain.
+func describeChain(cluster *admin.Admin, chainID string) interchange.Chain {
+	return interchange.Chain{ID: chainID, GenesisHash: cluster.GetRegistry().TrustRoots[chainID].GenesisHash}
 }
 
 func expandPaths(patterns []string, name string) (paths []string) {
@@ -116,7 +121,7 @@ func newKeyExportCommand() *cobra.Command {
 				"key %q is for a Haltsafe chain: move it with `haltsafe key migrate`, or export only its record with --format "+
 					"haltsafe", key.Name)
 		}
-		source := interchange.Chain{ID: key.ChainID}
+		source := describeChain(cluster, key.ChainID)
 		exported, err := cluster.ExportKey(command.Context(), names[0], func(current admin.KeyImport) error {
 			return interchange.CheckDestinations(format, statePath, keyPath, source, *current.Record, current.PrivateKey)
 		})

@@ -33,6 +33,7 @@ var exportTests = map[string]func(*mockNetwork){
 	"MigrationNeedsEveryTargetReplica":     migrateWithoutTargetReplica,
 	"FailedMigrationLeavesTargetSigning":   migrateToSigningTarget,
 	"MigrationAndExportCarryVotesOfHeight": moveKeyWithinHeight,
+	"MigrationCompletesAttachment":         migrateToAttachedTarget,
 	"MigrationCarriesTrustedValidators":    migrateBesideOtherNetwork,
 }
 
@@ -199,4 +200,16 @@ func migrateBesideOtherNetwork(n *mockNetwork) {
 		_, err := n.Try("haltsafe signer status --json --home next/admin | grep -e --trust-rpc")
 		return err == nil
 	})
+}
+
+func migrateToAttachedTarget(n *mockNetwork) {
+	n.startSigning()
+	n.startCluster("next")
+	n.Run("haltsafe key generate other --home next/admin --chain-id $CHAIN_ID --stock; " +
+		"haltsafe signer attach --home next/admin --key other --replica a --privval " + n.node.address)
+	n.requireFailure(migrateScript, `already serves key "other"`)
+	n.Run("haltsafe signer detach --home next/admin --key other")
+	n.attachValidator("next", "a", n.node.address, "")
+	n.migrateKey()
+	require.Contains(n.t, n.Run("cat next/a/config/registry.json"), n.rpcURL)
 }

@@ -26,7 +26,7 @@ const maxClaimBlockCount = 100
 func TestMockChain(t *testing.T) {
 	t.Parallel()
 	executable := testnettest.BuildBinary(t)
-	for _, tests := range []map[string]func(*mockNetwork){resumeTests, exportTests} {
+	for _, tests := range []map[string]func(*mockNetwork){resumeTests, exportTests, statusTests} {
 		for name, run := range tests {
 			t.Run(name, func(t *testing.T) {
 				t.Parallel()

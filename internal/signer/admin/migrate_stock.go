@@ -3,6 +3,7 @@ package admin
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 
@@ -32,6 +33,9 @@ func deliverStockKeys(ctx context.Context, source, target *Admin, keys []registr
 	})
 	if len(keys) == 0 {
 		return nil
+	}
+	if _, err := planAttachments(target.GetRegistry(), source.GetRegistry(), keys); err != nil {
+		return err
 	}
 	exports, err := source.exportKeys(ctx, keys, target.GetRegistry())
 	if err != nil {
@@ -102,20 +106,44 @@ func (a *Admin) waitForStockKeys(ctx context.Context, keys []registry.Key, optio
 
 // copyAttachments attaches the nodes that another cluster has for keys.
 func (a *Admin) copyAttachments(ctx context.Context, other *registry.Registry, keys []registry.Key) error {
-	current, next, isSelected := a.GetRegistry(), a.newChange(), map[protocol.KeyID]bool{}
+	current := a.GetRegistry()
+	keys = slices.DeleteFunc(slices.Clone(keys), func(key registry.Key) bool {
+		return current.Keys[key.ID()].Export != nil
+	})
+	next, err := planAttachments(current, other, keys)
+	if err != nil {
+		return err
+	}
+	return a.publishChange(ctx, next)
+}
+
+// planAttachments only adds the missing RPC addresses to an attachment that current already has.
+func planAttachments(current, other *registry.Registry, keys []registry.Key) (*change, error) {
+	next, isSelected := &change{Registry: current.NewChange()}, map[protocol.KeyID]bool{}
 	for _, key := range keys {
-		isSelected[key.ID()] = current.Keys[key.ID()].Export == nil
+		isSelected[key.ID()] = true
 	}
 	replicaNames := mapKeyHolders(other.Cluster, current.Cluster)
 	for _, attachment := range other.Attachments {
+		if !isSelected[attachment.Key] || attachment.Removed {
+			continue
+		}
 		attachment.Replica = replicaNames[attachment.Replica]
-		if existing, found := current.Attachments[attachment.GetID()]; isSelected[attachment.Key] && !attachment.Removed &&
-			(!found || existing.Removed) {
-			attachment.Revision = existing.Revision + 1
+		existing, found := current.Attachments[attachment.GetID()]
+		if found && !existing.Removed {
+			if existing.Key != attachment.Key {
+				return nil, fmt.Errorf("replica %q of cluster %q already serves key %q at %s; detach that first",
+					existing.Replica, current.Cluster.Name, current.Keys[existing.Key].Name, existing.Address)
+			}
+			attachment.RPCAddress = cmp.Or(existing.RPCAddress, attachment.RPCAddress)
+			attachment.ReferenceRPCAddress = cmp.Or(existing.ReferenceRPCAddress, attachment.ReferenceRPCAddress)
+		}
+		if attachment.Revision = existing.Revision; attachment != existing {
+			attachment.Revision++
 			next.Attachments[attachment.GetID()] = attachment
 		}
 	}
-	return a.publishChange(ctx, next)
+	return next, nil
 }
 
 // mapKeyHolders gives each key holder of source the one of target with the same name, or else one of its own if there

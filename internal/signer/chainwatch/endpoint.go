@@ -39,7 +39,9 @@ type endpoint struct {
 // pollResult is zero before the first poll has ended.
 type pollResult struct {
 	observation *lease.Observation
-	err         error
+	// isBehind means that the node is syncing, or lacks a verified block.
+	isBehind bool
+	err      error
 }
 
 func newEndpoint(source Source, chainID string) (*endpoint, error) {
@@ -61,12 +63,12 @@ func (e *endpoint) run(ctx context.Context, watcher *Watcher) {
 	}
 	for ctx.Err() == nil {
 		if trusted, ended := watcher.beginPoll(e); ended != nil {
-			verified, observation, err := e.pollChain(ctx, watcher.verifier, trusted)
-			if err != nil {
+			verified, result := e.pollChain(ctx, watcher.verifier, trusted)
+			if result.err != nil {
 				e.genesis = nil
 			}
 			if ctx.Err() == nil {
-				watcher.recordPoll(e, verified, pollResult{observation, err})
+				watcher.recordPoll(e, verified, result)
 			}
 			close(ended)
 		}
@@ -80,11 +82,18 @@ func (e *endpoint) run(ctx context.Context, watcher *Watcher) {
 
 // pollChain returns the highest verified tip also with an error. A server that is behind trusted does not lower the
 // observation.
-func (e *endpoint) pollChain(ctx context.Context, verifier *verifier, trusted *tip) (*tip, *lease.Observation, error) {
+func (e *endpoint) pollChain(ctx context.Context, verifier *verifier, trusted *tip) (*tip, pollResult) {
 	status, err := e.rpc.getStatus(ctx)
 	if err != nil {
-		return trusted, nil, err
+		return trusted, pollResult{err: err}
 	}
+	verified, observation, err := e.observeChain(ctx, verifier, trusted, status)
+	return verified, pollResult{observation, status.IsCatchingUp || status.LatestHeight < verified.getHeight(), err}
+}
+
+func (e *endpoint) observeChain(
+	ctx context.Context, verifier *verifier, trusted *tip, status syncInfo,
+) (*tip, *lease.Observation, error) {
 	if status.LatestHeight <= 0 {
 		observation, err := e.observeGenesis(ctx)
 		if err != nil || observation.Height >= trusted.getHeight() {

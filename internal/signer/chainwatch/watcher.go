@@ -241,16 +241,31 @@ func (w *Watcher) findBestObservation() (best *lease.Observation) {
 
 // publishObservation runs under the mutex, which keeps the observations in order.
 func (w *Watcher) publishObservation(observation *lease.Observation) (awaitsHalt bool) {
-	if observation != nil {
-		observation.Time = w.config.Now().UnixNano()
-	}
-	awaitsHalt = w.config.Observer.ObserveChain(w.config.ChainID, observation)
 	if !isAtSameHeight(observation, w.published) {
 		w.advanceTime = time.Now()
 		w.reports = nil
 	}
+	if observation != nil {
+		observation.Time = w.config.Now().UnixNano()
+		observation.IsHalted = time.Since(w.advanceTime) >= haltTimeout
+		observation.AreNodesBehind = observation.IsHalted && w.areNodesBehind()
+	}
 	w.published = observation
-	return awaitsHalt
+	return w.config.Observer.ObserveChain(w.config.ChainID, observation)
+}
+
+// areNodesBehind considers the attached nodes whose RPCs respond, and is false without any.
+func (w *Watcher) areNodesBehind() (isAnyBehind bool) {
+	for _, polled := range w.endpoints {
+		if polled.IsReference || polled.result.observation == nil {
+			continue
+		}
+		if !polled.result.isBehind {
+			return false
+		}
+		isAnyBehind = true
+	}
+	return isAnyBehind
 }
 
 func (w *Watcher) reportHalt(reports []Report) {

@@ -4,6 +4,8 @@
 package interchange
 
 import (
+	"bytes"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -101,6 +103,12 @@ func ReadRecord(format Format, paths []string, expected Chain, publicKey chain.P
 }
 
 func decodeRecord(format Format, text []byte, expected Chain, publicKey chain.PublicKey) (Record, error) {
+	// Each format's decoder reports a syntax error with its line.
+	if json.Valid(text) {
+		if err := checkDuplicateFields(json.NewDecoder(bytes.NewReader(text))); err != nil {
+			return Record{}, err
+		}
+	}
 	switch format {
 	case FormatHaltsafe:
 		return decodeDocument(text, expected, publicKey)

@@ -180,7 +180,7 @@ func TestKeyFiles(t *testing.T) {
 func TestReadFilesAsTmkmsNamesThem(t *testing.T) {
 	for name, isAccepted := range map[string]bool{
 		"demo-1-consensus.json": true, "demo_priv_validator_state.json": true, "priv_validator_state.json": true,
-		"demo-2-consensus.json": false,
+		"demo-2-consensus.json": false, "my-demo-1-consensus.json": false,
 	} {
 		_, err := ReadRecord(FormatTmkms, []string{writeFile(t, name, sampleTmkms)}, sampleChain, samplePublicKey)
 		require.Equal(t, isAccepted, err == nil, name)
@@ -244,4 +244,14 @@ func FuzzDecodeKey(f *testing.F) {
 			}
 		}
 	})
+}
+
+func TestRefuseDuplicateField(t *testing.T) {
+	for _, format := range formats {
+		for _, name := range []string{"height", "Height"} {
+			path := writeFile(t, "state.json", `{"height": "900", "round": "0", "step": 2, "`+name+`": "5"}`)
+			_, err := ReadRecord(format, []string{path}, sampleChain, samplePublicKey)
+			require.ErrorContains(t, err, `field "height" occurs twice`, format)
+		}
+	}
 }

@@ -117,6 +117,9 @@ func decodeHorcruxState(text []byte, chainID string) (Record, error) {
 // stateFileNamePattern matches the names of Horcrux, of tmkms's default and example, and of `tmkms init`.
 var stateFileNamePattern = regexp.MustCompile(`^(.+)(_priv_validator_state|_share_sign_state|-consensus)\.json$`)
 
+// revisionPattern matches the end of cosmoshub-4 and of evmos_9001-2, and an empty string.
+var revisionPattern = regexp.MustCompile(`^([-_]\d+)*$`)
+
 // checkFileName compares the chain ID that tmkms and Horcrux put in a file's
 // name. For tmkms, that is the only record of it.
 func checkFileName(format Format, path, chainID string) error {
@@ -126,7 +129,7 @@ func checkFileName(format Format, path, chainID string) error {
 	}
 	// tmkms's example leaves out the revision: cosmoshub for cosmoshub-4.
 	name := match[1]
-	if strings.HasSuffix(name, chainID) || strings.HasPrefix(chainID, name+"-") || strings.HasPrefix(chainID, name+"_") {
+	if revision, found := strings.CutPrefix(chainID, name); found && revisionPattern.MatchString(revision) {
 		return nil
 	}
 	return fmt.Errorf("the file name is that of chain %q, expected %q; rename the file if it does belong to %[2]q",

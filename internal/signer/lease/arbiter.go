@@ -1,6 +1,7 @@
 package lease
 
 import (
+	"maps"
 	"time"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
@@ -15,6 +16,9 @@ const (
 	NilTakeoverDelay = 3 * time.Second
 )
 
+// maxNodeLockCount is far above the number of nodes of one key.
+const maxNodeLockCount = 256
+
 // Promotion makes Node the active one, because it had the block at Position where the active node voted nil.
 type Promotion struct {
 	Node     uint64         `json:"node,string"`
@@ -22,7 +26,7 @@ type Promotion struct {
 }
 
 // Arbiter chooses the one node of a key whose requests are accepted at once. The votes of two nodes differ in their
-// timestamps, so two active nodes would split slots. It affects only availability.
+// timestamps, so two active nodes would split slots. That choice affects only availability.
 type Arbiter struct {
 	activeNode uint64
 	// activeTime is when the active node's last vote was accepted.
@@ -31,6 +35,28 @@ type Arbiter struct {
 	// laggingNode asked for nil at laggingHeight, where the key voted for a block.
 	laggingNode   uint64
 	laggingHeight int64
+	// nodeLocks has the position of each node's last request to precommit a block.
+	nodeLocks map[uint64]chain.Position
+}
+
+// NoteRequest takes every request of node, whatever its outcome.
+func (a *Arbiter) NoteRequest(node uint64, message chain.Message) {
+	if message.Step != chain.StepPrecommit || message.Block.IsNil() {
+		return
+	}
+	if a.nodeLocks == nil {
+		a.nodeLocks = map[uint64]chain.Position{}
+	}
+	maps.DeleteFunc(a.nodeLocks, func(_ uint64, lock chain.Position) bool { return lock.Height < message.Height })
+	if len(a.nodeLocks) < maxNodeLockCount {
+		a.nodeLocks[node] = message.Position
+	}
+}
+
+// HasNodeLocked reports whether node is known to have locked a block at height, in round or later.
+func (a *Arbiter) HasNodeLocked(node uint64, height int64, round int32) bool {
+	lock := a.nodeLocks[node]
+	return lock.Height == height && lock.Round >= round
 }
 
 // NoteAccepted makes node the active one.
@@ -45,7 +71,7 @@ func (a *Arbiter) NoteSplit(first, second uint64) { a.activeNode = min(first, se
 // NoteRepeat compares what node requested with the message that the slot already holds.
 func (a *Arbiter) NoteRepeat(node uint64, requested, held chain.Message) {
 	switch {
-	case requested.Block.IsNil() && !held.Block.IsNil():
+	case requested.Block.IsNil() && !held.Block.IsNil() && a.activeNode != 0 && a.activeNode != node:
 		a.laggingNode = node
 		a.laggingHeight = held.Height
 	case !requested.Block.IsNil() && held.Block.IsNil():
@@ -64,9 +90,12 @@ func (a *Arbiter) promoteNode(promotion Promotion) {
 func (a *Arbiter) GetTakeoverTime(node uint64, message chain.Message, arrival time.Duration) time.Duration {
 	delay := VoteTakeoverDelay
 	switch {
+	case message.Block.IsNil() && a.laggingHeight > 0 && node == a.laggingNode && message.Height-Length <= a.laggingHeight:
+		// Also while it is the active node, since another may again have the block.
+		delay = NilTakeoverDelay
 	case a.activeNode == 0 || a.activeNode == node:
 		return arrival
-	case message.Block.IsNil() || node == a.laggingNode && message.Height-Length <= a.laggingHeight:
+	case message.Block.IsNil():
 		delay = NilTakeoverDelay
 	case message.Step == chain.StepProposal:
 		delay = proposalTakeoverDelay

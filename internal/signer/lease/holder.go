@@ -129,6 +129,9 @@ func (h *Holder) HandleMessage(index int, message Message) {
 	if h.charter.Epoch != 0 && message.Charter.Epoch == h.charter.Epoch {
 		terms = message.Terms
 		h.freedHeight = max(h.freedHeight, message.FreedHeight)
+	} else if height := terms.Stop.Height; terms.Stop.IsActive() && h.terms.ownsCommit(height) {
+		// A replica that was cut off in an older epoch takes this one's precommits for another signer's.
+		h.terms.Stop = h.terms.Stop.merge(Stop{height, height})
 	}
 	h.terms = h.terms.Merge(terms)
 	h.promoteNode(message.Promotion)
@@ -191,7 +194,13 @@ func (h *Holder) getView() (best View) {
 
 // IsLeased reports whether the key may sign any message at height.
 func (h *Holder) IsLeased(height int64) bool {
-	return h.terms.Held.Contains(height) || h.terms.isUnbounded() && !h.replica.HasRPC
+	return h.terms.Held.Contains(height) || h.signsWithoutRPC()
+}
+
+// signsWithoutRPC reports whether a generated key uses its lease without an end. One that has begun to do so goes on
+// until an RPC shows the chain, since a standby is attached before it starts.
+func (h *Holder) signsWithoutRPC() bool {
+	return h.terms.isUnbounded() && (!h.replica.HasRPC || h.replica.Log.HighWaterMark.Height > 0)
 }
 
 // Verdict is the kind of a Decision.
@@ -219,7 +228,7 @@ func (h *Holder) DecideRequest(message chain.Message) Decision {
 		return Decision{Verdict: VerdictRefuse, Reason: describeStop(h.terms.Stop)}
 	}
 	mark := h.replica.Log.HighWaterMark
-	if h.terms.isUnbounded() && !h.replica.HasRPC && mark.Height > 0 && message.Height-maxHeightJump > mark.Height {
+	if h.signsWithoutRPC() && mark.Height > 0 && message.Height-maxHeightJump > mark.Height {
 		reason := fmt.Sprintf("height %d is too far above the mark %v for a key without an RPC", message.Height, mark)
 		return Decision{Verdict: VerdictRefuse, Reason: reason}
 	}

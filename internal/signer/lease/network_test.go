@@ -41,6 +41,8 @@ type network struct {
 	// clockOffset is how far the nodes' clocks are ahead of the signers'.
 	clockOffset time.Duration
 	claimFloor  lease.ClaimFloor
+	// nodeID is that of the node that sends the next requests.
+	nodeID uint64
 	// connections has those of the latest requests to each process, which can still get a reply.
 	connections map[*signertest.Process][]replication.ConnectionID
 }
@@ -112,6 +114,9 @@ func (n *network) commitBlock(timestamp int64) {
 	if n.height > 0 {
 		precommit := lease.Precommit{IsPresent: timestamp != 0, Timestamp: timestamp}
 		precommits := map[chain.PublicKey]lease.Precommit{testKey.PublicKey: precommit}
+		if n.power == 0 {
+			precommits = nil
+		}
 		n.commits = append(n.commits, lease.Commit{Height: n.height, Precommits: precommits})
 	}
 	n.height++
@@ -157,6 +162,7 @@ func (n *network) sendVote(
 	})
 	block.Time = int64(n.Now + n.clockOffset)
 	request := protocol.VoteRequest{ID: 1}
+	request.StockNode = n.nodeID
 	request.Message = chain.Message{Position: position, Block: block}
 	if position.Step == chain.StepProposal {
 		request.POLRound = -1

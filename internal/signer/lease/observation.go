@@ -13,6 +13,9 @@ type Observation struct {
 	// Powers and TotalPower are those of Height+1. Before the first block they may be unknown, and are then empty.
 	Powers     map[chain.PublicKey]int64
 	TotalPower int64
+	// IsHalted means that Height has not changed for some time. AreNodesBehind adds that none of the replica's nodes
+	// takes part in the next height.
+	IsHalted, AreNodesBehind bool
 	// Time is the replica's wall clock, in Unix nanoseconds. It can only stop a key, never let it sign.
 	Time int64
 }
@@ -42,6 +45,9 @@ type View struct {
 	PresentHeight int64 `json:"present_height,omitempty"`
 	// IsBlocked means that the chain cannot commit without keys of this cluster that have no lease.
 	IsBlocked bool `json:"blocked,omitempty"`
+	// These two are those of the Observation.
+	IsHalted       bool `json:"halted,omitempty"`
+	AreNodesBehind bool `json:"nodes_behind,omitempty"`
 }
 
 // GetStatedHeight returns Height as an RPC's status and an operator state it: zero before the first block.
@@ -52,7 +58,7 @@ func (v View) GetStatedHeight() int64 {
 	return v.Height
 }
 
-// baseline is the first observation in an epoch.
+// baseline has the time of the first observation in an epoch, and the last height that an earlier one may have signed.
 type baseline struct {
 	isSet        bool
 	height, time int64
@@ -67,6 +73,7 @@ func (h *Holder) ObserveChain(key chain.PublicKey, observation *Observation) {
 	h.view = View{
 		IsKnown: true, Height: observation.Height, HasBlocks: observation.HasBlocks,
 		IsValidator: observation.Powers[key] > 0 || observation.TotalPower == 0,
+		IsHalted:    observation.IsHalted, AreNodesBehind: observation.AreNodesBehind,
 	}
 	for _, commit := range observation.Commits {
 		if commit.Precommits[key].IsPresent {
@@ -77,23 +84,34 @@ func (h *Holder) ObserveChain(key chain.PublicKey, observation *Observation) {
 		return
 	}
 	if !h.baseline.isSet {
-		h.baseline = baseline{isSet: true, height: observation.Height, time: observation.Time}
+		lastHeight := max(observation.Height+2, h.findHighestMark().Height)
+		h.baseline = baseline{isSet: true, height: lastHeight, time: observation.Time}
 	}
-	if h.terms.isUnbounded() {
+	// A node that is far behind the key's votes could not renew the lease in time.
+	signedHeight := h.replica.Log.HighWaterMark.Height
+	if h.terms.isUnbounded() && signedHeight < observation.Height+Length/2 {
 		h.terms.Held = newLeaseAfter(observation.Height)
 		h.terms.FirstLeaseEnd = h.terms.Held.Last
 	}
 	for _, commit := range observation.Commits {
-		h.terms = h.terms.Merge(h.readCommit(commit.Height, commit.Precommits[key]))
+		h.terms = h.terms.Merge(h.readCommit(key, commit))
 	}
 }
 
 // SetBlocked completes ObserveChain, once every key of the chain has seen the observation.
 func (h *Holder) SetBlocked(isBlocked bool) { h.view.IsBlocked = h.view.IsKnown && isBlocked }
 
-// readCommit returns what the key's entry in the commit of height proves.
-func (h *Holder) readCommit(height int64, precommit Precommit) Terms {
-	terms := Terms{Stop: h.terms.Stop}
+// readCommit returns what the entry of key in commit proves.
+func (h *Holder) readCommit(key chain.PublicKey, commit Commit) Terms {
+	terms, height := Terms{Stop: h.terms.Stop}, commit.Height
+	precommit, isValidator := commit.Precommits[key]
+	if !isValidator {
+		// No copy counts such a commit towards a claim, so a lease lasts until the key joins the validators.
+		if h.terms.Held.Contains(height) {
+			terms.Held = newLeaseAfter(height)
+		}
+		return terms
+	}
 	if !precommit.IsPresent {
 		terms.Absent = Range{height, height}
 		return terms
@@ -115,5 +133,5 @@ func (h *Holder) readCommit(height int64, precommit Precommit) Terms {
 // not, because a node that catches up shows old commits as new, and neither does the time, because clocks differ.
 func (h *Holder) isNewerThanEpoch(height, timestamp int64) bool {
 	return h.terms.IsGenerated || h.terms.TaggedHeight > 0 && height > h.terms.TaggedHeight ||
-		height > h.baseline.height+2 && timestamp > h.baseline.time
+		height > h.baseline.height && timestamp > h.baseline.time
 }

@@ -12,6 +12,8 @@ type Status struct {
 	IsCurrent bool `json:"current"`
 	Stop      Stop `json:"stop,omitzero"`
 	View      View `json:"chain,omitzero"`
+	// IsIdle means that the RPCs show no recent precommit of the key, or that this replica's nodes are behind.
+	IsIdle bool `json:"idle,omitempty"`
 	// FirstLeaseEnd is set once the first lease of a generated key has an end, for its ClaimFloor.
 	FirstLeaseEnd int64 `json:"first_lease_end,omitempty"`
 	// Surrender and Log are set while the key is retired.
@@ -43,6 +45,8 @@ func (h *Holder) GetStatus() Status {
 		height = max(h.replica.Log.HighWaterMark.Height+1, h.terms.Held.First)
 	}
 	status.IsCurrent = h.IsLeased(max(height, h.heldHeight)) || h.terms.isUnbounded() && h.heldHeight == 0
+	status.IsIdle = h.view.AreNodesBehind ||
+		status.View.IsKnown && (!status.View.IsValidator || status.View.PresentHeight == 0)
 	if h.replica.IsRetired {
 		status.Surrender = h.surrender
 		status.Log = h.replica.Log

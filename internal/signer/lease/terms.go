@@ -121,6 +121,12 @@ func (t Terms) Merge(other Terms) Terms {
 	return merged
 }
 
+// ownsCommit reports whether the commit of height is that of the epoch's claim, or within its lease. The epoch then
+// reads that commit itself.
+func (t Terms) ownsCommit(height int64) bool {
+	return t.Held.Contains(height) || t.Held.Contains(height+2)
+}
+
 // isUnbounded reports whether a generated key's first lease still waits for the first height that an RPC shows.
 func (t Terms) isUnbounded() bool { return t.IsGenerated && t.FirstLeaseEnd == 0 && t.Stop.Height == 0 }
 

@@ -54,6 +54,10 @@ func (h *Holder) advanceInheritance() {
 	})) {
 		terms := h.inheritance.Terms
 		terms.InheritedTag = cmp.Or(terms.InheritedTag, pledge)
+		if !terms.Stop.IsActive() {
+			// A stop from before the key's return would void the lease. The signer that has caused it was the source.
+			terms.Stop = terms.Stop.merge(Stop{h.terms.Stop.Height, h.terms.Stop.Height})
+		}
 		h.terms = h.terms.Merge(terms)
 	}
 }

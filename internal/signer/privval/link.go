@@ -27,6 +27,8 @@ const (
 	redialInterval = 200 * time.Millisecond
 	// idleTimeout is several of the node's ping intervals.
 	idleTimeout = 15 * time.Second
+	// yieldInterval spaces the disconnections of a key that must not sign. Each blocks the node for seconds.
+	yieldInterval = 15 * time.Second
 	// maxRequestSize holds a vote with the largest extension, 1 MiB.
 	maxRequestSize = 1<<20 + 4096
 )
@@ -40,6 +42,7 @@ type link struct {
 	stop       context.CancelFunc
 	// redeliveryHeight is that of the last refused vote, until the first attempt to send it.
 	redeliveryHeight atomic.Int64
+	yieldTime        time.Time
 
 	mutex       sync.Mutex
 	isConnected bool
@@ -169,8 +172,17 @@ func (l *link) serveConnection(ctx context.Context) error {
 			if _, err := connection.Write(response); err != nil {
 				return fmt.Errorf("write response: %w", err)
 			}
+			if isVoteRefused && time.Since(l.yieldTime) >= yieldInterval && l.hasOtherSigner() {
+				l.yieldTime = time.Now()
+				return errors.New("the connection was closed, so that the signer that has the key can take it")
+			}
 		}
 	}
+}
+
+func (l *link) hasOtherSigner() bool {
+	status := l.config.Backend.GetKeyStatus(l.attachment.Key.ID())
+	return status != nil && (status.Retired || status.Lease.Stop.IsActive())
 }
 
 func readRequests(ctx context.Context, connection net.Conn, requests chan<- *privvalproto.Message) error {

@@ -28,6 +28,7 @@ func (stockPolicy) validateRequest(request *request) error {
 		return fmt.Errorf("request %v is a skip, which a stock chain does not have", request.Position)
 	}
 	request.Needs = protocol.Ranks{}
+	request.key.holder.NoteRequest(request.StockNode, request.Message)
 	if len(request.ExtensionSignBytes) == 0 {
 		return nil
 	}
@@ -46,7 +47,7 @@ func (stockPolicy) validateRequest(request *request) error {
 // admitRequest applies the lease, and the choice of the active node, to a request that a member could accept.
 // With false it has answered or deferred the request.
 func (r stockPolicy) admitRequest(request *request) bool {
-	switch decision := r.refreshHolder(request.key).DecideRequest(request.Message); {
+	switch decision := r.refreshHolder(request.key).DecideRequest(request.applyLock()); {
 	case decision.Verdict == lease.VerdictHold:
 		r.refuseRequest(request, protocol.VoteReply{Outcome: protocol.OutcomeFenced, Reason: decision.Reason})
 	case decision.Verdict != lease.VerdictSign:
@@ -58,6 +59,17 @@ func (r stockPolicy) admitRequest(request *request) bool {
 		return true
 	}
 	return false
+}
+
+// applyLock returns the message to sign. Privval carries no polka, so only a node that has locked itself may prevote
+// against the key's lock. Any other gets a nil prevote, because a refusal would halt a chain that needs the vote.
+func (q *request) applyLock() chain.Message {
+	message, lock := q.Message, q.key.GetProtectionState().Lock
+	if q.Step == chain.StepPrevote && lock.Height == q.Height && lock.Block.Hash != q.Block.Hash &&
+		!q.key.holder.HasNodeLocked(q.StockNode, lock.Height, lock.Round) {
+		message.Block = chain.BlockID{Time: q.Block.Time}
+	}
+	return message
 }
 
 // handleClosedSlot keeps a stock node asking for a slot at the mark's height, which a resume can open again.
@@ -73,15 +85,15 @@ func (r stockPolicy) handleClosedSlot(request *request) {
 
 func (stockPolicy) reportsRival() bool { return false }
 
-// isAbandoned ends the wait of a stock node, which sends no skip and blocks until it has an answer.
-func (r stockPolicy) isAbandoned(key *keyState, entry *safety.Entry, refusalCount int) bool {
-	return refusalCount > 0 && key.GetHighWaterMark().Compare(entry.Position) > 0 &&
-		refusalCount >= r.countLiveMembers(key.GetLatestGroup())-1
+// isAbandoned ends the wait of a stock node, which sends no skip and blocks until it has an answer, once every live
+// peer has refused. The entry stays, so a replica that returns can still decide the slot.
+func (r stockPolicy) isAbandoned(key *keyState, _ *safety.Entry, refusalCount int) bool {
+	return refusalCount > 0 && refusalCount >= r.countLiveMembers(key.GetLatestGroup())-1
 }
 
 // getTakeoverTime returns the time from which a stock request may be accepted.
 func (q *request) getTakeoverTime() time.Duration {
-	return q.key.holder.GetTakeoverTime(q.StockNode, q.Message, q.arrival)
+	return q.key.holder.GetTakeoverTime(q.StockNode, q.applyLock(), q.arrival)
 }
 
 func (r stockPolicy) noteAccepted(key *keyState, entry *safety.Entry) {

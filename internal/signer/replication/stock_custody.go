@@ -75,6 +75,7 @@ func (r stockPolicy) fillStatus(key *keyState, status *protocol.KeyStatus) {
 	status.NodeCount = len(key.nodes)
 	status.RetireToken = key.retireToken
 	status.Lease = r.refreshHolder(key).GetStatus()
+	status.Halted = status.Lease.View.IsHalted && !status.Lease.View.AreNodesBehind
 	hasHeldLease := status.Lease.HasHeldLease()
 	isIntactRetirement := status.Retired && key.GetProvenance() == protocol.ProvenanceComplete
 	status.IsRecordComplete = !status.Lease.Stop.IsActive() && (hasHeldLease || key.isRecordComplete || isIntactRetirement)

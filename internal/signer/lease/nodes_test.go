@@ -1,0 +1,143 @@
+package lease_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/signer/lease"
+	"github.com/haltsafe/haltsafe/internal/signer/protocol"
+)
+
+const (
+	primaryID = 1
+	standbyID = 3
+)
+
+func TestOnlyLockedNodePrevotesAgainstTheLock(t *testing.T) {
+	for name, setup := range map[string]struct {
+		nodeID              uint64
+		requested, expected chain.BlockID
+	}{
+		"standby for another block":    {standbyID, otherBlock, nilBlock},
+		"standby for the locked block": {standbyID, polkaBlock, polkaBlock},
+		"primary after a later polka":  {primaryID, otherBlock, otherBlock},
+	} {
+		n := newNetwork(t, largePower)
+		cluster, prevote := n.startGenerated(3), chain.Position{Height: 4, Round: 2, Step: chain.StepPrevote}
+		n.nodeID = primaryID
+		require.Equal(t, bothSigned, n.voteAt(cluster.Replicas[0], 4, polkaBlock))
+		n.nodeID = setup.nodeID
+		n.sendVote(cluster.Replicas[setup.nodeID/2], prevote, setup.requested)
+		n.Advance(2 * lease.NilTakeoverDelay)
+		require.Len(t, n.signed[prevote], 1, name)
+		require.Equal(t, setup.expected.Hash, n.signed[prevote][0].Block.Hash, name)
+	}
+}
+
+func TestSplitSlotWithoutWitnessBlocksNoNode(t *testing.T) {
+	n := newNetwork(t, smallPower)
+	cluster, prevote := n.startGenerated(3), chain.Position{Height: 4, Step: chain.StepPrevote}
+	cluster.Replicas[witnessIndex].Stop()
+	n.Advance(2 * time.Second)
+	first := n.sendVote(cluster.Replicas[0], prevote, polkaBlock)
+	second := n.sendVote(cluster.Replicas[1], prevote, nilBlock)
+	n.Settle()
+	require.Equal(t, protocol.OutcomeClosed, *first)
+	require.Equal(t, protocol.OutcomeClosed, *second)
+
+	cluster.Restart(witnessIndex, nil, "")
+	n.Advance(2 * time.Second)
+	require.Equal(t, bothSigned, n.voteAt(cluster.Replicas[0], 4, polkaBlock), "the witness decides the slot")
+}
+
+func TestNodeThatAskedForNilTakesOverBlockVotesInTime(t *testing.T) {
+	newPrevote := func(height int64, block chain.BlockID) chain.Message {
+		return chain.Message{Position: chain.Position{Height: height, Step: chain.StepPrevote}, Block: block}
+	}
+	var arbiter lease.Arbiter
+	arbiter.NoteAccepted(0, primaryID)
+	arbiter.NoteRepeat(standbyID, newPrevote(5, nilBlock), newPrevote(5, polkaBlock))
+	require.Equal(t, lease.VoteTakeoverDelay, arbiter.GetTakeoverTime(standbyID, newPrevote(6, polkaBlock), 0))
+	arbiter.NoteAccepted(0, standbyID)
+	require.Equal(t, lease.NilTakeoverDelay, arbiter.GetTakeoverTime(standbyID, newPrevote(7, nilBlock), 0))
+}
+
+func TestOwnPrecommitsFromBeforeRestartDoNotStopTheKey(t *testing.T) {
+	n := newNetwork(t, smallPower)
+	n.clockOffset = time.Minute
+	cluster := n.startGenerated(20)
+	cluster = n.restartCluster(cluster, copyDisks(cluster), "")
+	n.showChain(cluster.Replicas[0], n.height-8)
+	n.showChain(cluster.Replicas[0], n.height)
+	require.False(t, n.getStatus(cluster).Lease.Stop.IsActive())
+}
+
+func TestLeaseLastsUntilTheKeyJoinsTheValidators(t *testing.T) {
+	n := newNetwork(t, 0)
+	cluster, second := n.startGenerated(0), n.startImported("second")
+	for range 100 {
+		n.showChain(cluster.Replicas[0], n.height)
+		n.showChain(second.Replicas[0], n.height)
+		n.commitBlock(0)
+	}
+	n.power = largePower
+	for range lease.Length - 2 {
+		require.Equal(t, bothSigned, n.voteAt(cluster.Replicas[0], n.height+1, nilBlock))
+		require.Equal(t, bothHeld, n.voteAt(second.Replicas[0], n.height+1, polkaBlock))
+		n.commitBlock(0)
+	}
+}
+
+func TestPartitionedReplicaDoesNotStopItsSuccessors(t *testing.T) {
+	n := newNetwork(t, smallPower)
+	cluster := n.startGenerated(3)
+	a, b := cluster.Replicas[0], cluster.Replicas[1]
+	n.Isolate(a)
+	cluster.Restart(witnessIndex, nil, "")
+	n.Advance(10 * time.Second)
+	for range 100 {
+		n.voteAt(b, n.height+1, polkaBlock)
+		n.commitSigned()
+		n.showChain(a, n.height)
+	}
+	require.True(t, n.getStatus(cluster).Lease.Stop.IsActive())
+	n.IsHeld = nil
+	n.Advance(10 * time.Second)
+	require.Zero(t, n.followChain(2*lease.Length, cluster))
+}
+
+func TestMigrationBackClearsTheStopThatItsSourceCaused(t *testing.T) {
+	n := newNetwork(t, smallPower)
+	former := n.startGenerated(3)
+	recovered := n.startImported("recovered")
+	n.followChain(100, recovered)
+	n.showChain(former.Replicas[0], n.height)
+	n.Settle()
+	require.True(t, n.getStatus(former).Lease.Stop.IsActive())
+	for _, replica := range former.Replicas {
+		require.NoError(t, replica.RunCommand(protocol.Command{Key: testKey.ID(), Retire: &protocol.Retire{}}))
+	}
+	n.migrateKey(recovered, former, 1)
+	require.Zero(t, n.followChain(2*lease.Length, former))
+}
+
+func TestStandbyWithFirstRPCDoesNotEndTheLease(t *testing.T) {
+	n := newNetwork(t, smallPower)
+	cluster := n.startGenerated(0)
+	for height := int64(1); height <= 50; height++ {
+		if height == 20 {
+			cluster.Replicas[0].SetWatchedKeys(map[protocol.KeyID]bool{testKey.ID(): true})
+		} else if height > 30 {
+			n.showChain(cluster.Replicas[1], height-30)
+		}
+		outcome := n.sendVote(cluster.Replicas[0], chain.Position{Height: height, Step: chain.StepPrecommit}, polkaBlock)
+		n.Settle()
+		require.Equal(t, protocol.OutcomeSigned, *outcome, "height=%d", height)
+		n.commitSigned()
+	}
+	require.Zero(t, n.followChain(2*lease.Length, cluster))
+	require.EqualValues(t, 50+lease.Length, n.getStatus(cluster).Lease.FirstLeaseEnd)
+}

@@ -1,0 +1,113 @@
+//go:build integration
+
+package stock
+
+import (
+	"strings"
+	"time"
+
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+	"github.com/stretchr/testify/require"
+
+	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/chain/chaintest"
+	"github.com/haltsafe/haltsafe/internal/signer/chainwatch/rpctest"
+	"github.com/haltsafe/haltsafe/test/shell"
+)
+
+var statusTests = map[string]func(*mockNetwork){
+	"JailedKeyIsNotSigning":             reportJailedKey,
+	"SyncingNodeOnHaltedChain":          reportSyncingNode,
+	"ReplicaWithTheOnlyNodeIsNeeded":    replaceReplicaWithOnlyNode,
+	"StoppedKeyYieldsTheConnection":     yieldConnectionOfStoppedKey,
+	"RecoveryRetiresTheLostCluster":     retireRecoveredCluster,
+	"StandbyDoesNotPrevoteAgainstLock":  prevoteAgainstLock,
+	"RecordOfAnotherGenesisIsNotMerged": importRecordOfAnotherGenesis,
+}
+
+func (n *mockNetwork) waitForSigning(isSigning bool) {
+	shell.WaitUntil(n.t, "the status follows the key", func() bool {
+		status := n.getClusterStatus("cluster")
+		return status.Keys[0].Signing == isSigning && (isSigning || len(status.Problems) > 0)
+	})
+}
+
+func reportJailedKey(n *mockNetwork) {
+	n.startSigning()
+	n.waitForSigning(true)
+	n.chain.SetValidators(rpctest.NewSigner(90))
+	n.addBlocks(3)
+	n.waitForSigning(false)
+}
+
+func reportSyncingNode(n *mockNetwork) {
+	n.startSigning()
+	n.attachValidator("cluster", "a", n.node.address,
+		"--rpc "+n.chain.StartServer(strings.NewReplacer(`"sync_info":{`, `"sync_info":{"catching_up":true,`).Replace))
+	n.node.waitForSigner()
+	n.waitForSigning(false)
+}
+
+func replaceReplicaWithOnlyNode(n *mockNetwork) {
+	n.startSigning()
+	require.Zero(n.t, n.getClusterStatus("cluster").Keys[0].SpareReplicaCount)
+	const replaceScript = "haltsafe signer replace a --home cluster/admin --output replacement"
+	n.requireFailure(replaceScript, "signing needs it")
+	n.attachProbe("cluster", "b", "--rpc "+n.rpcURL)
+	shell.WaitUntil(n.t, "a replica is spare", func() bool {
+		return n.getClusterStatus("cluster").Keys[0].SpareReplicaCount == 1
+	})
+	n.Run(replaceScript)
+}
+
+func yieldConnectionOfStoppedKey(n *mockNetwork) {
+	n.startSigning()
+	n.chain.AddBlock(time.Now())
+	n.chain.AddBlocks(1)
+	n.waitForStatus("another signer has used this key")
+	n.startCluster("next")
+	n.Run("haltsafe key generate validator --home next/admin --chain-id $CHAIN_ID --stock")
+	n.attachValidator("next", "a", n.node.address, "")
+	shell.WaitUntil(n.t, "the waiting signer has the connection", func() bool {
+		// The node reconnects only when a ping fails, and sends pings only between requests.
+		time.Sleep(4 * time.Second)
+		return n.requestPrevote() != nil
+	})
+}
+
+func retireRecoveredCluster(n *mockNetwork) {
+	n.startSigning()
+	n.startCluster("next")
+	n.getClusterStatus("cluster")
+	n.killReplicas(replicaNames...)
+	const recoverScript = "haltsafe signer recover --home cluster/admin --to next/admin"
+	n.Run(recoverScript + " --prepare")
+	n.node = n.attachProbe("next", "a", "--rpc "+n.rpcURL)
+	n.requireClaim()
+	n.Run(recoverScript + "; " + recoverScript + "; " + exportScript + "next/admin")
+	n.requireFailure(recoverScript, "exported to a file")
+	n.startReplicas(replicaNames...)
+	n.waitForReplicas("cluster")
+	n.requireRetired("cluster")
+}
+
+func prevoteAgainstLock(n *mockNetwork) {
+	n.startSigning()
+	require.NotNil(n.t, n.node.requestVote(cmtproto.PrecommitType, 5, 0, chaintest.NewBlockID("X")))
+	standby := n.attachProbe("cluster", "b", "")
+	require.Nil(n.t, standby.requestVote(cmtproto.PrevoteType, 5, 1, chaintest.NewBlockID("Y")))
+	standby.waitForSigner()
+	require.NotNil(n.t, standby.requestVote(cmtproto.PrevoteType, 5, 1, chain.BlockID{}))
+}
+
+func importRecordOfAnotherGenesis(n *mockNetwork) {
+	n.Run(`$COMETBFT init --home node
+		key=$(jq -r .pub_key.value node/config/priv_validator_key.json)
+		haltsafe genesis create genesis.json --chain-id native-1 --validator "alice:$key:10"
+		haltsafe signer pin --home cluster/admin --genesis genesis.json
+		jq -n --arg key "$key" '{
+			metadata: {interchange_format_version: "1", chain_id: "native-1", genesis_hash: ("AB" * 32)},
+			data: [{public_key: $key, signed_messages: [{height: "900", round: "0", step: "precommit"}]}]}' > history.json`)
+	n.requireFailure("haltsafe key import validator --home cluster/admin --chain-id native-1 --format haltsafe "+
+		"--key-file node/config/priv_validator_key.json --state-file history.json", "metadata.genesis_hash")
+}
