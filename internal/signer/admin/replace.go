@@ -128,6 +128,11 @@ func (s Status) checkReplicaLoss(indexes ...int) error {
 	if len(s.Replicas) == 1 {
 		return refuse("it is the only one")
 	}
+	for _, key := range s.Keys {
+		if key.needsReplica(s.Replicas, lostIndex) {
+			return refuse("no other replica has a node of key %q: attach one first", key.Name)
+		}
+	}
 	for index, replica := range s.Replicas {
 		if index == lostIndex {
 			continue

@@ -162,6 +162,7 @@ func newStatus(contents *registry.Registry, all replies) Status {
 	for _, key := range contents.ListKeys() {
 		report := newKeyReport(key, cluster, statuses[key.ID()])
 		report.applyActivity(all)
+		report.applyStockNodes(status.Replicas, statuses[key.ID()])
 		report.Unknown = hasUnheardHolder && !report.Moved && report.NodeCount == 0
 		if !hasUnheardHolder {
 			report.AbsentNodes = slices.DeleteFunc(nodeNames[key.ID()], func(name string) bool { return isConnected[name] })
