@@ -65,7 +65,7 @@ func TestRefuseUnreadableCheckpointAndChangeNothing(t *testing.T) {
 			}))
 		},
 		"format version is 9": func(fs vfs.FS) vfs.FS {
-			overwriteCheckpoint(t, fs, "checkpoint-12", sha256.Size, "\x00\x00\x00\x09")
+			overwriteCheckpoint(t, fs, "checkpoint-12", sha256.Size, "\xff\xf6\x00\x09")
 			return fs
 		},
 	} {
@@ -128,4 +128,25 @@ func TestCommitWhileCheckpointWaitsForDisk(t *testing.T) {
 		require.NoError(t, chain.Close())
 		require.Equal(t, hashes[4], openApplication(t, memory).appHash)
 	})
+}
+
+func TestUseOlderCheckpointAfterAnyFlippedBitInVersions(t *testing.T) {
+	fs := vfs.NewMem()
+	commitBlocks(t, startChain(t, fs, newTestGenesis()), 15)
+	file, err := fs.Open(fs.PathJoin(checkpointDirectory, "checkpoint-12"))
+	require.NoError(t, err)
+	defer file.Close()
+	// These are the format version, the manifest's size and the rules version.
+	var intact [12]byte
+	_, err = file.ReadAt(intact[:], versionOffset)
+	require.NoError(t, err)
+	for bit := range 8 * len(intact) {
+		damaged := intact
+		damaged[bit/8] ^= 1 << (bit % 8)
+		overwriteCheckpoint(t, fs, "checkpoint-12", versionOffset, string(damaged[:]))
+		application, err := Open(Options{FS: fs, Directory: checkpointDirectory})
+		require.NoError(t, err, "bit %d", bit)
+		require.Less(t, application.state.Height, int64(12))
+		require.Positive(t, application.state.Height)
+	}
 }

@@ -12,7 +12,8 @@ import (
 )
 
 // A checkpoint file starts with the application hash and a big-endian 32-bit format version. Version 2
-// continues with the manifest's size in 32 bits, the manifest, and the records of each table.
+// continues with the manifest's size in 32 bits, the manifest, and the records of each table. No hash covers the
+// version, so each later one must have the complement of its low 16 bits in the high ones.
 const (
 	checkpointFormatVersion = 2
 	versionOffset           = sha256.Size
@@ -91,12 +92,12 @@ func readCheckpoint(file *io.SectionReader) (*checkpoint, error) {
 	}
 	appHash := prefix[:versionOffset]
 	switch version := binary.BigEndian.Uint32(prefix[versionOffset:]); {
-	case version == 0:
-		return nil, fmt.Errorf("%w: format version is 0", errDamaged)
 	case version == 1:
 		return readCheckpointV1(file, appHash)
-	case version > checkpointFormatVersion:
-		return nil, fmt.Errorf("format version is %d, expected at most %d", version, checkpointFormatVersion)
+	case uint16(version>>16) == ^uint16(version):
+		return nil, fmt.Errorf("format version is %d, expected at most %d", uint16(version), checkpointFormatVersion)
+	case version != checkpointFormatVersion:
+		return nil, fmt.Errorf("%w: format version field is %#x", errDamaged, version)
 	}
 	encoded, err := readRange(file, manifestOffset, int(binary.BigEndian.Uint32(prefix[manifestSizeOffset:])))
 	if err != nil {

@@ -6,7 +6,6 @@ import (
 	"fmt"
 
 	"github.com/haltsafe/haltsafe/internal/app/table"
-	"github.com/haltsafe/haltsafe/internal/chain"
 )
 
 // errDamaged marks bytes that do not match the application hash, as opposed to bytes that could not be read.
@@ -36,10 +35,11 @@ func (m *manifest) encode() []byte {
 	return encoded
 }
 
-// readManifestHeader returns a manifest that has no tables yet.
+// readManifestHeader returns a manifest that has no tables yet. Unknown rules count as damage: the block store, which
+// has checksums and is never behind a checkpoint, refuses those of a newer release.
 func readManifestHeader(buffer *bytes.Buffer) (*manifest, error) {
 	header, err := readHeader(buffer)
-	if err != nil && (header.Rules == 0 || !errors.Is(err, chain.ErrUnknownRules)) {
+	if err != nil {
 		err = fmt.Errorf("%w: %w", errDamaged, err)
 	}
 	return &manifest{header: header}, err

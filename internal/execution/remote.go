@@ -21,6 +21,8 @@ const (
 // with the four connections that the specification prescribes. A lost connection fails every later call.
 type RemoteApplication struct {
 	consensus, mempool, query, snapshot remoteConnection
+	// waitUntilReady, if set, precedes each CheckTx.
+	waitUntilReady func() error
 }
 
 var _ abci.Application = (*RemoteApplication)(nil)
@@ -65,6 +67,33 @@ func (a *RemoteApplication) listConnections() []*remoteConnection {
 	return []*remoteConnection{&a.consensus, &a.mempool, &a.query, &a.snapshot}
 }
 
+// WatchConnections returns an error once any connection has ended, or nil when ctx ends.
+func (a *RemoteApplication) WatchConnections(ctx context.Context) error {
+	select {
+	case <-ctx.Done():
+		return nil
+	case <-a.consensus.Quit():
+		return a.consensus.describeEnd()
+	case <-a.mempool.Quit():
+		return a.mempool.describeEnd()
+	case <-a.query.Quit():
+		return a.query.describeEnd()
+	case <-a.snapshot.Quit():
+		return a.snapshot.describeEnd()
+	}
+}
+
+func (c remoteConnection) describeEnd() error {
+	return fmt.Errorf("connection to the application at %s has ended (last error: %v)", c.address,
+		c.Error()) //nolint:errorlint // It may be nil.
+}
+
+// DeferChecks makes CheckTx wait, or fail when ctx ends, until InitChain, a replay or a snapshot has given the
+// application the state of executor. It must precede the first CheckTx.
+func (a *RemoteApplication) DeferChecks(ctx context.Context, executor *Executor) {
+	a.waitUntilReady = func() error { return executor.waitUntilReady(ctx) }
+}
+
 // Close ends all connections.
 func (a *RemoteApplication) Close() error {
 	for _, connection := range a.listConnections() {
@@ -101,8 +130,7 @@ func callRemote[Request, Response any](
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
-	return nil, fmt.Errorf("connection to the application at %s has ended (last error: %v)", connection.address,
-		connection.Error()) //nolint:errorlint // It may be nil.
+	return nil, connection.describeEnd()
 }
 
 // Info uses the query connection.
@@ -117,6 +145,11 @@ func (a *RemoteApplication) Query(ctx context.Context, request *abci.RequestQuer
 
 // CheckTx uses the mempool connection.
 func (a *RemoteApplication) CheckTx(ctx context.Context, request *abci.RequestCheckTx) (*abci.ResponseCheckTx, error) {
+	if a.waitUntilReady != nil {
+		if err := a.waitUntilReady(); err != nil {
+			return nil, err
+		}
+	}
 	return callRemote(ctx, a.mempool, abciclient.Client.CheckTx, request)
 }
 

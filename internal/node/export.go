@@ -25,7 +25,14 @@ func ExportGenesis(
 		return nil, 0, errors.New("proxy_app is set: an external application exports its own state")
 	}
 	defer func() { err = errors.Join(err, n.closeState()) }()
-	if err := n.openState(execution.Config{}); err != nil {
+	if err := n.loadStore(); err != nil {
+		return nil, 0, err
+	}
+	if err := n.store.GetTruncation(); err != nil {
+		return nil, 0, fmt.Errorf("blocks above height %d may be lost (%w): export from another node, or run this one "+
+			"until it has the height of its peers", n.store.Height(), err)
+	}
+	if err := n.openExecutor(execution.Config{}); err != nil {
 		return nil, 0, err
 	}
 	if chainID == n.genesis.ChainID {

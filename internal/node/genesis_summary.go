@@ -1,6 +1,8 @@
 package node
 
 import (
+	"encoding/json"
+	"hash/crc32"
 	"os"
 	"path/filepath"
 
@@ -15,7 +17,14 @@ type genesisSummary struct {
 	ModificationTime int64      `json:"modification_time_ns"`
 	Hash             chain.Hash `json:"hash"`
 	// Genesis has no AppState.
-	Genesis chain.Genesis `json:"genesis"`
+	Genesis  chain.Genesis `json:"genesis"`
+	Checksum uint32        `json:"checksum"`
+}
+
+func (s genesisSummary) computeChecksum() uint32 {
+	s.Checksum = 0
+	encoded, _ := json.Marshal(&s) // Only a damaged value fails, and then has another checksum.
+	return crc32.ChecksumIEEE(encoded)
 }
 
 // loadGenesisSummary returns the summary of home's genesis file, and a function that returns all of it.
@@ -27,7 +36,7 @@ func loadGenesisSummary(home string) (*genesisSummary, func() (*chain.Genesis, e
 	}
 	path, cached := filepath.Join(home, "data", "genesis-summary.json"), &genesisSummary{}
 	if configfile.ReadJSON(path, cached) == nil && cached.FileSize == info.Size() &&
-		cached.ModificationTime == info.ModTime().UnixNano() {
+		cached.ModificationTime == info.ModTime().UnixNano() && cached.Checksum == cached.computeChecksum() {
 		return cached, func() (*chain.Genesis, error) { return ReadGenesis(GenesisPath(home)) }, nil
 	}
 	genesis, err := ReadGenesis(GenesisPath(home))
@@ -45,5 +54,6 @@ func loadGenesisSummary(home string) (*genesisSummary, func() (*chain.Genesis, e
 		Genesis:          *genesis,
 	}
 	summary.Genesis.AppState = nil
+	summary.Checksum = summary.computeChecksum()
 	return summary, func() (*chain.Genesis, error) { return genesis, nil }, configfile.WriteJSON(path, summary, 0o644)
 }

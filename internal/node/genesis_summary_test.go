@@ -43,6 +43,15 @@ func TestRestartParsesGenesisOnlyAfterChange(t *testing.T) {
 	requireHash(genesis)
 	require.NoError(t, os.WriteFile(filepath.Join(home, "data", "genesis-summary.json"), []byte("{damaged"), 0o600))
 	requireHash(genesis)
+	path := filepath.Join(home, "data", "genesis-summary.json")
+	content, err := os.ReadFile(path)
+	require.NoError(t, err)
+	hash, err := genesis.Hash()
+	require.NoError(t, err)
+	hashText, _ := hash.MarshalText()
+	require.Contains(t, string(content), string(hashText))
+	require.NoError(t, os.WriteFile(path, bytes.Replace(content, hashText, bytes.Repeat([]byte("1"), 64), 1), 0o600))
+	requireHash(genesis)
 
 	// Content that cannot be parsed shows whether the file is read.
 	info, err := os.Stat(GenesisPath(home))

@@ -11,10 +11,19 @@ import (
 
 // openState opens the store, the application and the executor, which replays the stored blocks. Of config, the
 // caller sets only the callbacks. It must call closeState, also after an error.
-func (n *node) openState(config execution.Config) (err error) {
-	if n.store, err = store.Open(n.env.FS, filepath.Join(n.home, "data", "blocks")); err != nil {
+func (n *node) openState(config execution.Config) error {
+	if err := n.loadStore(); err != nil {
 		return err
 	}
+	return n.openExecutor(config)
+}
+
+func (n *node) loadStore() (err error) {
+	n.store, err = store.Load(n.env.FS, filepath.Join(n.home, "data", "blocks"))
+	return err
+}
+
+func (n *node) openExecutor(config execution.Config) error {
 	opened, err := n.openApplication()
 	if err != nil {
 		return err
@@ -32,7 +41,14 @@ func (n *node) openState(config execution.Config) (err error) {
 	config.GenesisHash, config.ReadGenesis = summary.Hash, readGenesis
 	config.Store, config.Application = n.store, n.application
 	config.RetainBlocks, config.Logger = n.config.Storage.RetainBlocks, n.env.Logger
+	if err := n.store.ResumeLog(); err != nil {
+		return err
+	}
 	n.executor, err = execution.Open(n.ctx, config)
+	if remote, isRemote := opened.(*execution.RemoteApplication); isRemote && err == nil {
+		remote.DeferChecks(n.ctx, n.executor)
+		n.tasks.Go(func() error { return remote.WatchConnections(n.ctx) })
+	}
 	return err
 }
 

@@ -102,3 +102,13 @@ func TestRefuseUnreadableLogAndChangeNothing(t *testing.T) {
 		require.Equal(t, expected, readFiles())
 	}
 }
+
+func TestRefuseStoreWithNewerRules(t *testing.T) {
+	entries, fs := newHistory(t, 2), vfs.NewMem()
+	entries[2].Block.Header.Version.App++
+	opened := openStore(t, fs)
+	entries.commitThrough(t, opened, 2)
+	require.NoError(t, opened.Close())
+	_, err := store.Load(fs, storePath)
+	require.ErrorContains(t, err, "install a newer release")
+}

@@ -17,8 +17,7 @@ import (
 func (s *Store) GetTruncation() error { return s.truncation }
 
 // recoverLog rebuilds the head and the pending blocks from the last segment that starts with a valid
-// record. The log ends at that segment's first invalid record. Appends go to a new segment, so that no
-// old byte can ever follow a new record.
+// record. The log ends at that segment's first invalid record.
 func (s *Store) recoverLog() error {
 	if err := s.listFiles(); err != nil {
 		return err
@@ -35,10 +34,26 @@ func (s *Store) recoverLog() error {
 			return err
 		}
 		if s.head.State != nil {
-			return errors.Join(s.rotateSegment(), s.detectMissingSegments())
+			return s.head.State.Rules.Validate()
 		}
 	}
 	return nil
+}
+
+// ResumeLog directs appends to a segment without later records, so that no old byte can ever follow a new one. A
+// later Load no longer reports the truncation.
+func (s *Store) ResumeLog() error {
+	return s.runWrite("resume the log in "+s.directory.path, func() error {
+		switch {
+		case s.head.State == nil:
+			return nil
+		case s.hasUnusedSegment:
+			s.getActiveSegment().index = &segmentIndex{}
+			// A killed process may have left its name visible but not durable.
+			return errors.Join(durable.SyncDirectory(s.directory.fs, s.directory.path), s.detectMissingSegments())
+		}
+		return errors.Join(s.rotateSegment(), s.detectMissingSegments())
+	})
 }
 
 func (s *Store) listFiles() error {
@@ -71,10 +86,10 @@ func (s *Store) recoverSegment(source *segment) error {
 	if err != nil {
 		return err
 	}
-	var base, syncedSize int64
+	var base, syncedSize, lastOffset int64
 	file := io.NewSectionReader(bytes.NewReader(content), 0, int64(len(content)))
 	validSize, err := scanRecords(file, func(offset int64, item record) error {
-		base = max(base, item.GetBase())
+		base, lastOffset = max(base, item.GetBase()), offset
 		syncedSize = max(syncedSize, min(item.GetSyncedSize(), offset))
 		return s.replayRecord(source, offset, item)
 	})
@@ -88,6 +103,8 @@ func (s *Store) recoverSegment(source *segment) error {
 	if s.head.State == nil {
 		return nil
 	}
+	s.hasUnusedSegment = lastOffset == 0 && base > 0 && s.truncation == nil
+	s.fileSize, s.syncedSize = validSize, validSize
 	if base == 0 {
 		base = s.inferBase()
 	}

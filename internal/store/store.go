@@ -65,13 +65,28 @@ type Store struct {
 	damage []Damage
 
 	truncation error
+	// hasUnusedSegment is set if Load found nothing after the first record of the last segment.
+	hasUnusedSegment bool
 
 	// stateCache holds the last derived state, so that reading consecutive heights derives each once.
 	stateCache atomic.Pointer[chain.State]
 }
 
-// Open reads the store in path, or creates an empty one, which accepts blocks only after Reset.
+// Open is Load followed by ResumeLog.
 func Open(fs vfs.FS, path string) (*Store, error) {
+	s, err := Load(fs, path)
+	if err != nil {
+		return nil, err
+	}
+	if err := s.ResumeLog(); err != nil {
+		return nil, errors.Join(err, s.Close())
+	}
+	return s, nil
+}
+
+// Load locks and reads the store in path, and changes no stored byte. ResumeLog must precede every write. An empty
+// store accepts blocks only after Reset.
+func Load(fs vfs.FS, path string) (*Store, error) {
 	s := &Store{directory: directory{fs, path}, segmentSize: defaultSegmentSize, base: 1}
 	err := durable.CreateDirectory(fs, path)
 	if err != nil {
