@@ -4,16 +4,24 @@
 groups:
   - name: haltsafe-node
     rules:
+      # The key of each node that has stopped answering.
+      - record: down:haltsafe_node_key_info
+        expr: >
+          max by (instance, address) (last_over_time(haltsafe_node_key_info[5m]) or down:haltsafe_node_key_info)
+          and on (instance) up{job="haltsafe-node"} == 0
       - alert: NodeDown
-        expr: count(up{job="haltsafe-node"} == 0) unless on () ALERTS{alertname="SignerKeysHaveNoNode"}
+        expr: >
+          count(up{job="haltsafe-node"} == 0 unless on (instance) (down:haltsafe_node_key_info and on (address) (
+          haltsafe_signer_key_nodes and on (cluster, key) key:haltsafe_signer_in_service
+          unless on (cluster, key) haltsafe_signer_key_nodes > 0)))
         for: 2m
         labels: {severity: warning}
         annotations:
           summary: "{{ $value }} nodes do not answer."
       - alert: NodeBehind
         expr: >
-          count(haltsafe_node_catching_up + haltsafe_node_may_be_isolated > 0)
-          unless on () ALERTS{alertname=~"Signer(ChainHalted|HasNoMajority|KeysFenced)"}
+          count(haltsafe_node_catching_up > 0 or (haltsafe_node_may_be_isolated > 0
+          unless on () ALERTS{alertname=~"Signer(ChainHalted|HasNoMajority|KeysFenced|KeysIsolated)"}))
         for: 2m
         labels: {severity: warning}
         annotations:

@@ -10,8 +10,25 @@ groups:
       - record: key:haltsafe_signer_in_service
         expr: >
           max by (cluster, key) (haltsafe_signer_key_mark_height + haltsafe_signer_key_nodes) > 0
-          unless on (cluster, key) haltsafe_signer_key_moved == 1
+          unless on (cluster, key) avg by (cluster, key) (haltsafe_signer_key_moved) > 0.5
           unless on (cluster) cluster:haltsafe_signer_no_majority
+      # Those of them that have a node, and that neither a fence nor another signer has stopped.
+      - record: key:haltsafe_signer_can_sign
+        expr: >
+          key:haltsafe_signer_in_service
+          and on (cluster, key) haltsafe_signer_key_nodes > 0
+          and on (cluster, key) haltsafe_signer_key_fenced == 0
+          unless on (cluster, key) haltsafe_signer_key_stopped == 1
+      # Those of them for which no node, on any replica, sees new blocks.
+      - record: key:haltsafe_signer_sees_no_block
+        expr: >
+          key:haltsafe_signer_can_sign and on (cluster, key) haltsafe_signer_key_chain_halted == 1
+          unless on (cluster, key) (haltsafe_signer_key_chain_halted == 0 and haltsafe_signer_key_nodes > 0)
+      # Those of them with a node that reaches enough power to confirm a halt.
+      - record: key:haltsafe_signer_chain_halted
+        expr: >
+          key:haltsafe_signer_sees_no_block
+          and on (cluster, key) (haltsafe_signer_key_chain_halted == 1 unless haltsafe_signer_key_may_be_isolated == 1)
 
       - alert: SignerHasNoMajority
         expr: cluster:haltsafe_signer_no_majority
@@ -40,23 +57,26 @@ groups:
         annotations:
           summary: "{{ $value }} keys are fenced on every replica."
 
-      # Each rule from here on is silent while an alert above it, or of node-alerts.yml, explains the same symptom.
+      # Each rule from here on leaves out the keys for which another alert explains the same symptom.
       - alert: SignerChainHalted
-        expr: >
-          max by (cluster) (haltsafe_signer_key_chain_halted) == 1
-          unless on (cluster) ALERTS{alertname=~"SignerHasNoMajority|SignerKeys(UsedElsewhere|Fenced)"}
+        expr: count by (cluster) (key:haltsafe_signer_chain_halted)
         for: 30s
         labels: {severity: critical}
         annotations:
           summary: The nodes of at least one key report that their chain is halted.
+      - alert: SignerKeysIsolated
+        expr: count by (cluster) (key:haltsafe_signer_sees_no_block unless key:haltsafe_signer_chain_halted)
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: The nodes of {{ $value }} keys reach under a third of the power. They are isolated, or the chain is halted.
       - alert: SignerKeysNotAdvancing
         expr: >
-          count by (cluster) (key:haltsafe_signer_in_service
-          and on (cluster, key) haltsafe_signer_key_mark_height * haltsafe_signer_key_nodes > 0
-          and on (cluster, key) haltsafe_signer_key_fenced == 0
-          unless on (cluster, key) haltsafe_signer_key_chain_halted == 1
+          count by (cluster) (key:haltsafe_signer_can_sign
+          and on (cluster, key) (haltsafe_signer_key_mark_height > 0
+          unless on (address) (haltsafe_node_key_info and on (instance) haltsafe_node_key_jailed == 1))
+          unless key:haltsafe_signer_sees_no_block
           unless on (cluster, key) changes(haltsafe_signer_key_mark_height[1m]) > 0)
-          > scalar(jailed:haltsafe_node_keys or on () vector(0))
         for: 1m
         labels: {severity: critical}
         annotations:
@@ -85,20 +105,25 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: One more replica failure would stop {{ $value }} keys.
+      - record: key:haltsafe_signer_absent_nodes
+        expr: >
+          count by (cluster, key, address) (
+          max by (cluster, key, address, node) (haltsafe_signer_node_connected or haltsafe_signer_privval_connected) == 0
+          and on (cluster, key) key:haltsafe_signer_in_service and on (cluster, key) haltsafe_signer_key_nodes > 0)
       - alert: SignerNodesDown
         expr: >
-          count by (cluster) (
-          max by (cluster, key, node) (haltsafe_signer_node_connected or haltsafe_signer_privval_connected) == 0
-          and on (cluster, key) key:haltsafe_signer_in_service and on (cluster, key) haltsafe_signer_key_nodes > 0)
-          > scalar(count(up{job="haltsafe-node"} == 0) or vector(0))
+          sum by (cluster) (key:haltsafe_signer_absent_nodes
+          unless key:haltsafe_signer_absent_nodes <= on (address) group_left count by (address) (down:haltsafe_node_key_info))
         for: 2m
         labels: {severity: warning}
         annotations:
           summary: "{{ $value }} nodes are not connected. Their keys sign through another node."
       - alert: SignerKeysMissedBlocks
         expr: >
-          count by (cluster) (max by (cluster, key) (delta(haltsafe_signer_key_last_missed_height[5m])) > 0)
-          unless on (cluster) ALERTS{alertname=~"Signer.*", severity="critical"}
+          count by (cluster) (max by (cluster, key) (delta(haltsafe_signer_key_last_missed_height[5m])) > 0
+          and key:haltsafe_signer_can_sign
+          and on (cluster, key) changes(haltsafe_signer_key_mark_height[1m]) > 0
+          unless key:haltsafe_signer_sees_no_block)
         for: 30s
         labels: {severity: warning}
         annotations:

@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"regexp"
 	"strconv"
@@ -98,16 +99,22 @@ func TestEachCauseRaisesOneAlert(t *testing.T) {
 		"warning NodeDown":              {{"standby"}},
 		"critical SignerKeysHaveNoNode": {operatorNodes},
 		"critical SignerChainHalted":    {{"outsider"}},
+		"critical SignerKeysIsolated":   {{"outsider"}},
 	} {
 		t.Run(expected, func(t *testing.T) {
-			d := startDeployment(t, minorPower)
+			// Only nodes that reach a third of the power can tell a halt from their own isolation.
+			power := minorPower
+			if expected == "critical SignerChainHalted" {
+				power = blockingPower
+			}
+			d := startDeployment(t, power)
 			prometheusURL := d.startPrometheus()
 			waitForAlerts(t, prometheusURL)
 			for _, names := range victims {
 				d.stop(names...)
 				waitForAlerts(t, prometheusURL, expected)
 			}
-			if victims[0][0] == "outsider" {
+			if victims[0][0] == "outsider" && power == minorPower {
 				d.stop("main/a", "main/b", "main/w")
 				d.start("main/a", "main/b", "main/w")
 				waitForAlerts(t, prometheusURL, "critical SignerKeysFenced")
@@ -167,4 +174,11 @@ func TestRunbookEndsJailAlert(t *testing.T) {
 	d.Run(shell.ReadCodeBlocks(t, "chain-operations.md", "Keys are jailed")[0])
 	d.waitForPrecommit()
 	waitForAlerts(t, prometheusURL)
+}
+
+func TestOneCauseHidesNoOther(t *testing.T) {
+	t.Parallel()
+	output, err := exec.CommandContext(t.Context(),
+		"../../.tools/prometheus/usr/bin/promtool", "test", "rules", "testdata/alerts.yml").CombinedOutput()
+	require.NoError(t, err, "%s", output)
 }

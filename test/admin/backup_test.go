@@ -130,3 +130,16 @@ func TestRunbookChangesPassphraseWhileSigning(t *testing.T) {
 	d.stop("main/b")
 	d.waitForPrecommit()
 }
+
+func TestRunbookRecoversRemovedKey(t *testing.T) {
+	d := startDeployment(t, minorPower)
+	d.startCluster("next", replicaNames...)
+	d.stop(operatorNodes...)
+	d.waitForStatus("key validator: no node is connected")
+	d.Export("KEYS", "validator")
+	d.runRunbook("Removing keys", 0)
+	d.start(operatorNodes...)
+	d.Run(`haltsafe signer restore removed.backup --home removed
+		haltsafe signer recover $KEYS --home removed --to "$NEW_ADMIN" --credentials "$NODES"`)
+	d.waitForPrecommit()
+}

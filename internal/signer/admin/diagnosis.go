@@ -230,6 +230,9 @@ func diagnoseNodes(key KeyReport) Problem {
 	case key.NodeCount == 0:
 		problem.Summary = "no node is connected"
 		problem.Remedy = "Start the node, with a current credential from `haltsafe signer credential issue`."
+	case key.CanSign && key.MayBeIsolated:
+		problem.Summary = "not signing; its nodes see no new block, and reach under a third of the power"
+		problem.Remedy = "They are isolated, or the chain is halted. Check their peers with `haltsafe node status`."
 	case key.CanSign && key.LockWait != nil:
 		problem.Severity = SeverityWarning
 		problem.Summary = "the chain is halted; missing: " + key.LockWait.Missing

@@ -18,6 +18,9 @@ const (
 	signatureLifetime = 10 * time.Second
 )
 
+// maxSignatureAge is how long a key of a live Haltsafe chain counts as signing after its last signature.
+const maxSignatureAge = 2 * time.Minute
+
 // KeyReport combines what the reachable replicas know about one key.
 type KeyReport struct {
 	registry.Key
@@ -40,6 +43,8 @@ type KeyReport struct {
 	// NodeCount is the most nodes that one key-holding replica has for the key.
 	NodeCount int  `json:"node_count"`
 	Halted    bool `json:"halted,omitempty"`
+	// MayBeIsolated qualifies Halted: the key's nodes reach so little power that the chain may run without them.
+	MayBeIsolated bool `json:"may_be_isolated,omitempty"`
 	// Fences are indexed by replica name.
 	Fences map[string]protocol.Fence `json:"fences,omitempty"`
 	Missed []protocol.MissedBlocks   `json:"missed,omitempty"`
@@ -51,7 +56,7 @@ type KeyReport struct {
 	AbsentNodes []string `json:"absent_nodes,omitempty"`
 
 	// hasKeyHolder means that a key-holding replica has answered.
-	hasKeyHolder bool
+	hasKeyHolder, hasEveryKeyHolder bool
 	// hasPendingClaim means that the claim of a migration is signed, and can still commit.
 	hasPendingClaim bool
 }
@@ -90,11 +95,13 @@ func newKeyReport(key registry.Key, cluster registry.Cluster, statuses []*protoc
 		}
 		report.hasKeyHolder = report.hasKeyHolder || !member.Witness
 	}
-	report.Halted = isChainHalted(statuses, chainHeight)
+	report.Halted, report.MayBeIsolated = readHalt(statuses, chainHeight)
 	custody := readCustody(cluster.ID, statuses)
-	if areClaimsStale(statuses, report.HighWaterMark) {
+	hasCurrentClaims := func(status *protocol.KeyStatus) bool { return status.HasClaimsAt(report.HighWaterMark.Height) }
+	if !slices.ContainsFunc(statuses, hasCurrentClaims) {
 		custody.isClaimedElsewhere, custody.isInForceElsewhere = false, false
 	}
+	report.hasEveryKeyHolder = hasEveryHolder
 	report.hasPendingClaim = hasPendingClaim(statuses)
 	// Without a node the replicas know only the mark, which stays below the height at which the latest claim takes effect.
 	isGone := custody.isClaimedElsewhere && report.NodeCount == 0 && !custody.isArriving
@@ -104,6 +111,7 @@ func newKeyReport(key registry.Key, cluster registry.Cluster, statuses []*protoc
 	// An unfenced witness signs together with a key holder, even if that is unreachable from here.
 	report.CanSign = holderCount > 0 || isWitnessUnfenced && !hasEveryHolder && isEveryHolderFenced && !isGone
 	report.Signing = report.CanSign && report.NodeCount > 0 && chainHeight <= report.HighWaterMark.Height+maxMarkLag
+	report.Signing = report.Signing && !report.MayBeIsolated
 	report.Moved = isGone || !report.CanSign && (custody.isRetired || custody.isInForceElsewhere && !custody.isArriving)
 	report.Leaving = report.Moved && !isGone && !key.Stock && !custody.isInForceElsewhere
 	if key.Stock && report.Moved {
@@ -123,23 +131,19 @@ func hasEveryKeyHolder(cluster registry.Cluster, statuses []*protocol.KeyStatus)
 	return true
 }
 
-// isChainHalted considers only the nodes at chainHeight, since one that is cut off sees no block either.
-func isChainHalted(statuses []*protocol.KeyStatus, chainHeight int64) (isHalted bool) {
+// readHalt considers only the nodes near chainHeight, since one that is cut off sees no block either.
+func readHalt(statuses []*protocol.KeyStatus, chainHeight int64) (isHalted, mayBeIsolated bool) {
+	isConfirmed := false
 	for _, status := range statuses {
-		if status.Height == chainHeight && status.NodeCount > 0 && !status.Halted {
-			return false
+		switch {
+		case status.Height < chainHeight-maxMarkLag:
+		case status.Halted:
+			isHalted, isConfirmed = true, isConfirmed || !status.MayBeIsolated
+		case status.NodeCount > 0:
+			return false, false
 		}
-		isHalted = isHalted || status.Height == chainHeight && status.Halted
 	}
-	return isHalted
-}
-
-// areClaimsStale reports whether the replicas know the claims only at a height below mark, as after a restart beside
-// a node that lags.
-func areClaimsStale(statuses []*protocol.KeyStatus, mark chain.Position) bool {
-	return !slices.ContainsFunc(statuses, func(status *protocol.KeyStatus) bool {
-		return max(status.ProvenHeight, status.Claims.EffectiveHeight) >= mark.Height
-	})
+	return isHalted, isHalted && !isConfirmed
 }
 
 func hasPendingClaim(statuses []*protocol.KeyStatus) bool {
@@ -187,10 +191,12 @@ func (r KeyReport) describeFence() string {
 // applyActivity considers the replies that the key has had from all replicas.
 func (r *KeyReport) applyActivity(all replies) {
 	latest := control.KeyActivity{SignatureAge: math.MaxInt64, RefusalAge: refusalLifetime}
+	uptime := time.Duration(math.MaxInt64)
 	for _, reply := range all {
 		if reply.status == nil {
 			continue
 		}
+		uptime = min(uptime, reply.status.Uptime)
 		activity, found := reply.status.Activity[r.ID()]
 		if !found {
 			continue
@@ -200,6 +206,10 @@ func (r *KeyReport) applyActivity(all replies) {
 			latest.RefusalAge = activity.RefusalAge
 			latest.Refusal = activity.Refusal
 		}
+	}
+	// The mark does not trail a node that is catching up.
+	if !r.Stock && !r.Halted && r.hasEveryKeyHolder && min(uptime, latest.SignatureAge) > maxSignatureAge {
+		r.Signing = false
 	}
 	if latest.Refusal != "" && latest.SignatureAge > max(latest.RefusalAge, signatureLifetime) {
 		r.Refusal = latest.Refusal

@@ -17,7 +17,11 @@ func PrepareRecovery(ctx context.Context, lost, target *Admin, options MigrateOp
 	if cluster.ID == target.GetRegistry().Cluster.ID {
 		return lost.findKeys(options.Keys)
 	}
-	if lost.synchronize(ctx, noKeys).checkMajority() == nil {
+	areRemoved, err := lost.checkRemovedKeys(ctx, options.Keys)
+	if err != nil {
+		return nil, err
+	}
+	if !areRemoved && lost.synchronize(ctx, noKeys).checkMajority() == nil {
 		return nil, fmt.Errorf("a majority of cluster %q is running: use `haltsafe key migrate`", cluster.Name)
 	}
 	keys, err := lost.findKeys(options.Keys)

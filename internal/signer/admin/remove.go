@@ -62,6 +62,32 @@ func (a *Admin) RemoveKeys(ctx context.Context, names []string, backupPath strin
 	return absent, nil
 }
 
+// checkRemovedKeys reports whether the replicas have removed the named keys, which this home still holds because it
+// was restored from the backup of `key remove`. It does not store their registry, which would delete the keys here.
+func (a *Admin) checkRemovedKeys(ctx context.Context, names []string) (areRemoved bool, err error) {
+	if len(names) == 0 {
+		return false, nil
+	}
+	reader, removedCount := a.newReader(), 0
+	reader.refreshView(ctx)
+	for _, name := range names {
+		key, err := a.GetRegistry().FindKey(name)
+		current := reader.GetRegistry().Keys[key.ID()]
+		if err != nil || !current.Removed {
+			continue
+		}
+		if current.Export != nil {
+			return false, fmt.Errorf("key %q had left the cluster before its removal: take it from its next signer", key.Name)
+		}
+		removedCount++
+	}
+	if removedCount > 0 && removedCount < len(names) {
+		return false, fmt.Errorf("%d of these %d keys were removed from the cluster: recover those separately",
+			removedCount, len(names))
+	}
+	return removedCount > 0, nil
+}
+
 // mayHaveSigned counts revoked and detached nodes too, and the private key's entries for other chains, whose records
 // are unknown once they are removed. An empty record proves nothing, since it may be restored.
 func mayHaveSigned(contents *registry.Registry, key registry.Key) bool {

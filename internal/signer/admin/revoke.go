@@ -29,8 +29,7 @@ func (a *Admin) RevokeCredentials(ctx context.Context, serialsOrNames []string, 
 // forceRevocation applies a revocation wherever it can reach. It has no guard that another command could invalidate,
 // so it waits neither for the lock nor for a majority, and it goes on if this home cannot be written.
 func (a *Admin) forceRevocation(ctx context.Context, serialsOrNames []string) error {
-	reader := &Admin{options: a.options, home: a.home}
-	reader.options.IsReadOnly = true
+	reader := a.newReader()
 	status := reader.GetStatus(ctx)
 	next := reader.newChange()
 	if err := a.planRevocation(reader.GetRegistry(), status, next, serialsOrNames); err != nil {

@@ -43,6 +43,13 @@ func (a *Admin) readReplica(ctx context.Context, index int, selection keySelecti
 	return response, err
 }
 
+// newReader returns a read-only Admin of the same home.
+func (a *Admin) newReader() *Admin {
+	reader := &Admin{options: a.options, home: a.home}
+	reader.options.IsReadOnly = true
+	return reader
+}
+
 // refreshView makes GetRegistry of a read-only Admin include what the replicas that answer know.
 func (a *Admin) refreshView(ctx context.Context) replies {
 	ctx, cancel := context.WithTimeout(ctx, statusTimeout)

@@ -93,6 +93,8 @@ type KeyStatus struct {
 	// Height is the highest that a node has reported or requested. Halted means that every node reports a halt.
 	Height int64 `json:"height"`
 	Halted bool  `json:"halted,omitempty"`
+	// MayBeIsolated means that every node also reports that it may be cut off from a live chain.
+	MayBeIsolated bool `json:"may_be_isolated,omitempty"`
 	// BlockedByPendingClaim repeats Report.BlockedByPendingClaim.
 	BlockedByPendingClaim bool `json:"promised,omitempty"`
 	// Machines are the identities that this replica has seen unfenced, until a claim lists machines.
@@ -112,6 +114,11 @@ type KeyStatus struct {
 	TakeOver  bool           `json:"take_over,omitempty"`
 	Migration Migration      `json:"migration,omitzero"`
 	Missed    []MissedBlocks `json:"missed,omitempty"`
+}
+
+// HasClaimsAt is false if Claims are known only below height, as after a restart beside a node that lags.
+func (s *KeyStatus) HasClaimsAt(height int64) bool {
+	return max(s.ProvenHeight, s.Claims.EffectiveHeight) >= height
 }
 
 // GetGroup returns the group of the claim with sequence. An unknown claim gives a fenced group with StateNone.

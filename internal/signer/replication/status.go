@@ -75,6 +75,7 @@ func (r *Replica) buildKeyStatus(key *keyState) *protocol.KeyStatus {
 		Height: height, Halted: isHalted, BlockedByPendingClaim: key.isBlockedByPendingClaim(),
 		Retired: key.IsRetired(current), TakeOver: key.IsTakingOver(key.GetLatestGroup()), Migration: key.GetMigration(),
 	}
+	status.MayBeIsolated = key.mayBeIsolated()
 	if status.Migration.Retirement != nil {
 		status.Migration.Retirement = key.durableRetirement
 	}
@@ -104,6 +105,16 @@ func (k *keyState) getReport() (highest *protocol.Report, isHalted bool) {
 		return k.relayedReport, k.relayedReport != nil && k.relayedReport.Halted
 	}
 	return highest, isHalted
+}
+
+func (k *keyState) mayBeIsolated() (hasReport bool) {
+	for _, node := range k.nodes {
+		if node.report != nil && !node.report.MayBeIsolated {
+			return false
+		}
+		hasReport = hasReport || node.report != nil
+	}
+	return hasReport
 }
 
 func (k *keyState) isBlockedByPendingClaim() bool {

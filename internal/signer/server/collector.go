@@ -66,11 +66,12 @@ func (c statusCollector) Collect(output chan<- prometheus.Metric) {
 	for _, link := range status.Nodes {
 		isConnected[link.Name] = true
 	}
-	setConnected := newGauge("node_connected", "1 if a node with a credential for the key is connected.", "key", "node")
+	setConnected := newGauge("node_connected", "1 if a node with a credential for the key is connected.",
+		"key", "address", "node")
 	for id, names := range server.home.GetRegistry().ListNodeNames() {
 		for _, name := range names {
 			if key, found := keys[id]; found {
-				setConnected(convertBool(isConnected[name]), key.Name, name)
+				setConnected(convertBool(isConnected[name]), key.Name, key.PublicKey.Address().String(), name)
 			}
 		}
 	}
@@ -85,7 +86,8 @@ var keyGauges = []struct {
 	{"key_moved", "1 if the key has been retired here, or the chain names another cluster for it.",
 		func(key *protocol.KeyStatus) float64 {
 			claim := key.Claims.Latest
-			return convertBool(key.Retired || claim != nil && claim.ClusterID != key.Replica.ClusterID)
+			return convertBool(key.Retired ||
+				claim != nil && claim.ClusterID != key.Replica.ClusterID && key.HasClaimsAt(key.HighWaterMark.Height))
 		}},
 	{"key_stopped", "1 if a stock key has stopped because another signer has used it.",
 		func(key *protocol.KeyStatus) float64 { return convertBool(key.Lease.Stop.IsActive()) }},
@@ -99,6 +101,8 @@ var keyGauges = []struct {
 		func(key *protocol.KeyStatus) float64 { return float64(key.NodeCount) }},
 	{"key_chain_halted", "1 if every node of the key reports a halt.",
 		func(key *protocol.KeyStatus) float64 { return convertBool(key.Halted) }},
+	{"key_may_be_isolated", "1 if every node of the key sees no new block, and reaches under a third of the power.",
+		func(key *protocol.KeyStatus) float64 { return convertBool(key.MayBeIsolated) }},
 	{"key_last_missed_height", "Latest height whose commit lacks the key's precommit, or 0.",
 		func(key *protocol.KeyStatus) float64 {
 			var height int64

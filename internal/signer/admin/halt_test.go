@@ -1,0 +1,33 @@
+package admin
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/haltsafe/haltsafe/internal/signer/protocol"
+)
+
+func TestNodeThatIsCutOffIsNoHalt(t *testing.T) {
+	report := reportKey(func(status *protocol.KeyStatus) { status.Halted = status.Replica.Index == 0 })
+	require.True(t, report.Signing)
+	require.False(t, report.Halted)
+
+	report = reportKey(func(status *protocol.KeyStatus) { status.Halted, status.MayBeIsolated = true, true })
+	require.False(t, report.Signing)
+	require.Contains(t, diagnoseNodes(report).Remedy, "isolated")
+
+	report = reportKey(func(status *protocol.KeyStatus) {
+		status.Halted, status.MayBeIsolated = true, status.Replica.Index == 0
+	})
+	require.Equal(t, "the chain is halted", diagnoseNodes(report).Summary)
+}
+
+func TestKeyWithoutRecentSignatureIsNotSigning(t *testing.T) {
+	contents, all := newHealthyCluster(1)
+	for _, reply := range all {
+		reply.status.Uptime = time.Hour
+	}
+	require.False(t, newStatus(contents, all).Keys[0].Signing)
+}

@@ -1,0 +1,78 @@
+rule_files: [../../../deploy/prometheus/signer-alerts.yml, ../../../deploy/prometheus/node-alerts.yml]
+group_eval_order: [haltsafe-signer, haltsafe-node]
+evaluation_interval: 15s
+tests:
+  - name: one replica takes a key without a node for moved
+    interval: 15s
+    input_series:
+      - {series: 'haltsafe_signer_key_mark_height{key="one", instance="a"}', values: 9+0x20}
+      - {series: 'haltsafe_signer_key_nodes{key="one", instance="a"}', values: 0+0x20}
+      - {series: 'haltsafe_signer_key_moved{key="one", instance="a"}', values: 0+0x20}
+      - {series: 'haltsafe_signer_key_moved{key="one", instance="b"}', values: 0+0x20}
+      - {series: 'haltsafe_signer_key_moved{key="one", instance="w"}', values: 1+0x20}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 5m
+        exp_samples: [{labels: '{alertname="SignerKeysHaveNoNode"}', value: 1}]
+
+  - name: one key is jailed, and another does not advance
+    interval: 15s
+    input_series:
+      - {series: 'haltsafe_node_key_info{instance="node", address="1"}', values: 1+0x20}
+      - {series: 'haltsafe_node_key_jailed{instance="node"}', values: 1+0x20}
+      - {series: 'haltsafe_signer_key_mark_height{key="two", address="2"}', values: 9+0x20}
+      - {series: 'haltsafe_signer_key_nodes{key="two", address="2"}', values: 1+0x20}
+      - {series: 'haltsafe_signer_key_fenced{key="two", address="2"}', values: 0+0x20}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 5m
+        exp_samples:
+          - {labels: '{alertname="KeyJailed"}', value: 1}
+          - {labels: '{alertname="SignerKeysNotAdvancing"}', value: 1}
+
+  - name: one key is fenced, and the chain of another is halted
+    interval: 15s
+    input_series:
+      - {series: 'haltsafe_signer_key_mark_height{key="one"}', values: 9+0x20}
+      - {series: 'haltsafe_signer_key_nodes{key="one"}', values: 1+0x20}
+      - {series: 'haltsafe_signer_key_fenced{key="one"}', values: 1+0x20}
+      - {series: 'haltsafe_signer_key_mark_height{key="two"}', values: 9+0x20}
+      - {series: 'haltsafe_signer_key_nodes{key="two"}', values: 1+0x20}
+      - {series: 'haltsafe_signer_key_fenced{key="two"}', values: 0+0x20}
+      - {series: 'haltsafe_signer_key_chain_halted{key="two"}', values: 1+0x20}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 5m
+        exp_samples:
+          - {labels: '{alertname="SignerKeysFenced"}', value: 1}
+          - {labels: '{alertname="SignerChainHalted"}', value: 1}
+
+  - name: the node of one replica is cut off, and the key signs through another
+    interval: 15s
+    input_series:
+      - {series: 'haltsafe_signer_key_mark_height{key="one", instance="b"}', values: 9+1x20}
+      - {series: 'haltsafe_signer_key_nodes{key="one", instance="b"}', values: 1+0x20}
+      - {series: 'haltsafe_signer_key_fenced{key="one", instance="b"}', values: 0+0x20}
+      - {series: 'haltsafe_signer_key_chain_halted{key="one", instance="b"}', values: 0+0x20}
+      - {series: 'haltsafe_signer_key_nodes{key="one", instance="a"}', values: 1+0x20}
+      - {series: 'haltsafe_signer_key_chain_halted{key="one", instance="a"}', values: 1+0x20}
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 5m, exp_samples: []}
+
+  - name: a sentry is down, one key has no node, and another has lost its standby
+    interval: 15s
+    input_series:
+      - {series: 'up{job="haltsafe-node", instance="sentry"}', values: 0+0x20}
+      - {series: 'haltsafe_signer_key_mark_height{key="one", address="1"}', values: 9+0x20}
+      - {series: 'haltsafe_signer_key_nodes{key="one", address="1"}', values: 0+0x20}
+      - {series: 'haltsafe_signer_key_mark_height{key="two", address="2"}', values: 9+1x20}
+      - {series: 'haltsafe_signer_key_nodes{key="two", address="2"}', values: 1+0x20}
+      - {series: 'haltsafe_signer_key_fenced{key="two", address="2"}', values: 0+0x20}
+      - {series: 'haltsafe_signer_node_connected{key="two", address="2", node="standby"}', values: 0+0x20}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 5m
+        exp_samples:
+          - {labels: '{alertname="NodeDown"}', value: 1}
+          - {labels: '{alertname="SignerKeysHaveNoNode"}', value: 1}
+          - {labels: '{alertname="SignerNodesDown"}', value: 1}
