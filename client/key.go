@@ -18,7 +18,7 @@ import (
 const keyFileVersion = 1
 
 // Key is an account's ed25519 key. It is unrelated to a validator's consensus
-// key, which never leaves the signer.
+// key, which the signer holds.
 type Key struct {
 	// privateKey is a pointer to a string, which fmt never follows. It does not call Format for an unexported field.
 	privateKey *string
