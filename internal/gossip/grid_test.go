@@ -65,17 +65,9 @@ func (n *testNetwork) spreadBlockFromFirstNode(receivers []int) *Parts {
 	return parts
 }
 
-func TestDiscoverParentsThroughRelays(t *testing.T) {
-	startNetwork(t, 28).waitForSubscriptions(2)
-}
-
 func TestSpreadBlockThroughNeighborsWithoutRepair(t *testing.T) {
 	const nodeCount = 28
-	// Otherwise the connections to a former replacement relay time out together, possibly while the block spreads.
-	network, hosts := newNetwork(t, nodeCount, func(index int, options *p2p.Options) {
-		options.PersistentPeers = options.Seeds[min(index, p2p.MinRelayCount):]
-	}, nil)
-	p2ptest.Start(t, hosts...)
+	network := startNetwork(t, nodeCount)
 	network.disableRepair()
 	network.waitForSubscriptions(2)
 	network.freezeSubscriptions()

@@ -17,7 +17,7 @@ const (
 	linksPerIntervalStep = 3000
 	maxIntervalScale     = 4
 
-	// surplusTimeoutTicks is how long a replacement relay stays connected after it is no longer needed.
+	// surplusTimeoutTicks is the least time that a replacement relay stays connected once it is not needed.
 	surplusTimeoutTicks = 20
 )
 
@@ -187,6 +187,12 @@ func (h *Host) maintainTopology(ctx context.Context) {
 	}
 }
 
+// computeSurplusTicks returns the timeout of a surplus connection. It differs by column at both ends: a former
+// replacement relay takes block chunks from these peers, and must not lose all its columns in one tick.
+func computeSurplusTicks(first, second ID) uint {
+	return surplusTimeoutTicks + uint(first.GetColumn()+second.GetColumn())%ColumnCount
+}
+
 func (h *Host) checkConnections() {
 	relays, connections := h.Relays(), h.listConnections()
 	isChainLive := h.ticksSinceHeight.Add(1) <= liveTicks
@@ -196,7 +202,7 @@ func (h *Host) checkConnections() {
 		conn.surplusTicks++
 		if h.IsRelay(conn.ID) || !isFull || !conn.Outbound || h.persistentPeers[conn.ID] || h.book.hasNeighbor(conn.ID) {
 			conn.surplusTicks = 0
-		} else if conn.surplusTicks >= surplusTimeoutTicks {
+		} else if conn.surplusTicks >= computeSurplusTicks(h.id, conn.ID) {
 			conn.close(errSurplus)
 		}
 	}
