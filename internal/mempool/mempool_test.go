@@ -194,7 +194,8 @@ func TestNodesShareTheResendBudget(t *testing.T) {
 		onlyLoaded.recordBlock(size, size, maxBlockBytes)
 		oneOfMany.recordBlock(size, size/nodeCount, maxBlockBytes)
 	}
-	require.InEpsilon(t, blockBytes, onlyLoaded.computeResendBytes(maxBlockBytes), 0.25)
+	// The only loaded node gets the whole budget: a quarter more than the smallest full block, of 32%.
+	require.InDelta(t, maxBlockBytes*40/100, onlyLoaded.computeResendBytes(maxBlockBytes), 1)
 	totalBytes := nodeCount * oneOfMany.computeResendBytes(maxBlockBytes)
 	require.Greater(t, totalBytes, maxBlockBytes/2)
 	require.Less(t, totalBytes, maxBlockBytes, "one empty block must not release every backlog")
