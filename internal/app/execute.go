@@ -47,7 +47,7 @@ func (s *state) executeBlock(
 	response.Events = append(response.Events, s.events.takeEvents()...)
 	s.updateExcessRecords(initialRecordCount)
 	response.ValidatorUpdates = s.updateValidatorSet()
-	response.AppHash = s.computeHash()
+	s.setResponseHash(response)
 	return response
 }
 

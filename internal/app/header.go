@@ -49,6 +49,8 @@ type headerV2 struct {
 type headerV3 struct {
 	// IsSetProvisional means that the validator set may change in the next block although no stake does.
 	IsSetProvisional bool
+	// EventsHash covers the events of the block at Height.
+	EventsHash chain.Hash
 }
 
 func (h *stateHeader) encodeHeader() []byte {

@@ -73,6 +73,13 @@ func (s *state) computeHash() []byte {
 }
 
 func computeAppHash[Table interface{ Hash() [sha256.Size]byte }](header *stateHeader, tables []Table) []byte {
+	if header.Rules < chain.RulesV3 {
+		return computeStateHash(header, tables)
+	}
+	return combineHashes(computeStateHash(header, tables), header.EventsHash)
+}
+
+func computeStateHash[Table interface{ Hash() [sha256.Size]byte }](header *stateHeader, tables []Table) []byte {
 	hasher := sha256.New()
 	hasher.Write(header.encodeHeader())
 	for _, stateTable := range tables {

@@ -27,6 +27,7 @@ const (
 var (
 	errDisconnected = errors.New("peer is not connected")
 	errNoPeer       = errors.New("no usable peer has the data")
+	errNotHeld      = errors.New("peer does not hold that height")
 )
 
 // client matches responses with requests.
@@ -135,9 +136,12 @@ func (c *client) acceptResponse(pending *call, response *catchuppb.Response) (*r
 	c.peers.updatePeer(pending.peer, func(status *peerStatus) { status.recordResponse(response, latency) })
 	if response.Refusal != "" {
 		// A peer that has pruned the block stays usable for a snapshot.
-		if pending.request.Kind != catchuppb.Request_BLOCK || pending.request.Height >= response.Base {
-			c.peers.suspend(pending.peer, shortSuspension)
+		kind, height := pending.request.Kind, pending.request.Height
+		if kind == catchuppb.Request_BLOCK && height < response.Base ||
+			kind == catchuppb.Request_RESULTS && (height < response.Base || height > response.Height) {
+			return nil, errNotHeld
 		}
+		c.peers.suspend(pending.peer, shortSuspension)
 		return nil, fmt.Errorf("peer refused %v request: %.200q", pending.request.Kind, response.Refusal)
 	}
 	if isDelivery(response) {

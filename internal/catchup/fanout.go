@@ -1,9 +1,11 @@
 package catchup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -42,7 +44,8 @@ func (c *client) startRequest(ctx context.Context, peer p2p.ID, request *catchup
 }
 
 // fetchFromAny returns the first reply of a peer that passes filter, and asks each peer at most once. When
-// one is slow it asks the next, at doubling intervals, but still accepts a late reply.
+// one is slow it asks the next, at doubling intervals, but still accepts a late reply. It returns errNoPeer only if
+// all such peers are known to lack the data.
 func (c *client) fetchFromAny(ctx context.Context, filter peerFilter, request *catchuppb.Request) (*reply, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -61,7 +64,11 @@ func (c *client) fetchFromAny(ctx context.Context, filter peerFilter, request *c
 			asked = append(asked, candidates[0])
 			delay = hedgeDelay
 		case len(errs) == len(asked):
-			return nil, errors.Join(append(errs, errNoPeer)...)
+			errs = slices.DeleteFunc(errs, func(err error) bool { return errors.Is(err, errNotHeld) })
+			if c.peers.hasPeer(filter.without(asked...)) {
+				errs = append(errs, errors.New("a peer that may have the data is suspended"))
+			}
+			return nil, cmp.Or(errors.Join(errs...), errNoPeer)
 		}
 		select {
 		case <-ctx.Done():

@@ -1,18 +1,17 @@
 package catchup
 
 import (
+	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
-	"reflect"
 	"slices"
 	"time"
 
-	abci "github.com/cometbft/cometbft/abci/types"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/haltsafe/haltsafe/internal/catchup/catchuppb"
+	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/execution"
 	"github.com/haltsafe/haltsafe/internal/p2p"
 	"github.com/haltsafe/haltsafe/internal/platform"
@@ -71,54 +70,121 @@ func (s *Syncer) repairDamage(ctx context.Context) error {
 			s.client.refreshPeers(ctx)
 		}
 		hasProgressed = false
+		var problem string
 		for _, damage := range slices.Backward(ranges) {
 			// The node has skipped these blocks in order to vote sooner.
 			if errors.Is(damage.Cause, store.ErrSkipped) && int64(platform.ReadBootClock()) < s.backfillTime.Load() {
 				continue
 			}
-			if err := s.repairLastBlocks(ctx, damage); errors.Is(err, execution.ErrFalseChain) {
+			if err := s.repairRange(ctx, damage); errors.Is(err, execution.ErrFalseChain) {
 				return err
 			} else if err != nil {
+				if errors.Is(err, errUnconfirmedEvents) {
+					problem = err.Error()
+				}
 				s.config.Logger.Debug("cannot repair blocks yet", "last_height", damage.LastHeight, "error", err)
 			} else {
 				hasProgressed = true
 			}
 		}
+		s.repairProblem.Store(problem)
 	}
 	return ctx.Err()
 }
 
-// repairLastBlocks takes one batch from one peer, so that wrong data has a known source.
-func (s *Syncer) repairLastBlocks(ctx context.Context, damage store.Damage) error {
-	holders := s.peers.listPeers(hasBlock(damage.LastHeight))
-	if len(holders) == 0 {
-		return errNoPeer
+// repairRange stores the highest batch of damage that a peer supplies.
+func (s *Syncer) repairRange(ctx context.Context, damage store.Damage) error {
+	isFinal := func(err error) bool {
+		return err == nil || errors.Is(err, errUnconfirmedEvents) || errors.Is(err, execution.ErrFalseChain)
 	}
-	peer, batchSize := holders[0], maxPipelineBytes/s.config.Executor.State().Params.MaxBlockBytes
-	firstHeight := max(damage.FirstHeight, damage.LastHeight-batchSize+1)
-	s.peers.updatePeer(peer, func(status *peerStatus) {
-		firstHeight = min(max(firstHeight, status.base), damage.LastHeight)
-	})
+	err := s.repairLastBlocks(ctx, damage)
+	if isFinal(err) {
+		return err
+	}
+	mayHoldPart := func(status *peerStatus) bool {
+		return status.base <= damage.LastHeight && status.height >= damage.FirstHeight
+	}
+	replies := s.client.pollPeers(ctx, mayHoldPart, newRangeRequest(damage), func(*reply) bool { return true })
+	slices.SortFunc(replies, func(a, b *reply) int { return cmp.Compare(b.IntactLastHeight, a.IntactLastHeight) })
+	for _, answer := range replies {
+		if peerErr := s.repairBatch(ctx, answer, damage); isFinal(peerErr) {
+			return peerErr
+		}
+	}
+	return err
+}
+
+func newRangeRequest(damage store.Damage) *catchuppb.Request {
+	return &catchuppb.Request{Kind: catchuppb.Request_STATUS, Height: damage.LastHeight}
+}
+
+// repairLastBlocks asks the fastest peer that may hold the last block of damage.
+func (s *Syncer) repairLastBlocks(ctx context.Context, damage store.Damage) error {
+	answer, err := s.client.fetchFromAny(ctx, hasBlock(damage.LastHeight), newRangeRequest(damage))
+	if err != nil {
+		return err
+	}
+	return s.repairBatch(ctx, answer, damage)
+}
+
+// fetchStateInGap returns the state of a height within damage. The next header must satisfy the trust rule for the
+// node's last block, or for the one below damage. A gap can outlast any stake, so that one counts only within the
+// evidence period.
+func (s *Syncer) fetchStateInGap(
+	ctx context.Context, peer p2p.ID, height int64, damage store.Damage,
+) (*chain.State, error) {
+	proof, err := s.fetchStateProof(ctx, peer, height)
+	if err != nil {
+		return nil, err
+	}
+	now := s.config.Now()
+	err = newTrustAnchor(s.config.Executor.State()).checkTrust(proof.toLink(), now)
+	if below, loadErr := s.config.Store.LoadState(damage.FirstHeight - 1); err != nil && loadErr == nil {
+		if anchor := newTrustAnchor(below); anchor.isPunishable(now) {
+			err = anchor.checkTrust(proof.toLink(), now)
+		}
+	}
+	return proof.state, err
+}
+
+// repairBatch takes one batch from the peer that has answered a range request, so that wrong data has a known source.
+func (s *Syncer) repairBatch(ctx context.Context, answer *reply, damage store.Damage) (err error) {
+	peer, firstHeight, lastHeight := answer.peer, answer.Base, answer.Height
+	if answer.IntactFirstHeight > 0 {
+		firstHeight, lastHeight = answer.IntactFirstHeight, answer.IntactLastHeight
+	}
+	firstHeight, lastHeight = max(firstHeight, damage.FirstHeight), min(lastHeight, damage.LastHeight)
+	var after *chain.State
+	switch {
+	case lastHeight < firstHeight || lastHeight == firstHeight && lastHeight < damage.LastHeight:
+		return errNoPeer
+	case lastHeight < damage.LastHeight:
+		lastHeight-- // No header proves the results of the peer's last block.
+		if after, err = s.fetchStateInGap(ctx, peer, lastHeight, damage); err != nil {
+			return err
+		}
+	}
+	firstHeight = max(firstHeight, lastHeight+1-maxPipelineBytes/s.config.Executor.State().Params.MaxBlockBytes)
 	proof, err := s.fetchStateProof(ctx, peer, firstHeight-1)
 	if err != nil {
 		return err
 	}
-	entries := make([]store.Entry, damage.LastHeight-firstHeight+1)
+	entries := make([]store.Entry, lastHeight-firstHeight+1)
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(requestsPerPeer)
 	for index := range entries {
 		group.Go(func() (err error) {
-			entries[index], err = s.fetchEntry(ctx, peer, firstHeight+int64(index))
+			entries[index], err = s.fetchEntry(ctx, peer, firstHeight+int64(index), proof.state.Rules)
 			return err
 		})
 	}
 	if err := group.Wait(); err != nil {
 		return err
 	}
-	switch err = s.config.Executor.RepairBlocks(proof.state, entries); {
+	switch err = s.config.Executor.RepairBlocks(proof.state, after, entries); {
 	case err == nil:
 		s.config.Logger.Info("repaired blocks",
-			"first_height", firstHeight, "last_height", damage.LastHeight, "peer", peer)
+			"first_height", firstHeight, "last_height", lastHeight, "peer", peer)
 		for _, entry := range entries {
 			if s.hasKey() && err == nil {
 				err = sleep(ctx, time.Duration(len(entry.Encoded))*time.Second/repairBytesPerSecond)
@@ -128,50 +194,4 @@ func (s *Syncer) repairLastBlocks(ctx context.Context, damage store.Damage) erro
 		s.rejectPeer(peer, err)
 	}
 	return err
-}
-
-// fetchEntry returns the block and results of height from peer. No hash covers events, so a second peer, if
-// one holds the height, must report the same.
-func (s *Syncer) fetchEntry(ctx context.Context, peer p2p.ID, height int64) (store.Entry, error) {
-	isSource := func(status *peerStatus) bool { return status.id == peer }
-	fetched, err := s.fetchBlock(ctx, isSource, height)
-	if err != nil {
-		return store.Entry{}, err
-	}
-	results, err := s.fetchResults(ctx, isSource, height)
-	if err != nil {
-		return store.Entry{}, err
-	}
-	switch confirmation, err := s.fetchResults(ctx, hasBlock(height).without(peer), height); {
-	case errors.Is(err, errNoPeer):
-	case err != nil:
-		return store.Entry{}, err
-	case !reflect.DeepEqual(listEvents(results), listEvents(confirmation)):
-		return store.Entry{}, fmt.Errorf("two peers report different events for height %d", height)
-	}
-	return store.Entry{Block: fetched.block, Encoded: fetched.encoded, Commit: fetched.commit, Results: results}, nil
-}
-
-func (s *Syncer) fetchResults(
-	ctx context.Context, filter peerFilter, height int64,
-) (*abci.ResponseFinalizeBlock, error) {
-	request := &catchuppb.Request{Kind: catchuppb.Request_RESULTS, Height: height}
-	answer, err := s.client.fetchFromAny(ctx, filter, request)
-	if err != nil {
-		return nil, err
-	}
-	results := &abci.ResponseFinalizeBlock{}
-	if err := results.Unmarshal(answer.Results); err != nil {
-		s.rejectPeer(answer.peer, err)
-		return nil, err
-	}
-	return results, nil
-}
-
-func listEvents(results *abci.ResponseFinalizeBlock) [][]abci.Event {
-	events := [][]abci.Event{results.Events}
-	for _, result := range results.TxResults {
-		events = append(events, result.Events)
-	}
-	return events
 }

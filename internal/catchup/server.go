@@ -121,6 +121,7 @@ func (s *server) answerRequest(ctx context.Context, request *catchuppb.Request) 
 		response, err = s.listSnapshots(ctx, request.Height, request.MaxHeight)
 	case catchuppb.Request_STATUS:
 		response = &catchuppb.Response{}
+		response.IntactFirstHeight, response.IntactLastHeight = s.config.Store.FindIntactRange(request.Height)
 	case catchuppb.Request_LINK:
 		response, err = s.loadLink(request.Height, request.MaxHeight)
 	case catchuppb.Request_RESULTS:

@@ -71,12 +71,12 @@ type Config struct {
 
 // Syncer fetches and serves blocks and snapshots.
 type Syncer struct {
-	config       Config
-	peers        *peerTable
-	client       *client
-	server       *server
-	isCatchingUp atomic.Bool
-	problem      atomic.Value
+	config                 Config
+	peers                  *peerTable
+	client                 *client
+	server                 *server
+	isCatchingUp           atomic.Bool
+	problem, repairProblem atomic.Value
 	// backfillTime, of platform.ReadBootClock, is the earliest time at which skipped blocks are fetched.
 	backfillTime atomic.Int64
 	// snapshotTime is the earliest time at which a snapshot may replace the block of prunedHeight.
@@ -131,6 +131,8 @@ func (s *Syncer) GetProblem() string {
 			"blocks %d to %d are damaged or missing, until a peer supplies them or storage.retain_blocks prunes them",
 			damage[0].FirstHeight, damage[0].LastHeight))
 	}
+	repairProblem, _ := s.repairProblem.Load().(string)
+	problems = append(problems, repairProblem)
 	return strings.Join(slices.DeleteFunc(problems, func(problem string) bool { return problem == "" }), "; ")
 }
 

@@ -92,14 +92,15 @@ func (a trustAnchor) advanceTo(link *store.Link) trustAnchor {
 		a.evidencePeriod}
 }
 
+func (a trustAnchor) isPunishable(now time.Time) bool { return now.Sub(a.blockTime) < a.evidencePeriod }
+
 // checkTrust accepts link if enough trusted validators signed it. While a double vote since the anchor
 // is still punishable, more than 1/3 suffices, as in CometBFT's light client: one of them is honest.
 // Later it takes more than 2/3, the share that could also forge blocks for this node.
 func (a trustAnchor) checkTrust(link *store.Link, now time.Time) error {
-	isPunishable := now.Sub(a.blockTime) < a.evidencePeriod
 	for _, set := range a.sets {
 		power := execution.SumTrustedPower(set, link.Validators, link.Commit)
-		if set.HasQuorum(power) || isPunishable && set.ExceedsOneThird(power) {
+		if set.HasQuorum(power) || a.isPunishable(now) && set.ExceedsOneThird(power) {
 			return nil
 		}
 	}

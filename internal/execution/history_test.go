@@ -56,7 +56,7 @@ func TestKeepHistoryAfterPowerLossInRestoreAndRepair(t *testing.T) {
 				require.NoError(t, err)
 				results, err := source.Store.LoadResults(decision.Commit.Height)
 				require.NoError(t, err)
-				require.NoError(t, node.RepairBlocks(before, []store.Entry{
+				require.NoError(t, node.RepairBlocks(before, nil, []store.Entry{
 					{Block: decision.Block, Encoded: decision.Encoded, Commit: decision.Commit, Results: results},
 				}))
 			}

@@ -53,6 +53,19 @@ func (s *Store) ListDamage() []Damage {
 	return subtractHeights(s.damage, 0, s.base-1)
 }
 
+// FindIntactRange returns the highest run of heights without known damage at or below maxHeight. If there is none,
+// lastHeight is below firstHeight.
+func (s *Store) FindIntactRange(maxHeight int64) (firstHeight, lastHeight int64) {
+	lastHeight = min(maxHeight, s.Height())
+	for _, damage := range slices.Backward(s.ListDamage()) {
+		if damage.LastHeight < lastHeight {
+			return damage.LastHeight + 1, lastHeight
+		}
+		lastHeight = min(lastHeight, damage.FirstHeight-1)
+	}
+	return s.Base(), lastHeight
+}
+
 // recordDamage adds the heights of found that no repair newer than source, which may be nil, has replaced.
 func (s *Store) recordDamage(source *segment, found Damage) {
 	s.mutex.Lock()

@@ -33,6 +33,8 @@ type segment struct {
 	mutex sync.Mutex
 	// index is nil until a read needs it.
 	index *segmentIndex
+	// salvagedOffsets locates every valid commit record by height. It is nil until a repair needs it.
+	salvagedOffsets map[int64]int64
 }
 
 func newSegment(sequence uint64, firstHeight int64) *segment {

@@ -55,6 +55,7 @@ func encodeRecord(version uint32, fields *storepb.Record, body []byte) []byte {
 	return append(encodeRecordPrefix(version, fields, body), body...)
 }
 
+// readRecord returns the stated size of a record also with a checksum mismatch.
 func readRecord(file *io.SectionReader, maxVersion uint32, offset int64) (record, error) {
 	if offset < 0 || offset > file.Size()-recordHeaderSize {
 		return record{}, fmt.Errorf("%w: offset %d leaves no header in %d bytes", errInvalidRecord, offset, file.Size())
@@ -73,7 +74,7 @@ func readRecord(file *io.SectionReader, maxVersion uint32, offset int64) (record
 		return record{}, fmt.Errorf("read record at offset %d: %w", offset, err)
 	}
 	if computeChecksum(header[4:], payload) != binary.LittleEndian.Uint32(header[:]) {
-		return record{}, fmt.Errorf("%w: checksum mismatch at offset %d", errInvalidRecord, offset)
+		return record{size: size}, fmt.Errorf("%w: checksum mismatch at offset %d", errInvalidRecord, offset)
 	}
 	if version := binary.LittleEndian.Uint32(header[4:]); version > maxVersion {
 		return record{}, fmt.Errorf("%w %d at offset %d, expected at most %d",

@@ -20,4 +20,6 @@ type EventDeriver interface {
 	DeriveEvents(transaction []byte, code uint32) []abcitypes.Event
 	// HasAllEvents reports whether the stored results of a block have every event that DeriveEvents does not give.
 	HasAllEvents(header *cmttypes.Header, results *abcitypes.ResponseFinalizeBlock) bool
+	// VerifyEvents checks the events of a block of rules version 3 or later against its application hash.
+	VerifyEvents(results *abcitypes.ResponseFinalizeBlock) error
 }

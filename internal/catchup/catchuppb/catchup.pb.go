@@ -31,7 +31,7 @@ const (
 	Request_SNAPSHOT_LIST  Request_Kind = 2
 	Request_STATE_PROOF    Request_Kind = 3
 	Request_SNAPSHOT_CHUNK Request_Kind = 4
-	// Only the range of blocks.
+	// Only the range of blocks, and the intact range at or below height.
 	Request_STATUS Request_Kind = 5
 	// The next link above height on the way to the state proof of max_height.
 	Request_LINK    Request_Kind = 6
@@ -204,9 +204,12 @@ type Response struct {
 	// haltsafe.store.Link
 	Link []byte `protobuf:"bytes,12,opt,name=link,proto3" json:"link,omitempty"`
 	// tendermint.abci.ResponseFinalizeBlock
-	Results       []byte `protobuf:"bytes,13,opt,name=results,proto3" json:"results,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Results []byte `protobuf:"bytes,13,opt,name=results,proto3" json:"results,omitempty"`
+	// STATUS: the highest run of blocks without a gap at or below the height. Earlier releases leave both zero.
+	IntactFirstHeight int64 `protobuf:"varint,15,opt,name=intact_first_height,json=intactFirstHeight,proto3" json:"intact_first_height,omitempty"`
+	IntactLastHeight  int64 `protobuf:"varint,16,opt,name=intact_last_height,json=intactLastHeight,proto3" json:"intact_last_height,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Response) Reset() {
@@ -337,6 +340,20 @@ func (x *Response) GetResults() []byte {
 	return nil
 }
 
+func (x *Response) GetIntactFirstHeight() int64 {
+	if x != nil {
+		return x.IntactFirstHeight
+	}
+	return 0
+}
+
+func (x *Response) GetIntactLastHeight() int64 {
+	if x != nil {
+		return x.IntactLastHeight
+	}
+	return 0
+}
+
 var File_internal_catchup_catchuppb_catchup_proto protoreflect.FileDescriptor
 
 const file_internal_catchup_catchuppb_catchup_proto_rawDesc = "" +
@@ -361,7 +378,7 @@ const file_internal_catchup_catchuppb_catchup_proto_rawDesc = "" +
 	"\n" +
 	"\x06STATUS\x10\x05\x12\b\n" +
 	"\x04LINK\x10\x06\x12\v\n" +
-	"\aRESULTS\x10\a\"\x92\x03\n" +
+	"\aRESULTS\x10\a\"\xf0\x03\n" +
 	"\bResponse\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x12\n" +
@@ -377,7 +394,9 @@ const file_internal_catchup_catchuppb_catchup_proto_rawDesc = "" +
 	" \x03(\fR\tsnapshots\x12\x14\n" +
 	"\x05chunk\x18\v \x01(\fR\x05chunk\x12\x12\n" +
 	"\x04link\x18\f \x01(\fR\x04link\x12\x18\n" +
-	"\aresults\x18\r \x01(\fR\aresultsB9Z7github.com/haltsafe/haltsafe/internal/catchup/catchuppbb\x06proto3"
+	"\aresults\x18\r \x01(\fR\aresults\x12.\n" +
+	"\x13intact_first_height\x18\x0f \x01(\x03R\x11intactFirstHeight\x12,\n" +
+	"\x12intact_last_height\x18\x10 \x01(\x03R\x10intactLastHeightB9Z7github.com/haltsafe/haltsafe/internal/catchup/catchuppbb\x06proto3"
 
 var (
 	file_internal_catchup_catchuppb_catchup_proto_rawDescOnce sync.Once

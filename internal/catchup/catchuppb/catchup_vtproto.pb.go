@@ -119,6 +119,18 @@ func (m *Response) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IntactLastHeight != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.IntactLastHeight))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x80
+	}
+	if m.IntactFirstHeight != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.IntactFirstHeight))
+		i--
+		dAtA[i] = 0x78
+	}
 	if m.HeadTime != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HeadTime))
 		i--
@@ -359,6 +371,12 @@ func (m *Response) SizeVT() (n int) {
 	}
 	if m.HeadTime != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.HeadTime))
+	}
+	if m.IntactFirstHeight != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.IntactFirstHeight))
+	}
+	if m.IntactLastHeight != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.IntactLastHeight))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1032,6 +1050,44 @@ func (m *Response) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.HeadTime |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IntactFirstHeight", wireType)
+			}
+			m.IntactFirstHeight = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.IntactFirstHeight |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IntactLastHeight", wireType)
+			}
+			m.IntactLastHeight = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.IntactLastHeight |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -1717,6 +1773,44 @@ func (m *Response) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.HeadTime |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IntactFirstHeight", wireType)
+			}
+			m.IntactFirstHeight = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.IntactFirstHeight |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IntactLastHeight", wireType)
+			}
+			m.IntactLastHeight = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.IntactLastHeight |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
