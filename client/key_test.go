@@ -75,7 +75,7 @@ func TestKeyInUnexportedFieldPrintsNoSeed(t *testing.T) {
 		value   Key
 		pointer *Key
 	}{*key, key}
-	for _, verb := range []string{"%v", "%+v", "%#v", "%s", "%q", "%x", "%d"} {
+	for _, verb := range []string{"%v", "%+v", "%#v", "%s", "%q", "%x", "%d", "%p", "%w"} {
 		for _, encoding := range []string{"0123456789", "48 49 50", "0x30, 0x31", "303132333435"} {
 			require.NotContains(t, fmt.Sprintf(verb, wallet), encoding, verb)
 		}

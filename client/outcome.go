@@ -50,7 +50,8 @@ func (e *RejectionError) Error() string {
 	case e.Height != 0:
 		return fmt.Sprintf("transaction failed at height %d with code %d: %s", e.Height, e.Code, e.Log)
 	case e.IsFinal:
-		return fmt.Sprintf("transaction refused with code %d: %s; it can never succeed", e.Code, e.Log)
+		return fmt.Sprintf("transaction refused with code %d: %s; it can never succeed, but the transaction that used "+
+			"the nonce may be an earlier signature of the same operation", e.Code, e.Log)
 	}
 	return fmt.Sprintf("transaction refused with code %d: %s; a replacement must have the same nonce", e.Code, e.Log)
 }

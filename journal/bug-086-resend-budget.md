@@ -15,3 +15,6 @@ shrink, each node gets at least a validator's share, which doubles with each fur
 **Cost.** More traffic to a proposer when many nodes outbid a block at once. This was not measured on 200 validators.
 
 **Rejected.** The cheapest fee of a block as the threshold. By reasoning, one cheap transaction would release the backlog of every node.
+
+A larger share alone still left 4 empty blocks. Small resends had split one sender's nonces between alternate proposers, so each
+had a gap. A resend now takes the sender's later transactions along (`TestResendLeavesNoNonceGap`).

@@ -1,6 +1,7 @@
 package mempool
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/haltsafe/haltsafe/internal/p2p"
@@ -22,6 +23,8 @@ type backup struct {
 	transaction []byte
 	origin      *originBackups
 	addedHeight int64
+	// sequence orders the backups by their latest arrival.
+	sequence uint64
 	// No block up to checkedHeight holds the transaction, and no later one that Update has seen.
 	checkedHeight int64
 	// retryHeight is not zero once the pool has refused this orphan.
@@ -43,6 +46,7 @@ type backupStore struct {
 	origins map[p2p.ID]*originBackups
 	// refusedBytes is the part of bytes that has a retryHeight.
 	bytes, refusedBytes int
+	lastSequence        uint64
 }
 
 var orphanOrigin p2p.ID
@@ -103,8 +107,10 @@ func (m *Mempool) storeBackups(from p2p.ID, transactions [][]byte, nextHeight in
 
 // insertBackup renews the backup if from has one already.
 func (s *backupStore) insertBackup(from p2p.ID, added backup) *backup {
-	added.origin = s.getOrigin(from)
+	s.lastSequence++
+	added.origin, added.sequence = s.getOrigin(from), cmp.Or(added.sequence, s.lastSequence)
 	if held := s.findBackup(added.origin, added.transaction); held != nil {
+		held.sequence = max(held.sequence, added.sequence)
 		held.addedHeight = max(held.addedHeight, added.addedHeight)
 		held.checkedHeight = max(held.checkedHeight, added.checkedHeight)
 		return held

@@ -157,3 +157,15 @@ func (m *Mempool) callCheckTx(ctx context.Context, transaction []byte, kind abci
 	}
 	return Result{Response: response}
 }
+
+// CheckTransaction is the application's CheckTx, without admission. Before the recheck, that call could use up the
+// nonce of a pending transaction in the check state.
+func (m *Mempool) CheckTransaction(ctx context.Context, transaction []byte) Result {
+	if m.checker == nil {
+		if err := m.lockAfterRecheck(ctx); err != nil {
+			return Result{Err: err}
+		}
+		defer m.checkMutex.Unlock()
+	}
+	return m.callCheckTx(ctx, transaction, abcitypes.CheckTxType_New)
+}

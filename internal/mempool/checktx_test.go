@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	abcitypes "github.com/cometbft/cometbft/abci/types"
+	"github.com/stretchr/testify/require"
 )
 
 // sequenceApplication accepts consecutive numbers, as a Cosmos SDK application does for one account.
@@ -50,4 +51,14 @@ func TestConsecutiveSequencesAreAcceptedAcrossCommits(t *testing.T) {
 			commitSignal <- struct{}{}
 		}
 	}
+}
+
+func TestCheckOfPendingTransactionDoesNotDropIt(t *testing.T) {
+	application := &sequenceApplication{}
+	mempool := newIdleMempool(t, application)
+	mempool.admitTransactions(t.Context(), toBytes("0"), sourceClient, 0)
+	application.commitBlock(mempool, 1, 0)
+	require.NoError(t, mempool.CheckTransaction(t.Context(), []byte("0")).Err)
+	mempool.admitTransactions(t.Context(), toBytes("1"), sourceClient, 1)
+	require.Equal(t, toBytes("0", "1"), mempool.Reap(1000))
 }

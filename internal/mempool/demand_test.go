@@ -10,12 +10,18 @@ import (
 	"github.com/haltsafe/haltsafe/internal/p2p/p2ptest"
 )
 
+// newIdleMempool returns a mempool without its background work.
+func newIdleMempool(t *testing.T, application Application) *Mempool {
+	host := p2ptest.NewHosts(t, 1)[0]
+	mempool := New(host, newOptions(application))
+	p2ptest.Start(t, host)
+	return mempool
+}
+
 // countResent returns how many of 100 transactions with fee a node resends after full blocks of others' transactions
 // with fee 1, and then emptyBlockCount empty ones.
 func countResent(t *testing.T, fee, emptyBlockCount int) int {
-	host := p2ptest.NewHosts(t, 1)[0]
-	mempool := New(host, newOptions(&nonceApplication{}))
-	p2ptest.Start(t, host)
+	mempool := newIdleMempool(t, &nonceApplication{})
 	var backlog, block, resent [][]byte
 	for nonce := range 100 {
 		backlog = append(backlog, []byte(newTransaction(nonce, 0, fee, 2000)))
@@ -45,4 +51,14 @@ func TestHigherFeesBypassTheShareOfAFullChain(t *testing.T) {
 
 func TestBacklogFillsBlocksThatOthersLeaveEmpty(t *testing.T) {
 	require.Greater(t, countResent(t, 1, 1), 90)
+}
+
+func TestResendLeavesNoNonceGap(t *testing.T) {
+	mempool, backlog := newIdleMempool(t, &nonceApplication{}), toBytes("1 0 0", "1 1 0", "1 2 0")
+	mempool.admitTransactions(t.Context(), backlog, sourceClient, 0)
+	mempool.takeQueued()
+	mempool.findEntry(backlog[1]).forwardedHeight = 1
+	mempool.Update(newState(2), nil)
+	resent, _ := mempool.takeQueued()
+	require.Equal(t, backlog, resent)
 }

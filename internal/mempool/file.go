@@ -1,6 +1,7 @@
 package mempool
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -8,6 +9,7 @@ import (
 	"hash/crc32"
 	"io/fs"
 	"os"
+	"slices"
 	"sync"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
@@ -104,20 +106,26 @@ func (m *Mempool) encodeLocal(isRewrite bool) []byte {
 func (m *Mempool) encodeFile() []byte {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	content := m.encodeLocal(true)
+	var backups []*backup
 	for id, origin := range m.backups.origins {
-		for _, held := range origin.backups {
-			if held.transaction == nil || id != orphanOrigin && !m.replication.isStopping.Load() {
-				continue
-			}
-			height := held.checkedHeight
-			if height >= m.skippedHeight {
-				height = max(height, m.height)
-			}
-			content = appendRecords(content, height, [][]byte{held.transaction})
+		if id == orphanOrigin || m.replication.isStopping.Load() {
+			backups = append(backups, origin.backups...)
 		}
 	}
-	return content
+	// Of two records that conflict, the later one enters the pool.
+	slices.SortFunc(backups, func(first, second *backup) int { return cmp.Compare(first.sequence, second.sequence) })
+	var content []byte
+	for _, held := range backups {
+		if held.transaction == nil {
+			continue
+		}
+		height := held.checkedHeight
+		if height >= m.skippedHeight {
+			height = max(height, m.height)
+		}
+		content = appendRecords(content, height, [][]byte{held.transaction})
+	}
+	return append(content, m.encodeLocal(true)...)
 }
 
 // rewriteFile requires fileMutex.

@@ -1,7 +1,6 @@
 package mempool
 
 import (
-	"cmp"
 	"fmt"
 	"iter"
 	"slices"
@@ -115,11 +114,14 @@ func (m *Mempool) requeueAbovePriority(priority float64, height int64, remaining
 	if !slices.ContainsFunc(m.entries, isDue) {
 		return
 	}
+	// A sender's later transactions go along even if they are not due: their proposers lacked the earlier ones.
+	isResent := map[*account]bool{}
 	for ranked := range m.rankExecutable() {
 		if remainingBytes <= 0 || ranked.priority <= priority {
 			return
 		}
-		if isDue(ranked.entry) {
+		if isDue(ranked.entry) || ranked.isLocal && isResent[ranked.account] {
+			isResent[ranked.account] = true
 			remainingBytes -= len(ranked.transaction)
 			m.queueForForwarding(ranked.entry)
 		}
@@ -148,7 +150,7 @@ func (m *Mempool) SetRound(round int32) {
 func (m *Mempool) takeQueued() (local [][]byte, outgoing map[route][][]byte) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	slices.SortFunc(m.queued, func(first, second *entry) int { return cmp.Compare(first.sequence, second.sequence) })
+	slices.SortFunc(m.queued, compareArrival)
 	for _, queued := range m.queued {
 		queued.isQueued = false
 		queued.forwardedHeight = m.height

@@ -1,6 +1,7 @@
 package mempool
 
 import (
+	"cmp"
 	"slices"
 	"unsafe"
 
@@ -50,6 +51,8 @@ func (e *entry) isExecutable() bool {
 }
 
 func (e *entry) hasBackup() bool { return e.holder != nil && !e.holder.isClosed.Load() }
+
+func compareArrival(first, second *entry) int { return cmp.Compare(first.sequence, second.sequence) }
 
 // account holds the pending transactions of one sender.
 type account struct {

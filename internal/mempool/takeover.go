@@ -1,9 +1,11 @@
 package mempool
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/haltsafe/haltsafe/internal/app/fastpath"
@@ -33,6 +35,10 @@ func (m *Mempool) listDueOrphans() (due []orphan, height, skippedHeight int64) {
 		if held.transaction != nil && held.retryHeight <= m.height {
 			due = append(due, orphan{held, held.transaction, held.checkedHeight})
 		}
+	}
+	if m.checker != nil {
+		// The newest go first. If two compete for a nonce or a balance, their origin has dropped the older one.
+		slices.SortFunc(due, func(first, second orphan) int { return cmp.Compare(second.held.sequence, first.held.sequence) })
 	}
 	return due, m.height, m.skippedHeight
 }
@@ -80,12 +86,26 @@ func (m *Mempool) adoptOrphans(ctx context.Context) (isPostponed bool) {
 		}
 		m.resolveOrphan(candidate.held, result)
 	}
+	if m.checker != nil {
+		m.restoreArrivalOrder(transactions)
+	}
 	if newCount > 0 {
 		m.options.Logger.Info("took over the transactions of a disconnected peer or an earlier run", "count", newCount)
 	}
 	m.logDrops()
 	sendSignal(m.replication.repairSignal)
 	return false
+}
+
+// restoreArrivalOrder requires the mutex.
+func (m *Mempool) restoreArrivalOrder(newestFirst [][]byte) {
+	for _, transaction := range slices.Backward(newestFirst) {
+		if adopted := m.findEntry(transaction); adopted != nil && adopted.isAdopted {
+			m.lastSequence++
+			adopted.sequence = m.lastSequence
+		}
+	}
+	slices.SortFunc(m.entries, compareArrival)
 }
 
 // resolveOrphan applies the result of a check. A refused orphan counts as dropped, but is checked again: the

@@ -154,10 +154,10 @@ func TestOnlyNodeKeepsAcceptedTransactionsAcrossRestarts(t *testing.T) {
 	stopped := startMempool(t, options)
 	waitForReap(t, stopped, "1 1 0")
 	require.Empty(t, stopped.CountDrops())
-	submitAll(t, stopped, "2 0 0")
-	sendBackup(t, stopped, 1, "3 0 0")
+	submitAll(t, stopped, "2 0 1")
+	sendBackup(t, stopped, 1, "3 0 2")
 	stopped.HandOver(t.Context())
-	waitForReap(t, startMempool(t, options), "1 1 0", "2 0 0", "3 0 0")
+	waitForReap(t, startMempool(t, options), "3 0 2", "2 0 1", "1 1 0")
 }
 
 func TestOnlyNodeAcceptsNothingThatItCannotSave(t *testing.T) {
@@ -167,4 +167,12 @@ func TestOnlyNodeAcceptsNothingThatItCannotSave(t *testing.T) {
 	for range 2 {
 		require.ErrorIs(t, mempool.Replicate(t.Context(), toBytes("1 0 0")), ErrNoBackup)
 	}
+}
+
+func TestBackupOfDroppedTransactionDisplacesNoLaterOne(t *testing.T) {
+	holder := startMempool(t, newOptions(&nonceApplication{}))
+	sendBackup(t, holder, 1, "1 5 90 dropped", "2 0 1 dropped", "3 0 1 again..", "3 0 1 dropped")
+	sendBackup(t, holder, 1, "1 0 90", "2 0 1 pending", "3 0 1 again..")
+	disconnectOrigin(holder, 1)
+	waitForReap(t, holder, "1 0 90", "2 0 1 pending", "3 0 1 again..")
 }

@@ -56,9 +56,9 @@ func (s *Server) queryApplication(call *jsonrpc.Call, params queryParams) (*core
 }
 
 func (s *Server) checkTransaction(call *jsonrpc.Call, params transactionParams) (*coretypes.ResultCheckTx, error) {
-	response, err := s.backend.Application.CheckTx(call, &abci.RequestCheckTx{Tx: params.Transaction})
-	if err != nil {
-		return nil, err
+	result := s.backend.Mempool.CheckTransaction(call, params.Transaction)
+	if result.Err != nil {
+		return nil, result.Err
 	}
-	return &coretypes.ResultCheckTx{ResponseCheckTx: *response}, s.waitForAppliedBlocks(call)
+	return &coretypes.ResultCheckTx{ResponseCheckTx: *result.Response}, s.waitForAppliedBlocks(call)
 }

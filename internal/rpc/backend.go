@@ -42,6 +42,7 @@ type Backend struct {
 // Mempool is the part of mempool.Mempool that clients reach.
 type Mempool interface {
 	SubmitBatch(ctx context.Context, transactions [][]byte) []mempool.Result
+	CheckTransaction(ctx context.Context, transaction []byte) mempool.Result
 	Replicate(ctx context.Context, transactions [][]byte) error
 	GetStatus(hash chain.Hash) mempool.Status
 	Size() (count int, bytes int64)

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"strings"
 	"testing"
+	"time"
 
 	cmtclient "github.com/cometbft/cometbft/rpc/client"
 	cmttypes "github.com/cometbft/cometbft/types"
@@ -66,7 +67,10 @@ func TestRepeatedBroadcastNamesTheCommit(t *testing.T) {
 func TestSubscriptionIsRefusedWhileCatchingUp(t *testing.T) {
 	node := startTestNode(t, 1)
 	node.editStatus(func(status *Status) { status.IsCatchingUp = true })
-	require.Contains(t, node.dialSocket().callMethod("subscribe", "tm.event='Tx'"), "catching up at height 0")
+	socket := node.dialSocket()
+	require.Contains(t, socket.callMethod("subscribe", "tm.event='Tx'"), "catching up at height 0")
+	time.AfterFunc(200*time.Millisecond, func() { node.editStatus(func(status *Status) { status.IsCatchingUp = false }) })
+	require.Empty(t, socket.callMethod("subscribe", "tm.event='Tx'"), "a repetition waits for the node")
 }
 
 func TestQueryWithoutProofIsAnError(t *testing.T) {

@@ -14,6 +14,7 @@ import (
 	cmttypes "github.com/cometbft/cometbft/types"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/platform/connlimit"
 	"github.com/haltsafe/haltsafe/internal/rpc/jsonrpc"
 )
 
@@ -101,7 +102,8 @@ func (d *genesisDocuments) getChunk(
 }
 
 // handleDownload serves the genesis in Haltsafe's own format, from which a new node starts.
-func (d *genesisDocuments) handleDownload(writer http.ResponseWriter, _ *http.Request) {
+func (d *genesisDocuments) handleDownload(writer http.ResponseWriter, request *http.Request) {
+	defer connlimit.MarkBusy(request.Context())()
 	encoded, err := d.loadEncoding(&d.native, func(genesis *chain.Genesis) ([]byte, error) {
 		return json.Marshal(genesis)
 	})

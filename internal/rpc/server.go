@@ -98,7 +98,7 @@ func (s *Server) listMethods() map[string]jsonrpc.Method {
 		"broadcast_evidence":  jsonrpc.NewMethod(s.broadcastEvidence),
 		"abci_info":           requireCaughtUp(s, s.getApplicationInfo),
 		"abci_query":          jsonrpc.NewMethod(s.queryApplication),
-		"subscribe":           requireWebSocket(requireCaughtUp(s, s.addSubscription)),
+		"subscribe":           requireWebSocket(jsonrpc.NewMethod(s.addSubscription)),
 		"unsubscribe":         requireWebSocket(jsonrpc.NewMethod(s.removeSubscription)),
 		"unsubscribe_all":     requireWebSocket(jsonrpc.NewMethod(s.removeAllSubscriptions)),
 

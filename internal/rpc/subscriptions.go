@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/haltsafe/haltsafe/internal/platform"
 	"github.com/haltsafe/haltsafe/internal/platform/connlimit"
 	"github.com/haltsafe/haltsafe/internal/rpc/jsonrpc"
 )
@@ -74,7 +75,24 @@ func (t *subscriptionTable) remove(connection *jsonrpc.Connection, isSelected fu
 	return err
 }
 
+// checkMaySubscribe refuses a connection once while the node is behind, and then delays its requests. At each error,
+// CometBFT's client pauses for a second and repeats all its subscriptions, so further errors would multiply.
+func (s *Server) checkMaySubscribe(call *jsonrpc.Call) error {
+	if err := s.checkCaughtUp(); err == nil || !call.Connection.WasRefused.Swap(true) {
+		return err
+	}
+	return call.Wait(func() error {
+		for s.checkCaughtUp() != nil && call.Err() == nil {
+			platform.Sleep(call, haltCheckInterval)
+		}
+		return call.Err()
+	})
+}
+
 func (s *Server) addSubscription(call *jsonrpc.Call, params subscriptionParams) (struct{}, error) {
+	if err := s.checkMaySubscribe(call); err != nil {
+		return struct{}{}, err
+	}
 	filter, err := s.parseFilter(params.Query)
 	if err != nil {
 		return struct{}{}, err

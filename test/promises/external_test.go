@@ -85,6 +85,13 @@ func (a *sequenceApplication) Commit(context.Context, *abci.RequestCommit) (*abc
 	return &abci.ResponseCommit{}, nil
 }
 
+func listSequences(count int) (transactions [][]byte) {
+	for sequence := range count {
+		transactions = append(transactions, fmt.Append(nil, sequence))
+	}
+	return transactions
+}
+
 func startExternalRun(t *testing.T) (*run, *sequenceApplication) {
 	var applications [4]sequenceApplication
 	// The path of a socket must be short.
@@ -122,10 +129,7 @@ func TestExternalApplicationExecutesRepeatedBytesOnce(t *testing.T) {
 func TestExternalApplicationCommitsBacklogOfCrashedNodeInOrder(t *testing.T) {
 	t.Parallel()
 	run, _ := startExternalRun(t)
-	var backlog [][]byte
-	for sequence := range 300 {
-		backlog = append(backlog, fmt.Append(nil, sequence))
-	}
+	backlog := listSequences(300)
 	run.submitUntilAccepted(run.nodes[0], backlog...)
 	run.applyFault(scenario.Kill, "node:1")
 	run.requireCommitted(run.nodes[1], backlog...)
@@ -140,4 +144,19 @@ func TestRefusedBackupOfExternalApplicationCommitsLater(t *testing.T) {
 	run.waitForBlocks(run.nodes[1], 3)
 	application.isRefusing.Store(false)
 	run.requireCommitted(run.nodes[1], []byte("0"))
+}
+
+func TestCheckTxDropsNoAcceptedTransaction(t *testing.T) {
+	t.Parallel()
+	run, _ := startExternalRun(t)
+	backlog := listSequences(300)
+	run.submitUntilAccepted(run.nodes[0], backlog...)
+	startTask, _ := newTaskGroup(t)
+	startTask(func(ctx context.Context) error {
+		for ctx.Err() == nil {
+			_, _ = run.nodes[0].comet.CheckTx(ctx, backlog[290])
+		}
+		return nil
+	})
+	run.requireCommitted(run.nodes[0], backlog...)
 }

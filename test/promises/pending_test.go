@@ -96,11 +96,22 @@ func TestFullPoolsSurviveACrashInAHalt(t *testing.T) {
 		status, err := run.nodes[0].status.GetStatus(t.Context())
 		return err == nil && status.Liveness.Halted
 	})
+	// This one is evicted for its gap. Its backup remains, and claims the whole balance of its sender.
+	sweep := client.NewTransfer(run.idleAccounts[0].Address(), initialBalance-transferFee)
+	sweep.Nonce, sweep.Fee = 5, transferFee
+	evicted, err := run.idleAccounts[2*poolSize].Sign(run.network.Manifest.ChainID, sweep)
+	require.NoError(t, err)
+	run.submitUntilAccepted(run.nodes[0], evicted)
 	var accepted [][]byte
 	for index := range 2 * poolSize {
 		accepted = append(accepted, run.signTransfer(index, 0))
 		run.submitUntilAccepted(run.nodes[index/poolSize], accepted[index])
 	}
+	// With the right nonce and a higher fee, it evicts the node's last transfer.
+	sweep.Nonce, sweep.Fee, sweep.Amount = 0, 2*transferFee, initialBalance/2
+	accepted[poolSize-1], err = run.idleAccounts[2*poolSize].Sign(run.network.Manifest.ChainID, sweep)
+	require.NoError(t, err)
+	run.submitUntilAccepted(run.nodes[0], accepted[poolSize-1])
 	run.applyFault(scenario.Kill, "node:1")
 	restart()
 	run.requireCommitted(run.nodes[1], accepted...)

@@ -119,6 +119,7 @@ func (s *Server) handleHTTP(writer http.ResponseWriter, request *http.Request) {
 		writeError(writer, nullID, err)
 		return
 	}
+	defer connlimit.MarkBusy(request.Context())()
 	// An expired read deadline would cancel a request that waits for a commit.
 	_ = controller.SetReadDeadline(time.Time{})
 	switch name := strings.Trim(request.URL.Path, "/"); {

@@ -1,6 +1,7 @@
 package jsonrpc
 
 import (
+	"encoding/json"
 	"fmt"
 	"io"
 	"net/http"
@@ -115,4 +116,22 @@ func TestRequestOvertakesDueSubscriptions(t *testing.T) {
 		synctest.Wait()
 		require.Equal(t, http.StatusOK, sendRequest(server, "/echo", "").Code)
 	})
+}
+
+func TestConnectionIsBusyUntilItsReplyIsWritten(t *testing.T) {
+	limits := testLimits
+	limits.MaxConnections, limits.MaxBufferedBytes = 1, 64<<20
+	server := newTestServer(limits)
+	server.methods["download"] = NewMethod(func(*Call, struct{}) (json.RawMessage, error) {
+		return make([]byte, 32<<20), nil // This exceeds the socket buffers.
+	})
+	address := startListening(t, server)
+	download, err := http.Get("http://" + address + "/download")
+	require.NoError(t, err)
+	defer download.Body.Close()
+	if newcomer, err := http.Get("http://" + address + "/echo"); err == nil {
+		require.NoError(t, newcomer.Body.Close())
+	}
+	_, err = io.Copy(io.Discard, download.Body)
+	require.NoError(t, err)
 }

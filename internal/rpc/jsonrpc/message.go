@@ -13,8 +13,6 @@ import (
 	"runtime/debug"
 
 	cmtjson "github.com/cometbft/cometbft/libs/json"
-
-	"github.com/haltsafe/haltsafe/internal/platform/connlimit"
 )
 
 // Error is a JSON-RPC error. Codes and messages are CometBFT's; Data has the cause.
@@ -199,7 +197,6 @@ func (s *Server) execute(
 	if !found || (method.NeedsWebSocket && call.Connection == nil) {
 		return nil, newMethodNotFoundError(name)
 	}
-	defer connlimit.MarkBusy(call)()
 	if !method.IsCheap {
 		if err := s.acquireWorker(call); err != nil {
 			return nil, err

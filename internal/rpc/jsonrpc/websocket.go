@@ -9,11 +9,13 @@ import (
 	"net"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/gorilla/websocket"
 
 	"github.com/haltsafe/haltsafe/internal/platform/batchconn"
+	"github.com/haltsafe/haltsafe/internal/platform/connlimit"
 )
 
 const (
@@ -28,6 +30,9 @@ const (
 // Connection is a client's WebSocket. Writes wait for the socket: there is no queue for a
 // slow client to fill, and a write that takes longer than transferTimeout closes the connection.
 type Connection struct {
+	// WasRefused is for a method that refuses each client only once.
+	WasRefused atomic.Bool
+
 	ctx        context.Context
 	cancel     context.CancelFunc
 	socket     *websocket.Conn
@@ -138,8 +143,10 @@ func (s *Server) handleWebSocket(writer http.ResponseWriter, request *http.Reque
 	socket.SetPongHandler(extendDeadline)
 
 	callSlots := make(chan struct{}, maxConcurrentCalls)
-	for extendDeadline("") == nil {
+	for {
+		// No pong is read while all slots are taken, so the timeout starts afterwards.
 		callSlots <- struct{}{}
+		_ = extendDeadline("") // NextReader reports a closed socket.
 		_, reader, err := socket.NextReader()
 		if err != nil {
 			return
@@ -158,6 +165,7 @@ func (s *Server) handleWebSocket(writer http.ResponseWriter, request *http.Reque
 			defer startNextMessage()
 			defer func() { <-callSlots }()
 			defer memory.release()
+			defer connlimit.MarkBusy(ctx)()
 			answer, err := s.handleMessage(Call{
 				Context: ctx, Connection: connection, server: s, startNextMessage: startNextMessage,
 			}, memory, message)
