@@ -8,4 +8,4 @@
 
 **Fix:** Before the source signs the claim, the plan gives every target replica a mark or fenced rounds that lie above the proven height.
 
-**Tests:** `TestLiveMigrationCarriesMarkAboveChain`, `TestMigrationAfterResetSignsNoOldHeight` (real binary).
+**Tests:** `TestLiveMigrationCarriesMarkAboveChain`, `TestKeySignsNoOldHeightAfterReset` (real binary).

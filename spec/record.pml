@@ -6,7 +6,7 @@
  *
  *   - A majority that is continuous holds every vote that the key has signed. So does one that is intact,
  *     unless a replica has been rolled back silently.
- *   - After at most one rollback, an intact majority exists once all three replicas have exchanged
+ *   - After rollbacks of only one replica, an intact majority exists once all three replicas have exchanged
  *     their records, whatever signatures the network shows.
  *
  * With OMITTED_REPLICA the claim lists no machine for replica 2.
@@ -37,7 +37,7 @@ byte backup_index = NOBODY;
 bool is_member[3], is_continuous[3];
 byte signed_votes;
 
-byte rollback_count;
+byte rollback_count, rolled_back_replicas;
 bool has_silent_rollback, is_healed;
 
 #ifdef OMITTED_REPLICA
@@ -74,6 +74,7 @@ inline roll_back(is_visible) {
 	fi;
 	logs[self].is_restored = logs[self].is_restored || is_visible;
 	has_silent_rollback = has_silent_rollback || !is_visible;
+	rolled_back_replicas = rolled_back_replicas | (1 << self);
 	rollback_count++
 }
 
@@ -97,7 +98,12 @@ inline note_missing(vote) {
 #ifdef NO_REPAIR
 #define may_repair(peer) false
 #else
-#define may_repair(peer) (logs[self].missing != 0 && get_state(peer) > RESTORED && covers(logs[peer].history, logs[self].missing))
+#ifdef NO_MUTUAL_REPAIR
+#define complements(peer) (logs[peer].missing == 0)
+#else
+#define complements(peer) (logs[peer].missing == 0 || (logs[peer].missing < logs[self].missing && covers(logs[self].history, logs[peer].missing)))
+#endif
+#define may_repair(peer) (logs[self].missing != 0 && !logs[peer].is_restored && complements(peer) && covers(logs[peer].history, logs[self].missing))
 #endif
 inline repair(peer) {
 	logs[self].history = logs[self].history | logs[peer].history;
@@ -153,7 +159,7 @@ init {
 		}
 		run replica(0, 1, 2); run replica(1, 2, 0); run replica(2, 0, 1)
 	}
-	d_step { rollback_count <= 1 -> is_healed = true; copy_log(backup, first_log); backup_index = NOBODY }
+	d_step { (rolled_back_replicas & (rolled_back_replicas - 1)) == 0 -> is_healed = true; copy_log(backup, first_log); backup_index = NOBODY }
 	timeout;
 	is_stalled = !has_state(0, 1, INTACT) && !has_state(0, 2, INTACT) && !has_state(1, 2, INTACT);
 	assert(!is_stalled)

@@ -22,7 +22,31 @@ func (d *deployment) waitForHeight(height int64) {
 	})
 }
 
-func TestMigrationAfterResetSignsNoOldHeight(t *testing.T) {
+func TestKeySignsNoOldHeightAfterReset(t *testing.T) {
+	t.Parallel()
+	for name, moveKey := range map[string]func(*deployment){
+		"migrate": func(d *deployment) { d.Run(migrateToNext) },
+		"recover": func(d *deployment) {
+			d.stop("main/a")
+			d.Run("haltsafe signer recover --home $ADMIN --to $NEW_ADMIN --credentials nodes")
+		},
+		"wipe": func(d *deployment) {
+			d.stop("main/a")
+			d.Run("rm -r main/a/data")
+			d.start("main/a")
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			d := resetChain(t)
+			moveKey(d)
+			d.waitForPrecommit()
+			d.requireNoDoubleSignature()
+		})
+	}
+}
+
+// resetChain returns a chain at height 5, whose ID the key has used up to height 40.
+func resetChain(t *testing.T) *deployment {
 	d := launchWithImportedKey(t, minorPower)
 	d.startCluster("next", "a")
 	d.waitForHeight(40)
@@ -37,9 +61,7 @@ func TestMigrationAfterResetSignsNoOldHeight(t *testing.T) {
 	d.waitForOutput("haltsafe signer confirm-launch --home outside/admin --genesis genesis.json", "can start")
 	d.start("outsider", "primary")
 	d.waitForHeight(5)
-	d.Run(migrateToNext)
-	d.waitForPrecommit()
-	d.requireNoDoubleSignature()
+	return d
 }
 
 func TestHaltedMigrationIsNotFinalAndSurvivesLossOfTarget(t *testing.T) {
@@ -83,6 +105,8 @@ func TestRecoveryDoesNotWaitForUnstakedKey(t *testing.T) {
 	d := launchWithImportedKey(t, minorPower)
 	d.startCluster("next", "a")
 	d.Run("haltsafe key generate spare --home $ADMIN --chain-id " + chainID)
+	d.Run("cp -a $ADMIN locked-out; haltsafe signer credential rotate admin --home $ADMIN")
+	d.requireFailure("haltsafe signer recover --home locked-out --to $NEW_ADMIN --prepare", "refuses this home")
 	d.stop("main/a")
 	d.Run("haltsafe signer recover --home $ADMIN --to $NEW_ADMIN --credentials nodes --timeout 2m")
 }

@@ -14,6 +14,7 @@ import (
 const (
 	// With quorumPower, of 100, the operator's key commits blocks by itself.
 	quorumPower          = 90
+	writeKeyFile         = "echo AQEBAQEBAQEBAQEBAQEBAQEBAQEBAQEBAQEBAQEBAQE= > consensus.key"
 	importWithoutHistory = "haltsafe key import validator --format tmkms --key-file consensus.key --no-history " +
 		"--chain-id " + chainID
 )
@@ -23,7 +24,8 @@ func launchWithImportedKey(t *testing.T, power int) *deployment {
 	d := newDeployment(t)
 	d.isRecording = true
 	d.startCluster("main", "a")
-	d.Run("echo AQEBAQEBAQEBAQEBAQEBAQEBAQEBAQEBAQEBAQEBAQE= > consensus.key; " + importWithoutHistory + " --home $ADMIN")
+	d.Run(writeKeyFile)
+	d.Run(importWithoutHistory + " --home $ADMIN")
 	d.configureChainWithKey(d.getStatus("main").Keys[0].PublicKey, power)
 	d.runRunbook("Launching with imported or reused keys", 0)
 	d.start("outsider", "primary")
@@ -54,27 +56,28 @@ func TestKeyWithoutHistoryDoesNotRestartChain(t *testing.T) {
 }
 
 // prepareGrowth starts the replicas that the returned command adds to the cluster "main".
-func (d *deployment) prepareGrowth() (command string) {
+func (d *deployment) prepareGrowth(thirdName string) (command string) {
 	command = "haltsafe signer grow --home $ADMIN"
-	for _, name := range []string{"b", "c"} {
+	for _, name := range []string{"b", thirdName} {
 		d.processes["main/"+name] = &process{home: "main/" + name, host: d.allocateHost()}
 		command += fmt.Sprintf(" --replica %s=%s:26680", name, d.processes["main/"+name].host)
 	}
+	command = strings.Replace(command, "--replica w=", "--witness w=", 1)
 	d.Run(command + " --prepare main")
-	d.start("main/b", "main/c")
-	d.waitForOutput("haltsafe signer status --home main/b", `(?s)\nb .* up .*\nc .* up `)
+	d.start("main/b", "main/"+thirdName)
+	d.waitForOutput("haltsafe signer status --home main/b", `(?s)\nb .* up .*\n[cw] .* up `)
 	return command
 }
 
 func TestGrowthIsRefusedForKeyThatChainNeeds(t *testing.T) {
 	d := launchWithImportedKey(t, blockingPower)
-	d.requireFailure(d.prepareGrowth(), "the keys hold power 40 of 100")
+	d.requireFailure(d.prepareGrowth("c"), "the keys hold power 40 of 100")
 	d.waitForPrecommit()
 }
 
 func TestFailedGrowthChangesNothing(t *testing.T) {
 	d := launchWithImportedKey(t, minorPower)
-	command := d.prepareGrowth()
+	command := d.prepareGrowth("c")
 	parts := strings.Split(command, " --replica")
 	d.requireFailure(strings.Join([]string{parts[0], parts[2], parts[1]}, " --replica"), "in the same order")
 	require.Len(t, d.getStatus("main").Replicas, 1)
@@ -87,7 +90,7 @@ func TestFailedGrowthChangesNothing(t *testing.T) {
 func TestReplicaRestoredFromBeforeGrowthDoesNotSignAlone(t *testing.T) {
 	d := launchWithImportedKey(t, minorPower)
 	d.Run("haltsafe signer backup --home main/a --output a.backup")
-	d.Run(d.prepareGrowth())
+	d.Run(d.prepareGrowth("c"))
 	d.waitForReplicas("main")
 	d.waitForPrecommit()
 

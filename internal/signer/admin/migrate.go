@@ -68,6 +68,11 @@ func copyKeys(
 			return nil, err
 		}
 	}
+	ctx, unlockTarget, err := target.lockCluster(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer unlockTarget()
 	target.synchronize(ctx, noKeys)
 	roots := target.newChange()
 	for _, key := range keys {
@@ -80,6 +85,9 @@ func copyKeys(
 		// With the target's revision, a later root of the same genesis replaces its own.
 		if pinned.TrustRoot = root.TrustRoot; found {
 			roots.TrustRoots[key.ChainID] = pinned
+		}
+		if mark, found := source.GetRegistry().Marks[key.ID()]; found {
+			roots.Marks[key.ID()] = mark
 		}
 	}
 	if err := target.mergeChange(roots); err != nil {

@@ -16,8 +16,10 @@ import (
 // a reset under the same chain ID, a key is silent up to its mark. That is refused unless mayStopSigning is set: here
 // for the running replicas, and by a stopped replica when it starts.
 func (a *Admin) PinTrustRoot(ctx context.Context, chainID string, root proof.TrustRoot, mayStopSigning bool) error {
-	return a.applyChange(ctx, func(current *registry.Registry, next *change) error {
+	isReset := false
+	err := a.applyChange(ctx, func(current *registry.Registry, next *change) error {
 		existing, found := current.TrustRoots[chainID]
+		isReset = found && mayStopSigning && existing.GenesisHash != root.GenesisHash
 		// A replica that has missed a reset must still follow it after a later pin of a header.
 		allowsReset := mayStopSigning || existing.AllowsReset && existing.GenesisHash == root.GenesisHash
 		pinned := registry.TrustRoot{Revision: existing.Revision, AllowsReset: allowsReset, TrustRoot: root}
@@ -35,6 +37,22 @@ func (a *Admin) PinTrustRoot(ctx context.Context, chainID string, root proof.Tru
 		}
 		keys := slices.DeleteFunc(current.ListKeys(), func(key registry.Key) bool { return key.ChainID != chainID })
 		return a.checkSignedGenesis(ctx, keys, root.GenesisHash)
+	})
+	if err != nil || !isReset {
+		return err
+	}
+	// The replicas do this too, but a backup may follow at once.
+	return a.applyChange(ctx, func(current *registry.Registry, next *change) error {
+		ctx, cancel := context.WithTimeout(ctx, statusTimeout)
+		defer cancel()
+		for id, statuses := range a.readStatuses(ctx, current.ListKeys()...) {
+			key := current.Keys[id]
+			mark := newKeyReport(key, current.Cluster, statuses).GetMarkAbove(root.Height)
+			if key.ChainID == chainID && !key.Stock && mark.Height > 0 {
+				next.Marks[id] = mark
+			}
+		}
+		return nil
 	})
 }
 

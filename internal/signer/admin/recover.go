@@ -8,6 +8,7 @@ import (
 
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 	"github.com/haltsafe/haltsafe/internal/signer/registry"
+	"github.com/haltsafe/haltsafe/internal/signer/transport"
 )
 
 // PrepareRecovery copies the keys of a cluster that has lost its majority to the target, from the
@@ -18,11 +19,11 @@ func PrepareRecovery(ctx context.Context, lost, target *Admin, options MigrateOp
 		return lost.findKeys(options.Keys)
 	}
 	areRemoved, err := lost.checkRemovedKeys(ctx, options.Keys)
+	if err == nil && !areRemoved {
+		err = lost.checkMajorityIsLost(ctx)
+	}
 	if err != nil {
 		return nil, err
-	}
-	if !areRemoved && lost.synchronize(ctx, noKeys).checkMajority() == nil {
-		return nil, fmt.Errorf("a majority of cluster %q is running: use `haltsafe key migrate`", cluster.Name)
 	}
 	keys, err := lost.findKeys(options.Keys)
 	if err != nil {
@@ -34,6 +35,24 @@ func PrepareRecovery(ctx context.Context, lost, target *Admin, options MigrateOp
 		return nil, fmt.Errorf("key %q had already left cluster %q: name the keys to recover", keys[index].Name, cluster.Name)
 	}
 	return copyKeys(ctx, lost, target, options, false)
+}
+
+func (a *Admin) checkMajorityIsLost(ctx context.Context) error {
+	all, name := a.synchronize(ctx, noKeys), a.GetRegistry().Cluster.Name
+	if all.checkMajority() == nil {
+		return fmt.Errorf("a majority of cluster %q is running: use `haltsafe key migrate`", name)
+	}
+	runningCount := all.countReachable()
+	for _, reply := range all {
+		if _, isRefused := errors.AsType[*transport.RefusalError](reply.err); isRefused {
+			runningCount++
+		}
+	}
+	if protocol.IsMajority(runningCount, len(all)) {
+		return fmt.Errorf("a majority of cluster %q is running, but refuses this home: "+
+			"use `haltsafe key migrate` with the current admin home, or a key holder's", name)
+	}
+	return nil
 }
 
 // RecoverKeys makes the target take the keys over, and returns once it signs for all of them. It can be repeated.

@@ -158,6 +158,17 @@ func (h ProtectionState) Merge(other ProtectionState) ProtectionState {
 	return h
 }
 
+// GetMarkAbove returns a mark that closes the state's slots and fenced rounds above height, or zero if it has none.
+func (h ProtectionState) GetMarkAbove(height int64) chain.Position {
+	switch fencedHeight := h.FencedRounds.Height; {
+	case fencedHeight > height && fencedHeight+1 >= h.HighWaterMark.Height:
+		return chain.Position{Height: fencedHeight + 2}
+	case h.HighWaterMark.Height > height:
+		return h.HighWaterMark
+	}
+	return chain.Position{}
+}
+
 // SignPayload is a message as the record holds it. Despite the name it may be a proposal.
 type SignPayload struct {
 	chain.Message

@@ -36,6 +36,8 @@ type Registry struct {
 	Attachments map[string]Attachment `json:"attachments,omitempty"`
 	// TrustRoots are indexed by chain ID.
 	TrustRoots map[string]TrustRoot `json:"trust_roots,omitempty"`
+	// Marks are those of native keys that were above their chain's height, as after a reset. No proof can restore them.
+	Marks map[protocol.KeyID]chain.Position `json:"marks,omitempty"`
 	// StockRoots are those of stock chains.
 	StockRoots  map[string]chainwatch.TrustRoot     `json:"stock_roots,omitempty"`
 	ClaimFloors map[protocol.KeyID]lease.ClaimFloor `json:"claim_floors,omitempty"`
@@ -99,6 +101,7 @@ func (r *Registry) NewChange() *Registry {
 	return &Registry{
 		Version: FormatVersion, Cluster: r.Cluster, Keys: map[protocol.KeyID]Key{}, Credentials: map[string]Credential{},
 		Attachments: map[string]Attachment{}, TrustRoots: map[string]TrustRoot{},
+		Marks:      map[protocol.KeyID]chain.Position{},
 		StockRoots: map[string]chainwatch.TrustRoot{}, ClaimFloors: map[protocol.KeyID]lease.ClaimFloor{},
 	}
 }
@@ -124,6 +127,7 @@ func (r *Registry) Merge(other *Registry) (merged *Registry, changed bool) {
 		mergeEntries(merged.Attachments, r.Attachments, other.Attachments, func(a Attachment) uint64 { return a.Revision }),
 		mergeEntries(merged.Credentials, r.Credentials, other.Credentials, Credential.getRevision),
 		mergeTrustRoots(merged.TrustRoots, r.TrustRoots, other.TrustRoots),
+		mergeMarks(merged.Marks, r.Marks, other.Marks),
 		mergeEntries(merged.StockRoots, r.StockRoots, other.StockRoots, chainwatch.TrustRoot.GetRank),
 		mergeEntries(merged.ClaimFloors, r.ClaimFloors, other.ClaimFloors, lease.ClaimFloor.GetRank),
 	}

@@ -85,7 +85,7 @@ func (r *Replica) dispatchCommand(command *VerifiedCommand) error {
 func (r nativePolicy) runCommand(key *keyState, command *VerifiedCommand) error {
 	switch {
 	case command.Initialize != nil:
-		return r.apply(key, safety.Initialized{Initialize: command.Initialize})
+		return r.initializeKey(key, command.Initialize)
 	case command.Report != nil:
 		key.relayedReport = command.Report
 		return r.followRelayedClaims(key, command.Report.GenesisHash, command.Report.Claims)

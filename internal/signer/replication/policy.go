@@ -48,6 +48,7 @@ func (r nativePolicy) startKey(key *keyState) {
 	if key.chain.root.Height == 0 {
 		key.trustError = errUnpinned
 	}
+	r.applyMinimumMark(key)
 	key.verifier = &keyVerifier{key: key.Key, chain: key.chain.verifier}
 	key.publishView()
 	r.verifiers.Store(key.id, key.verifier)

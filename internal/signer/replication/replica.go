@@ -61,11 +61,12 @@ type Replica struct {
 	now        time.Duration
 
 	// records has every key that the log knows. activeKeys lists those that AddKey has described.
-	records     map[protocol.KeyID]*keyState
-	activeKeys  []*keyState
-	chains      map[string]*chainState
-	connections map[ConnectionID][]*attachment
-	peers       []*peer
+	records      map[protocol.KeyID]*keyState
+	activeKeys   []*keyState
+	chains       map[string]*chainState
+	connections  map[ConnectionID][]*attachment
+	peers        []*peer
+	minimumMarks map[protocol.KeyID]chain.Position
 	// verifiers maps the ID of each active key of a Haltsafe chain to its *keyVerifier.
 	verifiers sync.Map
 
@@ -113,7 +114,7 @@ const (
 	EventRepaired    = safety.NoticeRepaired
 	EventKeyReleased = safety.NoticeKeyReleased
 	EventVetoed      = safety.NoticeVetoed
-	// EventTrustRoot has no key. GetTrustRoots has changed.
+	// EventTrustRoot means that GetTrustRoots or, if it has a key, GetMarksAboveChain has changed.
 	EventTrustRoot EventKind = "trust_root"
 )
 

@@ -57,7 +57,7 @@ func (e JoinReceived) apply(k *KeyState) error {
 		return err
 	}
 	k.noteMissing(e.Missing)
-	k.repairRecord(e.ProtectionState, e.State)
+	k.repairRecord(e.ProtectionState, k.getRepairState(&e.Join))
 	group, ownIndex := k.findGroup(e.Sequence), k.process.Index
 	isRequest := e.ReplyTo == chain.Incarnation{}
 	if group == nil {

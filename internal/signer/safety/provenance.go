@@ -77,6 +77,15 @@ func (e Initialized) apply(k *KeyState) error {
 	return nil
 }
 
+// MarkRaised closes the slots up to Mark.
+type MarkRaised struct{ Mark chain.Position }
+
+func (e MarkRaised) apply(k *KeyState) error {
+	k.record.merge(protocol.ProtectionState{HighWaterMark: e.Mark})
+	k.save()
+	return nil
+}
+
 // A signature above the marks of two replicas shows that one of them was rolled back, but not which: the other may
 // only lag. Both count as restored until a record that holds the signature repairs them. If the whole cluster was
 // rolled back there is no such record, and only a claim ends the state.
@@ -91,6 +100,16 @@ func (k *KeyState) noteMissing(position chain.Position) {
 		k.notify(NoticeRestored, fmt.Sprintf("a signature at %v is above the marks of a majority", position))
 		k.effects.MustJoin = true
 	}
+}
+
+// getRepairState returns the state of a peer's record, without regard to an earlier missing signature that this record
+// covers. Two rollbacks of the third replica can leave each of the other two without one vote.
+func (k *KeyState) getRepairState(peer *protocol.Join) protocol.KeyState {
+	isCovered := peer.Missing.Compare(k.missing) < 0 && peer.Missing.Compare(k.GetHighWaterMark()) <= 0
+	if peer.Missing != (chain.Position{}) && isCovered && peer.Provenance == protocol.ProvenanceComplete {
+		return protocol.StateIntact
+	}
+	return peer.State
 }
 
 // repairRecord merges another replica's history, in state, if that covers the missing signature. This replica's own

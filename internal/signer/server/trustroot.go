@@ -24,6 +24,7 @@ func configureTrustRoots(config *replication.Config, contents *registry.Registry
 // applyTrustRoots needs the mutex. It returns the ID of a chain for which the administrator has pinned another
 // genesis or replaced a refused pin, which takes a restart, or "".
 func (s *server) applyTrustRoots(contents *registry.Registry) (relaunchedChainID string) {
+	s.replica.SetMinimumMarks(contents.Marks)
 	current := s.replica.GetTrustRoots()
 	for chainID, root := range contents.TrustRoots {
 		if s.replica.IsTrustRootRefused(chainID) {
@@ -40,15 +41,16 @@ func (s *server) applyTrustRoots(contents *registry.Registry) (relaunchedChainID
 	return ""
 }
 
-// runTrustRootWriter copies the Replica's roots to the registry, and so to the admin home and into backups. A
-// restored replica then has a recent one.
+// runTrustRootWriter copies the Replica's roots, and its marks above them, to the registry, and so to the admin home
+// and into backups.
 func (s *server) runTrustRootWriter(ctx context.Context) {
 	for {
 		s.mutex.Lock()
-		roots := s.replica.GetTrustRoots()
+		roots, marks := s.replica.GetTrustRoots(), s.replica.GetMarksAboveChain()
 		s.mutex.Unlock()
 		current := s.home.GetRegistry()
 		next := current.NewChange()
+		next.Marks = marks
 		for chainID, root := range roots {
 			entry := current.TrustRoots[chainID]
 			entry.TrustRoot = root
