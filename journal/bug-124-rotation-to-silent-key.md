@@ -14,7 +14,9 @@ displaces the weakest validator, because waiting would let anybody block the rot
 stay under a third.
 
 Waiting alone would have given a lost key its power back after a rotation in jail, which halts a relaunched chain if
-that validator is large. Such a validator returns with only the next key's unit for 30 blocks.
+that validator is large. Such a validator returns with only the next key's unit, until that key signs.
+A first version gave the old key its power back after 30 blocks, or when the trial had to wait. A model that wrote none
+of the code halted a chain in both ways; `TestLostKeyGetsNoPowerAfterARotationInJail` covers them.
 
 **Test:** `TestRotationCompletesOnlyToAKeyThatSigned` on random blocks, and one test for each trigger in
 `app/rotation_test.go`. `TestReleasedRulesKeepTheirHashes` replays random blocks under the earlier rules.

@@ -21,7 +21,7 @@ const (
 func (s *state) trackDowntime(votes []abcitypes.VoteInfo) {
 	for index := range votes {
 		vote := &votes[index]
-		if len(vote.Validator.Address) != transaction.AddressSize || s.isExclusiveTrialVote(vote) {
+		if len(vote.Validator.Address) != transaction.AddressSize {
 			continue
 		}
 		missedCount := s.recordPresence(Address(vote.Validator.Address), isPresent(vote))

@@ -84,6 +84,10 @@ func (s *state) applyExportOptions(options ExportOptions) error {
 			return fmt.Errorf("%s: %s", entry.Name, transaction.DescribeCode(code))
 		}
 	}
+	// The genesis set would give all of their power to a key that may be lost.
+	for address := range s.exclusiveTrials.Select(nil) {
+		options.Jailed = append(slices.Clip(options.Jailed), address)
+	}
 	for _, keyAddress := range options.Jailed {
 		address, record, found := s.getValidator(keyAddress[:])
 		if !found {

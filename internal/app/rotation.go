@@ -12,10 +12,6 @@ import (
 // trialPower is what a validator's next key gets of its power until it has signed a block.
 const trialPower = 1
 
-// exclusiveTrialBlocks is how long a validator that rotated while it had no power waits for the next key, before
-// the old one gets power again. That one may be lost, and would then count as offline.
-const exclusiveTrialBlocks = 30
-
 // rotation is a pending change of consensus key. The old key keeps voting until the new one has
 // appeared in a commit, so a key that cannot sign costs no block.
 type rotation struct {
@@ -41,7 +37,7 @@ func (s *state) startRotation(address Address, target *validator, nextKey [32]by
 			target.ConsensusKey = nextKey
 			return
 		}
-		s.exclusiveTrials.Put(address, exclusiveTrialBlocks)
+		s.exclusiveTrials.Put(address, true)
 	}
 	pending, _ := s.rotations.Get(address)
 	s.rotations.Put(address, rotation{NextKey: nextKey, TrialKey: pending.TrialKey})
@@ -95,6 +91,16 @@ func (s *state) needsTrial(address Address) bool {
 	return isRotating && !pending.IsConfirmed
 }
 
+func (s *state) isNextKeyOnTrial(address Address) bool {
+	pending, isRotating := s.rotations.Get(address)
+	return isRotating && pending.TrialKey == pending.NextKey
+}
+
+func (s *state) isTrialExclusive(address Address) bool {
+	isExclusive, _ := s.exclusiveTrials.Get(address)
+	return isExclusive && s.needsTrial(address)
+}
+
 // planTrials gives next keys a trial, the strongest validator's first, as long as the other keys keep a quorum.
 // A validator with only trialPower gets that much more, up to a thousandth of the total or one unit.
 func (s *state) planTrials(candidates []candidate) {
@@ -106,36 +112,20 @@ func (s *state) planTrials(candidates []candidate) {
 		if !entry.hasTrial {
 			continue
 		}
-		power := max(entry.power, 2*trialPower)
-		remainingBlocks, isExclusive := s.exclusiveTrials.Get(entry.address)
-		if isExclusive {
-			power = trialPower
+		if s.isTrialExclusive(entry.address) {
+			trialCount++
+			continue
 		}
+		power := max(entry.power, 2*trialPower)
 		addedPower := power - entry.power
-		pending, _ := s.rotations.Get(entry.address)
 		entry.hasTrial = 3*(trialCount+1)*trialPower < totalPower+addedPower && extraPower+addedPower <= extraPowerLimit &&
-			(pending.TrialKey == pending.NextKey || s.chargeEntry(entry, totalPower))
+			(s.isNextKeyOnTrial(entry.address) || s.chargeEntry(entry, totalPower))
 		if !entry.hasTrial {
 			continue
 		}
 		entry.power = power
-		trialCount, totalPower, extraPower = trialCount+1, totalPower+addedPower, extraPower+max(0, addedPower)
-		s.IsSetProvisional = s.IsSetProvisional || isExclusive
-		if remainingBlocks > 1 {
-			s.exclusiveTrials.Put(entry.address, remainingBlocks-1)
-		} else {
-			s.exclusiveTrials.Remove(entry.address)
-		}
+		trialCount, totalPower, extraPower = trialCount+1, totalPower+addedPower, extraPower+addedPower
 	}
-}
-
-// isExclusiveTrialVote reports whether a merged vote is that of a next key alone.
-func (s *state) isExclusiveTrialVote(vote *abcitypes.VoteInfo) bool {
-	if s.Rules < chain.RulesV3 || vote.Validator.Power != trialPower {
-		return false
-	}
-	pending, _ := s.rotations.Get(Address(vote.Validator.Address))
-	return pending.TrialKey != [32]byte{}
 }
 
 // assignPower gives a validator its power, advances its rotation, and returns the changes by key.

@@ -96,32 +96,34 @@ func TestTrialNeverTakesAThirdOfThePower(t *testing.T) {
 }
 
 func TestJailDoesNotCompleteARotation(t *testing.T) {
-	for _, isRotatedInJail := range []bool{false, true} {
-		network := startChain(t, vfs.NewMem(), newTestGenesis())
-		network.absent = map[Address]bool{getAddress(0): true, getAddress(20): true}
-		if isRotatedInJail {
-			network.finalizeBlocks(12)
-		}
-		require.Zero(t, network.rotateKey(0, 0, 20))
-		network.finalizeBlocks(12)
-		delete(network.absent, getAddress(0))
-		require.Zero(t, network.execute(0, transaction.KindUnjail, 0, 0))
-		network.finalizeBlocks(50)
-		require.Equal(t, []int64{9, 1}, []int64{network.getNextPower(0), network.getNextPower(20)})
-	}
+	network := startChain(t, vfs.NewMem(), newTestGenesis())
+	network.absent = map[Address]bool{getAddress(0): true, getAddress(20): true}
+	require.Zero(t, network.rotateKey(0, 0, 20))
+	network.finalizeBlocks(12)
+	delete(network.absent, getAddress(0))
+	require.Zero(t, network.execute(0, transaction.KindUnjail, 0, 0))
+	require.Equal(t, []int64{9, 1}, []int64{network.getNextPower(0), network.getNextPower(20)})
 }
 
 func TestLostKeyGetsNoPowerAfterARotationInJail(t *testing.T) {
-	network := startChain(t, vfs.NewMem(), newTestGenesis())
-	network.absent[getAddress(0)] = true
-	network.finalizeBlocks(12)
-	require.Zero(t, network.rotateKey(0, 0, 20))
-	require.Zero(t, network.execute(0, transaction.KindUnjail, 0, 0))
-	for range 3 {
+	for _, removedStake := range []uint64{100, 900} {
+		network := startChain(t, vfs.NewMem(), newTestGenesis())
+		network.absent = map[Address]bool{getAddress(0): true, getAddress(20): true}
+		network.finalizeBlocks(12)
+		network.state.Params.MaxMissedBlocks = network.state.Params.DowntimeWindowBlocks
+		require.Zero(t, network.execute(1, transaction.KindUndelegate, 1, removedStake))
+		require.Zero(t, network.execute(2, transaction.KindUndelegate, 2, removedStake))
+		require.Zero(t, network.rotateKey(0, 0, 20))
+		require.Zero(t, network.execute(0, transaction.KindUnjail, 0, 0))
+		for range 50 {
+			require.Equal(t, []int64{0, 1}, []int64{network.getNextPower(0), network.getNextPower(20)})
+			network.finalizeBlock()
+		}
+		require.Zero(t, network.rotateKey(0, 0, 21))
 		require.Zero(t, network.getNextPower(0))
-		network.finalizeBlock()
+		network.finalizeBlocks(3)
+		require.EqualValues(t, 10, network.getNextPower(21))
 	}
-	require.EqualValues(t, 10, network.getNextPower(20))
 }
 
 const firstSmallValidator = 1000

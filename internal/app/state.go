@@ -23,8 +23,9 @@ type state struct {
 	// rotatedKeys maps the address of each later consensus key to its validator, which keeps the address of its first.
 	rotatedKeys table.Typed[Address, Address]
 	rotations   table.Typed[Address, rotation]
-	// exclusiveTrials holds the number of blocks for which a validator's next key is still its only one with power.
-	exclusiveTrials table.Typed[Address, int64]
+	// exclusiveTrials holds the validators that rotated while they had no power. Their old key may be lost, and
+	// would count as offline, so it never gets power again.
+	exclusiveTrials table.Typed[Address, bool]
 	entryBudgets    table.Typed[Address, int64]
 	// offenseHeights holds the earliest offense for which a validator was slashed.
 	offenseHeights table.Typed[Address, int64]
@@ -48,7 +49,7 @@ func newState(header stateHeader) *state {
 		rotations:    table.NewTyped[Address, rotation](),
 		missedBlocks: table.New(transaction.AddressSize, missedCountSize+int(header.Params.DowntimeWindowBlocks+7)/8),
 
-		exclusiveTrials: table.NewTyped[Address, int64](),
+		exclusiveTrials: table.NewTyped[Address, bool](),
 		entryBudgets:    table.NewTyped[Address, int64](),
 		offenseHeights:  table.NewTyped[Address, int64](),
 		pendingSlashes:  table.NewTyped[slashKey, pendingSlash](),

@@ -65,13 +65,17 @@ func (s *state) planValidatorSet() []candidate {
 	var memberCount, keyCount int
 	for index := range candidates {
 		entry := &candidates[index]
+		isExclusive := s.isTrialExclusive(entry.address)
+		hasNewKey := entry.record.Power == 0 || isExclusive && !s.isNextKeyOnTrial(entry.address)
 		if entry.power == 0 || memberCount == s.getMaxValidators() || keyCount == chain.MaxActiveValidators ||
-			entry.record.Power == 0 && !s.chargeEntry(entry, totalPower) {
+			hasNewKey && !s.chargeEntry(entry, totalPower) {
 			entry.power = 0
 			continue
 		}
 		memberCount, keyCount = memberCount+1, keyCount+1
-		if keyCount < chain.MaxActiveValidators && s.needsTrial(entry.address) {
+		if isExclusive {
+			entry.hasTrial, entry.power = true, trialPower
+		} else if keyCount < chain.MaxActiveValidators && s.needsTrial(entry.address) {
 			entry.hasTrial, keyCount = true, keyCount+1
 		}
 	}
