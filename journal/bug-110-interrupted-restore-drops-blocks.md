@@ -13,3 +13,6 @@ retained fewer.
 **Test:** `TestKeepHistoryAfterPowerLossInRestoreAndRepair` cuts the power at every write, and
 `TestNodeKeepsItsBlocksAfterAnInterruptedRestore` runs real processes. `TestRestoreSnapshotOnOldDiskAndRestart` had
 asserted the second case.
+
+**Cost:** A node whose peers retain fewer blocks than it does reports the difference as missing, and fails lookups of
+unknown hashes, until its own pruning passes the gap.

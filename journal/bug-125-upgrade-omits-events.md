@@ -11,6 +11,9 @@ first rules now always emit. That also holds for copies that a repair fetched. `
 the remedy, and their transactions carry the notice in `info`. Rebuilding in place needs a second execution of the whole
 chain, which syncing a new archive already is.
 
+Refusing every page stopped an exchange's deposit loop at the first block that it had not read before the upgrade, as a
+model that wrote none of the code showed. Page 1, which has every transfer, is served.
+
 **Test:** `TestResultsOfTheFirstReleaseAreNotServedAsComplete`.
 
 **Cost:** An audit of heights from before that upgrade needs a newly synced archive.

@@ -24,8 +24,9 @@ func (s *Server) getBlockResults(_ *jsonrpc.Call, params resultsParams) (json.Ra
 	if err != nil {
 		return nil, err
 	}
-	if !view.hasAllEvents() {
-		return nil, fmt.Errorf("block %d: %s", view.Header.Height, missingEventsNotice)
+	// The first page has every transfer, and its results name what they lack.
+	if !view.hasAllEvents() && (params.Page == nil || *params.Page != 1) {
+		return nil, fmt.Errorf("block %d: %s, or read its transfers with page=1", view.Header.Height, missingEventsNotice)
 	}
 	transactionResults, err := view.encodeResults()
 	if err != nil {
@@ -34,7 +35,7 @@ func (s *Server) getBlockResults(_ *jsonrpc.Call, params resultsParams) (json.Ra
 	results, events := view.results, view.results.Events
 	members := []member{{"height", view.Header.Height}}
 	// The first page has the transactions, and the others have the events of the block.
-	pageCount := 1 + (len(events)+eventsPerPage-1)/eventsPerPage
+	pageCount := 1 + max(1, (len(events)+eventsPerPage-1)/eventsPerPage)
 	errTooLarge := fmt.Errorf("the results of block %d exceed one reply; request them with page=1 to page=%d",
 		view.Header.Height, pageCount)
 	switch page := params.Page; {

@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"strings"
 	"testing"
 
 	abci "github.com/cometbft/cometbft/abci/types"
@@ -25,6 +26,10 @@ func TestResultsOfTheFirstReleaseAreNotServedAsComplete(t *testing.T) {
 
 		_, err := node.comet.BlockResults(t.Context(), &height)
 		require.Equal(t, hasEvents, err == nil, "error: %v", err)
+		_, firstPage := node.sendRequest("/block_results?height=2&page=1", "")
+		require.Regexp(t, `"page_count":"2".*"type":"transfer"`, firstPage)
+		_, secondPage := node.sendRequest("/block_results?height=2&page=2", "")
+		require.Equal(t, !hasEvents, strings.Contains(secondPage, `"error"`))
 		found, err := node.comet.Tx(t.Context(), chain.HashEachTransaction(transfers)[0][:], false)
 		require.NoError(t, err)
 		require.Equal(t, hasEvents, found.TxResult.Info == "")
