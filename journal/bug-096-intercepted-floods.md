@@ -8,10 +8,12 @@
 budget of relays without stake.
 
 **Fix.** Later askers get the answers too, and can widen the scope. A full table evicts its oldest poll, those of strangers first. Each relay has its
-own flood budget. Answering every later asker of a flood was rejected for large networks, where each node would then get every statement about five
-times: a node with over 16 peers answers the relays, and one in 16 of the others. No peer can influence that draw.
+own flood budget. The first version answered later askers in every flood. In the halt of `congested-bare-quorum.json`, with 14 nodes, statements
+then took 400 to 1,500 kB/s per node and starved catch-up. Now the nonce selects the *redundant* floods, so all nodes of a path agree: all with up to
+five peers, down to one in 16, or one in four if the first asker has no stake. With over 16 peers, only the relays and one in 16 other later askers are answered.
 
-**Tests.** `TestAnswerFloodDespiteStranger`.
+**Tests.** `TestAnswerFloodDespiteStranger`, `TestFewFloodsOfFullMeshAreRedundant`.
 
-**Cost.** A flood brings its statements to every relay about three times (computed, not measured), and in a network of up to 17 nodes over every link.
+**Cost.** A redundant flood brings its statements to every relay about three times (computed), and in a network of up to 17 nodes over every link.
+A peer can choose such nonces, within the flood budget. An interceptor still delays a resumption until the next redundant flood.
 If an intercepted flood must cross a link between two large halves of a network through a node that is no relay, it succeeds only by the draw.

@@ -11,6 +11,8 @@ const (
 	regularCommitCount = 8
 	// A height that has lasted haltDuration longer than a block interval has ended a halt.
 	haltDuration = 5 * time.Second
+	// A node may lack the votes of a healthy proposer, so from maxNonVoterRounds on, every proposer gets its timeout.
+	maxNonVoterRounds = 64
 )
 
 // presence is the evidence of which validators take part. A wrong guess costs a round: it leads to
@@ -121,10 +123,22 @@ func (m *Machine) isProposerAbsent() bool {
 		return false
 	case presence.reachable != nil && !presence.reachable.Has(proposer):
 		return true
+	case m.hasProposerStoppedVoting(proposer):
+		return true
 	default:
 		return presence.hasRecorded && !presence.recorded.Has(proposer) && !presence.lastVoters.Has(proposer) &&
 			!presence.voters.Has(proposer) && !m.listFinishedValidators().Has(proposer)
 	}
+}
+
+// hasProposerStoppedVoting reports whether a reachable proposer has cast no vote in the last two rounds, after
+// several proposers were silent. The keys of one failed signer may have any number of consecutive turns.
+func (m *Machine) hasProposerStoppedVoting(proposer int) bool {
+	height := &m.height
+	earlier := height.votes[m.round.number-2]
+	return height.presence.reachable != nil && height.silentRoundCount > freeSilentRounds &&
+		m.round.number < maxNonVoterRounds && earlier != nil && earlier.hasQuorumOfAnyVotes() &&
+		!earlier.anyVote.members.Has(proposer) && !m.hasVotedRecently(proposer)
 }
 
 func (m *Machine) hasVotedRecently(index int) bool {

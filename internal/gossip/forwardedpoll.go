@@ -1,6 +1,7 @@
 package gossip
 
 import (
+	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -11,9 +12,27 @@ import (
 	"github.com/haltsafe/haltsafe/internal/gossip/gossippb"
 )
 
-// In a large network, one in laterAskerDivisor of the later askers of a flood that are no relays gets its answers.
-// With all of them, every node would receive every statement several times.
-const laterAskerDivisor = 16
+const (
+	// The answers of a redundant flood also go to its later askers, so they cross every link. At least one flood in
+	// redundancyDivisor is redundant, or one in strangerRedundancyDivisor if its first asker has no stake.
+	redundancyDivisor         = 16
+	strangerRedundancyDivisor = 4
+	maxRememberedFloods       = 4096
+)
+
+// isRedundantFlood decides by nonce, so that the nodes of a path agree. The cost grows with the square of peerCount.
+func isRedundantFlood(nonce chain.Hash, peerCount int, isFromValidator bool) bool {
+	divisor := min(peerCount*peerCount/maxFloodedPeers, redundancyDivisor)
+	if !isFromValidator {
+		divisor = min(divisor, strangerRedundancyDivisor)
+	}
+	return int(nonce[0])*divisor <= math.MaxUint8
+}
+
+// admitsLaterFlooder samples the peers that are no relays in a large network, or every node would get every statement.
+func (p *poller) admitsLaterFlooder(forwarded *poll, peer *peerState) bool {
+	return forwarded.isRedundant && (p.host.IsRelay(peer.ID) || p.router.hasFewPeers() || rand.N(redundancyDivisor) == 0)
+}
 
 // isPreferredAsker is false for the peers of which anyone can create any number.
 func (p *poller) isPreferredAsker(peer *peerState) bool {
@@ -26,7 +45,8 @@ func (p *poller) forwardChallenge(now time.Duration, peer *peerState, asked *req
 	forwarded := p.polls[asked.nonce]
 	switch {
 	case forwarded == nil:
-		if len(p.polls) >= maxPolls && !p.evictPoll(p.isPreferredAsker(peer)) {
+		// A copy that outlasts its poll on a slow link must not start the flood again.
+		if p.floodedNonces.Contains(asked.nonce) || len(p.polls) >= maxPolls && !p.evictPoll(p.isPreferredAsker(peer)) {
 			return
 		}
 		forwarded = p.addPoll(now, asked.nonce, []*request{asked})
@@ -34,8 +54,7 @@ func (p *poller) forwardChallenge(now time.Duration, peer *peerState, asked *req
 	case !forwarded.isForwarded,
 		slices.ContainsFunc(forwarded.requests, func(other *request) bool { return other.peer == peer.ID }):
 		return
-	case !isFlood || !forwarded.isFlooded || p.host.IsRelay(peer.ID) || p.router.hasFewPeers() ||
-		rand.N(laterAskerDivisor) == 0:
+	case !isFlood || !forwarded.isFlooded || p.admitsLaterFlooder(forwarded, peer):
 		forwarded.requests = append(forwarded.requests, asked)
 		p.sendStatements(asked, nil, forwarded.statements)
 	}
@@ -44,6 +63,8 @@ func (p *poller) forwardChallenge(now time.Duration, peer *peerState, asked *req
 	case forwarded.isFlooded:
 	case isFlood && p.allowFlood(peer):
 		forwarded.isFlooded = true
+		forwarded.isRedundant = isRedundantFlood(asked.nonce, len(p.host.Peers()), isMember(p.state.Load(), peer.Validator))
+		p.floodedNonces.Add(asked.nonce, struct{}{})
 		p.sendChallenges(forwarded, gossippb.Scope_SCOPE_FLOOD)
 		fallthrough // A later asker may need the guarded peers that are no subscribers.
 	default:

@@ -104,12 +104,13 @@ func isMember(state *chain.State, validator chain.Address) bool {
 type Gossip struct {
 	Options
 	*links
-	messenger   *messenger
-	statements  *poller
-	topics      map[Topic]func(chain.Address, []byte) error
-	isCongested atomic.Bool
-	startedAt   time.Time
-	events      eventQueue
+	messenger     *messenger
+	statements    *poller
+	topics        map[Topic]func(chain.Address, []byte) error
+	isCongested   atomic.Bool
+	appliedHeight atomic.Int64
+	startedAt     time.Time
+	events        eventQueue
 	// Routed payloads have their own queues, so that they cannot delay votes, nor those of outsiders a halt proof.
 	memberPayloads, outsiderPayloads eventQueue
 	loads                            chan blockRequest
@@ -330,7 +331,6 @@ func (g *Gossip) SetState(state *chain.State, lastCommit *chain.VoteGroup) {
 		g.previous.AdoptCommit(lastCommit)
 		g.flushUpdates(g.previous)
 		if !isFirst {
-			g.observeCommit(state.LastValidators, lastCommit)
 			g.statements.startHeight(g.params.BlockInterval())
 		}
 	}

@@ -33,10 +33,10 @@ type poll struct {
 	// isForwarded is set if a peer chose nonce. All paths are then empty.
 	isForwarded bool
 	// hasPreferredAsker is set once a relay or a validator's node has asked.
-	hasPreferredAsker bool
-	isFlooded         bool
-	allowances        map[p2p.ID]*allowance
-	unverified        []answer
+	hasPreferredAsker      bool
+	isFlooded, isRedundant bool
+	allowances             map[p2p.ID]*allowance
+	unverified             []answer
 	// accepted lists the verified statements of each validator.
 	accepted      map[chain.Address][]acceptedStatement
 	outsiderCount int

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/hashicorp/golang-lru/v2/simplelru"
 	"golang.org/x/time/rate"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
@@ -65,6 +66,7 @@ type poller struct {
 	batches map[batchKey]*challengeBatch
 	// floodLimiters is keyed by the validator of the peer, so all other peers but relays share one.
 	floodLimiters map[chain.Address]*rate.Limiter
+	floodedNonces *simplelru.LRU[chain.Hash, struct{}]
 	// replayable holds each validator's last statement, for Hooks.ClaimsAllReachable only.
 	replayable map[chain.Address]signedStatement
 	// lastRequest is this node's latest own challenge in the current demand, or nil.
@@ -110,6 +112,7 @@ func newPoller(links *links, deliver func([]Statement, bool)) *poller {
 	return &poller{
 		links: links, deliver: deliver, timer: newStoppedTimer(), polls: map[chain.Hash]*poll{},
 		floodLimiters: map[chain.Address]*rate.Limiter{}, replayable: map[chain.Address]signedStatement{},
+		floodedNonces: newLRU[chain.Hash, struct{}](maxRememberedFloods),
 		batches: map[batchKey]*challengeBatch{
 			{gossippb.Scope_SCOPE_COLLECT, false}: {}, {gossippb.Scope_SCOPE_DELEGATE, false}: {},
 			{gossippb.Scope_SCOPE_COLLECT, true}: {}, {gossippb.Scope_SCOPE_DELEGATE, true}: {},
@@ -394,6 +397,9 @@ func (p *poller) signStatement(root chain.Hash) []signedStatement {
 	}
 	node := newEndorsedNode(p.host.ID(), p.host.GetEndorsement(), p.host.GetValidator())
 	signed := signedStatement{Statement: *own, node: node}
+	if own.BoundExpiry != 0 && platform.ReadBootClock() > own.BoundExpiry {
+		signed.PrecommitBound = -1
+	}
 	signed.signature = p.host.Sign(signed.getSignBytes(p.chainID, root))
 	return []signedStatement{signed}
 }

@@ -3,6 +3,12 @@ package gossip
 import (
 	"testing"
 	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/chain/chaintest"
+	"github.com/haltsafe/haltsafe/internal/gossip/gossippb"
 )
 
 // On a slow chain the demand for statements never ends. Polls that a quorum answers must not count as failed, or they
@@ -22,4 +28,27 @@ func TestAnsweredPollsOfSlowChainStayPartial(t *testing.T) {
 		}
 		return len(partialPolls) >= 4
 	})
+}
+
+func TestFewFloodsOfFullMeshAreRedundant(t *testing.T) {
+	countRedundant := func(peerCount int, isFromValidator bool) (count int) {
+		for first := range 256 {
+			if isRedundantFlood(chain.Hash{byte(first)}, peerCount, isFromValidator) {
+				count++
+			}
+		}
+		return count
+	}
+	require.Equal(t, 256, countRedundant(4, true))
+	require.Equal(t, 16, countRedundant(16, true))
+	require.Equal(t, 64, countRedundant(1000, false))
+}
+
+func TestLateCopyDoesNotRestartExpiredFlood(t *testing.T) {
+	node, nonce := newIsolatedNode(t, chaintest.NewChain(1)), drawNonce()
+	node.injectChallenge(t, nonce, gossippb.Scope_SCOPE_FLOOD)
+	node.statements.polls[nonce].startedAt -= 2 * pollLifetime
+	node.statements.startDuePolls()
+	node.injectChallenge(t, nonce, gossippb.Scope_SCOPE_FLOOD)
+	require.Empty(t, node.statements.polls)
 }

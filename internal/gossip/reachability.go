@@ -23,12 +23,15 @@ type reachability struct {
 	hasQuorum, isStarting bool
 }
 
-// ObserveRecordedCommit takes the LastCommit field of the block that the following SetState applies, or nil. On a
-// live chain it shows who is reachable, at no cost.
-func (g *Gossip) ObserveRecordedCommit(commit *chain.VoteGroup) {
+// ObserveCommits takes the arguments of the following SetState, and the LastCommit field of its block or nil. On a
+// live chain they show who is reachable, at no cost. The caller omits it for a block that may be old.
+func (g *Gossip) ObserveCommits(state *chain.State, lastCommit, recorded *chain.VoteGroup) {
 	g.runLocked(func() {
-		if commit != nil && g.previous != nil && g.previous.Height == commit.Height {
-			g.observeCommit(g.previous.Validators, commit)
+		if recorded != nil && g.previous != nil && g.previous.Height == recorded.Height {
+			g.observeCommit(g.previous.Validators, recorded)
+		}
+		if lastCommit != nil {
+			g.observeCommit(state.LastValidators, lastCommit)
 		}
 	})
 }

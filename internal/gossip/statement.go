@@ -27,6 +27,8 @@ type Statement struct {
 	CanVote        bool
 	// SignedAfter is the time of platform.ReadBootClock at which this process drew the nonce that the signature covers.
 	SignedAfter time.Duration
+	// BoundExpiry is set only in an own statement, which must be signed with an unknown bound after that time.
+	BoundExpiry time.Duration
 }
 
 // SetOwnStatement replaces what this node signs when it is challenged. It signs nothing before the first call.

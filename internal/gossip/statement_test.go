@@ -126,3 +126,12 @@ func TestNeedSecondStatementOfValidatorOnlyIfItDiffers(t *testing.T) {
 	standby.CanVote = true
 	require.True(t, answered.needsStatement(state, standby))
 }
+
+// No tick has run since the process was paused.
+func TestSignExpiredBoundAsUnknown(t *testing.T) {
+	node := startNetwork(t, 1).nodes[0]
+	for validity, expected := range map[time.Duration]int64{time.Hour: 7, -1: -1} {
+		node.SetOwnStatement(Statement{PrecommitBound: 7, BoundExpiry: platform.ReadBootClock() + validity})
+		require.Equal(t, expected, node.statements.signStatement(drawNonce())[0].PrecommitBound)
+	}
+}

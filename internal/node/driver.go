@@ -48,6 +48,27 @@ func (n *node) startConsensus() {
 		n.latestView = view
 		n.startLatestHeight()
 	})
+	n.startTask(func() error {
+		n.completeView(view)
+		return nil
+	})
+}
+
+// completeView reads a view again whose block or previous state was damaged at the start, until catch-up has repaired
+// it or the height ends. Without them the signer gets no proof of the height, which a halted chain may need.
+func (n *node) completeView(view protocol.View) {
+	height := view.State.Height
+	for height > 0 && (view.LastBlock == nil || view.PreviousState == nil) && platform.Sleep(n.ctx, time.Second) {
+		if view = n.loadView(); view.State.Height != height {
+			return
+		}
+		n.runAtHeight(height+1, func() {
+			n.height.LastBlock = view.LastBlock
+			n.height.RecordedCommit = view.RecordedCommit
+			n.height.PreviousState = view.PreviousState
+			n.publishView()
+		})
+	}
 }
 
 // loadView returns the view of the stored state. At genesis, or after a snapshot, it has no last block.
@@ -165,6 +186,7 @@ func (n *node) handleCommit(committed *execution.Committed) {
 		n.mempool.SkipTo(committed.State)
 	}
 	n.rpc.NotifyCommit(committed.State, committed.CatchingUp)
+	n.gossip.SetAppliedHeight(committed.State.Height)
 	view, isPassed := newView(committed), committed.CatchingUp && !n.isHaltHeight(committed.State.Height)
 	if !isPassed {
 		n.env.Logger.Info("committed", "height", committed.State.Height, "round", committed.Commit.Round,
@@ -195,7 +217,9 @@ func (n *node) startLatestHeight() {
 	if n.isHaltHeight(state.Height) {
 		n.env.Logger.Warn("stopped at halt_height; RPC stays available", "height", state.Height)
 	}
-	n.gossip.ObserveRecordedCommit(view.RecordedCommit)
+	if n.driver.IsCommitRecent(platform.ReadBootClock()) {
+		n.gossip.ObserveCommits(state, view.LastCommit, view.RecordedCommit)
+	}
 	n.gossip.SetState(state, view.LastCommit)
 	n.enqueueEvent(core.StartHeight{
 		State: state, LastCommit: view.LastCommit, RecordedCommit: view.RecordedCommit, Condition: n.readCondition(),

@@ -2,12 +2,10 @@ package node
 
 import (
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/haltsafe/haltsafe/internal/node/core"
 	"github.com/haltsafe/haltsafe/internal/platform"
-	"github.com/haltsafe/haltsafe/internal/signer/client"
 )
 
 // clockCheckInterval is how soon the wait for genesis_time notices a corrected wall clock.
@@ -50,17 +48,23 @@ func (n *node) readCondition() core.Condition {
 		n.publishView()
 	}
 	if n.signer != nil {
-		signer := n.signer.GetStatus()
-		condition.IsSignerReady = signer.Ready
-		condition.IsSignerConnected = slices.ContainsFunc(signer.Replicas, func(replica client.ReplicaStatus) bool {
-			return replica.Connected
-		})
+		condition.IsSignerReady = n.signer.GetStatus().Ready
+		majority := n.signer.GetMajorityView()
+		condition.IsSignerConnected = majority.IsConnected
+		condition.Record = majority.Record
+		condition.RecordAge = majority.RecordAge
 	}
 	return condition
 }
 
 // enqueueTick requires the mutex.
-func (n *node) enqueueTick() { n.enqueueEvent(core.Tick{Condition: n.readCondition()}) }
+func (n *node) enqueueTick() {
+	condition := n.readCondition()
+	if n.driver.NeedsRecord(platform.ReadBootClock(), condition) {
+		n.signer.RequestRecord()
+	}
+	n.enqueueEvent(core.Tick{Condition: condition})
+}
 
 func (n *node) getProgress() core.Status {
 	n.mutex.Lock()

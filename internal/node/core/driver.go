@@ -20,6 +20,9 @@ const (
 	minPauseDuration = 4 * tickInterval
 	// Statements confirm the node's height for the halt timeout plus statementMargin.
 	statementMargin = 4 * time.Second
+	// Nodes apply one block within commitSkew of one another, and a poll and its answers take up to pollDuration.
+	commitSkew   = 500 * time.Millisecond
+	pollDuration = 1500 * time.Millisecond
 )
 
 // Config is the fixed configuration of a Driver.
@@ -44,6 +47,8 @@ type Driver struct {
 	key        keyRecord
 	// resumeTime is the end of the last pause of this process.
 	resumeTime time.Duration
+	// awaitsQuorum is set from the start, or a halt, until the gate opens.
+	awaitsQuorum bool
 	// deferredCommit is the decision that waits at the gate, or nil.
 	deferredCommit *chain.VoteGroup
 
@@ -55,28 +60,11 @@ type Driver struct {
 	effects []Effect
 }
 
-// keyRecord merges the records that the signer has returned with this node's own precommit requests.
-type keyRecord struct {
-	isKnown bool
-	// markHeight is that of the high-water mark. The key has precommitted no block above precommitHeight.
-	markHeight, precommitHeight int64
-}
-
-func (k *keyRecord) mergeRecord(record protocol.Record) {
-	history := record.ProtectionState
-	k.isKnown = true
-	k.markHeight = max(k.markHeight, history.HighWaterMark.Height)
-	k.precommitHeight = max(k.precommitHeight, history.Lock.Height)
-	if history.FencedRounds.LockUnknown {
-		k.precommitHeight = max(k.precommitHeight, history.FencedRounds.Height)
-	}
-}
-
 // NewDriver returns the driver of a process that starts at now.
 func NewDriver(now time.Duration, config Config) *Driver {
 	d := &Driver{
 		machine: consensus.NewMachine(config.Consensus), gate: newCommitGate(), halt: HaltDetector{commitTime: now},
-		haltHeight: config.HaltHeight, startTime: now, statements: statementTable{},
+		haltHeight: config.HaltHeight, startTime: now, statements: statementTable{}, awaitsQuorum: true,
 	}
 	if key := config.Consensus.PublicKey; key != nil {
 		d.ownStatement = Statement{Validator: key.Address(), Height: -1}
@@ -95,13 +83,13 @@ func (d *Driver) Handle(now time.Duration, event Event) []Effect {
 	case StartHeight:
 		d.startHeight(event)
 	case Tick:
-		d.condition = event.Condition
+		d.setCondition(event.Condition)
 		d.evaluateStatements()
 		d.scheduleTick()
 	case Statements:
 		for _, statement := range event.Statements {
 			if statement.SignedAfter >= d.startTime {
-				d.statements.addStatement(now, d.resumeTime, statement)
+				d.statements.addStatement(now, d.startTime, d.resumeTime, statement)
 			}
 		}
 		d.evaluateStatements()
@@ -128,12 +116,14 @@ func (d *Driver) startHeight(event StartHeight) {
 	state := event.State
 	d.halt.interval = state.Params.BlockInterval()
 	if d.state != nil {
+		d.awaitsQuorum = !d.IsCommitRecent(d.now)
 		d.halt.observeCommit(d.now)
-		d.gate.observeCommits(d.now, state.Height-d.state.Height, d.halt.interval)
-		d.gate.observeRecordedCommit(d.now, event.RecordedCommit, d.halt.interval)
+		blockDuration := time.Duration(state.LastBlockID.Time - d.state.LastBlockID.Time)
+		d.gate.observeCommits(d.now, state.Height-d.state.Height, d.gate.takeCredit(blockDuration, d.halt.interval))
+		d.gate.observeRecordedCommit(d.now, event.RecordedCommit, min(blockDuration, d.halt.interval))
 	}
 	d.state = state
-	d.condition = event.Condition
+	d.setCondition(event.Condition)
 	d.deferredCommit = nil
 	d.statements.removeFormerValidators(state)
 	d.evaluateStatements()
@@ -163,7 +153,7 @@ func (d *Driver) runMachine(event consensus.Event) {
 		case consensus.Sign:
 			// The statement must change before the signature can exist.
 			if vote := effect.Request.Message; vote.Step == chain.StepPrecommit && !vote.Block.IsNil() {
-				d.key.precommitHeight = max(d.key.precommitHeight, vote.Height)
+				d.key.observeVote(vote)
 				d.updateOwnStatement()
 			}
 		}
@@ -176,14 +166,18 @@ func (d *Driver) evaluateStatements() {
 	d.updateOwnStatement()
 	d.freshness.observeStatements(d.state, d.statements)
 	d.gate.observeStatements(d.state, d.statements, d.freshness.lag)
+	d.awaitsQuorum = !d.IsCommitRecent(d.now)
+	if d.freshness.isConfirmed && d.freshness.votingTime > d.getInferenceHorizon() {
+		d.halt.observeVotingQuorum(d.now, d.freshness.votingTime)
+	}
 	if d.key.markHeight <= d.state.Height+1 {
-		d.freshness.confirmState(d.state, d.statements, d.isHalted(d.now))
+		d.freshness.confirmState(d.state, d.statements)
 	}
 	if d.deferredCommit != nil && d.MayCommit(d.now, d.state) {
 		d.emitEffect(Commit{Commit: d.deferredCommit})
 		d.deferredCommit = nil
 	}
-	isHalted := d.isHalted(d.now)
+	isHalted := d.reportsHalt(d.now)
 	if isHalted != d.hasReportedHalt {
 		d.hasReportedHalt = isHalted
 		d.emitEffect(ReportHalt{IsHalted: isHalted})
@@ -203,44 +197,27 @@ func (d *Driver) scheduleTick() {
 	d.emitEffect(ScheduleTick{At: tickTime})
 }
 
-func (d *Driver) updateOwnStatement() {
-	if d.ownStatement.Validator == (chain.Address{}) {
-		return
-	}
-	// A fenced key is absent from a live chain, but takes part in the halt proofs of a stalled one.
-	canSign := d.condition.IsSignerReady || d.condition.IsSignerConnected && !d.halt.isLive(d.now)
-	statement := Statement{
-		Validator: d.ownStatement.Validator, Height: d.state.Height, PrecommitBound: d.computePrecommitBound(),
-		CanVote: canSign && !d.condition.IsCatchingUp,
-	}
-	if statement != d.ownStatement {
-		d.ownStatement = statement
-		d.emitEffect(SetOwnStatement{Statement: statement})
-	}
-	statement.SignedAfter = d.now
-	d.statements.addStatement(d.now, d.resumeTime, statement)
-}
-
-// computePrecommitBound relies on the signer, since the node's own disk may be old. The session keeps
-// reading the record back only during a halt; before that, the key's other node may have precommitted
-// at the current height.
-func (d *Driver) computePrecommitBound() int64 {
-	height := d.state.Height
-	switch {
-	case !d.condition.IsSignerReady || !d.key.isKnown:
-		return UnknownBound
-	case d.isHalted(d.now) && d.key.markHeight <= height+1:
-		return max(height, d.key.precommitHeight)
-	}
-	return max(height+1, d.key.markHeight, d.key.precommitHeight)
-}
-
 // MayCommit reports whether the block after state may commit now. It may also if that is no new
 // commit, as the key's record or the statements prove. state may be ahead of the last StartHeight.
 func (d *Driver) MayCommit(now time.Duration, state *chain.State) bool {
 	height := state.Height + 1
 	return d.gate.isOpen(now, d.halt.interval) || d.key.markHeight > height ||
-		d.statements.provesCommit(state.Validators, height)
+		d.statements.provesCommit(state.Validators, height) || d.hasQuorumWithStoppedNodes(now, state)
+}
+
+// hasQuorumWithStoppedNodes also counts the running nodes that have committed the block after state. If that is their
+// halt_height, they can no longer vote.
+func (d *Driver) hasQuorumWithStoppedNodes(now time.Duration, state *chain.State) bool {
+	horizon := now - d.halt.interval - expiryMargin
+	return state.Validators.HasQuorum(d.statements.sumPower(state.Validators, func(summary statementSummary) bool {
+		return summary.lastVotingTime >= horizon || summary.maxHeight > state.Height && summary.lastSeenTime >= horizon
+	}))
+}
+
+// IsCommitRecent reports whether a block that the node applies now shows a live chain. After a start or a halt, it
+// may be an old one that catch-up has fetched.
+func (d *Driver) IsCommitRecent(now time.Duration) bool {
+	return d.gate.isOpen(now, d.halt.interval) || !d.awaitsQuorum && (!d.halt.isHalted(now) || d.halt.isSlow(now))
 }
 
 // isBehind tolerates one block on a live chain, where some node is always the last to commit.
@@ -250,11 +227,25 @@ func (d *Driver) isBehind(now time.Duration) bool {
 
 func (d *Driver) isHalted(now time.Duration) bool { return d.halt.isHalted(now) && !d.isBehind(now) }
 
+func (d *Driver) reportsHalt(now time.Duration) bool { return d.isHalted(now) && !d.halt.isSlow(now) }
+
+// getInferenceHorizon returns the time after which no node infers its bound from the last commit.
+func (d *Driver) getInferenceHorizon() time.Duration {
+	return d.halt.commitTime + d.halt.interval + inferenceMargin + commitSkew
+}
+
+// isHaltConfirmed accepts inferred bounds only until bounds from the signers can have arrived.
+func (d *Driver) isHaltConfirmed(now time.Duration) bool {
+	return d.freshness.blockingTime > d.getInferenceHorizon() ||
+		d.freshness.blockingTime > d.halt.commitTime && now <= d.getInferenceHorizon()+pollDuration
+}
+
 // Status says whether the node's state can be trusted to be the latest.
 type Status struct {
 	// IsCatchingUp is set while the node knows of a later height, or has just started and is unconfirmed.
 	IsCatchingUp bool
-	// IsHalted is set after a timeout without a commit, unless the node knows of a later height.
+	// IsHalted is set after a timeout without a commit, unless the node knows of a later height or that the
+	// chain is only slow.
 	IsHalted bool
 	// IsUnconfirmed is set until the node knows that it did not start from an old disk.
 	IsUnconfirmed bool
@@ -271,11 +262,11 @@ func (d *Driver) GetStatus(now time.Duration) Status {
 	status := Status{IsAtHaltHeight: d.isAtHaltHeight(), SinceCommit: now - d.halt.commitTime}
 	// Commits alone prove nothing, since a lagging peer may be supplying old blocks.
 	isExpired := now-max(d.gate.quorumTime, d.freshness.blockingTime) > d.halt.getTimeout()+statementMargin
-	status.IsHalted = d.isHalted(now) || status.IsAtHaltHeight && !d.isBehind(now)
+	status.IsHalted = d.reportsHalt(now) || status.IsAtHaltHeight && !d.isBehind(now)
 	status.IsUnconfirmed = !d.freshness.isConfirmed
-	status.IsCatchingUp = d.isBehind(now) || !status.IsHalted && (status.IsUnconfirmed || isExpired)
+	status.IsCatchingUp = d.isBehind(now) || !status.IsHalted && (status.IsUnconfirmed || isExpired || d.awaitsQuorum)
 	status.MayBeIsolated = status.IsHalted && isExpired ||
-		d.isHalted(now) && d.freshness.blockingTime <= d.halt.commitTime
+		d.reportsHalt(now) && !d.isHaltConfirmed(now)
 	return status
 }
 

@@ -60,6 +60,7 @@ func (n *testNode) handleEvent(event Event) {
 func (n *testNode) startHeightAfter(height int64) {
 	n.State = new(*n.State)
 	n.State.Height = height
+	n.State.LastBlockID.Time = height * int64(time.Second)
 	n.handleEvent(StartHeight{State: n.State, Condition: readySigner})
 }
 
@@ -101,6 +102,7 @@ func (n *testNode) getStatus() Status {
 
 func startConfirmedNode() *testNode {
 	n := startTestNode()
+	n.receiveStatements(4, 0, Statement{Height: firstHeight - 1, PrecommitBound: firstHeight})
 	n.receiveStatements(4, 0, newStatementAt(firstHeight))
 	return n
 }
@@ -283,6 +285,7 @@ func TestValidatorsThatRunInTurnsDoNotOpenGate(t *testing.T) {
 
 func TestNodeAtHaltHeightNoticesThatTheChainMayHaveContinued(t *testing.T) {
 	n := startTestNode(func(_ *chaintest.Chain, config *Config) { config.HaltHeight = firstHeight })
+	n.advanceTime(maxRecordAge)
 	n.receiveStatements(4, 0, newStatementAt(firstHeight))
 	require.Equal(t, Status{IsAtHaltHeight: true, IsHalted: true}, n.getStatus())
 	n.advanceTime(time.Minute)
@@ -314,6 +317,7 @@ func TestSlowChainNeedsStatementsOnlyWhileItOmitsOwnPrecommits(t *testing.T) {
 			n.handleEvent(consensus.SignResult{Result: protocol.SignResult{Outcome: protocol.OutcomeSigned, Signed: own}})
 			n.State = new(*n.State)
 			n.State.Height++
+			n.State.LastBlockID.Time += int64(1400 * time.Millisecond)
 			n.handleEvent(StartHeight{State: n.State, RecordedCommit: recorded, Condition: readySigner})
 			recorded = n.SignGroup(n.State.Validators, own.Message, 1, 2, 3, 4)
 			if isRecorded {

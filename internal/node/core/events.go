@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
+	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 )
 
 // Event is StartHeight, Tick, Statements, or any consensus.Event other than consensus.StartHeight.
@@ -24,8 +25,12 @@ type Tick struct{ Condition Condition }
 type Condition struct {
 	// IsCatchingUp is set while the node holds proof of a commit that it has not applied.
 	IsCatchingUp bool
-	// IsSignerReady is set while the signer can sign, and IsSignerConnected while any replica is connected.
+	// IsSignerReady is set while the signer can sign, and IsSignerConnected while a majority is connected.
 	IsSignerReady, IsSignerConnected bool
+	// RecordAge is the time since the start of the latest read that a majority of the signer has answered. Record, if
+	// not nil, is the result, whose consensus.SignerRecord may still be on its way.
+	RecordAge time.Duration
+	Record    *protocol.Record
 	// OverloadDelay is zero unless messages wait in queues.
 	OverloadDelay time.Duration
 }

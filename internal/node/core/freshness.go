@@ -16,6 +16,8 @@ type FreshnessTracker struct {
 	// blockingTime is the latest time at which validators without which no block commits were at or
 	// below the node's height.
 	blockingTime time.Duration
+	// votingTime is the latest time at which more than two thirds of the power were that, and could vote too.
+	votingTime time.Duration
 }
 
 func (f *FreshnessTracker) observeStatements(state *chain.State, table statementTable) {
@@ -25,17 +27,16 @@ func (f *FreshnessTracker) observeStatements(state *chain.State, table statement
 		f.lag++
 	}
 	f.blockingTime = table.findThresholdTime(validators, func(summary statementSummary) time.Duration {
-		if summary.maxHeight > state.Height {
-			return never
-		}
-		return summary.lastSeenTime
+		return summary.getBlockingTime(state.Height)
 	}, func(power int64) bool { return !validators.HasQuorum(validators.TotalPower() - power) })
+	f.votingTime = table.findThresholdTime(validators, func(summary statementSummary) time.Duration {
+		return min(summary.lastVotingTime, summary.getBlockingTime(state.Height))
+	}, validators.HasQuorum)
 }
 
 // confirmState counts the power that had precommitted nothing above the node's height at some time
-// after the start. More than two thirds rule out a higher commit even if under a third lie. In a halt
-// no such quorum exists, and more than a third, which rules it out if none of them lies, must suffice.
-func (f *FreshnessTracker) confirmState(state *chain.State, table statementTable, isHalted bool) {
+// after the start. More than two thirds rule out a higher commit even if under a third lie.
+func (f *FreshnessTracker) confirmState(state *chain.State, table statementTable) {
 	if f.isConfirmed {
 		return
 	}
@@ -43,5 +44,5 @@ func (f *FreshnessTracker) confirmState(state *chain.State, table statementTable
 	power := table.sumPower(validators, func(summary statementSummary) bool {
 		return summary.minPrecommitBound <= state.Height
 	})
-	f.isConfirmed = validators.HasQuorum(power) || isHalted && validators.ExceedsOneThird(power)
+	f.isConfirmed = validators.HasQuorum(power)
 }

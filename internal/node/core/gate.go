@@ -23,6 +23,8 @@ type CommitGate struct {
 	olderBlockCount int64
 	// quorumTime is the latest time at which more than two thirds of the power could vote.
 	quorumTime time.Duration
+	// surplus is the time between the blocks since the last statements that takeCredit has not credited yet.
+	surplus time.Duration
 	// pathDelay is the time that the statements of that quorum take to arrive.
 	pathDelay time.Duration
 	// ownPrecommits holds, by the parity of their height, those that the node received while the gate was open.
@@ -54,6 +56,19 @@ func (e *delayEstimate) getDelay() time.Duration { return min(e.latest, e.previo
 
 func newCommitGate() CommitGate { return CommitGate{quorumTime: never} }
 
+// takeCredit returns the interval for observeCommits, which is shorter while the blocks' times show that the chain is
+// making up a delay. After a long blockDuration, the block may have followed the last statements at once. A wrong
+// clock can only lower the credit, which costs a poll.
+func (g *CommitGate) takeCredit(blockDuration, interval time.Duration) time.Duration {
+	if blockDuration > stallIntervalCount*interval {
+		g.surplus = 0
+		return 0
+	}
+	credit := min(interval, blockDuration+g.surplus)
+	g.surplus = min(interval, blockDuration+g.surplus-credit)
+	return credit
+}
+
 // observeCommits keeps a chain at full pace free of statements: a quorum signs each block about an
 // interval after the previous one, however late this node receives them. Blocks that arrive together count as one,
 // because a chain that is behind its schedule commits several in one interval.
@@ -62,6 +77,8 @@ func (g *CommitGate) observeCommits(now time.Duration, blockCount int64, interva
 	g.olderBlockCount -= olderCount
 	if g.quorumTime != never && blockCount > olderCount {
 		g.quorumTime = min(now, g.quorumTime+interval)
+	} else {
+		g.surplus = 0
 	}
 }
 

@@ -27,13 +27,24 @@ type Statement struct {
 	CanVote        bool
 	// SignedAfter is a proven lower bound of the time of signing, on the receiver's clock.
 	SignedAfter time.Duration
+	// BoundExpiry is set only in an own statement, which must be signed with an unknown bound after that time.
+	BoundExpiry time.Duration
 }
 
 // statementSummary merges the statements of one validator, which may run several nodes.
 type statementSummary struct {
-	lastSeenTime, lastVotingTime, lastReadyTime time.Duration
-	maxHeight, minPrecommitBound                int64
-	delay                                       delayEstimate
+	lastSeenTime, lastVotingTime, lastReadyTime     time.Duration
+	maxHeight, minPrecommitBound, maxPrecommitBound int64
+	delay                                           delayEstimate
+}
+
+// getBlockingTime returns the latest time at which the validator stated, from its signer, that its key has not moved
+// past the height after committedHeight. A node's own height proves nothing, since the key may have another node.
+func (s statementSummary) getBlockingTime(committedHeight int64) time.Duration {
+	if s.maxHeight > committedHeight || s.maxPrecommitBound > committedHeight+1 {
+		return never
+	}
+	return s.lastReadyTime
 }
 
 var emptySummary = statementSummary{
@@ -50,7 +61,7 @@ func (t statementTable) getSummary(validator chain.Address) statementSummary {
 	return emptySummary
 }
 
-func (t statementTable) addStatement(now, resumeTime time.Duration, statement Statement) {
+func (t statementTable) addStatement(now, startTime, resumeTime time.Duration, statement Statement) {
 	summary := t.getSummary(statement.Validator)
 	summary.lastSeenTime = max(summary.lastSeenTime, statement.SignedAfter)
 	// The age of an earlier statement includes this node's own pause, which is no link delay.
@@ -63,7 +74,13 @@ func (t statementTable) addStatement(now, resumeTime time.Duration, statement St
 	}
 	if statement.PrecommitBound >= 0 {
 		summary.lastReadyTime = max(summary.lastReadyTime, statement.SignedAfter)
-		summary.minPrecommitBound = min(summary.minPrecommitBound, max(statement.PrecommitBound, statement.Height))
+		summary.maxPrecommitBound = max(summary.maxPrecommitBound, statement.PrecommitBound)
+		bound := max(statement.PrecommitBound, statement.Height)
+		// The key's other node may have precommitted between the read behind this bound and startTime.
+		if statement.SignedAfter < startTime+maxRecordAge {
+			bound = max(bound, statement.Height+1)
+		}
+		summary.minPrecommitBound = min(summary.minPrecommitBound, bound)
 	}
 	t[statement.Validator] = summary
 }

@@ -1,0 +1,14 @@
+# B106: a lagging node applies blocks 4.3 s into an outage
+
+**Found by.** A model that wrote none of the code, testing consensus and networking.
+
+**How it showed.** A follower got a burst of six blocks over a slow link, and applied them after all validators had been killed.
+
+**Cause.** Each block extended the commit gate by an interval, although a chain that makes up a delay commits several in one.
+
+**Fix.** The credit is also bounded by the blocks' own times, and a block that is over an interval late gets none. Unused time carries over, up to an interval,
+so that jitter causes no polls. Block times can only lower the credit, so no clock can open the gate.
+
+**Tests.** `TestBurstOfBlocksDoesNotExtendGate`.
+
+**Cost.** One more poll after a burst, or after a proposer whose clock is off by an interval or more.

@@ -1,0 +1,15 @@
+# B107: nodes report a halt on a slow chain
+
+**Found by.** A model that read the journal for known limits.
+
+**How it showed.** With 1,000 validators and about 6 s per block, each node reported some 14 halts.
+
+**Cause.** The report depended only on the time since the last commit.
+
+**Fix.** The timeout counts from the last time at which over two thirds stated, from their signers, that they can vote at this height. That postpones a report by
+at most 10 s, and withdraws none. An outage is still reported 4 s after it begins. A timeout learned from recent heights was rejected, since it would delay that.
+
+**Tests.** `TestSlowHeightIsNoHaltWhileQuorumWorksOnIt`.
+
+**Cost.** A stall with a working quorum is reported after 14 s instead of 4. Where polls are over 4 s apart, as in a severe overload or with a
+quorum of over 330 validators, a slow height is still reported.
