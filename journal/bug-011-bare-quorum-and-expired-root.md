@@ -13,3 +13,6 @@ the fullest of a sample, by bisection up to the last block but one. The verifier
 **Tests:** `TestExpiredRootFollowsBareQuorumAfterSmallChangeOfStake`.
 
 **Cost and alternatives:** If no retained commit has two thirds of the root's set, a pin is still needed.
+
+A path of more than 64 links also needed a pin. The replica now raises its root to where the links have led, and asks for the rest
+(`TestTrustRootAdvancesInStepsOfLinks`).

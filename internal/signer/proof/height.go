@@ -22,6 +22,15 @@ const MaxLinks = 64
 // ErrNeedsFullProof means that a proof omits something that the verifier does not have.
 var ErrNeedsFullProof = errors.New("the full proof is needed")
 
+// PartialProofError is an ErrUntrusted of a proof whose links have led part of the way.
+type PartialProofError struct {
+	error
+	// Root follows from the verifier's, and the next proof can start from it.
+	Root TrustRoot
+}
+
+func (e *PartialProofError) Unwrap() error { return e.error }
+
 // Height shows that the chain has reached a height, and has its validator set and claims.
 type Height struct {
 	anchor
@@ -73,6 +82,7 @@ func VerifyHeight(chainID string, root TrustRoot, known []*Height, encoded []byt
 	if err != nil {
 		return nil, err
 	}
+	firstTrusted := trusted
 	for _, link := range wire.Links[:min(len(wire.Links), MaxLinks)] {
 		header, err := decodeSignedHeader(link, known)
 		// The node has chosen the links for a root whose validators it may not know, and which may have advanced since.
@@ -93,6 +103,9 @@ func VerifyHeight(chainID string, root TrustRoot, known []*Height, encoded []byt
 	// The votes that a short proof leaves out of its commit may be those of the trusted validators.
 	if errors.Is(err, ErrUntrusted) && wire.Claims == nil {
 		err = ErrNeedsFullProof
+	}
+	if errors.Is(err, ErrUntrusted) && trusted != firstTrusted {
+		err = &PartialProofError{err, trusted.TrustRoot()}
 	}
 	if err != nil {
 		return nil, fmt.Errorf("proof of height %d: %w", wire.Height, err)

@@ -323,11 +323,7 @@ func TestLinksLeadFromOutdatedRoot(t *testing.T) {
 			if below >= c.State.Height {
 				return nil
 			}
-			view := c.Views[below+1]
-			link := &proofenc.Link{
-				Header: view.LastBlock.Header, Commit: view.LastCommit.Clone(),
-				Validators: view.State.LastValidators, NextValidators: view.State.Validators,
-			}
+			link := c.GetLink(below + 1)
 			edit(link)
 			return link
 		}})

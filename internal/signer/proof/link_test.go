@@ -59,11 +59,9 @@ func TestExpiredRootFollowsBareQuorumAfterSmallChangeOfStake(t *testing.T) {
 				if height < testCase.firstRetainedHeight {
 					return nil
 				}
-				view := c.Views[height]
-				return &proofenc.Link{
-					Header: view.LastBlock.Header, Commit: getCommit(height, testCase.firstBareHeight),
-					Validators: view.State.LastValidators, NextValidators: view.State.Validators,
-				}
+				link := c.GetLink(height)
+				link.Commit = getCommit(height, testCase.firstBareHeight)
+				return link
 			},
 		})
 		encoded, now := proofenc.EncodeHeight(latest, true), time.Unix(0, root.Expiry)
@@ -72,4 +70,39 @@ func TestExpiredRootFollowsBareQuorumAfterSmallChangeOfStake(t *testing.T) {
 		_, err = proof.VerifyHeight(c.State.ChainID, root, nil, slices.Concat(encoded, links), now)
 		require.NoError(t, err, "%+v", testCase)
 	}
+}
+
+func TestLinksThatDoNotLeadOnwardAreSkipped(t *testing.T) {
+	c := newChain(1)
+	first := c.State.Validators.At(0)
+	replaceValidators(c, 1, 1)
+	c.CommitBlock(nil, first, chain.Validator{PublicKey: c.State.Validators.At(0).PublicKey})
+	for c.GetHeight() < 9 {
+		c.CommitBlock(nil)
+	}
+	verify := func(rootHeight, linkHeight int64, encoded []byte) error {
+		links := map[int64]*proofenc.Link{0: c.GetLink(linkHeight)}
+		source := proofenc.LinkSource{LoadAfter: func(below int64) *proofenc.Link { return links[below] }}
+		encoded = slices.Concat(encoded, proofenc.EncodeLinks(1, c.GetHeight(), source))
+		root := proof.NewTrustRoot(c.Views[rootHeight-1].State)
+		_, err := proof.VerifyHeight(c.State.ChainID, root, nil, encoded, c.Genesis.Time)
+		return err
+	}
+	// The first validator has not signed blocks 3 to 5.
+	require.NoError(t, verify(7, 2, c.EncodeHeight(9)))
+	require.NoError(t, verify(1, 4, c.EncodeHeight(9)))
+
+	var partial *proof.PartialProofError
+	require.NotErrorAs(t, verify(1, 4, c.EncodeHeight(6)), &partial)
+	require.NotErrorAs(t, verify(1, 1, nil), &partial)
+	require.ErrorAs(t, verify(1, 1, c.EncodeHeight(6)), &partial)
+	require.EqualValues(t, 2, partial.Root.Height)
+}
+
+func TestOnlyRootOfAnotherChainReplacesRoot(t *testing.T) {
+	root := proof.TrustRoot{Height: 1}
+	require.False(t, root.IsReplacedBy(root))
+	require.False(t, root.IsReplacedBy(proof.TrustRoot{Height: 2, Hash: chain.Hash{1}}))
+	require.True(t, root.IsReplacedBy(proof.TrustRoot{Height: 1, Hash: chain.Hash{1}}))
+	require.True(t, root.IsReplacedBy(proof.TrustRoot{Height: 2, GenesisHash: chain.Hash{1}}))
 }

@@ -62,3 +62,13 @@ func TestFirstClaimsFromBeforeAndAfterGrowthAreRivals(t *testing.T) {
 		require.False(t, isMember(second))
 	}
 }
+
+func TestSingleReplicaRecoversKeyOfThree(t *testing.T) {
+	world, lost := startCluster(t, 3, testKey)
+	single := world.NewCluster("next", 1, false, testKey)
+	showHeight(single.Replicas...)
+	single.OrderTakeOver(lost)
+	single.ConfirmMoved(lost)
+	proveHalt(0, single.Replicas...)
+	requireSigned(t, single.Replicas[0], newPrevote(1, 2, noBlock))
+}

@@ -81,6 +81,9 @@ func (r *Replica) applyProofs(key *keyState, verified *VerifiedFrame) error {
 	if errors.Is(verified.err, proof.ErrUntrusted) {
 		r.setTrustError(key, verified.err)
 	}
+	if verified.reachedRoot != nil {
+		r.raiseTrustRoot(key.chain, *verified.reachedRoot)
+	}
 	r.applyProgress(key.chain, verified)
 	if verified.evidence != nil {
 		verified.addError(r.apply(key, verified.evidence))

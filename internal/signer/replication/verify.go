@@ -54,7 +54,9 @@ type VerifiedFrame struct {
 	needsFullProof bool
 	// trustedHeight is set if a proof does not follow from it.
 	trustedHeight int64
-	err           error
+	// reachedRoot is where the links of that proof have led, or nil.
+	reachedRoot *proof.TrustRoot
+	err         error
 }
 
 // VerifyNodeFrame verifies the proofs in frame. Unlike all other methods it is safe for concurrent use, so that no vote
@@ -114,6 +116,9 @@ func (f *VerifiedFrame) verifyHeights(verifier *keyVerifier, now time.Time) {
 			f.needsFullProof = true
 		case errors.Is(err, proof.ErrUntrusted):
 			f.trustedHeight = verifier.chain.getRootHeight()
+			if partial, isPartial := errors.AsType[*proof.PartialProofError](err); isPartial {
+				f.reachedRoot, f.trustedHeight = &partial.Root, partial.Root.Height
+			}
 			f.addError(err)
 		case err != nil:
 			f.addError(err)

@@ -52,3 +52,53 @@ func TestConfirmationAboutLostClusterDoesNotCoverOwnMachines(t *testing.T) {
 	f.applyEvent(newConfirmation(ownCluster, 1))
 	require.True(t, f.describeLatest().Listed)
 }
+
+func TestStatementsAboutLostTargetLastThroughItsClaim(t *testing.T) {
+	for _, committed := range []string{"the handover's claim", "another claim", "a claim without a handover"} {
+		f := newClaimedFixture(t, otherCluster, otherMembers)
+		claim := f.newClaim(2, thirdCluster, movedMembers)
+		f.applyEvent(newTakeOver(thirdCluster, 1))
+		require.Empty(t, f.applyEvent(safety.MigrationSigned{Claim: claim}).Notices)
+		if committed != "a claim without a handover" {
+			f.applyEvent(f.newHandover(claim, finalRetirement))
+			require.Equal(t, protocol.ProvenanceRestored, f.GetProvenance())
+			require.False(t, f.describeLatest().Listed)
+			f.applyEvent(newConfirmation(thirdCluster, 1))
+			require.True(t, f.describeLatest().Listed)
+		}
+		if committed == "another claim" {
+			claim = f.newClaim(2, thirdCluster, otherMembers)
+		}
+		f.commitClaim(claim)
+		require.Equal(t, committed == "the handover's claim", f.IsTakingOver(f.GetLatestGroup()), committed)
+	}
+}
+
+func TestConfirmationDoesNotCoverNextClaimOfAnotherCluster(t *testing.T) {
+	f := newClaimedFixture(t, ownCluster, movedMembers)
+	f.commitBlock(f.newClaim(2, otherCluster, otherMembers))
+	f.applyEvent(newConfirmation(ownCluster, 2))
+	f.applyEvent(f.newHaltProof())
+	require.True(t, f.GetGroupAt(4).IsMember())
+	require.False(t, f.describeLatest().Member)
+}
+
+func TestMovedMemberEndsTakeOverAndKeepsOldIdentity(t *testing.T) {
+	f := newClaimedFixture(t, ownCluster, movedMembers)
+	f.applyEvent(newTakeOver(ownCluster, 1))
+	f.applyEvent(newConfirmation(ownCluster, 1))
+	f.applyEvent(f.newHaltProof())
+	require.False(t, f.IsTakingOver(f.GetLatestGroup()))
+	f.commitBlock(f.newClaim(2, ownCluster, runningMembers))
+	require.Equal(t, movedMembers[0].Identity, f.GetRequester().Identity, "it signs one more height in that place")
+}
+
+func TestVetoOutlastsPeerProofByResumedPeers(t *testing.T) {
+	f := newClaimedFixture(t, ownCluster, restartedMembers)
+	veto := protocol.Veto{Nonce: f.GetRequester().Nonce}
+	veto.Signature = signAs("a", veto.SignBytes(f.key))
+	for _, event := range []safety.Event{safety.VetoReceived{Veto: veto}, f.newReply(1), f.newReply(2)} {
+		f.applyEvent(event)
+	}
+	require.True(t, f.describeLatest().Member && f.IsVetoed())
+}

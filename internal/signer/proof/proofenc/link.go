@@ -8,7 +8,11 @@ import (
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/signer/proof"
 	"github.com/haltsafe/haltsafe/internal/signer/proof/proofpb"
+	"github.com/haltsafe/haltsafe/internal/signer/protocol"
 )
+
+// maxLinkBytes leaves room in a frame for the proof itself. The verifier asks for any remaining links.
+const maxLinkBytes = protocol.MaxNodeFrameBytes / 8
 
 // Link is a committed header through which trust passes from an old validator set to a later one.
 type Link struct {
@@ -31,6 +35,9 @@ func EncodeLinks(trustedHeight, height int64, source LinkSource) []byte {
 	var links []*Link
 	firstHeight := trustedHeight
 	for link := source.LoadAfter(trustedHeight - 1); link != nil && link.Header.Height < height; {
+		if len(links) > proof.MaxLinks {
+			break
+		}
 		if count := len(links); count > 1 && link.hasQuorumOf(links[count-2].NextValidators) {
 			links = links[:count-1]
 		}
@@ -40,12 +47,15 @@ func EncodeLinks(trustedHeight, height int64, source LinkSource) []byte {
 	if source.LoadRetained != nil {
 		links = source.appendRetained(links, firstHeight, height-2)
 	}
-	wire := &proofpb.HeightProof{}
+	wire, byteCount := &proofpb.HeightProof{}, 0
 	for _, link := range links[:min(len(links), proof.MaxLinks)] {
 		wire.Links = append(wire.Links, &proofpb.Link{
 			Header: encodeHeader(&link.Header), Commit: link.Commit.ToProto(),
 			Validators: link.Validators.ToProto(), NextValidators: link.NextValidators.ToProto(),
 		})
+		if byteCount += wire.Links[len(wire.Links)-1].SizeVT(); byteCount > maxLinkBytes {
+			break
+		}
 	}
 	return chain.MustMarshal(wire)
 }

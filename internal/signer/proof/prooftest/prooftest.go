@@ -157,3 +157,12 @@ func NewFormerClaims(count int) []*chain.Claim {
 	}
 	return claims
 }
+
+// GetLink returns the link of the block at height.
+func (c *Chain) GetLink(height int64) *proofenc.Link {
+	view := c.Views[height]
+	return &proofenc.Link{
+		Header: view.LastBlock.Header, Commit: view.LastCommit.Clone(),
+		Validators: view.State.LastValidators, NextValidators: view.State.Validators,
+	}
+}
