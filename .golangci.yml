@@ -1,6 +1,6 @@
 version: "2"
 run:
-  build-tags: [integration]
+  build-tags: [integration, known]
   allow-parallel-runners: true
 issues:
   max-issues-per-linter: 0
