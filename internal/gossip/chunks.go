@@ -119,8 +119,10 @@ func (g *Gossip) handleChunk(peer *peerState, payload []byte) error {
 	if err := message.UnmarshalVTUnsafe(payload); err != nil {
 		return err
 	}
+	// A surplus chunk counts for its sender unverified, so invented ones would make the other relays look silent.
+	chunkCount := blockfetch.Header{BlockBytes: int(message.BlockBytes)}.CountChunks()
 	if limit := g.state.Load().Params.MaxBlockBytes; int64(message.BlockBytes) > chain.MaxBlockBytesLimit ||
-		message.Index >= blockfetch.MaxChunkCount {
+		int(message.Index) >= chunkCount {
 		return fmt.Errorf("chunk %d of a block with %d bytes is out of range", message.Index, message.BlockBytes)
 	} else if int64(message.BlockBytes) > limit {
 		return nil // The peer may have applied a block that raises the limit.
