@@ -63,11 +63,11 @@ func (v *verifier) advanceTip(ctx context.Context, rpc *client, trusted *tip, st
 	for trusted.getHeight() < status.LatestHeight {
 		lowest := max(trusted.getHeight()+1, status.EarliestHeight)
 		height := max(lowest, status.LatestHeight-lease.WindowSize)
-		next, err := v.verifyHeight(ctx, rpc, trusted, height)
+		next, err := v.verifyHeight(ctx, rpc, trusted, height, status.EarliestHeight)
 		lowest = max(lowest, trusted.height)
 		for errors.Is(err, errUntrusted) && height > lowest {
 			height = lowest + (height-lowest)/2
-			next, err = v.verifyHeight(ctx, rpc, trusted, height)
+			next, err = v.verifyHeight(ctx, rpc, trusted, height, status.EarliestHeight)
 		}
 		if err != nil {
 			return trusted, err
@@ -77,7 +77,9 @@ func (v *verifier) advanceTip(ctx context.Context, rpc *client, trusted *tip, st
 	return trusted, nil
 }
 
-func (v *verifier) verifyHeight(ctx context.Context, rpc *client, trusted *tip, height int64) (*tip, error) {
+func (v *verifier) verifyHeight(
+	ctx context.Context, rpc *client, trusted *tip, height, earliestHeight int64,
+) (*tip, error) {
 	signed, err := rpc.getSignedHeader(ctx, height)
 	if err != nil {
 		return nil, err
@@ -94,8 +96,9 @@ func (v *verifier) verifyHeight(ctx context.Context, rpc *client, trusted *tip, 
 		return nil, fmt.Errorf("header %d does not follow from header %d: %w", height, trusted.height, errUntrusted)
 	}
 	next := &tip{height: height, header: signed.Header, validators: validators, revision: trusted.revision}
-	// The first block of a chain that was relaunched at the next height holds no commit.
-	if trusted.header == nil || height != trusted.height+1 || signed.LastBlockID.IsZero() {
+	// The first block of a chain that was relaunched at the next height holds no commit, and a pruned block's
+	// commit is not served.
+	if trusted.header == nil || height != trusted.height+1 || signed.LastBlockID.IsZero() || height <= earliestHeight {
 		return next, nil
 	}
 	previous, err := rpc.getSignedHeader(ctx, height-1)

@@ -62,6 +62,7 @@ type Chain struct {
 	// validators are those of the next block, and laterValidators those of the block after it.
 	validators, laterValidators []Validator
 	blocks                      []block
+	retainHeight                int64
 	step                        int
 	prevotes                    []string
 }
@@ -89,6 +90,13 @@ func (c *Chain) SetPrevotes(keys ...chain.PublicKey) {
 		vote := cmttypes.Vote{Type: 1, Height: c.getNextHeight(), ValidatorAddress: address[:]}
 		c.prevotes = append(c.prevotes, vote.String())
 	}
+}
+
+// PruneBelow deletes the blocks below height, as soon as the chain has reached it.
+func (c *Chain) PruneBelow(height int64) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.retainHeight = height
 }
 
 func (c *Chain) getNextHeight() int64 { return c.initialHeight + int64(len(c.blocks)) }
@@ -180,13 +188,16 @@ type object = map[string]any
 func (c *Chain) encodeResult(method string, height int64, page int) ([]byte, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	requested := block{validators: c.validators}
-	if height >= c.initialHeight && height < c.getNextHeight() {
-		requested = c.blocks[height-c.initialHeight]
-	}
 	var earliest, latest int64
 	if len(c.blocks) > 0 {
 		earliest, latest = c.initialHeight, c.getNextHeight()-1
+	}
+	if c.retainHeight <= latest {
+		earliest = max(earliest, c.retainHeight)
+	}
+	requested := block{validators: c.validators}
+	if height >= max(earliest, c.initialHeight) && height <= latest {
+		requested = c.blocks[height-c.initialHeight]
 	}
 	switch {
 	case method == "status":
