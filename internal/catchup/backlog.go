@@ -37,9 +37,14 @@ type backlogSkipper struct {
 	verification  *future[*verifiedOffer]
 }
 
+// mayBlockChain reports whether the node has a key, for whose vote a halted chain may be waiting.
+func (s *Syncer) mayBlockChain() bool {
+	haltTimeout := haltedIntervalCount * s.config.Executor.State().Params.BlockInterval()
+	return s.hasKey() && s.config.Now().Sub(s.peers.getHeadTime()) > haltTimeout
+}
+
 func (b *backlogSkipper) getMaxBacklogBytes() int64 {
-	haltTimeout := haltedIntervalCount * b.config.Executor.State().Params.BlockInterval()
-	if b.hasKey() && b.config.Now().Sub(b.peers.getHeadTime()) > haltTimeout {
+	if b.mayBlockChain() {
 		return min(b.config.MaxBacklogBytes, maxHaltedBacklogBytes)
 	}
 	return b.config.MaxBacklogBytes

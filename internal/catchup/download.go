@@ -2,6 +2,8 @@ package catchup
 
 import (
 	"context"
+	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -97,26 +99,45 @@ func (d *download) RejectSender(sender string) {
 }
 
 func (d *download) FetchChunk(ctx context.Context, index uint32) (chunk []byte, sender string, err error) {
-	deadline := time.Now().Add(d.getStallTimeout())
+	requestTime := time.Now()
 	for {
 		d.fillPipeline(ctx, index)
 		answer, err := d.fetches[index].waitForValue(ctx)
 		delete(d.fetches, index)
 		switch {
 		case err == nil && d.isHolder(&peerStatus{id: answer.peer}):
+			d.syncer.setProblem("")
 			d.chunkBytes = max(d.chunkBytes, len(answer.Chunk))
 			return answer.Chunk, answer.peer.String(), nil
-		case err != nil && (time.Now().After(deadline) || sleep(ctx, retryInterval) != nil):
+		case err != nil && (d.shouldAbandon(ctx, requestTime) || sleep(ctx, retryInterval) != nil):
 			return nil, "", err
 		}
 	}
 }
 
-func (d *download) getStallTimeout() time.Duration {
-	if !d.syncer.hasBuiltInApplication() {
-		return maxStallTimeout // A Cosmos SDK application aborts every offer after an abandoned one.
+// shouldAbandon runs while no peer supplies the chunk that is due since requestTime.
+func (d *download) shouldAbandon(ctx context.Context, requestTime time.Time) bool {
+	s, stallDuration := d.syncer, time.Since(requestTime)
+	switch {
+	case stallDuration > maxStallTimeout:
+		return true
+	case stallDuration < minStallTimeout:
+		return false
 	}
-	return min(max(minStallTimeout, time.Since(d.startTime)), maxStallTimeout)
+	s.setProblem(fmt.Sprintf("no peer supplies the rest of snapshot %d", d.offer.description.Height))
+	// A Cosmos SDK application aborts every offer after an abandoned one, a risk that only a halt justifies.
+	return stallDuration > requestTime.Sub(d.startTime) &&
+		(s.hasBuiltInApplication() || s.mayBlockChain() && d.hasAlternative(ctx))
+}
+
+// hasAlternative reports whether a peer proves another snapshot.
+func (d *download) hasAlternative(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, 2*minStallTimeout)
+	defer cancel()
+	offers := d.syncer.fetchOffers(ctx, isAbove(d.offer.minHeight), d.offer.minHeight, d.syncer.config.HaltHeight)
+	isCurrent := func(candidate *offer) bool { return candidate.encoded == d.offer.encoded }
+	_, err := d.syncer.verifyAnyOffer(ctx, slices.DeleteFunc(offers, isCurrent))
+	return err == nil
 }
 
 func (d *download) fillPipeline(ctx context.Context, firstIndex uint32) {

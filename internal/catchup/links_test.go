@@ -1,9 +1,12 @@
 package catchup
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/haltsafe/haltsafe/internal/catchup/catchuppb"
@@ -64,7 +67,9 @@ func TestTrustOnlyAuthenticLinks(t *testing.T) {
 
 func FuzzDecodeLink(f *testing.F) {
 	network, source := newSource(f, executiontest.Options{})
-	genesis, authentic := network.StartNode(f, executiontest.Options{}).State(), source.Store.GetLastLink()
+	genesis := network.StartNode(f, executiontest.Options{}).State()
+	authentic, err := source.Store.LoadLinkThrough(source.State().Height)
+	require.NoError(f, err)
 	encoded, err := authentic.Encode()
 	require.NoError(f, err)
 	f.Add(encoded)
@@ -74,4 +79,70 @@ func FuzzDecodeLink(f *testing.F) {
 			require.Equal(t, authentic.NextValidators.Hash(), link.NextValidators.Hash())
 		}
 	})
+}
+
+// commitReplacements hands the chain to a new validator three times.
+func commitReplacements(t *testing.T, network *executiontest.Network, source *executiontest.Node) {
+	for index, power := range []uint64{1000, 100_000, 10_000_000} {
+		source.CommitBlock(t, network.NewValidatorCreation(fmt.Sprint("majority", index), power))
+		commitWithBareQuorum(t, source, 15)
+	}
+}
+
+// waitForLinks waits until the links of node lead from genesis to its last commit.
+func waitForLinks(t *testing.T, network *executiontest.Network, node *executiontest.Node) {
+	require.EventuallyWithT(t, func(collect *assert.CollectT) {
+		anchor := newTrustAnchor(network.State)
+		for link, _ := node.Store.LoadLinkAfter(0); link != nil; link, _ = node.Store.LoadLinkAfter(anchor.height) {
+			require.NoError(collect, anchor.checkQuorum(link))
+			anchor = anchor.advanceTo(link)
+		}
+		require.Equal(collect, node.State().Validators.Hash(), anchor.sets[0].Hash())
+		require.Empty(collect, node.Store.ListDamagedLinks())
+	}, p2ptest.Timeout, 20*time.Millisecond)
+}
+
+func TestReportAndRepairDamagedLink(t *testing.T) {
+	for _, height := range []int64{1, 20, 48} {
+		t.Run(fmt.Sprint(height), func(t *testing.T) {
+			t.Parallel()
+			network := executiontest.NewNetwork(t, 0, 10, 10, 10)
+			c := &damagedCopy{t: t, options: executiontest.Options{FS: vfs.NewMem()}}
+			node, source := network.StartNode(t, c.options), network.StartNode(t, executiontest.Options{})
+			commitReplacements(t, network, node)
+			copyBlocks(t, node, source)
+			link, err := node.Store.LoadLinkThrough(height)
+			require.NoError(t, err)
+			c.corruptFile(fmt.Sprintf("data/blocks/%016d.link", link.Header.Height), 0.5)
+			isolated := New(newConfig(p2ptest.NewHosts(t, 1)[0], node))
+			isolated.config.GenesisState = network.State
+			require.Error(t, isolated.repairLinks(t.Context()))
+			require.Contains(t, isolated.GetProblem(), ".link is damaged")
+			startFollower(t, node, func(config *Config) { config.GenesisState = network.State }, source)
+			waitForLinks(t, network, node)
+		})
+	}
+}
+
+func TestFetchLinksBelowTrustedBlock(t *testing.T) {
+	t.Parallel()
+	network := executiontest.NewNetwork(t, 0, 10, 10, 10)
+	node, source := network.StartNode(t, pruningOptions), network.StartNode(t, pruningOptions)
+	commitReplacements(t, network, source)
+	syncer, peers := startFollower(t, node, func(config *Config) {
+		config.GenesisState, config.Trusted = network.State, getLastBlock(source)
+	}, source)
+	waitForState(t, syncer, source, peers...)
+	waitForLinks(t, network, node)
+}
+
+func TestSaveLinksBelowThatOfFailedRestore(t *testing.T) {
+	network := executiontest.NewNetwork(t, 0, 10, 10, 10)
+	node, source := network.StartNode(t, pruningOptions), network.StartNode(t, executiontest.Options{})
+	commitReplacements(t, network, source)
+	link, err := source.Store.LoadLinkThrough(48)
+	require.NoError(t, err)
+	require.NoError(t, node.Store.SaveLink(link))
+	copyBlocks(t, source, node)
+	waitForLinks(t, network, node)
 }

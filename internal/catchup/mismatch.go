@@ -4,10 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
+	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/execution"
+	"github.com/haltsafe/haltsafe/internal/p2p"
 	"github.com/haltsafe/haltsafe/internal/store"
 )
 
@@ -28,13 +31,16 @@ func (s *Syncer) resolveMismatch(ctx context.Context) error {
 	if problem := s.getApplicationProblem(); problem != "" {
 		s.config.Logger.Error("application and block store do not match", "problem", problem)
 	}
-	for startTime := time.Now(); s.config.Executor.GetMismatch() != nil; {
+	for startTime := s.config.Now(); s.config.Executor.GetMismatch() != nil; {
 		s.client.refreshPeers(ctx)
 		var err error
 		var damage store.Damage
 		switch mismatch := s.config.Executor.GetMismatch(); {
 		case errors.Is(mismatch.Cause, execution.ErrUninitialized):
-			err = s.startChain(ctx, time.Since(startTime) > initChainTimeout)
+			if !s.checkPeerContact() {
+				startTime = s.config.Now()
+			}
+			err = s.startChain(ctx, s.config.Now().Sub(startTime) > initChainTimeout)
 		case errors.Is(mismatch.Cause, execution.ErrApplicationAhead):
 			err = s.followApplication(ctx, mismatch.ApplicationHeight)
 		case errors.As(mismatch.Cause, &damage):
@@ -54,6 +60,19 @@ func (s *Syncer) resolveMismatch(ctx context.Context) error {
 	return nil
 }
 
+// checkPeerContact reports whether the absence of blocks at peers means anything. An isolated node that ran
+// InitChain could not restore the snapshot that it may need.
+func (s *Syncer) checkPeerContact() bool {
+	const problem = "InitChain waits for an answer from any peer; if there is none, empty p2p.seeds and " +
+		"p2p.persistent_peers"
+	if s.config.ExpectsPeers && !s.peers.hasPeer(func(status *peerStatus) bool { return status.base > 0 }) {
+		s.setProblem(problem)
+		return false
+	}
+	s.problem.CompareAndSwap(problem, "")
+	return true
+}
+
 // startChain runs InitChain if the node will execute block 1, and else restores a snapshot without it.
 func (s *Syncer) startChain(ctx context.Context, hasTimedOut bool) error {
 	hasFirstBlock := func(status *peerStatus) bool { return status.base == 1 && status.height >= 1 }
@@ -67,21 +86,62 @@ func (s *Syncer) startChain(ctx context.Context, hasTimedOut bool) error {
 	return nil
 }
 
-// followApplication moves the store up to the application's height, or else replaces the built-in application's state.
+// followApplication moves the store up to the application's height, or else replaces the application's state.
 func (s *Syncer) followApplication(ctx context.Context, height int64) error {
 	checkpoint, err := s.obtainCheckpoint(ctx, hasBlock(height+1), height)
-	if err == nil {
+	switch {
+	case err == nil:
 		return s.config.Executor.AdoptState(ctx, checkpoint)
-	}
-	if isFatal(err) {
+	case isFatal(err):
 		return err
-	}
-	if s.hasBuiltInApplication() {
+	case s.hasBuiltInApplication():
 		return s.restoreApplication(ctx)
 	}
-	s.setProblem(fmt.Sprintf("no peer proves block %d (%v); if none will, empty the data of node and application",
-		height+1, err))
+	before, entry, err := s.fetchLastEntry(ctx, height)
+	switch {
+	case err == nil:
+		return s.config.Executor.AdoptBlock(ctx, before, entry)
+	case s.peers.needsSnapshot(height + 1):
+		return s.replacePrunedBlocks(ctx, height+1)
+	}
+	s.setProblem(fmt.Sprintf("no peer proves the state of height %d (%v); if none will, empty the data of node and "+
+		"application", height, err))
 	return nil
+}
+
+// fetchLastEntry returns the block at the height of a halt, and the state before it. No header proves its results
+// yet, so they must lead to the same state at nodes of over a third of the power, of which one is honest.
+func (s *Syncer) fetchLastEntry(ctx context.Context, height int64) (*chain.State, store.Entry, error) {
+	checkpoint, err := s.obtainCheckpoint(ctx, hasBlock(height), height-1)
+	if err != nil {
+		return nil, store.Entry{}, err
+	}
+	fetched, err := s.fetchBlock(ctx, hasBlock(height), height)
+	if err != nil {
+		return nil, store.Entry{}, err
+	}
+	before, powers := checkpoint.State, map[string]int64{}
+	validators := map[p2p.ID]chain.Address{}
+	for _, peer := range s.config.Host.Peers() {
+		validators[peer.ID] = peer.Validator
+	}
+	isUncounted := func(status *peerStatus) bool { return before.Validators.GetPower(validators[status.id]) > 0 }
+	for {
+		results, peer, err := s.fetchResults(ctx, isUncounted, fetched.block)
+		if err != nil {
+			return nil, store.Entry{}, errors.New("validators with over a third of the power must be direct peers")
+		}
+		validator, entry := validators[peer], fetched.toEntry(results)
+		maps.DeleteFunc(validators, func(_ p2p.ID, other chain.Address) bool { return other == validator })
+		if execution.CompleteEntry(before, &entry) != nil {
+			continue
+		}
+		key := string(chain.MustMarshal(entry.State.ToProto()))
+		if powers[key] += before.Validators.GetPower(validator); before.Validators.ExceedsOneThird(powers[key]) {
+			fetched.peer = peer
+			return before, entry, s.confirmEvents(ctx, fetched, results)
+		}
+	}
 }
 
 func (s *Syncer) replayAfterRepair(ctx context.Context, height int64) error {

@@ -31,6 +31,8 @@ type offer struct {
 	description *abci.Snapshot
 	encoded     string
 	holders     []p2p.ID
+	// minHeight is that of the search that found it.
+	minHeight int64
 }
 
 // fetchOffers returns the snapshots of some peers from minHeight to maxHeight, the newest first. Those that
@@ -41,7 +43,8 @@ func (s *Syncer) fetchOffers(ctx context.Context, filter peerFilter, minHeight, 
 	hasSnapshot := func(r *reply) bool { return len(r.Snapshots) > 0 }
 	for _, answer := range s.client.pollPeers(ctx, filter, request, hasSnapshot) {
 		for _, encoded := range answer.Snapshots[:min(len(answer.Snapshots), maxListedSnapshots)] {
-			listed := cmp.Or(offers[string(encoded)], &offer{description: &abci.Snapshot{}, encoded: string(encoded)})
+			listed := cmp.Or(offers[string(encoded)],
+				&offer{description: &abci.Snapshot{}, encoded: string(encoded), minHeight: minHeight})
 			err := listed.description.Unmarshal(encoded)
 			height := int64(listed.description.Height)
 			isUsable := err == nil && minHeight <= height && height <= maxHeight

@@ -30,7 +30,8 @@ func (s *Syncer) fetchCheckpoint(ctx context.Context, peer p2p.ID, height int64)
 	proof, err := s.fetchStateProof(ctx, peer, height)
 	if errors.Is(err, errUnverifiedRules) {
 		// This binary cannot hash such a state, but the links lead to a header that names its rules.
-		return store.Checkpoint{}, s.walkLinks(ctx, peer, anchor, height, func(trustAnchor) error { return err })
+		return store.Checkpoint{}, s.walkLinks(ctx, peer, anchor, height, s.config.Store.SaveLink,
+			func(trustAnchor) error { return err })
 	}
 	if err != nil {
 		return store.Checkpoint{}, err
@@ -42,7 +43,7 @@ func (s *Syncer) fetchCheckpoint(ctx context.Context, peer p2p.ID, height int64)
 	if trusted != nil && height <= trusted.state.Height {
 		err = s.verifyAncestor(ctx, peer, trusted, proof)
 	} else {
-		err = s.walkLinks(ctx, peer, anchor, height,
+		err = s.walkLinks(ctx, peer, anchor, height, s.config.Store.SaveLink,
 			func(a trustAnchor) error { return a.checkTrust(link, s.config.Now()) })
 	}
 	if err == nil {
@@ -53,7 +54,8 @@ func (s *Syncer) fetchCheckpoint(ctx context.Context, peer p2p.ID, height int64)
 
 // walkLinks advances anchor along the peer's links toward height, until checkGoal accepts it.
 func (s *Syncer) walkLinks(
-	ctx context.Context, peer p2p.ID, anchor trustAnchor, height int64, checkGoal func(trustAnchor) error,
+	ctx context.Context, peer p2p.ID, anchor trustAnchor, height int64,
+	saveLink func(*store.Link) error, checkGoal func(trustAnchor) error,
 ) error {
 	ctx, cancel := context.WithTimeout(ctx, linkWalkTimeout)
 	defer cancel()
@@ -72,7 +74,7 @@ func (s *Syncer) walkLinks(
 		if err := chain.GetNextRules(&link.Header).Validate(); err != nil {
 			return fmt.Errorf("committed block %d names %w", link.Header.Height, err)
 		}
-		if err := s.config.Store.SaveLink(link); err != nil {
+		if err := saveLink(link); err != nil {
 			return err
 		}
 		anchor = anchor.advanceTo(link)

@@ -111,6 +111,7 @@ func (s *Syncer) restoreOffer(ctx context.Context, candidate *verifiedOffer) err
 	})
 	switch {
 	case err == nil:
+		s.hasSkippedBlocks.Store(true)
 		s.config.Logger.Info("restored a snapshot", "height", candidate.description.Height,
 			"chunks", candidate.description.Chunks, "duration", time.Since(transfer.startTime))
 	case errors.Is(err, execution.ErrStaleHeight):

@@ -52,6 +52,10 @@ type Config struct {
 	Application abci.Application
 	Logger      *slog.Logger
 	Now         func() time.Time
+	// GenesisState, if set, has the validators from which the links start.
+	GenesisState *chain.State
+	// ExpectsPeers is set if the configuration names any peer.
+	ExpectsPeers bool
 	// Trusted replaces the node's own last block as the root of trust, until the node reaches it.
 	Trusted execution.TrustedBlock
 	// TrustedProofPath, if set, keeps the proof of Trusted for a sync after peers have pruned it.
@@ -71,10 +75,12 @@ type Config struct {
 
 // Syncer fetches and serves blocks and snapshots.
 type Syncer struct {
-	config                 Config
-	peers                  *peerTable
-	client                 *client
-	server                 *server
+	config Config
+	peers  *peerTable
+	client *client
+	server *server
+	// hasSkippedBlocks is set until maintainLinks has seen it.
+	hasSkippedBlocks       atomic.Bool
 	isCatchingUp           atomic.Bool
 	problem, repairProblem atomic.Value
 	// backfillTime, of platform.ReadBootClock, is the earliest time at which skipped blocks are fetched.
@@ -119,9 +125,6 @@ func (s *Syncer) IsCatchingUp() bool {
 	return s.isCatchingUp.Load() || s.getApplicationProblem() != "" || s.isBelowTrustedBlock()
 }
 
-// HasPeerAbove reports whether any peer claims a block above height.
-func (s *Syncer) HasPeerAbove(height int64) bool { return s.peers.hasPeer(isAbove(height)) }
-
 // GetProblem returns why the node cannot advance or lacks blocks, with the remedy, or an empty string.
 func (s *Syncer) GetProblem() string {
 	syncProblem, _ := s.problem.Load().(string)
@@ -132,7 +135,7 @@ func (s *Syncer) GetProblem() string {
 			damage[0].FirstHeight, damage[0].LastHeight))
 	}
 	repairProblem, _ := s.repairProblem.Load().(string)
-	problems = append(problems, repairProblem)
+	problems = append(problems, repairProblem, s.getLinkProblem())
 	return strings.Join(slices.DeleteFunc(problems, func(problem string) bool { return problem == "" }), "; ")
 }
 
@@ -150,6 +153,7 @@ func (s *Syncer) Run(ctx context.Context) error {
 	group.Go(func() error { return s.followPeers(groupContext) })
 	group.Go(func() error { return s.repairDamage(groupContext) })
 	group.Go(func() error { return s.saveTrustedProof(groupContext) })
+	group.Go(func() error { return s.maintainLinks(groupContext) })
 	group.Go(func() error { return s.scrubStore(groupContext) })
 	if err := group.Wait(); !errors.Is(err, ctx.Err()) {
 		return fmt.Errorf("catch-up: %w", err)

@@ -19,6 +19,15 @@ func getLastBlock(node *executiontest.Node) execution.TrustedBlock {
 	return execution.TrustedBlock{Height: node.State().Height, Hash: node.State().LastBlockID.Hash}
 }
 
+func copyBlocks(t *testing.T, source, target *executiontest.Node) {
+	for height := range source.State().Height {
+		block, _, err := source.Store.LoadBlock(height + 1)
+		require.NoError(t, err)
+		require.NoError(t, target.ApplyBlock(t.Context(), target.DecideBlock(t, block)))
+		target.WaitForCheckpoint(t)
+	}
+}
+
 func TestSyncWithTrustedBlockAfterSnapshotAndChangeOfStake(t *testing.T) {
 	t.Parallel()
 	network := executiontest.NewNetwork(t, 0, 10)
@@ -69,12 +78,7 @@ func TestKeepNoFalseBlockBelowSnapshotOfTrustedChain(t *testing.T) {
 			t.Parallel()
 			network, complete := newSource(t, executiontest.Options{})
 			pruned := network.StartNode(t, pruningOptions)
-			for height := range int64(30) {
-				block, _, err := complete.Store.LoadBlock(height + 1)
-				require.NoError(t, err)
-				require.NoError(t, pruned.ApplyBlock(t.Context(), pruned.DecideBlock(t, block)))
-				pruned.WaitForCheckpoint(t)
-			}
+			copyBlocks(t, complete, pruned)
 			options := executiontest.Options{FS: vfs.NewMem(), Trusted: getLastBlock(pruned)}
 			node := network.StartNode(t, options)
 			node.CommitTransferBlocks(t, 3, 0)

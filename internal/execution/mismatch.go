@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/store"
 )
 
@@ -77,6 +78,37 @@ func (e *Executor) AdoptState(ctx context.Context, checkpoint store.Checkpoint) 
 		return err
 	}
 	e.publishCheckpoint(checkpoint)
+	return nil
+}
+
+// AdoptBlock ends ErrApplicationAhead with the verified entry of the application's height, which follows before.
+func (e *Executor) AdoptBlock(ctx context.Context, before *chain.State, entry store.Entry) error {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	checkpoint := store.Checkpoint{State: before, Commit: entry.Block.LastCommit}
+	isSkipping := e.config.Store.Height() < before.Height
+	err := e.config.Trusted.CheckBlock(entry.State.Height, entry.Commit.Block.Hash)
+	if err == nil && isSkipping {
+		err = e.moveStore(checkpoint, false)
+	}
+	if err == nil {
+		err = e.config.Store.CommitBlock(entry)
+	}
+	if err == nil {
+		err = e.runHandshake(ctx, false)
+	}
+	if err != nil || !e.isReady() {
+		return err
+	}
+	if isSkipping {
+		e.publishCheckpoint(checkpoint)
+	}
+	unlockMempool := e.config.LockMempool()
+	defer unlockMempool()
+	e.publishCommit(&Committed{
+		State: entry.State, Commit: entry.Commit, ID: entry.Commit.Block, PreviousState: before, Block: entry.Block,
+		Results: entry.Results, TransactionHashes: entry.TransactionHashes,
+	})
 	return nil
 }
 

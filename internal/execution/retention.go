@@ -52,12 +52,15 @@ func computePowerDrift(before, after *chain.ValidatorSet) (drift float64) {
 // each maxPowerDrift serve nodes whose trusted set is from a height in between.
 func (e *Executor) saveLinks(state *chain.State, block *chain.Block) error {
 	blockStore := e.config.Store
-	last := blockStore.GetLastLink()
-	if last == nil {
+	// A failed restore may have left links far above the state.
+	last, err := blockStore.LoadLinkThrough(block.Header.Height)
+	if errors.Is(err, store.ErrNotFound) {
 		return e.saveLinkBefore(block)
 	}
+	if err != nil {
+		return err
+	}
 	trusted := last.NextValidators
-	// Catch-up may have fetched links above the state.
 	if last.Header.Height >= state.Height ||
 		trusted.Hash() == state.LastValidators.Hash() && trusted.Hash() == state.Validators.Hash() {
 		return nil
@@ -70,8 +73,11 @@ func (e *Executor) saveLinks(state *chain.State, block *chain.Block) error {
 		if err := e.saveLinkBefore(previous); err != nil {
 			return err
 		}
+		if last, err = blockStore.LoadLinkThrough(state.Height); err != nil {
+			return ignoreUnavailable(err)
+		}
 	}
-	if computePowerDrift(blockStore.GetLastLink().NextValidators, state.Validators) > maxPowerDrift {
+	if computePowerDrift(last.NextValidators, state.Validators) > maxPowerDrift {
 		return e.saveLinkBefore(block)
 	}
 	return nil

@@ -88,51 +88,75 @@ func (s *Store) SaveLink(link *Link) error {
 		if !found {
 			s.linkHeights = slices.Insert(s.linkHeights, index, height)
 		}
-		if index == len(s.linkHeights)-1 {
-			s.lastLink = link
-		}
+		s.damagedLinks = slices.DeleteFunc(s.damagedLinks, func(damaged int64) bool { return damaged == height })
+		s.linkCache.Store(link)
 		return nil
 	})
 }
 
-// GetLastLink returns the highest link, or nil if there is none or it is damaged.
-func (s *Store) GetLastLink() *Link {
+// LoadLinkAfter reads the lowest intact link above height.
+func (s *Store) LoadLinkAfter(height int64) (*Link, error) { return s.loadLink(height, 0, nil) }
+
+// LoadLinkThrough returns the highest intact link at or below height. It caches the result.
+func (s *Store) LoadLinkThrough(height int64) (*Link, error) {
+	link, err := s.loadLink(height, -1, s.linkCache.Load())
+	s.linkCache.Store(link)
+	return link, err
+}
+
+// loadLink returns the intact link at offset from the first one above height, and records the damaged ones.
+func (s *Store) loadLink(height int64, offset int, cached *Link) (*Link, error) {
+	for {
+		var linkHeight int64
+		s.mutex.RLock()
+		index, _ := slices.BinarySearch(s.linkHeights, height+1)
+		if 0 <= index+offset && index+offset < len(s.linkHeights) {
+			linkHeight = s.linkHeights[index+offset]
+		}
+		s.mutex.RUnlock()
+		switch {
+		case linkHeight == 0:
+			return nil, fmt.Errorf("link next to height %d: %w", height, ErrNotFound)
+		case cached != nil && cached.Header.Height == linkHeight:
+			return cached, nil
+		}
+		switch item, err := s.directory.readRecord(formatLinkName(linkHeight), linkFormatVersion, 0); {
+		case err == nil:
+			return DecodeLink(item.body)
+		case !isDamage(err):
+			return nil, err
+		}
+		s.mutex.Lock()
+		if index, found := slices.BinarySearch(s.linkHeights, linkHeight); found {
+			s.linkHeights = slices.Delete(s.linkHeights, index, index+1)
+			s.damagedLinks = append(s.damagedLinks, linkHeight)
+		}
+		s.mutex.Unlock()
+	}
+}
+
+// ListDamagedLinks returns the paths of the links that reads have found damaged.
+func (s *Store) ListDamagedLinks() (paths []string) {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
-	return s.lastLink
+	for _, height := range s.damagedLinks {
+		paths = append(paths, s.directory.getPath(formatLinkName(height)))
+	}
+	return paths
 }
 
-// LoadLinkAfter returns the lowest link above height.
-func (s *Store) LoadLinkAfter(height int64) (*Link, error) { return s.loadLink(height, 0) }
-
-// LoadLinkThrough returns the highest link at or below height.
-func (s *Store) LoadLinkThrough(height int64) (*Link, error) { return s.loadLink(height, -1) }
-
-// loadLink reads the link at offset from the first one above height.
-func (s *Store) loadLink(height int64, offset int) (*Link, error) {
-	var name string
-	s.mutex.RLock()
-	index, _ := slices.BinarySearch(s.linkHeights, height+1)
-	if 0 <= index+offset && index+offset < len(s.linkHeights) {
-		name = formatLinkName(s.linkHeights[index+offset])
-	}
-	s.mutex.RUnlock()
-	if name == "" {
-		return nil, fmt.Errorf("link next to height %d: %w", height, ErrNotFound)
-	}
-	item, err := s.directory.readRecord(name, linkFormatVersion, 0)
-	if err != nil {
-		return nil, err
-	}
-	return DecodeLink(item.body)
-}
-
-func (s *Store) loadLastLink() (err error) {
-	if len(s.linkHeights) > 0 {
-		s.lastLink, err = s.LoadLinkThrough(slices.Max(s.linkHeights))
-	}
-	if errors.Is(err, errInvalidRecord) {
-		return nil // The next block adds a link, and serving this one reports it.
-	}
-	return err
+// RemoveDamagedLinks removes those from firstHeight to lastHeight, once others have replaced them.
+func (s *Store) RemoveDamagedLinks(firstHeight, lastHeight int64) error {
+	return s.runWrite("remove damaged links", func() (err error) {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		s.damagedLinks = slices.DeleteFunc(s.damagedLinks, func(height int64) bool {
+			isReplaced := firstHeight <= height && height <= lastHeight
+			if isReplaced {
+				err = errors.Join(err, s.directory.removeFile(formatLinkName(height)))
+			}
+			return isReplaced
+		})
+		return err
+	})
 }

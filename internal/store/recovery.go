@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"slices"
 
 	"github.com/haltsafe/haltsafe/internal/chain"
@@ -22,8 +23,11 @@ func (s *Store) recoverLog() error {
 	if err := s.listFiles(); err != nil {
 		return err
 	}
-	if err := s.loadLastLink(); err != nil || len(s.segments) == 0 {
+	if _, err := s.LoadLinkThrough(math.MaxInt64 - 1); err != nil && !errors.Is(err, ErrNotFound) {
 		return err
+	}
+	if len(s.segments) == 0 {
+		return nil
 	}
 	// Only a segment that has a successor has an index.
 	if _, err := s.directory.fs.Stat(s.directory.getPath(s.getActiveSegment().indexName)); err == nil {

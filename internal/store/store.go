@@ -55,12 +55,12 @@ type Store struct {
 	mutex    sync.RWMutex
 	segments []*segment
 	// repairs is in order of creation.
-	repairs     []*segment
-	pending     []blockReference
-	head        Checkpoint
-	base        int64
-	linkHeights []int64
-	lastLink    *Link
+	repairs []*segment
+	pending []blockReference
+	head    Checkpoint
+	base    int64
+	// Readers move heights from linkHeights to damagedLinks, without writeMutex.
+	linkHeights, damagedLinks []int64
 	// damage is ordered and disjoint. Readers add to it, without writeMutex.
 	damage []Damage
 
@@ -70,6 +70,7 @@ type Store struct {
 
 	// stateCache holds the last derived state, so that reading consecutive heights derives each once.
 	stateCache atomic.Pointer[chain.State]
+	linkCache  atomic.Pointer[Link]
 }
 
 // Open is Load followed by ResumeLog.

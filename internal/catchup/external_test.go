@@ -1,0 +1,126 @@
+package catchup
+
+import (
+	"context"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	abci "github.com/cometbft/cometbft/abci/types"
+	"github.com/stretchr/testify/require"
+
+	"github.com/haltsafe/haltsafe/internal/catchup/catchuppb"
+	"github.com/haltsafe/haltsafe/internal/execution"
+	"github.com/haltsafe/haltsafe/internal/execution/executiontest"
+	"github.com/haltsafe/haltsafe/internal/p2p"
+	"github.com/haltsafe/haltsafe/internal/p2p/p2ptest"
+)
+
+// startWithApplicationAhead returns a node without blocks whose external application has the state of source.
+func startWithApplicationAhead(
+	t *testing.T, network *executiontest.Network, source *executiontest.Node,
+) *executiontest.Node {
+	options := executiontest.Options{FS: vfs.NewMem(), CheckpointInterval: 1, WrapApplication: hideFastPaths}
+	node := network.StartNode(t, options)
+	copyBlocks(t, source, node)
+	require.NoError(t, node.Close())
+	require.NoError(t, options.FS.RemoveAll("data/blocks"))
+	node = network.StartNode(t, options)
+	require.Equal(t, source.State().Height, node.GetMismatch().ApplicationHeight)
+	return node
+}
+
+// newValidatorHosts endorses one host by each of the genesis validators with validatorIndexes.
+func newValidatorHosts(t *testing.T, network *executiontest.Network, validatorIndexes ...int) []*p2p.Host {
+	return p2ptest.NewHosts(t, len(validatorIndexes), func(index int, options *p2p.Options) {
+		p2ptest.Endorse(options, network.Keys[network.State.Validators.At(validatorIndexes[index]).PublicKey])
+	})
+}
+
+func TestFollowApplicationToHaltHeightOnlyWithOverOneThird(t *testing.T) {
+	t.Parallel()
+	network, source := newSource(t, executiontest.Options{})
+	node := startWithApplicationAhead(t, network, source)
+	// Of a total power of 125, the two nodes of one validator with 40 forge, and 30 and 20 are honest.
+	hosts := newValidatorHosts(t, network, 3, 0, 0, 1, 2)
+	syncer := New(newConfig(hosts[0], node))
+	var isLastReady atomic.Bool
+	forgeCode := func(results *abci.ResponseFinalizeBlock) bool {
+		results.TxResults[0].Code++
+		return true
+	}
+	answerIfReady := func(*abci.ResponseFinalizeBlock) bool { return isLastReady.Load() }
+	for index, edit := range []resultsEdit{forgeCode, forgeCode, keepEvents, answerIfReady} {
+		startResultsServer(t, hosts[1+index], source, edit)
+	}
+	p2ptest.Start(t, hosts...)
+	syncer.SetPeerHeight(hosts[1].ID(), 30)
+	require.NoError(t, syncer.followApplication(t.Context(), 30))
+	require.Contains(t, syncer.GetProblem(), "over a third of the power")
+
+	isLastReady.Store(true)
+	p2ptest.RunInBackground(t, syncer.Run)
+	waitForState(t, syncer, source)
+	require.NoError(t, source.ApplyBlock(t.Context(), node.CommitBlock(t, network.NewTransfers(1)...)))
+}
+
+func TestOfferSnapshotToApplicationBelowPrunedBlocks(t *testing.T) {
+	t.Parallel()
+	network := executiontest.NewNetwork(t, 0, 10)
+	source := network.StartNode(t, pruningOptions)
+	source.CommitTransferBlocks(t, 3, 1)
+	node := startWithApplicationAhead(t, network, source)
+	source.CommitTransferBlocks(t, 20, 1)
+	syncNode(t, node, source)
+}
+
+func TestDeferInitChainWhileNoConfiguredPeerAnswers(t *testing.T) {
+	t.Parallel()
+	for _, expectsPeers := range []bool{false, true} {
+		node := executiontest.NewNetwork(t, 0, 10).StartNode(t,
+			executiontest.Options{WrapApplication: hideFastPaths, DeferInitChain: true})
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		config, attemptCount := newConfig(p2ptest.NewHosts(t, 1)[0], node), 0
+		config.ExpectsPeers = expectsPeers
+		config.Now = func() time.Time { return time.Time{}.Add(time.Duration(attemptCount) * time.Hour) }
+		config.MayCommit = func(int64) bool {
+			if attemptCount++; attemptCount == 3 {
+				cancel()
+			}
+			return false
+		}
+		if err := New(config).resolveMismatch(ctx); expectsPeers {
+			require.ErrorIs(t, err, context.Canceled)
+			require.ErrorIs(t, node.GetMismatch().Cause, execution.ErrUninitialized)
+		} else {
+			require.NoError(t, err)
+		}
+	}
+}
+
+func TestValidatorOfHaltedChainReplacesStalledSnapshot(t *testing.T) {
+	t.Parallel()
+	network := executiontest.NewNetwork(t, 0, 10)
+	source, hosts := network.StartNode(t, pruningOptions), newValidatorHosts(t, network, 0, 0, 0)
+	other := network.StartNode(t, executiontest.Options{CheckpointInterval: 8, RetainBlocks: 4})
+	for _, decision := range source.CommitTransferBlocks(t, 23, 1) {
+		require.NoError(t, other.ApplyBlock(t.Context(), decision))
+		other.WaitForCheckpoint(t)
+	}
+	startSyncer(t, newConfig(hosts[2], other))
+	node := network.StartNode(t, executiontest.Options{WrapApplication: hideFastPaths, DeferInitChain: true})
+	syncer := startSyncer(t, newConfig(hosts[0], node))
+	var hasRefused atomic.Bool
+	startEditingServer(t, hosts[1], source, func(request *catchuppb.Request, response *catchuppb.Response) bool {
+		if request.Kind == catchuppb.Request_SNAPSHOT_CHUNK && request.Height == 18 {
+			response.Refusal = "no such data"
+			hasRefused.Store(true)
+		}
+		return true
+	})
+	p2ptest.Start(t, hosts...)
+	waitForState(t, syncer, source, hosts[1:]...)
+	require.True(t, hasRefused.Load())
+}
