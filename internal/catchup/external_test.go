@@ -111,7 +111,9 @@ func TestValidatorOfHaltedChainReplacesStalledSnapshot(t *testing.T) {
 	}
 	startSyncer(t, newConfig(hosts[2], other))
 	node := network.StartNode(t, executiontest.Options{WrapApplication: hideFastPaths, DeferInitChain: true})
-	syncer := startSyncer(t, newConfig(hosts[0], node))
+	config := newConfig(hosts[0], node)
+	config.MayCommit = func(height int64) bool { return height > 1 }
+	syncer := startSyncer(t, config)
 	var hasRefused atomic.Bool
 	startEditingServer(t, hosts[1], source, func(request *catchuppb.Request, response *catchuppb.Response) bool {
 		if request.Kind == catchuppb.Request_SNAPSHOT_CHUNK && request.Height == 18 {

@@ -103,7 +103,8 @@ func waitForLinks(t *testing.T, network *executiontest.Network, node *executiont
 }
 
 func TestReportAndRepairDamagedLink(t *testing.T) {
-	for _, height := range []int64{1, 20, 48} {
+	// The last link at or below each height is that of a replacement. The path needs no other.
+	for _, height := range []int64{5, 20, 48} {
 		t.Run(fmt.Sprint(height), func(t *testing.T) {
 			t.Parallel()
 			network := executiontest.NewNetwork(t, 0, 10, 10, 10)
