@@ -105,6 +105,7 @@ func TestRefuseUnreadableLogAndChangeNothing(t *testing.T) {
 
 func TestRefuseStoreWithNewerRules(t *testing.T) {
 	entries, fs := newHistory(t, 2), vfs.NewMem()
+	entries[2].Block = new(*entries[2].Block) // PrepareBlock may still be reading the original.
 	entries[2].Block.Header.Version.App++
 	opened := openStore(t, fs)
 	entries.commitThrough(t, opened, 2)
