@@ -49,3 +49,12 @@ func publishFile(path string, content []byte, mode os.FileMode, move func(tempor
 	}
 	return durable.SyncDirectory(vfs.Default, directory)
 }
+
+// ResolveLink returns the file that path names, or path if there is none yet. WriteFile would replace a symbolic link,
+// and leave its target stale.
+func ResolveLink(path string) string {
+	if target, err := filepath.EvalSymlinks(path); err == nil {
+		return target
+	}
+	return path
+}

@@ -1,6 +1,8 @@
 package admin
 
 import (
+	"archive/zip"
+	"errors"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -10,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/haltsafe/haltsafe/internal/signer/home"
+	"github.com/haltsafe/haltsafe/internal/signer/keystore"
 )
 
 func (c *testCluster) requireBackupIsKept(archivePath, homePath string) {
@@ -68,4 +71,38 @@ func TestRootKeepsOwnerOfHome(t *testing.T) {
 			return err
 		}))
 	}
+}
+
+func TestBackupIsWrittenThroughSymbolicLink(t *testing.T) {
+	c := initTestCluster(t)
+	archivePath := c.writeBackup(DirectoryName)
+	require.NoError(t, os.Symlink(archivePath, c.join("link")))
+	key := c.generateKey("key")
+	require.NoError(t, c.admin.home.WriteBackup(c.join("link")))
+	hasKey, err := c.admin.openBackup(archivePath)
+	require.NoError(t, err)
+	require.True(t, hasKey(key.PublicKey))
+}
+
+func TestRemovalRefusesBackupWithFormerPassphrase(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t)
+	c.issueCredential("node", "key")
+	former := c.openHome(c.copyHome(DirectoryName)).home
+	secret, err := keystore.GenerateSecretFile(c.join("former-secret"))
+	require.NoError(t, err)
+	require.NoError(t, former.ChangeSecret(secret))
+	// An archive of version 1 is not encrypted as a whole.
+	file, err := os.Create(c.join("backup.zip"))
+	require.NoError(t, err)
+	archive := zip.NewWriter(file)
+	for _, name := range []string{"keys/identity.age", "keys/" + c.key.PublicKey.Address().String() + ".key.age"} {
+		content, readErr := os.ReadFile(former.Join(name))
+		entry, err := archive.Create(name)
+		require.NoError(t, errors.Join(readErr, err))
+		require.NoError(t, getError(entry.Write(content)))
+	}
+	require.NoError(t, errors.Join(archive.SetComment("haltsafe-signer-backup/1"), archive.Close(), file.Close()))
+	_, err = c.admin.RemoveKeys(t.Context(), []string{"key"}, file.Name())
+	require.ErrorIs(t, err, keystore.ErrWrongSecret)
 }

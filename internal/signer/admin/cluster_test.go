@@ -156,7 +156,7 @@ func (c *testCluster) stopReplicas(names ...string) {
 
 func (c *testCluster) waitUntil(condition string, holds func() bool) {
 	c.t.Helper()
-	require.Eventually(c.t, holds, testTimeout, 20*time.Millisecond, condition)
+	require.Eventually(c.t, holds, testTimeout, pollInterval, condition)
 }
 
 func (c *testCluster) waitUntilReady() {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/signer/home"
 	"github.com/haltsafe/haltsafe/internal/signer/registry"
 )
@@ -14,12 +15,9 @@ import (
 // that may still be needed must be in the backup at backupPath. It returns the key holders that did not answer,
 // which delete the keys when they reconnect. It can be repeated.
 func (a *Admin) RemoveKeys(ctx context.Context, names []string, backupPath string) (absent []string, err error) {
-	var backup home.Backup
-	if backupPath != "" {
-		backup, err = home.ReadBackup(backupPath, a.options.ReadSecret)
-		if err != nil {
-			return nil, err
-		}
+	isInBackup, err := a.openBackup(backupPath)
+	if err != nil {
+		return nil, err
 	}
 	err = a.applyCheckedChange(ctx, func(current *registry.Registry, status Status, next *change) error {
 		for _, name := range names {
@@ -47,7 +45,7 @@ func (a *Admin) RemoveKeys(ctx context.Context, names []string, backupPath strin
 		var errs []error
 		for _, key := range status.Keys {
 			if next.Keys[key.ID()].Removed {
-				hasCopy := isRetained[key.PublicKey] || backup.HasKey(key.PublicKey)
+				hasCopy := isRetained[key.PublicKey] || isInBackup(key.PublicKey)
 				errs = append(errs, key.checkRemovable(hasCopy, mayHaveSigned(current, key.Key)))
 			}
 		}
@@ -60,6 +58,18 @@ func (a *Admin) RemoveKeys(ctx context.Context, names []string, backupPath strin
 		return nil, err
 	}
 	return absent, nil
+}
+
+// openBackup returns a function that reports whether a key can be decrypted from the backup at path, which may be "".
+func (a *Admin) openBackup(path string) (hasKey func(chain.PublicKey) bool, err error) {
+	if path == "" {
+		return func(chain.PublicKey) bool { return false }, nil
+	}
+	backup, err := home.ReadBackup(path, a.options.ReadSecret)
+	if err != nil {
+		return nil, err
+	}
+	return backup.OpenKeys(a.options.ReadSecret)
 }
 
 // checkRemovedKeys reports whether the replicas have removed the named keys, which this home still holds because it

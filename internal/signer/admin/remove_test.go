@@ -10,7 +10,9 @@ import (
 
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/signer/home"
+	"github.com/haltsafe/haltsafe/internal/signer/privval"
 	"github.com/haltsafe/haltsafe/internal/signer/protocol"
+	"github.com/haltsafe/haltsafe/internal/signer/registry"
 )
 
 // reportKey returns the report of a key whose status on each replica of a healthy cluster has been edited.
@@ -118,4 +120,17 @@ func TestStalledDiskLeavesNoSpareReplica(t *testing.T) {
 	require.ErrorContains(t, status.checkReplicaLoss(0), "replica b is waiting for its disk")
 	require.NoError(t, status.checkReplicaLoss(1))
 	require.False(t, status.SurvivesFailure)
+}
+
+func TestDetachmentKeepsLastNodeThatIsUnobserved(t *testing.T) {
+	contents, all := newHealthyCluster(1)
+	key, attachment := contents.ListKeys()[0], registry.Attachment{Replica: "b", Address: "node"}
+	removed := map[string]registry.Attachment{attachment.GetID(): attachment}
+	all[0].status.Keys[0].Lease.IsCurrent = true
+	all[1].status.Attachments = []privval.AttachmentStatus{
+		{Attachment: privval.Attachment{Address: "node"}, Connected: true},
+	}
+	require.ErrorContains(t, checkDetachment(key, contents, all, removed), "last connected node", "no RPC shows the chain")
+	all[1] = reply{err: errors.New("connection refused")}
+	require.ErrorContains(t, checkDetachment(key, contents, all, removed), "last connected node", "its replica is down")
 }

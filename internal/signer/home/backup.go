@@ -36,9 +36,25 @@ var backupDirectories = []string{path.Dir(RegistryFile), KeyDirectory}
 // Backup holds the content of each file of a backup, by its path inside the home.
 type Backup map[string][]byte
 
-// HasKey reports whether the backup holds the private key of publicKey.
-func (b Backup) HasKey(publicKey chain.PublicKey) bool {
-	return b[path.Join(KeyDirectory, getStoredName(publicKey)+keystore.KeyFileSuffix)] != nil
+// OpenKeys returns a function that reports whether a private key can be decrypted from the backup.
+func (b Backup) OpenKeys(readSecret SecretReader) (hasKey func(chain.PublicKey) bool, err error) {
+	secret, err := readSecret()
+	if err != nil {
+		return nil, err
+	}
+	store, err := keystore.OpenArchived(KeyDirectory, secret, func(name string) ([]byte, error) {
+		if content, found := b[name]; found {
+			return content, nil
+		}
+		return nil, fmt.Errorf("%s in the backup: %w", name, fs.ErrNotExist)
+	})
+	if err != nil {
+		return nil, fmt.Errorf("read the keys of the backup: %w", err)
+	}
+	return func(publicKey chain.PublicKey) bool {
+		_, err := store.GetKey(getStoredName(publicKey))
+		return err == nil
+	}, nil
 }
 
 // WriteBackup saves the home's configuration and keys as a zip archive that is encrypted with the passphrase. The
@@ -67,7 +83,7 @@ func (h *Home) WriteBackup(archivePath string) error {
 	if err != nil {
 		return err
 	}
-	return configfile.WriteFile(archivePath, content, 0o600)
+	return configfile.WriteFile(configfile.ResolveLink(archivePath), content, 0o600)
 }
 
 // verifyPrivateKeys keeps a mistyped passphrase or a damaged key file from producing a useless backup.

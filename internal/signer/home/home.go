@@ -100,7 +100,7 @@ func (h *Home) readCredential() error {
 		return fmt.Errorf("%s: %w", h.Join(CredentialFile), err)
 	}
 	h.credential.Store(credential)
-	return h.ReloadRegistry()
+	return nil
 }
 
 // Join returns the path of name inside the home.

@@ -52,6 +52,7 @@ var (
 type Store struct {
 	directory string
 	identity  *age.HybridIdentity
+	readFile  func(path string) ([]byte, error)
 }
 
 // Create makes an empty store in directory.
@@ -73,7 +74,7 @@ func Create(directory string, secret Secret) (*Store, error) {
 	if err := createPrivateFile(filepath.Join(directory, identityFileName), ciphertext); err != nil {
 		return nil, fmt.Errorf("create key store: %w", err)
 	}
-	return &Store{directory, identity}, nil
+	return &Store{directory, identity, readPrivateFile}, nil
 }
 
 // Open unlocks the store in directory.
@@ -85,8 +86,13 @@ func Open(directory string, secret Secret) (*Store, error) {
 	if err := durable.SyncDirectory(vfs.Default, directory); err != nil {
 		return nil, fmt.Errorf("open key store: %w", err)
 	}
+	return OpenArchived(directory, secret, readPrivateFile)
+}
+
+// OpenArchived unlocks a store whose files come from readFile, such as the one in a backup.
+func OpenArchived(directory string, secret Secret, readFile func(path string) ([]byte, error)) (*Store, error) {
 	path := filepath.Join(directory, identityFileName)
-	ciphertext, err := readPrivateFile(path)
+	ciphertext, err := readFile(path)
 	if err != nil {
 		return nil, fmt.Errorf("open key store: %w", err)
 	}
@@ -98,7 +104,7 @@ func Open(directory string, secret Secret) (*Store, error) {
 	if err != nil {
 		return nil, fmt.Errorf("unlock %s: content is not an age identity", path)
 	}
-	return &Store{directory, identity}, nil
+	return &Store{directory, identity, readFile}, nil
 }
 
 // PutKeys durably stores each key under its name. Storing the same key again succeeds;
@@ -142,7 +148,7 @@ func (s *Store) GetKey(name string) (PrivateKey, error) {
 	if err != nil {
 		return nil, err
 	}
-	ciphertext, err := readPrivateFile(path)
+	ciphertext, err := s.readFile(path)
 	if err != nil {
 		return nil, err
 	}

@@ -1,0 +1,35 @@
+package admin
+
+import (
+	"context"
+	"os"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"github.com/haltsafe/haltsafe/internal/signer/control"
+	"github.com/haltsafe/haltsafe/internal/signer/home"
+)
+
+func TestHungJournalDelaysNoCommand(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t)
+	c.admin.options.Invocation = control.Invocation{ID: "1", CommandLine: "first"}
+	require.NoError(t, c.admin.SetOperator(t.Context(), "first"))
+	// Opening a pipe for writing blocks until it has a reader.
+	pipePath, segmentPath := c.join("pipe"), c.join("w", home.JournalDirectory, "000000000001.v1")
+	require.NoError(t, unix.Mkfifo(pipePath, 0o600))
+	c.waitUntil("the journal has a segment", func() bool { return getError(os.Stat(segmentPath)) == nil })
+	require.NoError(t, os.Rename(pipePath, segmentPath))
+	defer func() {
+		reader, err := os.OpenFile(segmentPath, os.O_RDWR, 0)
+		require.NoError(t, err)
+		c.stopReplicas("w")
+		require.NoError(t, reader.Close())
+	}()
+	ctx, cancel := context.WithTimeout(t.Context(), callTimeout/2)
+	defer cancel()
+	c.admin.options.Invocation = control.Invocation{ID: "2", CommandLine: "second"}
+	require.NoError(t, c.admin.SetOperator(ctx, "second"))
+}
