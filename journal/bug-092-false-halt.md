@@ -11,7 +11,8 @@ unfenced majority of its signer answered, or for an interval plus 1 s after a co
 block is half an interval late, the node reads by itself. Receivers accept bounds of the second kind only until those of the first can have arrived.
 A signed age in the statement would be more exact, but older relays would drop the field and then refuse the signature.
 
-**Tests.** `TestNodesWithoutCurrentRecordConfirmNoHalt`, `TestOwnBoundNeedsRecentReadOfMajority`, `TestSignExpiredBoundAsUnknown`,
+**Tests.** `TestCutOffStandbysConfirmNoHalt` (real processes),
+`TestNodesWithoutCurrentRecordConfirmNoHalt`, `TestOwnBoundNeedsRecentReadOfMajority`, `TestSignExpiredBoundAsUnknown`,
 `TestOnlyMajorityIsConnectedAndRenewsRecord`, `TestUnansweredReadDoesNotRenewRecord`.
 
 **Cost.** In a true halt, nodes refuse latest-state queries and transactions unless a third of the power has a ready signer. One read of the signer per late block.

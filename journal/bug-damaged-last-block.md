@@ -8,6 +8,6 @@
 
 **Fix.** The node reads them again each second until both are there or the height ends.
 
-**Tests.** `TestCompleteViewOnceLastBlockIsReadable`.
+**Tests.** `TestResumeAfterRepairOfLastBlock`, through the real binary.
 
 **Cost.** None.

@@ -162,7 +162,20 @@ func (g *Gossip) getUpstreamLead() (lead int64) {
 	return lead
 }
 
-func (g *Gossip) isFarBehind() bool { return g.getUpstreamLead() > 2 }
+func (g *Gossip) isFarBehind() bool { return g.getUpstreamLead() > 2 || g.isLeftToCatchUp }
+
+// isProvablyBehind reports whether peers with over a third of the power, and so an honest one, have left the next
+// height. Catch-up then fetches the tracked heights without a grace period, and chunks of later ones are discarded.
+func (g *Gossip) isProvablyBehind() bool {
+	var ahead chain.Bitmap
+	validators := g.current.Validators
+	for _, peer := range g.peers {
+		if index, isMember := validators.IndexOf(peer.Validator); isMember && peer.height > g.next.Height {
+			ahead.Set(index)
+		}
+	}
+	return validators.ExceedsOneThird(validators.SumPower(ahead))
+}
 
 // IsCongested reports whether blocks reach this node later than their commits. It takes no lock.
 func (g *Gossip) IsCongested() bool { return g.isCongested.Load() }

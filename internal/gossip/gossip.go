@@ -127,8 +127,10 @@ type Gossip struct {
 	params                  chain.Params
 	peers                   map[p2p.ID]*peerState
 	// guardedPeers are the peers whose sentry this node is.
-	guardedPeers               map[p2p.ID]chain.Address
-	detector                   *failureDetector
+	guardedPeers map[p2p.ID]chain.Address
+	detector     *failureDetector
+	// isLeftToCatchUp is isProvablyBehind as of the last updateRoutes.
+	isLeftToCatchUp            bool
 	heartbeatCount             uint64
 	sizeWindow                 sizeWindow
 	grid                       grid

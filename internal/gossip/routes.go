@@ -14,6 +14,7 @@ const childBatchDelay = 60 * time.Millisecond
 func (g *Gossip) updateRoutes() {
 	g.router.setUsableRelays(g.listUsableRelays())
 	g.updateFaultyValidators()
+	g.isLeftToCatchUp = g.isProvablyBehind()
 	var rootColumns uint32
 	var parents []*peerState
 	// A sentry sends all that it gets. Far behind, the chunks would be of untracked heights, and compete with catch-up.

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	cmtclient "github.com/cometbft/cometbft/rpc/client"
 	"github.com/stretchr/testify/require"
 
 	"github.com/haltsafe/haltsafe/client"
@@ -113,16 +114,27 @@ func TestRolledBackMajorityGivesNoStaleAnswer(t *testing.T) {
 	}
 }
 
-// Half of the power stops between two blocks, so the other half has precommitted nothing and can say so.
-func TestRestartedNodeAnswersDuringHalt(t *testing.T) {
+// Half of the power stops between two blocks, and the other half could include a liar.
+func TestRestartedNodeAnswersOnlyForItsHeightDuringHalt(t *testing.T) {
 	t.Parallel()
 	network := testnettest.Start(t, localnet.Options{Scenario: scenario.NewUniform(4, 0), Edits: homes.Edits{
 		EditGenesis: func(genesis *chain.Genesis) { genesis.Params.BlockIntervalMs = 1500 },
 	}})
-	waitForBlocks(t, network, 1)
-	applyEvent(t, network, scenario.Kill, "validator:3-4")
-	restarted, _ := selectNode(t, network, "node:1")
+	waitForBlocks(t, network, 3)
+	endHalt := applyEvent(t, network, scenario.Kill, "validator:3-4")
+	restarted, rpc := selectNode(t, network, "node:1")
 	require.NoError(t, applyEvent(t, network, scenario.Kill, "node:1")())
 	waitForHalt(t, restarted)
+	running, _ := selectNode(t, network, "node:2")
+	require.Eventually(t, func() bool { return queryState(t, running) == nil }, waitTimeout, 50*time.Millisecond)
+	require.Never(t, func() bool { return queryState(t, restarted) == nil }, observationTime, 50*time.Millisecond)
+	status, err := rpcclient.New(restarted.GetURL()).GetStatus(t.Context())
+	require.NoError(t, err)
+	require.True(t, status.Liveness.Halted && status.Liveness.MayBeIsolated)
+	answer, err := rpc.ABCIQueryWithOptions(t.Context(), "/supply", nil,
+		cmtclient.ABCIQueryOptions{Height: status.Liveness.Height})
+	require.NoError(t, err)
+	require.Zero(t, answer.Response.Code, answer.Response.Log)
+	require.NoError(t, endHalt())
 	require.Eventually(t, func() bool { return queryState(t, restarted) == nil }, waitTimeout, 50*time.Millisecond)
 }
