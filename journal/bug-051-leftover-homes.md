@@ -1,0 +1,16 @@
+# Commands wrote to leftover homes
+
+**Found by:** a model that wrote none of the code, testing the operator's commands.
+
+**Symptom:** With no route to the replicas, `revoke` and `key remove` changed the unused homes beside the admin home and succeeded. The next
+status deleted a signing key.
+
+**Cause:** No answer was taken for a stopped cluster, and the guards saw an empty status.
+
+**Fix:** Commands with guards never use stopped homes. The others stop doing so for good once the admin home has reached a replica that runs
+from another host or path, and say so when they do.
+
+**Tests:** `TestCommandsWithoutRouteLeaveLeftoverHomesAlone`.
+
+**Cost and alternatives:** `remove`, `revoke`, `rotate` and `detach` need a running cluster. An admin home that has never reached a replica
+cannot know of copies. Probing the logs' locks was rejected, because it races with a starting replica.
