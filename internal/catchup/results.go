@@ -8,7 +8,6 @@ import (
 	abci "github.com/cometbft/cometbft/abci/types"
 
 	"github.com/haltsafe/haltsafe/internal/app/fastpath"
-	"github.com/haltsafe/haltsafe/internal/catchup/catchuppb"
 	"github.com/haltsafe/haltsafe/internal/chain"
 	"github.com/haltsafe/haltsafe/internal/p2p"
 	"github.com/haltsafe/haltsafe/internal/store"
@@ -75,25 +74,4 @@ func (s *Syncer) confirmEvents(ctx context.Context, fetched *fetchedBlock, resul
 		results.TxResults[index].Events = result.Events
 	}
 	return nil
-}
-
-// fetchResults returns the unverified results of block, and their sender.
-func (s *Syncer) fetchResults(
-	ctx context.Context, filter peerFilter, block *chain.Block,
-) (*abci.ResponseFinalizeBlock, p2p.ID, error) {
-	request := &catchuppb.Request{Kind: catchuppb.Request_RESULTS, Height: block.Header.Height}
-	answer, err := s.client.fetchFromAny(ctx, filter, request)
-	if err != nil {
-		return nil, p2p.ID{}, err
-	}
-	results := &abci.ResponseFinalizeBlock{}
-	err = results.Unmarshal(answer.Results)
-	if err == nil && len(results.TxResults) != len(block.Transactions) {
-		err = fmt.Errorf("block %d has %d results, expected %d", request.Height, len(results.TxResults),
-			len(block.Transactions))
-	}
-	if err != nil {
-		s.rejectPeer(answer.peer, err)
-	}
-	return results, answer.peer, err
 }

@@ -2,7 +2,9 @@ package catchup
 
 import (
 	"bytes"
+	"context"
 	"io"
+	"strings"
 	"testing"
 	"time"
 
@@ -175,4 +177,36 @@ func TestRepairBlocksBelowHoleThatNoPeerHolds(t *testing.T) {
 			require.Equal(t, test.isRepairable, err == nil)
 		})
 	}
+}
+
+// verboseApplication adds an event that exceeds any response.
+type verboseApplication struct{ abci.Application }
+
+func (a verboseApplication) FinalizeBlock(
+	ctx context.Context, request *abci.RequestFinalizeBlock,
+) (*abci.ResponseFinalizeBlock, error) {
+	response, err := a.Application.FinalizeBlock(ctx, request)
+	if err == nil {
+		response.Events = []abci.Event{{Type: strings.Repeat("x", maxResponseBytes)}}
+	}
+	return response, err
+}
+
+func TestFetchResultsLargerThanOneResponse(t *testing.T) {
+	network := executiontest.NewNetwork(t, 0, 10)
+	source := network.StartNode(t, executiontest.Options{
+		WrapApplication: func(builtIn *app.Application) abci.Application { return verboseApplication{builtIn} },
+	})
+	block := source.CommitBlock(t).Block
+	syncer, peers := startFollower(t, network.StartNode(t, executiontest.Options{}), nil, source)
+	waitForState(t, syncer, source, peers...)
+	results, _, err := syncer.fetchResults(t.Context(), isAnyPeer, block)
+	require.NoError(t, err)
+	require.Len(t, results.Events[0].Type, maxResponseBytes)
+}
+
+func TestRefuseResultsThatExpandInMemory(t *testing.T) {
+	const emptyEvent = "\x0a\x00"
+	_, err := decodeResults(bytes.Repeat([]byte(emptyEvent), 2<<20), 0)
+	require.ErrorContains(t, err, "decode to more than")
 }

@@ -125,7 +125,7 @@ func (s *server) answerRequest(ctx context.Context, request *catchuppb.Request) 
 	case catchuppb.Request_LINK:
 		response, err = s.loadLink(request.Height, request.MaxHeight)
 	case catchuppb.Request_RESULTS:
-		response, err = s.loadResults(request.Height)
+		response, err = s.loadResults(request.Height, int(request.ChunkIndex))
 	case catchuppb.Request_SNAPSHOT_CHUNK:
 		response, err = s.loadChunk(ctx, request)
 	default:
@@ -173,13 +173,17 @@ func (s *server) loadStateProof(height int64) (*catchuppb.Response, error) {
 	return &catchuppb.Response{State: state.ToProto(), Block: encoded, Commit: commit.ToProto()}, nil
 }
 
-func (s *server) loadResults(height int64) (*catchuppb.Response, error) {
+func (s *server) loadResults(height int64, partNumber int) (*catchuppb.Response, error) {
 	results, err := s.config.Store.LoadResults(height)
 	if err != nil {
 		return nil, err
 	}
 	encoded, err := results.Marshal()
-	return &catchuppb.Response{Results: encoded}, err
+	if partNumber == 0 {
+		return &catchuppb.Response{Results: encoded}, err
+	}
+	start, end := min(len(encoded), (partNumber-1)*resultsPartBytes), min(len(encoded), partNumber*resultsPartBytes)
+	return &catchuppb.Response{Results: encoded[start:end], HasMoreResults: end < len(encoded)}, err
 }
 
 // loadLink follows the stored links, and ends with that of snapshotHeight, whose successors signed the state proof.

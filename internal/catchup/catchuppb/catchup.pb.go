@@ -34,7 +34,8 @@ const (
 	// Only the range of blocks, and the intact range at or below height.
 	Request_STATUS Request_Kind = 5
 	// The next link above height on the way to the state proof of max_height.
-	Request_LINK    Request_Kind = 6
+	Request_LINK Request_Kind = 6
+	// The part with chunk_index, counted from 1. Zero asks for all, which is what earlier releases always send.
 	Request_RESULTS Request_Kind = 7
 )
 
@@ -204,7 +205,8 @@ type Response struct {
 	// haltsafe.store.Link
 	Link []byte `protobuf:"bytes,12,opt,name=link,proto3" json:"link,omitempty"`
 	// tendermint.abci.ResponseFinalizeBlock
-	Results []byte `protobuf:"bytes,13,opt,name=results,proto3" json:"results,omitempty"`
+	Results        []byte `protobuf:"bytes,13,opt,name=results,proto3" json:"results,omitempty"`
+	HasMoreResults bool   `protobuf:"varint,17,opt,name=has_more_results,json=hasMoreResults,proto3" json:"has_more_results,omitempty"`
 	// STATUS: the highest run of blocks without a gap at or below the height. Earlier releases leave both zero.
 	IntactFirstHeight int64 `protobuf:"varint,15,opt,name=intact_first_height,json=intactFirstHeight,proto3" json:"intact_first_height,omitempty"`
 	IntactLastHeight  int64 `protobuf:"varint,16,opt,name=intact_last_height,json=intactLastHeight,proto3" json:"intact_last_height,omitempty"`
@@ -340,6 +342,13 @@ func (x *Response) GetResults() []byte {
 	return nil
 }
 
+func (x *Response) GetHasMoreResults() bool {
+	if x != nil {
+		return x.HasMoreResults
+	}
+	return false
+}
+
 func (x *Response) GetIntactFirstHeight() int64 {
 	if x != nil {
 		return x.IntactFirstHeight
@@ -378,7 +387,7 @@ const file_internal_catchup_catchuppb_catchup_proto_rawDesc = "" +
 	"\n" +
 	"\x06STATUS\x10\x05\x12\b\n" +
 	"\x04LINK\x10\x06\x12\v\n" +
-	"\aRESULTS\x10\a\"\xf0\x03\n" +
+	"\aRESULTS\x10\a\"\x9a\x04\n" +
 	"\bResponse\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x12\n" +
@@ -394,7 +403,8 @@ const file_internal_catchup_catchuppb_catchup_proto_rawDesc = "" +
 	" \x03(\fR\tsnapshots\x12\x14\n" +
 	"\x05chunk\x18\v \x01(\fR\x05chunk\x12\x12\n" +
 	"\x04link\x18\f \x01(\fR\x04link\x12\x18\n" +
-	"\aresults\x18\r \x01(\fR\aresults\x12.\n" +
+	"\aresults\x18\r \x01(\fR\aresults\x12(\n" +
+	"\x10has_more_results\x18\x11 \x01(\bR\x0ehasMoreResults\x12.\n" +
 	"\x13intact_first_height\x18\x0f \x01(\x03R\x11intactFirstHeight\x12,\n" +
 	"\x12intact_last_height\x18\x10 \x01(\x03R\x10intactLastHeightB9Z7github.com/haltsafe/haltsafe/internal/catchup/catchuppbb\x06proto3"
 
