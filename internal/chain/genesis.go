@@ -58,6 +58,9 @@ func ValidateChainID(chainID string) error {
 func (g *Genesis) Hash() (Hash, error) {
 	normalized := *g
 	normalized.Time = g.Time.UTC()
+	if len(g.Validators) == 0 {
+		normalized.Validators = nil
+	}
 	digest := sha256.New()
 	if err := json.NewEncoder(digest).Encode(normalized); err != nil {
 		return Hash{}, fmt.Errorf("encode genesis: %w", err)
@@ -101,6 +104,10 @@ func (g *Genesis) NewState() (*State, error) {
 			}
 			claims = append(claims, entry.Claim)
 		}
+	}
+	if len(validators) == 0 {
+		// InitChain must replace this set. Nobody has the private key of a hash.
+		validators = []Validator{{PublicKey: sha256.Sum256([]byte("haltsafe: no genesis validator")), Power: 1}}
 	}
 	state := &State{
 		ChainID: g.ChainID, Params: g.Params, Rules: rules,

@@ -37,6 +37,9 @@ func newSignerPinCommand() *cobra.Command {
 		if chainID != "" && chainID != genesis.ChainID {
 			return fmt.Errorf("%s has chain ID %q, expected %q", genesisSource, genesis.ChainID, chainID)
 		}
+		if len(genesis.Validators) == 0 && proxyApp == "" && nodeURL == "" {
+			return fmt.Errorf("%s leaves its validators to InitChain: add --proxy-app", genesisSource)
+		}
 		state, err := computeGenesisState(command.Context(), genesis, proxyApp)
 		if err != nil {
 			return err

@@ -144,12 +144,16 @@ func (e *Executor) initializeChain(ctx context.Context) ([]byte, error) {
 // RunInitChain initializes application, and applies its response to state, the result of genesis.NewState.
 func RunInitChain(ctx context.Context, application abci.Application, genesis *chain.Genesis, state *chain.State) error {
 	wireParams := state.Params.ToComet().ToProto()
+	requested := cmttypes.TM2PB.ValidatorUpdates(state.Validators.ToComet())[:len(genesis.Validators)]
 	response, err := application.InitChain(ctx, &abci.RequestInitChain{
 		Time: genesis.Time, ChainId: genesis.ChainID, InitialHeight: 1, ConsensusParams: &wireParams,
-		Validators: cmttypes.TM2PB.ValidatorUpdates(state.Validators.ToComet()), AppStateBytes: genesis.AppState,
+		Validators: requested, AppStateBytes: genesis.AppState,
 	})
 	if err != nil {
 		return err
+	}
+	if len(requested)+len(response.Validators) == 0 {
+		return errors.New("neither the genesis file nor the application names a validator")
 	}
 	state.AppHash = response.AppHash
 	if state.Rules >= chain.RulesV2 {

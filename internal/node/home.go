@@ -2,6 +2,7 @@ package node
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -28,6 +29,9 @@ func Init(home string, config Config, key p2p.Key, genesis *chain.Genesis) error
 		return err
 	}
 	if genesis != nil {
+		if len(genesis.Validators) == 0 && config.ProxyApp == "" {
+			return errors.New("genesis has no validators, which only an external application can supply")
+		}
 		if err := WriteGenesis(GenesisPath(home), genesis); err != nil {
 			return err
 		}
