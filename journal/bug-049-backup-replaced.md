@@ -3,7 +3,7 @@
 **Found by:** a model that wrote none of the code, testing the operator's commands.
 
 **Symptom:** `signer backup` replaced its output with a home whose authority was damaged, with a replica's home, or with a locked-out admin
-home. It also replaced a symbolic link and left the target stale.
+home. It, and `key export`, also replaced a symbolic link and left the target stale.
 
 **Cause:** It verified and compared only the consensus keys.
 

@@ -10,6 +10,7 @@ keys.
 **Fix:** A key has moved if most replicas say so. The rules leave out only the keys and nodes that another alert explains, joined by key or
 address.
 
-**Tests:** `TestOneCauseHidesNoOther`.
+**Tests:** `TestOneCauseHidesNoOther`. `TestKeyThatAwaitsItsStakeIsNotCritical` covers a related fault: a new key that was no validator
+yet counted as fenced. The verified power now tells the two apart.
 
 **Cost and alternatives:** `haltsafe_signer_node_connected` has an `address` label, and the rules record more series.

@@ -51,6 +51,7 @@ groups:
         expr: >
           count by (cluster) (key:haltsafe_signer_in_service and on (cluster, key) haltsafe_signer_key_nodes > 0
           unless on (cluster, key) haltsafe_signer_key_fenced == 0
+          unless on (cluster, key) avg by (cluster, key) (haltsafe_signer_key_awaits_stake) > 0.5
           unless on (cluster, key) haltsafe_signer_key_stopped == 1)
         for: 15s
         labels: {severity: critical}

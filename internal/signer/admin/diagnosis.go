@@ -172,6 +172,11 @@ func diagnoseKey(key KeyReport) []Problem {
 			Remedy: "If the key signs there, back up, and run `haltsafe key remove`. " +
 				"If it is arriving, run `haltsafe key migrate` or `haltsafe signer recover`.",
 		}}
+	case key.awaitsStake && key.NodeCount > 0 && key.Refusal == "":
+		return []Problem{{
+			Severity: SeverityNotice, Summary: "not a validator yet", isExternal: true,
+			Remedy: "Stake the key, and check that its node has caught up.",
+		}}
 	case key.isUnused() && !key.Stock:
 		// Its first claim needs a node, so the fence is no fault of the replicas.
 		return []Problem{diagnoseNodes(key)}

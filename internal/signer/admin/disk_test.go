@@ -4,6 +4,7 @@ import (
 	"context"
 	"os"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
@@ -32,4 +33,13 @@ func TestHungJournalDelaysNoCommand(t *testing.T) {
 	defer cancel()
 	c.admin.options.Invocation = control.Invocation{ID: "2", CommandLine: "second"}
 	require.NoError(t, c.admin.SetOperator(ctx, "second"))
+}
+
+func TestStatusWaitsForBusyReplicas(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t)
+	for _, name := range testReplicaNames {
+		time.AfterFunc(statusTimeout+time.Second, c.hangDisk(name))
+	}
+	require.True(t, c.admin.GetStatus(t.Context()).HasAnswer())
 }

@@ -58,10 +58,10 @@ func TestLastEntryOfReusedKeyNeedsBackup(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			c := startTestCluster(t)
-			c.issueCredential("node", "key")
 			_, err := c.admin.ReuseKeys(t.Context(), []KeySpec{{Name: "next", ChainID: "demo-2"}}, []string{"key"})
 			require.NoError(t, err)
-			homes, names := []*Admin{c.admin, c.openHome(c.copyHome(DirectoryName))}, []string{"key", "next"}
+			c.issueCredential("node", "next")
+			homes, names := []*Admin{c.admin, c.openHome(c.copyHome(DirectoryName))}, []string{"next", "key"}
 			removeKey := func(index int) error {
 				_, err := homes[index].RemoveKeys(t.Context(), names[index:index+1], "")
 				return err

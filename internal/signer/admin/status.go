@@ -60,7 +60,16 @@ type ReplicaReport struct {
 
 // GetStatus asks every replica. It also delivers any registry change that a replica has missed.
 func (a *Admin) GetStatus(ctx context.Context) Status {
-	return a.getStatusWithin(ctx, statusTimeout)
+	status := a.getStatusWithin(ctx, statusTimeout)
+	isBusy := func(reply reply) bool {
+		_, isConnected := errors.AsType[runningReplicaError](reply.err)
+		return isConnected && errors.Is(reply.err, context.DeadlineExceeded)
+	}
+	// With thousands of keys, no replica may finish in time.
+	if status.replies.checkMajority() != nil && slices.ContainsFunc(status.replies, isBusy) {
+		return a.getStatusWithin(ctx, maxStatusTimeout)
+	}
+	return status
 }
 
 func (a *Admin) getStatusWithin(ctx context.Context, timeout time.Duration) Status {

@@ -130,7 +130,7 @@ func WriteRecords(format Format, path string, source Chain, records ...Record) e
 	if err != nil {
 		return err
 	}
-	return configfile.WriteJSON(path, content, 0o600)
+	return configfile.WriteJSON(configfile.ResolveLink(path), content, 0o600)
 }
 
 func prepareRecords(format Format, path string, source Chain, records []Record) (any, error) {

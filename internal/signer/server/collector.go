@@ -89,6 +89,8 @@ var keyGauges = []struct {
 			return convertBool(key.Retired ||
 				claim != nil && claim.ClusterID != key.Replica.ClusterID && key.HasClaimsAt(key.HighWaterMark.Height))
 		}},
+	{"key_awaits_stake", "1 if the key has never signed, and is not a validator yet.",
+		func(key *protocol.KeyStatus) float64 { return convertBool(key.AwaitsStake()) }},
 	{"key_stopped", "1 if a stock key has stopped because another signer has used it.",
 		func(key *protocol.KeyStatus) float64 { return convertBool(key.Lease.Stop.IsActive()) }},
 	{"key_spare_replicas", "Replicas that can fail before the key stops signing.",

@@ -1,0 +1,23 @@
+//go:build integration
+
+package admin_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestKeyThatAwaitsItsStakeIsNotCritical(t *testing.T) {
+	d := startDeployment(t, minorPower)
+	d.stop("standby")
+	d.Run(`haltsafe key generate unstaked --chain-id admin-1 --home $ADMIN
+		haltsafe signer credential revoke standby --home $ADMIN
+		haltsafe signer credential issue standby=unstaked --node-home nodes/standby --home $ADMIN`)
+	d.start("standby")
+	d.waitForOutput("haltsafe signer status --json --home $ADMIN | jq -c '[.keys[].node_count]'", `\[1,1\]`)
+	d.waitForPrecommit()
+	screen := d.waitForStatus("key unstaked: not a validator yet")
+	require.NotContains(t, screen, "CRITICAL")
+	waitForAlerts(t, d.startPrometheus())
+}
