@@ -182,7 +182,6 @@ func checkHalts(record *record) (found violations) {
 				found.addf("%s committed height %d as late as %v into halt %d", status.node, status.height,
 					status.start.Sub(halt.start), index)
 			case status.start.Before(halt.start.Add(haltReportTime)) || status.isCatchingUp:
-			case status.node == record.misbehavingNode:
 			case status.isHalted:
 				reportCount++
 			default:

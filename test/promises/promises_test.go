@@ -70,7 +70,6 @@ func TestPromisesHoldThroughHalts(t *testing.T) {
 func TestPromisesHoldBesideMisbehavingNode(t *testing.T) {
 	t.Parallel()
 	run := startRun(t)
-	run.record.misbehavingNode = "validator-6"
 	run.applyEvent(scenario.Event{Do: scenario.Throttle, Who: []string{"all"}, Rate: new(scenario.MegabitsPerSecond(20))})
 	for _, behaviors := range [][]scenario.Behavior{
 		{scenario.ReorderTransactions, scenario.FalseAttestation},

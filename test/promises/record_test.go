@@ -43,8 +43,6 @@ type record struct {
 	rejections []receiptAnswer
 	// halts are the intervals in which no quorum was running. liveWindows are those in which one was connected.
 	halts, liveWindows []interval
-	// misbehavingNode owes no timely report of a halt: its peers ban it, so it can receive the last block late.
-	misbehavingNode string
 }
 
 type interval struct{ start, end time.Time }

@@ -35,14 +35,8 @@ func (n *network) readFunds(index int) []string {
 }
 
 func (n *network) getCustomerBalance() uint64 {
-	var output string
-	shell.WaitUntil(n.t, "the node answers queries", func() bool {
-		var err error
-		output, err = n.Try("haltsafe query account $CUSTOMER --json --node $RPC")
-		return err == nil
-	})
 	var account app.AccountView
-	require.NoError(n.t, json.Unmarshal([]byte(output), &account))
+	require.NoError(n.t, json.Unmarshal([]byte(n.Run("haltsafe query account $CUSTOMER --json --node $RPC")), &account))
 	return account.Balance
 }
 
