@@ -18,3 +18,5 @@ shrink, each node gets at least a validator's share, which doubles with each fur
 
 A larger share alone still left 4 empty blocks. Small resends had split one sender's nonces between alternate proposers, so each
 had a gap. A resend now takes the sender's later transactions along (`TestResendLeavesNoNonceGap`).
+That left 3. A proposer ignored the resend of a transaction that it still held from its last turn, and that copy expired one block
+before the next. A resend now renews it (`TestResendRenewsTheCopyOfAProposer`).

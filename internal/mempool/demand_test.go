@@ -62,3 +62,13 @@ func TestResendLeavesNoNonceGap(t *testing.T) {
 	resent, _ := mempool.takeQueued()
 	require.Equal(t, backlog, resent)
 }
+
+func TestResendRenewsTheCopyOfAProposer(t *testing.T) {
+	proposer := startMempool(t, newOptions(&nonceApplication{}))
+	forwardToProposer(t, proposer, 0, "1 0 0")
+	waitForReap(t, proposer, "1 0 0")
+	proposer.Update(newState(remoteLifetimeBlocks), nil)
+	forwardToProposer(t, proposer, 0, "1 0 0")
+	proposer.Update(newState(remoteLifetimeBlocks+1), nil)
+	require.Equal(t, toBytes("1 0 0"), proposer.Reap(1000))
+}

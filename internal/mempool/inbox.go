@@ -39,7 +39,11 @@ func (m *Mempool) addReceived(transactions [][]byte, nextHeight int64) {
 	transactions, _ = m.filterReplays(transactions, nextHeight)
 	for _, transaction := range transactions {
 		costBytes := len(transaction) + transitOverheadBytes
-		if m.receivedBytes+costBytes <= maxInboxBlocks*m.maxBlockBytes && m.findEntry(transaction) == nil {
+		switch known := m.findEntry(transaction); {
+		case known != nil && !known.isLocal:
+			// The copy from this node's last turn must not expire just before its next one.
+			known.addedHeight = m.height
+		case known == nil && m.receivedBytes+costBytes <= maxInboxBlocks*m.maxBlockBytes:
 			m.received = append(m.received, bytes.Clone(transaction))
 			m.receivedBytes += costBytes
 		}
